@@ -1,0 +1,49 @@
+// Package chunk names the pieces that titles are cut into. It knows sizes and times, not bytes.
+package chunk
+
+import "sort"
+
+// TrackID names one track (an HLS media playlist) of one title version. The origin never gives
+// the same number to other bytes, not even after a restore from backup.
+type TrackID uint64
+
+// ID names one chunk. Index counts from the start of the track.
+type ID struct {
+	Track TrackID
+	Index int32
+}
+
+// Track gives the size and playing time of each chunk of a track.
+type Track struct {
+	ID    TrackID
+	Count int32
+
+	// Bytes and Seconds describe the mean chunk.
+	Bytes   int64
+	Seconds float64
+
+	// Sizes and Starts have one entry for each chunk, or none where every chunk is like the mean.
+	Sizes  []int32
+	Starts []float32
+}
+
+// Size gives the length of chunk i in bytes.
+func (t *Track) Size(i int32) int64 {
+	if len(t.Sizes) == 0 {
+		return t.Bytes
+	}
+	return int64(t.Sizes[i])
+}
+
+// Start gives the playing time, in seconds, that comes before chunk i.
+func (t *Track) Start(i int32) float64 {
+	if int(i) >= len(t.Starts) {
+		return float64(i) * t.Seconds
+	}
+	return float64(t.Starts[i])
+}
+
+// Before counts the chunks that start before the given playing time.
+func (t *Track) Before(seconds float64) int32 {
+	return int32(sort.Search(int(t.Count), func(i int) bool { return t.Start(int32(i)) >= seconds }))
+}

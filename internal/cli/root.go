@@ -1,0 +1,15 @@
+// Package cli turns flags into calls on the packages that do the work. Each command has one file.
+package cli
+
+import "github.com/spf13/cobra"
+
+// Root returns the roadside command with all its subcommands.
+func Root() *cobra.Command {
+	root := &cobra.Command{
+		Use:           "roadside",
+		Short:         "A video cache on roadside Wi-Fi access points",
+		SilenceUsage:  true,
+		SilenceErrors: true,
+	}
+	return root
+}

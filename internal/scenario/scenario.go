@@ -1,0 +1,135 @@
+// Package scenario reads and writes a scenario: one city and one stretch of time, as plain files.
+//
+// Things refer to each other by their index in the slice that holds them. An access point's index
+// is its row in aps.csv.
+package scenario
+
+// Physics is city.json.
+type Physics struct {
+	ChunkBytes           int64   `json:"chunk_bytes"`
+	ChunkS               float64 `json:"chunk_s"`
+	StorageGB            float64 `json:"storage_gb"`
+	BackhaulMbps         float64 `json:"backhaul_mbps"`
+	RadioLinkMbps        float64 `json:"radio_link_mbps"`
+	RadioAPMbps          float64 `json:"radio_ap_mbps"`
+	JoinS                float64 `json:"join_s"`
+	CellularLinkMbps     float64 `json:"cellular_link_mbps"`
+	CellularDistrictMbps float64 `json:"cellular_district_mbps"`
+	OriginMbps           float64 `json:"origin_mbps"`
+	RadioRTTMs           float64 `json:"radio_rtt_ms"`
+	BackhaulRTTMs        float64 `json:"backhaul_rtt_ms"`
+	CellularRTTMs        float64 `json:"cellular_rtt_ms"`
+	TabletGB             float64 `json:"tablet_gb"`
+	StartupS             float64 `json:"startup_s"`
+	ScoreFromS           float64 `json:"score_from_s"`
+	ScoreToS             float64 `json:"score_to_s"`
+}
+
+// BytesPerSecond converts a rate in Mbps.
+func BytesPerSecond(mbps float64) float64 { return mbps * 1e6 / 8 }
+
+// Node is a road junction.
+type Node struct {
+	Name     string
+	Lon, Lat float64
+}
+
+// Road is one direction of travel between two junctions.
+type Road struct {
+	From, To          int32
+	LengthM, SpeedKmh float64
+}
+
+// AP is an access point, with the defaults of city.json filled in.
+type AP struct {
+	Name         string
+	Lon, Lat     float64
+	District     int32
+	StorageGB    float64
+	BackhaulMbps float64
+}
+
+// Status says whether a title comes or goes with the release.
+type Status string
+
+// The statuses of titles.csv.
+const (
+	StatusLive     Status = "live"
+	StatusNew      Status = "new"
+	StatusRetiring Status = "retiring"
+)
+
+// Title is a row of titles.csv.
+type Title struct {
+	Name     string
+	Chunks   int32
+	Forecast float64
+	Status   Status
+}
+
+// Contact is the time for which a vehicle was in range of an access point.
+type Contact struct {
+	AP           int32
+	Enter, Leave float32
+}
+
+// Vehicle carries one tablet. Its contacts are in order of time and never overlap.
+type Vehicle struct {
+	Name       string
+	RouteKnown bool
+	Contacts   []Contact
+}
+
+// View is one passenger's playing of one title.
+type View struct {
+	Name                          string
+	Vehicle, Title, First, Chunks int32
+	Start                         float64
+}
+
+// Period is the traffic and viewing of history/ or live/. Views are in order of their start.
+type Period struct {
+	Vehicles []Vehicle
+	Views    []View
+}
+
+// EventKind is the event column of live/events.csv.
+type EventKind string
+
+// The events that a run can hold.
+const (
+	APDown     EventKind = "ap_down"
+	APUp       EventKind = "ap_up"
+	APWiped    EventKind = "ap_wiped"
+	Backhaul   EventKind = "backhaul"
+	Corrupt    EventKind = "corrupt"
+	OriginDown EventKind = "origin_down"
+	OriginUp   EventKind = "origin_up"
+	Republish  EventKind = "republish"
+	Release    EventKind = "release"
+)
+
+// Event is a row of live/events.csv. Target is the index of an access point, an origin node or a title.
+type Event struct {
+	At     float64
+	Kind   EventKind
+	Target int32
+	Value  float64
+}
+
+// City is all of a scenario that the planner may know.
+type City struct {
+	Physics
+	Nodes     []Node
+	Roads     []Road
+	APs       []AP
+	Districts []string
+	Titles    []Title
+	History   Period
+}
+
+// Live is the run that is scored. Events are in order of time.
+type Live struct {
+	Period
+	Events []Event
+}
