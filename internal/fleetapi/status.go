@@ -1,0 +1,181 @@
+package fleetapi
+
+import "time"
+
+// Status is the state of the whole system, without the list of access points.
+type Status struct {
+	Time    time.Time `json:"time"`
+	Origins []Origin  `json:"origins"`
+	Fleet   Fleet     `json:"fleet"`
+	// Titles counts the titles in the catalogue, and Unplaced those that the active placement lacks.
+	// These play from the origin.
+	Titles   int `json:"titles"`
+	Unplaced int `json:"unplaced_titles"`
+	// Held is true while an operator holds new titles back from planning.
+	Held bool `json:"held"`
+	// Settled is true when there is nothing to plan or roll out, and every reachable access point
+	// serves the active placement.
+	Settled bool `json:"settled"`
+	// Planning is true while the leader computes a placement.
+	Planning bool `json:"planning"`
+	// Problem says why the leader cannot do what it should, if it cannot.
+	Problem string `json:"problem,omitempty"`
+
+	Active  *Placement `json:"active"`
+	Pending *Placement `json:"pending"`
+	Rollout *Rollout   `json:"rollout"`
+	Repair  *Repair    `json:"repair"`
+	// Earlier lists the placements that a rollback can go back to, newest first.
+	Earlier []Placement `json:"earlier"`
+}
+
+// Origin is one origin node.
+type Origin struct {
+	Name   string `json:"name"`
+	URL    string `json:"url"`
+	Leader bool   `json:"leader"`
+	Up     bool   `json:"up"`
+	// APs counts the access points that it looks after.
+	APs int `json:"aps"`
+}
+
+// Fleet sums up the access points.
+type Fleet struct {
+	Total   int `json:"total"`
+	Up      int `json:"up"`
+	Down    int `json:"down"`
+	New     int `json:"new"`
+	Retired int `json:"retired"`
+	// Switched counts the access points that are up and serve the active placement.
+	Switched int `json:"switched"`
+	// Load holds the means over the access points that are up, except that Tablets is the sum.
+	Load Load `json:"load"`
+}
+
+// Health is what the leader knows of an access point.
+type Health string
+
+// The states of an access point.
+const (
+	HealthNew     Health = "new" // registered, and never heard from
+	HealthUp      Health = "up"
+	HealthDown    Health = "down"
+	HealthRetired Health = "retired"
+)
+
+// Load is an access point's recent work. The shares are fractions of 1.
+type Load struct {
+	Radio    float64 `json:"radio"`
+	Backhaul float64 `json:"backhaul"`
+	Tablets  int     `json:"tablets"`
+	// LateShare is the share of the chunks asked of it that it could not deliver in time.
+	LateShare float64 `json:"late_share"`
+}
+
+// Site is what an operator says of an access point.
+type Site struct {
+	Name         string  `json:"name"`
+	Lon          float64 `json:"lon"`
+	Lat          float64 `json:"lat"`
+	District     string  `json:"district"`
+	StorageGB    float64 `json:"storage_gb"`
+	BackhaulMbps float64 `json:"backhaul_mbps"`
+}
+
+// AP is one access point.
+type AP struct {
+	Index int32 `json:"index"`
+	Site
+	Health Health `json:"health"`
+	// Origin names the origin node that looks after it.
+	Origin string `json:"origin,omitempty"`
+	// Placement is the number of the placement that it serves.
+	Placement string `json:"placement,omitempty"`
+	// MissingBytes is what it has yet to fill.
+	MissingBytes int64 `json:"missing_bytes"`
+	Load         Load  `json:"load"`
+}
+
+// Placement describes one placement.
+type Placement struct {
+	// Number is "era.serial".
+	Number string `json:"number"`
+	// Reason says why it was made, such as "plan", "release", "repair" or "rollback".
+	Reason string `json:"reason"`
+	Digest string `json:"digest"`
+	Tracks int    `json:"tracks"`
+	// Bytes is the size of all the copies that it requires.
+	Bytes int64 `json:"bytes"`
+	// Since is when it became pending or active.
+	Since time.Time `json:"since"`
+}
+
+// Rollout is the progress of the pending placement.
+type Rollout struct {
+	// Link is its place in a chain of about Links placements, from 1. A lone placement is 1 of 1.
+	Link  int `json:"link"`
+	Links int `json:"links"`
+	// Ready of the Required access points have verified their share.
+	Ready    int `json:"ready"`
+	Required int `json:"required"`
+	// BytesLeft of Bytes are yet to be filled for this link.
+	Bytes     int64 `json:"bytes"`
+	BytesLeft int64 `json:"bytes_left"`
+	// SecondsLeft estimates the time to the end of the chain.
+	SecondsLeft float64 `json:"seconds_left"`
+	// WaitingFor lists the access points with the most time left, at most 20.
+	WaitingFor []Straggler `json:"waiting_for"`
+	// GivenUp is what superseding has dropped so far. A later placement makes it good.
+	GivenUp GivenUp `json:"given_up"`
+}
+
+// Straggler is an access point that holds up a rollout.
+type Straggler struct {
+	Name        string  `json:"name"`
+	Reason      string  `json:"reason"`
+	BytesLeft   int64   `json:"bytes_left"`
+	SecondsLeft float64 `json:"seconds_left"`
+}
+
+// GivenUp sums the requirements that were dropped so that a rollout could end.
+type GivenUp struct {
+	APs   int   `json:"aps"`
+	Bytes int64 `json:"bytes"`
+}
+
+// Repair is the state of the copies that went with unreachable access points.
+type Repair struct {
+	// Stage is the part that is being repaired or waited for.
+	Stage string    `json:"stage"`
+	Since time.Time `json:"since"`
+	// LostAPs counts the unreachable access points, and LostBytes their copies.
+	LostAPs   int   `json:"lost_aps"`
+	LostBytes int64 `json:"lost_bytes"`
+	// GraceSecondsLeft is how much longer the bulk waits for power to return.
+	GraceSecondsLeft float64 `json:"grace_seconds_left"`
+	// ShortfallBytes is what the remaining disks have no room for.
+	ShortfallBytes int64 `json:"shortfall_bytes"`
+}
+
+// Copies is where the active placement puts one title.
+type Copies struct {
+	Title     string        `json:"title"`
+	Placement string        `json:"placement"`
+	Tracks    []TrackCopies `json:"tracks"`
+}
+
+// TrackCopies is where the active placement puts one track.
+type TrackCopies struct {
+	// Track is the track's number, in decimal.
+	Track string `json:"track"`
+	// ByPosition counts each chunk's copies on access points that are up.
+	ByPosition []int32 `json:"by_position"`
+	// ByAP counts the chunks on each access point, by its index.
+	ByAP []int32 `json:"by_ap"`
+}
+
+// Roads is the road graph, for drawing.
+type Roads struct {
+	// Segments holds the two ends of each road, as lon, lat, lon, lat.
+	Segments [][4]float32 `json:"segments"`
+}
