@@ -1,0 +1,87 @@
+package title
+
+import (
+	"bytes"
+	"compress/flate"
+	"errors"
+	"fmt"
+	"io"
+
+	"github.com/fxamacker/cbor/v2"
+)
+
+const (
+	manifestMagic = "RSTM"
+	format        = 1
+	headerBytes   = 5 // magic, then format
+)
+
+var decoder, _ = cbor.DecOptions{MaxArrayElements: MaxChunks, DupMapKey: cbor.DupMapKeyEnforcedAPF}.DecMode()
+
+// Encode checks the manifest and gives its stored form: a header, then deflated CBOR. The Sum of
+// those bytes is the manifest's digest, so keep them: another build may deflate differently.
+func (m *Manifest) Encode() ([]byte, error) {
+	if err := m.Validate(); err != nil {
+		return nil, err
+	}
+	plain, err := cbor.Marshal(m)
+	if err != nil {
+		return nil, err
+	}
+	if len(plain) > MaxManifestBytes-MaxManifestBytes/100 { // deflate can add a little
+		return nil, fmt.Errorf("the manifest takes %d bytes, and the limit is %d", len(plain), MaxManifestBytes)
+	}
+	out := bytes.NewBuffer(appendHeader(nil, manifestMagic))
+	w, err := flate.NewWriter(out, flate.DefaultCompression)
+	if err != nil {
+		return nil, err
+	}
+	_, err = w.Write(plain)
+	err = errors.Join(err, w.Close())
+	return out.Bytes(), err
+}
+
+// Decode reads and checks a manifest, and derives its tracks' IDs. It checks no signature.
+func Decode(encoded []byte) (*Manifest, error) {
+	b, err := cutHeader(encoded, manifestMagic, "manifest")
+	if err != nil {
+		return nil, err
+	}
+	plain, err := io.ReadAll(io.LimitReader(flate.NewReader(bytes.NewReader(b)), MaxManifestBytes+1))
+	if err != nil {
+		return nil, fmt.Errorf("damaged manifest: %w", err)
+	}
+	if len(plain) > MaxManifestBytes {
+		return nil, fmt.Errorf("the manifest is larger than the limit of %d bytes", MaxManifestBytes)
+	}
+	m := new(Manifest)
+	if err := decoder.Unmarshal(plain, m); err != nil {
+		return nil, fmt.Errorf("damaged manifest: %w", err)
+	}
+	if err := m.Validate(); err != nil {
+		return nil, err
+	}
+	m.SetVersion(m.Version)
+	return m, nil
+}
+
+// Content hashes everything but the version. The origin compares it with the current version's,
+// so that publishing the same package again changes nothing.
+func (m *Manifest) Content() Hash {
+	draft := *m
+	draft.Version = 0
+	plain, _ := cbor.Marshal(&draft) // these types always encode
+	return Sum(plain)
+}
+
+func appendHeader(b []byte, magic string) []byte { return append(append(b, magic...), format) }
+
+func cutHeader(b []byte, magic, what string) ([]byte, error) {
+	if len(b) < headerBytes || string(b[:len(magic)]) != magic {
+		return nil, fmt.Errorf("not a %s", what)
+	}
+	if got := b[len(magic)]; got != format {
+		return nil, fmt.Errorf("the %s has format %d, and this build reads only format %d", what, got, format)
+	}
+	return b[headerBytes:], nil
+}
