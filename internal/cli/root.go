@@ -11,5 +11,6 @@ func Root() *cobra.Command {
 		SilenceUsage:  true,
 		SilenceErrors: true,
 	}
+	addLogFlags(root)
 	return root
 }

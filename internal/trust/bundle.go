@@ -1,0 +1,56 @@
+package trust
+
+import (
+	"crypto/ed25519"
+	"crypto/sha256"
+	"crypto/x509"
+	"encoding/hex"
+	"errors"
+	"fmt"
+	"slices"
+)
+
+// Bundle is the public part of a cluster's trust: all that a tablet needs.
+type Bundle struct {
+	root      *x509.Certificate
+	pool      *x509.CertPool
+	verifying ed25519.PublicKey
+}
+
+// LoadBundle reads a bundle from any of the three kinds of file.
+func LoadBundle(path string) (*Bundle, error) { return load(path, "a trust bundle", parseBundle) }
+
+func parseBundle(b blocks) (*Bundle, error) {
+	root, err := x509.ParseCertificate(b.last(blockCertificate))
+	if err != nil || !root.IsCA {
+		return nil, errors.New("the authority's certificate is missing or damaged")
+	}
+	key := b.last(blockVerifyingKey)
+	if len(key) != ed25519.PublicKeySize {
+		return nil, fmt.Errorf("its %s block is missing or damaged", blockVerifyingKey)
+	}
+	return newBundle(root, key), nil
+}
+
+func newBundle(root *x509.Certificate, verifying ed25519.PublicKey) *Bundle {
+	pool := x509.NewCertPool()
+	pool.AddCert(root)
+	return &Bundle{root: root, pool: pool, verifying: verifying}
+}
+
+// PEM gives the contents of the bundle's file.
+func (b *Bundle) PEM() []byte {
+	return slices.Concat(
+		encodeBlock(blockCertificate, b.root.Raw),
+		encodeBlock(blockVerifyingKey, b.verifying),
+		encodeBlock(blockFormat, []byte{formatVersion}))
+}
+
+// Save writes the bundle, readable by all.
+func (b *Bundle) Save(path string) error { return save(path, b.PEM(), 0o644) }
+
+// Fingerprint names the cluster that the bundle belongs to.
+func (b *Bundle) Fingerprint() string {
+	sum := sha256.Sum256(b.root.Raw)
+	return hex.EncodeToString(sum[:8])
+}

@@ -1,0 +1,118 @@
+package trust
+
+import (
+	"bytes"
+	"crypto/x509"
+	"encoding/pem"
+	"errors"
+	"fmt"
+	"io"
+	"os"
+	"path/filepath"
+)
+
+// PEM block types. The plain CERTIFICATE and PRIVATE KEY let curl and Prometheus use the files as they are.
+const (
+	blockFormat       = "ROADSIDE FORMAT"
+	blockCertificate  = "CERTIFICATE"
+	blockKey          = "PRIVATE KEY"
+	blockVerifyingKey = "ROADSIDE VERIFYING KEY"
+	blockIssuingKey   = "ROADSIDE ISSUING KEY"
+	blockSigningKey   = "ROADSIDE SIGNING KEY"
+
+	formatVersion = 1
+	maxFileBytes  = 64 << 10
+)
+
+// blocks holds the contents of a PEM file by block type, in the file's order.
+type blocks map[string][][]byte
+
+func parseBlocks(data []byte) (blocks, error) {
+	found := blocks{}
+	rest := bytes.TrimPrefix(data, []byte("\uFEFF"))
+	for {
+		var block *pem.Block
+		if block, rest = pem.Decode(rest); block == nil {
+			break
+		}
+		found[block.Type] = append(found[block.Type], block.Bytes)
+	}
+	switch version := found.last(blockFormat); {
+	case len(version) != 1:
+		return nil, errors.New("not a roadside PEM file: it has no " + blockFormat + " block")
+	case version[0] > formatVersion:
+		return nil, fmt.Errorf("format %d is newer than this program's %d", version[0], formatVersion)
+	}
+	return found, nil
+}
+
+func (b blocks) last(kind string) []byte {
+	if len(b[kind]) == 0 {
+		return nil
+	}
+	return b[kind][len(b[kind])-1]
+}
+
+// privateKey parses the block of the given type as a key of type K.
+func privateKey[K any](b blocks, kind string) (key K, err error) {
+	parsed, err := x509.ParsePKCS8PrivateKey(b.last(kind))
+	key, ok := parsed.(K)
+	if err != nil || !ok {
+		return key, fmt.Errorf("its %s block is missing or damaged", kind)
+	}
+	return key, nil
+}
+
+func encodeBlock(kind string, data []byte) []byte {
+	return pem.EncodeToMemory(&pem.Block{Type: kind, Bytes: data})
+}
+
+func encodeKey(kind string, key any) []byte {
+	der, err := x509.MarshalPKCS8PrivateKey(key)
+	if err != nil {
+		panic(err) // Only P-256 and Ed25519 keys get here, and they always marshal.
+	}
+	return encodeBlock(kind, der)
+}
+
+func load[T any](path, what string, parse func(blocks) (*T, error)) (*T, error) {
+	file, err := os.Open(path)
+	if err != nil {
+		return nil, fmt.Errorf("read %s: %w", what, err)
+	}
+	defer file.Close()
+	data, err := io.ReadAll(io.LimitReader(file, maxFileBytes))
+	if err != nil {
+		return nil, fmt.Errorf("read %s: %w", what, err)
+	}
+	var value *T
+	found, err := parseBlocks(data)
+	if err == nil {
+		value, err = parse(found)
+	}
+	if err != nil {
+		return nil, fmt.Errorf("%s is not %s: %w", path, what, err)
+	}
+	return value, nil
+}
+
+// save replaces the file at path in one durable step.
+func save(path string, data []byte, mode os.FileMode) error {
+	temp, err := os.CreateTemp(filepath.Dir(path), ".pem-*")
+	if err != nil {
+		return fmt.Errorf("write %s: %w", path, err)
+	}
+	defer os.Remove(temp.Name())
+	_, err = temp.Write(data)
+	if err = errors.Join(err, temp.Chmod(mode), temp.Sync(), temp.Close()); err != nil {
+		return fmt.Errorf("write %s: %w", path, err)
+	}
+	if err := os.Rename(temp.Name(), path); err != nil {
+		return err
+	}
+	dir, err := os.Open(filepath.Dir(path))
+	if err != nil {
+		return err
+	}
+	return errors.Join(dir.Sync(), dir.Close())
+}

@@ -1,0 +1,46 @@
+package trust
+
+import (
+	"crypto/ed25519"
+	"crypto/sha256"
+	"errors"
+	"fmt"
+)
+
+// Domain says what kind of thing a signature is for, so that one kind can't pass as another.
+type Domain string
+
+// The things that the origin signs.
+const (
+	DomainManifest    Domain = "roadside manifest 1"
+	DomainPlacement   Domain = "roadside placement record 1"
+	DomainRevocations Domain = "roadside revocations 1"
+)
+
+// ErrBadSignature means that the origin did not sign these bytes in this domain.
+var ErrBadSignature = errors.New("the origin's signature does not match")
+
+// Signed is some encoded thing together with the origin's signature of it.
+type Signed struct {
+	Payload   []byte
+	Signature []byte
+}
+
+// Sign signs payload. The same payload always gets the same signature, on every origin node.
+func (a *Authority) Sign(domain Domain, payload []byte) Signed {
+	return Signed{Payload: payload, Signature: ed25519.Sign(a.signing, message(domain, payload))}
+}
+
+// Verify returns the payload if the origin signed it in this domain, or else ErrBadSignature.
+func (b *Bundle) Verify(domain Domain, signed Signed) ([]byte, error) {
+	if !ed25519.Verify(b.verifying, message(domain, signed.Payload), signed.Signature) {
+		return nil, fmt.Errorf("%s: %w", domain, ErrBadSignature)
+	}
+	return signed.Payload, nil
+}
+
+// message is what Ed25519 sees. The digest has a fixed length, so no two inputs share a message.
+func message(domain Domain, payload []byte) []byte {
+	sum := sha256.Sum256(payload)
+	return append([]byte(domain), sum[:]...)
+}

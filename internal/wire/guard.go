@@ -1,0 +1,39 @@
+package wire
+
+import (
+	"net/http"
+	"slices"
+
+	"velmora.example/roadside.git/internal/trust"
+)
+
+// Guard checks callers' credentials. It does so on every request, so a revocation also reaches
+// connections that are already open.
+type Guard struct {
+	Revocations trust.Revocations
+}
+
+// Caller gives the identity of a caller that has one of the roles. Otherwise its error is a 401 or a 403.
+func (g *Guard) Caller(r *http.Request, roles ...trust.Role) (trust.Identity, error) {
+	id, ok := trust.Peer(r.TLS)
+	switch {
+	case !ok:
+		return id, Errorf(http.StatusUnauthorized, "this needs a credential with a role of %v", roles)
+	case g.Revocations.Revoked(id):
+		return id, Errorf(http.StatusForbidden, "the credential of %s is revoked", id.Subject())
+	case !slices.Contains(roles, id.Role):
+		return id, Errorf(http.StatusForbidden, "%s may not do this: it needs a role of %v", id.Subject(), roles)
+	}
+	return id, nil
+}
+
+// Require lets through only callers that have one of the roles.
+func (g *Guard) Require(next http.Handler, roles ...trust.Role) http.Handler {
+	return Handler(func(w http.ResponseWriter, r *http.Request) error {
+		if _, err := g.Caller(r, roles...); err != nil {
+			return err
+		}
+		next.ServeHTTP(w, r)
+		return nil
+	})
+}
