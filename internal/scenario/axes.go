@@ -1,0 +1,55 @@
+package scenario
+
+import (
+	"fmt"
+	"math"
+
+	"velmora.example/roadside.git/internal/table"
+)
+
+// Position reads a longitude and a latitude, in degrees, from two columns.
+func Position(row *table.Row, lonColumn, latColumn int) (lon, lat float64) {
+	lon, lat = row.Float(lonColumn, -180, 180), row.Float(latColumn, -180, 180)
+	if math.Abs(lat) > 90 {
+		row.Fail(latColumn, "is beyond the pole: are latitude and longitude swapped?")
+	}
+	return lon, lat
+}
+
+// Extent is the box around a map, in degrees.
+type Extent struct{ West, South, East, North float64 }
+
+// ExtentOf gives the box around the junctions, with a margin of about 5 km. It holds nothing if there are none.
+func ExtentOf(nodes []Node) Extent {
+	const margin = 0.05
+	box := Extent{math.Inf(1), math.Inf(1), math.Inf(-1), math.Inf(-1)}
+	for _, node := range nodes {
+		box.West, box.East = min(box.West, node.Lon-margin), max(box.East, node.Lon+margin)
+		box.South, box.North = min(box.South, node.Lat-margin), max(box.North, node.Lat+margin)
+	}
+	return box
+}
+
+// Holds reports whether a position is in the box.
+func (e Extent) Holds(lon, lat float64) bool {
+	return lon >= e.West && lon <= e.East && lat >= e.South && lat <= e.North
+}
+
+// CheckAxes fails for a position that is off the map, but on it with latitude and longitude swapped.
+func (e Extent) CheckAxes(lon, lat float64) error {
+	if e.Holds(lon, lat) || !e.Holds(lat, lon) {
+		return nil
+	}
+	return fmt.Errorf("latitude and longitude are swapped: lon %v, lat %v is off the map, and lon %v, lat %v is on it", lon, lat, lat, lon)
+}
+
+// CheckAxes fails if the map shows that an access point has its latitude and longitude swapped.
+func CheckAxes(nodes []Node, aps []AP) error {
+	box := ExtentOf(nodes)
+	for _, ap := range aps {
+		if err := box.CheckAxes(ap.Lon, ap.Lat); err != nil {
+			return fmt.Errorf("access point %q: %w", ap.Name, err)
+		}
+	}
+	return nil
+}

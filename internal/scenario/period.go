@@ -1,0 +1,104 @@
+package scenario
+
+import (
+	"cmp"
+	"fmt"
+	"path/filepath"
+	"slices"
+	"strings"
+
+	"velmora.example/roadside.git/internal/table"
+)
+
+// periodReader builds a Period. Vehicles are numbered as vehicles.csv, contacts.csv and views.csv first name them.
+type periodReader struct {
+	Period
+	city     *City
+	dir      string
+	vehicles names
+}
+
+func (c *City) loadPeriod(dir string) (Period, error) {
+	reader := periodReader{city: c, dir: dir, vehicles: names{}}
+	for _, step := range []func() error{reader.readVehicles, reader.readContacts, reader.orderContacts, reader.readViews} {
+		if err := step(); err != nil {
+			return Period{}, err
+		}
+	}
+	return reader.Period, nil
+}
+
+func (p *periodReader) vehicle(name string) int32 {
+	index, first := p.vehicles.intern(name)
+	if first {
+		p.Vehicles = append(p.Vehicles, Vehicle{Name: strings.Clone(name)})
+	}
+	return index
+}
+
+func (p *periodReader) readVehicles() error {
+	if filepath.Base(p.dir) == historyDir && len(vehiclesTable.paths(p.dir)) == 0 {
+		return nil
+	}
+	return vehiclesTable.read(p.dir, func(row *table.Row) {
+		p.Vehicles = append(p.Vehicles, Vehicle{Name: p.vehicles.declare(row, 0), RouteKnown: row.Bool(1)})
+	})
+}
+
+func (p *periodReader) readContacts() error {
+	aps := p.city.apNames()
+	var current int32
+	return contactsTable.read(p.dir, func(row *table.Row) {
+		// A vehicle's rows usually come together, which saves most look-ups.
+		if name := row.Text(0); len(p.Vehicles) == 0 || name != p.Vehicles[current].Name {
+			current = p.vehicle(name)
+		}
+		contact := Contact{AP: aps.find(row, 1, apsTable), Enter: float32(seconds(row, 2)), Leave: float32(seconds(row, 3))}
+		if contact.Leave < contact.Enter {
+			row.Fail(3, "is before enter_s")
+		}
+		p.Vehicles[current].Contacts = append(p.Vehicles[current].Contacts, contact)
+	})
+}
+
+func (p *periodReader) orderContacts() error {
+	for v := range p.Vehicles {
+		contacts := slices.Clone(p.Vehicles[v].Contacts) // drops the room that appending left over
+		p.Vehicles[v].Contacts = contacts
+		slices.SortFunc(contacts, CompareContacts)
+		for i := 1; i < len(contacts); i++ {
+			if before, after := contacts[i-1], contacts[i]; after.Enter < before.Leave {
+				return fmt.Errorf("%s: vehicle %q enters %q at %v s, but is in range of %q until %v s: contacts must not overlap",
+					filepath.Join(p.dir, contactsTable.name), p.Vehicles[v].Name,
+					p.city.APs[after.AP].Name, after.Enter, p.city.APs[before.AP].Name, before.Leave)
+			}
+		}
+	}
+	return nil
+}
+
+// CompareContacts orders a vehicle's contacts by time.
+func CompareContacts(a, b Contact) int {
+	return cmp.Or(cmp.Compare(a.Enter, b.Enter), cmp.Compare(a.Leave, b.Leave), cmp.Compare(a.AP, b.AP))
+}
+
+func (p *periodReader) readViews() error {
+	titles, index := p.city.titleNames(), names{}
+	err := viewsTable.read(p.dir, func(row *table.Row) {
+		view := View{
+			Name: index.declare(row, 0), Vehicle: p.vehicle(row.Text(1)), Start: seconds(row, 2),
+			Title: titles.find(row, 3, titlesTable), First: row.Int(4, 0, maxChunks), Chunks: row.Int(5, 0, maxChunks),
+		}
+		if title := p.city.Titles[view.Title]; view.First >= title.Chunks || view.First+view.Chunks > title.Chunks {
+			row.Fail(5, "from first_chunk %d goes past the end of %q, which has %d chunks", view.First, title.Name, title.Chunks)
+		}
+		p.Views = append(p.Views, view)
+	})
+	SortViews(p.Views)
+	return err
+}
+
+// SortViews puts views in order of their start, and those that start together in order of their names.
+func SortViews(views []View) {
+	slices.SortFunc(views, func(a, b View) int { return cmp.Or(cmp.Compare(a.Start, b.Start), strings.Compare(a.Name, b.Name)) })
+}

@@ -1,0 +1,112 @@
+package scenario
+
+import (
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io"
+
+	"velmora.example/roadside.git/internal/table"
+)
+
+// Reference gives the physics of the real city, which are the defaults of city.json. It has no
+// scored window.
+func Reference() Physics {
+	return Physics{
+		ChunkBytes: 3_000_000, ChunkS: 4,
+		StorageGB: 200, BackhaulMbps: 20,
+		RadioLinkMbps: 60, RadioAPMbps: 150, JoinS: 1,
+		CellularLinkMbps: 12, CellularDistrictMbps: 1000, OriginMbps: 300_000,
+		RadioRTTMs: 10, BackhaulRTTMs: 30, CellularRTTMs: 60,
+		TabletGB: 2, StartupS: 2,
+	}
+}
+
+// Scaled gives the same physics for chunks of another size: every disk holds as many chunks, and
+// every link moves as many a second.
+func (p Physics) Scaled(chunkBytes int64) Physics {
+	for _, value := range []*float64{
+		&p.StorageGB, &p.BackhaulMbps, &p.RadioLinkMbps, &p.RadioAPMbps,
+		&p.CellularLinkMbps, &p.CellularDistrictMbps, &p.OriginMbps, &p.TabletGB,
+	} {
+		*value = *value * float64(chunkBytes) / float64(p.ChunkBytes)
+	}
+	p.ChunkBytes = chunkBytes
+	return p
+}
+
+// Validate names the first key whose value makes no sense.
+func (p Physics) Validate() error {
+	for _, key := range []struct {
+		name      string
+		value     float64
+		mayBeZero bool
+	}{
+		{"chunk_bytes", float64(p.ChunkBytes), false},
+		{"chunk_s", p.ChunkS, false},
+		{"storage_gb", p.StorageGB, true},
+		{"backhaul_mbps", p.BackhaulMbps, true},
+		{"radio_link_mbps", p.RadioLinkMbps, false},
+		{"radio_ap_mbps", p.RadioAPMbps, false},
+		{"join_s", p.JoinS, true},
+		{"cellular_link_mbps", p.CellularLinkMbps, true},
+		{"cellular_district_mbps", p.CellularDistrictMbps, true},
+		{"origin_mbps", p.OriginMbps, false},
+		{"radio_rtt_ms", p.RadioRTTMs, true},
+		{"backhaul_rtt_ms", p.BackhaulRTTMs, true},
+		{"cellular_rtt_ms", p.CellularRTTMs, true},
+		{"tablet_gb", p.TabletGB, false},
+		{"startup_s", p.StartupS, true},
+		{"score_from_s", p.ScoreFromS, true},
+		{"score_to_s", p.ScoreToS, true},
+	} {
+		if !key.mayBeZero && !(key.value > 0) {
+			return fmt.Errorf("%s is %v, and must be above 0", key.name, key.value)
+		}
+		if !(key.value >= 0) {
+			return fmt.Errorf("%s is %v, and must not be negative", key.name, key.value)
+		}
+	}
+	if float64(p.ChunkBytes) > p.TabletGB*1e9 {
+		return fmt.Errorf("tablet_gb is %v, which is too small for one chunk of %d bytes", p.TabletGB, p.ChunkBytes)
+	}
+	return nil
+}
+
+// LoadPhysics reads a city.json. A missing key takes its reference value, and unknown keys are ignored.
+func LoadPhysics(path string) (Physics, error) {
+	file, err := table.Open(path)
+	if err != nil {
+		return Physics{}, err
+	}
+	defer file.Close()
+	physics, err := decodePhysics(file)
+	if err != nil {
+		return Physics{}, fmt.Errorf("%s: %w", path, err)
+	}
+	return physics, nil
+}
+
+func decodePhysics(r io.Reader) (Physics, error) {
+	const mostBytes = 16 << 20
+	text, err := io.ReadAll(io.LimitReader(table.Decode(r), mostBytes))
+	if err != nil {
+		return Physics{}, err
+	}
+	// Other programs write chunk_bytes as 3e6 or 3000000.0, which an integer field refuses.
+	loose := struct {
+		Physics
+		ChunkBytes float64 `json:"chunk_bytes"`
+	}{Reference(), float64(Reference().ChunkBytes)}
+	if err := json.Unmarshal(text, &loose); err != nil {
+		if wrong, ok := errors.AsType[*json.UnmarshalTypeError](err); ok && wrong.Field != "" {
+			return Physics{}, fmt.Errorf("%s must be a number, not a %s", wrong.Field, wrong.Value)
+		}
+		return Physics{}, fmt.Errorf("not a JSON object: %w", err)
+	}
+	if loose.ChunkBytes > maxChunkBytes || loose.ChunkBytes != float64(int64(loose.ChunkBytes)) {
+		return Physics{}, fmt.Errorf("chunk_bytes is %v, and must be a whole number up to %d", loose.ChunkBytes, maxChunkBytes)
+	}
+	loose.Physics.ChunkBytes = int64(loose.ChunkBytes)
+	return loose.Physics, loose.Validate()
+}

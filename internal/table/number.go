@@ -1,0 +1,87 @@
+package table
+
+import (
+	"math"
+	"strconv"
+	"strings"
+)
+
+// Float reads a number from least to most. Its decimal mark may be a point or a comma, but must be
+// the same throughout the table, so that a thousands separator is never taken for one.
+func (r *Row) Float(column int, least, most float64) float64 {
+	text := r.Text(column)
+	if at := indexMark(text); at >= 0 {
+		text = r.withDecimalPoint(column, text, at)
+	}
+	value, err := strconv.ParseFloat(text, 64)
+	switch {
+	case err != nil || math.IsNaN(value):
+		r.Fail(column, "is not a number")
+	case value < least:
+		r.Fail(column, "is less than %s", plain(least))
+	case value > most:
+		r.Fail(column, "is more than %s", plain(most))
+	default:
+		return value
+	}
+	return 0
+}
+
+// FloatOr is Float for a cell that may be empty or absent.
+func (r *Row) FloatOr(column int, least, most, otherwise float64) float64 {
+	if !r.Has(column) {
+		return otherwise
+	}
+	return r.Float(column, least, most)
+}
+
+// Int reads a whole number from least to most.
+func (r *Row) Int(column int, least, most int32) int32 {
+	if text := r.cell(column); looksGrouped(text, indexMark(text)) {
+		r.Fail(column, "is ambiguous: write whole numbers without a thousands separator")
+	}
+	value := r.Float(column, float64(least), float64(most))
+	if value != math.Trunc(value) {
+		r.Fail(column, "is not a whole number")
+	}
+	return int32(value)
+}
+
+// withDecimalPoint checks the mark at the given place in a number, and returns the number with a point there.
+func (r *Row) withDecimalPoint(column int, text string, at int) string {
+	mark := text[at]
+	switch {
+	case indexMark(text[at+1:]) >= 0:
+		r.Fail(column, "is not a number: write it without thousands separators")
+	case r.decimalMark != 0 && r.decimalMark != mark:
+		r.Fail(column, "has %q where earlier numbers have %q: use one decimal mark and no thousands separators", mark, r.decimalMark)
+	case r.decimalMark == 0 && mark == ',' && r.header.separator != ';' && looksGrouped(text, at):
+		r.Fail(column, "is ambiguous: use a decimal point and no thousands separators")
+	default:
+		r.decimalMark = mark
+	}
+	if mark == ',' {
+		return strings.Replace(text, ",", ".", 1)
+	}
+	return text
+}
+
+func indexMark(text string) int {
+	for i := range len(text) {
+		if text[i] == '.' || text[i] == ',' {
+			return i
+		}
+	}
+	return -1
+}
+
+// looksGrouped reports whether the mark at the given place could separate thousands.
+func looksGrouped(text string, at int) bool {
+	if at < 1 || len(text)-at != 4 {
+		return false
+	}
+	whole := strings.TrimLeft(text[:at], "+-")
+	return len(whole) >= 1 && len(whole) <= 3 && whole[0] != '0'
+}
+
+func plain(value float64) string { return strconv.FormatFloat(value, 'f', -1, 64) }
