@@ -1,0 +1,125 @@
+package score
+
+import (
+	"cmp"
+	"math"
+	"slices"
+)
+
+// Result holds the figures of one run. Shares are fractions of 1.
+type Result struct {
+	Shares
+	StartWaitP50S   float64 `json:"start_wait_p50_s"`
+	StartWaitP99S   float64 `json:"start_wait_p99_s"`
+	OriginLoad      float64 `json:"origin_load"`
+	CellularLoad    float64 `json:"cellular_load"`
+	Verdicts        int64   `json:"verdicts"`
+	VerdictP99Ms    float64 `json:"verdict_p99_ms"`
+	FillBytes       int64   `json:"fill_bytes"`
+	OriginFillBytes int64   `json:"origin_fill_bytes"`
+
+	// Control is left for the caller to fill in.
+	Control
+
+	// WorstViews is the 1% of views that stalled longest in the window, and WorstViewsStallS their
+	// mean stall. WorstDistrict is the one with the highest stall share.
+	WorstViews       Shares  `json:"worst_views"`
+	WorstViewsStallS float64 `json:"worst_views_stall_s"`
+	WorstDistrict    Group   `json:"worst_district"`
+
+	ByMinute     []Group `json:"by_minute"`      // named by the minute of the run, from 0
+	ByDistrict   []Group `json:"by_district"`    // where the vehicle was at the time
+	ByRouteKnown []Group `json:"by_route_known"` // "0", "1"
+	ByPopularity []Group `json:"by_popularity"`  // titles ranked by their views in the run
+	ByResumed    []Group `json:"by_resumed"`     // "from_start", "resumed"
+	ByDarkArea   []Group `json:"by_dark_area"`   // "outside", "crossing"
+}
+
+// Control holds the figures that come from the control plane and the checker. A time is nil where
+// the run had no such event, or never got that far.
+type Control struct {
+	RepairFirstS *float64 `json:"repair_first_s"`
+	RepairEarlyS *float64 `json:"repair_early_s"`
+	RepairFullS  *float64 `json:"repair_full_s"`
+	RolloutS     *float64 `json:"rollout_s"`
+	Violations   int      `json:"violations"`
+}
+
+// Shares are the main figures for some of a run's chunks and viewing time.
+type Shares struct {
+	ScoredChunks       int64   `json:"scored_chunks"`
+	LateShare          float64 `json:"late_share"`
+	PlacementMissShare float64 `json:"placement_miss_share"`
+	StallShare         float64 `json:"stall_share"`
+}
+
+// Group is one line of a breakdown.
+type Group struct {
+	Name string `json:"name"`
+	Shares
+}
+
+// Result works out the figures and writes the rows that are still buffered. Feeding must be over.
+func (s *Scorer) Result() *Result {
+	var bytes [kindCount]int64
+	r, verdicts := &Result{}, newVerdicts()
+	for _, shard := range s.shards {
+		shard.batch.flush()
+		for k, n := range shard.bytes {
+			bytes[k] += n
+		}
+		r.OriginFillBytes += shard.originFill
+		verdicts.Merge(shard.verdicts)
+	}
+	r.FillBytes = bytes[Fill]
+	r.Verdicts, r.VerdictP99Ms = verdicts.TotalCount(), float64(verdicts.ValueAtQuantile(99))/1000
+
+	b := s.breakDown()
+	dueBytes := float64(b.due) * float64(s.city.ChunkBytes)
+	r.OriginLoad = ratio(float64(bytes[Pull]+bytes[Cellular]), dueBytes)
+	r.CellularLoad = ratio(float64(bytes[Cellular]), dueBytes)
+	b.report(r)
+
+	waits := s.startWaits()
+	r.StartWaitP50S, r.StartWaitP99S = Quantile(waits, 0.5), Quantile(waits, 0.99)
+	return r
+}
+
+func (s *Scorer) window() span { return span{s.city.ScoreFromS, s.city.ScoreToS} }
+
+func (s *Scorer) startWaits() (waits []float64) {
+	for i := range s.players {
+		if p := &s.players[i]; s.window().has(p.view.Start) {
+			waits = append(waits, p.startWait)
+		}
+	}
+	return waits
+}
+
+// Quantile gives the least value that a share q of the values don't exceed, or 0 for no values. It
+// sorts them.
+func Quantile(values []float64, q float64) float64 {
+	if len(values) == 0 {
+		return 0
+	}
+	slices.Sort(values)
+	return values[max(int(math.Ceil(q*float64(len(values))))-1, 0)]
+}
+
+// worstViews sums the 1% of watched views that stalled longest.
+func worstViews(views []tally) (sum tally, count int) {
+	views = slices.DeleteFunc(views, func(t tally) bool { return t.stalled+t.played == 0 })
+	slices.SortStableFunc(views, func(a, b tally) int { return cmp.Compare(b.stalled, a.stalled) })
+	count = (len(views) + 99) / 100
+	for _, t := range views[:count] {
+		sum.add(t)
+	}
+	return sum, count
+}
+
+func ratio(part, whole float64) float64 {
+	if whole == 0 {
+		return 0
+	}
+	return part / whole
+}

@@ -1,0 +1,57 @@
+// Package score holds what a drill and a simulation have in common: the transfer log, the virtual
+// player, and the figures that are worked out from both.
+package score
+
+import "math"
+
+// Kind says which link a row's bytes crossed, and why.
+type Kind uint8
+
+// The kinds of row in the transfer log.
+const (
+	Placed   Kind = iota // radio, from a copy that the placement requires
+	Passed               // radio, from bytes that the access point pulled for viewers
+	Cellular             // origin to tablet
+	Pull                 // backhaul, for viewers: relayed or staged
+	Fill                 // backhaul, for a placement
+	Kept                 // still on the tablet from a radio transfer under an earlier view
+	Holds                // an audited access point offered a placed copy from Start to End
+	kindCount
+)
+
+var kindNames = [kindCount]string{"placed", "passed", "cellular", "pull", "fill", "kept", "holds"}
+
+// String gives the kind's name in the log.
+func (k Kind) String() string { return kindNames[k] }
+
+// Origin is the From of a pull or fill that no access point sent.
+const Origin int32 = -1
+
+// MaxRowSeconds is the longest transfer that one row may describe.
+const MaxRowSeconds = 10
+
+// Audited reports whether the log must carry Holds rows for an access point.
+func Audited(ap int32) bool { return ap%100 == 0 }
+
+// Row is one line of the transfer log. AP, View, Title and From are indexes into the scenario.
+// Fields that the row's kind leaves empty are ignored, so only a pull or fill has to set From.
+type Row struct {
+	Kind       Kind
+	AP         int32
+	View       int32
+	Title      int32
+	Chunk      int32 // counts from the title's start
+	From       int32
+	Start, End float64 // of the first and last byte at the receiver
+	Bytes      int64
+}
+
+func (k Kind) hasAP() bool   { return k != Cellular && k != Kept }
+func (k Kind) hasView() bool { return k == Cellular || k.overWiFi() }
+func (k Kind) hasFrom() bool { return k == Pull || k == Fill }
+
+func (k Kind) overWiFi() bool { return k == Placed || k == Passed || k == Kept }
+
+// millis rounds a time as the log does. Scores use the rounded time too, so that they can be
+// worked out again from the log.
+func millis(seconds float64) int64 { return int64(math.Floor(seconds*1000 + 0.5)) }

@@ -1,0 +1,123 @@
+package score
+
+import (
+	"sync"
+
+	"github.com/HdrHistogram/hdrhistogram-go"
+
+	"velmora.example/roadside.git/internal/scenario"
+)
+
+// Verdict times are kept in microseconds, to three figures.
+const longestVerdictMicros = 3600e6
+
+// arrival counts the bytes of one chunk that came over Wi-Fi by its nominal deadline.
+type arrival struct{ placed, wifi float32 }
+
+// Scorer scores one run. Goroutines feed it through a Shard each, and through the views' Players.
+// Nothing on those paths takes a lock, so one view must be fed by one goroutine at a time.
+type Scorer struct {
+	// Outages are the events that say which views cross a dark area. They start as the run's own.
+	// A run without a power cut can be given those of one with it, to compare the same views.
+	Outages []scenario.Event
+
+	city    *scenario.City
+	live    *scenario.Live
+	log     *Log
+	players []Player
+	onTime  [][]arrival
+
+	mu     sync.Mutex
+	shards []*Shard
+}
+
+// New returns a scorer for a run that also writes every row to log, unless that is nil.
+func New(city *scenario.City, live *scenario.Live, log *Log) *Scorer {
+	s := &Scorer{
+		Outages: live.Events, city: city, live: live, log: log,
+		players: make([]Player, len(live.Views)), onTime: make([][]arrival, len(live.Views)),
+	}
+	latest := make([]*Player, len(live.Vehicles))
+	for i := range live.Views {
+		v := &live.Views[i]
+		s.players[i], s.onTime[i] = newPlayer(&city.Physics, v), make([]arrival, v.Chunks)
+		if before := latest[v.Vehicle]; before != nil {
+			before.cut = v.Start
+		}
+		latest[v.Vehicle] = &s.players[i]
+	}
+	return s
+}
+
+// Player gives the player of a view. Stalls and start waits are read from it.
+func (s *Scorer) Player(view int32) *Player { return &s.players[view] }
+
+func (s *Scorer) deadline(v *scenario.View, n int32) float64 {
+	return v.Start + s.city.StartupS + float64(n)*s.city.ChunkS
+}
+
+// Shard takes rows and verdict times from one goroutine at a time.
+type Shard struct {
+	scorer     *Scorer
+	batch      batch
+	bytes      [kindCount]int64
+	originFill int64
+	verdicts   *hdrhistogram.Histogram
+}
+
+// Shard returns a new shard. It holds up to a few MB, so keep one for each worker, not each view.
+func (s *Scorer) Shard() *Shard {
+	shard := &Shard{scorer: s, batch: batch{log: s.log}, verdicts: newVerdicts()}
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.shards = append(s.shards, shard)
+	return shard
+}
+
+func newVerdicts() *hdrhistogram.Histogram { return hdrhistogram.New(1, longestVerdictMicros, 3) }
+
+// Add scores a row and writes it to the log. A transfer longer than MaxRowSeconds is written as
+// several rows at an even rate, which are scored as the log has them.
+func (s *Shard) Add(r Row) {
+	for r.Kind != Holds && r.End-r.Start > MaxRowSeconds {
+		part := r
+		part.End = r.Start + MaxRowSeconds
+		part.Bytes = int64(float64(r.Bytes) * MaxRowSeconds / (r.End - r.Start))
+		s.add(&part)
+		r.Start, r.Bytes = part.End, r.Bytes-part.Bytes
+	}
+	s.add(&r)
+}
+
+func (s *Shard) add(r *Row) {
+	s.bytes[r.Kind] += r.Bytes
+	if r.Kind == Fill && r.From == Origin {
+		s.originFill += r.Bytes
+	}
+	if r.Kind.overWiFi() {
+		s.scorer.credit(r)
+	}
+	if s.batch.log != nil {
+		s.batch.add(r)
+	}
+}
+
+// Verdict records the seconds from a tablet's request until it knew that the access point would
+// not deliver in time.
+func (s *Shard) Verdict(seconds float64) {
+	// The value is clamped to the histogram's range, so recording can't fail.
+	_ = s.verdicts.RecordValue(int64(min(max(seconds*1e6, 0), longestVerdictMicros)))
+}
+
+func (s *Scorer) credit(r *Row) {
+	v := &s.live.Views[r.View]
+	n := r.Chunk - v.First
+	if r.Title != v.Title || n < 0 || n >= v.Chunks || float64(millis(r.End))/1000 > s.deadline(v, n)+1e-3 {
+		return
+	}
+	a := &s.onTime[r.View][n]
+	a.wifi += float32(r.Bytes)
+	if r.Kind == Placed {
+		a.placed += float32(r.Bytes)
+	}
+}
