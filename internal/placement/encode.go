@@ -1,0 +1,253 @@
+package placement
+
+import (
+	"bytes"
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"math"
+
+	"github.com/fxamacker/cbor/v2"
+
+	"velmora.example/roadside.git/internal/chunk"
+)
+
+// Each format begins with three letters and a byte for its version.
+const (
+	tableFormat     = "RST"
+	shareFormat     = "RSS"
+	placementFormat = "RSP"
+	version         = 1
+)
+
+var errDamaged = errors.New("damaged")
+
+func header(format string) []byte { return append([]byte(format), version) }
+
+func body(data []byte, format string) ([]byte, error) {
+	rest, ok := bytes.CutPrefix(data, []byte(format))
+	switch {
+	case !ok || len(rest) == 0:
+		return nil, errors.New("not in this format")
+	case rest[0] != version:
+		return nil, fmt.Errorf("format version %d, but this program reads version %d", rest[0], version)
+	}
+	return rest[1:], nil
+}
+
+func marshal(format string, v any) []byte {
+	b, err := cbor.Marshal(v)
+	if err != nil {
+		panic(err) // The stored types are all plain data.
+	}
+	return append(header(format), b...)
+}
+
+func unmarshal(data []byte, format string, v any) error {
+	b, err := body(data, format)
+	if err != nil {
+		return err
+	}
+	mode, err := cbor.DecOptions{MaxArrayElements: 1 << 22}.DecMode()
+	if err != nil {
+		return err
+	}
+	return mode.Unmarshal(b, v)
+}
+
+type storedTable struct {
+	_       struct{} `cbor:",toarray"`
+	Layers  [][]Band
+	Entries []Entry
+}
+
+// Encode gives the table's stored form, whose SHA-256 is its digest.
+func (t *Table) Encode() []byte {
+	return marshal(tableFormat, storedTable{Layers: t.layers, Entries: t.entries})
+}
+
+// DecodeTable reads what Table.Encode wrote.
+func DecodeTable(data []byte) (t *Table, err error) {
+	var stored storedTable
+	if err = unmarshal(data, tableFormat, &stored); err == nil {
+		t, err = NewTable(stored.Layers, stored.Entries)
+	}
+	if err != nil {
+		return nil, fmt.Errorf("track table: %w", err)
+	}
+	return t, nil
+}
+
+// Encode gives the share's stored form, whose SHA-256 is its digest. It names the table by digest.
+// Lanes, tracks and chunks are stored as the steps between them.
+func (s *Share) Encode() []byte {
+	b := append(make([]byte, 0, 48+2*len(s.cuts)), header(shareFormat)...)
+	b = binary.AppendUvarint(append(b, s.table.digest[:]...), uint64(len(s.cuts)))
+	lane := int32(-1)
+	for _, c := range s.cuts {
+		b = append(binary.AppendUvarint(b, uint64(c.Lane()-lane-1)), c.Level())
+		lane = c.Lane()
+	}
+	slot, index := int32(-1), int32(0)
+	for _, gap := range s.gaps {
+		if next := s.table.slots[gap.Track]; next != slot {
+			b = binary.AppendUvarint(b, uint64(next-slot-1)<<1|1)
+			slot, index = next, WholeTrack-1
+		}
+		b = binary.AppendUvarint(b, uint64(gap.Index-index-1)<<1)
+		index = gap.Index
+	}
+	return b
+}
+
+// TableOf gives the digest of the table that DecodeShare needs for an encoded share.
+func TableOf(share []byte) (Digest, error) {
+	b, err := body(share, shareFormat)
+	if err == nil && len(b) < len(Digest{}) {
+		err = errDamaged
+	}
+	if err != nil {
+		return Digest{}, fmt.Errorf("share: %w", err)
+	}
+	return Digest(b), nil
+}
+
+// DecodeShare reads what Share.Encode wrote.
+func DecodeShare(data []byte, table *Table) (*Share, error) {
+	digest, err := TableOf(data)
+	if err != nil {
+		return nil, err
+	}
+	if table == nil || digest != table.digest {
+		return nil, fmt.Errorf("share: needs track table %s", digest)
+	}
+	r := bytes.NewReader(data[len(header(shareFormat))+len(digest):])
+	cuts, ok := readCuts(r, table)
+	if ok {
+		var gaps []chunk.ID
+		if gaps, ok = readGaps(r, table); ok {
+			return NewShare(table, cuts, gaps), nil
+		}
+	}
+	return nil, fmt.Errorf("share: %w", errDamaged)
+}
+
+// step reads a number that is small enough to add to another.
+func step(r *bytes.Reader) (int32, bool) {
+	n, err := binary.ReadUvarint(r)
+	return int32(n), err == nil && n < math.MaxInt32/2
+}
+
+func readCuts(r *bytes.Reader, table *Table) ([]Cut, bool) {
+	n, ok := step(r)
+	if !ok || int(n) > r.Len() {
+		return nil, false
+	}
+	cuts, lane := make([]Cut, n), int32(-1)
+	for i := range cuts {
+		skip, ok := step(r)
+		level, err := r.ReadByte()
+		if lane += skip + 1; !ok || err != nil || level == 0 || lane >= table.Lanes() {
+			return nil, false
+		}
+		cuts[i] = NewCut(lane, level)
+	}
+	return cuts, true
+}
+
+func readGaps(r *bytes.Reader, table *Table) (gaps []chunk.ID, ok bool) {
+	slot, index := int32(-1), int32(0)
+	for r.Len() > 0 {
+		n, ok := step(r)
+		if n&1 == 1 {
+			slot, index = slot+n>>1+1, WholeTrack-1
+		} else {
+			index += n>>1 + 1
+		}
+		if !ok || slot < 0 || int(slot) >= len(table.entries) || index >= maxChunks {
+			return nil, false
+		}
+		if n&1 == 0 {
+			gaps = append(gaps, chunk.ID{Track: table.entries[slot].Track, Index: index})
+		}
+	}
+	return gaps, true
+}
+
+type storedPlacement struct {
+	_            struct{} `cbor:",toarray"`
+	Number, Base Number
+	Tables       [][]byte // the placement's own first
+	APs          []storedAP
+}
+
+type storedAP struct {
+	_           struct{} `cbor:",toarray"`
+	Share       []byte
+	Unconfirmed bool
+	Planned     []byte // empty where it is the same as Share
+}
+
+// Encode gives the placement's stored form. Its SHA-256 is the digest that a Record holds.
+func (p *Placement) Encode() []byte {
+	stored := storedPlacement{Number: p.Number, Base: p.Base, Tables: [][]byte{p.Table.Encode()}}
+	seen := map[Digest]bool{p.Table.digest: true}
+	for ap, s := range p.Shares {
+		if !seen[s.table.digest] {
+			seen[s.table.digest], stored.Tables = true, append(stored.Tables, s.table.Encode())
+		}
+		a := storedAP{Share: s.Encode(), Unconfirmed: p.Unconfirmed[ap]}
+		if p.Planned[ap].digest != s.digest {
+			a.Planned = p.Planned[ap].Encode()
+		}
+		stored.APs = append(stored.APs, a)
+	}
+	return marshal(placementFormat, stored)
+}
+
+// Decode reads what Placement.Encode wrote.
+func Decode(data []byte) (*Placement, error) {
+	var stored storedPlacement
+	if err := unmarshal(data, placementFormat, &stored); err != nil {
+		return nil, fmt.Errorf("placement: %w", err)
+	}
+	if len(stored.Tables) == 0 {
+		return nil, errors.New("placement: has no track table")
+	}
+	p, tables := &Placement{Number: stored.Number, Base: stored.Base}, map[Digest]*Table{}
+	for _, b := range stored.Tables {
+		t, err := DecodeTable(b)
+		if err != nil {
+			return nil, fmt.Errorf("placement: %w", err)
+		}
+		if tables[t.digest] = t; p.Table == nil {
+			p.Table = t
+		}
+	}
+	for ap, a := range stored.APs {
+		if err := p.add(a, tables); err != nil {
+			return nil, fmt.Errorf("placement: access point %d: %w", ap, err)
+		}
+	}
+	return p, nil
+}
+
+func (p *Placement) add(a storedAP, tables map[Digest]*Table) error {
+	digest, err := TableOf(a.Share)
+	if err != nil {
+		return err
+	}
+	share, err := DecodeShare(a.Share, tables[digest])
+	planned := share
+	if err == nil && len(a.Planned) > 0 {
+		planned, err = DecodeShare(a.Planned, p.Table)
+	}
+	if err != nil {
+		return err
+	}
+	if planned.table.digest != p.Table.digest || !a.Unconfirmed && digest != p.Table.digest {
+		return errors.New("share is on another track table")
+	}
+	p.Shares, p.Unconfirmed, p.Planned = append(p.Shares, share), append(p.Unconfirmed, a.Unconfirmed), append(p.Planned, planned)
+	return nil
+}

@@ -1,0 +1,83 @@
+package placement
+
+import (
+	"slices"
+
+	"velmora.example/roadside.git/internal/chunk"
+)
+
+// Index looks a placement up by chunk. It takes about five bytes for each cut of each share.
+type Index struct {
+	p                 *Placement
+	required, planned []ranking
+	reachable         int
+}
+
+// ranking lists the access points that hold a part of one lane, lowest cut-off first.
+type ranking struct {
+	aps     []int32
+	cutOffs []Level
+}
+
+func (r ranking) holding(level Level) []int32 {
+	n, _ := slices.BinarySearchFunc(r.cutOffs, int(level)+1, func(c Level, above int) int { return int(c) - above })
+	return r.aps[:n]
+}
+
+func rank(lanes int32, shares []*Share, skip []bool) []ranking {
+	keys := make([][]uint64, lanes)
+	for ap, s := range shares {
+		if skip == nil || !skip[ap] {
+			for _, c := range s.cuts {
+				keys[c.Lane()] = append(keys[c.Lane()], uint64(c.Level())<<32|uint64(ap))
+			}
+		}
+	}
+	rankings := make([]ranking, lanes)
+	for lane, k := range keys {
+		slices.Sort(k)
+		r := ranking{make([]int32, len(k)), make([]Level, len(k))}
+		for i, key := range k {
+			r.aps[i], r.cutOffs[i] = int32(key), Level(key>>32)
+		}
+		rankings[lane], keys[lane] = r, nil
+	}
+	return rankings
+}
+
+// Index builds the placement's index, which is safe for concurrent use.
+func (p *Placement) Index() *Index {
+	x := &Index{p: p, required: rank(p.Table.Lanes(), p.Shares, p.Unconfirmed)}
+	for _, unconfirmed := range p.Unconfirmed {
+		if !unconfirmed {
+			x.reachable++
+		}
+	}
+	x.planned = x.required
+	if x.reachable < len(p.Shares) || !slices.Equal(p.Shares, p.Planned) {
+		x.planned = rank(p.Table.Lanes(), p.Planned, nil)
+	}
+	return x
+}
+
+// Holders appends to into the access points that are required to hold a chunk.
+func (x *Index) Holders(id chunk.ID, into []int32) []int32 {
+	if lane, level := x.p.Table.Locate(id); level > 0 {
+		for _, ap := range x.required[lane].holding(level) {
+			if s := x.p.Shares[ap]; len(s.gaps) == 0 || !s.inGap(id) {
+				into = append(into, ap)
+			}
+		}
+	}
+	return into
+}
+
+// Target gives a chunk's target copy count: what the last plan that was not a repair gave it, but
+// no more than there are confirmed access points.
+func (x *Index) Target(id chunk.ID) int {
+	lane, level := x.p.Table.Locate(id)
+	if level == 0 {
+		return 0
+	}
+	return min(len(x.planned[lane].holding(level)), x.reachable)
+}

@@ -1,0 +1,190 @@
+package placement
+
+import (
+	"crypto/sha256"
+	"errors"
+	"fmt"
+	"slices"
+
+	"velmora.example/roadside.git/internal/chunk"
+)
+
+// Limits of a table.
+const (
+	maxLanes  = 1 << 20
+	maxChunks = 1 << 22 // in one track
+)
+
+// Level is a chunk's value for each of its bytes, rounded on a logarithmic scale. No access point
+// holds a chunk of level 0.
+type Level = uint8
+
+// Band is a range of playing positions of similar slack. It reaches to the next band's From.
+type Band struct {
+	_     struct{} `cbor:",toarray"`
+	From  float32  // seconds from the start of a track
+	Lanes int32
+}
+
+// Span is the part of a track that lies in one band: the chunks from the last span's End to this one's.
+type Span struct {
+	_     struct{} `cbor:",toarray"`
+	End   int32
+	Level Level
+}
+
+// Entry is one track of a table.
+type Entry struct {
+	_     struct{} `cbor:",toarray"`
+	Track chunk.TrackID
+	// Title is the same for all tracks of one title version.
+	Title uint64
+	// Bytes is the size of the mean chunk.
+	Bytes int64
+	// Layer names the plan that places the track, and Spans has an entry for each of its bands
+	// that the track reaches. A track that a chain has yet to bring in has none.
+	Layer uint8
+	Spans []Span
+	// Next holds the track's spans in layer 1, while a chain has yet to move it there.
+	Next []Span
+}
+
+// Count gives the number of chunks that the entry places.
+func (e *Entry) Count() int32 {
+	if len(e.Spans) == 0 {
+		return 0
+	}
+	return e.Spans[len(e.Spans)-1].End
+}
+
+// Table gives every chunk its lane and level. It has one layer of bands, or two in the middle of a
+// chain: the old plan's and the new one's. Lanes are numbered through all bands of all layers.
+type Table struct {
+	layers  [][]Band
+	entries []Entry
+
+	firstLane [][]int32 // for each layer and band, and one more for the layer's end
+	slots     map[chunk.TrackID]int32
+	digest    Digest
+	empty     *Share
+}
+
+// NewTable checks and takes over its arguments. The entries must be in rising order of Track.
+func NewTable(layers [][]Band, entries []Entry) (*Table, error) {
+	if len(layers) < 1 || len(layers) > 2 {
+		return nil, fmt.Errorf("a table has one or two layers, not %d", len(layers))
+	}
+	t := &Table{layers: layers, entries: entries, slots: make(map[chunk.TrackID]int32, len(entries))}
+	lanes := int32(0)
+	for _, bands := range layers {
+		first := []int32{lanes}
+		for i, b := range bands {
+			if b.Lanes < 1 || b.Lanes > maxLanes-lanes || !(b.From >= 0) || i > 0 && b.From <= bands[i-1].From {
+				return nil, fmt.Errorf("band %d is out of order or has a bad number of lanes", i)
+			}
+			lanes += b.Lanes
+			first = append(first, lanes)
+		}
+		t.firstLane = append(t.firstLane, first)
+	}
+	for i := range entries {
+		if err := t.check(i); err != nil {
+			return nil, fmt.Errorf("track %d: %w", entries[i].Track, err)
+		}
+		t.slots[entries[i].Track] = int32(i)
+	}
+	t.digest = sha256.Sum256(t.Encode())
+	t.empty = NewShare(t, nil, nil)
+	return t, nil
+}
+
+func (t *Table) check(slot int) error {
+	e := &t.entries[slot]
+	switch {
+	case slot > 0 && t.entries[slot-1].Track >= e.Track:
+		return errors.New("out of order or listed twice")
+	case int(e.Layer) >= len(t.layers) || len(e.Spans) > len(t.layers[e.Layer]):
+		return errors.New("names a layer or band that the table lacks")
+	case len(e.Next) > 0 && (len(t.layers) < 2 || e.Layer != 0 || len(e.Next) > len(t.layers[1])):
+		return errors.New("has no layer to move to")
+	case e.Bytes < 0 || e.Bytes > 1<<32:
+		return errors.New("has a bad chunk size")
+	}
+	for _, spans := range [][]Span{e.Spans, e.Next} {
+		from := int32(0)
+		for _, s := range spans {
+			if s.End < from || s.End > maxChunks {
+				return errors.New("has spans that are out of order or too long")
+			}
+			from = s.End
+		}
+	}
+	return nil
+}
+
+// Digest names the table.
+func (t *Table) Digest() Digest { return t.digest }
+
+// Layers gives the bands of each layer. The caller must not change them.
+func (t *Table) Layers() [][]Band { return t.layers }
+
+// Entries gives the tracks in rising order. The caller must not change them.
+func (t *Table) Entries() []Entry { return t.entries }
+
+// Entry gives a track's entry, or nil.
+func (t *Table) Entry(track chunk.TrackID) *Entry {
+	slot, ok := t.slots[track]
+	if !ok {
+		return nil
+	}
+	return &t.entries[slot]
+}
+
+// InChain reports whether the table belongs to a link of a chain that has more to come.
+func (t *Table) InChain() bool { return len(t.layers) > 1 }
+
+// Empty gives the share that holds nothing.
+func (t *Table) Empty() *Share { return t.empty }
+
+// Lanes counts the lanes of all layers.
+func (t *Table) Lanes() int32 { return t.FirstLane(len(t.layers)-1, len(t.layers[len(t.layers)-1])) }
+
+// FirstLane gives the number of a band's first lane. One band past the last gives the layer's end.
+func (t *Table) FirstLane(layer, band int) int32 { return t.firstLane[layer][band] }
+
+// turn gives the lane, counted within the band, of a track's first chunk there. The following
+// chunks take the following lanes in a ring, which spreads a title over many access points.
+func turn(track chunk.TrackID, band int, lanes int32) int32 {
+	h := (uint64(track) + uint64(band+1)*0x9e3779b97f4a7c15) * 0xbf58476d1ce4e5b9
+	h = (h ^ h>>29) * 0x94d049bb133111eb
+	return int32((h >> 32) * uint64(lanes) >> 32)
+}
+
+// Locate gives a chunk's lane and level. The level is 0 if the table does not place the chunk.
+func (t *Table) Locate(id chunk.ID) (lane int32, level Level) {
+	e := t.Entry(id.Track)
+	if e == nil || id.Index < 0 || id.Index >= e.Count() {
+		return 0, 0
+	}
+	band, _ := slices.BinarySearchFunc(e.Spans, id.Index+1, func(s Span, end int32) int { return int(s.End - end) })
+	from := int32(0)
+	if band > 0 {
+		from = e.Spans[band-1].End
+	}
+	lanes := t.layers[e.Layer][band].Lanes
+	return t.firstLane[e.Layer][band] + (turn(e.Track, band, lanes)+id.Index-from)%lanes, e.Spans[band].Level
+}
+
+// Walk calls visit for each chunk of an entry, in order, with what Locate would give.
+func (t *Table) Walk(e *Entry, visit func(index, lane int32, level Level)) {
+	index := int32(0)
+	for band, s := range e.Spans {
+		first, lanes := t.firstLane[e.Layer][band], t.layers[e.Layer][band].Lanes
+		for at := turn(e.Track, band, lanes); index < s.End; index++ {
+			visit(index, first+at, s.Level)
+			if at++; at == lanes {
+				at = 0
+			}
+		}
+	}
+}
