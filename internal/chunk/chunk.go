@@ -1,7 +1,10 @@
 // Package chunk names the pieces that titles are cut into. It knows sizes and times, not bytes.
 package chunk
 
-import "sort"
+import (
+	"math"
+	"sort"
+)
 
 // TrackID names one track (an HLS media playlist) of one title version. The origin never gives
 // the same number to other bytes, not even after a restore from backup.
@@ -45,5 +48,8 @@ func (t *Track) Start(i int32) float64 {
 
 // Before counts the chunks that start before the given playing time.
 func (t *Track) Before(seconds float64) int32 {
+	if len(t.Starts) == 0 && t.Seconds > 0 {
+		return int32(min(max(math.Ceil(seconds/t.Seconds), 0), float64(t.Count)))
+	}
 	return int32(sort.Search(int(t.Count), func(i int) bool { return t.Start(int32(i)) >= seconds }))
 }

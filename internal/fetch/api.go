@@ -1,0 +1,94 @@
+// Package fetch makes a tablet's choices: which chunk to ask for, where, and when to fall back.
+//
+// A View plays one track. It has no I/O and no clock. Its caller reports each event, then calls
+// Step and carries out the Orders. The views of one tablet share a Trip. Neither is safe for
+// concurrent use.
+package fetch
+
+import (
+	"velmora.example/roadside.git/internal/chunk"
+	"velmora.example/roadside.git/internal/flow"
+	"velmora.example/roadside.git/internal/serve"
+)
+
+// Policy names a way of fetching.
+type Policy string
+
+// Full is the product. The others are what it is compared with.
+const (
+	// Full reads ahead out of order by worth, relays early and stages.
+	Full Policy = "full"
+	// Lookahead takes any later chunk that it meets, and falls back shortly before a deadline.
+	Lookahead Policy = "lookahead"
+	// Player fetches in order, a minute ahead.
+	Player Policy = "player"
+)
+
+// Config describes a tablet, in bytes, bytes a second and seconds.
+type Config struct {
+	Policy Policy
+	// Room is the most that this view may hold.
+	Room int64
+	// Startup is the time from the start of a view until its first chunk is due.
+	Startup float64
+	// LinkRate is the radio's rate to one tablet. CellularRate is 0 for a tablet without cellular.
+	LinkRate, CellularRate float64
+	// RadioRate is an access point's rate to all its tablets, and Join the time to join one.
+	RadioRate, Join float64
+	// Seed makes the route guesses repeatable.
+	Seed uint64
+}
+
+// Map says which chunks of a track a placement puts on an access point.
+type Map interface {
+	Held(ap int32, track *chunk.Track, into chunk.Set)
+}
+
+// Forecast is what a tablet has downloaded about the city. Any part may be stale or missing.
+// Placement must be comparable, as a pointer is.
+type Forecast struct {
+	Placement Map
+	Flow      *flow.Model
+	Bulletin  flow.Bulletin
+}
+
+// A GetID names one Get within its view.
+type GetID uint32
+
+// A Get asks for a chunk from Request.From to its end. The caller has the bytes before that
+// offset from earlier gets: it keeps what a radio get received until the chunk is whole or dropped.
+// A radio get and a cellular get of one chunk may run side by side, and the first to end wins.
+type Get struct {
+	ID GetID
+	// Cellular sends it to the origin, and not to the access point in range.
+	Cellular bool
+	Request  serve.Request
+}
+
+// Outcome is how a Get ended.
+type Outcome uint8
+
+// The ways in which a Get ends, other than by a refusal.
+const (
+	// Whole means that the chunk is complete and matches its hash.
+	Whole Outcome = iota
+	// Cut means that the transfer was cancelled or failed. The bytes so far are kept.
+	Cut
+	// Corrupt means that the pieces failed the hash. The caller has thrown all of them away.
+	Corrupt
+)
+
+// Orders is what the caller must do after a Step. It reports the end of every Get, also of a
+// cancelled one, with Answered (for a refusal) or Ended.
+type Orders struct {
+	// Look, if not nil, goes to the access point in range. The answer goes to Offered.
+	Look    *serve.Look
+	Gets    []Get
+	Cancels []GetID
+	// Stagings go through the access point in range. An answer goes to Staged, and may be lost.
+	Stagings []serve.Staging
+	// Drops are chunks, whole or in part, to delete.
+	Drops []int32
+	// Wake is the latest time for the next Step. It may be +Inf.
+	Wake float64
+}

@@ -1,0 +1,167 @@
+package fetch
+
+import (
+	"velmora.example/roadside.git/internal/chunk"
+	"velmora.example/roadside.git/internal/serve"
+)
+
+// contact is the view's dealings with the access point in range.
+type contact struct {
+	number  int // the trip's count of contacts when this one began
+	looked  float64
+	offer   serve.Offer
+	offered bool
+	// refused are the chunks not to ask for again before the next plan.
+	refused chunk.Set
+	// After a refusal for load, nothing is taken or relayed until these times.
+	takeAfter, relayAfter float64
+	// distrusted is set once the access point has sent a whole chunk that failed its hash.
+	distrusted bool
+
+	planned, leave float64
+	takes, relays  choices
+}
+
+const (
+	// Requests kept open at once, so that the links never wait for a round trip.
+	openTakes, openRelays = 2, 2
+	replanEvery           = 6
+	lookAgainAfter        = 30
+	refusalPause          = 0.5
+)
+
+// Offered reports the answer to a Look. The view keeps the offer's sets, and may change them.
+func (v *View) Offered(now float64, offer serve.Offer) {
+	if c := &v.contact; c.number == v.trip.contacts {
+		c.offer, c.offered, c.planned = offer, true, now-replanEvery
+	}
+}
+
+func (c *contact) has(i int32) bool { return c.offer.Placed.Has(i) || c.offer.Spare.Has(i) }
+
+// promising reports whether the radio may yet bring the chunk soon.
+func (c *contact) promising(v *View, i int32) bool {
+	return v.trip.inRange && (!c.offered || v.asked.Has(i))
+}
+
+func (c *contact) refuse(now float64, g get, verdict serve.Verdict) {
+	switch verdict {
+	case serve.NotHeld:
+		c.offer.Placed.Remove(g.index)
+		c.offer.Spare.Remove(g.index)
+	case serve.NoBackhaul, serve.NoRoom:
+		c.relayAfter = now + replanEvery
+	case serve.OverQuota:
+		c.takeAfter, c.relayAfter = now+refusalPause, now+refusalPause
+	default:
+	}
+	c.refused.Add(g.index)
+}
+
+func (c *contact) ended(_ float64, g get, _ int64, outcome Outcome) {
+	if outcome == Corrupt && g.from == 0 {
+		c.distrusted = true
+	}
+}
+
+func (v *View) stepRadio(now float64, f Forecast) {
+	c := &v.contact
+	if c.number != v.trip.contacts {
+		*c = contact{number: v.trip.contacts, looked: now - lookAgainAfter, refused: c.refused, takes: c.takes[:0], relays: c.relays[:0]}
+	}
+	if !v.trip.inRange || c.distrusted || v.missing(v.next) == v.track.Count {
+		return
+	}
+	v.trip.time(f.Flow)
+	if now >= c.looked+lookAgainAfter {
+		look := &serve.Look{Track: v.track.ID}
+		if !c.offered {
+			look.Stay = float32(v.trip.entered + v.stay(f) - now)
+			look.Pace = float32(v.trip.lately / v.trip.pace)
+		}
+		c.looked, v.pending.Look = now, look
+	}
+	if !c.offered {
+		v.wakeBy(now, c.looked+lookAgainAfter)
+		return
+	}
+	if now >= c.planned+v.replanEvery() {
+		c.planned, c.leave = now, v.trip.entered+v.stay(f)
+		c.takes, c.relays = c.takes[:0], c.relays[:0]
+		clear(c.refused)
+		if v.cfg.Policy == Full {
+			v.planByWorth(now, f)
+		} else {
+			v.planInOrder(now)
+		}
+	}
+	v.wakeBy(now, c.planned+v.replanEvery())
+	v.request(now)
+}
+
+func (v *View) replanEvery() float64 {
+	if v.cfg.Policy == Full {
+		return replanEvery
+	}
+	return 2
+}
+
+// stay is how long the whole of this contact is likely to last, after joining.
+func (v *View) stay(f Forecast) float64 {
+	t, to := v.trip, int32(-1)
+	if len(t.route) > 0 {
+		to = t.route[0]
+	}
+	return float64(f.Flow.Pass(t.from, t.ap, to).Stay)*t.lately - v.cfg.Join
+}
+
+// request keeps the best of the planned takes and relays open.
+func (v *View) request(now float64) {
+	c := &v.contact
+	takes, relays := 0, 0
+	for _, g := range v.gets {
+		switch {
+		case g.cellular:
+		case g.relay:
+			relays++
+		default:
+			takes++
+		}
+	}
+	for ; takes < openTakes && now >= c.takeAfter && v.requestBest(now, &c.takes, false); takes++ {
+	}
+	for ; relays < openRelays && now >= c.relayAfter && v.requestBest(now, &c.relays, true); relays++ {
+	}
+}
+
+// requestBest asks for the best choice that is still open, and reports whether there was one.
+func (v *View) requestBest(now float64, from *choices, relay bool) bool {
+	c := &v.contact
+	for len(*from) > 0 {
+		best := from.pop()
+		i := best.index
+		if i < v.next || v.have.Has(i) || v.asked.Has(i) || c.refused.Has(i) || !v.makeRoom(i) {
+			continue
+		}
+		v.order(get{index: i, relay: relay}, serve.Request{
+			Within: float32(v.within(now, i, relay)), Stay: float32(c.leave - now), Worth: best.worth,
+		})
+		return true
+	}
+	return false
+}
+
+// within gives a request's deadline: the chunk's own while that can be met, and then the player's.
+// A player that waits anyway takes the chunk as soon as it can be had.
+func (v *View) within(now float64, i int32, relay bool) float64 {
+	least := float64(v.track.Size(i)-v.piece(i)) / v.cfg.LinkRate
+	if rate := float64(v.contact.offer.Load.BackhaulRate); relay && rate > 0 {
+		least += float64(v.track.Size(i)) / rate
+	}
+	for _, deadline := range []float64{v.nominal(i), v.due(i)} {
+		if deadline-now > least {
+			return deadline - now
+		}
+	}
+	return 2*least + v.track.Seconds
+}

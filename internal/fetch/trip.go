@@ -1,0 +1,69 @@
+package fetch
+
+import "velmora.example/roadside.git/internal/flow"
+
+// Trip is what a tablet knows of its own journey. It outlives views.
+type Trip struct {
+	// The last three access points entered, latest first, and when the first two were.
+	ap, from, before     int32
+	entered, fromEntered float64
+	inRange              bool
+	contacts             int // changes with every Enter and Leave
+	entries              int
+
+	route []int32
+
+	// pace is this vehicle's usual time over the model's, and lately the same for its last hops.
+	pace, lately float64
+	timed        int // the entry whose hop they include
+}
+
+// NewTrip returns a trip that has met no access point.
+func NewTrip() *Trip {
+	return &Trip{ap: flow.None, from: flow.None, before: flow.None, pace: 1, lately: 1}
+}
+
+// Enter reports that the tablet has joined an access point. If the caller learns which one only
+// from the answer to a Look, it passes flow.None here and calls Identify then.
+func (t *Trip) Enter(now float64, ap int32) {
+	t.before, t.from, t.fromEntered = t.from, t.ap, t.entered
+	t.entered, t.inRange = now, true
+	t.contacts++
+	t.entries++
+	t.Identify(ap)
+}
+
+// Identify names the access point in range.
+func (t *Trip) Identify(ap int32) {
+	t.ap = ap
+	const mostSkipped = 8
+	for i, next := range t.route[:min(len(t.route), mostSkipped)] {
+		if next == ap {
+			t.route = t.route[i+1:]
+			break
+		}
+	}
+}
+
+// Leave reports that the access point is out of range, or has gone silent. The caller then ends
+// its radio gets as Cut.
+func (t *Trip) Leave() {
+	t.inRange = false
+	t.contacts++
+}
+
+// SetRoute gives the access points ahead, in order, or nil if they are not known. The trip keeps
+// the slice, and moves along it by itself.
+func (t *Trip) SetRoute(ahead []int32) { t.route = ahead }
+
+// time compares the last hop with the model, once.
+func (t *Trip) time(model *flow.Model) {
+	if t.timed == t.entries || t.from == flow.None || t.ap == flow.None {
+		return
+	}
+	t.timed = t.entries
+	ratio := (t.entered - t.fromEntered) / max(float64(model.Pass(t.before, t.from, t.ap).Hop), 1)
+	ratio = min(max(ratio, 0.3), 4)
+	t.pace += (ratio - t.pace) / float64(min(t.entries, 24))
+	t.lately += (ratio - t.lately) / float64(min(t.entries, 4))
+}

@@ -1,0 +1,187 @@
+package serve
+
+import (
+	"cmp"
+	"math"
+	"slices"
+
+	"velmora.example/roadside.git/internal/chunk"
+)
+
+const (
+	// fillFloor is the share of the backhaul that waiting repair or fill always gets.
+	fillFloor = 0.1
+	// repairWorth is what urgent repair bids against early relay and staging.
+	repairWorth = 0.3
+)
+
+// A pull fetches one chunk over the backhaul, for all who wait for it.
+type pull struct {
+	chunk      chunk.ID
+	size, left float64
+	started    bool
+
+	// From its jobs: the earliest deadline (+Inf without any), their worth, the last to leave.
+	deadline, worth, leave float64
+
+	// From staging.
+	stagedFor   Tablet
+	stagedWorth float64
+	stagedUntil float64
+}
+
+func (s *Scheduler) pull(id chunk.ID) *pull {
+	for _, p := range s.pulls {
+		if p.chunk == id {
+			return p
+		}
+	}
+	return nil
+}
+
+func (s *Scheduler) newPull(id chunk.ID, size float64) *pull {
+	p := &pull{chunk: id, size: size, left: size, deadline: math.Inf(1)}
+	s.pulls = append(s.pulls, p)
+	return p
+}
+
+// canPull gives the reason why one more chunk can't be pulled at all, or Admitted.
+func (s *Scheduler) canPull(size float64) Verdict {
+	switch {
+	case s.cfg.BackhaulRate <= 0:
+		return NoBackhaul
+	case size > float64(s.cfg.SpareRoom):
+		return NoRoom
+	case len(s.pulls) >= mostPulls:
+		return BackhaulBusy
+	}
+	return Admitted
+}
+
+// relay joins a job to a pull of its chunk, if that and all later pulls can still be on time.
+func (s *Scheduler) relay(now float64, j *job) Verdict {
+	if j.pull = s.pull(j.chunk); j.pull == nil {
+		if verdict := s.canPull(j.size); verdict != Admitted {
+			return verdict
+		}
+		j.pull = s.newPull(j.chunk, j.size)
+	}
+	s.rebid(j.pull)
+	end := now
+	for _, p := range s.pulls {
+		if end += s.pullTime(p); end > p.deadline && p.deadline >= j.pull.deadline {
+			return BackhaulBusy
+		}
+	}
+	return Admitted
+}
+
+// rebid sums up a pull's jobs again, and drops the pull if nobody wants it any more.
+func (s *Scheduler) rebid(p *pull) {
+	p.deadline, p.worth, p.leave = math.Inf(1), 0, math.Inf(-1)
+	for _, j := range s.jobs {
+		if j.pull == p {
+			send := j.left / s.linkRate()
+			p.deadline, p.worth, p.leave = min(p.deadline, j.deadline-send), p.worth+j.worth, max(p.leave, j.leave-send)
+		}
+	}
+	if p.worth == 0 && p.stagedWorth == 0 {
+		s.dropPull(p)
+		if p.started {
+			s.next.Abandoned = append(s.next.Abandoned, p.chunk)
+		}
+		return
+	}
+	slices.SortStableFunc(s.pulls, func(a, b *pull) int { return cmp.Compare(a.deadline, b.deadline) })
+}
+
+func (s *Scheduler) dropPull(p *pull) {
+	s.pulls = slices.DeleteFunc(s.pulls, func(q *pull) bool { return q == p })
+}
+
+// viewerRate is the backhaul rate that viewers can count on.
+func (s *Scheduler) viewerRate() float64 {
+	if s.fill != NoFill {
+		return s.cfg.BackhaulRate * (1 - fillFloor)
+	}
+	return s.cfg.BackhaulRate
+}
+
+func (s *Scheduler) pullTime(p *pull) float64 {
+	if p.started {
+		return p.left / s.viewerRate()
+	}
+	return p.left/s.viewerRate() + s.cfg.BackhaulRTT
+}
+
+// Pulled reports that more of a chunk has arrived over the backhaul.
+func (s *Scheduler) Pulled(id chunk.ID, bytes float64) {
+	if p := s.pull(id); p != nil {
+		p.left = max(p.left-bytes, 0)
+	}
+}
+
+// PullEnded reports that a pull failed, or that its chunk is verified and stored as spare.
+func (s *Scheduler) PullEnded(id chunk.ID, stored bool) {
+	p := s.pull(id)
+	if p == nil {
+		if stored && !s.spare.has(id) { // It was abandoned just as it ended.
+			s.next.Evicted = append(s.next.Evicted, id)
+		}
+		return
+	}
+	s.dropPull(p)
+	for i := len(s.jobs) - 1; i >= 0; i-- {
+		if j := s.jobs[i]; j.pull == p {
+			if j.pull = nil; !stored {
+				s.withdraw(j, NoBackhaul)
+			}
+		}
+	}
+	if stored {
+		s.Keep(id, int64(p.size))
+	}
+}
+
+// grantBackhaul runs one pull at a time: by deadline while any is short of slack, and otherwise
+// the one that is worth most. Filling gets its floor and whatever is left.
+func (s *Scheduler) grantBackhaul(now float64) {
+	s.expireStaging(now)
+	var best *pull
+	bid, end, pressed := 0.0, now, false
+	for _, p := range s.pulls {
+		end += s.pullTime(p)
+		if slack := p.deadline - end; slack <= guard {
+			pressed = true
+		} else {
+			s.wakeBy(now, now+slack-guard/2)
+		}
+		if b := s.bid(now, p); b > bid {
+			best, bid = p, b
+		}
+	}
+	if pressed {
+		best, bid = s.pulls[0], 1
+	}
+	s.meter.backhaul, s.meter.price = 0, 0
+	rate := 0.0
+	if best != nil && s.cfg.BackhaulRate > 0 && (s.fill != UrgentFill || bid >= repairWorth) {
+		rate, best.started = s.viewerRate(), true
+		s.next.Pulls = append(s.next.Pulls, Pull{best.chunk, rate})
+		s.meter.backhaul, s.meter.price = 1, min(best.worth+best.stagedWorth, 1)
+	}
+	if s.fill != NoFill {
+		s.next.FillRate = s.cfg.BackhaulRate - rate
+	}
+}
+
+// bid is a pull's worth for each byte that is left, less the chance that its tablets will be gone.
+func (s *Scheduler) bid(now float64, p *pull) float64 {
+	const doubt = 2 // seconds by which a tablet may misjudge its stay
+	there := min(max(0.5+(p.leave-now-s.pullTime(p))/(2*doubt), 0.02), 1)
+	bid := p.worth*there + p.stagedWorth
+	if p.started {
+		bid *= 4 * p.size / max(p.left, 1)
+	}
+	return bid
+}

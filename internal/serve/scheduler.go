@@ -1,0 +1,191 @@
+// Package serve makes an access point's decisions about viewers: which requests to admit, and how
+// to share the radio and the backhaul among them, staging and filling.
+//
+// A Scheduler has no I/O and no clock. Its caller reports each event, then calls Step and carries
+// out the Grants. It is not safe for concurrent use.
+package serve
+
+import (
+	"math"
+	"slices"
+
+	"velmora.example/roadside.git/internal/chunk"
+)
+
+// Config gives an access point's links, in bytes a second and seconds.
+type Config struct {
+	RadioRate, LinkRate, BackhaulRate float64
+	RadioRTT, BackhaulRTT             float64
+	// SpareRoom is the disk space for pulled chunks, in bytes.
+	SpareRoom int64
+}
+
+// A Ticket is the caller's name for one request.
+type Ticket uint64
+
+// A Tablet is the caller's name for one tablet. Staging and joining must use the same one.
+type Tablet uint64
+
+// FillClass says what kind of placed copies wait for the backhaul.
+type FillClass uint8
+
+// The classes of filling.
+const (
+	NoFill FillClass = iota
+	BulkFill
+	UrgentFill
+)
+
+// A Send lets a request use the radio at a rate.
+type Send struct {
+	Ticket Ticket
+	Rate   float64
+}
+
+// A Pull lets a chunk use the backhaul at a rate. The first grant starts it.
+type Pull struct {
+	Chunk chunk.ID
+	Rate  float64
+}
+
+// A Withdrawal ends an admitted request that can no longer be served in time.
+type Withdrawal struct {
+	Ticket  Ticket
+	Verdict Verdict
+}
+
+// Grants says what to do until the next Step. A transfer that is not listed pauses.
+type Grants struct {
+	Sends    []Send
+	Pulls    []Pull
+	FillRate float64
+
+	// The rest is reported once: requests to refuse, started pulls to abort, spare chunks to delete.
+	Withdrawn []Withdrawal
+	Abandoned []chunk.ID
+	Evicted   []chunk.ID
+
+	// Wake is the latest time for the next Step. It may be +Inf.
+	Wake float64
+}
+
+// Bounds on the queues, and so on memory.
+const (
+	jobsPerTablet = 12
+	mostJobs      = 2048
+	mostPulls     = 256
+)
+
+// guard is the slack, in seconds, below which a transfer goes by deadline and no longer by worth.
+const guard = 0.5
+
+// Scheduler is one access point's queues.
+type Scheduler struct {
+	cfg    Config
+	jobs   []*job  // by deadline
+	pulls  []*pull // by deadline
+	guests []*guest
+	idle   []*job // for reuse
+	fill   FillClass
+	spare  spare
+	meter  meter
+
+	out, next Grants
+}
+
+// New returns a scheduler with nothing queued and no spare chunks.
+func New(cfg Config) *Scheduler {
+	return &Scheduler{cfg: cfg, spare: newSpare(), meter: meter{load: Load{Pace: 1}}}
+}
+
+// Look answers a tablet's Look. placed is what the access point may offer of the track.
+func (s *Scheduler) Look(now float64, tablet Tablet, l Look, placed chunk.Set) Offer {
+	s.meter.arrive(now, l)
+	s.unstage(tablet, l.Track)
+	return Offer{Placed: placed, Spare: s.spare.of(l.Track), Load: s.Load(now)}
+}
+
+// Ask admits or refuses a request for a chunk of the given size. placed says whether the access
+// point may serve a placed copy. The caller ends an admitted request with Finish.
+func (s *Scheduler) Ask(now float64, ticket Ticket, tablet Tablet, r Request, size int64, placed bool) Verdict {
+	if r.From < 0 || r.From >= size || !finite(r.Within) || !finite(r.Stay) || !finite(r.Worth) {
+		return Malformed
+	}
+	held := placed || s.spare.touch(r.Chunk)
+	if !held && !r.Relay {
+		return NotHeld
+	}
+	g := s.guest(tablet)
+	if g.jobs >= jobsPerTablet {
+		return OverQuota
+	}
+	j := s.newJob(job{
+		ticket: ticket, guest: g, chunk: r.Chunk, size: float64(size), left: float64(size - r.From),
+		deadline: now + float64(r.Within) - s.cfg.RadioRTT, leave: now + float64(r.Stay), worth: clampWorth(r.Worth),
+	})
+	verdict := Admitted
+	if len(s.jobs) > mostJobs || !s.radioFits(now, j) {
+		verdict = RadioBusy
+	} else if !held {
+		verdict = s.relay(now, j)
+	}
+	if verdict != Admitted {
+		s.dropJob(j)
+	}
+	return verdict
+}
+
+// Sent reports that more of a request's bytes have gone out.
+func (s *Scheduler) Sent(ticket Ticket, bytes float64) {
+	if j := s.job(ticket); j != nil {
+		j.left = max(j.left-bytes, 0)
+	}
+}
+
+// Finish ends a request, whether it was served, cancelled or cut off.
+func (s *Scheduler) Finish(ticket Ticket) {
+	if j := s.job(ticket); j != nil {
+		s.dropJob(j)
+	}
+}
+
+// SetFill says what kind of filling waits for the backhaul.
+func (s *Scheduler) SetFill(class FillClass) { s.fill = class }
+
+// SetBackhaul gives the backhaul's measured rate. With 0, nothing is relayed or staged.
+func (s *Scheduler) SetBackhaul(rate float64) { s.cfg.BackhaulRate = rate }
+
+// Load gives the access point's recent load, for its reports to the origin.
+func (s *Scheduler) Load(now float64) Load {
+	s.meter.advance(now)
+	l := s.meter.load
+	l.BackhaulRate = float32(s.cfg.BackhaulRate)
+	return l
+}
+
+// Step shares out the links. The result is valid until the next Step.
+func (s *Scheduler) Step(now float64) *Grants {
+	s.meter.advance(now)
+	s.next.Wake = math.Inf(1)
+	s.withdrawLate(now)
+	s.grantBackhaul(now)
+	s.grantRadio(now)
+	s.evict()
+	s.guests = slices.DeleteFunc(s.guests, func(g *guest) bool { return g.jobs == 0 })
+
+	s.out, s.next = s.next, Grants{
+		Sends: s.out.Sends[:0], Pulls: s.out.Pulls[:0],
+		Withdrawn: s.out.Withdrawn[:0], Abandoned: s.out.Abandoned[:0], Evicted: s.out.Evicted[:0],
+	}
+	return &s.out
+}
+
+// wakeBy asks for another Step by the given time.
+func (s *Scheduler) wakeBy(now, at float64) {
+	const soonest = 0.02
+	s.next.Wake = min(s.next.Wake, max(at, now+soonest))
+}
+
+func finite(v float32) bool { return !math.IsNaN(float64(v)) && !math.IsInf(float64(v), 0) }
+
+func clampWorth(w float32) float64 { return float64(min(max(w, 1e-6), 1)) }
