@@ -1,0 +1,92 @@
+// Package disk is the little of a file system that an access point's store needs. Dir is the
+// real one. Model loses what was not synced, since killing a process is not a power cut.
+package disk
+
+import (
+	"io"
+	"os"
+	"path/filepath"
+)
+
+// FS is one folder of files.
+type FS interface {
+	// Open opens a file for reading and writing, and creates it if it is missing.
+	Open(name string) (File, error)
+	// Sync makes the creation of the folder's files durable.
+	Sync() error
+}
+
+// File is an open file. Its methods may be called concurrently.
+type File interface {
+	io.ReaderAt
+	io.WriterAt
+	io.Closer
+	// Size gives the file's length in bytes.
+	Size() (int64, error)
+	// Sync makes every write that has returned durable. If it fails, those writes may be lost
+	// for good, even if a later Sync succeeds.
+	Sync() error
+}
+
+// maxCalls bounds the reads and writes in progress, since each may tie up a thread.
+const maxCalls = 4
+
+// Dir is a folder of the real file system.
+type Dir struct {
+	path  string
+	calls chan struct{}
+}
+
+// OpenDir returns the folder at path, which it creates, durably, if it is missing.
+func OpenDir(path string) (*Dir, error) {
+	if err := os.MkdirAll(path, 0o700); err != nil {
+		return nil, err
+	}
+	return &Dir{path: path, calls: make(chan struct{}, maxCalls)}, syncFolder(filepath.Dir(path))
+}
+
+// Open implements FS.
+func (d *Dir) Open(name string) (File, error) {
+	f, err := os.OpenFile(filepath.Join(d.path, name), os.O_RDWR|os.O_CREATE, 0o600)
+	if err != nil {
+		return nil, err
+	}
+	return &realFile{File: f, calls: d.calls}, nil
+}
+
+// Sync implements FS.
+func (d *Dir) Sync() error { return syncFolder(d.path) }
+
+func syncFolder(path string) error {
+	f, err := os.Open(path)
+	if err != nil {
+		return err
+	}
+	defer f.Close()
+	return f.Sync()
+}
+
+type realFile struct {
+	*os.File
+	calls chan struct{}
+}
+
+func (f *realFile) ReadAt(p []byte, off int64) (int, error) {
+	f.calls <- struct{}{}
+	defer func() { <-f.calls }()
+	return f.File.ReadAt(p, off)
+}
+
+func (f *realFile) WriteAt(p []byte, off int64) (int, error) {
+	f.calls <- struct{}{}
+	defer func() { <-f.calls }()
+	return f.File.WriteAt(p, off)
+}
+
+func (f *realFile) Size() (int64, error) {
+	info, err := f.Stat()
+	if err != nil {
+		return 0, err
+	}
+	return info.Size(), nil
+}

@@ -1,0 +1,186 @@
+package disk
+
+import (
+	"errors"
+	"io"
+	"maps"
+	"math/rand/v2"
+	"slices"
+	"sync"
+	"syscall"
+)
+
+// ErrInjected is what a call on a Model returns when it was told to fail.
+var ErrInjected = errors.New("injected disk failure")
+
+// sector is the unit in which a Model keeps or loses an unsynced write.
+const sector = 512
+
+// Model is a file system in memory that knows what has been synced. The zero value is an empty
+// disk without a size limit.
+type Model struct {
+	mu       sync.Mutex
+	files    map[string]*modelFile
+	calls    int
+	failFrom int
+	failTo   int
+	capacity int64
+}
+
+type write struct {
+	off  int64
+	data []byte
+}
+
+type modelFile struct {
+	model    *Model
+	named    bool // the folder was synced after the file was created
+	seen     []byte
+	synced   []byte
+	unsynced []write
+}
+
+// Calls counts the writes and syncs so far.
+func (m *Model) Calls() int {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	return m.calls
+}
+
+// Fail makes count writes and syncs fail, beginning with the n-th from now (the next is 1).
+func (m *Model) Fail(n, count int) {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	m.failFrom, m.failTo = m.calls+n, m.calls+n+count
+}
+
+// Limit makes the disk full once its files have grown by the given number of bytes.
+func (m *Model) Limit(free int64) {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	m.capacity = m.used() + free
+}
+
+// Crash returns the disk as a power cut now might leave it. With a nil rng every unsynced write
+// is lost. Otherwise a random part of their sectors is kept.
+func (m *Model) Crash(rng *rand.Rand) *Model {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	lucky := func(chance float64) bool { return rng != nil && rng.Float64() < chance }
+	after := &Model{files: map[string]*modelFile{}}
+	for _, name := range slices.Sorted(maps.Keys(m.files)) {
+		f := m.files[name]
+		if !f.named && !lucky(0.5) {
+			continue
+		}
+		data := slices.Clone(f.synced)
+		for _, w := range f.unsynced {
+			whole := lucky(0.5)
+			for rest, off := w.data, w.off; len(rest) > 0; {
+				n := min(len(rest), int(sector-off%sector))
+				if whole || lucky(0.5) {
+					data = overlay(data, write{off, rest[:n]})
+				}
+				rest, off = rest[n:], off+int64(n)
+			}
+		}
+		after.files[name] = &modelFile{model: after, named: true, seen: data, synced: slices.Clone(data)}
+	}
+	return after
+}
+
+// Open implements FS.
+func (m *Model) Open(name string) (File, error) {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	if m.files == nil {
+		m.files = map[string]*modelFile{}
+	}
+	if m.files[name] == nil {
+		m.files[name] = &modelFile{model: m}
+	}
+	return m.files[name], nil
+}
+
+// Sync implements FS.
+func (m *Model) Sync() error {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	if m.fails() {
+		return ErrInjected
+	}
+	for _, f := range m.files {
+		f.named = true
+	}
+	return nil
+}
+
+func (m *Model) fails() bool {
+	m.calls++
+	return m.failFrom <= m.calls && m.calls < m.failTo
+}
+
+func (m *Model) used() (n int64) {
+	for _, f := range m.files {
+		n += int64(len(f.seen))
+	}
+	return n
+}
+
+func overlay(data []byte, w write) []byte {
+	if grow := int(w.off) + len(w.data) - len(data); grow > 0 {
+		data = append(data, make([]byte, grow)...)
+	}
+	copy(data[w.off:], w.data)
+	return data
+}
+
+func (f *modelFile) ReadAt(p []byte, off int64) (int, error) {
+	f.model.mu.Lock()
+	defer f.model.mu.Unlock()
+	n := copy(p, f.seen[min(off, int64(len(f.seen))):])
+	if n < len(p) {
+		return n, io.EOF
+	}
+	return n, nil
+}
+
+func (f *modelFile) WriteAt(p []byte, off int64) (int, error) {
+	m := f.model
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	if m.fails() {
+		return 0, ErrInjected
+	}
+	if grow := off + int64(len(p)-len(f.seen)); grow > 0 && m.capacity > 0 && m.used()+grow > m.capacity {
+		return 0, syscall.ENOSPC
+	}
+	w := write{off, slices.Clone(p)}
+	f.seen = overlay(f.seen, w)
+	f.unsynced = append(f.unsynced, w)
+	return len(p), nil
+}
+
+// Sync forgets the unsynced writes when it fails, as Linux does: they can still be read, but no
+// later sync makes them durable.
+func (f *modelFile) Sync() error {
+	f.model.mu.Lock()
+	defer f.model.mu.Unlock()
+	writes := f.unsynced
+	f.unsynced = nil
+	if f.model.fails() {
+		return ErrInjected
+	}
+	for _, w := range writes {
+		f.synced = overlay(f.synced, w)
+	}
+	return nil
+}
+
+func (f *modelFile) Size() (int64, error) {
+	f.model.mu.Lock()
+	defer f.model.mu.Unlock()
+	return int64(len(f.seen)), nil
+}
+
+func (f *modelFile) Close() error { return nil }

@@ -1,0 +1,166 @@
+package store
+
+import (
+	"errors"
+	"fmt"
+	"math/rand/v2"
+	"slices"
+
+	"velmora.example/roadside.git/internal/chunk"
+)
+
+// Outcome says what became of the Written chunks that a Commit dealt with.
+type Outcome struct {
+	Stored []chunk.ID // now copies
+	Lost   []chunk.ID // could not be made durable, and are gone
+}
+
+// Incarnation names this life of the disk. It is new whenever the store is found empty or
+// damaged, and after Renew.
+func (s *Store) Incarnation() uint64 {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	return s.header.incarnation
+}
+
+// Renew starts a new incarnation, which the next Commit makes durable.
+func (s *Store) Renew() {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.header.incarnation, s.headerDirty = rand.Uint64()|1, true
+}
+
+// Generation counts commits. A disk that was rolled back has a lower one than it once reported.
+func (s *Store) Generation() uint64 {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	return s.generation
+}
+
+// State returns the last value given to SetState, which the caller must not change.
+func (s *Store) State() []byte {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	return s.header.state
+}
+
+// SetState replaces the caller's own record. The next Commit makes it durable, in one step with
+// every Put and Delete that came before.
+func (s *Store) SetState(state []byte) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.header.state, s.headerDirty = state, true
+}
+
+// Commit makes all changes so far durable, with at most two syncs. The outcome holds even beside
+// an error. Whatever failed and is not listed as lost is tried again by the next Commit.
+func (s *Store) Commit() (out Outcome, err error) {
+	s.commitMu.Lock()
+	defer s.commitMu.Unlock()
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if len(s.written) == 0 && len(s.deleted) == 0 && !s.headerDirty {
+		return out, nil
+	}
+	batch := slices.Clone(s.written)
+	if len(batch) > 0 {
+		if err = s.unlocked(s.data.Sync); err != nil {
+			s.failedSyncs++
+			err = fmt.Errorf("syncing chunks: %w", err)
+		}
+	}
+	need := s.snapshotBytes(batch)
+	growErr := s.unlocked(func() error { return s.index.reserve(need) })
+	noRoom := !s.index.fits(0, need)
+	for _, e := range batch {
+		if e.kind == Written && (noRoom || e.syncs != s.failedSyncs) {
+			out.Lost = append(out.Lost, e.ID)
+			s.remove(e)
+		}
+	}
+	if noRoom {
+		err = errors.Join(err, growErr)
+	}
+	if writeErr := s.record(batch); writeErr != nil {
+		return out, errors.Join(err, writeErr)
+	}
+	for _, e := range batch {
+		if e.kind == Written {
+			s.setKind(e, Copy)
+			out.Stored = append(out.Stored, e.ID)
+		}
+	}
+	s.written = slices.Delete(s.written, 0, len(batch))
+	return out, err
+}
+
+// record writes one frame: the header, the deletions, and what is left of the synced batch.
+func (s *Store) record(batch []*entry) error {
+	deleted := len(s.deleted)
+	kind, b := byte(frameChange), s.change(batch)
+	if s.index.end == 0 || !s.index.fits(s.index.end, len(b)-frameHead) {
+		kind, b = frameSnapshot, s.snapshot(batch)
+	}
+	s.headerDirty = false
+	if err := s.unlocked(func() error { return s.index.write(kind, b) }); err != nil {
+		s.headerDirty = true
+		return err
+	}
+	s.generation = s.index.number
+	for _, e := range s.deleted[:deleted] {
+		s.release(e)
+	}
+	s.deleted = slices.Delete(s.deleted, 0, deleted)
+	return nil
+}
+
+func (s *Store) change(batch []*entry) []byte {
+	b := newFrame(0)
+	if s.headerDirty {
+		b = appendHeader(b, s.header)
+	}
+	for _, e := range s.deleted {
+		b = appendID(b, tagDelete, e.ID)
+	}
+	for _, e := range batch {
+		if e.kind == Written {
+			b = appendPut(b, e)
+		}
+	}
+	return b
+}
+
+func (s *Store) snapshot(batch []*entry) []byte {
+	b := appendHeader(newFrame(s.snapshotBytes(batch)), s.header)
+	s.eachIndexed(batch, func(e *entry) { b = appendPut(b, e) })
+	return b
+}
+
+func (s *Store) snapshotBytes(batch []*entry) int {
+	n := s.header.recordBytes()
+	s.eachIndexed(batch, func(e *entry) { n += e.recordBytes() })
+	return n
+}
+
+// eachIndexed visits the chunks that the index will name once the batch is in it.
+func (s *Store) eachIndexed(batch []*entry, visit func(*entry)) {
+	for _, entries := range s.tracks {
+		for _, e := range entries {
+			if e.kind == Copy {
+				visit(e)
+			}
+		}
+	}
+	for _, e := range batch {
+		if e.kind == Written {
+			visit(e)
+		}
+	}
+}
+
+// unlocked makes a disk call while chunks go on being read and written.
+func (s *Store) unlocked(call func() error) error {
+	s.mu.Unlock()
+	defer s.mu.Lock()
+	return call()
+}

@@ -1,0 +1,43 @@
+package store
+
+import (
+	"hash/crc32"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"velmora.example/roadside.git/internal/disk"
+)
+
+func diskWithIndex(t *testing.T, content []byte) disk.FS {
+	fs := &disk.Model{}
+	f, err := fs.Open(indexNames[0])
+	require.NoError(t, err)
+	_, err = f.WriteAt(content, 0)
+	require.NoError(t, err)
+	return fs
+}
+
+func TestNewerIndexIsRefused(t *testing.T) {
+	b := finishFrame(newFrame(0), frameSnapshot, 1)[:frameHead]
+	b[len(indexMagic)]++
+	_, err := Open(diskWithIndex(t, le.AppendUint32(b, crc32.Checksum(b, castagnoli))), 1e6)
+	require.ErrorContains(t, err, "version 2 is newer")
+}
+
+// FuzzIndex tries its input as an index file, and as the records of a frame with a good checksum.
+// There is no chunk file, so no chunk may come out of it.
+func FuzzIndex(f *testing.F) {
+	c, _ := content(1, 5000)
+	records := appendID(appendPut(appendHeader(nil, header{7, []byte("state")}), &entry{Chunk: c, extents: []extent{{0, 1}, {5, 1}}}), tagDelete, c.ID)
+	f.Add(records)
+	f.Add(records[:len(records)-13])
+	f.Add(finishFrame(append(newFrame(0), records...), frameSnapshot, 3))
+	f.Fuzz(func(t *testing.T, b []byte) {
+		for _, content := range [][]byte{b, finishFrame(append(newFrame(0), b...), frameSnapshot, 1)} {
+			if s, err := Open(diskWithIndex(t, content), 1e6); err == nil {
+				require.Empty(t, s.Copies())
+			}
+		}
+	})
+}

@@ -1,0 +1,191 @@
+package store
+
+import (
+	"bytes"
+	"errors"
+	"fmt"
+	"hash/crc32"
+
+	"velmora.example/roadside.git/internal/disk"
+)
+
+// The index is two files used in turn. The current one holds a snapshot and then changes; when
+// it is full, a new snapshot goes to the other. Both are grown ahead of need and never shrink,
+// so a full disk cannot stop a deletion or a switch of placement.
+//
+// A frame is: magic, version (1 byte), type (1), commit number (8), payload length (4), payload,
+// and a CRC-32C of all that. After each synced frame comes a seal, which the next frame
+// overwrites. So a frame that was once whole always has a successor, and damage to it can be
+// told from a write that a power cut tore.
+const (
+	indexMagic    = "RSIX"
+	indexVersion  = 1
+	frameHead     = len(indexMagic) + 1 + 1 + 8 + 4
+	frameOverhead = frameHead + 4
+
+	frameSnapshot = 'S'
+	frameChange   = 'C'
+	frameSeal     = 'E'
+
+	indexSlack = 32 << 10
+)
+
+var indexNames = [2]string{"index.0", "index.1"}
+
+type index struct {
+	files   [2]disk.File
+	sizes   [2]int64
+	current int
+	end     int64  // where the next change goes; 0 if a snapshot must come next
+	number  uint64 // of the last frame that was written, or tried
+}
+
+type frame struct {
+	version, kind byte
+	number        uint64
+	payload       []byte
+}
+
+// newFrame returns a buffer to append a payload to, for index.write.
+func newFrame(payloadBytes int) []byte { return make([]byte, frameHead, frameOverhead+payloadBytes) }
+
+func finishFrame(b []byte, kind byte, number uint64) []byte {
+	head := append(append(b[:0], indexMagic...), indexVersion, kind)
+	le.AppendUint32(le.AppendUint64(head, number), uint32(len(b)-frameHead))
+	return le.AppendUint32(b, crc32.Checksum(b, castagnoli))
+}
+
+func parseFrame(b []byte) (frame, bool) {
+	if len(b) < frameOverhead || string(b[:len(indexMagic)]) != indexMagic {
+		return frame{}, false
+	}
+	length := le.Uint32(b[frameHead-4:])
+	if int64(length) > int64(len(b)-frameOverhead) {
+		return frame{}, false
+	}
+	end := frameHead + int(length)
+	f := frame{version: b[4], kind: b[5], number: le.Uint64(b[6:]), payload: b[frameHead:end]}
+	return f, crc32.Checksum(b[:end], castagnoli) == le.Uint32(b[end:])
+}
+
+func openIndex(fs disk.FS) (*index, error) {
+	x := &index{}
+	for i, name := range indexNames {
+		f, err := fs.Open(name)
+		if err == nil {
+			x.files[i] = f
+			x.sizes[i], err = f.Size()
+		}
+		if err != nil {
+			return nil, errors.Join(err, x.close())
+		}
+	}
+	return x, nil
+}
+
+// replay passes the newest snapshot and its changes to apply. It reports damage if a later commit
+// is known to have been made.
+func (x *index) replay(apply func(payload []byte) error) (damaged bool, err error) {
+	var newest []frame
+	for i, f := range x.files {
+		content := make([]byte, x.sizes[i])
+		if _, err := f.ReadAt(content, 0); err != nil {
+			return false, fmt.Errorf("reading %s: %w", indexNames[i], err)
+		}
+		chain, highest, err := scanFrames(content)
+		if err != nil {
+			return false, fmt.Errorf("%s: %w", indexNames[i], err)
+		}
+		x.number = max(x.number, highest)
+		if len(chain) > 0 && (newest == nil || chain[0].number > newest[0].number) {
+			newest, x.current = chain, i
+		}
+	}
+	var applied uint64
+	for _, f := range newest {
+		if apply(f.payload) != nil {
+			return true, nil //nolint:nilerr // a malformed record is damage, which the store recovers from
+		}
+		applied = f.number
+	}
+	return applied < x.number, nil
+}
+
+// scanFrames returns the unbroken run of frames that begins a file, and the highest number of any.
+func scanFrames(content []byte) (chain []frame, highest uint64, err error) {
+	for at, chainEnd := 0, 0; ; {
+		skip := bytes.Index(content[at:], []byte(indexMagic))
+		if skip < 0 {
+			return chain, highest, nil
+		}
+		at += skip
+		f, ok := parseFrame(content[at:])
+		if !ok {
+			at++
+			continue
+		}
+		if f.version > indexVersion {
+			return nil, 0, fmt.Errorf("format version %d is newer than this program reads (%d)", f.version, indexVersion)
+		}
+		highest = max(highest, f.number)
+		follows := at == chainEnd && at > 0 && f.kind == frameChange && f.number == chain[len(chain)-1].number+1
+		first := at == 0 && f.kind == frameSnapshot
+		if at += frameOverhead + len(f.payload); first || follows {
+			chain, chainEnd = append(chain, f), at
+		}
+	}
+}
+
+func (x *index) capacity() int64 { return min(x.sizes[0], x.sizes[1]) }
+
+// fits reports whether a frame with the given payload, and its seal, can be written at off.
+func (x *index) fits(off int64, payloadBytes int) bool {
+	return off+int64(payloadBytes+2*frameOverhead) <= x.capacity()
+}
+
+// reserve grows both files, if need be, to hold the given snapshot with room for changes.
+func (x *index) reserve(snapshotBytes int) error {
+	if x.capacity() >= int64(snapshotBytes+snapshotBytes/8+indexSlack/2) {
+		return nil
+	}
+	zeros := make([]byte, indexSlack)
+	for i, f := range x.files {
+		for x.sizes[i] < int64(snapshotBytes+snapshotBytes/4+indexSlack) {
+			if _, err := f.WriteAt(zeros, x.sizes[i]); err != nil {
+				return fmt.Errorf("growing the index: %w", err)
+			}
+			x.sizes[i] += indexSlack
+		}
+	}
+	return nil
+}
+
+// write makes a frame durable. After a failure the frame may or may not be.
+func (x *index) write(kind byte, b []byte) error {
+	target, off := x.current, x.end
+	if kind == frameSnapshot {
+		target, off = 1-x.current, 0
+	}
+	x.number++
+	x.end = 0
+	b = finishFrame(b, kind, x.number)
+	f := x.files[target]
+	if _, err := f.WriteAt(b, off); err != nil {
+		return fmt.Errorf("writing the index: %w", err)
+	}
+	if err := f.Sync(); err != nil {
+		return fmt.Errorf("syncing the index: %w", err)
+	}
+	x.current, x.end = target, off+int64(len(b))
+	_, _ = f.WriteAt(finishFrame(newFrame(0), frameSeal, x.number), x.end) // The frame counts without it.
+	return nil
+}
+
+func (x *index) close() (err error) {
+	for _, f := range x.files {
+		if f != nil {
+			err = errors.Join(err, f.Close())
+		}
+	}
+	return err
+}

@@ -1,0 +1,128 @@
+package store
+
+import (
+	"crypto/sha256"
+	"fmt"
+	"hash/crc32"
+	"sync"
+
+	"velmora.example/roadside.git/internal/chunk"
+)
+
+// pieceBytes is the most of a chunk that a reader or writer holds in memory.
+const pieceBytes = 64 << 10
+
+type buffer [pieceBytes]byte
+
+var (
+	buffers    = sync.Pool{New: func() any { return new(buffer) }}
+	castagnoli = crc32.MakeTable(crc32.Castagnoli)
+)
+
+// Reader reads a chunk that has just passed its hash. The chunk's bytes stay in place until
+// Close, even if it is deleted. A Reader is for one goroutine.
+//
+// To keep memory small it reads the chunk twice. The first pass notes a checksum of each piece,
+// by which the second knows that it got the bytes that were hashed.
+type Reader struct {
+	store  *Store
+	entry  *entry
+	sums   []uint32
+	buf    *buffer
+	loaded int64 // which piece buf holds
+}
+
+// Open verifies a chunk and returns a reader for it. A chunk that fails is deleted, and the
+// error is then ErrDamaged.
+func (s *Store) Open(id chunk.ID) (*Reader, error) {
+	s.mu.Lock()
+	e := s.find(id)
+	if e == nil {
+		s.mu.Unlock()
+		return nil, ErrAbsent
+	}
+	e.users++
+	s.mu.Unlock()
+	r := &Reader{store: s, entry: e, buf: buffers.Get().(*buffer)}
+	if err := r.verify(); err != nil {
+		r.Close()
+		return nil, err
+	}
+	return r, nil
+}
+
+// Verify checks a chunk against its hash, with the errors of Open.
+func (s *Store) Verify(id chunk.ID) error {
+	r, err := s.Open(id)
+	if err == nil {
+		r.Close()
+	}
+	return err
+}
+
+// Chunk describes the chunk being read.
+func (r *Reader) Chunk() Chunk { return r.entry.Chunk }
+
+// Slice returns between 1 and n of the bytes at offset off, which must lie within the chunk.
+// They are valid until the next call.
+func (r *Reader) Slice(off, n int64) ([]byte, error) {
+	index := off / pieceBytes
+	piece := r.piece(index)
+	if index != r.loaded {
+		if err := r.load(index); err != nil {
+			return nil, err
+		}
+		if crc32.Checksum(piece, castagnoli) != r.sums[index] {
+			return nil, r.condemn(ErrMismatch)
+		}
+	}
+	piece = piece[off%pieceBytes:]
+	return piece[:min(n, int64(len(piece)))], nil
+}
+
+// Close ends the reading. It must be called once.
+func (r *Reader) Close() {
+	buffers.Put(r.buf)
+	r.store.mu.Lock()
+	defer r.store.mu.Unlock()
+	r.store.release(r.entry)
+}
+
+func (r *Reader) verify() error {
+	hash := sha256.New()
+	r.sums = make([]uint32, (int64(r.entry.Size)+pieceBytes-1)/pieceBytes)
+	for i := range r.sums {
+		if err := r.load(int64(i)); err != nil {
+			return err
+		}
+		piece := r.piece(int64(i))
+		hash.Write(piece)
+		r.sums[i] = crc32.Checksum(piece, castagnoli)
+	}
+	if [sha256.Size]byte(hash.Sum(nil)) != r.entry.Digest {
+		return r.condemn(ErrMismatch)
+	}
+	return nil
+}
+
+func (r *Reader) piece(index int64) []byte {
+	return r.buf[:min(pieceBytes, int64(r.entry.Size)-index*pieceBytes)]
+}
+
+func (r *Reader) load(index int64) error {
+	if err := transfer(r.store.data.ReadAt, r.entry.extents, r.piece(index), index*pieceBytes); err != nil {
+		return r.condemn(err)
+	}
+	r.loaded = index
+	return nil
+}
+
+func (r *Reader) condemn(cause error) error {
+	r.loaded = -1
+	r.store.mu.Lock()
+	defer r.store.mu.Unlock()
+	if r.entry.kind != Absent {
+		r.store.remove(r.entry)
+	}
+	return fmt.Errorf("%w: %w", ErrDamaged, cause)
+}
