@@ -1,0 +1,111 @@
+package shape
+
+import (
+	"context"
+	"errors"
+	"sync"
+	"time"
+)
+
+// Everywhere stands for every address in Link.Silence.
+const Everywhere = ""
+
+// Errors of a link that has ended.
+var (
+	ErrCut     = errors.New("the link was cut")
+	ErrNoPower = errors.New("this end of the link has no power")
+)
+
+// Link is the dialling end of a radio, cellular or backhaul link. An HTTP client that uses both
+// its Dial and its Transport is shaped by it.
+type Link struct {
+	ctx   context.Context //nolint:containedctx // The link's lifetime, which no call owns.
+	end   context.CancelCauseFunc
+	scale Scale
+	rtt   time.Duration
+	up    []*Pipe
+
+	mu      sync.Mutex
+	down    []*Pipe
+	silent  map[string]bool
+	changed chan struct{} // closed and replaced when silent changes
+	parked  []any         // sockets that must stay open and unanswered
+}
+
+// Config describes a link.
+type Config struct {
+	Scale    Scale
+	RTT      time.Duration
+	Up, Down []*Pipe // all that bytes cross on their way from and to the dialling end
+}
+
+// NewLink returns a link that is cut when ctx ends.
+func NewLink(ctx context.Context, c Config) *Link {
+	l := &Link{scale: c.Scale, rtt: c.RTT, up: c.Up, down: c.Down, silent: map[string]bool{}, changed: make(chan struct{})}
+	l.ctx, l.end = context.WithCancelCause(ctx)
+	return l
+}
+
+// Cut ends the link and closes its connections. Bytes still on their way are lost.
+func (l *Link) Cut() { l.end(ErrCut) }
+
+// PowerOff ends the link for this process, and leaves the far ends to find out by themselves.
+func (l *Link) PowerOff() { l.end(ErrNoPower) }
+
+// SetDown replaces the pipes towards the dialling end, also for transfers under way.
+func (l *Link) SetDown(pipes ...*Pipe) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	l.down = pipes
+}
+
+func (l *Link) downPipes() []*Pipe {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	return l.down
+}
+
+// Silence stops or resumes all traffic with an address, or with Everywhere. Nothing is closed or
+// lost: as on a real network, each end has only its own timeouts to go by.
+func (l *Link) Silence(addr string, silent bool) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	l.silent[addr] = silent
+	close(l.changed)
+	l.changed = make(chan struct{})
+}
+
+// open waits until the link carries traffic with addr.
+func (l *Link) open(ctx context.Context, addr string) error {
+	for {
+		l.mu.Lock()
+		silent, changed := l.silent[addr] || l.silent[Everywhere], l.changed
+		l.mu.Unlock()
+		if !silent {
+			return l.ended()
+		}
+		select {
+		case <-ctx.Done():
+			return context.Cause(ctx)
+		case <-changed:
+		}
+	}
+}
+
+// ended reads the clock too, since a busy process may fire a deadline's timer late.
+func (l *Link) ended() error {
+	if deadline, ok := l.ctx.Deadline(); ok && time.Now().After(deadline) {
+		return ErrCut
+	}
+	return context.Cause(l.ctx)
+}
+
+// during returns a context that ends with ctx or with the link.
+func (l *Link) during(ctx context.Context) (context.Context, context.CancelFunc) {
+	ctx, cancel := context.WithCancelCause(ctx)
+	stop := context.AfterFunc(l.ctx, func() { cancel(context.Cause(l.ctx)) })
+	return ctx, func() {
+		stop()
+		cancel(nil)
+	}
+}

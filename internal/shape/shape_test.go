@@ -1,0 +1,109 @@
+package shape
+
+import (
+	"context"
+	"io"
+	"net/http"
+	"net/http/httptest"
+	"strings"
+	"sync"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/stretchr/testify/require"
+)
+
+const small Scale = 12000
+
+func TestSharersOfAPipeGetItsRateTogether(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		shared, start := NewPipe(small, 10000), time.Now()
+		var all sync.WaitGroup
+		for range 5 {
+			all.Go(func() {
+				pipes := []*Pipe{NewPipe(small, 6000), shared}
+				for range 80 {
+					chargeControl(pipes, small.piece())
+					_ = passChunk(t.Context(), pipes, small.piece())
+				}
+			})
+		}
+		all.Wait()
+		require.InDelta(t, 60, time.Since(start).Seconds(), 0.2)
+	})
+}
+
+func TestControlBytesAreChargedAtTheScaleAndPassQueuedChunks(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		pipe := NewPipe(small, 10000)
+		pipe.chunks.take(50000)
+		require.Zero(t, chargeControl([]*Pipe{pipe}, 4000))
+		require.InDelta(t, 4, chargeControl([]*Pipe{pipe}, 10e6).Seconds(), 0.2, "10 MB at 20 Mbps")
+	})
+}
+
+// serve answers every request with one chunk, and returns a client that reaches it over link.
+func serve(t *testing.T, link *Link, sender *Pipe) (get func(context.Context) (io.ReadCloser, error), addr string) {
+	t.Helper()
+	chunk := http.HandlerFunc(func(w http.ResponseWriter, _ *http.Request) { _, _ = w.Write(make([]byte, small)) })
+	server := httptest.NewServer(Handler(chunk, func(*http.Request) *Pipe { return sender }))
+	t.Cleanup(server.Close)
+	t.Cleanup(link.Cut)
+	client := http.Client{Transport: link.Transport(&http.Transport{DialContext: link.Dial}, func(*http.Request) bool { return true })}
+	return func(ctx context.Context) (io.ReadCloser, error) {
+		request, err := http.NewRequestWithContext(ctx, http.MethodGet, server.URL, nil)
+		require.NoError(t, err)
+		resp, err := client.Do(request)
+		if err != nil {
+			return nil, err
+		}
+		return resp.Body, nil
+	}, strings.TrimPrefix(server.URL, "http://")
+}
+
+func TestAChunkIsNoFasterThanEitherEndAllows(t *testing.T) {
+	for name, rates := range map[string][2]float64{"sender": {60000, Unlimited}, "receiver": {Unlimited, 60000}} {
+		t.Run(name, func(t *testing.T) {
+			link := NewLink(t.Context(), Config{Scale: small, RTT: 50 * time.Millisecond, Down: []*Pipe{NewPipe(small, rates[1])}})
+			get, _ := serve(t, link, NewPipe(small, rates[0]))
+			start := time.Now()
+			body, err := get(t.Context())
+			require.NoError(t, err)
+			defer body.Close()
+			n, err := io.Copy(io.Discard, body)
+			require.NoError(t, err)
+			require.EqualValues(t, small, n)
+			require.GreaterOrEqual(t, time.Since(start), 250*time.Millisecond, "two round trips and three quarters of the chunk")
+		})
+	}
+}
+
+func TestACutLosesBytesThatAreAlreadyBuffered(t *testing.T) {
+	link := NewLink(t.Context(), Config{Scale: small, Down: []*Pipe{NewPipe(small, 100)}})
+	get, _ := serve(t, link, nil)
+	body, err := get(t.Context())
+	require.NoError(t, err)
+	defer body.Close()
+	link.Cut()
+	n, err := io.Copy(io.Discard, body)
+	require.Error(t, err)
+	require.Zero(t, n)
+	_, err = get(t.Context())
+	require.Error(t, err)
+}
+
+func TestSilenceHoldsTrafficWithoutAnError(t *testing.T) {
+	link := NewLink(t.Context(), Config{Scale: small})
+	get, addr := serve(t, link, nil)
+	link.Silence(addr, true)
+	impatient, cancel := context.WithTimeout(t.Context(), 100*time.Millisecond)
+	defer cancel()
+	_, err := get(impatient)
+	require.ErrorIs(t, err, context.DeadlineExceeded)
+
+	time.AfterFunc(50*time.Millisecond, func() { link.Silence(addr, false) })
+	body, err := get(t.Context())
+	require.NoError(t, err)
+	require.NoError(t, body.Close())
+}
