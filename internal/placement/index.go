@@ -60,6 +60,12 @@ func (p *Placement) Index() *Index {
 	return x
 }
 
+// Ranking gives the confirmed access points that hold a part of a lane, and their cut-offs, lowest
+// first. Gaps aside, a chunk's holders are a prefix of it. The caller must not change them.
+func (x *Index) Ranking(lane int32) (aps []int32, cutOffs []Level) {
+	return x.required[lane].aps, x.required[lane].cutOffs
+}
+
 // Holders appends to into the access points that are required to hold a chunk.
 func (x *Index) Holders(id chunk.ID, into []int32) []int32 {
 	if lane, level := x.p.Table.Locate(id); level > 0 {

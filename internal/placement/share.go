@@ -206,6 +206,18 @@ func (s *Share) Restrict(keep func(chunk.ID) bool) *Share {
 	return NewShare(s.table, raised.cuts, gaps)
 }
 
+// Without gives the share that lacks these chunks too. It is quick, but leaves the cuts as they
+// are, so it suits a short list.
+func (s *Share) Without(chunks []chunk.ID) *Share {
+	gaps := slices.DeleteFunc(slices.Clone(chunks), func(id chunk.ID) bool { return !s.Has(id) })
+	if len(gaps) == 0 {
+		return s
+	}
+	gaps = append(gaps, s.gaps...)
+	slices.SortFunc(gaps, compareIDs)
+	return NewShare(s.table, s.cuts, slices.Compact(gaps))
+}
+
 // Within gives the part of s that base holds too: what an access point that holds base can be
 // asked for without any filling.
 func (s *Share) Within(base *Share) *Share { return s.Restrict(base.Has) }

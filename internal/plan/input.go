@@ -1,0 +1,156 @@
+package plan
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"math"
+
+	"velmora.example/roadside.git/internal/chunk"
+	"velmora.example/roadside.git/internal/scenario"
+)
+
+// Shares of a disk that plans leave free.
+const (
+	// DefaultReserve covers the repair of a 6% cut, and KeptFree beside it.
+	DefaultReserve = 0.09
+	// KeptFree stays free even after a repair, for rollouts and staging.
+	KeptFree = 0.03
+	// SingleSwitchReserve lets a release of a fifth of the catalogue go out as one placement.
+	SingleSwitchReserve = 0.25
+)
+
+// EarlyChunks is how many of a track's first chunks count as early.
+const EarlyChunks = 15
+
+// Input is all that the planner knows. Only APs and Tracks are needed. The planner changes none of it.
+type Input struct {
+	// APs is indexed by access point.
+	APs []AP
+	// Tracks lists what is to be placed, in any order. A track that is left out is withdrawn.
+	Tracks []Track
+
+	// Vehicles holds measured contacts. Only the Contacts of each are used, and a vehicle may be
+	// split into several.
+	Vehicles []scenario.Vehicle
+	// Views is a sample of measured views. It says where views start and how long they last.
+	Views []View
+	// Nodes and Roads give journeys past the access points that have few measured contacts.
+	Nodes []scenario.Node
+	Roads []scenario.Road
+
+	// StartupS and JoinS are as in a scenario's city.json.
+	StartupS, JoinS float64
+	// Reserve is the share of each disk that a plan leaves free. Zero means DefaultReserve.
+	Reserve float64
+}
+
+// AP is what the planner knows of an access point.
+type AP struct {
+	// Disk is its whole quota in bytes. A retired access point has none.
+	Disk int64
+	// Backhaul and Radio are in bytes a second, or zero if unknown.
+	Backhaul, Radio float64
+	// Lon and Lat are both zero if unknown.
+	Lon, Lat float64
+}
+
+// Track is a track to place, with its popularity.
+type Track struct {
+	chunk.Track
+	// Title is the same for all tracks of a title version, and for no others.
+	Title uint64
+	// Forecast is the expected number of views that play this track, in any unit, or zero if unknown.
+	Forecast float64
+	// Views counts the measured views that played it.
+	Views float64
+	// New says that the track was not on offer while views were measured.
+	New bool
+}
+
+// View is a measured view, in seconds of playing time.
+type View struct {
+	// From is where in the title it began, Played how long it went on, and Length the title's.
+	From, Played, Length float32
+}
+
+// CityTrack gives the one track of a scenario's title. Its ID is the title's index plus one.
+func CityTrack(city *scenario.City, title int32) chunk.Track {
+	return chunk.Track{ID: chunk.TrackID(title) + 1, Count: city.Titles[title].Chunks, Bytes: city.ChunkBytes, Seconds: city.ChunkS}
+}
+
+// FromCity gives the input for a scenario, with its catalogue before or after the release.
+// Each track's Title is the title's index.
+func FromCity(city *scenario.City, released bool) *Input {
+	in := &Input{Vehicles: city.History.Vehicles, Nodes: city.Nodes, Roads: city.Roads, StartupS: city.StartupS, JoinS: city.JoinS}
+	for _, ap := range city.APs {
+		in.APs = append(in.APs, AP{
+			Disk:     int64(ap.StorageGB * 1e9),
+			Backhaul: scenario.BytesPerSecond(ap.BackhaulMbps), Radio: scenario.BytesPerSecond(city.RadioAPMbps),
+			Lon: ap.Lon, Lat: ap.Lat,
+		})
+	}
+	views, seconds := make([]float64, len(city.Titles)), float32(city.ChunkS)
+	for _, v := range city.History.Views {
+		views[v.Title]++
+		in.Views = append(in.Views, View{float32(v.First) * seconds, float32(v.Chunks) * seconds, float32(city.Titles[v.Title].Chunks) * seconds})
+	}
+	absent := scenario.StatusNew
+	if released {
+		absent = scenario.StatusRetiring
+	}
+	for i, t := range city.Titles {
+		if t.Status != absent {
+			in.Tracks = append(in.Tracks, Track{CityTrack(city, int32(i)), uint64(i), t.Forecast, views[i], t.Status == scenario.StatusNew})
+		}
+	}
+	return in
+}
+
+// Capacity gives the bytes that a plan may place on an access point.
+func (in *Input) Capacity(ap int32) int64 {
+	return int64(float64(in.APs[ap].Disk) * (1 - cmp.Or(in.Reserve, DefaultReserve)))
+}
+
+func usable(x float64) bool { return x >= 0 && !math.IsInf(x, 1) }
+
+// Check reports the first thing that makes the input unfit to plan from.
+func (in *Input) Check() error {
+	if !usable(in.Reserve) || in.Reserve >= 1 {
+		return fmt.Errorf("the reserve must be a share of the disk below 1, not %v", in.Reserve)
+	}
+	for i, ap := range in.APs {
+		if ap.Disk < 0 || !usable(ap.Backhaul) || !usable(ap.Radio) {
+			return fmt.Errorf("access point %d has a negative disk or rate", i)
+		}
+	}
+	seen := make(map[chunk.TrackID]bool, len(in.Tracks))
+	for i := range in.Tracks {
+		t := &in.Tracks[i]
+		if seen[t.ID] {
+			return fmt.Errorf("track %d is listed twice", t.ID)
+		}
+		if err := t.check(); err != nil {
+			return fmt.Errorf("track %d: %w", t.ID, err)
+		}
+		seen[t.ID] = true
+	}
+	for _, r := range in.Roads {
+		if min(r.From, r.To) < 0 || int(max(r.From, r.To)) >= len(in.Nodes) {
+			return errors.New("a road ends at an unknown junction")
+		}
+	}
+	return nil
+}
+
+func (t *Track) check() error {
+	switch n := int(t.Count); {
+	case n < 0 || t.Bytes < 0 || !usable(t.Seconds):
+		return errors.New("has a negative length or size")
+	case len(t.Sizes) != 0 && len(t.Sizes) != n || len(t.Starts) != 0 && len(t.Starts) != n:
+		return errors.New("lists sizes or starts for only some of its chunks")
+	case !usable(t.Forecast) || !usable(t.Views):
+		return errors.New("has a popularity that is negative or no number")
+	}
+	return nil
+}

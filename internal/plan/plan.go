@@ -1,0 +1,99 @@
+// Package plan decides which chunks go where, by lanes and prices.
+//
+// First plans a city from nothing. Replan and Repair each give the best complete placement that
+// fits beside the active one. All are pure: the same input gives the same placement, on any number
+// of cores. They leave the placement's Number and Base to the caller.
+package plan
+
+import (
+	"errors"
+
+	"velmora.example/roadside.git/internal/placement"
+)
+
+// ErrNoRoom says that a change which was asked for as a single switch does not fit beside the
+// active placement.
+var ErrNoRoom = errors.New("the disks have no room for a single switch")
+
+// Fleet is the state that a new placement starts from.
+type Fleet struct {
+	// Active is the active placement, or nil before the first. Its shares, confirmed or not, are
+	// taken to be in place: for an access point that lost copies, pass a Clone with its share
+	// restricted or empty.
+	Active *placement.Placement
+	// Down marks the unreachable access points, and may be short or nil. They keep their shares,
+	// unconfirmed. Every other access point is confirmed.
+	Down []bool
+	// Budget limits the bytes that each access point is asked to fetch: pass what its idle
+	// backhaul moves in the time that you allow. Nil sets no limit. Free disk always limits it too.
+	Budget []int64
+}
+
+// Result is a proposed placement.
+type Result struct {
+	// Placement is nil when there is nothing worth doing.
+	Placement *placement.Placement
+	// Incoming gives the bytes that each access point must fetch.
+	Incoming []int64
+	// More says that the same call has more to do once Placement is active.
+	More bool
+
+	// Replan fills in the rest. Links estimates how many placements the change needs, this one
+	// included, and Bytes how much they fetch together.
+	Links int
+	Bytes int64
+	// MissBefore and MissAfter are the expected placement miss shares, now and after the last link.
+	MissBefore, MissAfter float64
+}
+
+// Change says how Replan is to reach a new plan.
+type Change struct {
+	// SingleSwitch forbids a chain: the change is one placement, or ErrNoRoom.
+	SingleSwitch bool
+	// Back is an earlier placement to go back to, in place of planning anew.
+	Back *placement.Placement
+}
+
+// Stage limits a repair to its more urgent parts. Each stage includes those before it.
+type Stage int
+
+// The stages of a repair.
+const (
+	// Settle replaces nothing. It marks unreachable access points, takes back those that have
+	// returned, and drops the surplus copies that stood in for them.
+	Settle Stage = iota
+	// Approaches replaces a little over a tenth of the lost early copies, on the roads that lead
+	// into the dark area.
+	Approaches
+	// Early brings all early chunks back to their targets.
+	Early
+	// Bulk brings all chunks back to their targets.
+	Bulk
+)
+
+// Shortfall is how far a placement's copies on reachable access points are below their targets.
+type Shortfall struct {
+	// Copies, EarlyCopies and Bytes count what is missing.
+	Copies, EarlyCopies, Bytes int64
+}
+
+// First plans from nothing. Every access point is taken to be reachable and empty.
+func First(in *Input) (*placement.Placement, error) { return nil, errors.ErrUnsupported }
+
+// Replan moves toward the best plan for the input's catalogue, traffic and access points, and
+// fixes new target copy counts. Copies in place are free, and a gain too small to pay for its
+// backhaul moves nothing. With no active placement it plans from nothing.
+//
+// A change that does not fit beside the active placement becomes a chain, and Replan gives its
+// first link. The link carries the rest of the chain (Table.InChain), so any later Replan, by any
+// leader and after any repair, gives the next link, quickly. Each title moves wholly in one link.
+// Tracks that are published in mid-chain wait for its end; call again until Placement is nil.
+func Replan(in *Input, fleet Fleet, change Change) (*Result, error) { return nil, errors.ErrUnsupported }
+
+// Repair restores target copy counts up to a stage, most valuable copies first, and spreads the
+// bytes in proportion to the budgets. It also makes good what superseding gave up. It keeps the
+// table and the targets, so an access point that gains and loses nothing keeps its share's digest.
+func Repair(in *Input, fleet Fleet, stage Stage) (*Result, error) { return nil, errors.ErrUnsupported }
+
+// Short counts the copies that p lacks on the access points that are not down.
+func Short(p *placement.Placement, down []bool) Shortfall { return Shortfall{} }
