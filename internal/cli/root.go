@@ -12,5 +12,6 @@ func Root() *cobra.Command {
 		SilenceErrors: true,
 	}
 	addLogFlags(root)
+	root.AddCommand(cityCommand())
 	return root
 }

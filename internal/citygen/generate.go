@@ -1,0 +1,135 @@
+package citygen
+
+import (
+	"cmp"
+	"math"
+	"math/rand/v2"
+	"slices"
+
+	"velmora.example/roadside.git/internal/audience"
+	"velmora.example/roadside.git/internal/draw"
+	"velmora.example/roadside.git/internal/geo"
+	"velmora.example/roadside.git/internal/scenario"
+	"velmora.example/roadside.git/internal/traffic"
+)
+
+const (
+	streetRangesPerAP = 2.2 // length of street for each access point, in radio ranges
+	jamShare          = 0.15
+	darkShare         = 0.06
+	nightShare        = 0.1
+	turnoverShare     = 1500.0 / audience.ReferenceTitles
+	mostSitesInGap    = 40
+)
+
+// The city stands in the open sea, so that no map mistakes it for a real one.
+var plane = geo.PlaneAt(-30, 40)
+
+// Generate makes up the scenario.
+func Generate(c Config) (*scenario.City, *scenario.Live, error) {
+	if err := c.validate(); err != nil {
+		return nil, nil, err
+	}
+	seed := draw.Seed(c.Seed)
+	siteCount := int(math.Round(float64(c.APs) / (1 - c.Gaps)))
+	streets, err := layOut(c.Layout, plane, float64(siteCount)*streetRangesPerAP*c.RangeM, seed.For("streets").Rand())
+	if err != nil {
+		return nil, nil, err
+	}
+	model, err := traffic.NewModel(traffic.NewGraph(plane, streets.nodes, streets.roads), seed.For("traffic"))
+	if err != nil {
+		return nil, nil, err
+	}
+	// Sites follow an ordinary day, so that every kind of run has the same ones.
+	survey := traffic.Day{Name: "survey", Vehicles: 5 * siteCount, Seconds: 3600}
+	sites, err := model.Fleet(survey).ExactSites(siteCount, c.RangeM)
+	if err != nil {
+		return nil, nil, err
+	}
+	sites = leaveGaps(sites, c.APs, seed.For("gaps").Rand())
+
+	if c.Kind == Release {
+		c.Turnover = turnoverShare
+	}
+	catalogue := audience.NewCatalogue(c.Taste, seed)
+	city := &scenario.City{Physics: c.physics(), Nodes: streets.nodes, Roads: streets.roads, Titles: catalogue.Titles}
+	traffic.Install(city, plane, sites)
+	period := func(day traffic.Day, viewing audience.Viewing) scenario.Period {
+		return catalogue.Watch(model.Fleet(day).Contacts(sites, c.RangeM), viewing, seed.For(day.Name))
+	}
+	city.History = period(c.history())
+	return city, &scenario.Live{Period: period(c.live()), Events: c.events(sites, seed.For("events").Rand())}, nil
+}
+
+func (c Config) physics() scenario.Physics {
+	p := c.Physics.Scaled(c.ChunkBytes)
+	p.StorageGB = math.Round(c.DiskShare*float64(c.Titles*c.Chunks)) * float64(c.ChunkBytes) / 1e9
+	p.ScoreFromS, p.ScoreToS = c.WarmupS, c.WarmupS+c.ScoredS
+	return p
+}
+
+func (c Config) period(name string, seconds float64) (traffic.Day, audience.Viewing) {
+	return traffic.Day{Name: name, Vehicles: c.Vehicles, Seconds: seconds, KnownRoutes: c.KnownRoutes},
+		audience.Viewing{Seconds: seconds, ChunkS: c.Physics.ChunkS, Resumed: c.Resumed}
+}
+
+func (c Config) history() (traffic.Day, audience.Viewing) {
+	day, viewing := c.period("history", c.HistoryS)
+	if c.Kind == Rush && !c.UnseenJam {
+		day.JamShare, day.JamAt = jamShare, c.HistoryS/2
+	}
+	return day, viewing
+}
+
+func (c Config) live() (traffic.Day, audience.Viewing) {
+	day, viewing := c.period("live", c.WarmupS+c.ScoredS)
+	day.Changed = c.TrafficShift
+	viewing.Shifted, viewing.ShiftAt = c.PopularityShift, c.WarmupS
+	switch c.Kind {
+	case Rush:
+		day.JamShare, day.JamAt = jamShare, c.WarmupS
+	case Release:
+		day.Vehicles = int(math.Ceil(nightShare * float64(c.Vehicles)))
+		viewing.Release, viewing.ReleaseAt = true, c.WarmupS
+	case Evening, PowerCut:
+	}
+	return day, viewing
+}
+
+func (c Config) events(sites []geo.Point, r *rand.Rand) (events []scenario.Event) {
+	switch c.Kind {
+	case Release:
+		events = append(events, scenario.Event{At: c.WarmupS, Kind: scenario.Release})
+	case PowerCut:
+		for _, ap := range patch(sites, int(math.Ceil(darkShare*float64(len(sites)))), r) {
+			down := c.WarmupS + math.Round(600*r.Float64())/10
+			events = append(events, scenario.Event{At: down, Kind: scenario.APDown, Target: int32(ap)})
+			if c.PowerBackS > 0 {
+				events = append(events, scenario.Event{At: down + c.PowerBackS, Kind: scenario.APUp, Target: int32(ap)})
+			}
+		}
+	case Evening, Rush:
+	}
+	scenario.SortEvents(events)
+	return events
+}
+
+// leaveGaps removes patches of sites until only keep are left.
+func leaveGaps(sites []geo.Point, keep int, r *rand.Rand) []geo.Point {
+	size := min(max(mostSitesInGap, keep/200), 1+keep/20)
+	for len(sites) > keep {
+		gap := patch(sites, min(size, len(sites)-keep), r)
+		slices.Sort(gap)
+		for _, site := range slices.Backward(gap) {
+			sites = slices.Delete(sites, site, site+1)
+		}
+	}
+	return sites
+}
+
+// patch gives the sites nearest to a random one.
+func patch(sites []geo.Point, size int, r *rand.Rand) []int {
+	centre, order := sites[r.IntN(len(sites))], r.Perm(len(sites))
+	slices.SortFunc(order, func(a, b int) int { return cmp.Compare(centre.Distance(sites[a]), centre.Distance(sites[b])) })
+	return order[:size]
+}

@@ -1,0 +1,87 @@
+package cli
+
+import (
+	"fmt"
+	"io"
+
+	"github.com/spf13/cobra"
+
+	"velmora.example/roadside.git/internal/citygen"
+	"velmora.example/roadside.git/internal/scenario"
+)
+
+func cityCommand() *cobra.Command {
+	const realCityAPs = 12_000
+	c := citygen.Default(realCityAPs)
+	cmd := &cobra.Command{
+		Use:   "city DIR",
+		Short: "Generate a scenario of any size, with no outside data",
+		Example: `  roadside city big
+  roadside city jam --kind rush --unseen-jam --layout radial --aps 2000
+  roadside city small --aps 200 --titles 100 --chunks 300 --chunk-bytes 12000 --warmup 60 --scored 240`,
+		Args: cobra.ExactArgs(1),
+		RunE: func(cmd *cobra.Command, args []string) error {
+			sized, given := citygen.Default(c.APs), cmd.Flags().Changed
+			if !given("vehicles") {
+				c.Vehicles = sized.Vehicles
+			}
+			if !given("titles") {
+				c.Titles = sized.Titles
+			}
+			if !given("disk-share") {
+				c.DiskShare = sized.DiskShare
+			}
+			if err := scenario.CheckEmpty(args[0]); err != nil {
+				return err
+			}
+			city, live, err := citygen.Generate(c)
+			if err != nil {
+				return err
+			}
+			return writeScenario(cmd.OutOrStdout(), args[0], city, live)
+		},
+	}
+	f := cmd.Flags()
+	f.SortFlags = false
+	f.IntVar(&c.APs, "aps", c.APs, "access points; the streets grow with them")
+	f.StringVar((*string)(&c.Kind), "kind", string(c.Kind), "evening, rush, powercut or release")
+	f.StringVar((*string)(&c.Layout), "layout", string(c.Layout), "grid, radial or river")
+	f.Uint64Var(&c.Seed, "seed", c.Seed, "random seed")
+	f.IntVar(&c.Vehicles, "vehicles", 0, "vehicles (default 5 for each access point)")
+	f.IntVar(&c.Titles, "titles", 0, "titles (default 2 for every 3 access points, from 20 to 8000)")
+	f.IntVar(&c.Chunks, "chunks", c.Chunks, "mean chunks in a title")
+	f.Int64Var(&c.ChunkBytes, "chunk-bytes", c.ChunkBytes, "size of a chunk; disks and links scale with it")
+	f.Float64Var(&c.DiskShare, "disk-share", 0, "share of the catalogue that a disk holds (default 0.0075; more below 1000 access points)")
+	f.Float64Var(&c.HistoryS, "history", c.HistoryS, "seconds of history")
+	f.Float64Var(&c.WarmupS, "warmup", c.WarmupS, "seconds before scoring begins and the event strikes")
+	f.Float64Var(&c.ScoredS, "scored", c.ScoredS, "scored seconds")
+	f.Float64Var(&c.Zipf, "zipf", c.Zipf, "exponent by which popularity falls with rank")
+	f.Float64Var(&c.ForecastError, "forecast-error", c.ForecastError, "standard deviation of ln(forecast / true popularity)")
+	f.Float64Var(&c.PopularityShift, "popularity-shift", 0, "share of views that follow another ranking once scoring begins")
+	f.Float64Var(&c.Resumed, "resume", c.Resumed, "share of views that begin in mid-title")
+	f.Float64Var(&c.TrafficShift, "traffic-shift", 0, "share of vehicles that go to other places than in history")
+	f.Float64Var(&c.KnownRoutes, "known-routes", c.KnownRoutes, "share of vehicles whose route is known")
+	f.Float64Var(&c.Gaps, "gaps", 0, "share of sites left without an access point, in patches")
+	f.BoolVar(&c.UnseenJam, "unseen-jam", false, "with --kind rush: history has no jam")
+	f.Float64Var(&c.PowerBackS, "power-back", 0, "with --kind powercut: seconds until power returns (default never)")
+	f.Float64Var(&c.RangeM, "range", c.RangeM, "metres that an access point reaches")
+	f.Float64Var(&c.Physics.RadioLinkMbps, "radio-link-mbps", c.Physics.RadioLinkMbps, "most that one tablet gets from an access point")
+	f.Float64Var(&c.Physics.RadioAPMbps, "radio-ap-mbps", c.Physics.RadioAPMbps, "most that an access point sends to all its tablets")
+	f.Float64Var(&c.Physics.JoinS, "join", c.Physics.JoinS, "seconds that joining an access point takes")
+	f.Float64Var(&c.Physics.CellularLinkMbps, "cellular-mbps", c.Physics.CellularLinkMbps, "most that one tablet gets over cellular; 0 for none")
+	return cmd
+}
+
+// writeScenario stores a scenario and says what is in it.
+func writeScenario(out io.Writer, dir string, city *scenario.City, live *scenario.Live) error {
+	if err := scenario.Write(dir, city, live); err != nil {
+		return err
+	}
+	var contacts int
+	for _, vehicle := range live.Vehicles {
+		contacts += len(vehicle.Contacts)
+	}
+	_, err := fmt.Fprintf(out, "Wrote %s: %d access points and %d titles; a run of %.0f s with %d vehicles, %d contacts and %d views.\n",
+		dir, len(city.APs), len(city.Titles), city.ScoreToS, len(live.Vehicles), contacts, len(live.Views))
+	return err
+}
