@@ -1,0 +1,64 @@
+// Package blob keeps immutable objects under their SHA-256 hash: chunks, manifests and placements.
+package blob
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"iter"
+
+	"velmora.example/roadside.git/internal/title"
+)
+
+// Absent is the size that Store.Sizes gives for an object that is not there.
+const Absent = -1
+
+// ErrNotFound means that a store does not hold an object.
+var ErrNotFound = errors.New("no such object")
+
+// Object is some bytes and the hash that names them.
+type Object struct {
+	Hash title.Hash
+	Data []byte
+}
+
+// NewObject names data by its hash.
+func NewObject(data []byte) Object { return Object{Hash: title.Sum(data), Data: data} }
+
+// Store is a content-addressed store. Its methods are safe for concurrent use.
+type Store interface {
+	// Put stores objects, which survive a power cut once it returns nil. If one does not match
+	// its hash, Put stores none and returns title.ErrWrongBytes.
+	Put(ctx context.Context, objects []Object) error
+	// Open checks an object against its hash, and returns a reader that gives only those bytes.
+	// Its errors include ErrNotFound and title.ErrWrongBytes. A damaged object is kept, but
+	// Sizes calls it Absent until it has been Put again.
+	Open(ctx context.Context, hash title.Hash) (io.ReadSeekCloser, error)
+	// Sizes gives the size of each object, or Absent.
+	Sizes(ctx context.Context, hashes []title.Hash) ([]int64, error)
+	// Delete removes those of the objects that are there.
+	Delete(ctx context.Context, hashes []title.Hash) error
+	// List yields every object's hash, in any order.
+	List(ctx context.Context) iter.Seq2[title.Hash, error]
+}
+
+// Read returns an object's checked bytes.
+func Read(ctx context.Context, store Store, hash title.Hash) ([]byte, error) {
+	reader, err := store.Open(ctx, hash)
+	if err != nil {
+		return nil, err
+	}
+	defer reader.Close()
+	return io.ReadAll(reader)
+}
+
+// Verify checks each object against its hash.
+func Verify(objects ...Object) error {
+	for _, object := range objects {
+		if title.Sum(object.Data) != object.Hash {
+			return fmt.Errorf("object %s: %w", object.Hash, title.ErrWrongBytes)
+		}
+	}
+	return nil
+}

@@ -1,0 +1,92 @@
+package origin
+
+import (
+	"context"
+	"log/slog"
+	"net/http"
+
+	"github.com/prometheus/client_golang/prometheus"
+	clientv3 "go.etcd.io/etcd/client/v3"
+
+	"velmora.example/roadside.git/internal/chunk"
+	"velmora.example/roadside.git/internal/originapi"
+	"velmora.example/roadside.git/internal/title"
+	"velmora.example/roadside.git/internal/trust"
+	"velmora.example/roadside.git/internal/wire"
+)
+
+// Mount adds a part, such as the fleet's control plane, to a node that has caught up. It adds its
+// routes and metrics to the host, and returns the part's work, which must run until its context
+// ends. If the node has to rejoin its cluster, it ends that context and mounts again on a new Host.
+type Mount func(ctx context.Context, host *Host) (run func(context.Context) error, err error)
+
+// Peer is one origin node.
+type Peer struct {
+	Name string
+	URL  string // https://host:port
+}
+
+// Host is what a node lends to a mounted part.
+type Host struct {
+	Services
+
+	// Self is this node, and Peers all the nodes, this one included, in the same order on each.
+	Self  Peer
+	Peers []Peer
+	// PeerHTTP calls other nodes as trust.RoleOrigin.
+	PeerHTTP *http.Client
+
+	// Etcd holds the replicated metadata. Keys under "origin/" are the node's own. A backup has
+	// every key without a lease. Give each call a timeout: a write that was forwarded to a leader
+	// that has just died is never answered.
+	Etcd *clientv3.Client
+	// Era is 1 in a new cluster, and higher after each restore from backup.
+	Era uint32
+
+	// Mux is served with TLS and a rate limit, and no timeout. Routes are open to anyone unless
+	// they are behind Guard.
+	Mux   *http.ServeMux
+	Guard *wire.Guard
+
+	Authority *trust.Authority
+	Metrics   *prometheus.Registry
+	Log       *slog.Logger
+}
+
+// Services are the node's operations that a mounted part may call.
+type Services interface {
+	// PutBlob returns once data is synced on a majority of nodes. It is then healed, backed up and
+	// served to anyone at originapi.PathBlobs, until DeleteBlob.
+	PutBlob(ctx context.Context, data []byte) (title.Hash, error)
+	// GetBlob reads a blob, from a peer if need be. Its errors include blob.ErrNotFound.
+	GetBlob(ctx context.Context, digest title.Hash) ([]byte, error)
+	// DeleteBlob lets go of a blob. Blobs are not counted: one call undoes every PutBlob of those bytes.
+	DeleteBlob(ctx context.Context, digest title.Hash) error
+
+	// Catalogue lists the live and withdrawn titles by name, with every change that was
+	// acknowledged before the call. The channel is closed at the next change.
+	Catalogue(ctx context.Context) ([]Listing, <-chan struct{}, error)
+	// Track finds a track of any version that has not been purged. An unknown ID is a 404.
+	Track(ctx context.Context, id chunk.TrackID) (*title.Track, error)
+
+	// IssueTokens makes a one-time enrolment token for each name, in place of any unused one.
+	IssueTokens(ctx context.Context, role trust.Role, names []string) ([]trust.Token, error)
+	// Revoke ends a subject's credentials and token. Every node's Guard then refuses it.
+	Revoke(ctx context.Context, subject originapi.Subject) error
+
+	// Nodes asks each origin node for its state.
+	Nodes(ctx context.Context) []originapi.Node
+}
+
+// Listing is a title with the tracks of its current version. They are shared: do not change them.
+type Listing struct {
+	originapi.Title
+	Tracks []Track
+}
+
+// Track is what planning needs to know of a track.
+type Track struct {
+	*chunk.Track
+	// Share is the forecast fraction of the title's views that play this track.
+	Share float64
+}

@@ -1,0 +1,105 @@
+// Package originapi is the origin's HTTP API for titles, bytes and credentials: its paths, its
+// types, and a client that fails over between nodes.
+package originapi
+
+import (
+	"time"
+
+	"velmora.example/roadside.git/internal/title"
+	"velmora.example/roadside.git/internal/trust"
+)
+
+// Paths that anyone may call. Those that end in a slash take a hash or a track ID after it.
+const (
+	PathChunks = "/v1/chunks/" // GET, with ranges
+	PathBlobs  = "/v1/blobs/"  // GET, with ranges: manifests, placements and flow models
+	PathTracks = "/v1/tracks/" // GET: the track's own encoding
+	PathLookup = "/v1/lookup"  // GET ?name=&nonce=: a signed Lookup, as CBOR
+	PathEnrol  = "/v1/enrol"   // POST Enrolment
+)
+
+// Paths for operators. Bodies are JSON, but for an upload, which is a blob batch, and the backup.
+const (
+	PathMissing  = "/v1/missing"            // POST hashes
+	PathUpload   = "/v1/upload"             // POST
+	PathTitles   = "/v1/titles"             // GET
+	PathTitle    = "/v1/title"              // GET ?name=
+	PathCommit   = "/v1/title/commit"       // POST Commit
+	PathWithdraw = "/v1/title/withdraw"     // POST Change
+	PathPurge    = "/v1/title/purge"        // POST Change
+	PathSweep    = "/v1/sweep"              // POST
+	PathTokens   = "/v1/credentials/tokens" // POST TokenRequest
+	PathRevoke   = "/v1/credentials/revoke" // POST Subject
+	PathNodes    = "/v1/nodes"              // GET
+	PathBackup   = "/v1/backup"             // GET
+	PathMetrics  = "/metrics"               // GET, in Prometheus's format
+)
+
+// State says whether a title can be played.
+type State string
+
+// The states of a title.
+const (
+	Live      State = "live"
+	Withdrawn State = "withdrawn"
+	Unknown   State = "unknown" // never published, or purged
+)
+
+// Title is an entry of the catalogue: a name and its current version.
+type Title struct {
+	Name     string     `json:"name"`
+	State    State      `json:"state"`
+	Version  uint64     `json:"version"`
+	Manifest title.Hash `json:"manifest,omitzero"`
+	// Forecast is the publisher's forecast of the title's popularity, relative to the others'.
+	Forecast  float64   `json:"forecast"`
+	Chunks    int       `json:"chunks"`
+	Bytes     int64     `json:"bytes"`
+	Published time.Time `json:"published,omitzero"`
+	// Changes counts the entry's changes. A change names the count that it expects, so that a
+	// request which was delayed or repeated can't undo a later one.
+	Changes uint64 `json:"changes"`
+}
+
+// Change names the entry that a request changes.
+type Change struct {
+	Name    string `json:"name"`
+	Changes uint64 `json:"changes"`
+}
+
+// Commit makes a draft manifest, whose chunks are uploaded, the current version of its title.
+type Commit struct {
+	Change
+	Draft    []byte  `json:"draft"`
+	Forecast float64 `json:"forecast"`
+}
+
+// Subject names the holder of a credential.
+type Subject struct {
+	Role trust.Role `json:"role"`
+	Name string     `json:"name"`
+}
+
+// TokenRequest asks for one enrolment token for each name.
+type TokenRequest struct {
+	Role  trust.Role `json:"role"`
+	Names []string   `json:"names"`
+}
+
+// Enrolment exchanges a token for a certificate.
+type Enrolment struct {
+	Token     trust.Token `json:"token"`
+	PublicKey []byte      `json:"public_key"`
+}
+
+// Node is the state of one origin node.
+type Node struct {
+	Name    string `json:"name"`
+	Address string `json:"address"`
+	// Problem says why the node is not serving, and is empty if it is.
+	Problem string `json:"problem,omitempty"`
+	// Healed is whether the node holds all that the catalogue names, as far as it has checked.
+	Healed bool `json:"healed"`
+	// Missing counts the objects that it lacks and could not get from a peer.
+	Missing int `json:"missing"`
+}

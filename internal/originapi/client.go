@@ -1,0 +1,211 @@
+package originapi
+
+import (
+	"context"
+	"errors"
+	"io"
+	"maps"
+	"math/rand/v2"
+	"net"
+	"net/http"
+	"slices"
+	"strings"
+	"sync/atomic"
+	"time"
+
+	"velmora.example/roadside.git/internal/trust"
+	"velmora.example/roadside.git/internal/wire"
+)
+
+// DefaultPort is an origin node's port, unless its address names another.
+const DefaultPort = "7400"
+
+const (
+	// quickWait is how long a node may take to begin an answer that needs no work.
+	quickWait = 2 * time.Second
+	// slowWait is the same for an answer that waits for disks and peers.
+	slowWait = 20 * time.Second
+	// stallWait is how long an answer may go without a byte once it has begun.
+	stallWait = 15 * time.Second
+
+	roundPause     = 100 * time.Millisecond
+	maxAnswerBytes = 1 << 30
+)
+
+var errSilent = errors.New("no answer in time")
+
+// Options are a Client's optional settings.
+type Options struct {
+	// Dial opens connections. Nil uses the network as it is.
+	Dial wire.DialFunc
+	// Patience is how long a call keeps going round the nodes. With none, it tries each once.
+	Patience time.Duration
+}
+
+// Client calls an origin. It keeps to one node, and moves to the next when that one fails, is
+// silent or is not ready. It is safe for concurrent use.
+type Client struct {
+	// URLs has one https://host:port for each node. Do not change it.
+	URLs []string
+	// HTTP reaches any of them.
+	HTTP *http.Client
+
+	patience  time.Duration
+	preferred atomic.Int32
+}
+
+// New makes a client for the nodes at the given addresses, each host, host:port or an https URL.
+// Who is a *trust.Bundle for a tablet, and otherwise a *trust.Credential.
+func New(addresses []string, who trust.Dialer, options Options) *Client {
+	c := &Client{HTTP: &http.Client{Transport: wire.NewTransport(who.OriginTLS(), options.Dial)}, patience: options.Patience}
+	for _, address := range addresses {
+		c.URLs = append(c.URLs, "https://"+HostPort(address))
+	}
+	c.preferred.Store(rand.Int32N(int32(max(len(addresses), 1))))
+	return c
+}
+
+// HostPort puts a node's address, in any form that New takes, as host:port.
+func HostPort(address string) string {
+	address = strings.TrimSuffix(strings.TrimPrefix(strings.TrimSpace(address), "https://"), "/")
+	if _, _, err := net.SplitHostPort(address); err != nil {
+		return net.JoinHostPort(strings.Trim(address, "[]"), DefaultPort)
+	}
+	return address
+}
+
+// Close drops idle connections. The client can still be used.
+func (c *Client) Close() { c.HTTP.CloseIdleConnections() }
+
+// Request is a call that is safe to repeat: a node that seems to have failed may have acted on it.
+type Request struct {
+	Method string
+	Path   string // with its query
+	Header http.Header
+	Body   net.Buffers
+	// Wait is how long a node may take to begin its answer before the next is tried. The default
+	// is 2 s for a GET and 20 s otherwise. It grows with each round, and a lone node gets 20 s or more.
+	Wait time.Duration
+}
+
+// Do returns the first 2xx answer, whose body the caller must close. A node's refusal is a *wire.Error.
+func (c *Client) Do(ctx context.Context, request Request) (*http.Response, error) {
+	var answer *http.Response
+	err := c.each(ctx, request, func(resp *http.Response) error {
+		answer = resp
+		return nil
+	})
+	return answer, err
+}
+
+// Call sends in, unless it is nil, and decodes the answer into out, unless that is nil.
+func (c *Client) Call(ctx context.Context, codec wire.Codec, method, path string, in, out any) error {
+	request := Request{Method: method, Path: path}
+	if in != nil {
+		body, err := codec.Marshal(in)
+		if err != nil {
+			return err
+		}
+		request.Body, request.Header = net.Buffers{body}, http.Header{"Content-Type": {codec.Type}}
+	}
+	return c.each(ctx, request, func(resp *http.Response) error { return codec.Decode(resp, maxAnswerBytes, out) })
+}
+
+// read returns the first whole answer that passes check, which may be nil.
+func (c *Client) read(ctx context.Context, request Request, limit int64, check func([]byte) error) (body []byte, err error) {
+	err = c.each(ctx, request, func(resp *http.Response) (err error) {
+		defer resp.Body.Close()
+		if body, err = wire.ReadAll(resp.Body, resp.ContentLength, limit); err != nil || check == nil {
+			return err
+		}
+		return check(body)
+	})
+	if err != nil {
+		return nil, err
+	}
+	return body, nil
+}
+
+// each tries the nodes in turn until use accepts an answer, or a node refuses for good.
+func (c *Client) each(ctx context.Context, request Request, use func(*http.Response) error) error {
+	if len(c.URLs) == 0 {
+		return errors.New("no origin address is set")
+	}
+	giveUp := time.Now().Add(c.patience)
+	for round := 1; ; round++ {
+		var failures []error
+		first, hopeless := int(c.preferred.Load()), true
+		for i := range c.URLs {
+			node := (first + i) % len(c.URLs)
+			err := c.try(ctx, node, request, c.wait(request)*time.Duration(min(round, 4)), use)
+			if err == nil || final(err) || ctx.Err() != nil {
+				return err
+			}
+			c.passOver(node)
+			failures, hopeless = append(failures, err), hopeless && lasting(err)
+		}
+		if hopeless || time.Now().After(giveUp) {
+			return summarise(failures)
+		}
+		select {
+		case <-time.After(roundPause*time.Duration(min(round, 5)) + rand.N(roundPause)):
+		case <-ctx.Done():
+			return errors.Join(ctx.Err(), summarise(failures))
+		}
+	}
+}
+
+func (c *Client) wait(request Request) time.Duration {
+	switch {
+	case len(c.URLs) == 1:
+		return max(request.Wait, slowWait)
+	case request.Wait > 0:
+		return request.Wait
+	case request.Method == http.MethodGet:
+		return quickWait
+	}
+	return slowWait
+}
+
+func (c *Client) passOver(node int) {
+	c.preferred.CompareAndSwap(int32(node), int32((node+1)%len(c.URLs)))
+}
+
+func (c *Client) try(ctx context.Context, node int, request Request, wait time.Duration, use func(*http.Response) error) error {
+	ctx, cancel := context.WithCancelCause(ctx)
+	watchdog := time.AfterFunc(wait, func() { cancel(errSilent) })
+	resp, err := c.send(ctx, c.URLs[node], request, func() { watchdog.Reset(wait) })
+	watchdog.Stop()
+	if err == nil {
+		err = wire.Check(resp)
+	}
+	if err != nil {
+		// A node that keeps a caller waiting until it gives up should not get the next call too.
+		if ctx.Err() != nil && !errors.Is(context.Cause(ctx), context.Canceled) {
+			c.passOver(node)
+		}
+		cancel(nil)
+		return err
+	}
+	resp.Body = &watchedBody{ReadCloser: resp.Body, watchdog: watchdog, cancel: cancel}
+	return use(resp)
+}
+
+// send calls progress each time that some of the body has been taken, so a slow link is not taken for a silent node.
+func (c *Client) send(ctx context.Context, base string, request Request, progress func()) (*http.Response, error) {
+	req, err := http.NewRequestWithContext(ctx, request.Method, base+request.Path, nil)
+	if err != nil {
+		return nil, err
+	}
+	maps.Copy(req.Header, request.Header)
+	for _, part := range request.Body {
+		req.ContentLength += int64(len(part))
+	}
+	if req.ContentLength > 0 {
+		req.GetBody = func() (io.ReadCloser, error) {
+			return &sentBody{parts: slices.Clone(request.Body), progress: progress}, nil
+		}
+		req.Body, _ = req.GetBody() // It can't fail.
+	}
+	return c.HTTP.Do(req)
+}

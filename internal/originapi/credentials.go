@@ -1,0 +1,35 @@
+package originapi
+
+import (
+	"context"
+	"net/http"
+
+	"velmora.example/roadside.git/internal/trust"
+	"velmora.example/roadside.git/internal/wire"
+)
+
+// Tokens gets a one-time enrolment token for each name. It replaces any unused token for that name.
+func (c *Client) Tokens(ctx context.Context, role trust.Role, names []string) (tokens []trust.Token, err error) {
+	err = c.Call(ctx, wire.JSON, http.MethodPost, PathTokens, TokenRequest{Role: role, Names: names}, &tokens)
+	return tokens, err
+}
+
+// Enrol exchanges a token for a credential, which replaces any earlier one of the same name. The
+// client needs only the bundle. Save the result: the token will not give another.
+func (c *Client) Enrol(ctx context.Context, bundle *trust.Bundle, token trust.Token) (*trust.Credential, error) {
+	applicant, err := trust.NewApplicant()
+	if err != nil {
+		return nil, err
+	}
+	var certificate []byte
+	enrolment := Enrolment{Token: token, PublicKey: applicant.PublicKey}
+	if err := c.Call(ctx, wire.JSON, http.MethodPost, PathEnrol, enrolment, &certificate); err != nil {
+		return nil, err
+	}
+	return applicant.Credential(bundle, certificate)
+}
+
+// Revoke ends every credential and unused token of a subject.
+func (c *Client) Revoke(ctx context.Context, subject Subject) error {
+	return c.Call(ctx, wire.JSON, http.MethodPost, PathRevoke, subject, nil)
+}

@@ -1,0 +1,69 @@
+package originapi
+
+import (
+	"context"
+	"crypto/rand"
+	"errors"
+	"net/http"
+	"net/url"
+
+	"velmora.example/roadside.git/internal/title"
+	"velmora.example/roadside.git/internal/trust"
+	"velmora.example/roadside.git/internal/wire"
+)
+
+// Limits on a lookup.
+const (
+	MaxNonceBytes  = 64
+	MaxLookupBytes = 2 << 10
+)
+
+// Lookup is the origin's signed word on a title's current version. It names the manifest by its
+// digest, so it is the manifest's signature too, and it repeats the asker's nonce, so an access
+// point that relays it can't answer with an older one.
+type Lookup struct {
+	Name     string
+	Nonce    string
+	State    State
+	Version  uint64
+	Manifest title.Hash
+}
+
+// NewNonce draws the nonce for one lookup.
+func NewNonce() string { return rand.Text() }
+
+// Sign gives the lookup as it travels.
+func (l Lookup) Sign(authority *trust.Authority) ([]byte, error) {
+	payload, err := wire.CBOR.Marshal(l)
+	if err != nil {
+		return nil, err
+	}
+	return wire.CBOR.Marshal(authority.Sign(trust.DomainManifest, payload))
+}
+
+// OpenLookup checks that answer is the origin's answer to this name and nonce.
+func OpenLookup(bundle *trust.Bundle, answer []byte, name, nonce string) (Lookup, error) {
+	var signed trust.Signed
+	if err := wire.CBOR.Unmarshal(answer, &signed); err != nil {
+		return Lookup{}, err
+	}
+	payload, err := bundle.Verify(trust.DomainManifest, signed)
+	if err != nil {
+		return Lookup{}, err
+	}
+	var lookup Lookup
+	if err := wire.CBOR.Unmarshal(payload, &lookup); err != nil {
+		return Lookup{}, err
+	}
+	if lookup.Name != name || lookup.Nonce != nonce {
+		return Lookup{}, errors.New("the signed lookup answers another question")
+	}
+	return lookup, nil
+}
+
+// Lookup asks for a title's current version, and returns the answer for OpenLookup. The answer
+// reflects every change that was acknowledged before the call.
+func (c *Client) Lookup(ctx context.Context, name, nonce string) ([]byte, error) {
+	query := url.Values{"name": {name}, "nonce": {nonce}}
+	return c.read(ctx, Request{Method: http.MethodGet, Path: PathLookup + "?" + query.Encode()}, MaxLookupBytes, nil)
+}

@@ -1,0 +1,102 @@
+package originapi
+
+import (
+	"context"
+	"net/http"
+	"net/url"
+	"slices"
+
+	"velmora.example/roadside.git/internal/blob"
+	"velmora.example/roadside.git/internal/title"
+	"velmora.example/roadside.git/internal/wire"
+)
+
+// MaxMissing is the most hashes in one request to PathMissing.
+const MaxMissing = 1 << 16
+
+// Missing returns those of the hashes whose bytes are not yet on a majority of nodes.
+func (c *Client) Missing(ctx context.Context, hashes []title.Hash) ([]title.Hash, error) {
+	var missing []title.Hash
+	for some := range slices.Chunk(hashes, MaxMissing) {
+		var answer []title.Hash
+		if err := c.Call(ctx, wire.JSON, http.MethodPost, PathMissing, some, &answer); err != nil {
+			return nil, err
+		}
+		missing = append(missing, answer...)
+	}
+	return missing, nil
+}
+
+// Upload returns once the chunks are synced on a majority of nodes. For speed, send about
+// blob.GoodBatchBytes in a call, and make several calls at once. A full disk is a 507.
+func (c *Client) Upload(ctx context.Context, chunks []blob.Object) error {
+	body, _ := blob.EncodeBatch(chunks)
+	_, err := c.read(ctx, Request{Method: http.MethodPost, Path: PathUpload, Body: body}, maxAnswerBytes, nil)
+	return err
+}
+
+// Commit publishes a draft manifest, and returns once the title can no longer be lost. A draft with
+// the content of the current version keeps that version.
+//
+// If IsMissing(err), a node was lost or a purge ran since the upload: ask for what is Missing,
+// upload it, and commit again.
+func (c *Client) Commit(ctx context.Context, draft *title.Manifest, forecast float64) (Title, error) {
+	encoded, err := draft.Encode()
+	if err != nil {
+		return Title{}, err
+	}
+	return c.change(ctx, PathCommit, draft.Name, func(change Change) any {
+		return Commit{Change: change, Draft: encoded, Forecast: forecast}
+	})
+}
+
+// IsMissing reports whether a Commit failed because chunks are not on a majority of nodes.
+func IsMissing(err error) bool { return wire.Status(err) == http.StatusFailedDependency }
+
+// Withdraw stops new playbacks of a title. Its bytes stay at the origin.
+func (c *Client) Withdraw(ctx context.Context, name string) (Title, error) {
+	return c.change(ctx, PathWithdraw, name, func(change Change) any { return change })
+}
+
+// Purge deletes a title's replaced versions for good, and the current one too if it is withdrawn.
+func (c *Client) Purge(ctx context.Context, name string) (Title, error) {
+	return c.change(ctx, PathPurge, name, func(change Change) any { return change })
+}
+
+// Sweep has every node delete the chunks that no title names: what abandoned uploads left behind.
+func (c *Client) Sweep(ctx context.Context) error {
+	return c.Call(ctx, wire.JSON, http.MethodPost, PathSweep, nil, nil)
+}
+
+// change reads an entry and asks to change it, again and again while others get there first.
+func (c *Client) change(ctx context.Context, path, name string, request func(Change) any) (Title, error) {
+	for {
+		entry, err := c.Title(ctx, name)
+		if err != nil {
+			return Title{}, err
+		}
+		var changed Title
+		err = c.Call(ctx, wire.JSON, http.MethodPost, path, request(Change{Name: name, Changes: entry.Changes}), &changed)
+		if wire.Status(err) != http.StatusPreconditionFailed {
+			return changed, err
+		}
+	}
+}
+
+// Title gives a title's entry, whose State is Unknown if there is no such title.
+func (c *Client) Title(ctx context.Context, name string) (entry Title, err error) {
+	err = c.Call(ctx, wire.JSON, http.MethodGet, PathTitle+"?name="+url.QueryEscape(name), nil, &entry)
+	return entry, err
+}
+
+// Titles lists the live and withdrawn titles by name.
+func (c *Client) Titles(ctx context.Context) (titles []Title, err error) {
+	err = c.Call(ctx, wire.JSON, http.MethodGet, PathTitles, nil, &titles)
+	return titles, err
+}
+
+// Nodes gives the state of each origin node.
+func (c *Client) Nodes(ctx context.Context) (nodes []Node, err error) {
+	err = c.Call(ctx, wire.JSON, http.MethodGet, PathNodes, nil, &nodes)
+	return nodes, err
+}
