@@ -1,0 +1,241 @@
+package apapi
+
+import (
+	"bytes"
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"net"
+	"net/http"
+	"strconv"
+	"sync"
+	"sync/atomic"
+
+	"velmora.example/roadside.git/internal/flow"
+	"velmora.example/roadside.git/internal/serve"
+	"velmora.example/roadside.git/internal/title"
+	"velmora.example/roadside.git/internal/trust"
+	"velmora.example/roadside.git/internal/wire"
+)
+
+// Config says how to reach an access point.
+type Config struct {
+	// Address is a host and port. Any access point of the cluster may answer there.
+	Address string
+	Trust   trust.Dialer
+	// Dial and WrapTransport may be nil.
+	Dial          wire.DialFunc
+	WrapTransport func(http.RoundTripper) http.RoundTripper
+}
+
+// Client is one contact: a single HTTP/2 connection, so it never drifts to another access point.
+// Its methods may be called concurrently. If the access point falls silent while it owes an
+// answer, all calls and bodies fail with ErrSilent. After that, or any loss of the connection,
+// dial again.
+type Client struct {
+	address   string
+	transport http.RoundTripper
+	watch     watch
+	silent    atomic.Bool
+	socket    atomic.Pointer[watchedConn]
+	conn      atomic.Pointer[http.ClientConn]
+}
+
+// frameBytes lets a whole piece of a chunk travel in one HTTP/2 frame.
+const frameBytes = 64 << 10
+
+// Dial connects, within Patience of silence. ctx covers only the dialling.
+func Dial(ctx context.Context, cfg Config) (*Client, error) {
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	c := &Client{address: cfg.Address}
+	c.watch.probe = c.probe
+	c.watch.giveUp = func() {
+		c.silent.Store(true)
+		cancel()
+		c.Close()
+	}
+	t := wire.NewTransport(cfg.Trust.APTLS(""), cfg.Dial)
+	t.Protocols, t.HTTP2 = new(http.Protocols), &http.HTTP2Config{MaxReadFrameSize: frameBytes}
+	t.Protocols.SetHTTP2(true)
+	dial := t.DialContext
+	t.DialContext = func(ctx context.Context, network, address string) (net.Conn, error) {
+		raw, err := dial(ctx, network, address)
+		if err != nil {
+			return nil, err
+		}
+		c.socket.Store(&watchedConn{raw, &c.watch})
+		return c.socket.Load(), nil
+	}
+	c.watch.begin()
+	defer c.watch.end()
+	conn, err := t.NewClientConn(ctx, "https", cfg.Address)
+	if err != nil {
+		return nil, c.explain(err)
+	}
+	c.conn.Store(conn)
+	if c.transport = conn; cfg.WrapTransport != nil {
+		c.transport = cfg.WrapTransport(conn)
+	}
+	return c, nil
+}
+
+// Close ends the contact and all its calls. It does not wait for the access point.
+func (c *Client) Close() {
+	if socket := c.socket.Load(); socket != nil {
+		_ = socket.Close()
+	}
+}
+
+// Err is nil for as long as the connection can be used.
+func (c *Client) Err() error {
+	if c.silent.Load() {
+		return ErrSilent
+	}
+	return c.conn.Load().Err()
+}
+
+// Hello learns who the access point is and what it offers, in one round trip.
+func (c *Client) Hello(ctx context.Context, h Hello) (w Welcome, err error) {
+	if err = c.post(ctx, PathHello, h, &w); err == nil && len(w.Offers) != len(h.Looks) {
+		err = fmt.Errorf("got %d offers for %d looks", len(w.Offers), len(h.Looks))
+	}
+	return w, err
+}
+
+// Stage sends a staging request through this access point to the one that it names.
+func (c *Client) Stage(ctx context.Context, s Stage) (staged serve.Staged, err error) {
+	err = c.post(ctx, PathStage, s, &staged)
+	return staged, err
+}
+
+// Delivery is an admitted chunk on its way. Reading gives its bytes from the offset asked for,
+// and a Refusal if the access point withdraws it. It must be closed.
+type Delivery struct {
+	Answer
+	io.ReadCloser
+}
+
+// Chunk returns as soon as the verdict is in. A refusal is an error of type Refusal.
+func (c *Client) Chunk(ctx context.Context, ask Ask) (*Delivery, error) {
+	header := http.Header{headerAsk: {encodeHeader(ask)}}
+	if ask.Request.From > 0 {
+		header.Set("Range", "bytes="+strconv.FormatInt(ask.Request.From, 10)+"-")
+	}
+	resp, err := c.do(ctx, http.MethodGet, chunkPath(PathChunks, ask.Request.Chunk), header, nil)
+	if err == nil {
+		err = checkChunk(resp, ask.Request.From)
+	}
+	if err != nil {
+		return nil, err
+	}
+	d := &Delivery{ReadCloser: resp.Body}
+	if err := decodeHeader(resp.Header.Get(headerAnswer), &d.Answer); err != nil {
+		return nil, errors.Join(fmt.Errorf("%s: %w", headerAnswer, err), d.Close())
+	}
+	return d, nil
+}
+
+// Bulletin gives the last bulletin that the access point had from the origin. It may be empty.
+func (c *Client) Bulletin(ctx context.Context) (flow.Bulletin, error) {
+	return c.read(ctx, http.MethodGet, PathBulletin, nil, maxAnswerBytes)
+}
+
+// Blob gives a manifest, placement or flow model, checked against the hash that names it.
+func (c *Client) Blob(ctx context.Context, hash title.Hash) ([]byte, error) {
+	b, err := c.read(ctx, http.MethodGet, PathBlobs+hash.String(), nil, MaxBlobBytes)
+	if err == nil && title.Sum(b) != hash {
+		return nil, fmt.Errorf("blob %s: %w", hash, title.ErrWrongBytes)
+	}
+	return b, err
+}
+
+// Lookup passes a title look-up to the origin, and gives its signed answer, unverified.
+func (c *Client) Lookup(ctx context.Context, query any) (signed trust.Signed, err error) {
+	err = c.post(ctx, PathLookup, query, &signed)
+	return signed, err
+}
+
+func (c *Client) post(ctx context.Context, path string, in, out any) error {
+	body, err := wire.CBOR.Marshal(in)
+	if err == nil {
+		body, err = c.read(ctx, http.MethodPost, path, body, maxAnswerBytes)
+	}
+	if err != nil {
+		return err
+	}
+	return wire.CBOR.Unmarshal(body, out)
+}
+
+func (c *Client) read(ctx context.Context, method, path string, body []byte, limit int64) ([]byte, error) {
+	resp, err := c.do(ctx, method, path, http.Header{}, body)
+	if err == nil {
+		err = wire.Check(resp)
+	}
+	if err != nil {
+		return nil, err
+	}
+	defer resp.Body.Close()
+	return wire.ReadAll(resp.Body, resp.ContentLength, limit)
+}
+
+// do sends a request, which is watched until its answer has been read or closed.
+func (c *Client) do(ctx context.Context, method, path string, header http.Header, body []byte) (*http.Response, error) {
+	r, err := http.NewRequestWithContext(ctx, method, "https://"+c.address+path, bytes.NewReader(body))
+	if err != nil {
+		return nil, err
+	}
+	r.Header = header
+	c.watch.begin()
+	resp, err := c.transport.RoundTrip(r)
+	if err != nil {
+		c.watch.end()
+		return nil, c.explain(err)
+	}
+	resp.Body = &watchedBody{ReadCloser: resp.Body, client: c, resp: resp, done: sync.OnceFunc(c.watch.end)}
+	return resp, nil
+}
+
+// probe makes the access point say something. The watch hears it, so the answer is of no interest.
+func (c *Client) probe() {
+	ctx, cancel := context.WithTimeout(context.Background(), Patience)
+	defer cancel()
+	r, err := http.NewRequestWithContext(ctx, http.MethodGet, "https://"+c.address+PathAlive, nil)
+	if conn := c.conn.Load(); conn != nil && err == nil {
+		if resp, err := conn.RoundTrip(r); err == nil {
+			_ = resp.Body.Close()
+		}
+	}
+}
+
+func (c *Client) explain(err error) error {
+	if c.silent.Load() {
+		return ErrSilent
+	}
+	return err
+}
+
+type watchedBody struct {
+	io.ReadCloser
+	client *Client
+	resp   *http.Response
+	done   func()
+}
+
+func (b *watchedBody) Read(p []byte) (int, error) {
+	n, err := b.ReadCloser.Read(p)
+	if err != nil {
+		b.done()
+	}
+	if err != nil && !errors.Is(err, io.EOF) {
+		err = cmp.Or(refusalIn(b.resp.Trailer), b.client.explain(err))
+	}
+	return n, err
+}
+
+func (b *watchedBody) Close() error {
+	b.done()
+	return b.ReadCloser.Close()
+}

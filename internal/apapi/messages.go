@@ -1,0 +1,82 @@
+// Package apapi is the protocol that an access point speaks to tablets and to its peers, and
+// the clients for it. docs/protocol.md describes it.
+package apapi
+
+import (
+	"velmora.example/roadside.git/internal/chunk"
+	"velmora.example/roadside.git/internal/placement"
+	"velmora.example/roadside.git/internal/serve"
+)
+
+// Paths. Those under /v1/peer/ need an access point's credential.
+const (
+	PathHello      = "/v1/hello"
+	PathAlive      = "/v1/alive"
+	PathChunks     = "/v1/chunks/" // then TRACK/INDEX
+	PathStage      = "/v1/stage"
+	PathBulletin   = "/v1/bulletin"
+	PathBlobs      = "/v1/blobs/" // then the SHA-256 in hexadecimal
+	PathLookup     = "/v1/lookup"
+	PathPeerChunks = "/v1/peer/chunks/"
+	PathPeerStage  = "/v1/peer/stage"
+)
+
+// Limits on messages.
+const (
+	MaxLooks        = 16
+	MaxRequestBytes = 8 << 10
+	MaxBlobBytes    = 512 << 20
+	maxAnswerBytes  = 8 << 20
+)
+
+// Hello opens a contact, or looks again within one.
+type Hello struct {
+	// Tablet is a random number that the tablet keeps for one trip.
+	Tablet serve.Tablet
+	// Record is the placement that the tablet works under, if it knows one.
+	Record *placement.Record
+	Looks  []serve.Look
+	// Views are those that have ended since the tablet's last Welcome. The planner learns from them.
+	Views []View
+}
+
+// View is what a passenger played of one track.
+type View struct {
+	Track  chunk.TrackID
+	First  int32
+	Chunks int32
+}
+
+// Standing says which placement an answer was given under.
+type Standing struct {
+	// Number is the access point's placement. It is below the tablet's if the access point could
+	// not switch, and then the answer has no placed copies.
+	Number placement.Number
+	// Record is set if Number is above the tablet's. The tablet must verify it and move to it
+	// before it uses any placed copies of the answer.
+	Record *placement.Record
+}
+
+// Welcome answers a Hello.
+type Welcome struct {
+	// AP is the access point's index, or -1 if it has never heard from the origin.
+	AP int32
+	Standing
+	// Offers has one entry for each Look.
+	Offers []serve.Offer
+	// Flow names the blob of the newest flow model. It is zero if there is none.
+	Flow placement.Digest
+}
+
+// Ask is a request for a chunk.
+type Ask struct {
+	Tablet  serve.Tablet
+	Record  *placement.Record
+	Request serve.Request
+}
+
+// Stage is a staging request, from a tablet or forwarded for one.
+type Stage struct {
+	Tablet  serve.Tablet
+	Staging serve.Staging
+}

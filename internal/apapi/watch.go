@@ -1,0 +1,81 @@
+package apapi
+
+import (
+	"errors"
+	"net"
+	"sync"
+	"time"
+)
+
+// ErrSilent means that the access point said nothing for Patience while it owed an answer.
+var ErrSilent = errors.New("the access point is silent")
+
+const (
+	// Patience is how long a silent access point is waited for.
+	Patience = 850 * time.Millisecond
+	// probeAfter is the silence after which the client asks for a sign of life. An admitted
+	// request may rightly wait much longer for its turn.
+	probeAfter = 250 * time.Millisecond
+)
+
+// A watch notices silence. It costs nothing while no call is open, unlike HTTP/2's own pings.
+type watch struct {
+	probe, giveUp func()
+
+	mu    sync.Mutex
+	open  int
+	heard time.Time // or when the first open call began, if that is later
+	timer *time.Timer
+}
+
+func (w *watch) begin() {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	if w.open++; w.open > 1 {
+		return
+	}
+	if w.heard = time.Now(); w.timer == nil {
+		w.timer = time.AfterFunc(probeAfter, w.check)
+	} else {
+		w.timer.Reset(probeAfter)
+	}
+}
+
+func (w *watch) end() {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	if w.open--; w.open == 0 {
+		w.timer.Stop()
+	}
+}
+
+func (w *watch) check() {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	switch quiet := time.Since(w.heard); {
+	case w.open == 0:
+	case quiet >= Patience:
+		go w.giveUp()
+	case quiet >= probeAfter:
+		go w.probe()
+		w.timer.Reset(min(probeAfter, Patience-quiet))
+	default:
+		w.timer.Reset(probeAfter - quiet)
+	}
+}
+
+// watchedConn counts every byte received as a sign of life.
+type watchedConn struct {
+	net.Conn
+	watch *watch
+}
+
+func (c watchedConn) Read(p []byte) (int, error) {
+	n, err := c.Conn.Read(p)
+	if n > 0 {
+		c.watch.mu.Lock()
+		c.watch.heard = time.Now()
+		c.watch.mu.Unlock()
+	}
+	return n, err
+}
