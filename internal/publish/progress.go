@@ -10,10 +10,10 @@ const (
 	Sending Step = "sending"
 )
 
-// Progress is told when a step begins, with the bytes that it has to get through (-1 if that is
-// not known). It returns the function that is then told of each advance, from any goroutine.
+// Progress is told when a step begins, with the bytes that it has to get through (Cutting counts
+// seconds of video, out of -1). It returns the function to tell of each advance, from any goroutine.
 // A nil Progress is told nothing.
-type Progress func(title string, step Step, total int64) (advance func(bytes int64))
+type Progress func(title string, step Step, total int64) (advance func(int64))
 
 func (p Progress) begin(title string, step Step, total int64) func(int64) {
 	if p == nil {

@@ -24,10 +24,7 @@ func (m *Manifest) Encode() ([]byte, error) {
 	if err := m.Validate(); err != nil {
 		return nil, err
 	}
-	plain, err := cbor.Marshal(m)
-	if err != nil {
-		return nil, err
-	}
+	plain := marshal(m)
 	if len(plain) > MaxManifestBytes-MaxManifestBytes/100 { // deflate can add a little
 		return nil, fmt.Errorf("the manifest takes %d bytes, and the limit is %d", len(plain), MaxManifestBytes)
 	}
@@ -70,8 +67,12 @@ func Decode(encoded []byte) (*Manifest, error) {
 func (m *Manifest) Content() Hash {
 	draft := *m
 	draft.Version = 0
-	plain, _ := cbor.Marshal(&draft) // these types always encode
-	return Sum(plain)
+	return Sum(marshal(&draft))
+}
+
+func marshal(m *Manifest) []byte {
+	plain, _ := cbor.Marshal(m) // these types always encode
+	return plain
 }
 
 func appendHeader(b []byte, magic string) []byte { return append(append(b, magic...), format) }
