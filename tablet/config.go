@@ -1,0 +1,103 @@
+package tablet
+
+import (
+	"context"
+	"net"
+	"net/http"
+	"time"
+
+	"velmora.example/roadside.git/internal/fetch"
+	"velmora.example/roadside.git/internal/scenario"
+	"velmora.example/roadside.git/internal/trust"
+)
+
+// Config describes a tablet. Bundle, Locator and Physics are required.
+type Config struct {
+	// Bundle is the public part of the cluster's trust.
+	Bundle *Bundle
+	// Locator says which access point is in range.
+	Locator Locator
+	// Physics gives the tablet's capacity, the links' expected rates and the start-up time.
+	// Start from DefaultPhysics. A cellular rate of 0 turns the fallback off.
+	Physics Physics
+
+	// Origins are the origin nodes' addresses, and Cellular is the way to them. A tablet without
+	// any reaches the origin only through access points.
+	Origins  []string
+	Cellular Link
+
+	// Spool is a folder to hold chunks in. If it is empty they are held in memory.
+	Spool string
+	// Shared lets the tablets of one process keep one copy of what they have in common.
+	Shared *Shared
+	// Observer is told what the tablet does.
+	Observer Observer
+
+	// Policy, Seed and History are for drills: another way of fetching to compare with, repeatable
+	// route guesses, and a record for the checker.
+	Policy fetch.Policy
+	Seed   uint64
+}
+
+// Bundle is what a tablet checks the origin and the access points against.
+type Bundle = trust.Bundle
+
+// LoadBundle reads the bundle.pem that "roadside init" wrote.
+func LoadBundle(path string) (*Bundle, error) { return trust.LoadBundle(path) }
+
+// Physics is a city.json.
+type Physics = scenario.Physics
+
+// DefaultPhysics gives the reference city's figures.
+func DefaultPhysics() Physics { return scenario.Reference() }
+
+// Link is a way onto a network. The zero value uses the machine's own routing.
+type Link struct {
+	// Dial opens connections, for example on one interface.
+	Dial func(ctx context.Context, network, address string) (net.Conn, error)
+	// Wrap goes around the HTTP transport, above TLS.
+	Wrap func(http.RoundTripper) http.RoundTripper
+}
+
+// Observer has hooks for what a tablet does. Any may be nil. One tablet calls them one at a time,
+// with its lock held: they must be quick, and must not call the tablet.
+type Observer struct {
+	// Transfer is told of each piece of a chunk. A piece that came by radio is reported once its
+	// chunk is verified or given up, and not at all if the chunk fails its hash.
+	Transfer func(Transfer)
+	// Verdict is told how long it took to learn that an access point would not deliver.
+	Verdict func(time.Duration)
+	// Joined is told of each access point that the tablet joins.
+	Joined func(ap int32)
+}
+
+// Source says where a piece of a chunk came from.
+type Source string
+
+// The sources, named as in the transfer log.
+const (
+	Placed   Source = "placed"   // an access point's placed copy
+	Passed   Source = "passed"   // relayed or staged by an access point
+	Cellular Source = "cellular" // the origin
+	Kept     Source = "kept"     // still on the tablet, from the radio during an earlier view
+)
+
+// Transfer is one piece of a chunk, with the times of its first and last byte.
+type Transfer struct {
+	Source Source
+	AP     int32 // Unknown for Cellular and Kept
+	// Label is the one that the view was opened with, and Track the path of a media playlist.
+	Label        int32
+	Title, Track string
+	Chunk        int32
+	Bytes        int64
+	First, Last  time.Time
+}
+
+func (o Observer) transfers(pieces ...Transfer) {
+	for _, piece := range pieces {
+		if o.Transfer != nil && piece.Bytes > 0 {
+			o.Transfer(piece)
+		}
+	}
+}
