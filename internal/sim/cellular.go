@@ -1,0 +1,55 @@
+package sim
+
+import (
+	"sort"
+
+	"velmora.example/roadside.git/internal/fetch"
+	"velmora.example/roadside.git/internal/score"
+)
+
+func (v *vehicle) startCellular(k *worker, now float64, g fetch.Get) {
+	index := g.Request.Chunk.Index
+	v.cellularGet, v.cellularAt = g.ID, now
+	v.cellular = transfer{
+		row:  score.Row{Kind: score.Cellular, View: v.view, Title: k.live.Views[v.view].Title, Chunk: index},
+		size: float64(v.track.Size(index) - g.Request.From), ready: now + k.city.CellularRTTMs/1000,
+	}
+	v.setCellularRate(k)
+}
+
+// district gives that of the last access point entered before this step, or else of the first.
+func (v *vehicle) district(k *worker) int32 {
+	contacts := k.live.Vehicles[v.index].Contacts
+	if len(contacts) == 0 {
+		return k.city.APs[0].District
+	}
+	entered := sort.Search(len(contacts), func(i int) bool { return float64(contacts[i].Enter) > k.now })
+	return k.city.APs[contacts[max(entered-1, 0)].AP].District
+}
+
+func (v *vehicle) setCellularRate(k *worker) {
+	v.cellularDistrict = v.district(k)
+	v.cellular.rate = k.tablet.CellularRate * k.shared.districts[v.cellularDistrict].factor * k.shared.origin.factor
+}
+
+// moveCellular runs the cellular link up to the given time.
+func (v *vehicle) moveCellular(k *worker, to float64) {
+	if v.cellularGet == 0 || v.cellular.rate <= 0 {
+		v.cellularAt = to
+		return
+	}
+	moved := v.cellular.move(v.cellularAt, to, k.rows)
+	k.used.districts[v.cellularDistrict].count(moved/k.shared.districts[v.cellularDistrict].factor, moved)
+	k.used.origin.count(moved/k.shared.origin.factor, moved)
+	if v.cellularAt = to; v.cellular.done() {
+		v.endCellular(k, to)
+	}
+}
+
+func (v *vehicle) endCellular(k *worker, now float64) {
+	if id := v.cellularGet; id != 0 {
+		v.cellularGet = 0
+		v.cellular.log(k.rows)
+		v.received(k, now, id, &v.cellular)
+	}
+}

@@ -1,0 +1,201 @@
+// Package sim runs a scenario in virtual time, on the daemons' own decision code. It replaces only
+// links, disks and time.
+//
+// Time moves in steps no longer than it takes to join an access point, so within a step a vehicle
+// deals with at most one. Each access point and its vehicles then run on their own, event by event
+// at exact times, side by side with all others. Only staging messages and the sharing of cellular
+// and origin capacity wait for the end of a step. The result is the same on any number of cores.
+package sim
+
+import (
+	"context"
+	"math"
+	"runtime"
+	"sync"
+	"sync/atomic"
+
+	"velmora.example/roadside.git/internal/fetch"
+	"velmora.example/roadside.git/internal/flow"
+	"velmora.example/roadside.git/internal/scenario"
+	"velmora.example/roadside.git/internal/score"
+)
+
+const (
+	// A bulletin is made this often, and reaches tablets this much later, in seconds.
+	bulletinEvery, bulletinDelay = 30, 15
+	// longestAftermath bounds the wait for repair and rollout after the viewers are gone.
+	longestAftermath = 48 * 3600
+)
+
+// Options says how to run a scenario.
+type Options struct {
+	Tablet fetch.Policy
+	// Log, if not nil, gets the transfer log.
+	Log *score.Log
+	// Outages, if not nil, replace the run's own events in telling which views cross a dark area.
+	Outages []scenario.Event
+	// Progress, if not nil, is told the virtual time once a virtual minute.
+	Progress func(now float64)
+}
+
+// Result is the score of a simulation.
+type Result struct {
+	*score.Result
+	LateByCause Causes `json:"late_by_cause"`
+}
+
+type world struct {
+	city   *scenario.City
+	live   *scenario.Live
+	plane  Plane
+	scorer *score.Scorer
+	tablet fetch.Config
+
+	now, end float64 // of the step
+	forecast fetch.Forecast
+	bulletin flow.Bulletin // made, and not yet out
+	events   []scenario.Event
+
+	stations []station
+	vehicles []vehicle
+	roster   roster
+	shared   sharedLinks
+	workers  []*worker
+}
+
+// A worker runs stations and lone vehicles, and collects what they produce.
+type worker struct {
+	*world
+	rows     *score.Shard
+	stagings []staging
+	answers  []stagingAnswer
+	used     linkUse
+	causes   Causes
+}
+
+// Run simulates the live part of a scenario under a control plane.
+func Run(ctx context.Context, city *scenario.City, live *scenario.Live, plane Plane, opt Options) (*Result, error) {
+	w := newWorld(city, live, plane, opt)
+	step, rows := min(max(city.JoinS, 0.25), 1), w.workers[0].rows
+	for n := 1; w.now < city.ScoreToS || !plane.Settled() && w.now < city.ScoreToS+longestAftermath; n++ {
+		if err := ctx.Err(); err != nil {
+			return nil, err
+		}
+		w.end = float64(n) * step
+		if err := plane.Advance(w.now, w.takeEvents(), rows); err != nil {
+			return nil, err
+		}
+		w.step()
+		if w.now = w.end; opt.Progress != nil && math.Mod(w.now, 60) < step {
+			opt.Progress(w.now)
+		}
+	}
+	for i := range w.stations {
+		w.stations[i].dropPulls(w.workers[0])
+	}
+	control, err := plane.Finish(w.now, rows)
+	if err != nil {
+		return nil, err
+	}
+	r := &Result{Result: w.scorer.Result()}
+	r.Control = control
+	for _, k := range w.workers {
+		r.LateByCause.add(k.causes)
+	}
+	r.LateByCause.share(r.Result)
+	return r, nil
+}
+
+func newWorld(city *scenario.City, live *scenario.Live, plane Plane, opt Options) *world {
+	w := &world{
+		city: city, live: live, plane: plane, scorer: score.New(city, live, opt.Log), events: live.Events,
+		tablet: fetch.Config{
+			Policy: opt.Tablet, Room: int64(city.TabletGB * 1e9), Startup: city.StartupS, Join: city.JoinS,
+			LinkRate:     scenario.BytesPerSecond(city.RadioLinkMbps),
+			RadioRate:    scenario.BytesPerSecond(city.RadioAPMbps),
+			CellularRate: scenario.BytesPerSecond(city.CellularLinkMbps),
+		},
+		forecast: fetch.Forecast{Flow: flow.Build(len(city.APs), city.History.Vehicles)},
+		shared:   newSharedLinks(city, live),
+	}
+	if opt.Outages != nil {
+		w.scorer.Outages = opt.Outages
+	}
+	w.stations, w.vehicles = newStations(city), newVehicles(live)
+	w.roster = newRoster(len(w.stations), len(w.vehicles))
+	for range runtime.GOMAXPROCS(0) {
+		w.workers = append(w.workers, &worker{world: w, rows: w.scorer.Shard(), used: newLinkUse(city)})
+	}
+	return w
+}
+
+// takeEvents hands this step's events to the parts that they hit, and returns them.
+func (w *world) takeEvents() []scenario.Event {
+	n := 0
+	for ; n < len(w.events) && w.events[n].At < w.end; n++ {
+		switch e := w.events[n]; e.Kind {
+		case scenario.APDown, scenario.APUp, scenario.APWiped, scenario.Backhaul:
+			w.stations[e.Target].events = append(w.stations[e.Target].events, e)
+		case scenario.OriginDown, scenario.OriginUp:
+			w.shared.originDown[e.Target] = e.Kind == scenario.OriginDown
+		default:
+		}
+	}
+	taken := w.events[:n]
+	w.events = w.events[n:]
+	return taken
+}
+
+func (w *world) step() {
+	w.forecast.Placement = w.plane.Forecast()
+	w.announce()
+	w.roster.assign(w)
+	w.inParallel(len(w.stations)+len(w.roster.alone), func(k *worker, i int) {
+		if i < len(w.stations) {
+			w.stations[i].run(k, w.roster.at(i))
+		} else {
+			w.roster.alone[i-len(w.stations)].runAlone(k)
+		}
+	})
+	w.deliverStaging()
+	w.shared.reshare(w)
+}
+
+// announce makes and sends out bulletins.
+func (w *world) announce() {
+	phase := math.Mod(w.now, bulletinEvery)
+	switch {
+	case w.now > w.city.ScoreToS:
+	case w.now > 0 && phase < w.end-w.now:
+		w.bulletin = flow.NewBulletin(len(w.stations))
+		for i := range w.stations {
+			if s := &w.stations[i]; w.plane.Dark(s.ap) {
+				w.bulletin.SetDark(s.ap)
+			} else if s.powered {
+				w.bulletin.Set(s.ap, s.scheduler.Load(w.now))
+			}
+		}
+	case phase >= bulletinDelay && w.bulletin != nil:
+		w.forecast.Bulletin, w.bulletin = w.bulletin, nil
+	}
+}
+
+func (w *world) inParallel(n int, do func(*worker, int)) {
+	const batch = 16
+	var next atomic.Int64
+	var wg sync.WaitGroup
+	for _, k := range w.workers[:min(len(w.workers), n/batch/4+1)] {
+		wg.Go(func() {
+			for {
+				end := int(next.Add(batch))
+				if end-batch >= n {
+					return
+				}
+				for i := end - batch; i < min(end, n); i++ {
+					do(k, i)
+				}
+			}
+		})
+	}
+	wg.Wait()
+}

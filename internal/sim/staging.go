@@ -1,0 +1,68 @@
+package sim
+
+import (
+	"cmp"
+	"slices"
+
+	"velmora.example/roadside.git/internal/chunk"
+	"velmora.example/roadside.git/internal/serve"
+)
+
+// A staging is on its way to the access point ahead. It arrives at the start of the next step,
+// and the answer a step later, which is slower than over a real backhaul.
+type staging struct {
+	serve.Staging
+	track  *chunk.Track
+	sentAt float64
+	sender stagingSender
+}
+
+// stagingSender is the way back, which holds only while the vehicle stays in that contact and view.
+type stagingSender struct{ vehicle, contact, view int32 }
+
+type stagingAnswer struct {
+	serve.Staged
+	sender stagingSender
+}
+
+func (w *world) deliverStaging() {
+	for _, k := range w.workers {
+		for _, m := range k.stagings {
+			w.stations[m.AP].stagings = append(w.stations[m.AP].stagings, m)
+		}
+		for _, a := range k.answers {
+			v := &w.vehicles[a.sender.vehicle]
+			v.staged = append(v.staged, a)
+		}
+		k.stagings, k.answers = k.stagings[:0], k.answers[:0]
+	}
+}
+
+func (s *station) answerStaging(k *worker) {
+	slices.SortStableFunc(s.stagings, func(a, b staging) int {
+		return cmp.Or(cmp.Compare(a.sentAt, b.sentAt), cmp.Compare(a.sender.vehicle, b.sender.vehicle))
+	})
+	for _, m := range s.stagings {
+		if s.cfg.BackhaulRate <= 0 {
+			break
+		}
+		placed := chunk.NewSet(m.track.Count)
+		k.plane.Held(s.ap, m.track, placed)
+		m.Arrive -= float32(k.now - m.sentAt)
+		answer := s.scheduler.Stage(k.now, serve.Tablet(m.sender.vehicle), m.Staging, m.track, placed)
+		k.answers, s.stale = append(k.answers, stagingAnswer{answer, m.sender}), true
+	}
+	clear(s.stagings)
+	s.stagings = s.stagings[:0]
+}
+
+// readStaged hands the answers to the view, in an order that does not depend on who ran what.
+func (v *vehicle) readStaged() {
+	slices.SortStableFunc(v.staged, func(a, b stagingAnswer) int { return cmp.Compare(a.AP, b.AP) })
+	for _, a := range v.staged {
+		if v.joined && v.fetch != nil && a.sender == (stagingSender{v.index, v.contact, v.view}) {
+			v.fetch.Staged(a.Staged)
+		}
+	}
+	v.staged = v.staged[:0]
+}

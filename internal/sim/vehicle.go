@@ -1,0 +1,308 @@
+package sim
+
+import (
+	"math"
+	"slices"
+
+	"velmora.example/roadside.git/internal/chunk"
+	"velmora.example/roadside.git/internal/fetch"
+	"velmora.example/roadside.git/internal/scenario"
+	"velmora.example/roadside.git/internal/score"
+	"velmora.example/roadside.git/internal/serve"
+)
+
+// silence is how long a tablet waits on an access point that has lost power, in seconds.
+const silence = 0.8
+
+// A vehicle is one tablet, with the real fetching code, and its passenger.
+type vehicle struct {
+	index int32
+	wake  float64
+
+	trip    *fetch.Trip
+	contact int32 // the last one joined
+	joined  bool
+	leaveAt float64
+	mail    []mail
+	staged  []stagingAnswer
+
+	views []int32 // still to come
+	viewing
+
+	cellular         transfer
+	cellularGet      fetch.GetID // 0 while the link is idle
+	cellularAt       float64     // up to when it has been moved
+	cellularDistrict int32
+}
+
+// viewing is the state of the current view. fetch is nil between views.
+type viewing struct {
+	view      int32
+	track     *chunk.Track
+	player    *score.Player
+	fetch     *fetch.View
+	fetchWake float64
+	lookedUp  float64 // when the title's version is known
+	have      chunk.Set
+	arrived   float64 // of the chunk that the player waited for
+
+	placed        chunk.Set
+	placedAP      int32
+	placedVersion uint64
+
+	blame
+}
+
+// mail is an answer on its way to the tablet: an offer, or else a refusal.
+type mail struct {
+	at      float64
+	offer   *serve.Offer
+	get     fetch.GetID
+	verdict serve.Verdict
+}
+
+func newVehicles(live *scenario.Live) []vehicle {
+	vehicles := make([]vehicle, len(live.Vehicles))
+	for i, v := range live.Vehicles {
+		vehicles[i] = vehicle{index: int32(i), trip: fetch.NewTrip(), contact: -1}
+		if v.RouteKnown {
+			route := make([]int32, len(v.Contacts))
+			for n, c := range v.Contacts {
+				route[n] = c.AP
+			}
+			vehicles[i].trip.SetRoute(route)
+		}
+	}
+	for i, view := range live.Views {
+		vehicles[view.Vehicle].views = append(vehicles[view.Vehicle].views, int32(i))
+	}
+	return vehicles
+}
+
+// begin prepares a vehicle for a step at a station, or with nil for one out of range.
+func (v *vehicle) begin(k *worker, s *station) {
+	if seat := &k.roster.seats[v.index]; s != nil && v.contact != seat.contact {
+		v.wake = min(v.wake, max(seat.join, k.now))
+	}
+	if len(v.staged) > 0 {
+		v.readStaged()
+	}
+	if v.cellularGet != 0 {
+		v.setCellularRate(k)
+		v.wake = min(v.wake, v.cellular.endsAt(k.now))
+	}
+}
+
+func (v *vehicle) runAlone(k *worker) {
+	for v.begin(k, nil); v.wake < k.end; {
+		v.act(k, nil, max(v.wake, k.now))
+	}
+	v.moveCellular(k, k.end)
+}
+
+// act does all that is due, and sets the next wake.
+func (v *vehicle) act(k *worker, s *station, now float64) {
+	v.moveCellular(k, now)
+	v.wake = min(v.drive(k, s, now), v.watch(k, s, now))
+	if v.fetch == nil {
+		return
+	}
+	if now < v.lookedUp {
+		v.wake = min(v.wake, v.lookedUp)
+		return
+	}
+	v.readMail(now)
+	for again := true; again; {
+		again = v.obey(k, s, now, v.fetch.Step(now, k.forecast))
+	}
+	v.wake = min(v.wake, v.fetchWake)
+	for _, m := range v.mail {
+		v.wake = min(v.wake, m.at)
+	}
+	if v.cellularGet != 0 {
+		v.wake = min(v.wake, v.cellular.endsAt(now))
+	}
+}
+
+// drive joins and leaves access points, and gives the time of the next change.
+func (v *vehicle) drive(k *worker, s *station, now float64) float64 {
+	if seat := &k.roster.seats[v.index]; s != nil && v.contact != seat.contact {
+		if now < seat.join {
+			return seat.join
+		}
+		if v.contact = seat.contact; s.powered {
+			v.joined, v.leaveAt = true, min(seat.leave, k.city.ScoreToS)
+			v.trip.Enter(now, s.ap)
+		}
+	}
+	if v.joined && now >= v.leaveAt {
+		v.joined, v.lastInRange = false, now
+		v.trip.Leave()
+		v.hangUp(k, s, now)
+	}
+	if v.joined {
+		return v.leaveAt
+	}
+	return math.Inf(1)
+}
+
+// hangUp ends all that is under way over the radio.
+func (v *vehicle) hangUp(k *worker, s *station, now float64) {
+	if s != nil {
+		s.cut(k, now, v, allGets)
+	}
+	for _, m := range v.mail {
+		if m.offer == nil {
+			v.fetch.Ended(now, m.get, 0, fetch.Cut)
+		}
+	}
+	v.mail = v.mail[:0]
+}
+
+// wentSilent reports a send whose access point lost power. The tablet finds out by its own timer.
+func (v *vehicle) wentSilent(k *worker, now float64, t *send) {
+	v.leaveAt = min(v.leaveAt, now+silence)
+	k.rows.Verdict(v.leaveAt - t.asked)
+	v.received(k, now, t.get, &t.transfer)
+}
+
+// watch starts, plays and ends views, and gives the time of the next change.
+func (v *vehicle) watch(k *worker, s *station, now float64) float64 {
+	next := math.Inf(1)
+	if v.fetch != nil {
+		next = v.play(k, now)
+		if end := min(v.player.End(), k.city.ScoreToS); now >= end {
+			v.hangUp(k, s, now)
+			v.endCellular(k, now)
+			v.viewing, next = viewing{}, math.Inf(1)
+		} else {
+			next = min(next, end)
+		}
+	}
+	if v.fetch != nil || len(v.views) == 0 || now >= k.city.ScoreToS {
+		return next
+	}
+	if start := k.live.Views[v.views[0]].Start; now < start {
+		return start
+	}
+	v.startView(k)
+	return v.watch(k, s, now)
+}
+
+func (v *vehicle) startView(k *worker) {
+	view := &k.live.Views[v.views[0]]
+	track, cfg := k.plane.Track(view.Title), k.tablet
+	cfg.Seed = uint64(v.views[0])
+	// One exchange with the origin finds the title's version, and another brings its manifest.
+	roundTrip := k.city.CellularRTTMs
+	if v.joined {
+		roundTrip = k.city.RadioRTTMs + k.city.BackhaulRTTMs
+	}
+	v.viewing = viewing{
+		view: v.views[0], track: track, player: k.scorer.Player(v.views[0]),
+		fetch: fetch.NewView(cfg, v.trip, view.Start, track, view.First), lookedUp: view.Start + 2*roundTrip/1000,
+		have: chunk.NewSet(track.Count), placed: chunk.NewSet(track.Count), placedAP: -1, blame: newBlame(track),
+	}
+	v.views = v.views[1:]
+}
+
+// play hands the player the chunks that it needs by now, and gives the time that it needs the next.
+func (v *vehicle) play(k *worker, now float64) float64 {
+	for {
+		index, at, ok := v.player.Need()
+		switch {
+		case !ok:
+			return math.Inf(1)
+		case at > now:
+			v.fetch.Playing(index, at)
+			return at
+		case !v.have.Has(index):
+			return math.Inf(1)
+		}
+		v.player.Play(v.arrived)
+		if again, _, _ := v.player.Need(); again == index { // The next view has begun.
+			return math.Inf(1)
+		}
+		v.judge(k, index)
+	}
+}
+
+func (v *vehicle) post(m mail) {
+	v.mail, v.wake = append(v.mail, m), min(v.wake, m.at)
+}
+
+func (v *vehicle) readMail(now float64) {
+	v.mail = slices.DeleteFunc(v.mail, func(m mail) bool {
+		switch {
+		case m.at > now:
+			return false
+		case m.offer != nil:
+			v.fetch.Offered(now, *m.offer)
+		default:
+			v.fetch.Answered(now, m.get, m.verdict)
+		}
+		return true
+	})
+}
+
+// obey carries out the view's orders, and reports whether that gave the view news at once.
+func (v *vehicle) obey(k *worker, s *station, now float64, o *fetch.Orders) (news bool) {
+	v.fetchWake = o.Wake
+	for _, index := range o.Drops {
+		v.have.Remove(index)
+	}
+	for _, id := range o.Cancels {
+		if news = true; id == v.cellularGet {
+			v.endCellular(k, now)
+		} else if s != nil {
+			s.cut(k, now, v, id)
+		}
+	}
+	heard := v.joined && s.powered
+	if o.Look != nil && heard {
+		offer := s.scheduler.Look(now, serve.Tablet(v.index), *o.Look, slices.Clone(v.placedAt(k, s)))
+		v.sawOffer(k, now, &offer)
+		v.post(mail{at: now + s.cfg.RadioRTT, offer: &offer})
+	}
+	for _, g := range o.Gets {
+		if g.Cellular {
+			v.startCellular(k, now, g)
+		} else if !heard {
+			v.leaveAt = min(v.leaveAt, now+silence)
+			v.post(mail{at: v.leaveAt, get: g.ID, verdict: serve.RadioBusy})
+		} else if verdict := s.ask(k, now, v, g); verdict != serve.Admitted {
+			k.rows.Verdict(s.cfg.RadioRTT)
+			v.post(mail{at: now + s.cfg.RadioRTT, get: g.ID, verdict: verdict})
+		}
+	}
+	for _, st := range o.Stagings {
+		if heard && s.cfg.BackhaulRate > 0 {
+			k.stagings = append(k.stagings, staging{st, v.track, now, stagingSender{v.index, v.contact, v.view}})
+		}
+	}
+	return news
+}
+
+// placedAt gives the placed copies of the view's track that a station offers.
+func (v *vehicle) placedAt(k *worker, s *station) chunk.Set {
+	if v.placedAP != s.ap || v.placedVersion != s.version {
+		v.placedAP, v.placedVersion = s.ap, s.version
+		k.plane.Held(s.ap, v.track, v.placed)
+	}
+	return v.placed
+}
+
+// received tells the view of a transfer that has ended, whole or not.
+func (v *vehicle) received(k *worker, now float64, id fetch.GetID, t *transfer) {
+	v.wake = min(v.wake, now)
+	if !t.done() {
+		v.fetch.Ended(now, id, t.logged, fetch.Cut)
+		return
+	}
+	if index, _, _ := v.player.Need(); index == t.row.Chunk && !v.have.Has(index) {
+		v.arrived = now
+	}
+	v.have.Add(t.row.Chunk)
+	v.sawArrival(k, now, &t.row)
+	v.fetch.Ended(now, id, t.logged, fetch.Whole)
+}
