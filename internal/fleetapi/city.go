@@ -1,0 +1,82 @@
+package fleetapi
+
+import (
+	"context"
+	"fmt"
+	"net"
+	"net/http"
+
+	"github.com/klauspost/compress/zstd"
+
+	"velmora.example/roadside.git/internal/originapi"
+	"velmora.example/roadside.git/internal/scenario"
+	"velmora.example/roadside.git/internal/wire"
+)
+
+// MaxCityBytes limits the body of PathCity, and any other packed value, before and after unpacking.
+const MaxCityBytes = 2 << 30
+
+const packFormat = 1
+
+// Pack gives the stored form of a large value, such as a city: a format byte, then CBOR under zstd.
+func Pack(v any) ([]byte, error) {
+	body, err := wire.CBOR.Marshal(v)
+	if err != nil {
+		return nil, err
+	}
+	return zstd.EncodeTo([]byte{packFormat}, body), nil
+}
+
+// Unpack reads what Pack wrote.
+func Unpack(packed []byte, v any) error {
+	if len(packed) == 0 || packed[0] != packFormat {
+		return fmt.Errorf("it is not in format %d, the only one that this program reads", packFormat)
+	}
+	decoder, err := zstd.NewReader(nil, zstd.WithDecoderMaxMemory(MaxCityBytes), zstd.WithDecoderConcurrency(1))
+	if err != nil {
+		return err
+	}
+	defer decoder.Close()
+	body, err := decoder.DecodeAll(packed[1:], nil)
+	if err != nil {
+		return err
+	}
+	return wire.CBOR.Unmarshal(body, v)
+}
+
+// Sites describes a city's access points, in order.
+func Sites(city *scenario.City) []Site {
+	sites := make([]Site, len(city.APs))
+	for i, ap := range city.APs {
+		sites[i] = Site{
+			Name: ap.Name, Lon: ap.Lon, Lat: ap.Lat, District: city.Districts[ap.District],
+			StorageGB: ap.StorageGB, BackhaulMbps: ap.BackhaulMbps,
+		}
+	}
+	return sites
+}
+
+// LoadCity registers a city's access points in order, and replaces the origin's roads, physics,
+// measured history and title forecasts. The names of vehicles and views are not sent.
+func (c *Client) LoadCity(ctx context.Context, city *scenario.City) error {
+	if err := c.Register(ctx, Sites(city)); err != nil {
+		return err
+	}
+	sent := *city
+	sent.History = scenario.Period{}
+	for _, vehicle := range city.History.Vehicles {
+		sent.History.Vehicles = append(sent.History.Vehicles, scenario.Vehicle{Contacts: vehicle.Contacts})
+	}
+	for _, view := range city.History.Views {
+		sent.History.Views = append(sent.History.Views, scenario.View{Title: view.Title, First: view.First, Chunks: view.Chunks})
+	}
+	packed, err := Pack(&sent)
+	if err != nil {
+		return err
+	}
+	response, err := c.origin.Do(ctx, originapi.Request{Method: http.MethodPut, Path: PathCity, Body: net.Buffers{packed}, Wait: planWait})
+	if err != nil {
+		return err
+	}
+	return response.Body.Close()
+}
