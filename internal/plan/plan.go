@@ -77,9 +77,6 @@ type Shortfall struct {
 	Copies, EarlyCopies, Bytes int64
 }
 
-// First plans from nothing. Every access point is taken to be reachable and empty.
-func First(in *Input) (*placement.Placement, error) { return nil, errors.ErrUnsupported }
-
 // Replan moves toward the best plan for the input's catalogue, traffic and access points, and
 // fixes new target copy counts. Copies in place are free, and a gain too small to pay for its
 // backhaul moves nothing. With no active placement it plans from nothing.

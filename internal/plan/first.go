@@ -1,0 +1,75 @@
+package plan
+
+import (
+	"fmt"
+
+	"velmora.example/roadside.git/internal/placement"
+	"velmora.example/roadside.git/internal/plan/parallel"
+)
+
+// First plans from nothing. Every access point is taken to be reachable and empty.
+func First(in *Input) (*placement.Placement, error) {
+	if err := in.Check(); err != nil {
+		return nil, err
+	}
+	return newModel(in).plan(Fleet{})
+}
+
+// fits checks the input, and that it knows every access point of a placement, which may be nil.
+func (in *Input) fits(p *placement.Placement) error {
+	if p != nil && len(p.Shares) > len(in.APs) {
+		return fmt.Errorf("the placement has %d access points, but the input only %d", len(p.Shares), len(in.APs))
+	}
+	return in.Check()
+}
+
+func (f Fleet) down(ap int) bool { return ap < len(f.Down) && f.Down[ap] }
+
+// plan gives the best placement for the reachable access points, whether or not it fits beside
+// the active one.
+func (m *model) plan(fleet Fleet) (*placement.Placement, error) {
+	var inPlace *placement.Table
+	if fleet.Active != nil {
+		inPlace = fleet.Active.Table
+	}
+	table, err := m.table(inPlace)
+	if err != nil {
+		return nil, err
+	}
+	capacity, holders := make([]int64, len(m.in.APs)), make([][]holder, table.Lanes())
+	for ap := range int32(len(capacity)) {
+		if fleet.down(int(ap)) {
+			continue
+		}
+		if capacity[ap] = m.in.Capacity(ap); fleet.Active != nil {
+			for _, c := range translate(fleet.Active.Share(ap), table) {
+				holders[c.Lane()] = append(holders[c.Lane()], holder{ap, int16(c.Level())})
+			}
+		}
+	}
+	cuts := m.solve(table, capacity, holders)
+	return placement.New(table, parallel.Map(len(cuts), func(ap int) *placement.Share {
+		return placement.NewShare(table, cuts[ap], nil)
+	})), nil
+}
+
+// translate gives the cuts on another table that stand for a share's. A band that is cut into
+// another number of lanes there has none.
+func translate(s *placement.Share, to *placement.Table) (cuts []placement.Cut) {
+	from := s.Table()
+	for layer, bands := range to.Layers() {
+		source, rest := min(layer, len(from.Layers())-1), s.Cuts()
+		if !to.InChain() {
+			source = len(from.Layers()) - 1
+		}
+		for i, b := range bands[:min(len(bands), len(from.Layers()[source]))] {
+			first, end := from.FirstLane(source, i), from.FirstLane(source, i+1)
+			for ; len(rest) > 0 && rest[0].Lane() < end; rest = rest[1:] {
+				if c := rest[0]; c.Lane() >= first && from.Layers()[source][i] == b {
+					cuts = append(cuts, placement.NewCut(to.FirstLane(layer, i)+c.Lane()-first, c.Level()))
+				}
+			}
+		}
+	}
+	return cuts
+}

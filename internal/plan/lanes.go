@@ -1,0 +1,172 @@
+package plan
+
+import (
+	"math/rand/v2"
+
+	"velmora.example/roadside.git/internal/chunk"
+	"velmora.example/roadside.git/internal/placement"
+	"velmora.example/roadside.git/internal/plan/journey"
+	"velmora.example/roadside.git/internal/plan/parallel"
+)
+
+// band is one band of one layer of a table.
+type band struct {
+	from, to   float64
+	first, end int32 // lanes
+}
+
+func bandsOf(table *placement.Table) (bands []band) {
+	for layer, list := range table.Layers() {
+		for i, b := range list {
+			to := max(float64(b.From)*bandGrowth, float64(b.From)+tickS)
+			if i+1 < len(list) {
+				to = float64(list[i+1].From)
+			}
+			bands = append(bands, band{float64(b.From), to, table.FirstLane(layer, i), table.FirstLane(layer, i+1)})
+		}
+	}
+	return bands
+}
+
+// lane sums what one lane holds. The last entry of each array, for no cut-off at all, is zero.
+type lane struct {
+	band        int
+	bottom, top int // lowest and highest level; top is 0 for an empty lane
+	early       bool
+
+	// Each is for the chunks at or above a level.
+	bytes  [levels + 1]int64
+	chunks [levels + 1]int32
+	value  [levels + 1]float32
+}
+
+// cutOff gives the lowest level of the lane's own that is at least this one, or levels for none.
+func (l *lane) cutOff(level int) int {
+	if level > l.top {
+		return levels
+	}
+	for level = max(level, l.bottom); l.chunks[level] == l.chunks[level+1]; {
+		level++
+	}
+	return level
+}
+
+// lanes sums up each lane of a table, with real sizes and the catalogue's present values.
+func (c *catalogue) lanes(table *placement.Table) []lane {
+	lanes := make([]lane, table.Lanes())
+	for i, b := range bandsOf(table) {
+		for l := b.first; l < b.end; l++ {
+			lanes[l].band = i
+		}
+	}
+	entries := table.Entries()
+	for i := range entries {
+		e := &entries[i]
+		track := c.track(e.Track)
+		if track == nil || track.Count < e.Count() {
+			track = &chunk.Track{Bytes: e.Bytes}
+		}
+		span, end, value := -1, int32(0), float32(0)
+		table.Walk(e, func(index, at int32, level placement.Level) {
+			for index >= end {
+				span++
+				value, end = float32(c.value(e.Track, index, e.Spans[span].End)), e.Spans[span].End
+			}
+			l := &lanes[at]
+			l.bytes[level] += track.Size(index)
+			l.chunks[level]++
+			l.value[level] += value
+			l.early = l.early || index < EarlyChunks
+		})
+	}
+	for i := range lanes {
+		l := &lanes[i]
+		for level := levels - 1; level >= 0; level-- {
+			if l.chunks[level] > 0 {
+				l.bottom, l.top = level, max(l.top, level)
+			}
+			l.bytes[level] += l.bytes[level+1]
+			l.chunks[level] += l.chunks[level+1]
+			l.value[level] += l.value[level+1]
+		}
+	}
+	return lanes
+}
+
+// model is the catalogue with the traffic that watches it.
+type model struct {
+	*catalogue
+	traffic *journey.Traffic
+}
+
+func newModel(in *Input) *model { return &model{newCatalogue(in), in.Traffic()} }
+
+// Map gives the input's roads and sites.
+func (in *Input) Map() *journey.Roads {
+	sites := make([]journey.Site, len(in.APs))
+	for i, ap := range in.APs {
+		sites[i] = journey.Site{Lon: ap.Lon, Lat: ap.Lat}
+	}
+	return journey.NewRoads(sites, in.Nodes, in.Roads)
+}
+
+// Traffic gives the input's trips.
+func (in *Input) Traffic() *journey.Traffic {
+	return journey.NewTraffic(in.Map(), in.Vehicles, in.JoinS)
+}
+
+// sample draws journeys for a band. A small city gets more for each access point, since they are cheap.
+func (m *model) sample(b band, seed uint64, depth int) *journey.Sample {
+	depth = max(depth, min(4*depth, 200*depth/max(len(m.in.APs), 1)))
+	return m.traffic.Sample(seed<<32|uint64(b.from), depth, func(r *rand.Rand) float64 {
+		return m.in.StartupS + m.demand.slack(r, b.from, b.to)
+	})
+}
+
+// Seeds of the samples. A plan is judged on other journeys than it was made from.
+const (
+	planningSeed = iota
+	judgingSeed
+)
+
+const judgingDepth = 100
+
+// missShare gives the share of played time whose chunks are on no access point of the journey.
+// It counts the copies in gaps as held, and tracks that the table lacks as missed.
+func (m *model) missShare(p *placement.Placement) float64 {
+	lanes, index, bands := m.lanes(p.Table), p.Index(), bandsOf(p.Table)
+	hits := parallel.Map(len(bands), func(i int) (hit float64) {
+		sample := m.sample(bands[i], judgingSeed, judgingDepth)
+		coveredBy := make([]int32, sample.Len())
+		for l := bands[i].first; l < bands[i].end; l++ {
+			aps, cutOffs := index.Ranking(l)
+			for rank, ap := range aps {
+				fresh := 0
+				for _, j := range sample.Passing(ap) {
+					if coveredBy[j] != l+1 {
+						coveredBy[j] = l + 1
+						fresh++
+					}
+				}
+				hit += float64(fresh) * float64(lanes[l].value[cutOffs[rank]])
+			}
+		}
+		return hit / float64(max(sample.Len(), 1))
+	})
+	played := 0.0
+	for _, t := range m.in.Tracks {
+		for from := int32(0); from < t.Count; from += 8 {
+			to := min(from+8, t.Count)
+			played += m.value(t.ID, from, to) * float64(to-from)
+		}
+	}
+	return min(max(1-sum(hits)/max(played, 1e-9), 0), 1)
+}
+
+// MissShare gives a placement's expected placement miss share, with airtime taken to be plenty.
+func MissShare(in *Input, p *placement.Placement) (float64, error) {
+	if err := in.fits(p); err != nil {
+		return 0, err
+	}
+	return newModel(in).missShare(p), nil
+}

@@ -1,0 +1,30 @@
+// Package parallel spreads independent pieces of pure work over the processor's cores.
+package parallel
+
+import (
+	"runtime"
+	"sync"
+	"sync/atomic"
+)
+
+// For calls do for each i below n, in no set order, and returns when all calls have. For a result
+// that does not depend on the number of cores, each call must write only what belongs to its i.
+func For(n int, do func(i int)) {
+	var next atomic.Int64
+	var wg sync.WaitGroup
+	for range min(n, runtime.GOMAXPROCS(0)) {
+		wg.Go(func() {
+			for i := int(next.Add(1)) - 1; i < n; i = int(next.Add(1)) - 1 {
+				do(i)
+			}
+		})
+	}
+	wg.Wait()
+}
+
+// Map gives the results of For, in order.
+func Map[T any](n int, do func(i int) T) []T {
+	results := make([]T, n)
+	For(n, func(i int) { results[i] = do(i) })
+	return results
+}

@@ -1,0 +1,162 @@
+package plan
+
+import (
+	"math"
+	"slices"
+
+	"velmora.example/roadside.git/internal/chunk"
+	"velmora.example/roadside.git/internal/plan/journey"
+)
+
+var (
+	// redundancy is what a second copy on a journey is worth beside the first. Contacts run short
+	// of airtime and access points fail, so it is not nothing.
+	redundancy = knob("redundancy", 0.005)
+	// jitter, in levels, keeps the lanes that are ranked side by side from all choosing alike.
+	jitter = float32(knob("jitter", 0.5))
+	// moveCost, in levels, is how much more a copy must be worth if it has to be fetched.
+	moveCost = float32(knob("move", 8))
+)
+
+const (
+	// The queue of a ranking has this many slots to a level.
+	slotsPerLevel = 4
+	// A ranking goes on for spareLevels beyond the lane's top, so that a disk can be topped up.
+	spareLevels = 4
+	// fullWeight is the weight of a journey on which a miss is as dear as it gets.
+	fullWeight = 64
+)
+
+// journeys is a band's sample, weighted by what a miss costs on each.
+type journeys struct {
+	*journey.Sample
+	weights []uint8
+	// gains and floors give, for each access point, the weight that it covers alone, and what it is
+	// still worth when others cover all of that.
+	gains  []int32
+	floors []float32
+	// scale is the level of the weight of all journeys together.
+	scale float32
+}
+
+func weigh(sample *journey.Sample, aps int, weight func(j int32) float64) *journeys {
+	w := &journeys{Sample: sample, weights: make([]uint8, sample.Len()), gains: make([]int32, aps), floors: make([]float32, aps)}
+	for j := range int32(sample.Len()) {
+		w.weights[j] = uint8(max(1, math.Round(fullWeight*weight(j))))
+		for _, ap := range sample.Stops(j) {
+			w.gains[ap] += int32(w.weights[j])
+		}
+	}
+	for ap, gain := range w.gains {
+		w.floors[ap] = fullWeight/8 + float32(redundancy)*float32(gain)
+	}
+	w.scale = toLevels(float32(fullWeight * max(sample.Len(), 1)))
+	return w
+}
+
+// toLevels is a quick logarithm, good to a twentieth of a level.
+func toLevels(x float32) float32 {
+	bits := math.Float32bits(x)
+	m := float32(bits&(1<<23-1)) / (1 << 23)
+	return levelsPerOctave * (float32(int32(bits>>23)-127) + m + 0.3466*m*(1-m))
+}
+
+// bid is an access point's place in one lane's ranking.
+type bid struct {
+	ap int32
+	// worth is the lowest level that pays for the disk, and inPlace the cut-off that it has now.
+	worth   float32
+	inPlace int16
+}
+
+// level gives the cut-off that a bid comes to if the disk's price is higher by shift levels.
+// A cut-off in place stays until the bid is a move's cost away from it.
+func (b bid) level(shift float32) float32 {
+	return min(max(float32(b.inPlace), b.worth+shift), b.worth+shift+moveCost)
+}
+
+func (b bid) cutOff(shift float32) int {
+	return int(min(max(math.Ceil(float64(b.level(shift))), 1), levels))
+}
+
+// ranker holds the memory that ranking a lane needs.
+type ranker struct {
+	gains   []int32
+	prices  []float32
+	inPlace []int16
+	covered chunk.Set
+	next    []int32
+	slots   [(levels + spareLevels + 1) * slotsPerLevel]int32
+}
+
+func newRanker(aps int) *ranker {
+	return &ranker{prices: make([]float32, aps), inPlace: slices.Repeat([]int16{noCutOff}, aps), next: make([]int32, aps)}
+}
+
+// noCutOff stands above every level.
+const noCutOff = math.MaxInt16
+
+// holder is an access point with its cut-off in some lane.
+type holder struct {
+	ap     int32
+	cutOff int16
+}
+
+// rank orders access points for a lane by lazy greedy: the next is the one that newly covers the
+// most journeys for its price. Prices are in levels. It stops where the lane's best chunk no longer pays.
+func (r *ranker) rank(l *lane, w *journeys, prices []float32, inPlace []holder, seed uint32) (bids []bid) {
+	r.gains = append(r.gains[:0], w.gains...)
+	r.covered = append(r.covered[:0], make(chunk.Set, w.Len()/64+1)...)
+	for _, h := range inPlace {
+		r.inPlace[h.ap] = h.cutOff
+	}
+	slots := r.slots[:(l.top+spareLevels)*slotsPerLevel]
+	for i := range slots {
+		slots[i] = -1
+	}
+	bidOf := func(ap int32) bid {
+		return bid{ap, r.prices[ap] - toLevels(float32(r.gains[ap])+w.floors[ap]), r.inPlace[ap]}
+	}
+	queue := func(ap int32, slot float32) {
+		if slot < float32(len(slots)) {
+			at := int(max(slot, 0))
+			r.next[ap], slots[at] = slots[at], ap
+		}
+	}
+	for ap := range int32(len(prices)) {
+		h := (uint32(ap) + seed*0x9e3779b9) * 0x85ebca6b
+		h = (h ^ h>>15) * 0xc2b2ae35
+		r.prices[ap] = prices[ap] + w.scale + jitter*(float32(h>>8)/(1<<23)-1)
+		queue(ap, bidOf(ap).level(0)*slotsPerLevel)
+	}
+	for at := range slots {
+		for ap := slots[at]; ap >= 0; {
+			b, following := bidOf(ap), r.next[ap]
+			if slot := b.level(0) * slotsPerLevel; slot >= float32(at+1) {
+				queue(ap, slot)
+			} else {
+				bids = append(bids, b)
+				r.cover(w, ap)
+			}
+			ap = following
+		}
+	}
+	for _, h := range inPlace {
+		r.inPlace[h.ap] = noCutOff
+	}
+	return bids
+}
+
+// cover takes the journeys past an access point out of every other's gain.
+func (r *ranker) cover(w *journeys, ap int32) {
+	gains := r.gains
+	for _, j := range w.Passing(ap) {
+		if !r.covered.Has(j) {
+			r.covered.Add(j)
+			weight := int32(w.weights[j])
+			for _, other := range w.Stops(j) {
+				gains[other] -= weight
+			}
+		}
+	}
+}

@@ -1,0 +1,169 @@
+package plan
+
+import (
+	"cmp"
+	"math"
+	"slices"
+
+	"velmora.example/roadside.git/internal/chunk"
+	"velmora.example/roadside.git/internal/placement"
+)
+
+var (
+	bandGrowth = knob("growth", 1.25)
+	widestS    = knob("widest", 300)
+	laneShare  = knob("lane", 0.02) // of a disk
+	// A level in place is kept until the track's value is this many levels away.
+	levelSlack = knob("levelslack", 3)
+)
+
+const (
+	mostLanes = 40000
+	// A value of one level more is 9% higher. topLevel is a chunk of mean size that every view plays.
+	levelsPerOctave = 8
+	topLevel        = 232
+	levels          = 256
+)
+
+// bandStarts gives the bands that reach a length. Each is a quarter later than the last, as slack
+// goes, but narrower where most viewers leave. One starts where the early chunks usually end.
+func bandStarts(length float64) []float64 {
+	const earlyS = EarlyChunks * tickS
+	starts := []float64{0}
+	for from := 0.0; ; {
+		width := from * (bandGrowth - 1)
+		if from < 3600 {
+			width = min(width, widestS)
+		}
+		next := from + max(1, math.Round(width/tickS))*tickS
+		if from < earlyS && next > earlyS-2*tickS {
+			next = earlyS
+		}
+		if from = next; from >= length {
+			return starts
+		}
+		starts = append(starts, from)
+	}
+}
+
+// catalogue looks the input's tracks up by ID.
+type catalogue struct {
+	in     *Input
+	demand *Demand
+	slots  map[chunk.TrackID]int
+}
+
+func newCatalogue(in *Input) *catalogue {
+	c := &catalogue{in: in, demand: in.Demand(), slots: make(map[chunk.TrackID]int, len(in.Tracks))}
+	for i, t := range in.Tracks {
+		c.slots[t.ID] = i
+	}
+	return c
+}
+
+// track gives nil for a track that has been withdrawn.
+func (c *catalogue) track(id chunk.TrackID) *chunk.Track {
+	if i, ok := c.slots[id]; ok {
+		return &c.in.Tracks[i].Track
+	}
+	return nil
+}
+
+// value gives the expected plays of each of a track's chunks from one index to another, in seconds
+// played for each view.
+func (c *catalogue) value(id chunk.TrackID, from, to int32) float64 {
+	i, ok := c.slots[id]
+	if !ok || from >= to {
+		return 0
+	}
+	t := &c.in.Tracks[i]
+	start, end := t.Start(from), t.Start(to-1)+t.Seconds
+	return c.demand.Popularity[i] * c.demand.Played(start, end, t.length()) * (end - start) / float64(to-from)
+}
+
+// table rounds the values of the catalogue's chunks and cuts them into lanes. What is near enough
+// to the table in place, if there is one, stays as it is there.
+func (c *catalogue) table(inPlace *placement.Table) (*placement.Table, error) {
+	var longest, bytes, seconds float64
+	for _, t := range c.in.Tracks {
+		longest = max(longest, t.Start(t.Count-1)+t.Seconds)
+		bytes, seconds = bytes+float64(t.Bytes)*float64(t.Count), seconds+t.length()
+	}
+	starts := bandStarts(min(longest, 1e7))
+	entries, exact := make([]placement.Entry, len(c.in.Tracks)), make([][]float64, len(c.in.Tracks))
+	bandBytes, bandChunks := make([]float64, len(starts)), make([]float64, len(starts))
+	for i, t := range c.in.Tracks {
+		entries[i] = placement.Entry{Track: t.ID, Title: t.Title, Bytes: t.Bytes}
+		for band, from := 0, int32(0); from < t.Count; band++ {
+			end := t.Count
+			if band+1 < len(starts) {
+				end = max(from, t.Before(starts[band+1]))
+			}
+			size := float64(0)
+			for index := from; index < end; index++ {
+				size += float64(t.Size(index))
+			}
+			worth := c.value(t.ID, from, end) * float64(end-from) / max(size, 1) * bytes / max(seconds, 1e-9)
+			entries[i].Spans = append(entries[i].Spans, placement.Span{End: end})
+			exact[i] = append(exact[i], topLevel+levelsPerOctave*math.Log2(max(worth, 1e-12)))
+			bandBytes[band], bandChunks[band], from = bandBytes[band]+size, bandChunks[band]+float64(end-from), end
+		}
+	}
+	bands := c.bands(starts, bandBytes, bandChunks, inPlace)
+	round(entries, exact, inPlace)
+	slices.SortFunc(entries, func(a, b placement.Entry) int { return cmp.Compare(a.Track, b.Track) })
+	return placement.NewTable([][]placement.Band{bands}, entries)
+}
+
+// bands gives each band lanes of a small share of the usual disk.
+func (c *catalogue) bands(starts, bytes, chunks []float64, inPlace *placement.Table) []placement.Band {
+	disks := []float64{}
+	for _, ap := range c.in.APs {
+		if ap.Disk > 0 {
+			disks = append(disks, float64(ap.Disk))
+		}
+	}
+	laneBytes := max(sum(bytes)/mostLanes, 1)
+	if slices.Sort(disks); len(disks) > 0 {
+		laneBytes = max(laneBytes, laneShare*disks[len(disks)/2])
+	}
+	bands := make([]placement.Band, len(starts))
+	for i, from := range starts {
+		lanes := int32(max(1, min(math.Ceil(bytes[i]/laneBytes), chunks[i])))
+		bands[i] = placement.Band{From: float32(from), Lanes: lanes}
+		if inPlace != nil && i < len(inPlace.Layers()[0]) {
+			if old := inPlace.Layers()[0][i]; old.From == bands[i].From && 2*old.Lanes >= lanes && old.Lanes <= 2*lanes {
+				bands[i] = old
+			}
+		}
+	}
+	return bands
+}
+
+// round sets the entries' levels. It first shifts all values onto the scale of the table in place,
+// so that a title which comes or goes does not change every other title's level.
+func round(entries []placement.Entry, exact [][]float64, inPlace *placement.Table) {
+	old := make([][]placement.Span, len(entries))
+	var shifts []float64
+	for i, e := range entries {
+		if inPlace != nil && inPlace.Entry(e.Track) != nil {
+			old[i] = inPlace.Entry(e.Track).Spans
+		}
+		if len(old[i]) > 0 && len(e.Spans) > 0 {
+			shifts = append(shifts, float64(old[i][0].Level)-exact[i][0])
+		}
+	}
+	shift := 0.0
+	if slices.Sort(shifts); len(shifts) > 0 {
+		shift = min(max(shifts[len(shifts)/2], -2*levelsPerOctave), 2*levelsPerOctave)
+	}
+	for i, e := range entries {
+		for band := range e.Spans {
+			level := exact[i][band] + shift
+			if band < len(old[i]) && math.Abs(level-float64(old[i][band].Level)) <= levelSlack {
+				level = float64(old[i][band].Level)
+			}
+			e.Spans[band].Level = placement.Level(min(max(math.Round(level), 1), levels-1))
+		}
+	}
+}
