@@ -9,6 +9,7 @@ import (
 	"io"
 	"net"
 	"net/http"
+	"net/url"
 	"strconv"
 	"sync"
 	"sync/atomic"
@@ -152,10 +153,10 @@ func (c *Client) Blob(ctx context.Context, hash title.Hash) ([]byte, error) {
 	return b, err
 }
 
-// Lookup passes a title look-up to the origin, and gives its signed answer, unverified.
-func (c *Client) Lookup(ctx context.Context, query any) (signed trust.Signed, err error) {
-	err = c.post(ctx, PathLookup, query, &signed)
-	return signed, err
+// Lookup passes a title look-up to the origin, and gives its answer for originapi.OpenLookup.
+func (c *Client) Lookup(ctx context.Context, name, nonce string) ([]byte, error) {
+	query := url.Values{"name": {name}, "nonce": {nonce}}
+	return c.read(ctx, http.MethodGet, PathLookup+"?"+query.Encode(), nil, MaxRequestBytes)
 }
 
 func (c *Client) post(ctx context.Context, path string, in, out any) error {

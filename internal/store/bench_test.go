@@ -30,7 +30,7 @@ func fill(s *Store, chunks, size int) error {
 			return err
 		}
 		if n%drillBatch == drillBatch-1 || n == chunks-1 {
-			if _, err := s.Commit(); err != nil {
+			if err := s.Commit(); err != nil {
 				return err
 			}
 		}

@@ -3,38 +3,15 @@ package store
 import (
 	"errors"
 	"fmt"
-	"math/rand/v2"
 	"slices"
-
-	"velmora.example/roadside.git/internal/chunk"
 )
 
-// Outcome says what became of the Written chunks that a Commit dealt with.
-type Outcome struct {
-	Stored []chunk.ID // now copies
-	Lost   []chunk.ID // could not be made durable, and are gone
-}
-
 // Incarnation names this life of the disk. It is new whenever the store is found empty or
-// damaged, and after Renew.
+// damaged, or its index and its chunks are found to be of different ages.
 func (s *Store) Incarnation() uint64 {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	return s.header.incarnation
-}
-
-// Renew starts a new incarnation, which the next Commit makes durable.
-func (s *Store) Renew() {
-	s.mu.Lock()
-	defer s.mu.Unlock()
-	s.header.incarnation, s.headerDirty = rand.Uint64()|1, true
-}
-
-// Generation counts commits. A disk that was rolled back has a lower one than it once reported.
-func (s *Store) Generation() uint64 {
-	s.mu.Lock()
-	defer s.mu.Unlock()
-	return s.generation
 }
 
 // State returns the last value given to SetState, which the caller must not change.
@@ -52,15 +29,15 @@ func (s *Store) SetState(state []byte) {
 	s.header.state, s.headerDirty = state, true
 }
 
-// Commit makes all changes so far durable, with at most two syncs. The outcome holds even beside
-// an error. Whatever failed and is not listed as lost is tried again by the next Commit.
-func (s *Store) Commit() (out Outcome, err error) {
+// Commit makes all changes so far durable, with at most two syncs. After an error, Kind tells what
+// became of each Written chunk: one that is still Written is tried again by the next Commit.
+func (s *Store) Commit() (err error) {
 	s.commitMu.Lock()
 	defer s.commitMu.Unlock()
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	if len(s.written) == 0 && len(s.deleted) == 0 && !s.headerDirty {
-		return out, nil
+		return nil
 	}
 	batch := slices.Clone(s.written)
 	if len(batch) > 0 {
@@ -74,7 +51,6 @@ func (s *Store) Commit() (out Outcome, err error) {
 	noRoom := !s.index.fits(0, need)
 	for _, e := range batch {
 		if e.kind == Written && (noRoom || e.syncs != s.failedSyncs) {
-			out.Lost = append(out.Lost, e.ID)
 			s.remove(e)
 		}
 	}
@@ -82,16 +58,15 @@ func (s *Store) Commit() (out Outcome, err error) {
 		err = errors.Join(err, growErr)
 	}
 	if writeErr := s.record(batch); writeErr != nil {
-		return out, errors.Join(err, writeErr)
+		return errors.Join(err, writeErr)
 	}
 	for _, e := range batch {
 		if e.kind == Written {
 			s.setKind(e, Copy)
-			out.Stored = append(out.Stored, e.ID)
 		}
 	}
 	s.written = slices.Delete(s.written, 0, len(batch))
-	return out, err
+	return err
 }
 
 // record writes one frame: the header, the deletions, and what is left of the synced batch.
@@ -106,7 +81,6 @@ func (s *Store) record(batch []*entry) error {
 		s.headerDirty = true
 		return err
 	}
-	s.generation = s.index.number
 	for _, e := range s.deleted[:deleted] {
 		s.release(e)
 	}

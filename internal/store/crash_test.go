@@ -41,8 +41,8 @@ func churn(fs disk.FS, check func(promises)) {
 		state := fmt.Sprintf("%15000d", round)
 		s.SetState([]byte(state))
 		p.states = append(p.states, state)
-		out, err := s.Commit()
-		for _, id := range out.Stored {
+		err := s.Commit()
+		for _, id := range s.Copies() {
 			p.stored[id] = true
 		}
 		if err == nil {

@@ -36,12 +36,12 @@ func Open(fs disk.FS, quota int64) (*Store, error) {
 		for _, id := range s.Copies() {
 			_ = s.Verify(id) // It deletes what fails.
 		}
-		s.Renew()
+		s.header.incarnation = rand.Uint64() | 1
 	}
 	// What was just read may be unsynced, if the last process was killed. The commit replaces it.
 	s.headerDirty = true
 	if err = errors.Join(fs.Sync(), s.index.files[s.index.current].Sync()); err == nil {
-		_, err = s.Commit()
+		err = s.Commit()
 	}
 	if err != nil {
 		return nil, errors.Join(err, s.Close())

@@ -69,7 +69,6 @@ type Store struct {
 	deleted     []*entry // to be taken out of it
 	header      header
 	headerDirty bool
-	generation  uint64
 	failedSyncs uint16
 }
 

@@ -33,10 +33,9 @@ func put(t testing.TB, s *Store, n, size int, kind Kind) chunk.ID {
 	return c.ID
 }
 
-func commit(t testing.TB, s *Store) Outcome {
-	out, err := s.Commit()
-	require.NoError(t, err)
-	return out
+func commit(t testing.TB, s *Store) []chunk.ID {
+	require.NoError(t, s.Commit())
+	return s.Copies()
 }
 
 func readAll(r *Reader) (all []byte, err error) {
@@ -57,11 +56,10 @@ func TestCopiesSurviveAPowerCutAndSpareChunksDoNot(t *testing.T) {
 	require.True(t, s.Keep(promoted))
 	require.Empty(t, s.Copies())
 	s.SetState([]byte("placement 7"))
-	require.ElementsMatch(t, []chunk.ID{kept, promoted}, commit(t, s).Stored)
+	require.ElementsMatch(t, []chunk.ID{kept, promoted}, commit(t, s))
 
 	after := open(t, fs.Crash(nil), 1e6)
 	require.Equal(t, s.Incarnation(), after.Incarnation())
-	require.Greater(t, after.Generation(), s.Generation())
 	require.Equal(t, "placement 7", string(after.State()))
 	require.Equal(t, Absent, after.Kind(spare))
 	require.Equal(t, Usage{Quota: 1e6, Used: 200_001, Copies: 200_001}, after.Usage())
@@ -147,23 +145,21 @@ func TestFullDiskLeavesNothingBehindAndPassesByItself(t *testing.T) {
 	s.Delete(old)
 	commit(t, s)
 	put(t, s, 2, 8192, Written)
-	require.Len(t, commit(t, s).Stored, 1)
+	require.Len(t, commit(t, s), 1)
 	require.Len(t, open(t, fs, 1e6).Copies(), 1, "it also starts on a full disk")
 
 	fs.Limit(1e6)
 	put(t, open(t, fs, 1e6), 3, 8192, Written)
 }
 
-func TestChunksThatTheIndexHasNoRoomForAreReportedLost(t *testing.T) {
+func TestChunksThatTheIndexHasNoRoomForAreDropped(t *testing.T) {
 	fs := &disk.Model{}
 	s := open(t, fs, 1e7)
 	for n := range 1200 {
 		put(t, s, n, 1, Written)
 	}
 	fs.Limit(0)
-	out, err := s.Commit()
-	require.ErrorIs(t, err, syscall.ENOSPC)
-	require.Len(t, out.Lost, 1200)
+	require.ErrorIs(t, s.Commit(), syscall.ENOSPC)
 	require.Zero(t, s.Usage().Used)
 }
 
