@@ -1,0 +1,117 @@
+package history
+
+import (
+	"bufio"
+	"bytes"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io"
+	"os"
+	"sync"
+	"time"
+
+	"velmora.example/roadside.git/internal/placement"
+)
+
+// A file is JSON, one object a line. Each run of a writer begins with a line that gives the format.
+const format = 1
+
+type line struct {
+	Format int `json:"roadside_history,omitzero"`
+	Event
+	Encoded []byte `json:"placement,omitempty"`
+}
+
+// Writer appends events to a file. Each is written at once, so that killing the process loses none.
+// It is safe for concurrent use.
+type Writer struct {
+	mu   sync.Mutex
+	file *os.File
+	err  error
+}
+
+// Append opens a history file, and creates it if need be.
+func Append(path string) (*Writer, error) {
+	file, err := os.OpenFile(path, os.O_WRONLY|os.O_CREATE|os.O_APPEND, 0o600)
+	if err != nil {
+		return nil, err
+	}
+	// The first newline ends a line that the last run may have left torn.
+	if _, err := fmt.Fprintf(file, "\n{\"roadside_history\":%d}\n", format); err != nil {
+		return nil, errors.Join(err, file.Close())
+	}
+	return &Writer{file: file}, nil
+}
+
+// Record is a Sink. An event with no time gets the wall clock's.
+func (w *Writer) Record(e Event) {
+	l := line{Event: e}
+	if e.Placement != nil {
+		l.Encoded = e.Placement.Encode()
+	}
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	if l.At == 0 {
+		l.At = float64(time.Now().UnixMicro()) / 1e6
+	}
+	if w.err == nil {
+		w.err = json.NewEncoder(w.file).Encode(l)
+	}
+}
+
+// Close closes the file, and gives the first error in writing it.
+func (w *Writer) Close() error {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	return errors.Join(w.err, w.file.Close())
+}
+
+// Reader reads one history file.
+type Reader struct {
+	in      *bufio.Reader
+	lines   int
+	started bool
+}
+
+// NewReader reads from r.
+func NewReader(r io.Reader) *Reader { return &Reader{in: bufio.NewReader(r)} }
+
+// Next gives the next event, or io.EOF. It skips a line that was cut short at the end of a run.
+func (r *Reader) Next() (Event, error) {
+	var torn error
+	for {
+		text, err := r.in.ReadBytes('\n')
+		if len(text) == 0 || err != nil && !errors.Is(err, io.EOF) {
+			return Event{}, err
+		}
+		if r.lines++; len(bytes.TrimSpace(text)) == 0 {
+			continue
+		}
+		var l line
+		err = json.Unmarshal(text, &l)
+		switch {
+		case l.Format > format:
+			return Event{}, fmt.Errorf("the history has format %d, and this build reads only format %d", l.Format, format)
+		case l.Format > 0:
+			r.started, torn = true, nil
+		case !r.started:
+			return Event{}, errors.New("not a roadside history")
+		case torn != nil:
+			return Event{}, torn
+		case err != nil:
+			torn = fmt.Errorf("line %d: %w", r.lines, err)
+		default:
+			return l.event(r.lines)
+		}
+	}
+}
+
+func (l *line) event(number int) (e Event, err error) {
+	if e = l.Event; len(l.Encoded) > 0 {
+		if e.Placement, err = placement.Decode(l.Encoded); err != nil {
+			return e, fmt.Errorf("line %d: %w", number, err)
+		}
+	}
+	return e, nil
+}

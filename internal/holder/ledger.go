@@ -1,0 +1,99 @@
+package holder
+
+import (
+	"slices"
+
+	"velmora.example/roadside.git/internal/chunk"
+	"velmora.example/roadside.git/internal/plan"
+)
+
+// ledger compares the stored chunks with the saved setting.
+type ledger struct {
+	// missing has the bytes that each tier lacks, and owed those that the first two lack together.
+	missing [tiers]int64
+	owed    int64
+	// used is the size of the stored chunks that are not surplus.
+	used    int64
+	surplus []chunk.ID
+}
+
+// gain accounts for a chunk that was just stored, and reports whether the pending share has it.
+func (l *ledger) gain(s *setting, f Fill) bool {
+	var in [tiers]bool
+	for tier, p := range s.parts {
+		if in[tier] = p.share != nil && p.share.Has(f.ID); in[tier] {
+			l.missing[tier] -= size(p.share.Table().Entry(f.ID.Track).Bytes)
+		}
+	}
+	if in[active] || in[pending] {
+		l.owed -= f.Bytes
+	}
+	if in == [tiers]bool{} {
+		l.surplus = append(l.surplus, f.ID)
+	} else {
+		l.used += f.Bytes
+	}
+	return in[pending]
+}
+
+// size never gives 0, so that no bytes missing means no chunk missing.
+func size(meanBytes int64) int64 { return max(meanBytes, 1) }
+
+// review works out the ledger and the queue afresh.
+func (h *Holder) review() {
+	l, wanted, early := ledger{}, stock{}, []want(nil)
+	var wants []want
+	for tier, p := range h.saved.parts {
+		if p.share == nil {
+			continue
+		}
+		for id := range p.share.Chunks() {
+			w := want{id: id, bytes: size(p.share.Table().Entry(id.Track).Bytes), tier: uint8(tier)}
+			stored := h.have.has(id)
+			if !stored {
+				l.missing[tier] += w.bytes
+			}
+			if wanted.has(id) {
+				continue
+			}
+			wanted.add(id)
+			switch {
+			case stored:
+				if l.used += w.bytes; tier == ahead {
+					early = append(early, w)
+				}
+			case tier == ahead:
+				wants = append(wants, w)
+			default:
+				wants, l.owed = append(wants, w), l.owed+w.bytes
+			}
+		}
+	}
+	// Before its first order, a holder can't tell what is surplus.
+	if h.saved.seq != (Seq{}) {
+		l.surplus = h.have.minus(wanted)
+	}
+	// Copies that were filled ahead give way to those that are required now.
+	sortWants(early, h.saved)
+	for _, w := range slices.Backward(early) {
+		if l.used+l.owed <= h.Capacity {
+			break
+		}
+		l.surplus, l.used, l.missing[ahead] = append(l.surplus, w.id), l.used-w.bytes, l.missing[ahead]+w.bytes
+	}
+	h.ledger = l
+	h.queue.reset(wants, h.saved)
+	h.recordVerified()
+}
+
+// fits reports whether the disk has room to fill w.
+func (h *Holder) fits(w *want) bool {
+	need := h.ledger.used + h.queue.flyingBytes + w.bytes
+	switch w.tier {
+	case active:
+		need += h.ledger.missing[pending]
+	case ahead:
+		need += h.ledger.owed + int64(plan.KeptFree*float64(h.Capacity))
+	}
+	return need <= h.Capacity
+}

@@ -1,0 +1,212 @@
+package holder
+
+import (
+	"cmp"
+	"slices"
+
+	"velmora.example/roadside.git/internal/chunk"
+	"velmora.example/roadside.git/internal/placement"
+)
+
+const (
+	// OriginAllowance is the share of its bytes that an access point may take from the origin, rather
+	// than wait for its peers.
+	OriginAllowance = 0.15
+	// PatienceSeconds is how long it waits for peers beyond that, if a placement needs the bytes.
+	PatienceSeconds = 10
+
+	// missRun is the number of refusals in a row after which peers are left alone for pauseSeconds.
+	missRun      = 6
+	pauseSeconds = 0.2
+	// maxRestSeconds bounds the wait of a lane whose feeds have all refused, which doubles each time.
+	maxRestSeconds = 4
+)
+
+// want is a chunk to fill.
+type want struct {
+	id    chunk.ID
+	bytes int64
+	// rank is the place in the order of filling.
+	rank int32
+	tier uint8
+}
+
+// sortWants puts wants in the order of filling: by tier, then the most valuable first. All access
+// points use this order, so a peer tends to have a chunk by the time that it is asked. Those ahead
+// go title by title, as a chain takes them.
+func sortWants(wants []want, s *setting) {
+	for i := range wants {
+		w := &wants[i]
+		table := s.parts[w.tier].share.Table()
+		id := w.id
+		if w.tier == ahead {
+			id.Index = 0
+		}
+		_, level := table.Locate(id)
+		w.rank = int32(w.tier)<<8 | int32(^level)
+	}
+	slices.SortFunc(wants, func(a, b want) int {
+		return cmp.Or(cmp.Compare(a.rank, b.rank), cmp.Compare(a.id.Track, b.id.Track), cmp.Compare(a.id.Index, b.id.Index))
+	})
+	for i := range wants {
+		wants[i].rank = int32(i)
+	}
+}
+
+// stream is what one tier lacks of one lane. All of it comes from the same feeds.
+type stream struct {
+	wants []want // the next one last
+	feeds []int32
+	// misses counts the refusals since the last success, and so picks the feed.
+	feed, misses int
+	restUntil    float64
+}
+
+func (s *stream) head() *want { return &s.wants[len(s.wants)-1] }
+
+// flight is a fill under way. It has no stream if the setting no longer wants it.
+type flight struct {
+	want   want
+	stream *stream
+}
+
+// queue picks the next chunk and its source.
+type queue struct {
+	streams     []*stream
+	flying      map[chunk.ID]flight
+	flyingBytes int64
+
+	// allowance is the bytes that may yet come from the origin without waiting.
+	allowance int64
+	// misses counts the peers' refusals since any gave a chunk, the first of them at missingSince.
+	misses                   int
+	missingSince, pauseUntil float64
+}
+
+func (q *queue) reset(wants []want, s *setting) {
+	if q.flying == nil {
+		q.flying = map[chunk.ID]flight{}
+	}
+	for id, f := range q.flying {
+		q.flying[id] = flight{want: f.want}
+	}
+	sortWants(wants, s)
+	q.streams, q.misses, q.pauseUntil = nil, 0, 0
+	byLane, total := map[[2]int32]*stream{}, int64(0)
+	for _, w := range slices.Backward(wants) {
+		p := s.parts[w.tier]
+		lane, _ := p.share.Table().Locate(w.id)
+		key := [2]int32{int32(w.tier), lane}
+		st := byLane[key]
+		if st == nil {
+			cut, _ := slices.BinarySearch(p.share.Cuts(), placement.NewCut(lane, 0))
+			st = &stream{feeds: p.feeds[cut].Peers()}
+			byLane[key], q.streams = st, append(q.streams, st)
+		}
+		if _, ok := q.flying[w.id]; ok {
+			q.flying[w.id] = flight{w, st}
+		} else {
+			st.wants = append(st.wants, w)
+		}
+		if w.tier != ahead {
+			total += w.bytes
+		}
+	}
+	// Part is lent at the start, when no peer has anything. The rest is earned.
+	q.allowance = int64(OriginAllowance * float64(total) / 4)
+}
+
+// Peers gives the feeds that are peers.
+func (f *Feeds) Peers() []int32 {
+	if end := slices.Index(f[:], Origin); end >= 0 {
+		return f[:end]
+	}
+	return f[:]
+}
+
+// next gives the first chunk that a peer may have, or that no peer will. Once peers keep refusing,
+// it gives one from the origin instead, if the allowance or the wait permits.
+func (q *queue) next(now float64, fits func(*want) bool) (Fill, uint8, bool) {
+	var open, refused *stream
+	for _, s := range q.streams {
+		if len(s.wants) == 0 || !fits(s.head()) {
+			continue
+		}
+		if now >= s.restUntil && (now >= q.pauseUntil || len(s.feeds) == 0) {
+			open = earlier(open, s)
+		}
+		if len(s.feeds) > 0 && s.misses >= len(s.feeds) {
+			refused = earlier(refused, s)
+		}
+	}
+	switch {
+	case open != nil && len(open.feeds) == 0:
+		return q.launch(open, Origin)
+	case open != nil:
+		return q.launch(open, open.feeds[open.feed])
+	case refused != nil && (q.allowance > 0 || refused.head().tier != ahead && q.misses > 0 && now-q.missingSince >= PatienceSeconds):
+		return q.launch(refused, Origin)
+	}
+	return Fill{}, 0, false
+}
+
+func earlier(a, b *stream) *stream {
+	if a == nil || b.head().rank < a.head().rank {
+		return b
+	}
+	return a
+}
+
+func (q *queue) launch(s *stream, from int32) (Fill, uint8, bool) {
+	w := *s.head()
+	s.wants = s.wants[:len(s.wants)-1]
+	q.flying[w.id], q.flyingBytes = flight{w, s}, q.flyingBytes+w.bytes
+	if from == Origin {
+		q.allowance -= w.bytes
+	}
+	return Fill{ID: w.id, Bytes: w.bytes, From: from}, w.tier, true
+}
+
+func (q *queue) land(id chunk.ID) flight {
+	f := q.flying[id]
+	delete(q.flying, id)
+	q.flyingBytes -= f.want.bytes
+	return f
+}
+
+func (q *queue) succeeded(f Fill) {
+	s := q.land(f.ID).stream
+	q.allowance += int64(OriginAllowance * float64(f.Bytes))
+	if f.From == Origin {
+		return
+	}
+	if q.misses, q.pauseUntil = 0, 0; s != nil {
+		s.misses = 0
+	}
+}
+
+func (q *queue) failed(now float64, f Fill) {
+	landed := q.land(f.ID)
+	s := landed.stream
+	if s == nil {
+		return
+	}
+	s.wants = append(s.wants, landed.want)
+	if f.From == Origin {
+		// Its peers get another round first, so an origin that is down is not asked in a loop.
+		q.allowance, s.misses, s.restUntil = q.allowance+f.Bytes, 0, now+1
+		return
+	}
+	if q.misses++; q.misses == 1 {
+		q.missingSince = now
+	} else if q.misses%missRun == 0 {
+		q.pauseUntil = now + pauseSeconds
+	}
+	if len(s.feeds) == 0 || s.feeds[s.feed] != f.From {
+		return // Another fill has already moved the stream on.
+	}
+	s.feed, s.misses = (s.feed+1)%len(s.feeds), s.misses+1
+	if rounds := s.misses / len(s.feeds); s.misses%len(s.feeds) == 0 {
+		s.restUntil = now + min(pauseSeconds*float64(int(1)<<min(rounds-1, 8)), maxRestSeconds)
+	}
+}

@@ -1,0 +1,293 @@
+package rollout
+
+import (
+	"math"
+	"slices"
+
+	"velmora.example/roadside.git/internal/plan"
+)
+
+const (
+	// cutShare of the fleet, and at least cutAPs, going or coming back together is an emergency.
+	cutShare = 0.01
+	cutAPs   = 3
+	// emergencySeconds is the least time between two emergencies of one kind. They interrupt other
+	// work, which must end even under steady failures.
+	emergencySeconds = 600
+	// repairGapSeconds is the least time between other repairs. Each costs the fleet a switch.
+	repairGapSeconds = 20
+	// recheckSeconds is how often a shortfall is tried again.
+	recheckSeconds = 300
+	// noStage is before the first stage of a repair.
+	noStage plan.Stage = -1
+)
+
+// debounce waits for a run of changes to end.
+type debounce struct {
+	quiet, most float64
+	first, last float64
+	running     bool
+}
+
+func (d *debounce) touch(now float64) {
+	if !d.running || now-d.last >= d.quiet {
+		d.first = now
+	}
+	d.last, d.running = now, true
+}
+
+func (d *debounce) over(now float64) bool {
+	return !d.running || now-d.last >= d.quiet || now-d.first >= d.most || now < d.last
+}
+
+// agenda is the leader's memory of what it has done. A new leader begins without one, and at worst
+// asks the planner for something that turns out to be done.
+type agenda struct {
+	catalogue, fleet debounce
+	// repaired is the stage up to which the active placement needs no repair, as of repairedAt.
+	repaired   plan.Stage
+	repairedAt float64
+	short      plan.Shortfall
+	// cutAt and returnAt are the times of the last emergencies.
+	cutAt, returnAt float64
+	// idleBasis is a basis for which there was nothing to place.
+	idleBasis *Basis
+}
+
+func newAgenda(now float64) agenda {
+	never := math.Inf(-1)
+	a := agenda{catalogue: debounce{quiet: 1, most: 60}, fleet: debounce{quiet: 4, most: 45}}
+	a.repaired, a.repairedAt, a.cutAt, a.returnAt = noStage, never, never, never
+	a.catalogue.touch(now)
+	return a
+}
+
+var stages = map[Reason]plan.Stage{ReasonSettle: plan.Settle, ReasonApproaches: plan.Approaches, ReasonEarly: plan.Early, ReasonBulk: plan.Bulk}
+
+func (a *agenda) finished(now float64, j *Job) {
+	switch {
+	case j.entry.Reason.Repair() && j.entry.GivenUp.Rounds == 0:
+		if a.short = j.short; j.layout == nil {
+			a.repaired, a.repairedAt = stages[j.entry.Reason], now
+		}
+	case j.layout == nil && j.active == nil:
+		a.idleBasis = &j.entry.Basis
+	}
+}
+
+func (a *agenda) activated(now float64, e *Entry) {
+	a.repaired = noStage
+	if e.GivenUp.Rounds > 0 && !e.Reason.Urgent() {
+		a.repairedAt = now // Give the stragglers a moment before they are asked again.
+	}
+	// The bulk counts as done only once the planner finds nothing left, which also gives the shortfall.
+	if e.Reason.Urgent() && !e.More && e.GivenUp.Rounds == 0 {
+		a.repaired = stages[e.Reason]
+	}
+}
+
+// census compares the members with the active placement.
+type census struct {
+	// serving counts the access points that are not retired, and up those of them that are up.
+	serving, up int
+	// lost are required but unusable, back the reverse, and out are unusable with copies to replace.
+	lost, back, out int
+	// newcomers are usable, and no plan has considered them.
+	newcomers int
+	// altered says that the active placement is not as planned.
+	altered bool
+	// suspect says that the leader can't see most of the fleet, so the fault is likely its own.
+	suspect bool
+}
+
+// usable reports whether new placements may count on an access point. One that has lost much of its
+// share refills that first, unconfirmed.
+func (l *Leader) usable(ap int32) bool {
+	m, active := &l.members.all[ap], l.snapshot.Active
+	required := active != nil && active.Requires(ap)
+	switch {
+	case m.Health != Up:
+		return m.Health == Unheard && required
+	case active == nil || active.Share(ap).Table().Digest() != active.Table.Digest():
+		return true
+	case required:
+		return m.Report.ActiveMissing <= m.Report.Capacity/10
+	}
+	return !m.Report.Seq.Less(l.snapshot.State.Active.From) && m.Report.ActiveMissing <= m.Report.Capacity/100
+}
+
+func (l *Leader) takeCensus(now float64) {
+	var c census
+	active, required, seen := l.snapshot.Active, 0, 0
+	for i := range l.members.all[:l.registered] {
+		ap, m := int32(i), &l.members.all[i]
+		if m.retired {
+			continue
+		}
+		usable := l.usable(ap)
+		c.serving++
+		c.up += count(m.Health == Up)
+		c.newcomers += count(usable && l.unplanned(ap))
+		if active == nil || i >= len(active.Shares) {
+			continue
+		}
+		holds := len(active.Shares[i].Cuts()) > 0 || len(active.Planned[i].Cuts()) > 0
+		required += count(active.Requires(ap))
+		seen += count(active.Requires(ap) && m.Health == Up)
+		c.lost += count(!usable && active.Requires(ap))
+		c.back += count(usable && !active.Requires(ap) && holds)
+		c.out += count(!usable && holds)
+		c.altered = c.altered || active.Shares[i].Digest() != active.Planned[i].Digest()
+	}
+	c.suspect = seen*2 < required
+	if c.lost > l.census.lost || c.back > l.census.back || c.newcomers > l.census.newcomers {
+		l.agenda.fleet.touch(now)
+	}
+	l.census = c
+}
+
+func count(b bool) int {
+	if b {
+		return 1
+	}
+	return 0
+}
+
+func (l *Leader) basis() *Basis {
+	if active := l.snapshot.State.Active; active != nil {
+		return &active.Basis
+	}
+	return l.agenda.idleBasis
+}
+
+func (l *Leader) unplanned(ap int32) bool {
+	b := l.basis()
+	if b == nil || int(ap) >= b.APs {
+		return true
+	}
+	if _, absent := slices.BinarySearch(b.Absent, ap); !absent {
+		return false
+	}
+	active := l.snapshot.Active
+	return active == nil || int(ap) >= len(active.Planned) || len(active.Planned[ap].Cuts()) == 0
+}
+
+// choose gives the job to start now, or nil.
+func (l *Leader) choose(now float64) *Job {
+	if !l.inEra() {
+		return l.restoreJob()
+	}
+	if l.census.suspect || l.census.up == 0 {
+		return nil
+	}
+	if j := l.emergency(now); j != nil {
+		return j
+	}
+	if l.snapshot.Pending != nil {
+		return l.unstick(now)
+	}
+	active := l.snapshot.State.Active
+	repair, planDue := l.repairDue(now), l.planDue(now)
+	switch {
+	case repair == ReasonEarly && (active.Reason == ReasonApproaches || !active.Reason.Repair() && l.census.out >= l.cutSize()):
+		return l.fleetJob(now, repair)
+	// Plans and small repairs take turns, so that neither starves the other.
+	case planDue && (repair != ReasonEarly || active.Reason.Repair() || l.census.lost+l.census.out == 0):
+		return l.planJob(now, l.planReason())
+	case repair != "":
+		return l.fleetJob(now, repair)
+	}
+	return nil
+}
+
+func (l *Leader) cutSize() int { return max(int(cutShare*float64(l.census.serving)), cutAPs) }
+
+// emergency gives a job for a power cut, or for its end. It may replace the pending placement.
+func (l *Leader) emergency(now float64) *Job {
+	a, pending := &l.agenda, l.snapshot.State.Pending
+	switch {
+	case !a.fleet.over(now) || pending != nil && pending.Reason == ReasonRestore:
+		return nil
+	case l.census.lost >= l.cutSize() && now-a.cutAt >= emergencySeconds && (pending == nil || !pending.Reason.Urgent()):
+		a.cutAt = now
+		j := l.fleetJob(now, ReasonApproaches)
+		j.entry.LostSince = now
+		return j
+	case pending != nil && pending.Reason.Repair() && now-a.returnAt >= emergencySeconds && l.returned() >= l.cutSize():
+		a.returnAt = now
+		return l.fleetJob(now, ReasonSettle)
+	}
+	return nil
+}
+
+// returned counts the usable access points that the pending placement does without.
+func (l *Leader) returned() (n int) {
+	for ap, unconfirmed := range l.snapshot.Pending.Unconfirmed {
+		n += count(unconfirmed && !l.members.all[ap].retired && l.usable(int32(ap)))
+	}
+	return n
+}
+
+// repairDue gives the stage of repair to run now, if any.
+func (l *Leader) repairDue(now float64) Reason {
+	a, c := &l.agenda, &l.census
+	if l.snapshot.Active == nil || c.out+c.back+c.lost == 0 && !c.altered || !a.fleet.over(now) {
+		return ""
+	}
+	rested := now-a.repairedAt >= repairGapSeconds
+	changed := c.lost+c.back > 0
+	switch {
+	case l.graceLeft(now) == 0 && !l.snapshot.Active.Table.InChain() && (a.repaired == plan.Early || c.out == 0 && rested && a.repaired < plan.Bulk):
+		return ReasonBulk
+	case a.repaired < plan.Early && (rested || a.repaired == plan.Approaches), changed && rested:
+		return ReasonEarly
+	case a.repaired == plan.Bulk && a.short.Copies > 0 && now-a.repairedAt >= recheckSeconds:
+		return ReasonBulk
+	}
+	return ""
+}
+
+// graceLeft gives the time for which the bulk of a repair has yet to wait.
+func (l *Leader) graceLeft(now float64) float64 {
+	if l.census.out == 0 {
+		return 0
+	}
+	if since := l.snapshot.State.Active.LostSince; since != 0 {
+		return min(max(since+l.GraceSeconds-now, 0), l.GraceSeconds)
+	}
+	return float64(count(l.census.lost > 0)) * l.GraceSeconds
+}
+
+// planWanted reports whether the active plan is unfinished or out of date.
+func (l *Leader) planWanted(now float64) bool {
+	b, active := l.basis(), l.snapshot.State.Active
+	switch {
+	case l.continuing():
+		return true
+	case l.held || active == nil && l.catalogue == 0:
+		return false
+	}
+	return b == nil || b.Catalogue != l.catalogue || b.Retired != l.retired || l.census.newcomers > 0 || now-b.At >= l.ReplanSeconds
+}
+
+// continuing reports whether the next plan carries on the last.
+func (l *Leader) continuing() bool {
+	active := l.snapshot.State.Active
+	return active != nil && (l.snapshot.Active.Table.InChain() || active.More && !active.Reason.Repair() && !l.held)
+}
+
+func (l *Leader) planDue(now float64) bool {
+	complete := l.census.up == l.census.serving && l.snapshot.Active == nil
+	return l.planWanted(now) && (l.continuing() || l.agenda.catalogue.over(now) && (complete || l.agenda.fleet.over(now)))
+}
+
+func (l *Leader) planReason() Reason {
+	active := l.snapshot.State.Active
+	switch {
+	case l.continuing():
+		return active.Basis.Reason
+	case active != nil && active.Basis.Catalogue != l.catalogue:
+		return ReasonRelease
+	}
+	return ReasonPlan
+}

@@ -1,0 +1,171 @@
+package rollout
+
+import (
+	"bytes"
+	"slices"
+
+	"velmora.example/roadside.git/internal/history"
+	"velmora.example/roadside.git/internal/holder"
+)
+
+const (
+	// SummarySeconds is the longest that a desk may go without sending its Summary.
+	SummarySeconds = 0.25
+	// SilentSeconds is how long an access point must be silent to be declared down.
+	SilentSeconds = 3.5 * holder.HeartbeatSeconds
+	// progressSeconds is how often a desk forwards an access point's mere progress.
+	progressSeconds = 10
+	// pausedSeconds is a gap between summaries which shows that the desk itself was not running.
+	pausedSeconds = 1.5
+)
+
+// Summary tells the leader what has changed at a desk since the version that it acknowledged.
+type Summary struct {
+	Desk     uint64 `cbor:"1,keyasint"`
+	From, To uint64
+	Changes  []Change `cbor:"2,keyasint,omitempty"`
+}
+
+// Change is an access point's latest report, or none if it has gone silent.
+type Change struct {
+	_      struct{} `cbor:",toarray"`
+	AP     int32
+	Report *holder.Report
+}
+
+// Ack answers a Summary.
+type Ack struct {
+	// Have is the desk's version that the leader has. It is 0 from a new leader, which gets it all.
+	Have uint64 `cbor:"1,keyasint"`
+	// Ask lists, in rising order, the stragglers that are to say what they have verified.
+	Ask []int32 `cbor:"2,keyasint,omitempty"`
+}
+
+// Desk looks after the access points that are connected to one origin node. It is not safe for
+// concurrent use. The caller's duties:
+//   - Call Set with each committed state, and then send each access point its Order.
+//   - Call Report with each report, and then send that access point its Order.
+//   - Send the leader a Summary every SummarySeconds, and pass its answer to Ack. Call Summary that
+//     often even when there is no leader, or while an earlier one waits for its answer.
+//
+// A closed connection is no event: only silence makes an access point down.
+type Desk struct {
+	id       uint64
+	history  history.Sink
+	snapshot *Snapshot
+	rows     []row // by access point
+
+	version, acked uint64
+	ask            []int32
+	lastSummary    float64
+}
+
+type row struct {
+	// report is nil while the access point is silent, and forwarded is the one that the leader gets.
+	report, forwarded *holder.Report
+	heard, changed    float64
+	version           uint64
+}
+
+// NewDesk returns a desk. Its id must be new for each start of each node, such as a random number.
+func NewDesk(id uint64, sink history.Sink) *Desk {
+	return &Desk{id: id, history: sink, snapshot: &Snapshot{State: &State{}}}
+}
+
+// Set takes a committed state. One older than the last is ignored.
+func (d *Desk) Set(s *Snapshot) {
+	if s.State.Seq.Less(d.snapshot.State.Seq) {
+		return
+	}
+	if s.Active != nil && (d.snapshot.Active == nil || d.snapshot.Active.Digest != s.Active.Digest) {
+		recordActivation(d.history, s)
+	}
+	d.snapshot = s
+}
+
+func recordActivation(sink history.Sink, s *Snapshot) {
+	sink.Record(history.Event{Kind: history.Activated, Number: s.Active.Number, Digest: history.Short(s.Active.Digest)})
+}
+
+// Snapshot gives the state that orders are made from.
+func (d *Desk) Snapshot() *Snapshot { return d.snapshot }
+
+// Report takes a report. The index must come from the access point's credential.
+func (d *Desk) Report(now float64, ap int32, report holder.Report) {
+	if short := int(ap) + 1 - len(d.rows); short > 0 {
+		d.rows = append(d.rows, make([]row, short)...)
+	}
+	r := &d.rows[ap]
+	if r.heard = now; r.report == nil || !sameState(r.report, &report) || !sameProgress(r.report, &report) {
+		r.report = new(report)
+	}
+	if r.forwarded == nil || !sameState(r.forwarded, r.report) || now-r.changed >= progressSeconds && !sameProgress(r.forwarded, r.report) {
+		d.forward(now, r)
+	}
+}
+
+func sameState(a, b *holder.Report) bool {
+	return a.Incarnation == b.Incarnation && a.Seq == b.Seq && a.Serving == b.Serving && a.Capacity == b.Capacity &&
+		a.Active == b.Active && a.Pending == b.Pending && bytes.Equal(a.Verified, b.Verified) &&
+		(a.ActiveMissing == 0) == (b.ActiveMissing == 0) && (a.PendingMissing == 0) == (b.PendingMissing == 0)
+}
+
+func sameProgress(a, b *holder.Report) bool {
+	return a.ActiveMissing == b.ActiveMissing && a.PendingMissing == b.PendingMissing && a.Filled == b.Filled &&
+		max(a.Idle, b.Idle) <= min(a.Idle, b.Idle)+min(a.Idle, b.Idle)/8
+}
+
+func (d *Desk) forward(now float64, r *row) {
+	d.version++
+	r.forwarded, r.changed, r.version = r.report, now, d.version
+}
+
+// Due reports whether an access point's last report shows that it needs an Order.
+func (d *Desk) Due(ap int32) bool {
+	if int(ap) >= len(d.rows) || d.rows[ap].report == nil {
+		return false
+	}
+	has, seq := d.rows[ap].report, d.snapshot.State.Seq
+	return has.Seq.Less(seq) || has.Seq == seq && d.asked(ap) != (len(has.Verified) > 0)
+}
+
+// Order gives an access point's order, if one is due.
+func (d *Desk) Order(ap int32) (holder.Order, bool) {
+	if !d.Due(ap) {
+		return holder.Order{}, false
+	}
+	o := d.snapshot.Order(ap, d.rows[ap].report)
+	o.Ask = d.asked(ap)
+	return o, true
+}
+
+func (d *Desk) asked(ap int32) bool {
+	_, found := slices.BinarySearch(d.ask, ap)
+	return found
+}
+
+// Summary finds the access points that have gone silent, and gives the message for the leader.
+func (d *Desk) Summary(now float64) Summary {
+	// The silence of others proves nothing while this node was paused, or its clock stepped.
+	gap := now - d.lastSummary
+	paused := gap > pausedSeconds || gap < 0
+	d.lastSummary = now
+	s := Summary{Desk: d.id, From: d.acked}
+	for ap := range d.rows {
+		r := &d.rows[ap]
+		if paused {
+			r.heard, r.changed = now, min(r.changed, now)
+		} else if r.report != nil && now-r.heard >= SilentSeconds {
+			r.report = nil
+			d.forward(now, r)
+		}
+		if r.version > d.acked && (r.forwarded != nil || d.acked > 0) {
+			s.Changes = append(s.Changes, Change{AP: int32(ap), Report: r.forwarded})
+		}
+	}
+	s.To = d.version
+	return s
+}
+
+// Ack takes the leader's answer.
+func (d *Desk) Ack(a Ack) { d.acked, d.ask = min(a.Have, d.version), a.Ask }

@@ -1,0 +1,275 @@
+package rollout
+
+import (
+	"crypto/sha256"
+	"slices"
+
+	"velmora.example/roadside.git/internal/history"
+	"velmora.example/roadside.git/internal/placement"
+	"velmora.example/roadside.git/internal/plan"
+)
+
+// horizons gives, for each reason, the seconds of idle backhaul that one placement may ask for.
+var horizons = map[Reason]float64{ReasonApproaches: 200, ReasonEarly: 1800, ReasonBulk: 12 * 3600}
+
+// Job makes a placement and stores it. It holds copies of all that it needs, so it runs outside the
+// leader's lock.
+type Job struct {
+	history history.Sink
+	active  *Layout
+	// entry describes the placement to be made.
+	entry Entry
+
+	// down, capacity and idle describe each access point. Capacity is -1 where it is unknown.
+	down           []bool
+	capacity, idle []int64
+	// emptied lists the access points whose active share is of no use.
+	emptied []int32
+
+	commanded, dryRun, singleSwitch bool
+	back                            *Entry
+	// again is the placement to be given a new number, in place of planning. In it, each key of
+	// verified is asked only for that encoded share, or is unconfirmed if there is none.
+	again    *Layout
+	verified map[int32][]byte
+
+	// The results.
+	layout  *Layout
+	preview Preview
+	short   plan.Shortfall
+	err     error
+}
+
+// Preview is what a plan gains and costs.
+type Preview struct {
+	// MissBefore and MissAfter are the expected placement miss shares.
+	MissBefore, MissAfter float64
+	// Links placements fetch Bytes in about Seconds, of which the first takes FirstBytes and
+	// FirstSeconds. With no links, the active placement is as good as any.
+	Links                 int
+	Bytes, FirstBytes     int64
+	Seconds, FirstSeconds float64
+}
+
+// Reason says what the job is for.
+func (j *Job) Reason() Reason { return j.entry.Reason }
+
+// Superseding reports whether the job only drops requirements, which takes no planning.
+func (j *Job) Superseding() bool { return j.again != nil }
+
+func (l *Leader) newJob(reason Reason) *Job {
+	j := &Job{history: l.History, active: l.snapshot.Active}
+	if active := l.snapshot.State.Active; active != nil {
+		j.entry = Entry{Basis: active.Basis, LostSince: active.LostSince, Link: active.Link, Links: active.Links, Later: active.Later}
+	}
+	j.entry.Reason, j.entry.Record.Number = reason, l.nextNumber()
+	return j
+}
+
+// fleetJob gives a job that knows the state of each access point.
+func (l *Leader) fleetJob(now float64, reason Reason) *Job {
+	j := l.newJob(reason)
+	j.down, j.capacity, j.idle = make([]bool, l.registered), make([]int64, l.registered), make([]int64, l.registered)
+	for i := range l.registered {
+		ap, m := int32(i), &l.members.all[i]
+		j.down[i], j.capacity[i] = !l.usable(ap), -1
+		if m.Report != nil {
+			j.capacity[i], j.idle[i] = m.Report.Capacity, m.Report.Idle
+		}
+		if m.stuck != 0 && now-m.stuck < penaltySeconds {
+			j.idle[i] = 0
+		}
+		if m.retired {
+			j.capacity[i], j.idle[i] = 0, 0
+		}
+		if m.retired && j.down[i] || !j.down[i] && m.Report != nil && m.Report.ActiveMissing > m.Report.Capacity/10 {
+			j.emptied = append(j.emptied, ap)
+		}
+	}
+	switch {
+	case l.census.out == 0:
+		j.entry.LostSince = 0
+	case l.census.lost > 0 && (j.entry.LostSince == 0 || l.agenda.repaired == plan.Bulk):
+		j.entry.LostSince = now
+	}
+	return j
+}
+
+func (l *Leader) planJob(now float64, reason Reason) *Job {
+	j := l.fleetJob(now, reason)
+	if l.snapshot.Active != nil && l.snapshot.Active.Table.InChain() {
+		return j
+	}
+	j.entry.Link, j.entry.Basis = 0, Basis{Reason: reason, At: now, Catalogue: l.catalogue, APs: l.registered, Retired: l.retired}
+	for ap, down := range j.down {
+		if down {
+			j.entry.Basis.Absent = append(j.entry.Basis.Absent, int32(ap))
+		}
+	}
+	return j
+}
+
+// restoreJob gives the restored placement a number of the new era. Access points and tablets may
+// have seen numbers that the backup knows nothing of.
+func (l *Leader) restoreJob() *Job {
+	j := l.newJob(ReasonRestore)
+	if j.again = l.snapshot.Active; j.again == nil {
+		j.again, j.entry.Basis = l.snapshot.Pending, l.snapshot.State.Pending.Basis
+	}
+	return j
+}
+
+func (l *Leader) supersedeJob(now float64) *Job {
+	j := l.newJob("")
+	j.again, j.verified, j.entry = l.snapshot.Pending, map[int32][]byte{}, *l.snapshot.State.Pending
+	j.entry.Record = placement.Record{Number: l.nextNumber()}
+	for i, share := range j.again.Shares {
+		ap, m := int32(i), &l.members.all[i]
+		if !j.again.Requires(ap) || l.ready(ap) && m.Health != Down {
+			continue
+		}
+		j.verified[ap] = nil
+		if r := m.Report; r != nil && r.Pending == share.Digest() {
+			j.entry.GivenUp.Bytes += r.PendingMissing
+			if m.Health == Up && j.entry.GivenUp.Rounds == 0 {
+				j.verified[ap] = r.Verified
+			}
+		}
+		if len(j.verified[ap]) == 0 && j.entry.LostSince == 0 {
+			j.entry.LostSince = now
+		}
+	}
+	j.entry.GivenUp.Rounds++
+	j.entry.GivenUp.APs += len(j.verified)
+	return j
+}
+
+// Run does the job. It calls input, if it has to plan, for the catalogue, the traffic and every
+// registered access point, and changes nothing in that.
+func (j *Job) Run(input func() (*plan.Input, error), blobs Blobs) (Preview, error) {
+	var p *placement.Placement
+	if j.again != nil {
+		p = j.reduce()
+	} else {
+		p, j.err = j.plan(input, blobs)
+	}
+	if p != nil && j.err == nil && !j.dryRun {
+		j.err = j.store(p, blobs)
+	}
+	return j.preview, j.err
+}
+
+// reduce only removes requirements, so the set of unready access points only shrinks.
+func (j *Job) reduce() *placement.Placement {
+	p := j.again.Clone()
+	for ap, encoded := range j.verified {
+		// The access point's word is taken only for a part of what it was asked.
+		if verified, err := placement.DecodeShare(encoded, p.Table); err == nil && p.Shares[ap].Covers(verified) {
+			p.Shares[ap] = verified
+			continue
+		}
+		if p.Shares[ap], p.Unconfirmed[ap] = p.Table.Empty(), true; j.active != nil {
+			p.Shares[ap] = j.active.Share(ap)
+		}
+	}
+	return p
+}
+
+func (j *Job) plan(input func() (*plan.Input, error), blobs Blobs) (*placement.Placement, error) {
+	given, err := input()
+	if err != nil {
+		return nil, err
+	}
+	in, fleet := j.survey(*given)
+	var result *plan.Result
+	if j.entry.Reason.Repair() {
+		result, err = j.repair(in, fleet)
+	} else {
+		result, err = j.replan(in, fleet, blobs)
+	}
+	if err != nil || result.Placement == nil {
+		return nil, err
+	}
+	for ap, bytes := range result.Incoming {
+		if j.entry.Bytes += bytes; ap < len(j.idle) && j.idle[ap] > 0 {
+			j.preview.FirstSeconds = max(j.preview.FirstSeconds, float64(bytes)/float64(j.idle[ap]))
+		}
+	}
+	j.entry.More, j.preview.FirstBytes = result.More, j.entry.Bytes
+	if !j.entry.Reason.Repair() {
+		j.entry.Links, j.entry.Later = j.entry.Link+max(result.Links, 1), max(result.Bytes-j.entry.Bytes, 0)
+		j.entry.Link++
+		j.preview.Links, j.preview.Bytes = max(result.Links, 1), j.entry.Bytes+j.entry.Later
+		j.preview.Seconds = j.preview.FirstSeconds * float64(j.preview.Bytes) / float64(max(j.entry.Bytes, 1))
+	}
+	return result.Placement, nil
+}
+
+// survey brings the planner's input up to date with what the access points have reported.
+func (j *Job) survey(in plan.Input) (*plan.Input, plan.Fleet) {
+	in.APs = slices.Clone(in.APs[:min(len(in.APs), len(j.down))])
+	fleet := plan.Fleet{Down: j.down[:len(in.APs)]}
+	horizon, limited := horizons[j.entry.Reason]
+	for ap := range in.APs {
+		if j.capacity[ap] >= 0 {
+			in.APs[ap].Disk = j.capacity[ap]
+		}
+		if limited {
+			fleet.Budget = append(fleet.Budget, int64(horizon*float64(j.idle[ap])))
+		}
+	}
+	if j.active != nil {
+		fleet.Active = j.active.Clone()
+		for _, ap := range j.emptied {
+			if int(ap) < len(fleet.Active.Shares) {
+				fleet.Active.Shares[ap] = fleet.Active.Table.Empty()
+			}
+		}
+	}
+	return &in, fleet
+}
+
+func (j *Job) repair(in *plan.Input, fleet plan.Fleet) (*plan.Result, error) {
+	result, err := plan.Repair(in, fleet, stages[j.entry.Reason])
+	if err == nil && j.entry.Reason == ReasonBulk && result.Placement == nil {
+		j.short = plan.Short(fleet.Active, fleet.Down)
+	}
+	return result, err
+}
+
+func (j *Job) replan(in *plan.Input, fleet plan.Fleet, blobs Blobs) (result *plan.Result, err error) {
+	change := plan.Change{SingleSwitch: j.singleSwitch}
+	if j.back != nil {
+		if change.Back, err = loadPlacement(j.back, blobs); err != nil {
+			return nil, err
+		}
+	}
+	if result, err = plan.Replan(in, fleet, change); err == nil {
+		j.preview.MissBefore, j.preview.MissAfter = result.MissBefore, result.MissAfter
+	}
+	return result, err
+}
+
+func (j *Job) store(p *placement.Placement, blobs Blobs) error {
+	if p.Number, p.Base = j.entry.Record.Number, (placement.Number{}); j.active != nil {
+		p.Base = j.active.Number
+	}
+	encoded := p.Encode()
+	if err := blobs.Put(encoded); err != nil {
+		return err
+	}
+	j.layout = NewLayout(p, sha256.Sum256(encoded))
+	j.entry.Record.Placement, j.entry.Record.Root = j.layout.Digest, p.Tree().Root()
+	j.entry.ShareBytes = meanShare(p)
+	j.history.Record(history.Event{Kind: history.Proposed, Digest: history.Short(j.layout.Digest), Placement: p})
+	return nil
+}
+
+func meanShare(p *placement.Placement) int64 {
+	const sample = 16
+	var bytes, n int64
+	for ap := 0; ap < len(p.Shares); ap += len(p.Shares)/sample + 1 {
+		bytes, n = bytes+p.Shares[ap].Bytes(), n+1
+	}
+	return bytes / max(n, 1)
+}

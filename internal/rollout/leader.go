@@ -1,0 +1,266 @@
+package rollout
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"slices"
+
+	"velmora.example/roadside.git/internal/history"
+	"velmora.example/roadside.git/internal/holder"
+	"velmora.example/roadside.git/internal/placement"
+)
+
+// Config holds a leader's settings.
+type Config struct {
+	// Era is the cluster's. A restore from backup raises it.
+	Era uint32
+	// Sign gives the origin's signature of a record's message.
+	Sign func(message []byte) []byte
+	// GraceSeconds is how long the bulk of a repair waits for power to return. The default is 900.
+	GraceSeconds float64
+	// ReplanSeconds is the time between plans from measured traffic. The default is a day.
+	ReplanSeconds float64
+	History       history.Sink
+}
+
+// Leader decides what the cluster does next. Make a new one on winning an election, from a state
+// read after that. It is not safe for concurrent use. The caller's duties:
+//   - Call SetFleet and SetCatalogue at the start, and on each change.
+//   - Pass on each desk's Summary, and return the Ack.
+//   - Call Step about ten times a second, and do what it gives.
+type Leader struct {
+	Config
+	snapshot *Snapshot
+	members  members
+	census   census
+
+	registered, retired int
+	catalogue           uint64
+	held                bool
+
+	// job is being run, next waits to be committed, and committing is being committed.
+	job              *Job
+	next, committing *Snapshot
+	// problem is the last job's error. No job is started before retryAt.
+	problem error
+	retryAt float64
+
+	agenda     agenda
+	stragglers stragglers
+}
+
+// Step is what the caller is to do next. At most one field is set.
+type Step struct {
+	// Job is to be run outside the lock, and then passed to Finished.
+	Job *Job
+	// Commit is to be written in one transaction, which compares this node's leadership and the
+	// revision of the state that it last read or wrote. Then call Committed. If that fails or its
+	// outcome is unknown, drop the leader, and begin again from a fresh read.
+	Commit *Snapshot
+}
+
+// NewLeader takes over from the given state.
+func NewLeader(cfg Config, now float64, s *Snapshot) *Leader {
+	cfg.GraceSeconds, cfg.ReplanSeconds = cmp.Or(cfg.GraceSeconds, 900), cmp.Or(cfg.ReplanSeconds, 24*3600)
+	l := &Leader{Config: cfg, snapshot: s, members: members{desks: map[uint64]*deskView{}}, agenda: newAgenda(now)}
+	l.stragglers.began = now
+	if s.Active != nil {
+		recordActivation(l.History, s)
+	}
+	for _, layout := range s.layouts() {
+		l.grow(len(layout.Shares))
+		for ap := range layout.Shares {
+			if layout.Requires(int32(ap)) {
+				l.members.all[ap].unheardUntil = now + reconnectSeconds
+			}
+		}
+	}
+	return l
+}
+
+func (l *Leader) grow(aps int) {
+	l.members.all = append(l.members.all, make([]member, max(aps-len(l.members.all), 0))...)
+}
+
+// SetFleet gives the number of access points that were ever registered, and the retired ones.
+func (l *Leader) SetFleet(registered int, retired []int32) {
+	l.grow(registered)
+	l.registered, l.retired = registered, len(retired)
+	for ap := range l.members.all {
+		l.members.all[ap].retired = false
+	}
+	for _, ap := range retired {
+		l.members.all[ap].retired = true
+	}
+}
+
+// SetCatalogue gives a digest of the set of tracks to place (0 for none), and whether an operator
+// holds changes back. A chain that has begun goes on during a hold, and so does repair.
+func (l *Leader) SetCatalogue(now float64, digest uint64, held bool) {
+	if digest != l.catalogue {
+		l.agenda.catalogue.touch(now)
+	}
+	l.catalogue, l.held = digest, held
+}
+
+// Summary takes a desk's summary.
+func (l *Leader) Summary(now float64, s *Summary) Ack {
+	return Ack{Have: l.members.summary(now, s), Ask: l.stragglers.asked}
+}
+
+// Snapshot gives the last committed state.
+func (l *Leader) Snapshot() *Snapshot { return l.snapshot }
+
+// Step gives what is to be done now, which is usually nothing.
+func (l *Leader) Step(now float64) Step {
+	l.members.review(now)
+	l.takeCensus(now)
+	if l.job != nil || l.committing != nil {
+		return Step{}
+	}
+	if l.next == nil && l.snapshot.Pending != nil && l.inEra() && l.allReady() {
+		l.next = l.activation(now)
+	}
+	if l.next != nil {
+		l.committing, l.next = l.next, nil
+		return Step{Commit: l.committing}
+	}
+	if now >= l.retryAt {
+		l.job = l.choose(now)
+	}
+	return Step{Job: l.job}
+}
+
+// inEra reports whether the newest placement was numbered since the last restore.
+func (l *Leader) inEra() bool {
+	return l.snapshot.Newest() == nil || l.snapshot.Newest().Number.Era >= l.Era
+}
+
+// ready reports whether an access point has verified its share of the pending placement, or has none.
+func (l *Leader) ready(ap int32) bool {
+	p, r := l.snapshot.Pending, l.members.all[ap].Report
+	return !p.Requires(ap) || r != nil && !r.Seq.Less(l.snapshot.State.Pending.From) && r.Ready(p.Shares[ap].Digest())
+}
+
+func (l *Leader) allReady() bool {
+	for ap := range l.snapshot.Pending.Shares {
+		if !l.ready(int32(ap)) {
+			return false
+		}
+	}
+	return true
+}
+
+func (l *Leader) nextSeq() holder.Seq {
+	seq := l.snapshot.State.Seq
+	return holder.Seq{Era: max(seq.Era, l.Era), Count: seq.Count + 1}
+}
+
+func (l *Leader) nextNumber() placement.Number {
+	last := l.snapshot.State.Last
+	return placement.Number{Era: max(last.Era, l.Era), Serial: last.Serial + 1}
+}
+
+func (l *Leader) activation(now float64) *Snapshot {
+	state, entry := *l.snapshot.State, *l.snapshot.State.Pending
+	entry.Since, entry.Record.Signature = now, l.Sign(entry.Record.Message())
+	// A rollback goes back to a whole plan, as it last stood before the next one began.
+	if old := l.snapshot.Active; old != nil && !old.Table.InChain() && !entry.Reason.Repair() && entry.Reason != ReasonRestore {
+		state.Earlier = append([]Entry{*state.Active}, state.Earlier[:min(len(state.Earlier), keptEarlier-1)]...)
+	}
+	state.Seq, state.Active, state.Pending = l.nextSeq(), &entry, nil
+	return &Snapshot{State: &state, Active: l.snapshot.Pending}
+}
+
+// Committed says that the last Step's Commit is in place.
+func (l *Leader) Committed(now float64) {
+	before := l.snapshot
+	l.snapshot, l.committing = l.committing, nil
+	if l.snapshot.Active != before.Active {
+		recordActivation(l.History, l.snapshot)
+		l.agenda.activated(now, l.snapshot.State.Active)
+	}
+	if l.snapshot.Pending != before.Pending {
+		l.stragglers = stragglers{began: now}
+	}
+}
+
+// Finished takes a job that has been run. It gives the job's error, or an error if a command has
+// taken the job's place. A placement that the job made is committed by the next Step.
+func (l *Leader) Finished(now float64, j *Job) error {
+	if j != l.job {
+		return errors.New("another command took this one's place")
+	}
+	l.job = nil
+	if j.err != nil {
+		if !j.commanded {
+			l.problem, l.retryAt = j.err, now+5
+		}
+		return j.err
+	}
+	l.problem = nil
+	l.agenda.finished(now, j)
+	state := *l.snapshot.State
+	switch {
+	case j.layout != nil:
+		entry := j.entry
+		if state.Seq = l.nextSeq(); entry.GivenUp.Rounds == 0 {
+			entry.Since, entry.From = now, state.Seq
+		}
+		state.Last, state.Pending = entry.Record.Number, &entry
+		l.next = &Snapshot{State: &state, Active: l.snapshot.Active, Pending: j.layout}
+	case state.Active != nil && !j.entry.Reason.Repair():
+		// The active placement is already the best for this basis.
+		entry := *state.Active
+		entry.Basis, entry.More = j.entry.Basis, false
+		if state.Active = &entry; state.Pending != nil {
+			state.Seq, state.Pending = l.nextSeq(), nil
+		}
+		l.next = &Snapshot{State: &state, Active: l.snapshot.Active}
+	case j.entry.Reason == ReasonBulk && j.short.Copies == 0:
+		l.History.Record(history.Event{Kind: history.Repaired, Digest: history.Short(l.snapshot.Active.Digest)})
+	}
+	return nil
+}
+
+// Command asks for a plan now.
+type Command struct {
+	// DryRun changes nothing. Don't pass its job to Finished.
+	DryRun bool
+	// SingleSwitch forbids a chain. Without the room, the job ends with plan.ErrNoRoom.
+	SingleSwitch bool
+	// Rollback goes back to the plan To of State.Earlier, or to the newest there if To is zero.
+	Rollback bool
+	To       placement.Number
+}
+
+// ErrBusy means that a command can't be taken now, but can be a little later.
+var ErrBusy = errors.New("the leader is busy")
+
+// Command gives the job that carries a command out. Its placement replaces any that is pending.
+func (l *Leader) Command(now float64, c Command) (*Job, error) {
+	active := l.snapshot.Active
+	switch {
+	case l.committing != nil || l.next != nil || !l.inEra():
+		return nil, fmt.Errorf("%w committing a placement", ErrBusy)
+	case l.census.suspect || l.census.up == 0:
+		return nil, errors.New("most access points are out of reach")
+	case active != nil && active.Table.InChain() && !c.DryRun:
+		return nil, errors.New("a chain of placements is being rolled out: wait for its end")
+	}
+	j := l.planJob(now, l.planReason())
+	j.commanded, j.dryRun, j.singleSwitch = true, c.DryRun, c.SingleSwitch
+	if c.Rollback {
+		earlier := l.snapshot.State.Earlier
+		i := slices.IndexFunc(earlier, func(e Entry) bool { return c.To.IsZero() || e.Record.Number == c.To })
+		if i < 0 {
+			return nil, fmt.Errorf("no such earlier placement: only the last %d plans are kept", keptEarlier)
+		}
+		j.back, j.entry.Reason, j.entry.Basis.Reason = &earlier[i], ReasonRollback, ReasonRollback
+	}
+	if !c.DryRun {
+		l.job = j
+	}
+	return j, nil
+}

@@ -1,0 +1,212 @@
+package rollout
+
+import (
+	"crypto/sha256"
+	"fmt"
+	"sort"
+
+	"velmora.example/roadside.git/internal/holder"
+	"velmora.example/roadside.git/internal/placement"
+)
+
+// Blobs is the origin's store of placements, by their SHA-256.
+type Blobs interface {
+	Get(digest placement.Digest) ([]byte, error)
+	// Put returns once the bytes are durable on a majority of origin nodes.
+	Put(encoded []byte) error
+}
+
+// Snapshot is a State with its placements loaded. It never changes.
+type Snapshot struct {
+	State *State
+	// Active and Pending are nil where the state has none.
+	Active, Pending *Layout
+}
+
+// Load fetches the state's placements, except those that one of the earlier snapshots, which may
+// be nil, has. It takes about a second for each placement of the reference city.
+func Load(state *State, blobs Blobs, earlier ...*Snapshot) (s *Snapshot, err error) {
+	s = &Snapshot{State: state}
+	if s.Active, err = loadLayout(state.Active, blobs, earlier); err != nil {
+		return nil, err
+	}
+	if s.Pending, err = loadLayout(state.Pending, blobs, earlier); err != nil {
+		return nil, err
+	}
+	return s, nil
+}
+
+func loadLayout(e *Entry, blobs Blobs, earlier []*Snapshot) (*Layout, error) {
+	if e == nil {
+		return nil, nil
+	}
+	for _, s := range earlier {
+		for _, l := range s.layouts() {
+			if l.Digest == e.Record.Placement {
+				return l, nil
+			}
+		}
+	}
+	p, err := loadPlacement(e, blobs)
+	if err != nil {
+		return nil, err
+	}
+	return NewLayout(p, e.Record.Placement), nil
+}
+
+func loadPlacement(e *Entry, blobs Blobs) (*placement.Placement, error) {
+	encoded, err := blobs.Get(e.Record.Placement)
+	if err != nil {
+		return nil, fmt.Errorf("placement %s: %w", e.Record.Number, err)
+	}
+	if sha256.Sum256(encoded) != e.Record.Placement {
+		return nil, fmt.Errorf("placement %s doesn't match its digest", e.Record.Number)
+	}
+	return placement.Decode(encoded)
+}
+
+func (s *Snapshot) layouts() (layouts []*Layout) {
+	if s == nil {
+		return nil
+	}
+	for _, l := range []*Layout{s.Active, s.Pending} {
+		if l != nil {
+			layouts = append(layouts, l)
+		}
+	}
+	return layouts
+}
+
+// Newest gives the pending placement, or else the active one, or nil.
+func (s *Snapshot) Newest() *Layout {
+	if s.Pending != nil {
+		return s.Pending
+	}
+	return s.Active
+}
+
+// Table gives a track table that the snapshot's orders may name, or nil.
+func (s *Snapshot) Table(digest placement.Digest) *placement.Table {
+	for _, l := range s.layouts() {
+		if t := l.tables[digest]; t != nil {
+			return t
+		}
+	}
+	return nil
+}
+
+// Layout is a placement, with what it takes to make orders from it.
+type Layout struct {
+	*placement.Placement
+	Digest placement.Digest
+	index  *placement.Index
+	tables map[placement.Digest]*placement.Table
+	// end is the table that its chain ends with, but with its own lanes. It is nil outside a chain.
+	end *placement.Table
+}
+
+// NewLayout prepares a placement whose encoding has the given digest.
+func NewLayout(p *placement.Placement, digest placement.Digest) *Layout {
+	l := &Layout{Placement: p, Digest: digest, index: p.Index(), tables: map[placement.Digest]*placement.Table{p.Table.Digest(): p.Table}}
+	for _, s := range p.Shares {
+		l.tables[s.Table().Digest()] = s.Table()
+	}
+	if p.Table.InChain() {
+		l.end = chainEnd(p.Table)
+		l.tables[l.end.Digest()] = l.end
+	}
+	return l
+}
+
+// Index gives the placement's index, which is already built.
+func (l *Layout) Index() *placement.Index { return l.index }
+
+func chainEnd(t *placement.Table) *placement.Table {
+	var entries []placement.Entry
+	for _, e := range t.Entries() {
+		if len(e.Next) > 0 {
+			e.Layer, e.Spans, e.Next = 1, e.Next, nil
+		}
+		if e.Layer == 1 {
+			entries = append(entries, e)
+		}
+	}
+	end, _ := placement.NewTable(t.Layers(), entries) // t has passed the same checks
+	return end
+}
+
+// Ahead gives what later placements will ask of an access point, or nil: its share at the end of
+// the chain, or else what it was planned to hold and has been let off.
+func (l *Layout) Ahead(ap int32) *placement.Share {
+	switch {
+	case int(ap) >= len(l.Planned):
+		return nil
+	case l.end != nil:
+		return placement.NewShare(l.end, l.Planned[ap].Cuts(), nil)
+	case l.Planned[ap].Digest() != l.Shares[ap].Digest():
+		return l.Planned[ap]
+	}
+	return nil
+}
+
+// Feeds names the peers from which an access point fills one of its cuts.
+//
+// A chunk's holders are a prefix of its lane's ranking, so any access point further up holds all
+// that this one needs, or will. The first feed is a few places up: everyone then sends about as
+// much as it receives. The others are far up, so that a new chunk reaches the end of a long ranking
+// in a few steps. Only the first of a ranking has no feed, and takes the lane from the origin.
+func (l *Layout) Feeds(ap int32, cut placement.Cut) holder.Feeds {
+	const near = 16
+	aps, cutOffs := l.index.Ranking(cut.Lane())
+	rank := sort.Search(len(aps), func(i int) bool {
+		return cutOffs[i] > cut.Level() || cutOffs[i] == cut.Level() && aps[i] >= ap
+	})
+	feeds := holder.Feeds{holder.Origin, holder.Origin, holder.Origin}
+	if rank == 0 {
+		return feeds
+	}
+	spread := int((uint32(cut.Lane())*0x9e3779b1 ^ uint32(ap)*0x85ebca6b) >> 8)
+	n := 0
+	for _, i := range []int{rank - 1 - int(cut.Lane())%near%rank, rank / 2, spread % rank} {
+		if peer := aps[i]; peer != ap && peer != feeds[0] && peer != feeds[1] {
+			feeds[n], n = peer, n+1
+		}
+	}
+	return feeds
+}
+
+// part puts a share in an order. It leaves out what the access point has reported.
+func (l *Layout) part(ap int32, share *placement.Share, has *holder.Report) holder.Part {
+	if share == nil {
+		return holder.Part{}
+	}
+	p := holder.Part{Digest: share.Digest()}
+	if p.Digest == has.Active || p.Digest == has.Pending || p.Digest == has.Ahead {
+		return p
+	}
+	p.Share, p.Feeds = share.Encode(), make([]holder.Feeds, len(share.Cuts()))
+	// An unconfirmed access point's share may be on an older table, whose lanes are not ranked.
+	ranked := share.Table().Digest() == l.Table.Digest() || share.Table() == l.end
+	for i, cut := range share.Cuts() {
+		if p.Feeds[i] = (holder.Feeds{holder.Origin}); ranked {
+			p.Feeds[i] = l.Feeds(ap, cut)
+		}
+	}
+	return p
+}
+
+// Order gives the order for an access point that last made the given report.
+func (s *Snapshot) Order(ap int32, has *holder.Report) holder.Order {
+	o := holder.Order{Seq: s.State.Seq}
+	if s.Active != nil {
+		o.Record, o.Active = s.State.Active.Record, s.Active.part(ap, s.Active.Share(ap), has)
+	}
+	if s.Pending != nil && s.Pending.Requires(ap) {
+		o.Pending = s.Pending.part(ap, s.Pending.Share(ap), has)
+		o.PendingPlacement, o.Urgent = s.Pending.Digest, s.State.Pending.Reason.Urgent()
+	}
+	if newest := s.Newest(); newest != nil {
+		o.Ahead = newest.part(ap, newest.Ahead(ap), has)
+	}
+	return o
+}

@@ -1,0 +1,138 @@
+// Package rollout is the origin's control logic: it watches the access points, decides which plan
+// to ask for next, and takes each placement from prepared to active. It has no I/O and no clock.
+//
+// Every origin node runs a Desk, which looks after the access points that are connected to it. The
+// elected node also runs a Leader. They share only the committed State, and Summary and Ack
+// messages. Each message is a state, so it may be lost, late or repeated.
+//
+// Times are seconds since 1970 on the node's own clock. No promise depends on the clocks.
+package rollout
+
+import (
+	"fmt"
+
+	"github.com/fxamacker/cbor/v2"
+
+	"velmora.example/roadside.git/internal/holder"
+	"velmora.example/roadside.git/internal/placement"
+)
+
+const (
+	format = 1
+	// keptEarlier is how many earlier plans a rollback can go back to.
+	keptEarlier = 5
+)
+
+// State is all that a new leader needs to carry on. It is one small value in etcd. The zero State
+// is that of a new cluster. A State never changes once it has been given out.
+type State struct {
+	Seq holder.Seq `cbor:"1,keyasint"`
+	// Last is the highest number given to a placement.
+	Last    placement.Number `cbor:"2,keyasint"`
+	Active  *Entry           `cbor:"3,keyasint"`
+	Pending *Entry           `cbor:"4,keyasint"`
+	// Earlier lists the plans that were active before, newest first.
+	Earlier []Entry `cbor:"5,keyasint"`
+}
+
+// Reason says why a placement was made.
+type Reason string
+
+// The reasons for a placement.
+const (
+	ReasonPlan       Reason = "plan"    // the first, or on schedule, on command or for a changed fleet
+	ReasonRelease    Reason = "release" // the catalogue changed
+	ReasonRollback   Reason = "rollback"
+	ReasonRestore    Reason = "restore" // the restored placement again, in the new era
+	ReasonSettle     Reason = "take back"
+	ReasonApproaches Reason = "repair approaches"
+	ReasonEarly      Reason = "repair early"
+	ReasonBulk       Reason = "repair bulk"
+)
+
+// Urgent reports whether such a placement's fill goes before staging on the backhaul.
+func (r Reason) Urgent() bool { return r == ReasonApproaches || r == ReasonEarly }
+
+// Repair reports whether such a placement keeps the target copy counts of the one before it.
+func (r Reason) Repair() bool { return r.Urgent() || r == ReasonBulk || r == ReasonSettle }
+
+// Entry describes a stored placement.
+type Entry struct {
+	// Record is signed only once the placement is activated.
+	Record placement.Record `cbor:"1,keyasint"`
+	Reason Reason           `cbor:"2,keyasint"`
+	// Since is when it became active, or when it or the placement that it supersedes became pending.
+	Since float64 `cbor:"3,keyasint"`
+	// From is the state in which that happened. Only reports from then on show readiness: before, an
+	// access point may have been told to collect the same share.
+	From holder.Seq `cbor:"4,keyasint"`
+	// Bytes is what the access points had to fill for it, and Later what the rest of its chain needs.
+	Bytes int64 `cbor:"5,keyasint"`
+	Later int64 `cbor:"6,keyasint"`
+	// Link is its place, from 1, in a chain of about Links placements.
+	Link  int `cbor:"7,keyasint"`
+	Links int `cbor:"8,keyasint"`
+	// More says that the planner has more to do for the same reason.
+	More    bool    `cbor:"9,keyasint"`
+	GivenUp GivenUp `cbor:"10,keyasint"`
+	Basis   Basis   `cbor:"11,keyasint"`
+	// LostSince is when the grace period of its unconfirmed access points began, or 0 if none runs.
+	LostSince float64 `cbor:"12,keyasint"`
+	// ShareBytes is the size of a mean share, estimated from a sample.
+	ShareBytes int64 `cbor:"13,keyasint"`
+}
+
+// GivenUp sums up what superseding dropped so that a rollout could end.
+type GivenUp struct {
+	_ struct{} `cbor:",toarray"`
+	// Rounds counts the superseding placements.
+	Rounds int
+	APs    int
+	Bytes  int64
+}
+
+// Basis is what the last plan that was not a repair was made for.
+type Basis struct {
+	_         struct{} `cbor:",toarray"`
+	Reason    Reason
+	At        float64
+	Catalogue uint64
+	// APs and Retired count the access points of the time, and Absent lists those that were down.
+	APs, Retired int
+	Absent       []int32
+}
+
+// Encode gives the stored form.
+func (s *State) Encode() []byte {
+	b, _ := cbor.Marshal(s) // these types always encode
+	return append([]byte{format}, b...)
+}
+
+// DecodeState reads what Encode wrote. No bytes give the zero State.
+func DecodeState(b []byte) (*State, error) {
+	s := new(State)
+	if len(b) == 0 {
+		return s, nil
+	}
+	if b[0] != format {
+		return nil, fmt.Errorf("the rollout state has format %d, and this build reads only format %d", b[0], format)
+	}
+	if err := cbor.Unmarshal(b[1:], s); err != nil {
+		return nil, fmt.Errorf("damaged rollout state: %w", err)
+	}
+	return s, nil
+}
+
+// Blobs lists the stored placements that the state refers to. Any other may be deleted, unless a
+// Job may have just stored it.
+func (s *State) Blobs() (digests []placement.Digest) {
+	for _, e := range []*Entry{s.Active, s.Pending} {
+		if e != nil {
+			digests = append(digests, e.Record.Placement)
+		}
+	}
+	for i := range s.Earlier {
+		digests = append(digests, s.Earlier[i].Record.Placement)
+	}
+	return digests
+}

@@ -1,0 +1,145 @@
+package rollout
+
+import (
+	"cmp"
+	"slices"
+)
+
+// shownStragglers is the most that Status lists.
+const shownStragglers = 20
+
+// Status is what the leader is doing, as of its last Step. The placements are in its Snapshot.
+type Status struct {
+	// Settled is true when there is nothing to plan or roll out, and every access point that is up
+	// serves the active placement. The bulk of a repair may be waiting out its grace period.
+	Settled  bool
+	Planning bool
+	// Problem says why the leader cannot do what it should, if it cannot.
+	Problem string
+	// Switched counts the access points that are up and serve the active placement.
+	Switched int
+	// Rollout is nil with no pending placement, and Repair with no copies lost.
+	Rollout *Rollout
+	Repair  *Repair
+}
+
+// Rollout is the progress of the pending placement.
+type Rollout struct {
+	Ready, Required int
+	BytesLeft       int64
+	// SecondsLeft estimates the time to the end of the chain.
+	SecondsLeft float64
+	// WaitingFor lists the access points with the most time left.
+	WaitingFor []Straggler
+}
+
+// Straggler is an access point that holds a rollout up.
+type Straggler struct {
+	AP int32
+	// Reason is "filling", "stuck" or "down".
+	Reason      string
+	BytesLeft   int64
+	SecondsLeft float64
+}
+
+// Repair is the state of the copies that went with unusable access points.
+type Repair struct {
+	// Stage is "approaches", "early", "grace", "bulk", "shortfall" or "done".
+	Stage string
+	Since float64
+	// LostBytes estimates the copies of the LostAPs.
+	LostAPs          int
+	LostBytes        int64
+	GraceSecondsLeft float64
+	// ShortfallBytes is what the remaining disks have no room for.
+	ShortfallBytes int64
+}
+
+// Member gives the leader's view of an access point.
+func (l *Leader) Member(ap int32) Member {
+	if int(ap) >= len(l.members.all) {
+		return Member{Health: Down}
+	}
+	return l.members.all[ap].Member
+}
+
+// Status describes what the leader is doing.
+func (l *Leader) Status(now float64) Status {
+	s := Status{Planning: l.job != nil, Repair: l.repairStatus(now)}
+	heard := true
+	for i := range l.members.all[:l.registered] {
+		m := &l.members.all[i]
+		heard = heard && (m.Health != Unheard || m.retired)
+		s.Switched += count(m.Health == Up && !m.retired && (l.snapshot.Active == nil || m.Report.Serving == l.snapshot.Active.Number))
+	}
+	if l.snapshot.Pending != nil {
+		s.Rollout = l.rolloutStatus(now)
+	}
+	switch {
+	case l.census.suspect:
+		s.Problem = "most access points are out of reach, so the leader suspects itself and plans nothing"
+	case l.problem != nil:
+		s.Problem = l.problem.Error()
+	case s.Rollout != nil && len(l.progress(now).stuck)*2 > s.Rollout.Required:
+		s.Problem = "most access points make no progress"
+	}
+	busy := l.job != nil || l.next != nil || l.committing != nil || l.snapshot.Pending != nil || !l.inEra() || l.planWanted(now)
+	repaired := s.Repair == nil || s.Repair.Stage == "grace" || s.Repair.Stage == "shortfall" || s.Repair.Stage == "done"
+	s.Settled = !busy && repaired && heard && s.Switched == l.census.up && l.census.lost+l.census.back == 0
+	return s
+}
+
+func (l *Leader) rolloutStatus(now float64) *Rollout {
+	p, entry := l.progress(now), l.snapshot.State.Pending
+	r := &Rollout{Required: p.required}
+	for i, aps := range [][]int32{p.moving, p.stuck, p.down} {
+		for _, ap := range aps {
+			s := Straggler{AP: ap, Reason: [...]string{"filling", "stuck", "down"}[i]}
+			if report := l.members.all[ap].Report; report != nil {
+				s.BytesLeft, s.SecondsLeft = report.PendingMissing, float64(report.PendingMissing)/float64(max(report.Idle, 1))
+			}
+			if r.BytesLeft += s.BytesLeft; i == 0 {
+				r.SecondsLeft = max(r.SecondsLeft, s.SecondsLeft)
+			}
+			r.WaitingFor = append(r.WaitingFor, s)
+		}
+	}
+	r.Ready = r.Required - len(r.WaitingFor)
+	slices.SortStableFunc(r.WaitingFor, func(a, b Straggler) int { return cmp.Compare(b.SecondsLeft, a.SecondsLeft) })
+	r.WaitingFor = r.WaitingFor[:min(len(r.WaitingFor), shownStragglers)]
+	idle := int64(1)
+	for i := range l.members.all {
+		if m := &l.members.all[i]; m.Health == Up {
+			idle += m.Report.Idle
+		}
+	}
+	r.SecondsLeft += float64(entry.Later) / float64(idle)
+	return r
+}
+
+func (l *Leader) repairStatus(now float64) *Repair {
+	a, c := &l.agenda, &l.census
+	if l.snapshot.Active == nil || c.out == 0 && !c.altered {
+		return nil
+	}
+	r := &Repair{Since: l.snapshot.State.Active.LostSince, LostAPs: c.out, GraceSecondsLeft: l.graceLeft(now), ShortfallBytes: a.short.Bytes}
+	r.LostBytes = l.snapshot.State.Active.ShareBytes * int64(c.out)
+	pending := l.snapshot.State.Pending
+	switch {
+	case pending != nil && pending.Reason == ReasonApproaches:
+		r.Stage, r.Since = "approaches", pending.LostSince
+	case pending != nil && pending.Reason == ReasonBulk:
+		r.Stage = "bulk"
+	case a.repaired < stages[ReasonEarly] || c.lost > 0:
+		r.Stage = "early"
+	case r.GraceSecondsLeft > 0:
+		r.Stage = "grace"
+	case a.repaired < stages[ReasonBulk]:
+		r.Stage = "bulk"
+	case a.short.Copies > 0:
+		r.Stage = "shortfall"
+	default:
+		r.Stage = "done"
+	}
+	return r
+}

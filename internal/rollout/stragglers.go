@@ -1,0 +1,116 @@
+package rollout
+
+const (
+	// stuckSeconds without progress makes an access point a straggler.
+	stuckSeconds = 45
+	// Once all but tailShare of the access points with work to do are ready, the rest get tailTime
+	// as long again, and at least patienceSeconds.
+	tailShare       = 0.05
+	tailTime        = 0.1
+	patienceSeconds = 30
+	// answerSeconds is how long a straggler has to say what it has verified.
+	answerSeconds = 5
+	// penaltySeconds is how long repair asks nothing of an access point that was stuck.
+	penaltySeconds = 240
+)
+
+// stragglers follows the end of one pending placement's rollout.
+type stragglers struct {
+	began float64
+	// tailSince is when few were left filling, and askedAt when the unready ones were asked. Each is
+	// 0 until then.
+	tailSince, askedAt float64
+	asked              []int32
+}
+
+// progress sorts the access points that the pending placement requires.
+type progress struct {
+	required, worked int
+	// Those that are not ready are moving, stuck or down.
+	moving, stuck, down []int32
+}
+
+func (l *Leader) progress(now float64) (p progress) {
+	for i := range l.snapshot.Pending.Shares {
+		ap, m := int32(i), &l.members.all[i]
+		if !l.snapshot.Pending.Requires(ap) {
+			continue
+		}
+		p.required++
+		p.worked += count(m.worked)
+		switch {
+		case l.ready(ap):
+		case m.Health == Down:
+			p.down = append(p.down, ap)
+		case now-max(m.progressed, l.stragglers.began) >= stuckSeconds:
+			p.stuck = append(p.stuck, ap)
+		default:
+			p.moving = append(p.moving, ap)
+		}
+	}
+	return p
+}
+
+// unstick gives a job that replaces the pending placement, once waiting for it no longer pays.
+func (l *Leader) unstick(now float64) *Job {
+	s, entry, p := &l.stragglers, l.snapshot.State.Pending, l.progress(now)
+	// With this much to give up, the plan is at fault, or the origin. A restored plan has no better.
+	if len(p.stuck)*2 > p.required && entry.Reason != ReasonRestore && entry.GivenUp.Rounds == 0 {
+		return l.again(now)
+	}
+	if len(p.down)*2 > p.required && l.snapshot.Active == nil || !l.waitedEnough(now, &p) {
+		return nil
+	}
+	if s.askedAt == 0 && entry.GivenUp.Rounds == 0 {
+		s.askedAt = now
+		for ap := range l.snapshot.Pending.Shares {
+			if !l.ready(int32(ap)) && l.members.all[ap].Health == Up {
+				s.asked = append(s.asked, int32(ap))
+			}
+		}
+	}
+	for _, ap := range s.asked {
+		if m := &l.members.all[ap]; now-s.askedAt < answerSeconds && m.Health == Up && !l.ready(ap) && len(m.Report.Verified) == 0 {
+			return nil
+		}
+	}
+	for _, ap := range p.stuck {
+		l.members.all[ap].stuck = now
+	}
+	return l.supersedeJob(now)
+}
+
+func (l *Leader) waitedEnough(now float64, p *progress) bool {
+	s, entry := &l.stragglers, l.snapshot.State.Pending
+	switch {
+	case len(p.moving) == 0 || s.askedAt != 0:
+		return true
+	case entry.GivenUp.Rounds > 0:
+		// A superseding placement asks nothing new, so its access points have only to answer.
+		return now-s.began >= patienceSeconds/3 && !l.anyUnheard(p.moving)
+	case len(p.moving) > max(int(tailShare*float64(p.worked)), 1) || len(p.moving) == p.required:
+		s.tailSince = 0
+		return false
+	case s.tailSince == 0:
+		s.tailSince = now
+	}
+	return now-s.tailSince >= max(tailTime*(s.tailSince-entry.Since), patienceSeconds)
+}
+
+func (l *Leader) anyUnheard(aps []int32) bool {
+	for _, ap := range aps {
+		if l.members.all[ap].Health == Unheard {
+			return true
+		}
+	}
+	return false
+}
+
+// again gives a job that plans the pending placement afresh.
+func (l *Leader) again(now float64) *Job {
+	l.stragglers.began = now
+	if reason := l.snapshot.State.Pending.Reason; reason.Repair() {
+		return l.fleetJob(now, reason)
+	}
+	return l.planJob(now, l.planReason())
+}
