@@ -121,14 +121,7 @@ type Delivery struct {
 
 // Chunk returns as soon as the verdict is in. A refusal is an error of type Refusal.
 func (c *Client) Chunk(ctx context.Context, ask Ask) (*Delivery, error) {
-	header := http.Header{headerAsk: {encodeHeader(ask)}}
-	if ask.Request.From > 0 {
-		header.Set("Range", "bytes="+strconv.FormatInt(ask.Request.From, 10)+"-")
-	}
-	resp, err := c.do(ctx, http.MethodGet, chunkPath(PathChunks, ask.Request.Chunk), header, nil)
-	if err == nil {
-		err = checkChunk(resp, ask.Request.From)
-	}
+	resp, err := c.open(ctx, chunkPath(PathChunks, ask.Request.Chunk), http.Header{headerAsk: {encodeHeader(ask)}}, ask.Request.From)
 	if err != nil {
 		return nil, err
 	}
@@ -153,10 +146,30 @@ func (c *Client) Blob(ctx context.Context, hash title.Hash) ([]byte, error) {
 	return b, err
 }
 
+// OpenBlob streams a blob from an offset to its end. The caller checks the hash of the whole.
+func (c *Client) OpenBlob(ctx context.Context, hash title.Hash, from int64) (io.ReadCloser, error) {
+	resp, err := c.open(ctx, PathBlobs+hash.String(), http.Header{}, from)
+	if err != nil {
+		return nil, err
+	}
+	return resp.Body, nil
+}
+
 // Lookup passes a title look-up to the origin, and gives its answer for originapi.OpenLookup.
 func (c *Client) Lookup(ctx context.Context, name, nonce string) ([]byte, error) {
 	query := url.Values{"name": {name}, "nonce": {nonce}}
 	return c.read(ctx, http.MethodGet, PathLookup+"?"+query.Encode(), nil, MaxRequestBytes)
+}
+
+func (c *Client) open(ctx context.Context, path string, header http.Header, from int64) (*http.Response, error) {
+	if from > 0 {
+		header.Set("Range", "bytes="+strconv.FormatInt(from, 10)+"-")
+	}
+	resp, err := c.do(ctx, http.MethodGet, path, header, nil)
+	if err != nil {
+		return nil, err
+	}
+	return resp, checkChunk(resp, from)
 }
 
 func (c *Client) post(ctx context.Context, path string, in, out any) error {

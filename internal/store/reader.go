@@ -4,6 +4,7 @@ import (
 	"crypto/sha256"
 	"fmt"
 	"hash/crc32"
+	"io"
 	"sync"
 
 	"velmora.example/roadside.git/internal/chunk"
@@ -78,6 +79,21 @@ func (r *Reader) Slice(off, n int64) ([]byte, error) {
 	}
 	piece = piece[off%pieceBytes:]
 	return piece[:min(n, int64(len(piece)))], nil
+}
+
+// ReadAt implements io.ReaderAt.
+func (r *Reader) ReadAt(p []byte, off int64) (n int, err error) {
+	for n < len(p) {
+		if off+int64(n) >= int64(r.entry.Size) {
+			return n, io.EOF
+		}
+		piece, err := r.Slice(off+int64(n), int64(len(p)-n))
+		if err != nil {
+			return n, err
+		}
+		n += copy(p[n:], piece)
+	}
+	return n, nil
 }
 
 // Close ends the reading. It must be called once.
