@@ -70,7 +70,7 @@ func LoadMap(dir string) (*City, error) {
 func LoadRoads(dir string) (nodes []Node, roads []Road, err error) {
 	index := names{}
 	err = nodesTable.read(dir, func(row *table.Row) {
-		node := Node{Name: index.declare(row, 0)}
+		node := Node{Name: index.declare(row)}
 		node.Lon, node.Lat = Position(row, 1, 2)
 		nodes = append(nodes, node)
 	})
@@ -100,7 +100,7 @@ func titleReader(titles *[]Title) func(*table.Row) {
 	index := names{}
 	return func(row *table.Row) {
 		*titles = append(*titles, Title{
-			Name:     index.declare(row, 0),
+			Name:     index.declare(row),
 			Chunks:   row.Int(1, 1, maxChunks),
 			Forecast: row.Float(2, 0, maxAmount),
 			Status:   choose(row, 3, StatusLive, StatusNew, StatusRetiring),
@@ -111,7 +111,7 @@ func titleReader(titles *[]Title) func(*table.Row) {
 func (c *City) loadAPs(dir string) error {
 	index, districts := names{}, names{}
 	err := apsTable.read(dir, func(row *table.Row) {
-		ap := AP{Name: index.declare(row, 0)}
+		ap := AP{Name: index.declare(row)}
 		ap.Lon, ap.Lat = Position(row, 1, 2)
 		var first bool
 		if ap.District, first = districts.intern(row.Text(3)); first {

@@ -74,8 +74,9 @@ func indexNames[T any](items []T, name func(T) string) names {
 	return index
 }
 
-// declare gives the next index to the identifier in a column, which must be new.
-func (n names) declare(row *table.Row, column int) string {
+// declare gives the next index to the identifier in the first column, which must be new.
+func (n names) declare(row *table.Row) string {
+	const column = 0
 	name := strings.Clone(row.Text(column))
 	if _, taken := n[name]; taken {
 		row.Fail(column, "is listed twice")

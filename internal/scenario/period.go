@@ -41,7 +41,7 @@ func (p *periodReader) readVehicles() error {
 		return nil
 	}
 	return vehiclesTable.read(p.dir, func(row *table.Row) {
-		p.Vehicles = append(p.Vehicles, Vehicle{Name: p.vehicles.declare(row, 0), RouteKnown: row.Bool(1)})
+		p.Vehicles = append(p.Vehicles, Vehicle{Name: p.vehicles.declare(row), RouteKnown: row.Bool(1)})
 	})
 }
 
@@ -86,7 +86,7 @@ func (p *periodReader) readViews() error {
 	titles, index := p.city.titleNames(), names{}
 	err := viewsTable.read(p.dir, func(row *table.Row) {
 		view := View{
-			Name: index.declare(row, 0), Vehicle: p.vehicle(row.Text(1)), Start: seconds(row, 2),
+			Name: index.declare(row), Vehicle: p.vehicle(row.Text(1)), Start: seconds(row, 2),
 			Title: titles.find(row, 3, titlesTable), First: row.Int(4, 0, maxChunks), Chunks: row.Int(5, 0, maxChunks),
 		}
 		if title := p.city.Titles[view.Title]; view.First >= title.Chunks || view.First+view.Chunks > title.Chunks {

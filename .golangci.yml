@@ -1,0 +1,121 @@
+version: "2"
+
+run:
+  tests: true
+  allow-parallel-runners: true
+
+formatters:
+  enable: [gofmt]
+
+issues:
+  max-issues-per-linter: 0
+  max-same-issues: 0
+
+linters:
+  default: standard # errcheck, govet, ineffassign, staticcheck, unused
+  enable:
+    - copyloopvar
+    - depguard
+    - dupl
+    - durationcheck
+    - errorlint
+    - forbidigo
+    - gocognit
+    - intrange
+    - nilnesserr
+    - nolintlint
+    - revive
+    - unconvert
+    - unparam
+    - usestdlibvars
+    - wastedassign
+
+  settings:
+    gocognit:
+      min-complexity: 35
+    nolintlint:
+      require-explanation: true
+      require-specific: true
+    revive:
+      rules:
+        - name: context-as-argument
+          arguments: [{allowTypesBefore: "*testing.T,testing.TB"}]
+        - name: error-return
+        - name: error-strings
+        - name: exported
+          arguments: [disableStutteringCheck]
+        - name: file-length-limit
+          arguments: [{max: 500}]
+        - name: indent-error-flow
+        - name: package-comments
+        - name: receiver-naming
+        - name: superfluous-else
+    forbidigo:
+      analyze-types: true
+      forbid:
+        - pattern: ^(fmt\.Print.*|print|println)$
+          msg: write to the command's output, or log with log/slog
+        - pattern: ^log\.(Print|Fatal|Panic).*$
+          msg: log with log/slog
+    depguard:
+      rules:
+        # The daemons and the simulator run the same decisions, so these have no I/O and no clock.
+        pure:
+          files:
+            - "**/internal/{chunk,draw,fetch,flow,geo,holder,placement,plan,rollout,serve}/**"
+            - "!$test"
+          deny:
+            - {pkg: os, desc: a pure package does no I/O}
+            - {pkg: net, desc: a pure package does no I/O}
+            - {pkg: syscall, desc: a pure package does no I/O}
+            - {pkg: log, desc: a pure package returns what happened}
+            - {pkg: time, desc: a pure package is told the time}
+            - {pkg: crypto/rand, desc: a pure package is given a seed}
+        # Decisions, and the simulators that run them, know nothing of sockets and daemons.
+        below-the-network:
+          files:
+            - "**/internal/{chunk,draw,fetch,flow,geo,holder,placement,plan,rollout,serve}/**"
+            - "**/internal/{audience,check,citygen,disk,faultsim,history,importer,scenario,score,sim,store,table,title,traffic}/**"
+            - "!$test"
+          deny:
+            - {pkg: net/http, desc: this layer has no sockets}
+            - {pkg: go.etcd.io/etcd, desc: this layer has no sockets}
+            - {pkg: velmora.example/roadside.git/internal/wire, desc: this layer has no sockets}
+            - {pkg: velmora.example/roadside.git/internal/ap, desc: this layer knows no daemon or its protocol}
+            - {pkg: velmora.example/roadside.git/internal/agent, desc: this layer knows no daemon or its protocol}
+            - {pkg: velmora.example/roadside.git/internal/origin, desc: this layer knows no daemon or its protocol}
+            - {pkg: velmora.example/roadside.git/internal/fleet, desc: this layer knows no daemon or its protocol}
+            - {pkg: velmora.example/roadside.git/tablet, desc: this layer knows no daemon or its protocol}
+        # A daemon reaches the others through their protocols, and never depends on what tests it.
+        daemons:
+          files:
+            - "**/internal/{ap,apapi,agent,blob,console,fleet,fleetapi,origin,originapi,publish,trust,wire}/*.go"
+            - "**/tablet/*.go"
+            - "!$test"
+          deny:
+            - {pkg: velmora.example/roadside.git/internal/sim, desc: a daemon does not depend on the simulator}
+            - {pkg: velmora.example/roadside.git/internal/faultsim, desc: a daemon does not depend on the simulator}
+            - {pkg: velmora.example/roadside.git/internal/cluster, desc: a daemon does not depend on the drill}
+            - {pkg: velmora.example/roadside.git/internal/drill, desc: a daemon does not depend on the drill}
+            - {pkg: velmora.example/roadside.git/internal/demo, desc: a daemon does not depend on the demo}
+        # What runs in the street and in vehicles links no origin code.
+        edge:
+          files:
+            - "**/internal/{ap,apapi,agent}/*.go"
+            - "**/tablet/*.go"
+            - "!$test"
+          deny:
+            - {pkg: go.etcd.io/etcd, desc: only the origin talks to etcd}
+            - {pkg: velmora.example/roadside.git/internal/origin$, desc: use originapi}
+            - {pkg: velmora.example/roadside.git/internal/fleet$, desc: use fleetapi}
+        commands:
+          files: ["!**/internal/cli/**", "!**/cmd/**", "!$test"]
+          deny:
+            - {pkg: github.com/spf13/cobra, desc: flags belong in internal/cli}
+            - {pkg: velmora.example/roadside.git/internal/cli, desc: only main runs commands}
+
+  exclusions:
+    presets: [std-error-handling]
+    rules:
+      - path: _test\.go
+        linters: [dupl, gocognit, unparam]

@@ -1,0 +1,48 @@
+# Programs that the tests run. Those that Debian lacks are installed into bin/tools.
+DEBIAN_TOOLS := ffmpeg:ffmpeg chromium:chromium nginx:nginx-light promtool:prometheus tc:iproute2
+TOOLS        := $(CURDIR)/bin/tools
+LINT_VERSION := v2.16.0
+PLATFORMS    := amd64 arm64 armv7
+VERSION      ?= $(shell git describe --tags --always --dirty)
+
+export PATH := $(PATH):/usr/sbin:/sbin:$(TOOLS)/bin:$(TOOLS)/seaweedfs/bin
+
+.PHONY: build test tools debian-packages lint dist $(PLATFORMS:%=dist-%) clean
+
+build:
+	CGO_ENABLED=0 go build -trimpath -o bin/roadside ./cmd/roadside
+
+test: tools
+	go test -timeout 12m $(TESTFLAGS) ./...
+
+tools:
+	@missing=$$($(MAKE) -s debian-packages); test -z "$$missing" || \
+		{ echo "The tests need more programs. On Debian: sudo apt-get install $$missing"; exit 1; }
+	@command -v weed >/dev/null || command -v micromamba >/dev/null || \
+		{ echo "The tests need SeaweedFS. Put weed on PATH, or micromamba so that make can install it."; exit 1; }
+	@command -v weed >/dev/null || micromamba create -q -y -p $(TOOLS)/seaweedfs -c conda-forge seaweedfs
+
+# Prints the Debian packages whose programs are missing.
+debian-packages:
+	@for tool in $(DEBIAN_TOOLS); do command -v $${tool%:*} >/dev/null || printf '%s ' $${tool#*:}; done
+
+lint:
+	@command -v golangci-lint >/dev/null || \
+		GOBIN=$(TOOLS)/bin go install github.com/golangci/golangci-lint/v2/cmd/golangci-lint@$(LINT_VERSION)
+	go vet ./...
+	env golangci-lint run
+
+dist: $(PLATFORMS:%=dist-%)
+	cd dist && sha256sum roadside-$(VERSION)-*.tar.gz > SHA256SUMS
+
+$(PLATFORMS:%=dist-%): NAME = roadside-$(VERSION)-linux-$*
+$(PLATFORMS:%=dist-%): dist-%:
+	rm -rf dist/$(NAME)
+	CGO_ENABLED=0 GOOS=linux GOARCH=$(subst armv7,arm,$*) GOARM=7 \
+		go build -trimpath -ldflags '-s -w' -o dist/$(NAME)/roadside ./cmd/roadside
+	cp -r LICENSE README.md deploy docs dist/$(NAME)/
+	tar -C dist --owner=0 --group=0 -czf dist/$(NAME).tar.gz $(NAME)
+	rm -r dist/$(NAME)
+
+clean:
+	rm -rf bin dist

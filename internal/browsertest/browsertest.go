@@ -1,0 +1,106 @@
+// Package browsertest opens pages in a real headless Chromium, for tests.
+package browsertest
+
+import (
+	"context"
+	"net/url"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"slices"
+	"sync"
+	"testing"
+	"time"
+
+	"github.com/chromedp/cdproto/network"
+	"github.com/chromedp/cdproto/runtime"
+	"github.com/chromedp/chromedp"
+	"github.com/stretchr/testify/require"
+)
+
+const patience = 3 * time.Minute
+
+// Browser is one tab. When the test ends, it fails if a page threw an exception or asked for
+// anything beyond this machine.
+type Browser struct {
+	t   *testing.T
+	ctx context.Context
+
+	mu       sync.Mutex
+	problems []string
+}
+
+// Start starts Chromium, which must be on PATH.
+func Start(t *testing.T, options ...chromedp.ExecAllocatorOption) *Browser {
+	t.Helper()
+	path, err := exec.LookPath("chromium")
+	require.NoError(t, err, "this test needs Chromium")
+	options = slices.Concat(chromedp.DefaultExecAllocatorOptions[:], []chromedp.ExecAllocatorOption{
+		chromedp.ExecPath(path), chromedp.WindowSize(1440, 900), chromedp.WSURLReadTimeout(patience),
+		chromedp.Flag("disable-component-update", true), chromedp.Flag("disable-quic", true),
+		chromedp.Flag("autoplay-policy", "no-user-gesture-required"),
+	}, options)
+	ctx, stopTimer := context.WithTimeout(context.Background(), patience)
+	ctx, stopChromium := chromedp.NewExecAllocator(ctx, options...)
+	ctx, closeTab := chromedp.NewContext(ctx)
+	b := &Browser{t: t, ctx: ctx}
+	chromedp.ListenTarget(ctx, b.watch)
+	t.Cleanup(func() {
+		closeTab()
+		stopChromium()
+		stopTimer()
+		b.mu.Lock()
+		defer b.mu.Unlock()
+		require.Empty(t, b.problems)
+	})
+	return b
+}
+
+func (b *Browser) watch(event any) {
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	switch event := event.(type) {
+	case *runtime.EventExceptionThrown:
+		b.problems = append(b.problems, event.ExceptionDetails.Error())
+	case *network.EventRequestWillBeSent:
+		to, err := url.Parse(event.Request.URL)
+		if err != nil || !slices.Contains([]string{"", "localhost", "127.0.0.1", "::1"}, to.Hostname()) {
+			b.problems = append(b.problems, "outside request: "+event.Request.URL)
+		}
+	}
+}
+
+// Run runs actions in the tab, and fails the test if one fails.
+func (b *Browser) Run(actions ...chromedp.Action) {
+	b.t.Helper()
+	require.NoError(b.t, chromedp.Run(b.ctx, actions...))
+}
+
+// Eval stores the value of a JavaScript expression, or of the promise that it gives, in result.
+func (b *Browser) Eval(expression string, result any) {
+	b.t.Helper()
+	b.Run(chromedp.Evaluate(expression, result, func(p *runtime.EvaluateParams) *runtime.EvaluateParams {
+		return p.WithAwaitPromise(true)
+	}))
+}
+
+// WaitFor waits until a JavaScript expression is true.
+func (b *Browser) WaitFor(expression string) {
+	b.t.Helper()
+	for done := false; ; time.Sleep(50 * time.Millisecond) {
+		require.NoError(b.t, chromedp.Run(b.ctx, chromedp.Evaluate("Boolean("+expression+")", &done)), "waiting for %s", expression)
+		if done {
+			return
+		}
+	}
+}
+
+// Screenshot saves the whole page as NAME.png in the folder that $SCREENSHOTS names, if it is set.
+func (b *Browser) Screenshot(name string) {
+	b.t.Helper()
+	if dir := os.Getenv("SCREENSHOTS"); dir != "" {
+		var png []byte
+		b.Run(chromedp.FullScreenshot(&png, 100))
+		require.NoError(b.t, os.WriteFile(filepath.Join(dir, name+".png"), png, 0o644))
+	}
+}
