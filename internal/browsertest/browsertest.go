@@ -44,7 +44,6 @@ func Start(t *testing.T, options ...chromedp.ExecAllocatorOption) *Browser {
 	ctx, stopChromium := chromedp.NewExecAllocator(ctx, options...)
 	ctx, closeTab := chromedp.NewContext(ctx)
 	b := &Browser{t: t, ctx: ctx}
-	chromedp.ListenTarget(ctx, b.watch)
 	t.Cleanup(func() {
 		closeTab()
 		stopChromium()
@@ -53,6 +52,7 @@ func Start(t *testing.T, options ...chromedp.ExecAllocatorOption) *Browser {
 		defer b.mu.Unlock()
 		require.Empty(t, b.problems)
 	})
+	require.NoError(t, chromedp.Listen(ctx, b.watch))
 	return b
 }
 
@@ -61,7 +61,7 @@ func (b *Browser) watch(event any) {
 	defer b.mu.Unlock()
 	switch event := event.(type) {
 	case *runtime.EventExceptionThrown:
-		b.problems = append(b.problems, event.ExceptionDetails.Error())
+		b.problems = append(b.problems, (&chromedp.ExceptionError{ExceptionDetails: event.ExceptionDetails}).Error())
 	case *network.EventRequestWillBeSent:
 		to, err := url.Parse(event.Request.URL)
 		if err != nil || !slices.Contains([]string{"", "localhost", "127.0.0.1", "::1"}, to.Hostname()) {
@@ -70,28 +70,25 @@ func (b *Browser) watch(event any) {
 	}
 }
 
-// Run runs actions in the tab, and fails the test if one fails.
-func (b *Browser) Run(actions ...chromedp.Action) {
+// Do runs actions in the tab, and fails the test if one fails.
+func (b *Browser) Do(actions ...chromedp.Action[chromedp.Void]) {
 	b.t.Helper()
-	require.NoError(b.t, chromedp.Run(b.ctx, actions...))
+	require.NoError(b.t, chromedp.Do(b.ctx, actions...))
 }
 
-// Eval stores the value of a JavaScript expression, or of the promise that it gives, in result.
-func (b *Browser) Eval(expression string, result any) {
+// Eval gives the value of a JavaScript expression, or of the promise that it returns.
+func Eval[T any](b *Browser, expression string) T {
 	b.t.Helper()
-	b.Run(chromedp.Evaluate(expression, result, func(p *runtime.EvaluateParams) *runtime.EvaluateParams {
-		return p.WithAwaitPromise(true)
-	}))
+	value, err := chromedp.Run(b.ctx, chromedp.Evaluate[T](expression, chromedp.EvalAwaitPromise))
+	require.NoError(b.t, err, expression)
+	return value
 }
 
 // WaitFor waits until a JavaScript expression is true.
 func (b *Browser) WaitFor(expression string) {
 	b.t.Helper()
-	for done := false; ; time.Sleep(50 * time.Millisecond) {
-		require.NoError(b.t, chromedp.Run(b.ctx, chromedp.Evaluate("Boolean("+expression+")", &done)), "waiting for %s", expression)
-		if done {
-			return
-		}
+	for !Eval[bool](b, "Boolean("+expression+")") {
+		time.Sleep(50 * time.Millisecond)
 	}
 }
 
@@ -99,8 +96,8 @@ func (b *Browser) WaitFor(expression string) {
 func (b *Browser) Screenshot(name string) {
 	b.t.Helper()
 	if dir := os.Getenv("SCREENSHOTS"); dir != "" {
-		var png []byte
-		b.Run(chromedp.FullScreenshot(&png, 100))
+		png, err := chromedp.Run(b.ctx, chromedp.FullScreenshot(100))
+		require.NoError(b.t, err)
 		require.NoError(b.t, os.WriteFile(filepath.Join(dir, name+".png"), png, 0o644))
 	}
 }
