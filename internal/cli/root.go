@@ -13,5 +13,6 @@ func Root() *cobra.Command {
 	}
 	addLogFlags(root)
 	root.AddCommand(cityCommand())
+	root.AddCommand(checkCommand())
 	return root
 }

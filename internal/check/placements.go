@@ -1,0 +1,102 @@
+package check
+
+import (
+	"maps"
+
+	"velmora.example/roadside.git/internal/chunk"
+	"velmora.example/roadside.git/internal/history"
+	"velmora.example/roadside.git/internal/placement"
+)
+
+// countedShares bounds the work of counting copies: a large city is judged on a sample of tracks.
+const countedShares = 2_000_000
+
+type activation struct {
+	digest    history.Hash
+	placement *placement.Placement // nil until its proposal is found
+	// succeeded says that a later placement of its era has replaced it.
+	succeeded bool
+}
+
+func (c *Checker) propose(e *history.Event) { c.proposed[e.Digest] = e.Placement }
+
+func (c *Checker) activated(e *history.Event) {
+	if a := c.active[e.Number]; a != nil {
+		c.expect(OnePlacement, a.digest == e.Digest, e, "two placements were activated as %s", e.Number)
+		return
+	}
+	a := &activation{digest: e.Digest, placement: c.proposed[e.Digest]}
+	c.active[e.Number] = a
+	c.afterSlack(e, func() {
+		if a.placement == nil {
+			a.placement = c.proposed[e.Digest]
+		}
+		p := a.placement
+		if !c.expect(OnePlacement, p != nil && p.Number == e.Number, e, "placement %s was activated and never prepared", e.Number) {
+			return
+		}
+		c.report.Activations = append(c.report.Activations, Activation{e.At, p})
+		c.succession(e, p)
+		c.complete(e, p)
+		maps.DeleteFunc(c.proposed, func(_ history.Hash, old *placement.Placement) bool { return old.Number.Less(p.Base) })
+	})
+}
+
+// succession checks that the activations form one line, except where a restore starts a new era.
+func (c *Checker) succession(e *history.Event, p *placement.Placement) {
+	if base := c.active[p.Base]; base != nil && p.Base.Era == p.Number.Era {
+		c.expect(OnePlacement, !base.succeeded && p.Base.Less(p.Number), e, "placement %s was prepared beside %s, which was no longer active", p.Number, p.Base)
+		base.succeeded = true
+	}
+}
+
+// complete checks that every required share was verified before the activation, and then kept.
+func (c *Checker) complete(e *history.Event, p *placement.Placement) {
+	unready, example := 0, 0
+	for ap, share := range p.Shares {
+		if p.Unconfirmed[ap] {
+			continue
+		}
+		v := entry(c.aps, int32(ap)).verified[history.Short(share.Digest())]
+		if v == nil || v.isCollected && v.collected < e.At-c.slack {
+			unready, example = unready+1, ap
+		}
+	}
+	c.expect(OnePlacement, unready == 0, e,
+		"placement %s was activated while %d access points, such as %d, had not verified their shares", p.Number, unready, example)
+}
+
+// repaired counts each chunk's required copies, and compares them with the planned ones.
+func (c *Checker) repaired(e *history.Event) {
+	p := c.proposed[e.Digest]
+	if p == nil {
+		return
+	}
+	confirmed, short := 0, 0
+	for ap := range p.Shares {
+		if !p.Unconfirmed[ap] {
+			confirmed++
+		}
+	}
+	entries := p.Table.Entries()
+	for i := 0; i < len(entries); i += len(entries)*len(p.Shares)/countedShares + 1 {
+		planned, required := copies(p.Planned, nil, &entries[i]), copies(p.Shares, p.Unconfirmed, &entries[i])
+		for index := range planned {
+			short += max(min(planned[index], confirmed)-required[index], 0)
+		}
+	}
+	c.expect(NothingLost, short == 0, e, "placement %s was called repaired while at least %d copies were missing", p.Number, short)
+}
+
+func copies(shares []*placement.Share, skip []bool, e *placement.Entry) []int {
+	counts, held := make([]int, e.Count()), chunk.NewSet(e.Count())
+	for ap, share := range shares {
+		if skip == nil || !skip[ap] {
+			share.Held(e.Track, held)
+			for index := range held.All() {
+				counts[index]++
+			}
+		}
+	}
+	return counts
+}

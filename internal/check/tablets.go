@@ -1,0 +1,99 @@
+package check
+
+import (
+	"velmora.example/roadside.git/internal/chunk"
+	"velmora.example/roadside.git/internal/history"
+	"velmora.example/roadside.git/internal/placement"
+)
+
+// keptViews is how many of a tablet's playbacks are remembered.
+const keptViews = 64
+
+type tablet struct {
+	// number is the highest that it has worked under, since the given time on its own clock.
+	number placement.Number
+	since  float64
+	views  []*history.Event
+}
+
+func (c *Checker) began(e *history.Event) {
+	t := entry(c.tablets, e.Tablet)
+	t.views = append(t.views[max(len(t.views)-keptViews, 0):], e)
+	for _, track := range entry(c.titles, e.Title).tracks {
+		if c.ackedBefore(track, e) && !track.purged {
+			c.expect(RightBytes, track.version <= e.Version, e,
+				"a playback of %q began on version %d after version %d was acknowledged", e.Title, e.Version, track.version)
+		}
+	}
+}
+
+func (c *Checker) played(e *history.Event) {
+	c.rightBytes(e)
+	var view *history.Event
+	for _, v := range entry(c.tablets, e.Tablet).views {
+		if v.View == e.View {
+			view = v
+		}
+	}
+	c.once(e, c.tracks[e.Track] != nil, func() {
+		if t := c.tracks[e.Track]; t != nil && view != nil {
+			c.expect(RightBytes, t.title == view.Title && t.version == view.Version, e,
+				"a playback of %q version %d got a chunk of %q version %d", view.Title, view.Version, t.title, t.version)
+		}
+	})
+}
+
+func (c *Checker) served(e *history.Event) {
+	c.rightBytes(e)
+	if !e.Number.IsZero() && e.Index >= 0 && e.Index < maxIndex {
+		e.Chunks = chunk.NewSet(e.Index + 1)
+		e.Chunks.Add(e.Index)
+		c.offered(e)
+	}
+}
+
+// maxIndex is beyond the last chunk of any track.
+const maxIndex = 1 << 22
+
+func (c *Checker) offered(e *history.Event) {
+	if e.Chunks.Len() == 0 {
+		return
+	}
+	if t := entry(c.tablets, e.Tablet); t.number.Less(e.Number) {
+		t.number, t.since = e.Number, e.At
+	} else {
+		// The answer to a request that was already on its way may be older.
+		c.expect(OnePlacement, e.Number == t.number || e.At-e.Took <= t.since, e,
+			"tablet %d went back from placement %s to %s", e.Tablet, t.number, e.Number)
+	}
+	c.afterSlack(e, func() {
+		ap := entry(c.aps, e.AP)
+		index, found := firstOutside(e.Chunks, ap.heldSince(e.Track, e.At-e.Took-c.slack))
+		c.expect(HonestOffers, !found, e, "access point %d %s chunk %d of track %d, which it did not hold", e.AP, e.Kind, index, e.Track)
+	})
+	c.once(e, c.active[e.Number] != nil, func() {
+		a := c.active[e.Number]
+		if !c.expect(OnePlacement, a != nil, e, "access point %d %s copies under %s, which was not active", e.AP, e.Kind, e.Number) || a.placement == nil {
+			return
+		}
+		share := make(chunk.Set, len(e.Chunks))
+		a.placement.Share(e.AP).Held(e.Track, share)
+		index, found := firstOutside(e.Chunks, share)
+		c.expect(OnePlacement, !found, e,
+			"access point %d %s chunk %d of track %d under %s, which doesn't put it there", e.AP, e.Kind, index, e.Track, e.Number)
+	})
+}
+
+func firstOutside(s, outer chunk.Set) (int32, bool) {
+	for index := range s.All() {
+		if !outer.Has(index) {
+			return index, true
+		}
+	}
+	return 0, false
+}
+
+func (c *Checker) waited(e *history.Event) {
+	c.expect(PromptNo, e.Took <= SilenceSeconds+c.slack, e,
+		"tablet %d waited %.2f s without word for chunk %d of track %d (%s, access point %d)", e.Tablet, e.Took, e.Index, e.Track, e.Kind, e.AP)
+}

@@ -1,0 +1,87 @@
+package check
+
+import (
+	"slices"
+
+	"velmora.example/roadside.git/internal/placement"
+	"velmora.example/roadside.git/internal/plan"
+	"velmora.example/roadside.git/internal/scenario"
+	"velmora.example/roadside.git/internal/score"
+)
+
+// Control gives a scenario run's figures for the control plane. Start is the time of the history at
+// which the scenario's clock read 0.
+func (r *Report) Control(start float64, city *scenario.City, events []scenario.Event) score.Control {
+	c := score.Control{Violations: r.Violations}
+	if before, after, at := r.around(start, events, scenario.APDown); before != nil {
+		repairTimes(&c, before, after, at, len(city.APs), events)
+	}
+	if before, after, at := r.around(start, events, scenario.Release); before != nil {
+		c.RolloutS = rolloutTime(before, after, at, city)
+	}
+	return c
+}
+
+// around finds the first event of a kind. It gives its time, the placement that was active then,
+// and the later activations on the scenario's clock.
+func (r *Report) around(start float64, events []scenario.Event, kind scenario.EventKind) (before *placement.Placement, after []Activation, at float64) {
+	i := slices.IndexFunc(events, func(e scenario.Event) bool { return e.Kind == kind })
+	if i < 0 {
+		return nil, nil, 0
+	}
+	for _, a := range r.Activations {
+		if a.At -= start; a.At <= events[i].At {
+			before = a.Placement
+		} else {
+			after = append(after, a)
+		}
+	}
+	return before, after, events[i].At
+}
+
+// repairTimes goes by the access points that really had no power, not those known to have none.
+func repairTimes(c *score.Control, before *placement.Placement, after []Activation, cut float64, aps int, events []scenario.Event) {
+	down := make([]bool, aps)
+	for _, a := range after {
+		for ; len(events) > 0 && events[0].At <= a.At; events = events[1:] {
+			if e := events[0]; e.Kind == scenario.APDown || e.Kind == scenario.APUp || e.Kind == scenario.APWiped {
+				down[e.Target] = e.Kind == scenario.APDown
+			}
+		}
+		short, took := plan.Short(a.Placement, down), new(a.At-cut)
+		if c.RepairFirstS == nil {
+			if lost := plan.Short(before, down).EarlyCopies; (lost-short.EarlyCopies)*10 >= lost {
+				c.RepairFirstS = took
+			}
+		}
+		if c.RepairEarlyS == nil && short.EarlyCopies == 0 {
+			c.RepairEarlyS = took
+		}
+		if short.Copies == 0 {
+			c.RepairFullS = took
+			return
+		}
+	}
+}
+
+// rolloutTime finds the first placement that ends a chain, and has all the new titles.
+func rolloutTime(before *placement.Placement, after []Activation, release float64, city *scenario.City) *float64 {
+	released := 0
+	for _, t := range city.Titles {
+		if t.Status == scenario.StatusNew {
+			released++
+		}
+	}
+	for _, a := range after {
+		added := map[uint64]bool{}
+		for _, e := range a.Placement.Table.Entries() {
+			if before.Table.Entry(e.Track) == nil {
+				added[e.Title] = true
+			}
+		}
+		if len(added) >= released && !a.Placement.Table.InChain() {
+			return new(a.At - release)
+		}
+	}
+	return nil
+}

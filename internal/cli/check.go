@@ -1,0 +1,66 @@
+package cli
+
+import (
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io"
+
+	"github.com/spf13/cobra"
+
+	"velmora.example/roadside.git/internal/check"
+)
+
+func checkCommand() *cobra.Command {
+	var slack float64
+	var asJSON bool
+	cmd := &cobra.Command{
+		Use:   "check FILE...",
+		Short: "Judge the five promises from a recorded history",
+		Long: `Judge the five promises from a recorded history. Give the history file of every origin node,
+access point and tablet of the run: an effect whose cause is missing counts as a violation.
+
+The exit code is 0 if every promise was kept, and 1 if one was broken or a file can't be read.`,
+		Args: cobra.MinimumNArgs(1),
+		RunE: func(cmd *cobra.Command, args []string) error {
+			if !(slack >= 0) {
+				return errors.New("--slack can't be negative")
+			}
+			report, err := check.Files(slack, args...)
+			if err != nil {
+				return err
+			}
+			if report.Events == 0 {
+				return errors.New("the history has no events")
+			}
+			if asJSON {
+				err = json.NewEncoder(cmd.OutOrStdout()).Encode(report)
+			} else {
+				printVerdicts(cmd.OutOrStdout(), &report)
+			}
+			if report.Violations > 0 {
+				return fmt.Errorf("violations: %d", report.Violations)
+			}
+			return err
+		},
+	}
+	cmd.Flags().Float64Var(&slack, "slack", check.DefaultSlack, "most seconds by which two processes' clocks differ")
+	cmd.Flags().BoolVar(&asJSON, "json", false, "print one JSON object")
+	return cmd
+}
+
+func printVerdicts(out io.Writer, report *check.Report) {
+	fmt.Fprintf(out, "%d events\n", report.Events)
+	for i, v := range report.Promises {
+		verdict := fmt.Sprintf("kept in %d checks", v.Checks)
+		if v.Violations > 0 {
+			verdict = fmt.Sprintf("BROKEN in %d of %d checks", v.Violations, v.Checks)
+		} else if v.Checks == 0 {
+			verdict = "not tested by this history"
+		}
+		fmt.Fprintf(out, "%d. %-14s %s\n", i+1, v.Promise, verdict)
+		for _, example := range v.Examples {
+			fmt.Fprintln(out, "   ", example)
+		}
+	}
+}
