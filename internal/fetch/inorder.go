@@ -9,7 +9,7 @@ const (
 // planInOrder plans for Player and Lookahead: the sooner a chunk is due, the more it is worth.
 func (v *View) planInOrder(now float64) {
 	c := &v.contact
-	takeUntil, relayUntil := v.track.Count, v.firstAfter(now-v.lag+lookaheadRelay)
+	takeUntil, relayUntil := v.track.Count, v.firstAfter(now+lookaheadRelay)
 	if v.cfg.Policy == Player {
 		takeUntil = v.firstAfter(now - v.lag + playerBuffer)
 		relayUntil = takeUntil

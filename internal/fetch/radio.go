@@ -19,13 +19,13 @@ type contact struct {
 	distrusted bool
 
 	planned, leave float64
+	staged bool
 	takes, relays  choices
 }
 
 const (
 	// Requests kept open at once, so that the links never wait for a round trip.
-	openTakes, openRelays = 2, 2
-	replanEvery           = 6
+	openTakes = 2
 	lookAgainAfter        = 30
 	refusalPause          = 0.5
 )
@@ -130,7 +130,7 @@ func (v *View) request(now float64) {
 	}
 	for ; takes < openTakes && now >= c.takeAfter && v.requestBest(now, &c.takes, false); takes++ {
 	}
-	for ; relays < openRelays && now >= c.relayAfter && v.requestBest(now, &c.relays, true); relays++ {
+	for ; relays < int(openRelays) && now >= c.relayAfter && v.requestBest(now, &c.relays, true); relays++ {
 	}
 }
 

@@ -2,6 +2,7 @@ package fetch
 
 import (
 	"math"
+"math/bits"
 	"slices"
 
 	"velmora.example/roadside.git/internal/chunk"
@@ -26,6 +27,7 @@ type View struct {
 
 	contact  contact
 	outlook  outlook
+	staged []stagedChunk
 	fallback fallback
 
 	out, pending Orders
@@ -42,7 +44,7 @@ type get struct {
 	id                                   GetID
 	index                                int32
 	from                                 int64
-	cellular, relay, admitted, cancelled bool
+	cellular, relay, cancelled bool
 }
 
 // NewView starts playing a track at the given chunk.
@@ -51,6 +53,7 @@ func NewView(cfg Config, trip *Trip, now float64, track *chunk.Track, first int3
 		cfg: cfg, track: track, trip: trip, first: first, next: first,
 		epoch: now + cfg.Startup - track.Start(first),
 		have:  chunk.NewSet(track.Count), asked: chunk.NewSet(track.Count),
+		outlook: newOutlook(cfg.Seed),
 		contact: contact{number: -1, refused: chunk.NewSet(track.Count)},
 	}
 }
@@ -81,12 +84,7 @@ func (v *View) Playing(index int32, due float64) {
 // Answered reports an access point's verdict on a Get: when it is first given, and when an
 // admitted request is withdrawn before its first byte. A refusal ends the Get.
 func (v *View) Answered(now float64, id GetID, verdict serve.Verdict) {
-	at := v.getAt(id)
-	switch {
-	case at < 0:
-	case verdict == serve.Admitted:
-		v.gets[at].admitted = true
-	default:
+	if at := v.getAt(id); at >= 0 && verdict != serve.Admitted {
 		v.contact.refuse(now, v.gets[at], verdict)
 		v.Ended(now, id, 0, Cut)
 	}
@@ -149,10 +147,14 @@ func (v *View) firstAfter(at float64) int32 { return max(v.next, v.track.Before(
 
 // missing gives the first chunk from i on that is not whole, or the track's length.
 func (v *View) missing(i int32) int32 {
-	for i < v.track.Count && v.have.Has(i) {
-		i++
+	for i < v.track.Count {
+		run := int32(bits.TrailingZeros64(^(v.have[i/64] >> (i % 64))))
+		if run == 0 {
+			break
+		}
+		i += run
 	}
-	return i
+	return min(i, v.track.Count)
 }
 
 func (v *View) getAt(id GetID) int {

@@ -86,6 +86,17 @@ func (m *Model) Draw(from, ap int32, dice float64) Turn {
 	return m.usual(from, None)
 }
 
+// Likeliest gives the way on from ap that most vehicles took, and the chance that the next one does.
+func (m *Model) Likeliest(from, ap int32) (best Turn, chance float64) {
+	best, total := m.usual(from, None), 0.5 // A way that few took is no certainty.
+	for _, t := range m.turns(from, ap) {
+		if total += float64(t.Count); t.Count > best.Count {
+			best = t
+		}
+	}
+	return best, float64(best.Count) / total
+}
+
 // Pass gives the times for passing ap between the two others. Where that turn was never seen, or
 // to is None, it gives the mean of the turns that were.
 func (m *Model) Pass(from, ap, to int32) Turn {

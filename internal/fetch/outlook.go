@@ -1,0 +1,155 @@
+package fetch
+
+import (
+	"math/rand/v2"
+
+	"velmora.example/roadside.git/internal/chunk"
+	"velmora.example/roadside.git/internal/flow"
+)
+
+// A hop is one access point on a route, with the copies that the placement puts there.
+type hop struct {
+	ap   int32
+	turn flow.Turn
+	held chunk.Set
+}
+
+// A route is one way ahead, known or guessed. Its first hop is the access point in range.
+type route struct {
+	hops []hop
+	// once and twice are the chunks that it meets in time, and at least two times.
+	once, twice chunk.Set
+	end         float64 // the time at its last hop
+}
+
+// outlook is what the view expects of the road ahead.
+type outlook struct {
+	routes    []route
+	entries   int // of the trip, when the routes were last moved along
+	placement Map
+	// density is the share of busy access points that hold a chunk, for each block of chunks.
+	density []float32
+	unused  []chunk.Set
+	dice    rand.PCG
+}
+
+// block is the number of chunks that share one entry in the tables of a forecast.
+const block = 8
+
+func newOutlook(seed uint64) outlook { return outlook{dice: *rand.NewPCG(seed, 1), entries: -1} }
+
+func (o *outlook) roll() float64 { return float64(o.dice.Uint64()>>11) / (1 << 53) }
+
+// follow moves the routes along to the access point in range, and draws again what was wrong.
+func (o *outlook) follow(t *Trip, f Forecast, track *chunk.Track) {
+	count, length := int(guesses), int(guessedHops)
+	if len(t.route) > 0 {
+		count, length = 1, int(knownHops)
+	}
+	if f.Placement != o.placement || len(o.routes) != count {
+		o.placement, o.routes, o.entries = f.Placement, make([]route, count), -1
+		o.measureDensity(f, track)
+	}
+	if o.entries == t.entries || t.ap == flow.None {
+		return
+	}
+	o.entries = t.entries
+	for i := range o.routes {
+		r := &o.routes[i]
+		o.trim(r, t)
+		for len(r.hops) < length && o.extend(r, t, f, track) {
+		}
+	}
+}
+
+// trim keeps the part of a route that is still possible.
+func (o *outlook) trim(r *route, t *Trip) {
+	keep := 0
+	if len(r.hops) > 1 && r.hops[1].ap == t.ap && r.hops[0].ap == t.from {
+		o.unused = append(o.unused, r.hops[0].held)
+		r.hops = r.hops[:copy(r.hops, r.hops[1:])]
+		for keep < len(r.hops) && (keep >= len(t.route) || r.hops[keep].turn.To == t.route[keep]) {
+			keep++
+		}
+	}
+	for _, h := range r.hops[keep:] {
+		o.unused = append(o.unused, h.held)
+	}
+	r.hops = r.hops[:keep]
+}
+
+func (o *outlook) extend(r *route, t *Trip, f Forecast, track *chunk.Track) bool {
+	n, from, ap := len(r.hops), t.from, t.ap
+	if n > 0 {
+		from, ap = r.hops[n-1].ap, r.hops[n-1].turn.To
+	}
+	if ap == flow.None {
+		return false
+	}
+	h := hop{ap: ap, held: o.heldAt(ap, track)}
+	if n < len(t.route) {
+		h.turn = f.Flow.Pass(from, ap, t.route[n])
+	} else {
+		h.turn = f.Flow.Draw(from, ap, o.roll())
+	}
+	r.hops = append(r.hops, h)
+	return true
+}
+
+func (o *outlook) heldAt(ap int32, track *chunk.Track) (held chunk.Set) {
+	if n := len(o.unused); n > 0 {
+		held, o.unused = o.unused[n-1], o.unused[:n-1]
+	} else {
+		held = chunk.NewSet(track.Count)
+	}
+	if o.placement == nil {
+		clear(held)
+	} else {
+		o.placement.Held(ap, track, held)
+	}
+	return held
+}
+
+// measureDensity samples the placement where a wandering vehicle ends up.
+func (o *outlook) measureDensity(f Forecast, track *chunk.Track) {
+	const samples, wander = 64, 6
+	o.density = make([]float32, track.Count/block+1)
+	if f.Flow.APs() == 0 {
+		return
+	}
+	for range samples {
+		from, ap := flow.None, int32(o.roll()*float64(f.Flow.APs()))
+		for range wander {
+			if to := f.Flow.Draw(from, ap, o.roll()).To; to != flow.None {
+				from, ap = ap, to
+			}
+		}
+		held := o.heldAt(ap, track)
+		for i := range held.All() {
+			o.density[i/block] += 1.0 / (samples * block)
+		}
+		o.unused = append(o.unused, held)
+	}
+}
+
+// meet counts a hop's copies from the given chunk on.
+func (r *route) meet(held chunk.Set, from int32) {
+	mask := ^uint64(0) << (from % 64)
+	for w := int(from / 64); w < len(held); w++ {
+		met := held[w] & mask
+		r.twice[w] |= r.once[w] & met
+		r.once[w] |= met
+		mask = ^uint64(0)
+	}
+}
+
+// Expects reports whether the view counts on meeting a placed copy of the chunk in time.
+func (v *View) Expects(index int32) bool {
+	met := 0
+	for _, r := range v.outlook.routes {
+		if r.once.Has(index) {
+			met++
+		}
+	}
+	return 2*met > len(v.outlook.routes)
+}

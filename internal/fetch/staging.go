@@ -1,0 +1,85 @@
+package fetch
+
+import (
+	"slices"
+
+	"velmora.example/roadside.git/internal/flow"
+	"velmora.example/roadside.git/internal/serve"
+)
+
+// A stagedChunk has been asked for at an access point ahead.
+type stagedChunk struct {
+	index, ap int32
+	until     float64
+}
+
+// Staged reports the answer to a Staging.
+func (v *View) Staged(answer serve.Staged) {
+	v.staged = slices.DeleteFunc(v.staged, func(s stagedChunk) bool {
+		return s.ap == answer.AP && !slices.Contains(answer.Accepted, s.index)
+	})
+}
+
+func (v *View) isStaged(index int32) bool {
+	for _, s := range v.staged {
+		if s.index == index {
+			return true
+		}
+	}
+	return false
+}
+
+// forgetStaged drops what was staged here, where the offer now speaks, or off the route.
+func (v *View) forgetStaged(now float64) {
+	v.staged = slices.DeleteFunc(v.staged, func(s stagedChunk) bool {
+		return s.ap == v.trip.ap || s.until < now || v.have.Has(s.index)
+	})
+}
+
+// stage hands the relays that this access point won't get to over to those next on the road.
+func (v *View) stage(now float64, f Forecast) {
+	c := &v.contact
+	if len(v.outlook.routes[0].hops) == 0 || len(c.relays) == 0 {
+		return
+	}
+	open := slices.DeleteFunc(slices.Clone(c.relays), func(one choice) bool { return v.isStaged(one.index) || v.asked.Has(one.index) })
+	for n := int(stageSkip*v.supplyAt(c.offer.Load, c.leave-now).relay + 0.5); n > 0 && len(open) > 0; n-- {
+		open.pop()
+	}
+	from, ap, arrive, likely := v.trip.from, v.trip.ap, v.trip.entered, 1.0
+	for n := 0; n < int(stageHops) && len(open) > 0; n++ {
+		turn, chance := flow.Turn{}, 1.0
+		if n < len(v.trip.route) {
+			turn = f.Flow.Pass(from, ap, v.trip.route[n])
+		} else {
+			turn, chance = f.Flow.Likeliest(from, ap)
+		}
+		from, ap, arrive, likely = ap, turn.To, arrive+float64(turn.Hop)*v.trip.lately, likely*chance
+		if likely < stageLikely || arrive > now+stageWithin || ap == v.trip.ap {
+			return
+		}
+		if state, _ := f.Bulletin.At(ap); state != flow.Dark && !slices.ContainsFunc(v.staged, func(s stagedChunk) bool { return s.ap == ap }) {
+			v.stageAt(now, ap, arrive, likely, &open)
+		}
+	}
+}
+
+func (v *View) stageAt(now float64, ap int32, arrive, likely float64, open *choices) {
+	st := serve.Staging{AP: ap, Track: v.track.ID, Arrive: float32(arrive - now)}
+	first := v.firstAfter(arrive + 2*reachMargin + reachDoubt*(arrive-now))
+	for len(*open) > 0 && len(st.Wants) < int(stageWants) {
+		if best := open.pop(); best.index >= first {
+			st.Wants = append(st.Wants, serve.Want{Index: best.index, Worth: best.worth * float32(likely*stageBid)})
+			v.staged = append(v.staged, stagedChunk{best.index, ap, now + 1.5*(arrive-now)})
+		}
+	}
+	if len(st.Wants) == 0 {
+		return
+	}
+	v.pending.Stagings = append(v.pending.Stagings, st)
+	for i := range v.contact.relays {
+		if one := &v.contact.relays[i]; slices.ContainsFunc(st.Wants, func(w serve.Want) bool { return w.Index == one.index }) {
+			one.worth *= float32(stageDoubt)
+		}
+	}
+}

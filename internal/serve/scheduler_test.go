@@ -1,0 +1,231 @@
+package serve_test
+
+import (
+	"math"
+	"math/rand/v2"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"velmora.example/roadside.git/internal/chunk"
+	"velmora.example/roadside.git/internal/serve"
+)
+
+// A chunk takes 0.4 s on one radio link, and 1.2 s on the backhaul.
+const size = 3_000_000
+
+var links = serve.Config{RadioRate: 18.75e6, LinkRate: 7.5e6, BackhaulRate: 2.5e6, SpareRoom: 100 * size}
+
+func id(index int32) chunk.ID { return chunk.ID{Track: 1, Index: index} }
+
+func request(index int32, within, worth float32) serve.Request {
+	return serve.Request{Chunk: id(index), Within: within, Worth: worth, Stay: 30, Relay: true}
+}
+
+// rig carries out a scheduler's grants on perfect links.
+type rig struct {
+	*serve.Scheduler
+	now       float64
+	sends     map[serve.Ticket]float64
+	pulls     map[chunk.ID]float64
+	served    map[serve.Ticket]float64
+	withdrawn map[serve.Ticket]serve.Verdict
+	pulled    []chunk.ID
+	evicted   []chunk.ID
+	sent      float64
+	filled    float64
+	tickets   serve.Ticket
+}
+
+func newRig(cfg serve.Config) *rig {
+	return &rig{
+		Scheduler: serve.New(cfg), sends: map[serve.Ticket]float64{}, pulls: map[chunk.ID]float64{},
+		served: map[serve.Ticket]float64{}, withdrawn: map[serve.Ticket]serve.Verdict{},
+	}
+}
+
+func (r *rig) ask(tablet serve.Tablet, req serve.Request, placed bool) (serve.Ticket, serve.Verdict) {
+	r.tickets++
+	return r.tickets, r.Ask(r.now, r.tickets, tablet, req, size, placed)
+}
+
+func (r *rig) run(seconds float64) {
+	const tick = 0.01
+	for end := r.now + seconds; r.now < end-tick/2; {
+		g := r.Step(r.now)
+		r.now += tick
+		r.filled += g.FillRate * tick
+		r.evicted = append(r.evicted, g.Evicted...)
+		for _, w := range g.Withdrawn {
+			r.withdrawn[w.Ticket] = w.Verdict
+		}
+		for _, s := range g.Sends {
+			r.Sent(s.Ticket, s.Rate*tick)
+			r.sent += s.Rate * tick
+			if r.sends[s.Ticket] += s.Rate * tick; r.sends[s.Ticket] >= size {
+				r.served[s.Ticket] = r.now
+				r.Finish(s.Ticket)
+			}
+		}
+		for _, p := range g.Pulls {
+			r.Pulled(p.Chunk, p.Rate*tick)
+			if r.pulls[p.Chunk] += p.Rate * tick; r.pulls[p.Chunk] >= size {
+				delete(r.pulls, p.Chunk)
+				r.pulled = append(r.pulled, p.Chunk)
+				r.PullEnded(p.Chunk, true)
+			}
+		}
+	}
+}
+
+func TestRefusesAtOnceWithAReason(t *testing.T) {
+	noRelay, badOffset, notANumber := request(0, 9, 1), request(0, 9, 1), request(0, float32(math.NaN()), 1)
+	noRelay.Relay, badOffset.From = false, size
+	cutOff, full := links, links
+	cutOff.BackhaulRate, full.SpareRoom = 0, size-1
+	for _, c := range []struct {
+		cfg    serve.Config
+		req    serve.Request
+		placed bool
+		want   serve.Verdict
+	}{
+		{links, request(0, 0.5, 1), true, serve.Admitted},
+		{links, request(0, 0.3, 1), true, serve.RadioBusy},
+		{links, request(0, 1.7, 1), false, serve.Admitted},
+		{links, request(0, 1.5, 1), false, serve.BackhaulBusy},
+		{links, noRelay, false, serve.NotHeld},
+		{cutOff, request(0, 9, 1), false, serve.NoBackhaul},
+		{cutOff, request(0, 9, 1), true, serve.Admitted},
+		{full, request(0, 9, 1), false, serve.NoRoom},
+		{links, badOffset, true, serve.Malformed},
+		{links, notANumber, true, serve.Malformed},
+	} {
+		r := newRig(c.cfg)
+		ticket, verdict := r.ask(1, c.req, c.placed)
+		require.Equal(t, c.want, verdict, "%+v", c.req)
+		r.run(3)
+		_, served := r.served[ticket]
+		require.Equal(t, verdict == serve.Admitted, served)
+	}
+}
+
+func TestOneTabletCannotFillTheQueue(t *testing.T) {
+	r, verdict := newRig(links), serve.Admitted
+	for i := int32(0); i < 100 && verdict == serve.Admitted; i++ {
+		_, verdict = r.ask(1, request(i, 1000, 1), false)
+	}
+	require.Equal(t, serve.OverQuota, verdict)
+	_, verdict = r.ask(2, request(500, 1000, 1), false)
+	require.Equal(t, serve.Admitted, verdict)
+}
+
+func TestSimultaneousPullsBecomeOne(t *testing.T) {
+	r := newRig(links)
+	first, _ := r.ask(1, request(7, 9, 1), false)
+	r.run(0.5)
+	second, _ := r.ask(2, request(7, 9, 1), false)
+	r.Finish(first)
+	r.run(2)
+	require.Contains(t, r.served, second)
+	require.Equal(t, []chunk.ID{id(7)}, r.pulled)
+	offer := r.Look(r.now, 3, serve.Look{Track: 1}, nil)
+	require.True(t, offer.Spare.Has(7))
+	require.False(t, offer.Placed.Has(7))
+}
+
+func TestBackhaulGoesByWorthUntilADeadlineIsNear(t *testing.T) {
+	r := newRig(links)
+	r.ask(1, request(1, 100, 0.1), false)
+	r.ask(2, request(2, 100, 0.9), false)
+	r.ask(3, request(3, 100, 0.5), false)
+	urgent, _ := r.ask(4, request(4, 3.6, 0.01), false)
+	r.run(6)
+	require.Equal(t, []chunk.ID{id(2), id(4), id(3), id(1)}, r.pulled)
+	require.LessOrEqual(t, r.served[urgent], 3.6)
+}
+
+func TestLosingTheBackhaulWithdrawsRelaysOnly(t *testing.T) {
+	r := newRig(links)
+	relayed, _ := r.ask(1, request(1, 100, 1), false)
+	placed, _ := r.ask(1, request(2, 100, 1), true)
+	r.run(0.1)
+	r.SetBackhaul(0)
+	r.run(1)
+	require.Equal(t, map[serve.Ticket]serve.Verdict{relayed: serve.NoBackhaul}, r.withdrawn)
+	require.Contains(t, r.served, placed)
+}
+
+func TestFillKeepsItsFloorAndTakesWhatIsIdle(t *testing.T) {
+	r := newRig(links)
+	r.SetFill(serve.BulkFill)
+	r.ask(1, request(1, 100, 0.01), false)
+	r.run(1)
+	require.InEpsilon(t, 0.1*links.BackhaulRate, r.filled, 0.01)
+	r.run(2)
+	r.filled = 0
+	r.run(1)
+	require.InEpsilon(t, links.BackhaulRate, r.filled, 0.01)
+}
+
+func TestUrgentRepairYieldsToDeadlinesButNotToStaging(t *testing.T) {
+	r, track := newRig(links), &chunk.Track{ID: 1, Count: 10, Bytes: size}
+	r.SetFill(serve.UrgentFill)
+	r.Stage(0, 1, serve.Staging{Track: 1, Arrive: 30, Wants: []serve.Want{{Index: 1, Worth: 0.05}}}, track, nil)
+	due, _ := r.ask(2, request(2, 4, 0.05), false)
+	r.run(10)
+	require.Equal(t, []chunk.ID{id(2)}, r.pulled)
+	require.LessOrEqual(t, r.served[due], 4.0)
+}
+
+func TestStagingAcceptsOnlyWhatFitsBeforeArrival(t *testing.T) {
+	r, track := newRig(links), &chunk.Track{ID: 1, Count: 10, Bytes: size}
+	st := serve.Staging{AP: 5, Track: 1, Arrive: 4}
+	for _, index := range []int32{-1, 10, 0, 1, 2, 3, 4, 5} {
+		st.Wants = append(st.Wants, serve.Want{Index: index, Worth: 0.5})
+	}
+	require.Equal(t, serve.Staged{AP: 5, Accepted: []int32{0, 1, 2}}, r.Stage(0, 1, st, track, nil))
+	r.run(4)
+	require.Equal(t, 3, r.Look(r.now, 1, serve.Look{Track: 1}, nil).Spare.Len())
+}
+
+func TestSpareYieldsLeastRecentlyUsedFirst(t *testing.T) {
+	r := newRig(links)
+	for i := range int32(4) {
+		r.Keep(id(i), size)
+	}
+	r.ask(1, request(0, 9, 1), false)
+	r.run(1)
+	r.SetSpareRoom(2 * size)
+	r.run(0.1)
+	require.Equal(t, []chunk.ID{id(1), id(2)}, r.evicted)
+	require.Equal(t, int64(2*size), r.SpareBytes())
+}
+
+// At ten times its capacity, the radio stays full and keeps the deadlines that it admitted.
+func TestOverloadKeepsPromisesAndTheRadioFull(t *testing.T) {
+	r, dice := newRig(links), rand.New(rand.NewPCG(1, 2))
+	deadlines, refused := map[serve.Ticket]float64{}, 0
+	const seconds = 60
+	for n := range int32(seconds * 62) {
+		within := 1 + 9*dice.Float32()
+		if ticket, verdict := r.ask(serve.Tablet(dice.IntN(250)), request(n, within, dice.Float32()), dice.IntN(4) > 0); verdict == serve.Admitted {
+			deadlines[ticket] = r.now + float64(within)
+		} else {
+			refused++
+		}
+		r.run(0.01 * float64(1+n%2))
+	}
+	require.Greater(t, r.sent/r.now, 0.95*links.RadioRate)
+	r.run(20)
+	kept := 0
+	for ticket, deadline := range deadlines {
+		at, served := r.served[ticket]
+		if _, withdrawn := r.withdrawn[ticket]; !withdrawn {
+			require.True(t, served)
+			require.LessOrEqual(t, at, deadline+0.3)
+			kept++
+		}
+	}
+	require.Greater(t, kept, 300)
+	require.Less(t, len(r.withdrawn), refused/100)
+}
