@@ -7,16 +7,17 @@ import (
 	"velmora.example/roadside.git/internal/flow"
 )
 
-// A hop is one access point on a route, with the copies that the placement puts there.
+// A hop is one access point on a route.
 type hop struct {
 	ap   int32
 	turn flow.Turn
-	held chunk.Set
 }
 
 // A route is one way ahead, known or guessed. Its first hop is the access point in range.
 type route struct {
 	hops []hop
+	// copies has a set for each hop, end to end: what the placement puts there.
+	copies []uint64
 	// once and twice are the chunks that it meets in time, and at least two times.
 	once, twice chunk.Set
 	end         float64 // the time at its last hop
@@ -29,7 +30,6 @@ type outlook struct {
 	placement Map
 	// density is the share of busy access points that hold a chunk, for each block of chunks.
 	density []float32
-	unused  []chunk.Set
 	dice    rand.PCG
 }
 
@@ -48,6 +48,10 @@ func (o *outlook) follow(t *Trip, f Forecast, track *chunk.Track) {
 	}
 	if f.Placement != o.placement || len(o.routes) != count {
 		o.placement, o.routes, o.entries = f.Placement, make([]route, count), -1
+		for i := range o.routes {
+			once, twice := chunk.NewSet(track.Count), chunk.NewSet(track.Count)
+			o.routes[i] = route{hops: make([]hop, 0, length), copies: make([]uint64, 0, length*len(once)), once: once, twice: twice}
+		}
 		o.measureDensity(f, track)
 	}
 	if o.entries == t.entries || t.ap == flow.None {
@@ -56,27 +60,26 @@ func (o *outlook) follow(t *Trip, f Forecast, track *chunk.Track) {
 	o.entries = t.entries
 	for i := range o.routes {
 		r := &o.routes[i]
-		o.trim(r, t)
+		r.trim(t)
 		for len(r.hops) < length && o.extend(r, t, f, track) {
 		}
 	}
 }
 
 // trim keeps the part of a route that is still possible.
-func (o *outlook) trim(r *route, t *Trip) {
+func (r *route) trim(t *Trip) {
 	keep := 0
 	if len(r.hops) > 1 && r.hops[1].ap == t.ap && r.hops[0].ap == t.from {
-		o.unused = append(o.unused, r.hops[0].held)
+		r.copies = r.copies[:copy(r.copies, r.copies[len(r.once):])]
 		r.hops = r.hops[:copy(r.hops, r.hops[1:])]
 		for keep < len(r.hops) && (keep >= len(t.route) || r.hops[keep].turn.To == t.route[keep]) {
 			keep++
 		}
 	}
-	for _, h := range r.hops[keep:] {
-		o.unused = append(o.unused, h.held)
-	}
-	r.hops = r.hops[:keep]
+	r.hops, r.copies = r.hops[:keep], r.copies[:keep*len(r.once)]
 }
+
+func (r *route) heldAt(n int) chunk.Set { return r.copies[n*len(r.once):][:len(r.once)] }
 
 func (o *outlook) extend(r *route, t *Trip, f Forecast, track *chunk.Track) bool {
 	n, from, ap := len(r.hops), t.from, t.ap
@@ -86,37 +89,27 @@ func (o *outlook) extend(r *route, t *Trip, f Forecast, track *chunk.Track) bool
 	if ap == flow.None {
 		return false
 	}
-	h := hop{ap: ap, held: o.heldAt(ap, track)}
+	h := hop{ap: ap}
 	if n < len(t.route) {
 		h.turn = f.Flow.Pass(from, ap, t.route[n])
 	} else {
 		h.turn = f.Flow.Draw(from, ap, o.roll())
 	}
-	r.hops = append(r.hops, h)
+	r.hops, r.copies = append(r.hops, h), append(r.copies, make([]uint64, len(r.once))...)
+	if o.placement != nil {
+		o.placement.Held(ap, track, r.heldAt(n))
+	}
 	return true
-}
-
-func (o *outlook) heldAt(ap int32, track *chunk.Track) (held chunk.Set) {
-	if n := len(o.unused); n > 0 {
-		held, o.unused = o.unused[n-1], o.unused[:n-1]
-	} else {
-		held = chunk.NewSet(track.Count)
-	}
-	if o.placement == nil {
-		clear(held)
-	} else {
-		o.placement.Held(ap, track, held)
-	}
-	return held
 }
 
 // measureDensity samples the placement where a wandering vehicle ends up.
 func (o *outlook) measureDensity(f Forecast, track *chunk.Track) {
 	const samples, wander = 64, 6
 	o.density = make([]float32, track.Count/block+1)
-	if f.Flow.APs() == 0 {
+	if f.Flow.APs() == 0 || o.placement == nil {
 		return
 	}
+	held := chunk.NewSet(track.Count)
 	for range samples {
 		from, ap := flow.None, int32(o.roll()*float64(f.Flow.APs()))
 		for range wander {
@@ -124,11 +117,10 @@ func (o *outlook) measureDensity(f Forecast, track *chunk.Track) {
 				from, ap = ap, to
 			}
 		}
-		held := o.heldAt(ap, track)
+		o.placement.Held(ap, track, held)
 		for i := range held.All() {
 			o.density[i/block] += 1.0 / (samples * block)
 		}
-		o.unused = append(o.unused, held)
 	}
 }
 

@@ -19,15 +19,15 @@ type contact struct {
 	distrusted bool
 
 	planned, leave float64
-	staged bool
+	staged         bool
 	takes, relays  choices
 }
 
 const (
 	// Requests kept open at once, so that the links never wait for a round trip.
-	openTakes = 2
-	lookAgainAfter        = 30
-	refusalPause          = 0.5
+	openTakes      = 2
+	lookAgainAfter = 30
+	refusalPause   = 0.5
 )
 
 // Offered reports the answer to a Look. The view keeps the offer's sets, and may change them.

@@ -1,7 +1,6 @@
 package fetch
 
 import (
-	"velmora.example/roadside.git/internal/chunk"
 	"velmora.example/roadside.git/internal/flow"
 )
 
@@ -25,9 +24,6 @@ func (v *View) supplyAt(load flow.Load, seconds float64) supply {
 // walk times a route. It notes the copies that are met in time, and adds each hop's supply to the
 // first block of chunks that is due after it.
 func (v *View) walk(now float64, r *route, f Forecast, blocks []balance) (perSecond supply) {
-	if r.once == nil {
-		r.once, r.twice = chunk.NewSet(v.track.Count), chunk.NewSet(v.track.Count)
-	}
 	clear(r.once)
 	clear(r.twice)
 	if r.end = now; len(r.hops) == 0 {
@@ -36,14 +32,14 @@ func (v *View) walk(now float64, r *route, f Forecast, blocks []balance) (perSec
 	var total supply
 	weight, pace := 1/float64(len(v.outlook.routes)), v.trip.lately
 	r.end = max(v.trip.entered+float64(r.hops[0].turn.Hop)*pace, now+v.cfg.Join)
-	for _, h := range r.hops[1:] {
+	for n, h := range r.hops[1:] {
 		pace += (v.trip.pace - pace) / 8
 		state, load := f.Bulletin.At(h.ap)
 		if state == flow.Unreported {
 			load = v.contact.offer.Load
 		}
 		if first := v.firstAfter(r.end + reachMargin + reachDoubt*(r.end-now)); state != flow.Dark && first < v.track.Count {
-			r.meet(h.held, first)
+			r.meet(r.heldAt(n+1), first)
 			here := v.supplyAt(load, max(float64(h.turn.Stay)*pace-v.cfg.Join, 0))
 			total.add(here, 1)
 			if b := int(first-v.next) / block; b < len(blocks) {

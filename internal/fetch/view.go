@@ -2,7 +2,7 @@ package fetch
 
 import (
 	"math"
-"math/bits"
+	"math/bits"
 	"slices"
 
 	"velmora.example/roadside.git/internal/chunk"
@@ -27,7 +27,7 @@ type View struct {
 
 	contact  contact
 	outlook  outlook
-	staged []stagedChunk
+	staged   []stagedChunk
 	fallback fallback
 
 	out, pending Orders
@@ -41,9 +41,9 @@ type piece struct {
 
 // A get is a Get that has not ended.
 type get struct {
-	id                                   GetID
-	index                                int32
-	from                                 int64
+	id                         GetID
+	index                      int32
+	from                       int64
 	cellular, relay, cancelled bool
 }
 

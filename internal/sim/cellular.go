@@ -1,8 +1,6 @@
 package sim
 
 import (
-	"sort"
-
 	"velmora.example/roadside.git/internal/fetch"
 	"velmora.example/roadside.git/internal/score"
 )
@@ -23,8 +21,11 @@ func (v *vehicle) district(k *worker) int32 {
 	if len(contacts) == 0 {
 		return k.city.APs[0].District
 	}
-	entered := sort.Search(len(contacts), func(i int) bool { return float64(contacts[i].Enter) > k.now })
-	return k.city.APs[contacts[max(entered-1, 0)].AP].District
+	last := min(int(k.roster.seats[v.index].contact), len(contacts)-1)
+	for last > 0 && float64(contacts[last].Enter) > k.now {
+		last--
+	}
+	return k.city.APs[contacts[last].AP].District
 }
 
 func (v *vehicle) setCellularRate(k *worker) {

@@ -181,13 +181,13 @@ func (w *world) announce() {
 }
 
 func (w *world) inParallel(n int, do func(*worker, int)) {
-	const batch = 16
+	batch := n/len(w.workers)/32 + 1
 	var next atomic.Int64
 	var wg sync.WaitGroup
-	for _, k := range w.workers[:min(len(w.workers), n/batch/4+1)] {
+	for _, k := range w.workers[:min(len(w.workers), n/64+1)] {
 		wg.Go(func() {
 			for {
-				end := int(next.Add(batch))
+				end := int(next.Add(int64(batch)))
 				if end-batch >= n {
 					return
 				}

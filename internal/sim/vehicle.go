@@ -37,14 +37,16 @@ type vehicle struct {
 
 // viewing is the state of the current view. fetch is nil between views.
 type viewing struct {
-	view      int32
-	track     *chunk.Track
-	player    *score.Player
-	fetch     *fetch.View
-	fetchWake float64
-	lookedUp  float64 // when the title's version is known
-	have      chunk.Set
-	arrived   float64 // of the chunk that the player waited for
+	view       int32
+	track      *chunk.Track
+	player     *score.Player
+	fetch      *fetch.View
+	fetchWake  float64
+	lookedUp   float64 // when the title's version is known
+	have       chunk.Set
+	needs      int32 // the chunk that the player is at
+	playerWake float64
+	arrived    float64 // of the chunk that the player waited for
 
 	placed        chunk.Set
 	placedAP      int32
@@ -169,6 +171,9 @@ func (v *vehicle) wentSilent(k *worker, now float64, t *send) {
 // watch starts, plays and ends views, and gives the time of the next change.
 func (v *vehicle) watch(k *worker, s *station, now float64) float64 {
 	next := math.Inf(1)
+	if v.fetch != nil && now < v.playerWake {
+		return v.playerWake
+	}
 	if v.fetch != nil {
 		next = v.play(k, now)
 		if end := min(v.player.End(), k.city.ScoreToS); now >= end {
@@ -177,6 +182,7 @@ func (v *vehicle) watch(k *worker, s *station, now float64) float64 {
 			v.viewing, next = viewing{}, math.Inf(1)
 		} else {
 			next = min(next, end)
+			v.playerWake = next
 		}
 	}
 	if v.fetch != nil || len(v.views) == 0 || now >= k.city.ScoreToS {
@@ -199,7 +205,7 @@ func (v *vehicle) startView(k *worker) {
 		roundTrip = k.city.RadioRTTMs + k.city.BackhaulRTTMs
 	}
 	v.viewing = viewing{
-		view: v.views[0], track: track, player: k.scorer.Player(v.views[0]),
+		needs: view.First, view: v.views[0], track: track, player: k.scorer.Player(v.views[0]),
 		fetch: fetch.NewView(cfg, v.trip, view.Start, track, view.First), lookedUp: view.Start + 2*roundTrip/1000,
 		have: chunk.NewSet(track.Count), placed: chunk.NewSet(track.Count), placedAP: -1, blame: newBlame(track),
 	}
@@ -210,7 +216,7 @@ func (v *vehicle) startView(k *worker) {
 func (v *vehicle) play(k *worker, now float64) float64 {
 	for {
 		index, at, ok := v.player.Need()
-		switch {
+		switch v.needs = index; {
 		case !ok:
 			return math.Inf(1)
 		case at > now:
@@ -299,8 +305,8 @@ func (v *vehicle) received(k *worker, now float64, id fetch.GetID, t *transfer) 
 		v.fetch.Ended(now, id, t.logged, fetch.Cut)
 		return
 	}
-	if index, _, _ := v.player.Need(); index == t.row.Chunk && !v.have.Has(index) {
-		v.arrived = now
+	if t.row.Chunk == v.needs && !v.have.Has(v.needs) {
+		v.arrived, v.playerWake = now, now
 	}
 	v.have.Add(t.row.Chunk)
 	v.sawArrival(k, now, &t.row)
