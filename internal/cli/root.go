@@ -14,5 +14,6 @@ func Root() *cobra.Command {
 	addLogFlags(root)
 	root.AddCommand(cityCommand())
 	root.AddCommand(checkCommand())
+	root.AddCommand(cityCommand(), importCommand())
 	return root
 }

@@ -19,6 +19,12 @@ func (p Point) Toward(q Point, share float64) Point {
 	return Point{p.X + (q.X-p.X)*share, p.Y + (q.Y-p.Y)*share}
 }
 
+// NearestOn gives the nearest point on the straight line from a to b.
+func (p Point) NearestOn(a, b Point) Point {
+	along := (p.X-a.X)*(b.X-a.X) + (p.Y-a.Y)*(b.Y-a.Y)
+	return a.Toward(b, min(max(along/max(a.squared(b), 1e-9), 0), 1))
+}
+
 func (p Point) squared(q Point) float64 { return (p.X-q.X)*(p.X-q.X) + (p.Y-q.Y)*(p.Y-q.Y) }
 
 // Plane is a flat map around one position. Its error is under 1% within 50 km, up to latitude 50.

@@ -17,6 +17,9 @@ const (
 	absent            = -1
 )
 
+// ErrEmpty is the cause when a file holds nothing but white space.
+var ErrEmpty = errors.New("the file is empty: it needs at least a header")
+
 // header says where the wanted columns are.
 type header struct {
 	line      int
@@ -79,12 +82,12 @@ func matchHeadings(headings []string, columns []Column) *header {
 	head := &header{headings: headings}
 	keys := make([]string, len(headings))
 	for i, heading := range headings {
-		keys[i] = headingKey(heading)
+		keys[i] = HeadingKey(heading)
 	}
 	for _, column := range columns {
 		place := absent
 		for _, name := range column.Names {
-			if place = slices.Index(keys, headingKey(name)); place != absent {
+			if place = slices.Index(keys, HeadingKey(name)); place != absent {
 				break
 			}
 		}
@@ -103,8 +106,8 @@ func matchHeadings(headings []string, columns []Column) *header {
 	return head
 }
 
-// headingKey keeps what counts in a heading, so that "Length (m)" matches length_m.
-func headingKey(heading string) string {
+// HeadingKey keeps what counts in a heading, so that "Length (m)" matches length_m.
+func HeadingKey(heading string) string {
 	return strings.Map(func(r rune) rune {
 		if unicode.IsLetter(r) || unicode.IsDigit(r) {
 			return unicode.ToLower(r)
@@ -116,7 +119,7 @@ func headingKey(heading string) string {
 func explainNoHeader(start []byte, closest *header) error {
 	switch {
 	case len(bytes.TrimSpace(start)) == 0:
-		return errors.New("the file is empty: it needs at least a header")
+		return ErrEmpty
 	case bytes.IndexByte(start, 0) >= 0:
 		return errors.New("this is not text: save the table as CSV in UTF-8")
 	case bytes.IndexByte(start, '\r') >= 0 && bytes.IndexByte(start, '\n') < 0:

@@ -21,13 +21,6 @@ type Row struct {
 // Err gives the row's failure so far.
 func (r *Row) Err() error { return r.err }
 
-// Skip forgets the row's failure, so that reading goes on, and returns it.
-func (r *Row) Skip() error {
-	err := r.err
-	r.err = nil
-	return err
-}
-
 // Line gives the row's line number in the file, from 1.
 func (r *Row) Line() int {
 	line, _ := r.records.FieldPos(0)

@@ -46,6 +46,16 @@ func FleetOf(vehicles []Vehicle, seconds float64) Fleet {
 	return Fleet{len(vehicles), seconds, func(i int) Vehicle { return vehicles[i] }}
 }
 
+// With returns the fleet of this one's vehicles and then another's.
+func (f Fleet) With(other Fleet) Fleet {
+	return Fleet{f.Count + other.Count, max(f.Seconds, other.Seconds), func(i int) Vehicle {
+		if i < f.Count {
+			return f.Vehicle(i)
+		}
+		return other.Vehicle(i - f.Count)
+	}}
+}
+
 // Contacts drives the fleet past the sites. A vehicle stays with an access point until it is out
 // of range, as Wi-Fi clients do, and then joins the nearest.
 func (f Fleet) Contacts(sites []geo.Point, rangeM float64) []scenario.Vehicle {

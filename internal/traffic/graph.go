@@ -83,9 +83,9 @@ func (g *Graph) finishOrder() (order []int32) {
 	return order
 }
 
-// Route gives the points along the quickest way between two junctions, and false if there is none
+// Route gives the points along the quickest way between two junctions, or nil if there is none
 // that takes less than the given time.
-func (g *Graph) Route(from, to int32, withinS float64) ([]geo.Point, bool) {
+func (g *Graph) Route(from, to int32, withinS float64) []geo.Point {
 	signs := map[int32]int32{}
 	g.searchBack(to, g.seconds, func(node, road int32, seconds float64) bool {
 		if seconds > withinS {
@@ -95,14 +95,14 @@ func (g *Graph) Route(from, to int32, withinS float64) ([]geo.Point, bool) {
 		return node != from
 	})
 	if _, found := signs[from]; !found {
-		return nil, false
+		return nil
 	}
 	points := []geo.Point{g.Points[from]}
 	for node := from; node != to; {
 		node = g.roads[signs[node]].To
 		points = append(points, g.Points[node])
 	}
-	return points, true
+	return points
 }
 
 // signposts gives, for each junction, the road to take for the cheapest way to a destination.

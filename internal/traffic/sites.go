@@ -56,6 +56,17 @@ func (f Fleet) survey() []spot {
 }
 
 func (p Path) countPasses(spots map[geo.Cell]spot, until float64) {
+	p.walk(spotSideM, until, func(cell geo.Cell, here Fix) {
+		seen := spots[cell]
+		if seen.passes++; seen.passes == 1 {
+			seen.at = here.Point
+		}
+		spots[cell] = seen
+	})
+}
+
+// walk reports each square of the given side that the path enters, from about time 0 until about the given time.
+func (p Path) walk(side, until float64, enter func(geo.Cell, Fix)) {
 	last := geo.Cell{X: math.MaxInt32}
 	for i := 1; i < len(p); i++ {
 		if p[i].At < 0 || p[i-1].At > until {
@@ -63,13 +74,11 @@ func (p Path) countPasses(spots map[geo.Cell]spot, until float64) {
 		}
 		steps := math.Ceil(p[i-1].Distance(p[i].Point) / spotSideM)
 		for step := range int(steps) {
-			here := p[i-1].Toward(p[i].Point, float64(step)/steps)
-			if cell := geo.CellOf(here, spotSideM); cell != last {
-				seen := spots[cell]
-				if seen.passes++; seen.passes == 1 {
-					seen.at = here
-				}
-				spots[cell], last = seen, cell
+			share := float64(step) / steps
+			here := Fix{p[i-1].Toward(p[i].Point, share), p[i-1].At + share*(p[i].At-p[i-1].At)}
+			if cell := geo.CellOf(here.Point, side); cell != last {
+				last = cell
+				enter(cell, here)
 			}
 		}
 	}

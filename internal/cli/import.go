@@ -1,0 +1,69 @@
+package cli
+
+import (
+	"encoding/json"
+	"fmt"
+
+	"github.com/spf13/cobra"
+
+	"velmora.example/roadside.git/internal/importer"
+	"velmora.example/roadside.git/internal/scenario"
+)
+
+func importCommand() *cobra.Command {
+	c := importer.Default()
+	var asJSON bool
+	cmd := &cobra.Command{
+		Use:   "import DIR",
+		Short: "Make a scenario from a map, access points, timetables, GPS traces or Wi-Fi logs",
+		Long:  "Make a scenario in the new folder DIR from your own files. It says what it dropped, mended or made up, and why.",
+		Example: `  roadside import city --map city.osm.pbf --gtfs buses.zip
+  roadside import city --map city.osm.pbf --aps aps.geojson --gps taxis.csv --date 2027-01-12 --start 17:00`,
+		Args: cobra.ExactArgs(1),
+		RunE: func(cmd *cobra.Command, args []string) error {
+			if err := scenario.CheckEmpty(args[0]); err != nil {
+				return err
+			}
+			city, live, notes, err := importer.Import(c)
+			text := cmd.OutOrStdout()
+			if asJSON {
+				text = cmd.ErrOrStderr()
+			}
+			for _, note := range notes {
+				fmt.Fprintln(text, note)
+			}
+			if err != nil {
+				return err
+			}
+			if err := writeScenario(text, args[0], city, live); err != nil || !asJSON {
+				return err
+			}
+			return json.NewEncoder(cmd.OutOrStdout()).Encode(struct {
+				APs      int             `json:"aps"`
+				Roads    int             `json:"roads"`
+				Vehicles int             `json:"vehicles"`
+				Notes    []importer.Note `json:"notes"`
+			}{len(city.APs), len(city.Roads), len(live.Vehicles), notes})
+		},
+	}
+	f := cmd.Flags()
+	f.SortFlags = false
+	f.StringVar(&c.Map, "map", "", "OpenStreetMap `file` (PBF or XML), or a folder with nodes.csv and roads.csv")
+	f.StringVar(&c.APs, "aps", "", "`file` that lists the access points (CSV or GeoJSON)")
+	f.IntVar(&c.Sites, "sites", 0, "without --aps: sites to propose (default as many as cover the traffic, up to 12000)")
+	f.StringArrayVar(&c.GTFS, "gtfs", nil, "timetable `feed` (zip or folder); may be repeated")
+	f.StringArrayVar(&c.GPS, "gps", nil, "`file` of GPS traces (CSV); may be repeated")
+	f.StringArrayVar(&c.Associations, "associations", nil, "Wi-Fi association log `file` (CSV); may be repeated")
+	f.IntVar(&c.Vehicles, "vehicles", 0, "vehicles to make up and add (default none, or 5 for each access point if there is no other traffic)")
+	f.StringVar(&c.Titles, "titles", "", "`file` laid out like titles.csv (default a made-up catalogue)")
+	f.StringVar(&c.Physics, "physics", "", "`file` laid out like city.json (default the reference values)")
+	f.StringVar(&c.Date, "date", "", "`day` of the run, such as 2027-01-12 (default the busiest)")
+	f.StringVar(&c.Start, "start", "", "`time` at which the run begins, such as 17:00 (default the busiest)")
+	f.Float64Var(&c.HistoryS, "history", c.HistoryS, "seconds before the run that the planner may learn from")
+	f.Float64Var(&c.WarmupS, "warmup", c.WarmupS, "seconds of the run before scoring begins")
+	f.Float64Var(&c.ScoredS, "scored", c.ScoredS, "scored seconds")
+	f.Float64Var(&c.RangeM, "range", c.RangeM, "metres that an access point reaches")
+	f.Uint64Var(&c.Seed, "seed", c.Seed, "random seed for what is made up")
+	f.BoolVar(&asJSON, "json", false, "print the counts and notes as one JSON object")
+	return cmd
+}
