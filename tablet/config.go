@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"velmora.example/roadside.git/internal/fetch"
+	"velmora.example/roadside.git/internal/history"
 	"velmora.example/roadside.git/internal/scenario"
 	"velmora.example/roadside.git/internal/trust"
 )
@@ -35,8 +36,9 @@ type Config struct {
 
 	// Policy, Seed and History are for drills: another way of fetching to compare with, repeatable
 	// route guesses, and a record for the checker.
-	Policy fetch.Policy
-	Seed   uint64
+	Policy  fetch.Policy
+	Seed    uint64
+	History history.Sink
 }
 
 // Bundle is what a tablet checks the origin and the access points against.

@@ -1,45 +1,192 @@
 // Package tablet plays titles from roadside access points.
+//
+// A Tablet follows its Locator from one access point to the next. For each track being played it
+// reads ahead out of order, checks every chunk against the title's signed manifest, and falls back
+// to the origin when the roadside won't be in time. Handler serves the result as HLS to any
+// player; Open gives the chunks directly.
+//
+// The choices are made by package fetch, which the simulator runs too. This package carries them out.
 package tablet
 
 import (
+	"cmp"
 	"context"
 	"errors"
+	"math/rand/v2"
+	"slices"
+	"sync"
+	"time"
+
+	"velmora.example/roadside.git/internal/apapi"
+	"velmora.example/roadside.git/internal/fetch"
+	"velmora.example/roadside.git/internal/history"
+	"velmora.example/roadside.git/internal/originapi"
+	"velmora.example/roadside.git/internal/placement"
+	"velmora.example/roadside.git/internal/scenario"
+	"velmora.example/roadside.git/internal/serve"
+	"velmora.example/roadside.git/internal/title"
 )
 
-// Shared holds what the tablets of one process have in common.
-type Shared struct{}
+// ErrClosed means that a view was closed, or that its tablet has stopped.
+var ErrClosed = errors.New("the view has ended")
 
-// NewShared returns an empty Shared.
-func NewShared() *Shared { return &Shared{} }
+// Tablet fetches and holds chunks for its views. Its methods are safe for concurrent use.
+type Tablet struct {
+	cfg     Config
+	origin  *originapi.Client // nil without cellular
+	hangUp  func()
+	started time.Time
+	run     uint64 // names this tablet in a history
 
-// Tablet fetches and holds chunks for its views.
-type Tablet struct{ cfg Config }
+	// life ends when Run returns, which waits for the tasks.
+	life  context.Context //nolint:containedctx // views outlive the calls that open them
+	stop  context.CancelFunc
+	tasks sync.WaitGroup
 
-// New checks the configuration. The tablet does nothing until Run is called.
-func New(cfg Config) (*Tablet, error) { return &Tablet{cfg}, nil }
-
-// Run follows the Locator until ctx ends, then ends all views and waits for their transfers.
-func (t *Tablet) Run(ctx context.Context) error { <-ctx.Done(); return nil }
-
-// Start says what to play.
-type Start struct {
-	Title string
-	// First is the chunk to begin with. Label is passed on to the Observer.
-	First, Label int32
+	// mu guards all below, and all the state of views and streams.
+	mu       sync.Mutex
+	held     holdings
+	streams  []*stream
+	views    uint64
+	watched  []apapi.View // not yet reported
+	trip     *fetch.Trip
+	radio    *radio // nil out of range
+	joined   signal
+	alias    serve.Tablet
+	aliased  time.Time
+	record   *placement.Record
+	forecast forecast
 }
 
-// View is one playback of one version of a title.
-type View struct{}
-
-// Open begins a view now. It keeps trying to reach the origin until ctx ends.
-func (t *Tablet) Open(ctx context.Context, start Start) (*View, error) {
-	return nil, errors.ErrUnsupported
+// New checks the configuration. The tablet meets no access point until Run is called.
+func New(cfg Config) (*Tablet, error) {
+	if cfg.Bundle == nil || cfg.Locator == nil {
+		return nil, errors.New("a tablet needs a Bundle and a Locator")
+	}
+	if err := cfg.Physics.Validate(); err != nil {
+		return nil, err
+	}
+	if cfg.Policy = cmp.Or(cfg.Policy, fetch.Full); cfg.Shared == nil {
+		cfg.Shared = NewShared()
+	}
+	t := &Tablet{cfg: cfg, started: time.Now(), run: rand.Uint64(), trip: fetch.NewTrip()}
+	t.held = holdings{shelf: &cfg.Shared.chunks, capacity: t.capacity(), chunks: map[title.Hash]*holding{}}
+	if cfg.Spool != "" {
+		var err error
+		if t.held.shelf, err = openDiskShelf(cfg.Spool); err != nil {
+			return nil, err
+		}
+	}
+	if len(cfg.Origins) > 0 && cfg.Physics.CellularLinkMbps > 0 {
+		t.origin = originapi.New(cfg.Origins, cfg.Bundle, originapi.Options{Dial: cfg.Cellular.Dial})
+		plain := *t.origin.HTTP
+		t.hangUp = plain.CloseIdleConnections
+		if cfg.Cellular.Wrap != nil {
+			t.origin.HTTP.Transport = cfg.Cellular.Wrap(plain.Transport)
+		}
+	}
+	t.life, t.stop = context.WithCancel(context.Background())
+	return t, nil
 }
 
-// Chunk waits for a verified chunk of the title's first track, and moves the playhead to it.
-func (v *View) Chunk(ctx context.Context, index int32) ([]byte, error) {
-	return nil, errors.ErrUnsupported
+// Run follows the Locator until ctx ends. Then it ends all views, waits for their transfers to
+// stop, and deletes what the tablet holds. Call it once.
+func (t *Tablet) Run(ctx context.Context) error {
+	t.cfg.Locator.Locate(ctx, t.visit)
+	<-ctx.Done()
+
+	t.mu.Lock()
+	t.stop()
+	t.stopStreams()
+	t.mu.Unlock()
+	t.tasks.Wait()
+
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	t.held.clear()
+	if t.origin != nil {
+		t.hangUp()
+	}
+	return nil
 }
 
-// Close ends the view.
-func (v *View) Close() {}
+// SetRoute tells the tablet the access points ahead, in order, by their indexes. The tablet moves
+// along the list by itself. An empty one means that the route is not known.
+func (t *Tablet) SetRoute(ahead []int32) {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	t.trip.SetRoute(slices.Clone(ahead))
+}
+
+func (t *Tablet) capacity() int64 { return int64(t.cfg.Physics.TabletGB * 1e9) }
+
+func (t *Tablet) fetchConfig(room int64) fetch.Config {
+	p := t.cfg.Physics
+	c := fetch.Config{
+		Policy: t.cfg.Policy, Room: room, Startup: p.StartupS, Join: p.JoinS, Seed: t.cfg.Seed + t.views,
+		LinkRate: scenario.BytesPerSecond(p.RadioLinkMbps), RadioRate: scenario.BytesPerSecond(p.RadioAPMbps),
+	}
+	if t.origin != nil {
+		c.CellularRate = scenario.BytesPerSecond(p.CellularLinkMbps)
+	}
+	return c
+}
+
+// now is the time as package fetch takes it.
+func (t *Tablet) now() float64 { return time.Since(t.started).Seconds() }
+
+func (t *Tablet) note(e history.Event) {
+	e.Tablet = t.run
+	t.cfg.History.Record(e)
+}
+
+// spawn starts a task, unless the tablet has stopped. The caller holds the lock.
+func (t *Tablet) spawn(task func()) {
+	if t.life.Err() == nil {
+		t.tasks.Go(task)
+	}
+}
+
+func (t *Tablet) stepStreams() {
+	for _, s := range slices.Clone(t.streams) {
+		s.step()
+	}
+}
+
+func (t *Tablet) stopStreams() {
+	for len(t.streams) > 0 {
+		t.streams[0].stop()
+	}
+}
+
+// A signal wakes those who wait for a change. The tablet's lock guards it.
+type signal struct{ c chan struct{} }
+
+func (s *signal) next() <-chan struct{} {
+	if s.c == nil {
+		s.c = make(chan struct{})
+	}
+	return s.c
+}
+
+func (s *signal) raise() {
+	if s.c != nil {
+		close(s.c)
+		s.c = nil
+	}
+}
+
+// await gives up the lock until the signal is raised, ctx ends or the tablet stops.
+func (t *Tablet) await(ctx context.Context, s *signal) error {
+	raised := s.next()
+	t.mu.Unlock()
+	defer t.mu.Lock()
+	select {
+	case <-raised:
+		return nil
+	case <-t.life.Done():
+		return ErrClosed
+	case <-ctx.Done():
+		return ctx.Err()
+	}
+}

@@ -1,0 +1,125 @@
+package publish
+
+import (
+	"context"
+	"fmt"
+
+	"golang.org/x/sync/errgroup"
+
+	"velmora.example/roadside.git/internal/blob"
+	"velmora.example/roadside.git/internal/originapi"
+	"velmora.example/roadside.git/internal/title"
+)
+
+const (
+	uploadsAtOnce = 6
+	// batchChunks keeps a batch of tiny chunks, each a file at the origin, as quick as one of large ones.
+	batchChunks = 512
+	// commitTries bounds the rounds of a publish whose chunks keep going missing before its commit.
+	commitTries = 5
+)
+
+// Origin is the part of *originapi.Client that publishing uses.
+type Origin interface {
+	Missing(ctx context.Context, hashes []title.Hash) ([]title.Hash, error)
+	Upload(ctx context.Context, chunks []blob.Object) error
+	Commit(ctx context.Context, draft *title.Manifest, forecast float64) (originapi.Title, error)
+}
+
+// Result is an acknowledged title.
+type Result struct {
+	originapi.Title
+	// Sent counts the bytes that the origin did not have already.
+	Sent int64 `json:"sent_bytes"`
+}
+
+// Send uploads the chunks that the origin lacks, and commits the manifest. It keeps no state of its
+// own: to resume after an interruption, call it again. An unchanged title keeps its version.
+func Send(ctx context.Context, origin Origin, p *Package, forecast float64, progress Progress) (result Result, err error) {
+	for range commitTries {
+		var missing []place
+		if missing, err = p.missing(ctx, origin); err != nil {
+			return result, err
+		}
+		var sent int64
+		if sent, err = p.upload(ctx, origin, missing, progress); err != nil {
+			return result, err
+		}
+		result.Sent += sent
+		if result.Title, err = origin.Commit(ctx, p.Manifest, forecast); !originapi.IsMissing(err) {
+			break
+		}
+	}
+	return result, err
+}
+
+// place is a chunk, and where it is in a package.
+type place struct {
+	title.Chunk
+	track, index int
+}
+
+// missing lists, once each and in order, the chunks that the origin lacks.
+func (p *Package) missing(ctx context.Context, origin Origin) ([]place, error) {
+	var hashes []title.Hash
+	places := map[title.Hash]place{}
+	for track, t := range p.Manifest.Tracks {
+		for index, c := range t.Chunks {
+			if _, seen := places[c.Hash]; !seen {
+				hashes, places[c.Hash] = append(hashes, c.Hash), place{c, track, index}
+			}
+		}
+	}
+	hashes, err := origin.Missing(ctx, hashes)
+	missing := make([]place, 0, len(hashes))
+	for _, hash := range hashes {
+		if at, ours := places[hash]; ours {
+			missing = append(missing, at)
+		}
+	}
+	return missing, err
+}
+
+func (p *Package) upload(ctx context.Context, origin Origin, chunks []place, progress Progress) (total int64, err error) {
+	for _, c := range chunks {
+		total += int64(c.Size)
+	}
+	advance := progress.begin(p.Manifest.Name, Sending, total)
+	group, groupCtx := errgroup.WithContext(ctx)
+	group.SetLimit(uploadsAtOnce)
+	for len(chunks) > 0 && groupCtx.Err() == nil {
+		n, size := 1, int64(chunks[0].Size)
+		for ; n < len(chunks) && n < batchChunks && size+int64(chunks[n].Size) <= blob.GoodBatchBytes; n++ {
+			size += int64(chunks[n].Size)
+		}
+		batch := chunks[:n]
+		chunks = chunks[n:]
+		group.Go(func() error {
+			err := p.uploadBatch(groupCtx, origin, batch)
+			if err == nil {
+				advance(size)
+			}
+			return err
+		})
+	}
+	if err := group.Wait(); err != nil {
+		return 0, err
+	}
+	return total, ctx.Err()
+}
+
+func (p *Package) uploadBatch(ctx context.Context, origin Origin, batch []place) error {
+	objects := make([]blob.Object, len(batch))
+	for i, c := range batch {
+		b, err := p.Chunk(c.track, c.index)
+		if err != nil {
+			return err
+		}
+		objects[i] = blob.Object{Hash: c.Hash, Data: b}
+	}
+	err := origin.Upload(ctx, objects)
+	if err != nil && blob.Verify(objects...) != nil { // the origin checks them anyway, so this only explains
+		return fmt.Errorf("the package changed while it was being published: %w", err)
+	}
+	return err
+}

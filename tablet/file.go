@@ -1,0 +1,112 @@
+package tablet
+
+import (
+	"context"
+	"errors"
+	"io"
+	"log/slog"
+	"net/http"
+	"path"
+	"sort"
+	"strings"
+	"time"
+
+	"velmora.example/roadside.git/internal/title"
+	"velmora.example/roadside.git/internal/wire"
+)
+
+// contentTypes has no type that a browser would run: a package's files are only ever media.
+var contentTypes = map[string]string{
+	".m3u8": "application/vnd.apple.mpegurl", ".m3u": "application/vnd.apple.mpegurl",
+	".ts": "video/mp2t", ".mp4": "video/mp4", ".m4s": "video/mp4", ".m4v": "video/mp4",
+	".m4a": "audio/mp4", ".aac": "audio/aac", ".mp3": "audio/mpeg", ".vtt": "text/vtt", ".webvtt": "text/vtt",
+}
+
+// serveFile answers with a file of the view's package, or the range of it that was asked for.
+func serveFile(w http.ResponseWriter, r *http.Request, view *View, file *title.File) error {
+	content := &fileReader{parts: file.Parts, loaded: -1, chunk: func(p title.Part) ([]byte, error) {
+		ctx, cancel := context.WithTimeout(r.Context(), chunkTimeout)
+		defer cancel()
+		return view.chunk(ctx, int(p.Track), p.Index, patience)
+	}}
+	var size int64
+	for _, part := range file.Parts {
+		size += view.manifest.PartSize(part)
+		content.ends = append(content.ends, size)
+	}
+	contentType, known := contentTypes[strings.ToLower(path.Ext(file.Path))]
+	if !known {
+		contentType = wire.TypeBytes
+	}
+	w.Header().Set("Content-Type", contentType)
+	if strings.Contains(r.Header.Get("Range"), ",") { // no player asks for several ranges at once
+		r.Header.Del("Range")
+	}
+
+	answer := &lateHeader{ResponseWriter: w}
+	http.ServeContent(answer, r, "", time.Time{}, io.NewSectionReader(content, 0, size))
+	switch {
+	case content.err == nil:
+		answer.send()
+	case errors.Is(content.err, context.Canceled):
+	case answer.sent: // the server closes the connection, so a short body can't pass for a whole one
+		slog.Warn("cutting a player's download short", "file", file.Path, "error", content.err)
+	default:
+		w.Header().Del("Content-Length")
+		w.Header().Del("Content-Range")
+		return wire.Errorf(http.StatusServiceUnavailable, "%v", content.err)
+	}
+	return nil
+}
+
+// fileReader reads a file's parts, and waits for each chunk when it gets to it.
+type fileReader struct {
+	parts []title.Part
+	ends  []int64
+	chunk func(title.Part) ([]byte, error)
+
+	loaded int
+	bytes  []byte
+	err    error
+}
+
+// ReadAt stops at the end of a part, so that bytes in hand never wait for the next chunk. Its one
+// caller, a SectionReader, passes a short read on as it is.
+func (f *fileReader) ReadAt(into []byte, offset int64) (int, error) {
+	i := sort.Search(len(f.ends), func(i int) bool { return f.ends[i] > offset })
+	if i != f.loaded {
+		if f.bytes, f.loaded = f.parts[i].Inline, i; len(f.bytes) == 0 {
+			f.bytes, f.err = f.chunk(f.parts[i])
+		}
+	}
+	if f.err != nil {
+		return 0, f.err
+	}
+	return copy(into, f.bytes[int64(len(f.bytes))-(f.ends[i]-offset):]), nil
+}
+
+// lateHeader holds the status back until the first byte of the body, so that a chunk that can't be
+// had is still answered with an error.
+type lateHeader struct {
+	http.ResponseWriter
+	status int
+	sent   bool
+}
+
+func (w *lateHeader) WriteHeader(status int) { w.status = status }
+
+func (w *lateHeader) Write(b []byte) (int, error) {
+	w.send()
+	n, err := w.ResponseWriter.Write(b)
+	if err == nil {
+		err = http.NewResponseController(w.ResponseWriter).Flush()
+	}
+	return n, err
+}
+
+func (w *lateHeader) send() {
+	if !w.sent {
+		w.sent = true
+		w.ResponseWriter.WriteHeader(w.status)
+	}
+}

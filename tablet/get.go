@@ -1,0 +1,140 @@
+package tablet
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"time"
+
+	"velmora.example/roadside.git/internal/apapi"
+	"velmora.example/roadside.git/internal/fetch"
+	"velmora.example/roadside.git/internal/history"
+	"velmora.example/roadside.git/internal/serve"
+	"velmora.example/roadside.git/internal/title"
+)
+
+// overdueGrace is how long after its deadline an admitted chunk may go without a byte, from an
+// access point that is not otherwise silent.
+const overdueGrace = time.Second
+
+var errOverdue = errors.New("the access point admitted a request, and did not keep its deadline")
+
+// get is one transfer of a chunk, from an offset to its end. Its task owns it until it has ended.
+type get struct {
+	fetch.Get
+	stream *stream
+	want   title.Chunk
+	radio  *radio // nil over cellular
+	ask    apapi.Ask
+	cancel func()
+
+	// bytes starts as the piece that earlier gets brought.
+	bytes    []byte
+	transfer Transfer
+	answer   apapi.Answer
+	// heard is when the access point last said anything about this get.
+	sent, heard time.Time
+}
+
+// start carries out an order for a get.
+func (s *stream) start(order fetch.Get) {
+	t, index := s.view.tablet, order.Request.Chunk.Index
+	g := &get{Get: order, stream: s, want: s.track.Chunks[index], transfer: s.transfer(index, Cellular, Unknown)}
+	g.sent, g.heard = time.Now(), time.Now()
+	g.bytes = s.pieceUpTo(index, order.Request.From)
+	parent := t.life
+	if order.Cellular {
+		t.note(history.Event{Kind: history.FellBack, Track: s.track.ID, Index: index})
+	} else {
+		g.radio, g.ask = t.radio, apapi.Ask{Tablet: t.alias, Record: t.record, Request: order.Request}
+		parent, g.transfer.AP = g.radio.ctx, g.radio.ap
+	}
+	ctx, cancel := context.WithCancelCause(parent)
+	g.cancel = func() { cancel(nil) }
+	s.gets[order.ID] = g
+	coming := int64(g.want.Size) - order.Request.From
+	t.held.reserve(coming)
+
+	t.spawn(func() {
+		defer g.cancel()
+		err := g.run(ctx, cancel)
+		if err == nil {
+			err = g.want.Verify(g.bytes)
+		}
+		t.mu.Lock()
+		defer t.mu.Unlock()
+		t.held.reserve(-coming)
+		s.ended(g, err)
+	})
+}
+
+func (g *get) run(ctx context.Context, cancel context.CancelCauseFunc) error {
+	if int64(len(g.bytes)) != g.Request.From {
+		return fmt.Errorf("the start of the chunk is gone: %w", title.ErrWrongBytes)
+	}
+	if g.Cellular {
+		body, err := g.stream.view.tablet.origin.OpenChunk(ctx, g.want, g.Request.From)
+		if err != nil {
+			return err
+		}
+		return g.receive(body, func() {})
+	}
+
+	limit := g.sent.Add(time.Duration(float64(g.Request.Within) * float64(time.Second)))
+	overdue := time.AfterFunc(min(answerWithin, max(time.Until(limit), 0)+overdueGrace), func() { cancel(errOverdue) })
+	defer overdue.Stop()
+	progress := func() { overdue.Reset(max(time.Until(limit), 0) + overdueGrace) }
+	delivery, err := g.radio.client.Chunk(ctx, g.ask)
+	if err == nil {
+		progress()
+		if err = g.admitted(delivery.Answer); err == nil {
+			err = g.receive(delivery, progress)
+		} else {
+			_ = delivery.Close()
+		}
+	}
+	if err != nil && errors.Is(context.Cause(ctx), errOverdue) {
+		return errOverdue
+	}
+	return err
+}
+
+// admitted accepts an answer, unless it is a placed copy under another placement than the tablet's.
+func (g *get) admitted(answer apapi.Answer) error {
+	s := g.stream
+	t := s.view.tablet
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	t.follow(answer.Record)
+	g.answer, g.heard, g.transfer.Source = answer, time.Now(), Passed
+	if answer.Placed {
+		if g.transfer.Source = Placed; !t.worksUnder(answer.Number) {
+			return apapi.Refusal{Verdict: serve.NotHeld}
+		}
+	}
+	if !s.stopped {
+		s.fetch.Answered(t.now(), g.ID, serve.Admitted)
+	}
+	return nil
+}
+
+// receive reads the rest of the chunk, and never more than that.
+func (g *get) receive(body io.ReadCloser, progress func()) error {
+	defer body.Close()
+	g.bytes = append(make([]byte, 0, g.want.Size), g.bytes...)
+	for len(g.bytes) < cap(g.bytes) {
+		n, err := body.Read(g.bytes[len(g.bytes):cap(g.bytes)])
+		if n > 0 {
+			if g.heard = time.Now(); g.transfer.Bytes == 0 {
+				g.transfer.First = g.heard
+			}
+			g.bytes, g.transfer.Bytes, g.transfer.Last = g.bytes[:len(g.bytes)+n], g.transfer.Bytes+int64(n), g.heard
+			progress()
+		}
+		if err != nil && len(g.bytes) < cap(g.bytes) {
+			return fmt.Errorf("the chunk ended after %d of %d bytes: %w", len(g.bytes), g.want.Size, err)
+		}
+	}
+	return nil
+}

@@ -1,0 +1,102 @@
+package tablet
+
+import (
+	"container/list"
+
+	"velmora.example/roadside.git/internal/chunk"
+	"velmora.example/roadside.git/internal/title"
+)
+
+// holdings accounts for the tablet's capacity. A chunk that a view counts on is pinned. The others
+// stay, for a rewind or a resumed view, until their room is needed.
+type holdings struct {
+	shelf    shelf
+	capacity int64
+	// stored counts whole chunks, and reserved the pieces and the transfers under way.
+	stored, reserved int64
+
+	chunks map[title.Hash]*holding
+	loose  list.List // of *holding, longest unpinned first
+}
+
+type holding struct {
+	title.Chunk
+	pins  int
+	loose *list.Element
+	// byRadio names the chunk that these bytes came as, if they came wholly by radio, and view
+	// the last view that was credited with them.
+	byRadio chunk.ID
+	view    uint64
+}
+
+// add stores a verified chunk, unpinned, unless it is there already.
+func (h *holdings) add(c title.Chunk, b []byte) (*holding, error) {
+	if held := h.chunks[c.Hash]; held != nil {
+		return held, nil
+	}
+	h.makeRoom(int64(c.Size))
+	err := h.shelf.put(c.Hash, b)
+	for err != nil && h.loose.Len() > 0 { // the disk may be smaller than the capacity
+		h.evict()
+		err = h.shelf.put(c.Hash, b)
+	}
+	if err != nil {
+		return nil, err
+	}
+	held := &holding{Chunk: c}
+	held.loose = h.loose.PushBack(held)
+	h.chunks[c.Hash] = held
+	h.stored += int64(c.Size)
+	return held, nil
+}
+
+// reserve takes or, with a negative count, gives back room for bytes that are not yet a chunk.
+func (h *holdings) reserve(bytes int64) {
+	h.reserved += bytes
+	h.makeRoom(0)
+}
+
+func (h *holdings) makeRoom(bytes int64) {
+	for h.stored+h.reserved+bytes > h.capacity && h.loose.Len() > 0 {
+		h.evict()
+	}
+}
+
+func (h *holdings) evict() {
+	if held, ok := h.loose.Front().Value.(*holding); ok {
+		h.remove(held)
+	}
+}
+
+// remove deletes a chunk, pinned or not, unless it is gone already.
+func (h *holdings) remove(held *holding) {
+	if h.chunks[held.Hash] != held {
+		return
+	}
+	if held.loose != nil {
+		h.loose.Remove(held.loose)
+		held.loose = nil
+	}
+	delete(h.chunks, held.Hash)
+	h.stored -= int64(held.Size)
+	h.shelf.remove(held.Hash)
+}
+
+func (h *holdings) pin(held *holding) {
+	if held.pins++; held.loose != nil {
+		h.loose.Remove(held.loose)
+		held.loose = nil
+	}
+}
+
+func (h *holdings) unpin(held *holding) {
+	if held.pins--; held.pins == 0 && h.chunks[held.Hash] == held {
+		held.loose = h.loose.PushBack(held)
+	}
+}
+
+func (h *holdings) clear() {
+	for _, held := range h.chunks {
+		h.remove(held)
+	}
+}

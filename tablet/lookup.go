@@ -1,0 +1,146 @@
+package tablet
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"time"
+
+	"velmora.example/roadside.git/internal/originapi"
+	"velmora.example/roadside.git/internal/title"
+)
+
+// ErrNoTitle means that the origin has no such title, or has withdrawn it.
+var ErrNoTitle = errors.New("no such title")
+
+const (
+	lookupRetry = 200 * time.Millisecond
+	// A manifest is some 50 kB, so the radio gets a head start before cellular is paid for.
+	manifestHeadStart = 250 * time.Millisecond
+)
+
+// A way leads to the origin: directly, or through an access point. Neither needs to be trusted.
+type way interface {
+	Lookup(ctx context.Context, name, nonce string) ([]byte, error)
+	Blob(ctx context.Context, digest title.Hash) ([]byte, error)
+}
+
+// resolve finds the current version of a title. It always asks the origin, which signs a fresh
+// nonce into its answer, so no access point or cache can pass off an older version.
+func (t *Tablet) resolve(ctx context.Context, name string) (*title.Manifest, error) {
+	if err := title.CheckName(name); err != nil {
+		return nil, fmt.Errorf("%w: %w", ErrNoTitle, err)
+	}
+	nonce := originapi.NewNonce()
+	current, err := race(ctx, t, 0, func(ctx context.Context, w way) (originapi.Lookup, error) {
+		answer, err := w.Lookup(ctx, name, nonce)
+		if err != nil {
+			return originapi.Lookup{}, err
+		}
+		return originapi.OpenLookup(t.cfg.Bundle, answer, name, nonce)
+	})
+	switch {
+	case err != nil:
+		return nil, fmt.Errorf("can't ask the origin for the current version of %q: %w", name, err)
+	case current.State != originapi.Live:
+		return nil, fmt.Errorf("%w: %q is %s", ErrNoTitle, name, current.State)
+	}
+
+	cache := &t.cfg.Shared.manifests
+	if m := cache.get(current.Manifest); m != nil {
+		return m, nil
+	}
+	encoded, err := race(ctx, t, manifestHeadStart, func(ctx context.Context, w way) ([]byte, error) {
+		return w.Blob(ctx, current.Manifest)
+	})
+	if err != nil {
+		return nil, fmt.Errorf("can't fetch the manifest of %q: %w", name, err)
+	}
+	m, err := title.Decode(encoded)
+	if err == nil {
+		cache.put(current.Manifest, m)
+	}
+	return m, err
+}
+
+// race repeats a call through the access point in range and over cellular, side by side, until
+// one succeeds or ctx ends. Cellular holds back for headStart if there is an access point.
+func race[T any](ctx context.Context, t *Tablet, headStart time.Duration, call func(context.Context, way) (T, error)) (T, error) {
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	answers, failures := make(chan T, 2), make(chan error, 2)
+	keepTrying := func(next func() (T, error)) {
+		var last error
+		for {
+			answer, err := next()
+			if err == nil {
+				answers <- answer
+				return
+			}
+			if ctx.Err() == nil || last == nil {
+				last = err
+			}
+			if !sleep(ctx, lookupRetry) {
+				failures <- last
+				return
+			}
+		}
+	}
+
+	t.mu.Lock()
+	if t.radio == nil {
+		headStart = 0
+	}
+	t.mu.Unlock()
+	go keepTrying(func() (T, error) { return byRadio(ctx, t, call) })
+	go keepTrying(func() (answer T, err error) {
+		if t.origin == nil {
+			return answer, errors.New("there is no cellular")
+		}
+		sleep(ctx, headStart)
+		headStart = 0
+		if answer, err = call(ctx, t.origin); err != nil {
+			err = fmt.Errorf("over cellular: %w", err)
+		}
+		return answer, err
+	})
+
+	var none T
+	select {
+	case answer := <-answers:
+		return answer, nil
+	case <-t.life.Done():
+		return none, ErrClosed
+	case <-ctx.Done():
+		cause := ctx.Err()
+		for range 2 {
+			select {
+			case answer := <-answers:
+				return answer, nil
+			case err := <-failures:
+				cause = fmt.Errorf("%w; %w", cause, err)
+			}
+		}
+		return none, cause
+	}
+}
+
+// byRadio waits until an access point is in range, and calls it.
+func byRadio[T any](ctx context.Context, t *Tablet, call func(context.Context, way) (T, error)) (answer T, err error) {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	for t.radio == nil {
+		if err := t.await(ctx, &t.joined); err != nil {
+			return answer, errors.New("no access point is in range")
+		}
+	}
+	r := t.radio
+	t.mu.Unlock()
+	answer, err = call(ctx, r.client)
+	t.mu.Lock()
+	if err != nil {
+		t.check(r)
+		err = fmt.Errorf("through the access point: %w", err)
+	}
+	return answer, err
+}

@@ -1,0 +1,151 @@
+package tablet
+
+import (
+	"context"
+	"errors"
+	"log/slog"
+	"net/http"
+	"slices"
+	"time"
+
+	"velmora.example/roadside.git/internal/apapi"
+	"velmora.example/roadside.git/internal/fetch"
+	"velmora.example/roadside.git/internal/history"
+	"velmora.example/roadside.git/internal/title"
+	"velmora.example/roadside.git/internal/wire"
+)
+
+// piece is the start of a chunk, not yet verified, and the radio transfers that brought it.
+type piece struct {
+	bytes     []byte
+	transfers []Transfer
+}
+
+// pieceUpTo gives the bytes that a get from the given offset continues.
+func (s *stream) pieceUpTo(index int32, from int64) []byte {
+	if int64(len(s.pieces[index].bytes)) != from { // package fetch has given that piece up
+		s.takePiece(index)
+	}
+	return s.pieces[index].bytes
+}
+
+func (s *stream) takePiece(index int32) piece {
+	p := s.pieces[index]
+	delete(s.pieces, index)
+	s.view.tablet.held.reserve(-int64(len(p.bytes)))
+	return p
+}
+
+// settle reports a piece's transfers, and forgets it.
+func (s *stream) settle(index int32) {
+	if _, ok := s.pieces[index]; ok {
+		s.view.tablet.cfg.Observer.transfers(s.takePiece(index).transfers...)
+	}
+}
+
+// ended deals with the end of a get. A nil error means a whole, verified chunk.
+func (s *stream) ended(g *get, err error) {
+	t, index := s.view.tablet, g.Request.Chunk.Index
+	delete(s.gets, g.ID)
+	g.noteEnd(err)
+	if err != nil && !errors.Is(err, context.Canceled) {
+		s.player.trouble = err
+	}
+
+	outcome := fetch.Cut
+	switch {
+	case err == nil:
+		outcome = fetch.Whole
+		s.settle(index)
+		t.cfg.Observer.transfers(g.transfer)
+		s.keep(g)
+	case errors.Is(err, title.ErrWrongBytes):
+		outcome = fetch.Corrupt
+		slog.Warn("a chunk failed its hash, and will be fetched again", "title", s.track.Title, "chunk", index, "ap", g.transfer.AP, "from", g.Request.From)
+		if s.takePiece(index); g.Cellular {
+			t.cfg.Observer.transfers(g.transfer)
+		}
+	default:
+		s.cut(g, err)
+	}
+
+	if verdict, refused := apapi.Refused(err); s.stopped {
+		return
+	} else if refused && g.transfer.Bytes == 0 {
+		s.fetch.Answered(t.now(), g.ID, verdict)
+	} else {
+		s.fetch.Ended(t.now(), g.ID, g.transfer.Bytes, outcome)
+	}
+	if err != nil && g.radio != nil {
+		t.check(g.radio)
+	}
+	s.step()
+}
+
+// cut keeps what an unfinished get brought, if it continues the piece of a chunk that is still wanted.
+func (s *stream) cut(g *get, err error) {
+	t, index := s.view.tablet, g.Request.Chunk.Index
+	if status := wire.Status(err); g.Cellular && index == s.next && (status == http.StatusNotFound || status == http.StatusGone) {
+		s.giveUp(err)
+	}
+	p := s.pieces[index]
+	if g.Cellular || s.stopped || index < s.next || s.pinned[index] != nil || g.transfer.Bytes == 0 || int64(len(p.bytes)) != g.Request.From {
+		t.cfg.Observer.transfers(g.transfer)
+		return
+	}
+	t.held.reserve(g.transfer.Bytes)
+	s.pieces[index] = piece{slices.Clone(g.bytes), append(p.transfers, g.transfer)}
+}
+
+// keep stores the verified chunk that a get has completed.
+func (s *stream) keep(g *get) {
+	t := s.view.tablet
+	held, err := t.held.add(g.want, g.bytes)
+	if err != nil {
+		slog.Warn("can't hold a chunk; reading less far ahead", "error", err)
+		if t.held.stored == 0 {
+			s.giveUp(err)
+		}
+		t.held.capacity = t.held.stored
+		t.stopStreams()
+		return
+	}
+	if !g.Cellular {
+		held.byRadio, held.view = g.Request.Chunk, s.view.id
+	}
+	if !s.stopped {
+		s.pin(g.Request.Chunk.Index, held)
+	}
+	s.view.changed.raise()
+}
+
+// giveUp fails the player's waiting call at once. A later call tries again.
+func (s *stream) giveUp(err error) {
+	s.player.trouble, s.player.hopeless = err, true
+	s.view.changed.raise()
+}
+
+// noteEnd tells the Observer and the history what an access point made of a get.
+func (g *get) noteEnd(err error) {
+	if g.Cellular {
+		return
+	}
+	t := g.stream.view.tablet
+	e := history.Event{AP: g.transfer.AP, Track: g.Request.Chunk.Track, Index: g.Request.Chunk.Index, Took: time.Since(g.heard).Seconds()}
+	switch _, refused := apapi.Refused(err); {
+	case g.transfer.Bytes == int64(g.want.Size):
+		e.Kind, e.Hash, e.Took = history.Served, t.seen(g.bytes), time.Since(g.sent).Seconds()
+		if g.answer.Placed {
+			e.Number = g.answer.Number
+		}
+	case refused:
+		e.Kind = history.Refused
+		t.verdict(g.sent)
+	case errors.Is(err, apapi.ErrSilent) || errors.Is(err, errOverdue):
+		e.Kind = history.GaveUp
+		t.verdict(g.sent)
+	default:
+		return
+	}
+	t.note(e)
+}

@@ -1,0 +1,228 @@
+package tablet
+
+import (
+	"context"
+	"log/slog"
+	"math/rand/v2"
+	"time"
+
+	"velmora.example/roadside.git/internal/apapi"
+	"velmora.example/roadside.git/internal/history"
+	"velmora.example/roadside.git/internal/placement"
+	"velmora.example/roadside.git/internal/serve"
+	"velmora.example/roadside.git/internal/title"
+	"velmora.example/roadside.git/internal/trust"
+)
+
+const (
+	redialAfter = 200 * time.Millisecond
+	// heartbeat is how soon a tablet on a gateway notices that the Wi-Fi has moved on.
+	heartbeat = 300 * time.Millisecond
+	// answerWithin bounds a wait on an access point that shows signs of life but never answers.
+	answerWithin = 3 * time.Second
+	// aliasLife is how long access points can tell that they are meeting the same tablet.
+	aliasLife = time.Hour
+)
+
+// radio is one connection to one access point.
+type radio struct {
+	client *apapi.Client
+	ctx    context.Context //nolint:containedctx // the connection's life, which ends all its calls
+	leave  context.CancelFunc
+	ap     int32
+	hailed bool
+}
+
+// visit stays connected to the access point for as long as the contact lasts.
+func (t *Tablet) visit(ctx context.Context, c Contact) {
+	for {
+		client, err := apapi.Dial(ctx, apapi.Config{Address: c.Address, Trust: t.cfg.Bundle, Dial: c.Link.Dial, WrapTransport: c.Link.Wrap})
+		if err == nil {
+			t.stay(ctx, c, client)
+		} else {
+			slog.Debug("no access point answers", "address", c.Address, "error", err)
+		}
+		if !sleep(ctx, redialAfter) {
+			return
+		}
+	}
+}
+
+// stay returns when the contact ends or the connection fails.
+func (t *Tablet) stay(ctx context.Context, c Contact, client *apapi.Client) {
+	defer client.Close()
+	r := &radio{client: client, ap: c.AP}
+	r.ctx, r.leave = context.WithCancel(ctx)
+	defer r.leave()
+
+	t.enter(r, c.Route)
+	for c.AP == Unknown && sleep(r.ctx, heartbeat) {
+		t.mu.Lock()
+		t.hello(nil, nil)
+		t.mu.Unlock()
+	}
+	<-r.ctx.Done()
+
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	t.lose(r)
+}
+
+func (t *Tablet) enter(r *radio, route []int32) {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	if time.Since(t.aliased) > aliasLife {
+		t.alias, t.aliased = serve.Tablet(rand.Uint64()), time.Now()
+	}
+	t.radio = r
+	t.trip.Enter(t.now(), r.ap)
+	if route != nil {
+		t.trip.SetRoute(route)
+	}
+	t.announce(r)
+	t.stepStreams()
+	if !r.hailed { // even an idle tablet keeps up with the placement, and counts as traffic
+		t.hello(nil, nil)
+	}
+	t.joined.raise()
+}
+
+func (t *Tablet) announce(r *radio) {
+	if r.ap != Unknown && t.cfg.Observer.Joined != nil {
+		t.cfg.Observer.Joined(r.ap)
+	}
+}
+
+// lose leaves an access point, unless the tablet has left it already.
+func (t *Tablet) lose(r *radio) {
+	if r.leave(); t.radio == r {
+		t.radio = nil
+		t.trip.Leave()
+		t.stepStreams()
+	}
+}
+
+// check leaves an access point after a failed call, if the connection is to blame.
+func (t *Tablet) check(r *radio) {
+	if r.ctx.Err() != nil || r.client.Err() != nil {
+		t.lose(r)
+	}
+}
+
+func (t *Tablet) verdict(sent time.Time) {
+	if t.cfg.Observer.Verdict != nil {
+		t.cfg.Observer.Verdict(time.Since(sent))
+	}
+}
+
+// hello greets the access point in range, with a look on behalf of s unless that is nil.
+func (t *Tablet) hello(s *stream, looks []serve.Look) {
+	r, sent := t.radio, time.Now()
+	if r == nil {
+		return
+	}
+	hello := apapi.Hello{Tablet: t.alias, Record: t.record, Looks: looks, Views: t.watched}
+	r.hailed, t.watched = true, nil
+	t.spawn(func() {
+		ctx, cancel := context.WithTimeout(r.ctx, answerWithin)
+		defer cancel()
+		welcome, err := r.client.Hello(ctx, hello)
+
+		t.mu.Lock()
+		defer t.mu.Unlock()
+		switch {
+		case err != nil:
+			slog.Debug("an access point did not welcome the tablet", "ap", r.ap, "error", err)
+			t.report(hello.Views...)
+			t.lose(r) // a new connection looks again
+		case t.radio == r:
+			t.welcomed(welcome)
+			if s != nil {
+				s.offered(r, welcome, sent)
+			}
+		}
+	})
+}
+
+func (t *Tablet) welcomed(w apapi.Welcome) {
+	if r := t.radio; r.ap == Unknown && w.AP >= 0 {
+		r.ap = w.AP
+		t.trip.Identify(r.ap)
+		t.announce(r)
+	}
+	if w.Flow != (placement.Digest{}) {
+		t.forecast.flow.want = title.Hash(w.Flow)
+	}
+	t.follow(w.Record)
+	t.refreshForecast()
+}
+
+// follow moves the tablet to a newer placement, if the origin signed the record.
+func (t *Tablet) follow(record *placement.Record) {
+	if record == nil || !t.number().Less(record.Number) {
+		return
+	}
+	if _, err := t.cfg.Bundle.Verify(trust.DomainPlacement, trust.Signed{Payload: record.Message(), Signature: record.Signature}); err != nil {
+		slog.Warn("an access point sent a forged placement record", "error", err)
+		return
+	}
+	t.record, t.forecast.placement.want = record, title.Hash(record.Placement)
+	for _, s := range t.streams {
+		if s.offeredBy != nil && s.offeredBy == t.radio { // that offer was under the old placement
+			s.fetch.Offered(t.now(), serve.Offer{})
+			t.hello(s, []serve.Look{{Track: s.track.ID}})
+		}
+	}
+}
+
+// number is the placement that the tablet works under. It takes placed copies under no other.
+func (t *Tablet) number() placement.Number {
+	if t.record == nil {
+		return placement.Number{}
+	}
+	return t.record.Number
+}
+
+func (t *Tablet) worksUnder(n placement.Number) bool { return !n.IsZero() && n == t.number() }
+
+func (s *stream) offered(r *radio, w apapi.Welcome, sent time.Time) {
+	t, offer := s.view.tablet, w.Offers[0]
+	if s.stopped {
+		return
+	}
+	if t.worksUnder(w.Number) {
+		t.note(history.Event{
+			Kind: history.Offered, AP: r.ap, Number: w.Number, Track: s.track.ID, Chunks: offer.Placed, Took: time.Since(sent).Seconds(),
+		})
+	} else {
+		offer.Placed = nil
+	}
+	s.offeredBy = r
+	s.fetch.Offered(t.now(), offer)
+	s.step()
+}
+
+// stage asks an access point ahead, through the one in range, to pull chunks.
+func (s *stream) stage(staging serve.Staging) {
+	t := s.view.tablet
+	r, request := t.radio, apapi.Stage{Tablet: t.alias, Staging: staging}
+	t.spawn(func() {
+		ctx, cancel := context.WithTimeout(r.ctx, answerWithin)
+		defer cancel()
+		staged, err := r.client.Stage(ctx, request)
+
+		t.mu.Lock()
+		defer t.mu.Unlock()
+		if err == nil && !s.stopped {
+			s.fetch.Staged(staged)
+			s.step()
+		}
+	})
+}
+
+// report queues what was played for the next access point, which passes it on to the planner.
+func (t *Tablet) report(views ...apapi.View) {
+	const most = 32
+	t.watched = append(t.watched, views...)
+	t.watched = t.watched[max(0, len(t.watched)-most):]
+}

@@ -1,0 +1,211 @@
+package tablet
+
+import (
+	"math"
+	"slices"
+	"time"
+
+	"velmora.example/roadside.git/internal/apapi"
+	"velmora.example/roadside.git/internal/chunk"
+	"velmora.example/roadside.git/internal/fetch"
+	"velmora.example/roadside.git/internal/serve"
+	"velmora.example/roadside.git/internal/title"
+)
+
+// Seconds by which a player may be late in asking for a chunk: before it counts as paused, and
+// before fetching stops, since HLS has no way to say that a player has gone or changed rendition.
+const (
+	pausedAfter = 0.5
+	idleAfter   = 20
+)
+
+// stream fetches one track for one view, from one seek to the next. All its methods need the
+// tablet's lock.
+type stream struct {
+	view   *View
+	track  *title.Track
+	player *playedTrack
+	fetch  *fetch.View
+	// sharers is the number of views that the tablet's capacity was divided among.
+	sharers int
+
+	// The player needs chunk next at the time due, and has gone if it doesn't ask by idle.
+	first, next int32
+	due, idle   float64
+
+	pinned    map[int32]*holding
+	pieces    map[int32]piece
+	gets      map[fetch.GetID]*get
+	offeredBy *radio
+	timer     *time.Timer
+	stopped   bool
+}
+
+// seek replaces a track's stream with one that was asked to start at the given chunk and time.
+func (v *View) seek(track int, index int32, asked float64) {
+	t, played := v.tablet, &v.tracks[track]
+	if played.stream != nil {
+		played.stream.stop()
+	}
+	s := &stream{
+		view: v, track: &v.manifest.Tracks[track], player: played, sharers: t.divideCapacity(v),
+		first: index, next: index, due: asked + t.cfg.Physics.StartupS, idle: t.now() + idleAfter,
+		pinned: map[int32]*holding{}, pieces: map[int32]piece{}, gets: map[fetch.GetID]*get{},
+	}
+	// Each track has its part of the view's room, so all fit whichever the player picks.
+	room := int64(float64(t.held.capacity) / float64(s.sharers) * float64(s.track.Bytes()) / float64(v.manifest.Bytes()))
+	s.fetch = fetch.NewView(t.fetchConfig(room), t.trip, asked, s.track.Shape(), index)
+	s.timer = time.AfterFunc(math.MaxInt64, func() {
+		t.mu.Lock()
+		defer t.mu.Unlock()
+		s.step()
+	})
+	played.stream, t.streams = s, append(t.streams, s)
+	s.adoptHeld(room)
+	s.step()
+}
+
+// divideCapacity counts the views being played, with v. It stops the streams that were given room
+// when there were fewer; each starts again, with less, at its player's next request.
+func (t *Tablet) divideCapacity(v *View) int {
+	views := map[*View]bool{v: true}
+	for _, s := range t.streams {
+		views[s.view] = true
+	}
+	for _, s := range slices.Clone(t.streams) {
+		if s.sharers < len(views) {
+			s.stop()
+		}
+	}
+	return len(views)
+}
+
+// adoptHeld takes over the chunks that the tablet has already, as far as the room goes.
+func (s *stream) adoptHeld(room int64) {
+	t, now := s.view.tablet, time.Now()
+	for i := s.first; int(i) < len(s.track.Chunks); i++ {
+		held := t.held.chunks[s.track.Chunks[i].Hash]
+		if held == nil {
+			continue
+		}
+		if room -= int64(held.Size); room < int64(held.Size) { // the fallback needs room for one
+			return
+		}
+		s.pin(i, held)
+		s.fetch.Holds(i)
+		if held.byRadio == (chunk.ID{Track: s.track.ID, Index: i}) && held.view != s.view.id {
+			held.view = s.view.id
+			kept := s.transfer(i, Kept, Unknown)
+			kept.Bytes, kept.First, kept.Last = int64(held.Size), now, now
+			t.cfg.Observer.transfers(kept)
+		}
+	}
+}
+
+func (s *stream) transfer(index int32, source Source, ap int32) Transfer {
+	return Transfer{Source: source, AP: ap, Label: s.view.label, Title: s.track.Title, Track: s.track.Playlist, Chunk: index}
+}
+
+func (s *stream) pin(index int32, held *holding) {
+	if s.pinned[index] == nil {
+		s.pinned[index] = held
+		s.view.tablet.held.pin(held)
+	}
+}
+
+func (s *stream) drop(index int32) {
+	if held := s.pinned[index]; held != nil {
+		delete(s.pinned, index)
+		s.view.tablet.held.unpin(held)
+	}
+	s.settle(index)
+}
+
+// step asks package fetch what to do, and does it.
+func (s *stream) step() {
+	t := s.view.tablet
+	now, abandoned := t.now(), len(s.player.waiting) == 0
+	if s.stopped || abandoned && now >= s.idle {
+		s.stop()
+		return
+	}
+	s.notePause()
+	t.refreshForecast()
+	orders := s.fetch.Step(now, t.forecast.current())
+	for _, index := range orders.Drops {
+		s.drop(index)
+	}
+	for _, order := range orders.Gets {
+		s.start(order)
+	}
+	for _, id := range orders.Cancels {
+		if g := s.gets[id]; g != nil {
+			g.cancel()
+		}
+	}
+	if orders.Look != nil {
+		t.hello(s, []serve.Look{*orders.Look})
+	}
+	for _, staging := range orders.Stagings {
+		staging.Wants = slices.Clone(staging.Wants)
+		s.stage(staging)
+	}
+	wake := min(orders.Wake, max(s.idle, now+1))
+	s.timer.Reset(time.Duration((wake - now) * float64(time.Second)))
+}
+
+// notePause holds the clock back while the player doesn't ask for a chunk that is due. Otherwise a
+// paused title would go on downloading over cellular.
+func (s *stream) notePause() {
+	if now := s.view.tablet.now(); now > s.due+pausedAfter && s.player.waiting[s.next] == 0 {
+		s.due = now
+		s.fetch.Playing(s.next, s.due)
+	}
+}
+
+// hurry makes the next chunk due within the player's patience.
+func (s *stream) hurry(patience time.Duration) {
+	if limit := s.view.tablet.now() + patience.Seconds(); s.due > limit {
+		s.due = limit
+		s.advance(s.next)
+	}
+}
+
+// played moves on from the next chunk, which the player has been given.
+func (s *stream) played(waited, eager bool) {
+	now := s.view.tablet.now()
+	if waited && now > s.due || eager && s.next == s.first {
+		s.due = now
+	}
+	s.player.trouble = nil
+	s.advance(s.next + 1)
+}
+
+func (s *stream) advance(to int32) {
+	for ; s.next < to; s.next++ {
+		s.due += s.track.Chunks[s.next].Duration().Seconds()
+	}
+	s.idle = max(s.due, s.view.tablet.now()) + idleAfter
+	s.fetch.Playing(s.next, s.due)
+	s.step()
+}
+
+func (s *stream) stop() {
+	if s.stopped {
+		return
+	}
+	t := s.view.tablet
+	s.stopped, s.player.stream = true, nil
+	t.streams = slices.DeleteFunc(t.streams, func(other *stream) bool { return other == s })
+	s.timer.Stop()
+	for _, g := range s.gets {
+		g.cancel()
+	}
+	for i := range int32(len(s.track.Chunks)) { // in order, so that the earliest are evicted first
+		s.drop(i)
+	}
+	if s.next > s.first {
+		t.report(apapi.View{Track: s.track.ID, First: s.first, Chunks: s.next - s.first})
+	}
+	s.view.changed.raise()
+}
