@@ -45,7 +45,7 @@ func (s *stream) start(order fetch.Get) {
 	g.bytes = s.pieceUpTo(index, order.Request.From)
 	parent := t.life
 	if order.Cellular {
-		t.note(history.Event{Kind: history.FellBack, Track: s.track.ID, Index: index})
+		t.note(history.Event{Kind: history.FellBack, Track: s.track.ID, Index: index, Took: s.neglected(index)})
 	} else {
 		g.radio, g.ask = t.radio, apapi.Ask{Tablet: t.alias, Record: t.record, Request: order.Request}
 		parent, g.transfer.AP = g.radio.ctx, g.radio.ap
@@ -67,6 +67,14 @@ func (s *stream) start(order fetch.Get) {
 		t.held.reserve(-coming)
 		s.ended(g, err)
 	})
+}
+
+// neglected gives the seconds for which the player has been stalled on a chunk with no get under way.
+func (s *stream) neglected(index int32) float64 {
+	if index != s.next || s.player.waiting[index] == 0 || len(s.gets) > 0 {
+		return 0
+	}
+	return max(0, s.view.tablet.now()-max(s.due, s.lastGet))
 }
 
 func (g *get) run(ctx context.Context, cancel context.CancelCauseFunc) error {

@@ -47,6 +47,7 @@ func (s *stream) settle(index int32) {
 func (s *stream) ended(g *get, err error) {
 	t, index := s.view.tablet, g.Request.Chunk.Index
 	delete(s.gets, g.ID)
+	s.lastGet = t.now()
 	g.noteEnd(err)
 	if err != nil && !errors.Is(err, context.Canceled) {
 		s.player.trouble = err

@@ -36,6 +36,7 @@ type stream struct {
 	pinned    map[int32]*holding
 	pieces    map[int32]piece
 	gets      map[fetch.GetID]*get
+	lastGet   float64 // when one last ended, or the stream began
 	offeredBy *radio
 	timer     *time.Timer
 	stopped   bool
@@ -49,7 +50,7 @@ func (v *View) seek(track int, index int32, asked float64) {
 	}
 	s := &stream{
 		view: v, track: &v.manifest.Tracks[track], player: played, sharers: t.divideCapacity(v),
-		first: index, next: index, due: asked + t.cfg.Physics.StartupS, idle: t.now() + idleAfter,
+		first: index, next: index, due: asked + t.cfg.Physics.StartupS, idle: t.now() + idleAfter, lastGet: t.now(),
 		pinned: map[int32]*holding{}, pieces: map[int32]piece{}, gets: map[fetch.GetID]*get{},
 	}
 	// Each track has its part of the view's room, so all fit whichever the player picks.

@@ -15,5 +15,6 @@ func Root() *cobra.Command {
 	root.AddCommand(cityCommand())
 	root.AddCommand(checkCommand())
 	root.AddCommand(cityCommand(), importCommand())
+	root.AddCommand(tabletCommand())
 	return root
 }

@@ -1,0 +1,96 @@
+package cli
+
+import (
+	"errors"
+	"fmt"
+	"log/slog"
+	"net"
+	"os"
+	"path/filepath"
+
+	"github.com/spf13/cobra"
+	"golang.org/x/sync/errgroup"
+
+	"velmora.example/roadside.git/internal/scenario"
+	"velmora.example/roadside.git/internal/wire"
+	"velmora.example/roadside.git/tablet"
+)
+
+type tabletFlags struct {
+	listen, bundle, gateway, spool, physics string
+	origins                                 []string
+	gigabytes                               float64
+}
+
+func tabletCommand() *cobra.Command {
+	var f tabletFlags
+	cmd := &cobra.Command{
+		Use:   "tablet --bundle FILE --gateway HOST:PORT [--origin HOST]...",
+		Short: "Serve titles from the roadside to an HLS player on this machine",
+		Long: `Tablet is a local HLS server. Point any player at
+
+  http://127.0.0.1:7480/titles/NAME/index.m3u8
+
+It reads ahead from whichever access point answers at the gateway address, and verifies every chunk.
+With --origin it falls back to cellular; without, it uses the roadside alone.`,
+		Args: cobra.NoArgs,
+		RunE: func(cmd *cobra.Command, _ []string) error { return f.run(cmd) },
+	}
+	flags := cmd.Flags()
+	flags.StringVar(&f.listen, "listen", "127.0.0.1:7480", "address for players")
+	flags.StringVar(&f.bundle, "bundle", "", `the bundle.pem that "roadside init" wrote`)
+	flags.StringVar(&f.gateway, "gateway", "", "`HOST:PORT` that is answered by the access point that the Wi-Fi has joined")
+	flags.StringSliceVar(&f.origins, "origin", nil, "origin nodes, as reached over cellular")
+	flags.StringVar(&f.spool, "spool", "", "folder to hold chunks in, for this tablet alone (default: roadside/spool-PORT in the user's cache folder)")
+	flags.StringVar(&f.physics, "physics", "", "a city.json with the links' rates (default: the reference city's)")
+	flags.Float64Var(&f.gigabytes, "tablet-gb", tablet.DefaultPhysics().TabletGB, "most that the tablet holds; overrides --physics")
+	cobra.CheckErr(errors.Join(cmd.MarkFlagRequired("bundle"), cmd.MarkFlagRequired("gateway")))
+	return cmd
+}
+
+func (f *tabletFlags) config(cmd *cobra.Command, listening net.Addr) (cfg tablet.Config, err error) {
+	if _, _, err := net.SplitHostPort(f.gateway); err != nil {
+		return cfg, fmt.Errorf("--gateway: %w", err)
+	}
+	cfg = tablet.Config{Locator: tablet.Gateway{Address: f.gateway}, Origins: f.origins, Spool: f.spool, Physics: tablet.DefaultPhysics()}
+	if f.physics != "" {
+		if cfg.Physics, err = scenario.LoadPhysics(f.physics); err != nil {
+			return cfg, err
+		}
+	}
+	if cmd.Flags().Changed("tablet-gb") {
+		cfg.Physics.TabletGB = f.gigabytes
+	}
+	if cfg.Spool == "" {
+		cache, err := os.UserCacheDir()
+		if err != nil {
+			return cfg, fmt.Errorf("give --spool: %w", err)
+		}
+		_, port, _ := net.SplitHostPort(listening.String())
+		cfg.Spool = filepath.Join(cache, "roadside", "spool-"+port)
+	}
+	cfg.Observer.Joined = func(ap int32) { slog.Info("joined an access point", "ap", ap) }
+	cfg.Bundle, err = tablet.LoadBundle(f.bundle)
+	return cfg, err
+}
+
+func (f *tabletFlags) run(cmd *cobra.Command) error {
+	listener, err := wire.Listen(cmd.Context(), f.listen)
+	if err != nil {
+		return err
+	}
+	defer listener.Close()
+	cfg, err := f.config(cmd, listener.Addr())
+	if err != nil {
+		return err
+	}
+	t, err := tablet.New(cfg)
+	if err != nil {
+		return err
+	}
+	fmt.Fprintf(cmd.OutOrStdout(), "Play http://%s%s\n", listener.Addr(), tablet.TitlePath("NAME"))
+	group, ctx := errgroup.WithContext(cmd.Context())
+	group.Go(func() error { return t.Run(ctx) })
+	group.Go(func() error { return wire.Serve(ctx, listener, nil, t.Handler()) })
+	return group.Wait()
+}
