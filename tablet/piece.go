@@ -53,7 +53,7 @@ func (s *stream) ended(g *get, err error) {
 		s.player.trouble = err
 	}
 
-	outcome := fetch.Cut
+	outcome, brought := fetch.Cut, g.transfer.Bytes
 	switch {
 	case err == nil:
 		outcome = fetch.Whole
@@ -62,12 +62,13 @@ func (s *stream) ended(g *get, err error) {
 		s.keep(g)
 	case errors.Is(err, title.ErrWrongBytes):
 		outcome = fetch.Corrupt
+		s.suspect.Add(index)
 		slog.Warn("a chunk failed its hash, and will be fetched again", "title", s.track.Title, "chunk", index, "ap", g.transfer.AP, "from", g.Request.From)
 		if s.takePiece(index); g.Cellular {
 			t.cfg.Observer.transfers(g.transfer)
 		}
-	default:
-		s.cut(g, err)
+	case !s.cut(g, err) && !g.Cellular:
+		brought = 0
 	}
 
 	if verdict, refused := apapi.Refused(err); s.stopped {
@@ -75,7 +76,7 @@ func (s *stream) ended(g *get, err error) {
 	} else if refused && g.transfer.Bytes == 0 {
 		s.fetch.Answered(t.now(), g.ID, verdict)
 	} else {
-		s.fetch.Ended(t.now(), g.ID, g.transfer.Bytes, outcome)
+		s.fetch.Ended(t.now(), g.ID, brought, outcome)
 	}
 	if err != nil && g.radio != nil {
 		t.check(g.radio)
@@ -83,19 +84,24 @@ func (s *stream) ended(g *get, err error) {
 	s.step()
 }
 
-// cut keeps what an unfinished get brought, if it continues the piece of a chunk that is still wanted.
-func (s *stream) cut(g *get, err error) {
+// cut keeps what an unfinished get brought, if it continues the piece of a chunk that is still
+// wanted, and reports whether it did.
+func (s *stream) cut(g *get, err error) bool {
 	t, index := s.view.tablet, g.Request.Chunk.Index
 	if status := wire.Status(err); g.Cellular && index == s.next && (status == http.StatusNotFound || status == http.StatusGone) {
 		s.giveUp(err)
 	}
 	p := s.pieces[index]
-	if g.Cellular || s.stopped || index < s.next || s.pinned[index] != nil || g.transfer.Bytes == 0 || int64(len(p.bytes)) != g.Request.From {
-		t.cfg.Observer.transfers(g.transfer)
-		return
+	wanted := !s.stopped && index >= s.next && s.pinned[index] == nil && !s.suspect.Has(index)
+	if g.Cellular || !wanted || g.transfer.Bytes == 0 || int64(len(p.bytes)) != g.Request.From {
+		if g.Cellular || !s.suspect.Has(index) {
+			t.cfg.Observer.transfers(g.transfer)
+		}
+		return false
 	}
 	t.held.reserve(g.transfer.Bytes)
 	s.pieces[index] = piece{slices.Clone(g.bytes), append(p.transfers, g.transfer)}
+	return true
 }
 
 // keep stores the verified chunk that a get has completed.

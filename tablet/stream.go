@@ -35,6 +35,7 @@ type stream struct {
 
 	pinned    map[int32]*holding
 	pieces    map[int32]piece
+	suspect   chunk.Set // failed their hash once, so they must now come whole from one source
 	gets      map[fetch.GetID]*get
 	lastGet   float64 // when one last ended, or the stream began
 	offeredBy *radio
@@ -56,6 +57,7 @@ func (v *View) seek(track int, index int32, asked float64) {
 	// Each track has its part of the view's room, so all fit whichever the player picks.
 	room := int64(float64(t.held.capacity) / float64(s.sharers) * float64(s.track.Bytes()) / float64(v.manifest.Bytes()))
 	s.fetch = fetch.NewView(t.fetchConfig(room), t.trip, asked, s.track.Shape(), index)
+	s.suspect = chunk.NewSet(int32(len(s.track.Chunks)))
 	s.timer = time.AfterFunc(math.MaxInt64, func() {
 		t.mu.Lock()
 		defer t.mu.Unlock()

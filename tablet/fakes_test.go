@@ -1,0 +1,371 @@
+package tablet
+
+import (
+	"bytes"
+	"context"
+	"crypto/tls"
+	"net"
+	"net/http"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"velmora.example/roadside.git/internal/apapi"
+	"velmora.example/roadside.git/internal/chunk"
+	"velmora.example/roadside.git/internal/history"
+	"velmora.example/roadside.git/internal/originapi"
+	"velmora.example/roadside.git/internal/placement"
+	"velmora.example/roadside.git/internal/publish"
+	"velmora.example/roadside.git/internal/serve"
+	"velmora.example/roadside.git/internal/title"
+	"velmora.example/roadside.git/internal/trust"
+	"velmora.example/roadside.git/internal/wire"
+)
+
+const (
+	chunkBytes = 20_000
+	longEnough = time.Minute
+)
+
+// world is an origin and access points that speak the real protocols over TLS, and misbehave on request.
+type world struct {
+	*testing.T
+	authority *trust.Authority
+	origin    string
+
+	mu      sync.Mutex
+	current map[string]originapi.Lookup
+	blobs   map[title.Hash][]byte
+	tracks  map[chunk.TrackID]*title.Track
+	// tamper, if set, may answer a request to the origin in its place.
+	tamper func(http.ResponseWriter, *http.Request) bool
+}
+
+func newWorld(t *testing.T) *world {
+	t.Parallel()
+	authority, err := trust.NewAuthority()
+	require.NoError(t, err)
+	w := &world{
+		T: t, authority: authority,
+		current: map[string]originapi.Lookup{}, blobs: map[title.Hash][]byte{}, tracks: map[chunk.TrackID]*title.Track{},
+	}
+	mux := http.NewServeMux()
+	mux.HandleFunc(originapi.PathLookup, w.lookup)
+	mux.HandleFunc(originapi.PathBlobs+"{hash}", w.blob)
+	mux.HandleFunc(originapi.PathChunks+"{hash}", func(rw http.ResponseWriter, r *http.Request) {
+		if w.tamper == nil || !w.tamper(rw, r) {
+			w.blob(rw, r)
+		}
+	})
+	w.origin = w.serve(w.credential(trust.RoleOrigin), mux)
+	return w
+}
+
+func (w *world) credential(role trust.Role) *tls.Config {
+	credential, err := w.authority.Issue(role, "node")
+	require.NoError(w, err)
+	return credential.ServerTLS()
+}
+
+func (w *world) serve(config *tls.Config, handler http.Handler) string {
+	listener, err := wire.Listen(w.Context(), "127.0.0.1:0")
+	require.NoError(w, err)
+	w.background(func(ctx context.Context) error { return wire.Serve(ctx, listener, config, handler) })
+	return listener.Addr().String()
+}
+
+func (w *world) background(run func(context.Context) error) {
+	done := make(chan error)
+	go func() { done <- run(w.Context()) }()
+	w.Cleanup(func() { require.NoError(w, <-done) })
+}
+
+func (w *world) lookup(rw http.ResponseWriter, r *http.Request) {
+	w.mu.Lock()
+	answer, ok := w.current[r.FormValue("name")]
+	w.mu.Unlock()
+	if answer.Name, answer.Nonce = r.FormValue("name"), r.FormValue("nonce"); !ok {
+		answer.State = originapi.Unknown
+	}
+	signed, _ := answer.Sign(w.authority)
+	_, _ = rw.Write(signed)
+}
+
+func (w *world) bytesOf(hash title.Hash) []byte {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	return w.blobs[hash]
+}
+
+func (w *world) blob(rw http.ResponseWriter, r *http.Request) {
+	hash, _ := title.ParseHash(r.PathValue("hash"))
+	if b := w.bytesOf(hash); b != nil {
+		http.ServeContent(rw, r, "", time.Time{}, bytes.NewReader(b))
+	} else {
+		wire.WriteError(rw, r, wire.Errorf(http.StatusNotFound, "it was purged"))
+	}
+}
+
+func (w *world) publish(p *publish.Package) *publish.Package {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	m := p.Manifest
+	m.SetVersion(w.current[m.Name].Version + 1)
+	encoded, err := m.Encode()
+	require.NoError(w, err)
+	w.blobs[title.Sum(encoded)] = encoded
+	w.current[m.Name] = originapi.Lookup{State: originapi.Live, Version: m.Version, Manifest: title.Sum(encoded)}
+	for i := range m.Tracks {
+		w.tracks[m.Tracks[i].ID] = &m.Tracks[i]
+		for index, c := range m.Tracks[i].Chunks {
+			w.blobs[c.Hash], err = p.Chunk(i, index)
+			require.NoError(w, err)
+		}
+	}
+	return p
+}
+
+// film publishes a new version of the title "film".
+func (w *world) film(chunks int, seconds float64) *publish.Package {
+	p, err := publish.Synthetic("film", w.current["film"].Version, chunks, chunkBytes, seconds)
+	require.NoError(w, err)
+	return w.publish(p)
+}
+
+func (w *world) record(serial uint64) *placement.Record {
+	r := &placement.Record{Number: placement.Number{Era: 1, Serial: serial}}
+	r.Signature = w.authority.Sign(trust.DomainPlacement, r.Message()).Signature
+	return r
+}
+
+// fakeAP offers every chunk as a placed copy. Its fields make it misbehave.
+type fakeAP struct {
+	index  int32
+	record *placement.Record
+	// send and lookup replace the honest answers. Send gets the bytes that were asked for.
+	send   func(w http.ResponseWriter, r *http.Request, ask apapi.Ask, rest []byte)
+	lookup http.HandlerFunc
+
+	address string
+	// frozen stops it from answering anything, as a paused process does.
+	frozen  atomic.Bool
+	carried atomic.Pointer[placement.Record]
+}
+
+func (w *world) ap(a *fakeAP) *fakeAP {
+	if a.record == nil {
+		a.record = w.record(1)
+	}
+	if a.lookup == nil {
+		a.lookup = w.lookup
+	}
+	standing := apapi.Standing{Number: a.record.Number, Record: a.record}
+	trackOf := func(id chunk.TrackID) *title.Track {
+		w.mu.Lock()
+		defer w.mu.Unlock()
+		return w.tracks[id]
+	}
+	mux := http.NewServeMux()
+	mux.HandleFunc(apapi.PathAlive, func(http.ResponseWriter, *http.Request) {})
+	mux.HandleFunc(apapi.PathLookup, a.lookup)
+	mux.HandleFunc(apapi.PathBlobs+"{hash}", w.blob)
+	mux.Handle(apapi.PathHello, wire.Endpoint(wire.CBOR, apapi.MaxRequestBytes, func(_ *http.Request, h apapi.Hello) (apapi.Welcome, error) {
+		a.carried.Store(h.Record)
+		welcome := apapi.Welcome{AP: a.index, Standing: standing}
+		for _, look := range h.Looks {
+			n := int32(len(trackOf(look.Track).Chunks))
+			all := chunk.NewSet(n)
+			for i := range n {
+				all.Add(i)
+			}
+			welcome.Offers = append(welcome.Offers, serve.Offer{Placed: all})
+		}
+		return welcome, nil
+	}))
+	mux.Handle(apapi.PathChunks+apapi.ChunkPattern, wire.Handler(func(rw http.ResponseWriter, r *http.Request) error {
+		c, err := apapi.ReadChunkRequest(r)
+		if err != nil {
+			return err
+		}
+		b := w.bytesOf(trackOf(c.Request.Chunk.Track).Chunks[c.Request.Chunk.Index].Hash)
+		c.Admit(rw, apapi.Answer{Standing: standing, Placed: true}, int64(len(b)))
+		if a.send != nil {
+			a.send(rw, r, c.Ask, slices.Clone(b[c.Request.From:]))
+		} else {
+			_, _ = rw.Write(b[c.Request.From:])
+		}
+		return nil
+	}))
+	listener, err := wire.Listen(w.Context(), "127.0.0.1:0")
+	require.NoError(w, err)
+	config := w.credential(trust.RoleAP)
+	w.background(func(ctx context.Context) error { return wire.Serve(ctx, freezable{listener, &a.frozen}, config, mux) })
+	a.address = listener.Addr().String()
+	return a
+}
+
+type freezable struct {
+	net.Listener
+	frozen *atomic.Bool
+}
+
+func (l freezable) Accept() (net.Conn, error) {
+	conn, err := l.Listener.Accept()
+	return freezableConn{conn, l.frozen}, err
+}
+
+type freezableConn struct {
+	net.Conn
+	frozen *atomic.Bool
+}
+
+func (c freezableConn) Write(b []byte) (int, error) {
+	if c.frozen.Load() {
+		return len(b), nil
+	}
+	return c.Conn.Write(b)
+}
+
+// sendThenHang sends the first bytes of each answer, and nothing more.
+func sendThenHang(n int, damage bool) func(http.ResponseWriter, *http.Request, apapi.Ask, []byte) {
+	return func(w http.ResponseWriter, r *http.Request, _ apapi.Ask, rest []byte) {
+		if damage {
+			rest[0]++
+		}
+		_, _ = w.Write(rest[:min(n, len(rest))])
+		_ = http.NewResponseController(w).Flush()
+		<-r.Context().Done()
+	}
+}
+
+// rider is a tablet that a test moves by hand, with all that it reports.
+type rider struct {
+	*Tablet
+	w     *world
+	moves chan *fakeAP
+
+	// The tablet's lock guards these.
+	transfers []Transfer
+	verdicts  []time.Duration
+	joins     []int32
+	events    []history.Event
+}
+
+func withCellular(w *world) func(*Config) { return func(c *Config) { c.Origins = []string{w.origin} } }
+
+func withRoom(chunks float64) func(*Config) {
+	return func(c *Config) { c.Physics.TabletGB = chunks * chunkBytes / 1e9 }
+}
+
+func (w *world) rider(options ...func(*Config)) *rider {
+	r := &rider{w: w, moves: make(chan *fakeAP)}
+	cfg := Config{
+		Bundle: w.authority.Bundle, Locator: r, Physics: DefaultPhysics(),
+		History: func(e history.Event) { r.events = append(r.events, e) },
+		Observer: Observer{
+			Transfer: func(t Transfer) { r.transfers = append(r.transfers, t) },
+			Verdict:  func(d time.Duration) { r.verdicts = append(r.verdicts, d) },
+			Joined:   func(ap int32) { r.joins = append(r.joins, ap) },
+		},
+	}
+	cfg.Physics.ChunkBytes = chunkBytes
+	for _, option := range options {
+		option(&cfg)
+	}
+	var err error
+	r.Tablet, err = New(cfg)
+	require.NoError(w, err)
+	w.background(r.Run)
+	return r
+}
+
+// Locate implements Locator.
+func (r *rider) Locate(ctx context.Context, visit func(context.Context, Contact)) {
+	for at := (*fakeAP)(nil); ctx.Err() == nil; {
+		inRange, leave := context.WithCancel(ctx)
+		var visiting sync.WaitGroup
+		if at != nil {
+			c := Contact{Address: at.address, AP: at.index}
+			visiting.Go(func() { visit(inRange, c) })
+		}
+		select {
+		case at = <-r.moves:
+		case <-ctx.Done():
+		}
+		leave()
+		visiting.Wait()
+	}
+}
+
+// goTo moves the tablet to an access point, or out of range.
+func (r *rider) goTo(a *fakeAP) *rider {
+	r.moves <- a
+	r.until(func() bool { return a == nil && r.radio == nil || a != nil && r.radio != nil && r.radio.ap == a.index })
+	return r
+}
+
+// locked runs f under the tablet's lock.
+func (r *rider) locked(f func()) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	f()
+}
+
+func (r *rider) until(condition func() bool) {
+	r.w.Helper()
+	require.Eventually(r.w, func() (met bool) {
+		r.locked(func() { met = condition() })
+		return met
+	}, longEnough, 5*time.Millisecond)
+}
+
+func (r *rider) limit() context.Context {
+	ctx, cancel := context.WithTimeout(r.w.Context(), longEnough)
+	r.w.Cleanup(cancel)
+	return ctx
+}
+
+func (r *rider) watch(first int32) *View {
+	r.w.Helper()
+	v, err := r.Open(r.limit(), Start{Title: "film", First: first})
+	require.NoError(r.w, err)
+	return v
+}
+
+// play checks that chunks from up to to are those of p.
+func (r *rider) play(v *View, p *publish.Package, from, to int32) {
+	r.w.Helper()
+	for i := from; i < to; i++ {
+		got, err := v.Chunk(r.limit(), i)
+		require.NoError(r.w, err)
+		want, err := p.Chunk(0, int(i))
+		require.NoError(r.w, err)
+		require.True(r.w, bytes.Equal(want, got), "chunk %d", i)
+	}
+}
+
+// brought adds up the reported bytes by source, and by access point.
+func (r *rider) brought() (bySource map[Source]int64, byAP map[int32]int64) {
+	bySource, byAP = map[Source]int64{}, map[int32]int64{}
+	r.locked(func() {
+		for _, t := range r.transfers {
+			bySource[t.Source] += t.Bytes
+			byAP[t.AP] += t.Bytes
+		}
+	})
+	return bySource, byAP
+}
+
+// noted counts the history's events of a kind. The caller holds the lock.
+func (r *rider) noted(kind history.Kind) (n int) {
+	for _, e := range r.events {
+		if e.Kind == kind {
+			n++
+		}
+	}
+	return n
+}
