@@ -66,10 +66,13 @@ func (x *Index) Ranking(lane int32) (aps []int32, cutOffs []Level) {
 	return x.required[lane].aps, x.required[lane].cutOffs
 }
 
+// Holding gives the part of a lane's Ranking that reaches a level.
+func (x *Index) Holding(lane int32, level Level) []int32 { return x.required[lane].holding(level) }
+
 // Holders appends to into the access points that are required to hold a chunk.
 func (x *Index) Holders(id chunk.ID, into []int32) []int32 {
 	if lane, level := x.p.Table.Locate(id); level > 0 {
-		for _, ap := range x.required[lane].holding(level) {
+		for _, ap := range x.Holding(lane, level) {
 			if s := x.p.Shares[ap]; len(s.gaps) == 0 || !s.inGap(id) {
 				into = append(into, ap)
 			}

@@ -2,6 +2,7 @@ package plan
 
 import (
 	"math/rand/v2"
+	"sync"
 
 	"velmora.example/roadside.git/internal/chunk"
 	"velmora.example/roadside.git/internal/placement"
@@ -96,10 +97,10 @@ func (c *catalogue) lanes(table *placement.Table) []lane {
 // model is the catalogue with the traffic that watches it.
 type model struct {
 	*catalogue
-	traffic *journey.Traffic
+	traffic func() *journey.Traffic
 }
 
-func newModel(in *Input) *model { return &model{newCatalogue(in), in.Traffic()} }
+func newModel(in *Input) *model { return &model{newCatalogue(in), sync.OnceValue(in.Traffic)} }
 
 // Map gives the input's roads and sites.
 func (in *Input) Map() *journey.Roads {
@@ -118,7 +119,7 @@ func (in *Input) Traffic() *journey.Traffic {
 // sample draws journeys for a band. A small city gets more for each access point, since they are cheap.
 func (m *model) sample(b band, seed uint64, depth int) *journey.Sample {
 	depth = max(depth, min(4*depth, 200*depth/max(len(m.in.APs), 1)))
-	return m.traffic.Sample(seed<<32|uint64(b.from), depth, func(r *rand.Rand) float64 {
+	return m.traffic().Sample(seed<<32|uint64(b.from), depth, func(r *rand.Rand) float64 {
 		return m.in.StartupS + m.demand.slack(r, b.from, b.to)
 	})
 }

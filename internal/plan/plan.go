@@ -38,11 +38,12 @@ type Result struct {
 	// More says that the same call has more to do once Placement is active.
 	More bool
 
-	// Replan fills in the rest. Links estimates how many placements the change needs, this one
+	// Links estimates how many placements the change needs, this one
 	// included, and Bytes how much they fetch together.
 	Links int
 	Bytes int64
 	// MissBefore and MissAfter are the expected placement miss shares, now and after the last link.
+	// They are zero for a repair, and for the later links of a chain.
 	MissBefore, MissAfter float64
 }
 
@@ -70,27 +71,3 @@ const (
 	// Bulk brings all chunks back to their targets.
 	Bulk
 )
-
-// Shortfall is how far a placement's copies on reachable access points are below their targets.
-type Shortfall struct {
-	// Copies, EarlyCopies and Bytes count what is missing.
-	Copies, EarlyCopies, Bytes int64
-}
-
-// Replan moves toward the best plan for the input's catalogue, traffic and access points, and
-// fixes new target copy counts. Copies in place are free, and a gain too small to pay for its
-// backhaul moves nothing. With no active placement it plans from nothing.
-//
-// A change that does not fit beside the active placement becomes a chain, and Replan gives its
-// first link. The link carries the rest of the chain (Table.InChain), so any later Replan, by any
-// leader and after any repair, gives the next link, quickly. Each title moves wholly in one link.
-// Tracks that are published in mid-chain wait for its end; call again until Placement is nil.
-func Replan(in *Input, fleet Fleet, change Change) (*Result, error) { return nil, errors.ErrUnsupported }
-
-// Repair restores target copy counts up to a stage, most valuable copies first, and spreads the
-// bytes in proportion to the budgets. It also makes good what superseding gave up. It keeps the
-// table and the targets, so an access point that gains and loses nothing keeps its share's digest.
-func Repair(in *Input, fleet Fleet, stage Stage) (*Result, error) { return nil, errors.ErrUnsupported }
-
-// Short counts the copies that p lacks on the access points that are not down.
-func Short(p *placement.Placement, down []bool) Shortfall { return Shortfall{} }

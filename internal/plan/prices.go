@@ -58,7 +58,7 @@ func (m *model) solve(table *placement.Table, capacity []int64, inPlace [][]hold
 		return make([][]placement.Cut, aps)
 	}
 	order = k.interleave(order)
-	k.open(m.traffic.Contacts, order[:min(len(order), 2*batch)], len(order))
+	k.open(m.traffic().Contacts, order[:min(len(order), 2*batch)], len(order))
 	// A small catalogue has few lanes, so it takes smaller batches and more passes to settle.
 	size := max(1, min(batch, len(order)/48))
 	for pass := range passes {

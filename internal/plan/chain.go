@@ -1,0 +1,176 @@
+package plan
+
+import (
+	"cmp"
+	"fmt"
+	"maps"
+	"math"
+	"slices"
+
+	"velmora.example/roadside.git/internal/placement"
+	"velmora.example/roadside.git/internal/plan/parallel"
+)
+
+const (
+	// The titles that a chain has yet to move are dealt into this many batches. A link takes as
+	// many of them as fit.
+	batches = 96
+	// A link may outgrow these shares of the access points' budgets and disks. Those few get a part
+	// of their share, and a repair brings the rest, so that they don't hold up the whole city.
+	overBudget, overRoom = 0.02, 0.002
+)
+
+// link gives a chain's next link: the placement in which as many more titles have moved as fit.
+func (s *start) link(chain *placement.Placement, single bool) (*Result, error) {
+	dealt := s.deal(chain.Table)
+	costs := s.costs(chain, dealt)
+	taken := s.fitting(costs, single)
+	if single && taken < len(dealt) {
+		return nil, fmt.Errorf("%w: only %d%% of the change fits beside the active placement", ErrNoRoom, 100*taken/len(dealt))
+	}
+	taken = min(max(taken, 1), len(dealt))
+	table, err := s.moved(chain.Table, dealt[taken:])
+	if err != nil {
+		return nil, err
+	}
+	p, diff := chain.Clone(), placement.NewDiff(s.now.Table, table, s.track)
+	p.Table = table
+	result := &Result{Placement: p, Incoming: make([]int64, len(p.Shares)), More: table.InChain() || !s.lists(table), Links: 1}
+	shift := table.Lanes() - chain.Table.Lanes() // The last link drops the old plan's lanes.
+	parallel.For(len(p.Shares), func(ap int) {
+		planned := chain.Planned[ap].Cuts()
+		if p.Planned[ap] = placement.NewShare(table, renumber(planned, shift), nil); p.Unconfirmed[ap] {
+			return
+		}
+		cuts := lower(chain.Shares[ap].Cuts(), planned, func(lane int32) bool { return lane >= chain.Table.FirstLane(1, 0) })
+		want, have := placement.NewShare(table, renumber(cuts, shift), nil), s.now.Shares[ap]
+		bytes, limit := diff.Bytes(have, want), s.linkRoom(ap)
+		if !single {
+			limit = min(limit, s.budget(ap))
+		}
+		if bytes > limit {
+			want, bytes = s.within(want, have, limit)
+		}
+		p.Shares[ap], result.Incoming[ap] = want, bytes
+	})
+	forgetOldTables(p)
+	result.Bytes = sum(result.Incoming)
+	for _, cost := range costs[taken:] {
+		result.Bytes += sum(cost)
+	}
+	if taken < len(dealt) {
+		result.Links = (len(dealt) + taken - 1) / taken
+	}
+	return result, nil
+}
+
+// linkRoom gives the free disk that a link may use: all but a little for staging.
+func (s *start) linkRoom(ap int) int64 {
+	return s.room(ap, min(KeptFree, cmp.Or(s.in.Reserve, DefaultReserve))/3)
+}
+
+// deal splits the titles that have yet to move into batches that are alike: each has its part of
+// the new titles, and of the old ones whose copies make room for them.
+func (s *start) deal(table *placement.Table) [][]*placement.Entry {
+	titles, entries := map[uint64][]*placement.Entry{}, table.Entries()
+	for i := range entries {
+		if e := &entries[i]; e.Layer == 0 && s.track(e.Track) != nil {
+			titles[e.Title] = append(titles[e.Title], e)
+		}
+	}
+	weight := func(title uint64) float64 {
+		e := titles[title][0]
+		popularity := s.demand.Popularity[s.slots[e.Track]]
+		if len(e.Spans) == 0 {
+			return 1 + popularity
+		}
+		return popularity
+	}
+	dealt := make([][]*placement.Entry, min(batches, len(titles)))
+	for i, title := range slices.SortedFunc(maps.Keys(titles), func(a, b uint64) int {
+		return cmp.Or(cmp.Compare(weight(b), weight(a)), cmp.Compare(a, b))
+	}) {
+		// A stride keeps the few most popular titles apart, which would else all be in the first link.
+		at := i % len(dealt)
+		if len(dealt) == batches {
+			at = i * 37 % batches
+		}
+		dealt[at] = append(dealt[at], titles[title]...)
+	}
+	return dealt
+}
+
+// costs gives the bytes that each batch's move brings to each access point.
+func (s *start) costs(chain *placement.Placement, dealt [][]*placement.Entry) [][]int64 {
+	index := chain.Index()
+	return parallel.Map(len(dealt), func(batch int) []int64 {
+		bytes, holds := make([]int64, len(chain.Shares)), make([]int32, len(chain.Shares))
+		var was []placement.Cut
+		stamp := int32(0)
+		for _, e := range dealt[batch] {
+			track := s.track(e.Track)
+			was = was[:0]
+			chain.Table.Walk(e, func(_, lane int32, level placement.Level) { was = append(was, placement.NewCut(lane, level)) })
+			chain.Table.Walk(&placement.Entry{Track: e.Track, Layer: 1, Spans: e.Next}, func(i, lane int32, level placement.Level) {
+				if stamp++; int(i) < len(was) {
+					for _, ap := range index.Holding(was[i].Lane(), was[i].Level()) {
+						holds[ap] = stamp
+					}
+				}
+				size := track.Size(min(i, track.Count-1))
+				for _, ap := range index.Holding(lane, level) {
+					if holds[ap] != stamp {
+						bytes[ap] += size
+					}
+				}
+			})
+		}
+		return bytes
+	})
+}
+
+// fitting counts the leading batches that fit in one link. A single switch must fit on every
+// disk, and takes as long as it takes.
+func (s *start) fitting(costs [][]int64, single bool) int {
+	total, aps := make([]int64, len(s.used)), float64(len(s.used))
+	for taken, cost := range costs {
+		var full, slow float64
+		for ap, bytes := range cost {
+			if total[ap] += bytes; total[ap] > s.linkRoom(ap) {
+				full++
+			}
+			if total[ap] > s.budget(ap) {
+				slow++
+			}
+		}
+		if single && full > 0 || !single && (full > overRoom*aps || slow > math.Ceil(overBudget*(aps-1))) {
+			return taken
+		}
+	}
+	return len(costs)
+}
+
+// moved gives the table in which only these batches have yet to move, and withdrawn tracks are gone.
+func (s *start) moved(table *placement.Table, waiting [][]*placement.Entry) (*placement.Table, error) {
+	waits, layers := map[uint64]bool{}, table.Layers()
+	for _, e := range slices.Concat(waiting...) {
+		waits[e.Title] = true
+	}
+	if len(waiting) == 0 {
+		layers = layers[1:]
+	}
+	var entries []placement.Entry
+	for _, e := range table.Entries() {
+		if s.track(e.Track) == nil {
+			continue
+		}
+		if e.Layer == 1 || !waits[e.Title] {
+			if e.Layer == 0 {
+				e.Spans, e.Next = e.Next, nil
+			}
+			e.Layer = uint8(len(layers) - 1)
+		}
+		entries = append(entries, e)
+	}
+	return placement.NewTable(layers, entries)
+}

@@ -1,0 +1,151 @@
+package plan
+
+import (
+	"errors"
+	"fmt"
+	"slices"
+
+	"velmora.example/roadside.git/internal/placement"
+	"velmora.example/roadside.git/internal/plan/parallel"
+)
+
+// leastGain is the fall in the miss share that is worth a new placement by itself.
+var leastGain = knob("leastgain", 0.002)
+
+// Replan moves toward the best plan for the input's catalogue, traffic and access points, and
+// fixes new target copy counts. Copies in place are free, and a gain too small to pay for its
+// backhaul moves nothing. With no active placement it plans from nothing, whatever the budgets.
+//
+// A change that does not fit beside the active placement becomes a chain, and Replan gives its
+// first link. The link carries the rest of the chain (Table.InChain), so any later Replan, by any
+// leader and after any repair, gives the next link, quickly. Each title moves wholly in one link.
+// Tracks that are published in mid-chain wait for its end, and Result.More says so.
+func Replan(in *Input, fleet Fleet, change Change) (*Result, error) {
+	if err := errors.Join(in.fits(fleet.Active), in.fits(change.Back)); err != nil {
+		return nil, err
+	}
+	m := newModel(in)
+	if fleet.Active == nil {
+		return m.fromNothing(fleet)
+	}
+	s := m.start(fleet)
+	if s.now.Table.InChain() {
+		if change.Back != nil {
+			return nil, errors.New("can't go back in the middle of a chain")
+		}
+		return s.link(s.now, change.SingleSwitch)
+	}
+	goal, err := s.goal(change.Back)
+	if err != nil {
+		return nil, err
+	}
+	before, after := m.missShare(s.now), m.missShare(goal)
+	if change.Back == nil && before-after < leastGain && !s.outdated() {
+		return &Result{Incoming: make([]int64, len(in.APs)), MissBefore: before, MissAfter: before}, nil
+	}
+	chain, err := s.chainTo(goal)
+	if err != nil {
+		return nil, err
+	}
+	result, err := s.link(chain, change.SingleSwitch)
+	if err != nil {
+		return nil, err
+	}
+	result.MissBefore, result.MissAfter = before, after
+	return result, nil
+}
+
+func (m *model) fromNothing(fleet Fleet) (*Result, error) {
+	p, err := m.plan(fleet)
+	if err != nil {
+		return nil, err
+	}
+	for ap := range p.Unconfirmed {
+		p.Unconfirmed[ap] = fleet.down(ap)
+	}
+	fleet.Active = p
+	incoming := m.start(fleet).used
+	return &Result{Placement: p, Incoming: incoming, Links: 1, Bytes: sum(incoming), MissBefore: 1, MissAfter: m.missShare(p)}, nil
+}
+
+// goal gives the plan that a chain is to end in.
+func (s *start) goal(back *placement.Placement) (*placement.Placement, error) {
+	if back == nil {
+		return s.plan(Fleet{Active: s.now, Down: s.fleet.Down})
+	}
+	if back.Table.InChain() {
+		return nil, fmt.Errorf("placement %s is the middle of a chain, so it is no plan to go back to", back.Number)
+	}
+	shares := slices.Repeat([]*placement.Share{back.Table.Empty()}, len(s.in.APs))
+	copy(shares, back.Planned)
+	return placement.New(back.Table, shares), nil
+}
+
+// outdated reports whether the active plan is for other tracks or other disks than the input's.
+func (s *start) outdated() bool {
+	if !s.lists(s.now.Table) {
+		return true
+	}
+	for ap, planned := range s.now.Planned {
+		bytes, capacity := int64(0), s.in.Capacity(int32(ap))
+		for _, c := range planned.Cuts() {
+			bytes += s.lanes[c.Lane()].bytes[c.Level()]
+		}
+		if bytes > capacity || !s.fleet.down(ap) && bytes == 0 && s.canHold(capacity) {
+			return true
+		}
+	}
+	return false
+}
+
+// canHold reports whether a plan is sure to put something on a disk of this capacity.
+func (s *start) canHold(capacity int64) bool {
+	largest := int64(0)
+	for i := range s.lanes {
+		largest = max(largest, s.lanes[i].bytes[0])
+	}
+	return largest > 0 && capacity >= largest
+}
+
+// lists reports whether a table has just the catalogue's tracks.
+func (c *catalogue) lists(table *placement.Table) bool {
+	return len(table.Entries()) == len(c.slots) && !slices.ContainsFunc(table.Entries(), func(e placement.Entry) bool { return c.track(e.Track) == nil })
+}
+
+// chainTo gives the active placement in the form of a chain's link in which no title has moved yet.
+func (s *start) chainTo(goal *placement.Placement) (*placement.Placement, error) {
+	entries := slices.Clone(goal.Table.Entries())
+	for i := range entries {
+		e := &entries[i]
+		e.Next, e.Spans = e.Spans, nil
+		if old := s.now.Table.Entry(e.Track); old != nil {
+			e.Spans = old.Spans
+		}
+	}
+	table, err := placement.NewTable([][]placement.Band{s.now.Table.Layers()[0], goal.Table.Layers()[0]}, entries)
+	if err != nil {
+		return nil, err
+	}
+	chain := s.now.Clone()
+	chain.Table = table
+	parallel.For(len(chain.Shares), func(ap int) {
+		both := func(old *placement.Share) *placement.Share {
+			return placement.NewShare(table, slices.Concat(old.Cuts(), renumber(goal.Shares[ap].Cuts(), s.now.Table.Lanes())), nil)
+		}
+		if chain.Planned[ap] = both(chain.Planned[ap]); !chain.Unconfirmed[ap] {
+			chain.Shares[ap] = both(chain.Shares[ap])
+		}
+	})
+	return chain, nil
+}
+
+// renumber adds to the lane of each cut, and drops those that fall below zero.
+func renumber(cuts []placement.Cut, by int32) []placement.Cut {
+	moved := make([]placement.Cut, 0, len(cuts))
+	for _, c := range cuts {
+		if c.Lane()+by >= 0 {
+			moved = append(moved, placement.NewCut(c.Lane()+by, c.Level()))
+		}
+	}
+	return moved
+}

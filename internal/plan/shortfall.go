@@ -1,0 +1,79 @@
+package plan
+
+import (
+	"velmora.example/roadside.git/internal/chunk"
+	"velmora.example/roadside.git/internal/placement"
+)
+
+// Shortfall is how far a placement's copies on reachable access points are below their targets.
+type Shortfall struct {
+	// Copies, EarlyCopies and Bytes count what is missing.
+	Copies, EarlyCopies, Bytes int64
+}
+
+// counts gives a number of copies for each level of a lane.
+type counts [levels + 1]int32
+
+// add changes the counts of the levels from one cut-off up to another.
+func (c *counts) add(from, to int, n int32) {
+	for level := from; level < to; level++ {
+		c[level] += n
+	}
+}
+
+// copies counts, for each lane and level, the shares that hold it, but no more than most.
+func copies(lanes int32, shares []*placement.Share, most int) []counts {
+	all := make([]counts, lanes)
+	for _, s := range shares {
+		for _, c := range s.Cuts() {
+			all[c.Lane()][c.Level()]++
+		}
+	}
+	for i := range all {
+		for level := 1; level <= levels; level++ {
+			all[i][level] = min(all[i][level]+all[i][level-1], int32(most))
+		}
+	}
+	return all
+}
+
+// Short counts the copies that p lacks on the confirmed access points that are not down.
+func Short(p *placement.Placement, down []bool) (short Shortfall) {
+	var shares []*placement.Share
+	gaps, reachable := map[chunk.ID]int32{}, 0
+	for ap, s := range p.Shares {
+		if (Fleet{Down: down}).down(ap) {
+			continue
+		}
+		if reachable++; p.Unconfirmed[ap] {
+			continue
+		}
+		if shares = append(shares, s); len(s.Gaps()) > 0 {
+			for id := range placement.NewShare(p.Table, s.Cuts(), nil).Minus(s) {
+				gaps[id]++
+			}
+		}
+	}
+	targets, held := copies(p.Table.Lanes(), p.Planned, reachable), copies(p.Table.Lanes(), shares, reachable)
+	gapped := map[chunk.TrackID]bool{}
+	for id := range gaps {
+		gapped[id.Track] = true
+	}
+	for _, e := range p.Table.Entries() {
+		hasGaps := gapped[e.Track]
+		p.Table.Walk(&e, func(index, lane int32, level placement.Level) {
+			missing := int64(targets[lane][level] - held[lane][level])
+			if hasGaps {
+				missing += int64(gaps[chunk.ID{Track: e.Track, Index: index}])
+			}
+			if missing <= 0 {
+				return
+			}
+			short.Copies, short.Bytes = short.Copies+missing, short.Bytes+missing*e.Bytes
+			if index < EarlyChunks {
+				short.EarlyCopies += missing
+			}
+		})
+	}
+	return short
+}
