@@ -1,0 +1,164 @@
+// A map of roads and access points that pans and zooms, with no tiles.
+//
+// Drawing a whole city takes longer than a frame. So during a gesture the finished picture is only
+// moved and scaled, and it is drawn again when the gesture rests.
+"use strict";
+
+// A scale sorts values into coloured classes. Later classes are drawn on top.
+function shareScale(limits, noValue) {
+  const colours = ["#2c7fb8", "#8fc3a6", "#f2c14e", "#ec8436", "#b3202c"];
+  const labels = [...limits.map((limit) => `under ${100 * limit}%`), `${100 * limits.at(-1)}% or more`];
+  return {
+    classes: [{ label: noValue, colour: "#b9c0ca" }, ...labels.map((label, i) => ({ label, colour: colours[i] }))],
+    classOf: (value) => (value === null ? 0 : 1 + limits.filter((limit) => value >= limit).length),
+  };
+}
+
+class CityMap {
+  static #restMs = 150;
+  static #pickPixels = 12;
+
+  #box; #legend; #tip;
+  #roadLayer = element("canvas");
+  #siteLayer = element("canvas");
+  #segments = []; // [lon, lat, lon, lat]
+  #sites = []; // {lon, lat}
+  #classes = []; #classOfSite = []; #describe;
+  #view = null; // pixel = (x + lon * scale * squeeze, y - lat * scale)
+  #drawn = null; // the view that the layers show
+  #roadsStale = true; #moved = false; #timer = 0;
+
+  constructor(box) {
+    this.#box = box;
+    this.#legend = element("div", { className: "legend" });
+    this.#tip = element("div", { className: "tip", hidden: true });
+    const centre = () => [box.clientWidth / 2, box.clientHeight / 2];
+    const button = (text, title, onclick) => element("button", { title, ariaLabel: title, onclick }, text);
+    box.append(this.#roadLayer, this.#siteLayer, this.#legend, this.#tip, element("div", { className: "zoom" },
+      button("+", "Zoom in", () => this.#zoom(2, ...centre())),
+      button("\u2212", "Zoom out", () => this.#zoom(0.5, ...centre())),
+      button("\u2302", "Show all", () => { this.#moved = false; this.#draw(); })));
+    box.addEventListener("wheel", (event) => {
+      event.preventDefault();
+      this.#zoom(Math.exp(-event.deltaY / 400), ...this.#pointer(event));
+    }, { passive: false });
+    box.addEventListener("pointermove", (event) => {
+      if (event.buttons) this.#move(1, event.movementX, event.movementY);
+      else this.#pick(...this.#pointer(event));
+    });
+    box.addEventListener("pointerleave", () => { this.#tip.hidden = true; });
+    new ResizeObserver(() => { this.#roadsStale = true; this.#draw(); }).observe(box);
+  }
+
+  setRoads(segments) {
+    this.#segments = segments;
+    this.#roadsStale = true;
+    this.#draw();
+  }
+
+  // show colours the sites by a scale. value and describe take a site's index.
+  show(sites, scale, value, describe) {
+    this.#sites = sites;
+    this.#classes = scale.classes;
+    this.#classOfSite = sites.map((_, i) => scale.classOf(value(i)));
+    this.#describe = describe;
+    const tally = scale.classes.map(() => 0);
+    for (const found of this.#classOfSite) tally[found]++;
+    this.#legend.replaceChildren(...scale.classes.map(({ label, colour }, i) => {
+      const swatch = element("i");
+      swatch.style.background = colour;
+      return element("span", {}, swatch, `${label} (${count(tally[i])})`);
+    }));
+    if (!this.#timer) this.#draw();
+  }
+
+  #pointer(event) {
+    const corner = this.#box.getBoundingClientRect();
+    return [event.clientX - corner.left, event.clientY - corner.top];
+  }
+
+  #zoom(factor, x, y) { this.#move(factor, x - x * factor, y - y * factor); }
+
+  // move scales every pixel position by factor, then shifts it.
+  #move(factor, dx, dy) {
+    const old = this.#view;
+    if (!old || old.scale * factor < 10 || old.scale * factor > 1e6) return;
+    const view = this.#view = { ...old, scale: old.scale * factor, x: old.x * factor + dx, y: old.y * factor + dy };
+    const grown = view.scale / this.#drawn.scale;
+    this.#transform(`translate(${view.x - this.#drawn.x * grown}px, ${view.y - this.#drawn.y * grown}px) scale(${grown})`);
+    this.#moved = this.#tip.hidden = true;
+    clearTimeout(this.#timer);
+    this.#timer = setTimeout(() => { this.#timer = 0; this.#draw(); }, CityMap.#restMs);
+  }
+
+  #transform(css) { this.#roadLayer.style.transform = this.#siteLayer.style.transform = css; }
+
+  #fit() {
+    const range = (values) => values.reduce(([low, high], v) => [Math.min(low, v), Math.max(high, v)], [Infinity, -Infinity]);
+    const [west, east] = range(this.#sites.map((site) => site.lon));
+    const [south, north] = range(this.#sites.map((site) => site.lat));
+    const { clientWidth: width, clientHeight: height } = this.#box;
+    const squeeze = Math.cos((south + north) / 2 * Math.PI / 180), margin = 0.002;
+    const scale = 0.88 * Math.min(width / squeeze / (east - west + margin), height / (north - south + margin));
+    return { scale, squeeze, x: width / 2 - (west + east) / 2 * scale * squeeze, y: height * 0.48 + (south + north) / 2 * scale };
+  }
+
+  #x(lon) { return this.#view.x + lon * this.#view.scale * this.#view.squeeze; }
+  #y(lat) { return this.#view.y - lat * this.#view.scale; }
+
+  #draw() {
+    if (!this.#sites.length || !this.#box.clientWidth) return;
+    if (!this.#moved) this.#view = this.#fit();
+    if (this.#roadsStale || JSON.stringify(this.#view) !== JSON.stringify(this.#drawn)) this.#drawRoads();
+    this.#drawSites();
+    this.#drawn = this.#view;
+    this.#roadsStale = false;
+    this.#transform("");
+  }
+
+  #clear(layer) {
+    layer.width = this.#box.clientWidth * devicePixelRatio;
+    layer.height = this.#box.clientHeight * devicePixelRatio;
+    const pen = layer.getContext("2d");
+    pen.scale(devicePixelRatio, devicePixelRatio);
+    return pen;
+  }
+
+  #drawRoads() {
+    const pen = this.#clear(this.#roadLayer), { clientWidth: width, clientHeight: height } = this.#box;
+    pen.strokeStyle = "#d5d9e0";
+    pen.lineWidth = 1 / devicePixelRatio; // one device pixel is drawn many times faster than any wider line
+    for (const [lon1, lat1, lon2, lat2] of this.#segments) {
+      const x1 = this.#x(lon1), y1 = this.#y(lat1), x2 = this.#x(lon2), y2 = this.#y(lat2);
+      if (Math.max(x1, x2) < 0 || Math.min(x1, x2) > width || Math.max(y1, y2) < 0 || Math.min(y1, y2) > height) continue;
+      pen.moveTo(x1, y1);
+      pen.lineTo(x2, y2);
+    }
+    pen.stroke();
+  }
+
+  #drawSites() {
+    const pen = this.#clear(this.#siteLayer);
+    const side = Math.min(12, Math.max(2.5, this.#view.scale * 0.0009)); // about 100 m
+    this.#classes.forEach(({ colour }, wanted) => {
+      pen.fillStyle = colour;
+      this.#sites.forEach(({ lon, lat }, i) => {
+        if (this.#classOfSite[i] === wanted) pen.fillRect(this.#x(lon) - side / 2, this.#y(lat) - side / 2, side, side);
+      });
+    });
+  }
+
+  #pick(x, y) {
+    if (!this.#view) return;
+    let nearest = -1, least = CityMap.#pickPixels;
+    this.#sites.forEach(({ lon, lat }, i) => {
+      const distance = Math.abs(this.#x(lon) - x) + Math.abs(this.#y(lat) - y);
+      if (distance < least) [nearest, least] = [i, distance];
+    });
+    this.#tip.hidden = nearest < 0;
+    if (nearest < 0) return;
+    this.#tip.textContent = this.#describe(nearest);
+    this.#tip.style.left = `${Math.min(x + 14, this.#box.clientWidth - this.#tip.offsetWidth - 4)}px`;
+    this.#tip.style.top = `${Math.min(y + 14, this.#box.clientHeight - this.#tip.offsetHeight - 4)}px`;
+  }
+}
