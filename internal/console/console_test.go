@@ -72,7 +72,7 @@ func newFakeOrigin() *fakeOrigin {
 	o.mux.Handle(console.Path, http.StripPrefix(console.Path, console.Handler()))
 	for path, answer := range map[string]any{
 		fleetapi.PathStatus: status, fleetapi.PathAPs: aps, fleetapi.PathRoads: roads, originapi.PathBackup: "secrets",
-		originapi.PathTitles: []originapi.Title{{Name: "bear", State: originapi.StateLive}, {Name: hostile, State: originapi.StateLive}},
+		originapi.PathTitles: []originapi.Title{{Name: "bear", State: originapi.Live}, {Name: hostile, State: originapi.Live}},
 	} {
 		o.mux.HandleFunc(path, func(w http.ResponseWriter, _ *http.Request) { _ = json.NewEncoder(w).Encode(answer) })
 	}
