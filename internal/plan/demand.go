@@ -132,8 +132,8 @@ func (d *Demand) Played(from, to, length float64) float64 {
 	return fresh + resumed
 }
 
-// slack draws how long a view has played when it needs a chunk that starts between from and to.
-func (d *Demand) slack(r *rand.Rand, from, to float64) float64 {
+// Slack draws how long a view has played when it needs a chunk that starts between from and to.
+func (d *Demand) Slack(r *rand.Rand, from, to float64) float64 {
 	fresh, resumed := d.chances(from, to, d.typical)
 	if r.Float64()*(fresh+resumed) < resumed {
 		from, to = 0, (from+to)/2
@@ -141,4 +141,10 @@ func (d *Demand) slack(r *rand.Rand, from, to float64) float64 {
 	at := d.within(from) + r.Float64()*(d.within(to)-d.within(from))
 	tick, _ := slices.BinarySearch(d.watched, at)
 	return min(max(float64(tick-1)*tickS, from), to)
+}
+
+// AnySlack draws how long a view has played when it needs any one of its chunks.
+func (d *Demand) AnySlack(r *rand.Rand) float64 {
+	tick, _ := slices.BinarySearch(d.watched, r.Float64()*d.within(d.typical))
+	return float64(max(tick-1, 0)) * tickS
 }

@@ -120,7 +120,7 @@ func (in *Input) Traffic() *journey.Traffic {
 func (m *model) sample(b band, seed uint64, depth int) *journey.Sample {
 	depth = max(depth, min(4*depth, 200*depth/max(len(m.in.APs), 1)))
 	return m.traffic().Sample(seed<<32|uint64(b.from), depth, func(r *rand.Rand) float64 {
-		return m.in.StartupS + m.demand.slack(r, b.from, b.to)
+		return m.in.StartupS + m.demand.Slack(r, b.from, b.to)
 	})
 }
 

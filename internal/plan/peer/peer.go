@@ -1,0 +1,112 @@
+// Package peer builds the placements that ours is compared with. Each has the whole disk and the
+// planner's own inputs, its model of demand included.
+package peer
+
+import (
+	"cmp"
+	"fmt"
+	"slices"
+	"strings"
+
+	"velmora.example/roadside.git/internal/chunk"
+	"velmora.example/roadside.git/internal/placement"
+	"velmora.example/roadside.git/internal/plan"
+)
+
+var builders = []struct {
+	name  string
+	build func(*city) placement.Map
+}{
+	{"top-titles", topTitles},
+	{"top-chunks", topChunks},
+	{"lru", warmLRU},
+	{"sprinkler", sprinkler},
+	{"femto", femto},
+	{"random", random},
+	{"everything", func(*city) placement.Map { return everything{} }},
+}
+
+// Names lists the peers. The last has unlimited disks, so it is a floor and no rival.
+func Names() (names []string) {
+	for _, b := range builders {
+		names = append(names, b.name)
+	}
+	return names
+}
+
+// New builds a peer by name. For "lru" it gives what the caches hold when a run starts warm.
+func New(name string, in *plan.Input) (placement.Map, error) {
+	i := slices.Index(Names(), name)
+	if i < 0 {
+		return nil, fmt.Errorf("no placement is called %q; the peers are %s", name, strings.Join(Names(), ", "))
+	}
+	if err := in.Check(); err != nil {
+		return nil, err
+	}
+	c := &city{Input: in, demand: in.Demand(), slots: map[chunk.TrackID]int{}}
+	for slot, t := range in.Tracks {
+		c.slots[t.ID] = slot
+		c.chunkBytes = max(c.chunkBytes, t.Bytes, int64(slices.Max(append([]int32{0}, t.Sizes...))))
+		c.longest = max(c.longest, t.Count)
+		c.chunkS = max(c.chunkS, t.Seconds)
+	}
+	return builders[i].build(c), nil
+}
+
+// city is the input with what all peers work out from it. Scenarios have chunks of one size and
+// length, so the peers count every chunk as the largest.
+type city struct {
+	*plan.Input
+	demand     *plan.Demand
+	slots      map[chunk.TrackID]int
+	chunkBytes int64
+	chunkS     float64
+	longest    int32
+}
+
+// room gives the number of chunks that fit on a disk.
+func (c *city) room(ap int) int64 { return c.APs[ap].Disk / max(c.chunkBytes, 1) }
+
+// value gives the chance that a view plays one given chunk of a track, between two indexes.
+func (c *city) value(slot int, from, to int32) float64 {
+	length := float64(c.Tracks[slot].Count) * c.chunkS
+	return c.demand.Popularity[slot] * c.demand.Played(float64(from)*c.chunkS, float64(to)*c.chunkS, length)
+}
+
+// edges splits the positions of the longest track into ranges, each wider by a factor.
+func (c *city) edges(growth float64) []int32 {
+	edges := []int32{0}
+	for at := int32(0); at < c.longest; {
+		at = max(at+1, int32(float64(at)*growth))
+		edges = append(edges, at)
+	}
+	return edges
+}
+
+// titleValues gives each track's mean chunk value, and the tracks in falling order of it.
+func (c *city) titleValues() (values []float64, order []int) {
+	values, edges := make([]float64, len(c.Tracks)), c.edges(1.1)
+	for slot, t := range c.Tracks {
+		for i := 0; edges[i] < t.Count; i++ {
+			to := min(edges[i+1], t.Count)
+			values[slot] += c.value(slot, edges[i], to) * float64(to-edges[i]) / float64(t.Count)
+		}
+		order = append(order, slot)
+	}
+	slices.SortStableFunc(order, func(a, b int) int { return cmp.Compare(values[b], values[a]) })
+	return values, order
+}
+
+type everything struct{}
+
+func (everything) Held(_ int32, track *chunk.Track, into chunk.Set) { holdAll(track, into) }
+
+func holdAll(track *chunk.Track, into chunk.Set) {
+	clear(into)
+	for word := range track.Count / 64 {
+		into[word] = ^uint64(0)
+	}
+	if rest := track.Count % 64; rest > 0 {
+		into[track.Count/64] = 1<<rest - 1
+	}
+}
