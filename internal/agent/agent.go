@@ -1,0 +1,186 @@
+// Package agent is an access point's control client. It keeps one stream open to one origin node,
+// sends the access point's reports up it, and passes on the orders and news that come down.
+package agent
+
+import (
+	"cmp"
+	"context"
+	"log/slog"
+	"net/http"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"velmora.example/roadside.git/internal/apapi"
+	"velmora.example/roadside.git/internal/fleetapi"
+	"velmora.example/roadside.git/internal/flow"
+	"velmora.example/roadside.git/internal/holder"
+	"velmora.example/roadside.git/internal/originapi"
+	"velmora.example/roadside.git/internal/placement"
+	"velmora.example/roadside.git/internal/trust"
+	"velmora.example/roadside.git/internal/wire"
+)
+
+// maxWaiting bounds the contacts, and the views, that wait while the origin is out of reach.
+const maxWaiting = 8 * fleetapi.MaxObserved
+
+// Station is the access point that an agent speaks for. Its methods are called from several
+// goroutines, and must not wait for the disk or the network.
+type Station interface {
+	// State gives holder.Holder.Report, the recent load, and the share of the chunks lately asked
+	// for that could not be delivered in time.
+	State() (report holder.Report, load flow.Load, late float32)
+	// Lacks is holder.Holder.Lacks.
+	Lacks(order *holder.Order) []placement.Digest
+	// Order is holder.Holder.Order. The agent has checked the record's signature and the tables.
+	Order(order *holder.Order, tables ...*placement.Table) error
+}
+
+// Config sets up an Agent.
+type Config struct {
+	// Origin has the access point's credential, and Bundle checks the origin's signatures.
+	Origin *originapi.Client
+	Bundle *trust.Bundle
+	// Index is what Identify gave.
+	Index int32
+	// Address is the host:port at which peers reach the access point. If the host is empty or
+	// unspecified, the origin puts in the one that it sees.
+	Address string
+	Station Station
+	// Table fetches a track table. Nil downloads it from the origin.
+	Table func(ctx context.Context, digest placement.Digest) (*placement.Table, error)
+	// Log may be nil.
+	Log *slog.Logger
+}
+
+// Agent is a control client. Its methods are safe for concurrent use.
+type Agent struct {
+	config    Config
+	directory directory
+	changed   chan struct{}
+	// orders holds the newest order that has not been passed on.
+	orders    chan *holder.Order
+	connected atomic.Bool
+
+	mu       sync.Mutex
+	model    placement.Digest
+	bulletin flow.Bulletin
+	heard    time.Time
+	contacts []contact
+	views    []apapi.View
+}
+
+type contact struct {
+	trip         uint64
+	enter, leave time.Time
+}
+
+// Identify asks for the index of the access point whose credential the client has. It never
+// changes, so save it, and an access point can start without the origin.
+func Identify(ctx context.Context, origin *originapi.Client) (index int32, err error) {
+	err = origin.Call(ctx, wire.CBOR, http.MethodGet, fleetapi.PathSelf, nil, &index)
+	return index, err
+}
+
+// New makes an agent, which does nothing until Run.
+func New(config Config) *Agent {
+	config.Log = cmp.Or(config.Log, slog.Default())
+	if config.Table == nil {
+		config.Table = Tables(config.Origin)
+	}
+	return &Agent{
+		config: config, directory: directory{origin: config.Origin, pages: map[int32]*page{}},
+		changed: make(chan struct{}, 1), orders: make(chan *holder.Order, 1),
+	}
+}
+
+// Run keeps the agent connected until ctx ends.
+func (a *Agent) Run(ctx context.Context) {
+	var work sync.WaitGroup
+	work.Go(func() { a.passOrders(ctx) })
+	a.stayConnected(ctx)
+	work.Wait()
+}
+
+// Changed has the station's report sent now, ahead of the next heartbeat. It never blocks.
+func (a *Agent) Changed() {
+	select {
+	case a.changed <- struct{}{}:
+	default:
+	}
+}
+
+// Connected reports whether an origin node is answering.
+func (a *Agent) Connected() bool { return a.connected.Load() }
+
+// Model names the blob of the newest flow model. It is zero if there is none.
+func (a *Agent) Model() placement.Digest {
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	return a.model
+}
+
+// Bulletin gives the newest bulletin, which the caller must not change, and when it came.
+func (a *Agent) Bulletin() (flow.Bulletin, time.Time) {
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	return a.bulletin, a.heard
+}
+
+// Contact reports a contact that has ended. Trip is the tablet's random number for its trip.
+func (a *Agent) Contact(trip uint64, enter, leave time.Time) {
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	if len(a.contacts) < maxWaiting {
+		a.contacts = append(a.contacts, contact{trip, enter, leave})
+	}
+}
+
+// Viewed reports views that a tablet has finished.
+func (a *Agent) Viewed(views ...apapi.View) {
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	a.views = append(a.views, views[:min(len(views), maxWaiting-len(a.views))]...)
+}
+
+// beat takes the next message from the station and from what waits.
+func (a *Agent) beat() *fleetapi.Beat {
+	var beat fleetapi.Beat
+	beat.Report, beat.Load, beat.Late = a.config.Station.State()
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	for _, c := range take(&a.contacts) {
+		beat.Contacts = append(beat.Contacts, fleetapi.Contact{
+			Trip: c.trip, Enter: float32(time.Since(c.enter).Seconds()), Leave: float32(time.Since(c.leave).Seconds()),
+		})
+	}
+	beat.Views = take(&a.views)
+	return &beat
+}
+
+func take[T any](waiting *[]T) []T {
+	n := min(len(*waiting), fleetapi.MaxObserved)
+	taken := (*waiting)[:n:n]
+	*waiting = (*waiting)[n:]
+	return taken
+}
+
+func (a *Agent) hear(news *fleetapi.News) {
+	if news.Order != nil {
+		// A newer order replaces one that is still waiting. Only this goroutine sends.
+		select {
+		case <-a.orders:
+		default:
+		}
+		a.orders <- news.Order
+	}
+	if news.Pages != nil {
+		a.directory.announce(news.Pages)
+	}
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	a.model = cmp.Or(news.Model, a.model)
+	if news.Bulletin != nil {
+		a.bulletin, a.heard = news.Bulletin, time.Now()
+	}
+}

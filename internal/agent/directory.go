@@ -1,0 +1,94 @@
+package agent
+
+import (
+	"context"
+	"fmt"
+	"net/http"
+	"strconv"
+	"sync"
+
+	"velmora.example/roadside.git/internal/fleetapi"
+	"velmora.example/roadside.git/internal/originapi"
+	"velmora.example/roadside.git/internal/wire"
+)
+
+// directory caches the pages that the access point has needed. The stream announces only each
+// page's version, so a change costs bytes only where that page is used.
+type directory struct {
+	origin *originapi.Client
+
+	mu       sync.Mutex
+	versions []uint32
+	pages    map[int32]*page
+}
+
+type page struct {
+	fleetapi.Page
+	// fetching is closed when the download in progress ends, and nil if there is none.
+	fetching chan struct{}
+}
+
+func (d *directory) announce(versions []uint32) {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	d.versions = versions
+}
+
+// Peer says how to reach another access point. An address that is known is given at once, even if
+// it may be out of date or the origin is gone. Otherwise the call waits for one download.
+func (a *Agent) Peer(ctx context.Context, ap int32) (fleetapi.Peer, error) {
+	peer, fetching := a.directory.look(ctx, ap)
+	if peer.Address == "" && fetching != nil {
+		select {
+		case <-fetching:
+			peer, _ = a.directory.look(ctx, ap)
+		case <-ctx.Done():
+			return peer, ctx.Err()
+		}
+	}
+	if peer.Address == "" {
+		return peer, fmt.Errorf("access point %d has no known address", ap)
+	}
+	return peer, nil
+}
+
+// look gives what the cache has, and begins a download if the page is out of date.
+func (d *directory) look(ctx context.Context, ap int32) (peer fleetapi.Peer, fetching chan struct{}) {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	number, row := ap/fleetapi.PageSize, int(ap%fleetapi.PageSize)
+	if ap < 0 || int(number) >= len(d.versions) {
+		return peer, nil
+	}
+	p := d.pages[number]
+	if p == nil {
+		p = &page{}
+		d.pages[number] = p
+	}
+	if row < len(p.Peers) {
+		peer = p.Peers[row]
+	}
+	if p.Version != d.versions[number] && p.fetching == nil {
+		p.fetching = make(chan struct{})
+		go d.fetch(context.WithoutCancel(ctx), number, p)
+	}
+	return peer, p.fetching
+}
+
+func (d *directory) fetch(ctx context.Context, number int32, p *page) {
+	ctx, cancel := context.WithTimeout(ctx, 2*silence)
+	defer cancel()
+	var fetched fleetapi.Page
+	err := d.origin.Call(ctx, wire.CBOR, http.MethodGet, fleetapi.PathDirectory+strconv.Itoa(int(number)), nil, &fetched)
+	d.mu.Lock()
+	if err == nil {
+		p.Page = fetched
+	}
+	close(p.fetching)
+	d.mu.Unlock()
+	// Until the next heartbeat, callers get this result: the version announced may lag behind it.
+	sleep(ctx, heartbeat)
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	p.fetching = nil
+}

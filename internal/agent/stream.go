@@ -1,0 +1,147 @@
+package agent
+
+import (
+	"context"
+	"errors"
+	"math/rand/v2"
+	"net/http"
+	"net/url"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"velmora.example/roadside.git/internal/fleetapi"
+	"velmora.example/roadside.git/internal/holder"
+	"velmora.example/roadside.git/internal/wire"
+)
+
+const (
+	heartbeat = holder.HeartbeatSeconds * time.Second
+	// silence is two missed answers. It leaves time to reach another node before being declared dead.
+	silence = 2*heartbeat + heartbeat/4
+	// leastGap keeps a station that changes all the time from flooding the origin.
+	leastGap = 20 * time.Millisecond
+
+	firstPause, longestPause = 250 * time.Millisecond, 3 * time.Second
+	// homesick is the mean time between looks at whether the home node is back.
+	homesick = time.Minute
+
+	maxNewsBytes = 16 << 20
+)
+
+var errHomeIsBack = errors.New("the home node is back")
+
+// stayConnected prefers a home node, chosen by index so that the nodes have equal shares. When a
+// node fails, its agents spread evenly over the others.
+func (a *Agent) stayConnected(ctx context.Context) {
+	urls := a.config.Origin.URLs
+	if len(urls) == 0 {
+		a.config.Log.Error("no origin address is set")
+		return
+	}
+	home := int(a.config.Index) % len(urls)
+	node, pause, warned := home, firstPause, false
+	for {
+		err := a.converse(ctx, urls[node], urls[home])
+		if a.connected.Swap(false) {
+			pause, warned = firstPause, false
+		}
+		if ctx.Err() != nil {
+			return
+		}
+		if errors.Is(err, errHomeIsBack) {
+			node = home
+			continue
+		}
+		if !warned {
+			a.config.Log.Warn("no stream to the origin", "node", urls[node], "error", err)
+		}
+		node = (node + 1 + rand.IntN(max(len(urls)-1, 1))) % len(urls)
+		sleep(ctx, rand.N(pause))
+		pause, warned = min(2*pause, longestPause), true
+	}
+}
+
+// converse runs one stream until it fails.
+func (a *Agent) converse(ctx context.Context, node, home string) error {
+	group, ctx := errgroup.WithContext(ctx)
+	stream, err := fleetapi.OpenStream(ctx, a.config.Origin.HTTP, node+fleetapi.PathStream+"?address="+url.QueryEscape(a.config.Address), silence)
+	group.Go(func() error {
+		if err != nil {
+			return err
+		}
+		defer stream.Close()
+		return a.listen(stream)
+	})
+	if err == nil {
+		group.Go(func() error { return a.speak(ctx, stream) })
+	}
+	if node != home {
+		group.Go(func() error { return a.awaitHome(ctx, home) })
+	}
+	return group.Wait()
+}
+
+func (a *Agent) listen(stream *fleetapi.Stream) error {
+	for {
+		var news fleetapi.News
+		if err := stream.Receive(maxNewsBytes, &news); err != nil {
+			return err
+		}
+		a.connected.Store(true)
+		a.hear(&news)
+	}
+}
+
+func (a *Agent) speak(ctx context.Context, stream *fleetapi.Stream) error {
+	// The first wait is random, so that agents which connected together don't beat together.
+	next := time.NewTimer(rand.N(heartbeat))
+	defer next.Stop()
+	for {
+		if err := stream.Send(a.beat()); err != nil {
+			return err
+		}
+		select {
+		case <-ctx.Done():
+			return ctx.Err()
+		case <-a.changed:
+			sleep(ctx, leastGap)
+		case <-next.C:
+			next.Reset(heartbeat)
+		}
+	}
+}
+
+// awaitHome returns errHomeIsBack once the home node is ready.
+func (a *Agent) awaitHome(ctx context.Context, home string) error {
+	for sleep(ctx, homesick/2+rand.N(homesick)) {
+		if a.ready(ctx, home) == nil {
+			return errHomeIsBack
+		}
+	}
+	return ctx.Err()
+}
+
+func (a *Agent) ready(ctx context.Context, node string) error {
+	ctx, cancel := context.WithTimeout(ctx, silence)
+	defer cancel()
+	request, err := http.NewRequestWithContext(ctx, http.MethodGet, node+wire.PathReady, nil)
+	if err != nil {
+		return err
+	}
+	response, err := a.config.Origin.HTTP.Do(request) //nolint:bodyclose // Decode closes it.
+	if err != nil {
+		return err
+	}
+	return wire.JSON.Decode(response, maxNewsBytes, nil)
+}
+
+// sleep reports whether the time passed before ctx ended.
+func sleep(ctx context.Context, d time.Duration) bool {
+	select {
+	case <-time.After(d):
+		return true
+	case <-ctx.Done():
+		return false
+	}
+}

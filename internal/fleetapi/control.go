@@ -1,0 +1,92 @@
+package fleetapi
+
+import (
+	"fmt"
+
+	"velmora.example/roadside.git/internal/apapi"
+	"velmora.example/roadside.git/internal/flow"
+	"velmora.example/roadside.git/internal/holder"
+	"velmora.example/roadside.git/internal/placement"
+	"velmora.example/roadside.git/internal/trust"
+)
+
+// Paths for access points. Bodies are CBOR.
+const (
+	// PathSelf answers GET with the caller's index.
+	PathSelf = "/v1/agent/self"
+	// PathStream takes a POST ?address=HOST:PORT that never ends: Beat frames up, and News frames down.
+	PathStream = "/v1/agent/stream"
+	// PathTables answers GET, with a digest after it, with an encoded track table that an order names.
+	PathTables = "/v1/agent/tables/"
+	// PathDirectory answers GET, with a page number after it, with a Page.
+	PathDirectory = "/v1/agent/directory/"
+)
+
+// PathOutlook answers anyone's GET with an Outlook, as CBOR.
+const PathOutlook = "/v1/outlook"
+
+// PageSize is the number of access points on one Page.
+const PageSize = 256
+
+// MaxObserved is the most contacts, and the most views, in one Beat.
+const MaxObserved = 256
+
+// Beat is what an agent sends, at least every holder.HeartbeatSeconds.
+type Beat struct {
+	Report holder.Report `cbor:"1,keyasint"`
+	Load   flow.Load     `cbor:"2,keyasint,omitzero"`
+	// Late is the share of the chunks lately asked of it that it could not deliver in time.
+	Late     float32      `cbor:"3,keyasint,omitzero"`
+	Contacts []Contact    `cbor:"4,keyasint,omitempty"`
+	Views    []apapi.View `cbor:"5,keyasint,omitempty"`
+}
+
+// Contact is one tablet's time in range.
+type Contact struct {
+	_ struct{} `cbor:",toarray"`
+	// Trip is the random number that a tablet keeps for one trip. The origin joins contacts into
+	// journeys by it, in memory, and never stores it.
+	Trip uint64
+	// Enter and Leave are in seconds before the Beat was sent.
+	Enter, Leave float32
+}
+
+// News is what an origin node sends an agent. It answers every Beat, so that silence means
+// failure, and has only the fields that changed.
+type News struct {
+	Order    *holder.Order    `cbor:"1,keyasint,omitempty"`
+	Model    placement.Digest `cbor:"2,keyasint,omitzero"`
+	Bulletin flow.Bulletin    `cbor:"3,keyasint,omitempty"`
+	// Pages has the version of each page of the directory.
+	Pages []uint32 `cbor:"4,keyasint,omitempty"`
+}
+
+// Peer says how to reach an access point. Address is empty if it has never connected.
+type Peer struct {
+	_       struct{} `cbor:",toarray"`
+	Name    string
+	Address string
+}
+
+// Page is the part of the directory that begins at an index of PageSize times its number.
+type Page struct {
+	Version uint32
+	Peers   []Peer
+}
+
+// Outlook is what a tablet forecasts from. The record names the placement's blob.
+type Outlook struct {
+	// Record is nil before the first placement.
+	Record *placement.Record
+	// Model names the blob of the flow model, and is zero if there is none.
+	Model    placement.Digest
+	Bulletin flow.Bulletin
+}
+
+// VerifyRecord checks that the origin signed an activation record.
+func VerifyRecord(bundle *trust.Bundle, record *placement.Record) error {
+	if _, err := bundle.Verify(trust.DomainPlacement, trust.Signed{Payload: record.Message(), Signature: record.Signature}); err != nil {
+		return fmt.Errorf("the record of placement %s: %w", record.Number, err)
+	}
+	return nil
+}
