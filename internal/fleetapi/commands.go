@@ -42,9 +42,8 @@ type Preview struct {
 	Links      []Link  `json:"links"`
 }
 
-// Link is one placement of a chain.
+// Link is one placement of a chain. Only the first has been planned: the rest share the remainder evenly.
 type Link struct {
-	Tracks  int     `json:"tracks"`
 	Bytes   int64   `json:"bytes"`
 	Seconds float64 `json:"seconds"`
 }
@@ -52,5 +51,6 @@ type Link struct {
 // Rollback asks for an earlier placement to be rolled out again, under a new number.
 type Rollback struct {
 	// To is a number from Status.Earlier. Without one, it is the newest there.
-	To string `json:"to"`
+	To     string `json:"to"`
+	DryRun bool   `json:"dry_run"`
 }

@@ -41,14 +41,16 @@ type Origin struct {
 
 // Fleet sums up the access points.
 type Fleet struct {
-	Total   int `json:"total"`
-	Up      int `json:"up"`
-	Down    int `json:"down"`
-	New     int `json:"new"`
-	Retired int `json:"retired"`
+	Total        int `json:"total"`
+	Up           int `json:"up"`
+	Down         int `json:"down"`
+	New          int `json:"new"`
+	Retired      int `json:"retired"`
+	Reconnecting int `json:"reconnecting"`
 	// Switched counts the access points that are up and serve the active placement.
 	Switched int `json:"switched"`
-	// Load holds the means over the access points that are up, except that Tablets is the sum.
+	// Load holds the means over the access points that are up, except that Tablets is the sum and
+	// LateShare is weighted by tablets.
 	Load Load `json:"load"`
 }
 
@@ -61,6 +63,8 @@ const (
 	HealthUp      Health = "up"
 	HealthDown    Health = "down"
 	HealthRetired Health = "retired"
+	// HealthReconnecting is one whose origin node or leader has just changed. It counts as it did before.
+	HealthReconnecting Health = "reconnecting"
 )
 
 // Load is an access point's recent work. The shares are fractions of 1.
@@ -103,11 +107,14 @@ type Placement struct {
 	// Reason says why it was made, such as "plan", "release", "repair" or "rollback".
 	Reason string `json:"reason"`
 	Digest string `json:"digest"`
-	Tracks int    `json:"tracks"`
-	// Bytes is the size of all the copies that it requires.
+	// Tracks is left out for an earlier placement.
+	Tracks int `json:"tracks,omitzero"`
+	// Bytes estimates the size of all the copies that it requires.
 	Bytes int64 `json:"bytes"`
 	// Since is when it became pending or active.
 	Since time.Time `json:"since"`
+	// GivenUp is what superseding dropped from it.
+	GivenUp GivenUp `json:"given_up"`
 }
 
 // Rollout is the progress of the pending placement.
@@ -147,7 +154,7 @@ type GivenUp struct {
 type Repair struct {
 	// Stage is the part that is being repaired or waited for.
 	Stage string    `json:"stage"`
-	Since time.Time `json:"since"`
+	Since time.Time `json:"since,omitzero"`
 	// LostAPs counts the unreachable access points, and LostBytes their copies.
 	LostAPs   int   `json:"lost_aps"`
 	LostBytes int64 `json:"lost_bytes"`

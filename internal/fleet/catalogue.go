@@ -1,0 +1,74 @@
+package fleet
+
+import (
+	"context"
+	"fmt"
+
+	"velmora.example/roadside.git/internal/chunk"
+	"velmora.example/roadside.git/internal/origin"
+	"velmora.example/roadside.git/internal/originapi"
+)
+
+// catalogue is the live titles at one moment. It never changes.
+type catalogue struct {
+	titles []origin.Listing
+	tracks map[chunk.TrackID]trackRef
+	// digest stands for the set of tracks, and is 0 for none.
+	digest uint64
+	// changed is closed once the catalogue is out of date.
+	changed <-chan struct{}
+}
+
+// trackRef gives a track's title, and its position among that title's tracks.
+type trackRef struct {
+	title    *origin.Listing
+	position int
+}
+
+func newCatalogue(listings []origin.Listing, changed <-chan struct{}) *catalogue {
+	c := &catalogue{tracks: make(map[chunk.TrackID]trackRef, len(listings)), changed: changed}
+	for i := range listings {
+		if title := &listings[i]; title.State == originapi.Live && len(title.Tracks) > 0 {
+			c.titles = append(c.titles, *title)
+			for position, track := range title.Tracks {
+				// Track IDs are hashes already, so their sum is as good as a hash of the set.
+				c.tracks[track.ID], c.digest = trackRef{title, position}, c.digest+uint64(track.ID)
+			}
+		}
+	}
+	return c
+}
+
+// refreshCatalogue shows the leader every change that was acknowledged before the call.
+func (t *term) refreshCatalogue(ctx context.Context) (*catalogue, error) {
+	t.reading.Lock()
+	defer t.reading.Unlock()
+	ctx, cancel := context.WithTimeout(ctx, etcdWait)
+	defer cancel()
+	listings, changed, err := t.node.host.Catalogue(ctx)
+	if err != nil {
+		return nil, fmt.Errorf("read the catalogue: %w", err)
+	}
+	// Only the holder of t.reading sets t.catalogue.
+	if t.catalogue != nil && t.catalogue.changed == changed {
+		return t.catalogue, nil
+	}
+	c := newCatalogue(listings, changed)
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	t.catalogue = c
+	t.leader.SetCatalogue(now(), c.digest, t.settings.Held)
+	return c, nil
+}
+
+func (t *term) followCatalogue() {
+	// The pause takes a run of publishes together.
+	for sleep(t.ctx, retryPause) {
+		if c, err := t.refreshCatalogue(t.ctx); err == nil {
+			select {
+			case <-c.changed:
+			case <-t.ctx.Done():
+			}
+		}
+	}
+}

@@ -1,0 +1,123 @@
+package fleet
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"net/http"
+
+	clientv3 "go.etcd.io/etcd/client/v3"
+
+	"velmora.example/roadside.git/internal/fleetapi"
+	"velmora.example/roadside.git/internal/plan"
+	"velmora.example/roadside.git/internal/rollout"
+	"velmora.example/roadside.git/internal/wire"
+)
+
+// saveSettings needs t.writing.
+func (t *term) saveSettings(s settings) error {
+	if s == t.settings {
+		return nil
+	}
+	packed, err := fleetapi.Pack(s)
+	if err != nil {
+		return err
+	}
+	if _, err := t.write(nil, clientv3.OpPut(keySettings, string(packed))); err != nil {
+		return err
+	}
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	t.settings = s
+	t.leader.SetCatalogue(now(), t.catalogue.digest, s.Held)
+	return nil
+}
+
+func (t *term) hold(ctx context.Context, in fleetapi.Hold) (done, error) {
+	if in.Held && in.SingleSwitch {
+		return done{}, wire.Errorf(http.StatusBadRequest, "single_switch goes with the end of a hold, not its start")
+	}
+	if in.SingleSwitch {
+		if _, err := t.carryOut(ctx, rollout.Command{SingleSwitch: true}); err != nil {
+			return done{}, err
+		}
+	} else if _, err := t.refreshCatalogue(ctx); err != nil {
+		return done{}, err
+	}
+	t.writing.Lock()
+	defer t.writing.Unlock()
+	s := t.settings
+	s.Held = in.Held
+	return done{}, t.saveSettings(s)
+}
+
+func (t *term) replan(ctx context.Context, in fleetapi.Replan) (fleetapi.Preview, error) {
+	return t.carryOut(ctx, rollout.Command{DryRun: in.DryRun, SingleSwitch: in.SingleSwitch})
+}
+
+func (t *term) rollback(ctx context.Context, in fleetapi.Rollback) (fleetapi.Preview, error) {
+	c := rollout.Command{Rollback: true, DryRun: in.DryRun}
+	if in.To != "" {
+		if _, err := fmt.Sscanf(in.To, "%d.%d", &c.To.Era, &c.To.Serial); err != nil || c.To.String() != in.To || c.To.IsZero() {
+			return fleetapi.Preview{}, wire.Errorf(http.StatusBadRequest, "%.40q is not a placement's number, such as 1.7", in.To)
+		}
+	}
+	return t.carryOut(ctx, c)
+}
+
+// carryOut returns once the command's placement is pending, or its dry run is over.
+func (t *term) carryOut(ctx context.Context, c rollout.Command) (fleetapi.Preview, error) {
+	if c.DryRun {
+		t.previewing.Lock()
+		defer t.previewing.Unlock()
+	}
+	job, inputs, err := t.jobFor(ctx, c)
+	if err != nil {
+		return fleetapi.Preview{}, err
+	}
+	var p rollout.Preview
+	if c.DryRun {
+		p, err = job.Run(t.planInput(inputs), t.placements())
+	} else {
+		p, err = t.run(job, inputs)
+	}
+	if errors.Is(err, plan.ErrNoRoom) {
+		return fleetapi.Preview{}, wire.Errorf(http.StatusConflict, "%v: roll it out as a chain, or run the origin with --reserve %g", err, plan.SingleSwitchReserve)
+	} else if err != nil && wire.Status(err) == 0 {
+		return fleetapi.Preview{}, wire.Errorf(http.StatusConflict, "%v", err)
+	}
+	return previewOf(p), err
+}
+
+func (t *term) jobFor(ctx context.Context, c rollout.Command) (*rollout.Job, inputs, error) {
+	if _, err := t.refreshCatalogue(ctx); err != nil {
+		return nil, inputs{}, err
+	}
+	for {
+		t.mu.Lock()
+		job, err := t.leader.Command(now(), c)
+		inputs := t.inputs()
+		t.mu.Unlock()
+		switch {
+		case err == nil:
+			return job, inputs, nil
+		case !errors.Is(err, rollout.ErrBusy):
+			return nil, inputs, wire.Errorf(http.StatusConflict, "%v", err)
+		case !sleep(ctx, stepEvery) || t.ctx.Err() != nil:
+			return nil, inputs, wire.Errorf(http.StatusServiceUnavailable, "%v", err)
+		}
+	}
+}
+
+// previewOf knows the first link of a chain, and shares the rest evenly among the others.
+func previewOf(p rollout.Preview) fleetapi.Preview {
+	out := fleetapi.Preview{MissBefore: p.MissBefore, MissAfter: p.MissAfter, Bytes: p.Bytes, Seconds: p.Seconds, Links: []fleetapi.Link{}}
+	for link := range p.Links {
+		if link == 0 {
+			out.Links = append(out.Links, fleetapi.Link{Bytes: p.FirstBytes, Seconds: p.FirstSeconds})
+		} else {
+			out.Links = append(out.Links, fleetapi.Link{Bytes: (p.Bytes - p.FirstBytes) / int64(p.Links-1), Seconds: (p.Seconds - p.FirstSeconds) / float64(p.Links-1)})
+		}
+	}
+	return out
+}

@@ -1,0 +1,137 @@
+// Package fleet is the control plane on sockets. It is mounted in each origin node, and takes no
+// decisions of its own: those come from packages rollout and plan.
+//
+// Every node holds the streams of a share of the access points, and passes what changes to the
+// leader. The leader is the only writer of the keys in etcd, and every node follows those. So
+// reports flow agent -> node -> leader, and orders flow leader -> etcd -> node -> agent.
+package fleet
+
+import (
+	"cmp"
+	"context"
+	"math/rand/v2"
+	"net/http"
+	"sync"
+	"time"
+
+	"velmora.example/roadside.git/internal/console"
+	"velmora.example/roadside.git/internal/fleetapi"
+	"velmora.example/roadside.git/internal/history"
+	"velmora.example/roadside.git/internal/origin"
+	"velmora.example/roadside.git/internal/rollout"
+	"velmora.example/roadside.git/internal/trust"
+	"velmora.example/roadside.git/internal/wire"
+)
+
+const (
+	// etcdWait bounds each call to etcd.
+	etcdWait = 3 * time.Second
+	// retryPause is the time between a failure and the next attempt.
+	retryPause = 200 * time.Millisecond
+)
+
+// Config holds the control plane's settings. Give every node the same. The zero value is ready to use.
+type Config struct {
+	// Reserve is the share of each disk that plans leave free. Zero means plan.DefaultReserve.
+	Reserve float64
+	// Grace is how long the bulk of a repair waits for power to return, and Replan the time between
+	// plans from measured traffic. Zero means package rollout's defaults.
+	Grace, Replan time.Duration
+	// Learn is the time between saves of the measured traffic, each with a new flow model. The
+	// default is an hour.
+	Learn time.Duration
+	// Keep is how long a blob outlives its use, for downloads in progress. The default is a minute.
+	Keep    time.Duration
+	History history.Sink
+}
+
+// node is the control plane's part in one origin node.
+type node struct {
+	Config
+	host    *origin.Host
+	mirror  *mirror
+	office  *office
+	metrics *metrics
+
+	mu sync.Mutex
+	// term is nil unless this node leads.
+	term *term
+}
+
+// Mount implements origin.Mount.
+func (c Config) Mount(ctx context.Context, host *origin.Host) (func(context.Context) error, error) {
+	c.Learn, c.Keep = cmp.Or(c.Learn, time.Hour), cmp.Or(c.Keep, time.Minute)
+	n := &node{Config: c, host: host, mirror: newMirror(host)}
+	if err := n.mirror.read(ctx); err != nil {
+		return nil, err
+	}
+	n.metrics = newMetrics()
+	n.office = newOffice(n, rollout.NewDesk(rand.Uint64(), c.History))
+	n.route()
+	if err := host.Metrics.Register(n); err != nil {
+		return nil, err
+	}
+	return n.run, nil
+}
+
+func (n *node) run(ctx context.Context) error {
+	var work sync.WaitGroup
+	for _, loop := range []func(context.Context){n.mirror.follow, n.followState, n.summarise, n.campaign} {
+		work.Go(func() { loop(ctx) })
+	}
+	<-ctx.Done()
+	n.office.close()
+	work.Wait()
+	return nil
+}
+
+func (n *node) route() {
+	mux, guard, o := n.host.Mux, n.host.Guard, n.office
+	mux.Handle("GET "+fleetapi.PathSelf, wire.Query(wire.CBOR, o.identify))
+	mux.Handle("POST "+fleetapi.PathStream, wire.Handler(o.serveStream))
+	mux.Handle("GET "+fleetapi.PathTables+"{digest}", guard.Require(wire.Query(wire.CBOR, o.table), trust.RoleAP))
+	mux.Handle("GET "+fleetapi.PathDirectory+"{page}", guard.Require(wire.Query(wire.CBOR, o.page), trust.RoleAP))
+	mux.Handle("GET "+fleetapi.PathOutlook, wire.Query(wire.CBOR, o.outlook))
+	mux.Handle("POST "+pathSummary, guard.Require(wire.Endpoint(wire.CBOR, maxSummaryBytes, n.takeSummary), trust.RoleOrigin))
+
+	mux.Handle("GET "+fleetapi.PathStatus, query(n, (*term).status))
+	mux.Handle("GET "+fleetapi.PathAPs, query(n, (*term).listAPs))
+	mux.Handle("GET "+fleetapi.PathCopies, query(n, (*term).copies))
+	mux.Handle("GET "+fleetapi.PathRoads, query(n, (*term).roads))
+	mux.Handle("PUT "+fleetapi.PathCity, query(n, (*term).loadCity))
+	mux.Handle("POST "+fleetapi.PathAPs, command(n, (*term).register))
+	mux.Handle("POST "+fleetapi.PathTokens, command(n, (*term).tokens))
+	mux.Handle("POST "+fleetapi.PathRetire, command(n, (*term).retire))
+	mux.Handle("POST "+fleetapi.PathRevoke, command(n, (*term).revoke))
+	mux.Handle("POST "+fleetapi.PathForecasts, command(n, (*term).setForecasts))
+	mux.Handle("POST "+fleetapi.PathHold, command(n, (*term).hold))
+	mux.Handle("POST "+fleetapi.PathReplan, command(n, (*term).replan))
+	mux.Handle("POST "+fleetapi.PathRollback, command(n, (*term).rollback))
+	mux.Handle("GET "+console.Path, guard.Require(http.StripPrefix(console.Path, console.Handler()), trust.RoleOperator))
+}
+
+// leading gives this node's term, or nil.
+func (n *node) leading() *term {
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	return n.term
+}
+
+func (n *node) setTerm(t *term) {
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	n.term = t
+}
+
+// now is the time as package rollout takes it.
+func now() float64 { return float64(time.Now().UnixMicro()) / 1e6 }
+
+// sleep reports whether the time passed before ctx ended.
+func sleep(ctx context.Context, d time.Duration) bool {
+	select {
+	case <-time.After(d):
+		return true
+	case <-ctx.Done():
+		return false
+	}
+}

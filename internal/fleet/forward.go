@@ -1,0 +1,98 @@
+package fleet
+
+import (
+	"context"
+	"net/http"
+	"net/http/httputil"
+	"net/url"
+	"slices"
+
+	"velmora.example/roadside.git/internal/origin"
+	"velmora.example/roadside.git/internal/trust"
+	"velmora.example/roadside.git/internal/wire"
+)
+
+const maxCommandBytes = 64 << 20
+
+var errNoLeader = wire.Errorf(http.StatusServiceUnavailable, "the origin is electing a leader")
+
+// done is the answer of a command that has nothing to say.
+type done struct{}
+
+// query serves an operator's request that has no JSON body.
+func query[Out any](n *node, answer func(*term, *http.Request) (Out, error)) http.Handler {
+	return n.atLeader(func(t *term) http.Handler {
+		return wire.Query(wire.JSON, func(r *http.Request) (Out, error) { return answer(t, r) })
+	})
+}
+
+// command serves an operator's request that has one.
+func command[In, Out any](n *node, answer func(*term, context.Context, In) (Out, error)) http.Handler {
+	return n.atLeader(func(t *term) http.Handler {
+		return wire.Endpoint(wire.JSON, maxCommandBytes, func(r *http.Request, in In) (Out, error) { return answer(t, r.Context(), in) })
+	})
+}
+
+// atLeader answers an operator here if this node leads, and otherwise passes the request on. A
+// request from another node has been passed on once, and goes no further.
+func (n *node) atLeader(handler func(*term) http.Handler) http.Handler {
+	return wire.Handler(func(w http.ResponseWriter, r *http.Request) error {
+		caller, err := n.host.Guard.Caller(r, trust.RoleOperator, trust.RoleOrigin)
+		if err != nil {
+			return err
+		}
+		if t := n.leading(); t != nil {
+			handler(t).ServeHTTP(w, r)
+			return nil
+		}
+		if caller.Role == trust.RoleOrigin {
+			return errNoLeader
+		}
+		return n.forward(w, r)
+	})
+}
+
+func (n *node) forward(w http.ResponseWriter, r *http.Request) error {
+	ctx, leader, stop, err := n.towardLeader(r.Context())
+	if err != nil {
+		return err
+	}
+	defer stop()
+	target, err := url.Parse(leader)
+	if err != nil {
+		return err
+	}
+	proxy := httputil.ReverseProxy{
+		Rewrite:   func(r *httputil.ProxyRequest) { r.SetURL(target) },
+		Transport: n.host.PeerHTTP.Transport,
+		ErrorHandler: func(w http.ResponseWriter, r *http.Request, err error) {
+			wire.WriteError(w, r, wire.Errorf(http.StatusServiceUnavailable, "the leader does not answer: %v", err))
+		},
+	}
+	proxy.ServeHTTP(w, r.WithContext(ctx))
+	return nil
+}
+
+// towardLeader gives the URL of the other node that leads, and a context that ends when it no
+// longer does, so that no call waits on a leader that is paused or cut off.
+func (n *node) towardLeader(ctx context.Context) (context.Context, string, context.CancelFunc, error) {
+	records, changed := n.mirror.watch()
+	name := records.leader()
+	i := slices.IndexFunc(n.host.Peers, func(p origin.Peer) bool { return p.Name == name })
+	if i < 0 || name == n.host.Self.Name {
+		return nil, "", nil, errNoLeader
+	}
+	ctx, stop := context.WithCancel(ctx)
+	go func() {
+		defer stop()
+		for records.leader() == name {
+			select {
+			case <-changed:
+				records, changed = n.mirror.watch()
+			case <-ctx.Done():
+				return
+			}
+		}
+	}()
+	return ctx, n.host.Peers[i].URL, stop, nil
+}

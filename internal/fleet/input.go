@@ -1,0 +1,61 @@
+package fleet
+
+import (
+	"cmp"
+
+	"velmora.example/roadside.git/internal/plan"
+	"velmora.example/roadside.git/internal/scenario"
+)
+
+// streets is what an operator has said of the city, beside its access points.
+type streets struct {
+	Physics scenario.Physics
+	Nodes   []scenario.Node
+	Roads   []scenario.Road
+}
+
+// inputs are the fleet and the catalogue as the leader knew them when it gave out a job.
+type inputs struct {
+	roster    *roster
+	catalogue *catalogue
+}
+
+// inputs needs t.mu.
+func (t *term) inputs() inputs { return inputs{t.roster, t.catalogue} }
+
+// planInput gives the function that a job calls if it has to plan.
+func (t *term) planInput(of inputs) func() (*plan.Input, error) {
+	return func() (*plan.Input, error) {
+		known, err := t.knowledge(of.catalogue)
+		if err != nil {
+			return nil, err
+		}
+		physics := cmp.Or(known.streets.Physics, scenario.Reference())
+		in := &plan.Input{
+			Views: known.traffic.Views, Nodes: known.streets.Nodes, Roads: known.streets.Roads,
+			Vehicles: known.traffic.vehicles(len(of.roster.members)),
+			StartupS: physics.StartupS, JoinS: physics.JoinS, Reserve: t.node.Reserve,
+		}
+		for _, m := range of.roster.members {
+			in.APs = append(in.APs, plan.AP{
+				Disk: int64(m.StorageGB * 1e9), Lon: m.Lon, Lat: m.Lat,
+				Backhaul: scenario.BytesPerSecond(m.BackhaulMbps), Radio: scenario.BytesPerSecond(physics.RadioAPMbps),
+			})
+		}
+		exposure := known.traffic.longestExposure()
+		for _, title := range of.catalogue.titles {
+			forecast, set := known.forecasts[title.Name]
+			if !set {
+				forecast = title.Forecast
+			}
+			for position, track := range title.Tracks {
+				views, measured := known.traffic.Titles[title.Name].views(position, track.Share, exposure)
+				in.Tracks = append(in.Tracks, plan.Track{
+					Track: *track.Track, Title: uint64(title.Tracks[0].ID),
+					Forecast: forecast * track.Share, Views: views, New: !measured,
+				})
+			}
+		}
+		return in, nil
+	}
+}

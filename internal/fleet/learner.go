@@ -1,0 +1,204 @@
+package fleet
+
+import (
+	"cmp"
+	"slices"
+	"sync"
+
+	"velmora.example/roadside.git/internal/chunk"
+	"velmora.example/roadside.git/internal/flow"
+	"velmora.example/roadside.git/internal/plan"
+)
+
+const (
+	// A trip is over when none of its contacts has been reported for tripGapSeconds.
+	tripGapSeconds = 600
+	// maxHeld bounds the contacts that wait in memory, and a sixteenth of it the views.
+	maxHeld = 1 << 23
+)
+
+// measurements are what access points have reported since the traffic was last brought up to date.
+type measurements struct {
+	journeys [][]contact
+	views    []plan.View
+	byTrack  map[chunk.TrackID]float64
+	total    float64
+}
+
+// learner joins reported contacts into journeys, and counts views. A trip's number goes no further
+// than its memory.
+type learner struct {
+	mu       sync.Mutex
+	trips    map[uint64][]tripContact
+	held     int
+	measured measurements
+	since    float64
+
+	// knowing guards the rest. Take it after term.writing and before term.mu.
+	knowing sync.Mutex
+	// known is nil until it is first needed, and unsaved says that its traffic is newer than the blob.
+	known   *knowledge
+	unsaved bool
+}
+
+// knowledge is what the blobs of the settings hold. It never changes.
+type knowledge struct {
+	streets   streets
+	traffic   *traffic
+	forecasts map[string]float64
+}
+
+func newLearner() *learner {
+	return &learner{trips: map[uint64][]tripContact{}, measured: measurements{byTrack: map[chunk.TrackID]float64{}}, since: now()}
+}
+
+func (l *learner) observe(news *tidings, c *catalogue) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	for _, contact := range news.Contacts {
+		// A trip that has begun is followed further, so that journeys stay whole as memory fills.
+		if trip := l.trips[contact.Trip]; l.held < maxHeld/2 || trip != nil && l.held < maxHeld {
+			l.trips[contact.Trip] = append(trip, contact)
+			l.held++
+		}
+	}
+	m := &l.measured
+	for _, view := range news.Views {
+		ref, live := c.tracks[view.Track]
+		if !live {
+			continue
+		}
+		track := ref.title.Tracks[ref.position]
+		if view.First < 0 || view.First >= track.Count || view.Chunks <= 0 {
+			continue
+		}
+		from, end := track.Start(view.First), view.First+min(view.Chunks, track.Count-view.First)
+		m.views = sample(m.views, plan.View{From: float32(from), Played: float32(track.Start(end) - from), Length: float32(track.Start(track.Count))}, len(m.views) < maxHeld/16)
+		m.byTrack[view.Track]++
+		m.total++
+	}
+}
+
+// harvest takes what has been measured, and gives the seconds that it covers. A trip that goes on
+// is cut there, and continues as another journey from its last contact.
+func (l *learner) harvest(at float64) (*measurements, float64) {
+	l.mu.Lock()
+	m, trips, seconds := l.measured, l.trips, max(at-l.since, 0)
+	l.measured, l.since, l.trips = measurements{byTrack: map[chunk.TrackID]float64{}}, at, map[uint64][]tripContact{}
+	for trip, contacts := range trips {
+		if last := contacts[len(contacts)-1]; at-last.Leave < tripGapSeconds {
+			l.trips[trip] = []tripContact{last}
+		}
+	}
+	l.held = len(l.trips)
+	l.mu.Unlock()
+	for _, contacts := range trips {
+		if len(contacts) > 1 {
+			m.journeys = append(m.journeys, journeyOf(contacts))
+		}
+	}
+	return &m, seconds
+}
+
+// journeyOf puts contacts in order. Each access point guesses when a tablet left, so they may overlap.
+func journeyOf(contacts []tripContact) []contact {
+	slices.SortFunc(contacts, func(a, b tripContact) int { return cmp.Compare(a.Enter, b.Enter) })
+	journey, start := make([]contact, len(contacts)), contacts[0].Enter
+	for i, c := range contacts {
+		if i+1 < len(contacts) {
+			c.Leave = min(c.Leave, contacts[i+1].Enter)
+		}
+		journey[i] = contact{AP: c.AP, Enter: float32(c.Enter - start), Leave: float32(c.Leave - start)}
+	}
+	return journey
+}
+
+// knowledge gives all that is known, with what has been measured up to now.
+func (t *term) knowledge(onOffer *catalogue) (*knowledge, error) {
+	l := t.learner
+	l.knowing.Lock()
+	defer l.knowing.Unlock()
+	t.mu.Lock()
+	settings, aps := t.settings, len(t.roster.members)
+	t.mu.Unlock()
+	if l.known == nil {
+		known, err := t.loadKnowledge(settings)
+		if err != nil {
+			return nil, err
+		}
+		l.known = known
+	}
+	if m, seconds := l.harvest(now()); len(m.journeys) > 0 || m.total > 0 {
+		known := *l.known
+		known.traffic = known.traffic.with(m, seconds, onOffer, aps)
+		l.known, l.unsaved = &known, true
+	}
+	return l.known, nil
+}
+
+func (t *term) loadKnowledge(s settings) (*knowledge, error) {
+	streets, err := getValue[streets](t, s.Streets)
+	if err != nil {
+		return nil, err
+	}
+	traffic, err := getValue[traffic](t, s.Traffic)
+	if err != nil {
+		return nil, err
+	}
+	forecasts, err := getValue[map[string]float64](t, s.Forecasts)
+	return &knowledge{streets, &traffic, forecasts}, err
+}
+
+// revise changes what is known, and saves the traffic if it has changed, with a flow model for it.
+// change may store further blobs, and name them in the settings.
+func (t *term) revise(change func(*knowledge, *settings) error) error {
+	t.writing.Lock()
+	defer t.writing.Unlock()
+	t.mu.Lock()
+	catalogue, settings, aps := t.catalogue, t.settings, len(t.roster.members)
+	t.mu.Unlock()
+	before, err := t.knowledge(catalogue)
+	if err != nil {
+		return err
+	}
+	known, l := *before, t.learner
+	if err := change(&known, &settings); err != nil {
+		return err
+	}
+	l.knowing.Lock()
+	unsaved := l.unsaved || known.traffic != before.traffic
+	l.knowing.Unlock()
+	if unsaved {
+		if err := t.storeTraffic(known.traffic, aps, &settings); err != nil {
+			return err
+		}
+	}
+	if err := t.saveSettings(settings); err != nil {
+		return err
+	}
+	l.knowing.Lock()
+	defer l.knowing.Unlock()
+	// A plan may have brought the traffic up to date meanwhile.
+	if l.unsaved = known.traffic == before.traffic && l.known.traffic != before.traffic; l.unsaved {
+		known.traffic = l.known.traffic
+	}
+	l.known = &known
+	return nil
+}
+
+func (t *term) storeTraffic(measured *traffic, aps int, into *settings) (err error) {
+	if into.Traffic, err = putValue(t, measured); err != nil {
+		return err
+	}
+	model, err := flow.Build(aps, measured.vehicles(aps)).Encode()
+	if err != nil {
+		return err
+	}
+	into.Model, err = t.putBlob(model)
+	return err
+}
+
+// learn saves what has been measured.
+func (t *term) learn() error {
+	return t.revise(func(*knowledge, *settings) error { return nil })
+}

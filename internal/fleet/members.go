@@ -1,0 +1,179 @@
+package fleet
+
+import (
+	"context"
+	"fmt"
+	"maps"
+	"math"
+	"net/http"
+	"slices"
+
+	clientv3 "go.etcd.io/etcd/client/v3"
+
+	"velmora.example/roadside.git/internal/fleetapi"
+	"velmora.example/roadside.git/internal/originapi"
+	"velmora.example/roadside.git/internal/trust"
+	"velmora.example/roadside.git/internal/wire"
+)
+
+const (
+	// pagesPerWrite keeps a transaction under etcd's limit of 1.5 MB, even with the longest names.
+	pagesPerWrite = 8
+	maxDistrict   = 128
+	// maxStorageGB keeps a disk's bytes, and a fleet's, within an int64.
+	maxStorageGB = 3e4
+)
+
+// amend changes the roster. A long change is several transactions, in order of index, so one that
+// is cut short leaves no gap and can be repeated.
+func (t *term) amend(change func(*amendment) error) error {
+	t.writing.Lock()
+	defer t.writing.Unlock()
+	a := t.currentRoster().amend()
+	if err := change(a); err != nil {
+		return err
+	}
+	for page, members := range a.pages {
+		if slices.Equal(members, a.base.page(page)) {
+			delete(a.pages, page)
+		}
+	}
+	if len(a.pages) == 0 {
+		return nil
+	}
+	for pages := range slices.Chunk(slices.Sorted(maps.Keys(a.pages)), pagesPerWrite) {
+		var puts []clientv3.Op
+		for _, page := range pages {
+			packed, err := fleetapi.Pack(a.pages[page])
+			if err != nil {
+				return err
+			}
+			puts = append(puts, clientv3.OpPut(pageKey(page), string(packed)))
+		}
+		if _, err := t.write(nil, puts...); err != nil {
+			return err
+		}
+	}
+	next := a.base.with(a.pages)
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	t.roster = next
+	t.leader.SetFleet(len(next.members), next.retired())
+	return nil
+}
+
+func (t *term) currentRoster() *roster {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	return t.roster
+}
+
+// saveAddresses enters the addresses that access points have announced in the directory.
+func (t *term) saveAddresses() error {
+	t.mu.Lock()
+	addresses := t.addresses
+	t.addresses = map[int32]string{}
+	t.mu.Unlock()
+	if len(addresses) == 0 {
+		return nil
+	}
+	return t.amend(func(a *amendment) error {
+		for ap, address := range addresses {
+			if int(ap) < len(a.base.members) {
+				a.at(ap).Address = address
+			}
+		}
+		return nil
+	})
+}
+
+func (t *term) register(_ context.Context, sites []fleetapi.Site) (done, error) {
+	seen := make(map[string]bool, len(sites))
+	for i, site := range sites {
+		if err := checkSite(site); err != nil {
+			return done{}, wire.Errorf(http.StatusBadRequest, "access point %d of the list: %v", i+1, err)
+		}
+		if seen[site.Name] {
+			return done{}, wire.Errorf(http.StatusBadRequest, "the access point %q is listed twice", site.Name)
+		}
+		seen[site.Name] = true
+	}
+	return done{}, t.amend(func(a *amendment) error {
+		free := int32(len(a.base.members))
+		for _, site := range sites {
+			ap, known := a.base.byName[site.Name]
+			if !known {
+				if ap, free = free, free+1; free > maxAPs {
+					return wire.Errorf(http.StatusBadRequest, "a fleet can have at most %d access points", maxAPs)
+				}
+			}
+			m := a.at(ap)
+			m.Site, m.Retired = site, false
+		}
+		return nil
+	})
+}
+
+func checkSite(s fleetapi.Site) error {
+	switch {
+	case trust.CheckName(s.Name) != nil:
+		return trust.CheckName(s.Name)
+	case math.Abs(s.Lon) > 180 || math.Abs(s.Lat) > 90:
+		return fmt.Errorf("%q is at longitude %g and latitude %g, which is not on the globe", s.Name, s.Lon, s.Lat)
+	case s.StorageGB < 0 || s.StorageGB > maxStorageGB || s.BackhaulMbps < 0:
+		return fmt.Errorf("%q must have from 0 to %g GB of storage, and a backhaul that is not negative", s.Name, maxStorageGB)
+	case len(s.District) > maxDistrict:
+		return fmt.Errorf("the district of %q is longer than %d bytes", s.Name, maxDistrict)
+	}
+	return nil
+}
+
+// indexes finds access points by name.
+func (r *roster) indexes(names []string) ([]int32, error) {
+	aps := make([]int32, len(names))
+	for i, name := range names {
+		var known bool
+		if aps[i], known = r.byName[name]; !known {
+			return nil, wire.Errorf(http.StatusNotFound, "no access point is registered as %.140q", name)
+		}
+	}
+	return aps, nil
+}
+
+func (t *term) tokens(ctx context.Context, in fleetapi.Names) ([]fleetapi.Token, error) {
+	aps, err := t.currentRoster().indexes(in.Names)
+	if err != nil {
+		return nil, err
+	}
+	issued, err := t.node.host.IssueTokens(ctx, trust.RoleAP, in.Names)
+	if err != nil {
+		return nil, err
+	}
+	tokens := make([]fleetapi.Token, len(aps))
+	for i, ap := range aps {
+		tokens[i] = fleetapi.Token{Name: in.Names[i], Index: ap, Token: string(issued[i])}
+	}
+	return tokens, nil
+}
+
+func (t *term) retire(_ context.Context, in fleetapi.Names) (done, error) {
+	return done{}, t.amend(func(a *amendment) error {
+		aps, err := a.base.indexes(in.Names)
+		for _, ap := range aps {
+			a.at(ap).Retired = true
+		}
+		return err
+	})
+}
+
+func (t *term) revoke(ctx context.Context, in fleetapi.Names) (done, error) {
+	if _, err := t.currentRoster().indexes(in.Names); err != nil {
+		return done{}, err
+	}
+	for _, name := range in.Names {
+		if err := t.node.host.Revoke(ctx, originapi.Subject{Role: trust.RoleAP, Name: name}); err != nil {
+			return done{}, err
+		}
+	}
+	return done{}, nil
+}

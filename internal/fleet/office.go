@@ -1,0 +1,176 @@
+package fleet
+
+import (
+	"net/http"
+	"strconv"
+	"sync"
+
+	"velmora.example/roadside.git/internal/fleetapi"
+	"velmora.example/roadside.git/internal/flow"
+	"velmora.example/roadside.git/internal/holder"
+	"velmora.example/roadside.git/internal/placement"
+	"velmora.example/roadside.git/internal/rollout"
+	"velmora.example/roadside.git/internal/title"
+	"velmora.example/roadside.git/internal/trust"
+	"velmora.example/roadside.git/internal/wire"
+)
+
+// office is what a node keeps for the access points that it looks after: a rollout.Desk, their
+// streams, and what they have said that has yet to reach the leader.
+type office struct {
+	node *node
+	// ordering lets one goroutine at a time queue for mu to make an order. After an activation,
+	// thousands would otherwise stand between the desk and its next summary.
+	ordering sync.Mutex
+
+	mu       sync.Mutex
+	desk     *rollout.Desk
+	streams  map[int32]*stream
+	closed   bool
+	outbox   tidings
+	bulletin flow.Bulletin
+	// tables caches the encodings of the tables that the desk's snapshot has.
+	tables map[placement.Digest]func() []byte
+}
+
+func newOffice(n *node, desk *rollout.Desk) *office {
+	return &office{node: n, desk: desk, streams: map[int32]*stream{}, tables: map[placement.Digest]func() []byte{}}
+}
+
+func (o *office) snapshot() *rollout.Snapshot {
+	o.mu.Lock()
+	defer o.mu.Unlock()
+	return o.desk.Snapshot()
+}
+
+// set takes a committed state, and has every access point's order sent.
+func (o *office) set(snapshot *rollout.Snapshot) {
+	o.mu.Lock()
+	defer o.mu.Unlock()
+	o.desk.Set(snapshot)
+	for digest := range o.tables {
+		if snapshot.Table(digest) == nil {
+			delete(o.tables, digest)
+		}
+	}
+	for ap, s := range o.streams {
+		if o.desk.Due(ap) {
+			s.wake()
+		}
+	}
+}
+
+// order gives an access point's order if one is due, unless skip says that the same was just sent.
+func (o *office) order(ap int32, skip func(holder.Seq) bool) *holder.Order {
+	o.mu.Lock()
+	due := o.desk.Due(ap) && !skip(o.desk.Snapshot().State.Seq)
+	o.mu.Unlock()
+	if !due {
+		return nil
+	}
+	o.ordering.Lock()
+	defer o.ordering.Unlock()
+	o.mu.Lock()
+	defer o.mu.Unlock()
+	if order, ok := o.desk.Order(ap); ok {
+		return &order
+	}
+	return nil
+}
+
+// attach makes s the access point's only stream at this node. It fails once the node is stopping.
+func (o *office) attach(s *stream) bool {
+	o.mu.Lock()
+	defer o.mu.Unlock()
+	if o.closed {
+		return false
+	}
+	if old := o.streams[s.ap]; old != nil {
+		old.end()
+	}
+	o.streams[s.ap] = s
+	return true
+}
+
+func (o *office) detach(s *stream) {
+	o.mu.Lock()
+	defer o.mu.Unlock()
+	if o.streams[s.ap] == s {
+		delete(o.streams, s.ap)
+	}
+}
+
+func (o *office) close() {
+	o.mu.Lock()
+	defer o.mu.Unlock()
+	o.closed = true
+	for _, s := range o.streams {
+		s.end()
+	}
+}
+
+func (o *office) connected() int {
+	o.mu.Lock()
+	defer o.mu.Unlock()
+	return len(o.streams)
+}
+
+func (o *office) latestBulletin() flow.Bulletin {
+	o.mu.Lock()
+	defer o.mu.Unlock()
+	return o.bulletin
+}
+
+// identify gives the index of the access point that makes a request.
+func (o *office) identify(r *http.Request) (int32, error) {
+	id, err := o.node.host.Guard.Caller(r, trust.RoleAP)
+	if err != nil {
+		return 0, err
+	}
+	ap, ok := o.node.mirror.records().roster.byName[id.Name]
+	if !ok {
+		// This node may lag behind the registration, so another is worth asking.
+		return 0, wire.Errorf(http.StatusServiceUnavailable, "the access point %q is not registered: add it with `roadside aps add`", id.Name)
+	}
+	return ap, nil
+}
+
+func (o *office) table(r *http.Request) ([]byte, error) {
+	hash, err := title.ParseHash(r.PathValue("digest"))
+	if err != nil {
+		return nil, wire.Errorf(http.StatusBadRequest, "%v", err)
+	}
+	digest := placement.Digest(hash)
+	o.mu.Lock()
+	if table := o.desk.Snapshot().Table(digest); table != nil && o.tables[digest] == nil {
+		o.tables[digest] = sync.OnceValue(table.Encode)
+	}
+	encoded := o.tables[digest]
+	o.mu.Unlock()
+	if encoded == nil {
+		return nil, wire.Errorf(http.StatusServiceUnavailable, "this node's placements have no such table")
+	}
+	return encoded(), nil
+}
+
+func (o *office) page(r *http.Request) (fleetapi.Page, error) {
+	roster := o.node.mirror.records().roster
+	number, err := strconv.Atoi(r.PathValue("page"))
+	if err != nil || number < 0 || number >= len(roster.versions) {
+		return fleetapi.Page{}, wire.Errorf(http.StatusNotFound, "the directory has no such page")
+	}
+	page := fleetapi.Page{Version: roster.versions[number]}
+	for _, m := range roster.page(number) {
+		page.Peers = append(page.Peers, fleetapi.Peer{Name: m.Name, Address: m.Address})
+	}
+	return page, nil
+}
+
+func (o *office) outlook(*http.Request) (fleetapi.Outlook, error) {
+	records := o.node.mirror.records()
+	outlook := fleetapi.Outlook{Model: placement.Digest(records.settings.Model), Bulletin: o.latestBulletin()}
+	if active := records.state.Active; active != nil {
+		outlook.Record = &active.Record
+	}
+	return outlook, nil
+}

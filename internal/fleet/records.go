@@ -1,0 +1,99 @@
+package fleet
+
+import (
+	"context"
+	"fmt"
+	"strings"
+
+	"go.etcd.io/etcd/api/v3/mvccpb"
+	clientv3 "go.etcd.io/etcd/client/v3"
+
+	"velmora.example/roadside.git/internal/fleetapi"
+	"velmora.example/roadside.git/internal/rollout"
+	"velmora.example/roadside.git/internal/title"
+)
+
+// The keys in etcd. Every node follows those under followed.
+const (
+	followed    = "fleet/followed/"
+	keyState    = followed + "state"    // a rollout.State
+	keySettings = followed + "settings" // settings
+	keyMembers  = followed + "members/" // then a page number: []member
+	keyLeader   = followed + "leader/"  // the election; each value is a node's name
+	keyBlobs    = "fleet/blobs/"        // then a digest; see (*term).putBlob
+)
+
+// settings is what operators have set, and what the leader has learned.
+type settings struct {
+	Held bool
+	// These name blobs, and are zero where there is none: a streets, a traffic, forecasts by title,
+	// and a flow.Model.
+	Streets, Traffic, Forecasts, Model title.Hash
+}
+
+// records is what etcd holds at one revision. It never changes.
+type records struct {
+	revision int64
+	state    *rollout.State
+	// stateRevision is the revision at which the state was written, or 0.
+	stateRevision int64
+	settings      settings
+	roster        *roster
+	// candidates gives, by key, the election's entries.
+	candidates map[string]*mvccpb.KeyValue
+}
+
+func noRecords() *records { return &records{state: &rollout.State{}, roster: &roster{}} }
+
+// readRecords reads with every write that was acknowledged before the call.
+func readRecords(ctx context.Context, etcd *clientv3.Client) (*records, error) {
+	ctx, cancel := context.WithTimeout(ctx, etcdWait)
+	defer cancel()
+	answer, err := etcd.Get(ctx, followed, clientv3.WithPrefix())
+	if err != nil {
+		return nil, fmt.Errorf("read the fleet's records: %w", err)
+	}
+	return noRecords().with(answer.Header.Revision, answer.Kvs)
+}
+
+// with gives the records after some writes. A deleted key has a Version of 0.
+func (r *records) with(revision int64, writes []*mvccpb.KeyValue) (*records, error) {
+	next, pages := *r, map[int][]member{}
+	next.revision, next.candidates = revision, map[string]*mvccpb.KeyValue{}
+	for key, kv := range r.candidates {
+		next.candidates[key] = kv
+	}
+	for _, kv := range writes {
+		var err error
+		switch key := string(kv.Key); {
+		case key == keyState:
+			next.state, err = rollout.DecodeState(kv.Value)
+			next.stateRevision = kv.ModRevision
+		case key == keySettings:
+			next.settings = settings{}
+			err = fleetapi.Unpack(kv.Value, &next.settings)
+		case strings.HasPrefix(key, keyMembers):
+			err = decodePage(key, kv.Value, pages)
+		case strings.HasPrefix(key, keyLeader) && kv.Version == 0:
+			delete(next.candidates, key)
+		case strings.HasPrefix(key, keyLeader):
+			next.candidates[key] = kv
+		}
+		if err != nil {
+			return nil, fmt.Errorf("the record %s: %w", kv.Key, err)
+		}
+	}
+	next.roster = r.roster.with(pages)
+	return &next, nil
+}
+
+// leader names the elected node, or is empty.
+func (r *records) leader() string {
+	var first *mvccpb.KeyValue
+	for _, kv := range r.candidates {
+		if first == nil || kv.CreateRevision < first.CreateRevision {
+			first = kv
+		}
+	}
+	return string(first.GetValue())
+}

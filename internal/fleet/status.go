@@ -1,0 +1,240 @@
+package fleet
+
+import (
+	"net/http"
+	"slices"
+	"strconv"
+	"time"
+
+	"velmora.example/roadside.git/internal/chunk"
+	"velmora.example/roadside.git/internal/fleetapi"
+	"velmora.example/roadside.git/internal/origin"
+	"velmora.example/roadside.git/internal/rollout"
+	"velmora.example/roadside.git/internal/title"
+	"velmora.example/roadside.git/internal/wire"
+)
+
+// nodeSilence is how long a node's summaries may stop before the status shows it as down.
+const nodeSilence = 3 * time.Second
+
+// status reflects every publish that was acknowledged before the request, so that a caller can
+// publish and then wait for it to be settled.
+func (t *term) status(r *http.Request) (fleetapi.Status, error) {
+	if _, err := t.refreshCatalogue(r.Context()); err != nil {
+		return fleetapi.Status{}, err
+	}
+	return t.describe(), nil
+}
+
+func (t *term) describe() fleetapi.Status {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	doing, snapshot := t.leader.Status(now()), t.leader.Snapshot()
+	state := snapshot.State
+	s := fleetapi.Status{
+		Time: time.Now().UTC(), Titles: len(t.catalogue.titles), Held: t.settings.Held,
+		Settled: doing.Settled, Planning: doing.Planning, Problem: doing.Problem,
+		Active: t.placementOf(state.Active, snapshot.Active), Pending: t.placementOf(state.Pending, snapshot.Pending),
+		Rollout: t.rolloutOf(doing.Rollout, state.Pending), Earlier: []fleetapi.Placement{},
+	}
+	for i := range state.Earlier {
+		s.Earlier = append(s.Earlier, *t.placementOf(&state.Earlier[i], nil))
+	}
+	if r := doing.Repair; r != nil {
+		s.Repair = &fleetapi.Repair{
+			Stage: r.Stage, Since: timeOf(r.Since), LostAPs: r.LostAPs, LostBytes: r.LostBytes,
+			GraceSecondsLeft: r.GraceSecondsLeft, ShortfallBytes: r.ShortfallBytes,
+		}
+	}
+	for _, title := range t.catalogue.titles {
+		if !places(snapshot.Active, title.Tracks[0].ID) {
+			s.Unplaced++
+		}
+	}
+	var byDesk map[uint64]int
+	s.Fleet, byDesk = t.census()
+	s.Fleet.Switched = doing.Switched
+	for _, peer := range t.node.host.Peers {
+		seen := t.desks[peer.Name]
+		leader := peer.Name == t.node.host.Self.Name
+		s.Origins = append(s.Origins, fleetapi.Origin{
+			Name: peer.Name, URL: peer.URL, Leader: leader, Up: leader || time.Since(seen.at) < nodeSilence, APs: byDesk[seen.id],
+		})
+	}
+	return s
+}
+
+func places(layout *rollout.Layout, track chunk.TrackID) bool {
+	if layout == nil {
+		return false
+	}
+	entry := layout.Table.Entry(track)
+	return entry != nil && entry.Count() > 0
+}
+
+func timeOf(seconds float64) time.Time {
+	if seconds == 0 {
+		return time.Time{}
+	}
+	return time.UnixMilli(int64(seconds * 1e3)).UTC()
+}
+
+func (t *term) placementOf(e *rollout.Entry, layout *rollout.Layout) *fleetapi.Placement {
+	if e == nil {
+		return nil
+	}
+	p := &fleetapi.Placement{
+		Number: e.Record.Number.String(), Reason: string(e.Reason), Digest: title.Hash(e.Record.Placement).String(),
+		Bytes: e.ShareBytes * int64(e.Basis.APs), Since: timeOf(e.Since), GivenUp: givenUp(e),
+	}
+	if layout != nil {
+		p.Tracks = len(layout.Table.Entries())
+	}
+	return p
+}
+
+func givenUp(e *rollout.Entry) fleetapi.GivenUp {
+	return fleetapi.GivenUp{APs: e.GivenUp.APs, Bytes: e.GivenUp.Bytes}
+}
+
+func (t *term) rolloutOf(r *rollout.Rollout, pending *rollout.Entry) *fleetapi.Rollout {
+	if r == nil {
+		return nil
+	}
+	out := &fleetapi.Rollout{
+		Link: 1, Links: 1, Ready: r.Ready, Required: r.Required, Bytes: max(pending.Bytes, r.BytesLeft), BytesLeft: r.BytesLeft,
+		SecondsLeft: r.SecondsLeft, WaitingFor: []fleetapi.Straggler{}, GivenUp: givenUp(pending),
+	}
+	if !pending.Reason.Repair() {
+		out.Link, out.Links = max(pending.Link, 1), max(pending.Links, 1)
+	}
+	for _, s := range r.WaitingFor {
+		out.WaitingFor = append(out.WaitingFor, fleetapi.Straggler{
+			Name: t.roster.members[s.AP].Name, Reason: s.Reason, BytesLeft: s.BytesLeft, SecondsLeft: s.SecondsLeft,
+		})
+	}
+	return out
+}
+
+// health needs t.mu.
+func (t *term) health(ap int32, m rollout.Member) fleetapi.Health {
+	switch registered := &t.roster.members[ap]; {
+	case registered.Retired:
+		return fleetapi.HealthRetired
+	case m.Health == rollout.Up:
+		return fleetapi.HealthUp
+	case m.Health == rollout.Unheard:
+		return fleetapi.HealthReconnecting
+	case m.Report == nil && registered.Address == "":
+		return fleetapi.HealthNew
+	}
+	return fleetapi.HealthDown
+}
+
+func (t *term) loadOf(ap int32) fleetapi.Load {
+	l := t.loads[ap]
+	return fleetapi.Load{Radio: rounded(l.Load.Radio), Backhaul: rounded(l.Load.Backhaul), Tablets: int(l.Load.Crowd + 0.5), LateShare: rounded(l.Late)}
+}
+
+// rounded keeps four decimals, so that a list of loads is short in JSON.
+func rounded(share float32) float64 { return float64(int(share*1e4+0.5)) / 1e4 }
+
+// census counts the access points by health, and those that are up by desk.
+func (t *term) census() (fleetapi.Fleet, map[uint64]int) {
+	f, byDesk := fleetapi.Fleet{Total: len(t.roster.members)}, map[uint64]int{}
+	var crowd float64
+	for ap := range int32(f.Total) {
+		m := t.leader.Member(ap)
+		switch t.health(ap, m) {
+		case fleetapi.HealthUp:
+			f.Up++
+			byDesk[m.Desk]++
+			l := t.loads[ap]
+			f.Load.Radio += float64(l.Load.Radio)
+			f.Load.Backhaul += float64(l.Load.Backhaul)
+			f.Load.LateShare += float64(l.Late * l.Load.Crowd)
+			crowd += float64(l.Load.Crowd)
+		case fleetapi.HealthReconnecting:
+			f.Reconnecting++
+		case fleetapi.HealthDown:
+			f.Down++
+		case fleetapi.HealthNew:
+			f.New++
+		case fleetapi.HealthRetired:
+			f.Retired++
+		}
+	}
+	f.Load.Radio /= float64(max(f.Up, 1))
+	f.Load.Backhaul /= float64(max(f.Up, 1))
+	if f.Load.Tablets = int(crowd + 0.5); crowd > 0 {
+		f.Load.LateShare /= crowd
+	}
+	return f, byDesk
+}
+
+func (t *term) listAPs(*http.Request) ([]fleetapi.AP, error) {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	nodes := map[uint64]string{}
+	for name, seen := range t.desks {
+		nodes[seen.id] = name
+	}
+	aps := make([]fleetapi.AP, len(t.roster.members))
+	for i, registered := range t.roster.members {
+		ap := int32(i)
+		m := t.leader.Member(ap)
+		aps[i] = fleetapi.AP{Index: ap, Site: registered.Site, Health: t.health(ap, m)}
+		if m.Health == rollout.Up {
+			aps[i].Origin, aps[i].Load = nodes[m.Desk], t.loadOf(ap)
+		}
+		if r := m.Report; r != nil {
+			if aps[i].MissingBytes = max(r.ActiveMissing, r.PendingMissing); !r.Serving.IsZero() {
+				aps[i].Placement = r.Serving.String()
+			}
+		}
+	}
+	return aps, nil
+}
+
+func (t *term) copies(r *http.Request) (fleetapi.Copies, error) {
+	name := r.URL.Query().Get("title")
+	c, err := t.refreshCatalogue(r.Context())
+	if err != nil {
+		return fleetapi.Copies{}, err
+	}
+	i := slices.IndexFunc(c.titles, func(l origin.Listing) bool { return l.Name == name })
+	if i < 0 {
+		return fleetapi.Copies{}, wire.Errorf(http.StatusNotFound, "no live title is named %.140q", name)
+	}
+	t.mu.Lock()
+	active, down := t.leader.Snapshot().Active, make([]bool, len(t.roster.members))
+	for ap := range down {
+		down[ap] = t.leader.Member(int32(ap)).Health == rollout.Down
+	}
+	t.mu.Unlock()
+	copies := fleetapi.Copies{Title: name}
+	if active != nil {
+		copies.Placement = active.Number.String()
+	}
+	for _, track := range c.titles[i].Tracks {
+		copies.Tracks = append(copies.Tracks, countCopies(active, track.Track, down))
+	}
+	return copies, nil
+}
+
+func countCopies(active *rollout.Layout, track *chunk.Track, down []bool) fleetapi.TrackCopies {
+	c := fleetapi.TrackCopies{Track: strconv.FormatUint(uint64(track.ID), 10), ByPosition: make([]int32, track.Count), ByAP: make([]int32, len(down))}
+	if active == nil {
+		return c
+	}
+	var holders []int32
+	for index := range track.Count {
+		holders = active.Index().Holders(chunk.ID{Track: track.ID, Index: index}, holders[:0])
+		for _, ap := range holders {
+			if c.ByAP[ap]++; !down[ap] {
+				c.ByPosition[index]++
+			}
+		}
+	}
+	return c
+}

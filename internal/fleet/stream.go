@@ -1,0 +1,164 @@
+package fleet
+
+import (
+	"context"
+	"math/rand/v2"
+	"net"
+	"net/http"
+	"slices"
+	"sync"
+	"time"
+
+	"golang.org/x/time/rate"
+
+	"velmora.example/roadside.git/internal/fleetapi"
+	"velmora.example/roadside.git/internal/holder"
+	"velmora.example/roadside.git/internal/placement"
+	"velmora.example/roadside.git/internal/trust"
+	"velmora.example/roadside.git/internal/wire"
+)
+
+const (
+	// maxBeatBytes leaves room for a straggler's list of what it has verified.
+	maxBeatBytes   = 1 << 20
+	maxAddress     = 255
+	beatsPerSecond = 20
+	// streamWait is how long a stream may stand still. The desk has long since noticed by then.
+	streamWait = 30 * time.Second
+	// resendAfter gives an access point the time to fetch a table and save an order.
+	resendAfter   = 3 * time.Second
+	bulletinEvery = 30 * time.Second
+	// bulletinSpread is the time, for each access point in the fleet, over which first bulletins
+	// are spread. A fleet that connects all at once then takes them at an even rate.
+	bulletinSpread = 2500 * time.Microsecond
+)
+
+// stream is the node's end of one agent's connection.
+type stream struct {
+	office  *office
+	ap      int32
+	caller  trust.Identity
+	address string
+	woken   chan struct{}
+	end     context.CancelFunc
+
+	// The reader's memory.
+	loadDue float64
+	// The writer's memory of what it has sent.
+	sentSeq                holder.Seq
+	sentModel              placement.Digest
+	sentPages              []uint32
+	resendDue, bulletinDue time.Time
+}
+
+func (o *office) serveStream(w http.ResponseWriter, r *http.Request) error {
+	ap, err := o.identify(r)
+	if err != nil {
+		return err
+	}
+	address, err := peerAddress(r)
+	if err != nil {
+		return err
+	}
+	link := http.NewResponseController(w)
+	if err := link.EnableFullDuplex(); err != nil {
+		return err
+	}
+	ctx, end := context.WithCancel(r.Context())
+	defer end()
+	s := &stream{office: o, ap: ap, address: address, woken: make(chan struct{}, 1), end: end}
+	s.caller, _ = trust.Peer(r.TLS) // identify has checked it
+	spread := min(time.Duration(len(o.node.mirror.records().roster.members))*bulletinSpread, bulletinEvery)
+	s.bulletinDue = time.Now().Add(rand.N(spread))
+	if !o.attach(s) {
+		return wire.Errorf(http.StatusServiceUnavailable, "this node is stopping")
+	}
+	defer o.detach(s)
+	o.node.metrics.connections.Inc()
+	w.Header().Set("Content-Type", wire.TypeBytes)
+	if link.Flush() != nil {
+		return nil //nolint:nilerr // The agent is gone.
+	}
+	var reading sync.WaitGroup
+	reading.Go(func() {
+		defer end()
+		s.read(ctx, r, link)
+	})
+	s.write(ctx, w, link)
+	end()
+	_ = link.SetReadDeadline(time.Now()) // This ends the read in progress, unless the connection has.
+	reading.Wait()
+	return nil
+}
+
+// peerAddress gives the address that an access point announces, with the host that it calls from
+// in place of an unspecified one.
+func peerAddress(r *http.Request) (string, error) {
+	address := r.URL.Query().Get("address")
+	host, port, err := net.SplitHostPort(address)
+	if err != nil || len(address) > maxAddress || trust.CheckName(address) != nil {
+		return "", wire.Errorf(http.StatusBadRequest, "the address %.80q is not a host:port", address)
+	}
+	if host == "" || net.ParseIP(host).IsUnspecified() {
+		host, _, _ = net.SplitHostPort(r.RemoteAddr) // A TCP connection has one.
+	}
+	return net.JoinHostPort(host, port), nil
+}
+
+func (s *stream) read(ctx context.Context, r *http.Request, link *http.ResponseController) {
+	limit := rate.NewLimiter(beatsPerSecond, beatsPerSecond)
+	// The deadline is set before ctx is looked at, so it can't undo the one that ends the stream.
+	for link.SetReadDeadline(time.Now().Add(streamWait)) == nil && limit.Wait(ctx) == nil {
+		var beat fleetapi.Beat
+		if fleetapi.ReadFrame(r.Body, maxBeatBytes, &beat) != nil || s.office.node.host.Guard.Revocations.Revoked(s.caller) {
+			return
+		}
+		s.office.hear(s, &beat)
+		s.wake()
+	}
+}
+
+// wake has the next News sent. It never blocks.
+func (s *stream) wake() {
+	select {
+	case s.woken <- struct{}{}:
+	default:
+	}
+}
+
+func (s *stream) write(ctx context.Context, w http.ResponseWriter, link *http.ResponseController) {
+	for {
+		select {
+		case <-ctx.Done():
+			return
+		case <-s.woken:
+		}
+		news := s.news()
+		if link.SetWriteDeadline(time.Now().Add(streamWait)) != nil || fleetapi.WriteFrame(w, news) != nil || link.Flush() != nil {
+			return
+		}
+	}
+}
+
+// news gives what the agent has yet to be told.
+func (s *stream) news() *fleetapi.News {
+	at, records := time.Now(), s.office.node.mirror.records()
+	news := &fleetapi.News{Order: s.office.order(s.ap, func(seq holder.Seq) bool { return seq == s.sentSeq && at.Before(s.resendDue) })}
+	if news.Order != nil {
+		s.sentSeq, s.resendDue = news.Order.Seq, at.Add(resendAfter)
+		s.office.node.metrics.orders.Inc()
+	}
+	if model := placement.Digest(records.settings.Model); model != s.sentModel {
+		news.Model, s.sentModel = model, model
+	}
+	if pages := records.roster.versions; !slices.Equal(pages, s.sentPages) {
+		news.Pages, s.sentPages = pages, pages
+	}
+	// An order does not wait behind a bulletin.
+	if news.Order == nil && at.After(s.bulletinDue) {
+		if news.Bulletin = s.office.latestBulletin(); news.Bulletin != nil {
+			s.bulletinDue = at.Add(bulletinEvery)
+		}
+	}
+	return news
+}

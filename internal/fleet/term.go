@@ -1,0 +1,237 @@
+package fleet
+
+import (
+	"context"
+	"fmt"
+	"net/http"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	clientv3 "go.etcd.io/etcd/client/v3"
+
+	"velmora.example/roadside.git/internal/flow"
+	"velmora.example/roadside.git/internal/rollout"
+	"velmora.example/roadside.git/internal/trust"
+	"velmora.example/roadside.git/internal/wire"
+)
+
+const stepEvery = 100 * time.Millisecond
+
+// term is one unbroken spell of leadership. Every write to etcd is fenced by it. A write that fails
+// may yet have happened, so that ends the term, and the next begins from a fresh read.
+type term struct {
+	node  *node
+	ctx   context.Context //nolint:containedctx // Commands outlive their requests, but not the term.
+	end   context.CancelCauseFunc
+	fence clientv3.Cmp
+	work  sync.WaitGroup
+
+	// stepping is held from a Step to the end of its commit, and guards stateRevision.
+	stepping      sync.Mutex
+	stateRevision int64
+	// proposed is the snapshot that was last put to etcd.
+	proposed atomic.Pointer[rollout.Snapshot]
+	// writing is held to change the roster or the settings.
+	writing sync.Mutex
+	// reading is held to refresh the catalogue.
+	reading sync.Mutex
+	// previewing lets one dry run at a time use the planner.
+	previewing sync.Mutex
+	blobs      blobLedger
+	learner    *learner
+
+	mu        sync.Mutex
+	leader    *rollout.Leader
+	roster    *roster
+	settings  settings
+	catalogue *catalogue
+	desks     map[string]deskSeen
+	loads     map[int32]apLoad
+	addresses map[int32]string
+	bulletin  flow.Bulletin
+	edition   int64
+}
+
+// deskSeen is the last summary from a node.
+type deskSeen struct {
+	id uint64
+	at time.Time
+}
+
+// lead serves a term, and gives the reason why it ended.
+func (n *node) lead(ctx context.Context, fence clientv3.Cmp) error {
+	ctx, end := context.WithCancelCause(ctx)
+	defer end(nil)
+	records, err := readRecords(ctx, n.host.Etcd)
+	if err != nil {
+		return err
+	}
+	snapshot, err := rollout.Load(records.state, blobReader{ctx, n.host}, n.office.snapshot())
+	if err != nil {
+		return err
+	}
+	t := &term{
+		node: n, ctx: ctx, end: end, fence: fence, stateRevision: records.stateRevision, roster: records.roster, settings: records.settings,
+		desks: map[string]deskSeen{}, loads: map[int32]apLoad{}, addresses: map[int32]string{}, learner: newLearner(),
+	}
+	t.leader = rollout.NewLeader(rollout.Config{
+		Era: n.host.Era, GraceSeconds: n.Grace.Seconds(), ReplanSeconds: n.Replan.Seconds(), History: n.History,
+		Sign: func(message []byte) []byte { return n.host.Authority.Sign(trust.DomainPlacement, message).Signature },
+	}, now(), snapshot)
+	t.leader.SetFleet(len(t.roster.members), t.roster.retired())
+	if _, err := t.refreshCatalogue(ctx); err != nil {
+		return err
+	}
+	t.advance()
+	n.setTerm(t)
+	n.metrics.terms.Inc()
+	n.host.Log.Info("leading the fleet")
+
+	t.work.Go(t.followCatalogue)
+	t.every(stepEvery, func() error { t.advance(); return nil })
+	t.every(summaryEvery, t.saveAddresses)
+	t.every(bulletinBuildEvery, t.buildBulletin)
+	t.every(n.Learn, t.learn)
+	t.every(n.Keep/2, t.collect)
+	<-ctx.Done()
+	n.setTerm(nil)
+	t.work.Wait()
+	return context.Cause(ctx)
+}
+
+// every does a chore at intervals for as long as the term lasts.
+func (t *term) every(interval time.Duration, chore func() error) {
+	t.work.Go(func() {
+		for sleep(t.ctx, interval) {
+			if err := chore(); err != nil && t.ctx.Err() == nil {
+				t.node.host.Log.Warn("the leader's upkeep failed", "error", err)
+			}
+		}
+	})
+}
+
+// proposal gives the last snapshot that this term made, or nil. A nil term has none.
+func (t *term) proposal() *rollout.Snapshot {
+	if t == nil {
+		return nil
+	}
+	return t.proposed.Load()
+}
+
+// advance takes the leader's next step.
+func (t *term) advance() {
+	t.stepping.Lock()
+	defer t.stepping.Unlock()
+	t.mu.Lock()
+	step, inputs := t.leader.Step(now()), t.inputs()
+	t.mu.Unlock()
+	switch {
+	case step.Job != nil:
+		// The planner can't be interrupted, so the term does not wait for it. Its result is fenced off.
+		go func() {
+			if _, err := t.run(step.Job, inputs); err != nil && t.ctx.Err() == nil {
+				t.node.host.Log.Warn("no placement made", "reason", step.Job.Reason(), "error", err)
+			}
+		}()
+	case step.Commit != nil:
+		t.commit(step.Commit)
+	}
+}
+
+// run does a job, and commits what it made.
+func (t *term) run(job *rollout.Job, inputs inputs) (rollout.Preview, error) {
+	began := time.Now()
+	preview, _ := job.Run(t.planInput(inputs), t.placements()) // Finished gives the error.
+	t.node.metrics.planning.WithLabelValues(string(job.Reason())).Observe(time.Since(began).Seconds())
+	t.mu.Lock()
+	err := t.leader.Finished(now(), job)
+	t.mu.Unlock()
+	if err == nil {
+		t.advance()
+	}
+	if t.ctx.Err() != nil {
+		return preview, errNoLeader
+	}
+	return preview, err
+}
+
+// commit moves the active and pending pointers. Both are in one value, so comparing its revision
+// compares both, and a delayed attempt can't commit.
+func (t *term) commit(next *rollout.Snapshot) {
+	t.proposed.Store(next)
+	unchanged := clientv3.Compare(clientv3.ModRevision(keyState), "=", t.stateRevision)
+	revision, err := t.write([]clientv3.Cmp{unchanged}, clientv3.OpPut(keyState, string(next.State.Encode())))
+	if err != nil {
+		return
+	}
+	t.stateRevision = revision
+	t.mu.Lock()
+	before := t.leader.Snapshot()
+	t.leader.Committed(now())
+	t.mu.Unlock()
+	t.node.office.set(next)
+	if e := next.State.Active; next.Active != before.Active {
+		t.node.metrics.activations.WithLabelValues(string(e.Reason)).Inc()
+		t.node.host.Log.Info("placement active", "number", e.Record.Number, "reason", e.Reason)
+	}
+	if e := next.State.Pending; e != nil && next.Pending != before.Pending {
+		t.node.host.Log.Info("placement pending", "number", e.Record.Number, "reason", e.Reason, "bytes", e.Bytes,
+			"link", e.Link, "links", e.Links, "given_up_aps", e.GivenUp.APs)
+	}
+}
+
+// write is one transaction that holds only while this node leads. It gives the new revision.
+func (t *term) write(conditions []clientv3.Cmp, ops ...clientv3.Op) (int64, error) {
+	ctx, cancel := context.WithTimeout(t.ctx, etcdWait)
+	defer cancel()
+	answer, err := t.node.host.Etcd.Txn(ctx).If(append(conditions, t.fence)...).Then(ops...).Commit()
+	if err == nil && !answer.Succeeded {
+		err = errDeposed
+	}
+	if err != nil {
+		t.end(fmt.Errorf("write to etcd: %w", err))
+		return 0, wire.Errorf(http.StatusServiceUnavailable, "the leader could not write: %v", err)
+	}
+	return answer.Header.Revision, nil
+}
+
+// summary takes a node's summary.
+func (t *term) summary(s *summary) receipt {
+	t.mu.Lock()
+	answer := receipt{Ack: t.leader.Summary(now(), &s.Desk), Edition: t.edition}
+	if s.Bulletin != t.edition {
+		answer.Bulletin = t.bulletin
+	}
+	t.desks[s.Node] = deskSeen{id: s.Desk.Desk, at: time.Now()}
+	for _, load := range s.Tidings.Loads {
+		t.loads[load.AP] = load
+	}
+	for ap, address := range s.Tidings.Addresses {
+		t.addresses[ap] = address
+	}
+	catalogue := t.catalogue
+	t.mu.Unlock()
+	t.learner.observe(&s.Tidings, catalogue)
+	return answer
+}
+
+const bulletinBuildEvery = 2 * time.Second
+
+// buildBulletin announces each access point's load, and which are dark.
+func (t *term) buildBulletin() error {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	bulletin, active := flow.NewBulletin(len(t.roster.members)), t.leader.Snapshot().Active
+	for i := range t.roster.members {
+		ap := int32(i)
+		m := t.leader.Member(ap)
+		if load, heard := t.loads[ap]; m.Health != rollout.Down && heard {
+			bulletin.Set(ap, load.Load)
+		} else if m.Health == rollout.Down && (active != nil || heard) {
+			bulletin.SetDark(ap)
+		}
+	}
+	t.bulletin, t.edition = bulletin, time.Now().UnixNano()
+	return nil
+}

@@ -1,0 +1,159 @@
+package fleet
+
+import (
+	"maps"
+	"math"
+	"math/rand/v2"
+	"slices"
+
+	"velmora.example/roadside.git/internal/plan"
+	"velmora.example/roadside.git/internal/scenario"
+)
+
+const (
+	// The samples grow to these sizes. Beyond, one in sampleOdds of what is measured replaces
+	// something older, so that a sample spans days and not only the last hour.
+	contactsPerAP = 1000
+	sampledViews  = 200_000
+	sampleOdds    = 16
+	// halfLifeSeconds is the time after which a view counts half.
+	halfLifeSeconds = 3 * 24 * 3600
+	// leastExposure is the part of the measured period for which a title must have been on offer
+	// before its views say more than its forecast.
+	leastExposure = 0.2
+)
+
+// traffic is what has been measured of journeys and views. It names no vehicle or passenger, and
+// a journey's times count from its own start. It never changes.
+type traffic struct {
+	Journeys [][]contact
+	Views    []plan.View
+	Titles   map[string]popularity
+}
+
+// contact is a scenario.Contact in its stored form.
+type contact struct {
+	_            struct{} `cbor:",toarray"`
+	AP           int32
+	Enter, Leave float32
+}
+
+// popularity counts a title's views, under any of its versions.
+type popularity struct {
+	// Views is from loaded history, which does not tell tracks apart, and Tracks from reports.
+	Views  float64
+	Tracks []float64
+	// Exposure counts the views of all titles while this one was on offer.
+	Exposure float64
+}
+
+// views estimates a track's views, had it been on offer for the longest exposure.
+func (p popularity) views(position int, share, longest float64) (views float64, measured bool) {
+	if p.Exposure == 0 || p.Exposure < leastExposure*longest {
+		return 0, false
+	}
+	if views = p.Views * share; position < len(p.Tracks) {
+		views += p.Tracks[position]
+	}
+	return views * longest / p.Exposure, true
+}
+
+func (t *traffic) longestExposure() (longest float64) {
+	for _, p := range t.Titles {
+		longest = max(longest, p.Exposure)
+	}
+	return longest
+}
+
+// vehicles gives the journeys, as far as they pass the first aps access points.
+func (t *traffic) vehicles(aps int) []scenario.Vehicle {
+	vehicles := make([]scenario.Vehicle, len(t.Journeys))
+	for i, journey := range t.Journeys {
+		contacts := make([]scenario.Contact, 0, len(journey))
+		for _, c := range journey {
+			if int(c.AP) < aps {
+				contacts = append(contacts, scenario.Contact{AP: c.AP, Enter: c.Enter, Leave: c.Leave})
+			}
+		}
+		vehicles[i].Contacts = contacts
+	}
+	return vehicles
+}
+
+// trafficOf takes a city's history. index gives each of its access points' registered index.
+func trafficOf(city *scenario.City, index []int32) *traffic {
+	t := &traffic{Views: plan.FromCity(city, false).Views, Titles: map[string]popularity{}}
+	for _, vehicle := range city.History.Vehicles {
+		journey := make([]contact, len(vehicle.Contacts))
+		for i, c := range vehicle.Contacts {
+			start := vehicle.Contacts[0].Enter
+			journey[i] = contact{AP: index[c.AP], Enter: c.Enter - start, Leave: c.Leave - start}
+		}
+		t.Journeys = append(t.Journeys, journey)
+	}
+	views := make([]float64, len(city.Titles))
+	for _, view := range city.History.Views {
+		views[view.Title]++
+	}
+	for i, title := range city.Titles {
+		if title.Status != scenario.StatusNew {
+			t.Titles[title.Name] = popularity{Views: views[i], Exposure: float64(len(city.History.Views))}
+		}
+	}
+	return t
+}
+
+// with gives the traffic after a further period's measurements.
+func (t *traffic) with(m *measurements, seconds float64, onOffer *catalogue, aps int) *traffic {
+	next := &traffic{Journeys: slices.Clone(t.Journeys), Views: slices.Clone(t.Views), Titles: maps.Clone(t.Titles)}
+	room := contactsPerAP * aps
+	for _, journey := range next.Journeys {
+		room -= len(journey)
+	}
+	for _, journey := range m.journeys {
+		next.Journeys = sample(next.Journeys, journey, room > 0)
+		room -= len(journey)
+	}
+	for _, view := range m.views {
+		next.Views = sample(next.Views, view, len(next.Views) < sampledViews)
+	}
+	if m.total == 0 {
+		return next
+	}
+	kept := math.Exp2(-seconds / halfLifeSeconds)
+	next.Titles = make(map[string]popularity, len(onOffer.titles))
+	for name, p := range t.Titles {
+		// A title that has left the catalogue is forgotten once it counts as new again.
+		if p.Exposure*kept >= 1 {
+			next.Titles[name] = p.scaled(kept)
+		}
+	}
+	for _, title := range onOffer.titles {
+		p := next.Titles[title.Name]
+		p.Exposure += m.total
+		p.Tracks = append(p.Tracks, make([]float64, max(len(title.Tracks)-len(p.Tracks), 0))...)
+		for position, track := range title.Tracks {
+			p.Tracks[position] += m.byTrack[track.ID]
+		}
+		next.Titles[title.Name] = p
+	}
+	return next
+}
+
+func (p popularity) scaled(by float64) popularity {
+	p.Views, p.Exposure, p.Tracks = p.Views*by, p.Exposure*by, slices.Clone(p.Tracks)
+	for i := range p.Tracks {
+		p.Tracks[i] *= by
+	}
+	return p
+}
+
+func sample[T any](all []T, one T, room bool) []T {
+	if room || len(all) == 0 {
+		return append(all, one)
+	}
+	if rand.IntN(sampleOdds) == 0 {
+		all[rand.IntN(len(all))] = one
+	}
+	return all
+}
