@@ -16,5 +16,6 @@ func Root() *cobra.Command {
 	root.AddCommand(checkCommand())
 	root.AddCommand(cityCommand(), importCommand())
 	root.AddCommand(tabletCommand())
+	root.AddCommand(planCommand())
 	return root
 }

@@ -47,7 +47,7 @@ func (m *model) plan(fleet Fleet) (*placement.Placement, error) {
 			}
 		}
 	}
-	cuts := m.solve(table, capacity, holders)
+	cuts := m.market(table, capacity, holders).fit()
 	return placement.New(table, parallel.Map(len(cuts), func(ap int) *placement.Share {
 		return placement.NewShare(table, cuts[ap], nil)
 	})), nil

@@ -154,14 +154,19 @@ func (m *model) missShare(p *placement.Placement) float64 {
 		}
 		return hit / float64(max(sample.Len(), 1))
 	})
-	played := 0.0
-	for _, t := range m.in.Tracks {
+	return min(max(1-sum(hits)/m.played(), 0), 1)
+}
+
+// played sums the values of all the catalogue's chunks.
+func (c *catalogue) played() float64 {
+	played := 1e-9
+	for _, t := range c.in.Tracks {
 		for from := int32(0); from < t.Count; from += 8 {
 			to := min(from+8, t.Count)
-			played += m.value(t.ID, from, to) * float64(to-from)
+			played += c.value(t.ID, from, to) * float64(to-from)
 		}
 	}
-	return min(max(1-sum(hits)/max(played, 1e-9), 0), 1)
+	return played
 }
 
 // MissShare gives a placement's expected placement miss share, with airtime taken to be plenty.

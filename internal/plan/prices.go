@@ -36,8 +36,8 @@ type market struct {
 	rankers sync.Pool
 }
 
-// solve gives each access point's cuts on a table with one layer.
-func (m *model) solve(table *placement.Table, capacity []int64, inPlace [][]holder) [][]placement.Cut {
+// market settles the prices and rankings of a table with one layer.
+func (m *model) market(table *placement.Table, capacity []int64, inPlace [][]holder) *market {
 	aps, bands := len(capacity), bandsOf(table)
 	k := &market{
 		lanes: m.lanes(table), inPlace: inPlace, capacity: capacity, bids: make([][]bid, table.Lanes()),
@@ -55,7 +55,7 @@ func (m *model) solve(table *placement.Table, capacity []int64, inPlace [][]hold
 		}
 	}
 	if len(order) == 0 || sum(capacity) == 0 {
-		return make([][]placement.Cut, aps)
+		return k
 	}
 	order = k.interleave(order)
 	k.open(m.traffic().Contacts, order[:min(len(order), 2*batch)], len(order))
@@ -74,7 +74,7 @@ func (m *model) solve(table *placement.Table, capacity []int64, inPlace [][]hold
 			k.base[ap], k.load[ap] = k.base[ap]+stiffness*k.excess(ap), 0
 		}
 	}
-	return k.fit()
+	return k
 }
 
 // interleave orders lanes so that every stretch has its fair part of each band.

@@ -1,0 +1,151 @@
+// Package picture draws a placement as SVG: its copy counts by position, and where the copies are.
+package picture
+
+import (
+	"cmp"
+	"fmt"
+	"math"
+	"slices"
+	"strings"
+
+	"velmora.example/roadside.git/internal/chunk"
+	"velmora.example/roadside.git/internal/placement"
+	"velmora.example/roadside.git/internal/plan"
+)
+
+const (
+	width, height = 1320, 800
+	mapSize       = 300
+)
+
+// shades runs from least to most.
+var shades = []string{"#d9dee3", "#b3cde3", "#6fa8d6", "#2f7ab9", "#54278f", "#b5177e", "#f0521d"}
+
+type canvas struct {
+	strings.Builder
+	in     *plan.Input
+	index  *placement.Index
+	ranked []*plan.Track // most popular first
+}
+
+// SVG draws a placement that was made for this input.
+func SVG(in *plan.Input, p *placement.Placement) []byte {
+	c := &canvas{in: in, index: p.Index()}
+	popularity, order := in.Demand().Popularity, make([]int, len(in.Tracks))
+	for i := range order {
+		order[i] = i
+	}
+	slices.SortStableFunc(order, func(a, b int) int { return cmp.Compare(popularity[b], popularity[a]) })
+	for _, i := range order {
+		c.ranked = append(c.ranked, &in.Tracks[i])
+	}
+	fmt.Fprintf(c, `<svg xmlns="http://www.w3.org/2000/svg" viewBox="0 0 %d %d" font-family="sans-serif" font-size="13">`, width, height)
+	c.WriteString(`<rect width="100%" height="100%" fill="white"/>`)
+	if len(in.APs) > 0 && len(in.Tracks) > 0 {
+		c.chart()
+		c.maps()
+	}
+	c.WriteString("</svg>\n")
+	return []byte(c.String())
+}
+
+func (c *canvas) text(x, y float64, style, text string) {
+	fmt.Fprintf(c, `<text x="%.0f" y="%.0f" %s>%s</text>`+"\n", x, y, style, text)
+}
+
+// part gives the tracks between two shares of the ranking, and at least one.
+func (c *canvas) part(from, to float64) []*plan.Track {
+	n := float64(len(c.ranked))
+	return c.ranked[int(from*n):max(int(to*n), int(from*n)+1)]
+}
+
+// held gives, for each access point, the share of these tracks' chunks at a position that it holds.
+// It gives nil if no track is that long.
+func (c *canvas) held(tracks []*plan.Track, position int32) []float64 {
+	tracks = slices.DeleteFunc(slices.Clone(tracks), func(t *plan.Track) bool { return t.Count <= position })
+	if len(tracks) == 0 {
+		return nil
+	}
+	shares := make([]float64, len(c.in.APs))
+	for _, t := range tracks {
+		for _, ap := range c.index.Holders(chunk.ID{Track: t.ID, Index: position}, nil) {
+			shares[ap] += 1 / float64(len(tracks))
+		}
+	}
+	return shares
+}
+
+func (c *canvas) longest() int32 {
+	return slices.MaxFunc(c.ranked, func(a, b *plan.Track) int { return cmp.Compare(a.Count, b.Count) }).Count
+}
+
+// chart plots mean copy counts against position, both on logarithmic scales.
+func (c *canvas) chart() {
+	const left, top, wide, high = 70, 45, 1000, 290
+	x := func(position float64) float64 { return left + wide*math.Log(position)/math.Log(float64(c.longest()+1)) }
+	y := func(copies float64) float64 {
+		return top + high*(1-math.Log(max(copies, 1))/math.Log(float64(len(c.in.APs)+1)))
+	}
+	c.text(left, 25, `font-weight="bold"`, "Mean copies of a chunk, by its position in the title")
+	for n := 1.0; n <= float64(c.longest()); n *= 10 {
+		fmt.Fprintf(c, `<path d="M%.0f %dv%d" stroke="#ddd"/>`, x(n), top, high)
+		c.text(x(n), top+high+18, `text-anchor="middle"`, fmt.Sprintf("chunk %.0f", n))
+	}
+	for n := 1.0; n <= float64(len(c.in.APs)); n *= 10 {
+		fmt.Fprintf(c, `<path d="M%d %.0fh%d" stroke="#ddd"/>`, left, y(n), wide)
+		c.text(left-8, y(n)+4, `text-anchor="end"`, fmt.Sprintf("%.0f", n))
+	}
+	for i, group := range []struct {
+		from, to float64
+		name     string
+	}{{0, 0.01, "top 1% of titles"}, {0.01, 0.1, "next 9%"}, {0.1, 0.3, "next 20%"}, {0.3, 1, "the other 70%"}} {
+		colour := shades[len(shades)-1-i]
+		fmt.Fprintf(c, `<polyline fill="none" stroke-width="2.5" stroke="%s" points="`, colour)
+		for position := int32(0); position < c.longest(); position += 1 + position/8 {
+			if shares := c.held(c.part(group.from, group.to), position); shares != nil {
+				copies := 0.0
+				for _, share := range shares {
+					copies += share
+				}
+				fmt.Fprintf(c, "%.1f,%.1f ", x(float64(position+1)), y(copies))
+			}
+		}
+		c.WriteString(`"/>`)
+		c.text(left+wide+30, float64(top+20+22*i), `font-weight="bold" fill="`+colour+`"`, group.name)
+	}
+}
+
+// maps draws the traffic, and beside it where the top titles' chunks are at three positions.
+func (c *canvas) maps() {
+	contacts := c.in.Traffic().Contacts
+	c.drawMap(0, "Traffic: contacts of each access point", contacts, fmt.Sprintf("%.0f", slices.Max(contacts)))
+	for i, position := range []int32{0, min(plan.EarlyChunks-1, c.longest()/12), c.longest() / 8} {
+		if shares := c.held(c.part(0, 0.3), position); shares != nil {
+			c.drawMap(i+1, fmt.Sprintf("Chunk %d of the top 30%% of titles: share held", position+1), shares, fmt.Sprintf("%.0f%%", 100*slices.Max(shares)))
+		}
+	}
+}
+
+func (c *canvas) drawMap(column int, heading string, values []float64, most string) {
+	left, top := float64(20+column*(mapSize+25)), 425.0
+	c.text(left, top-15, `font-weight="bold" font-size="12"`, heading)
+	west, east, south, north := math.Inf(1), math.Inf(-1), math.Inf(1), math.Inf(-1)
+	order := make([]int, len(values))
+	for i, ap := range c.in.APs {
+		west, east, south, north, order[i] = min(west, ap.Lon), max(east, ap.Lon), min(south, ap.Lat), max(north, ap.Lat), i
+	}
+	squeeze := math.Cos(south * math.Pi / 180)
+	scale, radius := mapSize/max((east-west)*squeeze, north-south, 1e-9), min(5, max(0.8, 80/math.Sqrt(float64(len(values)))))
+	slices.SortStableFunc(order, func(a, b int) int { return cmp.Compare(values[a], values[b]) })
+	highest := max(slices.Max(values), 1e-9)
+	for _, i := range order {
+		shade := min(int(math.Sqrt(values[i]/highest)*float64(len(shades))), len(shades)-1)
+		fmt.Fprintf(c, `<circle cx="%.1f" cy="%.1f" r="%.1f" fill="%s"/>`,
+			left+(c.in.APs[i].Lon-west)*squeeze*scale, top+(north-c.in.APs[i].Lat)*scale, radius, shades[shade])
+	}
+	for i, shade := range shades {
+		fmt.Fprintf(c, `<rect x="%.0f" y="%.0f" width="24" height="10" fill="%s"/>`, left+20+24*float64(i), top+mapSize+25, shade)
+	}
+	c.text(left+14, top+mapSize+35, `text-anchor="end"`, "0")
+	c.text(left+26+24*float64(len(shades)), top+mapSize+35, "", most)
+}
