@@ -17,5 +17,6 @@ func Root() *cobra.Command {
 	root.AddCommand(cityCommand(), importCommand())
 	root.AddCommand(tabletCommand())
 	root.AddCommand(planCommand())
+	root.AddCommand(apCommand())
 	return root
 }

@@ -1,0 +1,171 @@
+package ap
+
+import (
+	"context"
+	"encoding/binary"
+	"errors"
+	"io"
+	"math"
+	"net/http"
+	"strconv"
+	"time"
+
+	"github.com/hashicorp/golang-lru/v2"
+	"golang.org/x/sync/singleflight"
+
+	"velmora.example/roadside.git/internal/agent"
+	"velmora.example/roadside.git/internal/apapi"
+	"velmora.example/roadside.git/internal/chunk"
+	"velmora.example/roadside.git/internal/disk"
+	"velmora.example/roadside.git/internal/originapi"
+	"velmora.example/roadside.git/internal/serve"
+	"velmora.example/roadside.git/internal/store"
+	"velmora.example/roadside.git/internal/title"
+	"velmora.example/roadside.git/internal/wire"
+)
+
+const (
+	// blobQuota is the disk that the cache may take beside the chunks' quota.
+	blobQuota = apapi.MaxBlobBytes
+	mostBlobs = 8192
+	// promptBytes is the size up to which a blob is a manifest that a viewer waits for. A larger
+	// one waits its turn with the fills.
+	promptBytes     = 512 << 10
+	mostBlobFetches = 16
+	lookupWait      = 5 * time.Second
+)
+
+// blobs caches manifests, placements and flow models for tablets. They are the spare chunks of a
+// store of their own, so they are verified, never held in memory, and forgotten in a restart.
+type blobs struct {
+	store   *store.Store
+	recent  *lru.Cache[chunk.ID, struct{}]
+	merged  singleflight.Group
+	fetches chan struct{}
+}
+
+func openBlobs(path string) (*blobs, error) {
+	dir, err := disk.OpenDir(path)
+	if err != nil {
+		return nil, err
+	}
+	b := &blobs{fetches: make(chan struct{}, mostBlobFetches)}
+	if b.store, err = store.Open(dir, blobQuota); err != nil {
+		return nil, err
+	}
+	b.recent, _ = lru.NewWithEvict(mostBlobs, func(id chunk.ID, _ struct{}) { b.store.Evict(id) }) // The size is valid.
+	return b, nil
+}
+
+func blobID(hash title.Hash) chunk.ID {
+	return chunk.ID{Track: chunk.TrackID(binary.BigEndian.Uint64(hash[:])), Index: int32(binary.BigEndian.Uint32(hash[8:]) & math.MaxInt32)}
+}
+
+func (d *Daemon) serveBlob(w http.ResponseWriter, r *http.Request) error {
+	hash, err := title.ParseHash(r.PathValue("hash"))
+	if err != nil {
+		return wire.Errorf(http.StatusBadRequest, "%v", err)
+	}
+	reader, err := d.openBlob(r.Context(), hash)
+	if err != nil {
+		return err
+	}
+	defer reader.Close()
+	if reader.Chunk().Digest != hash {
+		return wire.Errorf(http.StatusNotFound, "there is no blob %s", hash)
+	}
+	w.Header().Set("Content-Type", wire.TypeBytes)
+	http.ServeContent(w, r, "", time.Time{}, io.NewSectionReader(reader, 0, int64(reader.Chunk().Size)))
+	return nil
+}
+
+// openBlob fetches a blob if need be. The fetch outlives the request, for the next tablet's sake.
+func (d *Daemon) openBlob(ctx context.Context, hash title.Hash) (*store.Reader, error) {
+	b, id := d.blobs, blobID(hash)
+	if reader, err := b.store.Open(id); err == nil {
+		b.recent.Get(id)
+		return reader, nil
+	}
+	select {
+	case <-ctx.Done():
+		return nil, ctx.Err()
+	case fetched := <-b.merged.DoChan(hash.String(), func() (any, error) { return nil, d.fetchBlob(hash) }):
+		if fetched.Err != nil {
+			return nil, passedOn(fetched.Err)
+		}
+		return b.store.Open(id)
+	}
+}
+
+func (d *Daemon) fetchBlob(hash title.Hash) error {
+	b := d.blobs
+	select {
+	case b.fetches <- struct{}{}:
+		defer func() { <-b.fetches }()
+	default:
+		return errTooManyFetches
+	}
+	if !d.backhaul.up() {
+		return errNoBackhaul
+	}
+	answered := d.backhaul.expect()
+	resp, err := d.origin.Do(d.shortQueue(d.life), originapi.Request{Method: http.MethodGet, Path: originapi.PathBlobs + hash.String()})
+	if answered(err); err != nil {
+		return err
+	}
+	defer resp.Body.Close()
+	if resp.ContentLength > blobQuota {
+		return wire.ErrTooLarge
+	}
+	body := io.Reader(resp.Body)
+	if resp.ContentLength > promptBytes && !d.cfg.PromptBlobs {
+		defer d.claimBackhaul(serve.BulkFill, 0)()
+		body = &intake{ctx: d.life, body: body, valve: &d.fillValve, backhaul: d.backhaul}
+	}
+	for {
+		err := b.store.Put(store.Chunk{ID: blobID(hash), Size: int32(resp.ContentLength), Digest: hash}, store.Spare, body)
+		if err == nil {
+			b.recent.Add(blobID(hash), struct{}{})
+		}
+		if !errors.Is(err, store.ErrNoRoom) || b.recent.Len() == 0 {
+			return err
+		}
+		b.recent.RemoveOldest()
+	}
+}
+
+// lookup passes a title look-up to the origin. The answer is signed, and is never cached.
+func (d *Daemon) lookup(w http.ResponseWriter, r *http.Request) error {
+	if !d.backhaul.up() {
+		return passedOn(errNoBackhaul)
+	}
+	ctx, cancel := context.WithTimeout(r.Context(), lookupWait)
+	defer cancel()
+	answered := d.backhaul.expect()
+	answer, err := d.origin.Lookup(ctx, r.URL.Query().Get("name"), r.URL.Query().Get("nonce"))
+	if answered(err); err != nil {
+		return passedOn(err)
+	}
+	return writeBytes(w, answer)
+}
+
+func (d *Daemon) serveBulletin(w http.ResponseWriter, _ *http.Request) error {
+	var bulletin []byte
+	d.withAgent(func(a *agent.Agent) { bulletin, _ = a.Bulletin() })
+	return writeBytes(w, bulletin)
+}
+
+func writeBytes(w http.ResponseWriter, b []byte) error {
+	w.Header().Set("Content-Type", wire.TypeBytes)
+	w.Header().Set("Content-Length", strconv.Itoa(len(b)))
+	_, _ = w.Write(b) // The tablet may be gone.
+	return nil
+}
+
+// passedOn keeps the origin's own refusal, and makes any other failure a 503.
+func passedOn(err error) error {
+	if wire.Status(err) != 0 {
+		return err
+	}
+	return wire.Errorf(http.StatusServiceUnavailable, "%v", err)
+}

@@ -1,0 +1,125 @@
+package ap
+
+import (
+	"errors"
+	"io"
+	"net"
+	"net/http"
+	"sync"
+	"syscall"
+	"time"
+
+	"golang.org/x/net/netutil"
+	"golang.org/x/time/rate"
+
+	"velmora.example/roadside.git/internal/serve"
+	"velmora.example/roadside.git/internal/wire"
+)
+
+const (
+	mostConnections = 1024
+	// A tablet makes about one request a second, and a few dozen on joining.
+	requestsPerSecond, requestBurst = 250, 500
+	// writeLimit ends a connection whose other end has gone with bytes still on their way to it.
+	writeLimit = 30 * time.Second
+	// queueTime bounds, in seconds at a link's rate, the bytes that a verdict can be stuck behind.
+	queueTime = 0.02
+)
+
+// A vehicle leaves without closing its connection, which these probes find out in seconds.
+var keepAlive = net.KeepAliveConfig{Enable: true, Idle: 4 * time.Second, Interval: time.Second, Count: 4}
+
+// contacts is a listener that follows each connection, since a tablet's is its time in range.
+type contacts struct {
+	net.Listener
+	sendBuffer int
+	ended      func(tablet serve.Tablet, enter, leave time.Time)
+	open       sync.Map // remote address to *contact
+}
+
+type contact struct {
+	net.Conn
+	owner   *contacts
+	limiter *rate.Limiter
+	enter   time.Time
+
+	mu     sync.Mutex
+	tablet serve.Tablet // 0 until it has said who it is
+	heard  time.Time
+}
+
+// listener gives the listener to serve on.
+func (cs *contacts) listener() net.Listener { return netutil.LimitListener(cs, mostConnections) }
+
+func (cs *contacts) Accept() (net.Conn, error) {
+	conn, err := cs.Listener.Accept()
+	if err != nil {
+		return nil, err
+	}
+	if tcp, ok := conn.(*net.TCPConn); ok {
+		// These fail only for a connection that is already gone.
+		_, _ = tcp.SetKeepAliveConfig(keepAlive), tcp.SetWriteBuffer(cs.sendBuffer)
+	}
+	c := &contact{Conn: conn, owner: cs, limiter: rate.NewLimiter(requestsPerSecond, requestBurst), enter: time.Now()}
+	cs.open.Store(conn.RemoteAddr().String(), c)
+	return c, nil
+}
+
+func (cs *contacts) of(r *http.Request) (*contact, bool) {
+	value, _ := cs.open.Load(r.RemoteAddr)
+	c, ok := value.(*contact)
+	return c, ok
+}
+
+// tablet gives the tablet that a request speaks for: the first that its connection named, so that
+// other names bring no new quota.
+func (cs *contacts) tablet(r *http.Request, named serve.Tablet) serve.Tablet {
+	c, ok := cs.of(r)
+	if !ok {
+		return named
+	}
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if c.tablet == 0 {
+		c.tablet = named
+	}
+	return c.tablet
+}
+
+// limit answers 429 to a connection that asks too often.
+func (cs *contacts) limit(next wire.Handler) wire.Handler {
+	return func(w http.ResponseWriter, r *http.Request) error {
+		if c, ok := cs.of(r); ok && !c.limiter.Allow() {
+			return wire.Errorf(http.StatusTooManyRequests, "too many requests: the limit is %d a second", requestsPerSecond)
+		}
+		return next(w, r)
+	}
+}
+
+func (c *contact) Read(p []byte) (int, error) {
+	n, err := c.Conn.Read(p)
+	if n > 0 || errors.Is(err, io.EOF) || errors.Is(err, syscall.ECONNRESET) {
+		c.mu.Lock()
+		c.heard = time.Now()
+		c.mu.Unlock()
+	}
+	return n, err
+}
+
+func (c *contact) Write(p []byte) (int, error) {
+	limit := time.AfterFunc(writeLimit, func() { _ = c.Close() })
+	defer limit.Stop()
+	return c.Conn.Write(p)
+}
+
+func (c *contact) Close() error {
+	if c.owner.open.CompareAndDelete(c.RemoteAddr().String(), c) {
+		c.mu.Lock()
+		tablet, leave := c.tablet, c.heard
+		c.mu.Unlock()
+		if tablet != 0 {
+			c.owner.ended(tablet, c.enter, leave)
+		}
+	}
+	return c.Conn.Close()
+}

@@ -1,0 +1,217 @@
+// Package ap is the access point's daemon. It makes no choices of its own: package serve admits
+// requests and shares out the links, and package holder says what to fill, offer and collect. This
+// package gives them sockets, a disk and a clock.
+package ap
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"log/slog"
+	"net/http"
+	"os"
+	"path/filepath"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"go.etcd.io/etcd/client/pkg/v3/fileutil"
+
+	"velmora.example/roadside.git/internal/agent"
+	"velmora.example/roadside.git/internal/apapi"
+	"velmora.example/roadside.git/internal/chunk"
+	"velmora.example/roadside.git/internal/disk"
+	"velmora.example/roadside.git/internal/holder"
+	"velmora.example/roadside.git/internal/originapi"
+	"velmora.example/roadside.git/internal/placement"
+	"velmora.example/roadside.git/internal/serve"
+	"velmora.example/roadside.git/internal/store"
+	"velmora.example/roadside.git/internal/trust"
+	"velmora.example/roadside.git/internal/wire"
+)
+
+// StoreFolder is where in its own folder an access point keeps its chunks.
+const StoreFolder = "store"
+
+// mostIdlePeers bounds the connections that are kept for staging and filling.
+const mostIdlePeers = 24
+
+// Daemon is one access point.
+type Daemon struct {
+	cfg     Config
+	log     *slog.Logger
+	started time.Time
+	// life ends the work that outlasts a request.
+	life    context.Context //nolint:containedctx // No call owns it.
+	end     context.CancelFunc
+	closers []func() error
+
+	store    *store.Store
+	blobs    *blobs
+	tracks   *tracks
+	origin   *originapi.Client
+	peers    apapi.Peers
+	agent    atomic.Pointer[agent.Agent]
+	contacts *contacts
+	backhaul *backhaul
+	metrics  *metrics
+
+	fillValve, uplink            valve
+	uploads                      chan struct{}
+	keeperDue, fillDue, scrubDue signal
+
+	// mu guards the rest. It is never held across a call to the disk or the network.
+	mu        sync.Mutex
+	holder    *holder.Holder
+	saved     chan struct{} // closed and replaced after each of the holder's works
+	diskErr   error
+	fullAt    int64 // the chunk bytes that the disk held when it was last found full
+	fullUntil time.Time
+
+	scheduler *serve.Scheduler
+	wake      *time.Timer
+	steps     uint64
+	tickets   serve.Ticket
+	sends     map[serve.Ticket]*transfer
+	pulls     map[chunk.ID]*transfer
+	granted   []*transfer
+	late      float32
+
+	filling  int
+	unsynced []holder.Fill
+	claims   [serve.UrgentFill + 1]int
+	incoming int64
+	shunned  map[int32]time.Time
+}
+
+// New opens an access point's folder. The daemon must then be Run, which releases it.
+func New(cfg Config) (*Daemon, error) {
+	if err := cfg.check(); err != nil {
+		return nil, err
+	}
+	d := &Daemon{
+		cfg: cfg, log: cmp.Or(cfg.Log, slog.Default()), started: time.Now(),
+		tracks: newTracks(), backhaul: newBackhaul(cfg.Links.BackhaulRate), uploads: make(chan struct{}, mostUploads),
+		keeperDue: newSignal(), fillDue: newSignal(), scrubDue: newSignal(), saved: make(chan struct{}),
+		scheduler: serve.New(cfg.Links), sends: map[serve.Ticket]*transfer{}, pulls: map[chunk.ID]*transfer{},
+		shunned: map[int32]time.Time{},
+	}
+	if err := d.openFolder(); err != nil {
+		return nil, errors.Join(fmt.Errorf("the access point's folder %s: %w", cfg.Dir, err), d.close())
+	}
+	d.life, d.end = context.WithCancel(context.Background())
+	d.wake = time.NewTimer(0)
+	d.uplink.set(cfg.Links.BackhaulRate)
+	sendBuffer := min(max(cfg.Links.LinkRate*queueTime, smallestWindow), largestWindow)
+	d.contacts = &contacts{Listener: cfg.Listener, sendBuffer: int(sendBuffer), ended: d.reportContact}
+	d.metrics = newMetrics(d)
+	d.connect()
+	return d, nil
+}
+
+func (d *Daemon) openFolder() error {
+	dir, err := disk.OpenDir(filepath.Join(d.cfg.Dir, StoreFolder))
+	if err != nil {
+		return err
+	}
+	lock, err := fileutil.TryLockFile(filepath.Join(d.cfg.Dir, "lock"), os.O_WRONLY|os.O_CREATE, fileutil.PrivateFileMode)
+	if errors.Is(err, fileutil.ErrLocked) {
+		return errors.New("another access point is using it")
+	} else if err != nil {
+		return err
+	}
+	d.closers = append(d.closers, lock.Close)
+	if d.store, err = store.Open(cmp.Or[disk.FS](d.cfg.Disk, dir), d.cfg.Quota); err != nil {
+		return err
+	}
+	d.closers = append(d.closers, d.store.Close)
+	if d.blobs, err = openBlobs(filepath.Join(d.cfg.Dir, "blobs")); err != nil {
+		return err
+	}
+	d.closers = append(d.closers, d.blobs.store.Close)
+	return d.restore(d.readState())
+}
+
+func (d *Daemon) connect() {
+	d.origin = originapi.New(d.cfg.Origins, d.cfg.Credential, originapi.Options{Dial: d.cfg.Dial})
+	peers := wire.NewTransport(d.cfg.Credential.APTLS(""), d.cfg.Dial)
+	peers.MaxIdleConns = mostIdlePeers
+	d.peers.Transport = peers
+	closeIdle := (&http.Client{Transport: d.origin.HTTP.Transport}).CloseIdleConnections
+	d.closers = append(d.closers, func() error {
+		closeIdle()
+		peers.CloseIdleConnections()
+		return nil
+	})
+	if wrap := d.cfg.WrapTransport; wrap != nil {
+		d.origin.HTTP.Transport, d.peers.Transport = wrap(d.origin.HTTP.Transport), wrap(peers)
+	}
+}
+
+// Run serves until ctx ends, then syncs what it has filled and releases the folder.
+func (d *Daemon) Run(ctx context.Context) error {
+	var loops sync.WaitGroup
+	for _, loop := range []func(context.Context){d.control, d.keep, d.fill, d.scrub, d.stepWhenDue, d.meterBackhaul, d.testBackhaul} {
+		loops.Go(func() { loop(d.life) })
+	}
+	d.log.Info("access point started", "name", d.cfg.Credential.Name, "listen", d.cfg.Listener.Addr(), "placement", d.Number())
+	err := wire.Serve(ctx, d.contacts.listener(), d.cfg.Credential.ServerTLS(), d.handler())
+	d.end()
+	loops.Wait()
+	return errors.Join(err, d.commit(), d.close())
+}
+
+func (d *Daemon) close() (err error) {
+	for _, release := range slices.Backward(d.closers) {
+		err = errors.Join(err, release())
+	}
+	return err
+}
+
+func (d *Daemon) handler() http.Handler {
+	mux, guard := http.NewServeMux(), &wire.Guard{}
+	for route, handler := range map[string]wire.Handler{
+		"POST " + apapi.PathHello:                      wire.Endpoint(wire.CBOR, apapi.MaxRequestBytes, d.hello),
+		"GET " + apapi.PathAlive:                       d.alive,
+		"GET " + apapi.PathChunks + apapi.ChunkPattern: d.serveChunk,
+		"POST " + apapi.PathStage:                      wire.Endpoint(wire.CBOR, apapi.MaxRequestBytes, d.stage),
+		"GET " + apapi.PathBulletin:                    d.serveBulletin,
+		"GET " + apapi.PathBlobs + "{hash}":            d.serveBlob,
+		"GET " + apapi.PathLookup:                      d.lookup,
+	} {
+		mux.Handle(route, d.contacts.limit(handler))
+	}
+	mux.Handle("GET "+apapi.PathPeerChunks+apapi.ChunkPattern, guard.Require(wire.Handler(d.upload), trust.RoleAP))
+	mux.Handle("POST "+apapi.PathPeerStage, guard.Require(d.contacts.limit(wire.Endpoint(wire.CBOR, apapi.MaxRequestBytes, d.stageHere)), trust.RoleAP))
+	mux.Handle("GET "+originapi.PathMetrics, guard.Require(d.metrics.handler(), trust.RoleOperator))
+	wire.Health(mux, d.ready)
+	if d.cfg.WrapHandler != nil {
+		return d.cfg.WrapHandler(mux)
+	}
+	return mux
+}
+
+// alive takes the lock, so that a daemon which is stuck does not seem to be working.
+func (d *Daemon) alive(w http.ResponseWriter, _ *http.Request) error {
+	d.index()
+	w.WriteHeader(http.StatusNoContent)
+	return nil
+}
+
+// Number gives the placement that the access point serves.
+func (d *Daemon) Number() placement.Number {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	return d.holder.Record().Number
+}
+
+// Offered lists the placed copies that the access point offers now.
+func (d *Daemon) Offered() []chunk.ID {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	return slices.DeleteFunc(d.store.Copies(), func(id chunk.ID) bool { return !d.holder.Offers(id) })
+}
+
+func (d *Daemon) now() float64 { return time.Since(d.started).Seconds() }

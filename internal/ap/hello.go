@@ -1,0 +1,94 @@
+package ap
+
+import (
+	"context"
+	"net/http"
+	"time"
+
+	"velmora.example/roadside.git/internal/agent"
+	"velmora.example/roadside.git/internal/apapi"
+	"velmora.example/roadside.git/internal/chunk"
+	"velmora.example/roadside.git/internal/fleetapi"
+	"velmora.example/roadside.git/internal/placement"
+	"velmora.example/roadside.git/internal/serve"
+	"velmora.example/roadside.git/internal/wire"
+)
+
+func (d *Daemon) hello(r *http.Request, h apapi.Hello) (apapi.Welcome, error) {
+	if len(h.Looks) > apapi.MaxLooks {
+		return apapi.Welcome{}, wire.Errorf(http.StatusBadRequest, "a hello may look at %d tracks, not %d", apapi.MaxLooks, len(h.Looks))
+	}
+	if err := d.meet(r.Context(), h.Record); err != nil {
+		return apapi.Welcome{}, err
+	}
+	w := apapi.Welcome{Offers: make([]serve.Offer, len(h.Looks))}
+	h.Tablet = d.contacts.tablet(r, h.Tablet)
+	d.withAgent(func(a *agent.Agent) {
+		w.Flow = a.Model()
+		a.Viewed(h.Views...)
+	})
+	d.update(func() {
+		var current bool
+		w.AP = d.holder.AP
+		w.Standing, current = d.standing(h.Record)
+		for i, look := range h.Looks {
+			var placed chunk.Set
+			if current {
+				placed = d.holder.Offer(look.Track)
+			}
+			w.Offers[i] = d.scheduler.Look(d.now(), h.Tablet, look, placed)
+		}
+	})
+	for _, look := range h.Looks {
+		d.prefetch(look.Track)
+	}
+	return w, nil
+}
+
+// meet switches to a tablet's placement if it is newer and this access point has its share. The
+// switch is a write to the disk, for which it waits only briefly.
+func (d *Daemon) meet(ctx context.Context, theirs *placement.Record) error {
+	behind := func() (bool, <-chan struct{}) {
+		d.mu.Lock()
+		defer d.mu.Unlock()
+		return theirs != nil && d.holder.Record().Number.Less(theirs.Number), d.saved
+	}
+	if is, _ := behind(); !is {
+		return nil
+	}
+	if err := fleetapi.VerifyRecord(d.cfg.Credential.Bundle, theirs); err != nil {
+		return wire.Errorf(http.StatusBadRequest, "the tablet's placement record: %v", err)
+	}
+	d.mu.Lock()
+	able := d.holder.Contact(theirs, nil)
+	d.mu.Unlock()
+	if !able {
+		return nil
+	}
+	d.keeperDue.raise()
+	timeout := time.After(verdictWait)
+	for is, saved := behind(); is; is, saved = behind() {
+		select {
+		case <-saved:
+		case <-timeout:
+			return nil
+		case <-ctx.Done():
+			return ctx.Err()
+		}
+	}
+	return nil
+}
+
+// standing compares this access point's placement with a tablet's, and reports whether the tablet
+// may have placed copies.
+func (d *Daemon) standing(theirs *placement.Record) (s apapi.Standing, current bool) {
+	var number placement.Number
+	if theirs != nil {
+		number = theirs.Number
+	}
+	ours := d.holder.Record()
+	if s.Number = ours.Number; number.Less(ours.Number) {
+		s.Record = ours
+	}
+	return s, !ours.Number.Less(number)
+}

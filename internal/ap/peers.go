@@ -1,0 +1,84 @@
+package ap
+
+import (
+	"context"
+	"net/http"
+	"time"
+
+	"velmora.example/roadside.git/internal/apapi"
+	"velmora.example/roadside.git/internal/holder"
+	"velmora.example/roadside.git/internal/serve"
+)
+
+const (
+	// mostUploads is few, so that a peer which would get a thin share asks elsewhere.
+	mostUploads = 3
+	// uploadStall allows for a peer whose viewers leave it only the floor of its backhaul.
+	uploadStall = 20 * time.Second
+
+	// A peer is left alone for a while after it did not answer, or sent wrong bytes.
+	deadRest = 10 * time.Second
+	liarRest = 10 * time.Minute
+)
+
+// upload gives a peer any verified chunk, offered or not.
+func (d *Daemon) upload(w http.ResponseWriter, r *http.Request) error {
+	request, err := apapi.ReadChunkRequest(r)
+	if err != nil {
+		return err
+	}
+	select {
+	case d.uploads <- struct{}{}:
+		defer func() { <-d.uploads }()
+	default:
+		apapi.Refuse(w, serve.BackhaulBusy)
+		return nil
+	}
+	reader, err := d.open(request.Request.Chunk)
+	if err != nil {
+		apapi.Refuse(w, serve.NotHeld)
+		return nil //nolint:nilerr // The refusal is the answer.
+	}
+	defer reader.Close()
+	size := int64(reader.Chunk().Size)
+	if request.Request.From >= size {
+		apapi.Refuse(w, serve.Malformed)
+		return nil
+	}
+	request.Admit(w, apapi.Answer{}, size)
+	out := newStream(w, uploadStall, func() {})
+	defer out.close()
+	sent := d.metrics.sentBytes.WithLabelValues("peer")
+	part := span{request.Request.From, request.End(size), pieceFor(d.backhaul.rate())}
+	_ = d.pour(r.Context(), out, reader, part, &d.uplink, func(n int) { sent.Add(float64(n)) }) // The peer sees a short body.
+	return nil
+}
+
+// peerAddress gives a peer's address, unless it is unknown or being left alone.
+func (d *Daemon) peerAddress(ctx context.Context, peer int32) (string, bool) {
+	d.mu.Lock()
+	resting := time.Now().Before(d.shunned[peer])
+	d.mu.Unlock()
+	a := d.agent.Load()
+	if resting || a == nil {
+		return "", false
+	}
+	found, err := a.Peer(ctx, peer)
+	return found.Address, err == nil
+}
+
+func (d *Daemon) peerFailed(peer int32, err error) {
+	if _, refused := apapi.Refused(err); !refused {
+		d.log.Debug("a peer did not answer", "peer", peer, "error", err)
+		d.metrics.failures.WithLabelValues("peer").Inc()
+		d.shun(peer, deadRest)
+	}
+}
+
+func (d *Daemon) shun(peer int32, rest time.Duration) {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	if until := time.Now().Add(rest); peer != holder.Origin && until.After(d.shunned[peer]) {
+		d.shunned[peer] = until
+	}
+}

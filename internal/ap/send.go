@@ -1,0 +1,206 @@
+package ap
+
+import (
+	"context"
+	"errors"
+	"net/http"
+	"sync"
+	"time"
+
+	"velmora.example/roadside.git/internal/apapi"
+	"velmora.example/roadside.git/internal/chunk"
+	"velmora.example/roadside.git/internal/serve"
+	"velmora.example/roadside.git/internal/store"
+)
+
+const (
+	// mostSends bounds the admitted requests, each of which holds a goroutine and a stream.
+	mostSends = 384
+	// verdictWait is the longest that a verdict waits for a switch, and again for a track.
+	verdictWait = 40 * time.Millisecond
+	// stallLimit is how long a tablet may take no bytes before its airtime goes to the others.
+	stallLimit = 1500 * time.Millisecond
+)
+
+// A send is one request for a chunk.
+type send struct {
+	transfer
+	apapi.ChunkRequest
+	ticket serve.Ticket
+	answer apapi.Answer
+	size   int64
+}
+
+func (d *Daemon) serveChunk(w http.ResponseWriter, r *http.Request) error {
+	began := time.Now()
+	request, err := apapi.ReadChunkRequest(r)
+	if err != nil {
+		return err
+	}
+	ctx, cancel := context.WithCancelCause(r.Context())
+	defer cancel(nil)
+	s := &send{ChunkRequest: request}
+	s.cancel, s.Tablet = cancel, d.contacts.tablet(r, s.Tablet)
+	if err := d.meet(ctx, s.Record); err != nil {
+		return err
+	}
+	verdict := d.admit(ctx, s, began)
+	var reader *store.Reader
+	if verdict == serve.Admitted {
+		defer d.finish(s)
+		// If the chunk can go at once, damage is still in time for a plain refusal.
+		if s.valve.open() {
+			if reader, err = d.open(s.Request.Chunk); err != nil {
+				verdict = serve.NotHeld
+			}
+		}
+	}
+	d.metrics.verdict(verdict, began)
+	if verdict != serve.Admitted {
+		apapi.Refuse(w, verdict)
+		d.noteOutcome(verdict)
+		return nil
+	}
+	s.Admit(w, s.answer, s.size)
+	verdict, withdrawn := apapi.Refused(d.deliver(ctx, w, s, reader))
+	if d.noteOutcome(verdict); withdrawn {
+		d.metrics.withdrawn.WithLabelValues(verdict.String()).Inc()
+		apapi.Withdraw(w, verdict)
+	}
+	return nil
+}
+
+func (d *Daemon) admit(ctx context.Context, s *send, began time.Time) serve.Verdict {
+	id := s.Request.Chunk
+	if s.size = d.store.Size(id); s.size == 0 {
+		if !s.Request.Relay {
+			return serve.NotHeld
+		}
+		ctx, cancel := context.WithDeadline(ctx, began.Add(2*verdictWait))
+		defer cancel()
+		c, err := d.describe(ctx, id)
+		if err != nil {
+			return whyNotDescribed(err)
+		}
+		s.size = int64(c.Size)
+	}
+	s.Request.Within -= float32(time.Since(began).Seconds())
+
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	if len(d.sends) >= mostSends {
+		return serve.RadioBusy
+	}
+	standing, current := d.standing(s.Record)
+	s.answer = apapi.Answer{Standing: standing, Placed: current && d.holder.Offers(id)}
+	d.tickets++
+	s.ticket = d.tickets
+	verdict := d.scheduler.Ask(d.now(), s.ticket, s.Tablet, s.Request, s.size, s.answer.Placed)
+	if verdict == serve.Admitted {
+		d.sends[s.ticket] = &s.transfer
+	}
+	d.step()
+	return verdict
+}
+
+func (d *Daemon) finish(s *send) {
+	d.update(func() {
+		d.scheduler.Finish(s.ticket)
+		delete(d.sends, s.ticket)
+	})
+}
+
+// deliver sends an admitted chunk, and closes reader. Without one, it opens the chunk when its turn comes.
+func (d *Daemon) deliver(ctx context.Context, w http.ResponseWriter, s *send, reader *store.Reader) (err error) {
+	out := newStream(w, stallLimit, func() { d.finish(s) })
+	defer out.close()
+	if reader == nil {
+		if err := errors.Join(out.write(nil), s.valve.wait(ctx)); err != nil {
+			return err
+		}
+		if reader, err = d.open(s.Request.Chunk); err != nil {
+			return apapi.Refusal{Verdict: serve.NotHeld}
+		}
+	}
+	defer reader.Close()
+	sent := d.metrics.sent(s.answer.Placed)
+	return d.pour(ctx, out, reader, span{s.Request.From, s.End(s.size), pieceFor(d.cfg.Links.LinkRate)}, &s.valve, func(n int) {
+		sent.Add(float64(n))
+		d.mu.Lock()
+		defer d.mu.Unlock()
+		d.scheduler.Sent(s.ticket, float64(n))
+	})
+}
+
+// span is a range of a chunk, and how much of it to move at once.
+type span struct{ from, to, piece int64 }
+
+// pour writes a span of a chunk through a valve.
+func (d *Daemon) pour(ctx context.Context, out *stream, reader *store.Reader, s span, v *valve, sent func(int)) error {
+	for s.from < s.to {
+		if err := v.wait(ctx); err != nil {
+			return err
+		}
+		piece, err := reader.Slice(s.from, min(s.piece, s.to-s.from))
+		if err != nil {
+			d.lost(reader.Chunk().ID, err)
+			return apapi.Refusal{Verdict: serve.NotHeld}
+		}
+		v.pay(len(piece))
+		if err := out.write(piece); err != nil {
+			return err
+		}
+		s.from += int64(len(piece))
+		sent(len(piece))
+	}
+	return nil
+}
+
+// open verifies a stored chunk, and withdraws it if it fails.
+func (d *Daemon) open(id chunk.ID) (*store.Reader, error) {
+	reader, err := d.store.Open(id)
+	if err != nil {
+		d.lost(id, err)
+	}
+	return reader, err
+}
+
+// A stream is an answer's body that is given up if the receiver stops taking it.
+type stream struct {
+	w       http.ResponseWriter
+	control *http.ResponseController
+	limit   time.Duration
+	stall   *time.Timer
+
+	mu     sync.Mutex
+	closed bool // the handler may have returned, and w must not be touched
+}
+
+func newStream(w http.ResponseWriter, limit time.Duration, stalled func()) *stream {
+	s := &stream{w: w, control: http.NewResponseController(w), limit: limit}
+	s.stall = time.AfterFunc(limit, func() {
+		s.mu.Lock()
+		defer s.mu.Unlock()
+		if !s.closed {
+			stalled()
+			_ = s.control.SetWriteDeadline(time.Now()) // The connection's own limit ends the write otherwise.
+		}
+	})
+	s.stall.Stop()
+	return s
+}
+
+func (s *stream) write(p []byte) error {
+	s.stall.Reset(s.limit)
+	defer s.stall.Stop()
+	if _, err := s.w.Write(p); err != nil {
+		return err
+	}
+	return s.control.Flush()
+}
+
+func (s *stream) close() {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.closed = true
+}

@@ -1,0 +1,44 @@
+package ap
+
+import (
+	"context"
+	"net/http"
+	"time"
+
+	"velmora.example/roadside.git/internal/apapi"
+	"velmora.example/roadside.git/internal/serve"
+)
+
+// stagingWait is how long a staging may take, there and back.
+const stagingWait = 2 * time.Second
+
+// stage takes a tablet's staging, and forwards it unless it is for this access point. If the one
+// ahead can't be reached, the answer is that it accepted nothing.
+func (d *Daemon) stage(r *http.Request, s apapi.Stage) (serve.Staged, error) {
+	if s.Tablet = d.contacts.tablet(r, s.Tablet); s.Staging.AP == d.index() {
+		return d.stageHere(r, s)
+	}
+	staged := serve.Staged{AP: s.Staging.AP}
+	ctx, cancel := context.WithTimeout(r.Context(), stagingWait)
+	defer cancel()
+	if address, ok := d.peerAddress(ctx, s.Staging.AP); ok && d.backhaul.up() {
+		answer, err := d.peers.Stage(ctx, address, s)
+		if err == nil {
+			staged.Accepted = answer.Accepted
+		} else if r.Context().Err() == nil {
+			d.peerFailed(s.Staging.AP, err)
+		}
+	}
+	return staged, nil
+}
+
+func (d *Daemon) stageHere(r *http.Request, s apapi.Stage) (serve.Staged, error) {
+	staged := serve.Staged{AP: s.Staging.AP}
+	ctx, cancel := context.WithTimeout(r.Context(), stagingWait/2)
+	defer cancel()
+	if track, err := d.track(ctx, s.Staging.Track); err == nil && s.Staging.AP == d.index() {
+		shape := track.Shape()
+		d.update(func() { staged = d.scheduler.Stage(d.now(), s.Tablet, s.Staging, shape, d.holder.Offer(shape.ID)) })
+	}
+	return staged, nil
+}

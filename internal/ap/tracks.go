@@ -1,0 +1,140 @@
+package ap
+
+import (
+	"context"
+	"errors"
+	"math"
+	"net/http"
+	"sync"
+	"time"
+
+	"github.com/hashicorp/golang-lru/v2/simplelru"
+
+	"velmora.example/roadside.git/internal/chunk"
+	"velmora.example/roadside.git/internal/serve"
+	"velmora.example/roadside.git/internal/store"
+	"velmora.example/roadside.git/internal/title"
+	"velmora.example/roadside.git/internal/wire"
+)
+
+const (
+	// cachedHashes bounds the tracks in memory, by their chunks. Each takes 40 bytes.
+	cachedHashes = 125_000
+	// mostTrackFetches bounds what tablets can make an access point ask the origin at once.
+	mostTrackFetches = 32
+	trackWait        = 20 * time.Second
+)
+
+var (
+	errNotInCatalogue = errors.New("the catalogue has no such chunk")
+	errNoBackhaul     = errors.New("the origin can't be reached")
+	errTooManyFetches = errors.New("too many fetches are under way")
+)
+
+// tracks keeps the hashes of the tracks that were last used. They come only from the origin, so
+// nothing outside the catalogue is ever pulled, and no peer's word counts.
+type tracks struct {
+	mu       sync.Mutex
+	recent   *simplelru.LRU[chunk.TrackID, *trackFetch]
+	hashes   int
+	fetching map[chunk.TrackID]*trackFetch
+}
+
+type trackFetch struct {
+	done  chan struct{}
+	track *title.Track
+	err   error
+}
+
+func newTracks() *tracks {
+	t := &tracks{fetching: map[chunk.TrackID]*trackFetch{}}
+	t.recent, _ = simplelru.NewLRU(math.MaxInt32, func(_ chunk.TrackID, f *trackFetch) { t.hashes -= len(f.track.Chunks) }) // The size is valid.
+	return t
+}
+
+// prefetch gets a track on its way, so that a request to relay from it need not wait.
+func (d *Daemon) prefetch(id chunk.TrackID) { _, _ = d.fetchTrack(id) }
+
+func (d *Daemon) fetchTrack(id chunk.TrackID) (*trackFetch, error) {
+	t := d.tracks
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	if f, ok := t.recent.Get(id); ok {
+		return f, nil
+	}
+	switch {
+	case !d.backhaul.up():
+		return nil, errNoBackhaul
+	case t.fetching[id] != nil:
+		return t.fetching[id], nil
+	case len(t.fetching) >= mostTrackFetches:
+		return nil, errTooManyFetches
+	}
+	f := &trackFetch{done: make(chan struct{})}
+	t.fetching[id] = f
+	go func() {
+		defer close(f.done)
+		ctx, cancel := context.WithTimeout(d.life, trackWait)
+		defer cancel()
+		answered := d.backhaul.expect()
+		f.track, f.err = d.origin.Track(ctx, id)
+		answered(f.err)
+		t.end(id, f)
+	}()
+	return f, nil
+}
+
+func (t *tracks) end(id chunk.TrackID, f *trackFetch) {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	if delete(t.fetching, id); f.err != nil {
+		return
+	}
+	t.recent.Add(id, f)
+	for t.hashes += len(f.track.Chunks); t.hashes > cachedHashes && t.recent.Len() > 1; {
+		t.recent.RemoveOldest()
+	}
+}
+
+func (d *Daemon) track(ctx context.Context, id chunk.TrackID) (*title.Track, error) {
+	f, err := d.fetchTrack(id)
+	if err != nil {
+		return nil, err
+	}
+	select {
+	case <-f.done: // A track that is at hand wins over a deadline that has passed.
+	default:
+		select {
+		case <-f.done:
+		case <-ctx.Done():
+			return nil, ctx.Err()
+		}
+	}
+	if wire.Status(f.err) == http.StatusNotFound {
+		return nil, errNotInCatalogue
+	}
+	return f.track, f.err
+}
+
+// describe gives a chunk's size and hash.
+func (d *Daemon) describe(ctx context.Context, id chunk.ID) (store.Chunk, error) {
+	track, err := d.track(ctx, id.Track)
+	if err != nil {
+		return store.Chunk{}, err
+	}
+	if int(id.Index) >= len(track.Chunks) {
+		return store.Chunk{}, errNotInCatalogue
+	}
+	c := track.Chunks[id.Index]
+	return store.Chunk{ID: id, Size: c.Size, Digest: c.Hash}, nil
+}
+
+func whyNotDescribed(err error) serve.Verdict {
+	switch {
+	case errors.Is(err, errNotInCatalogue):
+		return serve.NotHeld
+	case errors.Is(err, errTooManyFetches), errors.Is(err, context.DeadlineExceeded):
+		return serve.BackhaulBusy
+	}
+	return serve.NoBackhaul
+}

@@ -1,0 +1,89 @@
+package ap
+
+import (
+	"context"
+	"sync"
+	"time"
+)
+
+const (
+	// pieceTime is how long one piece of a transfer takes at its link's full rate.
+	pieceTime     = 0.05
+	smallestPiece = 512
+	largestPiece  = 64 << 10
+
+	// catchUp is how much unused time a valve saves up, so that late timers don't lower its rate.
+	catchUp = 0.05
+)
+
+// pieceFor gives the bytes to move at once on a link.
+func pieceFor(rate float64) int64 {
+	return int64(min(max(rate*pieceTime, smallestPiece), largestPiece))
+}
+
+// A valve paces transfers at a rate that may change at any time. They move a piece, then pay for
+// it. The zero valve is shut.
+type valve struct {
+	mu      sync.Mutex
+	rate    float64
+	debt    float64 // bytes
+	at      time.Time
+	changed chan struct{} // closed when the rate changes; nil if nobody waits
+}
+
+func (v *valve) settle() {
+	now := time.Now()
+	v.debt, v.at = max(v.debt-now.Sub(v.at).Seconds()*v.rate, -catchUp*v.rate), now
+}
+
+func (v *valve) set(rate float64) {
+	v.mu.Lock()
+	defer v.mu.Unlock()
+	if rate == v.rate {
+		return
+	}
+	v.settle()
+	if v.rate = rate; v.changed != nil {
+		close(v.changed)
+		v.changed = nil
+	}
+}
+
+func (v *valve) pay(bytes int) {
+	v.mu.Lock()
+	defer v.mu.Unlock()
+	v.settle()
+	v.debt += float64(bytes)
+}
+
+// open reports whether a piece may move now.
+func (v *valve) open() bool {
+	v.mu.Lock()
+	defer v.mu.Unlock()
+	v.settle()
+	return v.rate > 0 && v.debt <= 0
+}
+
+// wait returns when a piece may move, or with the cause of ctx's end.
+func (v *valve) wait(ctx context.Context) error {
+	for ctx.Err() == nil && !v.open() {
+		v.mu.Lock()
+		if v.changed == nil {
+			v.changed = make(chan struct{})
+		}
+		changed, due := v.changed, (<-chan time.Time)(nil)
+		if v.rate > 0 {
+			due = time.After(seconds(v.debt / v.rate))
+		}
+		v.mu.Unlock()
+		select {
+		case <-ctx.Done():
+		case <-changed:
+		case <-due:
+		}
+	}
+	return context.Cause(ctx)
+}
+
+// seconds converts a time, which may be infinite, to a duration of at most an hour.
+func seconds(s float64) time.Duration { return time.Duration(min(s, 3600) * float64(time.Second)) }

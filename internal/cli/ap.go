@@ -1,0 +1,79 @@
+package cli
+
+import (
+	"cmp"
+	"os"
+	"path/filepath"
+	"runtime/debug"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"velmora.example/roadside.git/internal/ap"
+	"velmora.example/roadside.git/internal/serve"
+	"velmora.example/roadside.git/internal/trust"
+	"velmora.example/roadside.git/internal/wire"
+)
+
+// apHeapLimit makes the collector work harder before an access point outgrows a small box.
+const apHeapLimit = 40 << 20
+
+func apCommand() *cobra.Command {
+	cmd := &cobra.Command{
+		Use:   "ap",
+		Short: "Run an access point",
+		Long: `Run an access point: store its share of the placement, serve tablets, and relay for them.
+
+The first start needs --trust and a one-time --token (or $ROADSIDE_TOKEN) from "roadside aps add".
+The credential that it gets is kept in the folder.`,
+		Example: "  roadside ap --dir /var/lib/roadside --origin o1,o2,o3 --trust trust.pem --token TOKEN",
+		Args:    cobra.NoArgs,
+	}
+	var cfg ap.Config
+	var enrolment ap.Enrolment
+	flags := cmd.Flags()
+	flags.StringVar(&cfg.Dir, "dir", "", "the access point's own folder")
+	flags.StringSliceVar(&cfg.Origins, "origin", nil, "the origin nodes, as host or host:port")
+	flags.StringVar(&cfg.Address, "advertise", "", "host:port at which peers reach it (default: the address that the origin sees)")
+	flags.StringVar(&enrolment.Path, "credential", "", "its credential's file (default DIR/ap.pem)")
+	flags.StringVar(&enrolment.BundlePath, "trust", "", "the cluster's public trust file, for the first start")
+	token := flags.String("token", "", "one-time enrolment token, for the first start")
+	listen := flags.String("listen", ":7410", "address for tablets and peers")
+	storage := flags.Float64("storage-gb", 200, "most chunk bytes to store")
+	backhaul := flags.Float64("backhaul-mbps", 20, "the backhaul's rate each way; a slower one is measured")
+	radio := flags.Float64("radio-ap-mbps", 150, "most that the radio sends to all tablets together")
+	link := flags.Float64("radio-link-mbps", 60, "most that one tablet gets")
+	radioRTT := flags.Duration("radio-rtt", 10*time.Millisecond, "round trip to a tablet")
+	backhaulRTT := flags.Duration("backhaul-rtt", 30*time.Millisecond, "round trip to the origin")
+	cobra.CheckErr(cmd.MarkFlagRequired("dir"))
+	cobra.CheckErr(cmd.MarkFlagRequired("origin"))
+
+	cmd.RunE = func(cmd *cobra.Command, _ []string) (err error) {
+		const mbps = 1e6 / 8
+		cfg.Quota = int64(*storage * 1e9)
+		cfg.Links = serve.Config{
+			RadioRate: *radio * mbps, LinkRate: *link * mbps, BackhaulRate: *backhaul * mbps,
+			RadioRTT: radioRTT.Seconds(), BackhaulRTT: backhaulRTT.Seconds(),
+		}
+		enrolment.Path = cmp.Or(enrolment.Path, filepath.Join(cfg.Dir, "ap.pem"))
+		enrolment.Origins, enrolment.Token = cfg.Origins, trust.Token(cmp.Or(*token, os.Getenv("ROADSIDE_TOKEN")))
+		debug.SetMemoryLimit(apHeapLimit)
+		if cfg.Listener, err = wire.Listen(cmd.Context(), *listen); err != nil {
+			return err
+		}
+		defer cfg.Listener.Close()
+		cfg.Address = cmp.Or(cfg.Address, cfg.Listener.Addr().String())
+		if err := os.MkdirAll(cfg.Dir, 0o700); err != nil {
+			return err
+		}
+		if cfg.Credential, err = enrolment.Credential(cmd.Context()); err != nil {
+			return err
+		}
+		daemon, err := ap.New(cfg)
+		if err != nil {
+			return err
+		}
+		return daemon.Run(cmd.Context())
+	}
+	return cmd
+}
