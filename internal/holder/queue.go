@@ -112,9 +112,12 @@ func (q *queue) reset(wants []want, s *setting) {
 			total += w.bytes
 		}
 	}
-	// Part is lent at the start, when no peer has anything. The rest is earned.
-	q.allowance = int64(OriginAllowance * float64(total) / 4)
+	q.allowance = Advance(total)
 }
+
+// Advance gives the part of the allowance for the required bytes that is lent at the start, when no
+// peer has anything. The rest is earned by filling.
+func Advance(required int64) int64 { return int64(OriginAllowance * float64(required) / 4) }
 
 // Peers gives the feeds that are peers.
 func (f *Feeds) Peers() []int32 {

@@ -108,7 +108,7 @@ func (l *Leader) usable(ap int32) bool {
 	switch {
 	case m.Health != Up:
 		return m.Health == Unheard && required
-	case active == nil || active.Share(ap).Table().Digest() != active.Table.Digest():
+	case active == nil || int(ap) >= len(active.behind) || active.behind[ap]:
 		return true
 	case required:
 		return m.Report.ActiveMissing <= m.Report.Capacity/10
@@ -131,15 +131,14 @@ func (l *Leader) takeCensus(now float64) {
 		if active == nil || i >= len(active.Shares) {
 			continue
 		}
-		holds := len(active.Shares[i].Cuts()) > 0 || len(active.Planned[i].Cuts()) > 0
+		holds := active.holds[i]
 		required += count(active.Requires(ap))
 		seen += count(active.Requires(ap) && m.Health == Up)
 		c.lost += count(!usable && active.Requires(ap))
 		c.back += count(usable && !active.Requires(ap) && holds)
 		c.out += count(!usable && holds)
-		c.altered = c.altered || active.Shares[i].Digest() != active.Planned[i].Digest()
 	}
-	c.suspect = seen*2 < required
+	c.altered, c.suspect = active != nil && active.altered, seen*2 < required
 	if c.lost > l.census.lost || c.back > l.census.back || c.newcomers > l.census.newcomers {
 		l.agenda.fleet.touch(now)
 	}

@@ -103,13 +103,21 @@ type Layout struct {
 	tables map[placement.Digest]*placement.Table
 	// end is the table that its chain ends with, but with its own lanes. It is nil outside a chain.
 	end *placement.Table
+
+	// The leader asks these at every step: whether each access point has or is meant to have copies,
+	// whether its share is on an older table, and whether any share is not as planned.
+	holds, behind []bool
+	altered       bool
 }
 
 // NewLayout prepares a placement whose encoding has the given digest.
 func NewLayout(p *placement.Placement, digest placement.Digest) *Layout {
 	l := &Layout{Placement: p, Digest: digest, index: p.Index(), tables: map[placement.Digest]*placement.Table{p.Table.Digest(): p.Table}}
-	for _, s := range p.Shares {
+	for ap, s := range p.Shares {
 		l.tables[s.Table().Digest()] = s.Table()
+		l.holds = append(l.holds, len(s.Cuts()) > 0 || len(p.Planned[ap].Cuts()) > 0)
+		l.behind = append(l.behind, s.Table().Digest() != p.Table.Digest())
+		l.altered = l.altered || s.Digest() != p.Planned[ap].Digest()
 	}
 	if p.Table.InChain() {
 		l.end = chainEnd(p.Table)
@@ -149,25 +157,28 @@ func (l *Layout) Ahead(ap int32) *placement.Share {
 	return nil
 }
 
-// Feeds names the peers from which an access point fills one of its cuts.
+// Feeds names the peers from which an access point fills one lane of a share.
 //
 // A chunk's holders are a prefix of its lane's ranking, so any access point further up holds all
 // that this one needs, or will. The first feed is a few places up: everyone then sends about as
 // much as it receives. The others are far up, so that a new chunk reaches the end of a long ranking
 // in a few steps. Only the first of a ranking has no feed, and takes the lane from the origin.
-func (l *Layout) Feeds(ap int32, cut placement.Cut) holder.Feeds {
+func (l *Layout) Feeds(ap int32, share *placement.Share, lane int32) holder.Feeds {
 	const near = 16
-	aps, cutOffs := l.index.Ranking(cut.Lane())
-	rank := sort.Search(len(aps), func(i int) bool {
-		return cutOffs[i] > cut.Level() || cutOffs[i] == cut.Level() && aps[i] >= ap
-	})
 	feeds := holder.Feeds{holder.Origin, holder.Origin, holder.Origin}
+	// An unconfirmed access point's share may be on an older table, whose lanes are not ranked.
+	if share.Table() != l.end && share.Table().Digest() != l.Table.Digest() {
+		return feeds
+	}
+	aps, cutOffs := l.index.Ranking(lane)
+	level, _ := share.CutOff(lane)
+	rank := sort.Search(len(aps), func(i int) bool { return cutOffs[i] > level || cutOffs[i] == level && aps[i] >= ap })
 	if rank == 0 {
 		return feeds
 	}
-	spread := int((uint32(cut.Lane())*0x9e3779b1 ^ uint32(ap)*0x85ebca6b) >> 8)
+	spread := int((uint32(lane)*0x9e3779b1 ^ uint32(ap)*0x85ebca6b) >> 8)
 	n := 0
-	for _, i := range []int{rank - 1 - int(cut.Lane())%near%rank, rank / 2, spread % rank} {
+	for _, i := range []int{rank - 1 - int(lane)%near%rank, rank / 2, spread % rank} {
 		if peer := aps[i]; peer != ap && peer != feeds[0] && peer != feeds[1] {
 			feeds[n], n = peer, n+1
 		}
@@ -185,12 +196,8 @@ func (l *Layout) part(ap int32, share *placement.Share, has *holder.Report) hold
 		return p
 	}
 	p.Share, p.Feeds = share.Encode(), make([]holder.Feeds, len(share.Cuts()))
-	// An unconfirmed access point's share may be on an older table, whose lanes are not ranked.
-	ranked := share.Table().Digest() == l.Table.Digest() || share.Table() == l.end
 	for i, cut := range share.Cuts() {
-		if p.Feeds[i] = (holder.Feeds{holder.Origin}); ranked {
-			p.Feeds[i] = l.Feeds(ap, cut)
-		}
+		p.Feeds[i] = l.Feeds(ap, share, cut.Lane())
 	}
 	return p
 }

@@ -1,0 +1,192 @@
+package control
+
+import (
+	"cmp"
+	"math"
+	"slices"
+
+	"velmora.example/roadside.git/internal/holder"
+	"velmora.example/roadside.git/internal/placement"
+	"velmora.example/roadside.git/internal/plan"
+	"velmora.example/roadside.git/internal/score"
+)
+
+// laneKey names a lane alike in all links of a chain. Its lowest bit is set where the bytes are for
+// the table that is already active, as in a repair.
+type laneKey int32
+
+func (a *accessPoint) keyOf(share *placement.Share, lane int32) laneKey {
+	t := share.Table()
+	key := laneKey(lane-t.FirstLane(len(t.Layers())-1, 0)) * 2
+	if t.Digest() == a.whole.Table().Digest() {
+		key++
+	}
+	return key
+}
+
+// parcel is what an access point is to fill of one lane.
+type parcel struct {
+	key   laneKey
+	feeds holder.Feeds
+	// Of its size, required is for the share that is filled first, and the rest is ahead. got has
+	// arrived, and granted is on its way.
+	size, required, got, granted int64
+	// lack is the lane's row of sources.lack.
+	lack []uint8
+}
+
+// transfer is a piece of a parcel, from one source.
+type transfer struct {
+	parcel *parcel
+	left   int64
+	// rate is that of the slower end.
+	rate float64
+	row  score.Row
+}
+
+// filling is the state of an access point's filling.
+type filling struct {
+	parcels []parcel
+	// open has the parcels that are not all granted: those with required bytes, and then all.
+	open      [2][]*parcel
+	cursor    [2]int
+	transfers []transfer
+
+	// missing is the required bytes that have not arrived, and holes what whole lacks of active.
+	missing, holes int64
+	// incoming has arrived for the parcels, and filled in all.
+	incoming, filled int64
+	allowance        int64
+	// fedAt is when a peer last had something for it, and uplink when its uplink is next free.
+	fedAt, uplink float64
+}
+
+func (f *filling) parcel(key laneKey) *parcel {
+	if i, ok := slices.BinarySearchFunc(f.parcels, key, func(p parcel, k laneKey) int { return cmp.Compare(p.key, k) }); ok {
+		return &f.parcels[i]
+	}
+	return nil
+}
+
+func (a *accessPoint) setParcels(parcels []parcel) {
+	a.parcels, a.missing, a.incoming, a.fedAt = parcels, 0, 0, a.plane.now
+	for i := range parcels {
+		a.missing += max(parcels[i].required-parcels[i].got, 0)
+		a.incoming += parcels[i].got
+	}
+	// Bytes that were filled ahead give way to those that are required now.
+	for i := range parcels {
+		pc := &parcels[i]
+		evicted := max(min(a.used+a.incoming+a.missing-a.capacity, pc.got-pc.required), 0)
+		pc.got, a.incoming = pc.got-evicted, a.incoming-evicted
+	}
+	a.allowance = holder.Advance(a.missing)
+	a.reopen()
+}
+
+func (a *accessPoint) reopen() {
+	a.open = [2][]*parcel{}
+	for i := range a.parcels {
+		pc := &a.parcels[i]
+		if pc.got+pc.granted < pc.required {
+			a.open[0] = append(a.open[0], pc)
+		}
+		if max(pc.got+pc.granted, pc.required) < pc.size {
+			a.open[1] = append(a.open[1], pc)
+		}
+	}
+	a.cursor = [2]int{int(a.index) * 7919, int(a.index) * 7919}
+}
+
+// room gives the bytes that the disk can yet be granted of a tier.
+func (a *accessPoint) room(tier int) int64 {
+	room := a.capacity - a.used - a.incoming
+	for i := range a.transfers {
+		room -= a.transfers[i].left + a.transfers[i].row.Bytes
+	}
+	if tier > 0 {
+		room -= a.missing + int64(plan.KeptFree*float64(a.capacity))
+	}
+	return room
+}
+
+// queued gives the seconds that its transfers will take at least.
+func (a *accessPoint) queued() (seconds float64) {
+	for i := range a.transfers {
+		seconds += float64(a.transfers[i].left) / a.transfers[i].rate
+	}
+	return seconds
+}
+
+// fillable gives the bytes that its sources can send in one step.
+func (a *accessPoint) fillable() (bytes int64) {
+	seconds := a.plane.Step
+	for i := 0; i < len(a.transfers) && seconds > 0; i++ {
+		t := &a.transfers[i]
+		n := min(t.left, int64(math.Ceil(seconds*t.rate)))
+		bytes, seconds = bytes+n, seconds-float64(n)/t.rate
+	}
+	return bytes
+}
+
+// carry moves the transfers on, one after another.
+func (a *accessPoint) carry(from, to float64, bytes int64, rows *score.Shard) {
+	busy := 0.0
+	for i, left := 0, bytes; left > 0; i++ {
+		n := min(left, a.transfers[i].left)
+		busy, left = busy+float64(n)/a.transfers[i].rate, left-n
+	}
+	stretch := (to - from) / busy
+	for i := 0; bytes > 0; i++ {
+		t := &a.transfers[i]
+		n := min(bytes, t.left)
+		if t.row.Bytes == 0 {
+			t.row.Start = from
+		}
+		from = min(from+float64(n)/t.rate*stretch, to)
+		t.row.End, t.row.Bytes, t.left, bytes = from, t.row.Bytes+n, t.left-n, bytes-n
+	}
+	a.transfers = slices.DeleteFunc(a.transfers, func(t transfer) bool {
+		if t.left == 0 {
+			a.land(&t, rows)
+		}
+		return t.left == 0
+	})
+}
+
+// endTransfers cuts some transfers short.
+func (a *accessPoint) endTransfers(rows *score.Shard, cut func(*transfer) bool) {
+	before := len(a.transfers)
+	a.transfers = slices.DeleteFunc(a.transfers, func(t transfer) bool {
+		if !cut(&t) {
+			return false
+		}
+		a.land(&t, rows)
+		return true
+	})
+	if len(a.transfers) < before {
+		a.reopen()
+	}
+}
+
+// land logs a transfer, and credits its parcel.
+func (a *accessPoint) land(t *transfer, rows *score.Shard) {
+	pc, bytes := t.parcel, t.row.Bytes
+	if pc.granted -= bytes + t.left; bytes == 0 {
+		return
+	}
+	rows.Add(t.row)
+	required := min(max(pc.required-pc.got, 0), bytes)
+	pc.got, a.incoming, a.missing = pc.got+bytes, a.incoming+bytes, a.missing-required
+	pc.lack[a.index] = pc.lacking()
+	a.filled += bytes
+	a.allowance += int64(holder.OriginAllowance * float64(bytes))
+	a.news = a.news || required > 0 && a.missing == 0
+	// One that refills its active share offers what it has gained, an eighth of its disk at a time.
+	if required > 0 && a.pending == nil && (a.missing == 0 || a.holes-a.missing > a.capacity/8) {
+		a.outdated = true
+	}
+}
+
+// lacking gives the part of the parcel that has not arrived, in 255ths, rounded up.
+func (p *parcel) lacking() uint8 { return uint8(((p.size-p.got)*255 + p.size - 1) / p.size) }

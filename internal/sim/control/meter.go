@@ -1,0 +1,101 @@
+package control
+
+import (
+	"maps"
+	"slices"
+
+	"velmora.example/roadside.git/internal/rollout"
+	"velmora.example/roadside.git/internal/scenario"
+)
+
+// stallSeconds without any filling, while the leader reports a problem, ends a run.
+const stallSeconds = 900
+
+// Figures says more about a run's repair or rollout than score.Control does.
+type Figures struct {
+	// KnownWithinS is the longest that the leader took to learn of an ap_down.
+	KnownWithinS float64 `json:"known_within_s"`
+	// LostBytes is the size of the shares that lost power.
+	LostBytes int64 `json:"lost_bytes"`
+	// GraceWaitS is the time for which repair only waited out the grace period.
+	GraceWaitS float64 `json:"grace_wait_s"`
+	// BackhaulLimitS is the time in which all live downlinks together, less what viewers took, could
+	// carry the run's fill_bytes. It counts from the first ap_down or the release, without GraceWaitS.
+	BackhaulLimitS float64 `json:"backhaul_limit_s"`
+	// SlowestS is the time that the most burdened access point's own downlink needed for its fill,
+	// had viewers taken none of it.
+	SlowestS float64 `json:"slowest_ap_s"`
+	// Placements counts the activations, and GivenUpBytes what superseding dropped from them.
+	Placements   int   `json:"placements"`
+	GivenUpBytes int64 `json:"given_up_bytes"`
+}
+
+// meter follows a run for its figures.
+type meter struct {
+	Figures
+	// downAt has the access points whose loss the leader has yet to learn of.
+	downAt map[int32]float64
+	// idle has, for each step outside the grace period, the bytes that viewers left of the downlinks.
+	idle                []float64
+	begun               bool
+	viewerBytes, filled int64
+	filledAt            float64
+}
+
+func (m *meter) lost(a *accessPoint, at float64) {
+	if m.downAt == nil {
+		m.downAt = map[int32]float64{}
+	}
+	m.downAt[a.index], m.LostBytes = at, m.LostBytes+a.plane.diffs.bytes(nil, a.whole)
+}
+
+func (m *meter) activated(e *rollout.Entry) {
+	m.Placements++
+	m.GivenUpBytes += e.GivenUp.Bytes
+}
+
+func (m *meter) stalled(now float64) bool { return now-m.filledAt > stallSeconds }
+
+// step accounts for the step that has just ended.
+func (m *meter) step(p *Plane) {
+	var capacity float64
+	var viewerBytes, filled int64
+	for i := range p.aps {
+		a := &p.aps[i]
+		if viewerBytes, filled = viewerBytes+a.viewerBytes, filled+a.filled; a.powered {
+			capacity += a.rate * p.Step
+		}
+	}
+	m.begun = m.begun || slices.ContainsFunc(p.events, func(e scenario.Event) bool { return e.Kind == scenario.APDown || e.Kind == scenario.Release })
+	if p.origin.inGrace {
+		m.GraceWaitS += p.Step
+	} else if m.begun {
+		m.idle = append(m.idle, capacity-float64(viewerBytes-m.viewerBytes))
+	}
+	if filled > m.filled || m.filledAt == 0 {
+		m.filledAt = p.now
+	}
+	m.viewerBytes, m.filled = viewerBytes, filled
+	maps.DeleteFunc(m.downAt, func(ap int32, at float64) bool {
+		if p.Dark(ap) {
+			m.KnownWithinS = max(m.KnownWithinS, p.now-p.Step-at)
+		}
+		return p.Dark(ap) || p.aps[ap].powered
+	})
+}
+
+// Figures gives the figures of a finished run.
+func (p *Plane) Figures() Figures {
+	f, left := p.meter.Figures, float64(p.meter.filled)
+	for _, idle := range p.meter.idle {
+		if left > 0 {
+			f.BackhaulLimitS, left = f.BackhaulLimitS+p.Step, left-idle
+		}
+	}
+	for i := range p.aps {
+		if a := &p.aps[i]; a.rate > 0 {
+			f.SlowestS = max(f.SlowestS, float64(a.filled)/a.rate)
+		}
+	}
+	return f
+}

@@ -1,0 +1,194 @@
+package control
+
+import (
+	"cmp"
+	"slices"
+	"sync"
+
+	"velmora.example/roadside.git/internal/chunk"
+	"velmora.example/roadside.git/internal/history"
+	"velmora.example/roadside.git/internal/placement"
+	"velmora.example/roadside.git/internal/plan/parallel"
+	"velmora.example/roadside.git/internal/rollout"
+	"velmora.example/roadside.git/internal/score"
+)
+
+// deliverOrders brings each access point that can be reached up to the committed state.
+func (p *Plane) deliverOrders(rows *score.Shard) {
+	o := p.origin
+	var due []*accessPoint
+	for i := range p.aps {
+		a, node := &p.aps[i], o.nodeFor(i)
+		switch behind := a.seq != o.state.State.Seq; {
+		case !a.powered:
+		case node < 0 || !a.connected():
+			a.meetTablets(o.state.Active)
+		case behind || a.outdated:
+			a.endTransfers(rows, func(*transfer) bool { return true })
+			p.sources.publish(p, a, false)
+			due = append(due, a)
+		case o.state.Pending != nil && !a.news:
+			if order, ok := o.desks[node].Order(a.index); ok && order.Seq == a.seq {
+				a.answer(order.Ask)
+			}
+		}
+	}
+	switched := make([]bool, len(due))
+	parallel.For(len(due), func(i int) { switched[i] = due[i].take(o.state) })
+	for i, a := range due {
+		if p.sources.publish(p, a, true); switched[i] {
+			p.record(history.Event{Kind: history.Switched, AP: a.index, Number: a.serving})
+		}
+	}
+	if len(due) > len(p.aps)/2 {
+		p.diffs.forget()
+	}
+}
+
+// meetTablets is all the news that an access point gets without its backhaul. It goes on serving if
+// the record that tablets carry names a share that it has.
+func (a *accessPoint) meetTablets(active *rollout.Layout) {
+	switch named := active.Share(a.index).Digest(); {
+	case a.serving == active.Number || named == a.active.Digest():
+	case named == digestOf(a.pending) && a.missing == 0:
+		a.offer(a.plane.now, a.pending)
+	default:
+		a.offer(a.plane.now, a.whole.Table().Empty())
+	}
+}
+
+func (a *accessPoint) answer(asked bool) {
+	if a.verified, a.news = nil, true; asked && a.pending != nil {
+		a.verified = a.gained(a.pending).Encode()
+	}
+}
+
+// take carries out an order, and reports whether the access point switched.
+func (a *accessPoint) take(s *rollout.Snapshot) (switched bool) {
+	if share := s.Active.Share(a.index); share.Digest() != a.active.Digest() || a.pending == nil && a.whole != a.active {
+		a.keep(share)
+	}
+	a.offer(a.plane.now, a.whole)
+	switched = a.serving != s.Active.Number
+	a.seq, a.serving, a.pending, a.ahead = s.State.Seq, s.Active.Number, nil, s.Newest().Ahead(a.index)
+	if s.Pending != nil && s.Pending.Requires(a.index) {
+		a.pending, a.urgent = s.Pending.Share(a.index), s.State.Pending.Reason.Urgent()
+	}
+	a.verified, a.outdated, a.news = nil, false, true
+	a.review(s)
+	return switched
+}
+
+// keep makes a share the active one, and takes the bytes that it uses out of their parcels.
+func (a *accessPoint) keep(share *placement.Share) {
+	whole := share
+	if share.Digest() != digestOf(a.wanted()) || a.missing > 0 {
+		whole = a.gained(share)
+	}
+	a.plane.diffs.byLane(a.whole, whole, func(lane int32, bytes int64) {
+		if pc := a.parcel(a.keyOf(whole, lane)); pc != nil {
+			pc.got -= min(bytes, pc.got)
+		}
+	})
+	a.active = share
+	a.hold(whole)
+}
+
+// wanted gives the share whose bytes are filled first.
+func (a *accessPoint) wanted() *placement.Share { return cmp.Or(a.pending, a.active) }
+
+// gained gives the part of a share that the access point holds, taking each parcel's bytes to be
+// its first chunks.
+func (a *accessPoint) gained(share *placement.Share) *placement.Share {
+	spent := map[*parcel]int64{}
+	return share.Restrict(func(id chunk.ID) bool {
+		if a.whole.Has(id) {
+			return true
+		}
+		lane, _ := share.Table().Locate(id)
+		pc := a.parcel(a.keyOf(share, lane))
+		spent[pc] += share.Table().Entry(id.Track).Bytes
+		return pc != nil && spent[pc] <= pc.got
+	})
+}
+
+// review works out the parcels afresh. Bytes that no share wants any more are collected.
+func (a *accessPoint) review(s *rollout.Snapshot) {
+	byKey := map[laneKey]*parcel{}
+	add := func(share *placement.Share, from *rollout.Layout, required bool) {
+		a.plane.diffs.byLane(a.whole, share, func(lane int32, bytes int64) {
+			key := a.keyOf(share, lane)
+			if byKey[key] == nil {
+				byKey[key] = &parcel{key: key, feeds: from.Feeds(a.index, share, lane)}
+			}
+			if byKey[key].size = max(byKey[key].size, bytes); required {
+				byKey[key].required = bytes
+			}
+		})
+	}
+	if a.holes = a.plane.diffs.bytes(a.whole, a.active); a.pending != nil {
+		add(a.pending, s.Pending, true)
+	} else {
+		add(a.active, s.Active, true)
+	}
+	if a.ahead != nil {
+		add(a.ahead, s.Newest(), false)
+	}
+	parcels := make([]parcel, 0, len(byKey))
+	for key, pc := range byKey {
+		if old := a.parcel(key); old != nil {
+			pc.got = min(old.got, pc.size)
+		}
+		parcels = append(parcels, *pc)
+	}
+	slices.SortFunc(parcels, func(x, y parcel) int { return cmp.Compare(x.key, y.key) })
+	if a.used == 0 {
+		a.used = a.plane.diffs.bytes(nil, a.whole)
+	}
+	a.setParcels(parcels)
+}
+
+// diffs measures shares against each other. It is safe for concurrent use.
+type diffs struct {
+	mu       sync.Mutex
+	byTables map[[2]placement.Digest]*diffOnce
+}
+
+type diffOnce struct {
+	sync.Once
+	diff *placement.Diff
+	used bool
+}
+
+// byLane visits the bytes that want has and have, which may be nil, lacks.
+func (d *diffs) byLane(have, want *placement.Share, visit func(lane int32, bytes int64)) {
+	from := cmp.Or(have, want).Table()
+	if digestOf(have) == want.Digest() {
+		return
+	}
+	key := [2]placement.Digest{from.Digest(), want.Table().Digest()}
+	d.mu.Lock()
+	if d.byTables[key] == nil {
+		d.byTables[key] = &diffOnce{}
+	}
+	once := d.byTables[key]
+	once.used = true
+	d.mu.Unlock()
+	once.Do(func() { once.diff = placement.NewDiff(from, want.Table(), nil) })
+	once.diff.ByLane(have, want, visit)
+}
+
+func (d *diffs) bytes(have, want *placement.Share) (sum int64) {
+	d.byLane(have, want, func(_ int32, bytes int64) { sum += bytes })
+	return sum
+}
+
+// forget drops what was not used since the last call.
+func (d *diffs) forget() {
+	for key, once := range d.byTables {
+		if !once.used {
+			delete(d.byTables, key)
+		}
+		once.used = false
+	}
+}

@@ -1,0 +1,190 @@
+package control
+
+import (
+	"errors"
+	"math"
+
+	"velmora.example/roadside.git/internal/holder"
+	"velmora.example/roadside.git/internal/placement"
+	"velmora.example/roadside.git/internal/rollout"
+	"velmora.example/roadside.git/internal/score"
+)
+
+// The virtual seconds that the origin's own work takes. They are fixed, so that a run repeats.
+const (
+	planSeconds      = 30
+	repairSeconds    = 5 // also a later link of a chain
+	supersedeSeconds = 2
+	electionSeconds  = 5
+	// forecastSeconds is how long tablets take to download a new placement.
+	forecastSeconds = 30
+)
+
+// origin is the origin nodes, and their etcd.
+type origin struct {
+	*Plane
+	// desks has nil for a node without power.
+	desks  []*rollout.Desk
+	starts uint64
+	state  *rollout.Snapshot
+
+	leader     *rollout.Leader
+	leaderNode int
+	electAt    float64
+	job        *rollout.Job
+	jobEnds    float64
+	held       bool
+	settled    bool
+	// inGrace says that the leader only waits out a grace period.
+	inGrace bool
+
+	forecast    *placement.Placement
+	activatedAt float64
+}
+
+func newOrigin(p *Plane) *origin {
+	first := &rollout.Entry{Record: placement.Record{Number: p.First.Number}, Reason: rollout.ReasonPlan, Link: 1, Links: 1}
+	first.Basis = rollout.Basis{Reason: rollout.ReasonPlan, At: epoch, Catalogue: p.catalogue.digest, APs: len(p.aps)}
+	state := &rollout.State{Seq: firstSeq, Last: p.First.Number, Active: first}
+	o := &origin{Plane: p, desks: make([]*rollout.Desk, p.OriginNodes), forecast: p.First}
+	o.state = &rollout.Snapshot{State: state, Active: rollout.NewLayout(p.First, placement.Digest{})}
+	for node := range o.desks {
+		o.setPower(node, true)
+	}
+	return o
+}
+
+var firstSeq = holder.Seq{Count: 1}
+
+func (o *origin) setPower(node int, on bool) {
+	if on && o.desks[node] == nil {
+		o.starts++
+		o.desks[node] = rollout.NewDesk(o.starts, o.record)
+		o.desks[node].Set(o.state)
+	} else if !on {
+		o.desks[node] = nil
+	}
+	if o.leader != nil && (o.desks[o.leaderNode] == nil || o.nodesUp()*2 < len(o.desks)) {
+		o.leader, o.job, o.electAt = nil, nil, o.now+electionSeconds
+	}
+}
+
+func (o *origin) nodesUp() (n int) {
+	for _, d := range o.desks {
+		if d != nil {
+			n++
+		}
+	}
+	return n
+}
+
+// nodeFor gives the first node with power, counting from the given one, or -1.
+func (o *origin) nodeFor(from int) int {
+	for i := range o.desks {
+		if node := (from + i) % len(o.desks); o.desks[node] != nil {
+			return node
+		}
+	}
+	return -1
+}
+
+// talk runs one round: reports go up, the leader steps, and orders come down.
+func (p *Plane) talk(rows *score.Shard) {
+	o, now := p.origin, epoch+p.now
+	for i := range p.aps {
+		a := &p.aps[i]
+		if node := o.nodeFor(i); node >= 0 && a.connected() && !a.outdated && (a.news || p.now >= a.heartbeatAt) {
+			o.desks[node].Report(now, a.index, a.report())
+			a.news, a.heartbeatAt = false, p.now+holder.HeartbeatSeconds
+		}
+	}
+	o.lead(now)
+	p.deliverOrders(rows)
+	if p.now >= o.activatedAt+forecastSeconds {
+		o.forecast = o.state.Active.Placement
+	}
+}
+
+func (o *origin) lead(now float64) {
+	if o.leader == nil && o.now >= o.electAt && o.nodesUp()*2 > len(o.desks) {
+		// No schedule: a simulation gives the planner no new measurements.
+		cfg := rollout.Config{Sign: func([]byte) []byte { return nil }, GraceSeconds: o.GraceSeconds, ReplanSeconds: math.Inf(1), History: o.record}
+		o.leader, o.leaderNode = rollout.NewLeader(cfg, now, o.state), o.nodeFor(0)
+		o.leader.SetFleet(len(o.aps), nil)
+	}
+	for _, d := range o.desks {
+		if d == nil {
+			continue
+		}
+		if summary := d.Summary(now); o.leader != nil {
+			d.Ack(o.leader.Summary(now, &summary))
+		}
+	}
+	if o.leader == nil {
+		o.settled = o.nodesUp()*2 < len(o.desks)
+		return
+	}
+	o.leader.SetCatalogue(now, o.catalogue.digest, o.held)
+	if o.job != nil && o.now >= o.jobEnds {
+		o.err, o.job = errors.Join(o.err, o.leader.Finished(now, o.job)), nil
+	}
+	switch step := o.leader.Step(now); {
+	case step.Job != nil:
+		o.run(step.Job)
+	case step.Commit != nil:
+		o.commit(step.Commit)
+	case o.held && o.job == nil:
+		if job, err := o.leader.Command(now, rollout.Command{SingleSwitch: true}); err == nil {
+			o.run(job)
+		}
+	}
+	o.review(now)
+}
+
+func (o *origin) review(now float64) {
+	if o.settled, o.inGrace = false, false; o.job != nil || o.state.Pending != nil && !o.meter.stalled(o.now) {
+		return
+	}
+	status := o.leader.Status(now)
+	o.inGrace = status.Settled && status.Repair != nil && status.Repair.Stage == "grace"
+	o.settled = status.Settled && !o.inGrace && !o.held && len(o.meter.downAt) == 0 || status.Problem != "" && o.meter.stalled(o.now)
+}
+
+// run works the job out at once. The leader gets the result when its time has passed.
+func (o *origin) run(job *rollout.Job) {
+	_, _ = job.Run(o.input, discard{}) // Finished gives the error.
+	switch o.job = job; {
+	case job.Superseding():
+		o.jobEnds = o.now + supersedeSeconds
+	case job.Reason().Repair() || o.state.Active.Table.InChain():
+		o.jobEnds = o.now + repairSeconds
+	default:
+		o.jobEnds = o.now + planSeconds
+	}
+}
+
+func (o *origin) commit(s *rollout.Snapshot) {
+	if s.Active != o.state.Active {
+		o.activatedAt = o.now
+		o.meter.activated(s.State.Active)
+	}
+	if e := s.State.Pending; e != nil && e.Basis.Catalogue == o.catalogue.digest {
+		o.held = false
+	}
+	o.state = s
+	o.leader.Committed(epoch + o.now)
+	for _, d := range o.desks {
+		if d != nil {
+			d.Set(s)
+		}
+	}
+	if o.Trace != nil {
+		o.Trace(o.now, s.State)
+	}
+}
+
+// discard stores no placement: the nodes share the leader's snapshots, and nothing rolls back.
+type discard struct{}
+
+func (discard) Put([]byte) error                     { return nil }
+func (discard) Get(placement.Digest) ([]byte, error) { return nil, errors.ErrUnsupported }

@@ -1,0 +1,198 @@
+// Package control is the control plane of a simulation. It runs the real desks, leader and planner
+// in virtual time, and the checker on what they record.
+//
+// A city has 800 million copies, too many for a holder each. So an access point here counts bytes
+// for each lane of its share, and fills them from the real feeds under the holder's rules.
+package control
+
+import (
+	"errors"
+
+	"velmora.example/roadside.git/internal/check"
+	"velmora.example/roadside.git/internal/chunk"
+	"velmora.example/roadside.git/internal/history"
+	"velmora.example/roadside.git/internal/placement"
+	"velmora.example/roadside.git/internal/plan"
+	"velmora.example/roadside.git/internal/rollout"
+	"velmora.example/roadside.git/internal/scenario"
+	"velmora.example/roadside.git/internal/score"
+	"velmora.example/roadside.git/internal/serve"
+)
+
+// epoch is what the control plane's clocks read when the scenario's reads 0.
+const epoch = 1e6
+
+// Config says how to run a control plane.
+type Config struct {
+	City *scenario.City
+	// First is the placement that is stored at the start. It is planned with Reserve.
+	First   *placement.Placement
+	Reserve float64
+	// Step is the simulator's, in seconds.
+	Step        float64
+	OriginNodes int
+	// SingleSwitch rolls the release out as one placement, or fails.
+	SingleSwitch bool
+	// GraceSeconds is as in rollout.Config.
+	GraceSeconds float64
+	// Audit asks for the transfer log's holds rows.
+	Audit bool
+	// History, if not nil, also gets the events that the checker judges.
+	History history.Sink
+	// Trace, if not nil, is told of each placement that is prepared or activated.
+	Trace func(now float64, state *rollout.State)
+}
+
+// Plane implements the simulator's interface of that name.
+type Plane struct {
+	Config
+	now       float64
+	events    []scenario.Event
+	catalogue catalogue
+	aps       []accessPoint
+	// origin is nil until the first event: before that, the control plane has nothing to do.
+	origin  *origin
+	diffs   diffs
+	sources sources
+	checker *check.Checker
+	meter   meter
+	err     error
+}
+
+// New returns a control plane whose access points hold the first placement.
+func New(cfg Config) *Plane {
+	cfg.First = cfg.First.Clone()
+	cfg.First.Number = placement.Number{Serial: 1}
+	p := &Plane{Config: cfg, catalogue: newCatalogue(cfg.City), aps: make([]accessPoint, len(cfg.City.APs)), checker: check.New(0)}
+	p.diffs.byTables = map[[2]placement.Digest]*diffOnce{}
+	p.sources.lack = map[laneKey][]uint8{}
+	p.record(history.Event{Kind: history.Proposed, Placement: cfg.First})
+	for i := range p.aps {
+		a := &p.aps[i]
+		a.init(p, int32(i))
+		p.record(history.Event{Kind: history.Verified, AP: a.index, Digest: history.Short(a.active.Digest())})
+	}
+	p.record(history.Event{Kind: history.Activated, Number: cfg.First.Number})
+	return p
+}
+
+func (p *Plane) record(e history.Event) {
+	e.At = epoch + p.now
+	p.History.Record(e)
+	p.err = errors.Join(p.err, p.checker.Add(e))
+}
+
+// Advance moves to the start of a step.
+func (p *Plane) Advance(now float64, events []scenario.Event, rows *score.Shard) error {
+	p.now = now
+	if p.origin == nil && len(events) == 0 {
+		return nil
+	}
+	if p.origin == nil {
+		p.origin = newOrigin(p)
+	}
+	p.meter.step(p)
+	p.talk(rows)
+	for _, e := range events {
+		p.apply(e)
+	}
+	if len(events) > 0 {
+		p.events = append(p.events, events...)
+		p.origin.settled = false
+		p.cutTransfers(rows)
+	}
+	p.sources.grant(p)
+	return p.err
+}
+
+func (p *Plane) apply(e scenario.Event) {
+	switch e.Kind {
+	case scenario.OriginDown, scenario.OriginUp:
+		p.origin.setPower(int(e.Target), e.Kind == scenario.OriginUp)
+	case scenario.Release:
+		p.catalogue.release()
+		p.origin.held = p.SingleSwitch
+	case scenario.Republish:
+		p.catalogue.republish(e.Target)
+	default:
+		p.aps[e.Target].apply(e)
+	}
+}
+
+// Track gives the version of a title that a new view gets.
+func (p *Plane) Track(title int32) *chunk.Track { return p.catalogue.current[title] }
+
+// Title gives the title that a track belongs to.
+func (p *Plane) Title(track chunk.TrackID) int32 { return p.catalogue.titles[track] }
+
+// Held gives the placed copies that an access point offers.
+func (p *Plane) Held(ap int32, track *chunk.Track, into chunk.Set) {
+	p.aps[ap].offered.Held(track.ID, into)
+}
+
+// Version changes whenever Held does.
+func (p *Plane) Version(ap int32) uint64 { return p.aps[ap].version }
+
+// Forecast gives the placement that tablets have downloaded.
+func (p *Plane) Forecast() placement.Map {
+	if p.origin == nil {
+		return p.First
+	}
+	return p.origin.forecast
+}
+
+// Dark reports whether the leader has noticed that an access point is gone.
+func (p *Plane) Dark(ap int32) bool {
+	return p.origin != nil && p.origin.leader != nil && p.origin.leader.Member(ap).Health == rollout.Down
+}
+
+// Disk gives the room for spare chunks, and the filling that has a source in this step.
+func (p *Plane) Disk(ap int32) (spareRoom int64, class serve.FillClass, fillBytes int64) {
+	a := &p.aps[ap]
+	// The room moves in steps, since each change makes the scheduler think again.
+	unit := a.capacity/200 + 1
+	if a.used == 0 {
+		a.used = p.diffs.bytes(nil, a.whole)
+	}
+	spareRoom = max((a.capacity-a.used-a.incoming)/unit*unit, 0)
+	if class = serve.BulkFill; a.urgent && a.missing > 0 {
+		class = serve.UrgentFill
+	}
+	return spareRoom, class, a.fillable()
+}
+
+// Filled takes what an access point's downlink carried in a step.
+func (p *Plane) Filled(ap int32, from, to float64, fillBytes, viewerBytes int64, rows *score.Shard) {
+	a := &p.aps[ap]
+	a.viewers(to, viewerBytes)
+	a.carry(from, to, fillBytes, rows)
+}
+
+// Settled reports that no repair or rollout is left to wait for.
+func (p *Plane) Settled() bool { return p.origin == nil || p.origin.settled }
+
+// Finish writes the last rows, and gives the figures.
+func (p *Plane) Finish(now float64, rows *score.Shard) (score.Control, error) {
+	p.now = now
+	for i := range p.aps {
+		p.aps[i].endTransfers(rows, func(*transfer) bool { return true })
+		if p.Audit {
+			p.aps[i].audit(rows)
+		}
+	}
+	report := p.checker.Report()
+	return report.Control(epoch, p.City, p.events), p.err
+}
+
+// input is what the planner may know now.
+func (p *Plane) input() (*plan.Input, error) {
+	in := plan.FromCity(p.City, p.catalogue.released)
+	in.Reserve = p.Reserve
+	for i := range in.Tracks {
+		// Each title keeps the popularity of its first version.
+		t := &in.Tracks[i]
+		t.Track = *p.catalogue.current[t.Title]
+		t.Title = uint64(t.ID - 1)
+	}
+	return in, nil
+}
