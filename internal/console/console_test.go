@@ -102,7 +102,7 @@ func TestPageShowsAWholeCity(t *testing.T) {
 		return browsertest.Eval[string](b, fmt.Sprintf("document.querySelector(%q).textContent", selector))
 	}
 	b.WaitFor(`document.querySelector(".legend").textContent.includes("down (720)") && byId("figures").textContent && byId("matches").textContent`)
-	require.Contains(t, text("#figures"), "11,280 / 12,000")
+	require.Contains(t, text("#figures"), "11,280of 12,000 access points up")
 	for _, want := range []string{"link 2 in a chain of about 5", "9,000 of 11,280 ready", "2 h 5 min left", hostile + "slow backhaul4 GB30 min"} {
 		require.Contains(t, text("#rollout"), want)
 	}

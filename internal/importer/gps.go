@@ -71,13 +71,15 @@ func (j *job) cleanTrace(file, vehicle string, fixes traffic.Path) (legs []leg) 
 			drop(fmt.Sprintf("no other of the vehicle fits with them within %d s", longestGapS), path[0])
 		}
 	}
-	for _, fix := range fixes[1:] {
-		last := path[len(path)-1]
-		jump := !last.Within(fix.Point, jitterM+(fix.At-last.At)*fastestKmh/3.6)
+	for i := 1; i < len(fixes); i++ {
+		fix, next, last := fixes[i], fixes[min(i+1, len(fixes)-1)], path[len(path)-1]
+		jump := !reachable(last, fix)
+		// A path's first fix has nothing to vouch for it, so the fix after a jump says which of the two is wild.
+		badStart := jump && len(path) == 1 && next.Distance(fix.Point) < next.Distance(last.Point)
 		switch {
 		case fix.At == last.At:
 			drop("they repeat a time", fix)
-		case fix.At-last.At > longestGapS || jump && len(path) == 1:
+		case fix.At-last.At > longestGapS || badStart:
 			finish()
 			path = traffic.Path{fix}
 		case jump:
@@ -88,4 +90,8 @@ func (j *job) cleanTrace(file, vehicle string, fixes traffic.Path) (legs []leg) 
 	}
 	finish()
 	return legs
+}
+
+func reachable(from, to traffic.Fix) bool {
+	return from.Within(to.Point, jitterM+(to.At-from.At)*fastestKmh/3.6)
 }

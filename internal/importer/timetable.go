@@ -40,7 +40,10 @@ func (j *job) readTimetable(path string) (*recording, error) {
 		return nil, fmt.Errorf("%s: no trip runs on any day of the calendar", path)
 	}
 	if j.date != nil {
-		if !slices.ContainsFunc(feed.Trips, func(trip *gtfs.Trip) bool { return feed.Runs(trip.Service, *j.date) }) {
+		runs := func(trip *gtfs.Trip) bool { // on that day, or past the midnight before
+			return feed.Runs(trip.Service, *j.date) || feed.Runs(trip.Service, j.date.AddDate(0, 0, -1))
+		}
+		if !slices.ContainsFunc(feed.Trips, runs) {
 			return nil, fmt.Errorf("%s: no trip runs on %s; its busiest day is %s", path, j.Date, day.Format(time.DateOnly))
 		}
 		day = *j.date

@@ -18,7 +18,7 @@ function showStatus(status) {
 
   const expected = fleet.total - fleet.retired;
   byId("figures").replaceChildren(
-    figure(`${count(fleet.up)} / ${count(expected)}`, "access points up", fleet.up < expected ? "bad" : ""),
+    figure(count(fleet.up), `of ${count(expected)} access points up`, fleet.up < expected ? "bad" : ""),
     figure(count(fleet.load.tablets), "tablets in range"),
     figure(percent(fleet.load.late_share), "of requests not met in time"),
     figure(percent(fleet.load.radio), "of radios in use"),

@@ -53,3 +53,16 @@ func CheckAxes(nodes []Node, aps []AP) error {
 	}
 	return nil
 }
+
+// Segments gives the two ends of each road as lon, lat, lon, lat, for drawing. A two-way road comes once.
+func (c *City) Segments() [][4]float32 {
+	segments, drawn := [][4]float32{}, map[[2]int32]bool{}
+	for _, road := range c.Roads {
+		if ends := [2]int32{min(road.From, road.To), max(road.From, road.To)}; !drawn[ends] {
+			drawn[ends] = true
+			from, to := c.Nodes[road.From], c.Nodes[road.To]
+			segments = append(segments, [4]float32{float32(from.Lon), float32(from.Lat), float32(to.Lon), float32(to.Lat)})
+		}
+	}
+	return segments
+}

@@ -1,0 +1,130 @@
+package table_test
+
+import (
+	"bytes"
+	"compress/gzip"
+	"io"
+	"os"
+	"path/filepath"
+	"strings"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+	"golang.org/x/text/encoding/unicode"
+
+	"velmora.example/roadside.git/internal/table"
+)
+
+type site struct {
+	name   string
+	length float64
+	count  int32
+}
+
+var columns = table.Columns("name|id", "length_m", "count", "note?")
+
+func collect(sites *[]site) func(*table.Row) {
+	return func(row *table.Row) {
+		*sites = append(*sites, site{row.Text(0), row.Float(1, 0, 1e6), row.Int(2, 0, 1e6)})
+	}
+}
+
+func read(text string) (sites []site, err error) {
+	err = table.Read("t.csv", strings.NewReader(text), columns, collect(&sites))
+	return sites, err
+}
+
+const clean = "name,length_m,count\né,1.5,3\nb,1200,40\n"
+
+var cleanSites = []site{{"é", 1.5, 3}, {"b", 1200, 40}}
+
+func TestFormsThatPeopleSave(t *testing.T) {
+	utf16, err := unicode.UTF16(unicode.LittleEndian, unicode.UseBOM).NewEncoder().String(clean)
+	require.NoError(t, err)
+	for name, text := range map[string]string{
+		"clean":            clean,
+		"byte-order mark":  "\ufeff" + clean,
+		"UTF-16":           utf16,
+		"CRLF":             strings.ReplaceAll(clean, "\n", "\r\n"),
+		"no last line end": strings.TrimSpace(clean),
+		"semicolons":       "name;length_m;count\né;1,5;3\nb;1200;40\n",
+		"tabs":             "name\tlength_m\tcount\né\t1,5\t3\nb\t1200\t40\n",
+		"quotes":           "\"name\",\"length_m\",\"count\"\n\"é\",\"1,5\",\"3\"\n\"b\",\"1200\",\"40\"\n",
+		"other headings":   "Count,extra,Length (m),ID\n3,\"x\ny\",1.5,é\n40.0,,1.2e3,b\n",
+		"spaces":           " name , length_m , count\n é , 1.5 , 3\n b, 1200, 40 \n",
+		"empty rows":       "\n,,\nname,length_m,count\n\né,1.5,3\n,,\n \nb,1200,40,,\n,,\n",
+		"title":            "sep=,\nSites, \"north\" side; 2027\n\n" + clean,
+	} {
+		sites, err := read(text)
+		require.NoError(t, err, name)
+		require.Equal(t, cleanSites, sites, name)
+	}
+}
+
+func TestErrorsNameLineValueAndCause(t *testing.T) {
+	const head = "A title\nname,length_m,count\n\n"
+	for text, want := range map[string]string{
+		"":                                          "t.csv: the file is empty",
+		"PK\x03\x04\x00\x00":                        "this is not text",
+		"name,length_m,count\ra,1,1\r":              "bare carriage return",
+		"name,metres,count\n":                       `line 1: no column named length_m in the header "name,metres,count"`,
+		"name,length_m,count,Count\n":               `two columns are named "count"`,
+		head + "a,x,1\n":                            `t.csv line 4: length_m "x" is not a number`,
+		head + "a,NaN,1\n":                          `length_m "NaN" is not a number`,
+		head + "a,-1,1\n":                           `length_m "-1" is less than 0`,
+		head + "a,Inf,1\n":                          `length_m "Inf" is more than 1000000`,
+		head + "a,1\n":                              "line 4: count is empty",
+		head + "a,1,2.5\n":                          `count "2.5" is not a whole number`,
+		head + "a,1,5,2\n":                          "line 4: 4 values under 3 headings",
+		head + "\xe9,1,1\n":                         "is not UTF-8",
+		head + "a,1,1\n\"b,1,1\nc,1,1\n":            `line 5: extraneous or missing " in quoted-field`,
+		head + "a,\"1,200\",1\n":                    `length_m "1,200" is ambiguous`,
+		head + "a,1,1.000\n":                        `count "1.000" is ambiguous`,
+		head + "a,\"1,200.5\",1\n":                  "without thousands separators",
+		"name;length_m;count\na;1.200;1\nb;1,5;1\n": `line 3: length_m "1,5" has ',' where earlier numbers have '.'`,
+	} {
+		_, err := read(text)
+		require.ErrorContains(t, err, want, text)
+	}
+}
+
+type endless struct{}
+
+func (endless) Read(p []byte) (int, error) { return copy(p, bytes.Repeat([]byte("x"), len(p))), nil }
+
+func TestEndlessLineIsRefused(t *testing.T) {
+	err := table.Read("t.csv", io.MultiReader(strings.NewReader(clean), endless{}), columns, func(*table.Row) {})
+	require.ErrorContains(t, err, "a line is longer than 16 MB")
+}
+
+func TestGzip(t *testing.T) {
+	var packed bytes.Buffer
+	w := gzip.NewWriter(&packed)
+	_, err := w.Write([]byte(clean))
+	require.NoError(t, err)
+	require.NoError(t, w.Close())
+	path := filepath.Join(t.TempDir(), "t.csv.gz")
+
+	var sites []site
+	require.NoError(t, os.WriteFile(path, packed.Bytes(), 0o644))
+	require.NoError(t, table.ReadFile(path, columns, collect(&sites)))
+	require.Equal(t, cleanSites, sites)
+
+	require.NoError(t, os.WriteFile(path, packed.Bytes()[:packed.Len()-5], 0o644))
+	require.ErrorContains(t, table.ReadFile(path, columns, collect(&sites)), "unexpected EOF")
+}
+
+func FuzzRead(f *testing.F) {
+	f.Add(clean)
+	f.Add("x\nname;length_m;count\n\"a\"\"\";1,5;3\n")
+	f.Fuzz(func(t *testing.T, text string) {
+		sites, err := read(text)
+		if err != nil {
+			require.True(t, strings.HasPrefix(err.Error(), "t.csv"), err)
+			return
+		}
+		for _, s := range sites {
+			require.True(t, s.name != "" && s.length >= 0 && s.length <= 1e6 && s.count >= 0, s)
+		}
+	})
+}
