@@ -45,8 +45,10 @@ type Entry struct {
 	// that the track reaches. A track that a chain has yet to bring in has none.
 	Layer uint8
 	Spans []Span
-	// Next holds the track's spans in layer 1, while a chain has yet to move it there.
-	Next []Span
+	// Next holds the track's spans in layer 1, while a chain has yet to move it there. The chain
+	// moves tracks in rising order of Batch.
+	Next  []Span
+	Batch uint8
 }
 
 // Count gives the number of chunks that the entry places.

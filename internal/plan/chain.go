@@ -22,7 +22,7 @@ const (
 
 // link gives a chain's next link: the placement in which as many more titles have moved as fit.
 func (s *start) link(chain *placement.Placement, single bool) (*Result, error) {
-	dealt := s.deal(chain.Table)
+	dealt := s.waiting(chain.Table)
 	costs := s.costs(chain, dealt)
 	taken := s.fitting(costs, single)
 	if single && taken < len(dealt) {
@@ -69,35 +69,39 @@ func (s *start) linkRoom(ap int) int64 {
 	return s.room(ap, min(KeptFree, cmp.Or(s.in.Reserve, DefaultReserve))/3)
 }
 
-// deal splits the titles that have yet to move into batches that are alike: each has its part of
-// the new titles, and of the old ones whose copies make room for them.
-func (s *start) deal(table *placement.Table) [][]*placement.Entry {
-	titles, entries := map[uint64][]*placement.Entry{}, table.Entries()
-	for i := range entries {
-		if e := &entries[i]; e.Layer == 0 && s.track(e.Track) != nil {
-			titles[e.Title] = append(titles[e.Title], e)
+// deal numbers the titles of a new chain in batches that are alike: each has its part of the new
+// titles, and of the old ones whose copies make room for them.
+func (c *catalogue) deal(entries []placement.Entry) {
+	weights := map[uint64]float64{}
+	for _, e := range entries {
+		if slot, ok := c.slots[e.Track]; ok {
+			weights[e.Title] = max(weights[e.Title], c.demand.Popularity[slot])
+			if len(e.Spans) == 0 {
+				weights[e.Title] = 1 + c.demand.Popularity[slot]
+			}
 		}
 	}
-	weight := func(title uint64) float64 {
-		e := titles[title][0]
-		popularity := s.demand.Popularity[s.slots[e.Track]]
-		if len(e.Spans) == 0 {
-			return 1 + popularity
-		}
-		return popularity
-	}
-	dealt := make([][]*placement.Entry, min(batches, len(titles)))
-	for i, title := range slices.SortedFunc(maps.Keys(titles), func(a, b uint64) int {
-		return cmp.Or(cmp.Compare(weight(b), weight(a)), cmp.Compare(a, b))
+	batchOf := map[uint64]uint8{}
+	for i, title := range slices.SortedFunc(maps.Keys(weights), func(a, b uint64) int {
+		return cmp.Or(cmp.Compare(weights[b], weights[a]), cmp.Compare(a, b))
 	}) {
-		// A stride keeps the few most popular titles apart, which would else all be in the first link.
-		at := i % len(dealt)
-		if len(dealt) == batches {
-			at = i * 37 % batches
-		}
-		dealt[at] = append(dealt[at], titles[title]...)
+		// The stride keeps the few most popular titles apart, which would else all be in the first link.
+		batchOf[title] = uint8(i * 37 % batches)
 	}
-	return dealt
+	for i := range entries {
+		entries[i].Batch = batchOf[entries[i].Title]
+	}
+}
+
+// waiting gives the batches that have yet to move, in order.
+func (c *catalogue) waiting(table *placement.Table) [][]*placement.Entry {
+	dealt, entries := make([][]*placement.Entry, math.MaxUint8+1), table.Entries()
+	for i := range entries {
+		if e := &entries[i]; e.Layer == 0 && c.track(e.Track) != nil {
+			dealt[e.Batch] = append(dealt[e.Batch], e)
+		}
+	}
+	return slices.DeleteFunc(dealt, func(batch []*placement.Entry) bool { return len(batch) == 0 })
 }
 
 // costs gives the bytes that each batch's move brings to each access point.
@@ -166,7 +170,7 @@ func (s *start) moved(table *placement.Table, waiting [][]*placement.Entry) (*pl
 		}
 		if e.Layer == 1 || !waits[e.Title] {
 			if e.Layer == 0 {
-				e.Spans, e.Next = e.Next, nil
+				e.Spans, e.Next, e.Batch = e.Next, nil, 0
 			}
 			e.Layer = uint8(len(layers) - 1)
 		}

@@ -6,8 +6,6 @@ import (
 	"os"
 	"slices"
 	"strconv"
-
-	"velmora.example/roadside.git/internal/plan/journey"
 )
 
 // knob lets the environment override a constant while it is being tuned.
@@ -29,8 +27,4 @@ func (k *market) trace(pass int) {
 	}
 	b := slices.Sorted(slices.Values(k.base))
 	fmt.Fprintf(os.Stderr, "pass %d: excess mean %.4f abs %.4f; base p1 %.1f p50 %.1f p99 %.1f\n", pass, mean, abs, b[len(b)/100], b[len(b)/2], b[len(b)*99/100])
-}
-
-func (m *model) missCost(*journey.Sample) func(int32) float64 {
-	return func(int32) float64 { return 1 }
 }

@@ -16,6 +16,9 @@ var (
 	jitter = float32(knob("jitter", 0.5))
 	// moveCost, in levels, is how much more a copy must be worth if it has to be fetched.
 	moveCost = float32(knob("move", 8))
+	// A copy in place is also taken to cover this many standard errors more than the sample says.
+	// On quiet roads the sample is thin, and chance alone would move most copies.
+	doubt = float32(knob("doubt", 4))
 )
 
 const (
@@ -64,15 +67,15 @@ func toLevels(x float32) float32 {
 // bid is an access point's place in one lane's ranking.
 type bid struct {
 	ap int32
-	// worth is the lowest level that pays for the disk, and inPlace the cut-off that it has now.
-	worth   float32
-	inPlace int16
+	// The lowest levels that pay for keeping and for fetching a copy, and the cut-off in place.
+	keep, fetch float32
+	inPlace     int16
 }
 
 // level gives the cut-off that a bid comes to if the disk's price is higher by shift levels.
 // A cut-off in place stays until the bid is a move's cost away from it.
 func (b bid) level(shift float32) float32 {
-	return min(max(float32(b.inPlace), b.worth+shift), b.worth+shift+moveCost)
+	return min(max(float32(b.inPlace), b.keep+shift), b.fetch+shift)
 }
 
 func (b bid) cutOff(shift float32) int {
@@ -115,7 +118,13 @@ func (r *ranker) rank(l *lane, w *journeys, prices []float32, inPlace []holder, 
 		slots[i] = -1
 	}
 	bidOf := func(ap int32) bid {
-		return bid{ap, r.prices[ap] - toLevels(float32(r.gains[ap])+w.floors[ap]), r.inPlace[ap]}
+		gain := float32(r.gains[ap]) + w.floors[ap]
+		b := bid{ap: ap, fetch: r.prices[ap] - toLevels(gain), inPlace: r.inPlace[ap]}
+		if b.keep = b.fetch; b.inPlace != noCutOff {
+			gain += doubt * (float32(math.Sqrt(float64(gain*fullWeight))) + doubt*fullWeight/2)
+			b.keep = r.prices[ap] - toLevels(gain) - moveCost
+		}
+		return b
 	}
 	queue := func(ap int32, slot float32) {
 		if slot < float32(len(slots)) {

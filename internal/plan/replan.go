@@ -1,6 +1,7 @@
 package plan
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"slices"
@@ -9,8 +10,15 @@ import (
 	"velmora.example/roadside.git/internal/plan/parallel"
 )
 
-// leastGain is the fall in the miss share that is worth a new placement by itself.
-var leastGain = knob("leastgain", 0.002)
+// A new plan for the same tracks and disks must cut the miss share by leastGain, and by gainForAll
+// times the share of all placed bytes that it moves.
+var leastGain = knob("leastgain", 0.001)
+
+const gainForAll = 0.03
+
+// In a large change, no access point is asked for more than evenness times the mean time of its
+// backhaul, unless more than mostUneven of them would be: then the change is uneven by nature.
+const evenness, mostUneven, largeChange = 1.1, 0.1, 0.05
 
 // Replan moves toward the best plan for the input's catalogue, traffic and access points, and
 // fixes new target copy counts. Copies in place are free, and a gain too small to pay for its
@@ -40,7 +48,7 @@ func Replan(in *Input, fleet Fleet, change Change) (*Result, error) {
 		return nil, err
 	}
 	before, after := m.missShare(s.now), m.missShare(goal)
-	if change.Back == nil && before-after < leastGain && !s.outdated() {
+	if change.Back == nil && !s.outdated() && !s.pays(goal, before-after) {
 		return &Result{Incoming: make([]int64, len(in.APs)), MissBefore: before, MissAfter: before}, nil
 	}
 	chain, err := s.chainTo(goal)
@@ -71,7 +79,11 @@ func (m *model) fromNothing(fleet Fleet) (*Result, error) {
 // goal gives the plan that a chain is to end in.
 func (s *start) goal(back *placement.Placement) (*placement.Placement, error) {
 	if back == nil {
-		return s.plan(Fleet{Active: s.now, Down: s.fleet.Down})
+		goal, err := s.plan(Fleet{Active: s.now, Down: s.fleet.Down})
+		if err == nil {
+			s.even(goal)
+		}
+		return goal, err
 	}
 	if back.Table.InChain() {
 		return nil, fmt.Errorf("placement %s is the middle of a chain, so it is no plan to go back to", back.Number)
@@ -79,6 +91,67 @@ func (s *start) goal(back *placement.Placement) (*placement.Placement, error) {
 	shares := slices.Repeat([]*placement.Share{back.Table.Empty()}, len(s.in.APs))
 	copy(shares, back.Planned)
 	return placement.New(back.Table, shares), nil
+}
+
+// incoming gives the bytes that each access point must fetch for a goal, and their share of what is placed now.
+func (s *start) incoming(goal *placement.Placement, diff *placement.Diff) ([]int64, float64) {
+	bytes := parallel.Map(len(goal.Shares), func(ap int) int64 {
+		if s.now.Unconfirmed[ap] {
+			return 0
+		}
+		return diff.Bytes(s.now.Shares[ap], goal.Shares[ap])
+	})
+	return bytes, float64(sum(bytes)) / float64(max(sum(s.used), 1))
+}
+
+func (s *start) pays(goal *placement.Placement, gain float64) bool {
+	if gain < leastGain {
+		return false
+	}
+	_, moved := s.incoming(goal, placement.NewDiff(s.now.Table, goal.Table, s.track))
+	return gain >= leastGain+gainForAll*moved
+}
+
+// even raises the cut-offs of the few access points that a release would keep filling long after
+// the rest. Their disks stay a little short of full, until a later plan.
+func (s *start) even(goal *placement.Placement) {
+	diff := placement.NewDiff(s.now.Table, goal.Table, s.track)
+	bytes, moved := s.incoming(goal, diff)
+	rates := 0.0
+	for ap, n := range bytes {
+		if n > 0 {
+			rates += cmp.Or(s.in.APs[ap].Backhaul, 1)
+		}
+	}
+	seconds := evenness * float64(sum(bytes)) / max(rates, 1e-9)
+	limit := func(ap int) int64 { return int64(seconds * cmp.Or(s.in.APs[ap].Backhaul, 1)) }
+	var slow []int
+	for ap, n := range bytes {
+		if n > limit(ap) && float64(n) < 1.5*float64(limit(ap)) {
+			slow = append(slow, ap)
+		}
+	}
+	if moved < largeChange || float64(len(slow)) > mostUneven*float64(len(bytes)) {
+		return
+	}
+	parallel.For(len(slow), func(i int) {
+		ap := slow[i]
+		raised := func(by float32) *placement.Share {
+			var cuts []placement.Cut
+			for _, c := range goal.Shares[ap].Cuts() {
+				if level := int(float32(c.Level()) + by + float32(c.Lane()%16)/16); level < levels {
+					cuts = append(cuts, placement.NewCut(c.Lane(), placement.Level(level)))
+				}
+			}
+			return placement.NewShare(goal.Table, cuts, nil)
+		}
+		by := float32(0.25)
+		for by < levelsPerOctave && diff.Bytes(s.now.Shares[ap], raised(by)) > limit(ap) {
+			by += 0.25
+		}
+		goal.Shares[ap] = raised(by)
+		goal.Planned[ap] = goal.Shares[ap]
+	})
 }
 
 // outdated reports whether the active plan is for other tracks or other disks than the input's.
@@ -122,6 +195,7 @@ func (s *start) chainTo(goal *placement.Placement) (*placement.Placement, error)
 			e.Spans = old.Spans
 		}
 	}
+	s.deal(entries)
 	table, err := placement.NewTable([][]placement.Band{s.now.Table.Layers()[0], goal.Table.Layers()[0]}, entries)
 	if err != nil {
 		return nil, err

@@ -14,7 +14,7 @@ var (
 	widestS    = knob("widest", 300)
 	laneShare  = knob("lane", 0.02) // of a disk
 	// A level in place is kept until the track's value is this many levels away.
-	levelSlack = knob("levelslack", 3)
+	levelSlack = knob("levelslack", 4)
 )
 
 const (

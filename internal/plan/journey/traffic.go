@@ -32,6 +32,8 @@ type Traffic struct {
 
 	// Contacts counts each access point's contacts, and Seconds sums their length.
 	Contacts, Seconds []float64
+	// Crowd gives the mean number of vehicles in range of each at busy times, as far as measured.
+	Crowd []float64
 }
 
 // NewTraffic splits measured contacts into trips, and adds trips along the roads for the access
@@ -53,6 +55,7 @@ func NewTraffic(roads *Roads, vehicles []scenario.Vehicle, joinS float64) *Traff
 		}
 		t.add(v.Contacts[from:])
 	}
+	t.Crowd = t.crowd()
 	for _, trip := range roads.fillIn(t.Contacts) {
 		t.add(trip)
 	}
@@ -69,6 +72,29 @@ func (t *Traffic) add(trip Trip) {
 		t.Contacts[c.AP]++
 		t.Seconds[c.AP] += float64(c.Leave - c.Enter)
 	}
+}
+
+// crowd spreads the measured time in range over the minutes in which it was measured, with busy
+// minutes counting for more, so that nights and gaps in the measurement don't thin it.
+func (t *Traffic) crowd() []float64 {
+	const minute = 60
+	driving := map[int]float64{}
+	for _, trip := range t.trips {
+		for at := int(trip[0].Enter / minute); at <= int(trip[len(trip)-1].Leave/minute); at++ {
+			driving[at]++
+		}
+	}
+	var total, squares float64
+	for _, n := range driving {
+		total, squares = total+n, squares+n*n // whole numbers, so the order doesn't matter
+	}
+	crowd := make([]float64, t.aps)
+	for ap, seconds := range t.Seconds {
+		if seconds > 0 {
+			crowd[ap] = seconds * squares / (total * total * minute)
+		}
+	}
+	return crowd
 }
 
 // VehicleSeconds sums the length of all trips.
