@@ -19,14 +19,13 @@ const (
 	MaxBatchBytes = 512 << 20
 )
 
-// EncodeBatch frames objects without copying their bytes, and gives the total length.
-func EncodeBatch(objects []Object) (parts net.Buffers, length int64) {
+// EncodeBatch frames objects without copying their bytes.
+func EncodeBatch(objects []Object) (parts net.Buffers) {
 	for _, object := range objects {
 		frame := append(make([]byte, 0, frameBytes), object.Hash[:]...)
 		parts = append(parts, binary.BigEndian.AppendUint32(frame, uint32(len(object.Data))), object.Data)
-		length += int64(frameBytes + len(object.Data))
 	}
-	return parts, length
+	return parts
 }
 
 // DecodeBatch splits a batch into objects that share its memory. It does not check their hashes.

@@ -2,6 +2,7 @@
 package blob
 
 import (
+	"bytes"
 	"context"
 	"errors"
 	"fmt"
@@ -43,15 +44,30 @@ type Store interface {
 	List(ctx context.Context) iter.Seq2[title.Hash, error]
 }
 
-// Read returns an object's checked bytes.
-func Read(ctx context.Context, store Store, hash title.Hash) ([]byte, error) {
-	reader, err := store.Open(ctx, hash)
+// ReadAll takes the results of Store.Open, and returns the whole object.
+func ReadAll(reader io.ReadSeekCloser, err error) ([]byte, error) {
 	if err != nil {
 		return nil, err
 	}
 	defer reader.Close()
-	return io.ReadAll(reader)
+	size, err := reader.Seek(0, io.SeekEnd)
+	if err != nil {
+		return nil, err
+	}
+	if _, err := reader.Seek(0, io.SeekStart); err != nil {
+		return nil, err
+	}
+	data := make([]byte, size)
+	_, err = io.ReadFull(reader, data)
+	return data, err
 }
+
+// InMemory gives bytes that are already checked in the form that Store.Open returns.
+func InMemory(data []byte) io.ReadSeekCloser { return memoryReader{bytes.NewReader(data)} }
+
+type memoryReader struct{ *bytes.Reader }
+
+func (memoryReader) Close() error { return nil }
 
 // Verify checks each object against its hash.
 func Verify(objects ...Object) error {

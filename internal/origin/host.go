@@ -9,6 +9,7 @@ import (
 	clientv3 "go.etcd.io/etcd/client/v3"
 
 	"velmora.example/roadside.git/internal/chunk"
+	"velmora.example/roadside.git/internal/origin/peer"
 	"velmora.example/roadside.git/internal/originapi"
 	"velmora.example/roadside.git/internal/title"
 	"velmora.example/roadside.git/internal/trust"
@@ -21,10 +22,7 @@ import (
 type Mount func(ctx context.Context, host *Host) (run func(context.Context) error, err error)
 
 // Peer is one origin node.
-type Peer struct {
-	Name string
-	URL  string // https://host:port
-}
+type Peer = peer.Peer
 
 // Host is what a node lends to a mounted part.
 type Host struct {

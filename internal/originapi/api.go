@@ -103,3 +103,15 @@ type Node struct {
 	// Missing counts the objects that it lacks and could not get from a peer.
 	Missing int `json:"missing"`
 }
+
+// Snapshot is the origin's metadata at one moment, and the objects that it names.
+type Snapshot struct {
+	Era              uint32
+	Records          []Record
+	Manifests, Blobs []title.Hash
+}
+
+// Record is a key of the replicated metadata.
+type Record struct {
+	Key, Value []byte
+}

@@ -8,7 +8,6 @@ import (
 	"math/rand/v2"
 	"net"
 	"net/http"
-	"slices"
 	"strings"
 	"sync/atomic"
 	"time"
@@ -38,6 +37,8 @@ var errSilent = errors.New("no answer in time")
 type Options struct {
 	// Dial opens connections. Nil uses the network as it is.
 	Dial wire.DialFunc
+	// WrapTransport, if set, sees every request and answer. Drills count bytes with it.
+	WrapTransport func(http.RoundTripper) http.RoundTripper
 	// Patience is how long a call keeps going round the nodes. With none, it tries each once.
 	Patience time.Duration
 }
@@ -50,6 +51,7 @@ type Client struct {
 	// HTTP reaches any of them.
 	HTTP *http.Client
 
+	transport *http.Transport
 	patience  time.Duration
 	preferred atomic.Int32
 }
@@ -57,7 +59,11 @@ type Client struct {
 // New makes a client for the nodes at the given addresses, each host, host:port or an https URL.
 // Who is a *trust.Bundle for a tablet, and otherwise a *trust.Credential.
 func New(addresses []string, who trust.Dialer, options Options) *Client {
-	c := &Client{HTTP: &http.Client{Transport: wire.NewTransport(who.OriginTLS(), options.Dial)}, patience: options.Patience}
+	transport := wire.NewTransport(who.OriginTLS(), options.Dial)
+	c := &Client{HTTP: &http.Client{Transport: transport}, transport: transport, patience: options.Patience}
+	if options.WrapTransport != nil {
+		c.HTTP.Transport = options.WrapTransport(transport)
+	}
 	for _, address := range addresses {
 		c.URLs = append(c.URLs, "https://"+HostPort(address))
 	}
@@ -75,7 +81,7 @@ func HostPort(address string) string {
 }
 
 // Close drops idle connections. The client can still be used.
-func (c *Client) Close() { c.HTTP.CloseIdleConnections() }
+func (c *Client) Close() { c.transport.CloseIdleConnections() }
 
 // Request is a call that is safe to repeat: a node that seems to have failed may have acted on it.
 type Request struct {
@@ -198,14 +204,8 @@ func (c *Client) send(ctx context.Context, base string, request Request, progres
 		return nil, err
 	}
 	maps.Copy(req.Header, request.Header)
-	for _, part := range request.Body {
-		req.ContentLength += int64(len(part))
-	}
-	if req.ContentLength > 0 {
-		req.GetBody = func() (io.ReadCloser, error) {
-			return &sentBody{parts: slices.Clone(request.Body), progress: progress}, nil
-		}
-		req.Body, _ = req.GetBody() // It can't fail.
-	}
+	wire.SetBody(req, request.Body, func(parts *net.Buffers) io.Reader { return sentBody{parts, progress} })
+	// This lets net/http repeat the request if a kept connection turns out to be dead. It is not sent.
+	req.Header["Idempotency-Key"] = nil
 	return c.HTTP.Do(req)
 }

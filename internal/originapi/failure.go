@@ -56,15 +56,13 @@ func (b *watchedBody) Close() error {
 
 // sentBody is a request's body that reports its progress.
 type sentBody struct {
-	parts    net.Buffers
+	parts    *net.Buffers
 	progress func()
 }
 
-func (b *sentBody) Read(p []byte) (int, error) {
-	if len(b.parts) > 0 {
+func (b sentBody) Read(p []byte) (int, error) {
+	if len(*b.parts) > 0 {
 		b.progress()
 	}
 	return b.parts.Read(p)
 }
-
-func (b *sentBody) Close() error { return nil }

@@ -30,8 +30,7 @@ func (c *Client) Missing(ctx context.Context, hashes []title.Hash) ([]title.Hash
 // Upload returns once the chunks are synced on a majority of nodes. For speed, send about
 // blob.GoodBatchBytes in a call, and make several calls at once. A full disk is a 507.
 func (c *Client) Upload(ctx context.Context, chunks []blob.Object) error {
-	body, _ := blob.EncodeBatch(chunks)
-	_, err := c.read(ctx, Request{Method: http.MethodPost, Path: PathUpload, Body: body}, maxAnswerBytes, nil)
+	_, err := c.read(ctx, Request{Method: http.MethodPost, Path: PathUpload, Body: blob.EncodeBatch(chunks)}, maxAnswerBytes, nil)
 	return err
 }
 

@@ -12,6 +12,8 @@ import (
 	"net"
 	"slices"
 	"time"
+
+	"velmora.example/roadside.git/internal/durable"
 )
 
 // Certificates are valid at every date: a street cabinet may boot with its clock at 1970, and
@@ -77,7 +79,7 @@ func parseAuthority(b blocks) (*Authority, error) {
 
 // Save writes the authority, readable only by its owner.
 func (a *Authority) Save(path string) error {
-	return save(path, slices.Concat(a.Bundle.PEM(), encodeKey(blockIssuingKey, a.issuing), encodeKey(blockSigningKey, a.signing)), 0o600)
+	return durable.WriteFile(path, slices.Concat(a.Bundle.PEM(), encodeKey(blockIssuingKey, a.issuing), encodeKey(blockSigningKey, a.signing)), 0o600)
 }
 
 // Issue makes a credential with a new key. Hosts are extra names or addresses for an origin
@@ -116,7 +118,7 @@ func (a *Authority) issue(role Role, name string, key *ecdsa.PublicKey, hosts []
 		}
 	case RoleAP:
 		template.DNSNames = []string{anyAPHost, apHost(name)}
-	case RoleOperator:
+	case RoleOperator, RoleMonitor:
 		template.ExtKeyUsage = []x509.ExtKeyUsage{x509.ExtKeyUsageClientAuth}
 	default:
 		return nil, fmt.Errorf("unknown role %q", role)

@@ -8,6 +8,8 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+
+	"velmora.example/roadside.git/internal/durable"
 )
 
 // Bundle is the public part of a cluster's trust: all that a tablet needs.
@@ -41,13 +43,16 @@ func newBundle(root *x509.Certificate, verifying ed25519.PublicKey) *Bundle {
 // PEM gives the contents of the bundle's file.
 func (b *Bundle) PEM() []byte {
 	return slices.Concat(
-		encodeBlock(blockCertificate, b.root.Raw),
+		b.RootPEM(),
 		encodeBlock(blockVerifyingKey, b.verifying),
 		encodeBlock(blockFormat, []byte{formatVersion}))
 }
 
+// RootPEM gives the authority's certificate alone, for programs that accept no other PEM blocks.
+func (b *Bundle) RootPEM() []byte { return encodeBlock(blockCertificate, b.root.Raw) }
+
 // Save writes the bundle, readable by all.
-func (b *Bundle) Save(path string) error { return save(path, b.PEM(), 0o644) }
+func (b *Bundle) Save(path string) error { return durable.WriteFile(path, b.PEM(), 0o644) }
 
 // Fingerprint names the cluster that the bundle belongs to.
 func (b *Bundle) Fingerprint() string {

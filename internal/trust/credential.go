@@ -7,6 +7,8 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+
+	"velmora.example/roadside.git/internal/durable"
 )
 
 // Credential lets its holder speak as one origin node, operator or access point.
@@ -54,4 +56,4 @@ func (c *Credential) PEM() []byte {
 }
 
 // Save writes the credential, readable only by its owner.
-func (c *Credential) Save(path string) error { return save(path, c.PEM(), 0o600) }
+func (c *Credential) Save(path string) error { return durable.WriteFile(path, c.PEM(), 0o600) }

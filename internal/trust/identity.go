@@ -27,6 +27,8 @@ const (
 	RoleOrigin   Role = "origin"
 	RoleOperator Role = "operator"
 	RoleAP       Role = "ap"
+	// RoleMonitor may only read metrics.
+	RoleMonitor Role = "monitor"
 )
 
 // Certificates carry fixed host names, so that verification does not depend on addresses.

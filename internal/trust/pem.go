@@ -8,7 +8,6 @@ import (
 	"fmt"
 	"io"
 	"os"
-	"path/filepath"
 )
 
 // PEM block types. The plain CERTIFICATE and PRIVATE KEY let curl and Prometheus use the files as they are.
@@ -94,25 +93,4 @@ func load[T any](path, what string, parse func(blocks) (*T, error)) (*T, error) 
 		return nil, fmt.Errorf("%s is not %s: %w", path, what, err)
 	}
 	return value, nil
-}
-
-// save replaces the file at path in one durable step.
-func save(path string, data []byte, mode os.FileMode) error {
-	temp, err := os.CreateTemp(filepath.Dir(path), ".pem-*")
-	if err != nil {
-		return fmt.Errorf("write %s: %w", path, err)
-	}
-	defer os.Remove(temp.Name())
-	_, err = temp.Write(data)
-	if err = errors.Join(err, temp.Chmod(mode), temp.Sync(), temp.Close()); err != nil {
-		return fmt.Errorf("write %s: %w", path, err)
-	}
-	if err := os.Rename(temp.Name(), path); err != nil {
-		return err
-	}
-	dir, err := os.Open(filepath.Dir(path))
-	if err != nil {
-		return err
-	}
-	return errors.Join(dir.Sync(), dir.Close())
 }

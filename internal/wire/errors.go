@@ -39,6 +39,11 @@ func Status(err error) int {
 	return 0
 }
 
+// DiskFull reports whether err comes from a full disk, here or on a server.
+func DiskFull(err error) bool {
+	return errors.Is(err, syscall.ENOSPC) || errors.Is(err, syscall.EDQUOT) || Status(err) == http.StatusInsufficientStorage
+}
+
 // Handler is an http.Handler that may fail. It must not return an error once it has begun its answer.
 type Handler func(http.ResponseWriter, *http.Request) error
 
@@ -55,7 +60,7 @@ func WriteError(w http.ResponseWriter, r *http.Request, err error) {
 	status := Status(err)
 	switch {
 	case status != 0:
-	case errors.Is(err, syscall.ENOSPC), errors.Is(err, syscall.EDQUOT):
+	case DiskFull(err):
 		status = http.StatusInsufficientStorage
 	case errors.Is(err, context.DeadlineExceeded), errors.Is(err, context.Canceled):
 		status = http.StatusServiceUnavailable

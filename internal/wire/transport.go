@@ -3,8 +3,10 @@ package wire
 import (
 	"context"
 	"crypto/tls"
+	"io"
 	"net"
 	"net/http"
+	"slices"
 	"time"
 )
 
@@ -25,4 +27,17 @@ func NewTransport(config *tls.Config, dial DialFunc) *http.Transport {
 		IdleConnTimeout:     time.Minute,
 		DisableCompression:  true,
 	}
+}
+
+// SetBody gives a request a body of several parts, without copying them, that can be sent again
+// on a fresh connection. Each sending reads from what open returns.
+func SetBody(req *http.Request, parts net.Buffers, open func(*net.Buffers) io.Reader) {
+	for _, part := range parts {
+		req.ContentLength += int64(len(part))
+	}
+	if req.ContentLength == 0 {
+		return
+	}
+	body := func() io.ReadCloser { return io.NopCloser(open(new(slices.Clone(parts)))) }
+	req.Body, req.GetBody = body(), func() (io.ReadCloser, error) { return body(), nil }
 }

@@ -1,0 +1,241 @@
+// Package catalogue is the origin's metadata in etcd: titles and their versions, blobs, enrolment
+// tokens and revocations. Each node follows it into a mirror in memory.
+//
+// A read is linearizable if it comes after Sync. A write is a transaction that compares the
+// revisions which it read from the mirror, so a stale mirror costs a retry and nothing else.
+package catalogue
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"net/http"
+	"strings"
+	"sync"
+	"time"
+
+	"go.etcd.io/etcd/api/v3/mvccpb"
+	clientv3 "go.etcd.io/etcd/client/v3"
+
+	"velmora.example/roadside.git/internal/chunk"
+	"velmora.example/roadside.git/internal/origin/peer"
+	"velmora.example/roadside.git/internal/originapi"
+	"velmora.example/roadside.git/internal/title"
+	"velmora.example/roadside.git/internal/trust"
+	"velmora.example/roadside.git/internal/wire"
+)
+
+const (
+	root = "origin/"
+	// headKey is written by every transaction, so that its revision tells how far a mirror must be.
+	headKey = root + "head"
+
+	// attemptWait bounds one call to etcd, which never answers a write that went to a dead leader.
+	attemptWait = 2 * time.Second
+	// retryWait bounds all the attempts of one operation. It outlasts an election.
+	retryWait  = 6 * time.Second
+	retryPause = 20 * time.Millisecond
+	// maxOps is the most operations in a transaction: etcd's default limit, less the head.
+	maxOps = 127
+)
+
+// ErrRetry marks a failure that another attempt may not meet.
+var ErrRetry = errors.New("try again")
+
+// Catalogue is one node's view of the metadata. It is safe for concurrent use.
+type Catalogue struct {
+	etcd *clientv3.Client
+
+	mu       sync.RWMutex
+	revision int64
+	advanced chan struct{} // closed when revision rises
+	retitled chan struct{} // closed when a title changes
+
+	cluster  *table[cluster]
+	titles   *table[originapi.Title]
+	versions *table[version]
+	blobs    *table[title.Hash]
+	garbage  *table[struct{}]
+	sweepers *table[sweeper]
+	tokens   *table[token]
+	serials  *table[string]
+
+	manifestOfTrack map[chunk.TrackID]title.Hash
+	subjectOfToken  map[string]string
+}
+
+// New makes an empty mirror, which Follow fills. It keeps revocations up to date.
+func New(etcd *clientv3.Client, revocations *trust.Revocations) *Catalogue {
+	c := &Catalogue{
+		etcd: etcd, advanced: make(chan struct{}), retitled: make(chan struct{}),
+		manifestOfTrack: map[chunk.TrackID]title.Hash{}, subjectOfToken: map[string]string{},
+	}
+	c.cluster = newTable[cluster]("cluster", nil)
+	c.titles = newTable("title", func(string, originapi.Title, bool) { wake(&c.retitled) })
+	c.versions = newTable("version", func(_ string, v version, present bool) {
+		for _, id := range v.Tracks {
+			setOrDelete(c.manifestOfTrack, id, v.Manifest, present)
+		}
+	})
+	c.blobs = newTable[title.Hash]("blob", nil)
+	c.garbage = newTable[struct{}]("garbage", nil)
+	c.sweepers = newTable[sweeper]("sweeper", nil)
+	c.tokens = newTable("token", func(subject string, t token, present bool) { setOrDelete(c.subjectOfToken, t.Digest, subject, present) })
+	c.serials = newTable("serial", func(subject, serial string, present bool) {
+		if present {
+			revocations.Only(subject, serial)
+		}
+	})
+	return c
+}
+
+func setOrDelete[K comparable, V any](m map[K]V, key K, value V, present bool) {
+	if present {
+		m[key] = value
+	} else {
+		delete(m, key)
+	}
+}
+
+func wake(signal *chan struct{}) {
+	close(*signal)
+	*signal = make(chan struct{})
+}
+
+// Follow keeps the mirror up to date until ctx ends, or it meets a record that it can't read.
+func (c *Catalogue) Follow(ctx context.Context) error {
+	known := map[string]bool{}
+	for ; ctx.Err() == nil; peer.Pause(ctx, retryPause) {
+		load, cancel := context.WithTimeout(ctx, retryWait)
+		all, err := c.etcd.Get(load, root, clientv3.WithPrefix())
+		cancel()
+		if err != nil {
+			continue
+		}
+		if err := c.apply(known, reloadEvents(known, all), all.Header.Revision); err != nil {
+			return err
+		}
+		if err := c.watch(ctx, known, all.Header.Revision+1); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// reloadEvents gives the events that bring a mirror of the known keys to a full reading.
+func reloadEvents(known map[string]bool, all *clientv3.GetResponse) (events []*clientv3.Event) {
+	for key := range known {
+		events = append(events, &clientv3.Event{Type: clientv3.EventTypeDelete, Kv: &mvccpb.KeyValue{Key: []byte(key)}})
+	}
+	for _, kv := range all.Kvs {
+		events = append(events, &clientv3.Event{Type: clientv3.EventTypePut, Kv: kv})
+	}
+	return events
+}
+
+// watch returns nil when the watch ends, as it does if etcd has compacted what comes next.
+func (c *Catalogue) watch(ctx context.Context, known map[string]bool, from int64) error {
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	for news := range c.etcd.Watch(ctx, root, clientv3.WithPrefix(), clientv3.WithRev(from)) {
+		if n := len(news.Events); n > 0 {
+			if err := c.apply(known, news.Events, news.Events[n-1].Kv.ModRevision); err != nil {
+				return err
+			}
+		}
+	}
+	return nil
+}
+
+// apply takes in whole revisions: etcd never splits one between two watch answers.
+func (c *Catalogue) apply(known map[string]bool, events []*clientv3.Event, revision int64) error {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	for _, event := range events {
+		key, deleted := string(event.Kv.Key), event.Type == clientv3.EventTypeDelete
+		setOrDelete(known, key, true, !deleted)
+		for _, apply := range []func(string, []byte, int64, bool) error{
+			c.cluster.apply, c.titles.apply, c.versions.apply, c.blobs.apply, c.garbage.apply, c.sweepers.apply, c.tokens.apply, c.serials.apply,
+		} {
+			if err := apply(key, event.Kv.Value, event.Kv.ModRevision, deleted); err != nil {
+				return err
+			}
+		}
+	}
+	c.revision = revision
+	wake(&c.advanced)
+	return nil
+}
+
+// Advanced gives a channel that is closed at the mirror's next change.
+func (c *Catalogue) Advanced() <-chan struct{} {
+	c.mu.RLock()
+	defer c.mu.RUnlock()
+	return c.advanced
+}
+
+// Sync waits until the mirror has every change that was committed before the call. Without a
+// majority, its error is a 503.
+func (c *Catalogue) Sync(ctx context.Context) error {
+	return c.Update(ctx, func() error { return nil })
+}
+
+// Update calls attempt after a Sync, and again for as long as it fails with ErrRetry.
+func (c *Catalogue) Update(ctx context.Context, attempt func() error) error {
+	for giveUp := time.Now().Add(retryWait); ; {
+		err := c.syncOnce(ctx)
+		if err == nil {
+			err = attempt()
+		}
+		if !errors.Is(err, ErrRetry) {
+			return err
+		}
+		if time.Now().After(giveUp) || !peer.Pause(ctx, retryPause) {
+			return wire.Errorf(http.StatusServiceUnavailable, "%s", strings.TrimPrefix(err.Error(), ErrRetry.Error()+": "))
+		}
+	}
+}
+
+func (c *Catalogue) syncOnce(ctx context.Context) error {
+	ctx, cancel := context.WithTimeout(ctx, attemptWait)
+	defer cancel()
+	head, err := c.etcd.Get(ctx, headKey)
+	if err != nil {
+		return noMajority(err)
+	}
+	need := int64(1)
+	if len(head.Kvs) > 0 {
+		need = head.Kvs[0].ModRevision
+	}
+	for {
+		c.mu.RLock()
+		have, advanced := c.revision, c.advanced
+		c.mu.RUnlock()
+		if have >= need {
+			return nil
+		}
+		select {
+		case <-advanced:
+		case <-ctx.Done():
+			return fmt.Errorf("%w: this node's catalogue is behind", ErrRetry)
+		}
+	}
+}
+
+func noMajority(err error) error {
+	return fmt.Errorf("%w: no majority of origin nodes answers (%w)", ErrRetry, err)
+}
+
+// write commits ops if the conditions hold. After an error they may or may not have been committed.
+func (c *Catalogue) write(ctx context.Context, conditions []clientv3.Cmp, ops ...clientv3.Op) error {
+	ctx, cancel := context.WithTimeout(ctx, attemptWait)
+	defer cancel()
+	result, err := c.etcd.Txn(ctx).If(conditions...).Then(append(ops[:len(ops):len(ops)], clientv3.OpPut(headKey, ""))...).Commit()
+	if err != nil {
+		return noMajority(err)
+	}
+	if !result.Succeeded {
+		return fmt.Errorf("%w: the catalogue keeps changing", ErrRetry)
+	}
+	return nil
+}

@@ -1,0 +1,134 @@
+package catalogue
+
+import (
+	"context"
+	"strings"
+
+	clientv3 "go.etcd.io/etcd/client/v3"
+
+	"velmora.example/roadside.git/internal/title"
+)
+
+// Shelf names one of a node's two stores. They are apart so that the routine deletion of old
+// placements can never touch a title.
+type Shelf string
+
+// The shelves.
+const (
+	Titles Shelf = "titles" // manifests and chunks
+	Blobs  Shelf = "blobs"  // placements and flow models
+)
+
+// Deleting must not race with a publish that counts on the same bytes. There is no lock and no
+// lease, so no pause can break this:
+//
+//   - A node records that it is sweeping, then reads the catalogue, deletes what that doesn't
+//     name, and records that it is done.
+//   - A publish raises a Fence, counts copies on the nodes that were not sweeping, and commits
+//     only if no node's record has changed.
+//
+// So the publish either commits before a sweep reads the catalogue, or counts after it has ended.
+type sweeper struct {
+	Busy bool
+	// Done is the revision of the last request for a sweep that the node has carried out.
+	Done int64
+}
+
+// Fence is a moment after which no sweep may begin.
+type Fence struct {
+	// Sweeping names the nodes whose copies must not be counted.
+	Sweeping []string
+	holds    clientv3.Cmp
+}
+
+// Fence raises a fence, within an Update.
+func (c *Catalogue) Fence(shelf Shelf) Fence {
+	c.mu.RLock()
+	defer c.mu.RUnlock()
+	prefix := string(shelf) + "/"
+	fence := Fence{holds: clientv3.Compare(clientv3.ModRevision(c.sweepers.prefix+prefix), "<", c.revision+1).WithPrefix()}
+	for name, record := range c.sweepers.rows {
+		if node, ours := strings.CutPrefix(name, prefix); ours && record.value.Busy {
+			fence.Sweeping = append(fence.Sweeping, node)
+		}
+	}
+	return fence
+}
+
+// Roots lists what a shelf must keep: the blobs, or the manifests, which lead to their chunks.
+func (c *Catalogue) Roots(shelf Shelf) (roots []title.Hash) {
+	c.mu.RLock()
+	defer c.mu.RUnlock()
+	if shelf == Blobs {
+		for _, record := range c.blobs.rows {
+			roots = append(roots, record.value)
+		}
+		return roots
+	}
+	for _, record := range c.versions.rows {
+		roots = append(roots, record.value.Manifest)
+	}
+	return roots
+}
+
+func (c *Catalogue) requestSweep(shelf Shelf) clientv3.Op { return c.garbage.put(string(shelf), struct{}{}) }
+
+// RequestSweep has every node sweep a shelf, now or when it returns.
+func (c *Catalogue) RequestSweep(ctx context.Context, shelf Shelf) error {
+	return c.Update(ctx, func() error { return c.write(ctx, nil, c.requestSweep(shelf)) })
+}
+
+// SweepDue reports whether a node has a sweep to begin or to finish, and the request that it is for.
+func (c *Catalogue) SweepDue(shelf Shelf, node string) (request int64, due bool) {
+	c.mu.RLock()
+	defer c.mu.RUnlock()
+	request, record := c.garbage.rows[string(shelf)].revision, c.sweepers.rows[string(shelf)+"/"+node].value
+	return request, record.Busy || record.Done < request
+}
+
+// BeginSweep returns once no publish counts on the node's copies, and the mirror has all that did.
+func (c *Catalogue) BeginSweep(ctx context.Context, shelf Shelf, node string) error {
+	return c.recordSweep(ctx, shelf, node, sweeper{Busy: true})
+}
+
+// EndSweep lets publishes count the node's copies again. It must have stopped deleting.
+func (c *Catalogue) EndSweep(ctx context.Context, shelf Shelf, node string, request int64) error {
+	return c.recordSweep(ctx, shelf, node, sweeper{Done: request})
+}
+
+func (c *Catalogue) recordSweep(ctx context.Context, shelf Shelf, node string, record sweeper) error {
+	name := string(shelf) + "/" + node
+	err := c.Update(ctx, func() error {
+		c.mu.RLock()
+		unchanged := c.sweepers.unchanged(name)
+		c.mu.RUnlock()
+		return c.write(ctx, []clientv3.Cmp{unchanged}, c.sweepers.put(name, record))
+	})
+	if err != nil {
+		return err
+	}
+	return c.Sync(ctx)
+}
+
+// HasBlob reports whether a blob is kept.
+func (c *Catalogue) HasBlob(digest title.Hash) bool {
+	c.mu.RLock()
+	defer c.mu.RUnlock()
+	_, exists := c.blobs.rows[digest.String()]
+	return exists
+}
+
+// KeepBlob records a blob that was found on a majority of nodes since the fence was raised.
+func (c *Catalogue) KeepBlob(ctx context.Context, fence Fence, digest title.Hash) error {
+	return c.write(ctx, []clientv3.Cmp{fence.holds}, c.blobs.put(digest.String(), digest))
+}
+
+// DropBlob forgets a blob, and has the nodes sweep.
+func (c *Catalogue) DropBlob(ctx context.Context, digest title.Hash) error {
+	return c.Update(ctx, func() error {
+		c.mu.RLock()
+		unchanged := c.blobs.unchanged(digest.String())
+		c.mu.RUnlock()
+		return c.write(ctx, []clientv3.Cmp{unchanged}, c.blobs.remove(digest.String()), c.requestSweep(Blobs))
+	})
+}

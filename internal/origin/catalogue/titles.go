@@ -1,0 +1,129 @@
+package catalogue
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+	"net/http"
+	"slices"
+
+	clientv3 "go.etcd.io/etcd/client/v3"
+
+	"velmora.example/roadside.git/internal/chunk"
+	"velmora.example/roadside.git/internal/originapi"
+	"velmora.example/roadside.git/internal/title"
+	"velmora.example/roadside.git/internal/wire"
+)
+
+// version is kept for every version of a title until it is purged.
+type version struct {
+	Manifest title.Hash
+	Tracks   []chunk.TrackID
+}
+
+// versionName sorts a title's versions together and in order. No title's name has a zero byte.
+func versionName(name string, number uint64) string { return fmt.Sprintf("%s\x00%016x", name, number) }
+
+// Title gives a title's entry. A purged title keeps one, so that its version numbers go on rising.
+func (c *Catalogue) Title(name string) originapi.Title {
+	c.mu.RLock()
+	defer c.mu.RUnlock()
+	return c.title(name)
+}
+
+func (c *Catalogue) title(name string) originapi.Title {
+	if entry, exists := c.titles.rows[name]; exists {
+		return entry.value
+	}
+	return originapi.Title{Name: name, State: originapi.Unknown}
+}
+
+// Titles lists the live and withdrawn titles by name. The channel is closed when one changes.
+func (c *Catalogue) Titles() ([]originapi.Title, <-chan struct{}) {
+	c.mu.RLock()
+	titles, changed := make([]originapi.Title, 0, len(c.titles.rows)), c.retitled
+	for _, entry := range c.titles.rows {
+		if entry.value.State != originapi.Unknown {
+			titles = append(titles, entry.value)
+		}
+	}
+	c.mu.RUnlock()
+	slices.SortFunc(titles, func(a, b originapi.Title) int { return cmp.Compare(a.Name, b.Name) })
+	return titles, changed
+}
+
+// ManifestOf finds the manifest that has a track.
+func (c *Catalogue) ManifestOf(id chunk.TrackID) (title.Hash, bool) {
+	c.mu.RLock()
+	defer c.mu.RUnlock()
+	digest, exists := c.manifestOfTrack[id]
+	return digest, exists
+}
+
+// Edit is a title's entry as it was read, on the way to being changed.
+type Edit struct {
+	originapi.Title
+	catalogue *Catalogue
+	unchanged clientv3.Cmp
+}
+
+// Edit begins a change, within an Update. Its error is a 412 if another change came first.
+func (c *Catalogue) Edit(change originapi.Change) (*Edit, error) {
+	c.mu.RLock()
+	defer c.mu.RUnlock()
+	edit := &Edit{Title: c.title(change.Name), catalogue: c, unchanged: c.titles.unchanged(change.Name)}
+	if edit.Changes != change.Changes {
+		return nil, wire.Errorf(http.StatusPreconditionFailed, "the title %q has had %d changes, not %d", change.Name, edit.Changes, change.Changes)
+	}
+	edit.Changes++
+	return edit, nil
+}
+
+func (e *Edit) write(ctx context.Context, conditions []clientv3.Cmp, ops ...clientv3.Op) error {
+	return e.catalogue.write(ctx, append(conditions, e.unchanged), append(ops, e.catalogue.titles.put(e.Name, e.Title))...)
+}
+
+// Publish commits the entry as live, with its version's tracks. The caller must have found every
+// object of that version on a majority of nodes since it raised the fence.
+func (e *Edit) Publish(ctx context.Context, fence Fence, tracks []chunk.TrackID) error {
+	for _, id := range tracks {
+		if other, taken := e.catalogue.ManifestOf(id); taken && other != e.Manifest {
+			return wire.Errorf(http.StatusConflict, "the track ID %d is taken: publish the title under another name", id)
+		}
+	}
+	e.State = originapi.Live
+	record := e.catalogue.versions.put(versionName(e.Name, e.Version), version{Manifest: e.Manifest, Tracks: tracks})
+	return e.write(ctx, []clientv3.Cmp{fence.holds}, record)
+}
+
+// Withdraw commits the entry as withdrawn.
+func (e *Edit) Withdraw(ctx context.Context) error {
+	if e.State == originapi.Unknown {
+		return e.notFound()
+	}
+	e.State = originapi.Withdrawn
+	return e.write(ctx, nil)
+}
+
+// Purgeable gives the first version that Purge would keep.
+func (e *Edit) Purgeable() (below uint64) {
+	if e.State == originapi.Live {
+		return e.Version
+	}
+	return e.Version + 1
+}
+
+// Purge forgets every version but a live one, and has the nodes sweep.
+func (e *Edit) Purge(ctx context.Context) error {
+	if e.Version == 0 {
+		return e.notFound()
+	}
+	prefix := e.catalogue.versions.prefix
+	forget := clientv3.OpDelete(prefix+versionName(e.Name, 0), clientv3.WithRange(prefix+versionName(e.Name, e.Purgeable())))
+	if e.State != originapi.Live {
+		e.Title = originapi.Title{Name: e.Name, State: originapi.Unknown, Version: e.Version, Changes: e.Changes}
+	}
+	return e.write(ctx, nil, forget, e.catalogue.requestSweep(Titles))
+}
+
+func (e *Edit) notFound() error { return wire.Errorf(http.StatusNotFound, "there is no title %q", e.Name) }

@@ -1,0 +1,81 @@
+package member
+
+import (
+	"errors"
+	"fmt"
+	"log/slog"
+	"net/url"
+	"os"
+	"time"
+
+	"go.etcd.io/etcd/client/pkg/v3/transport"
+	"go.etcd.io/etcd/server/v3/embed"
+	"go.etcd.io/etcd/server/v3/storage/wal"
+	"go.uber.org/zap"
+	"go.uber.org/zap/zapcore"
+
+	"velmora.example/roadside.git/internal/durable"
+	"velmora.example/roadside.git/internal/trust"
+)
+
+// handoverWait bounds the time that a stopping leader spends on finding a successor.
+const handoverWait = time.Second
+
+func init() {
+	// etcd reserves two segments of its log. At its default of 64 MB each, that slows every start.
+	wal.SegmentSizeBytes = 8 << 20
+}
+
+// startEtcd starts a server with no listeners: clients are in this process, and peers come through
+// the node's own port. Members is etcd's list of name=URL pairs, and is used only on an empty disk.
+func (m *Member) startEtcd(members, clusterState string) (server *embed.Etcd, err error) {
+	defer func() {
+		if cause := recover(); cause != nil { // as etcd does on some damaged files
+			err = fmt.Errorf("etcd: %v", cause)
+		}
+	}()
+	self, err := url.Parse(m.peerURL(m.Group.Self))
+	if err != nil {
+		return nil, err
+	}
+	pair, root := m.folder.path("node.pem"), m.folder.path("root.pem")
+	err = errors.Join(os.WriteFile(pair, m.Credential.PEM(), 0o600), os.WriteFile(root, m.Credential.Bundle.RootPEM(), 0o600),
+		durable.MakeDir(m.folder.etcd()))
+	if err != nil {
+		return nil, err
+	}
+	config := embed.NewConfig()
+	config.Name, config.Dir = m.Group.Self.Name, m.folder.etcd()
+	config.ListenPeerUrls, config.ListenClientUrls = nil, nil
+	config.AdvertisePeerUrls, config.AdvertiseClientUrls = []url.URL{*self}, []url.URL{*self}
+	config.InitialCluster, config.ClusterState = members, clusterState
+	config.InitialClusterToken = m.Credential.Bundle.Fingerprint()
+	config.PeerTLSInfo = transport.TLSInfo{CertFile: pair, KeyFile: pair, TrustedCAFile: root, ServerName: trust.OriginHost}
+	config.AutoCompactionMode, config.AutoCompactionRetention = embed.CompactorModePeriodic, "10m"
+	config.MaxLearners = len(m.Group.All)
+	// The strict check wants every member connected for 5 s. The only change made here swaps a
+	// voter that is already of no use for a learner, which can't cost the majority.
+	config.StrictReconfigCheck = false
+	config.ZapLoggerBuilder = embed.NewZapLoggerBuilder(etcdLogger(m.Log))
+	if server, err = embed.StartEtcd(config); err != nil {
+		return nil, fmt.Errorf("etcd: %w", err)
+	}
+	if err := durable.SyncDir(m.folder.etcd()); err != nil {
+		stopEtcd(server)
+		return nil, err
+	}
+	return server, nil
+}
+
+func stopEtcd(server *embed.Etcd) {
+	impatient := time.AfterFunc(handoverWait, server.Server.HardStop)
+	defer impatient.Stop()
+	server.Close()
+}
+
+// etcdLogger passes on etcd's errors. Its warnings repeat ten times a second while a peer is down.
+func etcdLogger(log *slog.Logger) *zap.Logger {
+	out := slog.NewLogLogger(log.With("part", "etcd").Handler(), slog.LevelWarn).Writer()
+	encoder := zapcore.NewConsoleEncoder(zapcore.EncoderConfig{MessageKey: "message"})
+	return zap.New(zapcore.NewCore(encoder, zapcore.AddSync(out), zapcore.ErrorLevel), zap.WithFatalHook(zapcore.WriteThenPanic))
+}

@@ -1,0 +1,139 @@
+package member
+
+import (
+	"encoding/json"
+	"errors"
+	"fmt"
+	"hash/crc32"
+	"io/fs"
+	"os"
+	"path/filepath"
+
+	"go.etcd.io/etcd/server/v3/storage/datadir"
+	"go.etcd.io/etcd/server/v3/storage/wal"
+	"golang.org/x/sys/unix"
+
+	"velmora.example/roadside.git/internal/durable"
+)
+
+const (
+	stateFormat = 1
+	// crashLimit is how many starts in a row may fail before the disk is suspected.
+	crashLimit = 4
+)
+
+// state is what a node remembers beside etcd's own files. See report for the fields they share.
+type state struct {
+	Name  string            `json:"name"`
+	Nodes []string          `json:"nodes"`
+	Phase phase             `json:"phase"`
+	Mark  uint64            `json:"mark"`
+	Seen  map[string]uint64 `json:"seen"`
+	// Seal identifies a file that is made anew at each start.
+	Seal seal `json:"seal"`
+	// Starts counts the starts of etcd since it last reached a majority.
+	Starts int `json:"starts"`
+}
+
+// seal holds what no copy of a file can reproduce.
+type seal struct {
+	Inode   uint64 `json:"inode"`
+	Changed int64  `json:"changed"`
+}
+
+type stateFile struct {
+	Format   int             `json:"format"`
+	Checksum uint32          `json:"checksum"`
+	State    json.RawMessage `json:"state"`
+}
+
+// folder is where a member keeps its files.
+type folder string
+
+func (f folder) path(name string) string { return filepath.Join(string(f), name) }
+func (f folder) etcd() string            { return f.path("etcd") }
+func (f folder) hasLog() bool            { return wal.Exist(datadir.ToWALDir(f.etcd())) }
+
+// load reads the state, and puts right its phase by what else is in the folder. A damaged state is
+// like a missing one: its mark of zero has the witnesses call the disk rolled back.
+func (f folder) load() (state, error) {
+	var s state
+	var file stateFile
+	data, err := os.ReadFile(f.path("member.json"))
+	if err != nil && !errors.Is(err, fs.ErrNotExist) {
+		return s, err
+	}
+	if json.Unmarshal(data, &file) == nil && crc32.ChecksumIEEE(file.State) == file.Checksum {
+		if file.Format > stateFormat {
+			return s, fmt.Errorf("%s has format %d, which is newer than this program's %d", f, file.Format, stateFormat)
+		}
+		if err := json.Unmarshal(file.State, &s); err != nil {
+			return s, fmt.Errorf("%s: %w", f.path("member.json"), err)
+		}
+	}
+	if s.Seen == nil {
+		s.Seen = map[string]uint64{}
+	}
+	switch {
+	case s.Phase == voter && !f.hasLog():
+		s.Phase = rejoining
+	case s.Phase != rejoining && f.hasLog():
+		s.Phase = voter
+	}
+	return s, nil
+}
+
+func (f folder) save(s state) error {
+	inner, err := json.Marshal(s)
+	if err != nil {
+		return err
+	}
+	data, err := json.Marshal(stateFile{Format: stateFormat, Checksum: crc32.ChecksumIEEE(inner), State: inner})
+	if err != nil {
+		return err
+	}
+	return durable.WriteFile(f.path("member.json"), data, 0o600)
+}
+
+// seal gives the seal on disk, or none. Two files take turns, so that a crash between making a
+// seal and recording it leaves the recorded one in place.
+func (f folder) seal(turn int) seal {
+	var stat unix.Stat_t
+	if unix.Stat(f.sealPath(turn), &stat) != nil {
+		return seal{}
+	}
+	return seal{Inode: stat.Ino, Changed: stat.Ctim.Nano()}
+}
+
+func (f folder) sealPath(turn int) string { return f.path(fmt.Sprintf("seal%d", turn)) }
+
+// sealed reports whether this is the very folder in which the seal was made.
+func (f folder) sealed(want seal) bool {
+	return want != seal{} && (f.seal(0) == want || f.seal(1) == want)
+}
+
+// reseal makes a new seal, and leaves the old one.
+func (f folder) reseal(old seal) (seal, error) {
+	turn := 0
+	if f.seal(0) == old {
+		turn = 1
+	}
+	file, err := os.Create(f.sealPath(turn))
+	if err != nil {
+		return seal{}, err
+	}
+	_, err = file.WriteString("Tells this folder from a copy of it.\n")
+	err = errors.Join(err, file.Sync(), file.Close())
+	return f.seal(turn), err
+}
+
+// setAside moves etcd's files out of the way, and keeps them until the next time.
+func (f folder) setAside() error {
+	aside := f.path("etcd.replaced")
+	if f.hasLog() {
+		if err := errors.Join(os.RemoveAll(aside), os.Rename(f.etcd(), aside)); err != nil {
+			return err
+		}
+	}
+	return os.RemoveAll(f.etcd())
+}

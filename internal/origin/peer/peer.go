@@ -1,0 +1,115 @@
+// Package peer names the nodes of an origin, and carries requests between them.
+package peer
+
+import (
+	"context"
+	"fmt"
+	"io"
+	"net"
+	"net/http"
+	"slices"
+	"time"
+
+	"velmora.example/roadside.git/internal/wire"
+)
+
+// MaxMessageBytes bounds a request or answer between nodes, other than a batch of objects.
+const MaxMessageBytes = 16 << 20
+
+// Peer is one origin node.
+type Peer struct {
+	Name string
+	URL  string // https://host:port
+}
+
+// Group is a cluster's nodes, as one of them sees it.
+type Group struct {
+	Self Peer
+	All  []Peer
+	HTTP *http.Client
+}
+
+// NewGroup names the nodes at the given host:port addresses origin1, origin2 and so on. Self counts from 1.
+func NewGroup(addresses []string, self int, client *http.Client) Group {
+	group := Group{HTTP: client}
+	for i, address := range addresses {
+		group.All = append(group.All, Peer{Name: Name(i + 1), URL: "https://" + address})
+	}
+	group.Self = group.All[self-1]
+	return group
+}
+
+// Name gives the name of the node with a number.
+func Name(number int) string { return fmt.Sprintf("origin%d", number) }
+
+// Others lists every node but this one.
+func (g Group) Others() []Peer {
+	return slices.DeleteFunc(slices.Clone(g.All), func(p Peer) bool { return p == g.Self })
+}
+
+// Majority is the least number of nodes that is more than half.
+func (g Group) Majority() int { return len(g.All)/2 + 1 }
+
+// Send makes a request, and returns a 2xx answer for the caller to close.
+func (g Group) Send(ctx context.Context, to Peer, method, path string, body net.Buffers) (*http.Response, error) {
+	req, err := http.NewRequestWithContext(ctx, method, to.URL+path, nil)
+	if err != nil {
+		return nil, err
+	}
+	wire.SetBody(req, body, func(parts *net.Buffers) io.Reader { return parts })
+	// Every request between nodes may be repeated. This lets net/http do so when it finds that a
+	// kept connection died with the peer's last run; the empty header is not sent.
+	req.Header["Idempotency-Key"] = nil
+	resp, err := g.HTTP.Do(req)
+	if err == nil {
+		err = wire.Check(resp)
+	}
+	if err != nil {
+		return nil, fmt.Errorf("%s: %w", to.Name, err)
+	}
+	return resp, nil
+}
+
+// Call posts in as CBOR, and decodes the answer.
+func Call[Out any](ctx context.Context, g Group, to Peer, path string, in any) (out Out, err error) {
+	body, err := wire.CBOR.Marshal(in)
+	if err != nil {
+		return out, err
+	}
+	resp, err := g.Send(ctx, to, http.MethodPost, path, net.Buffers{body}) //nolint:bodyclose // Decode closes it.
+	if err != nil {
+		return out, err
+	}
+	err = wire.CBOR.Decode(resp, MaxMessageBytes, &out)
+	return out, err
+}
+
+// Answer is what one node said, or why it didn't.
+type Answer[T any] struct {
+	From  Peer
+	Value T
+	Err   error
+}
+
+// Ask calls ask for all the nodes at once. The channel gets one answer for each, as they come, and
+// need not be drained.
+func Ask[T any](nodes []Peer, ask func(Peer) (T, error)) <-chan Answer[T] {
+	answers := make(chan Answer[T], len(nodes))
+	for _, node := range nodes {
+		go func() {
+			value, err := ask(node)
+			answers <- Answer[T]{From: node, Value: value, Err: err}
+		}()
+	}
+	return answers
+}
+
+// Pause waits, and reports false if ctx ended first.
+func Pause(ctx context.Context, d time.Duration) bool {
+	select {
+	case <-time.After(d):
+		return true
+	case <-ctx.Done():
+		return false
+	}
+}

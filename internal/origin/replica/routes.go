@@ -1,0 +1,59 @@
+package replica
+
+import (
+	"errors"
+	"net/http"
+
+	"velmora.example/roadside.git/internal/blob"
+	"velmora.example/roadside.git/internal/origin/peer"
+	"velmora.example/roadside.git/internal/title"
+	"velmora.example/roadside.git/internal/wire"
+)
+
+const (
+	pathPut   = "/put"
+	pathSizes = "/sizes"
+	pathFetch = "/fetch"
+)
+
+// Routes adds what other nodes call. Only they may get through protect.
+func (s *Shelf) Routes(mux *http.ServeMux, protect func(http.Handler) http.Handler) {
+	mux.Handle("POST "+s.path+pathPut, protect(wire.Handler(s.servePut)))
+	mux.Handle("POST "+s.path+pathFetch, protect(wire.Handler(s.serveFetch)))
+	mux.Handle("POST "+s.path+pathSizes, protect(wire.Endpoint(wire.CBOR, peer.MaxMessageBytes,
+		func(r *http.Request, hashes []title.Hash) ([]int64, error) { return s.Store.Sizes(r.Context(), hashes) })))
+}
+
+func (s *Shelf) servePut(w http.ResponseWriter, r *http.Request) error {
+	batch, err := s.intake.Read(w, r)
+	if err != nil {
+		return err
+	}
+	defer batch.Recycle()
+	defer batch.Done()
+	err = s.Store.Put(r.Context(), batch.Objects)
+	if errors.Is(err, title.ErrWrongBytes) {
+		return wire.Errorf(http.StatusBadRequest, "%v", err)
+	}
+	return err
+}
+
+// serveFetch sends those of the objects that this node has a good copy of.
+func (s *Shelf) serveFetch(w http.ResponseWriter, r *http.Request) error {
+	var hashes []title.Hash
+	if err := wire.CBOR.Read(r, peer.MaxMessageBytes, &hashes); err != nil {
+		return err
+	}
+	w.Header().Set("Content-Type", wire.TypeBytes)
+	for _, hash := range hashes {
+		data, err := blob.ReadAll(s.OpenHere(r.Context(), hash))
+		if err != nil {
+			continue
+		}
+		parts := blob.EncodeBatch([]blob.Object{{Hash: hash, Data: data}})
+		if _, err := parts.WriteTo(w); err != nil {
+			break
+		}
+	}
+	return nil
+}

@@ -1,0 +1,198 @@
+// Package replica spreads a store's objects over an origin's nodes: it writes to a majority,
+// counts copies, and reads from peers what this node lacks.
+package replica
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"log/slog"
+	"net/http"
+	"slices"
+	"time"
+
+	"golang.org/x/sync/semaphore"
+
+	"velmora.example/roadside.git/internal/blob"
+	"velmora.example/roadside.git/internal/origin/peer"
+	"velmora.example/roadside.git/internal/title"
+	"velmora.example/roadside.git/internal/wire"
+)
+
+const (
+	// backlogBytes is how far a slow peer may fall behind before it is left to heal.
+	backlogBytes = 256 << 20
+	// transferWait bounds the moving of one batch between nodes.
+	transferWait = time.Minute
+	// countWait bounds a count of copies, and stragglerWait the wait for more than a majority's word.
+	countWait     = 15 * time.Second
+	stragglerWait = 250 * time.Millisecond
+	// hedgeWait is how long one peer has to supply objects before the next is asked too.
+	hedgeWait = time.Second
+	// maxHashes is the most hashes in one request.
+	maxHashes = 1 << 16
+)
+
+// Shelf is one node's store, together with the same store on its peers.
+type Shelf struct {
+	Store blob.Store
+	// Damaged gets a value when a read finds a damaged copy here.
+	Damaged chan struct{}
+
+	path    string
+	group   peer.Group
+	shared  bool
+	backlog map[peer.Peer]*semaphore.Weighted
+	intake  *Intake
+	log     *slog.Logger
+}
+
+// New makes a shelf. A shared store is the same on every node, and keeps its own copies.
+func New(name string, store blob.Store, shared bool, group peer.Group, log *slog.Logger) *Shelf {
+	if shared {
+		group.All = []peer.Peer{group.Self}
+	}
+	s := &Shelf{
+		Store: store, Damaged: make(chan struct{}, 1), path: "/peer/v1/" + name, group: group, shared: shared,
+		backlog: map[peer.Peer]*semaphore.Weighted{}, intake: NewIntake(), log: log,
+	}
+	for _, node := range group.All {
+		s.backlog[node] = semaphore.NewWeighted(backlogBytes)
+	}
+	return s
+}
+
+// Put returns once the objects are synced on a majority of nodes. The other nodes' writes go on,
+// so the caller must not change the objects' bytes until release is called.
+func (s *Shelf) Put(ctx context.Context, objects []blob.Object, release func()) error {
+	var size int64
+	for _, object := range objects {
+		size += int64(len(object.Data))
+	}
+	size = min(size, backlogBytes)
+	needed, enough := context.WithCancel(ctx)
+	defer enough()
+	answers := peer.Ask(s.group.All, func(node peer.Peer) (struct{}, error) {
+		// Trying first matters: the majority may be in before this goroutine has run.
+		if !s.backlog[node].TryAcquire(size) {
+			if err := s.backlog[node].Acquire(needed, size); err != nil {
+				return struct{}{}, err
+			}
+		}
+		defer s.backlog[node].Release(size)
+		return struct{}{}, s.putOn(context.WithoutCancel(ctx), node, objects)
+	})
+	stored, pending := 0, len(s.group.All)
+	defer func() {
+		go func() {
+			for range pending {
+				<-answers
+			}
+			release()
+		}()
+	}()
+	var failures []error
+	for stored < s.group.Majority() && stored+pending >= s.group.Majority() {
+		select {
+		case answer := <-answers:
+			if pending--; answer.Err == nil {
+				stored++
+			} else {
+				failures = append(failures, answer.Err)
+			}
+		case <-ctx.Done():
+			return ctx.Err()
+		}
+	}
+	if stored < s.group.Majority() {
+		return putFailure(failures)
+	}
+	return nil
+}
+
+// putFailure gives the status of the cause that the publisher can do most about.
+func putFailure(failures []error) error {
+	status, all := http.StatusServiceUnavailable, errors.Join(failures...)
+	for _, err := range failures {
+		switch {
+		case errors.Is(err, title.ErrWrongBytes) || wire.Status(err) == http.StatusBadRequest:
+			return wire.Errorf(http.StatusBadRequest, "%v", err)
+		case wire.DiskFull(err):
+			status = http.StatusInsufficientStorage
+		}
+	}
+	return wire.Errorf(status, "can't store on a majority of origin nodes: %v", all)
+}
+
+func (s *Shelf) putOn(ctx context.Context, node peer.Peer, objects []blob.Object) error {
+	ctx, cancel := context.WithTimeout(ctx, transferWait)
+	defer cancel()
+	if node == s.group.Self {
+		if err := s.Store.Put(ctx, objects); err != nil {
+			return fmt.Errorf("%s: %w", node.Name, err)
+		}
+		return nil
+	}
+	resp, err := s.group.Send(ctx, node, http.MethodPost, s.path+pathPut, blob.EncodeBatch(objects))
+	if err != nil {
+		return err
+	}
+	return resp.Body.Close()
+}
+
+// Sizes gives the size of each object that is on a majority of nodes, and blob.Absent for the
+// rest. Copies on the nodes named in skip do not count. If too few nodes answer, its error is a 503.
+func (s *Shelf) Sizes(ctx context.Context, hashes []title.Hash, skip []string) (sizes []int64, err error) {
+	nodes := slices.DeleteFunc(slices.Clone(s.group.All), func(node peer.Peer) bool {
+		return slices.Contains(skip, node.Name) || s.shared && len(skip) > 0
+	})
+	if len(nodes) < s.group.Majority() {
+		return nil, wire.Errorf(http.StatusServiceUnavailable, "waiting for %v to finish a purge", skip)
+	}
+	for some := range slices.Chunk(hashes, maxHashes) {
+		found, err := s.count(ctx, nodes, some)
+		if err != nil {
+			return nil, err
+		}
+		sizes = append(sizes, found...)
+	}
+	return sizes, nil
+}
+
+func (s *Shelf) count(ctx context.Context, nodes []peer.Peer, hashes []title.Hash) ([]int64, error) {
+	ctx, cancel := context.WithTimeout(ctx, countWait)
+	defer cancel()
+	answers := peer.Ask(nodes, func(node peer.Peer) ([]int64, error) {
+		if node == s.group.Self {
+			return s.Store.Sizes(ctx, hashes)
+		}
+		return peer.Call[[]int64](ctx, s.group, node, s.path+pathSizes, hashes)
+	})
+	sizes, copies := slices.Repeat([]int64{blob.Absent}, len(hashes)), make([]int, len(hashes))
+	var failures []error
+	heard := 0
+	for range nodes {
+		answer := <-answers
+		if answer.Err != nil || len(answer.Value) != len(hashes) {
+			failures = append(failures, answer.Err)
+			continue
+		}
+		for i, size := range answer.Value {
+			if size == blob.Absent {
+				continue
+			}
+			if copies[i]++; copies[i] == s.group.Majority() {
+				sizes[i] = size
+			}
+		}
+		if heard++; !slices.Contains(sizes, blob.Absent) {
+			return sizes, nil
+		} else if heard == s.group.Majority() {
+			time.AfterFunc(stragglerWait, cancel)
+		}
+	}
+	if heard < s.group.Majority() {
+		return nil, wire.Errorf(http.StatusServiceUnavailable, "can't count copies on a majority of origin nodes: %v", errors.Join(failures...))
+	}
+	return sizes, nil
+}
