@@ -3,6 +3,7 @@ package blob
 import (
 	"encoding/binary"
 	"errors"
+	"iter"
 	"net"
 
 	"velmora.example/roadside.git/internal/title"
@@ -15,8 +16,10 @@ const frameBytes = len(title.Hash{}) + 4
 const (
 	// GoodBatchBytes spreads the cost of a sync well, without holding much memory.
 	GoodBatchBytes = 16 << 20
-	// MaxBatchBytes is the most that an origin node accepts. It is also the limit on one object.
+	// MaxBatchBytes is the most that an origin node accepts.
 	MaxBatchBytes = 512 << 20
+	// MaxObjectBytes is the largest object that fits in a batch.
+	MaxObjectBytes = MaxBatchBytes - frameBytes
 )
 
 // EncodeBatch frames objects without copying their bytes.
@@ -43,4 +46,20 @@ func DecodeBatch(batch []byte) ([]Object, error) {
 		batch = rest[size:]
 	}
 	return objects, nil
+}
+
+// Batches cuts a list of chunks into runs of about GoodBatchBytes.
+func Batches(chunks []title.Chunk) iter.Seq[[]title.Chunk] {
+	const maxObjects = 4096
+	return func(yield func([]title.Chunk) bool) {
+		start, size := 0, int64(0)
+		for i, c := range chunks {
+			if size += int64(c.Size); size >= GoodBatchBytes || i+1-start == maxObjects || i == len(chunks)-1 {
+				if !yield(chunks[start : i+1]) {
+					return
+				}
+				start, size = i+1, 0
+			}
+		}
+	}
 }

@@ -27,7 +27,7 @@ type checkedObject struct {
 
 // check hashes the source, and returns a reader that closes file.
 func check(source *io.SectionReader, file io.Closer, want title.Hash) (io.ReadSeekCloser, error) {
-	object := &checkedObject{source: source, buffer: blocks.Get().(*[blockBytes]byte)} //nolint:forcetypeassert // The pool holds one type.
+	object := &checkedObject{source: source, buffer: blocks.Get().(*[blockBytes]byte)}
 	reader := &checkedReader{SectionReader: io.NewSectionReader(object, 0, source.Size()), object: object, file: file}
 	hash := sha256.New()
 	for n := int64(0); n*blockBytes < source.Size(); n++ {

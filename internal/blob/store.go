@@ -78,3 +78,24 @@ func Verify(objects ...Object) error {
 	}
 	return nil
 }
+
+// Hashes gives the chunks' hashes.
+func Hashes(chunks []title.Chunk) []title.Hash {
+	hashes := make([]title.Hash, len(chunks))
+	for i, c := range chunks {
+		hashes[i] = c.Hash
+	}
+	return hashes
+}
+
+// Lacking picks the chunks that a store does not hold, each once.
+func Lacking(ctx context.Context, store Store, chunks []title.Chunk) (lacking []title.Chunk, err error) {
+	sizes, err := store.Sizes(ctx, Hashes(chunks))
+	picked := map[title.Hash]bool{}
+	for i, size := range sizes {
+		if size == Absent && !picked[chunks[i].Hash] {
+			lacking, picked[chunks[i].Hash] = append(lacking, chunks[i]), true
+		}
+	}
+	return lacking, err
+}

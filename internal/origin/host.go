@@ -9,6 +9,7 @@ import (
 	clientv3 "go.etcd.io/etcd/client/v3"
 
 	"velmora.example/roadside.git/internal/chunk"
+	"velmora.example/roadside.git/internal/history"
 	"velmora.example/roadside.git/internal/origin/peer"
 	"velmora.example/roadside.git/internal/originapi"
 	"velmora.example/roadside.git/internal/title"
@@ -48,6 +49,7 @@ type Host struct {
 
 	Authority *trust.Authority
 	Metrics   *prometheus.Registry
+	History   history.Sink
 	Log       *slog.Logger
 }
 

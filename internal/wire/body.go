@@ -65,7 +65,7 @@ func (c Codec) Write(w http.ResponseWriter, v any) error {
 	if err != nil {
 		return err
 	}
-	setType(w, c.Type)
+	SetType(w, c.Type)
 	w.Header().Set("Content-Length", strconv.Itoa(len(body)))
 	_, _ = w.Write(body) // The client may be gone, and the answer has begun.
 	return nil
@@ -124,7 +124,8 @@ func Query[Out any](c Codec, answer func(*http.Request) (Out, error)) Handler {
 	}
 }
 
-func setType(w http.ResponseWriter, contentType string) {
+// SetType gives an answer its content type, and tells browsers not to guess another.
+func SetType(w http.ResponseWriter, contentType string) {
 	w.Header().Set("Content-Type", contentType)
 	w.Header().Set("X-Content-Type-Options", "nosniff")
 }

@@ -68,7 +68,7 @@ func WriteError(w http.ResponseWriter, r *http.Request, err error) {
 		status = http.StatusInternalServerError
 		slog.Error("request failed", "method", r.Method, "path", r.URL.Path, "error", err)
 	}
-	setType(w, TypeJSON)
+	SetType(w, TypeJSON)
 	w.WriteHeader(status)
 	_ = json.NewEncoder(w).Encode(Error{Message: err.Error()}) // The client may be gone.
 }

@@ -71,7 +71,9 @@ func (c *Catalogue) Roots(shelf Shelf) (roots []title.Hash) {
 	return roots
 }
 
-func (c *Catalogue) requestSweep(shelf Shelf) clientv3.Op { return c.garbage.put(string(shelf), struct{}{}) }
+func (c *Catalogue) requestSweep(shelf Shelf) clientv3.Op {
+	return c.garbage.put(string(shelf), struct{}{})
+}
 
 // RequestSweep has every node sweep a shelf, now or when it returns.
 func (c *Catalogue) RequestSweep(ctx context.Context, shelf Shelf) error {

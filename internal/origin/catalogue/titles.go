@@ -126,4 +126,6 @@ func (e *Edit) Purge(ctx context.Context) error {
 	return e.write(ctx, nil, forget, e.catalogue.requestSweep(Titles))
 }
 
-func (e *Edit) notFound() error { return wire.Errorf(http.StatusNotFound, "there is no title %q", e.Name) }
+func (e *Edit) notFound() error {
+	return wire.Errorf(http.StatusNotFound, "there is no title %q", e.Name)
+}

@@ -76,7 +76,7 @@ func Call[Out any](ctx context.Context, g Group, to Peer, path string, in any) (
 	if err != nil {
 		return out, err
 	}
-	resp, err := g.Send(ctx, to, http.MethodPost, path, net.Buffers{body}) //nolint:bodyclose // Decode closes it.
+	resp, err := g.Send(ctx, to, http.MethodPost, path, net.Buffers{body})
 	if err != nil {
 		return out, err
 	}

@@ -54,7 +54,7 @@ func (in *Intake) Read(w http.ResponseWriter, r *http.Request) (*Batch, error) {
 	batch := &Batch{Done: func() { in.room.Release(size) }}
 	var data []byte
 	if size > pooledBytes/8 && size <= pooledBytes {
-		batch.pooled = buffers.Get().(*[pooledBytes]byte) //nolint:forcetypeassert // The pool holds one type.
+		batch.pooled = buffers.Get().(*[pooledBytes]byte)
 		data = batch.pooled[:size]
 	} else {
 		data = make([]byte, size)

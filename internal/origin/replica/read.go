@@ -38,6 +38,7 @@ func (s *Shelf) OpenHere(ctx context.Context, hash title.Hash) (io.ReadSeekClose
 	reader, err := s.Store.Open(ctx, hash)
 	if errors.Is(err, title.ErrWrongBytes) {
 		s.log.Error("found a damaged copy", "error", err)
+		s.DamagedReads.Add(1)
 		select {
 		case s.Damaged <- struct{}{}:
 		default:

@@ -29,10 +29,11 @@ func (s *Shelf) servePut(w http.ResponseWriter, r *http.Request) error {
 	if err != nil {
 		return err
 	}
-	defer batch.Recycle()
 	defer batch.Done()
 	err = s.Store.Put(r.Context(), batch.Objects)
-	if errors.Is(err, title.ErrWrongBytes) {
+	if err == nil {
+		batch.Recycle()
+	} else if errors.Is(err, title.ErrWrongBytes) {
 		return wire.Errorf(http.StatusBadRequest, "%v", err)
 	}
 	return err

@@ -9,6 +9,7 @@ import (
 	"log/slog"
 	"net/http"
 	"slices"
+	"sync/atomic"
 	"time"
 
 	"golang.org/x/sync/semaphore"
@@ -38,6 +39,8 @@ type Shelf struct {
 	Store blob.Store
 	// Damaged gets a value when a read finds a damaged copy here.
 	Damaged chan struct{}
+	// DamagedReads counts such reads.
+	DamagedReads atomic.Int64
 
 	path    string
 	group   peer.Group
@@ -63,8 +66,9 @@ func New(name string, store blob.Store, shared bool, group peer.Group, log *slog
 }
 
 // Put returns once the objects are synced on a majority of nodes. The other nodes' writes go on,
-// so the caller must not change the objects' bytes until release is called.
-func (s *Shelf) Put(ctx context.Context, objects []blob.Object, release func()) error {
+// so the objects' bytes must not change until recycle is called. After a failed write, which may
+// still be reading them, it never is.
+func (s *Shelf) Put(ctx context.Context, objects []blob.Object, recycle func()) error {
 	var size int64
 	for _, object := range objects {
 		size += int64(len(object.Data))
@@ -83,14 +87,6 @@ func (s *Shelf) Put(ctx context.Context, objects []blob.Object, release func()) 
 		return struct{}{}, s.putOn(context.WithoutCancel(ctx), node, objects)
 	})
 	stored, pending := 0, len(s.group.All)
-	defer func() {
-		go func() {
-			for range pending {
-				<-answers
-			}
-			release()
-		}()
-	}()
 	var failures []error
 	for stored < s.group.Majority() && stored+pending >= s.group.Majority() {
 		select {
@@ -107,6 +103,16 @@ func (s *Shelf) Put(ctx context.Context, objects []blob.Object, release func()) 
 	if stored < s.group.Majority() {
 		return putFailure(failures)
 	}
+	go func() {
+		for range pending {
+			if answer := <-answers; answer.Err == nil {
+				stored++
+			}
+		}
+		if stored == len(s.group.All) {
+			recycle()
+		}
+	}()
 	return nil
 }
 

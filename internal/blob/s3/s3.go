@@ -1,0 +1,160 @@
+// Package s3 is a blob.Store in an S3-compatible bucket. It relies on what Amazon S3 promises: an
+// object that has been put is durable, and is seen at once by every read and listing.
+package s3
+
+import (
+	"bytes"
+	"context"
+	"fmt"
+	"io"
+	"iter"
+	"net/url"
+	"path"
+	"strings"
+	"sync"
+
+	"github.com/minio/minio-go/v7"
+	"github.com/minio/minio-go/v7/pkg/credentials"
+	"golang.org/x/sync/errgroup"
+
+	"velmora.example/roadside.git/internal/blob"
+	"velmora.example/roadside.git/internal/title"
+	"velmora.example/roadside.git/internal/wire"
+)
+
+const (
+	// layout is the first part of every key, and the version of how objects are stored.
+	layout = "v1"
+	// calls is how many requests one operation has under way.
+	calls = 32
+)
+
+// Config names a bucket, which must exist.
+type Config struct {
+	// URL is http[s]://host[:port]/bucket[/prefix].
+	URL                  string
+	Region               string
+	AccessKey, SecretKey string
+}
+
+// Store is one folder of a bucket, with one key for each object.
+type Store struct {
+	client         *minio.Client
+	bucket, prefix string
+	damaged        sync.Map // of title.Hash
+}
+
+// Open checks that the bucket can be reached, and returns the store in one of its folders.
+func Open(ctx context.Context, config Config, folder string) (*Store, error) {
+	address, err := url.Parse(config.URL)
+	if err != nil || address.Scheme != "http" && address.Scheme != "https" || strings.Trim(address.Path, "/") == "" {
+		return nil, fmt.Errorf("the S3 address %q is not of the form https://host/bucket[/prefix]", config.URL)
+	}
+	bucket, prefix, _ := strings.Cut(strings.Trim(address.Path, "/"), "/")
+	client, err := minio.New(address.Host, &minio.Options{
+		Creds:  credentials.NewStaticV4(config.AccessKey, config.SecretKey, ""),
+		Secure: address.Scheme == "https", Region: config.Region, MaxRetries: 4,
+	})
+	if err != nil {
+		return nil, fmt.Errorf("%s: %w", config.URL, err)
+	}
+	if exists, err := client.BucketExists(ctx, bucket); err != nil {
+		return nil, fmt.Errorf("can't reach the bucket %s: %w", config.URL, err)
+	} else if !exists {
+		return nil, fmt.Errorf("the bucket %q does not exist at %s", bucket, address.Host)
+	}
+	return &Store{client: client, bucket: bucket, prefix: path.Join(prefix, layout, folder) + "/"}, nil
+}
+
+func (s *Store) key(hash title.Hash) string { return s.prefix + hash.String() }
+
+// each calls do for 0 to n-1, several at once.
+func each(ctx context.Context, n int, do func(context.Context, int) error) error {
+	group, ctx := errgroup.WithContext(ctx)
+	group.SetLimit(calls)
+	for i := range n {
+		group.Go(func() error { return do(ctx, i) })
+	}
+	if err := group.Wait(); err != nil {
+		return fmt.Errorf("S3: %w", err)
+	}
+	return nil
+}
+
+// Put implements blob.Store. The bucket checks each object's MD5, so none is damaged on the way.
+func (s *Store) Put(ctx context.Context, objects []blob.Object) error {
+	if err := blob.Verify(objects...); err != nil {
+		return err
+	}
+	options := minio.PutObjectOptions{ContentType: wire.TypeBytes, DisableMultipart: true, SendContentMd5: true, DisableContentSha256: true}
+	return each(ctx, len(objects), func(ctx context.Context, i int) error {
+		object := objects[i]
+		_, err := s.client.PutObject(ctx, s.bucket, s.key(object.Hash), bytes.NewReader(object.Data), int64(len(object.Data)), options)
+		if err == nil {
+			s.damaged.Delete(object.Hash)
+		}
+		return err
+	})
+}
+
+// Open implements blob.Store. It holds the whole object in memory.
+func (s *Store) Open(ctx context.Context, hash title.Hash) (io.ReadSeekCloser, error) {
+	body, info, _, err := minio.Core{Client: s.client}.GetObject(ctx, s.bucket, s.key(hash), minio.GetObjectOptions{})
+	if absent(err) {
+		return nil, blob.ErrNotFound
+	} else if err != nil {
+		return nil, fmt.Errorf("S3: %w", err)
+	}
+	defer body.Close()
+	data, err := wire.ReadAll(body, info.Size, blob.MaxBatchBytes)
+	if err != nil {
+		return nil, fmt.Errorf("S3: %w", err)
+	}
+	if err := blob.Verify(blob.Object{Hash: hash, Data: data}); err != nil {
+		s.damaged.Store(hash, true)
+		return nil, fmt.Errorf("S3: %w", err)
+	}
+	s.damaged.Delete(hash)
+	return blob.InMemory(data), nil
+}
+
+func absent(err error) bool { return minio.ToErrorResponse(err).Code == minio.NoSuchKey }
+
+// Sizes implements blob.Store.
+func (s *Store) Sizes(ctx context.Context, hashes []title.Hash) ([]int64, error) {
+	sizes := make([]int64, len(hashes))
+	err := each(ctx, len(hashes), func(ctx context.Context, i int) error {
+		info, err := s.client.StatObject(ctx, s.bucket, s.key(hashes[i]), minio.StatObjectOptions{})
+		if _, damaged := s.damaged.Load(hashes[i]); damaged || absent(err) {
+			info.Size, err = blob.Absent, nil
+		}
+		sizes[i] = info.Size
+		return err
+	})
+	if err != nil {
+		return nil, err
+	}
+	return sizes, nil
+}
+
+// Delete implements blob.Store.
+func (s *Store) Delete(ctx context.Context, hashes []title.Hash) error {
+	return each(ctx, len(hashes), func(ctx context.Context, i int) error {
+		return s.client.RemoveObject(ctx, s.bucket, s.key(hashes[i]), minio.RemoveObjectOptions{})
+	})
+}
+
+// List implements blob.Store. It passes over keys that are not hashes.
+func (s *Store) List(ctx context.Context) iter.Seq2[title.Hash, error] {
+	return func(yield func(title.Hash, error) bool) {
+		for info := range s.client.ListObjectsIter(ctx, s.bucket, minio.ListObjectsOptions{Prefix: s.prefix, Recursive: true}) {
+			if info.Err != nil {
+				yield(title.Hash{}, fmt.Errorf("S3: %w", info.Err))
+				return
+			}
+			if hash, err := title.ParseHash(strings.TrimPrefix(info.Key, s.prefix)); err == nil && !yield(hash, nil) {
+				return
+			}
+		}
+	}
+}

@@ -1,0 +1,107 @@
+package cli
+
+import (
+	"errors"
+	"fmt"
+	"os"
+	"path/filepath"
+
+	"github.com/spf13/cobra"
+
+	"velmora.example/roadside.git/internal/durable"
+	"velmora.example/roadside.git/internal/originapi"
+	"velmora.example/roadside.git/internal/trust"
+)
+
+func credentialsCommand() *cobra.Command {
+	cmd := &cobra.Command{Use: "credentials", Short: "Give out and revoke credentials"}
+	cmd.AddCommand(tokenCommand(), enrolCommand(), revokeCommand(), issueCommand())
+	return cmd
+}
+
+func tokenCommand() *cobra.Command {
+	cmd := &cobra.Command{
+		Use:   "token ROLE NAME",
+		Short: "Print a one-time enrolment token for an ap, operator or monitor",
+		Long:  "Print a one-time enrolment token, good for 30 days. ROLE is ap, operator or monitor.",
+		Args:  cobra.ExactArgs(2),
+	}
+	return new(operatorFlags).operate(cmd, func(client *originapi.Client, args []string) error {
+		tokens, err := client.Tokens(cmd.Context(), trust.Role(args[0]), args[1:])
+		for _, token := range tokens {
+			fmt.Fprintln(cmd.OutOrStdout(), token)
+		}
+		return err
+	})
+}
+
+func enrolCommand() *cobra.Command {
+	var origins []string
+	cmd := &cobra.Command{Use: "enrol TOKEN FILE", Short: "Exchange a token for a credential, and write it to FILE", Args: cobra.ExactArgs(2)}
+	addOriginFlag(cmd, &origins)
+	bundleFile := cmd.Flags().String("bundle", filepath.Join(keysDir, trust.BundleFile), "the cluster's public bundle `file`")
+	cmd.RunE = func(cmd *cobra.Command, args []string) error {
+		bundle, err := trust.LoadBundle(*bundleFile)
+		if err != nil {
+			return err
+		}
+		return saveCredential(cmd, args[1], func() (*trust.Credential, error) {
+			return originapi.New(origins, bundle, originapi.Options{Patience: operatorPatience}).Enrol(cmd.Context(), bundle, trust.Token(args[0]))
+		})
+	}
+	return cmd
+}
+
+func issueCommand() *cobra.Command {
+	cmd := &cobra.Command{
+		Use:   "issue NAME FILE",
+		Short: "Make an operator's credential from the origin's keys",
+		Long: "Make an operator's credential from the origin's keys, for when every other is lost or revoked.\n" +
+			"NAME must be one that was never enrolled or revoked.",
+		Args: cobra.ExactArgs(2),
+	}
+	keys := cmd.Flags().String("keys", filepath.Join(keysDir, trust.AuthorityFile), "the origin's key `file`")
+	cmd.RunE = func(cmd *cobra.Command, args []string) error {
+		authority, err := trust.LoadAuthority(*keys)
+		if err != nil {
+			return err
+		}
+		return saveCredential(cmd, args[1], func() (*trust.Credential, error) { return authority.Issue(trust.RoleOperator, args[0]) })
+	}
+	return cmd
+}
+
+// saveCredential first makes sure that it can write the file, since a token works only once.
+func saveCredential(cmd *cobra.Command, path string, obtain func() (*trust.Credential, error)) error {
+	if _, err := os.Stat(path); err == nil {
+		return fmt.Errorf("%s exists already", path)
+	}
+	if err := durable.WriteFile(path, nil, 0o600); err != nil {
+		return err
+	}
+	credential, err := obtain()
+	if err != nil {
+		return errors.Join(err, os.Remove(path))
+	}
+	if err := credential.Save(path); err != nil {
+		return err
+	}
+	_, err = fmt.Fprintf(cmd.OutOrStdout(), "wrote the credential of %s to %s\n", credential.Subject(), path)
+	return err
+}
+
+func revokeCommand() *cobra.Command {
+	cmd := &cobra.Command{
+		Use:   "revoke ROLE NAME",
+		Short: "End every credential and token of an ap, operator or monitor",
+		Long:  "End every credential and token of a name. Enrolling with a new token brings the name back.",
+		Args:  cobra.ExactArgs(2),
+	}
+	return new(operatorFlags).operate(cmd, func(client *originapi.Client, args []string) error {
+		err := client.Revoke(cmd.Context(), originapi.Subject{Role: trust.Role(args[0]), Name: args[1]})
+		if err == nil {
+			fmt.Fprintf(cmd.OutOrStdout(), "revoked %s/%s\n", args[0], args[1])
+		}
+		return err
+	})
+}

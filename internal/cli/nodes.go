@@ -1,0 +1,31 @@
+package cli
+
+import (
+	"cmp"
+	"fmt"
+	"text/tabwriter"
+
+	"github.com/spf13/cobra"
+
+	"velmora.example/roadside.git/internal/originapi"
+)
+
+func nodesCommand() *cobra.Command {
+	cmd := &cobra.Command{Use: "nodes", Short: "Show whether each origin node is serving and healed", Args: cobra.NoArgs}
+	asJSON := cmd.Flags().Bool("json", false, "print JSON")
+	return new(operatorFlags).operate(cmd, func(client *originapi.Client, _ []string) error {
+		nodes, err := client.Nodes(cmd.Context())
+		if err != nil {
+			return err
+		}
+		if *asJSON {
+			return printJSON(cmd.OutOrStdout(), nodes)
+		}
+		table := tabwriter.NewWriter(cmd.OutOrStdout(), 0, 0, 2, ' ', 0)
+		fmt.Fprintln(table, "NODE\tADDRESS\tHEALED\tMISSING\tSTATE")
+		for _, n := range nodes {
+			fmt.Fprintf(table, "%s\t%s\t%t\t%d\t%s\n", n.Name, n.Address, n.Healed, n.Missing, cmp.Or(n.Problem, "serving"))
+		}
+		return table.Flush()
+	})
+}

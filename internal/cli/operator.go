@@ -1,0 +1,70 @@
+package cli
+
+import (
+	"cmp"
+	"encoding/json"
+	"io"
+	"os"
+	"path/filepath"
+	"strings"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"velmora.example/roadside.git/internal/originapi"
+	"velmora.example/roadside.git/internal/trust"
+)
+
+// keysDir is where init puts a cluster's keys, and the other commands look for them.
+const keysDir = "keys"
+
+// operatorPatience outlasts an election, or a node's restart.
+const operatorPatience = 15 * time.Second
+
+// operatorFlags are how a command reaches the origin as an operator.
+type operatorFlags struct {
+	origins    []string
+	credential string
+	// bundle is set by client.
+	bundle *trust.Bundle
+}
+
+func (f *operatorFlags) add(cmd *cobra.Command) {
+	addOriginFlag(cmd, &f.origins)
+	cmd.PersistentFlags().StringVar(&f.credential, "credential", cmp.Or(os.Getenv("ROADSIDE_CREDENTIAL"), filepath.Join(keysDir, trust.OperatorFile)),
+		"the operator's credential `file` ($ROADSIDE_CREDENTIAL)")
+}
+
+func addOriginFlag(cmd *cobra.Command, origins *[]string) {
+	cmd.PersistentFlags().StringSliceVar(origins, "origin", strings.Split(cmp.Or(os.Getenv("ROADSIDE_ORIGIN"), "localhost:"+originapi.DefaultPort), ","),
+		"the origin nodes' `addresses`, with commas between them ($ROADSIDE_ORIGIN)")
+}
+
+func (f *operatorFlags) client() (*originapi.Client, error) {
+	credential, err := trust.LoadCredential(f.credential)
+	if err != nil {
+		return nil, err
+	}
+	f.bundle = credential.Bundle
+	return originapi.New(f.origins, credential, originapi.Options{Patience: operatorPatience}), nil
+}
+
+// operate gives a command the operator's flags, and has it call run with a client.
+func (f *operatorFlags) operate(cmd *cobra.Command, run func(client *originapi.Client, args []string) error) *cobra.Command {
+	f.add(cmd)
+	cmd.RunE = func(_ *cobra.Command, args []string) error {
+		client, err := f.client()
+		if err != nil {
+			return err
+		}
+		defer client.Close()
+		return run(client, args)
+	}
+	return cmd
+}
+
+func printJSON(out io.Writer, v any) error {
+	encoder := json.NewEncoder(out)
+	encoder.SetIndent("", "  ")
+	return encoder.Encode(v)
+}

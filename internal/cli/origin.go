@@ -1,0 +1,123 @@
+package cli
+
+import (
+	"errors"
+	"fmt"
+	"os"
+	"path/filepath"
+	"strings"
+
+	"github.com/spf13/cobra"
+	"go.etcd.io/etcd/client/pkg/v3/transport"
+	clientv3 "go.etcd.io/etcd/client/v3"
+
+	"velmora.example/roadside.git/internal/blob/s3"
+	"velmora.example/roadside.git/internal/history"
+	"velmora.example/roadside.git/internal/origin"
+	"velmora.example/roadside.git/internal/trust"
+)
+
+// storageFlags say where an origin node keeps things, and with which keys.
+type storageFlags struct {
+	dir, keys string
+	s3        s3.Config
+}
+
+func (f *storageFlags) add(cmd *cobra.Command) {
+	flags := cmd.Flags()
+	flags.StringVar(&f.dir, "data", "origin-data", "the node's `folder`")
+	flags.StringVar(&f.keys, "keys", filepath.Join(keysDir, trust.AuthorityFile), "the origin's key `file`, from roadside init")
+	flags.StringVar(&f.s3.URL, "s3", "", "keep objects at this `URL`, https://host/bucket[/prefix], with $AWS_ACCESS_KEY_ID and $AWS_SECRET_ACCESS_KEY")
+	flags.StringVar(&f.s3.Region, "s3-region", os.Getenv("AWS_REGION"), "the bucket's region ($AWS_REGION; default: ask the server)")
+}
+
+func (f *storageFlags) load() (origin.Storage, *trust.Authority, error) {
+	storage := origin.Storage{Dir: f.dir}
+	if f.s3.URL != "" {
+		f.s3.AccessKey, f.s3.SecretKey = os.Getenv("AWS_ACCESS_KEY_ID"), os.Getenv("AWS_SECRET_ACCESS_KEY")
+		storage.S3 = &f.s3
+	}
+	authority, err := trust.LoadAuthority(f.keys)
+	if errors.Is(err, os.ErrNotExist) {
+		err = fmt.Errorf("%w (roadside init makes it)", err)
+	}
+	return storage, authority, err
+}
+
+// originFlags are the settings of one node.
+type originFlags struct {
+	storageFlags
+	config  origin.Config
+	scrubMB float64
+	history string
+	etcd    []string
+	etcdTLS transport.TLSInfo
+}
+
+func originCommand() *cobra.Command {
+	var f originFlags
+	var trial int
+	cmd := &cobra.Command{
+		Use:   "origin",
+		Short: "Run an origin node",
+		Long: "Run an origin node, which keeps the titles and placements.\n\n" +
+			"A node with an empty, rolled-back or damaged disk catches up from its peers by itself.",
+		Example: "  roadside origin                                      one node\n" +
+			"  roadside origin --trial 3                            three on this machine, on ports 7400 to 7402\n" +
+			"  roadside origin --peers o1.net,o2.net,o3.net --node 2   the second of three machines",
+		Args: cobra.NoArgs,
+		RunE: func(cmd *cobra.Command, _ []string) error {
+			if trial != 0 {
+				return runTrial(cmd, &f, trial)
+			}
+			return f.run(cmd)
+		},
+	}
+	f.add(cmd)
+	flags := cmd.Flags()
+	flags.StringVar(&f.config.Listen, "listen", "", "the `address` to listen on (default: this node's port in --peers, or :7400)")
+	flags.StringSliceVar(&f.config.Peers, "peers", nil, "the `addresses` of all 3 or 5 nodes, in the same order on each")
+	flags.IntVar(&f.config.Number, "node", 0, "this node's place in --peers, from 1")
+	flags.IntVar(&trial, "trial", 0, "start this many nodes on this machine, each a process with a folder under --data")
+	flags.StringSliceVar(&f.config.Hosts, "host", nil, "further `names` for the node's certificate, for browsers and Prometheus")
+	flags.BoolVar(&f.config.TrustDisk, "trust-disk", false, "start without absent peers' word that this disk has not been rolled back")
+	flags.Float64Var(&f.config.RequestsPerSecond, "request-rate", origin.DefaultRequestsPerSecond, "requests a second allowed to each credential, or anonymous IP address")
+	flags.Float64Var(&f.scrubMB, "scrub-rate", origin.DefaultScrubBytesPerSecond/1e6, "MB a second at which stored objects are checked")
+	flags.DurationVar(&f.config.ScrubPause, "scrub-pause", origin.DefaultScrubPause, "time between two checks of the whole store")
+	flags.StringVar(&f.history, "history", "", "append events for roadside check to this `file`")
+	flags.StringSliceVar(&f.etcd, "etcd", nil, "use the outside etcd at these `URLs`, in place of an embedded one")
+	flags.StringVar(&f.etcdTLS.TrustedCAFile, "etcd-ca", "", "the outside etcd's CA certificate `file`")
+	flags.StringVar(&f.etcdTLS.CertFile, "etcd-cert", "", "the client certificate `file` for the outside etcd")
+	flags.StringVar(&f.etcdTLS.KeyFile, "etcd-key", "", "the client key `file` for the outside etcd")
+	return cmd
+}
+
+func (f *originFlags) run(cmd *cobra.Command) (err error) {
+	config := f.config
+	config.ScrubBytesPerSecond = f.scrubMB * 1e6
+	if config.Storage, config.Authority, err = f.load(); err != nil {
+		return err
+	}
+	if len(f.etcd) > 0 {
+		config.Etcd = &clientv3.Config{Endpoints: f.etcd}
+		if !strings.HasPrefix(f.etcd[0], "http://") {
+			if config.Etcd.TLS, err = f.etcdTLS.ClientConfig(); err != nil {
+				return fmt.Errorf("the outside etcd's TLS files: %w", err)
+			}
+		}
+	}
+	if f.history != "" {
+		writer, openErr := history.Append(f.history)
+		if openErr != nil {
+			return openErr
+		}
+		defer func() { err = errors.Join(err, writer.Close()) }()
+		config.History = writer.Record
+	}
+	node, err := origin.New(cmd.Context(), config)
+	if err != nil {
+		return err
+	}
+	fmt.Fprintln(cmd.OutOrStdout(), "listening on", node.Addr())
+	return node.Run(cmd.Context())
+}

@@ -1,0 +1,83 @@
+package cli
+
+import (
+	"errors"
+	"fmt"
+	"text/tabwriter"
+	"time"
+
+	"github.com/dustin/go-humanize"
+	"github.com/spf13/cobra"
+
+	"velmora.example/roadside.git/internal/originapi"
+)
+
+func titlesCommand() *cobra.Command {
+	cmd := &cobra.Command{Use: "titles", Short: "List the catalogue", Args: cobra.NoArgs}
+	asJSON := cmd.Flags().Bool("json", false, "print JSON")
+	return new(operatorFlags).operate(cmd, func(client *originapi.Client, _ []string) error {
+		titles, err := client.Titles(cmd.Context())
+		if err != nil {
+			return err
+		}
+		if *asJSON {
+			return printJSON(cmd.OutOrStdout(), titles)
+		}
+		table := tabwriter.NewWriter(cmd.OutOrStdout(), 0, 0, 2, ' ', 0)
+		fmt.Fprintln(table, "TITLE\tSTATE\tVERSION\tCHUNKS\tSIZE\tFORECAST\tPUBLISHED")
+		for _, t := range titles {
+			fmt.Fprintf(table, "%s\t%s\t%d\t%d\t%s\t%.4g\t%s\n",
+				t.Name, t.State, t.Version, t.Chunks, humanize.Bytes(uint64(t.Bytes)), t.Forecast, t.Published.Format(time.RFC3339))
+		}
+		return table.Flush()
+	})
+}
+
+func withdrawCommand() *cobra.Command {
+	cmd := &cobra.Command{
+		Use:   "withdraw TITLE...",
+		Short: "Take titles out of service, and keep their bytes",
+		Long: "Take titles out of service. New playbacks are refused, those in progress go on, and the next placement\n" +
+			"frees the access points' space. The bytes stay at the origin, and publishing the title again brings it back.",
+		Args: cobra.MinimumNArgs(1),
+	}
+	return new(operatorFlags).operate(cmd, func(client *originapi.Client, names []string) error {
+		for _, name := range names {
+			if _, err := client.Withdraw(cmd.Context(), name); err != nil {
+				return err
+			}
+			fmt.Fprintf(cmd.OutOrStdout(), "%s: withdrawn\n", name)
+		}
+		return nil
+	})
+}
+
+func purgeCommand() *cobra.Command {
+	cmd := &cobra.Command{
+		Use:   "purge [TITLE...]",
+		Short: "Delete withdrawn titles and replaced versions from the origin, for good",
+		Long: "Delete withdrawn titles, and the replaced versions of live ones, from the origin for good. A playback that\n" +
+			"is still on such a version fails. Chunks that another title shares are kept.\n\n" +
+			"Every purge also deletes what unfinished publishes have uploaded, so one that is running uploads again.",
+	}
+	uploads := cmd.Flags().Bool("uploads", false, "name no title, and delete only what unfinished publishes have uploaded")
+	return new(operatorFlags).operate(cmd, func(client *originapi.Client, names []string) error {
+		if *uploads == (len(names) > 0) {
+			return errors.New("name the titles to purge, or give --uploads")
+		} else if *uploads {
+			return client.Sweep(cmd.Context())
+		}
+		for _, name := range names {
+			entry, err := client.Purge(cmd.Context(), name)
+			if err != nil {
+				return err
+			}
+			if entry.State == originapi.Live {
+				fmt.Fprintf(cmd.OutOrStdout(), "%s: kept the live version %d, and purged any before it\n", name, entry.Version)
+			} else {
+				fmt.Fprintf(cmd.OutOrStdout(), "%s: purged\n", name)
+			}
+		}
+		return nil
+	})
+}

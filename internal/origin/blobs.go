@@ -1,0 +1,35 @@
+package origin
+
+import (
+	"context"
+	"fmt"
+
+	"velmora.example/roadside.git/internal/blob"
+	"velmora.example/roadside.git/internal/origin/catalogue"
+	"velmora.example/roadside.git/internal/title"
+)
+
+// PutBlob implements Services.
+func (s *service) PutBlob(ctx context.Context, data []byte) (title.Hash, error) {
+	if len(data) > blob.MaxObjectBytes {
+		return title.Hash{}, fmt.Errorf("the blob has %d bytes, and the limit is %d", len(data), blob.MaxObjectBytes)
+	}
+	object := blob.NewObject(data)
+	return object.Hash, s.catalogue.Update(ctx, func() error {
+		fence := s.catalogue.Fence(catalogue.Blobs)
+		if err := secure(ctx, s.blobs, fence, object); err != nil {
+			return err
+		}
+		return s.catalogue.KeepBlob(ctx, fence, object.Hash)
+	})
+}
+
+// GetBlob implements Services.
+func (s *service) GetBlob(ctx context.Context, digest title.Hash) ([]byte, error) {
+	return s.blobs.Read(ctx, digest)
+}
+
+// DeleteBlob implements Services.
+func (s *service) DeleteBlob(ctx context.Context, digest title.Hash) error {
+	return s.catalogue.DropBlob(ctx, digest)
+}

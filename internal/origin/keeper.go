@@ -1,0 +1,161 @@
+package origin
+
+import (
+	"context"
+	"errors"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"velmora.example/roadside.git/internal/blob"
+	"velmora.example/roadside.git/internal/origin/catalogue"
+	"velmora.example/roadside.git/internal/origin/peer"
+	"velmora.example/roadside.git/internal/origin/replica"
+	"velmora.example/roadside.git/internal/title"
+)
+
+const (
+	// settleWait lets writes that are still on their way arrive, before the keeper calls them missing.
+	settleWait = 250 * time.Millisecond
+	// healRetry is the time between attempts at what could not be healed or swept.
+	healRetry = 3 * time.Second
+	// blobGrace keeps a deleted blob for those that are still reading it.
+	blobGrace = time.Minute
+	// healers is how many roots are healed at once.
+	healers = 4
+)
+
+// keeper makes one of a node's stores hold what the catalogue names: it heals, sweeps and scrubs.
+type keeper struct {
+	*service
+	name  catalogue.Shelf
+	shelf *replica.Shelf
+	// leaves gives the further objects that a root names.
+	leaves func(context.Context, title.Hash) ([]title.Chunk, error)
+	// grace is the time between a request for a sweep and the sweep.
+	grace time.Duration
+
+	mu sync.Mutex
+	// held has the roots that were found whole since the last sign of damage.
+	held    map[title.Hash]bool
+	missing atomic.Int64
+}
+
+func (s *service) titleKeeper() *keeper {
+	return &keeper{service: s, name: catalogue.Titles, shelf: s.titles, held: map[title.Hash]bool{},
+		leaves: func(ctx context.Context, manifest title.Hash) ([]title.Chunk, error) {
+			c, err := s.contents(ctx, manifest)
+			if err != nil {
+				return nil, err
+			}
+			return chunksOf(c.tracks), nil
+		}}
+}
+
+func (s *service) blobKeeper() *keeper {
+	return &keeper{service: s, name: catalogue.Blobs, shelf: s.blobs, held: map[title.Hash]bool{}, grace: blobGrace,
+		leaves: func(context.Context, title.Hash) ([]title.Chunk, error) { return nil, nil }}
+}
+
+// keep heals and sweeps in turn, so that the one never brings back what the other has deleted.
+func (k *keeper) keep(ctx context.Context) {
+	for sweepAt := time.Now().Add(k.grace); peer.Pause(ctx, settleWait); {
+		advanced := k.catalogue.Advanced()
+		if request, due := k.catalogue.SweepDue(k.name, k.group.Self.Name); !due {
+			sweepAt = time.Now().Add(k.grace)
+		} else if time.Now().After(sweepAt) || k.interrupted() {
+			if err := k.sweep(ctx, request); err != nil && ctx.Err() == nil {
+				k.config.Log.Warn("can't sweep yet", "shelf", k.name, "error", err)
+			}
+		}
+		k.forgetReplaced()
+		k.heal(ctx)
+		select {
+		case <-advanced:
+		case <-k.shelf.Damaged:
+			k.recheck()
+		case <-time.After(healRetry):
+		case <-ctx.Done():
+		}
+	}
+}
+
+// recheck has the next heal look at every root again.
+func (k *keeper) recheck() {
+	k.mu.Lock()
+	defer k.mu.Unlock()
+	clear(k.held)
+}
+
+// unchecked lists the roots that are not known to be whole here.
+func (k *keeper) unchecked() (roots []title.Hash) {
+	all := k.catalogue.Roots(k.name)
+	k.mu.Lock()
+	defer k.mu.Unlock()
+	for _, root := range all {
+		if !k.held[root] {
+			roots = append(roots, root)
+		}
+	}
+	return roots
+}
+
+func (k *keeper) whole() bool { return len(k.shelf.Damaged) == 0 && len(k.unchecked()) == 0 }
+
+// heal copies from the peers whatever this node lacks.
+func (k *keeper) heal(ctx context.Context) {
+	var missing atomic.Int64
+	var group errgroup.Group
+	group.SetLimit(healers)
+	for _, root := range k.unchecked() {
+		group.Go(func() error {
+			lacking, err := k.healRoot(ctx, root)
+			if missing.Add(int64(lacking)); lacking == 0 {
+				k.mu.Lock()
+				defer k.mu.Unlock()
+				k.held[root] = true
+			}
+			return err
+		})
+	}
+	err := group.Wait()
+	if before := k.missing.Swap(missing.Load()); missing.Load() > 0 && missing.Load() != before && ctx.Err() == nil {
+		if err == nil {
+			err = errors.New("no node has a good copy: publish the title again, or restore from a backup")
+		}
+		k.config.Log.Error("objects are missing here", "shelf", k.name, "objects", missing.Load(), "error", err)
+	}
+}
+
+// healRoot returns how many of a root's objects are still lacking.
+func (k *keeper) healRoot(ctx context.Context, root title.Hash) (int, error) {
+	if lacking, err := k.healObjects(ctx, []title.Chunk{{Hash: root}}); lacking > 0 {
+		return lacking, err
+	}
+	leaves, err := k.leaves(ctx, root)
+	if err != nil {
+		return 1, err
+	}
+	return k.healObjects(ctx, leaves)
+}
+
+func (k *keeper) healObjects(ctx context.Context, objects []title.Chunk) (lacking int, err error) {
+	absent, err := blob.Lacking(ctx, k.shelf.Store, objects)
+	if err != nil {
+		return len(objects), err
+	}
+	lacking = len(absent)
+	for batch := range blob.Batches(absent) {
+		found, fetchErr := k.shelf.Fetch(ctx, blob.Hashes(batch))
+		if err := k.shelf.Store.Put(ctx, found); err != nil {
+			return lacking, err
+		}
+		k.metrics.healed.Add(float64(len(found)))
+		if lacking -= len(found); fetchErr != nil {
+			return lacking, fetchErr
+		}
+	}
+	return lacking, nil
+}

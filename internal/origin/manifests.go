@@ -1,0 +1,100 @@
+package origin
+
+import (
+	"context"
+	"fmt"
+	"net/http"
+	"runtime"
+
+	"golang.org/x/sync/errgroup"
+
+	"velmora.example/roadside.git/internal/chunk"
+	"velmora.example/roadside.git/internal/title"
+	"velmora.example/roadside.git/internal/wire"
+)
+
+// contents is what the node needs of a manifest.
+type contents struct {
+	title  string
+	tracks []title.Track
+	shapes []Track
+}
+
+// contents reads a manifest, and remembers it if it is its title's current version.
+func (s *service) contents(ctx context.Context, digest title.Hash) (*contents, error) {
+	if cached, ok := s.current.Load(digest); ok {
+		return cached.(*contents), nil
+	}
+	encoded, err := s.titles.Read(ctx, digest)
+	if err != nil {
+		return nil, fmt.Errorf("manifest %s: %w", digest, err)
+	}
+	manifest, err := title.Decode(encoded)
+	if err != nil {
+		return nil, fmt.Errorf("manifest %s: %w", digest, err)
+	}
+	c := &contents{title: manifest.Name, tracks: manifest.Tracks}
+	for i := range c.tracks {
+		c.shapes = append(c.shapes, Track{Track: c.tracks[i].Shape(), Share: c.tracks[i].Share})
+	}
+	if s.catalogue.Title(c.title).Manifest == digest {
+		s.current.Store(digest, c)
+	}
+	return c, nil
+}
+
+// forgetReplaced drops from the cache the versions that are no longer current.
+func (s *service) forgetReplaced() {
+	s.current.Range(func(digest, cached any) bool {
+		if s.catalogue.Title(cached.(*contents).title).Manifest != digest {
+			s.current.Delete(digest)
+		}
+		return true
+	})
+}
+
+// Catalogue implements Services.
+func (s *service) Catalogue(ctx context.Context) ([]Listing, <-chan struct{}, error) {
+	if err := s.catalogue.Sync(ctx); err != nil {
+		return nil, nil, err
+	}
+	titles, changed := s.catalogue.Titles()
+	listings := make([]Listing, len(titles))
+	group, ctx := errgroup.WithContext(ctx)
+	group.SetLimit(runtime.GOMAXPROCS(0))
+	for i, entry := range titles {
+		group.Go(func() error {
+			c, err := s.contents(ctx, entry.Manifest)
+			if err != nil {
+				return fmt.Errorf("title %q: %w", entry.Name, err)
+			}
+			listings[i] = Listing{Title: entry, Tracks: c.shapes}
+			return nil
+		})
+	}
+	if err := group.Wait(); err != nil {
+		return nil, nil, err
+	}
+	return listings, changed, nil
+}
+
+// Track implements Services.
+func (s *service) Track(ctx context.Context, id chunk.TrackID) (*title.Track, error) {
+	digest, known := s.catalogue.ManifestOf(id)
+	if !known { // The mirror may be a moment behind.
+		if err := s.catalogue.Sync(ctx); err != nil {
+			return nil, err
+		}
+		digest, known = s.catalogue.ManifestOf(id)
+	}
+	if known {
+		c, err := s.contents(ctx, digest)
+		if err != nil {
+			return nil, err
+		}
+		if track := (&title.Manifest{Tracks: c.tracks}).Track(id); track != nil {
+			return track, nil
+		}
+	}
+	return nil, wire.Errorf(http.StatusNotFound, "there is no track %d", id)
+}

@@ -1,0 +1,226 @@
+package origin
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"net"
+	"net/http"
+	"sync/atomic"
+	"time"
+
+	clientv3 "go.etcd.io/etcd/client/v3"
+	"go.etcd.io/etcd/client/v3/namespace"
+	"go.uber.org/zap"
+	"golang.org/x/sync/errgroup"
+
+	"velmora.example/roadside.git/internal/origin/catalogue"
+	"velmora.example/roadside.git/internal/origin/member"
+	"velmora.example/roadside.git/internal/origin/peer"
+	"velmora.example/roadside.git/internal/origin/replica"
+	"velmora.example/roadside.git/internal/originapi"
+	"velmora.example/roadside.git/internal/trust"
+	"velmora.example/roadside.git/internal/wire"
+)
+
+const (
+	pathState = "/peer/v1/state"
+	// stateWait is how long a node gets to show that it is ready.
+	stateWait = time.Second
+	// outsidePrefix keeps the origin's keys apart from others' in an outside etcd.
+	outsidePrefix = "roadside/"
+)
+
+// Node is one origin node.
+type Node struct {
+	config     Config
+	credential *trust.Credential
+	group      peer.Group
+	guard      wire.Guard
+	metrics    *metrics
+
+	stores        *stores
+	titles, blobs *replica.Shelf
+	member        *member.Member // nil with an outside etcd
+
+	// service is set while the node has caught up and answers.
+	service atomic.Pointer[service]
+}
+
+// New opens a node's port and folder. The caller must then call Run, which closes them.
+func New(ctx context.Context, config Config) (n *Node, err error) {
+	if err := config.complete(); err != nil {
+		return nil, err
+	}
+	if config.Listener == nil {
+		if config.Listener, err = wire.Listen(ctx, config.Listen); err != nil {
+			return nil, err
+		}
+	}
+	n = &Node{config: config}
+	if err := n.open(ctx); err != nil {
+		return nil, errors.Join(err, config.Listener.Close())
+	}
+	return n, nil
+}
+
+func (n *Node) open(ctx context.Context) (err error) {
+	c := &n.config
+	if len(c.Peers) == 0 {
+		c.Peers = []string{n.Addr()}
+	}
+	host, _, _ := net.SplitHostPort(c.Peers[c.Number-1]) // Peers are host:port by now.
+	name := peer.Name(c.Number)
+	if n.credential, err = c.Authority.Issue(trust.RoleOrigin, name, append([]string{host, "localhost", "127.0.0.1"}, c.Hosts...)...); err != nil {
+		return err
+	}
+	c.Log = c.Log.With("node", name)
+	n.group = peer.NewGroup(c.Peers, c.Number, &http.Client{Transport: wire.NewTransport(n.credential.OriginTLS(), nil)})
+	if n.stores, err = c.open(ctx); err != nil {
+		return err
+	}
+	n.titles = replica.New(string(catalogue.Titles), n.stores.titles, c.S3 != nil, n.group, c.Log)
+	n.blobs = replica.New(string(catalogue.Blobs), n.stores.blobs, c.S3 != nil, n.group, c.Log)
+	n.metrics = newMetrics(n)
+	if c.Etcd == nil {
+		n.member, err = member.Open(member.Config{Dir: c.Dir, Group: n.group, Credential: n.credential, TrustDisk: c.TrustDisk, Log: c.Log})
+	}
+	if err != nil {
+		return errors.Join(err, n.stores.Close())
+	}
+	return nil
+}
+
+// Addr gives the address that the node listens on.
+func (n *Node) Addr() string { return n.config.Listener.Addr().String() }
+
+// Run serves until ctx ends, and then returns nil.
+func (n *Node) Run(ctx context.Context) error {
+	defer n.stores.Close()
+	defer n.group.HTTP.CloseIdleConnections()
+	// The port outlives etcd, which hands over its leadership through it.
+	serving, stopServing := context.WithCancel(context.WithoutCancel(ctx))
+	group, ctx := errgroup.WithContext(ctx)
+	group.Go(func() error { return wire.Serve(serving, n.config.Listener, n.credential.ServerTLS(), n.handler()) })
+	group.Go(func() error {
+		defer stopServing()
+		if n.member != nil {
+			return n.member.Run(ctx, n.serve)
+		}
+		return n.serveOutside(ctx)
+	})
+	return group.Wait()
+}
+
+func (n *Node) serveOutside(ctx context.Context) error {
+	config := *n.config.Etcd
+	config.Logger = zap.NewNop()
+	// These let the client leave an etcd node that has gone silent.
+	config.DialKeepAliveTime, config.DialKeepAliveTimeout = 10*time.Second, 3*time.Second
+	etcd, err := clientv3.New(config)
+	if err != nil {
+		return fmt.Errorf("etcd at %v: %w", config.Endpoints, err)
+	}
+	defer etcd.Close()
+	etcd.KV = namespace.NewKV(etcd.KV, outsidePrefix)
+	etcd.Watcher = namespace.NewWatcher(etcd.Watcher, outsidePrefix)
+	etcd.Lease = namespace.NewLease(etcd.Lease, outsidePrefix)
+	if err := n.serve(ctx, etcd); ctx.Err() == nil {
+		return err
+	}
+	return nil
+}
+
+// handler answers for health and for etcd at all times, and for the rest once the node has caught up.
+func (n *Node) handler() http.Handler {
+	mux := http.NewServeMux()
+	wire.Health(mux, n.Ready)
+	if n.member != nil {
+		n.member.Routes(mux, n.peersOnly)
+	}
+	mux.Handle("POST "+pathState, n.peersOnly(wire.Query(wire.CBOR, func(r *http.Request) (originapi.Node, error) { return n.state(r.Context()), nil })))
+	mux.Handle("GET "+originapi.PathNodes, n.guard.Require(wire.Query(wire.JSON, func(r *http.Request) ([]originapi.Node, error) {
+		return n.Nodes(r.Context()), nil
+	}), trust.RoleOperator, trust.RoleMonitor))
+	mux.Handle("GET "+originapi.PathMetrics, n.guard.Require(n.metrics.handler(), trust.RoleOperator, trust.RoleMonitor))
+	mux.Handle("/", wire.Handler(func(w http.ResponseWriter, r *http.Request) error {
+		s := n.service.Load()
+		if s == nil {
+			return wire.Errorf(http.StatusServiceUnavailable, "%s is not ready: %s", n.group.Self.Name, n.problem())
+		}
+		s.mux.ServeHTTP(w, r)
+		return nil
+	}))
+	limited := wire.NewLimiter(n.config.RequestsPerSecond, 2*int(n.config.RequestsPerSecond)).Wrap(mux)
+	var handler http.Handler = http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		if id, _ := trust.Peer(r.TLS); id.Role == trust.RoleOrigin {
+			mux.ServeHTTP(w, r)
+		} else {
+			limited.ServeHTTP(w, r)
+		}
+	})
+	if n.config.WrapHandler != nil {
+		handler = n.config.WrapHandler(handler)
+	}
+	return handler
+}
+
+func (n *Node) peersOnly(next http.Handler) http.Handler {
+	return n.guard.Require(next, trust.RoleOrigin)
+}
+
+// problem says why there is no service.
+func (n *Node) problem() string {
+	if n.member == nil {
+		return fmt.Sprintf("waiting for etcd at %v, and for origin1 to found the cluster", n.config.Etcd.Endpoints)
+	} else if problem := n.member.Problem(); problem != "" {
+		return problem
+	}
+	return "loading the catalogue"
+}
+
+// Ready returns nil if the node has caught up and can reach a majority, and otherwise the reason.
+func (n *Node) Ready(ctx context.Context) error {
+	s := n.service.Load()
+	if s == nil {
+		return errors.New(n.problem())
+	}
+	ctx, cancel := context.WithTimeout(ctx, stateWait)
+	defer cancel()
+	err := s.catalogue.Sync(ctx)
+	if err != nil && n.member != nil && n.member.Problem() != "" {
+		return errors.New(n.member.Problem())
+	}
+	return err
+}
+
+func (n *Node) state(ctx context.Context) originapi.Node {
+	state := originapi.Node{Name: n.group.Self.Name, Address: originapi.HostPort(n.group.Self.URL)}
+	if err := n.Ready(ctx); err != nil {
+		state.Problem = err.Error()
+	}
+	if s := n.service.Load(); s != nil {
+		state.Healed, state.Missing = s.healed(), s.missing()
+	}
+	return state
+}
+
+// Nodes asks each origin node for its state.
+func (n *Node) Nodes(ctx context.Context) []originapi.Node {
+	ctx, cancel := context.WithTimeout(ctx, stateWait*3/2)
+	defer cancel()
+	states := make([]originapi.Node, len(n.group.All))
+	var group errgroup.Group
+	for i, node := range n.group.All {
+		group.Go(func() (err error) {
+			if node == n.group.Self {
+				states[i] = n.state(ctx)
+			} else if states[i], err = peer.Call[originapi.Node](ctx, n.group, node, pathState, nil); err != nil {
+				states[i] = originapi.Node{Name: node.Name, Address: originapi.HostPort(node.URL), Problem: "no answer"}
+			}
+			return nil
+		})
+	}
+	_ = group.Wait() // Each failure is in its state.
+	return states
+}

@@ -1,0 +1,71 @@
+package origin
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io/fs"
+	"os"
+	"path/filepath"
+	"time"
+
+	"velmora.example/roadside.git/internal/backup"
+	"velmora.example/roadside.git/internal/durable"
+	"velmora.example/roadside.git/internal/originapi"
+	"velmora.example/roadside.git/internal/trust"
+)
+
+// stagedFile holds the metadata of a backup until the first node has founded a cluster on it.
+const stagedFile = "restore.cbor"
+
+// eraEpoch is where the clock's eras start, so that they fit in 32 bits until the 2160s.
+var eraEpoch = time.Date(2025, 1, 1, 0, 0, 0, 0, time.UTC)
+
+// Restore fills the new folder of an origin's first node from a backup. The cluster that is then
+// started has the backup's titles and placements, in the era that Restore returns.
+func Restore(ctx context.Context, from string, to Storage, bundle *trust.Bundle) (uint32, error) {
+	for _, name := range []string{"member.json", "etcd"} {
+		if _, err := os.Stat(filepath.Join(to.Dir, name)); err == nil {
+			return 0, fmt.Errorf("%s has been used by an origin node: restore into a new folder", to.Dir)
+		}
+	}
+	stores, err := to.open(ctx)
+	if err != nil {
+		return 0, err
+	}
+	defer stores.Close()
+	snapshot, err := backup.Unpack(ctx, from, bundle, stores.titles, stores.blobs)
+	if err != nil {
+		return 0, err
+	}
+	// The same backup may have been restored before, and nothing but the clock knows of that.
+	snapshot.Era = max(snapshot.Era+1, uint32(max(time.Since(eraEpoch), 0)/time.Second))
+	return snapshot.Era, backup.WriteSnapshot(filepath.Join(to.Dir, stagedFile), bundle, snapshot)
+}
+
+// staged is what a cluster is founded on: a restored snapshot, or nothing, in era 1.
+type staged struct {
+	originapi.Snapshot
+	path string
+}
+
+func readStaged(dir string, bundle *trust.Bundle) (staged, error) {
+	path := filepath.Join(dir, stagedFile)
+	snapshot, err := backup.ReadSnapshot(path, bundle)
+	if errors.Is(err, fs.ErrNotExist) {
+		return staged{Snapshot: originapi.Snapshot{Era: 1}}, nil
+	}
+	return staged{Snapshot: snapshot, path: path}, err
+}
+
+// finish removes the staged file once the cluster has been founded on it.
+func (s staged) finish(era uint32) error {
+	if s.path == "" {
+		return nil
+	}
+	if era != s.Era {
+		return errors.New("this folder was restored from a backup, but its cluster was founded without it: " +
+			"restore into node 1's folder, and start the other nodes on empty ones")
+	}
+	return errors.Join(os.Remove(s.path), durable.SyncDir(filepath.Dir(s.path)))
+}

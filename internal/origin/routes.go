@@ -1,0 +1,164 @@
+package origin
+
+import (
+	"context"
+	"errors"
+	"io"
+	"net/http"
+	"strconv"
+	"time"
+
+	"velmora.example/roadside.git/internal/blob"
+	"velmora.example/roadside.git/internal/chunk"
+	"velmora.example/roadside.git/internal/origin/catalogue"
+	"velmora.example/roadside.git/internal/originapi"
+	"velmora.example/roadside.git/internal/title"
+	"velmora.example/roadside.git/internal/trust"
+	"velmora.example/roadside.git/internal/wire"
+)
+
+// Limits on requests' bodies.
+const (
+	smallBytes  = 4 << 10
+	listBytes   = 8 << 20
+	commitBytes = title.MaxManifestBytes*4/3 + smallBytes // base64
+)
+
+func (s *service) routes() {
+	s.titles.Routes(s.mux, s.peersOnly)
+	s.blobs.Routes(s.mux, s.peersOnly)
+	for pattern, handler := range map[string]wire.Handler{
+		"GET " + originapi.PathChunks + "{hash}": s.serveChunk,
+		"GET " + originapi.PathBlobs + "{hash}":  s.serveBlob,
+		"GET " + originapi.PathTracks + "{id}":   s.serveTrack,
+		"GET " + originapi.PathLookup:            s.serveLookup,
+		"POST " + originapi.PathEnrol: wire.Endpoint(wire.JSON, smallBytes, func(r *http.Request, e originapi.Enrolment) ([]byte, error) {
+			return s.catalogue.Enrol(r.Context(), s.config.Authority, e)
+		}),
+	} {
+		s.mux.Handle(pattern, s.metrics.counted(pattern, handler))
+	}
+	for pattern, handler := range s.operatorRoutes() {
+		s.mux.Handle(pattern, s.metrics.counted(pattern, s.operatorsOnly(handler)))
+	}
+}
+
+func (s *service) operatorRoutes() map[string]wire.Handler {
+	return map[string]wire.Handler{
+		"POST " + originapi.PathMissing:  wire.Endpoint(wire.JSON, listBytes, s.serveMissing),
+		"POST " + originapi.PathUpload:   s.serveUpload,
+		"POST " + originapi.PathCommit:   wire.Endpoint(wire.JSON, commitBytes, s.commit),
+		"POST " + originapi.PathWithdraw: wire.Endpoint(wire.JSON, smallBytes, s.withdraw),
+		"POST " + originapi.PathPurge:    wire.Endpoint(wire.JSON, smallBytes, s.purge),
+		"POST " + originapi.PathSweep: func(_ http.ResponseWriter, r *http.Request) error {
+			return s.catalogue.RequestSweep(r.Context(), catalogue.Titles)
+		},
+		"GET " + originapi.PathTitle: wire.Query(wire.JSON, func(r *http.Request) (originapi.Title, error) {
+			return s.catalogue.Title(r.URL.Query().Get("name")), nil
+		}),
+		"GET " + originapi.PathTitles: wire.Query(wire.JSON, func(*http.Request) ([]originapi.Title, error) {
+			titles, _ := s.catalogue.Titles()
+			return titles, nil
+		}),
+		"POST " + originapi.PathTokens: wire.Endpoint(wire.JSON, listBytes, func(r *http.Request, t originapi.TokenRequest) ([]trust.Token, error) {
+			return s.IssueTokens(r.Context(), t.Role, t.Names)
+		}),
+		"POST " + originapi.PathRevoke: wire.Endpoint(wire.JSON, smallBytes, func(r *http.Request, subject originapi.Subject) (originapi.Subject, error) {
+			return subject, s.Revoke(r.Context(), subject)
+		}),
+		"GET " + originapi.PathBackup: wire.Query(wire.CBOR, func(r *http.Request) (originapi.Snapshot, error) {
+			return s.catalogue.Snapshot(r.Context())
+		}),
+	}
+}
+
+// operatorsOnly brings the mirror up to date between two checks of the caller. So a revocation
+// holds from the moment that it is acknowledged, and next reads a current catalogue.
+func (s *service) operatorsOnly(next http.Handler) http.Handler {
+	next = s.guard.Require(next, trust.RoleOperator)
+	return s.guard.Require(wire.Handler(func(w http.ResponseWriter, r *http.Request) error {
+		if err := s.catalogue.Sync(r.Context()); err != nil {
+			return err
+		}
+		next.ServeHTTP(w, r)
+		return nil
+	}), trust.RoleOperator)
+}
+
+func (s *service) serveChunk(w http.ResponseWriter, r *http.Request) error {
+	return serveObject(w, r, s.titles.Open)
+}
+
+// serveBlob looks on both shelves, since manifests are kept with their chunks.
+func (s *service) serveBlob(w http.ResponseWriter, r *http.Request) error {
+	return serveObject(w, r, func(ctx context.Context, hash title.Hash) (io.ReadSeekCloser, error) {
+		if !s.catalogue.HasBlob(hash) {
+			if reader, err := s.titles.Open(ctx, hash); err == nil || !s.isBlob(ctx, hash) {
+				return reader, err
+			}
+		}
+		return s.blobs.Open(ctx, hash)
+	})
+}
+
+func (s *service) isBlob(ctx context.Context, hash title.Hash) bool {
+	return s.catalogue.Sync(ctx) == nil && s.catalogue.HasBlob(hash)
+}
+
+func serveObject(w http.ResponseWriter, r *http.Request, open func(context.Context, title.Hash) (io.ReadSeekCloser, error)) error {
+	hash, err := title.ParseHash(r.PathValue("hash"))
+	if err != nil {
+		return wire.Errorf(http.StatusBadRequest, "%v", err)
+	}
+	reader, err := open(r.Context(), hash)
+	if errors.Is(err, blob.ErrNotFound) {
+		return wire.Errorf(http.StatusNotFound, "the origin has no object %s", hash)
+	} else if err != nil {
+		return err
+	}
+	defer reader.Close()
+	w.Header().Set("ETag", `"`+hash.String()+`"`)
+	serveImmutable(w, r, reader)
+	return nil
+}
+
+func serveImmutable(w http.ResponseWriter, r *http.Request, content io.ReadSeeker) {
+	wire.SetType(w, wire.TypeBytes)
+	w.Header().Set("Cache-Control", "max-age=31536000, immutable")
+	http.ServeContent(w, r, "", time.Time{}, content)
+}
+
+func (s *service) serveTrack(w http.ResponseWriter, r *http.Request) error {
+	id, err := strconv.ParseUint(r.PathValue("id"), 10, 64)
+	if err != nil {
+		return wire.Errorf(http.StatusBadRequest, "%.40q is not a track ID", r.PathValue("id"))
+	}
+	track, err := s.Track(r.Context(), chunk.TrackID(id))
+	if err != nil {
+		return err
+	}
+	serveImmutable(w, r, blob.InMemory(track.Encode()))
+	return nil
+}
+
+func (s *service) serveLookup(w http.ResponseWriter, r *http.Request) error {
+	query := r.URL.Query()
+	name, nonce := query.Get("name"), query.Get("nonce")
+	if err := title.CheckName(name); err != nil {
+		return wire.Errorf(http.StatusBadRequest, "%v", err)
+	} else if len(nonce) > originapi.MaxNonceBytes {
+		return wire.Errorf(http.StatusBadRequest, "the nonce is longer than %d bytes", originapi.MaxNonceBytes)
+	}
+	if err := s.catalogue.Sync(r.Context()); err != nil {
+		return err
+	}
+	entry := s.catalogue.Title(name)
+	answer, err := originapi.Lookup{Name: name, Nonce: nonce, State: entry.State, Version: entry.Version, Manifest: entry.Manifest}.Sign(s.config.Authority)
+	if err != nil {
+		return err
+	}
+	wire.SetType(w, wire.TypeCBOR)
+	w.Header().Set("Cache-Control", "no-store")
+	_, _ = w.Write(answer) // The client may be gone.
+	return nil
+}

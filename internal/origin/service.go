@@ -1,0 +1,128 @@
+package origin
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"net/http"
+	"sync"
+	"time"
+
+	"github.com/prometheus/client_golang/prometheus"
+	clientv3 "go.etcd.io/etcd/client/v3"
+	"golang.org/x/sync/errgroup"
+
+	"velmora.example/roadside.git/internal/origin/catalogue"
+	"velmora.example/roadside.git/internal/origin/member"
+	"velmora.example/roadside.git/internal/origin/peer"
+	"velmora.example/roadside.git/internal/origin/replica"
+	"velmora.example/roadside.git/internal/originapi"
+	"velmora.example/roadside.git/internal/trust"
+)
+
+// service is a node at work on one connection to etcd.
+type service struct {
+	*Node
+	catalogue *catalogue.Catalogue
+	// current maps the digest of each current version to its *contents, since every access point
+	// asks for each track. That is about 50 kB for a film.
+	current sync.Map
+	uploads *replica.Intake
+	keepers []*keeper
+	mux     *http.ServeMux
+	// mounted has the mounted part's metrics.
+	mounted *prometheus.Registry
+}
+
+// serve answers requests and looks after the stores, until ctx ends.
+func (n *Node) serve(ctx context.Context, etcd *clientv3.Client) error {
+	s := &service{
+		Node: n, catalogue: catalogue.New(etcd, &n.guard.Revocations),
+		uploads: replica.NewIntake(), mux: http.NewServeMux(), mounted: prometheus.NewRegistry(),
+	}
+	s.keepers = []*keeper{s.titleKeeper(), s.blobKeeper()}
+	group, ctx := errgroup.WithContext(ctx)
+	group.Go(func() error { return s.catalogue.Follow(ctx) })
+	group.Go(func() error {
+		if err := s.awaitFounding(ctx); err != nil {
+			return err
+		}
+		s.routes()
+		if n.config.Mount != nil {
+			run, err := n.config.Mount(ctx, s.host(etcd))
+			if err != nil {
+				return err
+			}
+			group.Go(func() error { return run(ctx) })
+		}
+		for _, k := range s.keepers {
+			group.Go(func() error { k.keep(ctx); return nil })
+			group.Go(func() error { k.scrub(ctx); return nil })
+		}
+		n.service.Store(s)
+		n.config.Log.Info("serving", "address", n.Addr(), "era", s.catalogue.Era())
+		<-ctx.Done()
+		n.service.Store(nil)
+		return nil
+	})
+	err := group.Wait()
+	if errors.Is(err, catalogue.ErrDamaged) {
+		return fmt.Errorf("%w: %w", member.ErrDamaged, err)
+	}
+	return err
+}
+
+// awaitFounding returns once the mirror is current and the cluster has an era. The first node founds it.
+func (s *service) awaitFounding(ctx context.Context) error {
+	staged, err := readStaged(s.config.Dir, s.config.Authority.Bundle)
+	if err != nil {
+		return err
+	}
+	for {
+		if err := s.catalogue.Sync(ctx); err != nil {
+			s.config.Log.Debug("waiting for the catalogue", "error", err)
+		} else if era := s.catalogue.Era(); era != 0 {
+			return staged.finish(era)
+		} else if s.config.Number == 1 {
+			if err := s.catalogue.Found(ctx, staged.Era, staged.Records); err != nil {
+				s.config.Log.Warn("can't found the cluster yet", "error", err)
+			}
+		}
+		if !peer.Pause(ctx, 20*time.Millisecond) {
+			return ctx.Err()
+		}
+	}
+}
+
+func (s *service) host(etcd *clientv3.Client) *Host {
+	return &Host{
+		Services: s, Self: s.group.Self, Peers: s.group.All, PeerHTTP: s.group.HTTP, Etcd: etcd, Era: s.catalogue.Era(),
+		Mux: s.mux, Guard: &s.guard, Authority: s.config.Authority, Metrics: s.mounted, History: s.config.History, Log: s.config.Log,
+	}
+}
+
+// IssueTokens implements Services.
+func (s *service) IssueTokens(ctx context.Context, role trust.Role, names []string) ([]trust.Token, error) {
+	return s.catalogue.IssueTokens(ctx, role, names)
+}
+
+// Revoke implements Services.
+func (s *service) Revoke(ctx context.Context, subject originapi.Subject) error {
+	return s.catalogue.Revoke(ctx, subject)
+}
+
+func (s *service) healed() bool {
+	for _, k := range s.keepers {
+		if !k.whole() {
+			return false
+		}
+	}
+	return true
+}
+
+func (s *service) missing() (objects int) {
+	for _, k := range s.keepers {
+		objects += int(k.missing.Load())
+	}
+	return objects
+}
