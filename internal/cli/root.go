@@ -12,6 +12,8 @@ func Root() *cobra.Command {
 		SilenceErrors: true,
 	}
 	addLogFlags(root)
+	root.AddCommand(initCommand(), originCommand(), nodesCommand(), credentialsCommand(), backupCommand(), restoreCommand())
+	root.AddCommand(titlesCommand(), withdrawCommand(), purgeCommand())
 	root.AddCommand(cityCommand())
 	root.AddCommand(checkCommand())
 	root.AddCommand(cityCommand(), importCommand())

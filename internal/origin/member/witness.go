@@ -128,7 +128,7 @@ func (m *Member) beat(ctx context.Context, live *running) bool {
 	if v := m.survey(ctx); !quorum && ctx.Err() == nil {
 		problem := v.beyondBudget()
 		if problem == "" {
-			problem = "no majority of origin nodes is in reach"
+			problem = "waiting for a majority of origin nodes to agree on a leader"
 		}
 		m.setProblem(problem)
 	}

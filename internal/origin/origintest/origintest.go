@@ -242,4 +242,3 @@ func (c *Cluster) Publish(draft *title.Manifest, objects []blob.Object) originap
 	require.NoError(c.t, err)
 	return entry
 }
-
