@@ -125,7 +125,7 @@ func (s *Scheduler) Pulled(id chunk.ID, bytes float64) {
 func (s *Scheduler) PullEnded(id chunk.ID, stored bool) {
 	p := s.pull(id)
 	if p == nil {
-		if stored && !s.spare.has(id) { // It was abandoned just as it ended.
+		if stored && !s.spare.Has(id) { // It was abandoned just as it ended.
 			s.next.Evicted = append(s.next.Evicted, id)
 		}
 		return

@@ -87,7 +87,7 @@ type Scheduler struct {
 	guests []*guest
 	idle   []*job // for reuse
 	fill   FillClass
-	spare  spare
+	spare  chunk.LRU
 	meter  meter
 
 	out, next Grants
@@ -95,14 +95,14 @@ type Scheduler struct {
 
 // New returns a scheduler with nothing queued and no spare chunks.
 func New(cfg Config) *Scheduler {
-	return &Scheduler{cfg: cfg, spare: newSpare(), meter: meter{load: Load{Pace: 1}}}
+	return &Scheduler{cfg: cfg, meter: meter{load: Load{Pace: 1}}}
 }
 
 // Look answers a tablet's Look. placed is what the access point may offer of the track.
 func (s *Scheduler) Look(now float64, tablet Tablet, l Look, placed chunk.Set) Offer {
 	s.meter.arrive(now, l)
 	s.unstage(tablet, l.Track)
-	return Offer{Placed: placed, Spare: s.spare.of(l.Track), Load: s.Load(now)}
+	return Offer{Placed: placed, Spare: s.spare.Of(l.Track), Load: s.Load(now)}
 }
 
 // Ask admits or refuses a request for a chunk of the given size. placed says whether the access
@@ -111,7 +111,7 @@ func (s *Scheduler) Ask(now float64, ticket Ticket, tablet Tablet, r Request, si
 	if r.From < 0 || r.From >= size || !finite(r.Within) || !finite(r.Stay) || !finite(r.Worth) {
 		return Malformed
 	}
-	held := placed || s.spare.touch(r.Chunk)
+	held := placed || s.spare.Touch(r.Chunk)
 	if !held && !r.Relay {
 		return NotHeld
 	}

@@ -26,7 +26,7 @@ func (s *Scheduler) Stage(now float64, tablet Tablet, st Staging, track *chunk.T
 			continue
 		}
 		id, size, worth := chunk.ID{Track: track.ID, Index: w.Index}, float64(track.Size(w.Index)), clampWorth(w.Worth)
-		if !placed.Has(w.Index) && !s.spare.touch(id) {
+		if !placed.Has(w.Index) && !s.spare.Touch(id) {
 			if mine >= stagedPerTablet || s.canPull(size) != Admitted || size+s.outbid(worth) > s.stagingRoom(load, worth)*float64(st.Arrive) {
 				continue
 			}

@@ -1,6 +1,8 @@
 package sim
 
 import (
+	"math"
+
 	"velmora.example/roadside.git/internal/chunk"
 	"velmora.example/roadside.git/internal/placement"
 	"velmora.example/roadside.git/internal/plan"
@@ -13,26 +15,28 @@ const (
 	// noticeAfter is how long a dead access point goes unnoticed, in seconds.
 	noticeAfter = 10
 	// relayBuffer is the memory in which an access point with a full disk passes chunks on, in chunks.
-	relayBuffer = 64
+	relayBuffer = 16
 )
 
 // Fixed is a control plane whose placement never changes. The peers run on it.
 type Fixed struct {
-	placement.Map
-	city   *scenario.City
-	tracks []chunk.Track
-	spare  []int64
-	now    float64
-	downAt map[int32]float64
+	first   placement.Map
+	city    *scenario.City
+	tracks  []chunk.Track
+	spare   []int64
+	now     float64
+	downAt  map[int32]float64
+	wipedAt []float64 // +Inf for a disk that is intact
 }
 
 // NewFixed returns a plane that offers m, and leaves the given share of each disk for spare chunks.
 func NewFixed(city *scenario.City, m placement.Map, spare float64) *Fixed {
-	f := &Fixed{Map: m, city: city, downAt: map[int32]float64{}}
+	f := &Fixed{first: m, city: city, downAt: map[int32]float64{}}
 	for title := range city.Titles {
 		f.tracks = append(f.tracks, plan.CityTrack(city, int32(title)))
 	}
 	for _, ap := range city.APs {
+		f.wipedAt = append(f.wipedAt, math.Inf(1))
 		f.spare = append(f.spare, max(int64(spare*ap.StorageGB*1e9), relayBuffer*city.ChunkBytes))
 	}
 	return f
@@ -45,7 +49,10 @@ func (f *Fixed) Advance(now float64, events []scenario.Event, _ *score.Shard) er
 		switch e.Kind {
 		case scenario.APDown:
 			f.downAt[e.Target] = e.At
-		case scenario.APUp, scenario.APWiped:
+		case scenario.APWiped:
+			f.wipedAt[e.Target] = min(f.wipedAt[e.Target], now)
+			fallthrough
+		case scenario.APUp:
 			delete(f.downAt, e.Target)
 		default:
 		}
@@ -60,10 +67,24 @@ func (f *Fixed) Track(title int32) *chunk.Track { return &f.tracks[title] }
 func (f *Fixed) Title(track chunk.TrackID) int32 { return int32(track - f.tracks[0].ID) }
 
 // Version implements Plane.
-func (f *Fixed) Version(int32) uint64 { return 0 }
+func (f *Fixed) Version(ap int32) uint64 {
+	if f.wipedAt[ap] <= f.now {
+		return 1
+	}
+	return 0
+}
+
+// Held implements Plane.
+func (f *Fixed) Held(ap int32, track *chunk.Track, into chunk.Set) {
+	if f.wipedAt[ap] <= f.now {
+		clear(into)
+	} else {
+		f.first.Held(ap, track, into)
+	}
+}
 
 // Forecast implements Plane.
-func (f *Fixed) Forecast() placement.Map { return f }
+func (f *Fixed) Forecast() placement.Map { return f.first }
 
 // Dark implements Plane.
 func (f *Fixed) Dark(ap int32) bool {
@@ -82,24 +103,25 @@ func (f *Fixed) Settled() bool { return true }
 
 // Finish implements Plane.
 func (f *Fixed) Finish(now float64, rows *score.Shard) (score.Control, error) {
-	eachAudited(f.city, f.Map, f.tracks, func(ap, title, index int32) {
-		rows.Add(score.Row{Kind: score.Holds, AP: ap, Title: title, Chunk: index, End: now, Bytes: f.city.ChunkBytes})
-	})
-	return score.Control{}, nil
-}
-
-// eachAudited visits every copy on the access points whose disks the log must account for.
-func eachAudited(city *scenario.City, m placement.Map, tracks []chunk.Track, visit func(ap, title, index int32)) {
-	for title := range tracks {
-		held := chunk.NewSet(tracks[title].Count)
-		for ap := range int32(len(city.APs)) {
-			if !score.Audited(ap) {
-				continue
-			}
-			m.Held(ap, &tracks[title], held)
-			for index := range held.All() {
-				visit(ap, int32(title), index)
+	var held []score.Row
+	for ap := range int32(len(f.city.APs)) {
+		for title := 0; score.Audited(ap) && title < len(f.tracks); title++ {
+			track, until := &f.tracks[title], min(now, f.wipedAt[ap])
+			set := chunk.NewSet(track.Count)
+			f.first.Held(ap, track, set)
+			for index := range set.All() {
+				held = f.audit(held[:0], ap, chunk.ID{Track: track.ID, Index: index}, 0, until)
+				rows.Add(held[0])
 			}
 		}
 	}
+	return score.Control{}, nil
+}
+
+// audit appends the row for a copy that was held, if the log must account for that disk.
+func (f *Fixed) audit(rows []score.Row, ap int32, id chunk.ID, from, to float64) []score.Row {
+	if !score.Audited(ap) {
+		return rows
+	}
+	return append(rows, score.Row{Kind: score.Holds, AP: ap, Title: f.Title(id.Track), Chunk: id.Index, Start: from, End: to, Bytes: f.city.ChunkBytes})
 }

@@ -14,6 +14,7 @@ import (
 	"sync"
 	"sync/atomic"
 
+	"velmora.example/roadside.git/internal/chunk"
 	"velmora.example/roadside.git/internal/fetch"
 	"velmora.example/roadside.git/internal/flow"
 	"velmora.example/roadside.git/internal/scenario"
@@ -144,6 +145,13 @@ func (w *world) takeEvents() []scenario.Event {
 	taken := w.events[:n]
 	w.events = w.events[n:]
 	return taken
+}
+
+// cached tells the lru peer of a hit or a pull.
+func (w *world) cached(ap int32, id chunk.ID) {
+	if caches, ok := w.plane.(*pullThrough); ok {
+		caches.use(ap, id)
+	}
 }
 
 func (w *world) step() {

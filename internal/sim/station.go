@@ -247,6 +247,7 @@ func (s *station) move(k *worker, from, to float64) {
 		if s.scheduler.Pulled(p.chunk, moved); p.done() {
 			p.log(k.rows)
 			s.scheduler.PullEnded(p.chunk, true)
+			k.cached(s.ap, p.chunk)
 			s.pulls, s.stale = slices.Delete(s.pulls, i, i+1), true
 		}
 	}
@@ -263,6 +264,9 @@ func (s *station) ask(k *worker, now float64, v *vehicle, g fetch.Get) serve.Ver
 	size := v.track.Size(r.Chunk.Index)
 	verdict := s.scheduler.Ask(now, s.lastTicket, serve.Tablet(v.index), r, size, kind == score.Placed)
 	if verdict == serve.Admitted {
+		if kind == score.Placed {
+			k.cached(s.ap, r.Chunk)
+		}
 		s.stale = true
 		s.sends = append(s.sends, send{ticket: s.lastTicket, vehicle: v, get: g.ID, asked: now, transfer: transfer{
 			row:  score.Row{Kind: kind, AP: s.ap, View: v.view, Title: k.live.Views[v.view].Title, Chunk: r.Chunk.Index},
