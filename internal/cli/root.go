@@ -20,5 +20,6 @@ func Root() *cobra.Command {
 	root.AddCommand(tabletCommand())
 	root.AddCommand(planCommand())
 	root.AddCommand(apCommand())
+	root.AddCommand(simCommand())
 	return root
 }

@@ -1,6 +1,7 @@
 package cli
 
 import (
+	"encoding/json"
 	"errors"
 	"log/slog"
 
@@ -50,7 +51,7 @@ func simCommand() *cobra.Command {
 				return err
 			}
 			if asJSON {
-				return printJSON(cmd.OutOrStdout(), result)
+				return json.NewEncoder(cmd.OutOrStdout()).Encode(result)
 			}
 			return result.WriteSummary(cmd.OutOrStdout())
 		},

@@ -26,6 +26,12 @@ func NewTrip() *Trip {
 // Enter reports that the tablet has joined an access point. If the caller learns which one only
 // from the answer to a Look, it passes flow.None here and calls Identify then.
 func (t *Trip) Enter(now float64, ap int32) {
+	const rejoinWithin = 10
+	if ap != flow.None && ap == t.ap && now < t.entered+rejoinWithin && (len(t.route) == 0 || t.route[0] != ap) {
+		t.inRange = true
+		t.contacts++
+		return
+	}
 	t.before, t.from, t.fromEntered = t.from, t.ap, t.entered
 	t.entered, t.inRange = now, true
 	t.contacts++

@@ -27,7 +27,7 @@ const (
 	radioShare    = 0.8
 	// The doubt about a balance of needed and available chunks: a constant, and a multiple of its root.
 	doubtFloor = 1.0
-	doubtRoot  = 0.6
+	doubtRoot  = 1.2
 	// A relay that turns out to be needless costs this much, in late chunks. So does a needless take.
 	relayCost = 0.02
 	takeCost  = 0.001
@@ -47,6 +47,6 @@ const (
 	// The chance that a staged chunk will not be there.
 	stageDoubt = 0.2
 
-	replanEvery = 6
+	replanEvery = 15
 	openRelays  = 2
 )

@@ -70,14 +70,20 @@ func (v *View) Holds(index int32) {
 // it are dropped. The caller may leave out a report while the player keeps its pace, but makes one
 // after a stall or a pause.
 func (v *View) Playing(index int32, due float64) {
+	moved := v.next < index
 	for ; v.next < min(index, v.track.Count); v.next++ {
 		v.drop(v.next)
 	}
 	v.lag = due - v.nominal(index)
 	// A player that is far behind was paused. Its old schedule means nothing any more.
 	const longestStall = 600
-	if v.lag < 0 || v.lag > longestStall {
+	if v.lag < -1e-6 || v.lag > longestStall {
 		v.epoch, v.lag = v.epoch+v.lag, 0
+		moved = true
+	}
+	// A player that fills its own buffer can outrun the plan.
+	if moved && !v.have.Has(v.next) && !v.asked.Has(v.next) && !v.contact.refused.Has(v.next) {
+		v.contact.planned = math.Inf(-1)
 	}
 }
 
