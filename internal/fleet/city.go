@@ -113,13 +113,5 @@ func (t *term) roads(*http.Request) (fleetapi.Roads, error) {
 	digest := t.settings.Streets
 	t.mu.Unlock()
 	city, err := getValue[streets](t, digest)
-	roads, drawn := fleetapi.Roads{Segments: [][4]float32{}}, map[[2]int32]bool{}
-	for _, road := range city.Roads {
-		if ends := [2]int32{min(road.From, road.To), max(road.From, road.To)}; !drawn[ends] {
-			from, to := city.Nodes[road.From], city.Nodes[road.To]
-			drawn[ends] = true
-			roads.Segments = append(roads.Segments, [4]float32{float32(from.Lon), float32(from.Lat), float32(to.Lon), float32(to.Lat)})
-		}
-	}
-	return roads, err
+	return fleetapi.Roads{Segments: scenario.Segments(city.Nodes, city.Roads)}, err
 }

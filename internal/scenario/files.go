@@ -52,15 +52,23 @@ func (l layout) paths(dir string) (found []string) {
 	return found
 }
 
-func (l layout) read(dir string, each func(*table.Row)) error {
+func (l layout) path(dir string) (string, error) {
 	switch paths := l.paths(dir); len(paths) {
 	case 0:
-		return fmt.Errorf("%s is missing", filepath.Join(dir, l.name))
+		return "", fmt.Errorf("%s is missing", filepath.Join(dir, l.name))
 	case 1:
-		return table.ReadFile(paths[0], l.columns, each)
+		return paths[0], nil
 	default:
-		return fmt.Errorf("both %s and %s exist: remove one", paths[0], paths[1])
+		return "", fmt.Errorf("both %s and %s exist: remove one", paths[0], paths[1])
 	}
+}
+
+func (l layout) read(dir string, each func(*table.Row)) error {
+	path, err := l.path(dir)
+	if err != nil {
+		return err
+	}
+	return table.ReadFile(path, l.columns, each)
 }
 
 // names gives dense indexes to identifiers.

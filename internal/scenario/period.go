@@ -45,27 +45,37 @@ func (p *periodReader) readVehicles() error {
 	})
 }
 
+// readContacts reads the largest table by far. A vehicle's rows usually come together, so each
+// block is read into runs, and only a run needs its vehicle looked up.
 func (p *periodReader) readContacts() error {
+	path, err := contactsTable.path(p.dir)
+	if err != nil {
+		return err
+	}
 	aps := p.city.apNames()
-	var current int32
-	return contactsTable.read(p.dir, func(row *table.Row) {
-		// A vehicle's rows usually come together, which saves most look-ups.
-		if name := row.Text(0); len(p.Vehicles) == 0 || name != p.Vehicles[current].Name {
-			current = p.vehicle(name)
+	parse := func(row *table.Row, runs *[]Vehicle) {
+		if name := row.Text(0); len(*runs) == 0 || name != (*runs)[len(*runs)-1].Name {
+			*runs = append(*runs, Vehicle{Name: name})
 		}
 		contact := Contact{AP: aps.find(row, 1, apsTable), Enter: float32(seconds(row, 2)), Leave: float32(seconds(row, 3))}
 		if contact.Leave < contact.Enter {
 			row.Fail(3, "is before enter_s")
 		}
-		p.Vehicles[current].Contacts = append(p.Vehicles[current].Contacts, contact)
+		run := &(*runs)[len(*runs)-1]
+		run.Contacts = append(run.Contacts, contact)
+	}
+	return table.ReadLargeFile(path, contactsTable.columns, parse, func(runs []Vehicle) {
+		for _, run := range runs {
+			v := p.vehicle(run.Name)
+			p.Vehicles[v].Contacts = append(p.Vehicles[v].Contacts, run.Contacts...)
+		}
 	})
 }
 
 func (p *periodReader) orderContacts() error {
 	for v := range p.Vehicles {
-		contacts := slices.Clone(p.Vehicles[v].Contacts) // drops the room that appending left over
-		p.Vehicles[v].Contacts = contacts
-		slices.SortFunc(contacts, CompareContacts)
+		contacts := p.Vehicles[v].Contacts
+		slices.SortFunc(contacts, compareContacts)
 		for i := 1; i < len(contacts); i++ {
 			if before, after := contacts[i-1], contacts[i]; after.Enter < before.Leave {
 				return fmt.Errorf("%s: vehicle %q enters %q at %v s, but is in range of %q until %v s: contacts must not overlap",
@@ -77,9 +87,12 @@ func (p *periodReader) orderContacts() error {
 	return nil
 }
 
-// CompareContacts orders a vehicle's contacts by time.
-func CompareContacts(a, b Contact) int {
-	return cmp.Or(cmp.Compare(a.Enter, b.Enter), cmp.Compare(a.Leave, b.Leave), cmp.Compare(a.AP, b.AP))
+// compareContacts orders a vehicle's contacts by time.
+func compareContacts(a, b Contact) int {
+	if a.Enter != b.Enter {
+		return cmp.Compare(a.Enter, b.Enter)
+	}
+	return cmp.Or(cmp.Compare(a.Leave, b.Leave), cmp.Compare(a.AP, b.AP))
 }
 
 func (p *periodReader) readViews() error {

@@ -55,12 +55,12 @@ func CheckAxes(nodes []Node, aps []AP) error {
 }
 
 // Segments gives the two ends of each road as lon, lat, lon, lat, for drawing. A two-way road comes once.
-func (c *City) Segments() [][4]float32 {
+func Segments(nodes []Node, roads []Road) [][4]float32 {
 	segments, drawn := [][4]float32{}, map[[2]int32]bool{}
-	for _, road := range c.Roads {
+	for _, road := range roads {
 		if ends := [2]int32{min(road.From, road.To), max(road.From, road.To)}; !drawn[ends] {
 			drawn[ends] = true
-			from, to := c.Nodes[road.From], c.Nodes[road.To]
+			from, to := nodes[road.From], nodes[road.To]
 			segments = append(segments, [4]float32{float32(from.Lon), float32(from.Lat), float32(to.Lon), float32(to.Lat)})
 		}
 	}

@@ -48,7 +48,7 @@ func TestLoad(t *testing.T) {
 		{Name: "x,1", Lon: -8.6, Lat: 41.1, StorageGB: 1, BackhaulMbps: 20},
 		{Name: "y", Lon: -8.61, Lat: 41.1, District: 1, StorageGB: 1},
 	}, city.APs)
-	require.Equal(t, [][4]float32{{-8.6, 41.1, -8.61, 41.1}}, city.Segments())
+	require.Equal(t, [][4]float32{{-8.6, 41.1, -8.61, 41.1}}, scenario.Segments(city.Nodes, city.Roads))
 	require.Equal(t, scenario.StatusNew, city.Titles[1].Status)
 	require.Equal(t, []scenario.Vehicle{
 		{Name: "bus", RouteKnown: true, Contacts: []scenario.Contact{{AP: 0, Enter: 0.1, Leave: 20}, {AP: 1, Enter: 20, Leave: 30}}},

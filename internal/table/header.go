@@ -8,6 +8,7 @@ import (
 	"io"
 	"slices"
 	"strings"
+	"sync/atomic"
 	"unicode"
 )
 
@@ -22,6 +23,7 @@ var ErrEmpty = errors.New("the file is empty: it needs at least a header")
 
 // header says where the wanted columns are.
 type header struct {
+	table     string
 	line      int
 	separator rune
 	headings  []string
@@ -30,6 +32,8 @@ type header struct {
 	found     int
 	missing   []string
 	repeated  string
+
+	decimalMark atomic.Uint32 // the one that numbers have used so far, or 0
 }
 
 // findHeader consumes the text up to the end of the first line that names every required column.

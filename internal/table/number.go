@@ -49,16 +49,16 @@ func (r *Row) Int(column int, least, most int32) int32 {
 
 // withDecimalPoint checks the mark at the given place in a number, and returns the number with a point there.
 func (r *Row) withDecimalPoint(column int, text string, at int) string {
-	mark := text[at]
+	mark, usual := text[at], byte(r.header.decimalMark.Load())
 	switch {
 	case indexMark(text[at+1:]) >= 0:
 		r.Fail(column, "is not a number: write it without thousands separators")
-	case r.decimalMark != 0 && r.decimalMark != mark:
-		r.Fail(column, "has %q where earlier numbers have %q: use one decimal mark and no thousands separators", mark, r.decimalMark)
-	case r.decimalMark == 0 && mark == ',' && r.header.separator != ';' && looksGrouped(text, at):
+	case usual == 0 && mark == ',' && r.header.separator != ';' && looksGrouped(text, at):
 		r.Fail(column, "is ambiguous: use a decimal point and no thousands separators")
-	default:
-		r.decimalMark = mark
+	case usual != mark:
+		if r.header.decimalMark.CompareAndSwap(0, uint32(mark)); r.header.decimalMark.Load() != uint32(mark) {
+			r.Fail(column, "has %q where other numbers have %q: use one decimal mark and no thousands separators", mark, rune(r.header.decimalMark.Load()))
+		}
 	}
 	if mark == ',' {
 		return strings.Replace(text, ",", ".", 1)

@@ -10,11 +10,10 @@ import (
 // Row is one row of a table. A method that meets a bad value fails the row and returns a zero
 // value, so a caller reads all its cells without checking each. Only the first failure is kept.
 type Row struct {
-	table       string
 	header      *header
 	records     *csv.Reader
 	cells       []string
-	decimalMark byte // the one that earlier numbers used, or 0
+	linesBefore int
 	err         error
 }
 
@@ -24,7 +23,7 @@ func (r *Row) Err() error { return r.err }
 // Line gives the row's line number in the file, from 1.
 func (r *Row) Line() int {
 	line, _ := r.records.FieldPos(0)
-	return r.header.line + line
+	return r.linesBefore + line
 }
 
 // Fail fails the row. The cause continues a sentence that begins with the column and its value.
@@ -36,7 +35,7 @@ func (r *Row) Fail(column int, cause string, args ...any) {
 	if value := r.cell(column); value != "" {
 		subject += " " + quote(value)
 	}
-	r.err = fmt.Errorf("%s line %d: %s %s", r.table, r.Line(), subject, fmt.Sprintf(cause, args...))
+	r.err = fmt.Errorf("%s line %d: %s %s", r.header.table, r.Line(), subject, fmt.Sprintf(cause, args...))
 }
 
 // Has reports whether the table has the column and this row a value in it.
@@ -95,7 +94,7 @@ func (r *Row) fitsHeader() bool {
 		return true
 	}
 	r.err = fmt.Errorf("%s line %d: %d values under %d headings in %s: put quotes around a value that contains %q",
-		r.table, r.Line(), len(r.cells), width, quote(strings.Join(r.cells, string(r.header.separator))), r.header.separator)
+		r.header.table, r.Line(), len(r.cells), width, quote(strings.Join(r.cells, string(r.header.separator))), r.header.separator)
 	return false
 }
 

@@ -76,17 +76,29 @@ func ReadFile(path string, columns []Column, each func(*Row)) error {
 // Read calls each for every row that is not empty, and stops at the first row that fails. The Row
 // is reused between calls. The name stands for the table in errors.
 func Read(name string, r io.Reader, columns []Column, each func(*Row)) error {
+	head, body, err := readHeader(name, r, columns)
+	if err != nil {
+		return err
+	}
+	return head.readRows(body, head.line, each)
+}
+
+func readHeader(name string, r io.Reader, columns []Column) (*header, *bufio.Reader, error) {
 	text := bufio.NewReaderSize(&lineLimiter{r: Decode(r)}, headerSearchBytes)
 	head, err := findHeader(text, columns)
 	if err != nil {
-		return fmt.Errorf("%s: %w", name, err)
+		return nil, nil, fmt.Errorf("%s: %w", name, err)
 	}
-	records := newRecordReader(text, head.separator)
-	row := &Row{table: name, header: head, records: records}
+	head.table = name
+	return head, text, nil
+}
+
+// readRows reads a part of the table that comes after the given number of lines.
+func (h *header) readRows(part io.Reader, linesBefore int, each func(*Row)) (err error) {
+	row := &Row{header: h, records: newRecordReader(part, h.separator), linesBefore: linesBefore}
 	for row.err == nil {
-		row.cells, err = records.Read()
-		if err != nil {
-			return describeReadError(name, head.line, err)
+		if row.cells, err = row.records.Read(); err != nil {
+			return describeReadError(h.table, linesBefore, err)
 		}
 		if !row.blank() && row.fitsHeader() {
 			each(row)
@@ -105,12 +117,12 @@ func newRecordReader(r io.Reader, separator rune) *csv.Reader {
 }
 
 // describeReadError gives nil at the end of the table.
-func describeReadError(name string, headerLine int, err error) error {
+func describeReadError(name string, linesBefore int, err error) error {
 	if errors.Is(err, io.EOF) {
 		return nil
 	}
 	if parse, ok := errors.AsType[*csv.ParseError](err); ok {
-		return fmt.Errorf("%s line %d: %w", name, headerLine+parse.StartLine, parse.Err)
+		return fmt.Errorf("%s line %d: %w", name, linesBefore+parse.StartLine, parse.Err)
 	}
 	return fmt.Errorf("%s: %w", name, err)
 }

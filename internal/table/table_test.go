@@ -3,9 +3,11 @@ package table_test
 import (
 	"bytes"
 	"compress/gzip"
+	"fmt"
 	"io"
 	"os"
 	"path/filepath"
+	"slices"
 	"strings"
 	"testing"
 
@@ -81,7 +83,7 @@ func TestErrorsNameLineValueAndCause(t *testing.T) {
 		head + "a,\"1,200\",1\n":                    `length_m "1,200" is ambiguous`,
 		head + "a,1,1.000\n":                        `count "1.000" is ambiguous`,
 		head + "a,\"1,200.5\",1\n":                  "without thousands separators",
-		"name;length_m;count\na;1.200;1\nb;1,5;1\n": `line 3: length_m "1,5" has ',' where earlier numbers have '.'`,
+		"name;length_m;count\na;1.200;1\nb;1,5;1\n": `line 3: length_m "1,5" has ',' where other numbers have '.'`,
 	} {
 		_, err := read(text)
 		require.ErrorContains(t, err, want, text)
@@ -112,6 +114,33 @@ func TestGzip(t *testing.T) {
 
 	require.NoError(t, os.WriteFile(path, packed.Bytes()[:packed.Len()-5], 0o644))
 	require.ErrorContains(t, table.ReadFile(path, columns, collect(&sites)), "unexpected EOF")
+}
+
+func TestLargeTableReadsAlikeOnAllCores(t *testing.T) {
+	const rows = 150_000
+	var text strings.Builder
+	text.WriteString("A title\nname,length_m,count\n")
+	for i := range rows {
+		fmt.Fprintf(&text, "\"two\n\"\"lines\"\"\n%d\",%d.5,%d\n", i, i, i)
+	}
+	path := filepath.Join(t.TempDir(), "t.csv")
+	readLarge := func(text string) (sites []site, err error) {
+		require.NoError(t, os.WriteFile(path, []byte(text), 0o644))
+		err = table.ReadLargeFile(path, columns, func(row *table.Row, block *[]site) { collect(block)(row) },
+			func(block []site) { sites = append(sites, block...) })
+		return sites, err
+	}
+	want, err := read(text.String())
+	require.NoError(t, err)
+	got, err := readLarge(text.String())
+	require.NoError(t, err)
+	require.Len(t, got, rows)
+	require.True(t, slices.Equal(want, got))
+
+	_, err = readLarge(strings.NewReplacer(",100000.5", ",x", ",140000.5", ",y").Replace(text.String()))
+	require.ErrorContains(t, err, `line 300003: length_m "x" is not a number`)
+	_, err = readLarge(text.String() + "5\" disk,1,1\n" + strings.Repeat("a,1,1\n", 4_000_000))
+	require.ErrorContains(t, err, `line 450003: bare " in non-quoted-field`)
 }
 
 func FuzzRead(f *testing.F) {
