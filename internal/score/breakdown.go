@@ -37,7 +37,7 @@ type breakdown struct {
 	due                       int64 // chunks with a nominal deadline before the window's end
 	all                       tally
 	views, minutes, districts []tally
-	tiers                     []tally
+	tiers, aps                []tally
 	routeKnown, resumed, dark [2]tally
 }
 
@@ -45,6 +45,7 @@ func (s *Scorer) breakDown() *breakdown {
 	b := &breakdown{
 		Scorer: s, views: make([]tally, len(s.players)), districts: make([]tally, len(s.city.Districts)),
 		minutes: make([]tally, int(math.Ceil(s.city.ScoreToS/60))), tiers: make([]tally, len(popularityTiers)),
+		aps: make([]tally, len(s.city.APs)),
 	}
 	tiers, outages := s.titleTiers(), darkSpans(s.Outages)
 	for i := range s.live.Views {
@@ -66,7 +67,10 @@ func (b *breakdown) tallyView(view int) (sum tally) {
 	v, player, window := &b.live.Views[view], &b.players[view], b.window()
 	whole := float32(float64(b.city.ChunkBytes) * 0.9999)
 	n := int32(0)
-	for district, stay := range b.stays(&b.live.Vehicles[v.Vehicle]) {
+	for ap, stay := range b.stays(&b.live.Vehicles[v.Vehicle]) {
+		if stay.to <= v.Start {
+			continue
+		}
 		var here tally
 		stay.to = min(stay.to, window.to)
 		for ; n < v.Chunks && b.deadline(v, n) < stay.to; n++ {
@@ -79,7 +83,8 @@ func (b *breakdown) tallyView(view int) (sum tally) {
 			}
 		}
 		here.stalled, here.played = player.seconds(span{max(stay.from, window.from), stay.to})
-		b.districts[district].add(here)
+		b.aps[ap].add(here)
+		b.districts[b.city.APs[ap].District].add(here)
 		sum.add(here)
 	}
 	for m := int(max(v.Start, window.from, 0) / 60); m < len(b.minutes) && float64(m)*60 < player.End(); m++ {
@@ -89,21 +94,20 @@ func (b *breakdown) tallyView(view int) (sum tally) {
 	return sum
 }
 
-// stays yields the districts that a vehicle is in, in order, with spans that cover all time.
+// stays yields the access points that a vehicle last entered, in order, with spans that cover all time.
 func (s *Scorer) stays(v *scenario.Vehicle) iter.Seq2[int32, span] {
 	return func(yield func(int32, span) bool) {
-		district, from := s.city.APs[0].District, math.Inf(-1)
+		ap, from := int32(0), math.Inf(-1)
 		for i, c := range v.Contacts {
-			next := s.city.APs[c.AP].District
-			if i > 0 && next != district {
-				if !yield(district, span{from, float64(c.Enter)}) {
+			if i > 0 && c.AP != ap {
+				if !yield(ap, span{from, float64(c.Enter)}) {
 					return
 				}
 				from = float64(c.Enter)
 			}
-			district = next
+			ap = c.AP
 		}
-		yield(district, span{from, math.Inf(1)})
+		yield(ap, span{from, math.Inf(1)})
 	}
 }
 
@@ -153,6 +157,9 @@ func (b *breakdown) report(r *Result) {
 	r.Shares = b.all.shares()
 	r.ByMinute = groups(b.minutes, strconv.Itoa)
 	r.ByDistrict = groups(b.districts, func(i int) string { return b.city.Districts[i] })
+	for i := range b.aps {
+		r.ByAP = append(r.ByAP, b.aps[i].shares())
+	}
 	r.ByPopularity = groups(b.tiers, func(i int) string { return popularityTiers[i].name })
 	r.ByRouteKnown = groups(b.routeKnown[:], strconv.Itoa)
 	r.ByResumed = groups(b.resumed[:], func(i int) string { return []string{"from_start", "resumed"}[i] })

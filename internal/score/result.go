@@ -33,6 +33,9 @@ type Result struct {
 	ByPopularity []Group `json:"by_popularity"`  // titles ranked by their views in the run
 	ByResumed    []Group `json:"by_resumed"`     // "from_start", "resumed"
 	ByDarkArea   []Group `json:"by_dark_area"`   // "outside", "crossing"
+
+	// ByAP has an entry for each access point: where the vehicle was at the time.
+	ByAP []Shares `json:"-"`
 }
 
 // Control holds the figures that come from the control plane and the checker. A time is nil where
