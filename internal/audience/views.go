@@ -8,6 +8,7 @@ import (
 
 	"velmora.example/roadside.git/internal/draw"
 	"velmora.example/roadside.git/internal/scenario"
+	"velmora.example/roadside.git/internal/traffic"
 )
 
 // DefaultResumed is the usual share of views that begin in mid-title.
@@ -32,23 +33,23 @@ type Viewing struct {
 	ReleaseAt float64
 }
 
-// Watch gives a period in which passengers watch title after title, from each vehicle's first
-// contact to its last.
-func (c Catalogue) Watch(vehicles []scenario.Vehicle, viewing Viewing, seed draw.Seed) scenario.Period {
+// Watch gives a period in which a passenger watches title after title during each ride.
+func (c Catalogue) Watch(vehicles []traffic.Driven, viewing Viewing, seed draw.Seed) (period scenario.Period) {
 	reordered := slices.Clone(c.popularity)
 	seed.For("shift").Rand().Shuffle(len(reordered), func(i, j int) { reordered[i], reordered[j] = reordered[j], reordered[i] })
 	w := watcher{Viewing: viewing, titles: c.Titles, usual: c.choices(c.popularity), shifted: c.choices(reordered)}
-	period := scenario.Period{Vehicles: vehicles}
 	for v, vehicle := range vehicles {
-		if len(vehicle.Contacts) == 0 {
-			continue
-		}
+		period.Vehicles = append(period.Vehicles, vehicle.Vehicle)
 		r := seed.For("views").Item(v).Rand()
-		at, end := float64(vehicle.Contacts[0].Enter), min(viewing.Seconds, float64(vehicle.Contacts[len(vehicle.Contacts)-1].Leave))
-		for view := w.next(r, at); view.Start < end; view = w.next(r, at) {
-			view.Name, view.Vehicle = fmt.Sprint("w", len(period.Views)), int32(v)
-			at = view.Start + float64(view.Chunks)*viewing.ChunkS
-			period.Views = append(period.Views, view)
+		for _, ride := range vehicle.Rides {
+			for view := w.next(r, max(ride.From, 0)); view.Start < min(viewing.Seconds, ride.To-viewing.ChunkS); {
+				view.Name, view.Vehicle = fmt.Sprint("w", len(period.Views)), int32(v)
+				if ride.To < viewing.Seconds { // the passenger gets off
+					view.Chunks = min(view.Chunks, int32((ride.To-view.Start)/viewing.ChunkS))
+				}
+				period.Views = append(period.Views, view)
+				view = w.next(r, view.Start+float64(view.Chunks)*viewing.ChunkS)
+			}
 		}
 	}
 	scenario.SortViews(period.Views)

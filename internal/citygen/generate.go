@@ -55,7 +55,7 @@ func Generate(c Config) (*scenario.City, *scenario.Live, error) {
 	city := &scenario.City{Physics: c.physics(), Nodes: streets.nodes, Roads: streets.roads, Titles: catalogue.Titles}
 	traffic.Install(city, plane, sites)
 	period := func(day traffic.Day, viewing audience.Viewing) scenario.Period {
-		return catalogue.Watch(model.Fleet(day).Contacts(sites, c.RangeM), viewing, seed.For(day.Name))
+		return catalogue.Watch(model.Fleet(day).Drive(sites, c.RangeM), viewing, seed.For(day.Name))
 	}
 	city.History = period(c.history())
 	return city, &scenario.Live{Period: period(c.live()), Events: c.events(sites, seed.For("events").Rand())}, nil

@@ -197,7 +197,7 @@ func (j *job) addViewing() (*scenario.Live, error) {
 	j.city.Titles = catalogue.Titles
 	j.city.ScoreFromS, j.city.ScoreToS = j.WarmupS, j.WarmupS+j.ScoredS
 	watch := func(name string, p period) scenario.Period {
-		vehicles := slices.Concat(p.moving.Contacts(j.sites, j.RangeM), p.logged)
+		vehicles := slices.Concat(p.moving.Drive(j.sites, j.RangeM), p.logged)
 		viewing := audience.Viewing{Seconds: p.moving.Seconds, ChunkS: j.city.ChunkS, Resumed: audience.DefaultResumed}
 		return catalogue.Watch(vehicles, viewing, draw.Seed(j.Seed).For(name))
 	}
@@ -207,13 +207,13 @@ func (j *job) addViewing() (*scenario.Live, error) {
 	for _, vehicle := range live.Vehicles {
 		if len(vehicle.Contacts) == 0 {
 			unserved++
-			j.count("", "vehicles play nothing: in the run they come within range of no access point", vehicle.Name)
+			j.count("", "vehicles come within range of no access point in the run", vehicle.Name)
 		}
 	}
 	if unserved == len(live.Vehicles) {
 		return nil, fmt.Errorf("in the run, no vehicle comes within %v m of an access point", j.RangeM)
 	}
-	j.tell("", "viewing is made up: one tablet in each vehicle plays title after title")
+	j.tell("", "viewing is made up: one tablet in each vehicle plays title after title until the drive ends")
 	return live, nil
 }
 

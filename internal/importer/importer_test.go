@@ -215,6 +215,17 @@ func TestTraces(t *testing.T) {
 	}
 }
 
+func TestPassengersGetOffWhenTheDriveEnds(t *testing.T) {
+	c := town(t)
+	c.GTFS, c.Start = zipped(t, map[string]string{"frequencies.txt": "trip_id,start_time,end_time,headway_secs\nt,16:50:00,17:02:00,10\n"}), "17:00"
+	city, live, _ := run(t, c)
+	require.NotEmpty(t, live.Views)
+	for _, view := range live.Views {
+		contacts := live.Vehicles[view.Vehicle].Contacts
+		require.LessOrEqual(t, view.Start+float64(view.Chunks)*city.ChunkS, float64(contacts[len(contacts)-1].Leave))
+	}
+}
+
 func TestShortTraceWithNothingElse(t *testing.T) {
 	c := importer.Default()
 	c.GPS = []string{write(t, "gps.csv", trace(dated("2027-01-04 %02d:%02d:%02d")))}

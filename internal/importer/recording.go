@@ -33,7 +33,7 @@ type leg struct {
 // period is the traffic of history or of the run, from time 0.
 type period struct {
 	moving traffic.Fleet
-	logged []scenario.Vehicle
+	logged []traffic.Driven
 }
 
 // cutPeriods cuts history and the run out of each recording. The run begins where history ends.
@@ -77,11 +77,24 @@ func (p *period) add(r *recording, from float64, prefix string) (count int) {
 		if paths != nil {
 			moving = append(moving, traffic.Vehicle{Name: prefix + v.name, RouteKnown: v.routeKnown, Paths: paths})
 		} else if contacts != nil {
-			p.logged, count = append(p.logged, scenario.Vehicle{Name: prefix + v.name, Contacts: contacts}), count+1
+			p.logged, count = append(p.logged, loggedVehicle(prefix+v.name, contacts)), count+1
 		}
 	}
 	p.moving = p.moving.With(traffic.FleetOf(moving, seconds))
 	return count + len(moving)
+}
+
+// loggedVehicle guesses rides from contacts: a vehicle that is unseen for long is taken to be off duty.
+func loggedVehicle(name string, contacts []scenario.Contact) traffic.Driven {
+	const offDutyS = 600
+	v := traffic.Driven{Vehicle: scenario.Vehicle{Name: name, Contacts: contacts}}
+	for i, c := range contacts {
+		if i == 0 || c.Enter-contacts[i-1].Leave > offDutyS {
+			v.Rides = append(v.Rides, traffic.Ride{From: float64(c.Enter)})
+		}
+		v.Rides[len(v.Rides)-1].To = float64(c.Leave)
+	}
+	return v
 }
 
 func shifted(path traffic.Path, by float64) traffic.Path {

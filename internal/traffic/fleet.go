@@ -23,10 +23,10 @@ type Fix struct {
 	At float64
 }
 
-// Path is an unbroken drive, in straight lines between fixes that are in order of time.
+// Path is an unbroken drive, in straight lines between two or more fixes that are in order of time.
 type Path []Fix
 
-// Vehicle is a vehicle's paths, in order of time. Between two paths it is nowhere.
+// Vehicle is a vehicle's paths, in order of time and never overlapping. Between two paths it is nowhere.
 type Vehicle struct {
 	Name       string
 	RouteKnown bool
@@ -56,31 +56,34 @@ func (f Fleet) With(other Fleet) Fleet {
 	}}
 }
 
-// Contacts drives the fleet past the sites. A vehicle stays with an access point until it is out
-// of range, as Wi-Fi clients do, and then joins the nearest.
-func (f Fleet) Contacts(sites []geo.Point, rangeM float64) []scenario.Vehicle {
-	index := geo.NewIndex(rangeM, sites...)
-	vehicles := make([]scenario.Vehicle, f.Count)
-	inParallel(f.Count, func(i int) {
-		vehicle := f.Vehicle(i)
-		vehicles[i] = scenario.Vehicle{Name: vehicle.Name, RouteKnown: vehicle.RouteKnown}
-		var free float64
-		for _, path := range vehicle.Paths {
-			vehicles[i].Contacts = path.appendContacts(vehicles[i].Contacts, index, free, f.Seconds)
-			if n := len(vehicles[i].Contacts); n > 0 {
-				free = float64(vehicles[i].Contacts[n-1].Leave)
-			}
-		}
-	})
-	return vehicles
+// Ride is a time in which a vehicle carries passengers. It may begin before the period and end after it.
+type Ride struct{ From, To float64 }
+
+// Driven is a vehicle with its contacts and its rides.
+type Driven struct {
+	scenario.Vehicle
+	Rides []Ride
 }
 
-// appendContacts looks where the vehicle is once a second, between two times.
-func (p Path) appendContacts(contacts []scenario.Contact, index *geo.Index, from, to float64) []scenario.Contact {
-	if len(p) < 2 {
-		return contacts
-	}
-	from, to = max(from, p[0].At), min(to, p[len(p)-1].At)
+// Drive takes the fleet past the sites. A vehicle stays with an access point until it is out of
+// range, as Wi-Fi clients do, and then joins the nearest. Each path is a ride.
+func (f Fleet) Drive(sites []geo.Point, rangeM float64) []Driven {
+	index := geo.NewIndex(rangeM, sites...)
+	driven := make([]Driven, f.Count)
+	inParallel(f.Count, func(i int) {
+		vehicle, d := f.Vehicle(i), &driven[i]
+		d.Name, d.RouteKnown = vehicle.Name, vehicle.RouteKnown
+		for _, path := range vehicle.Paths {
+			d.Contacts = path.appendContacts(d.Contacts, index, f.Seconds)
+			d.Rides = append(d.Rides, Ride{path[0].At, path[len(path)-1].At})
+		}
+	})
+	return driven
+}
+
+// appendContacts looks where the vehicle is once a second, from time 0 until the given one.
+func (p Path) appendContacts(contacts []scenario.Contact, index *geo.Index, until float64) []scenario.Contact {
+	from, to := max(0, p[0].At), min(until, p[len(p)-1].At)
 	var open scenario.Contact
 	var joined bool
 	leave := func(at float64) {
