@@ -1,7 +1,6 @@
 package cli
 
 import (
-	"encoding/json"
 	"fmt"
 
 	"github.com/spf13/cobra"
@@ -38,7 +37,7 @@ func importCommand() *cobra.Command {
 			if err := writeScenario(text, args[0], city, live); err != nil || !asJSON {
 				return err
 			}
-			return json.NewEncoder(cmd.OutOrStdout()).Encode(struct {
+			return printJSON(cmd.OutOrStdout(), struct {
 				APs      int             `json:"aps"`
 				Roads    int             `json:"roads"`
 				Vehicles int             `json:"vehicles"`

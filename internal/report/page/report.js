@@ -1,0 +1,58 @@
+// Fills the report's page from the constant `report`.
+"use strict";
+
+const { result, physics, sites } = report;
+const rowsShown = 8;
+const remark = (text) => element("p", { className: "faint" }, text);
+const lateChunks = (shares) => Math.round(shares.late_share * shares.scored_chunks);
+const highest = (items, value) => items.toSorted((a, b) => value(b) - value(a)).slice(0, rowsShown);
+
+byId("summary").textContent = `${count(sites.length)} access points, ${count(report.vehicles)} vehicles and ${count(report.titles)} titles. ` +
+  `${count(result.scored_chunks)} chunks scored over ${duration(physics.score_to_s - physics.score_from_s)} of simulated time.`;
+
+byId("figures").append(
+  figure(percent(result.late_share), "expected late share: not on time over Wi-Fi"),
+  figure(percent(result.placement_miss_share), "not on time from a placed copy"),
+  figure(percent(result.stall_share), "of viewing time stalled"),
+  figure(`${result.start_wait_p99_s.toFixed(1)} s`, "to start a view, 99th percentile"),
+  figure(percent(result.cellular_load), "of bytes over cellular"));
+
+byId("upgrades").append(
+  table(["", "late", "placement miss", "stalled", "origin load"], [{ ...result, name: "as it is" }, ...report.upgrades ?? []].map((run) =>
+    [run.name, percent(run.late_share), percent(run.placement_miss_share), percent(run.stall_share), percent(run.origin_load)])),
+  remark(report.upgrades
+    ? "Each row is planned and simulated anew. New access points stand beside those with the most late chunks, and add no coverage."
+    : "Upgrades were not simulated."));
+
+const causeNames = {
+  view_start: "the view had just begun", no_airtime: "a copy was in reach, but its radio was busy", no_coverage: "no access point was in range",
+  wrong_route_guess: "the vehicle took an unexpected way", no_copy_and_no_backhaul: "no copy in reach, and no idle backhaul",
+  never_played: "the view ended while the player was behind",
+};
+byId("causes").append(table(["cause", "share of all chunks"], highest(Object.entries(result.late_by_cause), ([, share]) => share)
+  .map(([cause, share]) => [causeNames[cause] ?? cause.replaceAll("_", " "), percent(share)])));
+
+const map = new CityMap(byId("map"));
+map.setRoads(report.roads ?? []);
+map.show(sites, shareScale([0.01, 0.05, 0.1, 0.25], "no viewers"), (i) => (sites[i].scored_chunks ? sites[i].late_share : null), (i) =>
+  `${sites[i].name}, in ${sites[i].district}\n${count(lateChunks(sites[i]))} of ${count(sites[i].scored_chunks)} chunks late`);
+
+byId("weakest").append(table(["access point", "latitude, longitude", "late chunks", "late"], highest(sites, lateChunks).map((site) =>
+  [site.name, `${site.lat.toFixed(4)}, ${site.lon.toFixed(4)}`, count(lateChunks(site)), percent(site.late_share)])));
+
+const groupTable = (heading, groups) => table([heading, "chunks", "late", "stalled"], groups.map((group) =>
+  [group.name, count(group.scored_chunks), percent(group.late_share), percent(group.stall_share)]));
+const renamed = (groups, name) => groups.map((group) => ({ ...group, name: name(group.name) }));
+byId("districts").append(groupTable("district", highest(result.by_district, (district) => district.late_share)));
+byId("groups").append(groupTable("views", [
+  ...renamed(result.by_resumed, (name) => (name === "resumed" ? "resumed" : "from the start")),
+  ...renamed(result.by_route_known, (name) => (name === "1" ? "route known" : "route unknown")),
+  ...renamed(result.by_popularity, (name) => `titles ranked ${name.replace("_", " ")}`)]));
+
+byId("copies").append(copiesChart(report.copies.map(({ title, rank, by_position }) =>
+  ({ name: `${title} (rank ${count(rank)})`, copies: by_position })), 550, 250));
+
+byId("assumptions").textContent = `Simulated with chunks of ${bytes(physics.chunk_bytes)} for ${physics.chunk_s} s; ` +
+  `usually ${bytes(physics.storage_gb * 1e9)} of disk and ${physics.backhaul_mbps} Mbps of backhaul; radios of ${physics.radio_ap_mbps} Mbps, ` +
+  `at most ${physics.radio_link_mbps} to one tablet, that take ${physics.join_s} s to join; and ${physics.cellular_link_mbps} Mbps of cellular. ` +
+  "Radio figures are assumptions: set your own in city.json.";

@@ -1,0 +1,76 @@
+package report_test
+
+import (
+	"bytes"
+	"os"
+	"path/filepath"
+	"testing"
+
+	"github.com/chromedp/chromedp"
+	"github.com/stretchr/testify/require"
+
+	"velmora.example/roadside.git/internal/browsertest"
+	"velmora.example/roadside.git/internal/citygen"
+	"velmora.example/roadside.git/internal/report"
+	"velmora.example/roadside.git/internal/scenario"
+)
+
+const hostile = `</script><script>document.title="run"</script><img src=x onerror="document.title='run'"><!--`
+
+// starvedTown has too little disk and backhaul, so that more of either must help.
+func starvedTown(t *testing.T) (*scenario.City, *scenario.Live) {
+	c := citygen.Town()
+	c.Titles, c.DiskShare, c.Physics.BackhaulMbps = 30, 0.05, 3
+	city, live, err := citygen.Generate(c)
+	require.NoError(t, err)
+	city.Districts[0] = hostile
+	for i := range city.Titles {
+		city.Titles[i].Name = hostile + city.Titles[i].Name
+	}
+	for i := range city.APs {
+		city.APs[i].Name = hostile + city.APs[i].Name
+	}
+	return city, live
+}
+
+func TestReport(t *testing.T) {
+	city, live := starvedTown(t)
+	r, err := report.Build(t.Context(), city, live, report.Options{Name: hostile, Progress: func(string) {}})
+	require.NoError(t, err)
+
+	sameCity, sameLive := starvedTown(t)
+	require.Equal(t, sameCity, city, "upgrades must leave the scenario alone")
+	require.Equal(t, sameLive, live)
+	require.Len(t, r.Upgrades, 3)
+	for _, upgrade := range r.Upgrades {
+		require.Equal(t, r.Result.ScoredChunks, upgrade.ScoredChunks)
+		require.Less(t, upgrade.LateShare, r.Result.LateShare, upgrade.Name)
+	}
+	var late float64
+	for _, site := range r.Sites {
+		late += site.LateShare * float64(site.ScoredChunks)
+	}
+	require.InDelta(t, r.Result.LateShare*float64(r.Result.ScoredChunks), late, 0.01)
+	require.Positive(t, r.Copies[0].ByPosition[0])
+
+	for i := len(r.Sites); i < 12_000; i++ {
+		r.Sites = append(r.Sites, report.Site{Name: "more", Lon: -30 + float64(i%120)/500, Lat: 40 + float64(i/120)/700})
+	}
+	var html bytes.Buffer
+	require.NoError(t, r.WriteHTML(&html))
+	path := filepath.Join(t.TempDir(), "report.html")
+	require.NoError(t, os.WriteFile(path, html.Bytes(), 0o644))
+
+	b := browsertest.Start(t)
+	b.Do(chromedp.Navigate("file://" + path))
+	b.WaitFor(`byId("assumptions").textContent && document.querySelector("canvas").width > 300`)
+	require.Equal(t, hostile+": roadside planning report", browsertest.Eval[string](b, "document.title"))
+	require.Zero(t, browsertest.Eval[int](b, `document.images.length`))
+	for _, id := range []string{"weakest", "districts", "copies"} {
+		require.Contains(t, browsertest.Eval[string](b, `byId("`+id+`").textContent`), hostile)
+	}
+	require.Contains(t, browsertest.Eval[string](b, `byId("summary").textContent`), "12,000 access points")
+	require.InDelta(t, 100*r.Result.LateShare, browsertest.Eval[float64](b, `parseFloat(byId("figures").textContent)`), 0.051)
+	require.Equal(t, 5, browsertest.Eval[int](b, `document.querySelectorAll("#upgrades tr").length`))
+	b.Screenshot("report-test")
+}
