@@ -64,13 +64,14 @@ func (f *Feed) BusiestDay() (busiest time.Time, found bool) {
 }
 
 func (r *reader) readCalendar() error {
-	r.weekly, r.exceptions = map[string][]week{}, map[serviceDay]bool{}
+	r.weekly, r.exceptions, r.services = map[string][]week{}, map[serviceDay]bool{}, map[string]bool{}
 	columns := table.Columns("sunday", "monday", "tuesday", "wednesday", "thursday", "friday", "saturday", "service_id", "start_date", "end_date")
 	err := r.readOptional("calendar.txt", columns, func(row *table.Row) {
 		w := week{first: date(row, 8), last: date(row, 9)}
 		for day := range w.days {
 			w.days[day] = row.Bool(day)
 		}
+		r.services[row.Text(7)] = true
 		r.weekly[row.Text(7)], r.landmarks = append(r.weekly[row.Text(7)], w), append(r.landmarks, w.first)
 	})
 	if err != nil {
@@ -78,6 +79,7 @@ func (r *reader) readCalendar() error {
 	}
 	err = r.readOptional("calendar_dates.txt", table.Columns("service_id", "date", "exception_type"), func(row *table.Row) {
 		day, added := date(row, 1), row.Choice(2, "1", "2") == 0
+		r.services[row.Text(0)] = true
 		if r.exceptions[serviceDay{row.Text(0), day.Unix()}] = added; added {
 			r.landmarks = append(r.landmarks, day)
 		}

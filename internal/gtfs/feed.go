@@ -69,19 +69,20 @@ func Read(name string, files fs.FS, note Noter) (*Feed, error) {
 	}
 	r.keepUsableTrips()
 	if len(r.Trips) == 0 {
-		return nil, fmt.Errorf("%s: no trip has two stops with times", name)
+		return nil, fmt.Errorf("%s: no trip has a service in the calendar and two stops with times", name)
 	}
 	return &r.Feed, nil
 }
 
 type reader struct {
 	Feed
-	name   string
-	files  fs.FS
-	note   Noter
-	tables map[string]string // path, by file name in lower case
-	stops  map[string]int32
-	trips  map[string]*Trip
+	name     string
+	files    fs.FS
+	note     Noter
+	tables   map[string]string // path, by file name in lower case
+	stops    map[string]int32
+	trips    map[string]*Trip
+	services map[string]bool
 }
 
 func (r *reader) findTables() error {

@@ -127,6 +127,8 @@ func (r *reader) keepUsableTrips() {
 		listed := len(trip.Calls)
 		r.trimUntimedEnds(trip)
 		switch {
+		case !r.services[trip.Service]:
+			r.note("trips dropped: their service is not in the calendar", id)
 		case listed == 0:
 			r.note("trips dropped: stop_times.txt has no stop for them", id)
 		case len(trip.Calls) < 2:

@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"math"
+	"slices"
 	"strconv"
 	"strings"
 
@@ -70,17 +71,20 @@ func (l *apList) addFeature(f feature, number int) (err error) {
 		return value
 	}
 	ap := listedAP{district: property(districtHeadings)}
-	ap.Name = cmp.Or(property(apListHeadings), string(f.ID), fmt.Sprint("feature", number))
+	if ap.Name = cmp.Or(property(apListHeadings), string(f.ID)); ap.Name == "" {
+		ap.Name = fmt.Sprint("feature", number)
+		l.job.count(l.file, "features have no name, and are named by their place in the file", ap.Name)
+	}
 	if f.Geometry.Type != "Point" {
 		l.job.count(l.file, "features dropped: they are not points", ap.Name)
 		return nil
 	}
-	var position []float64
-	if err := json.Unmarshal(f.Geometry.Coordinates, &position); err != nil || len(position) < 2 {
+	var position []*float64
+	if err := json.Unmarshal(f.Geometry.Coordinates, &position); err != nil || len(position) < 2 || slices.Contains(position[:2], nil) {
 		return errors.New("its coordinates are not [longitude, latitude]")
 	}
-	if ap.Lon, ap.Lat = position[0], position[1]; math.Abs(ap.Lon) > 180 || math.Abs(ap.Lat) > 90 {
-		return fmt.Errorf("%v is not [longitude, latitude] in degrees: are they swapped, or in another system than WGS 84?", position)
+	if ap.Lon, ap.Lat = *position[0], *position[1]; math.Abs(ap.Lon) > 180 || math.Abs(ap.Lat) > 90 {
+		return fmt.Errorf("[%v, %v] is not [longitude, latitude] in degrees: are they swapped, or in another system than WGS 84?", ap.Lon, ap.Lat)
 	}
 	amount := func(name string, otherwise float64) float64 {
 		if property(name) == "" {

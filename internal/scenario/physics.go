@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"strings"
 
 	"velmora.example/roadside.git/internal/table"
 )
@@ -100,7 +101,7 @@ func decodePhysics(r io.Reader) (Physics, error) {
 	}{Reference(), float64(Reference().ChunkBytes)}
 	if err := json.Unmarshal(text, &loose); err != nil {
 		if wrong, ok := errors.AsType[*json.UnmarshalTypeError](err); ok && wrong.Field != "" {
-			return Physics{}, fmt.Errorf("%s must be a number, not a %s", wrong.Field, wrong.Value)
+			return Physics{}, fmt.Errorf("%s must be a number, not a %s", strings.TrimPrefix(wrong.Field, "Physics."), wrong.Value)
 		}
 		return Physics{}, fmt.Errorf("not a JSON object: %w", err)
 	}

@@ -72,7 +72,7 @@ func findHeader(text *bufio.Reader, columns []Column) (*header, error) {
 func matchLine(line []byte, columns []Column) (best *header) {
 	for _, separator := range ",;\t|" {
 		headings, err := newRecordReader(bytes.NewReader(line), separator).Read()
-		if err != nil || bytes.ContainsRune(bytes.TrimSpace(line), '\r') {
+		if err != nil {
 			continue
 		}
 		if head := matchHeadings(headings, columns); best == nil || head.found > best.found {
@@ -126,8 +126,6 @@ func explainNoHeader(start []byte, closest *header) error {
 		return ErrEmpty
 	case bytes.IndexByte(start, 0) >= 0:
 		return errors.New("this is not text: save the table as CSV in UTF-8")
-	case bytes.IndexByte(start, '\r') >= 0 && bytes.IndexByte(start, '\n') < 0:
-		return errors.New("the lines end in a bare carriage return: save the table as CSV with LF or CRLF line ends")
 	case closest == nil:
 		return errors.New("no header found")
 	}

@@ -4,6 +4,7 @@ import (
 	"encoding/csv"
 	"fmt"
 	"strings"
+	"unicode"
 	"unicode/utf8"
 )
 
@@ -75,7 +76,10 @@ func (r *Row) Choice(column int, words ...string) int {
 
 // Bool reads 1 or 0, true or false, or yes or no.
 func (r *Row) Bool(column int) bool {
-	return r.Choice(column, "0", "1", "false", "true", "no", "yes", "0.0", "1.0")%2 == 1
+	if text := r.cell(column); text != "" && unicode.IsDigit(rune(text[0])) {
+		return r.Int(column, 0, 1) == 1
+	}
+	return r.Choice(column, "0", "1", "false", "true", "no", "yes")%2 == 1
 }
 
 func (r *Row) cell(column int) string {

@@ -84,7 +84,7 @@ func Read(name string, r io.Reader, columns []Column, each func(*Row)) error {
 }
 
 func readHeader(name string, r io.Reader, columns []Column) (*header, *bufio.Reader, error) {
-	text := bufio.NewReaderSize(&lineLimiter{r: Decode(r)}, headerSearchBytes)
+	text := bufio.NewReaderSize(&lineReader{r: Decode(r)}, headerSearchBytes)
 	head, err := findHeader(text, columns)
 	if err != nil {
 		return nil, nil, fmt.Errorf("%s: %w", name, err)

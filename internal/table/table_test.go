@@ -48,6 +48,7 @@ func TestFormsThatPeopleSave(t *testing.T) {
 		"byte-order mark":  "\ufeff" + clean,
 		"UTF-16":           utf16,
 		"CRLF":             strings.ReplaceAll(clean, "\n", "\r\n"),
+		"CR":               strings.ReplaceAll(clean, "\n", "\r"),
 		"no last line end": strings.TrimSpace(clean),
 		"semicolons":       "name;length_m;count\né;1,5;3\nb;1200;40\n",
 		"tabs":             "name\tlength_m\tcount\né\t1,5\t3\nb\t1200\t40\n",
@@ -66,12 +67,12 @@ func TestFormsThatPeopleSave(t *testing.T) {
 func TestErrorsNameLineValueAndCause(t *testing.T) {
 	const head = "A title\nname,length_m,count\n\n"
 	for text, want := range map[string]string{
-		"":                                          "t.csv: the file is empty",
-		"PK\x03\x04\x00\x00":                        "this is not text",
-		"name,length_m,count\ra,1,1\r":              "bare carriage return",
-		"name,metres,count\n":                       `line 1: no column named length_m in the header "name,metres,count"`,
-		"name,length_m,count,Count\n":               `two columns are named "count"`,
-		head + "a,x,1\n":                            `t.csv line 4: length_m "x" is not a number`,
+		"":                            "t.csv: the file is empty",
+		"PK\x03\x04\x00\x00":          "this is not text",
+		"name,metres,count\n":         `line 1: no column named length_m in the header "name,metres,count"`,
+		"name,length_m,count,Count\n": `two columns are named "count"`,
+		head + "a,x,1\n":              `t.csv line 4: length_m "x" is not a number`,
+		"\r\nname,length_m,count\r\n\r\na,y,1\r\n":  `line 4: length_m "y"`,
 		head + "a,NaN,1\n":                          `length_m "NaN" is not a number`,
 		head + "a,-1,1\n":                           `length_m "-1" is less than 0`,
 		head + "a,Inf,1\n":                          `length_m "Inf" is more than 1000000`,
