@@ -23,7 +23,7 @@ const patience = 3 * time.Minute
 // Browser is one tab. When the test ends, it fails if a page threw an exception or asked for
 // anything beyond this machine.
 type Browser struct {
-	t   *testing.T
+	t   testing.TB
 	ctx context.Context
 
 	mu       sync.Mutex
@@ -31,7 +31,7 @@ type Browser struct {
 }
 
 // Start starts Chromium, which must be on PATH.
-func Start(t *testing.T, options ...chromedp.ExecAllocatorOption) *Browser {
+func Start(t testing.TB, options ...chromedp.ExecAllocatorOption) *Browser {
 	t.Helper()
 	path, err := exec.LookPath("chromium")
 	require.NoError(t, err, "this test needs Chromium")

@@ -85,7 +85,7 @@ func newFakeOrigin() *fakeOrigin {
 	return o
 }
 
-func startGateway(t *testing.T, origin console.Origin) *console.Gateway {
+func startGateway(t testing.TB, origin console.Origin) *console.Gateway {
 	gateway, err := console.Listen(t.Context(), origin, 0)
 	require.NoError(t, err)
 	done := make(chan error)
@@ -160,4 +160,31 @@ func TestGatewayOnlyReadsAndNeedsItsSecret(t *testing.T) {
 
 	require.Equal(t, http.StatusOK, status(http.MethodGet, base+fleetapi.PathStatus))
 	require.Equal(t, http.StatusNotFound, status(http.MethodGet, base+fleetapi.PathCopies+"?title=other"))
+}
+
+// BenchmarkZoom reports the time of a frame during a zoom over the whole city, and that of drawing it again afterward.
+func BenchmarkZoom(b *testing.B) {
+	browser := browsertest.Start(b)
+	browser.Do(chromedp.Navigate(startGateway(b, newFakeOrigin()).URL()))
+	browser.WaitFor(`state.aps.length && performance.getEntriesByType("resource").some((r) => r.name.endsWith("/roads"))`)
+	var frame, redraw float64
+	for b.Loop() {
+		times := browsertest.Eval[[2]float64](browser, `(async () => {
+			const nextFrame = () => new Promise(requestAnimationFrame), frames = 60;
+			await nextFrame();
+			const start = performance.now();
+			for (let i = 0; i < frames; i++) {
+				byId("map").dispatchEvent(new WheelEvent("wheel", {deltaY: i < frames / 2 ? -5 : 4, clientX: 400, clientY: 400}));
+				await nextFrame();
+			}
+			const rested = performance.now();
+			document.querySelector('[title="Show all"]').click();
+			await nextFrame();
+			await nextFrame();
+			return [(rested - start) / frames, performance.now() - rested];
+		})()`)
+		frame, redraw = frame+times[0], redraw+times[1]
+	}
+	b.ReportMetric(frame/float64(b.N), "ms/frame")
+	b.ReportMetric(redraw/float64(b.N), "ms/redraw")
 }
