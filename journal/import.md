@@ -1,0 +1,36 @@
+# From an operator's files to a scenario
+
+**One path for all traffic.** Timetables, traces and made-up trips all become timed paths, and one piece of code turns paths into contacts
+and proposes sites from them. Sites are picked greedily from 20 m squares, by how many vehicles pass, and not from the road graph. So
+they need no map, and work for railways too.
+
+**History is the hour before, not the day before.** A timetable is the same every weekday, so yesterday's hour would hand the planner
+the very trips that it is scored on.
+
+**PBF.** `paulmach/osm` was the first choice. Wherever cgo is on, it links zlib through pkg-config, so `go run` would fail on a machine
+with gcc but without zlib's headers. The pure Go `qedus/osmpbf` could not be fetched. Nodes and ways need only a small part of the format,
+so `internal/osm` decodes that on `protowire`. GTFS is read with our own table reader, so that feeds get the same tolerance and the same errors.
+
+**Putting stops on a shape.** Porto Alegre's buses have times only at the first and last stop, so every other time comes from the
+distance along the shape. Of its 201 shapes:
+
+| method | fails on |
+| --- | --- |
+| the nearest point for each stop | 49: a later stop lands before an earlier one |
+| the nearest point after the previous stop | 4: it jumps ahead to the return leg, and the stops end up over 200 m off on average, where the next method fits |
+| least total distance, in order, by dynamic programming | none that the others fit |
+
+**A wrong first version.** Views began during a vehicle's drive, but nothing ended them with it. The first report for Porto Alegre gave a late
+share of 18.5%, and twice the disk made it 19.7%. Its map showed why: 3,120 access points were under 1%, and the 83 above 25% were at the
+ends of lines, where passengers watched on in buses that no longer existed. Views now end with the ride.
+
+**Wild GPS fixes.** Dropping each fix that is too far from the last fails when the first is the wild one. Starting again in that case failed
+the other way round, which a test caught: a wild second fix displaced a good first. The fix after the two now decides.
+
+**Checked against the GTFS reference** (`gtfs/spec/en/reference.md` in google/transit): times may pass 24:00 and belong to the service day;
+only a trip's first and last stop need times; `stop_sequence` need not be consecutive; `end_date` is included; a frequency's `end_time` is not a
+departure; a block is one vehicle within a service day.
+
+**Generated cities.** With avenues of 50 km/h and streets of 30, a 12,000-point city had a mean contact of 11 to 12.5 s, against 17 s in the
+reference scenario: nearly all trips took the avenues. At 35 and 27 km/h it is 15 s. Generated cities still have almost no gaps in coverage (0.5% of the
+time, against 9%), so use `--gaps` for a harder one.
