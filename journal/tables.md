@@ -21,7 +21,7 @@ are points as thousands separators, in a column that may have decimals. It is re
 A block ends at a line end after an even number of quotes, so quoted line breaks survive, and line numbers in errors stay exact.
 Only contacts use blocks: the other tables are small, and reading them in order keeps their code plain.
 
-**What trying other forms found.** We rewrote 19 sample files in about 1,100 ways that people and programs save them. No scenario table
+**What trying other forms found.** We rewrote 19 sample files in 980 ways that people and programs save them. No scenario table
 was misread. Four things were wrong, and are fixed:
 
 - Lines that end in a bare CR were refused, on the guess that nobody saves those any more. Excel's "CSV (Macintosh)" does.
