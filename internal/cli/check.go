@@ -36,7 +36,8 @@ The exit code is 0 if every promise was kept, and 1 if one was broken or a file 
 			if asJSON {
 				err = json.NewEncoder(cmd.OutOrStdout()).Encode(report)
 			} else {
-				printVerdicts(cmd.OutOrStdout(), &report)
+				fmt.Fprintf(cmd.OutOrStdout(), "%d events\n", report.Events)
+				printVerdicts(cmd.OutOrStdout(), report.Promises[:])
 			}
 			if report.Violations > 0 {
 				return fmt.Errorf("violations: %d", report.Violations)
@@ -49,9 +50,8 @@ The exit code is 0 if every promise was kept, and 1 if one was broken or a file 
 	return cmd
 }
 
-func printVerdicts(out io.Writer, report *check.Report) {
-	fmt.Fprintf(out, "%d events\n", report.Events)
-	for i, v := range report.Promises {
+func printVerdicts(out io.Writer, verdicts []check.Verdict) {
+	for i, v := range verdicts {
 		verdict := fmt.Sprintf("kept in %d checks", v.Checks)
 		if v.Violations > 0 {
 			verdict = fmt.Sprintf("BROKEN in %d of %d checks", v.Violations, v.Checks)

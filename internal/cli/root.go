@@ -20,5 +20,6 @@ func Root() *cobra.Command {
 	root.AddCommand(planCommand())
 	root.AddCommand(apCommand())
 	root.AddCommand(simCommand())
+	root.AddCommand(drillCommand(), nodeCommand())
 	return root
 }

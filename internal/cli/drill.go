@@ -1,0 +1,105 @@
+package cli
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"velmora.example/roadside.git/internal/cluster"
+	"velmora.example/roadside.git/internal/drill"
+	"velmora.example/roadside.git/internal/fetch"
+	"velmora.example/roadside.git/internal/netns"
+	"velmora.example/roadside.git/internal/scenario"
+)
+
+type drillFlags struct {
+	drill.Options
+	log, judge string
+	asJSON     bool
+}
+
+func drillCommand() *cobra.Command {
+	var f drillFlags
+	cmd := &cobra.Command{
+		Use:   "drill DIR",
+		Short: "Run a scenario on real processes, in real time",
+		Long: `Run a scenario on real processes, in real time: an origin, one process for each access point,
+and the real tablet in every vehicle, over shaped links. It needs no root, and leaves no process behind.
+
+The exit code is 0 if every promise was kept, and 1 if one was broken or the drill could not be run.`,
+		Example: "  roadside drill town --json --log transfers.csv.gz",
+		Args:    cobra.ExactArgs(1),
+		RunE: func(cmd *cobra.Command, args []string) error {
+			return f.run(cmd.Context(), args[0], cmd.OutOrStdout())
+		},
+	}
+	flags := cmd.Flags()
+	flags.BoolVar(&f.asJSON, "json", false, "print one JSON object")
+	flags.StringVar(&f.log, "log", "", "write the transfer log to this file, gzipped if it ends in .gz")
+	flags.StringVar(&f.Dir, "work", "", "keep the nodes' logs and records in this new folder (default: a temporary one)")
+	flags.IntVar(&f.Origins, "origins", 3, "origin nodes: 1, 3 or 5")
+	flags.StringVar((*string)(&f.Policy), "tablet", string(fetch.Full), "how tablets fetch: full, lookahead or player")
+	flags.Uint64Var(&f.Seed, "seed", 1, "seed of the tablets' guesses and of random faults")
+	flags.DurationVar(&f.Settle, "settle", 20*time.Minute, "longest wait after the scored window for repair and rollout to end")
+	flags.DurationVar(&f.Grace, "grace", 0, "how long the bulk of a repair waits for power to return (default: the origin's)")
+	flags.BoolVar(&f.Faults, "faults", false, "inject random faults into nodes, network and disks (Linux)")
+	flags.IntVar(&f.Seekers, "seekers", 0, "add this many tablets that keep seeking, and time their seeks")
+	flags.Float64Var(&f.KernelBackhaul, "kernel-backhaul", 0, "shape backhaul with tc, at this multiple of the configured rate (Linux)")
+	flags.StringSliceVar(&f.Machines.Hosts, "machines", nil, "the hosts of a drill on several machines; the first drives the vehicles")
+	flags.IntVar(&f.Machines.This, "machine", 0, "which of --machines this is, from 0")
+	flags.IntVar(&f.Machines.FirstPort, "first-port", 7400, "with --machines: the port of each machine's first node")
+	flags.StringVar(&f.Keys, "keys", "", "with --machines: a copy of one folder from \"roadside init\"")
+	flags.TimeVar(&f.StartAt, "start-at", time.Time{}, []string{time.RFC3339}, "with --machines: time 0, such as 2030-01-31T18:00:00Z")
+	flags.StringVar(&f.judge, "judge", "", "run nothing, and score the records in this folder and those below it")
+	cmd.MarkFlagsRequiredTogether("machines", "machine", "keys", "start-at")
+	return cmd
+}
+
+func (f *drillFlags) run(ctx context.Context, dir string, out io.Writer) (err error) {
+	if f.Namespaces = f.Faults || f.KernelBackhaul > 0; f.Namespaces {
+		if err := netns.Enter(); err != nil {
+			return err
+		}
+	}
+	if f.City, f.Live, err = scenario.Load(dir); err != nil {
+		return err
+	}
+	var result *drill.Result
+	switch {
+	case f.judge != "":
+		result, err = drill.Judge(f.City, f.Live, f.judge, f.log)
+	case len(f.Machines.Hosts) > 0:
+		if f.Dir == "" {
+			return errors.New("--machines needs --work, for the records that --judge scores afterwards")
+		}
+		return drill.Play(ctx, f.Options)
+	default:
+		result, err = drill.Score(ctx, f.Options, f.log)
+	}
+	if err != nil {
+		return err
+	}
+	if f.asJSON {
+		err = printJSON(out, result)
+	} else {
+		err = result.WriteSummary(out)
+		printVerdicts(out, result.Promises[:])
+	}
+	if result.Violations > 0 {
+		return fmt.Errorf("violations: %d", result.Violations)
+	}
+	return err
+}
+
+func nodeCommand() *cobra.Command {
+	return &cobra.Command{
+		Use:    cluster.NodeCommand + " NAME",
+		Short:  "One process of a drill's or the demo's cluster",
+		Hidden: true,
+		RunE:   func(cmd *cobra.Command, _ []string) error { return cluster.ServeNode(cmd.Context(), cmd.InOrStdin()) },
+	}
+}

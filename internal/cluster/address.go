@@ -1,0 +1,74 @@
+package cluster
+
+import (
+	"context"
+	"errors"
+	"net"
+	"os"
+	"strconv"
+	"syscall"
+
+	"velmora.example/roadside.git/internal/originapi"
+)
+
+// Machines spreads a cluster over several machines, each of which starts its own part with the same
+// Hosts and FirstPort. The first machine runs no node, and is left to the vehicles. The origin
+// nodes and then the access points are dealt out to the others in turn.
+type Machines struct {
+	Hosts []string
+	// This is the index in Hosts of the machine that this process runs on.
+	This int
+	// FirstPort is the port of each machine's first node. The others follow it.
+	FirstPort int
+}
+
+// place gives the cluster's nth node its machine, its address and its disk.
+func (c *Cluster) place(ctx context.Context, n *Node, nth int) (err error) {
+	switch m := c.config.Machines; {
+	case len(m.Hosts) > 0:
+		others := len(m.Hosts) - 1
+		machine, port := 1+nth%others, strconv.Itoa(m.FirstPort+nth/others)
+		n.Local, n.Address, n.listen = machine == m.This, net.JoinHostPort(m.Hosts[machine], port), ":"+port
+	case c.network != nil:
+		if n.host, err = c.network.AddHost(ctx); err != nil {
+			return err
+		}
+		n.Local, n.Address = true, net.JoinHostPort(n.host.IP.String(), originapi.DefaultPort)
+		n.listen = n.Address
+		n.disk, err = c.network.AddDisk(ctx, n.Dir)
+	default:
+		n.Local = true
+		n.Address, err = c.reservePort()
+		n.listen = n.Address
+	}
+	return err
+}
+
+// reservePort gets a loopback port from the system, and keeps it bound but not listening. The node
+// can listen on it, and nothing else is given it while the node is down.
+func (c *Cluster) reservePort() (address string, err error) {
+	syscall.ForkLock.RLock()
+	fd, err := syscall.Socket(syscall.AF_INET, syscall.SOCK_STREAM, 0)
+	if err == nil {
+		syscall.CloseOnExec(fd)
+	}
+	syscall.ForkLock.RUnlock()
+	if err != nil {
+		return "", os.NewSyscallError("socket", err)
+	}
+	socket := os.NewFile(uintptr(fd), "reserved port")
+	err = errors.Join(
+		syscall.SetsockoptInt(fd, syscall.SOL_SOCKET, syscall.SO_REUSEADDR, 1),
+		syscall.Bind(fd, &syscall.SockaddrInet4{Addr: [4]byte{127, 0, 0, 1}}))
+	name, nameErr := syscall.Getsockname(fd)
+	bound, ok := name.(*syscall.SockaddrInet4)
+	if err != nil || !ok {
+		return "", errors.Join(err, nameErr, socket.Close())
+	}
+	address = "127.0.0.1:" + strconv.Itoa(bound.Port)
+	if !canSharePorts {
+		return address, socket.Close()
+	}
+	c.reserved = append(c.reserved, socket)
+	return address, nil
+}

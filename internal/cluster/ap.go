@@ -1,0 +1,144 @@
+package cluster
+
+import (
+	"context"
+	"net/http"
+	"slices"
+	"strings"
+	"time"
+
+	"velmora.example/roadside.git/internal/ap"
+	"velmora.example/roadside.git/internal/apapi"
+	"velmora.example/roadside.git/internal/history"
+	"velmora.example/roadside.git/internal/originapi"
+	"velmora.example/roadside.git/internal/scenario"
+	"velmora.example/roadside.git/internal/score"
+	"velmora.example/roadside.git/internal/serve"
+	"velmora.example/roadside.git/internal/shape"
+	"velmora.example/roadside.git/internal/trace"
+	"velmora.example/roadside.git/internal/trust"
+	"velmora.example/roadside.git/internal/wire"
+)
+
+const (
+	// setUpRate is what an access point takes its backhaul for until links are shaped, in chunks a second.
+	setUpRate = 200
+	// lastWords is the time that an access point without power gets to trace the transfers it lost.
+	lastWords = 300 * time.Millisecond
+)
+
+// An apNode is an access point behind the shapers of its backhaul and its radio.
+type apNode struct {
+	*spec
+	daemon                  *ap.Daemon
+	backhaul                *shape.Link
+	uplink, downlink, radio *shape.Pipe
+	trace                   *trace.Writer
+	offersChanged           chan time.Time
+	last                    conditions
+}
+
+// IsChunk reports whether the answer to a request, to an access point or the origin, is chunk bytes.
+func IsChunk(r *http.Request) bool {
+	return apapi.IsChunk(r) || strings.HasPrefix(r.URL.Path, originapi.PathChunks)
+}
+
+func openAP(ctx context.Context, s *spec, record history.Sink) (_ daemon, err error) {
+	scale := shape.Scale(s.Physics.ChunkBytes)
+	n := &apNode{
+		spec: s, uplink: shape.NewPipe(scale, shape.Unlimited), downlink: shape.NewPipe(scale, shape.Unlimited),
+		radio: shape.NewPipe(scale, scenario.BytesPerSecond(s.Physics.RadioAPMbps)), offersChanged: make(chan time.Time, 1),
+	}
+	n.backhaul = shape.NewLink(ctx, shape.Config{
+		Scale: scale, RTT: time.Duration(s.Physics.BackhaulRTTMs * float64(time.Millisecond)),
+		Up: []*shape.Pipe{n.uplink}, Down: []*shape.Pipe{n.downlink},
+	})
+	config := ap.Config{
+		Dir: s.Dir, Origins: s.Origins, Address: s.Address, Quota: s.quota(),
+		Links: serve.Config{
+			RadioRate: scenario.BytesPerSecond(s.Physics.RadioAPMbps), LinkRate: scenario.BytesPerSecond(s.Physics.RadioLinkMbps),
+			BackhaulRate: scenario.BytesPerSecond(s.Physics.BackhaulMbps), RadioRTT: s.Physics.RadioRTTMs / 1000, BackhaulRTT: s.Physics.BackhaulRTTMs / 1000,
+		},
+		Dial: n.backhaul.Dial, PromptBlobs: !s.KernelShaped, History: record, OnTransfer: n.traceTransfer,
+		WrapTransport: func(next http.RoundTripper) http.RoundTripper { return n.backhaul.Transport(next, IsChunk) },
+		WrapHandler:   func(next http.Handler) http.Handler { return shape.Handler(next, n.pipeFor) },
+	}
+	if score.Audited(int32(s.Index)) {
+		config.OnOffers = n.noteOffers
+	}
+	if config.Credential, err = trust.LoadCredential(s.Credential); err != nil {
+		return nil, err
+	}
+	if config.Listener, err = wire.Listen(ctx, s.Listen); err != nil {
+		return nil, err
+	}
+	if n.trace, err = trace.Create(s.Records, s.Name); err != nil {
+		return nil, err
+	}
+	n.daemon, err = ap.New(config)
+	return n, err
+}
+
+func (n *apNode) pipeFor(r *http.Request) *shape.Pipe {
+	switch {
+	case apapi.IsPeerChunk(r):
+		return n.uplink
+	case apapi.IsChunk(r):
+		return n.radio
+	}
+	return nil
+}
+
+func (n *apNode) run(ctx context.Context) error {
+	go func() {
+		for at := range n.offersChanged {
+			n.record(trace.Entry{Offering: &trace.Offering{At: trace.At(at), AP: int32(n.Index), Chunks: n.daemon.Offered()}})
+		}
+	}()
+	return n.daemon.Run(ctx)
+}
+
+func (n *apNode) apply(c conditions) {
+	if c.Dark {
+		n.backhaul.PowerOff()
+		n.record(trace.Entry{Offering: &trace.Offering{At: trace.At(time.Now()), AP: int32(n.Index)}})
+		time.Sleep(lastWords)
+		return
+	}
+	if !c.Shaped {
+		n.daemon.SetBackhaul(setUpRate * float64(n.Physics.ChunkBytes))
+	} else if !n.last.Shaped {
+		n.daemon.SetBackhaul(scenario.BytesPerSecond(n.Physics.BackhaulMbps))
+	}
+	if c.Shaped && c.Backhaul > 0 && !n.KernelShaped {
+		n.uplink.SetRate(c.Backhaul)
+		n.downlink.SetRate(c.Backhaul)
+	}
+	n.backhaul.Silence(shape.Everywhere, c.Backhaul == 0)
+	for _, address := range slices.Concat(n.last.Unreachable, c.Unreachable) {
+		n.backhaul.Silence(address, slices.Contains(c.Unreachable, address))
+	}
+	n.last = c
+}
+
+func (n *apNode) noteOffers() {
+	select {
+	case n.offersChanged <- time.Now():
+	default:
+	}
+}
+
+func (n *apNode) traceTransfer(t ap.Transfer) {
+	kind := score.Pull
+	if t.Fill {
+		kind = score.Fill
+	}
+	n.record(trace.Entry{Transfer: &trace.Transfer{
+		Kind: kind, AP: int32(n.Index), From: t.From, Chunk: t.Chunk, First: trace.At(t.First), Last: trace.At(t.Last), Bytes: t.Bytes,
+	}})
+}
+
+func (n *apNode) record(e trace.Entry) {
+	n.trace.Add(e)
+	n.trace.Flush()
+}

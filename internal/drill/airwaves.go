@@ -1,0 +1,133 @@
+package drill
+
+import (
+	"context"
+	"errors"
+	"net/http"
+	"sync"
+
+	"velmora.example/roadside.git/internal/cluster"
+	"velmora.example/roadside.git/internal/scenario"
+	"velmora.example/roadside.git/internal/shape"
+	"velmora.example/roadside.git/tablet"
+)
+
+var errDark = errors.New("the access point has no power")
+
+// airwaves is the tablets' end of every radio and cellular link.
+type airwaves struct {
+	city      *scenario.City
+	scale     shape.Scale
+	districts []*shape.Pipe
+
+	mu     sync.Mutex
+	radios []radio
+}
+
+// A radio is an access point's, as tablets know it.
+type radio struct {
+	// dark is nil while it has power, and otherwise closed when that returns.
+	dark chan struct{}
+	// joined holds the links to it that have not ended.
+	joined map[*shape.Link]struct{}
+}
+
+func newAirwaves(city *scenario.City) *airwaves {
+	a := &airwaves{city: city, scale: shape.Scale(city.ChunkBytes), radios: make([]radio, len(city.APs))}
+	for range city.Districts {
+		a.districts = append(a.districts, a.pipe(city.CellularDistrictMbps))
+	}
+	for i := range a.radios {
+		a.radios[i].joined = map[*shape.Link]struct{}{}
+	}
+	return a
+}
+
+func (a *airwaves) pipe(mbps float64) *shape.Pipe {
+	return shape.NewPipe(a.scale, scenario.BytesPerSecond(mbps))
+}
+
+// setDark takes an access point off the air, or puts it back. Tablets that had joined it are told
+// nothing: it just falls silent.
+func (a *airwaves) setDark(ap int32, dark bool) {
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	r := &a.radios[ap]
+	switch {
+	case dark && r.dark == nil:
+		r.dark = make(chan struct{})
+		for link := range r.joined {
+			link.Silence(shape.Everywhere, true)
+		}
+	case !dark && r.dark != nil:
+		close(r.dark)
+		r.dark = nil
+		for link := range r.joined {
+			link.Cut()
+		}
+	}
+}
+
+// join waits for an access point to have power, and for the time that joining takes. The link ends
+// with ctx.
+func (a *airwaves) join(ctx context.Context, ap int32, pipe *shape.Pipe) (tablet.Link, error) {
+	r := &a.radios[ap]
+	a.mu.Lock()
+	dark := r.dark
+	a.mu.Unlock()
+	if dark != nil {
+		select {
+		case <-dark:
+		case <-ctx.Done():
+			return tablet.Link{}, errDark
+		}
+	}
+	if !sleep(ctx, duration(a.city.JoinS)) {
+		return tablet.Link{}, context.Cause(ctx)
+	}
+	link := shape.NewLink(ctx, shape.Config{Scale: a.scale, RTT: duration(a.city.RadioRTTMs / 1000), Down: []*shape.Pipe{pipe}})
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	link.Silence(shape.Everywhere, r.dark != nil)
+	r.joined[link] = struct{}{}
+	context.AfterFunc(ctx, func() {
+		a.mu.Lock()
+		defer a.mu.Unlock()
+		delete(r.joined, link)
+	})
+	return over(link), nil
+}
+
+func over(link *shape.Link) tablet.Link {
+	return tablet.Link{Dial: link.Dial, Wrap: func(next http.RoundTripper) http.RoundTripper { return link.Transport(next, cluster.IsChunk) }}
+}
+
+// TabletConfig describes the tablet of a vehicle, with its radio and cellular links shaped. They
+// end with ctx.
+func (d *Drill) TabletConfig(ctx context.Context, vehicle *scenario.Vehicle) tablet.Config {
+	a, city := d.airwaves, d.options.City
+	radio, modem := a.pipe(city.RadioLinkMbps), a.pipe(city.CellularLinkMbps)
+	cellular := shape.NewLink(ctx, shape.Config{Scale: a.scale, RTT: duration(city.CellularRTTMs / 1000)})
+	enter := func(ap int32) { cellular.SetDown(modem, a.districts[city.APs[ap].District]) }
+	enter(0)
+	if len(vehicle.Contacts) > 0 {
+		enter(vehicle.Contacts[0].AP)
+	}
+	replay := tablet.Replay{Start: d.Zero, RouteKnown: vehicle.RouteKnown}
+	for _, c := range vehicle.Contacts {
+		replay.Stops = append(replay.Stops, tablet.Stop{AP: c.AP, Enter: duration(float64(c.Enter)), Leave: duration(float64(c.Leave))})
+	}
+	replay.Join = func(ctx context.Context, ap int32) (string, tablet.Link, error) {
+		enter(ap)
+		link, err := a.join(ctx, ap, radio)
+		return d.Cluster.APs[ap].Address, link, err
+	}
+	config := tablet.Config{
+		Bundle: d.Cluster.Bundle, Locator: replay, Physics: city.Physics, Shared: d.shared, Policy: d.options.Policy,
+		History: d.history.Record,
+	}
+	if city.CellularLinkMbps > 0 && city.CellularDistrictMbps > 0 {
+		config.Origins, config.Cellular = d.Cluster.OriginAddresses(), over(cellular)
+	}
+	return config
+}

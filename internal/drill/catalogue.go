@@ -1,0 +1,124 @@
+package drill
+
+import (
+	"bytes"
+	"context"
+	"fmt"
+	"slices"
+	"sync"
+
+	"golang.org/x/sync/errgroup"
+
+	"velmora.example/roadside.git/internal/history"
+	"velmora.example/roadside.git/internal/publish"
+	"velmora.example/roadside.git/internal/scenario"
+	"velmora.example/roadside.git/internal/title"
+	"velmora.example/roadside.git/internal/trace"
+)
+
+// A catalogue publishes the scenario's titles, and remembers their bytes to check playbacks by.
+type catalogue struct {
+	drill *Drill
+
+	mu           sync.Mutex
+	titles       []versions
+	acknowledged []*title.Track
+}
+
+// versions lists all that was sent of a title, oldest first. The last may be unacknowledged.
+type versions struct {
+	publishing sync.Mutex
+	sent       []*publish.Package
+	acked      int
+}
+
+func newCatalogue(d *Drill) *catalogue {
+	return &catalogue{drill: d, titles: make([]versions, len(d.options.City.Titles))}
+}
+
+// forEach calls do for the titles that have one of the statuses, several at a time.
+func (c *catalogue) forEach(ctx context.Context, do func(context.Context, int32) error, statuses ...scenario.Status) error {
+	group, ctx := errgroup.WithContext(ctx)
+	group.SetLimit(8)
+	for i, t := range c.drill.options.City.Titles {
+		if slices.Contains(statuses, t.Status) {
+			group.Go(func() error { return do(ctx, int32(i)) })
+		}
+	}
+	return group.Wait()
+}
+
+func (c *catalogue) publishAll(ctx context.Context, statuses ...scenario.Status) error {
+	return c.forEach(ctx, c.publish, statuses...)
+}
+
+// publish publishes a new version of a title.
+func (c *catalogue) publish(ctx context.Context, index int32) error {
+	d, v := c.drill, &c.titles[index]
+	v.publishing.Lock()
+	defer v.publishing.Unlock()
+	city := d.options.City
+	t := city.Titles[index]
+	p, err := publish.Synthetic(t.Name, uint64(len(v.sent)), int(t.Chunks), int(city.ChunkBytes), city.ChunkS)
+	if err != nil {
+		return fmt.Errorf("title %s: %w", t.Name, err)
+	}
+	c.mu.Lock()
+	v.sent = append(v.sent, p)
+	c.mu.Unlock()
+	entry, err := publish.Send(ctx, d.Cluster.Operator, p, t.Forecast, nil)
+	if err != nil {
+		return fmt.Errorf("publish %s: %w", t.Name, err)
+	}
+	manifest := *p.Manifest
+	manifest.Tracks = slices.Clone(manifest.Tracks)
+	manifest.SetVersion(entry.Version)
+	track := &manifest.Tracks[0]
+	c.mu.Lock()
+	v.acked, c.acknowledged = len(v.sent), append(c.acknowledged, track)
+	c.mu.Unlock()
+	event := history.Event{Kind: history.Published, Title: t.Name, Version: entry.Version, Track: track.ID}
+	for _, chunk := range track.Chunks {
+		event.Hashes = append(event.Hashes, history.Short(chunk.Hash))
+	}
+	d.history.Record(event)
+	d.trace.Add(trace.Entry{Title: &trace.Title{Track: track.ID, Title: index}})
+	return nil
+}
+
+func (c *catalogue) withdraw(ctx context.Context, title int32) error {
+	_, err := c.drill.Cluster.Operator.Withdraw(ctx, c.drill.options.City.Titles[title].Name)
+	return err
+}
+
+// A witness checks one view's bytes against what was published, with no help from the product's
+// hashes. They must all be of one version, and none older than the last that was acknowledged when
+// the view began.
+type witness struct {
+	catalogue *catalogue
+	title     int32
+	oldest    int
+	version   *publish.Package // once the first chunk has shown it
+}
+
+func (c *catalogue) witness(title int32) *witness {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	return &witness{catalogue: c, title: title, oldest: max(c.titles[title].acked-1, 0)}
+}
+
+func (w *witness) confirms(index int32, played []byte) bool {
+	possible := []*publish.Package{w.version}
+	if w.version == nil {
+		w.catalogue.mu.Lock()
+		possible = w.catalogue.titles[w.title].sent[w.oldest:]
+		w.catalogue.mu.Unlock()
+	}
+	for _, p := range possible {
+		if published, err := p.Chunk(0, int(index)); err == nil && bytes.Equal(published, played) {
+			w.version = p
+			return true
+		}
+	}
+	return false
+}

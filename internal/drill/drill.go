@@ -1,0 +1,208 @@
+// Package drill runs a scenario on real processes in real time: a cluster with shaped links, and
+// the real tablet in every vehicle. Start sets it up, Run plays it, and Judge scores its records.
+package drill
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"log/slog"
+	"path/filepath"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"velmora.example/roadside.git/internal/cluster"
+	"velmora.example/roadside.git/internal/fetch"
+	"velmora.example/roadside.git/internal/history"
+	"velmora.example/roadside.git/internal/scenario"
+	"velmora.example/roadside.git/internal/trace"
+	"velmora.example/roadside.git/tablet"
+)
+
+// Options describe a drill.
+type Options struct {
+	cluster.Config
+	Live *scenario.Live
+	// Policy is how the tablets fetch. The default is the product's.
+	Policy fetch.Policy
+	Seed   uint64
+
+	// Faults injects random faults, drawn from Seed, besides the scenario's events. It needs Namespaces.
+	Faults bool
+	// Seekers is the number of vehicles that carry a second tablet, whose passenger keeps seeking.
+	Seekers int
+
+	// Publish, if set, may publish more titles before the first placement is planned.
+	Publish func(context.Context, *cluster.Cluster) error
+	// StartAt, if set, is time 0. The parts of a drill on several machines must agree on one.
+	StartAt time.Time
+	// Settle is the longest that the drill goes on, without viewers, for repair and rollout to end.
+	Settle time.Duration
+}
+
+// Drill is a drill that has been set up.
+type Drill struct {
+	Cluster *cluster.Cluster
+	// Zero is the scenario's time 0.
+	Zero time.Time
+
+	options   Options
+	trace     *trace.Writer
+	history   *history.Writer
+	catalogue *catalogue
+	airwaves  *airwaves
+	leader    int // the origin node that led at the start
+	shared    *tablet.Shared
+}
+
+// Start starts the cluster, publishes the live titles and rolls out the first placement, over links
+// that are not yet shaped. Time 0 is shortly after it returns. The caller must call Close.
+func Start(ctx context.Context, options Options) (*Drill, error) {
+	if err := options.check(); err != nil {
+		return nil, err
+	}
+	c, err := cluster.Start(ctx, options.Config)
+	if err != nil {
+		return nil, err
+	}
+	d := &Drill{Cluster: c, options: options, airwaves: newAirwaves(options.City), shared: tablet.NewShared()}
+	if err := d.watched(ctx, d.setUp); err != nil {
+		return nil, errors.Join(err, d.Close())
+	}
+	return d, nil
+}
+
+func (o *Options) check() error {
+	for _, e := range o.Live.Events {
+		if (e.Kind == scenario.OriginDown || e.Kind == scenario.OriginUp) && int(e.Target) >= o.Origins {
+			return fmt.Errorf("the scenario has an event for origin node %d, and the drill has only nodes 0 to %d", e.Target, o.Origins-1)
+		}
+	}
+	m := o.Machines
+	switch {
+	case len(m.Hosts) == 0:
+		return nil
+	case len(m.Hosts) == 1 || m.This < 0 || m.This >= len(m.Hosts):
+		return errors.New("a drill on several machines needs two or more, and this machine must be one of them")
+	case o.Namespaces:
+		return errors.New("a drill on several machines can't use network namespaces")
+	case o.Keys == "" || o.StartAt.IsZero():
+		return errors.New("the machines of a drill must all be given the same keys and the same time to start at")
+	}
+	return nil
+}
+
+// leads reports whether this part of the drill is the one that publishes and drives the vehicles.
+func (d *Drill) leads() bool { return d.options.Machines.This == 0 }
+
+func (d *Drill) setUp(ctx context.Context) (err error) {
+	name := fmt.Sprint("drill", d.options.Machines.This)
+	if d.trace, err = trace.Create(d.Cluster.Records(), name); err != nil {
+		return err
+	}
+	if d.history, err = history.Append(filepath.Join(d.Cluster.Records(), name+cluster.HistoryExtension)); err != nil {
+		return err
+	}
+	d.catalogue = newCatalogue(d)
+	if d.leads() {
+		err = d.firstPlacement(ctx)
+	} else {
+		err = d.Cluster.StartAPs()
+	}
+	if err != nil {
+		return err
+	}
+	if d.Zero = d.options.StartAt; d.Zero.IsZero() {
+		defer func() { d.Zero = time.Now().Add(time.Second) }()
+	} else if late := time.Since(d.Zero); late > 0 {
+		return fmt.Errorf("setting up ended %v after the time to start at", late.Round(time.Second))
+	}
+	if !d.sleepUntil(ctx, -5) {
+		return context.Cause(ctx)
+	}
+	if err := d.findLeader(ctx); err != nil {
+		return err
+	}
+	return d.Cluster.Shape(ctx)
+}
+
+func (d *Drill) firstPlacement(ctx context.Context) error {
+	c, city := d.Cluster, d.options.City
+	slog.Info("publishing", "origin_nodes", len(c.Origins))
+	err := d.held(ctx, func() error {
+		if err := c.Fleet.LoadCity(ctx, city); err != nil {
+			return fmt.Errorf("load the city: %w", err)
+		}
+		if err := d.catalogue.publishAll(ctx, scenario.StatusLive, scenario.StatusRetiring); err != nil {
+			return err
+		}
+		if d.options.Publish != nil {
+			if err := d.options.Publish(ctx, c); err != nil {
+				return err
+			}
+		}
+		slog.Info("starting the access points", "count", len(c.APs))
+		if err := c.StartAPs(); err != nil {
+			return err
+		}
+		return d.await(ctx, allUp)
+	})
+	if err != nil {
+		return err
+	}
+	slog.Info("rolling out the first placement")
+	return d.await(ctx, whollyPlaced)
+}
+
+// Run plays the scenario to the end of its scored window, waits for repair and rollout, and audits
+// the disks.
+func (d *Drill) Run(ctx context.Context) error {
+	return d.watched(ctx, func(ctx context.Context) error {
+		slog.Info("driving", "vehicles", len(d.options.Live.Vehicles), "seconds", d.options.City.ScoreToS)
+		group, playing := errgroup.WithContext(ctx)
+		group.Go(func() error { return d.applyEvents(playing) })
+		if d.leads() {
+			group.Go(func() error { return d.drive(playing) })
+		}
+		if d.options.Faults {
+			group.Go(func() error { return d.sabotage(playing) })
+		}
+		if err := group.Wait(); err != nil {
+			return err
+		}
+		return d.finish(ctx)
+	})
+}
+
+// Close ends the cluster and the drill's records.
+func (d *Drill) Close() error {
+	err := d.Cluster.Close()
+	if d.trace != nil {
+		err = errors.Join(err, d.trace.Close())
+	}
+	if d.history != nil {
+		err = errors.Join(err, d.history.Close())
+	}
+	return err
+}
+
+func (d *Drill) at(seconds float64) time.Time { return d.Zero.Add(duration(seconds)) }
+
+func (d *Drill) now() float64 { return time.Since(d.Zero).Seconds() }
+
+// sleepUntil reports whether the scenario's clock got to a time before ctx ended.
+func (d *Drill) sleepUntil(ctx context.Context, seconds float64) bool {
+	return sleep(ctx, time.Until(d.at(seconds)))
+}
+
+func sleep(ctx context.Context, d time.Duration) bool {
+	select {
+	case <-ctx.Done():
+		return false
+	case <-time.After(d):
+		return true
+	}
+}
+
+func duration(seconds float64) time.Duration { return time.Duration(seconds * float64(time.Second)) }

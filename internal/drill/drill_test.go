@@ -1,0 +1,76 @@
+package drill_test
+
+import (
+	"os"
+	"path/filepath"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"velmora.example/roadside.git/internal/citygen"
+	"velmora.example/roadside.git/internal/cluster"
+	"velmora.example/roadside.git/internal/drill"
+	"velmora.example/roadside.git/internal/scenario"
+)
+
+func TestMain(m *testing.M) { os.Exit(cluster.Main(m)) }
+
+// town is a scenario of 20 seconds.
+func town(t *testing.T, kind citygen.Kind) drill.Options {
+	t.Helper()
+	config := citygen.Town()
+	config.Kind, config.WarmupS, config.ScoredS = kind, 2, 18
+	city, live, err := citygen.Generate(config)
+	require.NoError(t, err)
+	return drill.Options{Config: cluster.Config{Dir: t.TempDir(), City: city, Origins: 1}, Live: live, Settle: 3 * time.Minute}
+}
+
+func play(t *testing.T, options drill.Options) *drill.Result {
+	t.Helper()
+	result, err := drill.Score(t.Context(), options, filepath.Join(t.TempDir(), "log.csv"))
+	require.NoError(t, err)
+	require.Positive(t, result.PlayedChunks)
+	require.Zero(t, result.WrongChunks)
+	for _, verdict := range result.Promises {
+		// A machine that stands still for a second breaks this one, and tests don't time things.
+		if verdict.Promise != "a prompt no" {
+			require.Positive(t, verdict.Checks, verdict.Promise)
+			require.Empty(t, verdict.Examples, verdict.Promise)
+		}
+	}
+	return result
+}
+
+func TestARushKeepsThePromises(t *testing.T) {
+	t.Parallel()
+	result := play(t, town(t, citygen.Rush))
+	require.Less(t, result.PlacementMissShare, 1.0)
+}
+
+func TestAReleaseIsRolledOut(t *testing.T) {
+	t.Parallel()
+	result := play(t, town(t, citygen.Release))
+	require.NotNil(t, result.RolloutS)
+	require.Positive(t, result.FillBytes)
+}
+
+func TestEveryOtherKindOfEventKeepsThePromises(t *testing.T) {
+	t.Parallel()
+	options := town(t, citygen.Evening)
+	options.Origins, options.Grace = 3, time.Second
+	options.Live.Events = []scenario.Event{
+		{At: 1, Kind: scenario.APDown, Target: 0},
+		{At: 1, Kind: scenario.Corrupt, Target: 1, Value: 3},
+		{At: 2, Kind: scenario.OriginDown, Target: 0},
+		{At: 2, Kind: scenario.APDown, Target: 2},
+		{At: 3, Kind: scenario.Backhaul, Target: 3, Value: 0},
+		{At: 4, Kind: scenario.Republish, Target: options.Live.Views[0].Title},
+		{At: 5, Kind: scenario.APUp, Target: 2},
+		{At: 6, Kind: scenario.APWiped, Target: 4},
+		{At: 7, Kind: scenario.Backhaul, Target: 3, Value: options.City.BackhaulMbps},
+		{At: 12, Kind: scenario.OriginUp, Target: 0},
+	}
+	result := play(t, options)
+	require.NotNil(t, result.RepairFullS)
+}

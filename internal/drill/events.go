@@ -1,0 +1,142 @@
+package drill
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"math/rand/v2"
+	"slices"
+
+	"golang.org/x/sync/errgroup"
+
+	"velmora.example/roadside.git/internal/cluster"
+	"velmora.example/roadside.git/internal/fleetapi"
+	"velmora.example/roadside.git/internal/history"
+	"velmora.example/roadside.git/internal/originapi"
+	"velmora.example/roadside.git/internal/scenario"
+)
+
+// cutAhead is how many seconds early a node or link is cut, so that the news has reached every
+// process's shaper by the time of the event.
+const cutAhead = 0.1
+
+// applyEvents applies the scenario's events as their times come, and returns after the last of them
+// or at the end of the window, whichever is later.
+func (d *Drill) applyEvents(ctx context.Context) error {
+	group, ctx := errgroup.WithContext(ctx)
+	// Each target's events keep their order, and a slow one holds up no other target's.
+	type target struct {
+		kind  byte
+		index int32
+	}
+	queues := map[target][]scenario.Event{}
+	for _, e := range d.options.Live.Events {
+		t := target{index: e.Target}
+		switch e.Kind {
+		case scenario.OriginDown, scenario.OriginUp:
+			t.kind = 'o'
+		case scenario.Republish, scenario.Release:
+			t = target{kind: 'c'}
+		}
+		queues[t] = append(queues[t], e)
+	}
+	for _, queue := range queues {
+		group.Go(func() error {
+			for _, e := range queue {
+				if !d.sleepUntil(ctx, due(e)) {
+					break
+				}
+				if err := d.apply(ctx, e); err != nil {
+					return fmt.Errorf("%s at %g s: %w", e.Kind, e.At, err)
+				}
+			}
+			return nil
+		})
+	}
+	d.sleepUntil(ctx, d.options.City.ScoreToS)
+	return group.Wait()
+}
+
+func due(e scenario.Event) float64 {
+	if e.Kind == scenario.APDown || e.Kind == scenario.Backhaul && e.Value == 0 {
+		return e.At - cutAhead
+	}
+	return e.At
+}
+
+func (d *Drill) apply(ctx context.Context, e scenario.Event) error {
+	switch e.Kind {
+	case scenario.APDown, scenario.OriginDown:
+		d.powerOff(d.target(e))
+	case scenario.APWiped:
+		return errors.Join(d.target(e).Wipe(), d.powerOn(d.target(e)))
+	case scenario.APUp, scenario.OriginUp:
+		if d.target(e).Dark() {
+			return d.powerOn(d.target(e))
+		}
+	case scenario.Backhaul:
+		d.target(e).SetBackhaul(e.Value)
+	case scenario.Corrupt:
+		return d.corrupt(e.Target, int(e.Value), rand.New(rand.NewPCG(d.options.Seed, uint64(e.At*1000))))
+	case scenario.Republish:
+		if d.leads() {
+			return d.catalogue.publish(ctx, e.Target)
+		}
+	case scenario.Release:
+		if d.leads() {
+			return d.release(ctx)
+		}
+	}
+	return nil
+}
+
+// target gives the node that an event is for. Origin nodes count from the one that led at the start,
+// so that a scenario can hit the leader, and does the same in every run.
+func (d *Drill) target(e scenario.Event) *cluster.Node {
+	if origins := d.Cluster.Origins; e.Kind == scenario.OriginDown || e.Kind == scenario.OriginUp {
+		return origins[(d.leader+int(e.Target))%len(origins)]
+	}
+	return d.Cluster.APs[e.Target]
+}
+
+func (d *Drill) findLeader(ctx context.Context) error {
+	return d.await(ctx, func(s *fleetapi.Status) bool {
+		d.leader = slices.IndexFunc(d.Cluster.Origins, func(n *cluster.Node) bool {
+			return slices.ContainsFunc(s.Origins, func(o fleetapi.Origin) bool { return o.Leader && originapi.HostPort(o.URL) == n.Address })
+		})
+		return d.leader >= 0
+	})
+}
+
+func (d *Drill) powerOff(n *cluster.Node) {
+	d.setDark(n, true)
+	n.PowerOff()
+}
+
+func (d *Drill) powerOn(n *cluster.Node) error {
+	defer d.setDark(n, false)
+	return n.PowerOn()
+}
+
+func (d *Drill) setDark(n *cluster.Node, dark bool) {
+	if ap := slices.Index(d.Cluster.APs, n); ap >= 0 {
+		d.airwaves.setDark(int32(ap), dark)
+	}
+}
+
+func (d *Drill) corrupt(ap int32, count int, rng *rand.Rand) error {
+	if !d.Cluster.APs[ap].Local {
+		return nil
+	}
+	d.history.Record(history.Event{Kind: history.Damaged, AP: ap, Count: count})
+	return d.Cluster.APs[ap].Corrupt(count, rng)
+}
+
+func (d *Drill) release(ctx context.Context) error {
+	return d.held(ctx, func() error {
+		if err := d.catalogue.publishAll(ctx, scenario.StatusNew); err != nil {
+			return err
+		}
+		return d.catalogue.forEach(ctx, d.catalogue.withdraw, scenario.StatusRetiring)
+	})
+}

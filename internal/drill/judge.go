@@ -1,0 +1,193 @@
+package drill
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"io/fs"
+	"path/filepath"
+	"slices"
+
+	"velmora.example/roadside.git/internal/check"
+	"velmora.example/roadside.git/internal/chunk"
+	"velmora.example/roadside.git/internal/cluster"
+	"velmora.example/roadside.git/internal/scenario"
+	"velmora.example/roadside.git/internal/score"
+	"velmora.example/roadside.git/internal/trace"
+)
+
+// Result is a drill's score.
+type Result struct {
+	*score.Result
+	// PlayedChunks counts the chunks that players were given, and WrongChunks those of them that
+	// differed from what was published. Violations includes these.
+	PlayedChunks int `json:"played_chunks"`
+	WrongChunks  int `json:"wrong_chunks"`
+	// Promises is the checker's judgement of each.
+	Promises [5]check.Verdict `json:"promises"`
+	// Placements counts those that became active after time 0.
+	Placements int `json:"placements"`
+
+	// Faults counts the random faults of each kind.
+	Faults map[string]int `json:"faults,omitempty"`
+	// Seeks counts the seekers' jumps, and the times are from a jump to the whole chunk there.
+	Seeks    int     `json:"seeks,omitzero"`
+	SeekP50S float64 `json:"seek_p50_s,omitzero"`
+	SeekP99S float64 `json:"seek_p99_s,omitzero"`
+}
+
+// Judge scores a drill from the records of all its processes, which it finds anywhere under dir. It
+// writes the transfer log to logPath, unless that is empty.
+func Judge(city *scenario.City, live *scenario.Live, dir, logPath string) (_ *Result, err error) {
+	j := &judge{city: city, live: live, titles: map[chunk.TrackID]int32{}, offerings: map[int32][]*trace.Offering{}}
+	traces, err := find(dir, trace.Extension)
+	if err != nil {
+		return nil, err
+	}
+	if err := readAll(traces, j.learn); err != nil {
+		return nil, err
+	}
+	if j.run == nil {
+		return nil, fmt.Errorf("%s has no records of a drill that ran to its end", dir)
+	}
+	var log *score.Log
+	if logPath != "" {
+		if log, err = score.CreateLog(logPath, city, live); err != nil {
+			return nil, err
+		}
+		defer func() { err = errors.Join(err, log.Close()) }()
+	}
+	j.scorer = score.New(city, live, log)
+	j.shard, j.result.Faults = j.scorer.Shard(), map[string]int{}
+	if err := readAll(traces, j.feed); err != nil {
+		return nil, err
+	}
+	for ap := range int32(len(city.APs)) {
+		j.feedHolds(j.offerings[ap])
+	}
+	j.result.Result = j.scorer.Result()
+	j.result.Seeks, j.result.SeekP50S, j.result.SeekP99S = len(j.seeks), score.Quantile(j.seeks, 0.5), score.Quantile(j.seeks, 0.99)
+	return &j.result, j.checkPromises(dir)
+}
+
+type judge struct {
+	city      *scenario.City
+	live      *scenario.Live
+	run       *trace.Run
+	titles    map[chunk.TrackID]int32
+	offerings map[int32][]*trace.Offering
+
+	scorer *score.Scorer
+	shard  *score.Shard
+	seeks  []float64
+	result Result
+}
+
+func (j *judge) checkPromises(dir string) error {
+	histories, err := find(dir, cluster.HistoryExtension)
+	if err != nil {
+		return err
+	}
+	report, err := check.Files(check.DefaultSlack, histories...)
+	if err != nil {
+		return err
+	}
+	zero := j.run.Zero.Since(0)
+	j.result.Control, j.result.Promises = report.Control(zero, j.city, j.live.Events), report.Promises
+	j.result.Violations += j.result.WrongChunks
+	for _, a := range report.Activations {
+		if a.At > zero {
+			j.result.Placements++
+		}
+	}
+	return nil
+}
+
+func find(dir, extension string) (paths []string, err error) {
+	err = filepath.WalkDir(dir, func(path string, _ fs.DirEntry, err error) error {
+		if filepath.Ext(path) == extension {
+			paths = append(paths, path)
+		}
+		return err
+	})
+	return paths, err
+}
+
+func readAll(paths []string, each func(*trace.Entry)) error {
+	for _, path := range paths {
+		if err := trace.Read(path, each); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// learn takes the entries that are needed to make sense of the others.
+func (j *judge) learn(e *trace.Entry) {
+	switch {
+	case e.Run != nil:
+		j.run = e.Run
+	case e.Title != nil:
+		j.titles[e.Title.Track] = e.Title.Title
+	case e.Offering != nil:
+		j.offerings[e.Offering.AP] = append(j.offerings[e.Offering.AP], e.Offering)
+	}
+}
+
+func (j *judge) feed(e *trace.Entry) {
+	switch {
+	case e.Transfer != nil:
+		j.feedTransfer(e.Transfer)
+	case e.Verdict != nil:
+		j.shard.Verdict(e.Verdict.Seconds)
+	case e.Seek != nil:
+		j.seeks = append(j.seeks, e.Seek.Seconds)
+	case e.Fault != "":
+		j.result.Faults[e.Fault]++
+	case e.Arrival != nil:
+		j.scorer.Player(e.Arrival.View).Play(e.Arrival.Seconds)
+		j.result.PlayedChunks++
+		if e.Arrival.Wrong {
+			j.result.WrongChunks++
+		}
+	}
+}
+
+// feedTransfer leaves out the first placement's filling, and titles that the scenario doesn't have.
+func (j *judge) feedTransfer(t *trace.Transfer) {
+	row := score.Row{
+		Kind: t.Kind, AP: t.AP, View: t.View, Chunk: t.Chunk.Index, From: t.From,
+		Start: t.First.Since(j.run.Zero), End: t.Last.Since(j.run.Zero), Bytes: t.Bytes,
+	}
+	wanted := true
+	if t.Kind == score.Pull {
+		row.Title, wanted = j.titles[t.Chunk.Track]
+	} else if t.Kind != score.Fill {
+		row.Title = j.live.Views[t.View].Title
+	}
+	if wanted && row.Start >= 0 {
+		j.shard.Add(row)
+	}
+}
+
+// feedHolds turns one access point's offerings into a row for each unbroken offer of a copy.
+func (j *judge) feedHolds(offerings []*trace.Offering) {
+	slices.SortStableFunc(offerings, func(a, b *trace.Offering) int { return cmp.Compare(a.At, b.At) })
+	since := map[chunk.ID]float64{}
+	for i, o := range append(offerings, &trace.Offering{At: j.run.End}) {
+		now, offered := max(o.At.Since(j.run.Zero), 0), make(map[chunk.ID]float64, len(o.Chunks))
+		for _, id := range o.Chunks {
+			start, before := since[id]
+			if offered[id] = now; before {
+				offered[id] = start
+			}
+		}
+		for id, start := range since {
+			title, known := j.titles[id.Track]
+			if _, still := offered[id]; !still && known && now > start {
+				j.shard.Add(score.Row{Kind: score.Holds, AP: offerings[i-1].AP, Title: title, Chunk: id.Index, Start: start, End: now, Bytes: j.city.ChunkBytes})
+			}
+		}
+		since = offered
+	}
+}

@@ -1,0 +1,128 @@
+package drill
+
+import (
+	"context"
+	"log/slog"
+	"math/rand/v2"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"velmora.example/roadside.git/internal/chunk"
+	"velmora.example/roadside.git/internal/score"
+	"velmora.example/roadside.git/internal/trace"
+	"velmora.example/roadside.git/tablet"
+)
+
+const (
+	// askAhead is how many seconds before it needs a chunk the player asks for it, so that the time
+	// to wake a goroutine isn't counted as a stall.
+	askAhead = 0.5
+	// retryAfter is how long a passenger waits after an error, such as for a title not yet released.
+	retryAfter = time.Second
+)
+
+var kinds = map[tablet.Source]score.Kind{
+	tablet.Placed: score.Placed, tablet.Passed: score.Passed, tablet.Cellular: score.Cellular, tablet.Kept: score.Kept,
+}
+
+// drive runs every vehicle until the end of the scored window.
+func (d *Drill) drive(ctx context.Context) error {
+	city, live := d.options.City, d.options.Live
+	ctx, cancel := context.WithDeadline(ctx, d.at(city.ScoreToS))
+	defer cancel()
+	views := make([][]int32, len(live.Vehicles))
+	for i, v := range live.Views {
+		views[v.Vehicle] = append(views[v.Vehicle], int32(i))
+	}
+	// These players only keep time. The run is scored from the trace.
+	players := score.New(city, live, nil)
+	group, ctx := errgroup.WithContext(ctx)
+	ride := func(vehicle int, observer tablet.Observer, passenger func(*tablet.Tablet)) {
+		group.Go(func() error {
+			config := d.TabletConfig(ctx, &live.Vehicles[vehicle])
+			config.Seed, config.Observer = d.options.Seed<<32+uint64(vehicle), observer
+			t, err := tablet.New(config)
+			if err != nil {
+				return err
+			}
+			group.Go(func() error { return t.Run(ctx) })
+			passenger(t)
+			return nil
+		})
+	}
+	for i := range live.Vehicles {
+		ride(i, d.observer(), func(t *tablet.Tablet) {
+			for _, view := range views[i] {
+				d.watch(ctx, t, view, players.Player(view))
+			}
+		})
+		if i < d.options.Seekers {
+			ride(i, tablet.Observer{}, func(t *tablet.Tablet) { d.seek(ctx, t, rand.New(rand.NewPCG(d.options.Seed, uint64(i)))) })
+		}
+	}
+	return group.Wait()
+}
+
+func (d *Drill) observer() tablet.Observer {
+	return tablet.Observer{
+		Transfer: func(t tablet.Transfer) {
+			d.trace.Add(trace.Entry{Transfer: &trace.Transfer{
+				Kind: kinds[t.Source], AP: t.AP, View: t.Label, Chunk: chunk.ID{Index: t.Chunk},
+				First: trace.At(t.First), Last: trace.At(t.Last), Bytes: t.Bytes,
+			}})
+		},
+		Verdict: func(took time.Duration) {
+			d.trace.Add(trace.Entry{Verdict: &trace.Wait{Seconds: took.Seconds()}})
+		},
+	}
+}
+
+// watch is the passenger of one view.
+func (d *Drill) watch(ctx context.Context, t *tablet.Tablet, index int32, player *score.Player) {
+	v, city := d.options.Live.Views[index], d.options.City
+	ctx, cancel := context.WithDeadline(ctx, d.at(min(player.End(), city.ScoreToS)))
+	defer cancel()
+	if !d.sleepUntil(ctx, v.Start) {
+		return
+	}
+	witness := d.catalogue.witness(v.Title)
+	view, ok := persist(ctx, v.Name, func() (*tablet.View, error) {
+		return t.Open(ctx, tablet.Start{Title: city.Titles[v.Title].Name, First: v.First, Label: index})
+	})
+	if !ok {
+		return
+	}
+	defer view.Close()
+	for next, at, more := player.Need(); more; next, at, more = player.Need() {
+		if next > v.First && !d.sleepUntil(ctx, at-askAhead) {
+			return
+		}
+		played, ok := persist(ctx, v.Name, func() ([]byte, error) { return view.Chunk(ctx, next) })
+		if !ok {
+			return
+		}
+		arrived := d.now()
+		player.Play(arrived)
+		right := witness.confirms(next, played)
+		d.trace.Add(trace.Entry{Arrival: &trace.Arrival{View: index, Seconds: arrived, Wrong: !right}})
+		if !right {
+			slog.Error("wrong bytes were played", "view", v.Name, "chunk", next)
+		}
+	}
+	d.sleepUntil(ctx, min(player.End(), city.ScoreToS))
+}
+
+// persist tries until it succeeds or ctx ends.
+func persist[T any](ctx context.Context, view string, try func() (T, error)) (result T, ok bool) {
+	for {
+		result, err := try()
+		if err == nil || ctx.Err() != nil {
+			return result, err == nil
+		}
+		slog.Debug("the tablet gave the player an error", "view", view, "err", err)
+		if !sleep(ctx, retryAfter) {
+			return result, false
+		}
+	}
+}
