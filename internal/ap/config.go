@@ -38,6 +38,9 @@ type Config struct {
 	WrapHandler   func(http.Handler) http.Handler
 	// PromptBlobs leaves even large blobs unpaced, for drills whose rates are scaled down with their chunks.
 	PromptBlobs bool
+	// Stocking reports whether to fill from the origin alone. A drill does before its time 0, when
+	// handshakes with hundreds of peers would cost more than the small chunks that they bring.
+	Stocking func() bool
 	// Disk takes the place of the store's folder.
 	Disk    disk.FS
 	History history.Sink

@@ -31,6 +31,9 @@ func (d *Daemon) fill(ctx context.Context) {
 				}
 				break
 			}
+			if d.cfg.Stocking != nil && d.cfg.Stocking() {
+				f.From = holder.Origin
+			}
 			d.filling++
 			running.Go(func() { d.endFill(f, d.fetchFill(ctx, f)) })
 		}

@@ -5,6 +5,7 @@ import (
 	"net/http"
 	"slices"
 	"strings"
+	"sync/atomic"
 	"time"
 
 	"velmora.example/roadside.git/internal/ap"
@@ -22,7 +23,7 @@ import (
 
 const (
 	// setUpRate is what an access point takes its backhaul for until links are shaped, in chunks a second.
-	setUpRate = 200
+	setUpRate = 2000
 	// lastWords is the time that an access point without power gets to trace the transfers it lost.
 	lastWords = 300 * time.Millisecond
 )
@@ -35,6 +36,7 @@ type apNode struct {
 	uplink, downlink, radio *shape.Pipe
 	trace                   *trace.Writer
 	offersChanged           chan time.Time
+	shaped                  atomic.Bool
 	last                    conditions
 }
 
@@ -49,17 +51,15 @@ func openAP(ctx context.Context, s *spec, record history.Sink) (_ daemon, err er
 		spec: s, uplink: shape.NewPipe(scale, shape.Unlimited), downlink: shape.NewPipe(scale, shape.Unlimited),
 		radio: shape.NewPipe(scale, scenario.BytesPerSecond(s.Physics.RadioAPMbps)), offersChanged: make(chan time.Time, 1),
 	}
-	n.backhaul = shape.NewLink(ctx, shape.Config{
-		Scale: scale, RTT: time.Duration(s.Physics.BackhaulRTTMs * float64(time.Millisecond)),
-		Up: []*shape.Pipe{n.uplink}, Down: []*shape.Pipe{n.downlink},
-	})
+	n.backhaul = shape.NewLink(ctx, shape.Config{Scale: scale, Up: []*shape.Pipe{n.uplink}, Down: []*shape.Pipe{n.downlink}})
 	config := ap.Config{
 		Dir: s.Dir, Origins: s.Origins, Address: s.Address, Quota: s.quota(),
 		Links: serve.Config{
 			RadioRate: scenario.BytesPerSecond(s.Physics.RadioAPMbps), LinkRate: scenario.BytesPerSecond(s.Physics.RadioLinkMbps),
 			BackhaulRate: scenario.BytesPerSecond(s.Physics.BackhaulMbps), RadioRTT: s.Physics.RadioRTTMs / 1000, BackhaulRTT: s.Physics.BackhaulRTTMs / 1000,
 		},
-		Dial: n.backhaul.Dial, PromptBlobs: !s.KernelShaped, History: record, OnTransfer: n.traceTransfer,
+		Dial: n.backhaul.Dial, PromptBlobs: !s.KernelShaped, History: record,
+		Stocking: func() bool { return !n.shaped.Load() }, OnTransfer: n.traceTransfer,
 		WrapTransport: func(next http.RoundTripper) http.RoundTripper { return n.backhaul.Transport(next, IsChunk) },
 		WrapHandler:   func(next http.Handler) http.Handler { return shape.Handler(next, n.pipeFor) },
 	}
@@ -107,7 +107,8 @@ func (n *apNode) apply(c conditions) {
 	}
 	if !c.Shaped {
 		n.daemon.SetBackhaul(setUpRate * float64(n.Physics.ChunkBytes))
-	} else if !n.last.Shaped {
+	} else if !n.shaped.Swap(true) {
+		n.backhaul.SetRTT(time.Duration(n.Physics.BackhaulRTTMs * float64(time.Millisecond)))
 		n.daemon.SetBackhaul(scenario.BytesPerSecond(n.Physics.BackhaulMbps))
 	}
 	if c.Shaped && c.Backhaul > 0 && !n.KernelShaped {

@@ -25,7 +25,7 @@ func startProcess(argv []string, logPath string, s *spec, c conditions) (*proces
 		return nil, err
 	}
 	defer log.Close()
-	cmd := exec.Command(argv[0], argv[1:]...) //nolint:noctx // It outlives the call that starts it.
+	cmd := exec.Command(argv[0], argv[1:]...)
 	cmd.Stdout, cmd.Stderr = log, log
 	cmd.Env = append(os.Environ(), s.environment()...)
 	input, err := cmd.StdinPipe()

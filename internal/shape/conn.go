@@ -21,7 +21,7 @@ const (
 func (l *Link) Dial(ctx context.Context, network, addr string) (net.Conn, error) {
 	ctx, cancel := l.during(ctx)
 	defer cancel()
-	if err := errors.Join(sleep(ctx, l.rtt), l.open(ctx, addr)); err != nil {
+	if err := errors.Join(sleep(ctx, time.Duration(l.rtt.Load())), l.open(ctx, addr)); err != nil {
 		return nil, fmt.Errorf("dial %s: %w", addr, err)
 	}
 	socket, err := new(net.Dialer).DialContext(ctx, network, addr)
@@ -100,7 +100,7 @@ func (l *Link) send(ctx context.Context, packets chan<- packet, src io.Reader, p
 		if sleep(ctx, chargeControl(pipes(), n)) != nil {
 			return
 		}
-		p.due = time.Now().Add(l.rtt / 2)
+		p.due = time.Now().Add(time.Duration(l.rtt.Load() / 2))
 		select {
 		case packets <- p:
 		case <-ctx.Done():

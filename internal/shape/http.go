@@ -43,7 +43,7 @@ type body struct {
 	io.ReadCloser
 	link   *Link
 	addr   string
-	ctx    context.Context //nolint:containedctx // Read takes none.
+	ctx    context.Context
 	cancel context.CancelFunc
 }
 

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"sync"
+	"sync/atomic"
 	"time"
 )
 
@@ -19,10 +20,10 @@ var (
 // Link is the dialling end of a radio, cellular or backhaul link. An HTTP client that uses both
 // its Dial and its Transport is shaped by it.
 type Link struct {
-	ctx   context.Context //nolint:containedctx // The link's lifetime, which no call owns.
+	ctx   context.Context // The link's lifetime, which no call owns.
 	end   context.CancelCauseFunc
 	scale Scale
-	rtt   time.Duration
+	rtt   atomic.Int64
 	up    []*Pipe
 
 	mu      sync.Mutex
@@ -41,10 +42,14 @@ type Config struct {
 
 // NewLink returns a link that is cut when ctx ends.
 func NewLink(ctx context.Context, c Config) *Link {
-	l := &Link{scale: c.Scale, rtt: c.RTT, up: c.Up, down: c.Down, silent: map[string]bool{}, changed: make(chan struct{})}
+	l := &Link{scale: c.Scale, up: c.Up, down: c.Down, silent: map[string]bool{}, changed: make(chan struct{})}
 	l.ctx, l.end = context.WithCancelCause(ctx)
+	l.SetRTT(c.RTT)
 	return l
 }
+
+// SetRTT changes the link's round trip.
+func (l *Link) SetRTT(rtt time.Duration) { l.rtt.Store(int64(rtt)) }
 
 // Cut ends the link and closes its connections. Bytes still on their way are lost.
 func (l *Link) Cut() { l.end(ErrCut) }
