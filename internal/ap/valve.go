@@ -9,7 +9,7 @@ import (
 const (
 	// pieceTime is how long one piece of a transfer takes at its link's full rate.
 	pieceTime     = 0.05
-	smallestPiece = 512
+	smallestPiece = 3000 // two packets
 	largestPiece  = 64 << 10
 
 	// catchUp is how much unused time a valve saves up, so that late timers don't lower its rate.

@@ -43,10 +43,10 @@ type spec struct {
 
 func (s *spec) quota() int64 { return int64(s.Physics.StorageGB * 1e9) }
 
-// environment keeps a thousand access points within one machine's limit of threads.
+// environment keeps a thousand access points within one machine's threads and processors.
 func (s *spec) environment() []string {
 	if s.Role == roleAP {
-		return []string{"GOMAXPROCS=2"}
+		return []string{"GOMAXPROCS=1", "GOGC=200"}
 	}
 	return nil
 }

@@ -5,16 +5,14 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"io"
 	"net"
-	"sync"
 	"time"
 )
 
 const (
-	packetBytes = 8 << 10
-	// inFlight bounds the packets between the two ends, and so a connection's window.
-	inFlight = 128
+	packetBytes = 16 << 10
+	// inFlight bounds the packets on their way from the dialling end.
+	inFlight = 64
 )
 
 // Dial opens a connection over the link. It has the signature of http.Transport.DialContext.
@@ -28,86 +26,79 @@ func (l *Link) Dial(ctx context.Context, network, addr string) (net.Conn, error)
 	if err != nil {
 		return nil, err
 	}
-	near, far := net.Pipe()
-	go l.join(far, socket, addr)
-	return &conn{near, socket}, nil
+	c := &conn{Conn: socket, link: l, addr: addr, packets: make(chan packet, inFlight)}
+	c.open, c.close = context.WithCancelCause(l.ctx)
+	context.AfterFunc(c.open, func() { _ = socket.SetReadDeadline(time.Now()) })
+	go c.deliver()
+	return c, nil
 }
 
-// A conn is the near end of an in-memory pipe that shows the addresses of the socket behind it.
+// A conn holds back what it sends for the whole round trip, and what it receives not at all. To
+// either end that looks the same as half each way, and the many packets of an answer need no queue.
 type conn struct {
 	net.Conn
-	socket net.Conn
-}
-
-func (c *conn) LocalAddr() net.Addr  { return c.socket.LocalAddr() }
-func (c *conn) RemoteAddr() net.Addr { return c.socket.RemoteAddr() }
-
-// join carries both directions until either has ended and delivered what it had.
-func (l *Link) join(local, socket net.Conn, addr string) {
-	ctx, cancel := context.WithCancel(l.ctx)
-	context.AfterFunc(ctx, func() {
-		_ = local.Close()
-		if !errors.Is(context.Cause(l.ctx), ErrNoPower) {
-			_ = socket.Close()
-			return
-		}
-		l.mu.Lock()
-		defer l.mu.Unlock()
-		l.parked = append(l.parked, socket)
-	})
-	var both sync.WaitGroup
-	both.Go(func() {
-		// A write fails as soon as the far end has closed, and its last answer may still be on the way.
-		if l.carry(ctx, socket, local, addr, func() []*Pipe { return l.up }) == nil {
-			cancel()
-		}
-	})
-	_ = l.carry(ctx, local, socket, addr, l.downPipes)
-	cancel()
-	both.Wait()
+	link    *Link
+	addr    string
+	packets chan packet
+	open    context.Context
+	close   context.CancelCauseFunc
 }
 
 type packet struct {
-	data []byte // nil for the end of the stream
+	data []byte
 	due  time.Time
 }
 
-// carry copies one direction, half a round trip late. It returns nil when src has ended.
-func (l *Link) carry(ctx context.Context, dst io.Writer, src io.Reader, addr string, pipes func() []*Pipe) error {
-	packets := make(chan packet, inFlight)
-	go l.send(ctx, packets, src, pipes)
-	for p := range packets {
-		if err := errors.Join(sleep(ctx, time.Until(p.due)), l.open(ctx, addr)); err != nil || p.data == nil {
-			return err
-		}
-		if _, err := dst.Write(p.data); err != nil {
-			return err
-		}
+func (c *conn) Read(p []byte) (int, error) {
+	n, err := c.Conn.Read(p[:min(len(p), packetBytes)])
+	if lost := errors.Join(sleep(c.open, chargeControl(c.link.downPipes(), n)), c.link.open(c.open, c.addr)); lost != nil {
+		return 0, lost
 	}
-	return context.Cause(ctx)
+	return n, err
 }
 
-func (l *Link) send(ctx context.Context, packets chan<- packet, src io.Reader, pipes func() []*Pipe) {
-	defer close(packets)
-	buffer := make([]byte, packetBytes)
-	for {
-		var p packet
-		// Both kinds of source give either bytes or an error, never both.
-		n, err := src.Read(buffer)
-		if err == nil {
-			p.data = bytes.Clone(buffer[:n])
+func (c *conn) Write(p []byte) (written int, err error) {
+	for written < len(p) {
+		data := bytes.Clone(p[written:min(len(p), written+packetBytes)])
+		if err := sleep(c.open, chargeControl(c.link.up, len(data))); err != nil {
+			return written, err
 		}
-		if sleep(ctx, chargeControl(pipes(), n)) != nil {
-			return
-		}
-		p.due = time.Now().Add(time.Duration(l.rtt.Load() / 2))
 		select {
-		case packets <- p:
-		case <-ctx.Done():
-			return
+		case c.packets <- packet{data, time.Now().Add(time.Duration(c.link.rtt.Load()))}:
+			written += len(data)
+		case <-c.open.Done():
+			return written, context.Cause(c.open)
 		}
-		if err != nil {
-			return
+	}
+	return written, nil
+}
+
+// SetWriteDeadline does nothing, since the socket's would hit what was written earlier.
+func (c *conn) SetWriteDeadline(time.Time) error { return nil }
+
+func (c *conn) SetDeadline(t time.Time) error { return c.SetReadDeadline(t) }
+
+// Close returns at once. The far end hears of it after what was written before.
+func (c *conn) Close() error {
+	c.close(net.ErrClosed)
+	return nil
+}
+
+// deliver writes packets to the socket as they fall due, and closes it after the last.
+func (c *conn) deliver() {
+	l := c.link
+	for c.open.Err() == nil || len(c.packets) > 0 {
+		select {
+		case p := <-c.packets:
+			if errors.Join(sleep(l.ctx, time.Until(p.due)), l.open(l.ctx, c.addr)) == nil {
+				_, _ = c.Conn.Write(p.data) // A broken socket shows in Read, after what it still holds.
+			}
+		case <-c.open.Done():
 		}
+	}
+	if errors.Is(l.open(l.ctx, c.addr), ErrNoPower) {
+		l.park(c.Conn)
+	} else {
+		_ = c.Conn.Close()
 	}
 }

@@ -3,6 +3,7 @@ package shape
 import (
 	"context"
 	"errors"
+	"net"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -30,7 +31,7 @@ type Link struct {
 	down    []*Pipe
 	silent  map[string]bool
 	changed chan struct{} // closed and replaced when silent changes
-	parked  []any         // sockets that must stay open and unanswered
+	parked  []net.Conn
 }
 
 // Config describes a link.
@@ -95,6 +96,13 @@ func (l *Link) open(ctx context.Context, addr string) error {
 		case <-changed:
 		}
 	}
+}
+
+// park keeps a socket open and unanswered.
+func (l *Link) park(socket net.Conn) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	l.parked = append(l.parked, socket)
 }
 
 // ended reads the clock too, since a busy process may fire a deadline's timer late.
