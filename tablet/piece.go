@@ -138,7 +138,7 @@ func (g *get) noteEnd(err error) {
 		return
 	}
 	t := g.stream.view.tablet
-	e := history.Event{AP: g.transfer.AP, Track: g.Request.Chunk.Track, Index: g.Request.Chunk.Index, Took: time.Since(g.heard).Seconds()}
+	e := history.Event{AP: g.transfer.AP, Track: g.Request.Chunk.Track, Index: g.Request.Chunk.Index, Took: min(time.Since(g.heard), g.radio.client.Quiet()).Seconds()}
 	switch _, refused := apapi.Refused(err); {
 	case g.transfer.Bytes == int64(g.want.Size):
 		e.Kind, e.Hash, e.Took = history.Served, t.seen(g.bytes), time.Since(g.sent).Seconds()

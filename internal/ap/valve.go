@@ -21,8 +21,8 @@ func pieceFor(rate float64) int64 {
 	return int64(min(max(rate*pieceTime, smallestPiece), largestPiece))
 }
 
-// A valve paces transfers at a rate that may change at any time. They move a piece, then pay for
-// it. The zero valve is shut.
+// A valve paces transfers at a rate that may change at any time. They pay for each piece. The
+// zero valve is shut.
 type valve struct {
 	mu      sync.Mutex
 	rate    float64

@@ -49,6 +49,13 @@ func (w *watch) end() {
 	}
 }
 
+// Quiet gives the time since the access point last said anything, or began to owe an answer.
+func (c *Client) Quiet() time.Duration {
+	c.watch.mu.Lock()
+	defer c.watch.mu.Unlock()
+	return time.Since(c.watch.heard)
+}
+
 func (w *watch) check() {
 	w.mu.Lock()
 	defer w.mu.Unlock()

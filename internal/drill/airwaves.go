@@ -5,12 +5,17 @@ import (
 	"errors"
 	"net/http"
 	"sync"
+	"time"
 
 	"velmora.example/roadside.git/internal/cluster"
 	"velmora.example/roadside.git/internal/scenario"
 	"velmora.example/roadside.git/internal/shape"
 	"velmora.example/roadside.git/tablet"
 )
+
+// leaveAhead cuts a link a little before the vehicle leaves range, since a tablet on a busy machine
+// reads the clock a little after its last byte.
+const leaveAhead = 20 * time.Millisecond
 
 var errDark = errors.New("the access point has no power")
 
@@ -115,7 +120,7 @@ func (d *Drill) TabletConfig(ctx context.Context, vehicle *scenario.Vehicle) tab
 	}
 	replay := tablet.Replay{Start: d.Zero, RouteKnown: vehicle.RouteKnown}
 	for _, c := range vehicle.Contacts {
-		replay.Stops = append(replay.Stops, tablet.Stop{AP: c.AP, Enter: duration(float64(c.Enter)), Leave: duration(float64(c.Leave))})
+		replay.Stops = append(replay.Stops, tablet.Stop{AP: c.AP, Enter: duration(float64(c.Enter)), Leave: duration(float64(c.Leave)) - leaveAhead})
 	}
 	replay.Join = func(ctx context.Context, ap int32) (string, tablet.Link, error) {
 		enter(ap)
