@@ -47,6 +47,7 @@ The exit code is 0 if every promise was kept, and 1 if one was broken or the dri
 	flags.DurationVar(&f.Settle, "settle", 20*time.Minute, "longest wait after the scored window for repair and rollout to end")
 	flags.DurationVar(&f.Grace, "grace", 0, "how long the bulk of a repair waits for power to return (default: the origin's)")
 	flags.BoolVar(&f.Faults, "faults", false, "inject random faults into nodes, network and disks (Linux)")
+	flags.BoolVar(&f.Nginx, "nginx", false, "run nginx on each access point in place of the product, to check the lru peer")
 	flags.IntVar(&f.Seekers, "seekers", 0, "add this many tablets that keep seeking, and time their seeks")
 	flags.Float64Var(&f.KernelBackhaul, "kernel-backhaul", 0, "shape backhaul with tc, at this multiple of the configured rate (Linux)")
 	flags.StringSliceVar(&f.Machines.Hosts, "machines", nil, "the hosts of a drill on several machines; the first drives the vehicles")

@@ -33,6 +33,8 @@ type airwaves struct {
 type radio struct {
 	// dark is nil while it has power, and otherwise closed when that returns.
 	dark chan struct{}
+	// total is its capacity, where the access point's own process doesn't see to that.
+	total *shape.Pipe
 	// joined holds the links to it that have not ended.
 	joined map[*shape.Link]struct{}
 }
@@ -91,6 +93,9 @@ func (a *airwaves) join(ctx context.Context, ap int32, pipe *shape.Pipe) (tablet
 		return tablet.Link{}, context.Cause(ctx)
 	}
 	link := shape.NewLink(ctx, shape.Config{Scale: a.scale, RTT: duration(a.city.RadioRTTMs / 1000), Down: []*shape.Pipe{pipe}})
+	if r.total != nil {
+		link.SetDown(pipe, r.total)
+	}
 	a.mu.Lock()
 	defer a.mu.Unlock()
 	link.Silence(shape.Everywhere, r.dark != nil)
@@ -107,10 +112,9 @@ func over(link *shape.Link) tablet.Link {
 	return tablet.Link{Dial: link.Dial, Wrap: func(next http.RoundTripper) http.RoundTripper { return link.Transport(next, cluster.IsChunk) }}
 }
 
-// TabletConfig describes the tablet of a vehicle, with its radio and cellular links shaped. They
-// end with ctx.
-func (d *Drill) TabletConfig(ctx context.Context, vehicle *scenario.Vehicle) tablet.Config {
-	a, city := d.airwaves, d.options.City
+// equip gives a vehicle's way through the city, and its cellular link.
+func (a *airwaves) equip(ctx context.Context, vehicle *scenario.Vehicle, zero time.Time, address func(ap int32) string) (tablet.Replay, tablet.Link) {
+	city := a.city
 	radio, modem := a.pipe(city.RadioLinkMbps), a.pipe(city.CellularLinkMbps)
 	cellular := shape.NewLink(ctx, shape.Config{Scale: a.scale, RTT: duration(city.CellularRTTMs / 1000)})
 	enter := func(ap int32) { cellular.SetDown(modem, a.districts[city.APs[ap].District]) }
@@ -118,21 +122,29 @@ func (d *Drill) TabletConfig(ctx context.Context, vehicle *scenario.Vehicle) tab
 	if len(vehicle.Contacts) > 0 {
 		enter(vehicle.Contacts[0].AP)
 	}
-	replay := tablet.Replay{Start: d.Zero, RouteKnown: vehicle.RouteKnown}
+	replay := tablet.Replay{Start: zero, RouteKnown: vehicle.RouteKnown}
 	for _, c := range vehicle.Contacts {
 		replay.Stops = append(replay.Stops, tablet.Stop{AP: c.AP, Enter: duration(float64(c.Enter)), Leave: duration(float64(c.Leave)) - leaveAhead})
 	}
 	replay.Join = func(ctx context.Context, ap int32) (string, tablet.Link, error) {
 		enter(ap)
 		link, err := a.join(ctx, ap, radio)
-		return d.Cluster.APs[ap].Address, link, err
+		return address(ap), link, err
 	}
+	return replay, over(cellular)
+}
+
+// TabletConfig describes the tablet of a vehicle, with its radio and cellular links shaped. They
+// end with ctx.
+func (d *Drill) TabletConfig(ctx context.Context, vehicle *scenario.Vehicle) tablet.Config {
+	city := d.options.City
+	replay, cellular := d.airwaves.equip(ctx, vehicle, d.Zero, func(ap int32) string { return d.Cluster.APs[ap].Address })
 	config := tablet.Config{
 		Bundle: d.Cluster.Bundle, Locator: replay, Physics: city.Physics, Shared: d.shared, Policy: d.options.Policy,
 		History: d.history.Record,
 	}
 	if city.CellularLinkMbps > 0 && city.CellularDistrictMbps > 0 {
-		config.Origins, config.Cellular = d.Cluster.OriginAddresses(), over(cellular)
+		config.Origins, config.Cellular = d.Cluster.OriginAddresses(), cellular
 	}
 	return config
 }

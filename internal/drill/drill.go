@@ -30,6 +30,8 @@ type Options struct {
 
 	// Faults injects random faults, drawn from Seed, besides the scenario's events. It needs Namespaces.
 	Faults bool
+	// Nginx has Play put nginx on each access point in place of the product, as a pull-through cache.
+	Nginx bool
 	// Seekers is the number of vehicles that carry a second tablet, whose passenger keeps seeking.
 	Seekers int
 
@@ -44,8 +46,7 @@ type Options struct {
 // Drill is a drill that has been set up.
 type Drill struct {
 	Cluster *cluster.Cluster
-	// Zero is the scenario's time 0.
-	Zero time.Time
+	clock
 
 	options   Options
 	trace     *trace.Writer
@@ -186,23 +187,3 @@ func (d *Drill) Close() error {
 	}
 	return err
 }
-
-func (d *Drill) at(seconds float64) time.Time { return d.Zero.Add(duration(seconds)) }
-
-func (d *Drill) now() float64 { return time.Since(d.Zero).Seconds() }
-
-// sleepUntil reports whether the scenario's clock got to a time before ctx ended.
-func (d *Drill) sleepUntil(ctx context.Context, seconds float64) bool {
-	return sleep(ctx, time.Until(d.at(seconds)))
-}
-
-func sleep(ctx context.Context, d time.Duration) bool {
-	select {
-	case <-ctx.Done():
-		return false
-	case <-time.After(d):
-		return true
-	}
-}
-
-func duration(seconds float64) time.Duration { return time.Duration(seconds * float64(time.Second)) }

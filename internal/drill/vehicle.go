@@ -9,6 +9,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"velmora.example/roadside.git/internal/chunk"
+	"velmora.example/roadside.git/internal/scenario"
 	"velmora.example/roadside.git/internal/score"
 	"velmora.example/roadside.git/internal/trace"
 	"velmora.example/roadside.git/tablet"
@@ -31,10 +32,7 @@ func (d *Drill) drive(ctx context.Context) error {
 	city, live := d.options.City, d.options.Live
 	ctx, cancel := context.WithDeadline(ctx, d.at(city.ScoreToS))
 	defer cancel()
-	views := make([][]int32, len(live.Vehicles))
-	for i, v := range live.Views {
-		views[v.Vehicle] = append(views[v.Vehicle], int32(i))
-	}
+	views := viewsByVehicle(live)
 	// These players only keep time. The run is scored from the trace.
 	players := score.New(city, live, nil)
 	group, ctx := errgroup.WithContext(ctx)
@@ -62,6 +60,14 @@ func (d *Drill) drive(ctx context.Context) error {
 		}
 	}
 	return group.Wait()
+}
+
+func viewsByVehicle(live *scenario.Live) [][]int32 {
+	views := make([][]int32, len(live.Vehicles))
+	for i, v := range live.Views {
+		views[v.Vehicle] = append(views[v.Vehicle], int32(i))
+	}
+	return views
 }
 
 func (d *Drill) observer() tablet.Observer {

@@ -110,12 +110,7 @@ func Run(ctx context.Context, city *scenario.City, live *scenario.Live, plane Pl
 func newWorld(city *scenario.City, live *scenario.Live, plane Plane, opt Options) *world {
 	w := &world{
 		city: city, live: live, plane: plane, scorer: score.New(city, live, opt.Log), events: live.Events,
-		tablet: fetch.Config{
-			Policy: opt.Tablet, Room: int64(city.TabletGB * 1e9), Startup: city.StartupS, Join: city.JoinS,
-			LinkRate:     scenario.BytesPerSecond(city.RadioLinkMbps),
-			RadioRate:    scenario.BytesPerSecond(city.RadioAPMbps),
-			CellularRate: scenario.BytesPerSecond(city.CellularLinkMbps),
-		},
+		tablet:   fetch.ConfigFor(opt.Tablet, &city.Physics),
 		forecast: fetch.Forecast{Flow: flow.Build(len(city.APs), city.History.Vehicles)},
 		shared:   newSharedLinks(city, live),
 	}

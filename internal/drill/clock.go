@@ -1,0 +1,32 @@
+package drill
+
+import (
+	"context"
+	"time"
+)
+
+// A clock ties a scenario's seconds to real time.
+type clock struct {
+	// Zero is the scenario's time 0.
+	Zero time.Time
+}
+
+func (c *clock) at(seconds float64) time.Time { return c.Zero.Add(duration(seconds)) }
+
+func (c *clock) now() float64 { return time.Since(c.Zero).Seconds() }
+
+// sleepUntil reports whether the scenario's clock got to a time before ctx ended.
+func (c *clock) sleepUntil(ctx context.Context, seconds float64) bool {
+	return sleep(ctx, time.Until(c.at(seconds)))
+}
+
+func sleep(ctx context.Context, d time.Duration) bool {
+	select {
+	case <-ctx.Done():
+		return false
+	case <-time.After(d):
+		return true
+	}
+}
+
+func duration(seconds float64) time.Duration { return time.Duration(seconds * float64(time.Second)) }
