@@ -45,6 +45,9 @@ func (v *View) stepCellular(now float64) {
 		const headStart = 0.6
 		start = max(start, v.nominal(i)-v.cfg.Startup+headStart)
 	}
+	if v.asked.Has(i) && v.trip.inRange && v.contact.leave > v.due(i)+hedgeMargin && i != v.first {
+		start = max(start, v.due(i)-hedgeLate)
+	}
 	if start = max(start, f.retry); now < start {
 		v.wakeBy(now, start)
 		return

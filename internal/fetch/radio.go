@@ -143,12 +143,21 @@ func (v *View) requestBest(now float64, from *choices, relay bool) bool {
 		if i < v.next || v.have.Has(i) || v.asked.Has(i) || c.refused.Has(i) || !v.makeRoom(i) {
 			continue
 		}
+		if relay && v.cfg.Policy == Full && v.leaveToCellular(now, i) {
+			continue
+		}
 		v.order(get{index: i, relay: relay}, serve.Request{
 			Within: float32(v.within(now, i, relay)), Stay: float32(c.leave - now), Worth: best.worth,
 		})
 		return true
 	}
 	return false
+}
+
+// leaveToCellular reports a chunk that is too near its deadline to be worth a busy backhaul.
+func (v *View) leaveToCellular(now float64, i int32) bool {
+	return v.cfg.CellularRate > 0 && v.fallback.slowness < leaveSlowness && i != v.first && v.nominal(i) < now+leaveWithin &&
+		float64(v.contact.offer.Load.BackhaulTaken[2]) > leaveBusy
 }
 
 // within gives a request's deadline: the chunk's own while that can be met, and then the player's.

@@ -4,21 +4,28 @@ import (
 	"velmora.example/roadside.git/internal/flow"
 )
 
-// supply is how many chunks a tablet can count on getting: over a backhaul, and over the radio.
-type supply struct{ relay, radio float64 }
+// supply is how many chunks a tablet can count on getting for each of flow.Bids: over a backhaul,
+// and over the radio.
+type supply struct{ relay, radio [flow.Levels]float32 }
 
-func (s *supply) add(more supply, times float64) {
-	s.relay += more.relay * times
-	s.radio += more.radio * times
+func (s *supply) add(more *supply, times float64) {
+	for k := range flow.Levels {
+		s.relay[k] += more.relay[k] * float32(times)
+		s.radio[k] += more.radio[k] * float32(times)
+	}
 }
 
-// supplyAt gives a tablet's share of an access point over the given seconds.
-func (v *View) supplyAt(load flow.Load, seconds float64) supply {
-	sharers, size := 1+crowdWeight*float64(load.Crowd), float64(v.track.Bytes)
-	return supply{
-		relay: backhaulShare * float64(load.BackhaulRate) / sharers * seconds / size,
-		radio: radioShare * min(v.cfg.LinkRate, v.cfg.RadioRate/sharers) * seconds / size,
+// supplyAt gives what an access point supplies in a second: the part of its links that higher bids
+// leave, shared with the other tablets there.
+func (v *View) supplyAt(load *flow.Load) (s supply) {
+	perByte, sharers := 1/float32(v.track.Bytes), 1+float32(crowdWeight)*load.Crowd
+	relay := float32(backhaulShare) * load.BackhaulRate * perByte / sharers
+	radio, link := float32(radioShare*v.cfg.RadioRate)*perByte/sharers, float32(radioShare*v.cfg.LinkRate)*perByte
+	for k := range flow.Levels {
+		s.relay[k] = relay * (1 - float32(takenWeight)*load.BackhaulTaken[k])
+		s.radio[k] = min(link, radio*(1-float32(takenWeight)*load.RadioTaken[k]))
 	}
+	return s
 }
 
 // walk times a route. It notes the copies that are met in time, and adds each hop's supply to the
@@ -27,7 +34,9 @@ func (v *View) walk(now float64, r *route, f Forecast, blocks []balance) (perSec
 	clear(r.once)
 	clear(r.twice)
 	if r.end = now; len(r.hops) == 0 {
-		return v.supplyAt(v.contact.offer.Load, 0.5)
+		here := v.supplyAt(&v.contact.offer.Load)
+		perSecond.add(&here, 0.5)
+		return perSecond
 	}
 	var total supply
 	weight, pace := 1/float64(len(v.outlook.routes)), v.trip.lately
@@ -40,14 +49,14 @@ func (v *View) walk(now float64, r *route, f Forecast, blocks []balance) (perSec
 		}
 		if first := v.firstAfter(r.end + reachMargin + reachDoubt*(r.end-now)); state != flow.Dark && first < v.track.Count {
 			r.meet(r.heldAt(n+1), first)
-			here := v.supplyAt(load, max(float64(h.turn.Stay)*pace-v.cfg.Join, 0))
-			total.add(here, 1)
+			here, stay := v.supplyAt(&load), max(float64(h.turn.Stay)*pace-v.cfg.Join, 0)
+			total.add(&here, stay)
 			if b := int(first-v.next) / block; b < len(blocks) {
-				blocks[b].supply.add(here, weight)
+				blocks[b].supply.add(&here, stay*weight)
 			}
 		}
 		r.end += float64(h.turn.Hop) * pace
 	}
-	perSecond.add(total, 1/max(r.end-now, 1))
+	perSecond.add(&total, 1/max(r.end-now, 1))
 	return perSecond
 }

@@ -12,7 +12,7 @@ const (
 	reachMargin = 1.5
 	reachDoubt  = 0.08
 	// The chance that a copy on the route is not got after all.
-	copyDoubt = 0.05
+	copyDoubt = 0.03
 	// How far the guessed routes are trusted over the density of copies.
 	guessTrust = 0.8
 
@@ -23,11 +23,11 @@ const (
 
 	// A tablet can count on this much of an idle backhaul, and on less for each other tablet there.
 	backhaulShare = 0.8
-	crowdWeight   = 0.7
+	crowdWeight   = 0.2
 	radioShare    = 0.8
 	// The doubt about a balance of needed and available chunks: a constant, and a multiple of its root.
 	doubtFloor = 1.0
-	doubtRoot  = 1.2
+	doubtRoot = 2.0
 	// A relay that turns out to be needless costs this much, in late chunks. So does a needless take.
 	relayCost = 0.02
 	takeCost  = 0.001
@@ -35,18 +35,28 @@ const (
 	takeFloor = 0.1
 
 	// Staging asks this many access points ahead, within this many seconds, for so many chunks each.
-	stageHops   = 2
+	stageHops = 3
 	stageWithin = 60
 	stageWants  = 8
 	// Staging leaves alone the chunks that can be relayed first, this share of what might be.
 	stageSkip = 1.0
 	// The chance that the tablet will come, below which nothing is staged.
-	stageLikely = 0.8
+	stageLikely = 0.5
 	// A staged chunk's bid, as a share of its worth.
 	stageBid = 0.7
 	// The chance that a staged chunk will not be there.
 	stageDoubt = 0.2
 
+	takenWeight = 1.0
+	hereShare   = 0.5
+	soonSeconds = 2
+	lateWorth = 0.2
+	tieSpan     = 1000
+	hedgeMargin = 1
+	hedgeLate   = 0
+	leaveSlowness = 100
+	leaveWithin = 4
+	leaveBusy = 0.5
 	replanEvery = 15
-	openRelays  = 2
+	openRelays = 3
 )

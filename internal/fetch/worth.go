@@ -3,6 +3,8 @@ package fetch
 import (
 	"math"
 	"sync"
+
+	"velmora.example/roadside.git/internal/flow"
 )
 
 // The Full policy bids for a chunk what it is worth in late chunks:
@@ -16,11 +18,15 @@ import (
 
 // balance compares need and supply for one block of chunks.
 type balance struct {
-	need, supply supply
-	watched      float64
+	need    links
+	supply  supply
+	watched float64
 	// pressure is what one more chunk in hand is worth by this block, for each link.
-	pressure supply
+	pressure links
 }
+
+// links has a figure for the backhauls and one for the radios.
+type links struct{ relay, radio float64 }
 
 // A gap is a chunk that the view lacks.
 type gap struct {
@@ -49,13 +55,18 @@ func (v *View) planByWorth(now float64, f Forecast) {
 	for _, g := range s.gaps {
 		b, i := &s.blocks[(g.index-v.next)/block], g.index
 		// The first chunks of a block are nearer their deadlines than the block as a whole.
-		soon := 1 / (1 + sq(max(v.nominal(i)-now, 0)/v.track.Seconds/2))
+		soon := 1 / (1 + sq(max(v.nominal(i)-now, 0)/soonSeconds))
+		if v.nominal(i) < now {
+			soon = lateWorth
+		}
 		needless := 1 - g.missed*b.watched
 		if c.has(i) {
 			worth := max(soon, g.missed*max(b.pressure.relay, takeFloor*b.watched), b.pressure.radio)
 			if worth > takeCost*needless {
 				c.takes = append(c.takes, choice{i, float32(worth * nearer(i-v.next))})
 			}
+		} else if v.nominal(i) < now {
+			c.relays = append(c.relays, choice{i, float32(soon * nearer(i-v.next))})
 		} else if worth := g.missed * max(soon, b.pressure.relay); worth > relayCost*needless {
 			c.relays = append(c.relays, choice{i, float32(worth * nearer(i-v.next))})
 		}
@@ -67,7 +78,7 @@ func (v *View) planByWorth(now float64, f Forecast) {
 }
 
 // nearer breaks ties in favour of the chunk that is due first.
-func nearer(ahead int32) float64 { return 1 / (1 + float64(ahead)/1000) }
+func nearer(ahead int32) float64 { return 1 / (1 + float64(ahead)/tieSpan) }
 
 func sq(x float64) float64 { return x * x }
 
@@ -82,10 +93,12 @@ func (v *View) findGaps(now float64, f Forecast, s *scratch) {
 	var perSecond supply
 	horizon, routes := 0.0, float64(len(o.routes))
 	for i := range o.routes {
-		perSecond.add(v.walk(now, &o.routes[i], f, s.blocks), 1/routes)
+		along := v.walk(now, &o.routes[i], f, s.blocks)
+		perSecond.add(&along, 1/routes)
 		horizon += o.routes[i].end / routes
 	}
-	s.blocks[0].supply.add(v.supplyAt(v.contact.offer.Load, max(v.contact.leave-now, 0)), 0.5)
+	here := v.supplyAt(&v.contact.offer.Load)
+	s.blocks[0].supply.add(&here, hereShare*max(v.contact.leave-now, 0))
 
 	hopSeconds, trust := float64(f.Flow.Pass(-1, -1, -1).Hop)*v.trip.pace, 1.0
 	if len(o.routes) > 1 {
@@ -98,7 +111,7 @@ func (v *View) findGaps(now float64, f Forecast, s *scratch) {
 		}
 		due, meetRate := v.nominal(first), float64(o.density[first/block])/hopSeconds
 		if due > horizon {
-			s.blocks[b].supply.add(perSecond, block*v.track.Seconds)
+			s.blocks[b].supply.add(&perSecond, block*v.track.Seconds)
 		}
 		var near, far float64 // the chance of meeting no copy by density alone, within and beyond the routes
 		for i := v.missing(first); i < min(first+block, end); i = v.missing(i + 1) {
@@ -134,7 +147,8 @@ func (o *outlook) missed(i int32) (share float64) {
 
 // weigh sets each block's pressure. A chunk in hand eases every later shortage too.
 func (v *View) weigh(now float64, blocks []balance) {
-	var need, have supply
+	var need links
+	var have supply
 	played := v.track.Start(v.next) - v.track.Start(v.first)
 	sampling := samplers * math.Exp(-played/meanSampled)
 	sampling /= sampling + 1 - samplers
@@ -143,16 +157,27 @@ func (v *View) weigh(now float64, blocks []balance) {
 	staysOn, samplesOn := math.Exp(-each/meanView), math.Exp(-each/meanSampled)
 	for i := range blocks {
 		b := &blocks[i]
-		need.add(b.need, 1)
-		have.add(b.supply, 1)
+		need.relay, need.radio = need.relay+b.need.relay, need.radio+b.need.radio
+		have.add(&b.supply, 1)
 		b.watched = (1-sampling)*stays + sampling*samples
-		b.pressure = supply{b.watched * shortage(need.relay, have.relay), b.watched * shortage(need.radio, have.radio)}
+		b.pressure = links{b.watched * price(need.relay, &have.relay), b.watched * price(need.radio, &have.radio)}
 		stays, samples = stays*staysOn, samples*samplesOn
 	}
 	for i := len(blocks) - 2; i >= 0; i-- {
 		p, later := &blocks[i].pressure, blocks[i+1].pressure
 		p.relay, p.radio = max(p.relay, later.relay), max(p.radio, later.radio)
 	}
+}
+
+// bidSpans are the parts of the range of worths that each of flow.Bids stands for.
+var bidSpans = [flow.Levels]float64{0.06, 0.14, 0.22, 0.26, 0.32}
+
+// price gives the bid that it will likely take to get all that is needed. It is 1 if none will do.
+func price(need float64, have *[flow.Levels]float32) (bid float64) {
+	for k, span := range bidSpans {
+		bid += span * shortage(need, float64(have[k]))
+	}
+	return bid
 }
 
 // shortage gives the chance that a need exceeds a supply, both being rough. Its tails are long.

@@ -2,6 +2,12 @@ package flow
 
 import "math"
 
+// Bids are the worths at which an access point reports how open its links are.
+var Bids = [Levels]float32{0.03, 0.12, 0.3, 0.55, 0.8}
+
+// Levels is the number of Bids.
+const Levels = 5
+
 // Load is how busy an access point has lately been.
 type Load struct {
 	// Crowd is the mean number of viewing tablets in range.
@@ -10,6 +16,8 @@ type Load struct {
 	Radio, Backhaul float32
 	// Price is the mean worth of what the backhaul carried for viewers, with idle time as 0.
 	Price float32
+	// RadioTaken and BackhaulTaken are the shares of each link that went to each of Bids or more.
+	RadioTaken, BackhaulTaken [Levels]float32
 	// Pace is how long tablets took to get here, as a multiple of their usual time. A jam is above 1.
 	Pace float32
 	// BackhaulRate is in bytes a second. It is 0 for a backhaul that is cut off.
@@ -30,7 +38,7 @@ const (
 // own wire form. An empty one knows nothing, and any bytes are safe to read as one.
 type Bulletin []byte
 
-const entryBytes = 7
+const entryBytes = 7 + 2*Levels
 
 // NewBulletin returns a bulletin with nothing reported.
 func NewBulletin(aps int) Bulletin { return make(Bulletin, aps*entryBytes) }
@@ -41,6 +49,10 @@ func (b Bulletin) Set(ap int32, l Load) {
 	copy(b[int(ap)*entryBytes:], []byte{
 		byte(Lit), pack(root(l.Crowd), 16), pack(l.Radio, 1), pack(l.Backhaul, 1), pack(root(l.Price), 1), pack(l.Pace, 16), pack(rate, 32),
 	})
+	taken := b[int(ap)*entryBytes+7:]
+	for k := range Levels {
+		taken[k], taken[Levels+k] = pack(l.RadioTaken[k], 1), pack(l.BackhaulTaken[k], 1)
+	}
 }
 
 // SetDark records that an access point does not answer.
@@ -57,10 +69,14 @@ func (b Bulletin) At(ap int32) (State, Load) {
 		return State(e[0]), Load{}
 	}
 	crowd, price := unpack(e[1], 16), unpack(e[4], 1)
-	return Lit, Load{
+	l := Load{
 		Crowd: crowd * crowd, Radio: unpack(e[2], 1), Backhaul: unpack(e[3], 1), Price: price * price,
 		Pace: unpack(e[5], 16), BackhaulRate: rates[e[6]],
 	}
+	for k := range Levels {
+		l.RadioTaken[k], l.BackhaulTaken[k] = unpack(e[7+k], 1), unpack(e[7+Levels+k], 1)
+	}
+	return Lit, l
 }
 
 var rates = func() (r [256]float32) {

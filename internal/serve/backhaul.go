@@ -164,24 +164,45 @@ func (s *Scheduler) grantBackhaul(now float64) {
 		best, bid = s.pulls[0], 1
 	}
 	s.meter.backhaul, s.meter.price = 0, 0
+	clear(s.meter.backhaulTaken[:])
 	rate := 0.0
 	if best != nil && s.cfg.BackhaulRate > 0 && (s.fill != UrgentFill || bid >= repairWorth) {
 		rate, best.started = s.viewerRate(), true
 		s.next.Pulls = append(s.next.Pulls, Pull{best.chunk, rate})
 		s.meter.backhaul, s.meter.price = 1, min(best.worth+best.stagedWorth, 1)
+		take(&s.meter.backhaulTaken, s.meter.price, 1)
+		s.openNext(now, best)
 	}
 	if s.fill != NoFill {
 		s.next.FillRate = s.cfg.BackhaulRate - rate
 	}
 }
 
+// openNext starts the next pull a round trip before the running one ends, so that the link never idles.
+func (s *Scheduler) openNext(now float64, running *pull) {
+	if len(s.pulls) < 2 || pipeline == 0 {
+		return
+	}
+	if open := now + running.left/s.viewerRate() - 1.5*s.cfg.BackhaulRTT; open > now+1e-6 {
+		s.next.Wake = min(s.next.Wake, open)
+		return
+	}
+	var next *pull
+	for _, p := range s.pulls {
+		if p != running && (next == nil || s.bid(now, p) > s.bid(now, next)) {
+			next = p
+		}
+	}
+	next.started = true
+	s.next.Pulls = append(s.next.Pulls, Pull{next.chunk, 0})
+}
+
 // bid is a pull's worth for each byte that is left, less the chance that its tablets will be gone.
 func (s *Scheduler) bid(now float64, p *pull) float64 {
-	const doubt = 2 // seconds by which a tablet may misjudge its stay
-	there := min(max(0.5+(p.leave-now-s.pullTime(p))/(2*doubt), 0.02), 1)
+	there := min(max(0.5+(p.leave-now-s.pullTime(p))/(2*stayDoubt), 0.02), 1)
 	bid := p.worth*there + p.stagedWorth
 	if p.started {
-		bid *= 4 * p.size / max(p.left, 1)
+		bid *= stickiness * p.size / max(p.left, 1)
 	}
 	return bid
 }

@@ -1,7 +1,6 @@
 package serve
 
-// loadMemory is the time over which load is averaged, in seconds.
-const loadMemory = 120
+import "velmora.example/roadside.git/internal/flow"
 
 // meter averages the use of the links over time.
 type meter struct {
@@ -11,7 +10,15 @@ type meter struct {
 	age     float64
 	started bool
 
-	radio, backhaul, price float64 // since the last Step
+	radio, backhaul, price    float64 // since the last Step
+	radioTaken, backhaulTaken [flow.Levels]float32
+}
+
+// take counts a share of a link that goes to a bid.
+func take(taken *[flow.Levels]float32, bid, share float64) {
+	for k := 0; k < flow.Levels && float32(bid) >= flow.Bids[k]; k++ {
+		taken[k] += float32(share)
+	}
 }
 
 func (m *meter) advance(now float64) {
@@ -28,6 +35,10 @@ func (m *meter) advance(now float64) {
 	m.load.Backhaul += weight * (float32(m.backhaul) - m.load.Backhaul)
 	m.load.Price += weight * (float32(m.price) - m.load.Price)
 	m.load.Crowd -= weight * m.load.Crowd
+	for k := range flow.Levels {
+		m.load.RadioTaken[k] += weight * (m.radioTaken[k] - m.load.RadioTaken[k])
+		m.load.BackhaulTaken[k] += weight * (m.backhaulTaken[k] - m.load.BackhaulTaken[k])
+	}
 }
 
 func (m *meter) memory() float64 { return max(m.age, loadMemory/6) }
@@ -36,7 +47,7 @@ func (m *meter) memory() float64 { return max(m.age, loadMemory/6) }
 func (m *meter) arrive(now float64, l Look) {
 	m.advance(now)
 	if l.Stay > 0 {
-		m.load.Crowd += min(l.Stay, loadMemory/2) / float32(m.memory())
+		m.load.Crowd += min(l.Stay, 60) / float32(m.memory())
 	}
 	if l.Pace > 0 {
 		m.load.Pace += (min(l.Pace, 16) - m.load.Pace) / 16

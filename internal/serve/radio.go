@@ -137,6 +137,7 @@ func (s *Scheduler) grantRadio(now float64) {
 		g.sending = false
 	}
 	free := s.cfg.RadioRate
+	clear(s.meter.radioTaken[:])
 	for free > 0 {
 		j := s.nextSend(pressed)
 		if j == nil {
@@ -144,6 +145,7 @@ func (s *Scheduler) grantRadio(now float64) {
 		}
 		rate := min(free, s.cfg.LinkRate)
 		free -= rate
+		take(&s.meter.radioTaken, j.worth, rate/s.cfg.RadioRate)
 		j.guest.sending = true
 		s.next.Sends = append(s.next.Sends, Send{j.ticket, rate})
 	}
