@@ -47,8 +47,6 @@ type Config struct {
 	// unspecified, the origin puts in the one that it sees.
 	Address string
 	Station Station
-	// Table fetches a track table. Nil downloads it from the origin.
-	Table func(ctx context.Context, digest placement.Digest) (*placement.Table, error)
 	// Log may be nil.
 	Log *slog.Logger
 }
@@ -85,9 +83,6 @@ func Identify(ctx context.Context, origin *originapi.Client) (index int32, err e
 // New makes an agent, which does nothing until Run.
 func New(config Config) *Agent {
 	config.Log = cmp.Or(config.Log, slog.Default())
-	if config.Table == nil {
-		config.Table = Tables(config.Origin)
-	}
 	return &Agent{
 		config: config, directory: directory{origin: config.Origin, pages: map[int32]*page{}},
 		changed: make(chan struct{}, 1), orders: make(chan *holder.Order, 1),

@@ -7,24 +7,21 @@ import (
 
 	"velmora.example/roadside.git/internal/fleetapi"
 	"velmora.example/roadside.git/internal/holder"
-	"velmora.example/roadside.git/internal/originapi"
 	"velmora.example/roadside.git/internal/placement"
 	"velmora.example/roadside.git/internal/title"
 	"velmora.example/roadside.git/internal/wire"
 )
 
-// Tables gives the usual Config.Table, which downloads a table and checks its digest.
-func Tables(origin *originapi.Client) func(context.Context, placement.Digest) (*placement.Table, error) {
-	return func(ctx context.Context, digest placement.Digest) (*placement.Table, error) {
-		var encoded []byte
-		if err := origin.Call(ctx, wire.CBOR, http.MethodGet, fleetapi.PathTables+title.Hash(digest).String(), nil, &encoded); err != nil {
-			return nil, fmt.Errorf("track table %s: %w", digest, err)
-		}
-		if title.Sum(encoded) != title.Hash(digest) {
-			return nil, fmt.Errorf("track table %s: %w", digest, title.ErrWrongBytes)
-		}
-		return placement.DecodeTable(encoded)
+// table downloads a track table and checks its digest.
+func (a *Agent) table(ctx context.Context, digest placement.Digest) (*placement.Table, error) {
+	var encoded []byte
+	if err := a.config.Origin.Call(ctx, wire.CBOR, http.MethodGet, fleetapi.PathTables+title.Hash(digest).String(), nil, &encoded); err != nil {
+		return nil, fmt.Errorf("track table %s: %w", digest, err)
 	}
+	if title.Sum(encoded) != title.Hash(digest) {
+		return nil, fmt.Errorf("track table %s: %w", digest, title.ErrWrongBytes)
+	}
+	return placement.DecodeTable(encoded)
 }
 
 // passOrders runs beside the stream, so that heartbeats go on while a table crosses a thin
@@ -50,7 +47,7 @@ func (a *Agent) pass(ctx context.Context, order *holder.Order) error {
 	}
 	var tables []*placement.Table
 	for _, digest := range a.config.Station.Lacks(order) {
-		table, err := a.config.Table(ctx, digest)
+		table, err := a.table(ctx, digest)
 		if err != nil {
 			return err
 		}

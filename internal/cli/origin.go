@@ -48,6 +48,7 @@ func (f *storageFlags) load() (origin.Storage, *trust.Authority, error) {
 type originFlags struct {
 	storageFlags
 	config  origin.Config
+	fleet   fleetFlags
 	scrubMB float64
 	history string
 	etcd    []string
@@ -74,6 +75,7 @@ func originCommand() *cobra.Command {
 		},
 	}
 	f.add(cmd)
+	f.fleet.add(cmd)
 	flags := cmd.Flags()
 	flags.StringVar(&f.config.Listen, "listen", "", "the `address` to listen on (default: this node's port in --peers, or :7400)")
 	flags.StringSliceVar(&f.config.Peers, "peers", nil, "the `addresses` of all 3 or 5 nodes, in the same order on each")
@@ -113,6 +115,9 @@ func (f *originFlags) run(cmd *cobra.Command) (err error) {
 		}
 		defer func() { err = errors.Join(err, writer.Close()) }()
 		config.History = writer.Record
+	}
+	if config.Mount, err = f.fleet.mount(config.History); err != nil {
+		return err
 	}
 	node, err := origin.New(cmd.Context(), config)
 	if err != nil {

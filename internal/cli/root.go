@@ -21,5 +21,6 @@ func Root() *cobra.Command {
 	root.AddCommand(apCommand())
 	root.AddCommand(simCommand())
 	root.AddCommand(drillCommand(), nodeCommand())
+	root.AddCommand(statusCommand(), apsCommand(), loadCommand(), forecastCommand(), replanCommand(), rollbackCommand(), releaseCommand(), agentsCommand())
 	return root
 }

@@ -1,0 +1,77 @@
+package cli
+
+import (
+	"context"
+	"encoding/json"
+	"fmt"
+	"io"
+	"sync"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"velmora.example/roadside.git/internal/fleetapi"
+	"velmora.example/roadside.git/internal/fleetload"
+	"velmora.example/roadside.git/internal/originapi"
+	"velmora.example/roadside.git/internal/scenario"
+)
+
+func agentsCommand() *cobra.Command {
+	var op operatorFlags
+	var first, count int
+	cmd := &cobra.Command{
+		Use:   "agents --first INDEX --count N",
+		Short: "Load a test origin's control plane with many agents",
+		Long: `Run the real control client for many registered access points that have never connected, each with
+its own credential and connection. They store nothing and report every share as verified, so use
+this only on an origin that was set up for a load test. It prints one JSON line a second.`,
+		Args: cobra.NoArgs,
+	}
+	cmd.Flags().IntVar(&first, "first", 0, "index of the first access point")
+	cmd.Flags().IntVar(&count, "count", 1000, "number of access points")
+	cmd.AddCommand(agentsPublishCommand())
+	return op.operate(cmd, func(operator *originapi.Client, _ []string) error {
+		ctx, client := cmd.Context(), fleetapi.NewClient(operator)
+		aps, err := client.APs(ctx)
+		if err != nil {
+			return err
+		}
+		if first < 0 || count < 1 || count > len(aps)-first {
+			return fmt.Errorf("there are not %d access points from index %d: %d are registered", count, first, len(aps))
+		}
+		crowd, err := fleetload.Enrol(ctx, operator, op.bundle, aps[first:first+count])
+		if err != nil {
+			return err
+		}
+		return runCrowd(ctx, crowd, client, cmd.OutOrStdout())
+	})
+}
+
+func runCrowd(ctx context.Context, crowd *fleetload.Crowd, client *fleetapi.Client, out io.Writer) error {
+	var running sync.WaitGroup
+	defer running.Wait()
+	ctx, stop := context.WithCancel(ctx)
+	defer stop()
+	running.Go(func() { crowd.Run(ctx) })
+	for tick := time.Tick(time.Second); ctx.Err() == nil; <-tick {
+		asking, cancel := context.WithTimeout(ctx, time.Second)
+		status, _ := client.Status(asking) // The samples go on while there is no leader.
+		cancel()
+		if err := json.NewEncoder(out).Encode(crowd.Sample(status.Active)); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func agentsPublishCommand() *cobra.Command {
+	var op operatorFlags
+	cmd := &cobra.Command{Use: "publish DIR", Short: "Publish full-length stand-ins for a scenario's titles", Args: cobra.ExactArgs(1)}
+	return op.operate(cmd, func(operator *originapi.Client, args []string) error {
+		city, err := scenario.LoadMap(args[0])
+		if err != nil {
+			return err
+		}
+		return fleetload.Publish(cmd.Context(), operator, city)
+	})
+}

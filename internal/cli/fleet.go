@@ -1,0 +1,53 @@
+package cli
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"velmora.example/roadside.git/internal/fleet"
+	"velmora.example/roadside.git/internal/fleetapi"
+	"velmora.example/roadside.git/internal/history"
+	"velmora.example/roadside.git/internal/origin"
+	"velmora.example/roadside.git/internal/originapi"
+	"velmora.example/roadside.git/internal/plan"
+)
+
+// fleetFlags are the control plane's flags of the origin command.
+type fleetFlags struct{ fleet.Config }
+
+func (f *fleetFlags) add(cmd *cobra.Command) {
+	cmd.Flags().Float64Var(&f.Reserve, "reserve", plan.DefaultReserve, "share of each access point's disk that plans leave free")
+	cmd.Flags().DurationVar(&f.Grace, "grace", 15*time.Minute, "how long the bulk of a repair waits for power to return")
+	cmd.Flags().DurationVar(&f.Replan, "replan-every", 24*time.Hour, "time between plans from measured traffic")
+}
+
+func (f *fleetFlags) mount(sink history.Sink) (origin.Mount, error) {
+	if !(f.Reserve >= plan.KeptFree && f.Reserve < 1) {
+		return nil, fmt.Errorf("--reserve is a share of the disk from %g to below 1, not %g", plan.KeptFree, f.Reserve)
+	}
+	if f.Grace <= 0 || f.Replan <= 0 {
+		return nil, errors.New("--grace and --replan-every must be above 0")
+	}
+	f.History = sink
+	return f.Mount, nil
+}
+
+// withFleet makes cmd an operator's command that calls the control plane.
+func withFleet(cmd *cobra.Command, run func(ctx context.Context, client *fleetapi.Client, out io.Writer, args []string) error) *cobra.Command {
+	return new(operatorFlags).operate(cmd, func(operator *originapi.Client, args []string) error {
+		return run(cmd.Context(), fleetapi.NewClient(operator), cmd.OutOrStdout(), args)
+	})
+}
+
+// show prints v as JSON, or else as text.
+func show[T any](out io.Writer, asJSON bool, v T, text func(io.Writer, T) error) error {
+	if asJSON {
+		return printJSON(out, v)
+	}
+	return text(out, v)
+}

@@ -1,0 +1,128 @@
+package cli
+
+import (
+	"context"
+	"fmt"
+	"io"
+	"text/tabwriter"
+	"time"
+
+	"github.com/dustin/go-humanize"
+	"github.com/spf13/cobra"
+
+	"velmora.example/roadside.git/internal/fleetapi"
+)
+
+// shownStragglers is how many of a rollout's stragglers the text lists.
+const shownStragglers = 5
+
+// fullStatus is all that the operator's page shows.
+type fullStatus struct {
+	fleetapi.Status
+	APs    []fleetapi.AP    `json:"aps,omitzero"`
+	Copies *fleetapi.Copies `json:"copies,omitempty"`
+}
+
+func statusCommand() *cobra.Command {
+	var asJSON, wait, brief bool
+	var title string
+	cmd := &cobra.Command{Use: "status", Short: "Show the origin, the access points, and any rollout or repair", Args: cobra.NoArgs}
+	cmd.Flags().BoolVar(&asJSON, "json", false, "print one JSON object, with every access point")
+	cmd.Flags().BoolVar(&brief, "brief", false, "leave the list of access points out of the JSON")
+	cmd.Flags().BoolVar(&wait, "wait", false, "first wait until nothing is left to plan or roll out")
+	cmd.Flags().StringVar(&title, "title", "", "also show this title's copies")
+	return withFleet(cmd, func(ctx context.Context, client *fleetapi.Client, out io.Writer, _ []string) (err error) {
+		var s fullStatus
+		read := client.Status
+		if wait {
+			read = client.WaitSettled
+		}
+		if s.Status, err = read(ctx); err != nil {
+			return err
+		}
+		if asJSON && !brief {
+			if s.APs, err = client.APs(ctx); err != nil {
+				return err
+			}
+		}
+		if title != "" {
+			s.Copies = new(fleetapi.Copies)
+			if *s.Copies, err = client.Copies(ctx, title); err != nil {
+				return err
+			}
+		}
+		return show(out, asJSON, &s, printStatus)
+	})
+}
+
+func byteSize(n int64) string { return humanize.Bytes(uint64(max(n, 0))) }
+
+func timeSpan(seconds float64) time.Duration {
+	return time.Duration(min(seconds, 1e9)+0.5) * time.Second
+}
+
+func printStatus(out io.Writer, s *fullStatus) error {
+	w := tabwriter.NewWriter(out, 0, 0, 2, ' ', 0)
+	fmt.Fprintf(w, "state\t%s\n", s.Activity())
+	for _, node := range s.Origins {
+		state := fmt.Sprintf("up, %d access points", node.APs)
+		if node.Leader {
+			state += ", leader"
+		} else if !node.Up {
+			state = "down"
+		}
+		fmt.Fprintf(w, "%s\t%s: %s\n", node.Name, node.URL, state)
+	}
+	f := s.Fleet
+	fmt.Fprintf(w, "access points\t%d up, %d reconnecting, %d down, %d new, %d retired\n", f.Up, f.Reconnecting, f.Down, f.New, f.Retired)
+	fmt.Fprintf(w, "load\t%d tablets, radio %.0f%%, backhaul %.0f%%, late %.1f%%\n", f.Load.Tablets, 100*f.Load.Radio, 100*f.Load.Backhaul, 100*f.Load.LateShare)
+	fmt.Fprintf(w, "titles\t%d, of which %d are not yet placed and play from the origin\n", s.Titles, s.Unplaced)
+	if s.Held {
+		fmt.Fprintln(w, "\tchanges are held back until `roadside release start`")
+	}
+	if p := s.Active; p != nil {
+		fmt.Fprintf(w, "active\t%s (%s) for %s: %s of copies, served by %d access points\n",
+			p.Number, p.Reason, timeSpan(s.Time.Sub(p.Since).Seconds()), byteSize(p.Bytes), f.Switched)
+		printGivenUp(w, p.GivenUp)
+	}
+	if r := s.Rollout; r != nil {
+		printRollout(w, s.Pending, r)
+	}
+	if r := s.Repair; r != nil {
+		fmt.Fprintf(w, "repair\t%s: %d access points lost with %s, %s of grace left, %s short\n",
+			r.Stage, r.LostAPs, byteSize(r.LostBytes), timeSpan(r.GraceSecondsLeft), byteSize(r.ShortfallBytes))
+	}
+	for _, p := range s.Earlier {
+		fmt.Fprintf(w, "earlier\t%s (%s) from %s\n", p.Number, p.Reason, p.Since.Local().Format(time.DateTime))
+	}
+	if s.Copies != nil {
+		printCopies(w, s.Copies)
+	}
+	return w.Flush()
+}
+
+func printRollout(w io.Writer, p *fleetapi.Placement, r *fleetapi.Rollout) {
+	fmt.Fprintf(w, "pending\t%s (%s), link %d of %d: %s of %s left, about %s to the end\n",
+		p.Number, p.Reason, r.Link, r.Links, byteSize(r.BytesLeft), byteSize(r.Bytes), timeSpan(r.SecondsLeft))
+	for _, s := range r.WaitingFor[:min(len(r.WaitingFor), shownStragglers)] {
+		fmt.Fprintf(w, "\twaiting for %s (%s): %s\n", s.Name, s.Reason, byteSize(s.BytesLeft))
+	}
+	printGivenUp(w, r.GivenUp)
+}
+
+func printGivenUp(w io.Writer, g fleetapi.GivenUp) {
+	if g.APs > 0 {
+		fmt.Fprintf(w, "\tgave up %s on %d access points, which a later placement makes good\n", byteSize(g.Bytes), g.APs)
+	}
+}
+
+// printCopies shows the copy counts of chunks 0, 1, 3, 7 and so on.
+func printCopies(w io.Writer, copies *fleetapi.Copies) {
+	for _, track := range copies.Tracks {
+		fmt.Fprintf(w, "copies\ttrack %s, as chunk:count", track.Track)
+		for i := 0; i < len(track.ByPosition); i = 2*i + 1 {
+			fmt.Fprintf(w, " %d:%d", i, track.ByPosition[i])
+		}
+		fmt.Fprintln(w)
+	}
+}
