@@ -22,7 +22,7 @@ const (
 	// leastGap keeps a station that changes all the time from flooding the origin.
 	leastGap = 20 * time.Millisecond
 
-	firstPause, longestPause = 250 * time.Millisecond, 3 * time.Second
+	firstPause, longestPause = 250 * time.Millisecond, 6 * time.Second
 	// homesick is the mean time between looks at whether the home node is back.
 	homesick = time.Minute
 

@@ -4,6 +4,7 @@ import (
 	"net/http"
 	"strconv"
 	"sync"
+	"time"
 
 	"velmora.example/roadside.git/internal/fleetapi"
 	"velmora.example/roadside.git/internal/flow"
@@ -15,6 +16,8 @@ import (
 	"velmora.example/roadside.git/internal/wire"
 )
 
+const cutOffAfter = 8 * time.Second
+
 // office is what a node keeps for the access points that it looks after: a rollout.Desk, their
 // streams, and what they have said that has yet to reach the leader.
 type office struct {
@@ -23,10 +26,12 @@ type office struct {
 	// thousands would otherwise stand between the desk and its next summary.
 	ordering sync.Mutex
 
-	mu       sync.Mutex
-	desk     *rollout.Desk
-	streams  map[int32]*stream
-	closed   bool
+	mu      sync.Mutex
+	desk    *rollout.Desk
+	streams map[int32]*stream
+	closed  bool
+	// answered is when the leader last answered a summary.
+	answered time.Time
 	outbox   tidings
 	bulletin flow.Bulletin
 	// tables caches the encodings of the tables that the desk's snapshot has.
@@ -34,7 +39,7 @@ type office struct {
 }
 
 func newOffice(n *node, desk *rollout.Desk) *office {
-	return &office{node: n, desk: desk, streams: map[int32]*stream{}, tables: map[placement.Digest]func() []byte{}}
+	return &office{node: n, desk: desk, answered: time.Now(), streams: map[int32]*stream{}, tables: map[placement.Digest]func() []byte{}}
 }
 
 func (o *office) snapshot() *rollout.Snapshot {
@@ -78,18 +83,25 @@ func (o *office) order(ap int32, skip func(holder.Seq) bool) *holder.Order {
 	return nil
 }
 
-// attach makes s the access point's only stream at this node. It fails once the node is stopping.
-func (o *office) attach(s *stream) bool {
+// cutOff reports whether the node has been out of the leader's reach for longer than an election
+// takes. Its access points must then try the other nodes, or the leader would take them for dead.
+// It needs o.mu.
+func (o *office) cutOff() bool {
+	return len(o.node.host.Peers) > 1 && time.Since(o.answered) > cutOffAfter
+}
+
+// attach makes s the access point's only stream at this node.
+func (o *office) attach(s *stream) error {
 	o.mu.Lock()
 	defer o.mu.Unlock()
-	if o.closed {
-		return false
+	if o.closed || o.cutOff() {
+		return wire.Errorf(http.StatusServiceUnavailable, "this node is stopping, or can't reach a leader")
 	}
 	if old := o.streams[s.ap]; old != nil {
 		old.end()
 	}
 	o.streams[s.ap] = s
-	return true
+	return nil
 }
 
 func (o *office) detach(s *stream) {

@@ -70,8 +70,8 @@ func (o *office) serveStream(w http.ResponseWriter, r *http.Request) error {
 	s.caller, _ = trust.Peer(r.TLS) // identify has checked it
 	spread := min(time.Duration(len(o.node.mirror.records().roster.members))*bulletinSpread, bulletinEvery)
 	s.bulletinDue = time.Now().Add(rand.N(spread))
-	if !o.attach(s) {
-		return wire.Errorf(http.StatusServiceUnavailable, "this node is stopping")
+	if err := o.attach(s); err != nil {
+		return err
 	}
 	defer o.detach(s)
 	o.node.metrics.connections.Inc()

@@ -76,6 +76,9 @@ func (o *office) hear(s *stream, beat *fleetapi.Beat) {
 	if o.streams[s.ap] != s {
 		return // A newer stream has taken over, and this beat may be older than its first.
 	}
+	if o.cutOff() {
+		s.end()
+	}
 	at, box := now(), &o.outbox
 	o.desk.Report(at, s.ap, beat.Report)
 	if at >= s.loadDue && len(box.Loads) < maxOutbox {
@@ -142,6 +145,7 @@ func (n *node) deliver(ctx context.Context, s *summary) int64 {
 	n.office.mu.Lock()
 	defer n.office.mu.Unlock()
 	n.office.desk.Ack(answer.Ack)
+	n.office.answered = time.Now()
 	if answer.Bulletin != nil {
 		n.office.bulletin = answer.Bulletin
 	}
