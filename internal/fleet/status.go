@@ -118,6 +118,8 @@ func (t *term) rolloutOf(r *rollout.Rollout, pending *rollout.Entry) *fleetapi.R
 
 // health needs t.mu.
 func (t *term) health(ap int32, m rollout.Member) fleetapi.Health {
+	// One that has just been heard of has an address before the leader's next step sees its report.
+	_, heard := t.loads[ap]
 	switch registered := &t.roster.members[ap]; {
 	case registered.Retired:
 		return fleetapi.HealthRetired
@@ -125,7 +127,7 @@ func (t *term) health(ap int32, m rollout.Member) fleetapi.Health {
 		return fleetapi.HealthUp
 	case m.Health == rollout.Unheard:
 		return fleetapi.HealthReconnecting
-	case m.Report == nil && registered.Address == "":
+	case m.Report == nil && (registered.Address == "" || heard):
 		return fleetapi.HealthNew
 	}
 	return fleetapi.HealthDown

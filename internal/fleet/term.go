@@ -10,6 +10,7 @@ import (
 
 	clientv3 "go.etcd.io/etcd/client/v3"
 
+	"velmora.example/roadside.git/internal/fleetapi"
 	"velmora.example/roadside.git/internal/flow"
 	"velmora.example/roadside.git/internal/rollout"
 	"velmora.example/roadside.git/internal/trust"
@@ -222,13 +223,13 @@ const bulletinBuildEvery = 2 * time.Second
 func (t *term) buildBulletin() error {
 	t.mu.Lock()
 	defer t.mu.Unlock()
-	bulletin, active := flow.NewBulletin(len(t.roster.members)), t.leader.Snapshot().Active
+	bulletin := flow.NewBulletin(len(t.roster.members))
 	for i := range t.roster.members {
 		ap := int32(i)
 		m := t.leader.Member(ap)
 		if load, heard := t.loads[ap]; m.Health != rollout.Down && heard {
 			bulletin.Set(ap, load.Load)
-		} else if m.Health == rollout.Down && (active != nil || heard) {
+		} else if m.Health == rollout.Down && t.health(ap, m) != fleetapi.HealthNew {
 			bulletin.SetDark(ap)
 		}
 	}
