@@ -1,0 +1,77 @@
+# Prometheus alert rules for a Roadside origin. docs/operations.md says what to do about each.
+# They expect every origin node to be scraped under job="roadside-origin".
+groups:
+  - name: roadside-origin
+    rules:
+      - alert: RoadsideOriginNodeDown
+        expr: up{job="roadside-origin"} == 0 or roadside_origin_ready == 0
+        for: 2m
+        labels: {severity: page}
+        annotations: {summary: "An origin node is down, catching up, or cut off from the majority"}
+      - alert: RoadsideOriginMissingObjects
+        expr: roadside_origin_missing_objects > 0
+        for: 10m
+        labels: {severity: page}
+        annotations: {summary: "An origin node lacks objects that no peer could give it"}
+      - alert: RoadsideOriginDamagedCopies
+        expr: increase(roadside_origin_damaged_reads_total[1h]) > 0
+        labels: {severity: ticket}
+        annotations: {summary: "An origin node's disk returned damaged bytes"}
+      - alert: RoadsideOriginDiskFilling
+        expr: predict_linear(roadside_origin_disk_free_bytes[1d], 3 * 86400) < 0
+        for: 6h
+        labels: {severity: ticket}
+        annotations: {summary: "An origin node's disk will be full within three days"}
+
+  - name: roadside-fleet
+    rules:
+      - alert: RoadsideNoLeader
+        expr: absent(roadside_fleet_leader == 1)
+        for: 1m
+        labels: {severity: page}
+        annotations: {summary: "No origin node leads the fleet, so nothing is planned or repaired"}
+      - alert: RoadsideLeaderFlapping
+        expr: sum(increase(roadside_fleet_terms_total[30m])) > 5
+        labels: {severity: ticket}
+        annotations: {summary: "The leader keeps changing"}
+      - alert: RoadsideLeaderProblem
+        expr: max(roadside_fleet_problem) == 1
+        for: 5m
+        labels: {severity: page}
+        annotations: {summary: "The leader cannot do its work; roadside status says why"}
+      - alert: RoadsideAccessPointsDown
+        expr: >-
+          sum(roadside_fleet_access_points{health="down"})
+          / sum(roadside_fleet_access_points{health=~"up|reconnecting|down"}) > 0.02
+        for: 2m
+        labels: {severity: page}
+        annotations: {summary: "Over 2% of the access points are down"}
+      - alert: RoadsideEarlyRepairSlow
+        expr: max(roadside_fleet_repair_urgent) == 1
+        for: 45m
+        labels: {severity: ticket}
+        annotations: {summary: "Early chunks have been below their target copy counts for 45 minutes"}
+      - alert: RoadsideRepairShortfall
+        expr: max(roadside_fleet_repair_shortfall_bytes) > 0
+        for: 30m
+        labels: {severity: ticket}
+        annotations: {summary: "The remaining disks have no room for all the lost copies"}
+      - alert: RoadsideRolloutSlow
+        expr: max(roadside_fleet_rollout_age_seconds) > 8 * 3600
+        labels: {severity: ticket}
+        annotations: {summary: "A placement has been pending for over 8 hours"}
+      - alert: RoadsideAccessPointsNotSwitching
+        expr: max(roadside_fleet_unswitched_access_points) > 0
+        for: 15m
+        labels: {severity: ticket}
+        annotations: {summary: "Access points that are up do not serve the active placement"}
+      - alert: RoadsideReleaseHeld
+        expr: max(roadside_fleet_held) == 1
+        for: 12h
+        labels: {severity: ticket}
+        annotations: {summary: "Changes to the catalogue have been held back for 12 hours"}
+      - alert: RoadsideLateShareHigh
+        expr: max(roadside_fleet_late_share) > 0.25
+        for: 15m
+        labels: {severity: ticket}
+        annotations: {summary: "Access points cannot deliver a quarter of the chunks asked of them in time"}

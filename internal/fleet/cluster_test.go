@@ -1,0 +1,225 @@
+package fleet_test
+
+import (
+	"errors"
+	"fmt"
+	"net/http"
+	"sync"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"velmora.example/roadside.git/internal/fleet"
+	"velmora.example/roadside.git/internal/fleetapi"
+	"velmora.example/roadside.git/internal/flow"
+	"velmora.example/roadside.git/internal/plan"
+	"velmora.example/roadside.git/internal/title"
+	"velmora.example/roadside.git/internal/wire"
+)
+
+// TestCluster runs all its cases at once, however few the cores: they mostly wait for real timeouts.
+func TestCluster(t *testing.T) {
+	var cases sync.WaitGroup
+	for name, run := range map[string]func(*testing.T){
+		"publishing leads to a placement": publishing,
+		"a held release and its rollback": releasing,
+		"a new leader resumes a rollout":  failover,
+		"a leader that is cut off":        isolation,
+		"a power cut and its end":         powerCut,
+		"adding, retiring and revoking":   membership,
+		"plans learn from reports":        learning,
+		"guards and bad input":            guards,
+		"a crowd outlives the origin":     crowd,
+	} {
+		cases.Go(func() { t.Run(name, run) })
+	}
+	cases.Wait()
+}
+
+func publishing(t *testing.T) {
+	r := newTown(t, 1, fleet.Config{Keep: 100 * time.Millisecond})
+	first := r.settle()
+	require.Equal(t, titles, first.Titles)
+	require.Zero(t, first.Unplaced)
+	require.Equal(t, len(r.sites), first.Fleet.Switched)
+	placed := r.requireServed(first)
+	require.Greater(t, placed.Share(0).Bytes(), int64(quota/2))
+
+	r.Await(func() error {
+		if state, _ := r.outlook().Bulletin.At(0); state != flow.Lit {
+			return errors.New("no load in the bulletin")
+		}
+		return nil
+	})
+	outlook := r.outlook()
+	require.NoError(t, fleetapi.VerifyRecord(r.Authority.Bundle, outlook.Record))
+	require.Equal(t, placed.Number, outlook.Record.Number)
+	require.EqualValues(t, len(r.sites), r.model(outlook).APs())
+
+	// More plans than a rollback can go back to, so that the first is collected.
+	for i := range 6 {
+		r.publish("film 0", uint64(100+i))
+		status := r.settle()
+		require.Zero(t, status.Unplaced)
+		require.NotEqual(t, first.Active.Number, status.Active.Number)
+		r.requireServed(status)
+	}
+	r.Await(func() error {
+		if _, err := r.Client(r.Authority.Bundle, 0).Blob(t.Context(), digestOf(t, first.Active)); wire.Status(err) != http.StatusNotFound {
+			return fmt.Errorf("the first placement is still there: %w", err)
+		}
+		return nil
+	})
+	_, err := r.Operator.Withdraw(t.Context(), "film 1")
+	require.NoError(t, err)
+	status := r.settle()
+	require.Len(t, r.requireServed(status).Table.Entries(), titles-1)
+	for _, earlier := range status.Earlier {
+		r.download(&earlier)
+	}
+}
+
+func (r *rig) model(outlook fleetapi.Outlook) *flow.Model {
+	encoded, err := r.Operator.Blob(r.t.Context(), title.Hash(outlook.Model))
+	require.NoError(r.t, err)
+	model, err := flow.DecodeModel(encoded)
+	require.NoError(r.t, err)
+	return model
+}
+
+func releasing(t *testing.T) {
+	r, ctx := newTown(t, 1, fleet.Config{}), t.Context()
+	before := r.settle()
+	r.hold(true)
+	for i := range titles {
+		r.publish(fmt.Sprint("film ", i), uint64(100+i))
+	}
+	held := r.settle()
+	require.Equal(t, before.Active.Number, held.Active.Number)
+	require.Equal(t, titles, held.Unplaced)
+
+	preview, err := r.client.Replan(ctx, fleetapi.Replan{DryRun: true})
+	require.NoError(t, err)
+	require.Less(t, preview.MissAfter, preview.MissBefore)
+	require.Positive(t, preview.Bytes)
+	require.Positive(t, preview.Seconds)
+	require.Greater(t, len(preview.Links), 1)
+
+	err = r.client.Hold(ctx, fleetapi.Hold{SingleSwitch: true})
+	require.ErrorContains(t, err, plan.ErrNoRoom.Error())
+	still := r.settle()
+	require.True(t, still.Held)
+	require.Equal(t, before.Active.Number, still.Active.Number)
+
+	r.hold(false)
+	after := r.settle()
+	require.Zero(t, after.Unplaced)
+	require.Equal(t, "release", after.Active.Reason)
+	r.requireServed(after)
+
+	usual := r.copiesOf("film 3")
+	require.NoError(t, r.client.SetForecasts(ctx, []fleetapi.Forecast{{Title: "film 3", Views: 1000}}))
+	_, err = r.client.Replan(ctx, fleetapi.Replan{})
+	require.NoError(t, err)
+	r.settle()
+	boosted := r.copiesOf("film 3")
+	require.Greater(t, boosted, usual)
+
+	_, err = r.client.Rollback(ctx, fleetapi.Rollback{To: after.Active.Number})
+	require.NoError(t, err)
+	back := r.settle()
+	require.Equal(t, "rollback", back.Active.Reason)
+	require.True(t, r.download(after.Active).Number.Less(r.requireServed(back).Number))
+	require.Equal(t, usual, r.copiesOf("film 3"))
+}
+
+// stall begins a rollout that can't end until the access points are no longer starved.
+func (r *rig) stall() fleetapi.Status {
+	r.starve(true)
+	r.publish("late", 99)
+	return r.await(func(s *fleetapi.Status) bool { return s.Rollout != nil && s.Rollout.BytesLeft > 0 })
+}
+
+func failover(t *testing.T) {
+	r := newTown(t, 3, fleet.Config{})
+	stalled := r.stall()
+	require.NotEmpty(t, stalled.Rollout.WaitingFor)
+	old := leaderOf(&stalled)
+	r.Stop(old)
+	resumed := r.await(func(s *fleetapi.Status) bool {
+		require.Zero(t, s.Fleet.Down)
+		return s.Fleet.Up == len(r.sites)
+	})
+	require.NotEqual(t, old, leaderOf(&resumed))
+	require.Equal(t, stalled.Pending.Digest, resumed.Pending.Digest)
+	require.Equal(t, stalled.Active.Digest, resumed.Active.Digest)
+	r.starve(false)
+	status := r.settle()
+	require.Zero(t, status.Unplaced)
+	require.False(t, status.Origins[old].Up)
+	r.requireServed(status)
+}
+
+func isolation(t *testing.T) {
+	r := newTown(t, 3, fleet.Config{})
+	stalled := r.stall()
+	old := leaderOf(&stalled)
+	r.Isolate(old)
+	r.starve(false)
+	// The access points of the isolated node must find their way to the majority.
+	status := r.await(func(s *fleetapi.Status) bool { return s.Settled && s.Fleet.Up == len(r.sites) })
+	require.NotEqual(t, old, leaderOf(&status))
+	require.Zero(t, status.Unplaced)
+	r.requireServed(status)
+	r.Reconnect()
+	healed := r.await(func(s *fleetapi.Status) bool { return s.Settled && s.Origins[old].Up })
+	require.Equal(t, status.Active.Digest, healed.Active.Digest)
+}
+
+func powerCut(t *testing.T) {
+	r, dark := newTown(t, 1, fleet.Config{Grace: time.Hour}), []int{1, 2, 3}
+	before := r.download(r.settle().Active)
+	for _, i := range dark {
+		r.sites[i].stop()
+	}
+	cut := r.await(func(s *fleetapi.Status) bool { return s.Settled && s.Repair != nil && s.Repair.Stage == "grace" })
+	require.Equal(t, len(dark), cut.Fleet.Down)
+	require.Equal(t, len(dark), cut.Repair.LostAPs)
+	repaired := r.requireServed(cut)
+	aps, err := r.client.APs(t.Context())
+	require.NoError(t, err)
+	for _, i := range dark {
+		require.Equal(t, fleetapi.HealthDown, aps[i].Health)
+		require.False(t, repaired.Requires(int32(i)))
+		state, _ := r.outlook().Bulletin.At(int32(i))
+		require.Equal(t, flow.Dark, state)
+	}
+
+	r.powerUp(dark...)
+	back := r.requireServed(r.await(func(s *fleetapi.Status) bool { return s.Settled && s.Fleet.Up == len(r.sites) }))
+	for _, i := range dark {
+		require.True(t, back.Requires(int32(i)))
+		require.Equal(t, before.Share(int32(i)).Digest(), back.Share(int32(i)).Digest())
+	}
+}
+
+func membership(t *testing.T) {
+	r, ctx := newTown(t, 1, fleet.Config{}), t.Context()
+	sites := fleetapi.Sites(r.city)
+	added := sites[0]
+	added.Name = "<newcomer>"
+	require.NoError(t, r.client.Register(ctx, []fleetapi.Site{added}))
+	require.NoError(t, r.client.Retire(ctx, []string{sites[0].Name}))
+	r.enrol(added.Name)
+	status := r.await(func(s *fleetapi.Status) bool { return s.Settled && s.Fleet.Up == len(sites) })
+	require.Equal(t, 1, status.Fleet.Retired)
+	p := r.requireServed(status)
+	require.Zero(t, p.Share(0).Bytes())
+	require.Positive(t, p.Share(int32(len(sites))).Bytes())
+
+	// Its stream is open, and must not outlive its credential.
+	require.NoError(t, r.client.Revoke(ctx, []string{sites[1].Name}))
+	status = r.await(func(s *fleetapi.Status) bool { return s.Settled && s.Fleet.Down == 1 })
+	require.False(t, r.requireServed(status).Requires(1))
+}
