@@ -86,7 +86,7 @@ func (l *learner) harvest(at float64) (*measurements, float64) {
 	m, trips, seconds := l.measured, l.trips, max(at-l.since, 0)
 	l.measured, l.since, l.trips = measurements{byTrack: map[chunk.TrackID]float64{}}, at, map[uint64][]tripContact{}
 	for trip, contacts := range trips {
-		if last := contacts[len(contacts)-1]; at-last.Leave < tripGapSeconds {
+		if last := slices.MaxFunc(contacts, byEntry); at-last.Leave < tripGapSeconds {
 			l.trips[trip] = []tripContact{last}
 		}
 	}
@@ -100,9 +100,11 @@ func (l *learner) harvest(at float64) (*measurements, float64) {
 	return &m, seconds
 }
 
+func byEntry(a, b tripContact) int { return cmp.Compare(a.Enter, b.Enter) }
+
 // journeyOf puts contacts in order. Each access point guesses when a tablet left, so they may overlap.
 func journeyOf(contacts []tripContact) []contact {
-	slices.SortFunc(contacts, func(a, b tripContact) int { return cmp.Compare(a.Enter, b.Enter) })
+	slices.SortFunc(contacts, byEntry)
 	journey, start := make([]contact, len(contacts)), contacts[0].Enter
 	for i, c := range contacts {
 		if i+1 < len(contacts) {

@@ -1,0 +1,117 @@
+package agent
+
+import (
+	"context"
+	"net/http"
+	"net/http/httptest"
+	"sync"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"velmora.example/roadside.git/internal/fleetapi"
+	"velmora.example/roadside.git/internal/flow"
+	"velmora.example/roadside.git/internal/holder"
+	"velmora.example/roadside.git/internal/originapi"
+	"velmora.example/roadside.git/internal/placement"
+	"velmora.example/roadside.git/internal/trust"
+	"velmora.example/roadside.git/internal/wire"
+)
+
+const patience, poll = time.Minute, 10 * time.Millisecond
+
+type station struct {
+	lacks []placement.Digest
+	taken []*holder.Order
+}
+
+func (*station) State() (holder.Report, flow.Load, float32) { return holder.Report{}, flow.Load{}, 0 }
+func (s *station) Lacks(*holder.Order) []placement.Digest   { return s.lacks }
+
+func (s *station) Order(order *holder.Order, _ ...*placement.Table) error {
+	s.taken = append(s.taken, order)
+	return nil
+}
+
+func clientOf(t *testing.T, nodes ...http.Handler) *originapi.Client {
+	client := &originapi.Client{HTTP: &http.Client{}}
+	for _, node := range nodes {
+		server := httptest.NewServer(node)
+		t.Cleanup(server.Close)
+		client.URLs = append(client.URLs, server.URL)
+	}
+	return client
+}
+
+func TestOnlyWhatTheOriginSignedReachesTheStation(t *testing.T) {
+	authority, err := trust.NewAuthority()
+	require.NoError(t, err)
+	s := &station{}
+	wrongTable := wire.Query(wire.CBOR, func(*http.Request) ([]byte, error) { return []byte("other bytes"), nil })
+	a := New(Config{Origin: clientOf(t, wrongTable), Bundle: authority.Bundle, Station: s})
+	order := holder.Order{Record: placement.Record{Number: placement.Number{Era: 1, Serial: 1}}}
+	order.Record.Signature = authority.Sign(trust.DomainPlacement, order.Record.Message()).Signature
+	require.NoError(t, a.pass(t.Context(), &order))
+
+	forged := order
+	forged.Record.Number.Serial++
+	require.ErrorIs(t, a.pass(t.Context(), &forged), trust.ErrBadSignature)
+	s.lacks = []placement.Digest{{1}}
+	require.ErrorContains(t, a.pass(t.Context(), &order), "don't match")
+	require.Len(t, s.taken, 1)
+}
+
+// node takes beats, and answers them unless it is paused.
+func node(paused bool) http.HandlerFunc {
+	return func(w http.ResponseWriter, r *http.Request) {
+		link := http.NewResponseController(w)
+		for link.EnableFullDuplex() == nil && link.Flush() == nil && fleetapi.ReadFrame(r.Body, 1<<20, &fleetapi.Beat{}) == nil {
+			if !paused && fleetapi.WriteFrame(w, fleetapi.News{Model: placement.Digest{7}}) != nil {
+				return
+			}
+		}
+	}
+}
+
+func TestAnAgentLeavesASilentNode(t *testing.T) {
+	a := New(Config{Origin: clientOf(t, node(true), node(false)), Station: &station{}})
+	var running sync.WaitGroup
+	defer running.Wait()
+	ctx, stop := context.WithCancel(t.Context())
+	defer stop()
+	running.Go(func() { a.Run(ctx) })
+	require.Eventually(t, func() bool { return a.Connected() && a.Model() == placement.Digest{7} }, patience, poll)
+}
+
+func TestTheDirectoryFollowsChangesAndOutlivesTheOrigin(t *testing.T) {
+	var served atomic.Pointer[fleetapi.Page]
+	var downloads atomic.Int32
+	a := New(Config{Origin: clientOf(t, wire.Query(wire.CBOR, func(*http.Request) (*fleetapi.Page, error) {
+		if downloads.Add(1); served.Load() == nil {
+			return nil, wire.Errorf(http.StatusServiceUnavailable, "gone")
+		}
+		return served.Load(), nil
+	}))})
+	address := func() string {
+		peer, _ := a.Peer(t.Context(), fleetapi.PageSize)
+		return peer.Address
+	}
+	require.Empty(t, address())
+
+	served.Store(&fleetapi.Page{Version: 1, Peers: []fleetapi.Peer{{Address: "old:1"}}})
+	a.hear(&fleetapi.News{Pages: []uint32{9, 1}})
+	require.Equal(t, "old:1", address())
+	require.Equal(t, "old:1", address())
+	require.EqualValues(t, 1, downloads.Load())
+
+	served.Store(&fleetapi.Page{Version: 3, Peers: []fleetapi.Peer{{Address: "new:1"}}})
+	a.hear(&fleetapi.News{Pages: []uint32{9, 3}})
+	require.Eventually(t, func() bool { return address() == "new:1" }, patience, poll)
+
+	served.Store(nil)
+	a.hear(&fleetapi.News{Pages: []uint32{9, 5}})
+	require.Eventually(t, func() bool { return address() == "new:1" && downloads.Load() > 2 }, patience, poll)
+	require.Equal(t, "new:1", address())
+}

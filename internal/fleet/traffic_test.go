@@ -1,0 +1,64 @@
+package fleet
+
+import (
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"velmora.example/roadside.git/internal/apapi"
+	"velmora.example/roadside.git/internal/chunk"
+	"velmora.example/roadside.git/internal/origin"
+	"velmora.example/roadside.git/internal/originapi"
+	"velmora.example/roadside.git/internal/plan"
+)
+
+// catalogueOf gives the named titles one track each, numbered from 1.
+func catalogueOf(names ...string) *catalogue {
+	listings := make([]origin.Listing, len(names))
+	for i, name := range names {
+		listings[i].Title = originapi.Title{Name: name, State: originapi.Live}
+		listings[i].Tracks = []origin.Track{{Track: &chunk.Track{ID: chunk.TrackID(i + 1), Count: 10, Seconds: 4}, Share: 1}}
+	}
+	return newCatalogue(listings, nil)
+}
+
+func TestContactsBecomeJourneysWithoutTripOrClock(t *testing.T) {
+	l := newLearner()
+	l.observe(&tidings{
+		Contacts: []tripContact{{Trip: 5, AP: 2, Enter: 1020, Leave: 1030}, {Trip: 6, AP: 9, Enter: 1, Leave: 2}, {Trip: 5, AP: 1, Enter: 1000, Leave: 1025}},
+		Views:    []apapi.View{{Track: 1, First: 8, Chunks: 1 << 30}, {Track: 1, First: -1, Chunks: 1}, {Track: 77, Chunks: 1}},
+	}, catalogueOf("a"))
+	m, _ := l.harvest(1040)
+	require.Equal(t, [][]contact{{{AP: 1, Enter: 0, Leave: 20}, {AP: 2, Enter: 20, Leave: 30}}}, m.journeys)
+	require.Equal(t, []plan.View{{From: 32, Played: 8, Length: 40}}, m.views)
+
+	l.observe(&tidings{Contacts: []tripContact{{Trip: 5, AP: 3, Enter: 1050, Leave: 1060}}}, catalogueOf())
+	m, _ = l.harvest(1060 + tripGapSeconds)
+	require.Equal(t, [][]contact{{{AP: 2, Enter: 0, Leave: 10}, {AP: 3, Enter: 30, Leave: 40}}}, m.journeys)
+	require.Empty(t, l.trips)
+}
+
+func TestALateTitleIsJudgedByItsTimeOnOffer(t *testing.T) {
+	estimate := func(known *traffic, name string) (float64, bool) {
+		return known.Titles[name].views(0, 1, known.longestExposure())
+	}
+	known := new(traffic).with(&measurements{total: 1000, byTrack: map[chunk.TrackID]float64{1: 500}}, 0, catalogueOf("old"), 1)
+	both := &measurements{total: 200, byTrack: map[chunk.TrackID]float64{1: 100, 2: 100}}
+	known = known.with(both, 0, catalogueOf("old", "new"), 1)
+	_, measured := estimate(known, "new")
+	require.False(t, measured)
+
+	known = known.with(both, 0, catalogueOf("old", "new"), 1)
+	old, _ := estimate(known, "old")
+	late, measured := estimate(known, "new")
+	require.True(t, measured)
+	require.InDelta(t, old, late, 1e-9)
+}
+
+func TestTheSampleOfJourneysIsBounded(t *testing.T) {
+	m := &measurements{}
+	for range 10 * contactsPerAP {
+		m.journeys = append(m.journeys, make([]contact, 2))
+	}
+	require.Len(t, new(traffic).with(m, 0, catalogueOf(), 1).Journeys, contactsPerAP/2)
+}
