@@ -3,6 +3,7 @@
 # working folder. docs/performance/control-plane.md has the results.
 #
 #   measure.sh all SCENARIO    three origin nodes and an agent for each access point, on this machine
+#   measure.sh elections       kill the leader of an empty origin 16 times, and time each successor
 #
 # On separate machines, start the origin nodes yourself, set ROADSIDE_ORIGIN and ROADSIDE_CREDENTIAL,
 # and run the other functions below one by one.
@@ -102,12 +103,33 @@ start_node() {
 	pids[$1]=$!
 }
 
-all() {
+start_origin() {
 	local port=${PORT:-7400}
 	export ROADSIDE_ORIGIN=127.0.0.1:$port,127.0.0.1:$((port + 1)),127.0.0.1:$((port + 2))
 	trap 'kill -KILL $(jobs -p)' EXIT
 	roadside init >/dev/null
 	for n in 1 2 3; do start_node $n; done
+}
+
+leader() { status | jq '.origins | map(.leader) | index(true) + 1'; }
+
+elections() {
+	start_origin
+	for _ in $(seq 16); do
+		until status | jq -e 'all(.origins[]; .up)' >/dev/null; do sleep 1; done
+		sleep 2
+		old=$(leader)
+		other=$(nodes | cut -d' ' -f$((old % 3 + 1)))
+		kill -KILL "${pids[$old]}"
+		start=$EPOCHREALTIME
+		until call "$other" /v1/status --max-time 0.3 -o /dev/null; do sleep 0.05; done
+		jq -n "$EPOCHREALTIME - $start"
+		start_node "$old"
+	done
+}
+
+all() {
+	start_origin
 	setup "$1"
 	agents 0 "$(status | jq .fleet.total)"
 	place
@@ -116,10 +138,10 @@ all() {
 	switches
 	latency
 	echo "the leader is killed, and restarted after 40 s"
-	leader=$(status | jq '.origins | map(.leader) | index(true) + 1')
-	kill -KILL "${pids[$leader]}"
+	old=$(leader)
+	kill -KILL "${pids[$old]}"
 	watch 40
-	start_node "$leader"
+	start_node "$old"
 	all_up
 	echo "all nodes are killed and restarted"
 	kill -KILL "${pids[@]}"
