@@ -77,7 +77,7 @@ func (n *node) forward(w http.ResponseWriter, r *http.Request) error {
 // longer does, so that no call waits on a leader that is paused or cut off.
 func (n *node) towardLeader(ctx context.Context) (context.Context, string, context.CancelFunc, error) {
 	records, changed := n.mirror.watch()
-	name := records.leader()
+	name := records.claim.node()
 	i := slices.IndexFunc(n.host.Peers, func(p origin.Peer) bool { return p.Name == name })
 	if i < 0 || name == n.host.Self.Name {
 		return nil, "", nil, errNoLeader
@@ -85,7 +85,7 @@ func (n *node) towardLeader(ctx context.Context) (context.Context, string, conte
 	ctx, stop := context.WithCancel(ctx)
 	go func() {
 		defer stop()
-		for records.leader() == name {
+		for records.claim.node() == name {
 			select {
 			case <-changed:
 				records, changed = n.mirror.watch()

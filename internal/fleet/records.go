@@ -19,7 +19,7 @@ const (
 	keyState    = followed + "state"    // a rollout.State
 	keySettings = followed + "settings" // settings
 	keyMembers  = followed + "members/" // then a page number: []member
-	keyLeader   = followed + "leader/"  // the election; each value is a node's name
+	keyLeader   = followed + "leader"   // a claim
 	keyBlobs    = "fleet/blobs/"        // then a digest; see (*term).putBlob
 )
 
@@ -39,8 +39,9 @@ type records struct {
 	stateRevision int64
 	settings      settings
 	roster        *roster
-	// candidates gives, by key, the election's entries.
-	candidates map[string]*mvccpb.KeyValue
+	// claim is empty, and claimRevision 0, while no node claims to lead.
+	claim         claim
+	claimRevision int64
 }
 
 func noRecords() *records { return &records{state: &rollout.State{}, roster: &roster{}} }
@@ -59,10 +60,7 @@ func readRecords(ctx context.Context, etcd *clientv3.Client) (*records, error) {
 // with gives the records after some writes. A deleted key has a Version of 0.
 func (r *records) with(revision int64, writes []*mvccpb.KeyValue) (*records, error) {
 	next, pages := *r, map[int][]member{}
-	next.revision, next.candidates = revision, map[string]*mvccpb.KeyValue{}
-	for key, kv := range r.candidates {
-		next.candidates[key] = kv
-	}
+	next.revision = revision
 	for _, kv := range writes {
 		var err error
 		switch key := string(kv.Key); {
@@ -74,10 +72,10 @@ func (r *records) with(revision int64, writes []*mvccpb.KeyValue) (*records, err
 			err = fleetapi.Unpack(kv.Value, &next.settings)
 		case strings.HasPrefix(key, keyMembers):
 			err = decodePage(key, kv.Value, pages)
-		case strings.HasPrefix(key, keyLeader) && kv.Version == 0:
-			delete(next.candidates, key)
-		case strings.HasPrefix(key, keyLeader):
-			next.candidates[key] = kv
+		case key == keyLeader && kv.Version == 0:
+			next.claim, next.claimRevision = "", 0
+		case key == keyLeader:
+			next.claim, next.claimRevision = claim(kv.Value), kv.ModRevision
 		}
 		if err != nil {
 			return nil, fmt.Errorf("the record %s: %w", kv.Key, err)
@@ -85,15 +83,4 @@ func (r *records) with(revision int64, writes []*mvccpb.KeyValue) (*records, err
 	}
 	next.roster = r.roster.with(pages)
 	return &next, nil
-}
-
-// leader names the elected node, or is empty.
-func (r *records) leader() string {
-	var first *mvccpb.KeyValue
-	for _, kv := range r.candidates {
-		if first == nil || kv.CreateRevision < first.CreateRevision {
-			first = kv
-		}
-	}
-	return string(first.GetValue())
 }
