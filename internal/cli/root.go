@@ -22,5 +22,6 @@ func Root() *cobra.Command {
 	root.AddCommand(simCommand())
 	root.AddCommand(drillCommand(), nodeCommand())
 	root.AddCommand(statusCommand(), apsCommand(), loadCommand(), forecastCommand(), replanCommand(), rollbackCommand(), releaseCommand(), agentsCommand())
+	root.AddCommand(compareCommand())
 	return root
 }

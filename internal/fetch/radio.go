@@ -1,6 +1,8 @@
 package fetch
 
 import (
+	"math"
+
 	"velmora.example/roadside.git/internal/chunk"
 	"velmora.example/roadside.git/internal/serve"
 )
@@ -31,18 +33,14 @@ const (
 )
 
 // Offered reports the answer to a Look. The view keeps the offer's sets, and may change them.
-func (v *View) Offered(now float64, offer serve.Offer) {
+func (v *View) Offered(_ float64, offer serve.Offer) {
 	if c := &v.contact; c.number == v.trip.contacts {
-		c.offer, c.offered, c.planned = offer, true, now-replanEvery
+		c.offer, c.offered, c.planned = offer, true, math.Inf(-1)
+		v.fallback.hear(float64(offer.Load.Slowness))
 	}
 }
 
 func (c *contact) has(i int32) bool { return c.offer.Placed.Has(i) || c.offer.Spare.Has(i) }
-
-// promising reports whether the radio may yet bring the chunk soon.
-func (c *contact) promising(v *View, i int32) bool {
-	return v.trip.inRange && (!c.offered || v.asked.Has(i))
-}
 
 func (c *contact) refuse(now float64, g get, verdict serve.Verdict) {
 	switch verdict {
@@ -58,7 +56,7 @@ func (c *contact) refuse(now float64, g get, verdict serve.Verdict) {
 	c.refused.Add(g.index)
 }
 
-func (c *contact) ended(_ float64, g get, _ int64, outcome Outcome) {
+func (c *contact) ended(g get, outcome Outcome) {
 	if outcome == Corrupt && g.from == 0 {
 		c.distrusted = true
 	}
@@ -77,8 +75,8 @@ func (v *View) stepRadio(now float64, f Forecast) {
 		look := &serve.Look{Track: v.track.ID}
 		if !c.offered {
 			look.Stay = float32(v.trip.entered + v.stay(f) - now)
-			look.Pace = float32(v.trip.lately / v.trip.pace)
 		}
+		look.Slowness, v.fallback.measured = float32(v.fallback.measured), 0
 		c.looked, v.pending.Look = now, look
 	}
 	if !c.offered {
@@ -87,7 +85,7 @@ func (v *View) stepRadio(now float64, f Forecast) {
 	}
 	if now >= c.planned+v.replanEvery() {
 		c.planned, c.leave = now, v.trip.entered+v.stay(f)
-		c.takes, c.relays = c.takes[:0], c.relays[:0]
+		c.takes, c.relays, v.fallback.early = c.takes[:0], c.relays[:0], v.fallback.early[:0]
 		clear(c.refused)
 		if v.cfg.Policy == Full {
 			v.planByWorth(now, f)
@@ -140,7 +138,7 @@ func (v *View) requestBest(now float64, from *choices, relay bool) bool {
 	for len(*from) > 0 {
 		best := from.pop()
 		i := best.index
-		if i < v.next || v.have.Has(i) || v.asked.Has(i) || c.refused.Has(i) || !v.makeRoom(i) {
+		if i < v.next || v.have.Has(i) || v.asked.Has(i) || c.refused.Has(i) || v.fallback.isEarly(i) || !v.makeRoom(i) {
 			continue
 		}
 		if relay && v.cfg.Policy == Full && v.leaveToCellular(now, i) {
@@ -156,7 +154,7 @@ func (v *View) requestBest(now float64, from *choices, relay bool) bool {
 
 // leaveToCellular reports a chunk that is too near its deadline to be worth a busy backhaul.
 func (v *View) leaveToCellular(now float64, i int32) bool {
-	return v.cfg.CellularRate > 0 && v.fallback.slowness < leaveSlowness && i != v.first && v.nominal(i) < now+leaveWithin &&
+	return v.cfg.CellularRate > 0 && i != v.first && v.nominal(i) < now+leaveWithin &&
 		float64(v.contact.offer.Load.BackhaulTaken[2]) > leaveBusy
 }
 

@@ -53,6 +53,8 @@ func (v *View) walk(now float64, r *route, f Forecast, blocks []balance) (perSec
 			total.add(&here, stay)
 			if b := int(first-v.next) / block; b < len(blocks) {
 				blocks[b].supply.add(&here, stay*weight)
+				blocks[b].hops += weight
+				blocks[b].strain += weight * strain(float64(load.Slowness))
 			}
 		}
 		r.end += float64(h.turn.Hop) * pace

@@ -27,7 +27,7 @@ const (
 	radioShare    = 0.8
 	// The doubt about a balance of needed and available chunks: a constant, and a multiple of its root.
 	doubtFloor = 1.0
-	doubtRoot = 2.0
+	doubtRoot  = 2.0
 	// A relay that turns out to be needless costs this much, in late chunks. So does a needless take.
 	relayCost = 0.02
 	takeCost  = 0.001
@@ -35,7 +35,7 @@ const (
 	takeFloor = 0.1
 
 	// Staging asks this many access points ahead, within this many seconds, for so many chunks each.
-	stageHops = 3
+	stageHops   = 3
 	stageWithin = 60
 	stageWants  = 8
 	// Staging leaves alone the chunks that can be relayed first, this share of what might be.
@@ -47,16 +47,23 @@ const (
 	// The chance that a staged chunk will not be there.
 	stageDoubt = 0.2
 
-	takenWeight = 1.0
-	hereShare   = 0.5
-	soonSeconds = 2
-	lateWorth = 0.2
-	tieSpan     = 1000
-	hedgeMargin = 1
-	hedgeLate   = 0
-	leaveSlowness = 100
-	leaveWithin = 4
-	leaveBusy = 0.5
-	replanEvery = 15
-	openRelays = 3
+	takenWeight  = 1.0
+	hereShare    = 0.5
+	soonSeconds  = 2
+	lateWorth    = 0.2
+	tieSpan      = 1000
+	hedgeMargin  = 1
+	hedgeLate    = 0
+	calmLateCost = 0.7
+	stallSeconds = 8
+	reliefCost   = 0.15
+	earlyLead    = 20
+	earlyMost    = 4
+	strainSpan   = 0.5
+	hearWeight   = 0.5
+	startSafety  = 1
+	leaveWithin  = 4
+	leaveBusy    = 0.5
+	replanEvery  = 15
+	openRelays   = 3
 )

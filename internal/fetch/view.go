@@ -53,8 +53,9 @@ func NewView(cfg Config, trip *Trip, now float64, track *chunk.Track, first int3
 		cfg: cfg, track: track, trip: trip, first: first, next: first,
 		epoch: now + cfg.Startup - track.Start(first),
 		have:  chunk.NewSet(track.Count), asked: chunk.NewSet(track.Count),
-		outlook: newOutlook(cfg.Seed),
-		contact: contact{number: -1, refused: chunk.NewSet(track.Count)},
+		fallback: fallback{slowness: 1, fetching: -1},
+		outlook:  newOutlook(cfg.Seed),
+		contact:  contact{number: -1, refused: chunk.NewSet(track.Count)},
 	}
 }
 
@@ -106,11 +107,11 @@ func (v *View) Ended(now float64, id GetID, bytes int64, outcome Outcome) {
 	v.gets = slices.Delete(v.gets, at, at+1)
 	size := v.track.Size(g.index)
 	if g.cellular {
-		v.fallback.ended(now, g, bytes, outcome)
+		v.fallback.ended(now, g, outcome)
 	} else {
 		v.asked.Remove(g.index)
 		v.held -= size - g.from
-		v.contact.ended(now, g, bytes, outcome)
+		v.contact.ended(g, outcome)
 	}
 	switch {
 	case v.have.Has(g.index):

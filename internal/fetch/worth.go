@@ -18,8 +18,12 @@ import (
 
 // balance compares need and supply for one block of chunks.
 type balance struct {
-	need    links
-	supply  supply
+	need   links
+	supply supply
+	// strain sums the strain on cellular over the hops at which the block comes due.
+	strain, hops float64
+	// relief is what it is worth to fetch a chunk over cellular now, before that strain.
+	relief  float64
 	watched float64
 	// pressure is what one more chunk in hand is worth by this block, for each link.
 	pressure links
@@ -55,26 +59,50 @@ func (v *View) planByWorth(now float64, f Forecast) {
 	for _, g := range s.gaps {
 		b, i := &s.blocks[(g.index-v.next)/block], g.index
 		// The first chunks of a block are nearer their deadlines than the block as a whole.
-		soon := 1 / (1 + sq(max(v.nominal(i)-now, 0)/soonSeconds))
-		if v.nominal(i) < now {
-			soon = lateWorth
-		}
+		soon := v.urgency(now, i)
 		needless := 1 - g.missed*b.watched
 		if c.has(i) {
 			worth := max(soon, g.missed*max(b.pressure.relay, takeFloor*b.watched), b.pressure.radio)
 			if worth > takeCost*needless {
 				c.takes = append(c.takes, choice{i, float32(worth * nearer(i-v.next))})
 			}
-		} else if v.nominal(i) < now {
-			c.relays = append(c.relays, choice{i, float32(soon * nearer(i-v.next))})
-		} else if worth := g.missed * max(soon, b.pressure.relay); worth > relayCost*needless {
+			continue
+		}
+		worth := g.missed * max(soon, b.pressure.relay)
+		if v.nominal(i) < now && v.cfg.CellularRate > 0 {
+			worth = soon
+		}
+		if worth > relayCost*needless {
 			c.relays = append(c.relays, choice{i, float32(worth * nearer(i-v.next))})
+		}
+		if early := &v.fallback.early; g.missed*b.relief > reliefCost+strain(v.fallback.slowness) && v.nominal(i) > now+earlyLead && len(*early) < int(earlyMost) {
+			*early = append(*early, i)
 		}
 	}
 	if !c.staged {
 		c.staged = true
 		v.stage(now, f)
 	}
+}
+
+// urgency is what a chunk is worth for being due soon. One that is late already is only worth the
+// stall that it might save.
+func (v *View) urgency(now float64, i int32) float64 {
+	switch {
+	case i == v.first || v.cfg.CellularRate <= 0:
+		return 1 / (1 + sq(max(v.due(i)-now, 0)/stallSeconds))
+	case v.nominal(i) < now:
+		return lateWorth / (1 + sq(max(v.due(i)-now, 0)/stallSeconds))
+	}
+	return v.lateCost(strain(v.fallback.slowness)) / (1 + sq((v.nominal(i)-now)/soonSeconds))
+}
+
+// lateCost is the highest bid for a chunk. A late one costs more where cellular can't make up for it.
+func (v *View) lateCost(strain float64) float64 {
+	if v.cfg.CellularRate <= 0 {
+		return 1
+	}
+	return calmLateCost + (1-calmLateCost)*strain
 }
 
 // nearer breaks ties in favour of the chunk that is due first.
@@ -149,6 +177,7 @@ func (o *outlook) missed(i int32) (share float64) {
 func (v *View) weigh(now float64, blocks []balance) {
 	var need links
 	var have supply
+	strained := strain(v.fallback.slowness)
 	played := v.track.Start(v.next) - v.track.Start(v.first)
 	sampling := samplers * math.Exp(-played/meanSampled)
 	sampling /= sampling + 1 - samplers
@@ -160,22 +189,29 @@ func (v *View) weigh(now float64, blocks []balance) {
 		need.relay, need.radio = need.relay+b.need.relay, need.radio+b.need.radio
 		have.add(&b.supply, 1)
 		b.watched = (1-sampling)*stays + sampling*samples
-		b.pressure = links{b.watched * price(need.relay, &have.relay), b.watched * price(need.radio, &have.radio)}
+		if b.hops > 0 {
+			strained = b.strain / b.hops
+		}
+		most := v.lateCost(strained)
+		b.pressure = links{b.watched * price(need.relay, &have.relay, most), b.watched * price(need.radio, &have.radio, most)}
+		b.relief = strained * max(b.pressure.relay, b.pressure.radio)
 		stays, samples = stays*staysOn, samples*samplesOn
 	}
 	for i := len(blocks) - 2; i >= 0; i-- {
 		p, later := &blocks[i].pressure, blocks[i+1].pressure
 		p.relay, p.radio = max(p.relay, later.relay), max(p.radio, later.radio)
+		blocks[i].relief = max(blocks[i].relief, blocks[i+1].relief)
 	}
 }
 
 // bidSpans are the parts of the range of worths that each of flow.Bids stands for.
 var bidSpans = [flow.Levels]float64{0.06, 0.14, 0.22, 0.26, 0.32}
 
-// price gives the bid that it will likely take to get all that is needed. It is 1 if none will do.
-func price(need float64, have *[flow.Levels]float32) (bid float64) {
+// price gives the bid that it will likely take to get all that is needed. It is most if none will do.
+func price(need float64, have *[flow.Levels]float32, most float64) (bid float64) {
 	for k, span := range bidSpans {
-		bid += span * shortage(need, float64(have[k]))
+		span = min(span, most)
+		bid, most = bid+span*shortage(need, float64(have[k])), most-span
 	}
 	return bid
 }

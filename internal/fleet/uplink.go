@@ -100,7 +100,7 @@ func (o *office) hear(s *stream, beat *fleetapi.Beat) {
 }
 
 func saneLoad(l flow.Load) flow.Load {
-	l.Crowd, l.Pace, l.BackhaulRate = within(l.Crowd, 1e4), within(l.Pace, 1e3), within(l.BackhaulRate, 1e12)
+	l.Crowd, l.Slowness, l.BackhaulRate = within(l.Crowd, 1e4), within(l.Slowness, 1e3), within(l.BackhaulRate, 1e12)
 	l.Radio, l.Backhaul, l.Price = within(l.Radio, 1), within(l.Backhaul, 1), within(l.Price, 1)
 	return l
 }

@@ -18,8 +18,8 @@ type Load struct {
 	Price float32
 	// RadioTaken and BackhaulTaken are the shares of each link that went to each of Bids or more.
 	RadioTaken, BackhaulTaken [Levels]float32
-	// Pace is how long tablets took to get here, as a multiple of their usual time. A jam is above 1.
-	Pace float32
+	// Slowness is how long tablets here have lately taken over cellular, as a multiple of the least.
+	Slowness float32
 	// BackhaulRate is in bytes a second. It is 0 for a backhaul that is cut off.
 	BackhaulRate float32
 }
@@ -47,7 +47,7 @@ func NewBulletin(aps int) Bulletin { return make(Bulletin, aps*entryBytes) }
 func (b Bulletin) Set(ap int32, l Load) {
 	rate := float32(math.Log2(float64(l.BackhaulRate) + 1))
 	copy(b[int(ap)*entryBytes:], []byte{
-		byte(Lit), pack(root(l.Crowd), 16), pack(l.Radio, 1), pack(l.Backhaul, 1), pack(root(l.Price), 1), pack(l.Pace, 16), pack(rate, 32),
+		byte(Lit), pack(root(l.Crowd), 16), pack(l.Radio, 1), pack(l.Backhaul, 1), pack(root(l.Price), 1), pack(l.Slowness, 8), pack(rate, 32),
 	})
 	taken := b[int(ap)*entryBytes+7:]
 	for k := range Levels {
@@ -71,7 +71,7 @@ func (b Bulletin) At(ap int32) (State, Load) {
 	crowd, price := unpack(e[1], 16), unpack(e[4], 1)
 	l := Load{
 		Crowd: crowd * crowd, Radio: unpack(e[2], 1), Backhaul: unpack(e[3], 1), Price: price * price,
-		Pace: unpack(e[5], 16), BackhaulRate: rates[e[6]],
+		Slowness: unpack(e[5], 8), BackhaulRate: rates[e[6]],
 	}
 	for k := range Levels {
 		l.RadioTaken[k], l.BackhaulTaken[k] = unpack(e[7+k], 1), unpack(e[7+Levels+k], 1)

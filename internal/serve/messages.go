@@ -15,8 +15,9 @@ type Look struct {
 	Track chunk.TrackID
 	// Stay is how long the tablet expects to be in range. It is 0 on a second look in one contact.
 	Stay float32
-	// Pace is the tablet's time from the last access point, as a multiple of its usual time.
-	Pace float32
+	// Slowness is how long its last chunk over cellular took, as a multiple of the least. It is 0
+	// if there was none since the last Look.
+	Slowness float32
 }
 
 // An Offer answers a Look.

@@ -35,6 +35,7 @@ func (m *meter) advance(now float64) {
 	m.load.Backhaul += weight * (float32(m.backhaul) - m.load.Backhaul)
 	m.load.Price += weight * (float32(m.price) - m.load.Price)
 	m.load.Crowd -= weight * m.load.Crowd
+	m.load.Slowness += weight * (1 - m.load.Slowness)
 	for k := range flow.Levels {
 		m.load.RadioTaken[k] += weight * (m.radioTaken[k] - m.load.RadioTaken[k])
 		m.load.BackhaulTaken[k] += weight * (m.backhaulTaken[k] - m.load.BackhaulTaken[k])
@@ -49,7 +50,7 @@ func (m *meter) arrive(now float64, l Look) {
 	if l.Stay > 0 {
 		m.load.Crowd += min(l.Stay, 60) / float32(m.memory())
 	}
-	if l.Pace > 0 {
-		m.load.Pace += (min(l.Pace, 16) - m.load.Pace) / 16
+	if l.Slowness >= 1 {
+		m.load.Slowness += (min(l.Slowness, 8) - m.load.Slowness) / 4
 	}
 }

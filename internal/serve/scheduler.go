@@ -95,7 +95,7 @@ type Scheduler struct {
 
 // New returns a scheduler with nothing queued and no spare chunks.
 func New(cfg Config) *Scheduler {
-	return &Scheduler{cfg: cfg, meter: meter{load: Load{Pace: 1}}}
+	return &Scheduler{cfg: cfg, meter: meter{load: Load{Slowness: 1}}}
 }
 
 // Look answers a tablet's Look. placed is what the access point may offer of the track.

@@ -1,0 +1,96 @@
+// Package compare simulates one scenario under the product and under its peers, and writes the
+// results as a table and plots.
+package compare
+
+import (
+	"context"
+	"fmt"
+	"log/slog"
+	"runtime/debug"
+
+	"velmora.example/roadside.git/internal/fetch"
+	"velmora.example/roadside.git/internal/plan/peer"
+	"velmora.example/roadside.git/internal/scenario"
+	"velmora.example/roadside.git/internal/sim"
+)
+
+// floor is the peer with unlimited disks. It is no rival.
+const floor = "everything"
+
+// A Pair is one placement with one kind of tablet.
+type Pair struct {
+	Placement string       `json:"placement"`
+	Tablet    fetch.Policy `json:"tablet"`
+}
+
+func (p Pair) String() string { return fmt.Sprintf("%s + %s", p.Placement, p.Tablet) }
+
+// Product is the pair that roadside runs.
+var Product = Pair{sim.Scatter, fetch.Full}
+
+// A Row is one pair's result.
+type Row struct {
+	Pair
+	*sim.Result
+}
+
+// Comparison is the results so far, in the order in which they were run.
+type Comparison []Row
+
+// Pairs gives the product, and each of the placements with each of the tablets. Where either list
+// is empty, it stands for all. The floor runs with the product's tablet only.
+func Pairs(placements, tablets []string) ([]Pair, error) {
+	if len(placements) == 0 {
+		placements = append(peer.Names(), sim.Scatter)
+	}
+	if len(tablets) == 0 {
+		tablets = []string{string(fetch.Lookahead), string(fetch.Full), string(fetch.Player)}
+	}
+	pairs := []Pair{Product}
+	for _, tablet := range tablets {
+		for _, placement := range placements {
+			p := Pair{placement, fetch.Policy(tablet)}
+			if err := sim.CheckNames(p.Placement, p.Tablet); err != nil {
+				return nil, err
+			}
+			if p != Product && (p.Placement != floor || p.Tablet == fetch.Full) {
+				pairs = append(pairs, p)
+			}
+		}
+	}
+	return pairs, nil
+}
+
+// Run simulates the pairs one after another. It writes the folder anew after each, so a run that
+// is interrupted leaves what it has found.
+func Run(ctx context.Context, city *scenario.City, live *scenario.Live, pairs []Pair, dir string) (Comparison, error) {
+	var c Comparison
+	if err := c.write(dir); err != nil {
+		return nil, err
+	}
+	for i, p := range pairs {
+		slog.Info("simulating", "pair", p.String(), "done", i, "of", len(pairs))
+		result, err := sim.Simulate(ctx, city, live, p.Placement, sim.Options{Tablet: p.Tablet})
+		if err != nil {
+			return nil, fmt.Errorf("%s: %w", p, err)
+		}
+		c = append(c, Row{p, result})
+		if err := c.write(dir); err != nil {
+			return nil, err
+		}
+		debug.FreeOSMemory()
+	}
+	return c, nil
+}
+
+// BestPeer gives the real peer placement with the lowest late share, or nil if none has run. It
+// counts the runs with the product's tablet, or else those with the others.
+func (c Comparison) BestPeer(withOurTablet bool) (best *Row) {
+	for i, r := range c {
+		rival := r.Placement != sim.Scatter && r.Placement != floor && (r.Tablet == fetch.Full) == withOurTablet
+		if rival && (best == nil || r.LateShare < best.LateShare) {
+			best = &c[i]
+		}
+	}
+	return best
+}

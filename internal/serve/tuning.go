@@ -1,0 +1,11 @@
+package serve
+
+const (
+	// loadMemory is the time over which load is averaged, in seconds.
+	loadMemory = 120
+	// stayDoubt is the seconds by which a tablet may misjudge its stay.
+	stayDoubt = 2
+	// stickiness is how much more a pull must be worth to interrupt one that has begun.
+	stickiness = 4
+	pipeline   = 1
+)

@@ -1,0 +1,126 @@
+package sim_test
+
+import (
+	"encoding/csv"
+	"os"
+	"path/filepath"
+	"runtime"
+	"strconv"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"velmora.example/roadside.git/internal/citygen"
+	"velmora.example/roadside.git/internal/fetch"
+	"velmora.example/roadside.git/internal/scenario"
+	"velmora.example/roadside.git/internal/score"
+	"velmora.example/roadside.git/internal/sim"
+)
+
+func district(t *testing.T, change func(*citygen.Config)) (*scenario.City, *scenario.Live) {
+	t.Helper()
+	c := citygen.Default(80)
+	c.Titles, c.Chunks, c.DiskShare, c.WarmupS, c.ScoredS, c.HistoryS = 200, 200, 0.015, 120, 240, 1200
+	if change != nil {
+		change(&c)
+	}
+	city, live, err := citygen.Generate(c)
+	require.NoError(t, err)
+	return city, live
+}
+
+func simulate(t *testing.T, city *scenario.City, live *scenario.Live, placement string, opt sim.Options) *sim.Result {
+	t.Helper()
+	r, err := sim.Simulate(t.Context(), city, live, placement, opt)
+	require.NoError(t, err)
+	require.Zero(t, r.Violations)
+	return r
+}
+
+func TestProductBeatsThePeers(t *testing.T) {
+	city, live := district(t, nil)
+	ours := simulate(t, city, live, sim.Scatter, sim.Options{Tablet: fetch.Full})
+	for _, placement := range []string{"random", "lru"} {
+		peer := simulate(t, city, live, placement, sim.Options{Tablet: fetch.Lookahead})
+		require.Less(t, ours.LateShare, peer.LateShare*0.6, placement)
+	}
+	floor := simulate(t, city, live, "everything", sim.Options{Tablet: fetch.Full})
+	require.Less(t, floor.LateShare, ours.LateShare)
+	require.InDelta(t, floor.LateShare, floor.PlacementMissShare, 1e-9)
+}
+
+func TestRushStallsNobodyLongerThanThePeerDoes(t *testing.T) {
+	city, live := district(t, func(c *citygen.Config) { c.Kind, c.UnseenJam, c.Vehicles = "rush", true, 900 })
+	ours := simulate(t, city, live, sim.Scatter, sim.Options{Tablet: fetch.Full})
+	peer := simulate(t, city, live, "random", sim.Options{Tablet: fetch.Lookahead})
+	require.Less(t, ours.LateShare, peer.LateShare)
+	require.Less(t, ours.WorstViewsStallS, peer.WorstViewsStallS)
+	require.LessOrEqual(t, ours.VerdictP99Ms, 100.0)
+}
+
+func TestSameResultOnAnyNumberOfCores(t *testing.T) {
+	city, live := district(t, nil)
+	defer runtime.GOMAXPROCS(runtime.GOMAXPROCS(1))
+	one := simulate(t, city, live, sim.Scatter, sim.Options{Tablet: fetch.Full})
+	runtime.GOMAXPROCS(7)
+	require.Equal(t, one, simulate(t, city, live, sim.Scatter, sim.Options{Tablet: fetch.Full}))
+}
+
+func TestWithoutCellularViewsStillPlay(t *testing.T) {
+	city, live := district(t, func(c *citygen.Config) { c.Physics.CellularLinkMbps = 0 })
+	r := simulate(t, city, live, sim.Scatter, sim.Options{Tablet: fetch.Full})
+	require.Zero(t, r.CellularLoad)
+	require.Less(t, r.StallShare, 0.15)
+}
+
+// The log is read back as text, so that this does not lean on the simulator's own accounting.
+func TestLogKeepsToContactsPowerAndRates(t *testing.T) {
+	city, live := district(t, nil)
+	const downAt = 150
+	live.Events = []scenario.Event{{At: 100, Kind: scenario.Backhaul, Target: 1}, {At: downAt, Kind: scenario.APDown, Target: 0}}
+	path := filepath.Join(t.TempDir(), "log.csv")
+	log, err := score.CreateLog(path, city, live)
+	require.NoError(t, err)
+	simulate(t, city, live, "lru", sim.Options{Tablet: fetch.Full, Log: log})
+	require.NoError(t, log.Close())
+	file, err := os.Open(path)
+	require.NoError(t, err)
+	defer file.Close()
+	rows, err := csv.NewReader(file).ReadAll()
+	require.NoError(t, err)
+
+	contacts := map[string][]scenario.Contact{}
+	for _, v := range live.Views {
+		contacts[v.Name] = live.Vehicles[v.Vehicle].Contacts
+	}
+	number := func(s string) float64 {
+		v, err := strconv.ParseFloat(s, 64)
+		require.NoError(t, err)
+		return v
+	}
+	mbps := map[string]float64{"placed": city.RadioLinkMbps, "passed": city.RadioLinkMbps, "pull": city.BackhaulMbps, "cellular": city.CellularLinkMbps}
+	seen, pulled := map[string]int{}, map[string]float64{}
+	for _, row := range rows[1:] {
+		kind, start, end, ap, bytes := row[0], number(row[1]), number(row[2]), row[3], number(row[7])
+		if seen[kind]++; kind == "holds" {
+			continue
+		}
+		require.LessOrEqual(t, bytes, scenario.BytesPerSecond(mbps[kind])*(end-start+0.002), row)
+		require.False(t, ap == city.APs[0].Name && end > downAt, row)
+		switch kind {
+		case "pull":
+			require.False(t, ap == city.APs[1].Name && end > 100, row)
+			pulled[ap] += bytes
+		case "placed", "passed":
+			inRange := false
+			for _, c := range contacts[row[4]] {
+				inRange = inRange || city.APs[c.AP].Name == ap && start >= float64(c.Enter)+city.JoinS-0.001 && end <= float64(c.Leave)
+			}
+			require.True(t, inRange, row)
+		}
+	}
+	require.Len(t, seen, 5)
+	for _, bytes := range pulled {
+		require.LessOrEqual(t, bytes, scenario.BytesPerSecond(city.BackhaulMbps)*(city.ScoreToS+1))
+	}
+}
