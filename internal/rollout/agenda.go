@@ -16,7 +16,7 @@ const (
 	emergencySeconds = 600
 	// repairGapSeconds is the least time between other repairs. Each costs the fleet a switch.
 	repairGapSeconds = 20
-	// recheckSeconds is how often a shortfall is tried again.
+	// recheckSeconds is how often a shortfall, or a share that was let off, is tried again.
 	recheckSeconds = 300
 	// noStage is before the first stage of a repair.
 	noStage plan.Stage = -1
@@ -56,7 +56,7 @@ type agenda struct {
 
 func newAgenda(now float64) agenda {
 	never := math.Inf(-1)
-	a := agenda{catalogue: debounce{quiet: 1, most: 60}, fleet: debounce{quiet: 4, most: 45}}
+	a := agenda{catalogue: debounce{quiet: 1, most: 60}, fleet: debounce{quiet: 4, most: 75}}
 	a.repaired, a.repairedAt, a.cutAt, a.returnAt = noStage, never, never, never
 	a.catalogue.touch(now)
 	return a
@@ -240,7 +240,7 @@ func (l *Leader) repairDue(now float64) Reason {
 		return ReasonBulk
 	case a.repaired < plan.Early && (rested || a.repaired == plan.Approaches), changed && rested:
 		return ReasonEarly
-	case a.repaired == plan.Bulk && a.short.Copies > 0 && now-a.repairedAt >= recheckSeconds:
+	case a.repaired == plan.Bulk && (a.short.Copies > 0 || c.out == 0) && now-a.repairedAt >= recheckSeconds:
 		return ReasonBulk
 	}
 	return ""
@@ -269,10 +269,9 @@ func (l *Leader) planWanted(now float64) bool {
 	return b == nil || b.Catalogue != l.catalogue || b.Retired != l.retired || l.census.newcomers > 0 || now-b.At >= l.ReplanSeconds
 }
 
-// continuing reports whether the next plan carries on the last.
+// continuing reports whether the next plan is a link of the chain that has begun.
 func (l *Leader) continuing() bool {
-	active := l.snapshot.State.Active
-	return active != nil && (l.snapshot.Active.Table.InChain() || active.More && !active.Reason.Repair() && !l.held)
+	return l.snapshot.Active != nil && l.snapshot.Active.Table.InChain()
 }
 
 func (l *Leader) planDue(now float64) bool {

@@ -97,7 +97,7 @@ func (l *Leader) fleetJob(now float64, reason Reason) *Job {
 
 func (l *Leader) planJob(now float64, reason Reason) *Job {
 	j := l.fleetJob(now, reason)
-	if l.snapshot.Active != nil && l.snapshot.Active.Table.InChain() {
+	if l.continuing() {
 		return j
 	}
 	j.entry.Link, j.entry.Basis = 0, Basis{Reason: reason, At: now, Catalogue: l.catalogue, APs: l.registered, Retired: l.retired}
@@ -195,7 +195,7 @@ func (j *Job) plan(input func() (*plan.Input, error), blobs Blobs) (*placement.P
 			j.preview.FirstSeconds = max(j.preview.FirstSeconds, float64(bytes)/float64(j.idle[ap]))
 		}
 	}
-	j.entry.More, j.preview.FirstBytes = result.More, j.entry.Bytes
+	j.entry.More, j.preview.FirstBytes = result.More && j.entry.Reason.Repair(), j.entry.Bytes
 	if !j.entry.Reason.Repair() {
 		j.entry.Links, j.entry.Later = j.entry.Link+max(result.Links, 1), max(result.Bytes-j.entry.Bytes, 0)
 		j.entry.Link++
@@ -242,6 +242,11 @@ func (j *Job) replan(in *plan.Input, fleet plan.Fleet, blobs Blobs) (result *pla
 	if j.back != nil {
 		if change.Back, err = loadPlacement(j.back, blobs); err != nil {
 			return nil, err
+		}
+		for ap := range change.Back.Planned {
+			if ap < len(in.APs) && in.APs[ap].Disk == 0 { // retired since
+				change.Back.Planned[ap] = change.Back.Table.Empty()
+			}
 		}
 	}
 	if result, err = plan.Replan(in, fleet, change); err == nil {

@@ -213,7 +213,7 @@ func (l *Leader) Finished(now float64, j *Job) error {
 	case state.Active != nil && !j.entry.Reason.Repair():
 		// The active placement is already the best for this basis.
 		entry := *state.Active
-		entry.Basis, entry.More = j.entry.Basis, false
+		entry.Basis = j.entry.Basis
 		if state.Active = &entry; state.Pending != nil {
 			state.Seq, state.Pending = l.nextSeq(), nil
 		}
@@ -240,13 +240,12 @@ var ErrBusy = errors.New("the leader is busy")
 
 // Command gives the job that carries a command out. Its placement replaces any that is pending.
 func (l *Leader) Command(now float64, c Command) (*Job, error) {
-	active := l.snapshot.Active
 	switch {
 	case l.committing != nil || l.next != nil || !l.inEra():
 		return nil, fmt.Errorf("%w committing a placement", ErrBusy)
 	case l.census.suspect || l.census.up == 0:
 		return nil, errors.New("most access points are out of reach")
-	case active != nil && active.Table.InChain() && !c.DryRun:
+	case l.continuing() && !c.DryRun:
 		return nil, errors.New("a chain of placements is being rolled out: wait for its end")
 	}
 	j := l.planJob(now, l.planReason())

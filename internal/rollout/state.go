@@ -72,7 +72,7 @@ type Entry struct {
 	// Link is its place, from 1, in a chain of about Links placements.
 	Link  int `cbor:"7,keyasint"`
 	Links int `cbor:"8,keyasint"`
-	// More says that the planner has more to do for the same reason.
+	// More says that a repair leaves a part of its stage to another placement.
 	More    bool    `cbor:"9,keyasint"`
 	GivenUp GivenUp `cbor:"10,keyasint"`
 	Basis   Basis   `cbor:"11,keyasint"`
