@@ -8,13 +8,18 @@ import (
 	"github.com/spf13/cobra"
 
 	"velmora.example/roadside.git/internal/fetch"
+	"velmora.example/roadside.git/internal/history"
+	"velmora.example/roadside.git/internal/plan"
+	"velmora.example/roadside.git/internal/rollout"
 	"velmora.example/roadside.git/internal/scenario"
 	"velmora.example/roadside.git/internal/score"
 	"velmora.example/roadside.git/internal/sim"
+	"velmora.example/roadside.git/internal/sim/control"
 )
 
 func simCommand() *cobra.Command {
-	var placement, tablet, logPath, outagesOf string
+	var placement, tablet, logPath, outagesOf, historyPath string
+	var plane control.Options
 	var asJSON bool
 	cmd := &cobra.Command{
 		Use:   "sim DIR",
@@ -23,7 +28,7 @@ func simCommand() *cobra.Command {
   roadside sim evening --placement lru --tablet lookahead`,
 		Args: cobra.ExactArgs(1),
 		RunE: func(cmd *cobra.Command, args []string) error {
-			opt := sim.Options{Tablet: fetch.Policy(tablet), Progress: func(now float64) { slog.Debug("simulating", "at_s", now) }}
+			opt := sim.Options{Tablet: fetch.Policy(tablet), Control: plane, Progress: func(now float64) { slog.Debug("simulating", "at_s", now) }}
 			if err := sim.CheckNames(placement, opt.Tablet); err != nil {
 				return err
 			}
@@ -38,12 +43,22 @@ func simCommand() *cobra.Command {
 				}
 				opt.Outages = other.Events
 			}
+			var recorder *history.Writer
+			if historyPath != "" {
+				if recorder, err = history.Create(historyPath); err != nil {
+					return err
+				}
+				opt.Control.History = recorder.Record
+			}
 			if logPath != "" {
 				if opt.Log, err = score.CreateLog(logPath, city, live); err != nil {
 					return err
 				}
 			}
 			result, err := sim.Simulate(cmd.Context(), city, live, placement, opt)
+			if recorder != nil {
+				err = errors.Join(err, recorder.Close())
+			}
 			if opt.Log != nil {
 				err = errors.Join(err, opt.Log.Close())
 			}
@@ -61,6 +76,10 @@ func simCommand() *cobra.Command {
 	f.StringVar(&tablet, "tablet", string(fetch.Full), "full, or a peer: lookahead, player")
 	f.StringVar(&logPath, "log", "", "write the transfer log to this file, gzipped if it ends in .gz")
 	f.StringVar(&outagesOf, "dark-area-of", "", "tell views apart by the power cut of this other scenario in the same city")
+	f.Float64Var(&plane.Reserve, "reserve", plan.DefaultReserve, "share of each disk that plans leave free")
+	f.BoolVar(&plane.SingleSwitch, "single-switch", false, "roll the release out as one placement; needs a --reserve of about 0.25")
+	f.Float64Var(&plane.GraceSeconds, "grace", rollout.DefaultGraceSeconds, "seconds for which the bulk of a repair waits for power to return")
+	f.StringVar(&historyPath, "history", "", "write the control plane's history to this file, for roadside check")
 	f.BoolVar(&asJSON, "json", false, "print one JSON object, with all breakdowns")
 	return cmd
 }

@@ -32,8 +32,13 @@ type Writer struct {
 }
 
 // Append opens a history file, and creates it if need be.
-func Append(path string) (*Writer, error) {
-	file, err := os.OpenFile(path, os.O_WRONLY|os.O_CREATE|os.O_APPEND, 0o600)
+func Append(path string) (*Writer, error) { return open(path, os.O_APPEND) }
+
+// Create starts a history file, in place of any that is there.
+func Create(path string) (*Writer, error) { return open(path, os.O_TRUNC) }
+
+func open(path string, mode int) (*Writer, error) {
+	file, err := os.OpenFile(path, os.O_WRONLY|os.O_CREATE|mode, 0o600)
 	if err != nil {
 		return nil, err
 	}

@@ -33,17 +33,15 @@ type want struct {
 
 // sortWants puts wants in the order of filling: by tier, then the most valuable first. All access
 // points use this order, so a peer tends to have a chunk by the time that it is asked. Those ahead
-// go title by title, as a chain takes them.
+// go batch by batch, as a chain takes them.
 func sortWants(wants []want, s *setting) {
 	for i := range wants {
 		w := &wants[i]
 		table := s.parts[w.tier].share.Table()
-		id := w.id
-		if w.tier == ahead {
-			id.Index = 0
+		_, level := table.Locate(w.id)
+		if w.rank = int32(w.tier)<<16 | int32(^level); w.tier == ahead {
+			w.rank |= int32(table.Entry(w.id.Track).Batch) << 8
 		}
-		_, level := table.Locate(id)
-		w.rank = int32(w.tier)<<8 | int32(^level)
 	}
 	slices.SortFunc(wants, func(a, b want) int {
 		return cmp.Or(cmp.Compare(a.rank, b.rank), cmp.Compare(a.id.Track, b.id.Track), cmp.Compare(a.id.Index, b.id.Index))

@@ -11,15 +11,21 @@ import (
 	"velmora.example/roadside.git/internal/placement"
 )
 
+// The defaults of Config.
+const (
+	DefaultGraceSeconds  = 900
+	DefaultReplanSeconds = 24 * 3600
+)
+
 // Config holds a leader's settings.
 type Config struct {
 	// Era is the cluster's. A restore from backup raises it.
 	Era uint32
 	// Sign gives the origin's signature of a record's message.
 	Sign func(message []byte) []byte
-	// GraceSeconds is how long the bulk of a repair waits for power to return. The default is 900.
+	// GraceSeconds is how long the bulk of a repair waits for power to return.
 	GraceSeconds float64
-	// ReplanSeconds is the time between plans from measured traffic. The default is a day.
+	// ReplanSeconds is the time between plans from measured traffic.
 	ReplanSeconds float64
 	History       history.Sink
 }
@@ -62,7 +68,7 @@ type Step struct {
 
 // NewLeader takes over from the given state.
 func NewLeader(cfg Config, now float64, s *Snapshot) *Leader {
-	cfg.GraceSeconds, cfg.ReplanSeconds = cmp.Or(cfg.GraceSeconds, 900), cmp.Or(cfg.ReplanSeconds, 24*3600)
+	cfg.GraceSeconds, cfg.ReplanSeconds = cmp.Or(cfg.GraceSeconds, DefaultGraceSeconds), cmp.Or(cfg.ReplanSeconds, DefaultReplanSeconds)
 	l := &Leader{Config: cfg, snapshot: s, members: members{desks: map[uint64]*deskView{}}, agenda: newAgenda(now)}
 	l.stragglers.began = now
 	if s.Active != nil {

@@ -19,6 +19,7 @@ import (
 	"velmora.example/roadside.git/internal/flow"
 	"velmora.example/roadside.git/internal/scenario"
 	"velmora.example/roadside.git/internal/score"
+	"velmora.example/roadside.git/internal/sim/control"
 )
 
 const (
@@ -37,11 +38,14 @@ type Options struct {
 	Outages []scenario.Event
 	// Progress, if not nil, is told the virtual time once a virtual minute.
 	Progress func(now float64)
+	// Control applies to the product's own placement.
+	Control control.Options
 }
 
 // Result is the score of a simulation.
 type Result struct {
 	*score.Result
+	control.Figures
 	LateByCause Causes `json:"late_by_cause"`
 }
 
@@ -77,7 +81,7 @@ type worker struct {
 // Run simulates the live part of a scenario under a control plane.
 func Run(ctx context.Context, city *scenario.City, live *scenario.Live, plane Plane, opt Options) (*Result, error) {
 	w := newWorld(city, live, plane, opt)
-	step, rows := min(max(city.JoinS, 0.25), 1), w.workers[0].rows
+	step, rows := stepSeconds(city), w.workers[0].rows
 	for n := 1; w.now < city.ScoreToS || !plane.Settled() && w.now < city.ScoreToS+longestAftermath; n++ {
 		if err := ctx.Err(); err != nil {
 			return nil, err
@@ -106,6 +110,8 @@ func Run(ctx context.Context, city *scenario.City, live *scenario.Live, plane Pl
 	r.LateByCause.share(r.Result)
 	return r, nil
 }
+
+func stepSeconds(city *scenario.City) float64 { return min(max(city.JoinS, 0.25), 1) }
 
 func newWorld(city *scenario.City, live *scenario.Live, plane Plane, opt Options) *world {
 	w := &world{

@@ -9,6 +9,7 @@ import (
 	"velmora.example/roadside.git/internal/plan"
 	"velmora.example/roadside.git/internal/plan/peer"
 	"velmora.example/roadside.git/internal/scenario"
+	"velmora.example/roadside.git/internal/sim/control"
 )
 
 // Scatter names the product's own placement. The others are its peers.
@@ -33,18 +34,29 @@ func Simulate(ctx context.Context, city *scenario.City, live *scenario.Live, pla
 	if err := CheckNames(placement, opt.Tablet); err != nil {
 		return nil, err
 	}
-	plane, err := newPlane(city, live, placement)
+	plane, err := newPlane(city, live, placement, opt)
 	if err != nil {
 		return nil, err
 	}
-	return Run(ctx, city, live, plane, opt)
+	result, err := Run(ctx, city, live, plane, opt)
+	if ours, ok := plane.(*control.Plane); ok && err == nil {
+		result.Figures = ours.Figures()
+	}
+	return result, err
 }
 
-func newPlane(city *scenario.City, _ *scenario.Live, name string) (Plane, error) {
+func newPlane(city *scenario.City, live *scenario.Live, name string, opt Options) (Plane, error) {
 	in := plan.FromCity(city, false)
 	if name == Scatter {
+		in.Reserve = opt.Control.Reserve
 		first, err := plan.First(in)
-		return NewFixed(city, first, plan.DefaultReserve), err
+		if err != nil {
+			return nil, err
+		}
+		return control.New(control.Config{
+			Options: opt.Control, City: city, First: first, Audit: opt.Log != nil,
+			Step: stepSeconds(city), OriginNodes: len(newSharedLinks(city, live).originDown),
+		}), nil
 	}
 	m, err := peer.New(name, in)
 	if err != nil {

@@ -1,6 +1,7 @@
 package control
 
 import (
+	"log/slog"
 	"maps"
 	"slices"
 
@@ -25,8 +26,18 @@ type Figures struct {
 	// SlowestS is the time that the most burdened access point's own downlink needed for its fill,
 	// had viewers taken none of it.
 	SlowestS float64 `json:"slowest_ap_s"`
-	// Placements counts the activations, and GivenUpBytes what superseding dropped from them.
-	Placements   int   `json:"placements"`
+	// Placements lists those that became active.
+	Placements []Rollout `json:"placements"`
+}
+
+// Rollout is one placement's way from pending to active.
+type Rollout struct {
+	Number    string         `json:"number"`
+	Reason    rollout.Reason `json:"reason"`
+	PreparedS float64        `json:"prepared_s"`
+	ActiveS   float64        `json:"active_s"`
+	// Bytes is what it needed beyond the placement before it. Superseding dropped GivenUpBytes of them.
+	Bytes        int64 `json:"bytes"`
 	GivenUpBytes int64 `json:"given_up_bytes"`
 }
 
@@ -49,9 +60,9 @@ func (m *meter) lost(a *accessPoint, at float64) {
 	m.downAt[a.index], m.LostBytes = at, m.LostBytes+a.plane.diffs.bytes(nil, a.whole)
 }
 
-func (m *meter) activated(e *rollout.Entry) {
-	m.Placements++
-	m.GivenUpBytes += e.GivenUp.Bytes
+func (m *meter) activated(now float64, e *rollout.Entry) {
+	m.Placements = append(m.Placements, Rollout{e.Record.Number.String(), e.Reason, e.Since - epoch, now, e.Bytes, e.GivenUp.Bytes})
+	slog.Debug("activated", "placement", m.Placements[len(m.Placements)-1])
 }
 
 func (m *meter) stalled(now float64) bool { return now-m.filledAt > stallSeconds }

@@ -166,7 +166,7 @@ func (o *origin) run(job *rollout.Job) {
 func (o *origin) commit(s *rollout.Snapshot) {
 	if s.Active != o.state.Active {
 		o.activatedAt = o.now
-		o.meter.activated(s.State.Active)
+		o.meter.activated(o.now, o.state.State.Pending)
 	}
 	if e := s.State.Pending; e != nil && e.Basis.Catalogue == o.catalogue.digest {
 		o.held = false
@@ -177,9 +177,6 @@ func (o *origin) commit(s *rollout.Snapshot) {
 		if d != nil {
 			d.Set(s)
 		}
-	}
-	if o.Trace != nil {
-		o.Trace(o.now, s.State)
 	}
 }
 

@@ -22,25 +22,27 @@ import (
 // epoch is what the control plane's clocks read when the scenario's reads 0.
 const epoch = 1e6
 
+// Options are a user's choices.
+type Options struct {
+	// Reserve is as in plan.Input, and GraceSeconds as in rollout.Config.
+	Reserve, GraceSeconds float64
+	// SingleSwitch rolls the release out as one placement, or fails.
+	SingleSwitch bool
+	// History, if not nil, also gets the events that the checker judges.
+	History history.Sink
+}
+
 // Config says how to run a control plane.
 type Config struct {
+	Options
 	City *scenario.City
-	// First is the placement that is stored at the start. It is planned with Reserve.
-	First   *placement.Placement
-	Reserve float64
+	// First is the placement that is stored at the start.
+	First *placement.Placement
 	// Step is the simulator's, in seconds.
 	Step        float64
 	OriginNodes int
-	// SingleSwitch rolls the release out as one placement, or fails.
-	SingleSwitch bool
-	// GraceSeconds is as in rollout.Config.
-	GraceSeconds float64
 	// Audit asks for the transfer log's holds rows.
 	Audit bool
-	// History, if not nil, also gets the events that the checker judges.
-	History history.Sink
-	// Trace, if not nil, is told of each placement that is prepared or activated.
-	Trace func(now float64, state *rollout.State)
 }
 
 // Plane implements the simulator's interface of that name.
