@@ -31,12 +31,12 @@ const (
 	settleSeconds = 1500
 )
 
-// newWorld starts a town whose size, catalogue and weather the seed picks.
-func newWorld(seed uint64, aps int) *world {
+// newWorld starts a town whose disks, catalogue and clocks the seed picks.
+func newWorld(seed uint64, nodes, aps int) *world {
 	w := &world{Rand: rand.New(rand.NewPCG(seed, 0)), blocked: map[[2]*host]bool{}, checker: check.New(0), counts: map[string]int{}}
 	w.registry = registry{host: w.newHost("registry%d", 0), blobs: map[placement.Digest][]byte{}, diskBytes: (25 + w.Int64N(50)) * chunkBytes}
 	w.registry.up = true
-	for i := range 1 + 2*w.IntN(3) {
+	for i := range nodes {
 		w.nodes = append(w.nodes, &node{host: w.newHost("origin%d", i), world: w})
 		w.nodes[i].start()
 	}
@@ -125,7 +125,7 @@ func (w *world) judge() (err error) {
 }
 
 func runSchedule(seed uint64, trace func(string, ...any)) (*world, error) {
-	w := newWorld(seed, 3+int(seed%10))
+	w := newWorld(seed, 1+2*int(seed%3), 3+int(seed%10))
 	w.trace = trace
 	w.runUntil(w.between(0, 60))
 	w.storm()
@@ -190,7 +190,7 @@ func TestASeedReplays(t *testing.T) {
 // An access point crashes or loses its disk every three seconds, and that never stops.
 func TestARolloutEndsUnderSteadyFailures(t *testing.T) {
 	forSeeds(t, max(*schedules/10, 1), func(seed uint64, trace func(string, ...any)) (*world, error) {
-		w := newWorld(seed, 30)
+		w := newWorld(seed, 3, 30)
 		if err := w.settle(); err != nil {
 			return w, err
 		}

@@ -90,11 +90,11 @@ func (r *Reader) Next() (Event, error) {
 		if len(text) == 0 || err != nil && !errors.Is(err, io.EOF) {
 			return Event{}, err
 		}
-		if r.lines++; len(bytes.TrimSpace(text)) == 0 {
+		if r.lines++; len(bytes.Trim(text, "\ufeff \t\r\n")) == 0 {
 			continue
 		}
 		var l line
-		err = json.Unmarshal(text, &l)
+		err = json.Unmarshal(bytes.TrimPrefix(text, []byte("\ufeff")), &l)
 		switch {
 		case l.Format > format:
 			return Event{}, fmt.Errorf("the history has format %d, and this build reads only format %d", l.Format, format)

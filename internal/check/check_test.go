@@ -1,0 +1,155 @@
+package check_test
+
+import (
+	"path/filepath"
+	"slices"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"velmora.example/roadside.git/internal/check"
+	"velmora.example/roadside.git/internal/chunk"
+	"velmora.example/roadside.git/internal/history"
+	"velmora.example/roadside.git/internal/placement"
+)
+
+var first, second = placement.Number{Serial: 1}, placement.Number{Serial: 2}
+
+// place puts the even or the odd chunks of track 1 on access point 0.
+func place(t *testing.T, number, base placement.Number, half int) *placement.Placement {
+	table, err := placement.NewTable([][]placement.Band{{{Lanes: 2}}}, []placement.Entry{{Track: 1, Bytes: 1, Spans: []placement.Span{{End: 4, Level: 1}}}})
+	require.NoError(t, err)
+	lane, _ := table.Locate(chunk.ID{Track: 1, Index: int32(half)})
+	p := placement.New(table, []*placement.Share{placement.NewShare(table, []placement.Cut{placement.NewCut(lane, 1)}, nil)})
+	p.Number, p.Base = number, base
+	return p
+}
+
+// honest is a history that keeps every promise. An event's time is its index.
+func honest(t *testing.T) []history.Event {
+	even, odd, all := chunk.Set{0b0101}, chunk.Set{0b1010}, chunk.Set{0b1111}
+	a, b := place(t, first, placement.Number{}, 0), place(t, second, first, 1)
+	events := []history.Event{
+		0:  {Kind: history.Published, Title: "film", Version: 1, Track: 1, Hashes: []history.Hash{10, 11, 12, 13}},
+		1:  {Kind: history.Booted},
+		2:  {Kind: history.Proposed, Digest: 1, Placement: a},
+		3:  {Kind: history.Stored, Track: 1, Chunks: even},
+		4:  {Kind: history.Verified, Digest: history.Short(a.Shares[0].Digest())},
+		5:  {Kind: history.Activated, Number: first, Digest: 1},
+		6:  {Kind: history.Switched, Number: first},
+		7:  {Kind: history.Began, Title: "film", Version: 1},
+		8:  {Kind: history.Proposed, Digest: 2, Placement: b},
+		9:  {Kind: history.Stored, Track: 1, Chunks: odd},
+		10: {Kind: history.Offered, Number: first, Track: 1, Chunks: even},
+		11: {Kind: history.Served, Number: first, Track: 1, Index: 2, Hash: 12},
+		12: {Kind: history.Verified, Digest: history.Short(b.Shares[0].Digest())},
+		13: {Kind: history.Refused, Track: 1, Index: 3, Took: 0.02},
+		14: {Kind: history.Activated, Number: second, Digest: 2},
+		15: {Kind: history.Switched, Number: second},
+		16: {Kind: history.Collected, Track: 1, Chunks: even},
+		17: {Kind: history.Offered, Number: second, Track: 1, Chunks: odd},
+		18: {Kind: history.Published, Title: "film", Version: 2, Track: 2, Hashes: []history.Hash{20}},
+		19: {Kind: history.Played, Track: 1, Index: 2, Hash: 12},
+		20: {Kind: history.Began, View: 1, Title: "film", Version: 2},
+		21: {Kind: history.GaveUp, Track: 2, Took: 1},
+		22: {Kind: history.Damaged, Count: 1},
+		23: {Kind: history.Audited, Count: 1},
+		24: {Kind: history.OriginAudited, Track: 1, Chunks: all},
+		25: {Kind: history.Repaired, Digest: 2},
+	}
+	for i := range events {
+		events[i].At = 1000 + float64(i)
+	}
+	return events
+}
+
+func judge(t *testing.T, events []history.Event) check.Report {
+	c := check.New(check.DefaultSlack)
+	for _, e := range events {
+		require.NoError(t, c.Add(e))
+	}
+	return c.Report()
+}
+
+func TestAnHonestHistoryTestsAndKeepsEveryPromise(t *testing.T) {
+	report := judge(t, honest(t))
+	for _, v := range report.Promises {
+		require.Empty(t, v.Examples)
+		require.Positive(t, v.Checks, v.Promise)
+	}
+}
+
+func TestEachBreachIsCaught(t *testing.T) {
+	// replace puts an event in the place of another, at its time.
+	replace := func(h []history.Event, i int, e history.Event) { e.At = h[i].At; h[i] = e }
+	for _, c := range []struct {
+		promise check.Promise
+		says    string
+		breach  func(h []history.Event)
+	}{
+		{check.RightBytes, "served with bytes", func(h []history.Event) { h[11].Hash = 13 }},
+		{check.RightBytes, "played with bytes", func(h []history.Event) { h[19].Index = 9 }},
+		{check.RightBytes, "never published", func(h []history.Event) { h[19].Track = 7 }},
+		{check.RightBytes, "got a chunk of", func(h []history.Event) { h[19].Track, h[19].Index, h[19].Hash = 2, 0, 20 }},
+		{check.RightBytes, "began on version 1 after", func(h []history.Event) { h[20].Version = 1 }},
+		{check.RightBytes, "again with other bytes", func(h []history.Event) { h[18].Track = 1 }},
+		{check.HonestOffers, "did not hold", func(h []history.Event) { h[16].Kind, h[16].Chunks = history.Lost, chunk.Set{0b10} }},
+		{check.HonestOffers, "did not hold", func(h []history.Event) { replace(h, 16, history.Event{Kind: history.Booted}) }},
+		{check.HonestOffers, "not whole on its disk", func(h []history.Event) { h[23].Count = 2 }},
+		{check.OnePlacement, "doesn't put it there", func(h []history.Event) { h[10].Chunks = chunk.Set{0b1111} }},
+		{check.OnePlacement, "had not verified", func(h []history.Event) { replace(h, 12, h[13]) }},
+		{check.OnePlacement, "had not verified", func(h []history.Event) { h[13].Kind, h[13].Chunks = history.Collected, chunk.Set{0b10} }},
+		{check.OnePlacement, "while it lacked", func(h []history.Event) { h[9].Chunks = chunk.Set{0b10} }},
+		{check.OnePlacement, "which it serves", func(h []history.Event) { replace(h, 13, h[16]) }},
+		{check.OnePlacement, "tablet 0 went back", func(h []history.Event) { replace(h, 21, h[10]) }},
+		{check.OnePlacement, "access point 0 went back", func(h []history.Event) { replace(h, 21, h[6]) }},
+		{check.OnePlacement, "which was not active", func(h []history.Event) { replace(h, 14, h[13]) }},
+		{check.OnePlacement, "two placements", func(h []history.Event) { h[14].Number = first }},
+		{check.PromptNo, "without word", func(h []history.Event) { h[21].Took = 3 }},
+		{check.NothingLost, "has lost 1 chunks", func(h []history.Event) { h[24].Chunks = chunk.Set{0b1101} }},
+		{check.NothingLost, "called repaired", func(h []history.Event) { p := h[8].Placement; p.Planned[0] = h[2].Placement.Shares[0] }},
+	} {
+		h := honest(t)
+		c.breach(h)
+		examples := judge(t, h).Promises[c.promise-1].Examples
+		require.NotEmpty(t, examples, c.says)
+		require.Contains(t, examples[0], c.says)
+	}
+}
+
+func TestWhatIsNoBreach(t *testing.T) {
+	for name, change := range map[string]func(h []history.Event) []history.Event{
+		"an answer that was on its way during the switch": func(h []history.Event) []history.Event {
+			late := h[10]
+			late.At, late.Took = 1017.5, 4
+			return slices.Insert(h, 18, late)
+		},
+		"a playback that began before the acknowledgement": func(h []history.Event) []history.Event {
+			h[20].Version, h[20].Took = 1, 3
+			return h
+		},
+		"a purged title": func(h []history.Event) []history.Event {
+			h[22], h[23].Count, h[24].Chunks = history.Event{At: 1022, Kind: history.Purged, Title: "film"}, 0, nil
+			return h
+		},
+	} {
+		require.Zero(t, judge(t, change(honest(t))).Violations, name)
+	}
+}
+
+func TestFilesAreMergedByTime(t *testing.T) {
+	paths := []string{filepath.Join(t.TempDir(), "a"), filepath.Join(t.TempDir(), "b")}
+	for i, e := range honest(t) {
+		w, err := history.Append(paths[i%2])
+		require.NoError(t, err)
+		w.Record(e)
+		require.NoError(t, w.Close())
+	}
+	report, err := check.Files(check.DefaultSlack, paths...)
+	require.NoError(t, err)
+	require.Equal(t, judge(t, honest(t)).Promises, report.Promises)
+
+	half, err := check.Files(check.DefaultSlack, paths[1])
+	require.NoError(t, err)
+	require.Positive(t, half.Violations, "effects without their causes")
+}

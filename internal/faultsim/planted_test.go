@@ -1,0 +1,61 @@
+package faultsim
+
+import (
+	"encoding/json"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"strings"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+)
+
+// A planted bug is one edit to the product's source. It exists only in the build of its test.
+type planted struct {
+	name, file, from, to string
+	// breaks is the promise that the checker must name.
+	breaks string
+}
+
+var bugs = []planted{
+	{
+		"an access point offers its share whether or not it has it", "holder/holder.go",
+		"offer[i] &= have[i]", "offer[i] &= ^have[i] | have[i]", "honest offers",
+	},
+	{
+		"an access point offers all that it has", "holder/holder.go",
+		"offer[i] &= have[i]", "offer[i] = have[i]", "one placement",
+	},
+	{
+		"the leader takes nearly ready for ready", "holder/messages.go",
+		"r.PendingMissing == 0", "r.PendingMissing <= 1000", "one placement",
+	},
+	{
+		"the leader calls a shortfall repaired", "rollout/leader.go",
+		"j.entry.Reason == ReasonBulk && j.short.Copies == 0", "j.entry.Reason.Repair()", "nothing lost",
+	},
+}
+
+func TestPlantedBugsAreCaught(t *testing.T) {
+	for _, bug := range bugs {
+		t.Run(bug.name, func(t *testing.T) {
+			t.Parallel()
+			path, err := filepath.Abs(filepath.Join("..", bug.file))
+			require.NoError(t, err)
+			source, err := os.ReadFile(path)
+			require.NoError(t, err)
+			require.Equal(t, 1, strings.Count(string(source), bug.from), "the code that this bug edits has changed")
+
+			edited, overlay := filepath.Join(t.TempDir(), "edited.go"), filepath.Join(t.TempDir(), "overlay.json")
+			require.NoError(t, os.WriteFile(edited, []byte(strings.Replace(string(source), bug.from, bug.to, 1)), 0o600))
+			replace, err := json.Marshal(map[string]map[string]string{"Replace": {path: edited}})
+			require.NoError(t, err)
+			require.NoError(t, os.WriteFile(overlay, replace, 0o600))
+
+			out, err := exec.CommandContext(t.Context(), "go", "test", "-overlay", overlay, "-vet=off", "-run", "TestSchedules|TestRepairGoesInOrder", ".", "-schedules", "8").CombinedOutput()
+			require.Error(t, err)
+			require.Contains(t, string(out), `broke "`+bug.breaks+`"`)
+		})
+	}
+}

@@ -1,0 +1,170 @@
+package faultsim
+
+import (
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"velmora.example/roadside.git/internal/plan"
+	"velmora.example/roadside.git/internal/rollout"
+)
+
+// town gives a settled cluster of three origin nodes and twenty access points, in calm weather.
+func town(t *testing.T) *world {
+	w := newWorld(1, 3, 20)
+	require.NoError(t, w.settle())
+	clear(w.counts)
+	t.Cleanup(func() { require.NoError(t, w.judge()) })
+	return w
+}
+
+func (w *world) health(ap int32) rollout.Health { return w.leading().leader.Member(ap).Health }
+
+func (w *world) status() rollout.Status {
+	return w.leading().leader.Status(w.clock(&w.leading().host))
+}
+
+func (w *world) state() *rollout.State { return w.leading().desk.Snapshot().State }
+
+func (w *world) cut(aps int, seconds float64) {
+	for _, ap := range w.aps[:aps] {
+		ap.crash(seconds, func() {})
+	}
+}
+
+func TestALossIsKnownWithinTenSeconds(t *testing.T) {
+	w := town(t)
+	for ap := range int32(5) {
+		w.aps[ap].crash(1000, func() {})
+		w.runUntil(w.now + 4)
+		require.Equal(t, rollout.Up, w.health(ap), "one missed heartbeat is no loss")
+		w.runUntil(w.now + 6)
+		require.Equal(t, rollout.Down, w.health(ap))
+	}
+}
+
+func TestNobodyIsDownBecauseAnOriginNodeWas(t *testing.T) {
+	w := town(t)
+	for _, n := range w.nodes {
+		for _, strike := range []func(){func() { n.crash(20) }, func() { n.pausedUntil = w.now + 20 }} {
+			strike()
+			for end := w.now + 60; w.now < end; w.runUntil(w.now + 0.25) {
+				for _, ap := range w.aps {
+					require.True(t, w.leading().leader == nil || w.health(ap.index) != rollout.Down)
+				}
+			}
+		}
+	}
+	require.Zero(t, w.counts["proposed"])
+}
+
+func TestALeaderThatLosesMostOfTheFleetSuspectsItself(t *testing.T) {
+	w := town(t)
+	w.cut(12, 300)
+	w.runUntil(w.now + 290)
+	require.Contains(t, w.status().Problem, "suspects itself")
+	require.Zero(t, w.counts["proposed"])
+}
+
+func TestRepairGoesInOrderAndTheBulkWaits(t *testing.T) {
+	w := town(t)
+	w.cut(3, 1e6)
+	w.runUntil(w.now + graceSeconds - 5)
+	require.Equal(t, 1, w.counts["prepared: repair approaches"])
+	require.Zero(t, w.counts["prepared: repair bulk"])
+	require.Equal(t, "grace", w.status().Repair.Stage)
+
+	// Three disks of twenty are more than the reserve can replace, and that is never called success.
+	w.runUntil(w.now + 200)
+	short := plan.Short(w.leading().desk.Snapshot().Active.Placement, []bool{true, true, true})
+	require.Positive(t, short.Copies)
+	require.Equal(t, "shortfall", w.status().Repair.Stage)
+	require.Equal(t, short.Bytes, w.status().Repair.ShortfallBytes)
+	require.Zero(t, w.counts["repaired"])
+}
+
+func TestIntactDisksAreTakenBackWithoutRefilling(t *testing.T) {
+	w := town(t)
+	w.cut(3, 45)
+	w.runUntil(w.now + 50)
+	require.NoError(t, w.settle())
+	for _, ap := range w.aps[:3] {
+		require.Zero(t, ap.holder.Report(0).Filled)
+	}
+}
+
+func TestANewLeaderResumesTheRollout(t *testing.T) {
+	w := town(t)
+	w.release()
+	for w.state().Pending == nil {
+		w.runUntil(w.now + 0.1)
+	}
+	pending := w.state().Pending.Record
+	w.leading().crash(1e6)
+	for w.state().Active.Record.Number.Less(pending.Number) {
+		w.runUntil(w.now + 0.1)
+	}
+	require.Equal(t, pending.Placement, w.state().Active.Record.Placement)
+	require.NoError(t, w.settle())
+}
+
+func TestASlowAccessPointIsLetOffAndMadeGood(t *testing.T) {
+	w := town(t)
+	for _, ap := range w.aps {
+		ap.slow = 1 + 200*float64(ap.index/19)
+	}
+	for range 5 {
+		w.release()
+	}
+	for end := w.now + 600; w.counts["superseded"] == 0; w.runUntil(w.now + 0.1) {
+		require.Less(t, w.now, end)
+	}
+	w.runUntil(w.now + 1.5)
+	newest := w.leading().desk.Snapshot().Newest()
+	require.True(t, newest.Requires(19), "it is never expelled")
+	require.Positive(t, plan.Short(newest.Placement, nil).Copies)
+	w.aps[19].slow = 1
+	require.NoError(t, w.settle())
+}
+
+func TestADryRunChangesNothing(t *testing.T) {
+	w := town(t)
+	n, before := w.leading(), w.state()
+	w.release()
+	job, err := n.leader.Command(w.clock(&n.host), rollout.Command{DryRun: true})
+	require.NoError(t, err)
+	preview, err := job.Run(w.input, &w.registry)
+	require.NoError(t, err)
+	require.Positive(t, preview.Bytes)
+	require.Positive(t, preview.Seconds)
+	require.Same(t, before, n.leader.Snapshot().State)
+	require.Zero(t, w.counts["proposed"])
+}
+
+func TestARollbackIsTheEarlierPlanUnderANewNumber(t *testing.T) {
+	w := town(t)
+	first := w.leading().desk.Snapshot().Active
+	w.publish()
+	w.runUntil(w.now + 5)
+	require.NoError(t, w.settle())
+	second := w.state().Active.Record.Number
+	w.leading().command(rollout.Command{Rollback: true, To: first.Number})
+	w.runUntil(w.now + 5)
+	require.NoError(t, w.settle())
+	active := w.leading().desk.Snapshot().Active
+	require.True(t, second.Less(active.Number))
+	for ap, share := range first.Shares {
+		require.True(t, share.Covers(active.Shares[ap]) && active.Shares[ap].Covers(share))
+	}
+}
+
+func TestAccessPointsAreAddedAndRetired(t *testing.T) {
+	w := town(t)
+	w.addAP()
+	w.drive()
+	w.registry.retired = []int32{4}
+	w.runUntil(w.now + 5)
+	require.NoError(t, w.settle())
+	require.NotEmpty(t, w.aps[20].disk.intact)
+	require.Empty(t, w.aps[4].disk.intact)
+}

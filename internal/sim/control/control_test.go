@@ -1,0 +1,86 @@
+package control_test
+
+import (
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"velmora.example/roadside.git/internal/citygen"
+	"velmora.example/roadside.git/internal/fetch"
+	"velmora.example/roadside.git/internal/plan"
+	"velmora.example/roadside.git/internal/rollout"
+	"velmora.example/roadside.git/internal/scenario"
+	"velmora.example/roadside.git/internal/sim"
+	"velmora.example/roadside.git/internal/sim/control"
+)
+
+const eventAt = 60
+
+// generate gives a small city with few vehicles, whose disks hold 3,000 chunks.
+func generate(t *testing.T, change func(*citygen.Config)) (*scenario.City, *scenario.Live) {
+	cfg := citygen.Default(200)
+	cfg.Seed, cfg.Vehicles, cfg.Titles, cfg.Chunks, cfg.DiskShare = 2, 100, 300, 200, 0.05
+	cfg.HistoryS, cfg.WarmupS, cfg.ScoredS = 1800, eventAt, 300
+	change(&cfg)
+	city, live, err := citygen.Generate(cfg)
+	require.NoError(t, err)
+	return city, live
+}
+
+func simulate(t *testing.T, city *scenario.City, live *scenario.Live, opt control.Options) *sim.Result {
+	r, err := sim.Simulate(t.Context(), city, live, sim.Scatter, sim.Options{Tablet: fetch.Full, Control: opt})
+	require.NoError(t, err)
+	require.Zero(t, r.Violations)
+	t.Logf("%+v, fill %d, from the origin %d", r.Figures, r.FillBytes, r.OriginFillBytes)
+	return r
+}
+
+func TestPowerCut(t *testing.T) {
+	city, live := generate(t, func(c *citygen.Config) { c.Kind = "powercut" })
+	r := simulate(t, city, live, control.Options{})
+	require.LessOrEqual(t, r.KnownWithinS, 10.0)
+	require.LessOrEqual(t, *r.RepairFirstS, 300.0)
+	require.LessOrEqual(t, *r.RepairEarlyS, 600.0)
+	require.Greater(t, *r.RepairFullS, float64(rollout.DefaultGraceSeconds))
+	require.InEpsilon(t, r.LostBytes, r.FillBytes, 0.1, "each lost copy is replaced once")
+}
+
+func TestPowerReturns(t *testing.T) {
+	city, live := generate(t, func(c *citygen.Config) { c.Kind, c.PowerBackS, c.ScoredS = "powercut", 600, 720 })
+	r := simulate(t, city, live, control.Options{})
+	require.Less(t, r.FillBytes, r.LostBytes/5)
+	require.Zero(t, r.Placements[len(r.Placements)-1].Bytes, "intact disks are taken back without refilling")
+}
+
+func TestRelease(t *testing.T) {
+	city, live := generate(t, func(c *citygen.Config) { c.Kind = "release" })
+	r := simulate(t, city, live, control.Options{})
+	require.Greater(t, len(r.Placements), 1, "a chain")
+	require.Less(t, *r.RolloutS, 2*r.BackhaulLimitS)
+	require.LessOrEqual(t, r.OriginFillBytes, r.FillBytes/4)
+}
+
+func TestSingleSwitch(t *testing.T) {
+	city, live := generate(t, func(c *citygen.Config) { c.Kind = "release" })
+	_, err := sim.Simulate(t.Context(), city, live, sim.Scatter, sim.Options{Tablet: fetch.Full, Control: control.Options{SingleSwitch: true}})
+	require.ErrorIs(t, err, plan.ErrNoRoom)
+
+	r := simulate(t, city, live, control.Options{SingleSwitch: true, Reserve: 0.4})
+	require.Equal(t, r.Placements[0].ActiveS-eventAt, *r.RolloutS)
+}
+
+func TestAReleaseEndsThroughEveryKindOfEvent(t *testing.T) {
+	city, live := generate(t, func(c *citygen.Config) { c.Kind, c.ScoredS = "release", 600 })
+	for i, e := range []scenario.Event{
+		{Kind: scenario.Corrupt, Target: 100, Value: 30}, {Kind: scenario.Backhaul, Target: 1}, {Kind: scenario.Backhaul, Target: 2, Value: 2},
+		{Kind: scenario.APDown, Target: 10}, {Kind: scenario.APDown, Target: 11}, {Kind: scenario.APDown, Target: 12}, {Kind: scenario.APDown, Target: 13},
+		{Kind: scenario.OriginDown}, {Kind: scenario.Republish, Target: 5}, {Kind: scenario.APWiped}, {Kind: scenario.APUp, Target: 10},
+		{Kind: scenario.OriginDown, Target: 1}, {Kind: scenario.OriginUp}, {Kind: scenario.Backhaul, Target: 1, Value: 20},
+	} {
+		e.At = 200 + 2.5*float64(i*i)
+		live.Events = append(live.Events, e)
+	}
+	r := simulate(t, city, live, control.Options{})
+	require.NotNil(t, r.RolloutS)
+	require.NotNil(t, r.RepairFullS)
+}
