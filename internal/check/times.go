@@ -39,10 +39,21 @@ func (r *Report) around(start float64, events []scenario.Event, kind scenario.Ev
 	return before, after, events[i].At
 }
 
-// repairTimes goes by the access points that really had no power, not those known to have none.
+// oneCutSeconds is the longest gap between two losses of one power cut.
+const oneCutSeconds = 60
+
+// repairTimes counts no repair as done while the cut is still spreading. It goes by the access points that really had no power, not those known to have none.
 func repairTimes(c *score.Control, before *placement.Placement, after []Activation, cut float64, aps int, events []scenario.Event) {
-	down := make([]bool, aps)
+	down, over := make([]bool, aps), cut
+	for _, e := range events {
+		if e.Kind == scenario.APDown && e.At <= over+oneCutSeconds {
+			over = e.At
+		}
+	}
 	for _, a := range after {
+		if a.At < over {
+			continue
+		}
 		for ; len(events) > 0 && events[0].At <= a.At; events = events[1:] {
 			if e := events[0]; e.Kind == scenario.APDown || e.Kind == scenario.APUp || e.Kind == scenario.APWiped {
 				down[e.Target] = e.Kind == scenario.APDown

@@ -4,8 +4,10 @@ import (
 	"slices"
 
 	"velmora.example/roadside.git/internal/chunk"
-	"velmora.example/roadside.git/internal/plan"
 )
+
+// StagingRoom is the share of a disk that filling ahead leaves free, as a link of a chain does.
+const StagingRoom = 0.01
 
 // ledger compares the stored chunks with the saved setting.
 type ledger struct {
@@ -93,7 +95,7 @@ func (h *Holder) fits(w *want) bool {
 	case active:
 		need += h.ledger.missing[pending]
 	case ahead:
-		need += h.ledger.owed + int64(plan.KeptFree*float64(h.Capacity))
+		need += h.ledger.owed + int64(StagingRoom*float64(h.Capacity))
 	}
 	return need <= h.Capacity
 }

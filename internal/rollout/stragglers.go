@@ -3,7 +3,7 @@ package rollout
 const (
 	// stuckSeconds without progress makes an access point a straggler.
 	stuckSeconds = 45
-	// Once all but tailShare of the access points with work to do are ready, the rest get tailTime
+	// Once all but tailShare of the access points are ready, the rest get tailTime
 	// as long again, and at least patienceSeconds.
 	tailShare       = 0.05
 	tailTime        = 0.1
@@ -88,13 +88,19 @@ func (l *Leader) waitedEnough(now float64, p *progress) bool {
 	case entry.GivenUp.Rounds > 0:
 		// A superseding placement asks nothing new, so its access points have only to answer.
 		return now-s.began >= patienceSeconds/3 && !l.anyUnheard(p.moving)
-	case len(p.moving) > max(int(tailShare*float64(p.worked)), 1) || len(p.moving) == p.required:
+	case len(p.moving) > max(int(tailShare*float64(p.required)), 1) || len(p.moving) == p.required || !l.holdingUp(now, p):
 		s.tailSince = 0
 		return false
 	case s.tailSince == 0:
 		s.tailSince = now
 	}
 	return now-s.tailSince >= max(tailTime*(s.tailSince-entry.Since), patienceSeconds)
+}
+
+// holdingUp reports whether anything is gained by not waiting: copies that others have filled come
+// on offer, or other work can begin.
+func (l *Leader) holdingUp(now float64, p *progress) bool {
+	return p.worked > 2*len(p.moving) || l.census.lost > 0 || l.planWanted(now)
 }
 
 func (l *Leader) anyUnheard(aps []int32) bool {

@@ -7,7 +7,6 @@ import (
 
 	"velmora.example/roadside.git/internal/holder"
 	"velmora.example/roadside.git/internal/placement"
-	"velmora.example/roadside.git/internal/plan"
 	"velmora.example/roadside.git/internal/score"
 )
 
@@ -105,7 +104,7 @@ func (a *accessPoint) room(tier int) int64 {
 		room -= a.transfers[i].left + a.transfers[i].row.Bytes
 	}
 	if tier > 0 {
-		room -= a.missing + int64(plan.KeptFree*float64(a.capacity))
+		room -= a.missing + int64(holder.StagingRoom*float64(a.capacity))
 	}
 	return room
 }
