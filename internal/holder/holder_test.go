@@ -32,7 +32,7 @@ func part(s *placement.Share) holder.Part {
 	if s == nil {
 		return holder.Part{}
 	}
-	return holder.Part{Digest: s.Digest(), Share: s.Encode(), Feeds: slices.Repeat([]holder.Feeds{{7, 8, holder.Origin}}, len(s.Cuts()))}
+	return holder.Part{Digest: s.Digest(), Share: s.Encode(), Feeds: slices.Repeat([]holder.Feeds{{From: [3]int32{7, 8, holder.Origin}}}, len(s.Cuts()))}
 }
 
 func order(seq, serial uint64, active, pending, ahead *placement.Share) *holder.Order {

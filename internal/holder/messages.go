@@ -2,6 +2,7 @@ package holder
 
 import (
 	"cmp"
+	"slices"
 
 	"velmora.example/roadside.git/internal/chunk"
 	"velmora.example/roadside.git/internal/placement"
@@ -50,9 +51,22 @@ type Part struct {
 	Feeds []Feeds `cbor:"3,keyasint,omitempty"`
 }
 
-// Feeds names the peers that hold, or will hold, all that an access point needs of one lane. They
-// are tried in order. Origin fills the unused places.
-type Feeds [3]int32
+// Feeds names the peers that hold, or will hold, all that an access point needs of one lane.
+type Feeds struct {
+	_ struct{} `cbor:",toarray"`
+	// From lists them in the order in which they are tried. Origin fills the unused places.
+	From [3]int32
+	// Depth is the number of copies by which a new chunk gets here, at best, after the origin's.
+	Depth uint8
+}
+
+// Peers gives the feeds that are peers.
+func (f *Feeds) Peers() []int32 {
+	if end := slices.Index(f.From[:], Origin); end >= 0 {
+		return f.From[:end]
+	}
+	return f.From[:]
+}
 
 // Origin stands in place of a peer's index for the origin.
 const Origin int32 = -1

@@ -5,7 +5,6 @@ import (
 	"slices"
 
 	"velmora.example/roadside.git/internal/chunk"
-	"velmora.example/roadside.git/internal/placement"
 )
 
 const (
@@ -31,16 +30,15 @@ type want struct {
 	tier uint8
 }
 
-// sortWants puts wants in the order of filling: by tier, then the most valuable first. All access
-// points use this order, so a peer tends to have a chunk by the time that it is asked. Those ahead
-// go batch by batch, as a chain takes them.
+// sortWants puts wants in the order of filling. Within a tier, those ahead go batch by batch, as a
+// chain takes them. Then come the chunks that the most peers wait for, so that a feed tends to have
+// a chunk by the time that it is asked, and then the most valuable.
 func sortWants(wants []want, s *setting) {
 	for i := range wants {
-		w := &wants[i]
-		table := s.parts[w.tier].share.Table()
-		_, level := table.Locate(w.id)
-		if w.rank = int32(w.tier)<<16 | int32(^level); w.tier == ahead {
-			w.rank |= int32(table.Entry(w.id.Track).Batch) << 8
+		w, p := &wants[i], s.parts[wants[i].tier]
+		lane, level := p.share.Table().Locate(w.id)
+		if w.rank = int32(w.tier)<<24 | int32(p.feedsOf(lane).Depth)<<8 | int32(^level); w.tier == ahead {
+			w.rank |= int32(p.share.Table().Entry(w.id.Track).Batch) << 16
 		}
 	}
 	slices.SortFunc(wants, func(a, b want) int {
@@ -57,7 +55,8 @@ type stream struct {
 	feeds []int32
 	// misses counts the refusals since the last success, and so picks the feed.
 	feed, misses int
-	restUntil    float64
+	// refusedAt is when all its feeds last refused, or 0 since a success.
+	refusedAt, restUntil float64
 }
 
 func (s *stream) head() *want { return &s.wants[len(s.wants)-1] }
@@ -97,8 +96,7 @@ func (q *queue) reset(wants []want, s *setting) {
 		key := [2]int32{int32(w.tier), lane}
 		st := byLane[key]
 		if st == nil {
-			cut, _ := slices.BinarySearch(p.share.Cuts(), placement.NewCut(lane, 0))
-			st = &stream{feeds: p.feeds[cut].Peers()}
+			st = &stream{feeds: p.feedsOf(lane).Peers()}
 			byLane[key], q.streams = st, append(q.streams, st)
 		}
 		if _, ok := q.flying[w.id]; ok {
@@ -116,14 +114,6 @@ func (q *queue) reset(wants []want, s *setting) {
 // Advance gives the part of the allowance for the required bytes that is lent at the start, when no
 // peer has anything. The rest is earned by filling.
 func Advance(required int64) int64 { return int64(OriginAllowance * float64(required) / 4) }
-
-// Peers gives the feeds that are peers.
-func (f *Feeds) Peers() []int32 {
-	if end := slices.Index(f[:], Origin); end >= 0 {
-		return f[:end]
-	}
-	return f[:]
-}
 
 // next gives the first chunk that a peer may have, or that no peer will. Once peers keep refusing,
 // it gives one from the origin instead, if the allowance or the wait permits.
@@ -151,8 +141,9 @@ func (q *queue) next(now float64, fits func(*want) bool) (Fill, uint8, bool) {
 	return Fill{}, 0, false
 }
 
+// earlier picks the stream to try first. One that its feeds refused waits for the others' turn.
 func earlier(a, b *stream) *stream {
-	if a == nil || b.head().rank < a.head().rank {
+	if a == nil || cmp.Or(cmp.Compare(b.head().tier, a.head().tier), cmp.Compare(b.refusedAt, a.refusedAt), cmp.Compare(b.head().rank, a.head().rank)) < 0 {
 		return b
 	}
 	return a
@@ -182,7 +173,7 @@ func (q *queue) succeeded(f Fill) {
 		return
 	}
 	if q.misses, q.pauseUntil = 0, 0; s != nil {
-		s.misses = 0
+		s.misses, s.refusedAt = 0, 0
 	}
 }
 
@@ -208,6 +199,6 @@ func (q *queue) failed(now float64, f Fill) {
 	}
 	s.feed, s.misses = (s.feed+1)%len(s.feeds), s.misses+1
 	if rounds := s.misses / len(s.feeds); s.misses%len(s.feeds) == 0 {
-		s.restUntil = now + min(pauseSeconds*float64(int(1)<<min(rounds-1, 8)), maxRestSeconds)
+		s.refusedAt, s.restUntil = now, now+min(pauseSeconds*float64(int(1)<<min(rounds-1, 8)), maxRestSeconds)
 	}
 }

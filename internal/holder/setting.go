@@ -42,6 +42,12 @@ func (p part) digest() placement.Digest {
 	return p.share.Digest()
 }
 
+// feedsOf gives the feeds of one of the share's lanes.
+func (p part) feedsOf(lane int32) *Feeds {
+	cut, _ := slices.BinarySearch(p.share.Cuts(), placement.NewCut(lane, 0))
+	return &p.feeds[cut]
+}
+
 func (o *Order) parts() [tiers]*Part { return [tiers]*Part{&o.Pending, &o.Active, &o.Ahead} }
 
 func (s *setting) tables() (tables []*placement.Table) {

@@ -3,6 +3,8 @@ package rollout
 import (
 	"crypto/sha256"
 	"fmt"
+	"math/bits"
+	"slices"
 	"sort"
 
 	"velmora.example/roadside.git/internal/holder"
@@ -165,7 +167,7 @@ func (l *Layout) Ahead(ap int32) *placement.Share {
 // in a few steps. Only the first of a ranking has no feed, and takes the lane from the origin.
 func (l *Layout) Feeds(ap int32, share *placement.Share, lane int32) holder.Feeds {
 	const near = 16
-	feeds := holder.Feeds{holder.Origin, holder.Origin, holder.Origin}
+	feeds := holder.Feeds{From: [...]int32{holder.Origin, holder.Origin, holder.Origin}}
 	// An unconfirmed access point's share may be on an older table, whose lanes are not ranked.
 	if share.Table() != l.end && share.Table().Digest() != l.Table.Digest() {
 		return feeds
@@ -178,9 +180,10 @@ func (l *Layout) Feeds(ap int32, share *placement.Share, lane int32) holder.Feed
 	}
 	spread := int((uint32(lane)*0x9e3779b1 ^ uint32(ap)*0x85ebca6b) >> 8)
 	n := 0
+	feeds.Depth = uint8(bits.Len(uint(rank)))
 	for _, i := range []int{rank - 1 - int(lane)%near%rank, rank / 2, spread % rank} {
-		if peer := aps[i]; peer != ap && peer != feeds[0] && peer != feeds[1] {
-			feeds[n], n = peer, n+1
+		if peer := aps[i]; peer != ap && !slices.Contains(feeds.From[:], peer) {
+			feeds.From[n], n = peer, n+1
 		}
 	}
 	return feeds

@@ -3,6 +3,7 @@ package control
 import (
 	"cmp"
 	"math"
+	"os"
 	"slices"
 
 	"velmora.example/roadside.git/internal/holder"
@@ -56,8 +57,8 @@ type filling struct {
 	// incoming has arrived for the parcels, and filled in all.
 	incoming, filled int64
 	allowance        int64
-	// fedAt is when a peer last had something for it, and uplink when its uplink is next free.
-	fedAt, uplink float64
+	// fedAt is when a peer last had something for it.
+	fedAt float64
 }
 
 func (f *filling) parcel(key laneKey) *parcel {
@@ -94,7 +95,16 @@ func (a *accessPoint) reopen() {
 			a.open[1] = append(a.open[1], pc)
 		}
 	}
-	a.cursor = [2]int{int(a.index) * 7919, int(a.index) * 7919}
+	for _, open := range a.open {
+		if os.Getenv("FLAT") == "" {
+			slices.SortStableFunc(open, func(x, y *parcel) int { return cmp.Compare(x.feeds.Depth, y.feeds.Depth) })
+		} else {
+			slices.SortStableFunc(open, func(x, y *parcel) int {
+				return cmp.Compare(uint32(x.key+1)*uint32(a.index*2+1)*0x9e3779b1, uint32(y.key+1)*uint32(a.index*2+1)*0x9e3779b1)
+			})
+		}
+	}
+	a.cursor = [2]int{}
 }
 
 // room gives the bytes that the disk can yet be granted of a tier.
@@ -187,5 +197,27 @@ func (a *accessPoint) land(t *transfer, rows *score.Shard) {
 	}
 }
 
-// lacking gives the part of the parcel that has not arrived, in 255ths, rounded up.
-func (p *parcel) lacking() uint8 { return uint8(((p.size-p.got)*255 + p.size - 1) / p.size) }
+// end gives the bytes of the parcel up to the end of a tier.
+func (p *parcel) end(tier int) int64 { return [...]int64{p.required, p.size}[tier] }
+
+// parts is the number of steps in which peers see each tier of a parcel arrive.
+const parts = 127
+
+// lacking gives the parts of both tiers that have not arrived.
+func (p *parcel) lacking() uint8 {
+	switch {
+	case p.got < p.required:
+		return uint8(2*parts - p.got*parts/p.required)
+	case p.got < p.size:
+		return uint8(parts - (p.got-p.required)*parts/(p.size-p.required))
+	}
+	return 0
+}
+
+// reach gives the bytes of the parcel that a peer has, which lacks so many parts of its own.
+func (p *parcel) reach(lacking uint8) int64 {
+	if lacking > parts {
+		return p.required * int64(2*parts-lacking) / parts
+	}
+	return p.size - (p.size-p.required)*int64(lacking)/parts
+}

@@ -15,20 +15,20 @@ import (
 
 // deliverOrders brings each access point that can be reached up to the committed state.
 func (p *Plane) deliverOrders(rows *score.Shard) {
-	o := p.origin
+	o, reachable := p.origin, p.origin.nodesUp() > 0
 	var due []*accessPoint
 	for i := range p.aps {
-		a, node := &p.aps[i], o.nodeFor(i)
+		a := &p.aps[i]
 		switch behind := a.seq != o.state.State.Seq; {
 		case !a.powered:
-		case node < 0 || !a.connected():
+		case !reachable || !a.connected():
 			a.meetTablets(o.state.Active)
 		case behind || a.outdated:
 			a.endTransfers(rows, func(*transfer) bool { return true })
-			p.sources.publish(p, a, false)
+			p.sources.publish(a, false)
 			due = append(due, a)
-		case o.state.Pending != nil && !a.news:
-			if order, ok := o.desks[node].Order(a.index); ok && order.Seq == a.seq {
+		case (o.asking || a.verified != nil) && !a.news:
+			if order, ok := o.desks[o.nodeFor(i)].Order(a.index); ok && order.Seq == a.seq {
 				a.answer(order.Ask)
 			}
 		}
@@ -36,7 +36,7 @@ func (p *Plane) deliverOrders(rows *score.Shard) {
 	switched := make([]bool, len(due))
 	parallel.For(len(due), func(i int) { switched[i] = due[i].take(o.state) })
 	for i, a := range due {
-		if p.sources.publish(p, a, true); switched[i] {
+		if p.sources.publish(a, true); switched[i] {
 			p.record(history.Event{Kind: history.Switched, AP: a.index, Number: a.serving})
 		}
 	}

@@ -35,8 +35,9 @@ type origin struct {
 	jobEnds    float64
 	held       bool
 	settled    bool
-	// inGrace says that the leader only waits out a grace period.
-	inGrace bool
+	// inGrace says that the leader only waits out a grace period, and asking that it waits for
+	// stragglers' answers.
+	inGrace, asking bool
 
 	forecast    *placement.Placement
 	activatedAt float64
@@ -93,7 +94,10 @@ func (p *Plane) talk(rows *score.Shard) {
 	o, now := p.origin, epoch+p.now
 	for i := range p.aps {
 		a := &p.aps[i]
-		if node := o.nodeFor(i); node >= 0 && a.connected() && !a.outdated && (a.news || p.now >= a.heartbeatAt) {
+		if !a.news && p.now < a.heartbeatAt || !a.connected() || a.outdated {
+			continue
+		}
+		if node := o.nodeFor(i); node >= 0 {
 			o.desks[node].Report(now, a.index, a.report())
 			a.news, a.heartbeatAt = false, p.now+holder.HeartbeatSeconds
 		}
@@ -117,7 +121,9 @@ func (o *origin) lead(now float64) {
 			continue
 		}
 		if summary := d.Summary(now); o.leader != nil {
-			d.Ack(o.leader.Summary(now, &summary))
+			ack := o.leader.Summary(now, &summary)
+			o.asking = len(ack.Ask) > 0
+			d.Ack(ack)
 		}
 	}
 	if o.leader == nil {

@@ -67,7 +67,7 @@ func New(cfg Config) *Plane {
 	cfg.First.Number = placement.Number{Serial: 1}
 	p := &Plane{Config: cfg, catalogue: newCatalogue(cfg.City), aps: make([]accessPoint, len(cfg.City.APs)), checker: check.New(0)}
 	p.diffs.byTables = map[[2]placement.Digest]*diffOnce{}
-	p.sources.lack = map[laneKey][]uint8{}
+	p.sources = newSources(len(p.aps))
 	p.record(history.Event{Kind: history.Proposed, Placement: cfg.First})
 	for i := range p.aps {
 		a := &p.aps[i]

@@ -4,19 +4,24 @@ import (
 	"slices"
 
 	"velmora.example/roadside.git/internal/holder"
+	"velmora.example/roadside.git/internal/plan/parallel"
 	"velmora.example/roadside.git/internal/scenario"
 	"velmora.example/roadside.git/internal/score"
 )
 
 const (
 	// pieceSeconds is the longest that one transfer is meant to take.
-	pieceSeconds = 4
+	pieceSeconds = 8
 	// uplinkQueueSeconds is the work that a peer takes on before it refuses more.
-	uplinkQueueSeconds = 2
+	uplinkQueueSeconds = 3
 	// probes is the number of lanes for which an access point can ask its feeds in a second.
-	probes = 8
+	probes = 6
+	// rounds is the most transfers that an access point begins in a step.
+	rounds = 3
 	// originFillShare is the part of the origin's link that filling may take.
 	originFillShare = 0.2
+	// block is the number of access points that one goroutine takes at a time.
+	block = 256
 )
 
 // sources finds a source for each piece of filling, and shares out the uplinks.
@@ -24,13 +29,30 @@ type sources struct {
 	// lack has, for each lane and access point, how much of its parcel has yet to arrive. All fill a
 	// lane in one order, so a peer that lacks less has the next piece.
 	lack map[laneKey][]uint8
+	// uplinks has the time at which each access point's uplink is next free.
+	uplinks []float32
 	// origin is what the origin can yet send in this step.
 	origin float64
-	turn   int
+	// bids has the requests of each block of access points.
+	bids [][]bid
+}
+
+// bid is a request that a source could meet, going by the state before the round.
+type bid struct {
+	ap, from int32
+	parcel   *parcel
+	tier     int
+	bytes    int64
+	rate     float64
+	accepted bool
+}
+
+func newSources(aps int) sources {
+	return sources{lack: map[laneKey][]uint8{}, uplinks: make([]float32, aps), bids: make([][]bid, (aps+block-1)/block)}
 }
 
 // publish shows an access point's parcels to its peers, or takes them away.
-func (s *sources) publish(p *Plane, a *accessPoint, shown bool) {
+func (s *sources) publish(a *accessPoint, shown bool) {
 	for i := range a.parcels {
 		pc := &a.parcels[i]
 		if !shown {
@@ -38,7 +60,7 @@ func (s *sources) publish(p *Plane, a *accessPoint, shown bool) {
 			continue
 		}
 		if s.lack[pc.key] == nil {
-			s.lack[pc.key] = make([]uint8, len(p.aps))
+			s.lack[pc.key] = make([]uint8, len(s.uplinks))
 		}
 		pc.lack = s.lack[pc.key]
 		pc.lack[a.index] = pc.lacking()
@@ -58,82 +80,119 @@ func (p *Plane) cutTransfers(rows *score.Shard) {
 	}
 }
 
-// grant gives each access point enough transfers for the coming step.
+// grant gives each access point enough transfers for the coming step. They look for sources side
+// by side, and the sources then take the bids in a fixed order, so the result is the same on any
+// number of cores.
 func (s *sources) grant(p *Plane) {
 	perStep := originFillShare * scenario.BytesPerSecond(p.City.OriginMbps) * p.Step * float64(p.origin.nodesUp()) / float64(p.OriginNodes)
 	s.origin = min(s.origin+perStep, perStep)
-	s.turn += len(p.aps)/7 + 1
-	for i := range p.aps {
-		a := &p.aps[(i+s.turn)%len(p.aps)]
-		for len(a.open[0])+len(a.open[1]) > 0 && a.connected() && !a.outdated && a.queued() < p.Step && s.next(a) {
+	for round := 0; round <= rounds && (round == 0 || slices.ContainsFunc(s.bids, func(b []bid) bool { return len(b) > 0 })); round++ {
+		parallel.For(len(s.bids), func(i int) { s.collect(p, i, round) })
+		for i := range s.bids {
+			bids := s.bids[(i+int(p.now))%len(s.bids)]
+			for j := range bids {
+				s.consider(p, &bids[j])
+			}
 		}
 	}
 }
 
-// next grants one transfer by the holder's rules: from a feed if one has the piece, and else from
-// the origin if the allowance or the wait permits.
-func (s *sources) next(a *accessPoint) bool {
-	var refused *parcel
-	var refusedTier int
-	for tier := range a.open {
-		if a.room(tier) <= 0 {
-			continue
-		}
-		for range min(int(probes*a.plane.Step)+1, len(a.open[tier])) {
-			a.cursor[tier] = (a.cursor[tier] + 1) % len(a.open[tier])
-			pc := a.open[tier][a.cursor[tier]]
-			if s.fromPeer(a, pc, tier) || len(pc.feeds.Peers()) == 0 && s.fromOrigin(a, pc, tier) {
-				return true
+// collect begins the accepted transfers of one block, and makes its next bids.
+func (s *sources) collect(p *Plane, i, round int) {
+	last := s.bids[i]
+	s.bids[i] = last[:0]
+	want := func(a *accessPoint) {
+		if round < rounds && len(a.open[0])+len(a.open[1]) > 0 && a.connected() && !a.outdated && a.queued() < p.Step {
+			if b, ok := s.bid(a); ok {
+				s.bids[i] = append(s.bids[i], b)
 			}
-			if refused == nil {
-				refused, refusedTier = pc, tier
-			}
-		}
-		if refused != nil && (a.allowance > 0 || refusedTier == 0 && a.plane.now-a.fedAt >= holder.PatienceSeconds) {
-			return s.fromOrigin(a, refused, refusedTier)
 		}
 	}
-	return false
+	for _, b := range last {
+		if b.accepted {
+			p.aps[b.ap].begin(b)
+		}
+		want(&p.aps[b.ap])
+	}
+	for ap := i * block; round == 0 && ap < min((i+1)*block, len(p.aps)); ap++ {
+		want(&p.aps[ap])
+	}
 }
 
-func (s *sources) fromPeer(a *accessPoint, pc *parcel, tier int) bool {
-	now := a.plane.now
+func (s *sources) free(ap int32, now float64) bool {
+	return float64(s.uplinks[ap]) <= now+uplinkQueueSeconds
+}
+
+func (s *sources) consider(p *Plane, b *bid) {
+	if b.from == score.Origin {
+		if b.accepted = s.origin > 0; b.accepted {
+			s.origin -= float64(b.bytes)
+		}
+	} else if b.accepted = s.free(b.from, p.now); b.accepted {
+		s.uplinks[b.from] = float32(max(float64(s.uplinks[b.from]), p.now) + float64(b.bytes)/p.aps[b.from].rate)
+	}
+}
+
+// bid picks one piece by the holder's rules: from a feed if one has it, and else from the origin if
+// the allowance or the wait permits. A lane that its feeds refuse waits until the others have had
+// their turn.
+func (s *sources) bid(a *accessPoint) (bid, bool) {
+	var refused bid
+	for tier, open := range a.open {
+		room := a.room(tier)
+		for i := 0; room > 0 && i < min(int(probes*a.plane.Step)+1, len(open)); i++ {
+			pc := open[a.cursor[tier]%len(open)]
+			b := bid{ap: a.index, from: score.Origin, parcel: pc, tier: tier, rate: a.rate}
+			b.bytes = min(pc.end(tier)-pc.got-pc.granted, room, int64(pieceSeconds*a.rate)+1)
+			if s.fromPeer(a, &b) || len(pc.feeds.Peers()) == 0 {
+				a.cursor[tier] = a.cursor[tier]%len(open) + tier // Filling ahead goes evenly through the lanes.
+				return b, true
+			}
+			if a.cursor[tier] = a.cursor[tier]%len(open) + 1; refused.parcel == nil {
+				refused = b
+			}
+		}
+		if refused.parcel != nil && (a.allowance > 0 || refused.tier == 0 && a.plane.now-a.fedAt >= holder.PatienceSeconds) {
+			refused.bytes = min(refused.bytes, max(a.plane.City.ChunkBytes, int64(a.rate*a.plane.Step)))
+			return refused, true
+		}
+	}
+	return bid{}, false
+}
+
+func (s *sources) fromPeer(a *accessPoint, b *bid) bool {
+	pc := b.parcel
 	for _, feed := range pc.feeds.Peers() {
-		// The piece must be a whole chunk, or the end of the parcel.
-		has := pc.size - pc.size*int64(pc.lack[feed])/255 - pc.got - pc.granted
-		if has <= 0 || pc.lack[feed] > 0 && has < a.plane.City.ChunkBytes {
+		if !s.free(feed, a.plane.now) {
 			continue
 		}
-		peer := &a.plane.aps[feed]
-		if peer.uplink > now+uplinkQueueSeconds || !peer.connected() {
-			continue
+		// The piece must be a whole chunk, or all that is asked.
+		has, peer := pc.reach(pc.lack[feed])-pc.got-pc.granted, &a.plane.aps[feed]
+		if has >= min(b.bytes, a.plane.City.ChunkBytes) && peer.connected() {
+			b.from, b.rate = feed, min(a.rate, peer.rate)
+			b.bytes = min(b.bytes, has, int64(pieceSeconds*b.rate)+1)
+			return true
 		}
-		bytes := a.begin(pc, tier, feed, min(a.rate, peer.rate), has)
-		peer.uplink, a.fedAt = max(peer.uplink, now)+float64(bytes)/peer.rate, now
-		return true
 	}
 	return false
 }
 
-func (s *sources) fromOrigin(a *accessPoint, pc *parcel, tier int) bool {
-	if s.origin <= 0 {
-		return false
+func (a *accessPoint) begin(b bid) {
+	pc := b.parcel
+	if pc.granted += b.bytes; b.from == score.Origin {
+		a.allowance -= b.bytes
+	} else {
+		a.fedAt = a.plane.now
 	}
-	bytes := a.begin(pc, tier, score.Origin, a.rate, max(a.plane.City.ChunkBytes, int64(a.rate*a.plane.Step)))
-	s.origin, a.allowance = s.origin-float64(bytes), a.allowance-bytes
-	return true
-}
-
-// begin starts a transfer of at most the given bytes, and gives its size.
-func (a *accessPoint) begin(pc *parcel, tier int, from int32, rate float64, most int64) int64 {
-	end := [...]int64{pc.required, pc.size}[tier]
-	bytes := min(most, end-pc.got-pc.granted, int64(pieceSeconds*rate)+1, a.room(tier))
-	pc.granted += bytes
-	a.transfers = append(a.transfers, transfer{parcel: pc, left: bytes, rate: rate, row: score.Row{Kind: score.Fill, AP: a.index, From: from}})
-	for t, end := range [...]int64{pc.required, pc.size} {
-		if granted := pc.got + pc.granted; granted >= end && granted-bytes < end {
-			a.open[t] = slices.DeleteFunc(a.open[t], func(other *parcel) bool { return other == pc })
+	a.transfers = append(a.transfers, transfer{parcel: pc, left: b.bytes, rate: b.rate, row: score.Row{Kind: score.Fill, AP: a.index, From: b.from}})
+	for tier, open := range a.open {
+		if granted, end := pc.got+pc.granted, pc.end(tier); granted < end || granted-b.bytes >= end {
+			continue
+		}
+		if i := slices.Index(open, pc); i >= 0 {
+			if a.open[tier] = slices.Delete(open, i, i+1); i < a.cursor[tier] {
+				a.cursor[tier]--
+			}
 		}
 	}
-	return bytes
 }
