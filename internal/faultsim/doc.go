@@ -7,4 +7,5 @@
 //
 //	go test ./internal/faultsim -run Schedules -schedules 10000
 //	go test ./internal/faultsim -run Schedules -seed 1234 -v    # replays one, with a trace
+//	go test ./internal/faultsim -tags drill -run Daemons -v     # bugs planted in real processes
 package faultsim

@@ -5,6 +5,7 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
+	"regexp"
 	"strings"
 	"testing"
 
@@ -13,6 +14,7 @@ import (
 
 // A planted bug is one edit to the product's source. It exists only in the build of its test.
 type planted struct {
+	// file is below internal/.
 	name, file, from, to string
 	// breaks is the promise that the checker must name.
 	breaks string
@@ -38,6 +40,11 @@ var bugs = []planted{
 }
 
 func TestPlantedBugsAreCaught(t *testing.T) {
+	plant(t, bugs, "-run", "TestSchedules|TestRepairGoesInOrder", ".", "-schedules", "8")
+}
+
+// plant runs go test with the given arguments once for each bug.
+func plant(t *testing.T, bugs []planted, args ...string) {
 	for _, bug := range bugs {
 		t.Run(bug.name, func(t *testing.T) {
 			t.Parallel()
@@ -53,9 +60,11 @@ func TestPlantedBugsAreCaught(t *testing.T) {
 			require.NoError(t, err)
 			require.NoError(t, os.WriteFile(overlay, replace, 0o600))
 
-			out, err := exec.CommandContext(t.Context(), "go", "test", "-overlay", overlay, "-vet=off", "-run", "TestSchedules|TestRepairGoesInOrder", ".", "-schedules", "8").CombinedOutput()
+			out, err := exec.CommandContext(t.Context(), "go", append([]string{"test", "-overlay", overlay, "-vet=off"}, args...)...).CombinedOutput()
 			require.Error(t, err)
-			require.Contains(t, string(out), `broke "`+bug.breaks+`"`)
+			caught := regexp.MustCompile(`broke "` + bug.breaks + `".*`).Find(out)
+			require.NotEmpty(t, caught, "%s", out)
+			t.Logf("%s", caught)
 		})
 	}
 }
