@@ -294,3 +294,20 @@ func TestFullDiskIsNoLastingError(t *testing.T) {
 	v.Close()
 	r.play(r.watch(2), film, 2, 12)
 }
+
+func TestOriginThatStopsInMidChunk(t *testing.T) {
+	w := newWorld(t)
+	film := w.film(1, 4)
+	w.tamper = func(rw http.ResponseWriter, r *http.Request) bool {
+		if r.Header.Get("Range") != "" {
+			return false
+		}
+		rw.Header().Set("Content-Length", strconv.Itoa(chunkBytes))
+		sendThenHang(7000, false)(rw, r, apapi.Ask{}, w.bytesOf(film.Manifest.Tracks[0].Chunks[0].Hash))
+		return true
+	}
+	r := w.rider(withCellular(w))
+	r.play(r.watch(0), film, 0, 1)
+	bySource, _ := r.brought()
+	require.Equal(t, map[Source]int64{Cellular: chunkBytes}, bySource, "no byte is paid for twice")
+}

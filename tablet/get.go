@@ -14,11 +14,18 @@ import (
 	"velmora.example/roadside.git/internal/title"
 )
 
-// overdueGrace is how long after its deadline an admitted chunk may go without a byte, from an
-// access point that is not otherwise silent.
-const overdueGrace = time.Second
+const (
+	// overdueGrace is how long after its deadline an admitted chunk may go without a byte, from an
+	// access point that is not otherwise silent.
+	overdueGrace = time.Second
+	// How long an origin node's answer may go without a byte. Asking again loses none.
+	firstCellularByte, nextCellularByte = 6 * time.Second, 3 * time.Second
+)
 
-var errOverdue = errors.New("the access point admitted a request, and did not keep its deadline")
+var (
+	errOverdue = errors.New("the access point admitted a request, and did not keep its deadline")
+	errStalled = errors.New("the origin stopped sending")
+)
 
 // get is one transfer of a chunk, from an offset to its end. Its task owns it until it has ended.
 type get struct {
@@ -50,15 +57,15 @@ func (s *stream) start(order fetch.Get) {
 		g.radio, g.ask = t.radio, apapi.Ask{Tablet: t.alias, Record: t.record, Request: order.Request}
 		parent, g.transfer.AP = g.radio.ctx, g.radio.ap
 	}
-	ctx, cancel := context.WithCancelCause(parent)
-	g.cancel = func() { cancel(nil) }
+	ctx, cancel := context.WithCancel(parent)
+	g.cancel = cancel
 	s.gets[order.ID] = g
 	coming := int64(g.want.Size) - order.Request.From
 	t.held.reserve(coming)
 
 	t.spawn(func() {
 		defer g.cancel()
-		err := g.run(ctx, cancel)
+		err := g.run(ctx)
 		if err == nil {
 			err = g.want.Verify(g.bytes)
 		}
@@ -77,18 +84,36 @@ func (s *stream) neglected(index int32) float64 {
 	return max(0, s.view.tablet.now()-max(s.due, s.lastGet))
 }
 
-func (g *get) run(ctx context.Context, cancel context.CancelCauseFunc) error {
-	if int64(len(g.bytes)) != g.Request.From {
+func (g *get) run(ctx context.Context) error {
+	switch {
+	case int64(len(g.bytes)) != g.Request.From:
 		return fmt.Errorf("the start of the chunk is gone: %w", title.ErrWrongBytes)
+	case !g.Cellular:
+		return g.overRadio(ctx)
 	}
-	if g.Cellular {
-		body, err := g.stream.view.tablet.origin.OpenChunk(ctx, g.want, g.Request.From)
-		if err != nil {
+	for { // an origin node may die in mid-chunk, and another can carry on
+		had := len(g.bytes)
+		if err := g.overCellular(ctx); err == nil || len(g.bytes) == had || ctx.Err() != nil {
 			return err
 		}
-		return g.receive(body, func() {})
 	}
+}
 
+func (g *get) overCellular(ctx context.Context) error {
+	ctx, cancel := context.WithCancelCause(ctx)
+	defer cancel(nil)
+	body, err := g.stream.view.tablet.origin.OpenChunk(ctx, g.want, int64(len(g.bytes)))
+	if err != nil {
+		return err
+	}
+	stalled := time.AfterFunc(firstCellularByte, func() { cancel(errStalled) })
+	defer stalled.Stop()
+	return g.receive(body, func() { stalled.Reset(nextCellularByte) })
+}
+
+func (g *get) overRadio(ctx context.Context) error {
+	ctx, cancel := context.WithCancelCause(ctx)
+	defer cancel(nil)
 	limit := g.sent.Add(time.Duration(float64(g.Request.Within) * float64(time.Second)))
 	overdue := time.AfterFunc(min(answerWithin, max(time.Until(limit), 0)+overdueGrace), func() { cancel(errOverdue) })
 	defer overdue.Stop()

@@ -22,10 +22,11 @@ const (
 // stream fetches one track for one view, from one seek to the next. All its methods need the
 // tablet's lock.
 type stream struct {
-	view   *View
-	track  *title.Track
-	player *playedTrack
-	fetch  *fetch.View
+	view     *View
+	track    *title.Track
+	player   *playedTrack
+	position int // of the track in the manifest
+	fetch    *fetch.View
 	// sharers is the number of views that the tablet's capacity was divided among.
 	sharers int
 
@@ -50,7 +51,7 @@ func (v *View) seek(track int, index int32, asked float64) {
 		played.stream.stop()
 	}
 	s := &stream{
-		view: v, track: &v.manifest.Tracks[track], player: played, sharers: t.divideCapacity(v),
+		view: v, track: &v.manifest.Tracks[track], player: played, position: track, sharers: t.sharers(v),
 		first: index, next: index, due: asked + t.cfg.Physics.StartupS, idle: t.now() + idleAfter, lastGet: t.now(),
 		pinned: map[int32]*holding{}, pieces: map[int32]piece{}, gets: map[fetch.GetID]*get{},
 	}
@@ -64,23 +65,29 @@ func (v *View) seek(track int, index int32, asked float64) {
 		s.step()
 	})
 	played.stream, t.streams = s, append(t.streams, s)
+	for _, other := range slices.Clone(t.streams) {
+		if other.sharers < s.sharers {
+			other.restart()
+		}
+	}
 	s.adoptHeld(room)
 	s.step()
 }
 
-// divideCapacity counts the views being played, with v. It stops the streams that were given room
-// when there were fewer; each starts again, with less, at its player's next request.
-func (t *Tablet) divideCapacity(v *View) int {
+// sharers counts the views being played, with v.
+func (t *Tablet) sharers(v *View) int {
 	views := map[*View]bool{v: true}
 	for _, s := range t.streams {
 		views[s.view] = true
 	}
-	for _, s := range slices.Clone(t.streams) {
-		if s.sharers < len(views) {
-			s.stop()
-		}
-	}
 	return len(views)
+}
+
+// restart replaces the stream with one on the same clock, which has its present share of the capacity.
+func (s *stream) restart() {
+	if !s.stopped {
+		s.view.seek(s.position, s.next, s.due-s.view.tablet.cfg.Physics.StartupS)
+	}
 }
 
 // adoptHeld takes over the chunks that the tablet has already, as far as the room goes.

@@ -177,6 +177,9 @@ func (v *View) approach(track int, index int32) {
 	s := played.stream
 	switch {
 	case s == nil:
+	case index == s.next && s.sharers > 1 && s.sharers > v.tablet.sharers(v):
+		s.restart() // another view has ended, and left its room
+		return
 	case played.waiting[s.next] > 0:
 		return
 	case index > s.next && index <= s.next+nearby:

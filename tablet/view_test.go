@@ -143,3 +143,16 @@ func TestReplayTellsTheRouteAhead(t *testing.T) {
 	}.Locate(t.Context(), func(_ context.Context, c Contact) { got = append(got, c) })
 	require.Equal(t, []Contact{{Address: "here", AP: 2, Route: []int32{3, 4}}, {Address: "here", AP: 4, Route: []int32{}}}, got)
 }
+
+func TestViewTakesOverTheRoomOfOneThatEnded(t *testing.T) {
+	w := newWorld(t)
+	film := w.film(40, 0.5)
+	r := w.rider(withRoom(12)).goTo(w.ap(&fakeAP{}))
+	first, second := r.watch(30), r.watch(0)
+	r.play(second, film, 0, 1)
+	r.play(first, film, 30, 31)
+	r.locked(func() { require.LessOrEqual(t, len(second.tracks[0].stream.pinned), 6) })
+	first.Close()
+	r.play(second, film, 1, 2)
+	r.until(func() bool { return len(second.tracks[0].stream.pinned) > 6 })
+}
