@@ -17,6 +17,8 @@ func Root() *cobra.Command {
 	root.AddCommand(checkCommand())
 	root.AddCommand(cityCommand(), importCommand(), reportCommand(), consoleCommand(), versionCommand())
 	root.AddCommand(tabletCommand())
+	root.AddCommand(cityCommand(), importCommand())
+	root.AddCommand(publishCommand(), tabletCommand())
 	root.AddCommand(planCommand())
 	root.AddCommand(apCommand())
 	root.AddCommand(simCommand())

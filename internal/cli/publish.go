@@ -1,0 +1,142 @@
+package cli
+
+import (
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io"
+	"log/slog"
+	"math"
+	"os"
+	"path/filepath"
+	"sync"
+	"time"
+
+	"github.com/dustin/go-humanize"
+	"github.com/spf13/cobra"
+
+	"velmora.example/roadside.git/internal/publish"
+)
+
+type publishFlags struct {
+	operator   operatorFlags
+	name, work string
+	forecast   float64
+	shares     []string
+	asJSON     bool
+}
+
+func publishCommand() *cobra.Command {
+	var f publishFlags
+	cmd := &cobra.Command{
+		Use:   "publish SOURCE",
+		Short: "Publish an HLS package, a video file, or a whole release",
+		Long: `Publish sends titles to the origin. SOURCE is one of:
+
+  an HLS playlist, or a folder with one   one title, byte for byte
+  a video file                            one title, which ffmpeg cuts into 4-second chunks
+  a folder of such folders and videos     a title for each
+  a .csv list                             the columns title and path, and optionally forecast and shares
+
+A title appears only when all of it is safe at the origin. After an interruption, run the same
+command again: it sends only what is missing, and an unchanged title keeps its version.
+
+The exit status is 1 if any title was not published.`,
+		Args: cobra.ExactArgs(1),
+		RunE: func(cmd *cobra.Command, args []string) error { return f.run(cmd, args[0]) },
+	}
+	f.operator.add(cmd)
+	flags := cmd.Flags()
+	flags.StringVar(&f.name, "name", "", "the title's name (default: that of the folder or video file)")
+	flags.Float64Var(&f.forecast, "forecast", 1, "expected views, in the same unit for all titles")
+	flags.StringArrayVar(&f.shares, "share", nil, "`PLAYLIST=FRACTION` of the title's views that play a rendition; repeatable")
+	flags.StringVar(&f.work, "work", "", "folder to cut videos in (default: roadside/cuts in the user's cache folder)")
+	flags.BoolVar(&f.asJSON, "json", false, "print one JSON object for each title")
+	return cmd
+}
+
+func (f *publishFlags) items(source string) ([]publish.Item, error) {
+	if !(f.forecast >= 0 && f.forecast <= math.MaxFloat32) {
+		return nil, fmt.Errorf("--forecast is %v, and must be 0 or more", f.forecast)
+	}
+	items, skipped, err := publish.Items(source, f.forecast)
+	if err != nil {
+		return nil, err
+	}
+	for _, name := range skipped {
+		slog.Warn("skipping a file that is not named like a video", "file", name)
+	}
+	if (f.name != "" || len(f.shares) > 0) && len(items) > 1 {
+		return nil, fmt.Errorf("--name and --share are for one title, and %s has %d: use a .csv list", source, len(items))
+	}
+	if f.name != "" {
+		items[0].Name = f.name
+	}
+	if len(f.shares) > 0 {
+		items[0].Shares, err = publish.ParseShares(f.shares)
+	}
+	return items, err
+}
+
+func (f *publishFlags) run(cmd *cobra.Command, source string) error {
+	items, err := f.items(source)
+	if err != nil {
+		return err
+	}
+	client, err := f.operator.client()
+	if err != nil {
+		return err
+	}
+	defer client.Close()
+	if f.work == "" {
+		cache, err := os.UserCacheDir()
+		if err != nil {
+			return fmt.Errorf("give --work: %w", err)
+		}
+		f.work = filepath.Join(cache, "roadside", "cuts")
+	}
+
+	var failures []error
+	published, out := 0, cmd.OutOrStdout()
+	publisher := publish.Publisher{Origin: client, Work: f.work, Progress: printProgress(cmd.ErrOrStderr())}
+	err = publisher.Release(cmd.Context(), items, func(item publish.Item, r publish.Result, err error) {
+		switch {
+		case err != nil:
+			failures = append(failures, fmt.Errorf("%s was not published: %w", item.Name, err))
+			return
+		case f.asJSON:
+			_ = json.NewEncoder(out).Encode(r)
+		default:
+			fmt.Fprintf(out, "[%d/%d] %s: version %d, %d chunks, %s, of which %s sent\n",
+				published+1, len(items), r.Name, r.Version, r.Chunks, humanize.Bytes(uint64(r.Bytes)), humanize.Bytes(uint64(r.Sent)))
+		}
+		published++
+	})
+	if err != nil {
+		failures = append(failures, fmt.Errorf("stopped after %d of %d titles; run the same command to go on: %w", published, len(items), err))
+	}
+	return errors.Join(failures...)
+}
+
+// printProgress writes a line every two seconds for each step under way. Several titles are in
+// hand at once, and a night's release is read from a log, so these are lines and not a bar.
+func printProgress(w io.Writer) publish.Progress {
+	const every = 2 * time.Second
+	var mu sync.Mutex
+	return func(title string, step publish.Step, total int64) func(int64) {
+		began, printed, done := time.Now(), time.Now(), int64(0)
+		return func(n int64) {
+			mu.Lock()
+			defer mu.Unlock()
+			if done += n; time.Since(printed) < every {
+				return
+			}
+			if printed = time.Now(); step == publish.Cutting {
+				fmt.Fprintf(w, "%s: cutting, %s of video done\n", title, time.Duration(done)*time.Second)
+				return
+			}
+			fmt.Fprintf(w, "%s: %s, %d%% of %s at %s/s\n", title, step, 100*done/total,
+				humanize.Bytes(uint64(total)), humanize.Bytes(uint64(float64(done)/time.Since(began).Seconds())))
+		}
+	}
+}
