@@ -146,9 +146,10 @@ func (w *world) record(serial uint64) *placement.Record {
 type fakeAP struct {
 	index  int32
 	record *placement.Record
-	// send and lookup replace the honest answers. Send gets the bytes that were asked for.
-	send   func(w http.ResponseWriter, r *http.Request, ask apapi.Ask, rest []byte)
-	lookup http.HandlerFunc
+	// send, lookup and blob replace the honest answers. Send gets the bytes that were asked for.
+	send         func(w http.ResponseWriter, r *http.Request, ask apapi.Ask, rest []byte)
+	lookup, blob http.HandlerFunc
+	flow         placement.Digest
 
 	address string
 	// frozen stops it from answering anything, as a paused process does.
@@ -163,6 +164,9 @@ func (w *world) ap(a *fakeAP) *fakeAP {
 	if a.lookup == nil {
 		a.lookup = w.lookup
 	}
+	if a.blob == nil {
+		a.blob = w.blob
+	}
 	standing := apapi.Standing{Number: a.record.Number, Record: a.record}
 	trackOf := func(id chunk.TrackID) *title.Track {
 		w.mu.Lock()
@@ -172,10 +176,10 @@ func (w *world) ap(a *fakeAP) *fakeAP {
 	mux := http.NewServeMux()
 	mux.HandleFunc(apapi.PathAlive, func(http.ResponseWriter, *http.Request) {})
 	mux.HandleFunc(apapi.PathLookup, a.lookup)
-	mux.HandleFunc(apapi.PathBlobs+"{hash}", w.blob)
+	mux.HandleFunc(apapi.PathBlobs+"{hash}", a.blob)
 	mux.Handle(apapi.PathHello, wire.Endpoint(wire.CBOR, apapi.MaxRequestBytes, func(_ *http.Request, h apapi.Hello) (apapi.Welcome, error) {
 		a.carried.Store(h.Record)
-		welcome := apapi.Welcome{AP: a.index, Standing: standing}
+		welcome := apapi.Welcome{AP: a.index, Standing: standing, Flow: a.flow}
 		for _, look := range h.Looks {
 			n := int32(len(trackOf(look.Track).Chunks))
 			all := chunk.NewSet(n)

@@ -119,8 +119,24 @@ func TestSilentAccessPointIsGivenUp(t *testing.T) {
 	r := w.rider(func(c *Config) { c.Physics.StartupS = 2 * longEnough.Seconds() }).goTo(w.ap(a))
 	v := r.watch(0)
 	r.until(func() bool { return r.noted(history.GaveUp) == 1 && r.radio == nil && len(r.verdicts) == 1 })
-	r.locked(func() { require.ErrorIs(t, v.tracks[0].trouble, apapi.ErrSilent) })
+	r.locked(func() {
+		require.ErrorIs(t, v.tracks[0].trouble, apapi.ErrSilent)
+		t.Log("given up after", r.verdicts[0])
+	})
 	r.goTo(w.ap(&fakeAP{index: 2})).play(v, film, 0, 1)
+}
+
+func TestFallbackDoesNotWaitForASilentAccessPoint(t *testing.T) {
+	w := newWorld(t)
+	film := w.film(1, 4)
+	a := w.ap(&fakeAP{index: 1})
+	r := w.rider(withCellular(w)).goTo(a)
+	a.frozen.Store(true)
+	began := time.Now()
+	r.play(r.watch(0), film, 0, 1)
+	t.Log("first chunk after", time.Since(began))
+	bySource, _ := r.brought()
+	require.Equal(t, map[Source]int64{Cellular: chunkBytes}, bySource)
 }
 
 func TestAdmittedChunkThatNeverComesIsGivenUp(t *testing.T) {

@@ -1,13 +1,18 @@
 package tablet
 
 import (
+	"bytes"
+	"io"
 	"log/slog"
+	"net/http"
 	"time"
 
+	"velmora.example/roadside.git/internal/apapi"
 	"velmora.example/roadside.git/internal/fetch"
 	"velmora.example/roadside.git/internal/flow"
 	"velmora.example/roadside.git/internal/placement"
 	"velmora.example/roadside.git/internal/title"
+	"velmora.example/roadside.git/internal/wire"
 )
 
 const (
@@ -18,7 +23,7 @@ const (
 // forecast is what the tablet has downloaded about the city. It only guides choices, so it is
 // fetched in the background, over the radio, and used however stale it is.
 type forecast struct {
-	placement download[placement.Placement]
+	placement download[provenPlacement]
 	flow      download[flow.Model]
 
 	bulletin     flow.Bulletin
@@ -31,12 +36,38 @@ type download[T any] struct {
 	have, want title.Hash
 	running    bool
 	retry      time.Time
+	// start is what earlier contacts brought of the blob begun, since a city's placement can take several.
+	start []byte
+	begun title.Hash
+}
+
+// provenPlacement is a placement with the tree that proves each access point's share of it.
+type provenPlacement struct {
+	*placement.Placement
+	tree *placement.Tree
+}
+
+func decodePlacement(encoded []byte) (*provenPlacement, error) {
+	p, err := placement.Decode(encoded)
+	if err != nil {
+		return nil, err
+	}
+	return &provenPlacement{p, p.Tree()}, nil
+}
+
+// proof lets an access point that missed the news switch to the tablet's placement. It is nil
+// until that placement is downloaded.
+func (f *forecast) proof(ap int32) placement.Proof {
+	if d := &f.placement; d.value != nil && d.have == d.want {
+		return d.value.tree.Proof(ap)
+	}
+	return nil
 }
 
 func (f *forecast) current() fetch.Forecast {
 	now := fetch.Forecast{Flow: f.flow.value, Bulletin: f.bulletin}
 	if f.placement.value != nil {
-		now.Placement = f.placement.value
+		now.Placement = f.placement.value.Placement
 	}
 	return now
 }
@@ -44,10 +75,10 @@ func (f *forecast) current() fetch.Forecast {
 // refreshForecast starts the downloads that are due.
 func (t *Tablet) refreshForecast() {
 	f, r := &t.forecast, t.radio
-	if r == nil || t.cfg.Policy != fetch.Full {
+	if r == nil || r.ctx.Err() != nil || t.cfg.Policy != fetch.Full {
 		return
 	}
-	f.placement.refresh(t, &t.cfg.Shared.placements, placement.Decode)
+	f.placement.refresh(t, &t.cfg.Shared.placements, decodePlacement)
 	f.flow.refresh(t, &t.cfg.Shared.flows, flow.DecodeModel)
 	if len(t.streams) == 0 || time.Now().Before(f.nextBulletin) {
 		return
@@ -74,11 +105,13 @@ func (d *download[T]) refresh(t *Tablet, cache *byDigest[T], decode func([]byte)
 	if time.Now().Before(d.retry) || t.life.Err() != nil || !cache.claim(want) {
 		return
 	}
-	d.running = true
+	if d.running = true; d.begun != want {
+		d.start, d.begun = nil, want
+	}
 	t.spawn(func() {
 		defer cache.release(want)
 		var value *T
-		b, err := r.client.Blob(r.ctx, want)
+		b, err := d.finish(r)
 		if err == nil {
 			value, err = decode(b)
 		}
@@ -86,10 +119,33 @@ func (d *download[T]) refresh(t *Tablet, cache *byDigest[T], decode func([]byte)
 		defer t.mu.Unlock()
 		if d.running = false; err != nil {
 			slog.Debug("can't download a forecast", "digest", want, "error", err)
-			d.retry = time.Now().Add(downloadRetry)
+			if r.ctx.Err() == nil { // otherwise the next access point carries on at once
+				d.retry = time.Now().Add(downloadRetry)
+			}
 			return
 		}
 		cache.put(want, value)
 		d.value, d.have = value, want
 	})
+}
+
+// finish reads the rest of the blob. Only the one running download calls it.
+func (d *download[T]) finish(r *radio) ([]byte, error) {
+	body, err := r.client.OpenBlob(r.ctx, d.begun, int64(len(d.start)))
+	if err != nil {
+		if wire.Status(err) == http.StatusRequestedRangeNotSatisfiable { // the start is not this blob's
+			d.start = nil
+		}
+		return nil, err
+	}
+	defer body.Close()
+	whole := bytes.NewBuffer(d.start)
+	_, err = whole.ReadFrom(io.LimitReader(body, int64(apapi.MaxBlobBytes-len(d.start))))
+	if d.start = whole.Bytes(); err != nil {
+		return nil, err
+	}
+	if d.start = nil; title.Sum(whole.Bytes()) != d.begun {
+		return nil, title.ErrWrongBytes
+	}
+	return whole.Bytes(), nil
 }

@@ -7,11 +7,11 @@ import (
 	"time"
 
 	"velmora.example/roadside.git/internal/apapi"
+	"velmora.example/roadside.git/internal/fleetapi"
 	"velmora.example/roadside.git/internal/history"
 	"velmora.example/roadside.git/internal/placement"
 	"velmora.example/roadside.git/internal/serve"
 	"velmora.example/roadside.git/internal/title"
-	"velmora.example/roadside.git/internal/trust"
 )
 
 const (
@@ -153,7 +153,9 @@ func (t *Tablet) welcomed(w apapi.Welcome) {
 	if w.Flow != (placement.Digest{}) {
 		t.forecast.flow.want = title.Hash(w.Flow)
 	}
-	t.follow(w.Record)
+	if t.follow(w.Record); t.worksUnder(w.Number) { // it may have caught up with the tablet
+		t.lookAgain()
+	}
 	t.refreshForecast()
 }
 
@@ -162,13 +164,19 @@ func (t *Tablet) follow(record *placement.Record) {
 	if record == nil || !t.number().Less(record.Number) {
 		return
 	}
-	if _, err := t.cfg.Bundle.Verify(trust.DomainPlacement, trust.Signed{Payload: record.Message(), Signature: record.Signature}); err != nil {
+	if err := fleetapi.VerifyRecord(t.cfg.Bundle, record); err != nil {
 		slog.Warn("an access point sent a forged placement record", "error", err)
 		return
 	}
 	t.record, t.forecast.placement.want = record, title.Hash(record.Placement)
+	t.lookAgain()
+}
+
+// lookAgain replaces the offers that the access point in range made under another placement.
+func (t *Tablet) lookAgain() {
 	for _, s := range t.streams {
-		if s.offeredBy != nil && s.offeredBy == t.radio { // that offer was under the old placement
+		if s.offeredBy != nil && s.offeredBy == t.radio && s.offeredUnder != t.number() {
+			s.offeredBy = nil
 			s.fetch.Offered(t.now(), serve.Offer{})
 			t.hello(s, []serve.Look{{Track: s.track.ID}})
 		}
@@ -197,7 +205,7 @@ func (s *stream) offered(r *radio, w apapi.Welcome, sent time.Time) {
 	} else {
 		offer.Placed = nil
 	}
-	s.offeredBy = r
+	s.offeredBy, s.offeredUnder = r, w.Number
 	s.fetch.Offered(t.now(), offer)
 	s.step()
 }

@@ -6,7 +6,6 @@ import (
 	"weak"
 
 	"velmora.example/roadside.git/internal/flow"
-	"velmora.example/roadside.git/internal/placement"
 	"velmora.example/roadside.git/internal/title"
 )
 
@@ -15,7 +14,7 @@ import (
 type Shared struct {
 	chunks     memoryShelf
 	manifests  byDigest[title.Manifest]
-	placements byDigest[placement.Placement]
+	placements byDigest[provenPlacement]
 	flows      byDigest[flow.Model]
 }
 

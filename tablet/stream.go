@@ -8,6 +8,7 @@ import (
 	"velmora.example/roadside.git/internal/apapi"
 	"velmora.example/roadside.git/internal/chunk"
 	"velmora.example/roadside.git/internal/fetch"
+	"velmora.example/roadside.git/internal/placement"
 	"velmora.example/roadside.git/internal/serve"
 	"velmora.example/roadside.git/internal/title"
 )
@@ -34,14 +35,17 @@ type stream struct {
 	first, next int32
 	due, idle   float64
 
-	pinned    map[int32]*holding
-	pieces    map[int32]piece
-	suspect   chunk.Set // failed their hash once, so they must now come whole from one source
-	gets      map[fetch.GetID]*get
-	lastGet   float64 // when one last ended, or the stream began
-	offeredBy *radio
-	timer     *time.Timer
-	stopped   bool
+	pinned  map[int32]*holding
+	pieces  map[int32]piece
+	suspect chunk.Set // failed their hash once, so they must now come whole from one source
+	gets    map[fetch.GetID]*get
+	lastGet float64 // when one last ended, or the stream began
+	timer   *time.Timer
+	stopped bool
+
+	// Who made the offer in hand, and under which placement.
+	offeredBy    *radio
+	offeredUnder placement.Number
 }
 
 // seek replaces a track's stream with one that was asked to start at the given chunk and time.

@@ -18,7 +18,7 @@ func Root() *cobra.Command {
 	root.AddCommand(cityCommand(), importCommand(), reportCommand(), consoleCommand(), versionCommand())
 	root.AddCommand(tabletCommand())
 	root.AddCommand(cityCommand(), importCommand())
-	root.AddCommand(publishCommand(), tabletCommand())
+	root.AddCommand(publishCommand(), tabletCommand(), demoCommand())
 	root.AddCommand(planCommand())
 	root.AddCommand(apCommand())
 	root.AddCommand(simCommand())
