@@ -1,0 +1,111 @@
+// Package demo runs a small town on this machine, and shows a clip playing in one of its vehicles.
+// It is a drill with one more title and a web page: every node is a real process, with security on.
+package demo
+
+import (
+	"context"
+	"embed"
+	"errors"
+	"io/fs"
+	"net"
+	"os"
+	"path/filepath"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"velmora.example/roadside.git/internal/citygen"
+	"velmora.example/roadside.git/internal/cluster"
+	"velmora.example/roadside.git/internal/drill"
+	"velmora.example/roadside.git/internal/publish"
+	"velmora.example/roadside.git/internal/scenario"
+	"velmora.example/roadside.git/internal/wire"
+)
+
+//go:generate ./make-clip.sh
+//go:embed clip
+var clip embed.FS
+
+const (
+	clipName = "clip"
+	// The other titles are made up, with chunks like the clip's, and fill the disks that it competes for.
+	clipChunks, clipChunkBytes = 45, 24_000
+)
+
+// Options describe a demo.
+type Options struct {
+	// Dir gets the nodes' disks, logs and records.
+	Dir string
+	// For is how long the vehicles drive.
+	For time.Duration
+}
+
+// Demo is a town that is ready to drive.
+type Demo struct {
+	drill *drill.Drill
+	city  *scenario.City
+	live  *scenario.Live
+	clip  *publish.Package
+}
+
+// Start makes up a town, starts its origin and access points, publishes the titles and rolls out a
+// placement. The caller must call Run, which ends the processes.
+func Start(ctx context.Context, options Options) (*Demo, error) {
+	town := citygen.Town()
+	town.APs, town.Vehicles, town.Titles, town.DiskShare = 24, 48, 12, 0.14
+	town.Chunks, town.ChunkBytes = clipChunks, clipChunkBytes
+	town.WarmupS, town.ScoredS = 0, options.For.Seconds()
+	d := new(Demo)
+	var err error
+	if d.city, d.live, err = citygen.Generate(town); err != nil {
+		return nil, err
+	}
+	if d.clip, err = readClip(ctx, filepath.Join(options.Dir, clipName)); err != nil {
+		return nil, err
+	}
+	d.drill, err = drill.Start(ctx, drill.Options{
+		Config: cluster.Config{Dir: filepath.Join(options.Dir, "cluster"), City: d.city, Origins: 1}, Live: d.live, Publish: d.publishClip,
+	})
+	return d, err
+}
+
+func readClip(ctx context.Context, dir string) (*publish.Package, error) {
+	files, err := fs.Sub(clip, "clip")
+	if err == nil {
+		err = os.CopyFS(dir, files)
+	}
+	if err != nil {
+		return nil, err
+	}
+	return publish.ReadHLS(ctx, clipName, dir, nil)
+}
+
+// publishClip forecasts as many views for the clip as for the most popular of the other titles.
+func (d *Demo) publishClip(ctx context.Context, c *cluster.Cluster) error {
+	var forecast float64
+	for _, t := range d.city.Titles {
+		forecast = max(forecast, t.Forecast)
+	}
+	_, err := publish.Send(ctx, c.Operator, d.clip, forecast, nil)
+	return err
+}
+
+// Run drives the vehicles and serves the page until the time is up, and scores the run.
+func (d *Demo) Run(ctx context.Context, listener net.Listener) (*drill.Result, error) {
+	group, driving := errgroup.WithContext(ctx)
+	serving, stopServing := context.WithCancel(driving)
+	group.Go(func() error {
+		defer stopServing()
+		return d.drill.Run(driving)
+	})
+	group.Go(func() error {
+		rides := newRides(serving, d)
+		defer rides.running.Wait()
+		defer stopServing()
+		return wire.Serve(serving, listener, nil, d.handler(rides))
+	})
+	if err := errors.Join(group.Wait(), d.drill.Close()); err != nil {
+		return nil, err
+	}
+	return drill.Judge(d.city, d.live, d.drill.Cluster.Records(), "")
+}

@@ -1,0 +1,198 @@
+package demo
+
+import (
+	"context"
+	"fmt"
+	"maps"
+	"net"
+	"net/http"
+	"net/http/httptest"
+	"os"
+	"os/exec"
+	"path"
+	"strings"
+	"sync"
+	"testing"
+	"time"
+
+	"github.com/chromedp/chromedp"
+	"github.com/stretchr/testify/require"
+
+	"velmora.example/roadside.git/internal/browsertest"
+	"velmora.example/roadside.git/internal/cluster"
+	"velmora.example/roadside.git/internal/wire"
+	"velmora.example/roadside.git/tablet"
+)
+
+func TestMain(m *testing.M) { os.Exit(cluster.Main(m)) }
+
+func start(t *testing.T, length time.Duration) (*Demo, net.Listener) {
+	t.Helper()
+	listener, err := wire.Listen(t.Context(), "127.0.0.1:0")
+	require.NoError(t, err)
+	d, err := Start(t.Context(), Options{Dir: t.TempDir(), For: length})
+	require.NoError(t, err)
+	return d, listener
+}
+
+func TestUnattendedRunIsScored(t *testing.T) {
+	t.Parallel()
+	d, listener := start(t, 12*time.Second)
+	result, err := d.Run(t.Context(), listener)
+	require.NoError(t, err)
+	require.Positive(t, result.PlayedChunks)
+	require.Zero(t, result.Violations)
+}
+
+func TestPlayers(t *testing.T) {
+	t.Parallel()
+	d, listener := start(t, time.Hour)
+	ended := make(chan error)
+	go func() {
+		_, err := d.Run(t.Context(), listener)
+		ended <- err
+	}()
+	t.Cleanup(func() { require.ErrorIs(t, <-ended, context.Canceled) })
+	site := "http://" + listener.Addr().String()
+
+	t.Run("the page, then hls.js on a tour", func(t *testing.T) {
+		t.Parallel()
+		b := browsertest.Start(t)
+		b.Do(chromedp.Navigate(site))
+		b.WaitFor(`document.querySelector("video").currentTime > 1 && document.querySelector("#map .tag")`)
+		b.WaitFor(`/^Chunk \d+ came /.test(document.querySelector("#status").textContent)`)
+		b.Screenshot("demo")
+
+		tour := startTour(t, d)
+		b.Do(chromedp.Navigate(site + "/page/hls.js/LICENSE"))
+		seconds := browsertest.Eval[float64](b, fmt.Sprintf(playToEnd, tour.url))
+		require.InDelta(t, clipChunks*d.city.ChunkS, seconds, 0.5)
+		tour.check(t)
+	})
+	t.Run("ffmpeg on a tour", func(t *testing.T) {
+		t.Parallel()
+		tour := startTour(t, d)
+		require.Equal(t, frames(t, "clip/index.m3u8"), frames(t, tour.url))
+		tour.check(t)
+	})
+}
+
+const playToEnd = `new Promise((resolve, reject) => {
+	const script = document.head.appendChild(document.createElement("script"));
+	script.src = "hls.min.js";
+	script.onload = () => {
+		const video = document.body.appendChild(document.createElement("video"));
+		const player = new Hls();
+		player.on(Hls.Events.ERROR, (_, e) => e.fatal && reject(new Error(e.details)));
+		player.loadSource(%q);
+		player.attachMedia(video);
+		video.muted = video.autoplay = true;
+		video.onloadeddata = () => video.playbackRate = 16;
+		video.onended = () => resolve(video.currentTime);
+	};
+})`
+
+// frames decodes a playlist to its end, and gives a hash of each picture.
+func frames(t *testing.T, playlist string) string {
+	t.Helper()
+	out, err := exec.CommandContext(t.Context(), "ffmpeg", "-v", "error", "-xerror", "-i", playlist, "-f", "framecrc", "-").CombinedOutput()
+	require.NoError(t, err, "%s", out)
+	require.Greater(t, strings.Count(string(out), "\n"), clipChunks*4*15)
+	return string(out)
+}
+
+// tour is a tablet on a gateway, with no cellular. Its Wi-Fi moves on to the next access point
+// after every two chunks' worth of bytes, or after a time without any, and cuts what is under way.
+type tour struct {
+	url string
+	aps []*cluster.Node
+
+	mu        sync.Mutex
+	at        int
+	conn      net.Conn
+	bytes     int64
+	quiet     *time.Timer
+	suppliers map[int32]bool
+	served    map[string]string
+}
+
+const quietStop = 3 * time.Second
+
+func startTour(t *testing.T, d *Demo) *tour {
+	t.Helper()
+	tour := &tour{aps: d.drill.Cluster.APs, suppliers: map[int32]bool{}, served: map[string]string{}}
+	tour.quiet = time.AfterFunc(quietStop, func() {
+		tour.mu.Lock()
+		defer tour.mu.Unlock()
+		tour.moveOn()
+	})
+	tab, err := tablet.New(tablet.Config{
+		Bundle: d.drill.Cluster.Bundle, Physics: d.city.Physics, Spool: t.TempDir(), Observer: tablet.Observer{Transfer: tour.note},
+		Locator: tablet.Gateway{Address: tour.aps[0].Address, Link: tablet.Link{Dial: tour.dial}},
+	})
+	require.NoError(t, err)
+	stopped := make(chan error)
+	go func() { stopped <- tab.Run(t.Context()) }()
+	server := httptest.NewServer(tour.record(tab.Handler()))
+	t.Cleanup(func() {
+		require.NoError(t, <-stopped)
+		server.Close()
+	})
+	tour.url = server.URL + tablet.TitlePath(clipName)
+	return tour
+}
+
+func (tour *tour) dial(ctx context.Context, network, _ string) (conn net.Conn, err error) {
+	tour.mu.Lock()
+	defer tour.mu.Unlock()
+	tour.quiet.Reset(quietStop)
+	tour.conn, err = new(net.Dialer).DialContext(ctx, network, tour.aps[tour.at%len(tour.aps)].Address)
+	return tour.conn, err
+}
+
+func (tour *tour) note(piece tablet.Transfer) {
+	tour.mu.Lock()
+	defer tour.mu.Unlock()
+	tour.quiet.Reset(quietStop)
+	tour.suppliers[piece.AP] = true
+	if tour.bytes += piece.Bytes; tour.bytes >= 2*clipChunkBytes {
+		tour.moveOn()
+	}
+}
+
+func (tour *tour) moveOn() {
+	if tour.at, tour.bytes = tour.at+1, 0; tour.conn != nil {
+		_ = tour.conn.Close()
+	}
+}
+
+// record keeps what the player was sent.
+func (tour *tour) record(next http.Handler) http.Handler {
+	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		answer := httptest.NewRecorder()
+		next.ServeHTTP(answer, r)
+		if answer.Code/100 == 2 {
+			tour.mu.Lock()
+			tour.served[path.Base(r.URL.Path)] = answer.Body.String()
+			tour.mu.Unlock()
+		}
+		maps.Copy(w.Header(), answer.Header())
+		w.WriteHeader(answer.Code)
+		_, _ = w.Write(answer.Body.Bytes())
+	})
+}
+
+func (tour *tour) check(t *testing.T) {
+	t.Helper()
+	tour.mu.Lock()
+	defer tour.mu.Unlock()
+	t.Logf("%d access points supplied bytes", len(tour.suppliers))
+	require.GreaterOrEqual(t, len(tour.suppliers), 10)
+	files, err := clip.ReadDir("clip")
+	require.NoError(t, err)
+	for _, file := range files {
+		published, err := clip.ReadFile("clip/" + file.Name())
+		require.NoError(t, err)
+		require.True(t, string(published) == tour.served[file.Name()], file.Name())
+	}
+}

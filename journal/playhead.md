@@ -1,0 +1,46 @@
+# The tablet: deadlines from a player that tells it nothing
+
+## The problem
+Package `fetch` needs to know when each chunk is due. A simulated player says so. An HLS player only asks for files, as early
+as its own buffer allows, and never says that it has paused, changed rendition or gone.
+
+## Options
+**A request means "needed now".** Not built. A player fills its buffer at the start, so every chunk missing from the first
+access point would come over cellular.
+
+**Keep a playing clock, and leave requests waiting until it says so.** This gives the roadside the most time, but a player
+with a 30 s buffer would wait up to 30 s for an answer, and hls.js gives up on a first byte after 10 s. Not built alone.
+
+**The clock, but no request waits for more than 5 s (chosen).** The player's buffer then costs slack. To see how much, three
+scripted players took the demo clip's first 25 chunks at the same time, on a tablet each, three times over, on a busy 32-core machine:
+
+| player's buffer | chunks that used cellular | longest wait for an answer | stalls |
+| --- | --- | --- | --- |
+| 8 s | 1, 2, 1 | 3.5 s | none |
+| 30 s | 2, 2, 1 | 4.6 s | none |
+| unlimited | 7, 3, 2 | 4.6 s | none |
+
+A usual buffer costs little, and no wait comes near a timeout. The sample is small, and the demo's town is well stocked.
+
+A pause shows as a chunk that is due and not asked for. The clock then stands still. Without that, the fallback would download
+the rest of a paused title over cellular, each chunk just in time.
+
+## What went wrong
+- **A fast player outran the plan.** `fetch` planned every 6 s, which suits a player in real time. With little room, and a
+  player that took chunks as fast as it could, the tablet sat idle beside an access point that offered the next chunk. The
+  tablet's tests took about 45 s. `fetch` now plans again when the next chunk is neither held nor asked for, and they took 7 s.
+- **Two views stopped each other in turn.** Views share the tablet's room. A new view stopped the older one, to start again with
+  half at its next request. Once I let a lone view take all the room back, each found itself alone and then stopped the other.
+  A test of the hand-over showed it. Now the older view starts again at once, on the same clock, so it is always counted.
+- **A bad first half could spoil every retry.** Pieces are joined across sources, and only the whole chunk has a hash. An access
+  point that sends a wrong first half and stops is never the only source, so it is never blamed. In the rogue tests, the
+  cellular remainder of all four chunks failed the hash. No wrong byte was played, but nothing stopped the same access point from
+  planting another half before each retry. Now a chunk that has failed once keeps no pieces. Hashes for parts of a chunk would
+  name the culprit, at several times the manifest's size; I did not build them.
+
+## Starting a view
+A signature on a manifest shows that the origin once published it, not that it is current: an access point could replay an
+old one. So each view begins with a look-up whose signed answer repeats the tablet's random number. That costs one round trip
+to the origin, and means that no view can begin while the origin is out of reach. The look-up goes by radio and cellular at
+once, since it is tiny and either way may be down. The manifest, named by digest, then comes from the access point's cache, with
+cellular joining in after 250 ms.
