@@ -1,0 +1,152 @@
+package blob_test
+
+import (
+	"bytes"
+	"encoding/binary"
+	"hash/crc32"
+	"io"
+	"math"
+	"os"
+	"path/filepath"
+	"slices"
+	"syscall"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+	"golang.org/x/sync/errgroup"
+
+	"velmora.example/roadside.git/internal/blob"
+	"velmora.example/roadside.git/internal/blob/blobtest"
+	"velmora.example/roadside.git/internal/title"
+)
+
+func open(t testing.TB, dir string) *blob.Disk {
+	store, err := blob.OpenDisk(dir, 0)
+	require.NoError(t, err)
+	return store
+}
+
+// onlyPack gives the path and contents of a store's one file.
+func onlyPack(t testing.TB, dir string) (string, []byte) {
+	files, err := filepath.Glob(filepath.Join(dir, "*"))
+	require.NoError(t, err)
+	require.Len(t, files, 1)
+	data, err := os.ReadFile(files[0])
+	require.NoError(t, err)
+	return files[0], data
+}
+
+func flipLastByte(t *testing.T, dir string, object blob.Object) {
+	path, data := onlyPack(t, dir)
+	data[bytes.Index(data, object.Data)+len(object.Data)-1] ^= 1
+	require.NoError(t, os.WriteFile(path, data, 0o600))
+}
+
+func TestConformance(t *testing.T) {
+	blobtest.Run(t, func(t *testing.T) blobtest.Subject {
+		dir := t.TempDir()
+		return blobtest.Subject{
+			Open:   func() blob.Store { return open(t, dir) },
+			Damage: func(object blob.Object) { flipLastByte(t, dir, object) },
+		}
+	})
+}
+
+func TestBytesThatChangeAfterTheCheckAreNotRead(t *testing.T) {
+	dir, objects := t.TempDir(), blobtest.Objects(1, 500_000)
+	store := open(t, dir)
+	require.NoError(t, store.Put(t.Context(), objects))
+	reader, err := store.Open(t.Context(), objects[0].Hash)
+	require.NoError(t, err)
+	defer reader.Close()
+	flipLastByte(t, dir, objects[0])
+	read, err := io.ReadAll(reader)
+	require.ErrorIs(t, err, title.ErrWrongBytes)
+	require.True(t, bytes.HasPrefix(objects[0].Data, read))
+}
+
+func TestAFullDiskIsNamedAndLeavesNothing(t *testing.T) {
+	dir := t.TempDir()
+	store, err := blob.OpenDisk(dir, math.MaxInt64)
+	require.NoError(t, err)
+	err = store.Put(t.Context(), blobtest.Objects(1, 100))
+	require.ErrorIs(t, err, syscall.ENOSPC)
+	require.ErrorContains(t, err, "is full")
+	blobtest.RequireHolds(t, open(t, dir))
+}
+
+func TestLeftoversAndNewerFormats(t *testing.T) {
+	dir, objects := t.TempDir(), blobtest.Objects(1, 100, 200)
+	require.NoError(t, open(t, dir).Put(t.Context(), objects))
+	path, data := onlyPack(t, dir)
+	require.NoError(t, os.WriteFile(path+".partial", data, 0o600))
+	require.NoError(t, os.WriteFile(path, data[:len(data)-1], 0o600))
+	blobtest.RequireHolds(t, open(t, dir), objects[0])
+	onlyPack(t, dir)
+
+	data[7]++
+	binary.BigEndian.PutUint32(data[12:], crc32.Checksum(data[:12], crc32.MakeTable(crc32.Castagnoli)))
+	require.NoError(t, os.WriteFile(path, data, 0o600))
+	_, err := blob.OpenDisk(dir, 0)
+	require.ErrorContains(t, err, "format 2 is newer")
+}
+
+// Whatever a pack's file holds, the store gives right bytes or an error.
+func FuzzPack(f *testing.F) {
+	dir := f.TempDir()
+	require.NoError(f, open(f, dir).Put(f.Context(), blobtest.Objects(1, 10, 20)))
+	path, whole := onlyPack(f, dir)
+	for i := 0; i < len(whole); i += 7 {
+		flipped := slices.Clone(whole)
+		flipped[i] ^= 0x80
+		f.Add(flipped)
+		f.Add(whole[:i])
+	}
+	f.Fuzz(func(t *testing.T, data []byte) {
+		require.NoError(t, os.WriteFile(path, data, 0o600))
+		store, err := blob.OpenDisk(dir, 0)
+		if err != nil {
+			require.ErrorContains(t, err, "newer")
+			return
+		}
+		for hash := range store.List(t.Context()) {
+			if data, err := blob.ReadAll(store.Open(t.Context(), hash)); err == nil {
+				require.Equal(t, hash, title.Sum(data))
+			}
+		}
+	})
+}
+
+func FuzzBatch(f *testing.F) {
+	whole := bytes.Join(blob.EncodeBatch(blobtest.Objects(1, 0, 5, 40)), nil)
+	for i := range whole {
+		f.Add(whole[:i+1])
+	}
+	f.Fuzz(func(t *testing.T, batch []byte) {
+		if objects, err := blob.DecodeBatch(batch); err == nil {
+			require.True(t, bytes.Equal(batch, bytes.Join(blob.EncodeBatch(objects), nil)))
+		}
+	})
+}
+
+// BenchmarkPut stores batches of 12 MB, four at once.
+func BenchmarkPut(b *testing.B) {
+	for name, size := range map[string]int{"12kB": 12_000, "3MB": 3_000_000} {
+		b.Run(name, func(b *testing.B) {
+			var batches [][]blob.Object
+			for seed := range byte(8) {
+				batches = append(batches, blobtest.Objects(seed, slices.Repeat([]int{size}, 12_000_000/size)...))
+			}
+			b.SetBytes(8 * 12_000_000)
+			for b.Loop() {
+				store := open(b, b.TempDir())
+				var group errgroup.Group
+				group.SetLimit(4)
+				for _, batch := range batches {
+					group.Go(func() error { return store.Put(b.Context(), batch) })
+				}
+				require.NoError(b, group.Wait())
+			}
+		})
+	}
+}

@@ -1,0 +1,53 @@
+package origin_test
+
+import (
+	"net/url"
+	"path/filepath"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+	clientv3 "go.etcd.io/etcd/client/v3"
+	"go.etcd.io/etcd/server/v3/embed"
+	"go.uber.org/zap"
+
+	"velmora.example/roadside.git/internal/blob/blobtest"
+	"velmora.example/roadside.git/internal/origin/origintest"
+)
+
+// outsideEtcd starts an etcd that is reached over its ordinary client port.
+func outsideEtcd(t *testing.T) *clientv3.Config {
+	config := embed.NewConfig()
+	config.Dir, config.ZapLoggerBuilder = t.TempDir(), embed.NewZapLoggerBuilder(zap.NewNop())
+	config.ListenPeerUrls, config.ListenClientUrls = nil, []url.URL{{Scheme: "http", Host: "127.0.0.1:0"}}
+	config.EnableGRPCGateway = false
+	server, err := embed.StartEtcd(config)
+	require.NoError(t, err)
+	t.Cleanup(server.Close)
+	return &clientv3.Config{Endpoints: []string{server.Clients[0].Addr().String()}}
+}
+
+func TestWithS3AndAnOutsideEtcdANodeKeepsNothing(t *testing.T) {
+	t.Parallel()
+	bucket, _ := blobtest.Seaweed(t)
+	etcd := outsideEtcd(t)
+	c, ctx := origintest.New(t, 3), t.Context()
+	for i := range c.Configs {
+		c.Configs[i].S3, c.Configs[i].Etcd = &bucket, etcd
+	}
+	c.StartAll()
+	kept, purged := publish(c, "kept", 1), publish(c, "purged", 2)
+	_, err := c.Operator.Withdraw(ctx, "purged")
+	require.NoError(t, err)
+	_, err = c.Operator.Purge(ctx, "purged")
+	require.NoError(t, err)
+	awaitGone(ctx, c, purged[0])
+
+	c.Stop(0, 1, 2)
+	for node := range 3 {
+		require.NoDirExists(t, filepath.Join(c.Configs[node].Dir, "etcd"))
+		wipe(t, c, node)
+	}
+	c.StartAll()
+	c.AwaitHealed()
+	requirePlays(t, c, "kept", kept, 2)
+}
