@@ -21,7 +21,7 @@ const (
 	settleWait = 250 * time.Millisecond
 	// healRetry is the time between attempts at what could not be healed or swept.
 	healRetry = 3 * time.Second
-	// blobGrace keeps a deleted blob for those that are still reading it.
+	// blobGrace gathers the deletions of a whole rollout into few sweeps.
 	blobGrace = time.Minute
 	// healers is how many roots are healed at once.
 	healers = 4

@@ -82,6 +82,12 @@ func (n *Node) open(ctx context.Context) (err error) {
 	n.titles = replica.New(string(catalogue.Titles), n.stores.titles, c.S3 != nil, n.group, c.Log)
 	n.blobs = replica.New(string(catalogue.Blobs), n.stores.blobs, c.S3 != nil, n.group, c.Log)
 	n.metrics = newMetrics(n)
+	n.guard.Refresh = func(ctx context.Context) error {
+		if err := n.Ready(ctx); err != nil {
+			return wire.Errorf(http.StatusServiceUnavailable, "can't check the credential: %v", err)
+		}
+		return nil
+	}
 	if c.Etcd == nil {
 		n.member, err = member.Open(member.Config{Dir: c.Dir, Group: n.group, Credential: n.credential, TrustDisk: c.TrustDisk, Log: c.Log})
 	}

@@ -1,6 +1,7 @@
 package wire
 
 import (
+	"context"
 	"net/http"
 	"slices"
 
@@ -11,11 +12,19 @@ import (
 // connections that are already open.
 type Guard struct {
 	Revocations trust.Revocations
+	// Refresh, if set, brings Revocations up to date. It is called before a credential is refused
+	// as revoked, since one that another node has only just issued looks the same.
+	Refresh func(context.Context) error
 }
 
 // Caller gives the identity of a caller that has one of the roles. Otherwise its error is a 401 or a 403.
 func (g *Guard) Caller(r *http.Request, roles ...trust.Role) (trust.Identity, error) {
 	id, ok := trust.Peer(r.TLS)
+	if ok && g.Refresh != nil && g.Revocations.Revoked(id) {
+		if err := g.Refresh(r.Context()); err != nil {
+			return id, err
+		}
+	}
 	switch {
 	case !ok:
 		return id, Errorf(http.StatusUnauthorized, "this needs a credential with a role of %v", roles)
