@@ -72,7 +72,7 @@ func BenchmarkCatalogue(b *testing.B) {
 	})
 	b.Run("new view", func(b *testing.B) {
 		latencies(b, 10_000, 8, func(i int) error {
-			lookup, err := lookUp(ctx, c, tablet, fmt.Sprint("title ", i*7919%titles))
+			lookup, err := lookUp(ctx, c.Authority.Bundle, tablet, fmt.Sprint("title ", i*7919%titles))
 			if err == nil {
 				_, err = tablet.Manifest(ctx, lookup.Manifest)
 			}

@@ -67,8 +67,8 @@ func awaitProblem(c *origintest.Cluster, node int, want string) {
 }
 
 // requireHolds looks into a stopped node's own store.
-func requireHolds(t *testing.T, c *origintest.Cluster, node int, objects []blob.Object) {
-	store, err := blob.OpenDisk(filepath.Join(c.Configs[node].Dir, "titles"), 0)
+func requireHolds(t *testing.T, dir string, objects []blob.Object) {
+	store, err := blob.OpenDisk(filepath.Join(dir, "titles"), 0)
 	require.NoError(t, err)
 	for _, object := range objects {
 		_, err := blob.ReadAll(store.Open(t.Context(), object.Hash))
@@ -94,7 +94,7 @@ func TestEveryDiskIsLostInTurn(t *testing.T) {
 	c.Stop(0, 1, 2)
 	for _, objects := range published {
 		for node := range 3 {
-			requireHolds(t, c, node, objects)
+			requireHolds(t, c.Configs[node].Dir, objects)
 		}
 	}
 }
@@ -134,7 +134,7 @@ func TestAForgetfulNodeDoesNotVoteWithAStaleOne(t *testing.T) {
 			awaitProblem(c, 0, "waiting for")
 			// The lookup outlasts both the wait for absent nodes and an election.
 			for giveUp := time.Now().Add(6 * time.Second); time.Now().Before(giveUp); time.Sleep(50 * time.Millisecond) {
-				_, err := lookUp(t.Context(), c, c.Client(c.Authority.Bundle, 0, 2), "film")
+				_, err := lookUp(t.Context(), c.Authority.Bundle, c.Client(c.Authority.Bundle, 0, 2), "film")
 				require.Error(t, err)
 			}
 			c.StartAll()
@@ -188,7 +188,7 @@ func TestAnIsolatedNodeGivesNoStaleAnswer(t *testing.T) {
 	second := publish(c, "film", 2)
 
 	tablet := c.Client(c.Authority.Bundle, 0)
-	_, err := lookUp(t.Context(), c, tablet, "film")
+	_, err := lookUp(t.Context(), c.Authority.Bundle, tablet, "film")
 	require.ErrorContains(t, err, "no majority")
 	_, err = tablet.Chunk(t.Context(), chunkOf(first[0]))
 	require.NoError(t, err, "bytes named by their hash can't be stale")
@@ -220,8 +220,8 @@ func TestScrubbingHealsFlippedBits(t *testing.T) {
 	})
 	c.AwaitHealed()
 	c.Stop(0, 1)
-	requireHolds(t, c, 0, objects)
-	requireHolds(t, c, 1, objects)
+	requireHolds(t, c.Configs[0].Dir, objects)
+	requireHolds(t, c.Configs[1].Dir, objects)
 }
 
 func TestALostChunkIsReportedAndCanBePublishedAgain(t *testing.T) {

@@ -19,23 +19,24 @@ import (
 	"velmora.example/roadside.git/internal/origin/origintest"
 	"velmora.example/roadside.git/internal/originapi"
 	"velmora.example/roadside.git/internal/title"
+	"velmora.example/roadside.git/internal/trust"
 	"velmora.example/roadside.git/internal/wire"
 )
 
-func lookUp(ctx context.Context, c *origintest.Cluster, client *originapi.Client, name string) (originapi.Lookup, error) {
+func lookUp(ctx context.Context, bundle *trust.Bundle, client *originapi.Client, name string) (originapi.Lookup, error) {
 	nonce := originapi.NewNonce()
 	answer, err := client.Lookup(ctx, name, nonce)
 	if err != nil {
 		return originapi.Lookup{}, err
 	}
-	return originapi.OpenLookup(c.Authority.Bundle, answer, name, nonce)
+	return originapi.OpenLookup(bundle, answer, name, nonce)
 }
 
 // requirePlays reads a title as a tablet would, from the given nodes or from any.
 func requirePlays(t *testing.T, c *origintest.Cluster, name string, want []blob.Object, only ...int) {
 	t.Helper()
 	tablet := c.Client(c.Authority.Bundle, only...)
-	lookup, err := lookUp(t.Context(), c, tablet, name)
+	lookup, err := lookUp(t.Context(), c.Authority.Bundle, tablet, name)
 	require.NoError(t, err)
 	require.Equal(t, originapi.Live, lookup.State, name)
 	manifest, err := tablet.Manifest(t.Context(), lookup.Manifest)
@@ -118,7 +119,7 @@ func TestATitlesLife(t *testing.T) {
 	require.NoError(t, err)
 	c.Stop(0)
 	c.StartAll()
-	lookup, err := lookUp(ctx, c, c.Operator, name)
+	lookup, err := lookUp(ctx, c.Authority.Bundle, c.Operator, name)
 	require.NoError(t, err)
 	require.Equal(t, originapi.Withdrawn, lookup.State)
 	_, err = c.Operator.Chunk(ctx, chunkOf(second[0]))
