@@ -109,7 +109,8 @@ func FuzzPack(f *testing.F) {
 			require.ErrorContains(t, err, "newer")
 			return
 		}
-		for hash := range store.List(t.Context()) {
+		for hash, err := range store.List(t.Context()) {
+			require.NoError(t, err)
 			if data, err := blob.ReadAll(store.Open(t.Context(), hash)); err == nil {
 				require.Equal(t, hash, title.Sum(data))
 			}

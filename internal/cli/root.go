@@ -12,7 +12,7 @@ func Root() *cobra.Command {
 		SilenceErrors: true,
 	}
 	addLogFlags(root)
-	root.AddCommand(initCommand(), originCommand(), nodesCommand(), credentialsCommand(), backupCommand(), restoreCommand())
+	root.AddCommand(initCommand(), originCommand(), nodesCommand(), credentialsCommand(), backupCommand(), restoreCommand(), salvageCommand())
 	root.AddCommand(titlesCommand(), withdrawCommand(), purgeCommand())
 	root.AddCommand(checkCommand())
 	root.AddCommand(cityCommand(), importCommand(), reportCommand(), consoleCommand(), versionCommand())

@@ -13,6 +13,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"velmora.example/roadside.git/internal/blob"
+	"velmora.example/roadside.git/internal/origin"
 	"velmora.example/roadside.git/internal/origin/origintest"
 	"velmora.example/roadside.git/internal/title"
 )
@@ -166,10 +167,11 @@ func TestEveryFolderIsMoved(t *testing.T) {
 	requirePlays(t, c, "film", objects)
 }
 
-func TestBeyondTheBudgetItStopsAndSaysSo(t *testing.T) {
+func TestBeyondTheBudgetItStopsUntilSalvaged(t *testing.T) {
 	t.Parallel()
 	c := origintest.Start(t, 3, nil)
-	publish(c, "film", 1)
+	objects := publish(c, "film", 1)
+	c.AwaitHealed()
 	c.Stop(0, 1)
 	wipe(t, c, 0)
 	wipe(t, c, 1)
@@ -177,6 +179,16 @@ func TestBeyondTheBudgetItStopsAndSaysSo(t *testing.T) {
 	for node := range 3 {
 		awaitProblem(c, node, "stopped: the disks of [origin1 origin2]")
 	}
+
+	c.Stop(0, 1, 2)
+	wipe(t, c, 0)
+	wipe(t, c, 1)
+	c.Configs[0].Dir, c.Configs[2].Dir = c.Configs[2].Dir, c.Configs[0].Dir
+	era, err := origin.Salvage(t.Context(), c.Configs[0].Storage, c.Authority.Bundle)
+	require.NoError(t, err)
+	require.Greater(t, era, uint32(1))
+	c.StartAll()
+	requirePlays(t, c, "film", objects)
 }
 
 func TestAnIsolatedNodeGivesNoStaleAnswer(t *testing.T) {

@@ -9,8 +9,12 @@ import (
 	"path/filepath"
 	"time"
 
+	clientv3 "go.etcd.io/etcd/client/v3"
+
 	"velmora.example/roadside.git/internal/backup"
 	"velmora.example/roadside.git/internal/durable"
+	"velmora.example/roadside.git/internal/origin/catalogue"
+	"velmora.example/roadside.git/internal/origin/member"
 	"velmora.example/roadside.git/internal/originapi"
 	"velmora.example/roadside.git/internal/trust"
 )
@@ -38,9 +42,31 @@ func Restore(ctx context.Context, from string, to Storage, bundle *trust.Bundle)
 	if err != nil {
 		return 0, err
 	}
+	return stage(to.Dir, bundle, snapshot)
+}
+
+// Salvage turns a stopped node's folder into that of a new origin's first node, as Restore does
+// from a backup. What was acknowledged without this node is lost. It returns the new era.
+func Salvage(ctx context.Context, storage Storage, bundle *trust.Bundle) (era uint32, err error) {
+	stores, err := storage.open(ctx)
+	if err != nil {
+		return 0, err
+	}
+	defer stores.Close()
+	err = member.Salvage(ctx, storage.Dir, func(etcd *clientv3.Client) error {
+		snapshot, err := catalogue.New(etcd, new(trust.Revocations)).Snapshot(ctx)
+		if err == nil {
+			era, err = stage(storage.Dir, bundle, snapshot)
+		}
+		return err
+	})
+	return era, err
+}
+
+func stage(dir string, bundle *trust.Bundle, snapshot originapi.Snapshot) (uint32, error) {
 	// The same backup may have been restored before, and nothing but the clock knows of that.
 	snapshot.Era = max(snapshot.Era+1, uint32(max(time.Since(eraEpoch), 0)/time.Second))
-	return snapshot.Era, backup.WriteSnapshot(filepath.Join(to.Dir, stagedFile), bundle, snapshot)
+	return snapshot.Era, backup.WriteSnapshot(filepath.Join(dir, stagedFile), bundle, snapshot)
 }
 
 // staged is what a cluster is founded on: a restored snapshot, or nothing, in era 1.

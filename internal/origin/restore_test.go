@@ -3,6 +3,8 @@ package origin_test
 import (
 	"context"
 	"path/filepath"
+	"slices"
+	"sync/atomic"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -71,4 +73,23 @@ func TestRestoreStartsAHigherEra(t *testing.T) {
 	flip(t, filepath.Join(dir, "titles", "*.pack"), first[3].Data[:32])
 	_, err = origin.Restore(ctx, dir, origin.Storage{Dir: t.TempDir()}, c.Authority.Bundle)
 	require.ErrorContains(t, err, `of "first"`)
+}
+
+// A mounted part's records have no checksum of the catalogue's: only the peers can show the damage.
+func TestAFlippedBitInAMountedPartsRecordIsRepaired(t *testing.T) {
+	t.Parallel()
+	var hosts [3]atomic.Pointer[origin.Host]
+	c := origintest.Start(t, 3, func(_ context.Context, host *origin.Host) (func(context.Context) error, error) {
+		hosts[slices.Index(host.Peers, host.Self)].Store(host)
+		return func(context.Context) error { return nil }, nil
+	})
+	_, err := hosts[2].Load().Etcd.Put(t.Context(), "fleet/active", "placement seven")
+	require.NoError(t, err)
+	c.AwaitHealed()
+	c.Stop(2)
+	flip(t, filepath.Join(c.Configs[2].Dir, "etcd/member/snap/db"), []byte("seven"))
+	c.StartAll()
+	active, err := hosts[2].Load().Etcd.Get(t.Context(), "fleet/active", clientv3.WithSerializable())
+	require.NoError(t, err)
+	require.Equal(t, "placement seven", string(active.Kvs[0].Value))
 }

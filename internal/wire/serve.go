@@ -54,7 +54,9 @@ func Serve(ctx context.Context, listener net.Listener, config *tls.Config, handl
 	if server.Shutdown(grace) != nil {
 		_ = server.Close() // Its only error is that Shutdown closed the listener already.
 	}
-	<-failed
+	if err := <-failed; !errors.Is(err, http.ErrServerClosed) {
+		return err
+	}
 	return nil
 }
 

@@ -40,7 +40,8 @@ func (c *Catalogue) Found(ctx context.Context, era uint32, records []originapi.R
 
 // Snapshot reads, at one revision, all that a backup needs of etcd, mounted parts' keys included.
 func (c *Catalogue) Snapshot(ctx context.Context) (originapi.Snapshot, error) {
-	snapshot := originapi.Snapshot{Era: c.Era()}
+	var snapshot originapi.Snapshot
+	settings := newTable("cluster", func(_ string, v cluster, _ bool) { snapshot.Era = v.Era })
 	versions := newTable("version", func(_ string, v version, _ bool) { snapshot.Manifests = append(snapshot.Manifests, v.Manifest) })
 	blobs := newTable("blob", func(_ string, digest title.Hash, _ bool) { snapshot.Blobs = append(snapshot.Blobs, digest) })
 	for from, revision, more := "\x00", int64(0), true; more; {
@@ -53,11 +54,10 @@ func (c *Catalogue) Snapshot(ctx context.Context) (originapi.Snapshot, error) {
 		}
 		for _, kv := range page.Kvs {
 			key := string(kv.Key)
-			if from = key + "\x00"; kv.Lease != 0 || c.passing(key) {
-				continue
+			if from = key + "\x00"; kv.Lease == 0 && !c.passing(key) {
+				snapshot.Records = append(snapshot.Records, originapi.Record{Key: kv.Key, Value: kv.Value})
 			}
-			snapshot.Records = append(snapshot.Records, originapi.Record{Key: kv.Key, Value: kv.Value})
-			for _, apply := range []func(string, []byte, int64, bool) error{versions.apply, blobs.apply} {
+			for _, apply := range []func(string, []byte, int64, bool) error{settings.apply, versions.apply, blobs.apply} {
 				if err := apply(key, kv.Value, kv.ModRevision, false); err != nil {
 					return snapshot, err
 				}

@@ -97,7 +97,7 @@ func (v view) beyondBudget() string {
 	}
 	slices.Sort(names)
 	return fmt.Sprintf("stopped: the disks of %v are empty, rolled back or damaged, which is more than a minority; "+
-		"put them back, or restore from a backup", names)
+		"put them back, restore from a backup, or salvage a node that is left", names)
 }
 
 // decide keeps a node from voting on a disk that may have forgotten a vote or an acknowledged write.

@@ -28,12 +28,7 @@ func init() {
 
 // startEtcd starts a server with no listeners: clients are in this process, and peers come through
 // the node's own port. Members is etcd's list of name=URL pairs, and is used only on an empty disk.
-func (m *Member) startEtcd(members, clusterState string) (server *embed.Etcd, err error) {
-	defer func() {
-		if cause := recover(); cause != nil { // as etcd does on some damaged files
-			err = fmt.Errorf("etcd: %v", cause)
-		}
-	}()
+func (m *Member) startEtcd(members, clusterState string) (*embed.Etcd, error) {
 	self, err := url.Parse(m.peerURL(m.Group.Self))
 	if err != nil {
 		return nil, err
@@ -44,9 +39,8 @@ func (m *Member) startEtcd(members, clusterState string) (server *embed.Etcd, er
 	if err != nil {
 		return nil, err
 	}
-	config := embed.NewConfig()
-	config.Name, config.Dir = m.Group.Self.Name, m.folder.etcd()
-	config.ListenPeerUrls, config.ListenClientUrls = nil, nil
+	config := baseConfig(m.folder.etcd(), m.Log)
+	config.Name = m.Group.Self.Name
 	config.AdvertisePeerUrls, config.AdvertiseClientUrls = []url.URL{*self}, []url.URL{*self}
 	config.InitialCluster, config.ClusterState = members, clusterState
 	config.InitialClusterToken = m.Credential.Bundle.Fingerprint()
@@ -56,11 +50,26 @@ func (m *Member) startEtcd(members, clusterState string) (server *embed.Etcd, er
 	// The strict check wants every member connected for 5 s. The only change made here swaps a
 	// voter that is already of no use for a learner, which can't cost the majority.
 	config.StrictReconfigCheck = false
-	config.ZapLoggerBuilder = embed.NewZapLoggerBuilder(etcdLogger(m.Log))
+	return launch(config)
+}
+
+func baseConfig(dir string, log *slog.Logger) *embed.Config {
+	config := embed.NewConfig()
+	config.Dir, config.ListenPeerUrls, config.ListenClientUrls = dir, nil, nil
+	config.ZapLoggerBuilder = embed.NewZapLoggerBuilder(etcdLogger(log))
+	return config
+}
+
+func launch(config *embed.Config) (server *embed.Etcd, err error) {
+	defer func() {
+		if cause := recover(); cause != nil { // as etcd does on some damaged files
+			err = fmt.Errorf("etcd: %v", cause)
+		}
+	}()
 	if server, err = embed.StartEtcd(config); err != nil {
 		return nil, fmt.Errorf("etcd: %w", err)
 	}
-	if err := durable.SyncDir(m.folder.etcd()); err != nil {
+	if err := durable.SyncDir(config.Dir); err != nil {
 		stopEtcd(server)
 		return nil, err
 	}

@@ -233,6 +233,9 @@ func (m *Member) attend(ctx context.Context, server *embed.Etcd, serve func(cont
 	if err == nil {
 		for !m.beat(ctx, live) && peer.Pause(ctx, retryPause) {
 		}
+		err = m.compare(ctx, live)
+	}
+	if err == nil {
 		helpers.Go(func() { m.keepBeating(ctx, live, cancel) })
 		err = serve(ctx, live.client)
 	}

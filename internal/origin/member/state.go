@@ -17,6 +17,7 @@ import (
 )
 
 const (
+	stateName   = "member.json"
 	stateFormat = 1
 	// crashLimit is how many starts in a row may fail before the disk is suspected.
 	crashLimit = 4
@@ -59,7 +60,7 @@ func (f folder) hasLog() bool            { return wal.Exist(datadir.ToWALDir(f.e
 func (f folder) load() (state, error) {
 	var s state
 	var file stateFile
-	data, err := os.ReadFile(f.path("member.json"))
+	data, err := os.ReadFile(f.path(stateName))
 	if err != nil && !errors.Is(err, fs.ErrNotExist) {
 		return s, err
 	}
@@ -68,7 +69,7 @@ func (f folder) load() (state, error) {
 			return s, fmt.Errorf("%s has format %d, which is newer than this program's %d", f, file.Format, stateFormat)
 		}
 		if err := json.Unmarshal(file.State, &s); err != nil {
-			return s, fmt.Errorf("%s: %w", f.path("member.json"), err)
+			return s, fmt.Errorf("%s: %w", f.path(stateName), err)
 		}
 	}
 	if s.Seen == nil {
@@ -92,7 +93,7 @@ func (f folder) save(s state) error {
 	if err != nil {
 		return err
 	}
-	return durable.WriteFile(f.path("member.json"), data, 0o600)
+	return durable.WriteFile(f.path(stateName), data, 0o600)
 }
 
 // seal gives the seal on disk, or none. Two files take turns, so that a crash between making a

@@ -21,6 +21,8 @@ const (
 	answerWait = time.Second
 )
 
+var errStopped = wire.Errorf(http.StatusServiceUnavailable, "etcd is not running here")
+
 // Routes adds what other nodes call. Only they may get through protect.
 func (m *Member) Routes(mux *http.ServeMux, protect func(http.Handler) http.Handler) {
 	mux.Handle("POST "+pathReport, protect(wire.Endpoint(wire.CBOR, peer.MaxMessageBytes, func(_ *http.Request, from report) (report, error) {
@@ -28,10 +30,13 @@ func (m *Member) Routes(mux *http.ServeMux, protect func(http.Handler) http.Hand
 		return m.report(), nil
 	})))
 	mux.Handle("POST "+pathRejoin, protect(wire.Endpoint(wire.CBOR, peer.MaxMessageBytes, m.readmit)))
+	mux.Handle("POST "+pathDigest, protect(wire.Endpoint(wire.CBOR, peer.MaxMessageBytes, func(r *http.Request, revision int64) (digest, error) {
+		return m.digest(r.Context(), revision)
+	})))
 	etcd := protect(wire.Handler(func(w http.ResponseWriter, r *http.Request) error {
 		live := m.live.Load()
 		if live == nil {
-			return wire.Errorf(http.StatusServiceUnavailable, "etcd is not running here")
+			return errStopped
 		}
 		live.handler.ServeHTTP(w, r)
 		return nil
@@ -136,8 +141,13 @@ func (m *Member) beat(ctx context.Context, live *running) bool {
 }
 
 func (m *Member) keepBeating(ctx context.Context, live *running, fail context.CancelCauseFunc) {
-	for len(m.Group.All) > 1 && peer.Pause(ctx, beatEvery) {
+	for beats := 1; len(m.Group.All) > 1 && peer.Pause(ctx, beatEvery); beats++ {
 		m.beat(ctx, live)
+		if beats%int(compareEvery/beatEvery) == 0 {
+			if err := m.compare(ctx, live); err != nil {
+				fail(err)
+			}
+		}
 		if err := m.checkFiles(); err != nil {
 			fail(err)
 		}
