@@ -3,6 +3,7 @@ package origin
 import (
 	"context"
 	"errors"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -24,7 +25,7 @@ const (
 	// blobGrace gathers the deletions of a whole rollout into few sweeps.
 	blobGrace = time.Minute
 	// healers is how many roots are healed at once.
-	healers = 4
+	healers = 8
 )
 
 // keeper makes one of a node's stores hold what the catalogue names: it heals, sweeps and scrubs.
@@ -89,27 +90,31 @@ func (k *keeper) recheck() {
 	clear(k.held)
 }
 
-// unchecked lists the roots that are not known to be whole here.
-func (k *keeper) unchecked() (roots []title.Hash) {
-	all := k.catalogue.Roots(k.name)
+// unchecked picks the roots that are not known to be whole here.
+func (k *keeper) unchecked(roots []title.Hash) []title.Hash {
 	k.mu.Lock()
 	defer k.mu.Unlock()
-	for _, root := range all {
-		if !k.held[root] {
-			roots = append(roots, root)
-		}
-	}
-	return roots
+	return slices.DeleteFunc(roots, func(root title.Hash) bool { return k.held[root] })
 }
 
-func (k *keeper) whole() bool { return len(k.shelf.Damaged) == 0 && len(k.unchecked()) == 0 }
+// whole reports whether the store has all that the catalogue names now. It gives the keeper until
+// ctx ends to get to the newest roots, or a node would never be whole during a release.
+func (k *keeper) whole(ctx context.Context) bool {
+	roots := k.catalogue.Roots(k.name)
+	for len(k.shelf.Damaged) > 0 || len(k.unchecked(slices.Clone(roots))) > 0 {
+		if k.missing.Load() > 0 || !peer.Pause(ctx, settleWait/5) {
+			return false
+		}
+	}
+	return true
+}
 
 // heal copies from the peers whatever this node lacks.
 func (k *keeper) heal(ctx context.Context) {
 	var missing atomic.Int64
 	var group errgroup.Group
 	group.SetLimit(healers)
-	for _, root := range k.unchecked() {
+	for _, root := range k.unchecked(k.catalogue.Roots(k.name)) {
 		group.Go(func() error {
 			lacking, err := k.healRoot(ctx, root)
 			if missing.Add(int64(lacking)); lacking == 0 {

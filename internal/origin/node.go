@@ -25,7 +25,7 @@ import (
 
 const (
 	pathState = "/peer/v1/state"
-	// stateWait is how long a node gets to show that it is ready.
+	// stateWait is how long a node gets to show that it is ready, and then that it is healed.
 	stateWait = time.Second
 	// outsidePrefix keeps the origin's keys apart from others' in an outside etcd.
 	outsidePrefix = "roadside/"
@@ -206,14 +206,14 @@ func (n *Node) state(ctx context.Context) originapi.Node {
 		state.Problem = err.Error()
 	}
 	if s := n.service.Load(); s != nil {
-		state.Healed, state.Missing = s.healed(), s.missing()
+		state.Healed, state.Missing = state.Problem == "" && s.healed(ctx), s.missing()
 	}
 	return state
 }
 
 // Nodes asks each origin node for its state.
 func (n *Node) Nodes(ctx context.Context) []originapi.Node {
-	ctx, cancel := context.WithTimeout(ctx, stateWait*3/2)
+	ctx, cancel := context.WithTimeout(ctx, stateWait*5/2)
 	defer cancel()
 	states := make([]originapi.Node, len(n.group.All))
 	var group errgroup.Group

@@ -111,9 +111,11 @@ func (s *service) Revoke(ctx context.Context, subject originapi.Subject) error {
 	return s.catalogue.Revoke(ctx, subject)
 }
 
-func (s *service) healed() bool {
+func (s *service) healed(ctx context.Context) bool {
+	ctx, cancel := context.WithTimeout(ctx, stateWait)
+	defer cancel()
 	for _, k := range s.keepers {
-		if !k.whole() {
+		if !k.whole(ctx) {
 			return false
 		}
 	}

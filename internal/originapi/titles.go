@@ -96,6 +96,7 @@ func (c *Client) Titles(ctx context.Context) (titles []Title, err error) {
 
 // Nodes gives the state of each origin node.
 func (c *Client) Nodes(ctx context.Context) (nodes []Node, err error) {
-	err = c.Call(ctx, wire.JSON, http.MethodGet, PathNodes, nil, &nodes)
+	request := Request{Method: http.MethodGet, Path: PathNodes, Wait: 2 * quickWait} // The node waits for its peers.
+	err = c.each(ctx, request, func(resp *http.Response) error { return wire.JSON.Decode(resp, maxAnswerBytes, &nodes) })
 	return nodes, err
 }
