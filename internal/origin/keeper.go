@@ -2,15 +2,11 @@ package origin
 
 import (
 	"context"
-	"errors"
 	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
 
-	"golang.org/x/sync/errgroup"
-
-	"velmora.example/roadside.git/internal/blob"
 	"velmora.example/roadside.git/internal/origin/catalogue"
 	"velmora.example/roadside.git/internal/origin/peer"
 	"velmora.example/roadside.git/internal/origin/replica"
@@ -24,8 +20,6 @@ const (
 	healRetry = 3 * time.Second
 	// blobGrace gathers the deletions of a whole rollout into few sweeps.
 	blobGrace = time.Minute
-	// healers is how many roots are healed at once.
-	healers = 8
 )
 
 // keeper makes one of a node's stores hold what the catalogue names: it heals, sweeps and scrubs.
@@ -107,60 +101,4 @@ func (k *keeper) whole(ctx context.Context) bool {
 		}
 	}
 	return true
-}
-
-// heal copies from the peers whatever this node lacks.
-func (k *keeper) heal(ctx context.Context) {
-	var missing atomic.Int64
-	var group errgroup.Group
-	group.SetLimit(healers)
-	for _, root := range k.unchecked(k.catalogue.Roots(k.name)) {
-		group.Go(func() error {
-			lacking, err := k.healRoot(ctx, root)
-			if missing.Add(int64(lacking)); lacking == 0 {
-				k.mu.Lock()
-				defer k.mu.Unlock()
-				k.held[root] = true
-			}
-			return err
-		})
-	}
-	err := group.Wait()
-	if before := k.missing.Swap(missing.Load()); missing.Load() > 0 && missing.Load() != before && ctx.Err() == nil {
-		if err == nil {
-			err = errors.New("no node has a good copy: publish the title again, or restore from a backup")
-		}
-		k.config.Log.Error("objects are missing here", "shelf", k.name, "objects", missing.Load(), "error", err)
-	}
-}
-
-// healRoot returns how many of a root's objects are still lacking.
-func (k *keeper) healRoot(ctx context.Context, root title.Hash) (int, error) {
-	if lacking, err := k.healObjects(ctx, []title.Chunk{{Hash: root}}); lacking > 0 {
-		return lacking, err
-	}
-	leaves, err := k.leaves(ctx, root)
-	if err != nil {
-		return 1, err
-	}
-	return k.healObjects(ctx, leaves)
-}
-
-func (k *keeper) healObjects(ctx context.Context, objects []title.Chunk) (lacking int, err error) {
-	absent, err := blob.Lacking(ctx, k.shelf.Store, objects)
-	if err != nil {
-		return len(objects), err
-	}
-	lacking = len(absent)
-	for batch := range blob.Batches(absent) {
-		found, fetchErr := k.shelf.Fetch(ctx, blob.Hashes(batch))
-		if err := k.shelf.Store.Put(ctx, found); err != nil {
-			return lacking, err
-		}
-		k.metrics.healed.Add(float64(len(found)))
-		if lacking -= len(found); fetchErr != nil {
-			return lacking, fetchErr
-		}
-	}
-	return lacking, nil
 }

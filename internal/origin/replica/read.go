@@ -52,7 +52,7 @@ func (s *Shelf) Read(ctx context.Context, hash title.Hash) ([]byte, error) {
 	return blob.ReadAll(s.Open(ctx, hash))
 }
 
-// Fetch gets checked objects from the peers, about a batch's worth at most. It returns those that
+// Fetch gets checked objects from the peers. It returns those that
 // it got, with an error if a peer that might have the rest did not answer.
 func (s *Shelf) Fetch(ctx context.Context, hashes []title.Hash) ([]blob.Object, error) {
 	ctx, cancel := context.WithTimeout(ctx, transferWait)

@@ -14,6 +14,9 @@ const (
 	pathPut   = "/put"
 	pathSizes = "/sizes"
 	pathFetch = "/fetch"
+
+	// maxFetchBytes ends an answer, for an asker that could not know the sizes. It asks again for the rest.
+	maxFetchBytes = 256 << 20
 )
 
 // Routes adds what other nodes call. Only they may get through protect.
@@ -46,6 +49,7 @@ func (s *Shelf) serveFetch(w http.ResponseWriter, r *http.Request) error {
 		return err
 	}
 	w.Header().Set("Content-Type", wire.TypeBytes)
+	sent := 0
 	for _, hash := range hashes {
 		data, err := blob.ReadAll(s.OpenHere(r.Context(), hash))
 		if err != nil {
@@ -53,6 +57,9 @@ func (s *Shelf) serveFetch(w http.ResponseWriter, r *http.Request) error {
 		}
 		parts := blob.EncodeBatch([]blob.Object{{Hash: hash, Data: data}})
 		if _, err := parts.WriteTo(w); err != nil {
+			break
+		}
+		if sent += len(data); sent > maxFetchBytes {
 			break
 		}
 	}

@@ -1,0 +1,103 @@
+package origin
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"slices"
+	"sync"
+
+	"golang.org/x/sync/errgroup"
+
+	"velmora.example/roadside.git/internal/blob"
+	"velmora.example/roadside.git/internal/title"
+)
+
+const (
+	// rootsAtOnce is how many roots are healed together. Small titles then share round trips and syncs.
+	rootsAtOnce = 128
+	// fetchesAtOnce is how many batches are on their way from the peers.
+	fetchesAtOnce = 4
+)
+
+var errNoCopy = errors.New("no node has a good copy: publish the title again, or restore from a backup")
+
+// heal copies from the peers whatever this node lacks.
+func (k *keeper) heal(ctx context.Context) {
+	var missing int64
+	var cause error
+	for roots := range slices.Chunk(k.unchecked(k.catalogue.Roots(k.name)), rootsAtOnce) {
+		lacking, err := k.healRoots(ctx, roots)
+		missing, cause = missing+int64(lacking), cmp.Or(cause, err)
+	}
+	if before := k.missing.Swap(missing); missing > 0 && missing != before && ctx.Err() == nil {
+		k.config.Log.Error("objects are missing here", "shelf", k.name, "objects", missing, "error", cmp.Or(cause, errNoCopy))
+	}
+}
+
+// healRoots returns how many objects are still lacking, and notes the roots that lack none.
+func (k *keeper) healRoots(ctx context.Context, roots []title.Hash) (int, error) {
+	objects := make([]title.Chunk, len(roots))
+	for i, root := range roots {
+		objects[i].Hash = root
+	}
+	lacking, cause := k.fetchLacking(ctx, objects)
+	leavesOf := map[title.Hash][]title.Chunk{}
+	objects = nil
+	for _, root := range roots {
+		if lacking[root] {
+			continue
+		}
+		leaves, err := k.leaves(ctx, root)
+		if err != nil {
+			lacking[root], cause = true, err
+			continue
+		}
+		leavesOf[root], objects = leaves, append(objects, leaves...)
+	}
+	lackingLeaves, err := k.fetchLacking(ctx, objects)
+	k.mu.Lock()
+	defer k.mu.Unlock()
+	for root, leaves := range leavesOf {
+		k.held[root] = !slices.ContainsFunc(leaves, func(c title.Chunk) bool { return lackingLeaves[c.Hash] })
+	}
+	return len(lacking) + len(lackingLeaves), cmp.Or(cause, err)
+}
+
+// fetchLacking stores those of the objects that this node lacks, and returns the ones that it could not.
+func (k *keeper) fetchLacking(ctx context.Context, objects []title.Chunk) (map[title.Hash]bool, error) {
+	absent, err := blob.Lacking(ctx, k.shelf.Store, objects)
+	if err != nil {
+		absent = objects
+	}
+	lacking := make(map[title.Hash]bool, len(absent))
+	for _, object := range absent {
+		lacking[object.Hash] = true
+	}
+	if err != nil {
+		return lacking, err
+	}
+	var mu sync.Mutex
+	var fetchErr error
+	// A batch that can't be stored, as on a full disk, stops the rest. One that can't be fetched doesn't.
+	group, ctx := errgroup.WithContext(ctx)
+	group.SetLimit(fetchesAtOnce)
+	for batch := range blob.Batches(absent) {
+		group.Go(func() error {
+			found, err := k.shelf.Fetch(ctx, blob.Hashes(batch))
+			if err := cmp.Or(ctx.Err(), k.shelf.Store.Put(ctx, found)); err != nil {
+				return err
+			}
+			k.metrics.healed.Add(float64(len(found)))
+			mu.Lock()
+			defer mu.Unlock()
+			for _, object := range found {
+				delete(lacking, object.Hash)
+			}
+			fetchErr = cmp.Or(fetchErr, err)
+			return nil
+		})
+	}
+	err = group.Wait()
+	return lacking, cmp.Or(err, fetchErr)
+}
