@@ -74,7 +74,7 @@ func (d *Daemon) serveBlob(w http.ResponseWriter, r *http.Request) error {
 	if reader.Chunk().Digest != hash {
 		return wire.Errorf(http.StatusNotFound, "there is no blob %s", hash)
 	}
-	w.Header().Set("Content-Type", wire.TypeBytes)
+	wire.SetType(w, wire.TypeBytes)
 	http.ServeContent(w, r, "", time.Time{}, io.NewSectionReader(reader, 0, int64(reader.Chunk().Size)))
 	return nil
 }
@@ -156,7 +156,7 @@ func (d *Daemon) serveBulletin(w http.ResponseWriter, _ *http.Request) error {
 }
 
 func writeBytes(w http.ResponseWriter, b []byte) error {
-	w.Header().Set("Content-Type", wire.TypeBytes)
+	wire.SetType(w, wire.TypeBytes)
 	w.Header().Set("Content-Length", strconv.Itoa(len(b)))
 	_, _ = w.Write(b) // The tablet may be gone.
 	return nil

@@ -135,19 +135,17 @@ func (d *Daemon) openFolder() error {
 }
 
 func (d *Daemon) connect() {
-	d.origin = originapi.New(d.cfg.Origins, d.cfg.Credential, originapi.Options{Dial: d.cfg.Dial})
+	d.origin = originapi.New(d.cfg.Origins, d.cfg.Credential, originapi.Options{Dial: d.cfg.Dial, WrapTransport: d.cfg.WrapTransport})
 	peers := wire.NewTransport(d.cfg.Credential.APTLS(""), d.cfg.Dial)
 	peers.MaxIdleConns = mostIdlePeers
-	d.peers.Transport = peers
-	closeIdle := (&http.Client{Transport: d.origin.HTTP.Transport}).CloseIdleConnections
+	if d.peers.Transport = peers; d.cfg.WrapTransport != nil {
+		d.peers.Transport = d.cfg.WrapTransport(peers)
+	}
 	d.closers = append(d.closers, func() error {
-		closeIdle()
+		d.origin.Close()
 		peers.CloseIdleConnections()
 		return nil
 	})
-	if wrap := d.cfg.WrapTransport; wrap != nil {
-		d.origin.HTTP.Transport, d.peers.Transport = wrap(d.origin.HTTP.Transport), wrap(peers)
-	}
 }
 
 // Run serves until ctx ends, then syncs what it has filled and releases the folder.

@@ -7,12 +7,12 @@ import (
 	"io"
 	"net"
 	"net/http/httptrace"
-	"syscall"
 	"time"
 
 	"velmora.example/roadside.git/internal/holder"
 	"velmora.example/roadside.git/internal/store"
 	"velmora.example/roadside.git/internal/title"
+	"velmora.example/roadside.git/internal/wire"
 )
 
 const (
@@ -57,7 +57,7 @@ func (d *Daemon) download(ctx context.Context, dl *download) error {
 		}
 	}
 	switch {
-	case errors.Is(err, syscall.ENOSPC), errors.Is(err, syscall.EDQUOT):
+	case wire.DiskFull(err):
 		d.diskFull(err)
 	case errors.Is(err, store.ErrMismatch):
 		d.log.Warn("a source sent wrong bytes", "chunk", dl.chunk.ID, "peer", dl.from)

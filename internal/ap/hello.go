@@ -18,7 +18,7 @@ func (d *Daemon) hello(r *http.Request, h apapi.Hello) (apapi.Welcome, error) {
 	if len(h.Looks) > apapi.MaxLooks {
 		return apapi.Welcome{}, wire.Errorf(http.StatusBadRequest, "a hello may look at %d tracks, not %d", apapi.MaxLooks, len(h.Looks))
 	}
-	if err := d.meet(r.Context(), h.Record); err != nil {
+	if err := d.meet(r.Context(), h.Record, h.Proof); err != nil {
 		return apapi.Welcome{}, err
 	}
 	w := apapi.Welcome{Offers: make([]serve.Offer, len(h.Looks))}
@@ -47,7 +47,7 @@ func (d *Daemon) hello(r *http.Request, h apapi.Hello) (apapi.Welcome, error) {
 
 // meet switches to a tablet's placement if it is newer and this access point has its share. The
 // switch is a write to the disk, for which it waits only briefly.
-func (d *Daemon) meet(ctx context.Context, theirs *placement.Record) error {
+func (d *Daemon) meet(ctx context.Context, theirs *placement.Record, proof placement.Proof) error {
 	behind := func() (bool, <-chan struct{}) {
 		d.mu.Lock()
 		defer d.mu.Unlock()
@@ -60,7 +60,7 @@ func (d *Daemon) meet(ctx context.Context, theirs *placement.Record) error {
 		return wire.Errorf(http.StatusBadRequest, "the tablet's placement record: %v", err)
 	}
 	d.mu.Lock()
-	able := d.holder.Contact(theirs, nil)
+	able := d.holder.Contact(theirs, proof)
 	d.mu.Unlock()
 	if !able {
 		return nil

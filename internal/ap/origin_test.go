@@ -194,7 +194,9 @@ func (o *testOrigin) part(feed int32, films ...film) holder.Part {
 }
 
 func (o *testOrigin) partOf(share *placement.Share, feed int32) holder.Part {
-	o.store(originapi.PathBlobs, share.Table().Encode())
+	table, err := wire.CBOR.Marshal(share.Table().Encode())
+	require.NoError(o.t, err)
+	o.with(func() { o.objects[fleetapi.PathTables+share.Table().Digest().String()] = table })
 	feeds := slices.Repeat([]holder.Feeds{{feed, holder.Origin, holder.Origin}}, len(share.Cuts()))
 	return holder.Part{Digest: share.Digest(), Share: share.Encode(), Feeds: feeds}
 }

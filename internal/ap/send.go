@@ -41,7 +41,7 @@ func (d *Daemon) serveChunk(w http.ResponseWriter, r *http.Request) error {
 	defer cancel(nil)
 	s := &send{ChunkRequest: request}
 	s.cancel, s.Tablet = cancel, d.contacts.tablet(r, s.Tablet)
-	if err := d.meet(ctx, s.Record); err != nil {
+	if err := d.meet(ctx, s.Record, nil); err != nil {
 		return err
 	}
 	verdict := d.admit(ctx, s, began)

@@ -35,7 +35,10 @@ type Hello struct {
 	Tablet serve.Tablet
 	// Record is the placement that the tablet works under, if it knows one.
 	Record *placement.Record
-	Looks  []serve.Look
+	// Proof shows which share Record gives this access point. With it, one that has missed the news
+	// can switch even if it never prepared that placement. It is optional.
+	Proof placement.Proof
+	Looks []serve.Look
 	// Views are those that have ended since the tablet's last Welcome. The planner learns from them.
 	Views []View
 }

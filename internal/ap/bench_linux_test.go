@@ -1,0 +1,215 @@
+package ap
+
+import (
+	"context"
+	"fmt"
+	"io"
+	"math/rand/v2"
+	"net"
+	"net/http"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+	"golang.org/x/sync/errgroup"
+
+	"velmora.example/roadside.git/internal/apapi"
+	"velmora.example/roadside.git/internal/serve"
+	"velmora.example/roadside.git/internal/trust"
+	"velmora.example/roadside.git/internal/wire"
+)
+
+const (
+	radioBytes = 150e6 / 8
+	// carried is the number of viewers whose chunks just fill the radio.
+	carried      = radioBytes / (fullChunk / 4)
+	overloadTime = 40 * time.Second
+	serveTime    = 5 * time.Second
+)
+
+// BenchmarkCity measures one access point process. Run it with -benchtime 1x. It needs nginx.
+func BenchmarkCity(b *testing.B) {
+	c := newCity(b)
+	b.Run("restart", func(b *testing.B) {
+		for b.Loop() {
+			c.start(nil)
+		}
+		b.ReportMetric(c.peakMB(), "peak-MB")
+	})
+	b.Run("overload/near", func(b *testing.B) { c.overload(b, 10*carried, 8) })
+	b.Run("overload/far", func(b *testing.B) { c.overload(b, 10*carried, 300) })
+	for _, protocol := range []string{"http1", "http2"} {
+		b.Run(protocol+"/roadside", func(b *testing.B) {
+			c.start([]string{"GOMAXPROCS=1"}, "--radio-ap-mbps", "1e6", "--radio-link-mbps", "1e5")
+			c.saturate(b, c.process, c.address, protocol)
+			b.ReportMetric(c.peakMB(), "peak-MB")
+		})
+		b.Run(protocol+"/nginx", func(b *testing.B) {
+			nginx, address := c.nginx(b)
+			c.saturate(b, nginx, address, protocol)
+		})
+	}
+}
+
+// load is what a crowd of tablets saw.
+type load struct {
+	whole, bytes, withdrawn, failed atomic.Int64
+
+	mu       sync.Mutex
+	verdicts []time.Duration
+}
+
+// overload has each viewer ask for a chunk every 4 s, due in 1 s to latest, and join anew every 5 to 40 s.
+func (c *city) overload(b *testing.B, viewers int, latest float32) {
+	c.start(nil)
+	var l load
+	for b.Loop() {
+		ctx, cancel := context.WithTimeout(b.Context(), overloadTime)
+		var crowd sync.WaitGroup
+		for id := range uint64(viewers) {
+			crowd.Go(func() {
+				for rng := rand.New(rand.NewPCG(id, 1)); ctx.Err() == nil; {
+					c.contact(ctx, &l, serve.Tablet(id+1), rng, latest)
+				}
+			})
+		}
+		crowd.Wait()
+		cancel()
+	}
+	slices.Sort(l.verdicts)
+	capacity := radioBytes * overloadTime.Seconds() * float64(b.N)
+	b.ReportMetric(100*float64(l.bytes.Load())/capacity, "%radio")
+	b.ReportMetric(100*float64(l.whole.Load())/capacity, "%radio-in-time")
+	b.ReportMetric(l.verdicts[len(l.verdicts)*99/100].Seconds()*1000, "verdict-p99-ms")
+	b.ReportMetric(float64(len(l.verdicts)), "requests")
+	b.ReportMetric(float64(l.withdrawn.Load()), "withdrawn")
+	b.ReportMetric(float64(l.failed.Load()), "failed")
+	b.ReportMetric(c.peakMB(), "peak-MB")
+}
+
+func (c *city) contact(ctx context.Context, l *load, tablet serve.Tablet, rng *rand.Rand, latest float32) {
+	client, err := c.dial()
+	if err != nil {
+		l.failed.Add(1)
+		return
+	}
+	defer client.Close()
+	leave := time.Now().Add(seconds(5 + 35*rng.Float64()))
+	ctx, cancel := context.WithDeadline(ctx, leave)
+	defer cancel()
+	// A look at any track makes the access point fetch its hashes, as in a real crowd.
+	hello := apapi.Hello{Tablet: tablet, Record: c.record, Looks: []serve.Look{{Track: c.tracks[rng.IntN(len(c.tracks))], Stay: 20}}}
+	if _, err := client.Hello(ctx, hello); err != nil && ctx.Err() == nil {
+		l.failed.Add(1)
+	}
+	var gets sync.WaitGroup
+	defer gets.Wait()
+	for pause := seconds(4 * rng.Float64()); sleep(ctx, pause, nil); pause = 4 * time.Second {
+		r := serve.Request{
+			Chunk: c.full[rng.IntN(len(c.full))], Within: 1 + (latest-1)*rng.Float32(), Stay: float32(time.Until(leave).Seconds()), Worth: rng.Float32(),
+		}
+		gets.Go(func() { l.get(ctx, client, apapi.Ask{Tablet: tablet, Record: c.record, Request: r}) })
+	}
+}
+
+func (l *load) get(ctx context.Context, client *apapi.Client, ask apapi.Ask) {
+	asked := time.Now()
+	delivery, err := client.Chunk(ctx, ask)
+	if _, refused := apapi.Refused(err); err != nil && !refused {
+		if ctx.Err() == nil {
+			l.failed.Add(1)
+		}
+		return
+	}
+	l.mu.Lock()
+	l.verdicts = append(l.verdicts, time.Since(asked))
+	l.mu.Unlock()
+	if err != nil {
+		return
+	}
+	defer delivery.Close()
+	n, err := io.Copy(io.Discard, delivery)
+	l.bytes.Add(n)
+	if _, withdrawn := apapi.Refused(err); withdrawn {
+		l.withdrawn.Add(1)
+	} else if err == nil && time.Since(asked) <= seconds(float64(ask.Request.Within)) {
+		l.whole.Add(n)
+	}
+}
+
+// saturate fetches chunks over eight connections as fast as a server gives them.
+func (c *city) saturate(b *testing.B, server *exec.Cmd, address, protocol string) {
+	var chunks atomic.Int64
+	before := cpuSeconds(b, server)
+	for b.Loop() {
+		var clients errgroup.Group
+		for n := range 8 {
+			transport := wire.NewTransport(c.origin.authority.Bundle.APTLS(""), nil)
+			transport.ForceAttemptHTTP2, transport.HTTP2 = protocol == "http2", &http.HTTP2Config{MaxReadFrameSize: largestPiece}
+			clients.Go(func() (err error) {
+				defer transport.CloseIdleConnections()
+				for end := time.Now().Add(serveTime); time.Now().Before(end) && err == nil; n += 8 {
+					id := c.full[n%len(c.full)]
+					err = discard(b.Context(), transport, fmt.Sprint("https://", address, apapi.PathChunks, id.Track, "/", id.Index))
+					chunks.Add(1)
+				}
+				return err
+			})
+		}
+		require.NoError(b, clients.Wait())
+	}
+	b.ReportMetric(float64(chunks.Load())*fullChunk*8/1e9/(cpuSeconds(b, server)-before), "Gbps/core")
+}
+
+func discard(ctx context.Context, transport http.RoundTripper, url string) error {
+	r, err := http.NewRequestWithContext(ctx, http.MethodGet, url, nil)
+	if err != nil {
+		return err
+	}
+	resp, err := transport.RoundTrip(r)
+	if err != nil {
+		return err
+	}
+	defer resp.Body.Close()
+	if n, err := io.Copy(io.Discard, resp.Body); n != fullChunk {
+		return fmt.Errorf("%s: status %d after %d bytes: %w", url, resp.StatusCode, n, err)
+	}
+	return nil
+}
+
+// nginx serves the same chunks as static files, in one process and with the same cipher.
+const nginxConfig = `daemon off; master_process off; pid nginx.pid; error_log stderr; events {}
+http {
+	access_log off; sendfile on; keepalive_requests 1000000; output_buffers 2 256k; http2_chunk_size 64k;
+	client_body_temp_path .; proxy_temp_path .; fastcgi_temp_path .; uwsgi_temp_path .; scgi_temp_path .;
+	server {
+		listen %s ssl http2; root .; ssl_protocols TLSv1.3; ssl_conf_command Ciphersuites TLS_AES_128_GCM_SHA256;
+		ssl_certificate ap.pem; ssl_certificate_key ap.pem;
+	}
+}`
+
+func (c *city) nginx(b *testing.B) (process *exec.Cmd, address string) {
+	dir, address := b.TempDir(), freeAddress(b)
+	for _, id := range c.full {
+		path := filepath.Join(dir, fmt.Sprint(apapi.PathChunks, id.Track, "/", id.Index))
+		require.NoError(b, os.MkdirAll(filepath.Dir(path), 0o700))
+		require.NoError(b, os.WriteFile(path, c.content, 0o600))
+	}
+	require.NoError(b, c.origin.issue(trust.RoleAP, "nginx").Save(filepath.Join(dir, "ap.pem")))
+	require.NoError(b, os.WriteFile(filepath.Join(dir, "nginx.conf"), fmt.Appendf(nil, nginxConfig, address), 0o600))
+	process = exec.CommandContext(b.Context(), "nginx", "-p", dir, "-c", "nginx.conf", "-e", "stderr")
+	process.Stderr = os.Stderr
+	require.NoError(b, process.Start())
+	b.Cleanup(func() { _ = process.Wait() })
+	eventually(b, func() bool {
+		conn, err := new(net.Dialer).DialContext(b.Context(), "tcp", address)
+		return err == nil && conn.Close() == nil
+	})
+	return process, address
+}

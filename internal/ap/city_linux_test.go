@@ -1,0 +1,164 @@
+package ap
+
+import (
+	"cmp"
+	"fmt"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"slices"
+	"strconv"
+	"strings"
+	"syscall"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"velmora.example/roadside.git/internal/apapi"
+	"velmora.example/roadside.git/internal/chunk"
+	"velmora.example/roadside.git/internal/holder"
+	"velmora.example/roadside.git/internal/originapi"
+	"velmora.example/roadside.git/internal/placement"
+	"velmora.example/roadside.git/internal/title"
+	"velmora.example/roadside.git/internal/trust"
+)
+
+// A share of the city's size and shape: about 67,000 chunks of 8,000 tracks. So that it fits any
+// disk, only the chunks of some tracks have their full size.
+const (
+	cityTracks, fullTracks          = 8000, 24
+	cityBands, bandChunks, cityCuts = 25, 44, 46
+	bandLanes                       = 240
+	fullChunk, smallChunk           = 3_000_000, 4096
+)
+
+// A city is one real `roadside ap` process with such a share.
+type city struct {
+	b           *testing.B
+	origin      *testOrigin
+	binary, dir string
+	address     string
+	record      *placement.Record
+	tracks      []chunk.TrackID
+	full        []chunk.ID // the full-size chunks that it holds
+	content     []byte     // of each of them
+	process     *exec.Cmd
+}
+
+func newCity(b *testing.B) *city {
+	o := newOrigin(b)
+	c := &city{b: b, origin: o, dir: b.TempDir(), binary: filepath.Join(b.TempDir(), "roadside"), address: freeAddress(b)}
+	build := exec.CommandContext(b.Context(), "go", "build", "-o", c.binary, "../../cmd/roadside")
+	build.Env = append(os.Environ(), "CGO_ENABLED=0")
+	out, err := build.CombinedOutput()
+	require.NoError(b, err, string(out))
+	require.NoError(b, o.issue(trust.RoleAP, "0").Save(filepath.Join(c.dir, "ap.pem")))
+	share := c.publish()
+	for id := range share.Chunks() {
+		if share.Table().Entry(id.Track).Bytes == fullChunk {
+			c.full = append(c.full, id)
+		}
+	}
+	part := o.partOf(share, holder.Origin)
+	c.record = o.record(1, part)
+	c.start(nil, "--backhaul-mbps", "100000")
+	b.Cleanup(c.kill)
+	o.order(0, holder.Order{Record: *c.record, Active: part})
+	require.Eventually(b, func() bool { return o.settled(0) }, 5*time.Minute, 100*time.Millisecond)
+	b.Logf("filled %d chunks with a peak of %.1f MB resident", len(slices.Collect(share.Chunks())), c.peakMB())
+	return c
+}
+
+func freeAddress(b *testing.B) string {
+	listener := listen(b)
+	defer listener.Close()
+	return listener.Addr().String()
+}
+
+func (c *city) publish() *placement.Share {
+	c.content = c.origin.publish("full", 1, 1, fullChunk).chunks[0]
+	small := c.origin.publish("small", 1, 1, smallChunk).chunks[0]
+	var bands []placement.Band
+	var spans []placement.Span
+	var cuts []placement.Cut
+	for band := range int32(cityBands) {
+		bands = append(bands, placement.Band{From: float32(band), Lanes: bandLanes})
+		spans = append(spans, placement.Span{End: (band + 1) * bandChunks, Level: 1})
+	}
+	for cut := range int32(cityCuts) {
+		cuts = append(cuts, placement.NewCut(cut*cityBands*bandLanes/cityCuts, 1))
+	}
+	var entries []placement.Entry
+	for n := range cityTracks {
+		content := small
+		if n < fullTracks {
+			content = c.content
+		}
+		one := []title.Chunk{{Hash: title.Sum(content), Size: int32(len(content)), Micros: 4e6}}
+		m := title.Manifest{Name: strconv.Itoa(n), Tracks: []title.Track{{Playlist: "index.m3u8", Chunks: slices.Repeat(one, cityBands*bandChunks)}}}
+		m.SetVersion(1)
+		track := &m.Tracks[0]
+		c.origin.with(func() { c.origin.objects[fmt.Sprint(originapi.PathTracks, track.ID)] = track.Encode() })
+		c.tracks = append(c.tracks, track.ID)
+		entries = append(entries, placement.Entry{Track: track.ID, Bytes: int64(len(content)), Spans: spans})
+	}
+	slices.SortFunc(entries, func(a, b placement.Entry) int { return cmp.Compare(a.Track, b.Track) })
+	table, err := placement.NewTable([][]placement.Band{bands}, entries)
+	require.NoError(c.b, err)
+	return placement.NewShare(table, cuts, nil)
+}
+
+// start starts the process afresh, and returns once it offers its copies.
+func (c *city) start(env []string, flags ...string) {
+	c.kill()
+	args := []string{"ap", "--dir", c.dir, "--origin", c.origin.address, "--listen", c.address, "--log-level", "error"}
+	c.process = exec.CommandContext(c.b.Context(), c.binary, append(args, flags...)...)
+	c.process.Env, c.process.Stderr = append(os.Environ(), env...), os.Stderr
+	filled := c.origin.report(0).Serving == c.record.Number
+	require.NoError(c.b, c.process.Start())
+	eventually(c.b, func() bool {
+		client, err := c.dial()
+		if err != nil {
+			return false
+		}
+		defer client.Close()
+		_, offer := (&visitor{client, c.b, 1, c.record}).look(film{id: c.full[0].Track})
+		return !filled || offer.Placed.Has(c.full[0].Index)
+	})
+}
+
+func (c *city) dial() (*apapi.Client, error) {
+	return apapi.Dial(c.b.Context(), apapi.Config{Address: c.address, Trust: c.origin.authority.Bundle})
+}
+
+func (c *city) kill() {
+	if c.process != nil {
+		_, _ = c.process.Process.Signal(syscall.SIGKILL), c.process.Wait()
+	}
+}
+
+// peakMB is the most that the process has had resident, its program included.
+func (c *city) peakMB() float64 {
+	_, rest, _ := strings.Cut(procFile(c.b, c.process, "status"), "VmHWM:")
+	kB, err := strconv.ParseFloat(strings.Fields(rest)[0], 64)
+	require.NoError(c.b, err)
+	return kB * 1024 / 1e6
+}
+
+// cpuSeconds is the time that a process has run, in the kernel too.
+func cpuSeconds(b *testing.B, process *exec.Cmd) (total float64) {
+	const utime, ticksPerSecond = 13, 100
+	for _, field := range strings.Fields(procFile(b, process, "stat"))[utime : utime+2] {
+		ticks, err := strconv.ParseFloat(field, 64)
+		require.NoError(b, err)
+		total += ticks / ticksPerSecond
+	}
+	return total
+}
+
+func procFile(b *testing.B, process *exec.Cmd, name string) string {
+	text, err := os.ReadFile(fmt.Sprintf("/proc/%d/%s", process.Process.Pid, name))
+	require.NoError(b, err)
+	return string(text)
+}
