@@ -20,8 +20,6 @@ const (
 	mostConnections = 1024
 	// A tablet makes about one request a second, and a few dozen on joining.
 	requestsPerSecond, requestBurst = 250, 500
-	// writeLimit ends a connection whose other end has gone with bytes still on their way to it.
-	writeLimit = 30 * time.Second
 	// queueTime bounds, in seconds at a link's rate, the bytes that a verdict can be stuck behind.
 	queueTime = 0.02
 )
@@ -60,7 +58,7 @@ func (cs *contacts) Accept() (net.Conn, error) {
 		// These fail only for a connection that is already gone.
 		_, _ = tcp.SetKeepAliveConfig(keepAlive), tcp.SetWriteBuffer(cs.sendBuffer)
 	}
-	c := &contact{Conn: conn, owner: cs, limiter: rate.NewLimiter(requestsPerSecond, requestBurst), enter: time.Now()}
+	c := &contact{Conn: newBatcher(conn), owner: cs, limiter: rate.NewLimiter(requestsPerSecond, requestBurst), enter: time.Now()}
 	cs.open.Store(conn.RemoteAddr().String(), c)
 	return c, nil
 }
@@ -104,12 +102,6 @@ func (c *contact) Read(p []byte) (int, error) {
 		c.mu.Unlock()
 	}
 	return n, err
-}
-
-func (c *contact) Write(p []byte) (int, error) {
-	limit := time.AfterFunc(writeLimit, func() { _ = c.Close() })
-	defer limit.Stop()
-	return c.Conn.Write(p)
 }
 
 func (c *contact) Close() error {

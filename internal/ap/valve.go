@@ -73,7 +73,7 @@ func (v *valve) wait(ctx context.Context) error {
 		}
 		changed, due := v.changed, (<-chan time.Time)(nil)
 		if v.rate > 0 {
-			due = time.After(seconds(v.debt / v.rate))
+			due = time.After(seconds(v.debt/v.rate) + time.Microsecond)
 		}
 		v.mu.Unlock()
 		select {

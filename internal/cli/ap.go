@@ -15,8 +15,9 @@ import (
 	"velmora.example/roadside.git/internal/wire"
 )
 
-// apHeapLimit makes the collector work harder before an access point outgrows a small box.
-const apHeapLimit = 40 << 20
+// apGarbage is how far the heap may grow between collections, in percent. An access point's
+// heap is mostly its index, and its box is small.
+const apGarbage = 20
 
 func apCommand() *cobra.Command {
 	cmd := &cobra.Command{
@@ -57,7 +58,7 @@ The credential that it gets is kept in the folder.`,
 		}
 		enrolment.Path = cmp.Or(enrolment.Path, filepath.Join(cfg.Dir, "ap.pem"))
 		enrolment.Origins, enrolment.Token = cfg.Origins, trust.Token(cmp.Or(*token, os.Getenv("ROADSIDE_TOKEN")))
-		debug.SetMemoryLimit(apHeapLimit)
+		debug.SetGCPercent(apGarbage)
 		if cfg.Listener, err = wire.Listen(cmd.Context(), *listen); err != nil {
 			return err
 		}

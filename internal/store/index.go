@@ -30,7 +30,10 @@ const (
 	indexSlack = 32 << 10
 )
 
-var indexNames = [2]string{"index.0", "index.1"}
+var (
+	indexNames = [2]string{"index.0", "index.1"}
+	castagnoli = crc32.MakeTable(crc32.Castagnoli)
+)
 
 type index struct {
 	files   [2]disk.File

@@ -1,9 +1,8 @@
 package store
 
 import (
-	"crypto/sha256"
+	"bytes"
 	"fmt"
-	"hash/crc32"
 	"io"
 	"sync"
 
@@ -15,20 +14,17 @@ const pieceBytes = 64 << 10
 
 type buffer [pieceBytes]byte
 
-var (
-	buffers    = sync.Pool{New: func() any { return new(buffer) }}
-	castagnoli = crc32.MakeTable(crc32.Castagnoli)
-)
+var buffers = sync.Pool{New: func() any { return new(buffer) }}
 
-// Reader reads a chunk that has just passed its hash. The chunk's bytes stay in place until
+// Reader reads a chunk that has just been verified. The chunk's bytes stay in place until
 // Close, even if it is deleted. A Reader is for one goroutine.
 //
-// To keep memory small it reads the chunk twice. The first pass notes a checksum of each piece,
-// by which the second knows that it got the bytes that were hashed.
+// To keep memory small it reads the chunk twice. The first pass notes the tag of each piece,
+// by which the second knows that it got the bytes that were verified.
 type Reader struct {
 	store  *Store
 	entry  *entry
-	sums   []uint32
+	check  checker
 	buf    *buffer
 	loaded int64 // which piece buf holds
 }
@@ -43,8 +39,8 @@ func (s *Store) Open(id chunk.ID) (*Reader, error) {
 		return nil, ErrAbsent
 	}
 	e.users++
+	r := &Reader{store: s, entry: e, check: newChecker(e), buf: buffers.Get().(*buffer)}
 	s.mu.Unlock()
-	r := &Reader{store: s, entry: e, buf: buffers.Get().(*buffer)}
 	if err := r.verify(); err != nil {
 		r.Close()
 		return nil, err
@@ -52,7 +48,7 @@ func (s *Store) Open(id chunk.ID) (*Reader, error) {
 	return r, nil
 }
 
-// Verify checks a chunk against its hash, with the errors of Open.
+// Verify checks a chunk, with the errors of Open.
 func (s *Store) Verify(id chunk.ID) error {
 	r, err := s.Open(id)
 	if err == nil {
@@ -73,7 +69,7 @@ func (r *Reader) Slice(off, n int64) ([]byte, error) {
 		if err := r.load(index); err != nil {
 			return nil, err
 		}
-		if crc32.Checksum(piece, castagnoli) != r.sums[index] {
+		if !bytes.HasPrefix(r.check.tags[index*tagBytes:], appendTag(nil, piece)) {
 			return nil, r.condemn(ErrMismatch)
 		}
 	}
@@ -105,19 +101,18 @@ func (r *Reader) Close() {
 }
 
 func (r *Reader) verify() error {
-	hash := sha256.New()
-	r.sums = make([]uint32, (int64(r.entry.Size)+pieceBytes-1)/pieceBytes)
-	for i := range r.sums {
-		if err := r.load(int64(i)); err != nil {
+	for i := int64(0); i*pieceBytes < int64(r.entry.Size); i++ {
+		if err := r.load(i); err != nil {
 			return err
 		}
-		piece := r.piece(int64(i))
-		hash.Write(piece)
-		r.sums[i] = crc32.Checksum(piece, castagnoli)
+		r.check.add(r.piece(i))
 	}
-	if [sha256.Size]byte(hash.Sum(nil)) != r.entry.Digest {
-		return r.condemn(ErrMismatch)
+	if err := r.check.end(); err != nil {
+		return r.condemn(err)
 	}
+	r.store.mu.Lock()
+	defer r.store.mu.Unlock()
+	r.entry.fingerprint = r.check.fingerprint
 	return nil
 }
 

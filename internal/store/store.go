@@ -47,10 +47,11 @@ const (
 
 type entry struct {
 	Chunk
-	extents []extent
-	users   int32  // readers, plus one while the chunk is in the store or in the durable index
-	syncs   uint16 // Store.failedSyncs when its first byte was written
-	kind    Kind
+	extents     []extent
+	fingerprint uint64 // 0 until the chunk has passed its hash in this process
+	users       int32  // readers, plus one while the chunk is in the store or in the durable index
+	syncs       uint16 // Store.failedSyncs when its first byte was written
+	kind        Kind
 }
 
 // Store is an open chunk store. Its methods may be called concurrently.
@@ -204,21 +205,20 @@ func (s *Store) reserve(c Chunk, kind Kind) (*entry, error) {
 func (s *Store) write(e *entry, r io.Reader) error {
 	buf := buffers.Get().(*buffer)
 	defer buffers.Put(buf)
-	hash := sha256.New()
+	check := newChecker(e)
 	for off := int64(0); off < int64(e.Size); off += pieceBytes {
 		piece := buf[:min(pieceBytes, int64(e.Size)-off)]
 		if _, err := io.ReadFull(r, piece); err != nil {
 			return fmt.Errorf("the chunk ended early: %w", err)
 		}
-		hash.Write(piece)
+		check.add(piece)
 		if err := transfer(s.data.WriteAt, e.extents, piece, off); err != nil {
 			return fmt.Errorf("writing a chunk: %w", err)
 		}
 	}
-	if [sha256.Size]byte(hash.Sum(nil)) != e.Digest {
-		return ErrMismatch
-	}
-	return nil
+	err := check.end()
+	e.fingerprint = check.fingerprint
+	return err
 }
 
 func (s *Store) position(id chunk.ID) (int, bool) {

@@ -1,0 +1,122 @@
+package ap
+
+import (
+	"bytes"
+	"context"
+	"io"
+	"net"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/stretchr/testify/require"
+)
+
+func TestValvePacesAndFollowsItsGrant(t *testing.T) {
+	t.Parallel()
+	synctest.Test(t, func(t *testing.T) {
+		var v valve
+		start := time.Now()
+		time.AfterFunc(time.Second, func() { v.set(1000) })
+		time.AfterFunc(3*time.Second, func() { v.set(0) })
+		time.AfterFunc(5*time.Second, func() { v.set(4000) })
+		for range 100 {
+			require.NoError(t, v.wait(t.Context()))
+			v.pay(100)
+		}
+		require.InDelta(t, 7, time.Since(start).Seconds(), 0.1)
+	})
+}
+
+// slowLink delivers at its rate into a receive window.
+type slowLink struct {
+	rate, buffered float64
+	at             time.Time
+}
+
+func (l *slowLink) Read(p []byte) (int, error) {
+	l.buffered = min(l.buffered+time.Since(l.at).Seconds()*l.rate, smallestWindow)
+	if short := float64(len(p)) - l.buffered; short > 0 {
+		time.Sleep(seconds(short / l.rate))
+		l.buffered += short
+	}
+	l.buffered, l.at = l.buffered-float64(len(p)), time.Now()
+	return len(p), nil
+}
+
+func TestBackhaulEstimateFollowsTheRealRateDownAndUp(t *testing.T) {
+	t.Parallel()
+	synctest.Test(t, func(t *testing.T) {
+		const configured = 2.5e6
+		b, link := newBackhaul(configured), &slowLink{at: time.Now()}
+		in := &intake{ctx: t.Context(), body: link, valve: new(valve), backhaul: b, measure: true}
+		second := func() {
+			in.valve.set(b.rate())
+			start := time.Now()
+			for time.Since(start) < meterTick {
+				_, err := in.Read(make([]byte, largestPiece))
+				require.NoError(t, err)
+			}
+			b.tick(time.Since(start))
+		}
+		for _, phase := range []struct {
+			rate   float64
+			settle int
+		}{{configured, 0}, {configured / 4, 3}, {configured / 10, 3}, {configured, 25}} {
+			link.rate = phase.rate
+			for range phase.settle {
+				second()
+			}
+			before := in.bytes
+			for range 60 {
+				second()
+				require.InEpsilon(t, phase.rate, b.rate(), 0.2)
+			}
+			require.Greater(t, float64(in.bytes-before), 0.9*60*phase.rate)
+		}
+	})
+}
+
+func TestBatcherHoldsNothingBackAndEndsAStuckConnection(t *testing.T) {
+	t.Parallel()
+	synctest.Test(t, func(t *testing.T) {
+		near, far := net.Pipe()
+		b := newBatcher(near)
+		var want []byte
+		got := make(chan []byte)
+		sizes := []int{10, fullRecord, 5, fullRecord, fullRecord, fullRecord, fullRecord, fullRecord, fullRecord, fullRecord}
+		go func() {
+			all, _ := io.ReadAll(io.LimitReader(far, 15+8*fullRecord))
+			got <- all
+		}()
+		for i, size := range sizes {
+			record := bytes.Repeat([]byte{byte(i)}, size)
+			_, err := b.Write(record)
+			require.NoError(t, err)
+			want = append(want, record...)
+		}
+		require.Equal(t, want, <-got)
+		_, err := b.Write([]byte("nobody reads"))
+		require.ErrorIs(t, err, io.ErrClosedPipe)
+	})
+}
+
+func TestTabletThatStopsReadingLosesItsAirtime(t *testing.T) {
+	t.Parallel()
+	o := newOrigin(t)
+	s := o.site(0, func(c *Config) { c.Links.RadioRate, c.Quota = c.Links.LinkRate, 1e8 })
+	f := o.publish("a", 1, 1, 12e6) // More than HTTP/2's window.
+	record := o.place(0, 1, o.part(-1, f))
+	patient := request(f.chunk(0), false)
+	patient.Within = 3000
+	stuck, err := s.visit(1, record).ask(patient)
+	require.NoError(t, err)
+	defer stuck.Close()
+	ctx, cancel := context.WithTimeout(t.Context(), patience)
+	defer cancel()
+	other := s.visit(2, record)
+	context.AfterFunc(ctx, other.Close)
+	b, _, err := other.get(patient)
+	require.NoError(t, err)
+	require.Len(t, b, 12e6)
+}

@@ -1,0 +1,62 @@
+package store
+
+import (
+	"crypto/aes"
+	"crypto/cipher"
+	"crypto/rand"
+	"crypto/sha256"
+	"hash"
+)
+
+// Hashing a chunk with SHA-256 costs more than all the rest of serving it. So the bytes that pass
+// that hash also get a fingerprint, and later reads are checked, in full, against the fingerprint.
+// It is made of a GMAC of each piece, under a key that exists only in this process's memory, so
+// neither a fault nor somebody at the disk can aim at it.
+var gmac = func() cipher.AEAD {
+	key := make([]byte, aes.BlockSize)
+	rand.Read(key)
+	block, _ := aes.NewCipher(key) // The key's size is valid.
+	aead, _ := cipher.NewGCM(block)
+	return aead
+}()
+
+// gmacNonce can be fixed, because no tag ever leaves the process.
+var gmacNonce = make([]byte, gmac.NonceSize())
+
+const tagBytes = 16
+
+func appendTag(tags, piece []byte) []byte { return gmac.Seal(tags, gmacNonce, nil, piece) }
+
+// A checker is given a chunk's pieces in order, and says whether they are that chunk.
+type checker struct {
+	digest      [sha256.Size]byte
+	fingerprint uint64    // 0 if none is known
+	hash        hash.Hash // nil if one is
+	tags        []byte
+}
+
+func newChecker(e *entry) checker {
+	c := checker{digest: e.Digest, fingerprint: e.fingerprint, tags: make([]byte, 0, (e.Size/pieceBytes+1)*tagBytes)}
+	if c.fingerprint == 0 {
+		c.hash = sha256.New()
+	}
+	return c
+}
+
+func (c *checker) add(piece []byte) {
+	if c.tags = appendTag(c.tags, piece); c.hash != nil {
+		c.hash.Write(piece)
+	}
+}
+
+// end returns ErrMismatch unless the pieces were right, and then fingerprint is theirs.
+func (c *checker) end() error {
+	sum := sha256.Sum256(c.tags)
+	if c.hash != nil && [sha256.Size]byte(c.hash.Sum(nil)) == c.digest {
+		c.fingerprint = le.Uint64(sum[:]) | 1
+	}
+	if c.fingerprint != le.Uint64(sum[:])|1 {
+		return ErrMismatch
+	}
+	return nil
+}
