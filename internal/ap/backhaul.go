@@ -20,9 +20,9 @@ const (
 	believable = 0.75
 	// headroom keeps the pace below a measured rate, so that the sender's queue drains.
 	headroom = 0.93
-	// probeStep is what the estimate gains in the first tick without a wait. It gains twice that in
-	// the second, and so on.
-	probeStep = 0.01
+	// In a tick without a wait the estimate creeps up. After creepTicks of those it is past the old
+	// limit, so the link has changed, and it leaps.
+	creep, creepTicks, leap = 1.015, 14, 1.3
 	// slowest keeps the estimate within reach of the configured rate.
 	slowest = 0.01
 
@@ -102,9 +102,10 @@ func (b *backhaul) tick(passed time.Duration) {
 	case limited && measured < believable*b.configured:
 		// One bad second takes off half at most.
 		b.estimate, b.calm = max(min(b.estimate, headroom*measured), b.estimate/2, slowest*b.configured), 0
+	case b.calm < creepTicks:
+		b.estimate, b.calm = min(b.estimate*creep, b.configured), b.calm+1
 	default:
-		b.calm++
-		b.estimate = min(b.estimate*(1+probeStep*float64(b.calm)), b.configured)
+		b.estimate = min(b.estimate*leap, b.configured)
 	}
 }
 

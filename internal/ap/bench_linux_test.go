@@ -30,7 +30,7 @@ const (
 	// carried is the number of viewers whose chunks just fill the radio.
 	carried      = radioBytes / (fullChunk / 4)
 	overloadTime = 40 * time.Second
-	serveTime    = 5 * time.Second
+	servePasses  = 8
 )
 
 // BenchmarkCity measures one access point process. Run it with -benchtime 1x. It needs nginx.
@@ -47,12 +47,13 @@ func BenchmarkCity(b *testing.B) {
 	for _, protocol := range []string{"http1", "http2"} {
 		b.Run(protocol+"/roadside", func(b *testing.B) {
 			c.start([]string{"GOMAXPROCS=1"}, "--radio-ap-mbps", "1e6", "--radio-link-mbps", "1e5")
-			c.saturate(b, c.process, c.address, protocol)
+			b.ReportMetric(c.saturate(b, c.process, c.address, protocol, 1), "first-read-Gbps/core")
+			b.ReportMetric(c.saturate(b, c.process, c.address, protocol, servePasses), "Gbps/core")
 			b.ReportMetric(c.peakMB(), "peak-MB")
 		})
 		b.Run(protocol+"/nginx", func(b *testing.B) {
 			nginx, address := c.nginx(b)
-			c.saturate(b, nginx, address, protocol)
+			b.ReportMetric(c.saturate(b, nginx, address, protocol, servePasses), "Gbps/core")
 		})
 	}
 }
@@ -90,6 +91,7 @@ func (c *city) overload(b *testing.B, viewers int, latest float32) {
 	b.ReportMetric(float64(len(l.verdicts)), "requests")
 	b.ReportMetric(float64(l.withdrawn.Load()), "withdrawn")
 	b.ReportMetric(float64(l.failed.Load()), "failed")
+	b.ReportMetric(c.megabytes("RssFile:"), "program-MB")
 	b.ReportMetric(c.peakMB(), "peak-MB")
 }
 
@@ -143,28 +145,26 @@ func (l *load) get(ctx context.Context, client *apapi.Client, ask apapi.Ask) {
 	}
 }
 
-// saturate fetches chunks over eight connections as fast as a server gives them.
-func (c *city) saturate(b *testing.B, server *exec.Cmd, address, protocol string) {
-	var chunks atomic.Int64
+// saturate fetches every full-size chunk some times, over eight connections, and gives the
+// gigabits that the server sent for each second that it ran.
+func (c *city) saturate(b *testing.B, server *exec.Cmd, address, protocol string, passes int) float64 {
+	const connections = 8
 	before := cpuSeconds(b, server)
-	for b.Loop() {
-		var clients errgroup.Group
-		for n := range 8 {
-			transport := wire.NewTransport(c.origin.authority.Bundle.APTLS(""), nil)
-			transport.ForceAttemptHTTP2, transport.HTTP2 = protocol == "http2", &http.HTTP2Config{MaxReadFrameSize: largestPiece}
-			clients.Go(func() (err error) {
-				defer transport.CloseIdleConnections()
-				for end := time.Now().Add(serveTime); time.Now().Before(end) && err == nil; n += 8 {
-					id := c.full[n%len(c.full)]
-					err = discard(b.Context(), transport, fmt.Sprint("https://", address, apapi.PathChunks, id.Track, "/", id.Index))
-					chunks.Add(1)
-				}
-				return err
-			})
-		}
-		require.NoError(b, clients.Wait())
+	var clients errgroup.Group
+	for n := range connections {
+		transport := wire.NewTransport(c.origin.authority.Bundle.APTLS(""), nil)
+		transport.ForceAttemptHTTP2, transport.HTTP2 = protocol == "http2", &http.HTTP2Config{MaxReadFrameSize: largestPiece}
+		clients.Go(func() (err error) {
+			defer transport.CloseIdleConnections()
+			for ; n < passes*len(c.full) && err == nil; n += connections {
+				id := c.full[n%len(c.full)]
+				err = discard(b.Context(), transport, fmt.Sprint("https://", address, apapi.PathChunks, id.Track, "/", id.Index))
+			}
+			return err
+		})
 	}
-	b.ReportMetric(float64(chunks.Load())*fullChunk*8/1e9/(cpuSeconds(b, server)-before), "Gbps/core")
+	require.NoError(b, clients.Wait())
+	return float64(passes*len(c.full)) * fullChunk * 8 / 1e9 / (cpuSeconds(b, server) - before)
 }
 
 func discard(ctx context.Context, transport http.RoundTripper, url string) error {

@@ -27,7 +27,7 @@ import (
 const (
 	// blobQuota is the disk that the cache may take beside the chunks' quota.
 	blobQuota = apapi.MaxBlobBytes
-	mostBlobs = 8192
+	mostBlobs = 2048
 	// promptBytes is the size up to which a blob is a manifest that a viewer waits for. A larger
 	// one waits its turn with the fills.
 	promptBytes     = 512 << 10
@@ -35,8 +35,8 @@ const (
 	lookupWait      = 5 * time.Second
 )
 
-// blobs caches manifests, placements and flow models for tablets. They are the spare chunks of a
-// store of their own, so they are verified, never held in memory, and forgotten in a restart.
+// blobs caches manifests, placements and flow models for tablets, and tracks. They are the spare
+// chunks of a store of their own, so they are verified, take no memory, and go in a restart.
 type blobs struct {
 	store   *store.Store
 	recent  *lru.Cache[chunk.ID, struct{}]
@@ -57,8 +57,28 @@ func openBlobs(path string) (*blobs, error) {
 	return b, nil
 }
 
+func (b *blobs) open(id chunk.ID) (*store.Reader, error) {
+	b.recent.Get(id)
+	return b.store.Open(id)
+}
+
+// put makes room for a blob, and stores it.
+func (b *blobs) put(c store.Chunk, body io.Reader) error {
+	for {
+		err := b.store.Put(c, store.Spare, body)
+		if err == nil {
+			b.recent.Add(c.ID, struct{}{})
+		}
+		if !errors.Is(err, store.ErrNoRoom) || b.recent.Len() == 0 {
+			return err
+		}
+		b.recent.RemoveOldest()
+	}
+}
+
+// blobID never has the index 0, which is for tracks.
 func blobID(hash title.Hash) chunk.ID {
-	return chunk.ID{Track: chunk.TrackID(binary.BigEndian.Uint64(hash[:])), Index: int32(binary.BigEndian.Uint32(hash[8:]) & math.MaxInt32)}
+	return chunk.ID{Track: chunk.TrackID(binary.BigEndian.Uint64(hash[:])), Index: int32(binary.BigEndian.Uint32(hash[8:])&math.MaxInt32) | 1}
 }
 
 func (d *Daemon) serveBlob(w http.ResponseWriter, r *http.Request) error {
@@ -82,8 +102,7 @@ func (d *Daemon) serveBlob(w http.ResponseWriter, r *http.Request) error {
 // openBlob fetches a blob if need be. The fetch outlives the request, for the next tablet's sake.
 func (d *Daemon) openBlob(ctx context.Context, hash title.Hash) (*store.Reader, error) {
 	b, id := d.blobs, blobID(hash)
-	if reader, err := b.store.Open(id); err == nil {
-		b.recent.Get(id)
+	if reader, err := b.open(id); err == nil {
 		return reader, nil
 	}
 	select {
@@ -122,16 +141,7 @@ func (d *Daemon) fetchBlob(hash title.Hash) error {
 		defer d.claimBackhaul(serve.BulkFill, 0)()
 		body = &intake{ctx: d.life, body: body, valve: &d.fillValve, backhaul: d.backhaul}
 	}
-	for {
-		err := b.store.Put(store.Chunk{ID: blobID(hash), Size: int32(resp.ContentLength), Digest: hash}, store.Spare, body)
-		if err == nil {
-			b.recent.Add(blobID(hash), struct{}{})
-		}
-		if !errors.Is(err, store.ErrNoRoom) || b.recent.Len() == 0 {
-			return err
-		}
-		b.recent.RemoveOldest()
-	}
+	return b.put(store.Chunk{ID: blobID(hash), Size: int32(resp.ContentLength), Digest: hash}, body)
 }
 
 // lookup passes a title look-up to the origin. The answer is signed, and is never cached.

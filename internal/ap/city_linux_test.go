@@ -139,8 +139,10 @@ func (c *city) kill() {
 }
 
 // peakMB is the most that the process has had resident, its program included.
-func (c *city) peakMB() float64 {
-	_, rest, _ := strings.Cut(procFile(c.b, c.process, "status"), "VmHWM:")
+func (c *city) peakMB() float64 { return c.megabytes("VmHWM:") }
+
+func (c *city) megabytes(field string) float64 {
+	_, rest, _ := strings.Cut(procFile(c.b, c.process, "status"), field)
 	kB, err := strconv.ParseFloat(strings.Fields(rest)[0], 64)
 	require.NoError(c.b, err)
 	return kB * 1024 / 1e6

@@ -70,7 +70,7 @@ func TestBackhaulEstimateFollowsTheRealRateDownAndUp(t *testing.T) {
 			before := in.bytes
 			for range 60 {
 				second()
-				require.InEpsilon(t, phase.rate, b.rate(), 0.2)
+				require.InEpsilon(t, phase.rate, b.rate(), 0.2, "real rate %v", phase.rate)
 			}
 			require.Greater(t, float64(in.bytes-before), 0.9*60*phase.rate)
 		}

@@ -16,18 +16,16 @@ const (
 	hastyPause = 10 * time.Millisecond
 )
 
-// scrub verifies every copy in turn, so that damage is repaired before a tablet meets it.
+// scrubBatch is how many chunks' names are held at once.
+const scrubBatch = 1024
+
+// scrub verifies every copy in turn, so that damage is repaired before a tablet meets it. It starts
+// at random, or an access point that often restarts would check only its first chunks.
 func (d *Daemon) scrub(ctx context.Context) {
 	var todo []chunk.ID
-	for hasty := 0; ; hasty-- {
-		if len(todo) == 0 {
-			// A random start keeps an access point that often restarts from checking only its first chunks.
-			todo = d.store.Copies()
-			at := rand.IntN(len(todo) + 1)
-			todo = slices.Concat(todo[at:], todo[:at])
-		}
+	for next, hasty := rand.Int(), 0; ; hasty-- {
 		pause := scrubPause
-		if hasty > 0 && len(todo) > 0 {
+		if hasty > 0 {
 			pause = hastyPause
 		}
 		select {
@@ -36,8 +34,14 @@ func (d *Daemon) scrub(ctx context.Context) {
 		case <-time.After(pause):
 		case <-d.scrubDue:
 			if hasty <= 0 {
-				todo, hasty = nil, len(d.store.Copies())+1
+				todo, hasty = nil, 2*len(d.store.Copies())
 			}
+		}
+		if len(todo) == 0 {
+			all := d.store.Copies()
+			next %= max(len(all), 1)
+			todo = slices.Clone(all[next:min(next+scrubBatch, len(all))])
+			next += len(todo)
 		}
 		if len(todo) > 0 {
 			if reader, err := d.open(todo[0]); err == nil {

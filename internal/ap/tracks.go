@@ -1,6 +1,7 @@
 package ap
 
 import (
+	"bytes"
 	"context"
 	"errors"
 	"math"
@@ -18,8 +19,9 @@ import (
 )
 
 const (
-	// cachedHashes bounds the tracks in memory, by their chunks. Each takes 40 bytes.
-	cachedHashes = 125_000
+	// cachedHashes bounds the tracks in memory, by their chunks. Each takes 40 bytes. Others
+	// are kept with the blobs.
+	cachedHashes = 16_000
 	// mostTrackFetches bounds what tablets can make an access point ask the origin at once.
 	mostTrackFetches = 32
 	trackWait        = 20 * time.Second
@@ -63,8 +65,6 @@ func (d *Daemon) fetchTrack(id chunk.TrackID) (*trackFetch, error) {
 		return f, nil
 	}
 	switch {
-	case !d.backhaul.up():
-		return nil, errNoBackhaul
 	case t.fetching[id] != nil:
 		return t.fetching[id], nil
 	case len(t.fetching) >= mostTrackFetches:
@@ -74,14 +74,35 @@ func (d *Daemon) fetchTrack(id chunk.TrackID) (*trackFetch, error) {
 	t.fetching[id] = f
 	go func() {
 		defer close(f.done)
-		ctx, cancel := context.WithTimeout(d.life, trackWait)
-		defer cancel()
-		answered := d.backhaul.expect()
-		f.track, f.err = d.origin.Track(ctx, id)
-		answered(f.err)
+		f.track, f.err = d.loadTrack(id)
 		t.end(id, f)
 	}()
 	return f, nil
+}
+
+// loadTrack takes a track from the disk, or else from the origin.
+func (d *Daemon) loadTrack(id chunk.TrackID) (*title.Track, error) {
+	key := chunk.ID{Track: id}
+	if reader, err := d.blobs.open(key); err == nil {
+		defer reader.Close()
+		encoded := make([]byte, reader.Chunk().Size)
+		if _, err := reader.ReadAt(encoded, 0); err == nil {
+			return title.DecodeTrack(id, encoded)
+		}
+	}
+	if !d.backhaul.up() {
+		return nil, errNoBackhaul
+	}
+	ctx, cancel := context.WithTimeout(d.life, trackWait)
+	defer cancel()
+	answered := d.backhaul.expect()
+	track, err := d.origin.Track(ctx, id)
+	if answered(err); err != nil {
+		return nil, err
+	}
+	encoded := track.Encode()
+	_ = d.blobs.put(store.Chunk{ID: key, Size: int32(len(encoded)), Digest: title.Sum(encoded)}, bytes.NewReader(encoded)) // It is only a cache.
+	return track, nil
 }
 
 func (t *tracks) end(id chunk.TrackID, f *trackFetch) {

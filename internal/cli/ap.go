@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"os"
 	"path/filepath"
+	"runtime"
 	"runtime/debug"
 	"time"
 
@@ -17,7 +18,10 @@ import (
 
 // apGarbage is how far the heap may grow between collections, in percent. An access point's
 // heap is mostly its index, and its box is small.
-const apGarbage = 20
+const apGarbage = 10
+
+// apCores carry many times any radio, and each further one costs memory.
+const apCores = 2
 
 func apCommand() *cobra.Command {
 	cmd := &cobra.Command{
@@ -59,6 +63,7 @@ The credential that it gets is kept in the folder.`,
 		enrolment.Path = cmp.Or(enrolment.Path, filepath.Join(cfg.Dir, "ap.pem"))
 		enrolment.Origins, enrolment.Token = cfg.Origins, trust.Token(cmp.Or(*token, os.Getenv("ROADSIDE_TOKEN")))
 		debug.SetGCPercent(apGarbage)
+		runtime.GOMAXPROCS(min(runtime.GOMAXPROCS(0), apCores))
 		if cfg.Listener, err = wire.Listen(cmd.Context(), *listen); err != nil {
 			return err
 		}

@@ -17,7 +17,7 @@ func Audit(fs disk.FS) (sound []Chunk, err error) {
 	}
 	for _, id := range s.Copies() {
 		if s.Verify(id) == nil {
-			sound = append(sound, s.find(id).Chunk)
+			sound = append(sound, s.find(id).chunk())
 		}
 	}
 	return sound, s.Close()
@@ -36,12 +36,12 @@ func Corrupt(fs disk.FS, n int, rng *rand.Rand) ([]chunk.ID, error) {
 	ids = ids[:min(n, len(ids))]
 	for _, id := range ids {
 		e := s.find(id)
-		b, off := []byte{0}, rng.Int64N(int64(e.Size))
-		if err := transfer(s.data.ReadAt, e.extents, b, off); err != nil {
+		b, off := []byte{0}, rng.Int64N(int64(e.size))
+		if err := transfer(s.data.ReadAt, e.extents(), b, off); err != nil {
 			return nil, err
 		}
 		b[0] ^= 1 << rng.IntN(8)
-		if err := transfer(s.data.WriteAt, e.extents, b, off); err != nil {
+		if err := transfer(s.data.WriteAt, e.extents(), b, off); err != nil {
 			return nil, err
 		}
 	}

@@ -94,7 +94,7 @@ func (s *Store) change(batch []*entry) []byte {
 		b = appendHeader(b, s.header)
 	}
 	for _, e := range s.deleted {
-		b = appendID(b, tagDelete, e.ID)
+		b = appendID(b, tagDelete, e.id())
 	}
 	for _, e := range batch {
 		if e.kind == Written {

@@ -36,7 +36,7 @@ type checker struct {
 }
 
 func newChecker(e *entry) checker {
-	c := checker{digest: e.Digest, fingerprint: e.fingerprint, tags: make([]byte, 0, (e.Size/pieceBytes+1)*tagBytes)}
+	c := checker{digest: e.digest, fingerprint: e.fingerprint, tags: make([]byte, 0, (e.size/pieceBytes+1)*tagBytes)}
 	if c.fingerprint == 0 {
 		c.hash = sha256.New()
 	}

@@ -29,7 +29,7 @@ func TestNewerIndexIsRefused(t *testing.T) {
 // There is no chunk file, so no chunk may come out of it.
 func FuzzIndex(f *testing.F) {
 	c, _ := content(1, 5000)
-	records := appendID(appendPut(appendHeader(nil, header{7, []byte("state")}), &entry{Chunk: c, extents: []extent{{0, 1}, {5, 1}}}), tagDelete, c.ID)
+	records := appendID(appendPut(appendHeader(nil, header{7, []byte("state")}), newEntry(c, Copy, []extent{{0, 1}, {5, 1}})), tagDelete, c.ID)
 	f.Add(records)
 	f.Add(records[:len(records)-13])
 	f.Add(finishFrame(append(newFrame(0), records...), frameSnapshot, 3))

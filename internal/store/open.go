@@ -62,7 +62,7 @@ func load(fs disk.FS) (s *Store, damaged bool, err error) {
 		return nil, false, errors.Join(err, s.Close())
 	}
 	var used []extent
-	s.eachIndexed(nil, func(e *entry) { used = append(used, e.extents...) })
+	s.eachIndexed(nil, func(e *entry) { used = append(used, e.extents()...) })
 	s.space, s.usage.Used = spaceAround(used), s.usage.Copies
 	return s, damaged, nil
 }

@@ -58,7 +58,7 @@ func (s *Store) Verify(id chunk.ID) error {
 }
 
 // Chunk describes the chunk being read.
-func (r *Reader) Chunk() Chunk { return r.entry.Chunk }
+func (r *Reader) Chunk() Chunk { return r.entry.chunk() }
 
 // Slice returns between 1 and n of the bytes at offset off, which must lie within the chunk.
 // They are valid until the next call.
@@ -80,7 +80,7 @@ func (r *Reader) Slice(off, n int64) ([]byte, error) {
 // ReadAt implements io.ReaderAt.
 func (r *Reader) ReadAt(p []byte, off int64) (n int, err error) {
 	for n < len(p) {
-		if off+int64(n) >= int64(r.entry.Size) {
+		if off+int64(n) >= int64(r.entry.size) {
 			return n, io.EOF
 		}
 		piece, err := r.Slice(off+int64(n), int64(len(p)-n))
@@ -101,7 +101,7 @@ func (r *Reader) Close() {
 }
 
 func (r *Reader) verify() error {
-	for i := int64(0); i*pieceBytes < int64(r.entry.Size); i++ {
+	for i := int64(0); i*pieceBytes < int64(r.entry.size); i++ {
 		if err := r.load(i); err != nil {
 			return err
 		}
@@ -117,11 +117,11 @@ func (r *Reader) verify() error {
 }
 
 func (r *Reader) piece(index int64) []byte {
-	return r.buf[:min(pieceBytes, int64(r.entry.Size)-index*pieceBytes)]
+	return r.buf[:min(pieceBytes, int64(r.entry.size)-index*pieceBytes)]
 }
 
 func (r *Reader) load(index int64) error {
-	if err := transfer(r.store.data.ReadAt, r.entry.extents, r.piece(index), index*pieceBytes); err != nil {
+	if err := transfer(r.store.data.ReadAt, r.entry.extents(), r.piece(index), index*pieceBytes); err != nil {
 		return r.condemn(err)
 	}
 	r.loaded = index

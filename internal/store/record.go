@@ -26,7 +26,7 @@ type header struct {
 
 func (h header) recordBytes() int { return 1 + 8 + 4 + len(h.state) }
 
-func (e *entry) recordBytes() int { return 1 + 12 + 4 + len(e.Digest) + 4 + 8*len(e.extents) }
+func (e *entry) recordBytes() int { return 1 + 12 + 4 + len(e.digest) + 4 + 8*len(e.extents()) }
 
 func appendHeader(b []byte, h header) []byte {
 	b = le.AppendUint64(append(b, tagHeader), h.incarnation)
@@ -38,9 +38,9 @@ func appendID(b []byte, tag byte, id chunk.ID) []byte {
 }
 
 func appendPut(b []byte, e *entry) []byte {
-	b = le.AppendUint32(appendID(b, tagPut, e.ID), uint32(e.Size))
-	b = le.AppendUint32(append(b, e.Digest[:]...), uint32(len(e.extents)))
-	for _, x := range e.extents {
+	b = le.AppendUint32(appendID(b, tagPut, e.id()), uint32(e.size))
+	b = le.AppendUint32(append(b, e.digest[:]...), uint32(len(e.extents())))
+	for _, x := range e.extents() {
 		b = le.AppendUint32(le.AppendUint32(b, x.first), x.count)
 	}
 	return b
@@ -101,16 +101,19 @@ func (f *fields) count(itemBytes int) int {
 	return int(n)
 }
 
+// entry gives nil if the record is bad.
 func (f *fields) entry(id chunk.ID) *entry {
-	e := &entry{Chunk: Chunk{ID: id, Size: int32(f.uint32())}, users: 1, kind: Copy}
-	copy(e.Digest[:], f.bytes(len(e.Digest)))
-	e.extents = make([]extent, f.count(8))
+	c := Chunk{ID: id, Size: int32(f.uint32())}
+	copy(c.Digest[:], f.bytes(len(c.Digest)))
+	extents := make([]extent, f.count(8))
 	var blocks uint64
-	for i := range e.extents {
+	for i := range extents {
 		x := extent{f.uint32(), f.uint32()}
 		f.bad = f.bad || x.end() <= x.first
-		e.extents[i], blocks = x, blocks+uint64(x.count)
+		extents[i], blocks = x, blocks+uint64(x.count)
 	}
-	f.bad = f.bad || id.Index < 0 || e.Size <= 0 || blocks != uint64(blocksFor(e.Size))
-	return e
+	if f.bad = f.bad || id.Index < 0 || c.Size <= 0 || blocks != uint64(blocksFor(c.Size)); f.bad {
+		return nil
+	}
+	return newEntry(c, Copy, extents)
 }

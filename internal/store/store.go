@@ -45,15 +45,6 @@ const (
 	Copy         // verified and durable
 )
 
-type entry struct {
-	Chunk
-	extents     []extent
-	fingerprint uint64 // 0 until the chunk has passed its hash in this process
-	users       int32  // readers, plus one while the chunk is in the store or in the durable index
-	syncs       uint16 // Store.failedSyncs when its first byte was written
-	kind        Kind
-}
-
 // Store is an open chunk store. Its methods may be called concurrently.
 type Store struct {
 	data  disk.File
@@ -103,7 +94,7 @@ func (s *Store) Size(id chunk.ID) int64 {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	if e := s.find(id); e != nil {
-		return int64(e.Size)
+		return int64(e.size)
 	}
 	return 0
 }
@@ -114,7 +105,7 @@ func (s *Store) Copies() (ids []chunk.ID) {
 	for _, entries := range s.tracks {
 		for _, e := range entries {
 			if e.kind == Copy {
-				ids = append(ids, e.ID)
+				ids = append(ids, e.id())
 			}
 		}
 	}
@@ -199,20 +190,22 @@ func (s *Store) reserve(c Chunk, kind Kind) (*entry, error) {
 		return nil, ErrNoRoom
 	}
 	s.usage.Used += int64(c.Size)
-	return &entry{Chunk: c, extents: s.space.take(blocksFor(c.Size)), users: 1, syncs: s.failedSyncs, kind: kind}, nil
+	e := newEntry(c, kind, s.space.take(blocksFor(c.Size)))
+	e.syncs = s.failedSyncs
+	return e, nil
 }
 
 func (s *Store) write(e *entry, r io.Reader) error {
 	buf := buffers.Get().(*buffer)
 	defer buffers.Put(buf)
 	check := newChecker(e)
-	for off := int64(0); off < int64(e.Size); off += pieceBytes {
-		piece := buf[:min(pieceBytes, int64(e.Size)-off)]
+	for off := int64(0); off < int64(e.size); off += pieceBytes {
+		piece := buf[:min(pieceBytes, int64(e.size)-off)]
 		if _, err := io.ReadFull(r, piece); err != nil {
 			return fmt.Errorf("the chunk ended early: %w", err)
 		}
 		check.add(piece)
-		if err := transfer(s.data.WriteAt, e.extents, piece, off); err != nil {
+		if err := transfer(s.data.WriteAt, e.extents(), piece, off); err != nil {
 			return fmt.Errorf("writing a chunk: %w", err)
 		}
 	}
@@ -222,7 +215,7 @@ func (s *Store) write(e *entry, r io.Reader) error {
 }
 
 func (s *Store) position(id chunk.ID) (int, bool) {
-	return slices.BinarySearchFunc(s.tracks[id.Track], id.Index, func(e *entry, i int32) int { return cmp.Compare(e.ID.Index, i) })
+	return slices.BinarySearchFunc(s.tracks[id.Track], id.Index, func(e *entry, i int32) int { return cmp.Compare(e.index, i) })
 }
 
 func (s *Store) find(id chunk.ID) *entry {
@@ -233,17 +226,17 @@ func (s *Store) find(id chunk.ID) *entry {
 }
 
 func (s *Store) insert(e *entry) {
-	at, _ := s.position(e.ID)
-	s.tracks[e.ID.Track] = slices.Insert(s.tracks[e.ID.Track], at, e)
+	at, _ := s.position(e.id())
+	s.tracks[e.track] = slices.Insert(s.tracks[e.track], at, e)
 	kind := e.kind
 	e.kind = Absent
 	s.setKind(e, kind)
 }
 
 func (s *Store) unlink(e *entry) {
-	at, _ := s.position(e.ID)
-	if s.tracks[e.ID.Track] = slices.Delete(s.tracks[e.ID.Track], at, at+1); len(s.tracks[e.ID.Track]) == 0 {
-		delete(s.tracks, e.ID.Track)
+	at, _ := s.position(e.id())
+	if s.tracks[e.track] = slices.Delete(s.tracks[e.track], at, at+1); len(s.tracks[e.track]) == 0 {
+		delete(s.tracks, e.track)
 	}
 	s.setKind(e, Absent)
 }
@@ -269,16 +262,16 @@ func (s *Store) setKind(e *entry, kind Kind) {
 func (s *Store) count(e *entry, sign int64) {
 	switch e.kind {
 	case Spare:
-		s.usage.Spare += sign * int64(e.Size)
+		s.usage.Spare += sign * int64(e.size)
 	case Written, Copy:
-		s.usage.Copies += sign * int64(e.Size)
+		s.usage.Copies += sign * int64(e.size)
 	case Absent:
 	}
 }
 
 func (s *Store) release(e *entry) {
 	if e.users--; e.users == 0 {
-		s.usage.Used -= int64(e.Size)
-		s.space.give(e.extents)
+		s.usage.Used -= int64(e.size)
+		s.space.give(e.extents())
 	}
 }
