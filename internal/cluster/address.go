@@ -12,22 +12,26 @@ import (
 )
 
 // Machines spreads a cluster over several machines, each of which starts its own part with the same
-// Hosts and FirstPort. The first machine runs no node, and is left to the vehicles. The origin
-// nodes and then the access points are dealt out to the others in turn.
+// settings but for This. The origin nodes and then the access points are dealt out in turn to the
+// machines that are not drivers.
 type Machines struct {
 	Hosts []string
+	// Drivers is how many of the first hosts run no node, and are left to the vehicles.
+	Drivers int
 	// This is the index in Hosts of the machine that this process runs on.
 	This int
 	// FirstPort is the port of each machine's first node. The others follow it.
 	FirstPort int
+	// Rejoin starts this machine's nodes again from the disks that they had before it lost power.
+	Rejoin bool
 }
 
 // place gives the cluster's nth node its machine, its address and its disk.
 func (c *Cluster) place(ctx context.Context, n *Node, nth int) (err error) {
 	switch m := c.config.Machines; {
 	case len(m.Hosts) > 0:
-		others := len(m.Hosts) - 1
-		machine, port := 1+nth%others, strconv.Itoa(m.FirstPort+nth/others)
+		others := len(m.Hosts) - m.Drivers
+		machine, port := m.Drivers+nth%others, strconv.Itoa(m.FirstPort+nth/others)
 		n.Local, n.Address, n.listen = machine == m.This, net.JoinHostPort(m.Hosts[machine], port), ":"+port
 	case c.network != nil:
 		if n.host, err = c.network.AddHost(ctx); err != nil {

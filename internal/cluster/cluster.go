@@ -7,6 +7,7 @@
 package cluster
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -32,9 +33,9 @@ const patience = 2 * time.Minute
 
 // Config describes a cluster.
 type Config struct {
-	// Dir gets a folder for each node, and the nodes' logs and records.
-	Dir  string
-	City *scenario.City
+	// Dir gets the nodes' logs and records, and their disks too unless Disks names another folder.
+	Dir, Disks string
+	City       *scenario.City
 	// Origins is the number of origin nodes: 1, 3 or 5.
 	Origins int
 	// Grace is how long the bulk of a repair waits for power to return. 0 is the origin's default.
@@ -76,8 +77,10 @@ func Start(ctx context.Context, config Config) (*Cluster, error) {
 	if !slices.Contains([]int{1, 3, 5}, config.Origins) {
 		return nil, fmt.Errorf("an origin has 1, 3 or 5 nodes, not %d", config.Origins)
 	}
-	if used, _ := os.ReadDir(config.Dir); len(used) > 0 {
-		return nil, fmt.Errorf("the cluster's folder %s is not empty", config.Dir)
+	for _, dir := range []string{config.Dir, config.Disks} {
+		if used, _ := os.ReadDir(dir); len(used) > 0 && !config.Machines.Rejoin {
+			return nil, fmt.Errorf("the cluster's folder %s is not empty", dir)
+		}
 	}
 	c := &Cluster{config: config}
 	if err := c.start(ctx); err != nil {
@@ -183,6 +186,7 @@ func (c *Cluster) Close() error {
 	for _, port := range c.reserved {
 		err = errors.Join(err, port.Close())
 	}
+	c.reserved = nil
 	if c.Operator != nil {
 		c.Operator.Close()
 	}
@@ -197,7 +201,7 @@ func (c *Cluster) path(parts ...string) string {
 func (c *Cluster) addNodes(ctx context.Context, role role, first, count int) (nodes []*Node, err error) {
 	for i := range count {
 		n := &Node{Name: string(role) + strconv.Itoa(i), cluster: c, role: role, index: i}
-		n.Dir = c.path("nodes", n.Name)
+		n.Dir = filepath.Join(cmp.Or(c.config.Disks, c.path("disks")), n.Name)
 		if role == roleAP {
 			n.backhaul = scenario.BytesPerSecond(c.config.City.APs[i].BackhaulMbps)
 		}

@@ -39,10 +39,12 @@ type radio struct {
 	joined map[*shape.Link]struct{}
 }
 
-func newAirwaves(city *scenario.City) *airwaves {
+// newAirwaves is for one of several parts of a drill that have an equal share of the vehicles, and so
+// of each district's cellular capacity.
+func newAirwaves(city *scenario.City, parts int) *airwaves {
 	a := &airwaves{city: city, scale: shape.Scale(city.ChunkBytes), radios: make([]radio, len(city.APs))}
 	for range city.Districts {
-		a.districts = append(a.districts, a.pipe(city.CellularDistrictMbps))
+		a.districts = append(a.districts, a.pipe(city.CellularDistrictMbps/float64(parts)))
 	}
 	for i := range a.radios {
 		a.radios[i].joined = map[*shape.Link]struct{}{}

@@ -52,20 +52,46 @@ func (c *catalogue) publishAll(ctx context.Context, statuses ...scenario.Status)
 	return c.forEach(ctx, c.publish, statuses...)
 }
 
+// makeVersion makes the bytes of a title's next version.
+func (c *catalogue) makeVersion(index int32) (*publish.Package, error) {
+	city, v := c.drill.options.City, &c.titles[index]
+	t := city.Titles[index]
+	p, err := publish.Synthetic(t.Name, uint64(len(v.sent)), int(t.Chunks), int(city.ChunkBytes), city.ChunkS)
+	if err != nil {
+		return nil, fmt.Errorf("title %s: %w", t.Name, err)
+	}
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	v.sent = append(v.sent, p)
+	return p, nil
+}
+
+// foresee makes every version that another part of the drill will publish. This part hears of no
+// acknowledgement, so it leaves stale versions to the checker.
+func (c *catalogue) foresee(ctx context.Context) error {
+	foresee := func(_ context.Context, index int32) error {
+		_, err := c.makeVersion(index)
+		return err
+	}
+	err := c.forEach(ctx, foresee, scenario.StatusLive, scenario.StatusRetiring, scenario.StatusNew)
+	for _, e := range c.drill.options.Live.Events {
+		if e.Kind == scenario.Republish && err == nil {
+			err = foresee(ctx, e.Target)
+		}
+	}
+	return err
+}
+
 // publish publishes a new version of a title.
 func (c *catalogue) publish(ctx context.Context, index int32) error {
 	d, v := c.drill, &c.titles[index]
 	v.publishing.Lock()
 	defer v.publishing.Unlock()
-	city := d.options.City
-	t := city.Titles[index]
-	p, err := publish.Synthetic(t.Name, uint64(len(v.sent)), int(t.Chunks), int(city.ChunkBytes), city.ChunkS)
+	t := d.options.City.Titles[index]
+	p, err := c.makeVersion(index)
 	if err != nil {
-		return fmt.Errorf("title %s: %w", t.Name, err)
+		return err
 	}
-	c.mu.Lock()
-	v.sent = append(v.sent, p)
-	c.mu.Unlock()
 	entry, err := publish.Send(ctx, d.Cluster.Operator, p, t.Forecast, nil)
 	if err != nil {
 		return fmt.Errorf("publish %s: %w", t.Name, err)

@@ -8,6 +8,7 @@ import (
 	"fmt"
 	"log/slog"
 	"path/filepath"
+	"slices"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -67,7 +68,7 @@ func Start(ctx context.Context, options Options) (*Drill, error) {
 	if err != nil {
 		return nil, err
 	}
-	d := &Drill{Cluster: c, options: options, airwaves: newAirwaves(options.City), shared: tablet.NewShared()}
+	d := &Drill{Cluster: c, options: options, airwaves: newAirwaves(options.City, options.drivers()), shared: tablet.NewShared()}
 	if err := d.watched(ctx, d.setUp); err != nil {
 		return nil, errors.Join(err, d.Close())
 	}
@@ -80,12 +81,19 @@ func (o *Options) check() error {
 			return fmt.Errorf("the scenario has an event for origin node %d, and the drill has only nodes 0 to %d", e.Target, o.Origins-1)
 		}
 	}
+	if o.Policy != "" && !slices.Contains([]fetch.Policy{fetch.Full, fetch.Lookahead, fetch.Player}, o.Policy) {
+		return fmt.Errorf("there is no tablet %q: choose full, lookahead or player", o.Policy)
+	}
 	m := o.Machines
 	switch {
 	case len(m.Hosts) == 0:
 		return nil
-	case len(m.Hosts) == 1 || m.This < 0 || m.This >= len(m.Hosts):
-		return errors.New("a drill on several machines needs two or more, and this machine must be one of them")
+	case m.Drivers < 1 || m.Drivers >= len(m.Hosts):
+		return errors.New("a drill on several machines needs at least one for vehicles and one for nodes")
+	case m.This < 0 || m.This >= len(m.Hosts):
+		return fmt.Errorf("there is no machine %d: they count from 0 to %d", m.This, len(m.Hosts)-1)
+	case m.Rejoin && (m.This < m.Drivers || len(o.Live.Events) > 0):
+		return errors.New("only a machine with nodes can rejoin, and only in a scenario with no events")
 	case o.Namespaces:
 		return errors.New("a drill on several machines can't use network namespaces")
 	case o.Keys == "" || o.StartAt.IsZero():
@@ -94,8 +102,18 @@ func (o *Options) check() error {
 	return nil
 }
 
-// leads reports whether this part of the drill is the one that publishes and drives the vehicles.
+// leads reports whether this part of the drill is the one that publishes.
 func (d *Drill) leads() bool { return d.options.Machines.This == 0 }
+
+// drivers is the number of parts that share the vehicles. They are the first ones.
+func (o *Options) drivers() int {
+	if len(o.Machines.Hosts) == 0 {
+		return 1
+	}
+	return o.Machines.Drivers
+}
+
+func (d *Drill) drives() bool { return d.options.Machines.This < d.options.drivers() }
 
 func (d *Drill) setUp(ctx context.Context) (err error) {
 	name := fmt.Sprint("drill", d.options.Machines.This)
@@ -106,9 +124,15 @@ func (d *Drill) setUp(ctx context.Context) (err error) {
 		return err
 	}
 	d.catalogue = newCatalogue(d)
-	if d.leads() {
+	switch {
+	case d.leads():
 		err = d.firstPlacement(ctx)
-	} else {
+	case d.drives():
+		err = d.catalogue.foresee(ctx)
+	case d.options.Machines.Rejoin:
+		d.Zero = d.options.StartAt
+		return errors.Join(d.Cluster.Shape(ctx), d.Cluster.StartAPs())
+	default:
 		err = d.Cluster.StartAPs()
 	}
 	if err != nil {
@@ -163,7 +187,7 @@ func (d *Drill) Run(ctx context.Context) error {
 		slog.Info("driving", "vehicles", len(d.options.Live.Vehicles), "seconds", d.options.City.ScoreToS)
 		group, playing := errgroup.WithContext(ctx)
 		group.Go(func() error { return d.applyEvents(playing) })
-		if d.leads() {
+		if d.drives() {
 			group.Go(func() error { return d.drive(playing) })
 		}
 		if d.options.Faults {

@@ -30,7 +30,7 @@ func (d *Drill) finish(ctx context.Context) error {
 		if err := d.auditOrigin(ctx); err != nil {
 			return fmt.Errorf("audit the origin: %w", err)
 		}
-	} else {
+	} else if !d.drives() {
 		d.awaitLeadingPart(ctx)
 	}
 	// Access points trace the transfers that losing power breaks off.

@@ -53,7 +53,7 @@ func playOnNginx(ctx context.Context, options Options) (err error) {
 		return errors.New("a drill on nginx runs on one machine, with no events or faults")
 	}
 	city := options.City
-	d := &cacheDrill{Options: options, airwaves: newAirwaves(city), byFile: map[string]chunk.ID{}, caches: make([]*nginxcache.Cache, len(city.APs))}
+	d := &cacheDrill{Options: options, airwaves: newAirwaves(city, 1), byFile: map[string]chunk.ID{}, caches: make([]*nginxcache.Cache, len(city.APs))}
 	if err := os.MkdirAll(d.Dir, 0o700); err != nil {
 		return err
 	}

@@ -49,7 +49,7 @@ func (d *Drill) drive(ctx context.Context) error {
 			return nil
 		})
 	}
-	for i := range live.Vehicles {
+	for i := d.options.Machines.This; i < len(live.Vehicles); i += d.options.drivers() {
 		ride(i, d.observer(), func(t *tablet.Tablet) {
 			for _, view := range views[i] {
 				d.watch(ctx, t, view, players.Player(view))
