@@ -98,7 +98,7 @@ type Report struct {
 
 // Ready reports whether the access point has verified all of the given pending share.
 func (r *Report) Ready(share placement.Digest) bool {
-	return r.Pending == share && r.PendingMissing == 0
+	return r.PendingMissing == 0 && r.Pending == share
 }
 
 // Fill is one chunk to fetch, verify and store.

@@ -34,9 +34,10 @@ type accessPoint struct {
 	active, pending, ahead *placement.Share
 	urgent                 bool
 	verified               []byte
-	// outdated says that its parcels must be worked out again, and news that a report is due.
-	outdated, news bool
-	heartbeatAt    float64
+	// outdated says that its parcels must be worked out again, damaged that this is because it lost
+	// copies, and news that a report is due.
+	outdated, damaged, news bool
+	heartbeatAt             float64
 
 	// whole is the part of active that it holds, and used the size of that, or 0 until it is needed.
 	whole *placement.Share
@@ -96,7 +97,7 @@ func (a *accessPoint) apply(e scenario.Event) {
 	case scenario.APUp:
 		a.powered = true
 	case scenario.APWiped:
-		a.powered, a.incarnation, a.outdated = true, a.incarnation+1, true
+		a.powered, a.incarnation, a.outdated, a.damaged = true, a.incarnation+1, true, true
 		for i := range a.parcels {
 			a.parcels[i].got = 0
 		}
@@ -112,7 +113,7 @@ func (a *accessPoint) apply(e scenario.Event) {
 		random := rand.New(rand.NewPCG(uint64(a.index), math.Float64bits(e.At)))
 		random.Shuffle(len(chunks), func(i, j int) { chunks[i], chunks[j] = chunks[j], chunks[i] })
 		a.hold(a.whole.Without(chunks[:min(int(e.Value), len(chunks))]))
-		a.outdated = true
+		a.outdated, a.damaged = true, true
 		return
 	default:
 	}

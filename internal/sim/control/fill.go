@@ -3,7 +3,6 @@ package control
 import (
 	"cmp"
 	"math"
-	"os"
 	"slices"
 
 	"velmora.example/roadside.git/internal/holder"
@@ -96,13 +95,7 @@ func (a *accessPoint) reopen() {
 		}
 	}
 	for _, open := range a.open {
-		if os.Getenv("FLAT") == "" {
-			slices.SortStableFunc(open, func(x, y *parcel) int { return cmp.Compare(x.feeds.Depth, y.feeds.Depth) })
-		} else {
-			slices.SortStableFunc(open, func(x, y *parcel) int {
-				return cmp.Compare(uint32(x.key+1)*uint32(a.index*2+1)*0x9e3779b1, uint32(y.key+1)*uint32(a.index*2+1)*0x9e3779b1)
-			})
-		}
+		slices.SortStableFunc(open, func(x, y *parcel) int { return cmp.Compare(x.feeds.Depth, y.feeds.Depth) })
 	}
 	a.cursor = [2]int{}
 }
@@ -198,7 +191,12 @@ func (a *accessPoint) land(t *transfer, rows *score.Shard) {
 }
 
 // end gives the bytes of the parcel up to the end of a tier.
-func (p *parcel) end(tier int) int64 { return [...]int64{p.required, p.size}[tier] }
+func (p *parcel) end(tier int) int64 {
+	if tier == 0 {
+		return p.required
+	}
+	return p.size
+}
 
 // parts is the number of steps in which peers see each tier of a parcel arrive.
 const parts = 127

@@ -50,7 +50,7 @@ func (p *Plane) deliverOrders(rows *score.Shard) {
 func (a *accessPoint) meetTablets(active *rollout.Layout) {
 	switch named := active.Share(a.index).Digest(); {
 	case a.serving == active.Number || named == a.active.Digest():
-	case named == digestOf(a.pending) && a.missing == 0:
+	case named == digestOf(a.pending) && a.missing == 0 && !a.damaged:
 		a.offer(a.plane.now, a.pending)
 	default:
 		a.offer(a.plane.now, a.whole.Table().Empty())
@@ -65,6 +65,7 @@ func (a *accessPoint) answer(asked bool) {
 
 // take carries out an order, and reports whether the access point switched.
 func (a *accessPoint) take(s *rollout.Snapshot) (switched bool) {
+	before := a.shares()
 	if share := s.Active.Share(a.index); share.Digest() != a.active.Digest() || a.pending == nil && a.whole != a.active {
 		a.keep(share)
 	}
@@ -74,22 +75,34 @@ func (a *accessPoint) take(s *rollout.Snapshot) (switched bool) {
 	if s.Pending != nil && s.Pending.Requires(a.index) {
 		a.pending, a.urgent = s.Pending.Share(a.index), s.State.Pending.Reason.Urgent()
 	}
-	a.verified, a.outdated, a.news = nil, false, true
-	a.review(s)
+	if a.outdated || a.shares() != before {
+		a.review(s)
+	}
+	a.verified, a.outdated, a.damaged, a.news = nil, false, false, true
 	return switched
+}
+
+func (a *accessPoint) shares() [4]placement.Digest {
+	return [...]placement.Digest{a.whole.Digest(), a.active.Digest(), digestOf(a.pending), digestOf(a.ahead)}
 }
 
 // keep makes a share the active one, and takes the bytes that it uses out of their parcels.
 func (a *accessPoint) keep(share *placement.Share) {
 	whole := share
-	if share.Digest() != digestOf(a.wanted()) || a.missing > 0 {
+	if share.Digest() != a.wanted().Digest() || a.missing > 0 || a.damaged {
 		whole = a.gained(share)
 	}
-	a.plane.diffs.byLane(a.whole, whole, func(lane int32, bytes int64) {
-		if pc := a.parcel(a.keyOf(whole, lane)); pc != nil {
-			pc.got -= min(bytes, pc.got)
+	if whole.Digest() == a.wanted().Digest() && !a.damaged {
+		for i := range a.parcels {
+			a.parcels[i].got -= min(a.parcels[i].required, a.parcels[i].got)
 		}
-	})
+	} else {
+		a.plane.diffs.byLane(a.whole, whole, func(lane int32, bytes int64) {
+			if pc := a.parcel(a.keyOf(whole, lane)); pc != nil {
+				pc.got -= min(bytes, pc.got)
+			}
+		})
+	}
 	a.active = share
 	a.hold(whole)
 }
