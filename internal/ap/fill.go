@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"velmora.example/roadside.git/internal/holder"
+	"velmora.example/roadside.git/internal/placement"
 	"velmora.example/roadside.git/internal/serve"
 	"velmora.example/roadside.git/internal/store"
 )
@@ -38,7 +39,7 @@ func (d *Daemon) fill(ctx context.Context) {
 			running.Go(func() { d.endFill(f, d.fetchFill(ctx, f)) })
 		}
 		pause := time.Second
-		if r := d.holder.Report(0); r.ActiveMissing > 0 || r.PendingMissing > 0 || r.Ahead != r.Pending {
+		if r := d.holder.Report(0); r.ActiveMissing > 0 || r.PendingMissing > 0 || r.Ahead != (placement.Digest{}) {
 			pause = fillPoll
 		}
 		d.mu.Unlock()

@@ -197,7 +197,7 @@ func (o *testOrigin) partOf(share *placement.Share, feed int32) holder.Part {
 	table, err := wire.CBOR.Marshal(share.Table().Encode())
 	require.NoError(o.t, err)
 	o.with(func() { o.objects[fleetapi.PathTables+share.Table().Digest().String()] = table })
-	feeds := slices.Repeat([]holder.Feeds{{feed, holder.Origin, holder.Origin}}, len(share.Cuts()))
+	feeds := slices.Repeat([]holder.Feeds{{From: [3]int32{feed, holder.Origin, holder.Origin}}}, len(share.Cuts()))
 	return holder.Part{Digest: share.Digest(), Share: share.Encode(), Feeds: feeds}
 }
 

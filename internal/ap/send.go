@@ -139,15 +139,15 @@ type span struct{ from, to, piece int64 }
 // pour writes a span of a chunk through a valve.
 func (d *Daemon) pour(ctx context.Context, out *stream, reader *store.Reader, s span, v *valve, sent func(int)) error {
 	for s.from < s.to {
-		// Paying first keeps a send from ending, and giving up its airtime, a piece too early.
-		size := min(s.piece, s.to-s.from)
-		if v.pay(int(size)); v.wait(ctx) != nil {
-			return context.Cause(ctx)
-		}
-		piece, err := reader.Slice(s.from, size)
+		piece, err := reader.Slice(s.from, min(s.piece, s.to-s.from))
 		if err != nil {
 			d.lost(reader.Chunk().ID, err)
 			return apapi.Refusal{Verdict: serve.NotHeld}
+		}
+		// Paying first keeps a send from ending, and giving up its airtime, a piece too early.
+		v.pay(len(piece))
+		if err := v.wait(ctx); err != nil {
+			return err
 		}
 		if err := out.write(piece); err != nil {
 			return err

@@ -9,8 +9,9 @@ import (
 const (
 	// A piece of a transfer takes pieceTime at its link's full rate. Each HTTP/2 connection keeps a
 	// buffer of a piece's size, so pieces outgrow one TLS record only to stay above shortestPiece.
-	pieceTime, shortestPiece    = 0.05, 0.001
-	smallestPiece, largestPiece = 512, 64 << 10
+	pieceTime, shortestPiece = 0.05, 0.001
+	smallestPiece            = 3000 // two packets
+	largestPiece             = 64 << 10
 
 	// catchUp is how much unused time a valve saves up, so that late timers don't lower its rate.
 	catchUp = 0.05

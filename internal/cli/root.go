@@ -16,8 +16,6 @@ func Root() *cobra.Command {
 	root.AddCommand(titlesCommand(), withdrawCommand(), purgeCommand())
 	root.AddCommand(checkCommand())
 	root.AddCommand(cityCommand(), importCommand(), reportCommand(), consoleCommand(), versionCommand())
-	root.AddCommand(tabletCommand())
-	root.AddCommand(cityCommand(), importCommand())
 	root.AddCommand(publishCommand(), tabletCommand(), demoCommand())
 	root.AddCommand(planCommand())
 	root.AddCommand(apCommand())
