@@ -1,0 +1,232 @@
+package fetch_test
+
+import (
+	"math/rand/v2"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"velmora.example/roadside.git/internal/chunk"
+	"velmora.example/roadside.git/internal/fetch"
+	"velmora.example/roadside.git/internal/flow"
+	"velmora.example/roadside.git/internal/scenario"
+	"velmora.example/roadside.git/internal/serve"
+)
+
+const size = 3_000_000
+
+var (
+	track  = &chunk.Track{ID: 9, Count: 200, Bytes: size, Seconds: 4}
+	config = fetch.Config{Policy: fetch.Full, Room: 2e9, Startup: 2, LinkRate: 7.5e6, RadioRate: 18.75e6, CellularRate: 1.5e6, Join: 1}
+	idle   = serve.Load{BackhaulRate: 2.5e6, Slowness: 1}
+)
+
+func set(indexes ...int32) chunk.Set {
+	s := chunk.NewSet(track.Count)
+	for _, i := range indexes {
+		s.Add(i)
+	}
+	return s
+}
+
+type copies struct{ at map[int32]chunk.Set }
+
+func (c *copies) Held(ap int32, _ *chunk.Track, into chunk.Set) {
+	clear(into)
+	copy(into, c.at[ap])
+}
+
+// road is a forecast for 40 access points in a row, 20 s apart.
+func road(at map[int32]chunk.Set) fetch.Forecast {
+	var v scenario.Vehicle
+	for ap := range int32(40) {
+		v.Contacts = append(v.Contacts, scenario.Contact{AP: ap, Enter: float32(20 * ap), Leave: float32(20*ap + 16)})
+	}
+	f := fetch.Forecast{Placement: &copies{at}, Flow: flow.Build(40, []scenario.Vehicle{v, v, v, v}), Bulletin: flow.NewBulletin(40)}
+	for ap := range int32(40) {
+		f.Bulletin.Set(ap, idle)
+	}
+	return f
+}
+
+// joined gives a view that has the first chunks already, and has just had an offer from access point 0.
+func joined(t *testing.T, cfg fetch.Config, f fetch.Forecast, has int32, placed chunk.Set) (*fetch.View, *fetch.Trip) {
+	t.Helper()
+	trip := fetch.NewTrip()
+	trip.Enter(0, 0)
+	v := fetch.NewView(cfg, trip, 0, track, 0)
+	for i := range has {
+		v.Holds(i)
+	}
+	require.NotNil(t, v.Step(0, f).Look)
+	v.Offered(0, serve.Offer{Placed: placed, Load: idle})
+	return v, trip
+}
+
+// drain completes every radio get at once, and gives them in the order asked.
+func drain(v *fetch.View, f fetch.Forecast) (asked []serve.Request) {
+	for {
+		gets := v.Step(0, f).Gets
+		if len(gets) == 0 {
+			return asked
+		}
+		for _, g := range gets {
+			asked = append(asked, g.Request)
+			v.Ended(0, g.ID, size, fetch.Whole)
+		}
+	}
+}
+
+func TestTakesFirstWhatItWillNotMeetAgain(t *testing.T) {
+	f := road(map[int32]chunk.Set{1: set(30), 2: set(30)})
+	v, _ := joined(t, config, f, 20, set(30, 90))
+	first := v.Step(0, f).Gets[0].Request
+	require.Equal(t, chunk.ID{Track: 9, Index: 90}, first.Chunk)
+	require.False(t, first.Relay)
+}
+
+func TestRelaysOnlyWhatTheRoadAheadLacks(t *testing.T) {
+	ahead := set()
+	for i := range track.Count {
+		if i != 14 {
+			ahead.Add(i)
+		}
+	}
+	f := road(map[int32]chunk.Set{1: ahead, 2: ahead})
+	v, _ := joined(t, config, f, 12, nil)
+	asked := drain(v, f)
+	require.Len(t, asked, 1)
+	require.Equal(t, int32(14), asked[0].Chunk.Index)
+	require.True(t, asked[0].Relay)
+}
+
+func TestBidsMoreBeforeADarkArea(t *testing.T) {
+	bid := func(dark bool) float32 {
+		f := road(nil)
+		for ap := int32(1); dark && ap < 30; ap++ {
+			f.Bulletin.SetDark(ap)
+		}
+		v, _ := joined(t, config, f, 40, nil)
+		return v.Step(0, f).Gets[0].Request.Worth
+	}
+	require.Greater(t, bid(true), 3*bid(false))
+}
+
+func TestStagesEachChunkAtOneAccessPointAhead(t *testing.T) {
+	f := road(nil)
+	v, _ := joined(t, config, f, 10, nil)
+	stagings, seen := v.Step(0, f).Stagings, map[int32]bool{}
+	require.NotEmpty(t, stagings)
+	for n, st := range stagings {
+		require.Equal(t, int32(n+1), st.AP)
+		for _, w := range st.Wants {
+			require.False(t, seen[w.Index])
+			require.Greater(t, 2+4*float32(w.Index), st.Arrive)
+			seen[w.Index] = true
+		}
+	}
+}
+
+func TestFallsBackInTimeAndNoSooner(t *testing.T) {
+	v := fetch.NewView(config, fetch.NewTrip(), 0, track, 0)
+	for i := range int32(5) {
+		v.Holds(i)
+	}
+	orders := v.Step(0, fetch.Forecast{})
+	require.Empty(t, orders.Gets)
+	const due, takes = 22, 2
+	require.InDelta(t, due-takes-0.5, orders.Wake, 0.45)
+	get := v.Step(orders.Wake, fetch.Forecast{}).Gets[0]
+	require.True(t, get.Cellular)
+	require.Equal(t, int32(5), get.Request.Chunk.Index)
+}
+
+func TestAPieceContinuesElsewhereUnlessItFailsTheHash(t *testing.T) {
+	cfg, f := config, fetch.Forecast{}
+	cfg.Policy = fetch.Lookahead
+	v, trip := joined(t, cfg, f, 20, set(50))
+	get := v.Step(0, f).Gets[0]
+	trip.Leave()
+	v.Ended(1, get.ID, 1000, fetch.Cut)
+
+	trip.Enter(3, 1)
+	v.Step(3, f)
+	v.Offered(3, serve.Offer{Placed: set(50), Load: idle})
+	get = v.Step(3, f).Gets[0]
+	require.Equal(t, int64(1000), get.Request.From)
+	v.Ended(3.5, get.ID, size-1000, fetch.Corrupt)
+
+	get = v.Step(6, f).Gets[0]
+	require.Zero(t, get.Request.From)
+	require.Equal(t, int32(50), get.Request.Chunk.Index)
+	v.Ended(6.5, get.ID, size, fetch.Corrupt)
+	require.Empty(t, v.Step(9, f).Gets, "an access point that sent a whole wrong chunk is not asked again")
+}
+
+// Whatever the answers, a view keeps within its room, asks only for chunks of its track, and plays to the end.
+func TestKeepsItsRoomAndFinishesUnderRandomAnswers(t *testing.T) {
+	for seed := range uint64(30) {
+		dice, cfg, f := rand.New(rand.NewPCG(seed, 0)), config, road(nil)
+		cfg.Policy, cfg.Room = []fetch.Policy{fetch.Full, fetch.Lookahead, fetch.Player}[seed%3], size*int64(2+dice.IntN(30))
+		trip := fetch.NewTrip()
+		v, held, open, next := fetch.NewView(cfg, trip, 0, track, 0), map[int32]int64{}, map[fetch.GetID]fetch.Get{}, int32(0)
+		for now, due := 0.0, 2.0; next < track.Count; now += 0.25 {
+			require.Less(t, now, 5000.0, "seed %d is stuck at chunk %d", seed, next)
+			if int(4*now)%60 == 0 {
+				trip.Enter(now, int32(now/15)%40)
+			}
+			if now >= due && held[next] == size {
+				next, due = next+1, now+4
+				v.Playing(next, due)
+			}
+			orders := v.Step(now, f)
+			for _, i := range orders.Drops {
+				delete(held, i)
+			}
+			for _, g := range orders.Gets {
+				require.True(t, g.Request.Chunk.Index >= next && g.Request.Chunk.Index < track.Count)
+				require.LessOrEqual(t, g.Request.From, held[g.Request.Chunk.Index])
+				open[g.ID] = g
+			}
+			for _, id := range orders.Cancels {
+				delete(open, id)
+				v.Ended(now, id, 0, fetch.Cut)
+			}
+			if orders.Look != nil {
+				v.Offered(now, serve.Offer{Placed: chunk.Set{dice.Uint64(), dice.Uint64(), dice.Uint64(), 0}, Load: idle})
+			}
+			answerOldest(v, now, dice, open, held)
+			total := int64(0)
+			for _, bytes := range held {
+				total += bytes
+			}
+			require.LessOrEqual(t, total, cfg.Room, "seed %d", seed)
+		}
+	}
+}
+
+func answerOldest(v *fetch.View, now float64, dice *rand.Rand, open map[fetch.GetID]fetch.Get, held map[int32]int64) {
+	var g fetch.Get
+	for id, other := range open {
+		if g.ID == 0 || id < g.ID {
+			g = other
+		}
+	}
+	if g.ID == 0 {
+		return
+	}
+	delete(open, g.ID)
+	i, left := g.Request.Chunk.Index, size-g.Request.From
+	switch roll := dice.IntN(10); {
+	case roll < 2 && !g.Cellular:
+		v.Answered(now, g.ID, serve.RadioBusy)
+	case roll < 4:
+		if !g.Cellular {
+			held[i] = max(held[i], g.Request.From+left/2)
+		}
+		v.Ended(now, g.ID, left/2, fetch.Cut)
+	default:
+		held[i] = size
+		v.Ended(now, g.ID, left, fetch.Whole)
+	}
+}
