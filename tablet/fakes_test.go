@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"context"
 	"crypto/tls"
+	"flag"
 	"net"
 	"net/http"
 	"slices"
@@ -30,6 +31,14 @@ const (
 	chunkBytes = 20_000
 	longEnough = time.Minute
 )
+
+// TestMain runs many tests at once, however few the cores: they mostly wait for timers.
+func TestMain(m *testing.M) {
+	if err := flag.Set("test.parallel", "12"); err != nil {
+		panic(err)
+	}
+	m.Run()
+}
 
 // world is an origin and access points that speak the real protocols over TLS, and misbehave on request.
 type world struct {

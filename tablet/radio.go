@@ -121,7 +121,7 @@ func (t *Tablet) hello(s *stream, looks []serve.Look) {
 	if r == nil {
 		return
 	}
-	hello := apapi.Hello{Tablet: t.alias, Record: t.record, Looks: looks, Views: t.watched}
+	hello := apapi.Hello{Tablet: t.alias, Record: t.record, Proof: t.forecast.proof(r.ap), Looks: looks, Views: t.watched}
 	r.hailed, t.watched = true, nil
 	t.spawn(func() {
 		ctx, cancel := context.WithTimeout(r.ctx, answerWithin)

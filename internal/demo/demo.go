@@ -51,20 +51,28 @@ type Demo struct {
 // Start makes up a town, starts its origin and access points, publishes the titles and rolls out a
 // placement. The caller must call Run, which ends the processes.
 func Start(ctx context.Context, options Options) (*Demo, error) {
+	return startIn(ctx, options.Dir, demoTown(options.For))
+}
+
+func demoTown(length time.Duration) citygen.Config {
 	town := citygen.Town()
 	town.APs, town.Vehicles, town.Titles, town.DiskShare = 24, 48, 12, 0.14
 	town.Chunks, town.ChunkBytes = clipChunks, clipChunkBytes
-	town.WarmupS, town.ScoredS = 0, options.For.Seconds()
+	town.WarmupS, town.ScoredS = 0, length.Seconds()
+	return town
+}
+
+func startIn(ctx context.Context, dir string, town citygen.Config) (*Demo, error) {
 	d := new(Demo)
 	var err error
 	if d.city, d.live, err = citygen.Generate(town); err != nil {
 		return nil, err
 	}
-	if d.clip, err = readClip(ctx, filepath.Join(options.Dir, clipName)); err != nil {
+	if d.clip, err = readClip(ctx, filepath.Join(dir, clipName)); err != nil {
 		return nil, err
 	}
 	d.drill, err = drill.Start(ctx, drill.Options{
-		Config: cluster.Config{Dir: filepath.Join(options.Dir, "cluster"), City: d.city, Origins: 1}, Live: d.live, Publish: d.publishClip,
+		Config: cluster.Config{Dir: filepath.Join(dir, "cluster"), City: d.city, Origins: 1}, Live: d.live, Publish: d.publishClip,
 	})
 	return d, err
 }

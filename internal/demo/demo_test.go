@@ -19,6 +19,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"velmora.example/roadside.git/internal/browsertest"
+	"velmora.example/roadside.git/internal/citygen"
 	"velmora.example/roadside.git/internal/cluster"
 	"velmora.example/roadside.git/internal/wire"
 	"velmora.example/roadside.git/tablet"
@@ -26,18 +27,18 @@ import (
 
 func TestMain(m *testing.M) { os.Exit(cluster.Main(m)) }
 
-func start(t *testing.T, length time.Duration) (*Demo, net.Listener) {
+func start(t *testing.T, town citygen.Config) (*Demo, net.Listener) {
 	t.Helper()
 	listener, err := wire.Listen(t.Context(), "127.0.0.1:0")
 	require.NoError(t, err)
-	d, err := Start(t.Context(), Options{Dir: t.TempDir(), For: length})
+	d, err := startIn(t.Context(), t.TempDir(), town)
 	require.NoError(t, err)
 	return d, listener
 }
 
 func TestUnattendedRunIsScored(t *testing.T) {
 	t.Parallel()
-	d, listener := start(t, 12*time.Second)
+	d, listener := start(t, demoTown(8*time.Second))
 	result, err := d.Run(t.Context(), listener)
 	require.NoError(t, err)
 	require.Positive(t, result.PlayedChunks)
@@ -46,7 +47,9 @@ func TestUnattendedRunIsScored(t *testing.T) {
 
 func TestPlayers(t *testing.T) {
 	t.Parallel()
-	d, listener := start(t, time.Hour)
+	town := demoTown(time.Hour) // with faster links, since these players take three minutes of video in seconds
+	town.Vehicles, town.Physics.BackhaulMbps, town.Physics.RadioLinkMbps, town.Physics.RadioAPMbps = 8, 100, 200, 400
+	d, listener := start(t, town)
 	ended := make(chan error)
 	go func() {
 		_, err := d.Run(t.Context(), listener)

@@ -156,6 +156,7 @@ func video(t *testing.T, name string) string {
 }
 
 func TestVideoIsCutOnce(t *testing.T) {
+	t.Parallel()
 	origin, cuts := newOrigin(), 0
 	p := Publisher{Origin: origin, Work: t.TempDir(), Progress: func(_ string, step Step, _ int64) func(int64) {
 		if step == Cutting {
@@ -187,6 +188,7 @@ func TestVideoIsCutOnce(t *testing.T) {
 }
 
 func TestDamagedVideoIsNotPublished(t *testing.T) {
+	t.Parallel()
 	for _, name := range []string{"film.mp4", "film.mkv"} {
 		path := video(t, name)
 		whole, err := os.ReadFile(path)
