@@ -31,15 +31,19 @@ type office struct {
 	streams map[int32]*stream
 	closed  bool
 	// answered is when the leader last answered a summary.
-	answered time.Time
-	outbox   tidings
-	bulletin flow.Bulletin
+	answered   time.Time
+	outbox     tidings
+	allowances map[int32]allowance
+	bulletin   flow.Bulletin
 	// tables caches the encodings of the tables that the desk's snapshot has.
 	tables map[placement.Digest]func() []byte
 }
 
 func newOffice(n *node, desk *rollout.Desk) *office {
-	return &office{node: n, desk: desk, answered: time.Now(), streams: map[int32]*stream{}, tables: map[placement.Digest]func() []byte{}}
+	return &office{
+		node: n, desk: desk, answered: time.Now(),
+		streams: map[int32]*stream{}, allowances: map[int32]allowance{}, tables: map[placement.Digest]func() []byte{},
+	}
 }
 
 func (o *office) snapshot() *rollout.Snapshot {

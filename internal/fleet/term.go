@@ -81,7 +81,8 @@ func (n *node) lead(ctx context.Context, fence clientv3.Cmp) error {
 		Sign: func(message []byte) []byte { return n.host.Authority.Sign(trust.DomainPlacement, message).Signature },
 	}, now(), snapshot)
 	t.leader.SetFleet(len(t.roster.members), t.roster.retired())
-	if _, err := t.refreshCatalogue(ctx); err != nil {
+	catalogue, err := t.refreshCatalogue(ctx)
+	if err != nil {
 		return err
 	}
 	t.advance()
@@ -90,6 +91,8 @@ func (n *node) lead(ctx context.Context, fence clientv3.Cmp) error {
 	n.host.Log.Info("leading the fleet")
 
 	t.work.Go(t.followCatalogue)
+	// A repair should not have to wait for the traffic to be read. A failure shows when a job needs it.
+	t.work.Go(func() { _, _ = t.knowledge(catalogue) })
 	t.every(stepEvery, func() error { t.advance(); return nil })
 	t.every(summaryEvery, t.saveAddresses)
 	t.every(bulletinBuildEvery, t.buildBulletin)

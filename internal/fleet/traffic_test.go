@@ -55,6 +55,16 @@ func TestALateTitleIsJudgedByItsTimeOnOffer(t *testing.T) {
 	require.InDelta(t, old, late, 1e-9)
 }
 
+func TestOneAccessPointCannotOutweighTheCity(t *testing.T) {
+	o, taken := newOffice(nil, nil), 0
+	for range 1000 {
+		taken += len(allowed(make([]apapi.View, 100), o.allowance(3).views, maxOutbox))
+	}
+	require.GreaterOrEqual(t, taken, observedBurst)
+	require.Less(t, taken, 2*observedBurst)
+	require.Len(t, allowed(make([]apapi.View, 100), o.allowance(4).views, maxOutbox), 100)
+}
+
 func TestTheSampleOfJourneysIsBounded(t *testing.T) {
 	m := &measurements{}
 	for range 10 * contactsPerAP {

@@ -7,8 +7,6 @@ import (
 	"sync"
 	"time"
 
-	"velmora.example/roadside.git/internal/apapi"
-	"velmora.example/roadside.git/internal/fleetapi"
 	"velmora.example/roadside.git/internal/flow"
 	"velmora.example/roadside.git/internal/rollout"
 	"velmora.example/roadside.git/internal/wire"
@@ -19,12 +17,6 @@ const (
 	maxSummaryBytes = 256 << 20
 	summaryEvery    = time.Duration(rollout.SummarySeconds * float64(time.Second))
 	summaryWait     = 2 * time.Second
-	// loadSeconds is the time between the leader's readings of one access point's load.
-	loadSeconds = 10
-	// maxOutbox bounds each kind of tiding that waits for a leader.
-	maxOutbox = 1 << 16
-	// longestContact is in seconds. It also bounds how late a contact may be reported.
-	longestContact = 3600
 )
 
 // summary is what a node sends the leader, four times a second.
@@ -42,75 +34,6 @@ type receipt struct {
 	// Bulletin is left out unless its Edition is another than the node's.
 	Bulletin flow.Bulletin
 	Edition  int64
-}
-
-// tidings are what access points say beside their reports. Some may be lost: loads and addresses
-// come again, and contacts and views are only a sample.
-type tidings struct {
-	Loads     []apLoad
-	Addresses map[int32]string
-	Contacts  []tripContact
-	Views     []apapi.View
-}
-
-type apLoad struct {
-	_    struct{} `cbor:",toarray"`
-	AP   int32
-	Load flow.Load
-	Late float32
-}
-
-type tripContact struct {
-	_            struct{} `cbor:",toarray"`
-	Trip         uint64
-	AP           int32
-	Enter, Leave float64
-}
-
-// hear takes a beat. Access points stand in the street, so nothing in it is trusted to be in range.
-func (o *office) hear(s *stream, beat *fleetapi.Beat) {
-	o.node.metrics.beats.Inc()
-	members := o.node.mirror.records().roster.members
-	o.mu.Lock()
-	defer o.mu.Unlock()
-	if o.streams[s.ap] != s {
-		return // A newer stream has taken over, and this beat may be older than its first.
-	}
-	if o.cutOff() {
-		s.end()
-	}
-	at, box := now(), &o.outbox
-	o.desk.Report(at, s.ap, beat.Report)
-	if at >= s.loadDue && len(box.Loads) < maxOutbox {
-		s.loadDue = at + loadSeconds
-		box.Loads = append(box.Loads, apLoad{AP: s.ap, Load: saneLoad(beat.Load), Late: within(beat.Late, 1)})
-	}
-	if members[s.ap].Address != s.address {
-		if box.Addresses == nil {
-			box.Addresses = map[int32]string{}
-		}
-		box.Addresses[s.ap] = s.address
-	}
-	for _, c := range beat.Contacts[:min(len(beat.Contacts), fleetapi.MaxObserved, maxOutbox-len(box.Contacts))] {
-		if 0 <= c.Leave && c.Leave <= c.Enter && c.Enter <= longestContact {
-			box.Contacts = append(box.Contacts, tripContact{Trip: c.Trip, AP: s.ap, Enter: at - float64(c.Enter), Leave: at - float64(c.Leave)})
-		}
-	}
-	box.Views = append(box.Views, beat.Views[:min(len(beat.Views), fleetapi.MaxObserved, maxOutbox-len(box.Views))]...)
-}
-
-func saneLoad(l flow.Load) flow.Load {
-	l.Crowd, l.Slowness, l.BackhaulRate = within(l.Crowd, 1e4), within(l.Slowness, 1e3), within(l.BackhaulRate, 1e12)
-	l.Radio, l.Backhaul, l.Price = within(l.Radio, 1), within(l.Backhaul, 1), within(l.Price, 1)
-	return l
-}
-
-// within brings v into [0, most], and gives 0 for what is not a number.
-func within(v, most float32) float32 {
-	if v > 0 {
-		return min(v, most)
-	}
-	return 0
 }
 
 // summarise asks the desk for a summary at every tick, since that is how it notices silence, and

@@ -1,0 +1,129 @@
+package fleet
+
+import (
+	"time"
+
+	"golang.org/x/time/rate"
+
+	"velmora.example/roadside.git/internal/apapi"
+	"velmora.example/roadside.git/internal/fleetapi"
+	"velmora.example/roadside.git/internal/flow"
+	"velmora.example/roadside.git/internal/holder"
+)
+
+const (
+	// loadSeconds is the time between the leader's readings of one access point's load.
+	loadSeconds = 10
+	// maxOutbox bounds each kind of tiding that waits for a leader.
+	maxOutbox = 1 << 16
+	// longestContact is in seconds. It also bounds how late a contact may be reported.
+	longestContact = 3600
+	// An access point may report this many contacts and views, which is several times what the
+	// busiest sees. So one that is stolen can't outweigh the city. The burst covers an outage.
+	contactsPerSecond, viewsPerSecond = 10, 1
+	observedBurst                     = 8 * fleetapi.MaxObserved
+)
+
+// tidings are what access points say beside their reports. Some may be lost: loads and addresses
+// come again, and contacts and views are only a sample.
+type tidings struct {
+	Loads     []apLoad
+	Addresses map[int32]string
+	Contacts  []tripContact
+	Views     []apapi.View
+}
+
+type apLoad struct {
+	_    struct{} `cbor:",toarray"`
+	AP   int32
+	Load flow.Load
+	Late float32
+}
+
+type tripContact struct {
+	_            struct{} `cbor:",toarray"`
+	Trip         uint64
+	AP           int32
+	Enter, Leave float64
+}
+
+// hear takes a beat. Access points stand in the street, so nothing in it is trusted to be in range.
+func (o *office) hear(s *stream, beat *fleetapi.Beat) {
+	o.node.metrics.beats.Inc()
+	members := o.node.mirror.records().roster.members
+	o.mu.Lock()
+	defer o.mu.Unlock()
+	if o.streams[s.ap] != s {
+		return // A newer stream has taken over, and this beat may be older than its first.
+	}
+	if o.cutOff() {
+		s.end()
+	}
+	at, box := now(), &o.outbox
+	o.desk.Report(at, s.ap, saneReport(beat.Report))
+	if at >= s.loadDue && len(box.Loads) < maxOutbox {
+		s.loadDue = at + loadSeconds
+		box.Loads = append(box.Loads, apLoad{AP: s.ap, Load: saneLoad(beat.Load), Late: within(beat.Late, 1)})
+	}
+	if members[s.ap].Address != s.address {
+		if box.Addresses == nil {
+			box.Addresses = map[int32]string{}
+		}
+		box.Addresses[s.ap] = s.address
+	}
+	may := o.allowance(s.ap)
+	for _, c := range allowed(beat.Contacts, may.contacts, maxOutbox-len(box.Contacts)) {
+		if 0 <= c.Leave && c.Leave <= c.Enter && c.Enter <= longestContact {
+			box.Contacts = append(box.Contacts, tripContact{Trip: c.Trip, AP: s.ap, Enter: at - float64(c.Enter), Leave: at - float64(c.Leave)})
+		}
+	}
+	box.Views = append(box.Views, allowed(beat.Views, may.views, maxOutbox-len(box.Views))...)
+}
+
+func saneLoad(l flow.Load) flow.Load {
+	l.Crowd, l.Slowness, l.BackhaulRate = within(l.Crowd, 1e4), within(l.Slowness, 1e3), within(l.BackhaulRate, 1e12)
+	l.Radio, l.Backhaul, l.Price = within(l.Radio, 1), within(l.Backhaul, 1), within(l.Price, 1)
+	return l
+}
+
+// within brings v into [0, most], and gives 0 for what is not a number.
+func within(v, most float32) float32 {
+	if v > 0 {
+		return min(v, most)
+	}
+	return 0
+}
+
+// allowance is what an access point may yet report. It outlasts a stream.
+type allowance struct{ contacts, views *rate.Limiter }
+
+// allowance needs o.mu.
+func (o *office) allowance(ap int32) allowance {
+	a, known := o.allowances[ap]
+	if !known {
+		a = allowance{rate.NewLimiter(contactsPerSecond, observedBurst), rate.NewLimiter(viewsPerSecond, observedBurst)}
+		o.allowances[ap] = a
+	}
+	return a
+}
+
+// allowed gives as many of the observations as the limit and the room allow.
+func allowed[T any](observed []T, limit *rate.Limiter, room int) []T {
+	if len(observed) == 0 {
+		return nil
+	}
+	at := time.Now()
+	n := min(len(observed), room, int(limit.TokensAt(at)))
+	limit.AllowN(at, n)
+	return observed[:n]
+}
+
+// saneReport keeps byte counts where no sum over the fleet can overflow.
+func saneReport(r holder.Report) holder.Report {
+	for _, bytes := range []*int64{&r.Capacity, &r.Idle, &r.ActiveMissing, &r.PendingMissing} {
+		if *bytes < 0 || *bytes > maxStorageGB*1e9 {
+			*bytes = maxStorageGB * 1e9
+		}
+	}
+	return r
+}
