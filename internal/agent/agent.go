@@ -56,11 +56,11 @@ type Agent struct {
 	config    Config
 	directory directory
 	changed   chan struct{}
-	// orders holds the newest order that has not been passed on.
-	orders    chan *holder.Order
+	intake    intake
 	connected atomic.Bool
 
 	mu       sync.Mutex
+	want     placement.Digest
 	model    placement.Digest
 	bulletin flow.Bulletin
 	heard    time.Time
@@ -85,16 +85,8 @@ func New(config Config) *Agent {
 	config.Log = cmp.Or(config.Log, slog.Default())
 	return &Agent{
 		config: config, directory: directory{origin: config.Origin, pages: map[int32]*page{}},
-		changed: make(chan struct{}, 1), orders: make(chan *holder.Order, 1),
+		changed: make(chan struct{}, 1),
 	}
-}
-
-// Run keeps the agent connected until ctx ends.
-func (a *Agent) Run(ctx context.Context) {
-	var work sync.WaitGroup
-	work.Go(func() { a.passOrders(ctx) })
-	a.stayConnected(ctx)
-	work.Wait()
 }
 
 // Changed has the station's report sent now, ahead of the next heartbeat. It never blocks.
@@ -144,16 +136,16 @@ func (a *Agent) beat() *fleetapi.Beat {
 	beat.Report, beat.Load, beat.Late = a.config.Station.State()
 	a.mu.Lock()
 	defer a.mu.Unlock()
-	for _, c := range take(&a.contacts) {
+	for _, c := range next(&a.contacts) {
 		beat.Contacts = append(beat.Contacts, fleetapi.Contact{
 			Trip: c.trip, Enter: float32(time.Since(c.enter).Seconds()), Leave: float32(time.Since(c.leave).Seconds()),
 		})
 	}
-	beat.Views = take(&a.views)
+	beat.Views, beat.Want = next(&a.views), a.want
 	return &beat
 }
 
-func take[T any](waiting *[]T) []T {
+func next[T any](waiting *[]T) []T {
 	n := min(len(*waiting), fleetapi.MaxObserved)
 	taken := (*waiting)[:n:n]
 	*waiting = (*waiting)[n:]
@@ -161,13 +153,8 @@ func take[T any](waiting *[]T) []T {
 }
 
 func (a *Agent) hear(news *fleetapi.News) {
-	if news.Order != nil {
-		// A newer order replaces one that is still waiting. Only this goroutine sends.
-		select {
-		case <-a.orders:
-		default:
-		}
-		a.orders <- news.Order
+	if err := a.take(news); err != nil {
+		a.config.Log.Warn("order not taken", "error", err)
 	}
 	if news.Pages != nil {
 		a.directory.announce(news.Pages)

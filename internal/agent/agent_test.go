@@ -49,18 +49,28 @@ func TestOnlyWhatTheOriginSignedReachesTheStation(t *testing.T) {
 	authority, err := trust.NewAuthority()
 	require.NoError(t, err)
 	s := &station{}
-	wrongTable := wire.Query(wire.CBOR, func(*http.Request) ([]byte, error) { return []byte("other bytes"), nil })
-	a := New(Config{Origin: clientOf(t, wrongTable), Bundle: authority.Bundle, Station: s})
+	a := New(Config{Bundle: authority.Bundle, Station: s})
 	order := holder.Order{Record: placement.Record{Number: placement.Number{Era: 1, Serial: 1}}}
 	order.Record.Signature = authority.Sign(trust.DomainPlacement, order.Record.Message()).Signature
-	require.NoError(t, a.pass(t.Context(), &order))
+	require.NoError(t, a.take(&fleetapi.News{Order: &order}))
 
 	forged := order
 	forged.Record.Number.Serial++
-	require.ErrorIs(t, a.pass(t.Context(), &forged), trust.ErrBadSignature)
-	s.lacks = []placement.Digest{{1}}
-	require.ErrorContains(t, a.pass(t.Context(), &order), "don't match")
+	require.ErrorIs(t, a.take(&fleetapi.News{Order: &forged}), trust.ErrBadSignature)
 	require.Len(t, s.taken, 1)
+
+	needed, err := placement.NewTable([][]placement.Band{{{Lanes: 1}}}, nil)
+	require.NoError(t, err)
+	other, err := placement.NewTable([][]placement.Band{{{Lanes: 2}}}, nil)
+	require.NoError(t, err)
+	s.lacks = []placement.Digest{needed.Digest()}
+	require.NoError(t, a.take(&fleetapi.News{Order: &order}))
+	require.NoError(t, a.take(&fleetapi.News{Table: other.Encode()}))
+	require.Equal(t, needed.Digest(), a.beat().Want)
+	require.Len(t, s.taken, 1)
+	require.NoError(t, a.take(&fleetapi.News{Table: needed.Encode()}))
+	require.Zero(t, a.beat().Want)
+	require.Len(t, s.taken, 2)
 }
 
 // node takes beats, and answers them unless it is paused.

@@ -1,57 +1,59 @@
 package agent
 
 import (
-	"context"
-	"fmt"
-	"net/http"
+	"slices"
 
 	"velmora.example/roadside.git/internal/fleetapi"
 	"velmora.example/roadside.git/internal/holder"
 	"velmora.example/roadside.git/internal/placement"
-	"velmora.example/roadside.git/internal/title"
-	"velmora.example/roadside.git/internal/wire"
 )
 
-// table downloads a track table and checks its digest.
-func (a *Agent) table(ctx context.Context, digest placement.Digest) (*placement.Table, error) {
-	var encoded []byte
-	if err := a.config.Origin.Call(ctx, wire.CBOR, http.MethodGet, fleetapi.PathTables+title.Hash(digest).String(), nil, &encoded); err != nil {
-		return nil, fmt.Errorf("track table %s: %w", digest, err)
-	}
-	if title.Sum(encoded) != title.Hash(digest) {
-		return nil, fmt.Errorf("track table %s: %w", digest, title.ErrWrongBytes)
-	}
-	return placement.DecodeTable(encoded)
+// intake is the newest order, while it waits for its track tables. Only the listening goroutine uses it.
+type intake struct {
+	order  *holder.Order
+	tables []*placement.Table
 }
 
-// passOrders runs beside the stream, so that heartbeats go on while a table crosses a thin
-// backhaul. An order that fails is dropped: the origin sends it again until the report shows it.
-func (a *Agent) passOrders(ctx context.Context) {
-	for {
-		select {
-		case <-ctx.Done():
-			return
-		case order := <-a.orders:
-			if err := a.pass(ctx, order); err != nil && ctx.Err() == nil {
-				a.config.Log.Warn("order not taken", "error", err)
+// take passes an order on once its tables are here, and otherwise asks for the next of them. An
+// order that fails is dropped: the origin sends it again until the report shows it.
+func (a *Agent) take(news *fleetapi.News) error {
+	if news.Order == nil && news.Table == nil {
+		return nil
+	}
+	want, err := a.intake.add(a.config, news)
+	if want == (placement.Digest{}) {
+		a.intake = intake{}
+	} else {
+		defer a.Changed()
+	}
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	a.want = want
+	return err
+}
+
+func (in *intake) add(config Config, news *fleetapi.News) (want placement.Digest, err error) {
+	if order := news.Order; order != nil {
+		if in.order = order; !order.Record.Number.IsZero() {
+			if err := fleetapi.VerifyRecord(config.Bundle, &order.Record); err != nil {
+				return want, err
 			}
 		}
 	}
-}
-
-func (a *Agent) pass(ctx context.Context, order *holder.Order) error {
-	if !order.Record.Number.IsZero() {
-		if err := fleetapi.VerifyRecord(a.config.Bundle, &order.Record); err != nil {
-			return err
-		}
+	if in.order == nil {
+		return want, nil
 	}
-	var tables []*placement.Table
-	for _, digest := range a.config.Station.Lacks(order) {
-		table, err := a.table(ctx, digest)
+	if news.Table != nil {
+		table, err := placement.DecodeTable(news.Table)
 		if err != nil {
-			return err
+			return want, err
 		}
-		tables = append(tables, table)
+		in.tables = append(in.tables, table)
 	}
-	return a.config.Station.Order(order, tables...)
+	for _, digest := range config.Station.Lacks(in.order) {
+		if !slices.ContainsFunc(in.tables, func(t *placement.Table) bool { return t.Digest() == digest }) {
+			return digest, nil
+		}
+	}
+	return want, config.Station.Order(in.order, in.tables...)
 }

@@ -23,17 +23,18 @@ const (
 	leastGap = 20 * time.Millisecond
 
 	firstPause, longestPause = 250 * time.Millisecond, 6 * time.Second
+	steady                   = 3 * silence
 	// homesick is the mean time between looks at whether the home node is back.
 	homesick = time.Minute
 
-	maxNewsBytes = 16 << 20
+	maxNewsBytes = 64 << 20
 )
 
 var errHomeIsBack = errors.New("the home node is back")
 
-// stayConnected prefers a home node, chosen by index so that the nodes have equal shares. When a
-// node fails, its agents spread evenly over the others.
-func (a *Agent) stayConnected(ctx context.Context) {
+// Run keeps the agent connected until ctx ends. It prefers a home node, chosen by index so that the
+// nodes have equal shares. When a node fails, its agents spread evenly over the others.
+func (a *Agent) Run(ctx context.Context) {
 	urls := a.config.Origin.URLs
 	if len(urls) == 0 {
 		a.config.Log.Error("no origin address is set")
@@ -42,8 +43,10 @@ func (a *Agent) stayConnected(ctx context.Context) {
 	home := int(a.config.Index) % len(urls)
 	node, pause, warned := home, firstPause, false
 	for {
+		began := time.Now()
 		err := a.converse(ctx, urls[node], urls[home])
-		if a.connected.Swap(false) {
+		// A stream that soon failed may be a sign of overload, which a quick return would add to.
+		if a.connected.Swap(false) && time.Since(began) >= steady {
 			pause, warned = firstPause, false
 		}
 		if ctx.Err() != nil {
@@ -95,8 +98,8 @@ func (a *Agent) listen(stream *fleetapi.Stream) error {
 
 func (a *Agent) speak(ctx context.Context, stream *fleetapi.Stream) error {
 	// The first wait is random, so that agents which connected together don't beat together.
-	next := time.NewTimer(rand.N(heartbeat))
-	defer next.Stop()
+	timer := time.NewTimer(rand.N(heartbeat))
+	defer timer.Stop()
 	for {
 		if err := stream.Send(a.beat()); err != nil {
 			return err
@@ -106,8 +109,8 @@ func (a *Agent) speak(ctx context.Context, stream *fleetapi.Stream) error {
 			return ctx.Err()
 		case <-a.changed:
 			sleep(ctx, leastGap)
-		case <-next.C:
-			next.Reset(heartbeat)
+		case <-timer.C:
+			timer.Reset(heartbeat)
 		}
 	}
 }

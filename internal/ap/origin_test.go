@@ -43,6 +43,8 @@ type testOrigin struct {
 	fault    func(w http.ResponseWriter, r *http.Request, chunk []byte)
 	orders   map[int]*holder.Order
 	reports  map[int]holder.Report
+	wants    map[int]placement.Digest
+	tables   map[placement.Digest][]byte
 	contacts []fleetapi.Contact
 	peers    fleetapi.Page
 	seq      uint64
@@ -53,6 +55,7 @@ func newOrigin(t testing.TB) *testOrigin {
 	require.NoError(t, err)
 	o := &testOrigin{
 		t: t, authority: authority, objects: map[string][]byte{}, orders: map[int]*holder.Order{}, reports: map[int]holder.Report{},
+		wants: map[int]placement.Digest{}, tables: map[placement.Digest][]byte{},
 		peers: fleetapi.Page{Version: 1, Peers: make([]fleetapi.Peer, 4)},
 	}
 	mux := http.NewServeMux()
@@ -134,7 +137,9 @@ func (o *testOrigin) stream(w http.ResponseWriter, r *http.Request) {
 	_ = control.Flush()
 	go func() {
 		for beat := new(fleetapi.Beat); fleetapi.ReadFrame(r.Body, 1<<20, beat) == nil; beat = new(fleetapi.Beat) {
-			o.with(func() { o.reports[index], o.contacts = beat.Report, append(o.contacts, beat.Contacts...) })
+			o.with(func() {
+				o.reports[index], o.wants[index], o.contacts = beat.Report, beat.Want, append(o.contacts, beat.Contacts...)
+			})
 		}
 	}()
 	for sleep(r.Context(), 20*time.Millisecond, nil) && !o.silent.Load() {
@@ -143,7 +148,7 @@ func (o *testOrigin) stream(w http.ResponseWriter, r *http.Request) {
 			if order := o.orders[index]; order != nil && o.reports[index].Seq != order.Seq {
 				news.Order = order
 			}
-			news.Pages = []uint32{o.peers.Version}
+			news.Pages, news.Table = []uint32{o.peers.Version}, o.tables[o.wants[index]]
 		})
 		if fleetapi.WriteFrame(w, news) != nil || control.Flush() != nil {
 			return
@@ -194,9 +199,7 @@ func (o *testOrigin) part(feed int32, films ...film) holder.Part {
 }
 
 func (o *testOrigin) partOf(share *placement.Share, feed int32) holder.Part {
-	table, err := wire.CBOR.Marshal(share.Table().Encode())
-	require.NoError(o.t, err)
-	o.with(func() { o.objects[fleetapi.PathTables+share.Table().Digest().String()] = table })
+	o.with(func() { o.tables[share.Table().Digest()] = share.Table().Encode() })
 	feeds := slices.Repeat([]holder.Feeds{{From: [3]int32{feed, holder.Origin, holder.Origin}}}, len(share.Cuts()))
 	return holder.Part{Digest: share.Digest(), Share: share.Encode(), Feeds: feeds}
 }

@@ -89,7 +89,6 @@ func (n *node) route() {
 	mux, guard, o := n.host.Mux, n.host.Guard, n.office
 	mux.Handle("GET "+fleetapi.PathSelf, wire.Query(wire.CBOR, o.identify))
 	mux.Handle("POST "+fleetapi.PathStream, wire.Handler(o.serveStream))
-	mux.Handle("GET "+fleetapi.PathTables+"{digest}", guard.Require(wire.Query(wire.CBOR, o.table), trust.RoleAP))
 	mux.Handle("GET "+fleetapi.PathDirectory+"{page}", guard.Require(wire.Query(wire.CBOR, o.page), trust.RoleAP))
 	mux.Handle("GET "+fleetapi.PathOutlook, wire.Query(wire.CBOR, o.outlook))
 	mux.Handle("POST "+pathSummary, guard.Require(wire.Endpoint(wire.CBOR, maxSummaryBytes, n.takeSummary), trust.RoleOrigin))

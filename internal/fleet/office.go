@@ -6,17 +6,22 @@ import (
 	"sync"
 	"time"
 
+	"golang.org/x/time/rate"
+
 	"velmora.example/roadside.git/internal/fleetapi"
 	"velmora.example/roadside.git/internal/flow"
 	"velmora.example/roadside.git/internal/holder"
 	"velmora.example/roadside.git/internal/placement"
 	"velmora.example/roadside.git/internal/rollout"
-	"velmora.example/roadside.git/internal/title"
 	"velmora.example/roadside.git/internal/trust"
 	"velmora.example/roadside.git/internal/wire"
 )
 
-const cutOffAfter = 8 * time.Second
+const (
+	cutOffAfter = 8 * time.Second
+	// Every access point wants a new plan's table at once. Each asks again at its next beat.
+	tableBytesPerSecond, tableBurst = 200e6, 32 << 20
+)
 
 // office is what a node keeps for the access points that it looks after: a rollout.Desk, their
 // streams, and what they have said that has yet to reach the leader.
@@ -24,7 +29,8 @@ type office struct {
 	node *node
 	// ordering lets one goroutine at a time queue for mu to make an order. After an activation,
 	// thousands would otherwise stand between the desk and its next summary.
-	ordering sync.Mutex
+	ordering  sync.Mutex
+	tableRate *rate.Limiter
 
 	mu      sync.Mutex
 	desk    *rollout.Desk
@@ -41,7 +47,7 @@ type office struct {
 
 func newOffice(n *node, desk *rollout.Desk) *office {
 	return &office{
-		node: n, desk: desk, answered: time.Now(),
+		node: n, desk: desk, answered: time.Now(), tableRate: rate.NewLimiter(tableBytesPerSecond, tableBurst),
 		streams: map[int32]*stream{}, allowances: map[int32]allowance{}, tables: map[placement.Digest]func() []byte{},
 	}
 }
@@ -151,22 +157,19 @@ func (o *office) identify(r *http.Request) (int32, error) {
 	return ap, nil
 }
 
-func (o *office) table(r *http.Request) ([]byte, error) {
-	hash, err := title.ParseHash(r.PathValue("digest"))
-	if err != nil {
-		return nil, wire.Errorf(http.StatusBadRequest, "%v", err)
-	}
-	digest := placement.Digest(hash)
+// table gives an encoded track table, or nil if the snapshot has none such or the node has sent
+// its fill of tables for the moment.
+func (o *office) table(digest placement.Digest) []byte {
 	o.mu.Lock()
 	if table := o.desk.Snapshot().Table(digest); table != nil && o.tables[digest] == nil {
 		o.tables[digest] = sync.OnceValue(table.Encode)
 	}
 	encoded := o.tables[digest]
 	o.mu.Unlock()
-	if encoded == nil {
-		return nil, wire.Errorf(http.StatusServiceUnavailable, "this node's placements have no such table")
+	if encoded == nil || !o.tableRate.AllowN(time.Now(), min(len(encoded()), tableBurst)) {
+		return nil
 	}
-	return encoded(), nil
+	return encoded()
 }
 
 func (o *office) page(r *http.Request) (fleetapi.Page, error) {

@@ -7,6 +7,7 @@ import (
 	"net/http"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"golang.org/x/time/rate"
@@ -25,7 +26,9 @@ const (
 	beatsPerSecond = 20
 	// streamWait is how long a stream may stand still. The desk has long since noticed by then.
 	streamWait = 30 * time.Second
-	// resendAfter gives an access point the time to fetch a table and save an order.
+	// slowestLink is in bytes a second.
+	slowestLink = 2000
+	// resendAfter gives an access point the time to save an order.
 	resendAfter   = 3 * time.Second
 	bulletinEvery = 30 * time.Second
 	// bulletinSpread is the time, for each access point in the fleet, over which first bulletins
@@ -41,12 +44,14 @@ type stream struct {
 	address string
 	woken   chan struct{}
 	end     context.CancelFunc
+	// want is the table that the last beat asked for.
+	want atomic.Pointer[placement.Digest]
 
 	// The reader's memory.
 	loadDue float64
 	// The writer's memory of what it has sent.
 	sentSeq                holder.Seq
-	sentModel              placement.Digest
+	sentModel, sentTable   placement.Digest
 	sentPages              []uint32
 	resendDue, bulletinDue time.Time
 }
@@ -113,7 +118,11 @@ func (s *stream) read(ctx context.Context, r *http.Request, link *http.ResponseC
 		if fleetapi.ReadFrame(r.Body, maxBeatBytes, &beat) != nil || s.office.node.host.Guard.Revocations.Revoked(s.caller) {
 			return
 		}
-		s.office.hear(s, &beat)
+		if s.office.hear(s, &beat); beat.Want == (placement.Digest{}) {
+			s.want.Store(nil)
+		} else {
+			s.want.Store(new(beat.Want))
+		}
 		s.wake()
 	}
 }
@@ -134,7 +143,8 @@ func (s *stream) write(ctx context.Context, w http.ResponseWriter, link *http.Re
 		case <-s.woken:
 		}
 		news := s.news()
-		if link.SetWriteDeadline(time.Now().Add(streamWait)) != nil || fleetapi.WriteFrame(w, news) != nil || link.Flush() != nil {
+		wait := streamWait + time.Duration(len(news.Table)+len(news.Bulletin))*time.Second/slowestLink
+		if link.SetWriteDeadline(time.Now().Add(wait)) != nil || fleetapi.WriteFrame(w, news) != nil || link.Flush() != nil {
 			return
 		}
 	}
@@ -142,9 +152,20 @@ func (s *stream) write(ctx context.Context, w http.ResponseWriter, link *http.Re
 
 // news gives what the agent has yet to be told.
 func (s *stream) news() *fleetapi.News {
-	at, records := time.Now(), s.office.node.mirror.records()
-	news := &fleetapi.News{Order: s.office.order(s.ap, func(seq holder.Seq) bool { return seq == s.sentSeq && at.Before(s.resendDue) })}
+	at, records, want := time.Now(), s.office.node.mirror.records(), s.want.Load()
+	news := &fleetapi.News{Order: s.office.order(s.ap, func(seq holder.Seq) bool {
+		return seq == s.sentSeq && (want != nil || at.Before(s.resendDue))
+	})}
+	// Beats go on asking while a table is on its way, so it is sent once for each order.
+	if want != nil && *want != s.sentTable {
+		if news.Table = s.office.table(*want); news.Table != nil {
+			s.sentTable, s.resendDue = *want, at.Add(resendAfter)
+		}
+	}
 	if news.Order != nil {
+		if want == nil {
+			s.sentTable = placement.Digest{}
+		}
 		s.sentSeq, s.resendDue = news.Order.Seq, at.Add(resendAfter)
 		s.office.node.metrics.orders.Inc()
 	}

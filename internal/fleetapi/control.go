@@ -16,8 +16,6 @@ const (
 	PathSelf = "/v1/agent/self"
 	// PathStream takes a POST ?address=HOST:PORT that never ends: Beat frames up, and News frames down.
 	PathStream = "/v1/agent/stream"
-	// PathTables answers GET, with a digest after it, with an encoded track table that an order names.
-	PathTables = "/v1/agent/tables/"
 	// PathDirectory answers GET, with a page number after it, with a Page.
 	PathDirectory = "/v1/agent/directory/"
 )
@@ -39,6 +37,8 @@ type Beat struct {
 	Late     float32      `cbor:"3,keyasint,omitzero"`
 	Contacts []Contact    `cbor:"4,keyasint,omitempty"`
 	Views    []apapi.View `cbor:"5,keyasint,omitempty"`
+	// Want names a track table that it needs before it can take its order.
+	Want placement.Digest `cbor:"6,keyasint,omitzero"`
 }
 
 // Contact is one tablet's time in range.
@@ -59,6 +59,8 @@ type News struct {
 	Bulletin flow.Bulletin    `cbor:"3,keyasint,omitempty"`
 	// Pages has the version of each page of the directory.
 	Pages []uint32 `cbor:"4,keyasint,omitempty"`
+	// Table is the encoded track table that the agent wants.
+	Table []byte `cbor:"5,keyasint,omitempty"`
 }
 
 // Peer says how to reach an access point. Address is empty if it has never connected.

@@ -15,7 +15,6 @@ import (
 	"time"
 
 	"golang.org/x/sync/errgroup"
-	"golang.org/x/time/rate"
 
 	"velmora.example/roadside.git/internal/agent"
 	"velmora.example/roadside.git/internal/fleetapi"
@@ -27,17 +26,15 @@ import (
 )
 
 const (
-	enrolling       = 32
-	tablesPerSecond = 200
+	enrolling = 32
 	// contactEvery is how often a vehicle leaves an access point at the reference city's peak.
 	contactEvery = 4 * time.Second
 )
 
 // Crowd is a set of agents.
 type Crowd struct {
-	stations  []*station
-	downloads *rate.Limiter
-	up, down  atomic.Int64
+	stations []*station
+	up, down atomic.Int64
 
 	mu sync.Mutex
 	// switches has the times at which agents took the newest number.
@@ -57,7 +54,7 @@ func Enrol(ctx context.Context, operator *originapi.Client, bundle *trust.Bundle
 	if err != nil {
 		return nil, err
 	}
-	c := &Crowd{stations: make([]*station, len(aps)), downloads: rate.NewLimiter(tablesPerSecond, tablesPerSecond/10)}
+	c := &Crowd{stations: make([]*station, len(aps))}
 	group, ctx := errgroup.WithContext(ctx)
 	group.SetLimit(enrolling)
 	for i, ap := range aps {
@@ -73,7 +70,7 @@ func Enrol(ctx context.Context, operator *originapi.Client, bundle *trust.Bundle
 }
 
 func (c *Crowd) newStation(ap fleetapi.AP, origin *originapi.Client, bundle *trust.Bundle) *station {
-	s := &station{crowd: c, origin: origin, tables: map[placement.Digest]bool{}, report: holder.Report{
+	s := &station{crowd: c, tables: map[placement.Digest]bool{}, report: holder.Report{
 		Incarnation: rand.Uint64(), Capacity: int64(ap.StorageGB * 1e9), Idle: int64(scenario.BytesPerSecond(ap.BackhaulMbps)),
 	}}
 	s.agent = agent.New(agent.Config{

@@ -9,7 +9,7 @@
 # and run the other functions below one by one.
 set -euo pipefail
 export ROADSIDE_CREDENTIAL=${ROADSIDE_CREDENTIAL:-keys/operator.pem}
-per_process=6000 # each agent takes a file descriptor, or two
+per_process=4000 # an agent may hold a file descriptor for each origin node
 
 nodes() { tr , ' ' <<<"$ROADSIDE_ORIGIN"; }
 # call NODE PATH [CURL OPTIONS]
