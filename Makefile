@@ -39,7 +39,7 @@ $(PLATFORMS:%=dist-%): NAME = roadside-$(VERSION)-linux-$*
 $(PLATFORMS:%=dist-%): dist-%:
 	rm -rf dist/$(NAME)
 	CGO_ENABLED=0 GOOS=linux GOARCH=$(subst armv7,arm,$*) GOARM=7 \
-		go build -trimpath -ldflags '-s -w' -o dist/$(NAME)/roadside ./cmd/roadside
+		go build -trimpath -buildvcs=true -ldflags '-s -w' -o dist/$(NAME)/roadside ./cmd/roadside
 	cp -r LICENSE README.md deploy docs dist/$(NAME)/
 	tar -C dist --owner=0 --group=0 -czf dist/$(NAME).tar.gz $(NAME)
 	rm -r dist/$(NAME)

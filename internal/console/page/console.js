@@ -8,8 +8,8 @@ const state = { aps: [], titles: [], layer: "Health", title: null, held: [], chu
 const healthScale = {
   classes: [
     { label: "retired", colour: "#b9c0ca" }, { label: "up", colour: "#2c7fb8" }, { label: "filling", colour: "#f2c14e" },
-    { label: "new", colour: "#8a4fbf" }, { label: "down", colour: "#b3202c" }],
-  classOf(label) { return Math.max(0, this.classes.findIndex((c) => c.label === label)); },
+    { label: "reconnecting", colour: "#ec8436" }, { label: "new", colour: "#8a4fbf" }, { label: "down", colour: "#b3202c" }],
+  classOf(label) { return this.classes.findIndex((c) => c.label === label); },
 };
 const loadScale = shareScale([0.25, 0.5, 0.75, 0.9], "not up");
 const ifUp = (value) => (ap) => (ap.health === "up" ? value(ap) : null);

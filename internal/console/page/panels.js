@@ -34,7 +34,8 @@ function showStatus(status) {
 
 function activePlacement({ active, fleet }) {
   if (!active) return [line("No placement is active yet.", "faint")];
-  return [line(`Active: ${active.number} (${active.reason}), ${bytes(active.bytes)}, served by ${count(fleet.switched)} of ${count(fleet.up)}.`)];
+  return [line(`Active: ${active.number} (${active.reason}), ${bytes(active.bytes)}, served by ${count(fleet.switched)} of ${count(fleet.up)}.`),
+    ...givenUp(active.given_up)];
 }
 
 function pendingPlacement({ pending, rollout }) {
@@ -51,10 +52,11 @@ function pendingPlacement({ pending, rollout }) {
     parts.push(table(["waiting for", "why", "to fill", "time"], rollout.waiting_for.slice(0, shown).map((ap) =>
       [ap.name, ap.reason, bytes(ap.bytes_left), ap.seconds_left > 0 ? duration(ap.seconds_left) : "unknown"])));
   }
-  if (rollout.given_up.aps > 0) {
-    parts.push(line(`Given up for now: ${bytes(rollout.given_up.bytes)} on ${count(rollout.given_up.aps)} access points.`, "warn"));
-  }
-  return parts;
+  return [...parts, ...givenUp(rollout.given_up)];
+}
+
+function givenUp({ aps, bytes: dropped }) {
+  return aps > 0 ? [line(`Given up for now: ${bytes(dropped)} on ${count(aps)} access points.`, "warn")] : [];
 }
 
 function repairState(repair) {
