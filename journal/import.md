@@ -22,7 +22,8 @@ distance along the shape. Of its 201 shapes:
 
 **A wrong first version.** Views began during a vehicle's drive, but nothing ended them with it. The first report for Porto Alegre gave a late
 share of 18.5%, and twice the disk made it 19.7%. Its map showed why: 3,120 access points were under 1%, and the 83 above 25% were at the
-ends of lines, where passengers watched on in buses that no longer existed. Views now end with the ride.
+ends of lines, where passengers watched on in buses that no longer existed. Views now end with the ride, and the bus network's late share came out at 0.14%
+(the tablet's logic also changed between the two runs, and the first had the railway too).
 
 **Wild GPS fixes.** Dropping each fix that is too far from the last fails when the first is the wild one. Starting again in that case failed
 the other way round, which a test caught: a wild second fix displaced a good first. The fix after the two now decides.
