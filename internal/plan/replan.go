@@ -131,7 +131,7 @@ func (s *start) even(goal *placement.Placement) {
 			slow = append(slow, ap)
 		}
 	}
-	if moved < largeChange || float64(len(slow)) > mostUneven*float64(len(bytes)) {
+	if moved < largeChange || moved > 1 || float64(len(slow)) > mostUneven*float64(len(bytes)) {
 		return
 	}
 	parallel.For(len(slow), func(i int) {

@@ -86,7 +86,7 @@ func (c *catalogue) value(id chunk.TrackID, from, to int32) float64 {
 func (c *catalogue) table(inPlace *placement.Table) (*placement.Table, error) {
 	var longest, bytes, seconds float64
 	for _, t := range c.in.Tracks {
-		longest = max(longest, t.Start(t.Count-1)+t.Seconds)
+		longest = max(longest, t.Start(max(t.Count-1, 0))+t.Seconds)
 		bytes, seconds = bytes+float64(t.Bytes)*float64(t.Count), seconds+t.length()
 	}
 	starts := bandStarts(min(longest, 1e7))

@@ -1,0 +1,101 @@
+package plan_test
+
+import (
+	"slices"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"velmora.example/roadside.git/internal/chunk"
+	"velmora.example/roadside.git/internal/placement"
+	"velmora.example/roadside.git/internal/plan"
+)
+
+// repaired runs one stage, and makes its placement the active one.
+func repaired(t *testing.T, in *plan.Input, fleet *plan.Fleet, stage plan.Stage) *plan.Result {
+	r, err := plan.Repair(in, *fleet, stage)
+	require.NoError(t, err)
+	requireFits(t, in, in.Tracks, *fleet, r)
+	fleet.Active = r.Placement
+	return r
+}
+
+// lacking counts, chunk by chunk, the copies that a placement is short of, for each level.
+func lacking(in *plan.Input, p *placement.Placement) (byLevel [256]int64, all int64) {
+	index := p.Index()
+	for _, track := range in.Tracks {
+		for i := range track.Count {
+			id := chunk.ID{Track: track.ID, Index: i}
+			_, level := p.Table.Locate(id)
+			missing := int64(max(index.Target(id)-len(index.Holders(id, nil)), 0))
+			byLevel[level], all = byLevel[level]+missing, all+missing
+		}
+	}
+	return byLevel, all
+}
+
+func TestRepairGoesInStagesAndIsUndoneWhenPowerReturns(t *testing.T) {
+	c := testCity()
+	in, fleet := c.input(false), plan.Fleet{Active: c.first, Down: slices.Repeat([]bool{true}, 5)}
+	lost := plan.Short(c.first, fleet.Down)
+
+	require.Zero(t, repaired(t, in, &fleet, plan.Settle).Bytes)
+	_, missing := lacking(in, fleet.Active)
+	require.Equal(t, lost.Copies, missing)
+
+	require.Less(t, repaired(t, in, &fleet, plan.Approaches).Bytes, lost.Bytes/10)
+	require.LessOrEqual(t, plan.Short(fleet.Active, fleet.Down).EarlyCopies, lost.EarlyCopies*9/10)
+
+	require.False(t, repaired(t, in, &fleet, plan.Early).More)
+	short := plan.Short(fleet.Active, fleet.Down)
+	require.Zero(t, short.EarlyCopies)
+	require.Equal(t, lost.Copies-lost.EarlyCopies, short.Copies)
+
+	bulk := repaired(t, in, &fleet, plan.Bulk)
+	_, missing = lacking(in, fleet.Active)
+	require.Zero(t, missing)
+	require.Equal(t, short.Bytes, bulk.Bytes)
+	require.Less(t, slices.Max(bulk.Incoming), bulk.Bytes/95*12/10)
+
+	fleet.Down = nil
+	require.Zero(t, repaired(t, in, &fleet, plan.Settle).Bytes)
+	require.Equal(t, c.first.Encode(), fleet.Active.Encode())
+}
+
+func TestRepairFollowsBudgets(t *testing.T) {
+	c := testCity()
+	in := c.input(false)
+	fleet := plan.Fleet{Active: c.first, Down: []bool{true, true}, Budget: slices.Repeat([]int64{1e12, 3e12}, 50)}
+	var bytes [2]float64
+	for ap, n := range repaired(t, in, &fleet, plan.Bulk).Incoming {
+		bytes[ap%2] += float64(n)
+	}
+	require.InDelta(t, 3, bytes[1]/bytes[0], 0.5)
+}
+
+func TestACutBeyondTheReserveLeavesOutTheLeastValuable(t *testing.T) {
+	c := testCity()
+	in, fleet := c.input(false), plan.Fleet{Active: c.first, Down: slices.Repeat([]bool{true}, 15)}
+	repaired(t, in, &fleet, plan.Settle)
+	before, lost := lacking(in, fleet.Active)
+	repaired(t, in, &fleet, plan.Bulk)
+	after, missing := lacking(in, fleet.Active)
+	require.Equal(t, missing, plan.Short(fleet.Active, fleet.Down).Copies)
+	require.InDelta(t, 0.6, float64(missing)/float64(lost), 0.1)
+	var top, left int64
+	for level := 255; top < lost/10; level-- {
+		top, left = top+before[level], left+after[level]
+	}
+	require.Less(t, left, top/10)
+	for ap, s := range fleet.Active.Shares {
+		require.LessOrEqual(t, float64(s.Bytes()), float64(in.APs[ap].Disk)*(1-plan.KeptFree))
+	}
+}
+
+func TestRepairRefillsAWipedDisk(t *testing.T) {
+	c := testCity()
+	fleet := plan.Fleet{Active: c.first.Clone()}
+	fleet.Active.Shares[7] = c.first.Table.Empty()
+	require.Equal(t, c.first.Shares[7].Bytes(), repaired(t, c.input(false), &fleet, plan.Bulk).Bytes)
+	require.Equal(t, c.first.Encode(), fleet.Active.Encode())
+}
