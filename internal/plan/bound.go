@@ -36,7 +36,7 @@ func Bound(in *Input) (float64, error) {
 	for ap := range capacity {
 		capacity[ap] = in.Capacity(int32(ap))
 	}
-	k := m.market(table, capacity, make([][]holder, table.Lanes()))
+	k := m.market(table, capacity, make([][]holder, table.Lanes()), inertia{})
 	classes := classify(k)
 	prices := make([]float64, len(capacity))
 	for ap, level := range k.base {

@@ -12,7 +12,7 @@ func First(in *Input) (*placement.Placement, error) {
 	if err := in.Check(); err != nil {
 		return nil, err
 	}
-	return newModel(in).plan(Fleet{})
+	return newModel(in).plan(Fleet{}, inertia{})
 }
 
 // fits checks the input, and that it knows every access point of a placement, which may be nil.
@@ -27,7 +27,7 @@ func (f Fleet) down(ap int) bool { return ap < len(f.Down) && f.Down[ap] }
 
 // plan gives the best placement for the reachable access points, whether or not it fits beside
 // the active one.
-func (m *model) plan(fleet Fleet) (*placement.Placement, error) {
+func (m *model) plan(fleet Fleet, stay inertia) (*placement.Placement, error) {
 	var inPlace *placement.Table
 	if fleet.Active != nil {
 		inPlace = fleet.Active.Table
@@ -47,7 +47,7 @@ func (m *model) plan(fleet Fleet) (*placement.Placement, error) {
 			}
 		}
 	}
-	cuts := m.market(table, capacity, holders).fit()
+	cuts := m.market(table, capacity, holders, stay).fit()
 	return placement.New(table, parallel.Map(len(cuts), func(ap int) *placement.Share {
 		return placement.NewShare(table, cuts[ap], nil)
 	})), nil

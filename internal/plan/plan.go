@@ -33,7 +33,8 @@ type Fleet struct {
 type Result struct {
 	// Placement is nil when there is nothing worth doing.
 	Placement *placement.Placement
-	// Incoming gives the bytes that each access point must fetch.
+	// Incoming gives the bytes that each access point must fetch. It is never too low, but can be
+	// too high for one that has gaps or surplus copies, or comes back with a share on an older table.
 	Incoming []int64
 	// More says that the same call has more to do once Placement is active.
 	More bool

@@ -37,12 +37,12 @@ type market struct {
 }
 
 // market settles the prices and rankings of a table with one layer.
-func (m *model) market(table *placement.Table, capacity []int64, inPlace [][]holder) *market {
+func (m *model) market(table *placement.Table, capacity []int64, inPlace [][]holder, stay inertia) *market {
 	aps, bands := len(capacity), bandsOf(table)
 	k := &market{
 		lanes: m.lanes(table), inPlace: inPlace, capacity: capacity, bids: make([][]bid, table.Lanes()),
 		base: make([]float64, aps), prices: make([]float32, aps), load: make([]float64, aps),
-		rankers: sync.Pool{New: func() any { return newRanker(aps) }},
+		rankers: sync.Pool{New: func() any { return newRanker(aps, stay) }},
 	}
 	k.journeys = parallel.Map(len(bands), func(i int) *journeys {
 		sample := m.sample(bands[i], planningSeed, planningDepth)
@@ -127,7 +127,7 @@ var knobShape = knob("shape", 0.8)
 
 // bisect gives the lowest value in a range for which fits holds, or the range's top.
 func bisect(low, high float32, fits func(float32) bool) float32 {
-	for range 20 {
+	for range 24 {
 		if middle := (low + high) / 2; fits(middle) {
 			high = middle
 		} else {
@@ -193,7 +193,7 @@ func (k *market) fit() [][]placement.Cut {
 		}
 	}
 	return parallel.Map(len(byAP), func(ap int) (cuts []placement.Cut) {
-		shift := bisect(-levels, levels, func(shift float32) bool {
+		shift := bisect(-levels, 8*levels, func(shift float32) bool {
 			bytes := int64(0)
 			for _, b := range byAP[ap] {
 				bytes += k.lanes[b.ap].bytes[b.cutOff(shift)]

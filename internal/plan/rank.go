@@ -14,11 +14,7 @@ var (
 	redundancy = knob("redundancy", 0.005)
 	// jitter, in levels, keeps the lanes that are ranked side by side from all choosing alike.
 	jitter = float32(knob("jitter", 0.5))
-	// moveCost, in levels, is how much more a copy must be worth if it has to be fetched.
-	moveCost = float32(knob("move", 8))
-	// A copy in place is also taken to cover this many standard errors more than the sample says.
-	// On quiet roads the sample is thin, and chance alone would move most copies.
-	doubt = float32(knob("doubt", 4))
+
 )
 
 const (
@@ -28,6 +24,21 @@ const (
 	spareLevels = 4
 	// fullWeight is the weight of a journey on which a miss is as dear as it gets.
 	fullWeight = 64
+)
+
+// inertia is how much a re-plan favours the copies that are in place.
+type inertia struct {
+	// moveCost, in levels, is how much more a copy must be worth if it has to be fetched.
+	moveCost float32
+	// A copy in place is also taken to cover this many standard errors more than the sample says.
+	// On quiet roads the sample is thin, and chance alone would move most copies.
+	doubt float32
+}
+
+// A re-plan is made both ways, and the loose one is taken only if its gain pays for its bytes.
+var (
+	firm  = inertia{moveCost: 8, doubt: 4}
+	loose = inertia{moveCost: float32(knob("move", 1.5)), doubt: float32(knob("doubt", 0.5))}
 )
 
 // journeys is a band's sample, weighted by what a miss costs on each.
@@ -84,16 +95,18 @@ func (b bid) cutOff(shift float32) int {
 
 // ranker holds the memory that ranking a lane needs.
 type ranker struct {
+	inertia
 	gains   []int32
 	prices  []float32
 	inPlace []int16
 	covered chunk.Set
 	next    []int32
+	polisher
 	slots   [(levels + spareLevels + 1) * slotsPerLevel]int32
 }
 
-func newRanker(aps int) *ranker {
-	return &ranker{prices: make([]float32, aps), inPlace: slices.Repeat([]int16{noCutOff}, aps), next: make([]int32, aps)}
+func newRanker(aps int, stay inertia) *ranker {
+	return &ranker{inertia: stay, prices: make([]float32, aps), inPlace: slices.Repeat([]int16{noCutOff}, aps), next: make([]int32, aps)}
 }
 
 // noCutOff stands above every level.
@@ -121,8 +134,8 @@ func (r *ranker) rank(l *lane, w *journeys, prices []float32, inPlace []holder, 
 		gain := float32(r.gains[ap]) + w.floors[ap]
 		b := bid{ap: ap, fetch: r.prices[ap] - toLevels(gain), inPlace: r.inPlace[ap]}
 		if b.keep = b.fetch; b.inPlace != noCutOff {
-			gain += doubt * (float32(math.Sqrt(float64(gain*fullWeight))) + doubt*fullWeight/2)
-			b.keep = r.prices[ap] - toLevels(gain) - moveCost
+			gain += r.doubt * (float32(math.Sqrt(float64(gain*fullWeight))) + r.doubt*fullWeight/2)
+			b.keep = r.prices[ap] - toLevels(gain) - r.moveCost
 		}
 		return b
 	}
@@ -152,6 +165,9 @@ func (r *ranker) rank(l *lane, w *journeys, prices []float32, inPlace []holder, 
 	}
 	for _, h := range inPlace {
 		r.inPlace[h.ap] = noCutOff
+	}
+	if r.inertia == (inertia{}) && sweeps > 0 {
+		return r.polish(l, w, bids)
 	}
 	return bids
 }

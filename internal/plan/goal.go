@@ -1,0 +1,137 @@
+package plan
+
+import (
+	"cmp"
+	"fmt"
+	"slices"
+
+	"velmora.example/roadside.git/internal/placement"
+	"velmora.example/roadside.git/internal/plan/parallel"
+)
+
+// A new plan for the same tracks and disks must cut the miss share by leastGain, and by gainForAll
+// times the share of all placed bytes that it moves.
+var leastGain = knob("leastgain", 0.001)
+
+const gainForAll = 0.015
+
+// In a large change, no access point is asked for more than evenness times the mean time of its
+// backhaul, unless more than mostUneven of them would be: then the change is uneven by nature.
+const mostUneven, largeChange = 0.1, 0.05
+
+var evenness = knob("even", 1.1)
+
+// option is a plan that the city could move to.
+type option struct {
+	*placement.Placement
+	miss float64
+	// moved is the bytes that it needs, over those that are placed now.
+	moved float64
+}
+
+// beats reports whether an option's gain over another pays for its further bytes.
+func (o option) beats(other option) bool {
+	return other.miss-o.miss >= leastGain+gainForAll*max(o.moved-other.moved, 0)
+}
+
+// goal gives the plan that a chain is to end in, which is now itself if none is worth the move.
+func (s *start) goal(now option, back *placement.Placement) (option, error) {
+	if back != nil {
+		if back.Table.InChain() {
+			return now, fmt.Errorf("placement %s is the middle of a chain, so it is no plan to go back to", back.Number)
+		}
+		shares := slices.Repeat([]*placement.Share{back.Table.Empty()}, len(s.in.APs))
+		copy(shares, back.Planned)
+		p := placement.New(back.Table, shares)
+		return option{Placement: p, miss: s.missShare(p)}, nil
+	}
+	best := now
+	for _, stay := range []inertia{firm, loose} {
+		next, err := s.option(stay)
+		if err != nil {
+			return now, err
+		}
+		// New titles and disks get the quickest change. The next re-plan can polish it.
+		if stay == firm && s.outdated(next.Placement) {
+			return next, nil
+		}
+		if next.beats(best) {
+			best = next
+		}
+	}
+	return best, nil
+}
+
+func (s *start) option(stay inertia) (option, error) {
+	p, err := s.plan(Fleet{Active: s.now, Down: s.fleet.Down}, stay)
+	if err != nil {
+		return option{}, err
+	}
+	diff := placement.NewDiff(s.now.Table, p.Table, s.track)
+	bytes := parallel.Map(len(p.Shares), func(ap int) int64 {
+		if s.now.Unconfirmed[ap] {
+			return 0
+		}
+		return diff.Bytes(s.now.Shares[ap], p.Shares[ap])
+	})
+	moved := float64(sum(bytes)) / float64(max(sum(s.used), 1))
+	if stay == firm && moved >= largeChange && moved < 1 {
+		s.even(p, diff, bytes)
+	}
+	return option{p, s.missShare(p), moved}, nil
+}
+
+// even raises the cut-offs of the few access points that a release would keep filling long after
+// the rest. Their disks stay a little short of full, until a later plan.
+func (s *start) even(goal *placement.Placement, diff *placement.Diff, bytes []int64) {
+	rates := 0.0
+	for ap, n := range bytes {
+		if n > 0 {
+			rates += cmp.Or(s.in.APs[ap].Backhaul, 1)
+		}
+	}
+	seconds := evenness * float64(sum(bytes)) / max(rates, 1e-9)
+	limit := func(ap int) int64 { return int64(seconds * cmp.Or(s.in.APs[ap].Backhaul, 1)) }
+	var slow []int
+	for ap, n := range bytes {
+		if n > limit(ap) && float64(n) < 1.5*float64(limit(ap)) {
+			slow = append(slow, ap)
+		}
+	}
+	if float64(len(slow)) > mostUneven*float64(len(bytes)) {
+		return
+	}
+	parallel.For(len(slow), func(i int) {
+		ap := slow[i]
+		raised := func(by float32) *placement.Share {
+			var cuts []placement.Cut
+			for _, c := range goal.Shares[ap].Cuts() {
+				if level := int(float32(c.Level()) + by + float32(c.Lane()%16)/16); level < levels {
+					cuts = append(cuts, placement.NewCut(c.Lane(), placement.Level(level)))
+				}
+			}
+			return placement.NewShare(goal.Table, cuts, nil)
+		}
+		by := float32(0.25)
+		for by < levelsPerOctave && diff.Bytes(s.now.Shares[ap], raised(by)) > limit(ap) {
+			by += 0.25
+		}
+		goal.Shares[ap] = raised(by)
+		goal.Planned[ap] = goal.Shares[ap]
+	})
+}
+
+// outdated reports whether the active plan is for other tracks or other disks than the input's: it
+// overfills a disk, or leaves one empty that the next plan would use.
+func (s *start) outdated(next *placement.Placement) bool {
+	for ap, planned := range s.now.Planned {
+		bytes := int64(0)
+		for _, c := range planned.Cuts() {
+			bytes += s.lanes[c.Lane()].bytes[c.Level()]
+		}
+		if bytes > s.in.Capacity(int32(ap)) || bytes == 0 && len(next.Shares[ap].Cuts()) > 0 {
+			return true
+		}
+	}
+	return !s.lists(s.now.Table)
+}
