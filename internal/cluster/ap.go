@@ -3,6 +3,7 @@ package cluster
 import (
 	"context"
 	"net/http"
+	"runtime"
 	"slices"
 	"strings"
 	"sync/atomic"
@@ -22,8 +23,9 @@ import (
 )
 
 const (
-	// setUpRate is what an access point takes its backhaul for until links are shaped, in chunks a second.
-	setUpRate = 2000
+	// stockingRate is the chunks a second, for each processor, that a machine's access points fill
+	// before links are shaped. Much more would starve the origin, and the leader would lose them all.
+	stockingRate = 250
 	// lastWords is the time that an access point without power gets to trace the transfers it lost.
 	lastWords = 300 * time.Millisecond
 )
@@ -106,7 +108,7 @@ func (n *apNode) apply(c conditions) {
 		return
 	}
 	if !c.Shaped {
-		n.daemon.SetBackhaul(setUpRate * float64(n.Physics.ChunkBytes))
+		n.daemon.SetBackhaul(stockingRate * float64(runtime.NumCPU()) / float64(n.Neighbours) * float64(n.Physics.ChunkBytes))
 	} else if !n.shaped.Swap(true) {
 		n.backhaul.SetRTT(time.Duration(n.Physics.BackhaulRTTMs * float64(time.Millisecond)))
 		n.daemon.SetBackhaul(scenario.BytesPerSecond(n.Physics.BackhaulMbps))

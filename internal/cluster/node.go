@@ -59,6 +59,10 @@ func (n *Node) start(wanted func() bool) error {
 		return err
 	}
 	argv := []string{self, NodeCommand, n.Name}
+	if n.role == roleAP {
+		// The kernel shares by thread, so hundreds of access points would crowd out the origin and the vehicles.
+		argv = append([]string{"nice", "-n", "5"}, argv...)
+	}
 	if n.host != nil {
 		argv = n.host.Command(argv)
 	}
@@ -149,7 +153,7 @@ func (n *Node) spec() *spec {
 	s := &spec{
 		Role: n.role, Name: n.Name, Index: n.index, Dir: n.Dir, Records: c.Records(), Listen: n.listen, Address: n.Address,
 		Origins: c.OriginAddresses(), Physics: c.config.City.Physics, Credential: filepath.Join(c.config.Keys, trust.AuthorityFile),
-		Grace: c.config.Grace, KernelShaped: c.config.KernelBackhaul > 0,
+		Grace: c.config.Grace, Neighbours: len(c.APs)/max(1, len(c.config.Machines.Hosts)-c.config.Machines.Drivers) + 1, KernelShaped: c.config.KernelBackhaul > 0,
 	}
 	if n.role == roleAP {
 		site := c.config.City.APs[n.index]

@@ -38,6 +38,7 @@ type spec struct {
 	Origins         []string
 	Physics         scenario.Physics // with this access point's own disk and backhaul
 	Grace           time.Duration
+	Neighbours      int // the access points on this machine
 	KernelShaped    bool
 }
 

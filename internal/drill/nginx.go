@@ -201,21 +201,25 @@ func (d *cacheDrill) serveOrigin(w http.ResponseWriter, r *http.Request) {
 		return
 	}
 	sleep(r.Context(), duration(d.City.BackhaulRTTMs/1000))
-	m := &meter{ResponseWriter: w, pull: trace.Transfer{Kind: score.Pull, AP: int32(ap), From: score.Origin}}
-	shape.Handler(zeros, func(*http.Request) *shape.Pipe { return d.backhauls[ap] }).ServeHTTP(m, r)
-	if _, err := fmt.Sscanf(r.URL.Path, cachePattern, &m.pull.Chunk.Track, &m.pull.Chunk.Index); err == nil && m.pull.Bytes > 0 {
-		d.trace.Add(trace.Entry{Transfer: &m.pull})
+	m := &meter{w, d.trace, trace.Transfer{Kind: score.Pull, AP: int32(ap), From: score.Origin}}
+	if _, err := fmt.Sscanf(r.URL.Path, cachePattern, &m.pull.Chunk.Track, &m.pull.Chunk.Index); err != nil {
+		http.NotFound(w, r)
+		return
 	}
+	shape.Handler(zeros, func(*http.Request) *shape.Pipe { return d.backhauls[ap] }).ServeHTTP(m, r)
 }
 
-// A meter times the bytes of a pull as they leave its backhaul.
+// A meter traces each piece of a pull as it leaves the backhaul, since nginx passes it on at once.
 type meter struct {
 	http.ResponseWriter
-	pull trace.Transfer
+	trace *trace.Writer
+	pull  trace.Transfer
 }
 
 func (m *meter) Write(p []byte) (int, error) {
-	m.pull.Count(len(p))
+	piece := m.pull
+	piece.Count(len(p))
+	m.trace.Add(trace.Entry{Transfer: &piece})
 	return m.ResponseWriter.Write(p)
 }
 

@@ -146,8 +146,8 @@ func (r *rider) obey(ctx context.Context, orders *fetch.Orders) (wake float64) {
 		v.gets[get.ID] = cancel
 		go func() {
 			defer cancel()
-			got := r.get(getting, v.index, radio, get)
-			r.tell(ctx, func() { r.ended(v, get, got) })
+			got, err := r.get(getting, v.index, radio, get)
+			r.tell(ctx, func() { r.ended(v, get, got, err) })
 		}()
 	}
 	for _, id := range orders.Cancels {
@@ -175,7 +175,7 @@ func (r *rider) obey(ctx context.Context, orders *fetch.Orders) (wake float64) {
 }
 
 // get makes one request, traces it, and gives the number of bytes that it brought.
-func (r *rider) get(ctx context.Context, view int32, radio *visit, get fetch.Get) int64 {
+func (r *rider) get(ctx context.Context, view int32, radio *visit, get fetch.Get) (int64, error) {
 	t := trace.Transfer{Kind: score.Cellular, View: view, Chunk: get.Request.Chunk}
 	client, address := r.cellular, r.origin
 	if !get.Cellular {
@@ -183,8 +183,7 @@ func (r *rider) get(ctx context.Context, view int32, radio *visit, get fetch.Get
 	}
 	resp, err := getPlain(ctx, client, address, t.Chunk, get.Request.From)
 	if err != nil {
-		sleep(ctx, duration(r.City.RadioRTTMs/1000))
-		return 0
+		return 0, err
 	}
 	defer resp.Body.Close()
 	if resp.Header.Get(nginxcache.StatusHeader) == "HIT" {
@@ -198,11 +197,15 @@ func (r *rider) get(ctx context.Context, view int32, radio *visit, get fetch.Get
 	if t.Bytes > 0 {
 		r.trace.Add(trace.Entry{Transfer: &t})
 	}
-	return t.Bytes
+	return t.Bytes, nil
 }
 
-func (r *rider) ended(v *viewing, get fetch.Get, bytes int64) {
+func (r *rider) ended(v *viewing, get fetch.Get, bytes int64, err error) {
 	delete(v.gets, get.ID)
+	if wire.Status(err) == http.StatusBadGateway {
+		v.fetch.Answered(r.now(), get.ID, serve.BackhaulBusy)
+		return
+	}
 	index, outcome := get.Request.Chunk.Index, fetch.Cut
 	if get.Request.From+bytes == v.track.Size(index) {
 		outcome = fetch.Whole

@@ -22,6 +22,8 @@ const (
 	blockBytes  = 4096
 )
 
+// With two pulls at most, nginx answers 502 at once when its backhaul is busy. Without that limit it
+// shares the backhaul among ever more pulls, and all of them are late.
 const configuration = `daemon off;
 %[5]s
 worker_processes 1;
@@ -36,7 +38,7 @@ http {
 	uwsgi_temp_path temp;
 	scgi_temp_path temp;
 	proxy_cache_path cache keys_zone=chunks:16m max_size=%[3]d inactive=30d;
-	upstream origin { server %[2]s; keepalive 16; }
+	upstream origin { server %[2]s max_conns=2 max_fails=0; keepalive 16; }
 	server {
 		listen %[1]s;
 		keepalive_requests 1000000;
