@@ -2,6 +2,7 @@ package origin
 
 import (
 	"context"
+	"maps"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -70,18 +71,18 @@ func (k *keeper) keep(ctx context.Context) {
 		select {
 		case <-advanced:
 		case <-k.shelf.Damaged:
-			k.recheck()
+			k.recheck(func(title.Hash) bool { return true })
 		case <-time.After(healRetry):
 		case <-ctx.Done():
 		}
 	}
 }
 
-// recheck has the next heal look at every root again.
-func (k *keeper) recheck() {
+// recheck has the next heal look again at the roots that are in doubt.
+func (k *keeper) recheck(inDoubt func(title.Hash) bool) {
 	k.mu.Lock()
 	defer k.mu.Unlock()
-	clear(k.held)
+	maps.DeleteFunc(k.held, func(root title.Hash, _ bool) bool { return inDoubt(root) })
 }
 
 // unchecked picks the roots that are not known to be whole here.

@@ -37,7 +37,7 @@ func (k *keeper) sweep(ctx context.Context, request int64) error {
 	}
 	err := k.spare(ctx, garbage, spared)
 	if err == nil {
-		k.recheck()
+		k.recheck(func(root title.Hash) bool { return !spared[root] })
 		err = k.shelf.Store.Delete(ctx, slices.Collect(maps.Keys(garbage)))
 	}
 	if err != nil {
