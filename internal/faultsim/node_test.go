@@ -116,7 +116,7 @@ func (n *node) tick() {
 		return
 	}
 	n.leader.SetFleet(len(n.aps), n.registry.retired)
-	n.leader.SetCatalogue(n.clock(&n.host), n.registry.catalogue, false)
+	n.leader.SetCatalogue(n.clock(&n.host), n.registry.catalogue, n.registry.held)
 	switch step := n.leader.Step(n.clock(&n.host)); {
 	case step.Job != nil:
 		n.run(step.Job)

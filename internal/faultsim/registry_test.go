@@ -36,6 +36,7 @@ type registry struct {
 	tracks    []plan.Track
 	lastTrack chunk.TrackID
 	catalogue uint64
+	held      bool
 	retired   []int32
 	journeys  []scenario.Vehicle
 	diskBytes int64

@@ -168,3 +168,60 @@ func TestAccessPointsAreAddedAndRetired(t *testing.T) {
 	require.NotEmpty(t, w.aps[20].disk.intact)
 	require.Empty(t, w.aps[4].disk.intact)
 }
+
+// Each link takes longer than the time between two power cuts, and a cut interrupts it.
+func TestASlowReleaseEndsUnderRepeatedPowerCuts(t *testing.T) {
+	w := town(t)
+	for _, ap := range w.aps {
+		ap.slow = 40
+	}
+	w.registry.diskBytes *= 4
+	for _, ap := range w.aps {
+		ap.crash(1, func() {})
+	}
+	for range 30 {
+		w.publish()
+	}
+	for cuts := 0; w.leading().desk.Snapshot().Active.Table.Entry(w.registry.lastTrack) == nil; cuts++ {
+		require.Less(t, cuts, 40)
+		w.runUntil(w.now + 620)
+		for i := range 3 {
+			w.aps[(cuts*3+i)%len(w.aps)].crash(30, func() {})
+		}
+	}
+	require.Positive(t, w.counts["prepared: repair approaches"])
+}
+
+func TestPlansFollowTheScheduleButNotDuringAHold(t *testing.T) {
+	w := town(t)
+	w.registry.held = true
+	w.publish()
+	w.runUntil(w.now + 60)
+	require.Zero(t, w.counts["job"])
+	w.registry.held = false
+	w.runUntil(w.now + 5)
+	require.NoError(t, w.settle())
+
+	planned := w.state().Active.Basis.At
+	w.leading().offset += rollout.DefaultReplanSeconds
+	w.runUntil(w.now + 30)
+	require.NoError(t, w.settle())
+	require.Greater(t, w.state().Active.Basis.At, planned+rollout.DefaultReplanSeconds)
+}
+
+func TestNoRolloutWaitsForWipedDisks(t *testing.T) {
+	w := town(t)
+	w.release()
+	for w.state().Pending == nil {
+		w.runUntil(w.now + 0.1)
+	}
+	before := w.state().Active.Record.Number
+	for _, ap := range w.aps[:2] {
+		ap.slow = 30
+		ap.crash(1, ap.wipe)
+	}
+	w.runUntil(w.now + 60)
+	require.NotEqual(t, before, w.state().Active.Record.Number)
+	require.False(t, w.leading().desk.Snapshot().Active.Requires(0))
+	require.NoError(t, w.settle())
+}

@@ -209,3 +209,38 @@ func FuzzSavedState(f *testing.F) {
 		}
 	})
 }
+
+func TestASilentPeerCostsOneTimeOut(t *testing.T) {
+	r := newRig(t, 1e6)
+	r.take(order(1, 0, nil, lanes(0), nil))
+	f, _ := r.NextFill(100)
+	r.Failed(110, f)
+	f, _ = r.NextFill(110)
+	require.Equal(t, holder.Origin, f.From)
+}
+
+// BenchmarkOrder measures an order's work on an access point with 60,000 copies, a tenth of them new.
+func BenchmarkOrder(b *testing.B) {
+	entries := make([]placement.Entry, 8000)
+	for i := range entries {
+		entries[i] = placement.Entry{Track: chunk.TrackID(i + 1), Bytes: 3e6, Spans: []placement.Span{{End: 1111, Level: uint8(1 + i%100)}}}
+	}
+	city, err := placement.NewTable([][]placement.Band{{{Lanes: 6000}}}, entries)
+	require.NoError(b, err)
+	share := func(first int32) *placement.Share {
+		var cuts []placement.Cut
+		for lane := first; lane < first+500; lane++ {
+			cuts = append(cuts, placement.NewCut(lane, 93))
+		}
+		return placement.NewShare(city, cuts, nil)
+	}
+	h, err := holder.New(holder.Config{Capacity: 200e9}, nil, share(0).Chunks())
+	require.NoError(b, err)
+	o := order(0, 1, share(0), share(50), share(100))
+	for b.Loop() {
+		o.Seq.Count++
+		require.NoError(b, h.Order(o, city))
+		_, _ = h.Work()
+		h.Done(nil)
+	}
+}

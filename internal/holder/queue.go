@@ -65,6 +65,7 @@ func (s *stream) head() *want { return &s.wants[len(s.wants)-1] }
 type flight struct {
 	want   want
 	stream *stream
+	began  float64
 }
 
 // queue picks the next chunk and its source.
@@ -85,7 +86,7 @@ func (q *queue) reset(wants []want, s *setting) {
 		q.flying = map[chunk.ID]flight{}
 	}
 	for id, f := range q.flying {
-		q.flying[id] = flight{want: f.want}
+		q.flying[id] = flight{want: f.want, began: f.began}
 	}
 	sortWants(wants, s)
 	q.streams, q.misses, q.pauseUntil = nil, 0, 0
@@ -99,8 +100,8 @@ func (q *queue) reset(wants []want, s *setting) {
 			st = &stream{feeds: p.feedsOf(lane).Peers()}
 			byLane[key], q.streams = st, append(q.streams, st)
 		}
-		if _, ok := q.flying[w.id]; ok {
-			q.flying[w.id] = flight{w, st}
+		if f, ok := q.flying[w.id]; ok {
+			q.flying[w.id] = flight{w, st, f.began}
 		} else {
 			st.wants = append(st.wants, w)
 		}
@@ -132,11 +133,11 @@ func (q *queue) next(now float64, fits func(*want) bool) (Fill, uint8, bool) {
 	}
 	switch {
 	case open != nil && len(open.feeds) == 0:
-		return q.launch(open, Origin)
+		return q.launch(now, open, Origin)
 	case open != nil:
-		return q.launch(open, open.feeds[open.feed])
+		return q.launch(now, open, open.feeds[open.feed])
 	case refused != nil && (q.allowance > 0 || refused.head().tier != ahead && q.misses > 0 && now-q.missingSince >= PatienceSeconds):
-		return q.launch(refused, Origin)
+		return q.launch(now, refused, Origin)
 	}
 	return Fill{}, 0, false
 }
@@ -149,10 +150,10 @@ func earlier(a, b *stream) *stream {
 	return a
 }
 
-func (q *queue) launch(s *stream, from int32) (Fill, uint8, bool) {
+func (q *queue) launch(now float64, s *stream, from int32) (Fill, uint8, bool) {
 	w := *s.head()
 	s.wants = s.wants[:len(s.wants)-1]
-	q.flying[w.id], q.flyingBytes = flight{w, s}, q.flyingBytes+w.bytes
+	q.flying[w.id], q.flyingBytes = flight{w, s, now}, q.flyingBytes+w.bytes
 	if from == Origin {
 		q.allowance -= w.bytes
 	}
@@ -190,7 +191,7 @@ func (q *queue) failed(now float64, f Fill) {
 		return
 	}
 	if q.misses++; q.misses == 1 {
-		q.missingSince = now
+		q.missingSince = landed.began
 	} else if q.misses%missRun == 0 {
 		q.pauseUntil = now + pauseSeconds
 	}
@@ -198,6 +199,10 @@ func (q *queue) failed(now float64, f Fill) {
 		return // Another fill has already moved the stream on.
 	}
 	s.feed, s.misses = (s.feed+1)%len(s.feeds), s.misses+1
+	if now-landed.began >= PatienceSeconds/2 {
+		// A peer that is dark costs a time-out, not a round trip. One of those is as bad as a round.
+		s.misses += len(s.feeds) - 1 - (s.misses-1)%len(s.feeds)
+	}
 	if rounds := s.misses / len(s.feeds); s.misses%len(s.feeds) == 0 {
 		s.refusedAt, s.restUntil = now, now+min(pauseSeconds*float64(int(1)<<min(rounds-1, 8)), maxRestSeconds)
 	}

@@ -4,15 +4,17 @@ import (
 	"math"
 	"slices"
 
+	"velmora.example/roadside.git/internal/holder"
 	"velmora.example/roadside.git/internal/plan"
 )
 
 const (
-	// cutShare of the fleet, and at least cutAPs, going or coming back together is an emergency.
-	cutShare = 0.01
-	cutAPs   = 3
+	// cutShare of the fleet, and at least cutAPs, going within cutSeconds or coming back is an emergency.
+	cutShare   = 0.01
+	cutAPs     = 3
+	cutSeconds = 180
 	// emergencySeconds is the least time between two emergencies of one kind. They interrupt other
-	// work, which must end even under steady failures.
+	// work, which must end even under steady failures, so it doubles each time until that work has.
 	emergencySeconds = 600
 	// repairGapSeconds is the least time between other repairs. Each costs the fleet a switch.
 	repairGapSeconds = 20
@@ -48,8 +50,10 @@ type agenda struct {
 	repaired   plan.Stage
 	repairedAt float64
 	short      plan.Shortfall
-	// cutAt and returnAt are the times of the last emergencies.
+	// cutAt and returnAt are the times of the last emergencies, and interrupted counts those that
+	// have replaced a placement since the last that was neither urgent nor a taking back.
 	cutAt, returnAt float64
+	interrupted     int
 	// idleBasis is a basis for which there was nothing to place.
 	idleBasis *Basis
 }
@@ -76,7 +80,9 @@ func (a *agenda) finished(now float64, j *Job) {
 }
 
 func (a *agenda) activated(now float64, e *Entry) {
-	a.repaired = noStage
+	if a.repaired = noStage; !e.Reason.Urgent() && e.Reason != ReasonSettle {
+		a.interrupted = 0
+	}
 	if e.GivenUp.Rounds > 0 && !e.Reason.Urgent() {
 		a.repairedAt = now // Give the stragglers a moment before they are asked again.
 	}
@@ -92,6 +98,8 @@ type census struct {
 	serving, up int
 	// lost are required but unusable, back the reverse, and out are unusable with copies to replace.
 	lost, back, out int
+	// cut counts the lost ones that went down just now.
+	cut int
 	// newcomers are usable, and no plan has considered them.
 	newcomers int
 	// altered says that the active placement is not as planned.
@@ -111,10 +119,12 @@ func (l *Leader) usable(ap int32) bool {
 	case active == nil || int(ap) >= len(active.behind) || active.behind[ap]:
 		return true
 	case required:
-		return m.Report.ActiveMissing <= m.Report.Capacity/10
+		return !wiped(m.Report)
 	}
 	return !m.Report.Seq.Less(l.snapshot.State.Active.From) && m.Report.ActiveMissing <= m.Report.Capacity/100
 }
+
+func wiped(r *holder.Report) bool { return r.ActiveMissing > r.Capacity/10 }
 
 func (l *Leader) takeCensus(now float64) {
 	var c census
@@ -135,6 +145,7 @@ func (l *Leader) takeCensus(now float64) {
 		required += count(active.Requires(ap))
 		seen += count(active.Requires(ap) && m.Health == Up)
 		c.lost += count(!usable && active.Requires(ap))
+		c.cut += count(m.Health == Down && active.Requires(ap) && now-m.downAt < cutSeconds)
 		c.back += count(usable && !active.Requires(ap) && holds)
 		c.out += count(!usable && holds)
 	}
@@ -204,16 +215,17 @@ func (l *Leader) cutSize() int { return max(int(cutShare*float64(l.census.servin
 // emergency gives a job for a power cut, or for its end. It may replace the pending placement.
 func (l *Leader) emergency(now float64) *Job {
 	a, pending := &l.agenda, l.snapshot.State.Pending
+	gap := math.Ldexp(emergencySeconds, max(a.interrupted-1, 0))
 	switch {
 	case !a.fleet.over(now) || pending != nil && pending.Reason == ReasonRestore:
 		return nil
-	case l.census.lost >= l.cutSize() && now-a.cutAt >= emergencySeconds && (pending == nil || !pending.Reason.Urgent()):
-		a.cutAt = now
+	case l.census.cut >= l.cutSize() && now-a.cutAt >= gap && (pending == nil || !pending.Reason.Urgent()):
+		a.cutAt, a.interrupted = now, a.interrupted+count(pending != nil)
 		j := l.fleetJob(now, ReasonApproaches)
 		j.entry.LostSince = now
 		return j
-	case pending != nil && pending.Reason.Repair() && now-a.returnAt >= emergencySeconds && l.returned() >= l.cutSize():
-		a.returnAt = now
+	case pending != nil && pending.Reason.Repair() && now-a.returnAt >= gap && l.returned() >= l.cutSize():
+		a.returnAt, a.interrupted = now, a.interrupted+1
 		return l.fleetJob(now, ReasonSettle)
 	}
 	return nil

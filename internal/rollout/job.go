@@ -1,6 +1,7 @@
 package rollout
 
 import (
+	"cmp"
 	"crypto/sha256"
 	"slices"
 
@@ -11,6 +12,9 @@ import (
 
 // horizons gives, for each reason, the seconds of idle backhaul that one placement may ask for.
 var horizons = map[Reason]float64{ReasonApproaches: 200, ReasonEarly: 1800, ReasonBulk: 12 * 3600}
+
+// largestClaim bounds the disk, and the bytes a second, of one that was registered without them.
+const largestClaim = 1 << 44
 
 // Job makes a placement and stores it. It holds copies of all that it needs, so it runs outside the
 // leader's lock.
@@ -82,7 +86,7 @@ func (l *Leader) fleetJob(now float64, reason Reason) *Job {
 		if m.retired {
 			j.capacity[i], j.idle[i] = 0, 0
 		}
-		if m.retired && j.down[i] || !j.down[i] && m.Report != nil && m.Report.ActiveMissing > m.Report.Capacity/10 {
+		if m.retired && j.down[i] || !j.down[i] && m.Report != nil && wiped(m.Report) {
 			j.emptied = append(j.emptied, ap)
 		}
 	}
@@ -195,6 +199,7 @@ func (j *Job) plan(input func() (*plan.Input, error), blobs Blobs) (*placement.P
 			j.preview.FirstSeconds = max(j.preview.FirstSeconds, float64(bytes)/float64(j.idle[ap]))
 		}
 	}
+	j.entry.Seconds = j.preview.FirstSeconds
 	j.entry.More, j.preview.FirstBytes = result.More && j.entry.Reason.Repair(), j.entry.Bytes
 	if !j.entry.Reason.Repair() {
 		j.entry.Links, j.entry.Later = j.entry.Link+max(result.Links, 1), max(result.Bytes-j.entry.Bytes, 0)
@@ -211,9 +216,12 @@ func (j *Job) survey(in plan.Input) (*plan.Input, plan.Fleet) {
 	fleet := plan.Fleet{Down: j.down[:len(in.APs)]}
 	horizon, limited := horizons[j.entry.Reason]
 	for ap := range in.APs {
+		// An access point can claim less than it was registered with, but no more.
+		site := &in.APs[ap]
 		if j.capacity[ap] >= 0 {
-			in.APs[ap].Disk = j.capacity[ap]
+			site.Disk = min(j.capacity[ap], cmp.Or(site.Disk, largestClaim))
 		}
+		j.idle[ap] = min(max(j.idle[ap], 0), cmp.Or(int64(site.Backhaul), largestClaim))
 		if limited {
 			fleet.Budget = append(fleet.Budget, int64(horizon*float64(j.idle[ap])))
 		}

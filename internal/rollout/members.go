@@ -41,8 +41,8 @@ type member struct {
 	// sources has an entry for each desk that hears it, the latest last. One that has moved has two
 	// for a while.
 	sources []source
-	// unheardUntil ends its time to reconnect.
-	unheardUntil float64
+	// unheardUntil ends its time to reconnect, and downAt is when it was last declared down.
+	unheardUntil, downAt float64
 	// progressed is when its pending share last changed or grew, and stuck when it was last given up
 	// for making no progress.
 	progressed, stuck float64
@@ -125,8 +125,10 @@ func (ms *members) orphan(now float64, desk uint64) {
 
 func (m *member) review(now float64) {
 	if len(m.sources) == 0 {
-		if m.Health, m.Desk = Down, 0; now < m.unheardUntil {
+		if m.Desk = 0; now < m.unheardUntil {
 			m.Health = Unheard
+		} else if m.Health != Down {
+			m.Health, m.downAt = Down, now
 		}
 		return
 	}

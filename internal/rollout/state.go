@@ -80,6 +80,8 @@ type Entry struct {
 	LostSince float64 `cbor:"12,keyasint"`
 	// ShareBytes is the size of a mean share, estimated from a sample.
 	ShareBytes int64 `cbor:"13,keyasint"`
+	// Seconds is how long its most burdened access point was expected to take.
+	Seconds float64 `cbor:"14,keyasint"`
 }
 
 // GivenUp sums up what superseding dropped so that a rollout could end.

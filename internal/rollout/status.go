@@ -36,7 +36,7 @@ type Rollout struct {
 // Straggler is an access point that holds a rollout up.
 type Straggler struct {
 	AP int32
-	// Reason is "filling", "stuck" or "down".
+	// Reason is "filling", "stuck" or "down". One that refills a wiped disk counts as down.
 	Reason      string
 	BytesLeft   int64
 	SecondsLeft float64
@@ -119,7 +119,7 @@ func (l *Leader) rolloutStatus(now float64) *Rollout {
 
 func (l *Leader) repairStatus(now float64) *Repair {
 	a, c := &l.agenda, &l.census
-	if l.snapshot.Active == nil || c.out == 0 && !c.altered {
+	if l.snapshot.Active == nil || c.out == 0 && (!c.altered || l.continuing()) {
 		return nil
 	}
 	r := &Repair{Since: l.snapshot.State.Active.LostSince, LostAPs: c.out, GraceSecondsLeft: l.graceLeft(now), ShortfallBytes: a.short.Bytes}

@@ -8,6 +8,8 @@ const (
 	tailShare       = 0.05
 	tailTime        = 0.1
 	patienceSeconds = 30
+	// However many are left, up to half, they get only overdue times as long as was expected.
+	overdue = 3
 	// answerSeconds is how long a straggler has to say what it has verified.
 	answerSeconds = 5
 	// penaltySeconds is how long repair asks nothing of an access point that was stuck.
@@ -26,8 +28,14 @@ type stragglers struct {
 // progress sorts the access points that the pending placement requires.
 type progress struct {
 	required, worked int
-	// Those that are not ready are moving, stuck or down.
+	// Those that are not ready are moving, stuck or absent.
 	moving, stuck, down []int32
+}
+
+// absent reports whether an access point is down, or has lost so much that it is as good as down.
+func (l *Leader) absent(ap int32) bool {
+	m := &l.members.all[ap]
+	return m.Health == Down || m.Health == Up && wiped(m.Report) && !l.usable(ap)
 }
 
 func (l *Leader) progress(now float64) (p progress) {
@@ -40,7 +48,7 @@ func (l *Leader) progress(now float64) (p progress) {
 		p.worked += count(m.worked)
 		switch {
 		case l.ready(ap):
-		case m.Health == Down:
+		case l.absent(ap):
 			p.down = append(p.down, ap)
 		case now-max(m.progressed, l.stragglers.began) >= stuckSeconds:
 			p.stuck = append(p.stuck, ap)
@@ -64,7 +72,7 @@ func (l *Leader) unstick(now float64) *Job {
 	if s.askedAt == 0 && entry.GivenUp.Rounds == 0 {
 		s.askedAt = now
 		for ap := range l.snapshot.Pending.Shares {
-			if !l.ready(int32(ap)) && l.members.all[ap].Health == Up {
+			if !l.ready(int32(ap)) && l.members.all[ap].Health == Up && !l.absent(int32(ap)) {
 				s.asked = append(s.asked, int32(ap))
 			}
 		}
@@ -88,6 +96,8 @@ func (l *Leader) waitedEnough(now float64, p *progress) bool {
 	case entry.GivenUp.Rounds > 0:
 		// A superseding placement asks nothing new, so its access points have only to answer.
 		return now-s.began >= patienceSeconds/3 && !l.anyUnheard(p.moving)
+	case len(p.moving)*2 <= p.required && now-entry.Since >= overdue*(entry.Seconds+patienceSeconds) && l.holdingUp(now, p):
+		return true
 	case len(p.moving) > max(int(tailShare*float64(p.required)), 1) || len(p.moving) == p.required || !l.holdingUp(now, p):
 		s.tailSince = 0
 		return false
