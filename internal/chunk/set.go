@@ -17,6 +17,14 @@ func (s Set) Has(i int32) bool {
 	return int(w) < len(s) && s[w]&(1<<(uint32(i)%64)) != 0
 }
 
+// Word gives the 64 indexes from 64w on, as bits. Any w from 0 may be asked about.
+func (s Set) Word(w int32) uint64 {
+	if int(w) < len(s) {
+		return s[w]
+	}
+	return 0
+}
+
 // Add puts i in the set, which must have room for it.
 func (s Set) Add(i int32) { s[uint32(i)/64] |= 1 << (uint32(i) % 64) }
 

@@ -101,7 +101,7 @@ func (v *View) replanEvery() float64 {
 	if v.cfg.Policy == Full {
 		return replanEvery
 	}
-	return 2
+	return v.track.Seconds + 0.1
 }
 
 // stay is how long the whole of this contact is likely to last, after joining.
@@ -141,7 +141,8 @@ func (v *View) requestBest(now float64, from *choices, relay bool) bool {
 		if i < v.next || v.have.Has(i) || v.asked.Has(i) || c.refused.Has(i) || v.fallback.isEarly(i) || !v.makeRoom(i) {
 			continue
 		}
-		if relay && v.cfg.Policy == Full && v.leaveToCellular(now, i) {
+		if relay && (v.cfg.Policy == Full || peerLeaves > 0) && v.leaveToCellular(now, i) {
+			c.refused.Add(i)
 			continue
 		}
 		v.order(get{index: i, relay: relay}, serve.Request{
@@ -155,7 +156,7 @@ func (v *View) requestBest(now float64, from *choices, relay bool) bool {
 // leaveToCellular reports a chunk that is too near its deadline to be worth a busy backhaul.
 func (v *View) leaveToCellular(now float64, i int32) bool {
 	return v.cfg.CellularRate > 0 && i != v.first && v.nominal(i) < now+leaveWithin &&
-		float64(v.contact.offer.Load.BackhaulTaken[2]) > leaveBusy
+		float64(v.contact.offer.Load.BackhaulTaken[int(leaveLevel)]) > leaveBusy
 }
 
 // within gives a request's deadline: the chunk's own while that can be met, and then the player's.

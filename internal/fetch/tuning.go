@@ -47,23 +47,26 @@ const (
 	// The chance that a staged chunk will not be there.
 	stageDoubt = 0.2
 
-	takenWeight  = 1.0
-	hereShare    = 0.5
-	soonSeconds  = 2
-	lateWorth    = 0.2
-	tieSpan      = 1000
-	hedgeMargin  = 1
-	hedgeLate    = 0
-	calmLateCost = 0.7
-	stallSeconds = 8
-	reliefCost   = 0.15
-	earlyLead    = 20
-	earlyMost    = 4
-	strainSpan   = 0.5
-	hearWeight   = 0.5
-	startSafety  = 1
-	leaveWithin  = 4
-	leaveBusy    = 0.5
-	replanEvery  = 15
-	openRelays   = 3
+	takenWeight    = 1.0
+	hereShare      = 0.5
+	soonSeconds    = 2
+	lateWorth      = 0.2
+	tieSpan        = 1000
+	hedgeMargin    = 1
+	hedgeLate      = 0
+	calmLateCost   = 0.7
+	stallSeconds   = 8
+	reliefCost     = 0.15
+	earlyLead      = 20
+	earlyMost      = 4
+	strainSpan     = 0.5
+	hearWeight     = 0.5
+	startSafety    = 1
+	leaveWithin    = 4
+	leaveBusy      = 0.5
+	lookaheadRelay = 12
+	peerLeaves     = 0
+	leaveLevel     = 2
+	replanEvery    = 15
+	openRelays     = 3
 )

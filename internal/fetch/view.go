@@ -82,10 +82,14 @@ func (v *View) Playing(index int32, due float64) {
 		v.epoch, v.lag = v.epoch+v.lag, 0
 		moved = true
 	}
-	// A player that fills its own buffer can outrun the plan.
-	if moved && !v.have.Has(v.next) && !v.asked.Has(v.next) && !v.contact.refused.Has(v.next) {
+	if moved && (v.cfg.Policy != Full || v.outran()) {
 		v.contact.planned = math.Inf(-1)
 	}
+}
+
+// outran reports a player that has got ahead of the plan, as one that fills its own buffer can.
+func (v *View) outran() bool {
+	return !v.have.Has(v.next) && !v.asked.Has(v.next) && !v.contact.refused.Has(v.next)
 }
 
 // Answered reports an access point's verdict on a Get: when it is first given, and when an
