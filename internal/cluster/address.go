@@ -42,15 +42,30 @@ func (c *Cluster) place(ctx context.Context, n *Node, nth int) (err error) {
 		n.disk, err = c.network.AddDisk(ctx, n.Dir)
 	default:
 		n.Local = true
-		n.Address, err = c.reservePort()
-		n.listen = n.Address
+		var port Port
+		port, err = ReservePort()
+		n.Address, n.listen, c.reserved = port.Address, port.Address, append(c.reserved, port)
 	}
 	return err
 }
 
-// reservePort gets a loopback port from the system, and keeps it bound but not listening. The node
-// can listen on it, and nothing else is given it while the node is down.
-func (c *Cluster) reservePort() (address string, err error) {
+// Port is a loopback port that is kept bound but not listening. A server can listen on it, and
+// nothing else is given it while that server is down.
+type Port struct {
+	Address string
+	socket  *os.File
+}
+
+// Release gives the port back.
+func (p Port) Release() error {
+	if p.socket == nil {
+		return nil
+	}
+	return p.socket.Close()
+}
+
+// ReservePort gets a port from the system.
+func ReservePort() (Port, error) {
 	syscall.ForkLock.RLock()
 	fd, err := syscall.Socket(syscall.AF_INET, syscall.SOCK_STREAM, 0)
 	if err == nil {
@@ -58,7 +73,7 @@ func (c *Cluster) reservePort() (address string, err error) {
 	}
 	syscall.ForkLock.RUnlock()
 	if err != nil {
-		return "", os.NewSyscallError("socket", err)
+		return Port{}, os.NewSyscallError("socket", err)
 	}
 	socket := os.NewFile(uintptr(fd), "reserved port")
 	err = errors.Join(
@@ -67,12 +82,11 @@ func (c *Cluster) reservePort() (address string, err error) {
 	name, nameErr := syscall.Getsockname(fd)
 	bound, ok := name.(*syscall.SockaddrInet4)
 	if err != nil || !ok {
-		return "", errors.Join(err, nameErr, socket.Close())
+		return Port{}, errors.Join(err, nameErr, socket.Close())
 	}
-	address = "127.0.0.1:" + strconv.Itoa(bound.Port)
+	address := "127.0.0.1:" + strconv.Itoa(bound.Port)
 	if !canSharePorts {
-		return address, socket.Close()
+		return Port{Address: address}, socket.Close()
 	}
-	c.reserved = append(c.reserved, socket)
-	return address, nil
+	return Port{address, socket}, nil
 }

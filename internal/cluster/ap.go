@@ -25,7 +25,7 @@ import (
 const (
 	// stockingRate is the chunks a second, for each processor, that a machine's access points fill
 	// before links are shaped. Much more would starve the origin, and the leader would lose them all.
-	stockingRate = 250
+	stockingRate = 500
 	// lastWords is the time that an access point without power gets to trace the transfers it lost.
 	lastWords = 300 * time.Millisecond
 )
@@ -62,8 +62,10 @@ func openAP(ctx context.Context, s *spec, record history.Sink) (_ daemon, err er
 		},
 		Dial: n.backhaul.Dial, PromptBlobs: !s.KernelShaped, History: record,
 		Stocking: func() bool { return !n.shaped.Load() }, OnTransfer: n.traceTransfer,
-		WrapTransport: func(next http.RoundTripper) http.RoundTripper { return n.backhaul.Transport(next, IsChunk) },
-		WrapHandler:   func(next http.Handler) http.Handler { return shape.Handler(next, n.pipeFor) },
+		WrapTransport: func(next http.RoundTripper) http.RoundTripper {
+			return &depot{s.Depot, &n.shaped, n.backhaul.Transport(next, IsChunk)}
+		},
+		WrapHandler: func(next http.Handler) http.Handler { return shape.Handler(next, n.pipeFor) },
 	}
 	if score.Audited(int32(s.Index)) {
 		config.OnOffers = n.noteOffers

@@ -11,7 +11,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"io"
 	"os"
 	"path/filepath"
 	"slices"
@@ -65,7 +64,7 @@ type Cluster struct {
 	config    Config
 	authority *trust.Authority
 	network   *netns.Network
-	reserved  []io.Closer
+	reserved  []Port
 
 	mu     sync.Mutex // guards these, and the nodes' states
 	shaped bool
@@ -90,7 +89,7 @@ func Start(ctx context.Context, config Config) (*Cluster, error) {
 }
 
 func (c *Cluster) start(ctx context.Context) (err error) {
-	for _, dir := range []string{c.Records(), c.path("logs"), c.path("credentials")} {
+	for _, dir := range []string{c.Records(), c.depot(), c.path("logs"), c.path("credentials")} {
 		if err := os.MkdirAll(dir, 0o700); err != nil {
 			return err
 		}
@@ -182,9 +181,9 @@ func (c *Cluster) Records() string { return c.path("records") }
 func (c *Cluster) Close() error {
 	c.change(func() { c.closed = true })
 	nodes := slices.Concat(c.APs, c.Origins)
-	err := errors.Join(each(nodes, (*Node).Kill), each(nodes, (*Node).removeDisk))
+	err := errors.Join(each(nodes, (*Node).Kill), each(nodes, (*Node).removeDisk), os.RemoveAll(c.depot()))
 	for _, port := range c.reserved {
-		err = errors.Join(err, port.Close())
+		err = errors.Join(err, port.Release())
 	}
 	c.reserved = nil
 	if c.Operator != nil {
@@ -197,11 +196,17 @@ func (c *Cluster) path(parts ...string) string {
 	return filepath.Join(c.config.Dir, filepath.Join(parts...))
 }
 
+func (c *Cluster) disk(name string) string {
+	return filepath.Join(cmp.Or(c.config.Disks, c.path("disks")), name)
+}
+
+func (c *Cluster) depot() string { return c.disk("depot") }
+
 // addNodes makes count nodes, which come after the first others in the cluster.
 func (c *Cluster) addNodes(ctx context.Context, role role, first, count int) (nodes []*Node, err error) {
 	for i := range count {
 		n := &Node{Name: string(role) + strconv.Itoa(i), cluster: c, role: role, index: i}
-		n.Dir = filepath.Join(cmp.Or(c.config.Disks, c.path("disks")), n.Name)
+		n.Dir = c.disk(n.Name)
 		if role == roleAP {
 			n.backhaul = scenario.BytesPerSecond(c.config.City.APs[i].BackhaulMbps)
 		}

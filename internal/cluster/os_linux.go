@@ -5,6 +5,9 @@ import (
 	"runtime"
 	"sync"
 	"syscall"
+	"time"
+
+	"golang.org/x/sys/unix"
 )
 
 // canSharePorts is whether one socket may listen on a port that another has only bound.
@@ -16,6 +19,9 @@ var starter = sync.OnceValue(func() chan<- func() {
 	jobs := make(chan func())
 	go func() {
 		runtime.LockOSThread()
+		// Children inherit this. Without it, over half of an access point's context switches are the
+		// Go runtime's monitor taking naps of 20 microseconds. A failure only costs that time.
+		_ = unix.Prctl(unix.PR_SET_TIMERSLACK, uintptr(2*time.Millisecond), 0, 0, 0)
 		for job := range jobs {
 			job()
 		}

@@ -33,6 +33,7 @@ type spec struct {
 	Name            string
 	Index           int
 	Dir, Records    string
+	Depot           string
 	Credential      string
 	Listen, Address string
 	Origins         []string

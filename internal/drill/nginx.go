@@ -20,6 +20,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"velmora.example/roadside.git/internal/chunk"
+	"velmora.example/roadside.git/internal/cluster"
 	"velmora.example/roadside.git/internal/nginxcache"
 	"velmora.example/roadside.git/internal/originapi"
 	"velmora.example/roadside.git/internal/plan"
@@ -133,9 +134,15 @@ func (d *cacheDrill) warm(ctx context.Context) error {
 		return err
 	}
 	return d.forEachAP(func(ap int32) (err error) {
+		port, err := cluster.ReservePort()
+		if err != nil {
+			return err
+		}
+		defer func() { err = errors.Join(err, port.Release()) }()
 		room := int64(d.City.APs[ap].StorageGB*1e9)/d.City.ChunkBytes - nginxSlack
 		d.caches[ap], err = nginxcache.Start(ctx, nginxcache.Config{
-			Dir: filepath.Join(d.Dir, "nginx"+strconv.Itoa(int(ap))), Origin: d.origin, Index: ap, Chunks: room, ChunkBytes: d.City.ChunkBytes,
+			Dir: filepath.Join(d.Dir, "nginx"+strconv.Itoa(int(ap))), Address: port.Address, Origin: d.origin,
+			Index: ap, Chunks: room, ChunkBytes: d.City.ChunkBytes,
 		})
 		if err != nil {
 			return err

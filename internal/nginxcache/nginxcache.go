@@ -68,7 +68,7 @@ const (
 
 // Config describes a cache.
 type Config struct {
-	Dir, Origin string
+	Dir, Address, Origin string
 	Index       int32
 	// Chunks is how many it holds, of ChunkBytes each.
 	Chunks, ChunkBytes int64
@@ -88,23 +88,20 @@ func Start(ctx context.Context, config Config) (*Cache, error) {
 	if _, err := exec.LookPath("nginx"); err != nil {
 		return nil, fmt.Errorf("this drill needs nginx: %w", err)
 	}
-	free, err := new(net.ListenConfig).Listen(ctx, "tcp", "127.0.0.1:0")
-	if err != nil {
-		return nil, err
-	}
-	c := &Cache{Address: free.Addr().String(), dir: config.Dir}
+	c := &Cache{Address: config.Address, dir: config.Dir}
 	user := ""
 	if os.Geteuid() == 0 {
 		user = "user root;" // or else the workers can't reach the folder
 	}
 	size := config.Chunks * ((config.ChunkBytes + headerBytes + blockBytes - 1) / blockBytes * blockBytes)
 	text := fmt.Appendf(nil, configuration, c.Address, config.Origin, size, config.Index, user)
-	if err := errors.Join(free.Close(), os.MkdirAll(c.dir, 0o700), os.WriteFile(filepath.Join(c.dir, "nginx.conf"), text, 0o600)); err != nil {
+	if err := errors.Join(os.MkdirAll(c.dir, 0o700), os.WriteFile(filepath.Join(c.dir, "nginx.conf"), text, 0o600)); err != nil {
 		return nil, err
 	}
 	// A killed nginx would leave its workers behind, so a shell asks it to stop when its input ends.
 	c.cmd = exec.Command("sh", "-c", `nginx -p "$PWD" -e error.log -c nginx.conf & read -r _; kill $!; wait`)
 	c.cmd.Dir, c.cmd.SysProcAttr = c.dir, &syscall.SysProcAttr{Setpgid: true}
+	var err error
 	if c.lifeline, err = c.cmd.StdinPipe(); err != nil {
 		return nil, err
 	}
