@@ -16,6 +16,7 @@ type fault struct {
 var faults = []fault{
 	{"access point crash", 10, func(w *world) { pick(w, w.aps).crash(w.outage(), func() {}) }},
 	{"wiped disk", 4, func(w *world) { ap := pick(w, w.aps); ap.crash(w.outage(), ap.wipe) }},
+	{"long loss", 2, func(w *world) { pick(w, w.aps).crash(4*longestOutage, func() {}) }},
 	{"disk backup", 4, func(w *world) { ap := pick(w, w.aps); ap.backup = ap.disk.clone() }},
 	{"rolled-back disk", 4, func(w *world) { ap := pick(w, w.aps); ap.crash(w.outage(), func() { ap.disk = ap.backup.clone() }) }},
 	{"flipped bits", 4, (*world).flipBits},
@@ -42,7 +43,7 @@ var faults = []fault{
 	{"restore", 1, (*world).restore},
 }
 
-// longestOutage bounds how long a fault lasts, in seconds.
+// longestOutage bounds how long most faults last, in seconds.
 const longestOutage = 100
 
 func (w *world) outage() float64 { return min(w.ExpFloat64()*15, longestOutage) }
