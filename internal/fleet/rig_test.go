@@ -146,7 +146,7 @@ func (r *rig) powerUp(aps ...int) {
 		ctx, cancel := context.WithCancel(context.Background())
 		done := make(chan error, 1)
 		go func() { done <- daemon.Run(ctx) }()
-		s.daemon, s.stop = daemon, sync.OnceFunc(func() { cancel(); <-done })
+		s.daemon, s.stop = daemon, sync.OnceFunc(func() { cancel(); require.NoError(r.t, <-done) })
 		r.t.Cleanup(s.stop)
 	}
 }
