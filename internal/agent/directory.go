@@ -9,6 +9,7 @@ import (
 
 	"velmora.example/roadside.git/internal/fleetapi"
 	"velmora.example/roadside.git/internal/originapi"
+	"velmora.example/roadside.git/internal/pause"
 	"velmora.example/roadside.git/internal/wire"
 )
 
@@ -87,7 +88,7 @@ func (d *directory) fetch(ctx context.Context, number int32, p *page) {
 	close(p.fetching)
 	d.mu.Unlock()
 	// Until the next heartbeat, callers get this result: the version announced may lag behind it.
-	sleep(ctx, heartbeat)
+	pause.For(ctx, heartbeat)
 	d.mu.Lock()
 	defer d.mu.Unlock()
 	p.fetching = nil

@@ -12,6 +12,7 @@ import (
 
 	"velmora.example/roadside.git/internal/fleetapi"
 	"velmora.example/roadside.git/internal/holder"
+	"velmora.example/roadside.git/internal/pause"
 	"velmora.example/roadside.git/internal/wire"
 )
 
@@ -22,7 +23,9 @@ const (
 	// leastGap keeps a station that changes all the time from flooding the origin.
 	leastGap = 20 * time.Millisecond
 
-	firstPause, longestPause = 250 * time.Millisecond, 6 * time.Second
+	// An agent waits a random part of its backoff before each new attempt. The first spreads a lost
+	// node's agents out, and the longest keeps a fleet's handshakes from crowding out an election.
+	firstPause, longestPause = 2 * time.Second, 12 * time.Second
 	steady                   = 3 * silence
 	// homesick is the mean time between looks at whether the home node is back.
 	homesick = time.Minute
@@ -41,13 +44,13 @@ func (a *Agent) Run(ctx context.Context) {
 		return
 	}
 	home := int(a.config.Index) % len(urls)
-	node, pause, warned := home, firstPause, false
+	node, backoff, warned := home, firstPause, false
 	for {
 		began := time.Now()
 		err := a.converse(ctx, urls[node], urls[home])
 		// A stream that soon failed may be a sign of overload, which a quick return would add to.
 		if a.connected.Swap(false) && time.Since(began) >= steady {
-			pause, warned = firstPause, false
+			backoff, warned = firstPause, false
 		}
 		if ctx.Err() != nil {
 			return
@@ -60,8 +63,8 @@ func (a *Agent) Run(ctx context.Context) {
 			a.config.Log.Warn("no stream to the origin", "node", urls[node], "error", err)
 		}
 		node = (node + 1 + rand.IntN(max(len(urls)-1, 1))) % len(urls)
-		sleep(ctx, rand.N(pause))
-		pause, warned = min(2*pause, longestPause), true
+		pause.For(ctx, rand.N(backoff))
+		backoff, warned = min(2*backoff, longestPause), true
 	}
 }
 
@@ -108,7 +111,7 @@ func (a *Agent) speak(ctx context.Context, stream *fleetapi.Stream) error {
 		case <-ctx.Done():
 			return ctx.Err()
 		case <-a.changed:
-			sleep(ctx, leastGap)
+			pause.For(ctx, leastGap)
 		case <-timer.C:
 			timer.Reset(heartbeat)
 		}
@@ -117,7 +120,7 @@ func (a *Agent) speak(ctx context.Context, stream *fleetapi.Stream) error {
 
 // awaitHome returns errHomeIsBack once the home node is ready.
 func (a *Agent) awaitHome(ctx context.Context, home string) error {
-	for sleep(ctx, homesick/2+rand.N(homesick)) {
+	for pause.For(ctx, homesick/2+rand.N(homesick)) {
 		if a.ready(ctx, home) == nil {
 			return errHomeIsBack
 		}
@@ -137,14 +140,4 @@ func (a *Agent) ready(ctx context.Context, node string) error {
 		return err
 	}
 	return wire.JSON.Decode(response, maxNewsBytes, nil)
-}
-
-// sleep reports whether the time passed before ctx ended.
-func sleep(ctx context.Context, d time.Duration) bool {
-	select {
-	case <-time.After(d):
-		return true
-	case <-ctx.Done():
-		return false
-	}
 }

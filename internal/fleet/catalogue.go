@@ -7,6 +7,7 @@ import (
 	"velmora.example/roadside.git/internal/chunk"
 	"velmora.example/roadside.git/internal/origin"
 	"velmora.example/roadside.git/internal/originapi"
+	"velmora.example/roadside.git/internal/pause"
 )
 
 // catalogue is the live titles at one moment. It never changes.
@@ -63,7 +64,7 @@ func (t *term) refreshCatalogue(ctx context.Context) (*catalogue, error) {
 
 func (t *term) followCatalogue() {
 	// The pause takes a run of publishes together.
-	for sleep(t.ctx, retryPause) {
+	for pause.For(t.ctx, retryPause) {
 		if c, err := t.refreshCatalogue(t.ctx); err == nil {
 			select {
 			case <-c.changed:

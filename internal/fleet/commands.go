@@ -9,6 +9,7 @@ import (
 	clientv3 "go.etcd.io/etcd/client/v3"
 
 	"velmora.example/roadside.git/internal/fleetapi"
+	"velmora.example/roadside.git/internal/pause"
 	"velmora.example/roadside.git/internal/plan"
 	"velmora.example/roadside.git/internal/rollout"
 	"velmora.example/roadside.git/internal/wire"
@@ -103,7 +104,7 @@ func (t *term) jobFor(ctx context.Context, c rollout.Command) (*rollout.Job, inp
 			return job, inputs, nil
 		case !errors.Is(err, rollout.ErrBusy):
 			return nil, inputs, wire.Errorf(http.StatusConflict, "%v", err)
-		case !sleep(ctx, stepEvery) || t.ctx.Err() != nil:
+		case !pause.For(ctx, stepEvery) || t.ctx.Err() != nil:
 			return nil, inputs, wire.Errorf(http.StatusServiceUnavailable, "%v", err)
 		}
 	}

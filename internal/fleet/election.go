@@ -9,6 +9,8 @@ import (
 	"time"
 
 	clientv3 "go.etcd.io/etcd/client/v3"
+
+	"velmora.example/roadside.git/internal/pause"
 )
 
 // The leader rewrites its claim at every pulse, and another node replaces a claim that has stood
@@ -51,7 +53,7 @@ func (n *node) campaign(ctx context.Context) {
 		err := n.serveTerm(ctx, mine)
 		// Giving up the claim lets another node take over at once.
 		n.tryWrite(context.WithoutCancel(ctx), mine.holds(), clientv3.OpDelete(keyLeader))
-		if !sleep(ctx, retryPause) {
+		if !pause.For(ctx, retryPause) {
 			return
 		}
 		n.host.Log.Warn("no longer leading", "cause", err)
@@ -61,7 +63,7 @@ func (n *node) campaign(ctx context.Context) {
 // stand reports whether the claim was accepted before ctx ended.
 func (n *node) stand(ctx context.Context, mine claim) bool {
 	var pulse pulseWatch
-	for ; ctx.Err() == nil; sleep(ctx, stepEvery) {
+	for ; ctx.Err() == nil; pause.For(ctx, stepEvery) {
 		r := n.mirror.records()
 		if r.claim == mine {
 			return true
@@ -82,7 +84,7 @@ func (n *node) serveTerm(ctx context.Context, mine claim) error {
 	defer end(nil)
 	pulsing.Go(func() {
 		var pulse pulseWatch
-		for sleep(ctx, pulseEvery) {
+		for pause.For(ctx, pulseEvery) {
 			switch r := n.mirror.records(); {
 			case r.claim != mine:
 				end(errDeposed)

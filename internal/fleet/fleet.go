@@ -124,13 +124,3 @@ func (n *node) setTerm(t *term) {
 
 // now is the time as package rollout takes it.
 func now() float64 { return float64(time.Now().UnixMicro()) / 1e6 }
-
-// sleep reports whether the time passed before ctx ended.
-func sleep(ctx context.Context, d time.Duration) bool {
-	select {
-	case <-time.After(d):
-		return true
-	case <-ctx.Done():
-		return false
-	}
-}

@@ -8,6 +8,7 @@ import (
 	clientv3 "go.etcd.io/etcd/client/v3"
 
 	"velmora.example/roadside.git/internal/origin"
+	"velmora.example/roadside.git/internal/pause"
 	"velmora.example/roadside.git/internal/rollout"
 )
 
@@ -56,7 +57,7 @@ func (m *mirror) follow(ctx context.Context) {
 		if err := m.apply(ctx); err != nil && ctx.Err() == nil {
 			m.host.Log.Warn("lost track of the fleet's records", "error", err)
 		}
-		for sleep(ctx, retryPause) && m.read(ctx) != nil {
+		for pause.For(ctx, retryPause) && m.read(ctx) != nil {
 		}
 		if ctx.Err() != nil {
 			return
@@ -96,7 +97,7 @@ func (n *node) followState(ctx context.Context) {
 			snapshot, err := rollout.Load(r.state, blobReader{ctx, n.host}, n.office.snapshot(), n.leading().proposal())
 			if err != nil {
 				n.host.Log.Warn("placement not loaded", "error", err)
-				sleep(ctx, 5*retryPause)
+				pause.For(ctx, 5*retryPause)
 				continue
 			}
 			n.office.set(snapshot)

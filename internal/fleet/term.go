@@ -12,6 +12,7 @@ import (
 
 	"velmora.example/roadside.git/internal/fleetapi"
 	"velmora.example/roadside.git/internal/flow"
+	"velmora.example/roadside.git/internal/pause"
 	"velmora.example/roadside.git/internal/rollout"
 	"velmora.example/roadside.git/internal/trust"
 	"velmora.example/roadside.git/internal/wire"
@@ -107,7 +108,7 @@ func (n *node) lead(ctx context.Context, fence clientv3.Cmp) error {
 // every does a chore at intervals for as long as the term lasts.
 func (t *term) every(interval time.Duration, chore func() error) {
 	t.work.Go(func() {
-		for sleep(t.ctx, interval) {
+		for pause.For(t.ctx, interval) {
 			if err := chore(); err != nil && t.ctx.Err() == nil {
 				t.node.host.Log.Warn("the leader's upkeep failed", "error", err)
 			}

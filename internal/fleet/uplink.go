@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"velmora.example/roadside.git/internal/flow"
+	"velmora.example/roadside.git/internal/pause"
 	"velmora.example/roadside.git/internal/rollout"
 	"velmora.example/roadside.git/internal/wire"
 )
@@ -43,7 +44,7 @@ func (n *node) summarise(ctx context.Context) {
 	defer sending.Wait()
 	idle := make(chan int64, 1) // holds the edition of the bulletin while no summary is under way
 	idle <- 0
-	for sleep(ctx, summaryEvery) {
+	for pause.For(ctx, summaryEvery) {
 		o, s := n.office, summary{Node: n.host.Self.Name}
 		o.mu.Lock()
 		s.Desk = o.desk.Summary(now())

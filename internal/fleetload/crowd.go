@@ -20,13 +20,15 @@ import (
 	"velmora.example/roadside.git/internal/fleetapi"
 	"velmora.example/roadside.git/internal/holder"
 	"velmora.example/roadside.git/internal/originapi"
+	"velmora.example/roadside.git/internal/pause"
 	"velmora.example/roadside.git/internal/placement"
 	"velmora.example/roadside.git/internal/scenario"
 	"velmora.example/roadside.git/internal/trust"
 )
 
 const (
-	enrolling = 32
+	enrolling  = 32
+	startEvery = time.Millisecond
 	// contactEvery is how often a vehicle leaves an access point at the reference city's peak.
 	contactEvery = 4 * time.Second
 )
@@ -83,8 +85,12 @@ func (c *Crowd) newStation(ap fleetapi.AP, origin *originapi.Client, bundle *tru
 func (c *Crowd) Run(ctx context.Context) {
 	var agents sync.WaitGroup
 	defer agents.Wait()
-	for _, s := range c.stations {
-		agents.Go(func() { s.agent.Run(ctx) })
+	for i, s := range c.stations {
+		agents.Go(func() {
+			if pause.For(ctx, time.Duration(i)*startEvery) {
+				s.agent.Run(ctx)
+			}
+		})
 	}
 	contacts := time.NewTicker(contactEvery)
 	defer contacts.Stop()

@@ -39,22 +39,22 @@ place() {
 	all_up
 	roadside release start
 	status --wait >/dev/null
+	echo "first placement active after $SECONDS s"
 }
 
-# steady prints each node's CPU and memory, and an agent's bytes, over a minute.
+# steady prints each node's CPU and memory, and an agent's bytes, over one round of bulletins.
 steady() {
 	declare -A before
 	for node in $(nodes); do before[$node]=$(metric "$node" process_cpu_seconds_total); done
-	sleep 60
+	sleep 30
 	for node in $(nodes); do
 		echo "$node leader $(metric "$node" roadside_fleet_leader) streams $(metric "$node" roadside_fleet_streams)" \
-			"cores $(jq -n "($(metric "$node" process_cpu_seconds_total) - ${before[$node]}) / 60")" \
+			"cores $(jq -n "($(metric "$node" process_cpu_seconds_total) - ${before[$node]}) / 30")" \
 			"resident_bytes $(metric "$node" process_resident_memory_bytes)"
 	done
-	for file in agents-*.json; do
-		tail -n 61 "$file" | jq -sc '((last.unix_s - first.unix_s) * last.agents) as $n
-			| {up_bytes_per_s: ((last.up_bytes - first.up_bytes) / $n), down_bytes_per_s: ((last.down_bytes - first.down_bytes) / $n)}'
-	done
+	for file in agents-*.json; do tail -n 31 "$file" | jq -sc '[first, last]'; done | jq -sc '
+		def rate(f): map(((last | f) - (first | f)) / (last.unix_s - first.unix_s) / last.agents) | add / length | round;
+		{up_bytes_per_s: rate(.up_bytes), down_bytes_per_s: rate(.down_bytes)}'
 }
 
 # change withdraws a title, which leads to a new placement.
@@ -64,43 +64,43 @@ change() {
 	sleep 3
 }
 
-# switches prints the switch times of each placement in each process.
+# switches prints each placement's switch times, in the process where they were longest.
 switches() {
-	for file in agents-*.json; do
-		jq -sc 'map(select(.switch_p99_s)) | unique_by(.placement)[] | {placement, agents, switch_p50_s, switch_p99_s, switch_max_s}' "$file"
-	done
+	jq -sc 'map(select(.switch_p99_s)) | group_by(.placement)[]
+		| {placement: first.placement} + ({p50_s: map(.switch_p50_s), p99_s: map(.switch_p99_s), max_s: map(.switch_max_s)} | map_values(max * 1000 | round / 1000))' agents-*.json
 }
 
-# latency times 200 requests to each node, each on a new connection.
+# latency times 100 requests through a node that does not lead, each on a new connection.
 latency() {
+	local node
+	node=$(nodes | cut -d' ' -f$(($(leader) % 3 + 1)))
 	for path in /v1/status /v1/aps; do
-		for node in $(nodes); do
-			for _ in $(seq 200); do call "$node" $path -o /dev/null -w '%{time_total}\n'; done |
-				jq -sc "sort | {path: \"$path\", node: \"$node\", p50_s: .[99], p99_s: .[197]}"
-		done
+		for _ in $(seq 100); do call "$node" $path -o /dev/null -w '%{time_total}\n'; done |
+			jq -sc "sort | {path: \"$path\", p50_s: .[49], p99_s: .[98]}"
 	done
 }
 
-# watch SECONDS prints the leader and the counts of access points each time that they change.
-watch() {
-	local start=$EPOCHREALTIME end=$((SECONDS + $1)) last='' line node
+# recovery follows the status after a fault, until every access point is up.
+recovery() {
+	local start=$EPOCHREALTIME end=$((SECONDS + 90)) node answer
 	while ((SECONDS < end)); do
-		line='no leader'
 		for node in $(nodes); do
-			if answer=$(call "$node" /v1/status --max-time 0.3); then
-				line=$(jq -c '{leader: (.origins[] | select(.leader).name)} + (.fleet | {up, reconnecting, down})' <<<"$answer")
-				break
-			fi
+			answer=$(call "$node" /v1/status --max-time 1) || continue
+			jq -c ".fleet + {s: ($EPOCHREALTIME - $start)}" <<<"$answer"
+			if jq -e '.fleet.up == .fleet.total' <<<"$answer" >/dev/null; then break 2; fi
 		done
-		[[ $line == "$last" ]] || printf '%5.1f s  %s\n' "$(jq -n "$EPOCHREALTIME - $start")" "$line"
-		last=$line
 		sleep 0.1
-	done
+	done | jq -sc '{leader_s: first.s, all_up_s: (if last.up == last.total then last.s else null end), most_down: (map(.down) | max)}'
 }
 
 start_node() {
 	roadside origin --peers "$ROADSIDE_ORIGIN" --node "$1" --data "origin$1" >>"origin$1.log" 2>&1 &
 	pids[$1]=$!
+}
+
+crash() {
+	for n in "$@"; do kill -KILL "${pids[$n]}"; done
+	for n in "$@"; do wait "${pids[$n]}" 2>/dev/null || true; done
 }
 
 start_origin() {
@@ -120,7 +120,7 @@ elections() {
 		sleep 2
 		old=$(leader)
 		other=$(nodes | cut -d' ' -f$((old % 3 + 1)))
-		kill -KILL "${pids[$old]}"
+		crash "$old"
 		start=$EPOCHREALTIME
 		until call "$other" /v1/status --max-time 0.3 -o /dev/null; do sleep 0.05; done
 		jq -n "$EPOCHREALTIME - $start"
@@ -134,20 +134,19 @@ all() {
 	agents 0 "$(status | jq .fleet.total)"
 	place
 	steady
-	for _ in 1 2 3; do change; done
+	change
 	switches
 	latency
-	echo "the leader is killed, and restarted after 40 s"
+	echo "the leader is killed and restarted"
 	old=$(leader)
-	kill -KILL "${pids[$old]}"
-	watch 40
+	crash "$old"
 	start_node "$old"
-	all_up
+	recovery
+	sleep 15
 	echo "all nodes are killed and restarted"
-	kill -KILL "${pids[@]}"
-	wait "${pids[@]}" || true
+	crash 1 2 3
 	for n in 1 2 3; do start_node $n; done
-	watch 50
+	recovery
 }
 
 "$@"
