@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"velmora.example/roadside.git/internal/flow"
+	"velmora.example/roadside.git/internal/pause"
 )
 
 // Unknown stands for an access point whose index is not known.
@@ -67,7 +68,7 @@ func (r Replay) Locate(ctx context.Context, visit func(context.Context, Contact)
 		route[i] = stop.AP
 	}
 	for i, stop := range r.Stops {
-		if !sleep(ctx, time.Until(r.Start.Add(stop.Enter))) {
+		if !pause.For(ctx, time.Until(r.Start.Add(stop.Enter))) {
 			return
 		}
 		c := Contact{AP: stop.AP}
@@ -82,17 +83,5 @@ func (r Replay) Locate(ctx context.Context, visit func(context.Context, Contact)
 			}
 		}
 		leave()
-	}
-}
-
-// sleep reports whether the time passed before ctx ended.
-func sleep(ctx context.Context, d time.Duration) bool {
-	timer := time.NewTimer(d)
-	defer timer.Stop()
-	select {
-	case <-ctx.Done():
-		return false
-	case <-timer.C:
-		return ctx.Err() == nil
 	}
 }

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"velmora.example/roadside.git/internal/originapi"
+	"velmora.example/roadside.git/internal/pause"
 	"velmora.example/roadside.git/internal/title"
 )
 
@@ -80,7 +81,7 @@ func race[T any](ctx context.Context, t *Tablet, headStart time.Duration, call f
 			if ctx.Err() == nil || last == nil {
 				last = err
 			}
-			if !sleep(ctx, lookupRetry) {
+			if !pause.For(ctx, lookupRetry) {
 				failures <- last
 				return
 			}
@@ -97,7 +98,7 @@ func race[T any](ctx context.Context, t *Tablet, headStart time.Duration, call f
 		if t.origin == nil {
 			return answer, errors.New("there is no cellular")
 		}
-		sleep(ctx, headStart)
+		pause.For(ctx, headStart)
 		headStart = 0
 		if answer, err = call(ctx, t.origin); err != nil {
 			err = fmt.Errorf("over cellular: %w", err)

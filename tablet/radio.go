@@ -9,6 +9,7 @@ import (
 	"velmora.example/roadside.git/internal/apapi"
 	"velmora.example/roadside.git/internal/fleetapi"
 	"velmora.example/roadside.git/internal/history"
+	"velmora.example/roadside.git/internal/pause"
 	"velmora.example/roadside.git/internal/placement"
 	"velmora.example/roadside.git/internal/serve"
 	"velmora.example/roadside.git/internal/title"
@@ -42,7 +43,7 @@ func (t *Tablet) visit(ctx context.Context, c Contact) {
 		} else {
 			slog.Debug("no access point answers", "address", c.Address, "error", err)
 		}
-		if !sleep(ctx, redialAfter) {
+		if !pause.For(ctx, redialAfter) {
 			return
 		}
 	}
@@ -56,7 +57,7 @@ func (t *Tablet) stay(ctx context.Context, c Contact, client *apapi.Client) {
 	defer r.leave()
 
 	t.enter(r, c.Route)
-	for c.AP == Unknown && sleep(r.ctx, heartbeat) {
+	for c.AP == Unknown && pause.For(r.ctx, heartbeat) {
 		t.mu.Lock()
 		t.hello(nil, nil)
 		t.mu.Unlock()
