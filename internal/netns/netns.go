@@ -96,8 +96,8 @@ func (h *Host) Command(argv []string) []string {
 func (h *Host) Limit(ctx context.Context, bytesPerSecond, queueSeconds float64) error {
 	script := func(device, hubSide string) string {
 		return fmt.Sprintf(`qdisc add dev %[1]s root handle 1: htb default 1
-class add dev %[1]s parent 1: classid 1:1 htb rate %[2].0fbps quantum 1514
-qdisc add dev %[1]s parent 1:1 bfifo limit %[3].0f
+class add dev %[1]s parent 1: classid 1:1 htb rate %.0[2]fbps quantum 1514
+qdisc add dev %[1]s parent 1:1 bfifo limit %.0[3]f
 filter add dev %[1]s parent 1: protocol ip u32 match ip %[4]s %[5]s/32 flowid 1:0
 `, device, bytesPerSecond, bytesPerSecond*queueSeconds, hubSide, hub)
 	}
