@@ -29,7 +29,7 @@ const (
 	radioBytes = 150e6 / 8
 	// carried is the number of viewers whose chunks just fill the radio.
 	carried      = radioBytes / (fullChunk / 4)
-	overloadTime = 40 * time.Second
+	overloadTime = 30 * time.Second
 	servePasses  = 8
 )
 
@@ -42,6 +42,7 @@ func BenchmarkCity(b *testing.B) {
 		}
 		b.ReportMetric(c.peakMB(), "peak-MB")
 	})
+	b.Run("full-load", func(b *testing.B) { c.overload(b, carried, 8) })
 	b.Run("overload/near", func(b *testing.B) { c.overload(b, 10*carried, 8) })
 	b.Run("overload/far", func(b *testing.B) { c.overload(b, 10*carried, 300) })
 	for _, protocol := range []string{"http1", "http2"} {

@@ -10,14 +10,13 @@ import (
 	"fmt"
 	"log/slog"
 	"net/http"
-	"os"
 	"path/filepath"
 	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
 
-	"go.etcd.io/etcd/client/pkg/v3/fileutil"
+	"github.com/gofrs/flock"
 
 	"velmora.example/roadside.git/internal/agent"
 	"velmora.example/roadside.git/internal/apapi"
@@ -116,11 +115,9 @@ func (d *Daemon) openFolder() error {
 	if err != nil {
 		return err
 	}
-	lock, err := fileutil.TryLockFile(filepath.Join(d.cfg.Dir, "lock"), os.O_WRONLY|os.O_CREATE, fileutil.PrivateFileMode)
-	if errors.Is(err, fileutil.ErrLocked) {
-		return errors.New("another access point is using it")
-	} else if err != nil {
-		return err
+	lock := flock.New(filepath.Join(d.cfg.Dir, "lock"))
+	if locked, err := lock.TryLock(); !locked {
+		return cmp.Or(err, errors.New("another access point is using it"))
 	}
 	d.closers = append(d.closers, lock.Close)
 	if d.store, err = store.Open(cmp.Or[disk.FS](d.cfg.Disk, dir), d.cfg.Quota); err != nil {

@@ -8,9 +8,10 @@ import (
 
 const (
 	// A piece of a transfer takes pieceTime at its link's full rate. Each HTTP/2 connection keeps a
-	// buffer of a piece's size, so pieces outgrow one TLS record only to stay above shortestPiece.
+	// buffer of a piece's size, so pieces outgrow usualPiece only to stay above shortestPiece.
 	pieceTime, shortestPiece = 0.05, 0.001
 	smallestPiece            = 3000 // two packets
+	usualPiece               = 8000
 	largestPiece             = 64 << 10
 
 	// catchUp is how much unused time a valve saves up, so that late timers don't lower its rate.
@@ -19,7 +20,7 @@ const (
 
 // pieceFor gives the bytes to move at once on a link.
 func pieceFor(rate float64) int64 {
-	return int64(min(max(min(rate*pieceTime, fullRecord), rate*shortestPiece, smallestPiece), largestPiece))
+	return int64(min(max(min(rate*pieceTime, usualPiece), rate*shortestPiece, smallestPiece), largestPiece))
 }
 
 // A valve paces transfers at a rate that may change at any time. They pay for each piece. The

@@ -59,7 +59,9 @@ func Dial(ctx context.Context, cfg Config) (*Client, error) {
 		c.Close()
 	}
 	t := wire.NewTransport(cfg.Trust.APTLS(""), cfg.Dial)
-	t.Protocols, t.HTTP2 = new(http.Protocols), &http.HTTP2Config{MaxReadFrameSize: frameBytes}
+	// Our headers seldom repeat, so tables of them would only take up the access point's memory.
+	t.HTTP2 = &http.HTTP2Config{MaxReadFrameSize: frameBytes, MaxEncoderHeaderTableSize: 1, MaxDecoderHeaderTableSize: 1}
+	t.Protocols = new(http.Protocols)
 	t.Protocols.SetHTTP2(true)
 	dial := t.DialContext
 	t.DialContext = func(ctx context.Context, network, address string) (net.Conn, error) {

@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 	"math/rand/v2"
+	"slices"
 
 	"velmora.example/roadside.git/internal/chunk"
 	"velmora.example/roadside.git/internal/disk"
@@ -60,6 +61,9 @@ func load(fs disk.FS) (s *Store, damaged bool, err error) {
 	}
 	if damaged, err = s.index.replay(s.apply); err != nil {
 		return nil, false, errors.Join(err, s.Close())
+	}
+	for track, entries := range s.tracks {
+		s.tracks[track] = slices.Clone(entries) // Replaying left room to spare.
 	}
 	var used []extent
 	s.eachIndexed(nil, func(e *entry) { used = append(used, e.extents()...) })

@@ -100,8 +100,13 @@ func (s *Store) Size(id chunk.ID) int64 {
 }
 
 // Copies lists the durable chunks, in order.
-func (s *Store) Copies() (ids []chunk.ID) {
+func (s *Store) Copies() []chunk.ID {
 	s.mu.Lock()
+	most := 0
+	for _, entries := range s.tracks {
+		most += len(entries)
+	}
+	ids := make([]chunk.ID, 0, most)
 	for _, entries := range s.tracks {
 		for _, e := range entries {
 			if e.kind == Copy {
