@@ -22,7 +22,6 @@ import (
 	"velmora.example/roadside.git/internal/history"
 	"velmora.example/roadside.git/internal/originapi"
 	"velmora.example/roadside.git/internal/placement"
-	"velmora.example/roadside.git/internal/scenario"
 	"velmora.example/roadside.git/internal/serve"
 	"velmora.example/roadside.git/internal/title"
 )
@@ -121,13 +120,10 @@ func (t *Tablet) SetRoute(ahead []int32) {
 func (t *Tablet) capacity() int64 { return int64(t.cfg.Physics.TabletGB * 1e9) }
 
 func (t *Tablet) fetchConfig(room int64) fetch.Config {
-	p := t.cfg.Physics
-	c := fetch.Config{
-		Policy: t.cfg.Policy, Room: room, Startup: p.StartupS, Join: p.JoinS, Seed: t.cfg.Seed + t.views,
-		LinkRate: scenario.BytesPerSecond(p.RadioLinkMbps), RadioRate: scenario.BytesPerSecond(p.RadioAPMbps),
-	}
-	if t.origin != nil {
-		c.CellularRate = scenario.BytesPerSecond(p.CellularLinkMbps)
+	c := fetch.ConfigFor(t.cfg.Policy, &t.cfg.Physics)
+	c.Room, c.Seed = room, t.cfg.Seed+t.views
+	if t.origin == nil {
+		c.CellularRate = 0
 	}
 	return c
 }

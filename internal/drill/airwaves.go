@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"velmora.example/roadside.git/internal/cluster"
+	"velmora.example/roadside.git/internal/pause"
 	"velmora.example/roadside.git/internal/scenario"
 	"velmora.example/roadside.git/internal/shape"
 	"velmora.example/roadside.git/tablet"
@@ -91,7 +92,7 @@ func (a *airwaves) join(ctx context.Context, ap int32, pipe *shape.Pipe) (tablet
 			return tablet.Link{}, errDark
 		}
 	}
-	if !sleep(ctx, duration(a.city.JoinS)) {
+	if !pause.For(ctx, duration(a.city.JoinS)) {
 		return tablet.Link{}, context.Cause(ctx)
 	}
 	link := shape.NewLink(ctx, shape.Config{Scale: a.scale, RTT: duration(a.city.RadioRTTMs / 1000), Down: []*shape.Pipe{pipe}})

@@ -3,6 +3,8 @@ package drill
 import (
 	"context"
 	"time"
+
+	"velmora.example/roadside.git/internal/pause"
 )
 
 // A clock ties a scenario's seconds to real time.
@@ -17,16 +19,7 @@ func (c *clock) now() float64 { return time.Since(c.Zero).Seconds() }
 
 // sleepUntil reports whether the scenario's clock got to a time before ctx ended.
 func (c *clock) sleepUntil(ctx context.Context, seconds float64) bool {
-	return sleep(ctx, time.Until(c.at(seconds)))
-}
-
-func sleep(ctx context.Context, d time.Duration) bool {
-	select {
-	case <-ctx.Done():
-		return false
-	case <-time.After(d):
-		return true
-	}
+	return pause.For(ctx, time.Until(c.at(seconds)))
 }
 
 func duration(seconds float64) time.Duration { return time.Duration(seconds * float64(time.Second)) }

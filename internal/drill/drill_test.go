@@ -11,6 +11,7 @@ import (
 	"velmora.example/roadside.git/internal/citygen"
 	"velmora.example/roadside.git/internal/cluster"
 	"velmora.example/roadside.git/internal/drill"
+	"velmora.example/roadside.git/internal/fetch"
 	"velmora.example/roadside.git/internal/scenario"
 )
 
@@ -76,4 +77,29 @@ func TestEveryOtherKindOfEventKeepsThePromises(t *testing.T) {
 	}
 	result := play(t, options)
 	require.NotNil(t, result.RepairEarlyS, "one in twelve is more than the reserve can repair in full")
+}
+
+func TestNginxServesHitsAndPullsMisses(t *testing.T) {
+	t.Parallel()
+	options := town(t, citygen.Evening)
+	options.Nginx, options.Policy, options.City.ScoreToS = true, fetch.Lookahead, 10
+	result, err := drill.Score(t.Context(), options, "")
+	require.NoError(t, err)
+	require.Positive(t, result.PlayedChunks)
+	require.Less(t, result.PlacementMissShare, 1.0)
+	require.Greater(t, result.OriginLoad, result.CellularLoad)
+}
+
+func TestADrillThatCannotRunIsRefusedBeforeItStarts(t *testing.T) {
+	for cause, spoil := range map[string]func(*drill.Options){
+		"1, 3 or 5":     func(o *drill.Options) { o.Origins = 2 },
+		"origin node 1": func(o *drill.Options) { o.Live.Events = []scenario.Event{{Kind: scenario.OriginDown, Target: 1}} },
+		"no tablet":     func(o *drill.Options) { o.Policy = "psychic" },
+		"one for nodes": func(o *drill.Options) { o.Machines = cluster.Machines{Hosts: []string{"a"}, Drivers: 1} },
+		"the same keys": func(o *drill.Options) { o.Machines = cluster.Machines{Hosts: []string{"a", "b"}, Drivers: 1} },
+	} {
+		options := town(t, citygen.Evening)
+		spoil(&options)
+		require.ErrorContains(t, drill.Play(t.Context(), options), cause)
+	}
 }

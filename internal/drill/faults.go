@@ -15,6 +15,7 @@ import (
 	"velmora.example/roadside.git/internal/cluster"
 	"velmora.example/roadside.git/internal/history"
 	"velmora.example/roadside.git/internal/originapi"
+	"velmora.example/roadside.git/internal/pause"
 	"velmora.example/roadside.git/internal/scenario"
 	"velmora.example/roadside.git/internal/trace"
 )
@@ -225,7 +226,7 @@ func (s *saboteur) awaitHealing(ctx context.Context) error {
 	defer cancel()
 	var nodes []originapi.Node
 	var err error
-	for sleep(ctx, time.Second) {
+	for pause.For(ctx, time.Second) {
 		nodes, err = s.Cluster.Operator.Nodes(ctx)
 		if err == nil && !slices.ContainsFunc(nodes, func(n originapi.Node) bool { return !n.Healed || n.Problem != "" }) {
 			return nil

@@ -13,6 +13,7 @@ import (
 	"velmora.example/roadside.git/internal/chunk"
 	"velmora.example/roadside.git/internal/fleetapi"
 	"velmora.example/roadside.git/internal/history"
+	"velmora.example/roadside.git/internal/pause"
 	"velmora.example/roadside.git/internal/title"
 	"velmora.example/roadside.git/internal/trace"
 	"velmora.example/roadside.git/internal/wire"
@@ -48,12 +49,12 @@ func atRest(s *fleetapi.Status) bool {
 // awaitLeadingPart keeps this machine's nodes running until the leading part has audited the origin.
 // It shows that by holding planning, which no part does at any other time after the window.
 func (d *Drill) awaitLeadingPart(ctx context.Context) {
-	for reached := time.Now(); time.Since(reached) < time.Minute && sleep(ctx, pollEvery); {
+	for reached := time.Now(); time.Since(reached) < time.Minute && pause.For(ctx, pollEvery); {
 		asking, cancel := context.WithTimeout(ctx, 10*time.Second)
 		s, err := d.Cluster.Fleet.Status(asking)
 		cancel()
 		if err == nil && s.Held {
-			sleep(ctx, 8*pollEvery) // so that the other parts see it too
+			pause.For(ctx, 8*pollEvery) // so that the other parts see it too
 			return
 		} else if err == nil {
 			reached = time.Now()

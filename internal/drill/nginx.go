@@ -23,6 +23,7 @@ import (
 	"velmora.example/roadside.git/internal/cluster"
 	"velmora.example/roadside.git/internal/nginxcache"
 	"velmora.example/roadside.git/internal/originapi"
+	"velmora.example/roadside.git/internal/pause"
 	"velmora.example/roadside.git/internal/plan"
 	"velmora.example/roadside.git/internal/plan/peer"
 	"velmora.example/roadside.git/internal/score"
@@ -207,7 +208,7 @@ func (d *cacheDrill) serveOrigin(w http.ResponseWriter, r *http.Request) {
 		zeros(w, r)
 		return
 	}
-	sleep(r.Context(), duration(d.City.BackhaulRTTMs/1000))
+	pause.For(r.Context(), duration(d.City.BackhaulRTTMs/1000))
 	m := &meter{w, d.trace, trace.Transfer{Kind: score.Pull, AP: int32(ap), From: score.Origin}}
 	if _, err := fmt.Sscanf(r.URL.Path, cachePattern, &m.pull.Chunk.Track, &m.pull.Chunk.Index); err != nil {
 		http.NotFound(w, r)
@@ -248,7 +249,7 @@ func (d *cacheDrill) contents(ap int32) (ids []chunk.ID) {
 
 func (d *cacheDrill) traceContents(ctx context.Context, ap int32) {
 	var last []chunk.ID
-	for sleep(ctx, 20*time.Millisecond) {
+	for pause.For(ctx, 20*time.Millisecond) {
 		if now := d.contents(ap); !slices.Equal(now, last) {
 			d.trace.Add(trace.Entry{Offering: &trace.Offering{At: trace.At(time.Now()), AP: ap, Chunks: now}})
 			last = now

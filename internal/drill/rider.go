@@ -9,6 +9,7 @@ import (
 	"velmora.example/roadside.git/internal/chunk"
 	"velmora.example/roadside.git/internal/fetch"
 	"velmora.example/roadside.git/internal/nginxcache"
+	"velmora.example/roadside.git/internal/pause"
 	"velmora.example/roadside.git/internal/scenario"
 	"velmora.example/roadside.git/internal/score"
 	"velmora.example/roadside.git/internal/serve"
@@ -163,7 +164,7 @@ func (r *rider) obey(ctx context.Context, orders *fetch.Orders) (wake float64) {
 					offer.Placed.Add(id.Index)
 				}
 			}
-			sleep(ctx, duration(r.City.RadioRTTMs/1000))
+			pause.For(ctx, duration(r.City.RadioRTTMs/1000))
 			r.tell(ctx, func() {
 				if r.radio == radio {
 					v.fetch.Offered(r.now(), offer)

@@ -5,6 +5,7 @@ import (
 	"math/rand/v2"
 	"time"
 
+	"velmora.example/roadside.git/internal/pause"
 	"velmora.example/roadside.git/internal/trace"
 	"velmora.example/roadside.git/tablet"
 )
@@ -29,7 +30,7 @@ func (d *Drill) seek(ctx context.Context, t *tablet.Tablet, rng *rand.Rand) {
 			if waited := time.Since(asked).Seconds(); jumps > 0 && (ok || waited > city.ChunkS) {
 				d.trace.Add(trace.Entry{Seek: &trace.Wait{Seconds: waited}})
 			}
-			for i := index + 1; i < min(index+chunksBetweenSeeks, title.Chunks) && sleep(ctx, duration(city.ChunkS)); i++ {
+			for i := index + 1; i < min(index+chunksBetweenSeeks, title.Chunks) && pause.For(ctx, duration(city.ChunkS)); i++ {
 				persist(ctx, "seeker", func() ([]byte, error) { return view.Chunk(ctx, i) })
 			}
 		}

@@ -9,6 +9,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"velmora.example/roadside.git/internal/chunk"
+	"velmora.example/roadside.git/internal/pause"
 	"velmora.example/roadside.git/internal/scenario"
 	"velmora.example/roadside.git/internal/score"
 	"velmora.example/roadside.git/internal/trace"
@@ -127,7 +128,7 @@ func persist[T any](ctx context.Context, view string, try func() (T, error)) (re
 			return result, err == nil
 		}
 		slog.Debug("the tablet gave the player an error", "view", view, "err", err)
-		if !sleep(ctx, retryAfter) {
+		if !pause.For(ctx, retryAfter) {
 			return result, false
 		}
 	}

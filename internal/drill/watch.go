@@ -12,6 +12,7 @@ import (
 
 	"velmora.example/roadside.git/internal/cluster"
 	"velmora.example/roadside.git/internal/fleetapi"
+	"velmora.example/roadside.git/internal/pause"
 )
 
 const (
@@ -26,7 +27,7 @@ func (d *Drill) watched(ctx context.Context, work func(context.Context) error) e
 	defer cancel(nil)
 	go func() {
 		nodes := slices.Concat(d.Cluster.Origins, d.Cluster.APs)
-		for sleep(ctx, time.Second) {
+		for pause.For(ctx, time.Second) {
 			for _, n := range nodes {
 				if err := d.tend(n); err != nil {
 					cancel(err)
@@ -90,7 +91,7 @@ func (d *Drill) await(ctx context.Context, wanted func(*fleetapi.Status) bool) e
 			reported = time.Now()
 			report(&s, err)
 		}
-		if !sleep(ctx, pollEvery) {
+		if !pause.For(ctx, pollEvery) {
 			return errors.Join(context.Cause(ctx), err)
 		}
 	}

@@ -69,7 +69,7 @@ const (
 // Config describes a cache.
 type Config struct {
 	Dir, Address, Origin string
-	Index       int32
+	Index                int32
 	// Chunks is how many it holds, of ChunkBytes each.
 	Chunks, ChunkBytes int64
 }
