@@ -36,7 +36,11 @@ func (f *fallback) hear(slowness float64) {
 	}
 }
 
-func (f *fallback) isEarly(i int32) bool { return f.isAhead && f.fetching == i }
+// reserves reports a chunk that no backhaul should fetch as well, since cellular is on it and is
+// either early or scarce.
+func (f *fallback) reserves(i int32) bool {
+	return f.fetching == i && (f.isAhead || strain(f.slowness) > scarceStrain)
+}
 
 func (f *fallback) ended(now float64, g get, outcome Outcome) {
 	switch f.fetching = -1; {
@@ -55,8 +59,15 @@ func (v *View) stepCellular(now float64) {
 	if v.cfg.CellularRate <= 0 || i == v.track.Count || f.fetching >= 0 {
 		return
 	}
+	// Scarce cellular is not spent on what the radio is likely to bring.
+	for strain(f.slowness) > scarceStrain && i != v.first && v.due(i) > now+v.cellularTime(i)+cellularMargin && (v.asked.Has(i) || v.Expects(i) || v.isStaged(i)) {
+		v.wakeBy(now, v.due(i)-v.cellularTime(i)-cellularMargin)
+		if i = v.missing(i + 1); i == v.track.Count || v.due(i) > now+60 {
+			return
+		}
+	}
 	start := max(v.fallBackAt(i), f.retry)
-	if now >= start {
+	if now >= start && (i == v.missing(v.next) || v.makeRoom(i)) {
 		v.orderCellular(now, i, false)
 		return
 	}

@@ -138,7 +138,7 @@ func (v *View) requestBest(now float64, from *choices, relay bool) bool {
 	for len(*from) > 0 {
 		best := from.pop()
 		i := best.index
-		if i < v.next || v.have.Has(i) || v.asked.Has(i) || c.refused.Has(i) || v.fallback.isEarly(i) || !v.makeRoom(i) {
+		if i < v.next || v.have.Has(i) || v.asked.Has(i) || c.refused.Has(i) || relay && v.fallback.reserves(i) || !v.makeRoom(i) {
 			continue
 		}
 		if relay && (v.cfg.Policy == Full || peerLeaves > 0) && v.leaveToCellular(now, i) {

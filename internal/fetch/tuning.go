@@ -67,6 +67,8 @@ const (
 	lookaheadRelay = 12
 	peerLeaves     = 0
 	leaveLevel     = 2
+	scarceStrain   = 0.5
+	lagDiscount    = 0
 	replanEvery    = 15
 	openRelays     = 3
 )

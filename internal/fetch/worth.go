@@ -102,7 +102,7 @@ func (v *View) lateCost(strain float64) float64 {
 	if v.cfg.CellularRate <= 0 {
 		return 1
 	}
-	return calmLateCost + (1-calmLateCost)*strain
+	return (calmLateCost + (1-calmLateCost)*strain) * (1 - lagDiscount*min(v.lag/30, 1))
 }
 
 // nearer breaks ties in favour of the chunk that is due first.
