@@ -141,7 +141,7 @@ func (v *View) requestBest(now float64, from *choices, relay bool) bool {
 		if i < v.next || v.have.Has(i) || v.asked.Has(i) || c.refused.Has(i) || relay && v.fallback.reserves(i) || !v.makeRoom(i) {
 			continue
 		}
-		if relay && (v.cfg.Policy == Full || peerLeaves > 0) && v.leaveToCellular(now, i) {
+		if relay && v.cfg.Policy == Full && v.leaveToCellular(now, i) {
 			c.refused.Add(i)
 			continue
 		}

@@ -65,7 +65,7 @@ const (
 	leaveWithin    = 4
 	leaveBusy      = 0.5
 	lookaheadRelay = 12
-	peerLeaves     = 0
+	missCost = 0
 	leaveLevel     = 2
 	scarceStrain   = 0.5
 	lagDiscount    = 0

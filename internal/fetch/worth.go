@@ -72,7 +72,7 @@ func (v *View) planByWorth(now float64, f Forecast) {
 		if v.nominal(i) < now && v.cfg.CellularRate > 0 {
 			worth = soon
 		}
-		if worth > relayCost*needless {
+		if worth > relayCost*needless+missCost*(1-g.missed) {
 			c.relays = append(c.relays, choice{i, float32(worth * nearer(i-v.next))})
 		}
 		if early := &v.fallback.early; g.missed*b.relief > reliefCost+strain(v.fallback.slowness) && v.nominal(i) > now+earlyLead && len(*early) < int(earlyMost) {
