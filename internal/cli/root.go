@@ -23,5 +23,6 @@ func Root() *cobra.Command {
 	root.AddCommand(drillCommand(), nodeCommand())
 	root.AddCommand(statusCommand(), apsCommand(), loadCommand(), forecastCommand(), replanCommand(), rollbackCommand(), releaseCommand(), agentsCommand())
 	root.AddCommand(compareCommand())
+	root.AddCommand(floorCommand())
 	return root
 }

@@ -10,7 +10,7 @@ const (
 	// A copy counts as within reach if it is met this long before its deadline: seconds, plus a
 	// share of the time until then.
 	reachMargin = 1.5
-	reachDoubt  = 0.08
+	reachDoubt  = 0.02
 	// The chance that a copy on the route is not got after all.
 	copyDoubt = 0.03
 	// How far the guessed routes are trusted over the density of copies.
@@ -23,14 +23,14 @@ const (
 
 	// A tablet can count on this much of an idle backhaul, and on less for each other tablet there.
 	backhaulShare = 0.8
-	crowdWeight   = 0.2
+	crowdWeight   = 0.1
 	radioShare    = 0.8
 	// The doubt about a balance of needed and available chunks: a constant, and a multiple of its root.
 	doubtFloor = 1.0
 	doubtRoot  = 2.0
 	// A relay that turns out to be needless costs this much, in late chunks. So does a needless take.
 	relayCost = 0.02
-	takeCost  = 0.001
+	takeCost  = 0
 	// A copy that is passed by must be relayed later, which is worth at least this much to avoid.
 	takeFloor = 0.1
 
@@ -65,7 +65,7 @@ const (
 	leaveWithin    = 4
 	leaveBusy      = 0.5
 	lookaheadRelay = 12
-	missCost = 0
+	missCost = 0.15
 	leaveLevel     = 2
 	scarceStrain   = 0.5
 	lagDiscount    = 0

@@ -7,10 +7,12 @@ import (
 
 // WriteSummary writes the main figures for a person to read.
 func (r *Result) WriteSummary(out io.Writer) error {
+	if err := r.Result.WriteSummary(out); err != nil {
+		return err
+	}
 	c := r.LateByCause
-	_, err := fmt.Fprintf(out, "late %.2f%%, placement miss %.1f%%, stall %.3f%%, origin load %.3f, violations %d\n"+
+	_, err := fmt.Fprintf(out,
 		"late by cause: view start %.2f%%, no airtime %.2f%%, no coverage %.2f%%, wrong route guess %.2f%%, no copy and no backhaul %.2f%%, never played %.2f%%\n",
-		100*r.LateShare, 100*r.PlacementMissShare, 100*r.StallShare, r.OriginLoad, r.Violations,
 		100*c.ViewStart, 100*c.NoAirtime, 100*c.NoCoverage, 100*c.WrongGuess, 100*c.NoBackhaul, 100*c.NeverPlayed)
 	return err
 }

@@ -1,0 +1,134 @@
+// Package airtime bounds from below the late share that a scenario's radios allow.
+//
+// The bound grants unlimited disks, backhaul and tablet memory, and full knowledge of routes and of
+// when each passenger leaves. Only contacts and radio rates bind. It is a Lagrangian one: each
+// minute of each radio gets a price, each view buys its cheapest chunks in time or pays 1 for a
+// late one, and the price of all airtime is taken off. Any prices give a valid bound.
+package airtime
+
+import (
+	"math"
+	"slices"
+	"sort"
+
+	"velmora.example/roadside.git/internal/plan/parallel"
+	"velmora.example/roadside.git/internal/scenario"
+)
+
+const (
+	slotSeconds = 60
+	rounds      = 60
+	shards      = 32
+)
+
+type market struct {
+	city   *scenario.City
+	live   *scenario.Live
+	slots  int
+	prices []float32 // by access point, then minute
+}
+
+// A lot is the chunks that one contact can carry within one minute.
+type lot struct {
+	slot        int
+	price, left float32
+}
+
+// tally is what some views bought.
+type tally struct {
+	used         []float32
+	cost, scored float64
+}
+
+// Floor gives a late share that no placement and no tablet can get below.
+func Floor(city *scenario.City, live *scenario.Live) float64 {
+	slots := int(city.ScoreToS/slotSeconds) + 1
+	m := market{city, live, slots, make([]float32, slots*len(city.APs))}
+	capacity := scenario.BytesPerSecond(city.RadioAPMbps) * slotSeconds / float64(city.ChunkBytes)
+	best := 0.0
+	for round := range rounds {
+		tallies := parallel.Map(shards, m.buyAll)
+		cost, scored := 0.0, 0.0
+		for _, t := range tallies {
+			cost, scored = cost+t.cost, scored+t.scored
+		}
+		for slot, price := range m.prices {
+			used := 0.0
+			for _, t := range tallies {
+				used += float64(t.used[slot])
+			}
+			cost -= float64(price) * capacity
+			step := 0.25 / math.Sqrt(float64(round+1)) * min(used/capacity-1, 1)
+			m.prices[slot] = min(max(price+float32(step), 0), 1)
+		}
+		best = max(best, cost/max(scored, 1))
+	}
+	return best
+}
+
+func (m *market) buyAll(shard int) tally {
+	t := tally{used: make([]float32, len(m.prices))}
+	var lots []lot
+	for i := shard; i < len(m.live.Views); i += shards {
+		lots = m.buy(&m.live.Views[i], lots[:0], &t)
+	}
+	return t
+}
+
+// buy gives each scored chunk in turn the cheapest airtime that began before its deadline. Since
+// later chunks can use all that earlier ones can, no other choice costs less.
+func (m *market) buy(v *scenario.View, lots []lot, t *tally) []lot {
+	contacts := m.live.Vehicles[v.Vehicle].Contacts
+	contacts = contacts[sort.Search(len(contacts), func(i int) bool { return float64(contacts[i].Leave) > v.Start }):]
+	until := v.Start
+	for n := range v.Chunks {
+		due := v.Start + m.city.StartupS + float64(n)*m.city.ChunkS
+		if due >= m.city.ScoreToS {
+			break
+		}
+		if due < m.city.ScoreFromS {
+			continue
+		}
+		for ; len(contacts) > 0 && float64(contacts[0].Enter) < due; contacts = contacts[1:] {
+			c := contacts[0]
+			if lots = m.offer(lots, c.AP, max(float64(c.Enter)+m.city.JoinS, until), min(float64(c.Leave), due)); float64(c.Leave) > due {
+				break
+			}
+		}
+		until = due
+		need := float32(1)
+		for need > 0 && len(lots) > 0 {
+			cheapest := &lots[len(lots)-1]
+			got := min(need, cheapest.left)
+			t.used[cheapest.slot] += got
+			t.cost, need = t.cost+float64(got*cheapest.price), need-got
+			if cheapest.left -= got; cheapest.left <= 0 {
+				lots = lots[:len(lots)-1]
+			}
+		}
+		t.cost, t.scored = t.cost+float64(need), t.scored+1
+	}
+	return lots
+}
+
+// offer adds a stretch of a contact to the lots, which are kept dearest first.
+func (m *market) offer(lots []lot, ap int32, from, to float64) []lot {
+	perSecond := scenario.BytesPerSecond(m.city.RadioLinkMbps) / float64(m.city.ChunkBytes)
+	for from < to {
+		minute := int(from / slotSeconds)
+		end := min(to, float64(minute+1)*slotSeconds)
+		slot := int(ap)*m.slots + minute
+		l := lot{slot, m.prices[slot], float32((end - from) * perSecond)}
+		from = end
+		if l.price >= 1 {
+			continue
+		}
+		at := sort.Search(len(lots), func(i int) bool { return lots[i].price < l.price })
+		if at > 0 && lots[at-1].slot == slot {
+			lots[at-1].left += l.left
+		} else {
+			lots = slices.Insert(lots, at, l)
+		}
+	}
+	return lots
+}

@@ -1,0 +1,34 @@
+package airtime_test
+
+import (
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"velmora.example/roadside.git/internal/airtime"
+	"velmora.example/roadside.git/internal/scenario"
+)
+
+// parked puts viewers beside one access point for twenty minutes. Its radio carries 25 of them.
+func parked(viewers int32) (*scenario.City, *scenario.Live) {
+	city, live := &scenario.City{Physics: scenario.Reference(), APs: make([]scenario.AP, 1)}, &scenario.Live{}
+	city.ScoreFromS, city.ScoreToS = 0, 1199
+	for v := range viewers {
+		live.Vehicles = append(live.Vehicles, scenario.Vehicle{Contacts: []scenario.Contact{{Leave: 1200}}})
+		live.Views = append(live.Views, scenario.View{Vehicle: v, Chunks: 300})
+	}
+	return city, live
+}
+
+func TestFloorIsWhatTheRadioCannotCarry(t *testing.T) {
+	require.Zero(t, airtime.Floor(parked(20)))
+	floor := airtime.Floor(parked(50))
+	require.LessOrEqual(t, floor, 0.5)
+	require.Greater(t, floor, 0.45)
+}
+
+func TestChunksDueBeforeAnyContactAreLate(t *testing.T) {
+	city, live := parked(1)
+	live.Vehicles[0].Contacts[0].Enter = 120
+	require.InDelta(t, 0.1, airtime.Floor(city, live), 1e-6)
+}
