@@ -66,7 +66,7 @@ func (c *Checker) complete(e *history.Event, p *placement.Placement) {
 		"placement %s was activated while %d access points, such as %d, had not verified their shares", p.Number, unready, example)
 }
 
-// repaired counts each chunk's required copies, and compares them with the planned ones.
+// repaired counts each chunk's required copies, and compares them with their targets.
 func (c *Checker) repaired(e *history.Event) {
 	p := c.proposed[e.Digest]
 	if p == nil {
@@ -82,7 +82,8 @@ func (c *Checker) repaired(e *history.Event) {
 	for i := 0; i < len(entries); i += len(entries)*len(p.Shares)/countedShares + 1 {
 		planned, required := copies(p.Planned, nil, &entries[i]), copies(p.Shares, p.Unconfirmed, &entries[i])
 		for index := range planned {
-			short += max(min(planned[index], confirmed)-required[index], 0)
+			lane, _ := p.Table.Locate(chunk.ID{Track: entries[i].Track, Index: int32(index)})
+			short += max(min(p.Target(lane, planned[index]), confirmed)-required[index], 0)
 		}
 	}
 	c.expect(NothingLost, short == 0, e, "placement %s was called repaired while at least %d copies were missing", p.Number, short)

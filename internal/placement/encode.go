@@ -177,6 +177,7 @@ func readGaps(r *bytes.Reader, table *Table) (gaps []chunk.ID, ok bool) {
 type storedPlacement struct {
 	_            struct{} `cbor:",toarray"`
 	Number, Base Number
+	Extra        uint16
 	Tables       [][]byte // the placement's own first
 	APs          []storedAP
 }
@@ -190,7 +191,7 @@ type storedAP struct {
 
 // Encode gives the placement's stored form. Its SHA-256 is the digest that a Record holds.
 func (p *Placement) Encode() []byte {
-	stored := storedPlacement{Number: p.Number, Base: p.Base, Tables: [][]byte{p.Table.Encode()}}
+	stored := storedPlacement{Number: p.Number, Base: p.Base, Extra: p.Extra, Tables: [][]byte{p.Table.Encode()}}
 	seen := map[Digest]bool{p.Table.digest: true}
 	for ap, s := range p.Shares {
 		if !seen[s.table.digest] {
@@ -214,7 +215,7 @@ func Decode(data []byte) (*Placement, error) {
 	if len(stored.Tables) == 0 {
 		return nil, errors.New("placement: has no track table")
 	}
-	p, tables := &Placement{Number: stored.Number, Base: stored.Base}, map[Digest]*Table{}
+	p, tables := &Placement{Number: stored.Number, Base: stored.Base, Extra: min(stored.Extra, 1000)}, map[Digest]*Table{}
 	for _, b := range stored.Tables {
 		t, err := DecodeTable(b)
 		if err != nil {

@@ -88,5 +88,5 @@ func (x *Index) Target(id chunk.ID) int {
 	if level == 0 {
 		return 0
 	}
-	return min(len(x.planned[lane].holding(level)), x.reachable)
+	return min(x.p.Target(lane, len(x.planned[lane].holding(level))), x.reachable)
 }

@@ -64,6 +64,21 @@ type Placement struct {
 	// Planned holds the shares of the last plan that was not a repair, on Table. They fix the
 	// target copy counts.
 	Planned []*Share
+	// Extra says how many thousandths of the planned copies, early bands aside, are beyond their
+	// targets. They use the disks' reserve until a repair needs it.
+	Extra uint16
+}
+
+// EarlyS is where the early bands end, in seconds of playing time.
+const EarlyS = 60
+
+// Target gives the target copy count of a lane's chunks, from their count in Planned. Lanes take
+// turns in rounding up, so that small counts too leave their part of the reserve.
+func (p *Placement) Target(lane int32, planned int) int {
+	if p.Table.isEarly(lane) {
+		return planned
+	}
+	return (planned*(1000-int(p.Extra)) + int(lane)*617%1000) / 1000
 }
 
 // New returns a placement whose shares are all confirmed and as planned.

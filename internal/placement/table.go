@@ -154,6 +154,15 @@ func (t *Table) Lanes() int32 { return t.FirstLane(len(t.layers)-1, len(t.layers
 // FirstLane gives the number of a band's first lane. One band past the last gives the layer's end.
 func (t *Table) FirstLane(layer, band int) int32 { return t.firstLane[layer][band] }
 
+func (t *Table) isEarly(lane int32) bool {
+	layer := 0
+	if t.InChain() && lane >= t.firstLane[1][0] {
+		layer = 1
+	}
+	band, _ := slices.BinarySearch(t.firstLane[layer], lane+1)
+	return band > len(t.layers[layer]) || t.layers[layer][band-1].From < EarlyS
+}
+
 // turn gives the lane, counted within the band, of a track's first chunk there. The following
 // chunks take the following lanes in a ring, which spreads a title over many access points.
 func turn(track chunk.TrackID, band int, lanes int32) int32 {

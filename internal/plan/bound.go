@@ -15,7 +15,7 @@ var (
 	boundStride = int(knob("stride", 4))
 )
 
-// Bound gives a miss share that no placement on the input's disks, less the reserve, can beat on a
+// Bound gives a miss share that no placement on the input's disks, filled as far as a plan may, can beat on a
 // sample of the journeys, even with unlimited airtime.
 //
 // Give each disk a price for a byte. Whatever the placement, its misses are at least the sum over
@@ -32,10 +32,7 @@ func Bound(in *Input) (float64, error) {
 	if err != nil {
 		return 0, err
 	}
-	capacity := make([]int64, len(in.APs))
-	for ap := range capacity {
-		capacity[ap] = in.Capacity(int32(ap))
-	}
+	capacity := in.Capacities()
 	k := m.market(table, capacity, make([][]holder, table.Lanes()), inertia{})
 	classes := classify(k)
 	prices := make([]float64, len(capacity))

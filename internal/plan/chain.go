@@ -59,34 +59,31 @@ func (s *start) link(chain *placement.Placement, single bool) (*Result, error) {
 		result.Bytes += sum(cost)
 	}
 	if taken < len(dealt) {
-		result.Links = (len(dealt) + taken - 1) / taken
+		result.Links = max(2, (len(dealt)+taken-1)/taken)
 	}
 	return result, nil
 }
 
-// linkRoom gives the free disk that a link may use: all but a little for staging.
-func (s *start) linkRoom(ap int) int64 {
-	return s.room(ap, min(KeptFree, cmp.Or(s.in.Reserve, DefaultReserve))/3)
-}
-
-// deal numbers the titles of a new chain in batches that are alike: each has its part of the new
-// titles, and of the old ones whose copies make room for them.
+// deal numbers the titles of a new chain in batches. The old titles, whose copies make room, run
+// ahead of the new ones, so that the links have the reserve to work with. Otherwise all are alike.
 func (c *catalogue) deal(entries []placement.Entry) {
-	weights := map[uint64]float64{}
+	const lead = batches / 3
+	weights, arriving := map[uint64]float64{}, map[uint64]bool{}
 	for _, e := range entries {
 		if slot, ok := c.slots[e.Track]; ok {
 			weights[e.Title] = max(weights[e.Title], c.demand.Popularity[slot])
-			if len(e.Spans) == 0 {
-				weights[e.Title] = 1 + c.demand.Popularity[slot]
-			}
+			arriving[e.Title] = len(e.Spans) == 0
 		}
 	}
-	batchOf := map[uint64]uint8{}
-	for i, title := range slices.SortedFunc(maps.Keys(weights), func(a, b uint64) int {
+	batchOf, dealt := map[uint64]uint8{}, map[bool]int{}
+	for _, title := range slices.SortedFunc(maps.Keys(weights), func(a, b uint64) int {
 		return cmp.Or(cmp.Compare(weights[b], weights[a]), cmp.Compare(a, b))
 	}) {
-		// The stride keeps the few most popular titles apart, which would else all be in the first link.
-		batchOf[title] = uint8(i * 37 % batches)
+		// The stride keeps the few most popular titles apart, which would else all be in one link.
+		if batchOf[title] = uint8(dealt[arriving[title]] * 37 % batches); arriving[title] {
+			batchOf[title] += lead
+		}
+		dealt[arriving[title]]++
 	}
 	for i := range entries {
 		entries[i].Batch = batchOf[entries[i].Title]

@@ -2,6 +2,7 @@ package plan
 
 import (
 	"fmt"
+	"math"
 
 	"velmora.example/roadside.git/internal/placement"
 	"velmora.example/roadside.git/internal/plan/parallel"
@@ -36,21 +37,37 @@ func (m *model) plan(fleet Fleet, stay inertia) (*placement.Placement, error) {
 	if err != nil {
 		return nil, err
 	}
-	capacity, holders := make([]int64, len(m.in.APs)), make([][]holder, table.Lanes())
+	capacity, holders := m.in.Capacities(), make([][]holder, table.Lanes())
 	for ap := range int32(len(capacity)) {
 		if fleet.down(int(ap)) {
-			continue
-		}
-		if capacity[ap] = m.in.Capacity(ap); fleet.Active != nil {
+			capacity[ap] = 0
+		} else if fleet.Active != nil {
 			for _, c := range translate(fleet.Active.Share(ap), table) {
 				holders[c.Lane()] = append(holders[c.Lane()], holder{ap, int16(c.Level())})
 			}
 		}
 	}
-	cuts := m.market(table, capacity, holders, stay).fit()
-	return placement.New(table, parallel.Map(len(cuts), func(ap int) *placement.Share {
+	k := m.market(table, capacity, holders, stay)
+	cuts := k.fit()
+	p := placement.New(table, parallel.Map(len(cuts), func(ap int) *placement.Share {
 		return placement.NewShare(table, cuts[ap], nil)
-	})), nil
+	}))
+	p.Extra = m.extra(k.lanes, p.Shares)
+	return p, nil
+}
+
+// extra gives the thousandths of the late copies that must go to leave the reserve free.
+func (m *model) extra(lanes []lane, shares []*placement.Share) uint16 {
+	var beyond, late float64
+	for ap, s := range shares {
+		beyond += max(0, float64(held(lanes, s))-(1-m.in.reserve())*float64(m.in.APs[ap].Disk))
+		for _, c := range s.Cuts() {
+			if l := &lanes[c.Lane()]; !l.early {
+				late += float64(l.bytes[c.Level()])
+			}
+		}
+	}
+	return uint16(math.Ceil(1000 * min(beyond/max(late, 1), 1)))
 }
 
 // translate gives the cuts on another table that stand for a share's. A band that is cut into

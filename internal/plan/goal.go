@@ -43,6 +43,7 @@ func (s *start) goal(now option, back *placement.Placement) (option, error) {
 		shares := slices.Repeat([]*placement.Share{back.Table.Empty()}, len(s.in.APs))
 		copy(shares, back.Planned)
 		p := placement.New(back.Table, shares)
+		p.Extra = back.Extra
 		return option{Placement: p, miss: s.missShare(p)}, nil
 	}
 	best := now
@@ -125,11 +126,7 @@ func (s *start) even(goal *placement.Placement, diff *placement.Diff, bytes []in
 // overfills a disk, or leaves one empty that the next plan would use.
 func (s *start) outdated(next *placement.Placement) bool {
 	for ap, planned := range s.now.Planned {
-		bytes := int64(0)
-		for _, c := range planned.Cuts() {
-			bytes += s.lanes[c.Lane()].bytes[c.Level()]
-		}
-		if bytes > s.in.Capacity(int32(ap)) || bytes == 0 && len(next.Shares[ap].Cuts()) > 0 {
+		if bytes := held(s.lanes, planned); bytes > s.capacity[ap] || bytes == 0 && len(next.Shares[ap].Cuts()) > 0 {
 			return true
 		}
 	}

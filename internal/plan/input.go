@@ -10,14 +10,18 @@ import (
 	"velmora.example/roadside.git/internal/scenario"
 )
 
-// Shares of a disk that plans leave free.
+// Shares of a disk.
 const (
-	// DefaultReserve covers the repair of a 6% cut, and KeptFree beside it.
+	// DefaultReserve is what the target copies leave over: enough to repair a 6% cut, with KeptFree beside it.
 	DefaultReserve = 0.09
-	// KeptFree stays free even after a repair, for rollouts and staging.
+	// KeptFree is the smallest useful reserve.
 	KeptFree = 0.03
 	// SingleSwitchReserve lets a release of a fifth of the catalogue go out as one placement.
 	SingleSwitchReserve = 0.25
+
+	// Extra copies fill the reserve until only leastFree of the disk is left, or room for
+	// leastFreeChunks if that is more. That part is for rollouts, urgent repair, relay and staging.
+	leastFree, leastFreeChunks = 0.02, 32
 )
 
 // EarlyChunks is how many of a track's first chunks count as early.
@@ -41,7 +45,8 @@ type Input struct {
 
 	// StartupS and JoinS are as in a scenario's city.json.
 	StartupS, JoinS float64
-	// Reserve is the share of each disk that a plan leaves free. Zero means DefaultReserve.
+	// Reserve is the share of each disk that the target copies leave over. Zero means DefaultReserve.
+	// Up to that size, a plan puts extra copies in most of it. A larger one is kept wholly free.
 	Reserve float64
 }
 
@@ -107,9 +112,23 @@ func FromCity(city *scenario.City, released bool) *Input {
 	return in
 }
 
-// Capacity gives the bytes that a plan may place on an access point.
-func (in *Input) Capacity(ap int32) int64 {
-	return int64(float64(in.APs[ap].Disk) * (1 - cmp.Or(in.Reserve, DefaultReserve)))
+func (in *Input) reserve() float64 { return cmp.Or(in.Reserve, DefaultReserve) }
+
+// Capacities gives the bytes that a plan may place on each access point, extra copies included.
+func (in *Input) Capacities() []int64 {
+	largest := int64(0)
+	for i := range in.Tracks {
+		largest = max(largest, in.Tracks[i].Bytes)
+	}
+	capacities := make([]int64, len(in.APs))
+	for i, ap := range in.APs {
+		free := in.reserve() * float64(ap.Disk)
+		if in.reserve() <= DefaultReserve {
+			free = min(free, max(leastFree*float64(ap.Disk), float64(leastFreeChunks*largest)))
+		}
+		capacities[i] = ap.Disk - int64(math.Ceil(free))
+	}
+	return capacities
 }
 
 func usable(x float64) bool { return x >= 0 && !math.IsInf(x, 1) }

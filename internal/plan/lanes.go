@@ -52,6 +52,14 @@ func (l *lane) cutOff(level int) int {
 	return level
 }
 
+// held gives the bytes that a share's cuts select.
+func held(lanes []lane, s *placement.Share) (bytes int64) {
+	for _, c := range s.Cuts() {
+		bytes += lanes[c.Lane()].bytes[c.Level()]
+	}
+	return bytes
+}
+
 // lanes sums up each lane of a table, with real sizes and the catalogue's present values.
 func (c *catalogue) lanes(table *placement.Table) []lane {
 	lanes := make([]lane, table.Lanes())
@@ -116,9 +124,8 @@ func (in *Input) Traffic() *journey.Traffic {
 	return journey.NewTraffic(in.Map(), in.Vehicles, in.JoinS)
 }
 
-// sample draws journeys for a band. A small city gets more for each access point, since they are cheap.
+// sample draws journeys for a band.
 func (m *model) sample(b band, seed uint64, depth int) *journey.Sample {
-	depth = max(depth, min(4*depth, 200*depth/max(len(m.in.APs), 1)))
 	return m.traffic().Sample(seed<<32|uint64(b.from), depth, func(r *rand.Rand) float64 {
 		return m.in.StartupS + m.demand.Slack(r, b.from, b.to)
 	})

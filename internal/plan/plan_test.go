@@ -57,13 +57,20 @@ func size(tracks []plan.Track, s, other *placement.Share) (bytes int64) {
 	return bytes
 }
 
-func TestFirstPlanFillsDisksUpToTheReserve(t *testing.T) {
+func TestFirstPlanFillsDisksButItsTargetsLeaveTheReserve(t *testing.T) {
 	c := testCity()
 	in := c.input(false)
 	for ap, s := range c.first.Shares {
-		require.LessOrEqual(t, s.Bytes(), in.Capacity(int32(ap)))
-		require.Greater(t, s.Bytes(), in.Capacity(int32(ap))*97/100)
+		require.LessOrEqual(t, s.Bytes(), in.Capacities()[ap])
+		require.Greater(t, s.Bytes(), in.Capacities()[ap]*97/100)
 	}
+	index, targeted := c.first.Index(), 0
+	for _, track := range in.Tracks {
+		for i := range track.Count {
+			targeted += index.Target(chunk.ID{Track: track.ID, Index: i})
+		}
+	}
+	require.InDelta(t, 1-plan.DefaultReserve, float64(targeted)*float64(c.ChunkBytes)/float64(in.APs[0].Disk)/float64(len(in.APs)), 0.005)
 }
 
 func TestCopyCountsFallWithPosition(t *testing.T) {

@@ -14,7 +14,6 @@ var (
 	redundancy = knob("redundancy", 0.005)
 	// jitter, in levels, keeps the lanes that are ranked side by side from all choosing alike.
 	jitter = float32(knob("jitter", 0.5))
-
 )
 
 const (
@@ -101,7 +100,6 @@ type ranker struct {
 	inPlace []int16
 	covered chunk.Set
 	next    []int32
-	polisher
 	slots   [(levels + spareLevels + 1) * slotsPerLevel]int32
 }
 
@@ -165,9 +163,6 @@ func (r *ranker) rank(l *lane, w *journeys, prices []float32, inPlace []holder, 
 	}
 	for _, h := range inPlace {
 		r.inPlace[h.ap] = noCutOff
-	}
-	if r.inertia == (inertia{}) && sweeps > 0 {
-		return r.polish(l, w, bids)
 	}
 	return bids
 }

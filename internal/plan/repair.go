@@ -1,7 +1,9 @@
 package plan
 
 import (
+	"cmp"
 	"errors"
+	"math"
 	"slices"
 
 	"velmora.example/roadside.git/internal/chunk"
@@ -12,9 +14,12 @@ import (
 // repair is one repair in the making.
 type repair struct {
 	*start
-	stage    Stage
+	stage Stage
+	// lean says that extra copies may have made way for others, and are not to be fetched again.
+	lean     bool
 	incoming []int64
 	limit    []int64 // of incoming
+	wanted   []int64 // room for a later placement
 
 	// For each lane: the reachable holders, and the copies that are missing from each level.
 	holders [][]holder
@@ -24,6 +29,7 @@ type repair struct {
 // Repair restores target copy counts up to a stage, most valuable copies first, and spreads the
 // bytes in proportion to the budgets. It also makes good what superseding gave up. It keeps the
 // table and the targets, so an access point that gains and loses nothing keeps its share's digest.
+// Where extra copies take the room that it needs, it first gives a placement that only drops some.
 func Repair(in *Input, fleet Fleet, stage Stage) (*Result, error) {
 	if fleet.Active == nil {
 		return nil, errors.New("there is no active placement to repair")
@@ -32,22 +38,28 @@ func Repair(in *Input, fleet Fleet, stage Stage) (*Result, error) {
 		return nil, err
 	}
 	r := &repair{start: newModel(in).start(fleet), stage: stage, incoming: make([]int64, len(in.APs)), limit: make([]int64, len(in.APs))}
+	r.wanted = make([]int64, len(in.APs))
+	for ap, planned := range r.now.Planned {
+		r.lean = r.lean || r.now.Extra > 0 && fleet.down(ap) && len(planned.Cuts()) > 0
+	}
 	parallel.For(len(in.APs), func(ap int) {
 		if !fleet.down(ap) {
-			r.limit[ap] = min(r.budget(ap), r.room(ap, min(KeptFree, 1-float64(in.Capacity(int32(ap)))/float64(max(in.APs[ap].Disk, 1)))))
+			r.limit[ap] = min(r.budget(ap), r.repairRoom(ap))
 			r.makeGood(ap)
 		}
 	})
 	r.count()
-	if stage > Settle {
+	shed := stage >= Early && r.crowded() && r.makeRoom()
+	if stage > Settle && !shed {
 		r.standIn()
+		shed = r.makeRoom()
 	}
 	result := &Result{Placement: r.placement(), Incoming: r.incoming, Links: 1, Bytes: sum(r.incoming)}
 	if p := result.Placement; slices.Equal(p.Unconfirmed, fleet.Active.Unconfirmed) &&
 		slices.EqualFunc(p.Shares, fleet.Active.Shares, func(a, b *placement.Share) bool { return a.Digest() == b.Digest() }) {
 		return &Result{Incoming: r.incoming}, nil
 	}
-	if stage >= Early && result.Bytes > 0 {
+	if stage >= Early && (shed || result.Bytes > 0) {
 		short := Short(result.Placement, fleet.Down)
 		result.More = short.EarlyCopies > 0 || stage == Bulk && short.Copies > 0
 	}
@@ -62,7 +74,11 @@ func (r *repair) makeGood(ap int) {
 	if r.stage < Early || have.Digest() == r.now.Planned[ap].Digest() {
 		return
 	}
-	cuts := lower(have.Cuts(), r.now.Planned[ap].Cuts(), r.covers)
+	covers := r.covers
+	if r.lean && len(have.Gaps()) == 0 && float64(r.used[ap]) > (1-DefaultReserve)*float64(held(r.lanes, r.now.Planned[ap])) {
+		covers = func(lane int32) bool { return r.lanes[lane].early }
+	}
+	cuts := lower(have.Cuts(), r.now.Planned[ap].Cuts(), covers)
 	if slices.Equal(cuts, have.Cuts()) && len(have.Gaps()) == 0 {
 		return
 	}
@@ -100,7 +116,7 @@ func (r *repair) count() {
 			r.holders[c.Lane()] = append(r.holders[c.Lane()], holder{int32(ap), int16(c.Level())})
 		}
 	}
-	r.missing = copies(int32(lanes), r.now.Planned, reachable)
+	r.missing = targets(r.now, reachable)
 	parallel.For(lanes, func(i int) {
 		l, missing, holders := &r.lanes[i], &r.missing[i], r.holders[i]
 		var held counts
@@ -123,6 +139,82 @@ func (r *repair) count() {
 			}
 		}
 	})
+}
+
+// pace gives how fast an access point can take copies, beside the others.
+func (r *repair) pace(ap int) float64 {
+	if ap < len(r.fleet.Budget) {
+		return float64(r.budget(ap))
+	}
+	return cmp.Or(r.in.APs[ap].Backhaul, 1)
+}
+
+// crowded reports whether the stage's missing copies can't be spread evenly over the room that
+// there is. If so, it asks each access point for room for its part.
+func (r *repair) crowded() bool {
+	const ample, enough = 1.3, 1.05 // times the missing bytes
+	var lacking, paces, fits float64
+	for lane := range r.lanes {
+		if r.covers(int32(lane)) {
+			lacking += float64(r.lacking(lane, 0))
+		}
+	}
+	for ap, down := range r.now.Unconfirmed {
+		if !down {
+			paces += r.pace(ap)
+		}
+	}
+	parts := make([]int64, len(r.used))
+	for ap, down := range r.now.Unconfirmed {
+		if !down && paces > 0 {
+			parts[ap] = int64(math.Ceil(ample * lacking * r.pace(ap) / paces))
+			fits += float64(min(parts[ap], r.repairRoom(ap)-r.incoming[ap]))
+		}
+	}
+	if fits >= enough*lacking {
+		return false
+	}
+	r.wanted = parts
+	return true
+}
+
+// makeRoom drops copies beyond their targets where more room is wanted than there will be. Where
+// that is not enough for the early chunks, late ones go below their targets. It reports whether it
+// dropped any.
+func (r *repair) makeRoom() (dropped bool) {
+	for ap := range r.wanted {
+		r.wanted[ap] -= r.repairRoom(ap) - r.incoming[ap]
+	}
+	if r.now.Extra > 0 && slices.ContainsFunc(r.wanted, func(bytes int64) bool { return bytes > 0 }) {
+		for r.trim(func(lane, level int) bool { return r.missing[lane][level] < 0 }) {
+			dropped = true
+		}
+		for r.stage == Early && r.trim(func(lane, _ int) bool { return !r.lanes[lane].early }) {
+			dropped = true
+		}
+	}
+	clear(r.wanted)
+	return dropped
+}
+
+// trim raises each cut-off by a step where room is wanted and that level may go.
+func (r *repair) trim(may func(lane, level int) bool) (trimmed bool) {
+	for i, holders := range r.holders {
+		l := &r.lanes[i]
+		for at := range holders {
+			h := &holders[at]
+			if r.wanted[h.ap] <= 0 {
+				continue
+			}
+			if level := l.cutOff(int(h.cutOff)); level < levels && may(i, level) {
+				next := l.cutOff(level + 1)
+				r.missing[i].add(int(h.cutOff), next, 1)
+				r.wanted[h.ap] -= l.bytes[level] - l.bytes[next]
+				h.cutOff, trimmed = int16(next), true
+			}
+		}
+	}
+	return trimmed
 }
 
 // placement turns the holders back into shares.

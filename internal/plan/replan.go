@@ -85,7 +85,7 @@ func (s *start) chainTo(goal *placement.Placement) (*placement.Placement, error)
 		return nil, err
 	}
 	chain := s.now.Clone()
-	chain.Table = table
+	chain.Table, chain.Extra = table, goal.Extra
 	parallel.For(len(chain.Shares), func(ap int) {
 		both := func(old *placement.Share) *placement.Share {
 			return placement.NewShare(table, slices.Concat(old.Cuts(), renumber(goal.Shares[ap].Cuts(), s.now.Table.Lanes())), nil)

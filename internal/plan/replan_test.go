@@ -92,7 +92,7 @@ func TestAnotherDaysTrafficMovesLittle(t *testing.T) {
 	in.Vehicles = c.live.Vehicles
 	r, err := plan.Replan(in, plan.Fleet{Active: c.first}, plan.Change{})
 	require.NoError(t, err)
-	require.Less(t, r.Bytes, in.Capacity(0)*int64(len(in.APs))*2/100)
+	require.Less(t, r.Bytes, in.Capacities()[0]*int64(len(in.APs))*2/100)
 }
 
 func TestNewTastesAreFollowedAndCanBeUndone(t *testing.T) {
@@ -112,7 +112,7 @@ func TestNewTastesAreFollowedAndCanBeUndone(t *testing.T) {
 	followed := follow(c.first, plan.Change{})
 	require.Less(t, missShare(t, in, followed), missShare(t, in, c.first)-0.1)
 	undone := follow(followed, plan.Change{Back: c.first})
-	require.Equal(t, c.first.Encode(), placement.New(undone.Table, undone.Planned).Encode())
+	require.Equal(t, c.first.Tree().Root(), placement.New(undone.Table, undone.Planned).Tree().Root())
 }
 
 func unevenTrack(r *rand.Rand, id chunk.TrackID) plan.Track {

@@ -3,6 +3,7 @@ package plan
 import (
 	"velmora.example/roadside.git/internal/chunk"
 	"velmora.example/roadside.git/internal/placement"
+	"velmora.example/roadside.git/internal/plan/parallel"
 )
 
 // Shortfall is how far a placement's copies on reachable access points are below their targets.
@@ -21,8 +22,8 @@ func (c *counts) add(from, to int, n int32) {
 	}
 }
 
-// copies counts, for each lane and level, the shares that hold it, but no more than most.
-func copies(lanes int32, shares []*placement.Share, most int) []counts {
+// copies counts, for each lane and level, the shares that hold it.
+func copies(lanes int32, shares []*placement.Share) []counts {
 	all := make([]counts, lanes)
 	for _, s := range shares {
 		for _, c := range s.Cuts() {
@@ -31,9 +32,22 @@ func copies(lanes int32, shares []*placement.Share, most int) []counts {
 	}
 	for i := range all {
 		for level := 1; level <= levels; level++ {
-			all[i][level] = min(all[i][level]+all[i][level-1], int32(most))
+			all[i][level] += all[i][level-1]
 		}
 	}
+	return all
+}
+
+// targets gives the target copy counts of each lane and level.
+func targets(p *placement.Placement, reachable int) []counts {
+	all := copies(p.Table.Lanes(), p.Planned)
+	parallel.For(len(all), func(lane int) {
+		for level, planned := range all[lane] {
+			if planned > 0 {
+				all[lane][level] = int32(min(p.Target(int32(lane), int(planned)), reachable))
+			}
+		}
+	})
 	return all
 }
 
@@ -54,7 +68,7 @@ func Short(p *placement.Placement, down []bool) (short Shortfall) {
 			}
 		}
 	}
-	targets, held := copies(p.Table.Lanes(), p.Planned, reachable), copies(p.Table.Lanes(), shares, reachable)
+	wanted, held := targets(p, reachable), copies(p.Table.Lanes(), shares)
 	gapped := map[chunk.TrackID]bool{}
 	for id := range gaps {
 		gapped[id.Track] = true
@@ -62,7 +76,7 @@ func Short(p *placement.Placement, down []bool) (short Shortfall) {
 	for _, e := range p.Table.Entries() {
 		hasGaps := gapped[e.Track]
 		p.Table.Walk(&e, func(index, lane int32, level placement.Level) {
-			missing := int64(targets[lane][level] - held[lane][level])
+			missing := int64(wanted[lane][level] - held[lane][level])
 			if hasGaps {
 				missing += int64(gaps[chunk.ID{Track: e.Track, Index: index}])
 			}

@@ -60,12 +60,20 @@ func (r *repair) standIn() {
 		if float64(r.lackingIn(lanes, 0)) > free {
 			floor = int(bisect(0, levels, func(level float32) bool { return float64(r.lackingIn(lanes, int(level)+1)) <= free }))
 		}
+		for above := 4 * levelsPerOctave; floor > 0 && above > 0; above -= levelsPerOctave / 2 {
+			for _, lane := range lanes {
+				a.fill(lane, floor+above, 0, math.MaxInt64)
+			}
+		}
 		// Large pieces go first, so that the small ones can even out the load.
 		quota := sum(a.quota) / float64(max(len(a.open), 1))
 		for _, least := range []float64{quota / 8, quota / 64, 0} {
 			for _, lane := range lanes {
 				a.fill(lane, floor, int64(least), math.MaxInt64)
 			}
+		}
+		for _, lane := range lanes {
+			a.askForRoom(lane)
 		}
 	}
 }
@@ -123,10 +131,7 @@ func (a *assignment) share(bytes int64, chosen []bool) {
 	pace := make([]float64, len(a.limit))
 	for ap, limit := range a.limit {
 		if limit > a.incoming[ap] && (chosen == nil || chosen[ap]) {
-			pace[ap] = cmp.Or(a.in.APs[ap].Backhaul, 1)
-			if ap < len(a.fleet.Budget) {
-				pace[ap] = float64(a.fleet.Budget[ap])
-			}
+			pace[ap] = a.pace(ap)
 			a.open = append(a.open, int32(ap))
 		}
 	}
@@ -203,19 +208,20 @@ func (a *assignment) approaching() []bool {
 // lane's top takes only the difference, and leaves a missing copy at its old cut-off.
 func (a *assignment) fill(lane, floor int, least, allowed int64) (given int64) {
 	l, missing := &a.lanes[lane], &a.missing[lane]
-	for i, h := range a.holders[lane] {
-		a.at[h.ap] = int32(i + 1)
-	}
+	defer a.take(lane)()
 	for level := l.cutOff(floor); level < levels && l.bytes[level] >= least; level = l.cutOff(level + 1) {
-		pool, whole := a.open, false
-		for missing[level] > 0 && given < allowed && len(pool) > 0 {
+		if missing[level] <= 0 {
+			continue
+		}
+		// Each pool is tried until it fails, and the last is drawn up again for as long as it helps.
+		for pool, round := a.snug(lane, level), 0; missing[level] > 0 && given < allowed && (round < 2 || len(pool) > 0); {
 			ap, within := a.choose(lane, level, pool)
-			if !whole && (ap < 0 || !within && least == 0) {
-				pool, whole = a.able(lane, level), true
-				continue
-			}
-			if ap < 0 {
-				pool = a.able(lane, level)
+			if ap < 0 || !within && (round == 0 || round == 1 && least == 0) {
+				if round++; round == 1 {
+					pool = a.open
+				} else {
+					pool = a.able(lane, level)
+				}
 				continue
 			}
 			if a.at[ap] == 0 {
@@ -227,24 +233,74 @@ func (a *assignment) fill(lane, floor int, least, allowed int64) (given int64) {
 			h.cutOff, a.incoming[ap], given = int16(level), a.incoming[ap]+bytes, given+bytes
 		}
 	}
-	for _, h := range a.holders[lane] {
-		a.at[h.ap] = 0
-	}
 	return given
 }
 
-// cost gives the bytes that an access point needs to hold the lane in hand from a level up, or -1
-// if it does already or they don't fit.
-func (a *assignment) cost(lane, level int, ap int32) int64 {
+// take makes a lane the one in hand, until the caller puts it down.
+func (a *assignment) take(lane int) (putDown func()) {
+	for i, h := range a.holders[lane] {
+		a.at[h.ap] = int32(i + 1)
+	}
+	return func() {
+		for _, h := range a.holders[lane] {
+			a.at[h.ap] = 0
+		}
+	}
+}
+
+// askForRoom notes access points that could take a lane's best missing copies next time, if they
+// dropped some extra copies now.
+func (a *assignment) askForRoom(lane int) {
+	l, level := &a.lanes[lane], a.lanes[lane].top
+	if a.lacking(lane, 0) == 0 {
+		return
+	}
+	for a.missing[lane][level] <= 0 || l.cutOff(level) != level {
+		level--
+	}
+	defer a.take(lane)()
+	first, asked := a.rand.IntN(len(a.limit)), int32(0)
+	for i := 0; i < len(a.limit) && asked < a.missing[lane][level]; i++ {
+		ap := (first + i) % len(a.limit)
+		if bytes := a.needs(lane, level, int32(ap)); bytes > 0 && !a.now.Unconfirmed[ap] && bytes <= a.budget(ap) {
+			a.wanted[ap] += bytes
+			asked++
+		}
+	}
+}
+
+// needs gives the bytes that an access point lacks of the lane in hand, from a level up.
+func (a *assignment) needs(lane, level int, ap int32) int64 {
 	cutOff := levels
 	if a.at[ap] > 0 {
 		cutOff = int(a.holders[lane][a.at[ap]-1].cutOff)
 	}
-	bytes := a.lanes[lane].bytes[level] - a.lanes[lane].bytes[cutOff]
-	if cutOff <= level || bytes > a.limit[ap]-a.incoming[ap] {
-		return -1
+	return max(0, a.lanes[lane].bytes[level]-a.lanes[lane].bytes[cutOff])
+}
+
+// cost gives what an access point needs, or -1 if that is nothing or does not fit.
+func (a *assignment) cost(lane, level int, ap int32) int64 {
+	if bytes := a.needs(lane, level, ap); bytes > 0 && bytes <= a.limit[ap]-a.incoming[ap] {
+		return bytes
 	}
-	return bytes
+	return -1
+}
+
+// snug lists the holders that would take only missing copies by going down to a level, or else the
+// nearest to that. It lists none if all levels above are missing too, since then any one would do.
+func (a *assignment) snug(lane, level int) (pool []int32) {
+	l, end := &a.lanes[lane], level
+	for end < levels && a.missing[lane][end] > 0 {
+		end = l.cutOff(end + 1)
+	}
+	for ; len(pool) == 0 && end < levels; end = l.cutOff(end + 1) {
+		for _, h := range a.holders[lane] {
+			if int(h.cutOff) > level && int(h.cutOff) <= end && a.cost(lane, level, h.ap) >= 0 {
+				pool = append(pool, h.ap)
+			}
+		}
+	}
+	return pool
 }
 
 // able lists the access points that can take a level: within their quota, if there are any such.

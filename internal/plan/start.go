@@ -22,11 +22,13 @@ type start struct {
 	// confirmed and on its table.
 	now   *placement.Placement
 	lanes []lane
-	used  []int64 // bytes on each reachable disk
+	// The bytes on each reachable disk, and the most that a plan may put there.
+	used, capacity []int64
 }
 
 func (m *model) start(fleet Fleet) *start {
 	s := &start{model: m, fleet: fleet, now: fleet.Active.Clone(), lanes: m.lanes(fleet.Active.Table), used: make([]int64, len(m.in.APs))}
+	s.capacity = m.in.Capacities()
 	p := s.now
 	p.Number, p.Base = placement.Number{}, placement.Number{}
 	for len(p.Shares) < len(m.in.APs) {
@@ -38,22 +40,28 @@ func (m *model) start(fleet Fleet) *start {
 		switch {
 		case fleet.down(ap):
 		case have.Table().Digest() != p.Table.Digest():
-			s.used[ap], p.Shares[ap] = have.Bytes(), placement.NewShare(p.Table, translate(have, p.Table), nil).Within(have)
+			s.used[ap], p.Shares[ap] = s.bytes(have, nil), placement.NewShare(p.Table, translate(have, p.Table), nil).Within(have)
 		case len(have.Gaps()) > 0:
 			s.used[ap] = s.bytes(have, nil)
 		default:
-			for _, c := range have.Cuts() {
-				s.used[ap] += s.lanes[c.Lane()].bytes[c.Level()]
-			}
+			s.used[ap] = held(s.lanes, have)
 		}
 	})
 	return s
 }
 
-// room gives the bytes that fit on an access point's disk beside what it has, with a share kept free.
-func (s *start) room(ap int, free float64) int64 {
-	return max(0, int64(float64(s.in.APs[ap].Disk)*(1-free))-s.used[ap])
+// room gives the bytes that fit on an access point's disk beside what it has. It keeps back a part
+// of what plans leave free, but no more than a share of the disk.
+func (s *start) room(ap int, part, most float64) int64 {
+	disk := s.in.APs[ap].Disk
+	return max(0, disk-int64(math.Ceil(min(part*float64(disk-s.capacity[ap]), most*float64(disk))))-s.used[ap])
 }
+
+// linkRoom is the room for a link of a chain, whose old copies are soon collected.
+func (s *start) linkRoom(ap int) int64 { return s.room(ap, 0.25, KeptFree/3) }
+
+// repairRoom is the room for a repair, whose copies stay.
+func (s *start) repairRoom(ap int) int64 { return s.room(ap, 0.6, KeptFree) }
 
 func (s *start) budget(ap int) int64 {
 	if ap < len(s.fleet.Budget) {

@@ -28,7 +28,6 @@ const (
 // bandStarts gives the bands that reach a length. Each is a quarter later than the last, as slack
 // goes, but narrower where most viewers leave. One starts where the early chunks usually end.
 func bandStarts(length float64) []float64 {
-	const earlyS = EarlyChunks * tickS
 	starts := []float64{0}
 	for from := 0.0; ; {
 		width := from * (bandGrowth - 1)
@@ -36,8 +35,8 @@ func bandStarts(length float64) []float64 {
 			width = min(width, widestS)
 		}
 		next := from + max(1, math.Round(width/tickS))*tickS
-		if from < earlyS && next > earlyS-2*tickS {
-			next = earlyS
+		if from < placement.EarlyS && next > placement.EarlyS-2*tickS {
+			next = placement.EarlyS
 		}
 		if from = next; from >= length {
 			return starts
@@ -123,9 +122,9 @@ func (c *catalogue) bands(starts, bytes, chunks []float64, inPlace *placement.Ta
 			disks = append(disks, float64(ap.Disk))
 		}
 	}
-	laneBytes := max(sum(bytes)/mostLanes, 1)
+	laneBytes := max(sum(bytes), 1)
 	if slices.Sort(disks); len(disks) > 0 {
-		laneBytes = max(laneBytes, laneShare*disks[len(disks)/2])
+		laneBytes = max(laneBytes/mostLanes, laneShare*disks[len(disks)/2])
 	}
 	bands := make([]placement.Band, len(starts))
 	for i, from := range starts {

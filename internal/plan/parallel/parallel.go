@@ -10,6 +10,10 @@ import (
 // For calls do for each i below n, in no set order, and returns when all calls have. For a result
 // that does not depend on the number of cores, each call must write only what belongs to its i.
 func For(n int, do func(i int)) {
+	if n == 1 {
+		do(0)
+		return
+	}
 	var next atomic.Int64
 	var wg sync.WaitGroup
 	for range min(n, runtime.GOMAXPROCS(0)) {
