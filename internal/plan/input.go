@@ -22,6 +22,8 @@ const (
 	// Extra copies fill the reserve until only leastFree of the disk is left, or room for
 	// leastFreeChunks if that is more. That part is for rollouts, urgent repair, relay and staging.
 	leastFree, leastFreeChunks = 0.02, 32
+	// Short titles have more early copies to repair, so more stays free: this times their share of all chunks.
+	freeForEarly = 0.7
 )
 
 // EarlyChunks is how many of a track's first chunks count as early.
@@ -116,15 +118,17 @@ func (in *Input) reserve() float64 { return cmp.Or(in.Reserve, DefaultReserve) }
 
 // Capacities gives the bytes that a plan may place on each access point, extra copies included.
 func (in *Input) Capacities() []int64 {
-	largest := int64(0)
+	var largest, early, chunks int64
 	for i := range in.Tracks {
-		largest = max(largest, in.Tracks[i].Bytes)
+		t := &in.Tracks[i]
+		largest, early, chunks = max(largest, t.Bytes), early+int64(min(t.Count, EarlyChunks)), chunks+int64(t.Count)
 	}
+	least := max(leastFree, freeForEarly*float64(early)/float64(max(chunks, 1)))
 	capacities := make([]int64, len(in.APs))
 	for i, ap := range in.APs {
 		free := in.reserve() * float64(ap.Disk)
 		if in.reserve() <= DefaultReserve {
-			free = min(free, max(leastFree*float64(ap.Disk), float64(leastFreeChunks*largest)))
+			free = min(free, max(least*float64(ap.Disk), float64(leastFreeChunks*largest)))
 		}
 		capacities[i] = ap.Disk - int64(math.Ceil(free))
 	}

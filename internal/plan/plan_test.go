@@ -25,7 +25,7 @@ type city struct {
 
 var testCity = sync.OnceValue(func() city {
 	c := citygen.Default(100)
-	c.Kind, c.Titles, c.Chunks, c.DiskShare, c.HistoryS, c.WarmupS, c.ScoredS = citygen.Release, 200, 120, 0.04, 1800, 60, 1740
+	c.Kind, c.Titles, c.Chunks, c.DiskShare, c.HistoryS, c.WarmupS, c.ScoredS = citygen.Release, 100, 400, 0.04, 1800, 60, 1740
 	generated, live, err := citygen.Generate(c)
 	if err != nil {
 		panic(err)
@@ -77,14 +77,14 @@ func TestCopyCountsFallWithPosition(t *testing.T) {
 	c := testCity()
 	index := c.first.Index()
 	mean := func(position int32) (copies float64) {
-		tracks := slices.DeleteFunc(c.input(false).Tracks, func(t plan.Track) bool { return t.Count <= 140 })
+		tracks := slices.DeleteFunc(c.input(false).Tracks, func(t plan.Track) bool { return t.Count <= 450 })
 		for _, track := range tracks {
 			copies += float64(index.Target(chunk.ID{Track: track.ID, Index: position})) / float64(len(tracks))
 		}
 		return copies
 	}
-	require.Greater(t, mean(5), mean(50))
-	require.Greater(t, mean(50), mean(140))
+	require.Greater(t, mean(5), mean(100))
+	require.Greater(t, mean(100), mean(450))
 }
 
 func TestMeasuredTrafficBeatsRoadsWhichBeatNothing(t *testing.T) {

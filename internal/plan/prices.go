@@ -18,8 +18,8 @@ var (
 	batch = int(knob("batch", 64))
 	// stiffness is how many levels a price rises while its disk is overfull by its whole size, and
 	// drift how many it gains for good in each pass of that.
-	stiffness = knob("stiff", 40)
-	drift     = knob("drift", 120)
+	stiffness = knob("stiff", 24)
+	drift     = knob("drift", 60)
 )
 
 // market finds a price for each disk at which the lanes' rankings just fill it.

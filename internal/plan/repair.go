@@ -15,7 +15,6 @@ import (
 type repair struct {
 	*start
 	stage Stage
-	// lean says that extra copies may have made way for others, and are not to be fetched again.
 	lean     bool
 	incoming []int64
 	limit    []int64 // of incoming
@@ -39,9 +38,7 @@ func Repair(in *Input, fleet Fleet, stage Stage) (*Result, error) {
 	}
 	r := &repair{start: newModel(in).start(fleet), stage: stage, incoming: make([]int64, len(in.APs)), limit: make([]int64, len(in.APs))}
 	r.wanted = make([]int64, len(in.APs))
-	for ap, planned := range r.now.Planned {
-		r.lean = r.lean || r.now.Extra > 0 && fleet.down(ap) && len(planned.Cuts()) > 0
-	}
+	r.lean = r.now.Lean()
 	parallel.For(len(in.APs), func(ap int) {
 		if !fleet.down(ap) {
 			r.limit[ap] = min(r.budget(ap), r.repairRoom(ap))

@@ -110,6 +110,8 @@ type Layout struct {
 	// whether its share is on an older table, and whether any share is not as planned.
 	holds, behind []bool
 	altered       bool
+	// lean is the placement's Lean: what made way for a repair is not filled ahead.
+	lean bool
 }
 
 // NewLayout prepares a placement whose encoding has the given digest.
@@ -121,7 +123,7 @@ func NewLayout(p *placement.Placement, digest placement.Digest) *Layout {
 		l.behind = append(l.behind, s.Table().Digest() != p.Table.Digest())
 		l.altered = l.altered || s.Digest() != p.Planned[ap].Digest()
 	}
-	if p.Table.InChain() {
+	if l.lean = p.Lean(); p.Table.InChain() {
 		l.end = chainEnd(p.Table)
 		l.tables[l.end.Digest()] = l.end
 	}
@@ -153,7 +155,7 @@ func (l *Layout) Ahead(ap int32) *placement.Share {
 		return nil
 	case l.end != nil:
 		return placement.NewShare(l.end, l.Planned[ap].Cuts(), nil)
-	case l.Planned[ap].Digest() != l.Shares[ap].Digest():
+	case l.Planned[ap].Digest() != l.Shares[ap].Digest() && (!l.lean || len(l.Shares[ap].Gaps()) > 0):
 		return l.Planned[ap]
 	}
 	return nil

@@ -42,7 +42,12 @@ func TestPowerCut(t *testing.T) {
 	require.LessOrEqual(t, *r.RepairFirstS, 300.0)
 	require.LessOrEqual(t, *r.RepairEarlyS, 600.0)
 	require.Greater(t, *r.RepairFullS, float64(rollout.DefaultGraceSeconds))
-	require.InEpsilon(t, r.LostBytes, r.FillBytes, 0.1, "each lost copy is replaced once")
+	var placed int64
+	for _, p := range r.Placements {
+		placed += p.Bytes
+	}
+	require.InEpsilon(t, placed, r.FillBytes, 0.1, "each copy is fetched once")
+	require.Less(t, r.FillBytes, r.LostBytes, "extra copies stand in for some of the lost ones")
 }
 
 func TestPowerReturns(t *testing.T) {
