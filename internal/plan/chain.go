@@ -28,6 +28,11 @@ func (s *start) link(chain *placement.Placement, single bool) (*Result, error) {
 	if single && taken < len(dealt) {
 		return nil, fmt.Errorf("%w: only %d%% of the change fits beside the active placement", ErrNoRoom, 100*taken/len(dealt))
 	}
+	// A batch that is too large waits for the others to make room. If all are, one goes in part.
+	for turns := 0; taken == 0 && turns < len(dealt); turns++ {
+		dealt, costs = append(dealt[1:], dealt[0]), append(costs[1:], costs[0])
+		taken = s.fitting(costs, false)
+	}
 	taken = min(max(taken, 1), len(dealt))
 	table, err := s.moved(chain.Table, dealt[taken:])
 	if err != nil {

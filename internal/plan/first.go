@@ -67,7 +67,7 @@ func (m *model) extra(lanes []lane, shares []*placement.Share) uint16 {
 			}
 		}
 	}
-	return uint16(math.Ceil(1000 * min(beyond/max(late, 1), 1)))
+	return uint16(math.Round(1000 * min(beyond/max(late, 1), 1)))
 }
 
 // translate gives the cuts on another table that stand for a share's. A band that is cut into

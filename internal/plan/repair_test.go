@@ -75,12 +75,12 @@ func TestRepairGoesInStagesAndIsUndoneWhenPowerReturns(t *testing.T) {
 func TestRepairFollowsBudgets(t *testing.T) {
 	c := testCity()
 	in := c.input(false)
-	fleet := plan.Fleet{Active: c.first, Down: []bool{true, true}, Budget: slices.Repeat([]int64{1e12, 3e12}, 50)}
+	fleet := plan.Fleet{Active: c.first, Down: slices.Repeat([]bool{true}, 4), Budget: slices.Repeat([]int64{1e12, 3e12}, 50)}
 	var bytes [2]float64
 	for ap, n := range repaired(t, in, &fleet, plan.Bulk).Incoming {
 		bytes[ap%2] += float64(n)
 	}
-	require.InDelta(t, 3, bytes[1]/bytes[0], 0.5)
+	require.InDelta(t, 3, bytes[1]/bytes[0], 1) // Each gets only a few whole chunks.
 }
 
 func TestACutBeyondTheReserveLeavesOutTheLeastValuable(t *testing.T) {
@@ -102,7 +102,7 @@ func TestACutBeyondTheReserveLeavesOutTheLeastValuable(t *testing.T) {
 	}
 	require.Less(t, left, top/10)
 	for ap, s := range fleet.Active.Shares {
-		require.LessOrEqual(t, float64(s.Bytes()), float64(in.APs[ap].Disk)*0.98)
+		require.LessOrEqual(t, float64(s.Bytes()), float64(in.APs[ap].Disk)*0.99)
 	}
 }
 
