@@ -56,10 +56,7 @@ func (s *service) operatorRoutes() map[string]wire.Handler {
 		"GET " + originapi.PathTitle: wire.Query(wire.JSON, func(r *http.Request) (originapi.Title, error) {
 			return s.catalogue.Title(r.URL.Query().Get("name")), nil
 		}),
-		"GET " + originapi.PathTitles: wire.Query(wire.JSON, func(*http.Request) ([]originapi.Title, error) {
-			titles, _ := s.catalogue.Titles()
-			return titles, nil
-		}),
+		"GET " + originapi.PathTitles: s.serveTitles,
 		"POST " + originapi.PathTokens: wire.Endpoint(wire.JSON, listBytes, func(r *http.Request, t originapi.TokenRequest) ([]trust.Token, error) {
 			return s.IssueTokens(r.Context(), t.Role, t.Names)
 		}),
@@ -157,8 +154,7 @@ func (s *service) serveLookup(w http.ResponseWriter, r *http.Request) error {
 	if err != nil {
 		return err
 	}
-	wire.SetType(w, wire.TypeCBOR)
 	w.Header().Set("Cache-Control", "no-store")
-	_, _ = w.Write(answer) // The client may be gone.
+	wire.CBOR.WriteEncoded(w, answer)
 	return nil
 }

@@ -27,6 +27,7 @@ type service struct {
 	// current maps the digest of each current version to its *contents, since every access point
 	// asks for each track. That is about 50 kB for a film.
 	current sync.Map
+	listing listing
 	uploads *replica.Intake
 	keepers []*keeper
 	mux     *http.ServeMux

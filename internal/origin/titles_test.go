@@ -87,6 +87,9 @@ func TestATitlesLife(t *testing.T) {
 	entry := c.Publish(draft, first)
 	require.EqualValues(t, 1, entry.Version)
 	requirePlays(t, c, name, first)
+	listed, err := c.Operator.Titles(ctx)
+	require.NoError(t, err)
+	require.Equal(t, []originapi.Title{entry}, listed)
 
 	rest, err := c.Operator.OpenChunk(ctx, chunkOf(first[1]), 140_000)
 	require.NoError(t, err)

@@ -62,13 +62,17 @@ func (c Codec) Read(r *http.Request, limit int64, v any) error {
 // Write answers 200 with v.
 func (c Codec) Write(w http.ResponseWriter, v any) error {
 	body, err := c.Marshal(v)
-	if err != nil {
-		return err
+	if err == nil {
+		c.WriteEncoded(w, body)
 	}
+	return err
+}
+
+// WriteEncoded answers 200 with a body that is encoded already.
+func (c Codec) WriteEncoded(w http.ResponseWriter, body []byte) {
 	SetType(w, c.Type)
 	w.Header().Set("Content-Length", strconv.Itoa(len(body)))
 	_, _ = w.Write(body) // The client may be gone, and the answer has begun.
-	return nil
 }
 
 // Decode reads an answer of at most limit bytes into v, and closes it. A nil v discards it. An
