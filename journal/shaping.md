@@ -1,0 +1,62 @@
+# Shaping links without root
+
+## The problem
+
+A drill of 1,000 access points only fits one machine if chunks are small: 12 kB in place of 3 MB,
+with every rate scaled to match. A backhaul is then 10 kB/s. But a TLS handshake, an offer and a
+placement keep their real size. Charged in full, one handshake would cost a third of a chunk, and a
+tablet makes one every few seconds. So control bytes must be charged at 1/250, and chunk bytes in full.
+
+## Options
+
+| option | verdict |
+| --- | --- |
+| `tc` in network namespaces | It charges every byte alike, and needs namespaces. Kept as `--kernel-backhaul`, with larger chunks |
+| A TCP proxy for each link | It sees only TLS records, so it can't tell a chunk from an offer. Not built |
+| Two layers inside each process | Chosen. The connection charges every byte at the scale, and a wrapper above TLS charges chunk bodies the rest |
+
+Control bytes have a bucket of their own, and also draw on the chunks' bucket. In one queue they would
+wait behind pieces of 1,500 bytes, 150 ms each on a scaled backhaul, where a real packet takes 0.6 ms.
+That would have made `verdict_p99_ms` a figure about the shaper.
+
+A 12 kB chunk fits whole in the socket buffers. If only the sender were held back, a vehicle could
+leave range and still read the rest. So one tablet's link and the downlink are shaped at the
+receiver, and only shared sending capacity (radio, uplink, origin) at the sender.
+
+## What it cost, and what was changed
+
+All figures are from the 200-point `evening` drill, on a 32-core machine that was busy with other work.
+
+- **Round trips.** The first version (c1e6453) delayed half the round trip each way, with an in-memory
+  pipe, four goroutines and two queues for each connection. Its two copying loops were 29% of the
+  vehicles' processor time. d81e436 delays only what the dialling end sends, by the whole round trip.
+  Together with one scheduler thread for each access point and larger pieces, the drill went from 7.5 to
+  6.5 cores. That was less than hoped for.
+- **Context switches.** The kernel took 55% of the access points' time. In one of them, 57% of the
+  switches were the Go runtime's monitor thread taking naps of 20 microseconds. Nodes now inherit a timer
+  slack of 2 ms. The machine's load moved too much during the trial to say what that saved.
+
+## What the shaper found
+
+- **The daemon overbooked its radio.** It sent a piece and then paid for it, so each send ended, and gave
+  up its airtime, one piece early. With 3 MB chunks that is 2%. With 12 kB it is an eighth or more, and the
+  log showed one tablet's transfers overlapping. A shaper that shared the daemon's pacing would have
+  hidden this. The daemon now pays first (9b104db).
+- **A wait in a queue was recorded as silence.** An admitted request may wait ten seconds for its turn
+  while the connection shows signs of life. The tablet's history timed it from that request's last word, and
+  the checker counted 133 broken promises. It is now timed from the connection's last word.
+- After both changes, and with the drill given priority over the machine's other work, `verdict_p99_ms`
+  fell from 258 to 93 and there was no violation. The three were not measured apart.
+
+## A wrong guess
+
+The first drill had 58% late chunks and 11,994 violations, against 26% in the simulator, and I went
+looking for a difference in the model. There was none of that size. The simulator had been built from newer
+tablet code, and the drill had been starved of processor time. On the same commit the two gave 49.9% and
+49.6%. Compare only builds of one commit.
+
+## The edge of range
+
+The referee refused one row in 140,000: its first byte came 0.4 ms before the vehicle left, and the
+log's rounding put it in the next contact. Links are now cut 20 ms early, which costs a contact about
+0.1%. Moving the row's time instead would have been bending the log.
