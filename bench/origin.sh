@@ -1,5 +1,6 @@
 #!/bin/bash
-# Publishes 1.5 GB to three origin nodes, then serves it from one core beside nginx, both over TLS.
+# Publishes 1.5 GB to three origin nodes, kills and pauses the leader, and then serves chunks from
+# one core beside nginx, both over TLS.
 # Needs nginx, wrk, openssl, 8 cores, and the ports 17400 to 17403.
 set -euo pipefail
 work=$(mktemp -d)
@@ -22,14 +23,30 @@ sync
 
 ./roadside init >/dev/null
 export ROADSIDE_ORIGIN=127.0.0.1:17400,127.0.0.1:17401,127.0.0.1:17402
-for n in 1 2 3; do
-  ./roadside origin --peers $ROADSIDE_ORIGIN --listen "127.0.0.1:$((17399 + n))" --node $n --data "origin$n" --log-level error >/dev/null &
-  pids+=($!)
-done
+up() {
+  ./roadside origin --peers $ROADSIDE_ORIGIN --listen "127.0.0.1:$((17399 + $1))" --node "$1" --data "origin$1" --log-level error >/dev/null &
+  pids[$1 - 1]=$!
+}
+for n in 1 2 3; do up $n; done
 ./roadside titles >/dev/null
 start=$(date +%s%N)
 ./roadside publish release >/dev/null 2>&1
 echo "publish: $((1500000000000 / ($(date +%s%N) - start))) MB/s"
+
+# leader prints the leader's number, as node $1 has it. Only a working leader answers for status.
+leader() {
+  curl -sf -m 0.3 --cacert keys/bundle.pem --cert keys/operator.pem "https://127.0.0.1:$((17399 + $1))/v1/status" |
+    grep -Eo '"origin[0-9]","url":"[^"]*","leader":true' | cut -c 8
+}
+for signal in KILL STOP KILL STOP; do
+  until old=$(leader 1) && [ "$(leader 2)$(leader 3)" = "$old$old" ]; do sleep 0.1; done
+  start=$(date +%s%N)
+  kill -$signal "${pids[old - 1]}"
+  until new=$(leader $((old % 3 + 1))) && [ "$new" != "$old" ]; do sleep 0.02; done 2>/dev/null
+  echo "new leader after $signal: $((($(date +%s%N) - start) / 1000000)) ms"
+  if [ $signal = KILL ]; then up "$old"; else kill -CONT "${pids[old - 1]}"; fi
+  sleep 1
+done
 
 mkdir -p www/v1/chunks
 sha256sum release/1/*.ts | while read -r hash file; do ln "$file" "www/v1/chunks/$hash"; done
