@@ -1,0 +1,66 @@
+# Rollout: states, not commands
+
+## The problem
+
+With 12,000 access points some are always dead, slow or restarting, and so is the odd origin node. A
+placement must still never be active before its copies are verified, and a rollout must still end.
+
+## What was chosen
+
+Every message is a whole state: an order says what an access point should have, a report what it has,
+and a desk's summary what changed since the version that the leader acknowledged. Nothing is retried or
+deduplicated, because nothing needs it. A protocol of commands (prepare, ready, commit, abort) was not
+built. On paper it needs a recovery path for each lost message and each restart, and these are the same
+paths as "tell me your state".
+
+All that a leader must remember is one small value in etcd. What it keeps only in memory (which repair
+stage is done) can be lost: the planner is asked again, and answers that there is nothing to do.
+
+**Readiness needed more than the share's digest.** The design has readiness belong to a digest and a
+disk. But an access point can report share A ready, be told to drop it for B, collect it, and then be
+asked for A again, while the leader still holds the first report. So a report counts only if it
+answers an order from the time when the placement, or the one it supersedes, became pending. It costs
+one heartbeat for each placement. This came from reasoning, not from a failure.
+
+**Superseding asks the straggler.** The simplest form marks a slow access point as unconfirmed and
+changes no share. It was rejected before it was built: the placement would list copies that are not
+there, and tablets forecast from it. So the straggler sends the part that it has verified, and the
+leader takes its word only for a subset of what it had asked.
+
+## When to stop waiting
+
+This rule changed four times.
+
+| rule | what went wrong | how it showed |
+| --- | --- | --- |
+| Give up the last 5% of those that had work, after 30 s | A repair that only made good one slow access point's share had one worker, which was always "the last". It was superseded every 36 s, each time with a switch for the whole fleet, for about 10 MB of progress | A simulated release with one backhaul cut to 2 Mbps |
+| The same | In a small link with two slow access points, two was more than 5% of the workers. 13 GB took 2,452 s | The same run |
+| The last 5% of the fleet, and only if they hold something up | Eight wiped disks of 50 refilled their whole shares. They were more than 5% and all moving, so an urgent repair stayed pending for over 7 minutes | A drill with random faults |
+| Today: a wiped disk counts as down, and up to half are let off after three times the expected time | | |
+
+## Emergencies must not starve the rest
+
+A power cut replaces the pending placement with a repair, at most once in ten minutes. At first any
+1% of the fleet being down counted as a cut. On rereading, that never ends at full size: with a failure
+every three seconds and ten minutes of downtime, 200 are down at any time, the first link of a release
+takes two hours, and each interruption discards it. Now the losses must fall within three minutes, and the
+gap between interruptions doubles until the interrupted work ends. The test for it runs 40 cuts without
+the doubling, and the release never gets its first link active.
+
+The wait for a cut to stop spreading was first capped at 45 s. The reference cut spreads over 60 s and
+takes 7 s to notice, so the first repair was planned with 14 of 60 losses unknown, and had to be
+superseded. The cap is now 75 s.
+
+## What the fault simulation found
+
+Its first 1,600 schedules broke no promise, and found three ways of not settling:
+
+- After a rollback to a plan that lacked newer titles, the leader planned again at once, and so undid the
+  rollback, unless a repair came between. A rollback now stands until the next change.
+- A rollback kept the planned copies of access points that had been retired since, so repair reported a
+  shortfall for ever.
+- A share that had been let off, and replaced elsewhere, was never asked for again. Its access point
+  kept copies that no placement offered.
+
+It did not find the starvation above, or the wiped disks. Its faults stop after four minutes, and its
+disks refill in seconds. Both now have scripted tests with slow disks.
