@@ -24,10 +24,15 @@ type node struct {
 
 	leader               *rollout.Leader
 	term, leaderRevision int
+	// resigned is a term that it no longer renews or serves.
+	resigned int
 }
 
 func (n *node) start() {
 	n.up, n.life = true, n.life+1
+	if n.registry.leader == n {
+		n.resigned = n.registry.term // The lease was the last life's.
+	}
 	n.desk, n.revision, n.leader = rollout.NewDesk(n.Uint64(), n.record), 0, nil
 	n.every(&n.host, rollout.SummarySeconds, n.tick)
 	n.every(&n.host, 1, n.poll)
@@ -40,7 +45,7 @@ func (n *node) poll() {
 		if n.now > r.leaseUntil {
 			r.leader, r.term = n, r.term+1
 		}
-		if r.leader == n {
+		if r.leader == n && r.term != n.resigned {
 			r.leaseUntil = n.now + leaseSeconds
 		}
 		seen := *r
@@ -63,7 +68,7 @@ func (n *node) learn(r *registry) {
 		n.revision = r.revision
 		n.set(snapshot)
 	}
-	if r.term >= n.term && r.leader != n {
+	if r.term >= n.term && (r.leader != n || r.term == n.resigned) {
 		n.leader, n.term = nil, r.term
 	} else if r.term >= n.term && r.revision == n.revision && (n.leader == nil || r.term > n.term) {
 		cfg := rollout.Config{Era: r.era, Sign: sign, GraceSeconds: graceSeconds, History: n.record}
@@ -156,7 +161,7 @@ func (n *node) commit(s *rollout.Snapshot) {
 	})
 	n.on(&n.host, 3, func() {
 		if n.leader == leader && !answered {
-			n.leader = nil
+			n.leader, n.resigned = nil, term
 		}
 	})
 }

@@ -172,8 +172,11 @@ func (j *Job) reduce() *placement.Placement {
 			p.Shares[ap] = verified
 			continue
 		}
-		if p.Shares[ap], p.Unconfirmed[ap] = p.Table.Empty(), true; j.active != nil {
+		// It keeps its last share, unless it was to be emptied.
+		if p.Unconfirmed[ap] = true; j.active != nil && len(p.Shares[ap].Cuts()) > 0 {
 			p.Shares[ap] = j.active.Share(ap)
+		} else {
+			p.Shares[ap] = p.Table.Empty()
 		}
 	}
 	return p

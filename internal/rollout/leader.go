@@ -62,7 +62,8 @@ type Step struct {
 	Job *Job
 	// Commit is to be written in one transaction, which compares this node's leadership and the
 	// revision of the state that it last read or wrote. Then call Committed. If that fails or its
-	// outcome is unknown, drop the leader, and begin again from a fresh read.
+	// outcome is unknown, drop the leader and give up the leadership: under the same one, the
+	// transaction could still commit after the next leader's read.
 	Commit *Snapshot
 }
 

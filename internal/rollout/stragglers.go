@@ -62,8 +62,9 @@ func (l *Leader) progress(now float64) (p progress) {
 // unstick gives a job that replaces the pending placement, once waiting for it no longer pays.
 func (l *Leader) unstick(now float64) *Job {
 	s, entry, p := &l.stragglers, l.snapshot.State.Pending, l.progress(now)
-	// With this much to give up, the plan is at fault, or the origin. A restored plan has no better.
-	if len(p.stuck)*2 > p.required && entry.Reason != ReasonRestore && entry.GivenUp.Rounds == 0 {
+	// With this much to give up, the plan is at fault, or the origin. But after a restore the
+	// disks may be full of a placement that the origin has forgotten, and only a switch frees them.
+	if len(p.stuck)*2 > p.required && entry.Reason != ReasonRestore && l.snapshot.Active != nil && entry.GivenUp.Rounds == 0 {
 		return l.again(now)
 	}
 	if len(p.down)*2 > p.required && l.snapshot.Active == nil || !l.waitedEnough(now, &p) {
