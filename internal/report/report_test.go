@@ -21,6 +21,7 @@ const hostile = `</script><script>document.title="run"</script><img src=x onerro
 func starvedTown(t *testing.T) (*scenario.City, *scenario.Live) {
 	c := citygen.Town()
 	c.Titles, c.DiskShare, c.Physics.BackhaulMbps = 30, 0.05, 3
+	c.ScoredS = 900 // in two minutes, one view moves the late share as much as three more access points do
 	city, live, err := citygen.Generate(c)
 	require.NoError(t, err)
 	city.Districts[0] = hostile
