@@ -1,0 +1,53 @@
+# An origin node that has forgotten
+
+## The problem
+
+Raft assumes that a voter keeps what it has synced. The fault budget allows a minority of disks to be
+empty or rolled back, and etcd does not notice either. The worst case: nodes 1 and 2 acknowledge a
+title, node 1 is rolled back, and it meets node 3, which never knew. They are a majority.
+`TestAForgetfulNodeDoesNotVoteWithAStaleOne` stages this. With the check taken out, it failed in 3 runs
+of 3: the two nodes answered lookups without the title.
+
+## Options
+
+Only the last was built. The others were dropped on argument.
+
+| option | why not |
+| --- | --- |
+| count boots, and have peers remember the count | misses a snapshot taken during the same run |
+| rejoin as a learner after every restart | safe with no evidence at all. But each restart shrinks the voters to two, and one lost disk just then, which is within the budget, ends the cluster |
+| after a loss of majority, always wait for every node | exact. But with one node away, one restart is an outage, and "two of three are back" never serves |
+| **marks, witnesses and a seal** | chosen |
+
+Each node raises a mark twice a second while it has a majority, and its peers remember it. A file's
+inode and change time tell a folder from any copy of it. A node waits for absent peers, unless those
+present heard it to the end and no folder is a copy. The rule is the pure function `view.decide`.
+
+With three nodes, no rule can both serve with one node absent and catch every rollback: "the third is
+down" and "the third knows more" look the same. What is left open is a snapshot below the file
+system, restored while every later witness is absent. docs/origin.md says so.
+
+Founding takes two steps (pledge, then start). With one, a slow founder could not tell "the others
+have begun" from "my disk was wiped".
+
+etcd's peer traffic is mounted on the node's own port, and it has no client port. One address for
+each node keeps `--peers` the whole configuration, and one role check guards everything.
+
+## What the fault runs found
+
+`TestProcessesUnderFaults` kills, pauses, wipes and rolls back real processes while four titles are
+republished without a pause.
+
+- **Healing was too slow.** It took one version at a time: two round trips and four syncs each. Four
+  of six seeds failed, on a heavily loaded machine, because a node was not healed in 90 s. It now heals
+  128 versions together (5a01355).
+- **"Healed" was hardly ever true during a release**, since the newest title had always just arrived.
+  A node now gets a second to reach the titles that there were when it was asked (1ede69a).
+
+With both changes the same six seeds pass, at the same limits.
+
+A test of enrolment found that a node a moment behind refused, as revoked, a credential that another
+had just issued. It now catches up before it refuses (a57ec10).
+
+etcd's database has no checksums. Ours on each record did not cover the control plane's records, so
+nodes also compare a hash of the whole database, and the odd one out rejoins (c4a44fd).
