@@ -17,6 +17,8 @@ type contact struct {
 	refused chunk.Set
 	// After a refusal for load, nothing is taken or relayed until these times.
 	takeAfter, relayAfter float64
+	// retries counts the refusals of the view's first chunk.
+	retries int
 	// distrusted is set once the access point has sent a whole chunk that failed its hash.
 	distrusted bool
 
@@ -29,6 +31,7 @@ const (
 	// Requests kept open at once, so that the links never wait for a round trip.
 	openTakes      = 2
 	lookAgainAfter = 30
+	mostRetries    = 3
 	refusalPause   = 0.5
 )
 
@@ -42,7 +45,8 @@ func (v *View) Offered(_ float64, offer serve.Offer) {
 
 func (c *contact) has(i int32) bool { return c.offer.Placed.Has(i) || c.offer.Spare.Has(i) }
 
-func (c *contact) refuse(now float64, g get, verdict serve.Verdict) {
+// refuse notes a refusal. A chunk that the passenger awaits is asked for again at once, with more time.
+func (c *contact) refuse(now float64, g get, verdict serve.Verdict, awaited bool) {
 	switch verdict {
 	case serve.NotHeld:
 		c.offer.Placed.Remove(g.index)
@@ -51,14 +55,19 @@ func (c *contact) refuse(now float64, g get, verdict serve.Verdict) {
 		c.relayAfter = now + replanEvery
 	case serve.OverQuota:
 		c.takeAfter, c.relayAfter = now+refusalPause, now+refusalPause
+	case serve.RadioBusy, serve.BackhaulBusy:
+		if awaited && c.retries < mostRetries {
+			c.retries, c.planned = c.retries+1, math.Inf(-1)
+			return
+		}
 	default:
 	}
 	c.refused.Add(g.index)
 }
 
 func (c *contact) ended(g get, outcome Outcome) {
-	if outcome == Corrupt && g.from == 0 {
-		c.distrusted = true
+	if outcome == Corrupt {
+		c.distrusted, c.planned = c.distrusted || g.from == 0, math.Inf(-1)
 	}
 }
 
@@ -138,7 +147,7 @@ func (v *View) requestBest(now float64, from *choices, relay bool) bool {
 	for len(*from) > 0 {
 		best := from.pop()
 		i := best.index
-		if i < v.next || v.have.Has(i) || v.asked.Has(i) || c.refused.Has(i) || relay && v.fallback.reserves(i) || !v.makeRoom(i) {
+		if i < v.next || v.have.Has(i) || v.asked.Has(i) || c.refused.Has(i) || relay && i != v.first && v.fallback.reserves(i) || !v.makeRoom(i) {
 			continue
 		}
 		if relay && v.cfg.Policy == Full && v.leaveToCellular(now, i) {
@@ -165,6 +174,9 @@ func (v *View) within(now float64, i int32, relay bool) float64 {
 	least := float64(v.track.Size(i)-v.piece(i)) / v.cfg.LinkRate
 	if rate := float64(v.contact.offer.Load.BackhaulRate); relay && rate > 0 {
 		least += float64(v.track.Size(i)) / rate
+	}
+	if i == v.first {
+		return max(v.nominal(i)-now, least*(1.15+0.5*float64(v.contact.retries)))
 	}
 	for _, deadline := range []float64{v.nominal(i), v.due(i)} {
 		if deadline-now > least {

@@ -15,25 +15,24 @@ type stagedChunk struct {
 
 // Staged reports the answer to a Staging.
 func (v *View) Staged(answer serve.Staged) {
-	v.staged = slices.DeleteFunc(v.staged, func(s stagedChunk) bool {
-		return s.ap == answer.AP && !slices.Contains(answer.Accepted, s.index)
-	})
+	v.unstage(func(s stagedChunk) bool { return s.ap == answer.AP && !slices.Contains(answer.Accepted, s.index) })
 }
 
-func (v *View) isStaged(index int32) bool {
-	for _, s := range v.staged {
-		if s.index == index {
-			return true
+func (v *View) isStaged(index int32) bool { return v.stagedSet.Has(index) }
+
+func (v *View) unstage(which func(stagedChunk) bool) {
+	v.staged = slices.DeleteFunc(v.staged, func(s stagedChunk) bool {
+		gone := which(s)
+		if gone {
+			v.stagedSet.Remove(s.index)
 		}
-	}
-	return false
+		return gone
+	})
 }
 
 // forgetStaged drops what was staged here, where the offer now speaks, or off the route.
 func (v *View) forgetStaged(now float64) {
-	v.staged = slices.DeleteFunc(v.staged, func(s stagedChunk) bool {
-		return s.ap == v.trip.ap || s.until < now || v.have.Has(s.index)
-	})
+	v.unstage(func(s stagedChunk) bool { return s.ap == v.trip.ap || s.until < now || v.have.Has(s.index) })
 }
 
 // stage hands the relays that this access point won't get to over to those next on the road.
@@ -71,6 +70,7 @@ func (v *View) stageAt(now float64, ap int32, arrive, likely float64, open *choi
 	for len(*open) > 0 && len(st.Wants) < int(stageWants) {
 		if best := open.pop(); best.index >= first {
 			st.Wants = append(st.Wants, serve.Want{Index: best.index, Worth: best.worth * float32(likely*stageBid)})
+			v.stagedSet.Add(best.index)
 			v.staged = append(v.staged, stagedChunk{best.index, ap, now + 1.5*(arrive-now)})
 		}
 	}

@@ -30,7 +30,6 @@ const (
 	doubtRoot  = 2.0
 	// A relay that turns out to be needless costs this much, in late chunks. So does a needless take.
 	relayCost = 0.02
-	takeCost  = 0
 	// A copy that is passed by must be relayed later, which is worth at least this much to avoid.
 	takeFloor = 0.1
 
@@ -48,10 +47,8 @@ const (
 	stageDoubt = 0.2
 
 	takenWeight    = 1.0
-	hereShare      = 0.5
 	soonSeconds    = 2
 	lateWorth      = 0.2
-	tieSpan        = 1000
 	hedgeMargin    = 1
 	hedgeLate      = 0
 	calmLateCost   = 0.7
@@ -65,7 +62,7 @@ const (
 	leaveWithin    = 4
 	leaveBusy      = 0.5
 	lookaheadRelay = 12
-	missCost = 0.15
+	missCost       = 0.15
 	leaveLevel     = 2
 	scarceStrain   = 0.5
 	lagDiscount    = 0

@@ -25,10 +25,11 @@ type View struct {
 	gets        []get
 	lastID      GetID
 
-	contact  contact
-	outlook  outlook
-	staged   []stagedChunk
-	fallback fallback
+	contact   contact
+	outlook   outlook
+	staged    []stagedChunk
+	stagedSet chunk.Set
+	fallback  fallback
 
 	out, pending Orders
 }
@@ -49,13 +50,16 @@ type get struct {
 
 // NewView starts playing a track at the given chunk.
 func NewView(cfg Config, trip *Trip, now float64, track *chunk.Track, first int32) *View {
+	// The view's sets are read together, so they lie together.
+	words := len(chunk.NewSet(track.Count))
+	sets := make(chunk.Set, 4*words)
 	return &View{
 		cfg: cfg, track: track, trip: trip, first: first, next: first,
 		epoch: now + cfg.Startup - track.Start(first),
-		have:  chunk.NewSet(track.Count), asked: chunk.NewSet(track.Count),
+		have:  sets[:words], asked: sets[words : 2*words], stagedSet: sets[2*words : 3*words],
 		fallback: fallback{slowness: 1, fetching: -1},
 		outlook:  newOutlook(cfg.Seed),
-		contact:  contact{number: -1, refused: chunk.NewSet(track.Count)},
+		contact:  contact{number: -1, refused: sets[3*words:]},
 	}
 }
 
@@ -96,7 +100,7 @@ func (v *View) outran() bool {
 // admitted request is withdrawn before its first byte. A refusal ends the Get.
 func (v *View) Answered(now float64, id GetID, verdict serve.Verdict) {
 	if at := v.getAt(id); at >= 0 && verdict != serve.Admitted {
-		v.contact.refuse(now, v.gets[at], verdict)
+		v.contact.refuse(now, v.gets[at], verdict, v.gets[at].index == v.first)
 		v.Ended(now, id, 0, Cut)
 	}
 }

@@ -1,0 +1,75 @@
+package fetch
+
+import (
+	"math"
+
+	"velmora.example/roadside.git/internal/flow"
+)
+
+// balance compares need and supply for one block of chunks.
+type balance struct {
+	need   links
+	supply supply
+	// strain sums the strain on cellular over the hops at which the block comes due.
+	strain, hops float64
+
+	watched float64
+	// pressure is what one more chunk in hand is worth by this block.
+	pressure links
+	// relief is what it is worth to fetch a chunk over cellular now, before that strain.
+	relief float64
+}
+
+// links has a figure for the backhauls and one for the radios.
+type links struct{ relay, radio float64 }
+
+// weigh sets each block's pressure. A chunk in hand eases every later shortage too.
+func (v *View) weigh(now float64, blocks []balance) {
+	var need, bid links
+	var have supply
+	strained := strain(v.fallback.slowness)
+	sampling := samplers * math.Exp(-(v.track.Start(v.next)-v.track.Start(v.first))/meanSampled)
+	sampling /= sampling + 1 - samplers
+	ahead, each := max(v.nominal(v.next)-now, 0), block*v.track.Seconds
+	stays, samples := math.Exp(-ahead/meanView), math.Exp(-ahead/meanSampled)
+	staysOn, samplesOn := math.Exp(-each/meanView), math.Exp(-each/meanSampled)
+	for i := range blocks {
+		b := &blocks[i]
+		need.relay, need.radio = need.relay+b.need.relay, need.radio+b.need.radio
+		have.add(&b.supply, 1)
+		if b.hops > 0 {
+			strained = b.strain / b.hops
+		}
+		if i < 8 || i%4 == 0 { // Far ahead, prices change slowly.
+			most := v.lateCost(strained)
+			bid = links{price(need.relay, &have.relay, most), price(need.radio, &have.radio, most)}
+		}
+		b.watched = (1-sampling)*stays + sampling*samples
+		b.pressure = links{b.watched * bid.relay, b.watched * bid.radio}
+		b.relief = strained * max(b.pressure.relay, b.pressure.radio)
+		stays, samples = stays*staysOn, samples*samplesOn
+	}
+	for i := len(blocks) - 2; i >= 0; i-- {
+		b, later := &blocks[i], &blocks[i+1]
+		b.pressure = links{max(b.pressure.relay, later.pressure.relay), max(b.pressure.radio, later.pressure.radio)}
+		b.relief = max(b.relief, later.relief)
+	}
+}
+
+// bidSpans are the parts of the range of worths that each of flow.Bids stands for.
+var bidSpans = [flow.Levels]float64{0.06, 0.14, 0.22, 0.26, 0.32}
+
+// price gives the bid that it will likely take to get all that is needed. It is most if none will do.
+func price(need float64, have *[flow.Levels]float32, most float64) (bid float64) {
+	for k, span := range bidSpans {
+		span = min(span, most)
+		bid, most = bid+span*shortage(need, float64(have[k])), most-span
+	}
+	return bid
+}
+
+// shortage gives the chance that a need exceeds a supply, both being rough. Its tails are long.
+func shortage(need, have float64) float64 {
+	doubt := doubtFloor + doubtRoot*math.Sqrt(need+have)
+	return 0.5 + 0.5*(need-have)/math.Sqrt(sq(doubt)+sq(need-have))
+}
