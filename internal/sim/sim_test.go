@@ -66,11 +66,12 @@ func TestSameResultOnAnyNumberOfCores(t *testing.T) {
 	require.Equal(t, one, simulate(t, city, live, sim.Scatter, sim.Options{Tablet: fetch.Full}))
 }
 
-func TestWithoutCellularViewsStillPlay(t *testing.T) {
+func TestWithoutCellularViewsStallLessThanThePeers(t *testing.T) {
 	city, live := district(t, func(c *citygen.Config) { c.Physics.CellularLinkMbps = 0 })
 	r := simulate(t, city, live, sim.Scatter, sim.Options{Tablet: fetch.Full})
 	require.Zero(t, r.CellularLoad)
-	require.Less(t, r.StallShare, 0.15)
+	peer := simulate(t, city, live, "random", sim.Options{Tablet: fetch.Lookahead})
+	require.Less(t, r.StallShare, peer.StallShare*0.75)
 }
 
 // The log is read back as text, so that this does not lean on the simulator's own accounting.
