@@ -48,7 +48,7 @@ binary then grew, and its pages came to 24 to 26 MB of that.
 
 | tried | result |
 | --- | --- |
-| a 40 MiB limit on Go's memory | Wrong. The live heap passed it, and the collector ran 35 times a second. On a very busy machine the verdict p99 went to 352 ms, tablets gave the access point up 288 times, and the peak was 90 MB all the same. Removed in 62b513a |
+| a 40 MiB limit on Go's memory | Wrong. The live heap passed it, and the collector ran 35 times a second. On a very busy machine the verdict p99 went to 352 ms, tablets gave the access point up 290 times, and the peak was 90 MB all the same. Removed in 62b513a |
 | no limit, 20% garbage | 98 MB with a profiler on, 33 ms, no failure |
 | tracks cached on the disk; 16 kB radio pieces, since HTTP/2 keeps a buffer of that size for each connection; two cores; a shorter queue | 71 MB |
 | index entries of 80 bytes in place of 120, and 10% garbage | 68 to 70 MB |

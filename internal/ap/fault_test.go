@@ -152,12 +152,12 @@ func TestPowerCutAtEveryStepOfARollout(t *testing.T) {
 }
 
 func requireOnePlacement(t *testing.T, cfg Config, films []film, served placement.Number, ready bool) {
-	sound, err := store.Audit(cfg.Disk)
+	damaged, err := store.Audit(cfg.Disk)
 	require.NoError(t, err)
 	d, err := New(cfg)
 	require.NoError(t, err)
 	defer func() { require.NoError(t, d.close()) }()
-	require.Len(t, d.store.Copies(), len(sound))
+	require.Zero(t, damaged)
 	require.False(t, d.Number().Less(served))
 	f := films[d.Number().Serial-1]
 	require.Equal(t, []chunk.ID{f.chunk(0), f.chunk(1), f.chunk(2)}, d.Offered())

@@ -81,16 +81,7 @@ func (n *Node) Audit() (damaged int, err error) {
 	if err != nil {
 		return 0, err
 	}
-	chunks, err := store.Open(fs, n.spec().quota())
-	if err != nil {
-		return 0, err
-	}
-	for _, id := range chunks.Copies() {
-		if chunks.Verify(id) != nil {
-			damaged++
-		}
-	}
-	return damaged, chunks.Close()
+	return store.Audit(fs)
 }
 
 // FlipBits flips one bit in each of count random files on the node's disk.

@@ -7,20 +7,19 @@ import (
 	"velmora.example/roadside.git/internal/disk"
 )
 
-// Audit returns the durable copies in a folder whose bytes match their hashes. It changes
-// nothing, so another process may have the store open; a copy that is deleted meanwhile may
-// then be left out.
-func Audit(fs disk.FS) (sound []Chunk, err error) {
+// Audit counts the copies that a closed store's index lists but that are not whole. Unlike Open,
+// which would drop them first, it changes nothing.
+func Audit(fs disk.FS) (damaged int, err error) {
 	s, _, err := load(fs)
 	if err != nil {
-		return nil, err
+		return 0, err
 	}
 	for _, id := range s.Copies() {
-		if s.Verify(id) == nil {
-			sound = append(sound, s.find(id).chunk())
+		if s.Verify(id) != nil {
+			damaged++
 		}
 	}
-	return sound, s.Close()
+	return damaged, s.Close()
 }
 
 // Corrupt changes one byte in each of n random copies, as a failing disk would, and returns
