@@ -65,12 +65,18 @@ func TestOnlyWhatTheOriginSignedReachesTheStation(t *testing.T) {
 	require.NoError(t, err)
 	s.lacks = []placement.Digest{needed.Digest()}
 	require.NoError(t, a.take(&fleetapi.News{Order: &order}))
-	require.NoError(t, a.take(&fleetapi.News{Table: other.Encode()}))
+	require.NoError(t, a.take(&fleetapi.News{Table: packed(t, other)}))
 	require.Equal(t, needed.Digest(), a.beat().Want)
 	require.Len(t, s.taken, 1)
-	require.NoError(t, a.take(&fleetapi.News{Table: needed.Encode()}))
+	require.NoError(t, a.take(&fleetapi.News{Table: packed(t, needed)}))
 	require.Zero(t, a.beat().Want)
 	require.Len(t, s.taken, 2)
+}
+
+func packed(t *testing.T, table *placement.Table) []byte {
+	b, err := fleetapi.Pack(table.Encode())
+	require.NoError(t, err)
+	return b
 }
 
 // node takes beats, and answers them unless it is paused.

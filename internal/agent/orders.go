@@ -44,7 +44,11 @@ func (in *intake) add(config Config, news *fleetapi.News) (want placement.Digest
 		return want, nil
 	}
 	if news.Table != nil {
-		table, err := placement.DecodeTable(news.Table)
+		var encoded []byte
+		if err := fleetapi.Unpack(news.Table, &encoded); err != nil {
+			return want, err
+		}
+		table, err := placement.DecodeTable(encoded)
 		if err != nil {
 			return want, err
 		}

@@ -199,7 +199,9 @@ func (o *testOrigin) part(feed int32, films ...film) holder.Part {
 }
 
 func (o *testOrigin) partOf(share *placement.Share, feed int32) holder.Part {
-	o.with(func() { o.tables[share.Table().Digest()] = share.Table().Encode() })
+	table, err := fleetapi.Pack(share.Table().Encode())
+	require.NoError(o.t, err)
+	o.with(func() { o.tables[share.Table().Digest()] = table })
 	feeds := slices.Repeat([]holder.Feeds{{From: [3]int32{feed, holder.Origin, holder.Origin}}}, len(share.Cuts()))
 	return holder.Part{Digest: share.Digest(), Share: share.Encode(), Feeds: feeds}
 }

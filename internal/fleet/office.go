@@ -157,12 +157,15 @@ func (o *office) identify(r *http.Request) (int32, error) {
 	return ap, nil
 }
 
-// table gives an encoded track table, or nil if the snapshot has none such or the node has sent
+// table gives a packed track table, or nil if the snapshot has none such or the node has sent
 // its fill of tables for the moment.
 func (o *office) table(digest placement.Digest) []byte {
 	o.mu.Lock()
 	if table := o.desk.Snapshot().Table(digest); table != nil && o.tables[digest] == nil {
-		o.tables[digest] = sync.OnceValue(table.Encode)
+		o.tables[digest] = sync.OnceValue(func() []byte {
+			packed, _ := fleetapi.Pack(table.Encode()) // Bytes always encode.
+			return packed
+		})
 	}
 	encoded := o.tables[digest]
 	o.mu.Unlock()

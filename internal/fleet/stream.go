@@ -29,8 +29,11 @@ const (
 	// slowestLink is in bytes a second.
 	slowestLink = 2000
 	// resendAfter gives an access point the time to save an order.
-	resendAfter   = 3 * time.Second
+	resendAfter = 3 * time.Second
+	// A bulletin grows with the fleet. In a very large one it is sent less often, so that it keeps to
+	// bulletinRate bytes a second, which is 0.3% of the reference backhaul.
 	bulletinEvery = 30 * time.Second
+	bulletinRate  = 7500
 	// bulletinSpread is the time, for each access point in the fleet, over which first bulletins
 	// are spread. A fleet that connects all at once then takes them at an even rate.
 	bulletinSpread = 2500 * time.Microsecond
@@ -73,7 +76,7 @@ func (o *office) serveStream(w http.ResponseWriter, r *http.Request) error {
 	defer end()
 	s := &stream{office: o, ap: ap, address: address, woken: make(chan struct{}, 1), end: end}
 	s.caller, _ = trust.Peer(r.TLS) // identify has checked it
-	spread := min(time.Duration(len(o.node.mirror.records().roster.members))*bulletinSpread, bulletinEvery)
+	spread := time.Duration(len(o.node.mirror.records().roster.members)) * bulletinSpread
 	s.bulletinDue = time.Now().Add(rand.N(spread))
 	if err := o.attach(s); err != nil {
 		return err
@@ -178,7 +181,7 @@ func (s *stream) news() *fleetapi.News {
 	// An order does not wait behind a bulletin.
 	if news.Order == nil && at.After(s.bulletinDue) {
 		if news.Bulletin = s.office.latestBulletin(); news.Bulletin != nil {
-			s.bulletinDue = at.Add(bulletinEvery)
+			s.bulletinDue = at.Add(max(bulletinEvery, time.Duration(len(news.Bulletin))*time.Second/bulletinRate))
 		}
 	}
 	return news

@@ -12,13 +12,18 @@ import (
 
 	"velmora.example/roadside.git/internal/fleetapi"
 	"velmora.example/roadside.git/internal/flow"
+	"velmora.example/roadside.git/internal/holder"
 	"velmora.example/roadside.git/internal/pause"
 	"velmora.example/roadside.git/internal/rollout"
 	"velmora.example/roadside.git/internal/trust"
 	"velmora.example/roadside.git/internal/wire"
 )
 
-const stepEvery = 100 * time.Millisecond
+const (
+	stepEvery = 100 * time.Millisecond
+	// loadWait bounds how long the leader waits for the other nodes to load a placement.
+	loadWait = 5 * time.Second
+)
 
 // term is one unbroken spell of leadership. Every write to etcd is fenced by it. A write that fails
 // may yet have happened, so that ends the term, and the next begins from a fresh read.
@@ -29,9 +34,10 @@ type term struct {
 	fence clientv3.Cmp
 	work  sync.WaitGroup
 
-	// stepping is held from a Step to the end of its commit, and guards stateRevision.
+	// stepping is held from a Step to the end of its commit, and guards the next two.
 	stepping      sync.Mutex
 	stateRevision int64
+	committed     time.Time
 	// proposed is the snapshot that was last put to etcd.
 	proposed atomic.Pointer[rollout.Snapshot]
 	// writing is held to change the roster or the settings.
@@ -57,8 +63,9 @@ type term struct {
 
 // deskSeen is the last summary from a node.
 type deskSeen struct {
-	id uint64
-	at time.Time
+	id     uint64
+	at     time.Time
+	loaded holder.Seq
 }
 
 // lead serves a term, and gives the reason why it ended.
@@ -128,6 +135,9 @@ func (t *term) proposal() *rollout.Snapshot {
 func (t *term) advance() {
 	t.stepping.Lock()
 	defer t.stepping.Unlock()
+	if t.nodesLoading() {
+		return
+	}
 	t.mu.Lock()
 	step, inputs := t.leader.Step(now()), t.inputs()
 	t.mu.Unlock()
@@ -142,6 +152,24 @@ func (t *term) advance() {
 	case step.Commit != nil:
 		t.commit(step.Commit)
 	}
+}
+
+// nodesLoading reports whether a node has yet to load a superseding placement. That one may be ready
+// from the start, and if it were activated at once, the node's access points would switch seconds
+// after the rest.
+func (t *term) nodesLoading() bool {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	state := t.leader.Snapshot().State
+	if state.Pending == nil || state.Pending.GivenUp.Rounds == 0 || time.Since(t.committed) > loadWait {
+		return false
+	}
+	for _, seen := range t.desks {
+		if time.Since(seen.at) < nodeSilence && seen.loaded.Less(state.Seq) {
+			return true
+		}
+	}
+	return false
 }
 
 // run does a job, and commits what it made.
@@ -170,7 +198,7 @@ func (t *term) commit(next *rollout.Snapshot) {
 	if err != nil {
 		return
 	}
-	t.stateRevision = revision
+	t.stateRevision, t.committed = revision, time.Now()
 	t.mu.Lock()
 	before := t.leader.Snapshot()
 	t.leader.Committed(now())
@@ -208,7 +236,7 @@ func (t *term) summary(s *summary) receipt {
 	if s.Bulletin != t.edition {
 		answer.Bulletin = t.bulletin
 	}
-	t.desks[s.Node] = deskSeen{id: s.Desk.Desk, at: time.Now()}
+	t.desks[s.Node] = deskSeen{id: s.Desk.Desk, at: time.Now(), loaded: s.Loaded}
 	for _, load := range s.Tidings.Loads {
 		t.loads[load.AP] = load
 	}

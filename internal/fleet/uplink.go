@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"velmora.example/roadside.git/internal/flow"
+	"velmora.example/roadside.git/internal/holder"
 	"velmora.example/roadside.git/internal/pause"
 	"velmora.example/roadside.git/internal/rollout"
 	"velmora.example/roadside.git/internal/wire"
@@ -25,6 +26,8 @@ type summary struct {
 	Node    string
 	Desk    rollout.Summary
 	Tidings tidings
+	// Loaded is the state that the node makes orders from.
+	Loaded holder.Seq
 	// Bulletin is the edition that the node has.
 	Bulletin int64
 }
@@ -47,7 +50,7 @@ func (n *node) summarise(ctx context.Context) {
 	for pause.For(ctx, summaryEvery) {
 		o, s := n.office, summary{Node: n.host.Self.Name}
 		o.mu.Lock()
-		s.Desk = o.desk.Summary(now())
+		s.Desk, s.Loaded = o.desk.Summary(now()), o.desk.Snapshot().State.Seq
 		select {
 		case s.Bulletin = <-idle:
 			s.Tidings, o.outbox = o.outbox, tidings{}

@@ -59,7 +59,7 @@ type News struct {
 	Bulletin flow.Bulletin    `cbor:"3,keyasint,omitempty"`
 	// Pages has the version of each page of the directory.
 	Pages []uint32 `cbor:"4,keyasint,omitempty"`
-	// Table is the encoded track table that the agent wants.
+	// Table is the track table that the agent wants: its encoding, through Pack.
 	Table []byte `cbor:"5,keyasint,omitempty"`
 }
 

@@ -48,7 +48,7 @@ steady() {
 	for node in $(nodes); do before[$node]=$(metric "$node" process_cpu_seconds_total); done
 	sleep 30
 	for node in $(nodes); do
-		echo "$node leader $(metric "$node" roadside_fleet_leader) streams $(metric "$node" roadside_fleet_streams)" \
+		echo "$node leader $(metric "$node" roadside_fleet_leader) streams $(metric "$node" roadside_fleet_streams) of $(metric "$node" roadside_fleet_connections_total) opened" \
 			"cores $(jq -n "($(metric "$node" process_cpu_seconds_total) - ${before[$node]}) / 30")" \
 			"resident_bytes $(metric "$node" process_resident_memory_bytes)"
 	done
@@ -134,9 +134,8 @@ all() {
 	agents 0 "$(status | jq .fleet.total)"
 	place
 	steady
-	change
-	switches
 	latency
+	switches
 	echo "the leader is killed and restarted"
 	old=$(leader)
 	crash "$old"
@@ -147,6 +146,8 @@ all() {
 	crash 1 2 3
 	for n in 1 2 3; do start_node $n; done
 	recovery
+	change
+	switches
 }
 
 "$@"
