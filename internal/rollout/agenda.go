@@ -141,13 +141,12 @@ func (l *Leader) takeCensus(now float64) {
 		if active == nil || i >= len(active.Shares) {
 			continue
 		}
-		holds := active.holds[i]
 		required += count(active.Requires(ap))
 		seen += count(active.Requires(ap) && m.Health == Up)
 		c.lost += count(!usable && active.Requires(ap))
 		c.cut += count(m.Health == Down && active.Requires(ap) && now-m.downAt < cutSeconds)
-		c.back += count(usable && !active.Requires(ap) && holds)
-		c.out += count(!usable && holds)
+		c.back += count(usable && !active.Requires(ap))
+		c.out += count(!usable && active.holds[i])
 	}
 	c.altered, c.suspect = active != nil && active.altered, seen*2 < required
 	if c.lost > l.census.lost || c.back > l.census.back || c.newcomers > l.census.newcomers {

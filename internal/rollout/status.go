@@ -96,7 +96,7 @@ func (l *Leader) rolloutStatus(now float64) *Rollout {
 		for _, ap := range aps {
 			s := Straggler{AP: ap, Reason: [...]string{"filling", "stuck", "down"}[i]}
 			if report := l.members.all[ap].Report; report != nil {
-				s.BytesLeft, s.SecondsLeft = report.PendingMissing, float64(report.PendingMissing)/float64(max(report.Idle, 1))
+				s.BytesLeft, s.SecondsLeft = report.PendingMissing, secondsLeft(report)
 			}
 			if r.BytesLeft += s.BytesLeft; i == 0 {
 				r.SecondsLeft = max(r.SecondsLeft, s.SecondsLeft)

@@ -1,5 +1,11 @@
 package rollout
 
+import (
+	"slices"
+
+	"velmora.example/roadside.git/internal/holder"
+)
+
 const (
 	// stuckSeconds without progress makes an access point a straggler.
 	stuckSeconds = 45
@@ -105,7 +111,17 @@ func (l *Leader) waitedEnough(now float64, p *progress) bool {
 	case s.tailSince == 0:
 		s.tailSince = now
 	}
-	return now-s.tailSince >= max(tailTime*(s.tailSince-entry.Since), patienceSeconds)
+	// That time is only for those that can make it.
+	left := s.tailSince + tailTime*(s.tailSince-entry.Since) - now
+	return now-s.tailSince >= patienceSeconds && !slices.ContainsFunc(p.moving, func(ap int32) bool { return secondsLeft(l.members.all[ap].Report) < left })
+}
+
+// secondsLeft estimates how long an access point needs for its pending share.
+func secondsLeft(r *holder.Report) float64 {
+	if r == nil {
+		return 0
+	}
+	return float64(r.PendingMissing) / float64(max(r.Idle, 1))
 }
 
 // holdingUp reports whether anything is gained by not waiting: copies that others have filled come
