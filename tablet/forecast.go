@@ -18,6 +18,9 @@ import (
 const (
 	bulletinEvery = 30 * time.Second
 	downloadRetry = 5 * time.Second
+	// forecastRate is the mean of the bytes a second that a tablet spends on each kind of blob: 1.3% of
+	// a 6 Mbps stream. A city's placement has tens of MB, and a repair can replace it every 20 s.
+	forecastRate = 10e3
 )
 
 // forecast is what the tablet has downloaded about the city. It only guides choices, so it is
@@ -35,7 +38,7 @@ type download[T any] struct {
 	value      *T
 	have, want title.Hash
 	running    bool
-	retry      time.Time
+	notBefore  time.Time
 	// start is what earlier contacts brought of the blob begun, since a city's placement can take several.
 	start []byte
 	begun title.Hash
@@ -102,7 +105,7 @@ func (d *download[T]) refresh(t *Tablet, cache *byDigest[T], decode func([]byte)
 		d.value, d.have = value, want
 		return
 	}
-	if time.Now().Before(d.retry) || t.life.Err() != nil || !cache.claim(want) {
+	if time.Now().Before(d.notBefore) || t.life.Err() != nil || !cache.claim(want) {
 		return
 	}
 	if d.running = true; d.begun != want {
@@ -120,12 +123,13 @@ func (d *download[T]) refresh(t *Tablet, cache *byDigest[T], decode func([]byte)
 		if d.running = false; err != nil {
 			slog.Debug("can't download a forecast", "digest", want, "error", err)
 			if r.ctx.Err() == nil { // otherwise the next access point carries on at once
-				d.retry = time.Now().Add(downloadRetry)
+				d.notBefore = time.Now().Add(downloadRetry)
 			}
 			return
 		}
 		cache.put(want, value)
 		d.value, d.have = value, want
+		d.notBefore = time.Now().Add(time.Duration(len(b)) * (time.Second / forecastRate))
 	})
 }
 

@@ -175,11 +175,37 @@ func TestForecastDownloadSpansContacts(t *testing.T) {
 		}
 	}}))
 	r.until(func() bool { return !r.forecast.flow.running && len(r.forecast.flow.start) == 10 })
-	r.locked(func() { r.forecast.flow.retry = time.Time{} })
+	r.locked(func() { r.forecast.flow.notBefore = time.Time{} })
 	r.goTo(w.ap(&fakeAP{index: 2, blob: func(rw http.ResponseWriter, r *http.Request) {
 		if r.Header.Get("Range") == "bytes=10-" {
 			w.blob(rw, r)
 		}
 	}}))
+	r.until(func() bool { return r.forecast.flow.value.APs() == 3 })
+}
+
+func TestLargeForecastIsNotDownloadedAgainAtOnce(t *testing.T) {
+	w := newWorld(t)
+	model := func(aps int) (placement.Digest, int) {
+		encoded, err := flow.Build(aps, nil).Encode()
+		require.NoError(t, err)
+		w.blobs[title.Sum(encoded)] = encoded
+		return placement.Digest(title.Sum(encoded)), len(encoded)
+	}
+	const many = 700_000
+	large, size := model(many)
+	newer, _ := model(3)
+	require.Greater(t, float64(size), forecastRate*longEnough.Seconds())
+
+	r := w.rider().goTo(w.ap(&fakeAP{index: 1, flow: large}))
+	r.until(func() bool { return r.forecast.flow.value.APs() == many })
+	r.goTo(w.ap(&fakeAP{index: 2, flow: newer}))
+	r.until(func() bool { return r.forecast.flow.want == title.Hash(newer) })
+	r.locked(func() {
+		require.False(t, r.forecast.flow.running)
+		require.Equal(t, title.Hash(large), r.forecast.flow.have)
+		r.forecast.flow.notBefore = time.Time{}
+		r.refreshForecast()
+	})
 	r.until(func() bool { return r.forecast.flow.value.APs() == 3 })
 }
