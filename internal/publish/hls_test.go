@@ -71,6 +71,15 @@ func TestByteRangeWithoutOffsetFollowsThePreviousOne(t *testing.T) {
 	}, p.Manifest.Tracks[0].Chunks)
 }
 
+func TestByteRangeWithoutOffsetFollowsAGap(t *testing.T) {
+	p := read(t, files{
+		"index.m3u8": media("#EXTINF:4,", "#EXT-X-BYTERANGE:5@0", "all.ts",
+			"#EXT-X-GAP", "#EXTINF:4,", "#EXT-X-BYTERANGE:3", "all.ts", "#EXTINF:4,", "#EXT-X-BYTERANGE:5", "all.ts"),
+		"all.ts": "first---third",
+	})
+	require.Equal(t, title.Sum([]byte("third")), p.Manifest.Tracks[0].Chunks[1].Hash)
+}
+
 func TestEveryURIIsFollowed(t *testing.T) {
 	p := read(t, files{
 		"top.m3u8": "#EXTM3U\r\n" + strings.Join([]string{

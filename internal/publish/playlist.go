@@ -48,6 +48,7 @@ type playlistParser struct {
 	micros                uint32
 	byteRange             string
 	variant               *rendition
+	last                  segment // even if it was a gap
 }
 
 func parsePlaylist(name string, text []byte) (*playlist, error) {
@@ -176,7 +177,7 @@ func (p *playlistParser) uri(line string) error {
 	if !p.gap {
 		p.segments = append(p.segments, s)
 	}
-	p.micros, p.byteRange, p.gap = 0, "", false
+	p.last, p.micros, p.byteRange, p.gap = s, 0, "", false
 	return nil
 }
 
@@ -195,10 +196,8 @@ func (p *playlistParser) parseRange(target string) (offset, size int64, err erro
 	if hasOffset {
 		return int64(at), int64(n), nil
 	}
-	if len(p.segments) > 0 {
-		if last := p.segments[len(p.segments)-1]; last.path == target && last.size != wholeFile {
-			return last.offset + last.size, int64(n), nil
-		}
+	if p.last.path == target && p.last.size != wholeFile {
+		return p.last.offset + p.last.size, int64(n), nil
 	}
 	return 0, 0, fmt.Errorf("the byte range of %s has no offset, and doesn't follow a range of the same file", target)
 }
