@@ -5,7 +5,6 @@ import (
 	"crypto/tls"
 	"errors"
 	"io"
-	"net"
 	"net/http/httptrace"
 	"time"
 
@@ -95,7 +94,7 @@ func (d *Daemon) shortQueue(ctx context.Context) context.Context {
 	window := int(min(max(d.backhaul.rate()*d.cfg.Links.BackhaulRTT, smallestWindow), largestWindow))
 	return httptrace.WithClientTrace(ctx, &httptrace.ClientTrace{GotConn: func(info httptrace.GotConnInfo) {
 		if secure, ok := info.Conn.(*tls.Conn); ok {
-			if tcp, ok := secure.NetConn().(*net.TCPConn); ok {
+			if tcp, ok := secure.NetConn().(interface{ SetReadBuffer(int) error }); ok {
 				_ = tcp.SetReadBuffer(window) // A connection that refuses is closed, which the request finds.
 			}
 		}

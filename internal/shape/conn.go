@@ -78,6 +78,15 @@ func (c *conn) SetWriteDeadline(time.Time) error { return nil }
 
 func (c *conn) SetDeadline(t time.Time) error { return c.SetReadDeadline(t) }
 
+// SetReadBuffer reaches the socket, for a receiver that keeps its sender's queue short that way.
+func (c *conn) SetReadBuffer(bytes int) error {
+	tcp, ok := c.Conn.(*net.TCPConn)
+	if !ok {
+		return errors.ErrUnsupported
+	}
+	return tcp.SetReadBuffer(bytes)
+}
+
 // Close returns at once. The far end hears of it after what was written before.
 func (c *conn) Close() error {
 	c.close(net.ErrClosed)
