@@ -53,7 +53,7 @@ func Open(ctx context.Context, config Config, folder string) (*Store, error) {
 	bucket, prefix, _ := strings.Cut(strings.Trim(address.Path, "/"), "/")
 	client, err := minio.New(address.Host, &minio.Options{
 		Creds:  credentials.NewStaticV4(config.AccessKey, config.SecretKey, ""),
-		Secure: address.Scheme == "https", Region: config.Region, MaxRetries: 4,
+		Secure: address.Scheme == "https", Region: config.Region,
 	})
 	if err != nil {
 		return nil, fmt.Errorf("%s: %w", config.URL, err)
