@@ -1,0 +1,61 @@
+# One stream for each access point
+
+**The problem.** An activation must reach 12,000 access points within 2 s, a death must be known
+within 10 s, and all of it must fit in 0.5% of a 20 Mbps backhaul and two cores of each origin node.
+The current figures are in [docs/performance/control-plane.md](../docs/performance/control-plane.md).
+
+## The transport
+
+Each agent keeps one HTTP/1.1 request open, with CBOR frames in both bodies. A WebSocket was the
+first plan. It was dropped before it was written: a plain request passes through the same transport
+wrappers, guards and error format as every other call, and needs no library. It had one trap. A Go
+server that refuses a request first reads the rest of its body, which here never ends, unless the
+request says `Connection: close`.
+
+The leader never calls a node. Orders go leader → etcd → every node's watch → agent, and each node
+makes its agents' orders from the placement blob. So a new leader has no connections to set up.
+
+## The collapse at 12,000
+
+The first run with 1,000 agents was uneventful. The first with 12,000 ran on a machine that other
+work had overloaded, and killed all three nodes:
+
+| seconds after the first placement was pending | connected, of one process's 6,000 agents |
+| --- | --- |
+| 0 | 6,000 |
+| 9 | 4,545 |
+| 11 | 736 |
+| 58 | 0: every node had run out of its 20,000 file descriptors, and exited |
+
+Agents fetched the new track table with an ordinary GET. That made 12,000 more TLS handshakes at
+once. They timed out after 2 s and were tried again on the next node, while Go's transport went on
+dialling the abandoned ones. Heartbeats starved, streams were given up, and those came back as more
+handshakes.
+
+1. **Tables now go down the stream** (29fec5e), at a bounded rate for each node. A new plan costs no
+   handshake. The parent of that commit has the GET.
+2. That was not enough. The next run, with the machine's load average near 900, never got its agents
+   connected: retries every 1.5 s on average kept etcd from holding a leader, and nodes with no
+   leader shed their streams. **The backoff went from 0.25–6 s to 2–12 s** (ebf3c2e), and is reset
+   only by a stream that lasted. The price is that a whole origin's restart takes about 10 s to
+   recover from, where 1,000 agents had taken 2 s after the leader was back.
+
+The second change was not tried again under that overload. On a quiet machine 12,000 agents then ran
+without a collapse.
+
+## A switch that took 2 s
+
+On the quiet machine, most activations reached 99% of the agents in 0.3 s, but two took 2.5 s, with
+a median of 2.2 to 2.3 s. The first guesses were the planner taking every core, and a slow fsync in
+etcd. Neither gives the same delay twice. The one of the two whose whole sequence was recorded followed a
+placement that never became active, so it was a superseding one. Those inherit their
+readiness, so the leader can activate one at once, before the other nodes have spent their 2 s decoding
+and indexing it. The leader now waits, for at most 5 s, until each node that it hears from has loaded
+such a placement (98a63cc). Nothing switches later than before; the leader's own third just no longer goes first.
+
+## What grows with the square of the fleet
+
+| what | choice |
+| --- | --- |
+| the peer directory | Sending it to everyone is 144 million entries at 12,000. It is cut into pages of 256. The stream carries only each page's checksum, and an agent fetches a page when it needs a peer on it and the checksum has changed |
+| the bulletin | It is sent whole, and is most of the control traffic: 6.7 kB/s at 12,000, against 0.17 kB/s of reports. At 48,000 that would be 1% of a backhaul, so its rate is capped and it comes less often. Sending each access point only its own part of the city would keep it fresh; that is not built |
