@@ -23,9 +23,6 @@ access point and tablet of the run: an effect whose cause is missing counts as a
 The exit code is 0 if every promise was kept, and 1 if one was broken or a file can't be read.`,
 		Args: cobra.MinimumNArgs(1),
 		RunE: func(cmd *cobra.Command, args []string) error {
-			if !(slack >= 0) {
-				return errors.New("--slack can't be negative")
-			}
 			report, err := check.Files(slack, args...)
 			if err != nil {
 				return err

@@ -27,14 +27,22 @@ func (f *fleetFlags) add(cmd *cobra.Command) {
 }
 
 func (f *fleetFlags) mount(sink history.Sink) (origin.Mount, error) {
-	if !(f.Reserve >= plan.KeptFree && f.Reserve < 1) {
-		return nil, fmt.Errorf("--reserve is a share of the disk from %g to below 1, not %g", plan.KeptFree, f.Reserve)
+	if err := checkReserve(f.Reserve); err != nil {
+		return nil, err
 	}
 	if f.Grace <= 0 || f.Replan <= 0 {
 		return nil, errors.New("--grace and --replan-every must be above 0")
 	}
 	f.History = sink
 	return f.Mount, nil
+}
+
+// checkReserve refuses a --reserve that leaves no room for a rollout, or none for copies.
+func checkReserve(reserve float64) error {
+	if reserve < plan.KeptFree || reserve >= 1 {
+		return fmt.Errorf("--reserve is a share of the disk from %g to below 1, not %g", plan.KeptFree, reserve)
+	}
+	return nil
 }
 
 // withFleet makes cmd an operator's command that calls the control plane.

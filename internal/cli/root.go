@@ -11,18 +11,27 @@ func Root() *cobra.Command {
 		SilenceUsage:  true,
 		SilenceErrors: true,
 	}
-	addLogFlags(root)
-	root.AddCommand(initCommand(), originCommand(), nodesCommand(), credentialsCommand(), backupCommand(), restoreCommand(), salvageCommand())
-	root.AddCommand(titlesCommand(), withdrawCommand(), purgeCommand())
-	root.AddCommand(checkCommand())
-	root.AddCommand(cityCommand(), importCommand(), reportCommand(), consoleCommand(), versionCommand())
-	root.AddCommand(publishCommand(), tabletCommand(), demoCommand())
-	root.AddCommand(planCommand())
-	root.AddCommand(apCommand())
-	root.AddCommand(simCommand())
-	root.AddCommand(drillCommand(), nodeCommand())
-	root.AddCommand(statusCommand(), apsCommand(), loadCommand(), forecastCommand(), replanCommand(), rollbackCommand(), releaseCommand(), agentsCommand())
-	root.AddCommand(compareCommand())
-	root.AddCommand(floorCommand())
+	startLog := addLogFlags(root)
+	root.PersistentPreRunE = func(cmd *cobra.Command, _ []string) error {
+		if err := checkNumbers(cmd.Flags()); err != nil {
+			return err
+		}
+		return startLog(cmd)
+	}
+	group := func(title string, commands ...*cobra.Command) {
+		root.AddGroup(&cobra.Group{ID: title, Title: title + ":"})
+		for _, cmd := range commands {
+			cmd.GroupID = title
+			explainArgs(cmd)
+			root.AddCommand(cmd)
+		}
+	}
+	group("Run", demoCommand(), initCommand(), originCommand(), apCommand(), tabletCommand())
+	group("Titles", publishCommand(), titlesCommand(), forecastCommand(), releaseCommand(), withdrawCommand(), purgeCommand())
+	group("Operate", statusCommand(), consoleCommand(), nodesCommand(), apsCommand(), loadCommand(), replanCommand(), rollbackCommand(),
+		credentialsCommand(), backupCommand(), restoreCommand(), salvageCommand())
+	group("Plan a city", importCommand(), cityCommand(), planCommand(), reportCommand())
+	group("Measure", simCommand(), compareCommand(), floorCommand(), drillCommand(), checkCommand(), agentsCommand())
+	root.AddCommand(versionCommand(), nodeCommand())
 	return root
 }

@@ -29,8 +29,11 @@ func simCommand() *cobra.Command {
 		Args: cobra.ExactArgs(1),
 		RunE: func(cmd *cobra.Command, args []string) error {
 			opt := sim.Options{Tablet: fetch.Policy(tablet), Control: plane, Progress: func(now float64) { slog.Debug("simulating", "at_s", now) }}
-			if err := sim.CheckNames(placement, opt.Tablet); err != nil {
+			if err := errors.Join(sim.CheckNames(placement, opt.Tablet), checkReserve(plane.Reserve)); err != nil {
 				return err
+			}
+			if plane.GraceSeconds == 0 {
+				return errors.New("--grace must be above 0")
 			}
 			city, live, err := scenario.Load(args[0])
 			if err != nil {
