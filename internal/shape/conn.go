@@ -90,6 +90,7 @@ func (c *conn) SetReadBuffer(bytes int) error {
 // Close returns at once. The far end hears of it after what was written before.
 func (c *conn) Close() error {
 	c.close(net.ErrClosed)
+	c.link.hangUp(c.addr)
 	return nil
 }
 

@@ -25,7 +25,9 @@ func (t *transport) RoundTrip(r *http.Request) (*http.Response, error) {
 		return resp, err
 	}
 	ctx, cancel := t.link.during(r.Context())
-	resp.Body = &body{resp.Body, t.link, r.URL.Host, ctx, cancel}
+	b := &body{resp.Body, t.link, r.URL.Host, ctx, cancel}
+	t.link.hold(b, true)
+	resp.Body = b
 	return resp, nil
 }
 
@@ -60,6 +62,7 @@ func (b *body) Read(p []byte) (int, error) {
 
 func (b *body) Close() error {
 	b.cancel()
+	b.link.hold(b, false)
 	return b.ReadCloser.Close()
 }
 

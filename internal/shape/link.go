@@ -31,6 +31,8 @@ type Link struct {
 	down    []*Pipe
 	silent  map[string]bool
 	changed chan struct{} // closed and replaced when silent changes
+	// holding has the chunk bodies that are being read, which a hang-up during silence must end.
+	holding map[*body]struct{}
 	parked  []net.Conn
 }
 
@@ -43,7 +45,7 @@ type Config struct {
 
 // NewLink returns a link that is cut when ctx ends.
 func NewLink(ctx context.Context, c Config) *Link {
-	l := &Link{scale: c.Scale, up: c.Up, down: c.Down, silent: map[string]bool{}, changed: make(chan struct{})}
+	l := &Link{scale: c.Scale, up: c.Up, down: c.Down, silent: map[string]bool{}, holding: map[*body]struct{}{}, changed: make(chan struct{})}
 	l.ctx, l.end = context.WithCancelCause(ctx)
 	l.SetRTT(c.RTT)
 	return l
@@ -95,6 +97,28 @@ func (l *Link) open(ctx context.Context, addr string) error {
 			return context.Cause(ctx)
 		case <-changed:
 		}
+	}
+}
+
+// hangUp ends the bodies that silence holds back from an address, once this end has closed a
+// connection to it. Their bytes are in this process only because the shaper is.
+func (l *Link) hangUp(addr string) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	for b := range l.holding {
+		if b.addr == addr && (l.silent[addr] || l.silent[Everywhere]) {
+			b.cancel()
+		}
+	}
+}
+
+func (l *Link) hold(b *body, held bool) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	if held {
+		l.holding[b] = struct{}{}
+	} else {
+		delete(l.holding, b)
 	}
 }
 

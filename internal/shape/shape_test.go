@@ -107,3 +107,19 @@ func TestSilenceHoldsTrafficWithoutAnError(t *testing.T) {
 	require.NoError(t, err)
 	require.NoError(t, body.Close())
 }
+
+func TestHangingUpEndsABodyThatSilenceHoldsBack(t *testing.T) {
+	link := NewLink(t.Context(), Config{Scale: small})
+	get, addr := serve(t, link, nil)
+	body, err := get(t.Context())
+	require.NoError(t, err)
+	defer body.Close()
+	other, err := link.Dial(t.Context(), "tcp", addr)
+	require.NoError(t, err)
+
+	link.Silence(addr, true)
+	time.AfterFunc(50*time.Millisecond, func() { _ = other.Close() })
+	n, err := io.Copy(io.Discard, body)
+	require.Error(t, err)
+	require.Zero(t, n)
+}
