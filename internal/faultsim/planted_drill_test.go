@@ -24,7 +24,7 @@ var daemonBugs = []planted{
 	},
 	{
 		"withdrawing a title purges it", "origin/publish.go",
-		"return edit.Withdraw(r.Context())", "_ = edit.Withdraw(r.Context()); return edit.Purge(r.Context())", "nothing lost",
+		"return edit.Withdraw(r.Context())", "edit.State = originapi.Withdrawn; return edit.Purge(r.Context())", "nothing lost",
 	},
 }
 
