@@ -87,7 +87,6 @@ func (o *Options) check() error {
 	m := o.Machines
 	switch {
 	case len(m.Hosts) == 0:
-		return nil
 	case m.Drivers < 1 || m.Drivers >= len(m.Hosts):
 		return errors.New("a drill on several machines needs at least one for vehicles and one for nodes")
 	case m.This < 0 || m.This >= len(m.Hosts):
@@ -99,7 +98,7 @@ func (o *Options) check() error {
 	case o.Keys == "" || o.StartAt.IsZero():
 		return errors.New("the machines of a drill must all be given the same keys and the same time to start at")
 	}
-	return nil
+	return o.checkFit()
 }
 
 // leads reports whether this part of the drill is the one that publishes.

@@ -54,6 +54,9 @@ func playOnNginx(ctx context.Context, options Options) (err error) {
 	if len(options.Live.Events) > 0 || options.Namespaces || len(options.Machines.Hosts) > 0 {
 		return errors.New("a drill on nginx runs on one machine, with no events or faults")
 	}
+	if err := options.check(); err != nil {
+		return err
+	}
 	city := options.City
 	d := &cacheDrill{Options: options, airwaves: newAirwaves(city, 1), byFile: map[string]chunk.ID{}, caches: make([]*nginxcache.Cache, len(city.APs))}
 	if err := os.MkdirAll(d.Dir, 0o700); err != nil {

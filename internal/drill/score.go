@@ -10,9 +10,6 @@ import (
 
 // Play runs a drill, or this machine's part of one, from start to end. Its records stay in options.Dir.
 func Play(ctx context.Context, options Options) error {
-	if err := options.check(); err != nil {
-		return err
-	}
 	if options.Nginx {
 		return playOnNginx(ctx, options)
 	}

@@ -1,0 +1,52 @@
+package drill
+
+import (
+	"cmp"
+	"fmt"
+	"os"
+	"path/filepath"
+	"syscall"
+
+	"github.com/dustin/go-humanize"
+)
+
+// mostAPs is as many access point processes as one machine's threads and sockets are sure to allow.
+const mostAPs = 2000
+
+// checkFit refuses a scenario that this machine has no room for, before anything is written.
+func (o *Options) checkFit() error {
+	m, city := o.Machines, o.City
+	if m.Rejoin || len(m.Hosts) > 0 && m.This < m.Drivers {
+		return nil
+	}
+	machines := 1
+	if len(m.Hosts) > 0 {
+		machines = len(m.Hosts) - m.Drivers
+	}
+	if here := len(city.APs) / machines; here > mostAPs {
+		return fmt.Errorf("a drill runs %d access points on a machine at most, not %d: use --machines, or roadside sim", mostAPs, here)
+	}
+	var catalogue, disks float64
+	for _, t := range city.Titles {
+		catalogue += float64(t.Chunks) * float64(city.ChunkBytes)
+	}
+	for _, ap := range city.APs {
+		disks += min(ap.StorageGB*1e9, catalogue)
+	}
+	originsHere := (o.Origins + machines - 1) / machines
+	const depot = 1
+	need := uint64(catalogue*float64(originsHere+depot) + disks/float64(machines))
+	dir := cmp.Or(o.Disks, o.Dir)
+	if err := os.MkdirAll(dir, 0o700); err != nil {
+		return err
+	}
+	var stat syscall.Statfs_t
+	if err := syscall.Statfs(dir, &stat); err != nil {
+		return err
+	}
+	if free := stat.Bavail * uint64(stat.Bsize); need > free {
+		return fmt.Errorf("the drill needs %s in %s, which has %s free: make the scenario with a smaller --chunk-bytes, or use roadside sim",
+			humanize.Bytes(need), filepath.Clean(dir), humanize.Bytes(free))
+	}
+	return nil
+}
