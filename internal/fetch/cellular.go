@@ -32,7 +32,7 @@ func strain(slowness float64) float64 { return min(max(slowness-1.05, 0)/strainS
 // hear takes in what other tablets at this access point have measured.
 func (f *fallback) hear(slowness float64) {
 	if slowness >= 1 {
-		f.slowness += hearWeight * (min(slowness, mostSlowness) - f.slowness)
+		f.slowness += (min(slowness, mostSlowness) - f.slowness) / 2
 	}
 }
 
@@ -85,7 +85,7 @@ func (v *View) cellularTime(i int32) float64 {
 // fallBackAt gives the time at which a chunk must start over cellular.
 func (v *View) fallBackAt(i int32) float64 {
 	c := &v.contact
-	start := v.due(i) - v.cellularTime(i)*(1+startSafety*(v.fallback.slowness-1)) - cellularMargin
+	start := v.due(i) - v.cellularTime(i)*v.fallback.slowness - cellularMargin
 	switch {
 	case i == v.first && v.trip.inRange && (!c.offered || v.asked.Has(i)):
 		// A start on cellular is late anyway, so the radio gets a moment to show what it can do.
@@ -93,7 +93,7 @@ func (v *View) fallBackAt(i int32) float64 {
 		return max(start, v.nominal(i)-v.cfg.Startup+headStart)
 	case v.asked.Has(i) && v.trip.inRange && c.leave > v.due(i)+hedgeMargin:
 		// The access point has promised it, and should stay in range.
-		return max(start, v.due(i)-hedgeLate)
+		return v.due(i)
 	}
 	return start
 }

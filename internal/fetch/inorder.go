@@ -2,8 +2,11 @@ package fetch
 
 import "math/bits"
 
-// playerBuffer is how far ahead Player fetches, in seconds.
-const playerBuffer = 60
+// How far ahead Player fetches, and Lookahead relays, in seconds.
+const (
+	playerBuffer   = 60
+	lookaheadRelay = 12
+)
 
 // planInOrder plans for Player and Lookahead: the sooner a chunk is due, the more it is worth.
 func (v *View) planInOrder(now float64) {

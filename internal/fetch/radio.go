@@ -4,6 +4,7 @@ import (
 	"math"
 
 	"velmora.example/roadside.git/internal/chunk"
+	"velmora.example/roadside.git/internal/flow"
 	"velmora.example/roadside.git/internal/serve"
 )
 
@@ -115,7 +116,7 @@ func (v *View) replanEvery() float64 {
 
 // stay is how long the whole of this contact is likely to last, after joining.
 func (v *View) stay(f Forecast) float64 {
-	t, to := v.trip, int32(-1)
+	t, to := v.trip, flow.None
 	if len(t.route) > 0 {
 		to = t.route[0]
 	}
@@ -165,7 +166,7 @@ func (v *View) requestBest(now float64, from *choices, relay bool) bool {
 // leaveToCellular reports a chunk that is too near its deadline to be worth a busy backhaul.
 func (v *View) leaveToCellular(now float64, i int32) bool {
 	return v.cfg.CellularRate > 0 && i != v.first && v.nominal(i) < now+leaveWithin &&
-		float64(v.contact.offer.Load.BackhaulTaken[int(leaveLevel)]) > leaveBusy
+		float64(v.contact.offer.Load.BackhaulTaken[flow.Levels/2]) > leaveBusy
 }
 
 // within gives a request's deadline: the chunk's own while that can be met, and then the player's.

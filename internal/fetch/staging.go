@@ -43,7 +43,7 @@ func (v *View) stage(now float64, f Forecast) {
 	}
 	open := slices.DeleteFunc(slices.Clone(c.relays), func(one choice) bool { return v.isStaged(one.index) || v.asked.Has(one.index) })
 	here := v.supplyAt(&c.offer.Load).relay[flow.Levels-1]
-	for n := int(stageSkip*float64(here)*(c.leave-now) + 0.5); n > 0 && len(open) > 0; n-- {
+	for n := int(float64(here)*(c.leave-now) + 0.5); n > 0 && len(open) > 0; n-- {
 		open.pop()
 	}
 	from, ap, arrive, likely := v.trip.from, v.trip.ap, v.trip.entered, 1.0

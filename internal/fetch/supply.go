@@ -19,11 +19,11 @@ func (s *supply) add(more *supply, times float64) {
 // leave, shared with the other tablets there.
 func (v *View) supplyAt(load *flow.Load) (s supply) {
 	perByte, sharers := 1/float32(v.track.Bytes), 1+float32(crowdWeight)*load.Crowd
-	relay := float32(backhaulShare) * load.BackhaulRate * perByte / sharers
-	radio, link := float32(radioShare*v.cfg.RadioRate)*perByte/sharers, float32(radioShare*v.cfg.LinkRate)*perByte
+	relay := float32(linkShare) * load.BackhaulRate * perByte / sharers
+	radio, link := float32(linkShare*v.cfg.RadioRate)*perByte/sharers, float32(linkShare*v.cfg.LinkRate)*perByte
 	for k := range flow.Levels {
-		s.relay[k] = relay * (1 - float32(takenWeight)*load.BackhaulTaken[k])
-		s.radio[k] = min(link, radio*(1-float32(takenWeight)*load.RadioTaken[k]))
+		s.relay[k] = relay * (1 - load.BackhaulTaken[k])
+		s.radio[k] = min(link, radio*(1-load.RadioTaken[k]))
 	}
 	return s
 }

@@ -95,7 +95,7 @@ func (v *View) lateCost(strain float64) float64 {
 	if v.cfg.CellularRate <= 0 {
 		return 1
 	}
-	return (calmLateCost + (1-calmLateCost)*strain) * (1 - lagDiscount*min(v.lag/30, 1))
+	return calmLateCost + (1-calmLateCost)*strain
 }
 
 func sq(x float64) float64 { return x * x }

@@ -180,7 +180,7 @@ func (s *Scheduler) grantBackhaul(now float64) {
 
 // openNext starts the next pull a round trip before the running one ends, so that the link never idles.
 func (s *Scheduler) openNext(now float64, running *pull) {
-	if len(s.pulls) < 2 || pipeline == 0 {
+	if len(s.pulls) < 2 {
 		return
 	}
 	if open := now + running.left/s.viewerRate() - 1.5*s.cfg.BackhaulRTT; open > now+1e-6 {

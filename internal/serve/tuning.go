@@ -7,5 +7,4 @@ const (
 	stayDoubt = 2
 	// stickiness is how much more a pull must be worth to interrupt one that has begun.
 	stickiness = 4
-	pipeline   = 1
 )
