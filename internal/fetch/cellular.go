@@ -59,10 +59,11 @@ func (v *View) stepCellular(now float64) {
 	if v.cfg.CellularRate <= 0 || i == v.track.Count || f.fetching >= 0 {
 		return
 	}
-	// Scarce cellular is not spent on what the radio is likely to bring.
-	for strain(f.slowness) > scarceStrain && i != v.first && v.due(i) > now+v.cellularTime(i)+cellularMargin && (v.asked.Has(i) || v.Expects(i) || v.isStaged(i)) {
-		v.wakeBy(now, v.due(i)-v.cellularTime(i)-cellularMargin)
-		if i = v.missing(i + 1); i == v.track.Count || v.due(i) > now+60 {
+	// Until its last call, scarce cellular is not spent on what the radio is likely to bring.
+	const furthest = 60
+	for strain(f.slowness) > scarceStrain && i != v.first && now < v.lastCall(i) && (v.asked.Has(i) || v.Expects(i) || v.isStaged(i)) {
+		v.wakeBy(now, v.lastCall(i))
+		if i = v.missing(i + 1); i == v.track.Count || v.due(i) > now+furthest {
 			return
 		}
 	}
@@ -82,18 +83,22 @@ func (v *View) cellularTime(i int32) float64 {
 	return float64(v.track.Size(i)-v.piece(i))/v.cfg.CellularRate + cellularMargin/4
 }
 
+// lastCall gives the last time at which cellular, at its best, could start on a chunk and not stall.
+func (v *View) lastCall(i int32) float64 {
+	if v.cfg.CellularRate <= 0 {
+		return v.due(i)
+	}
+	return v.due(i) - v.cellularTime(i) - cellularMargin
+}
+
 // fallBackAt gives the time at which a chunk must start over cellular.
 func (v *View) fallBackAt(i int32) float64 {
 	c := &v.contact
 	start := v.due(i) - v.cellularTime(i)*v.fallback.slowness - cellularMargin
-	switch {
-	case i == v.first && v.trip.inRange && (!c.offered || v.asked.Has(i)):
+	if i == v.first && v.trip.inRange && (!c.offered || v.asked.Has(i)) {
 		// A start on cellular is late anyway, so the radio gets a moment to show what it can do.
 		const headStart = 0.6
 		return max(start, v.nominal(i)-v.cfg.Startup+headStart)
-	case v.asked.Has(i) && v.trip.inRange && c.leave > v.due(i)+hedgeMargin:
-		// The access point has promised it, and should stay in range.
-		return v.due(i)
 	}
 	return start
 }

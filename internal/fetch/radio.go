@@ -169,7 +169,8 @@ func (v *View) leaveToCellular(now float64, i int32) bool {
 		float64(v.contact.offer.Load.BackhaulTaken[flow.Levels/2]) > leaveBusy
 }
 
-// within gives a request's deadline: the chunk's own while that can be met, and then the player's.
+// within gives a request's deadline: the first that can still be met of the fallback's last call, the
+// chunk's own and the player's. So an access point that fails its promise leaves time for cellular.
 // A player that waits anyway takes the chunk as soon as it can be had.
 func (v *View) within(now float64, i int32, relay bool) float64 {
 	least := float64(v.track.Size(i)-v.piece(i)) / v.cfg.LinkRate
@@ -179,7 +180,7 @@ func (v *View) within(now float64, i int32, relay bool) float64 {
 	if i == v.first {
 		return max(v.nominal(i)-now, least*(1.15+0.5*float64(v.contact.retries)))
 	}
-	for _, deadline := range []float64{v.nominal(i), v.due(i)} {
+	for _, deadline := range [...]float64{min(v.nominal(i), v.lastCall(i)), v.nominal(i), v.due(i)} {
 		if deadline-now > least {
 			return deadline - now
 		}

@@ -69,8 +69,6 @@ const (
 	// A chunk this near its deadline is left to cellular, if this much of the backhaul goes to high bids.
 	leaveWithin = 4
 	leaveBusy   = 0.5
-	// The tablet waits for an admitted chunk if it expects to stay this long past the deadline.
-	hedgeMargin = 1
 	// Cellular is fully strained when it is this much slower than its best.
 	strainSpan = 0.5
 	// Above this strain, cellular and backhaul never fetch the same chunk.
