@@ -20,6 +20,10 @@ const (
 	version         = 1
 )
 
+// A cut's first number holds the change of cut-off, and in its last two bits the lanes skipped.
+// From longSkip lanes on, the rest follow in a second number.
+const longSkip = 3
+
 var errDamaged = errors.New("damaged")
 
 func header(format string) []byte { return append([]byte(format), version) }
@@ -79,14 +83,17 @@ func DecodeTable(data []byte) (t *Table, err error) {
 }
 
 // Encode gives the share's stored form, whose SHA-256 is its digest. It names the table by digest.
-// Lanes, tracks and chunks are stored as the steps between them.
+// Lanes, cut-offs, tracks and chunks are stored as the steps between them.
 func (s *Share) Encode() []byte {
 	b := append(make([]byte, 0, 48+2*len(s.cuts)), header(shareFormat)...)
 	b = binary.AppendUvarint(append(b, s.table.digest[:]...), uint64(len(s.cuts)))
-	lane := int32(-1)
+	lane, level := int32(-1), int32(0)
 	for _, c := range s.cuts {
-		b = append(binary.AppendUvarint(b, uint64(c.Lane()-lane-1)), c.Level())
-		lane = c.Lane()
+		skip, rise := c.Lane()-lane-1, int32(c.Level())-level
+		if b = binary.AppendUvarint(b, uint64((rise<<1^rise>>31)<<2|min(skip, longSkip))); skip >= longSkip {
+			b = binary.AppendUvarint(b, uint64(skip-longSkip))
+		}
+		lane, level = c.Lane(), int32(c.Level())
 	}
 	slot, index := int32(-1), int32(0)
 	for _, gap := range s.gaps {
@@ -143,14 +150,19 @@ func readCuts(r *bytes.Reader, table *Table) ([]Cut, bool) {
 	if !ok || int(n) > r.Len() {
 		return nil, false
 	}
-	cuts, lane := make([]Cut, n), int32(-1)
+	cuts, lane, level := make([]Cut, n), int32(-1), int32(0)
 	for i := range cuts {
-		skip, ok := step(r)
-		level, err := r.ReadByte()
-		if lane += skip + 1; !ok || err != nil || level == 0 || lane >= table.Lanes() {
+		first, ok := step(r)
+		lane, level = lane+first&longSkip+1, level+(first>>3^-(first>>2&1))
+		if ok && first&longSkip == longSkip {
+			var more int32
+			more, ok = step(r)
+			lane += more
+		}
+		if !ok || level < 1 || level > math.MaxUint8 || lane >= table.Lanes() {
 			return nil, false
 		}
-		cuts[i] = NewCut(lane, level)
+		cuts[i] = NewCut(lane, Level(level))
 	}
 	return cuts, true
 }

@@ -7,12 +7,13 @@ import (
 )
 
 var (
-	cheapest   = knob("floor", 1)
-	ample      = knob("ample", 0.4)
-	sharpness  = knob("sharp", 3)
-	urgentS    = knob("urgent", 20)
-	supplyPow  = knob("spow", 1)
-	radioSharp = knob("radio", 0)
+	cheapest  = knob("floor", 1)
+	ample     = knob("ample", 0.4)
+	sharpness = knob("sharp", 3)
+	urgentS   = knob("urgent", 20)
+	supplyPow = knob("spow", 1)
+	premium   = knob("premium", 2)
+	premiumS  = knob("tau", 15)
 )
 
 // missCost gives, for each journey of a sample, the chance that a chunk which the placement misses
@@ -36,6 +37,6 @@ func (m *model) missCost(sample *journey.Sample) func(int32) float64 {
 		}
 		slack := float64(sample.Slack[j])
 		supply = supply / max(seconds, 1) * slack / (slack + urgentS)
-		return cheapest + (1-cheapest)/(1+math.Pow(supply, sharpness/supplyPow))
+		return (cheapest + (1-cheapest)/(1+math.Pow(supply, sharpness/supplyPow))) * (1 + premium*premiumS/(premiumS+slack))
 	}
 }

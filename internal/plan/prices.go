@@ -122,7 +122,7 @@ func (k *market) open(contacts []float64, sample []int, of int) {
 	}
 }
 
-var warm = knob("warm", 0.3)
+var warm = knob("warm", 0.15)
 var knobShape = knob("shape", 0.8)
 
 // bisect gives the lowest value in a range for which fits holds, or the range's top.

@@ -11,7 +11,8 @@ import (
 var (
 	// redundancy is what a second copy on a journey is worth beside the first. Contacts run short
 	// of airtime and access points fail, so it is not nothing.
-	redundancy = knob("redundancy", 0.005)
+	redundancy = knob("redundancy", 0.002)
+	unseen     = float32(knob("unseen", 0.125))
 	// jitter, in levels, keeps the lanes that are ranked side by side from all choosing alike.
 	jitter = float32(knob("jitter", 0.5))
 )
@@ -61,7 +62,7 @@ func weigh(sample *journey.Sample, aps int, weight func(j int32) float64) *journ
 		}
 	}
 	for ap, gain := range w.gains {
-		w.floors[ap] = fullWeight/8 + float32(redundancy)*float32(gain)
+		w.floors[ap] = fullWeight*unseen + float32(redundancy)*float32(gain)
 	}
 	w.scale = toLevels(float32(fullWeight * max(sample.Len(), 1)))
 	return w

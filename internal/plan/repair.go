@@ -14,7 +14,7 @@ import (
 // repair is one repair in the making.
 type repair struct {
 	*start
-	stage Stage
+	stage    Stage
 	lean     bool
 	incoming []int64
 	limit    []int64 // of incoming

@@ -12,7 +12,7 @@ import (
 var (
 	bandGrowth = knob("growth", 1.25)
 	widestS    = knob("widest", 300)
-	laneShare  = knob("lane", 0.02) // of a disk
+	laneShare  = knob("lane", 0.03) // of a disk
 	// A level in place is kept until the track's value is this many levels away.
 	levelSlack = knob("levelslack", 4)
 )
