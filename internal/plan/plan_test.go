@@ -26,20 +26,23 @@ type city struct {
 var testCity = sync.OnceValue(func() city {
 	c := citygen.Default(100)
 	c.Kind, c.Titles, c.Chunks, c.DiskShare, c.HistoryS, c.WarmupS, c.ScoredS = citygen.Release, 100, 400, 0.04, 1800, 60, 1740
-	generated, live, err := citygen.Generate(c)
-	if err != nil {
-		panic(err)
-	}
-	first, err := plan.First(plan.FromCity(generated, false))
-	if err != nil {
-		panic(err)
-	}
-	return city{generated, live, first}
+	return planned(citygen.Generate(c))
 })
+
+func planned(c *scenario.City, live *scenario.Live, err error) city {
+	if err != nil {
+		panic(err)
+	}
+	first, err := plan.First(plan.FromCity(c, false))
+	if err != nil {
+		panic(err)
+	}
+	return city{c, live, first}
+}
 
 func (c city) input(released bool) *plan.Input { return plan.FromCity(c.City, released) }
 
-func missShare(t *testing.T, in *plan.Input, p *placement.Placement) float64 {
+func missShare(t testing.TB, in *plan.Input, p *placement.Placement) float64 {
 	miss, err := plan.MissShare(in, p)
 	require.NoError(t, err)
 	return miss
@@ -174,12 +177,4 @@ func TestPopularityTrustsForecastsAsFarAsViewsBearThemOut(t *testing.T) {
 	}
 	require.Less(t, popularity(func(int) float64 { return 10 }), 1.3)
 	require.Greater(t, popularity(func(i int) float64 { return float64(i % 2 * 20) }), 1.8)
-}
-
-func BenchmarkHeld(b *testing.B) {
-	c := testCity()
-	tracks, held := c.input(false).Tracks, chunk.NewSet(1000)
-	for i := 0; b.Loop(); i++ {
-		c.first.Held(int32(i%len(c.APs)), &tracks[i%len(tracks)].Track, held)
-	}
 }

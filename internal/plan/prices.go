@@ -11,7 +11,7 @@ import (
 )
 
 var (
-	planningDepth = int(knob("depth", 200))
+	planningDepth = int(knob("depth", 400))
 	passes        = int(knob("passes", 3))
 	// batch is how many lanes are ranked at the same prices. It is fixed, so that the plan does not
 	// depend on the number of cores.

@@ -14,8 +14,8 @@ import (
 )
 
 const (
-	width, height = 1320, 800
-	mapSize       = 300
+	width, height   = 1320, 800
+	mapTop, mapSize = 425, 300
 )
 
 // shades runs from least to most.
@@ -75,31 +75,41 @@ func (c *canvas) held(tracks []*plan.Track, position int32) []float64 {
 	return shares
 }
 
+// longest gives the length that a tenth of the tracks reach. Means over fewer would be noise.
 func (c *canvas) longest() int32 {
-	return slices.MaxFunc(c.ranked, func(a, b *plan.Track) int { return cmp.Compare(a.Count, b.Count) }).Count
+	counts := make([]int32, len(c.ranked))
+	for i, t := range c.ranked {
+		counts[i] = t.Count
+	}
+	slices.Sort(counts)
+	return max(counts[len(counts)*9/10], 1)
 }
 
 // chart plots mean copy counts against position, both on logarithmic scales.
 func (c *canvas) chart() {
 	const left, top, wide, high = 70, 45, 1000, 290
+	const fewest = 0.1 // copies that the scale shows
 	x := func(position float64) float64 { return left + wide*math.Log(position)/math.Log(float64(c.longest()+1)) }
 	y := func(copies float64) float64 {
-		return top + high*(1-math.Log(max(copies, 1))/math.Log(float64(len(c.in.APs)+1)))
+		return top + high*(1-math.Log(max(copies/fewest, 1))/math.Log(float64(len(c.in.APs))/fewest))
 	}
 	c.text(left, 25, `font-weight="bold"`, "Mean copies of a chunk, by its position in the title")
 	for n := 1.0; n <= float64(c.longest()); n *= 10 {
 		fmt.Fprintf(c, `<path d="M%.0f %dv%d" stroke="#ddd"/>`, x(n), top, high)
 		c.text(x(n), top+high+18, `text-anchor="middle"`, fmt.Sprintf("chunk %.0f", n))
 	}
-	for n := 1.0; n <= float64(len(c.in.APs)); n *= 10 {
+	for n := fewest; n <= float64(len(c.in.APs)); n *= 10 {
 		fmt.Fprintf(c, `<path d="M%d %.0fh%d" stroke="#ddd"/>`, left, y(n), wide)
-		c.text(left-8, y(n)+4, `text-anchor="end"`, fmt.Sprintf("%.0f", n))
+		c.text(left-8, y(n)+4, `text-anchor="end"`, fmt.Sprintf("%.5g", n))
 	}
 	for i, group := range []struct {
 		from, to float64
 		name     string
-	}{{0, 0.01, "top 1% of titles"}, {0.01, 0.1, "next 9%"}, {0.1, 0.3, "next 20%"}, {0.3, 1, "the other 70%"}} {
+	}{{0, 0.01, "top 1% of titles"}, {0.01, 0.1, "next 9%"}, {0.1, 0.3, "next 20%"}, {0.3, 1, "the other 70%"}, {0, 1, "all titles"}} {
 		colour := shades[len(shades)-1-i]
+		if group.to-group.from == 1 {
+			colour = "black"
+		}
 		fmt.Fprintf(c, `<polyline fill="none" stroke-width="2.5" stroke="%s" points="`, colour)
 		for position := int32(0); position < c.longest(); position += 1 + position/8 {
 			if shares := c.held(c.part(group.from, group.to), position); shares != nil {
@@ -115,19 +125,33 @@ func (c *canvas) chart() {
 	}
 }
 
-// maps draws the traffic, and beside it where the top titles' chunks are at three positions.
+// maps draws the traffic, and beside it the holders of three chunks of one popular title.
 func (c *canvas) maps() {
 	contacts := c.in.Traffic().Contacts
-	c.drawMap(0, "Traffic: contacts of each access point", contacts, fmt.Sprintf("%.0f", slices.Max(contacts)))
-	for i, position := range []int32{0, min(plan.EarlyChunks-1, c.longest()/12), c.longest() / 8} {
-		if shares := c.held(c.part(0, 0.3), position); shares != nil {
-			c.drawMap(i+1, fmt.Sprintf("Chunk %d of the top 30%% of titles: share held", position+1), shares, fmt.Sprintf("%.0f%%", 100*slices.Max(shares)))
+	c.drawMap(0, "Traffic: contacts of each access point", contacts)
+	for i, shade := range shades {
+		fmt.Fprintf(c, `<rect x="%d" y="%d" width="24" height="10" fill="%s"/>`, 40+24*i, mapTop+mapSize+25, shade)
+	}
+	c.text(34, mapTop+mapSize+35, `text-anchor="end"`, "0")
+	c.text(float64(46+24*len(shades)), mapTop+mapSize+35, "", fmt.Sprintf("%.0f", slices.Max(contacts)))
+
+	rank := len(c.ranked) / 25
+	title := c.ranked[rank : rank+1]
+	for i, position := range []int32{0, min(plan.EarlyChunks-1, title[0].Count/12), title[0].Count / 2} {
+		if held := c.held(title, position); held != nil {
+			c.drawMap(i+1, fmt.Sprintf("Holders of chunk %d of the title ranked %d", position+1, rank+1), held)
+			var copies, passing, mean float64
+			for ap, n := range contacts {
+				copies, passing, mean = copies+held[ap], passing+held[ap]*n, mean+n/float64(len(contacts))
+			}
+			c.text(float64(20+(i+1)*(mapSize+25)), mapTop+mapSize+35, "",
+				fmt.Sprintf("%.0f copies, with %.1f times the mean traffic", copies, passing/max(copies*mean, 1e-9)))
 		}
 	}
 }
 
-func (c *canvas) drawMap(column int, heading string, values []float64, most string) {
-	left, top := float64(20+column*(mapSize+25)), 425.0
+func (c *canvas) drawMap(column int, heading string, values []float64) {
+	left, top := float64(20+column*(mapSize+25)), float64(mapTop)
 	c.text(left, top-15, `font-weight="bold" font-size="12"`, heading)
 	west, east, south, north := math.Inf(1), math.Inf(-1), math.Inf(1), math.Inf(-1)
 	order := make([]int, len(values))
@@ -143,9 +167,4 @@ func (c *canvas) drawMap(column int, heading string, values []float64, most stri
 		fmt.Fprintf(c, `<circle cx="%.1f" cy="%.1f" r="%.1f" fill="%s"/>`,
 			left+(c.in.APs[i].Lon-west)*squeeze*scale, top+(north-c.in.APs[i].Lat)*scale, radius, shades[shade])
 	}
-	for i, shade := range shades {
-		fmt.Fprintf(c, `<rect x="%.0f" y="%.0f" width="24" height="10" fill="%s"/>`, left+20+24*float64(i), top+mapSize+25, shade)
-	}
-	c.text(left+14, top+mapSize+35, `text-anchor="end"`, "0")
-	c.text(left+26+24*float64(len(shades)), top+mapSize+35, "", most)
 }
