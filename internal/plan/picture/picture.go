@@ -135,7 +135,7 @@ func (c *canvas) maps() {
 	c.text(34, mapTop+mapSize+35, `text-anchor="end"`, "0")
 	c.text(float64(46+24*len(shades)), mapTop+mapSize+35, "", fmt.Sprintf("%.0f", slices.Max(contacts)))
 
-	rank := len(c.ranked) / 25
+	rank := len(c.ranked) / 100
 	title := c.ranked[rank : rank+1]
 	for i, position := range []int32{0, min(plan.EarlyChunks-1, title[0].Count/12), title[0].Count / 2} {
 		if held := c.held(title, position); held != nil {
