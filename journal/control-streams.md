@@ -37,8 +37,8 @@ handshakes.
 2. That was not enough. The next run, with the machine's load average near 900, never got its agents
    connected: retries every 1.5 s on average kept etcd from holding a leader, and nodes with no
    leader shed their streams. **The backoff went from 0.25–6 s to 2–12 s** (ebf3c2e), and is reset
-   only by a stream that lasted. The price is that a whole origin's restart takes about 10 s to
-   recover from, where 1,000 agents had taken 2 s after the leader was back.
+   only by a stream that lasted. The price is a slower return after a whole origin's restart: 200 agents
+   were all up 7 s after the leader, where 1,000 had taken 2 s.
 
 The second change was not tried again under that overload. On a quiet machine 12,000 agents then ran
 without a collapse.
@@ -51,7 +51,13 @@ etcd. Neither gives the same delay twice. The one of the two whose whole sequenc
 placement that never became active, so it was a superseding one. Those inherit their
 readiness, so the leader can activate one at once, before the other nodes have spent their 2 s decoding
 and indexing it. The leader now waits, for at most 5 s, until each node that it hears from has loaded
-such a placement (98a63cc). Nothing switches later than before; the leader's own third just no longer goes first.
+such a placement (98a63cc). The rest switch no sooner; the leader's own third just no longer goes first. This has not
+been timed at 12,000, so the diagnosis stands on the code and those two runs alone.
+
+Why a run with no faults superseded a placement at all is not settled. The nodes' shares of agents
+had become uneven, so some had reconnected, likely while the planner took all the cores that they
+shared with it. Or some waited for their table for longer than the 45 s that make a straggler. Tables
+are now compressed, which shortens that wait.
 
 ## What grows with the square of the fleet
 

@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 	"net/http"
+	"slices"
 	"sync"
 	"testing"
 	"time"
@@ -26,6 +27,7 @@ func TestCluster(t *testing.T) {
 		"a held release and its rollback": releasing,
 		"a new leader resumes a rollout":  failover,
 		"a leader that is cut off":        isolation,
+		"a rollout outlives a straggler":  straggler,
 		"a power cut and its end":         powerCut,
 		"adding, retiring and revoking":   membership,
 		"plans learn from reports":        learning,
@@ -175,6 +177,19 @@ func isolation(t *testing.T) {
 	r.Reconnect()
 	healed := r.await(func(s *fleetapi.Status) bool { return s.Settled && s.Origins[old].Up })
 	require.Equal(t, status.Active.Digest, healed.Active.Digest)
+}
+
+func straggler(t *testing.T) {
+	r := newTown(t, 3, fleet.Config{})
+	stalled := r.stall()
+	waiting := stalled.Rollout.WaitingFor[0]
+	require.Positive(t, waiting.BytesLeft)
+	dead := slices.IndexFunc(r.sites, func(s *site) bool { return s.config.Credential.Name == waiting.Name })
+	r.sites[dead].stop()
+	r.starve(false)
+	status := r.await(func(s *fleetapi.Status) bool { return s.Settled && s.Unplaced == 0 })
+	require.False(t, r.requireServed(status).Requires(int32(dead)))
+	require.NotEqual(t, stalled.Pending.Digest, status.Active.Digest)
 }
 
 func powerCut(t *testing.T) {
