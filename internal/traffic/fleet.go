@@ -4,10 +4,9 @@ package traffic
 
 import (
 	"math"
-	"runtime"
-	"sync"
 
 	"velmora.example/roadside.git/internal/geo"
+	"velmora.example/roadside.git/internal/plan/parallel"
 	"velmora.example/roadside.git/internal/scenario"
 )
 
@@ -70,7 +69,7 @@ type Driven struct {
 func (f Fleet) Drive(sites []geo.Point, rangeM float64) []Driven {
 	index := geo.NewIndex(rangeM, sites...)
 	driven := make([]Driven, f.Count)
-	inParallel(f.Count, func(i int) {
+	parallel.For(f.Count, func(i int) {
 		vehicle, d := f.Vehicle(i), &driven[i]
 		d.Name, d.RouteKnown = vehicle.Name, vehicle.RouteKnown
 		for _, path := range vehicle.Paths {
@@ -109,17 +108,3 @@ func (p Path) appendContacts(contacts []scenario.Contact, index *geo.Index, unti
 }
 
 func tenths(seconds float64) float32 { return float32(math.Round(seconds*10) / 10) }
-
-// inParallel calls work once for each index below n, on all cores.
-func inParallel(n int, work func(i int)) {
-	workers := runtime.GOMAXPROCS(0)
-	var group sync.WaitGroup
-	for first := range workers {
-		group.Go(func() {
-			for i := first; i < n; i += workers {
-				work(i)
-			}
-		})
-	}
-	group.Wait()
-}

@@ -1,11 +1,11 @@
 package traffic
 
 import (
-	"container/heap"
 	"math"
 	"slices"
 
 	"velmora.example/roadside.git/internal/geo"
+	"velmora.example/roadside.git/internal/minheap"
 	"velmora.example/roadside.git/internal/scenario"
 )
 
@@ -120,20 +120,21 @@ func (g *Graph) signposts(to int32, cost func(road int32) float64) []int32 {
 func (g *Graph) searchBack(to int32, cost func(road int32) float64, reached func(node, road int32, cost float64) bool) {
 	best := slices.Repeat([]float32{math.MaxFloat32}, len(g.Points))
 	best[to] = 0
-	for queue := (&frontier{{to, noRoad, 0}}); queue.Len() > 0; {
-		at := (*queue)[0]
-		heap.Pop(queue)
-		if at.cost > best[at.node] {
+	type step struct{ node, road int32 }
+	var queue minheap.Queue[step]
+	for queue.Push(0, step{to, noRoad}); queue.Len() > 0; {
+		sofar, at := queue.Pop()
+		if float32(sofar) > best[at.node] {
 			continue
 		}
-		if !reached(at.node, at.road, float64(at.cost)) {
+		if !reached(at.node, at.road, sofar) {
 			return
 		}
 		for _, road := range g.incoming[at.node] {
 			from := g.roads[road].From
-			if total := at.cost + float32(cost(road)); total < best[from] {
-				best[from], *queue = total, append(*queue, step{from, road, total})
-				heap.Fix(queue, queue.Len()-1)
+			if total := float32(sofar) + float32(cost(road)); total < best[from] {
+				best[from] = total
+				queue.Push(float64(total), step{from, road})
 			}
 		}
 	}
@@ -141,21 +142,4 @@ func (g *Graph) searchBack(to int32, cost func(road int32) float64, reached func
 
 func (g *Graph) seconds(road int32) float64 {
 	return g.roads[road].LengthM * 3.6 / g.roads[road].SpeedKmh
-}
-
-type step struct {
-	node, road int32
-	cost       float32
-}
-
-// frontier is a heap of steps. Its users read and append steps directly, which spares an allocation for each.
-type frontier []step
-
-func (f frontier) Len() int           { return len(f) }
-func (f frontier) Less(i, j int) bool { return f[i].cost < f[j].cost }
-func (f frontier) Swap(i, j int)      { f[i], f[j] = f[j], f[i] }
-func (f *frontier) Push(s any)        { *f = append(*f, s.(step)) }
-func (f *frontier) Pop() any {
-	*f = (*f)[:len(*f)-1]
-	return nil
 }

@@ -6,6 +6,7 @@ import (
 	"math/rand/v2"
 
 	"velmora.example/roadside.git/internal/draw"
+	"velmora.example/roadside.git/internal/plan/parallel"
 )
 
 const (
@@ -43,7 +44,7 @@ func NewModel(graph *Graph, seed draw.Seed) (*Model, error) {
 	seed.For("places").Rand().Shuffle(len(core), func(i, j int) { core[i], core[j] = core[j], core[i] })
 	m := &Model{graph: graph, seed: seed, places: core[:min(len(core), mostPlaces, 2+mostSignposts/len(graph.Points))]}
 	m.signs = make([][]int32, len(m.places))
-	inParallel(len(m.places), func(place int) {
+	parallel.For(len(m.places), func(place int) {
 		taste := seed.For("routes").Item(place)
 		m.signs[place] = graph.signposts(m.places[place], func(road int32) float64 {
 			return graph.seconds(road) * (1 + detourShare*taste.Item(int(road)).Share())
