@@ -2,6 +2,7 @@ version: "2"
 
 run:
   tests: true
+  build-tags: [drill]
   allow-parallel-runners: true
 
 formatters:
@@ -62,7 +63,7 @@ linters:
         # The daemons and the simulator run the same decisions, so these have no I/O and no clock.
         pure:
           files:
-            - "**/internal/{chunk,draw,fetch,flow,geo,holder,placement,plan,rollout,serve}/**"
+            - "**/internal/{airtime,chunk,draw,fetch,flow,geo,holder,minheap,parallel,placement,plan,rollout,serve}/**"
             - "!$test"
           deny:
             - {pkg: os, desc: a pure package does no I/O}
@@ -74,8 +75,9 @@ linters:
         # Decisions, and the simulators that run them, know nothing of sockets and daemons.
         below-the-network:
           files:
-            - "**/internal/{chunk,draw,fetch,flow,geo,holder,placement,plan,rollout,serve}/**"
-            - "**/internal/{audience,check,citygen,disk,faultsim,history,importer,scenario,score,sim,store,table,title,traffic}/**"
+            - "**/internal/{airtime,chunk,draw,fetch,flow,geo,holder,minheap,parallel,placement,plan,rollout,serve}/**"
+            - "**/internal/{audience,check,citygen,compare,disk,durable,faultsim,gtfs,history,importer,osm,pause}/**"
+            - "**/internal/{report,scenario,score,sim,store,table,title,trace,traffic}/**"
             - "!$test"
           deny:
             - {pkg: net/http, desc: this layer has no sockets}
@@ -89,7 +91,7 @@ linters:
         # A daemon reaches the others through their protocols, and never depends on what tests it.
         daemons:
           files:
-            - "**/internal/{ap,apapi,agent,blob,console,fleet,fleetapi,origin,originapi,publish,trust,wire}/*.go"
+            - "**/internal/{ap,apapi,agent,backup,blob,console,fleet,fleetapi,origin,originapi,publish,trust,wire}/**"
             - "**/tablet/*.go"
             - "!$test"
           deny:
@@ -97,6 +99,10 @@ linters:
             - {pkg: velmora.example/roadside.git/internal/faultsim, desc: a daemon does not depend on the simulator}
             - {pkg: velmora.example/roadside.git/internal/cluster, desc: a daemon does not depend on the drill}
             - {pkg: velmora.example/roadside.git/internal/drill, desc: a daemon does not depend on the drill}
+            - {pkg: velmora.example/roadside.git/internal/shape, desc: a daemon does not depend on the drill}
+            - {pkg: velmora.example/roadside.git/internal/netns, desc: a daemon does not depend on the drill}
+            - {pkg: velmora.example/roadside.git/internal/trace, desc: a daemon does not depend on the drill}
+            - {pkg: velmora.example/roadside.git/internal/fleetload, desc: a daemon does not depend on its load test}
             - {pkg: velmora.example/roadside.git/internal/demo, desc: a daemon does not depend on the demo}
         # What runs in the street and in vehicles links no origin code.
         edge:

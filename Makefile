@@ -13,7 +13,7 @@ build:
 	CGO_ENABLED=0 go build -trimpath -o bin/roadside ./cmd/roadside
 
 test: tools
-	go test -timeout 12m $(TESTFLAGS) ./...
+	go test -timeout 20m $(TESTFLAGS) ./...
 
 tools:
 	@missing=$$($(MAKE) -s debian-packages); test -z "$$missing" || \
@@ -29,7 +29,6 @@ debian-packages:
 lint:
 	@command -v golangci-lint >/dev/null || \
 		GOBIN=$(TOOLS)/bin go install github.com/golangci/golangci-lint/v2/cmd/golangci-lint@$(LINT_VERSION)
-	go vet ./...
 	env golangci-lint run
 
 dist: $(PLATFORMS:%=dist-%)
