@@ -2,6 +2,7 @@ package ap
 
 import (
 	"context"
+	"errors"
 	"sync"
 	"time"
 
@@ -90,7 +91,9 @@ func (d *Daemon) endFill(f holder.Fill, err error) {
 	d.update(func() {
 		if d.filling--; err != nil {
 			d.log.Debug("a fill failed", "chunk", f.ID, "peer", f.From, "error", err)
-			d.holder.Failed(d.now(), f)
+			if d.holder.Failed(d.now(), f); errors.Is(err, store.ErrNoRoom) {
+				d.holder.Cramped(f)
+			}
 			return
 		}
 		d.scheduler.Forget(f.ID)

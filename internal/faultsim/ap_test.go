@@ -144,13 +144,12 @@ func (a *accessPoint) fetch(fill holder.Fill) {
 		return
 	}
 	a.on(&a.host, a.slow*fillsAtOnce*chunkBytes/backhaul, func() {
-		if a.full {
+		if a.full || int64(len(a.disk.intact)+1)*chunkBytes > a.registry.diskBytes {
 			end(false)
+			a.holder.Cramped(fill)
 			return
 		}
-		if a.disk.intact[fill.ID] = true; int64(len(a.disk.intact))*chunkBytes > a.registry.diskBytes {
-			a.must(errors.New(a.name + " went over its quota"))
-		}
+		a.disk.intact[fill.ID] = true
 		a.on(&a.host, 0.02, func() { end(true) })
 	})
 }

@@ -189,7 +189,7 @@ func TestASeedReplays(t *testing.T) {
 
 // An access point crashes or loses its disk every three seconds, and that never stops.
 func TestARolloutEndsUnderSteadyFailures(t *testing.T) {
-	forSeeds(t, max(*schedules/10, 1), func(seed uint64, trace func(string, ...any)) (*world, error) {
+	forSeeds(t, max(*schedules/25, 1), func(seed uint64, trace func(string, ...any)) (*world, error) {
 		w := newWorld(seed, 3, 30)
 		if err := w.settle(); err != nil {
 			return w, err

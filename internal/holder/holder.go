@@ -5,7 +5,7 @@
 //   - Pass on each Order from the origin, with the tables that Lacks names.
 //   - Do each Work on the disk, one at a time, and then call Done.
 //   - Fetch each Fill, a few at a time. Call Stored once the chunk is verified and synced, and
-//     Failed otherwise.
+//     Failed otherwise, and then Cramped if the disk was full.
 //   - Call Lost for a stored chunk that fails its hash.
 //   - Send the Report after each Done, when the last fill ends, and every HeartbeatSeconds.
 //
@@ -47,6 +47,8 @@ type Holder struct {
 	deleting              []chunk.ID
 	ledger                ledger
 	queue                 queue
+	// margin is the room that the ledger counts on and the disk has turned out not to have.
+	margin int64
 
 	asked    bool
 	verified []byte
@@ -202,6 +204,7 @@ func (h *Holder) Done(err error) {
 		before := h.saved
 		h.saved, h.verified = saving, nil
 		if before.record.Number != saving.record.Number {
+			h.margin = 0
 			h.recordSwitch()
 		}
 		h.review()

@@ -244,3 +244,19 @@ func BenchmarkOrder(b *testing.B) {
 		h.Done(nil)
 	}
 }
+
+func TestTheDiskSaysWhetherUnevenChunksFit(t *testing.T) {
+	small := newRig(t, 700)
+	small.take(order(1, 0, nil, lanes(0, 1), nil))
+	require.Len(t, small.fill(), 8, "they may be smaller than their mean")
+
+	large := newRig(t, 1300)
+	large.take(order(1, 1, lanes(0), nil, lanes(1)))
+	large.fill()
+	large.take(order(2, 1, lanes(0), lanes(0, 2), lanes(1)))
+	f, _ := large.NextFill(0)
+	large.Failed(0, f)
+	large.Cramped(f)
+	large.work()
+	require.Len(t, large.stored, 7, "a copy that was filled ahead gave way")
+}

@@ -78,7 +78,7 @@ func (h *Holder) review() {
 	// Copies that were filled ahead give way to those that are required now.
 	sortWants(early, h.saved)
 	for _, w := range slices.Backward(early) {
-		if l.used+l.owed <= h.Capacity {
+		if l.used+l.owed+h.margin <= h.Capacity {
 			break
 		}
 		l.surplus, l.used, l.missing[ahead] = append(l.surplus, w.id), l.used-w.bytes, l.missing[ahead]+w.bytes
@@ -88,14 +88,24 @@ func (h *Holder) review() {
 	h.recordVerified()
 }
 
-// fits reports whether the disk has room to fill w.
+// fits reports whether to fill w. The ledger counts each chunk as its track's mean, so it only keeps
+// the lower tiers out of the way. Whether the first one fits is for the disk to say.
 func (h *Holder) fits(w *want) bool {
 	need := h.ledger.used + h.queue.flyingBytes + w.bytes
 	switch w.tier {
 	case active:
-		need += h.ledger.missing[pending]
+		return h.ledger.missing[pending] == 0 || need+h.ledger.missing[pending] <= h.Capacity
 	case ahead:
-		need += h.ledger.owed + int64(StagingRoom*float64(h.Capacity))
+		return need+h.ledger.owed+h.margin+int64(StagingRoom*float64(h.Capacity)) <= h.Capacity
 	}
-	return need <= h.Capacity
+	return true
+}
+
+// Cramped says that the disk had no room for a fill. Call it after Failed. Some of the copies that
+// were filled ahead, if there are any, give way.
+func (h *Holder) Cramped(f Fill) {
+	if h.saved.parts[ahead].share != nil && h.margin < h.Capacity {
+		h.margin = max(h.margin, h.Capacity-h.ledger.used-h.ledger.owed) + max(h.Capacity/50, f.Bytes)
+		h.review()
+	}
 }

@@ -5,6 +5,7 @@ import (
 	"slices"
 
 	"velmora.example/roadside.git/internal/holder"
+	"velmora.example/roadside.git/internal/placement"
 )
 
 const (
@@ -48,6 +49,8 @@ type member struct {
 	progressed, stuck float64
 	// worked says that it had something to fill for its pending share.
 	worked bool
+	// taken is the last pending share that it reported.
+	taken placement.Digest
 }
 
 type source struct {
@@ -64,6 +67,9 @@ type deskView struct {
 type members struct {
 	all   []member
 	desks map[uint64]*deskView
+	// takenAt is when any access point last took up a new pending share. Handing a large fleet its
+	// orders and tables takes a while.
+	takenAt float64
 }
 
 func (ms *members) summary(now float64, s *Summary) (have uint64) {
@@ -110,7 +116,10 @@ func (ms *members) review(now float64) {
 		}
 	}
 	for ap := range ms.all {
-		ms.all[ap].review(now)
+		m := &ms.all[ap]
+		if m.review(now); m.Report != nil && m.Report.Pending != m.taken && m.Report.Pending != (placement.Digest{}) {
+			m.taken, ms.takenAt = m.Report.Pending, now
+		}
 	}
 }
 

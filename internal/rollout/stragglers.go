@@ -56,7 +56,7 @@ func (l *Leader) progress(now float64) (p progress) {
 		case l.ready(ap):
 		case l.absent(ap):
 			p.down = append(p.down, ap)
-		case now-max(m.progressed, l.stragglers.began) >= stuckSeconds:
+		case now-max(m.progressed, l.stragglers.began, l.members.takenAt) >= stuckSeconds:
 			p.stuck = append(p.stuck, ap)
 		default:
 			p.moving = append(p.moving, ap)
@@ -100,6 +100,9 @@ func (l *Leader) waitedEnough(now float64, p *progress) bool {
 	switch {
 	case len(p.moving) == 0 || s.askedAt != 0:
 		return true
+	case now-l.members.takenAt < answerSeconds:
+		s.tailSince = 0
+		return false
 	case entry.GivenUp.Rounds > 0:
 		// A superseding placement asks nothing new, so its access points have only to answer.
 		return now-s.began >= patienceSeconds/3 && !l.anyUnheard(p.moving)

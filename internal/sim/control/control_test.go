@@ -53,7 +53,15 @@ func TestPowerCut(t *testing.T) {
 func TestPowerReturns(t *testing.T) {
 	city, live := generate(t, func(c *citygen.Config) { c.Kind, c.PowerBackS, c.ScoredS = "powercut", 600, 720 })
 	r := simulate(t, city, live, control.Options{})
-	require.Less(t, r.FillBytes, r.LostBytes/5)
+	var urgent int64
+	for _, p := range r.Placements {
+		if p.Reason.Urgent() {
+			urgent += p.Bytes
+		}
+	}
+	require.LessOrEqual(t, r.FillBytes, urgent, "only urgent and early copies have moved")
+	// A title here has 200 chunks, so its 15 early ones are a far larger part than in a real city.
+	require.Less(t, r.FillBytes, r.LostBytes/4)
 	require.Zero(t, r.Placements[len(r.Placements)-1].Bytes, "intact disks are taken back without refilling")
 }
 
