@@ -44,10 +44,14 @@ republished without a pause.
 - **"Healed" was hardly ever true during a release**, since the newest title had always just arrived.
   A node now gets a second to reach the titles that there were when it was asked (1ede69a).
 
-With both changes the same six seeds pass, at the same limits.
+With both changes, the five seeds that had not passed did, at the same limits.
 
 A test of enrolment found that a node a moment behind refused, as revoked, a credential that another
 had just issued. It now catches up before it refuses (a57ec10).
 
 etcd's database has no checksums. Ours on each record did not cover the control plane's records, so
 nodes also compare a hash of the whole database, and the odd one out rejoins (c4a44fd).
+
+Under a storm of 12,000 reconnecting agents, all three nodes ran out of file descriptors, took the failed
+look at their own folders for a wipe, and exited. That check now opens nothing, and a server closes new
+connections while its descriptors are nearly used up. The storm has not been repeated since.

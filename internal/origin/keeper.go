@@ -9,8 +9,8 @@ import (
 	"time"
 
 	"velmora.example/roadside.git/internal/origin/catalogue"
-	"velmora.example/roadside.git/internal/origin/peer"
 	"velmora.example/roadside.git/internal/origin/replica"
+	"velmora.example/roadside.git/internal/pause"
 	"velmora.example/roadside.git/internal/title"
 )
 
@@ -57,7 +57,7 @@ func (s *service) blobKeeper() *keeper {
 
 // keep heals and sweeps in turn, so that the one never brings back what the other has deleted.
 func (k *keeper) keep(ctx context.Context) {
-	for sweepAt := time.Now().Add(k.grace); peer.Pause(ctx, settleWait); {
+	for sweepAt := time.Now().Add(k.grace); pause.For(ctx, settleWait); {
 		advanced := k.catalogue.Advanced()
 		if request, due := k.catalogue.SweepDue(k.name, k.group.Self.Name); !due {
 			sweepAt = time.Now().Add(k.grace)
@@ -97,7 +97,7 @@ func (k *keeper) unchecked(roots []title.Hash) []title.Hash {
 func (k *keeper) whole(ctx context.Context) bool {
 	roots := k.catalogue.Roots(k.name)
 	for len(k.shelf.Damaged) > 0 || len(k.unchecked(slices.Clone(roots))) > 0 {
-		if k.missing.Load() > 0 || !peer.Pause(ctx, settleWait/5) {
+		if k.missing.Load() > 0 || !pause.For(ctx, settleWait/5) {
 			return false
 		}
 	}

@@ -44,6 +44,8 @@ func TestMain(m *testing.M) {
 		slog.Error("the node stopped", "error", runNode(args))
 		os.Exit(1)
 	}
+	// These tests mostly wait for elections, so more of them can run at once than there are cores.
+	_ = flag.Set("test.parallel", "8") // The command line may set it again.
 	os.Exit(m.Run())
 }
 

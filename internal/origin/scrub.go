@@ -5,7 +5,7 @@ import (
 	"io"
 	"time"
 
-	"velmora.example/roadside.git/internal/origin/peer"
+	"velmora.example/roadside.git/internal/pause"
 )
 
 // firstScrub keeps the scrubber out of a node's start, and is soon enough for a node that restarts often.
@@ -13,7 +13,7 @@ const firstScrub = time.Minute
 
 // scrub reads every object again and again, so that damage is healed while good copies remain.
 func (k *keeper) scrub(ctx context.Context) {
-	for pause := min(firstScrub, k.config.ScrubPause); peer.Pause(ctx, pause); pause = k.config.ScrubPause {
+	for rest := min(firstScrub, k.config.ScrubPause); pause.For(ctx, rest); rest = k.config.ScrubPause {
 		if err := k.scrubOnce(ctx); err != nil && ctx.Err() == nil {
 			k.config.Log.Warn("can't finish scrubbing", "shelf", k.name, "error", err)
 		}
@@ -34,7 +34,7 @@ func (k *keeper) scrubOnce(ctx context.Context) error {
 		reader.Close()
 		k.metrics.scrubbed.Add(float64(size))
 		if owed += time.Duration(float64(size) / k.config.ScrubBytesPerSecond * float64(time.Second)); owed > 10*time.Millisecond {
-			if !peer.Pause(ctx, owed) {
+			if !pause.For(ctx, owed) {
 				return ctx.Err()
 			}
 			owed = 0

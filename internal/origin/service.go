@@ -14,9 +14,9 @@ import (
 
 	"velmora.example/roadside.git/internal/origin/catalogue"
 	"velmora.example/roadside.git/internal/origin/member"
-	"velmora.example/roadside.git/internal/origin/peer"
 	"velmora.example/roadside.git/internal/origin/replica"
 	"velmora.example/roadside.git/internal/originapi"
+	"velmora.example/roadside.git/internal/pause"
 	"velmora.example/roadside.git/internal/trust"
 )
 
@@ -89,7 +89,7 @@ func (s *service) awaitFounding(ctx context.Context) error {
 				s.config.Log.Warn("can't found the cluster yet", "error", err)
 			}
 		}
-		if !peer.Pause(ctx, 20*time.Millisecond) {
+		if !pause.For(ctx, 20*time.Millisecond) {
 			return ctx.Err()
 		}
 	}

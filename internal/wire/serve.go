@@ -36,6 +36,7 @@ func Serve(ctx context.Context, listener net.Listener, config *tls.Config, handl
 		// Vehicles leave range in mid-handshake all day long.
 		ErrorLog: slog.NewLogLogger(slog.Default().Handler(), slog.LevelDebug),
 	}
+	listener = keepDescriptors(listener)
 	failed := make(chan error, 1)
 	go func() {
 		if config == nil {

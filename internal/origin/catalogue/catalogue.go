@@ -18,8 +18,8 @@ import (
 	clientv3 "go.etcd.io/etcd/client/v3"
 
 	"velmora.example/roadside.git/internal/chunk"
-	"velmora.example/roadside.git/internal/origin/peer"
 	"velmora.example/roadside.git/internal/originapi"
+	"velmora.example/roadside.git/internal/pause"
 	"velmora.example/roadside.git/internal/title"
 	"velmora.example/roadside.git/internal/trust"
 	"velmora.example/roadside.git/internal/wire"
@@ -105,7 +105,7 @@ func wake(signal *chan struct{}) {
 // Follow keeps the mirror up to date until ctx ends, or it meets a record that it can't read.
 func (c *Catalogue) Follow(ctx context.Context) error {
 	known := map[string]bool{}
-	for ; ctx.Err() == nil; peer.Pause(ctx, retryPause) {
+	for ; ctx.Err() == nil; pause.For(ctx, retryPause) {
 		load, cancel := context.WithTimeout(ctx, retryWait)
 		all, err := c.etcd.Get(load, root, clientv3.WithPrefix())
 		cancel()
@@ -135,7 +135,8 @@ func reloadEvents(known map[string]bool, all *clientv3.GetResponse) (events []*c
 
 // watch returns nil when the watch ends, as it does if etcd has compacted what comes next.
 func (c *Catalogue) watch(ctx context.Context, known map[string]bool, from int64) error {
-	ctx, cancel := context.WithCancel(ctx)
+	// Without RequireLeader, a watch on an etcd node that is cut off stays silent for ever.
+	ctx, cancel := context.WithCancel(clientv3.WithRequireLeader(ctx))
 	defer cancel()
 	for news := range c.etcd.Watch(ctx, root, clientv3.WithPrefix(), clientv3.WithRev(from)) {
 		if n := len(news.Events); n > 0 {
@@ -190,7 +191,7 @@ func (c *Catalogue) Update(ctx context.Context, attempt func() error) error {
 		if !errors.Is(err, ErrRetry) {
 			return err
 		}
-		if time.Now().After(giveUp) || !peer.Pause(ctx, retryPause) {
+		if time.Now().After(giveUp) || !pause.For(ctx, retryPause) {
 			return wire.Errorf(http.StatusServiceUnavailable, "%s", strings.TrimPrefix(err.Error(), ErrRetry.Error()+": "))
 		}
 	}

@@ -24,6 +24,7 @@ import (
 	"go.etcd.io/etcd/server/v3/etcdserver/api/v3client"
 
 	"velmora.example/roadside.git/internal/origin/peer"
+	"velmora.example/roadside.git/internal/pause"
 	"velmora.example/roadside.git/internal/trust"
 )
 
@@ -133,7 +134,7 @@ func (m *Member) setStatus(change func(*status)) {
 // Run calls serve each time that this node becomes a voter, and ends serve's context when it stops
 // being one. It returns when ctx ends, or with an error that rejoining would not cure.
 func (m *Member) Run(ctx context.Context, serve func(context.Context, *clientv3.Client) error) error {
-	for since := time.Now(); ctx.Err() == nil; peer.Pause(ctx, retryPause) {
+	for since := time.Now(); ctx.Err() == nil; pause.For(ctx, retryPause) {
 		err := m.step(ctx, time.Since(since) > absenceWait, serve)
 		switch {
 		case err == nil || ctx.Err() != nil:
@@ -231,7 +232,7 @@ func (m *Member) attend(ctx context.Context, server *embed.Etcd, serve func(cont
 	})
 	err := m.becomeVoter(ctx, live)
 	if err == nil {
-		for !m.beat(ctx, live) && peer.Pause(ctx, retryPause) {
+		for !m.beat(ctx, live) && pause.For(ctx, retryPause) {
 		}
 		err = m.compare(ctx, live)
 	}

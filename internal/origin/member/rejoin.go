@@ -14,6 +14,7 @@ import (
 	"go.etcd.io/etcd/server/v3/embed"
 
 	"velmora.example/roadside.git/internal/origin/peer"
+	"velmora.example/roadside.git/internal/pause"
 	"velmora.example/roadside.git/internal/wire"
 )
 
@@ -52,7 +53,7 @@ func (m *Member) rejoin(ctx context.Context, v view, via string, serve func(cont
 	server, err := m.startEtcd(members, embed.ClusterStateFlagExisting)
 	if err != nil {
 		m.Log.Warn("can't rejoin yet", "error", err)
-		peer.Pause(ctx, beatEvery)
+		pause.For(ctx, beatEvery)
 		return nil
 	}
 	if err := m.attend(ctx, server, serve); !errors.Is(err, errUnheard) {
@@ -80,7 +81,7 @@ func (m *Member) becomeVoter(ctx context.Context, live *running) error {
 			cancel()
 			m.Log.Debug("asked for promotion", "error", err)
 		}
-		if !peer.Pause(ctx, retryPause) {
+		if !pause.For(ctx, retryPause) {
 			return ctx.Err()
 		}
 	}

@@ -2,13 +2,19 @@ package member
 
 import (
 	"context"
+	"errors"
 	"fmt"
+	"io/fs"
 	"maps"
 	"net/http"
+	"os"
 	"slices"
 	"time"
 
+	"go.etcd.io/etcd/server/v3/storage/datadir"
+
 	"velmora.example/roadside.git/internal/origin/peer"
+	"velmora.example/roadside.git/internal/pause"
 	"velmora.example/roadside.git/internal/wire"
 )
 
@@ -141,7 +147,7 @@ func (m *Member) beat(ctx context.Context, live *running) bool {
 }
 
 func (m *Member) keepBeating(ctx context.Context, live *running, fail context.CancelCauseFunc) {
-	for beats := 1; len(m.Group.All) > 1 && peer.Pause(ctx, beatEvery); beats++ {
+	for beats := 1; len(m.Group.All) > 1 && pause.For(ctx, beatEvery); beats++ {
 		m.beat(ctx, live)
 		if beats%int(compareEvery/beatEvery) == 0 {
 			if err := m.compare(ctx, live); err != nil {
@@ -160,7 +166,9 @@ func (m *Member) checkFiles() error {
 	m.mu.Lock()
 	want := m.state.Seal
 	m.mu.Unlock()
-	if m.folder.seal(0).Inode != want.Inode && m.folder.seal(1).Inode != want.Inode || !m.folder.hasLog() {
+	// Nothing here opens a file, which would fail in a process that is out of descriptors.
+	_, err := os.Stat(datadir.ToWALDir(m.folder.etcd()))
+	if m.folder.seal(0).Inode != want.Inode && m.folder.seal(1).Inode != want.Inode || errors.Is(err, fs.ErrNotExist) {
 		return fmt.Errorf("the files in %s were removed or replaced while the node ran: start it again", m.Dir)
 	}
 	return nil

@@ -8,7 +8,6 @@ import (
 	"net"
 	"net/http"
 	"slices"
-	"time"
 
 	"velmora.example/roadside.git/internal/wire"
 )
@@ -102,14 +101,4 @@ func Ask[T any](nodes []Peer, ask func(Peer) (T, error)) <-chan Answer[T] {
 		}()
 	}
 	return answers
-}
-
-// Pause waits, and reports false if ctx ended first.
-func Pause(ctx context.Context, d time.Duration) bool {
-	select {
-	case <-time.After(d):
-		return true
-	case <-ctx.Done():
-		return false
-	}
 }

@@ -1,0 +1,37 @@
+# The origin's store
+
+## The problem
+
+The city has 8.9 million chunks of 3 MB, and a drill publishes 120,000 of 12 kB in its set-up. Each
+must be synced on a majority before its title is acknowledged.
+
+## One file for each object, or one for each batch
+
+Both were built. The loser is `BenchmarkPutLoose` in 8dc5090: it syncs 32 files at once, and the folder
+once a batch. MB/s on a quiet 32-core machine, three runs, hashing included:
+
+| chunks | a file each | packs |
+| --- | --- | --- |
+| 12 kB | 74, 99, 107 | 1,268, 1,460, 1,520 |
+| 3 MB | 1,421, 1,521, 1,600 | 1,579, 1,708, 1,709 |
+
+Packs won: 13 to 20 times for small chunks, which audio tracks have too. Their price is an index in
+memory, which with the decoded tracks is 2.1 GB for the city, and 8 s to rebuild at each start. An index
+on disk would save that, but would be a second structure for a crash to leave out of step. It was not tried.
+
+Each slot in a pack has its own checksum, and a bad slot is an empty one. So deleting is one small
+overwrite and a punched hole, which works on a full disk. Rewriting the pack would not.
+
+## Checking before sending
+
+A chunk is hashed before its first byte is sent. Holding it in memory meanwhile would take 3 MB for each
+of tens of thousands of slow links. So it is read twice through one 128 kB buffer, and a CRC of each block
+ties the second reading to the first. That serves about 70% of what nginx does on a core.
+
+Remembering the CRCs, to skip the hash next time, would save a third. It was not built: the origin gets
+the long tail that the roadside lacks, so a benchmark of a few hot chunks would flatter it.
+
+## The listing
+
+Listing 8,000 titles took 89, 90 and 126 ms at p99, against a target of 100. Keeping the encoded answer
+until a title changes (69738b8) gave 61, 67 and 75 ms, in alternate runs.
