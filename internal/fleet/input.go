@@ -39,7 +39,7 @@ func (t *term) planInput(of inputs) func() (*plan.Input, error) {
 		for _, m := range of.roster.members {
 			in.APs = append(in.APs, plan.AP{
 				Disk: int64(m.StorageGB * 1e9), Lon: m.Lon, Lat: m.Lat,
-				Backhaul: scenario.BytesPerSecond(m.BackhaulMbps), Radio: scenario.BytesPerSecond(physics.RadioAPMbps),
+				Backhaul: scenario.BytesPerSecond(m.BackhaulMbps),
 			})
 		}
 		exposure := known.traffic.longestExposure()

@@ -8,11 +8,13 @@ import (
 	"velmora.example/roadside.git/internal/plan/parallel"
 )
 
-var (
-	boundInner  = knob("inner", 0.2)
-	boundRounds = int(knob("rounds", 12))
-	boundSteps  = int(knob("steps", 12))
-	boundStride = int(knob("stride", 4))
+const (
+	// The prices are improved boundRounds times, and the tolls boundSteps times in each round.
+	boundRounds, boundSteps = 12, 12
+	// Prices and copies move by these powers of how far off they are.
+	priceRate, copyRate = 0.3, 0.2
+	// boundStride levels make one class.
+	boundStride = 4
 )
 
 // Bound gives a miss share that no placement on the input's disks, filled as far as a plan may, can beat on a
@@ -52,12 +54,9 @@ func Bound(in *Input) (float64, error) {
 			for _, l := range loads {
 				load += float64(l[ap])
 			}
-			prices[ap] *= math.Pow(min(max(load/float64(max(capacity[ap], 1)), 0.25), 4), knob("rate", 0.3)/math.Sqrt(1+float64(round)/4))
+			prices[ap] *= math.Pow(min(max(load/float64(max(capacity[ap], 1)), 0.25), 4), priceRate/math.Sqrt(1+float64(round)/4))
 		}
 		best = max(best, bound/m.played())
-		if knob("trace", 0) > 0 {
-			println(round, bound/m.played())
-		}
 	}
 	return best, nil
 }
@@ -128,7 +127,7 @@ func (c *class) charge(prices []float64) []float32 {
 		}
 		for ap := range over {
 			over[ap] = overcharge(ap)
-			c.copies[ap] = min(max(c.copies[ap]*float32(math.Pow(float64(min(max(over[ap], 0.02), 50)), boundInner)), 1e-5), 4)
+			c.copies[ap] = min(max(c.copies[ap]*float32(math.Pow(float64(min(max(over[ap], 0.02), 50)), copyRate)), 1e-5), 4)
 		}
 	}
 	// Lower the tolls until no access point is overcharged, and then raise each as far as it can go.

@@ -11,15 +11,11 @@ import (
 
 // A new plan for the same tracks and disks must cut the miss share by leastGain, and by gainForAll
 // times the share of all placed bytes that it moves.
-var leastGain = knob("leastgain", 0.001)
-
-const gainForAll = 0.015
+const leastGain, gainForAll = 0.001, 0.015
 
 // In a large change, no access point is asked for more than evenness times the mean time of its
 // backhaul, unless more than mostUneven of them would be: then the change is uneven by nature.
-const mostUneven, largeChange = 0.1, 0.05
-
-var evenness = knob("even", 1.1)
+const evenness, mostUneven, largeChange = 1.1, 0.1, 0.05
 
 // option is a plan that the city could move to.
 type option struct {

@@ -56,8 +56,8 @@ type Input struct {
 type AP struct {
 	// Disk is its whole quota in bytes. A retired access point has none.
 	Disk int64
-	// Backhaul and Radio are in bytes a second, or zero if unknown.
-	Backhaul, Radio float64
+	// Backhaul is in bytes a second, or zero if unknown.
+	Backhaul float64
 	// Lon and Lat are both zero if unknown.
 	Lon, Lat float64
 }
@@ -93,8 +93,8 @@ func FromCity(city *scenario.City, released bool) *Input {
 	for _, ap := range city.APs {
 		in.APs = append(in.APs, AP{
 			Disk:     int64(ap.StorageGB * 1e9),
-			Backhaul: scenario.BytesPerSecond(ap.BackhaulMbps), Radio: scenario.BytesPerSecond(city.RadioAPMbps),
-			Lon: ap.Lon, Lat: ap.Lat,
+			Backhaul: scenario.BytesPerSecond(ap.BackhaulMbps),
+			Lon:      ap.Lon, Lat: ap.Lat,
 		})
 	}
 	views, seconds := make([]float64, len(city.Titles)), float32(city.ChunkS)
@@ -143,7 +143,7 @@ func (in *Input) Check() error {
 		return fmt.Errorf("the reserve must be a share of the disk below 1, not %v", in.Reserve)
 	}
 	for i, ap := range in.APs {
-		if ap.Disk < 0 || !usable(ap.Backhaul) || !usable(ap.Radio) {
+		if ap.Disk < 0 || !usable(ap.Backhaul) {
 			return fmt.Errorf("access point %d has a negative disk or rate", i)
 		}
 	}

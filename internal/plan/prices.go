@@ -10,16 +10,19 @@ import (
 	"velmora.example/roadside.git/internal/plan/parallel"
 )
 
-var (
-	planningDepth = int(knob("depth", 400))
-	passes        = int(knob("passes", 3))
+const (
+	// The journeys of a band pass each access point planningDepth times on average.
+	planningDepth = 400
+	// The passes before the last only find prices, so they take a part of the lanes.
+	passes, warmPart, leastWarmLanes = 3, 0.15, 500
 	// batch is how many lanes are ranked at the same prices. It is fixed, so that the plan does not
 	// depend on the number of cores.
-	batch = int(knob("batch", 64))
+	batch = 64
 	// stiffness is how many levels a price rises while its disk is overfull by its whole size, and
 	// drift how many it gains for good in each pass of that.
-	stiffness = knob("stiff", 24)
-	drift     = knob("drift", 60)
+	stiffness, drift = 24, 60
+	// First prices go by this power of an access point's traffic.
+	trafficPower = 0.8
 )
 
 // market finds a price for each disk at which the lanes' rankings just fill it.
@@ -45,8 +48,7 @@ func (m *model) market(table *placement.Table, capacity []int64, inPlace [][]hol
 		rankers: sync.Pool{New: func() any { return newRanker(aps, stay) }},
 	}
 	k.journeys = parallel.Map(len(bands), func(i int) *journeys {
-		sample := m.sample(bands[i], planningSeed, planningDepth)
-		return weigh(sample, aps, m.missCost(sample))
+		return weigh(m.sample(bands[i], planningSeed, planningDepth), aps)
 	})
 	var order []int
 	for l := range k.lanes {
@@ -59,17 +61,17 @@ func (m *model) market(table *placement.Table, capacity []int64, inPlace [][]hol
 	}
 	order = k.interleave(order)
 	k.open(m.traffic().Contacts, order[:min(len(order), 2*batch)], len(order))
-	// A small catalogue has few lanes, so it takes smaller batches and more passes to settle.
+	// A small catalogue has few lanes, so it takes smaller batches.
 	size := max(1, min(batch, len(order)/48))
 	for pass := range passes {
 		lanes := order
 		if pass < passes-1 {
-			lanes = order[:max(int(warm*float64(len(order))), min(len(order), 500))]
+			lanes = order[:max(int(warmPart*float64(len(order))), min(len(order), leastWarmLanes))]
 		}
 		for part := range slices.Chunk(lanes, size) {
 			k.trade(part, pass, float64(len(part))/float64(len(order)))
 		}
-		k.trace(pass)
+		// Each pass starts from empty disks. Taking lanes out and putting them back makes prices swing.
 		for ap := range k.base {
 			k.base[ap], k.load[ap] = k.base[ap]+stiffness*k.excess(ap), 0
 		}
@@ -98,7 +100,7 @@ func (k *market) interleave(lanes []int) []int {
 func (k *market) open(contacts []float64, sample []int, of int) {
 	mean := sum(contacts)/float64(len(contacts)) + 1
 	for ap, n := range contacts {
-		k.base[ap] = topLevel/4 + knobShape*levelsPerOctave*math.Log2((n+1)/mean)
+		k.base[ap] = topLevel/4 + trafficPower*levelsPerOctave*math.Log2((n+1)/mean)
 	}
 	want := float64(sum(k.capacity)) * float64(len(sample)) / float64(of)
 	for range 8 {
@@ -121,9 +123,6 @@ func (k *market) open(contacts []float64, sample []int, of int) {
 		}
 	}
 }
-
-var warm = knob("warm", 0.15)
-var knobShape = knob("shape", 0.8)
 
 // bisect gives the lowest value in a range for which fits holds, or the range's top.
 func bisect(low, high float32, fits func(float32) bool) float32 {
@@ -159,7 +158,7 @@ func (k *market) rank(lanes []int, pass int) [][]bid {
 	})
 }
 
-// trade ranks some lanes anew, and moves prices by how full that leaves each disk. Load is kept as
+// trade ranks some lanes, and moves prices by how full that leaves each disk. Load is kept as
 // the bytes beyond capacity, with lanes that have not been ranked yet counted at their fair part.
 func (k *market) trade(lanes []int, pass int, part float64) {
 	k.setPrices()

@@ -8,22 +8,20 @@ import (
 	"velmora.example/roadside.git/internal/plan/journey"
 )
 
-var (
-	// redundancy is what a second copy on a journey is worth beside the first. Contacts run short
-	// of airtime and access points fail, so it is not nothing.
-	redundancy = knob("redundancy", 0.002)
-	unseen     = float32(knob("unseen", 0.125))
-	// jitter, in levels, keeps the lanes that are ranked side by side from all choosing alike.
-	jitter = float32(knob("jitter", 0.5))
-)
-
 const (
 	// The queue of a ranking has this many slots to a level.
 	slotsPerLevel = 4
 	// A ranking goes on for spareLevels beyond the lane's top, so that a disk can be topped up.
 	spareLevels = 4
-	// fullWeight is the weight of a journey on which a miss is as dear as it gets.
-	fullWeight = 64
+	// jitter, in levels, keeps the lanes that are ranked side by side from all choosing alike.
+	jitter = 0.5
+
+	// fullWeight is the weight of a journey with plenty of slack. One with none weighs 1+urgency
+	// times as much, since a miss there can't be relayed ahead of time. Half of that is gone at urgentS.
+	fullWeight, urgency, urgentS = 64, 2, 15
+	// A copy that covers nothing new is still worth a part of a journey that the sample may have
+	// missed, and a part of all that pass it, since access points fail and run short of airtime.
+	unseen, redundancy = 0.125, 0.002
 )
 
 // inertia is how much a re-plan favours the copies that are in place.
@@ -38,7 +36,7 @@ type inertia struct {
 // A re-plan is made both ways, and the loose one is taken only if its gain pays for its bytes.
 var (
 	firm  = inertia{moveCost: 8, doubt: 4}
-	loose = inertia{moveCost: float32(knob("move", 1.5)), doubt: float32(knob("doubt", 0.5))}
+	loose = inertia{moveCost: 1.5, doubt: 0.5}
 )
 
 // journeys is a band's sample, weighted by what a miss costs on each.
@@ -53,16 +51,16 @@ type journeys struct {
 	scale float32
 }
 
-func weigh(sample *journey.Sample, aps int, weight func(j int32) float64) *journeys {
+func weigh(sample *journey.Sample, aps int) *journeys {
 	w := &journeys{Sample: sample, weights: make([]uint8, sample.Len()), gains: make([]int32, aps), floors: make([]float32, aps)}
 	for j := range int32(sample.Len()) {
-		w.weights[j] = uint8(max(1, math.Round(fullWeight*weight(j))))
+		w.weights[j] = uint8(fullWeight * (1 + urgency*urgentS/(urgentS+max(sample.Slack[j], 0))))
 		for _, ap := range sample.Stops(j) {
 			w.gains[ap] += int32(w.weights[j])
 		}
 	}
 	for ap, gain := range w.gains {
-		w.floors[ap] = fullWeight*unseen + float32(redundancy)*float32(gain)
+		w.floors[ap] = fullWeight*unseen + redundancy*float32(gain)
 	}
 	w.scale = toLevels(float32(fullWeight * max(sample.Len(), 1)))
 	return w

@@ -106,7 +106,7 @@ func (r *repair) gains(lanes []int) [][]uint8 {
 		if !needed[i] {
 			return nil
 		}
-		return weigh(r.sample(bands[i], planningSeed, repairDepth), len(r.limit), func(int32) float64 { return 1 })
+		return weigh(r.sample(bands[i], planningSeed, repairDepth), len(r.limit))
 	})
 	parallel.For(len(lanes), func(i int) {
 		l := &r.lanes[lanes[i]]

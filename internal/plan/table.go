@@ -9,15 +9,14 @@ import (
 	"velmora.example/roadside.git/internal/placement"
 )
 
-var (
-	bandGrowth = knob("growth", 1.25)
-	widestS    = knob("widest", 300)
-	laneShare  = knob("lane", 0.03) // of a disk
-	// A level in place is kept until the track's value is this many levels away.
-	levelSlack = knob("levelslack", 4)
-)
-
 const (
+	// A band is bandGrowth times as late as the last. In the first hour it is at most widestS wide.
+	bandGrowth, widestS = 1.25, 300
+	// laneShare is a lane's size, as a share of a disk.
+	laneShare = 0.03
+	// A level in place is kept until the track's value is this many levels away.
+	levelSlack = 4
+
 	mostLanes = 40000
 	// A value of one level more is 9% higher. topLevel is a chunk of mean size that every view plays.
 	levelsPerOctave = 8

@@ -30,17 +30,15 @@ type Traffic struct {
 	trips  []Trip
 	totals []float64 // running total of the trips' seconds
 
-	// Contacts counts each access point's contacts, and Seconds sums their length.
-	Contacts, Seconds []float64
-	// Crowd gives the mean number of vehicles in range of each at busy times, as far as measured.
-	Crowd []float64
+	// Contacts counts each access point's contacts.
+	Contacts []float64
 }
 
 // NewTraffic splits measured contacts into trips, and adds trips along the roads for the access
 // points that have few. Contacts that are out of order or name no access point are left out.
 func NewTraffic(roads *Roads, vehicles []scenario.Vehicle, joinS float64) *Traffic {
 	aps := len(roads.sites)
-	t := &Traffic{aps: aps, joinS: float32(joinS), Contacts: make([]float64, aps), Seconds: make([]float64, aps)}
+	t := &Traffic{aps: aps, joinS: float32(joinS), Contacts: make([]float64, aps)}
 	for _, v := range vehicles {
 		from := 0
 		for i, c := range v.Contacts {
@@ -55,7 +53,6 @@ func NewTraffic(roads *Roads, vehicles []scenario.Vehicle, joinS float64) *Traff
 		}
 		t.add(v.Contacts[from:])
 	}
-	t.Crowd = t.crowd()
 	for _, trip := range roads.fillIn(t.Contacts) {
 		t.add(trip)
 	}
@@ -66,39 +63,15 @@ func (t *Traffic) add(trip Trip) {
 	if len(trip) == 0 {
 		return
 	}
-	t.totals = append(t.totals, t.VehicleSeconds()+trip.seconds())
+	t.totals = append(t.totals, t.seconds()+trip.seconds())
 	t.trips = append(t.trips, trip)
 	for _, c := range trip {
 		t.Contacts[c.AP]++
-		t.Seconds[c.AP] += float64(c.Leave - c.Enter)
 	}
 }
 
-// crowd spreads the measured time in range over the minutes in which it was measured, with busy
-// minutes counting for more, so that nights and gaps in the measurement don't thin it.
-func (t *Traffic) crowd() []float64 {
-	const minute = 60
-	driving := map[int]float64{}
-	for _, trip := range t.trips {
-		for at := int(trip[0].Enter / minute); at <= int(trip[len(trip)-1].Leave/minute); at++ {
-			driving[at]++
-		}
-	}
-	var total, squares float64
-	for _, n := range driving {
-		total, squares = total+n, squares+n*n // whole numbers, so the order doesn't matter
-	}
-	crowd := make([]float64, t.aps)
-	for ap, seconds := range t.Seconds {
-		if seconds > 0 {
-			crowd[ap] = seconds * squares / (total * total * minute)
-		}
-	}
-	return crowd
-}
-
-// VehicleSeconds sums the length of all trips.
-func (t *Traffic) VehicleSeconds() float64 {
+// seconds sums the length of all trips.
+func (t *Traffic) seconds() float64 {
 	if len(t.totals) == 0 {
 		return 0
 	}
@@ -108,7 +81,7 @@ func (t *Traffic) VehicleSeconds() float64 {
 // draw gives the contacts of a random stretch of a trip. Where it can, the stretch ends before the
 // trip does, since the end of a measurement is not the end of the driving.
 func (t *Traffic) draw(r *rand.Rand, at, seconds float64) []scenario.Contact {
-	i, _ := slices.BinarySearch(t.totals, at*t.VehicleSeconds())
+	i, _ := slices.BinarySearch(t.totals, at*t.seconds())
 	trip := t.trips[i]
 	start := trip[0].Enter + float32(r.Float64()*max(0, trip.seconds()-seconds))
 	end := start + float32(seconds)
