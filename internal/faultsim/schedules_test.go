@@ -22,6 +22,7 @@ import (
 
 var (
 	schedules = flag.Int("schedules", 200, "how many fault schedules to run")
+	firstSeed = flag.Uint64("from", 1, "the first schedule's seed")
 	onlySeed  = flag.Uint64("seed", 0, "replay this schedule alone, with a trace")
 )
 
@@ -147,11 +148,11 @@ func forSeeds(t *testing.T, seeds int, run func(seed uint64, trace func(string, 
 	group.SetLimit(runtime.GOMAXPROCS(0))
 	for seed := range uint64(seeds) {
 		group.Go(func() error {
-			w, err := run(seed+1, nil)
+			w, err := run(*firstSeed+seed, nil)
 			mu.Lock()
 			defer mu.Unlock()
 			if err != nil {
-				t.Errorf("-seed %d: %v", seed+1, err)
+				t.Errorf("-seed %d: %v", *firstSeed+seed, err)
 			}
 			for what, n := range w.counts {
 				counts[what] += n
