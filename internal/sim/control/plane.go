@@ -157,10 +157,7 @@ func (p *Plane) Disk(ap int32) (spareRoom int64, class serve.FillClass, fillByte
 		a.used = p.diffs.bytes(nil, a.whole)
 	}
 	spareRoom = max((a.capacity-a.used-a.incoming)/unit*unit, 0)
-	if class = serve.BulkFill; a.urgent && a.missing > 0 {
-		class = serve.UrgentFill
-	}
-	return spareRoom, class, a.fillable()
+	return spareRoom, serve.UrgentFill, a.fillable()
 }
 
 // Filled takes what an access point's downlink carried in a step.
