@@ -218,8 +218,8 @@ func (h *Holder) NextFill(now float64) (Fill, bool) {
 	if h.deleting != nil || len(h.ledger.surplus) > 0 {
 		return Fill{}, false
 	}
-	f, _, ok := h.queue.next(now, h.fits)
-	f.Urgent = true
+	f, tier, ok := h.queue.next(now, h.fits)
+	f.Urgent = tier == pending && h.saved.urgent
 	return f, ok
 }
 

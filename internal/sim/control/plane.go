@@ -157,7 +157,10 @@ func (p *Plane) Disk(ap int32) (spareRoom int64, class serve.FillClass, fillByte
 		a.used = p.diffs.bytes(nil, a.whole)
 	}
 	spareRoom = max((a.capacity-a.used-a.incoming)/unit*unit, 0)
-	return spareRoom, serve.UrgentFill, a.fillable()
+	if class = serve.BulkFill; a.urgent && a.missing > 0 {
+		class = serve.UrgentFill
+	}
+	return spareRoom, class, a.fillable()
 }
 
 // Filled takes what an access point's downlink carried in a step.
