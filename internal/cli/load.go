@@ -4,6 +4,7 @@ import (
 	"context"
 	"fmt"
 	"io"
+	"math"
 	"strconv"
 
 	"github.com/spf13/cobra"
@@ -39,7 +40,7 @@ func forecastCommand() *cobra.Command {
 	cmd := &cobra.Command{Use: "forecast TITLE VIEWS", Short: "Set a title's expected views, for the next plan", Args: cobra.ExactArgs(2)}
 	return withFleet(cmd, func(ctx context.Context, client *fleetapi.Client, _ io.Writer, args []string) error {
 		views, err := strconv.ParseFloat(args[1], 64)
-		if err != nil {
+		if err != nil || math.IsNaN(views) || math.IsInf(views, 0) {
 			return fmt.Errorf("the views must be a number, not %q", args[1])
 		}
 		return client.SetForecasts(ctx, []fleetapi.Forecast{{Title: args[0], Views: views}})
