@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"velmora.example/roadside.git/internal/originapi"
+	"velmora.example/roadside.git/internal/pause"
 	"velmora.example/roadside.git/internal/wire"
 )
 
@@ -134,7 +135,7 @@ func (d *Daemon) backhaulChanged() { d.update(func() { d.scheduler.SetBackhaul(d
 
 // meterBackhaul keeps the scheduler's rate true.
 func (d *Daemon) meterBackhaul(ctx context.Context) {
-	for last := time.Now(); sleep(ctx, meterTick, nil); last = time.Now() {
+	for last := time.Now(); pause.For(ctx, meterTick); last = time.Now() {
 		d.backhaul.tick(time.Since(last))
 		d.backhaulChanged()
 	}
@@ -153,7 +154,7 @@ func (d *Daemon) testBackhaul(ctx context.Context) {
 			b.mu.Unlock()
 			d.backhaulChanged()
 		}
-		if sleep(ctx, meterTick/2, nil); err != nil {
+		if pause.For(ctx, meterTick/2); err != nil {
 			b.doubt.raise()
 		}
 	}

@@ -20,6 +20,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"velmora.example/roadside.git/internal/apapi"
+	"velmora.example/roadside.git/internal/pause"
 	"velmora.example/roadside.git/internal/serve"
 	"velmora.example/roadside.git/internal/trust"
 	"velmora.example/roadside.git/internal/wire"
@@ -113,7 +114,7 @@ func (c *city) contact(ctx context.Context, l *load, tablet serve.Tablet, rng *r
 	}
 	var gets sync.WaitGroup
 	defer gets.Wait()
-	for pause := seconds(4 * rng.Float64()); sleep(ctx, pause, nil); pause = 4 * time.Second {
+	for wait := seconds(4 * rng.Float64()); pause.For(ctx, wait); wait = 4 * time.Second {
 		r := serve.Request{
 			Chunk: c.full[rng.IntN(len(c.full))], Within: 1 + (latest-1)*rng.Float32(), Stay: float32(time.Until(leave).Seconds()), Worth: rng.Float32(),
 		}

@@ -9,6 +9,7 @@ import (
 	"velmora.example/roadside.git/internal/agent"
 	"velmora.example/roadside.git/internal/flow"
 	"velmora.example/roadside.git/internal/holder"
+	"velmora.example/roadside.git/internal/pause"
 	"velmora.example/roadside.git/internal/placement"
 	"velmora.example/roadside.git/internal/serve"
 )
@@ -18,7 +19,7 @@ const lateMemory = 200
 
 // control learns the access point's index if its disk does not have it, and then runs its agent.
 func (d *Daemon) control(ctx context.Context) {
-	for pause := diskRest; d.index() == noIndex; pause = min(2*pause, 8*diskRest) {
+	for wait := diskRest; d.index() == noIndex; wait = min(2*wait, 8*diskRest) {
 		index, err := agent.Identify(ctx, d.origin)
 		if err == nil {
 			d.update(func() { err = d.restore(index, nil) })
@@ -26,10 +27,10 @@ func (d *Daemon) control(ctx context.Context) {
 		if err == nil {
 			break
 		}
-		if pause == diskRest && ctx.Err() == nil {
+		if wait == diskRest && ctx.Err() == nil {
 			d.log.Warn("waiting for the origin to say who this access point is", "error", err)
 		}
-		if !sleep(ctx, pause/2+rand.N(pause), nil) {
+		if !pause.For(ctx, wait/2+rand.N(wait)) {
 			return
 		}
 	}

@@ -44,7 +44,7 @@ func (d *Daemon) fill(ctx context.Context) {
 			pause = fillPoll
 		}
 		d.mu.Unlock()
-		if !sleep(ctx, pause, d.fillDue) {
+		if !d.fillDue.waitAtMost(ctx, pause) {
 			return
 		}
 	}

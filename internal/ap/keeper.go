@@ -9,6 +9,7 @@ import (
 
 	"velmora.example/roadside.git/internal/agent"
 	"velmora.example/roadside.git/internal/holder"
+	"velmora.example/roadside.git/internal/pause"
 	"velmora.example/roadside.git/internal/store"
 )
 
@@ -48,11 +49,11 @@ func (d *Daemon) restore(index int32, saved []byte) error {
 
 // keep does the holder's work on the disk, and syncs filled chunks. Only it commits the store.
 func (d *Daemon) keep(ctx context.Context) {
-	for sleep(ctx, syncEvery, d.keeperDue) {
+	for d.keeperDue.waitAtMost(ctx, syncEvery) {
 		if err := d.commit(); err != nil {
 			d.log.Error("the disk failed; trying again", "error", err)
 			d.metrics.failures.WithLabelValues("disk").Inc()
-			sleep(ctx, diskRest, nil)
+			pause.For(ctx, diskRest)
 		}
 	}
 }

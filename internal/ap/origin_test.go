@@ -19,6 +19,7 @@ import (
 	"velmora.example/roadside.git/internal/fleetapi"
 	"velmora.example/roadside.git/internal/holder"
 	"velmora.example/roadside.git/internal/originapi"
+	"velmora.example/roadside.git/internal/pause"
 	"velmora.example/roadside.git/internal/placement"
 	"velmora.example/roadside.git/internal/title"
 	"velmora.example/roadside.git/internal/trust"
@@ -142,7 +143,7 @@ func (o *testOrigin) stream(w http.ResponseWriter, r *http.Request) {
 			})
 		}
 	}()
-	for sleep(r.Context(), 20*time.Millisecond, nil) && !o.silent.Load() {
+	for pause.For(r.Context(), 20*time.Millisecond) && !o.silent.Load() {
 		var news fleetapi.News
 		o.with(func() {
 			if order := o.orders[index]; order != nil && o.reports[index].Seq != order.Seq {

@@ -26,11 +26,11 @@ func (s signal) wait(ctx context.Context) bool {
 	return ctx.Err() == nil
 }
 
-// sleep waits for a time or for a signal, which may be nil. It returns false if ctx has ended.
-func sleep(ctx context.Context, d time.Duration, early signal) bool {
+// waitAtMost is wait with a limit on the time.
+func (s signal) waitAtMost(ctx context.Context, d time.Duration) bool {
 	select {
 	case <-time.After(d):
-	case <-early:
+	case <-s:
 	case <-ctx.Done():
 	}
 	return ctx.Err() == nil

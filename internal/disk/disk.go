@@ -6,6 +6,8 @@ import (
 	"io"
 	"os"
 	"path/filepath"
+
+	"velmora.example/roadside.git/internal/durable"
 )
 
 // FS is one folder of files.
@@ -39,10 +41,10 @@ type Dir struct {
 
 // OpenDir returns the folder at path, which it creates, durably, if it is missing.
 func OpenDir(path string) (*Dir, error) {
-	if err := os.MkdirAll(path, 0o700); err != nil {
+	if err := durable.MakeDir(path); err != nil {
 		return nil, err
 	}
-	return &Dir{path: path, calls: make(chan struct{}, maxCalls)}, syncFolder(filepath.Dir(path))
+	return &Dir{path: path, calls: make(chan struct{}, maxCalls)}, nil
 }
 
 // Open implements FS.
@@ -55,16 +57,7 @@ func (d *Dir) Open(name string) (File, error) {
 }
 
 // Sync implements FS.
-func (d *Dir) Sync() error { return syncFolder(d.path) }
-
-func syncFolder(path string) error {
-	f, err := os.Open(path)
-	if err != nil {
-		return err
-	}
-	defer f.Close()
-	return f.Sync()
-}
+func (d *Dir) Sync() error { return durable.SyncDir(d.path) }
 
 type realFile struct {
 	*os.File

@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"velmora.example/roadside.git/internal/originapi"
+	"velmora.example/roadside.git/internal/pause"
 	"velmora.example/roadside.git/internal/wire"
 )
 
@@ -130,9 +131,7 @@ func (c *Client) Wait(ctx context.Context, done func(*Status) bool) (Status, err
 		case ctx.Err() == nil:
 			last = err.Error()
 		}
-		select {
-		case <-time.After(pollEvery):
-		case <-ctx.Done():
+		if !pause.For(ctx, pollEvery) {
 			return status, fmt.Errorf("wait for the origin (%s): %w", last, ctx.Err())
 		}
 	}

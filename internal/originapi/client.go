@@ -12,6 +12,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"velmora.example/roadside.git/internal/pause"
 	"velmora.example/roadside.git/internal/trust"
 	"velmora.example/roadside.git/internal/wire"
 )
@@ -153,9 +154,7 @@ func (c *Client) each(ctx context.Context, request Request, use func(*http.Respo
 		if hopeless || time.Now().After(giveUp) {
 			return summarise(failures)
 		}
-		select {
-		case <-time.After(roundPause*time.Duration(min(round, 5)) + rand.N(roundPause)):
-		case <-ctx.Done():
+		if !pause.For(ctx, roundPause*time.Duration(min(round, 5))+rand.N(roundPause)) {
 			return errors.Join(ctx.Err(), summarise(failures))
 		}
 	}
