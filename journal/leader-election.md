@@ -14,7 +14,7 @@ gave a new leader in 1.7 s, which looked like plenty. Sixteen kills in a row fel
 | lease | 9 | 4.4 to 5.1 s |
 | rewritten claim | 16 | 2.9 to 3.3 s |
 
-Both are `measure.sh elections`, once each, on a 32-core x86-64 machine with a load average near 180.
+Both are `control-plane.sh elections`, once each, on a 32-core x86-64 machine with a load average near 180.
 
 The slow group fits the case in which the killed node was also etcd's leader, though the runs did
 not record which node that was. etcd then holds its own election, and the winner renews every

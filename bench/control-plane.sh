@@ -2,8 +2,8 @@
 # Measures the control plane under load. It needs roadside, curl and jq on PATH, and a new, empty
 # working folder. docs/performance/control-plane.md has the results.
 #
-#   measure.sh all SCENARIO    three origin nodes and an agent for each access point, on this machine
-#   measure.sh elections       kill the leader of an empty origin 16 times, and time each successor
+#   control-plane.sh all SCENARIO    three origin nodes and an agent for each access point, on this machine
+#   control-plane.sh elections       kill the leader of an empty origin 16 times, and time each successor
 #
 # On separate machines, start the origin nodes yourself, set ROADSIDE_ORIGIN and ROADSIDE_CREDENTIAL,
 # and run the other functions below one by one.
