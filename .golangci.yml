@@ -58,6 +58,8 @@ linters:
           msg: write to the command's output, or log with log/slog
         - pattern: ^log\.(Print|Fatal|Panic).*$
           msg: log with log/slog
+        - pattern: \.Skip(f|Now)?$
+          msg: a test that lacks a program fails, and names it
     depguard:
       rules:
         # The daemons and the simulator run the same decisions, so these have no I/O and no clock.

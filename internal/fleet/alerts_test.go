@@ -24,9 +24,7 @@ func requireAlertsKnown(t *testing.T, scrape string) {
 
 func TestAlertRules(t *testing.T) {
 	promtool, err := exec.LookPath("promtool")
-	if err != nil {
-		t.Skip("promtool is not installed; make test installs it")
-	}
+	require.NoError(t, err, "this test needs promtool, from Prometheus")
 	out, err := exec.CommandContext(t.Context(), promtool, "test", "rules", "testdata/alerts_test.yml").CombinedOutput()
 	require.NoError(t, err, "%s", out)
 }
