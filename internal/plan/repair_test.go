@@ -63,7 +63,7 @@ func TestRepairGoesInStagesAndIsUndoneWhenPowerReturns(t *testing.T) {
 	}
 	_, missing = lacking(in, fleet.Active)
 	require.Zero(t, missing)
-	require.LessOrEqual(t, slices.Max(bulk.Incoming), bulk.Bytes/95*12/10+2*c.ChunkBytes)
+	require.LessOrEqual(t, slices.Max(bulk.Incoming), bulk.Bytes/95*125/100+c.ChunkBytes)
 
 	fleet.Down = nil
 	require.Zero(t, repaired(t, in, &fleet, plan.Settle).Bytes)
@@ -80,7 +80,8 @@ func TestRepairFollowsBudgets(t *testing.T) {
 	for ap, n := range repaired(t, in, &fleet, plan.Bulk).Incoming {
 		bytes[ap%2] += float64(n)
 	}
-	require.InDelta(t, 3, bytes[1]/bytes[0], 1) // Each gets only a few whole chunks.
+	// An even split would take the slow half twice as long as the best split does.
+	require.Less(t, max(bytes[0], bytes[1]/3), 1.15*(bytes[0]+bytes[1])/4)
 }
 
 func TestACutBeyondTheReserveLeavesOutTheLeastValuable(t *testing.T) {

@@ -1,0 +1,45 @@
+# Re-planning without moving the city
+
+Figures are from Porto districts of 2,000 access points with tuning seeds, and 91% of each disk.
+
+## Another day's traffic
+We first let a copy in place stay until another was worth twice as much, and guessed that this was ample. Re-planning on another day of the same
+city moved 18.7% of the bytes, to gain 0.17 points, and some disks were four fifths replaced. On a quiet road the sample has a handful of journeys, and
+chance alone doubles a gain. So a copy in place is also credited with some standard errors of its sampled gain.
+
+| worth of a move | standard errors | a level stays within | moved | miss, from 34.13% |
+| --- | --- | --- | --- | --- |
+| 2 times | 0 | 30% | 18.7% | 33.96% |
+| 2 times | 2 | 30% | 5.1% | 33.98% |
+| 2 times | 4 | 30% | 3.5% | 33.98% |
+| 4 times | 2 | 30% | 3.5% | 33.98% |
+| 2 times | 4 | 41% (kept) | 2.1% | 34.05% |
+| 4 times | 4 | 100% | 0.2% | 34.13% |
+
+What still moves follows real news about titles' popularity, from an hour of views. On top of this, a plan must pay for its bytes, and 0.08 points don't.
+
+## What inertia hides
+In a test city of 200 titles, the plan after a release missed 1.3 points more than one from nothing. (With 8,000 titles the two were equal.)
+We guessed that new titles were being charged for a move which they must make anyway, and exempted the levels above a lane's old top: 35.35% became 35.33%.
+The cause was plain inertia: with almost none, the plan missed 34.67% against 34.08% from nothing, but moved 43% of the bytes in place of 14%.
+
+Such losses could add up night after night, unseen. So a re-plan with an unchanged catalogue makes both plans, and takes the loose one if it gains 0.015 points for each
+further 1% moved. A release makes only the firm one, since its time counts. The test now asks for one point after that later re-plan, not straight after the release.
+
+## Chains
+A link holds the old and the new plan as two layers of one table, with each waiting title's future levels. Nothing else is stored, so a new leader or a repair in
+mid-chain needs no special case, and later links need no search.
+
+Moving titles in order of popularity was proposed, to match filling ahead. But some access points hold only top titles, and would get their whole release in one
+link while the rest stood idle. Titles are dealt into like batches, and the batch number is in the table for filling ahead to follow.
+
+The most loaded access point fetched 1.21 to 1.29 times the mean in a release, though the 99th percentile was 1.11. Raising the cut-offs of those few
+brought it to 1.10, and left the miss share at 32.51%.
+
+## Repair
+Giving the largest pieces out first, each to the best of 24 random access points within its quota, left the most loaded at 1.01 times the mean, with the reserve free.
+Early copies turned out to be 3% of the lost bytes under pure coverage, where we had guessed 15%.
+
+## Bugs that random histories found
+A test publishes, withdraws, cuts, adds and damages at random, and then demands that the planner come to rest with every target met. It found that in a town where most disks hold
+the whole catalogue, prices fell so far that the final fit could not raise them enough for the one small disk. The plan overfilled it, the link refused, and the planner tried again for ever.

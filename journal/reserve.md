@@ -1,0 +1,38 @@
+# The reserve: free disk, or more copies
+
+The design keeps 9% of each disk free: 6% to repair a cut, and 3% for rollouts and staging. The first full simulations met the
+late share and missed the placement miss share by 2.5 points, and no change to the planner's search was worth more than 0.3
+([planner.md](planner.md)). Disk is: 7% more of it is worth 1.3 points.
+
+| option | verdict |
+| --- | --- |
+| Keep the reserve free (until commit 741edb0) | Built first. Simple, and 7% of every disk waits for a power cut |
+| A smaller reserve | Not built: a 6% cut could never be repaired |
+| The reserve only on quiet roads, where disk is worth least | Not built: fewer backhauls would carry the repair, and a release would crawl on the busy ones |
+| Extra copies in the reserve, beyond the targets | Built and kept |
+
+The targets are still those of a plan for 91% of the disk, so after a repair the city has no fewer copies than it had under the first design.
+The chunks of a title's first minute have no extras, so the urgent repair is as before.
+
+Districts of 2,000 access points, tuning seeds, expected miss shares:
+
+| | reserve free | extra copies |
+| --- | --- | --- |
+| an ordinary evening | 33.90% | 32.58% (lanes of 3%, not 2%) |
+| bulk repair of a 6% cut, as a share of all placed bytes | 5.8% | 0.85% |
+| its most loaded access point, over the mean | 1.01 | 1.10 |
+| placements for the bulk | 1 | 2: one drops, one fills |
+| links of a release | 3 | 4: the first mostly drops |
+| miss after the release | 32.50% | 31.86% (with a third of the journeys, which costs about 0.7) |
+
+## What went wrong on the way
+- With extras, a lane no longer lacks copies at every level from some level up. Giving a whole lane to a new holder for a hole at one level
+  wasted most of the room. Holes now go first to holders whose cut-off is just above them.
+- Access points fill ahead toward their planned share, so they fetched again what had just been dropped to make room. They no longer do while a planned holder is out.
+- In a test city of short titles, early chunks were a fifth of the lost bytes, and did not fit in 2% of the disk. Extras were dropped for them and fetched
+  again when power returned: 31% of the lost bytes moved, where the test allows 20%. The free part now grows with the early chunks' share of the catalogue.
+- With 2% free, every link of a release would be tiny. Old titles now move a third of a chain ahead of the new ones, and the links after the first have 7% to fill.
+- An access point that came back with a share on an older table was measured by mean chunk sizes. The old margin had hidden that;
+  a random test with uneven chunks overfilled a disk by 1%.
+
+The cost: a cut larger than the extras finds less room for early chunks, so their repair may push late chunks below their targets.
