@@ -1,0 +1,77 @@
+//go:build linux
+
+package outside
+
+import (
+	"fmt"
+	"net/http"
+	"slices"
+)
+
+// The documented limits, in seconds. The time that a process waited for a processor is taken off first.
+const (
+	verdictP99  = 0.1
+	silence     = 1.0
+	openLimit   = 8 + silence
+	chunkLimit  = 30 + silence
+	playerLimit = 5 + silence
+	// silentNode is what a client loses on an origin node that does not answer.
+	silentNode = 2.0
+	// restart is how long after a fault an origin node is taken to be still recovering.
+	restart = 15.0
+)
+
+func (j *judge) times() {
+	var raw, net, unstarved []float64
+	for _, a := range j.Asks {
+		verdict := a.VerdictAt - a.From
+		j.check(promptNo, "a request has a verdict, or is given up, within 1 s", verdict-a.Starved <= silence, a)
+		if a.Verdict == admitted {
+			j.check(promptNo, "an admitted request ends within 1 s of its deadline", a.took()-a.Starved <= a.Within+silence, a)
+		}
+		if !j.suffered(apName(a.AP), a.span, killed, paused, wiped, rolledBack, flipped, exited, lostForGood) {
+			raw, net = append(raw, verdict), append(net, verdict-a.Starved)
+			if a.Starved < silence { // Beyond that, either end may rightly take the other for gone.
+				j.check(promptNo, "a running access point gives a reason", a.Verdict != broken && a.Outcome != broken, a)
+			}
+			if a.Starved < verdictP99/10 {
+				unstarved = append(unstarved, verdict)
+			}
+		}
+	}
+	j.check(promptNo, "99% of a running access point's verdicts take at most 100 ms", quantile(net, 0.99) <= verdictP99, quantile(net, 0.99))
+	j.remarks = append(j.remarks, "verdicts as measured: "+spread(raw), "those with under 10 ms of starvation: "+spread(unstarved))
+	for _, o := range j.Openings {
+		j.check(promptNo, "a player that opens a title has an answer within 8 s", o.took()-o.Starved <= openLimit, o)
+		if j.originsTroubled(o.span) == 0 {
+			j.check(promptNo, "a title opens while the origin is whole", o.Status == http.StatusOK || o.Status == http.StatusNotFound, o)
+		}
+	}
+	for _, p := range j.Plays {
+		j.check(promptNo, "a player has a chunk or an error within 30 s", p.took()-p.Starved <= chunkLimit, p)
+		if troubled := j.originsTroubled(p.span); troubled <= 1 && !purged(j.Changes, p.Title, p.Edition, p.To) {
+			limit := playerLimit + silentNode*float64(troubled)
+			j.check(promptNo, "with a majority of the origin up, the fallback comes in time", p.Err == "" && p.took()-p.Starved <= limit, p)
+		}
+	}
+}
+
+func (j *judge) originsTroubled(during span) (n int) {
+	for i := range 3 {
+		if j.suffered(fmt.Sprint("origin", i), span{during.From - restart, during.To}) {
+			n++
+		}
+	}
+	return n
+}
+
+func spread(seconds []float64) string {
+	return fmt.Sprintf("%d, median %.1f ms, p99 %.1f ms, most %.0f ms", len(seconds), 1e3*quantile(seconds, 0.5), 1e3*quantile(seconds, 0.99), 1e3*quantile(seconds, 1))
+}
+
+func quantile(values []float64, q float64) float64 {
+	if len(values) == 0 {
+		return 0
+	}
+	return slices.Sorted(slices.Values(values))[int(q*float64(len(values)-1))]
+}

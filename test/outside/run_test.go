@@ -1,0 +1,201 @@
+//go:build linux
+
+package outside
+
+import (
+	"context"
+	"errors"
+	"slices"
+	"sync"
+	"syscall"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"velmora.example/roadside.git/internal/apapi"
+	"velmora.example/roadside.git/internal/fleetapi"
+)
+
+// run builds a town, loads it under faults, lets it recover, and takes stock.
+func (t *town) run(ctx context.Context, progress func(string)) error {
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	go t.watchLag(ctx)
+	if err := t.build(ctx); err != nil {
+		return err
+	}
+	progress("the first placement is served")
+	t.tryGuards(ctx)
+
+	var clients, operators sync.WaitGroup
+	loading, unload := context.WithCancel(ctx)
+	defer clients.Wait()
+	defer unload()
+	var troubled []int
+	if err := t.startClients(loading, &clients, &troubled); err != nil {
+		return err
+	}
+	trouble, calm := context.WithTimeout(ctx, t.length)
+	defer calm()
+	for i := range 2 {
+		operators.Go(func() { t.operate(trouble, t.rng("operator", i)) })
+	}
+	err := t.sabotage(trouble, &troubled)
+	calm()
+	if operators.Wait(); err != nil {
+		return err
+	}
+	progress("the faults are over")
+	lost := t.recover(ctx)
+	progress("repair has ended")
+	unload()
+	clients.Wait()
+	return t.takeStock(ctx, lost)
+}
+
+func (t *town) startClients(ctx context.Context, group *sync.WaitGroup, troubled *[]int) error {
+	for i := range t.plan.tablets {
+		tablet, err := t.addTablet(ctx, t.rng("road", i), group)
+		if err != nil {
+			return err
+		}
+		group.Go(func() { t.watch(ctx, t.rng("player", i), tablet) })
+		group.Go(func() {
+			t.probe(ctx, t.rng("probe", i), func() []int {
+				all := noted(t.recorder, troubled)
+				return all[max(0, len(all)-3*t.apSaboteurs()):]
+			})
+		})
+	}
+	// With several for each node, some are waiting at it when it comes out of a pause.
+	for i := range 2 * len(t.origins) {
+		group.Go(func() { t.question(ctx, t.rng("question", i), i%len(t.origins)) })
+	}
+	return nil
+}
+
+func (t *town) apSaboteurs() int { return 2 + len(t.aps)/50 }
+
+// sabotage stays within the fault budget: outages come at any time, and to any number of origin
+// nodes, but a disk is damaged only when all are healed.
+func (t *town) sabotage(ctx context.Context, troubled *[]int) error {
+	group, ctx := errgroup.WithContext(ctx)
+	for i := range t.apSaboteurs() {
+		s := saboteur{t, t.rng("access point faults", i)}
+		group.Go(func() error {
+			return s.deal(ctx, slices.Concat(outages, damages), time.Second, func(kind string) error {
+				ap := s.rng.IntN(len(t.aps))
+				note(t.recorder, troubled, ap)
+				return s.inject(ctx, kind, t.aps[ap])
+			})
+		})
+	}
+	group.Go(func() error {
+		s := saboteur{t, t.rng("origin outages", 0)}
+		return s.deal(ctx, slices.Concat(outages, outages, []string{blackout}), t.longestFault, func(kind string) error {
+			if kind == blackout {
+				return s.blackOut(ctx)
+			}
+			return s.inject(ctx, kind, pick(s.rng, t.origins))
+		})
+	})
+	group.Go(func() error {
+		s := saboteur{t, t.rng("origin damage", 0)}
+		return s.deal(ctx, damages, t.longestFault, func(kind string) error {
+			return errors.Join(s.inject(ctx, kind, pick(s.rng, t.origins)), t.awaitHealed(context.WithoutCancel(ctx)))
+		})
+	})
+	return group.Wait()
+}
+
+// recover waits for a whole cluster, takes 5% of its access points away for good, and waits for repair.
+func (t *town) recover(ctx context.Context) (lost []int) {
+	t.must(nothingLost, "the origin heals", func() error { return t.awaitHealed(ctx) })
+	t.must(nothingLost, "a publish works again", func() error {
+		return until(ctx, func(ctx context.Context, _ int) error { return t.change(ctx, publish, t.titles[1]) })
+	})
+	t.must(onePlacement, "the last rollout ends, with every access point back", func() error {
+		return t.await(ctx, func(s *fleetapi.Status) bool {
+			return s.Settled && s.Unplaced == 0 && s.Fleet.Up == len(t.aps) && s.Repair == nil
+		})
+	})
+	lost = t.rng("cut", 0).Perm(len(t.aps))[:max(1, len(t.aps)/20)]
+	t.must(nothingLost, "repair ends", func() (err error) {
+		for _, ap := range lost {
+			note(t.recorder, &t.Faults, fault{span{t.now(), forever}, t.aps[ap].name, lostForGood})
+			err = errors.Join(err, t.aps[ap].kill())
+		}
+		return errors.Join(err, t.await(ctx, func(s *fleetapi.Status) bool {
+			return s.Settled && s.Repair != nil && s.Repair.LostAPs == len(lost) && slices.Contains([]string{"done", "shortfall"}, s.Repair.Stage)
+		}))
+	})
+	return lost
+}
+
+// takeStock asks every access point for all its offers, and each origin node for every title.
+func (t *town) takeStock(ctx context.Context, lost []int) error {
+	t.must(nothingLost, "every origin node answers for every title", func() (err error) {
+		for origin := range t.origins {
+			for _, p := range t.titles {
+				if !t.lookUp(ctx, origin, p.name) {
+					err = errors.Join(err, errors.New(t.origins[origin].name+" has no answer for "+p.name))
+				}
+			}
+		}
+		return err
+	})
+	t.must(onePlacement, "every access point answers", func() error {
+		var group errgroup.Group
+		group.SetLimit(16)
+		for ap := range t.aps {
+			if !slices.Contains(lost, ap) {
+				group.Go(func() error { return until(ctx, func(ctx context.Context, _ int) error { return t.census(ctx, ap) }) })
+			}
+		}
+		return group.Wait()
+	})
+	// The first round finds any damage that the scrubbers have not, and the second has no peer's help.
+	for origin := range t.origins {
+		t.readAll(ctx, origin, false)
+	}
+	t.must(nothingLost, "the origin is healed at the end", func() error { return t.awaitHealed(ctx) })
+	for origin, alone := range t.origins {
+		for _, n := range t.origins {
+			if err := n.signal(map[bool]syscall.Signal{true: syscall.SIGCONT, false: syscall.SIGSTOP}[n == alone]); err != nil {
+				return err
+			}
+		}
+		t.readAll(ctx, origin, true)
+	}
+	return nil
+}
+
+func (t *town) census(ctx context.Context, ap int) error {
+	v, err := t.visit(ctx, ap)
+	if err != nil {
+		return err
+	}
+	defer v.client.Close()
+	for tracks := range slices.Chunk(noted(t.recorder, &t.Manifests), apapi.MaxLooks) {
+		if _, err := v.look(ctx, tracks, true); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func (t *town) readAll(ctx context.Context, origin int, alone bool) {
+	var group errgroup.Group
+	group.SetLimit(8)
+	for _, c := range t.Changes {
+		if c.Verb == publish && c.Err == "" && !purged(t.Changes, c.Title, c.Edition, forever) {
+			group.Go(func() error {
+				for index := range c.Hashes {
+					t.readBack(ctx, origin, c, index, alone)
+				}
+				return nil
+			})
+		}
+	}
+	_ = group.Wait() // The answers are in the record.
+}

@@ -1,0 +1,132 @@
+//go:build linux
+
+package outside
+
+import (
+	"context"
+	"fmt"
+	"io"
+	"math/rand/v2"
+	"net"
+	"net/http"
+	"strconv"
+	"strings"
+	"sync"
+	"sync/atomic"
+	"time"
+)
+
+// A contact lasts while a vehicle is in range of one access point.
+type contact struct {
+	ctx     context.Context
+	address string
+}
+
+// addTablet starts a tablet, whose gateway address leads to one access point after another.
+func (t *town) addTablet(ctx context.Context, rng *rand.Rand, group *sync.WaitGroup) (*node, error) {
+	gateway, err := net.Listen("tcp", "127.0.0.1:0")
+	if err != nil {
+		return nil, err
+	}
+	context.AfterFunc(ctx, func() { _ = gateway.Close() })
+	var current atomic.Pointer[contact]
+	group.Go(func() {
+		for ctx.Err() == nil {
+			inRange, leave := context.WithCancel(ctx)
+			current.Store(&contact{inRange, pick(rng, t.aps).address})
+			rest(ctx, rng, time.Second, 6*time.Second)
+			leave()
+		}
+	})
+	group.Go(func() {
+		for conn, err := gateway.Accept(); err == nil; conn, err = gateway.Accept() {
+			go current.Load().carry(conn)
+		}
+	})
+	n := t.newNode("tablet" + strconv.Itoa(len(t.tablets)))
+	n.address = "127.0.0.1:" + strconv.Itoa(7480+len(t.tablets)) // The network is this process's own.
+	n.argv = []string{
+		"env", "GOMAXPROCS=2", t.binary, "tablet", "--listen", n.address, "--bundle", t.path(bundleFile), "--gateway", gateway.Addr().String(),
+		"--origin", t.peers(), "--spool", t.path("spools", n.name), "--physics", t.path("city", "city.json"),
+	}
+	t.tablets = append(t.tablets, n)
+	return n, n.start()
+}
+
+func (c *contact) carry(near net.Conn) {
+	defer near.Close()
+	far, err := new(net.Dialer).DialContext(c.ctx, "tcp", c.address)
+	if err != nil {
+		return
+	}
+	defer far.Close()
+	ctx, end := context.WithCancel(c.ctx)
+	defer end()
+	for _, way := range [][2]net.Conn{{near, far}, {far, near}} {
+		go func() {
+			_, _ = io.Copy(way[0], way[1]) // Either end sees the cut.
+			end()
+		}()
+	}
+	<-ctx.Done()
+}
+
+// watch is a player. It opens one title after another, and plays a stretch of each, with a seek.
+func (t *town) watch(ctx context.Context, rng *rand.Rand, tablet *node) {
+	for rest(ctx, rng, pollEvery, time.Second) {
+		changes := noted(t.recorder, &t.Changes)
+		name := pick(rng, changes[len(changes)-pick(rng, []int{2, len(changes)}):]).Title
+		o, starved := opening{span: span{From: t.now()}, Title: name}, t.starvation(tablet)
+		resp, playlist, err := get(ctx, "http://"+tablet.address+"/titles/"+name+"/index.m3u8")
+		if err != nil {
+			continue
+		}
+		_, tag, _ := strings.Cut(string(playlist), editionTag)
+		_, _ = fmt.Sscan(tag, &o.Edition) // An error has no edition.
+		o.To, o.Status, o.Starved = t.now(), resp.StatusCode, starved()
+		if note(t.recorder, &t.Openings, o); o.Status != http.StatusOK {
+			continue
+		}
+		view := strings.TrimSuffix(resp.Request.URL.String(), "index.m3u8")
+		for _, first := range []int{0, rng.IntN(titleChunks)} {
+			for i := first; i < min(first+1+rng.IntN(8), titleChunks); i++ {
+				t.play(ctx, tablet, o, view, i)
+			}
+		}
+	}
+}
+
+func (t *town) play(ctx context.Context, tablet *node, o opening, view string, index int) {
+	p, starved := play{span: span{From: t.now()}, Tablet: tablet.name, Title: o.Title, Edition: o.Edition, Index: index}, t.starvation(tablet)
+	resp, body, err := get(ctx, view+segment(index))
+	switch p.To, p.Starved = t.now(), starved(); {
+	case ctx.Err() != nil:
+		return
+	case err != nil:
+		p.Err = err.Error()
+	case resp.StatusCode != http.StatusOK:
+		p.Err = resp.Status + ": " + string(body)
+	default:
+		p.Got = sum(body)
+	}
+	note(t.recorder, &t.Plays, p)
+}
+
+// answer is a response whose body has been read.
+type answer struct{ *http.Response }
+
+func get(ctx context.Context, url string) (answer, []byte, error) {
+	ctx, cancel := context.WithTimeout(ctx, time.Minute)
+	defer cancel()
+	request, err := http.NewRequestWithContext(ctx, http.MethodGet, url, nil)
+	if err != nil {
+		return answer{}, nil, err
+	}
+	resp, err := http.DefaultClient.Do(request)
+	if err != nil {
+		return answer{}, nil, err
+	}
+	defer resp.Body.Close()
+	body, err := io.ReadAll(resp.Body)
+	return answer{resp}, body, err
+}
