@@ -107,7 +107,7 @@ func (v *visit) request(ctx context.Context, r serve.Request, after offer) {
 		a.Outcome = outcome(err, delivered)
 		_ = delivery.Close()
 	}
-	a.To, a.Starved = v.now(), starved()
+	a.To, a.Starved, a.Err = v.now(), starved(), text(err)
 	if a.Offered && a.Outcome != delivered {
 		again, err := v.look(limited, nil, false)
 		a.Offered = err == nil && again.Number == after.Number

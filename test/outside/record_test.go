@@ -96,7 +96,7 @@ type ask struct {
 	// Verdict is the first answer, at VerdictAt. Outcome says how an admitted request ended.
 	Verdict, Outcome string
 	VerdictAt        float64
-	Got              string
+	Got, Err         string
 	// Offered is set if the chunk had just been offered, and the access point's number was still the same afterwards.
 	Offered bool
 	Starved float64

@@ -198,7 +198,7 @@ func (t *town) startAPs(ctx context.Context) error {
 		n.argv = n.host.Command([]string{
 			"nice", "-n", "5", t.binary, "ap", "--dir", string(n.disk), "--origin", t.peers(), "--trust", t.path(bundleFile),
 			"--token", rows[i+1][1], "--credential", t.path("credentials", n.name+".pem"),
-			"--storage-gb", fmt.Sprint(diskChunks * chunkBytes / 1e9), "--backhaul-mbps", "1", "--radio-ap-mbps", "2", "--radio-link-mbps", "1",
+			"--storage-gb", fmt.Sprint(diskChunks * chunkBytes / 1e9), "--backhaul-mbps", "4", "--radio-ap-mbps", "2", "--radio-link-mbps", "1",
 		})
 		if err := n.start(); err != nil {
 			return err
