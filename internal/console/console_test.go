@@ -119,6 +119,11 @@ func TestPageShowsAWholeCity(t *testing.T) {
 	require.Zero(t, browsertest.Eval[int](b, `document.querySelectorAll("img, script:not([src])").length`))
 	b.Screenshot("console-test")
 
+	for stage, want := range map[string]string{"grace": "warn", "shortfall": "bad", "done": "good"} {
+		require.Equal(t, want, browsertest.Eval[string](b, `showStatus({settled: true, repair: {stage: "`+stage+`", lost_aps: 1, lost_bytes: 1},
+			titles: 1, unplaced_titles: 0, fleet: {total: 2, up: 1, retired: 0, load: {tablets: 0}}}), byId("state").className`), stage)
+	}
+
 	// A gesture moves the finished picture. Nothing is drawn until it rests.
 	require.Zero(t, browsertest.Eval[int](b, `
 		window.drawn = 0;

@@ -12,6 +12,8 @@ function showStatus(status) {
   if (status.problem) showState(status.problem, "bad");
   else if (status.planning) showState("Planning", "warn");
   else if (status.pending) showState(`Rolling out ${status.pending.number}`, "warn");
+  else if (status.repair?.stage === "shortfall") showState("Copies are short of their targets, and the disks have no room", "bad");
+  else if (status.repair?.stage === "grace") showState("Copies are short of their targets, while power may yet return", "warn");
   else if (status.held) showState("New titles are held back from planning", "warn");
   else showState(status.settled ? "Settled" : "Not yet settled", status.settled ? "good" : "warn");
   byId("updated").textContent = `Updated ${new Date(status.time).toLocaleTimeString()}`;
