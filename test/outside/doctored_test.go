@@ -89,7 +89,7 @@ var doctors = map[string]func(*testing.T, *record){
 		a.VerdictAt += a.Starved + 1.1
 	},
 	"with a majority of the origin up, the fallback comes in time": func(t *testing.T, r *record) {
-		p := find(t, r.Plays, func(p play) bool { return p.Title != "film0" })
+		p := find(t, r.Plays, func(p play) bool { return p.Title != "film0" && p.Tablet == "tablet0" })
 		p.span, p.Starved = span{forever, forever + playerLimit + 1}, 0
 	},
 	"a look-up reflects every acknowledged change": func(t *testing.T, r *record) {

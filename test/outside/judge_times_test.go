@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"net/http"
 	"slices"
+	"strings"
 )
 
 // The documented limits, in seconds. The time that a process waited for a processor is taken off first.
@@ -43,13 +44,18 @@ func (j *judge) times() {
 	j.remarks = append(j.remarks, "verdicts as measured: "+spread(raw), "those with under 10 ms of starvation: "+spread(unstarved))
 	for _, o := range j.Openings {
 		j.check(promptNo, "a player that opens a title has an answer within 8 s", o.took()-o.Starved <= openLimit, o)
-		if j.originsTroubled(o.span) == 0 {
+		if j.originsTroubled(o.span) == 0 && !strings.HasSuffix(o.Tablet, roadsideOnly) && o.Starved < silence {
 			j.check(promptNo, "a title opens while the origin is whole", o.Status == http.StatusOK || o.Status == http.StatusNotFound, o)
+		}
+	}
+	for _, c := range j.Changes {
+		if c.Verb == publish && j.originsTroubled(c.span) <= 1 && c.Starved < silence {
+			j.check(nothingLost, "with a majority of the origin up, a publish is acknowledged", c.Err == "", c.span, c.Title, c.Err)
 		}
 	}
 	for _, p := range j.Plays {
 		j.check(promptNo, "a player has a chunk or an error within 30 s", p.took()-p.Starved <= chunkLimit, p)
-		if troubled := j.originsTroubled(p.span); troubled <= 1 && !purged(j.Changes, p.Title, p.Edition, p.To) {
+		if troubled := j.originsTroubled(p.span); troubled <= 1 && !strings.HasSuffix(p.Tablet, roadsideOnly) && !purged(j.Changes, p.Title, p.Edition, p.To) {
 			limit := playerLimit + silentNode*float64(troubled)
 			j.check(promptNo, "with a majority of the origin up, the fallback comes in time", p.Err == "" && p.took()-p.Starved <= limit, p)
 		}

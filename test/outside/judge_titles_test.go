@@ -3,8 +3,10 @@
 package outside
 
 import (
+	"fmt"
 	"net/http"
 	"slices"
+	"strings"
 
 	"velmora.example/roadside.git/internal/chunk"
 )
@@ -37,9 +39,13 @@ func (j *judge) titles() {
 			j.check(rightBytes, "an access point sends the published bytes", a.Got == sum(content(c.Title, c.Edition, int(a.Chunk.Index))[a.Offset:]), a)
 		}
 	}
+	fromRoadside := 0
 	for _, p := range j.Plays {
 		if p.Err == "" {
 			j.check(rightBytes, "a playback has the bytes of the version that it began with", p.Got == sum(content(p.Title, p.Edition, p.Index)), p)
+			if strings.HasSuffix(p.Tablet, roadsideOnly) {
+				fromRoadside++
+			}
 		}
 	}
 	for _, o := range j.Openings {
@@ -47,6 +53,7 @@ func (j *judge) titles() {
 			j.check(rightBytes, "a playback begins on the current version", j.current(o.Title, o.Edition, o.span), o)
 		}
 	}
+	j.remarks = append(j.remarks, fmt.Sprint("chunks played by tablets without cellular: ", fromRoadside))
 	j.lookups(editions)
 	j.reads()
 }

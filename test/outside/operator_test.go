@@ -71,6 +71,7 @@ func (t *town) change(ctx context.Context, verb string, p *published) (err error
 			return err
 		}
 	}
+	starved := t.starvation(t.origins[0])
 	c.From = t.now()
 	out, err := t.roadside(ctx, args...)
 	if err == nil && verb == publish {
@@ -78,7 +79,7 @@ func (t *town) change(ctx context.Context, verb string, p *published) (err error
 		err = json.Unmarshal(out, &result)
 		c.Version = result.Version
 	}
-	c.To, c.Err = t.now(), text(err)
+	c.To, c.Err, c.Starved = t.now(), text(err), starved()
 	note(t.recorder, &t.Changes, c)
 	if err == nil {
 		t.lookUp(ctx, rand.IntN(len(t.each)), p.name)

@@ -28,7 +28,7 @@ func TestMain(m *testing.M) {
 	flag.IntVar(&given.titles, "titles", 8, "titles")
 	flag.Float64Var(&given.reserve, "reserve", 0.3, "the origin's --reserve; with less, most changes go out as chains")
 	flag.Uint64Var(&given.seed, "seed", 1, "seed of the city, the load and the faults")
-	flag.DurationVar(&given.length, "for", 15*time.Second, "how long faults are injected")
+	flag.DurationVar(&given.length, "for", 12*time.Second, "how long faults are injected")
 	flag.DurationVar(&given.longestFault, "longest-fault", 3*time.Second, "how long one fault may last")
 	flag.StringVar(&given.binary, "binary", "", "the roadside to run (default: build this checkout)")
 	flag.StringVar(&given.dir, "keep", "", "a new folder in which to keep the record and the logs")

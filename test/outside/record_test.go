@@ -32,6 +32,7 @@ type change struct {
 	Hashes  []string
 	Version uint64
 	Err     string
+	Starved float64
 }
 
 // A lookup is an origin node's signed word on a title.
@@ -61,7 +62,7 @@ type read struct {
 // An opening is a player's request for a title. Edition comes from the playlist, and is 0 if it failed.
 type opening struct {
 	span
-	Title           string
+	Tablet, Title   string
 	Status, Edition int
 	Starved         float64
 }

@@ -16,6 +16,9 @@ import (
 	"time"
 )
 
+// roadsideOnly ends the name of a tablet with no cellular, whose every byte came from an access point.
+const roadsideOnly = " without cellular"
+
 // A contact lasts while a vehicle is in range of one access point.
 type contact struct {
 	ctx     context.Context
@@ -47,7 +50,12 @@ func (t *town) addTablet(ctx context.Context, rng *rand.Rand, group *sync.WaitGr
 	n.address = "127.0.0.1:" + strconv.Itoa(7480+len(t.tablets)) // The network is this process's own.
 	n.argv = []string{
 		"env", "GOMAXPROCS=2", t.binary, "tablet", "--listen", n.address, "--bundle", t.path(bundleFile), "--gateway", gateway.Addr().String(),
-		"--origin", t.peers(), "--spool", t.path("spools", n.name), "--physics", t.path("city", "city.json"),
+		"--spool", t.path("spools", n.name), "--physics", t.path("city", "city.json"),
+	}
+	if len(t.tablets)%3 == 1 {
+		n.name += roadsideOnly
+	} else {
+		n.argv = append(n.argv, "--origin", t.peers())
 	}
 	t.tablets = append(t.tablets, n)
 	return n, n.start()
@@ -76,7 +84,7 @@ func (t *town) watch(ctx context.Context, rng *rand.Rand, tablet *node) {
 	for rest(ctx, rng, pollEvery, time.Second) {
 		changes := noted(t.recorder, &t.Changes)
 		name := pick(rng, changes[len(changes)-pick(rng, []int{2, len(changes)}):]).Title
-		o, starved := opening{span: span{From: t.now()}, Title: name}, t.starvation(tablet)
+		o, starved := opening{span: span{From: t.now()}, Tablet: tablet.name, Title: name}, t.starvation(tablet)
 		resp, playlist, err := get(ctx, "http://"+tablet.address+"/titles/"+name+"/index.m3u8")
 		if err != nil {
 			continue
