@@ -2,6 +2,7 @@ package fleet
 
 import (
 	"context"
+	"errors"
 	"sync"
 
 	"go.etcd.io/etcd/api/v3/mvccpb"
@@ -44,8 +45,12 @@ func (m *mirror) set(r *records) {
 	m.current, m.changed = r, make(chan struct{})
 }
 
+// read waits for as long as etcd has no majority.
 func (m *mirror) read(ctx context.Context) error {
 	r, err := readRecords(ctx, m.host.Etcd)
+	for errors.Is(err, errUnread) && pause.For(ctx, retryPause) {
+		r, err = readRecords(ctx, m.host.Etcd)
+	}
 	if err == nil {
 		m.set(r)
 	}

@@ -2,6 +2,7 @@ package fleet
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"strings"
 
@@ -44,6 +45,9 @@ type records struct {
 	claimRevision int64
 }
 
+// errUnread marks a failure of etcd to answer, as during an election, and not a fault in the records.
+var errUnread = errors.New("read the fleet's records")
+
 func noRecords() *records { return &records{state: &rollout.State{}, roster: &roster{}} }
 
 // readRecords reads with every write that was acknowledged before the call.
@@ -52,7 +56,7 @@ func readRecords(ctx context.Context, etcd *clientv3.Client) (*records, error) {
 	defer cancel()
 	answer, err := etcd.Get(ctx, followed, clientv3.WithPrefix())
 	if err != nil {
-		return nil, fmt.Errorf("read the fleet's records: %w", err)
+		return nil, fmt.Errorf("%w: %w", errUnread, err)
 	}
 	return noRecords().with(answer.Header.Revision, answer.Kvs)
 }
