@@ -146,6 +146,10 @@ func (s *Status) Activity() string {
 		return fmt.Sprintf("rolling out link %d of %d: %d of %d access points ready", s.Rollout.Link, s.Rollout.Links, s.Rollout.Ready, s.Rollout.Required)
 	case s.Planning:
 		return "planning"
+	case s.Repair != nil && s.Repair.Stage == "shortfall":
+		return "copies are short of their targets, and the disks have no room"
+	case s.Repair != nil && s.Repair.Stage == "grace":
+		return "copies are short of their targets, while power may yet return"
 	case s.Held:
 		return "holding changes to the catalogue"
 	case s.Settled:
