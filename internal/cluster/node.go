@@ -61,7 +61,7 @@ func (n *Node) start(wanted func() bool) error {
 	argv := []string{self, NodeCommand, n.Name}
 	if n.role == roleAP {
 		// The kernel shares by thread, so hundreds of access points would crowd out the origin and the vehicles.
-		argv = append([]string{"nice", "-n", "5"}, argv...)
+		argv = append([]string{"nice", "-n", "10"}, argv...)
 	}
 	if n.host != nil {
 		argv = n.host.Command(argv)

@@ -7,7 +7,6 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
-	"path/filepath"
 	"slices"
 	"time"
 
@@ -15,9 +14,7 @@ import (
 
 	"velmora.example/roadside.git/internal/cluster"
 	"velmora.example/roadside.git/internal/fetch"
-	"velmora.example/roadside.git/internal/history"
 	"velmora.example/roadside.git/internal/scenario"
-	"velmora.example/roadside.git/internal/trace"
 	"velmora.example/roadside.git/tablet"
 )
 
@@ -49,13 +46,13 @@ type Drill struct {
 	Cluster *cluster.Cluster
 	clock
 
-	options   Options
-	trace     *trace.Writer
-	history   *history.Writer
-	catalogue *catalogue
-	airwaves  *airwaves
-	leader    int // the origin node that led at the start
-	shared    *tablet.Shared
+	options    Options
+	records    // the drill's own
+	allRecords []records
+	catalogue  *catalogue
+	airwaves   *airwaves
+	leader     int // the origin node that led at the start
+	shared     *tablet.Shared
 }
 
 // Start starts the cluster, publishes the live titles and rolls out the first placement, over links
@@ -115,11 +112,7 @@ func (o *Options) drivers() int {
 func (d *Drill) drives() bool { return d.options.Machines.This < d.options.drivers() }
 
 func (d *Drill) setUp(ctx context.Context) (err error) {
-	name := fmt.Sprint("drill", d.options.Machines.This)
-	if d.trace, err = trace.Create(d.Cluster.Records(), name); err != nil {
-		return err
-	}
-	if d.history, err = history.Append(filepath.Join(d.Cluster.Records(), name+cluster.HistoryExtension)); err != nil {
+	if err := d.openRecords(); err != nil {
 		return err
 	}
 	d.catalogue = newCatalogue(d)
@@ -197,16 +190,4 @@ func (d *Drill) Run(ctx context.Context) error {
 		}
 		return d.finish(ctx)
 	})
-}
-
-// Close ends the cluster and the drill's records.
-func (d *Drill) Close() error {
-	err := d.Cluster.Close()
-	if d.trace != nil {
-		err = errors.Join(err, d.trace.Close())
-	}
-	if d.history != nil {
-		err = errors.Join(err, d.history.Close())
-	}
-	return err
 }

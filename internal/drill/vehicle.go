@@ -41,6 +41,7 @@ func (d *Drill) drive(ctx context.Context) error {
 		group.Go(func() error {
 			config := d.TabletConfig(ctx, &live.Vehicles[vehicle])
 			config.Seed, config.Observer = d.options.Seed<<32+uint64(vehicle), observer
+			config.History = d.recordsOf(vehicle).history.Record
 			t, err := tablet.New(config)
 			if err != nil {
 				return err
@@ -51,7 +52,7 @@ func (d *Drill) drive(ctx context.Context) error {
 		})
 	}
 	for i := d.options.Machines.This; i < len(live.Vehicles); i += d.options.drivers() {
-		ride(i, d.observer(), func(t *tablet.Tablet) {
+		ride(i, observe(d.recordsOf(i).trace), func(t *tablet.Tablet) {
 			for _, view := range views[i] {
 				d.watch(ctx, t, view, players.Player(view))
 			}
@@ -71,16 +72,16 @@ func viewsByVehicle(live *scenario.Live) [][]int32 {
 	return views
 }
 
-func (d *Drill) observer() tablet.Observer {
+func observe(w *trace.Writer) tablet.Observer {
 	return tablet.Observer{
 		Transfer: func(t tablet.Transfer) {
-			d.trace.Add(trace.Entry{Transfer: &trace.Transfer{
+			w.Add(trace.Entry{Transfer: &trace.Transfer{
 				Kind: kinds[t.Source], AP: t.AP, View: t.Label, Chunk: chunk.ID{Index: t.Chunk},
 				First: trace.At(t.First), Last: trace.At(t.Last), Bytes: t.Bytes,
 			}})
 		},
 		Verdict: func(took time.Duration) {
-			d.trace.Add(trace.Entry{Verdict: &trace.Wait{Seconds: took.Seconds()}})
+			w.Add(trace.Entry{Verdict: &trace.Wait{Seconds: took.Seconds()}})
 		},
 	}
 }
@@ -112,7 +113,7 @@ func (d *Drill) watch(ctx context.Context, t *tablet.Tablet, index int32, player
 		arrived := d.now()
 		player.Play(arrived)
 		right := witness.confirms(next, played)
-		d.trace.Add(trace.Entry{Arrival: &trace.Arrival{View: index, Seconds: arrived, Wrong: !right}})
+		d.recordsOf(int(v.Vehicle)).trace.Add(trace.Entry{Arrival: &trace.Arrival{View: index, Seconds: arrived, Wrong: !right}})
 		if !right {
 			slog.Error("wrong bytes were played", "view", v.Name, "chunk", next)
 		}

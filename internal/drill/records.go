@@ -1,0 +1,57 @@
+package drill
+
+import (
+	"errors"
+	"fmt"
+	"path/filepath"
+
+	"velmora.example/roadside.git/internal/cluster"
+	"velmora.example/roadside.git/internal/history"
+	"velmora.example/roadside.git/internal/trace"
+)
+
+// vehiclesForEachRecord is how many vehicles share a trace and a history. A tablet writes to them
+// with its own lock held, so with one pair for thousands, a writer that the kernel had put aside
+// held up every tablet for seconds.
+const vehiclesForEachRecord = 25
+
+// records is a trace and a history.
+type records struct {
+	trace   *trace.Writer
+	history *history.Writer
+}
+
+// openRecords opens a set for the drill itself, and the sets of its vehicles.
+func (d *Drill) openRecords() error {
+	count := 1
+	if d.drives() {
+		count += len(d.options.Live.Vehicles)/d.options.drivers()/vehiclesForEachRecord + 1
+	}
+	for i := range count {
+		dir, name := d.Cluster.Records(), fmt.Sprintf("drill%d.%d", d.options.Machines.This, i)
+		t, err := trace.Create(dir, name)
+		if err != nil {
+			return err
+		}
+		h, err := history.Append(filepath.Join(dir, name+cluster.HistoryExtension))
+		if err != nil {
+			return errors.Join(err, t.Close())
+		}
+		d.allRecords = append(d.allRecords, records{t, h})
+	}
+	d.records = d.allRecords[0]
+	return nil
+}
+
+func (d *Drill) recordsOf(vehicle int) records {
+	return d.allRecords[1+vehicle/d.options.drivers()/vehiclesForEachRecord]
+}
+
+// Close ends the cluster and the drill's records.
+func (d *Drill) Close() error {
+	err := d.Cluster.Close()
+	for _, r := range d.allRecords {
+		err = errors.Join(err, r.trace.Close(), r.history.Close())
+	}
+	return err
+}
