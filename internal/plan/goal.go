@@ -31,8 +31,8 @@ func (o option) beats(other option) bool {
 }
 
 // goal gives the plan that a chain is to end in, which is now itself if none is worth the move.
-func (s *start) goal(now option, back *placement.Placement) (option, error) {
-	if back != nil {
+func (s *start) goal(now option, change Change) (option, error) {
+	if back := change.Back; back != nil {
 		if back.Table.InChain() {
 			return now, fmt.Errorf("placement %s is the middle of a chain, so it is no plan to go back to", back.Number)
 		}
@@ -44,7 +44,7 @@ func (s *start) goal(now option, back *placement.Placement) (option, error) {
 	}
 	best := now
 	for _, stay := range []inertia{firm, loose} {
-		next, err := s.option(stay)
+		next, err := s.option(stay, change.SingleSwitch)
 		if err != nil {
 			return now, err
 		}
@@ -59,7 +59,7 @@ func (s *start) goal(now option, back *placement.Placement) (option, error) {
 	return best, nil
 }
 
-func (s *start) option(stay inertia) (option, error) {
+func (s *start) option(stay inertia, single bool) (option, error) {
 	p, err := s.plan(Fleet{Active: s.now, Down: s.fleet.Down}, stay)
 	if err != nil {
 		return option{}, err
@@ -75,11 +75,13 @@ func (s *start) option(stay inertia) (option, error) {
 	if stay == firm && moved >= largeChange && moved < 1 {
 		s.even(p, diff, bytes)
 	}
+	if single {
+		holdBack(p, s.now, diff, s.linkRoom)
+	}
 	return option{p, s.missShare(p), moved}, nil
 }
 
-// even raises the cut-offs of the few access points that a release would keep filling long after
-// the rest. Their disks stay a little short of full, until a later plan.
+// even holds back the few access points that a release would keep filling long after the rest.
 func (s *start) even(goal *placement.Placement, diff *placement.Diff, bytes []int64) {
 	rates := 0.0
 	for ap, n := range bytes {
@@ -88,32 +90,41 @@ func (s *start) even(goal *placement.Placement, diff *placement.Diff, bytes []in
 		}
 	}
 	seconds := evenness * float64(sum(bytes)) / max(rates, 1e-9)
-	limit := func(ap int) int64 { return int64(seconds * cmp.Or(s.in.APs[ap].Backhaul, 1)) }
-	var slow []int
-	for ap, n := range bytes {
-		if n > limit(ap) && float64(n) < 1.5*float64(limit(ap)) {
-			slow = append(slow, ap)
+	holdBack(goal, s.now, diff, func(ap int) int64 {
+		// One that is far beyond the rest is new or was wiped, and needs all that it is given.
+		if limit := seconds * cmp.Or(s.in.APs[ap].Backhaul, 1); float64(bytes[ap]) < 1.5*limit {
+			return int64(limit)
+		}
+		return bytes[ap]
+	})
+}
+
+// holdBack raises the cut-offs of the access points that would fetch more than their limit, if they
+// are few. Their disks stay a little short of full, until a later plan.
+func holdBack(goal, now *placement.Placement, diff *placement.Diff, limit func(ap int) int64) {
+	fits := func(ap int, s *placement.Share) bool {
+		return now.Unconfirmed[ap] || diff.Bytes(now.Shares[ap], s) <= limit(ap)
+	}
+	var over []int
+	for ap, ok := range parallel.Map(len(goal.Shares), func(ap int) bool { return fits(ap, goal.Shares[ap]) }) {
+		if !ok {
+			over = append(over, ap)
 		}
 	}
-	if float64(len(slow)) > mostUneven*float64(len(bytes)) {
+	if float64(len(over)) > mostUneven*float64(len(goal.Shares)) {
 		return
 	}
-	parallel.For(len(slow), func(i int) {
-		ap := slow[i]
-		raised := func(by float32) *placement.Share {
+	parallel.For(len(over), func(i int) {
+		ap := over[i]
+		for by := float32(0.25); by <= 2*levelsPerOctave && !fits(ap, goal.Shares[ap]); by += 0.25 {
 			var cuts []placement.Cut
-			for _, c := range goal.Shares[ap].Cuts() {
+			for _, c := range goal.Planned[ap].Cuts() {
 				if level := int(float32(c.Level()) + by + float32(c.Lane()%16)/16); level < levels {
 					cuts = append(cuts, placement.NewCut(c.Lane(), placement.Level(level)))
 				}
 			}
-			return placement.NewShare(goal.Table, cuts, nil)
+			goal.Shares[ap] = placement.NewShare(goal.Table, cuts, nil)
 		}
-		by := float32(0.25)
-		for by < levelsPerOctave && diff.Bytes(s.now.Shares[ap], raised(by)) > limit(ap) {
-			by += 0.25
-		}
-		goal.Shares[ap] = raised(by)
 		goal.Planned[ap] = goal.Shares[ap]
 	})
 }

@@ -32,7 +32,7 @@ func Replan(in *Input, fleet Fleet, change Change) (*Result, error) {
 		return s.link(s.now, change.SingleSwitch)
 	}
 	now := option{Placement: s.now, miss: m.missShare(s.now)}
-	goal, err := s.goal(now, change.Back)
+	goal, err := s.goal(now, change)
 	if err != nil {
 		return nil, err
 	}
