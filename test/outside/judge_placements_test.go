@@ -16,6 +16,9 @@ type placements map[placement.Number]*placement.Placement
 // placements judges offers against the placements that the origin signed.
 func (j *judge) placements() {
 	known := j.activations()
+	for _, r := range j.Reports {
+		j.lastActive[r.Active] = max(j.lastActive[r.Active], r.From)
+	}
 	earlier, unjudged := map[int][]offer{}, 0
 	for _, o := range j.Offers {
 		back := slices.ContainsFunc(earlier[o.AP], func(e offer) bool {
@@ -96,10 +99,9 @@ func (j *judge) offer(o offer, p *placement.Placement) {
 // over before the placement's base was active.
 func (j *judge) damagedFor(o offer, p *placement.Placement) bool {
 	since := 0.0
-	for _, r := range j.Reports {
-		var active placement.Number
-		if _, err := fmt.Sscanf(r.Active, "%d.%d", &active.Era, &active.Serial); err == nil && active.Less(p.Base) {
-			since = max(since, r.From)
+	for active, at := range j.lastActive {
+		if active.Less(p.Base) {
+			since = max(since, at)
 		}
 	}
 	return j.suffered(apName(o.AP), span{0, o.To}, flipped) || j.suffered(apName(o.AP), span{since, o.To}, wiped, rolledBack)
@@ -113,8 +115,8 @@ func (j *judge) census(known placements) {
 		if !o.Final {
 			continue
 		}
-		j.check(onePlacement, "in the end every access point serves the active placement", o.Number.String() == last.Active, o.AP, o.Number, last)
-		if o.Number.String() == last.Active {
+		j.check(onePlacement, "in the end every access point serves the active placement", o.Number == last.Active, o.AP, o.Number, last)
+		if o.Number == last.Active {
 			active = known[o.Number]
 		}
 		for track, set := range o.Placed {

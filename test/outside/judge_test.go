@@ -7,6 +7,8 @@ import (
 	"maps"
 	"slices"
 	"strings"
+
+	"velmora.example/roadside.git/internal/placement"
 )
 
 const forever = 1e9
@@ -40,11 +42,13 @@ type judge struct {
 	*record
 	tallies map[clause]*tally
 	faults  map[string][]fault
-	remarks []string
+	// lastActive has the last time at which the status showed each placement as active.
+	lastActive map[placement.Number]float64
+	remarks    []string
 }
 
 func judgeRecord(r *record) *judge {
-	j := &judge{record: r, tallies: map[clause]*tally{}, faults: map[string][]fault{}}
+	j := &judge{record: r, tallies: map[clause]*tally{}, faults: map[string][]fault{}, lastActive: map[placement.Number]float64{}}
 	for _, f := range r.Faults {
 		j.faults[f.Node] = append(j.faults[f.Node], f)
 	}

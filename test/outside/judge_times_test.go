@@ -30,7 +30,7 @@ func (j *judge) times() {
 		if a.Verdict == admitted {
 			j.check(promptNo, "an admitted request ends within 1 s of its deadline", a.took()-a.Starved <= a.Within+silence, a)
 		}
-		if !j.suffered(apName(a.AP), a.span, killed, paused, wiped, rolledBack, flipped, exited, lostForGood) {
+		if !j.suffered(apName(a.AP), span{a.Looked, a.To}, killed, paused, wiped, rolledBack, flipped, exited, lostForGood) {
 			raw, net = append(raw, verdict), append(net, verdict-a.Starved)
 			if a.Starved < silence { // Beyond that, either end may rightly take the other for gone.
 				j.check(promptNo, "a running access point gives a reason", a.Verdict != broken && a.Outcome != broken, a)
@@ -49,7 +49,7 @@ func (j *judge) times() {
 		}
 	}
 	for _, c := range j.Changes {
-		if c.Verb == publish && j.originsTroubled(c.span) <= 1 && c.Starved < silence {
+		if c.Verb == publish && !c.Killed && j.originsTroubled(c.span) <= 1 && c.Starved < silence {
 			j.check(nothingLost, "with a majority of the origin up, a publish is acknowledged", c.Err == "", c.span, c.Title, c.Err)
 		}
 	}

@@ -79,7 +79,7 @@ func (t *town) change(ctx context.Context, verb string, p *published) (err error
 		err = json.Unmarshal(out, &result)
 		c.Version = result.Version
 	}
-	c.To, c.Err, c.Starved = t.now(), text(err), starved()
+	c.To, c.Err, c.Killed, c.Starved = t.now(), text(err), ctx.Err() != nil, starved()
 	note(t.recorder, &t.Changes, c)
 	if err == nil {
 		t.lookUp(ctx, rand.IntN(len(t.each)), p.name)
@@ -166,7 +166,10 @@ func (t *town) status(ctx context.Context, origin int) (fleetapi.Status, error) 
 	if err != nil || s.Active == nil {
 		return s, err
 	}
-	r := report{span: span{from, t.now()}, Active: s.Active.Number, Settled: s.Settled}
+	r := report{span: span{from, t.now()}}
+	if _, err := fmt.Sscanf(s.Active.Number, "%d.%d", &r.Active.Era, &r.Active.Serial); err != nil {
+		return s, err
+	}
 	if s.Repair != nil {
 		r.Repair = s.Repair.Stage
 	}

@@ -98,7 +98,7 @@ func (v *visit) request(ctx context.Context, r serve.Request, after offer) {
 	// The end of the run does not cut a request short, and only this limit shows one that hangs.
 	limited, cancel := context.WithTimeout(context.WithoutCancel(ctx), time.Duration(r.Within+10)*time.Second)
 	defer cancel()
-	a.From = v.now()
+	a.From, a.Looked = v.now(), after.From
 	delivery, err := v.client.Chunk(limited, apapi.Ask{Tablet: v.hello.Tablet, Record: v.hello.Record, Request: r})
 	a.VerdictAt, a.Verdict = v.now(), outcome(err, admitted)
 	if err == nil {

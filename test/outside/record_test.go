@@ -32,6 +32,8 @@ type change struct {
 	Hashes  []string
 	Version uint64
 	Err     string
+	// Killed is set if the end of the faults cut the command short.
+	Killed  bool
 	Starved float64
 }
 
@@ -97,7 +99,9 @@ type ask struct {
 	// Verdict is the first answer, at VerdictAt. Outcome says how an admitted request ended.
 	Verdict, Outcome string
 	VerdictAt        float64
-	Got, Err         string
+	// Looked is when the connection was last known to work.
+	Looked   float64
+	Got, Err string
 	// Offered is set if the chunk had just been offered, and the access point's number was still the same afterwards.
 	Offered bool
 	Starved float64
@@ -114,9 +118,8 @@ type activation struct {
 // A report is an answer to the operator's request for the status.
 type report struct {
 	span
-	Active  string
-	Settled bool
-	Repair  string
+	Active placement.Number
+	Repair string
 }
 
 // A fault is something done to a node, or with Kind "exit" a process that ended by itself.

@@ -196,7 +196,7 @@ func (t *town) startAPs(ctx context.Context) error {
 	for i, n := range t.aps {
 		// The kernel shares by thread, so without nice a crowd of access points would starve the origin.
 		n.argv = n.host.Command([]string{
-			"nice", "-n", "5", t.binary, "ap", "--dir", string(n.disk), "--origin", t.peers(), "--trust", t.path(bundleFile),
+			"env", "GOMAXPROCS=2", "nice", "-n", "5", t.binary, "ap", "--dir", string(n.disk), "--origin", t.peers(), "--trust", t.path(bundleFile),
 			"--token", rows[i+1][1], "--credential", t.path("credentials", n.name+".pem"),
 			"--storage-gb", fmt.Sprint(diskChunks * chunkBytes / 1e9), "--backhaul-mbps", "4", "--radio-ap-mbps", "2", "--radio-link-mbps", "1",
 		})
