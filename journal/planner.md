@@ -69,15 +69,18 @@ miss share had not, so coverage stayed. One run each, and not at full size. Weig
 ## Copies did not fall with position
 The first picture showed a hump. With pure coverage, a copy of a late chunk is within reach of many more journeys than a copy of the first,
 so only the top 1% of titles had their openings placed widely. That is right for the miss share, and wrong for viewers: an opening
-can't be relayed ahead of time. So a journey with no slack now counts three times, and half of that premium is gone at 15 s.
+can't be relayed ahead of time. So a journey with no slack now counts three times, and half of that premium is gone at 6 s.
 
 | 1,000 points, 98% of the disk | mean copies of chunk 1 | 6 | 15 | 101 | 601 | miss |
 | --- | --- | --- | --- | --- | --- | --- |
 | all journeys alike | 14 | 17 | 18 | 16 | 5 | 34.38% |
 | twice, halved at 60 s | 30 | 28 | 25 | 16 | 5 | 34.50% |
-| three times, halved at 15 s (kept) | 47 | 30 | 24 | 16 | 5 | 34.53% |
+| three times, halved at 15 s | 47 | 30 | 24 | 16 | 5 | 34.53% |
+| the same, with twice the journeys | 48 | 31 | 25 | 16 | 5 | 34.36% |
+| three times, halved at 6 s, twice the journeys (kept) | 46 | 25 | 22 | 16 | 5 | 34.29% |
 
-We did not simulate this change by itself.
+We had settled on 15 s, until a test of returning power failed: early copies had grown to 5.8% of all bytes, and a short cut may move
+only 5%. With 6 s they are 4.8%. We did not simulate the premium by itself.
 
 ## The lower bound
 Prices give a Lagrangian bound only if each chunk's own problem is solved exactly, and that is set cover. So the bound uses feasible solutions of

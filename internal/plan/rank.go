@@ -18,7 +18,7 @@ const (
 
 	// fullWeight is the weight of a journey with plenty of slack. One with none weighs 1+urgency
 	// times as much, since a miss there can't be relayed ahead of time. Half of that is gone at urgentS.
-	fullWeight, urgency, urgentS = 64, 2, 15
+	fullWeight, urgency, urgentS = 64, 2, 6
 	// A copy that covers nothing new is still worth a part of a journey that the sample may have
 	// missed, and a part of all that pass it, since access points fail and run short of airtime.
 	unseen, redundancy = 0.125, 0.002
