@@ -119,7 +119,10 @@ func TestASlowAccessPointIsLetOffAndMadeGood(t *testing.T) {
 	for end := w.now + 600; w.counts["superseded"] == 0; w.runUntil(w.now + 0.1) {
 		require.Less(t, w.now, end)
 	}
-	w.runUntil(w.now + 1.5)
+	// The next link may follow within a second, so look at the superseding placement itself.
+	for end := w.now + 1.5; w.leading().desk.Snapshot().State.Pending.GivenUp.Rounds == 0; w.runUntil(w.now + 0.01) {
+		require.Less(t, w.now, end)
+	}
 	newest := w.leading().desk.Snapshot().Newest()
 	require.True(t, newest.Requires(19), "it is never expelled")
 	require.Positive(t, plan.Short(newest.Placement, nil).Copies)
