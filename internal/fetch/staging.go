@@ -48,7 +48,8 @@ func (v *View) stage(now float64, f Forecast) {
 	}
 	from, ap, arrive, likely := v.trip.from, v.trip.ap, v.trip.entered, 1.0
 	for n := 0; n < int(stageHops) && len(open) > 0; n++ {
-		turn, chance := flow.Turn{}, 1.0
+		var turn flow.Turn
+		chance := 1.0
 		if n < len(v.trip.route) {
 			turn = f.Flow.Pass(from, ap, v.trip.route[n])
 		} else {
