@@ -2,6 +2,8 @@
 DEBIAN_TOOLS := ffmpeg:ffmpeg chromium:chromium nginx:nginx-light promtool:prometheus tc:iproute2 ps:procps
 TOOLS        := $(CURDIR)/bin/tools
 LINT_VERSION := v2.16.0
+# These tests hold real nodes to real deadlines, so each package has the machine to itself.
+REAL_TIME    := ./internal/ap ./internal/demo ./internal/drill ./internal/fleet ./internal/origin ./tablet ./test/outside
 PLATFORMS    := amd64 arm64 armv7
 VERSION      ?= $(shell git describe --tags --always --dirty)
 
@@ -13,7 +15,10 @@ build:
 	CGO_ENABLED=0 go build -trimpath -o bin/roadside ./cmd/roadside
 
 test: tools
-	go test -timeout 20m $(TESTFLAGS) ./...
+	@others=$$(go list ./... | grep -vxF "$$(go list $(REAL_TIME))") || exit; status=0; \
+		go test -timeout 20m $(TESTFLAGS) $$others || status=1; \
+		go test -timeout 20m -p 1 $(TESTFLAGS) $(REAL_TIME) || status=1; \
+		exit $$status
 
 tools:
 	@missing=$$($(MAKE) -s debian-packages); test -z "$$missing" || \
