@@ -58,6 +58,20 @@ Fetching over cellular *early* goes against "cellular is the last resort", and w
 
 It only helps where a neighbour has room, and costs about 0.3 points where none has. We kept it: a stall is worse than a paid chunk, and a large city has both kinds of district.
 
+## Round 4: slow starts
+With the planner's later gains the full city was 2.77% late and stalled 0.14%, but the slowest 1% of starts took 5.9 s against a target of 3.
+We blamed slow cellular and gaps in coverage. Counting showed that three in four slow starts began *in range*. A busy backhaul's queue
+was full of admitted requests with no slack, so a first chunk could not go ahead of them and was refused.
+
+| small city with very thin cellular | starts over 3 s, of 2,510 | late |
+| --- | --- | --- |
+| before | 635 | 6.22% |
+| the queue keeps room for one opening | 310 | 6.21% |
+| for two | 274 | 6.25% |
+| for one; the opening is also staged at the next stop, and cellular starts sooner where it is slow | 274 | 6.24% |
+
+Starting cellular sooner did nothing alone (531 against 530 on another city). We kept all three. Over half of the slow starts that remain begin out of range.
+
 ## A gain that we gave back
 Not racing cellular against an admitted request was worth 1.5 points in round 2. But if that access point then went silent, the fallback was
 too late, which breaks the fourth promise. Now the request's deadline is the fallback's last call. That cost nothing: 5.18% against 5.26%.

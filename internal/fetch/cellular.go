@@ -96,9 +96,11 @@ func (v *View) fallBackAt(i int32) float64 {
 	c := &v.contact
 	start := v.due(i) - v.cellularTime(i)*v.fallback.slowness - cellularMargin
 	if i == v.first && v.trip.inRange && (!c.offered || v.asked.Has(i)) {
-		// A start on cellular is late anyway, so the radio gets a moment to show what it can do.
+		// A start on cellular is late anyway, so the radio gets a moment to show what it can do:
+		// less of one where cellular is slow.
 		const headStart = 0.6
-		return max(start, v.nominal(i)-v.cfg.Startup+headStart)
+		lead := max(headStart-v.cellularTime(i)*(v.fallback.slowness-1), 0)
+		return max(start, v.nominal(i)-v.cfg.Startup+lead)
 	}
 	return start
 }

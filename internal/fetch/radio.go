@@ -156,7 +156,7 @@ func (v *View) requestBest(now float64, from *choices, relay bool) bool {
 			continue
 		}
 		v.order(get{index: i, relay: relay}, serve.Request{
-			Within: float32(v.within(now, i, relay)), Stay: float32(c.leave - now), Worth: best.worth,
+			Within: float32(v.within(now, i, relay)), Stay: float32(c.leave - now), Worth: best.worth, Opening: i == v.first,
 		})
 		return true
 	}

@@ -62,6 +62,8 @@ const (
 	// A staged chunk bids this share of its worth, and has this chance of not being there.
 	stageBid   = 0.7
 	stageDoubt = 0.2
+	// A view's first chunk is staged too if the contact has no more than this left.
+	openingStay = 3
 )
 
 // Cellular.

@@ -59,7 +59,8 @@ func (s *Scheduler) canPull(size float64) Verdict {
 }
 
 // relay joins a job to a pull of its chunk, if that and all later pulls can still be on time.
-func (s *Scheduler) relay(now float64, j *job) Verdict {
+// Any but an opening must also leave room for one, unless it is first in line.
+func (s *Scheduler) relay(now float64, j *job, opening bool) Verdict {
 	if j.pull = s.pull(j.chunk); j.pull == nil {
 		if verdict := s.canPull(j.size); verdict != Admitted {
 			return verdict
@@ -68,8 +69,12 @@ func (s *Scheduler) relay(now float64, j *job) Verdict {
 	}
 	s.rebid(j.pull)
 	end := now
-	for _, p := range s.pulls {
-		if end += s.pullTime(p); end > p.deadline && p.deadline >= j.pull.deadline {
+	for i, p := range s.pulls {
+		latest := p.deadline
+		if !opening && i > 0 {
+			latest -= s.headroom(p)
+		}
+		if end += s.pullTime(p); end > latest && p.deadline >= j.pull.deadline {
 			return BackhaulBusy
 		}
 	}
@@ -106,6 +111,9 @@ func (s *Scheduler) viewerRate() float64 {
 	}
 	return s.cfg.BackhaulRate
 }
+
+// headroom is the slack that pulls keep, so that a view's opening can go ahead of them.
+func (s *Scheduler) headroom(p *pull) float64 { return openings * p.size / s.viewerRate() }
 
 func (s *Scheduler) pullTime(p *pull) float64 {
 	if p.started {
@@ -151,7 +159,7 @@ func (s *Scheduler) grantBackhaul(now float64) {
 	bid, end, pressed := 0.0, now, false
 	for _, p := range s.pulls {
 		end += s.pullTime(p)
-		if slack := p.deadline - end; slack <= guard {
+		if slack := p.deadline - end - s.headroom(p); slack <= guard {
 			pressed = true
 		} else {
 			s.wakeBy(now, now+slack-guard/2)

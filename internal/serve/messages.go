@@ -41,6 +41,8 @@ type Request struct {
 	Worth float32
 	// Relay allows the access point to pull a chunk that it lacks.
 	Relay bool
+	// Opening marks the first chunk of a view, for which a passenger is waiting.
+	Opening bool
 }
 
 // A Verdict is Admitted, or the reason for a refusal.

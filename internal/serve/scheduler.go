@@ -127,7 +127,7 @@ func (s *Scheduler) Ask(now float64, ticket Ticket, tablet Tablet, r Request, si
 	if len(s.jobs) > mostJobs || !s.radioFits(now, j) {
 		verdict = RadioBusy
 	} else if !held {
-		verdict = s.relay(now, j)
+		verdict = s.relay(now, j, r.Opening)
 	}
 	if verdict != Admitted {
 		s.dropJob(j)

@@ -138,10 +138,10 @@ func TestBackhaulGoesByWorthUntilADeadlineIsNear(t *testing.T) {
 	r.ask(1, request(1, 100, 0.1), false)
 	r.ask(2, request(2, 100, 0.9), false)
 	r.ask(3, request(3, 100, 0.5), false)
-	urgent, _ := r.ask(4, request(4, 3.6, 0.01), false)
+	urgent, _ := r.ask(4, request(4, 6, 0.01), false)
 	r.run(6)
 	require.Equal(t, []chunk.ID{id(2), id(4), id(3), id(1)}, r.pulled)
-	require.LessOrEqual(t, r.served[urgent], 3.6)
+	require.LessOrEqual(t, r.served[urgent], 6.0)
 }
 
 func TestLosingTheBackhaulWithdrawsRelaysOnly(t *testing.T) {
@@ -153,6 +153,32 @@ func TestLosingTheBackhaulWithdrawsRelaysOnly(t *testing.T) {
 	r.run(1)
 	require.Equal(t, map[serve.Ticket]serve.Verdict{relayed: serve.NoBackhaul}, r.withdrawn)
 	require.Contains(t, r.served, placed)
+}
+
+func TestLosingTheBackhaulEndsStaging(t *testing.T) {
+	r, track := newRig(links), &chunk.Track{ID: 1, Count: 10, Bytes: size}
+	r.Stage(0, 1, serve.Staging{Track: 1, Arrive: 30, Wants: []serve.Want{{Index: 1, Worth: 0.5}}}, track, nil)
+	r.run(0.1)
+	r.SetBackhaul(0)
+	g := r.Step(r.now)
+	require.Equal(t, []chunk.ID{id(1)}, g.Abandoned)
+	require.True(t, math.IsInf(g.Wake, 1))
+}
+
+func TestAFullQueueStillHasRoomForAnOpening(t *testing.T) {
+	r, admitted := newRig(links), 0
+	for i := range int32(20) {
+		if _, verdict := r.ask(serve.Tablet(i), request(i, 8, 1), false); verdict == serve.Admitted {
+			admitted++
+		}
+	}
+	opening := request(99, 1.9, 1)
+	opening.Opening = true
+	ticket, verdict := r.ask(99, opening, false)
+	require.Equal(t, serve.Admitted, verdict)
+	r.run(8)
+	require.LessOrEqual(t, r.served[ticket], 1.9)
+	require.Len(t, r.served, admitted+1)
 }
 
 func TestFillKeepsItsFloorAndTakesWhatIsIdle(t *testing.T) {

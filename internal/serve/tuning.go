@@ -7,4 +7,6 @@ const (
 	stayDoubt = 2
 	// stickiness is how much more a pull must be worth to interrupt one that has begun.
 	stickiness = 4
+	// openings is the number of first chunks that a full backhaul queue still has room for.
+	openings = 2
 )
