@@ -11,7 +11,6 @@ import (
 	"net/http"
 	"os"
 	"path/filepath"
-	"strings"
 	"sync"
 	"time"
 
@@ -195,20 +194,6 @@ func (t *town) question(ctx context.Context, rng *rand.Rand, origin int) {
 		default:
 			_, _ = t.status(ctx, origin)
 		}
-	}
-}
-
-// tryGuards makes requests that the roles in docs/security.md rule out.
-func (t *town) tryGuards(ctx context.Context) {
-	credential := t.path("credentials", t.aps[0].name+".pem")
-	for _, command := range []string{"publish packages/film1 --name other", "withdraw film1", "purge film1", "replan", "credentials token operator other"} {
-		t.must(roles, "an access point's credential is refused for "+command, func() error {
-			_, err := t.roadside(ctx, append(strings.Fields(command), "--credential", credential)...)
-			if err == nil || !strings.Contains(err.Error(), "operator") {
-				return errors.Join(errors.New("not refused for its role"), err)
-			}
-			return nil
-		})
 	}
 }
 

@@ -25,7 +25,9 @@ func (t *town) run(ctx context.Context, progress func(string)) error {
 		return err
 	}
 	progress("the first placement is served")
-	t.tryGuards(ctx)
+	if err := t.tryRoles(ctx); err != nil {
+		return err
+	}
 
 	var clients, operators sync.WaitGroup
 	loading, unload := context.WithCancel(ctx)
