@@ -14,9 +14,8 @@ import (
 )
 
 const (
-	// mostSends bounds the admitted requests, each of which holds a goroutine and a stream.
-	// Beyond manySends, the places are kept for requests that are due soon.
-	mostSends, manySends, dueSoon = 256, 160, 10
+	// Beyond manySends, the scheduler's places are kept for requests that are due soon.
+	manySends, dueSoon = 160, 10
 	// verdictWait is the longest that a verdict waits for a switch, and again for a track.
 	verdictWait = 40 * time.Millisecond
 	// stallLimit is how long a tablet may take no bytes before its airtime goes to the others.
@@ -89,7 +88,7 @@ func (d *Daemon) admit(ctx context.Context, s *send, began time.Time) serve.Verd
 
 	d.mu.Lock()
 	defer d.mu.Unlock()
-	if len(d.sends) >= mostSends || len(d.sends) >= manySends && s.Request.Within > dueSoon {
+	if len(d.sends) >= manySends && s.Request.Within > dueSoon {
 		return serve.RadioBusy
 	}
 	standing, current := d.standing(s.Record)

@@ -72,7 +72,7 @@ type Grants struct {
 // Bounds on the queues, and so on memory.
 const (
 	jobsPerTablet = 12
-	mostJobs      = 2048
+	mostJobs      = 256
 	mostPulls     = 256
 )
 
