@@ -1,17 +1,24 @@
 package origin_test
 
 import (
+	"errors"
 	"net/url"
 	"path/filepath"
 	"testing"
 
 	"github.com/stretchr/testify/require"
 	clientv3 "go.etcd.io/etcd/client/v3"
+	"go.etcd.io/etcd/client/v3/namespace"
 	"go.etcd.io/etcd/server/v3/embed"
 	"go.uber.org/zap"
 
+	"velmora.example/roadside.git/internal/blob"
 	"velmora.example/roadside.git/internal/blob/blobtest"
+	"velmora.example/roadside.git/internal/origin/catalogue"
 	"velmora.example/roadside.git/internal/origin/origintest"
+	"velmora.example/roadside.git/internal/originapi"
+	"velmora.example/roadside.git/internal/title"
+	"velmora.example/roadside.git/internal/trust"
 )
 
 // outsideEtcd starts an etcd that is reached over its ordinary client port.
@@ -50,4 +57,42 @@ func TestWithS3AndAnOutsideEtcdANodeKeepsNothing(t *testing.T) {
 	c.StartAll()
 	c.AwaitHealed()
 	requirePlays(t, c, "kept", kept, 2)
+}
+
+func TestANodeThatDiesWhileSweepingABucketHoldsUpOnlyWhatItWasDeleting(t *testing.T) {
+	t.Parallel()
+	bucket, _ := blobtest.Seaweed(t)
+	etcd := outsideEtcd(t)
+	c, ctx := origintest.New(t, 3), t.Context()
+	for i := range c.Configs {
+		c.Configs[i].S3, c.Configs[i].Etcd = &bucket, etcd
+	}
+	c.StartAll()
+	doomed := blob.NewObject([]byte("left by an abandoned upload"))
+	require.NoError(t, c.Operator.Upload(ctx, []blob.Object{doomed}))
+
+	// This leaves the record of a node that died in a step of its sweep.
+	c.Stop(2)
+	client, err := clientv3.New(*etcd)
+	require.NoError(t, err)
+	defer client.Close()
+	client.KV, client.Watcher = namespace.NewKV(client.KV, "roadside/"), namespace.NewWatcher(client.Watcher, "roadside/")
+	mirror := catalogue.New(client, new(trust.Revocations))
+	go func() { _ = mirror.Follow(ctx) }()
+	require.NoError(t, mirror.BeginSweep(ctx, catalogue.Titles, "origin3", []title.Hash{doomed.Hash}))
+
+	requirePlays(t, c, "other", publish(c, "other", 1), 0)
+	impatient := originapi.New(c.Operator.URLs[:1], c.Credential(trust.RoleOperator, "second"), originapi.Options{})
+	defer impatient.Close()
+	_, err = impatient.Missing(ctx, []title.Hash{doomed.Hash})
+	require.ErrorContains(t, err, "waiting for [origin3] to finish a purge")
+
+	c.Start(2)
+	c.Await(func() error {
+		missing, err := impatient.Missing(ctx, []title.Hash{doomed.Hash})
+		if err == nil && len(missing) == 0 {
+			return errors.New("the sweep is not finished")
+		}
+		return err
+	})
 }

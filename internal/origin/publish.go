@@ -19,7 +19,7 @@ import (
 )
 
 func (s *service) serveMissing(r *http.Request, hashes []title.Hash) ([]title.Hash, error) {
-	sizes, err := s.titles.Sizes(r.Context(), hashes, s.catalogue.Fence(catalogue.Titles).Sweeping)
+	sizes, err := s.titles.Sizes(r.Context(), hashes, s.catalogue.Fence(catalogue.Titles).Against(hashes))
 	missing := []title.Hash{}
 	for i, size := range sizes {
 		if size == blob.Absent {
@@ -122,7 +122,8 @@ func chunksOf(tracks []title.Track) (chunks []title.Chunk) {
 
 func (s *service) checkChunks(ctx context.Context, fence catalogue.Fence, manifest *title.Manifest) error {
 	chunks := chunksOf(manifest.Tracks)
-	sizes, err := s.titles.Sizes(ctx, blob.Hashes(chunks), fence.Sweeping)
+	hashes := blob.Hashes(chunks)
+	sizes, err := s.titles.Sizes(ctx, hashes, fence.Against(hashes))
 	if err != nil {
 		return duringSweep(fence, err)
 	}
@@ -154,7 +155,8 @@ func secure(ctx context.Context, shelf *replica.Shelf, fence catalogue.Fence, ob
 	if err := shelf.Put(ctx, []blob.Object{object}, func() {}); err != nil {
 		return err
 	}
-	sizes, err := shelf.Sizes(ctx, []title.Hash{object.Hash}, fence.Sweeping)
+	hashes := []title.Hash{object.Hash}
+	sizes, err := shelf.Sizes(ctx, hashes, fence.Against(hashes))
 	if err != nil {
 		return duringSweep(fence, err)
 	}

@@ -2,6 +2,7 @@ package catalogue
 
 import (
 	"context"
+	"slices"
 	"strings"
 
 	clientv3 "go.etcd.io/etcd/client/v3"
@@ -28,17 +29,34 @@ const (
 //     only if no node's record has changed.
 //
 // So the publish either commits before a sweep reads the catalogue, or counts after it has ended.
+//
+// In a shared bucket one node's sweep leaves no other copy to count. There it goes in steps, and
+// its record names the objects of each, so that a node that dies holds up only those.
 type sweeper struct {
 	Busy bool
+	// Only, if set, has all that the node may be deleting.
+	Only []title.Hash
 	// Done is the revision of the last request for a sweep that the node has carried out.
 	Done int64
 }
 
 // Fence is a moment after which no sweep may begin.
 type Fence struct {
-	// Sweeping names the nodes whose copies must not be counted.
+	// Sweeping names the nodes that are deleting.
 	Sweeping []string
+	only     map[string][]title.Hash
 	holds    clientv3.Cmp
+}
+
+// Against names the nodes that may be deleting one of the objects, so that their copies must not be counted.
+func (f Fence) Against(hashes []title.Hash) []string {
+	return slices.DeleteFunc(slices.Clone(f.Sweeping), func(node string) bool {
+		doomed := map[title.Hash]bool{}
+		for _, hash := range f.only[node] {
+			doomed[hash] = true
+		}
+		return len(doomed) > 0 && !slices.ContainsFunc(hashes, func(hash title.Hash) bool { return doomed[hash] })
+	})
 }
 
 // Fence raises a fence, within an Update.
@@ -46,10 +64,10 @@ func (c *Catalogue) Fence(shelf Shelf) Fence {
 	c.mu.RLock()
 	defer c.mu.RUnlock()
 	prefix := string(shelf) + "/"
-	fence := Fence{holds: clientv3.Compare(clientv3.ModRevision(c.sweepers.prefix+prefix), "<", c.revision+1).WithPrefix()}
+	fence := Fence{only: map[string][]title.Hash{}, holds: clientv3.Compare(clientv3.ModRevision(c.sweepers.prefix+prefix), "<", c.revision+1).WithPrefix()}
 	for name, record := range c.sweepers.rows {
 		if node, ours := strings.CutPrefix(name, prefix); ours && record.value.Busy {
-			fence.Sweeping = append(fence.Sweeping, node)
+			fence.Sweeping, fence.only[node] = append(fence.Sweeping, node), record.value.Only
 		}
 	}
 	return fence
@@ -89,8 +107,9 @@ func (c *Catalogue) SweepDue(shelf Shelf, node string) (request int64, due bool)
 }
 
 // BeginSweep returns once no publish counts on the node's copies, and the mirror has all that did.
-func (c *Catalogue) BeginSweep(ctx context.Context, shelf Shelf, node string) error {
-	return c.recordSweep(ctx, shelf, node, sweeper{Busy: true})
+// If only is set, that holds for just those objects. The node must have stopped deleting any others.
+func (c *Catalogue) BeginSweep(ctx context.Context, shelf Shelf, node string, only []title.Hash) error {
+	return c.recordSweep(ctx, shelf, node, sweeper{Busy: true, Only: only})
 }
 
 // EndSweep lets publishes count the node's copies again. It must have stopped deleting.
