@@ -18,6 +18,7 @@ import (
 	"velmora.example/roadside.git/internal/fleetapi"
 	"velmora.example/roadside.git/internal/history"
 	"velmora.example/roadside.git/internal/origin"
+	"velmora.example/roadside.git/internal/plan/parallel"
 	"velmora.example/roadside.git/internal/rollout"
 	"velmora.example/roadside.git/internal/trust"
 	"velmora.example/roadside.git/internal/wire"
@@ -61,6 +62,7 @@ type node struct {
 // Mount implements origin.Mount.
 func (c Config) Mount(ctx context.Context, host *origin.Host) (func(context.Context) error, error) {
 	c.Learn, c.Keep = cmp.Or(c.Learn, time.Hour), cmp.Or(c.Keep, time.Minute)
+	parallel.SpareCore()
 	n := &node{Config: c, host: host, mirror: newMirror(host)}
 	if err := n.mirror.read(ctx); err != nil {
 		return nil, err

@@ -15,7 +15,7 @@ type metrics struct {
 	node     *Node
 	registry *prometheus.Registry
 
-	requests                                     *prometheus.CounterVec
+	requests, shed                               *prometheus.CounterVec
 	sizes                                        *prometheus.SummaryVec
 	uploaded, published, healed, swept, scrubbed prometheus.Counter
 }
@@ -55,6 +55,7 @@ func newMetrics(n *Node) *metrics {
 	return &metrics{
 		node: n, registry: registry,
 		requests:  with.NewCounterVec(prometheus.CounterOpts{Name: "requests_total", Help: "Requests answered."}, []string{"route", "code"}),
+		shed:      with.NewCounterVec(prometheus.CounterOpts{Name: "shed_total", Help: "Work turned away because the node is overloaded."}, []string{"work"}),
 		sizes:     with.NewSummaryVec(prometheus.SummaryOpts{Name: "sent_bytes", Help: "Sizes of answers."}, []string{"route"}),
 		uploaded:  counter("uploaded_bytes_total", "Bytes that publishers sent through this node."),
 		published: counter("published_total", "Publishes that this node acknowledged."),

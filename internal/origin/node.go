@@ -37,6 +37,7 @@ type Node struct {
 	credential *trust.Credential
 	group      peer.Group
 	guard      wire.Guard
+	gates      gates
 	metrics    *metrics
 
 	stores        *stores
@@ -82,6 +83,7 @@ func (n *Node) open(ctx context.Context) (err error) {
 	n.titles = replica.New(string(catalogue.Titles), n.stores.titles, c.S3 != nil, n.group, c.Log)
 	n.blobs = replica.New(string(catalogue.Blobs), n.stores.blobs, c.S3 != nil, n.group, c.Log)
 	n.metrics = newMetrics(n)
+	n.gates = newGates(c, n.metrics.shed)
 	n.guard.Refresh = func(ctx context.Context) error {
 		if err := n.Ready(ctx); err != nil {
 			return wire.Errorf(http.StatusServiceUnavailable, "can't check the credential: %v", err)
@@ -107,7 +109,9 @@ func (n *Node) Run(ctx context.Context) error {
 	// The port outlives etcd, which hands over its leadership through it.
 	serving, stopServing := context.WithCancel(context.WithoutCancel(ctx))
 	group, ctx := errgroup.WithContext(ctx)
-	group.Go(func() error { return wire.Serve(serving, n.config.Listener, n.credential.ServerTLS(), n.handler()) })
+	secure := n.credential.ServerTLS()
+	listener := wire.GateHandshakes(n.config.Listener, secure, n.gates.forHandshake)
+	group.Go(func() error { return wire.Serve(serving, listener, secure, n.handler()) })
 	group.Go(func() error {
 		defer stopServing()
 		if n.member != nil {

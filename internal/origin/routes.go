@@ -83,18 +83,20 @@ func (s *service) operatorsOnly(next http.Handler) http.Handler {
 }
 
 func (s *service) serveChunk(w http.ResponseWriter, r *http.Request) error {
-	return serveObject(w, r, s.titles.Open)
+	return serveObject(w, r, func(ctx context.Context, hash title.Hash) (io.ReadSeekCloser, error) {
+		return s.gates.read(ctx, s.titles, hash)
+	})
 }
 
 // serveBlob looks on both shelves, since manifests are kept with their chunks.
 func (s *service) serveBlob(w http.ResponseWriter, r *http.Request) error {
 	return serveObject(w, r, func(ctx context.Context, hash title.Hash) (io.ReadSeekCloser, error) {
 		if !s.catalogue.HasBlob(hash) {
-			if reader, err := s.titles.Open(ctx, hash); err == nil || !s.isBlob(ctx, hash) {
+			if reader, err := s.gates.read(ctx, s.titles, hash); err == nil || !s.isBlob(ctx, hash) {
 				return reader, err
 			}
 		}
-		return s.blobs.Open(ctx, hash)
+		return s.gates.read(ctx, s.blobs, hash)
 	})
 }
 
@@ -146,7 +148,11 @@ func (s *service) serveLookup(w http.ResponseWriter, r *http.Request) error {
 	} else if len(nonce) > originapi.MaxNonceBytes {
 		return wire.Errorf(http.StatusBadRequest, "the nonce is longer than %d bytes", originapi.MaxNonceBytes)
 	}
-	if err := s.catalogue.Sync(r.Context()); err != nil {
+	if err := s.gates.lookups.Enter(r.Context()); err != nil {
+		return err
+	}
+	err := s.catalogue.Sync(r.Context())
+	if s.gates.lookups.Leave(); err != nil {
 		return err
 	}
 	entry := s.catalogue.Title(name)

@@ -39,7 +39,13 @@ func (b *Bundle) APTLS(name string) *tls.Config {
 }
 
 // OriginTLS implements Dialer.
-func (c *Credential) OriginTLS() *tls.Config { return c.present(c.Bundle.OriginTLS()) }
+func (c *Credential) OriginTLS() *tls.Config {
+	config := c.present(c.Bundle.OriginTLS())
+	if c.Role == RoleOrigin {
+		config.ServerName = NodeHost
+	}
+	return config
+}
 
 // APTLS implements Dialer.
 func (c *Credential) APTLS(name string) *tls.Config { return c.present(c.Bundle.APTLS(name)) }

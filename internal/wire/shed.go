@@ -35,6 +35,9 @@ func (s shedding) Accept() (net.Conn, error) {
 
 // descriptor gives 0 for a connection that does not show its own.
 func descriptor(conn net.Conn) (number uint64) {
+	if gated, ok := conn.(*gatedConn); ok {
+		conn = gated.Conn
+	}
 	if socket, ok := conn.(syscall.Conn); ok {
 		if raw, err := socket.SyscallConn(); err == nil {
 			_ = raw.Control(func(fd uintptr) { number = uint64(fd) }) // It fails only once the connection is closed.

@@ -23,6 +23,11 @@ func (s *Shelf) Open(ctx context.Context, hash title.Hash) (io.ReadSeekCloser, e
 	if localErr == nil {
 		return reader, nil
 	}
+	return s.OpenElsewhere(ctx, hash, localErr)
+}
+
+// OpenElsewhere is the rest of Open, after OpenHere has failed with localErr.
+func (s *Shelf) OpenElsewhere(ctx context.Context, hash title.Hash, localErr error) (io.ReadSeekCloser, error) {
 	objects, err := s.Fetch(ctx, []title.Hash{hash})
 	switch {
 	case len(objects) == 1:

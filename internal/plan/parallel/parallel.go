@@ -7,6 +7,11 @@ import (
 	"sync/atomic"
 )
 
+var spared atomic.Int32
+
+// SpareCore has For leave one core free from now on, for a process that must also answer heartbeats.
+func SpareCore() { spared.Store(1) }
+
 // For calls do for each i below n, in no set order, and returns when all calls have. For a result
 // that does not depend on the number of cores, each call must write only what belongs to its i.
 func For(n int, do func(i int)) {
@@ -16,7 +21,7 @@ func For(n int, do func(i int)) {
 	}
 	var next atomic.Int64
 	var wg sync.WaitGroup
-	for range min(n, runtime.GOMAXPROCS(0)) {
+	for range min(n, max(runtime.GOMAXPROCS(0)-int(spared.Load()), 1)) {
 		wg.Go(func() {
 			for i := int(next.Add(1)) - 1; i < n; i = int(next.Add(1)) - 1 {
 				do(i)

@@ -1,0 +1,65 @@
+package origin
+
+import (
+	"context"
+	"crypto/tls"
+	"io"
+	"runtime"
+	"time"
+
+	"github.com/prometheus/client_golang/prometheus"
+
+	"velmora.example/roadside.git/internal/origin/replica"
+	"velmora.example/roadside.git/internal/title"
+	"velmora.example/roadside.git/internal/trust"
+	"velmora.example/roadside.git/internal/wire"
+)
+
+const (
+	// gateWait ends a little before a client goes on to the next node.
+	gateWait = 1500 * time.Millisecond
+	// A read also waits for the disk, and far longer for a bucket.
+	diskReadsPerCore, bucketReadsPerCore = 4, 32
+	// mostLookups bounds the reads that anonymous callers have under way in etcd.
+	mostLookups = 256
+)
+
+// gates bound the work that anyone can cause, so that etcd and the leader keep their share of the node.
+type gates struct {
+	handshakes, reads, lookups *wire.Gate
+	// nodeHandshakes lets a node that returns reach the others ahead of its own former clients.
+	nodeHandshakes *wire.Gate
+}
+
+func newGates(c *Config, shed *prometheus.CounterVec) gates {
+	gate := func(work string, size int) *wire.Gate {
+		return wire.NewGate(size, gateWait, shed.WithLabelValues(work).Inc)
+	}
+	cores, readsPerCore := runtime.GOMAXPROCS(0), diskReadsPerCore
+	if c.S3 != nil {
+		readsPerCore = bucketReadsPerCore
+	}
+	return gates{
+		handshakes: gate("handshake", cores), nodeHandshakes: gate("handshake", 2),
+		reads: gate("read", cores*readsPerCore), lookups: gate("lookup", mostLookups),
+	}
+}
+
+func (g *gates) forHandshake(hello *tls.ClientHelloInfo) *wire.Gate {
+	if hello.ServerName == trust.NodeHost {
+		return g.nodeHandshakes
+	}
+	return g.handshakes
+}
+
+// read is Shelf.Open for a client. Hashing this node's copy takes a turn, and waiting for a peer's does not.
+func (g *gates) read(ctx context.Context, shelf *replica.Shelf, hash title.Hash) (io.ReadSeekCloser, error) {
+	if err := g.reads.Enter(ctx); err != nil {
+		return nil, err
+	}
+	reader, err := shelf.OpenHere(ctx, hash)
+	if g.reads.Leave(); err != nil {
+		return shelf.OpenElsewhere(ctx, hash, err)
+	}
+	return reader, nil
+}

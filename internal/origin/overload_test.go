@@ -1,0 +1,84 @@
+package origin
+
+import (
+	"context"
+	"crypto/tls"
+	"log/slog"
+	"net/http"
+	"sync"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"velmora.example/roadside.git/internal/blob"
+	"velmora.example/roadside.git/internal/originapi"
+	"velmora.example/roadside.git/internal/title"
+	"velmora.example/roadside.git/internal/trust"
+	"velmora.example/roadside.git/internal/wire"
+)
+
+// crowd takes every turn at a gate, and gives the function that ends them.
+func crowd(t *testing.T, gate *wire.Gate) (disperse func()) {
+	turns := 0
+	for gate.Enter(t.Context()) == nil {
+		turns++
+	}
+	return func() {
+		for range turns {
+			gate.Leave()
+		}
+	}
+}
+
+func TestAnOverloadedNodeShedsClientsAndStillHearsNodes(t *testing.T) {
+	t.Parallel()
+	authority, err := trust.NewAuthority()
+	require.NoError(t, err)
+	n, err := New(t.Context(), Config{Storage: Storage{Dir: t.TempDir()}, Authority: authority, Listen: "127.0.0.1:0", Log: slog.New(slog.DiscardHandler)})
+	require.NoError(t, err)
+	var running sync.WaitGroup
+	defer running.Wait()
+	ctx, stop := context.WithCancel(t.Context())
+	defer stop()
+	running.Go(func() { _ = n.Run(ctx) })
+	require.Eventually(t, func() bool { return n.Ready(ctx) == nil }, time.Minute, 10*time.Millisecond)
+	object := blob.NewObject([]byte("a chunk"))
+	require.NoError(t, n.titles.Store.Put(ctx, []blob.Object{object}))
+
+	tablet := originapi.New([]string{n.Addr()}, authority.Bundle, originapi.Options{})
+	defer tablet.Close()
+	shake := func(who trust.Dialer) error {
+		conn, err := (&tls.Dialer{Config: who.OriginTLS()}).DialContext(ctx, "tcp", n.Addr())
+		if err != nil {
+			return err
+		}
+		return conn.Close()
+	}
+	for work, c := range map[string]struct {
+		gate   *wire.Gate
+		status int
+		ask    func() error
+	}{
+		"handshake": {n.gates.handshakes, 0, func() error { return shake(authority.Bundle) }},
+		"read": {n.gates.reads, http.StatusServiceUnavailable, func() error {
+			_, err := tablet.Chunk(ctx, title.Chunk{Hash: object.Hash, Size: int32(len(object.Data))})
+			return err
+		}},
+		"lookup": {n.gates.lookups, http.StatusServiceUnavailable, func() error {
+			_, err := tablet.Lookup(ctx, "film", originapi.NewNonce())
+			return err
+		}},
+	} {
+		disperse := crowd(t, c.gate)
+		err := c.ask()
+		require.Error(t, err, work)
+		require.Equal(t, c.status, wire.Status(err), work)
+		require.NoError(t, shake(n.credential), work)
+		disperse()
+		// More than any gate holds, so that a turn which is not given back shows.
+		for range mostLookups + 1 {
+			require.NoError(t, c.ask(), work)
+		}
+	}
+}
