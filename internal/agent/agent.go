@@ -47,6 +47,8 @@ type Config struct {
 	// unspecified, the origin puts in the one that it sees.
 	Address string
 	Station Station
+	// Revocations, if set, is kept up with the origin's.
+	Revocations *trust.Revocations
 	// Log may be nil.
 	Log *slog.Logger
 }
@@ -64,6 +66,7 @@ type Agent struct {
 	model    placement.Digest
 	bulletin flow.Bulletin
 	heard    time.Time
+	revoked  trust.ListVersion
 	contacts []contact
 	views    []apapi.View
 }
@@ -131,7 +134,7 @@ func (a *Agent) Viewed(views ...apapi.View) {
 }
 
 // beat takes the next message from the station and from what waits.
-func (a *Agent) beat() *fleetapi.Beat {
+func (a *Agent) beat(first bool) *fleetapi.Beat {
 	var beat fleetapi.Beat
 	beat.Report, beat.Load, beat.Late = a.config.Station.State()
 	a.mu.Lock()
@@ -141,7 +144,9 @@ func (a *Agent) beat() *fleetapi.Beat {
 			Trip: c.trip, Enter: float32(time.Since(c.enter).Seconds()), Leave: float32(time.Since(c.leave).Seconds()),
 		})
 	}
-	beat.Views, beat.Want = next(&a.views), a.want
+	if beat.Views, beat.Want = next(&a.views), a.want; first {
+		beat.Revocations = a.revoked
+	}
 	return &beat
 }
 
@@ -162,6 +167,11 @@ func (a *Agent) hear(news *fleetapi.News) {
 	a.mu.Lock()
 	defer a.mu.Unlock()
 	a.model = cmp.Or(news.Model, a.model)
+	if list := news.Revocations; list != nil {
+		if a.revoked = list.Version; a.config.Revocations != nil {
+			a.config.Revocations.Replace(list)
+		}
+	}
 	if news.Bulletin != nil {
 		a.bulletin, a.heard = news.Bulletin, time.Now()
 	}

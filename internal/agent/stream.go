@@ -103,8 +103,8 @@ func (a *Agent) speak(ctx context.Context, stream *fleetapi.Stream) error {
 	// The first wait is random, so that agents which connected together don't beat together.
 	timer := time.NewTimer(rand.N(heartbeat))
 	defer timer.Stop()
-	for {
-		if err := stream.Send(a.beat()); err != nil {
+	for first := true; ; first = false {
+		if err := stream.Send(a.beat(first)); err != nil {
 			return err
 		}
 		select {

@@ -53,6 +53,7 @@ type Daemon struct {
 	origin   *originapi.Client
 	peers    apapi.Peers
 	agent    atomic.Pointer[agent.Agent]
+	guard    wire.Guard
 	contacts *contacts
 	backhaul *backhaul
 	metrics  *metrics
@@ -166,7 +167,7 @@ func (d *Daemon) close() (err error) {
 }
 
 func (d *Daemon) handler() http.Handler {
-	mux, guard := http.NewServeMux(), &wire.Guard{}
+	mux, guard := http.NewServeMux(), &d.guard
 	for route, handler := range map[string]wire.Handler{
 		"POST " + apapi.PathHello:                      wire.Endpoint(wire.CBOR, apapi.MaxRequestBytes, d.hello),
 		"GET " + apapi.PathAlive:                       d.alive,

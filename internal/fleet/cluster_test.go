@@ -11,11 +11,14 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"velmora.example/roadside.git/internal/apapi"
+	"velmora.example/roadside.git/internal/chunk"
 	"velmora.example/roadside.git/internal/fleet"
 	"velmora.example/roadside.git/internal/fleetapi"
 	"velmora.example/roadside.git/internal/flow"
 	"velmora.example/roadside.git/internal/plan"
 	"velmora.example/roadside.git/internal/title"
+	"velmora.example/roadside.git/internal/trust"
 	"velmora.example/roadside.git/internal/wire"
 )
 
@@ -234,7 +237,37 @@ func membership(t *testing.T) {
 	require.Positive(t, p.Share(int32(len(sites))).Bytes())
 
 	// Its stream is open, and must not outlive its credential.
+	stolen := r.sites[1].config.Credential
+	r.awaitPeerStatus(stolen, 0)
 	require.NoError(t, r.client.Revoke(ctx, []string{sites[1].Name}))
 	status = r.await(func(s *fleetapi.Status) bool { return s.Settled && s.Fleet.Down == 1 })
 	require.False(t, r.requireServed(status).Requires(1))
+
+	// Its peers refuse it too, also after a restart, and once its name has a new credential.
+	r.awaitPeerStatus(stolen, http.StatusForbidden)
+	r.sites[2].stop()
+	r.powerUp(2)
+	r.awaitPeerStatus(stolen, http.StatusForbidden)
+	tokens, err := r.client.Tokens(ctx, []string{sites[1].Name})
+	require.NoError(t, err)
+	renewed, err := r.Operator.Enrol(ctx, r.Authority.Bundle, trust.Token(tokens[0].Token))
+	require.NoError(t, err)
+	r.awaitPeerStatus(renewed, 0)
+	r.awaitPeerStatus(stolen, http.StatusForbidden)
+}
+
+// awaitPeerStatus waits until the third access point gives a peer's staging and its request for a
+// chunk this status. It is 0 if they reach the scheduler and the store.
+func (r *rig) awaitPeerStatus(who *trust.Credential, want int) {
+	transport := wire.NewTransport(who.APTLS(""), nil)
+	defer transport.CloseIdleConnections()
+	peers, address := apapi.Peers{Transport: transport}, r.sites[2].config.Address
+	r.Await(func() error {
+		_, staged := peers.Stage(r.t.Context(), address, apapi.Stage{})
+		_, read := peers.Chunk(r.t.Context(), address, chunk.ID{})
+		if _, answered := apapi.Refused(read); wire.Status(staged) != want || !answered && (want == 0 || wire.Status(read) != want) || answered && want != 0 {
+			return errors.Join(errors.New("other answers"), staged, read)
+		}
+		return nil
+	})
 }

@@ -49,6 +49,8 @@ type stream struct {
 	end     context.CancelFunc
 	// want is the table that the last beat asked for.
 	want atomic.Pointer[placement.Digest]
+	// revocations is the version that the agent has or was sent, and nil before its first beat.
+	revocations atomic.Pointer[trust.ListVersion]
 
 	// The reader's memory.
 	loadDue float64
@@ -121,6 +123,9 @@ func (s *stream) read(ctx context.Context, r *http.Request, link *http.ResponseC
 		if fleetapi.ReadFrame(r.Body, maxBeatBytes, &beat) != nil || s.office.node.host.Guard.Revocations.Revoked(s.caller) {
 			return
 		}
+		if s.revocations.Load() == nil {
+			s.revocations.Store(new(beat.Revocations))
+		}
 		if s.office.hear(s, &beat); beat.Want == (placement.Digest{}) {
 			s.want.Store(nil)
 		} else {
@@ -177,6 +182,10 @@ func (s *stream) news() *fleetapi.News {
 	}
 	if pages := records.roster.versions; !slices.Equal(pages, s.sentPages) {
 		news.Pages, s.sentPages = pages, pages
+	}
+	if has, list := s.revocations.Load(), s.office.node.host.RevocationList(); has != nil && has.Less(list.Version) {
+		news.Revocations = list
+		s.revocations.Store(&list.Version)
 	}
 	// An order does not wait behind a bulletin.
 	if news.Order == nil && at.After(s.bulletinDue) {

@@ -39,6 +39,8 @@ type Beat struct {
 	Views    []apapi.View `cbor:"5,keyasint,omitempty"`
 	// Want names a track table that it needs before it can take its order.
 	Want placement.Digest `cbor:"6,keyasint,omitzero"`
+	// Revocations is the version of the list that it has. Only a stream's first Beat says so.
+	Revocations trust.ListVersion `cbor:"7,keyasint,omitzero"`
 }
 
 // Contact is one tablet's time in range.
@@ -61,6 +63,8 @@ type News struct {
 	Pages []uint32 `cbor:"4,keyasint,omitempty"`
 	// Table is the track table that the agent wants: its encoding, through Pack.
 	Table []byte `cbor:"5,keyasint,omitempty"`
+	// Revocations is the whole list, if the node's is newer than the agent's.
+	Revocations *trust.RevocationList `cbor:"6,keyasint,omitempty"`
 }
 
 // Peer says how to reach an access point. Address is empty if it has never connected.

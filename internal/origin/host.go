@@ -73,6 +73,8 @@ type Services interface {
 	IssueTokens(ctx context.Context, role trust.Role, names []string) ([]trust.Token, error)
 	// Revoke ends a subject's credentials and token. Every node's Guard then refuses it.
 	Revoke(ctx context.Context, subject originapi.Subject) error
+	// RevocationList gives the revocations that this node has seen, for access points. Do not change it.
+	RevocationList() *trust.RevocationList
 
 	// Nodes asks each origin node for its state.
 	Nodes(ctx context.Context) []originapi.Node

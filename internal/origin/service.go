@@ -112,6 +112,9 @@ func (s *service) Revoke(ctx context.Context, subject originapi.Subject) error {
 	return s.catalogue.Revoke(ctx, subject)
 }
 
+// RevocationList implements Services.
+func (s *service) RevocationList() *trust.RevocationList { return s.catalogue.RevocationList() }
+
 func (s *service) healed(ctx context.Context) bool {
 	ctx, cancel := context.WithTimeout(ctx, stateWait)
 	defer cancel()

@@ -59,6 +59,10 @@ type Catalogue struct {
 	sweepers *table[sweeper]
 	tokens   *table[token]
 	serials  *table[string]
+	// ended repeats the rows of serials whose subjects have had a credential ended.
+	ended *table[string]
+	// revoked is made from ended, and is nil once that has changed.
+	revoked *trust.RevocationList
 
 	manifestOfTrack map[chunk.TrackID]title.Hash
 	subjectOfToken  map[string]string
@@ -86,6 +90,7 @@ func New(etcd *clientv3.Client, revocations *trust.Revocations) *Catalogue {
 			revocations.Only(subject, serial)
 		}
 	})
+	c.ended = newTable("ended", func(string, string, bool) { c.revoked = nil })
 	return c
 }
 
@@ -156,7 +161,8 @@ func (c *Catalogue) apply(known map[string]bool, events []*clientv3.Event, revis
 		key, deleted := string(event.Kv.Key), event.Type == clientv3.EventTypeDelete
 		setOrDelete(known, key, true, !deleted)
 		for _, apply := range []func(string, []byte, int64, bool) error{
-			c.cluster.apply, c.titles.apply, c.versions.apply, c.blobs.apply, c.garbage.apply, c.sweepers.apply, c.tokens.apply, c.serials.apply,
+			c.cluster.apply, c.titles.apply, c.versions.apply, c.blobs.apply, c.garbage.apply, c.sweepers.apply, c.tokens.apply,
+			c.serials.apply, c.ended.apply,
 		} {
 			if err := apply(key, event.Kv.Value, event.Kv.ModRevision, deleted); err != nil {
 				return err

@@ -76,6 +76,7 @@ func (c *Catalogue) Enrol(ctx context.Context, authority *trust.Authority, enrol
 		c.mu.RLock()
 		key, known := c.subjectOfToken[enrolment.Token.Digest()]
 		record, unchanged := c.tokens.rows[key].value, c.tokens.unchanged(key)
+		_, again := c.serials.rows[key]
 		c.mu.RUnlock()
 		switch {
 		case !known:
@@ -93,7 +94,11 @@ func (c *Catalogue) Enrol(ctx context.Context, authority *trust.Authority, enrol
 			return wire.Errorf(http.StatusBadRequest, "%v", err)
 		}
 		certificate, record.Certificate, record.PublicKey = issued, issued, enrolment.PublicKey
-		return c.write(ctx, []clientv3.Cmp{unchanged}, c.tokens.put(key, record), c.serials.put(key, id.Serial))
+		ops := []clientv3.Op{c.tokens.put(key, record), c.serials.put(key, id.Serial)}
+		if again {
+			ops = append(ops, c.ended.put(key, id.Serial))
+		}
+		return c.write(ctx, []clientv3.Cmp{unchanged}, ops...)
 	})
 	return certificate, err
 }
@@ -104,8 +109,24 @@ func (c *Catalogue) Revoke(ctx context.Context, subject originapi.Subject) error
 	if err != nil {
 		return err
 	}
-	if err := c.writeAll(ctx, nil, []clientv3.Op{c.tokens.remove(key), c.serials.put(key, "")}); err != nil {
+	if err := c.writeAll(ctx, nil, []clientv3.Op{c.tokens.remove(key), c.serials.put(key, ""), c.ended.put(key, "")}); err != nil {
 		return err
 	}
 	return c.Sync(ctx)
+}
+
+// RevocationList gives the list for access points, which the caller must not change. Call it only
+// once the cluster has its era.
+func (c *Catalogue) RevocationList() *trust.RevocationList {
+	era := c.Era()
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if c.revoked == nil {
+		c.revoked = &trust.RevocationList{Version: trust.ListVersion{Era: era}, Only: map[string]string{}}
+		for subject, row := range c.ended.rows {
+			c.revoked.Only[subject] = row.value
+			c.revoked.Version.Revision = max(c.revoked.Version.Revision, row.revision)
+		}
+	}
+	return c.revoked
 }
