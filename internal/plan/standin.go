@@ -216,7 +216,7 @@ func (a *assignment) fill(lane, floor int, least, allowed int64) (given int64) {
 		// Each pool is tried until it fails, and the last is drawn up again for as long as it helps.
 		for pool, round := a.snug(lane, level), 0; missing[level] > 0 && given < allowed && (round < 2 || len(pool) > 0); {
 			ap, within := a.choose(lane, level, pool)
-			if ap < 0 || !within && (round == 0 || round == 1 && least == 0) {
+			if ap < 0 || !within && round < 2 {
 				if round++; round == 1 {
 					pool = a.open
 				} else {
@@ -248,25 +248,44 @@ func (a *assignment) take(lane int) (putDown func()) {
 	}
 }
 
-// askForRoom notes access points that could take a lane's best missing copies next time, if they
-// dropped some extra copies now.
+// askForRoom notes the access points that could take a lane's missing copies next time for the
+// fewest bytes, if they dropped some extra copies now.
 func (a *assignment) askForRoom(lane int) {
-	l, level := &a.lanes[lane], a.lanes[lane].top
 	if a.lacking(lane, 0) == 0 {
 		return
 	}
-	for a.missing[lane][level] <= 0 || l.cutOff(level) != level {
-		level--
-	}
 	defer a.take(lane)()
-	first, asked := a.rand.IntN(len(a.limit)), int32(0)
-	for i := 0; i < len(a.limit) && asked < a.missing[lane][level]; i++ {
-		ap := (first + i) % len(a.limit)
-		if bytes := a.needs(lane, level, int32(ap)); bytes > 0 && !a.now.Unconfirmed[ap] && bytes <= a.budget(ap) {
-			a.wanted[ap] += bytes
-			asked++
+	l, below := &a.lanes[lane], int32(0)
+	for level := l.cutOff(0); level < levels; level = l.cutOff(level + 1) {
+		missing := max(a.missing[lane][level], 0)
+		if missing > below {
+			for _, ap := range a.cheapest(lane, level, int(missing-below)) {
+				a.wanted[ap] += a.needs(lane, level, ap)
+			}
+		}
+		below = missing
+	}
+}
+
+// cheapest gives so many of the reachable access points that lack the least of a level: holders,
+// and if those are too few, others at random.
+func (a *assignment) cheapest(lane, level, n int) (aps []int32) {
+	may := func(ap int32) bool {
+		bytes := a.needs(lane, level, ap)
+		return bytes > 0 && !a.now.Unconfirmed[ap] && bytes <= a.budget(int(ap))
+	}
+	for _, h := range a.holders[lane] {
+		if may(h.ap) {
+			aps = append(aps, h.ap)
 		}
 	}
+	slices.SortStableFunc(aps, func(x, y int32) int { return cmp.Compare(a.needs(lane, level, x), a.needs(lane, level, y)) })
+	for i, first := 0, a.rand.IntN(len(a.at)); i < len(a.at) && len(aps) < n; i++ {
+		if ap := int32((first + i) % len(a.at)); a.at[ap] == 0 && may(ap) {
+			aps = append(aps, ap)
+		}
+	}
+	return aps[:min(n, len(aps))]
 }
 
 // needs gives the bytes that an access point lacks of the lane in hand, from a level up.
@@ -303,20 +322,18 @@ func (a *assignment) snug(lane, level int) (pool []int32) {
 	return pool
 }
 
-// able lists the access points that can take a level: within their quota, if there are any such.
+// able lists the access points that can take a level within their quota, or else those that go
+// about the least beyond it.
 func (a *assignment) able(lane, level int) []int32 {
-	var within, beyond []int32
+	var pool []int32
+	fullness := func(ap int32) float64 { return float64(a.incoming[ap]+a.cost(lane, level, ap)) / max(a.quota[ap], 1) }
+	most := math.Inf(1)
 	for _, ap := range a.open {
-		if bytes := a.cost(lane, level, ap); bytes >= 0 && float64(a.incoming[ap]+bytes) <= a.quota[ap] {
-			within = append(within, ap)
-		} else if bytes >= 0 && len(within) == 0 {
-			beyond = append(beyond, ap)
+		if a.cost(lane, level, ap) >= 0 && fullness(ap) <= most {
+			pool, most = append(pool, ap), min(most, max(1, 1.05*fullness(ap)))
 		}
 	}
-	if len(within) > 0 {
-		return within
-	}
-	return beyond
+	return slices.DeleteFunc(pool, func(ap int32) bool { return fullness(ap) > most })
 }
 
 // choose tries some of the pool. It gives the one with the most gain among those that stay within
