@@ -57,6 +57,28 @@ func TestOnlyFreshReadinessOfEveryoneActivates(t *testing.T) {
 	require.NotEmpty(t, commit.State.Active.Record.Signature)
 }
 
+func TestAFleetThatQueuesForItsTablesIsNotSuperseded(t *testing.T) {
+	const aps, perSecond = 1000, 8
+	s, ready := prepared(t, aps)
+	l, d := newLeader(s), rollout.NewDesk(1, nil)
+	for second := range aps/perSecond + 1 {
+		now := 100 + float64(second)
+		for ap := range aps {
+			if ap < second*perSecond {
+				d.Report(now, int32(ap), ready)
+			} else {
+				d.Report(now, int32(ap), holder.Report{})
+			}
+		}
+		exchange(now, d, l)
+		if step := l.Step(now); second < aps/perSecond {
+			require.Zero(t, step, "after %d s", second)
+		} else {
+			require.Same(t, s.Pending, step.Commit.Active)
+		}
+	}
+}
+
 func TestADeskForwardsOnlyChanges(t *testing.T) {
 	s, report := prepared(t, 100)
 	l, d := newLeader(s), rollout.NewDesk(1, nil)
