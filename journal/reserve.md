@@ -35,5 +35,9 @@ Districts of 2,000 access points, tuning seeds, expected miss shares:
 - An access point that came back with a share on an older table was measured by mean chunk sizes. The old margin had hidden that;
   a random test with uneven chunks overfilled a disk by 1%.
 
+In the full city the bulk is smaller still, 0.1% of all bytes, and its pieces are large beside it. The most loaded access points of its three placements first fetched 0.9%,
+2.6% and 2.4% of a disk, because a hole at the bottom of a lane went to a random access point with the whole lane. Asking whoever lacks least made that 0.8%, 0.5% and 0.3%.
+That is a quarter of the 6% that every disk took with the reserve free, but still 17 times the mean: extras make the repair short, and far from even.
+
 The cost: room for the bulk is less even. In a test city of 100 small disks the most loaded takes 1.3 times the mean, since a few have hardly any extras
 to drop; letting the access points take turns at dropping changed nothing, and we raised that test's limit from 1.2 to 1.4. And a cut larger than the extras finds less room for early chunks, so their repair may push late chunks below their targets.

@@ -91,11 +91,11 @@ func (s *start) even(goal *placement.Placement, diff *placement.Diff, bytes []in
 	}
 	seconds := evenness * float64(sum(bytes)) / max(rates, 1e-9)
 	holdBack(goal, s.now, diff, func(ap int) int64 {
-		// One that is far beyond the rest is new or was wiped, and needs all that it is given.
-		if limit := seconds * cmp.Or(s.in.APs[ap].Backhaul, 1); float64(bytes[ap]) < 1.5*limit {
-			return int64(limit)
+		// One that is new, wiped or enlarged needs all that it is given.
+		if float64(s.used[ap]) < (1-2*DefaultReserve)*float64(s.capacity[ap]) {
+			return bytes[ap]
 		}
-		return bytes[ap]
+		return int64(seconds * cmp.Or(s.in.APs[ap].Backhaul, 1))
 	})
 }
 
