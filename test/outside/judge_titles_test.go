@@ -39,18 +39,26 @@ func (j *judge) titles() {
 			j.check(rightBytes, "an access point sends the published bytes", a.Got == sum(content(c.Title, c.Edition, int(a.Chunk.Index))[a.Offset:]), a)
 		}
 	}
-	fromRoadside := 0
+	played := map[string]int{}
+	for _, o := range j.Openings {
+		played[o.Tablet] = 0
+	}
 	for _, p := range j.Plays {
 		if p.Err == "" {
 			j.check(rightBytes, "a playback has the bytes of the version that it began with", p.Got == sum(content(p.Title, p.Edition, p.Index)), p)
-			if strings.HasSuffix(p.Tablet, roadsideOnly) {
-				fromRoadside++
-			}
+			played[p.Tablet]++
 		}
 	}
 	for _, o := range j.Openings {
 		if o.Status == http.StatusOK || o.Status == http.StatusNotFound {
 			j.check(rightBytes, "a playback begins on the current version", j.current(o.Title, o.Edition, o.span), o)
+		}
+	}
+	fromRoadside := 0
+	for tablet, chunks := range played {
+		j.check(rightBytes, "every tablet plays something", chunks > 0, tablet)
+		if strings.HasSuffix(tablet, roadsideOnly) {
+			fromRoadside += chunks
 		}
 	}
 	j.remarks = append(j.remarks, fmt.Sprint("chunks played by tablets without cellular: ", fromRoadside))

@@ -147,7 +147,7 @@ func (t *town) lookUp(ctx context.Context, origin int, name string) bool {
 }
 
 // readBack asks one origin node for a chunk, with a client that verifies nothing.
-func (t *town) readBack(ctx context.Context, origin int, c change, index int, alone bool) {
+func (t *town) readBack(ctx context.Context, origin int, c change, index int, alone bool) bool {
 	r := read{span: span{From: t.now()}, Node: t.origins[origin].name, Title: c.Title, Edition: c.Edition, Want: c.Hashes[index], Alone: alone}
 	resp, err := t.each[origin].Do(ctx, originapi.Request{Method: http.MethodGet, Path: originapi.PathChunks + r.Want})
 	if r.Status = wire.Status(err); err == nil {
@@ -157,6 +157,7 @@ func (t *town) readBack(ctx context.Context, origin int, c change, index int, al
 	}
 	r.To = t.now()
 	note(t.recorder, &t.Reads, r)
+	return r.Status == http.StatusOK
 }
 
 func (t *town) status(ctx context.Context, origin int) (fleetapi.Status, error) {

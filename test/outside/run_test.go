@@ -193,7 +193,9 @@ func (t *town) readAll(ctx context.Context, origin int, alone bool) {
 		if c.Verb == publish && c.Err == "" && !purged(t.Changes, c.Title, c.Edition, forever) {
 			group.Go(func() error {
 				for index := range c.Hashes {
-					t.readBack(ctx, origin, c, index, alone)
+					if !t.readBack(ctx, origin, c, index, alone) && alone {
+						break // Each further one would wait for the paused peers.
+					}
 				}
 				return nil
 			})
