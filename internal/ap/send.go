@@ -114,8 +114,10 @@ func (d *Daemon) finish(s *send) {
 func (d *Daemon) deliver(ctx context.Context, w http.ResponseWriter, s *send, reader *store.Reader) (err error) {
 	out := newStream(w, stallLimit, func() { d.finish(s) })
 	defer out.close()
+	// The verdict goes first: even a send that has its turn can lose it before its first piece.
+	told := out.write(nil)
 	if reader == nil {
-		if err := errors.Join(out.write(nil), s.valve.wait(ctx)); err != nil {
+		if err := errors.Join(told, s.valve.wait(ctx)); err != nil {
 			return err
 		}
 		if reader, err = d.open(s.Request.Chunk); err != nil {
@@ -123,6 +125,9 @@ func (d *Daemon) deliver(ctx context.Context, w http.ResponseWriter, s *send, re
 		}
 	}
 	defer reader.Close()
+	if told != nil {
+		return told
+	}
 	sent := d.metrics.sent(s.answer.Placed)
 	return d.pour(ctx, out, reader, span{s.Request.From, s.End(s.size), pieceFor(d.cfg.Links.LinkRate)}, &s.valve, func(n int) {
 		sent.Add(float64(n))

@@ -1,11 +1,13 @@
 package ap
 
 import (
+	"context"
 	"fmt"
 	"io"
 	"net/http"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -152,6 +154,21 @@ func TestOverloadedRadioRefusesWithAReasonAndKeepsQueuedRequestsAlive(t *testing
 	_, err = s.visit(2, record).ask(hurried)
 	requireRefusal(t, serve.RadioBusy, err)
 	s.visit(3, record).mustGet(f, 2) // It waits for longer than apapi.Patience.
+}
+
+func TestVerdictDoesNotWaitForTheFirstPiece(t *testing.T) {
+	t.Parallel()
+	o := newOrigin(t)
+	s, f := o.site(2, func(c *Config) { c.Links.RadioRate, c.Links.LinkRate = 50, 50 }), o.publish("a", 1, 1, smallestPiece)
+	record := o.place(2, 1, o.part(holder.Origin, f))
+	r := request(f.chunk(0), false)
+	r.Within, r.Stay = 600, 600
+
+	ctx, cancel := context.WithTimeout(t.Context(), 30*time.Second) // The piece takes a minute.
+	defer cancel()
+	delivery, err := s.visit(1, record).Chunk(ctx, apapi.Ask{Tablet: 1, Record: record, Request: r})
+	require.NoError(t, err)
+	require.NoError(t, delivery.Close())
 }
 
 func TestBlobsAndLookupsPassThroughAndContactsAreReported(t *testing.T) {
