@@ -1,0 +1,60 @@
+# Filling from peers
+
+## The problem
+
+A release must end within 1.2 times the backhaul limit, with at most a fifth of its bytes from the
+origin. Uplinks are as thin as downlinks, so on average each must be two thirds busy from start to end.
+At the start no peer has any of the new titles.
+
+## Who feeds whom
+
+Considered and not built: asking the origin for a holder of each chunk (10,000 look-ups a second in the
+city, and it would need to know who has what already), and giving every access point the whole placement
+to look in (tens of MB each, on a 64 MB budget).
+
+A chunk's holders are a prefix of its lane's ranking, so anyone further up has, or will have, all that an
+access point needs of that lane. That makes a tree for each lane with no bookkeeping, and no two access
+points can wait for each other. The first feed is a few places up, so that everyone sends about what it
+receives. The second is half way up, so that a chunk reaches 12,000 holders in 14 steps.
+
+## Measurements
+
+A release on 2,000 access points of the Porto roads, with no viewers: 68 TB, and a limit of 13,616 s.
+
+| version | `rollout_s` | from the origin |
+| --- | --- | --- |
+| first model, lanes in rotation (b8f234a) | 19,044 | 19.9% |
+| model corrected, lanes in random order | 15,821 | 17.3% |
+| model corrected, lanes nearest the top of their ranking first (4711030) | 15,740 | 17.6% |
+
+The first row looked like a pipeline problem: each step down a tree could wait for its feed to go round
+500 lanes. That led to filling first the lanes that many wait for. It was a wrong guess, worth 0.5%. The
+rest of the gain came with two changes to the simulator, made together: larger pieces, and a fix to how
+it compared progress. It had measured a peer's progress through the whole chain, so a peer that had all of
+this link could look as if it lacked its end. The order stayed, since it costs one byte a lane and was
+3% quicker in the first link, when no peer has anything.
+
+Working through that showed a fault in the real holder. Refused lanes were retried within 4 s, at their
+old priority, so twenty of them could use up all its requests. A refused lane now waits for the others.
+
+A drill later showed one chunk holding up a link for 45 s in a town with a dark access point. The likely
+cause was a time-out for each dark feed in turn. One slow failure now counts as a refusal by all.
+
+## Counting bytes
+
+The holder first refused any fill that didn't fit by its own ledger, which counts each chunk as its
+track's mean. With sizes that vary by a quarter, 2 of 20 real access points stalled one chunk short. The
+disk now decides for required copies. The ledger only keeps filling ahead out of their way.
+
+## What the simulator stands in for
+
+12,000 real holders would need about 15 GB for their bit sets alone. So a simulated access point counts
+bytes for each lane, and takes them from the real feeds over shared uplinks. It assumes that bytes filled
+ahead are the ones that the next link wants, and it finds damaged chunks at once. The desks, the leader
+and the planner are the real ones.
+
+## Still open
+
+With viewers, a release takes 1.29 times its limit. The planner evens out bytes by each backhaul's
+nominal rate, and the last 5% of access points have under three quarters of theirs idle. Giving it the
+measured idle rate is the obvious next step. It was not tried.
