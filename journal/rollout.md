@@ -29,14 +29,15 @@ leader takes its word only for a subset of what it had asked.
 
 ## When to stop waiting
 
-This rule changed four times.
+This rule changed five times.
 
 | rule | what went wrong | how it showed |
 | --- | --- | --- |
 | Give up the last 5% of those that had work, after 30 s | A repair that only made good one slow access point's share had one worker, which was always "the last". It was superseded every 36 s, each time with a switch for the whole fleet, for about 10 MB of progress | A simulated release with one backhaul cut to 2 Mbps |
 | The same | In a small link with two slow access points, two was more than 5% of the workers. 13 GB took 2,452 s | The same run |
 | The last 5% of the fleet, and only if they hold something up | Eight wiped disks of 50 refilled their whole shares. They were more than 5% and all moving, so an urgent repair stayed pending for over 7 minutes | A drill with random faults |
-| Today: a wiped disk counts as down, and up to half are let off after three times the expected time | | |
+| Also: a wiped disk counts as down, and up to half are let off after three times the expected time | "Holding something up" meant that most workers were done. At the end of a bulk repair many had a few chunks and a few busy ones had the rest, so 38 of 41 GB were given up after 80 s, again and again | A simulated power cut at peak |
+| Today: it means that most of the bytes are done | | |
 
 ## Emergencies must not starve the rest
 
@@ -61,6 +62,12 @@ Its first 1,600 schedules broke no promise, and found three ways of not settling
   shortfall for ever.
 - A share that had been let off, and replaced elsewhere, was never asked for again. Its access point
   kept copies that no placement offered.
+
+A longer run found three more, again with no promise broken. After a restore to before the first
+placement, the disks were full of a placement that the origin had forgotten, and the leader planned again
+every 45 s for ever. A retired access point that was down at the wrong moment kept its share. And one with
+an empty share was never taken back. It also showed that a leader whose commit got no answer must give up
+its leadership, not only read again: the commit can still land after the read.
 
 It did not find the starvation above, or the wiped disks. Its faults stop after four minutes, and its
 disks refill in seconds. Both now have scripted tests with slow disks.

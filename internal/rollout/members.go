@@ -47,8 +47,6 @@ type member struct {
 	// progressed is when its pending share last changed or grew, and stuck when it was last given up
 	// for making no progress.
 	progressed, stuck float64
-	// worked says that it had something to fill for its pending share.
-	worked bool
 	// taken is the last pending share that it reported.
 	taken placement.Digest
 }
@@ -143,11 +141,8 @@ func (m *member) review(now float64) {
 	}
 	latest := m.sources[len(m.sources)-1]
 	was, is := m.Report, latest.report
-	if was == nil || was.Pending != is.Pending {
-		m.worked, m.progressed = false, now
-	} else if is.PendingMissing < was.PendingMissing {
+	if was == nil || was.Pending != is.Pending || is.PendingMissing < was.PendingMissing {
 		m.progressed = now
 	}
-	m.worked = m.worked || is.PendingMissing > 0
 	m.Member = Member{Health: Up, Desk: latest.desk, Report: is}
 }

@@ -33,7 +33,7 @@ type stragglers struct {
 
 // progress sorts the access points that the pending placement requires.
 type progress struct {
-	required, worked int
+	required int
 	// Those that are not ready are moving, stuck or absent.
 	moving, stuck, down []int32
 }
@@ -51,7 +51,6 @@ func (l *Leader) progress(now float64) (p progress) {
 			continue
 		}
 		p.required++
-		p.worked += count(m.worked)
 		switch {
 		case l.ready(ap):
 		case l.absent(ap):
@@ -127,10 +126,16 @@ func secondsLeft(r *holder.Report) float64 {
 	return float64(r.PendingMissing) / float64(max(r.Idle, 1))
 }
 
-// holdingUp reports whether anything is gained by not waiting: copies that others have filled come
+// holdingUp reports whether anything is gained by not waiting: most of the placement's bytes come
 // on offer, or other work can begin.
 func (l *Leader) holdingUp(now float64, p *progress) bool {
-	return p.worked > 2*len(p.moving) || l.census.lost > 0 || l.planWanted(now)
+	var left int64
+	for _, ap := range p.moving {
+		if r := l.members.all[ap].Report; r != nil {
+			left += min(r.PendingMissing, largestClaim)
+		}
+	}
+	return 2*left < l.snapshot.State.Pending.Bytes || l.census.lost > 0 || l.planWanted(now)
 }
 
 func (l *Leader) anyUnheard(aps []int32) bool {
