@@ -125,6 +125,9 @@ func (a *accessPoint) fillable() (bytes int64) {
 	seconds := a.plane.Step
 	for i := 0; i < len(a.transfers) && seconds > 0; i++ {
 		t := &a.transfers[i]
+		if t.row.From != score.Origin && a.plane.sources.credit[t.row.From] < 0 {
+			break
+		}
 		n := min(t.left, int64(math.Ceil(seconds*t.rate)))
 		bytes, seconds = bytes+n, seconds-float64(n)/t.rate
 	}
@@ -144,6 +147,9 @@ func (a *accessPoint) carry(from, to float64, bytes int64, rows *score.Shard) {
 		n := min(bytes, t.left)
 		if t.row.Bytes == 0 {
 			t.row.Start = from
+		}
+		if t.row.From != score.Origin {
+			a.plane.sources.sent[t.row.From].Add(n)
 		}
 		from = min(from+float64(n)/t.rate*stretch, to)
 		t.row.End, t.row.Bytes, t.left, bytes = from, t.row.Bytes+n, t.left-n, bytes-n

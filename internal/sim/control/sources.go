@@ -2,6 +2,7 @@ package control
 
 import (
 	"slices"
+	"sync/atomic"
 
 	"velmora.example/roadside.git/internal/holder"
 	"velmora.example/roadside.git/internal/plan/parallel"
@@ -31,6 +32,10 @@ type sources struct {
 	lack map[laneKey][]uint8
 	// uplinks has the time at which each access point's uplink is next free.
 	uplinks []float32
+	// A receiver that its viewers hold up takes its piece later than it was granted. So sent has what
+	// each uplink really carried in the last step, and one whose credit that used up pauses.
+	sent   []atomic.Int64
+	credit []float64
 	// origin is what the origin can yet send in this step.
 	origin float64
 	// bids has the requests of each block of access points.
@@ -48,7 +53,10 @@ type bid struct {
 }
 
 func newSources(aps int) sources {
-	return sources{lack: map[laneKey][]uint8{}, uplinks: make([]float32, aps), bids: make([][]bid, (aps+block-1)/block)}
+	return sources{
+		lack: map[laneKey][]uint8{}, uplinks: make([]float32, aps), bids: make([][]bid, (aps+block-1)/block),
+		sent: make([]atomic.Int64, aps), credit: make([]float64, aps),
+	}
 }
 
 // publish shows an access point's parcels to its peers, or takes them away.
@@ -86,6 +94,10 @@ func (p *Plane) cutTransfers(rows *score.Shard) {
 func (s *sources) grant(p *Plane) {
 	perStep := originFillShare * scenario.BytesPerSecond(p.City.OriginMbps) * p.Step * float64(p.origin.nodesUp()) / float64(p.OriginNodes)
 	s.origin = min(s.origin+perStep, perStep)
+	for ap := range s.credit {
+		rate := p.aps[ap].rate
+		s.credit[ap] = min(s.credit[ap]+rate*p.Step-float64(s.sent[ap].Swap(0)), rate)
+	}
 	for round := 0; round <= rounds && (round == 0 || slices.ContainsFunc(s.bids, func(b []bid) bool { return len(b) > 0 })); round++ {
 		parallel.For(len(s.bids), func(i int) { s.collect(p, i, round) })
 		for i := range s.bids {
