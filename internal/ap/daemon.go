@@ -34,9 +34,8 @@ import (
 // StoreFolder is where in its own folder an access point keeps its chunks.
 const StoreFolder = "store"
 
-// mostIdlePeers bounds the connections that are kept for staging and filling. A fill goes round
-// more feeds than that, so their TLS sessions are kept too, which are far smaller.
-const mostIdlePeers, mostPeerSessions = 24, 192
+// mostIdlePeers bounds the connections that are kept for staging and filling.
+const mostIdlePeers = 24
 
 // Daemon is one access point.
 type Daemon struct {
@@ -137,7 +136,6 @@ func (d *Daemon) connect() {
 	d.origin = originapi.New(d.cfg.Origins, d.cfg.Credential, originapi.Options{Dial: d.cfg.Dial, WrapTransport: d.cfg.WrapTransport})
 	peers := wire.NewTransport(d.cfg.Credential.APTLS(""), d.cfg.Dial)
 	peers.MaxIdleConns = mostIdlePeers
-	wire.Resume(peers, mostPeerSessions)
 	if d.peers.Transport = peers; d.cfg.WrapTransport != nil {
 		d.peers.Transport = d.cfg.WrapTransport(peers)
 	}
