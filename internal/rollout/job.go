@@ -86,7 +86,7 @@ func (l *Leader) fleetJob(now float64, reason Reason) *Job {
 		if m.retired {
 			j.capacity[i], j.idle[i] = 0, 0
 		}
-		if m.retired && j.down[i] || !j.down[i] && m.Report != nil && wiped(m.Report) {
+		if m.retired && (j.down[i] || reason.Repair()) || !j.down[i] && m.Report != nil && wiped(m.Report) {
 			j.emptied = append(j.emptied, ap)
 		}
 	}

@@ -69,10 +69,11 @@ func (l *Leader) unstick(now float64) *Job {
 	s, entry, p := &l.stragglers, l.snapshot.State.Pending, l.progress(now)
 	// With this much to give up, the plan is at fault, or the origin. But after a restore the
 	// disks may be full of a placement that the origin has forgotten, and only a switch frees them.
-	if len(p.stuck)*2 > p.required && entry.Reason != ReasonRestore && l.snapshot.Active != nil && entry.GivenUp.Rounds == 0 {
+	active := l.snapshot.Active
+	if len(p.stuck)*2 > p.required && active != nil && active.Number.Era >= l.Era && entry.GivenUp.Rounds == 0 {
 		return l.again(now)
 	}
-	if len(p.down)*2 > p.required && l.snapshot.Active == nil || !l.waitedEnough(now, &p) {
+	if len(p.down)*2 > p.required && active == nil || !l.waitedEnough(now, &p) {
 		return nil
 	}
 	if s.askedAt == 0 && entry.GivenUp.Rounds == 0 {
