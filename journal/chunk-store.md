@@ -52,7 +52,10 @@ binary then grew, and its pages came to 24 to 26 MB of that.
 | no limit, 20% garbage | 98 MB with a profiler on, 33 ms, no failure |
 | tracks cached on the disk; 16 kB radio pieces, since HTTP/2 keeps a buffer of that size for each connection; two cores; a shorter queue | 71 MB |
 | index entries of 80 bytes in place of 120, and 10% garbage | 68 to 70 MB |
-| 8 kB pieces, no tables of HTTP/2 headers, no slack in lists | kept on the evidence of a heap profile (57e9790); not yet measured |
+| 8 kB pieces, no tables of HTTP/2 headers, no slack in lists | 65.4 MB, and 67.6 with far deadlines (57e9790 and later; one run, on a busy machine). The program's pages had meanwhile grown to 28 MB |
 | telling the kernel to unmap the program's pages after start | 12 MB less resident. Not kept: those pages are clean, and the kernel can take them anyway, so it would change the figure and nothing else |
+
+That still misses 64 MB. The live heap is about 13 MB with no tablet and 21 MB with 250. A profile put
+the server's end of a connection at 19 kB, nearly all in net/http and crypto/tls, and found nothing of ours left to cut.
 
 A binary with only the access point in it is the real form of that last saving. It was not built.

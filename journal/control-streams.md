@@ -59,9 +59,15 @@ had become uneven, so some had reconnected, likely while the planner took all th
 shared with it. Or some waited for their table for longer than the 45 s that make a straggler. Tables
 are now compressed, which shortens that wait.
 
+The second guess is a real fault: 1,000 healthy access points that take their shares at eight a second
+were superseded after 50 s (`TestAFleetThatQueuesForItsTablesIsNotSuperseded`). The straggler's clock now
+stands still while others are still taking theirs (c6f493a). For the first, the planner now leaves
+one core free. Neither has been run at 12,000, so which of them struck there is still unknown.
+
 ## What grows with the square of the fleet
 
 | what | choice |
 | --- | --- |
 | the peer directory | Sending it to everyone is 144 million entries at 12,000. It is cut into pages of 256. The stream carries only each page's checksum, and an agent fetches a page when it needs a peer on it and the checksum has changed |
+| revocations | The origin knows the one good serial of every enrolled name, about 50 bytes each. Access points get only the names that have had a credential ended, whole, and only when their version is older, so a reconnect costs nothing and a node that lags can't undo one |
 | the bulletin | It is sent whole, and is most of the control traffic: 6.7 kB/s at 12,000, against 0.17 kB/s of reports. At 48,000 that would be 1% of a backhaul, so its rate is capped and it comes less often. Sending each access point only its own part of the city would keep it fresh; that is not built |

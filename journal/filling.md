@@ -53,6 +53,18 @@ bytes for each lane, and takes them from the real feeds over shared uplinks. It 
 ahead are the ones that the next link wants, and it finds damaged chunks at once. The desks, the leader
 and the planner are the real ones.
 
+## A handshake for each peer asked
+
+A drill of 1,000 access points spent much of its processor time on TLS handshakes while filling. A
+title's consecutive chunks lie in different lanes, so a fill goes round all its feeds in turn, and
+there are more of those than the 24 connections that are kept.
+
+Keeping each peer's TLS session instead (f94f08f) cut a request on a new connection from 1.0-1.6 ms
+of processor time, both ends together, to 0.6-1.0 ms (three alternate runs on a busy machine; in one
+it gained nothing). It was removed. A real chunk takes 1.2 s of a backhaul, so its handshake is a
+thousandth of a core, while memory is the target that an access point misses. The cost shows only when
+a thousand of them share a machine.
+
 ## Still open
 
 With viewers, a release takes 1.29 times its limit. The planner evens out bytes by each backhaul's

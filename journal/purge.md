@@ -21,7 +21,13 @@ Only the last was built.
 A node records in etcd that it is sweeping, then reads the catalogue, deletes, and records that it has
 ended. A publish does not count a sweeping node's copies, and its transaction fails if any such record
 has changed since it counted. No clock is involved, and a node that dies in mid-sweep costs only its own
-copies. With a shared bucket, it holds up publishing until it is started again.
+copies.
+
+With a shared bucket there is no other copy, so at first such a node held up every publish until it was
+started again, and every new placement if it was sweeping those. Letting another node clear its record
+after a time is the lease again. Instead a bucket is swept in steps of 2,048 objects, and the record
+names them (ec75615), so only a title that uses one of those waits. The race above passed twice on
+SeaweedFS with steps of four.
 
 The price: a sweep also deletes uploads that are not yet committed, and their publisher sends them
 again. Purges are rare and explicit, so that was accepted.
