@@ -8,7 +8,7 @@ most of it on quiet roads. So neither "cache what is popular" nor "fetch on dema
 
 ## What we read
 We opened the abstracts of the first three, and the authors' slides for Sprinkler. We did not see the full
-papers. The other rows are second-hand, from the notes that came with the brief. We found no public code for any.
+papers. The other rows are second-hand, from the project's initial design notes. We found no public code for any.
 
 | work | idea | what we took | what it leaves out |
 | --- | --- | --- | --- |
@@ -20,8 +20,8 @@ papers. The other rows are second-hand, from the notes that came with the brief.
 | MAP, RICH, VCD (second-hand) | Prefetch along a predicted path | Staging | Many tablets competing for one backhaul |
 
 ## What we chose
-1. **Placement by lanes and prices**, as the brief proposed. A list of 800 million copies can't be planned or sent.
-2. **One auction for every link.** The brief ordered the backhaul by class and deadline. We let each request
+1. **Placement by lanes and prices**, as the initial design proposed. A list of 800 million copies can't be planned or sent.
+2. **One auction for every link.** The initial design ordered the backhaul by class and deadline. We let each request
    carry a worth as well, and serve the highest that keeps all admitted deadlines. The same rule then covers relay,
    staging, loading up before a jam and fairness, with no special case for any. See [tablet-worth.md](tablet-worth.md).
 3. **Pure cores.** `plan`, `rollout`, `holder`, `serve` and `fetch` have no I/O or clock. Their structs go over the wire whole.

@@ -91,6 +91,6 @@ Reading further ahead pulls more chunks that nobody watches: 8% of pulled bytes 
 On the small city, counting each other tablet as 0.2 of a rival gives 2.15% late at a load of 0.545, and counting it as none gives 2.32% at 0.499. We chose 0.1.
 
 ## Is the peer fair?
-`lookahead` on `random` gave 25.4% late and 41.4% placement miss on the full city, where the brief's independent rough model gave 25% and 41%.
+`lookahead` on `random` gave 25.4% late and 41.4% placement miss on the full city, where the initial design's independent rough model gave 25% and 41%.
 It shares our scheduler and our fallback. We also gave it our rule of leaving late chunks to cellular. Its late share fell from 23.9% to 20.1% on a
 thin small city, but its stall share tripled to 20% and over 1% of views never started. Nobody would ship that, so the peer does not have it.
