@@ -218,7 +218,7 @@ func (l *Leader) emergency(now float64) *Job {
 	switch {
 	case !a.fleet.over(now) || pending != nil && pending.Reason == ReasonRestore:
 		return nil
-	case l.census.cut >= l.cutSize() && now-a.cutAt >= gap && (pending == nil || pending.Reason != ReasonApproaches):
+	case l.census.cut >= l.cutSize() && now-a.cutAt >= gap && (pending == nil || !pending.Reason.Urgent()):
 		a.cutAt, a.interrupted = now, a.interrupted+count(pending != nil)
 		j := l.fleetJob(now, ReasonApproaches)
 		j.entry.LostSince = now
