@@ -71,3 +71,10 @@ its leadership, not only read again: the commit can still land after the read.
 
 It did not find the starvation above, or the wiped disks. Its faults stop after four minutes, and its
 disks refill in seconds. Both now have scripted tests with slow disks.
+
+## Replacing a pending early repair
+
+In a small city, the first few losses of a cut can be known, and their early repair begun, before the rest. 44eb937 let the cut's
+first repair replace that one. On 200 access points it threw away 1.4 GB that was already filled, and moved 27.0 GB in place of 25.3.
+Sparing only an early repair that ends within 30 s moved 27.7 GB, since the next one was replaced instead. It was reverted. The price is
+that such a cut can skip the repair of the approaches. Keeping a replaced placement's copies until the next is planned might give both.

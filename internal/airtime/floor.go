@@ -11,7 +11,7 @@ import (
 	"slices"
 	"sort"
 
-	"velmora.example/roadside.git/internal/plan/parallel"
+	"velmora.example/roadside.git/internal/parallel"
 	"velmora.example/roadside.git/internal/scenario"
 )
 

@@ -18,7 +18,7 @@ import (
 	"velmora.example/roadside.git/internal/fleetapi"
 	"velmora.example/roadside.git/internal/history"
 	"velmora.example/roadside.git/internal/origin"
-	"velmora.example/roadside.git/internal/plan/parallel"
+	"velmora.example/roadside.git/internal/parallel"
 	"velmora.example/roadside.git/internal/rollout"
 	"velmora.example/roadside.git/internal/trust"
 	"velmora.example/roadside.git/internal/wire"

@@ -4,8 +4,8 @@ import (
 	"math"
 	"slices"
 
+	"velmora.example/roadside.git/internal/parallel"
 	"velmora.example/roadside.git/internal/plan/journey"
-	"velmora.example/roadside.git/internal/plan/parallel"
 )
 
 const (

@@ -7,8 +7,8 @@ import (
 	"math"
 	"slices"
 
+	"velmora.example/roadside.git/internal/parallel"
 	"velmora.example/roadside.git/internal/placement"
-	"velmora.example/roadside.git/internal/plan/parallel"
 )
 
 const (

@@ -4,8 +4,8 @@ import (
 	"fmt"
 	"math"
 
+	"velmora.example/roadside.git/internal/parallel"
 	"velmora.example/roadside.git/internal/placement"
-	"velmora.example/roadside.git/internal/plan/parallel"
 )
 
 // First plans from nothing. Every access point is taken to be reachable and empty.

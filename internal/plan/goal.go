@@ -5,8 +5,8 @@ import (
 	"fmt"
 	"slices"
 
+	"velmora.example/roadside.git/internal/parallel"
 	"velmora.example/roadside.git/internal/placement"
-	"velmora.example/roadside.git/internal/plan/parallel"
 )
 
 // A new plan for the same tracks and disks must cut the miss share by leastGain, and by gainForAll

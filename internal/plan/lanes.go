@@ -5,9 +5,9 @@ import (
 	"sync"
 
 	"velmora.example/roadside.git/internal/chunk"
+	"velmora.example/roadside.git/internal/parallel"
 	"velmora.example/roadside.git/internal/placement"
 	"velmora.example/roadside.git/internal/plan/journey"
-	"velmora.example/roadside.git/internal/plan/parallel"
 )
 
 // band is one band of one layer of a table.

@@ -7,8 +7,8 @@ import (
 	"slices"
 
 	"velmora.example/roadside.git/internal/chunk"
+	"velmora.example/roadside.git/internal/parallel"
 	"velmora.example/roadside.git/internal/placement"
-	"velmora.example/roadside.git/internal/plan/parallel"
 )
 
 // repair is one repair in the making.

@@ -2,8 +2,8 @@ package plan
 
 import (
 	"velmora.example/roadside.git/internal/chunk"
+	"velmora.example/roadside.git/internal/parallel"
 	"velmora.example/roadside.git/internal/placement"
-	"velmora.example/roadside.git/internal/plan/parallel"
 )
 
 // Shortfall is how far a placement's copies on reachable access points are below their targets.

@@ -7,7 +7,7 @@ import (
 	"slices"
 
 	"velmora.example/roadside.git/internal/chunk"
-	"velmora.example/roadside.git/internal/plan/parallel"
+	"velmora.example/roadside.git/internal/parallel"
 )
 
 const (

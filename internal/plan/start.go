@@ -7,8 +7,8 @@ import (
 	"slices"
 
 	"velmora.example/roadside.git/internal/chunk"
+	"velmora.example/roadside.git/internal/parallel"
 	"velmora.example/roadside.git/internal/placement"
-	"velmora.example/roadside.git/internal/plan/parallel"
 )
 
 // mostOldTables bounds the tables that a placement keeps for unreachable access points' sake.

@@ -6,7 +6,7 @@ import (
 	"math"
 
 	"velmora.example/roadside.git/internal/geo"
-	"velmora.example/roadside.git/internal/plan/parallel"
+	"velmora.example/roadside.git/internal/parallel"
 	"velmora.example/roadside.git/internal/scenario"
 )
 

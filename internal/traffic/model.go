@@ -6,7 +6,7 @@ import (
 	"math/rand/v2"
 
 	"velmora.example/roadside.git/internal/draw"
-	"velmora.example/roadside.git/internal/plan/parallel"
+	"velmora.example/roadside.git/internal/parallel"
 )
 
 const (

@@ -1,12 +1,12 @@
 package journey
 
 import (
-	"container/heap"
 	"math"
 	"math/rand/v2"
 	"slices"
 
-	"velmora.example/roadside.git/internal/plan/parallel"
+	"velmora.example/roadside.git/internal/minheap"
+	"velmora.example/roadside.git/internal/parallel"
 	"velmora.example/roadside.git/internal/scenario"
 )
 
@@ -157,40 +157,18 @@ func (g *Roads) cover() (cover [][]int32, beside []int32) {
 func (g *Roads) routesTo(destination int32, into [][]int32) []int32 {
 	next, best := slices.Repeat([]int32{-1}, len(g.nodes)), slices.Repeat([]float64{math.Inf(1)}, len(g.nodes))
 	best[destination] = 0
-	for open := (&frontier{{destination, 0}}); open.Len() > 0; {
-		at, _ := heap.Pop(open).(arrival)
-		if at.seconds > best[at.node] {
+	var open minheap.Queue[int32]
+	for open.Push(0, destination); open.Len() > 0; {
+		seconds, node := open.Pop()
+		if seconds > best[node] {
 			continue
 		}
-		for _, road := range into[at.node] {
-			if from, s := g.roads[road].From, at.seconds+g.seconds(road); s < best[from] {
+		for _, road := range into[node] {
+			if from, s := g.roads[road].From, seconds+g.seconds(road); s < best[from] {
 				best[from], next[from] = s, road
-				heap.Push(open, arrival{from, s})
+				open.Push(s, from)
 			}
 		}
 	}
 	return next
-}
-
-type arrival struct {
-	node    int32
-	seconds float64
-}
-
-// frontier is a heap of arrivals, soonest first.
-type frontier []arrival
-
-func (f *frontier) Len() int           { return len(*f) }
-func (f *frontier) Less(i, j int) bool { return (*f)[i].seconds < (*f)[j].seconds }
-func (f *frontier) Swap(i, j int)      { (*f)[i], (*f)[j] = (*f)[j], (*f)[i] }
-
-func (f *frontier) Push(v any) {
-	a, _ := v.(arrival)
-	*f = append(*f, a)
-}
-
-func (f *frontier) Pop() any {
-	last := (*f)[len(*f)-1]
-	*f = (*f)[:len(*f)-1]
-	return last
 }

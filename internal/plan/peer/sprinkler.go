@@ -6,9 +6,9 @@ import (
 	"slices"
 
 	"velmora.example/roadside.git/internal/chunk"
+	"velmora.example/roadside.git/internal/parallel"
 	"velmora.example/roadside.git/internal/placement"
 	"velmora.example/roadside.git/internal/plan/journey"
-	"velmora.example/roadside.git/internal/plan/parallel"
 )
 
 // covers is how many different path covers each band has, to spread its chunks over the disks.

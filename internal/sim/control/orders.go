@@ -7,8 +7,8 @@ import (
 
 	"velmora.example/roadside.git/internal/chunk"
 	"velmora.example/roadside.git/internal/history"
+	"velmora.example/roadside.git/internal/parallel"
 	"velmora.example/roadside.git/internal/placement"
-	"velmora.example/roadside.git/internal/plan/parallel"
 	"velmora.example/roadside.git/internal/rollout"
 	"velmora.example/roadside.git/internal/score"
 )

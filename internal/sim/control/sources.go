@@ -5,7 +5,7 @@ import (
 	"sync/atomic"
 
 	"velmora.example/roadside.git/internal/holder"
-	"velmora.example/roadside.git/internal/plan/parallel"
+	"velmora.example/roadside.git/internal/parallel"
 	"velmora.example/roadside.git/internal/scenario"
 	"velmora.example/roadside.git/internal/score"
 )
