@@ -16,6 +16,7 @@ exported name, the import graph, and scripts that hold the docs' links, paths, c
 | `--grace NaN`, `--seekers -1` and the like ran. `--reserve 0` and `--grace 0` silently meant the defaults | 30 bad command lines for `sim`, `drill`, `plan` and `compare` | One check of all numeric flags. Wrong arguments show the usage |
 | A drill of a full-size scenario would have filled the disk | Its checks, read | It compares its needs with the free space first |
 | Ctrl-C did nothing while planning, however often it was pressed | Read in `main` | A second one ends the program |
+| A power cut's first repair threw away the filled copies of the repair that it replaced | `TestPowerReturns` failed | Reverted; see [rollout.md](rollout.md#replacing-a-pending-early-repair) |
 | The real-time tests failed when short of CPU | Pinned to two cores that were already busy, the demo's tests broke the fourth promise 24 times | Their limits are unchanged. `make test` runs them last, one package at a time. They still need two free cores |
 
 ## Written twice
@@ -31,7 +32,7 @@ The search for repeated lines found only imports, flag tables and test set-up. T
 | the time to a new leader, and the speed of publishing | 2 pages each | one page |
 
 `deadcode -test` found nothing, and no Go file has 400 lines. Every stored format had a version; [CHANGELOG.md](../CHANGELOG.md) lists them.
-The linter's layer rules left out 15 packages and the origin's sub-packages. They now leave out only the drill's own tools, `web` and the
+The linter's layer rules left out 15 packages and the origin's sub-packages. They now leave out only the tools of the drill and the load test, `web` and the
 browser tests' harness. The linter also forbids skipping a test, which replaced a search of the test log.
 
 ## Other people's documents

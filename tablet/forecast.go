@@ -19,7 +19,7 @@ const (
 	bulletinEvery = 30 * time.Second
 	downloadRetry = 5 * time.Second
 	// forecastRate is the mean of the bytes a second that a tablet spends on each kind of blob: 1.3% of
-	// a 6 Mbps stream. A city's placement has tens of MB, and a repair can replace it every 20 s.
+	// a 6 Mbps stream. A city's placement has over 10 MB, and a repair can replace it every 20 s.
 	forecastRate = 10e3
 )
 
