@@ -28,6 +28,7 @@ func (v *View) weigh(now float64, blocks []balance) {
 	var need, bid links
 	var have supply
 	strained := strain(v.fallback.slowness)
+	helpless := min(max(v.fallback.slowness-nearFrom, 0)/2, 1)
 	sampling := samplers * math.Exp(-(v.track.Start(v.next)-v.track.Start(v.first))/meanSampled)
 	sampling /= sampling + 1 - samplers
 	ahead, each := max(v.nominal(v.next)-now, 0), block*v.track.Seconds
@@ -45,7 +46,9 @@ func (v *View) weigh(now float64, blocks []balance) {
 			bid = links{price(need.relay, &have.relay, most), price(need.radio, &have.radio, most)}
 		}
 		b.watched = (1-sampling)*stays + sampling*samples
-		b.pressure = links{b.watched * bid.relay, b.watched * bid.radio}
+		// Where cellular can't help, the links go first to whoever is nearest to stalling.
+		weight := b.watched * (1 - helpless*nearFirst*(1-1/(1+(ahead+v.lag+float64(i)*each)/nearSeconds)))
+		b.pressure = links{weight * bid.relay, weight * bid.radio}
 		b.relief = strained * max(b.pressure.relay, b.pressure.radio)
 		stays, samples = stays*staysOn, samples*samplesOn
 	}

@@ -165,7 +165,7 @@ func (v *View) requestBest(now float64, from *choices, relay bool) bool {
 
 // leaveToCellular reports a chunk that is too near its deadline to be worth a busy backhaul.
 func (v *View) leaveToCellular(now float64, i int32) bool {
-	return v.cfg.CellularRate > 0 && i != v.first && v.nominal(i) < now+leaveWithin &&
+	return v.cfg.CellularRate > 0 && i != v.first && v.hardship() == 0 && v.nominal(i) < now+leaveWithin &&
 		float64(v.contact.offer.Load.BackhaulTaken[flow.Levels/2]) > leaveBusy
 }
 

@@ -45,8 +45,16 @@ const (
 	stallSeconds = 8
 	// lateWorth is the most that is bid for a chunk that is late already, if there is cellular.
 	lateWorth = 0.2
+	// That rises to 1 for a view that has stalled longer than is bearable, over this many seconds more.
+	bearableStall = 60
+	hardshipSpan  = 60
 	// calmLateCost is the highest bid where cellular is not strained. Where it is, that rises to 1.
 	calmLateCost = 0.7
+	// Where cellular is this many times slower than its best, bids begin to fall with the time until
+	// a chunk is played: by up to nearFirst, and by half of that at nearSeconds.
+	nearFrom    = 2
+	nearFirst   = 0.8
+	nearSeconds = 60
 	// openRelays are kept queued, so that the backhaul always has a choice.
 	openRelays = 3
 )

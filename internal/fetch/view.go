@@ -18,6 +18,7 @@ type View struct {
 	// Chunk i is on time until epoch + track.Start(i). The player runs lag seconds behind that.
 	first, next int32
 	epoch, lag  float64
+	stalled     float64 // the lag, and the stall under way, at the last plan
 
 	have, asked chunk.Set // whole; being fetched over the radio
 	held        int64     // bytes of both, and of the pieces

@@ -44,6 +44,7 @@ func (v *View) listChoices(now float64, s *scratch) {
 	// Worth falls with distance, so after this many sure misses no later chunk would be chosen.
 	const mostSure, sure = 48, 0.9
 	c, sureMisses, soonEnd := &v.contact, 0, v.firstAfter(now+10*stallSeconds)
+	v.stalled = max(v.lag, now-v.nominal(v.next))
 	for _, g := range s.gaps {
 		b, i, soon := &s.blocks[(g.index-v.next)/block], g.index, 0.0
 		if i < soonEnd {
@@ -85,10 +86,14 @@ func (v *View) urgency(now float64, i int32) float64 {
 	case i == v.first || v.cfg.CellularRate <= 0:
 		return 1 / (1 + sq(max(v.due(i)-now, 0)/stallSeconds))
 	case v.nominal(i) < now:
-		return lateWorth / (1 + sq(max(v.due(i)-now, 0)/stallSeconds))
+		return (lateWorth + (1-lateWorth)*v.hardship()) / (1 + sq(max(v.due(i)-now, 0)/stallSeconds))
 	}
 	return v.lateCost(strain(v.fallback.slowness)) / (1 + sq((v.nominal(i)-now)/soonSeconds))
 }
+
+// hardship rises from 0 to 1 with the time that the view has stalled in all. Cellular is evidently
+// not making up for its late chunks, so it may have the roadside's links for them too.
+func (v *View) hardship() float64 { return min(max(v.stalled-bearableStall, 0)/hardshipSpan, 1) }
 
 // lateCost is the highest bid for a chunk. A late one costs more where cellular can't make up for it.
 func (v *View) lateCost(strain float64) float64 {
