@@ -49,6 +49,7 @@ func Repair(in *Input, fleet Fleet, stage Stage) (*Result, error) {
 	shed := stage >= Early && r.crowded() && r.makeRoom()
 	if stage > Settle && !shed {
 		r.standIn()
+		r.askAllForRoom()
 		shed = r.makeRoom()
 	}
 	result := &Result{Placement: r.placement(), Incoming: r.incoming, Links: 1, Bytes: sum(r.incoming)}
@@ -72,7 +73,8 @@ func (r *repair) makeGood(ap int) {
 		return
 	}
 	covers := r.covers
-	if r.lean && len(have.Gaps()) == 0 && float64(r.used[ap]) > (1-DefaultReserve)*float64(held(r.lanes, r.now.Planned[ap])) {
+	// Extra copies that made way stay away, or they would take the room of the gaps.
+	if r.lean && 2*held(r.lanes, have) > held(r.lanes, r.now.Planned[ap]) {
 		covers = func(lane int32) bool { return r.lanes[lane].early }
 	}
 	cuts := lower(have.Cuts(), r.now.Planned[ap].Cuts(), covers)
@@ -83,8 +85,12 @@ func (r *repair) makeGood(ap int) {
 	if r.stage < Bulk && len(have.Gaps()) > 0 {
 		want = want.Restrict(func(id chunk.ID) bool { return id.Index < EarlyChunks || have.Has(id) })
 	}
-	if want, bytes := r.within(want, have, r.limit[ap]); bytes > 0 {
-		r.now.Shares[ap], r.incoming[ap] = want, bytes
+	if part, bytes := r.within(want, have, r.limit[ap]); bytes > 0 {
+		r.now.Shares[ap], r.incoming[ap] = part, bytes
+	}
+	// Gaps count as held, so nobody stands in for them: they need room on this very disk.
+	if r.stage == Bulk && len(r.now.Shares[ap].Gaps()) > 0 {
+		r.wanted[ap] = min(r.bytes(want, r.now.Shares[ap]), r.budget(ap)-r.incoming[ap])
 	}
 }
 
@@ -171,8 +177,29 @@ func (r *repair) crowded() bool {
 	if fits >= enough*lacking {
 		return false
 	}
-	r.wanted = parts
+	for ap, part := range parts {
+		r.wanted[ap] += part
+	}
 	return true
+}
+
+// askAllForRoom is the last resort of a bulk repair that leaves more missing than it replaces: the
+// access points that lack the least of a lane may have no extra copies to drop. It asks all of them
+// for room for the largest missing copy.
+func (r *repair) askAllForRoom() {
+	var lacking, largest int64
+	for i := range r.lanes {
+		if bytes := r.lacking(i, 0); bytes > 0 {
+			level := slices.IndexFunc(r.missing[i][:], func(n int32) bool { return n > 0 })
+			lacking, largest = lacking+bytes, max(largest, r.lanes[i].bytes[level])
+		}
+	}
+	if r.stage < Bulk || lacking <= sum(r.incoming) {
+		return
+	}
+	for ap := range r.wanted {
+		r.wanted[ap] = max(r.wanted[ap], min(largest, r.budget(ap)))
+	}
 }
 
 // makeRoom drops copies beyond their targets where more room is wanted than there will be. Where

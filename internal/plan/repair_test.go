@@ -73,6 +73,31 @@ func TestRepairGoesInStagesAndIsUndoneWhenPowerReturns(t *testing.T) {
 	require.Equal(t, c.first.Tree().Root(), fleet.Active.Tree().Root())
 }
 
+func TestRepairReachesTheTargetsThoughStragglersAreLetOff(t *testing.T) {
+	c := testCity()
+	for _, lost := range []int{4, 6} {
+		in, fleet := c.input(false), plan.Fleet{Active: c.first, Down: slices.Repeat([]bool{true}, lost)}
+		for rounds := 0; repaired(t, in, &fleet, plan.Early).More; rounds++ {
+			require.Less(t, rounds, 3)
+		}
+		for round := 0; plan.Short(fleet.Active, fleet.Down).Copies > 0; round++ {
+			require.Less(t, round, 8, "%d lost: %+v", lost, plan.Short(fleet.Active, fleet.Down))
+			before := fleet.Active
+			r, err := plan.Repair(in, fleet, plan.Bulk)
+			require.NoError(t, err)
+			require.NotNil(t, r.Placement, "%d lost: it gave up at %+v", lost, plan.Short(before, fleet.Down))
+			requireFits(t, in, in.Tracks, fleet, r)
+			// At first, five access points verify only half of what they are asked for.
+			fleet.Active = r.Placement
+			for ap := lost; ap < lost+5 && round < 3; ap++ {
+				fleet.Active.Shares[ap] = fleet.Active.Shares[ap].Restrict(func(id chunk.ID) bool {
+					return before.Shares[ap].Has(id) || int(id.Index)>>round%2 == 0
+				})
+			}
+		}
+	}
+}
+
 func TestRepairFollowsBudgets(t *testing.T) {
 	c := testCity()
 	in := c.input(false)
