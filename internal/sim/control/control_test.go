@@ -60,6 +60,13 @@ func TestPowerReturns(t *testing.T) {
 		}
 	}
 	require.LessOrEqual(t, r.FillBytes, urgent, "only urgent and early copies have moved")
+	first, err := plan.First(plan.FromCity(city, false))
+	require.NoError(t, err)
+	down := make([]bool, len(city.APs))
+	for _, e := range live.Events {
+		down[e.Target] = down[e.Target] || e.Kind == scenario.APDown
+	}
+	require.InEpsilon(t, plan.Short(first, down).EarlyCopies*city.ChunkBytes, r.FillBytes, 0.01, "each lost early copy is fetched once")
 	// A title here has 200 chunks, so its 15 early ones are a far larger part than in a real city.
 	require.Less(t, r.FillBytes, r.LostBytes/4)
 	require.Zero(t, r.Placements[len(r.Placements)-1].Bytes, "intact disks are taken back without refilling")
