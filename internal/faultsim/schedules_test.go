@@ -181,6 +181,15 @@ func TestSchedules(t *testing.T) {
 	}
 }
 
+// In 960 and 4260, half-wiped disks had no room for a plan that took them for empty. In 6656, a
+// retired access point kept its share.
+func TestSchedulesThatOnceDidNotSettle(t *testing.T) {
+	for _, seed := range []uint64{960, 4260, 6656} {
+		_, err := runSchedule(seed, nil)
+		require.NoError(t, err, "-seed %d", seed)
+	}
+}
+
 func TestASeedReplays(t *testing.T) {
 	first, _ := runSchedule(7, nil)
 	again, _ := runSchedule(7, nil)

@@ -242,10 +242,19 @@ func (j *Job) survey(in plan.Input) (*plan.Input, plan.Fleet) {
 
 func (j *Job) repair(in *plan.Input, fleet plan.Fleet) (*plan.Result, error) {
 	result, err := plan.Repair(in, fleet, stages[j.entry.Reason])
-	if err == nil && j.entry.Reason == ReasonBulk && result.Placement == nil {
+	switch {
+	case err != nil || result.Placement != nil:
+	case slices.ContainsFunc(j.emptied, j.retiredWithShare):
+		// The planner was given that share empty, so it saw no change.
+		result.Placement = fleet.Active
+	case j.entry.Reason == ReasonBulk:
 		j.short = plan.Short(fleet.Active, fleet.Down)
 	}
 	return result, err
+}
+
+func (j *Job) retiredWithShare(ap int32) bool {
+	return j.capacity[ap] == 0 && len(j.active.Share(ap).Cuts()) > 0
 }
 
 func (j *Job) replan(in *plan.Input, fleet plan.Fleet, blobs Blobs) (result *plan.Result, err error) {

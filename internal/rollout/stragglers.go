@@ -69,8 +69,13 @@ func (l *Leader) unstick(now float64) *Job {
 	s, entry, p := &l.stragglers, l.snapshot.State.Pending, l.progress(now)
 	// With this much to give up, the plan is at fault, or the origin. But after a restore the
 	// disks may be full of a placement that the origin has forgotten, and only a switch frees them.
-	active := l.snapshot.Active
-	if len(p.stuck)*2 > p.required && active != nil && active.Number.Era >= l.Era && entry.GivenUp.Rounds == 0 {
+	// So may those that lost a part of their share, which the plan took for empty.
+	active, intact := l.snapshot.Active, 0
+	for _, ap := range p.stuck {
+		r := l.members.all[ap].Report
+		intact += count(r == nil || !wiped(r))
+	}
+	if intact*2 > p.required && active != nil && active.Number.Era >= l.Era && entry.GivenUp.Rounds == 0 {
 		return l.again(now)
 	}
 	if len(p.down)*2 > p.required && active == nil || !l.waitedEnough(now, &p) {
