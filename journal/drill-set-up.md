@@ -52,3 +52,14 @@ since it also schedules by deadline.
 
 The referee refused the first log. Pulls of a minute had been written as rows of even rate, and
 their rate was far from even. Each piece is now a row of its own.
+
+# Five thousand tablets in one process
+
+In the first drill with 5,000 vehicles, tablets gave access points up by the thousand, most of them
+late. I took it for a lack of processors, and that was half of it. A dump showed 3,400 goroutines waiting
+for the one history file's lock, each holding its tablet's lock. Every 25 vehicles now have files of their
+own (1abeef6), and access points run at lower priority than the vehicles.
+
+That was not enough while other drills shared the machine: the next run still broke "a prompt no" 51,404
+times in six minutes, and never in the other nine. With the machine nearly to itself, a run of the same size had
+no violation and about 200 give-ups in all.

@@ -60,3 +60,11 @@ tablet code, and the drill had been starved of processor time. On the same commi
 The referee refused one row in 140,000: its first byte came 0.4 ms before the vehicle left, and the
 log's rounding put it in the next contact. Links are now cut 20 ms early, which costs a contact about
 0.1%. Moving the row's time instead would have been bending the log.
+
+## Two violations that were the shaper's
+
+The first 30 minutes of random faults ended with two tablets that had waited 6 and 14 s on a silent
+access point. In both, the history shows a chunk in mid-transfer when the access point fell silent. In the
+second, later requests failed at once, so the tablet had given the connection up in time. The read was
+blocked inside the shaper, on buffered bytes that a real link would never have delivered. Closing the
+connection now ends such a read (9af8e5d). The same scenario and seed, with the same limits, then had none.
