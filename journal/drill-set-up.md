@@ -61,5 +61,5 @@ for the one history file's lock, each holding its tablet's lock. Every 25 vehicl
 own (1abeef6), and access points run at lower priority than the vehicles.
 
 That was not enough while other drills shared the machine: the next run still broke "a prompt no" 51,404
-times in six minutes, and never in the other nine. With the machine nearly to itself, a run of the same size had
+times, over 99% of them in six minutes. With the machine nearly to itself, a run of the same size had
 no violation and about 200 give-ups in all.
