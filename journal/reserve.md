@@ -40,4 +40,4 @@ In the full city the bulk is smaller still, 0.1% of all bytes, and its pieces ar
 That is a quarter of the 6% that every disk took with the reserve free, but still 17 times the mean: extras make the repair short, and far from even.
 
 The cost: room for the bulk is less even. In a test city of 100 small disks the most loaded takes 1.3 times the mean, since a few have hardly any extras
-to drop; letting the access points take turns at dropping changed nothing, and we raised that test's limit from 1.2 to 1.4. And a cut larger than the extras finds less room for early chunks, so their repair may push late chunks below their targets.
+to drop; letting the access points take turns at dropping changed nothing, and we raised that test's limit from 1.2 to 1.35. And a cut larger than the extras finds less room for early chunks, so their repair may push late chunks below their targets.

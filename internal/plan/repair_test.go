@@ -64,7 +64,7 @@ func TestRepairGoesInStagesAndIsUndoneWhenPowerReturns(t *testing.T) {
 	_, missing = lacking(in, fleet.Active)
 	require.Zero(t, missing)
 	// A few of these small disks have hardly any extra copies to drop, so the rest take more.
-	require.Less(t, slices.Max(bulk.Incoming), bulk.Bytes/95*14/10)
+	require.Less(t, slices.Max(bulk.Incoming), bulk.Bytes/95*135/100)
 
 	fleet.Down = nil
 	require.Zero(t, repaired(t, in, &fleet, plan.Settle).Bytes)
@@ -107,12 +107,18 @@ func TestRepairFollowsBudgets(t *testing.T) {
 		bytes[ap%2] += float64(n)
 	}
 	// An even split would take the slow half twice as long as the best split does.
-	require.Less(t, max(bytes[0], bytes[1]/3), 1.15*(bytes[0]+bytes[1])/4)
+	require.Less(t, max(bytes[0], bytes[1]/3), 1.1*(bytes[0]+bytes[1])/4)
 }
 
 func TestACutBeyondTheReserveLeavesOutTheLeastValuable(t *testing.T) {
+	require.InDelta(t, 0.6, cutBeyondTheReserve(t, 10), 0.1)
+	require.Less(t, cutBeyondTheReserve(t, 15), 0.9)
+}
+
+// cutBeyondTheReserve gives the share of the missing copies that one bulk repair leaves missing.
+func cutBeyondTheReserve(t *testing.T, down int) float64 {
 	c := testCity()
-	in, fleet := c.input(false), plan.Fleet{Active: c.first, Down: slices.Repeat([]bool{true}, 10)}
+	in, fleet := c.input(false), plan.Fleet{Active: c.first, Down: slices.Repeat([]bool{true}, down)}
 	for rounds := 0; repaired(t, in, &fleet, plan.Early).More; rounds++ {
 		require.Less(t, rounds, 3)
 	}
@@ -121,7 +127,6 @@ func TestACutBeyondTheReserveLeavesOutTheLeastValuable(t *testing.T) {
 	repaired(t, in, &fleet, plan.Bulk)
 	after, missing := lacking(in, fleet.Active)
 	require.Equal(t, missing, plan.Short(fleet.Active, fleet.Down).Copies)
-	require.Less(t, missing, lost)
 	require.Positive(t, missing)
 	var top, left int64
 	for level := 255; top < lost/10; level-- {
@@ -131,6 +136,7 @@ func TestACutBeyondTheReserveLeavesOutTheLeastValuable(t *testing.T) {
 	for ap, s := range fleet.Active.Shares {
 		require.LessOrEqual(t, float64(s.Bytes()), float64(in.APs[ap].Disk)*0.99)
 	}
+	return float64(missing) / float64(lost)
 }
 
 func TestRepairRefillsAWipedDisk(t *testing.T) {
