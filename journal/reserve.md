@@ -41,3 +41,12 @@ That is a quarter of the 6% that every disk took with the reserve free, but stil
 
 The cost: room for the bulk is less even. In a test city of 100 small disks the most loaded takes 1.3 times the mean, since a few have hardly any extras
 to drop; letting the access points take turns at dropping changed nothing, and we raised that test's limit from 1.2 to 1.35. And a cut larger than the extras finds less room for early chunks, so their repair may push late chunks below their targets.
+
+## Repair that ended below target
+A power cut on 1,000 access points ended with copies still missing, on disks that had room for them. So did one on 300, after 34 rounds of making good.
+The planner alone shows it in half a second: let five access points verify half of each bulk placement, and repair again.
+
+- A share with gaps was treated as a wiped one, and was given back all the extra copies that it had dropped. Those took the room of its gaps. Gaps count as held, so nobody
+  stood in for them. Leaving the extras away took the test city's 4% and 5% cuts from 25-51 missing copies to none.
+- A 6% cut still left 70. We guessed that heavily trimmed disks were fetching their extras again, but moving that threshold changed nothing. Room was asked only of the access points that
+  lack the least of a lane, and those had no extras left. A bulk repair that leaves more missing than it replaces now asks every disk for room for the largest missing copy. That leaves none at 6%, and at most 4 at 7%.

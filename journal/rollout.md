@@ -69,6 +69,9 @@ every 45 s for ever. A retired access point that was down at the wrong moment ke
 an empty share was never taken back. It also showed that a leader whose commit got no answer must give up
 its leadership, not only read again: the commit can still land after the read.
 
+A run of 10,000 found two more. Disks that had lost a part of their share were planned for as empty, had no room, and were planned for again every 45 s; such a placement is now
+superseded, which frees them. And a repair whose only change was to empty a retired share was taken for no change.
+
 It did not find the starvation above, or the wiped disks. Its faults stop after four minutes, and its
 disks refill in seconds. Both now have scripted tests with slow disks.
 
