@@ -35,3 +35,61 @@ rogue access point. The README promises nothing beyond these.
 The faults are kills, pauses, partitions (one-way too), wipes, rollbacks, flipped bits and full disks,
 on origin nodes and access points, and kills of all three nodes at once. An origin disk is damaged only
 when all are healed.
+
+## What it found
+
+No run had a wrong byte, a dishonest offer, a mixed placement or a lost title. Runs of 8 to 30 access
+points found these, and each fix has a test:
+
+| finding | cause | fixed in |
+| --- | --- | --- |
+| **Late verdicts** (promise 4): up to 0.35 s from an access point with a processor to spare | A request that got its turn at once sent its headers only with its first piece. If a more urgent one then took the radio, the verdict waited behind it. The access point still answered pings, so `roadside check` saw no silence | f942f72 |
+| **An origin node exited** with a sound disk, as it started during an election | Its first read of etcd was not tried again | c9bdd5c |
+| **A rollout stood still for 60 s** with no fault in force, until two access points were superseded | Chunks of uneven size. The planner counts true sizes and the holder counted means, so it refused fills that fitted. This cause is from reading the code | c6f493a |
+| **"Settled", in green, while copies were short** of their targets: in the grace period, and in a shortfall too | The headline looked only at `settled` | 01b5710, a02351a |
+
+Seen and left:
+- An origin node that starts on a full disk exits, and names the cause. Its unit starts it again.
+- With 120 access points and the origin on about one core, the leader changed or stood down several
+  times a minute. A leader gives up after 3 s without a write, and etcd got too little of the processor
+  for one. It made slow progress in between. That run was stopped, and not judged. Longer limits would
+  break the 5 s for a new leader, so they were left. Origin nodes have since learned to shed load.
+
+## Can it fail?
+
+Every clean record is doctored in 15 ways, and each must break its clause. That tests the judge. To test
+the recorder, the five bugs of `planted_drill_test.go` were built into the binary, in two runs:
+
+| bug | result |
+| --- | --- |
+| nearly ready is taken for ready | caught: required copies not on offer |
+| a share is offered whether held or not | caught |
+| withdrawing purges | caught, by look-ups and by reads |
+| a tablet spoils its buffer | Missed at first. The tablet's second check refused the bytes, so nothing played, and no clause minded. "Every tablet plays something" was added, and catches it in that record |
+| a tablet waits 4 s for a silent access point | Missed. Pauses lasted at most 3 s, and the machine was so busy that the allowance for starvation covered them |
+
+That allowance is the weak part. It adds up all of a process's threads, so it errs toward passing. The
+late verdicts were there in every run, and showed only once the machine's load fell.
+
+One clause was narrowed after it failed. An access point that had waited 6 s for a processor cut a
+request without a reason, as it may when it takes the tablet for gone. Reasons are now required only
+with under 1 s of starvation.
+
+## Tests that their authors changed
+
+Read by the same outsider, with reruns where noted.
+
+| test | change | as strict? |
+| --- | --- | --- |
+| `TestReport` | 900 scored seconds for 110 | Yes. All three upgrades won on six other seeds, by 3 points or more |
+| the drill's disk audit | no longer repairs first | Stricter: it could not fail before |
+| the access point's stand-in origin | follows the protocol | Yes |
+| faultsim's node resigns after an unanswered commit | as the daemon does | Yes |
+| `TestASlowAccessPointIsLetOffAndMadeGood` | judges the superseding placement | Yes: the same 1.5 s, and the same assertions |
+| faultsim's disk refuses a fill over its quota | it failed the run | No, but the real store does so. Nothing there now notices a plan that overfills a disk, unless the run fails to settle |
+| `TestPowerCut` | fills equal the placements' bytes, and not the lost ones | No: nothing bounds them from below. It follows from the extra copies |
+| the checker's targets | from `Placement.Target` | No: it now trusts the planner's own figure, and so does this check |
+| `TestPowerReturns` | 1/4 of the lost bytes for 1/5, after a failure | No. The added bound holds for an urgent repair of any size. It then failed again, at 26.4% (bdf5bf3) |
+| the planner's repair tests | evenness 1.4 for 1.2; a 10% cut for 15%, with any shortfall accepted; the split by budget | No. They were loosened after failing. 1.4 is above the 1.25 aimed for, and the split was 4.2, outside its old 2 to 4 |
+| a release within a point of a fresh plan | judged after a further re-plan | No: that is not the release's placement |
+| `TestARolloutEndsUnderSteadyFailures`, `TestAnyHistoryEndsAtRest` | 8 seeds for 20, and 15 for 25 | Fewer cases. The first passed on all 20 |
