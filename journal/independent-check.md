@@ -55,6 +55,27 @@ Seen and left:
   for one. It made slow progress in between. That run was stopped, and not judged. Longer limits would
   break the 5 s for a new leader, so they were left. Origin nodes have since learned to shed load.
 
+## A thousand processes
+
+Commit **27f7672**, with the command in docs/promises.md, on a 32-core x86-64 machine that had little else
+to do: 3 origin nodes, 1,000 access points with 64 chunks of about 12 kB each, 24 tablets, and 5 minutes
+of faults. One run, and **no breach**.
+
+| | |
+| --- | --- |
+| faults | 1,459 on access points; 38 on single origin nodes; 3 kills of all nodes; then 50 access points lost |
+| acknowledged | 127 publishes, 21 withdrawals, 11 purges; 13 placements were seen active |
+| chunks compared | 58,570 from access points, 29,888 from tablets (9,064 without cellular), 19,191 from origin nodes |
+| offers | 27,739, and 35,699 requests for an offered chunk from an undamaged disk |
+| verdicts with under 10 ms of starvation | 60,243: median 1.6 ms, p99 81 ms, most 96 ms. A relay may wait 80 ms for its track |
+| all 89,043 verdicts, as measured | median 2.3 ms, **p99 374 ms**, most 1.2 s. Filling at times took the whole machine |
+
+**Repair of the 5% cut ended in a shortfall**, and said so: 440 of 62,175 target copies. They were of 18
+chunks whose targets were 903 or more of the 950 access points, and each kept over 95% of its target. The
+few access points that lacked them had room for only 6 of the 440. These disks hold 7% of the catalogue,
+nine times a real one's part, but "enough for 6%" has this exception, which docs/promises.md now states.
+So a repair that is called done was counted only in the smaller runs.
+
 ## Can it fail?
 
 Every clean record is doctored in 15 ways, and each must break its clause. That tests the judge. To test
@@ -89,7 +110,10 @@ Read by the same outsider, with reruns where noted.
 | faultsim's disk refuses a fill over its quota | it failed the run | No, but the real store does so. Nothing there now notices a plan that overfills a disk, unless the run fails to settle |
 | `TestPowerCut` | fills equal the placements' bytes, and not the lost ones | No: nothing bounds them from below. It follows from the extra copies |
 | the checker's targets | from `Placement.Target` | No: it now trusts the planner's own figure, and so does this check |
-| `TestPowerReturns` | 1/4 of the lost bytes for 1/5, after a failure | No. The added bound holds for an urgent repair of any size. It then failed again, at 26.4% (bdf5bf3) |
+| `TestPowerReturns` | 1/4 of the lost bytes for 1/5, after a failure | Not at first, and it failed again, at 26.4% (bdf5bf3). Since 220f7f3 the fills must equal the lost early copies within 1%, which is tighter. The share itself is still looser |
+| faultsim's test for having settled | allows unplaced titles after a rollback | Looser only there, as docs/rollout.md says |
+| the shaper ends a held-back body at a hang-up (9af8e5d) | after 2 violations | Yes: only during silence, and only once the tablet has closed the connection. This check has no shaper, and agrees |
+| silence is timed by the connection (9b104db) | it was timed by the request | No. It matches docs/protocol.md, but can't see a late verdict, and the same commit made the one above. This check times each verdict |
 | the planner's repair tests | evenness 1.4 for 1.2; a 10% cut for 15%, with any shortfall accepted; the split by budget | No. They were loosened after failing. 1.4 is above the 1.25 aimed for, and the split was 4.2, outside its old 2 to 4 |
 | a release within a point of a fresh plan | judged after a further re-plan | No: that is not the release's placement |
 | `TestARolloutEndsUnderSteadyFailures`, `TestAnyHistoryEndsAtRest` | 8 seeds for 20, and 15 for 25 | Fewer cases. The first passed on all 20 |
