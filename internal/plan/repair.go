@@ -88,7 +88,7 @@ func (r *repair) makeGood(ap int) {
 	if part, bytes := r.within(want, have, r.limit[ap]); bytes > 0 {
 		r.now.Shares[ap], r.incoming[ap] = part, bytes
 	}
-	// Gaps count as held, so nobody stands in for them: they need room on this very disk.
+	// Nobody stands in for gaps that only lack room: they need it on this very disk.
 	if r.stage == Bulk && len(r.now.Shares[ap].Gaps()) > 0 {
 		r.wanted[ap] = min(r.bytes(want, r.now.Shares[ap]), r.budget(ap)-r.incoming[ap])
 	}
@@ -120,6 +120,7 @@ func (r *repair) count() {
 		}
 	}
 	r.missing = targets(r.now, reachable)
+	closing := r.countGaps()
 	parallel.For(lanes, func(i int) {
 		l, missing, holders := &r.lanes[i], &r.missing[i], r.holders[i]
 		var held counts
@@ -142,6 +143,37 @@ func (r *repair) count() {
 			}
 		}
 	})
+	for _, g := range closing {
+		r.missing[g.Lane()][g.Level()]--
+	}
+}
+
+// countGaps counts a missing copy at each level where an access point has a gap that it is too busy
+// to fill. It also counts, and gives, those that are asked for again now: their stand-ins must stay
+// until they are really filled.
+func (r *repair) countGaps() (closing []placement.Cut) {
+	for ap, was := range r.fleet.Active.Shares {
+		share := r.now.Shares[ap]
+		closed := len(share.Gaps()) == 0
+		if r.now.Unconfirmed[ap] || len(was.Gaps()) == 0 || !closed && r.budget(ap)/2 > r.incoming[ap] {
+			continue
+		}
+		if !closed {
+			was = share
+		} else if was.Table().Digest() != r.now.Table.Digest() {
+			continue
+		}
+		seen := map[placement.Cut]bool{}
+		for id := range placement.NewShare(r.now.Table, was.Cuts(), nil).Minus(was) {
+			if g := placement.NewCut(r.now.Table.Locate(id)); !seen[g] {
+				seen[g] = true
+				if r.missing[g.Lane()][g.Level()]++; closed {
+					closing = append(closing, g)
+				}
+			}
+		}
+	}
+	return closing
 }
 
 // pace gives how fast an access point can take copies, beside the others.

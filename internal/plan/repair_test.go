@@ -98,6 +98,25 @@ func TestRepairReachesTheTargetsThoughStragglersAreLetOff(t *testing.T) {
 	}
 }
 
+func TestOthersStandInForTheGapsOfABusyAccessPoint(t *testing.T) {
+	c := testCity()
+	in, fleet := c.input(false), plan.Fleet{Active: c.first.Clone(), Budget: slices.Repeat([]int64{1e12}, 100)}
+	gapped := c.first.Shares[7].Without(slices.DeleteFunc(slices.Collect(c.first.Shares[7].Chunks()), func(id chunk.ID) bool { return id.Index != 3 }))
+	require.NotEmpty(t, gapped.Gaps())
+	fleet.Active.Shares[7], fleet.Budget[7] = gapped, 0
+	require.Positive(t, plan.Short(fleet.Active, nil).EarlyCopies)
+	for rounds := 0; repaired(t, in, &fleet, plan.Early).More; rounds++ {
+		require.Less(t, rounds, 3)
+	}
+	require.Zero(t, plan.Short(fleet.Active, nil).EarlyCopies)
+
+	// It is asked again, and let off again.
+	fleet.Budget[7] = 1e12
+	repaired(t, in, &fleet, plan.Early)
+	fleet.Active.Shares[7] = fleet.Active.Shares[7].Without(gapped.Gaps())
+	require.Zero(t, plan.Short(fleet.Active, nil).EarlyCopies)
+}
+
 func TestRepairFollowsBudgets(t *testing.T) {
 	c := testCity()
 	in := c.input(false)
