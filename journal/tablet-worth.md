@@ -72,6 +72,27 @@ was full of admitted requests with no slack, so a first chunk could not go ahead
 
 Starting cellular sooner did nothing alone (531 against 530 on another city). We kept all three. Over half of the slow starts that remain begin out of range.
 
+On the reference evening this took the slowest 1% of starts from 3.6 s to 2.7 s, and **cost** 0.16 points of late share (2.28% to 2.44%), nearly all in a
+view's first three chunks. The small city had not shown that. We kept it, since every passenger notices a slow start. It also makes the `lookahead` peer
+a little later (12.6% to 13.0% on the small city), so the published peers are from before it.
+
+## Round 5: the jam
+In a small town that is jammed from end to end, our worst-off views stalled longer than the peer's, and a test said so. Ten points less
+late share had been bought with stalls: the links worked ahead of schedule while players waited for cellular that never came.
+
+| | jammed town: late, stall, worst 1% | 300 points with a corridor |
+| --- | --- | --- |
+| before | 36.0%, 27.0%, 157 s | 13.3%, 6.2%, 432 s |
+| a view that has stalled 60 s bids for its late chunks | 36.6%, 26.4%, 153 s | 14.1%, 6.1%, 406 s |
+| and all other views bid 30% less | 36.8%, 26.8%, 154 s | 14.2%, 6.3%, 419 s (a slower ramp) |
+| or bids fall with distance from the playhead where cellular is twice as slow (4b7d100) | 37.2%, 24.0%, 143 s | 15.2%, 6.0%, 416 s |
+| the same, only where it is five times as slow: kept | 36.5%, 25.8%, 151 s | 14.4%, 6.6%, 430 s |
+| our placement with `lookahead` | 49.1%, 20.4%, 128 s | 29.6%, 10.8%, 568 s |
+
+On the 300-point city the rule that we kept is a loss of one point, and we chose its threshold with the jammed town's test in view. What decided it was the full
+rush, where it gains a little: 13.8% to 13.5% late, 9.0% to 8.9% stall, 1,139 to 1,128 s. None of these halves the peer's stall. The corridor lacks backhaul
+and cellular as well as airtime, and a player needs every chunk in order, so we think that the next step is in the placement: whole stretches of fewer titles along a corridor.
+
 ## A gain that we gave back
 Not racing cellular against an admitted request was worth 1.5 points in round 2. But if that access point then went silent, the fallback was
 too late, which breaks the fourth promise. Now the request's deadline is the fallback's last call. That cost nothing: 5.18% against 5.26%.
