@@ -76,6 +76,10 @@ few access points that lacked them had room for only 6 of the 440. These disks h
 nine times a real one's part, but "enough for 6%" has this exception, which docs/promises.md now states.
 So a repair that is called done was counted only in the smaller runs.
 
+Repair and superseding changed after that commit. **6a4c704** was checked on 60 access points (seed 6,
+100 s of faults), with no breach: repair of 5% was done with every target on offer, and the p99 of all
+verdicts, as measured, was 46 ms.
+
 ## Can it fail?
 
 Every clean record is doctored in 15 ways, and each must break its clause. That tests the judge. To test
@@ -114,6 +118,6 @@ Read by the same outsider, with reruns where noted.
 | faultsim's test for having settled | allows unplaced titles after a rollback | Looser only there, as docs/rollout.md says |
 | the shaper ends a held-back body at a hang-up (9af8e5d) | after 2 violations | Yes: only during silence, and only once the tablet has closed the connection. This check has no shaper, and agrees |
 | silence is timed by the connection (9b104db) | it was timed by the request | No. It matches docs/protocol.md, but can't see a late verdict, and the same commit made the one above. This check times each verdict |
-| the planner's repair tests | evenness 1.4 for 1.2; a 10% cut for 15%, with any shortfall accepted; the split by budget | No. They were loosened after failing. 1.4 is above the 1.25 aimed for, and the split was 4.2, outside its old 2 to 4 |
-| a release within a point of a fresh plan | judged after a further re-plan | No: that is not the release's placement |
+| the planner's repair tests | evenness 1.35 for 1.2; a 15% cut may leave 90% missing, not 70%; the split by budget is judged by time | No. They were loosened after failing, and later tightened in part. 1.35 is above the 1.25 aimed for, and the split was 4.2 at bdf5bf3, outside its old 2 to 4 |
+| a release within a point of a fresh plan | 1.25 points, and 1 only after a further re-plan | No |
 | `TestARolloutEndsUnderSteadyFailures`, `TestAnyHistoryEndsAtRest` | 8 seeds for 20, and 15 for 25 | Fewer cases. The first passed on all 20 |
