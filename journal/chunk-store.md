@@ -58,4 +58,6 @@ binary then grew, and its pages came to 24 to 26 MB of that.
 That still misses 64 MB. The live heap is about 13 MB with no tablet and 21 MB with 250. A profile put
 the server's end of a connection at 19 kB, nearly all in net/http and crypto/tls, and found nothing of ours left to cut.
 
-A binary with only the access point in it is the real form of that last saving. It was not built.
+A binary with only the access point in it is the real form of that last saving. A trial build of one peaked at
+46.1 and 47.3 MB under the same loads (one run), of which 11 MB were its pages. So the miss is the price
+of one binary for every part, and a second binary would end it.
