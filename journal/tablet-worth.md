@@ -77,7 +77,7 @@ view's first three chunks. The small city had not shown that. We kept it, since 
 a little later (12.6% to 13.0% on the small city), so the published peers are from before it.
 
 ## Round 5: the jam
-In a small town that is jammed from end to end, our worst-off views stalled longer than the peer's, and a test said so. Ten points less
+In a small town that is jammed from end to end, our worst-off views stalled longer than the peer's, and a test said so. Thirteen points less
 late share had been bought with stalls: the links worked ahead of schedule while players waited for cellular that never came.
 
 | | jammed town: late, stall, worst 1% | 300 points with a corridor |
