@@ -29,4 +29,4 @@ way than there are cores, and the crowd stands in Go's run queue, in front of th
 When the holder of a turn yields, the others run as far as the gate and park there. That costs about
 a fifth of the chunks served.
 
-The yield is not in the product yet. The 1,000-process storm has not been run again with either form.
+The yield was kept. The 1,000-process storm has not been run again with either form.

@@ -3,6 +3,7 @@ package wire
 import (
 	"context"
 	"net/http"
+	"runtime"
 	"time"
 
 	"golang.org/x/sync/semaphore"
@@ -25,15 +26,17 @@ func NewGate(size int, wait time.Duration, shed func()) *Gate {
 
 // Enter waits for a turn, which Leave ends. Its error is a 503.
 func (g *Gate) Enter(ctx context.Context) error {
-	if g.room.TryAcquire(1) {
-		return nil
+	if !g.room.TryAcquire(1) {
+		ctx, cancel := context.WithTimeout(ctx, g.wait)
+		defer cancel()
+		if g.room.Acquire(ctx, 1) != nil {
+			g.shed()
+			return Errorf(http.StatusServiceUnavailable, "this node is overloaded")
+		}
 	}
-	ctx, cancel := context.WithTimeout(ctx, g.wait)
-	defer cancel()
-	if g.room.Acquire(ctx, 1) != nil {
-		g.shed()
-		return Errorf(http.StatusServiceUnavailable, "this node is overloaded")
-	}
+	// Work that never blocks would end its turn before the next caller ran, and the crowd would
+	// stand in the run queue instead of here.
+	runtime.Gosched()
 	return nil
 }
 
