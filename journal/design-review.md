@@ -17,6 +17,7 @@ exported name, the import graph, and scripts that hold the docs' links, paths, c
 | A drill of a full-size scenario would have filled the disk | Its checks, read | It compares its needs with the free space first |
 | Ctrl-C did nothing while planning, however often it was pressed | Read in `main` | A second one ends the program |
 | A power cut's first repair threw away the filled copies of the repair that it replaced | `TestPowerReturns` failed | Reverted; see [rollout.md](rollout.md#replacing-a-pending-early-repair) |
+| `roadside aps tokens` printed no rows within 100 ms of `roadside load` | A test that runs the two commands failed once. Until the leader's next step, new access points showed as `reconnecting` | They show as `new` at once |
 | The real-time tests failed when short of CPU | Pinned to two cores that were already busy, the demo's tests broke the fourth promise 24 times | Their limits are unchanged. `make test` runs them last, one package at a time. They still need two free cores |
 
 ## Written twice

@@ -79,6 +79,9 @@ func learning(t *testing.T) {
 func guards(t *testing.T) {
 	r, ctx := newOrigin(t, 1, fleet.Config{}), t.Context()
 	require.NoError(t, r.client.Register(ctx, []fleetapi.Site{{Name: "a"}}))
+	listed, listErr := r.client.APs(ctx)
+	require.NoError(t, listErr)
+	require.Equal(t, fleetapi.HealthNew, listed[0].Health, "so that `aps tokens` finds it at once")
 	street := r.credential("a")
 
 	for _, who := range []trust.Dialer{street, r.Authority.Bundle} {

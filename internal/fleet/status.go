@@ -125,7 +125,8 @@ func (t *term) health(ap int32, m rollout.Member) fleetapi.Health {
 		return fleetapi.HealthRetired
 	case m.Health == rollout.Up:
 		return fleetapi.HealthUp
-	case m.Health == rollout.Unheard:
+	// One that has just been registered is unheard too, until the leader's next step.
+	case m.Health == rollout.Unheard && (m.Report != nil || registered.Address != ""):
 		return fleetapi.HealthReconnecting
 	case m.Report == nil && (registered.Address == "" || heard):
 		return fleetapi.HealthNew
