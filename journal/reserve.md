@@ -50,3 +50,5 @@ The planner alone shows it in half a second: let five access points verify half 
   stood in for them. Leaving the extras away took the test city's 4% and 5% cuts from 25-51 missing copies to none.
 - A 6% cut still left 70. We guessed that heavily trimmed disks were fetching their extras again, but moving that threshold changed nothing. Room was asked only of the access points that
   lack the least of a lane, and those had no extras left. A bulk repair that leaves more missing than it replaces now asks every disk for room for the largest missing copy. That leaves none at 6%, and at most 4 at 7%.
+- With five times the vehicles, 1,000 access points still ended below target, and `repair_early_s` was 3,194. Some access points filled nothing for minutes, and their gaps waited for them.
+  Others now stand in for the gaps that a budget can't cover, and stay until those are really filled. `repair_early_s` became 927, and `repair_full_s` 5,055, for 0.9% more bytes.
