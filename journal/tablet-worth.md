@@ -90,7 +90,8 @@ late share had been bought with stalls: the links worked ahead of schedule while
 | our placement with `lookahead` | 49.1%, 20.4%, 128 s | 29.6%, 10.8%, 568 s |
 
 On the 300-point city the rule that we kept is a loss of one point, and we chose its threshold with the jammed town's test in view. What decided it was the full
-rush, where it gains a little: 13.8% to 13.5% late, 9.0% to 8.9% stall, 1,139 to 1,128 s. None of these halves the peer's stall. The corridor lacks backhaul
+rush, where it gains a little: 13.8% to 13.5% late, 9.0% to 8.9% stall, 1,139 to 1,128 s. The reference evening went from 2.44% to 2.56% late across the same commits, which
+we had not expected. Applying both rules at once from the first second of stall gave 13.6% late and 8.7% stall on the full rush. None of these halves the peer's stall. The corridor lacks backhaul
 and cellular as well as airtime, and a player needs every chunk in order, so we think that the next step is in the placement: whole stretches of fewer titles along a corridor.
 
 ## A gain that we gave back
