@@ -80,6 +80,10 @@ Repair and superseding changed after that commit. **6a4c704** was checked on 60 
 100 s of faults), with no breach: repair of 5% was done with every target on offer, and the p99 of all
 verdicts, as measured, was 46 ms.
 
+The thousand-process run was repeated, with the same command and seed, at **294d33c**, after the last change to any code. It had no breach,
+in 30,352 played and 56,423 directly served chunks, 129 publishes and 13 placements. Repair again ended in a reported shortfall, of 312
+copies beside 62,139 on offer. The p99 of verdicts was 410 ms as measured, and 82 ms among those with under 10 ms of starvation.
+
 ## Can it fail?
 
 Every clean record is doctored in 15 ways, and each must break its clause. That tests the judge. To test
