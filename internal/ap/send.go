@@ -14,8 +14,6 @@ import (
 )
 
 const (
-	// Beyond manySends, the scheduler's places are kept for requests that are due soon.
-	manySends, dueSoon = 160, 10
 	// verdictWait is the longest that a verdict waits for a switch, and again for a track.
 	verdictWait = 40 * time.Millisecond
 	// stallLimit is how long a tablet may take no bytes before its airtime goes to the others.
@@ -88,9 +86,6 @@ func (d *Daemon) admit(ctx context.Context, s *send, began time.Time) serve.Verd
 
 	d.mu.Lock()
 	defer d.mu.Unlock()
-	if len(d.sends) >= manySends && s.Request.Within > dueSoon {
-		return serve.RadioBusy
-	}
 	standing, current := d.standing(s.Record)
 	s.answer = apapi.Answer{Standing: standing, Placed: current && d.holder.Offers(id)}
 	d.tickets++

@@ -74,6 +74,8 @@ const (
 	jobsPerTablet = 12
 	mostJobs      = 256
 	mostPulls     = 256
+	// Beyond manyJobs, the places that are left are kept for requests due within dueSoon seconds.
+	manyJobs, dueSoon = 160, 10
 )
 
 // guard is the slack, in seconds, below which a transfer goes by deadline and no longer by worth.
@@ -115,6 +117,9 @@ func (s *Scheduler) Ask(now float64, ticket Ticket, tablet Tablet, r Request, si
 	if !held && !r.Relay {
 		return NotHeld
 	}
+	if len(s.jobs) >= mostJobs || len(s.jobs) >= manyJobs && r.Within > dueSoon {
+		return RadioBusy
+	}
 	g := s.guest(tablet)
 	if g.jobs >= jobsPerTablet {
 		return OverQuota
@@ -124,7 +129,7 @@ func (s *Scheduler) Ask(now float64, ticket Ticket, tablet Tablet, r Request, si
 		deadline: now + float64(r.Within) - s.cfg.RadioRTT, leave: now + float64(r.Stay), worth: clampWorth(r.Worth),
 	})
 	verdict := Admitted
-	if len(s.jobs) > mostJobs || !s.radioFits(now, j) {
+	if !s.radioFits(now, j) {
 		verdict = RadioBusy
 	} else if !held {
 		verdict = s.relay(now, j, r.Opening)

@@ -119,6 +119,18 @@ func TestOneTabletCannotFillTheQueue(t *testing.T) {
 	require.Equal(t, serve.Admitted, verdict)
 }
 
+func TestTheLastPlacesAreKeptForRequestsThatAreDueSoon(t *testing.T) {
+	r, admitted := newRig(links), 0
+	for i := range int32(300) {
+		if _, verdict := r.ask(serve.Tablet(i), request(i, 1000, 1), true); verdict == serve.Admitted {
+			admitted++
+		}
+	}
+	require.Equal(t, 160, admitted)
+	_, verdict := r.ask(300, request(300, 5, 1), true)
+	require.Equal(t, serve.Admitted, verdict)
+}
+
 func TestSimultaneousPullsBecomeOne(t *testing.T) {
 	r := newRig(links)
 	first, _ := r.ask(1, request(7, 9, 1), false)
