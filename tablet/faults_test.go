@@ -154,6 +154,15 @@ func TestAdmittedChunkThatNeverComesIsGivenUp(t *testing.T) {
 	r.locked(func() { require.Equal(t, 1, r.noted(history.GaveUp)) })
 }
 
+func TestAccessPointThatAnswersProbesButGivesNoVerdictIsGivenUp(t *testing.T) {
+	w := newWorld(t)
+	w.film(1, 4)
+	a := w.ap(&fakeAP{send: func(_ http.ResponseWriter, r *http.Request, _ apapi.Ask, _ []byte) { <-r.Context().Done() }})
+	r := w.rider(func(c *Config) { c.Physics.StartupS = 2 * longEnough.Seconds() }).goTo(a)
+	r.watch(0)
+	r.until(func() bool { return r.noted(history.GaveUp) > 0 && len(r.verdicts) > 0 })
+}
+
 func TestWithdrawnRequestFallsBack(t *testing.T) {
 	w := newWorld(t)
 	film := w.film(2, 0.2)

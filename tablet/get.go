@@ -15,15 +15,18 @@ import (
 )
 
 const (
-	// overdueGrace is how long after its deadline an admitted chunk may go without a byte, from an
-	// access point that is not otherwise silent.
+	// verdictWithin bounds the wait for a verdict from an access point that shows signs of life. It
+	// ends just after the wait for one that shows none, and within a second.
+	verdictWithin = apapi.Patience + 50*time.Millisecond
+	// overdueGrace is how long after its deadline an admitted chunk is waited for. What has come of it
+	// by then is kept.
 	overdueGrace = time.Second
 	// How long an origin node's answer may go without a byte. Asking again loses none.
 	firstCellularByte, nextCellularByte = 6 * time.Second, 3 * time.Second
 )
 
 var (
-	errOverdue = errors.New("the access point admitted a request, and did not keep its deadline")
+	errOverdue = errors.New("the access point gave no verdict in time, or did not keep its deadline")
 	errStalled = errors.New("the origin stopped sending")
 )
 
@@ -42,6 +45,8 @@ type get struct {
 	answer   apapi.Answer
 	// heard is when the access point last said anything about this get.
 	sent, heard time.Time
+	// admittedAfter is 0 until the access point has said yes.
+	admittedAfter time.Duration
 }
 
 // start carries out an order for a get.
@@ -115,14 +120,14 @@ func (g *get) overRadio(ctx context.Context) error {
 	ctx, cancel := context.WithCancelCause(ctx)
 	defer cancel(nil)
 	limit := g.sent.Add(time.Duration(float64(g.Request.Within) * float64(time.Second)))
-	overdue := time.AfterFunc(min(answerWithin, max(time.Until(limit), 0)+overdueGrace), func() { cancel(errOverdue) })
+	overdue := time.AfterFunc(verdictWithin, func() { cancel(errOverdue) })
 	defer overdue.Stop()
-	progress := func() { overdue.Reset(max(time.Until(limit), 0) + overdueGrace) }
 	delivery, err := g.radio.client.Chunk(ctx, g.ask)
 	if err == nil {
-		progress()
+		g.admittedAfter = time.Since(g.sent)
+		overdue.Reset(max(time.Until(limit), 0) + overdueGrace)
 		if err = g.admitted(delivery.Answer); err == nil {
-			err = g.receive(delivery, progress)
+			err = g.receive(delivery, func() {})
 		} else {
 			_ = delivery.Close()
 		}

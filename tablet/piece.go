@@ -142,9 +142,10 @@ func (g *get) noteEnd(err error) {
 	}
 	t := g.stream.view.tablet
 	e := history.Event{AP: g.transfer.AP, Track: g.Request.Chunk.Track, Index: g.Request.Chunk.Index, Took: min(time.Since(g.heard), g.radio.client.Quiet()).Seconds()}
+	e.Request = history.Request{Admitted: g.admittedAfter.Seconds(), Deadline: float64(g.Request.Within), Ended: time.Since(g.sent).Seconds()}
 	switch _, refused := apapi.Refused(err); {
 	case g.transfer.Bytes == int64(g.want.Size):
-		e.Kind, e.Hash, e.Took = history.Served, t.seen(g.bytes), time.Since(g.sent).Seconds()
+		e.Kind, e.Hash, e.Took = history.Served, t.seen(g.bytes), e.Request.Ended
 		if g.answer.Placed {
 			e.Number = g.answer.Number
 		}

@@ -48,6 +48,7 @@ type Report struct {
 	Events     int        `json:"events"`
 	Violations int        `json:"violations"`
 	Promises   [5]Verdict `json:"promises"`
+	Requests   Requests   `json:"requests"`
 	// Activations lists the placements that became active, in order.
 	Activations []Activation `json:"-"`
 }
@@ -83,6 +84,7 @@ type Checker struct {
 	active   map[placement.Number]*activation
 	aps      map[int32]*accessPoint
 	tablets  map[uint64]*tablet
+	verdicts verdicts
 }
 
 type deferred struct {
@@ -111,7 +113,7 @@ var judges = map[history.Kind]func(*Checker, *history.Event){
 	history.Collected: (*Checker).collected, history.Verified: (*Checker).verified, history.Switched: (*Checker).switched,
 	history.Damaged: (*Checker).damaged, history.Audited: (*Checker).audited,
 	history.Began: (*Checker).began, history.Offered: (*Checker).offered, history.Served: (*Checker).served,
-	history.Played: (*Checker).played, history.Refused: (*Checker).waited, history.GaveUp: (*Checker).waited,
+	history.Played: (*Checker).played, history.Refused: (*Checker).unserved, history.GaveUp: (*Checker).unserved,
 	history.FellBack: (*Checker).waited,
 }
 
@@ -134,6 +136,7 @@ func (c *Checker) Add(e history.Event) error {
 // Report judges what is still open, and ends the history.
 func (c *Checker) Report() Report {
 	c.advance(math.Inf(1))
+	c.judgeVerdicts()
 	return c.report
 }
 

@@ -106,6 +106,9 @@ func TestEachBreachIsCaught(t *testing.T) {
 		{check.OnePlacement, "which was not active", func(h []history.Event) { replace(h, 14, h[13]) }},
 		{check.OnePlacement, "two placements", func(h []history.Event) { h[14].Number = first }},
 		{check.PromptNo, "without word", func(h []history.Event) { h[21].Took = 3 }},
+		{check.PromptNo, "verdict on chunk 3", func(h []history.Event) { h[13].Request = history.Request{Deadline: 9, Ended: 3} }},
+		{check.PromptNo, "verdict on chunk 2", func(h []history.Event) { h[11].Request = history.Request{Admitted: 3, Deadline: 9, Ended: 4} }},
+		{check.PromptNo, "after its deadline", func(h []history.Event) { h[13].Request = history.Request{Admitted: 0.01, Deadline: 2, Ended: 4} }},
 		{check.NothingLost, "has lost 1 chunks", func(h []history.Event) { h[24].Chunks = chunk.Set{0b1101} }},
 		{check.NothingLost, "called repaired", func(h []history.Event) { p := h[8].Placement; p.Planned[0] = h[2].Placement.Shares[0] }},
 	} {
@@ -134,6 +137,23 @@ func TestWhatIsNoBreach(t *testing.T) {
 		},
 	} {
 		require.Zero(t, judge(t, change(honest(t))).Violations, name)
+	}
+}
+
+func TestOneVerdictInAHundredMayBeSlow(t *testing.T) {
+	for slow, violations := range map[int]int{20: 0, 21: 1} {
+		events := make([]history.Event, 2000)
+		for i := range events {
+			events[i] = history.Event{At: float64(i), Kind: history.Refused, Request: history.Request{Deadline: 9, Ended: 0.01}}
+			if i < slow {
+				events[i].Request.Ended = 0.5
+			}
+		}
+		silent := history.Event{At: 2000, Kind: history.GaveUp, Took: 0.85, Request: history.Request{Deadline: 9, Ended: 0.85}}
+		withdrawn := history.Event{At: 2001, Kind: history.Refused, Request: history.Request{Admitted: 0.01, Deadline: 9, Ended: 5}}
+		report := judge(t, append(events, silent, withdrawn))
+		require.Equal(t, violations, report.Violations)
+		require.Equal(t, check.Requests{Refused: 2000, Withdrawn: 1, GivenUp: 1}, report.Requests)
 	}
 }
 

@@ -45,6 +45,7 @@ func (c *Checker) played(e *history.Event) {
 
 func (c *Checker) served(e *history.Event) {
 	c.rightBytes(e)
+	c.requested(e)
 	if !e.Number.IsZero() && e.Index >= 0 && e.Index < maxIndex {
 		e.Chunks = chunk.NewSet(e.Index + 1)
 		e.Chunks.Add(e.Index)
@@ -91,9 +92,4 @@ func firstOutside(s, outer chunk.Set) (int32, bool) {
 		}
 	}
 	return 0, false
-}
-
-func (c *Checker) waited(e *history.Event) {
-	c.expect(PromptNo, e.Took <= SilenceSeconds+c.slack, e,
-		"tablet %d waited %.2f s without word for chunk %d of track %d (%s, access point %d)", e.Tablet, e.Took, e.Index, e.Track, e.Kind, e.AP)
 }

@@ -25,6 +25,7 @@ type Result struct {
 	WrongChunks  int `json:"wrong_chunks"`
 	// Promises is the checker's judgement of each.
 	Promises [5]check.Verdict `json:"promises"`
+	Requests check.Requests   `json:"requests"`
 	// Placements counts those that became active after time 0.
 	Placements int `json:"placements"`
 
@@ -94,6 +95,7 @@ func (j *judge) checkPromises(dir string) error {
 	}
 	zero := j.run.Zero.Since(0)
 	j.result.Control, j.result.Promises = report.Control(zero, j.city, j.live.Events), report.Promises
+	j.result.Requests = report.Requests
 	j.result.Violations += j.result.WrongChunks
 	for _, a := range report.Activations {
 		if a.At > zero {

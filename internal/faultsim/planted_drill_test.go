@@ -23,6 +23,10 @@ var daemonBugs = []planted{
 		"Patience = 850 * time.Millisecond", "Patience = 4 * time.Second", "a prompt no",
 	},
 	{
+		"an access point's verdicts are late, though it shows signs of life", "ap/send.go",
+		"d.metrics.verdict(verdict, began)", "time.Sleep(500 * time.Millisecond)", "a prompt no",
+	},
+	{
 		"withdrawing a title purges it", "origin/publish.go",
 		"return edit.Withdraw(r.Context())", "edit.State = originapi.Withdrawn; return edit.Purge(r.Context())", "nothing lost",
 	},

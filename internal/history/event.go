@@ -64,11 +64,12 @@ const (
 	// Offered: the tablet accepted an offer of placed copies. AP, Number, Track, Chunks, Took.
 	Offered Kind = "offered"
 	// Served: the tablet accepted a whole chunk from one access point, before verifying it. Number
-	// is zero unless it was a placed copy. AP, Number, Track, Index, Hash, Took.
+	// is zero unless it was a placed copy. AP, Number, Track, Index, Hash, Took, Request.
 	Served Kind = "served"
 	// Played: the tablet gave a chunk to the player. View, Track, Index, Hash.
 	Played Kind = "played"
-	// Refused: an access point said no. Took is the time since its last word. AP, Track, Index, Took.
+	// Refused: an access point said no. Took is the time since its last word on the connection.
+	// AP, Track, Index, Took, Request.
 	Refused Kind = "refused"
 	// GaveUp: the tablet stopped waiting for a silent access point. Fields as for Refused.
 	GaveUp Kind = "gave-up"
@@ -105,11 +106,20 @@ type Event struct {
 	Count   int           `json:"count,omitzero"`
 	Hash    Hash          `json:"hash,omitzero"`
 	Hashes  []Hash        `json:"hashes,omitzero"`
+	Request Request       `json:"request,omitzero"`
 
 	Number placement.Number `json:"number,omitzero"`
 	Digest Hash             `json:"digest,omitzero"`
 	// Placement is written in its own encoding.
 	Placement *placement.Placement `json:"-"`
+}
+
+// Request is the course of one request for a chunk, in seconds from its sending.
+type Request struct {
+	// Admitted is 0 if it never was.
+	Admitted float64 `json:"admitted,omitzero"`
+	Deadline float64 `json:"deadline"`
+	Ended    float64 `json:"ended"`
 }
 
 // Hash is the first 64 bits of a SHA-256 hash: enough to tell accidents apart.
