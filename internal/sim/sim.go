@@ -17,6 +17,7 @@ import (
 	"velmora.example/roadside.git/internal/chunk"
 	"velmora.example/roadside.git/internal/fetch"
 	"velmora.example/roadside.git/internal/flow"
+	"velmora.example/roadside.git/internal/placement"
 	"velmora.example/roadside.git/internal/scenario"
 	"velmora.example/roadside.git/internal/score"
 	"velmora.example/roadside.git/internal/sim/control"
@@ -38,8 +39,10 @@ type Options struct {
 	Outages []scenario.Event
 	// Progress, if not nil, is told the virtual time once a virtual minute.
 	Progress func(now float64)
-	// Control applies to the product's own placement.
+	// Control applies to the product's own placement, and so does First: if not nil, it is stored at
+	// the start, in place of a plan from nothing.
 	Control control.Options
+	First   *placement.Placement
 }
 
 // Result is the score of a simulation.
@@ -47,6 +50,8 @@ type Result struct {
 	*score.Result
 	control.Figures
 	LateByCause Causes `json:"late_by_cause"`
+	// Last is the product's own placement at the end of the run, and nil for a peer.
+	Last *placement.Placement `json:"-"`
 }
 
 type world struct {

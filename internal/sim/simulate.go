@@ -2,10 +2,14 @@ package sim
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"slices"
 
+	"velmora.example/roadside.git/internal/chunk"
 	"velmora.example/roadside.git/internal/fetch"
+	"velmora.example/roadside.git/internal/parallel"
+	"velmora.example/roadside.git/internal/placement"
 	"velmora.example/roadside.git/internal/plan"
 	"velmora.example/roadside.git/internal/plan/peer"
 	"velmora.example/roadside.git/internal/scenario"
@@ -40,16 +44,16 @@ func Simulate(ctx context.Context, city *scenario.City, live *scenario.Live, pla
 	}
 	result, err := Run(ctx, city, live, plane, opt)
 	if ours, ok := plane.(*control.Plane); ok && err == nil {
-		result.Figures = ours.Figures()
+		result.Figures, result.Last = ours.Figures(), ours.Active()
 	}
 	return result, err
 }
 
 func newPlane(city *scenario.City, live *scenario.Live, name string, opt Options) (Plane, error) {
-	in := plan.FromCity(city, false)
+	in := plan.FromCity(city, opt.Control.Released)
 	if name == Scatter {
 		in.Reserve = opt.Control.Reserve
-		first, err := plan.First(in)
+		first, err := firstPlacement(city, in, opt.First)
 		if err != nil {
 			return nil, err
 		}
@@ -57,6 +61,9 @@ func newPlane(city *scenario.City, live *scenario.Live, name string, opt Options
 			Options: opt.Control, City: city, First: first, Audit: opt.Log != nil,
 			Step: stepSeconds(city), OriginNodes: len(newSharedLinks(city, live).originDown),
 		}), nil
+	}
+	if opt.First != nil {
+		return nil, fmt.Errorf("the peer %s makes its own placement, and can't start from a stored one", name)
 	}
 	m, err := peer.New(name, in)
 	if err != nil {
@@ -66,4 +73,32 @@ func newPlane(city *scenario.City, live *scenario.Live, name string, opt Options
 		return newPullThrough(city, m), nil
 	}
 	return NewFixed(city, m, 0), nil
+}
+
+// firstPlacement plans from nothing, or checks that a stored placement was made for this city.
+func firstPlacement(city *scenario.City, in *plan.Input, stored *placement.Placement) (*placement.Placement, error) {
+	switch {
+	case stored == nil:
+		return plan.First(in)
+	case len(stored.Shares) != len(city.APs):
+		return nil, fmt.Errorf("the stored placement has %d access points, and the scenario %d", len(stored.Shares), len(city.APs))
+	case stored.Table.InChain() || slices.Contains(stored.Unconfirmed, true):
+		return nil, errors.New("the stored placement is in the middle of a release, or has access points that are down")
+	}
+	listed := map[chunk.TrackID]*plan.Track{}
+	for i := range in.Tracks {
+		listed[in.Tracks[i].ID] = &in.Tracks[i]
+	}
+	for _, e := range stored.Table.Entries() {
+		if t := listed[e.Track]; t == nil || t.Count != e.Count() || t.Bytes != e.Bytes {
+			return nil, fmt.Errorf("the stored placement's track %d is no title of the scenario's at its start: was it stored for another one, or on the other side of its release?", e.Track)
+		}
+	}
+	sizes := placement.NewDiff(stored.Table, stored.Table, nil)
+	for ap, bytes := range parallel.Map(len(in.APs), func(ap int) int64 { return sizes.Bytes(nil, stored.Shares[ap]) }) {
+		if bytes > in.APs[ap].Disk {
+			return nil, fmt.Errorf("the stored placement puts %d bytes on access point %s, whose disk has %d", bytes, city.APs[ap].Name, in.APs[ap].Disk)
+		}
+	}
+	return stored, nil
 }

@@ -17,8 +17,8 @@ type catalogue struct {
 	digest uint64
 }
 
-func newCatalogue(city *scenario.City) catalogue {
-	c := catalogue{current: make([]*chunk.Track, len(city.Titles)), titles: map[chunk.TrackID]int32{}, digest: 1}
+func newCatalogue(city *scenario.City, released bool) catalogue {
+	c := catalogue{current: make([]*chunk.Track, len(city.Titles)), titles: map[chunk.TrackID]int32{}, released: released, digest: 1}
 	for title := range int32(len(city.Titles)) {
 		c.publish(title, plan.CityTrack(city, title))
 	}

@@ -7,6 +7,7 @@ package control
 
 import (
 	"errors"
+	"slices"
 
 	"velmora.example/roadside.git/internal/check"
 	"velmora.example/roadside.git/internal/chunk"
@@ -28,6 +29,8 @@ type Options struct {
 	Reserve, GraceSeconds float64
 	// SingleSwitch rolls the release out as one placement, or fails.
 	SingleSwitch bool
+	// Released starts the run with the scenario's release already done. Its event then does nothing.
+	Released bool
 	// History, if not nil, also gets the events that the checker judges.
 	History history.Sink
 }
@@ -65,7 +68,7 @@ type Plane struct {
 func New(cfg Config) *Plane {
 	cfg.First = cfg.First.Clone()
 	cfg.First.Number = placement.Number{Serial: 1}
-	p := &Plane{Config: cfg, catalogue: newCatalogue(cfg.City), aps: make([]accessPoint, len(cfg.City.APs)), checker: check.New(0)}
+	p := &Plane{Config: cfg, catalogue: newCatalogue(cfg.City, cfg.Released), aps: make([]accessPoint, len(cfg.City.APs)), checker: check.New(0)}
 	p.diffs.byTables = map[[2]placement.Digest]*diffOnce{}
 	p.sources = newSources(len(p.aps))
 	p.record(history.Event{Kind: history.Proposed, Placement: cfg.First})
@@ -86,7 +89,9 @@ func (p *Plane) record(e history.Event) {
 
 // Advance moves to the start of a step.
 func (p *Plane) Advance(now float64, events []scenario.Event, rows *score.Shard) error {
-	p.now = now
+	if p.now = now; p.Released {
+		events = slices.DeleteFunc(slices.Clone(events), func(e scenario.Event) bool { return e.Kind == scenario.Release })
+	}
 	if p.origin == nil && len(events) == 0 {
 		return nil
 	}
@@ -141,6 +146,14 @@ func (p *Plane) Forecast() placement.Map {
 		return p.First
 	}
 	return p.origin.forecast
+}
+
+// Active gives the placement that is active now.
+func (p *Plane) Active() *placement.Placement {
+	if p.origin == nil {
+		return p.First
+	}
+	return p.origin.state.Active.Placement
 }
 
 // Dark reports whether the leader has noticed that an access point is gone.
