@@ -1,9 +1,11 @@
 package cli
 
 import (
+	"context"
 	"encoding/json"
 	"errors"
 	"fmt"
+	"io"
 	"log/slog"
 	"os"
 
@@ -20,10 +22,15 @@ import (
 	"velmora.example/roadside.git/internal/sim/control"
 )
 
+type simRun struct {
+	method, tablet                             string
+	logPath, outagesOf, historyPath, from, out string
+	plane                                      control.Options
+	asJSON                                     bool
+}
+
 func simCommand() *cobra.Command {
-	var method, tablet, logPath, outagesOf, historyPath, from, out string
-	var plane control.Options
-	var asJSON bool
+	var r simRun
 	cmd := &cobra.Command{
 		Use:   "sim DIR",
 		Short: "Run a scenario in virtual time, and score it",
@@ -31,75 +38,79 @@ func simCommand() *cobra.Command {
   roadside sim evening --placement lru --tablet lookahead`,
 		Args: cobra.ExactArgs(1),
 		RunE: func(cmd *cobra.Command, args []string) error {
-			opt := sim.Options{Tablet: fetch.Policy(tablet), Control: plane, Progress: func(now float64) { slog.Debug("simulating", "at_s", now) }}
-			if err := errors.Join(sim.CheckNames(method, opt.Tablet), checkReserve(plane.Reserve)); err != nil {
-				return err
-			}
-			if plane.GraceSeconds == 0 {
-				return errors.New("--grace must be above 0")
-			}
-			if out != "" && method != sim.Scatter {
-				return errors.New("--out needs --placement scatter: a peer has no stored form")
-			}
-			city, live, err := scenario.Load(args[0])
-			if err == nil && from != "" {
-				opt.First, err = readPlacement(from)
-			}
-			if err != nil {
-				return err
-			}
-			if outagesOf != "" {
-				other, err := scenario.LoadLive(outagesOf, city)
-				if err != nil {
-					return err
-				}
-				opt.Outages = other.Events
-			}
-			var recorder *history.Writer
-			if historyPath != "" {
-				if recorder, err = history.Create(historyPath); err != nil {
-					return err
-				}
-				opt.Control.History = recorder.Record
-			}
-			if logPath != "" {
-				if opt.Log, err = score.CreateLog(logPath, city, live); err != nil {
-					return err
-				}
-			}
-			result, err := sim.Simulate(cmd.Context(), city, live, method, opt)
-			if recorder != nil {
-				err = errors.Join(err, recorder.Close())
-			}
-			if opt.Log != nil {
-				err = errors.Join(err, opt.Log.Close())
-			}
-			if err == nil && out != "" {
-				err = os.WriteFile(out, result.Last.Encode(), 0o644)
-			}
-			if err != nil {
-				return err
-			}
-			if asJSON {
-				return json.NewEncoder(cmd.OutOrStdout()).Encode(result)
-			}
-			return result.WriteSummary(cmd.OutOrStdout())
+			return r.simulate(cmd.Context(), cmd.OutOrStdout(), args[0])
 		},
 	}
 	f := cmd.Flags()
-	f.StringVar(&method, "placement", sim.Scatter, "scatter, or a peer: top-titles, top-chunks, lru, sprinkler, femto, random, everything")
-	f.StringVar(&tablet, "tablet", string(fetch.Full), "full, or a peer: lookahead, player")
-	f.StringVar(&logPath, "log", "", "write the transfer log to this file, gzipped if it ends in .gz")
-	f.StringVar(&outagesOf, "dark-area-of", "", "tell views apart by the power cut of this other scenario in the same city")
-	f.Float64Var(&plane.Reserve, "reserve", plan.DefaultReserve, "share of each disk that plans leave free")
-	f.BoolVar(&plane.SingleSwitch, "single-switch", false, "roll the release out as one placement; needs a --reserve of about 0.25")
-	f.Float64Var(&plane.GraceSeconds, "grace", rollout.DefaultGraceSeconds, "seconds for which the bulk of a repair waits for power to return")
-	f.StringVar(&historyPath, "history", "", "write the control plane's history to this file, for roadside check")
-	f.StringVar(&from, "from", "", "start from the placement in this `file`, which plan --out or sim --out wrote")
-	f.StringVar(&out, "out", "", "write the placement that is active at the end to this `file`")
-	f.BoolVar(&plane.Released, "released", false, "start with the scenario's release already done")
-	f.BoolVar(&asJSON, "json", false, "print one JSON object, with all breakdowns")
+	f.StringVar(&r.method, "placement", sim.Scatter, "scatter, or a peer: top-titles, top-chunks, lru, sprinkler, femto, random, everything")
+	f.StringVar(&r.tablet, "tablet", string(fetch.Full), "full, or a peer: lookahead, player")
+	f.StringVar(&r.logPath, "log", "", "write the transfer log to this file, gzipped if it ends in .gz")
+	f.StringVar(&r.outagesOf, "dark-area-of", "", "tell views apart by the power cut of this other scenario in the same city")
+	f.Float64Var(&r.plane.Reserve, "reserve", plan.DefaultReserve, "share of each disk that plans leave free")
+	f.BoolVar(&r.plane.SingleSwitch, "single-switch", false, "roll the release out as one placement; needs a --reserve of about 0.25")
+	f.Float64Var(&r.plane.GraceSeconds, "grace", rollout.DefaultGraceSeconds, "seconds for which the bulk of a repair waits for power to return")
+	f.StringVar(&r.historyPath, "history", "", "write the control plane's history to this file, for roadside check")
+	f.StringVar(&r.from, "from", "", "start from the placement in this `file`, which plan --out or sim --out wrote")
+	f.StringVar(&r.out, "out", "", "write the placement that is active at the end to this `file`")
+	f.BoolVar(&r.plane.Released, "released", false, "start with the scenario's release already done")
+	f.BoolVar(&r.asJSON, "json", false, "print one JSON object, with all breakdowns")
 	return cmd
+}
+
+func (r *simRun) simulate(ctx context.Context, w io.Writer, dir string) error {
+	opt := sim.Options{Tablet: fetch.Policy(r.tablet), Control: r.plane, Progress: func(now float64) { slog.Debug("simulating", "at_s", now) }}
+	if err := errors.Join(sim.CheckNames(r.method, opt.Tablet), checkReserve(r.plane.Reserve)); err != nil {
+		return err
+	}
+	if r.plane.GraceSeconds == 0 {
+		return errors.New("--grace must be above 0")
+	}
+	if r.out != "" && r.method != sim.Scatter {
+		return errors.New("--out needs --placement scatter: a peer has no stored form")
+	}
+	city, live, err := scenario.Load(dir)
+	if err == nil && r.from != "" {
+		opt.First, err = readPlacement(r.from)
+	}
+	if err != nil {
+		return err
+	}
+	if r.outagesOf != "" {
+		other, err := scenario.LoadLive(r.outagesOf, city)
+		if err != nil {
+			return err
+		}
+		opt.Outages = other.Events
+	}
+	var recorder *history.Writer
+	if r.historyPath != "" {
+		if recorder, err = history.Create(r.historyPath); err != nil {
+			return err
+		}
+		opt.Control.History = recorder.Record
+	}
+	if r.logPath != "" {
+		if opt.Log, err = score.CreateLog(r.logPath, city, live); err != nil {
+			return err
+		}
+	}
+	result, err := sim.Simulate(ctx, city, live, r.method, opt)
+	if recorder != nil {
+		err = errors.Join(err, recorder.Close())
+	}
+	if opt.Log != nil {
+		err = errors.Join(err, opt.Log.Close())
+	}
+	if err == nil && r.out != "" {
+		err = os.WriteFile(r.out, result.Last.Encode(), 0o644)
+	}
+	if err != nil {
+		return err
+	}
+	if r.asJSON {
+		return json.NewEncoder(w).Encode(result)
+	}
+	return result.WriteSummary(w)
 }
 
 func readPlacement(path string) (*placement.Placement, error) {

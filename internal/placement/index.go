@@ -4,6 +4,7 @@ import (
 	"slices"
 
 	"velmora.example/roadside.git/internal/chunk"
+	"velmora.example/roadside.git/internal/parallel"
 )
 
 // Index looks a placement up by chunk. It takes about five bytes for each cut of each share.
@@ -25,23 +26,31 @@ func (r ranking) holding(level Level) []int32 {
 }
 
 func rank(lanes int32, shares []*Share, skip []bool) []ranking {
-	keys := make([][]uint64, lanes)
-	for ap, s := range shares {
-		if skip == nil || !skip[ap] {
-			for _, c := range s.cuts {
-				keys[c.Lane()] = append(keys[c.Lane()], uint64(c.Level())<<32|uint64(ap))
+	const block = 128 // lanes that one goroutine takes at a time
+	rankings := make([]ranking, lanes)
+	parallel.For(int(lanes+block-1)/block, func(i int) {
+		first := int32(i * block)
+		var keys [block][]uint64
+		for ap, s := range shares {
+			if skip != nil && skip[ap] {
+				continue
+			}
+			at, _ := slices.BinarySearch(s.cuts, NewCut(first, 0))
+			for ; at < len(s.cuts) && s.cuts[at].Lane() < first+block; at++ {
+				c := s.cuts[at]
+				keys[c.Lane()-first] = append(keys[c.Lane()-first], uint64(c.Level())<<32|uint64(ap))
 			}
 		}
-	}
-	rankings := make([]ranking, lanes)
-	for lane, k := range keys {
-		slices.Sort(k)
-		r := ranking{make([]int32, len(k)), make([]Level, len(k))}
-		for i, key := range k {
-			r.aps[i], r.cutOffs[i] = int32(key), Level(key>>32)
+		for lane := first; lane < min(first+block, lanes); lane++ {
+			k := keys[lane-first]
+			slices.Sort(k)
+			r := ranking{make([]int32, len(k)), make([]Level, len(k))}
+			for i, key := range k {
+				r.aps[i], r.cutOffs[i] = int32(key), Level(key>>32)
+			}
+			rankings[lane] = r
 		}
-		rankings[lane], keys[lane] = r, nil
-	}
+	})
 	return rankings
 }
 

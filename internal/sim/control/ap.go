@@ -6,7 +6,6 @@ import (
 	"slices"
 
 	"velmora.example/roadside.git/internal/chunk"
-	"velmora.example/roadside.git/internal/history"
 	"velmora.example/roadside.git/internal/holder"
 	"velmora.example/roadside.git/internal/placement"
 	"velmora.example/roadside.git/internal/scenario"
@@ -140,8 +139,8 @@ func (a *accessPoint) report() holder.Report {
 	}
 	if a.pending == nil {
 		r.ActiveMissing = a.missing
-	} else if r.PendingMissing = a.missing; a.missing == 0 && a.news {
-		a.plane.record(history.Event{Kind: history.Verified, AP: a.index, Digest: history.Short(r.Pending)})
+	} else {
+		r.PendingMissing = a.missing
 	}
 	return r
 }

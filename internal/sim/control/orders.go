@@ -16,7 +16,10 @@ import (
 // deliverOrders brings each access point that can be reached up to the committed state.
 func (p *Plane) deliverOrders(rows *score.Shard) {
 	o, reachable := p.origin, p.origin.nodesUp() > 0
-	var due []*accessPoint
+	if p.now >= o.activatedAt+forecastSeconds {
+		p.forecast = o.state.Active.Placement
+	}
+	var due, asked []*accessPoint
 	for i := range p.aps {
 		a := &p.aps[i]
 		switch behind := a.seq != o.state.State.Seq; {
@@ -29,10 +32,13 @@ func (p *Plane) deliverOrders(rows *score.Shard) {
 			due = append(due, a)
 		case (o.asking || a.verified != nil) && !a.news:
 			if order, ok := o.desks[o.nodeFor(i)].Order(a.index); ok && order.Seq == a.seq {
-				a.answer(order.Ask)
+				if a.verified, a.news = nil, true; order.Ask && a.pending != nil {
+					asked = append(asked, a)
+				}
 			}
 		}
 	}
+	parallel.For(len(asked), func(i int) { asked[i].verified = asked[i].gained(asked[i].pending).Encode() })
 	switched := make([]bool, len(due))
 	parallel.For(len(due), func(i int) { switched[i] = due[i].take(o.state) })
 	for i, a := range due {
@@ -54,12 +60,6 @@ func (a *accessPoint) meetTablets(active *rollout.Layout) {
 		a.offer(a.plane.now, a.pending)
 	default:
 		a.offer(a.plane.now, a.whole.Table().Empty())
-	}
-}
-
-func (a *accessPoint) answer(asked bool) {
-	if a.verified, a.news = nil, true; asked && a.pending != nil {
-		a.verified = a.gained(a.pending).Encode()
 	}
 }
 

@@ -4,10 +4,11 @@ import (
 	"errors"
 	"math"
 
+	"velmora.example/roadside.git/internal/history"
 	"velmora.example/roadside.git/internal/holder"
+	"velmora.example/roadside.git/internal/parallel"
 	"velmora.example/roadside.git/internal/placement"
 	"velmora.example/roadside.git/internal/rollout"
-	"velmora.example/roadside.git/internal/score"
 )
 
 // The virtual seconds that the origin's own work takes. They are fixed, so that a run repeats.
@@ -39,7 +40,6 @@ type origin struct {
 	// stragglers' answers.
 	inGrace, asking bool
 
-	forecast    *placement.Placement
 	activatedAt float64
 }
 
@@ -47,7 +47,7 @@ func newOrigin(p *Plane) *origin {
 	first := &rollout.Entry{Record: placement.Record{Number: p.First.Number}, Reason: rollout.ReasonPlan, Link: 1, Links: 1}
 	first.Basis = rollout.Basis{Reason: rollout.ReasonPlan, At: epoch, Catalogue: p.catalogue.digest, APs: len(p.aps)}
 	state := &rollout.State{Seq: firstSeq, Last: p.First.Number, Active: first}
-	o := &origin{Plane: p, desks: make([]*rollout.Desk, p.OriginNodes), forecast: p.First}
+	o := &origin{Plane: p, desks: make([]*rollout.Desk, p.OriginNodes)}
 	o.state = &rollout.Snapshot{State: state, Active: rollout.NewLayout(p.First, placement.Digest{})}
 	for node := range o.desks {
 		o.setPower(node, true)
@@ -89,24 +89,45 @@ func (o *origin) nodeFor(from int) int {
 	return -1
 }
 
-// talk runs one round: reports go up, the leader steps, and orders come down.
-func (p *Plane) talk(rows *score.Shard) {
-	o, now := p.origin, epoch+p.now
-	for i := range p.aps {
-		a := &p.aps[i]
-		if !a.news && p.now < a.heartbeatAt || !a.connected() || a.outdated {
-			continue
+// report is an access point's report of this step, if it sends one.
+type report struct {
+	holder.Report
+	sent, verified bool
+}
+
+// eachAP calls do for every access point, side by side.
+func (p *Plane) eachAP(do func(*accessPoint)) {
+	parallel.For((len(p.aps)+block-1)/block, func(i int) {
+		for ap := i * block; ap < min((i+1)*block, len(p.aps)); ap++ {
+			do(&p.aps[ap])
 		}
-		if node := o.nodeFor(i); node >= 0 {
-			o.desks[node].Report(now, a.index, a.report())
+	})
+}
+
+func (p *Plane) gatherReports() {
+	heard := p.origin.nodesUp() > 0
+	p.eachAP(func(a *accessPoint) {
+		r := &p.reports[a.index]
+		if r.sent = heard && (a.news || p.now >= a.heartbeatAt) && a.connected() && !a.outdated; r.sent {
+			r.Report, r.verified = a.report(), a.news && a.pending != nil && a.missing == 0
 			a.news, a.heartbeatAt = false, p.now+holder.HeartbeatSeconds
+		}
+	})
+}
+
+// think hands the reports to the desks, and steps the leader.
+func (o *origin) think() {
+	now := epoch + o.now
+	for i := range o.reports {
+		r := &o.reports[i]
+		if r.sent && r.verified {
+			o.record(history.Event{Kind: history.Verified, AP: int32(i), Digest: history.Short(r.Pending)})
+		}
+		if node := o.nodeFor(i); r.sent && node >= 0 {
+			o.desks[node].Report(now, int32(i), r.Report)
 		}
 	}
 	o.lead(now)
-	p.deliverOrders(rows)
-	if p.now >= o.activatedAt+forecastSeconds {
-		o.forecast = o.state.Active.Placement
-	}
 }
 
 func (o *origin) lead(now float64) {

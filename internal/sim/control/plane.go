@@ -8,6 +8,7 @@ package control
 import (
 	"errors"
 	"slices"
+	"sync"
 
 	"velmora.example/roadside.git/internal/check"
 	"velmora.example/roadside.git/internal/chunk"
@@ -56,7 +57,14 @@ type Plane struct {
 	catalogue catalogue
 	aps       []accessPoint
 	// origin is nil until the first event: before that, the control plane has nothing to do.
-	origin  *origin
+	origin *origin
+	// The origin works on a step's reports while the rest of the city runs that step. Its orders go
+	// out at the start of the next. Until thinking is over, only it may use the origin, the meter, the
+	// checker and err.
+	thinking sync.WaitGroup
+	reports  []report
+	forecast *placement.Placement
+
 	diffs   diffs
 	sources sources
 	checker *check.Checker
@@ -69,6 +77,7 @@ func New(cfg Config) *Plane {
 	cfg.First = cfg.First.Clone()
 	cfg.First.Number = placement.Number{Serial: 1}
 	p := &Plane{Config: cfg, catalogue: newCatalogue(cfg.City, cfg.Released), aps: make([]accessPoint, len(cfg.City.APs)), checker: check.New(0)}
+	p.reports, p.forecast = make([]report, len(p.aps)), cfg.First
 	p.diffs.byTables = map[[2]placement.Digest]*diffOnce{}
 	p.sources = newSources(len(p.aps))
 	p.record(history.Event{Kind: history.Proposed, Placement: cfg.First})
@@ -89,6 +98,7 @@ func (p *Plane) record(e history.Event) {
 
 // Advance moves to the start of a step.
 func (p *Plane) Advance(now float64, events []scenario.Event, rows *score.Shard) error {
+	p.thinking.Wait()
 	if p.now = now; p.Released {
 		events = slices.DeleteFunc(slices.Clone(events), func(e scenario.Event) bool { return e.Kind == scenario.Release })
 	}
@@ -99,7 +109,8 @@ func (p *Plane) Advance(now float64, events []scenario.Event, rows *score.Shard)
 		p.origin = newOrigin(p)
 	}
 	p.meter.step(p)
-	p.talk(rows)
+	p.deliverOrders(rows)
+	p.gatherReports()
 	for _, e := range events {
 		p.apply(e)
 	}
@@ -108,8 +119,12 @@ func (p *Plane) Advance(now float64, events []scenario.Event, rows *score.Shard)
 		p.origin.settled = false
 		p.cutTransfers(rows)
 	}
+	if p.err != nil {
+		return p.err
+	}
+	p.thinking.Go(p.origin.think)
 	p.sources.grant(p)
-	return p.err
+	return nil
 }
 
 func (p *Plane) apply(e scenario.Event) {
@@ -141,16 +156,11 @@ func (p *Plane) Held(ap int32, track *chunk.Track, into chunk.Set) {
 func (p *Plane) Version(ap int32) uint64 { return p.aps[ap].version }
 
 // Forecast gives the placement that tablets have downloaded.
-func (p *Plane) Forecast() placement.Map {
-	if p.origin == nil {
-		return p.First
-	}
-	return p.origin.forecast
-}
+func (p *Plane) Forecast() placement.Map { return p.forecast }
 
 // Active gives the placement that is active now.
 func (p *Plane) Active() *placement.Placement {
-	if p.origin == nil {
+	if p.thinking.Wait(); p.origin == nil {
 		return p.First
 	}
 	return p.origin.state.Active.Placement
@@ -158,6 +168,7 @@ func (p *Plane) Active() *placement.Placement {
 
 // Dark reports whether the leader has noticed that an access point is gone.
 func (p *Plane) Dark(ap int32) bool {
+	p.thinking.Wait()
 	return p.origin != nil && p.origin.leader != nil && p.origin.leader.Member(ap).Health == rollout.Down
 }
 
@@ -184,10 +195,14 @@ func (p *Plane) Filled(ap int32, from, to float64, fillBytes, viewerBytes int64,
 }
 
 // Settled reports that no repair or rollout is left to wait for.
-func (p *Plane) Settled() bool { return p.origin == nil || p.origin.settled }
+func (p *Plane) Settled() bool {
+	p.thinking.Wait()
+	return p.origin == nil || p.origin.settled
+}
 
 // Finish writes the last rows, and gives the figures.
 func (p *Plane) Finish(now float64, rows *score.Shard) (score.Control, error) {
+	p.thinking.Wait()
 	p.now = now
 	for i := range p.aps {
 		p.aps[i].endTransfers(rows, func(*transfer) bool { return true })
