@@ -153,10 +153,14 @@ func (n *Node) handler() http.Handler {
 		return n.Nodes(r.Context()), nil
 	}), trust.RoleOperator, trust.RoleMonitor))
 	mux.Handle("GET "+originapi.PathMetrics, n.guard.Require(n.metrics.handler(), trust.RoleOperator, trust.RoleMonitor))
+	whileFull := n.fullDiskHandler()
 	mux.Handle("/", wire.Handler(func(w http.ResponseWriter, r *http.Request) error {
 		s := n.service.Load()
-		if s == nil {
-			return wire.Errorf(http.StatusServiceUnavailable, "%s is not ready: %s", n.group.Self.Name, n.problem())
+		if s == nil && n.member != nil && n.member.Full() != nil {
+			whileFull.ServeHTTP(w, r)
+			return nil
+		} else if s == nil {
+			return n.notReady()
 		}
 		s.mux.ServeHTTP(w, r)
 		return nil
@@ -177,6 +181,10 @@ func (n *Node) handler() http.Handler {
 
 func (n *Node) peersOnly(next http.Handler) http.Handler {
 	return n.guard.Require(next, trust.RoleOrigin)
+}
+
+func (n *Node) notReady() error {
+	return wire.Errorf(http.StatusServiceUnavailable, "%s is not ready: %s", n.group.Self.Name, n.problem())
 }
 
 // problem says why there is no service.

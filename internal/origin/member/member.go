@@ -6,6 +6,7 @@
 package member
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -15,7 +16,6 @@ import (
 	"strings"
 	"sync"
 	"sync/atomic"
-	"syscall"
 	"time"
 
 	clientv3 "go.etcd.io/etcd/client/v3"
@@ -26,6 +26,7 @@ import (
 	"velmora.example/roadside.git/internal/origin/peer"
 	"velmora.example/roadside.git/internal/pause"
 	"velmora.example/roadside.git/internal/trust"
+	"velmora.example/roadside.git/internal/wire"
 )
 
 const (
@@ -69,6 +70,7 @@ type status struct {
 	suspect, damaged bool
 	running, quorum  bool
 	problem          string
+	full             error
 }
 
 type running struct {
@@ -132,12 +134,18 @@ func (m *Member) setStatus(change func(*status)) {
 }
 
 // Run calls serve each time that this node becomes a voter, and ends serve's context when it stops
-// being one. It returns when ctx ends, or with an error that rejoining would not cure.
+// being one. It returns when ctx ends, or with an error that neither rejoining nor waiting would cure.
 func (m *Member) Run(ctx context.Context, serve func(context.Context, *clientv3.Client) error) error {
 	for since := time.Now(); ctx.Err() == nil; pause.For(ctx, retryPause) {
 		err := m.step(ctx, time.Since(since) > absenceWait, serve)
 		switch {
 		case err == nil || ctx.Err() != nil:
+		case shortage(err):
+			m.setProblem(err.Error())
+			if wire.DiskFull(err) {
+				m.setStatus(func(s *status) { s.full = err })
+			}
+			pause.For(ctx, beatEvery)
 		case len(m.Group.All) > 1 && (errors.Is(err, ErrDamaged) || errors.Is(err, errRemoved)):
 			m.Log.Warn("this node must catch up from its peers", "cause", err)
 			m.setStatus(func(s *status) { s.damaged = true })
@@ -149,6 +157,10 @@ func (m *Member) Run(ctx context.Context, serve func(context.Context, *clientv3.
 }
 
 func (m *Member) step(ctx context.Context, overdue bool, serve func(context.Context, *clientv3.Client) error) error {
+	if err := m.needRoom(roomToStart); err != nil {
+		return err
+	}
+	m.setStatus(func(s *status) { s.full = nil })
 	v := m.survey(ctx)
 	v.overdue = overdue
 	next := v.decide()
@@ -185,10 +197,11 @@ func (m *Member) start(ctx context.Context, serve func(context.Context, *clientv
 	}
 	defer m.endRun()
 	server, err := m.startEtcd(strings.Join(members, ","), embed.ClusterStateFlagNew)
-	if errors.Is(err, syscall.ENOSPC) {
-		return fmt.Errorf("the disk of %s is full: %w", m.Dir, err)
+	if shortage(err) {
+		return err
 	} else if err != nil {
-		return fmt.Errorf("%w: %w", ErrDamaged, err)
+		// Where etcd panics, it keeps no cause.
+		return cmp.Or(m.needRoom(roomToRun), fmt.Errorf("%w: %w", ErrDamaged, err))
 	}
 	return m.attend(ctx, server, serve)
 }
@@ -230,6 +243,7 @@ func (m *Member) attend(ctx context.Context, server *embed.Etcd, serve func(cont
 		case <-ctx.Done():
 		}
 	})
+	helpers.Go(func() { m.watchRoom(ctx, cancel) })
 	err := m.becomeVoter(ctx, live)
 	if err == nil {
 		for !m.beat(ctx, live) && pause.For(ctx, retryPause) {

@@ -1,0 +1,132 @@
+package origin_test
+
+import (
+	"errors"
+	"net/http"
+	"os"
+	"syscall"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"velmora.example/roadside.git/internal/netns"
+	"velmora.example/roadside.git/internal/netns/netnstest"
+	"velmora.example/roadside.git/internal/origin/origintest"
+	"velmora.example/roadside.git/internal/originapi"
+	"velmora.example/roadside.git/internal/trust"
+	"velmora.example/roadside.git/internal/wire"
+)
+
+// onOwnDisk starts an origin whose first node has a disk that can fill up.
+func onOwnDisk(t *testing.T, nodes int) (*origintest.Cluster, netns.Disk) {
+	network, err := netns.New(t.Context())
+	require.NoError(t, err)
+	disk, err := network.AddDisk(t.Context(), t.TempDir())
+	require.NoError(t, err)
+	t.Cleanup(func() { require.NoError(t, syscall.Unmount(string(disk), syscall.MNT_DETACH)) })
+	c := origintest.New(t, nodes)
+	c.Configs[0].Dir = string(disk)
+	c.StartAll()
+	return c, disk
+}
+
+// overrun is another program that takes each block of the first node's disk as it comes free, until
+// the node has stopped its etcd.
+func overrun(t *testing.T, c *origintest.Cluster, disk netns.Disk) {
+	require.NoError(t, disk.SetFull(t.Context(), true))
+	file, err := os.CreateTemp(string(disk), "another program's")
+	require.NoError(t, err)
+	defer file.Close()
+	operator := c.Client(c.Credential(trust.RoleOperator, "test"), 0)
+	c.Await(func() error {
+		for err = nil; err == nil; {
+			_, err = file.Write(make([]byte, 64<<10))
+		}
+		require.ErrorIs(t, err, syscall.ENOSPC)
+		if err := operator.Call(t.Context(), wire.JSON, http.MethodPost, originapi.PathMissing, []string{}, nil); !wire.DiskFull(err) {
+			return errors.Join(errors.New("no word of a full disk"), err)
+		}
+		return nil
+	})
+}
+
+func TestALoneNodeOutlastsAFullDisk(t *testing.T) {
+	netnstest.Run(t, func() {
+		c, disk := onOwnDisk(t, 1)
+		ctx, tablet := t.Context(), c.Client(c.Authority.Bundle, 0)
+		draft, objects := origintest.Draft("film", 1, 3, 2000)
+		entry := c.Publish(draft, objects)
+		later, laterObjects := origintest.Draft("later", 2, 3, 2000)
+
+		// The reserve keeps all but uploads going.
+		require.NoError(t, disk.SetFull(ctx, true))
+		require.ErrorContains(t, c.Operator.Upload(ctx, laterObjects), "is full")
+		c.Stop(0)
+		c.StartAll()
+		found, err := lookUp(ctx, c.Authority.Bundle, tablet, "film")
+		require.NoError(t, err)
+		require.Equal(t, entry.Manifest, found.Manifest)
+
+		overrun(t, c, disk)
+		for range 2 {
+			_, err = tablet.Chunk(ctx, chunkOf(objects[0]))
+			require.NoError(t, err)
+			_, err = tablet.Blob(ctx, entry.Manifest)
+			require.NoError(t, err)
+			_, err = tablet.Chunk(ctx, chunkOf(laterObjects[0]))
+			require.Equal(t, http.StatusServiceUnavailable, wire.Status(err))
+			require.ErrorContains(t, c.Operator.Upload(ctx, laterObjects), "is full")
+			require.ErrorContains(t, c.Ready(0), "is full")
+			c.Stop(0)
+			c.Start(0)
+			overrun(t, c, disk)
+		}
+
+		require.NoError(t, disk.SetFull(ctx, false))
+		c.AwaitReady(0)
+		c.Publish(later, laterObjects)
+		found, err = lookUp(ctx, c.Authority.Bundle, tablet, "film")
+		require.NoError(t, err)
+		require.Equal(t, entry.Manifest, found.Manifest)
+	})
+}
+
+func TestANodeCatchesUpOnceItsDiskHasRoom(t *testing.T) {
+	netnstest.Run(t, func() {
+		c, disk := onOwnDisk(t, 3)
+		overrun(t, c, disk)
+		draft, objects := origintest.Draft("film", 1, 3, 2000)
+		c.Publish(draft, objects)
+
+		require.NoError(t, disk.SetFull(t.Context(), false))
+		c.AwaitHealed()
+		c.Stop(1)
+		c.Await(func() error {
+			found, err := lookUp(t.Context(), c.Authority.Bundle, c.Client(c.Authority.Bundle, 0), "film")
+			require.True(t, err != nil || found.State == originapi.Live)
+			return err
+		})
+		c.Stop(0)
+		requireHolds(t, string(disk), objects)
+	})
+}
+
+func TestNodesOutlastALackOfDescriptors(t *testing.T) {
+	netnstest.Run(t, func() {
+		c, _ := onOwnDisk(t, 3)
+		require.NoError(t, syscall.Setrlimit(syscall.RLIMIT_NOFILE, &syscall.Rlimit{Cur: 512, Max: 512}))
+		var taken []*os.File
+		for range 200 { // several of the nodes' looks at their folders
+			for file, err := os.Open(os.DevNull); err == nil; file, err = os.Open(os.DevNull) {
+				taken = append(taken, file)
+			}
+			time.Sleep(10 * time.Millisecond)
+		}
+		for _, file := range taken {
+			require.NoError(t, file.Close())
+		}
+		c.Publish(origintest.Draft("film", 1, 3, 2000))
+		c.AwaitHealed()
+	})
+}
