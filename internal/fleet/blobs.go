@@ -48,12 +48,17 @@ func (b blobWriter) Put(encoded []byte) error {
 
 func (t *term) placements() rollout.Blobs { return blobWriter{blobReader{t.ctx, t.node.host}, t} }
 
-// putBlob first notes the blob in etcd, so that it is collected even if nothing comes to name it.
-// The note holds the highest serial given to a placement so far.
+// putBlob stores bytes that may be made again. They are kept until a later placement has its number.
 func (t *term) putBlob(data []byte) (title.Hash, error) {
 	t.mu.Lock()
 	serial := t.leader.Snapshot().State.Last.Serial
 	t.mu.Unlock()
+	return t.putListed(data, serial)
+}
+
+// putListed first lists the blob in etcd, so that it is collected even if nothing comes to name it.
+// The entry holds the serial that a placement must pass before then.
+func (t *term) putListed(data []byte, serial uint64) (title.Hash, error) {
 	t.blobs.deleting.RLock()
 	defer t.blobs.deleting.RUnlock()
 	if _, err := t.write(nil, clientv3.OpPut(keyBlobs+title.Sum(data).String(), strconv.FormatUint(serial, 10))); err != nil {
@@ -70,12 +75,13 @@ type salted[T any] struct {
 	Value T
 }
 
+// putValue needs t.writing until the settings name the blob.
 func putValue[T any](t *term, value T) (title.Hash, error) {
 	packed, err := fleetapi.Pack(salted[T]{rand.Text(), value})
 	if err != nil {
 		return title.Hash{}, err
 	}
-	return t.putBlob(packed)
+	return t.putListed(packed, 0)
 }
 
 // getValue reads what putValue stored. The zero digest gives the zero value.
@@ -116,16 +122,16 @@ func (t *term) collect() error {
 	defer t.blobs.deleting.Unlock()
 	ctx, cancel := context.WithTimeout(t.ctx, etcdWait)
 	defer cancel()
-	notes, err := t.node.host.Etcd.Get(ctx, keyBlobs, clientv3.WithPrefix())
+	listed, err := t.node.host.Etcd.Get(ctx, keyBlobs, clientv3.WithPrefix())
 	if err != nil {
 		return err
 	}
 	used, last := t.blobsInUse()
 	unused := map[title.Hash]time.Time{}
 	defer func() { t.blobs.unused = unused }()
-	for _, note := range notes.Kvs {
-		digest, err := title.ParseHash(strings.TrimPrefix(string(note.Key), keyBlobs))
-		if serial, _ := strconv.ParseUint(string(note.Value), 10, 64); err != nil || used[digest] || serial >= last {
+	for _, entry := range listed.Kvs {
+		digest, err := title.ParseHash(strings.TrimPrefix(string(entry.Key), keyBlobs))
+		if serial, _ := strconv.ParseUint(string(entry.Value), 10, 64); err != nil || used[digest] || serial >= last {
 			continue
 		}
 		since, seen := t.blobs.unused[digest]
@@ -146,6 +152,9 @@ func (t *term) blobsInUse() (used map[title.Hash]bool, lastSerial uint64) {
 	defer t.mu.Unlock()
 	s, state := t.settings, t.leader.Snapshot().State
 	used = map[title.Hash]bool{s.Streets: true, s.Traffic: true, s.Forecasts: true, s.Model: true}
+	for _, digest := range s.Notes {
+		used[digest] = true
+	}
 	for _, digest := range state.Blobs() {
 		used[title.Hash(digest)] = true
 	}

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"net/http"
+	"reflect"
 
 	clientv3 "go.etcd.io/etcd/client/v3"
 
@@ -17,7 +18,7 @@ import (
 
 // saveSettings needs t.writing.
 func (t *term) saveSettings(s settings) error {
-	if s == t.settings {
+	if reflect.DeepEqual(s, t.settings) {
 		return nil
 	}
 	packed, err := fleetapi.Pack(s)

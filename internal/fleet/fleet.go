@@ -41,6 +41,9 @@ type Config struct {
 	// Learn is the time between saves of the measured traffic, each with a new flow model. The
 	// default is an hour.
 	Learn time.Duration
+	// Note is the time between notes of what has been reported since, which is the most that a
+	// change of leader loses. The default is 30 s.
+	Note time.Duration
 	// Keep is how long a blob outlives its use, for downloads in progress. The default is a minute.
 	Keep    time.Duration
 	History history.Sink
@@ -61,7 +64,7 @@ type node struct {
 
 // Mount implements origin.Mount.
 func (c Config) Mount(ctx context.Context, host *origin.Host) (func(context.Context) error, error) {
-	c.Learn, c.Keep = cmp.Or(c.Learn, time.Hour), cmp.Or(c.Keep, time.Minute)
+	c.Learn, c.Note, c.Keep = cmp.Or(c.Learn, time.Hour), cmp.Or(c.Note, 30*time.Second), cmp.Or(c.Keep, time.Minute)
 	parallel.SpareCore()
 	n := &node{Config: c, host: host, mirror: newMirror(host)}
 	if err := n.mirror.read(ctx); err != nil {

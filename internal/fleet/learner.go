@@ -2,6 +2,7 @@ package fleet
 
 import (
 	"cmp"
+	"hash/maphash"
 	"slices"
 	"sync"
 
@@ -28,11 +29,16 @@ type measurements struct {
 // learner joins reported contacts into journeys, and counts views. A trip's number goes no further
 // than its memory.
 type learner struct {
+	// disguise turns a trip's number into the one that this term's notes have.
+	disguise maphash.Seed
+
 	mu       sync.Mutex
 	trips    map[uint64][]tripContact
 	held     int
 	measured measurements
 	since    float64
+	// unnoted is what has come since the last note or save.
+	unnoted tidings
 
 	// knowing guards the rest. Take it after term.writing and before term.mu.
 	knowing sync.Mutex
@@ -49,7 +55,7 @@ type knowledge struct {
 }
 
 func newLearner() *learner {
-	return &learner{trips: map[uint64][]tripContact{}, measured: measurements{byTrack: map[chunk.TrackID]float64{}}, since: now()}
+	return &learner{disguise: maphash.MakeSeed(), trips: map[uint64][]tripContact{}, measured: measurements{byTrack: map[chunk.TrackID]float64{}}, since: now()}
 }
 
 func (l *learner) observe(news *tidings, c *catalogue) {
@@ -60,6 +66,7 @@ func (l *learner) observe(news *tidings, c *catalogue) {
 		if trip := l.trips[contact.Trip]; l.held < maxHeld/2 || trip != nil && l.held < maxHeld {
 			l.trips[contact.Trip] = append(trip, contact)
 			l.held++
+			l.unnoted.Contacts = append(l.unnoted.Contacts, contact)
 		}
 	}
 	m := &l.measured
@@ -76,6 +83,7 @@ func (l *learner) observe(news *tidings, c *catalogue) {
 		m.views = sample(m.views, plan.View{From: float32(from), Played: float32(track.Start(end) - from), Length: float32(track.Start(track.Count))}, len(m.views) < maxHeld/16)
 		m.byTrack[view.Track]++
 		m.total++
+		l.unnoted.Views = append(l.unnoted.Views, view)
 	}
 }
 
@@ -117,25 +125,51 @@ func journeyOf(contacts []tripContact) []contact {
 
 // knowledge gives all that is known, with what has been measured up to now.
 func (t *term) knowledge(onOffer *catalogue) (*knowledge, error) {
+	if err := t.loadOnce(onOffer); err != nil {
+		return nil, err
+	}
 	l := t.learner
 	l.knowing.Lock()
 	defer l.knowing.Unlock()
 	t.mu.Lock()
+	aps := len(t.roster.members)
+	t.mu.Unlock()
+	m, seconds := l.harvest(now())
+	l.add(m, seconds, onOffer, aps)
+	return l.known, nil
+}
+
+// loadOnce reads what earlier leaders knew, unless this term has.
+func (t *term) loadOnce(onOffer *catalogue) error {
+	l := t.learner
+	l.knowing.Lock()
+	defer l.knowing.Unlock()
+	if l.known != nil {
+		return nil
+	}
+	t.mu.Lock()
 	settings, aps := t.settings, len(t.roster.members)
 	t.mu.Unlock()
-	if l.known == nil {
-		known, err := t.loadKnowledge(settings)
-		if err != nil {
-			return nil, err
-		}
-		l.known = known
+	known, err := t.loadKnowledge(settings)
+	if err != nil {
+		return err
 	}
-	if m, seconds := l.harvest(now()); len(m.journeys) > 0 || m.total > 0 {
+	noted, err := t.loadNotes(settings, onOffer)
+	if err != nil {
+		return err
+	}
+	l.known = known
+	l.add(noted, float64(len(settings.Notes))*t.node.Note.Seconds(), onOffer, aps)
+	return nil
+}
+
+// add brings the known traffic up to date. It needs l.knowing.
+func (l *learner) add(m *measurements, seconds float64, onOffer *catalogue, aps int) {
+	if len(m.journeys) > 0 || m.total > 0 {
 		known := *l.known
 		known.traffic = known.traffic.with(m, seconds, onOffer, aps)
 		l.known, l.unsaved = &known, true
 	}
-	return l.known, nil
 }
 
 func (t *term) loadKnowledge(s settings) (*knowledge, error) {
@@ -175,9 +209,11 @@ func (t *term) revise(change func(*knowledge, *settings) error) error {
 			return err
 		}
 	}
+	settings.Notes = nil
 	if err := t.saveSettings(settings); err != nil {
 		return err
 	}
+	l.takeUnnoted()
 	l.knowing.Lock()
 	defer l.knowing.Unlock()
 	// A plan may have brought the traffic up to date meanwhile.

@@ -21,7 +21,7 @@ const (
 	keySettings = followed + "settings" // settings
 	keyMembers  = followed + "members/" // then a page number: []member
 	keyLeader   = followed + "leader"   // a claim
-	keyBlobs    = "fleet/blobs/"        // then a digest; see (*term).putBlob
+	keyBlobs    = "fleet/blobs/"        // then a digest; see (*term).putListed
 )
 
 // settings is what operators have set, and what the leader has learned.
@@ -30,6 +30,8 @@ type settings struct {
 	// These name blobs, and are zero where there is none: a streets, a traffic, forecasts by title,
 	// and a flow.Model.
 	Streets, Traffic, Forecasts, Model title.Hash
+	// Notes name the blobs that hold what was reported after Traffic was saved, each a tidings.
+	Notes []title.Hash `cbor:",omitempty"`
 }
 
 // records is what etcd holds at one revision. It never changes.
