@@ -3,6 +3,7 @@
 # working folder. docs/performance/control-plane.md has the results.
 #
 #   control-plane.sh all SCENARIO    three origin nodes and an agent for each access point, on this machine
+#   control-plane.sh carry SCENARIO  the same, without losing one node, whose agents may not fit on the others
 #   control-plane.sh elections       kill the leader of an empty origin 16 times, and time each successor
 #
 # On separate machines, start the origin nodes yourself, set ROADSIDE_ORIGIN and ROADSIDE_CREDENTIAL,
@@ -10,144 +11,43 @@
 set -euo pipefail
 export ROADSIDE_CREDENTIAL=${ROADSIDE_CREDENTIAL:-keys/operator.pem}
 per_process=4000 # an agent may hold a file descriptor for each origin node
+stragglers=40
 
 nodes() { tr , ' ' <<<"$ROADSIDE_ORIGIN"; }
 # call NODE PATH [CURL OPTIONS]
-call() {
-	curl -sf --cacert "$ROADSIDE_CREDENTIAL" --cert "$ROADSIDE_CREDENTIAL" --connect-to "::$1" "${@:3}" "https://origin.roadside.internal$2"
-}
-status() { roadside status --json --brief "$@"; }
-metric() { call "$1" /metrics | awk -v name="$2" '$1 == name { print $2 }'; }
-
-setup() {
-	roadside release hold
-	roadside load "$1"
-	roadside agents publish "$1"
-}
-
-# agents FIRST COUNT
-agents() {
-	for ((first = $1; first < $1 + $2; first += per_process)); do
-		left=$(($1 + $2 - first))
-		roadside agents --first $first --count $((left < per_process ? left : per_process)) >"agents-$first.json" &
-	done
-}
-
-all_up() { until status | jq -e '.fleet.up == .fleet.total' >/dev/null; do sleep 1; done; }
-
-place() {
-	all_up
-	roadside release start
-	status --wait >/dev/null
-	echo "first placement active after $SECONDS s"
-}
-
-# steady prints each node's CPU and memory, and an agent's bytes, over one round of bulletins.
-steady() {
-	declare -A before
-	for node in $(nodes); do before[$node]=$(metric "$node" process_cpu_seconds_total); done
-	sleep 30
-	for node in $(nodes); do
-		echo "$node leader $(metric "$node" roadside_fleet_leader) streams $(metric "$node" roadside_fleet_streams) of $(metric "$node" roadside_fleet_connections_total) opened" \
-			"cores $(jq -n "($(metric "$node" process_cpu_seconds_total) - ${before[$node]}) / 30")" \
-			"resident_bytes $(metric "$node" process_resident_memory_bytes)"
-	done
-	for file in agents-*.json; do tail -n 31 "$file" | jq -sc '[first, last]'; done | jq -sc '
-		def rate(f): map(((last | f) - (first | f)) / (last.unix_s - first.unix_s) / last.agents) | add / length | round;
-		{up_bytes_per_s: rate(.up_bytes), down_bytes_per_s: rate(.down_bytes)}'
-}
-
-# change withdraws a title, which leads to a new placement.
-change() {
-	roadside withdraw "$(roadside titles --json | jq -r 'map(select(.state == "live")) | last.name')" >/dev/null
-	status --wait >/dev/null
-	sleep 3
-}
-
-# switches prints each placement's switch times, in the process where they were longest.
-switches() {
-	jq -sc 'map(select(.switch_p99_s)) | group_by(.placement)[]
-		| {placement: first.placement} + ({p50_s: map(.switch_p50_s), p99_s: map(.switch_p99_s), max_s: map(.switch_max_s)} | map_values(max * 1000 | round / 1000))' agents-*.json
-}
-
-# latency times 100 requests through a node that does not lead, each on a new connection.
-latency() {
-	local node
-	node=$(nodes | cut -d' ' -f$(($(leader) % 3 + 1)))
-	for path in /v1/status /v1/aps; do
-		for _ in $(seq 100); do call "$node" $path -o /dev/null -w '%{time_total}\n'; done |
-			jq -sc "sort | {path: \"$path\", p50_s: .[49], p99_s: .[98]}"
-	done
-}
-
-# recovery follows the status after a fault, until every access point is up.
-recovery() {
-	local start=$EPOCHREALTIME end=$((SECONDS + 90)) node answer
-	while ((SECONDS < end)); do
-		for node in $(nodes); do
-			answer=$(call "$node" /v1/status --max-time 1) || continue
-			jq -c ".fleet + {s: ($EPOCHREALTIME - $start)}" <<<"$answer"
-			if jq -e '.fleet.up == .fleet.total' <<<"$answer" >/dev/null; then break 2; fi
-		done
-		sleep 0.1
-	done | jq -sc '{leader_s: first.s, all_up_s: (if last.up == last.total then last.s else null end), most_down: (map(.down) | max)}'
-}
-
-start_node() {
-	roadside origin --peers "$ROADSIDE_ORIGIN" --node "$1" --data "origin$1" >>"origin$1.log" 2>&1 &
-	pids[$1]=$!
-}
-
-crash() {
-	for n in "$@"; do kill -KILL "${pids[$n]}"; done
-	for n in "$@"; do wait "${pids[$n]}" 2>/dev/null || true; done
-}
-
-start_origin() {
-	local port=${PORT:-7400}
-	export ROADSIDE_ORIGIN=127.0.0.1:$port,127.0.0.1:$((port + 1)),127.0.0.1:$((port + 2))
-	trap 'kill -KILL $(jobs -p)' EXIT
-	roadside init >/dev/null
-	for n in 1 2 3; do start_node $n; done
-}
-
-leader() { status | jq '.origins | map(.leader) | index(true) + 1'; }
-
-elections() {
+ccarry() {
 	start_origin
-	for _ in $(seq 16); do
-		until status | jq -e 'all(.origins[]; .up)' >/dev/null; do sleep 1; done
-		sleep 2
-		old=$(leader)
-		other=$(nodes | cut -d' ' -f$((old % 3 + 1)))
-		crash "$old"
-		start=$EPOCHREALTIME
-		until call "$other" /v1/status --max-time 0.3 -o /dev/null; do sleep 0.05; done
-		jq -n "$EPOCHREALTIME - $start"
-		start_node "$old"
-	done
-}
-
-all() {
-	start_origin
-	setup "$1"
-	agents 0 "$(status | jq .fleet.total)"
+	setup "$1" >/dev/null
+	echo "published after $SECONDS s"
+	local most=$(($(status | jq .fleet.total) - stragglers))
+	agents 0 $most
+	agents $most $stragglers
+	last_agents=$!
 	place
 	steady
 	latency
+	for fault in "${@:2}" restart_all supersede; do
+		echo "$fault at $SECONDS s"
+		$fault
+	done
 	switches
-	echo "the leader is killed and restarted"
+}
+
+restart_leader() {
+	local old
 	old=$(leader)
 	crash "$old"
 	start_node "$old"
 	recovery
 	sleep 15
-	echo "all nodes are killed and restarted"
+}
+
+restart_all() {
 	crash 1 2 3
 	for n in 1 2 3; do start_node $n; done
 	recovery
-	change
-	switches
 }
+
+all() { carry "$1" restart_leader; }
 
 "$@"
