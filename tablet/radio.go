@@ -52,6 +52,11 @@ func (t *Tablet) visit(ctx context.Context, c Contact) {
 // stay returns when the contact ends or the connection fails.
 func (t *Tablet) stay(ctx context.Context, c Contact, client *apapi.Client) {
 	defer client.Close()
+	if !t.trusts(ctx, client) {
+		client.Close()
+		pause.For(ctx, downloadRetry)
+		return
+	}
 	r := &radio{client: client, ap: c.AP}
 	r.ctx, r.leave = context.WithCancel(ctx)
 	defer r.leave()
@@ -157,6 +162,7 @@ func (t *Tablet) welcomed(w apapi.Welcome) {
 	if t.follow(w.Record); t.worksUnder(w.Number) { // it may have caught up with the tablet
 		t.lookAgain()
 	}
+	t.refreshRevocations(w.Revocations)
 	t.refreshForecast()
 }
 

@@ -55,6 +55,7 @@ type Tablet struct {
 	aliased  time.Time
 	record   *placement.Record
 	forecast forecast
+	revoked  revocations
 }
 
 // New checks the configuration. The tablet meets no access point until Run is called.

@@ -48,7 +48,7 @@ type Config struct {
 	Address string
 	Station Station
 	// Revocations, if set, is kept up with the origin's.
-	Revocations *trust.Revocations
+	Revocations *Revocations
 	// Log may be nil.
 	Log *slog.Logger
 }
@@ -66,7 +66,6 @@ type Agent struct {
 	model    placement.Digest
 	bulletin flow.Bulletin
 	heard    time.Time
-	revoked  trust.ListVersion
 	contacts []contact
 	views    []apapi.View
 }
@@ -144,8 +143,8 @@ func (a *Agent) beat(first bool) *fleetapi.Beat {
 			Trip: c.trip, Enter: float32(time.Since(c.enter).Seconds()), Leave: float32(time.Since(c.leave).Seconds()),
 		})
 	}
-	if beat.Views, beat.Want = next(&a.views), a.want; first {
-		beat.Revocations = a.revoked
+	if beat.Views, beat.Want = next(&a.views), a.want; first && a.config.Revocations != nil {
+		beat.Revocations = a.config.Revocations.Version()
 	}
 	return &beat
 }
@@ -164,14 +163,14 @@ func (a *Agent) hear(news *fleetapi.News) {
 	if news.Pages != nil {
 		a.directory.announce(news.Pages)
 	}
+	if news.Revocations != nil && a.config.Revocations != nil {
+		if err := a.config.Revocations.take(news.Revocations); err != nil {
+			a.config.Log.Warn("the revocations are in force, but a restart would forget them", "error", err)
+		}
+	}
 	a.mu.Lock()
 	defer a.mu.Unlock()
 	a.model = cmp.Or(news.Model, a.model)
-	if list := news.Revocations; list != nil {
-		if a.revoked = list.Version; a.config.Revocations != nil {
-			a.config.Revocations.Replace(list)
-		}
-	}
 	if news.Bulletin != nil {
 		a.bulletin, a.heard = news.Bulletin, time.Now()
 	}

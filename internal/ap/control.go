@@ -36,7 +36,7 @@ func (d *Daemon) control(ctx context.Context) {
 	}
 	a := agent.New(agent.Config{
 		Origin: d.origin, Bundle: d.cfg.Credential.Bundle, Index: d.index(), Address: d.cfg.Address, Station: station{d},
-		Revocations: &d.guard.Revocations, Log: d.log,
+		Revocations: d.revoked, Log: d.log,
 	})
 	d.agent.Store(a)
 	a.Run(ctx)

@@ -54,6 +54,7 @@ type Daemon struct {
 	peers    apapi.Peers
 	agent    atomic.Pointer[agent.Agent]
 	guard    wire.Guard
+	revoked  *agent.Revocations
 	contacts *contacts
 	backhaul *backhaul
 	metrics  *metrics
@@ -129,6 +130,10 @@ func (d *Daemon) openFolder() error {
 		return err
 	}
 	d.closers = append(d.closers, d.blobs.store.Close)
+	d.revoked = agent.NewRevocations(filepath.Join(d.cfg.Dir, "revocations"), &d.guard.Revocations)
+	if err := d.revoked.Load(d.cfg.Credential.Bundle); err != nil {
+		d.log.Warn("no revocations are known until the origin is reached", "error", err)
+	}
 	return d.restore(d.readState())
 }
 
@@ -175,6 +180,7 @@ func (d *Daemon) handler() http.Handler {
 		"POST " + apapi.PathStage:                      wire.Endpoint(wire.CBOR, apapi.MaxRequestBytes, d.stage),
 		"GET " + apapi.PathBulletin:                    d.serveBulletin,
 		"GET " + apapi.PathBlobs + "{hash}":            d.serveBlob,
+		"GET " + apapi.PathRevocations:                 wire.Query(wire.CBOR, d.notice),
 		"GET " + apapi.PathLookup:                      d.lookup,
 	} {
 		mux.Handle(route, d.contacts.limit(handler))

@@ -11,6 +11,7 @@ import (
 	"velmora.example/roadside.git/internal/fleetapi"
 	"velmora.example/roadside.git/internal/placement"
 	"velmora.example/roadside.git/internal/serve"
+	"velmora.example/roadside.git/internal/trust"
 	"velmora.example/roadside.git/internal/wire"
 )
 
@@ -21,7 +22,7 @@ func (d *Daemon) hello(r *http.Request, h apapi.Hello) (apapi.Welcome, error) {
 	if err := d.meet(r.Context(), h.Record, h.Proof); err != nil {
 		return apapi.Welcome{}, err
 	}
-	w := apapi.Welcome{Offers: make([]serve.Offer, len(h.Looks))}
+	w := apapi.Welcome{Offers: make([]serve.Offer, len(h.Looks)), Revocations: d.revoked.Version()}
 	h.Tablet = d.contacts.tablet(r, h.Tablet)
 	d.withAgent(func(a *agent.Agent) {
 		w.Flow = a.Model()
@@ -44,6 +45,8 @@ func (d *Daemon) hello(r *http.Request, h apapi.Hello) (apapi.Welcome, error) {
 	}
 	return w, nil
 }
+
+func (d *Daemon) notice(*http.Request) (trust.Signed, error) { return d.revoked.Notice(), nil }
 
 // meet switches to a tablet's placement if it is newer and this access point has its share. The
 // switch is a write to the disk, for which it waits only briefly.

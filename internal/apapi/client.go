@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"cmp"
 	"context"
+	"crypto/tls"
 	"errors"
 	"fmt"
 	"io"
@@ -37,6 +38,7 @@ type Config struct {
 // dial again.
 type Client struct {
 	address   string
+	identity  trust.Identity
 	transport http.RoundTripper
 	watch     watch
 	silent    atomic.Bool
@@ -59,6 +61,10 @@ func Dial(ctx context.Context, cfg Config) (*Client, error) {
 		c.Close()
 	}
 	t := wire.NewTransport(cfg.Trust.APTLS(""), cfg.Dial)
+	t.TLSClientConfig.VerifyConnection = func(state tls.ConnectionState) error {
+		c.identity, _ = trust.Peer(&state) // The chain has been verified by now.
+		return nil
+	}
 	// Our headers seldom repeat, so tables of them would only take up the access point's memory.
 	t.HTTP2 = &http.HTTP2Config{MaxReadFrameSize: frameBytes, MaxEncoderHeaderTableSize: 1, MaxDecoderHeaderTableSize: 1}
 	t.Protocols = new(http.Protocols)
@@ -98,6 +104,22 @@ func (c *Client) Err() error {
 		return ErrSilent
 	}
 	return c.conn.Load().Err()
+}
+
+// Identity gives the credential that the access point has shown.
+func (c *Client) Identity() trust.Identity { return c.identity }
+
+// Revocations gives the access point's list of revoked ones, if the origin signed it.
+func (c *Client) Revocations(ctx context.Context, bundle *trust.Bundle) (*trust.RevocationList, error) {
+	var notice trust.Signed
+	body, err := c.read(ctx, http.MethodGet, PathRevocations, nil, maxAnswerBytes)
+	if err == nil {
+		err = wire.CBOR.Unmarshal(body, &notice)
+	}
+	if err != nil {
+		return nil, err
+	}
+	return bundle.OpenNotice(notice)
 }
 
 // Hello learns who the access point is and what it offers, in one round trip.

@@ -6,19 +6,21 @@ import (
 	"velmora.example/roadside.git/internal/chunk"
 	"velmora.example/roadside.git/internal/placement"
 	"velmora.example/roadside.git/internal/serve"
+	"velmora.example/roadside.git/internal/trust"
 )
 
 // Paths. Those under /v1/peer/ need an access point's credential.
 const (
-	PathHello      = "/v1/hello"
-	PathAlive      = "/v1/alive"
-	PathChunks     = "/v1/chunks/" // then TRACK/INDEX
-	PathStage      = "/v1/stage"
-	PathBulletin   = "/v1/bulletin"
-	PathBlobs      = "/v1/blobs/" // then the SHA-256 in hexadecimal
-	PathLookup     = "/v1/lookup"
-	PathPeerChunks = "/v1/peer/chunks/"
-	PathPeerStage  = "/v1/peer/stage"
+	PathHello       = "/v1/hello"
+	PathAlive       = "/v1/alive"
+	PathChunks      = "/v1/chunks/" // then TRACK/INDEX
+	PathStage       = "/v1/stage"
+	PathBulletin    = "/v1/bulletin"
+	PathBlobs       = "/v1/blobs/" // then the SHA-256 in hexadecimal
+	PathLookup      = "/v1/lookup"
+	PathRevocations = "/v1/revocations"
+	PathPeerChunks  = "/v1/peer/chunks/"
+	PathPeerStage   = "/v1/peer/stage"
 )
 
 // Limits on messages.
@@ -69,6 +71,8 @@ type Welcome struct {
 	Offers []serve.Offer
 	// Flow names the blob of the newest flow model. It is zero if there is none.
 	Flow placement.Digest
+	// Revocations is the version of the list at PathRevocations. It is zero if there is none.
+	Revocations trust.ListVersion `cbor:",omitzero"`
 }
 
 // Ask is a request for a chunk.

@@ -26,16 +26,18 @@ import (
 func TestCluster(t *testing.T) {
 	var cases sync.WaitGroup
 	for name, run := range map[string]func(*testing.T){
-		"publishing leads to a placement": publishing,
-		"a held release and its rollback": releasing,
-		"a new leader resumes a rollout":  failover,
-		"a leader that is cut off":        isolation,
-		"a rollout outlives a straggler":  straggler,
-		"a power cut and its end":         powerCut,
-		"adding, retiring and revoking":   membership,
-		"plans learn from reports":        learning,
-		"guards and bad input":            guards,
-		"a crowd outlives the origin":     crowd,
+		"publishing leads to a placement":       publishing,
+		"a held release and its rollback":       releasing,
+		"a new leader resumes a rollout":        failover,
+		"a leader that is cut off":              isolation,
+		"a rollout outlives a straggler":        straggler,
+		"a power cut and its end":               powerCut,
+		"adding, retiring and revoking":         membership,
+		"plans learn from reports":              learning,
+		"reports outlive the leader":            notes,
+		"tablets and restarts keep revocations": revocations,
+		"guards and bad input":                  guards,
+		"a crowd outlives the origin":           crowd,
 	} {
 		cases.Go(func() { t.Run(name, run) })
 	}

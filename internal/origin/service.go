@@ -113,7 +113,9 @@ func (s *service) Revoke(ctx context.Context, subject originapi.Subject) error {
 }
 
 // RevocationList implements Services.
-func (s *service) RevocationList() *trust.RevocationList { return s.catalogue.RevocationList() }
+func (s *service) RevocationList() *trust.RevocationList {
+	return s.catalogue.RevocationList(s.config.Authority)
+}
 
 func (s *service) healed(ctx context.Context) bool {
 	ctx, cancel := context.WithTimeout(ctx, stateWait)

@@ -1,6 +1,11 @@
 package trust
 
-import "sync"
+import (
+	"encoding/json"
+	"maps"
+	"strings"
+	"sync"
+)
 
 // Revocations says which credentials are no longer good. It keeps, for each subject that was ever
 // revoked or enrolled, the one serial that is still accepted. So revoking needs no record of what
@@ -24,6 +29,27 @@ type RevocationList struct {
 	Version ListVersion
 	// Only has each subject's one good serial, which is empty if it has none.
 	Only map[string]string
+	// Notice is the list of access points alone, signed, for passing on to tablets. See OpenNotice.
+	Notice Signed `json:",omitzero"`
+}
+
+// WithNotice gives a copy of the list that has its Notice.
+func (a *Authority) WithNotice(list RevocationList) *RevocationList {
+	public := RevocationList{Version: list.Version, Only: maps.Clone(list.Only)}
+	maps.DeleteFunc(public.Only, func(subject, _ string) bool { return !strings.HasPrefix(subject, Identity{Role: RoleAP}.Subject()) })
+	payload, _ := json.Marshal(public) //nolint:errchkjson // It has only text and integers.
+	list.Notice = a.Sign(DomainRevocations, payload)
+	return &list
+}
+
+// OpenNotice gives the list in a notice, if the origin signed it.
+func (b *Bundle) OpenNotice(notice Signed) (*RevocationList, error) {
+	payload, err := b.Verify(DomainRevocations, notice)
+	if err != nil {
+		return nil, err
+	}
+	var list RevocationList
+	return &list, json.Unmarshal(payload, &list)
 }
 
 // ListVersion orders RevocationLists, so that a node that lags can't undo a revocation.

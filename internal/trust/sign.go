@@ -12,8 +12,9 @@ type Domain string
 
 // The things that the origin signs.
 const (
-	DomainManifest  Domain = "roadside manifest 1"
-	DomainPlacement Domain = "roadside placement record 1"
+	DomainManifest    Domain = "roadside manifest 1"
+	DomainPlacement   Domain = "roadside placement record 1"
+	DomainRevocations Domain = "roadside revocations 1"
 )
 
 // ErrBadSignature means that the origin did not sign these bytes in this domain.

@@ -147,3 +147,18 @@ func FuzzCredential(f *testing.F) {
 		}
 	})
 }
+
+func TestANoticeNamesOnlyAccessPointsAndCannotBeForged(t *testing.T) {
+	authority, err := NewAuthority()
+	require.NoError(t, err)
+	version := ListVersion{Era: 1, Revision: 7}
+	list := authority.WithNotice(RevocationList{Version: version, Only: map[string]string{"ap/a": "", "operator/ana": ""}})
+	require.Len(t, list.Only, 2)
+	opened, err := authority.Bundle.OpenNotice(list.Notice)
+	require.NoError(t, err)
+	require.Equal(t, &RevocationList{Version: version, Only: map[string]string{"ap/a": ""}}, opened)
+
+	list.Notice.Payload = []byte(`{"Version":{"Era":9}}`)
+	_, err = authority.Bundle.OpenNotice(list.Notice)
+	require.ErrorIs(t, err, ErrBadSignature)
+}

@@ -117,7 +117,7 @@ func (c *Catalogue) Revoke(ctx context.Context, subject originapi.Subject) error
 
 // RevocationList gives the list for access points, which the caller must not change. Call it only
 // once the cluster has its era.
-func (c *Catalogue) RevocationList() *trust.RevocationList {
+func (c *Catalogue) RevocationList(authority *trust.Authority) *trust.RevocationList {
 	era := c.Era()
 	c.mu.Lock()
 	defer c.mu.Unlock()
@@ -127,6 +127,7 @@ func (c *Catalogue) RevocationList() *trust.RevocationList {
 			c.revoked.Only[subject] = row.value
 			c.revoked.Version.Revision = max(c.revoked.Version.Revision, row.revision)
 		}
+		c.revoked = authority.WithNotice(*c.revoked)
 	}
 	return c.revoked
 }
