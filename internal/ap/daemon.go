@@ -94,7 +94,7 @@ func New(cfg Config) (*Daemon, error) {
 	}
 	d := &Daemon{
 		cfg: cfg, log: cmp.Or(cfg.Log, slog.Default()), started: time.Now(),
-		tracks: newTracks(), backhaul: newBackhaul(cfg.Links.BackhaulRate), uploads: make(chan struct{}, mostUploads),
+		tracks: newTracks(), backhaul: newBackhaul(cfg.Links.BackhaulRate), uploads: make(chan struct{}, holder.MostUploads),
 		keeperDue: newSignal(), fillDue: newSignal(), scrubDue: newSignal(), saved: make(chan struct{}),
 		scheduler: serve.New(cfg.Links), sends: map[serve.Ticket]*transfer{}, pulls: map[chunk.ID]*transfer{},
 		shunned: map[int32]time.Time{},

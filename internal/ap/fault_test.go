@@ -58,14 +58,14 @@ func TestStolenCredentialGetsNoWrongBytesStored(t *testing.T) {
 		_, _ = w.Write(make([]byte, 5000))
 	})
 	require.Positive(t, asked)
-	require.LessOrEqual(t, asked, int64(mostFills), "it is not asked again")
+	require.LessOrEqual(t, asked, int64(holder.MostFills), "it is not asked again")
 }
 
 func TestDeadPeerThatIsStillAdvertisedIsLeftAlone(t *testing.T) {
 	t.Parallel()
 	asked := fillBeside(t, func(_ http.ResponseWriter, r *http.Request) { <-r.Context().Done() })
 	require.Positive(t, asked)
-	require.Less(t, asked, int64(3*mostFills))
+	require.Less(t, asked, int64(3*holder.MostFills))
 }
 
 func TestFlippedBitIsRefusedWithdrawnAndFilledAgain(t *testing.T) {
@@ -98,7 +98,7 @@ func TestFullDiskKeepsServingAndRecoversWithoutARestart(t *testing.T) {
 	v := s.visit(1, o.place(0, 1, active))
 	model.Limit(0)
 	o.order(0, holder.Order{Record: *v.record, Active: active, Pending: pending})
-	eventually(t, func() bool { return o.chunkGets.Load() > 4+mostFills && o.report(0).Pending == pending.Digest })
+	eventually(t, func() bool { return o.chunkGets.Load() > 4+holder.MostFills && o.report(0).Pending == pending.Digest })
 	require.Equal(t, int64(4*8192), o.report(0).PendingMissing)
 	v.mustGet(a, 0)
 

@@ -13,8 +13,6 @@ import (
 )
 
 const (
-	// mostFills is enough to hide round trips and one slow peer.
-	mostFills = 3
 	// fillPoll is how often the holder is asked again while it lacks copies but gives no fill.
 	fillPoll = 100 * time.Millisecond
 )
@@ -25,7 +23,7 @@ func (d *Daemon) fill(ctx context.Context) {
 	defer running.Wait()
 	for {
 		d.mu.Lock()
-		for d.filling < mostFills && d.backhaul.up() {
+		for d.filling < holder.MostFills && d.backhaul.up() {
 			f, ok := d.holder.NextFill(d.now())
 			if !ok {
 				if d.filling == 0 && len(d.unsynced) > 0 {

@@ -11,8 +11,6 @@ import (
 )
 
 const (
-	// mostUploads is few, so that a peer which would get a thin share asks elsewhere.
-	mostUploads = 3
 	// uploadStall allows for a peer whose viewers leave it only the floor of its backhaul.
 	uploadStall = 20 * time.Second
 

@@ -13,6 +13,10 @@ const (
 	OriginAllowance = 0.15
 	// PatienceSeconds is how long it waits for peers beyond that, if a placement needs the bytes.
 	PatienceSeconds = 10
+	// MostFills at a time are enough to hide round trips and one slow peer.
+	MostFills = 3
+	// MostUploads at a time are few, so that a peer which would get a thin share asks elsewhere.
+	MostUploads = 3
 
 	// missRun is the number of refusals in a row after which peers are left alone for pauseSeconds.
 	missRun      = 6
