@@ -138,9 +138,9 @@ func (a *accessPoint) report() holder.Report {
 		ActiveMissing: a.holes, Filled: a.filled, Capacity: a.capacity, Idle: int64(max(a.rate-a.viewerRate, a.rate/10)), Verified: a.verified,
 	}
 	if a.pending == nil {
-		r.ActiveMissing = a.missing
+		r.ActiveMissing = a.unverified()
 	} else {
-		r.PendingMissing = a.missing
+		r.PendingMissing = a.unverified()
 	}
 	return r
 }

@@ -2,7 +2,6 @@ package control
 
 import (
 	"cmp"
-	"math"
 	"slices"
 
 	"velmora.example/roadside.git/internal/holder"
@@ -38,9 +37,9 @@ type parcel struct {
 type transfer struct {
 	parcel *parcel
 	left   int64
-	// rate is that of the slower end.
-	rate float64
-	row  score.Row
+	// offered is what its source can send in this step.
+	offered int64
+	row     score.Row
 }
 
 // filling is the state of an access point's filling.
@@ -112,47 +111,51 @@ func (a *accessPoint) room(tier int) int64 {
 	return room
 }
 
-// queued gives the seconds that its transfers will take at least.
-func (a *accessPoint) queued() (seconds float64) {
+// unverified gives the required bytes that are yet to come. A transfer stands for several fills, so
+// its whole chunks count before it ends.
+func (a *accessPoint) unverified() int64 {
+	missing := a.missing
 	for i := range a.transfers {
-		seconds += float64(a.transfers[i].left) / a.transfers[i].rate
+		if t := &a.transfers[i]; t.parcel.got < t.parcel.required {
+			missing -= t.row.Bytes - t.row.Bytes%a.plane.City.ChunkBytes
+		}
 	}
-	return seconds
+	return max(missing, min(a.missing, 1))
 }
 
-// fillable gives the bytes that its sources can send in one step.
+// fillable gives the bytes that its sources can send in this step.
 func (a *accessPoint) fillable() (bytes int64) {
-	seconds := a.plane.Step
-	for i := 0; i < len(a.transfers) && seconds > 0; i++ {
-		t := &a.transfers[i]
-		if t.row.From != score.Origin && a.plane.sources.credit[t.row.From] < 0 {
-			break
+	for i := range a.transfers {
+		t, share := &a.transfers[i], a.rate*a.plane.Step
+		if t.row.From != score.Origin {
+			share = a.plane.sources.uplinks[t.row.From].share
 		}
-		n := min(t.left, int64(math.Ceil(seconds*t.rate)))
-		bytes, seconds = bytes+n, seconds-float64(n)/t.rate
+		t.offered = min(t.left, int64(share))
+		bytes += t.offered
 	}
 	return bytes
 }
 
-// carry moves the transfers on, one after another.
+// carry moves the transfers on, side by side: each gets an equal part of the bytes, or what its
+// source offers if that is less.
 func (a *accessPoint) carry(from, to float64, bytes int64, rows *score.Shard) {
-	busy := 0.0
-	for i, left := 0, bytes; left > 0; i++ {
-		n := min(left, a.transfers[i].left)
-		busy, left = busy+float64(n)/a.transfers[i].rate, left-n
+	if bytes == 0 {
+		return
 	}
-	stretch := (to - from) / busy
-	for i := 0; bytes > 0; i++ {
+	slices.SortStableFunc(a.transfers, func(x, y transfer) int { return cmp.Compare(x.offered, y.offered) })
+	for i := range a.transfers {
 		t := &a.transfers[i]
-		n := min(bytes, t.left)
+		n := min(bytes/int64(len(a.transfers)-i), t.offered)
+		if n == 0 {
+			continue
+		}
 		if t.row.Bytes == 0 {
 			t.row.Start = from
 		}
 		if t.row.From != score.Origin {
-			a.plane.sources.sent[t.row.From].Add(n)
+			a.plane.sources.uplinks[t.row.From].sent.Add(n)
 		}
-		from = min(from+float64(n)/t.rate*stretch, to)
-		t.row.End, t.row.Bytes, t.left, bytes = from, t.row.Bytes+n, t.left-n, bytes-n
+		t.row.End, t.row.Bytes, t.left, bytes = to, t.row.Bytes+n, t.left-n, bytes-n
 	}
 	a.transfers = slices.DeleteFunc(a.transfers, func(t transfer) bool {
 		if t.left == 0 {
@@ -180,6 +183,9 @@ func (a *accessPoint) endTransfers(rows *score.Shard, cut func(*transfer) bool) 
 // land logs a transfer, and credits its parcel.
 func (a *accessPoint) land(t *transfer, rows *score.Shard) {
 	pc, bytes := t.parcel, t.row.Bytes
+	if t.row.From != score.Origin {
+		a.plane.sources.uplinks[t.row.From].uploads.Add(-1)
+	}
 	if pc.granted -= bytes + t.left; bytes == 0 {
 		return
 	}

@@ -11,10 +11,8 @@ import (
 )
 
 const (
-	// pieceSeconds is the longest that one transfer is meant to take.
-	pieceSeconds = 8
-	// uplinkQueueSeconds is the work that a peer takes on before it refuses more.
-	uplinkQueueSeconds = 3
+	// pieceSeconds is the time that one transfer would take with a backhaul to itself.
+	pieceSeconds = 6
 	// probes is the number of lanes for which an access point can ask its feeds in a second.
 	probes = 6
 	// rounds is the most transfers that an access point begins in a step.
@@ -29,18 +27,25 @@ const (
 type sources struct {
 	// lack has, for each lane and access point, how much of its parcel has yet to arrive. All fill a
 	// lane in one order, so a peer that lacks less has the next piece.
-	lack map[laneKey][]uint8
-	// uplinks has the time at which each access point's uplink is next free.
-	uplinks []float32
-	// A receiver that its viewers hold up takes its piece later than it was granted. So sent has what
-	// each uplink really carried in the last step, and one whose credit that used up pauses.
-	sent   []atomic.Int64
-	credit []float64
+	lack    map[laneKey][]uint8
+	uplinks []uplink
 	// origin is what the origin can yet send in this step.
 	origin float64
 	// bids has the requests of each block of access points.
 	bids [][]bid
 }
+
+// uplink is what peers see of an access point.
+type uplink struct {
+	// uploads counts the transfers that it sends, and sent the bytes that they took in the last step.
+	uploads atomic.Int32
+	sent    atomic.Int64
+	// rate is 0 while it can't be reached. It may send credit bytes in this step, and offers each
+	// transfer an equal share. What one leaves unused is for all in the next step.
+	rate, credit, share float64
+}
+
+func (u *uplink) free() bool { return u.rate > 0 && u.uploads.Load() < holder.MostUploads }
 
 // bid is a request that a source could meet, going by the state before the round.
 type bid struct {
@@ -48,15 +53,11 @@ type bid struct {
 	parcel   *parcel
 	tier     int
 	bytes    int64
-	rate     float64
 	accepted bool
 }
 
 func newSources(aps int) sources {
-	return sources{
-		lack: map[laneKey][]uint8{}, uplinks: make([]float32, aps), bids: make([][]bid, (aps+block-1)/block),
-		sent: make([]atomic.Int64, aps), credit: make([]float64, aps),
-	}
+	return sources{lack: map[laneKey][]uint8{}, uplinks: make([]uplink, aps), bids: make([][]bid, (aps+block-1)/block)}
 }
 
 // publish shows an access point's parcels to its peers, or takes them away.
@@ -94,18 +95,25 @@ func (p *Plane) cutTransfers(rows *score.Shard) {
 func (s *sources) grant(p *Plane) {
 	perStep := originFillShare * scenario.BytesPerSecond(p.City.OriginMbps) * p.Step * float64(p.origin.nodesUp()) / float64(p.OriginNodes)
 	s.origin = min(s.origin+perStep, perStep)
-	for ap := range s.credit {
-		rate := p.aps[ap].rate
-		s.credit[ap] = min(s.credit[ap]+rate*p.Step-float64(s.sent[ap].Swap(0)), rate)
+	for ap := range s.uplinks {
+		u, a := &s.uplinks[ap], &p.aps[ap]
+		if u.rate = 0; a.connected() {
+			u.rate = a.rate
+		}
+		u.credit = min(u.credit-float64(u.sent.Swap(0)), u.rate*p.Step) + u.rate*p.Step
 	}
 	for round := 0; round <= rounds && (round == 0 || slices.ContainsFunc(s.bids, func(b []bid) bool { return len(b) > 0 })); round++ {
 		parallel.For(len(s.bids), func(i int) { s.collect(p, i, round) })
 		for i := range s.bids {
 			bids := s.bids[(i+int(p.now))%len(s.bids)]
 			for j := range bids {
-				s.consider(p, &bids[j])
+				s.consider(&bids[j])
 			}
 		}
+	}
+	for ap := range s.uplinks {
+		u := &s.uplinks[ap]
+		u.share = min(u.credit/float64(max(u.uploads.Load(), 1)), u.rate*p.Step)
 	}
 }
 
@@ -114,7 +122,7 @@ func (s *sources) collect(p *Plane, i, round int) {
 	last := s.bids[i]
 	s.bids[i] = last[:0]
 	want := func(a *accessPoint) {
-		if round < rounds && len(a.open[0])+len(a.open[1]) > 0 && a.connected() && !a.outdated && a.queued() < p.Step {
+		if round < rounds && len(a.transfers) < holder.MostFills && len(a.open[0])+len(a.open[1]) > 0 && a.connected() && !a.outdated {
 			if b, ok := s.bid(a); ok {
 				s.bids[i] = append(s.bids[i], b)
 			}
@@ -131,17 +139,13 @@ func (s *sources) collect(p *Plane, i, round int) {
 	}
 }
 
-func (s *sources) free(ap int32, now float64) bool {
-	return float64(s.uplinks[ap]) <= now+uplinkQueueSeconds
-}
-
-func (s *sources) consider(p *Plane, b *bid) {
+func (s *sources) consider(b *bid) {
 	if b.from == score.Origin {
 		if b.accepted = s.origin > 0; b.accepted {
 			s.origin -= float64(b.bytes)
 		}
-	} else if b.accepted = s.free(b.from, p.now); b.accepted {
-		s.uplinks[b.from] = float32(max(float64(s.uplinks[b.from]), p.now) + float64(b.bytes)/p.aps[b.from].rate)
+	} else if b.accepted = s.uplinks[b.from].free(); b.accepted {
+		s.uplinks[b.from].uploads.Add(1)
 	}
 }
 
@@ -154,7 +158,7 @@ func (s *sources) bid(a *accessPoint) (bid, bool) {
 		room := a.room(tier)
 		for i := 0; room > 0 && i < min(int(probes*a.plane.Step)+1, len(open)); i++ {
 			pc := open[a.cursor[tier]%len(open)]
-			b := bid{ap: a.index, from: score.Origin, parcel: pc, tier: tier, rate: a.rate}
+			b := bid{ap: a.index, from: score.Origin, parcel: pc, tier: tier}
 			b.bytes = min(pc.end(tier)-pc.got-pc.granted, room, int64(pieceSeconds*a.rate)+1)
 			if s.fromPeer(a, &b) || len(pc.feeds.Peers()) == 0 {
 				a.cursor[tier] = a.cursor[tier]%len(open) + tier // Filling ahead goes evenly through the lanes.
@@ -175,14 +179,12 @@ func (s *sources) bid(a *accessPoint) (bid, bool) {
 func (s *sources) fromPeer(a *accessPoint, b *bid) bool {
 	pc := b.parcel
 	for _, feed := range pc.feeds.Peers() {
-		if !s.free(feed, a.plane.now) {
+		if !s.uplinks[feed].free() {
 			continue
 		}
 		// The piece must be a whole chunk, or all that is asked.
-		has, peer := pc.reach(pc.lack[feed])-pc.got-pc.granted, &a.plane.aps[feed]
-		if has >= min(b.bytes, a.plane.City.ChunkBytes) && peer.connected() {
-			b.from, b.rate = feed, min(a.rate, peer.rate)
-			b.bytes = min(b.bytes, has, int64(pieceSeconds*b.rate)+1)
+		if has := pc.reach(pc.lack[feed]) - pc.got - pc.granted; has >= min(b.bytes, a.plane.City.ChunkBytes) {
+			b.from, b.bytes = feed, min(b.bytes, has, int64(pieceSeconds*s.uplinks[feed].rate)+1)
 			return true
 		}
 	}
@@ -196,7 +198,7 @@ func (a *accessPoint) begin(b bid) {
 	} else {
 		a.fedAt = a.plane.now
 	}
-	a.transfers = append(a.transfers, transfer{parcel: pc, left: b.bytes, rate: b.rate, row: score.Row{Kind: score.Fill, AP: a.index, From: b.from}})
+	a.transfers = append(a.transfers, transfer{parcel: pc, left: b.bytes, row: score.Row{Kind: score.Fill, AP: a.index, From: b.from}})
 	for tier, open := range a.open {
 		if granted, end := pc.got+pc.granted, pc.end(tier); granted < end || granted-b.bytes >= end {
 			continue
