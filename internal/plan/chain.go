@@ -18,6 +18,12 @@ const (
 	// A link may outgrow these shares of the access points' budgets and disks. Those few get a part
 	// of their share, and a repair brings the rest, so that they don't hold up the whole city.
 	overBudget, overRoom = 0.02, 0.002
+	// A link takes this part of the fleet's room. Access points that are done with it fill ahead into
+	// the rest while others finish, so their backhauls never wait.
+	linkPart = 0.5
+	// To reach that size, it may outgrow this share of the disks. Else a few full ones, such as those
+	// that missed a link, would make every link tiny.
+	overRoomAtMost = 0.1
 )
 
 // link gives a chain's next link: the placement in which as many more titles have moved as fit.
@@ -135,10 +141,17 @@ func (s *start) costs(chain *placement.Placement, dealt [][]*placement.Entry) []
 	})
 }
 
-// fitting counts the leading batches that fit in one link. A single switch must fit on every
-// disk, and takes as long as it takes.
+// fitting counts the leading batches that go in the next link: all if they fit, and else those that
+// take linkPart of the room. A single switch must fit on every disk, and takes as long as it takes.
 func (s *start) fitting(costs [][]int64, single bool) int {
 	total, aps := make([]int64, len(s.used)), float64(len(s.used))
+	var room int64
+	for ap := range total {
+		if !s.now.Unconfirmed[ap] {
+			room += s.linkRoom(ap)
+		}
+	}
+	usual := 0
 	for taken, cost := range costs {
 		var full, slow float64
 		for ap, bytes := range cost {
@@ -149,8 +162,14 @@ func (s *start) fitting(costs [][]int64, single bool) int {
 				slow++
 			}
 		}
-		if single && full > 0 || !single && (full > overRoom*aps || slow > math.Ceil(overBudget*(aps-1))) {
+		switch small := float64(sum(total)) <= linkPart*float64(room); {
+		case single && full > 0:
 			return taken
+		case single:
+		case slow > math.Ceil(overBudget*(aps-1)) || full > overRoomAtMost*aps || !small && full > overRoom*aps:
+			return usual
+		case small || usual == 0:
+			usual = taken + 1
 		}
 	}
 	return len(costs)
