@@ -1,13 +1,13 @@
 // Package airtime bounds from below the late share that a scenario's radios allow.
 //
 // The bound grants unlimited disks, backhaul and tablet memory, and full knowledge of routes and of
-// when each passenger leaves. Only contacts and radio rates bind. It is a Lagrangian one: each
-// minute of each radio gets a price, each view buys its cheapest chunks in time or pays 1 for a
-// late one, and the price of all airtime is taken off. Any prices give a valid bound.
+// when each passenger leaves. Only contacts and radio rates bind. Take any set of minutes of radios:
+// the chunks that can't be had in time outside it, less all that it can carry, must be late. The
+// best set is the one that stays overloaded when every view spreads its chunks over the least loaded
+// airtime that it has. Frank-Wolfe steps find those loads, with each load as the next round's price.
 package airtime
 
 import (
-	"math"
 	"slices"
 	"sort"
 
@@ -20,6 +20,10 @@ const (
 	rounds      = 60
 	shards      = 32
 )
+
+// overloads are the loads, as multiples of a radio's rate, above which airtime is given a price.
+// The best is 1 if the loads are exact, which they are not quite.
+var overloads = []float32{0.95, 1, 1.05, 1.1}
 
 type market struct {
 	city   *scenario.City
@@ -45,28 +49,39 @@ func Floor(city *scenario.City, live *scenario.Live) float64 {
 	slots := int(city.ScoreToS/slotSeconds) + 1
 	m := market{city, live, slots, make([]float32, slots*len(city.APs))}
 	capacity := scenario.BytesPerSecond(city.RadioAPMbps) * slotSeconds / float64(city.ChunkBytes)
-	best := 0.0
 	for round := range rounds {
-		tallies := parallel.Map(shards, m.buyAll)
-		cost, scored := 0.0, 0.0
-		for _, t := range tallies {
-			cost, scored = cost+t.cost, scored+t.scored
+		used, step := m.buyAll().used, 2/float32(round+2)
+		for slot, load := range m.prices {
+			m.prices[slot] += step * (used[slot]/float32(capacity) - load)
 		}
-		for slot, price := range m.prices {
-			used := 0.0
-			for _, t := range tallies {
-				used += float64(t.used[slot])
+	}
+	loads, best := slices.Clone(m.prices), 0.0
+	for _, least := range overloads {
+		rent := 0.0
+		for slot, load := range loads {
+			if m.prices[slot] = 0; load > least {
+				m.prices[slot], rent = 1, rent+capacity
 			}
-			cost -= float64(price) * capacity
-			step := 0.25 / math.Sqrt(float64(round+1)) * min(used/capacity-1, 1)
-			m.prices[slot] = min(max(price+float32(step), 0), 1)
 		}
-		best = max(best, cost/max(scored, 1))
+		t := m.buyAll()
+		best = max(best, (t.cost-rent)/max(t.scored, 1))
 	}
 	return best
 }
 
-func (m *market) buyAll(shard int) tally {
+func (m *market) buyAll() tally {
+	tallies := parallel.Map(shards, m.buyShard)
+	all := tallies[0]
+	for _, t := range tallies[1:] {
+		all.cost, all.scored = all.cost+t.cost, all.scored+t.scored
+		for slot, used := range t.used {
+			all.used[slot] += used
+		}
+	}
+	return all
+}
+
+func (m *market) buyShard(shard int) tally {
 	t := tally{used: make([]float32, len(m.prices))}
 	var lots []lot
 	for i := shard; i < len(m.live.Views); i += shards {
@@ -120,9 +135,6 @@ func (m *market) offer(lots []lot, ap int32, from, to float64) []lot {
 		slot := int(ap)*m.slots + minute
 		l := lot{slot, m.prices[slot], float32((end - from) * perSecond)}
 		from = end
-		if l.price >= 1 {
-			continue
-		}
 		at := sort.Search(len(lots), func(i int) bool { return lots[i].price < l.price })
 		if at > 0 && lots[at-1].slot == slot {
 			lots[at-1].left += l.left

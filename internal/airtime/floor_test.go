@@ -32,3 +32,13 @@ func TestChunksDueBeforeAnyContactAreLate(t *testing.T) {
 	live.Vehicles[0].Contacts[0].Enter = 120
 	require.InDelta(t, 0.1, airtime.Floor(city, live), 1e-6)
 }
+
+// Two radios could carry all 50 viewers between them, but 40 are in range of the first only.
+func TestFloorIsNotLoweredByAirtimeOutOfReach(t *testing.T) {
+	city, live := parked(50)
+	city.APs = make([]scenario.AP, 2)
+	for v := range live.Vehicles[:10] {
+		live.Vehicles[v].Contacts[0].AP = 1
+	}
+	require.InDelta(t, (40.0-25)/50, airtime.Floor(city, live), 0.005)
+}
