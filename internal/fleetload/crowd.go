@@ -74,6 +74,7 @@ func Enrol(ctx context.Context, operator *originapi.Client, bundle *trust.Bundle
 func (c *Crowd) newStation(ap fleetapi.AP, origin *originapi.Client, bundle *trust.Bundle) *station {
 	s := &station{crowd: c, tables: map[placement.Digest]bool{}, report: holder.Report{
 		Incarnation: rand.Uint64(), Capacity: int64(ap.StorageGB * 1e9), Idle: int64(scenario.BytesPerSecond(ap.BackhaulMbps)),
+		ShareVersion: placement.ShareVersion,
 	}}
 	s.agent = agent.New(agent.Config{
 		Origin: origin, Bundle: bundle, Index: ap.Index, Address: "stand-in.invalid:1", Station: s, Log: slog.New(slog.DiscardHandler),

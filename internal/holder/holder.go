@@ -168,7 +168,7 @@ func (h *Holder) Report(idle int64) Report {
 		Incarnation: h.Incarnation, Seq: s.seq, Serving: s.record.Number,
 		Active: s.parts[active].digest(), Pending: s.parts[pending].digest(), Ahead: s.parts[ahead].digest(),
 		ActiveMissing: h.ledger.missing[active], PendingMissing: h.ledger.missing[pending],
-		Filled: h.filled, Capacity: h.Capacity, Idle: idle, Verified: h.verified,
+		Filled: h.filled, Capacity: h.Capacity, Idle: idle, Verified: h.verified, ShareVersion: placement.ShareVersion,
 	}
 }
 

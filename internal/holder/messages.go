@@ -47,7 +47,7 @@ type Part struct {
 	Digest placement.Digest `cbor:"1,keyasint,omitzero"`
 	// Share is the encoded share. It and Feeds are left out if the access point has reported it.
 	Share []byte `cbor:"2,keyasint,omitempty"`
-	// Feeds has an entry for each of the share's cuts.
+	// Feeds has an entry for each lane of the share's Reach.
 	Feeds []Feeds `cbor:"3,keyasint,omitempty"`
 }
 
@@ -94,6 +94,8 @@ type Report struct {
 	Idle int64 `cbor:"11,keyasint"`
 	// Verified is the encoded part of Pending that it holds, once the order has asked for that.
 	Verified []byte `cbor:"12,keyasint,omitempty"`
+	// ShareVersion is the newest share format that it reads. Zero means the first.
+	ShareVersion uint8 `cbor:"20,keyasint,omitzero"`
 }
 
 // Ready reports whether the access point has verified all of the given pending share.

@@ -43,10 +43,7 @@ func (p part) digest() placement.Digest {
 }
 
 // feedsOf gives the feeds of one of the share's lanes.
-func (p part) feedsOf(lane int32) *Feeds {
-	cut, _ := slices.BinarySearch(p.share.Cuts(), placement.NewCut(lane, 0))
-	return &p.feeds[cut]
-}
+func (p part) feedsOf(lane int32) *Feeds { return &p.feeds[p.share.ReachOf(lane)] }
 
 func (o *Order) parts() [tiers]*Part { return [tiers]*Part{&o.Pending, &o.Active, &o.Ahead} }
 
@@ -104,7 +101,7 @@ func (s *setting) resolve(p *Part, tables []*placement.Table) (part, error) {
 	if err != nil {
 		return part{}, err
 	}
-	if share.Digest() != p.Digest || len(p.Feeds) != len(share.Cuts()) {
+	if share.Digest() != p.Digest || len(p.Feeds) != len(share.Reach()) {
 		return part{}, fmt.Errorf("share %s doesn't match its digest or its feeds", p.Digest)
 	}
 	return part{share, p.Feeds}, nil

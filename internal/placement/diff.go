@@ -83,21 +83,25 @@ func (d *Diff) Bytes(have, want *Share) (bytes int64) {
 }
 
 // ByLane splits Bytes by the lanes of want, in rising order, and skips those with none. It takes
-// a slower way, chunk by chunk, for shares that have gaps or are on other tables than the Diff's.
+// a slower way, chunk by chunk, for shares that are on other tables than the Diff's.
 func (d *Diff) ByLane(have, want *Share, visit func(lane int32, bytes int64)) {
-	if have == nil || len(have.cuts) == 0 {
+	if have == nil || have.IsEmpty() {
 		have = d.from.empty
 	}
 	if have.digest == want.digest {
 		return
 	}
-	if len(have.gaps)+len(want.gaps) > 0 || have.table.digest != d.from.digest || want.table.digest != d.to.digest {
+	if have.table.digest != d.from.digest || want.table.digest != d.to.digest {
 		d.byChunk(have, want, visit)
 		return
 	}
-	for _, c := range want.cuts {
-		bytes, lane, cutOff := int64(0), int32(-1), 0
-		for _, m := range d.lanes[c.Lane()] {
+	corrections, cuts := d.corrections(have, want), want.cuts
+	for _, c := range want.reach {
+		bytes, lane, cutOff, moves := corrections[c.Lane()], int32(-1), 0, []move(nil)
+		if len(cuts) > 0 && cuts[0].Lane() == c.Lane() {
+			c, cuts, moves = cuts[0], cuts[1:], d.lanes[c.Lane()]
+		}
+		for _, m := range moves {
 			if m.level < c.Level() {
 				break
 			}
@@ -117,6 +121,32 @@ func (d *Diff) ByLane(have, want *Share, visit func(lane int32, bytes int64)) {
 	}
 }
 
+// corrections gives what gaps and singles add, in each lane of want, to the difference of the cuts.
+func (d *Diff) corrections(have, want *Share) map[int32]int64 {
+	if len(have.gaps)+len(have.singles)+len(want.gaps)+len(want.singles) == 0 {
+		return nil
+	}
+	bytes := map[int32]int64{}
+	add := func(id chunk.ID, more bool) {
+		if lane, _ := want.table.Locate(id); more {
+			bytes[lane] += d.size(id)
+		} else {
+			bytes[lane] -= d.size(id)
+		}
+	}
+	for id, held := range want.Exceptions() {
+		if !have.selects(id) {
+			add(id, held)
+		}
+	}
+	for id, held := range have.Exceptions() {
+		if want.Has(id) {
+			add(id, !held)
+		}
+	}
+	return bytes
+}
+
 func (d *Diff) byChunk(have, want *Share, visit func(lane int32, bytes int64)) {
 	bytes := map[int32]int64{}
 	for id := range want.Minus(have) {
@@ -127,7 +157,7 @@ func (d *Diff) byChunk(have, want *Share, visit func(lane int32, bytes int64)) {
 			bytes[lane] += want.table.Entry(id.Track).Bytes
 		}
 	}
-	for _, c := range want.cuts {
+	for _, c := range want.reach {
 		if n := bytes[c.Lane()]; n > 0 {
 			visit(c.Lane(), n)
 		}

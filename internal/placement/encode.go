@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"math"
+	"slices"
 
 	"github.com/fxamacker/cbor/v2"
 
@@ -20,6 +21,10 @@ const (
 	version         = 1
 )
 
+// ShareVersion is the newest version of the share format. It adds singles. A share without any is
+// still written in version 1, so it keeps its digest, and older programs read it.
+const ShareVersion = 2
+
 // A cut's first number holds the change of cut-off, and in its last two bits the lanes skipped.
 // From longSkip lanes on, the rest follow in a second number.
 const longSkip = 3
@@ -30,11 +35,15 @@ func header(format string) []byte { return append([]byte(format), version) }
 
 func body(data []byte, format string) ([]byte, error) {
 	rest, ok := bytes.CutPrefix(data, []byte(format))
+	newest := byte(version)
+	if format == shareFormat {
+		newest = ShareVersion
+	}
 	switch {
 	case !ok || len(rest) == 0:
 		return nil, errors.New("not in this format")
-	case rest[0] != version:
-		return nil, fmt.Errorf("format version %d, but this program reads version %d", rest[0], version)
+	case rest[0] < version || rest[0] > newest:
+		return nil, fmt.Errorf("format version %d, but this program reads up to version %d", rest[0], newest)
 	}
 	return rest[1:], nil
 }
@@ -95,14 +104,23 @@ func (s *Share) Encode() []byte {
 		}
 		lane, level = c.Lane(), int32(c.Level())
 	}
+	if len(s.singles) > 0 {
+		singles := s.table.appendIDs(nil, s.singles)
+		b[len(shareFormat)] = ShareVersion
+		b = append(binary.AppendUvarint(b, uint64(len(singles))), singles...)
+	}
+	return s.table.appendIDs(b, s.gaps)
+}
+
+func (t *Table) appendIDs(b []byte, ids []chunk.ID) []byte {
 	slot, index := int32(-1), int32(0)
-	for _, gap := range s.gaps {
-		if next := s.table.slots[gap.Track]; next != slot {
+	for _, id := range ids {
+		if next := t.slots[id.Track]; next != slot {
 			b = binary.AppendUvarint(b, uint64(next-slot-1)<<1|1)
 			slot, index = next, WholeTrack-1
 		}
-		b = binary.AppendUvarint(b, uint64(gap.Index-index-1)<<1)
-		index = gap.Index
+		b = binary.AppendUvarint(b, uint64(id.Index-index-1)<<1)
+		index = id.Index
 	}
 	return b
 }
@@ -130,13 +148,26 @@ func DecodeShare(data []byte, table *Table) (*Share, error) {
 	}
 	r := bytes.NewReader(data[len(header(shareFormat))+len(digest):])
 	cuts, ok := readCuts(r, table)
-	if ok {
-		var gaps []chunk.ID
-		if gaps, ok = readGaps(r, table); ok {
-			return NewShare(table, cuts, gaps), nil
-		}
+	var gaps, singles []chunk.ID
+	if ok && data[len(shareFormat)] == ShareVersion {
+		singles, ok = readSingles(r, &Share{table: table, cuts: cuts})
 	}
-	return nil, fmt.Errorf("share: %w", errDamaged)
+	if ok {
+		gaps, ok = readIDs(r, 0, table)
+	}
+	if !ok {
+		return nil, fmt.Errorf("share: %w", errDamaged)
+	}
+	return newShare(table, cuts, gaps, singles), nil
+}
+
+func readSingles(r *bytes.Reader, beside *Share) ([]chunk.ID, bool) {
+	size, ok := step(r)
+	if !ok || int(size) > r.Len() {
+		return nil, false
+	}
+	singles, ok := readIDs(r, r.Len()-int(size), beside.table)
+	return singles, ok && !slices.ContainsFunc(singles, func(id chunk.ID) bool { return !beside.maySingle(id) })
 }
 
 // step reads a number that is small enough to add to another.
@@ -167,9 +198,10 @@ func readCuts(r *bytes.Reader, table *Table) ([]Cut, bool) {
 	return cuts, true
 }
 
-func readGaps(r *bytes.Reader, table *Table) (gaps []chunk.ID, ok bool) {
+// readIDs reads chunks until only so many bytes are left.
+func readIDs(r *bytes.Reader, left int, table *Table) (ids []chunk.ID, ok bool) {
 	slot, index := int32(-1), int32(0)
-	for r.Len() > 0 {
+	for r.Len() > left {
 		n, ok := step(r)
 		if n&1 == 1 {
 			slot, index = slot+n>>1+1, WholeTrack-1
@@ -180,10 +212,10 @@ func readGaps(r *bytes.Reader, table *Table) (gaps []chunk.ID, ok bool) {
 			return nil, false
 		}
 		if n&1 == 0 {
-			gaps = append(gaps, chunk.ID{Track: table.entries[slot].Track, Index: index})
+			ids = append(ids, chunk.ID{Track: table.entries[slot].Track, Index: index})
 		}
 	}
-	return gaps, true
+	return ids, r.Len() == left
 }
 
 type storedPlacement struct {

@@ -2,6 +2,7 @@ package placement
 
 import (
 	"slices"
+	"sync"
 
 	"velmora.example/roadside.git/internal/chunk"
 	"velmora.example/roadside.git/internal/parallel"
@@ -12,6 +13,8 @@ type Index struct {
 	p                 *Placement
 	required, planned []ranking
 	reachable         int
+	// singles gives, for each lane, the confirmed access points that have singles in it.
+	singles func() [][]int32
 }
 
 // ranking lists the access points that hold a part of one lane, lowest cut-off first.
@@ -62,15 +65,30 @@ func (p *Placement) Index() *Index {
 			x.reachable++
 		}
 	}
-	x.planned = x.required
+	x.planned, x.singles = x.required, sync.OnceValue(p.singlesByLane)
 	if x.reachable < len(p.Shares) || !slices.Equal(p.Shares, p.Planned) {
 		x.planned = rank(p.Table.Lanes(), p.Planned, nil)
 	}
 	return x
 }
 
+func (p *Placement) singlesByLane() [][]int32 {
+	byLane := make([][]int32, p.Table.Lanes())
+	for ap, s := range p.Shares {
+		if p.Unconfirmed[ap] || len(s.singles) == 0 {
+			continue
+		}
+		for _, c := range s.reach {
+			if level, ok := s.CutOff(c.Lane()); !ok || level > c.Level() {
+				byLane[c.Lane()] = append(byLane[c.Lane()], int32(ap))
+			}
+		}
+	}
+	return byLane
+}
+
 // Ranking gives the confirmed access points that hold a part of a lane, and their cut-offs, lowest
-// first. Gaps aside, a chunk's holders are a prefix of it. The caller must not change them.
+// first. Gaps and singles aside, a chunk's holders are a prefix of it. The caller must not change them.
 func (x *Index) Ranking(lane int32) (aps []int32, cutOffs []Level) {
 	return x.required[lane].aps, x.required[lane].cutOffs
 }
@@ -83,6 +101,11 @@ func (x *Index) Holders(id chunk.ID, into []int32) []int32 {
 	if lane, level := x.p.Table.Locate(id); level > 0 {
 		for _, ap := range x.Holding(lane, level) {
 			if s := x.p.Shares[ap]; len(s.gaps) == 0 || !s.inGap(id) {
+				into = append(into, ap)
+			}
+		}
+		for _, ap := range x.singles()[lane] {
+			if x.p.Shares[ap].isSingle(id) {
 				into = append(into, ap)
 			}
 		}

@@ -69,11 +69,11 @@ type Placement struct {
 	Extra uint16
 }
 
-// Lean reports whether extra copies may have made way for a repair, so that an access point which
+// Lean reports whether planned copies may have made way for a repair, so that an access point which
 // holds a little less than was planned is not to fetch the rest.
 func (p *Placement) Lean() bool {
 	for ap, unconfirmed := range p.Unconfirmed {
-		if p.Extra > 0 && unconfirmed && len(p.Planned[ap].cuts) > 0 {
+		if unconfirmed && len(p.Planned[ap].cuts) > 0 {
 			return true
 		}
 	}

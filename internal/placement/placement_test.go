@@ -42,6 +42,9 @@ func randomShare(r *rand.Rand, table *placement.Table) *placement.Share {
 	}
 	s := placement.NewShare(table, cuts, nil)
 	if r.IntN(2) == 0 {
+		s = s.With(where(func(chunk.ID) bool { return r.IntN(6) == 0 }))
+	}
+	if r.IntN(2) == 0 {
 		return s
 	}
 	return s.Restrict(func(id chunk.ID) bool { return id.Track != 3 && r.IntN(5) > 0 })
@@ -105,6 +108,26 @@ func TestRestrictKeepsExactlyWhatItIsTold(t *testing.T) {
 	})
 }
 
+func TestSinglesAreExactAndHaveAFormInTheFirstVersion(t *testing.T) {
+	seeds(t, func(r *rand.Rand) {
+		s, more := randomShare(r, randomTable(t, r)), where(func(chunk.ID) bool { return r.IntN(9) == 0 })
+		cuts := placement.NewShare(s.Table(), s.Cuts(), nil)
+		require.Equal(t, where(func(id chunk.ID) bool {
+			_, level := s.Table().Locate(id)
+			return s.Has(id) || level > 0 && !cuts.Has(id) && slices.Contains(more, id)
+		}), where(s.With(more).Has))
+		require.Equal(t, where(s.Has), where(s.Plain().Has))
+		require.EqualValues(t, 1, s.Plain().Encode()[3])
+
+		var odd []chunk.ID
+		for id, held := range s.Exceptions() {
+			require.Equal(t, s.Has(id), held)
+			odd = append(odd, id)
+		}
+		require.Equal(t, slices.Concat(slices.Collect(cuts.Minus(s)), slices.Collect(s.Minus(cuts))), odd)
+	})
+}
+
 func TestDiffCountsTheChunksThatMinusLists(t *testing.T) {
 	seeds(t, func(r *rand.Rand) {
 		from, to := randomTable(t, r), randomTable(t, r)
@@ -113,6 +136,10 @@ func TestDiffCountsTheChunksThatMinusLists(t *testing.T) {
 		diff := placement.NewDiff(from, to, nil)
 		require.Equal(t, want.BytesBeyond(have), diff.Bytes(have, want))
 		require.Equal(t, want.Bytes(), diff.Bytes(nil, want))
+		for _, have := range []*placement.Share{want, randomShare(r, to), want.Restrict(func(chunk.ID) bool { return r.IntN(30) > 0 })} {
+			require.Equal(t, where(func(id chunk.ID) bool { return want.Has(id) && !have.Has(id) }), slices.Collect(want.Minus(have)))
+			require.Equal(t, want.BytesBeyond(have), placement.NewDiff(to, to, nil).Bytes(have, want))
+		}
 	})
 }
 
@@ -132,13 +159,13 @@ func TestPlacementSurvivesEncoding(t *testing.T) {
 
 func TestNewerFormatsAndForeignTablesAreRefused(t *testing.T) {
 	p := randomPlacement(t, rand.New(rand.NewPCG(1, 0)))
-	newer := func(b []byte) []byte { b[3]++; return b }
+	newer := func(b []byte) []byte { b[3] = placement.ShareVersion + 1; return b }
 	_, err := placement.Decode(newer(p.Encode()))
-	require.ErrorContains(t, err, "format version 2")
+	require.ErrorContains(t, err, "format version 3")
 	_, err = placement.DecodeTable(newer(p.Table.Encode()))
-	require.ErrorContains(t, err, "format version 2")
+	require.ErrorContains(t, err, "format version 3")
 	_, err = placement.DecodeShare(newer(p.Planned[0].Encode()), p.Table)
-	require.ErrorContains(t, err, "format version 2")
+	require.ErrorContains(t, err, "format version 3")
 	_, err = placement.DecodeShare(p.Shares[0].Encode(), p.Table)
 	require.ErrorContains(t, err, "needs track table")
 }

@@ -25,18 +25,25 @@ func (c Cut) Level() Level { return Level(c) }
 const WholeTrack = -1
 
 // Share is one access point's part of a placement: the chunks that its cuts select from its table,
-// less its gaps. Gaps are the copies that it was let off when it could not get them in time.
+// less its gaps, and its singles. Gaps are the copies that it was let off when it could not get them
+// in time. Singles are chunks beyond its cuts, which a repair gave it one by one.
 type Share struct {
-	table  *Table
-	cuts   []Cut
-	gaps   []chunk.ID
-	digest Digest
+	table         *Table
+	cuts, reach   []Cut
+	gaps, singles []chunk.ID
+	digest        Digest
 }
 
 // NewShare takes over cuts, in rising order and one to a lane, and gaps, in rising order and on
 // tracks of the table.
 func NewShare(table *Table, cuts []Cut, gaps []chunk.ID) *Share {
-	s := &Share{table: table, cuts: cuts, gaps: gaps}
+	return newShare(table, cuts, gaps, nil)
+}
+
+// newShare also takes over singles, in rising order, which the table places and the cuts don't select.
+func newShare(table *Table, cuts []Cut, gaps, singles []chunk.ID) *Share {
+	s := &Share{table: table, cuts: cuts, gaps: gaps, singles: singles}
+	s.reach = s.findReach()
 	s.digest = sha256.Sum256(s.Encode())
 	return s
 }
@@ -64,9 +71,16 @@ func (s *Share) CutOff(lane int32) (Level, bool) {
 
 // Has reports whether the share holds a chunk.
 func (s *Share) Has(id chunk.ID) bool {
+	if s.selects(id) {
+		return !s.inGap(id)
+	}
+	return s.isSingle(id)
+}
+
+func (s *Share) selects(id chunk.ID) bool {
 	lane, level := s.table.Locate(id)
 	cutOff, ok := s.CutOff(lane)
-	return ok && level >= cutOff && !s.inGap(id)
+	return ok && level >= cutOff
 }
 
 func compareIDs(a, b chunk.ID) int {
@@ -74,9 +88,7 @@ func compareIDs(a, b chunk.ID) int {
 }
 
 func (s *Share) inGap(id chunk.ID) bool {
-	_, whole := slices.BinarySearchFunc(s.gaps, chunk.ID{Track: id.Track, Index: WholeTrack}, compareIDs)
-	_, single := slices.BinarySearchFunc(s.gaps, id, compareIDs)
-	return whole || single
+	return listed(s.gaps, chunk.ID{Track: id.Track, Index: WholeTrack}) || listed(s.gaps, id)
 }
 
 // Held overwrites into with the chunks of a track that the share holds, as far as it has room.
@@ -85,6 +97,7 @@ func (s *Share) Held(track chunk.TrackID, into chunk.Set) {
 	if e := s.table.Entry(track); e != nil {
 		s.selected(e, into)
 		s.removeGaps(track, into)
+		s.addSingles(track, into)
 	}
 }
 
@@ -130,8 +143,11 @@ func (s *Share) Chunks() iter.Seq[chunk.ID] { return s.Minus(nil) }
 // Minus yields, in the same order, the chunks that s holds and other does not. The two may be on
 // different tables, and other may be nil.
 func (s *Share) Minus(other *Share) iter.Seq[chunk.ID] {
+	if other != nil && other.table.digest == s.table.digest {
+		s, other = s.narrowed(other)
+	}
 	return func(yield func(chunk.ID) bool) {
-		if len(s.cuts) == 0 || other != nil && other.digest == s.digest {
+		if len(s.cuts)+len(s.singles) == 0 {
 			return
 		}
 		var mine, theirs chunk.Set
@@ -149,6 +165,33 @@ func (s *Share) Minus(other *Share) iter.Seq[chunk.ID] {
 			}
 		}
 	}
+}
+
+// narrowed gives two shares on one table without the lanes in which s has nothing beyond other. They
+// are fit only for Held.
+func (s *Share) narrowed(other *Share) (mine, theirs *Share) {
+	mine, theirs = &Share{table: s.table, gaps: s.gaps}, &Share{table: s.table, gaps: other.gaps}
+	if s.digest == other.digest {
+		return mine, theirs
+	}
+	differs := map[int32]bool{}
+	for id, held := range other.Exceptions() {
+		if !held && !s.inGap(id) {
+			lane, _ := s.table.Locate(id)
+			differs[lane] = true
+		}
+	}
+	mine.singles, theirs.singles = slices.DeleteFunc(slices.Clone(s.singles), other.Has), other.singles
+	for _, c := range s.cuts {
+		level, ok := other.CutOff(c.Lane())
+		if ok && level <= c.Level() && !differs[c.Lane()] {
+			continue
+		}
+		if mine.cuts = append(mine.cuts, c); ok {
+			theirs.cuts = append(theirs.cuts, NewCut(c.Lane(), level))
+		}
+	}
+	return mine, theirs
 }
 
 // resized gives an empty set for n chunks, in the memory of s if that is enough.
@@ -174,7 +217,7 @@ func (s *Share) Restrict(keep func(chunk.ID) bool) *Share {
 	for id := range s.Chunks() {
 		if !keep(id) {
 			lost[id] = true
-		} else if lane, level := s.table.Locate(id); lowest[lane] == 0 || level < lowest[lane] {
+		} else if lane, level := s.table.Locate(id); (lowest[lane] == 0 || level < lowest[lane]) && !s.isSingle(id) {
 			lowest[lane] = level
 		}
 	}
@@ -203,7 +246,7 @@ func (s *Share) Restrict(keep func(chunk.ID) bool) *Share {
 			gaps = append(gaps[:before], chunk.ID{Track: e.Track, Index: WholeTrack})
 		}
 	}
-	return NewShare(s.table, raised.cuts, gaps)
+	return newShare(s.table, raised.cuts, gaps, slices.DeleteFunc(slices.Clone(s.singles), func(id chunk.ID) bool { return lost[id] }))
 }
 
 // Without gives the share that lacks these chunks too. It is quick, but leaves the cuts as they
@@ -213,9 +256,9 @@ func (s *Share) Without(chunks []chunk.ID) *Share {
 	if len(gaps) == 0 {
 		return s
 	}
-	gaps = append(gaps, s.gaps...)
-	slices.SortFunc(gaps, compareIDs)
-	return NewShare(s.table, s.cuts, slices.Compact(gaps))
+	gaps = sortedIDs(append(gaps, s.gaps...))
+	singles := slices.DeleteFunc(slices.Clone(s.singles), func(id chunk.ID) bool { return listed(gaps, id) })
+	return newShare(s.table, s.cuts, slices.DeleteFunc(gaps, s.isSingle), singles)
 }
 
 // Within gives the part of s that base holds too: what an access point that holds base can be
