@@ -7,6 +7,7 @@ import (
 	"math"
 	"slices"
 
+	"velmora.example/roadside.git/internal/chunk"
 	"velmora.example/roadside.git/internal/parallel"
 	"velmora.example/roadside.git/internal/placement"
 )
@@ -55,6 +56,7 @@ func (s *start) link(chain *placement.Placement, single bool) (*Result, error) {
 		}
 		cuts := lower(chain.Shares[ap].Cuts(), planned, func(lane int32) bool { return lane >= chain.Table.FirstLane(1, 0) })
 		want, have := placement.NewShare(table, renumber(cuts, shift), nil), s.now.Shares[ap]
+		want = want.With(slices.DeleteFunc(slices.Clone(have.Singles()), func(id chunk.ID) bool { return moves(id.Track, chain.Table, table) }))
 		bytes, limit := diff.Bytes(have, want), s.linkRoom(ap)
 		if !single {
 			limit = min(limit, s.budget(ap))
@@ -73,6 +75,12 @@ func (s *start) link(chain *placement.Placement, single bool) (*Result, error) {
 		result.Links = max(2, (len(dealt)+taken-1)/taken)
 	}
 	return result, nil
+}
+
+// moves reports whether a track changes its holders from one link of a chain to the next.
+func moves(track chunk.TrackID, from, to *placement.Table) bool {
+	next := to.Entry(track)
+	return next == nil || from.Entry(track).Layer == 0 && (next.Layer == 1 || !to.InChain())
 }
 
 // deal numbers the titles of a new chain in batches. The old titles, whose copies make room, run

@@ -24,7 +24,9 @@ func (in *Input) fits(p *placement.Placement) error {
 	return in.Check()
 }
 
-func (f Fleet) down(ap int) bool { return ap < len(f.Down) && f.Down[ap] }
+func marked(marks []bool, ap int) bool { return ap < len(marks) && marks[ap] }
+
+func (f Fleet) down(ap int) bool { return marked(f.Down, ap) }
 
 // plan gives the best placement for the reachable access points, whether or not it fits beside
 // the active one.

@@ -60,6 +60,14 @@ func held(lanes []lane, s *placement.Share) (bytes int64) {
 	return bytes
 }
 
+// sizes gives a track whose Size suits an entry: its mean, if the track has been withdrawn.
+func (c *catalogue) sizes(e *placement.Entry) *chunk.Track {
+	if track := c.track(e.Track); track != nil && track.Count >= e.Count() {
+		return track
+	}
+	return &chunk.Track{Bytes: e.Bytes}
+}
+
 // lanes sums up each lane of a table, with real sizes and the catalogue's present values.
 func (c *catalogue) lanes(table *placement.Table) []lane {
 	lanes := make([]lane, table.Lanes())
@@ -71,10 +79,7 @@ func (c *catalogue) lanes(table *placement.Table) []lane {
 	entries := table.Entries()
 	for i := range entries {
 		e := &entries[i]
-		track := c.track(e.Track)
-		if track == nil || track.Count < e.Count() {
-			track = &chunk.Track{Bytes: e.Bytes}
-		}
+		track := c.sizes(e)
 		span, end, value := -1, int32(0), float32(0)
 		table.Walk(e, func(index, at int32, level placement.Level) {
 			for index >= end {

@@ -27,6 +27,11 @@ type Fleet struct {
 	// Budget limits the bytes that each access point is asked to fetch: pass what its idle
 	// backhaul moves in the time that you allow. Nil sets no limit. Free disk always limits it too.
 	Budget []int64
+	// Awaited marks those of Down whose power may soon return. Before the Bulk stage, a repair moves
+	// at most a twenty-fifth of their bytes. Like Plain, it may be short or nil.
+	Awaited []bool
+	// Plain marks the access points that read only the first share format.
+	Plain []bool
 }
 
 // Result is a proposed placement.
@@ -64,8 +69,8 @@ const (
 	// Settle replaces nothing. It marks unreachable access points, takes back those that have
 	// returned, and drops the surplus copies that stood in for them.
 	Settle Stage = iota
-	// Approaches replaces a little over a tenth of the lost early copies, on the roads that lead
-	// into the dark area.
+	// Approaches replaces a sixth of the lost early copies, the most valuable of them on the roads
+	// that lead into the dark area.
 	Approaches
 	// Early brings all early chunks back to their targets.
 	Early

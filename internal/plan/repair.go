@@ -5,30 +5,39 @@ import (
 	"errors"
 	"math"
 	"slices"
+	"sync/atomic"
 
-	"velmora.example/roadside.git/internal/chunk"
 	"velmora.example/roadside.git/internal/parallel"
 	"velmora.example/roadside.git/internal/placement"
+)
+
+const (
+	// firstPart is the part of the missing early bytes that the first stage replaces.
+	firstPart = 1.0 / 6
+	// hopefulPart is the most that is replaced of the bytes of access points that are awaited.
+	hopefulPart = 0.04
+	// A bulk of more than longBulk of all disks waits for a placement of the early copies alone.
+	longBulk = 0.005
 )
 
 // repair is one repair in the making.
 type repair struct {
 	*start
-	stage    Stage
-	lean     bool
-	incoming []int64
-	limit    []int64 // of incoming
-	wanted   []int64 // room for a later placement
+	stage     Stage
+	lean      bool
+	reachable int
+	tallies   []tally // by lane
 
-	// For each lane: the reachable holders, and the copies that are missing from each level.
-	holders [][]holder
-	missing []counts
+	// These are by access point. limit bounds incoming, and freed is what it drops.
+	holdings               [][]*holding
+	incoming, limit, freed []int64
+	changed                []atomic.Bool
 }
 
 // Repair restores target copy counts up to a stage, most valuable copies first, and spreads the
 // bytes in proportion to the budgets. It also makes good what superseding gave up. It keeps the
 // table and the targets, so an access point that gains and loses nothing keeps its share's digest.
-// Where extra copies take the room that it needs, it first gives a placement that only drops some.
+// Where other copies take the room that it needs, it first gives a placement that drops or moves them.
 func Repair(in *Input, fleet Fleet, stage Stage) (*Result, error) {
 	if fleet.Active == nil {
 		return nil, errors.New("there is no active placement to repair")
@@ -36,257 +45,188 @@ func Repair(in *Input, fleet Fleet, stage Stage) (*Result, error) {
 	if err := in.fits(fleet.Active); err != nil {
 		return nil, err
 	}
-	r := &repair{start: newModel(in).start(fleet), stage: stage, incoming: make([]int64, len(in.APs)), limit: make([]int64, len(in.APs))}
-	r.wanted = make([]int64, len(in.APs))
-	r.lean = r.now.Lean()
-	parallel.For(len(in.APs), func(ap int) {
-		if !fleet.down(ap) {
-			r.limit[ap] = min(r.budget(ap), r.repairRoom(ap))
-			r.makeGood(ap)
+	r := newRepair(newModel(in).start(fleet), stage)
+	r.shed()
+	if stage >= Early {
+		r.makeGood()
+	}
+	worked := stage > Settle && r.replace() || sum(r.incoming) > 0
+	more := stage >= Early && worked && r.due(stage) > 0
+	parallel.For(len(r.holdings), func(ap int) {
+		if r.changed[ap].Load() {
+			r.now.Shares[ap] = r.shareOf(ap)
 		}
 	})
-	r.count()
-	shed := stage >= Early && r.crowded() && r.makeRoom()
-	if stage > Settle && !shed {
-		r.standIn()
-		r.askAllForRoom()
-		shed = r.makeRoom()
-	}
-	result := &Result{Placement: r.placement(), Incoming: r.incoming, Links: 1, Bytes: sum(r.incoming)}
-	if p := result.Placement; slices.Equal(p.Unconfirmed, fleet.Active.Unconfirmed) &&
-		slices.EqualFunc(p.Shares, fleet.Active.Shares, func(a, b *placement.Share) bool { return a.Digest() == b.Digest() }) {
+	if slices.Equal(r.now.Unconfirmed, fleet.Active.Unconfirmed) &&
+		slices.EqualFunc(r.now.Shares, fleet.Active.Shares, func(a, b *placement.Share) bool { return a.Digest() == b.Digest() }) {
 		return &Result{Incoming: r.incoming}, nil
 	}
-	if stage >= Early && (shed || result.Bytes > 0) {
-		short := Short(result.Placement, fleet.Down)
-		result.More = short.EarlyCopies > 0 || stage == Bulk && short.Copies > 0
-	}
-	return result, nil
+	return &Result{Placement: r.now, Incoming: r.incoming, More: more, Links: 1, Bytes: sum(r.incoming)}, nil
 }
 
-func (r *repair) covers(lane int32) bool { return r.stage == Bulk || r.lanes[lane].early }
-
-// makeGood gives an access point back what the plan has for it and it lacks, as far as it can go.
-func (r *repair) makeGood(ap int) {
-	have := r.now.Shares[ap]
-	if r.stage < Early || have.Digest() == r.now.Planned[ap].Digest() {
-		return
+func newRepair(s *start, stage Stage) *repair {
+	aps := len(s.used)
+	r := &repair{
+		start: s, stage: stage, lean: s.now.Lean(), tallies: s.tallies(), holdings: make([][]*holding, aps),
+		incoming: make([]int64, aps), limit: make([]int64, aps), freed: make([]int64, aps), changed: make([]atomic.Bool, aps),
 	}
-	covers := r.covers
-	// Extra copies that made way stay away, or they would take the room of the gaps.
-	if r.lean && 2*held(r.lanes, have) > held(r.lanes, r.now.Planned[ap]) {
-		covers = func(lane int32) bool { return r.lanes[lane].early }
-	}
-	cuts := lower(have.Cuts(), r.now.Planned[ap].Cuts(), covers)
-	if slices.Equal(cuts, have.Cuts()) && len(have.Gaps()) == 0 {
-		return
-	}
-	want := placement.NewShare(r.now.Table, cuts, nil)
-	if r.stage < Bulk && len(have.Gaps()) > 0 {
-		want = want.Restrict(func(id chunk.ID) bool { return id.Index < EarlyChunks || have.Has(id) })
-	}
-	if part, bytes := r.within(want, have, r.limit[ap]); bytes > 0 {
-		r.now.Shares[ap], r.incoming[ap] = part, bytes
-	}
-	// Nobody stands in for gaps that only lack room: they need it on this very disk.
-	if r.stage == Bulk && len(r.now.Shares[ap].Gaps()) > 0 {
-		r.wanted[ap] = min(r.bytes(want, r.now.Shares[ap]), r.budget(ap)-r.incoming[ap])
-	}
-}
-
-// count finds the holders and the missing copies. Copies beyond an access point's planned share
-// stay only where they still stand in for missing ones. One that the last plan left out keeps all.
-func (r *repair) count() {
-	type spare struct{ at, planned int }
-	lanes, reachable := len(r.lanes), 0
-	r.holders = make([][]holder, lanes)
-	spares := make([][]spare, lanes)
-	for ap, share := range r.now.Shares {
-		if r.now.Unconfirmed[ap] {
-			continue
-		}
-		reachable++
-		planned := r.now.Planned[ap]
-		beyond := len(planned.Cuts()) > 0 && planned.Digest() != share.Digest()
-		for _, c := range share.Cuts() {
-			if beyond {
-				if level, ok := planned.CutOff(c.Lane()); !ok {
-					spares[c.Lane()] = append(spares[c.Lane()], spare{len(r.holders[c.Lane()]), levels})
-				} else if level > c.Level() {
-					spares[c.Lane()] = append(spares[c.Lane()], spare{len(r.holders[c.Lane()]), int(level)})
-				}
-			}
-			r.holders[c.Lane()] = append(r.holders[c.Lane()], holder{int32(ap), int16(c.Level())})
-		}
-	}
-	r.missing = targets(r.now, reachable)
-	closing := r.countGaps()
-	parallel.For(lanes, func(i int) {
-		l, missing, holders := &r.lanes[i], &r.missing[i], r.holders[i]
-		var held counts
-		for _, h := range holders {
-			held[h.cutOff]++
-		}
-		for level, total := 0, int32(0); level < levels; level++ {
-			total += held[level]
-			missing[level] -= total
-		}
-		for _, s := range spares[i] {
-			h := &holders[s.at]
-			level := l.cutOff(int(h.cutOff))
-			for level < s.planned && missing[level] < 0 {
-				level = l.cutOff(level + 1)
-			}
-			if level = min(level, s.planned); l.chunks[level] < l.chunks[h.cutOff] {
-				missing.add(int(h.cutOff), level, 1)
-				h.cutOff = int16(level)
-			}
+	parallel.For(aps, func(ap int) {
+		if !s.fleet.down(ap) {
+			r.holdings[ap], r.limit[ap] = r.holdingsOf(ap), min(r.budget(ap), max(r.repairRoom(ap), 0))
 		}
 	})
-	for _, g := range closing {
-		r.missing[g.Lane()][g.Level()]--
+	for ap, holdings := range r.holdings {
+		if !s.fleet.down(ap) {
+			r.reachable++
+		}
+		for _, h := range holdings {
+			r.tallies[h.lane].holdings = append(r.tallies[h.lane].holdings, h)
+		}
 	}
+	wanted := targets(r.now, r.reachable)
+	parallel.For(len(r.tallies), func(lane int) {
+		r.tallies[lane].targets = &wanted[lane]
+		r.tallies[lane].count()
+	})
+	return r
 }
 
-// countGaps counts a missing copy at each level where an access point has a gap that it is too busy
-// to fill. It also counts, and gives, those that are asked for again now: their stand-ins must stay
-// until they are really filled.
-func (r *repair) countGaps() (closing []placement.Cut) {
-	for ap, was := range r.fleet.Active.Shares {
-		share := r.now.Shares[ap]
-		closed := len(share.Gaps()) == 0
-		if r.now.Unconfirmed[ap] || len(was.Gaps()) == 0 || !closed && r.budget(ap)/2 > r.incoming[ap] {
-			continue
+// shed drops the stand-ins that are beyond their targets. It goes by the copies that are in place,
+// so one that stands in for a gap stays until the gap has really been filled.
+func (r *repair) shed() {
+	parallel.For(len(r.tallies), func(lane int) {
+		t := &r.tallies[lane]
+		for _, h := range t.holdings {
+			h.odd = slices.DeleteFunc(h.odd, func(at int32) bool {
+				if at < t.chunks[h.planned] || t.need[at] >= 0 {
+					return false
+				}
+				t.need[at]++
+				r.changed[h.ap].Store(true)
+				return true
+			})
 		}
-		if !closed {
-			was = share
-		} else if was.Table().Digest() != r.now.Table.Digest() {
-			continue
+	})
+}
+
+// makeGood gives each access point back what the plan has for it and it lacks, as far as it can go.
+func (r *repair) makeGood() {
+	parallel.For(len(r.holdings), func(ap int) {
+		var wants []*holding
+		// Copies that made way stay away, or they would take the room of the missing ones.
+		onlyGaps := r.lean && 2*r.used[ap] > held(r.lanes, r.now.Planned[ap])
+		for _, h := range r.holdings[ap] {
+			t := &r.tallies[h.lane]
+			if (r.stage == Bulk || t.early) && (len(t.beyond(h)) < len(h.odd) || !onlyGaps && t.end(h) < t.chunks[h.planned]) {
+				wants = append(wants, h)
+			}
 		}
-		seen := map[placement.Cut]bool{}
-		for id := range placement.NewShare(r.now.Table, was.Cuts(), nil).Minus(was) {
-			if g := placement.NewCut(r.now.Table.Locate(id)); !seen[g] {
-				seen[g] = true
-				if r.missing[g.Lane()][g.Level()]++; closed {
-					closing = append(closing, g)
+		gained := make([][]int32, len(wants))
+		for level := levels - 1; level > 0; level-- {
+			for i, h := range wants {
+				if t := &r.tallies[h.lane]; level >= int(h.cutOff) || !onlyGaps && level >= int(h.planned) {
+					for at := t.chunks[level+1]; at < t.chunks[level]; at++ {
+						if !t.has(h, at) && t.sizes[at] <= r.limit[ap]-r.incoming[ap] {
+							gained[i], r.incoming[ap] = append(gained[i], at), r.incoming[ap]+t.sizes[at]
+							r.changed[ap].Store(true)
+						}
+					}
+				}
+			}
+		}
+		for i, h := range wants {
+			h.flip(gained[i])
+		}
+	})
+	parallel.For(len(r.tallies), func(lane int) { r.tallies[lane].count() })
+}
+
+// replace finds stand-ins for the stage's missing copies, or room for them. It reports whether it did.
+func (r *repair) replace() bool {
+	if r.stage == Bulk && r.due(Early) > 0 {
+		if late := r.due(Bulk) - r.due(Early); float64(late) > longBulk*float64(sum(r.capacity)) || r.cramped(r.due(Bulk)) != nil {
+			if r.replaceUpTo(Early) {
+				return true
+			}
+		}
+	}
+	return r.replaceUpTo(r.stage)
+}
+
+func (r *repair) replaceUpTo(stage Stage) bool {
+	due, before := r.due(stage), sum(r.incoming)+sum(r.freed)
+	if due <= 0 {
+		return false
+	}
+	if stage >= Early && r.makeRoom(r.cramped(due), stage) {
+		return true
+	}
+	a := r.newAssignment(stage)
+	if a.standIn(due); stage >= Early && r.due(stage) > 0 {
+		a.makeWay()
+	}
+	return sum(r.incoming)+sum(r.freed) > before
+}
+
+// lanesOf gives the lanes that a stage covers and that lack copies.
+func (r *repair) lanesOf(stage Stage) (lanes []int32) {
+	for i := range r.tallies {
+		if t := &r.tallies[i]; (stage == Bulk || t.early) && slices.ContainsFunc(t.need, func(n int32) bool { return n > 0 }) {
+			lanes = append(lanes, int32(i))
+		}
+	}
+	return lanes
+}
+
+func (r *repair) lacking(lanes []int32, floor int) int64 {
+	return sum(parallel.Map(len(lanes), func(i int) int64 { return r.tallies[lanes[i]].lacking(floor) }))
+}
+
+// due gives the bytes that a stage has yet to replace.
+func (r *repair) due(stage Stage) int64 {
+	lacking := r.lacking(r.lanesOf(stage), 0)
+	if stage == Approaches {
+		return int64(math.Ceil(firstPart * float64(lacking)))
+	}
+	if r.stage == Bulk || !slices.Contains(r.fleet.Awaited, true) {
+		return lacking
+	}
+	allowed, left := r.hopeful()
+	// The rest waits anyway, so a little more is not worth a placement of its own.
+	if left < lacking && left < allowed/5 {
+		return 0
+	}
+	return min(lacking, left)
+}
+
+// hopeful gives the bytes that may stand in for the awaited access points, and how many may yet.
+func (r *repair) hopeful() (allowed, left int64) {
+	for ap, planned := range r.now.Planned {
+		if marked(r.fleet.Awaited, ap) {
+			allowed += int64(hopefulPart * float64(held(r.lanes, planned)))
+		} else if r.fleet.down(ap) {
+			for _, c := range planned.Cuts() {
+				if l := &r.lanes[c.Lane()]; l.early {
+					left += l.bytes[c.Level()]
 				}
 			}
 		}
 	}
-	return closing
+	for i := range r.tallies {
+		if t := &r.tallies[i]; t.early {
+			left -= t.standingIn()
+		}
+	}
+	return allowed, left + allowed
 }
 
 // pace gives how fast an access point can take copies, beside the others.
 func (r *repair) pace(ap int) float64 {
-	if ap < len(r.fleet.Budget) {
+	switch {
+	case r.fleet.down(ap):
+		return 0
+	case ap < len(r.fleet.Budget):
 		return float64(r.budget(ap))
 	}
 	return cmp.Or(r.in.APs[ap].Backhaul, 1)
-}
-
-// crowded reports whether the stage's missing copies can't be spread evenly over the room that
-// there is. If so, it asks each access point for room for its part.
-func (r *repair) crowded() bool {
-	const ample, enough = 1.3, 1.05 // times the missing bytes
-	var lacking, paces, fits float64
-	for lane := range r.lanes {
-		if r.covers(int32(lane)) {
-			lacking += float64(r.lacking(lane, 0))
-		}
-	}
-	for ap, down := range r.now.Unconfirmed {
-		if !down {
-			paces += r.pace(ap)
-		}
-	}
-	parts := make([]int64, len(r.used))
-	for ap, down := range r.now.Unconfirmed {
-		if !down && paces > 0 {
-			parts[ap] = int64(math.Ceil(ample * lacking * r.pace(ap) / paces))
-			fits += float64(min(parts[ap], r.repairRoom(ap)-r.incoming[ap]))
-		}
-	}
-	if fits >= enough*lacking {
-		return false
-	}
-	for ap, part := range parts {
-		r.wanted[ap] += part
-	}
-	return true
-}
-
-// askAllForRoom is the last resort of a bulk repair that leaves more missing than it replaces: the
-// access points that lack the least of a lane may have no extra copies to drop. It asks all of them
-// for room for the largest missing copy.
-func (r *repair) askAllForRoom() {
-	var lacking, largest int64
-	for i := range r.lanes {
-		if bytes := r.lacking(i, 0); bytes > 0 {
-			level := slices.IndexFunc(r.missing[i][:], func(n int32) bool { return n > 0 })
-			lacking, largest = lacking+bytes, max(largest, r.lanes[i].bytes[level])
-		}
-	}
-	if r.stage < Bulk || lacking <= sum(r.incoming) {
-		return
-	}
-	for ap := range r.wanted {
-		r.wanted[ap] = max(r.wanted[ap], min(largest, r.budget(ap)))
-	}
-}
-
-// makeRoom drops copies beyond their targets where more room is wanted than there will be. Where
-// that is not enough for the early chunks, late ones go below their targets. It reports whether it
-// dropped any.
-func (r *repair) makeRoom() (dropped bool) {
-	for ap := range r.wanted {
-		r.wanted[ap] -= r.repairRoom(ap) - r.incoming[ap]
-	}
-	if r.now.Extra > 0 && slices.ContainsFunc(r.wanted, func(bytes int64) bool { return bytes > 0 }) {
-		for r.trim(func(lane, level int) bool { return r.missing[lane][level] < 0 }) {
-			dropped = true
-		}
-		for r.stage == Early && r.trim(func(lane, _ int) bool { return !r.lanes[lane].early }) {
-			dropped = true
-		}
-	}
-	clear(r.wanted)
-	return dropped
-}
-
-// trim raises each cut-off by a step where room is wanted and that level may go.
-func (r *repair) trim(may func(lane, level int) bool) (trimmed bool) {
-	for i, holders := range r.holders {
-		l := &r.lanes[i]
-		for at := range holders {
-			h := &holders[at]
-			if r.wanted[h.ap] <= 0 {
-				continue
-			}
-			if level := l.cutOff(int(h.cutOff)); level < levels && may(i, level) {
-				next := l.cutOff(level + 1)
-				r.missing[i].add(int(h.cutOff), next, 1)
-				r.wanted[h.ap] -= l.bytes[level] - l.bytes[next]
-				h.cutOff, trimmed = int16(next), true
-			}
-		}
-	}
-	return trimmed
-}
-
-// placement turns the holders back into shares.
-func (r *repair) placement() *placement.Placement {
-	cuts := make([][]placement.Cut, len(r.now.Shares))
-	for lane, holders := range r.holders {
-		for _, h := range holders {
-			if h.cutOff < levels {
-				cuts[h.ap] = append(cuts[h.ap], placement.NewCut(int32(lane), placement.Level(h.cutOff)))
-			}
-		}
-	}
-	parallel.For(len(cuts), func(ap int) {
-		if was := r.now.Shares[ap]; !r.now.Unconfirmed[ap] && !slices.Equal(cuts[ap], was.Cuts()) {
-			r.now.Shares[ap] = placement.NewShare(r.now.Table, cuts[ap], was.Gaps())
-		}
-	})
-	return r.now
 }

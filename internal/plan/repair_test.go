@@ -2,11 +2,13 @@ package plan_test
 
 import (
 	"slices"
+	"sync"
 	"testing"
 
 	"github.com/stretchr/testify/require"
 
 	"velmora.example/roadside.git/internal/chunk"
+	"velmora.example/roadside.git/internal/citygen"
 	"velmora.example/roadside.git/internal/placement"
 	"velmora.example/roadside.git/internal/plan"
 )
@@ -36,41 +38,135 @@ func lacking(in *plan.Input, p *placement.Placement) (byLevel [256]int64, all in
 	return byLevel, all
 }
 
+// withoutExtras gives the test city with its whole reserve kept free.
+var withoutExtras = sync.OnceValues(func() (*plan.Input, *placement.Placement) {
+	in := testCity().input(false)
+	in.Reserve = plan.DefaultReserve + 1e-9
+	first, err := plan.First(in)
+	if err != nil {
+		panic(err)
+	}
+	return in, first
+})
+
+// bothWays runs a test on a plan with extra copies, and on one without.
+func bothWays(t *testing.T, test func(t *testing.T, in *plan.Input, first *placement.Placement)) {
+	t.Run("with extra copies", func(t *testing.T) { test(t, testCity().input(false), testCity().first) })
+	t.Run("with the reserve free", func(t *testing.T) {
+		in, first := withoutExtras()
+		test(t, in, first)
+	})
+}
+
 func TestRepairGoesInStagesAndIsUndoneWhenPowerReturns(t *testing.T) {
+	bothWays(t, func(t *testing.T, in *plan.Input, first *placement.Placement) {
+		fleet := plan.Fleet{Active: first, Down: slices.Repeat([]bool{true}, 5)}
+		lost := plan.Short(first, fleet.Down)
+
+		require.Zero(t, repaired(t, in, &fleet, plan.Settle).Bytes)
+		_, missing := lacking(in, fleet.Active)
+		require.Equal(t, lost.Copies, missing)
+
+		require.Less(t, repaired(t, in, &fleet, plan.Approaches).Bytes, lost.Bytes/10)
+		require.LessOrEqual(t, plan.Short(fleet.Active, fleet.Down).EarlyCopies, lost.EarlyCopies*9/10)
+
+		require.False(t, repaired(t, in, &fleet, plan.Early).More)
+		short := plan.Short(fleet.Active, fleet.Down)
+		require.Zero(t, short.EarlyCopies)
+		require.Equal(t, lost.Copies-lost.EarlyCopies, short.Copies)
+
+		bulk := repaired(t, in, &fleet, plan.Bulk)
+		_, missing = lacking(in, fleet.Active)
+		require.Zero(t, missing)
+		require.Equal(t, short.Bytes, bulk.Bytes)
+		require.Less(t, slices.Max(bulk.Incoming), bulk.Bytes/95*12/10)
+
+		fleet.Down = nil
+		require.Zero(t, repaired(t, in, &fleet, plan.Settle).Bytes)
+		require.Zero(t, plan.Short(fleet.Active, nil))
+		if first.Extra > 0 { // The extra copies that made way come back.
+			repaired(t, in, &fleet, plan.Bulk)
+		}
+		require.Equal(t, first.Encode(), fleet.Active.Encode())
+	})
+}
+
+func TestLittleMovesWhilePowerMayReturn(t *testing.T) {
 	c := testCity()
-	in, fleet := c.input(false), plan.Fleet{Active: c.first, Down: slices.Repeat([]bool{true}, 5)}
-	lost := plan.Short(c.first, fleet.Down)
-
-	require.Zero(t, repaired(t, in, &fleet, plan.Settle).Bytes)
-	_, missing := lacking(in, fleet.Active)
-	require.Equal(t, lost.Copies, missing)
-
-	require.Less(t, repaired(t, in, &fleet, plan.Approaches).Bytes, lost.Bytes/10)
-	require.LessOrEqual(t, plan.Short(fleet.Active, fleet.Down).EarlyCopies, lost.EarlyCopies*9/10)
-
-	for rounds := 0; repaired(t, in, &fleet, plan.Early).More; rounds++ {
-		require.Less(t, rounds, 2)
+	in, down := c.input(false), slices.Repeat([]bool{true}, 6)
+	fleet := plan.Fleet{Active: c.first, Down: down, Awaited: down}
+	var lost int64
+	for _, s := range c.first.Shares[:6] {
+		lost += s.Bytes()
 	}
-	short := plan.Short(fleet.Active, fleet.Down)
-	require.Zero(t, short.EarlyCopies)
-	require.LessOrEqual(t, short.Copies, lost.Copies-lost.EarlyCopies)
-	require.Greater(t, short.Copies, (lost.Copies-lost.EarlyCopies)*9/10)
+	moved := repaired(t, in, &fleet, plan.Approaches).Bytes + repaired(t, in, &fleet, plan.Early).Bytes
+	require.InDelta(t, 0.04, float64(moved)/float64(lost), 0.002)
+	again, err := plan.Repair(in, fleet, plan.Early)
+	require.NoError(t, err)
+	require.Nil(t, again.Placement)
 
-	bulk := repaired(t, in, &fleet, plan.Bulk)
-	require.InEpsilon(t, short.Bytes, bulk.Bytes, 0.25)
-	for more := bulk.More; more; {
-		more = repaired(t, in, &fleet, plan.Bulk).More
+	fleet.Awaited = nil
+	repaired(t, in, &fleet, plan.Early)
+	require.Zero(t, plan.Short(fleet.Active, down).EarlyCopies)
+}
+
+func TestAnOlderAccessPointIsGivenNoSingles(t *testing.T) {
+	c := testCity()
+	in, fleet := c.input(false), plan.Fleet{Active: c.first, Down: slices.Repeat([]bool{true}, 5), Plain: slices.Repeat([]bool{true}, 100)}
+	repairAll(t, in, &fleet)
+	for _, s := range fleet.Active.Shares {
+		require.Empty(t, s.Singles())
 	}
-	_, missing = lacking(in, fleet.Active)
-	require.Zero(t, missing)
-	// A few of these small disks have hardly any extra copies to drop, so the rest take more.
-	require.Less(t, slices.Max(bulk.Incoming), bulk.Bytes/95*135/100)
-
 	fleet.Down = nil
-	require.Zero(t, repaired(t, in, &fleet, plan.Settle).Bytes)
-	require.Zero(t, plan.Short(fleet.Active, nil))
-	repaired(t, in, &fleet, plan.Bulk) // The extra copies that made way come back.
-	require.Equal(t, c.first.Tree().Root(), fleet.Active.Tree().Root())
+	repairAll(t, in, &fleet)
+	require.Equal(t, c.first.Encode(), fleet.Active.Encode())
+}
+
+// repairAll repairs until the planner finds nothing left to do. Every target must then be met.
+func repairAll(t *testing.T, in *plan.Input, fleet *plan.Fleet) {
+	for rounds := 0; ; rounds++ {
+		require.Less(t, rounds, 8)
+		r, err := plan.Repair(in, *fleet, plan.Bulk)
+		require.NoError(t, err)
+		if r.Placement == nil {
+			break
+		}
+		requireFits(t, in, in.Tracks, *fleet, r)
+		fleet.Active = r.Placement
+	}
+	_, missing := lacking(in, fleet.Active)
+	require.Zero(t, missing)
+}
+
+// The few disks that lack such chunks have room for only some of them, and must hand others over.
+func TestChunksThatNearlyEveryDiskHoldsReachTheirTargets(t *testing.T) {
+	for seed := range uint64(3) {
+		c := citygen.Default(300)
+		c.Seed, c.Titles, c.Chunks, c.DiskShare, c.HistoryS, c.WarmupS, c.ScoredS = seed+1, 12, 24, 0.25, 900, 60, 60
+		town := planned(citygen.Generate(c))
+		repairAll(t, town.input(false), &plan.Fleet{Active: town.first, Down: slices.Repeat([]bool{true}, 15)})
+	}
+}
+
+func TestALinkOfAChainKeepsTheStandInsOfTitlesThatItLeavesAlone(t *testing.T) {
+	c := testCity()
+	in, fleet := c.input(true), plan.Fleet{Active: c.first}
+	link, err := plan.Replan(in, fleet, plan.Change{})
+	require.NoError(t, err)
+	fleet.Active, fleet.Down = link.Placement, []bool{true, true, true}
+	repaired(t, in, &fleet, plan.Early)
+	link, err = plan.Replan(in, fleet, plan.Change{})
+	require.NoError(t, err)
+	kept := 0
+	for ap, s := range fleet.Active.Shares {
+		for _, id := range s.Singles() {
+			if next := link.Placement.Table; next.InChain() && next.Entry(id.Track).Layer == s.Table().Entry(id.Track).Layer {
+				require.True(t, link.Placement.Shares[ap].Has(id))
+				kept++
+			}
+		}
+	}
+	require.Positive(t, kept)
 }
 
 func TestRepairReachesTheTargetsThoughStragglersAreLetOff(t *testing.T) {
@@ -118,44 +214,48 @@ func TestOthersStandInForTheGapsOfABusyAccessPoint(t *testing.T) {
 }
 
 func TestRepairFollowsBudgets(t *testing.T) {
-	c := testCity()
-	in := c.input(false)
-	fleet := plan.Fleet{Active: c.first, Down: slices.Repeat([]bool{true}, 4), Budget: slices.Repeat([]int64{1e12, 3e12}, 50)}
-	var bytes [2]float64
-	for ap, n := range repaired(t, in, &fleet, plan.Bulk).Incoming {
-		bytes[ap%2] += float64(n)
-	}
-	// An even split would take the slow half twice as long as the best split does.
-	require.Less(t, max(bytes[0], bytes[1]/3), 1.1*(bytes[0]+bytes[1])/4)
+	bothWays(t, func(t *testing.T, in *plan.Input, first *placement.Placement) {
+		fleet := plan.Fleet{Active: first, Down: []bool{true, true}, Budget: slices.Repeat([]int64{1e12, 3e12}, 50)}
+		var bytes [2]float64
+		for ap, n := range repaired(t, in, &fleet, plan.Bulk).Incoming {
+			bytes[ap%2] += float64(n)
+		}
+		require.InDelta(t, 3, bytes[1]/bytes[0], 0.5)
+	})
 }
 
 func TestACutBeyondTheReserveLeavesOutTheLeastValuable(t *testing.T) {
-	require.InDelta(t, 0.6, cutBeyondTheReserve(t, 10), 0.1)
-	require.Less(t, cutBeyondTheReserve(t, 15), 0.9)
-}
-
-// cutBeyondTheReserve gives the share of the missing copies that one bulk repair leaves missing.
-func cutBeyondTheReserve(t *testing.T, down int) float64 {
-	c := testCity()
-	in, fleet := c.input(false), plan.Fleet{Active: c.first, Down: slices.Repeat([]bool{true}, down)}
-	for rounds := 0; repaired(t, in, &fleet, plan.Early).More; rounds++ {
-		require.Less(t, rounds, 3)
-	}
-	require.Zero(t, plan.Short(fleet.Active, fleet.Down).EarlyCopies)
-	before, lost := lacking(in, fleet.Active)
-	repaired(t, in, &fleet, plan.Bulk)
-	after, missing := lacking(in, fleet.Active)
-	require.Equal(t, missing, plan.Short(fleet.Active, fleet.Down).Copies)
-	require.Positive(t, missing)
-	var top, left int64
-	for level := 255; top < lost/10; level-- {
-		top, left = top+before[level], left+after[level]
-	}
-	require.Less(t, left, top/10)
-	for ap, s := range fleet.Active.Shares {
-		require.LessOrEqual(t, float64(s.Bytes()), float64(in.APs[ap].Disk)*0.99)
-	}
-	return float64(missing) / float64(lost)
+	bothWays(t, func(t *testing.T, in *plan.Input, first *placement.Placement) {
+		fleet := plan.Fleet{Active: first, Down: slices.Repeat([]bool{true}, 15)}
+		var lost int64
+		for _, s := range first.Shares[:15] {
+			lost += s.Bytes() / testCity().ChunkBytes
+		}
+		repaired(t, in, &fleet, plan.Settle)
+		before, short := lacking(in, fleet.Active)
+		for rounds := 0; plan.Short(fleet.Active, fleet.Down).EarlyCopies > 0; rounds++ {
+			require.Less(t, rounds, 2)
+			repaired(t, in, &fleet, plan.Early)
+		}
+		repaired(t, in, &fleet, plan.Bulk)
+		after, missing := lacking(in, fleet.Active)
+		require.Equal(t, missing, plan.Short(fleet.Active, fleet.Down).Copies)
+		// A free reserve covers six of the fifteen. Extra copies use more of it, and cover half.
+		want := 0.6
+		if first.Extra > 0 {
+			want = 0.5
+		}
+		require.InDelta(t, want, float64(missing)/float64(lost), 0.1)
+		var top, left int64
+		for level := 255; top < short/10; level-- {
+			top, left = top+before[level], left+after[level]
+		}
+		require.Less(t, left, top/10)
+		for ap, s := range fleet.Active.Shares {
+			free := min(plan.KeptFree, 0.6*(1-float64(in.Capacities()[ap])/float64(in.APs[ap].Disk)))
+			require.LessOrEqual(t, float64(s.Bytes()), float64(in.APs[ap].Disk)*(1-free))
+		}
+	})
 }
 
 func TestRepairRefillsAWipedDisk(t *testing.T) {
@@ -163,5 +263,5 @@ func TestRepairRefillsAWipedDisk(t *testing.T) {
 	fleet := plan.Fleet{Active: c.first.Clone()}
 	fleet.Active.Shares[7] = c.first.Table.Empty()
 	require.Equal(t, c.first.Shares[7].Bytes(), repaired(t, c.input(false), &fleet, plan.Bulk).Bytes)
-	require.Equal(t, c.first.Tree().Root(), fleet.Active.Tree().Root())
+	require.Equal(t, c.first.Encode(), fleet.Active.Encode())
 }

@@ -127,7 +127,7 @@ func unevenTrack(r *rand.Rand, id chunk.TrackID) plan.Track {
 // Titles and access points come and go at random, in mid-chain too. Every placement must fit, and
 // once things are calm the planner must come to rest with all targets met.
 func TestAnyHistoryEndsAtRest(t *testing.T) {
-	for seed := range uint64(15) {
+	for seed := range uint64(25) {
 		t.Log("seed", seed)
 		r, in := rand.New(rand.NewPCG(seed, 0)), &plan.Input{APs: slices.Repeat([]plan.AP{{Disk: 4000}}, 5)}
 		first, err := plan.First(in)

@@ -15,13 +15,6 @@ type Shortfall struct {
 // counts gives a number of copies for each level of a lane.
 type counts [levels + 1]int32
 
-// add changes the counts of the levels from one cut-off up to another.
-func (c *counts) add(from, to int, n int32) {
-	for level := from; level < to; level++ {
-		c[level] += n
-	}
-}
-
 // copies counts, for each lane and level, the shares that hold it.
 func copies(lanes int32, shares []*placement.Share) []counts {
 	all := make([]counts, lanes)
@@ -54,7 +47,8 @@ func targets(p *placement.Placement, reachable int) []counts {
 // Short counts the copies that p lacks on the confirmed access points that are not down.
 func Short(p *placement.Placement, down []bool) (short Shortfall) {
 	var shares []*placement.Share
-	gaps, reachable := map[chunk.ID]int32{}, 0
+	// fewer has what gaps and singles take from the count of each chunk of a track.
+	fewer, reachable := map[chunk.TrackID][]int32{}, 0
 	for ap, s := range p.Shares {
 		if (Fleet{Down: down}).down(ap) {
 			continue
@@ -62,23 +56,25 @@ func Short(p *placement.Placement, down []bool) (short Shortfall) {
 		if reachable++; p.Unconfirmed[ap] {
 			continue
 		}
-		if shares = append(shares, s); len(s.Gaps()) > 0 {
-			for id := range placement.NewShare(p.Table, s.Cuts(), nil).Minus(s) {
-				gaps[id]++
+		shares = append(shares, s)
+		for id, single := range s.Exceptions() {
+			if fewer[id.Track] == nil {
+				fewer[id.Track] = make([]int32, p.Table.Entry(id.Track).Count())
+			}
+			if single {
+				fewer[id.Track][id.Index]--
+			} else {
+				fewer[id.Track][id.Index]++
 			}
 		}
 	}
 	wanted, held := targets(p, reachable), copies(p.Table.Lanes(), shares)
-	gapped := map[chunk.TrackID]bool{}
-	for id := range gaps {
-		gapped[id.Track] = true
-	}
 	for _, e := range p.Table.Entries() {
-		hasGaps := gapped[e.Track]
+		odd := fewer[e.Track]
 		p.Table.Walk(&e, func(index, lane int32, level placement.Level) {
 			missing := int64(wanted[lane][level] - held[lane][level])
-			if hasGaps {
-				missing += int64(gaps[chunk.ID{Track: e.Track, Index: index}])
+			if odd != nil {
+				missing += int64(odd[index])
 			}
 			if missing <= 0 {
 				return

@@ -41,10 +41,15 @@ func (m *model) start(fleet Fleet) *start {
 		case fleet.down(ap):
 		case have.Table().Digest() != p.Table.Digest():
 			s.used[ap], p.Shares[ap] = s.bytes(have, nil), placement.NewShare(p.Table, translate(have, p.Table), nil).Within(have)
-		case len(have.Gaps()) > 0:
-			s.used[ap] = s.bytes(have, nil)
 		default:
 			s.used[ap] = held(s.lanes, have)
+			for id, single := range have.Exceptions() {
+				if single {
+					s.used[ap] += s.size(p.Table, id)
+				} else {
+					s.used[ap] -= s.size(p.Table, id)
+				}
+			}
 		}
 	})
 	return s
@@ -54,13 +59,13 @@ func (m *model) start(fleet Fleet) *start {
 // of what plans leave free, but no more than a share of the disk.
 func (s *start) room(ap int, part, most float64) int64 {
 	disk := s.in.APs[ap].Disk
-	return max(0, disk-int64(math.Ceil(min(part*float64(disk-s.capacity[ap]), most*float64(disk))))-s.used[ap])
+	return disk - int64(math.Ceil(min(part*float64(disk-s.capacity[ap]), most*float64(disk)))) - s.used[ap]
 }
 
 // linkRoom is the room for a link of a chain, whose old copies are soon collected.
-func (s *start) linkRoom(ap int) int64 { return s.room(ap, 0.25, KeptFree/3) }
+func (s *start) linkRoom(ap int) int64 { return max(0, s.room(ap, 0.25, KeptFree/3)) }
 
-// repairRoom is the room for a repair, whose copies stay.
+// repairRoom is the room for a repair, whose copies stay. It is negative on a disk that is too full.
 func (s *start) repairRoom(ap int) int64 { return s.room(ap, 0.6, KeptFree) }
 
 func (s *start) budget(ap int) int64 {
@@ -129,7 +134,7 @@ func lower(a, b []placement.Cut, accept func(lane int32) bool) []placement.Cut {
 func forgetOldTables(p *placement.Placement) {
 	users := map[placement.Digest]int{}
 	for _, s := range p.Shares {
-		if d := s.Table().Digest(); d != p.Table.Digest() && len(s.Cuts()) > 0 {
+		if d := s.Table().Digest(); d != p.Table.Digest() && !s.IsEmpty() {
 			users[d]++
 		}
 	}

@@ -50,6 +50,8 @@ type agenda struct {
 	repaired   plan.Stage
 	repairedAt float64
 	short      plan.Shortfall
+	// hopeful says that the last repair may have left early copies to the end of the grace period.
+	hopeful bool
 	// cutAt and returnAt are the times of the last emergencies, and interrupted counts those that
 	// have replaced a placement since the last that was neither urgent nor a taking back.
 	cutAt, returnAt float64
@@ -69,6 +71,9 @@ func newAgenda(now float64) agenda {
 var stages = map[Reason]plan.Stage{ReasonSettle: plan.Settle, ReasonApproaches: plan.Approaches, ReasonEarly: plan.Early, ReasonBulk: plan.Bulk}
 
 func (a *agenda) finished(now float64, j *Job) {
+	if j.entry.Reason.Repair() && !j.Superseding() {
+		a.hopeful = slices.Contains(j.awaited, true)
+	}
 	switch {
 	case j.entry.Reason.Repair() && j.entry.GivenUp.Rounds == 0:
 		if a.short = j.short; j.layout == nil {
@@ -83,12 +88,14 @@ func (a *agenda) activated(now float64, e *Entry) {
 	if a.repaired = noStage; !e.Reason.Urgent() && e.Reason != ReasonSettle {
 		a.interrupted = 0
 	}
-	if e.GivenUp.Rounds > 0 && !e.Reason.Urgent() {
-		a.repairedAt = now // Give the stragglers a moment before they are asked again.
-	}
-	// The bulk counts as done only once the planner finds nothing left, which also gives the shortfall.
-	if e.Reason.Urgent() && !e.More && e.GivenUp.Rounds == 0 {
+	switch {
+	case e.Reason.Urgent() && !e.More && e.GivenUp.Rounds == 0:
 		a.repaired = stages[e.Reason]
+	// The bulk counts as done only once the planner finds nothing left, which also gives the shortfall.
+	case e.Reason == ReasonBulk && 2*e.GivenUp.Bytes <= e.Bytes && e.LostSince != 0:
+		a.repaired = plan.Early
+	case e.GivenUp.Rounds > 0 && !e.Reason.Urgent():
+		a.repairedAt = now // Give the stragglers a moment before they are asked again.
 	}
 }
 
@@ -249,7 +256,7 @@ func (l *Leader) repairDue(now float64) Reason {
 	switch {
 	case l.graceLeft(now) == 0 && !l.snapshot.Active.Table.InChain() && (a.repaired == plan.Early || c.out == 0 && rested && a.repaired < plan.Bulk):
 		return ReasonBulk
-	case a.repaired < plan.Early && (rested || a.repaired == plan.Approaches), changed && rested:
+	case a.repaired < plan.Early && (rested || a.repaired == plan.Approaches), changed && rested, a.hopeful && rested && l.graceLeft(now) == 0:
 		return ReasonEarly
 	case a.repaired == plan.Bulk && (a.short.Copies > 0 || c.out == 0) && now-a.repairedAt >= recheckSeconds:
 		return ReasonBulk

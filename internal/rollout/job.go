@@ -27,6 +27,8 @@ type Job struct {
 	// down, capacity and idle describe each access point. Capacity is -1 where it is unknown.
 	down           []bool
 	capacity, idle []int64
+	// awaited and plain are as in plan.Fleet.
+	awaited, plain []bool
 	// emptied lists the access points whose active share is of no use.
 	emptied []int32
 
@@ -96,6 +98,7 @@ func (l *Leader) fleetJob(now float64, reason Reason) *Job {
 	case l.census.lost > 0 && (j.entry.LostSince == 0 || l.agenda.repaired == plan.Bulk):
 		j.entry.LostSince = now
 	}
+	l.describeForRepair(now, j)
 	return j
 }
 
@@ -173,7 +176,7 @@ func (j *Job) reduce() *placement.Placement {
 			continue
 		}
 		// It keeps its last share, unless it was to be emptied.
-		if p.Unconfirmed[ap] = true; j.active != nil && len(p.Shares[ap].Cuts()) > 0 {
+		if p.Unconfirmed[ap] = true; j.active != nil && !p.Shares[ap].IsEmpty() {
 			p.Shares[ap] = j.active.Share(ap)
 		} else {
 			p.Shares[ap] = p.Table.Empty()
@@ -216,7 +219,7 @@ func (j *Job) plan(input func() (*plan.Input, error), blobs Blobs) (*placement.P
 // survey brings the planner's input up to date with what the access points have reported.
 func (j *Job) survey(in plan.Input) (*plan.Input, plan.Fleet) {
 	in.APs = slices.Clone(in.APs[:min(len(in.APs), len(j.down))])
-	fleet := plan.Fleet{Down: j.down[:len(in.APs)]}
+	fleet := plan.Fleet{Down: j.down[:len(in.APs)], Awaited: j.awaited, Plain: j.plain}
 	horizon, limited := horizons[j.entry.Reason]
 	for ap := range in.APs {
 		// An access point can claim less than it was registered with, but no more.
@@ -254,7 +257,7 @@ func (j *Job) repair(in *plan.Input, fleet plan.Fleet) (*plan.Result, error) {
 }
 
 func (j *Job) retiredWithShare(ap int32) bool {
-	return j.capacity[ap] == 0 && len(j.active.Share(ap).Cuts()) > 0
+	return j.capacity[ap] == 0 && !j.active.Share(ap).IsEmpty()
 }
 
 func (j *Job) replan(in *plan.Input, fleet plan.Fleet, blobs Blobs) (result *plan.Result, err error) {

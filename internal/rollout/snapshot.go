@@ -119,7 +119,7 @@ func NewLayout(p *placement.Placement, digest placement.Digest) *Layout {
 	l := &Layout{Placement: p, Digest: digest, index: p.Index(), tables: map[placement.Digest]*placement.Table{p.Table.Digest(): p.Table}}
 	for ap, s := range p.Shares {
 		l.tables[s.Table().Digest()] = s.Table()
-		l.holds = append(l.holds, len(s.Cuts()) > 0 || len(p.Planned[ap].Cuts()) > 0)
+		l.holds = append(l.holds, !s.IsEmpty() || !p.Planned[ap].IsEmpty())
 		l.behind = append(l.behind, s.Table().Digest() != p.Table.Digest())
 		l.altered = l.altered || s.Digest() != p.Planned[ap].Digest()
 	}
@@ -155,10 +155,20 @@ func (l *Layout) Ahead(ap int32) *placement.Share {
 		return nil
 	case l.end != nil:
 		return placement.NewShare(l.end, l.Planned[ap].Cuts(), nil)
-	case l.Planned[ap].Digest() != l.Shares[ap].Digest() && (!l.lean || len(l.Shares[ap].Gaps()) > 0):
+	case l.Planned[ap].Digest() != l.Shares[ap].Digest() && (!l.lean || l.letOff(ap)):
 		return l.Planned[ap]
 	}
 	return nil
+}
+
+// letOff reports whether an access point has a gap in its planned share.
+func (l *Layout) letOff(ap int32) bool {
+	for id, held := range l.Shares[ap].Exceptions() {
+		if held || l.Planned[ap].Has(id) {
+			return !held
+		}
+	}
+	return false
 }
 
 // Feeds names the peers from which an access point fills one lane of a share.
@@ -175,7 +185,7 @@ func (l *Layout) Feeds(ap int32, share *placement.Share, lane int32) holder.Feed
 		return feeds
 	}
 	aps, cutOffs := l.index.Ranking(lane)
-	level, _ := share.CutOff(lane)
+	level := share.Reach()[share.ReachOf(lane)].Level()
 	rank := sort.Search(len(aps), func(i int) bool { return cutOffs[i] > level || cutOffs[i] == level && aps[i] >= ap })
 	if rank == 0 {
 		return feeds
@@ -200,8 +210,8 @@ func (l *Layout) part(ap int32, share *placement.Share, has *holder.Report) hold
 	if p.Digest == has.Active || p.Digest == has.Pending || p.Digest == has.Ahead {
 		return p
 	}
-	p.Share, p.Feeds = share.Encode(), make([]holder.Feeds, len(share.Cuts()))
-	for i, cut := range share.Cuts() {
+	p.Share, p.Feeds = share.Encode(), make([]holder.Feeds, len(share.Reach()))
+	for i, cut := range share.Reach() {
 		p.Feeds[i] = l.Feeds(ap, share, cut.Lane())
 	}
 	return p

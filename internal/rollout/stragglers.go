@@ -111,6 +111,8 @@ func (l *Leader) waitedEnough(now float64, p *progress) bool {
 	case entry.GivenUp.Rounds > 0:
 		// A superseding placement asks nothing new, so its access points have only to answer.
 		return now-s.began >= patienceSeconds/3 && !l.anyUnheard(p.moving)
+	case l.roundOver(now, p):
+		return true
 	case len(p.moving)*2 <= p.required && now-entry.Since >= overdue*(entry.Seconds+patienceSeconds) && l.holdingUp(now, p):
 		return true
 	case len(p.moving) > max(int(tailShare*float64(p.required)), 1) || len(p.moving) == p.required || !l.holdingUp(now, p):

@@ -136,6 +136,7 @@ func (a *accessPoint) report() holder.Report {
 	r := holder.Report{
 		Incarnation: a.incarnation, Seq: a.seq, Serving: a.serving, Active: digestOf(a.active), Pending: digestOf(a.pending),
 		ActiveMissing: a.holes, Filled: a.filled, Capacity: a.capacity, Idle: int64(max(a.rate-a.viewerRate, a.rate/10)), Verified: a.verified,
+		ShareVersion: placement.ShareVersion,
 	}
 	if a.pending == nil {
 		r.ActiveMissing = a.unverified()

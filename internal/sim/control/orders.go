@@ -110,19 +110,26 @@ func (a *accessPoint) keep(share *placement.Share) {
 // wanted gives the share whose bytes are filled first.
 func (a *accessPoint) wanted() *placement.Share { return cmp.Or(a.pending, a.active) }
 
+// fewGaps are listed as they are. Raising the cut-offs, as a holder does, takes a walk of the whole share.
+const fewGaps = 500
+
 // gained gives the part of a share that the access point holds, taking each parcel's bytes to be
 // its first chunks.
 func (a *accessPoint) gained(share *placement.Share) *placement.Share {
+	var lacked []chunk.ID
 	spent := map[*parcel]int64{}
-	return share.Restrict(func(id chunk.ID) bool {
-		if a.whole.Has(id) {
-			return true
-		}
+	for id := range share.Minus(a.whole) {
 		lane, _ := share.Table().Locate(id)
 		pc := a.parcel(a.keyOf(share, lane))
-		spent[pc] += share.Table().Entry(id.Track).Bytes
-		return pc != nil && spent[pc] <= pc.got
-	})
+		if spent[pc] += share.Table().Entry(id.Track).Bytes; pc == nil || spent[pc] > pc.got {
+			lacked = append(lacked, id)
+		}
+	}
+	gained := share.Without(lacked)
+	if len(lacked) > fewGaps {
+		return share.Restrict(gained.Has)
+	}
+	return gained
 }
 
 // review works out the parcels afresh. Bytes that no share wants any more are collected.

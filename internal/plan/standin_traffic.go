@@ -1,0 +1,77 @@
+package plan
+
+import (
+	"cmp"
+	"math"
+	"math/rand/v2"
+	"slices"
+
+	"velmora.example/roadside.git/internal/chunk"
+	"velmora.example/roadside.git/internal/parallel"
+)
+
+const (
+	repairDepth = 30
+	// The approaches are the approachPart of the access points whose vehicles most often reach the
+	// dark area within approachS.
+	approachPart, approachS = 0.5, 600
+)
+
+// gains rates each access point as one more holder of each of these lanes, by the journeys past it
+// that the holders of the lane's middle level leave uncovered.
+func (r *repair) gains(lanes []int32) [][]uint8 {
+	gains, bands := make([][]uint8, len(r.lanes)), bandsOf(r.now.Table)
+	needed := make([]bool, len(bands))
+	for _, lane := range lanes {
+		needed[r.lanes[lane].band] = true
+	}
+	samples := parallel.Map(len(bands), func(i int) *journeys {
+		if !needed[i] {
+			return nil
+		}
+		return weigh(r.sample(bands[i], planningSeed, repairDepth), len(r.limit))
+	})
+	parallel.For(len(lanes), func(i int) {
+		t := &r.tallies[lanes[i]]
+		w := samples[t.band]
+		k := ranker{gains: slices.Clone(w.gains), covered: chunk.NewSet(int32(w.Len()))}
+		for _, h := range t.holdings {
+			if int(h.cutOff) <= (t.bottom+t.top)/2 {
+				k.cover(w, h.ap)
+			}
+		}
+		rated := make([]uint8, len(k.gains))
+		for ap, gain := range k.gains {
+			rated[ap] = uint8(min(toLevels(float32(gain)+w.floors[ap]), 255))
+		}
+		gains[lanes[i]] = rated
+	})
+	return gains
+}
+
+// approaching marks the access points on the roads that lead into the dark area.
+func (r *repair) approaching() []bool {
+	sample := r.traffic().Sample(planningSeed, 4*repairDepth, func(*rand.Rand) float64 { return approachS })
+	inbound := make([]float64, len(r.limit))
+	for j := range int32(sample.Len()) {
+		ahead := 0.0
+		for _, ap := range slices.Backward(sample.Stops(j)) {
+			if ahead *= 0.9; r.now.Unconfirmed[ap] {
+				ahead = 1
+			}
+			inbound[ap] += ahead + 1e-6
+		}
+	}
+	var open []int
+	for ap, limit := range r.limit {
+		if limit > 0 {
+			open = append(open, ap)
+		}
+	}
+	slices.SortStableFunc(open, func(x, y int) int { return cmp.Compare(inbound[y], inbound[x]) })
+	chosen := make([]bool, len(inbound))
+	for _, ap := range open[:int(math.Ceil(approachPart*float64(len(open))))] {
+		chosen[ap] = true
+	}
+	return chosen
+}

@@ -1,0 +1,233 @@
+package plan
+
+import (
+	"cmp"
+	"iter"
+	"slices"
+
+	"velmora.example/roadside.git/internal/chunk"
+	"velmora.example/roadside.git/internal/parallel"
+	"velmora.example/roadside.git/internal/placement"
+)
+
+// tally counts one lane's copies chunk by chunk. A chunk's place is its index here. Places go by
+// falling level, so a cut-off selects the first so many.
+type tally struct {
+	*lane
+	ids   []chunk.ID
+	sizes []int64
+	// need is each chunk's target less its copies, so it is negative for a surplus.
+	need     []int32
+	targets  *counts
+	holdings []*holding
+}
+
+// holding is what one reachable access point has of one lane.
+type holding struct {
+	ap, lane int32
+	// cutOff is never below planned: all that goes further is listed in odd.
+	cutOff, planned int16
+	// odd lists, in rising order, the places that are the other way round than the cut-off says.
+	odd []int32
+}
+
+// tallies lists the chunks of each lane.
+func (s *start) tallies() []tally {
+	all, next := make([]tally, len(s.lanes)), make([]counts, len(s.lanes))
+	parallel.For(len(all), func(i int) {
+		l := &s.lanes[i]
+		all[i] = tally{lane: l, ids: make([]chunk.ID, l.chunks[0]), sizes: make([]int64, l.chunks[0]), need: make([]int32, l.chunks[0])}
+		copy(next[i][:], l.chunks[1:])
+	})
+	for _, e := range s.now.Table.Entries() {
+		track := s.sizes(&e)
+		s.now.Table.Walk(&e, func(index, lane int32, level placement.Level) {
+			t, at := &all[lane], next[lane][level]
+			t.ids[at], t.sizes[at] = chunk.ID{Track: e.Track, Index: index}, track.Size(index)
+			next[lane][level]++
+		})
+	}
+	return all
+}
+
+func (t *tally) place(id chunk.ID, level placement.Level) int32 {
+	from := t.chunks[int(level)+1]
+	at, _ := slices.BinarySearchFunc(t.ids[from:t.chunks[level]], id, func(a, b chunk.ID) int {
+		return cmp.Or(cmp.Compare(a.Track, b.Track), cmp.Compare(a.Index, b.Index))
+	})
+	return from + int32(at)
+}
+
+// end gives the first place beyond a holding's cut-off.
+func (t *tally) end(h *holding) int32 { return t.chunks[h.cutOff] }
+
+func (t *tally) has(h *holding, at int32) bool {
+	if h == nil {
+		return false
+	}
+	_, odd := slices.BinarySearch(h.odd, at)
+	return odd != (at < t.end(h))
+}
+
+// beyond gives the places that a holding has beyond its cut-off.
+func (t *tally) beyond(h *holding) []int32 {
+	gaps, _ := slices.BinarySearch(h.odd, t.end(h))
+	return h.odd[gaps:]
+}
+
+// flip gains those of these places that the holding lacks, and drops the others. They must be in
+// rising order.
+func (h *holding) flip(places []int32) {
+	var odd []int32
+	for _, at := range places {
+		before, listed := slices.BinarySearch(h.odd, at)
+		if odd, h.odd = append(odd, h.odd[:before]...), h.odd[before:]; listed {
+			h.odd = h.odd[1:]
+		} else {
+			odd = append(odd, at)
+		}
+	}
+	h.odd = append(odd, h.odd...)
+}
+
+// recut says the same chunks with another cut-off.
+func (t *tally) recut(h *holding, cutOff int) {
+	var between []int32
+	for at := min(t.end(h), t.chunks[cutOff]); at < max(t.end(h), t.chunks[cutOff]); at++ {
+		between = append(between, at)
+	}
+	h.flip(between)
+	h.cutOff = int16(cutOff)
+}
+
+// tidy lowers a cut-off over the levels that are wholly held beyond it.
+func (t *tally) tidy(h *holding) {
+	end, level := t.end(h), int(h.cutOff)
+	for _, at := range t.beyond(h) {
+		if at == end {
+			end++
+		}
+	}
+	for level > 1 && t.chunks[level-1] <= end {
+		level--
+	}
+	if t.chunks[level] > t.end(h) {
+		t.recut(h, t.cutOff(level))
+	}
+}
+
+// count works out what each chunk needs.
+func (t *tally) count() {
+	var cuts counts
+	for _, h := range t.holdings {
+		cuts[h.cutOff]++
+	}
+	for level, copies := 0, int32(0); level < levels; level++ {
+		copies += cuts[level]
+		for at := t.chunks[level+1]; at < t.chunks[level]; at++ {
+			t.need[at] = t.targets[level] - copies
+		}
+	}
+	for _, h := range t.holdings {
+		for _, at := range h.odd {
+			if at < t.end(h) {
+				t.need[at]++
+			} else {
+				t.need[at]--
+			}
+		}
+	}
+}
+
+// missing yields the places that are short of their targets, from a level up.
+func (t *tally) missing(floor int) iter.Seq[int32] {
+	return func(yield func(int32) bool) {
+		for at := range t.chunks[min(floor, levels)] {
+			if t.need[at] > 0 && !yield(at) {
+				return
+			}
+		}
+	}
+}
+
+// lacking gives the bytes of the missing copies from a level up.
+func (t *tally) lacking(floor int) (bytes int64) {
+	for at := range t.missing(floor) {
+		bytes += int64(t.need[at]) * t.sizes[at]
+	}
+	return bytes
+}
+
+// standingIn gives the bytes of the copies that were not planned.
+func (t *tally) standingIn() (bytes int64) {
+	for _, h := range t.holdings {
+		for _, at := range h.odd {
+			if at >= t.chunks[h.planned] {
+				bytes += t.sizes[at]
+			}
+		}
+	}
+	return bytes
+}
+
+// holdingsOf reads an access point's share, in the order of the lanes. It has an entry for each
+// planned lane, held or not. One that the last plan left out counts all its cuts as planned.
+func (r *repair) holdingsOf(ap int) []*holding {
+	share, planned := r.now.Shares[ap], r.now.Planned[ap].Cuts()
+	if len(planned) == 0 {
+		planned = share.Cuts()
+	}
+	lanes := lower(share.Reach(), planned, func(int32) bool { return true })
+	slab, all := make([]holding, len(lanes)), make([]*holding, len(lanes))
+	cutOff := func(cuts *[]placement.Cut, lane int32) (level int16) {
+		if len(*cuts) == 0 || (*cuts)[0].Lane() != lane {
+			return levels
+		}
+		level, *cuts = int16((*cuts)[0].Level()), (*cuts)[1:]
+		return level
+	}
+	cuts := share.Cuts()
+	for i, c := range lanes {
+		slab[i] = holding{ap: int32(ap), lane: c.Lane(), cutOff: cutOff(&cuts, c.Lane()), planned: cutOff(&planned, c.Lane())}
+		all[i] = &slab[i]
+	}
+	for id := range share.Exceptions() {
+		lane, level := r.now.Table.Locate(id)
+		i, _ := slices.BinarySearch(lanes, placement.NewCut(lane, 0))
+		slab[i].odd = append(slab[i].odd, r.tallies[lane].place(id, level))
+	}
+	for _, h := range all {
+		if slices.Sort(h.odd); h.cutOff < h.planned {
+			r.tallies[h.lane].recut(h, int(h.planned))
+		}
+	}
+	return all
+}
+
+// shareOf turns an access point's holdings back into a share.
+func (r *repair) shareOf(ap int) *placement.Share {
+	var cuts []placement.Cut
+	var gaps, singles []chunk.ID
+	for _, h := range r.holdings[ap] {
+		t := &r.tallies[h.lane]
+		if len(h.odd) > 0 {
+			t.tidy(h)
+		}
+		if h.cutOff < levels {
+			cuts = append(cuts, placement.NewCut(h.lane, placement.Level(h.cutOff)))
+		}
+		for _, at := range h.odd {
+			if at < t.end(h) {
+				gaps = append(gaps, t.ids[at])
+			} else {
+				singles = append(singles, t.ids[at])
+			}
+		}
+	}
+	slices.Sort(cuts)
+	share := placement.NewShare(r.now.Table, cuts, nil).Without(gaps).With(singles)
+	if marked(r.fleet.Plain, ap) {
+		return share.Plain()
+	}
+	return share
+}

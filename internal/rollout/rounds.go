@@ -1,0 +1,51 @@
+package rollout
+
+import "velmora.example/roadside.git/internal/placement"
+
+const (
+	// roundSeconds is about what it costs to supersede a repair, switch, and plan its remainder.
+	roundSeconds = 12
+	// A round may end once no more than workingShare of the fleet's idle backhaul is still at work.
+	workingShare = 0.6
+)
+
+// roundOver reports whether a pending repair would end sooner if it were superseded now, and its
+// remainder shared out afresh. Viewers make each backhaul's pace a matter of chance, and any access
+// point can take a stand-in, so waiting for the unluckiest would leave all the others idle.
+func (l *Leader) roundOver(now float64, p *progress) bool {
+	entry := l.snapshot.State.Pending
+	if !entry.Reason.Repair() || l.census.out == 0 {
+		return false
+	}
+	var left, working, idle, slowest float64
+	for _, ap := range p.moving {
+		if r := l.members.all[ap].Report; r == nil || r.Pending != l.snapshot.Pending.Shares[ap].Digest() {
+			if now-entry.Since < roundSeconds {
+				return false
+			}
+		} else {
+			left, working, slowest = left+float64(r.PendingMissing), working+float64(r.Idle), max(slowest, secondsLeft(r))
+		}
+	}
+	for ap := range l.members.all {
+		if m := &l.members.all[ap]; m.Health == Up {
+			idle += float64(m.Report.Idle)
+		}
+	}
+	// Each round must bring most of its bytes, so there are few, even if only the slow can take the rest.
+	if 2*left >= float64(entry.Bytes) || working > workingShare*idle {
+		return false
+	}
+	return max(slowest, now-entry.Since-entry.Seconds) > roundSeconds+2*left/max(idle, 1)
+}
+
+// describeForRepair tells a job whose power may yet return, and who can take no singles.
+func (l *Leader) describeForRepair(now float64, j *Job) {
+	j.awaited, j.plain = make([]bool, l.registered), make([]bool, l.registered)
+	since := j.entry.LostSince
+	for ap := range l.registered {
+		m := &l.members.all[ap]
+		j.awaited[ap] = j.down[ap] && m.Health == Down && !m.retired && now < since+l.GraceSeconds && m.downAt >= since-cutSeconds
+		j.plain[ap] = m.Report == nil || m.Report.ShareVersion < placement.ShareVersion
+	}
+}
