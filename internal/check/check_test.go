@@ -173,3 +173,16 @@ func TestFilesAreMergedByTime(t *testing.T) {
 	require.NoError(t, err)
 	require.Positive(t, half.Violations, "effects without their causes")
 }
+
+func TestTargetsCannotBeLoweredToMatchAShortfall(t *testing.T) {
+	bands, spans := []placement.Band{{From: placement.EarlyS, Lanes: 1}}, []placement.Span{{End: 1, Level: 1}}
+	table, err := placement.NewTable([][]placement.Band{bands}, []placement.Entry{{Track: 1, Bytes: 1, Spans: spans}})
+	require.NoError(t, err)
+	for lost, violations := range map[int]int{7: 0, 9: 1} {
+		p := placement.New(table, slices.Repeat([]*placement.Share{placement.NewShare(table, []placement.Cut{placement.NewCut(0, 1)}, nil)}, 100))
+		p.Extra = 500
+		copy(p.Shares, slices.Repeat([]*placement.Share{table.Empty()}, lost))
+		events := []history.Event{{Kind: history.Proposed, Digest: 1, Placement: p}, {Kind: history.Repaired, Digest: 1}}
+		require.Equal(t, violations, judge(t, events).Violations, "%d of 100 copies lost", lost)
+	}
+}

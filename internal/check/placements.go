@@ -78,15 +78,47 @@ func (c *Checker) repaired(e *history.Event) {
 			confirmed++
 		}
 	}
-	entries := p.Table.Entries()
+	entries, kept := p.Table.Entries(), 1-mostExtra(p)
 	for i := 0; i < len(entries); i += len(entries)*len(p.Shares)/countedShares + 1 {
 		planned, required := copies(p.Planned, nil, &entries[i]), copies(p.Shares, p.Unconfirmed, &entries[i])
 		for index := range planned {
 			lane, _ := p.Table.Locate(chunk.ID{Track: entries[i].Track, Index: int32(index)})
-			short += max(min(p.Target(lane, planned[index]), confirmed)-required[index], 0)
+			// The planner's figure can only raise the checker's own.
+			target := planned[index]
+			if !isEarly(p.Table, lane) {
+				target = max(int(kept*float64(target)), p.Target(lane, target))
+			}
+			short += max(min(target, confirmed)-required[index], 0)
 		}
 	}
 	c.expect(NothingLost, short == 0, e, "placement %s was called repaired while at least %d copies were missing", p.Number, short)
+}
+
+// mostExtra gives the largest share of the late copies that can be beyond their targets: plans fill
+// at most 98% of the disks, and the targets are those of a plan for 91%.
+func mostExtra(p *placement.Placement) float64 {
+	var all, late int64
+	sizes := placement.NewDiff(p.Table, p.Table, nil)
+	for _, share := range p.Planned {
+		sizes.ByLane(nil, share, func(lane int32, bytes int64) {
+			if all += bytes; !isEarly(p.Table, lane) {
+				late += bytes
+			}
+		})
+	}
+	const rounding = 0.001
+	return 7.0/98*float64(all)/float64(max(late, 1)) + rounding
+}
+
+func isEarly(t *placement.Table, lane int32) bool {
+	for layer, bands := range t.Layers() {
+		for i, band := range bands {
+			if lane < t.FirstLane(layer, i+1) {
+				return band.From < placement.EarlyS
+			}
+		}
+	}
+	return false
 }
 
 func copies(shares []*placement.Share, skip []bool, e *placement.Entry) []int {

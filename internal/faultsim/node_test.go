@@ -131,9 +131,9 @@ func (n *node) tick() {
 }
 
 func (n *node) run(job *rollout.Job) {
-	leader := n.leader
+	leader, store := n.leader, n.newAudit(job)
 	n.on(&n.host, n.between(0.01, 2), func() {
-		_, err := job.Run(n.input, &n.registry)
+		_, err := job.Run(n.input, store)
 		n.note("job", job.Reason(), job.Superseding(), err)
 		if !errors.Is(err, errStore) && !errors.Is(err, plan.ErrNoRoom) {
 			n.must(err)

@@ -65,11 +65,15 @@ func (w *world) storm() {
 	w.weather = weather{}
 }
 
-// settle waits until nothing is left to do, and says what is if that takes too long.
+// settle waits until nothing is left to do, and says what is if that takes too long. After a
+// rollback it asks for the next plan, as an operator would.
 func (w *world) settle() (err error) {
 	for end := w.now + settleSeconds; w.now < end && w.failure == nil; w.runUntil(w.now + 5) {
 		if err = w.unsettled(); err == nil {
 			break
+		}
+		if w.rolledBack(err) {
+			w.leading().command(rollout.Command{})
 		}
 	}
 	return errors.Join(w.failure, err)
@@ -84,11 +88,6 @@ func (w *world) unsettled() error {
 	if !status.Settled || active == nil || active.Number.Era != w.registry.era {
 		return fmt.Errorf("the leader has not settled: %+v %+v %+v", status, status.Rollout, status.Repair)
 	}
-	// A rollback leaves the titles that were published since to the next plan.
-	rolledBack := n.leader.Snapshot().State.Active.Basis.Reason == rollout.ReasonRollback
-	if len(active.Table.Entries()) != len(w.registry.tracks) && !rolledBack || active.Table.InChain() {
-		return errors.New("the active placement is not that of the catalogue")
-	}
 	if short := plan.Short(active.Placement, nil); short.Copies > 0 {
 		return fmt.Errorf("copies are missing: %+v %+v", short, status.Repair)
 	}
@@ -97,7 +96,18 @@ func (w *world) unsettled() error {
 			return fmt.Errorf("%s %w", ap.name, err)
 		}
 	}
+	unplaced := slices.ContainsFunc(w.registry.tracks, func(t plan.Track) bool { return active.Table.Entry(t.ID) == nil })
+	if unplaced || len(active.Table.Entries()) != len(w.registry.tracks) || active.Table.InChain() {
+		return errNotTheCatalogue
+	}
 	return nil
+}
+
+var errNotTheCatalogue = errors.New("the active placement is not that of the catalogue")
+
+// rolledBack reports whether all is settled, but that a rollback has left later titles to the next plan.
+func (w *world) rolledBack(unsettled error) bool {
+	return errors.Is(unsettled, errNotTheCatalogue) && w.leading().leader.Snapshot().State.Active.Basis.Reason == rollout.ReasonRollback
 }
 
 func (a *accessPoint) unsettled(active *rollout.Layout) error {
@@ -199,7 +209,7 @@ func TestASeedReplays(t *testing.T) {
 
 // An access point crashes or loses its disk every three seconds, and that never stops.
 func TestARolloutEndsUnderSteadyFailures(t *testing.T) {
-	forSeeds(t, max(*schedules/25, 1), func(seed uint64, trace func(string, ...any)) (*world, error) {
+	forSeeds(t, max(*schedules/10, 1), func(seed uint64, trace func(string, ...any)) (*world, error) {
 		w := newWorld(seed, 3, 30)
 		if err := w.settle(); err != nil {
 			return w, err

@@ -152,8 +152,8 @@ func TestARollbackIsTheEarlierPlanUnderANewNumber(t *testing.T) {
 	require.NoError(t, w.settle())
 	second := w.state().Active.Record.Number
 	w.leading().command(rollout.Command{Rollback: true, To: first.Number})
-	w.runUntil(w.now + 5)
-	require.NoError(t, w.settle())
+	w.runUntil(w.now + settleSeconds)
+	require.True(t, w.rolledBack(w.unsettled()), "it stands until the next plan")
 	active := w.leading().desk.Snapshot().Active
 	require.True(t, second.Less(active.Number))
 	for ap, share := range first.Shares {
