@@ -15,7 +15,127 @@ stragglers=40
 
 nodes() { tr , ' ' <<<"$ROADSIDE_ORIGIN"; }
 # call NODE PATH [CURL OPTIONS]
-ccarry() {
+call() {
+	curl -sf --cacert "$ROADSIDE_CREDENTIAL" --cert "$ROADSIDE_CREDENTIAL" --connect-to "::$1" "${@:3}" "https://origin.roadside.internal$2"
+}
+status() { roadside status --json --brief "$@"; }
+metric() { call "$1" /metrics | awk -v name="$2" '$1 == name { print $2 }'; }
+
+setup() {
+	roadside release hold
+	roadside load "$1"
+	roadside agents publish "$1"
+}
+
+# agents FIRST COUNT
+agents() {
+	for ((first = $1; first < $1 + $2; first += per_process)); do
+		left=$(($1 + $2 - first))
+		roadside agents --first $first --count $((left < per_process ? left : per_process)) >"agents-$first.json" &
+	done
+}
+
+all_up() { until status | jq -e '.fleet.up == .fleet.total' >/dev/null; do sleep 1; done; }
+
+place() {
+	all_up
+	echo "all up after $SECONDS s"
+	roadside release start
+	status --wait >/dev/null
+	echo "first placement active after $SECONDS s"
+}
+
+# steady prints each node's CPU and memory, and an agent's bytes, over one round of bulletins.
+steady() {
+	declare -A before
+	for node in $(nodes); do before[$node]=$(metric "$node" process_cpu_seconds_total); done
+	sleep 30
+	for node in $(nodes); do
+		echo "leader $(metric "$node" roadside_fleet_leader) streams $(metric "$node" roadside_fleet_streams) of $(metric "$node" roadside_fleet_connections_total) opened" \
+			"cores $(jq -n "($(metric "$node" process_cpu_seconds_total) - ${before[$node]}) / 0.3 | round / 100")" \
+			"resident_mb $(metric "$node" process_resident_memory_bytes | jq '. / 1e6 | round')"
+	done
+	for file in agents-*.json; do tail -n 31 "$file" | jq -sc '[first, last]'; done | jq -sc '
+		def rate(f): map(((last | f) - (first | f)) / (last.unix_s - first.unix_s) / last.agents) | add / length | round;
+		{up_bytes_per_s: rate(.up_bytes), down_bytes_per_s: rate(.down_bytes)}'
+}
+
+# supersede withdraws a title and pauses the last few agents. The new placement then has to be
+# superseded, and their loss repaired.
+supersede() {
+	roadside withdraw "$(roadside titles --json | jq -r 'map(select(.state == "live")) | last.name')" >/dev/null
+	kill -STOP "$last_agents"
+	local end=$((SECONDS + ${WATCH_S:-90}))
+	until ((SECONDS > end)) || status | jq -e '.fleet.down > 0 and .settled' >/dev/null; do sleep 1; done
+	sleep 3
+	echo "superseding placements:" $(grep -h 'placement pending.*given_up_aps=[1-9]' origin?.log | grep -Po 'number=\K\S+')
+}
+
+# switches prints each placement's p99 and longest switch time, in the process where they were longest.
+switches() {
+	jq -sr 'def worst(f): map(f) | max * 100 | round / 100; map(select(.switch_p99_s)) | group_by(.placement) | sort_by(first.unix_s)
+		| map("\(first.placement): \(worst(.switch_p99_s)) \(worst(.switch_max_s))") | join(", ")' agents-*.json
+}
+
+# latency times 100 requests through a node that does not lead, each on a new connection.
+latency() {
+	local node
+	node=$(nodes | cut -d' ' -f$(($(leader) % 3 + 1)))
+	for path in /v1/status /v1/aps; do
+		for _ in $(seq 100); do call "$node" $path -o /dev/null -w '%{time_total}\n'; done |
+			jq -sc "sort | {path: \"$path\", p50_s: .[49], p99_s: .[98]}"
+	done
+}
+
+# recovery follows the status after a fault, until every access point is up.
+recovery() {
+	local start=$EPOCHREALTIME end=$((SECONDS + 90)) node answer
+	while ((SECONDS < end)); do
+		for node in $(nodes); do
+			answer=$(call "$node" /v1/status --max-time 1) || continue
+			jq -c ".fleet + {s: (($EPOCHREALTIME - $start) * 10 | round / 10)}" <<<"$answer"
+			if jq -e '.fleet.up == .fleet.total' <<<"$answer" >/dev/null; then break 2; fi
+		done
+		sleep 0.1
+	done | jq -sc '{leader_s: first.s, all_up_s: (if last.up == last.total then last.s else null end), most_down: (map(.down) | max)}'
+}
+
+start_node() {
+	roadside origin --peers "$ROADSIDE_ORIGIN" --node "$1" --data "origin$1" --grace 10s >>"origin$1.log" 2>&1 &
+	pids[$1]=$!
+}
+
+crash() {
+	for n in "$@"; do kill -KILL "${pids[$n]}"; done
+	for n in "$@"; do wait "${pids[$n]}" 2>/dev/null || true; done
+}
+
+start_origin() {
+	local port=${PORT:-7400}
+	export ROADSIDE_ORIGIN=127.0.0.1:$port,127.0.0.1:$((port + 1)),127.0.0.1:$((port + 2))
+	trap 'kill -KILL $(jobs -p)' EXIT
+	roadside init >/dev/null
+	for n in 1 2 3; do start_node $n; done
+}
+
+leader() { status | jq '.origins | map(.leader) | index(true) + 1'; }
+
+elections() {
+	start_origin
+	for _ in $(seq 16); do
+		until status | jq -e 'all(.origins[]; .up)' >/dev/null; do sleep 1; done
+		sleep 2
+		old=$(leader)
+		other=$(nodes | cut -d' ' -f$((old % 3 + 1)))
+		crash "$old"
+		start=$EPOCHREALTIME
+		until call "$other" /v1/status --max-time 0.3 -o /dev/null; do sleep 0.05; done
+		jq -n "$EPOCHREALTIME - $start"
+		start_node "$old"
+	done
+}
+
+carry() {
 	start_origin
 	setup "$1" >/dev/null
 	echo "published after $SECONDS s"
