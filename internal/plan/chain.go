@@ -16,15 +16,17 @@ const (
 	// The titles that a chain has yet to move are dealt into this many batches. A link takes as
 	// many of them as fit.
 	batches = 96
+	// The batches before lead have only old titles.
+	lead = batches / 3
 	// A link may outgrow these shares of the access points' budgets and disks. Those few get a part
 	// of their share, and a repair brings the rest, so that they don't hold up the whole city.
 	overBudget, overRoom = 0.02, 0.002
 	// A link takes this part of the fleet's room. Access points that are done with it fill ahead into
 	// the rest while others finish, so their backhauls never wait.
 	linkPart = 0.5
-	// To reach that size, it may outgrow this share of the disks. Else a few full ones, such as those
-	// that missed a link, would make every link tiny.
-	overRoomAtMost = 0.1
+	// To take leastPart, it may outgrow overRoomAtMost of the disks. Else a few full ones, such as
+	// those that missed a link, would make every link tiny.
+	leastPart, overRoomAtMost = 0.25, 0.1
 )
 
 // link gives a chain's next link: the placement in which as many more titles have moved as fit.
@@ -34,6 +36,10 @@ func (s *start) link(chain *placement.Placement, single bool) (*Result, error) {
 	taken := s.fitting(costs, single)
 	if single && taken < len(dealt) {
 		return nil, fmt.Errorf("%w: only %d%% of the change fits beside the active placement", ErrNoRoom, 100*taken/len(dealt))
+	}
+	// The batches that only make room go by themselves, so that nobody waits long for it.
+	if n := slices.IndexFunc(dealt, func(batch []*placement.Entry) bool { return batch[0].Batch >= lead }); n > 0 && taken < len(dealt) {
+		taken = min(taken, n)
 	}
 	// A batch that is too large waits for the others to make room. If all are, one goes in part.
 	for turns := 0; taken == 0 && turns < len(dealt); turns++ {
@@ -67,10 +73,13 @@ func (s *start) link(chain *placement.Placement, single bool) (*Result, error) {
 		p.Shares[ap], result.Incoming[ap] = want, bytes
 	})
 	forgetOldTables(p)
-	result.Bytes = sum(result.Incoming)
+	result.Remaining = slices.Clone(result.Incoming)
 	for _, cost := range costs[taken:] {
-		result.Bytes += sum(cost)
+		for ap, bytes := range cost {
+			result.Remaining[ap] += bytes
+		}
 	}
+	result.Bytes = sum(result.Remaining)
 	if taken < len(dealt) {
 		result.Links = max(2, (len(dealt)+taken-1)/taken)
 	}
@@ -86,7 +95,6 @@ func moves(track chunk.TrackID, from, to *placement.Table) bool {
 // deal numbers the titles of a new chain in batches. The old titles, whose copies make room, run
 // ahead of the new ones, so that the links have the reserve to work with. Otherwise all are alike.
 func (c *catalogue) deal(entries []placement.Entry) {
-	const lead = batches / 3
 	weights, arriving := map[uint64]float64{}, map[uint64]bool{}
 	for _, e := range entries {
 		if slot, ok := c.slots[e.Track]; ok {
@@ -170,13 +178,13 @@ func (s *start) fitting(costs [][]int64, single bool) int {
 				slow++
 			}
 		}
-		switch small := float64(sum(total)) <= linkPart*float64(room); {
+		switch part := float64(sum(total)) / float64(max(room, 1)); {
 		case single && full > 0:
 			return taken
 		case single:
-		case slow > math.Ceil(overBudget*(aps-1)) || full > overRoomAtMost*aps || !small && full > overRoom*aps:
+		case slow > math.Ceil(overBudget*(aps-1)) || full > overRoomAtMost*aps || part > leastPart && full > overRoom*aps:
 			return usual
-		case small || usual == 0:
+		case part <= linkPart || usual == 0:
 			usual = taken + 1
 		}
 	}

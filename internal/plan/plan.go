@@ -48,6 +48,8 @@ type Result struct {
 	// included, and Bytes how much they fetch together.
 	Links int
 	Bytes int64
+	// Remaining splits Bytes by access point. It is nil for a repair, and for a plan from nothing.
+	Remaining []int64
 	// MissBefore and MissAfter are the expected placement miss shares, now and after the last link.
 	// They are zero for a repair, and for the later links of a chain.
 	MissBefore, MissAfter float64

@@ -210,6 +210,7 @@ func (j *Job) plan(input func() (*plan.Input, error), blobs Blobs) (*placement.P
 	if !j.entry.Reason.Repair() {
 		j.entry.Links, j.entry.Later = j.entry.Link+max(result.Links, 1), max(result.Bytes-j.entry.Bytes, 0)
 		j.entry.Link++
+		j.entry.Pressed = laggards(in.APs, j.idle, result.Remaining)
 		j.preview.Links, j.preview.Bytes = max(result.Links, 1), j.entry.Bytes+j.entry.Later
 		j.preview.Seconds = j.preview.FirstSeconds * float64(j.preview.Bytes) / float64(max(j.entry.Bytes, 1))
 	}

@@ -171,7 +171,7 @@ func (l *Leader) nextNumber() placement.Number {
 
 func (l *Leader) activation(now float64) *Snapshot {
 	state, entry := *l.snapshot.State, *l.snapshot.State.Pending
-	entry.Since, entry.Record.Signature = now, l.Sign(entry.Record.Message())
+	entry.Since, entry.Record.Signature, entry.Pressed = now, l.Sign(entry.Record.Message()), nil
 	// A rollback goes back to a whole plan, as it last stood before the next one began.
 	if old := l.snapshot.Active; old != nil && !old.Table.InChain() && !entry.Reason.Repair() && entry.Reason != ReasonRestore {
 		state.Earlier = append([]Entry{*state.Active}, state.Earlier[:min(len(state.Earlier), keptEarlier-1)]...)

@@ -225,7 +225,7 @@ func (s *Snapshot) Order(ap int32, has *holder.Report) holder.Order {
 	}
 	if s.Pending != nil && s.Pending.Requires(ap) {
 		o.Pending = s.Pending.part(ap, s.Pending.Share(ap), has)
-		o.PendingPlacement, o.Urgent = s.Pending.Digest, s.State.Pending.Reason.Urgent()
+		o.PendingPlacement, o.Urgent = s.Pending.Digest, s.State.Pending.Urgent(ap)
 	}
 	if newest := s.Newest(); newest != nil {
 		o.Ahead = newest.part(ap, newest.Ahead(ap), has)

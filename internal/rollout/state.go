@@ -10,6 +10,7 @@ package rollout
 
 import (
 	"fmt"
+	"slices"
 
 	"github.com/fxamacker/cbor/v2"
 
@@ -82,6 +83,15 @@ type Entry struct {
 	ShareBytes int64 `cbor:"13,keyasint"`
 	// Seconds is how long its most burdened access point was expected to take.
 	Seconds float64 `cbor:"14,keyasint"`
+	// Pressed lists, in rising order, the access points that fill it as urgently as an urgent repair.
+	// It is dropped on activation.
+	Pressed []int32 `cbor:"20,keyasint,omitempty"`
+}
+
+// Urgent reports whether an access point's fill goes before staging on its backhaul.
+func (e *Entry) Urgent(ap int32) bool {
+	_, pressed := slices.BinarySearch(e.Pressed, ap)
+	return pressed || e.Reason.Urgent()
 }
 
 // GivenUp sums up what superseding dropped so that a rollout could end.

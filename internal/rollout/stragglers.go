@@ -14,6 +14,8 @@ const (
 	tailShare       = 0.05
 	tailTime        = 0.1
 	patienceSeconds = 30
+	// In mid-chain the least is linkPatienceSeconds, since the next link asks again for what is let off.
+	linkPatienceSeconds = 5
 	// However many are left, up to half, they get only overdue times as long as was expected.
 	overdue = 3
 	// answerSeconds is how long a straggler has to say what it has verified.
@@ -123,7 +125,11 @@ func (l *Leader) waitedEnough(now float64, p *progress) bool {
 	}
 	// That time is only for those that can make it.
 	left := s.tailSince + tailTime*(s.tailSince-entry.Since) - now
-	return now-s.tailSince >= patienceSeconds && !slices.ContainsFunc(p.moving, func(ap int32) bool { return secondsLeft(l.members.all[ap].Report) < left })
+	patience := float64(patienceSeconds)
+	if !entry.Reason.Repair() && l.snapshot.Pending.Table.InChain() {
+		patience = linkPatienceSeconds
+	}
+	return now-s.tailSince >= patience && !slices.ContainsFunc(p.moving, func(ap int32) bool { return secondsLeft(l.members.all[ap].Report) < left })
 }
 
 // secondsLeft estimates how long an access point needs for its pending share.

@@ -73,7 +73,7 @@ func (a *accessPoint) take(s *rollout.Snapshot) (switched bool) {
 	switched = a.serving != s.Active.Number
 	a.seq, a.serving, a.pending, a.ahead = s.State.Seq, s.Active.Number, nil, s.Newest().Ahead(a.index)
 	if s.Pending != nil && s.Pending.Requires(a.index) {
-		a.pending, a.urgent = s.Pending.Share(a.index), s.State.Pending.Reason.Urgent()
+		a.pending, a.urgent = s.Pending.Share(a.index), s.State.Pending.Urgent(a.index)
 	}
 	if a.outdated || a.shares() != before {
 		a.review(s)
