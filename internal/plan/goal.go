@@ -13,6 +13,13 @@ import (
 // times the share of all placed bytes that it moves.
 const leastGain, gainForAll = 0.001, 0.015
 
+// mostRegret is the miss share that a large change may give up, to move fewer bytes. It keeps the
+// result within a point of a plan from nothing.
+const mostRegret = 0.009
+
+// between has the steps of inertia from firm to loose.
+var between = []inertia{{moveCost: 6, doubt: 3}, {moveCost: 4, doubt: 2}}
+
 // In a large change, no access point is asked for more than evenness times the mean time of its
 // backhaul, unless more than mostUneven of them would be: then the change is uneven by nature.
 const evenness, mostUneven, largeChange = 1.1, 0.1, 0.05
@@ -42,21 +49,47 @@ func (s *start) goal(now option, change Change) (option, error) {
 		p.Extra = back.Extra
 		return option{Placement: p, miss: s.missShare(p)}, nil
 	}
+	quick, err := s.option(firm, change.SingleSwitch)
+	if err != nil {
+		return now, err
+	}
+	// A few new titles or disks get the quickest change, and so does a single switch, which is short
+	// of room. The next re-plan can polish it.
+	outdated := s.outdated(quick.Placement)
+	if outdated && (quick.moved < largeChange || change.SingleSwitch) {
+		return quick, nil
+	}
+	thorough, err := s.option(loose, change.SingleSwitch)
+	if err != nil {
+		return now, err
+	}
+	if outdated {
+		return s.quickest(quick, thorough)
+	}
 	best := now
-	for _, stay := range []inertia{firm, loose} {
-		next, err := s.option(stay, change.SingleSwitch)
-		if err != nil {
-			return now, err
-		}
-		// New titles and disks get the quickest change. The next re-plan can polish it.
-		if stay == firm && s.outdated(next.Placement) {
-			return next, nil
-		}
+	for _, next := range []option{quick, thorough} {
 		if next.beats(best) {
 			best = next
 		}
 	}
 	return best, nil
+}
+
+// quickest gives the plan with the most inertia that misses at most mostRegret more than the
+// thorough one. The quick one has the most.
+func (s *start) quickest(quick, thorough option) (_ option, err error) {
+	for _, stay := range between {
+		if quick.miss <= thorough.miss+mostRegret {
+			break
+		}
+		if quick, err = s.option(stay, false); err != nil {
+			return quick, err
+		}
+	}
+	if quick.miss > thorough.miss+mostRegret {
+		return thorough, nil
+	}
+	return quick, nil
 }
 
 func (s *start) option(stay inertia, single bool) (option, error) {
@@ -72,7 +105,7 @@ func (s *start) option(stay inertia, single bool) (option, error) {
 		return diff.Bytes(s.now.Shares[ap], p.Shares[ap])
 	})
 	moved := float64(sum(bytes)) / float64(max(sum(s.used), 1))
-	if stay == firm && moved >= largeChange && moved < 1 {
+	if stay != loose && moved >= largeChange && moved < 1 {
 		s.even(p, diff, bytes)
 	}
 	if single {

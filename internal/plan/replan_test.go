@@ -66,10 +66,7 @@ func TestReleaseIsAChainInWhichEachTitleMovesOnce(t *testing.T) {
 	fresh, err := plan.First(in)
 	require.NoError(t, err)
 	require.Less(t, missShare(t, in, fleet.Active), missShare(t, in, c.first)-0.02)
-	require.Less(t, missShare(t, in, fleet.Active), missShare(t, in, fresh)+0.0125)
-	polish, err := plan.Replan(in, fleet, plan.Change{})
-	require.NoError(t, err)
-	require.Less(t, polish.MissAfter, missShare(t, in, fresh)+0.01)
+	require.Less(t, missShare(t, in, fleet.Active), missShare(t, in, fresh)+0.01)
 }
 
 func TestSingleSwitchNeedsTheLargerReserve(t *testing.T) {

@@ -13,8 +13,8 @@ import (
 
 // The virtual seconds that the origin's own work takes. They are fixed, so that a run repeats.
 const (
-	planSeconds      = 30
-	repairSeconds    = 5 // also a later link of a chain
+	planSeconds      = 60 // a re-plan makes two plans
+	repairSeconds    = 5  // also a later link of a chain
 	supersedeSeconds = 2
 	electionSeconds  = 5
 	// forecastSeconds is how long tablets take to download a new placement.
