@@ -59,7 +59,7 @@ func (s *stream) start(order fetch.Get) {
 	if order.Cellular {
 		t.note(history.Event{Kind: history.FellBack, Track: s.track.ID, Index: index, Took: s.neglected(index)})
 	} else {
-		g.radio, g.ask = t.radio, apapi.Ask{Tablet: t.alias, Record: t.record, Request: order.Request}
+		g.radio, g.ask = t.radio, apapi.Ask{Tablet: t.alias, Record: t.record, Request: order.Request, Size: g.want.Size}
 		parent, g.transfer.AP = g.radio.ctx, g.radio.ap
 	}
 	ctx, cancel := context.WithCancel(parent)

@@ -3,120 +3,111 @@ package ap
 import (
 	"context"
 	"errors"
-	"io"
 	"net/http"
 	"sync"
 	"time"
 
 	"velmora.example/roadside.git/internal/originapi"
 	"velmora.example/roadside.git/internal/pause"
+	"velmora.example/roadside.git/internal/serve"
 	"velmora.example/roadside.git/internal/wire"
 )
 
 const (
 	meterTick = time.Second
-	// starvedShare is the part of a tick spent waiting for bytes that shows the link to be the limit.
-	starvedShare = 0.8
-	// believable is the part of its configured rate above which a link is taken to have it all.
-	believable = 0.75
-	// headroom keeps the pace below a measured rate, so that the sender's queue drains.
-	headroom = 0.93
-	// In a tick without a wait the estimate creeps up. After creepTicks of those it is past the old
-	// limit, so the link has changed, and it leaps.
-	creep, creepTicks, leap = 1.015, 14, 1.3
-	// slowest keeps the estimate within reach of the configured rate.
-	slowest = 0.01
-
 	// answerWait is how long the origin may be silent before the link is tested, and testWait how
-	// long that test may take.
-	answerWait = 700 * time.Millisecond
+	// long that test may take. Nothing new is promised once it has taken promptTest.
+	answerWait = 500 * time.Millisecond
+	promptTest = 150 * time.Millisecond
 	testWait   = 2500 * time.Millisecond
+	// suspectDoubt leaves next to nothing to promise.
+	suspectDoubt = 0.999
+
+	// On a link that has been found to be the limit, fills and uploads keep to these parts of it, so
+	// that its queues drain. The uplink also carries viewers' requests and acknowledgements.
+	fillHeadroom, uplinkHeadroom = 0.95, 0.85
+	// atLimit is the part of its configured rate below which a link is the limit.
+	atLimit = 0.98
 )
 
-// backhaul estimates what the link really carries. Transfers are paced by the estimate, so they
-// wait for bytes only when it is too high; what arrives meanwhile is then the link's rate.
+// backhaul is what the access point knows of its link to the origin.
 type backhaul struct {
-	doubt signal
+	// alarm asks for a test of the link, and measured says that the estimate has changed.
+	alarm, measured signal
 
-	mu                   sync.Mutex
-	configured, estimate float64
-	down                 bool
-	calm                 int // ticks since the link was last the limit
-
-	// Since the last tick.
-	bytes   int
-	waiting int
-	since   time.Time
-	starved time.Duration
+	mu            sync.Mutex
+	configured    float64
+	gauge         gauge
+	suspect, down bool
 }
 
 func newBackhaul(rate float64) *backhaul {
-	return &backhaul{doubt: newSignal(), configured: rate, estimate: rate}
+	return &backhaul{alarm: newSignal(), measured: newSignal(), configured: rate, gauge: newGauge()}
+}
+
+// An outlook is the backhaul at one moment.
+type outlook struct {
+	serve.Backhaul
+	// share is the estimate as a part of the configured rate.
+	share float64
+}
+
+// below gives the pace for bulk traffic that is granted the given rate.
+func (o outlook) below(headroom, rate float64) float64 {
+	if o.share < atLimit {
+		return headroom * rate
+	}
+	return rate
+}
+
+func (b *backhaul) outlook() outlook {
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	g := &b.gauge
+	o := outlook{serve.Backhaul{Rate: g.share * b.configured, Doubt: g.doubt(), Latency: g.latency}, g.share}
+	if b.down {
+		o.Rate = 0
+	} else if b.suspect {
+		o.Doubt = suspectDoubt
+	}
+	return o
 }
 
 // rate is in bytes a second, and 0 while the origin can't be reached.
-func (b *backhaul) rate() float64 {
-	b.mu.Lock()
-	defer b.mu.Unlock()
-	if b.down {
-		return 0
-	}
-	return b.estimate
-}
+func (b *backhaul) rate() float64 { return b.outlook().Rate }
 
 func (b *backhaul) up() bool { return b.rate() > 0 }
 
-// read reads one piece.
-func (b *backhaul) read(r io.Reader, p []byte, measure bool) (n int, err error) {
-	waiter := 0
-	if measure {
-		waiter = 1
+// change runs a change under the lock, and has the scheduler told if there is news.
+func (b *backhaul) change(f func()) {
+	before := b.outlook()
+	b.mu.Lock()
+	f()
+	b.mu.Unlock()
+	if b.outlook() != before {
+		b.measured.raise()
 	}
-	piece := pieceFor(b.note(waiter, 0))
-	n, err = r.Read(p[:min(int64(len(p)), piece)])
-	b.note(-waiter, n)
-	return n, err
 }
 
-// note counts waiting readers and bytes, and gives the estimate.
-func (b *backhaul) note(waiters, bytes int) float64 {
-	b.mu.Lock()
-	defer b.mu.Unlock()
-	now := time.Now()
-	if b.waiting > 0 {
-		b.starved += now.Sub(b.since)
-	}
-	b.waiting, b.bytes, b.since = b.waiting+waiters, b.bytes+bytes, now
-	return b.estimate
-}
+func (b *backhaul) pulled(u usage, _ float64) { b.change(func() { b.gauge.pulled(u, b.configured) }) }
 
-// tick updates the estimate from the time that has passed.
-func (b *backhaul) tick(passed time.Duration) {
-	b.note(0, 0)
-	b.mu.Lock()
-	defer b.mu.Unlock()
-	measured, limited := float64(b.bytes)/passed.Seconds(), b.starved.Seconds() >= starvedShare*passed.Seconds()
-	b.bytes, b.starved = 0, 0
-	switch {
-	case limited && measured == 0:
-		b.doubt.raise()
-	case limited && measured < believable*b.configured:
-		// One bad second takes off half at most.
-		b.estimate, b.calm = max(min(b.estimate, headroom*measured), b.estimate/2, slowest*b.configured), 0
-	case b.calm < creepTicks:
-		b.estimate, b.calm = min(b.estimate*creep, b.configured), b.calm+1
-	default:
-		b.estimate = min(b.estimate*leap, b.configured)
+// filled leaves out fills that are held to their floor, which any link carries.
+func (b *backhaul) filled(u usage, pace float64) {
+	if pace > b.rate()/2 {
+		b.change(func() { b.gauge.filled(u, b.configured) })
 	}
 }
 
 // expect starts the wait for an answer from the origin. Its result ends it.
 func (b *backhaul) expect() (answered func(error)) {
-	timer := time.AfterFunc(answerWait, b.doubt.raise)
+	asked, timer := time.Now(), time.AfterFunc(answerWait, b.alarm.raise)
 	return func(err error) {
-		timer.Stop()
-		if err != nil && wire.Status(err)/100 != 4 && !errors.Is(err, context.Canceled) {
-			b.doubt.raise()
+		if timer.Stop(); err == nil {
+			b.mu.Lock()
+			defer b.mu.Unlock()
+			b.gauge.answered(time.Since(asked))
+		} else if wire.Status(err)/100 != 4 && !errors.Is(err, context.Canceled) {
+			b.alarm.raise()
 		}
 	}
 }
@@ -124,38 +115,54 @@ func (b *backhaul) expect() (answered func(error)) {
 // SetBackhaul changes the backhaul's configured rate, in bytes a second, which must be above 0.
 func (d *Daemon) SetBackhaul(rate float64) {
 	b := d.backhaul
-	b.mu.Lock()
-	b.configured, b.estimate = rate, rate
-	b.mu.Unlock()
-	d.uplink.set(rate)
-	d.backhaulChanged()
+	b.change(func() { b.configured, b.gauge = rate, newGauge() })
+	d.update(d.followBackhaul)
+	d.hangUp() // A window that has been offered can't be taken back.
 }
 
-func (d *Daemon) backhaulChanged() { d.update(func() { d.scheduler.SetBackhaul(d.backhaul.rate()) }) }
-
-// meterBackhaul keeps the scheduler's rate true.
-func (d *Daemon) meterBackhaul(ctx context.Context) {
-	for last := time.Now(); pause.For(ctx, meterTick); last = time.Now() {
-		d.backhaul.tick(time.Since(last))
-		d.backhaulChanged()
+// followBackhaul passes the estimate on to all that depends on it.
+func (d *Daemon) followBackhaul() {
+	d.outlook = d.backhaul.outlook()
+	d.scheduler.Measured(d.outlook.Backhaul)
+	if d.outlook.Rate > 0 { // Peers may be within reach when the origin is not.
+		d.uplink.set(d.outlook.below(uplinkHeadroom, d.outlook.Rate))
 	}
 }
 
-// testBackhaul asks the origin for a sign of life whenever there is doubt, and until it gets one.
-// Meanwhile nothing is relayed, so tablets get a no at once.
+// meterBackhaul keeps the scheduler's idea of the link true.
+func (d *Daemon) meterBackhaul(ctx context.Context) {
+	b := d.backhaul
+	for last := time.Now(); b.measured.waitAtMost(ctx, meterTick); last = time.Now() {
+		b.mu.Lock()
+		b.gauge.age(time.Since(last))
+		b.mu.Unlock()
+		d.update(d.followBackhaul)
+	}
+}
+
+// testBackhaul asks the origin for a sign of life after each alarm, and until it gets one.
+// Meanwhile nothing new is relayed, so tablets get a no at once.
 func (d *Daemon) testBackhaul(ctx context.Context) {
 	b := d.backhaul
-	for b.doubt.wait(ctx) {
+	for b.alarm.wait(ctx) {
+		slow := make(chan struct{})
+		timer := time.AfterFunc(promptTest, func() {
+			b.change(func() { b.suspect = true })
+			close(slow)
+		})
 		err := d.reachOrigin(ctx)
-		if down := err != nil; down == b.up() && ctx.Err() == nil {
-			d.log.Info("the backhaul changed", "up", !down, "error", err)
-			b.mu.Lock()
-			b.down = down
-			b.mu.Unlock()
-			d.backhaulChanged()
+		if !timer.Stop() {
+			<-slow
 		}
+		if ctx.Err() != nil {
+			return
+		}
+		if down := err != nil; down == b.up() {
+			d.log.Info("the backhaul changed", "up", !down, "error", err)
+		}
+		b.change(func() { b.suspect, b.down = false, err != nil })
 		if pause.For(ctx, meterTick/2); err != nil {
-			b.doubt.raise()
+			b.alarm.raise()
 		}
 	}
 }

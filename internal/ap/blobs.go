@@ -128,7 +128,8 @@ func (d *Daemon) fetchBlob(hash title.Hash) error {
 		return errNoBackhaul
 	}
 	answered := d.backhaul.expect()
-	resp, err := d.origin.Do(d.shortQueue(d.life), originapi.Request{Method: http.MethodGet, Path: originapi.PathBlobs + hash.String()})
+	var w window
+	resp, err := d.origin.Do(w.fit(d.life, d.backhaul.rate(), d.cfg.Links.BackhaulRTT), originapi.Request{Method: http.MethodGet, Path: originapi.PathBlobs + hash.String()})
 	if answered(err); err != nil {
 		return err
 	}
@@ -139,7 +140,7 @@ func (d *Daemon) fetchBlob(hash title.Hash) error {
 	body := io.Reader(resp.Body)
 	if resp.ContentLength > promptBytes && !d.cfg.PromptBlobs {
 		defer d.claimBackhaul(serve.BulkFill, 0)()
-		body = &intake{ctx: d.life, body: body, valve: &d.fillValve, backhaul: d.backhaul}
+		body = &intake{ctx: d.life, body: body, valve: &d.fillValve, piece: pieceFor(d.backhaul.rate()), window: &w}
 	}
 	return b.put(store.Chunk{ID: blobID(hash), Size: int32(resp.ContentLength), Digest: hash}, body)
 }

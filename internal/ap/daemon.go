@@ -52,6 +52,7 @@ type Daemon struct {
 	tracks   *tracks
 	origin   *originapi.Client
 	peers    apapi.Peers
+	hangUp   func() // closes the idle connections of both
 	agent    atomic.Pointer[agent.Agent]
 	guard    wire.Guard
 	revoked  *agent.Revocations
@@ -72,6 +73,7 @@ type Daemon struct {
 	fullUntil time.Time
 
 	scheduler *serve.Scheduler
+	outlook   outlook // of the backhaul, as the scheduler has it
 	wake      *time.Timer
 	steps     uint64
 	tickets   serve.Ticket
@@ -104,8 +106,8 @@ func New(cfg Config) (*Daemon, error) {
 	}
 	d.life, d.end = context.WithCancel(context.Background())
 	d.wake = time.NewTimer(0)
-	d.uplink.set(cfg.Links.BackhaulRate)
-	sendBuffer := min(max(cfg.Links.LinkRate*queueTime, smallestWindow), largestWindow)
+	d.followBackhaul()
+	sendBuffer := min(max(cfg.Links.LinkRate*queueTime, usualWindow), largestWindow)
 	d.contacts = &contacts{Listener: cfg.Listener, sendBuffer: int(sendBuffer), ended: d.reportContact}
 	d.metrics = newMetrics(d)
 	d.connect()
@@ -144,9 +146,12 @@ func (d *Daemon) connect() {
 	if d.peers.Transport = peers; d.cfg.WrapTransport != nil {
 		d.peers.Transport = d.cfg.WrapTransport(peers)
 	}
-	d.closers = append(d.closers, func() error {
+	d.hangUp = func() {
 		d.origin.Close()
 		peers.CloseIdleConnections()
+	}
+	d.closers = append(d.closers, func() error {
+		d.hangUp()
 		return nil
 	})
 }

@@ -2,30 +2,21 @@ package ap
 
 import (
 	"context"
-	"crypto/tls"
 	"errors"
 	"io"
-	"net/http/httptrace"
 	"time"
 
 	"velmora.example/roadside.git/internal/holder"
+	"velmora.example/roadside.git/internal/pause"
 	"velmora.example/roadside.git/internal/store"
-	"velmora.example/roadside.git/internal/title"
 	"velmora.example/roadside.git/internal/wire"
 )
 
 const (
-	// peerWait is how long a peer may take to begin its answer, and readWait to go on with it.
-	peerWait = 2 * time.Second
-	readWait = 10 * time.Second
 	// fullMemory is how long a full disk is taken to stay full.
-	fullMemory = 10 * time.Second
-	// smallestWindow is the least receive buffer that keeps TCP flowing with any packet size.
-	smallestWindow = 64 << 10
-	largestWindow  = 16 << 20
+	fullMemory         = 10 * time.Second
+	roomWait, roomPoll = 3 * time.Second, 20 * time.Millisecond
 )
-
-var errSilentSource = errors.New("the source fell silent")
 
 // A download is one chunk on its way over the backhaul.
 type download struct {
@@ -38,17 +29,18 @@ type download struct {
 
 // download fetches, verifies and stores a chunk.
 func (d *Daemon) download(ctx context.Context, dl *download) error {
-	ctx, cancel := context.WithCancelCause(ctx)
-	defer cancel(nil)
-	watchdog := time.AfterFunc(readWait, func() { cancel(errSilentSource) })
-	defer watchdog.Stop()
-	body, err := d.openSource(d.shortQueue(ctx), dl, watchdog)
-	if watchdog.Stop(); err != nil {
+	from := &source{daemon: d, ctx: ctx, download: dl}
+	defer from.close()
+	if err := from.open(); err != nil {
 		return err
 	}
-	defer body.Close()
-	in := &intake{ctx: ctx, body: body, valve: dl.valve, backhaul: d.backhaul, measure: dl.from == holder.Origin, watchdog: watchdog, progress: dl.progress}
-	err = d.store.Put(dl.chunk, dl.kind, in)
+	in := &intake{ctx: ctx, body: from, valve: dl.valve, piece: pieceFor(d.backhaul.rate()), window: &from.window, progress: dl.progress}
+	if dl.kind == store.Spare {
+		in.measure = d.backhaul.pulled
+	} else if dl.from == holder.Origin { // A busy peer says nothing about our link.
+		in.measure = d.backhaul.filled
+	}
+	err := d.put(ctx, dl, in)
 	if in.bytes > 0 {
 		t := Transfer{Fill: dl.kind != store.Spare, Chunk: dl.chunk.ID, From: dl.from, First: in.first, Last: in.last, Bytes: in.bytes}
 		if d.metrics.received(t); d.cfg.OnTransfer != nil {
@@ -62,43 +54,25 @@ func (d *Daemon) download(ctx context.Context, dl *download) error {
 		d.log.Warn("a source sent wrong bytes", "chunk", dl.chunk.ID, "peer", dl.from)
 		d.metrics.failures.WithLabelValues("wrong-bytes").Inc()
 		d.shun(dl.from, liarRest)
-	case errors.Is(context.Cause(ctx), errSilentSource):
-		d.shun(dl.from, deadRest)
 	}
 	return err
 }
 
-func (d *Daemon) openSource(ctx context.Context, dl *download, watchdog *time.Timer) (io.ReadCloser, error) {
-	if dl.from == holder.Origin {
-		answered := d.backhaul.expect()
-		body, err := d.origin.OpenChunk(ctx, title.Chunk{Hash: dl.chunk.Digest, Size: dl.chunk.Size}, 0)
-		answered(err)
-		return body, err
+// put stores a download. Room that the scheduler has made for it may be held a little longer, by a
+// pull that is ending or a chunk that is being sent.
+func (d *Daemon) put(ctx context.Context, dl *download, body io.Reader) error {
+	for giveUp := time.Now().Add(roomWait); ; {
+		err := d.store.Put(dl.chunk, dl.kind, body)
+		if !errors.Is(err, store.ErrNoRoom) || !d.busy() || time.Now().After(giveUp) || !pause.For(ctx, roomPoll) {
+			return err
+		}
 	}
-	watchdog.Reset(peerWait)
-	address, ok := d.peerAddress(ctx, dl.from)
-	if !ok {
-		return nil, errSilentSource
-	}
-	body, err := d.peers.Chunk(ctx, address, dl.chunk.ID)
-	if err != nil {
-		d.peerFailed(dl.from, err)
-	}
-	return body, err
 }
 
-// shortQueue shrinks the receive window of a request's connection to little more than the link
-// holds in flight. Reading slowly then slows the sender, instead of filling a queue that
-// viewers' bytes would have to wait in.
-func (d *Daemon) shortQueue(ctx context.Context) context.Context {
-	window := int(min(max(d.backhaul.rate()*d.cfg.Links.BackhaulRTT, smallestWindow), largestWindow))
-	return httptrace.WithClientTrace(ctx, &httptrace.ClientTrace{GotConn: func(info httptrace.GotConnInfo) {
-		if secure, ok := info.Conn.(*tls.Conn); ok {
-			if tcp, ok := secure.NetConn().(interface{ SetReadBuffer(int) error }); ok {
-				_ = tcp.SetReadBuffer(window) // A connection that refuses is closed, which the request finds.
-			}
-		}
-	}})
+func (d *Daemon) busy() bool {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	return len(d.pulls)+len(d.sends) > 0
 }
 
 // diskFull makes spare chunks give way for a while, since space within the store needs no more disk.
@@ -111,39 +85,4 @@ func (d *Daemon) diskFull(cause error) {
 		usage := d.store.Usage()
 		d.fullAt, d.fullUntil = usage.Copies+usage.Spare, time.Now().Add(fullMemory)
 	})
-}
-
-// An intake reads a body through a valve, and tells the backhaul's meter what it sees.
-type intake struct {
-	ctx      context.Context //nolint:containedctx // Read takes none.
-	body     io.Reader
-	valve    *valve
-	backhaul *backhaul
-	measure  bool        // a wait is the link's doing, not a busy peer's
-	watchdog *time.Timer // may be nil
-	progress func(int)   // may be nil
-
-	first, last time.Time
-	bytes       int64
-}
-
-func (in *intake) Read(p []byte) (int, error) {
-	if err := in.valve.wait(in.ctx); err != nil {
-		return 0, err
-	}
-	if in.watchdog != nil {
-		in.watchdog.Reset(readWait)
-		defer in.watchdog.Stop()
-	}
-	n, err := in.backhaul.read(in.body, p, in.measure)
-	if n > 0 {
-		if in.last = time.Now(); in.bytes == 0 {
-			in.first = in.last
-		}
-		in.bytes += int64(n)
-		if in.valve.pay(n); in.progress != nil {
-			in.progress(n)
-		}
-	}
-	return n, err
 }

@@ -54,14 +54,15 @@ func (d *Daemon) setValves(g *serve.Grants) {
 		if d.pulls[p.Chunk] == nil {
 			d.startPull(p.Chunk)
 		}
-		grant(d.pulls[p.Chunk], p.Rate)
+		// A pull may have its part of all that the link is meant to carry, and so it measures the link.
+		grant(d.pulls[p.Chunk], p.Rate/d.outlook.share)
 	}
 	for _, t := range before {
 		if t.granted != d.steps {
 			t.valve.set(0)
 		}
 	}
-	d.fillValve.set(g.FillRate)
+	d.fillValve.set(d.outlook.below(fillHeadroom, g.FillRate))
 }
 
 // stepWhenDue steps at the times that the scheduler asks for.
@@ -83,7 +84,7 @@ func (d *Daemon) spareRoom() int64 {
 	if time.Now().Before(d.fullUntil) {
 		room = d.fullAt
 	}
-	return room - usage.Copies - d.incoming
+	return room - usage.Copies - usage.Deleted - d.incoming
 }
 
 // update runs a change to the scheduler, and the step that must follow.

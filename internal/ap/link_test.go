@@ -35,7 +35,7 @@ type slowLink struct {
 }
 
 func (l *slowLink) Read(p []byte) (int, error) {
-	l.buffered = min(l.buffered+time.Since(l.at).Seconds()*l.rate, smallestWindow)
+	l.buffered = min(l.buffered+time.Since(l.at).Seconds()*l.rate, usualWindow)
 	if short := float64(len(p)) - l.buffered; short > 0 {
 		time.Sleep(seconds(short / l.rate))
 		l.buffered += short
@@ -44,36 +44,59 @@ func (l *slowLink) Read(p []byte) (int, error) {
 	return len(p), nil
 }
 
+// moveFor reads from a link for some seconds, at the pace that the daemon would set.
+func moveFor(t *testing.T, b *backhaul, in *intake, seconds int, pace func() float64) {
+	for range seconds {
+		start := time.Now()
+		for time.Since(start) < time.Second {
+			in.valve.set(pace())
+			_, err := in.Read(make([]byte, largestPiece))
+			require.NoError(t, err)
+		}
+		b.gauge.age(time.Since(start))
+	}
+}
+
+const configured = 2.5e6
+
 func TestBackhaulEstimateFollowsTheRealRateDownAndUp(t *testing.T) {
 	t.Parallel()
 	synctest.Test(t, func(t *testing.T) {
-		const configured = 2.5e6
 		b, link := newBackhaul(configured), &slowLink{at: time.Now()}
-		in := &intake{ctx: t.Context(), body: link, valve: new(valve), backhaul: b, measure: true}
-		second := func() {
-			in.valve.set(b.rate())
-			start := time.Now()
-			for time.Since(start) < meterTick {
-				_, err := in.Read(make([]byte, largestPiece))
-				require.NoError(t, err)
-			}
-			b.tick(time.Since(start))
-		}
+		in := &intake{ctx: t.Context(), body: link, valve: new(valve), piece: usualPiece, window: new(window), measure: b.pulled}
+		pull := func(seconds int) { moveFor(t, b, in, seconds, func() float64 { return configured }) }
 		for _, phase := range []struct {
 			rate   float64
 			settle int
-		}{{configured, 0}, {configured / 4, 3}, {configured / 10, 3}, {configured, 25}} {
+		}{{configured, 0}, {configured / 4, 3}, {configured / 10, 3}, {configured, 4}} {
 			link.rate = phase.rate
-			for range phase.settle {
-				second()
-			}
+			pull(phase.settle)
 			before := in.bytes
 			for range 60 {
-				second()
-				require.InEpsilon(t, phase.rate, b.rate(), 0.2, "real rate %v", phase.rate)
+				pull(1)
+				o := b.outlook()
+				require.InEpsilon(t, phase.rate, o.Rate, 0.2, "real rate %v", phase.rate)
+				require.LessOrEqual(t, o.Rate*(1-o.Doubt), phase.rate, "what is promised is there")
 			}
 			require.Greater(t, float64(in.bytes-before), 0.9*60*phase.rate)
+			require.Less(t, b.outlook().Doubt, 0.1)
 		}
+	})
+}
+
+func TestFillsAloneFindASlowLinkAndAnIdleOneIsForgotten(t *testing.T) {
+	t.Parallel()
+	synctest.Test(t, func(t *testing.T) {
+		b, link := newBackhaul(configured), &slowLink{rate: configured / 4, at: time.Now()}
+		require.Greater(t, b.outlook().Doubt, 0.5, "half the configured rate is not taken for granted")
+		in := &intake{ctx: t.Context(), body: link, valve: new(valve), piece: usualPiece, window: new(window), measure: b.filled}
+		moveFor(t, b, in, 20, b.rate)
+		require.InEpsilon(t, link.rate, b.rate(), 0.35)
+		for range 300 {
+			b.gauge.age(time.Second)
+		}
+		require.InEpsilon(t, configured, b.rate(), 0.02)
+		require.Greater(t, b.outlook().Doubt, 0.5)
 	})
 }
 

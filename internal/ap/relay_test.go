@@ -1,6 +1,7 @@
 package ap
 
 import (
+	"fmt"
 	"io"
 	"net/http"
 	"testing"
@@ -80,6 +81,28 @@ func TestUpstreamAnswerThatEndsEarlyOrIsWrongIsNeverKept(t *testing.T) {
 	}
 }
 
+func TestAPullThatBreaksOffOrStallsGoesOnAndKeepsItsPromise(t *testing.T) {
+	t.Parallel()
+	for _, stall := range []bool{false, true} {
+		o := newOrigin(t)
+		s, f := o.site(0), o.publish("a", 1, 1, 100_000)
+		s.knows(f)
+		o.with(func() {
+			o.fault = func(w http.ResponseWriter, r *http.Request, b []byte) {
+				o.with(func() { o.fault = nil })
+				_, _ = w.Write(b[:len(b)/2])
+				if _ = http.NewResponseController(w).Flush(); stall {
+					<-r.Context().Done()
+				}
+			}
+		})
+		b, _, err := s.visit(1, nil).get(request(f.chunk(0), true))
+		require.NoError(t, err)
+		require.Equal(t, f.chunks[0], b)
+		require.Equal(t, int64(len(b)), s.received(holder.Origin), "nothing came twice")
+	}
+}
+
 func TestOnlyCatalogueChunksAreRelayedWithinATabletsQuota(t *testing.T) {
 	t.Parallel()
 	o := newOrigin(t)
@@ -98,6 +121,27 @@ func TestOnlyCatalogueChunksAreRelayedWithinATabletsQuota(t *testing.T) {
 		_, err = v.ask(request(f.chunk(i), true))
 	}
 	requireRefusal(t, serve.OverQuota, err)
+}
+
+func TestARelayFromAnUnknownTrackIsAdmittedOnTheTabletsWordAndThenChecked(t *testing.T) {
+	t.Parallel()
+	o := newOrigin(t)
+	s := o.site(0)
+	for claim, honest := range map[int32]bool{1000: true, 999: false, 5000: false} {
+		f := o.publish(fmt.Sprint("a", claim), 1, 1, 1000)
+		o.mu.Lock() // The origin answers nothing until the verdict is in.
+		d, err := s.visit(1, nil).Chunk(t.Context(), apapi.Ask{Tablet: 1, Request: request(f.chunk(0), true), Size: claim})
+		o.mu.Unlock()
+		require.NoError(t, err)
+		b, err := io.ReadAll(d)
+		if !honest {
+			requireRefusal(t, serve.Malformed, err)
+			require.Empty(t, b)
+			b, _, err = s.visit(2, nil).get(request(f.chunk(0), true))
+		}
+		require.NoError(t, err)
+		require.Equal(t, f.chunks[0], b)
+	}
 }
 
 func TestSilentOriginWithdrawsARelayAndThenRefusesAtOnce(t *testing.T) {

@@ -15,7 +15,7 @@ import (
 
 const (
 	// verdictWait is the longest that a verdict waits for a switch, and again for a track.
-	verdictWait = 40 * time.Millisecond
+	verdictWait = 30 * time.Millisecond
 	// stallLimit is how long a tablet may take no bytes before its airtime goes to the others.
 	stallLimit = 1500 * time.Millisecond
 )
@@ -27,6 +27,8 @@ type send struct {
 	ticket serve.Ticket
 	answer apapi.Answer
 	size   int64
+	// unchecked is set while the size is only the tablet's word.
+	unchecked bool
 }
 
 func (d *Daemon) serveChunk(w http.ResponseWriter, r *http.Request) error {
@@ -47,7 +49,7 @@ func (d *Daemon) serveChunk(w http.ResponseWriter, r *http.Request) error {
 	if verdict == serve.Admitted {
 		defer d.finish(s)
 		// If the chunk can go at once, damage is still in time for a plain refusal.
-		if s.valve.open() {
+		if !s.unchecked && s.valve.open() {
 			if reader, err = d.open(s.Request.Chunk); err != nil {
 				verdict = serve.NotHeld
 			}
@@ -74,13 +76,9 @@ func (d *Daemon) admit(ctx context.Context, s *send, began time.Time) serve.Verd
 		if !s.Request.Relay {
 			return serve.NotHeld
 		}
-		ctx, cancel := context.WithDeadline(ctx, began.Add(2*verdictWait))
-		defer cancel()
-		c, err := d.describe(ctx, id)
-		if err != nil {
+		if err := d.sizeRelay(ctx, s, began); err != nil {
 			return whyNotDescribed(err)
 		}
-		s.size = int64(c.Size)
 	}
 	s.Request.Within -= float32(time.Since(began).Seconds())
 
@@ -98,6 +96,38 @@ func (d *Daemon) admit(ctx context.Context, s *send, began time.Time) serve.Verd
 	return verdict
 }
 
+// sizeRelay finds the size of a chunk that is not stored. If its track is still on its way from the
+// origin, the tablet's word will do for the verdict.
+func (d *Daemon) sizeRelay(ctx context.Context, s *send, began time.Time) error {
+	limit := began.Add(2 * verdictWait)
+	if s.Size > 0 {
+		limit = began
+	}
+	ctx, cancel := context.WithDeadline(ctx, limit)
+	defer cancel()
+	c, err := d.describe(ctx, s.Request.Chunk)
+	if s.size = int64(c.Size); s.Size > 0 && errors.Is(err, context.DeadlineExceeded) {
+		s.size, s.unchecked = int64(s.Size), true
+		s.Request.Within -= float32(d.backhaul.outlook().Latency)
+		return nil
+	}
+	return err
+}
+
+// checkSize withdraws a relay that was admitted on the tablet's word, if the catalogue says otherwise.
+func (d *Daemon) checkSize(ctx context.Context, s *send) error {
+	c, err := d.describe(ctx, s.Request.Chunk)
+	switch {
+	case ctx.Err() != nil:
+		return context.Cause(ctx)
+	case err != nil:
+		return apapi.Refusal{Verdict: whyNotDescribed(err)}
+	case int64(c.Size) != s.size:
+		return apapi.Refusal{Verdict: serve.Malformed}
+	}
+	return nil
+}
+
 func (d *Daemon) finish(s *send) {
 	d.update(func() {
 		d.scheduler.Finish(s.ticket)
@@ -112,7 +142,13 @@ func (d *Daemon) deliver(ctx context.Context, w http.ResponseWriter, s *send, re
 	// The verdict goes first: even a send that has its turn can lose it before its first piece.
 	told := out.write(nil)
 	if reader == nil {
-		if err := errors.Join(told, s.valve.wait(ctx)); err != nil {
+		if told == nil && s.unchecked {
+			told = d.checkSize(ctx, s)
+		}
+		if told != nil {
+			return told
+		}
+		if err := s.valve.wait(ctx); err != nil {
 			return err
 		}
 		if reader, err = d.open(s.Request.Chunk); err != nil {

@@ -29,13 +29,15 @@ type valve struct {
 	mu      sync.Mutex
 	rate    float64
 	debt    float64 // bytes
+	used    usage
 	at      time.Time
 	changed chan struct{} // closed when the rate changes; nil if nobody waits
 }
 
 func (v *valve) settle() {
 	now := time.Now()
-	v.debt, v.at = max(v.debt-now.Sub(v.at).Seconds()*v.rate, -catchUp*v.rate), now
+	allowed := now.Sub(v.at).Seconds() * v.rate
+	v.debt, v.used.allowed, v.at = max(v.debt-allowed, -catchUp*v.rate), v.used.allowed+allowed, now
 }
 
 func (v *valve) set(rate float64) {
@@ -55,7 +57,15 @@ func (v *valve) pay(bytes int) {
 	v.mu.Lock()
 	defer v.mu.Unlock()
 	v.settle()
-	v.debt += float64(bytes)
+	v.debt, v.used.moved = v.debt+float64(bytes), v.used.moved+float64(bytes)
+}
+
+// usage gives the totals so far, and the rate.
+func (v *valve) usage() (usage, float64) {
+	v.mu.Lock()
+	defer v.mu.Unlock()
+	v.settle()
+	return v.used, v.rate
 }
 
 // open reports whether a piece may move now.

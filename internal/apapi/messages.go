@@ -80,6 +80,9 @@ type Ask struct {
 	Tablet  serve.Tablet
 	Record  *placement.Record
 	Request serve.Request
+	// Size is the whole chunk's. With it, an access point that has yet to learn the track can give its
+	// verdict on a relay at once. It is optional.
+	Size int32
 }
 
 // Stage is a staging request, from a tablet or forwarded for one.

@@ -66,9 +66,16 @@ func (s *Scheduler) relay(now float64, j *job, opening bool) Verdict {
 			return verdict
 		}
 		j.pull = s.newPull(j.chunk, j.size)
+	} else if j.pull.size != j.size { // One of the two has the size on a tablet's word, and will be withdrawn.
+		return BackhaulBusy
 	}
 	s.rebid(j.pull)
 	end := now
+	if first := s.roomFor(j.pull); first == nil {
+		return NoRoom
+	} else if first != j.pull {
+		end += s.pullTime(first)
+	}
 	for i, p := range s.pulls {
 		latest := p.deadline
 		if !opening && i > 0 {
@@ -115,11 +122,12 @@ func (s *Scheduler) viewerRate() float64 {
 // headroom is the slack that pulls keep, so that a view's opening can go ahead of them.
 func (s *Scheduler) headroom(p *pull) float64 { return openings * p.size / s.viewerRate() }
 
+// pullTime is the longest that the rest of a pull should take.
 func (s *Scheduler) pullTime(p *pull) float64 {
 	if p.started {
-		return p.left / s.viewerRate()
+		return p.left / s.sureRate()
 	}
-	return p.left/s.viewerRate() + s.cfg.BackhaulRTT
+	return p.left/s.sureRate() + s.latency()
 }
 
 // Pulled reports that more of a chunk has arrived over the backhaul.
@@ -171,6 +179,9 @@ func (s *Scheduler) grantBackhaul(now float64) {
 	if pressed {
 		best, bid = s.pulls[0], 1
 	}
+	if best != nil {
+		best = s.roomFor(best)
+	}
 	s.meter.backhaul, s.meter.price = 0, 0
 	clear(s.meter.backhaulTaken[:])
 	rate := 0.0
@@ -191,7 +202,7 @@ func (s *Scheduler) openNext(now float64, running *pull) {
 	if len(s.pulls) < 2 {
 		return
 	}
-	if open := now + running.left/s.viewerRate() - 1.5*s.cfg.BackhaulRTT; open > now+1e-6 {
+	if open := now + running.left/s.viewerRate() - 1.5*s.latency(); open > now+1e-6 {
 		s.next.Wake = min(s.next.Wake, open)
 		return
 	}
@@ -201,13 +212,15 @@ func (s *Scheduler) openNext(now float64, running *pull) {
 			next = p
 		}
 	}
-	next.started = true
-	s.next.Pulls = append(s.next.Pulls, Pull{next.chunk, 0})
+	if s.roomFor(next) == next {
+		next.started = true
+		s.next.Pulls = append(s.next.Pulls, Pull{next.chunk, 0})
+	}
 }
 
 // bid is a pull's worth for each byte that is left, less the chance that its tablets will be gone.
 func (s *Scheduler) bid(now float64, p *pull) float64 {
-	there := min(max(0.5+(p.leave-now-s.pullTime(p))/(2*stayDoubt), 0.02), 1)
+	there := min(max(0.5+(p.leave-now-s.pullTime(p)*(1-s.link.doubt))/(2*stayDoubt), 0.02), 1)
 	bid := p.worth*there + p.stagedWorth
 	if p.started {
 		bid *= stickiness * p.size / max(p.left, 1)

@@ -110,7 +110,7 @@ func (s *Scheduler) withdrawLate(now float64) {
 		switch {
 		case j.pull != nil && s.cfg.BackhaulRate <= 0:
 			s.withdraw(j, NoBackhaul)
-		case j.pull != nil && end+j.pull.left/s.cfg.BackhaulRate > j.deadline:
+		case j.pull != nil && end+j.pull.left/s.cfg.BackhaulRate*(1-s.link.doubt) > j.deadline:
 			s.withdraw(j, BackhaulBusy)
 		case end > j.deadline:
 			s.withdraw(j, RadioBusy)

@@ -89,6 +89,7 @@ type Scheduler struct {
 	guests []*guest
 	idle   []*job // for reuse
 	fill   FillClass
+	link   link
 	spare  chunk.LRU
 	meter  meter
 
@@ -157,9 +158,6 @@ func (s *Scheduler) Finish(ticket Ticket) {
 // SetFill says what kind of filling waits for the backhaul.
 func (s *Scheduler) SetFill(class FillClass) { s.fill = class }
 
-// SetBackhaul gives the backhaul's measured rate. With 0, nothing is relayed or staged.
-func (s *Scheduler) SetBackhaul(rate float64) { s.cfg.BackhaulRate = rate }
-
 // Load gives the access point's recent load, for its reports to the origin.
 func (s *Scheduler) Load(now float64) Load {
 	s.meter.advance(now)
@@ -173,6 +171,7 @@ func (s *Scheduler) Step(now float64) *Grants {
 	s.meter.advance(now)
 	s.next.Wake = math.Inf(1)
 	s.withdrawLate(now)
+	s.withdrawUnpullable(now)
 	s.grantBackhaul(now)
 	s.grantRadio(now)
 	s.evict()

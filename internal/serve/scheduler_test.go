@@ -167,6 +167,31 @@ func TestLosingTheBackhaulWithdrawsRelaysOnly(t *testing.T) {
 	require.Contains(t, r.served, placed)
 }
 
+func TestOnlyTheSurePartOfTheBackhaulIsPromised(t *testing.T) {
+	r := newRig(links)
+	r.Measured(serve.Backhaul{Rate: links.BackhaulRate, Doubt: 0.5, Latency: 0.2})
+	_, verdict := r.ask(1, request(1, 2.9, 1), false)
+	require.Equal(t, serve.BackhaulBusy, verdict)
+	ticket, verdict := r.ask(1, request(1, 3.1, 1), false)
+	require.Equal(t, serve.Admitted, verdict)
+	r.run(2)
+	require.Contains(t, r.served, ticket, "the pull has the whole link all the same")
+}
+
+func TestASlowerBackhaulWithdrawsAtOnceWhatItHasNoTimeFor(t *testing.T) {
+	r := newRig(links)
+	for i := range int32(10) {
+		_, verdict := r.ask(serve.Tablet(i), request(i, 20, 1), false)
+		require.Equal(t, serve.Admitted, verdict)
+	}
+	r.run(0.1)
+	r.SetBackhaul(links.BackhaulRate / 4)
+	r.run(0.01)
+	require.Len(t, r.withdrawn, 6)
+	r.run(20)
+	require.Len(t, r.served, 4)
+}
+
 func TestLosingTheBackhaulEndsStaging(t *testing.T) {
 	r, track := newRig(links), &chunk.Track{ID: 1, Count: 10, Bytes: size}
 	r.Stage(0, 1, serve.Staging{Track: 1, Arrive: 30, Wants: []serve.Want{{Index: 1, Worth: 0.5}}}, track, nil)
@@ -224,6 +249,20 @@ func TestStagingAcceptsOnlyWhatFitsBeforeArrival(t *testing.T) {
 	require.Equal(t, serve.Staged{AP: 5, Accepted: []int32{0, 1, 2}}, r.Stage(0, 1, st, track, nil))
 	r.run(4)
 	require.Equal(t, 3, r.Look(r.now, 1, serve.Look{Track: 1}, nil).Spare.Len())
+}
+
+func TestPullsNeverTakeMoreDiskThanThereIs(t *testing.T) {
+	cramped := links
+	cramped.SpareRoom = 2 * size
+	r := newRig(cramped)
+	for i := range int32(6) { // Each is worth interrupting the last for.
+		_, verdict := r.ask(serve.Tablet(i), request(i, 60, float32(math.Pow(10, float64(i-5)))), false)
+		require.Equal(t, serve.Admitted, verdict)
+		r.run(0.1)
+		require.LessOrEqual(t, len(r.pulls), 2)
+	}
+	r.run(15)
+	require.Len(t, r.served, 6)
 }
 
 func TestSpareYieldsLeastRecentlyUsedFirst(t *testing.T) {

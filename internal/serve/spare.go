@@ -18,15 +18,43 @@ func (s *Scheduler) SetSpareRoom(bytes int64) { s.cfg.SpareRoom = bytes }
 // SpareBytes gives the size of all spare chunks.
 func (s *Scheduler) SpareBytes() int64 { return s.spare.Bytes() }
 
-// evict makes room for the pulls under way. It passes over a chunk that a job has yet to send.
-func (s *Scheduler) evict() {
-	room := s.cfg.SpareRoom
-	for _, p := range s.pulls {
-		if p.started {
-			room -= int64(p.size)
+// roomFor gives the pull that can run toward p. That is p itself if the disk has room for it, beside the
+// pulls under way and the chunks that wait for the radio. Otherwise it is the one under way that is
+// nearest its end, or nil.
+func (s *Scheduler) roomFor(p *pull) (nearest *pull) {
+	if p.started {
+		return p
+	}
+	room := float64(s.cfg.SpareRoom) - s.pulling() - p.size
+	for _, j := range s.jobs {
+		if j.pull == nil && s.spare.Has(j.chunk) {
+			room -= j.size
 		}
 	}
-	s.spare.Shrink(room, func(id chunk.ID) bool {
+	if room >= 0 {
+		return p
+	}
+	for _, q := range s.pulls {
+		if q.started && (nearest == nil || q.left < nearest.left) {
+			nearest = q
+		}
+	}
+	return nearest
+}
+
+// pulling gives the disk space that the pulls under way have taken.
+func (s *Scheduler) pulling() (bytes float64) {
+	for _, p := range s.pulls {
+		if p.started {
+			bytes += p.size
+		}
+	}
+	return bytes
+}
+
+// evict makes room for the pulls under way. It passes over a chunk that a job has yet to send.
+func (s *Scheduler) evict() {
+	s.spare.Shrink(s.cfg.SpareRoom-int64(s.pulling()), func(id chunk.ID) bool {
 		if slices.ContainsFunc(s.jobs, func(j *job) bool { return j.chunk == id }) {
 			return false
 		}

@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"net"
+	"syscall"
 	"time"
 )
 
@@ -78,13 +79,13 @@ func (c *conn) SetWriteDeadline(time.Time) error { return nil }
 
 func (c *conn) SetDeadline(t time.Time) error { return c.SetReadDeadline(t) }
 
-// SetReadBuffer reaches the socket, for a receiver that keeps its sender's queue short that way.
-func (c *conn) SetReadBuffer(bytes int) error {
+// SyscallConn reaches the socket, for a receiver that keeps its sender's queue short that way.
+func (c *conn) SyscallConn() (syscall.RawConn, error) {
 	tcp, ok := c.Conn.(*net.TCPConn)
 	if !ok {
-		return errors.ErrUnsupported
+		return nil, errors.ErrUnsupported
 	}
-	return tcp.SetReadBuffer(bytes)
+	return tcp.SyscallConn()
 }
 
 // Close returns at once. The far end hears of it after what was written before.

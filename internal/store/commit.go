@@ -82,6 +82,7 @@ func (s *Store) record(batch []*entry) error {
 		return err
 	}
 	for _, e := range s.deleted[:deleted] {
+		s.usage.Deleted -= int64(e.size)
 		s.release(e)
 	}
 	s.deleted = slices.Delete(s.deleted, 0, deleted)

@@ -70,6 +70,8 @@ type Usage struct {
 	Used   int64 // all chunks, also those still arriving or awaiting deletion
 	Copies int64
 	Spare  int64
+	// Deleted is copies that are gone, and whose space comes back at the next Commit.
+	Deleted int64
 }
 
 // Usage reports the present use of the quota.
@@ -251,6 +253,7 @@ func (s *Store) remove(e *entry) {
 		s.release(e)
 	} else {
 		s.deleted = append(s.deleted, e)
+		s.usage.Deleted += int64(e.size)
 	}
 	s.unlink(e)
 }

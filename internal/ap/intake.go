@@ -1,0 +1,49 @@
+package ap
+
+import (
+	"context"
+	"io"
+	"time"
+)
+
+// An intake reads a body through a valve.
+type intake struct {
+	ctx      context.Context //nolint:containedctx // Read takes none.
+	body     io.Reader
+	valve    *valve
+	piece    int64
+	window   *window
+	measure  func(u usage, pace float64) // may be nil
+	progress func(int)                   // may be nil
+
+	used        usage // by the valve, up to the last read
+	first, last time.Time
+	bytes       int64
+}
+
+func (in *intake) Read(p []byte) (int, error) {
+	paced := in.window.owed <= 0
+	if paced {
+		if err := in.valve.wait(in.ctx); err != nil {
+			return 0, err
+		}
+	}
+	n, err := in.body.Read(p[:min(int64(len(p)), in.piece)])
+	if n == 0 {
+		return 0, err
+	}
+	if paced {
+		in.valve.pay(n)
+	}
+	used, pace := in.valve.usage()
+	if in.last = time.Now(); in.bytes == 0 {
+		in.first = in.last
+	} else if paced && in.measure != nil {
+		in.measure(usage{used.allowed - in.used.allowed, used.moved - in.used.moved}, pace)
+	}
+	in.used, in.bytes, in.window.owed = used, in.bytes+int64(n), in.window.owed-int64(n)
+	if in.progress != nil {
+		in.progress(n)
+	}
+	return n, err
+}

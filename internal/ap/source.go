@@ -1,0 +1,103 @@
+package ap
+
+import (
+	"context"
+	"errors"
+	"io"
+	"time"
+
+	"velmora.example/roadside.git/internal/holder"
+	"velmora.example/roadside.git/internal/store"
+	"velmora.example/roadside.git/internal/title"
+)
+
+const (
+	// peerWait is how long a peer may take to begin its answer, and readWait how long any source may
+	// take to go on with a fill.
+	peerWait = 2 * time.Second
+	readWait = 10 * time.Second
+	// pullWait is a little over TCP's shortest timeout. A new connection is quicker than the next one.
+	pullWait = 250 * time.Millisecond
+	// mostResumes is how often a chunk from the origin is asked for again, from where it broke off.
+	mostResumes = 4
+)
+
+var errSilentSource = errors.New("the source fell silent")
+
+// A source is the bytes of a download. If an origin node fails in the middle, another carries on,
+// so that the requests which were admitted for the chunk are still served.
+type source struct {
+	daemon *Daemon
+	ctx    context.Context //nolint:containedctx // Read takes none.
+	*download
+	window window
+
+	body             io.ReadCloser
+	watchdog         *time.Timer
+	hangUp           context.CancelCauseFunc
+	silent           func() bool
+	offset, attempts int64
+}
+
+func (s *source) open() (err error) {
+	d := s.daemon
+	ctx, cancel := context.WithCancelCause(s.ctx)
+	s.hangUp, s.silent = cancel, func() bool { return errors.Is(context.Cause(ctx), errSilentSource) }
+	s.watchdog = time.AfterFunc(readWait, func() { cancel(errSilentSource) })
+	defer s.watchdog.Stop()
+	s.attempts++
+	ctx = s.window.fit(ctx, d.backhaul.rate(), d.cfg.Links.BackhaulRTT)
+	if s.from == holder.Origin {
+		answered := d.backhaul.expect()
+		s.body, err = d.origin.OpenChunk(ctx, title.Chunk{Hash: s.chunk.Digest, Size: s.chunk.Size}, s.offset)
+		answered(err)
+		return err
+	}
+	s.watchdog.Reset(peerWait)
+	address, ok := d.peerAddress(ctx, s.from)
+	if !ok {
+		return errSilentSource
+	}
+	if s.body, err = d.peers.Chunk(ctx, address, s.chunk.ID); err != nil {
+		d.peerFailed(s.from, err)
+	}
+	return err
+}
+
+func (s *source) Read(p []byte) (int, error) {
+	s.watchdog.Reset(s.patience())
+	n, err := s.body.Read(p)
+	s.watchdog.Stop()
+	s.offset += int64(n)
+	if err == nil || s.offset == int64(s.chunk.Size) || s.ctx.Err() != nil {
+		return n, err
+	}
+	if s.from != holder.Origin {
+		if s.silent() {
+			s.daemon.shun(s.from, deadRest)
+		}
+		return n, err
+	}
+	if s.attempts > mostResumes {
+		return n, err
+	}
+	s.close()
+	return n, s.open()
+}
+
+// patience is how long one read may take. Tablets wait for a pull, so it gets little more than a
+// TLS record needs.
+func (s *source) patience() time.Duration {
+	if s.kind != store.Spare {
+		return readWait
+	}
+	return min(pullWait+seconds(float64(min(3*fullRecord, s.chunk.Size))/s.daemon.backhaul.rate()), readWait)
+}
+
+func (s *source) close() {
+	if s.body != nil {
+		_ = s.body.Close()
+	}
+	s.body = nil
+	s.hangUp(nil)
+}
