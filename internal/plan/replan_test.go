@@ -69,6 +69,23 @@ func TestReleaseIsAChainInWhichEachTitleMovesOnce(t *testing.T) {
 	require.Less(t, missShare(t, in, fleet.Active), missShare(t, in, fresh)+0.01)
 }
 
+func TestAFewFullDisksDoNotMakeLinksTiny(t *testing.T) {
+	c := testCity()
+	links := func(full int) (n int) {
+		in, fleet := c.input(true), plan.Fleet{Active: c.first}
+		for more := true; more && n < 100; n++ {
+			r, err := plan.Replan(in, fleet, plan.Change{})
+			require.NoError(t, err)
+			fleet.Active, more = r.Placement, r.More
+			for ap := range full {
+				in.APs[ap].Disk = fleet.Active.Shares[ap].Bytes()
+			}
+		}
+		return n
+	}
+	require.LessOrEqual(t, links(3), 3*links(0))
+}
+
 func TestSingleSwitchNeedsTheLargerReserve(t *testing.T) {
 	c := testCity()
 	before, after := c.input(false), c.input(true)

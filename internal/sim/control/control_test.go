@@ -7,6 +7,7 @@ import (
 
 	"velmora.example/roadside.git/internal/citygen"
 	"velmora.example/roadside.git/internal/fetch"
+	"velmora.example/roadside.git/internal/placement"
 	"velmora.example/roadside.git/internal/plan"
 	"velmora.example/roadside.git/internal/rollout"
 	"velmora.example/roadside.git/internal/scenario"
@@ -79,7 +80,33 @@ func TestRelease(t *testing.T) {
 	r := simulate(t, city, live, control.Options{})
 	require.Greater(t, len(r.Placements), 1, "a chain")
 	require.Less(t, *r.RolloutS, 2*r.BackhaulLimitS)
-	require.LessOrEqual(t, r.OriginFillBytes, r.FillBytes/4)
+	require.LessOrEqual(t, r.OriginFillBytes, r.FillBytes/5)
+}
+
+func TestARunCanStartWhereAReleaseEnded(t *testing.T) {
+	city, live := generate(t, func(c *citygen.Config) { c.Kind = "release" })
+	night := simulate(t, city, live, control.Options{})
+	stored, err := placement.Decode(night.Last.Encode())
+	require.NoError(t, err)
+	opt := sim.Options{Tablet: fetch.Full, First: stored}
+	_, err = sim.Simulate(t.Context(), city, live, sim.Scatter, opt)
+	require.ErrorContains(t, err, "on the other side of its release")
+
+	opt.Control.Released = true
+	next, err := sim.Simulate(t.Context(), city, live, sim.Scatter, opt)
+	require.NoError(t, err)
+	require.Zero(t, next.FillBytes)
+	require.Equal(t, stored.Tree().Root(), next.Last.Tree().Root())
+	opt.First = nil
+	fresh, err := sim.Simulate(t.Context(), city, live, sim.Scatter, opt)
+	require.NoError(t, err)
+	require.NotEqual(t, stored.Tree().Root(), fresh.Last.Tree().Root())
+	require.InDelta(t, fresh.LateShare, next.LateShare, 0.01)
+
+	opt.First = stored
+	city.APs[0].StorageGB /= 2
+	_, err = sim.Simulate(t.Context(), city, live, sim.Scatter, opt)
+	require.ErrorContains(t, err, "whose disk has")
 }
 
 func TestSingleSwitch(t *testing.T) {
