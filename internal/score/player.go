@@ -41,6 +41,14 @@ func (p *Player) Need() (chunk int32, at float64, ok bool) {
 	return p.view.First + p.played, p.needAt, p.played < p.view.Chunks && p.needAt < p.cut
 }
 
+// Arrived says that the chunk that Need named is whole. A view's first ends the start wait, also if
+// the run is over before it is played.
+func (p *Player) Arrived(at float64) {
+	if p.played == 0 && at < p.cut {
+		p.startWait = max(0, at-p.view.Start)
+	}
+}
+
 // Play takes the chunk that Need named, which has been whole on the tablet since arrived. For any
 // chunk but a view's first, a time before the chunk was needed may stand in for the real one.
 func (p *Player) Play(arrived float64) {
@@ -48,8 +56,8 @@ func (p *Player) Play(arrived float64) {
 		return
 	}
 	from := max(p.needAt, arrived)
-	if p.played == 0 {
-		p.began, p.startWait = from, max(0, arrived-p.view.Start)
+	if p.Arrived(arrived); p.played == 0 {
+		p.began = from
 	} else if from > p.needAt {
 		p.stalls = append(p.stalls, span{p.needAt, from})
 	}

@@ -307,6 +307,7 @@ func (v *vehicle) received(k *worker, now float64, id fetch.GetID, t *transfer) 
 	}
 	if t.row.Chunk == v.needs && !v.have.Has(v.needs) {
 		v.arrived, v.playerWake = now, now
+		v.player.Arrived(now)
 	}
 	v.have.Add(t.row.Chunk)
 	v.sawArrival(k, now, &t.row)
