@@ -8,6 +8,6 @@ func ConfigFor(policy Policy, p *scenario.Physics) Config {
 		Policy: policy, Room: int64(p.TabletGB * 1e9), Startup: p.StartupS, Join: p.JoinS,
 		LinkRate:     scenario.BytesPerSecond(p.RadioLinkMbps),
 		RadioRate:    scenario.BytesPerSecond(p.RadioAPMbps),
-		CellularRate: scenario.BytesPerSecond(p.CellularLinkMbps),
+		CellularRate: scenario.BytesPerSecond(min(p.CellularLinkMbps, p.CellularDistrictMbps)),
 	}
 }
