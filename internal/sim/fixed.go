@@ -96,7 +96,7 @@ func (f *Fixed) Dark(ap int32) bool {
 func (f *Fixed) Disk(ap int32) (int64, serve.FillClass, int64) { return f.spare[ap], serve.NoFill, 0 }
 
 // Filled implements Plane.
-func (f *Fixed) Filled(int32, float64, float64, int64, int64, *score.Shard) {}
+func (f *Fixed) Filled(int32, float64, float64, int64, int64, *score.Shard) int64 { return 0 }
 
 // Settled implements Plane.
 func (f *Fixed) Settled() bool { return true }

@@ -33,8 +33,8 @@ type Plane interface {
 	Disk(ap int32) (spareRoom int64, class serve.FillClass, fillBytes int64)
 	// Filled reports bytes of filling that the access point's downlink carried in this step. They
 	// are at most what Disk gave. viewerBytes is what viewers took of the downlink in the step.
-	// It is called for every powered access point that moved any bytes.
-	Filled(ap int32, from, to float64, fillBytes, viewerBytes int64, rows *score.Shard)
+	// It is called for every powered access point that moved any bytes, and gives the origin's part of the filling.
+	Filled(ap int32, from, to float64, fillBytes, viewerBytes int64, rows *score.Shard) (fromOrigin int64)
 
 	// Settled reports that no repair or rollout is left to wait for, once the viewers are gone.
 	Settled() bool

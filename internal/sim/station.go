@@ -90,7 +90,8 @@ func (s *station) run(k *worker, members []*vehicle) {
 		v.moveCellular(k, k.end)
 	}
 	if s.filled+s.viewerTook > 0 {
-		k.plane.Filled(s.ap, k.now, k.end, int64(math.Round(s.filled)), int64(s.viewerTook), k.rows)
+		// The control plane limits the origin's filling, so the throttle only has to leave it room.
+		k.used.origin.moved += k.plane.Filled(s.ap, k.now, k.end, int64(math.Round(s.filled)), int64(s.viewerTook), k.rows)
 	}
 }
 

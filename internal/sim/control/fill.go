@@ -138,9 +138,9 @@ func (a *accessPoint) fillable() (bytes int64) {
 
 // carry moves the transfers on, side by side: each gets an equal part of the bytes, or what its
 // source offers if that is less.
-func (a *accessPoint) carry(from, to float64, bytes int64, rows *score.Shard) {
+func (a *accessPoint) carry(from, to float64, bytes int64, rows *score.Shard) (fromOrigin int64) {
 	if bytes == 0 {
-		return
+		return 0
 	}
 	slices.SortStableFunc(a.transfers, func(x, y transfer) int { return cmp.Compare(x.offered, y.offered) })
 	for i := range a.transfers {
@@ -152,7 +152,9 @@ func (a *accessPoint) carry(from, to float64, bytes int64, rows *score.Shard) {
 		if t.row.Bytes == 0 {
 			t.row.Start = from
 		}
-		if t.row.From != score.Origin {
+		if t.row.From == score.Origin {
+			fromOrigin += n
+		} else {
 			a.plane.sources.uplinks[t.row.From].sent.Add(n)
 		}
 		t.row.End, t.row.Bytes, t.left, bytes = to, t.row.Bytes+n, t.left-n, bytes-n
@@ -163,6 +165,7 @@ func (a *accessPoint) carry(from, to float64, bytes int64, rows *score.Shard) {
 		}
 		return t.left == 0
 	})
+	return fromOrigin
 }
 
 // endTransfers cuts some transfers short.

@@ -187,11 +187,11 @@ func (p *Plane) Disk(ap int32) (spareRoom int64, class serve.FillClass, fillByte
 	return spareRoom, class, a.fillable()
 }
 
-// Filled takes what an access point's downlink carried in a step.
-func (p *Plane) Filled(ap int32, from, to float64, fillBytes, viewerBytes int64, rows *score.Shard) {
+// Filled takes what an access point's downlink carried in a step, and gives the origin's part of the filling.
+func (p *Plane) Filled(ap int32, from, to float64, fillBytes, viewerBytes int64, rows *score.Shard) (fromOrigin int64) {
 	a := &p.aps[ap]
 	a.viewers(to, viewerBytes)
-	a.carry(from, to, fillBytes, rows)
+	return a.carry(from, to, fillBytes, rows)
 }
 
 // Settled reports that no repair or rollout is left to wait for.
