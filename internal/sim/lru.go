@@ -46,6 +46,18 @@ func newPullThrough(city *scenario.City, warm placement.Map) *pullThrough {
 	return p
 }
 
+func (p *pullThrough) Advance(now float64, events []scenario.Event, rows *score.Shard) error {
+	for _, e := range events {
+		if e.Kind == scenario.APWiped {
+			c := &p.caches[e.Target]
+			p.endAll(e.Target, now)
+			clear(c.since)
+			*c = cache{warmGone: int32(len(p.order)), version: c.version + 1, since: c.since, ended: c.ended}
+		}
+	}
+	return p.Fixed.Advance(now, events, rows)
+}
+
 // use notes a hit or a pull. It takes effect at the start of the next step.
 func (p *pullThrough) use(ap int32, id chunk.ID) {
 	p.caches[ap].pending = append(p.caches[ap].pending, id)
@@ -142,19 +154,24 @@ func (p *pullThrough) endWarm(ap, title int32, now float64) (bytes int64) {
 	return bytes
 }
 
+// endAll closes the record of all that an audited access point holds.
+func (p *pullThrough) endAll(ap int32, now float64) {
+	if !score.Audited(ap) {
+		return
+	}
+	c := &p.caches[ap]
+	for title := range p.tracks {
+		p.endWarm(ap, int32(title), now)
+	}
+	for id, since := range c.since {
+		c.ended = p.audit(c.ended, ap, id, since, now)
+	}
+}
+
 func (p *pullThrough) Finish(now float64, rows *score.Shard) (score.Control, error) {
 	for ap := range int32(len(p.caches)) {
-		if !score.Audited(ap) {
-			continue
-		}
-		c := &p.caches[ap]
-		for title := range p.tracks {
-			p.endWarm(ap, int32(title), now)
-		}
-		for id, since := range c.since {
-			c.ended = p.audit(c.ended, ap, id, since, now)
-		}
-		for _, row := range c.ended {
+		p.endAll(ap, now)
+		for _, row := range p.caches[ap].ended {
 			rows.Add(row)
 		}
 	}
