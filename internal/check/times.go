@@ -14,7 +14,7 @@ import (
 func (r *Report) Control(start float64, city *scenario.City, events []scenario.Event) score.Control {
 	c := score.Control{Violations: r.Violations}
 	if before, after, at := r.around(start, events, scenario.APDown); before != nil {
-		repairTimes(&c, before, after, at, len(city.APs), events)
+		repairTimes(&c, before, after, at, city.APs, events)
 	}
 	if before, after, at := r.around(start, events, scenario.Release); before != nil {
 		c.RolloutS = rolloutTime(before, after, at, city)
@@ -42,9 +42,10 @@ func (r *Report) around(start float64, events []scenario.Event, kind scenario.Ev
 // oneCutSeconds is the longest gap between two losses of one power cut.
 const oneCutSeconds = 60
 
-// repairTimes counts no repair as done while the cut is still spreading. It goes by the access points that really had no power, not those known to have none.
-func repairTimes(c *score.Control, before *placement.Placement, after []Activation, cut float64, aps int, events []scenario.Event) {
-	down, over := make([]bool, aps), cut
+// repairTimes counts no repair as done while the cut is still spreading. It goes by the access points
+// that really had no power or no backhaul, not those known to have none.
+func repairTimes(c *score.Control, before *placement.Placement, after []Activation, cut float64, aps []scenario.AP, events []scenario.Event) {
+	over := cut
 	for _, e := range events {
 		if e.Kind == scenario.APDown && e.At <= over+oneCutSeconds {
 			over = e.At
@@ -54,11 +55,7 @@ func repairTimes(c *score.Control, before *placement.Placement, after []Activati
 		if a.At < over {
 			continue
 		}
-		for ; len(events) > 0 && events[0].At <= a.At; events = events[1:] {
-			if e := events[0]; e.Kind == scenario.APDown || e.Kind == scenario.APUp || e.Kind == scenario.APWiped {
-				down[e.Target] = e.Kind == scenario.APDown
-			}
-		}
+		down := unreachable(aps, events, a.At)
 		short, took := plan.Short(a.Placement, down), new(a.At-cut)
 		if c.RepairFirstS == nil {
 			if lost := plan.Short(before, down).EarlyCopies; (lost-short.EarlyCopies)*10 >= lost {
@@ -73,6 +70,27 @@ func repairTimes(c *score.Control, before *placement.Placement, after []Activati
 			return
 		}
 	}
+}
+
+// unreachable marks the access points that have no power or no backhaul at a time.
+func unreachable(aps []scenario.AP, events []scenario.Event, at float64) []bool {
+	down, cutOff := make([]bool, len(aps)), make([]bool, len(aps))
+	for ap := range aps {
+		cutOff[ap] = aps[ap].BackhaulMbps == 0
+	}
+	for ; len(events) > 0 && events[0].At <= at; events = events[1:] {
+		switch e := events[0]; e.Kind {
+		case scenario.APDown, scenario.APUp, scenario.APWiped:
+			down[e.Target] = e.Kind == scenario.APDown
+		case scenario.Backhaul:
+			cutOff[e.Target] = e.Value == 0
+		default:
+		}
+	}
+	for ap := range down {
+		down[ap] = down[ap] || cutOff[ap]
+	}
+	return down
 }
 
 // rolloutTime finds the first placement that ends a chain, and has all the new titles.

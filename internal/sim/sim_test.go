@@ -74,35 +74,40 @@ func TestWithoutCellularViewsStallLessThanThePeers(t *testing.T) {
 	require.Less(t, r.StallShare, peer.StallShare*0.75)
 }
 
-// The log is read back as text, so that this does not lean on the simulator's own accounting.
-func TestLogKeepsToContactsPowerAndRates(t *testing.T) {
-	city, live := district(t, nil)
-	const downAt = 150
-	live.Events = []scenario.Event{{At: 100, Kind: scenario.Backhaul, Target: 1}, {At: downAt, Kind: scenario.APDown, Target: 0}}
+// logOf reads a run's log back as text, so that a test does not lean on the simulator's own accounting.
+func logOf(t *testing.T, city *scenario.City, live *scenario.Live, placement string) [][]string {
+	t.Helper()
 	path := filepath.Join(t.TempDir(), "log.csv")
 	log, err := score.CreateLog(path, city, live)
 	require.NoError(t, err)
-	simulate(t, city, live, "lru", sim.Options{Tablet: fetch.Full, Log: log})
+	simulate(t, city, live, placement, sim.Options{Tablet: fetch.Full, Log: log})
 	require.NoError(t, log.Close())
 	file, err := os.Open(path)
 	require.NoError(t, err)
 	defer file.Close()
 	rows, err := csv.NewReader(file).ReadAll()
 	require.NoError(t, err)
+	return rows[1:]
+}
 
+func number(t *testing.T, cell string) float64 {
+	v, err := strconv.ParseFloat(cell, 64)
+	require.NoError(t, err)
+	return v
+}
+
+func TestLogKeepsToContactsPowerAndRates(t *testing.T) {
+	city, live := district(t, nil)
+	const downAt = 150
+	live.Events = []scenario.Event{{At: 100, Kind: scenario.Backhaul, Target: 1}, {At: downAt, Kind: scenario.APDown, Target: 0}}
 	contacts := map[string][]scenario.Contact{}
 	for _, v := range live.Views {
 		contacts[v.Name] = live.Vehicles[v.Vehicle].Contacts
 	}
-	number := func(s string) float64 {
-		v, err := strconv.ParseFloat(s, 64)
-		require.NoError(t, err)
-		return v
-	}
 	mbps := map[string]float64{"placed": city.RadioLinkMbps, "passed": city.RadioLinkMbps, "pull": city.BackhaulMbps, "cellular": city.CellularLinkMbps}
 	seen, pulled := map[string]int{}, map[string]float64{}
-	for _, row := range rows[1:] {
-		kind, start, end, ap, bytes := row[0], number(row[1]), number(row[2]), row[3], number(row[7])
+	for _, row := range logOf(t, city, live, "lru") {
+		kind, start, end, ap, bytes := row[0], number(t, row[1]), number(t, row[2]), row[3], number(t, row[7])
 		if seen[kind]++; kind == "holds" {
 			continue
 		}

@@ -1,0 +1,68 @@
+package sim_test
+
+import (
+	"slices"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"velmora.example/roadside.git/internal/citygen"
+	"velmora.example/roadside.git/internal/fetch"
+	"velmora.example/roadside.git/internal/scenario"
+	"velmora.example/roadside.git/internal/sim"
+)
+
+var ourTablet = sim.Options{Tablet: fetch.Full}
+
+func TestAViewThatTheRunEndsBeforeItPlaysHasItsRealStartWait(t *testing.T) {
+	city, live := district(t, func(c *citygen.Config) { c.Physics.StartupS = 30 })
+	live.Views = slices.DeleteFunc(live.Views, func(v scenario.View) bool { return v.Start > city.ScoreToS-10 })
+	require.Greater(t, live.Views[len(live.Views)-1].Start, city.ScoreToS-city.StartupS)
+	require.Less(t, simulate(t, city, live, "everything", ourTablet).StartWaitP99S, city.StartupS)
+}
+
+func TestDistrictsWithoutCellularAreTabletsWithoutIt(t *testing.T) {
+	city, live := district(t, nil)
+	city.CellularDistrictMbps = 0
+	noDistricts := simulate(t, city, live, sim.Scatter, ourTablet)
+	city.CellularLinkMbps = 0
+	require.Equal(t, simulate(t, city, live, sim.Scatter, ourTablet), noDistricts)
+}
+
+func TestViewersAndFillingShareTheOriginsLink(t *testing.T) {
+	city, live := district(t, func(c *citygen.Config) { c.Physics.OriginMbps, c.WarmupS = 100, 0 })
+	for title := range int32(20) {
+		live.Events = append(live.Events, scenario.Event{Kind: scenario.Republish, Target: title})
+	}
+	sent := map[bool]float64{}
+	for _, row := range logOf(t, city, live, sim.Scatter) {
+		kind, end, from := row[0], number(t, row[2]), row[8]
+		if end <= city.ScoreToS && from == "" && slices.Contains([]string{"fill", "pull", "cellular"}, kind) {
+			sent[kind == "fill"] += number(t, row[7])
+		}
+	}
+	capacity := scenario.BytesPerSecond(city.OriginMbps) * city.ScoreToS
+	require.Greater(t, sent[true], 0.1*capacity)
+	require.Less(t, sent[true]+sent[false], 1.03*capacity)
+}
+
+func TestAWipedCacheLosesWhatItHadPulled(t *testing.T) {
+	city, live := district(t, nil)
+	for at := 0.0; at < city.ScoreToS; at++ {
+		for ap := range int32(len(city.APs)) {
+			live.Events = append(live.Events, scenario.Event{At: at + 0.99, Kind: scenario.APWiped, Target: ap})
+		}
+	}
+	for ap := range city.APs {
+		city.APs[ap].BackhaulMbps = 1000
+	}
+	require.Greater(t, simulate(t, city, live, "lru", ourTablet).PlacementMissShare, 0.999)
+}
+
+func TestRepairEndsThoughAnAccessPointIsCutOff(t *testing.T) {
+	city, live := district(t, nil)
+	live.Events = []scenario.Event{{At: 10, Kind: scenario.Backhaul, Target: 1}, {At: 120, Kind: scenario.APDown, Target: 0}}
+	r := simulate(t, city, live, sim.Scatter, ourTablet)
+	require.NotNil(t, r.RepairEarlyS)
+	require.NotNil(t, r.RepairFullS)
+}
