@@ -1,6 +1,7 @@
 package plan
 
 import (
+	"cmp"
 	"math"
 	"math/rand/v2"
 	"slices"
@@ -65,18 +66,19 @@ func (t *Track) length() float64 { return float64(t.Count) * t.Seconds }
 // factor, whose spread it estimates from all tracks together, so good forecasts count for much
 // and bad ones for little.
 func popularity(tracks []Track) []float64 {
-	var forecasts, known float64
+	forecasts, known, least := 0.0, 0.0, math.Inf(1)
 	for _, t := range tracks {
 		if t.Forecast > 0 {
-			forecasts, known = forecasts+t.Forecast, known+1
+			forecasts, known, least = forecasts+t.Forecast, known+1, min(least, t.Forecast)
 		}
 	}
 	expected := make([]float64, len(tracks))
 	var offered, views float64
 	for i, t := range tracks {
 		expected[i] = 1
-		if t.Forecast > 0 {
-			expected[i] = max(t.Forecast/forecasts*known, 1e-9)
+		// No factor makes views of a forecast of none, so one that views belie says nothing.
+		if t.Forecast > 0 || known > 0 && t.Views == 0 {
+			expected[i] = max(cmp.Or(t.Forecast, least/2)/forecasts*known, 1e-9)
 		}
 		if !t.New {
 			offered, views = offered+expected[i], views+t.Views

@@ -67,7 +67,7 @@ type Track struct {
 	chunk.Track
 	// Title is the same for all tracks of a title version, and for no others.
 	Title uint64
-	// Forecast is the expected number of views that play this track, in any unit, or zero if unknown.
+	// Forecast is the expected number of views that play this track, in any unit.
 	Forecast float64
 	// Views counts the measured views that played it.
 	Views float64
