@@ -95,7 +95,7 @@ func (m *market) buyShard(shard int) tally {
 func (m *market) buy(v *scenario.View, lots []lot, t *tally) []lot {
 	contacts := m.live.Vehicles[v.Vehicle].Contacts
 	contacts = contacts[sort.Search(len(contacts), func(i int) bool { return float64(contacts[i].Leave) > v.Start }):]
-	until := v.Start
+	until := max(v.Start, 0)
 	for n := range v.Chunks {
 		due := v.Start + m.city.StartupS + float64(n)*m.city.ChunkS
 		if due >= m.city.ScoreToS {

@@ -42,3 +42,9 @@ func TestFloorIsNotLoweredByAirtimeOutOfReach(t *testing.T) {
 	}
 	require.InDelta(t, (40.0-25)/50, airtime.Floor(city, live), 0.005)
 }
+
+func TestNoRadioSendsBeforeTheRunBegins(t *testing.T) {
+	city, live := parked(1)
+	live.Views[0].Start, live.Vehicles[0].Contacts[0] = -100, scenario.Contact{Enter: -100, Leave: -10}
+	require.InDelta(t, 1, airtime.Floor(city, live), 1e-6)
+}

@@ -95,6 +95,9 @@ func simulate(ctx context.Context, city *scenario.City, live *scenario.Live) (*s
 // countCopies plans the city, and counts the copies of the most popular title and of three less popular ones.
 func countCopies(city *scenario.City) (all []Copies, err error) {
 	in := plan.FromCity(city, false)
+	if len(in.Tracks) == 0 { // All titles come with the release.
+		in = plan.FromCity(city, true)
+	}
 	placed, err := plan.First(in)
 	if err != nil {
 		return nil, err

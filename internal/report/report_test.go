@@ -75,3 +75,15 @@ func TestReport(t *testing.T) {
 	require.Equal(t, 5, browsertest.Eval[int](b, `document.querySelectorAll("#upgrades tr").length`))
 	b.Screenshot("report-test")
 }
+
+func TestReportOfACityThatStartsWithNoTitles(t *testing.T) {
+	city, live, err := citygen.Generate(citygen.Town())
+	require.NoError(t, err)
+	for i := range city.Titles {
+		city.Titles[i].Status = scenario.StatusNew
+	}
+	live.Events = []scenario.Event{{Kind: scenario.Release}}
+	r, err := report.Build(t.Context(), city, live, report.Options{SkipUpgrades: true, Progress: func(string) {}})
+	require.NoError(t, err)
+	require.NotEmpty(t, r.Copies)
+}
