@@ -2,6 +2,8 @@ package scenario
 
 import (
 	"fmt"
+	"log/slog"
+	"os"
 	"path/filepath"
 
 	"golang.org/x/sync/errgroup"
@@ -128,7 +130,12 @@ func (c *City) loadAPs(dir string) error {
 }
 
 func (c *City) loadHistory(dir string) (err error) {
-	c.History, err = c.loadPeriod(filepath.Join(dir, historyDir))
+	dir = filepath.Join(dir, historyDir)
+	if _, err := os.Stat(dir); os.IsNotExist(err) {
+		slog.Warn("no measured traffic or views: planning from the roads and the forecasts", "missing", dir)
+		return nil
+	}
+	c.History, err = c.loadPeriod(dir)
 	return err
 }
 

@@ -81,6 +81,14 @@ func TestLoadCityNeverReadsLive(t *testing.T) {
 	require.NoError(t, err)
 }
 
+func TestHistoryMayBeLeftOutButNotHalfOfIt(t *testing.T) {
+	city, err := scenario.LoadCity(folder(t, map[string]string{"history/contacts.csv": "", "history/views.csv": ""}))
+	require.NoError(t, err)
+	require.Zero(t, city.History)
+	_, err = scenario.LoadCity(folder(t, map[string]string{"history/views.csv": ""}))
+	require.ErrorContains(t, err, "views.csv is missing")
+}
+
 func TestMalformedScenarios(t *testing.T) {
 	const contacts, views = "vehicle,ap,enter_s,leave_s\n", "view,vehicle,start_s,title,first_chunk,chunks\n"
 	for _, c := range []struct{ file, text, want string }{
