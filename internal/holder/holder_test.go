@@ -178,6 +178,19 @@ func TestTheOriginIsTheLastResort(t *testing.T) {
 	}
 }
 
+func TestFillingAheadDoesNotKeepAPlacementWaiting(t *testing.T) {
+	r, required := newRig(t, 1e6), lanes(0)
+	r.take(order(1, 0, nil, required, lanes(0, 1, 2, 3)))
+	for range 2 { // Both of its feeds lack the chunk.
+		f, ok := r.NextFill(1)
+		require.True(t, ok && required.Has(f.ID) && f.From != holder.Origin)
+		r.Failed(1, f)
+	}
+	f, ok := r.NextFill(1)
+	require.True(t, ok && required.Has(f.ID))
+	require.Equal(t, holder.Origin, f.From)
+}
+
 func TestAStragglerSaysWhatItHasVerified(t *testing.T) {
 	r, o := newRig(t, 1e6), order(1, 0, nil, lanes(0, 1), nil)
 	r.take(o)

@@ -136,6 +136,8 @@ func (q *queue) next(now float64, fits func(*want) bool) (Fill, uint8, bool) {
 		}
 	}
 	switch {
+	case open != nil && open.head().tier == ahead && refused != nil && refused.head().tier != ahead && q.allowance > 0:
+		return q.launch(now, refused, Origin) // Filling ahead must not keep a placement waiting.
 	case open != nil && len(open.feeds) == 0:
 		return q.launch(now, open, Origin)
 	case open != nil:
