@@ -14,8 +14,8 @@ import (
 const leastGain, gainForAll = 0.001, 0.015
 
 // mostRegret is the miss share that a large change may give up, to move fewer bytes. It keeps the
-// result within a point of a plan from nothing.
-const mostRegret = 0.009
+// result within a point of a plan from nothing, unless that takes over mostSlower times the bytes.
+const mostRegret, mostSlower = 0.009, 1.5
 
 // between has the steps of inertia from firm to loose.
 var between = []inertia{{moveCost: 6, doubt: 3}, {moveCost: 4, doubt: 2}}
@@ -76,20 +76,24 @@ func (s *start) goal(now option, change Change) (option, error) {
 }
 
 // quickest gives the plan with the most inertia that misses at most mostRegret more than the
-// thorough one. The quick one has the most.
+// thorough one. If that would move too much, it gives the quick one, which has the most.
 func (s *start) quickest(quick, thorough option) (_ option, err error) {
+	next := quick
 	for _, stay := range between {
-		if quick.miss <= thorough.miss+mostRegret {
+		if next.miss <= thorough.miss+mostRegret || next.moved > mostSlower*quick.moved {
 			break
 		}
-		if quick, err = s.option(stay, false); err != nil {
+		if next, err = s.option(stay, false); err != nil {
 			return quick, err
 		}
 	}
-	if quick.miss > thorough.miss+mostRegret {
-		return thorough, nil
+	if next.miss > thorough.miss+mostRegret {
+		next = thorough
 	}
-	return quick, nil
+	if next.moved > mostSlower*quick.moved {
+		return quick, nil
+	}
+	return next, nil
 }
 
 func (s *start) option(stay inertia, single bool) (option, error) {
