@@ -8,12 +8,8 @@ import (
 	"velmora.example/roadside.git/internal/chunk"
 )
 
-const (
-	// fillFloor is the share of the backhaul that waiting repair or fill always gets.
-	fillFloor = 0.1
-	// repairWorth is what urgent repair bids against early relay and staging.
-	repairWorth = 0.3
-)
+// repairWorth is what urgent repair bids against early relay and staging.
+const repairWorth = 0.3
 
 // A pull fetches one chunk over the backhaul, for all who wait for it.
 type pull struct {
@@ -163,6 +159,7 @@ func (s *Scheduler) PullEnded(id chunk.ID, stored bool) {
 // the one that is worth most. Filling gets its floor and whatever is left.
 func (s *Scheduler) grantBackhaul(now float64) {
 	s.expireStaging(now)
+	s.floor.advance(now)
 	var best *pull
 	bid, end, pressed := 0.0, now, false
 	for _, p := range s.pulls {
@@ -186,7 +183,7 @@ func (s *Scheduler) grantBackhaul(now float64) {
 	clear(s.meter.backhaulTaken[:])
 	rate := 0.0
 	if best != nil && s.cfg.BackhaulRate > 0 && (s.fill != UrgentFill || bid >= repairWorth) {
-		rate, best.started = s.viewerRate(), true
+		rate, best.started = s.pullRate(now), true
 		s.next.Pulls = append(s.next.Pulls, Pull{best.chunk, rate})
 		s.meter.backhaul, s.meter.price = 1, min(best.worth+best.stagedWorth, 1)
 		take(&s.meter.backhaulTaken, s.meter.price, 1)
@@ -195,6 +192,7 @@ func (s *Scheduler) grantBackhaul(now float64) {
 	if s.fill != NoFill {
 		s.next.FillRate = s.cfg.BackhaulRate - rate
 	}
+	s.floor.grant(s.fill != NoFill && s.cfg.BackhaulRate > 0, s.next.FillRate/s.cfg.BackhaulRate)
 }
 
 // openNext starts the next pull a round trip before the running one ends, so that the link never idles.
@@ -202,7 +200,7 @@ func (s *Scheduler) openNext(now float64, running *pull) {
 	if len(s.pulls) < 2 {
 		return
 	}
-	if open := now + running.left/s.viewerRate() - 1.5*s.latency(); open > now+1e-6 {
+	if open := now + running.left/s.pullRate(now) - 1.5*s.latency(); open > now+1e-6 {
 		s.next.Wake = min(s.next.Wake, open)
 		return
 	}

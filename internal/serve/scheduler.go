@@ -89,6 +89,7 @@ type Scheduler struct {
 	guests []*guest
 	idle   []*job // for reuse
 	fill   FillClass
+	floor  floor
 	link   link
 	spare  chunk.LRU
 	meter  meter

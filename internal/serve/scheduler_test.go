@@ -230,6 +230,20 @@ func TestFillKeepsItsFloorAndTakesWhatIsIdle(t *testing.T) {
 	require.InEpsilon(t, links.BackhaulRate, r.filled, 0.01)
 }
 
+func TestFillThatIsAheadOfItsFloorLeavesViewersTheWholeLinkForAWhile(t *testing.T) {
+	r := newRig(links)
+	r.SetFill(serve.BulkFill)
+	r.run(60)
+	r.filled = 0
+	for i := range int32(30) {
+		r.ask(serve.Tablet(i), request(i, 100, 1), false)
+	}
+	r.run(9.9)
+	require.Zero(t, r.filled)
+	r.run(10.1)
+	require.InEpsilon(t, links.BackhaulRate, r.filled, 0.02)
+}
+
 func TestUrgentRepairYieldsToDeadlinesButNotToStaging(t *testing.T) {
 	r, track := newRig(links), &chunk.Track{ID: 1, Count: 10, Bytes: size}
 	r.SetFill(serve.UrgentFill)
