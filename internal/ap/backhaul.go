@@ -23,9 +23,8 @@ const (
 	// suspectDoubt leaves next to nothing to promise.
 	suspectDoubt = 0.999
 
-	// On a link that has been found to be the limit, fills and uploads keep to these parts of it, so
-	// that its queues drain. The uplink also carries viewers' requests and acknowledgements.
-	fillHeadroom, uplinkHeadroom = 0.95, 0.85
+	// On a link that has been found to be the limit, fills keep to this part of it, so that its queue drains.
+	fillHeadroom = 0.95
 	// atLimit is the part of its configured rate below which a link is the limit.
 	atLimit = 0.98
 )
@@ -52,10 +51,10 @@ type outlook struct {
 	share float64
 }
 
-// below gives the pace for bulk traffic that is granted the given rate.
-func (o outlook) below(headroom, rate float64) float64 {
+// fillPace gives the pace for fills that are granted the given rate.
+func (o outlook) fillPace(rate float64) float64 {
 	if o.share < atLimit {
-		return headroom * rate
+		return fillHeadroom * rate
 	}
 	return rate
 }
@@ -117,6 +116,7 @@ func (d *Daemon) SetBackhaul(rate float64) {
 	b := d.backhaul
 	b.change(func() { b.configured, b.gauge = rate, newGauge() })
 	d.update(d.followBackhaul)
+	d.uplink.configure(rate)
 	d.hangUp() // A window that has been offered can't be taken back.
 }
 
@@ -124,9 +124,6 @@ func (d *Daemon) SetBackhaul(rate float64) {
 func (d *Daemon) followBackhaul() {
 	d.outlook = d.backhaul.outlook()
 	d.scheduler.Measured(d.outlook.Backhaul)
-	if d.outlook.Rate > 0 { // Peers may be within reach when the origin is not.
-		d.uplink.set(d.outlook.below(uplinkHeadroom, d.outlook.Rate))
-	}
 }
 
 // meterBackhaul keeps the scheduler's idea of the link true.

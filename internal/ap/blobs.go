@@ -140,7 +140,7 @@ func (d *Daemon) fetchBlob(hash title.Hash) error {
 	body := io.Reader(resp.Body)
 	if resp.ContentLength > promptBytes && !d.cfg.PromptBlobs {
 		defer d.claimBackhaul(serve.BulkFill, 0)()
-		body = &intake{ctx: d.life, body: body, valve: &d.fillValve, piece: pieceFor(d.backhaul.rate()), window: &w}
+		body = &intake{ctx: d.life, body: body, valve: &d.fillValve, piece: pieceFor(d.backhaul.rate()), window: &w, bulk: true}
 	}
 	return b.put(store.Chunk{ID: blobID(hash), Size: int32(resp.ContentLength), Digest: hash}, body)
 }

@@ -37,6 +37,7 @@ type contacts struct {
 
 type contact struct {
 	net.Conn
+	socket  net.Conn
 	owner   *contacts
 	limiter *rate.Limiter
 	enter   time.Time
@@ -58,7 +59,7 @@ func (cs *contacts) Accept() (net.Conn, error) {
 		// These fail only for a connection that is already gone.
 		_, _ = tcp.SetKeepAliveConfig(keepAlive), tcp.SetWriteBuffer(cs.sendBuffer)
 	}
-	c := &contact{Conn: newBatcher(conn), owner: cs, limiter: rate.NewLimiter(requestsPerSecond, requestBurst), enter: time.Now()}
+	c := &contact{Conn: newBatcher(conn), socket: conn, owner: cs, limiter: rate.NewLimiter(requestsPerSecond, requestBurst), enter: time.Now()}
 	cs.open.Store(conn.RemoteAddr().String(), c)
 	return c, nil
 }
@@ -82,6 +83,17 @@ func (cs *contacts) tablet(r *http.Request, named serve.Tablet) serve.Tablet {
 		c.tablet = named
 	}
 	return c.tablet
+}
+
+// delay gives the seconds that a request's connection now spends in queues, there and back.
+func (cs *contacts) delay(r *http.Request) (seconds float64) {
+	if c, ok := cs.of(r); ok {
+		onSocket(c.socket, func(fd int) {
+			least, now := roundTrips(fd)
+			seconds = now - least
+		})
+	}
+	return seconds
 }
 
 // limit answers 429 to a connection that asks too often.

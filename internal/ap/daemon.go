@@ -60,7 +60,8 @@ type Daemon struct {
 	backhaul *backhaul
 	metrics  *metrics
 
-	fillValve, uplink            valve
+	fillValve                    valve
+	uplink                       uplink
 	uploads                      chan struct{}
 	keeperDue, fillDue, scrubDue signal
 
@@ -107,6 +108,7 @@ func New(cfg Config) (*Daemon, error) {
 	d.life, d.end = context.WithCancel(context.Background())
 	d.wake = time.NewTimer(0)
 	d.followBackhaul()
+	d.uplink.configure(cfg.Links.BackhaulRate)
 	sendBuffer := min(max(cfg.Links.LinkRate*queueTime, usualWindow), largestWindow)
 	d.contacts = &contacts{Listener: cfg.Listener, sendBuffer: int(sendBuffer), ended: d.reportContact}
 	d.metrics = newMetrics(d)

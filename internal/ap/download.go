@@ -29,13 +29,19 @@ type download struct {
 
 // download fetches, verifies and stores a chunk.
 func (d *Daemon) download(ctx context.Context, dl *download) error {
+	bulk := dl.kind != store.Spare
+	if bulk { // A new connection's first window comes at once, whatever the valve says.
+		if err := dl.valve.wait(ctx); err != nil {
+			return err
+		}
+	}
 	from := &source{daemon: d, ctx: ctx, download: dl}
 	defer from.close()
 	if err := from.open(); err != nil {
 		return err
 	}
-	in := &intake{ctx: ctx, body: from, valve: dl.valve, piece: pieceFor(d.backhaul.rate()), window: &from.window, progress: dl.progress}
-	if dl.kind == store.Spare {
+	in := &intake{ctx: ctx, body: from, valve: dl.valve, piece: pieceFor(d.backhaul.rate()), window: &from.window, bulk: bulk, progress: dl.progress}
+	if !bulk {
 		in.measure = d.backhaul.pulled
 	} else if dl.from == holder.Origin { // A busy peer says nothing about our link.
 		in.measure = d.backhaul.filled

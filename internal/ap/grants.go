@@ -62,7 +62,7 @@ func (d *Daemon) setValves(g *serve.Grants) {
 			t.valve.set(0)
 		}
 	}
-	d.fillValve.set(d.outlook.below(fillHeadroom, g.FillRate))
+	d.fillValve.set(d.outlook.fillPace(g.FillRate))
 }
 
 // stepWhenDue steps at the times that the scheduler asks for.

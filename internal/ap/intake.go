@@ -8,11 +8,13 @@ import (
 
 // An intake reads a body through a valve.
 type intake struct {
-	ctx      context.Context //nolint:containedctx // Read takes none.
-	body     io.Reader
-	valve    *valve
-	piece    int64
-	window   *window
+	ctx    context.Context //nolint:containedctx // Read takes none.
+	body   io.Reader
+	valve  *valve
+	piece  int64
+	window *window
+	// bulk bytes are paid for even if they came without a grant.
+	bulk     bool
 	measure  func(u usage, pace float64) // may be nil
 	progress func(int)                   // may be nil
 
@@ -32,7 +34,7 @@ func (in *intake) Read(p []byte) (int, error) {
 	if n == 0 {
 		return 0, err
 	}
-	if paced {
+	if paced || in.bulk {
 		in.valve.pay(n)
 	}
 	used, pace := in.valve.usage()

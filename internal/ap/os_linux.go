@@ -2,11 +2,11 @@ package ap
 
 import "golang.org/x/sys/unix"
 
-// leastRTT gives the shortest round trip that a socket has seen, in seconds, or 0.
-func leastRTT(fd int) float64 {
+// roundTrips gives a socket's shortest round trip and its present one, in seconds, or zeros.
+func roundTrips(fd int) (least, now float64) {
 	info, err := unix.GetsockoptTCPInfo(fd, unix.IPPROTO_TCP, unix.TCP_INFO)
 	if err != nil {
-		return 0
+		return 0, 0
 	}
-	return float64(info.Min_rtt) / 1e6
+	return float64(info.Min_rtt) / 1e6, float64(info.Rtt) / 1e6
 }

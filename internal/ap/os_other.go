@@ -2,5 +2,5 @@
 
 package ap
 
-// leastRTT is not known here, so the configured round trip holds.
-func leastRTT(int) float64 { return 0 }
+// roundTrips are not known here, so the configured round trip and rate hold.
+func roundTrips(int) (least, now float64) { return 0, 0 }

@@ -48,7 +48,10 @@ func (d *Daemon) upload(w http.ResponseWriter, r *http.Request) error {
 	defer out.close()
 	sent := d.metrics.sentBytes.WithLabelValues("peer")
 	part := span{request.Request.From, request.End(size), pieceFor(d.backhaul.rate())}
-	_ = d.pour(r.Context(), out, reader, part, &d.uplink, func(n int) { sent.Add(float64(n)) }) // The peer sees a short body.
+	_ = d.pour(r.Context(), out, reader, part, &d.uplink.valve, func(n int) { // If it fails, the peer sees a short body.
+		sent.Add(float64(n))
+		d.uplink.hear(d.contacts.delay(r))
+	})
 	return nil
 }
 

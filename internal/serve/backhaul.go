@@ -16,6 +16,7 @@ type pull struct {
 	chunk      chunk.ID
 	size, left float64
 	started    bool
+	opening    bool // of a view, for which a passenger is waiting
 
 	// From its jobs: the earliest deadline (+Inf without any), their worth, the last to leave.
 	deadline, worth, leave float64
@@ -81,6 +82,7 @@ func (s *Scheduler) relay(now float64, j *job, opening bool) Verdict {
 			return BackhaulBusy
 		}
 	}
+	j.pull.opening = j.pull.opening || opening
 	return Admitted
 }
 
@@ -183,7 +185,7 @@ func (s *Scheduler) grantBackhaul(now float64) {
 	clear(s.meter.backhaulTaken[:])
 	rate := 0.0
 	if best != nil && s.cfg.BackhaulRate > 0 && (s.fill != UrgentFill || bid >= repairWorth) {
-		rate, best.started = s.pullRate(now), true
+		rate, best.started = s.pullRate(now, best), true
 		s.next.Pulls = append(s.next.Pulls, Pull{best.chunk, rate})
 		s.meter.backhaul, s.meter.price = 1, min(best.worth+best.stagedWorth, 1)
 		take(&s.meter.backhaulTaken, s.meter.price, 1)
@@ -200,7 +202,7 @@ func (s *Scheduler) openNext(now float64, running *pull) {
 	if len(s.pulls) < 2 {
 		return
 	}
-	if open := now + running.left/s.pullRate(now) - 1.5*s.latency(); open > now+1e-6 {
+	if open := now + running.left/s.pullRate(now, running) - 1.5*s.latency(); open > now+1e-6 {
 		s.next.Wake = min(s.next.Wake, open)
 		return
 	}

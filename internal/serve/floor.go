@@ -3,19 +3,20 @@ package serve
 const (
 	// fillFloor is the share of the backhaul that waiting repair or fill gets at least, over time.
 	fillFloor = 0.1
-	// longestPause is the most seconds for which fill may live on what it got beyond that.
+	// longestPause is the most seconds by which fill may get ahead of that, or fall behind.
 	longestPause = 10
 )
 
 // floor keeps count of how far fill is ahead of its floor. While it is, viewers have the whole link.
 // So the floor costs them nothing, unless they would keep the link busy for over nine tenths of the time.
+// Even then an opening has the whole link, and fill makes up for it later.
 type floor struct {
 	// ahead is in seconds of the floor, and trend is its change in a second.
 	ahead, trend, at float64
 }
 
 func (f *floor) advance(now float64) {
-	f.ahead, f.at = min(max(f.ahead+f.trend*(now-f.at), 0), longestPause), now
+	f.ahead, f.at = min(max(f.ahead+f.trend*(now-f.at), -longestPause), longestPause), now
 }
 
 // grant notes the share of the link that fill has from now on.
@@ -26,11 +27,20 @@ func (f *floor) grant(waiting bool, share float64) {
 }
 
 // pullRate is the rate of the running pull.
-func (s *Scheduler) pullRate(now float64) float64 {
-	const little = 0.01
-	if s.fill == NoFill || s.floor.ahead < little {
-		return s.viewerRate()
+func (s *Scheduler) pullRate(now float64, p *pull) float64 {
+	const little, makingUp = 0.05, 1.1
+	pause := s.floor.ahead
+	if p.opening {
+		pause += longestPause / 2
 	}
-	s.wakeBy(now, now+s.floor.ahead)
-	return s.cfg.BackhaulRate
+	switch {
+	case s.fill == NoFill:
+		return s.cfg.BackhaulRate
+	case pause > little:
+		s.wakeBy(now, now+pause)
+		return s.cfg.BackhaulRate
+	case s.floor.ahead < -little:
+		return s.cfg.BackhaulRate * (1 - makingUp*fillFloor)
+	}
+	return s.viewerRate()
 }

@@ -244,6 +244,20 @@ func TestFillThatIsAheadOfItsFloorLeavesViewersTheWholeLinkForAWhile(t *testing.
 	require.InEpsilon(t, links.BackhaulRate, r.filled, 0.02)
 }
 
+func TestOpeningsHaveTheWholeLinkButCannotStarveFill(t *testing.T) {
+	r := newRig(links)
+	r.SetFill(serve.BulkFill)
+	for i := range int32(150) {
+		opening := request(i, 1000, 1)
+		opening.Opening = true
+		r.ask(serve.Tablet(i), opening, false)
+	}
+	r.run(2.5)
+	require.Len(t, r.pulled, 2)
+	r.run(147.5)
+	require.InEpsilon(t, 0.1*links.BackhaulRate*150, r.filled, 0.05)
+}
+
 func TestUrgentRepairYieldsToDeadlinesButNotToStaging(t *testing.T) {
 	r, track := newRig(links), &chunk.Track{ID: 1, Count: 10, Bytes: size}
 	r.SetFill(serve.UrgentFill)

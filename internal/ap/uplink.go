@@ -1,0 +1,50 @@
+package ap
+
+import (
+	"sync"
+	"time"
+)
+
+const (
+	// uplinkQueue is the most seconds that uploads may keep in the uplink's queue. Viewers' requests,
+	// and the acknowledgements of their pulls, wait in it too.
+	uplinkQueue = 0.05
+	// Each uplinkTick, the uploads' share of the link is cut by a factor or raised by a step.
+	uplinkTick            = 200 * time.Millisecond
+	uplinkCut, uplinkStep = 0.85, 0.02
+	leastUplink           = 0.1
+)
+
+// uplink paces uploads by the delay that they cause, since the link may be slower than configured.
+type uplink struct {
+	valve
+
+	mu                sync.Mutex
+	configured, share float64
+	// least is the shortest delay of any upload in this tick. The rest of a longer one is at its peer.
+	least float64
+	since time.Time
+}
+
+func (u *uplink) configure(rate float64) {
+	u.mu.Lock()
+	defer u.mu.Unlock()
+	u.configured, u.share = rate, 1
+	u.set(rate)
+}
+
+// hear takes the seconds by which an upload's round trip is above its shortest.
+func (u *uplink) hear(delay float64) {
+	u.mu.Lock()
+	defer u.mu.Unlock()
+	if u.least = min(u.least, delay); time.Since(u.since) < uplinkTick {
+		return
+	}
+	if u.least > uplinkQueue {
+		u.share = max(u.share*uplinkCut, leastUplink)
+	} else {
+		u.share = min(u.share+uplinkStep, 1)
+	}
+	u.least, u.since = delay, time.Now()
+	u.set(u.share * u.configured)
+}
