@@ -70,7 +70,7 @@ func (s *Scheduler) relay(now float64, j *job, opening bool) Verdict {
 	end := now
 	if first := s.roomFor(j.pull); first == nil {
 		return NoRoom
-	} else if first != j.pull {
+	} else if first != j.pull && (!opening || s.yieldsToOpening() == nil) {
 		end += s.pullTime(first)
 	}
 	for i, p := range s.pulls {
@@ -179,7 +179,7 @@ func (s *Scheduler) grantBackhaul(now float64) {
 		best, bid = s.pulls[0], 1
 	}
 	if best != nil {
-		best = s.roomFor(best)
+		best = s.makeRoomFor(best)
 	}
 	s.meter.backhaul, s.meter.price = 0, 0
 	clear(s.meter.backhaulTaken[:])

@@ -56,6 +56,9 @@ func (r *rig) run(seconds float64) {
 		r.now += tick
 		r.filled += g.FillRate * tick
 		r.evicted = append(r.evicted, g.Evicted...)
+		for _, id := range g.Abandoned {
+			delete(r.pulls, id)
+		}
 		for _, w := range g.Withdrawn {
 			r.withdrawn[w.Ticket] = w.Verdict
 		}
@@ -289,8 +292,13 @@ func TestPullsNeverTakeMoreDiskThanThereIs(t *testing.T) {
 		r.run(0.1)
 		require.LessOrEqual(t, len(r.pulls), 2)
 	}
+	opening := request(9, 1.7, 1)
+	opening.Opening = true
+	ticket, verdict := r.ask(9, opening, false)
+	require.Equal(t, serve.Admitted, verdict)
 	r.run(15)
-	require.Len(t, r.served, 6)
+	require.Len(t, r.served, 7)
+	require.LessOrEqual(t, r.served[ticket], 0.6+1.7)
 }
 
 func TestSpareYieldsLeastRecentlyUsedFirst(t *testing.T) {

@@ -42,6 +42,27 @@ func (s *Scheduler) roomFor(p *pull) (nearest *pull) {
 	return nearest
 }
 
+// yieldsToOpening gives the pull under way that loses least by starting again, or nil.
+func (s *Scheduler) yieldsToOpening() (least *pull) {
+	for _, q := range s.pulls {
+		if q.started && !q.opening && q.left > q.size/2 && (least == nil || q.left > least.left) {
+			least = q
+		}
+	}
+	return least
+}
+
+// makeRoomFor is roomFor, but an opening takes the room of a pull that has hardly begun.
+func (s *Scheduler) makeRoomFor(p *pull) *pull {
+	if p.opening && s.roomFor(p) != p {
+		if q := s.yieldsToOpening(); q != nil {
+			q.started, q.left = false, q.size
+			s.next.Abandoned = append(s.next.Abandoned, q.chunk)
+		}
+	}
+	return s.roomFor(p)
+}
+
 // pulling gives the disk space that the pulls under way have taken.
 func (s *Scheduler) pulling() (bytes float64) {
 	for _, p := range s.pulls {
