@@ -42,6 +42,9 @@ func (s *Scheduler) roomFor(p *pull) (nearest *pull) {
 	return nearest
 }
 
+// crowdedOut reports a waiting pull whose room has gone to placed copies.
+func (s *Scheduler) crowdedOut(p *pull) bool { return !p.started && p.size > float64(s.cfg.SpareRoom) }
+
 // yieldsToOpening gives the pull under way that loses least by starting again, or nil.
 func (s *Scheduler) yieldsToOpening() (least *pull) {
 	for _, q := range s.pulls {

@@ -68,7 +68,7 @@ func (s *Scheduler) unstage(tablet Tablet, track chunk.TrackID) {
 
 func (s *Scheduler) expireStaging(now float64) {
 	for i := len(s.pulls) - 1; i >= 0; i-- {
-		if p := s.pulls[i]; p.stagedWorth > 0 && (p.stagedUntil <= now || s.cfg.BackhaulRate <= 0) {
+		if p := s.pulls[i]; p.stagedWorth > 0 && (p.stagedUntil <= now || s.cfg.BackhaulRate <= 0 || s.crowdedOut(p)) {
 			p.stagedWorth = 0
 			s.rebid(p)
 		}
