@@ -6,11 +6,13 @@ import (
 	"fmt"
 	"log/slog"
 	"net/http"
+	"slices"
 	"time"
 
 	"golang.org/x/sync/errgroup"
 
 	"velmora.example/roadside.git/internal/chunk"
+	"velmora.example/roadside.git/internal/cluster"
 	"velmora.example/roadside.git/internal/fleetapi"
 	"velmora.example/roadside.git/internal/history"
 	"velmora.example/roadside.git/internal/pause"
@@ -21,10 +23,8 @@ import (
 
 // finish lets repair and rollout end, and then looks at what is really on the disks.
 func (d *Drill) finish(ctx context.Context) error {
-	settling, cancel := context.WithDeadline(ctx, d.at(d.options.City.ScoreToS).Add(d.options.Settle))
-	defer cancel()
-	if err := d.await(settling, atRest); err != nil && d.options.Settle > 0 {
-		slog.Warn("repair or rollout has not ended", "waited", d.options.Settle)
+	if err := d.settle(ctx); err != nil {
+		return err
 	}
 	slog.Info("auditing")
 	if d.leads() {
@@ -40,6 +40,25 @@ func (d *Drill) finish(ctx context.Context) error {
 		d.trace.Add(trace.Entry{Run: &trace.Run{Zero: trace.At(d.Zero), End: trace.At(time.Now())}})
 	}
 	return d.auditAPs()
+}
+
+// settle waits for repair and rollout. An origin that the scenario left without a majority can do
+// neither, and can't be audited, so it gets its power back.
+func (d *Drill) settle(ctx context.Context) (err error) {
+	dark := slices.DeleteFunc(slices.Clone(d.Cluster.Origins), func(n *cluster.Node) bool { return !n.Dark() })
+	if 2*len(dark) > len(d.Cluster.Origins) {
+		slog.Info("powering the origin on again, for the audit", "nodes", len(dark))
+		for _, n := range dark {
+			err = errors.Join(err, n.PowerOn())
+		}
+		return err
+	}
+	settling, cancel := context.WithDeadline(ctx, d.at(d.options.City.ScoreToS).Add(d.options.Settle))
+	defer cancel()
+	if d.await(settling, atRest) != nil && d.options.Settle > 0 && ctx.Err() == nil {
+		slog.Warn("repair or rollout has not ended", "waited", d.options.Settle)
+	}
+	return nil
 }
 
 func atRest(s *fleetapi.Status) bool {
