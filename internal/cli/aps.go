@@ -6,7 +6,6 @@ import (
 	"errors"
 	"fmt"
 	"io"
-	"text/tabwriter"
 
 	"github.com/spf13/cobra"
 
@@ -31,7 +30,7 @@ func apsCommand() *cobra.Command {
 }
 
 func printAPs(out io.Writer, aps []fleetapi.AP) error {
-	w := tabwriter.NewWriter(out, 0, 0, 2, ' ', 0)
+	w := newTable(out)
 	fmt.Fprintln(w, "NAME\tDISTRICT\tHEALTH\tPLACEMENT\tTO FILL\tTABLETS\tRADIO\tBACKHAUL\tLATE")
 	for _, ap := range aps {
 		fmt.Fprintf(w, "%s\t%s\t%s\t%s\t%s\t%d\t%.0f%%\t%.0f%%\t%.1f%%\n", ap.Name, ap.District, ap.Health, ap.Placement,

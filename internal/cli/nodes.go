@@ -3,7 +3,7 @@ package cli
 import (
 	"cmp"
 	"fmt"
-	"text/tabwriter"
+	"io"
 
 	"github.com/spf13/cobra"
 
@@ -18,14 +18,15 @@ func nodesCommand() *cobra.Command {
 		if err != nil {
 			return err
 		}
-		if *asJSON {
-			return printJSON(cmd.OutOrStdout(), nodes)
-		}
-		table := tabwriter.NewWriter(cmd.OutOrStdout(), 0, 0, 2, ' ', 0)
-		fmt.Fprintln(table, "NODE\tADDRESS\tHEALED\tMISSING\tSTATE")
-		for _, n := range nodes {
-			fmt.Fprintf(table, "%s\t%s\t%t\t%d\t%s\n", n.Name, n.Address, n.Healed, n.Missing, cmp.Or(n.Problem, "serving"))
-		}
-		return table.Flush()
+		return show(cmd.OutOrStdout(), *asJSON, nodes, printNodes)
 	})
+}
+
+func printNodes(out io.Writer, nodes []originapi.Node) error {
+	table := newTable(out)
+	fmt.Fprintln(table, "NODE\tADDRESS\tHEALED\tMISSING\tSTATE")
+	for _, n := range nodes {
+		fmt.Fprintf(table, "%s\t%s\t%t\t%d\t%s\n", n.Name, n.Address, n.Healed, n.Missing, cmp.Or(n.Problem, "serving"))
+	}
+	return table.Flush()
 }

@@ -7,6 +7,7 @@ import (
 	"os"
 	"path/filepath"
 	"strings"
+	"text/tabwriter"
 	"time"
 
 	"github.com/spf13/cobra"
@@ -62,6 +63,9 @@ func (f *operatorFlags) operate(cmd *cobra.Command, run func(client *originapi.C
 	}
 	return cmd
 }
+
+// newTable aligns tab-separated columns. Flush writes them.
+func newTable(out io.Writer) *tabwriter.Writer { return tabwriter.NewWriter(out, 0, 0, 2, ' ', 0) }
 
 func printJSON(out io.Writer, v any) error {
 	encoder := json.NewEncoder(out)

@@ -4,7 +4,6 @@ import (
 	"context"
 	"fmt"
 	"io"
-	"text/tabwriter"
 	"time"
 
 	"github.com/dustin/go-humanize"
@@ -62,7 +61,7 @@ func timeSpan(seconds float64) time.Duration {
 }
 
 func printStatus(out io.Writer, s *fullStatus) error {
-	w := tabwriter.NewWriter(out, 0, 0, 2, ' ', 0)
+	w := newTable(out)
 	fmt.Fprintf(w, "state\t%s\n", s.Activity())
 	for _, node := range s.Origins {
 		state := fmt.Sprintf("up, %d access points", node.APs)

@@ -3,7 +3,7 @@ package cli
 import (
 	"errors"
 	"fmt"
-	"text/tabwriter"
+	"io"
 	"time"
 
 	"github.com/dustin/go-humanize"
@@ -20,17 +20,18 @@ func titlesCommand() *cobra.Command {
 		if err != nil {
 			return err
 		}
-		if *asJSON {
-			return printJSON(cmd.OutOrStdout(), titles)
-		}
-		table := tabwriter.NewWriter(cmd.OutOrStdout(), 0, 0, 2, ' ', 0)
-		fmt.Fprintln(table, "TITLE\tSTATE\tVERSION\tCHUNKS\tSIZE\tFORECAST\tPUBLISHED")
-		for _, t := range titles {
-			fmt.Fprintf(table, "%s\t%s\t%d\t%d\t%s\t%.4g\t%s\n",
-				t.Name, t.State, t.Version, t.Chunks, humanize.Bytes(uint64(t.Bytes)), t.Forecast, t.Published.Format(time.RFC3339))
-		}
-		return table.Flush()
+		return show(cmd.OutOrStdout(), *asJSON, titles, printTitles)
 	})
+}
+
+func printTitles(out io.Writer, titles []originapi.Title) error {
+	table := newTable(out)
+	fmt.Fprintln(table, "TITLE\tSTATE\tVERSION\tCHUNKS\tSIZE\tFORECAST\tPUBLISHED")
+	for _, t := range titles {
+		fmt.Fprintf(table, "%s\t%s\t%d\t%d\t%s\t%.4g\t%s\n",
+			t.Name, t.State, t.Version, t.Chunks, humanize.Bytes(uint64(t.Bytes)), t.Forecast, t.Published.Format(time.RFC3339))
+	}
+	return table.Flush()
 }
 
 func withdrawCommand() *cobra.Command {
