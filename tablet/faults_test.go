@@ -40,26 +40,24 @@ func (r *rider) untilPiece() {
 	r.until(func() bool { return len(r.streams[0].pieces) == 1 })
 }
 
-func TestPiecesAreJoined(t *testing.T) {
+// broughtInPieces plays a chunk whose first 7000 bytes come from access point 1, and gives what each counts for.
+func broughtInPieces(t *testing.T, spoilt bool) (byAP map[int32]int64) {
 	w := newWorld(t)
 	film := w.film(1, 4)
-	r := w.rider().goTo(w.ap(&fakeAP{index: 1, send: endEarly(7000, false)}))
+	r := w.rider().goTo(w.ap(&fakeAP{index: 1, send: endEarly(7000, spoilt)}))
 	v := r.watch(0)
 	r.untilPiece()
 	r.goTo(w.ap(&fakeAP{index: 2})).play(v, film, 0, 1)
-	_, byAP := r.brought()
-	require.Equal(t, map[int32]int64{1: 7000, 2: chunkBytes - 7000}, byAP)
+	_, byAP = r.brought()
+	return byAP
+}
+
+func TestPiecesAreJoined(t *testing.T) {
+	require.Equal(t, map[int32]int64{1: 7000, 2: chunkBytes - 7000}, broughtInPieces(t, false))
 }
 
 func TestBadPieceIsFetchedAgainFromOneSource(t *testing.T) {
-	w := newWorld(t)
-	film := w.film(1, 4)
-	r := w.rider().goTo(w.ap(&fakeAP{index: 1, send: endEarly(7000, true)}))
-	v := r.watch(0)
-	r.untilPiece()
-	r.goTo(w.ap(&fakeAP{index: 2})).play(v, film, 0, 1)
-	_, byAP := r.brought()
-	require.Equal(t, map[int32]int64{2: chunkBytes}, byAP, "the honest access point is not blamed, and no bad byte is counted")
+	require.Equal(t, map[int32]int64{2: chunkBytes}, broughtInPieces(t, true), "the honest access point is not blamed, and no bad byte is counted")
 }
 
 func TestRogueGetsNoWrongBytesPlayed(t *testing.T) {

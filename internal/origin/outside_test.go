@@ -33,15 +33,21 @@ func outsideEtcd(t *testing.T) *clientv3.Config {
 	return &clientv3.Config{Endpoints: []string{server.Clients[0].Addr().String()}}
 }
 
-func TestWithS3AndAnOutsideEtcdANodeKeepsNothing(t *testing.T) {
-	t.Parallel()
+// startOutside starts three nodes on one bucket and an outside etcd.
+func startOutside(t *testing.T) *origintest.Cluster {
 	bucket, _ := blobtest.Seaweed(t)
 	etcd := outsideEtcd(t)
-	c, ctx := origintest.New(t, 3), t.Context()
+	c := origintest.New(t, 3)
 	for i := range c.Configs {
 		c.Configs[i].S3, c.Configs[i].Etcd = &bucket, etcd
 	}
 	c.StartAll()
+	return c
+}
+
+func TestWithS3AndAnOutsideEtcdANodeKeepsNothing(t *testing.T) {
+	t.Parallel()
+	c, ctx := startOutside(t), t.Context()
 	kept, purged := publish(c, "kept", 1), publish(c, "purged", 2)
 	_, err := c.Operator.Withdraw(ctx, "purged")
 	require.NoError(t, err)
@@ -61,19 +67,13 @@ func TestWithS3AndAnOutsideEtcdANodeKeepsNothing(t *testing.T) {
 
 func TestANodeThatDiesWhileSweepingABucketHoldsUpOnlyWhatItWasDeleting(t *testing.T) {
 	t.Parallel()
-	bucket, _ := blobtest.Seaweed(t)
-	etcd := outsideEtcd(t)
-	c, ctx := origintest.New(t, 3), t.Context()
-	for i := range c.Configs {
-		c.Configs[i].S3, c.Configs[i].Etcd = &bucket, etcd
-	}
-	c.StartAll()
+	c, ctx := startOutside(t), t.Context()
 	doomed := blob.NewObject([]byte("left by an abandoned upload"))
 	require.NoError(t, c.Operator.Upload(ctx, []blob.Object{doomed}))
 
 	// This leaves the record of a node that died in a step of its sweep.
 	c.Stop(2)
-	client, err := clientv3.New(*etcd)
+	client, err := clientv3.New(*c.Configs[0].Etcd)
 	require.NoError(t, err)
 	defer client.Close()
 	client.KV, client.Watcher = namespace.NewKV(client.KV, "roadside/"), namespace.NewWatcher(client.Watcher, "roadside/")
