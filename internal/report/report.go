@@ -3,7 +3,6 @@
 package report
 
 import (
-	"cmp"
 	"context"
 	"fmt"
 	"slices"
@@ -11,6 +10,7 @@ import (
 	"velmora.example/roadside.git/internal/chunk"
 	"velmora.example/roadside.git/internal/fetch"
 	"velmora.example/roadside.git/internal/plan"
+	"velmora.example/roadside.git/internal/ranking"
 	"velmora.example/roadside.git/internal/scenario"
 	"velmora.example/roadside.git/internal/score"
 	"velmora.example/roadside.git/internal/sim"
@@ -102,11 +102,7 @@ func countCopies(city *scenario.City) (all []Copies, err error) {
 	if err != nil {
 		return nil, err
 	}
-	popularity, ranked := in.Demand().Popularity, make([]int, len(in.Tracks))
-	for i := range ranked {
-		ranked[i] = i
-	}
-	slices.SortStableFunc(ranked, func(a, b int) int { return cmp.Compare(popularity[b], popularity[a]) })
+	ranked := ranking.Of(in.Demand().Popularity)
 	for _, rank := range slices.Compact([]int{0, len(ranked) / 50, len(ranked) / 10, len(ranked) / 2}) {
 		track := &in.Tracks[ranked[rank]]
 		copies, held := make([]int32, track.Count), chunk.NewSet(track.Count)

@@ -1,9 +1,9 @@
 package report
 
 import (
-	"cmp"
 	"slices"
 
+	"velmora.example/roadside.git/internal/ranking"
 	"velmora.example/roadside.git/internal/scenario"
 	"velmora.example/roadside.git/internal/score"
 )
@@ -41,18 +41,13 @@ func forEachAP(change func(*scenario.AP)) upgrade {
 // addAPs puts a twin beside each of the quarter of access points with the most late chunks. A scenario
 // doesn't say where vehicles are between contacts, so a twin adds disk, backhaul and radio, but no coverage.
 func addAPs(city scenario.City, live scenario.Live, scores []score.Shares) (scenario.City, scenario.Live) {
-	late := func(ap int32) float64 { return scores[ap].LateShare * float64(scores[ap].ScoredChunks) }
-	weakest := make([]int32, len(city.APs))
-	for i := range weakest {
-		weakest[i] = int32(i)
-	}
-	slices.SortStableFunc(weakest, func(a, b int32) int { return cmp.Compare(late(b), late(a)) })
+	weakest := ranking.By(len(scores), func(ap int) float64 { return scores[ap].LateShare * float64(scores[ap].ScoredChunks) })
 	t := twins{city: &city, of: map[int32]int32{}}
 	city.APs = slices.Clone(city.APs)
 	for _, ap := range weakest[:(len(weakest)+3)/4] {
 		twin := city.APs[ap]
 		twin.Name += " twin"
-		t.of[ap], city.APs = int32(len(city.APs)), append(city.APs, twin)
+		t.of[int32(ap)], city.APs = int32(len(city.APs)), append(city.APs, twin)
 	}
 	city.History.Vehicles, live.Vehicles = t.share(city.History.Vehicles), t.share(live.Vehicles)
 	return city, live

@@ -7,6 +7,7 @@ import (
 	"slices"
 	"strconv"
 
+	"velmora.example/roadside.git/internal/ranking"
 	"velmora.example/roadside.git/internal/scenario"
 )
 
@@ -113,14 +114,11 @@ func (s *Scorer) stays(v *scenario.Vehicle) iter.Seq2[int32, span] {
 
 // titleTiers gives each title's index in popularityTiers.
 func (s *Scorer) titleTiers() []int {
-	views, ranked := make([]int, len(s.city.Titles)), make([]int, len(s.city.Titles))
+	views := make([]int, len(s.city.Titles))
 	for _, v := range s.live.Views {
 		views[v.Title]++
 	}
-	for i := range ranked {
-		ranked[i] = i
-	}
-	slices.SortStableFunc(ranked, func(a, b int) int { return cmp.Compare(views[b], views[a]) })
+	ranked := ranking.Of(views)
 	tiers, tier := make([]int, len(ranked)), 0
 	for rank, title := range ranked {
 		for float64(rank) >= popularityTiers[tier].upTo*float64(len(ranked)) {

@@ -1,15 +1,14 @@
 package peer
 
 import (
-	"cmp"
 	"math"
 	"math/rand/v2"
-	"slices"
 	"sort"
 
 	"velmora.example/roadside.git/internal/chunk"
 	"velmora.example/roadside.git/internal/parallel"
 	"velmora.example/roadside.git/internal/placement"
+	"velmora.example/roadside.git/internal/ranking"
 )
 
 // run is a range of a track's chunks that have the same value.
@@ -101,12 +100,8 @@ func fill(runs []run, room float64, chance func(r run, scale float64) float64) [
 // topChunks puts the most valuable chunks on every disk.
 func topChunks(c *city) placement.Map {
 	return c.draw(c.edges(1.08), func(runs []run, room float64) []float64 {
-		order, chances := make([]int, len(runs)), make([]float64, len(runs))
-		for i := range order {
-			order[i] = i
-		}
-		slices.SortStableFunc(order, func(a, b int) int { return cmp.Compare(runs[b].value, runs[a].value) })
-		for _, i := range order {
+		chances := make([]float64, len(runs))
+		for _, i := range ranking.By(len(runs), func(i int) float64 { return runs[i].value }) {
 			if chunks := float64(runs[i].to - runs[i].from); chunks <= room {
 				chances[i], room = 1, room-chunks
 			}

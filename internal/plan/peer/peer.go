@@ -3,7 +3,6 @@
 package peer
 
 import (
-	"cmp"
 	"fmt"
 	"slices"
 	"strings"
@@ -11,6 +10,7 @@ import (
 	"velmora.example/roadside.git/internal/chunk"
 	"velmora.example/roadside.git/internal/placement"
 	"velmora.example/roadside.git/internal/plan"
+	"velmora.example/roadside.git/internal/ranking"
 )
 
 var builders = []struct {
@@ -91,10 +91,8 @@ func (c *city) titleValues() (values []float64, order []int) {
 			to := min(edges[i+1], t.Count)
 			values[slot] += c.value(slot, edges[i], to) * float64(to-edges[i]) / float64(t.Count)
 		}
-		order = append(order, slot)
 	}
-	slices.SortStableFunc(order, func(a, b int) int { return cmp.Compare(values[b], values[a]) })
-	return values, order
+	return values, ranking.Of(values)
 }
 
 type everything struct{}

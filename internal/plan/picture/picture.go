@@ -2,7 +2,6 @@
 package picture
 
 import (
-	"cmp"
 	"fmt"
 	"math"
 	"slices"
@@ -11,6 +10,7 @@ import (
 	"velmora.example/roadside.git/internal/chunk"
 	"velmora.example/roadside.git/internal/placement"
 	"velmora.example/roadside.git/internal/plan"
+	"velmora.example/roadside.git/internal/ranking"
 )
 
 const (
@@ -31,12 +31,7 @@ type canvas struct {
 // SVG draws a placement that was made for this input.
 func SVG(in *plan.Input, p *placement.Placement) []byte {
 	c := &canvas{in: in, index: p.Index()}
-	popularity, order := in.Demand().Popularity, make([]int, len(in.Tracks))
-	for i := range order {
-		order[i] = i
-	}
-	slices.SortStableFunc(order, func(a, b int) int { return cmp.Compare(popularity[b], popularity[a]) })
-	for _, i := range order {
+	for _, i := range ranking.Of(in.Demand().Popularity) {
 		c.ranked = append(c.ranked, &in.Tracks[i])
 	}
 	fmt.Fprintf(c, `<svg xmlns="http://www.w3.org/2000/svg" viewBox="0 0 %d %d" font-family="sans-serif" font-size="13">`, width, height)
@@ -154,15 +149,13 @@ func (c *canvas) drawMap(column int, heading string, values []float64) {
 	left, top := float64(20+column*(mapSize+25)), float64(mapTop)
 	c.text(left, top-15, `font-weight="bold" font-size="12"`, heading)
 	west, east, south, north := math.Inf(1), math.Inf(-1), math.Inf(1), math.Inf(-1)
-	order := make([]int, len(values))
-	for i, ap := range c.in.APs {
-		west, east, south, north, order[i] = min(west, ap.Lon), max(east, ap.Lon), min(south, ap.Lat), max(north, ap.Lat), i
+	for _, ap := range c.in.APs {
+		west, east, south, north = min(west, ap.Lon), max(east, ap.Lon), min(south, ap.Lat), max(north, ap.Lat)
 	}
 	squeeze := math.Cos(south * math.Pi / 180)
 	scale, radius := mapSize/max((east-west)*squeeze, north-south, 1e-9), min(5, max(0.8, 80/math.Sqrt(float64(len(values)))))
-	slices.SortStableFunc(order, func(a, b int) int { return cmp.Compare(values[a], values[b]) })
 	highest := max(slices.Max(values), 1e-9)
-	for _, i := range order {
+	for _, i := range slices.Backward(ranking.Of(values)) {
 		shade := min(int(math.Sqrt(values[i]/highest)*float64(len(shades))), len(shades)-1)
 		fmt.Fprintf(c, `<circle cx="%.1f" cy="%.1f" r="%.1f" fill="%s"/>`,
 			left+(c.in.APs[i].Lon-west)*squeeze*scale, top+(north-c.in.APs[i].Lat)*scale, radius, shades[shade])
