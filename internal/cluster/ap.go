@@ -123,6 +123,10 @@ func (n *apNode) apply(c conditions) {
 	for _, address := range slices.Concat(n.last.Unreachable, c.Unreachable) {
 		n.backhaul.Silence(address, slices.Contains(c.Unreachable, address))
 	}
+	if c.Outages != nil {
+		c.Outages[shape.Everywhere] = c.Outages[n.Address]
+		n.backhaul.SetOutages(c.Outages)
+	}
 	n.last = c
 }
 

@@ -24,6 +24,7 @@ import (
 	"velmora.example/roadside.git/internal/netns"
 	"velmora.example/roadside.git/internal/originapi"
 	"velmora.example/roadside.git/internal/scenario"
+	"velmora.example/roadside.git/internal/shape"
 	"velmora.example/roadside.git/internal/trust"
 )
 
@@ -66,9 +67,10 @@ type Cluster struct {
 	network   *netns.Network
 	reserved  []Port
 
-	mu     sync.Mutex // guards these, and the nodes' states
-	shaped bool
-	closed bool
+	mu      sync.Mutex // guards these, and the nodes' states
+	shaped  bool
+	closed  bool
+	outages map[string][]shape.Outage
 }
 
 // Start starts the origin nodes, and does not wait for them. Access points come with StartAPs.
@@ -135,6 +137,10 @@ func (c *Cluster) setUpTrust() (err error) {
 // not shaped until Shape.
 func (c *Cluster) StartAPs() error {
 	return each(c.APs, func(n *Node) error {
+		// One that rejoins keeps its credential, since it ignores what it saved under another.
+		if _, err := os.Stat(n.credential()); err == nil {
+			return n.PowerOn()
+		}
 		credential, err := c.authority.Issue(trust.RoleAP, c.config.City.APs[n.index].Name)
 		if err == nil {
 			err = credential.Save(n.credential())
@@ -154,6 +160,12 @@ func (c *Cluster) Shape(ctx context.Context) error {
 	}
 	const queueSeconds = 2 // as in a cheap modem
 	return each(c.APs, func(n *Node) error { return n.host.Limit(ctx, n.backhaul*c.config.KernelBackhaul, queueSeconds) })
+}
+
+// Foretell tells the shapers when access points, by address, will have no power or no backhaul.
+// No byte then crosses such a link, however late its processes hear of PowerOff or SetBackhaul.
+func (c *Cluster) Foretell(outages map[string][]shape.Outage) {
+	c.change(func() { c.outages = outages })
 }
 
 // PowerOffAPs takes the power from all access points, and returns when they have stopped.

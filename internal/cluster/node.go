@@ -163,5 +163,5 @@ func (n *Node) spec() *spec {
 }
 
 func (n *Node) conditions(unreachable []string) conditions {
-	return conditions{Shaped: n.cluster.shaped, Dark: n.dark, Backhaul: n.backhaul, Unreachable: unreachable}
+	return conditions{Shaped: n.cluster.shaped, Dark: n.dark, Backhaul: n.backhaul, Unreachable: unreachable, Outages: n.cluster.outages}
 }

@@ -12,6 +12,7 @@ import (
 
 	"velmora.example/roadside.git/internal/history"
 	"velmora.example/roadside.git/internal/scenario"
+	"velmora.example/roadside.git/internal/shape"
 )
 
 // NodeCommand is the first argument with which a cluster runs this program again, as one of its nodes.
@@ -59,6 +60,8 @@ type conditions struct {
 	Dark        bool
 	Backhaul    float64
 	Unreachable []string
+	// Outages are those of the backhauls, by address.
+	Outages map[string][]shape.Outage
 }
 
 // A daemon is the product's own, behind this process's shapers.

@@ -34,6 +34,8 @@ type airwaves struct {
 type radio struct {
 	// dark is nil while it has power, and otherwise closed when that returns.
 	dark chan struct{}
+	// outages are the times for which the scenario takes its power.
+	outages []shape.Outage
 	// total is its capacity, where the access point's own process doesn't see to that.
 	total *shape.Pipe
 	// joined holds the links to it that have not ended.
@@ -102,6 +104,9 @@ func (a *airwaves) join(ctx context.Context, ap int32, pipe *shape.Pipe) (tablet
 	a.mu.Lock()
 	defer a.mu.Unlock()
 	link.Silence(shape.Everywhere, r.dark != nil)
+	if r.outages != nil {
+		link.SetOutages(map[string][]shape.Outage{shape.Everywhere: r.outages})
+	}
 	r.joined[link] = struct{}{}
 	context.AfterFunc(ctx, func() {
 		a.mu.Lock()

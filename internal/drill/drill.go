@@ -88,8 +88,8 @@ func (o *Options) check() error {
 		return errors.New("a drill on several machines needs at least one for vehicles and one for nodes")
 	case m.This < 0 || m.This >= len(m.Hosts):
 		return fmt.Errorf("there is no machine %d: they count from 0 to %d", m.This, len(m.Hosts)-1)
-	case m.Rejoin && (m.This < m.Drivers || len(o.Live.Events) > 0):
-		return errors.New("only a machine with nodes can rejoin, and only in a scenario with no events")
+	case m.Rejoin && (m.This < m.Drivers || slices.ContainsFunc(o.Live.Events, hitsNode)):
+		return errors.New("only a machine with nodes can rejoin, and only in a scenario whose events are all republish or release")
 	case o.Namespaces:
 		return errors.New("a drill on several machines can't use network namespaces")
 	case o.Keys == "" || o.StartAt.IsZero():
@@ -123,7 +123,8 @@ func (d *Drill) setUp(ctx context.Context) (err error) {
 		err = d.catalogue.foresee(ctx)
 	case d.options.Machines.Rejoin:
 		d.Zero = d.options.StartAt
-		return errors.Join(d.Cluster.Shape(ctx), d.Cluster.StartAPs())
+		// The audit sees the disks as the power loss left them.
+		return errors.Join(d.auditAPs(), d.Cluster.Shape(ctx), d.Cluster.StartAPs())
 	default:
 		err = d.Cluster.StartAPs()
 	}
@@ -177,6 +178,7 @@ func (d *Drill) firstPlacement(ctx context.Context) error {
 func (d *Drill) Run(ctx context.Context) error {
 	return d.watched(ctx, func(ctx context.Context) error {
 		slog.Info("driving", "vehicles", len(d.options.Live.Vehicles), "seconds", d.options.City.ScoreToS)
+		d.foretell()
 		group, playing := errgroup.WithContext(ctx)
 		group.Go(func() error { return d.applyEvents(playing) })
 		if d.drives() {

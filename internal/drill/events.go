@@ -14,11 +14,36 @@ import (
 	"velmora.example/roadside.git/internal/history"
 	"velmora.example/roadside.git/internal/originapi"
 	"velmora.example/roadside.git/internal/scenario"
+	"velmora.example/roadside.git/internal/shape"
 )
 
-// cutAhead is how many seconds early a node or link is cut, so that the news has reached every
-// process's shaper by the time of the event.
+// cutAhead is how many seconds early a node or link is cut, since a receiver on a busy machine reads
+// the clock a little after its last byte.
 const cutAhead = 0.1
+
+// foretell gives the shapers, and not the daemons behind them, the times of the scenario's outages.
+func (d *Drill) foretell() {
+	const year = 365 * 24 * 3600
+	events, backhauls := d.options.Live.Events, map[string][]shape.Outage{}
+	for i, cut := range events {
+		if due(cut) == cut.At {
+			continue
+		}
+		outage, power := shape.Outage{From: d.at(due(cut)), Until: d.at(cut.At + year)}, cut.Kind == scenario.APDown
+		if end := slices.IndexFunc(events[i:], func(e scenario.Event) bool {
+			powered, linked := e.Kind == scenario.APUp || e.Kind == scenario.APWiped, e.Kind == scenario.Backhaul && e.Value > 0
+			return e.Target == cut.Target && (power && powered || !power && linked)
+		}); end >= 0 {
+			outage.Until = d.at(events[i+end].At)
+		}
+		address := d.target(cut).Address
+		if backhauls[address] = append(backhauls[address], outage); power {
+			radio := &d.airwaves.radios[cut.Target]
+			radio.outages = append(radio.outages, outage)
+		}
+	}
+	d.Cluster.Foretell(backhauls)
+}
 
 // applyEvents applies the scenario's events as their times come, and returns after the last of them
 // or at the end of the window, whichever is later.
@@ -56,6 +81,8 @@ func (d *Drill) applyEvents(ctx context.Context) error {
 	d.sleepUntil(ctx, d.options.City.ScoreToS)
 	return group.Wait()
 }
+
+func hitsNode(e scenario.Event) bool { return e.Kind != scenario.Republish && e.Kind != scenario.Release }
 
 func due(e scenario.Event) float64 {
 	if e.Kind == scenario.APDown || e.Kind == scenario.Backhaul && e.Value == 0 {

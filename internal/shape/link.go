@@ -30,7 +30,8 @@ type Link struct {
 	mu      sync.Mutex
 	down    []*Pipe
 	silent  map[string]bool
-	changed chan struct{} // closed and replaced when silent changes
+	outages map[string][]Outage
+	changed chan struct{} // closed and replaced when silent or outages change
 	// holding has the chunk bodies that are being read, which a hang-up during silence must end.
 	holding map[*body]struct{}
 	parked  []net.Conn
@@ -83,19 +84,48 @@ func (l *Link) Silence(addr string, silent bool) {
 	l.changed = make(chan struct{})
 }
 
+// An Outage is a silence that is known ahead. It begins by the clock, so it is on time also in a
+// process that is too busy to hear a call of Silence.
+type Outage struct{ From, Until time.Time }
+
+// SetOutages replaces the outages, which are by address or for Everywhere. It keeps the map.
+func (l *Link) SetOutages(outages map[string][]Outage) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	l.outages = outages
+	close(l.changed)
+	l.changed = make(chan struct{})
+}
+
+// silence reports whether addr is silent now, and gives the end of the outage if it is one. It needs l.mu.
+func (l *Link) silence(addr string) (silent bool, until time.Time) {
+	for _, name := range [...]string{addr, Everywhere} {
+		for _, outage := range l.outages[name] {
+			if now := time.Now(); now.After(outage.From) && now.Before(outage.Until) {
+				return true, outage.Until
+			}
+		}
+	}
+	return l.silent[addr] || l.silent[Everywhere], time.Time{}
+}
+
 // open waits until the link carries traffic with addr.
 func (l *Link) open(ctx context.Context, addr string) error {
 	for {
 		l.mu.Lock()
-		silent, changed := l.silent[addr] || l.silent[Everywhere], l.changed
+		silent, until := l.silence(addr)
+		changed, over := l.changed, (<-chan time.Time)(nil)
 		l.mu.Unlock()
 		if !silent {
 			return l.ended()
+		} else if !until.IsZero() {
+			over = time.After(time.Until(until))
 		}
 		select {
 		case <-ctx.Done():
 			return context.Cause(ctx)
 		case <-changed:
+		case <-over:
 		}
 	}
 }
@@ -105,8 +135,9 @@ func (l *Link) open(ctx context.Context, addr string) error {
 func (l *Link) hangUp(addr string) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
+	silent, _ := l.silence(addr)
 	for b := range l.holding {
-		if b.addr == addr && (l.silent[addr] || l.silent[Everywhere]) {
+		if b.addr == addr && silent {
 			b.cancel()
 		}
 	}

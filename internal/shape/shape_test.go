@@ -1,6 +1,7 @@
 package shape
 
 import (
+	"bytes"
 	"context"
 	"io"
 	"net/http"
@@ -122,4 +123,19 @@ func TestHangingUpEndsABodyThatSilenceHoldsBack(t *testing.T) {
 	n, err := io.Copy(io.Discard, body)
 	require.Error(t, err)
 	require.Zero(t, n)
+}
+
+func TestAnOutageBeginsAndEndsByTheClock(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		link, start := NewLink(t.Context(), Config{Scale: small, Down: []*Pipe{NewPipe(small, 1000)}}), time.Now()
+		link.SetOutages(map[string][]Outage{"peer": {{From: start.Add(5 * time.Second), Until: start.Add(time.Minute)}}})
+		chunk := &body{io.NopCloser(bytes.NewReader(make([]byte, small))), link, "peer", t.Context(), func() {}}
+		var times []time.Duration
+		for _, err := chunk.Read(make([]byte, small)); err == nil; _, err = chunk.Read(make([]byte, small)) {
+			times = append(times, time.Since(start))
+			require.False(t, time.Since(start) > 5*time.Second && time.Since(start) < time.Minute, "%v", times)
+		}
+		require.Len(t, times, 8)
+		require.Contains(t, times, time.Minute)
+	})
 }
