@@ -1,6 +1,7 @@
 package drill_test
 
 import (
+	"fmt"
 	"os"
 	"path/filepath"
 	"testing"
@@ -9,13 +10,23 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"velmora.example/roadside.git/internal/citygen"
+	"velmora.example/roadside.git/internal/cli"
 	"velmora.example/roadside.git/internal/cluster"
 	"velmora.example/roadside.git/internal/drill"
 	"velmora.example/roadside.git/internal/fetch"
 	"velmora.example/roadside.git/internal/scenario"
 )
 
-func TestMain(m *testing.M) { os.Exit(cluster.Main(m)) }
+// TestMain lets the test binary be "roadside drill" too.
+func TestMain(m *testing.M) {
+	if len(os.Args) < 2 || os.Args[1] != "drill" {
+		os.Exit(cluster.Main(m))
+	}
+	if err := cli.Root().Execute(); err != nil {
+		fmt.Fprintln(os.Stderr, err)
+		os.Exit(1)
+	}
+}
 
 // town is a scenario of 20 seconds, with backhaul so fast that rollouts take little more.
 func town(t *testing.T, kind citygen.Kind) drill.Options {
@@ -34,6 +45,12 @@ func play(t *testing.T, options drill.Options) *drill.Result {
 	t.Helper()
 	result, err := drill.Score(t.Context(), options, filepath.Join(t.TempDir(), "log.csv"))
 	require.NoError(t, err)
+	requireKept(t, result)
+	return result
+}
+
+func requireKept(t *testing.T, result *drill.Result) {
+	t.Helper()
 	require.Positive(t, result.PlayedChunks)
 	require.Zero(t, result.WrongChunks)
 	for _, verdict := range result.Promises {
@@ -43,7 +60,6 @@ func play(t *testing.T, options drill.Options) *drill.Result {
 			require.Empty(t, verdict.Examples, verdict.Promise)
 		}
 	}
-	return result
 }
 
 func TestARushKeepsThePromises(t *testing.T) {
