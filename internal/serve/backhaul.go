@@ -112,7 +112,7 @@ func (s *Scheduler) dropPull(p *pull) {
 // viewerRate is the backhaul rate that viewers can count on.
 func (s *Scheduler) viewerRate() float64 {
 	if s.fill != NoFill {
-		return s.cfg.BackhaulRate * (1 - fillFloor)
+		return s.cfg.BackhaulRate * (1 - FillFloor)
 	}
 	return s.cfg.BackhaulRate
 }

@@ -1,8 +1,8 @@
 package serve
 
 const (
-	// fillFloor is the share of the backhaul that waiting repair or fill gets at least, over time.
-	fillFloor = 0.1
+	// FillFloor is the share of the backhaul that waiting repair or fill gets at least, over time.
+	FillFloor = 0.1
 	// longestPause is the most seconds by which fill may get ahead of that, or fall behind.
 	longestPause = 10
 )
@@ -22,7 +22,7 @@ func (f *floor) advance(now float64) {
 // grant notes the share of the link that fill has from now on.
 func (f *floor) grant(waiting bool, share float64) {
 	if f.trend = 0; waiting {
-		f.trend = share/fillFloor - 1
+		f.trend = share/FillFloor - 1
 	}
 }
 
@@ -40,7 +40,7 @@ func (s *Scheduler) pullRate(now float64, p *pull) float64 {
 		s.wakeBy(now, now+pause)
 		return s.cfg.BackhaulRate
 	case s.floor.ahead < -little:
-		return s.cfg.BackhaulRate * (1 - makingUp*fillFloor)
+		return s.cfg.BackhaulRate * (1 - makingUp*FillFloor)
 	}
 	return s.viewerRate()
 }
