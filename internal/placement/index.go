@@ -122,3 +122,14 @@ func (x *Index) Target(id chunk.ID) int {
 	}
 	return min(x.p.Target(lane, len(x.planned[lane].holding(level))), x.reachable)
 }
+
+// Everywhere gives the share of the early chunks whose target is every confirmed access point.
+func (x *Index) Everywhere() *Share {
+	var cuts []Cut
+	for lane, r := range x.planned {
+		if x.reachable > 0 && len(r.aps) >= x.reachable && x.p.Table.isEarly(int32(lane)) {
+			cuts = append(cuts, NewCut(int32(lane), r.cutOffs[x.reachable-1]))
+		}
+	}
+	return NewShare(x.p.Table, cuts, nil)
+}

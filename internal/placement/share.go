@@ -110,6 +110,13 @@ func (s *Share) selected(e *Entry, into chunk.Set) {
 	}
 	at, room := 0, int32(min(len(into)*64, maxChunks))
 	for band, span := range e.Spans {
+		if at == len(cuts) {
+			return
+		}
+		if cuts[at].Lane() >= first[band+1] {
+			from = span.End
+			continue
+		}
 		lanes, end, next := first[band+1]-first[band], min(span.End, room), NewCut(first[band+1], 0)
 		start, length := first[band]+turn(e.Track, band, lanes), end-from
 		for ; at < len(cuts) && cuts[at] < next; at++ {
@@ -155,7 +162,7 @@ func (s *Share) Minus(other *Share) iter.Seq[chunk.ID] {
 			e := &s.table.entries[i]
 			mine, theirs = resized(mine, e.Count()), resized(theirs, e.Count())
 			s.Held(e.Track, mine)
-			if other != nil {
+			if other != nil && slices.ContainsFunc(mine, func(word uint64) bool { return word != 0 }) {
 				other.Held(e.Track, theirs)
 			}
 			for index := range mine.All() {

@@ -144,7 +144,7 @@ func (r *repair) makeGood() {
 // replace finds stand-ins for the stage's missing copies, or room for them. It reports whether it did.
 func (r *repair) replace() bool {
 	if r.stage == Bulk && r.due(Early) > 0 {
-		if late := r.due(Bulk) - r.due(Early); float64(late) > longBulk*float64(sum(r.capacity)) || r.cramped(r.due(Bulk)) != nil {
+		if late := r.due(Bulk) - r.due(Early); float64(late) > longBulk*float64(sum(r.capacity)) || r.cramped(r.due(Early)) != nil {
 			if r.replaceUpTo(Early) {
 				return true
 			}

@@ -54,7 +54,13 @@ func (r *repair) newAssignment(stage Stage) *assignment {
 
 // standIn gives out so many bytes of the missing copies: early ones first, and the most valuable.
 func (a *assignment) standIn(due int64) {
-	a.left = due
+	// A chunk whose target is every access point leaves no choice, so the quotas must allow for it.
+	if a.left = due; !a.approaches {
+		a.quota, a.squeezing = a.limit, true
+		a.reopen()
+		a.fillCommon(a.early, 0, a.reachable)
+		a.squeezing = false
+	}
 	a.share()
 	if a.approaches {
 		quota, chosen := slices.Clone(a.quota), a.approaching()
@@ -118,12 +124,7 @@ func (a *assignment) giveOut(lanes []int32) {
 		floor = int(bisect(0, levels, func(level float32) bool { return a.lacking(lanes, int(level)+1) <= most }))
 	}
 	// Few can take a chunk that most hold, so those go first.
-	for _, lane := range lanes {
-		t := &a.tallies[lane]
-		if common := slices.IndexFunc(t.targets[:], func(n int32) bool { return 2*int(n) > a.reachable }); common >= 0 {
-			a.fill(lane, max(common, floor))
-		}
-	}
+	a.fillCommon(lanes, floor, a.reachable/2+1)
 	floors := []int{0}
 	if floor > 0 {
 		floors = []int{floor + 2*levelsPerOctave, floor + 1, floor}
@@ -134,6 +135,15 @@ func (a *assignment) giveOut(lanes []int32) {
 		}
 		for _, lane := range lanes {
 			a.fill(lane, floor)
+		}
+	}
+}
+
+// fillCommon gives out, from a level up, the chunks whose target is at least so many copies.
+func (a *assignment) fillCommon(lanes []int32, floor, copies int) {
+	for _, lane := range lanes {
+		if common := slices.IndexFunc(a.tallies[lane].targets[:], func(n int32) bool { return int(n) >= copies }); common >= 0 {
+			a.fill(lane, max(common, floor))
 		}
 	}
 }

@@ -6,7 +6,9 @@ const (
 	// roundSeconds is about what it costs to supersede a repair, switch, and plan its remainder.
 	roundSeconds = 12
 	// A round may end once no more than workingShare of the fleet's idle backhaul is still at work.
-	workingShare = 0.6
+	workingShare = 0.45
+	// Each round must be shrink times as large as its remainder.
+	shrink = 3
 )
 
 // roundOver reports whether a pending repair would end sooner if it were superseded now, and its
@@ -15,6 +17,10 @@ const (
 func (l *Leader) roundOver(now float64, p *progress) bool {
 	entry := l.snapshot.State.Pending
 	if !entry.Reason.Repair() || l.census.out == 0 {
+		return false
+	}
+	// A remainder that hardly shrinks is one that only the slow can take.
+	if last := l.snapshot.State.Active; last.Reason == entry.Reason && last.GivenUp.Rounds > 0 && shrink*entry.Bytes > last.Bytes {
 		return false
 	}
 	var left, working, idle, slowest float64
@@ -32,8 +38,7 @@ func (l *Leader) roundOver(now float64, p *progress) bool {
 			idle += float64(m.Report.Idle)
 		}
 	}
-	// Each round must bring most of its bytes, so there are few, even if only the slow can take the rest.
-	if 2*left >= float64(entry.Bytes) || working > workingShare*idle {
+	if shrink*left >= float64(entry.Bytes) || working > workingShare*idle {
 		return false
 	}
 	return max(slowest, now-entry.Since-entry.Seconds) > roundSeconds+2*left/max(idle, 1)

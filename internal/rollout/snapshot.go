@@ -112,6 +112,11 @@ type Layout struct {
 	altered       bool
 	// lean is the placement's Lean: what made way for a repair is not filled ahead.
 	lean bool
+	// common has the early chunks whose target is every confirmed access point. Nobody else can stand
+	// in for one that lacks them, however busy it is, so it fills them ahead while rounds come and go.
+	common *placement.Share
+	// chunkBytes is the largest of its tracks' mean chunks.
+	chunkBytes int64
 }
 
 // NewLayout prepares a placement whose encoding has the given digest.
@@ -123,7 +128,13 @@ func NewLayout(p *placement.Placement, digest placement.Digest) *Layout {
 		l.behind = append(l.behind, s.Table().Digest() != p.Table.Digest())
 		l.altered = l.altered || s.Digest() != p.Planned[ap].Digest()
 	}
-	if l.lean = p.Lean(); p.Table.InChain() {
+	for _, e := range p.Table.Entries() {
+		l.chunkBytes = max(l.chunkBytes, e.Bytes)
+	}
+	if l.lean = p.Lean(); l.lean {
+		l.common = l.index.Everywhere()
+	}
+	if p.Table.InChain() {
 		l.end = chainEnd(p.Table)
 		l.tables[l.end.Digest()] = l.end
 	}
@@ -148,7 +159,8 @@ func chainEnd(t *placement.Table) *placement.Table {
 }
 
 // Ahead gives what later placements will ask of an access point, or nil: its share at the end of
-// the chain, or else what it was planned to hold and has been let off.
+// the chain, or else what it was planned to hold and has been let off, or else what
+// a repair must ask of it.
 func (l *Layout) Ahead(ap int32) *placement.Share {
 	switch {
 	case int(ap) >= len(l.Planned):
@@ -157,6 +169,8 @@ func (l *Layout) Ahead(ap int32) *placement.Share {
 		return placement.NewShare(l.end, l.Planned[ap].Cuts(), nil)
 	case l.Planned[ap].Digest() != l.Shares[ap].Digest() && (!l.lean || l.letOff(ap)):
 		return l.Planned[ap]
+	case l.lean && l.Requires(ap) && !l.Planned[ap].IsEmpty() && !l.Shares[ap].Covers(l.common):
+		return l.common
 	}
 	return nil
 }

@@ -46,6 +46,16 @@ func (l *Leader) absent(ap int32) bool {
 	return m.Health == Down || m.Health == Up && wiped(m.Report) && !l.usable(ap)
 }
 
+// stuckAfter gives how long an access point may show no progress. Only whole chunks show, and a slow
+// backhaul brings a few side by side.
+func (l *Leader) stuckAfter(r *holder.Report) float64 {
+	const chunks, most = 4, 300
+	if r == nil || r.Idle <= 0 {
+		return stuckSeconds
+	}
+	return min(max(chunks*float64(l.snapshot.Pending.chunkBytes)/float64(r.Idle), stuckSeconds), most)
+}
+
 func (l *Leader) progress(now float64) (p progress) {
 	for i := range l.snapshot.Pending.Shares {
 		ap, m := int32(i), &l.members.all[i]
@@ -57,7 +67,7 @@ func (l *Leader) progress(now float64) (p progress) {
 		case l.ready(ap):
 		case l.absent(ap):
 			p.down = append(p.down, ap)
-		case now-max(m.progressed, l.stragglers.began, l.members.takenAt) >= stuckSeconds:
+		case now-max(m.progressed, l.stragglers.began, l.members.takenAt) >= l.stuckAfter(m.Report):
 			p.stuck = append(p.stuck, ap)
 		default:
 			p.moving = append(p.moving, ap)

@@ -118,6 +118,9 @@ const fewGaps = 500
 func (a *accessPoint) gained(share *placement.Share) *placement.Share {
 	var lacked []chunk.ID
 	spent := map[*parcel]int64{}
+	for _, t := range a.transfers {
+		spent[t.parcel] -= t.row.Bytes
+	}
 	for id := range share.Minus(a.whole) {
 		lane, _ := share.Table().Locate(id)
 		pc := a.parcel(a.keyOf(share, lane))
