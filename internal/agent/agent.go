@@ -49,6 +49,9 @@ type Config struct {
 	Station Station
 	// Revocations, if set, is kept up with the origin's.
 	Revocations *Revocations
+	// OpenTable, if set, stands in for the function of that name, so that many agents in one process
+	// can share its work.
+	OpenTable func(packed []byte) (*placement.Table, error)
 	// Log may be nil.
 	Log *slog.Logger
 }
@@ -85,6 +88,9 @@ func Identify(ctx context.Context, origin *originapi.Client) (index int32, err e
 // New makes an agent, which does nothing until Run.
 func New(config Config) *Agent {
 	config.Log = cmp.Or(config.Log, slog.Default())
+	if config.OpenTable == nil {
+		config.OpenTable = OpenTable
+	}
 	return &Agent{
 		config: config, directory: directory{origin: config.Origin, pages: map[int32]*page{}},
 		changed: make(chan struct{}, 1),

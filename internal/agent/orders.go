@@ -44,11 +44,7 @@ func (in *intake) add(config Config, news *fleetapi.News) (want placement.Digest
 		return want, nil
 	}
 	if news.Table != nil {
-		var encoded []byte
-		if err := fleetapi.Unpack(news.Table, &encoded); err != nil {
-			return want, err
-		}
-		table, err := placement.DecodeTable(encoded)
+		table, err := config.OpenTable(news.Table)
 		if err != nil {
 			return want, err
 		}
@@ -60,4 +56,13 @@ func (in *intake) add(config Config, news *fleetapi.News) (want placement.Digest
 		}
 	}
 	return want, config.Station.Order(in.order, in.tables...)
+}
+
+// OpenTable decodes a track table as the origin sends it.
+func OpenTable(packed []byte) (*placement.Table, error) {
+	var encoded []byte
+	if err := fleetapi.Unpack(packed, &encoded); err != nil {
+		return nil, err
+	}
+	return placement.DecodeTable(encoded)
 }

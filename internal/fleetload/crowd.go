@@ -6,6 +6,7 @@ package fleetload
 import (
 	"context"
 	"fmt"
+	"hash/crc32"
 	"log/slog"
 	"math/rand/v2"
 	"net"
@@ -37,6 +38,7 @@ const (
 type Crowd struct {
 	stations []*station
 	up, down atomic.Int64
+	tables   sync.Map // a hash of the packed table, to a function that gives it decoded
 
 	mu sync.Mutex
 	// switches has the times at which agents took the newest number.
@@ -77,9 +79,17 @@ func (c *Crowd) newStation(ap fleetapi.AP, origin *originapi.Client, bundle *tru
 		ShareVersion: placement.ShareVersion,
 	}}
 	s.agent = agent.New(agent.Config{
-		Origin: origin, Bundle: bundle, Index: ap.Index, Address: "stand-in.invalid:1", Station: s, Log: slog.New(slog.DiscardHandler),
+		Origin: origin, Bundle: bundle, Index: ap.Index, Address: "stand-in.invalid:1", Station: s, OpenTable: c.openTable,
+		Log: slog.New(slog.DiscardHandler),
 	})
 	return s
+}
+
+// openTable decodes each table once. An access point has a processor of its own for that, and
+// thousands that shared one would miss their heartbeats. Each agent still downloads it.
+func (c *Crowd) openTable(packed []byte) (*placement.Table, error) {
+	open, _ := c.tables.LoadOrStore(crc32.ChecksumIEEE(packed), sync.OnceValues(func() (*placement.Table, error) { return agent.OpenTable(packed) }))
+	return open.(func() (*placement.Table, error))() //nolint:forcetypeassert // It holds nothing else.
 }
 
 // Run runs the agents until ctx ends.
