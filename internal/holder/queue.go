@@ -10,7 +10,7 @@ import (
 const (
 	// OriginAllowance is the share of its bytes that an access point may take from the origin, rather
 	// than wait for its peers.
-	OriginAllowance = 0.15
+	OriginAllowance = 0.17
 	// PatienceSeconds is how long it waits for peers beyond that, if a placement needs the bytes.
 	PatienceSeconds = 10
 	// MostFills at a time are enough to hide round trips and one slow peer.
@@ -131,8 +131,9 @@ func (q *queue) next(now float64, fits func(*want) bool) (Fill, uint8, bool) {
 		if now >= s.restUntil && (now >= q.pauseUntil || len(s.feeds) == 0) {
 			open = earlier(open, s)
 		}
-		if len(s.feeds) > 0 && s.misses >= len(s.feeds) {
-			refused = earlier(refused, s)
+		// The origin's bytes go to the chunk that the most peers wait for.
+		if len(s.feeds) > 0 && s.misses >= len(s.feeds) && (refused == nil || s.head().rank < refused.head().rank) {
+			refused = s
 		}
 	}
 	switch {

@@ -14,7 +14,9 @@ const (
 	tailShare       = 0.05
 	tailTime        = 0.1
 	patienceSeconds = 30
-	// In mid-chain the least is linkPatienceSeconds, since the next link asks again for what is let off.
+	// A chain's links are long, so they get only linkTailTime. In mid-chain the least is
+	// linkPatienceSeconds, since the next link asks again for what is let off.
+	linkTailTime        = 0.05
 	linkPatienceSeconds = 5
 	// However many are left, up to half, they get only overdue times as long as was expected.
 	overdue = 3
@@ -134,11 +136,13 @@ func (l *Leader) waitedEnough(now float64, p *progress) bool {
 		s.tailSince = now
 	}
 	// That time is only for those that can make it.
-	left := s.tailSince + tailTime*(s.tailSince-entry.Since) - now
-	patience := float64(patienceSeconds)
-	if !entry.Reason.Repair() && l.snapshot.Pending.Table.InChain() {
-		patience = linkPatienceSeconds
+	again, patience := tailTime, float64(patienceSeconds)
+	if !entry.Reason.Repair() && entry.Links > 1 {
+		if again = linkTailTime; entry.Link < entry.Links {
+			patience = linkPatienceSeconds
+		}
 	}
+	left := s.tailSince + again*(s.tailSince-entry.Since) - now
 	return now-s.tailSince >= patience && !slices.ContainsFunc(p.moving, func(ap int32) bool { return secondsLeft(l.members.all[ap].Report) < left })
 }
 

@@ -153,24 +153,34 @@ func (s *sources) consider(b *bid) {
 // the allowance or the wait permits. A lane that its feeds refuse waits until the others have had
 // their turn.
 func (s *sources) bid(a *accessPoint) (bid, bool) {
-	var refused bid
 	for tier, open := range a.open {
 		room := a.room(tier)
-		for i := 0; room > 0 && i < min(int(probes*a.plane.Step)+1, len(open)); i++ {
+		if room <= 0 || len(open) == 0 {
+			continue
+		}
+		piece := func(pc *parcel) bid {
+			bytes := min(pc.end(tier)-pc.got-pc.granted, room, int64(pieceSeconds*a.rate)+1)
+			return bid{ap: a.index, from: score.Origin, parcel: pc, tier: tier, bytes: bytes}
+		}
+		// The origin is asked for what the most peers wait for. Filling ahead goes evenly through the
+		// lanes, so there that is one of those just tried.
+		wanted := open[tier*a.cursor[tier]%len(open)]
+		for range min(int(probes*a.plane.Step)+1, len(open)) {
 			pc := open[a.cursor[tier]%len(open)]
-			b := bid{ap: a.index, from: score.Origin, parcel: pc, tier: tier}
-			b.bytes = min(pc.end(tier)-pc.got-pc.granted, room, int64(pieceSeconds*a.rate)+1)
-			if s.fromPeer(a, &b) || len(pc.feeds.Peers()) == 0 {
-				a.cursor[tier] = a.cursor[tier]%len(open) + tier // Filling ahead goes evenly through the lanes.
+			if b := piece(pc); s.fromPeer(a, &b) || len(pc.feeds.Peers()) == 0 {
+				a.cursor[tier] = a.cursor[tier]%len(open) + tier
 				return b, true
 			}
-			if a.cursor[tier] = a.cursor[tier]%len(open) + 1; refused.parcel == nil {
-				refused = b
+			if a.cursor[tier] = a.cursor[tier]%len(open) + 1; pc.feeds.Depth < wanted.feeds.Depth {
+				wanted = pc
 			}
 		}
-		if refused.parcel != nil && (a.allowance > 0 || refused.tier == 0 && a.plane.now-a.fedAt >= holder.PatienceSeconds) {
-			refused.bytes = min(refused.bytes, max(a.plane.City.ChunkBytes, int64(a.rate*a.plane.Step)))
-			return refused, true
+		switch b := piece(wanted); {
+		case tier == 0 && s.fromPeer(a, &b):
+			return b, true
+		case a.allowance > 0 || tier == 0 && a.plane.now-a.fedAt >= holder.PatienceSeconds:
+			b.bytes = min(b.bytes, max(a.plane.City.ChunkBytes, int64(a.rate*a.plane.Step)))
+			return b, true
 		}
 	}
 	return bid{}, false
