@@ -228,3 +228,11 @@ func TestNoRolloutWaitsForWipedDisks(t *testing.T) {
 	require.False(t, w.leading().desk.Snapshot().Active.Requires(0))
 	require.NoError(t, w.settle())
 }
+
+func TestAnOverfullPlanFailsTheRun(t *testing.T) {
+	w := town(t)
+	w.registry.diskBytes /= 2
+	n := w.leading()
+	require.NoError(t, n.newAudit(&rollout.Job{}).Put(n.leader.Snapshot().Active.Encode()))
+	require.ErrorContains(t, w.failure, "but its disk has")
+}
