@@ -94,7 +94,7 @@ func (g gauges) status(s fleetapi.Status) {
 	if s.Repair != nil {
 		repair = *s.Repair
 	}
-	g.set("repair_urgent", "1 while early chunks are below their target copy counts.", flag(repair.Stage == "approaches" || repair.Stage == "early"))
+	g.set("repair_urgent", "1 while the repair of early chunks is under way.", flag(repair.Stage == "approaches" || repair.Stage == "early"))
 	g.set("repair_shortfall_bytes", "Lost copies that the remaining disks have no room for.", float64(repair.ShortfallBytes))
 }
 
