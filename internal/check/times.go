@@ -13,30 +13,33 @@ import (
 // which the scenario's clock read 0.
 func (r *Report) Control(start float64, city *scenario.City, events []scenario.Event) score.Control {
 	c := score.Control{Violations: r.Violations}
-	if before, after, at := r.around(start, events, scenario.APDown); before != nil {
-		repairTimes(&c, before, after, at, city.APs, events)
+	if i := firstOf(events, scenario.APDown); i >= 0 {
+		if before, after := r.around(start, events[i].At); before != nil {
+			repairTimes(&c, before, after, events[i].At, city.APs, events)
+		}
 	}
-	if before, after, at := r.around(start, events, scenario.Release); before != nil {
-		c.RolloutS = rolloutTime(before, after, at, city)
+	if i := firstOf(events, scenario.Release); i >= 0 {
+		if first, after := r.around(start, 0); first != nil {
+			c.RolloutS = rolloutTime(first, after, events[i].At, arrivals(city, events[:i]))
+		}
 	}
 	return c
 }
 
-// around finds the first event of a kind. It gives its time, the placement that was active then,
-// and the later activations on the scenario's clock.
-func (r *Report) around(start float64, events []scenario.Event, kind scenario.EventKind) (before *placement.Placement, after []Activation, at float64) {
-	i := slices.IndexFunc(events, func(e scenario.Event) bool { return e.Kind == kind })
-	if i < 0 {
-		return nil, nil, 0
-	}
+func firstOf(events []scenario.Event, kind scenario.EventKind) int {
+	return slices.IndexFunc(events, func(e scenario.Event) bool { return e.Kind == kind })
+}
+
+// around gives the placement that was active at a time, and the later activations, on the scenario's clock.
+func (r *Report) around(start, at float64) (before *placement.Placement, after []Activation) {
 	for _, a := range r.Activations {
-		if a.At -= start; a.At <= events[i].At {
+		if a.At -= start; a.At <= at {
 			before = a.Placement
 		} else {
 			after = append(after, a)
 		}
 	}
-	return before, after, events[i].At
+	return before, after
 }
 
 // oneCutSeconds is the longest gap between two losses of one power cut.
@@ -93,22 +96,33 @@ func unreachable(aps []scenario.AP, events []scenario.Event, at float64) []bool 
 	return down
 }
 
-// rolloutTime finds the first placement that ends a chain, and has all the new titles.
-func rolloutTime(before *placement.Placement, after []Activation, release float64, city *scenario.City) *float64 {
-	released := 0
-	for _, t := range city.Titles {
-		if t.Status == scenario.StatusNew {
-			released++
+// arrivals counts the title versions that a release's placement has beyond the run's first: the new
+// titles, and those that earlier events republished. A placement for just the latter has fewer.
+func arrivals(city *scenario.City, earlier []scenario.Event) int {
+	titles := map[int32]bool{}
+	for _, e := range earlier {
+		if e.Kind == scenario.Republish && city.Titles[e.Target].Status == scenario.StatusLive {
+			titles[e.Target] = true
 		}
 	}
+	for i, t := range city.Titles {
+		if t.Status == scenario.StatusNew {
+			titles[int32(i)] = true
+		}
+	}
+	return len(titles)
+}
+
+// rolloutTime finds the first placement after a release that ends a chain, and has all the arrivals.
+func rolloutTime(first *placement.Placement, after []Activation, release float64, arrivals int) *float64 {
 	for _, a := range after {
 		added := map[uint64]bool{}
 		for _, e := range a.Placement.Table.Entries() {
-			if before.Table.Entry(e.Track) == nil {
+			if first.Table.Entry(e.Track) == nil {
 				added[e.Title] = true
 			}
 		}
-		if len(added) >= released && !a.Placement.Table.InChain() {
+		if a.At > release && len(added) >= arrivals && !a.Placement.Table.InChain() {
 			return new(a.At - release)
 		}
 	}

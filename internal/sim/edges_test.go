@@ -66,3 +66,14 @@ func TestRepairEndsThoughAnAccessPointIsCutOff(t *testing.T) {
 	require.NotNil(t, r.RepairEarlyS)
 	require.NotNil(t, r.RepairFullS)
 }
+
+func TestARepublishThatIsUnderWayIsNotTakenForTheRelease(t *testing.T) {
+	const releaseAt = 30
+	city, live := district(t, func(c *citygen.Config) { c.WarmupS, c.ScoredS = 0, 60 })
+	city.Titles[0].Status = scenario.StatusNew
+	live.Views = slices.DeleteFunc(live.Views, func(v scenario.View) bool { return v.Title == 0 })
+	live.Events = []scenario.Event{{At: 10, Kind: scenario.Republish, Target: 1}, {At: releaseAt, Kind: scenario.Release}}
+	r := simulate(t, city, live, sim.Scatter, ourTablet)
+	require.NotNil(t, r.RolloutS)
+	require.InDelta(t, r.Placements[len(r.Placements)-1].ActiveS-releaseAt, *r.RolloutS, 1)
+}
