@@ -1,6 +1,8 @@
 # The design review
 
-One reading of the code and docs, by a reader who had written none of them. It covered the command line, the tablet, publishing,
+Two readings of the code and docs, each by a reader who had written none of them. [The second](#the-second-reading) took what the first left out.
+
+The first covered the command line, the tablet, publishing,
 GTFS, S3, the catalogue, the leader's term, the holder and the access point's request path. The planner's and the simulator's
 arithmetic was not read. The tools were a search for repeated runs of six lines, `deadcode -test`, a count of the uses of each
 exported name, the import graph, and scripts that hold the docs' links, paths, commits and flags against the tree.
@@ -53,3 +55,42 @@ browser tests' harness. The linter also forbids skipping a test, which replaced 
 - `tablet` and `agent` import `fleetapi`, which also has the operator's client, to verify one record. It links no origin code.
 - A tablet still downloads a placement whole. A difference against the one that it has would be far smaller after a repair.
   The simulator gives tablets the forecast for nothing, so neither the download nor the staleness is in its figures.
+
+## The second reading
+
+It held the scorer, the simulator, the planner's demand, table and bound, the placement's formats, the floor, the comparison and the report against the
+definitions of a scenario, and read the last hour's changes before the first release. The planner's prices, ranking, chains and repair were
+run, but read only where that hour had changed them.
+
+Reading gave suspects, and runs convicted them. A city of 60 access points simulates in a second, so it was bent in about 80 ways: each key of `city.json` at
+0 and at extremes, overrides, no history or roads, one access point, odd names, and each event alone and in pairs. Each log went through the referee.
+About 25 such variants of 12 access points ran as drills.
+
+| fault | how it showed | change |
+| --- | --- | --- |
+| A forecast of 0 meant "unknown", so the mean. A track with a share of 0 has such a forecast | With the least 60% of forecasts set to 0 and no measured views, placement misses were 74.9%. With a small number in their place, 73.3% | Half the least forecast, unless views belie it. No factor can correct a 0, so a title with views still starts from the mean |
+| One access point without backhaul made the repair times null | It counted as reachable, so chunks that belong on every disk stayed short | It counts as unreachable |
+| `rollout_s` counted titles, so a republish under way could pass for a small release | 333 s, where the release's last placement came at 453 s | Earlier republishes are counted too |
+| Simulated filling took up to a fifth of the origin's link, beside viewers who took all of it | The referee refused a release at 100 Mbps | The viewers' throttle carries the filling as a debt |
+| With `cellular_district_mbps` 0, simulated tablets still counted on cellular | 54% stalled, against 37% with `cellular_link_mbps` 0, and the referee refused the first step | The two give the same result |
+| A start wait was noted when the first chunk played, so never if that was after the window | 3600 s at the 99th percentile with `startup_s` 30 and unlimited disks | Noted on arrival. Playing the chunk early did the same, but moved every other figure a little |
+| A wiped `lru` cache kept what it had pulled | Disks wiped every second still hit 6% | Emptied |
+| A drill that left two of three origin nodes down waited out `--settle`, and its audit needs a majority | It was still waiting two minutes after its window, and was stopped | They get power for the audit |
+| `floor` panicked on views a minute before time 0, and `report` if all titles were `new` | Both crashed | Fixed |
+
+Then 200 random mixes of physics, overrides and events ran with no crash, no violation and no log that the referee refused.
+The same small city also caught two regressions within minutes of their landing: a release that filled three times the bytes for no
+fewer misses, and verdicts that took 5 s during a fill.
+
+Nothing was found in the scorer's shares and loads, which agreed with the referee's to six places on every log that it accepted, in the placement's formats,
+or in the late changes. Six of a scenario's files were saved in about 290 other ways, and none was misread.
+
+Of 80 pairs with repeated lines, three were one piece of logic: the listings' JSON switch and table, and the set-up of two pairs of tests. The others are imports, flags, struct
+fields and a few lines of locking. Reading found one more, which the search can't see: seven sorts of indexes by a value, now `ranking`. `deadcode -test` again found nothing.
+
+Left as it is:
+
+- Viewers stop at the window's end, so a view of its last second or two counts as never started. That is 0.1% of a 30-minute window's views, and it
+  can only raise the start waits. Going on for them would add bytes to `origin_load`.
+- An access point with no spare disk relays nothing, while the peers are granted 16 chunks of memory.
+- The referee splits a row at every comma, so it can't read a log whose names need quotes.
