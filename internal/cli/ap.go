@@ -2,6 +2,7 @@ package cli
 
 import (
 	"cmp"
+	"log/slog"
 	"os"
 	"path/filepath"
 	"runtime"
@@ -64,6 +65,9 @@ The credential that it gets is kept in the folder.`,
 		enrolment.Origins, enrolment.Token = cfg.Origins, trust.Token(cmp.Or(*token, os.Getenv("ROADSIDE_TOKEN")))
 		debug.SetGCPercent(apGarbage)
 		runtime.GOMAXPROCS(min(runtime.GOMAXPROCS(0), apCores))
+		if err := ap.ShedProgram(); err != nil {
+			slog.Warn("can't free the program's unused pages", "error", err)
+		}
 		if cfg.Listener, err = wire.Listen(cmd.Context(), *listen); err != nil {
 			return err
 		}
