@@ -158,9 +158,10 @@ func (c *city) saturate(b *testing.B, server *exec.Cmd, address, protocol string
 		transport.ForceAttemptHTTP2, transport.HTTP2 = protocol == "http2", &http.HTTP2Config{MaxReadFrameSize: largestPiece}
 		clients.Go(func() (err error) {
 			defer transport.CloseIdleConnections()
+			whole := make([]byte, fullChunk)
 			for ; n < passes*len(c.full) && err == nil; n += connections {
 				id := c.full[n%len(c.full)]
-				err = discard(b.Context(), transport, fmt.Sprint("https://", address, apapi.PathChunks, id.Track, "/", id.Index))
+				err = fetchInto(b.Context(), whole, transport, fmt.Sprint("https://", address, apapi.PathChunks, id.Track, "/", id.Index))
 			}
 			return err
 		})
@@ -169,7 +170,9 @@ func (c *city) saturate(b *testing.B, server *exec.Cmd, address, protocol string
 	return float64(passes*len(c.full)) * fullChunk * 8 / 1e9 / (cpuSeconds(b, server) - before)
 }
 
-func discard(ctx context.Context, transport http.RoundTripper, url string) error {
+// fetchInto reads as a tablet does, straight into the chunk's buffer. With small reads, an HTTP/2
+// client sends two window updates for each, and the server spends its time on those.
+func fetchInto(ctx context.Context, whole []byte, transport http.RoundTripper, url string) error {
 	r, err := http.NewRequestWithContext(ctx, http.MethodGet, url, nil)
 	if err != nil {
 		return err
@@ -179,7 +182,7 @@ func discard(ctx context.Context, transport http.RoundTripper, url string) error
 		return err
 	}
 	defer resp.Body.Close()
-	if n, err := io.Copy(io.Discard, resp.Body); n != fullChunk {
+	if n, err := io.ReadFull(resp.Body, whole); err != nil {
 		return fmt.Errorf("%s: status %d after %d bytes: %w", url, resp.StatusCode, n, err)
 	}
 	return nil
