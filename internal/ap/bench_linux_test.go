@@ -93,7 +93,8 @@ func (c *city) overload(b *testing.B, viewers int, latest float32) {
 	b.ReportMetric(float64(len(l.verdicts)), "requests")
 	b.ReportMetric(float64(l.withdrawn.Load()), "withdrawn")
 	b.ReportMetric(float64(l.failed.Load()), "failed")
-	b.ReportMetric(c.megabytes("RssFile:"), "program-MB")
+	b.ReportMetric(cpuSeconds(b, c.process)/overloadTime.Seconds()/float64(b.N), "cores")
+	b.ReportMetric(megabytes(b, c.process, "RssFile:"), "program-MB")
 	b.ReportMetric(c.peakMB(), "peak-MB")
 }
 

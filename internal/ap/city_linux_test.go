@@ -139,12 +139,12 @@ func (c *city) kill() {
 }
 
 // peakMB is the most that the process has had resident, its program included.
-func (c *city) peakMB() float64 { return c.megabytes("VmHWM:") }
+func (c *city) peakMB() float64 { return megabytes(c.b, c.process, "VmHWM:") }
 
-func (c *city) megabytes(field string) float64 {
-	_, rest, _ := strings.Cut(procFile(c.b, c.process, "status"), field)
+func megabytes(b testing.TB, process *exec.Cmd, field string) float64 {
+	_, rest, _ := strings.Cut(procFile(b, process, "status"), field)
 	kB, err := strconv.ParseFloat(strings.Fields(rest)[0], 64)
-	require.NoError(c.b, err)
+	require.NoError(b, err)
 	return kB * 1024 / 1e6
 }
 
@@ -159,7 +159,7 @@ func cpuSeconds(b *testing.B, process *exec.Cmd) (total float64) {
 	return total
 }
 
-func procFile(b *testing.B, process *exec.Cmd, name string) string {
+func procFile(b testing.TB, process *exec.Cmd, name string) string {
 	text, err := os.ReadFile(fmt.Sprintf("/proc/%d/%s", process.Process.Pid, name))
 	require.NoError(b, err)
 	return string(text)

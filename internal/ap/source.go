@@ -39,7 +39,17 @@ type source struct {
 	offset, attempts int64
 }
 
-func (s *source) open() (err error) {
+// open passes over origin nodes that keep a pull waiting.
+func (s *source) open() error {
+	for {
+		err := s.try()
+		if err == nil || s.kind != store.Spare || !s.silent() || s.attempts > mostResumes {
+			return err
+		}
+	}
+}
+
+func (s *source) try() (err error) {
 	d := s.daemon
 	ctx, cancel := context.WithCancelCause(s.ctx)
 	s.hangUp, s.silent = cancel, func() bool { return errors.Is(context.Cause(ctx), errSilentSource) }
@@ -48,6 +58,9 @@ func (s *source) open() (err error) {
 	s.attempts++
 	ctx = s.window.fit(ctx, d.backhaul.rate(), d.cfg.Links.BackhaulRTT)
 	if s.from == holder.Origin {
+		if s.kind == store.Spare && len(d.origin.URLs) > 1 {
+			s.watchdog.Reset((answerWait + seconds(3*d.backhaul.outlook().Latency)) * time.Duration(s.attempts))
+		}
 		answered := d.backhaul.expect()
 		s.body, err = d.origin.OpenChunk(ctx, title.Chunk{Hash: s.chunk.Digest, Size: s.chunk.Size}, s.offset)
 		answered(err)

@@ -9,9 +9,9 @@ const (
 	// uplinkQueue is the most seconds that uploads may keep in the uplink's queue. Viewers' requests,
 	// and the acknowledgements of their pulls, wait in it too.
 	uplinkQueue = 0.05
-	// Each uplinkTick, the uploads' share of the link is cut by a factor or raised by a step.
+	// Each uplinkTick, the uploads' share of the link is cut or raised by a factor.
 	uplinkTick            = 200 * time.Millisecond
-	uplinkCut, uplinkStep = 0.85, 0.02
+	uplinkCut, uplinkRise = 0.85, 1.03
 	leastUplink           = 0.1
 )
 
@@ -43,7 +43,7 @@ func (u *uplink) hear(delay float64) {
 	if u.least > uplinkQueue {
 		u.share = max(u.share*uplinkCut, leastUplink)
 	} else {
-		u.share = min(u.share+uplinkStep, 1)
+		u.share = min(u.share*uplinkRise, 1)
 	}
 	u.least, u.since = delay, time.Now()
 	u.set(u.share * u.configured)

@@ -27,6 +27,7 @@ type Reader struct {
 	check  checker
 	buf    *buffer
 	loaded int64 // which piece buf holds
+	tag    [tagBytes]byte
 }
 
 // Open verifies a chunk and returns a reader for it. A chunk that fails is deleted, and the
@@ -69,7 +70,7 @@ func (r *Reader) Slice(off, n int64) ([]byte, error) {
 		if err := r.load(index); err != nil {
 			return nil, err
 		}
-		if !bytes.HasPrefix(r.check.tags[index*tagBytes:], appendTag(nil, piece)) {
+		if !bytes.HasPrefix(r.check.tags[index*tagBytes:], appendTag(r.tag[:0], piece)) {
 			return nil, r.condemn(ErrMismatch)
 		}
 	}
