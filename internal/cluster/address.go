@@ -5,6 +5,7 @@ import (
 	"errors"
 	"net"
 	"os"
+	"slices"
 	"strconv"
 	"syscall"
 
@@ -13,7 +14,7 @@ import (
 
 // Machines spreads a cluster over several machines, each of which starts its own part with the same
 // settings but for This. The origin nodes and then the access points are dealt out in turn to the
-// machines that are not drivers.
+// machines that are not drivers. A host that is named several times runs as many parts.
 type Machines struct {
 	Hosts []string
 	// Drivers is how many of the first hosts run no node, and are left to the vehicles.
@@ -30,8 +31,9 @@ type Machines struct {
 func (c *Cluster) place(ctx context.Context, n *Node, nth int) (err error) {
 	switch m := c.config.Machines; {
 	case len(m.Hosts) > 0:
-		others := len(m.Hosts) - m.Drivers
-		machine, port := m.Drivers+nth%others, strconv.Itoa(m.FirstPort+nth/others)
+		others := m.Hosts[m.Drivers:]
+		turn, host := nth%len(others), others[nth%len(others)]
+		machine, port := m.Drivers+turn, strconv.Itoa(m.FirstPort+nth/len(others)*count(others, host)+count(others[:turn], host))
 		n.Local, n.Address, n.listen = machine == m.This, net.JoinHostPort(m.Hosts[machine], port), ":"+port
 	case c.network != nil:
 		if n.host, err = c.network.AddHost(ctx); err != nil {
@@ -47,6 +49,20 @@ func (c *Cluster) place(ctx context.Context, n *Node, nth int) (err error) {
 		n.Address, n.listen, c.reserved = port.Address, port.Address, append(c.reserved, port)
 	}
 	return err
+}
+
+func count(hosts []string, host string) int {
+	return len(slices.DeleteFunc(slices.Clone(hosts), func(other string) bool { return other != host }))
+}
+
+// neighbours gives about how many access points run on this machine.
+func (c *Cluster) neighbours() int {
+	m := c.config.Machines
+	if len(m.Hosts) == 0 {
+		return len(c.APs) + 1
+	}
+	others := m.Hosts[m.Drivers:]
+	return len(c.APs)*count(others, m.Hosts[m.This])/len(others) + 1
 }
 
 // Port is a loopback port that is kept bound but not listening. A server can listen on it, and

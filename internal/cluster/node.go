@@ -153,7 +153,7 @@ func (n *Node) spec() *spec {
 	s := &spec{
 		Role: n.role, Name: n.Name, Index: n.index, Dir: n.Dir, Records: c.Records(), Depot: c.depot(), Listen: n.listen, Address: n.Address,
 		Origins: c.OriginAddresses(), Physics: c.config.City.Physics, Credential: filepath.Join(c.config.Keys, trust.AuthorityFile),
-		Grace: c.config.Grace, Neighbours: len(c.APs)/max(1, len(c.config.Machines.Hosts)-c.config.Machines.Drivers) + 1, KernelShaped: c.config.KernelBackhaul > 0,
+		Grace: c.config.Grace, Neighbours: c.neighbours(), KernelShaped: c.config.KernelBackhaul > 0,
 	}
 	if n.role == roleAP {
 		site := c.config.City.APs[n.index]

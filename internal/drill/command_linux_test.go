@@ -72,6 +72,7 @@ func TestAMachineRejoinsADrill(t *testing.T) {
 			require.NoError(t, err)
 			addresses[i] = hosts[i].IP.String()
 		}
+		hosts[2], addresses[2] = hosts[1], addresses[1] // A larger machine runs two parts.
 		dir, zero := saved(t, options), time.Now().Add(30*time.Second).Truncate(time.Second)
 		start := func(machine int, flags ...string) *exec.Cmd {
 			part := command(t, hosts[machine].Command(append([]string{
@@ -83,7 +84,7 @@ func TestAMachineRejoinsADrill(t *testing.T) {
 		}
 		parts := []*exec.Cmd{start(0), start(1), start(2)}
 
-		// Machine 1 has two of the three origin nodes, so nothing ends unless it comes back.
+		// Part 1 has two of the three origin nodes, so nothing ends unless it comes back.
 		time.Sleep(time.Until(zero.Add(5 * time.Second)))
 		require.NoError(t, parts[1].Process.Kill())
 		require.ErrorContains(t, parts[1].Wait(), "killed")
