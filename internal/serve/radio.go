@@ -110,8 +110,6 @@ func (s *Scheduler) withdrawLate(now float64) {
 		switch {
 		case j.pull != nil && s.cfg.BackhaulRate <= 0:
 			s.withdraw(j, NoBackhaul)
-		case j.pull != nil && s.crowdedOut(j.pull):
-			s.withdraw(j, NoRoom)
 		case j.pull != nil && end+j.pull.left/s.cfg.BackhaulRate*(1-s.link.doubt) > j.deadline:
 			s.withdraw(j, BackhaulBusy)
 		case end > j.deadline:

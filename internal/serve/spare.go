@@ -25,7 +25,8 @@ func (s *Scheduler) roomFor(p *pull) (nearest *pull) {
 	if p.started {
 		return p
 	}
-	room := float64(s.cfg.SpareRoom) - s.pulling() - p.size
+	// Admitted relays keep one chunk's room, even if it has since been set aside for copies to come.
+	room := max(float64(s.cfg.SpareRoom), p.size) - s.pulling() - p.size
 	for _, j := range s.jobs {
 		if j.pull == nil && s.spare.Has(j.chunk) {
 			room -= j.size
