@@ -119,7 +119,7 @@ func (n *apNode) apply(c conditions) {
 		n.uplink.SetRate(c.Backhaul)
 		n.downlink.SetRate(c.Backhaul)
 	}
-	n.backhaul.Silence(shape.Everywhere, c.Backhaul == 0)
+	n.backhaul.Silence(shape.Everywhere, c.Shaped && c.Backhaul == 0)
 	for _, address := range slices.Concat(n.last.Unreachable, c.Unreachable) {
 		n.backhaul.Silence(address, slices.Contains(c.Unreachable, address))
 	}

@@ -1,6 +1,7 @@
 package cluster
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -157,7 +158,9 @@ func (n *Node) spec() *spec {
 	}
 	if n.role == roleAP {
 		site := c.config.City.APs[n.index]
-		s.Credential, s.Physics.StorageGB, s.Physics.BackhaulMbps = n.credential(), site.StorageGB, site.BackhaulMbps
+		s.Credential, s.Physics.StorageGB = n.credential(), site.StorageGB
+		// One without backhaul is set up as any other, and finds its link cut.
+		s.Physics.BackhaulMbps = cmp.Or(site.BackhaulMbps, scenario.Reference().Scaled(s.Physics.ChunkBytes).BackhaulMbps)
 	}
 	return s
 }

@@ -44,7 +44,8 @@ type spec struct {
 	KernelShaped    bool
 }
 
-func (s *spec) quota() int64 { return int64(s.Physics.StorageGB * 1e9) }
+// quota is at least the one byte that a store needs, so that a scenario may give a site no disk.
+func (s *spec) quota() int64 { return max(int64(s.Physics.StorageGB*1e9), 1) }
 
 // environment keeps a thousand access points within one machine's threads and processors.
 func (s *spec) environment() []string {
