@@ -3,6 +3,7 @@
 package drill
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -75,11 +76,11 @@ func Start(ctx context.Context, options Options) (*Drill, error) {
 func (o *Options) check() error {
 	for _, e := range o.Live.Events {
 		if (e.Kind == scenario.OriginDown || e.Kind == scenario.OriginUp) && int(e.Target) >= o.Origins {
-			return fmt.Errorf("the scenario has an event for origin node %d, and the drill has only nodes 0 to %d", e.Target, o.Origins-1)
+			return fmt.Errorf("the scenario has an event for origin node %d, and the drill has only nodes 0 to %d: raise --origins", e.Target, o.Origins-1)
 		}
 	}
-	if o.Policy != "" && !slices.Contains([]fetch.Policy{fetch.Full, fetch.Lookahead, fetch.Player}, o.Policy) {
-		return fmt.Errorf("there is no tablet %q: choose full, lookahead or player", o.Policy)
+	if err := cmp.Or(o.Policy, fetch.Full).Check(); err != nil {
+		return err
 	}
 	m := o.Machines
 	switch {

@@ -82,7 +82,9 @@ func (d *Drill) applyEvents(ctx context.Context) error {
 	return group.Wait()
 }
 
-func hitsNode(e scenario.Event) bool { return e.Kind != scenario.Republish && e.Kind != scenario.Release }
+func hitsNode(e scenario.Event) bool {
+	return e.Kind != scenario.Republish && e.Kind != scenario.Release
+}
 
 func due(e scenario.Event) float64 {
 	if e.Kind == scenario.APDown || e.Kind == scenario.Backhaul && e.Value == 0 {

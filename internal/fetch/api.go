@@ -6,6 +6,9 @@
 package fetch
 
 import (
+	"fmt"
+	"slices"
+
 	"velmora.example/roadside.git/internal/chunk"
 	"velmora.example/roadside.git/internal/flow"
 	"velmora.example/roadside.git/internal/serve"
@@ -23,6 +26,14 @@ const (
 	// Player fetches in order, a minute ahead.
 	Player Policy = "player"
 )
+
+// Check reports a name that is no policy's.
+func (p Policy) Check() error {
+	if all := []Policy{Full, Lookahead, Player}; !slices.Contains(all, p) {
+		return fmt.Errorf("there is no tablet %q; choose one of %v", p, all)
+	}
+	return nil
+}
 
 // Config describes a tablet, in bytes, bytes a second and seconds.
 type Config struct {

@@ -19,18 +19,12 @@ import (
 // Scatter names the product's own placement. The others are its peers.
 const Scatter = "scatter"
 
-// Tablets lists the ways of fetching, the product's own first.
-var Tablets = []fetch.Policy{fetch.Full, fetch.Lookahead, fetch.Player}
-
 // CheckNames reports a placement or a tablet that does not exist.
 func CheckNames(placement string, tablet fetch.Policy) error {
 	if all := append([]string{Scatter}, peer.Names()...); !slices.Contains(all, placement) {
 		return fmt.Errorf("there is no placement %q; choose one of %v", placement, all)
 	}
-	if !slices.Contains(Tablets, tablet) {
-		return fmt.Errorf("there is no tablet %q; choose one of %v", tablet, Tablets)
-	}
-	return nil
+	return tablet.Check()
 }
 
 // Simulate plans a scenario's first placement by the named method, and runs the scenario from it.
