@@ -23,7 +23,9 @@ func (a *Agent) take(news *fleetapi.News) error {
 	want, err := a.intake.add(a.config, news)
 	if want == (placement.Digest{}) {
 		a.intake = intake{}
-	} else {
+	}
+	// The leader waits for both: the request for a table, and the answer to its question.
+	if want != (placement.Digest{}) || news.Order != nil && news.Order.Ask {
 		defer a.Changed()
 	}
 	a.mu.Lock()

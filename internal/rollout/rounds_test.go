@@ -68,3 +68,27 @@ func TestAChunkThatAllMustHoldIsFilledAhead(t *testing.T) {
 	require.True(t, l.Ahead(3).Covers(whole))
 	require.Nil(t, l.Ahead(1))
 }
+
+func TestARoundWaitsWhileAnswersKeepComing(t *testing.T) {
+	s, ready := repairing(t, rollout.Entry{})
+	l, d, answers := newLeader(s), rollout.NewDesk(1, nil), int32(0)
+	for now := 100.0; l.Step(now).Job == nil; now++ {
+		require.Less(t, now, 160.0)
+		if order, _ := d.Order(20); order.Ask {
+			answers += 2
+		}
+		for ap := int32(1); ap < 100; ap++ {
+			r := ready
+			if ap <= 20 {
+				r.PendingMissing = 60
+			}
+			if ap <= answers {
+				r.Verified = s.Pending.Table.Empty().Encode()
+			}
+			d.Report(now, ap, r)
+		}
+		d.Set(s)
+		exchange(now, d, l)
+	}
+	require.EqualValues(t, 20, answers)
+}

@@ -33,6 +33,9 @@ type stragglers struct {
 	// 0 until then.
 	tailSince, askedAt float64
 	asked              []int32
+	// silent of those have yet to answer, and answeredAt is when that last changed.
+	silent     int
+	answeredAt float64
 }
 
 // progress sorts the access points that the pending placement requires.
@@ -103,15 +106,27 @@ func (l *Leader) unstick(now float64) *Job {
 			}
 		}
 	}
-	for _, ap := range s.asked {
-		if m := &l.members.all[ap]; now-s.askedAt < answerSeconds && m.Health == Up && !l.ready(ap) && len(m.Report.Verified) == 0 {
-			return nil
-		}
+	if l.answersDue(now) {
+		return nil
 	}
 	for _, ap := range p.stuck {
 		l.members.all[ap].stuck = now
 	}
 	return l.supersedeJob(now)
+}
+
+// answersDue reports whether those that were asked may yet say what they have verified. A round of a
+// repair asks thousands, so they have longer while answers keep coming.
+func (l *Leader) answersDue(now float64) bool {
+	s, silent := &l.stragglers, 0
+	for _, ap := range s.asked {
+		m := &l.members.all[ap]
+		silent += count(m.Health == Up && !l.ready(ap) && len(m.Report.Verified) == 0)
+	}
+	if silent != s.silent {
+		s.silent, s.answeredAt = silent, now
+	}
+	return silent > 0 && now-s.answeredAt < answerSeconds && now-s.askedAt < patienceSeconds
 }
 
 func (l *Leader) waitedEnough(now float64, p *progress) bool {
