@@ -94,7 +94,8 @@ func (a *agenda) activated(now float64, e *Entry) {
 	// The bulk counts as done only once the planner finds nothing left, which also gives the shortfall.
 	case e.Reason == ReasonBulk && 2*e.GivenUp.Bytes <= e.Bytes && e.LostSince != 0:
 		a.repaired = plan.Early
-	case e.GivenUp.Rounds > 0 && !e.Reason.Urgent():
+	// In mid-chain, a rest would let the next link go before the repair of this one's early chunks.
+	case e.GivenUp.Rounds > 0 && !e.Reason.Urgent() && (e.Reason.Repair() || e.Link >= e.Links):
 		a.repairedAt = now // Give the stragglers a moment before they are asked again.
 	}
 }
