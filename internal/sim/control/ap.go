@@ -101,7 +101,7 @@ func (a *accessPoint) apply(e scenario.Event) {
 			a.parcels[i].got = 0
 		}
 		for i := range a.transfers {
-			a.transfers[i].parcel.got -= a.transfers[i].row.Bytes // They are about to be cut, and credited.
+			a.transfers[i].parcel.got -= a.transfers[i].got // They are about to be cut, and credited.
 		}
 		a.hold(a.whole.Table().Empty())
 	case scenario.Backhaul:

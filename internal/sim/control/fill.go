@@ -35,11 +35,19 @@ type parcel struct {
 
 // transfer is a piece of a parcel, from one source.
 type transfer struct {
-	parcel *parcel
-	left   int64
+	parcel    *parcel
+	got, left int64
 	// offered is what its source can send in this step.
 	offered int64
-	row     score.Row
+	// row has the bytes that are not yet logged.
+	row score.Row
+}
+
+func (t *transfer) log(rows *score.Shard) {
+	if t.row.Bytes > 0 {
+		rows.Add(t.row)
+	}
+	t.row.Bytes = 0
 }
 
 // filling is the state of an access point's filling.
@@ -103,7 +111,7 @@ func (a *accessPoint) reopen() {
 func (a *accessPoint) room(tier int) int64 {
 	room := a.capacity - a.used - a.incoming
 	for i := range a.transfers {
-		room -= a.transfers[i].left + a.transfers[i].row.Bytes
+		room -= a.transfers[i].left + a.transfers[i].got
 	}
 	if tier > 0 {
 		room -= a.missing + int64(holder.StagingRoom*float64(a.capacity))
@@ -117,7 +125,7 @@ func (a *accessPoint) unverified() int64 {
 	missing := a.missing
 	for i := range a.transfers {
 		if t := &a.transfers[i]; t.parcel.got < t.parcel.required {
-			missing -= t.row.Bytes - t.row.Bytes%a.plane.City.ChunkBytes
+			missing -= t.got - t.got%a.plane.City.ChunkBytes
 		}
 	}
 	return max(missing, min(a.missing, 1))
@@ -149,6 +157,10 @@ func (a *accessPoint) carry(from, to float64, bytes int64, rows *score.Shard) (f
 		if n == 0 {
 			continue
 		}
+		// A log spreads a row's bytes evenly, but viewers make a slow transfer's pace uneven.
+		if to-t.row.Start > score.MaxRowSeconds {
+			t.log(rows)
+		}
 		if t.row.Bytes == 0 {
 			t.row.Start = from
 		}
@@ -157,7 +169,8 @@ func (a *accessPoint) carry(from, to float64, bytes int64, rows *score.Shard) (f
 		} else {
 			a.plane.sources.uplinks[t.row.From].sent.Add(n)
 		}
-		t.row.End, t.row.Bytes, t.left, bytes = to, t.row.Bytes+n, t.left-n, bytes-n
+		t.row.End, t.row.Bytes = to, t.row.Bytes+n
+		t.got, t.left, bytes = t.got+n, t.left-n, bytes-n
 	}
 	a.transfers = slices.DeleteFunc(a.transfers, func(t transfer) bool {
 		if t.left == 0 {
@@ -185,14 +198,14 @@ func (a *accessPoint) endTransfers(rows *score.Shard, cut func(*transfer) bool) 
 
 // land logs a transfer, and credits its parcel.
 func (a *accessPoint) land(t *transfer, rows *score.Shard) {
-	pc, bytes := t.parcel, t.row.Bytes
+	pc, bytes := t.parcel, t.got
 	if t.row.From != score.Origin {
 		a.plane.sources.uplinks[t.row.From].uploads.Add(-1)
 	}
 	if pc.granted -= bytes + t.left; bytes == 0 {
 		return
 	}
-	rows.Add(t.row)
+	t.log(rows)
 	required := min(max(pc.required-pc.got, 0), bytes)
 	pc.got, a.incoming, a.missing = pc.got+bytes, a.incoming+bytes, a.missing-required
 	pc.lack[a.index] = pc.lacking()

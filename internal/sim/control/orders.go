@@ -119,7 +119,7 @@ func (a *accessPoint) gained(share *placement.Share) *placement.Share {
 	var lacked []chunk.ID
 	spent := map[*parcel]int64{}
 	for _, t := range a.transfers {
-		spent[t.parcel] -= t.row.Bytes
+		spent[t.parcel] -= t.got
 	}
 	for id := range share.Minus(a.whole) {
 		lane, _ := share.Table().Locate(id)
