@@ -65,8 +65,6 @@ it gained nothing). It was removed. A real chunk takes 1.2 s of a backhaul, so i
 thousandth of a core, while memory is the target that an access point misses. The cost shows only when
 a thousand of them share a machine.
 
-## Still open
+## With viewers
 
-With viewers, a release takes 1.29 times its limit. The planner evens out bytes by each backhaul's
-nominal rate, and the last 5% of access points have under three quarters of theirs idle. Giving it the
-measured idle rate is the obvious next step. It was not tried.
+A release then took 1.29 times its limit. [release.md](release.md) goes on from there.

@@ -24,7 +24,7 @@ We guessed that new titles were being charged for a move which they must make an
 The cause was plain inertia: with almost none, the plan missed 34.67% against 34.08% from nothing, but moved 43% of the bytes in place of 14%.
 
 Such losses could add up night after night, unseen. So a re-plan with an unchanged catalogue makes both plans, and takes the loose one if it gains 0.015 points for each
-further 1% moved. A release makes only the firm one, since its time counts. The test now asks for one point after that later re-plan, not straight after the release.
+further 1% moved. A release makes only the firm one, since its time counts. For a while the test asked for one point only after that later re-plan; [release.md](release.md) undid that.
 
 ## Chains
 A link holds the old and the new plan as two layers of one table, with each waiting title's future levels. Nothing else is stored, so a new leader or a repair in
