@@ -106,7 +106,7 @@ with under 1 s of starvation.
 
 ## Tests that their authors changed
 
-Read by the same outsider, with reruns where noted.
+Read by the same outsider, with reruns where noted. Most of those on repair have since been restored, and the shortfall above is fixed: see [repair.md](repair.md).
 
 | test | change | as strict? |
 | --- | --- | --- |

@@ -42,6 +42,18 @@ func reportMoved(b *testing.B, in *plan.Input, incoming []int64) {
 	b.ReportMetric(float64(slices.Max(incoming))*float64(len(incoming))/max(moved, 1), "most/mean")
 }
 
+func reportSizes(b *testing.B, p *placement.Placement) {
+	if p == nil {
+		return
+	}
+	largest := 0
+	for _, s := range p.Shares {
+		largest = max(largest, len(s.Encode()))
+	}
+	b.ReportMetric(float64(largest), "largest-share-B")
+	b.ReportMetric(float64(len(p.Encode()))/1e6, "placement-MB")
+}
+
 // BenchmarkRepair times each step of the repair of the scenario's power cut.
 func BenchmarkRepair(b *testing.B) {
 	c := benchCity()
@@ -61,6 +73,7 @@ func BenchmarkRepair(b *testing.B) {
 					require.NoError(b, err)
 				}
 				reportMoved(b, in, r.Incoming)
+				reportSizes(b, r.Placement)
 			})
 			if more = r.More; r.Placement != nil {
 				fleet.Active = r.Placement
