@@ -143,14 +143,14 @@ func (g *get) noteEnd(err error) {
 	t := g.stream.view.tablet
 	e := history.Event{AP: g.transfer.AP, Track: g.Request.Chunk.Track, Index: g.Request.Chunk.Index, Took: min(time.Since(g.heard), g.radio.client.Quiet()).Seconds()}
 	e.Request = history.Request{Admitted: g.admittedAfter.Seconds(), Deadline: float64(g.Request.Within), Ended: time.Since(g.sent).Seconds()}
-	switch _, refused := apapi.Refused(err); {
+	switch why, refused := apapi.Refused(err); {
 	case g.transfer.Bytes == int64(g.want.Size):
 		e.Kind, e.Hash, e.Took = history.Served, t.seen(g.bytes), e.Request.Ended
 		if g.answer.Placed {
 			e.Number = g.answer.Number
 		}
 	case refused:
-		e.Kind = history.Refused
+		e.Kind, e.Request.Reason = history.Refused, why.String()
 		t.verdict(g.sent)
 	case errors.Is(err, apapi.ErrSilent) || errors.Is(err, errOverdue):
 		e.Kind = history.GaveUp

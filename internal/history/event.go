@@ -120,6 +120,8 @@ type Request struct {
 	Admitted float64 `json:"admitted,omitzero"`
 	Deadline float64 `json:"deadline"`
 	Ended    float64 `json:"ended"`
+	// Reason is that of a refusal.
+	Reason string `json:"reason,omitzero"`
 }
 
 // Hash is the first 64 bits of a SHA-256 hash: enough to tell accidents apart.

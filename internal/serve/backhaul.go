@@ -69,7 +69,7 @@ func (s *Scheduler) relay(now float64, j *job, opening bool) Verdict {
 	s.rebid(j.pull)
 	end := now
 	if first := s.roomFor(j.pull); first == nil {
-		return NoRoom
+		end += j.size / s.linkRate() // The room is taken by chunks that are about to be sent.
 	} else if first != j.pull && (!opening || s.yieldsToOpening() == nil) {
 		end += s.pullTime(first)
 	}
