@@ -184,9 +184,11 @@ func (j *judge) feedHolds(offerings []*trace.Offering) {
 				offered[id] = start
 			}
 		}
+		// A loss of power at time 0 comes a little early. Its rows have no length, but show what the disk began with.
+		inRun := o.At.Since(j.run.Zero) > -2*cutAhead
 		for id, start := range since {
 			title, known := j.titles[id.Track]
-			if _, still := offered[id]; !still && known && now > start {
+			if _, still := offered[id]; !still && known && inRun {
 				j.shard.Add(score.Row{Kind: score.Holds, AP: offerings[i-1].AP, Title: title, Chunk: id.Index, Start: start, End: now, Bytes: j.city.ChunkBytes})
 			}
 		}
