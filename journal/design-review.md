@@ -59,8 +59,8 @@ browser tests' harness. The linter also forbids skipping a test, which replaced 
 ## The second reading
 
 It held the scorer, the simulator, the planner's demand, table and bound, the placement's formats, the floor, the comparison and the report against the
-definitions of a scenario, and read the last hour's changes before the first release. The planner's prices, ranking, chains and repair were
-run, but read only where that hour had changed them.
+definitions of a scenario, and read the last hour's changes before the first release. It read the planner's prices, ranking and chains too. Repair was
+run, but read only where that hour had changed it.
 
 Reading gave suspects, and runs convicted them. A city of 60 access points simulates in a second, so it was bent in about 80 ways: each key of `city.json` at
 0 and at extremes, overrides, no history or roads, one access point, odd names, and each event alone and in pairs. Each log went through the referee.
@@ -76,9 +76,12 @@ About 25 such variants of 12 access points ran as drills.
 | A start wait was noted when the first chunk played, so never if that was after the window | 3600 s at the 99th percentile with `startup_s` 30 and unlimited disks | Noted on arrival. Playing the chunk early did the same, but moved every other figure a little |
 | A wiped `lru` cache kept what it had pulled | Disks wiped every second still hit 6% | Emptied |
 | A drill that left two of three origin nodes down waited out `--settle`, and its audit needs a majority | It was still waiting two minutes after its window, and was stopped | They get power for the audit |
+| A request that waited for airtime across a switch was sent as placed, though the copy was no longer offered. The simulator withdrew such sends, and the daemon did not | The referee refused a drill with every kind of event: a copy was sent 1.1 s after its offer ended | The daemon withdraws them too |
+| A drill's log had no record of the disk of an access point that lost power at time 0 | The referee took its copies, when power returned, for ones that had crossed no backhaul | Rows of no length at time 0 |
+| A site with no disk or no backhaul ended a drill | Its process refused to start | It gets a quota of one byte, or a link that is cut from the start |
 | `floor` panicked on views a minute before time 0, and `report` if all titles were `new` | Both crashed | Fixed |
 
-Then 200 random mixes of physics, overrides and events ran with no crash, no violation and no log that the referee refused.
+Then 320 random mixes of physics, overrides and events were simulated with no crash, no violation and no log that the referee refused.
 The same small city also caught two regressions within minutes of their landing: a release that filled three times the bytes for no
 fewer misses, and verdicts that took 5 s during a fill.
 
@@ -86,7 +89,7 @@ Nothing was found in the scorer's shares and loads, which agreed with the refere
 or in the late changes. Six of a scenario's files were saved in about 290 other ways, and none was misread.
 
 Of 80 pairs with repeated lines, three were one piece of logic: the listings' JSON switch and table, and the set-up of two pairs of tests. The others are imports, flags, struct
-fields and a few lines of locking. Reading found one more, which the search can't see: seven sorts of indexes by a value, now `ranking`. `deadcode -test` again found nothing.
+fields and a few lines of locking. Reading found two more, which the search can't see: seven sorts of indexes by a value, now `ranking`, and two checks of a tablet's name. `deadcode -test` again found nothing.
 
 Left as it is:
 
