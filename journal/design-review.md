@@ -76,7 +76,6 @@ About 25 such variants of 12 access points ran as drills.
 | A start wait was noted when the first chunk played, so never if that was after the window | 3600 s at the 99th percentile with `startup_s` 30 and unlimited disks | Noted on arrival. Playing the chunk early did the same, but moved every other figure a little |
 | A wiped `lru` cache kept what it had pulled | Disks wiped every second still hit 6% | Emptied |
 | A drill that left two of three origin nodes down waited out `--settle`, and its audit needs a majority | It was still waiting two minutes after its window, and was stopped | They get power for the audit |
-| A request that waited for airtime across a switch was sent as placed, though the copy was no longer offered. The simulator withdrew such sends, and the daemon did not | The referee refused a drill with every kind of event: a copy was sent 1.1 s after its offer ended | The daemon withdraws them too |
 | A drill's log had no record of the disk of an access point that lost power at time 0 | The referee took its copies, when power returned, for ones that had crossed no backhaul | Rows of no length at time 0 |
 | A site with no disk or no backhaul ended a drill | Its process refused to start | It gets a quota of one byte, or a link that is cut from the start |
 | `floor` panicked on views a minute before time 0, and `report` if all titles were `new` | Both crashed | Fixed |
@@ -95,5 +94,8 @@ Left as it is:
 
 - Viewers stop at the window's end, so a view of its last second or two counts as never started. That is 0.1% of a 30-minute window's views, and it
   can only raise the start waits. Going on for them would add bytes to `origin_load`.
+- A request that waits for airtime across a switch is sent as placed, though the copy is no longer offered. The referee refused one drill for that: a copy went out
+  1.1 s after its offer ended. The daemon keeps such copies on purpose, to keep its word to the tablet, while the simulator withdraws them. Withdrawing them in
+  the daemon too gave three accepted logs of three, and was not kept.
 - An access point with no spare disk relays nothing, while the peers are granted 16 chunks of memory.
 - The referee splits a row at every comma, so it can't read a log whose names need quotes.
