@@ -18,9 +18,10 @@ const (
 	// MostUploads at a time are few, so that a peer which would get a thin share asks elsewhere.
 	MostUploads = 3
 
-	// missRun is the number of refusals in a row after which peers are left alone for pauseSeconds.
-	missRun      = 6
-	pauseSeconds = 0.2
+	// missRun is the number of refusals in a row after which peers are left alone for a pause, which
+	// doubles with each run: most refusals cost a TLS handshake at both ends.
+	missRun                       = 6
+	pauseSeconds, maxPauseSeconds = 0.2, 3
 	// maxRestSeconds bounds the wait of a lane whose feeds have all refused, which doubles each time.
 	maxRestSeconds = 4
 )
@@ -200,7 +201,7 @@ func (q *queue) failed(now float64, f Fill) {
 	if q.misses++; q.misses == 1 {
 		q.missingSince = landed.began
 	} else if q.misses%missRun == 0 {
-		q.pauseUntil = now + pauseSeconds
+		q.pauseUntil = now + min(pauseSeconds*float64(int(1)<<min(q.misses/missRun, 8)), maxPauseSeconds)
 	}
 	if len(s.feeds) == 0 || s.feeds[s.feed] != f.From {
 		return // Another fill has already moved the stream on.
