@@ -1,7 +1,9 @@
 package fleet
 
 import (
+	"context"
 	"net/http"
+	"runtime"
 	"strconv"
 	"sync"
 	"time"
@@ -19,6 +21,9 @@ import (
 
 const (
 	cutOffAfter = 8 * time.Second
+	// orderWait is how long a stream waits for its turn to make an order, before it answers without.
+	// An agent that hears nothing for two beats leaves.
+	orderWait = time.Second
 	// Every access point wants a new plan's table at once. Each asks again at its next beat.
 	tableBytesPerSecond, tableBurst = 200e6, 32 << 20
 )
@@ -27,9 +32,9 @@ const (
 // streams, and what they have said that has yet to reach the leader.
 type office struct {
 	node *node
-	// ordering lets one goroutine at a time queue for mu to make an order. After an activation,
-	// thousands would otherwise stand between the desk and its next summary.
-	ordering  sync.Mutex
+	// ordering lets a few goroutines at a time make orders. After an activation, thousands would
+	// otherwise stand between the desk and its next summary.
+	ordering  *wire.Gate
 	tableRate *rate.Limiter
 
 	mu      sync.Mutex
@@ -48,7 +53,8 @@ type office struct {
 func newOffice(n *node, desk *rollout.Desk) *office {
 	return &office{
 		node: n, desk: desk, answered: time.Now(), tableRate: rate.NewLimiter(tableBytesPerSecond, tableBurst),
-		streams: map[int32]*stream{}, allowances: map[int32]allowance{}, tables: map[placement.Digest]func() []byte{},
+		ordering: wire.NewGate(max(runtime.GOMAXPROCS(0)/2, 1), orderWait, func() {}),
+		streams:  map[int32]*stream{}, allowances: map[int32]allowance{}, tables: map[placement.Digest]func() []byte{},
 	}
 }
 
@@ -76,21 +82,25 @@ func (o *office) set(snapshot *rollout.Snapshot) {
 }
 
 // order gives an access point's order if one is due, unless skip says that the same was just sent.
-func (o *office) order(ap int32, skip func(holder.Seq) bool) *holder.Order {
+// It fails if too many others are waiting for theirs.
+func (o *office) order(ctx context.Context, ap int32, skip func(holder.Seq) bool) (*holder.Order, error) {
 	o.mu.Lock()
 	due := o.desk.Due(ap) && !skip(o.desk.Snapshot().State.Seq)
 	o.mu.Unlock()
 	if !due {
-		return nil
+		return nil, nil //nolint:nilnil // No order is due.
 	}
-	o.ordering.Lock()
-	defer o.ordering.Unlock()
+	if err := o.ordering.Enter(ctx); err != nil {
+		return nil, err
+	}
+	defer o.ordering.Leave()
 	o.mu.Lock()
-	defer o.mu.Unlock()
-	if order, ok := o.desk.Order(ap); ok {
-		return &order
+	build, due := o.desk.Draft(ap)
+	o.mu.Unlock()
+	if !due {
+		return nil, nil //nolint:nilnil // No order is due.
 	}
-	return nil
+	return new(build()), nil
 }
 
 // cutOff reports whether the node has been out of the leader's reach for longer than an election

@@ -150,7 +150,7 @@ func (s *stream) write(ctx context.Context, w http.ResponseWriter, link *http.Re
 			return
 		case <-s.woken:
 		}
-		news := s.news()
+		news := s.news(ctx)
 		wait := streamWait + time.Duration(len(news.Table)+len(news.Bulletin))*time.Second/slowestLink
 		if link.SetWriteDeadline(time.Now().Add(wait)) != nil || fleetapi.WriteFrame(w, news) != nil || link.Flush() != nil {
 			return
@@ -159,11 +159,16 @@ func (s *stream) write(ctx context.Context, w http.ResponseWriter, link *http.Re
 }
 
 // news gives what the agent has yet to be told.
-func (s *stream) news() *fleetapi.News {
+func (s *stream) news(ctx context.Context) *fleetapi.News {
 	at, records, want := time.Now(), s.office.node.mirror.records(), s.want.Load()
-	news := &fleetapi.News{Order: s.office.order(s.ap, func(seq holder.Seq) bool {
+	order, err := s.office.order(ctx, s.ap, func(seq holder.Seq) bool {
 		return seq == s.sentSeq && (want != nil || at.Before(s.resendDue))
-	})}
+	})
+	news := &fleetapi.News{Order: order}
+	if err != nil {
+		s.wake()
+		return news
+	}
 	// Beats go on asking while a table is on its way, so it is sent once for each order.
 	if want != nil && *want != s.sentTable {
 		if news.Table = s.office.table(*want); news.Table != nil {

@@ -131,12 +131,23 @@ func (d *Desk) Due(ap int32) bool {
 
 // Order gives an access point's order, if one is due.
 func (d *Desk) Order(ap int32) (holder.Order, bool) {
-	if !d.Due(ap) {
-		return holder.Order{}, false
+	if build, due := d.Draft(ap); due {
+		return build(), true
 	}
-	o := d.snapshot.Order(ap, d.rows[ap].report)
-	o.Ask = d.asked(ap)
-	return o, true
+	return holder.Order{}, false
+}
+
+// Draft is Order with the work left to a function, which may run beside other calls to the desk.
+func (d *Desk) Draft(ap int32) (func() holder.Order, bool) {
+	if !d.Due(ap) {
+		return nil, false
+	}
+	snapshot, has, ask := d.snapshot, d.rows[ap].report, d.asked(ap)
+	return func() holder.Order {
+		o := snapshot.Order(ap, has)
+		o.Ask = ask
+		return o
+	}, true
 }
 
 func (d *Desk) asked(ap int32) bool {

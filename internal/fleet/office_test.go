@@ -1,0 +1,31 @@
+package fleet
+
+import (
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"velmora.example/roadside.git/internal/holder"
+	"velmora.example/roadside.git/internal/rollout"
+)
+
+func TestAStreamThatQueuesForItsOrderStillAnswers(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		o := newOffice(&node{mirror: newMirror(nil)}, rollout.NewDesk(1, nil))
+		o.desk.Set(&rollout.Snapshot{State: &rollout.State{Seq: holder.Seq{Era: 1}}})
+		o.desk.Report(0, 0, holder.Report{})
+		for o.ordering.Enter(t.Context()) == nil {
+		}
+		s, began := &stream{office: o, woken: make(chan struct{}, 1)}, time.Now()
+		require.Nil(t, s.news(t.Context()).Order)
+		require.Less(t, time.Since(began).Seconds(), float64(holder.HeartbeatSeconds))
+		require.Len(t, s.woken, 1, "it tries again at once")
+
+		o.ordering.Leave()
+		order, err := o.order(t.Context(), 0, func(holder.Seq) bool { return false })
+		require.NoError(t, err)
+		require.NotNil(t, order)
+	})
+}
