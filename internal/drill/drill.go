@@ -167,8 +167,8 @@ func (d *Drill) firstPlacement(ctx context.Context) error {
 		}
 		return d.await(ctx, allUp)
 	})
-	if err != nil {
-		return err
+	if err != nil || len(d.catalogue.acknowledged) == 0 && d.options.Publish == nil {
+		return err // With every title still to be released, there is nothing to place.
 	}
 	slog.Info("rolling out the first placement")
 	return d.await(ctx, whollyPlaced)
