@@ -34,12 +34,12 @@ func (t *term) planInput(of inputs) func() (*plan.Input, error) {
 		in := &plan.Input{
 			Views: known.traffic.Views, Nodes: known.streets.Nodes, Roads: known.streets.Roads,
 			Vehicles: known.traffic.vehicles(len(of.roster.members)),
-			StartupS: physics.StartupS, JoinS: physics.JoinS, Reserve: t.node.Reserve,
+			StartupS: physics.StartupS, JoinS: physics.JoinS, RadioRate: scenario.BytesPerSecond(physics.RadioAPMbps), Reserve: t.node.Reserve,
 		}
-		for _, m := range of.roster.members {
+		for ap, m := range of.roster.members {
 			in.APs = append(in.APs, plan.AP{
 				Disk: int64(m.StorageGB * 1e9), Lon: m.Lon, Lat: m.Lat,
-				Backhaul: scenario.BytesPerSecond(m.BackhaulMbps),
+				Backhaul: scenario.BytesPerSecond(m.BackhaulMbps), Crowd: crowdAt(known.traffic.Crowds, ap).Size(),
 			})
 		}
 		exposure := known.traffic.longestExposure()

@@ -9,6 +9,7 @@ import (
 	"velmora.example/roadside.git/internal/chunk"
 	"velmora.example/roadside.git/internal/flow"
 	"velmora.example/roadside.git/internal/plan"
+	"velmora.example/roadside.git/internal/plan/journey"
 )
 
 const (
@@ -21,6 +22,7 @@ const (
 // measurements are what access points have reported since the traffic was last brought up to date.
 type measurements struct {
 	journeys [][]contact
+	crowds   []journey.Crowd
 	views    []plan.View
 	byTrack  map[chunk.TrackID]float64
 	total    float64
@@ -89,7 +91,7 @@ func (l *learner) observe(news *tidings, c *catalogue) {
 
 // harvest takes what has been measured, and gives the seconds that it covers. A trip that goes on
 // is cut there, and continues as another journey from its last contact.
-func (l *learner) harvest(at float64) (*measurements, float64) {
+func (l *learner) harvest(at float64, aps int) (*measurements, float64) {
 	l.mu.Lock()
 	m, trips, seconds := l.measured, l.trips, max(at-l.since, 0)
 	l.measured, l.since, l.trips = measurements{byTrack: map[chunk.TrackID]float64{}}, at, map[uint64][]tripContact{}
@@ -100,11 +102,18 @@ func (l *learner) harvest(at float64) (*measurements, float64) {
 	}
 	l.held = len(l.trips)
 	l.mu.Unlock()
+	census := make(journey.Census, aps)
 	for _, contacts := range trips {
-		if len(contacts) > 1 {
-			m.journeys = append(m.journeys, journeyOf(contacts))
+		if len(contacts) < 2 {
+			continue
+		}
+		trip := journeyOf(contacts)
+		m.journeys = append(m.journeys, trip)
+		for i, c := range trip {
+			census.Count(c.AP, contacts[i].Enter, contacts[i].Enter+float64(c.Leave-c.Enter))
 		}
 	}
+	m.crowds = census.Crowds()
 	return &m, seconds
 }
 
@@ -113,14 +122,14 @@ func byEntry(a, b tripContact) int { return cmp.Compare(a.Enter, b.Enter) }
 // journeyOf puts contacts in order. Each access point guesses when a tablet left, so they may overlap.
 func journeyOf(contacts []tripContact) []contact {
 	slices.SortFunc(contacts, byEntry)
-	journey, start := make([]contact, len(contacts)), contacts[0].Enter
+	trip, start := make([]contact, len(contacts)), contacts[0].Enter
 	for i, c := range contacts {
 		if i+1 < len(contacts) {
 			c.Leave = min(c.Leave, contacts[i+1].Enter)
 		}
-		journey[i] = contact{AP: c.AP, Enter: float32(c.Enter - start), Leave: float32(c.Leave - start)}
+		trip[i] = contact{AP: c.AP, Enter: float32(c.Enter - start), Leave: float32(c.Leave - start)}
 	}
-	return journey
+	return trip
 }
 
 // knowledge gives all that is known, with what has been measured up to now.
@@ -134,7 +143,7 @@ func (t *term) knowledge(onOffer *catalogue) (*knowledge, error) {
 	t.mu.Lock()
 	aps := len(t.roster.members)
 	t.mu.Unlock()
-	m, seconds := l.harvest(now())
+	m, seconds := l.harvest(now(), aps)
 	l.add(m, seconds, onOffer, aps)
 	return l.known, nil
 }
@@ -154,7 +163,7 @@ func (t *term) loadOnce(onOffer *catalogue) error {
 	if err != nil {
 		return err
 	}
-	noted, err := t.loadNotes(settings, onOffer)
+	noted, err := t.loadNotes(settings, onOffer, aps)
 	if err != nil {
 		return err
 	}

@@ -52,7 +52,7 @@ func (l *learner) takeUnnoted() tidings {
 }
 
 // loadNotes gives what earlier leaders had measured and not yet saved.
-func (t *term) loadNotes(s settings, onOffer *catalogue) (*measurements, error) {
+func (t *term) loadNotes(s settings, onOffer *catalogue, aps int) (*measurements, error) {
 	replay := newLearner()
 	for _, digest := range s.Notes {
 		news, err := getValue[tidings](t, digest)
@@ -62,6 +62,6 @@ func (t *term) loadNotes(s settings, onOffer *catalogue) (*measurements, error) 
 		replay.observe(&news, onOffer)
 		replay.takeUnnoted()
 	}
-	m, _ := replay.harvest(math.Inf(1))
+	m, _ := replay.harvest(math.Inf(1), aps)
 	return m, nil
 }

@@ -7,6 +7,7 @@ import (
 	"slices"
 
 	"velmora.example/roadside.git/internal/plan"
+	"velmora.example/roadside.git/internal/plan/journey"
 	"velmora.example/roadside.git/internal/scenario"
 )
 
@@ -29,6 +30,8 @@ type traffic struct {
 	Journeys [][]contact
 	Views    []plan.View
 	Titles   map[string]popularity
+	// Crowds is by access point, and may end before the last.
+	Crowds []journey.Crowd
 }
 
 // contact is a scenario.Contact in its stored form.
@@ -68,9 +71,9 @@ func (t *traffic) longestExposure() (longest float64) {
 // vehicles gives the journeys, as far as they pass the first aps access points.
 func (t *traffic) vehicles(aps int) []scenario.Vehicle {
 	vehicles := make([]scenario.Vehicle, len(t.Journeys))
-	for i, journey := range t.Journeys {
-		contacts := make([]scenario.Contact, 0, len(journey))
-		for _, c := range journey {
+	for i, trip := range t.Journeys {
+		contacts := make([]scenario.Contact, 0, len(trip))
+		for _, c := range trip {
 			if int(c.AP) < aps {
 				contacts = append(contacts, scenario.Contact{AP: c.AP, Enter: c.Enter, Leave: c.Leave})
 			}
@@ -84,12 +87,16 @@ func (t *traffic) vehicles(aps int) []scenario.Vehicle {
 func trafficOf(city *scenario.City, index []int32) *traffic {
 	t := &traffic{Views: plan.FromCity(city, false).Views, Titles: map[string]popularity{}}
 	for _, vehicle := range city.History.Vehicles {
-		journey := make([]contact, len(vehicle.Contacts))
+		trip := make([]contact, len(vehicle.Contacts))
 		for i, c := range vehicle.Contacts {
 			start := vehicle.Contacts[0].Enter
-			journey[i] = contact{AP: index[c.AP], Enter: c.Enter - start, Leave: c.Leave - start}
+			trip[i] = contact{AP: index[c.AP], Enter: c.Enter - start, Leave: c.Leave - start}
 		}
-		t.Journeys = append(t.Journeys, journey)
+		t.Journeys = append(t.Journeys, trip)
+	}
+	for i, crowd := range journey.CrowdsOf(city) {
+		t.Crowds = append(t.Crowds, make([]journey.Crowd, max(int(index[i])+1-len(t.Crowds), 0))...)
+		t.Crowds[index[i]] = crowd
 	}
 	views := make([]float64, len(city.Titles))
 	for _, view := range city.History.Views {
@@ -107,20 +114,23 @@ func trafficOf(city *scenario.City, index []int32) *traffic {
 func (t *traffic) with(m *measurements, seconds float64, onOffer *catalogue, aps int) *traffic {
 	next := &traffic{Journeys: slices.Clone(t.Journeys), Views: slices.Clone(t.Views), Titles: maps.Clone(t.Titles)}
 	room := contactsPerAP * aps
-	for _, journey := range next.Journeys {
-		room -= len(journey)
+	for _, trip := range next.Journeys {
+		room -= len(trip)
 	}
-	for _, journey := range m.journeys {
-		next.Journeys = sample(next.Journeys, journey, room > 0)
-		room -= len(journey)
+	for _, trip := range m.journeys {
+		next.Journeys = sample(next.Journeys, trip, room > 0)
+		room -= len(trip)
 	}
 	for _, view := range m.views {
 		next.Views = sample(next.Views, view, len(next.Views) < sampledViews)
 	}
+	kept := math.Exp2(-seconds / halfLifeSeconds)
+	for ap := range aps {
+		next.Crowds = append(next.Crowds, crowdAt(m.crowds, ap).After(crowdAt(t.Crowds, ap), kept))
+	}
 	if m.total == 0 {
 		return next
 	}
-	kept := math.Exp2(-seconds / halfLifeSeconds)
 	next.Titles = make(map[string]popularity, len(onOffer.titles))
 	for name, p := range t.Titles {
 		// A title that has left the catalogue is forgotten once it counts as new again.
@@ -138,6 +148,13 @@ func (t *traffic) with(m *measurements, seconds float64, onOffer *catalogue, aps
 		next.Titles[title.Name] = p
 	}
 	return next
+}
+
+func crowdAt(crowds []journey.Crowd, ap int) journey.Crowd {
+	if ap >= len(crowds) {
+		return journey.Crowd{}
+	}
+	return crowds[ap]
 }
 
 func (p popularity) scaled(by float64) popularity {

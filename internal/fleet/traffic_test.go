@@ -28,12 +28,12 @@ func TestContactsBecomeJourneysWithoutTripOrClock(t *testing.T) {
 		Contacts: []tripContact{{Trip: 5, AP: 2, Enter: 1020, Leave: 1030}, {Trip: 6, AP: 9, Enter: 1, Leave: 2}, {Trip: 5, AP: 1, Enter: 1000, Leave: 1025}},
 		Views:    []apapi.View{{Track: 1, First: 8, Chunks: 1 << 30}, {Track: 1, First: -1, Chunks: 1}, {Track: 77, Chunks: 1}},
 	}, catalogueOf("a"))
-	m, _ := l.harvest(1040)
+	m, _ := l.harvest(1040, 10)
 	require.Equal(t, [][]contact{{{AP: 1, Enter: 0, Leave: 20}, {AP: 2, Enter: 20, Leave: 30}}}, m.journeys)
 	require.Equal(t, []plan.View{{From: 32, Played: 8, Length: 40}}, m.views)
 
 	l.observe(&tidings{Contacts: []tripContact{{Trip: 5, AP: 3, Enter: 1050, Leave: 1060}}}, catalogueOf())
-	m, _ = l.harvest(1060 + tripGapSeconds)
+	m, _ = l.harvest(1060+tripGapSeconds, 10)
 	require.Equal(t, [][]contact{{{AP: 2, Enter: 0, Leave: 10}, {AP: 3, Enter: 30, Leave: 40}}}, m.journeys)
 	require.Empty(t, l.trips)
 }
@@ -71,4 +71,24 @@ func TestTheSampleOfJourneysIsBounded(t *testing.T) {
 		m.journeys = append(m.journeys, make([]contact, 2))
 	}
 	require.Len(t, new(traffic).with(m, 0, catalogueOf(), 1).Journeys, contactsPerAP/2)
+}
+
+func TestCrowdsAreLearnedFromContacts(t *testing.T) {
+	l, news := newLearner(), &tidings{}
+	for trip := range uint64(60) {
+		news.Contacts = append(news.Contacts,
+			tripContact{Trip: trip, AP: 0, Enter: 3000, Leave: 3150},
+			tripContact{Trip: trip, AP: 1, Enter: 3300 + 300*float64(trip), Leave: 3450 + 300*float64(trip)})
+	}
+	l.observe(news, catalogueOf())
+	m, _ := l.harvest(1e6, 2)
+	// Traffic that was stored without crowds has none.
+	known := new(traffic).with(m, 0, catalogueOf(), 3)
+	require.InDelta(t, 30, crowdAt(known.Crowds, 0).Size(), 1e-9)
+	require.InDelta(t, 0.5, crowdAt(known.Crowds, 1).Size(), 1e-9)
+	require.Zero(t, crowdAt(known.Crowds, 2).Size())
+	require.Zero(t, crowdAt(known.Crowds, 3).Size())
+
+	// A quiet spell does not make a busy access point look quiet.
+	require.InDelta(t, 30, crowdAt(known.with(&measurements{}, 3600, catalogueOf(), 3).Crowds, 0).Size(), 1e-9)
 }

@@ -7,6 +7,7 @@ import (
 	"math"
 
 	"velmora.example/roadside.git/internal/chunk"
+	"velmora.example/roadside.git/internal/plan/journey"
 	"velmora.example/roadside.git/internal/scenario"
 )
 
@@ -47,6 +48,8 @@ type Input struct {
 
 	// StartupS and JoinS are as in a scenario's city.json.
 	StartupS, JoinS float64
+	// RadioRate is what an access point sends to all its tablets, in bytes a second, or zero if unknown.
+	RadioRate float64
 	// Reserve is the share of each disk that the target copies leave over. Zero means DefaultReserve.
 	// Up to that size, a plan puts extra copies in most of it. A larger one is kept wholly free.
 	Reserve float64
@@ -58,6 +61,8 @@ type AP struct {
 	Disk int64
 	// Backhaul is in bytes a second, or zero if unknown.
 	Backhaul float64
+	// Crowd is how many tablets a tablet finds in range, on average.
+	Crowd float64
 	// Lon and Lat are both zero if unknown.
 	Lon, Lat float64
 }
@@ -89,11 +94,16 @@ func CityTrack(city *scenario.City, title int32) chunk.Track {
 // FromCity gives the input for a scenario, with its catalogue before or after the release.
 // Each track's Title is the title's index.
 func FromCity(city *scenario.City, released bool) *Input {
-	in := &Input{Vehicles: city.History.Vehicles, Nodes: city.Nodes, Roads: city.Roads, StartupS: city.StartupS, JoinS: city.JoinS}
-	for _, ap := range city.APs {
+	in := &Input{
+		Vehicles: city.History.Vehicles, Nodes: city.Nodes, Roads: city.Roads,
+		StartupS: city.StartupS, JoinS: city.JoinS, RadioRate: scenario.BytesPerSecond(city.RadioAPMbps),
+	}
+	crowds := journey.CrowdsOf(city)
+	for i, ap := range city.APs {
 		in.APs = append(in.APs, AP{
 			Disk:     int64(ap.StorageGB * 1e9),
 			Backhaul: scenario.BytesPerSecond(ap.BackhaulMbps),
+			Crowd:    crowds[i].Size(),
 			Lon:      ap.Lon, Lat: ap.Lat,
 		})
 	}
@@ -143,8 +153,8 @@ func (in *Input) Check() error {
 		return fmt.Errorf("the reserve must be a share of the disk below 1, not %v", in.Reserve)
 	}
 	for i, ap := range in.APs {
-		if ap.Disk < 0 || !usable(ap.Backhaul) {
-			return fmt.Errorf("access point %d has a negative disk or rate", i)
+		if ap.Disk < 0 || !usable(ap.Backhaul) || !usable(ap.Crowd) {
+			return fmt.Errorf("access point %d has a negative disk, rate or crowd", i)
 		}
 	}
 	seen := make(map[chunk.TrackID]bool, len(in.Tracks))

@@ -48,7 +48,7 @@ func (m *model) market(table *placement.Table, capacity []int64, inPlace [][]hol
 		rankers: sync.Pool{New: func() any { return newRanker(aps, stay) }},
 	}
 	k.journeys = parallel.Map(len(bands), func(i int) *journeys {
-		return weigh(m.sample(bands[i], planningSeed, planningDepth), aps)
+		return m.journeys(bands[i], planningDepth)
 	})
 	var order []int
 	for l := range k.lanes {

@@ -3,9 +3,6 @@ package plan
 import (
 	"math"
 	"slices"
-
-	"velmora.example/roadside.git/internal/chunk"
-	"velmora.example/roadside.git/internal/plan/journey"
 )
 
 const (
@@ -15,13 +12,6 @@ const (
 	spareLevels = 4
 	// jitter, in levels, keeps the lanes that are ranked side by side from all choosing alike.
 	jitter = 0.5
-
-	// fullWeight is the weight of a journey with plenty of slack. One with none weighs 1+urgency
-	// times as much, since a miss there can't be relayed ahead of time. Half of that is gone at urgentS.
-	fullWeight, urgency, urgentS = 64, 2, 6
-	// A copy that covers nothing new is still worth a part of a journey that the sample may have
-	// missed, and a part of all that pass it, since access points fail and run short of airtime.
-	unseen, redundancy = 0.125, 0.002
 )
 
 // inertia is how much a re-plan favours the copies that are in place.
@@ -38,33 +28,6 @@ var (
 	firm  = inertia{moveCost: 8, doubt: 4}
 	loose = inertia{moveCost: 1.5, doubt: 0.5}
 )
-
-// journeys is a band's sample, weighted by what a miss costs on each.
-type journeys struct {
-	*journey.Sample
-	weights []uint8
-	// gains and floors give, for each access point, the weight that it covers alone, and what it is
-	// still worth when others cover all of that.
-	gains  []int32
-	floors []float32
-	// scale is the level of the weight of all journeys together.
-	scale float32
-}
-
-func weigh(sample *journey.Sample, aps int) *journeys {
-	w := &journeys{Sample: sample, weights: make([]uint8, sample.Len()), gains: make([]int32, aps), floors: make([]float32, aps)}
-	for j := range int32(sample.Len()) {
-		w.weights[j] = uint8(fullWeight * (1 + urgency*urgentS/(urgentS+max(sample.Slack[j], 0))))
-		for _, ap := range sample.Stops(j) {
-			w.gains[ap] += int32(w.weights[j])
-		}
-	}
-	for ap, gain := range w.gains {
-		w.floors[ap] = fullWeight*unseen + redundancy*float32(gain)
-	}
-	w.scale = toLevels(float32(fullWeight * max(sample.Len(), 1)))
-	return w
-}
 
 // toLevels is a quick logarithm, good to a twentieth of a level.
 func toLevels(x float32) float32 {
@@ -94,10 +57,9 @@ func (b bid) cutOff(shift float32) int {
 // ranker holds the memory that ranking a lane needs.
 type ranker struct {
 	inertia
-	gains   []int32
+	cover
 	prices  []float32
 	inPlace []int16
-	covered chunk.Set
 	next    []int32
 	slots   [(levels + spareLevels + 1) * slotsPerLevel]int32
 }
@@ -118,8 +80,7 @@ type holder struct {
 // rank orders access points for a lane by lazy greedy: the next is the one that newly covers the
 // most journeys for its price. Prices are in levels. It stops where the lane's best chunk no longer pays.
 func (r *ranker) rank(l *lane, w *journeys, prices []float32, inPlace []holder, seed uint32) (bids []bid) {
-	r.gains = append(r.gains[:0], w.gains...)
-	r.covered = append(r.covered[:0], make(chunk.Set, w.Len()/64+1)...)
+	r.reset(w)
 	for _, h := range inPlace {
 		r.inPlace[h.ap] = h.cutOff
 	}
@@ -155,7 +116,7 @@ func (r *ranker) rank(l *lane, w *journeys, prices []float32, inPlace []holder, 
 				queue(ap, slot)
 			} else {
 				bids = append(bids, b)
-				r.cover(w, ap)
+				r.add(w, ap)
 			}
 			ap = following
 		}
@@ -164,18 +125,4 @@ func (r *ranker) rank(l *lane, w *journeys, prices []float32, inPlace []holder, 
 		r.inPlace[h.ap] = noCutOff
 	}
 	return bids
-}
-
-// cover takes the journeys past an access point out of every other's gain.
-func (r *ranker) cover(w *journeys, ap int32) {
-	gains := r.gains
-	for _, j := range w.Passing(ap) {
-		if !r.covered.Has(j) {
-			r.covered.Add(j)
-			weight := int32(w.weights[j])
-			for _, other := range w.Stops(j) {
-				gains[other] -= weight
-			}
-		}
-	}
 }

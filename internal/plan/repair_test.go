@@ -106,7 +106,10 @@ func TestLittleMovesWhilePowerMayReturn(t *testing.T) {
 	require.Nil(t, again.Placement)
 
 	fleet.Awaited = nil
-	repaired(t, in, &fleet, plan.Early)
+	// A copy that only full disks lack needs room first, and so a further placement, which More announces.
+	for placements := 1; repaired(t, in, &fleet, plan.Early).More; placements++ {
+		require.Less(t, placements, 3)
+	}
 	require.Zero(t, plan.Short(fleet.Active, down).EarlyCopies)
 }
 

@@ -6,7 +6,6 @@ import (
 	"math/rand/v2"
 	"slices"
 
-	"velmora.example/roadside.git/internal/chunk"
 	"velmora.example/roadside.git/internal/parallel"
 )
 
@@ -29,15 +28,16 @@ func (r *repair) gains(lanes []int32) [][]uint8 {
 		if !needed[i] {
 			return nil
 		}
-		return weigh(r.sample(bands[i], planningSeed, repairDepth), len(r.limit))
+		return r.journeys(bands[i], repairDepth)
 	})
 	parallel.For(len(lanes), func(i int) {
 		t := &r.tallies[lanes[i]]
 		w := samples[t.band]
-		k := ranker{gains: slices.Clone(w.gains), covered: chunk.NewSet(int32(w.Len()))}
+		var k cover
+		k.reset(w)
 		for _, h := range t.holdings {
 			if int(h.cutOff) <= (t.bottom+t.top)/2 {
-				k.cover(w, h.ap)
+				k.add(w, h.ap)
 			}
 		}
 		rated := make([]uint8, len(k.gains))

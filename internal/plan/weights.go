@@ -1,0 +1,121 @@
+package plan
+
+import "velmora.example/roadside.git/internal/plan/journey"
+
+const (
+	// fullWeight is the weight of a journey with plenty of slack and no backhaul to spare. One with
+	// no slack weighs 1+urgency times as much, since a miss there can't be relayed ahead of time.
+	// Half of that is gone at urgentS.
+	fullWeight, urgency, urgentS = 64, 2, 6
+	// A copy that covers nothing new is still worth a part of a journey that the sample may have
+	// missed, and a part of all that pass it, since access points fail.
+	unseen, redundancy = 0.04, 0.002
+
+	// A miss that idle backhaul will make up for weighs this part of one that it won't. The two
+	// are equally likely where a tablet's share of its last relayStops backhauls is enoughRelay of
+	// its bitrate, and a journey of relayS can use half of that share.
+	relayedWeight, enoughRelay = 0.2, 0.55
+	relayStops, relayS         = 24, 3
+
+	// A radio serves all who pass while their bitrates sum to no more than easyRadio times its rate.
+	// Beyond, it serves fewer in proportion, down to leastServed.
+	easyRadio, leastServed = 1.2, 0.25
+	// A journey with less weight than this left counts as covered.
+	leastWeight = 6
+)
+
+// links is what each access point can do for a tablet in its usual crowd.
+type links struct {
+	// relay is the tablet's share of the backhaul, as a multiple of its bitrate.
+	relay []float32
+	// served is the chance that the radio has time to send it a copy.
+	served []float32
+}
+
+func (c *catalogue) links() links {
+	var bitrate float64
+	for i, t := range c.in.Tracks {
+		bitrate += c.demand.Popularity[i] * float64(t.Bytes) / max(t.Seconds, 1e-3)
+	}
+	bitrate = max(bitrate, 1)
+	l := links{make([]float32, len(c.in.APs)), make([]float32, len(c.in.APs))}
+	for i, ap := range c.in.APs {
+		l.relay[i], l.served[i] = float32(ap.Backhaul/bitrate/(1+ap.Crowd)), 1
+		if easy := easyRadio * c.in.RadioRate / bitrate; easy > 0 && ap.Crowd > easy {
+			l.served[i] = float32(max(easy/ap.Crowd, leastServed))
+		}
+	}
+	return l
+}
+
+// missWeight gives what a miss costs on a journey.
+func (l links) missWeight(stops []int32, slack float32) float32 {
+	var relay float32
+	stops = stops[max(len(stops)-relayStops, 0):]
+	for _, ap := range stops {
+		relay += l.relay[ap] / float32(len(stops))
+	}
+	relay *= slack / (slack + relayS) / enoughRelay
+	dear := relayedWeight + (1-relayedWeight)/(1+relay*relay*relay*relay)
+	return dear * fullWeight * (1 + urgency*urgentS/(urgentS+slack))
+}
+
+// journeys is a band's sample, weighted by what a miss costs on each.
+type journeys struct {
+	*journey.Sample
+	weights []uint8
+	served  []float32
+	// gains and floors give, for each access point, the weight that passes it, and what it is
+	// still worth when others cover all of that.
+	gains  []int32
+	floors []float32
+	// scale is the level of the weight of all journeys together.
+	scale float32
+}
+
+// journeys draws and weighs a band's sample for planning.
+func (m *model) journeys(b band, depth int) *journeys {
+	sample, l, aps := m.sample(b, planningSeed, depth), m.links(), len(m.in.APs)
+	w := &journeys{Sample: sample, weights: make([]uint8, sample.Len()), served: l.served, gains: make([]int32, aps), floors: make([]float32, aps)}
+	for j := range int32(sample.Len()) {
+		w.weights[j] = uint8(l.missWeight(sample.Stops(j), max(sample.Slack[j], 0)))
+		for _, ap := range sample.Stops(j) {
+			w.gains[ap] += int32(w.weights[j])
+		}
+	}
+	for ap, gain := range w.gains {
+		w.floors[ap] = fullWeight*unseen + redundancy*float32(gain)
+	}
+	w.scale = toLevels(float32(fullWeight * max(sample.Len(), 1)))
+	return w
+}
+
+// cover is how much of each journey's weight the holders of a lane have left so far, and how much
+// of that passes each access point.
+type cover struct {
+	left  []uint8
+	gains []int32
+}
+
+func (c *cover) reset(w *journeys) {
+	c.left, c.gains = append(c.left[:0], w.weights...), append(c.gains[:0], w.gains...)
+}
+
+// add counts one more holder. A crowded one covers the journeys past it only in part.
+func (c *cover) add(w *journeys, ap int32) {
+	gains, served := c.gains, w.served[ap]
+	for _, j := range w.Passing(ap) {
+		left := c.left[j]
+		if left == 0 {
+			continue
+		}
+		covered := uint8(float32(left) * served)
+		if left-covered < leastWeight {
+			covered = left
+		}
+		c.left[j] -= covered
+		for _, other := range w.Stops(j) {
+			gains[other] -= int32(covered)
+		}
+	}
+}
