@@ -56,17 +56,25 @@ func TestARepairIsCutShortOnlyWhereAnotherRoundPays(t *testing.T) {
 	}
 }
 
-func TestAChunkThatAllMustHoldIsFilledAhead(t *testing.T) {
-	s, _ := prepared(t, 4)
-	whole := s.Pending.Shares[0]
-	other := placement.NewShare(whole.Table(), []placement.Cut{placement.NewCut(0, 2)}, nil)
-	p := placement.New(whole.Table(), slices.Concat(s.Pending.Shares[:3], []*placement.Share{other}))
-	require.Nil(t, rollout.NewLayout(p, placement.Digest{}).Ahead(3))
-
-	p.Unconfirmed[0] = true
-	l := rollout.NewLayout(p, placement.Digest{})
-	require.True(t, l.Ahead(3).Covers(whole))
-	require.Nil(t, l.Ahead(1))
+func TestChunksThatAllMustHoldAreFilledAheadIfThatMovesLittle(t *testing.T) {
+	// Access point 0 is lost with 301 chunks, and some others lack the one that nearly all hold.
+	table, err := placement.NewTable([][]placement.Band{{{Lanes: 1}}}, []placement.Entry{
+		{Track: 1, Bytes: 1, Spans: []placement.Span{{End: 1, Level: 2}}}, {Track: 2, Bytes: 1, Spans: []placement.Span{{End: 300, Level: 1}}},
+	})
+	require.NoError(t, err)
+	from := func(level placement.Level) *placement.Share {
+		return placement.NewShare(table, []placement.Cut{placement.NewCut(0, level)}, nil)
+	}
+	ahead := func(lost, lacking int, ap int32) *placement.Share {
+		shares := slices.Concat([]*placement.Share{from(1)}, slices.Repeat([]*placement.Share{from(2)}, 9-lacking), slices.Repeat([]*placement.Share{from(3)}, lacking))
+		p := placement.New(table, shares)
+		copy(p.Unconfirmed, slices.Repeat([]bool{true}, lost))
+		return rollout.NewLayout(p, placement.Digest{}).Ahead(ap)
+	}
+	require.Equal(t, from(2).Digest(), ahead(2, 1, 9).Digest())
+	require.Nil(t, ahead(2, 1, 5), "it has the chunk")
+	require.Nil(t, ahead(0, 1, 9), "nothing is lost")
+	require.Nil(t, ahead(2, 2, 9), "two chunks are too many")
 }
 
 func TestARoundWaitsWhileAnswersKeepComing(t *testing.T) {

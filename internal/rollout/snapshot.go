@@ -132,13 +132,36 @@ func NewLayout(p *placement.Placement, digest placement.Digest) *Layout {
 		l.chunkBytes = max(l.chunkBytes, e.Bytes)
 	}
 	if l.lean = p.Lean(); l.lean {
-		l.common = l.index.Everywhere()
+		l.common = commonAhead(p, l.index)
 	}
 	if p.Table.InChain() {
 		l.end = chainEnd(p.Table)
 		l.tables[l.end.Digest()] = l.end
 	}
 	return l
+}
+
+// commonAhead gives the chunks that all must hold, or none while much of them is missing. Filling
+// ahead goes on in the grace period, when little may move.
+func commonAhead(p *placement.Placement, index *placement.Index) *placement.Share {
+	const most = 0.005 // of the lost bytes
+	common := index.Everywhere()
+	if common.IsEmpty() {
+		return common
+	}
+	var lost, missing int64
+	sizes := placement.NewDiff(p.Table, p.Table, nil)
+	for ap, share := range p.Shares {
+		if p.Unconfirmed[ap] {
+			lost += sizes.Bytes(nil, p.Planned[ap])
+		} else {
+			missing += sizes.Bytes(share, common)
+		}
+	}
+	if float64(missing) > most*float64(lost) {
+		return p.Table.Empty()
+	}
+	return common
 }
 
 // Index gives the placement's index, which is already built.
