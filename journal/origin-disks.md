@@ -54,4 +54,24 @@ nodes also compare a hash of the whole database, and the odd one out rejoins (c4
 
 Under a storm of 12,000 reconnecting agents, all three nodes ran out of file descriptors, took the failed
 look at their own folders for a wipe, and exited. That check now opens nothing, and a server closes new
-connections while its descriptors are nearly used up. The storm has not been repeated since.
+connections while its descriptors are nearly used up. `TestNodesOutlastALackOfDescriptors` takes every
+descriptor for 2 s. A storm of 48,000 agents later opened 57,000 to 62,000 streams on each node, and none exited.
+
+## A disk that another program fills
+
+In 30 minutes of random faults, origin nodes exited 39 times on a full disk. etcd answers a failed
+write with a fatal log call in one of its own goroutines, so there is no error to catch.
+
+| option | verdict |
+| --- | --- |
+| hook the fatal call, and park that goroutine | not built: etcd could then never be closed, and keeps its file locks, so only a new process would recover |
+| a reserve file alone | not enough: whatever filled the disk takes the reserve too, the moment that it is freed. The tests do just that |
+| **a reserve, blocks ahead for the database, and a clean stop before the disk is full** | built (0cec52c) |
+
+The log already had its segments allocated. The database grows as a sparse file, so it now has 8 MiB
+allocated past its end. That covers the 100 ms between two looks at the disk. The snapshot file is
+not covered, which leaves a window of 100 ms about once an hour.
+
+A node with etcd stopped has no catalogue, but bytes that match their hash are right without one, so it
+serves those. It must not answer 404, which clients take as final. One more trap: a start that failed for
+lack of descriptors counted as a damaged disk, and cost a rejoin. It now waits and tries again.

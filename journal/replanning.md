@@ -43,3 +43,19 @@ Early copies turned out to be 3% of the lost bytes under pure coverage, where we
 ## Bugs that random histories found
 A test publishes, withdraws, cuts, adds and damages at random, and then demands that the planner come to rest with every target met. It found that in a town where most disks hold
 the whole catalogue, prices fell so far that the final fit could not raise them enough for the one small disk. The plan overfilled it, the link refused, and the planner tried again for ever.
+
+## Traffic that a new leader never saw
+
+The leader saved measured traffic once an hour, so a change of leader lost up to an hour. Only the last
+option was built; the others were dropped on argument.
+
+| option | why not |
+| --- | --- |
+| save every minute | rewrites the whole sample of up to 12 million contacts, makes a new flow model for every tablet to download, and cuts each journey into one-minute pieces |
+| every node learns from all reports | three times the memory, and a rolling restart still loses it all |
+| **a note of the new reports every 30 s, replayed by the next leader** | chosen (19abb43) |
+
+A journey's contacts fall in different notes, so a note needs something to join them by. The trip number
+must not be stored, so it is hashed with a key that lasts one term. Notes made the blob collector
+matter: it spared every blob until a later placement was numbered, which may take a day. That rule is for
+placements, whose bytes can be made twice. Salted values now go a minute after their last use.

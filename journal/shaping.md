@@ -68,3 +68,11 @@ access point. In both, the history shows a chunk in mid-transfer when the access
 second, later requests failed at once, so the tablet had given the connection up in time. The read was
 blocked inside the shaper, on buffered bytes that a real link would never have delivered. Closing the
 connection now ends such a read (9af8e5d). The same scenario and seed, with the same limits, then had none.
+
+## Bytes after a power cut
+
+The referee refused 20 rows of a starved 1,000-point drill, which ended after an access point's power had
+gone. A cut was a message to each process, sent 100 ms early, and a starved process read it late.
+Sending it earlier still would shorten every run's last seconds of power, and dropping the rows would be
+bending the log. The shapers now get the scenario's outages at time 0, and look at the clock before they hand
+over each piece (569affc). The daemons behind them still learn nothing.
