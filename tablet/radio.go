@@ -184,7 +184,7 @@ func (t *Tablet) lookAgain() {
 	for _, s := range t.streams {
 		if s.offeredBy != nil && s.offeredBy == t.radio && s.offeredUnder != t.number() {
 			s.offeredBy = nil
-			s.fetch.Offered(t.now(), serve.Offer{})
+			s.fetch.Offered(serve.Offer{})
 			t.hello(s, []serve.Look{{Track: s.track.ID}})
 		}
 	}
@@ -213,7 +213,7 @@ func (s *stream) offered(r *radio, w apapi.Welcome, sent time.Time) {
 		offer.Placed = nil
 	}
 	s.offeredBy, s.offeredUnder = r, w.Number
-	s.fetch.Offered(t.now(), offer)
+	s.fetch.Offered(offer)
 	s.step()
 }
 

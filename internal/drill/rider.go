@@ -167,7 +167,7 @@ func (r *rider) obey(ctx context.Context, orders *fetch.Orders) (wake float64) {
 			pause.For(ctx, duration(r.City.RadioRTTMs/1000))
 			r.tell(ctx, func() {
 				if r.radio == radio {
-					v.fetch.Offered(r.now(), offer)
+					v.fetch.Offered(offer)
 				}
 			})
 		}()

@@ -42,9 +42,9 @@ func (o *outlook) roll() float64 { return float64(o.dice.Uint64()>>11) / (1 << 5
 
 // follow moves the routes along to the access point in range, and draws again what was wrong.
 func (o *outlook) follow(t *Trip, f Forecast, track *chunk.Track) {
-	count, length := int(guesses), int(guessedHops)
+	count, length := guesses, guessedHops
 	if len(t.route) > 0 {
-		count, length = 1, int(knownHops)
+		count, length = 1, knownHops
 	}
 	if f.Placement != o.placement || len(o.routes) != count {
 		o.placement, o.routes, o.entries = f.Placement, make([]route, count), -1

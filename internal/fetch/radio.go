@@ -37,7 +37,7 @@ const (
 )
 
 // Offered reports the answer to a Look. The view keeps the offer's sets, and may change them.
-func (v *View) Offered(_ float64, offer serve.Offer) {
+func (v *View) Offered(offer serve.Offer) {
 	if c := &v.contact; c.number == v.trip.contacts {
 		c.offer, c.offered, c.planned = offer, true, math.Inf(-1)
 		v.fallback.hear(float64(offer.Load.Slowness))
@@ -138,7 +138,7 @@ func (v *View) request(now float64) {
 	}
 	for ; takes < openTakes && now >= c.takeAfter && v.requestBest(now, &c.takes, false); takes++ {
 	}
-	for ; relays < int(openRelays) && now >= c.relayAfter && v.requestBest(now, &c.relays, true); relays++ {
+	for ; relays < openRelays && now >= c.relayAfter && v.requestBest(now, &c.relays, true); relays++ {
 	}
 }
 

@@ -48,7 +48,7 @@ func (v *View) stage(now float64, f Forecast) {
 		open.pop()
 	}
 	from, ap, arrive, likely := v.trip.from, v.trip.ap, v.trip.entered, 1.0
-	for n := 0; n < int(stageHops) && len(open) > 0; n++ {
+	for n := 0; n < stageHops && len(open) > 0; n++ {
 		turn, chance := v.nextTurn(f, n, from, ap)
 		from, ap, arrive, likely = ap, turn.To, arrive+float64(turn.Hop)*v.trip.lately, likely*chance
 		if likely < stageLikely || arrive > now+stageWithin || ap == v.trip.ap {
@@ -86,7 +86,7 @@ func (v *View) nextTurn(f Forecast, n int, from, ap int32) (flow.Turn, float64) 
 func (v *View) stageAt(now float64, ap int32, arrive, likely float64, open *choices) {
 	st := serve.Staging{AP: ap, Track: v.track.ID, Arrive: float32(arrive - now)}
 	first := v.firstAfter(arrive + 2*reachMargin + reachDoubt*(arrive-now))
-	for len(*open) > 0 && len(st.Wants) < int(stageWants) {
+	for len(*open) > 0 && len(st.Wants) < stageWants {
 		if best := open.pop(); best.index >= first {
 			st.Wants = append(st.Wants, serve.Want{Index: best.index, Worth: best.worth * float32(likely*stageBid)})
 			v.stagedSet.Add(best.index)

@@ -59,7 +59,7 @@ func joined(t *testing.T, cfg fetch.Config, f fetch.Forecast, has int32, placed 
 		v.Holds(i)
 	}
 	require.NotNil(t, v.Step(0, f).Look)
-	v.Offered(0, serve.Offer{Placed: placed, Load: idle})
+	v.Offered(serve.Offer{Placed: placed, Load: idle})
 	return v, trip
 }
 
@@ -151,7 +151,7 @@ func TestAPieceContinuesElsewhereUnlessItFailsTheHash(t *testing.T) {
 
 	trip.Enter(3, 1)
 	v.Step(3, f)
-	v.Offered(3, serve.Offer{Placed: set(50), Load: idle})
+	v.Offered(serve.Offer{Placed: set(50), Load: idle})
 	get = v.Step(3, f).Gets[0]
 	require.Equal(t, int64(1000), get.Request.From)
 	v.Ended(3.5, get.ID, size-1000, fetch.Corrupt)
@@ -193,7 +193,7 @@ func TestKeepsItsRoomAndFinishesUnderRandomAnswers(t *testing.T) {
 				v.Ended(now, id, 0, fetch.Cut)
 			}
 			if orders.Look != nil {
-				v.Offered(now, serve.Offer{Placed: chunk.Set{dice.Uint64(), dice.Uint64(), dice.Uint64(), 0}, Load: idle})
+				v.Offered(serve.Offer{Placed: chunk.Set{dice.Uint64(), dice.Uint64(), dice.Uint64(), 0}, Load: idle})
 			}
 			answerOldest(v, now, dice, open, held)
 			total := int64(0)

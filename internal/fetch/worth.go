@@ -67,7 +67,7 @@ func (v *View) listChoices(now float64, s *scratch) {
 		if worth > relayCost*(1-g.missed*b.watched)+missCost*(1-g.missed) {
 			c.relays = append(c.relays, v.choose(i, worth))
 		}
-		if early := &v.fallback.early; g.missed*b.relief > reliefCost+strain(v.fallback.slowness) && v.nominal(i) > now+earlyLead && len(*early) < int(earlyMost) {
+		if early := &v.fallback.early; g.missed*b.relief > reliefCost+strain(v.fallback.slowness) && v.nominal(i) > now+earlyLead && len(*early) < earlyMost {
 			*early = append(*early, i)
 		}
 	}

@@ -243,7 +243,7 @@ func (v *vehicle) readMail(now float64) {
 		case m.at > now:
 			return false
 		case m.offer != nil:
-			v.fetch.Offered(now, *m.offer)
+			v.fetch.Offered(*m.offer)
 		default:
 			v.fetch.Answered(now, m.get, m.verdict)
 		}
