@@ -52,8 +52,8 @@ const (
 	calmLateCost = 0.7
 	// Where cellular is this many times slower than its best, bids begin to fall with the time until
 	// a chunk is played: by up to nearFirst, and by half of that at nearSeconds.
-	nearFrom    = 2
-	nearFirst   = 0.95
+	nearFrom    = 5
+	nearFirst   = 0.8
 	nearSeconds = 60
 	// openRelays are kept queued, so that the backhaul always has a choice.
 	openRelays = 3

@@ -18,7 +18,6 @@ type View struct {
 	// Chunk i is on time until epoch + track.Start(i). The player runs lag seconds behind that.
 	first, next int32
 	epoch, lag  float64
-	forgiven    float64 // the lag that has been moved into the epoch
 	stalled     float64 // the lag, and the stall under way, at the last plan
 
 	have, asked chunk.Set // whole; being fetched over the radio
@@ -82,10 +81,9 @@ func (v *View) Playing(index int32, due float64) {
 		v.drop(v.next)
 	}
 	v.lag = due - v.nominal(index)
-	// A player that is far behind will not catch up, so the view plans for when it will really play.
-	const longestStall = 30
+	// A player that is far behind was paused. Its old schedule means nothing any more.
+	const longestStall = 600
 	if v.lag < -1e-6 || v.lag > longestStall {
-		v.forgiven += max(v.lag, 0)
 		v.epoch, v.lag = v.epoch+v.lag, 0
 		moved = true
 	}

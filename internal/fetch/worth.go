@@ -44,7 +44,7 @@ func (v *View) listChoices(now float64, s *scratch) {
 	// Worth falls with distance, so after this many sure misses no later chunk would be chosen.
 	const mostSure, sure = 48, 0.9
 	c, sureMisses, soonEnd := &v.contact, 0, v.firstAfter(now+10*stallSeconds)
-	v.stalled = v.forgiven + max(v.lag, now-v.nominal(v.next))
+	v.stalled = max(v.lag, now-v.nominal(v.next))
 	for _, g := range s.gaps {
 		b, i, soon := &s.blocks[(g.index-v.next)/block], g.index, 0.0
 		if i < soonEnd {
