@@ -64,7 +64,22 @@ the backhaul that a tablet can expect on it (commit 64fb7af, `PLAN_floor`), and 
 
 It takes 2 to 6% off the late share, far less than we had guessed. The likely reason is that every disk is full either way, and the disks on
 a busy road already serve that road. It adds a third of a point or more to the placement miss share. By then the late share had met its target and the
-miss share had not, so coverage stayed. One run each, and not at full size. Weighting by crowded radios was not tried.
+miss share had not, so coverage stayed. One run each, and not at full size.
+
+**At full size, with crowded radios.** The rush ([rush.md](rush.md)) led us back to it. Both rules need each access point's crowd, which the leader's sample of journeys
+can't give, since it keeps no clock times. So the leader counts crowds as the contacts come in. *Full* is the whole evening on seed 2, scored from 1,500 to 2,100 s.
+
+| cheapest miss | partial cover from a crowd of | full: late | miss | stall | 2,000 points: late | miss |
+| --- | --- | --- | --- | --- | --- | --- |
+| 1 | never | 3.51% | 31.2% | 0.80% | 1.95% | 34.6% |
+| 1 | 15 | 3.49% | 30.8% | 0.66% | 2.17% | 35.0% |
+| 0.2 | 15 | 3.37% | 31.1% | 0.60% | 2.13% | 35.5% |
+| 0.2 | never | | | | 1.88% | 34.9% |
+| **0.2** | **30** | **3.26%** | 31.3% | 0.64% | **1.87%** | 34.9% |
+
+We had nearly kept the third row on the full city's word. The small city showed that partial cover costs a tenth of the late share where backhaul, not airtime, is short:
+a second copy of a popular chunk pushes out the only copy of another. From a crowd of 30, which is more than a radio can carry, it costs nothing there.
+The last two rows also value an unseen journey at 0.04 and not 0.125, and take a journey of 3 s and not 30 as half able to relay. On the small city that changed nothing.
 
 ## Copies did not fall with position
 The first picture showed a hump. With pure coverage, a copy of a late chunk is within reach of many more journeys than a copy of the first,

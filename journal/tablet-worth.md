@@ -91,8 +91,7 @@ late share had been bought with stalls: the links worked ahead of schedule while
 
 On the 300-point city the rule that we kept is a loss of one point, and we chose its threshold with the jammed town's test in view. What decided it was the full
 rush, where it gains a little: 13.8% to 13.5% late, 9.0% to 8.9% stall, 1,139 to 1,128 s. The reference evening went from 2.44% to 2.56% late across the same commits, which
-we had not expected. Applying both rules at once from the first second of stall gave 13.6% late and 8.7% stall on the full rush. None of these halves the peer's stall. The corridor lacks backhaul
-and cellular as well as airtime, and a player needs every chunk in order, so we think that the next step is in the placement: whole stretches of fewer titles along a corridor.
+we had not expected. Applying both rules at once from the first second of stall gave 13.6% late and 8.7% stall on the full rush. None of these halves the peer's stall. [rush.md](rush.md) has why.
 
 ## A gain that we gave back
 Not racing cellular against an admitted request was worth 1.5 points in round 2. But if that access point then went silent, the fallback was
@@ -105,6 +104,7 @@ too late, which breaks the fourth promise. Now the request's deadline is the fal
 | Views that lag bid less, so that stalls fall on few | Stall 1.57% to 1.49%, and unfair. Dropped |
 | Start cellular twice as early when it is slow | Late 5.76% to 6.07%, stall no better |
 | Guess routes for 48 stops, not 24; trust the guesses less | No change. Wrong route guesses are 0.03 points of the late share |
+| Give tablets the true curve of how long views last, in place of a steady rate of leaving | 1.95% to 1.92% on 2,000 points, with the generator's own curve. Not worth measuring and sending it |
 | Hold the openings of likely titles | Not built. All view starts are 0.2 points, and the likely titles' openings are on every disk already |
 | Carry copies to access points for repair | Not built: the scenario has no uplink from tablet to access point |
 
