@@ -10,8 +10,6 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/require"
-
-	"velmora.example/roadside.git/internal/serve"
 )
 
 func TestValvePacesAndFollowsItsGrant(t *testing.T) {
@@ -147,24 +145,6 @@ func TestBatcherHoldsNothingBackAndEndsAStuckConnection(t *testing.T) {
 		_, err := b.Write([]byte("nobody reads"))
 		require.ErrorIs(t, err, io.ErrClosedPipe)
 	})
-}
-
-func TestAnAdmittedRequestOutlivesTheSwitchThatDeletesItsCopy(t *testing.T) {
-	t.Parallel()
-	o := newOrigin(t)
-	s := o.site(0, func(c *Config) { c.Links.RadioRate, c.Links.LinkRate = 1e5, 1e5 })
-	long, short, next := o.publish("long", 1, 1, 8e6), o.publish("short", 1, 1, 1000), o.publish("next", 1, 1, 1000)
-	v := s.visit(1, o.place(0, 1, o.part(-1, long, short)))
-	blocker, err := v.ask(serve.Request{Chunk: long.chunk(0), Within: 3000, Stay: 3000, Worth: 1})
-	require.NoError(t, err)
-	waiting, err := v.ask(serve.Request{Chunk: short.chunk(0), Within: 3000, Stay: 3000})
-	require.NoError(t, err)
-	o.place(0, 2, o.part(-1, next))
-	eventually(t, func() bool { return s.store.Size(short.chunk(0)) == 0 })
-	require.NoError(t, blocker.Close())
-	b, err := io.ReadAll(waiting)
-	require.NoError(t, err)
-	require.Equal(t, short.chunks[0], b)
 }
 
 func TestTabletThatStopsReadingLosesItsAirtime(t *testing.T) {

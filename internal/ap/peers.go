@@ -32,7 +32,7 @@ func (d *Daemon) upload(w http.ResponseWriter, r *http.Request) error {
 		apapi.Refuse(w, serve.BackhaulBusy)
 		return nil
 	}
-	reader, err := d.open(request.Request.Chunk, nil)
+	reader, err := d.open(request.Request.Chunk)
 	if err != nil {
 		apapi.Refuse(w, serve.NotHeld)
 		return nil //nolint:nilerr // The refusal is the answer.

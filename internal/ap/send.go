@@ -29,8 +29,6 @@ type send struct {
 	size   int64
 	// unchecked is set while the size is only the tablet's word.
 	unchecked bool
-	// pin keeps a placed copy for its turn, should the placement change meanwhile.
-	pin *store.Pin
 }
 
 func (d *Daemon) serveChunk(w http.ResponseWriter, r *http.Request) error {
@@ -50,12 +48,9 @@ func (d *Daemon) serveChunk(w http.ResponseWriter, r *http.Request) error {
 	var reader *store.Reader
 	if verdict == serve.Admitted {
 		defer d.finish(s)
-		if s.pin != nil {
-			defer s.pin.Release()
-		}
 		// If the chunk can go at once, damage is still in time for a plain refusal.
 		if !s.unchecked && s.valve.open() {
-			if reader, err = d.open(s.Request.Chunk, s.pin); err != nil {
+			if reader, err = d.open(s.Request.Chunk); err != nil {
 				verdict = serve.NotHeld
 			}
 		}
@@ -95,9 +90,7 @@ func (d *Daemon) admit(ctx context.Context, s *send, began time.Time) serve.Verd
 	s.ticket = d.tickets
 	verdict := d.scheduler.Ask(d.now(), s.ticket, s.Tablet, s.Request, s.size, s.answer.Placed)
 	if verdict == serve.Admitted {
-		if d.sends[s.ticket] = &s.transfer; s.answer.Placed {
-			s.pin = d.store.Pin(id)
-		}
+		d.sends[s.ticket] = &s.transfer
 	}
 	d.step()
 	return verdict
@@ -158,7 +151,7 @@ func (d *Daemon) deliver(ctx context.Context, w http.ResponseWriter, s *send, re
 		if err := s.valve.wait(ctx); err != nil {
 			return err
 		}
-		if reader, err = d.open(s.Request.Chunk, s.pin); err != nil {
+		if reader, err = d.open(s.Request.Chunk); err != nil {
 			return apapi.Refusal{Verdict: serve.NotHeld}
 		}
 	}
@@ -200,13 +193,9 @@ func (d *Daemon) pour(ctx context.Context, out *stream, reader *store.Reader, s 
 	return nil
 }
 
-// open verifies a stored chunk, and withdraws it if it fails. pin may be nil.
-func (d *Daemon) open(id chunk.ID, pin *store.Pin) (reader *store.Reader, err error) {
-	if pin != nil {
-		reader, err = pin.Open()
-	} else {
-		reader, err = d.store.Open(id)
-	}
+// open verifies a stored chunk, and withdraws it if it fails.
+func (d *Daemon) open(id chunk.ID) (*store.Reader, error) {
+	reader, err := d.store.Open(id)
 	if err != nil {
 		d.lost(id, err)
 	}

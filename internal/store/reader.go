@@ -30,46 +30,15 @@ type Reader struct {
 	tag    [tagBytes]byte
 }
 
-// A Pin keeps a chunk's bytes in place, even if it is deleted, and takes no buffer.
-type Pin struct {
-	store *Store
-	entry *entry
-}
-
-// Pin gives nil if the chunk is not stored.
-func (s *Store) Pin(id chunk.ID) *Pin {
-	s.mu.Lock()
-	defer s.mu.Unlock()
-	e := s.find(id)
-	if e == nil {
-		return nil
-	}
-	e.users++
-	return &Pin{s, e}
-}
-
-// Release must be called once. Readers that were opened from the pin stay good.
-func (p *Pin) Release() {
-	p.store.mu.Lock()
-	defer p.store.mu.Unlock()
-	p.store.release(p.entry)
-}
-
 // Open verifies a chunk and returns a reader for it. A chunk that fails is deleted, and the
 // error is then ErrDamaged.
 func (s *Store) Open(id chunk.ID) (*Reader, error) {
-	p := s.Pin(id)
-	if p == nil {
+	s.mu.Lock()
+	e := s.find(id)
+	if e == nil {
+		s.mu.Unlock()
 		return nil, ErrAbsent
 	}
-	defer p.Release()
-	return p.Open()
-}
-
-// Open is Store.Open for the pinned chunk.
-func (p *Pin) Open() (*Reader, error) {
-	s, e := p.store, p.entry
-	s.mu.Lock()
 	e.users++
 	r := &Reader{store: s, entry: e, check: newChecker(e), buf: buffers.Get().(*buffer)}
 	s.mu.Unlock()
@@ -127,7 +96,9 @@ func (r *Reader) ReadAt(p []byte, off int64) (n int, err error) {
 // Close ends the reading. It must be called once.
 func (r *Reader) Close() {
 	buffers.Put(r.buf)
-	(&Pin{r.store, r.entry}).Release()
+	r.store.mu.Lock()
+	defer r.store.mu.Unlock()
+	r.store.release(r.entry)
 }
 
 func (r *Reader) verify() error {
