@@ -78,7 +78,7 @@ type Daemon struct {
 	wake      *time.Timer
 	steps     uint64
 	tickets   serve.Ticket
-	sends     map[serve.Ticket]*transfer
+	sends     map[serve.Ticket]*send
 	pulls     map[chunk.ID]*transfer
 	granted   []*transfer
 	late      float32
@@ -99,7 +99,7 @@ func New(cfg Config) (*Daemon, error) {
 		cfg: cfg, log: cmp.Or(cfg.Log, slog.Default()), started: time.Now(),
 		tracks: newTracks(), backhaul: newBackhaul(cfg.Links.BackhaulRate), uploads: make(chan struct{}, holder.MostUploads),
 		keeperDue: newSignal(), fillDue: newSignal(), scrubDue: newSignal(), saved: make(chan struct{}),
-		scheduler: serve.New(cfg.Links), sends: map[serve.Ticket]*transfer{}, pulls: map[chunk.ID]*transfer{},
+		scheduler: serve.New(cfg.Links), sends: map[serve.Ticket]*send{}, pulls: map[chunk.ID]*transfer{},
 		shunned: map[int32]time.Time{},
 	}
 	if err := d.openFolder(); err != nil {

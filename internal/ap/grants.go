@@ -48,7 +48,7 @@ func (d *Daemon) setValves(g *serve.Grants) {
 		t.granted, d.granted = d.steps, append(d.granted, t)
 	}
 	for _, s := range g.Sends {
-		grant(d.sends[s.Ticket], s.Rate)
+		grant(&d.sends[s.Ticket].transfer, s.Rate)
 	}
 	for _, p := range g.Pulls {
 		if d.pulls[p.Chunk] == nil {

@@ -113,6 +113,7 @@ func (d *Daemon) settleFill(f holder.Fill) bool {
 
 // holderChanged tells all who depend on the holder.
 func (d *Daemon) holderChanged() {
+	d.withdrawUnplaced()
 	d.fillDue.raise()
 	d.withAgent((*agent.Agent).Changed)
 	d.offersChanged()

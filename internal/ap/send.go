@@ -90,7 +90,7 @@ func (d *Daemon) admit(ctx context.Context, s *send, began time.Time) serve.Verd
 	s.ticket = d.tickets
 	verdict := d.scheduler.Ask(d.now(), s.ticket, s.Tablet, s.Request, s.size, s.answer.Placed)
 	if verdict == serve.Admitted {
-		d.sends[s.ticket] = &s.transfer
+		d.sends[s.ticket] = s
 	}
 	d.step()
 	return verdict
@@ -126,6 +126,15 @@ func (d *Daemon) checkSize(ctx context.Context, s *send) error {
 		return apapi.Refusal{Verdict: serve.Malformed}
 	}
 	return nil
+}
+
+// withdrawUnplaced ends the sends that were admitted as placed, of copies that are no longer offered.
+func (d *Daemon) withdrawUnplaced() {
+	for _, s := range d.sends {
+		if s.answer.Placed && !d.holder.Offers(s.Request.Chunk) {
+			s.cancel(apapi.Refusal{Verdict: serve.NotHeld})
+		}
+	}
 }
 
 func (d *Daemon) finish(s *send) {

@@ -126,6 +126,21 @@ func TestAccessPointThatCannotSwitchServesNoPlacedCopies(t *testing.T) {
 	require.True(t, s.visit(2, first).mustGet(f, 0))
 }
 
+func TestASwitchWithdrawsTheSendsOfCopiesThatItDrops(t *testing.T) {
+	t.Parallel()
+	o := newOrigin(t)
+	s := o.site(0, func(c *Config) { c.Links.RadioRate, c.Links.LinkRate = 100, 100 })
+	dropped, next := o.publish("a", 1, 1, smallestPiece), o.publish("b", 1, 1, 1000)
+	r := request(dropped.chunk(0), false)
+	r.Within, r.Stay = 600, 600
+	delivery, err := s.visit(1, o.place(0, 1, o.part(holder.Origin, dropped))).ask(r)
+	require.NoError(t, err)
+	defer delivery.Close()
+	o.place(0, 2, o.part(holder.Origin, next))
+	_, err = io.ReadAll(delivery)
+	requireRefusal(t, serve.NotHeld, err)
+}
+
 func TestReencodedTitleNeverMixesWithTheOldVersion(t *testing.T) {
 	t.Parallel()
 	o := newOrigin(t)
