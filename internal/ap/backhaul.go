@@ -20,6 +20,8 @@ const (
 	answerWait = 500 * time.Millisecond
 	promptTest = 150 * time.Millisecond
 	testWait   = 2500 * time.Millisecond
+	// touchTime is how long an answer vouches for the link while there are no heartbeats.
+	touchTime = 5 * time.Second
 	// suspectDoubt leaves next to nothing to promise.
 	suspectDoubt = 0.999
 
@@ -38,6 +40,7 @@ type backhaul struct {
 	configured    float64
 	gauge         gauge
 	suspect, down bool
+	heard         time.Time // from the origin
 }
 
 func newBackhaul(rate float64) *backhaul {
@@ -105,6 +108,7 @@ func (b *backhaul) expect() (answered func(error)) {
 			b.mu.Lock()
 			defer b.mu.Unlock()
 			b.gauge.answered(time.Since(asked))
+			b.heard = time.Now()
 		} else if wire.Status(err)/100 != 4 && !errors.Is(err, context.Canceled) {
 			b.alarm.raise()
 		}
@@ -135,6 +139,22 @@ func (d *Daemon) meterBackhaul(ctx context.Context) {
 		b.mu.Unlock()
 		d.update(d.followBackhaul)
 	}
+}
+
+// outOfTouch reports a link that may have failed unseen, since it was idle: the heartbeats have
+// stopped, and nothing else has been answered lately. It has the link tested.
+func (d *Daemon) outOfTouch() bool {
+	if a := d.agent.Load(); a != nil && a.Connected() {
+		return false
+	}
+	b := d.backhaul
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	if b.down || time.Since(b.heard) < touchTime {
+		return false
+	}
+	b.alarm.raise()
+	return true
 }
 
 // testBackhaul asks the origin for a sign of life after each alarm, and until it gets one.
@@ -171,5 +191,6 @@ func (d *Daemon) reachOrigin(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
+	d.backhaul.change(func() { d.backhaul.heard = time.Now() })
 	return wire.JSON.Decode(resp, originapi.MaxLookupBytes, nil)
 }

@@ -177,6 +177,18 @@ func TestSilentOriginWithdrawsARelayAndThenRefusesAtOnce(t *testing.T) {
 	eventually(t, func() bool { _, _, err := v.get(patient); return err == nil })
 }
 
+func TestAnIdleAccessPointWhoseHeartbeatsHaveStoppedPromisesNoRelay(t *testing.T) {
+	t.Parallel()
+	o := newOrigin(t)
+	s, f := o.site(0), o.publish("a", 1, 1, 1000)
+	s.knows(f)
+	o.silent.Store(true)
+	eventually(t, func() bool { return s.ready(t.Context()) != nil })
+	s.backhaul.change(func() { s.backhaul.heard = s.backhaul.heard.Add(-touchTime) })
+	_, err := s.visit(1, nil).ask(request(f.chunk(0), true))
+	require.ErrorAs(t, err, new(apapi.Refusal))
+}
+
 func TestStagingIsForwardedToTheAccessPointAhead(t *testing.T) {
 	t.Parallel()
 	o := newOrigin(t)

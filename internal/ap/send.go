@@ -76,6 +76,9 @@ func (d *Daemon) admit(ctx context.Context, s *send, began time.Time) serve.Verd
 		if !s.Request.Relay {
 			return serve.NotHeld
 		}
+		if d.outOfTouch() {
+			return serve.BackhaulBusy
+		}
 		if err := d.sizeRelay(ctx, s, began); err != nil {
 			return whyNotDescribed(err)
 		}
