@@ -85,3 +85,18 @@ steps, a third of it the tablets' own planning, and most of the rest cache misse
 
 With three transfers sharing a busy downlink, one piece can take a minute, at a very uneven pace. The log spread its bytes evenly, and in two windows of
 a run they seemed to beat the link. A transfer now logs what it really got every ten seconds.
+
+## The full city
+
+| commit | `rollout_s` | over the limit | from the origin | let off in the last link | made good after |
+| --- | --- | --- | --- | --- | --- |
+| c5440da | 18,465 | 1.23 | 17.0% | 0.13% | 28,459 s |
+| 5e62bf7, with the last row of the first table | 17,577 | 1.18 | 14.1% | 0.25% | 32,236 s |
+
+About 300 s of that gain is the shorter wait for the tail, which gives up more.
+
+## Still open: a release at peak
+
+We expected a release at peak to stall viewers because new titles have no copies. That was mostly wrong. In its first 15 minutes the stall share is 0.80% with
+filling, and 0.23% for the same views without. The suspect is filling's floor of 10% on backhauls that viewers already fill. Its share of the origin's link is another.
+Neither has been tested. The next thing to try is no floor for a release while the fleet's backhaul is scarce.
