@@ -19,7 +19,7 @@ answers. The price showed on an overloaded machine: a tablet process that is its
 A relay needs the chunk's size and hash, which only the origin may supply, and that is a round trip
 before the verdict. So a look starts the fetch, a request waits at most 80 ms for it, and tracks stay
 cached on the disk. Taking the size from the tablet would have been quicker, and would have let one
-tablet spoil a pull that others share.
+tablet spoil a pull that others share. The wait [cost too much](keeping-admissions.md), and a safe way was found.
 
 ## Pacing
 A send first paid for each piece after sending it. With a drill's 12 kB chunks, that gave up its
@@ -30,6 +30,8 @@ megabytes takes a whole chunk at once. So each download shrinks its socket's win
 the link holds in flight.
 
 ## Measuring the backhaul
+This was the first estimator. [keeping-admissions.md](keeping-admissions.md) says why it was replaced.
+
 Downloads are paced by the estimate, so they wait for bytes only when it is too high. What arrives
 during such a second is the link's rate. Only downloads from the origin count, since a busy peer says
 nothing about our link, and the wait for headers does not, since small chunks would then make a

@@ -30,7 +30,29 @@ and checked before each send.
 On a busy machine the change first seemed to gain nothing (2.8 against 2.9 Gbps). A profile showed
 that the benchmark's short run was partly first reads. It now reports those apart.
 
-## What is left
-HTTP/2, which tablets use, stays under 5. Each frame passes between three goroutines, and nginx too
-is a quarter slower on it. Larger frames would help, and would cost memory on every connection. A
-radio carries 0.15 Gbps, so memory was preferred.
+## HTTP/2
+It stayed under 5, and larger frames were thought to be the cure. A profile showed time in `select` and in
+reading from the connection. The benchmark's client read 8 kB at a time, and Go's HTTP/2 client sends two window
+updates for each read. A tablet reads straight into the chunk's buffer. With such a client (3ddb28c) the same
+serving code gave 5.0 to 5.4 on a quiet machine, against 3.7 to 4.1. nginx gains more. So the target is met by
+measuring what tablets do, and not by a faster server.
+
+These were then tried, three runs each in turn, on a busy machine. None was kept.
+
+| | Gbps a core |
+| --- | --- |
+| as it is, with 64 kB frames | 4.6, 5.0, 6.8 |
+| 128 kB frames, reads and batches | 4.5, 5.6, 5.3 |
+| 256 kB | 5.0, 4.9, 4.7 |
+| no batching of TLS records | 4.5, 5.1, 4.1 |
+| a heap that may double between collections | 6.0, 6.4, 5.3; the memory isn't there |
+| no check of the second read | 5.8, 8.3, 5.8; it could send unchecked bytes |
+
+Reading and checking each chunk twice is 41% of the time, the socket 22% and TLS's cipher 15%.
+
+## Memory
+At ten times the load the process peaked at 65 to 67 MB, and 26 of them were the binary. Go sets up every
+package at the start, etcd's too, and the kernel maps 64 kB around each page that this touches. A binary with only
+the access point took 47 MB, but the product is one binary. So the access point tells the kernel to drop its program's
+pages once it has started (d878ef1). Those that it uses come back, and come to 16.5 MB. The others were clean pages,
+which a small box could have reclaimed anyway, so the gain is more in the figure than in what will fit.
