@@ -29,11 +29,13 @@ func anyOf[T any](T) bool { return true }
 
 // soundOffer is a final offer of some chunks, by an access point whose disk was never damaged.
 func soundOffer(t *testing.T, r *record) *offer {
-	return find(t, r.Offers, func(o offer) bool { return o.Final && o.count() > 0 && sound(r, o.AP) })
+	return find(t, r.Offers, func(o offer) bool { return o.Census == final && o.count() > 0 && sound(r, o.AP) })
 }
 
 func sound(r *record, ap int) bool {
-	return !slices.ContainsFunc(r.Faults, func(f fault) bool { return f.Node == apName(ap) && slices.Contains(damages, f.Kind) })
+	return !slices.ContainsFunc(r.Faults, func(f fault) bool {
+		return f.Node == apName(ap) && slices.Contains([]string{wiped, rolledBack, flipped}, f.Kind)
+	})
 }
 
 // lastPublished is the title that is published again after the faults.
@@ -98,13 +100,32 @@ var doctors = map[string]func(*testing.T, *record){
 	"in the end each origin node alone has every acknowledged chunk": func(t *testing.T, r *record) {
 		find(t, r.Reads, func(r read) bool { return r.Alone }).Status = http.StatusNotFound
 	},
-	"a repair that is called done has every target on offer": func(_ *testing.T, r *record) {
-		r.Reports[len(r.Reports)-1].Repair = "done"
-		r.Offers = slices.DeleteFunc(r.Offers, func(o offer) bool { return o.Final && o.AP%2 == 0 })
+	"an admitted copy comes in time, unless a switch drops it": func(t *testing.T, r *record) {
+		a := *find(t, r.Asks, func(a ask) bool { return a.Placed && a.Outcome == delivered && sound(r, a.AP) })
+		a.span, a.Looked, a.VerdictAt, a.Starved, a.Outcome = span{forever + 1, forever + 1}, forever+1, forever+1, 0, "radio-busy"
+		r.Asks = append(r.Asks, a)
 	},
+	"a withdrawal comes by the deadline": func(_ *testing.T, r *record) {
+		r.Asks = append(r.Asks, ask{span: span{forever + 1, forever + 1.5}, Looked: forever + 1, Verdict: admitted, Outcome: "no-backhaul"})
+	},
+	"away from faults, 95% of admitted relays are kept": func(_ *testing.T, r *record) {
+		withdrawn := ask{span: span{2 * forever, 2 * forever}, Looked: 2 * forever, Verdict: admitted, Outcome: "no-room"}
+		r.Asks = append(r.Asks, slices.Repeat([]ask{withdrawn}, len(r.Asks)/10)...)
+	},
+	"a daemon exits only if bits on its disk were flipped": func(_ *testing.T, r *record) {
+		r.Faults = append(r.Faults, fault{span{forever, forever}, "origin0", overrun}, fault{span{forever, forever}, "origin0", exited})
+	},
+	"a cut of 5% is repaired with no shortfall":              func(_ *testing.T, r *record) { r.Reports[len(r.Reports)-1].Repair = "shortfall" },
+	"after repair every target is on offer":                  loseHalf,
+	"after repair an early chunk has the copies that it had": loseHalf,
+	"after repair only extra copies are missing":             loseHalf,
 }
 
-func testDoctored(t *testing.T, path string) {
+func loseHalf(_ *testing.T, r *record) {
+	r.Offers = slices.DeleteFunc(r.Offers, func(o offer) bool { return o.Census == final && o.AP%2 == 0 })
+}
+
+func testDoctored(t *testing.T, path string, doctors map[string]func(*testing.T, *record)) {
 	for says, doctor := range doctors {
 		t.Run(says, func(t *testing.T) {
 			r, err := loadRecord(path)

@@ -21,13 +21,14 @@ import (
 const (
 	killed, paused, cutOff, oneWay   = "kill", "pause", "partition", "one-way partition"
 	wiped, rolledBack, flipped, full = "wipe", "rollback", "flipped bits", "full disk"
+	overrun                          = "overrun disk"
 	blackout, exited, lostForGood    = "all at once", "exit", "lost for good"
 )
 
 // An outage loses nothing that was written. A damage may, so the origin must heal between two.
 var (
 	outages = []string{killed, paused, cutOff, oneWay}
-	damages = []string{wiped, rolledBack, flipped, full}
+	damages = []string{wiped, rolledBack, flipped, full, overrun}
 )
 
 // A saboteur does one fault after another. When its context ends, it undoes the one in hand.
@@ -72,10 +73,7 @@ func (s saboteur) inject(ctx context.Context, kind string, n *node) error {
 	case flipped:
 		return s.between(ctx, func() error { return s.flip(string(n.disk)) }, func() error { return errors.Join(n.kill(), n.start()) })
 	}
-	lasting := context.WithoutCancel(ctx)
-	return s.between(ctx, func() error {
-		return until(lasting, func(ctx context.Context, _ int) error { return n.disk.SetFull(ctx, true) }) // It fails if the disk grows meanwhile.
-	}, func() error { return n.disk.SetFull(lasting, false) })
+	return s.fill(ctx, n, kind == overrun)
 }
 
 // during records a fault, which lasts until the function that it returns is called.

@@ -48,6 +48,7 @@ func (j *judge) placements() {
 	}
 	j.remarks = append(j.remarks, fmt.Sprintf("placements: %d; offers under one that could not be had: %d", len(known), unjudged))
 	j.census(known)
+	j.restarts()
 }
 
 func (o offer) count() (n int) {
@@ -105,50 +106,4 @@ func (j *judge) damagedFor(o offer, p *placement.Placement) bool {
 		}
 	}
 	return j.suffered(apName(o.AP), span{0, o.To}, flipped) || j.suffered(apName(o.AP), span{since, o.To}, wiped, rolledBack)
-}
-
-// census counts the copies that are on offer in the end, and holds the status to them.
-func (j *judge) census(known placements) {
-	last, copies := j.Reports[len(j.Reports)-1], map[chunk.ID]map[int]bool{}
-	var active *placement.Placement
-	for _, o := range j.Offers {
-		if !o.Final {
-			continue
-		}
-		j.check(onePlacement, "in the end every access point serves the active placement", o.Number == last.Active, o.AP, o.Number, last)
-		if o.Number == last.Active {
-			active = known[o.Number]
-		}
-		for track, set := range o.Placed {
-			for index := range set.All() {
-				id := chunk.ID{Track: track, Index: index}
-				if copies[id] == nil {
-					copies[id] = map[int]bool{}
-				}
-				copies[id][o.AP] = true
-			}
-		}
-	}
-	if active == nil {
-		j.check(nothingLost, "the last placement can be had", false, last)
-		return
-	}
-	final := map[string]lookup{}
-	for _, l := range j.Lookups {
-		final[l.Title] = l
-	}
-	index, offered, short := active.Index(), 0, 0
-	for _, m := range j.Manifests {
-		live := final[m.Title].State == "live" && final[m.Title].Version == m.Version
-		for i := range int32(titleChunks) {
-			id := chunk.ID{Track: m.Track, Index: i}
-			have, target := len(copies[id]), index.Target(id)
-			if offered, short = offered+have, short+max(0, target-have); !live {
-				j.check(onePlacement, "in the end nothing withdrawn or replaced is on offer", have == 0, m.Title, m.Version, i)
-			} else if last.Repair == "done" {
-				j.check(nothingLost, "a repair that is called done has every target on offer", have >= target, m.Title, id, have, target)
-			}
-		}
-	}
-	j.remarks = append(j.remarks, fmt.Sprintf("in the end: repair %q, %d copies on offer, %d short of their targets", last.Repair, offered, short))
 }

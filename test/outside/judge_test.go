@@ -8,6 +8,7 @@ import (
 	"slices"
 	"strings"
 
+	"velmora.example/roadside.git/internal/chunk"
 	"velmora.example/roadside.git/internal/placement"
 )
 
@@ -22,6 +23,7 @@ const (
 	promptNo     promise = "4 a prompt no"
 	nothingLost  promise = "5 nothing lost"
 	roles        promise = "roles"
+	upgrades     promise = "upgrades"
 	staysUp      promise = "no crash"
 )
 
@@ -42,13 +44,18 @@ type judge struct {
 	*record
 	tallies map[clause]*tally
 	faults  map[string][]fault
+	// tracks has the publish that each track came from.
+	tracks map[chunk.TrackID]change
 	// lastActive has the last time at which the status showed each placement as active.
 	lastActive map[placement.Number]float64
 	remarks    []string
 }
 
 func judgeRecord(r *record) *judge {
-	j := &judge{record: r, tallies: map[clause]*tally{}, faults: map[string][]fault{}, lastActive: map[placement.Number]float64{}}
+	j := &judge{
+		record: r, tallies: map[clause]*tally{}, faults: map[string][]fault{},
+		tracks: map[chunk.TrackID]change{}, lastActive: map[placement.Number]float64{},
+	}
 	for _, f := range r.Faults {
 		j.faults[f.Node] = append(j.faults[f.Node], f)
 	}
@@ -60,7 +67,7 @@ func judgeRecord(r *record) *judge {
 	}
 	for _, f := range r.Faults {
 		if f.Kind == exited {
-			j.check(staysUp, "a daemon exits only if its disk is damaged or full", j.suffered(f.Node, span{f.From - 70, f.To}, damages...), f)
+			j.check(staysUp, "a daemon exits only if bits on its disk were flipped", j.suffered(f.Node, span{f.From - 70, f.To}, flipped), f)
 		}
 	}
 	return j

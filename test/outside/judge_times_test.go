@@ -16,6 +16,8 @@ const (
 	openLimit   = 8 + silence
 	chunkLimit  = 30 + silence
 	playerLimit = 5 + silence
+	// lateBy is how long after its deadline an access point goes on with a request.
+	lateBy = 0.25
 	// silentNode is what a client loses on an origin node that does not answer.
 	silentNode = 2.0
 	// restart is how long after a fault an origin node is taken to be still recovering.
@@ -24,6 +26,7 @@ const (
 
 func (j *judge) times() {
 	var raw, net, unstarved []float64
+	var taken []ask
 	for _, a := range j.Asks {
 		verdict := a.VerdictAt - a.From
 		j.check(promptNo, "a request has a verdict, or is given up, within 1 s", verdict-a.Starved <= silence, a)
@@ -35,11 +38,15 @@ func (j *judge) times() {
 			if a.Starved < silence { // Beyond that, either end may rightly take the other for gone.
 				j.check(promptNo, "a running access point gives a reason", a.Verdict != broken && a.Outcome != broken, a)
 			}
+			if a.Verdict == admitted && a.Starved < verdictP99 {
+				taken = append(taken, a)
+			}
 			if a.Starved < verdictP99/10 {
 				unstarved = append(unstarved, verdict)
 			}
 		}
 	}
+	j.admissions(taken)
 	j.check(promptNo, "99% of a running access point's verdicts take at most 100 ms", quantile(net, 0.99) <= verdictP99, quantile(net, 0.99))
 	j.remarks = append(j.remarks, "verdicts as measured: "+spread(raw), "those with under 10 ms of starvation: "+spread(unstarved))
 	for _, o := range j.Openings {
@@ -60,6 +67,30 @@ func (j *judge) times() {
 			j.check(promptNo, "with a majority of the origin up, the fallback comes in time", p.Err == "" && p.took()-p.Starved <= limit, p)
 		}
 	}
+}
+
+// admissions judges the requests that running access points took on. No radio is ever slowed here, so
+// only a switch may cost a placed copy. A busy origin is a slow link, and so may cost a few relays.
+func (j *judge) admissions(asks []ask) {
+	relays, kept := 0, 0
+	for _, a := range asks {
+		ap, published := apName(a.AP), j.tracks[a.Chunk.Track]
+		if a.Outcome != delivered {
+			j.check(promptNo, "a withdrawal comes by the deadline", a.took()-a.Starved <= a.Within+lateBy, a)
+		}
+		switch {
+		case j.suffered(ap, span{0, a.To}, flipped):
+		case a.Placed:
+			onTime := a.Outcome == delivered && a.took()-a.Starved <= a.Within+lateBy
+			j.check(promptNo, "an admitted copy comes in time, unless a switch drops it", onTime || a.Switched && a.Outcome == "not-held", a)
+		case j.originsTroubled(a.span) == 0 && !j.suffered(ap, span{a.From - restart, a.To}) && !purged(j.Changes, published.Title, published.Edition, a.To):
+			if relays++; a.Outcome == delivered {
+				kept++
+			}
+		}
+	}
+	j.check(promptNo, "away from faults, 95% of admitted relays are kept", relays-kept <= max(relays/20, 1), kept, relays)
+	j.remarks = append(j.remarks, fmt.Sprintf("relays admitted away from faults: %d, of which %d were kept", relays, kept))
 }
 
 func (j *judge) originsTroubled(during span) (n int) {

@@ -7,8 +7,6 @@ import (
 	"net/http"
 	"slices"
 	"strings"
-
-	"velmora.example/roadside.git/internal/chunk"
 )
 
 type version struct {
@@ -18,7 +16,7 @@ type version struct {
 
 // titles judges bytes and versions against what the publisher itself wrote.
 func (j *judge) titles() {
-	editions, tracks := map[version]int{}, map[chunk.TrackID]change{}
+	editions := map[version]int{}
 	for _, c := range j.Changes {
 		if c.Verb == publish && c.Err == "" {
 			_, used := editions[version{c.Title, c.Version}]
@@ -31,11 +29,11 @@ func (j *judge) titles() {
 		edition, known := editions[version{m.Title, m.Version}]
 		j.check(rightBytes, "a version is one whole edition, for good", i >= 0 && (!known || edition == j.Changes[i].Edition), m.Title, m.Version)
 		if i >= 0 {
-			editions[version{m.Title, m.Version}], tracks[m.Track] = j.Changes[i].Edition, j.Changes[i]
+			editions[version{m.Title, m.Version}], j.tracks[m.Track] = j.Changes[i].Edition, j.Changes[i]
 		}
 	}
 	for _, a := range j.Asks {
-		if c := tracks[a.Chunk.Track]; a.Outcome == delivered {
+		if c := j.tracks[a.Chunk.Track]; a.Outcome == delivered {
 			j.check(rightBytes, "an access point sends the published bytes", a.Got == sum(content(c.Title, c.Edition, int(a.Chunk.Index))[a.Offset:]), a)
 		}
 	}

@@ -82,13 +82,16 @@ func (n *node) revive(ended *os.Process) {
 	}
 }
 
-func (n *node) kill() error {
+func (n *node) kill() error { return n.end(syscall.SIGKILL) }
+
+// end returns once the process has gone.
+func (n *node) end(s syscall.Signal) error {
 	n.mu.Lock()
 	defer n.mu.Unlock()
 	if n.process == nil {
 		return nil
 	}
-	err := ignoreDone(n.process.Kill())
+	err := ignoreDone(n.process.Signal(s))
 	<-n.gone
 	n.process = nil
 	return err
@@ -101,6 +104,19 @@ func (n *node) signal(s syscall.Signal) error {
 		return nil
 	}
 	return ignoreDone(n.process.Signal(s))
+}
+
+func (n *node) running() bool {
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	return n.process != nil
+}
+
+func signalAll(nodes []*node, s syscall.Signal) (err error) {
+	for _, n := range nodes {
+		err = errors.Join(err, n.signal(s))
+	}
+	return err
 }
 
 func ignoreDone(err error) error {

@@ -3,6 +3,7 @@
 package outside
 
 import (
+	"bytes"
 	"context"
 	"encoding/json"
 	"errors"
@@ -34,16 +35,20 @@ type published struct {
 }
 
 // content gives a chunk's bytes. Their number varies, and every fourth chunk is the same in all editions.
+// They repeat, so that saved folders are small, and with a prime period, so that a misplaced piece shows.
 func content(title string, edition, index int) []byte {
 	if index%4 == 3 {
 		edition = 0
 	}
 	source := rand.NewChaCha8([32]byte([]byte(sum(fmt.Appendf(nil, "%s %d %d", title, edition, index)))))
-	data := make([]byte, chunkBytes*3/4+rand.New(source).IntN(chunkBytes/2))
-	_, _ = source.Read(data) // It never fails.
-	data[0] = 'x'            // Never the first byte of a container that publishing would inspect.
+	size, pattern := chunkBytes*3/4+rand.New(source).IntN(chunkBytes/2), make([]byte, 61)
+	_, _ = source.Read(pattern) // It never fails.
+	data := bytes.Repeat(pattern, size/len(pattern)+1)[:size]
+	data[0] = 'x' // Never the first byte of a container that publishing would inspect.
 	return data
 }
+
+func titleName(i int) string { return fmt.Sprint("film", i) }
 
 func segment(index int) string { return fmt.Sprintf("%d.bin", index) }
 
@@ -90,7 +95,7 @@ func (t *town) publishAll(ctx context.Context) error {
 	var group errgroup.Group
 	group.SetLimit(4)
 	for i := range t.plan.titles {
-		p := &published{name: fmt.Sprintf("film%d", i)}
+		p := &published{name: titleName(i)}
 		t.titles = append(t.titles, p)
 		group.Go(func() error { return t.change(ctx, publish, p) })
 	}

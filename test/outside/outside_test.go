@@ -3,6 +3,7 @@
 package outside
 
 import (
+	"context"
 	"errors"
 	"flag"
 	"fmt"
@@ -42,28 +43,43 @@ func TestMain(m *testing.M) {
 func TestPromisesFromOutside(t *testing.T) {
 	path := *saved
 	if path == "" {
-		path = recordRun(t, given)
+		path = recordRun(t, built(t, given), (*town).run)
 	}
+	requireKept(t, path)
+	t.Run("a doctored record fails", func(t *testing.T) { testDoctored(t, path, doctors) })
+}
+
+func requireKept(t *testing.T, path string) {
 	r, err := loadRecord(path)
 	require.NoError(t, err)
 	verdict := judgeRecord(&r)
 	t.Log("\n", verdict)
 	require.Empty(t, verdict.broken())
-	t.Run("a doctored record fails", func(t *testing.T) { testDoctored(t, path) })
 }
 
-func recordRun(t *testing.T, p plan) (path string) {
+// built gives a plan this checkout's binary, unless it has one.
+func built(t *testing.T, p plan) plan {
 	if p.binary == "" {
 		p.binary = filepath.Join(t.TempDir(), "roadside")
 		out, err := exec.CommandContext(t.Context(), "go", "build", "-buildvcs=false", "-o", p.binary, "../../cmd/roadside").CombinedOutput()
 		require.NoError(t, err, string(out))
 	}
+	return p
+}
+
+// A story is what happens to a town. It tells of its progress.
+type story func(t *town, ctx context.Context, progress func(string)) error
+
+func recordRun(t *testing.T, p plan, tell story) (path string) {
 	if p.dir == "" {
 		p.dir = t.TempDir()
 	}
+	ctx, cancel := context.WithCancel(t.Context())
+	defer cancel()
 	town := &town{plan: p, recorder: &recorder{start: time.Now()}}
-	err := town.run(t.Context(), func(step string) { t.Logf("%.0f s: %s", town.now(), step) })
-	path = town.path("record.json")
+	go town.watchLag(ctx)
+	err := tell(town, ctx, func(step string) { t.Logf("%.0f s: %s", town.now(), step) })
+	path = town.path(recordFile)
 	require.NoError(t, errors.Join(err, town.close(), town.save(path)))
 	return path
 }

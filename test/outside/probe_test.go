@@ -71,12 +71,12 @@ func (v *visit) sent() (number placement.Number) {
 }
 
 // look records what the access point offers of some tracks.
-func (v *visit) look(ctx context.Context, tracks []manifest, final bool) (offer, error) {
+func (v *visit) look(ctx context.Context, tracks []manifest, round census) (offer, error) {
 	hello := v.hello
 	for _, m := range tracks {
 		hello.Looks = append(hello.Looks, serve.Look{Track: m.Track})
 	}
-	o := offer{span: span{From: v.now()}, AP: v.ap, Sent: v.sent(), Placed: map[chunk.TrackID]chunk.Set{}, Final: final}
+	o := offer{span: span{From: v.now()}, AP: v.ap, Sent: v.sent(), Placed: map[chunk.TrackID]chunk.Set{}, Census: round}
 	welcome, err := v.client.Hello(ctx, hello)
 	if err != nil {
 		return o, err
@@ -108,9 +108,9 @@ func (v *visit) request(ctx context.Context, r serve.Request, after offer) {
 		_ = delivery.Close()
 	}
 	a.To, a.Starved, a.Err = v.now(), starved(), text(err)
-	if a.Offered && a.Outcome != delivered {
-		again, err := v.look(limited, nil, false)
-		a.Offered = err == nil && again.Number == after.Number
+	if (a.Offered || a.Placed) && a.Outcome != delivered {
+		again, err := v.look(limited, nil, "")
+		a.Offered, a.Switched = a.Offered && err == nil && again.Number == after.Number, a.Number.Less(again.Number)
 	}
 	note(v.recorder, &v.Asks, a)
 	if delivery != nil {
@@ -156,7 +156,7 @@ func (v *visit) sample(ctx context.Context, rng *rand.Rand) {
 	for len(tracks) < apapi.MaxLooks {
 		tracks = append(tracks, pick(rng, known))
 	}
-	o, err := v.look(ctx, tracks, false)
+	o, err := v.look(ctx, tracks, "")
 	if err != nil {
 		return
 	}

@@ -83,9 +83,18 @@ type offer struct {
 	AP           int
 	Sent, Number placement.Number
 	Placed       map[chunk.TrackID]chunk.Set
-	// Final is set in the last census, which is taken when the cluster is quiet.
-	Final bool
+	// Census is set if the offer is part of one.
+	Census census
 }
+
+// A census asks access points for all their offers, at a time when these should not change.
+type census string
+
+const (
+	beforeCut, final = census("before the cut"), census("final")
+	// These two are on either side of a restart that has no origin to fill from.
+	beforeRestart, afterRestart = census("before a restart"), census("after a restart")
+)
 
 // An ask is a request to an access point for a chunk, from byte Offset.
 type ask struct {
@@ -104,7 +113,9 @@ type ask struct {
 	Got, Err string
 	// Offered is set if the chunk had just been offered, and the access point's number was still the same afterwards.
 	Offered bool
-	Starved float64
+	// Switched is set if it was not delivered, and the access point then had a newer number than in its answer.
+	Switched bool
+	Starved  float64
 }
 
 // An activation is a signed record that some node showed, and the placement that it names if that could be had.

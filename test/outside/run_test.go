@@ -18,9 +18,6 @@ import (
 
 // run builds a town, loads it under faults, lets it recover, and takes stock.
 func (t *town) run(ctx context.Context, progress func(string)) error {
-	ctx, cancel := context.WithCancel(ctx)
-	defer cancel()
-	go t.watchLag(ctx)
 	if err := t.build(ctx); err != nil {
 		return err
 	}
@@ -52,12 +49,23 @@ func (t *town) run(ctx context.Context, progress func(string)) error {
 	progress("repair has ended")
 	unload()
 	clients.Wait()
-	return t.takeStock(ctx, lost)
+	if err := t.takeStock(ctx, lost); err != nil {
+		return err
+	}
+	return t.steal(ctx, lost)
 }
 
 func (t *town) startClients(ctx context.Context, group *sync.WaitGroup, troubled *[]int) error {
 	for i := range t.plan.tablets {
-		tablet, err := t.addTablet(ctx, t.rng("road", i), group)
+		var car vehicle
+		rng := t.rng("road", i)
+		car.enter(ctx, pick(rng, t.aps).address)
+		group.Go(func() {
+			for rest(ctx, rng, time.Second, 6*time.Second) {
+				car.enter(ctx, pick(rng, t.aps).address)
+			}
+		})
+		tablet, err := t.addTablet(ctx, &car, i%3 != 1, group)
 		if err != nil {
 			return err
 		}
@@ -110,6 +118,10 @@ func (t *town) sabotage(ctx context.Context, troubled *[]int) error {
 	return group.Wait()
 }
 
+func (t *town) whole(s *fleetapi.Status) bool {
+	return s.Settled && s.Unplaced == 0 && s.Fleet.Up == len(t.aps) && s.Repair == nil
+}
+
 // recover waits for a whole cluster, takes 5% of its access points away for good, and waits for repair.
 func (t *town) recover(ctx context.Context) (lost []int) {
 	t.must(nothingLost, "the origin heals", func() error { return t.awaitHealed(ctx) })
@@ -117,10 +129,10 @@ func (t *town) recover(ctx context.Context) (lost []int) {
 		return until(ctx, func(ctx context.Context, _ int) error { return t.change(ctx, publish, t.titles[1]) })
 	})
 	t.must(onePlacement, "the last rollout ends, with every access point back", func() error {
-		return t.await(ctx, func(s *fleetapi.Status) bool {
-			return s.Settled && s.Unplaced == 0 && s.Fleet.Up == len(t.aps) && s.Repair == nil
-		})
+		return t.await(ctx, t.whole)
 	})
+	t.lookUpAll(ctx)
+	t.censusOfAll(ctx, beforeCut, nil)
 	lost = t.rng("cut", 0).Perm(len(t.aps))[:max(1, len(t.aps)/20)]
 	t.must(nothingLost, "repair ends", func() (err error) {
 		for _, ap := range lost {
@@ -134,8 +146,7 @@ func (t *town) recover(ctx context.Context) (lost []int) {
 	return lost
 }
 
-// takeStock asks every access point for all its offers, and each origin node for every title.
-func (t *town) takeStock(ctx context.Context, lost []int) error {
+func (t *town) lookUpAll(ctx context.Context) {
 	t.must(nothingLost, "every origin node answers for every title", func() (err error) {
 		for origin := range t.origins {
 			for _, p := range t.titles {
@@ -146,44 +157,53 @@ func (t *town) takeStock(ctx context.Context, lost []int) error {
 		}
 		return err
 	})
-	t.must(onePlacement, "every access point answers", func() error {
-		var group errgroup.Group
-		group.SetLimit(16)
-		for ap := range t.aps {
-			if !slices.Contains(lost, ap) {
-				group.Go(func() error { return until(ctx, func(ctx context.Context, _ int) error { return t.census(ctx, ap) }) })
-			}
-		}
-		return group.Wait()
-	})
+}
+
+// takeStock asks every access point for all its offers, and each origin node for every title.
+func (t *town) takeStock(ctx context.Context, lost []int) error {
+	t.lookUpAll(ctx)
+	t.censusOfAll(ctx, final, lost)
 	// The first round finds any damage that the scrubbers have not, and the second has no peer's help.
 	for origin := range t.origins {
 		t.readAll(ctx, origin, false)
 	}
 	t.must(nothingLost, "the origin is healed at the end", func() error { return t.awaitHealed(ctx) })
 	for origin, alone := range t.origins {
-		for _, n := range t.origins {
-			if err := n.signal(map[bool]syscall.Signal{true: syscall.SIGCONT, false: syscall.SIGSTOP}[n == alone]); err != nil {
-				return err
-			}
+		if err := errors.Join(signalAll(t.origins, syscall.SIGSTOP), alone.signal(syscall.SIGCONT)); err != nil {
+			return err
 		}
 		t.readAll(ctx, origin, true)
 	}
-	return nil
+	return signalAll(t.origins, syscall.SIGCONT)
 }
 
-func (t *town) census(ctx context.Context, ap int) error {
-	v, err := t.visit(ctx, ap)
-	if err != nil {
-		return err
-	}
-	defer v.client.Close()
-	for tracks := range slices.Chunk(noted(t.recorder, &t.Manifests), apapi.MaxLooks) {
-		if _, err := v.look(ctx, tracks, true); err != nil {
+func (t *town) censusOfAll(ctx context.Context, round census, but []int) {
+	t.must(onePlacement, "every access point answers", func() error {
+		var group errgroup.Group
+		group.SetLimit(16)
+		for ap := range t.aps {
+			if !slices.Contains(but, ap) {
+				group.Go(func() error { return t.census(ctx, round, ap) })
+			}
+		}
+		return group.Wait()
+	})
+}
+
+func (t *town) census(ctx context.Context, round census, ap int) error {
+	return until(ctx, func(ctx context.Context, _ int) error {
+		v, err := t.visit(ctx, ap)
+		if err != nil {
 			return err
 		}
-	}
-	return nil
+		defer v.client.Close()
+		for tracks := range slices.Chunk(noted(t.recorder, &t.Manifests), apapi.MaxLooks) {
+			if _, err := v.look(ctx, tracks, round); err != nil {
+				return err
+			}
+		}
+		return nil
+	})
 }
 
 func (t *town) readAll(ctx context.Context, origin int, alone bool) {

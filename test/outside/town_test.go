@@ -22,7 +22,6 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"velmora.example/roadside.git/internal/fleetapi"
-	"velmora.example/roadside.git/internal/netns"
 	"velmora.example/roadside.git/internal/originapi"
 	"velmora.example/roadside.git/internal/pause"
 	"velmora.example/roadside.git/internal/trust"
@@ -34,6 +33,7 @@ const (
 	diskChunks   = 64
 	pollEvery    = 200 * time.Millisecond
 	longestWait  = 4 * time.Minute
+	recordFile   = "record.json"
 	operatorFile = "keys/" + trust.OperatorFile
 	bundleFile   = "keys/" + trust.BundleFile
 )
@@ -52,7 +52,7 @@ type plan struct {
 type town struct {
 	plan
 	*recorder
-	network               *netns.Network
+	machines              int
 	origins, aps, tablets []*node
 	titles                []*published
 	bundle                *trust.Bundle
@@ -105,12 +105,10 @@ func (t *town) newNode(name string) *node {
 func (t *town) addMachines(ctx context.Context, role, port string, count int) (nodes []*node, err error) {
 	for i := range count {
 		n := t.newNode(role + strconv.Itoa(i))
-		if n.host, err = t.network.AddHost(ctx); err != nil {
+		if n.host, n.disk, err = world.machine(ctx, t.machines, t.path("disks", n.name)); err != nil {
 			return nodes, err
 		}
-		if n.disk, err = t.network.AddDisk(ctx, t.path("disks", n.name)); err != nil {
-			return nodes, err
-		}
+		t.machines++
 		n.address, nodes = n.host.IP.String()+":"+port, append(nodes, n)
 	}
 	return nodes, nil
@@ -118,7 +116,7 @@ func (t *town) addMachines(ctx context.Context, role, port string, count int) (n
 
 // build follows docs/deployment.md, and returns when the first placement is served everywhere.
 func (t *town) build(ctx context.Context) error {
-	for _, step := range []func(context.Context) error{t.prepare, t.startOrigin, t.startAPs, t.publishAll} {
+	for _, step := range []func(context.Context) error{t.layOut, t.prepare, t.connect, t.startOrigin, t.load, t.enrol, t.publishAll} {
 		if err := step(ctx); err != nil {
 			return err
 		}
@@ -129,41 +127,45 @@ func (t *town) build(ctx context.Context) error {
 	return t.await(ctx, func(s *fleetapi.Status) bool { return s.Settled && s.Active != nil && s.Fleet.Up == len(t.aps) })
 }
 
-func (t *town) prepare(ctx context.Context) (err error) {
+// layOut makes the town's folders and machines.
+func (t *town) layOut(ctx context.Context) (err error) {
 	for _, dir := range []string{"logs", "credentials"} {
 		if err := os.MkdirAll(t.path(dir), 0o700); err != nil {
 			return err
 		}
 	}
-	if t.network, err = netns.New(ctx); err != nil {
-		return err
-	}
-	// Partitions are between nodes. Clients reach both sides, and so hear what each side says.
-	if err := rule(ctx, "add pref 1 iif lo lookup main"); err != nil {
-		return err
-	}
 	if t.origins, err = t.addMachines(ctx, "origin", "7400", 3); err != nil {
 		return err
 	}
-	if t.aps, err = t.addMachines(ctx, "ap", "7410", t.plan.aps); err != nil {
-		return err
-	}
+	t.aps, err = t.addMachines(ctx, "ap", "7410", t.plan.aps)
+	return err
+}
+
+func (t *town) prepare(ctx context.Context) error {
 	if _, err := t.roadside(ctx, "init"); err != nil {
 		return err
 	}
 	share := min(0.5, diskChunks/float64(t.plan.titles*titleChunks))
-	_, err = t.roadside(ctx, strings.Fields(fmt.Sprintf(
+	_, err := t.roadside(ctx, strings.Fields(fmt.Sprintf(
 		"city city --aps %d --titles %d --chunks %d --chunk-bytes %d --disk-share %g --seed %d --history 600 --warmup 10 --scored 60",
 		len(t.aps), t.plan.titles, titleChunks, chunkBytes, share, t.seed))...)
 	return err
 }
 
-func (t *town) startOrigin(ctx context.Context) error {
+// connect makes the operator's clients.
+func (t *town) connect(context.Context) error {
 	operator, err := trust.LoadCredential(t.path(operatorFile))
 	if err != nil {
 		return err
 	}
 	t.bundle = operator.Bundle
+	for _, n := range t.origins {
+		t.each = append(t.each, originapi.New([]string{n.address}, operator, originapi.Options{}))
+	}
+	return nil
+}
+
+func (t *town) startOrigin(ctx context.Context) error {
 	for i, n := range t.origins {
 		n.argv = n.host.Command([]string{
 			t.binary, "origin", "--peers", t.peers(), "--node", strconv.Itoa(i + 1), "--data", string(n.disk),
@@ -172,19 +174,20 @@ func (t *town) startOrigin(ctx context.Context) error {
 		if err := n.start(); err != nil {
 			return err
 		}
-		t.each = append(t.each, originapi.New([]string{n.address}, operator, originapi.Options{}))
 	}
-	if err := t.awaitHealed(ctx); err != nil {
-		return err
-	}
+	return t.awaitHealed(ctx)
+}
+
+func (t *town) load(ctx context.Context) error {
 	if _, err := t.roadside(ctx, "release", "hold"); err != nil {
 		return err
 	}
-	_, err = t.roadside(ctx, "load", "city")
+	_, err := t.roadside(ctx, "load", "city")
 	return err
 }
 
-func (t *town) startAPs(ctx context.Context) error {
+// enrol starts the access points for the first time.
+func (t *town) enrol(ctx context.Context) error {
 	out, err := t.roadside(ctx, "aps", "tokens")
 	if err != nil {
 		return err
@@ -194,18 +197,24 @@ func (t *town) startAPs(ctx context.Context) error {
 		return err
 	}
 	for i, n := range t.aps {
-		// The kernel shares by thread, so without nice a crowd of access points would starve the origin.
-		n.argv = n.host.Command([]string{
-			"env", "GOMAXPROCS=2", "nice", "-n", "5", t.binary, "ap", "--dir", string(n.disk), "--origin", t.peers(), "--trust", t.path(bundleFile),
-			"--token", rows[i+1][1], "--credential", t.path("credentials", n.name+".pem"),
-			"--storage-gb", fmt.Sprint(diskChunks * chunkBytes / 1e9), "--backhaul-mbps", "4", "--radio-ap-mbps", "2", "--radio-link-mbps", "1",
-		})
-		if err := n.start(); err != nil {
+		if err := t.startAP(n, "--token", rows[i+1][1]); err != nil {
 			return err
 		}
 		pause.For(ctx, 10*time.Millisecond)
 	}
 	return t.await(ctx, func(s *fleetapi.Status) bool { return s.Fleet.Up == len(t.aps) })
+}
+
+func (t *town) credential(ap *node) string { return t.path("credentials", ap.name+".pem") }
+
+func (t *town) startAP(n *node, flags ...string) error {
+	// The kernel shares by thread, so without nice a crowd of access points would starve the origin.
+	n.argv = n.host.Command(append([]string{
+		"env", "GOMAXPROCS=2", "nice", "-n", "5", t.binary, "ap", "--dir", string(n.disk), "--origin", t.peers(), "--trust", t.path(bundleFile),
+		"--credential", t.credential(n),
+		"--storage-gb", fmt.Sprint(diskChunks * chunkBytes / 1e9), "--backhaul-mbps", "4", "--radio-ap-mbps", "2", "--radio-link-mbps", "1",
+	}, flags...))
+	return n.start()
 }
 
 func (t *town) close() error {

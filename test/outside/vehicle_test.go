@@ -22,28 +22,30 @@ const roadsideOnly = " without cellular"
 // A contact lasts while a vehicle is in range of one access point.
 type contact struct {
 	ctx     context.Context
+	leave   context.CancelFunc
 	address string
 }
 
-// addTablet starts a tablet, whose gateway address leads to one access point after another.
-func (t *town) addTablet(ctx context.Context, rng *rand.Rand, group *sync.WaitGroup) (*node, error) {
+// A vehicle is in one contact after another.
+type vehicle struct{ atomic.Pointer[contact] }
+
+func (v *vehicle) enter(ctx context.Context, address string) {
+	inRange, leave := context.WithCancel(ctx)
+	if last := v.Swap(&contact{inRange, leave, address}); last != nil {
+		last.leave()
+	}
+}
+
+// addTablet starts a tablet, whose gateway address leads to the access point in its vehicle's range.
+func (t *town) addTablet(ctx context.Context, car *vehicle, cellular bool, group *sync.WaitGroup) (*node, error) {
 	gateway, err := net.Listen("tcp", "127.0.0.1:0")
 	if err != nil {
 		return nil, err
 	}
 	context.AfterFunc(ctx, func() { _ = gateway.Close() })
-	var current atomic.Pointer[contact]
-	group.Go(func() {
-		for ctx.Err() == nil {
-			inRange, leave := context.WithCancel(ctx)
-			current.Store(&contact{inRange, pick(rng, t.aps).address})
-			rest(ctx, rng, time.Second, 6*time.Second)
-			leave()
-		}
-	})
 	group.Go(func() {
 		for conn, err := gateway.Accept(); err == nil; conn, err = gateway.Accept() {
-			go current.Load().carry(conn)
+			go car.Load().carry(conn)
 		}
 	})
 	n := t.newNode("tablet" + strconv.Itoa(len(t.tablets)))
@@ -52,7 +54,7 @@ func (t *town) addTablet(ctx context.Context, rng *rand.Rand, group *sync.WaitGr
 		"env", "GOMAXPROCS=2", t.binary, "tablet", "--listen", n.address, "--bundle", t.path(bundleFile), "--gateway", gateway.Addr().String(),
 		"--spool", t.path("spools", n.name), "--physics", t.path("city", "city.json"),
 	}
-	if len(t.tablets)%3 == 1 {
+	if !cellular {
 		n.name += roadsideOnly
 	} else {
 		n.argv = append(n.argv, "--origin", t.peers())

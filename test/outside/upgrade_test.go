@@ -1,0 +1,159 @@
+//go:build linux
+
+package outside
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"flag"
+	"fmt"
+	"os/exec"
+	"path/filepath"
+	"slices"
+	"sync"
+	"syscall"
+	"testing"
+	"time"
+
+	"velmora.example/roadside.git/internal/fleetapi"
+)
+
+var (
+	older   = flag.String("older", "", "an earlier release's roadside, from which TestUpgrade upgrades node by node")
+	folders = flag.String("folders", "testdata/first-release.tar.gz", "the stopped town that TestUpgrade starts from")
+	anew    = flag.Bool("write-folders", false, "first write -folders with -older")
+)
+
+// darkAP is the access point whose loss the saved town was repairing.
+const darkAP = 0
+
+// TestUpgrade starts a town on the folders that a release left in mid-repair, and judges all that has
+// happened to it, before and since. Without -older, every node starts as today's binary.
+func TestUpgrade(t *testing.T) {
+	p := built(t, given)
+	today, archive := p.binary, *folders
+	if p.binary = cmp.Or(*older, today); *anew {
+		old := p
+		old.dir = ""
+		recordRun(t, old, func(town *town, ctx context.Context, _ func(string)) error { return town.leave(ctx, archive) })
+	}
+	if p.dir != "" {
+		p.dir = filepath.Join(p.dir, "upgrade")
+	}
+	path := recordRun(t, p, func(town *town, ctx context.Context, progress func(string)) error {
+		if err := town.reopen(ctx, archive); err != nil {
+			return err
+		}
+		progress("the saved folders are open")
+		return town.upgrade(ctx, today, progress)
+	})
+	requireKept(t, path)
+	testDoctored(t, path, map[string]func(*testing.T, *record){
+		"a disk offers what it did before its restart": func(t *testing.T, r *record) {
+			clear(find(t, r.Offers, func(o offer) bool { return o.Census == afterRestart && o.count() > 0 }).Placed)
+		},
+	})
+}
+
+func tar(ctx context.Context, args ...string) error {
+	if out, err := exec.CommandContext(ctx, "tar", args...).CombinedOutput(); err != nil {
+		return fmt.Errorf("tar: %w: %s", err, out)
+	}
+	return nil
+}
+
+// leave builds a town, changes its titles, and saves it with a repair under way.
+func (t *town) leave(ctx context.Context, archive string) error {
+	if err := t.build(ctx); err != nil {
+		return err
+	}
+	err := errors.Join(t.change(ctx, publish, t.titles[1]), t.change(ctx, withdraw, t.titles[2]), t.change(ctx, publish, t.titles[3]))
+	if err := errors.Join(err, t.await(ctx, t.whole)); err != nil {
+		return err
+	}
+	t.lookUpAll(ctx)
+	repairing := func(s *fleetapi.Status) bool {
+		return s.Repair != nil && s.Rollout != nil && s.Rollout.BytesLeft > s.Rollout.Bytes/2
+	}
+	if err := errors.Join(t.aps[darkAP].kill(), t.await(ctx, repairing)); err != nil {
+		return err
+	}
+	for _, n := range t.origins {
+		err = errors.Join(err, n.kill())
+	}
+	err = errors.Join(err, t.aps[darkAP].start())
+	t.censusOfAll(ctx, beforeRestart, nil)
+	for i, n := range t.aps {
+		err = errors.Join(err, n.end([]syscall.Signal{syscall.SIGTERM, syscall.SIGKILL}[i%2]))
+	}
+	return errors.Join(err, t.save(t.path(recordFile)), tar(ctx, "--create", "--sparse", "--gzip", "--numeric-owner", "--file", archive,
+		"--directory", t.dir, recordFile, "keys", "credentials", "disks", "city/city.json"))
+}
+
+// reopen carries on a saved town's record. Its access points show their disks before the origin starts.
+func (t *town) reopen(ctx context.Context, archive string) (err error) {
+	if err := errors.Join(t.layOut(ctx), tar(ctx, "--extract", "--file", archive, "--directory", t.dir), t.connect(ctx)); err != nil {
+		return err
+	}
+	if t.record, err = loadRecord(t.path(recordFile)); err != nil {
+		return err
+	}
+	t.start = time.Now().Add(-time.Duration(t.Duties[len(t.Duties)-1].To+1) * time.Second)
+	for i := range t.plan.titles {
+		t.titles = append(t.titles, &published{name: titleName(i), editions: len(t.Changes)})
+	}
+	for _, n := range t.aps {
+		if err := t.startAP(n); err != nil {
+			return err
+		}
+	}
+	t.censusOfAll(ctx, afterRestart, nil)
+	defer t.during(t.origins[0], killed)()
+	note(t.recorder, &t.Faults, fault{span{0, t.now()}, t.aps[darkAP].name, killed})
+	return errors.Join(t.aps[darkAP].kill(), t.startOrigin(ctx))
+}
+
+// upgrade follows the changelog's order under load, and repairs a cut while half the fleet is still old.
+func (t *town) upgrade(ctx context.Context, today string, progress func(string)) error {
+	var clients sync.WaitGroup
+	loading, unload := context.WithCancel(ctx)
+	defer clients.Wait()
+	defer unload()
+	dark := t.during(t.aps[darkAP], killed)
+	if err := t.startClients(loading, &clients, new([]int)); err != nil {
+		return err
+	}
+	old := t.binary
+	replace := func(nodes ...*node) (err error) {
+		for _, n := range nodes {
+			if i := slices.Index(n.argv, old); old != today && i >= 0 && n.running() {
+				ended := t.during(n, killed)
+				n.argv[i] = today
+				err = errors.Join(err, n.end(syscall.SIGTERM), n.start(), t.awaitHealed(ctx))
+				time.Sleep(time.Second)
+				ended()
+			}
+		}
+		return err
+	}
+	if err := replace(t.origins...); err != nil {
+		return err
+	}
+	t.must(upgrades, "the repair that was under way is done", func() error {
+		return t.await(ctx, func(s *fleetapi.Status) bool { return s.Settled && s.Repair != nil && s.Repair.Stage == "done" })
+	})
+	progress("the origin is upgraded, and has ended the repair")
+	if err := errors.Join(replace(t.tablets[1:]...), replace(t.aps[len(t.aps)/2:]...), t.aps[darkAP].start(), t.await(ctx, t.whole)); err != nil {
+		return err
+	}
+	dark()
+	lost := t.recover(ctx)
+	progress("a mixed fleet has had a release and a repair")
+	if err := errors.Join(replace(t.tablets...), replace(t.aps...)); err != nil {
+		return err
+	}
+	unload()
+	clients.Wait()
+	return t.takeStock(ctx, lost)
+}
