@@ -51,8 +51,8 @@ etcd. Neither gives the same delay twice. The one of the two whose whole sequenc
 placement that never became active, so it was a superseding one. Those inherit their
 readiness, so the leader can activate one at once, before the other nodes have spent their 2 s decoding
 and indexing it. The leader now waits, for at most 5 s, until each node that it hears from has loaded
-such a placement (98a63cc). The rest switch no sooner; the leader's own third just no longer goes first. This has not
-been timed at 12,000, so the diagnosis stands on the code and those two runs alone.
+such a placement (98a63cc). The rest switch no sooner; the leader's own third just no longer goes first. Two superseding
+placements have since switched in 0.16 and 0.24 s.
 
 Why a run with no faults superseded a placement at all is not settled. The nodes' shares of agents
 had become uneven, so some had reconnected, likely while the planner took all the cores that they
@@ -62,7 +62,27 @@ are now compressed, which shortens that wait.
 The second guess is a real fault: 1,000 healthy access points that take their shares at eight a second
 were superseded after 50 s (`TestAFleetThatQueuesForItsTablesIsNotSuperseded`). The straggler's clock now
 stands still while others are still taking theirs (c6f493a). For the first, the planner now leaves
-one core free. Neither has been run at 12,000, so which of them struck there is still unknown.
+one core free.
+
+## Two more storms, at 12,000 and 48,000
+
+Timed at last, the switch took 0.2 s at p99. But the first placement took 114 s, the 12,000 agents opened 28,800
+streams, and some were declared down. At 48,000 no placement became active in 340 s.
+
+1. **The load tool.** Every agent decoded the same table of 8,000 titles, which took the whole machine: 3,650 s of processor
+   time in a 270 s run. A real access point has a processor of its own for that. With one decoding for each process (c029f20), 12,000
+   lost no stream. This very likely explains the superseding with no fault above.
+2. **The origin.** 48,000 then got their placement, but only after opening 177,000 streams, and after repairs for access
+   points that had never failed. Three in four agents left as the placement became pending. A node made its orders one at a
+   time, under the desk's lock, and a stream that waited for its turn answered no heartbeat. The lock that had been added to protect
+   the desk's summaries was silencing the streams. Orders are now made outside the lock, on half of the cores, and a
+   stream that has waited a second answers without one.
+
+| 48,000 agents, one run each | to an active placement | streams opened | switch, p99 |
+| --- | --- | --- | --- |
+| at first (3232123) | none in 340 s | not recorded | |
+| one decoding for each process (15314a7) | 227 s | 177,073 | 1.1 to 2.5 s |
+| orders side by side (f94269b) | 133 s, 107 of them planning | 48,000 | 1.2 s |
 
 ## What grows with the square of the fleet
 

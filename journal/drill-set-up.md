@@ -63,3 +63,15 @@ own (1abeef6), and access points run at lower priority than the vehicles.
 That was not enough while other drills shared the machine: the next run still broke "a prompt no" 51,404
 times, over 99% of them in six minutes. With the machine nearly to itself, a run of the same size had
 no violation and about 200 give-ups in all.
+
+## On several machines
+
+The first rehearsal was `bench/drill-machines.sh`: 200 points in ten namespaces on five cores, with all three origin nodes
+losing power at once. Nothing was lost or wrong and the referee agreed, but there were 116 violations of "a prompt no". The first
+came 40 s after the power loss, as the fleet came back; the tablets' own 850 ms timers ran 1.3 s, so the cores were the limit.
+Reading `--rejoin` before that run showed that it issued new credentials, which made every access point forget its saved
+placement, so it would have tested less than a real power loss. It now keeps them, and audits the disks before it starts anything.
+
+The virtual machines that could be had were of unequal size, so a host may now be named several times. The first real
+run gave each core the same 42 access points. That was a wrong guess for the one-core machines: a large machine evens out its busy and
+quiet access points, and one core can't. They had 13% of the verdicts and over half of the slow ones.

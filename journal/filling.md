@@ -65,6 +65,27 @@ it gained nothing). It was removed. A real chunk takes 1.2 s of a backhaul, so i
 thousandth of a core, while memory is the target that an access point misses. The cost shows only when
 a thousand of them share a machine.
 
+Counting requests later showed that the question was wrong. In a drill's release, ten requests to peers in
+eleven were refusals, since a lane there has about one chunk for each access point. Drills of 100 points,
+90 s, two at a time on five cores:
+
+| change | access points' cores | refusals a second, each | filled |
+| --- | --- | --- | --- |
+| none | 0.93 | 2.8 | 35 MB |
+| lanes filled ahead rest eight times as long | 1.00 | 2.9 | 38 MB |
+| TLS sessions kept | 0.98 | 3.4 | 46 MB |
+| the pause after a run of refusals doubles, up to 3 s | 0.79 | 1.9 | 40 MB |
+| none, on later code (two runs) | 1.34, 1.18 | 3.3 | 52, 54 MB |
+| the holder is asked every 250 ms, not 100 | 1.30, 1.13 | 3.3 | 54, 53 MB |
+| that, and the doubling pause | 1.02, 0.97 | 2.0 | 54, 54 MB |
+
+Only the doubling pause was kept; the others were never committed. Its price is that the origin sent 39% of
+these first 90 s, not 37%.
+
+A drill at peak could not be made cheaper. Tablets' probes for a sign of life are two thirds of an access
+point's requests, but sending them after 400 ms and not 250 changed nothing (1.13 cores against 1.11). The profile is
+flat: the largest parts are the Go scheduler and its monitor waking up, and system calls.
+
 ## With viewers
 
 A release then took 1.29 times its limit. [release.md](release.md) goes on from there.

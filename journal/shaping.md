@@ -75,4 +75,6 @@ The referee refused 20 rows of a starved 1,000-point drill, which ended after an
 gone. A cut was a message to each process, sent 100 ms early, and a starved process read it late.
 Sending it earlier still would shorten every run's last seconds of power, and dropping the rows would be
 bending the log. The shapers now get the scenario's outages at time 0, and look at the clock before they hand
-over each piece (569affc). The daemons behind them still learn nothing.
+over each piece (569affc). The daemons behind them still learn nothing. An attempt to provoke the old
+fault, with 40 cuts among 100 access points beside 25 busy loops, got no refused row from either build. So the
+diagnosis rests on the code alone.
