@@ -13,15 +13,17 @@ import (
 	"velmora.example/roadside.git/internal/plan"
 )
 
-// repaired runs one stage, and makes its placement the active one.
+// repaired runs one stage, and makes its placement the active one. One that only makes room may come first.
 func repaired(t *testing.T, in *plan.Input, fleet *plan.Fleet, stage plan.Stage) *plan.Result {
-	r, err := plan.Repair(in, *fleet, stage)
-	require.NoError(t, err)
-	requireFits(t, in, in.Tracks, *fleet, r)
-	if fleet.Active = r.Placement; r.More && r.Bytes == 0 { // It only made room.
-		return repaired(t, in, fleet, stage)
+	for placements := 1; ; placements++ {
+		r, err := plan.Repair(in, *fleet, stage)
+		require.NoError(t, err)
+		requireFits(t, in, in.Tracks, *fleet, r)
+		if fleet.Active = r.Placement; !r.More || r.Bytes > 0 {
+			return r
+		}
+		require.Less(t, placements, 2)
 	}
-	return r
 }
 
 // lacking counts, chunk by chunk, the copies that a placement is short of, for each level.
@@ -106,10 +108,16 @@ func TestLittleMovesWhilePowerMayReturn(t *testing.T) {
 	require.Nil(t, again.Placement)
 
 	fleet.Awaited = nil
+	missing := plan.Short(fleet.Active, down).EarlyCopies * c.ChunkBytes
+	r := repaired(t, in, &fleet, plan.Early)
+	require.Greater(t, r.Bytes, missing*95/100)
 	// A copy that only full disks lack needs room first, and so a further placement, which More announces.
-	for placements := 1; repaired(t, in, &fleet, plan.Early).More; placements++ {
+	for placements := 1; r.More; placements++ {
 		require.Less(t, placements, 3)
+		missing -= r.Bytes
+		r = repaired(t, in, &fleet, plan.Early)
 	}
+	require.Equal(t, missing, r.Bytes, "each missing copy is fetched once")
 	require.Zero(t, plan.Short(fleet.Active, down).EarlyCopies)
 }
 
@@ -218,12 +226,18 @@ func TestOthersStandInForTheGapsOfABusyAccessPoint(t *testing.T) {
 
 func TestRepairFollowsBudgets(t *testing.T) {
 	bothWays(t, func(t *testing.T, in *plan.Input, first *placement.Placement) {
-		fleet := plan.Fleet{Active: first, Down: []bool{true, true}, Budget: slices.Repeat([]int64{1e12, 3e12}, 50)}
-		var bytes [2]float64
-		for ap, n := range repaired(t, in, &fleet, plan.Bulk).Incoming {
-			bytes[ap%2] += float64(n)
+		split := func(down int) (bytes [2]float64) {
+			fleet := plan.Fleet{Active: first, Down: slices.Repeat([]bool{true}, down), Budget: slices.Repeat([]int64{1e12, 3e12}, 50)}
+			for ap, n := range repaired(t, in, &fleet, plan.Bulk).Incoming {
+				bytes[ap%2] += float64(n)
+			}
+			return bytes
 		}
+		bytes := split(2)
 		require.InDelta(t, 3, bytes[1]/bytes[0], 0.5)
+		// An even split would take the slow half twice as long as the best split does.
+		bytes = split(4)
+		require.Less(t, max(bytes[0], bytes[1]/3), 1.1*(bytes[0]+bytes[1])/4)
 	})
 }
 
@@ -249,6 +263,7 @@ func TestACutBeyondTheReserveLeavesOutTheLeastValuable(t *testing.T) {
 			want = 0.5
 		}
 		require.InDelta(t, want, float64(missing)/float64(lost), 0.1)
+		require.Less(t, missing, short*7/10, "of the copies that fell below their targets")
 		var top, left int64
 		for level := 255; top < short/10; level-- {
 			top, left = top+before[level], left+after[level]

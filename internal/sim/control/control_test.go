@@ -45,6 +45,9 @@ func TestPowerCut(t *testing.T) {
 	require.Greater(t, *r.RepairFullS, float64(rollout.DefaultGraceSeconds))
 	require.InEpsilon(t, belowTargets(t, city, live), r.FillBytes, 0.1, "each copy that fell below its target is replaced once")
 
+	r = simulate(t, city, live, control.Options{GraceSeconds: 1})
+	require.LessOrEqual(t, *r.RepairEarlyS, 600.0, "with no grace period to wait out")
+
 	r = simulate(t, city, live, control.Options{Reserve: plan.DefaultReserve + 1e-9})
 	require.InEpsilon(t, r.LostBytes, r.FillBytes, 0.1, "with no extra copies, each lost copy is replaced once")
 }
