@@ -62,6 +62,9 @@ func (j *judge) times() {
 	}
 	for _, p := range j.Plays {
 		j.check(promptNo, "a player has a chunk or an error within 30 s", p.took()-p.Starved <= chunkLimit, p)
+		if j.suffered(p.Tablet, p.span) {
+			continue // A view ends with its tablet's process.
+		}
 		if troubled := j.originsTroubled(p.span); troubled <= 1 && !strings.HasSuffix(p.Tablet, roadsideOnly) && !purged(j.Changes, p.Title, p.Edition, p.To) {
 			limit := playerLimit + silentNode*float64(troubled)
 			j.check(promptNo, "with a majority of the origin up, the fallback comes in time", p.Err == "" && p.took()-p.Starved <= limit, p)

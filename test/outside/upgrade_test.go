@@ -74,7 +74,7 @@ func (t *town) leave(ctx context.Context, archive string) error {
 	}
 	t.lookUpAll(ctx)
 	repairing := func(s *fleetapi.Status) bool {
-		return s.Repair != nil && s.Rollout != nil && s.Rollout.BytesLeft > s.Rollout.Bytes/2
+		return s.Repair != nil && s.Rollout != nil && s.Rollout.Ready < s.Rollout.Required
 	}
 	if err := errors.Join(t.aps[darkAP].kill(), t.await(ctx, repairing)); err != nil {
 		return err
