@@ -100,10 +100,11 @@ func (s *Scheduler) radioFits(now float64, added *job) bool {
 	return !slices.ContainsFunc(s.jobs[slices.Index(s.jobs, added):], func(j *job) bool { return j.slack < 0 })
 }
 
+// tolerance is how late a job may end: a send that is nearly over is quicker to finish than to fetch again.
+const tolerance = 0.25
+
 // withdrawLate refuses the jobs that could not be on time even with the links to themselves.
 func (s *Scheduler) withdrawLate(now float64) {
-	// A send that is nearly over is quicker to finish than to fetch again.
-	const tolerance = 0.25
 	for i := 0; i < len(s.jobs); {
 		j := s.jobs[i]
 		end := now + j.left/s.linkRate() - tolerance
@@ -128,7 +129,7 @@ func (s *Scheduler) grantRadio(now float64) {
 	for i, j := range s.jobs {
 		if j.slack <= guard {
 			pressed = i + 1
-			s.wakeBy(now, max(j.deadline, now+guard))
+			s.wakeBy(now, min(max(j.deadline, now+guard), j.deadline+tolerance/2))
 		} else {
 			s.wakeBy(now, now+j.slack-guard/2)
 		}

@@ -342,3 +342,17 @@ func TestOverloadKeepsPromisesAndTheRadioFull(t *testing.T) {
 	require.Greater(t, kept, 300)
 	require.Less(t, len(r.withdrawn), refused/100)
 }
+
+// Nothing arrives, so the only steps are one at the start, one at any other time, and those asked for.
+func TestAStalledRelayIsWithdrawnSoonAfterItsDeadline(t *testing.T) {
+	const within = 0.3
+	for other := 0.0; other < within+0.2; other += 0.01 {
+		s := serve.New(links)
+		require.Equal(t, serve.Admitted, s.Ask(0, 1, 1, request(0, within, 1), size/100, false))
+		now := min(s.Step(0).Wake, other)
+		for g := s.Step(now); len(g.Withdrawn) == 0; g = s.Step(now) {
+			now = g.Wake
+		}
+		require.Less(t, now, within+0.26)
+	}
+}
