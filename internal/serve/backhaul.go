@@ -112,7 +112,7 @@ func (s *Scheduler) dropPull(p *pull) {
 // viewerRate is the backhaul rate that viewers can count on.
 func (s *Scheduler) viewerRate() float64 {
 	if s.fill != NoFill {
-		return s.cfg.BackhaulRate * (1 - FillFloor)
+		return s.cfg.BackhaulRate * (1 - s.Floor())
 	}
 	return s.cfg.BackhaulRate
 }
@@ -194,7 +194,7 @@ func (s *Scheduler) grantBackhaul(now float64) {
 	if s.fill != NoFill {
 		s.next.FillRate = s.cfg.BackhaulRate - rate
 	}
-	s.floor.grant(s.fill != NoFill && s.cfg.BackhaulRate > 0, s.next.FillRate/s.cfg.BackhaulRate)
+	s.floor.grant(s.fill != NoFill && s.cfg.BackhaulRate > 0, s.next.FillRate/s.cfg.BackhaulRate, s.Floor())
 }
 
 // openNext starts the next pull a round trip before the running one ends, so that the link never idles.

@@ -1,8 +1,12 @@
 package serve
 
+import "velmora.example/roadside.git/internal/flow"
+
 const (
 	// FillFloor is the share of the backhaul that waiting repair or fill gets at least, over time.
 	FillFloor = 0.1
+	// LeastFloor is what bulk fill is left with where viewers are short of backhaul.
+	LeastFloor = 0.015
 	// longestPause is the most seconds by which fill may get ahead of that, or fall behind.
 	longestPause = 10
 )
@@ -20,10 +24,22 @@ func (f *floor) advance(now float64) {
 }
 
 // grant notes the share of the link that fill has from now on.
-func (f *floor) grant(waiting bool, share float64) {
+func (f *floor) grant(waiting bool, share, least float64) {
 	if f.trend = 0; waiting {
-		f.trend = share/FillFloor - 1
+		f.trend = share/least - 1
 	}
+}
+
+// Floor is the share of the backhaul that fill gets at least. That of bulk fill shrinks where each of
+// its bytes would push a viewer's onto cellular: where the backhaul goes to high bids, or cellular is slow.
+func (s *Scheduler) Floor() float64 {
+	if s.fill != BulkFill {
+		return FillFloor
+	}
+	l := &s.meter.load
+	dear := (float64(l.BackhaulTaken[flow.Levels/2]) - dearFrom) / dearSpan
+	strained := (float64(l.Slowness) - 1) / strainSpan
+	return max(FillFloor*(1-max(dear, strained, 0)), LeastFloor)
 }
 
 // pullRate is the rate of the running pull.
@@ -40,7 +56,7 @@ func (s *Scheduler) pullRate(now float64, p *pull) float64 {
 		s.wakeBy(now, now+pause)
 		return s.cfg.BackhaulRate
 	case s.floor.ahead < -little:
-		return s.cfg.BackhaulRate * (1 - makingUp*FillFloor)
+		return s.cfg.BackhaulRate * (1 - makingUp*s.Floor())
 	}
 	return s.viewerRate()
 }

@@ -239,7 +239,7 @@ func TestFillThatIsAheadOfItsFloorLeavesViewersTheWholeLinkForAWhile(t *testing.
 	r.run(60)
 	r.filled = 0
 	for i := range int32(30) {
-		r.ask(serve.Tablet(i), request(i, 100, 1), false)
+		r.ask(serve.Tablet(i), request(i, 100, 0.1), false)
 	}
 	r.run(9.9)
 	require.Zero(t, r.filled)
@@ -251,7 +251,7 @@ func TestOpeningsHaveTheWholeLinkButCannotStarveFill(t *testing.T) {
 	r := newRig(links)
 	r.SetFill(serve.BulkFill)
 	for i := range int32(150) {
-		opening := request(i, 1000, 1)
+		opening := request(i, 1000, 0.1)
 		opening.Opening = true
 		r.ask(serve.Tablet(i), opening, false)
 	}
@@ -259,6 +259,27 @@ func TestOpeningsHaveTheWholeLinkButCannotStarveFill(t *testing.T) {
 	require.Len(t, r.pulled, 2)
 	r.run(147.5)
 	require.InEpsilon(t, 0.1*links.BackhaulRate*150, r.filled, 0.05)
+}
+
+func TestBulkFillYieldsToViewersInNeedButNeverStops(t *testing.T) {
+	share := func(worth, slowness float32) float64 {
+		r := newRig(links)
+		r.SetFill(serve.BulkFill)
+		for i := range int32(150) {
+			r.ask(serve.Tablet(i), request(i, 1000, worth), false)
+		}
+		for second := range 160 {
+			if second == 60 {
+				r.filled = 0
+			}
+			r.Look(r.now, 1, serve.Look{Slowness: slowness}, nil)
+			r.run(1)
+		}
+		return r.filled / 100 / links.BackhaulRate
+	}
+	require.InEpsilon(t, serve.FillFloor, share(0.1, 0), 0.05)
+	require.InEpsilon(t, serve.LeastFloor, share(1, 0), 0.05)
+	require.InEpsilon(t, serve.LeastFloor, share(0.1, 2), 0.05)
 }
 
 func TestUrgentRepairYieldsToDeadlinesButNotToStaging(t *testing.T) {

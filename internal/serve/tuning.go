@@ -9,4 +9,10 @@ const (
 	stickiness = 4
 	// openings is the number of first chunks that a full backhaul queue still has room for.
 	openings = 2
+
+	// Bulk fill's floor falls to LeastFloor as the share of the backhaul that goes to high bids rises
+	// from dearFrom by dearSpan, or as cellular gets slower than its best by strainSpan.
+	dearFrom   = 0.2
+	dearSpan   = 0.2
+	strainSpan = 0.1
 )

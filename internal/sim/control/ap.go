@@ -10,6 +10,7 @@ import (
 	"velmora.example/roadside.git/internal/placement"
 	"velmora.example/roadside.git/internal/scenario"
 	"velmora.example/roadside.git/internal/score"
+	"velmora.example/roadside.git/internal/serve"
 )
 
 // loadSeconds is the time over which an access point averages what viewers take of its backhaul.
@@ -133,9 +134,13 @@ func digestOf(s *placement.Share) placement.Digest {
 
 func (a *accessPoint) report() holder.Report {
 	a.viewers(a.plane.now, 0)
+	floor := serve.FillFloor
+	if a.missing > 0 && !a.urgent { // Viewers have then left it its floor, whatever that is.
+		floor = serve.LeastFloor
+	}
 	r := holder.Report{
 		Incarnation: a.incarnation, Seq: a.seq, Serving: a.serving, Active: digestOf(a.active), Pending: digestOf(a.pending),
-		ActiveMissing: a.holes, Filled: a.filled, Capacity: a.capacity, Idle: int64(max(a.rate-a.viewerRate, a.rate/10)), Verified: a.verified,
+		ActiveMissing: a.holes, Filled: a.filled, Capacity: a.capacity, Idle: int64(max(a.rate-a.viewerRate, a.rate*floor)), Verified: a.verified,
 		ShareVersion: placement.ShareVersion,
 	}
 	if a.pending == nil {
