@@ -139,7 +139,7 @@ func (a *accessPoint) fetch(fill holder.Fill) {
 		}
 		a.pump()
 	}
-	if !reached || !has || a.chance(a.weather.lose) {
+	if !reached || !has || fill.ID.Track <= a.registry.purgedTo || a.chance(a.weather.lose) {
 		a.on(&a.host, 0.05, func() { end(false) })
 		return
 	}

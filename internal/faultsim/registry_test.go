@@ -35,6 +35,8 @@ type registry struct {
 
 	tracks    []plan.Track
 	lastTrack chunk.TrackID
+	// purgedTo is the last of the tracks that nobody can fill, since the origin has deleted their hashes.
+	purgedTo  chunk.TrackID
 	catalogue uint64
 	held      bool
 	retired   []int32

@@ -236,3 +236,15 @@ func TestAnOverfullPlanFailsTheRun(t *testing.T) {
 	require.NoError(t, n.newAudit(&rollout.Job{}).Put(n.leader.Snapshot().Active.Encode()))
 	require.ErrorContains(t, w.failure, "but its disk has")
 }
+
+func TestARepairEndsThoughItsTitlesArePurged(t *testing.T) {
+	w := town(t)
+	w.cut(1, 1e6)
+	for w.state().Pending == nil || w.state().Pending.Reason != rollout.ReasonBulk {
+		w.runUntil(w.now + 0.01)
+	}
+	w.registry.purgedTo, w.registry.tracks = w.registry.lastTrack, nil
+	w.publish()
+	w.runUntil(w.now + 180)
+	require.NotNil(t, w.leading().desk.Snapshot().Active.Table.Entry(w.registry.lastTrack))
+}

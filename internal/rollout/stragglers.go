@@ -92,7 +92,9 @@ func (l *Leader) unstick(now float64) *Job {
 		r := l.members.all[ap].Report
 		intact += count(r == nil || !wiped(r))
 	}
-	if intact*2 > p.required && active != nil && active.Number.Era >= l.Era && entry.GivenUp.Rounds == 0 {
+	// A repair that is planned again keeps its titles, and nobody can fill one that has been purged.
+	outdated := entry.Reason.Repair() && active != nil && l.basis().Catalogue != l.catalogue
+	if intact*2 > p.required && active != nil && active.Number.Era >= l.Era && entry.GivenUp.Rounds == 0 && !outdated {
 		return l.again(now)
 	}
 	if len(p.down)*2 > p.required && active == nil || !l.waitedEnough(now, &p) {
