@@ -106,7 +106,7 @@ with under 1 s of starvation.
 
 ## Tests that their authors changed
 
-Read by the same outsider, with reruns where noted. Most of those on repair have since been restored, and the shortfall above is fixed: see [repair.md](repair.md).
+Read in the first check, with reruns where noted. [The second](#the-second-check) says what has been restored.
 
 | test | change | as strict? |
 | --- | --- | --- |
@@ -125,3 +125,57 @@ Read by the same outsider, with reruns where noted. Most of those on repair have
 | the planner's repair tests | evenness 1.35 for 1.2; a 15% cut may leave 90% missing, not 70%; the split by budget is judged by time | No. They were loosened after failing, and later tightened in part. 1.35 is above the 1.25 aimed for, and the split was 4.2 at bdf5bf3, outside its old 2 to 4 |
 | a release within a point of a fresh plan | 1.25 points, and 1 only after a further re-plan | No |
 | `TestARolloutEndsUnderSteadyFailures`, `TestAnyHistoryEndsAtRest` | 8 seeds for 20, and 15 for 25 | Fewer cases. The first passed on all 20 |
+
+## The second check
+
+It was repeated after the first release (33f0191), again by someone who wrote none of the changes.
+
+### What became stricter
+
+| new promise | the old check | now |
+| --- | --- | --- |
+| An origin node stays up on a full disk, and serves | excused an exit after any damage | Only flipped bits excuse one. A second kind of fault takes each block that comes free, so the reserve goes too. Half of the full nodes are restarted, and each must serve a title while full |
+| A 5% cut is repaired | accepted a reported shortfall, and took the planner's targets | A shortfall fails. A census before the cut gives each early chunk's count, and the total less the extra copies |
+| An admitted request is kept, or promptly withdrawn | asked only that it end within 1 s of its deadline | A placed copy comes in time unless a switch drops it. A withdrawal comes within 0.25 s of the deadline. Away from faults, 95% of relays are kept |
+| Revocations reach tablets, and outlast a restart | nothing | A thief with a revoked credential counts requests. It must hear from a new tablet, and nothing once that has met an access point that restarted with the origin paused |
+| Stored data opens whole; a mixed fleet works | nothing | `TestUpgrade` |
+
+The first release's binary fails the clauses on revocations. It did not happen to exit on a full disk in its runs, so that clause
+has only a doctored record to show that it can fail.
+
+### What it found
+
+| finding | cause | fixed in |
+| --- | --- | --- |
+| **A repair that never ends**, and holds up every release (promise 5; in the first release too). Seen for 5 minutes, in a run of the old binary | Nobody can fill a purged version. With over half of the access points stuck, the leader planned the same repair again every 45 s. The cause is from the code; the fault simulation, given a purge, then stood still for two hours on today's code | 0e921dd |
+| **A late withdrawal**: 0.36 s after the deadline, on a relay whose backhaul was cut. Within the 1 s that was promised | The scheduler could sleep for 0.5 s just before a request became hopeless | 82cef2a |
+
+Three failures were the check's own, and it was corrected:
+- It killed an access point as soon as that showed a new list of revocations, and the list had not reached the disk. It now stops it cleanly.
+- It first asked that every relay away from faults be kept. But it also asks for purged versions, which are admitted if their hashes are
+  cached, and the old binary loses a relay now and then. Purged versions are now left out. The 95% allows for a starved origin at a thousand processes, and was set before that run.
+- It held a tablet to its views while it restarted it for an upgrade.
+
+### The upgrade
+
+33f0191 built towns of 8 and 40 access points, with history, republished and withdrawn titles, and a repair pending. The origin was killed, and the access
+points stopped or killed. They were then upgraded under load: origin nodes one at a time, most tablets, half of the access points, a release and a 5% cut, and the rest.
+Every disk offered what it had, the pending repair ended, and all titles read back and played. The mixed fleet's repair reached every target, with
+shares of format 2 beside format 1 (9 of 40), and an old tablet played on. The smaller town's folders are now a test, in which today's binary opens them directly.
+
+### The tests that changed since the first release
+
+| test | as strict? |
+| --- | --- |
+| From the list above: bulk evenness, the split by budget, a release within a point, 20 and 25 seeds, overfilled disks, settling after a rollback, the checker's targets | Restored. The split for four lost access points had been dropped meanwhile, and is back |
+| silence timed by the connection | Made good: `check` times each verdict, and has a planted bug for it |
+| the 15% cut | As first written without extra copies. With them it counted against all lost copies, a larger number. The first bound, 70% of those below target, is back (69%). The 10% case stays out |
+| the helper `repaired` | It had come to allow any number of placements that only make room. Now one |
+| `TestLittleMovesWhilePowerMayReturn` | It was loosened after failing, from one placement to three, and needs all three. That is the bound that the first release had for this stage. It now also asks that the first bring 95% (96%), and all together exactly the missing bytes |
+| `TestPowerCut`, early chunks in 600 s | **Looser**, since the product changed: most of this town's early copies now wait for the grace period. A run without one now keeps the plain 600 s |
+| `TestPowerReturns` | A twentieth for a quarter. Equality with the lost early copies is gone with the behaviour |
+| `TestNewerFormatsAndForeignTablesAreRefused` | It no longer showed that version 2 of a placement or table is refused. Restored |
+| two tests of fill's floor, whose viewers bid 0.1 for 1 | **Looser**, since the product changed: bulk fill now keeps only 1.5% against high bids. The test of openings now runs with its old bid too, and asks for that |
+| the backhaul's estimate | Stricter: 4 s to recover for 25, and no promise above the real rate. It reads at the configured pace, as the daemon now does |
+| the serving benchmark's client | It reads as a tablet does, and nginx gets the same. The figure rose by the client, not the server, and its page gives both |
+| `TestARunCanStartWhereAReleaseEnded`, the release's origin share (a fifth for a quarter), the rest | New, stricter, or only rearranged |

@@ -248,17 +248,21 @@ func TestFillThatIsAheadOfItsFloorLeavesViewersTheWholeLinkForAWhile(t *testing.
 }
 
 func TestOpeningsHaveTheWholeLinkButCannotStarveFill(t *testing.T) {
-	r := newRig(links)
-	r.SetFill(serve.BulkFill)
-	for i := range int32(150) {
-		opening := request(i, 1000, 0.1)
-		opening.Opening = true
-		r.ask(serve.Tablet(i), opening, false)
+	filled := func(worth float32) float64 {
+		r := newRig(links)
+		r.SetFill(serve.BulkFill)
+		for i := range int32(150) {
+			opening := request(i, 1000, worth)
+			opening.Opening = true
+			r.ask(serve.Tablet(i), opening, false)
+		}
+		r.run(2.5)
+		require.Len(t, r.pulled, 2)
+		r.run(147.5)
+		return r.filled / 150 / links.BackhaulRate
 	}
-	r.run(2.5)
-	require.Len(t, r.pulled, 2)
-	r.run(147.5)
-	require.InEpsilon(t, 0.1*links.BackhaulRate*150, r.filled, 0.05)
+	require.InEpsilon(t, 0.1, filled(0.1), 0.05)
+	require.Greater(t, filled(1), 0.95*serve.LeastFloor)
 }
 
 func TestBulkFillYieldsToViewersInNeedButNeverStops(t *testing.T) {
