@@ -74,4 +74,5 @@ placement, so it would have tested less than a real power loss. It now keeps the
 
 The virtual machines that could be had were of unequal size, so a host may now be named several times. The first real
 run gave each core the same 42 access points. That was a wrong guess for the one-core machines: a large machine evens out its busy and
-quiet access points, and one core can't. They had 13% of the verdicts and over half of the slow ones.
+quiet access points, and one core can't. They had 13% of the verdicts and over half of the slow ones, which
+broke the fourth promise. With two machines of four cores in their place, slow verdicts fell from 1.43% to 0.32%.
