@@ -156,6 +156,22 @@ Three failures were the check's own, and it was corrected:
   cached, and the old binary loses a relay now and then. Purged versions are now left out. The 95% allows for a starved origin at a thousand processes, and was set before that run.
 - It held a tablet to its views while it restarted it for an upgrade.
 
+### A thousand processes again
+
+Commit **334404d**, after both fixes, with the command in docs/promises.md and seed 2, on a 32-core x86-64 machine with one
+low-priority job beside it. One run, and **no breach**. No daemon exited, and all 22 doctored records failed.
+
+| | |
+| --- | --- |
+| faults | 1,521 on access points; 43 on single origin nodes, 6 of them full disks; 3 kills of all nodes; then 50 access points lost |
+| acknowledged | 126 publishes, 12 withdrawals, 21 purges; 14 placements were seen active |
+| chunks compared | 62,903 from access points, 37,594 from tablets (12,354 without cellular), 18,519 from origin nodes |
+| offers | 37,136, and 39,141 requests for an offered chunk from an undamaged disk |
+| repair of the 5% cut | **Done, with no shortfall.** All 60,978 copies that were due from before the cut were on offer |
+| admitted, with under 100 ms of starvation | 32,516 placed copies came in time, or were dropped by a switch. All 1,019 relays away from faults were kept. All 1,288 withdrawals came within 0.25 s of their deadlines |
+| verdicts with under 10 ms of starvation | 69,835: median 1.8 ms, p99 61 ms, most 73 ms |
+| all 100,543 verdicts, as measured | median 2.3 ms, **p99 193 ms**, most 0.99 s. So the 100 ms holds here only with starvation taken off |
+
 ### The upgrade
 
 33f0191 built towns of 8 and 40 access points, with history, republished and withdrawn titles, and a repair pending. The origin was killed, and the access
