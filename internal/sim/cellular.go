@@ -29,7 +29,11 @@ func (v *vehicle) district(k *worker) int32 {
 }
 
 func (v *vehicle) setCellularRate(k *worker) {
-	v.cellularDistrict = v.district(k)
+	// A row stands for an even rate in one district, and each district has its own.
+	if district := v.district(k); district != v.cellularDistrict {
+		v.cellular.log(k.rows)
+		v.cellular.row.Start, v.cellularDistrict = v.cellular.row.End, district
+	}
 	v.cellular.rate = k.tablet.CellularRate * k.shared.districts[v.cellularDistrict].factor * k.shared.origin.factor
 }
 
