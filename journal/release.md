@@ -95,8 +95,20 @@ a run they seemed to beat the link. A transfer now logs what it really got every
 
 About 300 s of that gain is the shorter wait for the tail, which gives up more.
 
-## Still open: a release at peak
+## A release at peak
 
-We expected a release at peak to stall viewers because new titles have no copies. That was mostly wrong. In its first 15 minutes the stall share is 0.80% with
-filling, and 0.23% for the same views without. The suspect is filling's floor of 10% on backhauls that viewers already fill. Its share of the origin's link is another.
-Neither has been tested. The next thing to try is no floor for a release while the fleet's backhaul is scarce.
+We expected a release at peak to stall viewers because new titles have no copies. That was mostly wrong. In its first 15 minutes the stall share was 0.80% with
+filling, and 0.23% for the same views without, and it went on to 4%. The cause was the design's floor of 10% for fill. A tenth of every saturated backhaul sounds small,
+but each of those bytes pushes a viewer's onto cellular, and the busiest districts have no cellular to spare. So bulk fill now yields where
+the backhaul goes to high bids, or cellular is slow. This is a 2,000-point city with 400 Mbps of cellular a district, and fill that never ends:
+
+| fill's floor | late | stall | worst 1% of views |
+| --- | --- | --- | --- |
+| no fill | 3.29% | 0.15% | 36 s |
+| 10% | 5.25% | 1.07% | 153 s |
+| down to 1%, as high bids take from 0.3 to 0.6 of the link | 3.75% | 0.23% | 51 s |
+| the same, from 0.1 to 0.3 | 3.70% | 0.21% | 49 s |
+
+We took 0.2 to 0.4, and 1.5%: below that, three chunks side by side take longer than the leader waits for progress. A night is not slowed (5,826 s against 5,834 on
+1,000 points). At full size the peak's stall fell from 0.80% to 0.35%. Behind a kernel queue, late fell by about 0.7 points. What is left is mostly the
+new titles themselves, which no rule for filling can cure.

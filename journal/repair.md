@@ -102,3 +102,17 @@ The price is `repair_early_s`. The least valuable early copies now wait for the 
 | settling after a rollback | The schedule asks for the next plan, and then demands the whole catalogue |
 | seeds | 20 and 25 again |
 | the checker's targets | It works out from the planned shares how many copies can be extra. The planner's figure can only raise a target |
+
+## Views outside the dark area
+They get later for half an hour after the cut, and repair does not help. At full size the five districts beside the dark area stall 3 to 12%: views that
+will cross it load up there, and views that have crossed it catch up there, on the busiest backhauls of the city. On 2,000 points, with 500 Mbps of cellular a district:
+
+| tablet | outside: late | stall | crossing: stall | worst 1% of views |
+| --- | --- | --- | --- | --- |
+| no cut | 2.86% | 0 | 0 | 2 s |
+| as it is | 3.76% | 0.71% | 5.1% | 282 s |
+| a view that has stalled long does not bid for its late chunks | 3.46% | 0.72% | 5.5% | 331 s |
+| no early fetching over cellular | 3.48% | 1.11% | 6.1% | 333 s |
+
+Each takes 0.3 points from the views outside, and costs those that cross, which have a target too. So we changed neither. Letting such a view bid only where cellular is
+slow changed nothing with the full 1,000 Mbps (2.99% either way, against 2.30% with no cut).
