@@ -77,8 +77,6 @@ run gave each core the same 42 access points. That was a wrong guess for the one
 quiet access points, and one core can't. They had 13% of the verdicts and over half of the slow ones, which
 broke the fourth promise. With two machines of four cores in their place, slow verdicts fell from 1.43% to 0.32%.
 
-quiet access points, and one core can't. They had 13% of the verdicts and over half of the slow ones.
-
 ## Drills that were starved
 The first 1,000-process `powercut` (1abeef6) and `release` (c1afe75) shared the machine with other drills, and failed with 51,404 and 1,174 violations of "a prompt no",
 nearly all in the starved minutes. The referee also refused 20 rows that ended after a power loss, because the shapers heard of it late; they now cut by the clock.
