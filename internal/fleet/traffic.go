@@ -85,7 +85,7 @@ func (t *traffic) vehicles(aps int) []scenario.Vehicle {
 
 // trafficOf takes a city's history. index gives each of its access points' registered index.
 func trafficOf(city *scenario.City, index []int32) *traffic {
-	t := &traffic{Views: plan.FromCity(city, false).Views, Titles: map[string]popularity{}}
+	t := &traffic{Views: plan.CityViews(city), Titles: map[string]popularity{}}
 	for _, vehicle := range city.History.Vehicles {
 		trip := make([]contact, len(vehicle.Contacts))
 		for i, c := range vehicle.Contacts {

@@ -91,11 +91,20 @@ func CityTrack(city *scenario.City, title int32) chunk.Track {
 	return chunk.Track{ID: chunk.TrackID(title) + 1, Count: city.Titles[title].Chunks, Bytes: city.ChunkBytes, Seconds: city.ChunkS}
 }
 
+// CityViews gives the views of a scenario's history.
+func CityViews(city *scenario.City) (views []View) {
+	seconds := float32(city.ChunkS)
+	for _, v := range city.History.Views {
+		views = append(views, View{float32(v.First) * seconds, float32(v.Chunks) * seconds, float32(city.Titles[v.Title].Chunks) * seconds})
+	}
+	return views
+}
+
 // FromCity gives the input for a scenario, with its catalogue before or after the release.
 // Each track's Title is the title's index.
 func FromCity(city *scenario.City, released bool) *Input {
 	in := &Input{
-		Vehicles: city.History.Vehicles, Nodes: city.Nodes, Roads: city.Roads,
+		Vehicles: city.History.Vehicles, Views: CityViews(city), Nodes: city.Nodes, Roads: city.Roads,
 		StartupS: city.StartupS, JoinS: city.JoinS, RadioRate: scenario.BytesPerSecond(city.RadioAPMbps),
 	}
 	crowds := journey.CrowdsOf(city)
@@ -107,10 +116,9 @@ func FromCity(city *scenario.City, released bool) *Input {
 			Lon:      ap.Lon, Lat: ap.Lat,
 		})
 	}
-	views, seconds := make([]float64, len(city.Titles)), float32(city.ChunkS)
+	views := make([]float64, len(city.Titles))
 	for _, v := range city.History.Views {
 		views[v.Title]++
-		in.Views = append(in.Views, View{float32(v.First) * seconds, float32(v.Chunks) * seconds, float32(city.Titles[v.Title].Chunks) * seconds})
 	}
 	absent := scenario.StatusNew
 	if released {

@@ -111,9 +111,13 @@ func (c *catalogue) lanes(table *placement.Table) []lane {
 type model struct {
 	*catalogue
 	traffic func() *journey.Traffic
+	links   func() links
 }
 
-func newModel(in *Input) *model { return &model{newCatalogue(in), sync.OnceValue(in.Traffic)} }
+func newModel(in *Input) *model {
+	c := newCatalogue(in)
+	return &model{c, sync.OnceValue(in.Traffic), sync.OnceValue(c.rateLinks)}
+}
 
 // Map gives the input's roads and sites.
 func (in *Input) Map() *journey.Roads {

@@ -32,7 +32,7 @@ type links struct {
 	served []float32
 }
 
-func (c *catalogue) links() links {
+func (c *catalogue) rateLinks() links {
 	var bitrate float64
 	for i, t := range c.in.Tracks {
 		bitrate += c.demand.Popularity[i] * float64(t.Bytes) / max(t.Seconds, 1e-3)
