@@ -12,7 +12,7 @@ export PATH := $(PATH):/usr/sbin:/sbin:$(TOOLS)/bin:$(TOOLS)/seaweedfs/bin
 .PHONY: build test tools debian-packages lint dist $(PLATFORMS:%=dist-%) clean
 
 build:
-	CGO_ENABLED=0 go build -trimpath -o bin/roadside ./cmd/roadside
+	CGO_ENABLED=0 go build -trimpath -o bin/ ./cmd/...
 
 test: tools
 	@others=$$(go list ./... | grep -vxF "$$(go list $(REAL_TIME))") || exit; status=0; \
@@ -43,7 +43,7 @@ $(PLATFORMS:%=dist-%): NAME = roadside-$(VERSION)-linux-$*
 $(PLATFORMS:%=dist-%): dist-%:
 	rm -rf dist/$(NAME)
 	CGO_ENABLED=0 GOOS=linux GOARCH=$(subst armv7,arm,$*) GOARM=7 \
-		go build -trimpath -buildvcs=true -ldflags '-s -w' -o dist/$(NAME)/roadside ./cmd/roadside
+		go build -trimpath -buildvcs=true -ldflags '-s -w' -o dist/$(NAME)/ ./cmd/...
 	cp -r LICENSE README.md deploy docs dist/$(NAME)/
 	tar -C dist --owner=0 --group=0 -czf dist/$(NAME).tar.gz $(NAME)
 	rm -r dist/$(NAME)

@@ -33,7 +33,7 @@ const (
 	fullChunk, smallChunk           = 3_000_000, 4096
 )
 
-// A city is one real `roadside ap` process with such a share.
+// A city is one real `roadside-ap` process with such a share.
 type city struct {
 	b           *testing.B
 	origin      *testOrigin
@@ -48,8 +48,8 @@ type city struct {
 
 func newCity(b *testing.B) *city {
 	o := newOrigin(b)
-	c := &city{b: b, origin: o, dir: b.TempDir(), binary: filepath.Join(b.TempDir(), "roadside"), address: freeAddress(b)}
-	build := exec.CommandContext(b.Context(), "go", "build", "-o", c.binary, "../../cmd/roadside")
+	c := &city{b: b, origin: o, dir: b.TempDir(), binary: filepath.Join(b.TempDir(), "roadside-ap"), address: freeAddress(b)}
+	build := exec.CommandContext(b.Context(), "go", "build", "-o", c.binary, "../../cmd/roadside-ap")
 	build.Env = append(os.Environ(), "CGO_ENABLED=0")
 	out, err := build.CombinedOutput()
 	require.NoError(b, err, string(out))
@@ -112,7 +112,7 @@ func (c *city) publish() *placement.Share {
 // start starts the process afresh, and returns once it offers its copies.
 func (c *city) start(env []string, flags ...string) {
 	c.kill()
-	args := []string{"ap", "--dir", c.dir, "--origin", c.origin.address, "--listen", c.address, "--log-level", "error"}
+	args := []string{"--dir", c.dir, "--origin", c.origin.address, "--listen", c.address, "--log-level", "error"}
 	c.process = exec.CommandContext(c.b.Context(), c.binary, append(args, flags...)...)
 	c.process.Env, c.process.Stderr = append(os.Environ(), env...), os.Stderr
 	filled := c.origin.report(0).Serving == c.record.Number

@@ -4,6 +4,3 @@ package ap
 
 // roundTrips are not known here, so the configured round trip and rate hold.
 func roundTrips(int) (least, now float64) { return 0, 0 }
-
-// ShedProgram does nothing here.
-func ShedProgram() error { return nil }

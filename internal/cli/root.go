@@ -1,37 +1,33 @@
 // Package cli turns flags into calls on the packages that do the work. Each command has one file.
 package cli
 
-import "github.com/spf13/cobra"
+import (
+	"github.com/spf13/cobra"
+
+	"velmora.example/roadside.git/internal/cli/apcmd"
+	"velmora.example/roadside.git/internal/cli/program"
+	"velmora.example/roadside.git/internal/cli/tabletcmd"
+)
 
 // Root returns the roadside command with all its subcommands.
 func Root() *cobra.Command {
 	root := &cobra.Command{
-		Use:           "roadside",
-		Short:         "A video cache on roadside Wi-Fi access points",
-		SilenceUsage:  true,
-		SilenceErrors: true,
-	}
-	startLog := addLogFlags(root)
-	root.PersistentPreRunE = func(cmd *cobra.Command, _ []string) error {
-		if err := checkNumbers(cmd.Flags()); err != nil {
-			return err
-		}
-		return startLog(cmd)
+		Use:   "roadside",
+		Short: "A video cache on roadside Wi-Fi access points",
 	}
 	group := func(title string, commands ...*cobra.Command) {
 		root.AddGroup(&cobra.Group{ID: title, Title: title + ":"})
 		for _, cmd := range commands {
 			cmd.GroupID = title
-			explainArgs(cmd)
 			root.AddCommand(cmd)
 		}
 	}
-	group("Run", demoCommand(), initCommand(), originCommand(), apCommand(), tabletCommand())
+	group("Run", demoCommand(), initCommand(), originCommand(), apcmd.Command(), tabletcmd.Command())
 	group("Titles", publishCommand(), titlesCommand(), forecastCommand(), releaseCommand(), withdrawCommand(), purgeCommand())
 	group("Operate", statusCommand(), consoleCommand(), nodesCommand(), apsCommand(), loadCommand(), replanCommand(), rollbackCommand(),
 		credentialsCommand(), backupCommand(), restoreCommand(), salvageCommand())
 	group("Plan a city", importCommand(), cityCommand(), planCommand(), reportCommand())
 	group("Measure", simCommand(), compareCommand(), floorCommand(), drillCommand(), checkCommand(), agentsCommand())
-	root.AddCommand(versionCommand(), nodeCommand())
-	return root
+	root.AddCommand(program.VersionCommand(), nodeCommand())
+	return program.New(root)
 }

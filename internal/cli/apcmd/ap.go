@@ -1,8 +1,8 @@
-package cli
+// Package apcmd is the command that runs an access point.
+package apcmd
 
 import (
 	"cmp"
-	"log/slog"
 	"os"
 	"path/filepath"
 	"runtime"
@@ -24,7 +24,8 @@ const apGarbage = 10
 // apCores carry many times any radio, and each further one costs memory.
 const apCores = 2
 
-func apCommand() *cobra.Command {
+// Command is "roadside ap", and the whole of roadside-ap.
+func Command() *cobra.Command {
 	cmd := &cobra.Command{
 		Use:   "ap",
 		Short: "Run an access point",
@@ -32,7 +33,7 @@ func apCommand() *cobra.Command {
 
 The first start needs --trust and a one-time --token (or $ROADSIDE_TOKEN) from "roadside aps add".
 The credential that it gets is kept in the folder.`,
-		Example: "  roadside ap --dir /var/lib/roadside --origin o1,o2,o3 --trust trust.pem --token TOKEN",
+		Example: "  roadside-ap --dir /var/lib/roadside-ap --origin o1,o2,o3 --trust bundle.pem --token TOKEN",
 		Args:    cobra.NoArgs,
 	}
 	var cfg ap.Config
@@ -65,9 +66,6 @@ The credential that it gets is kept in the folder.`,
 		enrolment.Origins, enrolment.Token = cfg.Origins, trust.Token(cmp.Or(*token, os.Getenv("ROADSIDE_TOKEN")))
 		debug.SetGCPercent(apGarbage)
 		runtime.GOMAXPROCS(min(runtime.GOMAXPROCS(0), apCores))
-		if err := ap.ShedProgram(); err != nil {
-			slog.Warn("can't free the program's unused pages", "error", err)
-		}
 		if cfg.Listener, err = wire.Listen(cmd.Context(), *listen); err != nil {
 			return err
 		}

@@ -1,4 +1,5 @@
-package cli
+// Package tabletcmd is the command that runs a tablet.
+package tabletcmd
 
 import (
 	"errors"
@@ -22,7 +23,8 @@ type tabletFlags struct {
 	gigabytes                               float64
 }
 
-func tabletCommand() *cobra.Command {
+// Command is "roadside tablet", and the whole of roadside-tablet.
+func Command() *cobra.Command {
 	var f tabletFlags
 	cmd := &cobra.Command{
 		Use:   "tablet --bundle FILE --gateway HOST:PORT [--origin HOST]...",

@@ -1,0 +1,51 @@
+// Package program holds what the three programs share: log flags, checks on arguments, the version and signals.
+package program
+
+import (
+	"context"
+	"fmt"
+	"os"
+	"os/signal"
+	"syscall"
+	"time"
+
+	"github.com/spf13/cobra"
+)
+
+// New makes root the top command of a program. Its subcommands must have been added.
+func New(root *cobra.Command) *cobra.Command {
+	root.SilenceUsage = true
+	root.SilenceErrors = true
+	explainArgs(root)
+	startLog := addLogFlags(root)
+	root.PersistentPreRunE = func(cmd *cobra.Command, _ []string) error {
+		err := checkNumbers(cmd.Flags())
+		if err != nil {
+			return err
+		}
+		return startLog(cmd)
+	}
+	return root
+}
+
+// Alone makes one of roadside's commands a program of its own: "roadside ap" becomes roadside-ap.
+func Alone(cmd *cobra.Command) *cobra.Command {
+	cmd.Use = "roadside-" + cmd.Use
+	cmd.Version = version()
+	cmd.CompletionOptions.DisableDefaultCmd = true
+	return New(cmd)
+}
+
+// Main runs a program until it ends or is signalled. If it fails, Main says why and exits with status 1.
+func Main(root *cobra.Command) {
+	ctx, stop := signal.NotifyContext(context.Background(), os.Interrupt, syscall.SIGTERM)
+	// Some work, such as planning, runs to its end. A later signal stops that too. The pause is for
+	// senders that signal both a process and its group.
+	context.AfterFunc(ctx, func() { time.AfterFunc(time.Second, stop) })
+	err := root.ExecuteContext(ctx)
+	stop()
+	if err != nil {
+		fmt.Fprintf(os.Stderr, "%s: %v\n", root.Name(), err)
+		os.Exit(1)
+	}
+}
