@@ -24,7 +24,7 @@ type intake struct {
 }
 
 func (in *intake) Read(p []byte) (int, error) {
-	paced := in.window.owed <= 0
+	paced := in.window.owed.Load() <= 0
 	if paced {
 		if err := in.valve.wait(in.ctx); err != nil {
 			return 0, err
@@ -43,7 +43,9 @@ func (in *intake) Read(p []byte) (int, error) {
 	} else if paced && in.measure != nil {
 		in.measure(usage{used.allowed - in.used.allowed, used.moved - in.used.moved}, pace)
 	}
-	in.used, in.bytes, in.window.owed = used, in.bytes+int64(n), in.window.owed-int64(n)
+	in.used = used
+	in.bytes += int64(n)
+	in.window.owed.Add(-int64(n))
 	if in.progress != nil {
 		in.progress(n)
 	}

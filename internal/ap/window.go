@@ -5,6 +5,7 @@ import (
 	"context"
 	"crypto/tls"
 	"net/http/httptrace"
+	"sync/atomic"
 	"syscall"
 )
 
@@ -22,8 +23,9 @@ const (
 // own, and that viewers' bytes would have to wait in.
 type window struct {
 	// owed is what the sender was allowed before the window shrank. The kernel has no room for it any
-	// more, and would drop it, so it must be read without waiting for a grant.
-	owed int64
+	// more, and would drop it, so it must be read without waiting for a grant. The transport sets it from
+	// its own goroutine, which can outlive a request that was given up.
+	owed atomic.Int64
 }
 
 // fit has the connection of a request that is made under the result sized for a link.
@@ -42,12 +44,12 @@ func (w *window) resize(fd int, rate, rtt float64) {
 	least, _ := roundTrips(fd)
 	inFlight := rate * (cmp.Or(least, rtt) + windowSlack)
 	size := max(int(min(inFlight, largestWindow)), min(fewestPackets*packet, usualWindow))
-	w.owed = 0
+	w.owed.Store(0)
 	if 3*size < 2*doubled && doubled < 3*size {
 		return // It is near enough, and shrinking has a price.
 	}
 	if size < usualWindow && 2*size < doubled {
-		w.owed = int64(min(doubled*2/3, 4*usualWindow))
+		w.owed.Store(int64(min(doubled*2/3, 4*usualWindow)))
 	}
 	_ = syscall.SetsockoptInt(fd, syscall.SOL_SOCKET, syscall.SO_RCVBUF, size)
 }
