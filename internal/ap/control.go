@@ -94,7 +94,9 @@ func (s station) State() (holder.Report, flow.Load, float32) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	load := s.scheduler.Load(s.now())
-	return s.holder.Report(int64(load.BackhaulRate * max(1-load.Backhaul, float32(s.scheduler.Floor())))), load, s.late
+	report := s.holder.Report(int64(load.BackhaulRate * max(1-load.Backhaul, float32(s.scheduler.Floor()))))
+	report.Rate = int64(load.BackhaulRate)
+	return report, load, s.late
 }
 
 func (s station) Lacks(order *holder.Order) []placement.Digest {

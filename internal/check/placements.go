@@ -2,6 +2,7 @@ package check
 
 import (
 	"maps"
+	"slices"
 
 	"velmora.example/roadside.git/internal/chunk"
 	"velmora.example/roadside.git/internal/history"
@@ -72,15 +73,12 @@ func (c *Checker) repaired(e *history.Event) {
 	if p == nil {
 		return
 	}
-	confirmed, short := 0, 0
-	for ap := range p.Shares {
-		if !p.Unconfirmed[ap] {
-			confirmed++
-		}
-	}
+	excused, able := excusedFrom(p, e.Exempt)
+	short := 0
 	entries, kept := p.Table.Entries(), 1-mostExtra(p)
 	for i := 0; i < len(entries); i += len(entries)*len(p.Shares)/countedShares + 1 {
 		planned, required := copies(p.Planned, nil, &entries[i]), copies(p.Shares, p.Unconfirmed, &entries[i])
+		onAble := copies(p.Shares, excused, &entries[i])
 		for index := range planned {
 			lane, _ := p.Table.Locate(chunk.ID{Track: entries[i].Track, Index: int32(index)})
 			// The planner's figure can only raise the checker's own.
@@ -88,10 +86,33 @@ func (c *Checker) repaired(e *history.Event) {
 			if !isEarly(p.Table, lane) {
 				target = max(int(kept*float64(target)), p.Target(lane, target))
 			}
-			short += max(min(target, confirmed)-required[index], 0)
+			short += max(min(target-required[index], able-onAble[index]), 0)
 		}
 	}
 	c.expect(NothingLost, short == 0, e, "placement %s was called repaired while at least %d copies were missing", p.Number, short)
+}
+
+// excusedFrom marks the access points that are unconfirmed or exempt, and counts the rest. The leader's
+// word that some are exempt is taken only for a minority of those with copies.
+func excusedFrom(p *placement.Placement, exempt []int32) (excused []bool, able int) {
+	excused = slices.Clone(p.Unconfirmed)
+	holders := 0
+	for ap, share := range p.Shares {
+		switch {
+		case p.Unconfirmed[ap]:
+		case !slices.Contains(exempt, int32(ap)):
+			able++
+		case share.IsEmpty():
+			excused[ap] = true
+		default:
+			excused[ap] = true
+			holders++
+		}
+	}
+	if holders > 0 && holders >= able {
+		return excusedFrom(p, nil)
+	}
+	return excused, able
 }
 
 // mostExtra gives the largest share of the late copies that can be beyond their targets: plans fill

@@ -46,7 +46,7 @@ func (r *Report) around(start, at float64) (before *placement.Placement, after [
 const oneCutSeconds = 60
 
 // repairTimes counts no repair as done while the cut is still spreading. It goes by the access points
-// that really had no power or no backhaul, not those known to have none.
+// that really had no power, no backhaul or a slow one, not by what the leader knew or said of them.
 func repairTimes(c *score.Control, before *placement.Placement, after []Activation, cut float64, aps []scenario.AP, events []scenario.Event) {
 	over := cut
 	for _, e := range events {
@@ -58,10 +58,10 @@ func repairTimes(c *score.Control, before *placement.Placement, after []Activati
 		if a.At < over {
 			continue
 		}
-		down := unreachable(aps, events, a.At)
-		short, took := plan.Short(a.Placement, down), new(a.At-cut)
+		down, exempt := condition(a.Placement, aps, events, a.At)
+		short, took := plan.Short(a.Placement, down, exempt...), new(a.At-cut)
 		if c.RepairFirstS == nil {
-			if lost := plan.Short(before, down).EarlyCopies; (lost-short.EarlyCopies)*10 >= lost {
+			if lost := plan.Short(before, down, exempt...).EarlyCopies; (lost-short.EarlyCopies)*10 >= lost {
 				c.RepairFirstS = took
 			}
 		}
@@ -75,25 +75,31 @@ func repairTimes(c *score.Control, before *placement.Placement, after []Activati
 	}
 }
 
-// unreachable marks the access points that have no power or no backhaul at a time.
-func unreachable(aps []scenario.AP, events []scenario.Event, at float64) []bool {
-	down, cutOff := make([]bool, len(aps)), make([]bool, len(aps))
-	for ap := range aps {
-		cutOff[ap] = aps[ap].BackhaulMbps == 0
+// condition marks the access points that can hold no copy of a placement at a time: those without
+// power or backhaul, and those that are refilling a wiped disk. It also lists the exempt ones.
+func condition(p *placement.Placement, aps []scenario.AP, events []scenario.Event, at float64) (down []bool, exempt []int32) {
+	rates, disks := make([]int64, len(aps)), make([]int64, len(aps))
+	for ap, site := range aps {
+		rates[ap], disks[ap] = int64(scenario.BytesPerSecond(site.BackhaulMbps)), int64(site.StorageGB*1e9)
 	}
+	down, wiped := make([]bool, len(aps)), make([]bool, len(aps))
 	for ; len(events) > 0 && events[0].At <= at; events = events[1:] {
 		switch e := events[0]; e.Kind {
 		case scenario.APDown, scenario.APUp, scenario.APWiped:
 			down[e.Target] = e.Kind == scenario.APDown
+			wiped[e.Target] = wiped[e.Target] || e.Kind == scenario.APWiped
 		case scenario.Backhaul:
-			cutOff[e.Target] = e.Value == 0
+			rates[e.Target] = int64(scenario.BytesPerSecond(e.Value))
 		default:
 		}
 	}
 	for ap := range down {
-		down[ap] = down[ap] || cutOff[ap]
+		down[ap] = down[ap] || rates[ap] == 0 || wiped[ap] && !p.Requires(int32(ap))
+		if down[ap] {
+			rates[ap] = 0
+		}
 	}
-	return down
+	return down, plan.Exempt(p, plan.Fleet{Down: down, Slow: plan.Slow(rates)}, disks)
 }
 
 // arrivals counts the title versions that a release's placement has beyond the run's first: the new

@@ -77,6 +77,7 @@ func (a *accessPoint) heartbeat() {
 
 func (a *accessPoint) report() {
 	report, origin := a.holder.Report(int64(backhaul/a.slow)), a.origin
+	report.Rate = report.Idle
 	a.send(&a.host, &origin.host, func() { origin.report(a, report) })
 }
 

@@ -36,7 +36,7 @@ const (
 	Proposed Kind = "proposed"
 	// Activated: an origin node learned of an activation. Number, Digest.
 	Activated Kind = "activated"
-	// Repaired: the leader holds that every chunk is back at its target copy count. Digest.
+	// Repaired: the leader holds that every chunk is back at its target copy count. Digest, Exempt.
 	Repaired Kind = "repaired"
 )
 
@@ -110,6 +110,8 @@ type Event struct {
 
 	Number placement.Number `json:"number,omitzero"`
 	Digest Hash             `json:"digest,omitzero"`
+	// Exempt lists the access points that a repair did not wait for.
+	Exempt []int32 `json:"exempt,omitzero"`
 	// Placement is written in its own encoding.
 	Placement *placement.Placement `json:"-"`
 }

@@ -94,8 +94,12 @@ type Report struct {
 	Idle int64 `cbor:"11,keyasint"`
 	// Verified is the encoded part of Pending that it holds, once the order has asked for that.
 	Verified []byte `cbor:"12,keyasint,omitempty"`
+	// Rate is the whole backhaul as it was last measured, in bytes a second, or zero if unknown.
+	Rate int64 `cbor:"13,keyasint,omitzero"`
 	// ShareVersion is the newest share format that it reads. Zero means the first.
 	ShareVersion uint8 `cbor:"20,keyasint,omitzero"`
+	// Behind says that it lacks a part of Ahead.
+	Behind bool `cbor:"21,keyasint,omitzero"`
 }
 
 // Ready reports whether the access point has verified all of the given pending share.

@@ -199,3 +199,11 @@ func (t *Table) Walk(e *Entry, visit func(index, lane int32, level Level)) {
 		}
 	}
 }
+
+// LargestChunk gives the size of the largest of its tracks' mean chunks.
+func (t *Table) LargestChunk() (bytes int64) {
+	for _, e := range t.Entries() {
+		bytes = max(bytes, e.Bytes)
+	}
+	return bytes
+}

@@ -27,11 +27,13 @@ type Fleet struct {
 	// Budget limits the bytes that each access point is asked to fetch: pass what its idle
 	// backhaul moves in the time that you allow. Nil sets no limit. Free disk always limits it too.
 	Budget []int64
-	// Awaited marks those of Down whose power may soon return. Before the Bulk stage, a repair moves
-	// at most a twenty-fifth of their bytes. Like Plain, it may be short or nil.
-	Awaited []bool
+	// Stuck marks the access points that have lately filled nothing that they were asked for, and
+	// Behind those that are still filling their planned shares ahead. Like Plain, each may be short or nil.
+	Stuck, Behind []bool
 	// Plain marks the access points that read only the first share format.
 	Plain []bool
+	// Slow lists, in rising order, the access points that are to set the pace for nobody.
+	Slow []int32
 }
 
 // Result is a proposed placement.
@@ -43,6 +45,8 @@ type Result struct {
 	Incoming []int64
 	// More says that the same call has more to do once Placement is active.
 	More bool
+	// Exempt lists the access points that a repair does not wait for.
+	Exempt []int32
 
 	// Links estimates how many placements the change needs, this one
 	// included, and Bytes how much they fetch together.

@@ -14,8 +14,6 @@ import (
 const (
 	// firstPart is the part of the missing early bytes that the first stage replaces.
 	firstPart = 1.0 / 6
-	// hopefulPart is the most that is replaced of the bytes of access points that are awaited.
-	hopefulPart = 0.04
 	// A bulk of more than longBulk of all disks waits for a placement of the early copies alone.
 	longBulk = 0.005
 )
@@ -27,6 +25,9 @@ type repair struct {
 	lean      bool
 	reachable int
 	tallies   []tally // by lane
+	// exempt is as Exempt gives it, and able counts the other reachable access points.
+	exempt []int32
+	able   int
 
 	// These are by access point. limit bounds incoming, and freed is what it drops.
 	holdings               [][]*holding
@@ -59,9 +60,9 @@ func Repair(in *Input, fleet Fleet, stage Stage) (*Result, error) {
 	})
 	if slices.Equal(r.now.Unconfirmed, fleet.Active.Unconfirmed) &&
 		slices.EqualFunc(r.now.Shares, fleet.Active.Shares, func(a, b *placement.Share) bool { return a.Digest() == b.Digest() }) {
-		return &Result{Incoming: r.incoming}, nil
+		return &Result{Incoming: r.incoming, Exempt: r.exempt}, nil
 	}
-	return &Result{Placement: r.now, Incoming: r.incoming, More: more, Links: 1, Bytes: sum(r.incoming)}, nil
+	return &Result{Placement: r.now, Incoming: r.incoming, More: more, Exempt: r.exempt, Links: 1, Bytes: sum(r.incoming)}, nil
 }
 
 func newRepair(s *start, stage Stage) *repair {
@@ -70,6 +71,11 @@ func newRepair(s *start, stage Stage) *repair {
 		start: s, stage: stage, lean: s.now.Lean(), tallies: s.tallies(), holdings: make([][]*holding, aps),
 		incoming: make([]int64, aps), limit: make([]int64, aps), freed: make([]int64, aps), changed: make([]atomic.Bool, aps),
 	}
+	disks := make([]int64, aps)
+	for ap := range disks {
+		disks[ap] = s.in.APs[ap].Disk
+	}
+	r.exempt = Exempt(s.now, s.fleet, disks)
 	parallel.For(aps, func(ap int) {
 		if !s.fleet.down(ap) {
 			r.holdings[ap], r.limit[ap] = r.holdingsOf(ap), min(r.budget(ap), max(r.repairRoom(ap), 0))
@@ -83,13 +89,16 @@ func newRepair(s *start, stage Stage) *repair {
 			r.tallies[h.lane].holdings = append(r.tallies[h.lane].holdings, h)
 		}
 	}
+	r.able = r.reachable - len(r.exempt)
 	wanted := targets(r.now, r.reachable)
 	parallel.For(len(r.tallies), func(lane int) {
 		r.tallies[lane].targets = &wanted[lane]
-		r.tallies[lane].count()
+		r.tallies[lane].count(r.able)
 	})
 	return r
 }
+
+func (r *repair) isExempt(ap int32) bool { return listed(r.exempt, int(ap)) }
 
 // shed drops the stand-ins that are beyond their targets. It goes by the copies that are in place,
 // so one that stands in for a gap stays until the gap has really been filled.
@@ -110,35 +119,44 @@ func (r *repair) shed() {
 }
 
 // makeGood gives each access point back what the plan has for it and it lacks, as far as it can go.
+// A slow one is asked only once it has filled that ahead. Until then, others stand in for it.
 func (r *repair) makeGood() {
 	parallel.For(len(r.holdings), func(ap int) {
-		var wants []*holding
-		// Copies that made way stay away, or they would take the room of the missing ones.
-		onlyGaps := r.lean && 2*r.used[ap] > held(r.lanes, r.now.Planned[ap])
-		for _, h := range r.holdings[ap] {
-			t := &r.tallies[h.lane]
-			if (r.stage == Bulk || t.early) && (len(t.beyond(h)) < len(h.odd) || !onlyGaps && t.end(h) < t.chunks[h.planned]) {
-				wants = append(wants, h)
-			}
+		if !listed(r.fleet.Slow, ap) || !marked(r.fleet.Behind, ap) {
+			r.giveBack(ap)
 		}
-		gained := make([][]int32, len(wants))
-		for level := levels - 1; level > 0; level-- {
-			for i, h := range wants {
-				if t := &r.tallies[h.lane]; level >= int(h.cutOff) || !onlyGaps && level >= int(h.planned) {
-					for at := t.chunks[level+1]; at < t.chunks[level]; at++ {
-						if !t.has(h, at) && t.sizes[at] <= r.limit[ap]-r.incoming[ap] {
-							gained[i], r.incoming[ap] = append(gained[i], at), r.incoming[ap]+t.sizes[at]
-							r.changed[ap].Store(true)
-						}
-					}
+	})
+	parallel.For(len(r.tallies), func(lane int) { r.tallies[lane].count(r.able) })
+}
+
+func (r *repair) giveBack(ap int) {
+	var wants []*holding
+	// Copies that made way stay away, or they would take the room of the missing ones.
+	onlyGaps := r.lean && 2*r.used[ap] > held(r.lanes, r.now.Planned[ap])
+	for _, h := range r.holdings[ap] {
+		t := &r.tallies[h.lane]
+		if (r.stage == Bulk || t.early) && (len(t.beyond(h)) < len(h.odd) || !onlyGaps && t.end(h) < t.chunks[h.planned]) {
+			wants = append(wants, h)
+		}
+	}
+	gained := make([][]int32, len(wants))
+	for level := levels - 1; level > 0; level-- {
+		for i, h := range wants {
+			if level < int(h.cutOff) && (onlyGaps || level < int(h.planned)) {
+				continue
+			}
+			t := &r.tallies[h.lane]
+			for at := t.chunks[level+1]; at < t.chunks[level]; at++ {
+				if !t.has(h, at) && t.sizes[at] <= r.limit[ap]-r.incoming[ap] {
+					gained[i], r.incoming[ap] = append(gained[i], at), r.incoming[ap]+t.sizes[at]
+					r.changed[ap].Store(true)
 				}
 			}
 		}
-		for i, h := range wants {
-			h.flip(gained[i])
-		}
-	})
-	parallel.For(len(r.tallies), func(lane int) { r.tallies[lane].count() })
+	}
+	for i, h := range wants {
+		h.flip(gained[i])
+	}
 }
 
 // replace finds stand-ins for the stage's missing copies, or room for them. It reports whether it did.
@@ -188,36 +206,7 @@ func (r *repair) due(stage Stage) int64 {
 	if stage == Approaches {
 		return int64(math.Ceil(firstPart * float64(lacking)))
 	}
-	if r.stage == Bulk || !slices.Contains(r.fleet.Awaited, true) {
-		return lacking
-	}
-	allowed, left := r.hopeful()
-	// The rest waits anyway, so a little more is not worth a placement of its own.
-	if left < lacking && left < allowed/5 {
-		return 0
-	}
-	return min(lacking, left)
-}
-
-// hopeful gives the bytes that may stand in for the awaited access points, and how many may yet.
-func (r *repair) hopeful() (allowed, left int64) {
-	for ap, planned := range r.now.Planned {
-		if marked(r.fleet.Awaited, ap) {
-			allowed += int64(hopefulPart * float64(held(r.lanes, planned)))
-		} else if r.fleet.down(ap) {
-			for _, c := range planned.Cuts() {
-				if l := &r.lanes[c.Lane()]; l.early {
-					left += l.bytes[c.Level()]
-				}
-			}
-		}
-	}
-	for i := range r.tallies {
-		if t := &r.tallies[i]; t.early {
-			left -= t.standingIn()
-		}
-	}
-	return allowed, left + allowed
+	return lacking
 }
 
 // pace gives how fast an access point can take copies, beside the others.

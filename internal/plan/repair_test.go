@@ -93,21 +93,11 @@ func TestRepairGoesInStagesAndIsUndoneWhenPowerReturns(t *testing.T) {
 	})
 }
 
-func TestLittleMovesWhilePowerMayReturn(t *testing.T) {
+func TestEachMissingEarlyCopyIsFetchedOnce(t *testing.T) {
 	c := testCity()
 	in, down := c.input(false), slices.Repeat([]bool{true}, 6)
-	fleet := plan.Fleet{Active: c.first, Down: down, Awaited: down}
-	var lost int64
-	for _, s := range c.first.Shares[:6] {
-		lost += s.Bytes()
-	}
-	moved := repaired(t, in, &fleet, plan.Approaches).Bytes + repaired(t, in, &fleet, plan.Early).Bytes
-	require.InDelta(t, 0.04, float64(moved)/float64(lost), 0.002)
-	again, err := plan.Repair(in, fleet, plan.Early)
-	require.NoError(t, err)
-	require.Nil(t, again.Placement)
-
-	fleet.Awaited = nil
+	fleet := plan.Fleet{Active: c.first, Down: down}
+	repaired(t, in, &fleet, plan.Approaches)
 	missing := plan.Short(fleet.Active, down).EarlyCopies * c.ChunkBytes
 	r := repaired(t, in, &fleet, plan.Early)
 	require.Greater(t, r.Bytes, missing*95/100)

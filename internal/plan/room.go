@@ -115,7 +115,7 @@ func (a *assignment) makeWay() {
 		for at := range t.missing(0) {
 			size, need := t.sizes[at], t.need[at]
 			able = slices.DeleteFunc(able, func(ap int32) (hopeless bool) {
-				if need == 0 || t.has(holdings[ap], at) || promised[ap]+size > a.budget(int(ap)) {
+				if need == 0 || t.has(holdings[ap], at) || !t.helps(at, a.isExempt(ap)) || promised[ap]+size > a.budget(int(ap)) {
 					return false
 				}
 				short := size + promised[ap] + a.incoming[ap] - a.freed[ap] - a.repairRoom(int(ap))
@@ -146,7 +146,7 @@ func (a *assignment) handOver(ap int32, bytes int64, promised []int64) bool {
 		if beyond := t.beyond(h); len(beyond) > 0 {
 			at = beyond[len(beyond)-1]
 		}
-		if at < 0 || !t.has(h, at) || t.sizes[at] < bytes || t.need[at] > 0 || !a.lean && at < t.chunks[h.planned] {
+		if at < 0 || !t.has(h, at) || t.sizes[at] < bytes || t.need[at] > 0 || t.capped[at] || !a.lean && at < t.chunks[h.planned] {
 			continue
 		}
 		if t.need[at] < 0 {

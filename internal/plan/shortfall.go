@@ -44,38 +44,32 @@ func targets(p *placement.Placement, reachable int) []counts {
 	return all
 }
 
-// Short counts the copies that p lacks on the confirmed access points that are not down.
-func Short(p *placement.Placement, down []bool) (short Shortfall) {
-	var shares []*placement.Share
-	// fewer has what gaps and singles take from the count of each chunk of a track.
-	fewer, reachable := map[chunk.TrackID][]int32{}, 0
+// Short counts the copies that p lacks on the confirmed access points that are not down. It leaves
+// out those that only the exempt access points could hold: see Exempt.
+func Short(p *placement.Placement, down []bool, exempt ...int32) (short Shortfall) {
+	var ofAble, ofExempt []*placement.Share
+	reachable, able := 0, int32(0)
 	for ap, s := range p.Shares {
-		if (Fleet{Down: down}).down(ap) {
+		if marked(down, ap) {
 			continue
 		}
-		if reachable++; p.Unconfirmed[ap] {
-			continue
+		reachable++
+		if p.Unconfirmed[ap] {
+			s = p.Table.Empty()
 		}
-		shares = append(shares, s)
-		for id, single := range s.Exceptions() {
-			if fewer[id.Track] == nil {
-				fewer[id.Track] = make([]int32, p.Table.Entry(id.Track).Count())
-			}
-			if single {
-				fewer[id.Track][id.Index]--
-			} else {
-				fewer[id.Track][id.Index]++
-			}
+		if listed(exempt, ap) {
+			ofExempt = append(ofExempt, s)
+		} else {
+			ofAble, able = append(ofAble, s), able+1
 		}
 	}
-	wanted, held := targets(p, reachable), copies(p.Table.Lanes(), shares)
+	wanted := targets(p, reachable)
+	onAble, onExempt := countCopies(p.Table, ofAble), countCopies(p.Table, ofExempt)
 	for _, e := range p.Table.Entries() {
-		odd := fewer[e.Track]
+		ableHold, exemptHold := onAble.of(e.Track), onExempt.of(e.Track)
 		p.Table.Walk(&e, func(index, lane int32, level placement.Level) {
-			missing := int64(wanted[lane][level] - held[lane][level])
-			if odd != nil {
-				missing += int64(odd[index])
-			}
+			due := min(wanted[lane][level]-exemptHold(index, lane, level), able)
+			missing := int64(due - ableHold(index, lane, level))
 			if missing <= 0 {
 				return
 			}
@@ -86,4 +80,39 @@ func Short(p *placement.Placement, down []bool) (short Shortfall) {
 		})
 	}
 	return short
+}
+
+// copyCounts says how many of some shares hold each chunk.
+type copyCounts struct {
+	byCuts []counts
+	// odd has what singles add to the count of each chunk of a track, less what gaps take.
+	odd map[chunk.TrackID][]int32
+}
+
+func countCopies(table *placement.Table, shares []*placement.Share) copyCounts {
+	c := copyCounts{byCuts: copies(table.Lanes(), shares), odd: map[chunk.TrackID][]int32{}}
+	for _, s := range shares {
+		for id, single := range s.Exceptions() {
+			if c.odd[id.Track] == nil {
+				c.odd[id.Track] = make([]int32, table.Entry(id.Track).Count())
+			}
+			if single {
+				c.odd[id.Track][id.Index]++
+			} else {
+				c.odd[id.Track][id.Index]--
+			}
+		}
+	}
+	return c
+}
+
+// of gives the count for each chunk of one track.
+func (c copyCounts) of(track chunk.TrackID) func(index, lane int32, level placement.Level) int32 {
+	odd := c.odd[track]
+	return func(index, lane int32, level placement.Level) int32 {
+		if odd == nil {
+			return c.byCuts[lane][level]
+		}
+		return c.byCuts[lane][level] + odd[index]
+	}
 }

@@ -58,7 +58,7 @@ func (a *assignment) standIn(due int64) {
 	if a.left = due; !a.approaches {
 		a.quota, a.squeezing = a.limit, true
 		a.reopen()
-		a.fillCommon(a.early, 0, a.reachable)
+		a.fillCommon(a.early, 0, a.able)
 		a.squeezing = false
 	}
 	a.share()
@@ -155,7 +155,7 @@ func (a *assignment) lower(lane int32, floor int) {
 	last := t.chunks[min(floor, levels)]
 	var next []*holding
 	for _, h := range t.holdings {
-		if end := t.end(h); !a.squeezing && end > 0 && end < last && t.need[end] > 0 && len(h.odd) == 0 {
+		if end := t.end(h); !a.squeezing && end > 0 && end < last && t.need[end] > 0 && len(h.odd) == 0 && !h.exempt {
 			next = append(next, h)
 		}
 	}
@@ -202,7 +202,7 @@ func (a *assignment) fill(lane int32, floor int) {
 		h := a.holdingFor(lane, ap)
 		places, most := []int32{missing[0]}, min(a.piece(ap), a.left)-t.sizes[missing[0]]
 		for i := 1; i < len(missing) && most > 0; i++ {
-			if at := missing[i]; t.need[at] > 0 && t.sizes[at] <= most && !t.has(h, at) {
+			if at := missing[i]; t.helps(at, h.exempt) && t.sizes[at] <= most && !t.has(h, at) {
 				places, most = append(places, at), most-t.sizes[at]
 			}
 		}
@@ -226,7 +226,7 @@ func (a *assignment) take(lane int32) (putDown func()) {
 // holdingFor gives an access point's holding of the lane in hand, and begins one if need be.
 func (a *assignment) holdingFor(lane, ap int32) *holding {
 	if a.inHand[ap] == nil {
-		h, t := &holding{ap: ap, lane: lane, cutOff: levels, planned: levels}, &a.tallies[lane]
+		h, t := &holding{ap: ap, lane: lane, cutOff: levels, planned: levels, exempt: a.isExempt(ap)}, &a.tallies[lane]
 		a.inHand[ap], t.holdings, a.holdings[ap] = h, append(t.holdings, h), append(a.holdings[ap], h)
 	}
 	return a.inHand[ap]
@@ -259,7 +259,8 @@ func (a *assignment) choose(lane, at int32) int32 {
 			continue
 		}
 		a.open[i], a.open[j] = ap, a.open[i]
-		if i++; t.sizes[at] > a.free(ap) || t.has(a.inHand[ap], at) {
+		i++
+		if t.sizes[at] > a.free(ap) || t.has(a.inHand[ap], at) || !t.helps(at, a.isExempt(ap)) {
 			continue
 		}
 		score := -float64(a.incoming[ap]+t.sizes[at]) / a.pace(int(ap))

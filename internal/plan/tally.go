@@ -17,7 +17,9 @@ type tally struct {
 	ids   []chunk.ID
 	sizes []int64
 	// need is each chunk's target less its copies, so it is negative for a surplus.
-	need     []int32
+	need []int32
+	// capped marks the chunks that need fewer than that, since only exempt access points lack the rest.
+	capped   []bool
 	targets  *counts
 	holdings []*holding
 }
@@ -27,6 +29,7 @@ type holding struct {
 	ap, lane int32
 	// cutOff is never below planned: all that goes further is listed in odd.
 	cutOff, planned int16
+	exempt          bool
 	// odd lists, in rising order, the places that are the other way round than the cut-off says.
 	odd []int32
 }
@@ -116,27 +119,47 @@ func (t *tally) tidy(h *holding) {
 	}
 }
 
-// count works out what each chunk needs.
-func (t *tally) count() {
+// count works out what each chunk needs, given the number of reachable access points that are not exempt.
+func (t *tally) count(able int) {
+	all := t.copiesOn(t.holdings)
+	onExempt := t.copiesOn(slices.DeleteFunc(slices.Clone(t.holdings), func(h *holding) bool { return !h.exempt }))
+	t.capped = make([]bool, len(t.need))
+	for level := range levels {
+		for at := t.chunks[level+1]; at < t.chunks[level]; at++ {
+			most := int32(able) + onExempt[at]
+			t.need[at] = min(t.targets[level], most) - all[at]
+			t.capped[at] = t.targets[level] > most
+		}
+	}
+}
+
+// copiesOn counts each place's copies in some holdings.
+func (t *tally) copiesOn(holdings []*holding) []int32 {
 	var cuts counts
-	for _, h := range t.holdings {
+	held := make([]int32, len(t.need))
+	for _, h := range holdings {
 		cuts[h.cutOff]++
+		for _, at := range h.odd {
+			if at < t.end(h) {
+				held[at]--
+			} else {
+				held[at]++
+			}
+		}
 	}
 	for level, copies := 0, int32(0); level < levels; level++ {
 		copies += cuts[level]
 		for at := t.chunks[level+1]; at < t.chunks[level]; at++ {
-			t.need[at] = t.targets[level] - copies
+			held[at] += copies
 		}
 	}
-	for _, h := range t.holdings {
-		for _, at := range h.odd {
-			if at < t.end(h) {
-				t.need[at]++
-			} else {
-				t.need[at]--
-			}
-		}
-	}
+	return held
+}
+
+// helps reports whether one more copy of a place, on an access point that is exempt or not, brings
+// it nearer to its target.
+func (t *tally) helps(at int32, exempt bool) bool {
+	return t.need[at] > 0 && (!exempt || !t.capped[at])
 }
 
 // missing yields the places that are short of their targets, from a level up.
@@ -158,18 +181,6 @@ func (t *tally) lacking(floor int) (bytes int64) {
 	return bytes
 }
 
-// standingIn gives the bytes of the copies that were not planned.
-func (t *tally) standingIn() (bytes int64) {
-	for _, h := range t.holdings {
-		for _, at := range h.odd {
-			if at >= t.chunks[h.planned] {
-				bytes += t.sizes[at]
-			}
-		}
-	}
-	return bytes
-}
-
 // holdingsOf reads an access point's share, in the order of the lanes. It has an entry for each
 // planned lane, held or not. One that the last plan left out counts all its cuts as planned.
 func (r *repair) holdingsOf(ap int) []*holding {
@@ -186,9 +197,9 @@ func (r *repair) holdingsOf(ap int) []*holding {
 		level, *cuts = int16((*cuts)[0].Level()), (*cuts)[1:]
 		return level
 	}
-	cuts := share.Cuts()
+	cuts, exempt := share.Cuts(), r.isExempt(int32(ap))
 	for i, c := range lanes {
-		slab[i] = holding{ap: int32(ap), lane: c.Lane(), cutOff: cutOff(&cuts, c.Lane()), planned: cutOff(&planned, c.Lane())}
+		slab[i] = holding{ap: int32(ap), lane: c.Lane(), cutOff: cutOff(&cuts, c.Lane()), planned: cutOff(&planned, c.Lane()), exempt: exempt}
 		all[i] = &slab[i]
 	}
 	for id := range share.Exceptions() {

@@ -50,8 +50,8 @@ type agenda struct {
 	repaired   plan.Stage
 	repairedAt float64
 	short      plan.Shortfall
-	// hopeful says that the last repair may have left early copies to the end of the grace period.
-	hopeful bool
+	// excused says that the last repair did not wait for a slow access point, which may have caught up since.
+	excused bool
 	// cutAt and returnAt are the times of the last emergencies, and interrupted counts those that
 	// have replaced a placement since the last that was neither urgent nor a taking back.
 	cutAt, returnAt float64
@@ -72,7 +72,7 @@ var stages = map[Reason]plan.Stage{ReasonSettle: plan.Settle, ReasonApproaches: 
 
 func (a *agenda) finished(now float64, j *Job) {
 	if j.entry.Reason.Repair() && !j.Superseding() {
-		a.hopeful = slices.Contains(j.awaited, true)
+		a.excused = len(j.slow) > 0 || slices.Contains(j.stuck, true)
 	}
 	switch {
 	case j.entry.Reason.Repair() && j.entry.GivenUp.Rounds == 0:
@@ -257,9 +257,9 @@ func (l *Leader) repairDue(now float64) Reason {
 	switch {
 	case l.graceLeft(now) == 0 && !l.snapshot.Active.Table.InChain() && (a.repaired == plan.Early || c.out == 0 && rested && a.repaired < plan.Bulk):
 		return ReasonBulk
-	case a.repaired < plan.Early && (rested || a.repaired == plan.Approaches), changed && rested, a.hopeful && rested && l.graceLeft(now) == 0:
+	case a.repaired < plan.Early && (rested || a.repaired == plan.Approaches), changed && rested:
 		return ReasonEarly
-	case a.repaired == plan.Bulk && (a.short.Copies > 0 || c.out == 0) && now-a.repairedAt >= recheckSeconds:
+	case a.repaired == plan.Bulk && (a.short.Copies > 0 || a.excused || c.out == 0) && now-a.repairedAt >= recheckSeconds:
 		return ReasonBulk
 	}
 	return ""

@@ -106,14 +106,17 @@ func (d *Desk) Report(now float64, ap int32, report holder.Report) {
 
 func sameState(a, b *holder.Report) bool {
 	return a.Incarnation == b.Incarnation && a.Seq == b.Seq && a.Serving == b.Serving && a.Capacity == b.Capacity &&
-		a.Active == b.Active && a.Pending == b.Pending && bytes.Equal(a.Verified, b.Verified) &&
+		a.Active == b.Active && a.Pending == b.Pending && bytes.Equal(a.Verified, b.Verified) && a.Behind == b.Behind &&
 		(a.ActiveMissing == 0) == (b.ActiveMissing == 0) && (a.PendingMissing == 0) == (b.PendingMissing == 0)
 }
 
 func sameProgress(a, b *holder.Report) bool {
 	return a.ActiveMissing == b.ActiveMissing && a.PendingMissing == b.PendingMissing && a.Filled == b.Filled &&
-		max(a.Idle, b.Idle) <= min(a.Idle, b.Idle)+min(a.Idle, b.Idle)/8
+		sameRate(a.Idle, b.Idle) && sameRate(a.Rate, b.Rate)
 }
+
+// sameRate allows for the scatter of a measurement, so that a steady fleet sends the leader nothing.
+func sameRate(a, b int64) bool { return max(a, b) <= min(a, b)+min(a, b)/8 }
 
 func (d *Desk) forward(now float64, r *row) {
 	d.version++

@@ -27,8 +27,9 @@ type Job struct {
 	// down, capacity and idle describe each access point. Capacity is -1 where it is unknown.
 	down           []bool
 	capacity, idle []int64
-	// awaited and plain are as in plan.Fleet.
-	awaited, plain []bool
+	// These are as in plan.Fleet.
+	stuck, behind, plain []bool
+	slow                 []int32
 	// emptied lists the access points whose active share is of no use.
 	emptied []int32
 
@@ -43,6 +44,7 @@ type Job struct {
 	layout  *Layout
 	preview Preview
 	short   plan.Shortfall
+	exempt  []int32
 	err     error
 }
 
@@ -82,7 +84,7 @@ func (l *Leader) fleetJob(now float64, reason Reason) *Job {
 		if m.Report != nil {
 			j.capacity[i], j.idle[i] = m.Report.Capacity, m.Report.Idle
 		}
-		if m.stuck != 0 && now-m.stuck < penaltySeconds {
+		if m.wasStuck(now) {
 			j.idle[i] = 0
 		}
 		if m.retired {
@@ -220,7 +222,7 @@ func (j *Job) plan(input func() (*plan.Input, error), blobs Blobs) (*placement.P
 // survey brings the planner's input up to date with what the access points have reported.
 func (j *Job) survey(in plan.Input) (*plan.Input, plan.Fleet) {
 	in.APs = slices.Clone(in.APs[:min(len(in.APs), len(j.down))])
-	fleet := plan.Fleet{Down: j.down[:len(in.APs)], Awaited: j.awaited, Plain: j.plain}
+	fleet := plan.Fleet{Down: j.down[:len(in.APs)], Slow: j.slow, Stuck: j.stuck, Behind: j.behind, Plain: j.plain}
 	horizon, limited := horizons[j.entry.Reason]
 	for ap := range in.APs {
 		// An access point can claim less than it was registered with, but no more.
@@ -252,7 +254,8 @@ func (j *Job) repair(in *plan.Input, fleet plan.Fleet) (*plan.Result, error) {
 		// The planner was given that share empty, so it saw no change.
 		result.Placement = fleet.Active
 	case j.entry.Reason == ReasonBulk:
-		j.short = plan.Short(fleet.Active, fleet.Down)
+		j.exempt = result.Exempt
+		j.short = plan.Short(fleet.Active, fleet.Down, j.exempt...)
 	}
 	return result, err
 }

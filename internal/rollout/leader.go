@@ -226,7 +226,7 @@ func (l *Leader) Finished(now float64, j *Job) error {
 		}
 		l.next = &Snapshot{State: &state, Active: l.snapshot.Active}
 	case j.entry.Reason == ReasonBulk && j.short.Copies == 0:
-		l.History.Record(history.Event{Kind: history.Repaired, Digest: history.Short(l.snapshot.Active.Digest)})
+		l.History.Record(history.Event{Kind: history.Repaired, Digest: history.Short(l.snapshot.Active.Digest), Exempt: j.exempt})
 	}
 	return nil
 }

@@ -1,6 +1,9 @@
 package rollout
 
-import "velmora.example/roadside.git/internal/placement"
+import (
+	"velmora.example/roadside.git/internal/placement"
+	"velmora.example/roadside.git/internal/plan"
+)
 
 const (
 	// roundSeconds is about what it costs to supersede a repair, switch, and plan its remainder.
@@ -44,13 +47,20 @@ func (l *Leader) roundOver(now float64, p *progress) bool {
 	return max(slowest, now-entry.Since-entry.Seconds) > roundSeconds+2*left/max(idle, 1)
 }
 
-// describeForRepair tells a job whose power may yet return, and who can take no singles.
+// describeForRepair tells a job whom it is not to wait for, and who can take no singles.
 func (l *Leader) describeForRepair(now float64, j *Job) {
-	j.awaited, j.plain = make([]bool, l.registered), make([]bool, l.registered)
-	since := j.entry.LostSince
+	rates := make([]int64, l.registered)
 	for ap := range l.registered {
 		m := &l.members.all[ap]
-		j.awaited[ap] = j.down[ap] && m.Health == Down && !m.retired && now < since+l.GraceSeconds && m.downAt >= since-cutSeconds
-		j.plain[ap] = m.Report == nil || m.Report.ShareVersion < placement.ShareVersion
+		j.plain = append(j.plain, m.Report == nil || m.Report.ShareVersion < placement.ShareVersion)
+		j.stuck = append(j.stuck, m.wasStuck(now))
+		j.behind = append(j.behind, m.Report != nil && m.Report.Behind)
+		if m.Report != nil && !j.down[ap] {
+			rates[ap] = m.Report.Rate
+		}
 	}
+	j.slow = plan.Slow(rates)
 }
+
+// wasStuck reports whether an access point was given up so lately that repair asks nothing of it.
+func (m *member) wasStuck(now float64) bool { return m.stuck != 0 && now-m.stuck < penaltySeconds }

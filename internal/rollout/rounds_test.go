@@ -56,7 +56,7 @@ func TestARepairIsCutShortOnlyWhereAnotherRoundPays(t *testing.T) {
 	}
 }
 
-func TestChunksThatAllMustHoldAreFilledAheadIfThatMovesLittle(t *testing.T) {
+func TestChunksThatAllMustHoldAreFilledAhead(t *testing.T) {
 	// Access point 0 is lost with 301 chunks, and some others lack the one that nearly all hold.
 	table, err := placement.NewTable([][]placement.Band{{{Lanes: 1}}}, []placement.Entry{
 		{Track: 1, Bytes: 1, Spans: []placement.Span{{End: 1, Level: 2}}}, {Track: 2, Bytes: 1, Spans: []placement.Span{{End: 300, Level: 1}}},
@@ -74,7 +74,7 @@ func TestChunksThatAllMustHoldAreFilledAheadIfThatMovesLittle(t *testing.T) {
 	require.Equal(t, from(2).Digest(), ahead(2, 1, 9).Digest())
 	require.Nil(t, ahead(2, 1, 5), "it has the chunk")
 	require.Nil(t, ahead(0, 1, 9), "nothing is lost")
-	require.Nil(t, ahead(2, 2, 9), "two chunks are too many")
+	require.Equal(t, from(2).Digest(), ahead(2, 2, 9).Digest(), "however many lack it")
 }
 
 func TestARoundWaitsWhileAnswersKeepComing(t *testing.T) {

@@ -128,40 +128,15 @@ func NewLayout(p *placement.Placement, digest placement.Digest) *Layout {
 		l.behind = append(l.behind, s.Table().Digest() != p.Table.Digest())
 		l.altered = l.altered || s.Digest() != p.Planned[ap].Digest()
 	}
-	for _, e := range p.Table.Entries() {
-		l.chunkBytes = max(l.chunkBytes, e.Bytes)
-	}
+	l.chunkBytes = p.Table.LargestChunk()
 	if l.lean = p.Lean(); l.lean {
-		l.common = commonAhead(p, l.index)
+		l.common = l.index.Everywhere()
 	}
 	if p.Table.InChain() {
 		l.end = chainEnd(p.Table)
 		l.tables[l.end.Digest()] = l.end
 	}
 	return l
-}
-
-// commonAhead gives the chunks that all must hold, or none while much of them is missing. Filling
-// ahead goes on in the grace period, when little may move.
-func commonAhead(p *placement.Placement, index *placement.Index) *placement.Share {
-	const most = 0.005 // of the lost bytes
-	common := index.Everywhere()
-	if common.IsEmpty() {
-		return common
-	}
-	var lost, missing int64
-	sizes := placement.NewDiff(p.Table, p.Table, nil)
-	for ap, share := range p.Shares {
-		if p.Unconfirmed[ap] {
-			lost += sizes.Bytes(nil, p.Planned[ap])
-		} else {
-			missing += sizes.Bytes(share, common)
-		}
-	}
-	if float64(missing) > most*float64(lost) {
-		return p.Table.Empty()
-	}
-	return common
 }
 
 // Index gives the placement's index, which is already built.

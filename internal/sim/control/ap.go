@@ -141,15 +141,19 @@ func (a *accessPoint) report() holder.Report {
 	r := holder.Report{
 		Incarnation: a.incarnation, Seq: a.seq, Serving: a.serving, Active: digestOf(a.active), Pending: digestOf(a.pending),
 		ActiveMissing: a.holes, Filled: a.filled, Capacity: a.capacity, Idle: int64(max(a.rate-a.viewerRate, a.rate*floor)), Verified: a.verified,
-		ShareVersion: placement.ShareVersion,
+		Rate: int64(a.rate), ShareVersion: placement.ShareVersion,
 	}
 	if a.pending == nil {
 		r.ActiveMissing = a.unverified()
 	} else {
 		r.PendingMissing = a.unverified()
 	}
+	r.Behind = slices.ContainsFunc(a.parcels, parcel.behind)
 	return r
 }
+
+// behind reports whether some of the bytes that are filled ahead have yet to arrive.
+func (p parcel) behind() bool { return max(p.got, p.required) < p.size }
 
 // audit writes a holds row for each time for which each copy was offered.
 func (a *accessPoint) audit(rows *score.Shard) {

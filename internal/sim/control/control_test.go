@@ -41,26 +41,23 @@ func TestPowerCut(t *testing.T) {
 	r := simulate(t, city, live, control.Options{})
 	require.LessOrEqual(t, r.KnownWithinS, 10.0)
 	require.LessOrEqual(t, *r.RepairFirstS, 300.0)
-	require.LessOrEqual(t, *r.RepairEarlyS-r.GraceWaitS, 600.0)
+	require.LessOrEqual(t, *r.RepairEarlyS, 600.0)
 	require.Greater(t, *r.RepairFullS, float64(rollout.DefaultGraceSeconds))
-	require.InEpsilon(t, belowTargets(t, city, live), r.FillBytes, 0.1, "each copy that fell below its target is replaced once")
-
-	r = simulate(t, city, live, control.Options{GraceSeconds: 1})
-	require.LessOrEqual(t, *r.RepairEarlyS, 600.0, "with no grace period to wait out")
+	require.InEpsilon(t, belowTargets(t, city, live).Bytes, r.FillBytes, 0.1, "each copy that fell below its target is replaced once")
 
 	r = simulate(t, city, live, control.Options{Reserve: plan.DefaultReserve + 1e-9})
 	require.InEpsilon(t, r.LostBytes, r.FillBytes, 0.1, "with no extra copies, each lost copy is replaced once")
 }
 
-// belowTargets gives the bytes by which a scenario's power cut takes its first plan below the targets.
-func belowTargets(t *testing.T, city *scenario.City, live *scenario.Live) int64 {
+// belowTargets says how far a scenario's power cut takes its first plan below the targets.
+func belowTargets(t *testing.T, city *scenario.City, live *scenario.Live) plan.Shortfall {
 	first, err := plan.First(plan.FromCity(city, false))
 	require.NoError(t, err)
 	down := make([]bool, len(city.APs))
 	for _, e := range live.Events {
 		down[e.Target] = down[e.Target] || e.Kind == scenario.APDown
 	}
-	return plan.Short(first, down).Bytes
+	return plan.Short(first, down)
 }
 
 func TestPowerReturns(t *testing.T) {
@@ -73,8 +70,7 @@ func TestPowerReturns(t *testing.T) {
 		}
 	}
 	require.LessOrEqual(t, r.FillBytes, urgent, "only urgent and early copies have moved")
-	require.Less(t, r.FillBytes, r.LostBytes/20)
-	require.Greater(t, r.FillBytes, r.LostBytes/40)
+	require.InEpsilon(t, belowTargets(t, city, live).EarlyCopies*city.ChunkBytes, r.FillBytes, 0.1, "and all of those, once")
 	require.Zero(t, r.Placements[len(r.Placements)-1].Bytes, "intact disks are taken back without refilling")
 }
 
