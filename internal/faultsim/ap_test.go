@@ -25,6 +25,9 @@ type accessPoint struct {
 	// full fails every write. slow multiplies the time that a fill takes.
 	full bool
 	slow float64
+	// refusesChunks fails only the writes of chunks. quota, if set, is less than its registered disk.
+	refusesChunks bool
+	quota         int64
 
 	holder  *holder.Holder
 	origin  *node
@@ -59,7 +62,7 @@ func (a *accessPoint) wipe() { a.disk = disk{incarnation: a.Uint64(), intact: ma
 
 func (a *accessPoint) start() {
 	a.up, a.life = true, a.life+1
-	cfg := holder.Config{AP: a.index, Incarnation: a.disk.incarnation, Capacity: a.registry.diskBytes, History: a.record}
+	cfg := holder.Config{AP: a.index, Incarnation: a.disk.incarnation, Capacity: cmp.Or(a.quota, a.registry.diskBytes), History: a.record}
 	h, err := holder.New(cfg, a.disk.state, maps.Keys(a.disk.intact))
 	a.must(err)
 	a.holder, a.filling, a.origin, a.heard = h, 0, pick(a.world, a.nodes), a.now
@@ -145,7 +148,7 @@ func (a *accessPoint) fetch(fill holder.Fill) {
 		return
 	}
 	a.on(&a.host, a.slow*fillsAtOnce*chunkBytes/backhaul, func() {
-		if a.full || int64(len(a.disk.intact)+1)*chunkBytes > a.registry.diskBytes {
+		if a.full || a.refusesChunks || int64(len(a.disk.intact)+1)*chunkBytes > a.holder.Capacity {
 			end(false)
 			a.holder.Cramped(fill)
 			return

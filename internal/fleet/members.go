@@ -57,6 +57,9 @@ func (t *term) amend(change func(*amendment) error) error {
 	next := a.base.with(a.pages)
 	t.mu.Lock()
 	defer t.mu.Unlock()
+	if next.resized(t.roster) {
+		t.leader.Resized()
+	}
 	t.roster = next
 	t.leader.SetFleet(len(next.members), next.retired())
 	return nil

@@ -90,6 +90,11 @@ func (r *roster) retired() (aps []int32) {
 	return aps
 }
 
+// resized reports whether an access point of an earlier roster now has another size of disk.
+func (r *roster) resized(earlier *roster) bool {
+	return !slices.EqualFunc(earlier.members, r.members[:len(earlier.members)], func(a, b member) bool { return a.StorageGB == b.StorageGB })
+}
+
 // amendment collects changes to a roster, as whole pages.
 type amendment struct {
 	base  *roster

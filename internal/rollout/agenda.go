@@ -4,7 +4,6 @@ import (
 	"math"
 	"slices"
 
-	"velmora.example/roadside.git/internal/holder"
 	"velmora.example/roadside.git/internal/plan"
 )
 
@@ -58,6 +57,8 @@ type agenda struct {
 	interrupted     int
 	// idleBasis is a basis for which there was nothing to place.
 	idleBasis *Basis
+	// resizes is the members' count of that name, as of the last plan.
+	resizes int
 }
 
 func newAgenda(now float64) agenda {
@@ -71,6 +72,7 @@ func newAgenda(now float64) agenda {
 var stages = map[Reason]plan.Stage{ReasonSettle: plan.Settle, ReasonApproaches: plan.Approaches, ReasonEarly: plan.Early, ReasonBulk: plan.Bulk}
 
 func (a *agenda) finished(now float64, j *Job) {
+	a.resizes = max(a.resizes, j.resizes)
 	if j.entry.Reason.Repair() && !j.Superseding() {
 		a.excused = len(j.slow) > 0 || slices.Contains(j.stuck, true)
 	}
@@ -84,7 +86,8 @@ func (a *agenda) finished(now float64, j *Job) {
 	}
 }
 
-func (a *agenda) activated(now float64, e *Entry) {
+// activated takes the new active entry, and whether it does without an access point that the last one required.
+func (a *agenda) activated(now float64, e *Entry, lostMore bool) {
 	if a.repaired = noStage; !e.Reason.Urgent() && e.Reason != ReasonSettle {
 		a.interrupted = 0
 	}
@@ -92,101 +95,12 @@ func (a *agenda) activated(now float64, e *Entry) {
 	case e.Reason.Urgent() && !e.More && e.GivenUp.Rounds == 0:
 		a.repaired = stages[e.Reason]
 	// The bulk counts as done only once the planner finds nothing left, which also gives the shortfall.
-	case e.Reason == ReasonBulk && 2*e.GivenUp.Bytes <= e.Bytes && e.LostSince != 0:
+	case e.Reason == ReasonBulk && 2*e.GivenUp.Bytes <= e.Bytes && e.LostSince != 0 && !lostMore:
 		a.repaired = plan.Early
 	// In mid-chain, a rest would let the next link go before the repair of this one's early chunks.
 	case e.GivenUp.Rounds > 0 && !e.Reason.Urgent() && (e.Reason.Repair() || e.Link >= e.Links):
 		a.repairedAt = now // Give the stragglers a moment before they are asked again.
 	}
-}
-
-// census compares the members with the active placement.
-type census struct {
-	// serving counts the access points that are not retired, and up those of them that are up.
-	serving, up int
-	// lost are required but unusable, back the reverse, and out are unusable with copies to replace.
-	lost, back, out int
-	// cut counts the lost ones that went down just now.
-	cut int
-	// newcomers are usable, and no plan has considered them.
-	newcomers int
-	// altered says that the active placement is not as planned.
-	altered bool
-	// suspect says that the leader can't see most of the fleet, so the fault is likely its own.
-	suspect bool
-}
-
-// usable reports whether new placements may count on an access point. One that has lost much of its
-// share refills that first, unconfirmed.
-func (l *Leader) usable(ap int32) bool {
-	m, active := &l.members.all[ap], l.snapshot.Active
-	required := active != nil && active.Requires(ap)
-	switch {
-	case m.Health != Up:
-		return m.Health == Unheard && required
-	case active == nil || int(ap) >= len(active.behind) || active.behind[ap]:
-		return true
-	case required:
-		return !wiped(m.Report)
-	}
-	return !m.Report.Seq.Less(l.snapshot.State.Active.From) && m.Report.ActiveMissing <= m.Report.Capacity/100
-}
-
-func wiped(r *holder.Report) bool { return r.ActiveMissing > r.Capacity/10 }
-
-func (l *Leader) takeCensus(now float64) {
-	var c census
-	active, required, seen := l.snapshot.Active, 0, 0
-	for i := range l.members.all[:l.registered] {
-		ap, m := int32(i), &l.members.all[i]
-		if m.retired {
-			continue
-		}
-		usable := l.usable(ap)
-		c.serving++
-		c.up += count(m.Health == Up)
-		c.newcomers += count(usable && l.unplanned(ap))
-		if active == nil || i >= len(active.Shares) {
-			continue
-		}
-		required += count(active.Requires(ap))
-		seen += count(active.Requires(ap) && m.Health == Up)
-		c.lost += count(!usable && active.Requires(ap))
-		c.cut += count(m.Health == Down && active.Requires(ap) && now-m.downAt < cutSeconds)
-		c.back += count(usable && !active.Requires(ap))
-		c.out += count(!usable && active.holds[i])
-	}
-	c.altered, c.suspect = active != nil && active.altered, seen*2 < required
-	if c.lost > l.census.lost || c.back > l.census.back || c.newcomers > l.census.newcomers {
-		l.agenda.fleet.touch(now)
-	}
-	l.census = c
-}
-
-func count(b bool) int {
-	if b {
-		return 1
-	}
-	return 0
-}
-
-func (l *Leader) basis() *Basis {
-	if active := l.snapshot.State.Active; active != nil {
-		return &active.Basis
-	}
-	return l.agenda.idleBasis
-}
-
-func (l *Leader) unplanned(ap int32) bool {
-	b := l.basis()
-	if b == nil || int(ap) >= b.APs {
-		return true
-	}
-	if _, absent := slices.BinarySearch(b.Absent, ap); !absent {
-		return false
-	}
-	active := l.snapshot.Active
-	return active == nil || int(ap) >= len(active.Planned) || len(active.Planned[ap].Cuts()) == 0
 }
 
 // choose gives the job to start now, or nil.
@@ -231,19 +145,28 @@ func (l *Leader) emergency(now float64) *Job {
 		j := l.fleetJob(now, ReasonApproaches)
 		j.entry.LostSince = now
 		return j
-	case pending != nil && pending.Reason.Repair() && now-a.returnAt >= gap && l.returned() >= l.cutSize():
+	case pending != nil && pending.Reason.Repair() && now-a.returnAt >= gap && l.mostReturned():
 		a.returnAt, a.interrupted = now, a.interrupted+1
 		return l.fleetJob(now, ReasonSettle)
 	}
 	return nil
 }
 
-// returned counts the usable access points that the pending placement does without.
-func (l *Leader) returned() (n int) {
+// returned counts the access points that the pending placement does without, and the usable ones among them.
+func (l *Leader) returned() (usable, all int) {
 	for ap, unconfirmed := range l.snapshot.Pending.Unconfirmed {
-		n += count(unconfirmed && !l.members.all[ap].retired && l.usable(int32(ap)))
+		if unconfirmed && !l.members.all[ap].retired {
+			all++
+			usable += count(l.usable(int32(ap)))
+		}
 	}
-	return n
+	return usable, all
+}
+
+// mostReturned reports whether so many are back that little of a pending repair is still needed.
+func (l *Leader) mostReturned() bool {
+	usable, all := l.returned()
+	return usable >= l.cutSize() && 2*usable > all
 }
 
 // repairDue gives the stage of repair to run now, if any.
@@ -255,7 +178,7 @@ func (l *Leader) repairDue(now float64) Reason {
 	rested := now-a.repairedAt >= repairGapSeconds
 	changed := c.lost+c.back > 0
 	switch {
-	case l.graceLeft(now) == 0 && !l.snapshot.Active.Table.InChain() && (a.repaired == plan.Early || c.out == 0 && rested && a.repaired < plan.Bulk):
+	case l.graceLeft(now) == 0 && !l.snapshot.Active.Table.InChain() && (a.repaired == plan.Early && c.lost == 0 || c.out == 0 && rested && a.repaired < plan.Bulk):
 		return ReasonBulk
 	case a.repaired < plan.Early && (rested || a.repaired == plan.Approaches), changed && rested:
 		return ReasonEarly
@@ -267,7 +190,7 @@ func (l *Leader) repairDue(now float64) Reason {
 
 // graceLeft gives the time for which the bulk of a repair has yet to wait.
 func (l *Leader) graceLeft(now float64) float64 {
-	if l.census.out == 0 {
+	if l.census.out == l.census.leaving {
 		return 0
 	}
 	if since := l.snapshot.State.Active.LostSince; since != 0 {
@@ -285,7 +208,10 @@ func (l *Leader) planWanted(now float64) bool {
 	case l.held || active == nil && l.catalogue == 0:
 		return false
 	}
-	return b == nil || b.Catalogue != l.catalogue || b.Retired != l.retired || l.census.newcomers > 0 || now-b.At >= l.ReplanSeconds
+	if b == nil || b.Catalogue != l.catalogue || now-b.At >= l.ReplanSeconds {
+		return true
+	}
+	return b.Retired != l.retired || l.census.newcomers+l.census.newlyRetired > 0 || l.members.resizes != l.agenda.resizes
 }
 
 // continuing reports whether the next plan is a link of the chain that has begun.

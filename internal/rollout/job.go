@@ -32,6 +32,10 @@ type Job struct {
 	slow                 []int32
 	// emptied lists the access points whose active share is of no use.
 	emptied []int32
+	// leaving lists the retired ones whose copies a repair replaces. They serve them until it has.
+	leaving []int32
+	// resizes is the members' count of that name, if the job makes a new plan.
+	resizes int
 
 	commanded, dryRun, singleSwitch bool
 	back                            *Entry
@@ -90,7 +94,9 @@ func (l *Leader) fleetJob(now float64, reason Reason) *Job {
 		if m.retired {
 			j.capacity[i], j.idle[i] = 0, 0
 		}
-		if m.retired && (j.down[i] || reason.Repair()) || !j.down[i] && m.Report != nil && wiped(m.Report) {
+		if reason.Repair() && l.leaving(ap) {
+			j.down[i], j.leaving = true, append(j.leaving, ap)
+		} else if m.retired && j.down[i] || !j.down[i] && m.Report != nil && wiped(m.Report) {
 			j.emptied = append(j.emptied, ap)
 		}
 	}
@@ -110,8 +116,9 @@ func (l *Leader) planJob(now float64, reason Reason) *Job {
 		return j
 	}
 	j.entry.Link, j.entry.Basis = 0, Basis{Reason: reason, At: now, Catalogue: l.catalogue, APs: l.registered, Retired: l.retired}
+	j.resizes = l.members.resizes
 	for ap, down := range j.down {
-		if down {
+		if down || l.members.all[ap].retired {
 			j.entry.Basis.Absent = append(j.entry.Basis.Absent, int32(ap))
 		}
 	}
@@ -248,20 +255,19 @@ func (j *Job) survey(in plan.Input) (*plan.Input, plan.Fleet) {
 
 func (j *Job) repair(in *plan.Input, fleet plan.Fleet) (*plan.Result, error) {
 	result, err := plan.Repair(in, fleet, stages[j.entry.Reason])
-	switch {
-	case err != nil || result.Placement != nil:
-	case slices.ContainsFunc(j.emptied, j.retiredWithShare):
-		// The planner was given that share empty, so it saw no change.
-		result.Placement = fleet.Active
-	case j.entry.Reason == ReasonBulk:
-		j.exempt = result.Exempt
-		j.short = plan.Short(fleet.Active, fleet.Down, j.exempt...)
+	if err != nil || result.Placement != nil || j.entry.Reason != ReasonBulk {
+		return result, err
 	}
-	return result, err
-}
-
-func (j *Job) retiredWithShare(ap int32) bool {
-	return j.capacity[ap] == 0 && !j.active.Share(ap).IsEmpty()
+	j.exempt = result.Exempt
+	j.short = plan.Short(fleet.Active, fleet.Down, j.exempt...)
+	// Only now has every copy of the retired access points been replaced.
+	for _, ap := range j.leaving {
+		if j.short.Copies == 0 && !j.active.Shares[ap].IsEmpty() {
+			fleet.Active.Shares[ap] = fleet.Active.Table.Empty()
+			result.Placement = fleet.Active
+		}
+	}
+	return result, nil
 }
 
 func (j *Job) replan(in *plan.Input, fleet plan.Fleet, blobs Blobs) (result *plan.Result, err error) {

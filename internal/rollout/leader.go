@@ -102,6 +102,9 @@ func (l *Leader) SetFleet(registered int, retired []int32) {
 	}
 }
 
+// Resized says that an access point has been registered with another size of disk.
+func (l *Leader) Resized() { l.members.resizes++ }
+
 // SetCatalogue gives a digest of the set of tracks to place (0 for none), and whether an operator
 // holds changes back. A chain that has begun goes on during a hold, and so does repair.
 func (l *Leader) SetCatalogue(now float64, digest uint64, held bool) {
@@ -186,7 +189,7 @@ func (l *Leader) Committed(now float64) {
 	l.snapshot, l.committing = l.committing, nil
 	if l.snapshot.Active != before.Active {
 		recordActivation(l.History, l.snapshot)
-		l.agenda.activated(now, l.snapshot.State.Active)
+		l.agenda.activated(now, l.snapshot.State.Active, l.snapshot.Active.doesWithout(before.Active))
 	}
 	if l.snapshot.Pending != before.Pending {
 		l.stragglers = stragglers{began: now}

@@ -2,6 +2,7 @@ package rollout
 
 import (
 	"maps"
+	"math"
 	"slices"
 
 	"velmora.example/roadside.git/internal/holder"
@@ -14,6 +15,11 @@ const (
 	// reconnectSeconds is how long access points have to find another origin node after theirs is
 	// lost, or to be heard of by a new leader.
 	reconnectSeconds = 35
+	// starvedSeconds is how long an access point may lack copies of its active share and fill nothing.
+	// It is twice what the slowest backhaul is given before it counts as stuck.
+	starvedSeconds = 600
+	// resizedShare is the change in a disk's size that is worth a plan of its own.
+	resizedShare = 0.1
 )
 
 // Health is what the leader knows of an access point.
@@ -49,6 +55,12 @@ type member struct {
 	progressed, stuck float64
 	// taken is the last pending share that it reported.
 	taken placement.Digest
+	// refilled is when it last lacked nothing of its active share, or was filling. starved says that
+	// this is so long ago that its disk or its link must be at fault.
+	refilled float64
+	starved  bool
+	// disk is its capacity, as of its first report or its last resize.
+	disk int64
 }
 
 type source struct {
@@ -68,6 +80,8 @@ type members struct {
 	// takenAt is when any access point last took up a new pending share. Handing a large fleet its
 	// orders and tables takes a while.
 	takenAt float64
+	// resizes counts the changes in the size of a disk.
+	resizes int
 }
 
 func (ms *members) summary(now float64, s *Summary) (have uint64) {
@@ -118,6 +132,10 @@ func (ms *members) review(now float64) {
 		if m.review(now); m.Report != nil && m.Report.Pending != m.taken && m.Report.Pending != (placement.Digest{}) {
 			m.taken, ms.takenAt = m.Report.Pending, now
 		}
+		if m.Report != nil && math.Abs(float64(m.Report.Capacity-m.disk)) > resizedShare*float64(m.disk) {
+			ms.resizes += count(m.disk != 0)
+			m.disk = m.Report.Capacity
+		}
 	}
 }
 
@@ -144,5 +162,9 @@ func (m *member) review(now float64) {
 	if was == nil || was.Pending != is.Pending || is.PendingMissing < was.PendingMissing {
 		m.progressed = now
 	}
+	if m.Health != Up || is.ActiveMissing == 0 || is.Filled != was.Filled || is.Pending != (placement.Digest{}) {
+		m.refilled = now
+	}
+	m.starved = now-m.refilled >= starvedSeconds
 	m.Member = Member{Health: Up, Desk: latest.desk, Report: is}
 }

@@ -12,6 +12,9 @@ const (
 	workingShare = 0.45
 	// Each round must be shrink times as large as its remainder.
 	shrink = 3
+	// A round runs for staleSeconds before a change in the fleet may end it. That keeps the cost of
+	// ending rounds to about a tenth of the time under steady failures.
+	staleSeconds = 10 * roundSeconds
 )
 
 // roundOver reports whether a pending repair would end sooner if it were superseded now, and its
@@ -21,6 +24,9 @@ func (l *Leader) roundOver(now float64, p *progress) bool {
 	entry := l.snapshot.State.Pending
 	if !entry.Reason.Repair() || l.census.out == 0 {
 		return false
+	}
+	if now-entry.Since >= staleSeconds && l.roundStale() {
+		return true
 	}
 	// A remainder that hardly shrinks is one that only the slow can take.
 	if last := l.snapshot.State.Active; last.Reason == entry.Reason && last.GivenUp.Rounds > 0 && shrink*entry.Bytes > last.Bytes {
@@ -45,6 +51,23 @@ func (l *Leader) roundOver(now float64, p *progress) bool {
 		return false
 	}
 	return max(slowest, now-entry.Since-entry.Seconds) > roundSeconds+2*left/max(idle, 1)
+}
+
+// roundStale reports whether the fleet has changed under a pending repair: many access points are back,
+// or another has been lost, whose early chunks are not to wait for the bulk.
+func (l *Leader) roundStale() bool {
+	if back, _ := l.returned(); back >= l.cutSize() {
+		return true
+	}
+	if l.snapshot.State.Pending.Reason != ReasonBulk {
+		return false
+	}
+	for i, holds := range l.snapshot.Pending.holds {
+		if ap := int32(i); holds && l.snapshot.Pending.Requires(ap) && (l.absent(ap) || l.leaving(ap)) {
+			return true
+		}
+	}
+	return false
 }
 
 // describeForRepair tells a job whom it is not to wait for, and who can take no singles.

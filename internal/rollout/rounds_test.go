@@ -100,3 +100,34 @@ func TestARoundWaitsWhileAnswersKeepComing(t *testing.T) {
 	}
 	require.EqualValues(t, 20, answers)
 }
+
+func TestTheBulkOfARepairGivesWayToAChangeInTheFleet(t *testing.T) {
+	for name, c := range map[string]struct {
+		// Of the first ten access points, which were lost, so many are back. The last may go silent.
+		back       int32
+		lost, ends bool
+	}{
+		"nothing changes":  {},
+		"one returns":      {back: 1},
+		"several return":   {back: 4, ends: true},
+		"one more is lost": {lost: true, ends: true},
+	} {
+		s, ready := repairing(t, rollout.Entry{})
+		copy(s.Pending.Unconfirmed, slices.Repeat([]bool{true}, 10))
+		ready.PendingMissing = 10_000
+		l, d, ended := newLeader(s), rollout.NewDesk(1, nil), false
+		for now := 100.0; now < 260 && !ended; now++ {
+			ready.PendingMissing--
+			for ap := 10 - c.back; ap < 100; ap++ {
+				if ap < 99 || !c.lost {
+					d.Report(now, ap, ready)
+				}
+			}
+			exchange(now, d, l)
+			job := l.Step(now).Job
+			ended = job != nil
+			require.True(t, !ended || job.Superseding(), "%s: what has been filled is kept", name)
+		}
+		require.Equal(t, c.ends, ended, name)
+	}
+}

@@ -139,6 +139,16 @@ func NewLayout(p *placement.Placement, digest placement.Digest) *Layout {
 	return l
 }
 
+// doesWithout reports whether an access point that an earlier placement, if any, required is now unconfirmed.
+func (l *Layout) doesWithout(earlier *Layout) bool {
+	for ap, unconfirmed := range l.Unconfirmed {
+		if unconfirmed && earlier != nil && earlier.Requires(int32(ap)) {
+			return true
+		}
+	}
+	return false
+}
+
 // Index gives the placement's index, which is already built.
 func (l *Layout) Index() *placement.Index { return l.index }
 

@@ -109,7 +109,7 @@ type Basis struct {
 	Reason    Reason
 	At        float64
 	Catalogue uint64
-	// APs and Retired count the access points of the time, and Absent lists those that were down.
+	// APs and Retired count the access points of the time, and Absent lists those that were down or retired.
 	APs, Retired int
 	Absent       []int32
 }

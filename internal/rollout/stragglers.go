@@ -177,7 +177,8 @@ func (l *Leader) holdingUp(now float64, p *progress) bool {
 	var left int64
 	for _, ap := range p.moving {
 		if r := l.members.all[ap].Report; r != nil {
-			left += min(r.PendingMissing, largestClaim)
+			// A part of a chunk is lost to superseding, so it counts for nothing.
+			left += min(max(r.PendingMissing, l.snapshot.Pending.chunkBytes), largestClaim)
 		}
 	}
 	return 2*left < l.snapshot.State.Pending.Bytes || l.census.lost > 0 || l.planWanted(now)

@@ -1,0 +1,124 @@
+package rollout
+
+import (
+	"slices"
+
+	"velmora.example/roadside.git/internal/holder"
+)
+
+// census compares the members with the active placement.
+type census struct {
+	// serving counts the access points that are not retired, and up those of them that are up.
+	serving, up int
+	// lost are required but unusable, back the reverse, and out are unusable with copies to replace.
+	lost, back, out int
+	// leaving counts those of out that are retired, so that no grace period brings them back.
+	leaving int
+	// cut counts the lost ones that went down just now.
+	cut int
+	// newcomers are usable, and no plan has considered them. The last plan still counts on the newlyRetired.
+	newcomers, newlyRetired int
+	// altered says that the active placement is not as planned.
+	altered bool
+	// suspect says that the leader can't see most of the fleet, so the fault is likely its own.
+	suspect bool
+}
+
+// usable reports whether new placements may count on an access point. One that has lost much of its
+// share refills that first, unconfirmed.
+func (l *Leader) usable(ap int32) bool {
+	m, active := &l.members.all[ap], l.snapshot.Active
+	required := active != nil && active.Requires(ap)
+	switch {
+	case m.Health != Up:
+		return m.Health == Unheard && required
+	case active == nil || int(ap) >= len(active.behind) || active.behind[ap]:
+		return true
+	case required:
+		return !wiped(m.Report) && !m.starved
+	}
+	return !m.Report.Seq.Less(l.snapshot.State.Active.From) && m.Report.ActiveMissing <= m.Report.Capacity/100
+}
+
+func wiped(r *holder.Report) bool { return r.ActiveMissing > r.Capacity/10 }
+
+func (l *Leader) takeCensus(now float64) {
+	var c census
+	active, required, seen := l.snapshot.Active, 0, 0
+	for i := range l.members.all[:l.registered] {
+		ap, m := int32(i), &l.members.all[i]
+		if m.retired {
+			leaving := l.leaving(ap)
+			c.leaving += count(leaving)
+			c.out += count(leaving)
+			c.lost += count(leaving && active.Requires(ap))
+			c.newlyRetired += count(l.newlyRetired(ap))
+			continue
+		}
+		usable := l.usable(ap)
+		c.serving++
+		c.up += count(m.Health == Up)
+		c.newcomers += count(usable && l.unplanned(ap))
+		if active == nil || i >= len(active.Shares) {
+			continue
+		}
+		required += count(active.Requires(ap))
+		seen += count(active.Requires(ap) && m.Health == Up)
+		c.lost += count(!usable && active.Requires(ap))
+		c.cut += count(m.Health == Down && active.Requires(ap) && now-m.downAt < cutSeconds)
+		c.back += count(usable && !active.Requires(ap))
+		c.out += count(!usable && active.holds[i])
+	}
+	c.altered, c.suspect = active != nil && active.altered, seen*2 < required
+	if c.lost > l.census.lost || c.back > l.census.back || c.newcomers > l.census.newcomers {
+		l.agenda.fleet.touch(now)
+	}
+	l.census = c
+}
+
+// leaving reports whether a repair is to replace a retired access point's copies. While they can be
+// had from it and a plan is on its way, that is left to the plan.
+func (l *Leader) leaving(ap int32) bool {
+	active := l.snapshot.Active
+	if !l.members.all[ap].retired || active == nil || int(ap) >= len(active.holds) || !active.holds[ap] {
+		return false
+	}
+	planComes := l.continuing() || !l.held && l.newlyRetired(ap)
+	return !planComes || !active.Requires(ap) || !l.usable(ap)
+}
+
+// newlyRetired reports whether the last plan took a retired access point for a member, and gave it a share.
+func (l *Leader) newlyRetired(ap int32) bool {
+	active := l.snapshot.Active
+	if active == nil || int(ap) >= len(active.Planned) || active.Planned[ap].IsEmpty() {
+		return false
+	}
+	_, absent := slices.BinarySearch(l.basis().Absent, ap)
+	return !absent
+}
+
+func count(b bool) int {
+	if b {
+		return 1
+	}
+	return 0
+}
+
+func (l *Leader) basis() *Basis {
+	if active := l.snapshot.State.Active; active != nil {
+		return &active.Basis
+	}
+	return l.agenda.idleBasis
+}
+
+func (l *Leader) unplanned(ap int32) bool {
+	b := l.basis()
+	if b == nil || int(ap) >= b.APs {
+		return true
+	}
+	if _, absent := slices.BinarySearch(b.Absent, ap); !absent {
+		return false
+	}
+	active := l.snapshot.Active
+	return active == nil || int(ap) >= len(active.Planned) || len(active.Planned[ap].Cuts()) == 0
+}
