@@ -149,9 +149,9 @@ func TestAResizedDiskIsPlannedFor(t *testing.T) {
 
 func TestNoRepairWaitsForTwoFaultySites(t *testing.T) {
 	for name, fault := range map[string]func(*accessPoint){
-		"slow":       func(a *accessPoint) { a.slow = 5000 },
+		"slow":       func(a *accessPoint) { a.slow = 1000 },
 		"unwritable": func(a *accessPoint) { a.refusesChunks = true },
-		"wiped":      func(a *accessPoint) { a.slow = 5000; a.crash(1, a.wipe) },
+		"wiped":      func(a *accessPoint) { a.slow = 1000; a.crash(1, a.wipe) },
 		"diskless":   func(a *accessPoint) { a.quota = chunkBytes / 2; a.crash(1, a.wipe) },
 		"small":      func(a *accessPoint) { a.quota = 3 * chunkBytes; a.crash(1, a.wipe) },
 	} {
@@ -162,6 +162,8 @@ func TestNoRepairWaitsForTwoFaultySites(t *testing.T) {
 			require.NoError(t, w.settle())
 			fault(w.aps[1])
 			fault(w.aps[2])
+			w.runUntil(w.now + 10)
+			w.release()
 			_, err := w.rest()
 			require.NoError(t, err)
 

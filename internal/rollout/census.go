@@ -4,6 +4,7 @@ import (
 	"slices"
 
 	"velmora.example/roadside.git/internal/holder"
+	"velmora.example/roadside.git/internal/plan"
 )
 
 // census compares the members with the active placement.
@@ -72,6 +73,10 @@ func (l *Leader) takeCensus(now float64) {
 	c.altered, c.suspect = active != nil && active.altered, seen*2 < required
 	if c.lost > l.census.lost || c.back > l.census.back || c.newcomers > l.census.newcomers {
 		l.agenda.fleet.touch(now)
+	}
+	// A newcomer may have room for what had none, or for a chunk that all others hold.
+	if c.newcomers > l.census.newcomers {
+		l.agenda.repaired = min(l.agenda.repaired, plan.Early)
 	}
 	l.census = c
 }
