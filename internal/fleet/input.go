@@ -1,8 +1,6 @@
 package fleet
 
 import (
-	"cmp"
-
 	"velmora.example/roadside.git/internal/plan"
 	"velmora.example/roadside.git/internal/scenario"
 )
@@ -30,7 +28,10 @@ func (t *term) planInput(of inputs) func() (*plan.Input, error) {
 		if err != nil {
 			return nil, err
 		}
-		physics := cmp.Or(known.streets.Physics, scenario.Reference())
+		physics := known.streets.Physics
+		if physics.ChunkBytes == 0 { // No city has been loaded.
+			physics = scenario.Reference()
+		}
 		in := &plan.Input{
 			Views: known.traffic.Views, Nodes: known.streets.Nodes, Roads: known.streets.Roads,
 			Vehicles: known.traffic.vehicles(len(of.roster.members)),

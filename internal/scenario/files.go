@@ -35,7 +35,7 @@ var (
 	roadsTable    = layout{"roads.csv", table.Columns("from", "to", "length_m", "speed_kmh")}
 	apsTable      = layout{"aps.csv", table.Columns("ap", "lon", "lat", "district", "storage_gb?", "backhaul_mbps?")}
 	titlesTable   = layout{"titles.csv", table.Columns("title", "chunks", "forecast", "status")}
-	contactsTable = layout{"contacts.csv", table.Columns("vehicle", "ap", "enter_s", "leave_s")}
+	contactsTable = layout{"contacts.csv", table.Columns("vehicle", "ap", "enter_s", "leave_s", "signal?", "cellular?")}
 	viewsTable    = layout{"views.csv", table.Columns("view", "vehicle", "start_s", "title", "first_chunk", "chunks")}
 	vehiclesTable = layout{"vehicles.csv", table.Columns("vehicle", "route_known")}
 	eventsTable   = layout{"events.csv", table.Columns("at_s", "event", "target", "value?")}

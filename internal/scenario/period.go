@@ -58,6 +58,8 @@ func (p *periodReader) readContacts() error {
 			*runs = append(*runs, Vehicle{Name: name})
 		}
 		contact := Contact{AP: aps.find(row, 1, apsTable), Enter: float32(seconds(row, 2)), Leave: float32(seconds(row, 3))}
+		contact.Fade = float32(1 - row.FloatOr(4, 0, 1, 1))
+		contact.CellularFade = float32(1 - row.FloatOr(5, 0, 1, 1))
 		if contact.Leave < contact.Enter {
 			row.Fail(3, "is before enter_s")
 		}

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"reflect"
 	"strings"
 
 	"velmora.example/roadside.git/internal/table"
@@ -71,7 +72,7 @@ func (p Physics) Validate() error {
 	if float64(p.ChunkBytes) > p.TabletGB*1e9 {
 		return fmt.Errorf("tablet_gb is %v, which is too small for one chunk of %d bytes", p.TabletGB, p.ChunkBytes)
 	}
-	return nil
+	return errors.Join(p.checkProfile(), p.checkLadder())
 }
 
 // LoadPhysics reads a city.json. A missing key takes its reference value, and unknown keys are ignored.
@@ -101,7 +102,11 @@ func decodePhysics(r io.Reader) (Physics, error) {
 	}{Reference(), float64(Reference().ChunkBytes)}
 	if err := json.Unmarshal(text, &loose); err != nil {
 		if wrong, ok := errors.AsType[*json.UnmarshalTypeError](err); ok && wrong.Field != "" {
-			return Physics{}, fmt.Errorf("%s must be a number, not a %s", strings.TrimPrefix(wrong.Field, "Physics."), wrong.Value)
+			wanted := "a number"
+			if wrong.Type.Kind() == reflect.Slice {
+				wanted = "a list of numbers"
+			}
+			return Physics{}, fmt.Errorf("%s must be %s, not a %s", strings.TrimPrefix(wrong.Field, "Physics."), wanted, wrong.Value)
 		}
 		return Physics{}, fmt.Errorf("not a JSON object: %w", err)
 	}

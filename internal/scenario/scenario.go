@@ -23,6 +23,10 @@ type Physics struct {
 	StartupS             float64 `json:"startup_s"`
 	ScoreFromS           float64 `json:"score_from_s"`
 	ScoreToS             float64 `json:"score_to_s"`
+	// RadioProfile is the radio's share of its rate in each equal part of a contact. Empty means steady.
+	RadioProfile []float64 `json:"radio_profile,omitempty"`
+	// Ladder gives each title's renditions as falling shares of ChunkBytes. Empty means one.
+	Ladder []float64 `json:"ladder,omitempty"`
 }
 
 // BytesPerSecond converts a rate in Mbps.
@@ -71,6 +75,8 @@ type Title struct {
 type Contact struct {
 	AP           int32
 	Enter, Leave float32
+	// Fade and CellularFade are what the signal and cellular columns lack of 1, so 0 is a full link.
+	Fade, CellularFade float32
 }
 
 // Vehicle carries one tablet. Its contacts are in order of time and never overlap.

@@ -6,6 +6,7 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
+	"math"
 	"os"
 	"path/filepath"
 	"strconv"
@@ -116,7 +117,7 @@ func (w *writer) writePeriod(dir string, p *Period) {
 	w.start(dir, contactsTable, func(row rowWriter) {
 		for _, v := range p.Vehicles {
 			for _, c := range v.Contacts {
-				row(v.Name, w.city.APs[c.AP].Name, decimal32(c.Enter), decimal32(c.Leave))
+				row(v.Name, w.city.APs[c.AP].Name, decimal32(c.Enter), decimal32(c.Leave), share(c.Signal()), share(c.Cellular()))
 			}
 		}
 	})
@@ -157,4 +158,10 @@ func override(value, usual float64) string {
 		return ""
 	}
 	return decimal(value)
+}
+
+// share leaves the cell of a full link empty, and rounds away what storing a share as its fade adds.
+func share(value float64) string {
+	const steps = 1e6
+	return override(math.Round(value*steps)/steps, 1)
 }
