@@ -53,3 +53,12 @@ func (t *Track) Before(seconds float64) int32 {
 	}
 	return int32(sort.Search(int(t.Count), func(i int) bool { return t.Start(int32(i)) >= seconds }))
 }
+
+// Picture rates a rendition from 1 for the full one to 0 for the smallest, by the logarithm of its
+// size. Both sizes are shares of the full one's.
+func Picture(size, smallest float64) float64 {
+	if smallest >= 1 {
+		return 1
+	}
+	return 1 - math.Log(size)/math.Log(smallest)
+}

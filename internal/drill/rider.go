@@ -131,7 +131,7 @@ func (r *rider) play(v *viewing, now float64) float64 {
 		case !more || !have:
 			return math.Inf(1)
 		}
-		v.player.Play(arrived)
+		v.player.Play(arrived, 0)
 		r.trace.Add(trace.Entry{Arrival: &trace.Arrival{View: v.index, Seconds: arrived}})
 	}
 	return now

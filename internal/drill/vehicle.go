@@ -111,7 +111,7 @@ func (d *Drill) watch(ctx context.Context, t *tablet.Tablet, index int32, player
 			return
 		}
 		arrived := d.now()
-		player.Play(arrived)
+		player.Play(arrived, 0)
 		right := witness.confirms(next, played)
 		d.recordsOf(int(v.Vehicle)).trace.Add(trace.Entry{Arrival: &trace.Arrival{View: index, Seconds: arrived, Wrong: !right}})
 		if !right {

@@ -20,16 +20,29 @@ var popularityTiers = []struct {
 // A tally counts scored chunks and seconds in the window.
 type tally struct {
 	scored, late, missed int64
-	stalled, played      float64
+	seen
 }
 
 func (t *tally) add(o tally) {
-	*t = tally{t.scored + o.scored, t.late + o.late, t.missed + o.missed, t.stalled + o.stalled, t.played + o.played}
+	t.scored += o.scored
+	t.late += o.late
+	t.missed += o.missed
+	t.waited += o.waited
+	t.stalled += o.stalled
+	t.played += o.played
+	t.reduced += o.reduced
+	t.lost += o.lost
 }
 
 func (t *tally) shares() Shares {
-	scored := float64(t.scored)
-	return Shares{t.scored, ratio(float64(t.late), scored), ratio(float64(t.missed), scored), ratio(t.stalled, t.stalled+t.played)}
+	return Shares{
+		ScoredChunks:       t.scored,
+		LateShare:          ratio(float64(t.late), float64(t.scored)),
+		PlacementMissShare: ratio(float64(t.missed), float64(t.scored)),
+		StallShare:         ratio(t.stalled, t.stalled+t.played),
+		ReducedShare:       ratio(t.reduced, t.played),
+		ViewingLoss:        ratio(t.lost, t.waited+t.stalled+t.played),
+	}
 }
 
 // A breakdown tallies the run by everything that Result reports.
@@ -83,14 +96,14 @@ func (b *breakdown) tallyView(view int) (sum tally) {
 				b.minutes[int(at/60)].add(one)
 			}
 		}
-		here.stalled, here.played = player.seconds(span{max(stay.from, window.from), stay.to})
+		here.seen = player.seenIn(span{max(stay.from, window.from), stay.to})
 		b.aps[ap].add(here)
 		b.districts[b.city.APs[ap].District].add(here)
 		sum.add(here)
 	}
 	for m := int(max(v.Start, window.from, 0) / 60); m < len(b.minutes) && float64(m)*60 < player.End(); m++ {
-		stalled, played := player.seconds(span{max(float64(m)*60, window.from), min(float64(m+1)*60, window.to)})
-		b.minutes[m].add(tally{stalled: stalled, played: played})
+		minute := span{max(float64(m)*60, window.from), min(float64(m+1)*60, window.to)}
+		b.minutes[m].add(tally{seen: player.seenIn(minute)})
 	}
 	return sum
 }

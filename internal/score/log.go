@@ -14,14 +14,14 @@ import (
 )
 
 const (
-	logHeader  = "kind,start_s,end_s,ap,view,title,chunk,bytes,from\n"
+	logHeader  = "kind,start_s,end_s,ap,view,title,chunk,bytes,from"
 	batchBytes = 1 << 20
 )
 
 // Log writes a transfer log. Rows reach it through the shards of a Scorer.
 type Log struct {
 	aps, views, titles []string // names, ready for a CSV cell
-	zipped             bool
+	zipped, ladder     bool
 
 	mu   sync.Mutex
 	file *os.File
@@ -39,9 +39,14 @@ func CreateLog(path string, city *scenario.City, live *scenario.Live) (*Log, err
 		views:  cells(live.Views, func(v scenario.View) string { return v.Name }),
 		titles: cells(city.Titles, func(t scenario.Title) string { return t.Name }),
 		zipped: strings.HasSuffix(path, ".gz"),
+		ladder: city.Rungs() > 1,
 		file:   file,
 	}
 	header := batch{log: l, text: []byte(logHeader)}
+	if l.ladder {
+		header.text = append(header.text, ",rendition"...)
+	}
+	header.text = append(header.text, '\n')
 	header.flush()
 	return l, nil
 }
@@ -94,14 +99,18 @@ func (b *batch) add(r *Row) {
 	l, t := b.log, b.text
 	t = append(append(t, r.Kind.String()...), ',')
 	t = appendSeconds(appendSeconds(t, r.Start), r.End)
-	t = append(appendName(t, l.aps, r.AP, r.Kind.hasAP()), ',')
-	t = append(appendName(t, l.views, r.View, r.Kind.hasView()), ',')
-	t = append(appendName(t, l.titles, r.Title, r.Kind != Fill), ',')
-	if r.Kind != Fill {
+	t = append(appendName(t, l.aps, r.AP, r.hasAP()), ',')
+	t = append(appendName(t, l.views, r.View, r.hasView()), ',')
+	t = append(appendName(t, l.titles, r.Title, r.hasChunk()), ',')
+	if r.hasChunk() {
 		t = strconv.AppendInt(t, int64(r.Chunk), 10)
 	}
 	t = append(strconv.AppendInt(append(t, ','), r.Bytes, 10), ',')
-	b.text = append(appendName(t, l.aps, r.From, r.Kind.hasFrom() && r.From != Origin), '\n')
+	t = appendName(t, l.aps, r.From, r.overBackhaul() && r.From != Origin)
+	if l.ladder {
+		t = strconv.AppendInt(append(t, ','), int64(r.Rendition), 10)
+	}
+	b.text = append(t, '\n')
 	if len(b.text) >= batchBytes {
 		b.flush()
 	}

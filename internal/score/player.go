@@ -3,6 +3,7 @@ package score
 import (
 	"math"
 
+	"velmora.example/roadside.git/internal/chunk"
 	"velmora.example/roadside.git/internal/scenario"
 )
 
@@ -22,22 +23,34 @@ func (s span) has(t float64) bool { return s.from <= t && t < s.to }
 // chunk that is never played stalls the view until its end. One goroutine at a time may use it.
 type Player struct {
 	view      *scenario.View
-	chunkS    float64
+	physics   *scenario.Physics
 	cut       float64 // when the vehicle's next view starts
 	played    int32
 	needAt    float64
 	began     float64 // when the first chunk began to play
 	startWait float64
 	stalls    []span
+	picture   float64 // of the last chunk played
+	blurs     []blur
 }
 
+// A blur is playing time that loses picture: by its rendition, or by the step from the chunk before.
+type blur struct {
+	span
+	loss    float64
+	reduced bool
+}
+
+// seen is what a passenger had of some time, in seconds. lost is in seconds of full picture.
+type seen struct{ waited, stalled, played, reduced, lost float64 }
+
 func newPlayer(p *scenario.Physics, v *scenario.View) Player {
-	return Player{view: v, chunkS: p.ChunkS, cut: math.Inf(1), needAt: v.Start + p.StartupS, startWait: NeverStarted}
+	return Player{view: v, physics: p, cut: math.Inf(1), needAt: v.Start + p.StartupS, startWait: NeverStarted}
 }
 
 // Need gives the chunk to play next, counted from the title's start, and the time at which the
 // player stalls without it. ok is false once the view needs no more.
-func (p *Player) Need() (chunk int32, at float64, ok bool) {
+func (p *Player) Need() (index int32, at float64, ok bool) {
 	return p.view.First + p.played, p.needAt, p.played < p.view.Chunks && p.needAt < p.cut
 }
 
@@ -49,20 +62,43 @@ func (p *Player) Arrived(at float64) {
 	}
 }
 
-// Play takes the chunk that Need named, which has been whole on the tablet since arrived. For any
+// Play takes the chunk that Need named, in a rendition that can play from the time ready on. For any
 // chunk but a view's first, a time before the chunk was needed may stand in for the real one.
-func (p *Player) Play(arrived float64) {
-	if arrived >= p.cut {
+func (p *Player) Play(ready float64, rung int) {
+	if ready >= p.cut {
 		return
 	}
-	from := max(p.needAt, arrived)
-	if p.Arrived(arrived); p.played == 0 {
-		p.began = from
+	from := max(p.needAt, ready)
+	picture := p.pictureOf(rung)
+	if p.played == 0 {
+		p.startWait = min(p.startWait, max(0, ready-p.view.Start))
+		p.began, p.picture = from, picture
 	} else if from > p.needAt {
 		p.stalls = append(p.stalls, span{p.needAt, from})
 	}
 	p.played++
-	p.needAt = from + p.chunkS
+	p.needAt = from + p.physics.ChunkS
+	p.noteBlur(blur{span{from, min(p.needAt, p.cut)}, 1 - picture + math.Abs(picture-p.picture), rung > 0})
+	p.picture = picture
+}
+
+func (p *Player) pictureOf(rung int) float64 {
+	if rung == 0 {
+		return 1
+	}
+	ladder := p.physics.Ladder
+	return chunk.Picture(ladder[rung], ladder[len(ladder)-1])
+}
+
+func (p *Player) noteBlur(b blur) {
+	last := len(p.blurs) - 1
+	switch {
+	case b.loss == 0:
+	case last >= 0 && p.blurs[last] == blur{span{p.blurs[last].from, b.from}, b.loss, b.reduced}:
+		p.blurs[last].to = b.to
+	default:
+		p.blurs = append(p.blurs, b)
+	}
 }
 
 // End gives the time at which the view ends, as far as that is known: when its last chunk has been
@@ -74,15 +110,26 @@ func (p *Player) End() float64 {
 	return min(p.needAt, p.cut)
 }
 
-// seconds splits the part of the view that lies in a span, after its first chunk, into stalled and
-// played time.
-func (p *Player) seconds(in span) (stalled, played float64) {
+// seenIn sums up the part of the view that lies in a span.
+func (p *Player) seenIn(in span) (s seen) {
 	if p.played == 0 {
-		return 0, 0
+		s.waited = span{p.needAt, p.End()}.overlap(in)
+	} else {
+		s.waited = span{p.view.Start + p.physics.StartupS, p.began}.overlap(in)
+		for _, stall := range p.stalls {
+			s.stalled += stall.overlap(in)
+		}
+		s.played = span{p.began, min(p.needAt, p.cut)}.overlap(in) - s.stalled
+		s.stalled += span{p.needAt, p.End()}.overlap(in)
 	}
-	for _, s := range p.stalls {
-		stalled += s.overlap(in)
+	// A second without a picture loses as much as a whole chunk without one.
+	s.lost = (s.waited + s.stalled) * p.physics.ChunkS
+	for _, b := range p.blurs {
+		seconds := b.overlap(in)
+		s.lost += b.loss * seconds
+		if b.reduced {
+			s.reduced += seconds
+		}
 	}
-	played = span{p.began, min(p.needAt, p.cut)}.overlap(in) - stalled
-	return stalled + span{p.needAt, p.End()}.overlap(in), played
+	return s
 }

@@ -9,10 +9,15 @@ import (
 // Result holds the figures of one run. Shares are fractions of 1.
 type Result struct {
 	Shares
-	StartWaitP50S   float64 `json:"start_wait_p50_s"`
-	StartWaitP99S   float64 `json:"start_wait_p99_s"`
-	OriginLoad      float64 `json:"origin_load"`
-	CellularLoad    float64 `json:"cellular_load"`
+	StartWaitP50S float64 `json:"start_wait_p50_s"`
+	StartWaitP99S float64 `json:"start_wait_p99_s"`
+	OriginLoad    float64 `json:"origin_load"`
+	CellularLoad  float64 `json:"cellular_load"`
+	// OriginEgressLoad counts all that the origin sent, and ControlLoad the control bytes on every link.
+	OriginEgressLoad float64 `json:"origin_egress_load"`
+	ControlLoad      float64 `json:"control_load"`
+	// RadioLoad counts the chunks' bytes that radios sent, played or not.
+	RadioLoad       float64 `json:"radio_load"`
 	Verdicts        int64   `json:"verdicts"`
 	VerdictP99Ms    float64 `json:"verdict_p99_ms"`
 	FillBytes       int64   `json:"fill_bytes"`
@@ -54,6 +59,8 @@ type Shares struct {
 	LateShare          float64 `json:"late_share"`
 	PlacementMissShare float64 `json:"placement_miss_share"`
 	StallShare         float64 `json:"stall_share"`
+	ReducedShare       float64 `json:"reduced_share"`
+	ViewingLoss        float64 `json:"viewing_loss"`
 }
 
 // Group is one line of a breakdown.
@@ -65,6 +72,7 @@ type Group struct {
 // Result works out the figures and writes the rows that are still buffered. Feeding must be over.
 func (s *Scorer) Result() *Result {
 	var bytes [kindCount]int64
+	var originSent int64
 	r, verdicts := &Result{}, newVerdicts()
 	for _, shard := range s.shards {
 		shard.batch.flush()
@@ -72,6 +80,7 @@ func (s *Scorer) Result() *Result {
 			bytes[k] += n
 		}
 		r.OriginFillBytes += shard.originFill
+		originSent += shard.originSent
 		verdicts.Merge(shard.verdicts)
 	}
 	r.FillBytes = bytes[Fill]
@@ -81,6 +90,9 @@ func (s *Scorer) Result() *Result {
 	dueBytes := float64(b.due) * float64(s.city.ChunkBytes)
 	r.OriginLoad = ratio(float64(bytes[Pull]+bytes[Cellular]), dueBytes)
 	r.CellularLoad = ratio(float64(bytes[Cellular]), dueBytes)
+	r.OriginEgressLoad = ratio(float64(originSent), dueBytes)
+	r.ControlLoad = ratio(float64(bytes[ControlBytes]), dueBytes)
+	r.RadioLoad = ratio(float64(bytes[Placed]+bytes[Passed]), dueBytes)
 	b.report(r)
 
 	waits := s.startWaits()

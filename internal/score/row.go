@@ -9,23 +9,29 @@ type Kind uint8
 
 // The kinds of row in the transfer log.
 const (
-	Placed   Kind = iota // radio, from a copy that the placement requires
-	Passed               // radio, from bytes that the access point pulled for viewers
-	Cellular             // origin to tablet
-	Pull                 // backhaul, for viewers: relayed or staged
-	Fill                 // backhaul, for a placement
-	Kept                 // still on the tablet from a radio transfer under an earlier view
-	Holds                // an audited access point offered a placed copy from Start to End
+	Placed       Kind = iota // radio, from a copy that the placement requires
+	Passed                   // radio, from bytes that the access point pulled for viewers
+	Cellular                 // origin to tablet
+	Pull                     // backhaul, for viewers: relayed or staged
+	Fill                     // backhaul, for a placement
+	Kept                     // still on the tablet from a radio transfer under an earlier view
+	Holds                    // an audited access point offered a placed copy from Start to End
+	ControlBytes             // what an access point or a tablet was told of the city, and manifests
+	KeptCellular             // as Kept, for bytes that came over cellular
+	Handed                   // the player was given this rendition at End
 	kindCount
 )
 
-var kindNames = [kindCount]string{"placed", "passed", "cellular", "pull", "fill", "kept", "holds"}
+var kindNames = [kindCount]string{"placed", "passed", "cellular", "pull", "fill", "kept", "holds", "control", "kept_cellular", "handed"}
 
 // String gives the kind's name in the log.
 func (k Kind) String() string { return kindNames[k] }
 
 // Origin is the From of a pull or fill that no access point sent.
 const Origin int32 = -1
+
+// None is the AP of control bytes that crossed cellular, and the View of those that crossed a backhaul.
+const None int32 = -1
 
 // MaxRowSeconds is the longest transfer that one row may describe.
 const MaxRowSeconds = 10
@@ -34,9 +40,10 @@ const MaxRowSeconds = 10
 func Audited(ap int32) bool { return ap%100 == 0 }
 
 // Row is one line of the transfer log. AP, View, Title and From are indexes into the scenario.
-// Fields that the row's kind leaves empty are ignored, so only a pull or fill has to set From.
+// Fields that the row's kind leaves empty are ignored, so only a row that crossed a backhaul has to set From.
 type Row struct {
 	Kind       Kind
+	Rendition  uint8
 	AP         int32
 	View       int32
 	Title      int32
@@ -46,9 +53,22 @@ type Row struct {
 	Bytes      int64
 }
 
-func (k Kind) hasAP() bool   { return k != Cellular && k != Kept }
-func (k Kind) hasView() bool { return k == Cellular || k.overWiFi() }
-func (k Kind) hasFrom() bool { return k == Pull || k == Fill }
+func (r *Row) overBackhaul() bool {
+	return r.Kind == Pull || r.Kind == Fill || r.Kind == ControlBytes && r.View == None
+}
+
+func (r *Row) overCellular() bool {
+	return r.Kind == Cellular || r.Kind == ControlBytes && r.AP == None
+}
+
+func (r *Row) fromOrigin() bool { return r.overCellular() || r.overBackhaul() && r.From == Origin }
+
+func (r *Row) hasAP() bool {
+	return !r.overCellular() && r.Kind != Kept && r.Kind != KeptCellular && r.Kind != Handed
+}
+
+func (r *Row) hasView() bool  { return !r.overBackhaul() && r.Kind != Holds }
+func (r *Row) hasChunk() bool { return r.Kind != Fill && r.Kind != ControlBytes }
 
 func (k Kind) overWiFi() bool { return k == Placed || k == Passed || k == Kept }
 

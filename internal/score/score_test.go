@@ -66,8 +66,8 @@ func TestStallsShiftLaterChunksUntilTheNextViewStarts(t *testing.T) {
 	city, live := town()
 	s := score.New(city, live, nil)
 	p := s.Player(0)
-	p.Play(3) // a late start is a wait, not a stall
-	p.Play(9) // needed at 7
+	p.Play(3, 0) // a late start is a wait, not a stall
+	p.Play(9, 0) // needed at 7
 	chunk, at, ok := p.Need()
 	require.True(t, ok)
 	require.EqualValues(t, 2, chunk)

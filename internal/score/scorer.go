@@ -62,6 +62,7 @@ type Shard struct {
 	batch      batch
 	bytes      [kindCount]int64
 	originFill int64
+	originSent int64
 	verdicts   *hdrhistogram.Histogram
 }
 
@@ -94,7 +95,10 @@ func (s *Shard) add(r *Row) {
 	if r.Kind == Fill && r.From == Origin {
 		s.originFill += r.Bytes
 	}
-	if r.Kind.overWiFi() {
+	if r.fromOrigin() {
+		s.originSent += r.Bytes
+	}
+	if r.Kind.overWiFi() && r.Rendition == 0 {
 		s.scorer.credit(r)
 	}
 	if s.batch.log != nil {

@@ -15,10 +15,16 @@ func (r *Result) WriteSummary(out io.Writer) error {
 	line("late_share", "%.2f%% of %d chunks", 100*r.LateShare, r.ScoredChunks)
 	line("placement_miss_share", "%.2f%%", 100*r.PlacementMissShare)
 	line("stall_share", "%.3f%%", 100*r.StallShare)
+	line("viewing_loss", "%.4f", r.ViewingLoss)
+	if r.ReducedShare > 0 {
+		line("reduced_share", "%.2f%%", 100*r.ReducedShare)
+	}
 	line("start_wait_p50_s", "%.2f", r.StartWaitP50S)
 	line("start_wait_p99_s", "%.2f", r.StartWaitP99S)
 	line("origin_load", "%.3f", r.OriginLoad)
 	line("cellular_load", "%.3f", r.CellularLoad)
+	line("origin_egress_load", "%.3f", r.OriginEgressLoad)
+	line("control_load", "%.4f", r.ControlLoad)
 	line("verdict_p99_ms", "%.0f", r.VerdictP99Ms)
 	if r.FillBytes > 0 {
 		line("fill_bytes", "%d, %.1f%% from the origin", r.FillBytes, 100*float64(r.OriginFillBytes)/float64(r.FillBytes))

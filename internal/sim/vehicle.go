@@ -225,7 +225,7 @@ func (v *vehicle) play(k *worker, now float64) float64 {
 		case !v.have.Has(index):
 			return math.Inf(1)
 		}
-		v.player.Play(v.arrived)
+		v.player.Play(v.arrived, 0)
 		if again, _, _ := v.player.Need(); again == index { // The next view has begun.
 			return math.Inf(1)
 		}
