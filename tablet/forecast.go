@@ -10,6 +10,7 @@ import (
 	"velmora.example/roadside.git/internal/apapi"
 	"velmora.example/roadside.git/internal/fetch"
 	"velmora.example/roadside.git/internal/flow"
+	"velmora.example/roadside.git/internal/guide"
 	"velmora.example/roadside.git/internal/placement"
 	"velmora.example/roadside.git/internal/title"
 	"velmora.example/roadside.git/internal/wire"
@@ -67,18 +68,20 @@ func (f *forecast) proof(ap int32) placement.Proof {
 	return nil
 }
 
-func (f *forecast) current() fetch.Forecast {
-	now := fetch.Forecast{Flow: f.flow.value, Bulletin: f.bulletin}
+func (f *forecast) answer(ask *guide.Ask) *guide.Answer {
+	city := guide.City{Flow: f.flow.value, Bulletin: f.bulletin}
 	if f.placement.value != nil {
-		now.Placement = f.placement.value.Placement
+		city.Placement, city.Number = f.placement.value.Placement, f.placement.value.Number
 	}
-	return now
+	var answer guide.Answer
+	city.Answer(ask, &answer)
+	return &answer
 }
 
 // refreshForecast starts the downloads that are due.
 func (t *Tablet) refreshForecast() {
 	f, r := &t.forecast, t.radio
-	if r == nil || r.ctx.Err() != nil || t.cfg.Policy != fetch.Full {
+	if r == nil || r.ctx.Err() != nil || t.cfg.Policy != fetch.Full && t.cfg.Policy != fetch.Greedy {
 		return
 	}
 	f.placement.refresh(t, &t.cfg.Shared.placements, decodePlacement)

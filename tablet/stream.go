@@ -145,7 +145,7 @@ func (s *stream) step() {
 	}
 	s.notePause()
 	t.refreshForecast()
-	orders := s.fetch.Step(now, t.forecast.current())
+	orders := s.fetch.Step(now)
 	for _, index := range orders.Drops {
 		s.drop(index)
 	}
@@ -165,6 +165,10 @@ func (s *stream) step() {
 		s.stage(staging)
 	}
 	wake := min(orders.Wake, max(s.idle, now+1))
+	if orders.Guide != nil {
+		s.fetch.Guided(t.forecast.answer(orders.Guide))
+		wake = now
+	}
 	s.timer.Reset(time.Duration((wake - now) * float64(time.Second)))
 }
 

@@ -22,13 +22,6 @@ const (
 	testWait   = 2500 * time.Millisecond
 	// touchTime is how long an answer vouches for the link while there are no heartbeats.
 	touchTime = 5 * time.Second
-	// suspectDoubt leaves next to nothing to promise.
-	suspectDoubt = 0.999
-
-	// On a link that has been found to be the limit, fills keep to this part of it, so that its queue drains.
-	fillHeadroom = 0.95
-	// atLimit is the part of its configured rate below which a link is the limit.
-	atLimit = 0.98
 )
 
 // backhaul is what the access point knows of its link to the origin.
@@ -37,40 +30,29 @@ type backhaul struct {
 	alarm, measured signal
 
 	mu            sync.Mutex
-	configured    float64
-	gauge         gauge
+	gauge         serve.Gauge
 	suspect, down bool
 	heard         time.Time // from the origin
 }
 
 func newBackhaul(rate float64) *backhaul {
-	return &backhaul{alarm: newSignal(), measured: newSignal(), configured: rate, gauge: newGauge()}
+	return &backhaul{alarm: newSignal(), measured: newSignal(), gauge: serve.NewGauge(rate)}
 }
 
 // An outlook is the backhaul at one moment.
 type outlook struct {
 	serve.Backhaul
-	// share is the estimate as a part of the configured rate.
-	share float64
-}
-
-// fillPace gives the pace for fills that are granted the given rate.
-func (o outlook) fillPace(rate float64) float64 {
-	if o.share < atLimit {
-		return fillHeadroom * rate
-	}
-	return rate
+	gauge serve.Gauge
 }
 
 func (b *backhaul) outlook() outlook {
 	b.mu.Lock()
 	defer b.mu.Unlock()
-	g := &b.gauge
-	o := outlook{serve.Backhaul{Rate: g.share * b.configured, Doubt: g.doubt(), Latency: g.latency}, g.share}
+	o := outlook{b.gauge.Backhaul(), b.gauge}
 	if b.down {
 		o.Rate = 0
 	} else if b.suspect {
-		o.Doubt = suspectDoubt
+		o.Doubt = serve.SuspectDoubt
 	}
 	return o
 }
@@ -82,23 +64,18 @@ func (b *backhaul) up() bool { return b.rate() > 0 }
 
 // change runs a change under the lock, and has the scheduler told if there is news.
 func (b *backhaul) change(f func()) {
-	before := b.outlook()
+	before := b.outlook().Backhaul
 	b.mu.Lock()
 	f()
 	b.mu.Unlock()
-	if b.outlook() != before {
+	if b.outlook().Backhaul != before {
 		b.measured.raise()
 	}
 }
 
-func (b *backhaul) pulled(u usage, _ float64) { b.change(func() { b.gauge.pulled(u, b.configured) }) }
+func (b *backhaul) pulled(u serve.Usage, _ float64) { b.change(func() { b.gauge.Pulled(u) }) }
 
-// filled leaves out fills that are held to their floor, which any link carries.
-func (b *backhaul) filled(u usage, pace float64) {
-	if pace > b.rate()/2 {
-		b.change(func() { b.gauge.filled(u, b.configured) })
-	}
-}
+func (b *backhaul) filled(u serve.Usage, pace float64) { b.change(func() { b.gauge.Filled(u, pace) }) }
 
 // expect starts the wait for an answer from the origin. Its result ends it.
 func (b *backhaul) expect() (answered func(error)) {
@@ -107,7 +84,7 @@ func (b *backhaul) expect() (answered func(error)) {
 		if timer.Stop(); err == nil {
 			b.mu.Lock()
 			defer b.mu.Unlock()
-			b.gauge.answered(time.Since(asked))
+			b.gauge.Answered(time.Since(asked).Seconds())
 			b.heard = time.Now()
 		} else if wire.Status(err)/100 != 4 && !errors.Is(err, context.Canceled) {
 			b.alarm.raise()
@@ -118,7 +95,7 @@ func (b *backhaul) expect() (answered func(error)) {
 // SetBackhaul changes the backhaul's configured rate, in bytes a second, which must be above 0.
 func (d *Daemon) SetBackhaul(rate float64) {
 	b := d.backhaul
-	b.change(func() { b.configured, b.gauge = rate, newGauge() })
+	b.change(func() { b.gauge = serve.NewGauge(rate) })
 	d.update(d.followBackhaul)
 	d.uplink.configure(rate)
 	d.hangUp() // A window that has been offered can't be taken back.
@@ -135,7 +112,7 @@ func (d *Daemon) meterBackhaul(ctx context.Context) {
 	b := d.backhaul
 	for last := time.Now(); b.measured.waitAtMost(ctx, meterTick); last = time.Now() {
 		b.mu.Lock()
-		b.gauge.age(time.Since(last))
+		b.gauge.Age(time.Since(last).Seconds())
 		b.mu.Unlock()
 		d.update(d.followBackhaul)
 	}

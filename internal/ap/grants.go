@@ -54,15 +54,14 @@ func (d *Daemon) setValves(g *serve.Grants) {
 		if d.pulls[p.Chunk] == nil {
 			d.startPull(p.Chunk)
 		}
-		// A pull may have its part of all that the link is meant to carry, and so it measures the link.
-		grant(d.pulls[p.Chunk], p.Rate/d.outlook.share)
+		grant(d.pulls[p.Chunk], d.outlook.gauge.PullPace(p.Rate))
 	}
 	for _, t := range before {
 		if t.granted != d.steps {
 			t.valve.set(0)
 		}
 	}
-	d.fillValve.set(d.outlook.fillPace(g.FillRate))
+	d.fillValve.set(d.outlook.gauge.FillPace(g.FillRate))
 }
 
 // stepWhenDue steps at the times that the scheduler asks for.

@@ -4,6 +4,8 @@ import (
 	"context"
 	"io"
 	"time"
+
+	"velmora.example/roadside.git/internal/serve"
 )
 
 // An intake reads a body through a valve.
@@ -15,10 +17,10 @@ type intake struct {
 	window *window
 	// bulk bytes are paid for even if they came without a grant.
 	bulk     bool
-	measure  func(u usage, pace float64) // may be nil
-	progress func(int)                   // may be nil
+	measure  func(u serve.Usage, pace float64) // may be nil
+	progress func(int)                         // may be nil
 
-	used        usage // by the valve, up to the last read
+	used        serve.Usage // by the valve, up to the last read
 	first, last time.Time
 	bytes       int64
 }
@@ -41,7 +43,7 @@ func (in *intake) Read(p []byte) (int, error) {
 	if in.last = time.Now(); in.bytes == 0 {
 		in.first = in.last
 	} else if paced && in.measure != nil {
-		in.measure(usage{used.allowed - in.used.allowed, used.moved - in.used.moved}, pace)
+		in.measure(serve.Usage{Allowed: used.Allowed - in.used.Allowed, Moved: used.Moved - in.used.Moved}, pace)
 	}
 	in.used = used
 	in.bytes += int64(n)

@@ -53,7 +53,7 @@ func moveFor(t *testing.T, b *backhaul, in *intake, seconds int, pace func() flo
 			_, err := in.Read(make([]byte, largestPiece))
 			require.NoError(t, err)
 		}
-		b.gauge.age(time.Since(start))
+		b.gauge.Age(time.Since(start).Seconds())
 	}
 }
 
@@ -93,7 +93,7 @@ func TestFillsAloneFindASlowLinkAndAnIdleOneIsForgotten(t *testing.T) {
 		moveFor(t, b, in, 20, b.rate)
 		require.InEpsilon(t, link.rate, b.rate(), 0.35)
 		for range 300 {
-			b.gauge.age(time.Second)
+			b.gauge.Age((time.Second).Seconds())
 		}
 		require.InEpsilon(t, configured, b.rate(), 0.02)
 		require.Greater(t, b.outlook().Doubt, 0.5)

@@ -4,6 +4,8 @@ import (
 	"context"
 	"sync"
 	"time"
+
+	"velmora.example/roadside.git/internal/serve"
 )
 
 const (
@@ -29,7 +31,7 @@ type valve struct {
 	mu      sync.Mutex
 	rate    float64
 	debt    float64 // bytes
-	used    usage
+	used    serve.Usage
 	at      time.Time
 	changed chan struct{} // closed when the rate changes; nil if nobody waits
 }
@@ -37,7 +39,7 @@ type valve struct {
 func (v *valve) settle() {
 	now := time.Now()
 	allowed := now.Sub(v.at).Seconds() * v.rate
-	v.debt, v.used.allowed, v.at = max(v.debt-allowed, -catchUp*v.rate), v.used.allowed+allowed, now
+	v.debt, v.used.Allowed, v.at = max(v.debt-allowed, -catchUp*v.rate), v.used.Allowed+allowed, now
 }
 
 func (v *valve) set(rate float64) {
@@ -57,11 +59,11 @@ func (v *valve) pay(bytes int) {
 	v.mu.Lock()
 	defer v.mu.Unlock()
 	v.settle()
-	v.debt, v.used.moved = v.debt+float64(bytes), v.used.moved+float64(bytes)
+	v.debt, v.used.Moved = v.debt+float64(bytes), v.used.Moved+float64(bytes)
 }
 
 // usage gives the totals so far, and the rate.
-func (v *valve) usage() (usage, float64) {
+func (v *valve) usage() (serve.Usage, float64) {
 	v.mu.Lock()
 	defer v.mu.Unlock()
 	v.settle()

@@ -9,7 +9,10 @@ import (
 type Set []uint64
 
 // NewSet returns an empty set with room for n chunks.
-func NewSet(n int32) Set { return make(Set, (n+63)/64) }
+func NewSet(n int32) Set { return make(Set, Words(n)) }
+
+// Words gives the length of a set with room for n chunks.
+func Words(n int32) int { return int(n+63) / 64 }
 
 // Has reports whether i is in the set. Any i may be asked about.
 func (s Set) Has(i int32) bool {

@@ -26,7 +26,8 @@ type simRun struct {
 	method, tablet                             string
 	logPath, outagesOf, historyPath, from, out string
 	plane                                      control.Options
-	asJSON                                     bool
+	radioGuess                                 float64
+	asJSON, fairAirtime                        bool
 }
 
 func simCommand() *cobra.Command {
@@ -43,7 +44,9 @@ func simCommand() *cobra.Command {
 	}
 	f := cmd.Flags()
 	f.StringVar(&r.method, "placement", sim.Scatter, "scatter, or a peer: top-titles, top-chunks, lru, sprinkler, femto, random, everything")
-	f.StringVar(&r.tablet, "tablet", string(fetch.Full), "full, or a peer: lookahead, player")
+	f.StringVar(&r.tablet, "tablet", string(fetch.Full), "full, or a peer: greedy, lookahead, player")
+	f.BoolVar(&r.fairAirtime, "fair-airtime", false, "have the radios share their time evenly among tablets, as stock ones do")
+	f.Float64Var(&r.radioGuess, "radio-guess", 1, "radio rate that the nodes are configured with, as a multiple of the real one")
 	f.StringVar(&r.logPath, "log", "", "write the transfer log to this file, gzipped if it ends in .gz")
 	f.StringVar(&r.outagesOf, "dark-area-of", "", "tell views apart by the power cut of this other scenario in the same city")
 	f.Float64Var(&r.plane.Reserve, "reserve", plan.DefaultReserve, "share of each disk that plans leave free")
@@ -62,6 +65,10 @@ func (r *simRun) simulate(ctx context.Context, w io.Writer, dir string) error {
 	if err := errors.Join(sim.CheckNames(r.method, opt.Tablet), checkReserve(r.plane.Reserve)); err != nil {
 		return err
 	}
+	if !(r.radioGuess > 0) {
+		return errors.New("--radio-guess must be above 0")
+	}
+	opt.FairAirtime, opt.RadioGuess = r.fairAirtime, r.radioGuess
 	if r.plane.GraceSeconds == 0 {
 		return errors.New("--grace must be above 0")
 	}

@@ -147,7 +147,7 @@ func (j *judge) feed(e *trace.Entry) {
 	case e.Fault != "":
 		j.result.Faults[e.Fault]++
 	case e.Arrival != nil:
-		j.scorer.Player(e.Arrival.View).Play(e.Arrival.Seconds)
+		j.scorer.Player(e.Arrival.View).Play(e.Arrival.Seconds, 0)
 		j.result.PlayedChunks++
 		if e.Arrival.Wrong {
 			j.result.WrongChunks++

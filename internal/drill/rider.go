@@ -72,7 +72,7 @@ func (r *rider) ride(ctx context.Context, vehicle *scenario.Vehicle) {
 	for {
 		wake := r.watch(r.now())
 		if r.viewing != nil {
-			wake = min(wake, r.obey(ctx, r.viewing.fetch.Step(r.now(), fetch.Forecast{})))
+			wake = min(wake, r.obey(ctx, r.viewing.fetch.Step(r.now())))
 		}
 		select {
 		case <-ctx.Done():
@@ -138,6 +138,9 @@ func (r *rider) play(v *viewing, now float64) float64 {
 }
 
 func (r *rider) obey(ctx context.Context, orders *fetch.Orders) (wake float64) {
+	if orders.Guide != nil { // A plain cache has no guide.
+		r.viewing.fetch.Guided(nil)
+	}
 	v, radio := r.viewing, r.radio
 	for _, index := range orders.Drops {
 		delete(v.arrived, index)

@@ -9,8 +9,7 @@ import (
 	"fmt"
 	"slices"
 
-	"velmora.example/roadside.git/internal/chunk"
-	"velmora.example/roadside.git/internal/flow"
+	"velmora.example/roadside.git/internal/guide"
 	"velmora.example/roadside.git/internal/serve"
 )
 
@@ -21,6 +20,8 @@ type Policy string
 const (
 	// Full reads ahead out of order by worth, relays early and stages.
 	Full Policy = "full"
+	// Greedy takes any later chunk that it meets, and relays and stages the rest in order.
+	Greedy Policy = "greedy"
 	// Lookahead takes any later chunk that it meets, and falls back shortly before a deadline.
 	Lookahead Policy = "lookahead"
 	// Player fetches in order, a minute ahead.
@@ -29,11 +30,14 @@ const (
 
 // Check reports a name that is no policy's.
 func (p Policy) Check() error {
-	if all := []Policy{Full, Lookahead, Player}; !slices.Contains(all, p) {
+	if all := []Policy{Full, Greedy, Lookahead, Player}; !slices.Contains(all, p) {
 		return fmt.Errorf("there is no tablet %q; choose one of %v", p, all)
 	}
 	return nil
 }
+
+// guided reports whether the policy looks at the road ahead.
+func (p Policy) guided() bool { return p == Full || p == Greedy }
 
 // Config describes a tablet, in bytes, bytes a second and seconds.
 type Config struct {
@@ -42,25 +46,13 @@ type Config struct {
 	Room int64
 	// Startup is the time from the start of a view until its first chunk is due.
 	Startup float64
-	// LinkRate is the radio's rate to one tablet. CellularRate is 0 for a tablet without cellular.
-	LinkRate, CellularRate float64
-	// RadioRate is an access point's rate to all its tablets, and Join the time to join one.
-	RadioRate, Join float64
+	// The rates are first guesses, which measuring replaces. LinkRate is the radio's to one tablet, and
+	// RadioRate to all. CellularRate is 0 for a tablet without cellular.
+	LinkRate, RadioRate, CellularRate float64
+	// Join is the time to join an access point.
+	Join float64
 	// Seed makes the route guesses repeatable.
 	Seed uint64
-}
-
-// Map says which chunks of a track a placement puts on an access point.
-type Map interface {
-	Held(ap int32, track *chunk.Track, into chunk.Set)
-}
-
-// Forecast is what a tablet has downloaded about the city. Any part may be stale or missing.
-// Placement must be comparable, as a pointer is.
-type Forecast struct {
-	Placement Map
-	Flow      *flow.Model
-	Bulletin  flow.Bulletin
 }
 
 // A GetID names one Get within its view.
@@ -93,7 +85,9 @@ const (
 // cancelled one, with Answered (for a refusal) or Ended.
 type Orders struct {
 	// Look, if not nil, goes to the access point in range. The answer goes to Offered.
-	Look    *serve.Look
+	Look *serve.Look
+	// Guide, if not nil, goes through that access point to the origin. The answer goes to Guided.
+	Guide   *guide.Ask
 	Gets    []Get
 	Cancels []GetID
 	// Stagings go through the access point in range. An answer goes to Staged, and may be lost.

@@ -5,12 +5,11 @@ import (
 	"math/bits"
 
 	"velmora.example/roadside.git/internal/chunk"
-	"velmora.example/roadside.git/internal/flow"
 )
 
 // findGaps lists the missing chunks within reach of the tablet's memory, and sums need and supply
 // for each block.
-func (v *View) findGaps(now float64, f Forecast, s *scratch) {
+func (v *View) findGaps(now float64, s *scratch) {
 	o := &v.outlook
 	end := min(v.track.Count, v.next+int32(min(v.cfg.Room/max(v.track.Bytes, 1), math.MaxInt32/2))+1)
 	s.blocks = append(s.blocks[:0], make([]balance, (end-v.next+block-1)/block)...)
@@ -19,7 +18,7 @@ func (v *View) findGaps(now float64, f Forecast, s *scratch) {
 	var perSecond supply
 	horizon, routes := 0.0, float64(len(o.routes))
 	for i := range o.routes {
-		along := v.walk(now, &o.routes[i], f, s.blocks)
+		along := v.walk(now, &o.routes[i], s.blocks)
 		perSecond.add(&along, 1/routes)
 		horizon += o.routes[i].end / routes
 	}
@@ -27,13 +26,13 @@ func (v *View) findGaps(now float64, f Forecast, s *scratch) {
 	here := v.supplyAt(&v.contact.offer.Load)
 	s.blocks[0].supply.add(&here, max(v.contact.leave-now, 0)/2)
 
-	hopSeconds, trust := float64(f.Flow.Pass(flow.None, flow.None, flow.None).Hop)*v.trip.pace, 1.0
+	hopSeconds, trust := o.usualHop*v.trip.pace, 1.0
 	if len(o.routes) > 1 {
 		trust = guessTrust
 	}
 	for n := range s.blocks {
 		b, first := &s.blocks[n], v.next+int32(n)*block
-		due, meetRate := v.nominal(first), float64(o.density[first/block])/hopSeconds
+		due, meetRate := v.nominal(first), float64(o.density[first/block])/255/hopSeconds
 		if due > horizon {
 			b.supply.add(&perSecond, block*v.track.Seconds)
 		}

@@ -1,16 +1,20 @@
 package fetch
 
 import (
-	"math/rand/v2"
+	"math"
+	"slices"
 
 	"velmora.example/roadside.git/internal/chunk"
 	"velmora.example/roadside.git/internal/flow"
+	"velmora.example/roadside.git/internal/guide"
+	"velmora.example/roadside.git/internal/placement"
 )
 
 // A hop is one access point on a route.
 type hop struct {
+	turn guide.Hop
 	ap   int32
-	turn flow.Turn
+	load flow.Entry
 }
 
 // A route is one way ahead, known or guessed. Its first hop is the access point in range.
@@ -23,46 +27,55 @@ type route struct {
 	end         float64 // the time at its last hop
 }
 
-// outlook is what the view expects of the road ahead.
+// outlook is what the view has been told of the road ahead.
 type outlook struct {
-	routes    []route
-	entries   int // of the trip, when the routes were last moved along
-	placement Map
-	// density is the share of busy access points that hold a chunk, for each block of chunks.
-	density []float32
-	dice    rand.PCG
+	routes  []route
+	entries int // of the trip, when the routes were last moved along
+	// told is set once an answer has come, and number is the placement of the last.
+	told   bool
+	number placement.Number
+	likely []guide.Likely
+	// density is in 255ths, for each block of chunks.
+	density []uint8
+	// stay is the usual length of this contact, and usualHop the usual time between any two.
+	stay, usualHop float64
+	ask            guide.Ask
 }
 
 // block is the number of chunks that share one entry in the tables of a forecast.
-const block = 8
+const block = guide.Block
 
-func newOutlook(seed uint64) outlook { return outlook{dice: *rand.NewPCG(seed, 1), entries: -1} }
-
-func (o *outlook) roll() float64 { return float64(o.dice.Uint64()>>11) / (1 << 53) }
-
-// follow moves the routes along to the access point in range, and draws again what was wrong.
-func (o *outlook) follow(t *Trip, f Forecast, track *chunk.Track) {
-	count, length := guesses, guessedHops
-	if len(t.route) > 0 {
-		count, length = 1, knownHops
+func newOutlook(seed uint64, track *chunk.Track) outlook {
+	return outlook{
+		entries: -1, stay: flow.UsualStay, usualHop: flow.UsualHop, density: make([]uint8, guide.Blocks(track.Count)),
+		ask: guide.Ask{Tracks: []chunk.TrackID{track.ID}, Count: track.Count, Seed: seed << 20},
 	}
-	if f.Placement != o.placement || len(o.routes) != count {
-		o.placement, o.routes, o.entries = f.Placement, make([]route, count), -1
+}
+
+// follow moves the routes along to the access point in range, and drops what was wrong.
+func (o *outlook) follow(t *Trip) {
+	count, _ := guide.Shape(len(t.route) > 0)
+	if len(o.routes) != count {
+		o.routes = make([]route, count)
 		for i := range o.routes {
-			once, twice := chunk.NewSet(track.Count), chunk.NewSet(track.Count)
-			o.routes[i] = route{hops: make([]hop, 0, length), copies: make([]uint64, 0, length*len(once)), once: once, twice: twice}
+			o.routes[i] = route{once: chunk.NewSet(o.ask.Count), twice: chunk.NewSet(o.ask.Count)}
 		}
-		o.measureDensity(f, track)
 	}
 	if o.entries == t.entries || t.ap == flow.None {
 		return
 	}
-	o.entries = t.entries
+	o.entries, o.likely = t.entries, o.likely[:0]
+	stays, kept := 0.0, 0.0
 	for i := range o.routes {
 		r := &o.routes[i]
 		r.trim(t)
-		for len(r.hops) < length && o.extend(r, t, f, track) {
+		if len(r.hops) > 0 {
+			stays += float64(r.hops[0].turn.Stay)
+			kept++
 		}
+	}
+	if kept > 0 {
+		o.stay = stays / kept
 	}
 }
 
@@ -76,51 +89,96 @@ func (r *route) trim(t *Trip) {
 			keep++
 		}
 	}
-	r.hops, r.copies = r.hops[:keep], r.copies[:keep*len(r.once)]
+	r.keep(keep)
+}
+
+func (r *route) keep(hops int) {
+	r.hops = r.hops[:hops]
+	r.copies = r.copies[:hops*len(r.once)]
 }
 
 func (r *route) heldAt(n int) chunk.Set { return r.copies[n*len(r.once):][:len(r.once)] }
 
-func (o *outlook) extend(r *route, t *Trip, f Forecast, track *chunk.Track) bool {
-	n, from, ap := len(r.hops), t.from, t.ap
-	if n > 0 {
-		from, ap = r.hops[n-1].ap, r.hops[n-1].turn.To
+// question gives the Ask that makes the routes whole again. It is valid until the next.
+func (o *outlook) question(t *Trip) *guide.Ask {
+	a := &o.ask
+	a.Before, a.From = t.before, t.from
+	a.AP, a.Route = t.ap, t.route[:min(len(t.route), guide.KnownHops)]
+	a.Seed++
+	a.Number = o.number
+	a.Kept = a.Kept[:0]
+	if !o.told {
+		return a // Nothing is kept, so the answer brings the density too.
 	}
-	if ap == flow.None {
-		return false
+	a.Kept = slices.Grow(a.Kept, len(o.routes))[:len(o.routes)]
+	for i, r := range o.routes {
+		a.Kept[i] = a.Kept[i][:0]
+		for _, h := range r.hops {
+			a.Kept[i] = append(a.Kept[i], h.ap)
+		}
+		if len(r.hops) > 0 {
+			a.Kept[i] = append(a.Kept[i], r.hops[len(r.hops)-1].turn.To)
+		}
 	}
-	h := hop{ap: ap}
-	if n < len(t.route) {
-		h.turn = f.Flow.Pass(from, ap, t.route[n])
-	} else {
-		h.turn = f.Flow.Draw(from, ap, o.roll())
-	}
-	r.hops, r.copies = append(r.hops, h), append(r.copies, make([]uint64, len(r.once))...)
-	if o.placement != nil {
-		o.placement.Held(ap, track, r.heldAt(n))
-	}
-	return true
+	return a
 }
 
-// measureDensity samples the placement where a wandering vehicle ends up.
-func (o *outlook) measureDensity(f Forecast, track *chunk.Track) {
-	const samples, wander = 64, 6
-	o.density = make([]float32, track.Count/block+1)
-	if f.Flow.APs() == 0 || o.placement == nil {
+// Guided reports the answer to Orders.Guide, or nil if there will be none. The view copies what it
+// keeps, and ignores an answer that doesn't fit its question.
+func (v *View) Guided(a *guide.Answer) {
+	c, o := &v.contact, &v.outlook
+	if c.number != v.trip.contacts {
 		return
 	}
-	held := chunk.NewSet(track.Count)
-	for range samples {
-		from, ap := flow.None, int32(o.roll()*float64(f.Flow.APs()))
-		for range wander {
-			if to := f.Flow.Draw(from, ap, o.roll()).To; to != flow.None {
-				from, ap = ap, to
-			}
+	c.guideBy = math.Inf(-1)
+	if a == nil || !o.fits(a) {
+		return
+	}
+	c.planned = math.Inf(-1)
+	v.trip.time(float64(a.LastHop))
+	o.told, o.number = true, a.Number
+	o.likely = append(o.likely[:0], a.Likely...)
+	o.stay, o.usualHop = float64(a.Stay), max(float64(a.UsualHop), 1)
+	copy(o.density, a.Density)
+	for i := range o.routes {
+		o.routes[i].extend(&a.Ways[i], v.trip.ap)
+	}
+}
+
+// fits checks an answer, which came through an access point that may be at fault.
+func (o *outlook) fits(a *guide.Answer) bool {
+	if len(a.Ways) != len(o.routes) || len(a.Likely) > guide.LikelyHops || !plausible(a.LastHop, a.Stay, a.UsualHop) {
+		return false
+	}
+	for i := range a.Ways {
+		w, r := &a.Ways[i], &o.routes[i]
+		kept := len(w.Loads) - len(w.New)
+		if kept < 0 || kept > len(r.hops) || len(w.Loads) > guide.KnownHops || len(w.Copies) != len(w.New)*len(r.once) {
+			return false
 		}
-		o.placement.Held(ap, track, held)
-		for i := range held.All() {
-			o.density[i/block] += 1.0 / (samples * block)
+		if slices.ContainsFunc(w.New, func(h guide.Hop) bool { return !plausible(h.Stay, h.Hop) }) {
+			return false
 		}
+	}
+	return !slices.ContainsFunc(a.Likely, func(l guide.Likely) bool { return !plausible(l.Hop, l.Chance) })
+}
+
+func plausible(seconds ...float32) bool {
+	return !slices.ContainsFunc(seconds, func(s float32) bool { return !(s >= 0 && s <= flow.LongestHop) })
+}
+
+func (r *route) extend(w *guide.Way, inRange int32) {
+	r.keep(len(w.Loads) - len(w.New))
+	for _, h := range w.New {
+		ap := inRange
+		if len(r.hops) > 0 {
+			ap = r.hops[len(r.hops)-1].turn.To
+		}
+		r.hops = append(r.hops, hop{turn: h, ap: ap})
+	}
+	r.copies = append(r.copies, w.Copies...)
+	for n, load := range w.Loads {
+		r.hops[n].load = load
 	}
 }
 
@@ -144,4 +202,16 @@ func (v *View) Expects(index int32) bool {
 		}
 	}
 	return 2*met > len(v.outlook.routes)
+}
+
+// isDark reports whether the routes have an access point as dark.
+func (o *outlook) isDark(ap int32) bool {
+	for _, r := range o.routes {
+		for _, h := range r.hops[:min(len(r.hops), guide.LikelyHops+1)] {
+			if h.ap == ap {
+				return h.load.State() == flow.Dark
+			}
+		}
+	}
+	return false
 }

@@ -27,8 +27,8 @@ type links struct{ relay, radio float64 }
 func (v *View) weigh(now float64, blocks []balance) {
 	var need, bid links
 	var have supply
-	strained := strain(v.fallback.slowness)
-	helpless := min(max(v.fallback.slowness-nearFrom, 0)/2, 1)
+	strained := v.strain()
+	helpless := min(max(v.slowness(v.cellularRate())-nearFrom, 0)/2, 1)
 	sampling := samplers * math.Exp(-(v.track.Start(v.next)-v.track.Start(v.first))/meanSampled)
 	sampling /= sampling + 1 - samplers
 	ahead, each := max(v.nominal(v.next)-now, 0), block*v.track.Seconds

@@ -1,10 +1,12 @@
 package fetch
 
 import (
+	"cmp"
 	"math"
 
 	"velmora.example/roadside.git/internal/chunk"
 	"velmora.example/roadside.git/internal/flow"
+	"velmora.example/roadside.git/internal/guide"
 	"velmora.example/roadside.git/internal/serve"
 )
 
@@ -23,6 +25,9 @@ type contact struct {
 	// distrusted is set once the access point has sent a whole chunk that failed its hash.
 	distrusted bool
 
+	// guided is when the guide was last asked for, and guideBy when planning stops waiting for it.
+	guided, guideBy float64
+
 	planned, leave float64
 	staged         bool
 	takes, relays  choices
@@ -39,8 +44,11 @@ const (
 // Offered reports the answer to a Look. The view keeps the offer's sets, and may change them.
 func (v *View) Offered(offer serve.Offer) {
 	if c := &v.contact; c.number == v.trip.contacts {
-		c.offer, c.offered, c.planned = offer, true, math.Inf(-1)
-		v.fallback.hear(float64(offer.Load.Slowness))
+		if !c.offered {
+			v.trip.modem.hear(&offer.Load)
+		}
+		c.offer, c.offered = offer, true
+		c.planned = math.Inf(-1)
 	}
 }
 
@@ -72,55 +80,89 @@ func (c *contact) ended(g get, outcome Outcome) {
 	}
 }
 
-func (v *View) stepRadio(now float64, f Forecast) {
+func (v *View) stepRadio(now float64) {
 	c := &v.contact
 	if c.number != v.trip.contacts {
-		*c = contact{number: v.trip.contacts, looked: now - lookAgainAfter, refused: c.refused, takes: c.takes[:0], relays: c.relays[:0]}
+		*c = contact{number: v.trip.contacts, looked: now - lookAgainAfter, guided: math.Inf(-1), refused: c.refused, takes: c.takes[:0], relays: c.relays[:0]}
 	}
 	if !v.trip.inRange || c.distrusted || v.missing(v.next) == v.track.Count {
 		return
 	}
-	v.trip.time(f.Flow)
-	if now >= c.looked+lookAgainAfter {
-		look := &serve.Look{Track: v.track.ID}
-		if !c.offered {
-			look.Stay = float32(v.trip.entered + v.stay(f) - now)
-		}
-		look.Slowness, v.fallback.measured = float32(v.fallback.measured), 0
-		c.looked, v.pending.Look = now, look
+	if v.cfg.Policy.guided() {
+		v.outlook.follow(v.trip)
 	}
+	if now >= c.looked+lookAgainAfter {
+		v.look(now)
+	}
+	v.askGuide(now)
 	if !c.offered {
 		v.wakeBy(now, c.looked+lookAgainAfter)
 		return
 	}
+	if now < c.guideBy && v.due(v.missing(v.next)) > now+guideLead {
+		v.wakeBy(now, c.guideBy)
+		return
+	}
 	if now >= c.planned+v.replanEvery() {
-		c.planned, c.leave = now, v.trip.entered+v.stay(f)
-		c.takes, c.relays, v.fallback.early = c.takes[:0], c.relays[:0], v.fallback.early[:0]
-		clear(c.refused)
-		if v.cfg.Policy == Full {
-			v.planByWorth(now, f)
-		} else {
-			v.planInOrder(now)
-		}
+		v.plan(now)
 	}
 	v.wakeBy(now, c.planned+v.replanEvery())
 	v.request(now)
 }
 
+func (v *View) look(now float64) {
+	c, m := &v.contact, &v.trip.modem
+	look := &serve.Look{Track: v.track.ID, CellularRate: float32(m.measured), Strain: float32(v.strain())}
+	if !c.offered {
+		look.Stay = float32(v.leave() - now)
+	}
+	m.measured = 0
+	c.looked, v.pending.Look = now, look
+}
+
+// askGuide asks for the road ahead with each look, as soon as the access point is known.
+func (v *View) askGuide(now float64) {
+	c := &v.contact
+	if v.cfg.Policy.guided() && c.guided < c.looked && v.trip.ap != flow.None && v.track.Count <= guide.MaxChunks {
+		c.guided, c.guideBy = now, now+guideWait
+		v.pending.Guide = v.outlook.question(v.trip)
+	}
+}
+
+func (v *View) plan(now float64) {
+	c := &v.contact
+	c.planned, c.leave = now, v.leave()
+	c.takes, c.relays = c.takes[:0], c.relays[:0]
+	v.fallback.early = v.fallback.early[:0]
+	clear(c.refused)
+	switch v.cfg.Policy {
+	case Full:
+		v.planByWorth(now)
+	case Greedy:
+		v.planGreedily(now)
+	default:
+		v.planInOrder(now)
+	}
+}
+
 func (v *View) replanEvery() float64 {
-	if v.cfg.Policy == Full {
+	if v.cfg.Policy.guided() {
 		return replanEvery
 	}
 	return v.track.Seconds + 0.1
 }
 
-// stay is how long the whole of this contact is likely to last, after joining.
-func (v *View) stay(f Forecast) float64 {
-	t, to := v.trip, flow.None
-	if len(t.route) > 0 {
-		to = t.route[0]
+// leave is when this contact is likely to end.
+func (v *View) leave() float64 { return v.trip.entered + v.outlook.stay*v.trip.lately - v.cfg.Join }
+
+// linkRate is what the radio in range should give this tablet.
+func (v *View) linkRate(now float64) float64 {
+	const fresh = 1 // second for which the rate of an offer still holds
+	c := &v.contact
+	if now < c.looked+fresh && c.offer.Rate > 0 {
+		return float64(c.offer.Rate)
 	}
-	return float64(f.Flow.Pass(t.from, t.ap, to).Stay)*t.lately - v.cfg.Join
+	return cmp.Or(float64(c.offer.Load.LinkRate), v.cfg.LinkRate)
 }
 
 // request keeps the best of the planned takes and relays open.
@@ -148,10 +190,10 @@ func (v *View) requestBest(now float64, from *choices, relay bool) bool {
 	for len(*from) > 0 {
 		best := from.pop()
 		i := best.index
-		if i < v.next || v.have.Has(i) || v.asked.Has(i) || c.refused.Has(i) || relay && i != v.first && v.fallback.reserves(i) || !v.makeRoom(i) {
+		if i < v.next || v.have.Has(i) || v.asked.Has(i) || c.refused.Has(i) || relay && i != v.first && v.reserves(i) || !v.makeRoom(i) {
 			continue
 		}
-		if relay && v.cfg.Policy == Full && v.leaveToCellular(now, i) {
+		if relay && v.cfg.Policy.guided() && v.leaveToCellular(now, i) {
 			c.refused.Add(i)
 			continue
 		}
@@ -165,15 +207,15 @@ func (v *View) requestBest(now float64, from *choices, relay bool) bool {
 
 // leaveToCellular reports a chunk that is too near its deadline to be worth a busy backhaul.
 func (v *View) leaveToCellular(now float64, i int32) bool {
-	return v.cfg.CellularRate > 0 && i != v.first && v.hardship() == 0 && v.nominal(i) < now+leaveWithin &&
-		float64(v.contact.offer.Load.BackhaulTaken[flow.Levels/2]) > leaveBusy
+	busy := v.cfg.Policy == Greedy || float64(v.contact.offer.Load.BackhaulTaken[flow.Levels/2]) > leaveBusy
+	return v.cfg.CellularRate > 0 && i != v.first && v.hardship() == 0 && v.nominal(i) < now+leaveWithin && busy
 }
 
 // within gives a request's deadline: the first that can still be met of the fallback's last call, the
 // chunk's own and the player's. So an access point that fails its promise leaves time for cellular.
 // A player that waits anyway takes the chunk as soon as it can be had.
 func (v *View) within(now float64, i int32, relay bool) float64 {
-	least := float64(v.track.Size(i)-v.piece(i)) / v.cfg.LinkRate
+	least := float64(v.track.Size(i)-v.piece(i)) / v.linkRate(now)
 	if rate := float64(v.contact.offer.Load.BackhaulRate); relay && rate > 0 {
 		least += float64(v.track.Size(i)) / rate
 	}

@@ -35,52 +35,53 @@ func (v *View) forgetStaged(now float64) {
 	v.unstage(func(s stagedChunk) bool { return s.ap == v.trip.ap || s.until < now || v.have.Has(s.index) })
 }
 
+// stageOnce stages once in a contact, as soon as the way ahead is known.
+func (v *View) stageOnce(now float64) {
+	if !v.contact.staged && len(v.outlook.likely) > 0 {
+		v.contact.staged = true
+		v.stage(now)
+	}
+}
+
 // stage hands the relays that this access point won't get to over to those next on the road.
-func (v *View) stage(now float64, f Forecast) {
+func (v *View) stage(now float64) {
 	c := &v.contact
-	if len(v.outlook.routes[0].hops) == 0 || len(c.relays) == 0 {
+	if len(c.relays) == 0 {
 		return
 	}
-	v.stageOpening(now, f)
+	v.stageOpening(now)
 	open := slices.DeleteFunc(slices.Clone(c.relays), func(one choice) bool { return v.isStaged(one.index) || v.asked.Has(one.index) })
 	here := v.supplyAt(&c.offer.Load).relay[flow.Levels-1]
 	for n := int(float64(here)*(c.leave-now) + 0.5); n > 0 && len(open) > 0; n-- {
 		open.pop()
 	}
-	from, ap, arrive, likely := v.trip.from, v.trip.ap, v.trip.entered, 1.0
-	for n := 0; n < stageHops && len(open) > 0; n++ {
-		turn, chance := v.nextTurn(f, n, from, ap)
-		from, ap, arrive, likely = ap, turn.To, arrive+float64(turn.Hop)*v.trip.lately, likely*chance
-		if likely < stageLikely || arrive > now+stageWithin || ap == v.trip.ap {
+	arrive, likely := v.trip.entered, 1.0
+	for n, turn := range v.outlook.likely {
+		arrive += float64(turn.Hop) * v.trip.lately
+		likely *= min(float64(turn.Chance), 1)
+		if n >= stageHops || len(open) == 0 || likely < stageLikely || arrive > now+stageWithin || turn.To == v.trip.ap {
 			return
 		}
-		if state, _ := f.Bulletin.At(ap); state != flow.Dark && !slices.ContainsFunc(v.staged, func(s stagedChunk) bool { return s.ap == ap }) {
-			v.stageAt(now, ap, arrive, likely, &open)
+		asked := slices.ContainsFunc(v.staged, func(s stagedChunk) bool { return s.ap == turn.To })
+		if !asked && !v.outlook.isDark(turn.To) {
+			v.stageAt(now, turn.To, arrive, likely, &open)
 		}
 	}
 }
 
 // stageOpening has the next access point pull the view's first chunk too, if this one may be gone
 // before it has relayed it.
-func (v *View) stageOpening(now float64, f Forecast) {
+func (v *View) stageOpening(now float64) {
 	if c := &v.contact; v.have.Has(v.first) || v.next != v.first || c.has(v.first) || c.leave > now+openingStay {
 		return
 	}
-	turn, _ := v.nextTurn(f, 0, v.trip.from, v.trip.ap)
-	if turn.To != flow.None && turn.To != v.trip.ap {
+	turn := v.outlook.likely[0]
+	if turn.To != v.trip.ap {
 		arrive := max(v.trip.entered+float64(turn.Hop)*v.trip.lately-now, v.track.Seconds)
 		v.pending.Stagings = append(v.pending.Stagings, serve.Staging{
 			AP: turn.To, Track: v.track.ID, Arrive: float32(2 * arrive), Wants: []serve.Want{{Index: v.first, Worth: 1}},
 		})
 	}
-}
-
-// nextTurn gives the likeliest way on from the n-th access point ahead, and its chance.
-func (v *View) nextTurn(f Forecast, n int, from, ap int32) (flow.Turn, float64) {
-	if n < len(v.trip.route) {
-		return f.Flow.Pass(from, ap, v.trip.route[n]), 1
-	}
-	return f.Flow.Likeliest(from, ap)
 }
 
 func (v *View) stageAt(now float64, ap int32, arrive, likely float64, open *choices) {

@@ -1,6 +1,8 @@
 package fetch
 
 import (
+	"cmp"
+
 	"velmora.example/roadside.git/internal/flow"
 )
 
@@ -20,7 +22,8 @@ func (s *supply) add(more *supply, times float64) {
 func (v *View) supplyAt(load *flow.Load) (s supply) {
 	perByte, sharers := 1/float32(v.track.Bytes), 1+float32(crowdWeight)*load.Crowd
 	relay := float32(linkShare) * load.BackhaulRate * perByte / sharers
-	radio, link := float32(linkShare*v.cfg.RadioRate)*perByte/sharers, float32(linkShare*v.cfg.LinkRate)*perByte
+	radio := float32(linkShare) * cmp.Or(load.RadioRate, float32(v.cfg.RadioRate)) * perByte / sharers
+	link := float32(linkShare) * cmp.Or(load.LinkRate, float32(v.cfg.LinkRate)) * perByte
 	for k := range flow.Levels {
 		s.relay[k] = relay * (1 - load.BackhaulTaken[k])
 		s.radio[k] = min(link, radio*(1-load.RadioTaken[k]))
@@ -30,7 +33,7 @@ func (v *View) supplyAt(load *flow.Load) (s supply) {
 
 // walk times a route. It notes the copies that are met in time, and adds each hop's supply to the
 // first block of chunks that is due after it.
-func (v *View) walk(now float64, r *route, f Forecast, blocks []balance) (perSecond supply) {
+func (v *View) walk(now float64, r *route, blocks []balance) (perSecond supply) {
 	clear(r.once)
 	clear(r.twice)
 	if r.end = now; len(r.hops) == 0 {
@@ -43,7 +46,7 @@ func (v *View) walk(now float64, r *route, f Forecast, blocks []balance) (perSec
 	r.end = max(v.trip.entered+float64(r.hops[0].turn.Hop)*pace, now+v.cfg.Join)
 	for n, h := range r.hops[1:] {
 		pace += (v.trip.pace - pace) / 8
-		state, load := f.Bulletin.At(h.ap)
+		state, load := h.load.State(), h.load.Load()
 		if state == flow.Unreported {
 			load = v.contact.offer.Load
 		}
@@ -54,7 +57,7 @@ func (v *View) walk(now float64, r *route, f Forecast, blocks []balance) (perSec
 			if b := int(first-v.next) / block; b < len(blocks) {
 				blocks[b].supply.add(&here, stay*weight)
 				blocks[b].hops += weight
-				blocks[b].strain += weight * strain(float64(load.Slowness))
+				blocks[b].strain += weight * v.strainAt(&load)
 			}
 		}
 		r.end += float64(h.turn.Hop) * pace

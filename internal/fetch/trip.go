@@ -12,6 +12,7 @@ type Trip struct {
 	entries              int
 
 	route []int32
+	modem modem
 
 	// pace is this vehicle's usual time over the model's, and lately the same for its last hops.
 	pace, lately float64
@@ -62,13 +63,13 @@ func (t *Trip) Leave() {
 // the slice, and moves along it by itself.
 func (t *Trip) SetRoute(ahead []int32) { t.route = ahead }
 
-// time compares the last hop with the model, once.
-func (t *Trip) time(model *flow.Model) {
+// time compares the last hop with its usual seconds, once.
+func (t *Trip) time(usual float64) {
 	if t.timed == t.entries || t.from == flow.None || t.ap == flow.None {
 		return
 	}
 	t.timed = t.entries
-	ratio := (t.entered - t.fromEntered) / max(float64(model.Pass(t.before, t.from, t.ap).Hop), 1)
+	ratio := (t.entered - t.fromEntered) / max(usual, 1)
 	ratio = min(max(ratio, 0.3), 4)
 	t.pace += (ratio - t.pace) / float64(min(t.entries, 24))
 	t.lately += (ratio - t.lately) / float64(min(t.entries, 4))

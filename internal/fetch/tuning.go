@@ -4,11 +4,10 @@ package fetch
 
 // The road ahead.
 const (
-	// A known route is followed this many access points ahead. An unknown one is guessed several
-	// times, over a shorter way.
-	knownHops   = 96
-	guessedHops = 24
-	guesses     = 6
+	// A plan waits up to guideWait for its guide, which takes two round trips, unless a chunk is
+	// missing that is due within guideLead.
+	guideWait = 0.2
+	guideLead = 8
 	// guessTrust is how far the guessed routes count, against the density of copies.
 	guessTrust = 0.8
 	// A copy is within reach if it is met this long before its deadline, plus a share of the time until then.
@@ -79,10 +78,24 @@ const (
 	// A chunk this near its deadline is left to cellular, if this much of the backhaul goes to high bids.
 	leaveWithin = 4
 	leaveBusy   = 0.5
-	// Cellular is fully strained when it is this much slower than its best.
+	// Strain rises from 0 to 1 as slowness rises from strainFrom by strainSpan.
+	strainFrom = 1.1
 	strainSpan = 0.5
-	// Above this strain, cellular and backhaul never fetch the same chunk.
-	scarceStrain = 0.5
+	// Above scarceStrain, cellular leaves a chunk to the radio until its last call. Above reserveStrain,
+	// no backhaul fetches what cellular is on.
+	scarceStrain  = 0.5
+	reserveStrain = 0.5
+	// longestCall is the most that a last call comes before its deadline, in chunks' playing times.
+	longestCall = 0.55
+	// cellularRoundTrip is taken off each sample, and one of less than shortestSample says too little.
+	cellularRoundTrip = 0.06
+	shortestSample    = 0.1
+	// On joining, the tablet's own last rate has this weight beside what others have had there.
+	ownRateWeight = 0.3
+	// The fallback allows for a rate that is spreadMargin times the usual spread below the estimate. A
+	// rate that the tablet has just measured itself needs only the part ownPad of that.
+	spreadMargin = 1.0
+	ownPad       = 0.3
 	// A chunk is fetched early if that relieves this much, and it is due no sooner than earlyLead.
 	reliefCost = 0.15
 	earlyLead  = 20

@@ -58,8 +58,8 @@ func NewView(cfg Config, trip *Trip, now float64, track *chunk.Track, first int3
 		cfg: cfg, track: track, trip: trip, first: first, next: first,
 		epoch: now + cfg.Startup - track.Start(first),
 		have:  sets[:words], asked: sets[words : 2*words], stagedSet: sets[2*words : 3*words],
-		fallback: fallback{slowness: 1, fetching: -1},
-		outlook:  newOutlook(cfg.Seed),
+		fallback: fallback{fetching: -1},
+		outlook:  newOutlook(cfg.Seed, track),
 		contact:  contact{number: -1, refused: sets[3*words:]},
 	}
 }
@@ -87,7 +87,7 @@ func (v *View) Playing(index int32, due float64) {
 		v.epoch, v.lag = v.epoch+v.lag, 0
 		moved = true
 	}
-	if moved && (v.cfg.Policy != Full || v.outran()) {
+	if moved && (!v.cfg.Policy.guided() || v.outran()) {
 		v.contact.planned = math.Inf(-1)
 	}
 }
@@ -116,6 +116,7 @@ func (v *View) Ended(now float64, id GetID, bytes int64, outcome Outcome) {
 	v.gets = slices.Delete(v.gets, at, at+1)
 	size := v.track.Size(g.index)
 	if g.cellular {
+		v.trip.modem.measure(bytes, now-v.fallback.started)
 		v.fallback.ended(now, g, outcome)
 	} else {
 		v.asked.Remove(g.index)
@@ -139,9 +140,9 @@ func (v *View) Ended(now float64, id GetID, bytes int64, outcome Outcome) {
 }
 
 // Step decides what to fetch. The result is valid until the next Step.
-func (v *View) Step(now float64, f Forecast) *Orders {
+func (v *View) Step(now float64) *Orders {
 	v.pending.Wake = math.Inf(1)
-	v.stepRadio(now, f)
+	v.stepRadio(now)
 	v.stepCellular(now)
 	v.out, v.pending = v.pending, Orders{
 		Gets: v.out.Gets[:0], Cancels: v.out.Cancels[:0], Stagings: v.out.Stagings[:0], Drops: v.out.Drops[:0],
@@ -236,8 +237,10 @@ func (v *View) drop(index int32) {
 
 // makeRoom reports whether a chunk fits, after dropping much later ones if need be. One chunk's
 // room is kept for the fallback.
-func (v *View) makeRoom(index int32) bool {
-	need := v.track.Size(index) + v.track.Bytes
+func (v *View) makeRoom(index int32) bool { return v.makeRoomBeside(index, v.track.Bytes) }
+
+func (v *View) makeRoomBeside(index int32, kept int64) bool {
+	need := v.track.Size(index) + kept
 	if v.held+need <= v.cfg.Room {
 		return true
 	}

@@ -9,6 +9,7 @@ import (
 	"velmora.example/roadside.git/internal/chunk"
 	"velmora.example/roadside.git/internal/fetch"
 	"velmora.example/roadside.git/internal/flow"
+	"velmora.example/roadside.git/internal/guide"
 	"velmora.example/roadside.git/internal/scenario"
 	"velmora.example/roadside.git/internal/serve"
 )
@@ -18,7 +19,7 @@ const size = 3_000_000
 var (
 	track  = &chunk.Track{ID: 9, Count: 200, Bytes: size, Seconds: 4}
 	config = fetch.Config{Policy: fetch.Full, Room: 2e9, Startup: 2, LinkRate: 7.5e6, RadioRate: 18.75e6, CellularRate: 1.5e6, Join: 1}
-	idle   = serve.Load{BackhaulRate: 2.5e6, Slowness: 1}
+	idle   = serve.Load{BackhaulRate: 2.5e6}
 )
 
 func set(indexes ...int32) chunk.Set {
@@ -37,20 +38,31 @@ func (c *copies) Held(ap int32, _ *chunk.Track, into chunk.Set) {
 }
 
 // road is a forecast for 40 access points in a row, 20 s apart.
-func road(at map[int32]chunk.Set) fetch.Forecast {
+func road(at map[int32]chunk.Set) guide.City {
 	var v scenario.Vehicle
 	for ap := range int32(40) {
 		v.Contacts = append(v.Contacts, scenario.Contact{AP: ap, Enter: float32(20 * ap), Leave: float32(20*ap + 16)})
 	}
-	f := fetch.Forecast{Placement: &copies{at}, Flow: flow.Build(40, []scenario.Vehicle{v, v, v, v}), Bulletin: flow.NewBulletin(40)}
+	f := guide.City{Placement: &copies{at}, Flow: flow.Build(40, []scenario.Vehicle{v, v, v, v}), Bulletin: flow.NewBulletin(40)}
 	for ap := range int32(40) {
 		f.Bulletin.Set(ap, idle)
 	}
 	return f
 }
 
+// step steps a view, and answers at once if it asks the city for a guide.
+func step(v *fetch.View, now float64, city guide.City) *fetch.Orders {
+	orders := v.Step(now)
+	if orders.Guide != nil {
+		var answer guide.Answer
+		city.Answer(orders.Guide, &answer)
+		v.Guided(&answer)
+	}
+	return orders
+}
+
 // joined gives a view that has the first chunks already, and has just had an offer from access point 0.
-func joined(t *testing.T, cfg fetch.Config, f fetch.Forecast, has int32, placed chunk.Set) (*fetch.View, *fetch.Trip) {
+func joined(t *testing.T, cfg fetch.Config, f guide.City, has int32, placed chunk.Set) (*fetch.View, *fetch.Trip) {
 	t.Helper()
 	trip := fetch.NewTrip()
 	trip.Enter(0, 0)
@@ -58,15 +70,15 @@ func joined(t *testing.T, cfg fetch.Config, f fetch.Forecast, has int32, placed 
 	for i := range has {
 		v.Holds(i)
 	}
-	require.NotNil(t, v.Step(0, f).Look)
+	require.NotNil(t, step(v, 0, f).Look)
 	v.Offered(serve.Offer{Placed: placed, Load: idle})
 	return v, trip
 }
 
 // drain completes every radio get at once, and gives them in the order asked.
-func drain(v *fetch.View, f fetch.Forecast) (asked []serve.Request) {
+func drain(v *fetch.View, f guide.City) (asked []serve.Request) {
 	for {
-		gets := v.Step(0, f).Gets
+		gets := step(v, 0, f).Gets
 		if len(gets) == 0 {
 			return asked
 		}
@@ -80,7 +92,7 @@ func drain(v *fetch.View, f fetch.Forecast) (asked []serve.Request) {
 func TestTakesFirstWhatItWillNotMeetAgain(t *testing.T) {
 	f := road(map[int32]chunk.Set{1: set(30), 2: set(30)})
 	v, _ := joined(t, config, f, 20, set(30, 90))
-	first := v.Step(0, f).Gets[0].Request
+	first := step(v, 0, f).Gets[0].Request
 	require.Equal(t, chunk.ID{Track: 9, Index: 90}, first.Chunk)
 	require.False(t, first.Relay)
 }
@@ -107,7 +119,7 @@ func TestBidsMoreBeforeADarkArea(t *testing.T) {
 			f.Bulletin.SetDark(ap)
 		}
 		v, _ := joined(t, config, f, 40, nil)
-		return v.Step(0, f).Gets[0].Request.Worth
+		return step(v, 0, f).Gets[0].Request.Worth
 	}
 	require.Greater(t, bid(true), 3*bid(false))
 }
@@ -115,7 +127,7 @@ func TestBidsMoreBeforeADarkArea(t *testing.T) {
 func TestStagesEachChunkAtOneAccessPointAhead(t *testing.T) {
 	f := road(nil)
 	v, _ := joined(t, config, f, 10, nil)
-	stagings, seen := v.Step(0, f).Stagings, map[int32]bool{}
+	stagings, seen := step(v, 0, f).Stagings, map[int32]bool{}
 	require.NotEmpty(t, stagings)
 	for n, st := range stagings {
 		require.Equal(t, int32(n+1), st.AP)
@@ -132,42 +144,42 @@ func TestFallsBackInTimeAndNoSooner(t *testing.T) {
 	for i := range int32(5) {
 		v.Holds(i)
 	}
-	orders := v.Step(0, fetch.Forecast{})
+	orders := step(v, 0, guide.City{})
 	require.Empty(t, orders.Gets)
 	const due, takes = 22, 2
 	require.InDelta(t, due-takes-0.5, orders.Wake, 0.45)
-	get := v.Step(orders.Wake, fetch.Forecast{}).Gets[0]
+	get := step(v, orders.Wake, guide.City{}).Gets[0]
 	require.True(t, get.Cellular)
 	require.Equal(t, int32(5), get.Request.Chunk.Index)
 }
 
 func TestAPieceContinuesElsewhereUnlessItFailsTheHash(t *testing.T) {
-	cfg, f := config, fetch.Forecast{}
+	cfg, f := config, guide.City{}
 	cfg.Policy = fetch.Lookahead
 	v, trip := joined(t, cfg, f, 20, set(50))
-	get := v.Step(0, f).Gets[0]
+	get := step(v, 0, f).Gets[0]
 	trip.Leave()
 	v.Ended(1, get.ID, 1000, fetch.Cut)
 
 	trip.Enter(3, 1)
-	v.Step(3, f)
+	step(v, 3, f)
 	v.Offered(serve.Offer{Placed: set(50), Load: idle})
-	get = v.Step(3, f).Gets[0]
+	get = step(v, 3, f).Gets[0]
 	require.Equal(t, int64(1000), get.Request.From)
 	v.Ended(3.5, get.ID, size-1000, fetch.Corrupt)
 
-	get = v.Step(6, f).Gets[0]
+	get = step(v, 6, f).Gets[0]
 	require.Zero(t, get.Request.From)
 	require.Equal(t, int32(50), get.Request.Chunk.Index)
 	v.Ended(6.5, get.ID, size, fetch.Corrupt)
-	require.Empty(t, v.Step(9, f).Gets, "an access point that sent a whole wrong chunk is not asked again")
+	require.Empty(t, step(v, 9, f).Gets, "an access point that sent a whole wrong chunk is not asked again")
 }
 
 // Whatever the answers, a view keeps within its room, asks only for chunks of its track, and plays to the end.
 func TestKeepsItsRoomAndFinishesUnderRandomAnswers(t *testing.T) {
-	for seed := range uint64(30) {
+	for seed := range uint64(40) {
 		dice, cfg, f := rand.New(rand.NewPCG(seed, 0)), config, road(nil)
-		cfg.Policy, cfg.Room = []fetch.Policy{fetch.Full, fetch.Lookahead, fetch.Player}[seed%3], size*int64(2+dice.IntN(30))
+		cfg.Policy, cfg.Room = []fetch.Policy{fetch.Full, fetch.Greedy, fetch.Lookahead, fetch.Player}[seed%4], size*int64(2+dice.IntN(30))
 		trip := fetch.NewTrip()
 		v, held, open, next := fetch.NewView(cfg, trip, 0, track, 0), map[int32]int64{}, map[fetch.GetID]fetch.Get{}, int32(0)
 		for now, due := 0.0, 2.0; next < track.Count; now += 0.25 {
@@ -179,7 +191,7 @@ func TestKeepsItsRoomAndFinishesUnderRandomAnswers(t *testing.T) {
 				next, due = next+1, now+4
 				v.Playing(next, due)
 			}
-			orders := v.Step(now, f)
+			orders := step(v, now, f)
 			for _, i := range orders.Drops {
 				delete(held, i)
 			}

@@ -26,18 +26,14 @@ type scratch struct {
 var scratches = sync.Pool{New: func() any { return new(scratch) }}
 
 // planByWorth lists what to take, relay and stage at the access point in range.
-func (v *View) planByWorth(now float64, f Forecast) {
+func (v *View) planByWorth(now float64) {
 	s, _ := scratches.Get().(*scratch)
 	defer scratches.Put(s)
-	v.outlook.follow(v.trip, f, v.track)
 	v.forgetStaged(now)
-	v.findGaps(now, f, s)
+	v.findGaps(now, s)
 	v.weigh(now, s.blocks)
 	v.listChoices(now, s)
-	if c := &v.contact; !c.staged {
-		c.staged = true
-		v.stage(now, f)
-	}
+	v.stageOnce(now)
 }
 
 func (v *View) listChoices(now float64, s *scratch) {
@@ -67,7 +63,7 @@ func (v *View) listChoices(now float64, s *scratch) {
 		if worth > relayCost*(1-g.missed*b.watched)+missCost*(1-g.missed) {
 			c.relays = append(c.relays, v.choose(i, worth))
 		}
-		if early := &v.fallback.early; g.missed*b.relief > reliefCost+strain(v.fallback.slowness) && v.nominal(i) > now+earlyLead && len(*early) < earlyMost {
+		if early := &v.fallback.early; g.missed*b.relief > reliefCost+v.strain() && v.nominal(i) > now+earlyLead && len(*early) < earlyMost {
 			*early = append(*early, i)
 		}
 	}
@@ -88,7 +84,7 @@ func (v *View) urgency(now float64, i int32) float64 {
 	case v.nominal(i) < now:
 		return (lateWorth + (1-lateWorth)*v.hardship()) / (1 + sq(max(v.due(i)-now, 0)/stallSeconds))
 	}
-	return v.lateCost(strain(v.fallback.slowness)) / (1 + sq((v.nominal(i)-now)/soonSeconds))
+	return v.lateCost(v.strain()) / (1 + sq((v.nominal(i)-now)/soonSeconds))
 }
 
 // hardship rises from 0 to 1 with the time that the view has stalled in all. Cellular is evidently

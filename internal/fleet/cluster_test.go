@@ -54,7 +54,7 @@ func publishing(t *testing.T) {
 	require.Greater(t, placed.Share(0).Bytes(), int64(quota/2))
 
 	r.Await(func() error {
-		if state, _ := r.outlook().Bulletin.At(0); state != flow.Lit {
+		if r.outlook().Bulletin.Entry(0).State() != flow.Lit {
 			return errors.New("no load in the bulletin")
 		}
 		return nil
@@ -212,7 +212,7 @@ func powerCut(t *testing.T) {
 	for _, i := range dark {
 		require.Equal(t, fleetapi.HealthDown, aps[i].Health)
 		require.False(t, repaired.Requires(int32(i)))
-		state, _ := r.outlook().Bulletin.At(int32(i))
+		state := r.outlook().Bulletin.Entry(int32(i)).State()
 		require.Equal(t, flow.Dark, state)
 	}
 

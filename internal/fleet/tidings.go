@@ -81,7 +81,11 @@ func (o *office) hear(s *stream, beat *fleetapi.Beat) {
 }
 
 func saneLoad(l flow.Load) flow.Load {
-	l.Crowd, l.Slowness, l.BackhaulRate = within(l.Crowd, 1e4), within(l.Slowness, 1e3), within(l.BackhaulRate, 1e12)
+	l.Crowd = within(l.Crowd, 1e4)
+	l.Strain, l.CellularSpread = within(l.Strain, 1), within(l.CellularSpread, 1)
+	for _, rate := range []*float32{&l.BackhaulRate, &l.RadioRate, &l.LinkRate, &l.CellularRate} {
+		*rate = within(*rate, 1e12)
+	}
 	l.Radio, l.Backhaul, l.Price = within(l.Radio, 1), within(l.Backhaul, 1), within(l.Price, 1)
 	return l
 }

@@ -24,7 +24,7 @@ type station struct {
 func (s *station) State() (holder.Report, flow.Load, float32) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	load := flow.Load{Crowd: 10 * rand.Float32(), Radio: rand.Float32(), Backhaul: rand.Float32(), Slowness: 1, BackhaulRate: float32(s.report.Idle)}
+	load := flow.Load{Crowd: 10 * rand.Float32(), Radio: rand.Float32(), Backhaul: rand.Float32(), BackhaulRate: float32(s.report.Idle)}
 	return s.report, load, rand.Float32() / 10
 }
 

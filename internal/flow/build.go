@@ -7,8 +7,8 @@ import (
 	"velmora.example/roadside.git/internal/scenario"
 )
 
-// longestHop is the time after which the next contact counts as the start of another trip.
-const longestHop = 600
+// LongestHop is the time after which the next contact counts as the start of another trip.
+const LongestHop = 600
 
 // Build counts the turns in measured trips, among the given number of access points.
 func Build(aps int, vehicles []scenario.Vehicle) *Model {
@@ -19,7 +19,7 @@ func Build(aps int, vehicles []scenario.Vehicle) *Model {
 		for i := 0; i+1 < len(v.Contacts); i++ {
 			c, next := v.Contacts[i], v.Contacts[i+1]
 			seen := Turn{From: from, To: next.AP, Stay: c.Leave - c.Enter, Hop: max(next.Enter, c.Leave) - c.Enter}
-			if from = c.AP; seen.Hop > longestHop {
+			if from = c.AP; seen.Hop > LongestHop {
 				from = None
 				continue
 			}

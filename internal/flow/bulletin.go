@@ -18,10 +18,14 @@ type Load struct {
 	Price float32
 	// RadioTaken and BackhaulTaken are the shares of each link that went to each of Bids or more.
 	RadioTaken, BackhaulTaken [Levels]float32
-	// Slowness is how long tablets here have lately taken over cellular, as a multiple of the least.
-	Slowness float32
-	// BackhaulRate is in bytes a second. It is 0 for a backhaul that is cut off.
-	BackhaulRate float32
+	// Strain is the chance that cellular lets a player stall here.
+	Strain float32
+	// The rates are as measured, in bytes a second. BackhaulRate is 0 for a backhaul that is cut off.
+	// RadioRate is what the radio carries while it is busy, and LinkRate what one tablet gets over a
+	// whole contact. CellularRate is what tablets have lately had here, or 0 if none has said.
+	BackhaulRate, RadioRate, LinkRate, CellularRate float32
+	// CellularSpread is how far those tablets differed, as the mean distance between natural logarithms.
+	CellularSpread float32
 }
 
 // State says what the origin knows of an access point.
@@ -34,50 +38,75 @@ const (
 	Dark
 )
 
-// A Bulletin announces the load of every access point, and so every jam and dark area. It is its
+// An Entry is an access point's state and load in a few bytes. The zero Entry is Unreported, and any
+// bytes are safe to read as one.
+type Entry [entryBytes]byte
+
+const (
+	takenAt    = 11
+	entryBytes = takenAt + 2*Levels
+	mostCrowd  = 256
+)
+
+// NewEntry packs the load of an access point that is Lit.
+func NewEntry(l Load) Entry {
+	e := Entry{
+		byte(Lit), pack(root(l.Crowd), root(mostCrowd)), pack(l.Radio, 1), pack(l.Backhaul, 1), pack(root(l.Price), 1), pack(l.Strain, 1),
+		packRate(l.BackhaulRate), packRate(l.RadioRate), packRate(l.LinkRate), packRate(l.CellularRate), pack(l.CellularSpread, 1),
+	}
+	for k := range Levels {
+		e[takenAt+k] = pack(l.RadioTaken[k], 1)
+		e[takenAt+Levels+k] = pack(l.BackhaulTaken[k], 1)
+	}
+	return e
+}
+
+// State says what the origin knows of the access point.
+func (e Entry) State() State { return State(e[0]) }
+
+// Load unpacks the load, which is zero unless the state is Lit.
+func (e Entry) Load() Load {
+	if e.State() != Lit {
+		return Load{}
+	}
+	crowd, price := unpack(e[1], root(mostCrowd)), unpack(e[4], 1)
+	l := Load{
+		Crowd: crowd * crowd, Radio: unpack(e[2], 1), Backhaul: unpack(e[3], 1), Price: price * price, Strain: unpack(e[5], 1),
+		BackhaulRate: rates[e[6]], RadioRate: rates[e[7]], LinkRate: rates[e[8]], CellularRate: rates[e[9]], CellularSpread: unpack(e[10], 1),
+	}
+	for k := range Levels {
+		l.RadioTaken[k] = unpack(e[takenAt+k], 1)
+		l.BackhaulTaken[k] = unpack(e[takenAt+Levels+k], 1)
+	}
+	return l
+}
+
+// A Bulletin has an Entry for every access point, and so shows every jam and dark area. It is its
 // own wire form. An empty one knows nothing, and any bytes are safe to read as one.
 type Bulletin []byte
-
-const entryBytes = 7 + 2*Levels
 
 // NewBulletin returns a bulletin with nothing reported.
 func NewBulletin(aps int) Bulletin { return make(Bulletin, aps*entryBytes) }
 
 // Set records an access point's load.
 func (b Bulletin) Set(ap int32, l Load) {
-	rate := float32(math.Log2(float64(l.BackhaulRate) + 1))
-	copy(b[int(ap)*entryBytes:], []byte{
-		byte(Lit), pack(root(l.Crowd), 16), pack(l.Radio, 1), pack(l.Backhaul, 1), pack(root(l.Price), 1), pack(l.Slowness, 8), pack(rate, 32),
-	})
-	taken := b[int(ap)*entryBytes+7:]
-	for k := range Levels {
-		taken[k], taken[Levels+k] = pack(l.RadioTaken[k], 1), pack(l.BackhaulTaken[k], 1)
-	}
+	e := NewEntry(l)
+	copy(b[int(ap)*entryBytes:], e[:])
 }
 
 // SetDark records that an access point does not answer.
 func (b Bulletin) SetDark(ap int32) { b[int(ap)*entryBytes] = byte(Dark) }
 
-// At gives an access point's state and, if that is Lit, its load.
-func (b Bulletin) At(ap int32) (State, Load) {
+// Entry gives an access point's entry.
+func (b Bulletin) Entry(ap int32) Entry {
 	at := int(ap) * entryBytes
 	if ap < 0 || at+entryBytes > len(b) {
-		return Unreported, Load{}
+		return Entry{}
 	}
-	e := b[at : at+entryBytes]
-	if State(e[0]) != Lit {
-		return State(e[0]), Load{}
-	}
-	crowd, price := unpack(e[1], 16), unpack(e[4], 1)
-	l := Load{
-		Crowd: crowd * crowd, Radio: unpack(e[2], 1), Backhaul: unpack(e[3], 1), Price: price * price,
-		Slowness: unpack(e[5], 8), BackhaulRate: rates[e[6]],
-	}
-	for k := range Levels {
-		l.RadioTaken[k], l.BackhaulTaken[k] = unpack(e[7+k], 1), unpack(e[7+Levels+k], 1)
-	}
-	return Lit, l
+	return Entry(b[at : at+entryBytes])
 }
+
+func packRate(rate float32) byte { return pack(float32(math.Log2(float64(rate)+1)), 32) }
 
 var rates = func() (r [256]float32) {
 	for i := range r {

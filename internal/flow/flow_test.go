@@ -44,16 +44,17 @@ func TestUnknownPlacesHaveUsualTimesAndNoWayOn(t *testing.T) {
 }
 
 func TestBulletinKeepsLoadsRoughly(t *testing.T) {
-	b, want := flow.NewBulletin(3), flow.Load{Crowd: 12, Radio: 0.4, Backhaul: 0.9, Price: 0.05, Slowness: 2, BackhaulRate: 2.5e6}
+	b, want := flow.NewBulletin(3), flow.Load{Crowd: 12, Radio: 0.4, Backhaul: 0.9, Price: 0.05, Strain: 0.2, BackhaulRate: 2.5e6}
 	b.Set(0, want)
 	b.SetDark(1)
-	state, got := b.At(0)
+	entry := b.Entry(0)
+	state, got := entry.State(), entry.Load()
 	require.Equal(t, flow.Lit, state)
 	require.InEpsilonSlice(t,
-		[]float32{want.Crowd, want.Radio, want.Backhaul, want.Price, want.Slowness, want.BackhaulRate},
-		[]float32{got.Crowd, got.Radio, got.Backhaul, got.Price, got.Slowness, got.BackhaulRate}, 0.05)
+		[]float32{want.Crowd, want.Radio, want.Backhaul, want.Price, want.Strain, want.BackhaulRate},
+		[]float32{got.Crowd, got.Radio, got.Backhaul, got.Price, got.Strain, got.BackhaulRate}, 0.05)
 	for ap, want := range map[int32]flow.State{1: flow.Dark, 2: flow.Unreported, 3: flow.Unreported, -1: flow.Unreported} {
-		state, _ := b.At(ap)
+		state := b.Entry(ap).State()
 		require.Equal(t, want, state)
 	}
 }

@@ -37,8 +37,8 @@ type Model struct {
 
 // What a tablet assumes of a contact where nothing was measured.
 const (
-	usualStay = 15
-	usualHop  = 20
+	UsualStay = 15
+	UsualHop  = 20
 )
 
 // APs gives the number of access points that the model covers.
@@ -119,7 +119,7 @@ func (m *Model) Pass(from, ap, to int32) Turn {
 
 func (m *Model) usual(from, to int32) Turn {
 	if m == nil || m.Hop <= 0 {
-		return Turn{From: from, To: to, Stay: usualStay, Hop: usualHop}
+		return Turn{From: from, To: to, Stay: UsualStay, Hop: UsualHop}
 	}
 	return Turn{From: from, To: to, Stay: m.Stay, Hop: m.Hop}
 }
@@ -144,7 +144,7 @@ func DecodeModel(data []byte) (*Model, error) {
 		return nil, errors.New("flow model: its index does not match its turns")
 	}
 	for _, t := range m.Turns {
-		if t.To < 0 || t.To >= m.APs() || !(t.Stay >= 0 && t.Hop >= t.Stay && t.Hop <= longestHop) {
+		if t.To < 0 || t.To >= m.APs() || !(t.Stay >= 0 && t.Hop >= t.Stay && t.Hop <= LongestHop) {
 			return nil, fmt.Errorf("flow model: impossible turn %+v", t)
 		}
 	}

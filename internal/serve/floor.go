@@ -38,7 +38,7 @@ func (s *Scheduler) Floor() float64 {
 	}
 	l := &s.meter.load
 	dear := (float64(l.BackhaulTaken[flow.Levels/2]) - dearFrom) / dearSpan
-	strained := (float64(l.Slowness) - 1) / strainSpan
+	strained := float64(l.Strain) / strainSpan
 	return max(FillFloor*(1-max(dear, strained, 0)), LeastFloor)
 }
 

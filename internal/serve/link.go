@@ -12,6 +12,9 @@ type Backhaul struct {
 	Latency float64
 }
 
+// SuspectDoubt is the Doubt of a link that has gone silent. It leaves next to nothing to promise.
+const SuspectDoubt = 0.999
+
 // link is what a Config doesn't say of the backhaul.
 type link struct {
 	doubt, latency float64
@@ -43,7 +46,7 @@ func (s *Scheduler) withdrawUnpullable(now float64) {
 	for i, end := 0, now; i < len(s.pulls); {
 		p := s.pulls[i]
 		done := end + p.left/best
-		late := slices.IndexFunc(s.jobs, func(j *job) bool { return j.pull == p && done+j.left/s.linkRate() > j.deadline+guard })
+		late := slices.IndexFunc(s.jobs, func(j *job) bool { return j.pull == p && done+leastSendTime(j) > j.deadline+guard })
 		if late < 0 {
 			i, end = i+1, done
 		} else {

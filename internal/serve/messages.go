@@ -15,9 +15,9 @@ type Look struct {
 	Track chunk.TrackID
 	// Stay is how long the tablet expects to be in range. It is 0 on a second look in one contact.
 	Stay float32
-	// Slowness is how long its last chunk over cellular took, as a multiple of the least. It is 0
-	// if there was none since the last Look.
-	Slowness float32
+	// CellularRate is what cellular has lately given it, in bytes a second, or 0 if it has no news
+	// since the last Look. Strain is the chance that this lets its player stall.
+	CellularRate, Strain float32
 }
 
 // An Offer answers a Look.
@@ -27,6 +27,8 @@ type Offer struct {
 	// Spare are verified chunks that it pulled for viewers. They may be evicted at any time.
 	Spare chunk.Set
 	Load  Load
+	// Rate is what the radio can promise this tablet just now, in bytes a second.
+	Rate float32
 }
 
 // A Request asks for a chunk from a byte offset to its end.
@@ -35,7 +37,7 @@ type Request struct {
 	From  int64
 	// Within is the deadline for the last byte.
 	Within float32
-	// Stay is how long the tablet expects to remain in range.
+	// Stay is how long the tablet expects to remain in range. It is below 0 for one that is overdue.
 	Stay float32
 	// Worth, from 0 to 1, is the chance that a chunk is late if this request is not served.
 	Worth float32

@@ -1,6 +1,7 @@
 package serve
 
 import (
+	"math"
 	"slices"
 
 	"velmora.example/roadside.git/internal/chunk"
@@ -16,25 +17,6 @@ type job struct {
 	worth           float64
 	pull            *pull   // the bytes that it waits for, if any
 	slack           float64 // set by timeRadio
-}
-
-// A guest is a tablet with jobs.
-type guest struct {
-	tablet  Tablet
-	jobs    int
-	queued  float64 // scratch of timeRadio
-	sending bool    // scratch of grantRadio
-}
-
-func (s *Scheduler) guest(tablet Tablet) *guest {
-	for _, g := range s.guests {
-		if g.tablet == tablet {
-			return g
-		}
-	}
-	g := &guest{tablet: tablet}
-	s.guests = append(s.guests, g)
-	return g
 }
 
 func (s *Scheduler) job(ticket Ticket) *job {
@@ -78,21 +60,29 @@ func (s *Scheduler) withdraw(j *job, why Verdict) {
 	s.dropJob(j)
 }
 
-// timeRadio gives each job its slack if all were sent in order of deadline. A job waits for other
-// tablets' bytes at the radio's whole rate, and for its own tablet's at the rate of one link.
-func (s *Scheduler) timeRadio(now float64) {
-	for _, g := range s.guests {
-		g.queued = 0
-	}
-	all, link := 0.0, s.linkRate()
-	for _, j := range s.jobs {
-		all += j.left
-		j.guest.queued += j.left
-		j.slack = j.deadline - now - max((all-j.left)/s.cfg.RadioRate+j.left/link, j.guest.queued/link)
-	}
+// sendTime is the longest that the rest of a job should take with its link to itself.
+func (s *Scheduler) sendTime(j *job) float64 {
+	return j.left / (j.guest.rate * (1 - s.pattern.doubt()))
 }
 
-func (s *Scheduler) linkRate() float64 { return min(s.cfg.LinkRate, s.cfg.RadioRate) }
+// leastSendTime is the least that it can take.
+func leastSendTime(j *job) float64 { return j.left / j.guest.peak }
+
+// timeRadio gives each job its slack if all were sent in order of deadline. A job waits for other
+// tablets' airtime on all the radio's streams, and for its own tablet's on one.
+func (s *Scheduler) timeRadio(now float64) {
+	for _, j := range s.jobs {
+		j.guest.queued = 0
+		s.estimate(now, j.guest)
+	}
+	others := 0.0
+	for _, j := range s.jobs {
+		own := s.sendTime(j)
+		j.guest.queued += own
+		j.slack = j.deadline - now - max(others/s.streams+own, j.guest.queued)
+		others += own
+	}
+}
 
 // radioFits reports whether the new job, and all that it goes ahead of, can be on time.
 func (s *Scheduler) radioFits(now float64, added *job) bool {
@@ -107,7 +97,7 @@ const tolerance = 0.25
 func (s *Scheduler) withdrawLate(now float64) {
 	for i := 0; i < len(s.jobs); {
 		j := s.jobs[i]
-		end := now + j.left/s.linkRate() - tolerance
+		end := now + leastSendTime(j) - tolerance
 		switch {
 		case j.pull != nil && s.cfg.BackhaulRate <= 0:
 			s.withdraw(j, NoBackhaul)
@@ -121,12 +111,13 @@ func (s *Scheduler) withdrawLate(now float64) {
 	}
 }
 
-// grantRadio serves the jobs that are short of slack by deadline, and the rest by worth for each
-// byte that is left. It serves few tablets at full speed, since half a chunk is of no use.
+// grantRadio serves the jobs that are short of slack by deadline, and the rest by what a second of
+// airtime gains. It serves few tablets at full speed, since half a chunk is of no use.
 func (s *Scheduler) grantRadio(now float64) {
 	s.timeRadio(now)
 	pressed := 0
 	for i, j := range s.jobs {
+		j.guest.sending = false
 		if j.slack <= guard {
 			pressed = i + 1
 			s.wakeBy(now, min(max(j.deadline, now+guard), j.deadline+tolerance/2))
@@ -134,34 +125,68 @@ func (s *Scheduler) grantRadio(now float64) {
 			s.wakeBy(now, now+j.slack-guard/2)
 		}
 	}
-	for _, g := range s.guests {
-		g.sending = false
+	s.sending = s.sending[:0]
+	waiting := s.nextSend(pressed)
+	for waiting != nil && len(s.sending) < s.mostSends(now) {
+		waiting.guest.sending = true
+		s.sending = append(s.sending, waiting)
+		waiting = s.nextSend(pressed)
 	}
-	free := s.cfg.RadioRate
+	s.timeShare = min(s.streams/float64(len(s.sending)), 1)
+	s.meter.radio = 0
 	clear(s.meter.radioTaken[:])
-	for free > 0 {
-		j := s.nextSend(pressed)
-		if j == nil {
-			break
+	for _, j := range s.sending {
+		s.meter.radio += s.timeShare / s.streams
+		take(&s.meter.radioTaken, j.worth, s.timeShare/s.streams)
+		s.next.Sends = append(s.next.Sends, Send{j.ticket, j.guest.rate * s.timeShare})
+		if waiting != nil && s.pattern.doubt() > steadyDoubt {
+			s.wakeBy(now, now+j.guest.checkAfter(now))
 		}
-		rate := min(free, s.cfg.LinkRate)
-		free -= rate
-		take(&s.meter.radioTaken, j.worth, rate/s.cfg.RadioRate)
-		j.guest.sending = true
-		s.next.Sends = append(s.next.Sends, Send{j.ticket, rate})
 	}
-	s.meter.radio = 1 - free/s.cfg.RadioRate
+}
+
+// checkAfter gives how long a guest may keep the radio from others before its rate is looked at again.
+func (g *guest) checkAfter(now float64) float64 {
+	if now > g.sampled+sampleLife/2 {
+		return probeSeconds
+	}
+	return recheckSeconds
+}
+
+// mostSends gives how many tablets may be sent to at once. A last part of a stream is used too,
+// though it slows the others, unless that would make one of them late.
+func (s *Scheduler) mostSends(now float64) int {
+	if s.cfg.FairAirtime {
+		return mostJobs
+	}
+	most := math.Ceil(s.streams)
+	for _, j := range s.sending {
+		if now+s.sendTime(j)*most/s.streams > j.deadline && now+s.sendTime(j) <= j.deadline {
+			return int(s.streams)
+		}
+	}
+	return int(most)
 }
 
 func (s *Scheduler) nextSend(pressed int) (best *job) {
+	most := -1.0
 	for i, j := range s.jobs {
-		switch {
-		case j.pull != nil || j.guest.sending || j.left <= 0:
-		case i < pressed:
+		if j.pull != nil || j.guest.sending || j.left <= 0 {
+			continue
+		}
+		if i < pressed {
 			return j
-		case best == nil || j.worth*j.size/j.left > best.worth*best.size/best.left:
-			best = j
+		}
+		if gain := j.gain(); gain > most {
+			best, most = j, gain
 		}
 	}
 	return best
+}
+
+// gain is what a second of airtime is worth to a job. It is less for a tablet that is still coming
+// toward the mast, since the same bytes will soon take less time.
+func (j *job) gain() float64 {
+	g := j.guest
+	return j.worth * j.size / j.left * g.rate * math.Pow(g.rate/g.peak, patience)
 }

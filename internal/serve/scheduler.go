@@ -7,17 +7,21 @@ package serve
 
 import (
 	"math"
-	"slices"
 
 	"velmora.example/roadside.git/internal/chunk"
 )
 
 // Config gives an access point's links, in bytes a second and seconds.
 type Config struct {
-	RadioRate, LinkRate, BackhaulRate float64
-	RadioRTT, BackhaulRTT             float64
+	// LinkRate is a first guess at what one tablet gets, which measuring replaces. RadioRate is for all
+	// together, and says only how many the radio can serve at once.
+	RadioRate, LinkRate   float64
+	BackhaulRate          float64
+	RadioRTT, BackhaulRTT float64
 	// SpareRoom is the disk space for pulled chunks, in bytes.
 	SpareRoom int64
+	// FairAirtime gives every tablet that waits the same time, as a stock radio does. It is for comparing.
+	FairAirtime bool
 }
 
 // A Ticket is the caller's name for one request.
@@ -36,7 +40,8 @@ const (
 	UrgentFill
 )
 
-// A Send lets a request use the radio at a rate.
+// A Send lets a request use the radio. It goes as fast as its link carries, and sends that run
+// together have equal time. Rate is what it is expected to get.
 type Send struct {
 	Ticket Ticket
 	Rate   float64
@@ -74,6 +79,7 @@ const (
 	jobsPerTablet = 12
 	mostJobs      = 256
 	mostPulls     = 256
+	mostGuests    = 2048
 	// Beyond manyJobs, the places that are left are kept for requests due within dueSoon seconds.
 	manyJobs, dueSoon = 160, 10
 )
@@ -83,30 +89,47 @@ const guard = 0.5
 
 // Scheduler is one access point's queues.
 type Scheduler struct {
-	cfg    Config
-	jobs   []*job  // by deadline
-	pulls  []*pull // by deadline
-	guests []*guest
-	idle   []*job // for reuse
-	fill   FillClass
-	floor  floor
-	link   link
-	spare  chunk.LRU
-	meter  meter
+	cfg   Config
+	jobs  []*job  // by deadline
+	pulls []*pull // by deadline
+	idle  []*job  // for reuse
+
+	guests  map[Tablet]*guest
+	sweepAt float64
+	pattern pattern
+	// streams is how many tablets the radio can serve at their links' full rates. Each job that is
+	// sending has timeShare of a stream.
+	streams, timeShare float64
+	sending            []*job
+
+	fill  FillClass
+	floor floor
+	link  link
+	spare chunk.LRU
+	meter meter
 
 	out, next Grants
 }
 
 // New returns a scheduler with nothing queued and no spare chunks.
 func New(cfg Config) *Scheduler {
-	return &Scheduler{cfg: cfg, meter: meter{load: Load{Slowness: 1}}}
+	cfg.LinkRate = min(cfg.LinkRate, cfg.RadioRate)
+	return &Scheduler{
+		cfg: cfg, guests: map[Tablet]*guest{}, pattern: newPattern(cfg.LinkRate), streams: cfg.RadioRate / cfg.LinkRate, timeShare: 1,
+	}
 }
 
 // Look answers a tablet's Look. placed is what the access point may offer of the track.
 func (s *Scheduler) Look(now float64, tablet Tablet, l Look, placed chunk.Set) Offer {
 	s.meter.arrive(now, l)
 	s.unstage(tablet, l.Track)
-	return Offer{Placed: placed, Spare: s.spare.Of(l.Track), Load: s.Load(now)}
+	g := s.guest(now, tablet)
+	if l.Stay > 0 && finite(l.Stay) {
+		g.arrive(now, tablet, float64(l.Stay))
+	}
+	s.estimate(now, g)
+	sure := g.rate * (1 - s.pattern.doubt())
+	return Offer{Placed: placed, Spare: s.spare.Of(l.Track), Load: s.Load(now), Rate: float32(sure)}
 }
 
 // Ask admits or refuses a request for a chunk of the given size. placed says whether the access
@@ -122,7 +145,8 @@ func (s *Scheduler) Ask(now float64, ticket Ticket, tablet Tablet, r Request, si
 	if len(s.jobs) >= mostJobs || len(s.jobs) >= manyJobs && r.Within > dueSoon {
 		return RadioBusy
 	}
-	g := s.guest(tablet)
+	g := s.guest(now, tablet)
+	g.leave = now + float64(r.Stay)
 	if g.jobs >= jobsPerTablet {
 		return OverQuota
 	}
@@ -164,6 +188,8 @@ func (s *Scheduler) Load(now float64) Load {
 	s.meter.advance(now)
 	l := s.meter.load
 	l.BackhaulRate = float32(s.cfg.BackhaulRate)
+	l.RadioRate = float32(s.pattern.overall.value * s.streams)
+	l.LinkRate = float32(s.pattern.linkRate())
 	return l
 }
 
@@ -176,7 +202,7 @@ func (s *Scheduler) Step(now float64) *Grants {
 	s.grantBackhaul(now)
 	s.grantRadio(now)
 	s.evict()
-	s.guests = slices.DeleteFunc(s.guests, func(g *guest) bool { return g.jobs == 0 })
+	s.forgetGuests(now)
 
 	s.out, s.next = s.next, Grants{
 		Sends: s.out.Sends[:0], Pulls: s.out.Pulls[:0],

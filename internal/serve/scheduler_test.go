@@ -266,7 +266,7 @@ func TestOpeningsHaveTheWholeLinkButCannotStarveFill(t *testing.T) {
 }
 
 func TestBulkFillYieldsToViewersInNeedButNeverStops(t *testing.T) {
-	share := func(worth, slowness float32) float64 {
+	share := func(worth, strain float32) float64 {
 		r := newRig(links)
 		r.SetFill(serve.BulkFill)
 		for i := range int32(150) {
@@ -276,14 +276,14 @@ func TestBulkFillYieldsToViewersInNeedButNeverStops(t *testing.T) {
 			if second == 60 {
 				r.filled = 0
 			}
-			r.Look(r.now, 1, serve.Look{Slowness: slowness}, nil)
+			r.Look(r.now, 1, serve.Look{CellularRate: 1e6, Strain: strain}, nil)
 			r.run(1)
 		}
 		return r.filled / 100 / links.BackhaulRate
 	}
 	require.InEpsilon(t, serve.FillFloor, share(0.1, 0), 0.05)
 	require.InEpsilon(t, serve.LeastFloor, share(1, 0), 0.05)
-	require.InEpsilon(t, serve.LeastFloor, share(0.1, 2), 0.05)
+	require.InEpsilon(t, serve.LeastFloor, share(0.1, 1), 0.05)
 }
 
 func TestUrgentRepairYieldsToDeadlinesButNotToStaging(t *testing.T) {

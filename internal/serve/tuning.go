@@ -11,8 +11,49 @@ const (
 	openings = 2
 
 	// Bulk fill's floor falls to LeastFloor as the share of the backhaul that goes to high bids rises
-	// from dearFrom by dearSpan, or as cellular gets slower than its best by strainSpan.
+	// from dearFrom by dearSpan, or as the strain on cellular rises to strainSpan.
 	dearFrom   = 0.2
 	dearSpan   = 0.2
 	strainSpan = 0.1
+	// cellularMemory is how many tablets' word on cellular is averaged. Each is off by a factor of
+	// about two, but a district can fill up within a minute.
+	cellularMemory = 6
+)
+
+// Measuring the radio, with times in seconds. journal/airtime.md says how they were fitted.
+const (
+	// sampleSeconds of airtime make a sample. Less would be mostly the noise of round trips.
+	sampleSeconds = 0.04
+	// A sample counts half after sampleLife, in which a vehicle passes a tenth of a site's range.
+	sampleLife = 2.0
+	// A tablet's level is the mean of its last levelMemory samples of up to levelSeconds each, and
+	// of levelDoubt more at the site's usual level.
+	levelSeconds = 0.15
+	levelMemory  = 8.0
+	levelDoubt   = 1.0
+	// patternMemory is the airtime that a site's pattern remembers: tens of contacts, and yet a radio
+	// that has been knocked askew shows within minutes.
+	patternMemory = 30.0
+	// phaseDoubt is the airtime after which a phase's own samples count as much as the site's mean.
+	phaseDoubt = 0.5
+	// errorMargin times the mean shortfall of samples is not promised, up to mostRadioDoubt.
+	errorMargin    = 3.0
+	mostRadioDoubt = 0.6
+	// slowestLink, as a share of the configured rate, keeps a dead link's times finite.
+	slowestLink = 1e-3
+	// estimateEvery spares working the same estimates out again for each request of a burst.
+	estimateEvery = 0.1
+
+	// Where others wait, a tablet whose rate is only a guess is looked at again after probeSeconds, and
+	// any other after recheckSeconds. A radio whose doubt is below steadyDoubt needs neither.
+	probeSeconds   = 0.06
+	recheckSeconds = 0.4
+	steadyDoubt    = 0.01
+	// patience is how strongly a tablet is put off while its rate is below its peak to come.
+	patience = 1.0
+
+	// shortestStay is assumed of a tablet that names less.
+	shortestStay = 2
+	// A tablet that asks for nothing is remembered for guestMemory, which is over the time between its looks.
+	guestMemory = 40
 )

@@ -1,7 +1,10 @@
 package sim
 
 import (
+	"math"
+
 	"velmora.example/roadside.git/internal/fetch"
+	"velmora.example/roadside.git/internal/scenario"
 	"velmora.example/roadside.git/internal/score"
 )
 
@@ -12,42 +15,56 @@ func (v *vehicle) startCellular(k *worker, now float64, g fetch.Get) {
 		row:  score.Row{Kind: score.Cellular, View: v.view, Title: k.live.Views[v.view].Title, Chunk: index},
 		size: float64(v.track.Size(index) - g.Request.From), ready: now + k.city.CellularRTTMs/1000,
 	}
-	v.setCellularRate(k)
+	v.setCellularRate(k, now)
 }
 
-// district gives that of the last access point entered before this step, or else of the first.
-func (v *vehicle) district(k *worker) int32 {
+// cellularAround gives the district and the signal of the last access point entered, or else of the
+// first. It notes when that next changes.
+func (v *vehicle) cellularAround(k *worker, now float64) (district int32, share float64) {
 	contacts := k.live.Vehicles[v.index].Contacts
+	v.cellularUntil = math.Inf(1)
 	if len(contacts) == 0 {
-		return k.city.APs[0].District
+		return k.city.APs[0].District, 1
 	}
-	last := min(int(k.roster.seats[v.index].contact), len(contacts)-1)
-	for last > 0 && float64(contacts[last].Enter) > k.now {
-		last--
+	for ; v.cellularContact+1 < len(contacts); v.cellularContact++ {
+		next := float64(contacts[v.cellularContact+1].Enter)
+		if next > now {
+			v.cellularUntil = next
+			break
+		}
 	}
-	return k.city.APs[contacts[last].AP].District
+	c := contacts[v.cellularContact]
+	return k.city.APs[c.AP].District, c.Cellular()
 }
 
-func (v *vehicle) setCellularRate(k *worker) {
-	// A row stands for an even rate in one district, and each district has its own.
-	if district := v.district(k); district != v.cellularDistrict {
+func (v *vehicle) setCellularRate(k *worker, now float64) {
+	// A row stands for an even rate in one place, and each place has its own.
+	before := v.cellularContact
+	district, share := v.cellularAround(k, now)
+	if v.cellularContact != before && v.cellularGet != 0 {
 		v.cellular.log(k.rows)
-		v.cellular.row.Start, v.cellularDistrict = v.cellular.row.End, district
+		v.cellular.row.Start = max(v.cellular.row.End, now)
 	}
-	v.cellular.rate = k.tablet.CellularRate * k.shared.districts[v.cellularDistrict].factor * k.shared.origin.factor
+	v.cellularDistrict = district
+	v.cellular.rate = share * scenario.Payload * k.tablet.CellularRate * k.shared.districts[district].factor * k.shared.origin.factor
 }
 
 // moveCellular runs the cellular link up to the given time.
 func (v *vehicle) moveCellular(k *worker, to float64) {
-	if v.cellularGet == 0 || v.cellular.rate <= 0 {
-		v.cellularAt = to
+	from := v.cellularAt
+	v.cellularAt = to
+	if v.cellularGet == 0 {
 		return
 	}
-	moved := v.cellular.move(v.cellularAt, to, k.rows)
-	k.used.districts[v.cellularDistrict].count(moved/k.shared.districts[v.cellularDistrict].factor, moved)
-	k.used.origin.count(moved/k.shared.origin.factor, moved)
-	if v.cellularAt = to; v.cellular.done() {
+	moved := v.cellular.move(from, to, k.rows)
+	if moved > 0 {
+		k.used.districts[v.cellularDistrict].count(moved/k.shared.districts[v.cellularDistrict].factor, moved)
+		k.used.origin.count(moved/k.shared.origin.factor, moved)
+	}
+	if v.cellular.done() {
 		v.endCellular(k, to)
+	} else if to >= v.cellularUntil {
+		v.setCellularRate(k, to)
 	}
 }
 

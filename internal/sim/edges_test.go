@@ -42,8 +42,8 @@ func TestViewersAndFillingShareTheOriginsLink(t *testing.T) {
 		}
 	}
 	capacity := scenario.BytesPerSecond(city.OriginMbps) * city.ScoreToS
-	require.Greater(t, sent[true], 0.1*capacity)
-	require.Less(t, sent[true]+sent[false], 1.03*capacity)
+	require.Greater(t, sent[true], 0.04*capacity)
+	require.Less(t, sent[true]+sent[false], capacity)
 }
 
 func TestAWipedCacheLosesWhatItHadPulled(t *testing.T) {

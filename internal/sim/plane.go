@@ -24,7 +24,7 @@ type Plane interface {
 	// Held gives the placed copies that an access point offers. It changes only with Version.
 	placement.Map
 	Version(ap int32) uint64
-	// Forecast gives the placement that tablets have downloaded.
+	// Forecast gives the placement that the origin guides tablets by.
 	Forecast() placement.Map
 	// Dark reports whether the origin has noticed that the access point is gone.
 	Dark(ap int32) bool

@@ -44,7 +44,7 @@ func (r *roster) assign(w *world) {
 	for i := range r.seats {
 		s := &r.seats[i]
 		if s.leave < w.now || s.contact < 0 {
-			s.advance(w.live.Vehicles[i].Contacts, w.now, w.city.JoinS)
+			s.advance(w.live.Vehicles[i].Contacts, w.now, joinSeconds(&w.city.Physics))
 		}
 		if s.join < w.end {
 			r.ends[s.ap]++

@@ -49,7 +49,9 @@ func newLinkUse(city *scenario.City) linkUse {
 type sharedLinks struct {
 	origin     throttle
 	originDown []bool
-	districts  []throttle
+	// majority is set while most of the origin's nodes have power.
+	majority  bool
+	districts []throttle
 }
 
 func newSharedLinks(city *scenario.City, live *scenario.Live) sharedLinks {
@@ -59,7 +61,7 @@ func newSharedLinks(city *scenario.City, live *scenario.Live) sharedLinks {
 			nodes = max(nodes, e.Target+1|1)
 		}
 	}
-	s := sharedLinks{origin: throttle{factor: 1}, originDown: make([]bool, nodes), districts: make([]throttle, len(city.Districts))}
+	s := sharedLinks{origin: throttle{factor: 1}, majority: true, originDown: make([]bool, nodes), districts: make([]throttle, len(city.Districts))}
 	for i := range s.districts {
 		s.districts[i].factor = 1
 	}
@@ -73,16 +75,17 @@ func (s *sharedLinks) reshare(w *world) {
 			up += 1 / float64(len(s.originDown))
 		}
 	}
+	s.majority = up > 0.5
 	var origin flowUse
 	for _, k := range w.workers {
 		origin.take(&k.used.origin)
 	}
-	s.origin.update(scenario.BytesPerSecond(w.city.OriginMbps)*up*seconds, origin)
+	s.origin.update(payload(w.city.OriginMbps)*up*seconds, origin)
 	for d := range s.districts {
 		var district flowUse
 		for _, k := range w.workers {
 			district.take(&k.used.districts[d])
 		}
-		s.districts[d].update(scenario.BytesPerSecond(w.city.CellularDistrictMbps)*seconds, district)
+		s.districts[d].update(payload(w.city.CellularDistrictMbps)*seconds, district)
 	}
 }

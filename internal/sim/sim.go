@@ -8,6 +8,7 @@
 package sim
 
 import (
+	"cmp"
 	"context"
 	"math"
 	"runtime"
@@ -17,6 +18,7 @@ import (
 	"velmora.example/roadside.git/internal/chunk"
 	"velmora.example/roadside.git/internal/fetch"
 	"velmora.example/roadside.git/internal/flow"
+	"velmora.example/roadside.git/internal/guide"
 	"velmora.example/roadside.git/internal/placement"
 	"velmora.example/roadside.git/internal/scenario"
 	"velmora.example/roadside.git/internal/score"
@@ -24,7 +26,7 @@ import (
 )
 
 const (
-	// A bulletin is made this often, and reaches tablets this much later, in seconds.
+	// Access points' loads are gathered this often, and the origin's answers have them this much later, in seconds.
 	bulletinEvery, bulletinDelay = 30, 15
 	// longestAftermath bounds the wait for repair and rollout after the viewers are gone.
 	longestAftermath = 48 * 3600
@@ -33,6 +35,11 @@ const (
 // Options says how to run a scenario.
 type Options struct {
 	Tablet fetch.Policy
+	// FairAirtime has the radios share their time evenly, as stock ones do.
+	FairAirtime bool
+	// RadioGuess is the radio rate that access points and tablets are configured with, as a multiple of
+	// the real one. Zero means 1.
+	RadioGuess float64
 	// Log, if not nil, gets the transfer log.
 	Log *score.Log
 	// Outages, if not nil, replace the run's own events in telling which views cross a dark area.
@@ -45,11 +52,15 @@ type Options struct {
 	First   *placement.Placement
 }
 
+func (o Options) radioGuess() float64 { return cmp.Or(o.RadioGuess, 1) }
+
 // Result is the score of a simulation.
 type Result struct {
 	*score.Result
 	control.Figures
 	LateByCause Causes `json:"late_by_cause"`
+	// BrokenAdmissions is the share of admitted requests that were withdrawn or late, of those that ended in range.
+	BrokenAdmissions float64 `json:"broken_admissions"`
 	// Last is the product's own placement at the end of the run, and nil for a peer.
 	Last *placement.Placement `json:"-"`
 }
@@ -61,9 +72,9 @@ type world struct {
 	scorer *score.Scorer
 	tablet fetch.Config
 
-	now, end float64 // of the step
-	forecast fetch.Forecast
-	bulletin flow.Bulletin // made, and not yet out
+	now, end float64       // of the step
+	known    guide.City    // to the origin
+	bulletin flow.Bulletin // made, and not yet known
 	events   []scenario.Event
 
 	stations []station
@@ -76,11 +87,13 @@ type world struct {
 // A worker runs stations and lone vehicles, and collects what they produce.
 type worker struct {
 	*world
-	rows     *score.Shard
-	stagings []staging
-	answers  []stagingAnswer
-	used     linkUse
-	causes   Causes
+	rows       *score.Shard
+	stagings   []staging
+	answers    []stagingAnswer
+	used       linkUse
+	causes     Causes
+	admissions admissions
+	answer     guide.Answer // scratch
 }
 
 // Run simulates the live part of a scenario under a control plane.
@@ -109,9 +122,13 @@ func Run(ctx context.Context, city *scenario.City, live *scenario.Live, plane Pl
 	}
 	r := &Result{Result: w.scorer.Result()}
 	r.Control = control
+	var ended, broken int64
 	for _, k := range w.workers {
 		r.LateByCause.add(k.causes)
+		ended += k.admissions.ended
+		broken += k.admissions.broken
 	}
+	r.BrokenAdmissions = float64(broken) / float64(max(ended, 1))
 	r.LateByCause.share(r.Result)
 	return r, nil
 }
@@ -121,14 +138,16 @@ func stepSeconds(city *scenario.City) float64 { return min(max(city.JoinS, 0.25)
 func newWorld(city *scenario.City, live *scenario.Live, plane Plane, opt Options) *world {
 	w := &world{
 		city: city, live: live, plane: plane, scorer: score.New(city, live, opt.Log), events: live.Events,
-		tablet:   fetch.ConfigFor(opt.Tablet, &city.Physics),
-		forecast: fetch.Forecast{Flow: flow.Build(len(city.APs), city.History.Vehicles)},
-		shared:   newSharedLinks(city, live),
+		tablet: fetch.ConfigFor(opt.Tablet, &city.Physics),
+		known:  guide.City{Flow: flow.Build(len(city.APs), city.History.Vehicles)},
+		shared: newSharedLinks(city, live),
 	}
+	w.tablet.LinkRate *= opt.radioGuess()
+	w.tablet.RadioRate *= opt.radioGuess()
 	if opt.Outages != nil {
 		w.scorer.Outages = opt.Outages
 	}
-	w.stations, w.vehicles = newStations(city), newVehicles(live)
+	w.stations, w.vehicles = newStations(city, opt), newVehicles(live)
 	w.roster = newRoster(len(w.stations), len(w.vehicles))
 	for range runtime.GOMAXPROCS(0) {
 		w.workers = append(w.workers, &worker{world: w, rows: w.scorer.Shard(), used: newLinkUse(city)})
@@ -161,7 +180,9 @@ func (w *world) cached(ap int32, id chunk.ID) {
 }
 
 func (w *world) step() {
-	w.forecast.Placement = w.plane.Forecast()
+	if w.known.Placement != w.plane.Forecast() {
+		w.known.Placement, w.known.Number = w.plane.Forecast(), w.known.Number.Next()
+	}
 	w.announce()
 	w.roster.assign(w)
 	w.inParallel(len(w.stations)+len(w.roster.alone), func(k *worker, i int) {
@@ -190,7 +211,7 @@ func (w *world) announce() {
 			}
 		}
 	case phase >= bulletinDelay && w.bulletin != nil:
-		w.forecast.Bulletin, w.bulletin = w.bulletin, nil
+		w.known.Bulletin, w.bulletin = w.bulletin, nil
 	}
 }
 

@@ -111,6 +111,9 @@ func TestLogKeepsToContactsPowerAndRates(t *testing.T) {
 		if seen[kind]++; kind == "holds" {
 			continue
 		}
+		if kind == "control" {
+			continue
+		}
 		require.LessOrEqual(t, bytes, scenario.BytesPerSecond(mbps[kind])*(end-start+0.002), row)
 		require.False(t, ap == city.APs[0].Name && end > downAt, row)
 		switch kind {
@@ -125,7 +128,7 @@ func TestLogKeepsToContactsPowerAndRates(t *testing.T) {
 			require.True(t, inRange, row)
 		}
 	}
-	require.Len(t, seen, 5)
+	require.Len(t, seen, 6)
 	for _, bytes := range pulled {
 		require.LessOrEqual(t, bytes, scenario.BytesPerSecond(city.BackhaulMbps)*(city.ScoreToS+1))
 	}

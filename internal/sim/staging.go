@@ -43,7 +43,7 @@ func (s *station) answerStaging(k *worker) {
 		return cmp.Or(cmp.Compare(a.sentAt, b.sentAt), cmp.Compare(a.sender.vehicle, b.sender.vehicle))
 	})
 	for _, m := range s.stagings {
-		if s.cfg.BackhaulRate <= 0 {
+		if !s.reachesOrigin() {
 			break
 		}
 		placed := chunk.NewSet(m.track.Count)

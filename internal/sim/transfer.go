@@ -30,13 +30,20 @@ func (t *transfer) endsAt(now float64) float64 {
 
 func (t *transfer) done() bool { return t.moved >= t.size }
 
+// delay holds a running transfer up, while other bytes have its link.
+func (t *transfer) delay(now, seconds float64) {
+	if t.rate > 0 {
+		t.ready = max(t.ready, now) + seconds
+	}
+}
+
 // move runs the transfer from one time to another, and gives the bytes that it moved.
 func (t *transfer) move(from, to float64, rows *score.Shard) float64 {
 	end := t.endsAt(from)
 	if from = max(from, t.ready); t.rate <= 0 || to < from || to == from && end > to {
 		return 0
 	}
-	if t.moved == 0 || from-t.row.End > longestPause {
+	if t.moved == 0 || from-t.row.End > longestPause || to-t.row.Start > score.MaxRowSeconds {
 		t.log(rows)
 		t.row.Start = from
 	}

@@ -6,6 +6,7 @@ import (
 
 	"velmora.example/roadside.git/internal/chunk"
 	"velmora.example/roadside.git/internal/fetch"
+	"velmora.example/roadside.git/internal/guide"
 	"velmora.example/roadside.git/internal/scenario"
 	"velmora.example/roadside.git/internal/score"
 	"velmora.example/roadside.git/internal/serve"
@@ -27,22 +28,29 @@ type vehicle struct {
 	staged  []stagingAnswer
 
 	views []int32 // still to come
+	// lastView is the present, last or first view, under which control bytes are logged.
+	lastView int32
 	viewing
 
 	cellular         transfer
 	cellularGet      fetch.GetID // 0 while the link is idle
 	cellularAt       float64     // up to when it has been moved
 	cellularDistrict int32
+	// cellularContact is the last contact entered, whose cellular signal holds until cellularUntil.
+	cellularContact int
+	cellularUntil   float64
 }
 
 // viewing is the state of the current view. fetch is nil between views.
 type viewing struct {
-	view       int32
-	track      *chunk.Track
-	player     *score.Player
-	fetch      *fetch.View
-	fetchWake  float64
-	lookedUp   float64 // when the title's version is known
+	view      int32
+	track     *chunk.Track
+	player    *score.Player
+	fetch     *fetch.View
+	fetchWake float64
+	// lookUpAt is when the title's version is known or, until found is set, when to ask for it.
+	lookUpAt   float64
+	found      bool
 	have       chunk.Set
 	needs      int32 // the chunk that the player is at
 	playerWake float64
@@ -55,18 +63,28 @@ type viewing struct {
 	blame
 }
 
-// mail is an answer on its way to the tablet: an offer, or else a refusal.
+// mail is an answer on its way to the tablet.
 type mail struct {
 	at      float64
+	kind    mailKind
 	offer   *serve.Offer
+	guide   *guide.Ask
 	get     fetch.GetID
 	verdict serve.Verdict
 }
 
+type mailKind uint8
+
+const (
+	refusalMail mailKind = iota
+	offerMail
+	guideMail
+)
+
 func newVehicles(live *scenario.Live) []vehicle {
 	vehicles := make([]vehicle, len(live.Vehicles))
 	for i, v := range live.Vehicles {
-		vehicles[i] = vehicle{index: int32(i), trip: fetch.NewTrip(), contact: -1}
+		vehicles[i] = vehicle{index: int32(i), trip: fetch.NewTrip(), contact: -1, lastView: score.None}
 		if v.RouteKnown {
 			route := make([]int32, len(v.Contacts))
 			for n, c := range v.Contacts {
@@ -76,7 +94,9 @@ func newVehicles(live *scenario.Live) []vehicle {
 		}
 	}
 	for i, view := range live.Views {
-		vehicles[view.Vehicle].views = append(vehicles[view.Vehicle].views, int32(i))
+		v := &vehicles[view.Vehicle]
+		v.views = append(v.views, int32(i))
+		v.lastView = v.views[0]
 	}
 	return vehicles
 }
@@ -90,8 +110,8 @@ func (v *vehicle) begin(k *worker, s *station) {
 		v.readStaged()
 	}
 	if v.cellularGet != 0 {
-		v.setCellularRate(k)
-		v.wake = min(v.wake, v.cellular.endsAt(k.now))
+		v.setCellularRate(k, k.now)
+		v.wake = min(v.wake, v.cellular.endsAt(k.now), v.cellularUntil)
 	}
 }
 
@@ -109,20 +129,23 @@ func (v *vehicle) act(k *worker, s *station, now float64) {
 	if v.fetch == nil {
 		return
 	}
-	if now < v.lookedUp {
-		v.wake = min(v.wake, v.lookedUp)
+	if !v.found && now >= v.lookUpAt {
+		v.lookUpAt, v.found = v.lookUp(k, s, now)
+	}
+	if now < v.lookUpAt {
+		v.wake = min(v.wake, v.lookUpAt)
 		return
 	}
-	v.readMail(now)
+	v.readMail(k, s, now)
 	for again := true; again; {
-		again = v.obey(k, s, now, v.fetch.Step(now, k.forecast))
+		again = v.obey(k, s, now, v.fetch.Step(now))
 	}
 	v.wake = min(v.wake, v.fetchWake)
 	for _, m := range v.mail {
 		v.wake = min(v.wake, m.at)
 	}
 	if v.cellularGet != 0 {
-		v.wake = min(v.wake, v.cellular.endsAt(now))
+		v.wake = min(v.wake, v.cellular.endsAt(now), v.cellularUntil)
 	}
 }
 
@@ -135,6 +158,7 @@ func (v *vehicle) drive(k *worker, s *station, now float64) float64 {
 		if v.contact = seat.contact; s.powered {
 			v.joined, v.leaveAt = true, min(seat.leave, k.city.ScoreToS)
 			v.trip.Enter(now, s.ap)
+			s.tell(k, now, v, joinBytes)
 		}
 	}
 	if v.joined && now >= v.leaveAt {
@@ -154,7 +178,7 @@ func (v *vehicle) hangUp(k *worker, s *station, now float64) {
 		s.cut(k, now, v, allGets)
 	}
 	for _, m := range v.mail {
-		if m.offer == nil {
+		if m.kind == refusalMail {
 			v.fetch.Ended(now, m.get, 0, fetch.Cut)
 		}
 	}
@@ -199,17 +223,12 @@ func (v *vehicle) startView(k *worker) {
 	view := &k.live.Views[v.views[0]]
 	track, cfg := k.plane.Track(view.Title), k.tablet
 	cfg.Seed = uint64(v.views[0])
-	// One exchange with the origin finds the title's version, and another brings its manifest.
-	roundTrip := k.city.CellularRTTMs
-	if v.joined {
-		roundTrip = k.city.RadioRTTMs + k.city.BackhaulRTTMs
-	}
 	v.viewing = viewing{
 		needs: view.First, view: v.views[0], track: track, player: k.scorer.Player(v.views[0]),
-		fetch: fetch.NewView(cfg, v.trip, view.Start, track, view.First), lookedUp: view.Start + 2*roundTrip/1000,
-		have: chunk.NewSet(track.Count), placed: chunk.NewSet(track.Count), placedAP: -1, blame: newBlame(track),
+		fetch: fetch.NewView(cfg, v.trip, view.Start, track, view.First),
+		have:  chunk.NewSet(track.Count), placed: chunk.NewSet(track.Count), placedAP: -1, blame: newBlame(track),
 	}
-	v.views = v.views[1:]
+	v.lastView, v.views = v.view, v.views[1:]
 }
 
 // play hands the player the chunks that it needs by now, and gives the time that it needs the next.
@@ -237,13 +256,15 @@ func (v *vehicle) post(m mail) {
 	v.mail, v.wake = append(v.mail, m), min(v.wake, m.at)
 }
 
-func (v *vehicle) readMail(now float64) {
+func (v *vehicle) readMail(k *worker, s *station, now float64) {
 	v.mail = slices.DeleteFunc(v.mail, func(m mail) bool {
 		switch {
 		case m.at > now:
 			return false
-		case m.offer != nil:
+		case m.kind == offerMail:
 			v.fetch.Offered(*m.offer)
+		case m.kind == guideMail:
+			v.fetch.Guided(s.guide(k, now, v, m.guide))
 		default:
 			v.fetch.Answered(now, m.get, m.verdict)
 		}
@@ -268,7 +289,12 @@ func (v *vehicle) obey(k *worker, s *station, now float64, o *fetch.Orders) (new
 	if o.Look != nil && heard {
 		offer := s.scheduler.Look(now, serve.Tablet(v.index), *o.Look, slices.Clone(v.placedAt(k, s)))
 		v.sawOffer(k, now, &offer)
-		v.post(mail{at: now + s.cfg.RadioRTT, offer: &offer})
+		s.fetchHashes(k, now, v.track.ID)
+		v.post(mail{at: now + s.cfg.RadioRTT, kind: offerMail, offer: &offer})
+	}
+	if o.Guide != nil && heard {
+		// A tablet on a gateway learns which access point it has joined only from the welcome.
+		v.post(mail{at: now + 2*s.cfg.RadioRTT + s.cfg.BackhaulRTT, kind: guideMail, guide: o.Guide})
 	}
 	for _, g := range o.Gets {
 		if g.Cellular {
@@ -282,7 +308,7 @@ func (v *vehicle) obey(k *worker, s *station, now float64, o *fetch.Orders) (new
 		}
 	}
 	for _, st := range o.Stagings {
-		if heard && s.cfg.BackhaulRate > 0 {
+		if heard && s.reachesOrigin() {
 			k.stagings = append(k.stagings, staging{st, v.track, now, stagingSender{v.index, v.contact, v.view}})
 		}
 	}
@@ -308,6 +334,9 @@ func (v *vehicle) received(k *worker, now float64, id fetch.GetID, t *transfer) 
 	if t.row.Chunk == v.needs && !v.have.Has(v.needs) {
 		v.arrived, v.playerWake = now, now
 		v.player.Arrived(now)
+	}
+	if k.city.Rungs() > 1 {
+		k.rows.Add(score.Row{Kind: score.Handed, View: v.view, Title: t.row.Title, Chunk: t.row.Chunk, Start: now, End: now})
 	}
 	v.have.Add(t.row.Chunk)
 	v.sawArrival(k, now, &t.row)

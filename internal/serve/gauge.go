@@ -1,0 +1,125 @@
+package serve
+
+const (
+	// sampleTime is the seconds of granted transfer that make one sample.
+	sampleTime = 0.5
+	// mostUsed is over 1, since a sample may get bytes that the one before it waited for.
+	mostUsed = 1.1
+	// unsure is the doubt about a link that has not been measured lately, and leastDoubt about one
+	// that is steady. Each is the share of the rate that is not promised to tablets.
+	unsure, leastDoubt = 0.6, 0.03
+	// A link that is not measured is unknown again after forgetTime seconds. From idleTime on, its
+	// estimate makes up the way to the configured rate in about driftTime.
+	forgetTime, idleTime, driftTime = 900, 10, 60
+	// A sample that falls short by more than sudden, and not as the first, shows another link.
+	sudden = 0.3
+	// slowest keeps the estimate within reach of the configured rate.
+	slowest = 0.01
+	// Fills that get less of their grant than fillsShort show that the link is slower, and those that
+	// get more than fillsMet that it is not.
+	fillsShort, fillsMet = 0.8, 0.95
+	// longestLatency is in seconds. A longer wait is a fault, and says nothing of the next one.
+	longestLatency = 0.5
+	// On a link that has been found to be the limit, fills keep to this part of it, so that its queue drains.
+	fillHeadroom = 0.95
+	// atLimit is the part of its configured rate below which a link is the limit.
+	atLimit = 0.98
+)
+
+// A Gauge estimates what the backhaul gives viewers, from what their pulls got of their grants.
+// That takes in packet headers, other traffic, and a slow origin or disk. Pulls are held only to
+// the configured rate, so each of them would find a faster link at once.
+type Gauge struct {
+	configured float64
+	// share is the estimate as a part of the configured rate, and spread the part of it by which samples fall short.
+	share, spread float64
+	// stale falls with each sample, and rises with time, up to 1.
+	stale         float64
+	idle, latency float64 // seconds
+
+	pulls, fills Usage
+}
+
+// Usage is the bytes that a valve allowed, and those that came.
+type Usage struct{ Allowed, Moved float64 }
+
+// sample adds more usage. Once that makes a whole sample, it gives the part that was used.
+func (u *Usage) sample(more Usage, rate float64) (used float64, whole bool) {
+	if u.Allowed, u.Moved = u.Allowed+more.Allowed, u.Moved+more.Moved; u.Allowed < sampleTime*rate {
+		return 0, false
+	}
+	used, *u = min(u.Moved/u.Allowed, mostUsed), Usage{}
+	return used, true
+}
+
+// NewGauge returns a gauge that has only the configured rate to go by, in bytes a second.
+func NewGauge(configured float64) Gauge { return Gauge{configured: configured, share: 1, stale: 1} }
+
+// Backhaul gives the estimate.
+func (g *Gauge) Backhaul() Backhaul {
+	return Backhaul{Rate: g.share * g.configured, Doubt: g.doubt(), Latency: g.latency}
+}
+
+// PullPace gives the pace for a pull that is granted the given rate. It may have its part of all
+// that the link is meant to carry, and so it measures the link.
+func (g *Gauge) PullPace(rate float64) float64 { return rate / g.share }
+
+// FillPace gives the pace for fills that are granted the given rate.
+func (g *Gauge) FillPace(rate float64) float64 {
+	if g.share < atLimit {
+		return fillHeadroom * rate
+	}
+	return rate
+}
+
+// Pulled takes in a pull's progress. Its valve is set as for the configured rate.
+func (g *Gauge) Pulled(u Usage) {
+	if used, whole := g.pulls.sample(u, g.configured); whole {
+		g.learn(used)
+	}
+}
+
+// Filled takes in fills' progress at a pace. They are held to the estimate, so they can show only
+// that it is too high. Those that are held to their floor show nothing, since any link carries that.
+func (g *Gauge) Filled(u Usage, pace float64) {
+	if pace <= g.share*g.configured/2 {
+		return
+	}
+	switch used, whole := g.fills.sample(u, 2*g.share*g.configured); {
+	case whole && used < fillsShort:
+		g.learn(g.share * (used + 1) / 2)
+	case whole && used > fillsMet:
+		g.stale /= 3
+	}
+}
+
+// learn moves the estimate toward a sample, and all the way if it was stale.
+func (g *Gauge) learn(share float64) {
+	gain, shortfall := 0.25, max(1-share/g.share, 0)
+	if shortfall > sudden && g.spread > sudden/8 {
+		gain = 0.6 // It is no hiccup.
+	}
+	g.spread += (shortfall*(1-g.stale) - g.spread) / 4
+	g.share = min(max(g.share+(share-g.share)*max(gain, g.stale), slowest), 1)
+	g.stale, g.idle = g.stale/3, 0
+}
+
+// Answered takes in the seconds that the origin took to answer.
+func (g *Gauge) Answered(after float64) {
+	g.latency += (min(after, longestLatency) - g.latency) / 4
+}
+
+// Age lets seconds pass. The estimate drifts back up, since a link that admits nothing is never measured.
+func (g *Gauge) Age(passed float64) {
+	drift := 0.0
+	if g.idle += passed; g.idle > idleTime {
+		drift = (1 - g.share) * min(passed/driftTime, 1)
+	}
+	g.share += drift
+	g.stale = min(g.stale+passed/forgetTime+drift/g.share/unsure, 1)
+}
+
+// doubt is the part of the estimate that may not be there.
+func (g *Gauge) doubt() float64 {
+	return min(leastDoubt+3*g.spread+unsure*g.stale, unsure)
+}

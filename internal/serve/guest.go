@@ -1,0 +1,105 @@
+package serve
+
+import (
+	"math"
+
+	"velmora.example/roadside.git/internal/flow"
+)
+
+// A guest is a tablet in range, and what has been measured of its link.
+type guest struct {
+	tablet Tablet
+	jobs   int
+	// arrived, leave and heard are when it joined, when it expects to go, and when it last asked for anything.
+	arrived, leave, heard float64
+
+	// carried and airtime are the bytes and seconds of the sample under way.
+	carried, airtime float64
+	// sampled is when the last sample ended. recent is that sample, and level the mean of all, each
+	// as a multiple of the site's pattern.
+	sampled, recent, level float64
+	samples                float64
+
+	// rate is the estimate for now, and peak the best that is still to come, in bytes a second.
+	rate, peak, estimated float64
+
+	queued  float64 // scratch of timeRadio
+	sending bool    // scratch of grantRadio
+}
+
+// guest finds a tablet, or takes it in as if it had just joined.
+func (s *Scheduler) guest(now float64, tablet Tablet) *guest {
+	g := s.guests[tablet]
+	if g == nil {
+		g = new(guest)
+		g.arrive(now, tablet, flow.UsualStay)
+		s.guests[tablet] = g
+	}
+	g.heard = now
+	return g
+}
+
+// arrive begins a contact. The tablet's jobs, if it has any left from the last one, stay.
+func (g *guest) arrive(now float64, tablet Tablet, stay float64) {
+	never := math.Inf(-1)
+	*g = guest{tablet: tablet, jobs: g.jobs, arrived: now, leave: now + stay, heard: now, sampled: never, estimated: never, recent: 1, level: 1}
+}
+
+// forgetGuests drops the tablets that have gone, since a tablet leaves without a word.
+func (s *Scheduler) forgetGuests(now float64) {
+	if now < s.sweepAt && len(s.guests) < mostGuests {
+		return
+	}
+	s.sweepAt = now + guestMemory
+	crowded := len(s.guests) >= mostGuests
+	for tablet, g := range s.guests {
+		if g.jobs == 0 && (crowded || now > g.heard+guestMemory) {
+			delete(s.guests, tablet)
+		}
+	}
+}
+
+// phase gives the part of its expected stay that a guest has behind it.
+func (g *guest) phase(now float64) float64 {
+	return (now - g.arrived) / max(g.leave-g.arrived, shortestStay)
+}
+
+// estimate brings a guest's rates up to date. Its last sample counts while it is fresh, and then
+// the site's pattern at the guest's own level.
+func (s *Scheduler) estimate(now float64, g *guest) {
+	if now < g.estimated+estimateEvery {
+		return
+	}
+	usual, best := s.pattern.at(g.phase(now))
+	fresh := 1 / (1 + sq((now-g.sampled)/sampleLife))
+	g.rate = usual * (fresh*g.recent + (1-fresh)*g.level)
+	g.peak = max(best*g.level, g.rate)
+	g.estimated = now
+}
+
+// Carried reports that a tablet received bytes of a request within the given seconds, all through
+// which the request had a grant and bytes to send. That is how the radio is measured.
+func (s *Scheduler) Carried(now float64, ticket Ticket, bytes, seconds float64) {
+	j := s.job(ticket)
+	if j == nil || !(bytes >= 0 && seconds > 0) {
+		return
+	}
+	g := j.guest
+	g.carried += bytes
+	g.airtime += seconds * s.timeShare
+	if g.airtime < sampleSeconds {
+		return
+	}
+	s.estimate(now, g)
+	rate := max(g.carried/g.airtime, slowestLink*s.cfg.LinkRate)
+	s.pattern.learn(g.phase(now), rate, g.rate, g.airtime)
+	usual, _ := s.pattern.at(g.phase(now))
+	weight := min(g.airtime/levelSeconds, 1)
+	g.samples = min(g.samples+weight, levelMemory)
+	g.recent = rate / usual
+	g.level += (g.recent - g.level) * weight / (g.samples + levelDoubt)
+	g.carried, g.airtime = 0, 0
+	g.sampled, g.estimated = now, math.Inf(-1)
+}
+
+func sq(x float64) float64 { return x * x }

@@ -1,0 +1,113 @@
+package sim
+
+import (
+	"math"
+
+	"velmora.example/roadside.git/internal/chunk"
+	"velmora.example/roadside.git/internal/guide"
+	"velmora.example/roadside.git/internal/scenario"
+	"velmora.example/roadside.git/internal/score"
+)
+
+// What the daemons send beside chunks, in bytes.
+const (
+	// joinBytes is a TLS handshake with both certificates, a hello and its welcome.
+	joinBytes = 4000
+	// lookupBytes is the origin's signed word on a title's version.
+	lookupBytes = 600
+	// hashBytes is what a manifest has for each chunk.
+	hashBytes = 40
+)
+
+const (
+	// findGateway is the mean wait until a tablet notices a new access point: half of its heartbeat.
+	findGateway = 0.15
+	// lookupRetry is the pause before a tablet asks again for a title's version.
+	lookupRetry = 0.2
+	// realChunkBytes is the size that smaller chunks are taken to be scaled down from. Control bytes are scaled alike.
+	realChunkBytes = 3e6
+)
+
+// joinSeconds is the time from entering range until a tablet can say hello. TCP and TLS take a round trip each.
+func joinSeconds(p *scenario.Physics) float64 { return p.JoinS + findGateway + 2*p.RadioRTTMs/1000 }
+
+func (w *world) scaled(bytes int) float64 {
+	return math.Ceil(float64(bytes) * min(float64(w.city.ChunkBytes)/realChunkBytes, 1))
+}
+
+// tell sends control bytes to a vehicle over the radio. They go ahead of the chunks under way.
+func (s *station) tell(k *worker, now float64, v *vehicle, size int) (seconds float64) {
+	bytes := k.scaled(size)
+	rate, _ := v.radioRate(k, now)
+	if rate <= 0 || v.lastView == score.None {
+		return 0
+	}
+	seconds = bytes / rate
+	for i := range s.sends {
+		s.sends[i].delay(now, seconds/k.radioStreams())
+	}
+	k.rows.Add(score.Row{Kind: score.ControlBytes, AP: s.ap, View: v.lastView, Start: now, End: now, Bytes: int64(bytes)})
+	return seconds
+}
+
+// download brings control bytes from the origin over the backhaul, ahead of the chunks under way.
+func (s *station) download(k *worker, now float64, size int) (seconds float64) {
+	bytes := k.scaled(size)
+	seconds = bytes / s.backhaul.rate
+	for i := range s.backhaul.pulls {
+		s.backhaul.pulls[i].delay(now, seconds)
+	}
+	s.filled -= min(s.fillRate*seconds, s.filled)
+	s.viewerTook += bytes
+	k.used.origin.count(bytes, bytes)
+	k.rows.Add(score.Row{Kind: score.ControlBytes, AP: s.ap, View: score.None, From: score.Origin, Start: now, End: now, Bytes: int64(bytes)})
+	return seconds
+}
+
+// fetchHashes has the station fetch a track's part of its manifest, unless it has it already. It
+// can relay nothing of the track until then.
+func (s *station) fetchHashes(k *worker, now float64, id chunk.TrackID) {
+	b, index := &s.backhaul, int32(id)
+	if b.tracks.Has(index) || !s.reachesOrigin() {
+		return
+	}
+	b.tracks = append(b.tracks, make(chunk.Set, max(chunk.Words(index+1)-len(b.tracks), 0))...)
+	b.tracks.Add(index)
+	chunks := k.city.Titles[k.plane.Title(id)].Chunks
+	b.tracksAt = now + s.cfg.BackhaulRTT + s.download(k, now, hashBytes*int(chunks))
+}
+
+// lookUp has the vehicle ask the origin for its title's version and manifest. It gives when they
+// have come or, if ok is false, when to ask again. Only a majority of the origin's nodes can answer.
+func (v *vehicle) lookUp(k *worker, s *station, now float64) (at float64, ok bool) {
+	size := lookupBytes + hashBytes*int(v.track.Count)*k.city.Rungs()
+	if !k.shared.majority {
+		return now + lookupRetry, false
+	}
+	if v.joined && s.reachesOrigin() {
+		return now + 2*(s.cfg.RadioRTT+s.cfg.BackhaulRTT) + s.download(k, now, size) + s.tell(k, now, v, size), true
+	}
+	v.setCellularRate(k, now)
+	if v.cellular.rate <= 0 {
+		return now + lookupRetry, false
+	}
+	bytes := k.scaled(size)
+	k.used.districts[v.cellularDistrict].count(bytes, bytes)
+	k.used.origin.count(bytes, bytes)
+	start := now + 2*k.city.CellularRTTMs/1000
+	end := start + bytes/v.cellular.rate
+	k.rows.Add(score.Row{Kind: score.ControlBytes, AP: score.None, View: v.view, Start: start, End: end, Bytes: int64(bytes)})
+	return end, true
+}
+
+// guide has the origin answer a vehicle's question, and charges both links for it.
+func (s *station) guide(k *worker, now float64, v *vehicle, ask *guide.Ask) *guide.Answer {
+	if !s.reachesOrigin() {
+		return nil
+	}
+	k.known.Answer(ask, &k.answer)
+	size := ask.Bytes() + k.answer.Bytes()
+	s.download(k, now, size)
+	s.tell(k, now, v, size)
+	return &k.answer
+}

@@ -1,0 +1,145 @@
+package sim
+
+import (
+	"math"
+	"slices"
+
+	"velmora.example/roadside.git/internal/fetch"
+	"velmora.example/roadside.git/internal/score"
+	"velmora.example/roadside.git/internal/serve"
+)
+
+// A send is an admitted request.
+type send struct {
+	transfer
+	ticket  serve.Ticket
+	vehicle *vehicle
+	get     fetch.GetID
+	asked   float64
+	due     float64
+	granted bool
+	// steadyUntil is when its signal next changes.
+	steadyUntil float64
+}
+
+// radioRate gives what the vehicle's link carries if it has the radio to itself, and until when.
+func (v *vehicle) radioRate(k *worker, now float64) (rate, until float64) {
+	share, until := k.city.RadioShare(k.live.Vehicles[v.index].Contacts[v.contact], now)
+	return share * payload(min(k.city.RadioLinkMbps, k.city.RadioAPMbps)), until
+}
+
+// radioStreams gives how many tablets a radio can serve at their links' full rates.
+func (w *world) radioStreams() float64 { return max(w.city.RadioAPMbps/w.city.RadioLinkMbps, 1) }
+
+// grantSends lets the granted sends run. The radio shares its time evenly among them.
+func (s *station) grantSends(k *worker, now float64, granted []serve.Send) {
+	s.timeShare = min(k.radioStreams()/float64(len(granted)), 1)
+	for i := range s.sends {
+		t := &s.sends[i]
+		t.granted = slices.ContainsFunc(granted, func(g serve.Send) bool { return g.Ticket == t.ticket })
+		s.setRate(k, now, t)
+	}
+}
+
+func (s *station) setRate(k *worker, now float64, t *send) {
+	t.rate, t.steadyUntil = 0, math.Inf(1)
+	if t.granted {
+		t.rate, t.steadyUntil = t.vehicle.radioRate(k, now)
+		t.rate *= s.timeShare
+	}
+}
+
+// moveSends runs the radio from one time to the next, and ends the sends that are then over.
+func (s *station) moveSends(k *worker, from, to float64) {
+	for i := len(s.sends) - 1; i >= 0; i-- {
+		t := &s.sends[i]
+		if !t.granted {
+			continue
+		}
+		seconds := to - max(from, t.ready)
+		moved := t.move(from, to, k.rows)
+		s.scheduler.Carried(to, t.ticket, moved, seconds)
+		s.scheduler.Sent(t.ticket, moved)
+		if t.done() {
+			ended := s.finish(k, i)
+			k.admissions.count(to > ended.due)
+			ended.vehicle.received(k, to, ended.get, &ended.transfer)
+		} else if to >= t.steadyUntil {
+			s.setRate(k, to, t)
+		}
+	}
+}
+
+// ask puts a tablet's request to the scheduler.
+func (s *station) ask(k *worker, now float64, v *vehicle, g fetch.Get) serve.Verdict {
+	r, kind := g.Request, score.Passed
+	if v.placedAt(k, s).Has(r.Chunk.Index) {
+		kind = score.Placed
+	}
+	s.lastTicket++
+	size := v.track.Size(r.Chunk.Index)
+	verdict := s.scheduler.Ask(now, s.lastTicket, serve.Tablet(v.index), r, size, kind == score.Placed)
+	if verdict != serve.Admitted {
+		return verdict
+	}
+	if kind == score.Placed {
+		k.cached(s.ap, r.Chunk)
+	}
+	s.stale = true
+	s.sends = append(s.sends, send{ticket: s.lastTicket, vehicle: v, get: g.ID, asked: now, due: now + float64(r.Within), transfer: transfer{
+		row:  score.Row{Kind: kind, AP: s.ap, View: v.view, Title: k.live.Views[v.view].Title, Chunk: r.Chunk.Index},
+		size: float64(size - r.From), ready: now + s.cfg.RadioRTT,
+	}})
+	return verdict
+}
+
+func (s *station) sendAt(ticket serve.Ticket) int {
+	for i := range s.sends {
+		if s.sends[i].ticket == ticket {
+			return i
+		}
+	}
+	return -1
+}
+
+// finish logs a send and takes it off the radio.
+func (s *station) finish(k *worker, at int) send {
+	t := s.sends[at]
+	t.log(k.rows)
+	s.scheduler.Finish(t.ticket)
+	s.sends, s.stale = slices.Delete(s.sends, at, at+1), true
+	return t
+}
+
+func (s *station) withdraw(k *worker, now float64, at int, why serve.Verdict) {
+	t := s.finish(k, at)
+	k.rows.Verdict(now - t.asked + s.cfg.RadioRTT)
+	k.admissions.count(true)
+	if t.logged > 0 {
+		t.vehicle.received(k, now, t.get, &t.transfer)
+	} else {
+		t.vehicle.post(mail{at: now + s.cfg.RadioRTT/2, kind: refusalMail, get: t.get, verdict: why})
+	}
+}
+
+// cut ends a vehicle's sends: all of them, or the one of the given get.
+func (s *station) cut(k *worker, now float64, v *vehicle, only fetch.GetID) {
+	for i := len(s.sends) - 1; i >= 0; i-- {
+		if s.sends[i].vehicle == v && (only == allGets || s.sends[i].get == only) {
+			t := s.finish(k, i)
+			v.received(k, now, t.get, &t.transfer)
+		}
+	}
+}
+
+const allGets fetch.GetID = 0
+
+// admissions counts the admitted requests that ended while their tablet was in range and still wanted them.
+type admissions struct{ ended, broken int64 }
+
+func (a *admissions) count(broken bool) {
+	a.ended++
+	if broken {
+		a.broken++
+	}
+}
