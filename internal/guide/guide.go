@@ -13,8 +13,9 @@ import (
 	"velmora.example/roadside.git/internal/placement"
 )
 
+// The reach of an Answer, and the limits of an Ask.
 const (
-	// A known route is followed for KnownHops access points, about half an hour. An unknown one is
+	// KnownHops is how far a known route is followed, which is about half an hour. An unknown one is
 	// guessed several times, over a shorter way, since longer guesses are nearly all wrong.
 	KnownHops   = 96
 	GuessedHops = 24
