@@ -100,7 +100,7 @@ func (n *node) route() {
 
 	mux.Handle("GET "+fleetapi.PathStatus, query(n, (*term).status))
 	mux.Handle("GET "+fleetapi.PathAPs, query(n, (*term).listAPs))
-	mux.Handle("GET "+fleetapi.PathCopies, query(n, (*term).copies))
+	mux.Handle("GET "+fleetapi.PathCopies, query(n, (*term).copies, "title"))
 	mux.Handle("GET "+fleetapi.PathRoads, query(n, (*term).roads))
 	mux.Handle("PUT "+fleetapi.PathCity, query(n, (*term).loadCity))
 	mux.Handle("POST "+fleetapi.PathAPs, command(n, (*term).register))

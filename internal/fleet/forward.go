@@ -19,17 +19,19 @@ var errNoLeader = wire.Errorf(http.StatusServiceUnavailable, "the origin is elec
 // done is the answer of a command that has nothing to say.
 type done struct{}
 
-// query serves an operator's request that has no JSON body.
-func query[Out any](n *node, answer func(*term, *http.Request) (Out, error)) http.Handler {
+// query serves an operator's request that has no JSON body, and no query parameters but the named ones.
+func query[Out any](n *node, answer func(*term, *http.Request) (Out, error), parameters ...string) http.Handler {
 	return n.atLeader(func(t *term) http.Handler {
-		return wire.Query(wire.JSON, func(r *http.Request) (Out, error) { return answer(t, r) })
+		handler := wire.Query(wire.JSON, func(r *http.Request) (Out, error) { return answer(t, r) })
+		return wire.OnlyParameters(handler, parameters...)
 	})
 }
 
-// command serves an operator's request that has one.
+// command serves an operator's request that has a JSON body, and no query.
 func command[In, Out any](n *node, answer func(*term, context.Context, In) (Out, error)) http.Handler {
 	return n.atLeader(func(t *term) http.Handler {
-		return wire.Endpoint(wire.JSON, maxCommandBytes, func(r *http.Request, in In) (Out, error) { return answer(t, r.Context(), in) })
+		handler := wire.Endpoint(wire.JSON, maxCommandBytes, func(r *http.Request, in In) (Out, error) { return answer(t, r.Context(), in) })
+		return wire.OnlyParameters(handler)
 	})
 }
 

@@ -2,7 +2,7 @@ package fleetapi
 
 // Names lists access points by name.
 type Names struct {
-	Names []string `json:"names"`
+	Names []string `json:"names" wire:"required"`
 }
 
 // Token is an access point's one-time enrolment token.
@@ -14,13 +14,13 @@ type Token struct {
 
 // Forecast is a title's expected views, in any unit. It may be set before the title is published.
 type Forecast struct {
-	Title string  `json:"title"`
-	Views float64 `json:"views"`
+	Title string  `json:"title" wire:"required"`
+	Views float64 `json:"views" wire:"required"`
 }
 
 // Hold stops or resumes the planning of changes to the catalogue. Repair goes on regardless.
 type Hold struct {
-	Held bool `json:"held"`
+	Held bool `json:"held" wire:"required"`
 	// SingleSwitch, when a hold ends, rolls out all that it held back as one placement. If the disks
 	// have no room for that, the request is refused and the hold stays.
 	SingleSwitch bool `json:"single_switch"`

@@ -78,9 +78,9 @@ type Load struct {
 
 // Site is what an operator says of an access point.
 type Site struct {
-	Name         string  `json:"name"`
-	Lon          float64 `json:"lon"`
-	Lat          float64 `json:"lat"`
+	Name         string  `json:"name" wire:"required"`
+	Lon          float64 `json:"lon" wire:"required"`
+	Lat          float64 `json:"lat" wire:"required"`
 	District     string  `json:"district"`
 	StorageGB    float64 `json:"storage_gb"`
 	BackhaulMbps float64 `json:"backhaul_mbps"`

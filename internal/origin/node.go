@@ -149,9 +149,9 @@ func (n *Node) handler() http.Handler {
 		n.member.Routes(mux, n.peersOnly)
 	}
 	mux.Handle("POST "+pathState, n.peersOnly(wire.Query(wire.CBOR, func(r *http.Request) (originapi.Node, error) { return n.state(r.Context()), nil })))
-	mux.Handle("GET "+originapi.PathNodes, n.guard.Require(wire.Query(wire.JSON, func(r *http.Request) ([]originapi.Node, error) {
+	mux.Handle("GET "+originapi.PathNodes, n.guard.Require(wire.OnlyParameters(wire.Query(wire.JSON, func(r *http.Request) ([]originapi.Node, error) {
 		return n.Nodes(r.Context()), nil
-	}), trust.RoleOperator, trust.RoleMonitor))
+	})), trust.RoleOperator, trust.RoleMonitor))
 	mux.Handle("GET "+originapi.PathMetrics, n.guard.Require(n.metrics.handler(), trust.RoleOperator, trust.RoleMonitor))
 	whileFull := n.fullDiskHandler()
 	mux.Handle("/", wire.Handler(func(w http.ResponseWriter, r *http.Request) error {

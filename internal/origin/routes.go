@@ -39,9 +39,13 @@ func (s *service) routes() {
 		s.mux.Handle(pattern, s.metrics.counted(pattern, handler))
 	}
 	for pattern, handler := range s.operatorRoutes() {
+		handler = wire.OnlyParameters(handler, operatorParameters[pattern]...)
 		s.mux.Handle(pattern, s.metrics.counted(pattern, s.operatorsOnly(handler)))
 	}
 }
+
+// operatorParameters has the query parameters of the operator's routes that take any.
+var operatorParameters = map[string][]string{"GET " + originapi.PathTitle: {"name"}}
 
 func (s *service) operatorRoutes() map[string]wire.Handler {
 	return map[string]wire.Handler{
@@ -50,9 +54,9 @@ func (s *service) operatorRoutes() map[string]wire.Handler {
 		"POST " + originapi.PathCommit:   wire.Endpoint(wire.JSON, commitBytes, s.commit),
 		"POST " + originapi.PathWithdraw: wire.Endpoint(wire.JSON, smallBytes, s.withdraw),
 		"POST " + originapi.PathPurge:    wire.Endpoint(wire.JSON, smallBytes, s.purge),
-		"POST " + originapi.PathSweep: func(_ http.ResponseWriter, r *http.Request) error {
+		"POST " + originapi.PathSweep: wire.NoBody(func(_ http.ResponseWriter, r *http.Request) error {
 			return s.catalogue.RequestSweep(r.Context(), catalogue.Titles)
-		},
+		}),
 		"GET " + originapi.PathTitle: wire.Query(wire.JSON, func(r *http.Request) (originapi.Title, error) {
 			return s.catalogue.Title(r.URL.Query().Get("name")), nil
 		}),

@@ -63,7 +63,7 @@ type Title struct {
 
 // Change names the entry that a request changes.
 type Change struct {
-	Name    string `json:"name"`
+	Name    string `json:"name" wire:"required"`
 	Changes uint64 `json:"changes"`
 }
 

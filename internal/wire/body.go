@@ -25,12 +25,14 @@ type Codec struct {
 	Type      string
 	Marshal   func(any) ([]byte, error)
 	Unmarshal func([]byte, any) error
+	// unmarshalRequest may be stricter than Unmarshal, since an answer can come from a newer program.
+	unmarshalRequest func([]byte, any) error
 }
 
 // The two encodings: CBOR between daemons, and JSON for operators.
 var (
 	CBOR = newCBOR()
-	JSON = Codec{Type: TypeJSON, Marshal: json.Marshal, Unmarshal: json.Unmarshal}
+	JSON = Codec{Type: TypeJSON, Marshal: json.Marshal, Unmarshal: json.Unmarshal, unmarshalRequest: UnmarshalStrict}
 )
 
 // newCBOR encodes deterministically, so that equal values have equal digests. The size limit of
@@ -41,14 +43,14 @@ func newCBOR() Codec {
 	if err := errors.Join(encErr, decErr); err != nil {
 		panic(err) // The options are constants.
 	}
-	return Codec{Type: TypeCBOR, Marshal: enc.Marshal, Unmarshal: dec.Unmarshal}
+	return Codec{Type: TypeCBOR, Marshal: enc.Marshal, Unmarshal: dec.Unmarshal, unmarshalRequest: dec.Unmarshal}
 }
 
 // Read decodes a request's body of at most limit bytes into v. Its errors are a 413 or a 400.
 func (c Codec) Read(r *http.Request, limit int64, v any) error {
 	body, err := ReadAll(r.Body, r.ContentLength, limit)
 	if err == nil {
-		err = c.Unmarshal(body, v)
+		err = c.unmarshalRequest(body, v)
 	}
 	switch {
 	case errors.Is(err, ErrTooLarge):
