@@ -63,6 +63,7 @@ type Agent struct {
 	changed   chan struct{}
 	intake    intake
 	connected atomic.Bool
+	fill      fillMeter
 
 	mu       sync.Mutex
 	want     placement.Digest
@@ -93,7 +94,7 @@ func New(config Config) *Agent {
 	}
 	return &Agent{
 		config: config, directory: directory{origin: config.Origin, pages: map[int32]*page{}},
-		changed: make(chan struct{}, 1),
+		changed: make(chan struct{}, 1), fill: fillMeter{since: time.Now()},
 	}
 }
 
@@ -144,6 +145,7 @@ func (a *Agent) beat(first bool) *fleetapi.Beat {
 	beat.Report, beat.Load, beat.Late = a.config.Station.State()
 	a.mu.Lock()
 	defer a.mu.Unlock()
+	beat.FillRate = a.fill.read(time.Now())
 	for _, c := range next(&a.contacts) {
 		beat.Contacts = append(beat.Contacts, fleetapi.Contact{
 			Trip: c.trip, Enter: float32(time.Since(c.enter).Seconds()), Leave: float32(time.Since(c.leave).Seconds()),

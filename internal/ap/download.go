@@ -46,6 +46,9 @@ func (d *Daemon) download(ctx context.Context, dl *download) error {
 	} else if dl.from == holder.Origin { // A busy peer says nothing about our link.
 		in.measure = d.backhaul.filled
 	}
+	if a := d.agent.Load(); bulk && a != nil {
+		in.progress = a.Filled
+	}
 	err := d.put(ctx, dl, in)
 	if in.bytes > 0 {
 		t := Transfer{Fill: dl.kind != store.Spare, Chunk: dl.chunk.ID, From: dl.from, First: in.first, Last: in.last, Bytes: in.bytes}

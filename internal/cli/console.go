@@ -10,7 +10,7 @@ import (
 )
 
 func consoleCommand() *cobra.Command {
-	var flags operatorFlags
+	flags := operatorFlags{impatient: true}
 	var port int
 	cmd := &cobra.Command{
 		Use:   "console",

@@ -6,6 +6,7 @@ import (
 	"io"
 	"math"
 	"strconv"
+	"strings"
 
 	"github.com/spf13/cobra"
 
@@ -17,23 +18,51 @@ func loadCommand() *cobra.Command {
 	cmd := &cobra.Command{
 		Use:   "load DIR",
 		Short: "Give the origin a scenario's access points, roads, history and forecasts",
-		Long: `Register a scenario's access points, and replace the origin's roads, measured history and title
-forecasts with the scenario's. Access points that it does not list stay registered. The next plan
-uses all this; to plan now, run roadside replan.`,
+		Long: `Register a scenario's access points, and give the origin its roads, its titles' forecasts and its
+history. Access points that it does not list stay registered, and retired ones stay retired. Once the
+origin has measured traffic itself, it keeps that in place of the history. The next plan uses all
+this; to plan now, run roadside replan.`,
 		Args: cobra.ExactArgs(1),
 	}
+	replace := cmd.Flags().Bool("replace-traffic", false, "discard the traffic that the origin has measured, and take the scenario's history")
 	return withFleet(cmd, func(ctx context.Context, client *fleetapi.Client, out io.Writer, args []string) error {
 		city, err := scenario.LoadCity(args[0])
 		if err != nil {
 			return err
 		}
-		if err := client.LoadCity(ctx, city); err != nil {
+		loaded, err := client.LoadCity(ctx, city, *replace)
+		if err != nil {
 			return err
 		}
-		_, err = fmt.Fprintf(out, "loaded %d access points, %d roads, %d vehicles' contacts, %d views and %d forecasts\n",
-			len(city.APs), len(city.Roads), len(city.History.Vehicles), len(city.History.Views), len(city.Titles))
+		_, err = io.WriteString(out, describeLoad(city, loaded))
 		return err
 	})
+}
+
+// shownRetired is how many retired access points a load names.
+const shownRetired = 10
+
+func describeLoad(city *scenario.City, loaded fleetapi.Loaded) string {
+	history := city.History
+	if loaded.KeptTraffic {
+		history = scenario.Period{}
+	}
+	text := fmt.Sprintf("loaded %d access points, %d roads, %d vehicles' contacts, %d views and %d forecasts\n",
+		len(city.APs), len(city.Roads), len(history.Vehicles), len(history.Views), len(city.Titles))
+	if loaded.Added < len(city.APs) {
+		text += fmt.Sprintf("%d access points are new, and %d have a changed description\n", loaded.Added, loaded.Changed)
+	}
+	if retired := len(loaded.Retired); retired > 0 {
+		names := strings.Join(loaded.Retired[:min(retired, shownRetired)], ", ")
+		if retired > shownRetired {
+			names += fmt.Sprintf(" and %d more", retired-shownRetired)
+		}
+		text += fmt.Sprintf("still retired: %s; `roadside aps add` brings one back\n", names)
+	}
+	if loaded.KeptTraffic {
+		text += "the origin keeps the traffic that it has; --replace-traffic puts the scenario's history in its place\n"
+	}
+	return text
 }
 
 func forecastCommand() *cobra.Command {

@@ -26,6 +26,8 @@ const operatorPatience = 15 * time.Second
 type operatorFlags struct {
 	origins    []string
 	credential string
+	// impatient makes a call fail once each node has, where the caller asks again by itself.
+	impatient bool
 	// bundle is set by client.
 	bundle *trust.Bundle
 }
@@ -47,7 +49,11 @@ func (f *operatorFlags) client() (*originapi.Client, error) {
 		return nil, err
 	}
 	f.bundle = credential.Bundle
-	return originapi.New(f.origins, credential, originapi.Options{Patience: operatorPatience}), nil
+	options := originapi.Options{Patience: operatorPatience}
+	if f.impatient {
+		options.Patience = 0
+	}
+	return originapi.New(f.origins, credential, options), nil
 }
 
 // operate gives a command the operator's flags, and has it call run with a client.

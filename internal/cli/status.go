@@ -4,6 +4,7 @@ import (
 	"context"
 	"fmt"
 	"io"
+	"math"
 	"time"
 
 	"github.com/dustin/go-humanize"
@@ -56,8 +57,9 @@ func statusCommand() *cobra.Command {
 
 func byteSize(n int64) string { return humanize.Bytes(uint64(max(n, 0))) }
 
+// timeSpan rounds up, so that only no time at all is 0s.
 func timeSpan(seconds float64) time.Duration {
-	return time.Duration(min(seconds, 1e9)+0.5) * time.Second
+	return time.Duration(math.Ceil(min(seconds, 1e9))) * time.Second
 }
 
 func printStatus(out io.Writer, s *fullStatus) error {
@@ -74,7 +76,8 @@ func printStatus(out io.Writer, s *fullStatus) error {
 	}
 	f := s.Fleet
 	fmt.Fprintf(w, "access points\t%d up, %d reconnecting, %d down, %d new, %d retired\n", f.Up, f.Reconnecting, f.Down, f.New, f.Retired)
-	fmt.Fprintf(w, "load\t%d tablets, radio %.0f%%, backhaul %.0f%%, late %.1f%%\n", f.Load.Tablets, 100*f.Load.Radio, 100*f.Load.Backhaul, 100*f.Load.LateShare)
+	fmt.Fprintf(w, "load\t%d tablets, radio %.0f%%, backhaul %.0f%% (%.0f%% for filling), late %.1f%%\n",
+		f.Load.Tablets, 100*f.Load.Radio, 100*f.Load.Backhaul, 100*f.Load.Fill, 100*f.Load.LateShare)
 	fmt.Fprintf(w, "titles\t%d, of which %d are not yet placed and play from the origin\n", s.Titles, s.Unplaced)
 	if s.Held {
 		fmt.Fprintln(w, "\tchanges are held back until `roadside release start`")

@@ -19,6 +19,7 @@ import (
 	"velmora.example/roadside.git/internal/console"
 	"velmora.example/roadside.git/internal/fleetapi"
 	"velmora.example/roadside.git/internal/originapi"
+	"velmora.example/roadside.git/internal/pause"
 	"velmora.example/roadside.git/internal/wire"
 )
 
@@ -28,12 +29,15 @@ const hostile = `<script>document.title="run"</script><img src=x onerror="docume
 type fakeOrigin struct {
 	mux   *http.ServeMux
 	down  atomic.Bool
+	mute  atomic.Bool
 	calls atomic.Int64
 }
 
 func (o *fakeOrigin) Do(ctx context.Context, request originapi.Request) (*http.Response, error) {
 	if o.calls.Add(1); o.down.Load() {
 		return nil, wire.Errorf(http.StatusServiceUnavailable, "no origin node answers")
+	}
+	for o.mute.Load() && pause.For(ctx, 10*time.Millisecond) {
 	}
 	recorder := httptest.NewRecorder()
 	o.mux.ServeHTTP(recorder, httptest.NewRequestWithContext(ctx, request.Method, request.Path, nil))
@@ -60,7 +64,7 @@ func newFakeOrigin() *fakeOrigin {
 	}
 	status := fleetapi.Status{
 		Time: time.Now(), Titles: 2, Origins: []fleetapi.Origin{{Name: hostile, Up: true, Leader: true}},
-		Fleet:  fleetapi.Fleet{Total: apCount, Up: apCount - 720, Down: 720},
+		Fleet:  fleetapi.Fleet{Total: apCount, Up: apCount - 720, Down: 720, Load: fleetapi.Load{Backhaul: 0.9, Fill: 0.6}},
 		Active: &fleetapi.Placement{Number: "1.7", Reason: "plan"}, Pending: &fleetapi.Placement{Number: "1.8", Reason: "release"},
 		Rollout: &fleetapi.Rollout{
 			Link: 2, Links: 5, Ready: 9000, Required: 11_280, Bytes: 9e13, BytesLeft: 2e13, SecondsLeft: 7500,
@@ -103,6 +107,7 @@ func TestPageShowsAWholeCity(t *testing.T) {
 	}
 	b.WaitFor(`document.querySelector(".legend").textContent.includes("down (720)") && byId("figures").textContent && byId("matches").textContent`)
 	require.Contains(t, text("#figures"), "11,280of 12,000 access points up")
+	require.Contains(t, text("#figures"), "90.0%of backhaul in use, 60.0% for filling")
 	for _, want := range []string{"link 2 in a chain of about 5", "9,000 of 11,280 ready", "2 h 5 min left", hostile + "slow backhaul4 GB30 min"} {
 		require.Contains(t, text("#rollout"), want)
 	}
@@ -111,7 +116,8 @@ func TestPageShowsAWholeCity(t *testing.T) {
 	b.Do(chromedp.SendKeys(chromedp.CSS("#title"), "<SCRIPT>"), chromedp.Click(chromedp.CSS("#matches button")))
 	b.WaitFor(`document.querySelector("#copies polyline")`)
 	require.Contains(t, text("#copies"), hostile)
-	require.Contains(t, text(".legend"), "none (2,400)")
+	require.Contains(t, text(".legend"), "none (2,256)")
+	require.Contains(t, text(".legend"), "down (720)", "those that are down hold nothing")
 	b.Do(chromedp.MouseEvent("mouseMoved", 480, 520))
 	b.WaitFor(`!document.querySelector(".tip").hidden`)
 	require.True(t, strings.HasPrefix(text(".tip"), hostile))
@@ -120,8 +126,7 @@ func TestPageShowsAWholeCity(t *testing.T) {
 	b.Screenshot("console-test")
 
 	for stage, want := range map[string]string{"grace": "warn", "shortfall": "bad", "done": "good"} {
-		require.Equal(t, want, browsertest.Eval[string](b, `showStatus({settled: true, repair: {stage: "`+stage+`", lost_aps: 1, lost_bytes: 1},
-			titles: 1, unplaced_titles: 0, fleet: {total: 2, up: 1, retired: 0, load: {tablets: 0}}}), byId("state").className`), stage)
+		require.Equal(t, want, browsertest.Eval[string](b, `showSummary({settled: true, repair: {stage: "`+stage+`"}}), byId("state").className`), stage)
 	}
 
 	// A gesture moves the finished picture. Nothing is drawn until it rests.
@@ -139,6 +144,13 @@ func TestPageShowsAWholeCity(t *testing.T) {
 	b.WaitFor(`document.body.className === "stale" && byId("state").textContent.includes("no origin node answers")`)
 	origin.down.Store(false)
 	b.WaitFor(`document.body.className === "" && byId("state").textContent === "Rolling out 1.8"`)
+
+	// An origin that is paused or cut off gives no error.
+	origin.mute.Store(true)
+	b.WaitFor(`document.body.className === "stale" && byId("state").textContent.includes("does not answer")`)
+	origin.mute.Store(false)
+	b.WaitFor(`document.body.className === ""`)
+	require.Equal(t, "1 of 2 origin nodes down", browsertest.Eval[string](b, `showSummary({settled: true, origins: [{up: true}, {up: false}]}), byId("state").textContent`))
 }
 
 func TestGatewayOnlyReadsAndNeedsItsSecret(t *testing.T) {

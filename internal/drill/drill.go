@@ -150,7 +150,7 @@ func (d *Drill) firstPlacement(ctx context.Context) error {
 	c, city := d.Cluster, d.options.City
 	slog.Info("publishing", "origin_nodes", len(c.Origins))
 	err := d.held(ctx, func() error {
-		if err := c.Fleet.LoadCity(ctx, city); err != nil {
+		if _, err := c.Fleet.LoadCity(ctx, city, true); err != nil {
 			return fmt.Errorf("load the city: %w", err)
 		}
 		if err := d.catalogue.publishAll(ctx, scenario.StatusLive, scenario.StatusRetiring); err != nil {

@@ -131,7 +131,7 @@ func crowd(t *testing.T) {
 	town.APs = fleetapi.PageSize + 44
 	city, _, err := citygen.Generate(town)
 	require.NoError(t, err)
-	require.NoError(t, r.client.LoadCity(t.Context(), city))
+	r.load(city, false)
 	r.hold(true)
 	require.NoError(t, fleetload.Publish(t.Context(), r.Operator, city))
 	aps, err := r.client.APs(t.Context())

@@ -1,12 +1,14 @@
 package fleet
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
 	"maps"
 	"math"
 	"net/http"
+	"strconv"
 
 	"velmora.example/roadside.git/internal/fleetapi"
 	"velmora.example/roadside.git/internal/scenario"
@@ -14,42 +16,78 @@ import (
 	"velmora.example/roadside.git/internal/wire"
 )
 
-// loadCity replaces the roads, the physics, the measured history and the forecasts.
-func (t *term) loadCity(r *http.Request) (done, error) {
-	var city scenario.City
-	packed, err := wire.ReadAll(r.Body, r.ContentLength, fleetapi.MaxCityBytes)
-	if err == nil {
-		err = fleetapi.Unpack(packed, &city)
-	}
-	if err == nil {
-		err = checkCity(&city)
-	}
+// loadCity registers a city's access points, and takes its roads, physics, forecasts and history.
+// It undoes nothing that the origin has been told or has learned since an earlier load: retired
+// access points stay retired, other titles keep their forecasts, and measured traffic stays.
+func (t *term) loadCity(r *http.Request) (fleetapi.Loaded, error) {
+	loaded := fleetapi.Loaded{Retired: []string{}}
+	replace, err := strconv.ParseBool(cmp.Or(r.URL.Query().Get(fleetapi.ReplaceTraffic), "false"))
 	if err != nil {
-		return done{}, wire.Errorf(http.StatusBadRequest, "the city: %v", err)
+		return loaded, wire.Errorf(http.StatusBadRequest, "%s must be true or false", fleetapi.ReplaceTraffic)
 	}
-	names := make([]string, len(city.APs))
-	for i, ap := range city.APs {
-		names[i] = ap.Name
+	city, err := readCity(r)
+	if err != nil {
+		return loaded, wire.Errorf(http.StatusBadRequest, "the city: %v", err)
+	}
+	var names []string
+	err = t.describeSites(fleetapi.Sites(city), func(m *member, site fleetapi.Site) {
+		switch {
+		case m.Name == "":
+			loaded.Added++
+		case m.Site != site:
+			loaded.Changed++
+		}
+		if m.Retired {
+			loaded.Retired = append(loaded.Retired, site.Name)
+		}
+		m.Site = site
+		names = append(names, site.Name)
+	})
+	if err != nil {
+		return loaded, err
 	}
 	index, err := t.currentRoster().indexes(names)
 	if err != nil {
-		return done{}, err
+		return loaded, err
 	}
-	return done{}, t.revise(func(known *knowledge, s *settings) (err error) {
-		*known = knowledge{streets{city.Physics, city.Nodes, city.Roads}, trafficOf(&city, index), map[string]float64{}}
-		for _, title := range city.Titles {
-			known.forecasts[title.Name] = title.Forecast
+	history := trafficOf(city, index)
+	forecasts := make([]fleetapi.Forecast, len(city.Titles))
+	for i, title := range city.Titles {
+		forecasts[i] = fleetapi.Forecast{Title: title.Name, Views: title.Forecast}
+	}
+	err = t.revise(func(known *knowledge, s *settings) (err error) {
+		loaded.KeptTraffic = !replace && !known.traffic.isEmpty() && (!known.traffic.Loaded || history.isEmpty())
+		if !loaded.KeptTraffic {
+			known.traffic = history
 		}
+		known.streets = streets{city.Physics, city.Nodes, city.Roads}
 		if s.Streets, err = putValue(t, known.streets); err != nil {
 			return err
 		}
-		s.Forecasts, err = putValue(t, known.forecasts)
-		return err
+		return t.storeForecasts(forecasts, known, s)
 	})
+	return loaded, err
+}
+
+func readCity(r *http.Request) (*scenario.City, error) {
+	packed, err := wire.ReadAll(r.Body, r.ContentLength, fleetapi.MaxCityBytes)
+	if err != nil {
+		return nil, err
+	}
+	var city scenario.City
+	if err := fleetapi.Unpack(packed, &city); err != nil {
+		return nil, err
+	}
+	return &city, checkCity(&city)
 }
 
 // checkCity checks what the planner takes on trust.
 func checkCity(city *scenario.City) error {
+	for _, ap := range city.APs {
+		if ap.District < 0 || int(ap.District) >= len(city.Districts) {
+			return fmt.Errorf("the access point %.80q is in an unknown district", ap.Name)
+		}
+	}
 	for _, n := range city.Nodes {
 		if !(math.Abs(n.Lon) <= 180 && math.Abs(n.Lat) <= 90) {
 			return fmt.Errorf("the junction %.80q is not on the globe", n.Name)
@@ -96,16 +134,19 @@ func (t *term) setForecasts(_ context.Context, forecasts []fleetapi.Forecast) (d
 			return done{}, wire.Errorf(http.StatusBadRequest, "%v", err)
 		}
 	}
-	return done{}, t.revise(func(known *knowledge, s *settings) (err error) {
-		next := map[string]float64{}
-		maps.Copy(next, known.forecasts)
-		for _, f := range forecasts {
-			next[f.Title] = f.Views
-		}
-		known.forecasts = next
-		s.Forecasts, err = putValue(t, next)
-		return err
-	})
+	return done{}, t.revise(func(known *knowledge, s *settings) error { return t.storeForecasts(forecasts, known, s) })
+}
+
+// storeForecasts is a change for revise. Other titles keep their forecasts.
+func (t *term) storeForecasts(forecasts []fleetapi.Forecast, known *knowledge, s *settings) (err error) {
+	next := map[string]float64{}
+	maps.Copy(next, known.forecasts)
+	for _, f := range forecasts {
+		next[f.Title] = f.Views
+	}
+	known.forecasts = next
+	s.Forecasts, err = putValue(t, next)
+	return err
 }
 
 func (t *term) roads(*http.Request) (fleetapi.Roads, error) {

@@ -102,7 +102,7 @@ func (n *node) route() {
 	mux.Handle("GET "+fleetapi.PathAPs, query(n, (*term).listAPs))
 	mux.Handle("GET "+fleetapi.PathCopies, query(n, (*term).copies, "title"))
 	mux.Handle("GET "+fleetapi.PathRoads, query(n, (*term).roads))
-	mux.Handle("PUT "+fleetapi.PathCity, query(n, (*term).loadCity))
+	mux.Handle("PUT "+fleetapi.PathCity, query(n, (*term).loadCity, fleetapi.ReplaceTraffic))
 	mux.Handle("POST "+fleetapi.PathAPs, command(n, (*term).register))
 	mux.Handle("POST "+fleetapi.PathTokens, command(n, (*term).tokens))
 	mux.Handle("POST "+fleetapi.PathRetire, command(n, (*term).retire))

@@ -90,18 +90,24 @@ func (t *term) saveAddresses() error {
 	})
 }
 
+// register takes an operator's word for each site, so one that was retired comes back.
 func (t *term) register(_ context.Context, sites []fleetapi.Site) (done, error) {
+	return done{}, t.describeSites(sites, func(m *member, site fleetapi.Site) { m.Site, m.Retired = site, false })
+}
+
+// describeSites checks the sites, and calls describe with each one's member, which is empty for a new name.
+func (t *term) describeSites(sites []fleetapi.Site, describe func(*member, fleetapi.Site)) error {
 	seen := make(map[string]bool, len(sites))
 	for i, site := range sites {
 		if err := checkSite(site); err != nil {
-			return done{}, wire.Errorf(http.StatusBadRequest, "access point %d of the list: %v", i+1, err)
+			return wire.Errorf(http.StatusBadRequest, "access point %d of the list: %v", i+1, err)
 		}
 		if seen[site.Name] {
-			return done{}, wire.Errorf(http.StatusBadRequest, "the access point %q is listed twice", site.Name)
+			return wire.Errorf(http.StatusBadRequest, "the access point %q is listed twice", site.Name)
 		}
 		seen[site.Name] = true
 	}
-	return done{}, t.amend(func(a *amendment) error {
+	return t.amend(func(a *amendment) error {
 		free := int32(len(a.base.members))
 		for _, site := range sites {
 			ap, known := a.base.byName[site.Name]
@@ -110,8 +116,7 @@ func (t *term) register(_ context.Context, sites []fleetapi.Site) (done, error) 
 					return wire.Errorf(http.StatusBadRequest, "a fleet can have at most %d access points", maxAPs)
 				}
 			}
-			m := a.at(ap)
-			m.Site, m.Retired = site, false
+			describe(a.at(ap), site)
 		}
 		return nil
 	})
@@ -121,7 +126,7 @@ func checkSite(s fleetapi.Site) error {
 	switch {
 	case trust.CheckName(s.Name) != nil:
 		return trust.CheckName(s.Name)
-	case math.Abs(s.Lon) > 180 || math.Abs(s.Lat) > 90:
+	case !(math.Abs(s.Lon) <= 180 && math.Abs(s.Lat) <= 90):
 		return fmt.Errorf("%q is at longitude %g and latitude %g, which is not on the globe", s.Name, s.Lon, s.Lat)
 	case s.StorageGB < 0 || s.StorageGB > maxStorageGB || s.BackhaulMbps < 0:
 		return fmt.Errorf("%q must have from 0 to %g GB of storage, and a backhaul that is not negative", s.Name, maxStorageGB)

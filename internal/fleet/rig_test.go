@@ -92,7 +92,7 @@ func newTown(t *testing.T, nodes int, config fleet.Config) *rig {
 	var err error
 	r.city, _, err = citygen.Generate(citygen.Town())
 	require.NoError(t, err)
-	require.NoError(t, r.client.LoadCity(t.Context(), r.city))
+	r.load(r.city, false)
 	r.hold(true)
 	for _, place := range r.city.APs {
 		r.enrol(place.Name)
@@ -104,6 +104,12 @@ func newTown(t *testing.T, nodes int, config fleet.Config) *rig {
 	r.hold(false)
 	r.settle()
 	return r
+}
+
+func (r *rig) load(city *scenario.City, replaceTraffic bool) fleetapi.Loaded {
+	loaded, err := r.client.LoadCity(r.t.Context(), city, replaceTraffic)
+	require.NoError(r.t, err)
+	return loaded
 }
 
 func (r *rig) hold(held bool) {

@@ -135,8 +135,11 @@ func (t *term) health(ap int32, m rollout.Member) fleetapi.Health {
 }
 
 func (t *term) loadOf(ap int32) fleetapi.Load {
-	l := t.loads[ap]
-	return fleetapi.Load{Radio: rounded(l.Load.Radio), Backhaul: rounded(l.Load.Backhaul), Tablets: int(l.Load.Crowd + 0.5), LateShare: rounded(l.Late)}
+	l, fill := t.loads[ap], t.fills[ap]
+	return fleetapi.Load{
+		Radio: rounded(l.Load.Radio), Backhaul: rounded(l.Load.Backhaul + fill), Fill: rounded(fill),
+		Tablets: int(l.Load.Crowd + 0.5), LateShare: rounded(l.Late),
+	}
 }
 
 // rounded keeps four decimals, so that a list of loads is short in JSON.
@@ -154,7 +157,8 @@ func (t *term) census() (fleetapi.Fleet, map[uint64]int) {
 			byDesk[m.Desk]++
 			l := t.loads[ap]
 			f.Load.Radio += float64(l.Load.Radio)
-			f.Load.Backhaul += float64(l.Load.Backhaul)
+			f.Load.Backhaul += float64(l.Load.Backhaul) + float64(t.fills[ap])
+			f.Load.Fill += float64(t.fills[ap])
 			f.Load.LateShare += float64(l.Late * l.Load.Crowd)
 			crowd += float64(l.Load.Crowd)
 		case fleetapi.HealthReconnecting:
@@ -169,6 +173,7 @@ func (t *term) census() (fleetapi.Fleet, map[uint64]int) {
 	}
 	f.Load.Radio /= float64(max(f.Up, 1))
 	f.Load.Backhaul /= float64(max(f.Up, 1))
+	f.Load.Fill /= float64(max(f.Up, 1))
 	if f.Load.Tablets = int(crowd + 0.5); crowd > 0 {
 		f.Load.LateShare /= crowd
 	}
@@ -212,7 +217,7 @@ func (t *term) copies(r *http.Request) (fleetapi.Copies, error) {
 	t.mu.Lock()
 	active, down := t.leader.Snapshot().Active, make([]bool, len(t.roster.members))
 	for ap := range down {
-		down[ap] = t.leader.Member(int32(ap)).Health == rollout.Down
+		down[ap] = !t.leader.Holds(int32(ap))
 	}
 	t.mu.Unlock()
 	copies := fleetapi.Copies{Title: name}
@@ -234,7 +239,8 @@ func countCopies(active *rollout.Layout, track *chunk.Track, down []bool) fleeta
 	for index := range track.Count {
 		holders = active.Index().Holders(chunk.ID{Track: track.ID, Index: index}, holders[:0])
 		for _, ap := range holders {
-			if c.ByAP[ap]++; !down[ap] {
+			if !down[ap] {
+				c.ByAP[ap]++
 				c.ByPosition[index]++
 			}
 		}

@@ -53,7 +53,8 @@ type stream struct {
 	revocations atomic.Pointer[trust.ListVersion]
 
 	// The reader's memory.
-	loadDue float64
+	loadDue  float64
+	toldFill float32
 	// The writer's memory of what it has sent.
 	sentSeq                holder.Seq
 	sentModel, sentTable   placement.Digest

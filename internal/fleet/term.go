@@ -56,6 +56,7 @@ type term struct {
 	catalogue *catalogue
 	desks     map[string]deskSeen
 	loads     map[int32]apLoad
+	fills     map[int32]float32
 	addresses map[int32]string
 	bulletin  flow.Bulletin
 	edition   int64
@@ -82,7 +83,7 @@ func (n *node) lead(ctx context.Context, fence clientv3.Cmp) error {
 	}
 	t := &term{
 		node: n, ctx: ctx, end: end, fence: fence, stateRevision: records.stateRevision, roster: records.roster, settings: records.settings,
-		desks: map[string]deskSeen{}, loads: map[int32]apLoad{}, addresses: map[int32]string{}, learner: newLearner(),
+		desks: map[string]deskSeen{}, loads: map[int32]apLoad{}, fills: map[int32]float32{}, addresses: map[int32]string{}, learner: newLearner(),
 	}
 	t.leader = rollout.NewLeader(rollout.Config{
 		Era: n.host.Era, GraceSeconds: n.Grace.Seconds(), ReplanSeconds: n.Replan.Seconds(), History: n.History,
@@ -240,6 +241,7 @@ func (t *term) summary(s *summary) receipt {
 	t.desks[s.Node] = deskSeen{id: s.Desk.Desk, at: time.Now(), loaded: s.Loaded}
 	for _, load := range s.Tidings.Loads {
 		t.loads[load.AP] = load
+		t.fills[load.AP] = s.Tidings.Fills[load.AP]
 	}
 	for ap, address := range s.Tidings.Addresses {
 		t.addresses[ap] = address

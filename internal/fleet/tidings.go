@@ -14,6 +14,9 @@ import (
 const (
 	// loadSeconds is the time between the leader's readings of one access point's load.
 	loadSeconds = 10
+	// fillStep is the change in the share of a backhaul that fills use at which the leader is told
+	// at once. A smaller one would pass on every wobble of every link during a release.
+	fillStep = 0.25
 	// maxOutbox bounds each kind of tiding that waits for a leader.
 	maxOutbox = 1 << 16
 	// longestContact is in seconds. It also bounds how late a contact may be reported.
@@ -27,7 +30,9 @@ const (
 // tidings are what access points say beside their reports. Some may be lost: loads and addresses
 // come again, and contacts and views are only a sample.
 type tidings struct {
-	Loads     []apLoad
+	Loads []apLoad
+	// Fills has the share of the backhaul that fills use, for each of Loads.
+	Fills     map[int32]float32 `cbor:",omitempty"`
 	Addresses map[int32]string
 	Contacts  []tripContact
 	Views     []apapi.View
@@ -61,10 +66,7 @@ func (o *office) hear(s *stream, beat *fleetapi.Beat) {
 	}
 	at, box := now(), &o.outbox
 	o.desk.Report(at, s.ap, saneReport(beat.Report))
-	if at >= s.loadDue && len(box.Loads) < maxOutbox {
-		s.loadDue = at + loadSeconds
-		box.Loads = append(box.Loads, apLoad{AP: s.ap, Load: saneLoad(beat.Load), Late: within(beat.Late, 1)})
-	}
+	box.addLoad(s, beat, at)
 	if members[s.ap].Address != s.address {
 		if box.Addresses == nil {
 			box.Addresses = map[int32]string{}
@@ -78,6 +80,22 @@ func (o *office) hear(s *stream, beat *fleetapi.Beat) {
 		}
 	}
 	box.Views = append(box.Views, allowed(beat.Views, may.views, maxOutbox-len(box.Views))...)
+}
+
+// addLoad passes a beat's load on if it is due, or if filling has begun, ended or changed much.
+func (box *tidings) addLoad(s *stream, beat *fleetapi.Beat, at float64) {
+	load := saneLoad(beat.Load)
+	fill := within(beat.FillRate/load.BackhaulRate, 1-load.Backhaul)
+	changed := (fill > 0) != (s.toldFill > 0) || max(fill-s.toldFill, s.toldFill-fill) >= fillStep
+	if at < s.loadDue && !changed || len(box.Loads) >= maxOutbox {
+		return
+	}
+	s.loadDue, s.toldFill = at+loadSeconds, fill
+	box.Loads = append(box.Loads, apLoad{AP: s.ap, Load: load, Late: within(beat.Late, 1)})
+	if box.Fills == nil {
+		box.Fills = map[int32]float32{}
+	}
+	box.Fills[s.ap] = fill
 }
 
 func saneLoad(l flow.Load) flow.Load {

@@ -32,7 +32,11 @@ type traffic struct {
 	Titles   map[string]popularity
 	// Crowds is by access point, and may end before the last.
 	Crowds []journey.Crowd
+	// Loaded says that all of it is from a scenario's history, and none from access points' reports.
+	Loaded bool `cbor:",omitempty"`
 }
+
+func (t *traffic) isEmpty() bool { return len(t.Journeys) == 0 && len(t.Views) == 0 }
 
 // contact is a scenario.Contact in its stored form.
 type contact struct {
@@ -85,7 +89,7 @@ func (t *traffic) vehicles(aps int) []scenario.Vehicle {
 
 // trafficOf takes a city's history. index gives each of its access points' registered index.
 func trafficOf(city *scenario.City, index []int32) *traffic {
-	t := &traffic{Views: plan.CityViews(city), Titles: map[string]popularity{}}
+	t := &traffic{Views: plan.CityViews(city), Titles: map[string]popularity{}, Loaded: true}
 	for _, vehicle := range city.History.Vehicles {
 		trip := make([]contact, len(vehicle.Contacts))
 		for i, c := range vehicle.Contacts {

@@ -3,12 +3,10 @@ package fleetapi
 import (
 	"context"
 	"fmt"
-	"net"
 	"net/http"
 
 	"github.com/klauspost/compress/zstd"
 
-	"velmora.example/roadside.git/internal/originapi"
 	"velmora.example/roadside.git/internal/scenario"
 	"velmora.example/roadside.git/internal/wire"
 )
@@ -56,12 +54,25 @@ func Sites(city *scenario.City) []Site {
 	return sites
 }
 
-// LoadCity registers a city's access points in order, and replaces the origin's roads, physics,
-// measured history and title forecasts. The names of vehicles and views are not sent.
-func (c *Client) LoadCity(ctx context.Context, city *scenario.City) error {
-	if err := c.Register(ctx, Sites(city)); err != nil {
-		return err
-	}
+// ReplaceTraffic is the query parameter of PathCity that puts the city's history in place of
+// whatever traffic the origin has.
+const ReplaceTraffic = "replace_traffic"
+
+// Loaded says what loading a city did.
+type Loaded struct {
+	// Added counts the new access points, and Changed the known ones whose site is another now.
+	Added   int `json:"added"`
+	Changed int `json:"changed"`
+	// Retired names the city's access points that are retired, and stay so.
+	Retired []string `json:"retired"`
+	// KeptTraffic says that the city's history was not taken: the origin has measured traffic
+	// itself, or it has an earlier history and the city has none.
+	KeptTraffic bool `json:"kept_traffic"`
+}
+
+// LoadCity registers a city's access points in order, and gives the origin its roads, physics,
+// forecasts and history. The names of vehicles and views are not sent.
+func (c *Client) LoadCity(ctx context.Context, city *scenario.City, replaceTraffic bool) (loaded Loaded, err error) {
 	sent := *city
 	sent.History = scenario.Period{}
 	for _, vehicle := range city.History.Vehicles {
@@ -72,11 +83,9 @@ func (c *Client) LoadCity(ctx context.Context, city *scenario.City) error {
 	}
 	packed, err := Pack(&sent)
 	if err != nil {
-		return err
+		return loaded, err
 	}
-	response, err := c.origin.Do(ctx, originapi.Request{Method: http.MethodPut, Path: PathCity, Body: net.Buffers{packed}, Wait: planWait})
-	if err != nil {
-		return err
-	}
-	return response.Body.Close()
+	path := fmt.Sprintf("%s?%s=%t", PathCity, ReplaceTraffic, replaceTraffic)
+	err = c.sendAndWait(ctx, http.MethodPut, path, packed, &loaded)
+	return loaded, err
 }

@@ -42,7 +42,11 @@ func (c *Client) command(ctx context.Context, path string, in, out any) error {
 	if err != nil {
 		return err
 	}
-	response, err := c.origin.Do(ctx, originapi.Request{Method: http.MethodPost, Path: path, Body: net.Buffers{body}, Wait: planWait}) //nolint:bodyclose // Decode closes it.
+	return c.sendAndWait(ctx, http.MethodPost, path, body, out)
+}
+
+func (c *Client) sendAndWait(ctx context.Context, method, path string, body []byte, out any) error {
+	response, err := c.origin.Do(ctx, originapi.Request{Method: method, Path: path, Body: net.Buffers{body}, Wait: planWait}) //nolint:bodyclose // Decode closes it.
 	if err != nil {
 		return err
 	}

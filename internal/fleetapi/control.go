@@ -41,6 +41,8 @@ type Beat struct {
 	Want placement.Digest `cbor:"6,keyasint,omitzero"`
 	// Revocations is the version of the list that it has. Only a stream's first Beat says so.
 	Revocations trust.ListVersion `cbor:"7,keyasint,omitzero"`
+	// FillRate is the bytes a second at which placed copies have just come in. Load counts only viewers.
+	FillRate float32 `cbor:"8,keyasint,omitzero"`
 }
 
 // Contact is one tablet's time in range.

@@ -12,7 +12,7 @@ const (
 	PathCopies = "/v1/copies"
 	// PathRoads answers GET with Roads.
 	PathRoads = "/v1/roads"
-	// PathCity takes a PUT of the roads, the physics and the measured history, as CBOR.
+	// PathCity answers a PUT of a packed scenario.City with a Loaded.
 	PathCity = "/v1/city"
 	// PathForecasts takes a POST of []Forecast.
 	PathForecasts = "/v1/forecasts"

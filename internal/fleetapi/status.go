@@ -69,8 +69,10 @@ const (
 
 // Load is an access point's recent work. The shares are fractions of 1.
 type Load struct {
-	Radio    float64 `json:"radio"`
+	Radio float64 `json:"radio"`
+	// Backhaul is the share in use, for viewers and for filling, and Fill the part of that for filling.
 	Backhaul float64 `json:"backhaul"`
+	Fill     float64 `json:"fill"`
 	Tablets  int     `json:"tablets"`
 	// LateShare is the share of the chunks asked of it that it could not deliver in time.
 	LateShare float64 `json:"late_share"`
@@ -171,11 +173,12 @@ type Copies struct {
 	Tracks    []TrackCopies `json:"tracks"`
 }
 
-// TrackCopies is where the active placement puts one track.
+// TrackCopies is where the active placement puts one track. An access point that is down, or is
+// refilling a wiped disk, counts as holding nothing.
 type TrackCopies struct {
 	// Track is the track's number, in decimal.
 	Track string `json:"track"`
-	// ByPosition counts each chunk's copies on access points that are up.
+	// ByPosition counts each chunk's copies.
 	ByPosition []int32 `json:"by_position"`
 	// ByAP counts the chunks on each access point, by its index.
 	ByAP []int32 `json:"by_ap"`

@@ -221,7 +221,7 @@ func (j *Job) plan(input func() (*plan.Input, error), blobs Blobs) (*placement.P
 		j.entry.Link++
 		j.entry.Pressed = laggards(in.APs, j.idle, result.Remaining)
 		j.preview.Links, j.preview.Bytes = max(result.Links, 1), j.entry.Bytes+j.entry.Later
-		j.preview.Seconds = j.preview.FirstSeconds * float64(j.preview.Bytes) / float64(max(j.entry.Bytes, 1))
+		j.preview.FirstSeconds, j.preview.Seconds = fillSeconds(in.APs, j.idle, result)
 	}
 	return result.Placement, nil
 }

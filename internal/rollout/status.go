@@ -63,6 +63,10 @@ func (l *Leader) Member(ap int32) Member {
 	return l.members.all[ap].Member
 }
 
+// Holds reports whether an access point can be taken to have the share that the active placement
+// requires of it. One that is down, or is refilling a wiped disk, can't.
+func (l *Leader) Holds(ap int32) bool { return int(ap) < len(l.members.all) && l.usable(ap) }
+
 // Status describes what the leader is doing.
 func (l *Leader) Status(now float64) Status {
 	s := Status{Planning: l.job != nil, Repair: l.repairStatus(now)}

@@ -7,15 +7,21 @@ function showState(text, tone) {
   Object.assign(byId("state"), { textContent: text, className: tone });
 }
 
-function showStatus(status) {
-  const { fleet, origins } = status;
+function showSummary(status) {
+  const { origins } = status;
+  const originsDown = (origins ?? []).filter((origin) => !origin.up).length;
   if (status.problem) showState(status.problem, "bad");
+  else if (originsDown > 0) showState(`${originsDown} of ${origins.length} origin nodes down`, "bad");
   else if (status.planning) showState("Planning", "warn");
   else if (status.pending) showState(`Rolling out ${status.pending.number}`, "warn");
   else if (status.repair?.stage === "shortfall") showState("Copies are short of their targets, and the disks have no room", "bad");
   else if (status.repair?.stage === "grace") showState("Copies are short of their targets, while power may yet return", "warn");
   else if (status.held) showState("New titles are held back from planning", "warn");
   else showState(status.settled ? "Settled" : "Not yet settled", status.settled ? "good" : "warn");
+}
+
+function showStatus(status) {
+  const { fleet, origins } = status;
   byId("updated").textContent = `Updated ${new Date(status.time).toLocaleTimeString()}`;
 
   const expected = fleet.total - fleet.retired;
@@ -24,7 +30,7 @@ function showStatus(status) {
     figure(count(fleet.load.tablets), "tablets in range"),
     figure(percent(fleet.load.late_share), "of requests not met in time"),
     figure(percent(fleet.load.radio), "of radios in use"),
-    figure(percent(fleet.load.backhaul), "of backhaul in use"),
+    figure(percent(fleet.load.backhaul), fleet.load.fill > 0 ? `of backhaul in use, ${percent(fleet.load.fill)} for filling` : "of backhaul in use"),
     figure(count(status.titles), `titles, ${count(status.unplaced_titles)} not yet placed`));
   byId("rollout").replaceChildren(...activePlacement(status), ...pendingPlacement(status));
   byId("repair").replaceChildren(...repairState(status.repair));
