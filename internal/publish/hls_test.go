@@ -14,6 +14,8 @@ import (
 	"velmora.example/roadside.git/internal/title"
 )
 
+const tsPacket = 188
+
 type files map[string]string
 
 func (f files) write(t testing.TB) string {
@@ -92,14 +94,14 @@ func TestEveryURIIsFollowed(t *testing.T) {
 			`#EXT-X-STREAM-INF:BANDWIDTH=2,CODECS="x,y",AUDIO="a"`, "high.m3u8",
 			`#EXT-X-STREAM-INF:BANDWIDTH=1,AUDIO="a"`, "low.m3u8?token=1",
 		}, "\r\n"),
-		"high.m3u8": media(`#EXT-X-KEY:METHOD=AES-128,URI="keys/one"`, "#EXTINF:4,", "a%20b.ts",
+		"high.m3u8": media(`#EXT-X-KEY:METHOD=SAMPLE-AES,URI="keys/one"`, "#EXTINF:4,", "a%20b.ts",
 			`#EXT-X-KEY:METHOD=SAMPLE-AES,URI="skd://elsewhere"`, "#EXTINF:4,", "#EXT-X-GAP", "absent.ts"),
 		"low.m3u8":        media(`#EXT-X-MAP:URI="one.mp4"`, "#EXTINF:4,", "low.m4s", `#EXT-X-MAP:URI="two.mp4"`, "#EXTINF:4,", "low.m4s"),
 		"frames.m3u8":     media("#EXT-X-I-FRAMES-ONLY", "#EXTINF:4,", "#EXT-X-BYTERANGE:3@2", "a%20b.ts"),
 		"own-frames.m3u8": media("#EXT-X-I-FRAMES-ONLY", "#EXTINF:4,", "frame.ts"),
-		"audio/pt.m3u8":   media("#EXTINF:4,", "../pt.aac"),
-		"audio/en.m3u8":   media("#EXTINF:4,", "en.aac"),
-		"a b.ts":          "sixteen bytes...", "keys/one": "key", "one.mp4": "1", "two.mp4": "2", "low.m4s": "low",
+		"audio/pt.m3u8":   media("#EXTINF:8,", "../pt.aac"),
+		"audio/en.m3u8":   media("#EXTINF:8,", "en.aac"),
+		"a b.ts":          "sixteen bytes...", "keys/one": "sixteen byte key", "one.mp4": "1", "two.mp4": "2", "low.m4s": "low",
 		"frame.ts": "frame", "pt.aac": "olá", "audio/en.aac": "hello", "about.json": "{}",
 	})
 	require.NoError(t, p.SetShares(map[string]float64{"high.m3u8": 0.9}))
@@ -109,6 +111,23 @@ func TestEveryURIIsFollowed(t *testing.T) {
 	}
 	require.Equal(t, map[string]float64{"high.m3u8": 0.9, "low.m3u8": 0.5, "audio/pt.m3u8": 0.5, "audio/en.m3u8": 0.5, "own-frames.m3u8": 0}, shares)
 	require.ErrorContains(t, p.SetShares(map[string]float64{"hi.m3u8": 1}), `"hi.m3u8", but the media playlists are`)
+}
+
+func TestInterstitialsAndSteeringArePartOfThePackage(t *testing.T) {
+	p := read(t, files{
+		"index.m3u8": media(`#EXT-X-DATERANGE:ID="a",X-ASSET-URI="trailer/top.m3u8"`, `#EXT-X-DATERANGE:ID="b",X-ASSET-LIST="ads/list.json?slot=1"`,
+			`#EXT-X-DATERANGE:ID="c",X-ASSET-URI="https://ads.example/1.m3u8"`, "#EXTINF:4,", "film.bin"),
+		"trailer/top.m3u8":   "#EXTM3U\n#EXT-X-CONTENT-STEERING:SERVER-URI=\"steer.json\"\n#EXT-X-STREAM-INF:BANDWIDTH=1\nlow.m3u8\n",
+		"trailer/low.m3u8":   media(`#EXT-X-DATERANGE:ID="loop",X-ASSET-URI="../index.m3u8"`, "#EXTINF:4,", "0.bin"),
+		"trailer/steer.json": "{}",
+		"ads/list.json":      `{"ASSETS":[{"URI":"one.m3u8"},{"URI":"two.mp4"},{"URI":"https://ads.example/3.m3u8"}]}`,
+		"ads/one.m3u8":       media("#EXTINF:4,", "0.bin"),
+		"film.bin":           "film", "trailer/0.bin": "trailer", "ads/0.bin": "one", "ads/two.mp4": "two",
+	})
+	require.Len(t, p.Manifest.Tracks, 3)
+	for _, track := range p.Manifest.Tracks {
+		require.InDelta(t, 1, track.Share, 0, track.Playlist)
+	}
 }
 
 func TestLargeUnplayedBytesStayOutOfTheManifest(t *testing.T) {
@@ -127,34 +146,59 @@ func TestBadPackagesNameTheCause(t *testing.T) {
 	packets := strings.Repeat("G"+strings.Repeat("x", tsPacket-1), 4)
 	one := func(uri string) string { return media("#EXTINF:4,", uri) }
 	for cause, playlist := range map[string]string{
-		"gone.ts is missing":                 one("gone.ts"),
-		"init.mp4 is missing":                media(`#EXT-X-MAP:URI="init.mp4"`, "#EXTINF:4,", "ok.ts"),
-		"secret.key is missing":              media(`#EXT-X-KEY:METHOD=AES-128,URI="secret.key"`, "#EXTINF:4,", "ok.ts"),
-		`line 3: "../ok.ts" leaves`:          one("../ok.ts"),
-		`"a/%2e%2e/%2e%2e/ok.ts" leaves`:     one("a/%2e%2e/%2e%2e/ok.ts"),
-		`"/ok.ts" leaves`:                    one("/ok.ts"),
-		"can't read link.ts within":          one("link.ts"),
-		"is on another server":               one("https://cdn.example/ok.ts"),
-		"it is live or cut short":            "#EXTM3U\n#EXTINF:4,\nok.ts\n",
-		"its last entry has no URI":          "#EXTM3U\n#EXTINF:4,\n",
-		"byte-order mark":                    "\ufeff" + one("ok.ts"),
-		"first line is not #EXTM3U":          "ok.ts\n",
-		"lists no segments":                  media(),
-		"has no #EXTINF":                     media("ok.ts"),
-		`"NaN" is not a segment's duration`:  media("#EXTINF:NaN,", "ok.ts"),
-		`"-1@0" is not a byte range`:         media("#EXTINF:4,", "#EXT-X-BYTERANGE:-1@0", "ok.ts"),
-		"doesn't follow a range of the same": media("#EXTINF:4,", "#EXT-X-BYTERANGE:188", "ok.ts"),
-		"ok.ts is cut short: it has 752":     media("#EXTINF:4,", "#EXT-X-BYTERANGE:188@600", "ok.ts"),
-		"empty.ts is empty":                  one("empty.ts"),
-		"it is all zeros":                    one("zeros.ts"),
-		"middle of an MPEG-TS packet":        one("short.ts"),
-		"no MPEG-TS packet starts 752":       one("holed.ts"),
-		"an MP4 box in it is cut short":      one("short.m4s"),
-		"whole number of AES blocks":         media(`#EXT-X-KEY:METHOD=AES-128,URI="https://keys.example/1"`, "#EXTINF:4,", "short.ts"),
-		"where segments are expected":        "#EXTM3U\n#EXT-X-STREAM-INF:BANDWIDTH=1\nindex.m3u8\n",
+		"gone.ts is missing":                     one("gone.ts"),
+		"init.mp4 is missing":                    media(`#EXT-X-MAP:URI="init.mp4"`, "#EXTINF:4,", "ok.ts"),
+		"secret.key is missing":                  media(`#EXT-X-KEY:METHOD=AES-128,URI="secret.key"`, "#EXTINF:4,", "ok.ts"),
+		`line 3: "../ok.ts" leaves`:              one("../ok.ts"),
+		`"a/%2e%2e/%2e%2e/ok.ts" leaves`:         one("a/%2e%2e/%2e%2e/ok.ts"),
+		`"/ok.ts" leaves`:                        one("/ok.ts"),
+		"can't read link.ts within":              one("link.ts"),
+		"is on another server":                   one("https://cdn.example/ok.ts"),
+		"it is live or cut short":                "#EXTM3U\n#EXTINF:4,\nok.ts\n",
+		"its last entry has no URI":              "#EXTM3U\n#EXTINF:4,\n",
+		"byte-order mark":                        "\ufeff" + one("ok.ts"),
+		"first line is not #EXTM3U":              "ok.ts\n",
+		"lists no segments":                      media(),
+		"has no #EXTINF":                         media("ok.ts"),
+		`"NaN" is not a segment's duration`:      media("#EXTINF:NaN,", "ok.ts"),
+		`"-1@0" is not a byte range`:             media("#EXTINF:4,", "#EXT-X-BYTERANGE:-1@0", "ok.ts"),
+		"doesn't follow a range of the same":     media("#EXTINF:4,", "#EXT-X-BYTERANGE:188", "ok.ts"),
+		"ok.ts is cut short: it has 752":         media("#EXTINF:4,", "#EXT-X-BYTERANGE:188@600", "ok.ts"),
+		"empty.ts is empty":                      one("empty.ts"),
+		"it is all zeros":                        one("zeros.ts"),
+		"middle of an MPEG-TS packet":            one("short.ts"),
+		"no MPEG-TS packet starts 752":           one("holed.ts"),
+		"an MP4 box in it is cut short":          one("short.m4s"),
+		"whole number of AES blocks":             media(`#EXT-X-KEY:METHOD=AES-128,URI="https://keys.example/1"`, "#EXTINF:4,", "short.ts"),
+		"differ only in their query":             media("#EXTINF:4,", "ok.ts?n=1", "#EXTINF:4,", "ok.ts?n=2"),
+		"so both are the one file ok.ts":         "#EXTM3U\n#EXT-X-STREAM-INF:BANDWIDTH=1\nsub/q.m3u8\n#EXT-X-STREAM-INF:BANDWIDTH=1\nsub/r.m3u8\n",
+		"so both are the one file sub/q.m3u8":    "#EXTM3U\n#EXT-X-STREAM-INF:BANDWIDTH=1\nsub/q.m3u8?a\n#EXT-X-STREAM-INF:BANDWIDTH=1\nsub/q.m3u8?b\n",
+		"escape its name as Part%20%232.ts":      one("Part #2.ts"),
+		"escape its name as Tides%3A%20n.ts":     one("Tides: n.ts"),
+		"escape its name as %E3%80%80a.ts":       one("\u3000a.ts"),
+		"escape its name as 100%25.ts":           one("100%.ts"),
+		"escape its name as k%3Aa.key":           media(`#EXT-X-KEY:METHOD=AES-128,URI="k:a.key"`, "#EXTINF:4,", "ok.ts"),
+		`"file:///k" leaves`:                     media(`#EXT-X-KEY:METHOD=AES-128,URI="file:///k"`, "#EXTINF:4,", "ok.ts"),
+		"escape it as %23":                       one("#1.ts"),
+		"has a backslash":                        one(`sub\ok.ts`),
+		"differs in case":                        one("OK.TS"),
+		"it is a playlist":                       one("sub/q.m3u8"),
+		"a key needs a METHOD and a URI":         media("#EXT-X-KEY:METHOD=AES-128", "#EXTINF:4,", "ok.ts"),
+		"is not an IV":                           media(`#EXT-X-KEY:METHOD=AES-128,URI="https://keys.example/1",IV=0xZZ`, "#EXTINF:4,", "ok.ts"),
+		"quotes that are closed":                 media(`#EXT-X-MAP:URI="ok.ts`, "#EXTINF:4,", "ok.ts"),
+		"a range ends at 800":                    media(`#EXT-X-MAP:URI="ok.ts",BYTERANGE="800@0"`, "#EXTINF:4,", "ok.ts"),
+		"a tag is written in capitals":           media(`#ext-x-map:URI="ok.ts"`, "#EXTINF:4,", "ok.ts"),
+		"publish the full playlist":              media("#EXT-X-SKIP:SKIPPED-SEGMENTS=3", "#EXTINF:4,", "ok.ts"),
+		"no #EXT-X-MEDIA defines":                "#EXTM3U\n#EXT-X-STREAM-INF:BANDWIDTH=1,AUDIO=\"a\"\nsub/q.m3u8\n",
+		"the variant before this one has no URI": "#EXTM3U\n#EXT-X-STREAM-INF:BANDWIDTH=1\n#EXT-X-STREAM-INF:BANDWIDTH=2\nsub/q.m3u8\n",
+		"there is nothing to play":               "#EXTM3U\n#EXT-X-MEDIA:TYPE=AUDIO,GROUP-ID=\"a\",URI=\"q.m3u8\"\n",
+		"ok.ts is not the JSON":                  "#EXTM3U\n#EXT-X-SESSION-DATA:DATA-ID=\"a\",URI=\"ok.ts\"\n#EXT-X-STREAM-INF:BANDWIDTH=1\nsub/q.m3u8\n",
+		"ad.m3u8 is missing":                     media(`#EXT-X-DATERANGE:ID="a",X-ASSET-URI="ad.m3u8"`, "#EXTINF:4,", "ok.ts"),
+		"where segments are expected":            "#EXTM3U\n#EXT-X-STREAM-INF:BANDWIDTH=1\nindex.m3u8\n",
 	} {
 		dir := files{
-			"index.m3u8": playlist, "ok.ts": packets, "empty.ts": "", "zeros.ts": "\x00\x00", "short.ts": packets[:700],
+			"index.m3u8": playlist, "ok.ts": packets, "empty.ts": "", "sub/q.m3u8": one("../ok.ts?a"), "sub/r.m3u8": one("../ok.ts?b"), "Part #2.ts": packets,
+			"zeros.ts": "\x00\x00", "short.ts": packets[:700],
 			"holed.ts": packets + string(make([]byte, tsPacket)), "short.m4s": "\x00\x00\x00\x08moof\x00\x00\x01\x00mdat...",
 		}.write(t)
 		require.NoError(t, os.Symlink(filepath.Join(files{"ok.ts": packets}.write(t), "ok.ts"), filepath.Join(dir, "link.ts")))

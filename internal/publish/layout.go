@@ -2,10 +2,10 @@ package publish
 
 import (
 	"cmp"
-	"fmt"
 	"maps"
 	"slices"
 
+	"velmora.example/roadside.git/internal/hls"
 	"velmora.example/roadside.git/internal/title"
 )
 
@@ -21,98 +21,70 @@ const (
 
 // layout accounts for every byte of every file that a package's playlists refer to.
 type layout struct {
-	dir    folder
-	tracks []*playlist
-	shares map[string]float64
+	*contents
+	tracks []*hls.Playlist
 
-	sizes  map[string]int64
 	claims map[string][]claim
 	parts  map[string][]title.Part
 
-	spare  playlist
+	spare  hls.Playlist
 	inline int64
 }
 
 // claim says that a chunk covers a stretch of a file.
 type claim struct {
-	segment
+	hls.Range
 	part title.Part
 }
 
-func layOut(dir folder, entry string) (*layout, error) {
-	l := &layout{
-		dir: dir, spare: playlist{sideTrack: true},
-		sizes: map[string]int64{}, claims: map[string][]claim{}, parts: map[string][]title.Part{},
-	}
-	playlists, err := l.readPlaylists(entry)
-	if err != nil {
-		return nil, err
-	}
+func layOut(c *contents) (l *layout, err error) {
+	l = &layout{contents: c, spare: hls.Playlist{SideTrack: true}, claims: map[string][]claim{}, parts: map[string][]title.Part{}}
 	for _, side := range []bool{false, true} { // I-frames mostly point into the other tracks' chunks
-		for _, p := range playlists {
-			if p.sideTrack == side {
-				if err := l.add(p); err != nil {
-					return nil, fmt.Errorf("%s: %w", p.path, err)
-				}
+		for _, p := range c.playlists {
+			if p.SideTrack == side {
+				l.add(p)
 			}
 		}
 	}
-	for _, name := range slices.Sorted(maps.Keys(l.sizes)) {
-		if l.parts[name], err = l.cover(name); err != nil {
+	for _, p := range c.playlists {
+		l.parts[p.Path] = []title.Part{{Inline: p.Text}}
+	}
+	for _, name := range slices.Sorted(maps.Keys(c.sizes)) {
+		if l.parts[name] != nil {
+			continue
+		}
+		l.parts[name], err = l.cover(name)
+		if err != nil {
 			return nil, err
 		}
 	}
-	for _, p := range playlists {
-		l.parts[p.path] = []title.Part{{Inline: p.text}}
-	}
-	if len(l.spare.segments) > 0 {
+	if len(l.spare.Segments) > 0 {
 		l.tracks = append(l.tracks, &l.spare)
 	}
 	return l, nil
 }
 
-func (l *layout) readPlaylists(entry string) ([]*playlist, error) {
-	top, err := l.dir.playlist(entry)
-	if err != nil {
-		return nil, err
-	}
-	l.shares = defaultShares(top)
-	playlists := []*playlist{top}
-	for _, r := range top.renditions {
-		if slices.ContainsFunc(playlists[1:], func(p *playlist) bool { return p.path == r.path }) {
-			continue
-		}
-		p, err := l.dir.playlist(r.path)
-		if err != nil {
-			return nil, fmt.Errorf("%s: %w", entry, err)
-		}
-		if len(p.renditions) > 0 {
-			return nil, fmt.Errorf("%s: %s lists playlists, where segments are expected", entry, r.path)
-		}
-		playlists = append(playlists, p)
-	}
-	return playlists, nil
-}
-
 // defaultShares guesses that views are spread evenly over the variants, and over the alternatives
 // of each group that a variant uses.
-func defaultShares(top *playlist) map[string]float64 {
-	shares, members, variants := map[string]float64{top.path: 1}, map[string][]string{}, 0
-	for _, r := range top.renditions {
-		if r.variant {
+func defaultShares(top *hls.Playlist) map[string]float64 {
+	shares := map[string]float64{top.Path: 1}
+	members := map[hls.Group][]string{}
+	variants := 0
+	for _, r := range top.Renditions {
+		if r.Role == hls.Variant {
 			variants++
 			continue
 		}
-		for _, group := range r.groups {
-			members[group] = append(members[group], r.path)
+		for _, group := range r.Groups {
+			members[group] = append(members[group], r.Path)
 		}
 	}
-	for _, r := range top.renditions {
-		if !r.variant {
+	for _, r := range top.Renditions {
+		if r.Role != hls.Variant {
 			continue
 		}
-		shares[r.path] += 1 / float64(variants)
-		for _, group := range r.groups {
+		shares[r.Path] += 1 / float64(variants)
+		for _, group := range r.Groups {
 			for _, member := range members[group] {
 				shares[member] += 1 / float64(variants*len(members[group]))
 			}
@@ -121,64 +93,41 @@ func defaultShares(top *playlist) map[string]float64 {
 	return shares
 }
 
-func (l *layout) size(name string) (size int64, err error) {
-	size, known := l.sizes[name]
-	if !known {
-		size, err = l.dir.size(name)
-		l.sizes[name] = size
+// shares takes every view to play the interstitials too.
+func (l *layout) shares() map[string]float64 {
+	shares := map[string]float64{}
+	for _, top := range l.tops {
+		for name, share := range defaultShares(top) {
+			shares[name] += share
+		}
 	}
-	if err == nil && size == 0 {
-		err = fmt.Errorf("%s is empty", name)
-	}
-	return size, err
+	return shares
 }
 
-// add checks that a playlist's files are there, and makes a track of it if it has bytes of its own.
-func (l *layout) add(p *playlist) error {
-	for _, name := range p.files {
-		if _, err := l.size(name); err != nil {
-			return err
-		}
+// add makes a track of a playlist, if it has bytes of its own.
+func (l *layout) add(p *hls.Playlist) {
+	if len(p.Segments) == 0 || p.SideTrack && len(l.claims[p.Segments[0].Path]) > 0 {
+		return
 	}
-	for i := range p.segments {
-		s := &p.segments[i]
-		size, err := l.size(s.path)
-		if err != nil {
-			return err
-		}
-		if s.size == wholeFile {
-			s.size = size
-		}
-		if s.offset+s.size > size {
-			return fmt.Errorf("%s is cut short: it has %d bytes, and a segment ends at %d", s.path, size, s.offset+s.size)
-		}
-		if s.size == 0 || s.size > title.MaxChunkBytes {
-			return fmt.Errorf("a segment in %s has %d bytes, and must have 1 to %d", s.path, s.size, title.MaxChunkBytes)
-		}
-	}
-	if len(p.segments) == 0 || p.sideTrack && len(l.claims[p.segments[0].path]) > 0 {
-		return nil
-	}
-	for i, s := range p.segments {
-		l.claims[s.path] = append(l.claims[s.path], claim{s, title.Part{Track: int32(len(l.tracks)), Index: int32(i)}})
+	for i, s := range p.Segments {
+		l.claims[s.Path] = append(l.claims[s.Path], claim{s.Range, title.Part{Track: int32(len(l.tracks)), Index: int32(i)}})
 	}
 	l.tracks = append(l.tracks, p)
-	return nil
 }
 
 // cover lists the parts of a file. Where segments overlap, the first one wins.
 func (l *layout) cover(name string) (parts []title.Part, err error) {
 	claims := l.claims[name]
-	slices.SortStableFunc(claims, func(a, b claim) int { return cmp.Compare(a.offset, b.offset) })
+	slices.SortStableFunc(claims, func(a, b claim) int { return cmp.Compare(a.Offset, b.Offset) })
 	var at int64
 	for _, c := range claims {
-		if c.offset < at {
+		if c.Offset < at {
 			continue
 		}
-		if parts, err = l.appendGap(parts, name, at, c.offset); err != nil {
+		if parts, err = l.appendGap(parts, name, at, c.Offset); err != nil {
 			return nil, err
 		}
-		parts, at = append(parts, c.part), c.offset+c.size
+		parts, at = append(parts, c.part), c.Offset+c.Size
 	}
 	return l.appendGap(parts, name, at, l.sizes[name])
 }
@@ -190,8 +139,9 @@ func (l *layout) appendGap(parts []title.Part, name string, from, to int64) ([]t
 		return append(parts, title.Part{Inline: b}), l.dir.readAt(name, from, b)
 	}
 	for ; from < to; from += spareChunk {
-		parts = append(parts, title.Part{Track: int32(len(l.tracks)), Index: int32(len(l.spare.segments))})
-		l.spare.segments = append(l.spare.segments, segment{path: name, offset: from, size: min(spareChunk, to-from), micros: spareMicros})
+		parts = append(parts, title.Part{Track: int32(len(l.tracks)), Index: int32(len(l.spare.Segments))})
+		stretch := hls.Range{Ref: hls.Ref{Path: name}, Offset: from, Size: min(spareChunk, to-from)}
+		l.spare.Segments = append(l.spare.Segments, hls.Segment{Range: stretch, Micros: spareMicros})
 	}
 	return parts, nil
 }
@@ -199,10 +149,11 @@ func (l *layout) appendGap(parts []title.Part, name string, from, to int64) ([]t
 // manifest gives the draft, without its hashes.
 func (l *layout) manifest(name, entry string) *title.Manifest {
 	m := &title.Manifest{Name: name, Entry: entry}
+	shares := l.shares()
 	for _, p := range l.tracks {
-		t := title.Track{Playlist: p.path, Share: min(1, l.shares[p.path])}
-		for _, s := range p.segments {
-			t.Chunks = append(t.Chunks, title.Chunk{Size: int32(s.size), Micros: s.micros})
+		t := title.Track{Playlist: p.Path, Share: min(1, shares[p.Path])}
+		for _, s := range p.Segments {
+			t.Chunks = append(t.Chunks, title.Chunk{Size: int32(s.Size), Micros: s.Micros})
 		}
 		m.Tracks = append(m.Tracks, t)
 	}

@@ -1,0 +1,109 @@
+package container
+
+import (
+	"errors"
+	"fmt"
+)
+
+// Init is what an init section says of its segments. The zero Init stands for none.
+type Init struct {
+	Format Format
+	// PictureSetup is the H.264 or HEVC configuration, where it is the only one that the segments
+	// have. It fixes the picture's size.
+	PictureSetup string
+
+	tracks map[uint64]track
+}
+
+type track struct {
+	handler   string
+	coding    string
+	timescale uint64
+	// lengthBytes is the size of the length before each NAL unit, or 0 if samples aren't made of those.
+	lengthBytes int
+	defaults    sample
+}
+
+type sample struct{ duration, size uint64 }
+
+// Sealed stands for an init section that can't be read without a key from elsewhere.
+var Sealed = Init{Format: Unknown}
+
+// ReadInit checks an init section, which is not encrypted as a whole.
+func ReadInit(b []byte) (Init, error) {
+	init := Init{Format: Sniff(b)}
+	if err := CheckNotPlaceholder(b); err != nil {
+		return init, err
+	}
+	if init.Format != MP4 {
+		return init, nil
+	}
+	if _, err := readBoxes(b); err != nil {
+		return init, err
+	}
+	return readMovie(find(b, "moov"))
+}
+
+func readMovie(moov []byte) (Init, error) {
+	init := Init{Format: MP4, tracks: map[uint64]track{}}
+	if _, err := readBoxes(moov); err != nil {
+		return init, err
+	}
+	for _, trak := range all(moov, "trak") {
+		id := afterDates(find(trak, "tkhd"))
+		t, setup := readTrack(find(trak, "mdia"))
+		if t.timescale == 0 || t.coding == "" {
+			return init, fmt.Errorf("it doesn't say how track %d is timed and coded", id)
+		}
+		init.tracks[id] = t
+		init.PictureSetup += setup
+	}
+	defaults := all(find(moov, "mvex"), "trex")
+	switch {
+	case len(init.tracks) == 0:
+		return init, errors.New("it has no moov box with tracks, as an init section must")
+	case len(defaults) == 0:
+		return init, errors.New("it is a plain MP4 file, and HLS needs a fragmented one")
+	}
+	for _, trex := range defaults {
+		f := fullBox(trex)
+		id := f.next(4)
+		f.next(4) // the sample description
+		if t, known := init.tracks[id]; known {
+			t.defaults = sample{duration: f.next(4), size: f.next(4)}
+			init.tracks[id] = t
+		}
+	}
+	return init, nil
+}
+
+func readTrack(mdia []byte) (t track, pictureSetup string) {
+	// Offsets into the hdlr and stsd boxes, a visual sample entry, and the two configurations.
+	const handlerAt, entriesAt, setupAt, avcLengthAt, hevcLengthAt = 8, 8, 78, 4, 21
+	t.timescale = afterDates(find(mdia, "mdhd"))
+	if hdlr := find(mdia, "hdlr"); len(hdlr) >= handlerAt+4 {
+		t.handler = string(hdlr[handlerAt:][:4])
+	}
+	entries, _ := readBoxes(from(find(mdia, "minf", "stbl", "stsd"), entriesAt))
+	if len(entries) == 0 {
+		return t, ""
+	}
+	t.coding = entries[0].name
+	var setup []byte
+	var lengthAt int
+	switch t.coding {
+	case "avc1", "avc3":
+		setup, lengthAt = find(from(entries[0].body, setupAt), "avcC"), avcLengthAt
+	case "hvc1", "hev1":
+		setup, lengthAt = find(from(entries[0].body, setupAt), "hvcC"), hevcLengthAt
+	}
+	if len(setup) > lengthAt {
+		t.lengthBytes = int(setup[lengthAt]&3) + 1
+	}
+	if len(entries) == 1 && (t.coding == "avc1" || t.coding == "hvc1") {
+		pictureSetup = string(setup)
+	}
+	return t, pictureSetup
+}
+
+func from(b []byte, at int) []byte { return b[min(at, len(b)):] }

@@ -1,0 +1,192 @@
+package publish
+
+import (
+	"bytes"
+	"context"
+	"crypto/aes"
+	"crypto/cipher"
+	"encoding/binary"
+	"errors"
+	"fmt"
+
+	"velmora.example/roadside.git/internal/hls"
+	"velmora.example/roadside.git/internal/publish/container"
+)
+
+// inspection looks into each part of a package as a player would, with its key and init section.
+type inspection struct {
+	*contents
+	keys  map[string]cipher.Block
+	inits map[hls.Init]container.Init
+	// facts has an entry for each segment. That of one whose key is elsewhere has no Format.
+	facts map[*hls.Playlist][]container.Facts
+}
+
+func newInspection(c *contents) (*inspection, error) {
+	n := &inspection{contents: c, keys: map[string]cipher.Block{}, inits: map[hls.Init]container.Init{}, facts: map[*hls.Playlist][]container.Facts{}}
+	for _, p := range c.playlists {
+		n.facts[p] = make([]container.Facts, len(p.Segments))
+		for _, s := range p.Segments {
+			if err := errors.Join(n.loadKey(s.Key.Path), n.loadKey(s.Init.Key.Path)); err != nil {
+				return nil, err
+			}
+			if err := n.loadInit(s); err != nil {
+				return nil, fmt.Errorf("%s: the init section %s can't be used: %w", p.Path, where(s.Init.Range), err)
+			}
+		}
+	}
+	return n, nil
+}
+
+// where names a stretch of a file in a message.
+func where(r hls.Range) string {
+	if r.Offset == 0 {
+		return r.Path
+	}
+	return fmt.Sprintf("at byte %d of %s", r.Offset, r.Path)
+}
+
+func (n *inspection) loadKey(name string) error {
+	if name == "" || n.keys[name] != nil {
+		return nil
+	}
+	key, err := n.dir.readFile(name)
+	if err != nil {
+		return err
+	}
+	n.keys[name], err = aes.NewCipher(key)
+	return err
+}
+
+func (n *inspection) loadInit(s hls.Segment) error {
+	if _, known := n.inits[s.Init]; known || s.Init.Path == "" {
+		return nil
+	}
+	b, err := n.dir.read(s.Init.Range)
+	if err != nil {
+		return err
+	}
+	if container.Sniff(b) != container.MP4 { // packagers differ on whether a key before it applies to it
+		b, err = n.decrypt(b, s.Init.Key, s.Sequence)
+	}
+	if errors.Is(err, errKeyElsewhere) {
+		n.inits[s.Init] = container.Sealed
+		return nil
+	}
+	if err != nil {
+		return err
+	}
+	n.inits[s.Init], err = container.ReadInit(b)
+	return err
+}
+
+var errKeyElsewhere = errors.New("the key is not in the package")
+
+// decrypt undoes the encryption of a whole segment (RFC 8216, 5.2), if it has that. It leaves b as it is.
+func (n *inspection) decrypt(b []byte, key hls.Key, sequence uint64) ([]byte, error) {
+	if key.Method != hls.WholeSegments {
+		return b, nil
+	}
+	if err := container.CheckNotPlaceholder(b); err != nil {
+		return nil, err
+	}
+	switch format := container.Sniff(b); {
+	case len(b)%aes.BlockSize != 0:
+		return nil, errors.New("the playlist says that it is encrypted, and its length is not a whole number of AES blocks")
+	case format == container.MP4:
+		return nil, errors.New("the playlist says that it is encrypted, and it is plain MP4")
+	case key.Path == "":
+		return nil, errKeyElsewhere
+	}
+	iv := []byte(key.IV)
+	if len(iv) == 0 {
+		iv = binary.BigEndian.AppendUint64(make([]byte, 8), sequence)
+	}
+	plain := make([]byte, len(b))
+	cipher.NewCBCDecrypter(n.keys[key.Path], iv).CryptBlocks(plain, b)
+	padding := int(plain[len(plain)-1])
+	if padding < 1 || padding > aes.BlockSize || !bytes.HasSuffix(plain, bytes.Repeat([]byte{byte(padding)}, padding)) {
+		return nil, fmt.Errorf("it is cut short, or %s is not its key", key.Path)
+	}
+	return plain[:len(plain)-padding], nil
+}
+
+// segment checks the bytes of one segment. It is safe for concurrent use.
+func (n *inspection) segment(p *hls.Playlist, index int, b []byte) error {
+	s := p.Segments[index]
+	plain, err := n.decrypt(b, s.Key, s.Sequence)
+	if errors.Is(err, errKeyElsewhere) {
+		return nil
+	}
+	if err == nil {
+		n.facts[p][index], err = container.Inspect(plain, n.inits[s.Init])
+	}
+	if err != nil && s.Init.Path != "" {
+		return fmt.Errorf("the segment %s is damaged, or doesn't go with the init section %s: %w", where(s.Range), where(s.Init.Range), err)
+	}
+	if err != nil {
+		return fmt.Errorf("the segment %s is damaged: %w", where(s.Range), err)
+	}
+	return nil
+}
+
+// finish checks the previews, and then how the parts fit together. Every segment of the playlists
+// that are not side tracks must have been checked.
+func (n *inspection) finish(ctx context.Context) error {
+	formats := n.fileFormats()
+	for _, p := range n.playlists {
+		var err error
+		if p.SideTrack {
+			err = n.previews(ctx, p, formats)
+		} else {
+			err = checkPlaylist(p, n.facts[p])
+		}
+		if err != nil {
+			return fmt.Errorf("%s: %w", p.Path, err)
+		}
+	}
+	for _, top := range n.tops {
+		if err := n.checkRenditions(top); err != nil {
+			return fmt.Errorf("%s: %w", top.Path, err)
+		}
+	}
+	return nil
+}
+
+func (n *inspection) fileFormats() map[string]container.Format {
+	formats := map[string]container.Format{}
+	for p, facts := range n.facts {
+		for i, f := range facts {
+			if known(f) {
+				formats[p.Segments[i].Path] = f.Format
+			}
+		}
+	}
+	return formats
+}
+
+func known(f container.Facts) bool { return f.Format != "" && f.Format != container.Unknown }
+
+func (n *inspection) previews(ctx context.Context, p *hls.Playlist, formats map[string]container.Format) error {
+	for i, s := range p.Segments {
+		if ctx.Err() != nil {
+			return ctx.Err()
+		}
+		if s.Key.Method == hls.WholeSegments {
+			continue
+		}
+		b, err := n.dir.read(s.Range)
+		if err != nil {
+			return err
+		}
+		facts, err := container.InspectPreview(b)
+		if err != nil {
+			return fmt.Errorf("the preview %s is damaged: %w", where(s.Range), err)
+		}
+		if format, played := formats[s.Path]; played && format != facts.Format {
+			return fmt.Errorf("no I-frame begins %s: the playlist was made for other files", where(s.Range))
+		}
+		n.facts[p][i] = facts
+	}
+	return checkFormats(p, n.facts[p])
+}
