@@ -186,3 +186,23 @@ func TestTargetsCannotBeLoweredToMatchAShortfall(t *testing.T) {
 		require.Equal(t, violations, judge(t, events).Violations, "%d of 100 copies lost", lost)
 	}
 }
+
+func TestOnlyTheCopiesThatExemptAccessPointsAloneLackMayBeMissing(t *testing.T) {
+	table, err := placement.NewTable([][]placement.Band{{{Lanes: 1}}}, []placement.Entry{{Track: 1, Bytes: 1, Spans: []placement.Span{{End: 2, Level: 1}}}})
+	require.NoError(t, err)
+	whole := placement.NewShare(table, []placement.Cut{placement.NewCut(0, 1)}, nil)
+	for name, c := range map[string]struct {
+		lacking    int
+		exempt     []int32
+		violations int
+	}{
+		"the exempt ones lack it": {lacking: 2, exempt: []int32{0, 1}},
+		"another lacks it too":    {lacking: 3, exempt: []int32{0, 1}, violations: 1},
+		"half are called exempt":  {lacking: 3, exempt: []int32{0, 1, 2}, violations: 1},
+	} {
+		p := placement.New(table, slices.Repeat([]*placement.Share{whole}, 6))
+		copy(p.Shares, slices.Repeat([]*placement.Share{whole.Without([]chunk.ID{{Track: 1}})}, c.lacking))
+		events := []history.Event{{Kind: history.Proposed, Digest: 1, Placement: p}, {Kind: history.Repaired, Digest: 1, Exempt: c.exempt}}
+		require.Equal(t, c.violations, judge(t, events).Violations, name)
+	}
+}

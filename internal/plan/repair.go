@@ -28,6 +28,8 @@ type repair struct {
 	// exempt is as Exempt gives it, and able counts the other reachable access points.
 	exempt []int32
 	able   int
+	// lastResort says that the able can take no more, so the exempt are asked too.
+	lastResort bool
 
 	// These are by access point. limit bounds incoming, and freed is what it drops.
 	holdings               [][]*holding
@@ -161,6 +163,14 @@ func (r *repair) giveBack(ap int) {
 
 // replace finds stand-ins for the stage's missing copies, or room for them. It reports whether it did.
 func (r *repair) replace() bool {
+	if r.replaceInOrder() {
+		return true
+	}
+	r.lastResort = true
+	return len(r.exempt) > 0 && r.replaceInOrder()
+}
+
+func (r *repair) replaceInOrder() bool {
 	if r.stage == Bulk && r.due(Early) > 0 {
 		if late := r.due(Bulk) - r.due(Early); float64(late) > longBulk*float64(sum(r.capacity)) || r.cramped(r.due(Early)) != nil {
 			if r.replaceUpTo(Early) {
@@ -212,7 +222,7 @@ func (r *repair) due(stage Stage) int64 {
 // pace gives how fast an access point can take copies, beside the others.
 func (r *repair) pace(ap int) float64 {
 	switch {
-	case r.fleet.down(ap):
+	case r.fleet.down(ap) || !r.lastResort && r.isExempt(int32(ap)):
 		return 0
 	case ap < len(r.fleet.Budget):
 		return float64(r.budget(ap))
