@@ -9,6 +9,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"velmora.example/roadside.git/internal/chunk"
+	"velmora.example/roadside.git/internal/rollout"
 )
 
 // forever outlasts any schedule.
@@ -187,4 +188,16 @@ func TestCopiesThatADiskCannotRefillAreReplacedElsewhere(t *testing.T) {
 	a.read(rare)
 	w.runUntil(w.now + 900)
 	require.Zero(t, w.belowTargets(slices.Delete(slices.Clone(w.aps), 5, 6)))
+}
+
+func TestRepeatedPowerCutsDoNotPutOffTheBulkForGood(t *testing.T) {
+	w := newWorld(1, 3, 40)
+	w.grace = rollout.DefaultGraceSeconds
+	require.NoError(t, w.settle())
+	w.aps[39].crash(forever, func() {})
+	for cuts := 0; w.counts["prepared: repair bulk"] == 0; cuts++ {
+		require.Less(t, cuts, 4)
+		w.cut(3, 60)
+		w.runUntil(w.now + 700)
+	}
 }

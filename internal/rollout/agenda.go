@@ -55,6 +55,8 @@ type agenda struct {
 	// have replaced a placement since the last that was neither urgent nor a taking back.
 	cutAt, returnAt float64
 	interrupted     int
+	// putOff says that a cut has made an earlier loss wait for a further grace period.
+	putOff bool
 	// idleBasis is a basis for which there was nothing to place.
 	idleBasis *Basis
 	// resizes is the members' count of that name, as of the last plan.
@@ -73,6 +75,7 @@ var stages = map[Reason]plan.Stage{ReasonSettle: plan.Settle, ReasonApproaches: 
 
 func (a *agenda) finished(now float64, j *Job) {
 	a.resizes = max(a.resizes, j.resizes)
+	a.putOff = a.putOff && j.entry.LostSince != 0 && (j.entry.Reason != ReasonBulk || j.layout != nil)
 	if j.entry.Reason.Repair() && !j.Superseding() {
 		a.excused = len(j.slow) > 0 || slices.Contains(j.stuck, true)
 	}
@@ -143,7 +146,10 @@ func (l *Leader) emergency(now float64) *Job {
 	case l.census.cut >= l.cutSize() && now-a.cutAt >= gap && (pending == nil || !pending.Reason.Urgent()):
 		a.cutAt, a.interrupted = now, a.interrupted+count(pending != nil)
 		j := l.fleetJob(now, ReasonApproaches)
-		j.entry.LostSince = now
+		// A cut starts the grace period afresh, but only once: repeated cuts would put the bulk off for good.
+		if fresh := j.entry.LostSince == now; fresh || !a.putOff {
+			j.entry.LostSince, a.putOff = now, !fresh
+		}
 		return j
 	case pending != nil && pending.Reason.Repair() && now-a.returnAt >= gap && l.mostReturned():
 		a.returnAt, a.interrupted = now, a.interrupted+1
