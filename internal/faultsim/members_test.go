@@ -195,7 +195,7 @@ func TestRepeatedPowerCutsDoNotPutOffTheBulkForGood(t *testing.T) {
 	w.grace = rollout.DefaultGraceSeconds
 	require.NoError(t, w.settle())
 	w.aps[39].crash(forever, func() {})
-	for cuts := 0; w.counts["prepared: repair bulk"] == 0; cuts++ {
+	for cuts := 0; w.counts["repaired"] == 0; cuts++ {
 		require.Less(t, cuts, 4)
 		w.cut(3, 60)
 		w.runUntil(w.now + 700)
