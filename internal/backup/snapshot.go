@@ -3,7 +3,6 @@ package backup
 import (
 	"errors"
 	"fmt"
-	"os"
 
 	"velmora.example/roadside.git/internal/durable"
 	"velmora.example/roadside.git/internal/originapi"
@@ -39,7 +38,8 @@ func WriteSnapshot(path string, bundle *trust.Bundle, snapshot originapi.Snapsho
 
 // ReadSnapshot reads a snapshot's file, and checks that it is whole and of this cluster.
 func ReadSnapshot(path string, bundle *trust.Bundle) (snapshot originapi.Snapshot, err error) {
-	data, err := os.ReadFile(path)
+	const mostBytes = 1 << 30 // A snapshot lists titles, and holds none of their chunks.
+	data, err := durable.ReadFile(path, mostBytes)
 	if err != nil {
 		return snapshot, err
 	}

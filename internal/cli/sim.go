@@ -11,6 +11,7 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"velmora.example/roadside.git/internal/durable"
 	"velmora.example/roadside.git/internal/fetch"
 	"velmora.example/roadside.git/internal/history"
 	"velmora.example/roadside.git/internal/placement"
@@ -121,7 +122,8 @@ func (r *simRun) simulate(ctx context.Context, w io.Writer, dir string) error {
 }
 
 func readPlacement(path string) (*placement.Placement, error) {
-	encoded, err := os.ReadFile(path)
+	const mostBytes = 256 << 20 // as much as a history's line, which holds one too
+	encoded, err := durable.ReadFile(path, mostBytes)
 	if err != nil {
 		return nil, err
 	}

@@ -3,6 +3,7 @@ package history
 import (
 	"bufio"
 	"bytes"
+	"cmp"
 	"encoding/json"
 	"errors"
 	"fmt"
@@ -72,29 +73,33 @@ func (w *Writer) Close() error {
 	return errors.Join(w.err, w.file.Close())
 }
 
+// maxLineBytes leaves room for the longest line, which holds a whole placement.
+const maxLineBytes = 256 << 20
+
 // Reader reads one history file.
 type Reader struct {
-	in      *bufio.Reader
+	in      *bufio.Scanner
 	lines   int
 	started bool
 }
 
 // NewReader reads from r.
-func NewReader(r io.Reader) *Reader { return &Reader{in: bufio.NewReader(r)} }
+func NewReader(r io.Reader) *Reader {
+	in := bufio.NewScanner(r)
+	in.Buffer(nil, maxLineBytes)
+	return &Reader{in: in}
+}
 
 // Next gives the next event, or io.EOF. It skips a line that was cut short at the end of a run.
 func (r *Reader) Next() (Event, error) {
 	var torn error
-	for {
-		text, err := r.in.ReadBytes('\n')
-		if len(text) == 0 || err != nil && !errors.Is(err, io.EOF) {
-			return Event{}, err
-		}
+	for r.in.Scan() {
+		text := r.in.Bytes()
 		if r.lines++; len(bytes.Trim(text, "\ufeff \t\r\n")) == 0 {
 			continue
 		}
 		var l line
-		err = json.Unmarshal(bytes.TrimPrefix(text, []byte("\ufeff")), &l)
+		err := json.Unmarshal(bytes.TrimPrefix(text, []byte("\ufeff")), &l)
 		switch {
 		case l.Format > format:
 			return Event{}, fmt.Errorf("the history has format %d, and this build reads only format %d", l.Format, format)
@@ -110,6 +115,10 @@ func (r *Reader) Next() (Event, error) {
 			return l.event(r.lines)
 		}
 	}
+	if errors.Is(r.in.Err(), bufio.ErrTooLong) {
+		return Event{}, fmt.Errorf("line %d is longer than %d MiB: this is not a roadside history", r.lines+1, maxLineBytes>>20)
+	}
+	return Event{}, cmp.Or(r.in.Err(), io.EOF)
 }
 
 func (l *line) event(number int) (e Event, err error) {

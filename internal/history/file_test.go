@@ -73,3 +73,11 @@ func FuzzReader(f *testing.F) {
 		require.LessOrEqual(t, len(events), strings.Count(text, "\n"))
 	})
 }
+
+func TestEndlessLineIsRefused(t *testing.T) {
+	zeros, err := os.Open("/dev/zero")
+	require.NoError(t, err)
+	defer zeros.Close()
+	_, err = history.NewReader(zeros).Next()
+	require.ErrorContains(t, err, "line 1 is longer than 256 MiB")
+}

@@ -9,10 +9,10 @@ import (
 	"slices"
 	"strings"
 	"sync/atomic"
-	"unicode"
 )
 
 const (
+	// A title above a header is a few lines, and a header of a thousand columns is some kilobytes.
 	headerSearchBytes = 256 << 10
 	headerSearchLines = 50
 	absent            = -1
@@ -24,11 +24,14 @@ var ErrEmpty = errors.New("the file is empty: it needs at least a header")
 // header says where the wanted columns are.
 type header struct {
 	table     string
+	rowWord   string // "line", or what else the rows are counted in
 	line      int
-	separator rune
+	lastLine  int // later than line if a heading is wrapped
+	separator byte
 	headings  []string
-	place     []int    // for each wanted column, its index in headings, or absent
-	names     []string // for each wanted column, its preferred name
+	columns   []Column
+	place     []int     // for each wanted column, its index in headings, or absent
+	scale     []float64 // for each wanted column, its unit in the wanted unit
 	found     int
 	missing   []string
 	repeated  string
@@ -36,71 +39,60 @@ type header struct {
 	decimalMark atomic.Uint32 // the one that numbers have used so far, or 0
 }
 
-// findHeader consumes the text up to the end of the first line that names every required column.
+// findHeader consumes the text up to the end of the first row that names every required column.
 func findHeader(text *bufio.Reader, columns []Column) (*header, error) {
 	start, err := text.Peek(headerSearchBytes)
 	if err != nil && !errors.Is(err, io.EOF) {
 		return nil, err
 	}
 	var closest *header
-	var number, length int
-	for line := range bytes.Lines(start) {
-		if number++; number > headerSearchLines {
-			break
-		}
-		length += len(line)
-		head := matchLine(line, columns)
-		if head == nil {
-			continue
-		}
+	for number, rest := 1, start; number <= headerSearchLines && len(rest) > 0; number++ {
+		head, length := matchRow(rest, columns)
 		head.line = number
+		head.lastLine = number + bytes.Count(rest[:length-1], []byte{'\n'})
 		if len(head.missing) == 0 {
 			if head.repeated != "" {
 				return nil, fmt.Errorf("line %d: two columns are named %q", number, head.repeated)
 			}
-			_, err = text.Discard(length)
+			_, err = text.Discard(len(start) - len(rest) + length)
 			return head, err
 		}
-		if closest == nil || head.found > closest.found {
+		if !allBlank(head.headings) && (closest == nil || head.found > closest.found) {
 			closest = head
 		}
+		rest = rest[len(firstLine(rest)):]
 	}
 	return nil, explainNoHeader(start, closest)
 }
 
-// matchLine reads a line as a header, with the separator that finds the most columns.
-func matchLine(line []byte, columns []Column) (best *header) {
-	for _, separator := range ",;\t|" {
-		headings, err := newRecordReader(bytes.NewReader(line), separator).Read()
-		if err != nil {
-			continue
-		}
-		if head := matchHeadings(headings, columns); best == nil || head.found > best.found {
-			best, head.separator = head, separator
+// matchRow reads the first row as a header, with the separator that finds the most columns.
+func matchRow(text []byte, columns []Column) (best *header, length int) {
+	for _, separator := range []byte(",;\t|") {
+		row := splitter{separator: separator}
+		rowLength := row.next(text, false)
+		head := matchHeadings(row.cells, columns)
+		head.separator = separator
+		if best == nil || head.found > best.found {
+			best, length = head, rowLength
 		}
 	}
-	return best
+	return best, length
 }
 
 func matchHeadings(headings []string, columns []Column) *header {
-	head := &header{headings: headings}
+	head := &header{rowWord: "line", headings: headings, columns: columns}
 	keys := make([]string, len(headings))
 	for i, heading := range headings {
 		keys[i] = HeadingKey(heading)
 	}
 	for _, column := range columns {
-		place := absent
-		for _, name := range column.Names {
-			if place = slices.Index(keys, HeadingKey(name)); place != absent {
-				break
-			}
-		}
+		place, scale := column.find(headings, keys)
 		head.place = append(head.place, place)
-		head.names = append(head.names, column.Names[0])
+		head.scale = append(head.scale, scale)
 		switch {
 		case place != absent:
 			head.found++
-			if slices.Contains(keys[place+1:], keys[place]) {
+			if slices.Contains(keys[place+1:], keys[place]) && !column.MayRepeat {
 				head.repeated = headings[place]
 			}
 		case !column.Optional:
@@ -110,14 +102,26 @@ func matchHeadings(headings []string, columns []Column) *header {
 	return head
 }
 
-// HeadingKey keeps what counts in a heading, so that "Length (m)" matches length_m.
-func HeadingKey(heading string) string {
-	return strings.Map(func(r rune) rune {
-		if unicode.IsLetter(r) || unicode.IsDigit(r) {
-			return unicode.ToLower(r)
+// unused lists the headings of the columns that nobody wants.
+func (h *header) unused() (headings []string) {
+	for i, heading := range h.headings {
+		if HeadingKey(heading) != "" && !slices.Contains(h.place, i) {
+			headings = append(headings, strings.TrimSpace(heading))
 		}
-		return -1
-	}, heading)
+	}
+	return headings
+}
+
+// noteNearMisses tells of each unused heading that looks meant for a column that is absent.
+func (h *header) noteNearMisses(note func(what, example string)) {
+	for _, heading := range h.unused() {
+		for i, column := range h.columns {
+			if h.place[i] == absent && !column.MayRepeat && column.resembles(heading) {
+				note("columns not used: name one "+column.Names[0]+" if it holds that", heading)
+				break
+			}
+		}
+	}
 }
 
 func explainNoHeader(start []byte, closest *header) error {

@@ -9,6 +9,7 @@ import (
 	"slices"
 )
 
+// blockBytes is enough work to be worth a goroutine, and little memory for each core.
 const blockBytes = 1 << 20
 
 // ReadLargeFile is ReadFile on all cores. The table is cut into blocks, and parse adds each row to
@@ -19,7 +20,7 @@ func ReadLargeFile[B any](path string, columns []Column, parse func(*Row, *B), m
 		return err
 	}
 	defer file.Close()
-	head, body, err := readHeader(path, file, columns)
+	head, cutter, err := Reader{}.readHeader(path, file, columns)
 	if err != nil {
 		return err
 	}
@@ -28,7 +29,6 @@ func ReadLargeFile[B any](path string, columns []Column, parse func(*Row, *B), m
 		err   error
 	}
 	var queue []chan parsed
-	cutter, lines := blockCutter{r: body}, head.line
 	for !cutter.done || len(queue) > 0 {
 		if !cutter.done && len(queue) < runtime.GOMAXPROCS(0) {
 			text, err := cutter.next()
@@ -36,12 +36,13 @@ func ReadLargeFile[B any](path string, columns []Column, parse func(*Row, *B), m
 				return fmt.Errorf("%s: %w", path, err)
 			}
 			result := make(chan parsed, 1)
-			go func(linesBefore int) {
+			go func() {
 				var p parsed
-				p.err = head.readRows(bytes.NewReader(text), linesBefore, func(row *Row) { parse(row, &p.block) })
+				rows := rowReader{header: head, each: func(row *Row) { parse(row, &p.block) }}
+				p.err = rows.readBlock(text)
 				result <- p
-			}(lines)
-			queue, lines = append(queue, result), lines+bytes.Count(text, []byte{'\n'})
+			}()
+			queue = append(queue, result)
 			continue
 		}
 		first := <-queue[0]
@@ -51,38 +52,60 @@ func ReadLargeFile[B any](path string, columns []Column, parse func(*Row, *B), m
 		merge(first.block)
 		queue = queue[1:]
 	}
-	if len(cutter.rest) > maxLineBytes {
-		return fmt.Errorf("%s: a quoted value is longer than 16 MB", path)
-	}
 	return nil
 }
 
-// blockCutter cuts text after line ends that are not inside quotes.
-type blockCutter struct {
-	r    io.Reader
-	rest []byte
-	done bool
+// A block is whole rows of a table.
+type block struct {
+	text        []byte
+	linesBefore int
 }
 
-func (c *blockCutter) next() ([]byte, error) {
+// blockCutter cuts text between rows.
+type blockCutter struct {
+	r     io.Reader
+	rows  splitter
+	lines int
+	rest  []byte
+	done  bool
+}
+
+func (c *blockCutter) next() (block, error) {
 	for {
-		block := bytes.NewBuffer(slices.Grow(slices.Clip(c.rest), blockBytes+bytes.MinRead))
-		_, err := io.CopyN(block, c.r, blockBytes)
-		if c.rest = block.Bytes(); errors.Is(err, io.EOF) || err == nil && len(c.rest) > maxLineBytes {
-			c.done = true // or a quote is never closed, which the reader of this block reports
-			return c.rest, nil
-		} else if err != nil {
-			return nil, err
+		buffer := bytes.NewBuffer(slices.Grow(slices.Clip(c.rest), blockBytes+bytes.MinRead))
+		_, err := io.CopyN(buffer, c.r, blockBytes)
+		c.rest = buffer.Bytes()
+		c.done = errors.Is(err, io.EOF)
+		if err != nil && !c.done {
+			return block{}, err
 		}
-		quotes := bytes.Count(c.rest, []byte{'"'})
-		for end := len(c.rest); end > 0; end-- {
-			if last := c.rest[end-1]; last == '"' {
-				quotes--
-			} else if last == '\n' && quotes%2 == 0 {
-				text := c.rest[:end]
-				c.rest = c.rest[end:]
-				return text, nil
-			}
+		length := c.wholeRows()
+		if length > 0 || c.done {
+			cut := block{c.rest[:length], c.lines}
+			c.rest = c.rest[length:]
+			c.lines += bytes.Count(cut.text, []byte{'\n'})
+			return cut, nil
 		}
 	}
+}
+
+// wholeRows gives the length of the rows that are complete in the text so far.
+func (c *blockCutter) wholeRows() (length int) {
+	if c.done {
+		return len(c.rest)
+	}
+	if bytes.IndexByte(c.rest, '"') < 0 {
+		return bytes.LastIndexByte(c.rest, '\n') + 1
+	}
+	for {
+		row := c.rows.next(c.rest[length:], true)
+		if row == 0 {
+			break
+		}
+		length += row
+	}
+	if length == 0 && len(c.rest) > maxLineBytes { // The first line's quote is never closed.
+		return bytes.IndexByte(c.rest, '\n') + 1
+	}
+	return length
 }

@@ -9,11 +9,15 @@ import (
 // Float reads a number from least to most. Its decimal mark may be a point or a comma, but must be
 // the same throughout the table, so that a thousands separator is never taken for one.
 func (r *Row) Float(column int, least, most float64) float64 {
-	text := r.Text(column)
+	text, scale := r.withoutUnit(column)
 	if at := indexMark(text); at >= 0 {
 		text = r.withDecimalPoint(column, text, at)
 	}
 	value, err := strconv.ParseFloat(text, 64)
+	if scale != 1 {
+		const places = 1e9 // so that 0.3 TB is 300 GB, whatever binary fractions make of it
+		value = math.Round(value*scale*places) / places
+	}
 	switch {
 	case err != nil || math.IsNaN(value):
 		r.Fail(column, "is not a number")
@@ -26,6 +30,22 @@ func (r *Row) Float(column int, least, most float64) float64 {
 	}
 	return 0
 }
+
+// withoutUnit gives a cell's number and the size of its unit, which is the heading's unless the cell names one, as "2 TB" does.
+func (r *Row) withoutUnit(column int) (number string, scale float64) {
+	text := r.Text(column)
+	if text != "" && text[len(text)-1] > '9' {
+		digits := strings.LastIndexAny(text, "0123456789") + 1
+		_, sizes := r.header.columns[column].stems()
+		if size := sizes[HeadingKey(text[digits:])]; size != 0 {
+			return text[:digits], size
+		}
+	}
+	return text, r.header.scale[column]
+}
+
+// Number is Float without bounds.
+func (r *Row) Number(column int) float64 { return r.Float(column, math.Inf(-1), math.Inf(1)) }
 
 // FloatOr is Float for a cell that may be empty or absent.
 func (r *Row) FloatOr(column int, least, most, otherwise float64) float64 {
@@ -54,8 +74,8 @@ func (r *Row) withDecimalPoint(column int, text string, at int) string {
 	case indexMark(text[at+1:]) >= 0:
 		r.Fail(column, "is not a number: write it without thousands separators")
 	case usual == 0 && mark == ',' && r.header.separator != ';' && looksGrouped(text, at):
-		r.Fail(column, "is ambiguous: use a decimal point and no thousands separators")
-	case usual != mark:
+		r.Stop(column, "is ambiguous: use a decimal point and no thousands separators")
+	case usual != mark && strings.Trim(text, "+-0123456789.,eE") == "": // A word with a full stop shows no decimal mark.
 		if r.header.decimalMark.CompareAndSwap(0, uint32(mark)); r.header.decimalMark.Load() != uint32(mark) {
 			r.Fail(column, "has %q where other numbers have %q: use one decimal mark and no thousands separators", mark, rune(r.header.decimalMark.Load()))
 		}

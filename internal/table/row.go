@@ -1,8 +1,9 @@
 package table
 
 import (
-	"encoding/csv"
+	"cmp"
 	"fmt"
+	"slices"
 	"strings"
 	"unicode"
 	"unicode/utf8"
@@ -11,20 +12,26 @@ import (
 // Row is one row of a table. A method that meets a bad value fails the row and returns a zero
 // value, so a caller reads all its cells without checking each. Only the first failure is kept.
 type Row struct {
-	header      *header
-	records     *csv.Reader
-	cells       []string
-	linesBefore int
-	err         error
+	header   *header
+	cells    []string
+	unclosed int // the cell whose quote is never closed, or absent
+	line     int
+	err      error
+	stopped  bool
 }
 
 // Err gives the row's failure so far.
 func (r *Row) Err() error { return r.err }
 
 // Line gives the row's line number in the file, from 1.
-func (r *Row) Line() int {
-	line, _ := r.records.FieldPos(0)
-	return r.linesBefore + line
+func (r *Row) Line() int { return r.line }
+
+// Heading gives a column's heading as the table spells it, or "" if it has no such column.
+func (r *Row) Heading(column int) string {
+	if place := r.header.place[column]; place != absent {
+		return strings.TrimSpace(r.header.headings[place])
+	}
+	return ""
 }
 
 // Fail fails the row. The cause continues a sentence that begins with the column and its value.
@@ -32,11 +39,33 @@ func (r *Row) Fail(column int, cause string, args ...any) {
 	if r.err != nil {
 		return
 	}
-	subject := r.header.names[column]
+	subject := cmp.Or(strings.Join(strings.Fields(r.Heading(column)), " "), r.header.columns[column].Names[0])
 	if value := r.cell(column); value != "" {
 		subject += " " + quote(value)
 	}
-	r.err = fmt.Errorf("%s line %d: %s %s", r.header.table, r.Line(), subject, fmt.Sprintf(cause, args...))
+	r.failWhole(subject + " " + fmt.Sprintf(cause, args...))
+}
+
+// Stop is Fail for a fault of the whole table, which dropping the row would only hide.
+func (r *Row) Stop(column int, cause string, args ...any) {
+	r.stopped = r.stopped || r.err == nil
+	r.Fail(column, cause, args...)
+}
+
+// StopIfFailed makes the row's failure, if it has one, a fault of the whole table.
+func (r *Row) StopIfFailed() { r.stopped = r.err != nil }
+
+func (r *Row) failWhole(cause string) {
+	r.err = fmt.Errorf("%s %s %d: %s", r.header.table, r.header.rowWord, r.line, cause)
+}
+
+// placeholders are what databases, spreadsheets and scripts write for a value that is missing.
+var placeholders = []string{"", "-", "--", "?", `\N`, "null", "(null)", "<null>", "nil", "none", "nan", "nat", "na", "n/a", "#n/a", "unknown", "tbd"}
+
+// Given is Has, but takes NULL, n/a and the like for no value.
+func (r *Row) Given(column int) bool {
+	cell := r.cell(column)
+	return !slices.ContainsFunc(placeholders, func(word string) bool { return len(word) == len(cell) && strings.EqualFold(word, cell) })
 }
 
 // Has reports whether the table has the column and this row a value in it.
@@ -57,7 +86,10 @@ func (r *Row) TextOr(column int, otherwise string) string {
 		return otherwise
 	}
 	if !utf8.ValidString(value) {
-		r.Fail(column, "is not UTF-8: save the table as CSV in UTF-8")
+		r.Stop(column, "is not UTF-8: save the table as CSV in UTF-8")
+	}
+	if r.header.place[column] == r.unclosed {
+		r.Fail(column, "opens a quote that is never closed")
 	}
 	return value
 }
@@ -89,17 +121,13 @@ func (r *Row) cell(column int) string {
 	return ""
 }
 
-func (r *Row) blank() bool { return allBlank(r.cells) }
-
-// fitsHeader fails a row with values beyond the last heading, which shows that its cells have shifted.
-func (r *Row) fitsHeader() bool {
+// checkWidth fails a row with values beyond the last heading, which shows that its cells have shifted.
+func (r *Row) checkWidth() {
 	width := len(r.header.headings)
-	if len(r.cells) <= width || allBlank(r.cells[width:]) {
-		return true
+	if len(r.cells) > width && !allBlank(r.cells[width:]) {
+		r.failWhole(fmt.Sprintf("%d values under %d headings in %s: put quotes around a value that contains %q",
+			len(r.cells), width, quote(strings.Join(r.cells, string(r.header.separator))), r.header.separator))
 	}
-	r.err = fmt.Errorf("%s line %d: %d values under %d headings in %s: put quotes around a value that contains %q",
-		r.header.table, r.Line(), len(r.cells), width, quote(strings.Join(r.cells, string(r.header.separator))), r.header.separator)
-	return false
 }
 
 func allBlank(cells []string) bool {

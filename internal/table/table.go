@@ -7,10 +7,11 @@ package table
 
 import (
 	"bufio"
-	"encoding/csv"
 	"errors"
 	"fmt"
 	"io"
+	"iter"
+	"log/slog"
 	"os"
 	"strings"
 
@@ -19,25 +20,6 @@ import (
 	"golang.org/x/text/encoding/unicode"
 	"golang.org/x/text/transform"
 )
-
-// Column is a column that the caller wants. A Row's methods take its index among those wanted.
-type Column struct {
-	// Names lists the headings that the column may have, the preferred one first. Letter case,
-	// spaces and punctuation are ignored.
-	Names    []string
-	Optional bool
-}
-
-// Columns builds columns from a short form: "lon|longitude" has two names, and "storage_gb?" is
-// optional.
-func Columns(specs ...string) []Column {
-	columns := make([]Column, len(specs))
-	for i, spec := range specs {
-		names, optional := strings.CutSuffix(spec, "?")
-		columns[i] = Column{Names: strings.Split(names, "|"), Optional: optional}
-	}
-	return columns
-}
 
 // Open opens a file, and unpacks it if its name ends in .gz.
 func Open(path string) (io.ReadCloser, error) {
@@ -63,66 +45,104 @@ func Decode(r io.Reader) io.Reader {
 	return transform.NewReader(r, unicode.BOMOverride(encoding.Nop.NewDecoder()))
 }
 
-// ReadFile is Read on a file, which is unpacked if its name ends in .gz.
+// Reader says how tables are read. The zero value stops at the first row that fails, and logs its notes.
+type Reader struct {
+	// Note is told of each thing that is left out, with an example. The text begins with a plural.
+	Note func(what, example string)
+	// Unused, if set, is told the headings of the columns that are not wanted.
+	Unused func(headings []string)
+	// DropOddRows drops the rows that fail, if they are Few. The caller must then keep nothing of
+	// a row whose Err is set.
+	DropOddRows bool
+}
+
+// ReadFile reads a file with the zero Reader.
 func ReadFile(path string, columns []Column, each func(*Row)) error {
+	return Reader{}.ReadFile(path, columns, each)
+}
+
+// Read reads with the zero Reader.
+func Read(name string, r io.Reader, columns []Column, each func(*Row)) error {
+	return Reader{}.Read(name, r, columns, each)
+}
+
+// ReadFile is Read on a file, which is unpacked if its name ends in .gz.
+func (t Reader) ReadFile(path string, columns []Column, each func(*Row)) error {
 	file, err := Open(path)
 	if err != nil {
 		return err
 	}
 	defer file.Close()
-	return Read(path, file, columns, each)
+	return t.Read(path, file, columns, each)
 }
 
-// Read calls each for every row that is not empty, and stops at the first row that fails. The Row
-// is reused between calls. The name stands for the table in errors.
-func Read(name string, r io.Reader, columns []Column, each func(*Row)) error {
-	head, body, err := readHeader(name, r, columns)
+// Read calls each for every row that is not empty. The Row is reused between calls. The name stands
+// for the table in errors.
+func (t Reader) Read(name string, r io.Reader, columns []Column, each func(*Row)) error {
+	head, cutter, err := t.readHeader(name, r, columns)
 	if err != nil {
 		return err
 	}
-	return head.readRows(body, head.line, each)
+	rows := rowReader{Reader: t, header: head, each: each}
+	for !cutter.done {
+		text, err := cutter.next()
+		if err != nil {
+			return fmt.Errorf("%s: %w", name, err)
+		}
+		if err := rows.readBlock(text); err != nil {
+			return err
+		}
+	}
+	return rows.finish()
 }
 
-func readHeader(name string, r io.Reader, columns []Column) (*header, *bufio.Reader, error) {
+// Records is a table that came in another format than CSV.
+type Records struct {
+	// Name stands for the table in errors, and RowWord for a row, such as "feature".
+	Name, RowWord string
+	Headings      []string
+	Rows          iter.Seq[[]string]
+}
+
+// ReadRecords is Read on cells that are already apart. A wanted column may be absent.
+func (t Reader) ReadRecords(records Records, columns []Column, each func(*Row)) error {
+	head := matchHeadings(records.Headings, columns)
+	head.table = records.Name
+	head.rowWord = records.RowWord
+	t.noteUnused(head)
+	rows := rowReader{Reader: t, header: head, each: each}
+	number := 0
+	for cells := range records.Rows {
+		number++
+		if err := rows.take(&Row{header: head, cells: cells, unclosed: absent, line: number}); err != nil {
+			return err
+		}
+	}
+	return rows.finish()
+}
+
+func (t Reader) readHeader(name string, r io.Reader, columns []Column) (*header, *blockCutter, error) {
 	text := bufio.NewReaderSize(&lineReader{r: Decode(r)}, headerSearchBytes)
 	head, err := findHeader(text, columns)
 	if err != nil {
 		return nil, nil, fmt.Errorf("%s: %w", name, err)
 	}
 	head.table = name
-	return head, text, nil
+	t.noteUnused(head)
+	rows := splitter{separator: head.separator, width: len(head.headings)}
+	return head, &blockCutter{r: text, rows: rows, lines: head.lastLine}, nil
 }
 
-// readRows reads a part of the table that comes after the given number of lines.
-func (h *header) readRows(part io.Reader, linesBefore int, each func(*Row)) (err error) {
-	row := &Row{header: h, records: newRecordReader(part, h.separator), linesBefore: linesBefore}
-	for row.err == nil {
-		if row.cells, err = row.records.Read(); err != nil {
-			return describeReadError(h.table, linesBefore, err)
-		}
-		if !row.blank() && row.fitsHeader() {
-			each(row)
-		}
+func (t Reader) noteUnused(head *header) {
+	head.noteNearMisses(t.noter(head.table))
+	if t.Unused != nil {
+		t.Unused(head.unused())
 	}
-	return row.err
 }
 
-func newRecordReader(r io.Reader, separator rune) *csv.Reader {
-	records := csv.NewReader(r)
-	records.Comma = separator
-	records.FieldsPerRecord = -1
-	records.ReuseRecord = true
-	records.TrimLeadingSpace = separator != '\t'
-	return records
-}
-
-// describeReadError gives nil at the end of the table.
-func describeReadError(name string, linesBefore int, err error) error {
-	if errors.Is(err, io.EOF) {
-		return nil
+func (t Reader) noter(table string) func(what, example string) {
+	if t.Note != nil {
+		return t.Note
 	}
-	if parse, ok := errors.AsType[*csv.ParseError](err); ok {
-		return fmt.Errorf("%s line %d: %w", name, linesBefore+parse.StartLine, parse.Err)
-	}
-	return fmt.Errorf("%s: %w", name, err)
+	return func(what, example string) { slog.Warn(what, "file", table, "example", example) }
 }

@@ -56,6 +56,12 @@ func TestFormsThatPeopleSave(t *testing.T) {
 		"other headings":   "Count,extra,Length (m),ID\n3,\"x\ny\",1.5,é\n40.0,,1.2e3,b\n",
 		"spaces":           " name , length_m , count\n é , 1.5 , 3\n b, 1200, 40 \n",
 		"empty rows":       "\n,,\nname,length_m,count\n\né,1.5,3\n,,\n \nb,1200,40,,\n,,\n",
+		"wrapped heading":  "name,\"Length\r\n(m)\",count\né,1.5,3\nb,1200,40\n",
+		"other unit":       "Name (short),Length [km],count\né,0.0015,3\nb,1.2,40\n",
+		"joined exports":   "name,length_m,count\né,1.5,3\n\ufeffname,length_m,count\nb,1200,40\n",
+		"bare quotes":      "name,x,length_m,count\né,5\" pole,1.5,3\nb,The \"Ship\",1200,40\n",
+		"nested quotes":    "name,x,length_m,count\né,\"Hall \"North\"\",1.5,3\nb,\"Ship\" Inn,1200,\"40\"\n",
+		"quote left open":  "name,x,length_m,count\né,\"Hall,1.5,3\nb,pole 5\",1200,40\n",
 		"title":            "sep=,\nSites, \"north\" side; 2027\n\n" + clean,
 	} {
 		sites, err := read(text)
@@ -80,7 +86,7 @@ func TestErrorsNameLineValueAndCause(t *testing.T) {
 		head + "a,1,2.5\n":                          `count "2.5" is not a whole number`,
 		head + "a,1,5,2\n":                          "line 4: 4 values under 3 headings",
 		head + "\xe9,1,1\n":                         "is not UTF-8",
-		head + "a,1,1\n\"b,1,1\nc,1,1\n":            `line 5: extraneous or missing " in quoted-field`,
+		head + "a,1,1\n\"b,1,1\nc,1,1\n":            `line 5: name "\"b" opens a quote that is never closed`,
 		head + "a,\"1,200\",1\n":                    `length_m "1,200" is ambiguous`,
 		head + "a,1,1.000\n":                        `count "1.000" is ambiguous`,
 		head + "a,\"1,200.5\",1\n":                  "without thousands separators",
@@ -89,6 +95,39 @@ func TestErrorsNameLineValueAndCause(t *testing.T) {
 		_, err := read(text)
 		require.ErrorContains(t, err, want, text)
 	}
+}
+
+func readNoting(reader table.Reader, text string) (sites []site, notes []string, err error) {
+	reader.Note = func(what, example string) { notes = append(notes, what+" "+example) }
+	err = reader.Read("t.csv", strings.NewReader(text), table.Columns("name", "length_m", "count", "storage_gb?"), func(row *table.Row) {
+		if collect(&sites)(row); row.Err() != nil {
+			sites = sites[:len(sites)-1]
+		}
+	})
+	return sites, notes, err
+}
+
+func TestHeadingThatNearlyMatchesIsNamed(t *testing.T) {
+	for _, heading := range []string{"storage", "Storage (disks)", "stroage_gb", "total storage"} {
+		_, notes, err := readNoting(table.Reader{}, "name,length_m,count,colour,"+heading+"\n")
+		require.NoError(t, err)
+		require.Equal(t, []string{"columns not used: name one storage_gb if it holds that " + heading}, notes)
+	}
+}
+
+func TestOnlyAFewOddRowsAreDropped(t *testing.T) {
+	lenient := table.Reader{DropOddRows: true}
+	for odd, want := range map[string]string{"Total,,\n": "line 4: length_m is empty", "c,1,1,1\n": "line 4: 4 values", "c,12": "is it cut short?"} {
+		sites, notes, err := readNoting(lenient, clean+odd)
+		require.NoError(t, err)
+		require.Equal(t, cleanSites, sites)
+		require.Len(t, notes, 1)
+		require.Contains(t, notes[0], want)
+	}
+	_, _, err := readNoting(lenient, clean+strings.Repeat("a,1,1\n", 40)+strings.Repeat("a,x,1\n", 4))
+	require.ErrorContains(t, err, `line 44: length_m "x" is not a number (4 of 46 rows can't be read)`)
+	_, _, err = readNoting(lenient, clean+"\xe9,1,1\n")
+	require.ErrorContains(t, err, "is not UTF-8")
 }
 
 type endless struct{}
@@ -140,8 +179,12 @@ func TestLargeTableReadsAlikeOnAllCores(t *testing.T) {
 
 	_, err = readLarge(strings.NewReplacer(",100000.5", ",x", ",140000.5", ",y").Replace(text.String()))
 	require.ErrorContains(t, err, `line 300003: length_m "x" is not a number`)
-	_, err = readLarge(text.String() + "5\" disk,1,1\n" + strings.Repeat("a,1,1\n", 4_000_000))
-	require.ErrorContains(t, err, `line 450003: bare " in non-quoted-field`)
+	got, err = readLarge(text.String() + "5\" disk,1,1\n" + strings.Repeat("a,1,1\n", 400_000))
+	require.NoError(t, err)
+	require.Len(t, got, rows+400_001)
+	require.Equal(t, `5" disk`, got[rows].name)
+	_, err = readLarge(text.String() + "\"open,1,1\n" + strings.Repeat("a,1,1\n", 4_000_000))
+	require.ErrorContains(t, err, `line 450003: name "\"open" opens a quote that is never closed`)
 }
 
 func FuzzRead(f *testing.F) {

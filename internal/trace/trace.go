@@ -151,7 +151,8 @@ func Read(path string, each func(*Entry)) error {
 	}
 	defer file.Close()
 	in := bufio.NewReader(file)
-	if first, _ := in.ReadString('\n'); first != header && first != "" {
+	first, _ := in.ReadSlice('\n') // If it fails, the line is not the header.
+	if len(first) > 0 && string(first) != header {
 		return fmt.Errorf("%s is not a trace that this version of roadside can read", path)
 	}
 	for decoder := gob.NewDecoder(in); ; {

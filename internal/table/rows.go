@@ -1,0 +1,102 @@
+package table
+
+import (
+	"bytes"
+	"fmt"
+	"slices"
+	"strings"
+)
+
+// Few reports whether so many odd things among all are slips, and no sign of a file that is misunderstood.
+func Few(odd, all int) bool {
+	const (
+		inAnyFile = 3  // a row of units, a row of totals and a footer
+		oneIn     = 20 // more than this would change what the file says about a city
+	)
+	return 2*odd < all && odd <= max(inAnyFile, all/oneIn)
+}
+
+// rowReader hands the rows of a table to its caller, and counts those that fail.
+type rowReader struct {
+	Reader
+	header *header
+	each   func(*Row)
+
+	all, odd int
+	firstOdd error
+	lastLine int
+}
+
+func (r *rowReader) readBlock(b block) error {
+	cells := splitter{separator: r.header.separator, width: len(r.header.headings)}
+	row := &Row{header: r.header}
+	line, wasWhole := b.linesBefore+1, false
+	for text := b.text; len(text) > 0; {
+		length := cells.next(text, false)
+		*row = Row{header: r.header, cells: cells.cells, unclosed: cells.unclosed, line: line}
+		whole := len(row.cells) >= cells.width
+		if r.DropOddRows && wasWhole && !whole && text[length-1] != '\n' {
+			row.failWhole("the file ends in the middle of a row: is it cut short?")
+		}
+		if err := r.take(row); err != nil {
+			return err
+		}
+		wasWhole = whole
+		line += bytes.Count(text[:length], []byte{'\n'})
+		text = text[length:]
+	}
+	return nil
+}
+
+func (r *rowReader) take(row *Row) error {
+	if allBlank(row.cells) || r.repeatsHeader(row.cells) {
+		return nil
+	}
+	r.all++
+	r.lastLine = row.line
+	row.checkWidth()
+	if row.err == nil {
+		r.each(row)
+	}
+	if row.err == nil || row.stopped || !r.DropOddRows {
+		return row.err
+	}
+	r.odd++
+	if r.firstOdd == nil {
+		r.firstOdd = row.err
+	}
+	const plenty = 10_000 // No need to read on through a large file whose rows mostly fail.
+	if r.odd >= plenty && 2*r.odd > r.all {
+		return r.finish()
+	}
+	return nil
+}
+
+// repeatsHeader finds the seam between two exports that were joined.
+func (r *rowReader) repeatsHeader(cells []string) bool {
+	return slices.EqualFunc(cells, r.header.headings, func(cell, heading string) bool {
+		return cell == heading || strings.HasPrefix(cell, "\ufeff") && HeadingKey(cell) == HeadingKey(heading)
+	})
+}
+
+// finish fails if too many rows did, and otherwise tells of them.
+func (r *rowReader) finish() error {
+	if r.odd == 1 && !Few(r.odd, r.all) {
+		return r.firstOdd
+	}
+	if r.odd > 1 && !Few(r.odd, r.all) {
+		return fmt.Errorf("%w (%d of %d rows can't be read)", r.firstOdd, r.odd, r.all)
+	}
+	note := r.noter(r.header.table)
+	if r.odd > 0 {
+		what := "rows dropped: they can't be read. The first is " + r.firstOdd.Error()
+		for range r.odd {
+			note(what, "")
+		}
+	}
+	const spreadsheetRows = 1 << 20
+	if r.lastLine == spreadsheetRows {
+		note("tables may be cut short: they end at line 1048576, as a spreadsheet does", r.header.table)
+	}
+	return nil
+}
