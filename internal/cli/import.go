@@ -58,6 +58,7 @@ func importCommand() *cobra.Command {
 	f.StringVar(&c.Physics, "physics", "", "`file` laid out like city.json (default the reference values)")
 	f.StringVar(&c.Date, "date", "", "`day` of the run, such as 2027-01-12 (default the busiest)")
 	f.StringVar(&c.Start, "start", "", "`time` at which the run begins, such as 17:00 (default the busiest)")
+	f.StringVar(&c.DateOrder, "date-order", "", "`order` of dates such as 01/02/2027 in traces and logs: dmy or mdy")
 	f.Float64Var(&c.HistoryS, "history", c.HistoryS, "seconds before the run that the planner may learn from")
 	f.Float64Var(&c.WarmupS, "warmup", c.WarmupS, "seconds of the run before scoring begins")
 	f.Float64Var(&c.ScoredS, "scored", c.ScoredS, "scored seconds")

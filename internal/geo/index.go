@@ -10,6 +10,14 @@ func CellOf(at Point, side float64) Cell {
 	return Cell{int32(math.Floor(at.X / side)), int32(math.Floor(at.Y / side))}
 }
 
+// around gives the cell and its eight neighbours.
+func (c Cell) around() (cells [9]Cell) {
+	for i := range int32(len(cells)) {
+		cells[i] = Cell{c.X + i%3 - 1, c.Y + i/3 - 1}
+	}
+	return cells
+}
+
 // Index finds the nearest of its points within a fixed reach. Once filled, it is safe for concurrent use.
 type Index struct {
 	Points []Point
@@ -28,9 +36,7 @@ func NewIndex(reach float64, points ...Point) *Index {
 
 // Add appends a point. It is listed in the nine cells around it, so that a search reads only one.
 func (x *Index) Add(point Point) {
-	home := CellOf(point, x.reach)
-	for i := range int32(9) {
-		cell := Cell{home.X + i%3 - 1, home.Y + i/3 - 1}
+	for _, cell := range CellOf(point, x.reach).around() {
 		x.cells[cell] = append(x.cells[cell], int32(len(x.Points)))
 	}
 	x.Points = append(x.Points, point)

@@ -3,6 +3,7 @@ package gtfs
 import (
 	"fmt"
 	"slices"
+	"strings"
 	"time"
 
 	"velmora.example/roadside.git/internal/table"
@@ -69,31 +70,46 @@ func (r *reader) readCalendar() error {
 	err := r.readOptional("calendar.txt", columns, func(row *table.Row) {
 		w := week{first: date(row, 8), last: date(row, 9)}
 		for day := range w.days {
-			w.days[day] = row.Bool(day)
+			w.days[day] = row.Has(day) && row.Bool(day)
 		}
-		r.services[row.Text(7)] = true
-		r.weekly[row.Text(7)], r.landmarks = append(r.weekly[row.Text(7)], w), append(r.landmarks, w.first)
+		service := row.Text(7)
+		if w.last.Before(w.first) {
+			r.note("rows of calendar.txt give no day: they end before they start", service)
+		}
+		if row.Err() == nil {
+			r.services[service] = true
+			r.weekly[service] = append(r.weekly[service], w)
+			r.landmarks = append(r.landmarks, w.first)
+		}
 	})
 	if err != nil {
 		return err
 	}
 	err = r.readOptional("calendar_dates.txt", table.Columns("service_id", "date", "exception_type"), func(row *table.Row) {
-		day, added := date(row, 1), row.Choice(2, "1", "2") == 0
-		r.services[row.Text(0)] = true
-		if r.exceptions[serviceDay{row.Text(0), day.Unix()}] = added; added {
+		service, day := row.Text(0), date(row, 1)
+		added := row.Int(2, 1, 2) == 1
+		if row.Err() != nil {
+			return
+		}
+		r.services[service] = true
+		r.exceptions[serviceDay{service, day.Unix()}] = added
+		if added {
 			r.landmarks = append(r.landmarks, day)
 		}
 	})
 	if err == nil && len(r.landmarks) == 0 {
-		return fmt.Errorf("%s: neither calendar.txt nor calendar_dates.txt gives a day of service", r.name)
+		return fmt.Errorf("%s: neither calendar.txt nor calendar_dates.txt gives a day of service", r.Name)
 	}
 	return err
 }
 
 func date(row *table.Row, column int) time.Time {
-	day, err := time.Parse("20060102", row.Text(column))
-	if err != nil {
-		row.Fail(column, "is not a date such as 20270131")
+	for _, layout := range []string{"20060102", time.DateOnly, "2006/01/02"} {
+		day, err := time.Parse(layout, strings.TrimSuffix(row.Text(column), ".0"))
+		if err == nil {
+			return day
+		}
 	}
-	return day
+	row.Fail(column, "is not a date such as 20270131")
+	return time.Time{}
 }

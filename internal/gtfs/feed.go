@@ -2,35 +2,32 @@
 package gtfs
 
 import (
-	"archive/zip"
 	"cmp"
 	"errors"
 	"fmt"
-	"io/fs"
+	"maps"
 	"math"
-	"os"
 	"path"
 	"path/filepath"
 	"slices"
 	"strings"
 
-	"velmora.example/roadside.git/internal/scenario"
+	"velmora.example/roadside.git/internal/geo"
 	"velmora.example/roadside.git/internal/table"
 )
-
-// Position is a place in degrees.
-type Position struct{ Lon, Lat float64 }
 
 // Stop is a place where vehicles call.
 type Stop struct {
 	ID string
-	Position
+	geo.Position
 }
 
-// Feed is a timetable.
+// Feed is a timetable. Its positions are as the files give them, and may be wild.
 type Feed struct {
+	// Name is the path of its folder or zip file.
+	Name   string
 	Stops  []Stop
-	Shapes map[string][]Position
+	Shapes map[string][]geo.Position
 	// Trips are in order of their IDs.
 	Trips []*Trip
 	Calendar
@@ -39,29 +36,17 @@ type Feed struct {
 // Noter is told of each thing that is dropped or mended, with an example to look for in the files.
 type Noter func(what, example string)
 
-// Load reads a feed from a zip file or a folder. Its tables may be in a folder inside that.
-func Load(name string, note Noter) (*Feed, error) {
-	info, err := os.Stat(name)
-	if err != nil {
-		return nil, err
-	}
-	if info.IsDir() {
-		return Read(name, os.DirFS(name), note)
-	}
-	archive, err := zip.OpenReader(name)
-	if err != nil {
-		return nil, fmt.Errorf("%s: a GTFS feed is a zip file or a folder: %w", name, err)
-	}
-	defer archive.Close()
-	return Read(name, archive, note)
+type reader struct {
+	Feed
+	note     Noter
+	tables   map[string]file // by the name that the format gives
+	stops    map[string]int32
+	trips    map[string]*Trip
+	services map[string]bool
 }
 
-// Read is Load on a file system. The name stands for it in errors.
-func Read(name string, files fs.FS, note Noter) (*Feed, error) {
-	r := &reader{name: name, files: files, note: note}
-	if err := r.findTables(); err != nil {
-		return nil, err
-	}
+func readFeed(name string, tables map[string]file, note Noter) (*Feed, error) {
+	r := &reader{Feed: Feed{Name: name}, tables: tables, note: note}
 	for _, step := range []func() error{r.readStops, r.readShapes, r.readCalendar, r.readTrips, r.readCalls, r.readFrequencies} {
 		if err := step(); err != nil {
 			return nil, err
@@ -74,49 +59,25 @@ func Read(name string, files fs.FS, note Noter) (*Feed, error) {
 	return &r.Feed, nil
 }
 
-type reader struct {
-	Feed
-	name     string
-	files    fs.FS
-	note     Noter
-	tables   map[string]string // path, by file name in lower case
-	stops    map[string]int32
-	trips    map[string]*Trip
-	services map[string]bool
-}
-
-func (r *reader) findTables() error {
-	top, _ := fs.Glob(r.files, "*.*") // only a bad pattern fails
-	nested, _ := fs.Glob(r.files, "*/*.*")
-	found := slices.Concat(top, nested)
-	anchor := slices.IndexFunc(found, func(file string) bool { return strings.EqualFold(path.Base(file), "stop_times.txt") })
-	if anchor < 0 {
-		return fmt.Errorf("%s: not a GTFS feed: it has no stop_times.txt", r.name)
-	}
-	r.tables = map[string]string{}
-	for _, file := range found {
-		if path.Dir(file) == path.Dir(found[anchor]) {
-			r.tables[strings.ToLower(path.Base(file))] = file
-		}
-	}
-	return nil
-}
-
+// read drops a few odd rows, so each must keep nothing of a row that has failed.
 func (r *reader) read(name string, columns []table.Column, each func(*table.Row)) error {
-	if r.tables[name] == "" {
-		return fmt.Errorf("%s: %s is missing", r.name, name)
+	found, exists := r.tables[name]
+	if !exists {
+		return fmt.Errorf("%s: %s is missing", r.Name, name)
 	}
-	file, err := r.files.Open(r.tables[name])
+	content, err := found.open()
 	if err != nil {
-		return fmt.Errorf("%s: %w", r.name, err)
+		return fmt.Errorf("%s: %w", r.Name, err)
 	}
-	defer file.Close()
-	return table.Read(filepath.Join(r.name, r.tables[name]), file, columns, each)
+	defer content.Close()
+	rows := table.Reader{Note: r.note, DropOddRows: true}
+	return rows.Read(filepath.Join(r.Name, path.Base(found.path)), content, columns, each)
 }
 
 // readOptional is read for a table that may be missing, or have no bytes at all.
 func (r *reader) readOptional(name string, columns []table.Column, each func(*table.Row)) error {
-	if r.tables[name] == "" {
+	if _, exists := r.tables[name]; !exists {
+		r.noteNearMiss(name)
 		return nil
 	}
 	if err := r.read(name, columns, each); !errors.Is(err, table.ErrEmpty) {
@@ -125,33 +86,53 @@ func (r *reader) readOptional(name string, columns []table.Column, each func(*ta
 	return nil
 }
 
+// noteNearMiss finds frequency.txt, or "shapes (1).txt", in place of a table that is missing.
+func (r *reader) noteNearMiss(name string) {
+	stem := strings.TrimSuffix(strings.TrimSuffix(name, "s.txt"), "ie")
+	stem = strings.TrimSuffix(stem, ".txt")
+	for _, other := range slices.Sorted(maps.Keys(r.tables)) {
+		if other != "calendar_dates.txt" && strings.HasPrefix(table.HeadingKey(other), table.HeadingKey(stem)) {
+			r.note("files not used: name one "+name+" if it holds that", r.tables[other].path)
+		}
+	}
+}
+
 func (r *reader) readStops() error {
 	r.stops = map[string]int32{}
 	return r.read("stops.txt", table.Columns("stop_id", "stop_lon", "stop_lat"), func(row *table.Row) {
-		if !row.Has(1) && !row.Has(2) { // allowed for the inner parts of stations, where no trip calls
+		if !row.Given(1) && !row.Given(2) { // allowed for the inner parts of stations, where no trip calls
 			return
 		}
-		stop := Stop{ID: row.Text(0)}
-		if stop.Lon, stop.Lat = scenario.Position(row, 1, 2); stop.Position == (Position{}) {
-			r.note("stops dropped: they are at 0, 0", stop.ID)
-			return
+		stop := Stop{ID: row.Text(0), Position: position(row, 1, 2)}
+		earlier, listed := r.stops[stop.ID]
+		switch {
+		case row.Err() != nil:
+		case !listed:
+			r.stops[stop.ID] = int32(len(r.Stops))
+			r.Stops = append(r.Stops, stop)
+		case r.Stops[earlier] != stop:
+			r.note("rows of stops.txt dropped: the stop is listed twice", stop.ID)
 		}
-		r.stops[stop.ID], r.Stops = int32(len(r.Stops)), append(r.Stops, stop)
 	})
+}
+
+func position(row *table.Row, lonColumn, latColumn int) geo.Position {
+	return geo.Position{Lon: row.Number(lonColumn), Lat: row.Number(latColumn)}
 }
 
 func (r *reader) readShapes() error {
 	type point struct {
-		Position
+		geo.Position
 		sequence int32
 	}
 	shapes := map[string][]point{}
 	err := r.readOptional("shapes.txt", table.Columns("shape_id", "shape_pt_lon", "shape_pt_lat", "shape_pt_sequence"), func(row *table.Row) {
-		p := point{sequence: row.Int(3, 0, math.MaxInt32)}
-		p.Lon, p.Lat = scenario.Position(row, 1, 2)
-		shapes[row.Text(0)] = append(shapes[row.Text(0)], p)
+		id, p := row.Text(0), point{position(row, 1, 2), row.Int(3, 0, math.MaxInt32)}
+		if row.Err() == nil {
+			shapes[id] = append(shapes[id], p)
+		}
 	})
-	r.Shapes = map[string][]Position{}
+	r.Shapes = map[string][]geo.Position{}
 	for id, points := range shapes {
 		slices.SortStableFunc(points, func(a, b point) int { return cmp.Compare(a.sequence, b.sequence) })
 		for _, p := range points {

@@ -5,8 +5,6 @@ import (
 	"maps"
 	"math"
 	"slices"
-	"strconv"
-	"strings"
 
 	"velmora.example/roadside.git/internal/table"
 )
@@ -16,7 +14,10 @@ const Untimed = -1
 
 const (
 	daySeconds = 24 * 3600
-	mostHours  = 72
+	// mostHours has room for the longest train journeys, of about a week.
+	mostHours = 240
+	// mostDepartures is a large country's day many times over, and still fits in memory.
+	mostDepartures = 5_000_000
 )
 
 // Call is a trip's visit to a stop. Times are seconds into the service day, and may pass 24 hours.
@@ -40,14 +41,17 @@ type Trip struct {
 func (r *reader) readTrips() error {
 	offRoad := map[string]bool{}
 	err := r.readOptional("routes.txt", table.Columns("route_id", "route_type"), func(row *table.Row) {
-		offRoad[row.Text(0)] = !runsOnRoads(row.Int(1, 0, math.MaxInt32))
+		offRoad[row.Text(0)] = !runsOnRoads(row.Int(1, 0, math.MaxInt32)) && row.Err() == nil
 	})
 	if err != nil {
 		return err
 	}
 	r.trips = map[string]*Trip{}
 	return r.read("trips.txt", table.Columns("trip_id", "service_id", "route_id", "block_id?", "shape_id?"), func(row *table.Row) {
-		trip := &Trip{ID: row.Text(0), Service: row.Text(1), OnRoads: !offRoad[row.Text(2)], Block: row.TextOr(3, ""), Shape: row.TextOr(4, "")}
+		trip := &Trip{ID: row.Text(0), Service: row.Text(1), OnRoads: !offRoad[row.TextOr(2, "")], Block: row.TextOr(3, ""), Shape: row.TextOr(4, "")}
+		if row.Err() != nil {
+			return
+		}
 		if r.trips[trip.ID] != nil {
 			r.note("rows of trips.txt dropped: the trip is listed twice", trip.ID)
 			return
@@ -64,14 +68,14 @@ func runsOnRoads(routeType int32) bool {
 // tripOf gives the trip in a row's first column, or nil.
 func (r *reader) tripOf(row *table.Row, file string) *Trip {
 	trip := r.trips[row.Text(0)]
-	if trip == nil {
+	if trip == nil && row.Err() == nil {
 		r.note("rows of "+file+" dropped: the trip is not in trips.txt", row.Text(0))
 	}
 	return trip
 }
 
 func (r *reader) readCalls() error {
-	return r.read("stop_times.txt", table.Columns("trip_id", "stop_id", "stop_sequence", "arrival_time", "departure_time"), func(row *table.Row) {
+	return r.read("stop_times.txt", table.Columns("trip_id", "stop_id", "stop_sequence", "arrival_time|departure_time", "departure_time|arrival_time"), func(row *table.Row) {
 		trip := r.tripOf(row, "stop_times.txt")
 		if trip == nil {
 			return
@@ -86,36 +90,54 @@ func (r *reader) readCalls() error {
 			call.Arrive = max(call.Arrive, call.Leave)
 			call.Leave = call.Arrive
 		}
-		trip.Calls = append(trip.Calls, call)
+		if row.Err() == nil {
+			trip.Calls = append(trip.Calls, call)
+		}
 	})
 }
 
 func (r *reader) readFrequencies() error {
-	return r.readOptional("frequencies.txt", table.Columns("trip_id", "start_time", "end_time", "headway_secs"), func(row *table.Row) {
+	var departures float64
+	err := r.readOptional("frequencies.txt", table.Columns("trip_id", "start_time", "end_time", "headway_secs"), func(row *table.Row) {
 		trip := r.tripOf(row, "frequencies.txt")
-		start, end, headway := clock(row, 1), clock(row, 2), row.Int(3, 1, math.MaxInt32)
+		start, end := clock(row, 1), clock(row, 2)
+		headway := row.Float(3, 1, math.MaxInt32)
+		const nightEndsS = 6 * 3600 // 06:00 to 01:00 passes midnight, while 09:00 to 08:00 is a slip.
+		pastMidnight := end != Untimed && end < start && (end <= nightEndsS || start-end > daySeconds/2)
+		if pastMidnight {
+			end += daySeconds
+		}
 		if start == Untimed || end < start {
 			row.Fail(2, "needs a start_time before it")
 		}
-		for at := start; trip != nil && row.Err() == nil && at < end; at += float64(headway) {
+		departures += max(0, end-start) / max(1, headway)
+		if departures > mostDepartures {
+			row.Stop(3, "brings the feed to over %d departures", mostDepartures)
+		}
+		if trip == nil || row.Err() != nil {
+			return
+		}
+		if pastMidnight {
+			r.note("rows of frequencies.txt mended: their end_time starts again from 00:00", trip.ID)
+		}
+		for at := start; at < end || at == start; at += headway {
 			trip.Departures = append(trip.Departures, at)
 		}
 	})
+	for _, trip := range r.trips { // A row may be listed twice.
+		slices.Sort(trip.Departures)
+		trip.Departures = slices.Compact(trip.Departures)
+	}
+	return err
 }
 
-// clock reads H:MM:SS or H:MM.
-func clock(row *table.Row, column int) (seconds float64) {
-	if !row.Has(column) {
+func clock(row *table.Row, column int) float64 {
+	if !row.Given(column) {
 		return Untimed
 	}
-	parts := strings.Split(row.Text(column), ":")
-	for i, part := range parts {
-		value, err := strconv.ParseUint(part, 10, 8)
-		if err != nil || len(parts) < 2 || len(parts) > 3 || value >= mostHours || i > 0 && value > 59 {
-			row.Fail(column, "is not a time such as 17:05:00 or 25:10:00")
-			return 0
-		}
-		seconds += float64(value) * [...]float64{3600, 60, 1}[i]
+	seconds, ok := table.ClockSeconds(row.Text(column))
+	if !ok || seconds >= mostHours*3600 {
+		row.Fail(column, "is not a time such as 17:05:00 or 25:10:00")
 	}
 	return seconds
 }
@@ -125,7 +147,10 @@ func (r *reader) keepUsableTrips() {
 		trip := r.trips[id]
 		slices.SortStableFunc(trip.Calls, func(a, b Call) int { return cmp.Compare(a.sequence, b.sequence) })
 		listed := len(trip.Calls)
-		r.trimUntimedEnds(trip)
+		trimUntimedEnds(trip)
+		if len(trip.Calls) < listed && len(trip.Calls) >= 2 {
+			r.note("trips shortened: their first or last stop has no time", id)
+		}
 		switch {
 		case !r.services[trip.Service]:
 			r.note("trips dropped: their service is not in the calendar", id)
@@ -135,7 +160,7 @@ func (r *reader) keepUsableTrips() {
 			r.note("trips dropped: fewer than two of their stops have times", id)
 		case !r.passMidnight(trip):
 			r.note("trips dropped: their times go backward", id)
-		case trip.Calls[len(trip.Calls)-1].Arrive == trip.Calls[0].Leave:
+		case !trip.takesTime():
 			r.note("trips dropped: they take no time", id)
 		default:
 			r.Trips = append(r.Trips, trip)
@@ -143,21 +168,22 @@ func (r *reader) keepUsableTrips() {
 	}
 }
 
-func (r *reader) trimUntimedEnds(trip *Trip) {
-	before := len(trip.Calls)
+func (t *Trip) takesTime() bool {
+	return len(t.Calls) >= 2 && t.Calls[len(t.Calls)-1].Arrive > t.Calls[0].Leave
+}
+
+func trimUntimedEnds(trip *Trip) {
 	for len(trip.Calls) > 0 && trip.Calls[0].Arrive == Untimed {
 		trip.Calls = trip.Calls[1:]
 	}
 	for len(trip.Calls) > 0 && trip.Calls[len(trip.Calls)-1].Arrive == Untimed {
 		trip.Calls = trip.Calls[:len(trip.Calls)-1]
 	}
-	if len(trip.Calls) < before && len(trip.Calls) >= 2 {
-		r.note("trips shortened: their first or last stop has no time", trip.ID)
-	}
 }
 
 // passMidnight rewrites 00:10 after 23:50 as 24:10, as the format asks. It reports whether the times then never go back.
 func (r *reader) passMidnight(trip *Trip) bool {
+	const longestLegS = 6 * 3600 // After a longer wait, 00:00 more likely stands for a time that nobody knew.
 	var latest float64
 	var rewritten bool
 	for i := range trip.Calls {
@@ -165,7 +191,7 @@ func (r *reader) passMidnight(trip *Trip) bool {
 			if *at == Untimed {
 				continue
 			}
-			if latest-*at > daySeconds/2 {
+			if latest-*at > daySeconds-longestLegS {
 				*at, rewritten = *at+daySeconds, true
 			}
 			if *at < latest {

@@ -7,99 +7,179 @@ import (
 	"slices"
 	"strings"
 
+	"velmora.example/roadside.git/internal/geo"
 	"velmora.example/roadside.git/internal/scenario"
 	"velmora.example/roadside.git/internal/table"
 	"velmora.example/roadside.git/internal/traffic"
 )
 
-// The headings that files use for the same thing, the preferred one first.
-const (
-	apHeadings       = "ap|ap_id|ap_name|access_point|site|site_id|bssid|ap_mac"
-	apListHeadings   = apHeadings + "|id|name"
-	lonHeadings      = "lon|longitude|lng|long|x"
-	latHeadings      = "lat|latitude|y"
-	districtHeadings = "district|zone|area|borough|ward"
-	vehicleHeadings  = "vehicle|vehicle_id|vehicle_ref|bus|bus_id|device|device_id"
-	timeHeadings     = "time|timestamp|datetime|recorded_at|recorded_at_time|at_s"
-)
-
 const mostAmount = 1e9
 
-// listedAP is an entry of a list of access points. Its District is not yet set.
+// listedAP is an entry of a list of access points.
 type listedAP struct {
-	scenario.AP
-	district string
+	geo.Position
+	storageGB, backhaulMbps float64
+	district                string
+	// labels has a value for each column that could name it, and where is its place in the file.
+	labels []string
+	where  string
+}
+
+// label gives the entry's first name, or its place in the file.
+func (a listedAP) label() string {
+	return cmp.Or(cmp.Or(a.labels...), strings.ReplaceAll(a.where, " ", ""))
 }
 
 // apList collects the city's access points.
 type apList struct {
-	survey
-	names     map[string]bool
-	districts []string // for each access point
+	job     *job
+	file    string
+	rowWord string
+	names   *labels
+	entries []listedAP
 }
 
 func (j *job) readAPs() error {
 	if j.APs == "" {
 		return nil
 	}
-	list := &apList{survey: survey{job: j, file: j.APs, things: "access points"}, names: map[string]bool{}}
-	read := list.readTable
-	if strings.HasSuffix(filepath.Ext(strings.TrimSuffix(strings.ToLower(j.APs), ".gz")), "json") {
-		read = list.readGeoJSON
-	}
-	if err := read(); err != nil {
+	list := &apList{job: j, file: j.APs, rowWord: "line"}
+	if err := list.read(); err != nil {
 		return err
 	}
-	if len(j.city.APs) == 0 {
-		return fmt.Errorf("%s: no access point has a position", j.APs)
+	check := survey{job: j, file: j.APs, things: "access points", noSwaps: true, name: func(i int) string {
+		return fmt.Sprintf("%s (%.60s)", list.entries[i].where, list.entries[i].label())
+	}}
+	for _, entry := range list.entries {
+		check.positions = append(check.positions, entry.Position)
 	}
-	list.assignDistricts()
-	return list.finish()
+	wild, err := check.wild()
+	if err != nil {
+		return err
+	}
+	list.entries = without(list.entries, wild)
+	list.install()
+	return nil
 }
 
-func (l *apList) readTable() error {
-	columns := table.Columns(apListHeadings, lonHeadings, latHeadings, districtHeadings+"?", "storage_gb?", "backhaul_mbps?")
-	return table.ReadFile(l.file, columns, func(row *table.Row) {
-		ap := listedAP{district: row.TextOr(3, ""), AP: scenario.AP{
-			Name:         row.Text(0),
-			StorageGB:    row.FloatOr(4, 0, mostAmount, l.job.city.StorageGB),
-			BackhaulMbps: row.FloatOr(5, 0, mostAmount, l.job.city.BackhaulMbps),
-		}}
-		if row.Has(1) || row.Has(2) {
-			ap.Lon, ap.Lat = scenario.Position(row, 1, 2)
+func (l *apList) read() error {
+	const lon, lat, district, storage, backhaul = 0, 1, 2, 3, 4
+	columns := table.Columns(lonHeadings, latHeadings, districtHeadings+"?", "storage_gb|disk_gb?", "backhaul_mbps|uplink_mbps?")
+	l.names = newLabels(&columns, apListHeadings)
+	each := func(row *table.Row) {
+		entry := listedAP{
+			Position: readPosition(row, lon, lat), labels: slices.Clone(l.names.read(row)), where: fmt.Sprint(l.rowWord, " ", row.Line()),
 		}
-		if err := l.add(ap); err != nil {
-			row.Fail(0, "can't be used: %v", err)
+		if row.Given(district) {
+			entry.district = row.Text(district)
 		}
-	})
+		if row.Err() != nil {
+			return
+		}
+		entry.storageGB = l.amount(row, storage, l.job.city.StorageGB)
+		entry.backhaulMbps = l.amount(row, backhaul, l.job.city.BackhaulMbps)
+		l.entries = append(l.entries, entry)
+	}
+	reader := l.job.tableReader(l.file)
+	extension := filepath.Ext(strings.TrimSuffix(strings.ToLower(l.file), ".gz"))
+	if !strings.Contains(extension, "json") {
+		return reader.ReadFile(l.file, columns, each)
+	}
+	records, err := l.job.readGeoJSON(l.file)
+	if err != nil {
+		return err
+	}
+	l.rowWord = records.RowWord
+	return reader.ReadRecords(records, columns, each)
 }
 
-func (l *apList) add(ap listedAP) error {
-	if ap.Lon == 0 && ap.Lat == 0 {
-		l.job.count(l.file, "access points dropped: they have no position", ap.Name)
-		return nil
+// amount refuses the list for a value that is there but can't be read: dropping the row would lose a real site.
+func (l *apList) amount(row *table.Row, column int, otherwise float64) float64 {
+	if !row.Given(column) {
+		if row.Has(column) {
+			l.job.count(l.file, "placeholders in "+row.Heading(column)+" are read as the default", row.Text(column))
+		}
+		return otherwise
 	}
-	if l.names[ap.Name] {
-		return fmt.Errorf("%q is listed twice", ap.Name)
-	}
-	l.names[ap.Name] = true
-	site, err := l.place(ap.Name, ap.Lon, ap.Lat)
-	l.job.city.APs, l.job.sites, l.districts = append(l.job.city.APs, ap.AP), append(l.job.sites, site), append(l.districts, ap.district)
-	return err
+	value := row.Float(column, 0, mostAmount)
+	row.StopIfFailed()
+	return value
 }
 
-func (l *apList) assignDistricts() {
+// install makes the entries the city's access points.
+func (l *apList) install() {
+	j, key := l.job, l.keyColumn()
+	index := map[string]int32{}
+	var districts []string
+	for _, entry := range l.entries {
+		name := entry.label()
+		if key >= 0 {
+			name = entry.labels[key]
+		} else if cmp.Or(entry.labels...) == "" {
+			j.count(l.file, "access points have no name, and are named by their place in the file", name)
+		}
+		ap, taken := index[name]
+		if taken && j.city.APs[ap].Lon == entry.Lon && j.city.APs[ap].Lat == entry.Lat {
+			j.count(l.file, "rows dropped: the access point is listed twice, at the same position", name)
+			j.aps.add(ap, entry.labels)
+			continue
+		}
+		for ; taken; _, taken = index[name] {
+			j.count(l.file, "access points renamed: another, at another position, has the same name", name)
+			name += " (" + entry.where + ")"
+		}
+		ap = int32(len(j.city.APs))
+		index[name] = ap
+		j.aps.add(ap, entry.labels)
+		j.city.APs = append(j.city.APs, scenario.AP{
+			Name: name, Lon: entry.Lon, Lat: entry.Lat, StorageGB: entry.storageGB, BackhaulMbps: entry.backhaulMbps,
+		})
+		j.sites = append(j.sites, j.point(entry.Position))
+		districts = append(districts, entry.district)
+	}
+	if key >= 0 {
+		j.aps.exact = index
+	}
+	l.assignDistricts(districts)
+}
+
+// keyColumn gives the first column in which every entry has a name that none at another position has, or -1.
+func (l *apList) keyColumn() int {
+	for column, heading := range l.names.headings {
+		places := map[string]geo.Position{}
+		unsound := slices.ContainsFunc(l.entries, func(entry listedAP) bool {
+			name := entry.labels[column]
+			earlier, taken := places[name]
+			places[name] = entry.Position
+			return name == "" || taken && earlier != entry.Position
+		})
+		if unsound {
+			continue
+		}
+		if len(l.names.headings) > 1 {
+			l.job.tell(l.file, "access points are named by %q, the first of %q that tells them apart", heading, l.names.headings)
+		}
+		return column
+	}
+	return -1
+}
+
+func (l *apList) assignDistricts(districts []string) {
 	city := &l.job.city
-	if slices.Max(l.districts) == "" {
+	if slices.Max(districts) == "" {
 		traffic.Divide(city, l.job.sites)
 		l.job.tell(l.file, "no districts were given: the access points are divided into %d", len(city.Districts))
 		return
 	}
 	index := map[string]int32{}
-	for i, name := range l.districts {
-		name = cmp.Or(name, "other")
+	for i, name := range districts {
+		if name == "" {
+			name = "other"
+			l.job.count(l.file, `access points have no district, and are put in "other"`, city.APs[i].Name)
+		}
 		if _, known := index[name]; !known {
-			index[name], city.Districts = int32(len(city.Districts)), append(city.Districts, name)
+			index[name] = int32(len(city.Districts))
+			city.Districts = append(city.Districts, name)
 		}
 		city.APs[i].District = index[name]
 	}

@@ -11,110 +11,213 @@ import (
 	"velmora.example/roadside.git/internal/table"
 )
 
-// openStayS is the longest stay assumed for a client that joins and is never seen to leave.
-const openStayS = 40
-
-var (
-	joinWords  = []string{"associate", "associated", "association", "assoc", "reassociate", "reassoc", "connect", "connected", "join", "roam", "start", "ap-sta-connected"}
-	leaveWords = []string{"disassociate", "disassociated", "disassociation", "disassoc", "deauth", "deauthenticated", "disconnect", "disconnected", "leave", "stop", "ap-sta-disconnected"}
+const (
+	startHeadings = "start|start_time|enter_s|associated_at|connected_at|acct_start_time|association_time|assoc_time|connect_time|" +
+		"session_start|session_start_time|started_at|login_time"
+	endHeadings = "end|end_time|leave_s|stop_time|disassociated_at|disconnected_at|acct_stop_time|disassociation_time|disassoc_time|disconnect_time|" +
+		"session_end|session_end_time|ended_at|logout_time|stop"
+	durationHeadings = "duration_s|duration|session_time|acct_session_time|session_duration|session_length|connected_time|connection_duration"
+	eventHeadings    = "event|action|event_type|acct_status_type|event_name|status_type|status|type|message"
 )
 
-// An entry is a row of a log: a stay whose end is unknown if it is infinite, or the end of one.
-type entry struct {
-	leg
-	leaving bool
+// An event is what a row of a log says has happened.
+type event int8
+
+const (
+	// A leaving sorts first, since a client leaves one access point and joins the next in the same second.
+	leaving event = iota
+	joining
+	staying
+	unsaid
+	otherEvent
+)
+
+// eventStems are tried in order, since "disassociated" holds "assoc", and "association failed" is no joining.
+var eventStems = []struct {
+	event event
+	stems []string
+}{
+	{otherEvent, []string{"fail", "reject", "denied", "refused", "attempt", "accountingo"}},
+	{leaving, []string{
+		"disas", "deassoc", "dissoc", "deauth", "disconn", "leave", "leaving", "left", "stop", "ended", "sessionend", "logoff", "logout", "loggedout",
+		"offline", "roamout", "roamedout", "roamaway", "roamedaway", "timeout", "timedout",
+	}},
+	{staying, []string{"interim", "alive", "update"}},
+	{joining, []string{"assoc", "connect", "join", "roam", "start", "login", "logon", "loggedin", "online"}},
+}
+
+func eventOf(heading, word string) event {
+	key := table.HeadingKey(word)
+	if key == "" {
+		return unsaid
+	}
+	radiusCodes := map[string]event{"1": joining, "2": leaving, "3": staying}
+	if code, isCode := radiusCodes[key]; isCode && strings.HasSuffix(table.HeadingKey(heading), "statustype") {
+		return code
+	}
+	for _, kind := range eventStems {
+		if slices.ContainsFunc(kind.stems, func(stem string) bool { return strings.Contains(key, stem) }) {
+			return kind.event
+		}
+	}
+	return otherEvent
+}
+
+// logRow is a row of a log. Each time is NaN if the row doesn't give it.
+type logRow struct {
+	ap                       int32
+	line                     int
+	start, end, at, duration float64
 }
 
 // readAssociations reads a log with a row for each stay, or for each joining and leaving. Clients
 // get new names, since a log's are often hardware addresses.
-func (j *job) readAssociations(path string) (*recording, error) {
-	const client, ap, start, end, duration, event = 0, 1, 2, 3, 4, 5
-	columns := table.Columns(vehicleHeadings+"|client|client_mac|mac|station|sta", apHeadings,
-		"start|start_time|enter_s|associated_at|connected_at|"+timeHeadings,
-		"end|end_time|leave_s|stop_time|disassociated_at|disconnected_at?", "duration_s|duration|session_time?", "event|action|event_type?")
-	aps := j.apFinder()
-	entries := map[string][]entry{}
-	var clock clock
-	err := table.ReadFile(path, columns, func(row *table.Row) {
-		e := entry{leg: leg{from: clock.read(row, start), to: math.Inf(1)}}
-		word := strings.ToLower(row.TextOr(event, ""))
-		var listed bool
-		switch e.ap, listed = aps(row.Text(ap)); {
-		case !listed:
-			j.count(path, "rows dropped: the access point is not in the list", row.Text(ap))
-			return
-		case slices.Contains(leaveWords, word):
-			e.leaving = true
-		case word != "" && !slices.Contains(joinWords, word):
-			j.count(path, "rows dropped: the event is neither joining nor leaving", word)
-			return
-		case row.Has(end):
-			if e.to = clock.read(row, end); e.to < e.from {
-				row.Fail(end, "is before the start")
-			}
-		case row.Has(duration):
-			e.to = e.from + row.Float(duration, 0, mostAmount)
+func (j *job) readAssociations(path string) ([]*recording, error) {
+	const ap, anyTime, start, end, at, duration, date = 1, 2, 3, 4, 5, 6, 7
+	columns := table.Columns(clientHeadings, apLogHeadings, startHeadings+"|"+timeHeadings+"|"+endHeadings,
+		startHeadings+"?", endHeadings+"?", timeHeadings+"?", durationHeadings+"?", "date|start_date?")
+	clients := newLabels(&columns, clientHeadings)
+	aps := newLabels(&columns, apLogHeadings)
+	words := newLabels(&columns, eventHeadings)
+	clock := clock{date: date, order: j.DateOrder}
+	timeIn := func(row *table.Row, column int) float64 {
+		if !clock.given(row, column) {
+			return math.NaN()
 		}
-		name := strings.ToLower(row.Text(client))
-		entries[name] = append(entries[name], e)
+		return clock.read(row, column)
+	}
+	var rows []logRow
+	err := j.tableReader(path).ReadFile(path, columns, func(row *table.Row) {
+		r := logRow{line: row.Line(), start: timeIn(row, start), end: timeIn(row, end), at: math.NaN(), duration: math.NaN()}
+		if math.IsNaN(r.end) && (math.IsNaN(r.start) || row.Heading(at) != row.Heading(date)) {
+			r.at = timeIn(row, at)
+		}
+		if row.Given(duration) && (math.IsNaN(r.start) || !(r.end > 0)) {
+			r.duration = readDuration(row, duration)
+		}
+		switch {
+		case math.IsNaN(r.start) && math.IsNaN(r.end) && math.IsNaN(r.at):
+			row.Fail(anyTime, "gives no time")
+		case r.end < r.start && clock.dated(row, end):
+			r.end += daySeconds
+		case r.end < r.start && math.Abs(r.end) <= daySeconds && r.start > mostAmount: // 0, or 1970, for a stay that goes on
+			r.end = math.NaN()
+		case r.end < r.start:
+			row.Fail(end, "is before the start")
+		}
+		clients.read(row)
+		words.read(row)
+		var listed bool
+		r.ap, listed = j.aps.find(aps.read(row))
+		switch {
+		case row.Err() != nil:
+		case !listed:
+			j.count(path, "rows dropped: the access point is not in the list", row.TextOr(ap, lineName(r.line)))
+		default:
+			clients.keep()
+			words.keep()
+			rows = append(rows, r)
+		}
 	})
-	if err != nil {
+	if err = cmp.Or(err, clock.check(path)); err != nil {
 		return nil, err
 	}
 	r := &recording{file: path}
+	if len(rows) == 0 {
+		return []*recording{r}, nil
+	}
+	names := clients.choose(j, path, "clients", func(names []string) bool { return mostlyFilled(names) && !namesTheAP(names, rows) })
+	entries := j.entriesByClient(path, rows, names, words)
 	for _, name := range slices.Sorted(maps.Keys(entries)) {
 		if stays := j.stays(path, entries[name]); len(stays) > 0 {
 			r.vehicles = append(r.vehicles, recorded{name: fmt.Sprint("client", len(r.vehicles)+1), legs: stays})
 		}
 	}
-	return r, nil
+	return []*recording{r}, nil
 }
 
-// apFinder looks access points up by name, in any letter case unless two differ only in that.
-func (j *job) apFinder() func(name string) (int32, bool) {
-	index := map[string]int32{}
-	for i, ap := range j.city.APs {
-		index[strings.ToLower(ap.Name)] = int32(i)
-	}
-	for i, ap := range j.city.APs {
-		index[ap.Name] = int32(i)
-	}
-	return func(name string) (int32, bool) {
-		ap, listed := index[name]
-		if !listed {
-			ap, listed = index[strings.ToLower(name)]
+// namesTheAP reports whether a column has one value for each access point, as "mac" has in some logs.
+func namesTheAP(names []string, rows []logRow) bool {
+	nameAt, apOf := map[int32]string{}, map[string]int32{}
+	for i, row := range rows {
+		if _, seen := nameAt[row.ap]; !seen {
+			nameAt[row.ap] = names[i]
 		}
-		return ap, listed
+		if _, seen := apOf[names[i]]; !seen {
+			apOf[names[i]] = row.ap
+		}
+		if nameAt[row.ap] != names[i] || apOf[names[i]] != row.ap {
+			return false
+		}
 	}
+	return len(nameAt) > 1
 }
 
-// stays turns one client's entries into stays that never overlap.
-func (j *job) stays(file string, entries []entry) (stays []leg) {
-	order := map[bool]int{true: 0, false: 1} // at one instant, leaving comes first
-	slices.SortFunc(entries, func(a, b entry) int {
-		return cmp.Or(cmp.Compare(a.from, b.from), cmp.Compare(order[a.leaving], order[b.leaving]), cmp.Compare(a.to, b.to), cmp.Compare(a.ap, b.ap))
-	})
-	for _, e := range entries {
-		if !e.leaving {
-			stays = append(stays, e.leg)
-		} else if last := len(stays) - 1; last >= 0 && stays[last].ap == e.ap && math.IsInf(stays[last].to, 1) {
-			stays[last].to = e.from
-		} else {
-			j.count(file, "rows dropped: the client leaves an access point that it is not on", wallClock(e.from))
+// events reads the first column that has a known word. Others, such as a "type" that holds "tablet", are no events.
+func (j *job) events(file string, words *labels, rows int) []event {
+	events := make([]event, rows)
+	for column, heading := range words.headings {
+		known := map[string]event{}
+		for i, word := range words.columns[column] {
+			if _, seen := known[word]; !seen {
+				known[word] = eventOf(heading, word)
+			}
+			events[i] = known[word]
+		}
+		if slices.Min(events) < unsaid {
+			words.columns[0] = words.columns[column]
+			return events
+		}
+		j.tell(file, "the column %q is not used: it has no word for joining or leaving", heading)
+	}
+	return slices.Repeat([]event{unsaid}, rows)
+}
+
+func (j *job) entriesByClient(file string, rows []logRow, names []string, words *labels) map[string][]entry {
+	entries := map[string][]entry{}
+	for i, event := range j.events(file, words, len(rows)) {
+		e, usable := rows[i].entry(event)
+		switch {
+		case names[i] == "":
+			j.count(file, "rows dropped: they name no client", lineName(rows[i].line))
+		case !usable:
+			j.count(file, "rows dropped: the event is neither joining nor leaving", words.columns[0][i])
+		case e.at-e.since > longestStayS:
+			j.count(file, "rows dropped: the stay lasts over a day", lineName(rows[i].line))
+		default:
+			key := nameKey(names[i])
+			entries[key] = append(entries[key], e)
 		}
 	}
-	for i := range stays {
-		stay, next := &stays[i], math.Inf(1)
-		if i+1 < len(stays) {
-			next = stays[i+1].from
+	return entries
+}
+
+// entry says what a row shows. Its own start and end count for more than its word, which is then the stay's state.
+func (r logRow) entry(event event) (e entry, usable bool) {
+	has := func(value float64) bool { return !math.IsNaN(value) }
+	either := func(first, second float64) float64 {
+		if has(first) {
+			return first
 		}
-		if math.IsInf(stay.to, 1) {
-			stay.to = min(next, stay.from+openStayS)
-			j.count(file, fmt.Sprintf("stays have no end: they last until the client's next, and at most %d s", openStayS), wallClock(stay.from))
-		} else if stay.to > next {
-			stay.to = next
-			j.count(file, "stays shortened: the client's next had begun", wallClock(stay.from))
-		}
+		return second
 	}
-	return slices.DeleteFunc(stays, func(stay leg) bool { return stay.to == stay.from })
+	lasted := either(r.duration, 0)
+	from := either(r.start, r.at)
+	switch {
+	case has(from) && has(r.end):
+		return entry{ap: r.ap, event: unsaid, since: from, at: r.end}, true
+	case has(r.start) && lasted > 0:
+		return entry{ap: r.ap, event: unsaid, since: from, at: from + lasted}, true
+	case has(r.end):
+		return entry{ap: r.ap, event: leaving, since: r.end - lasted, at: r.end}, true
+	case event == otherEvent:
+		return entry{}, false
+	case (event == leaving || event == staying) && has(r.start) && has(r.at):
+		return entry{ap: r.ap, event: event, since: r.start, at: r.at}, true
+	case event == leaving || event == staying:
+		return entry{ap: r.ap, event: event, since: from - lasted, at: from}, true
+	case lasted > 0 || event == unsaid && has(r.duration):
+		return entry{ap: r.ap, event: unsaid, since: from, at: from + lasted}, true
+	}
+	return entry{ap: r.ap, event: joining, since: from, at: from}, true
 }

@@ -72,7 +72,16 @@ func courseAlong(shape, stops []geo.Point) (c *course, fits bool) {
 		}
 		c.call(stop.NearestOn(shape[on[i]], shape[on[i]+1]))
 	}
-	return c, least[segments-1] <= stopReachM*float64(len(stops))
+	// One misplaced stop doesn't condemn a shape that fits all the others.
+	var worst float64
+	for i := 1; i < len(stops)-1; i++ {
+		worst = max(worst, stops[i].Distance(c.points[c.calls[i]]))
+	}
+	const fewestToOutvote = 5
+	if len(stops) < fewestToOutvote {
+		worst = 0
+	}
+	return c, least[segments-1]-worst <= stopReachM*float64(len(stops))
 }
 
 // timed puts times to the course. Between two calls with times the speed is even. A call at which no

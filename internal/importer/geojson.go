@@ -1,11 +1,11 @@
 package importer
 
 import (
-	"cmp"
 	"encoding/json"
 	"errors"
 	"fmt"
-	"math"
+	"io"
+	"maps"
 	"slices"
 	"strconv"
 	"strings"
@@ -13,13 +13,23 @@ import (
 	"velmora.example/roadside.git/internal/table"
 )
 
-type feature struct {
+// mostGeoJSONBytes is 2 kB for each of 60,000 access points. The file is held in memory several times over.
+const mostGeoJSONBytes = 128 << 20
+
+// geoObject is a Feature or a FeatureCollection.
+type geoObject struct {
 	ID       scalar `json:"id"`
-	Geometry struct {
+	Geometry *struct {
 		Type        string          `json:"type"`
 		Coordinates json.RawMessage `json:"coordinates"`
 	} `json:"geometry"`
 	Properties map[string]scalar `json:"properties"`
+	Features   []geoObject       `json:"features"`
+
+	// ArcGIS and WFS servers say so when they send only a page.
+	ExceededTransferLimit bool   `json:"exceededTransferLimit"`
+	NumberMatched         scalar `json:"numberMatched"`
+	TotalFeatures         scalar `json:"totalFeatures"`
 }
 
 // scalar is a JSON string or number, as text.
@@ -34,68 +44,100 @@ func (s *scalar) UnmarshalJSON(data []byte) error {
 	return nil
 }
 
-func (l *apList) readGeoJSON() error {
-	file, err := table.Open(l.file)
+// readGeoJSON gives a file's points as a table, so that they are read by the same rules as CSV.
+func (j *job) readGeoJSON(path string) (table.Records, error) {
+	features, err := readFeatures(path)
 	if err != nil {
-		return err
+		return table.Records{}, err
 	}
-	defer file.Close()
-	var collection struct {
-		Features []feature `json:"features"`
-	}
-	decoder := json.NewDecoder(table.Decode(file))
-	if err := decoder.Decode(&collection); err != nil {
-		return fmt.Errorf("%s: not a GeoJSON FeatureCollection: %w", l.file, err)
-	}
-	if len(collection.Features) == 0 || decoder.More() {
-		return fmt.Errorf("%s: the file must be one GeoJSON FeatureCollection, with features", l.file)
-	}
-	for i, f := range collection.Features {
-		if err := l.addFeature(f, i+1); err != nil {
-			return fmt.Errorf("%s feature %d: %w", l.file, i+1, err)
+	const lon, lat, id = 0, 1, 2
+	records := table.Records{Name: path, RowWord: "feature", Headings: []string{"lon", "lat", ""}}
+	places := map[string]int{"lon": lon, "lat": lat, "featureid": id}
+	for _, f := range features {
+		if f.ID != "" {
+			records.Headings[id] = "feature_id"
+		}
+		for _, name := range slices.Sorted(maps.Keys(f.Properties)) {
+			if _, known := places[table.HeadingKey(name)]; !known {
+				places[table.HeadingKey(name)] = len(records.Headings)
+				records.Headings = append(records.Headings, name)
+			}
 		}
 	}
-	return nil
+	records.Rows = func(yield func([]string) bool) {
+		cells := make([]string, len(records.Headings))
+		for i, f := range features {
+			clear(cells)
+			if position, isPoint := f.position(); isPoint {
+				cells[id] = string(f.ID)
+				for name, value := range f.Properties {
+					place := places[table.HeadingKey(name)]
+					cells[place] = max(cells[place], string(value)) // the same on every run, should two names match
+				}
+				cells[lon], cells[lat] = string(position[0]), string(position[1])
+			} else {
+				j.count(path, "features dropped: they are not points", fmt.Sprint("feature ", i+1))
+			}
+			if !yield(cells) {
+				break
+			}
+		}
+	}
+	return records, nil
 }
 
-func (l *apList) addFeature(f feature, number int) (err error) {
-	properties := map[string]string{}
-	for name, value := range f.Properties {
-		key := table.HeadingKey(name)
-		properties[key] = max(properties[key], string(value)) // the same on every run, should two names match
+// position reads a Point, or a MultiPoint of one, as GIS programs write every point of some layers.
+func (f geoObject) position() (position []scalar, isPoint bool) {
+	if f.Geometry == nil {
+		return nil, false
 	}
-	property := func(headings string) (value string) {
-		for heading := range strings.SplitSeq(headings, "|") {
-			value = cmp.Or(value, properties[table.HeadingKey(heading)])
+	var several [][]scalar
+	switch {
+	case f.Geometry.Type == "Point" && json.Unmarshal(f.Geometry.Coordinates, &position) == nil:
+	case f.Geometry.Type == "MultiPoint" && json.Unmarshal(f.Geometry.Coordinates, &several) == nil && len(several) == 1:
+		position = several[0]
+	}
+	return position, len(position) >= 2
+}
+
+// readFeatures reads a FeatureCollection, or several, or features one after another.
+func readFeatures(path string) (features []geoObject, err error) {
+	file, err := table.Open(path)
+	if err != nil {
+		return nil, err
+	}
+	defer file.Close()
+	text := &io.LimitedReader{R: table.Decode(file), N: mostGeoJSONBytes}
+	var last geoObject
+	for decoder := json.NewDecoder(text); ; {
+		var object geoObject
+		err := decoder.Decode(&object)
+		switch {
+		case text.N == 0:
+			return nil, fmt.Errorf("%s is larger than %d MiB: keep only the access points, or save them as CSV", path, mostGeoJSONBytes>>20)
+		case errors.Is(err, io.EOF) && len(features) == 0:
+			return nil, fmt.Errorf("%s: the file must be a GeoJSON FeatureCollection, with features", path)
+		case errors.Is(err, io.EOF):
+			return features, last.checkWhole(path, len(features))
+		case errors.Is(err, io.ErrUnexpectedEOF):
+			return nil, fmt.Errorf("%s: the file is cut short", path)
+		case err != nil:
+			return nil, fmt.Errorf("%s: not a GeoJSON FeatureCollection: %w", path, err)
+		case object.Geometry != nil || object.Features == nil && object.Properties != nil:
+			features = append(features, object)
+		default:
+			features = append(features, object.Features...)
 		}
-		return value
+		last = object
 	}
-	ap := listedAP{district: property(districtHeadings)}
-	if ap.Name = cmp.Or(property(apListHeadings), string(f.ID)); ap.Name == "" {
-		ap.Name = fmt.Sprint("feature", number)
-		l.job.count(l.file, "features have no name, and are named by their place in the file", ap.Name)
+}
+
+// checkWhole fails if the last collection in a file says that the server has more.
+func (f geoObject) checkWhole(path string, count int) error {
+	matched, _ := strconv.Atoi(string(f.NumberMatched)) // They may be absent, or "unknown".
+	total, _ := strconv.Atoi(string(f.TotalFeatures))
+	if f.ExceededTransferLimit || f.Properties["exceededTransferLimit"] == "true" || max(matched, total) > count {
+		return fmt.Errorf("%s is incomplete: its server says that there are more than these %d features. Export them all, or append the other pages", path, count)
 	}
-	if f.Geometry.Type != "Point" {
-		l.job.count(l.file, "features dropped: they are not points", ap.Name)
-		return nil
-	}
-	var position []*float64
-	if err := json.Unmarshal(f.Geometry.Coordinates, &position); err != nil || len(position) < 2 || slices.Contains(position[:2], nil) {
-		return errors.New("its coordinates are not [longitude, latitude]")
-	}
-	if ap.Lon, ap.Lat = *position[0], *position[1]; math.Abs(ap.Lon) > 180 || math.Abs(ap.Lat) > 90 {
-		return fmt.Errorf("[%v, %v] is not [longitude, latitude] in degrees: are they swapped, or in another system than WGS 84?", ap.Lon, ap.Lat)
-	}
-	amount := func(name string, otherwise float64) float64 {
-		if property(name) == "" {
-			return otherwise
-		}
-		value, failure := strconv.ParseFloat(property(name), 64)
-		if failure != nil || !(value >= 0 && value <= mostAmount) {
-			err = fmt.Errorf("%s %.60q is not a number from 0 up", name, property(name))
-		}
-		return value
-	}
-	ap.StorageGB, ap.BackhaulMbps = amount("storage_gb", l.job.city.StorageGB), amount("backhaul_mbps", l.job.city.BackhaulMbps)
-	return cmp.Or(err, l.add(ap))
+	return nil
 }

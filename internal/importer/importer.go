@@ -40,7 +40,9 @@ type Config struct {
 	Titles, Physics string
 
 	// Date (2006-01-02) and Start (15:04) say when the run begins. The busiest is chosen for one that is empty.
-	Date, Start                string
+	Date, Start string
+	// DateOrder is "dmy" or "mdy", for files with dates such as 01/02/2027.
+	DateOrder                  string
 	HistoryS, WarmupS, ScoredS float64
 	RangeM                     float64
 	Seed                       uint64
@@ -63,6 +65,8 @@ func (c Config) validate() error {
 		return errors.New("an association log needs the list of access points that it names")
 	case c.APs != "" && c.Sites != 0:
 		return errors.New("sites are proposed only when there is no list of access points")
+	case c.DateOrder != "" && c.DateOrder != dayFirst && c.DateOrder != monthFirst:
+		return fmt.Errorf("the date order %q is neither dmy nor mdy", c.DateOrder)
 	case c.Sites < 0 || c.Vehicles < 0 || c.Vehicles > 1_000_000:
 		return errors.New("the numbers of sites and of vehicles must be from 0 to 1000000")
 	case !(c.RangeM >= 20 && c.RangeM <= 1000):
@@ -82,10 +86,16 @@ type job struct {
 	date      *time.Time
 	timeOfDay *float64
 
-	plane  *geo.Plane // centred on the first position that is read
-	extent scenario.Extent
-	graph  *traffic.Graph // nil without a map
-	sites  []geo.Point
+	plane   *geo.Plane // centred on the first file that has positions
+	extent  scenario.Extent
+	graph   *traffic.Graph // nil without a map
+	mapArea geo.Area
+	sites   []geo.Point
+	aps     directory
+
+	// firstTraffic is the first file of traffic with positions, and trafficArea is where they lie.
+	firstTraffic string
+	trafficArea  geo.Area
 
 	recordings   []*recording
 	history, run period
@@ -114,27 +124,29 @@ func (j *job) readPhysics() (err error) {
 	return err
 }
 
-func (j *job) point(lon, lat float64) geo.Point {
+func (j *job) point(p geo.Position) geo.Point {
 	if j.plane == nil {
-		j.plane = new(geo.PlaneAt(lon, lat))
+		j.plane = new(geo.PlaneAt(p.Lon, p.Lat))
 	}
-	return j.plane.Point(lon, lat)
+	return j.plane.Point(p.Lon, p.Lat)
 }
 
 func (j *job) readRecordings() error {
 	for _, kind := range []struct {
 		paths []string
-		read  func(path string) (*recording, error)
-	}{{j.GTFS, j.readTimetable}, {j.GPS, j.readTraces}, {j.Associations, j.readAssociations}} {
+		read  func(path string) ([]*recording, error)
+	}{{j.GTFS, j.readTimetables}, {j.GPS, j.readTraces}, {j.Associations, j.readAssociations}} {
 		for _, path := range kind.paths {
-			r, err := kind.read(path)
+			recordings, err := kind.read(path)
 			if err != nil {
 				return err
 			}
-			if len(r.vehicles) == 0 {
-				return fmt.Errorf("%s: no vehicle is left to import", path)
+			for _, r := range recordings {
+				if len(r.vehicles) == 0 {
+					return fmt.Errorf("%s: no vehicle is left to import", r.file)
+				}
 			}
-			j.recordings = append(j.recordings, r)
+			j.recordings = append(j.recordings, recordings...)
 		}
 	}
 	return nil

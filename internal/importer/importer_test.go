@@ -100,7 +100,7 @@ func TestGeoJSONGivesWhatCSVDoes(t *testing.T) {
 		{Name: "7", Lon: 30, StorageGB: 50, BackhaulMbps: 20}, {Name: "B", Lon: 30.01, District: 1, StorageGB: 200, BackhaulMbps: 20},
 	}, fromJSON.APs)
 	require.Equal(t, fromCSV, fromJSON)
-	require.Contains(t, notes, `1 features dropped: they are not points (such as "cable")`)
+	require.Contains(t, notes, `1 features dropped: they are not points (such as "feature 2")`)
 }
 
 const stopTimes = "trip_id,arrival_time,departure_time,stop_id,stop_sequence\n"
@@ -256,17 +256,17 @@ func TestErrors(t *testing.T) {
 	gps := func(rows string) []string { return []string{write(t, "gps.csv", "vehicle,time,lon,lat\n"+rows)} }
 	for want, change := range map[string]func(*importer.Config){
 		"nothing to import": func(c *importer.Config) { c.Map = "" },
-		`aps.csv line 3: ap "B" can't be used: latitude and longitude are swapped`: func(c *importer.Config) {
+		`aps.csv line 3 (B): latitude and longitude are swapped`: func(c *importer.Config) {
 			c.APs = write(t, "aps.csv", "ap,lon,lat\nA,30,0\nB,0,30.01\n")
 		},
-		"aps.json feature 1: latitude and longitude are swapped": func(c *importer.Config) {
+		"aps.json feature 1 (feature1): latitude and longitude are swapped": func(c *importer.Config) {
 			c.APs = write(t, "aps.json", `{"features": [{"geometry": {"type": "Point", "coordinates": [0, 30]}}]}`)
 		},
 		"against the vehicles' paths: access point \"A\": latitude and longitude are swapped": func(c *importer.Config) {
 			c.Map, c.GTFS, c.APs = "", zipped(t, nil), write(t, "aps.csv", "ap,lon,lat\nA,0,30\n")
 		},
-		`gps.csv line 2: vehicle "car" can't be placed: latitude and longitude are swapped`: func(c *importer.Config) { c.GPS = gps("car,1,0,30\n") },
-		`stop "a": latitude and longitude are swapped`: func(c *importer.Config) {
+		`gps.csv line 2: latitude and longitude are swapped`: func(c *importer.Config) { c.GPS = gps("car,1,0,30\n") },
+		`stop a: latitude and longitude are swapped`: func(c *importer.Config) {
 			c.GTFS = zipped(t, map[string]string{"stops.txt": strings.Replace(feed["stops.txt"], "stop_lat,stop_lon", "stop_lon,stop_lat", 1)})
 		},
 		"all 1 access points are off the map":         func(c *importer.Config) { c.APs = write(t, "aps.csv", "ap,lon,lat\nA,5,50\n") },

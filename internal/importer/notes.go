@@ -19,7 +19,10 @@ type Note struct {
 func (n Note) String() string {
 	line := n.Text
 	if n.Count > 0 {
-		line = fmt.Sprintf("%d %s (such as %.60q)", n.Count, n.Text, n.Example)
+		line = fmt.Sprint(n.Count, " ", n.Text)
+	}
+	if n.Example != "" {
+		line += fmt.Sprintf(" (such as %.60q)", n.Example)
 	}
 	if n.File != "" {
 		line = n.File + ": " + line

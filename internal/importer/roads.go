@@ -6,8 +6,6 @@ import (
 	"math"
 	"os"
 	"slices"
-	"strconv"
-	"strings"
 
 	"velmora.example/roadside.git/internal/geo"
 	"velmora.example/roadside.git/internal/osm"
@@ -20,10 +18,13 @@ const bendM = 80
 
 // peakKmh is the assumed speed at peak on each class of road that vehicles may use. A lower speed limit replaces it.
 var peakKmh = map[string]float64{
-	"motorway": 80, "trunk": 60, "primary": 40, "secondary": 35, "tertiary": 30, "busway": 35,
+	"motorway": 80, "trunk": 60, "primary": 40, "secondary": 35, "tertiary": 30, "busway": 35, "bus_guideway": 35,
 	"motorway_link": 50, "trunk_link": 40, "primary_link": 30, "secondary_link": 30, "tertiary_link": 25,
 	"unclassified": 25, "residential": 22, "road": 22, "living_street": 10, "service": 12,
 }
+
+// pathKmh is the speed on a pedestrian street or a track that is open to vehicles.
+const pathKmh = 10
 
 func (j *job) readMap() error {
 	if j.Map == "" {
@@ -34,7 +35,7 @@ func (j *job) readMap() error {
 		return err
 	}
 	if info.IsDir() {
-		j.city.Nodes, j.city.Roads, err = scenario.LoadRoads(j.Map)
+		err = j.readRoadTables()
 	} else {
 		err = j.readOSM()
 	}
@@ -45,16 +46,47 @@ func (j *job) readMap() error {
 		return fmt.Errorf("%s: the map has no road that a vehicle may use", j.Map)
 	}
 	j.extent = scenario.ExtentOf(j.city.Nodes)
-	j.point(j.city.Nodes[0].Lon, (j.extent.South+j.extent.North)/2)
+	centre := geo.Position{Lon: (j.extent.West + j.extent.East) / 2, Lat: (j.extent.South + j.extent.North) / 2}
+	j.mapArea = geo.Area{Centre: centre}
+	for _, lat := range []float64{j.extent.South, j.extent.North} {
+		j.mapArea.RadiusM = max(j.mapArea.RadiusM, centre.Distance(geo.Position{Lon: j.extent.West, Lat: lat}))
+	}
+	j.point(geo.Position{Lon: j.city.Nodes[0].Lon, Lat: centre.Lat})
 	j.graph = traffic.NewGraph(*j.plane, j.city.Nodes, j.city.Roads)
 	return nil
 }
 
+// readRoadTables reads nodes.csv and roads.csv, without the junctions that are wild and their roads.
+func (j *job) readRoadTables() error {
+	nodes, roads, err := scenario.LoadRoads(j.Map)
+	if err != nil || len(nodes) == 0 {
+		return err
+	}
+	wild := scenario.WildNodes(nodes, roads)
+	index := make([]int32, len(nodes))
+	for i, node := range nodes {
+		index[i] = int32(len(j.city.Nodes))
+		if wild[i] {
+			j.count(j.Map, "junctions of nodes.csv dropped, with their roads: they lie far from the rest", node.Name)
+		} else {
+			j.city.Nodes = append(j.city.Nodes, node)
+		}
+	}
+	for _, road := range roads {
+		if !wild[road.From] && !wild[road.To] {
+			road.From, road.To = index[road.From], index[road.To]
+			j.city.Roads = append(j.city.Roads, road)
+		}
+	}
+	return nil
+}
+
 func (j *job) readOSM() error {
-	m := &streetMap{job: j, uses: map[int64]int{}, junctions: map[int64]int32{}}
+	m := &streetMap{job: j, uses: map[int64]int{}, junctions: map[int64]int32{}, seen: map[int64]bool{}}
 	if err := osm.ReadFile(j.Map, m); err != nil {
 		return err
 	}
+	m.markStrays()
 	slices.SortFunc(m.nodes, func(a, b mapNode) int { return cmp.Compare(a.id, b.id) })
 	for _, street := range m.streets {
 		m.addRoads(street)
@@ -67,13 +99,15 @@ type streetMap struct {
 	job       *job
 	nodes     []mapNode
 	streets   []street
-	uses      map[int64]int // how many streets pass each node
+	seen      map[int64]bool // the streets' ways
+	uses      map[int64]int  // how many streets pass each node
 	junctions map[int64]int32
 }
 
 type mapNode struct {
-	id       int64
-	lon, lat float64
+	id int64
+	geo.Position
+	stray bool
 }
 
 type street struct {
@@ -83,53 +117,43 @@ type street struct {
 }
 
 func (m *streetMap) Node(id int64, lon, lat float64) {
-	m.nodes = append(m.nodes, mapNode{id, lon, lat})
+	m.nodes = append(m.nodes, mapNode{id: id, Position: geo.Position{Lon: lon, Lat: lat}})
 }
 
 func (m *streetMap) Way(way osm.Way) {
-	tags := way.Tags
-	kmh, drivable := peakKmh[tags["highway"]]
-	forBuses := slices.Contains([]string{"yes", "designated"}, cmp.Or(tags["bus"], tags["psv"]))
-	closed := slices.Contains([]string{"no", "private"}, cmp.Or(tags["motor_vehicle"], tags["vehicle"], tags["access"]))
+	s := street{nodes: way.Nodes}
+	s.forward, s.backward = way.Directions()
 	switch {
-	case tags["highway"] == "":
-	case !drivable || tags["area"] == "yes":
-		m.job.count(m.job.Map, "ways dropped: they are paths, tracks, squares or not yet built", fmt.Sprint("way ", way.ID))
-	case !forBuses && (closed || tags["service"] != ""):
-		m.job.count(m.job.Map, "ways dropped: they are private, driveways or parking aisles", fmt.Sprint("way ", way.ID))
-	default:
-		s := street{nodes: way.Nodes, kmh: min(kmh, speedLimit(tags["maxspeed"]))}
-		s.forward, s.backward = directions(tags)
+	case way.Tags["highway"] == "":
+	case m.seen[way.ID]:
+		m.job.count(m.job.Map, "ways dropped: they are listed twice", fmt.Sprint("way ", way.ID))
+	case s.forward || s.backward:
+		s.kmh = min(cmp.Or(peakKmh[way.Tags["highway"]], pathKmh), way.LimitKmh())
 		m.streets = append(m.streets, s)
+		m.seen[way.ID] = true
 		for _, id := range way.Nodes {
 			m.uses[id]++
 		}
+	case way.IsRoad():
+		m.job.count(m.job.Map, "ways dropped: they are private, driveways or parking aisles", fmt.Sprint("way ", way.ID))
+	default:
+		m.job.count(m.job.Map, "ways dropped: they are paths, tracks, squares or not yet built", fmt.Sprint("way ", way.ID))
 	}
 }
 
-// speedLimit reads "50" or "30 mph". Words such as "none" and "signals" set no limit.
-func speedLimit(tag string) float64 {
-	number, inMiles := strings.CutSuffix(tag, "mph")
-	limit, err := strconv.ParseFloat(strings.TrimSpace(number), 64)
-	switch {
-	case err != nil || !(limit >= 1):
-		return math.Inf(1)
-	case inMiles:
-		return math.Round(limit * 1.609)
+// markStrays keeps only the nodes of streets, and marks those that lie far from the city.
+func (m *streetMap) markStrays() {
+	m.nodes = slices.DeleteFunc(m.nodes, func(n mapNode) bool { return m.uses[n.id] == 0 })
+	if len(m.nodes) == 0 {
+		return
 	}
-	return limit
-}
-
-func directions(tags map[string]string) (forward, backward bool) {
-	switch tags["oneway"] {
-	case "yes", "true", "1":
-		return true, false
-	case "-1", "reverse":
-		return false, true
-	case "":
-		return true, tags["junction"] != "roundabout" && tags["highway"] != "motorway"
+	positions := make([]geo.Position, len(m.nodes))
+	for i, node := range m.nodes {
+		positions[i] = node.Position
 	}
-	return true, true
+	for i, stray := range geo.AreaOf(positions).Strays(positions) {
+		m.nodes[i].stray = stray
+	}
 }
 
 // addRoads adds the stretches of a street between the nodes that the file lacks.
@@ -137,21 +161,43 @@ func (m *streetMap) addRoads(s street) {
 	var stretch []mapNode
 	for _, id := range s.nodes {
 		at, found := slices.BinarySearchFunc(m.nodes, id, func(n mapNode, id int64) int { return cmp.Compare(n.id, id) })
-		if found {
+		switch {
+		case !found:
+			m.job.count(m.job.Map, "points of roads dropped: the file lacks the node", fmt.Sprint("node ", id))
+			m.addStretch(s, m.withoutSpikes(stretch))
+			stretch = nil
+		case m.nodes[at].stray:
+			m.noteWild(id)
+		default:
 			stretch = append(stretch, m.nodes[at])
-			continue
 		}
-		m.job.count(m.job.Map, "points of roads dropped: the file lacks the node", fmt.Sprint("node ", id))
-		m.addStretch(s, stretch)
-		stretch = nil
 	}
-	m.addStretch(s, stretch)
+	m.addStretch(s, m.withoutSpikes(stretch))
+}
+
+func (m *streetMap) noteWild(id int64) {
+	m.job.count(m.job.Map, "points of roads dropped: they lie far from the rest", fmt.Sprint("node ", id))
+}
+
+func (m *streetMap) withoutSpikes(nodes []mapNode) []mapNode {
+	line := make([]geo.Point, len(nodes))
+	for i, node := range nodes {
+		line[i] = geo.PlaneAt(nodes[0].Lon, nodes[0].Lat).Point(node.Lon, node.Lat)
+	}
+	// A ring with long sides also leaps away and comes back, but by way of several corners.
+	wild := geo.Spikes(line, func(from, i int) bool { return i == from+1 })
+	for i, node := range nodes {
+		if wild[i] {
+			m.noteWild(node.id)
+		}
+	}
+	return without(nodes, wild)
 }
 
 func (m *streetMap) addStretch(s street, nodes []mapNode) {
 	city, first, length := &m.job.city, 0, 0.0
 	for i := 1; i < len(nodes); i++ {
-		length += geo.PlaneAt(nodes[i-1].lon, nodes[i-1].lat).Point(nodes[i].lon, nodes[i].lat).Distance(geo.Point{})
+		length += nodes[i-1].Distance(nodes[i].Position)
 		if i < len(nodes)-1 && m.uses[nodes[i].id] == 1 && length < bendM {
 			continue
 		}
@@ -171,36 +217,7 @@ func (m *streetMap) junction(node mapNode) int32 {
 	if city := &m.job.city; !known {
 		index = int32(len(city.Nodes))
 		m.junctions[node.id] = index
-		city.Nodes = append(city.Nodes, scenario.Node{Name: fmt.Sprint("n", node.id), Lon: geo.RoundDegrees(node.lon), Lat: geo.RoundDegrees(node.lat)})
+		city.Nodes = append(city.Nodes, scenario.Node{Name: fmt.Sprint("n", node.id), Lon: geo.RoundDegrees(node.Lon), Lat: geo.RoundDegrees(node.Lat)})
 	}
 	return index
-}
-
-// survey compares the positions in one file with the map.
-type survey struct {
-	job          *job
-	file, things string
-	on, off      int
-}
-
-// place gives the point of a position, and fails if the map shows its latitude and longitude to be swapped.
-func (s *survey) place(name string, lon, lat float64) (geo.Point, error) {
-	if j := s.job; j.graph != nil && !j.extent.Holds(lon, lat) {
-		if err := j.extent.CheckAxes(lon, lat); err != nil {
-			return geo.Point{}, err
-		}
-		s.off++
-		j.count(s.file, s.things+" kept, although they are off the map", name)
-	} else {
-		s.on++
-	}
-	return s.job.point(lon, lat), nil
-}
-
-// finish fails if nothing was on the map.
-func (s *survey) finish() error {
-	if s.on == 0 && s.off > 0 {
-		return fmt.Errorf("%s: all %d %s are off the map %s: is it of the same city?", s.file, s.off, s.things, s.job.Map)
-	}
-	return nil
 }

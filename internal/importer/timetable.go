@@ -17,23 +17,56 @@ type timetable struct {
 	job     *job
 	file    string
 	stops   []geo.Point
+	area    geo.Area // around the stops
 	courses map[string]*course
 	router  *router
 }
 
-func (j *job) readTimetable(path string) (*recording, error) {
-	feed, err := gtfs.Load(path, func(what, example string) { j.count(path, what, example) })
+func (j *job) readTimetables(path string) (recordings []*recording, err error) {
+	feeds, err := gtfs.Load(path, func(what, example string) { j.count(path, what, example) })
 	if err != nil {
 		return nil, err
 	}
-	t := &timetable{Feed: feed, job: j, file: path, courses: map[string]*course{}, router: newRouter(j.graph)}
-	check := survey{job: j, file: path, things: "stops"}
-	for _, stop := range feed.Stops {
-		point, err := check.place(stop.ID, stop.Lon, stop.Lat)
-		if err != nil {
-			return nil, fmt.Errorf("%s: stop %q: %w", path, stop.ID, err)
+	for _, feed := range feeds {
+		name := feed.Name
+		if len(feeds) == 1 {
+			name = path
 		}
-		t.stops = append(t.stops, point)
+		r, err := j.readTimetable(name, feed)
+		if err != nil {
+			return nil, err
+		}
+		recordings = append(recordings, r)
+	}
+	return recordings, nil
+}
+
+// placeStops drops the stops that are wild, and learns where the others lie.
+func (t *timetable) placeStops() error {
+	check := survey{job: t.job, file: t.file, things: "stops", vouch: t.Vouch, name: func(i int) string { return "stop " + t.Stops[i].ID }}
+	for _, stop := range t.Stops {
+		check.positions = append(check.positions, stop.Position)
+	}
+	wild, err := check.wild()
+	if err != nil {
+		return err
+	}
+	t.DropStops(wild, func(what, example string) { t.job.count(t.file, what, example) })
+	for _, position := range check.positions {
+		t.stops = append(t.stops, t.job.point(position))
+	}
+	kept := without(check.positions, wild)
+	t.area = geo.AreaOf(kept)
+	for _, position := range kept {
+		t.area.RadiusM = max(t.area.RadiusM, t.area.Centre.Distance(position))
+	}
+	return t.job.checkSameCity(t.file, kept)
+}
+
+func (j *job) readTimetable(path string, feed *gtfs.Feed) (*recording, error) {
+	t := &timetable{Feed: feed, job: j, file: path, courses: map[string]*course{}, router: newRouter(j.graph)}
+	if err := t.placeStops(); err != nil {
+		return nil, err
 	}
 	day, found := feed.BusiestDay()
 	if !found {
@@ -49,15 +82,25 @@ func (j *job) readTimetable(path string) (*recording, error) {
 		day = *j.date
 	}
 	r := &recording{file: path, day: new(float64(day.Unix()))}
-	// A service day's trips may run up to two days past its end, and history and the run may reach into other days.
-	for offset := -2 - int(j.HistoryS/daySeconds); offset <= 1+int((j.WarmupS+j.ScoredS)/daySeconds); offset++ {
-		r.vehicles = append(r.vehicles, t.vehiclesOn(day.AddDate(0, 0, offset))...)
+	// Trips of earlier days may still be under way, and history and the run may reach into other days.
+	var latest float64
+	for _, trip := range feed.Trips {
+		end := trip.Calls[len(trip.Calls)-1].Arrive
+		if len(trip.Departures) > 0 {
+			end += slices.Max(trip.Departures) - trip.Calls[0].Leave
+		}
+		latest = max(latest, end)
 	}
-	return r, check.finish()
+	since := *r.day - j.HistoryS
+	for offset := -int((latest + j.HistoryS) / daySeconds); offset <= 1+int((j.WarmupS+j.ScoredS)/daySeconds); offset++ {
+		r.vehicles = append(r.vehicles, t.vehiclesOn(day.AddDate(0, 0, offset), since)...)
+	}
+	return r, nil
 }
 
 // vehiclesOn gives a vehicle to each departure of a service day. Those of one block share one, unless they overlap.
-func (t *timetable) vehiclesOn(day time.Time) (vehicles []recorded) {
+// Departures that end days before the given time are left out.
+func (t *timetable) vehiclesOn(day time.Time, since float64) (vehicles []recorded) {
 	type departure struct {
 		trip *gtfs.Trip
 		leg
@@ -73,6 +116,9 @@ func (t *timetable) vehiclesOn(day time.Time) (vehicles []recorded) {
 		}
 		for _, at := range times {
 			shift := float64(day.Unix()) + at - first
+			if last+shift < since-2*daySeconds {
+				continue
+			}
 			path := func() traffic.Path { return shifted(t.courseOf(trip).timed(trip.Calls), shift) }
 			departures = append(departures, departure{trip, leg{from: first + shift, to: last + shift, path: path}})
 		}
@@ -106,13 +152,29 @@ func (t *timetable) courseOf(trip *gtfs.Trip) *course {
 	return t.courses[string(key)]
 }
 
+// shapeOf gives a trip's shape without its wild points.
+func (t *timetable) shapeOf(trip *gtfs.Trip, stops []geo.Point) (line []geo.Point) {
+	shape := t.Shapes[trip.Shape]
+	area := t.area.Grown(shape)
+	for _, position := range shape {
+		if area.Holds(position) && position != (geo.Position{}) {
+			line = append(line, t.job.point(position))
+		}
+	}
+	served := geo.NewIndex(stopReachM, stops...)
+	line = without(line, geo.Spikes(line, func(_, i int) bool {
+		_, atStop := served.Nearest(line[i])
+		return !atStop
+	}))
+	for range len(shape) - len(line) {
+		t.job.count(t.file, "points of shapes.txt dropped from stop patterns: they lie far from the rest of the shape", trip.Shape)
+	}
+	return line
+}
+
 func (t *timetable) newCourse(trip *gtfs.Trip, stops []geo.Point) *course {
 	why := "they have no shape"
-	if shape := t.Shapes[trip.Shape]; len(shape) >= 2 {
-		line := make([]geo.Point, len(shape))
-		for i, position := range shape {
-			line[i] = t.job.point(position.Lon, position.Lat)
-		}
+	if line := t.shapeOf(trip, stops); len(line) >= 2 {
 		if c, fits := courseAlong(line, stops); fits {
 			return c
 		}

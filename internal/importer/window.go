@@ -35,14 +35,25 @@ func (j *job) fitToRecordings() {
 		if day := j.dayOf(r); day != nil {
 			times = slices.DeleteFunc(times, func(at float64) bool { return at < *day || at > *day+daySeconds })
 		}
-		if len(times) > 0 {
-			longest = max(longest, times[len(times)-1]-times[0])
-		}
+		longest = max(longest, longestStretch(times))
 	}
 	if share := longest / (j.HistoryS + j.WarmupS + j.ScoredS); share > 0 && share < 1 && j.timeOfDay == nil {
 		j.HistoryS, j.WarmupS, j.ScoredS = math.Ceil(share*j.HistoryS), math.Floor(share*j.WarmupS), math.Ceil(share*j.ScoredS)
 		j.tell("", "the traffic covers only %.0f s, so history and the run are shortened to fit", longest)
 	}
+}
+
+// longestStretch gives the most time that passes without a pause of over a day, so that a few rows
+// dated 1970 don't pass for decades of traffic.
+func longestStretch(times []float64) (longest float64) {
+	start := 0
+	for i := 1; i < len(times); i++ {
+		if times[i]-times[i-1] > daySeconds {
+			start = i
+		}
+		longest = max(longest, times[i]-times[start])
+	}
+	return longest
 }
 
 // dayOf gives the midnight of the day on which the run must begin, or nil for any.

@@ -7,9 +7,9 @@ import (
 	"compress/bzip2"
 	"fmt"
 	"io"
-	"math"
 	"strings"
 
+	"velmora.example/roadside.git/internal/geo"
 	"velmora.example/roadside.git/internal/table"
 )
 
@@ -52,10 +52,9 @@ func Read(r io.Reader, visit Visitor) error {
 	return readXML(buffered, visit)
 }
 
-func visitNode(visit Visitor, id int64, lon, lat float64) error {
-	if !(math.Abs(lon) <= 180 && math.Abs(lat) <= 90) {
-		return fmt.Errorf("node %d is at lon %v, lat %v, which is not on Earth", id, lon, lat)
+// visitNode leaves out a node that is nowhere, as if the file lacked it.
+func visitNode(visit Visitor, id int64, lon, lat float64) {
+	if (geo.Position{Lon: lon, Lat: lat}).OnEarth() {
+		visit.Node(id, lon, lat)
 	}
-	visit.Node(id, lon, lat)
-	return nil
 }

@@ -4,6 +4,8 @@ import (
 	"bytes"
 	"compress/zlib"
 	"encoding/binary"
+	"io"
+	"os"
 	"slices"
 	"strings"
 	"testing"
@@ -84,15 +86,63 @@ func TestDamagedMaps(t *testing.T) {
 	flipped := slices.Clone(pbf)
 	flipped[len(flipped)-9] ^= 1
 	for data, want := range map[string]string{
-		"lon,lat\n1,2\n":                              "not an OpenStreetMap file",
-		sampleXML[:len(sampleXML)-6]:                  "unexpected EOF",
-		strings.Replace(sampleXML, "41.25", "141", 1): "line 3: node 10 is at lon -8.5, lat 141",
-		string(pbf[:len(pbf)-1]):                      "cut short",
-		string(flipped):                               "damaged",
-		string(samplePBF(t, "HistoricalInformation")): `needs the feature "HistoricalInformation"`,
+		"lon,lat\n1,2\n":             "not an OpenStreetMap file",
+		sampleXML[:len(sampleXML)-6]: "unexpected EOF",
+		"<osm><remark>runtime error: out of memory</remark></osm>": "out of memory",
+		"<osm>\n<error>Connection lost</error></osm>":              `line 2: the map is incomplete, so export it again: its server wrote "Connection lost"`,
+		string(pbf[:len(pbf)-1]):                                   "cut short",
+		string(flipped):                                            "damaged",
+		string(samplePBF(t, "HistoricalInformation")):              `needs the feature "HistoricalInformation"`,
 	} {
 		_, err := read([]byte(data))
 		require.ErrorContains(t, err, want)
+	}
+}
+
+func TestEndlessFilesAreRefused(t *testing.T) {
+	zeros, err := os.Open("/dev/zero")
+	require.NoError(t, err)
+	defer zeros.Close()
+	for start, want := range map[string]string{"": "not an OpenStreetMap file", "<osm>": "longer than 16 MB", `<osm><way id="`: "longer than 16 MB"} {
+		require.ErrorContains(t, osm.Read(io.MultiReader(strings.NewReader(start), zeros), &contents{}), want)
+	}
+}
+
+func TestOddElementsSpoilNothingElse(t *testing.T) {
+	got, err := read([]byte(`<?xml version="1.0" encoding="ISO-8859-1"?><osm><node id="1"/><node id="2" lon="1" lat="141"/>
+<way id="5"><nd ref="3" lon="1" lat="2"/><tag k="name" v="S` + "\xe3" + `o Bento & Co"/></way><remark>runtime remark: slow</remark></osm>`))
+	require.NoError(t, err)
+	require.Equal(t, map[int64][2]float64{3: {1, 2}}, got.nodes)
+	require.Len(t, got.ways, 1)
+}
+
+func TestWhereCarsOrBusesMayGo(t *testing.T) {
+	for want, ways := range map[[2]bool][]string{
+		{true, true}: {
+			"highway=primary", "highway=primary oneway=yes oneway:psv=no", "highway=primary oneway=yes busway=opposite_lane",
+			"highway=primary oneway=-1 lanes:bus:forward=1", "highway=pedestrian bus=yes", "highway=track motor_vehicle=yes", "highway=bus_guideway",
+			"highway=residential access=no motorcar=yes", "highway=service service=driveway psv=designated", "highway=motorway oneway=no",
+		},
+		{true, false}: {
+			"highway=primary junction=circular", "highway=motorway", "highway=primary oneway:motor_vehicle=yes",
+			"highway=primary oneway=yes oneway:bicycle=no", "highway=primary oneway=yes oneway:bus=no bus=no", "highway=pedestrian psv=yes oneway:psv=yes",
+		},
+		{false, true}: {"highway=primary oneway=-1"},
+		{false, false}: {
+			"highway=pedestrian", "highway=platform bus=yes", "highway=footway public_transport=platform bus=yes", "highway=construction bus=yes",
+			"highway=residential motorcar=no psv=no", "highway=unclassified motor_vehicle=agricultural", "highway=primary access=no bus=no psv=yes",
+			"highway=service service=parking_aisle motorcar=yes", "highway=footway access=yes",
+		},
+	} {
+		for _, tags := range ways {
+			way := osm.Way{Tags: map[string]string{}}
+			for tag := range strings.FieldsSeq(tags) {
+				key, value, _ := strings.Cut(tag, "=")
+				way.Tags[key] = value
+			}
+			forward, backward := way.Directions()
+			require.Equal(t, want, [2]bool{forward, backward}, tags)
+		}
 	}
 }
 

@@ -29,7 +29,7 @@ const (
 	stringsEntry                                                    = 1
 	groupNode, groupDense, groupWay                                 = 1, 2, 3
 	nodeID, nodeLat, nodeLon                                        = 1, 8, 9 // in plain and dense nodes alike
-	wayID, wayKeys, wayValues, wayNodes                             = 1, 2, 3, 8
+	wayID, wayKeys, wayValues, wayNodes, wayLats, wayLons           = 1, 2, 3, 8, 9, 10
 )
 
 var errDamaged = errors.New("the PBF file is damaged")
@@ -128,14 +128,15 @@ func readBlock(content message, visit Visitor) error {
 
 // nodes reads dense nodes, or one plain node, which looks like a dense list of one.
 func (b block) nodes(m message) error {
-	ids, lats, lons := m.deltas(nodeID), m.deltas(nodeLat), m.deltas(nodeLon)
+	return b.place(m.deltas(nodeID), m.deltas(nodeLat), m.deltas(nodeLon))
+}
+
+func (b block) place(ids, lats, lons []int64) error {
 	if len(lats) != len(ids) || len(lons) != len(ids) {
 		return errDamaged
 	}
 	for i, id := range ids {
-		if err := visitNode(b.visit, id, float64(b.lonBase+b.step*lons[i])/1e9, float64(b.latBase+b.step*lats[i])/1e9); err != nil {
-			return err
-		}
+		visitNode(b.visit, id, float64(b.lonBase+b.step*lons[i])/1e9, float64(b.latBase+b.step*lats[i])/1e9)
 	}
 	return nil
 }
@@ -153,6 +154,9 @@ func (b block) way(m message) error {
 		way.Tags[string(b.strings[key])] = string(b.strings[values[i]])
 	}
 	b.visit.Way(way)
+	if lats := m.deltas(wayLats); lats != nil { // A file with "locations on ways" has no nodes but these.
+		return b.place(way.Nodes, lats, m.deltas(wayLons))
+	}
 	return nil
 }
 

@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"math"
 
+	"velmora.example/roadside.git/internal/geo"
 	"velmora.example/roadside.git/internal/table"
 )
 
@@ -52,6 +53,29 @@ func CheckAxes(nodes []Node, aps []AP) error {
 		}
 	}
 	return nil
+}
+
+// WildNodes marks the junctions that lie far from all others, or much farther from their neighbours than their roads are long.
+func WildNodes(nodes []Node, roads []Road) []bool {
+	const slackM, stretch = 1000, 3 // Lengths may be rough, or drawn for a simpler map.
+	positions := make([]geo.Position, len(nodes))
+	for i, node := range nodes {
+		positions[i] = geo.Position{Lon: node.Lon, Lat: node.Lat}
+	}
+	wild := geo.AreaOf(positions).Strays(positions)
+	fits := make([]bool, len(nodes))
+	for _, road := range roads {
+		if positions[road.From].Distance(positions[road.To]) <= slackM+stretch*road.LengthM {
+			fits[road.From], fits[road.To] = true, true
+		}
+	}
+	for _, road := range roads {
+		for _, ends := range [][2]int32{{road.From, road.To}, {road.To, road.From}} {
+			// The other end must be sound, since a road alone doesn't show which of its ends is wrong.
+			wild[ends[0]] = wild[ends[0]] || !fits[ends[0]] && fits[ends[1]]
+		}
+	}
+	return wild
 }
 
 // Segments gives the two ends of each road as lon, lat, lon, lat, for drawing. A two-way road comes once.
