@@ -51,7 +51,7 @@ func TestSimultaneousMissesShareOnePullAndOutliveTheFirstAsker(t *testing.T) {
 	}
 	require.Equal(t, int64(1), o.chunkGets.Load())
 	_, offer := s.visit(9, nil).look(f)
-	require.Equal(t, serve.Offer{Spare: chunk.Set{2}, Load: offer.Load}, offer, "spare is never offered as placed")
+	require.Equal(t, serve.Offer{Spare: chunk.Set{2}, Load: offer.Load, Rate: offer.Rate}, offer, "spare is never offered as placed")
 }
 
 func TestUpstreamAnswerThatEndsEarlyOrIsWrongIsNeverKept(t *testing.T) {
