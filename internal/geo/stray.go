@@ -123,7 +123,7 @@ func median(values []float64) float64 {
 func Spikes(line []Point, doubtful func(from, i int) bool) []bool {
 	const (
 		leapM    = 1000 // Shorter ones are common where a road goes round a block or to a turning place.
-		sharper  = 3    // the leap, over the distance between the points on either side of it
+		sharper  = 2    // the leap, over the distance between the points on either side of it
 		mostWild = 10   // points in a row; more are likely a true detour
 	)
 	wild := make([]bool, len(line))

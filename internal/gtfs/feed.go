@@ -83,6 +83,7 @@ func (r *reader) readOptional(name string, columns []table.Column, each func(*ta
 	if err := r.read(name, columns, each); !errors.Is(err, table.ErrEmpty) {
 		return err
 	}
+	r.note("files are empty, without even a header: did their export fail?", name)
 	return nil
 }
 
@@ -100,7 +101,7 @@ func (r *reader) noteNearMiss(name string) {
 func (r *reader) readStops() error {
 	r.stops = map[string]int32{}
 	return r.read("stops.txt", table.Columns("stop_id", "stop_lon", "stop_lat"), func(row *table.Row) {
-		if !row.Given(1) && !row.Given(2) { // allowed for the inner parts of stations, where no trip calls
+		if !row.Given(1) || !row.Given(2) { // allowed for the inner parts of stations, where no trip calls
 			return
 		}
 		stop := Stop{ID: row.Text(0), Position: position(row, 1, 2)}

@@ -5,6 +5,8 @@ import (
 	"maps"
 	"math"
 	"slices"
+	"strconv"
+	"strings"
 
 	"velmora.example/roadside.git/internal/table"
 )
@@ -41,7 +43,12 @@ type Trip struct {
 func (r *reader) readTrips() error {
 	offRoad := map[string]bool{}
 	err := r.readOptional("routes.txt", table.Columns("route_id", "route_type"), func(row *table.Row) {
-		offRoad[row.Text(0)] = !runsOnRoads(row.Int(1, 0, math.MaxInt32)) && row.Err() == nil
+		route := row.TextOr(0, "")
+		routeType, err := strconv.Atoi(strings.TrimSuffix(row.TextOr(1, ""), ".0"))
+		if err != nil {
+			r.note("routes are taken for bus routes: their route_type is not a number", route)
+		}
+		offRoad[route] = err == nil && !runsOnRoads(routeType)
 	})
 	if err != nil {
 		return err
@@ -61,8 +68,8 @@ func (r *reader) readTrips() error {
 }
 
 // runsOnRoads knows buses and trolleybuses, and the extended types for coaches, buses and trolleybuses.
-func runsOnRoads(routeType int32) bool {
-	return routeType == 3 || routeType == 11 || slices.Contains([]int32{2, 7, 8}, routeType/100)
+func runsOnRoads(routeType int) bool {
+	return routeType == 3 || routeType == 11 || slices.Contains([]int{2, 7, 8}, routeType/100)
 }
 
 // tripOf gives the trip in a row's first column, or nil.

@@ -76,8 +76,10 @@ func (l *apList) read() error {
 		if row.Err() != nil {
 			return
 		}
-		entry.storageGB = l.amount(row, storage, l.job.city.StorageGB)
-		entry.backhaulMbps = l.amount(row, backhaul, l.job.city.BackhaulMbps)
+		if entry.Position != (geo.Position{}) { // or it will be dropped, and may be a row of units
+			entry.storageGB = l.amount(row, storage, l.job.city.StorageGB)
+			entry.backhaulMbps = l.amount(row, backhaul, l.job.city.BackhaulMbps)
+		}
 		l.entries = append(l.entries, entry)
 	}
 	reader := l.job.tableReader(l.file)
@@ -121,7 +123,7 @@ func (l *apList) install() {
 		ap, taken := index[name]
 		if taken && j.city.APs[ap].Lon == entry.Lon && j.city.APs[ap].Lat == entry.Lat {
 			j.count(l.file, "rows dropped: the access point is listed twice, at the same position", name)
-			j.aps.add(ap, entry.labels)
+			j.aps.add(ap, name, entry.labels)
 			continue
 		}
 		for ; taken; _, taken = index[name] {
@@ -130,7 +132,7 @@ func (l *apList) install() {
 		}
 		ap = int32(len(j.city.APs))
 		index[name] = ap
-		j.aps.add(ap, entry.labels)
+		j.aps.add(ap, name, entry.labels)
 		j.city.APs = append(j.city.APs, scenario.AP{
 			Name: name, Lon: entry.Lon, Lat: entry.Lat, StorageGB: entry.storageGB, BackhaulMbps: entry.backhaulMbps,
 		})
@@ -141,6 +143,21 @@ func (l *apList) install() {
 		j.aps.exact = index
 	}
 	l.assignDistricts(districts)
+	l.noteCrowds()
+}
+
+// noteCrowds tells of many access points at one position, which is where a geocoder puts the addresses that it can't find.
+func (l *apList) noteCrowds() {
+	const mostOnAPole = 4
+	count := map[geo.Point]int{}
+	for _, site := range l.job.sites {
+		count[site]++
+	}
+	for i, site := range l.job.sites {
+		if count[site] > mostOnAPole {
+			l.job.count(l.file, "access points kept, although many others have the very same position: is it a placeholder?", l.job.city.APs[i].Name)
+		}
+	}
 }
 
 // keyColumn gives the first column in which every entry has a name that none at another position has, or -1.
@@ -177,10 +194,14 @@ func (l *apList) assignDistricts(districts []string) {
 			name = "other"
 			l.job.count(l.file, `access points have no district, and are put in "other"`, city.APs[i].Name)
 		}
-		if _, known := index[name]; !known {
-			index[name] = int32(len(city.Districts))
+		key := nameKey(strings.TrimRight(name, "."))
+		if _, known := index[key]; !known {
+			index[key] = int32(len(city.Districts))
 			city.Districts = append(city.Districts, name)
 		}
-		city.APs[i].District = index[name]
+		city.APs[i].District = index[key]
+		if city.Districts[index[key]] != name {
+			l.job.count(l.file, "districts are taken for another spelling of an earlier one", name)
+		}
 	}
 }

@@ -2,7 +2,10 @@ package importer
 
 import (
 	"regexp"
+	"slices"
 	"strings"
+
+	"golang.org/x/text/unicode/norm"
 )
 
 // shared stands for a name that several access points have.
@@ -14,15 +17,17 @@ type directory struct {
 	aliases map[string]int32
 }
 
-func (d *directory) add(ap int32, names []string) {
+// add lists an access point under its name and its other labels. Those that are bare numbers are
+// left out: a row's number would pass for the name of one that the list lacks.
+func (d *directory) add(ap int32, name string, labels []string) {
 	if d.aliases == nil {
 		d.aliases = map[string]int32{}
 	}
-	for _, name := range names {
+	for _, name := range append(slices.DeleteFunc(slices.Clone(labels), isNumber), name) {
 		key := nameKey(name)
 		if other, taken := d.aliases[key]; taken && other != ap {
 			d.aliases[key] = shared
-		} else if name != "" {
+		} else {
 			d.aliases[key] = ap
 		}
 	}
@@ -43,12 +48,22 @@ func (d *directory) find(names []string) (ap int32, listed bool) {
 	return 0, false
 }
 
+func isNumber(name string) bool { return strings.Trim(name, "0123456789") == "" }
+
+func withoutPointZero(name string) string {
+	if whole := strings.TrimSuffix(name, ".0"); isNumber(whole) {
+		return whole
+	}
+	return name
+}
+
 var hardwareAddress = regexp.MustCompile(`^(?:[0-9a-f]{2}[:. -]?){5}[0-9a-f]{2}$`)
 
-// nameKey ignores letter case and, in a hardware address, the marks between the digits.
+// nameKey ignores letter case, how accents are stored, the ".0" that scripts add to a number and,
+// in a hardware address, the marks between the digits.
 func nameKey(name string) string {
 	const digits = 12
-	name = strings.ToLower(name)
+	name = withoutPointZero(strings.ToLower(norm.NFKC.String(name)))
 	if len(name) <= digits || !hardwareAddress.MatchString(name) {
 		return name
 	}

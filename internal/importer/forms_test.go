@@ -19,13 +19,15 @@ func TestListsAsPortalsExportThem(t *testing.T) {
 		return fmt.Sprintf(`{"type": "Feature", "properties": {%s}, "geometry": {%s}}`, properties, geometry)
 	}
 	for name, test := range map[string]struct{ text, want, note string }{
-		"key.csv":      {"OBJECTID,Name,Latitude,Longitude\n1,Park,0,30\n2,Park,0,30.01\n3,,0.01,30.01\n", "1:200 2:200 3:200", `named by "OBJECTID"`},
-		"wkt.csv":      {"the_geom,Site ID,Storage (TB)\nPOINT (30 0),a,0.3\nPOINT (30.01 0),b,500 GB\nPOINT EMPTY,c,1\n", "a:300 b:500", "no position"},
-		"pair.csv":     {"geo_point_2d;id;storage_gb\n0, 30;a;NULL\n0, 30.01;b;7\n", "a:200 b:7", "placeholders in storage_gb"},
-		"nameless.csv": {"Latitude (WGS84),Longitude (WGS84),Owner\n0,30,x\n0,30.01,y\n", "line2:200 line3:200", `columns not used: ["Owner"]`},
-		"radios.csv":   {"ap,bssid,lat,lon\na,1,0,30\na,2,0,30\nb,3,0,30.01\n", "a:200 b:200", "listed twice, at the same position"},
-		"twins.csv":    {"ap,lat,lon\na,0,30\na,0,30.01\n", "a:200 a (line 3):200", "renamed"},
-		"units.csv":    {"ap,lat,lon\n,deg,deg\na,0,30\nb,0,30.01\nc,n/a,n/a\n", "a:200 b:200", `line 2: lon "deg" is not a number`},
+		"key.csv":       {"OBJECTID,Name,Latitude,Longitude\n1,Park,0,30\n2,Park,0,30.01\n3,,0.01,30.01\n", "1:200 2:200 3:200", `named by "OBJECTID"`},
+		"wkt.csv":       {"the_geom,Site ID,Storage (TB)\nPOINT (30 0),a,0.3\nPOINT (30.01 0),b,500 GB\nPOINT EMPTY,c,1\n", "a:300 b:500", "no position"},
+		"pair.csv":      {"geo_point_2d;id;storage_gb\n0, 30;a;NULL\n0, 30.01;b;7\n", "a:200 b:7", "placeholders in storage_gb"},
+		"nameless.csv":  {"Latitude (WGS84),Longitude (WGS84),Owner\n0,30,x\n0,30.01,y\n", "line2:200 line3:200", `columns not used: ["Owner"]`},
+		"radios.csv":    {"ap,bssid,lat,lon\na,1,0,30\na,2,0,30\nb,3,0,30.01\n", "a:200 b:200", "listed twice, at the same position"},
+		"twins.csv":     {"ap,lat,lon\na,0,30\na,0,30.01\n", "a:200 a (line 3):200", "renamed"},
+		"units.csv":     {"ap,lat,lon\n,deg,deg\na,0,30\nb,0,30.01\nc,n/a,n/a\n", "a:200 b:200", `line 2: lon "deg" is not a number`},
+		"minus.csv":     {"ap,lat,lon,storage_gb\n,,,GB\na,−0.0001,30,5\n", "a:5", "no position"},
+		"districts.csv": {"ap,lat,lon,zone\na,0,30,São João\nb,0,30.01,SA\u0303O JOA\u0303O.\n", "a:200 b:200", "another spelling"},
 		"lines.geojsonl": {
 			point(`"id": 1, "Storage (TB)": 2`, `"type": "MultiPoint", "coordinates": [[30, 0]]`) + "\n" +
 				point(`"id": 2`, `"type": "Point", "coordinates": ["30.01", "0"]`) + "\n" + point(`"id": 3`, `"type": "Point", "coordinates": [null, null]`),
@@ -123,11 +125,13 @@ func TestLogsAsControllersAndRADIUSWriteThem(t *testing.T) {
 			"520,m,Tab,A,802.11 disassociation\n550,m,Tab,B,Association failed\n600,m,Tab,A,EVT_WU_Connected\n630,m,Tab,B,Roamed\n" +
 			"631,m,Tab,A,Deauthentication\n660,m,Tab,B,client_disconnected\n",
 		"lengths":         "client,ap,Association Time,Session Duration,type\nm,A,500,20 sec,tablet\nm,A,600,00:00:30,tablet\nm,B,630,0h 0m 30s,tablet\n",
+		"milliseconds":    "client,ap,Start (ms),End (ms)\nm,A,500000,520000\nm,A,600000,630000\nm,B,630000,660000\n",
+		"a row's number":  "client,ap,start,end\nm,A,500,520\nm,A,600,630\nm,B,630,660\nm,1,700,720\n",
 		"minutes":         "client,ap,end,Duration (min)\nm,A,520,0.33333\nm,A,630,0.5\nm,B,660,0.5\n",
 		"mac of the site": "client,mac,ap,start,end\nm,1,A,500,520\nm,1,A,600,630\nm,2,B,630,660\n",
 	} {
 		c := town(t)
-		c.APs = write(t, "aps.csv", "name,mac,lat,lon\nA,aa:00:00:00:00:0a,0,30\nB,aa:00:00:00:00:0b,0,30.01\n")
+		c.APs = write(t, "aps.csv", "fid,name,mac,lat,lon\n1,A,aa:00:00:00:00:0a,0,30\n2,B,aa:00:00:00:00:0b,0,30.01\n")
 		c.Associations, c.Start = []string{write(t, "log.csv", log)}, "00:10"
 		city, live, _ := run(t, c)
 		require.Equal(t, []string{"A 500-520"}, passes(city, city.History), name)
@@ -184,7 +188,7 @@ func TestOneOddRowSpoilsNoFeed(t *testing.T) {
 	for note, changes := range map[string]map[string]string{
 		`arrival_time "soon" is not a time`:      more("stop_times.txt", "t,soon,,b,25\n"),
 		"end_time starts again from 00:00":       more("frequencies.txt", "t,22:00:00,01:00:00,900\n"),
-		`headway_secs "0" is less than 1`:        more("frequencies.txt", "t,17:00:00,17:10:00,600\nt,9:00:00,10:00:00,0\n"),
+		`headway_secs "0" is less than 1`:        more("frequencies.txt", "t,9:00:00,10:00:00,0\n"),
 		`date "20270231" is not a date`:          more("calendar_dates.txt", "week,2027-01-07,2\nweek,20270231,1\n"),
 		"the stop is listed twice":               more("stops.txt", "b,0.02,30.02\n"),
 		"shape_pt_lon is empty":                  more("shapes.txt", "s,,,4\n"),

@@ -38,7 +38,7 @@ type scalar string
 func (s *scalar) UnmarshalJSON(data []byte) error {
 	var text string
 	if json.Unmarshal(data, &text) != nil {
-		text = string(data)
+		text = withoutPointZero(string(data))
 	}
 	*s = scalar(strings.TrimSpace(text))
 	return nil

@@ -6,6 +6,8 @@ import (
 	"maps"
 	"slices"
 
+	"golang.org/x/text/unicode/norm"
+
 	"velmora.example/roadside.git/internal/geo"
 	"velmora.example/roadside.git/internal/table"
 	"velmora.example/roadside.git/internal/traffic"
@@ -56,6 +58,7 @@ func (j *job) readTraces(path string) ([]*recording, error) {
 	vehicles := names.choose(j, path, "vehicles", mostlyFilled)
 	fixes, known := map[string]traffic.Path{}, map[string]bool{}
 	for i, vehicle := range vehicles {
+		vehicle = norm.NFC.String(vehicle)
 		if vehicle == "" && !wild[i] {
 			j.count(path, "fixes dropped: they name no vehicle", check.name(i))
 		} else if !wild[i] {

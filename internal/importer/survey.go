@@ -26,6 +26,9 @@ type survey struct {
 
 // wild marks the positions that can't be true, and notes why. It fails if they show the whole file to be wrong.
 func (s survey) wild() ([]bool, error) {
+	if len(s.positions) == 0 {
+		return nil, fmt.Errorf("%s lists no %s", s.file, s.things)
+	}
 	wild := make([]bool, len(s.positions))
 	drop := func(i int, why string) {
 		wild[i] = true

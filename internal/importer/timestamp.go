@@ -60,7 +60,7 @@ func (c *clock) read(row *table.Row, column int) float64 {
 	const compactDigits = len("20270131170509")
 	whole, _, _ := strings.Cut(text, ".")
 	switch {
-	case c.dated(row, column) && !countsSeconds(row.Heading(column)):
+	case c.dated(row, column) && row.SecondsInUnit(column) == 0:
 		if onlyNumber.MatchString(text) {
 			text = strings.Repeat("0", len("170509")-len(whole)) + text // A spreadsheet drops the zeros before 09:00.
 		}
@@ -134,7 +134,10 @@ func (c *clock) readNumber(row *table.Row, column int) float64 {
 		row.Stop(column, "has been rounded by a spreadsheet: export the times in full")
 	}
 	if math.Abs(at) < year2001 {
-		if !countsSeconds(row.Heading(column)) && row.Err() == nil {
+		if unit := row.SecondsInUnit(column); unit != 0 {
+			return at * unit
+		}
+		if row.Err() == nil {
 			c.small.add(row, column, at)
 		}
 		return at
@@ -146,11 +149,6 @@ func (c *clock) readNumber(row *table.Row, column int) float64 {
 	}
 	row.Fail(column, "is not a time such as 2027-01-31 17:05:09, nor seconds or milliseconds since 1970")
 	return 0
-}
-
-func countsSeconds(heading string) bool {
-	heading = strings.ToLower(heading)
-	return strings.HasSuffix(heading, "_s") || strings.HasSuffix(heading, "(s)") || strings.Contains(heading, "sec")
 }
 
 // smallNumbers watches the times that are too small to count from 1970. They are seconds from some

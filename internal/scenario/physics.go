@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"log/slog"
 	"reflect"
 	"strings"
 
@@ -94,6 +95,9 @@ func decodePhysics(r io.Reader) (Physics, error) {
 	text, err := io.ReadAll(io.LimitReader(table.Decode(r), mostBytes))
 	if err != nil {
 		return Physics{}, err
+	}
+	for _, pair := range nearMisses(text) {
+		slog.Warn("a key of the physics is not used", "key", pair[0], "perhaps", pair[1])
 	}
 	// Other programs write chunk_bytes as 3e6 or 3000000.0, which an integer field refuses.
 	loose := struct {

@@ -5,6 +5,16 @@ import (
 	"strings"
 )
 
+// SecondsInUnit gives the length of the unit that ends a column's heading, as in at_s or "Time (ms)", or 0 if none does.
+func (r *Row) SecondsInUnit(column int) float64 {
+	heading := r.Heading(column)
+	unit := HeadingKey(heading[strings.LastIndexAny(heading, "_([ ")+1:])
+	if unit == "hhmmss" { // which is no count
+		return 0
+	}
+	return units["s"][unit]
+}
+
 // ClockSeconds reads H:MM or H:MM:SS, with any number of hours or with AM or PM, as seconds.
 func ClockSeconds(text string) (seconds float64, ok bool) {
 	const halfDay = 12 * 3600

@@ -1,6 +1,7 @@
 package table
 
 import (
+	"regexp"
 	"slices"
 	"strings"
 	"unicode"
@@ -50,6 +51,9 @@ var units = map[string]map[string]float64{
 	},
 }
 
+// multiplier matches a remark that changes what the numbers under it mean.
+var multiplier = regexp.MustCompile(`thousand|million|000|^(k|m|mn)$`)
+
 // stems gives the keys of the column's names without their unit, and the units that may follow them.
 func (c Column) stems() (stems []string, sizes map[string]float64) {
 	suffix := c.Names[0][strings.LastIndexByte(c.Names[0], '_')+1:]
@@ -80,7 +84,7 @@ func (c Column) find(headings, keys []string) (place int, scale float64) {
 				return i, sizes[unit]
 			}
 			bracket := strings.IndexAny(headings[i], "([")
-			if hasStem && sizes == nil && bracket > 0 && HeadingKey(headings[i][:bracket]) == stem {
+			if hasStem && sizes == nil && bracket > 0 && HeadingKey(headings[i][:bracket]) == stem && !multiplier.MatchString(unit) {
 				return i, 1
 			}
 		}
@@ -88,18 +92,19 @@ func (c Column) find(headings, keys []string) (place int, scale float64) {
 	return absent, 1
 }
 
-func (c Column) resembles(heading string) bool {
+// Resembles reports whether a heading looks meant for the column.
+func (c Column) Resembles(heading string) bool {
 	stems, _ := c.stems()
 	for i, stem := range stems {
-		if Resembles(heading, stem) || Resembles(heading, c.Names[i]) {
+		if resembles(heading, stem) || resembles(heading, c.Names[i]) {
 			return true
 		}
 	}
 	return false
 }
 
-// Resembles reports whether a user's word contains a name, or is a slip of the keys away from it.
-func Resembles(word, name string) bool {
+// resembles reports whether a user's word contains a name, or is a slip of the keys away from it.
+func resembles(word, name string) bool {
 	const shortest = 5 // Shorter names turn up in other words by chance.
 	word, name = HeadingKey(word), HeadingKey(name)
 	if len(name) < shortest {

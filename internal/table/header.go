@@ -116,7 +116,7 @@ func (h *header) unused() (headings []string) {
 func (h *header) noteNearMisses(note func(what, example string)) {
 	for _, heading := range h.unused() {
 		for i, column := range h.columns {
-			if h.place[i] == absent && !column.MayRepeat && column.resembles(heading) {
+			if h.place[i] == absent && !column.MayRepeat && column.Resembles(heading) {
 				note("columns not used: name one "+column.Names[0]+" if it holds that", heading)
 				break
 			}

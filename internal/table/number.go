@@ -34,6 +34,9 @@ func (r *Row) Float(column int, least, most float64) float64 {
 // withoutUnit gives a cell's number and the size of its unit, which is the heading's unless the cell names one, as "2 TB" does.
 func (r *Row) withoutUnit(column int) (number string, scale float64) {
 	text := r.Text(column)
+	if digits, negative := strings.CutPrefix(text, "−"); negative { // as some locales and web pages write it
+		text = "-" + digits
+	}
 	if text != "" && text[len(text)-1] > '9' {
 		digits := strings.LastIndexAny(text, "0123456789") + 1
 		_, sizes := r.header.columns[column].stems()

@@ -79,12 +79,13 @@ func (r *rowReader) repeatsHeader(cells []string) bool {
 	})
 }
 
-// finish fails if too many rows did, and otherwise tells of them.
+// finish fails if more than one row did and they are not few, or if the only row did. Otherwise it tells of them.
 func (r *rowReader) finish() error {
-	if r.odd == 1 && !Few(r.odd, r.all) {
+	switch {
+	case r.odd == 0 || Few(r.odd, r.all):
+	case r.all == 1:
 		return r.firstOdd
-	}
-	if r.odd > 1 && !Few(r.odd, r.all) {
+	case r.odd > 1:
 		return fmt.Errorf("%w (%d of %d rows can't be read)", r.firstOdd, r.odd, r.all)
 	}
 	note := r.noter(r.header.table)

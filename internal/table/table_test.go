@@ -115,6 +115,11 @@ func TestHeadingThatNearlyMatchesIsNamed(t *testing.T) {
 	}
 }
 
+func TestRemarkThatScalesAColumnIsNotIgnored(t *testing.T) {
+	_, err := read("name,length_m,Count (thousands)\na,1,1\n")
+	require.ErrorContains(t, err, "no column named count")
+}
+
 func TestOnlyAFewOddRowsAreDropped(t *testing.T) {
 	lenient := table.Reader{DropOddRows: true}
 	for odd, want := range map[string]string{"Total,,\n": "line 4: length_m is empty", "c,1,1,1\n": "line 4: 4 values", "c,12": "is it cut short?"} {
