@@ -31,7 +31,18 @@ func parseBundle(b blocks) (*Bundle, error) {
 	if len(key) != ed25519.PublicKeySize {
 		return nil, fmt.Errorf("its %s block is missing or damaged", blockVerifyingKey)
 	}
-	return newBundle(root, key), nil
+	bundle := newBundle(root, key)
+	sum := b.last(blockChecksum) // An older file has none.
+	if sum != nil && !slices.Equal(sum, bundle.checksum()) {
+		return nil, errors.New("the authority's certificate or verifying key is damaged")
+	}
+	return bundle, nil
+}
+
+// checksum guards what no signature in the file does. A damaged key would make every signed record look forged.
+func (b *Bundle) checksum() []byte {
+	sum := sha256.Sum256(slices.Concat(b.root.Raw, b.verifying))
+	return sum[:]
 }
 
 func newBundle(root *x509.Certificate, verifying ed25519.PublicKey) *Bundle {
@@ -45,6 +56,7 @@ func (b *Bundle) PEM() []byte {
 	return slices.Concat(
 		b.RootPEM(),
 		encodeBlock(blockVerifyingKey, b.verifying),
+		encodeBlock(blockChecksum, b.checksum()),
 		encodeBlock(blockFormat, []byte{formatVersion}))
 }
 

@@ -16,6 +16,7 @@ const (
 	blockCertificate  = "CERTIFICATE"
 	blockKey          = "PRIVATE KEY"
 	blockVerifyingKey = "ROADSIDE VERIFYING KEY"
+	blockChecksum     = "ROADSIDE CHECKSUM"
 	blockIssuingKey   = "ROADSIDE ISSUING KEY"
 	blockSigningKey   = "ROADSIDE SIGNING KEY"
 
