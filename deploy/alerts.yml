@@ -1,10 +1,10 @@
 # Prometheus alert rules for a Roadside origin. docs/operations.md says what to do about each.
-# They expect every origin node to be scraped under job="roadside-origin".
+# They expect every origin node to be scraped under the job "roadside-origin", as in prometheus.yml, or "roadside".
 groups:
   - name: roadside-origin
     rules:
       - alert: RoadsideOriginNodeDown
-        expr: up{job="roadside-origin"} == 0 or roadside_origin_ready == 0
+        expr: up{job=~"roadside|roadside-origin"} == 0 or roadside_origin_ready == 0
         for: 2m
         labels: {severity: page}
         annotations: {summary: "An origin node is down, catching up, or cut off from the majority"}

@@ -2,7 +2,7 @@
 rule_files: [alerts.yml]
 
 scrape_configs:
-  - job_name: roadside
+  - job_name: roadside-origin
     scheme: https
     tls_config:
       ca_file: prometheus.pem

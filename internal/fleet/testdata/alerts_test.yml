@@ -24,3 +24,18 @@ tests:
         exp_alerts:
           - exp_labels: {severity: page}
             exp_annotations: {summary: "No origin node leads the fleet, so nothing is planned or repaired"}
+  - name: a restart of a node is quiet, and a dead one pages, under either name of the job
+    interval: 1m
+    input_series:
+      - {series: 'up{job="roadside-origin", instance="a"}', values: 1 1 0 1x2 0x5}
+      - {series: 'up{job="roadside", instance="b"}', values: 1x5 0x5}
+      - {series: 'up{job="another", instance="c"}', values: 0x11}
+    alert_rule_test:
+      - {eval_time: 5m, alertname: RoadsideOriginNodeDown}
+      - eval_time: 8m
+        alertname: RoadsideOriginNodeDown
+        exp_alerts:
+          - exp_labels: {severity: page, job: roadside-origin, instance: a}
+            exp_annotations: {summary: "An origin node is down, catching up, or cut off from the majority"}
+          - exp_labels: {severity: page, job: roadside, instance: b}
+            exp_annotations: {summary: "An origin node is down, catching up, or cut off from the majority"}
