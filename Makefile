@@ -1,9 +1,12 @@
 # Programs that the tests run. Those that Debian lacks are installed into bin/tools.
-DEBIAN_TOOLS := ffmpeg:ffmpeg chromium:chromium nginx:nginx-light promtool:prometheus tc:iproute2 ps:procps
+DEBIAN_TOOLS := ffmpeg:ffmpeg chromium:chromium nginx:nginx-light promtool:prometheus tc:iproute2 ps:procps gcc:build-essential
 TOOLS        := $(CURDIR)/bin/tools
 LINT_VERSION := v2.16.0
 # These tests hold real nodes to real deadlines, so each package has the machine to itself.
-REAL_TIME    := ./internal/ap ./internal/demo ./internal/drill ./internal/fleet ./internal/origin ./tablet ./test/outside
+DAEMONS      := ./internal/ap ./internal/fleet ./internal/origin ./tablet
+TOWNS        := ./internal/demo ./internal/drill ./test/outside
+# What the daemons are made of, and share between goroutines. These and DAEMONS run under the race detector, which needs gcc.
+DAEMON_PARTS := $(addprefix ./internal/,agent apapi backup blob console fleetapi originapi origin/*/ store trust wire)
 PLATFORMS    := amd64 arm64 armv7
 VERSION      ?= $(shell git describe --tags --always --dirty)
 
@@ -15,9 +18,11 @@ build:
 	CGO_ENABLED=0 go build -trimpath -o bin/ ./cmd/...
 
 test: tools
-	@others=$$(go list ./... | grep -vxF "$$(go list $(REAL_TIME))") || exit; status=0; \
+	@others=$$(go list ./... | grep -vxF "$$(go list $(DAEMONS) $(TOWNS) $(DAEMON_PARTS))") || exit; status=0; \
 		go test -timeout 20m $(TESTFLAGS) $$others || status=1; \
-		go test -timeout 20m -p 1 $(TESTFLAGS) $(REAL_TIME) || status=1; \
+		go test -timeout 20m -race $(TESTFLAGS) $(DAEMON_PARTS) || status=1; \
+		go test -timeout 20m -race -p 1 $(TESTFLAGS) $(DAEMONS) || status=1; \
+		go test -timeout 20m -p 1 $(TESTFLAGS) $(TOWNS) || status=1; \
 		exit $$status
 
 tools:
