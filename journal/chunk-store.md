@@ -61,3 +61,6 @@ the server's end of a connection at 19 kB, nearly all in net/http and crypto/tls
 A binary with only the access point in it is the real form of that last saving. A trial build of one peaked at
 46.1 and 47.3 MB under the same loads (one run), of which 11 MB were its pages. So the miss is the price
 of one binary for every part, and a second binary would end it.
+
+The unmapping was then put in after all (d878ef1), and the documented peak fell to 55 to 57.5 MB with nothing
+gained. It is gone again, and `roadside-ap` is that second binary: 46.3 to 49.1 MB under the same loads (11cafd3, three runs).

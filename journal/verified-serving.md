@@ -53,6 +53,6 @@ Reading and checking each chunk twice is 41% of the time, the socket 22% and TLS
 ## Memory
 At ten times the load the process peaked at 65 to 67 MB, and 26 of them were the binary. Go sets up every
 package at the start, etcd's too, and the kernel maps 64 kB around each page that this touches. A binary with only
-the access point took 47 MB, but the product is one binary. So the access point tells the kernel to drop its program's
-pages once it has started (d878ef1). Those that it uses come back, and come to 16.5 MB. The others were clean pages,
-which a small box could have reclaimed anyway, so the gain is more in the figure than in what will fit.
+the access point took 47 MB, but the product was one binary. So for a time the access point told the kernel to drop its program's
+pages once it has started (d878ef1). Those that it used came back, and came to 16.5 MB. The others were clean pages,
+which a small box could have reclaimed anyway, so the gain was in the figure alone. `roadside-ap` has replaced it.
