@@ -52,6 +52,8 @@ type Config struct {
 	// OpenTable, if set, stands in for the function of that name, so that many agents in one process
 	// can share its work.
 	OpenTable func(packed []byte) (*placement.Table, error)
+	// Trouble, if set, is told why streams fail.
+	Trouble *Trouble
 	// Log may be nil.
 	Log *slog.Logger
 }
@@ -89,6 +91,7 @@ func Identify(ctx context.Context, origin *originapi.Client) (index int32, err e
 // New makes an agent, which does nothing until Run.
 func New(config Config) *Agent {
 	config.Log = cmp.Or(config.Log, slog.Default())
+	config.Trouble = cmp.Or(config.Trouble, &Trouble{})
 	if config.OpenTable == nil {
 		config.OpenTable = OpenTable
 	}

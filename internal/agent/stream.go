@@ -59,7 +59,8 @@ func (a *Agent) Run(ctx context.Context) {
 			node = home
 			continue
 		}
-		if !warned {
+		refused := a.config.Trouble.Note(urls[node], err)
+		if !warned || refused {
 			a.config.Log.Warn("no stream to the origin", "node", urls[node], "error", err)
 		}
 		node = (node + 1 + rand.IntN(max(len(urls)-1, 1))) % len(urls)
@@ -95,6 +96,7 @@ func (a *Agent) listen(stream *fleetapi.Stream) error {
 			return err
 		}
 		a.connected.Store(true)
+		a.config.Trouble.Clear()
 		a.hear(&news)
 	}
 }

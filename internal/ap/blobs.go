@@ -5,6 +5,7 @@ import (
 	"encoding/binary"
 	"errors"
 	"io"
+	"log/slog"
 	"math"
 	"net/http"
 	"strconv"
@@ -39,6 +40,7 @@ const (
 // chunks of a store of their own, so they are verified, take no memory, and go in a restart.
 type blobs struct {
 	store   *store.Store
+	memory  *blobs // nil in that cache itself
 	recent  *lru.Cache[chunk.ID, struct{}]
 	merged  singleflight.Group
 	fetches chan struct{}
@@ -49,8 +51,18 @@ func openBlobs(path string) (*blobs, error) {
 	if err != nil {
 		return nil, err
 	}
-	b := &blobs{fetches: make(chan struct{}, mostBlobFetches)}
-	if b.store, err = store.Open(dir, blobQuota); err != nil {
+	b, err := newBlobs(dir, blobQuota)
+	if err != nil {
+		return nil, err
+	}
+	b.memory, err = openMemoryBlobs()
+	return b, err
+}
+
+func newBlobs(fs disk.FS, quota int64) (b *blobs, err error) {
+	b = &blobs{fetches: make(chan struct{}, mostBlobFetches)}
+	b.store, err = openStore(fs, quota, 0, slog.Default()) // Its index lists nothing that is worth waiting for.
+	if err != nil {
 		return nil, err
 	}
 	b.recent, _ = lru.NewWithEvict(mostBlobs, func(id chunk.ID, _ struct{}) { b.store.Evict(id) }) // The size is valid.
@@ -58,6 +70,9 @@ func openBlobs(path string) (*blobs, error) {
 }
 
 func (b *blobs) open(id chunk.ID) (*store.Reader, error) {
+	if b.memory != nil && b.memory.store.Kind(id) != store.Absent {
+		return b.memory.open(id)
+	}
 	b.recent.Get(id)
 	return b.store.Open(id)
 }
@@ -112,7 +127,7 @@ func (d *Daemon) openBlob(ctx context.Context, hash title.Hash) (*store.Reader, 
 		if fetched.Err != nil {
 			return nil, passedOn(fetched.Err)
 		}
-		return b.store.Open(id)
+		return b.open(id)
 	}
 }
 
@@ -142,7 +157,7 @@ func (d *Daemon) fetchBlob(hash title.Hash) error {
 		defer d.claimBackhaul(serve.BulkFill, 0)()
 		body = &intake{ctx: d.life, body: body, valve: &d.fillValve, piece: pieceFor(d.backhaul.rate()), window: &w, bulk: true}
 	}
-	return b.put(store.Chunk{ID: blobID(hash), Size: int32(resp.ContentLength), Digest: hash}, body)
+	return b.keep(store.Chunk{ID: blobID(hash), Size: int32(resp.ContentLength), Digest: hash}, body)
 }
 
 // lookup passes a title look-up to the origin. The answer is signed, and is never cached.

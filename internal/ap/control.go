@@ -2,8 +2,9 @@ package ap
 
 import (
 	"context"
-	"errors"
+	"fmt"
 	"math/rand/v2"
+	"sync"
 	"time"
 
 	"velmora.example/roadside.git/internal/agent"
@@ -17,26 +18,87 @@ import (
 // lateMemory is the number of requests over which the late share is averaged.
 const lateMemory = 200
 
+// eraPoll is how often the origin's era is looked at. It costs one lock, and a restore is rare.
+const eraPoll = time.Second
+
 // control learns the access point's index if its disk does not have it, and then runs its agent.
 func (d *Daemon) control(ctx context.Context) {
-	for wait := diskRest; d.index() == noIndex; wait = min(2*wait, 8*diskRest) {
-		index, err := agent.Identify(ctx, d.origin)
-		if err == nil {
-			d.update(func() { err = d.restore(index, nil) })
-		}
-		if err == nil {
-			break
-		}
-		if wait == diskRest && ctx.Err() == nil {
-			d.log.Warn("waiting for the origin to say who this access point is", "error", err)
-		}
-		if !pause.For(ctx, wait/2+rand.N(wait)) {
+	if d.index() == noIndex {
+		index, ok := d.identify(ctx)
+		if !ok {
 			return
 		}
+		d.takeIndex(index)
 	}
+	for ctx.Err() == nil {
+		term, end := context.WithCancel(ctx)
+		var running sync.WaitGroup
+		running.Go(func() { d.runAgent(term) })
+		index, changed := d.awaitOtherIndex(term)
+		end()
+		running.Wait()
+		if changed {
+			d.log.Warn("the restored origin has another index for this access point", "index", index)
+			d.takeIndex(index)
+		}
+	}
+}
+
+// identify asks the origin for the index until it answers, or ctx ends.
+func (d *Daemon) identify(ctx context.Context) (index int32, ok bool) {
+	for wait := diskRest; ; wait = min(2*wait, 8*diskRest) {
+		index, err := agent.Identify(ctx, d.origin)
+		if err == nil {
+			d.trouble.Clear()
+			return index, true
+		}
+		if ctx.Err() != nil {
+			return 0, false
+		}
+		refused := d.trouble.Note("", err)
+		if wait == diskRest || refused {
+			d.log.Warn("waiting for the origin to say who this access point is", "error", err)
+		}
+		pause.For(ctx, wait/2+rand.N(wait))
+	}
+}
+
+// takeIndex starts afresh under an index, with the copies that are on the disk.
+func (d *Daemon) takeIndex(index int32) {
+	d.update(func() {
+		_ = d.restore(index, nil) // Only a saved state can be wrong.
+		d.holderChanged()
+	})
+}
+
+// awaitOtherIndex asks for the index again in each new era. An access point that was added after
+// the backup has to be added again, and its old index may then be another's.
+func (d *Daemon) awaitOtherIndex(ctx context.Context) (index int32, changed bool) {
+	known := d.era()
+	for pause.For(ctx, eraPoll) {
+		era := d.era()
+		if known != 0 && era != known {
+			index, ok := d.identify(ctx)
+			if ok && index != d.index() {
+				return index, true
+			}
+		}
+		known = era
+	}
+	return 0, false
+}
+
+// era is that of the last order.
+func (d *Daemon) era() uint32 {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	return d.holder.Report(0).Seq.Era
+}
+
+func (d *Daemon) runAgent(ctx context.Context) {
 	a := agent.New(agent.Config{
 		Origin: d.origin, Bundle: d.cfg.Credential.Bundle, Index: d.index(), Address: d.cfg.Address, Station: station{d},
-		Revocations: d.revoked, Log: d.log,
+		Revocations: d.revoked, Trouble: &d.trouble, Log: d.log,
 	})
 	d.agent.Store(a)
 	a.Run(ctx)
@@ -79,10 +141,12 @@ func (d *Daemon) ready(context.Context) error {
 	d.mu.Lock()
 	defer d.mu.Unlock()
 	switch a := d.agent.Load(); {
+	case d.diskFault() != nil:
+		return d.diskFault()
 	case d.diskErr != nil:
 		return d.diskErr
 	case a == nil || !a.Connected():
-		return errors.New("no origin node is answering; stored copies are still served")
+		return fmt.Errorf("%w; stored copies are still served", d.trouble.Cause())
 	}
 	return nil
 }

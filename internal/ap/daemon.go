@@ -54,6 +54,7 @@ type Daemon struct {
 	peers    apapi.Peers
 	hangUp   func() // closes the idle connections of both
 	agent    atomic.Pointer[agent.Agent]
+	trouble  agent.Trouble
 	guard    wire.Guard
 	revoked  *agent.Revocations
 	contacts *contacts
@@ -64,12 +65,14 @@ type Daemon struct {
 	uplink                       uplink
 	uploads                      chan struct{}
 	keeperDue, fillDue, scrubDue signal
+	retrying                     sync.Mutex // held for a whole round of retried reads
 
 	// mu guards the rest. It is never held across a call to the disk or the network.
 	mu        sync.Mutex
 	holder    *holder.Holder
 	saved     chan struct{} // closed and replaced after each of the holder's works
-	diskErr   error
+	diskErr   error         // of the last commit
+	doubts    doubts
 	fullAt    int64 // the chunk bytes that the disk held when it was last found full
 	fullUntil time.Time
 
@@ -122,18 +125,20 @@ func (d *Daemon) openFolder() error {
 		return err
 	}
 	lock := flock.New(filepath.Join(d.cfg.Dir, "lock"))
-	if locked, err := lock.TryLock(); !locked {
+	locked, err := lock.TryLock()
+	if !locked && !disk.ReadOnly(err) {
 		return cmp.Or(err, errors.New("another access point is using it"))
 	}
 	d.closers = append(d.closers, lock.Close)
-	if d.store, err = store.Open(cmp.Or[disk.FS](d.cfg.Disk, dir), d.cfg.Quota); err != nil {
+	d.store, err = openStore(cmp.Or[disk.FS](d.cfg.Disk, dir), d.cfg.Quota, lasting, d.log)
+	if err != nil {
 		return err
 	}
 	d.closers = append(d.closers, d.store.Close)
 	if d.blobs, err = openBlobs(filepath.Join(d.cfg.Dir, "blobs")); err != nil {
 		return err
 	}
-	d.closers = append(d.closers, d.blobs.store.Close)
+	d.closers = append(d.closers, d.blobs.close)
 	d.revoked = agent.NewRevocations(filepath.Join(d.cfg.Dir, "revocations"), &d.guard.Revocations)
 	if err := d.revoked.Load(d.cfg.Credential.Bundle); err != nil {
 		d.log.Warn("no revocations are known until the origin is reached", "error", err)
@@ -161,14 +166,14 @@ func (d *Daemon) connect() {
 // Run serves until ctx ends, then syncs what it has filled and releases the folder.
 func (d *Daemon) Run(ctx context.Context) error {
 	var loops sync.WaitGroup
-	for _, loop := range []func(context.Context){d.control, d.keep, d.fill, d.scrub, d.stepWhenDue, d.meterBackhaul, d.testBackhaul} {
+	for _, loop := range []func(context.Context){d.control, d.keep, d.fill, d.scrub, d.retryReads, d.stepWhenDue, d.meterBackhaul, d.testBackhaul} {
 		loops.Go(func() { loop(d.life) })
 	}
 	d.log.Info("access point started", "name", d.cfg.Credential.Name, "listen", d.cfg.Listener.Addr(), "placement", d.Number())
 	err := wire.Serve(ctx, d.contacts.listener(), d.cfg.Credential.ServerTLS(), d.handler())
 	d.end()
 	loops.Wait()
-	return errors.Join(err, d.commit(), d.close())
+	return errors.Join(err, d.lastCommit(), d.close())
 }
 
 func (d *Daemon) close() (err error) {
@@ -220,7 +225,7 @@ func (d *Daemon) Number() placement.Number {
 func (d *Daemon) Offered() []chunk.ID {
 	d.mu.Lock()
 	defer d.mu.Unlock()
-	return slices.DeleteFunc(d.store.Copies(), func(id chunk.ID) bool { return !d.holder.Offers(id) })
+	return slices.DeleteFunc(d.store.Copies(), func(id chunk.ID) bool { return !d.holder.Offers(id) || d.doubts.covers(id) })
 }
 
 func (d *Daemon) now() float64 { return time.Since(d.started).Seconds() }

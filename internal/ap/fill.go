@@ -23,7 +23,7 @@ func (d *Daemon) fill(ctx context.Context) {
 	defer running.Wait()
 	for {
 		d.mu.Lock()
-		for d.filling < holder.MostFills && d.backhaul.up() {
+		for d.filling < holder.MostFills && d.backhaul.up() && d.diskFault() == nil {
 			f, ok := d.holder.NextFill(d.now())
 			if !ok {
 				if d.filling == 0 && len(d.unsynced) > 0 {

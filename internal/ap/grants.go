@@ -77,7 +77,11 @@ func (d *Daemon) stepWhenDue(ctx context.Context) {
 }
 
 // spareRoom is what placed and incoming copies leave of the quota, or of a disk that is full.
+// A failing disk has none, so that relays are refused at once.
 func (d *Daemon) spareRoom() int64 {
+	if d.diskFault() != nil {
+		return 0
+	}
 	usage := d.store.Usage()
 	room := usage.Quota
 	if time.Now().Before(d.fullUntil) {

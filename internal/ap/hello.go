@@ -35,7 +35,7 @@ func (d *Daemon) hello(r *http.Request, h apapi.Hello) (apapi.Welcome, error) {
 		for i, look := range h.Looks {
 			var placed chunk.Set
 			if current {
-				placed = d.holder.Offer(look.Track)
+				placed = d.doubts.without(look.Track, d.holder.Offer(look.Track))
 			}
 			w.Offers[i] = d.scheduler.Look(d.now(), h.Tablet, look, placed)
 		}

@@ -8,9 +8,11 @@ import (
 	"time"
 
 	"velmora.example/roadside.git/internal/agent"
+	"velmora.example/roadside.git/internal/disk"
 	"velmora.example/roadside.git/internal/holder"
 	"velmora.example/roadside.git/internal/pause"
 	"velmora.example/roadside.git/internal/store"
+	"velmora.example/roadside.git/internal/wire"
 )
 
 const (
@@ -49,13 +51,46 @@ func (d *Daemon) restore(index int32, saved []byte) error {
 
 // keep does the holder's work on the disk, and syncs filled chunks. Only it commits the store.
 func (d *Daemon) keep(ctx context.Context) {
+	d.keeperDue.raise() // The first commit finds out whether the disk takes writes.
+	failing := false
 	for d.keeperDue.waitAtMost(ctx, syncEvery) {
-		if err := d.commit(); err != nil {
-			d.log.Error("the disk failed; trying again", "error", err)
+		err := d.commit()
+		if d.store.Replaced() {
+			d.log.Warn("an older copy has been written over the store; verifying every chunk")
+			d.scrubDue.raise()
+		}
+		switch {
+		case err != nil && !failing:
+			d.log.Error("the disk takes no writes; stored copies are still served", "error", err)
+		case err == nil && failing:
+			d.log.Info("the disk takes writes again")
+		}
+		failing = err != nil
+		if failing {
 			d.metrics.failures.WithLabelValues("disk").Inc()
 			pause.For(ctx, diskRest)
 		}
 	}
+}
+
+// lastCommit syncs what has been filled. A read-only disk has taken nothing that it could lose.
+func (d *Daemon) lastCommit() error {
+	err := d.commit()
+	if disk.ReadOnly(err) {
+		return nil
+	}
+	return err
+}
+
+// diskFault says why the disk can't be given new chunks. One that is only full can, in freed space.
+func (d *Daemon) diskFault() error {
+	switch {
+	case d.doubts.whole != nil:
+		return d.doubts.whole
+	case wire.DiskFull(d.diskErr):
+		return nil
+	}
+	return d.diskErr
 }
 
 func (d *Daemon) commit() error {

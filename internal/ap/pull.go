@@ -47,8 +47,11 @@ func (d *Daemon) pull(ctx context.Context, id chunk.ID, v *valve) error {
 	}})
 }
 
-// lost withdraws a chunk that the store has dropped.
+// lost withdraws a chunk that the store has dropped, or can't read.
 func (d *Daemon) lost(id chunk.ID, cause error) {
+	if errors.Is(cause, store.ErrUnreadable) {
+		d.setAside(id, cause)
+	}
 	if errors.Is(cause, store.ErrDamaged) {
 		d.log.Warn("dropped a damaged chunk", "chunk", id, "error", cause)
 		d.metrics.damaged.Inc()

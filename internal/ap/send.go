@@ -87,6 +87,9 @@ func (d *Daemon) admit(ctx context.Context, s *send, began time.Time) serve.Verd
 
 	d.mu.Lock()
 	defer d.mu.Unlock()
+	if d.doubts.covers(id) {
+		return serve.NotHeld
+	}
 	standing, current := d.standing(s.Record)
 	s.answer = apapi.Answer{Standing: standing, Placed: current && d.holder.Offers(id)}
 	d.tickets++

@@ -101,7 +101,7 @@ func (d *Daemon) loadTrack(id chunk.TrackID) (*title.Track, error) {
 		return nil, err
 	}
 	encoded := track.Encode()
-	_ = d.blobs.put(store.Chunk{ID: key, Size: int32(len(encoded)), Digest: title.Sum(encoded)}, bytes.NewReader(encoded)) // It is only a cache.
+	_ = d.blobs.keep(store.Chunk{ID: key, Size: int32(len(encoded)), Digest: title.Sum(encoded)}, bytes.NewReader(encoded)) // It is only a cache.
 	return track, nil
 }
 

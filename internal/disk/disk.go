@@ -3,9 +3,12 @@
 package disk
 
 import (
+	"errors"
 	"io"
+	"io/fs"
 	"os"
 	"path/filepath"
+	"syscall"
 
 	"velmora.example/roadside.git/internal/durable"
 )
@@ -39,16 +42,38 @@ type Dir struct {
 	calls chan struct{}
 }
 
-// OpenDir returns the folder at path, which it creates, durably, if it is missing.
+// OpenDir returns the folder at path, which it creates, durably, if it is missing. On a file
+// system that is mounted read-only, what is missing reads as empty, and writes fail until it is
+// mounted for writing again.
 func OpenDir(path string) (*Dir, error) {
-	if err := durable.MakeDir(path); err != nil {
+	err := unlessReadOnly(durable.MakeDir(path))
+	if err != nil {
 		return nil, err
 	}
 	return &Dir{path: path, calls: make(chan struct{}, maxCalls)}, nil
 }
 
+// ReadOnly reports whether err comes from a file system that is mounted read-only.
+func ReadOnly(err error) bool { return errors.Is(err, syscall.EROFS) }
+
+func unlessReadOnly(err error) error {
+	if ReadOnly(err) {
+		return nil
+	}
+	return err
+}
+
 // Open implements FS.
 func (d *Dir) Open(name string) (File, error) {
+	f, err := d.openToWrite(name)
+	noFolder := errors.Is(err, fs.ErrNotExist) // OpenDir could not make it.
+	if ReadOnly(err) || noFolder {
+		return openReadOnly(d, name)
+	}
+	return f, err
+}
+
+func (d *Dir) openToWrite(name string) (File, error) {
 	f, err := os.OpenFile(filepath.Join(d.path, name), os.O_RDWR|os.O_CREATE, 0o600)
 	if err != nil {
 		return nil, err
@@ -57,7 +82,13 @@ func (d *Dir) Open(name string) (File, error) {
 }
 
 // Sync implements FS.
-func (d *Dir) Sync() error { return durable.SyncDir(d.path) }
+func (d *Dir) Sync() error {
+	err := durable.SyncDir(d.path)
+	if errors.Is(err, fs.ErrNotExist) {
+		return nil // OpenDir could not make it, so no file was created.
+	}
+	return unlessReadOnly(err)
+}
 
 type realFile struct {
 	*os.File

@@ -2,7 +2,6 @@ package disk
 
 import (
 	"errors"
-	"io"
 	"maps"
 	"math/rand/v2"
 	"slices"
@@ -25,6 +24,8 @@ type Model struct {
 	failFrom int
 	failTo   int
 	capacity int64
+	badRead  func(name string, off int64, n int) bool
+	readOnly bool
 }
 
 type write struct {
@@ -34,6 +35,7 @@ type write struct {
 
 type modelFile struct {
 	model    *Model
+	name     string
 	named    bool // the folder was synced after the file was created
 	seen     []byte
 	synced   []byte
@@ -52,6 +54,20 @@ func (m *Model) Fail(n, count int) {
 	m.mu.Lock()
 	defer m.mu.Unlock()
 	m.failFrom, m.failTo = m.calls+n, m.calls+n+count
+}
+
+// FailReads makes the reads that bad picks fail, until the next call. With nil, none do.
+func (m *Model) FailReads(bad func(name string, off int64, n int) bool) {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	m.badRead = bad
+}
+
+// SetReadOnly says whether writes fail as on a file system that is mounted read-only.
+func (m *Model) SetReadOnly(readOnly bool) {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	m.readOnly = readOnly
 }
 
 // Limit makes the disk full once its files have grown by the given number of bytes.
@@ -84,7 +100,7 @@ func (m *Model) Crash(rng *rand.Rand) *Model {
 				rest, off = rest[n:], off+int64(n)
 			}
 		}
-		after.files[name] = &modelFile{model: after, named: true, seen: data, synced: slices.Clone(data)}
+		after.files[name] = &modelFile{model: after, name: name, named: true, seen: data, synced: slices.Clone(data)}
 	}
 	return after
 }
@@ -97,7 +113,7 @@ func (m *Model) Open(name string) (File, error) {
 		m.files = map[string]*modelFile{}
 	}
 	if m.files[name] == nil {
-		m.files[name] = &modelFile{model: m}
+		m.files[name] = &modelFile{model: m, name: name}
 	}
 	return m.files[name], nil
 }
@@ -138,11 +154,10 @@ func overlay(data []byte, w write) []byte {
 func (f *modelFile) ReadAt(p []byte, off int64) (int, error) {
 	f.model.mu.Lock()
 	defer f.model.mu.Unlock()
-	n := copy(p, f.seen[min(off, int64(len(f.seen))):])
-	if n < len(p) {
-		return n, io.EOF
+	if f.model.badRead != nil && f.model.badRead(f.name, off, len(p)) {
+		return 0, syscall.EIO
 	}
-	return n, nil
+	return readFrom(f.seen, p, off)
 }
 
 func (f *modelFile) WriteAt(p []byte, off int64) (int, error) {
@@ -151,6 +166,9 @@ func (f *modelFile) WriteAt(p []byte, off int64) (int, error) {
 	defer m.mu.Unlock()
 	if m.fails() {
 		return 0, ErrInjected
+	}
+	if m.readOnly {
+		return 0, syscall.EROFS
 	}
 	if grow := off + int64(len(p)-len(f.seen)); grow > 0 && m.capacity > 0 && m.used()+grow > m.capacity {
 		return 0, syscall.ENOSPC

@@ -241,13 +241,23 @@ func (h *Holder) Stored(f Fill) {
 // Failed says that a fill's source refused it or gave wrong bytes, or that the disk did not take it.
 func (h *Holder) Failed(now float64, f Fill) { h.queue.failed(now, f) }
 
-// Lost says that stored chunks were found damaged, and have been removed from the disk. They are no
+// Lost says that stored chunks were found damaged, or can no longer be read. They are no
 // longer offered, and are filled again.
 func (h *Holder) Lost(ids ...chunk.ID) {
 	for _, id := range ids {
 		h.have.remove(id)
 	}
 	h.recordChunks(history.Lost, ids...)
+	h.verified = nil
+	h.review()
+}
+
+// Found says that chunks which were given as Lost are on the disk after all.
+func (h *Holder) Found(ids ...chunk.ID) {
+	for _, id := range ids {
+		h.have.add(id)
+	}
+	h.recordChunks(history.Stored, ids...)
 	h.verified = nil
 	h.review()
 }

@@ -6,8 +6,8 @@ import (
 	"slices"
 )
 
-// Incarnation names this life of the disk. It is new whenever the store is found empty or
-// damaged, or its index and its chunks are found to be of different ages.
+// Incarnation names this life of the disk. It is new whenever the store is opened and found
+// empty, damaged, or short of copies that it had.
 func (s *Store) Incarnation() uint64 {
 	s.mu.Lock()
 	defer s.mu.Unlock()
@@ -36,15 +36,15 @@ func (s *Store) Commit() (err error) {
 	defer s.commitMu.Unlock()
 	s.mu.Lock()
 	defer s.mu.Unlock()
+	s.watchStamp()
 	if len(s.written) == 0 && len(s.deleted) == 0 && !s.headerDirty {
 		return nil
 	}
 	batch := slices.Clone(s.written)
-	if len(batch) > 0 {
-		if err = s.unlocked(s.data.Sync); err != nil {
-			s.failedSyncs++
-			err = fmt.Errorf("syncing chunks: %w", err)
-		}
+	err = s.unlocked(s.syncChunks)
+	if err != nil {
+		s.failedSyncs++
+		err = fmt.Errorf("syncing chunks: %w", err)
 	}
 	need := s.snapshotBytes(batch)
 	growErr := s.unlocked(func() error { return s.index.reserve(need) })
@@ -69,6 +69,17 @@ func (s *Store) Commit() (err error) {
 	return err
 }
 
+// syncChunks makes the chunks durable, with the stamp of the commit that follows.
+func (s *Store) syncChunks() error {
+	next := stamp{begun: s.index.number + 1, ended: s.stamp.ended}
+	stampErr := s.writeStamp(next) // If it fails, the next start verifies every chunk.
+	err := s.data.Sync()
+	if err == nil && stampErr == nil {
+		s.lastSynced = next.begun
+	}
+	return err
+}
+
 // record writes one frame: the header, the deletions, and what is left of the synced batch.
 func (s *Store) record(batch []*entry) error {
 	deleted := len(s.deleted)
@@ -81,6 +92,9 @@ func (s *Store) record(batch []*entry) error {
 		s.headerDirty = true
 		return err
 	}
+	// The stamp goes first, since the space that is freed below is soon overwritten. It is only a witness.
+	ended := stamp{begun: s.index.number, ended: s.index.number}
+	_ = s.unlocked(func() error { return s.writeStamp(ended) })
 	for _, e := range s.deleted[:deleted] {
 		s.usage.Deleted -= int64(e.size)
 		s.release(e)

@@ -157,7 +157,7 @@ func TestZeroFilledChunkFileIsFoundAtStart(t *testing.T) {
 	put(t, s, 1, 4096, Written)
 	intact := put(t, s, 2, 4096, Written)
 	commit(t, s)
-	_, err := s.data.WriteAt(make([]byte, 4096), 0)
+	_, err := s.data.WriteAt(make([]byte, 2*blockBytes), 0) // The stamp and the first chunk.
 	require.NoError(t, err)
 	after := open(t, fs, 1e6)
 	require.Equal(t, []chunk.ID{intact}, after.Copies())

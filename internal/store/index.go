@@ -93,7 +93,7 @@ func (x *index) replay(apply func(payload []byte) error) (damaged bool, err erro
 	for i, f := range x.files {
 		content := make([]byte, x.sizes[i])
 		if _, err := f.ReadAt(content, 0); err != nil {
-			return false, fmt.Errorf("reading %s: %w", indexNames[i], err)
+			return false, fmt.Errorf("%w: %s: %w", ErrUnreadable, indexNames[i], err)
 		}
 		chain, highest, err := scanFrames(content)
 		if err != nil {
@@ -181,6 +181,8 @@ func (x *index) write(kind byte, b []byte) error {
 	}
 	x.current, x.end = target, off+int64(len(b))
 	_, _ = f.WriteAt(finishFrame(newFrame(0), frameSeal, x.number), x.end) // The frame counts without it.
+	// If the file could not be grown ahead, growing it later must not overwrite the frame.
+	x.sizes[target] = max(x.sizes[target], x.end)
 	return nil
 }
 

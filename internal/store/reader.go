@@ -2,6 +2,7 @@ package store
 
 import (
 	"bytes"
+	"errors"
 	"fmt"
 	"io"
 	"sync"
@@ -30,8 +31,9 @@ type Reader struct {
 	tag    [tagBytes]byte
 }
 
-// Open verifies a chunk and returns a reader for it. A chunk that fails is deleted, and the
-// error is then ErrDamaged.
+// Open verifies a chunk and returns a reader for it. A chunk whose bytes are wrong or missing is
+// deleted, and the error is then ErrDamaged. If the disk fails to read it, the error is ErrUnreadable,
+// and only a spare chunk is deleted.
 func (s *Store) Open(id chunk.ID) (*Reader, error) {
 	s.mu.Lock()
 	e := s.find(id)
@@ -122,11 +124,38 @@ func (r *Reader) piece(index int64) []byte {
 }
 
 func (r *Reader) load(index int64) error {
-	if err := transfer(r.store.data.ReadAt, r.entry.extents(), r.piece(index), index*pieceBytes); err != nil {
+	err := transfer(r.store.data.ReadAt, r.entry.extents(), r.piece(index), index*pieceBytes)
+	if err == nil {
+		r.loaded = index
+		return nil
+	}
+	if errors.Is(err, io.EOF) && r.cutOff() {
 		return r.condemn(err)
 	}
-	r.loaded = index
-	return nil
+	r.loaded = -1
+	r.store.mu.Lock()
+	defer r.store.mu.Unlock()
+	if r.entry.kind == Spare {
+		r.store.remove(r.entry)
+	}
+	return fmt.Errorf("%w: %w", ErrUnreadable, err)
+}
+
+// cutOff reports whether the file ends before the chunk does. A disk that has gone can also read short.
+func (r *Reader) cutOff() bool {
+	size, err := r.store.data.Size()
+	if err != nil {
+		return false
+	}
+	left := int64(r.entry.size)
+	for _, x := range r.entry.extents() {
+		length := min(left, int64(x.count)*blockBytes)
+		if int64(x.first)*blockBytes+length > size {
+			return true
+		}
+		left -= length
+	}
+	return false
 }
 
 func (r *Reader) condemn(cause error) error {

@@ -3,7 +3,7 @@
 // All chunks live in one file, and an index says where. Two rules give the order of every write:
 // a chunk's bytes are synced before the index names it, and its space is not used again until
 // the index durably no longer does. Spare chunks are never in the index, so they cost no sync and
-// a restart forgets them.
+// a restart forgets them. A stamp in the chunk file shows if either file has been rolled back.
 package store
 
 import (
@@ -25,6 +25,8 @@ var (
 	ErrMismatch = errors.New("the bytes do not match the chunk's hash")
 	ErrAbsent   = errors.New("the chunk is not stored")
 	ErrDamaged  = errors.New("the stored chunk is damaged")
+	// ErrUnreadable leaves a copy in the store, since the disk may read it again later.
+	ErrUnreadable = errors.New("the disk failed a read")
 )
 
 // Chunk describes a chunk as its manifest does.
@@ -50,8 +52,11 @@ type Store struct {
 	data  disk.File
 	quota int64
 
-	commitMu sync.Mutex // guards index, and is taken before mu
-	index    *index
+	commitMu   sync.Mutex // guards the next four, and is taken before mu
+	index      *index
+	stamped    bool // no chunk lies in the stamp's block
+	stamp      stamp
+	lastSynced uint64 // the newest commit that the stamp is known to have begun
 
 	mu          sync.Mutex
 	tracks      map[chunk.TrackID][]*entry // each sorted by index
@@ -61,6 +66,7 @@ type Store struct {
 	deleted     []*entry // to be taken out of it
 	header      header
 	headerDirty bool
+	replaced    bool
 	failedSyncs uint16
 }
 
@@ -213,6 +219,9 @@ func (s *Store) write(e *entry, r io.Reader) error {
 		}
 		check.add(piece)
 		if err := transfer(s.data.WriteAt, e.extents(), piece, off); err != nil {
+			s.mu.Lock()
+			s.headerDirty = true // So the next Commit finds out whether the disk takes any write.
+			s.mu.Unlock()
 			return fmt.Errorf("writing a chunk: %w", err)
 		}
 	}

@@ -3,6 +3,7 @@ package apcmd
 
 import (
 	"cmp"
+	"context"
 	"os"
 	"path/filepath"
 	"runtime"
@@ -32,7 +33,7 @@ func Command() *cobra.Command {
 		Long: `Run an access point: store its share of the placement, serve tablets, and relay for them.
 
 The first start needs --trust and a one-time --token (or $ROADSIDE_TOKEN) from "roadside aps add".
-The credential that it gets is kept in the folder.`,
+The credential that it gets is kept in the folder. A new token at a later start replaces it.`,
 		Example: "  roadside-ap --dir /var/lib/roadside-ap --origin o1,o2,o3 --trust bundle.pem --token TOKEN",
 		Args:    cobra.NoArgs,
 	}
@@ -44,7 +45,7 @@ The credential that it gets is kept in the folder.`,
 	flags.StringVar(&cfg.Address, "advertise", "", "host:port at which peers reach it (default: the address that the origin sees)")
 	flags.StringVar(&enrolment.Path, "credential", "", "its credential's file (default DIR/ap.pem)")
 	flags.StringVar(&enrolment.BundlePath, "trust", "", "the cluster's public trust file, for the first start")
-	token := flags.String("token", "", "one-time enrolment token, for the first start")
+	token := flags.String("token", "", "one-time enrolment token; a new one replaces the credential")
 	listen := flags.String("listen", ":7410", "address for tablets and peers")
 	storage := flags.Float64("storage-gb", 200, "most chunk bytes to store")
 	backhaul := flags.Float64("backhaul-mbps", 20, "the backhaul's rate each way; a slower one is measured")
@@ -55,7 +56,7 @@ The credential that it gets is kept in the folder.`,
 	cobra.CheckErr(cmd.MarkFlagRequired("dir"))
 	cobra.CheckErr(cmd.MarkFlagRequired("origin"))
 
-	cmd.RunE = func(cmd *cobra.Command, _ []string) (err error) {
+	cmd.RunE = func(cmd *cobra.Command, _ []string) error {
 		const mbps = 1e6 / 8
 		cfg.Quota = int64(*storage * 1e9)
 		cfg.Links = serve.Config{
@@ -66,22 +67,37 @@ The credential that it gets is kept in the folder.`,
 		enrolment.Origins, enrolment.Token = cfg.Origins, trust.Token(cmp.Or(*token, os.Getenv("ROADSIDE_TOKEN")))
 		debug.SetGCPercent(apGarbage)
 		runtime.GOMAXPROCS(min(runtime.GOMAXPROCS(0), apCores))
-		if cfg.Listener, err = wire.Listen(cmd.Context(), *listen); err != nil {
+		err := os.MkdirAll(cfg.Dir, 0o700)
+		if err != nil {
+			return err
+		}
+		// Listening comes first, so that a wrong address does not use up the token.
+		cfg.Listener, err = wire.Listen(cmd.Context(), *listen)
+		if err != nil {
 			return err
 		}
 		defer cfg.Listener.Close()
 		cfg.Address = cmp.Or(cfg.Address, cfg.Listener.Addr().String())
-		if err := os.MkdirAll(cfg.Dir, 0o700); err != nil {
-			return err
-		}
-		if cfg.Credential, err = enrolment.Credential(cmd.Context()); err != nil {
-			return err
-		}
-		daemon, err := ap.New(cfg)
+		return enrolment.Run(cmd.Context(), func(ctx context.Context, credential *trust.Credential) error {
+			return run(ctx, &cfg, credential)
+		})
+	}
+	return cmd
+}
+
+// run runs the access point under one credential. The run under an earlier one has closed the listener.
+func run(ctx context.Context, cfg *ap.Config, credential *trust.Credential) (err error) {
+	if cfg.Credential != nil {
+		cfg.Listener, err = wire.Listen(ctx, cfg.Listener.Addr().String())
 		if err != nil {
 			return err
 		}
-		return daemon.Run(cmd.Context())
+		defer cfg.Listener.Close()
 	}
-	return cmd
+	cfg.Credential = credential
+	daemon, err := ap.New(*cfg)
+	if err != nil {
+		return err
+	}
+	return daemon.Run(ctx)
 }

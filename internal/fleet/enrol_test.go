@@ -1,0 +1,205 @@
+package fleet_test
+
+import (
+	"context"
+	"io"
+	"log/slog"
+	"net"
+	"net/http"
+	"os"
+	"path/filepath"
+	"sync"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+
+	"velmora.example/roadside.git/internal/ap"
+	"velmora.example/roadside.git/internal/apapi"
+	"velmora.example/roadside.git/internal/backup"
+	"velmora.example/roadside.git/internal/fleet"
+	"velmora.example/roadside.git/internal/fleetapi"
+	"velmora.example/roadside.git/internal/origin"
+	"velmora.example/roadside.git/internal/origin/origintest"
+	"velmora.example/roadside.git/internal/serve"
+	"velmora.example/roadside.git/internal/trust"
+	"velmora.example/roadside.git/internal/wire"
+)
+
+// A cabinet is an access point that starts as its command does, from a folder and a token.
+type cabinet struct {
+	*rig
+	dir     string
+	address atomic.Value
+	stop    func()
+}
+
+func newCabinet(t *testing.T) *cabinet {
+	c := &cabinet{rig: newOrigin(t, 1, fleet.Config{}), dir: t.TempDir()}
+	require.NoError(t, os.WriteFile(filepath.Join(c.dir, "bundle.pem"), c.Authority.Bundle.PEM(), 0o600))
+	return c
+}
+
+func (c *cabinet) add(name string) trust.Token {
+	require.NoError(c.t, c.client.Register(c.t.Context(), []fleetapi.Site{{Name: name, StorageGB: 1, BackhaulMbps: 20}}))
+	return c.token(name)
+}
+
+func (c *cabinet) token(name string) trust.Token {
+	tokens, err := c.client.Tokens(c.t.Context(), []string{name})
+	require.NoError(c.t, err)
+	return trust.Token(tokens[0].Token)
+}
+
+func (c *cabinet) enrolment(token trust.Token) ap.Enrolment {
+	return ap.Enrolment{Path: filepath.Join(c.dir, "ap.pem"), BundlePath: filepath.Join(c.dir, "bundle.pem"), Origins: c.Addresses, Token: token}
+}
+
+func (c *cabinet) serve(ctx context.Context, credential *trust.Credential) error {
+	listener, err := net.Listen("tcp", "127.0.0.1:0")
+	if err != nil {
+		return err
+	}
+	c.address.Store(listener.Addr().String())
+	daemon, err := ap.New(ap.Config{
+		Dir: c.dir, Credential: credential, Origins: c.Addresses, Quota: quota, Listener: listener, Address: listener.Addr().String(),
+		Links: serve.Config{RadioRate: 1e7, LinkRate: 1e7, BackhaulRate: 1e7}, Log: slog.New(slog.NewTextHandler(c.t.Output(), nil)),
+	})
+	if err != nil {
+		return err
+	}
+	return daemon.Run(ctx)
+}
+
+func (c *cabinet) start(token trust.Token) {
+	ctx, cancel := context.WithCancel(context.Background())
+	done := make(chan error, 1)
+	c.address.Store("")
+	go func() { done <- c.enrolment(token).Run(ctx, c.serve) }()
+	c.stop = sync.OnceFunc(func() {
+		cancel()
+		require.NoError(c.t, <-done)
+	})
+	c.t.Cleanup(c.stop)
+}
+
+func (c *cabinet) awaitReadiness(want string) {
+	c.t.Helper()
+	client := &http.Client{Transport: wire.NewTransport(c.Credential(trust.RoleMonitor, "test").APTLS(""), nil)}
+	defer client.CloseIdleConnections()
+	require.EventuallyWithT(c.t, func(t *assert.CollectT) {
+		address, _ := c.address.Load().(string)
+		require.NotEmpty(t, address)
+		response, err := client.Get("https://" + address + wire.PathReady)
+		require.NoError(t, err)
+		defer response.Body.Close()
+		body, err := io.ReadAll(response.Body)
+		require.NoError(t, err)
+		require.Contains(t, string(body), want)
+	}, origintest.Patience, 50*time.Millisecond)
+}
+
+const ready = `"ready"`
+
+func (c *cabinet) backUp() (dir string) {
+	dir = c.t.TempDir()
+	_, err := backup.Save(c.t.Context(), c.Operator, c.Authority.Bundle, dir)
+	require.NoError(c.t, err)
+	return dir
+}
+
+func (c *cabinet) restore(from string) {
+	c.Stop(0)
+	c.Configs[0].Dir += "-restored"
+	_, err := origin.Restore(c.t.Context(), from, c.Configs[0].Storage, c.Authority.Bundle)
+	require.NoError(c.t, err)
+	c.StartAll()
+}
+
+func TestAfterARestoreTheCauseIsNamedAndANewTokenIsUsed(t *testing.T) {
+	t.Parallel()
+	c := newCabinet(t)
+	c.start(c.add("north"))
+	c.awaitReadiness(ready)
+	saved := c.backUp()
+	c.stop()
+	later := c.token("north")
+	c.start(later)
+	c.Await(func() error {
+		used, err := os.ReadFile(filepath.Join(c.dir, "ap.pem.token"))
+		if err == nil && string(used) != later.Digest() {
+			err = os.ErrNotExist
+		}
+		return err
+	})
+	c.stop()
+
+	c.restore(saved)
+	c.start(later)
+	c.awaitReadiness("needs a new --token")
+	c.stop()
+	fresh := c.token("north")
+	c.Stop(0)
+	c.start(fresh)
+	c.awaitReadiness("no origin node is answering") // It serves meanwhile.
+	c.StartAll()
+	c.awaitReadiness(ready)
+}
+
+func TestASiteThatARestoreForgotSaysSoAndLearnsItsNewIndex(t *testing.T) {
+	t.Parallel()
+	c := newCabinet(t)
+	c.add("first")
+	c.publish("film", 1)
+	saved := c.backUp()
+	c.start(c.add("north"))
+	c.awaitReadiness(ready)
+	c.await(func(s *fleetapi.Status) bool { return s.Active != nil })
+	c.awaitIndex(1)
+
+	c.restore(saved)
+	c.awaitReadiness("is not registered")
+	c.add("second")
+	c.add("north")
+	c.awaitIndex(2)
+	c.awaitReadiness(ready)
+}
+
+func (c *cabinet) awaitIndex(want int32) {
+	c.t.Helper()
+	require.EventuallyWithT(c.t, func(t *assert.CollectT) {
+		address, _ := c.address.Load().(string)
+		client, err := apapi.Dial(c.t.Context(), apapi.Config{Address: address, Trust: c.Authority.Bundle})
+		require.NoError(t, err)
+		defer client.Close()
+		welcome, err := client.Hello(c.t.Context(), apapi.Hello{Tablet: 1})
+		require.NoError(t, err)
+		require.Equal(t, want, welcome.AP)
+		require.False(t, welcome.Number.IsZero())
+	}, origintest.Patience, 50*time.Millisecond)
+}
+
+func TestAUselessTokenKeepsTheCredentialAndANewOneReplacesADamagedOne(t *testing.T) {
+	t.Parallel()
+	c := newCabinet(t)
+	first := c.add("north")
+	c.start(first)
+	c.awaitReadiness(ready)
+	c.stop()
+	c.start(trust.NewToken())
+	c.awaitReadiness(ready)
+	c.stop()
+
+	path := c.enrolment("").Path
+	whole, err := os.ReadFile(path)
+	require.NoError(t, err)
+	whole[100] ^= 1
+	require.NoError(t, os.WriteFile(path, whole, 0o600))
+	err = c.enrolment(first).Run(t.Context(), c.serve)
+	require.ErrorContains(t, err, path)
+	require.ErrorContains(t, err, "needs a new --token")
+	c.start(c.token("north"))
+	c.awaitReadiness(ready)
+}
