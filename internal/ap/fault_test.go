@@ -8,12 +8,14 @@ import (
 	"strconv"
 	"sync/atomic"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
 	"velmora.example/roadside.git/internal/chunk"
 	"velmora.example/roadside.git/internal/disk"
 	"velmora.example/roadside.git/internal/holder"
+	"velmora.example/roadside.git/internal/pause"
 	"velmora.example/roadside.git/internal/placement"
 	"velmora.example/roadside.git/internal/serve"
 	"velmora.example/roadside.git/internal/store"
@@ -66,6 +68,19 @@ func TestDeadPeerThatIsStillAdvertisedIsLeftAlone(t *testing.T) {
 	asked := fillBeside(t, func(_ http.ResponseWriter, r *http.Request) { <-r.Context().Done() })
 	require.Positive(t, asked)
 	require.Less(t, asked, int64(3*holder.MostFills))
+}
+
+func TestPeerThatTricklesIsLeftForAnotherSource(t *testing.T) {
+	t.Parallel()
+	asked := fillBeside(t, func(w http.ResponseWriter, r *http.Request) {
+		w.Header().Set("Content-Length", strconv.Itoa(5000))
+		for pause.For(r.Context(), 100*time.Millisecond) {
+			_, _ = w.Write([]byte{0})
+			_ = http.NewResponseController(w).Flush()
+		}
+	})
+	require.Positive(t, asked)
+	require.LessOrEqual(t, asked, int64(holder.MostFills), "it is not asked again")
 }
 
 func TestFlippedBitIsRefusedWithdrawnAndFilledAgain(t *testing.T) {

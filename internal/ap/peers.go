@@ -14,8 +14,10 @@ const (
 	// uploadStall allows for a peer whose viewers leave it only the floor of its backhaul.
 	uploadStall = 20 * time.Second
 
-	// A peer is left alone for a while after it did not answer, or sent wrong bytes.
+	// A peer is left alone for a while after it did not answer, was too slow, or sent wrong bytes. The
+	// more that it costs to find out again, the longer.
 	deadRest = 10 * time.Second
+	slowRest = time.Minute
 	liarRest = 10 * time.Minute
 )
 

@@ -16,6 +16,9 @@ const (
 	// take to go on with a fill.
 	peerWait = 2 * time.Second
 	readWait = 10 * time.Second
+	// A peer may take slowPeer times as long over a chunk as our own link would. Sharing its uplink with
+	// other uploads accounts for a third of that. Beyond it, another source is quicker even from the start.
+	slowPeer = 10
 	// pullWait is a little over TCP's shortest timeout. A new connection is quicker than the next one.
 	pullWait = 250 * time.Millisecond
 	// mostResumes is how often a chunk from the origin is asked for again, from where it broke off.
@@ -37,6 +40,8 @@ type source struct {
 	hangUp           context.CancelCauseFunc
 	silent           func() bool
 	offset, attempts int64
+	// waited is the time spent in reads, which leaves out our own pacing.
+	waited time.Duration
 }
 
 // open passes over origin nodes that keep a pull waiting.
@@ -79,15 +84,17 @@ func (s *source) try() (err error) {
 
 func (s *source) Read(p []byte) (int, error) {
 	s.watchdog.Reset(s.patience())
+	began := time.Now()
 	n, err := s.body.Read(p)
 	s.watchdog.Stop()
+	s.waited += time.Since(began)
 	s.offset += int64(n)
 	if err == nil || s.offset == int64(s.chunk.Size) || s.ctx.Err() != nil {
 		return n, err
 	}
 	if s.from != holder.Origin {
 		if s.silent() {
-			s.daemon.shun(s.from, deadRest)
+			s.daemon.shun(s.from, slowRest)
 		}
 		return n, err
 	}
@@ -99,8 +106,13 @@ func (s *source) Read(p []byte) (int, error) {
 }
 
 // patience is how long one read may take. Tablets wait for a pull, so it gets little more than a
-// TLS record needs.
+// TLS record needs. All reads from a peer have one limit together.
 func (s *source) patience() time.Duration {
+	if s.from != holder.Origin {
+		// A backhaul that is taken to be down has no rate, and no fill lasts an hour.
+		alone := min(float64(s.chunk.Size)/s.daemon.backhaul.rate(), time.Hour.Seconds())
+		return min(peerWait+seconds(slowPeer*alone)-s.waited, readWait)
+	}
 	if s.kind != store.Spare {
 		return readWait
 	}

@@ -25,6 +25,8 @@ type accessPoint struct {
 	// full fails every write. slow multiplies the time that a fill takes.
 	full bool
 	slow float64
+	// unrated reports no rate, as an earlier release does, and unaware the usual one, whatever slow is.
+	unrated, unaware bool
 	// refusesChunks fails only the writes of chunks. quota, if set, is less than its registered disk.
 	refusesChunks bool
 	quota         int64
@@ -80,7 +82,12 @@ func (a *accessPoint) heartbeat() {
 
 func (a *accessPoint) report() {
 	report, origin := a.holder.Report(int64(backhaul/a.slow)), a.origin
-	report.Rate = report.Idle
+	if a.unaware {
+		report.Idle = backhaul
+	}
+	if !a.unrated {
+		report.Rate = report.Idle
+	}
 	a.send(&a.host, &origin.host, func() { origin.report(a, report) })
 }
 

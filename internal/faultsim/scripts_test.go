@@ -113,6 +113,7 @@ func TestASlowAccessPointIsLetOffAndMadeGood(t *testing.T) {
 	for _, ap := range w.aps {
 		ap.slow = 1 + 200*float64(ap.index/19)
 	}
+	w.aps[19].unrated = true // One that is known to be slow is asked for less from the start.
 	for range 5 {
 		w.release()
 	}
@@ -223,9 +224,14 @@ func TestNoRolloutWaitsForWipedDisks(t *testing.T) {
 		ap.slow = 30
 		ap.crash(1, ap.wipe)
 	}
-	w.runUntil(w.now + 60)
-	require.NotEqual(t, before, w.state().Active.Record.Number)
+	end := w.now + 60
+	for w.state().Active.Record.Number == before {
+		require.Less(t, w.now, end)
+		w.runUntil(w.now + 0.1)
+	}
 	require.False(t, w.leading().desk.Snapshot().Active.Requires(0))
+	w.runUntil(end)
+	require.True(t, w.released(), "nor do the later links")
 	require.NoError(t, w.settle())
 }
 

@@ -34,6 +34,9 @@ type Fleet struct {
 	Plain []bool
 	// Slow lists, in rising order, the access points that are to set the pace for nobody.
 	Slow []int32
+	// Idle gives the bytes a second that viewers leave of each backhaul. With it, a link of a chain
+	// asks a slow access point only for what it can fetch while the others fetch theirs.
+	Idle []int64
 }
 
 // Result is a proposed placement.

@@ -15,9 +15,9 @@ const (
 	planningDepth = 400
 	// The passes before the last only find prices, so they take a part of the lanes.
 	passes, warmPart, leastWarmLanes = 3, 0.15, 500
-	// batch is how many lanes are ranked at the same prices. It is fixed, so that the plan does not
+	// lanesAtOnce is how many lanes are ranked at the same prices. It is fixed, so that the plan does not
 	// depend on the number of cores.
-	batch = 64
+	lanesAtOnce = 64
 	// stiffness is how many levels a price rises while its disk is overfull by its whole size, and
 	// drift how many it gains for good in each pass of that.
 	stiffness, drift = 24, 60
@@ -60,9 +60,9 @@ func (m *model) market(table *placement.Table, capacity []int64, inPlace [][]hol
 		return k
 	}
 	order = k.interleave(order)
-	k.open(m.traffic().Contacts, order[:min(len(order), 2*batch)], len(order))
+	k.open(m.traffic().Contacts, order[:min(len(order), 2*lanesAtOnce)], len(order))
 	// A small catalogue has few lanes, so it takes smaller batches.
-	size := max(1, min(batch, len(order)/48))
+	size := max(1, min(lanesAtOnce, len(order)/48))
 	for pass := range passes {
 		lanes := order
 		if pass < passes-1 {

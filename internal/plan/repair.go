@@ -8,7 +8,6 @@ import (
 	"sync/atomic"
 
 	"velmora.example/roadside.git/internal/parallel"
-	"velmora.example/roadside.git/internal/placement"
 )
 
 const (
@@ -61,7 +60,7 @@ func Repair(in *Input, fleet Fleet, stage Stage) (*Result, error) {
 		}
 	})
 	if slices.Equal(r.now.Unconfirmed, fleet.Active.Unconfirmed) &&
-		slices.EqualFunc(r.now.Shares, fleet.Active.Shares, func(a, b *placement.Share) bool { return a.Digest() == b.Digest() }) {
+		slices.EqualFunc(r.now.Shares, fleet.Active.Shares, sameShare) {
 		return &Result{Incoming: r.incoming, Exempt: r.exempt}, nil
 	}
 	return &Result{Placement: r.now, Incoming: r.incoming, More: more, Exempt: r.exempt, Links: 1, Bytes: sum(r.incoming)}, nil
@@ -121,10 +120,11 @@ func (r *repair) shed() {
 }
 
 // makeGood gives each access point back what the plan has for it and it lacks, as far as it can go.
-// A slow one is asked only once it has filled that ahead. Until then, others stand in for it.
+// A slow or refilling one is asked only once it has filled that ahead. Until then, others stand in for it.
 func (r *repair) makeGood() {
 	parallel.For(len(r.holdings), func(ap int) {
-		if !listed(r.fleet.Slow, ap) || !marked(r.fleet.Behind, ap) {
+		late := listed(r.fleet.Slow, ap) || r.refilling(ap)
+		if !late || !marked(r.fleet.Behind, ap) {
 			r.giveBack(ap)
 		}
 	})

@@ -2,6 +2,7 @@ package plan
 
 import (
 	"errors"
+	"math"
 	"slices"
 
 	"velmora.example/roadside.git/internal/parallel"
@@ -29,7 +30,7 @@ func Replan(in *Input, fleet Fleet, change Change) (*Result, error) {
 		if change.Back != nil {
 			return nil, errors.New("can't go back in the middle of a chain")
 		}
-		return s.link(s.now, change.SingleSwitch)
+		return s.link(s.now, math.MaxInt, change.SingleSwitch)
 	}
 	now := option{Placement: s.now, miss: m.missShare(s.now)}
 	goal, err := s.goal(now, change)
@@ -39,11 +40,11 @@ func Replan(in *Input, fleet Fleet, change Change) (*Result, error) {
 	if goal.Placement == s.now {
 		return &Result{Incoming: make([]int64, len(in.APs)), MissBefore: now.miss, MissAfter: now.miss}, nil
 	}
-	chain, err := s.chainTo(goal.Placement)
+	chain, opening, err := s.chainTo(goal.Placement)
 	if err != nil {
 		return nil, err
 	}
-	result, err := s.link(chain, change.SingleSwitch)
+	result, err := s.link(chain, opening, change.SingleSwitch)
 	if err != nil {
 		return nil, err
 	}
@@ -69,8 +70,9 @@ func (c *catalogue) lists(table *placement.Table) bool {
 	return len(table.Entries()) == len(c.slots) && !slices.ContainsFunc(table.Entries(), func(e placement.Entry) bool { return c.track(e.Track) == nil })
 }
 
-// chainTo gives the active placement in the form of a chain's link in which no title has moved yet.
-func (s *start) chainTo(goal *placement.Placement) (*placement.Placement, error) {
+// chainTo gives the active placement in the form of a chain's link in which no title has moved yet,
+// and the most batches that the first link is to take.
+func (s *start) chainTo(goal *placement.Placement) (chain *placement.Placement, opening int, err error) {
 	entries := slices.Clone(goal.Table.Entries())
 	for i := range entries {
 		e := &entries[i]
@@ -80,6 +82,24 @@ func (s *start) chainTo(goal *placement.Placement) (*placement.Placement, error)
 		}
 	}
 	s.deal(entries)
+	dealt, err := s.layered(goal, slices.Clone(entries))
+	if err != nil {
+		return nil, 0, err
+	}
+	ordered, opening := s.order(dealt)
+	numbers := map[uint8]uint8{}
+	for i, b := range ordered {
+		numbers[b.entries[0].Batch] = uint8(i)
+	}
+	for i := range entries {
+		entries[i].Batch = numbers[entries[i].Batch]
+	}
+	chain, err = s.layered(goal, entries)
+	return chain, opening, err
+}
+
+// layered gives the active placement on a table of these entries, with the goal as its second layer.
+func (s *start) layered(goal *placement.Placement, entries []placement.Entry) (*placement.Placement, error) {
 	table, err := placement.NewTable([][]placement.Band{s.now.Table.Layers()[0], goal.Table.Layers()[0]}, entries)
 	if err != nil {
 		return nil, err

@@ -62,8 +62,12 @@ func (s *start) room(ap int, part, most float64) int64 {
 	return disk - int64(math.Ceil(min(part*float64(disk-s.capacity[ap]), most*float64(disk)))) - s.used[ap]
 }
 
+// linkKeptFree is the most of a disk that a link leaves for relay and staging. It is short-lived, so it
+// leaves less than a repair does.
+const linkKeptFree = KeptFree / 3
+
 // linkRoom is the room for a link of a chain, whose old copies are soon collected.
-func (s *start) linkRoom(ap int) int64 { return max(0, s.room(ap, 0.25, KeptFree/3)) }
+func (s *start) linkRoom(ap int) int64 { return max(0, s.room(ap, 0.25, linkKeptFree)) }
 
 // repairRoom is the room for a repair, whose copies stay. It is negative on a disk that is too full.
 func (s *start) repairRoom(ap int) int64 { return s.room(ap, 0.6, KeptFree) }

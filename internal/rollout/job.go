@@ -43,6 +43,8 @@ type Job struct {
 	// verified is asked only for that encoded share, or is unconfirmed if there is none.
 	again    *Layout
 	verified map[int32][]byte
+	// intact marks the access points that have all of their active share, and can keep single chunks of it.
+	intact []bool
 
 	// The results.
 	layout  *Layout
@@ -107,6 +109,7 @@ func (l *Leader) fleetJob(now float64, reason Reason) *Job {
 		j.entry.LostSince = now
 	}
 	l.describeForRepair(now, j)
+	j.entry.Slow = j.slow
 	return j
 }
 
@@ -139,8 +142,10 @@ func (l *Leader) supersedeJob(now float64) *Job {
 	j := l.newJob("")
 	j.again, j.verified, j.entry = l.snapshot.Pending, map[int32][]byte{}, *l.snapshot.State.Pending
 	j.entry.Record = placement.Record{Number: l.nextNumber()}
+	j.intact = make([]bool, len(j.again.Shares))
 	for i, share := range j.again.Shares {
 		ap, m := int32(i), &l.members.all[i]
+		j.intact[ap] = m.Health == Up && m.Report.ActiveMissing == 0 && m.Report.ShareVersion >= placement.ShareVersion
 		if !j.again.Requires(ap) || l.ready(ap) && m.Health != Down {
 			continue
 		}
@@ -175,7 +180,7 @@ func (j *Job) Run(input func() (*plan.Input, error), blobs Blobs) (Preview, erro
 	return j.preview, j.err
 }
 
-// reduce only removes requirements, so the set of unready access points only shrinks.
+// reduce asks for no copy that is not stored, so the set of unready access points only shrinks.
 func (j *Job) reduce() *placement.Placement {
 	p := j.again.Clone()
 	for ap, encoded := range j.verified {
@@ -190,6 +195,9 @@ func (j *Job) reduce() *placement.Placement {
 		} else {
 			p.Shares[ap] = p.Table.Empty()
 		}
+	}
+	if j.active != nil && len(j.verified) > 0 {
+		p.KeepLastCopies(j.again.index, j.active.index, func(ap int32) bool { return j.intact[ap] })
 	}
 	return p
 }
@@ -214,7 +222,7 @@ func (j *Job) plan(input func() (*plan.Input, error), blobs Blobs) (*placement.P
 			j.preview.FirstSeconds = max(j.preview.FirstSeconds, float64(bytes)/float64(j.idle[ap]))
 		}
 	}
-	j.entry.Seconds = j.preview.FirstSeconds
+	j.entry.Seconds, j.entry.UsualSeconds = j.preview.FirstSeconds, fleet.UsualSeconds(result.Incoming)
 	j.entry.More, j.preview.FirstBytes = result.More && j.entry.Reason.Repair(), j.entry.Bytes
 	if !j.entry.Reason.Repair() {
 		j.entry.Links, j.entry.Later = j.entry.Link+max(result.Links, 1), max(result.Bytes-j.entry.Bytes, 0)
@@ -237,6 +245,8 @@ func (j *Job) survey(in plan.Input) (*plan.Input, plan.Fleet) {
 		if j.capacity[ap] >= 0 {
 			site.Disk = min(j.capacity[ap], cmp.Or(site.Disk, largestClaim))
 		}
+		// The pace of a link goes by the median, which no one claim can move, so it needs no such cap.
+		fleet.Idle = append(fleet.Idle, min(max(j.idle[ap], 0), largestClaim))
 		j.idle[ap] = min(max(j.idle[ap], 0), cmp.Or(int64(site.Backhaul), largestClaim))
 		if limited {
 			fleet.Budget = append(fleet.Budget, int64(horizon*float64(j.idle[ap])))
@@ -297,6 +307,7 @@ func (j *Job) store(p *placement.Placement, blobs Blobs) error {
 		return err
 	}
 	j.layout = NewLayout(p, sha256.Sum256(encoded))
+	j.layout.slow = j.entry.Slow
 	j.entry.Record.Placement, j.entry.Record.Root = j.layout.Digest, p.Tree().Root()
 	j.entry.ShareBytes = meanShare(p)
 	j.history.Record(history.Event{Kind: history.Proposed, Digest: history.Short(j.layout.Digest), Placement: p})

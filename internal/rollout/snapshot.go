@@ -3,11 +3,9 @@ package rollout
 import (
 	"crypto/sha256"
 	"fmt"
-	"math/bits"
-	"slices"
-	"sort"
 
 	"velmora.example/roadside.git/internal/holder"
+	"velmora.example/roadside.git/internal/parallel"
 	"velmora.example/roadside.git/internal/placement"
 )
 
@@ -53,7 +51,9 @@ func loadLayout(e *Entry, blobs Blobs, earlier []*Snapshot) (*Layout, error) {
 	if err != nil {
 		return nil, err
 	}
-	return NewLayout(p, e.Record.Placement), nil
+	l := NewLayout(p, e.Record.Placement)
+	l.slow = e.Slow
+	return l, nil
 }
 
 func loadPlacement(e *Entry, blobs Blobs) (*placement.Placement, error) {
@@ -115,6 +115,10 @@ type Layout struct {
 	// common has the early chunks whose target is every confirmed access point. Nobody else can stand
 	// in for one that lacks them, however busy it is, so it fills them ahead while rounds come and go.
 	common *placement.Share
+	// slow is its entry's Slow.
+	slow []int32
+	// gapped lists, for each access point, the lanes in which its share has gaps.
+	gapped [][]int32
 	// chunkBytes is the largest of its tracks' mean chunks.
 	chunkBytes int64
 }
@@ -128,6 +132,7 @@ func NewLayout(p *placement.Placement, digest placement.Digest) *Layout {
 		l.behind = append(l.behind, s.Table().Digest() != p.Table.Digest())
 		l.altered = l.altered || s.Digest() != p.Planned[ap].Digest()
 	}
+	l.gapped = parallel.Map(len(p.Shares), func(ap int) []int32 { return gappedLanes(p.Shares[ap]) })
 	l.chunkBytes = p.Table.LargestChunk()
 	if l.lean = p.Lean(); l.lean {
 		l.common = l.index.Everywhere()
@@ -191,36 +196,6 @@ func (l *Layout) letOff(ap int32) bool {
 		}
 	}
 	return false
-}
-
-// Feeds names the peers from which an access point fills one lane of a share.
-//
-// A chunk's holders are a prefix of its lane's ranking, so any access point further up holds all
-// that this one needs, or will. The first feed is a few places up: everyone then sends about as
-// much as it receives. The others are far up, so that a new chunk reaches the end of a long ranking
-// in a few steps. Only the first of a ranking has no feed, and takes the lane from the origin.
-func (l *Layout) Feeds(ap int32, share *placement.Share, lane int32) holder.Feeds {
-	const near = 16
-	feeds := holder.Feeds{From: [...]int32{holder.Origin, holder.Origin, holder.Origin}}
-	// An unconfirmed access point's share may be on an older table, whose lanes are not ranked.
-	if share.Table() != l.end && share.Table().Digest() != l.Table.Digest() {
-		return feeds
-	}
-	aps, cutOffs := l.index.Ranking(lane)
-	level := share.Reach()[share.ReachOf(lane)].Level()
-	rank := sort.Search(len(aps), func(i int) bool { return cutOffs[i] > level || cutOffs[i] == level && aps[i] >= ap })
-	if rank == 0 {
-		return feeds
-	}
-	spread := int((uint32(lane)*0x9e3779b1 ^ uint32(ap)*0x85ebca6b) >> 8)
-	n := 0
-	feeds.Depth = uint8(bits.Len(uint(rank)))
-	for _, i := range []int{rank - 1 - int(lane)%near%rank, rank / 2, spread % rank} {
-		if peer := aps[i]; peer != ap && !slices.Contains(feeds.From[:], peer) {
-			feeds.From[n], n = peer, n+1
-		}
-	}
-	return feeds
 }
 
 // part puts a share in an order. It leaves out what the access point has reported.

@@ -83,6 +83,10 @@ type Entry struct {
 	ShareBytes int64 `cbor:"13,keyasint"`
 	// Seconds is how long its most burdened access point was expected to take.
 	Seconds float64 `cbor:"14,keyasint"`
+	// UsualSeconds is the same, had no access point less idle backhaul than is usual.
+	UsualSeconds float64 `cbor:"21,keyasint,omitempty"`
+	// Slow lists, in rising order, the access points whose backhaul was slow when it was planned.
+	Slow []int32 `cbor:"22,keyasint,omitempty"`
 	// Pressed lists, in rising order, the access points that fill it as urgently as an urgent repair.
 	// It is dropped on activation.
 	Pressed []int32 `cbor:"20,keyasint,omitempty"`

@@ -146,19 +146,36 @@ func (l *Leader) waitedEnough(now float64, p *progress) bool {
 		return true
 	case len(p.moving)*2 <= p.required && now-entry.Since >= overdue*(entry.Seconds+patienceSeconds) && l.holdingUp(now, p):
 		return true
-	case len(p.moving) > max(int(tailShare*float64(p.required)), 1) || len(p.moving) == p.required || !l.holdingUp(now, p):
-		s.tailSince = 0
-		return false
-	case s.tailSince == 0:
-		s.tailSince = now
 	}
-	// That time is only for those that can make it.
+	return l.tailOver(now, p)
+}
+
+// tailOver reports whether few access points are still filling, those that are far behind aside, and
+// they have had their time.
+func (l *Leader) tailOver(now float64, p *progress) bool {
+	s, entry := &l.stragglers, l.snapshot.State.Pending
 	again, patience := tailTime, float64(patienceSeconds)
 	if !entry.Reason.Repair() && entry.Links > 1 {
-		if again = linkTailTime; entry.Link < entry.Links {
+		again = linkTailTime
+		if entry.Link < entry.Links {
 			patience = linkPatienceSeconds
 		}
 	}
+	behind := l.behind(now, p, patience)
+	few := len(p.moving)-behind <= max(int(tailShare*float64(p.required)), 1) && len(p.moving) < p.required
+	// A plan's titles wait for it, however few of its bytes are in.
+	titlesWait := behind > 0 && !entry.Reason.Repair()
+	if !few || !titlesWait && !l.holdingUp(now, p) {
+		s.tailSince = 0
+		return false
+	}
+	if s.tailSince == 0 {
+		s.tailSince = now
+	}
+	if behind == len(p.moving) && !entry.Reason.Repair() {
+		patience = linkPatienceSeconds // Being behind allows for the patience already.
+	}
+	// That time is only for those that can make it.
 	left := s.tailSince + again*(s.tailSince-entry.Since) - now
 	return now-s.tailSince >= patience && !slices.ContainsFunc(p.moving, func(ap int32) bool { return secondsLeft(l.members.all[ap].Report) < left })
 }

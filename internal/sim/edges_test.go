@@ -30,7 +30,10 @@ func TestDistrictsWithoutCellularAreTabletsWithoutIt(t *testing.T) {
 }
 
 func TestViewersAndFillingShareTheOriginsLink(t *testing.T) {
-	city, live := district(t, func(c *citygen.Config) { c.Physics.OriginMbps, c.WarmupS = 100, 0 })
+	city, live := district(t, func(c *citygen.Config) {
+		c.Physics.OriginMbps, c.WarmupS = 100, 0
+		c.ScoredS = 480 // The first link only makes room, so the window reaches beyond it.
+	})
 	for title := range int32(20) {
 		live.Events = append(live.Events, scenario.Event{Kind: scenario.Republish, Target: title})
 	}
