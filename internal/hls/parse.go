@@ -48,7 +48,7 @@ func Parse(name string, text []byte) (*Playlist, error) {
 		switch {
 		case strings.HasPrefix(line, "#EXT"):
 			p.checkSpelling(raw)
-			err = p.tag(line)
+			err = p.tag(strings.TrimSpace(line))
 		case strings.HasPrefix(strings.ToUpper(line), "#EXT-X-"):
 			p.flaw("players take %.40q for a comment: a tag is written in capitals", line)
 		case strings.TrimSpace(line) != "" && line[0] != '#':

@@ -14,6 +14,7 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"velmora.example/roadside.git/internal/publish/cut"
 	"velmora.example/roadside.git/internal/title"
 )
 
@@ -117,7 +118,7 @@ func (p Publisher) publishVideo(ctx context.Context, item Item) (Result, error) 
 	}
 
 	if _, err := os.Stat(dir); errors.Is(err, fs.ErrNotExist) {
-		if err := cut(ctx, item.Source, dir, p.Progress.begin(item.Name, Cutting, -1)); err != nil {
+		if err := cut.Video(ctx, item.Source, dir, p.Progress.begin(item.Name, Cutting, -1)); err != nil {
 			return Result{}, sourceError{err}
 		}
 	}
@@ -142,7 +143,7 @@ func (p Publisher) publishVideo(ctx context.Context, item Item) (Result, error) 
 	return result, nil
 }
 
-// cutKey names a cut by all that it depends on: the video's bytes, the title and ffmpeg's settings.
+// cutKey names a cut by all that it depends on: the video's bytes, the title and the recipe.
 func cutKey(item Item) (string, error) {
 	f, err := os.Open(item.Source)
 	if err != nil {
@@ -150,7 +151,7 @@ func cutKey(item Item) (string, error) {
 	}
 	defer f.Close()
 	sum := sha256.New()
-	if _, err := io.Copy(sum, io.MultiReader(f, strings.NewReader(fmt.Sprintf("%q %q", item.Name, cutArguments(""))))); err != nil {
+	if _, err := io.Copy(sum, io.MultiReader(f, strings.NewReader(fmt.Sprintf("%q %q", item.Name, cut.Recipe)))); err != nil {
 		return "", err
 	}
 	return title.Hash(sum.Sum(nil)).String(), nil

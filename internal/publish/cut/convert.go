@@ -1,0 +1,115 @@
+package cut
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"regexp"
+	"slices"
+	"strings"
+)
+
+const (
+	pictureFile = "picture.mp4"
+	// decoderThreads bounds how far the decoder is ahead of the frames that have come out of it.
+	decoderThreads = 8
+	// edgeFrames is how near its ends a recording may be ragged: the decoder's lead, and as many
+	// frames as may be out of order.
+	edgeFrames = decoderThreads + 16
+)
+
+// h264 is the coding that every HLS player has, with a key frame at each cut and nowhere else.
+var h264 = words("-c:v libx264 -preset veryfast -pix_fmt yuv420p -force_key_frames expr:gte(t,n_forced*%d) -g 1000 -sc_threshold 0", chunkSeconds)
+
+func soundFile(s stream) string { return fmt.Sprintf("sound-%d.mka", s.Index) }
+
+// convert decodes the recording, once, into a file for each stream, all on a clock that starts at
+// 0. The picture is then final: at a steady rate to the very end, and at no more than 5.5 Mbps.
+// The sound is lossless, and is padded later: ffmpeg learns that a stream has ended only at the end
+// of its file, by when it has written the chunks that needed the silence.
+func convert(ctx context.Context, dir string, r recording, t timeline, advance func(int64)) error {
+	const bare = "-map_metadata -1 -map_chapters -1"
+	clock := fmt.Sprintf("setpts=PTS-%f/TB", t.start)
+	if r.picture.Disposition.Cover != 0 { // it has no time, and no duration
+		clock = "loop=-1:1,setpts=N/TB"
+	}
+	filters := strings.Join([]string{
+		"metadata=mode=add:key=" + frameMark + ":value=1,metadata=mode=print:key=" + frameMark,
+		"scale=trunc(iw/2)*2:trunc(ih/2)*2,format=yuv420p", // and the first frame's size and format stay
+		clock,
+		"fps=" + t.rate + ":start_time=0:eof_action=pass",
+		"tpad=stop=-1:stop_mode=clone",
+	}, ",")
+	arguments := slices.Concat(
+		words("-threads %d -reinit_filter:v 0", decoderThreads), input(r.path),
+		words("-map 0:%d %s -disposition 0 -vf %s -frames:v %d", r.picture.Index, bare, filters, t.frames),
+		h264, words("-crf 21 -maxrate 5500k -bufsize 5500k %s", pictureFile))
+	for _, s := range r.sounds {
+		// These filters keep no state, since they start again whenever a broadcast changes its channels.
+		filters := fmt.Sprintf("atrim=start=%f,asetpts=PTS-%[1]f/TB,aresample=48000:async=1", t.start)
+		arguments = append(arguments, words("-map 0:%d %s -af %s -ac 2 -c:a flac -sample_fmt s16 %s", s.Index, bare, filters, soundFile(s))...)
+	}
+	var j judge
+	run := ffmpeg(advance, arguments)
+	run.log = j.hear
+	err := run.run(ctx, dir)
+	if _, failed := errors.AsType[failure](err); err != nil && !failed {
+		return err
+	}
+	if verdict := j.verdict(r.capture || t.ragged, r.capture); verdict != nil {
+		return verdict
+	}
+	return err
+}
+
+// frameMark is what ffmpeg logs for each frame, which places its complaints among the frames.
+const frameMark = "roadside.frame"
+
+// judge tells damage from the ragged ends of a recording.
+type judge struct {
+	frames int
+	// early is the first complaint within edgeFrames of the start, and later the first after that.
+	early, later complaint
+}
+
+type complaint struct {
+	message string
+	frame   int
+}
+
+var (
+	corruption = regexp.MustCompile(`(?i)corrupt`)
+	// harmless errors are about side data, or follow an edit, and leave the picture whole.
+	harmless = regexp.MustCompile(`unable to decode APP fields|^overread \d|^SEI type \d+|mmco: unref short failure|co located POCs unavailable|` +
+		`number of reference frames .* exceeds max|Referenced QT chapter track not found`)
+)
+
+func (j *judge) hear(level, message string) {
+	if level == "info" && message == frameMark+"=1" {
+		j.frames++
+	}
+	complains := isError(level) || level == "warning" && corruption.MatchString(message)
+	if !complains || harmless.MatchString(message) {
+		return
+	}
+	first := &j.later
+	if j.frames <= edgeFrames {
+		first = &j.early
+	}
+	if first.message == "" {
+		*first = complaint{message, j.frames}
+	}
+}
+
+func (j *judge) verdict(raggedStart, raggedEnd bool) error {
+	atEnd := j.later.frame >= j.frames-edgeFrames
+	switch {
+	case j.early.message != "" && (!raggedStart || j.frames == 0):
+		return failure{j.early.message}
+	case j.later.message != "" && (!raggedEnd || !atEnd):
+		return failure{fmt.Sprintf("%s (near frame %d)", j.later.message, j.later.frame)}
+	case j.frames == 0:
+		return damage{errors.New("no frame of it can be decoded")}
+	}
+	return nil
+}

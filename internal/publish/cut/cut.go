@@ -1,0 +1,64 @@
+// Package cut has ffmpeg turn a video file into an HLS package. It surveys the file, converts each
+// stream by itself, and then cuts the streams into chunks.
+package cut
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"os"
+	"path/filepath"
+	"slices"
+)
+
+// Recipe names the way that videos are cut. Change it with any change to what comes out.
+const Recipe = "2"
+
+// chunkSeconds suits the short contacts between a vehicle and an access point.
+const chunkSeconds = 4
+
+// damage is a fault of the video file that ffmpeg didn't report itself.
+type damage struct{ error }
+
+// Video cuts the video file into the folder out, which appears only when it is complete. It tells
+// advance of each further second of video that is converted.
+func Video(ctx context.Context, video, out string, advance func(int64)) error {
+	video, err := filepath.Abs(video)
+	if err != nil {
+		return err
+	}
+	dir := out + ".partial"
+	if err := errors.Join(os.RemoveAll(dir), os.MkdirAll(filepath.Join(dir, packageFolder), 0o700)); err != nil {
+		return err
+	}
+	defer os.RemoveAll(dir)
+
+	r, t, err := prepare(ctx, dir, video, advance)
+	_, failed := errors.AsType[failure](err)
+	_, damaged := errors.AsType[damage](err)
+	if failed || damaged {
+		return fmt.Errorf("%s is damaged, or not a video; %w", video, err)
+	}
+	if err != nil {
+		return err
+	}
+	if err := pack(ctx, dir, r, t, func(int64) {}); err != nil {
+		return fmt.Errorf("cutting %s: %w", video, err)
+	}
+	return os.Rename(filepath.Join(dir, packageFolder), out)
+}
+
+// prepare leaves the converted streams in dir.
+func prepare(ctx context.Context, dir, video string, advance func(int64)) (recording, timeline, error) {
+	r, err := probe(ctx, dir, video)
+	if err != nil {
+		return r, timeline{}, err
+	}
+	t, err := survey(ctx, dir, r)
+	if err != nil {
+		return r, t, err
+	}
+	err = convert(ctx, dir, r, t, advance)
+	r.sounds = slices.DeleteFunc(r.sounds, func(s stream) bool { return t.silent[s.Index] })
+	return r, t, err
+}

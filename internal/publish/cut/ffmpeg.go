@@ -1,0 +1,113 @@
+package cut
+
+import (
+	"bufio"
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"os/exec"
+	"regexp"
+	"slices"
+	"strconv"
+	"strings"
+)
+
+// job is one run of ffmpeg or ffprobe. Its listeners, which may be nil, are called concurrently.
+type job struct {
+	program   string
+	arguments []string
+	output    func(line string)
+	log       func(level, message string)
+}
+
+var logLine = regexp.MustCompile(`^(?:\[[^\]]* @ [^\]]*\] )*\[(panic|fatal|error|warning|info)\] (.*)`)
+
+func isError(level string) bool { return level == "error" || level == "fatal" || level == "panic" }
+
+// failure is an exit status other than 0.
+type failure struct{ said string }
+
+func (f failure) Error() string { return "ffmpeg says: " + f.said }
+
+// run runs the job in the folder dir.
+func (j job) run(ctx context.Context, dir string) error {
+	command := exec.CommandContext(ctx, j.program, slices.Concat([]string{"-hide_banner", "-loglevel", "repeat+level+info"}, j.arguments)...)
+	command.Dir = dir
+	stdout, outErr := command.StdoutPipe()
+	stderr, errErr := command.StderrPipe()
+	if err := errors.Join(outErr, errErr); err != nil {
+		return err
+	}
+	if err := command.Start(); err != nil {
+		return fmt.Errorf("cutting a video file needs %s: %w", j.program, err)
+	}
+	outputRead := make(chan struct{})
+	go func() {
+		defer close(outputRead)
+		eachLine(stdout, j.output)
+	}()
+	var lastError string
+	var diskFull bool
+	eachLine(stderr, func(line string) {
+		parts := logLine.FindStringSubmatch(line)
+		if parts == nil {
+			return
+		}
+		level, message := parts[1], parts[2]
+		if isError(level) {
+			lastError = message
+			diskFull = diskFull || strings.Contains(message, "No space left on device")
+		}
+		if j.log != nil {
+			j.log(level, message)
+		}
+	})
+	<-outputRead
+	err := command.Wait()
+	switch {
+	case ctx.Err() != nil:
+		return ctx.Err()
+	case diskFull: // it may exit with 0 all the same
+		return fmt.Errorf("the disk under %s is full", dir)
+	case err != nil && lastError != "":
+		return failure{lastError}
+	case err != nil:
+		return fmt.Errorf("%s failed: %w", j.program, err)
+	}
+	return nil
+}
+
+func eachLine(r io.Reader, use func(string)) {
+	lines := bufio.NewReader(r)
+	for {
+		line, err := lines.ReadString('\n')
+		if line != "" && use != nil {
+			use(strings.TrimRight(line, "\r\n"))
+		}
+		if err != nil {
+			return
+		}
+	}
+}
+
+// ffmpeg gives a job that tells advance of each further second of video done.
+func ffmpeg(advance func(int64), arguments ...[]string) job {
+	var done int64
+	return job{
+		program:   "ffmpeg",
+		arguments: slices.Concat(words("-nostdin -nostats -progress pipe:1"), slices.Concat(arguments...)),
+		output: func(line string) {
+			micros, err := strconv.ParseInt(strings.TrimPrefix(line, "out_time_us="), 10, 64)
+			if err == nil && micros/1e6 > done {
+				advance(micros/1e6 - done)
+				done = micros / 1e6
+			}
+		},
+	}
+}
+
+// words formats arguments, none of which may have a space or come from a user.
+func words(format string, values ...any) []string {
+	return strings.Fields(fmt.Sprintf(format, values...))
+}

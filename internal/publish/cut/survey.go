@@ -1,0 +1,133 @@
+package cut
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"math"
+	"slices"
+	"strconv"
+	"strings"
+
+	"velmora.example/roadside.git/internal/title"
+)
+
+const (
+	// Slides and stills are repeated at minRate: players need frames in every chunk, and each
+	// costs a packet. Above maxRate, tablets' decoders fall behind.
+	minRate, maxRate = 10, 60
+	// rateSlack covers containers that round times to milliseconds.
+	rateSlack = 0.05
+	// soundOverhang is the padding of a sound codec's last frames, which is not worth more picture.
+	soundOverhang = 0.1
+)
+
+// timeline is the part of a recording that is published, in seconds on ffmpeg's clock.
+type timeline struct {
+	start float64
+	// rate is a steady frame rate, as ffmpeg reads it.
+	rate   string
+	frames int
+	// ragged is set if the recording begins with frames whose references were cut off.
+	ragged bool
+	// silent has the sound streams, by index, that hold nothing.
+	silent map[int]bool
+}
+
+func (t timeline) seconds() float64 { return float64(t.frames) / fraction(t.rate) }
+
+// packets gathers the lines of ffmpeg's framecrc format. Stream 0 is the picture.
+type packets struct {
+	ticks    map[int]float64 // seconds in each stream's unit of time
+	ends     map[int]float64
+	shown    []float64
+	keyFound bool
+	firstKey float64
+	// beforeKey and leading are set by frames stored before the first key frame, or shown before it.
+	beforeKey, leading bool
+}
+
+// survey reads the packets' times, since the lengths and rates in a file's header are often
+// missing or wrong.
+func survey(ctx context.Context, dir string, r recording) (timeline, error) {
+	p := packets{ticks: map[int]float64{}, ends: map[int]float64{}}
+	arguments := slices.Concat(words("-nostdin -nostats"), input(r.path), r.maps(), words("-c copy -copyinkf -f framecrc pipe:1"))
+	if err := (job{program: "ffmpeg", arguments: arguments, output: p.add}).run(ctx, dir); err != nil {
+		return timeline{}, err
+	}
+	if len(p.shown) == 0 {
+		return timeline{}, damage{errors.New("it has no picture")}
+	}
+	t := timeline{rate: steadyRate(r.picture, p.shown), ragged: p.beforeKey || p.leading, silent: map[int]bool{}}
+	if p.beforeKey && p.keyFound {
+		t.start = max(0, p.firstKey)
+	}
+	end := p.ends[0]
+	for i, s := range r.sounds {
+		soundEnd := p.ends[i+1]
+		t.silent[s.Index] = soundEnd <= t.start+soundOverhang
+		if soundEnd > end+soundOverhang {
+			end = soundEnd
+		}
+	}
+	if end-t.start > title.MaxChunks*chunkSeconds {
+		return t, damage{fmt.Errorf("its timestamps span %.0f hours", (end-t.start)/3600)}
+	}
+	t.frames = max(1, int(math.Round((end-t.start)*fraction(t.rate))))
+	return t, nil
+}
+
+func (p *packets) add(line string) {
+	const key, discard = 1, 4
+	var index int
+	var unit string
+	if _, err := fmt.Sscanf(line, "#tb %d: %s", &index, &unit); err == nil {
+		p.ticks[index] = fraction(unit)
+	}
+	var decoded, shown, duration int64
+	if _, err := fmt.Sscanf(line, "%d, %d, %d, %d", &index, &decoded, &shown, &duration); err != nil {
+		return
+	}
+	flags := uint64(key) // which goes without saying
+	if _, rest, found := strings.Cut(line, "F=0x"); found {
+		digits, _, _ := strings.Cut(rest, ",")
+		flags, _ = strconv.ParseUint(digits, 16, 32)
+	}
+	at := float64(max(decoded, shown)) * p.ticks[index] // either may be missing, as the least int64
+	if flags&discard == 0 {
+		p.ends[index] = max(p.ends[index], at+float64(duration)*p.ticks[index])
+	}
+	if index != 0 {
+		return
+	}
+	p.shown = append(p.shown, at)
+	switch {
+	case p.keyFound:
+		p.leading = p.leading || at < p.firstKey
+	case flags&key != 0:
+		p.keyFound, p.firstKey = true, at
+	default:
+		p.beforeKey = true
+	}
+}
+
+// steadyRate keeps the recording's usual frame rate, exactly as its header has it if that agrees.
+func steadyRate(picture stream, shown []float64) string {
+	slices.Sort(shown)
+	shown = slices.Compact(shown)
+	var steps []float64
+	for i := 1; i < len(shown); i++ {
+		steps = append(steps, shown[i]-shown[i-1])
+	}
+	usual := float64(minRate)
+	if len(steps) > 0 {
+		slices.Sort(steps)
+		usual = min(max(1/steps[len(steps)/2], minRate), maxRate)
+	}
+	for _, declared := range []string{picture.BaseRate, picture.MeanRate} {
+		if math.Abs(fraction(declared)/usual-1) < rateSlack {
+			return declared
+		}
+	}
+	return strconv.Itoa(int(math.Round(usual)))
+}
