@@ -26,7 +26,9 @@ ends of lines, where passengers watched on in buses that no longer existed. View
 (the tablet's logic also changed between the two runs, and the first had the railway too).
 
 **Wild GPS fixes.** Dropping each fix that is too far from the last fails when the first is the wild one. Starting again in that case failed
-the other way round, which a test caught: a wild second fix displaced a good first. The fix after the two now decides.
+the other way round, which a test caught: a wild second fix displaced a good first. Letting the fix after the two decide fails when a receiver sticks
+for several fixes. A trace is now cut at every impossible jump, and whole pieces are judged. That alone let through a fix 6 km off, because the next one,
+95 s later, could be reached from it at just under 250 km/h. So leaps that come straight back are taken out first.
 
 **Checked against the GTFS reference** (`gtfs/spec/en/reference.md` in google/transit): times may pass 24:00 and belong to the service day;
 only a trip's first and last stop need times; `stop_sequence` need not be consecutive; `end_date` is included; a frequency's `end_time` is not a
@@ -35,3 +37,21 @@ departure; a block is one vehicle within a service day.
 **Generated cities.** With avenues of 50 km/h and streets of 30, a 12,000-point city had a mean contact of 11 to 12.5 s, against 17 s in the
 reference scenario: nearly all trips took the avenues. At 35 and 27 km/h it is 15 s. Generated cities still have almost no gaps in coverage (0.5% of the
 time, against 9%), so use `--gaps` for a harder one.
+
+**Wild positions.** One point of a shape at 0,0 made the import propose sites on the way to the Gulf of Guinea, and the plane was centred on
+whichever position came first. The planner scaled longitudes by its first access point in the same way.
+
+| option | why not, or why |
+| --- | --- |
+| drop 0,0 and a list of known placeholders | misses a lost sign, a lost half and a wrong digit |
+| drop all beyond a fixed distance, or a percentile | no distance suits both a town and a regional railway, and a percentile drops true places from a clean file |
+| grow outward from the median place, up to the first wide empty ring | chosen: it drops nothing from a file without such a ring |
+
+The median is of distinct places, since a tracker without a signal may write its placeholder more often than all true positions together. A ring
+alone would drop a second town, or the far end of a coach line, so company and the timetable can vouch for a place. Inside the city only the
+neighbours along a line show a position to be wrong. On the maps of Porto Alegre, São Paulo, Porto, Bautzen and Campo Grande, five timetables and
+Liverpool's bus traces, none of these rules drops anything.
+
+**Choosing columns by their values.** The first heading that matched made `device`, a model's name, the client, and `Name`, a park, the access point. No order of
+headings is right for all files: `mac` is the client in one log and the access point in the next. So all candidates are read, the first whose values
+can do the job is taken, and the import says which. Digits are the opposite case: `160030` may be a time of day or seconds, so it is refused when the whole column looks like the first.

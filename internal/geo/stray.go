@@ -57,6 +57,18 @@ func (a Area) Grown(positions []Position) Area {
 // RegionM is the farthest that another town of the same network may lie. Swapped axes or a lost sign throw a position farther.
 const RegionM = 200_000
 
+// Strays marks the items, which are on Earth, that lie far from the main body of them. It leaves at least one.
+func Strays[T any](items []T, position func(T) Position) []bool {
+	if len(items) == 0 {
+		return nil
+	}
+	positions := make([]Position, len(items))
+	for i, item := range items {
+		positions[i] = position(item)
+	}
+	return AreaOf(positions).Strays(positions)
+}
+
 // Strays marks the positions outside the area, but for those that make up another town of its region.
 func (a Area) Strays(positions []Position) []bool {
 	const (

@@ -59,7 +59,7 @@ func (j *job) readMap() error {
 // readRoadTables reads nodes.csv and roads.csv, without the junctions that are wild and their roads.
 func (j *job) readRoadTables() error {
 	nodes, roads, err := scenario.LoadRoads(j.Map)
-	if err != nil || len(nodes) == 0 {
+	if err != nil {
 		return err
 	}
 	wild := scenario.WildNodes(nodes, roads)
@@ -144,14 +144,7 @@ func (m *streetMap) Way(way osm.Way) {
 // markStrays keeps only the nodes of streets, and marks those that lie far from the city.
 func (m *streetMap) markStrays() {
 	m.nodes = slices.DeleteFunc(m.nodes, func(n mapNode) bool { return m.uses[n.id] == 0 })
-	if len(m.nodes) == 0 {
-		return
-	}
-	positions := make([]geo.Position, len(m.nodes))
-	for i, node := range m.nodes {
-		positions[i] = node.Position
-	}
-	for i, stray := range geo.AreaOf(positions).Strays(positions) {
+	for i, stray := range geo.Strays(m.nodes, func(n mapNode) geo.Position { return n.Position }) {
 		m.nodes[i].stray = stray
 	}
 }

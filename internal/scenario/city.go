@@ -65,6 +65,7 @@ func LoadMap(dir string) (*City, error) {
 	if err := CheckAxes(city.Nodes, city.APs); err != nil {
 		return nil, fmt.Errorf("%s: %w", filepath.Join(dir, apsTable.name), err)
 	}
+	warnOfStrays(city.APs)
 	return city, nil
 }
 

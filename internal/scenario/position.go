@@ -2,7 +2,9 @@ package scenario
 
 import (
 	"fmt"
+	"log/slog"
 	"math"
+	"slices"
 
 	"velmora.example/roadside.git/internal/geo"
 	"velmora.example/roadside.git/internal/table"
@@ -55,17 +57,23 @@ func CheckAxes(nodes []Node, aps []AP) error {
 	return nil
 }
 
+func (n Node) position() geo.Position { return geo.Position{Lon: n.Lon, Lat: n.Lat} }
+
+// warnOfStrays names the first access point that lies far from the rest. It stays in the city, since contacts name it.
+func warnOfStrays(aps []AP) {
+	stray := geo.Strays(aps, func(ap AP) geo.Position { return geo.Position{Lon: ap.Lon, Lat: ap.Lat} })
+	if first := slices.Index(stray, true); first >= 0 {
+		slog.Warn("an access point lies far from all the others: is its position wrong?", "ap", aps[first].Name, "lon", aps[first].Lon, "lat", aps[first].Lat)
+	}
+}
+
 // WildNodes marks the junctions that lie far from all others, or much farther from their neighbours than their roads are long.
 func WildNodes(nodes []Node, roads []Road) []bool {
 	const slackM, stretch = 1000, 3 // Lengths may be rough, or drawn for a simpler map.
-	positions := make([]geo.Position, len(nodes))
-	for i, node := range nodes {
-		positions[i] = geo.Position{Lon: node.Lon, Lat: node.Lat}
-	}
-	wild := geo.AreaOf(positions).Strays(positions)
+	wild := geo.Strays(nodes, Node.position)
 	fits := make([]bool, len(nodes))
 	for _, road := range roads {
-		if positions[road.From].Distance(positions[road.To]) <= slackM+stretch*road.LengthM {
+		if nodes[road.From].position().Distance(nodes[road.To].position()) <= slackM+stretch*road.LengthM {
 			fits[road.From], fits[road.To] = true, true
 		}
 	}
@@ -78,10 +86,15 @@ func WildNodes(nodes []Node, roads []Road) []bool {
 	return wild
 }
 
-// Segments gives the two ends of each road as lon, lat, lon, lat, for drawing. A two-way road comes once.
+// Segments gives the two ends of each road as lon, lat, lon, lat, for drawing. A two-way road comes once,
+// and one to a wild junction is left out.
 func Segments(nodes []Node, roads []Road) [][4]float32 {
 	segments, drawn := [][4]float32{}, map[[2]int32]bool{}
+	wild := WildNodes(nodes, roads)
 	for _, road := range roads {
+		if wild[road.From] || wild[road.To] {
+			continue
+		}
 		if ends := [2]int32{min(road.From, road.To), max(road.From, road.To)}; !drawn[ends] {
 			drawn[ends] = true
 			from, to := nodes[road.From], nodes[road.To]

@@ -14,6 +14,16 @@ function shareScale(limits, noValue) {
   };
 }
 
+// mainRange gives the least and the most of some degrees, up to the first wide gap on either side of their middle,
+// so that one wild position doesn't shrink the city to a dot.
+function mainRange(degrees) {
+  const widestGap = 0.5, sorted = Float64Array.from(degrees).sort();
+  let low = sorted.length >> 1, high = low;
+  while (sorted[low] - sorted[low - 1] < widestGap) low--;
+  while (sorted[high + 1] - sorted[high] < widestGap) high++;
+  return [sorted[low], sorted[high]];
+}
+
 class CityMap {
   static #restMs = 150;
   static #pickPixels = 12;
@@ -94,9 +104,8 @@ class CityMap {
   #transform(css) { this.#roadLayer.style.transform = this.#siteLayer.style.transform = css; }
 
   #fit() {
-    const range = (values) => values.reduce(([low, high], v) => [Math.min(low, v), Math.max(high, v)], [Infinity, -Infinity]);
-    const [west, east] = range(this.#sites.map((site) => site.lon));
-    const [south, north] = range(this.#sites.map((site) => site.lat));
+    const [west, east] = mainRange(this.#sites.map((site) => site.lon));
+    const [south, north] = mainRange(this.#sites.map((site) => site.lat));
     const { clientWidth: width, clientHeight: height } = this.#box;
     const squeeze = Math.cos((south + north) / 2 * Math.PI / 180), margin = 0.002;
     const scale = 0.88 * Math.min(width / squeeze / (east - west + margin), height / (north - south + margin));

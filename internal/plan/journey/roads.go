@@ -5,6 +5,7 @@ import (
 	"math/rand/v2"
 	"slices"
 
+	"velmora.example/roadside.git/internal/geo"
 	"velmora.example/roadside.git/internal/minheap"
 	"velmora.example/roadside.git/internal/parallel"
 	"velmora.example/roadside.git/internal/scenario"
@@ -116,7 +117,9 @@ func (g *Roads) seconds(road int32) float64 {
 // cover gives the nearest access point in range, or -1, at each step of each road, and a road
 // that each access point is beside, or -1.
 func (g *Roads) cover() (cover [][]int32, beside []int32) {
-	metresPerLon := 111320 * math.Cos(g.sites[0].Lat*math.Pi/180)
+	stray := geo.Strays(g.sites, func(s Site) geo.Position { return geo.Position(s) })
+	inCity := g.sites[max(0, slices.Index(stray, false))]
+	metresPerLon := 111320 * math.Cos(inCity.Lat*math.Pi/180)
 	project := func(lon, lat float64) point { return point{lon * metresPerLon, lat * 110574} }
 	cellOf := func(p point) [2]int { return [2]int{int(math.Floor(p.x / rangeM)), int(math.Floor(p.y / rangeM))} }
 	near := map[[2]int][]int32{}

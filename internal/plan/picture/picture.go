@@ -8,6 +8,7 @@ import (
 	"strings"
 
 	"velmora.example/roadside.git/internal/chunk"
+	"velmora.example/roadside.git/internal/geo"
 	"velmora.example/roadside.git/internal/placement"
 	"velmora.example/roadside.git/internal/plan"
 	"velmora.example/roadside.git/internal/ranking"
@@ -149,13 +150,20 @@ func (c *canvas) drawMap(column int, heading string, values []float64) {
 	left, top := float64(20+column*(mapSize+25)), float64(mapTop)
 	c.text(left, top-15, `font-weight="bold" font-size="12"`, heading)
 	west, east, south, north := math.Inf(1), math.Inf(-1), math.Inf(1), math.Inf(-1)
-	for _, ap := range c.in.APs {
+	stray := geo.Strays(c.in.APs, func(ap plan.AP) geo.Position { return geo.Position{Lon: ap.Lon, Lat: ap.Lat} })
+	for i, ap := range c.in.APs {
+		if stray[i] {
+			continue
+		}
 		west, east, south, north = min(west, ap.Lon), max(east, ap.Lon), min(south, ap.Lat), max(north, ap.Lat)
 	}
 	squeeze := math.Cos(south * math.Pi / 180)
 	scale, radius := mapSize/max((east-west)*squeeze, north-south, 1e-9), min(5, max(0.8, 80/math.Sqrt(float64(len(values)))))
 	highest := max(slices.Max(values), 1e-9)
 	for _, i := range slices.Backward(ranking.Of(values)) {
+		if stray[i] {
+			continue
+		}
 		shade := min(int(math.Sqrt(values[i]/highest)*float64(len(shades))), len(shades)-1)
 		fmt.Fprintf(c, `<circle cx="%.1f" cy="%.1f" r="%.1f" fill="%s"/>`,
 			left+(c.in.APs[i].Lon-west)*squeeze*scale, top+(north-c.in.APs[i].Lat)*scale, radius, shades[shade])
