@@ -37,7 +37,11 @@ func AreaOf(positions []Position) Area {
 	}
 	middle := Position{median(lons), median(lats)}
 	centre := slices.MinFunc(places, func(a, b Position) int { return cmp.Compare(middle.Distance(a), middle.Distance(b)) })
-	return Area{centre, median(distances(centre, places))}.Grown(positions)
+	metres := make([]float64, len(places))
+	for i, p := range places {
+		metres[i] = centre.Distance(p)
+	}
+	return Area{centre, median(metres)}.Grown(positions)
 }
 
 // Grown widens the area to take in the positions around it, up to the first wide ring that is empty.
@@ -45,11 +49,11 @@ func (a Area) Grown(positions []Position) Area {
 	// A suburb lies within this much open country, or within as much again as the city's radius. A
 	// wider ring would let in more mistyped digits, and a narrower one would shut out airports.
 	const openCountryM = 20_000
-	for _, metres := range distances(a.Centre, positions) {
+	for _, metres := range a.distancesOutside(positions) {
 		if metres > 2*a.RadiusM+openCountryM {
 			break
 		}
-		a.RadiusM = max(a.RadiusM, metres)
+		a.RadiusM = metres
 	}
 	return a
 }
@@ -100,26 +104,27 @@ func (a Area) Strays(positions []Position) []bool {
 	return stray
 }
 
-// distinct keeps one position of those within about 10 m of each other, in a fixed order.
+// distinct rounds the positions to about 100 m, and gives each once, in an order that doesn't depend on theirs.
 func distinct(positions []Position) (places []Position) {
-	const perDegree = 1e4
+	const perDegree = 1000
 	seen := map[[2]int32]bool{}
 	for _, p := range positions {
 		key := [2]int32{int32(math.Round(p.Lon * perDegree)), int32(math.Round(p.Lat * perDegree))}
 		if !seen[key] {
 			seen[key] = true
-			places = append(places, p)
+			places = append(places, Position{float64(key[0]) / perDegree, float64(key[1]) / perDegree})
 		}
 	}
 	slices.SortFunc(places, func(a, b Position) int { return cmp.Or(cmp.Compare(a.Lon, b.Lon), cmp.Compare(a.Lat, b.Lat)) })
 	return places
 }
 
-// distances are in rising order.
-func distances(from Position, to []Position) []float64 {
-	metres := make([]float64, len(to))
-	for i, p := range to {
-		metres[i] = from.Distance(p)
+// distancesOutside gives, in rising order, how far from the centre each position is that the area doesn't hold.
+func (a Area) distancesOutside(positions []Position) (metres []float64) {
+	for _, p := range positions {
+		if distance := a.Centre.Distance(p); distance > a.RadiusM {
+			metres = append(metres, distance)
+		}
 	}
 	slices.Sort(metres)
 	return metres

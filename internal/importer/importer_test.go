@@ -28,7 +28,7 @@ const (
 	townAPs = "ID;Latitude;Longitude\nA;0;30\nB;0;30,01\nC;0,01;30,01\nplanned;;\n"
 )
 
-func write(t *testing.T, name, text string) string {
+func write(t testing.TB, name, text string) string {
 	path := filepath.Join(t.TempDir(), name)
 	require.NoError(t, os.WriteFile(path, []byte(text), 0o644))
 	return path
