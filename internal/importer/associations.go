@@ -28,6 +28,8 @@ const (
 	leaving event = iota
 	joining
 	staying
+	// authenticating counts as joining only in a log that has no other word for that.
+	authenticating
 	unsaid
 	otherEvent
 )
@@ -44,12 +46,19 @@ var eventStems = []struct {
 	}},
 	{staying, []string{"interim", "alive", "update"}},
 	{joining, []string{"assoc", "connect", "join", "roam", "start", "login", "logon", "loggedin", "online"}},
+	{authenticating, []string{"auth", "accept"}},
 }
+
+// shortWords count only as a whole, since they are part of many others.
+var shortWords = map[string]event{"up": joining, "in": joining, "enter": joining, "down": leaving, "out": leaving, "exit": leaving, "end": leaving}
 
 func eventOf(heading, word string) event {
 	key := table.HeadingKey(word)
 	if key == "" {
 		return unsaid
+	}
+	if whole, known := shortWords[key]; known {
+		return whole
 	}
 	radiusCodes := map[string]event{"1": joining, "2": leaving, "3": staying}
 	if code, isCode := radiusCodes[key]; isCode && strings.HasSuffix(table.HeadingKey(heading), "statustype") {
@@ -153,7 +162,7 @@ func namesTheAP(names []string, rows []logRow) bool {
 	return len(nameAt) > 1
 }
 
-// events reads the first column that has a known word. Others, such as a "type" that holds "tablet", are no events.
+// events reads the first column that has a known word, or says that it holds events. Others, such as a "type" that holds "tablet", are no events.
 func (j *job) events(file string, words *labels, rows int) []event {
 	events := make([]event, rows)
 	for column, heading := range words.headings {
@@ -164,18 +173,63 @@ func (j *job) events(file string, words *labels, rows int) []event {
 			}
 			events[i] = known[word]
 		}
-		if slices.Min(events) < unsaid {
+		if slices.Min(events) < unsaid || strings.HasPrefix(table.HeadingKey(heading), "event") {
 			words.columns[0] = words.columns[column]
-			return events
+			return settleAuthentications(events)
 		}
 		j.tell(file, "the column %q is not used: it has no word for joining or leaving", heading)
 	}
 	return slices.Repeat([]event{unsaid}, rows)
 }
 
+func settleAuthentications(events []event) []event {
+	meaning := joining
+	if slices.Contains(events, joining) {
+		meaning = otherEvent
+	}
+	for i, event := range events {
+		if event == authenticating {
+			events[i] = meaning
+		}
+	}
+	return events
+}
+
+// stampsEvents reports whether a log's only time, although headed "start", is that of each event: then the
+// length on a leaving leads back to its joining.
+func stampsEvents(rows []logRow, names []string, events []event) bool {
+	type visit struct {
+		client string
+		ap     int32
+		start  float64
+	}
+	joined := map[visit]bool{}
+	for i, row := range rows {
+		if events[i] == joining && math.IsNaN(row.at) && math.IsNaN(row.end) {
+			joined[visit{names[i], row.ap, row.start}] = true
+		}
+	}
+	var forward, back int
+	for i, row := range rows {
+		if events[i] == leaving && joined[visit{names[i], row.ap, row.start}] {
+			forward++
+		}
+		if events[i] == leaving && joined[visit{names[i], row.ap, row.start - row.duration}] {
+			back++
+		}
+	}
+	return back > forward
+}
+
 func (j *job) entriesByClient(file string, rows []logRow, names []string, words *labels) map[string][]entry {
 	entries := map[string][]entry{}
-	for i, event := range j.events(file, words, len(rows)) {
+	events := j.events(file, words, len(rows))
+	if stampsEvents(rows, names, events) {
+		for i := range rows {
+			rows[i].at, rows[i].start = rows[i].start, math.NaN()
+		}
+	}
+	for i, event := range events {
 		e, usable := rows[i].entry(event)
 		switch {
 		case names[i] == "":

@@ -124,11 +124,13 @@ func TestLogsAsControllersAndRADIUSWriteThem(t *testing.T) {
 		"controller's words": "Time,Client MAC,Device,AP Name,Event type\n500,m,Tab,A,802.11 association\n501,m,Tab,A,Client Connected\n" +
 			"520,m,Tab,A,802.11 disassociation\n550,m,Tab,B,Association failed\n600,m,Tab,A,EVT_WU_Connected\n630,m,Tab,B,Roamed\n" +
 			"631,m,Tab,A,Deauthentication\n660,m,Tab,B,client_disconnected\n",
-		"lengths":         "client,ap,Association Time,Session Duration,type\nm,A,500,20 sec,tablet\nm,A,600,00:00:30,tablet\nm,B,630,0h 0m 30s,tablet\n",
-		"milliseconds":    "client,ap,Start (ms),End (ms)\nm,A,500000,520000\nm,A,600000,630000\nm,B,630000,660000\n",
-		"a row's number":  "client,ap,start,end\nm,A,500,520\nm,A,600,630\nm,B,630,660\nm,1,700,720\n",
-		"minutes":         "client,ap,end,Duration (min)\nm,A,520,0.33333\nm,A,630,0.5\nm,B,660,0.5\n",
-		"mac of the site": "client,mac,ap,start,end\nm,1,A,500,520\nm,1,A,600,630\nm,2,B,630,660\n",
+		"lengths":             "client,ap,Association Time,Session Duration,type\nm,A,500,20 sec,tablet\nm,A,600,00:00:30,tablet\nm,B,630,0h 0m 30s,tablet\n",
+		"milliseconds":        "client,ap,Start (ms),End (ms)\nm,A,500000,520000\nm,A,600000,630000\nm,B,630000,660000\n",
+		"a row's number":      "client,ap,start,end\nm,A,500,520\nm,A,600,630\nm,B,630,660\nm,1,700,720\n",
+		"events headed start": "client,ap,start,event,duration\nm,A,500,Start,0\nm,A,520,Stop,20\nm,A,600,Start,0\nm,A,630,Stop,30\nm,B,660,Stop,30\n",
+		"authentications":     "client,ap,time,event\nm,A,500,Authenticated\nm,A,520,down\nm,A,600,auth\nm,B,630,auth\nm,B,660,Deauthenticated\n",
+		"minutes":             "client,ap,end,Duration (min)\nm,A,520,0.33333\nm,A,630,0.5\nm,B,660,0.5\n",
+		"mac of the site":     "client,mac,ap,start,end\nm,1,A,500,520\nm,1,A,600,630\nm,2,B,630,660\n",
 	} {
 		c := town(t)
 		c.APs = write(t, "aps.csv", "fid,name,mac,lat,lon\n1,A,aa:00:00:00:00:0a,0,30\n2,B,aa:00:00:00:00:0b,0,30.01\n")
