@@ -25,6 +25,10 @@ var contentTypes = map[string]string{
 // serveFile answers with a file of the view's package, or the range of it that was asked for.
 func serveFile(w http.ResponseWriter, r *http.Request, view *View, file *title.File) error {
 	content := &fileReader{parts: file.Parts, loaded: -1, chunk: func(p title.Part) ([]byte, error) {
+		err := wire.Hold(r.Context(), view.manifest.PartSize(p))
+		if err != nil {
+			return nil, err
+		}
 		ctx, cancel := context.WithTimeout(r.Context(), chunkTimeout)
 		defer cancel()
 		return view.chunk(ctx, int(p.Track), p.Index, patience)

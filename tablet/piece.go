@@ -110,6 +110,7 @@ func (s *stream) cut(g *get, err error) bool {
 // keep stores the verified chunk that a get has completed.
 func (s *stream) keep(g *get) {
 	t := s.view.tablet
+	t.freeRoomFor(s.view, g.want)
 	held, err := t.held.add(g.want, g.bytes)
 	if err != nil {
 		slog.Warn("can't hold a chunk; reading less far ahead", "error", err)

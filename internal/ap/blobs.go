@@ -13,6 +13,7 @@ import (
 
 	lru "github.com/hashicorp/golang-lru/v2"
 	"golang.org/x/sync/singleflight"
+	"golang.org/x/time/rate"
 
 	"velmora.example/roadside.git/internal/agent"
 	"velmora.example/roadside.git/internal/apapi"
@@ -44,6 +45,8 @@ type blobs struct {
 	recent  *lru.Cache[chunk.ID, struct{}]
 	merged  singleflight.Group
 	fetches chan struct{}
+	// radio paces the blobs of all tablets together.
+	radio *rate.Limiter
 }
 
 func openBlobs(path string) (*blobs, error) {
@@ -101,6 +104,11 @@ func (d *Daemon) serveBlob(w http.ResponseWriter, r *http.Request) error {
 	if err != nil {
 		return wire.Errorf(http.StatusBadRequest, "%v", err)
 	}
+	allowance := d.contacts.blobAllowance(r)
+	if !allowance.open.TryAcquire(1) {
+		return wire.Errorf(http.StatusTooManyRequests, "a tablet may ask for %d blobs at once", blobsPerTablet)
+	}
+	defer allowance.open.Release(1)
 	reader, err := d.openBlob(r.Context(), hash)
 	if err != nil {
 		return err
@@ -108,6 +116,9 @@ func (d *Daemon) serveBlob(w http.ResponseWriter, r *http.Request) error {
 	defer reader.Close()
 	if reader.Chunk().Digest != hash {
 		return wire.Errorf(http.StatusNotFound, "there is no blob %s", hash)
+	}
+	if !d.cfg.PromptBlobs {
+		w = d.paceBlob(r.Context(), w, allowance, reader.Chunk().Size)
 	}
 	wire.SetType(w, wire.TypeBytes)
 	http.ServeContent(w, r, "", time.Time{}, io.NewSectionReader(reader, 0, int64(reader.Chunk().Size)))

@@ -9,7 +9,6 @@ import (
 	"syscall"
 	"time"
 
-	"golang.org/x/net/netutil"
 	"golang.org/x/time/rate"
 
 	"velmora.example/roadside.git/internal/serve"
@@ -17,12 +16,17 @@ import (
 )
 
 const (
-	mostConnections = 1024
+	// tabletSilence ends a contact with bytes on their way when keepAlive would end an idle one.
+	tabletSilence = 8 * time.Second
 	// A tablet makes about one request a second, and a few dozen on joining.
 	requestsPerSecond, requestBurst = 250, 500
 	// queueTime bounds, in seconds at a link's rate, the bytes that a verdict can be stuck behind.
 	queueTime = 0.02
 )
+
+// limits fit a small machine. A jam has a few hundred tablets in range, and the scheduler admits 256
+// of their requests. One takes about 128 kB, with the piece of the chunk that it has read.
+var limits = wire.Limits{Connections: 1024, Requests: 512, Memory: 64 << 20, Window: 64 << 10, Stall: wire.DefaultStall}
 
 // A vehicle leaves without closing its connection, which these probes find out in seconds.
 var keepAlive = net.KeepAliveConfig{Enable: true, Idle: 4 * time.Second, Interval: time.Second, Count: 4}
@@ -31,6 +35,7 @@ var keepAlive = net.KeepAliveConfig{Enable: true, Idle: 4 * time.Second, Interva
 type contacts struct {
 	net.Listener
 	sendBuffer int
+	linkRate   float64
 	ended      func(tablet serve.Tablet, enter, leave time.Time)
 	open       sync.Map // remote address to *contact
 }
@@ -40,15 +45,13 @@ type contact struct {
 	socket  net.Conn
 	owner   *contacts
 	limiter *rate.Limiter
+	blobs   *blobAllowance
 	enter   time.Time
 
 	mu     sync.Mutex
 	tablet serve.Tablet // 0 until it has said who it is
 	heard  time.Time
 }
-
-// listener gives the listener to serve on.
-func (cs *contacts) listener() net.Listener { return netutil.LimitListener(cs, mostConnections) }
 
 func (cs *contacts) Accept() (net.Conn, error) {
 	conn, err := cs.Listener.Accept()
@@ -59,7 +62,9 @@ func (cs *contacts) Accept() (net.Conn, error) {
 		// These fail only for a connection that is already gone.
 		_, _ = tcp.SetKeepAliveConfig(keepAlive), tcp.SetWriteBuffer(cs.sendBuffer)
 	}
+	wire.GiveUpAfter(conn, limits.Stall)
 	c := &contact{Conn: newBatcher(conn), socket: conn, owner: cs, limiter: rate.NewLimiter(requestsPerSecond, requestBurst), enter: time.Now()}
+	c.blobs = newBlobAllowance(cs.linkRate)
 	cs.open.Store(conn.RemoteAddr().String(), c)
 	return c, nil
 }
@@ -81,6 +86,7 @@ func (cs *contacts) tablet(r *http.Request, named serve.Tablet) serve.Tablet {
 	defer c.mu.Unlock()
 	if c.tablet == 0 {
 		c.tablet = named
+		wire.GiveUpAfter(c.socket, tabletSilence)
 	}
 	return c.tablet
 }
@@ -88,7 +94,7 @@ func (cs *contacts) tablet(r *http.Request, named serve.Tablet) serve.Tablet {
 // delay gives the seconds that a request's connection now spends in queues, there and back.
 func (cs *contacts) delay(r *http.Request) (seconds float64) {
 	if c, ok := cs.of(r); ok {
-		onSocket(c.socket, func(fd int) {
+		wire.OnSocket(c.socket, func(fd int) {
 			least, now := roundTrips(fd)
 			seconds = now - least
 		})

@@ -17,6 +17,7 @@ import (
 	"time"
 
 	"github.com/gofrs/flock"
+	"golang.org/x/time/rate"
 
 	"velmora.example/roadside.git/internal/agent"
 	"velmora.example/roadside.git/internal/apapi"
@@ -113,7 +114,8 @@ func New(cfg Config) (*Daemon, error) {
 	d.followBackhaul()
 	d.uplink.configure(cfg.Links.BackhaulRate)
 	sendBuffer := min(max(cfg.Links.LinkRate*queueTime, usualWindow), largestWindow)
-	d.contacts = &contacts{Listener: cfg.Listener, sendBuffer: int(sendBuffer), ended: d.reportContact}
+	d.contacts = &contacts{Listener: cfg.Listener, sendBuffer: int(sendBuffer), linkRate: cfg.Links.LinkRate, ended: d.reportContact}
+	d.blobs.radio = rate.NewLimiter(rate.Limit(cfg.Links.RadioRate*blobsOfRadio), blobBurst)
 	d.metrics = newMetrics(d)
 	d.connect()
 	return d, nil
@@ -170,7 +172,7 @@ func (d *Daemon) Run(ctx context.Context) error {
 		loops.Go(func() { loop(d.life) })
 	}
 	d.log.Info("access point started", "name", d.cfg.Credential.Name, "listen", d.cfg.Listener.Addr(), "placement", d.Number())
-	err := wire.Serve(ctx, d.contacts.listener(), d.cfg.Credential.ServerTLS(), d.handler())
+	err := limits.Serve(ctx, d.contacts, d.cfg.Credential.ServerTLS(), d.handler())
 	d.end()
 	loops.Wait()
 	return errors.Join(err, d.lastCommit(), d.close())

@@ -7,6 +7,8 @@ import (
 	"net/http/httptrace"
 	"sync/atomic"
 	"syscall"
+
+	"velmora.example/roadside.git/internal/wire"
 )
 
 const (
@@ -32,7 +34,7 @@ type window struct {
 func (w *window) fit(ctx context.Context, rate, rtt float64) context.Context {
 	return httptrace.WithClientTrace(ctx, &httptrace.ClientTrace{GotConn: func(info httptrace.GotConnInfo) {
 		if secure, ok := info.Conn.(*tls.Conn); ok {
-			onSocket(secure.NetConn(), func(fd int) { w.resize(fd, rate, rtt) })
+			wire.OnSocket(secure.NetConn(), func(fd int) { w.resize(fd, rate, rtt) })
 		}
 	}})
 }
@@ -52,13 +54,4 @@ func (w *window) resize(fd int, rate, rtt float64) {
 		w.owed.Store(int64(min(doubled*2/3, 4*usualWindow)))
 	}
 	_ = syscall.SetsockoptInt(fd, syscall.SOL_SOCKET, syscall.SO_RCVBUF, size)
-}
-
-// onSocket calls use with a connection's descriptor, if it has one.
-func onSocket(conn any, use func(fd int)) {
-	if socket, ok := conn.(syscall.Conn); ok {
-		if raw, err := socket.SyscallConn(); err == nil {
-			_ = raw.Control(func(fd uintptr) { use(int(fd)) }) // It fails only if the connection is closed.
-		}
-	}
 }

@@ -65,6 +65,15 @@ func ReadAll(reader io.ReadSeekCloser, err error) ([]byte, error) {
 // InMemory gives bytes that are already checked in the form that Store.Open returns.
 func InMemory(data []byte) io.ReadSeekCloser { return memoryReader{bytes.NewReader(data)} }
 
+// MemoryOf gives the bytes of its object that a reader from Store.Open keeps in memory.
+func MemoryOf(reader io.Reader) int64 {
+	whole, ok := reader.(memoryReader)
+	if !ok {
+		return 0
+	}
+	return whole.Size()
+}
+
 type memoryReader struct{ *bytes.Reader }
 
 func (memoryReader) Close() error { return nil }

@@ -15,6 +15,7 @@ import (
 	"velmora.example/roadside.git/internal/history"
 	"velmora.example/roadside.git/internal/origin"
 	"velmora.example/roadside.git/internal/trust"
+	"velmora.example/roadside.git/internal/wire"
 )
 
 // storageFlags say where an origin node keeps things, and with which keys.
@@ -47,12 +48,13 @@ func (f *storageFlags) load() (origin.Storage, *trust.Authority, error) {
 // originFlags are the settings of one node.
 type originFlags struct {
 	storageFlags
-	config  origin.Config
-	fleet   fleetFlags
-	scrubMB float64
-	history string
-	etcd    []string
-	etcdTLS transport.TLSInfo
+	config    origin.Config
+	fleet     fleetFlags
+	scrubMB   float64
+	memoryGiB float64
+	history   string
+	etcd      []string
+	etcdTLS   transport.TLSInfo
 }
 
 func originCommand() *cobra.Command {
@@ -83,7 +85,8 @@ func originCommand() *cobra.Command {
 	flags.IntVar(&trial, "trial", 0, "start this many nodes on this machine, each a process with a folder under --data")
 	flags.StringSliceVar(&f.config.Hosts, "host", nil, "further `names` for the node's certificate, for browsers and Prometheus")
 	flags.BoolVar(&f.config.TrustDisk, "trust-disk", false, "start without absent peers' word that this disk has not been rolled back")
-	flags.Float64Var(&f.config.RequestsPerSecond, "request-rate", origin.DefaultRequestsPerSecond, "requests a second allowed to each credential, or anonymous IP address")
+	flags.Float64Var(&f.config.RequestsPerSecond, "request-rate", origin.DefaultRequestsPerSecond, "requests a second allowed to each client")
+	flags.Float64Var(&f.memoryGiB, "request-memory", wire.DefaultMemory>>30, "GiB that open requests may hold")
 	flags.Float64Var(&f.scrubMB, "scrub-rate", origin.DefaultScrubBytesPerSecond/1e6, "MB a second at which stored objects are checked")
 	flags.DurationVar(&f.config.ScrubPause, "scrub-pause", origin.DefaultScrubPause, "time between two checks of the whole store")
 	flags.StringVar(&f.history, "history", "", "append events for roadside check to this `file`")
@@ -96,6 +99,7 @@ func originCommand() *cobra.Command {
 
 func (f *originFlags) run(cmd *cobra.Command) (err error) {
 	config := f.config
+	config.RequestMemory = int64(f.memoryGiB * (1 << 30))
 	config.ScrubBytesPerSecond = f.scrubMB * 1e6
 	if config.Storage, config.Authority, err = f.load(); err != nil {
 		return err

@@ -5,7 +5,6 @@ import (
 	"context"
 	"crypto/rand"
 	"crypto/subtle"
-	"errors"
 	"fmt"
 	"io"
 	"net"
@@ -13,7 +12,6 @@ import (
 	"net/url"
 	"slices"
 	"strings"
-	"time"
 
 	"velmora.example/roadside.git/internal/fleetapi"
 	"velmora.example/roadside.git/internal/originapi"
@@ -53,12 +51,7 @@ func (g *Gateway) URL() string { return "http://" + g.listener.Addr().String() +
 
 // Serve answers the browser until ctx ends.
 func (g *Gateway) Serve(ctx context.Context) error {
-	server := &http.Server{Handler: wire.Handler(g.forward), ReadHeaderTimeout: 10 * time.Second}
-	defer context.AfterFunc(ctx, func() { _ = server.Close() })() // Nothing is lost with a read.
-	if err := server.Serve(g.listener); !errors.Is(err, http.ErrServerClosed) {
-		return err
-	}
-	return nil
+	return wire.PlayerLimits().Serve(ctx, g.listener, nil, wire.Handler(g.forward))
 }
 
 func (g *Gateway) forward(w http.ResponseWriter, r *http.Request) error {

@@ -110,7 +110,7 @@ func (d *Demo) Run(ctx context.Context, listener net.Listener) (*drill.Result, e
 		rides := newRides(serving, d)
 		defer rides.running.Wait()
 		defer stopServing()
-		return wire.Serve(serving, listener, nil, d.handler(rides))
+		return wire.PlayerLimits().Serve(serving, listener, nil, d.handler(rides))
 	})
 	if err := errors.Join(group.Wait(), d.drill.Close()); err != nil {
 		return nil, err

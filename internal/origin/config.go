@@ -18,10 +18,12 @@ import (
 
 	clientv3 "go.etcd.io/etcd/client/v3"
 
+	"velmora.example/roadside.git/internal/blob"
 	"velmora.example/roadside.git/internal/blob/s3"
 	"velmora.example/roadside.git/internal/history"
 	"velmora.example/roadside.git/internal/originapi"
 	"velmora.example/roadside.git/internal/trust"
+	"velmora.example/roadside.git/internal/wire"
 )
 
 // Defaults of Config.
@@ -51,8 +53,10 @@ type Config struct {
 	// TrustDisk starts the node without hearing from peers that might know its disk to be rolled back.
 	TrustDisk bool
 
-	// RequestsPerSecond is each client's allowance. A client is a credential, or else an IP address.
+	// RequestsPerSecond is each client's allowance. See wire.Client for what one client is.
 	RequestsPerSecond float64
+	// RequestMemory is the most bytes that open requests hold.
+	RequestMemory int64
 	// The scrubber reads the whole store at this rate, and then pauses.
 	ScrubBytesPerSecond float64
 	ScrubPause          time.Duration
@@ -74,6 +78,7 @@ type Storage struct {
 // complete checks the configuration, and fills in its defaults.
 func (c *Config) complete() error {
 	c.RequestsPerSecond = cmp.Or(c.RequestsPerSecond, DefaultRequestsPerSecond)
+	c.RequestMemory = cmp.Or(c.RequestMemory, wire.DefaultMemory)
 	c.ScrubBytesPerSecond = cmp.Or(c.ScrubBytesPerSecond, DefaultScrubBytesPerSecond)
 	c.ScrubPause = cmp.Or(c.ScrubPause, DefaultScrubPause)
 	c.Log = cmp.Or(c.Log, slog.Default())
@@ -94,6 +99,8 @@ func (c *Config) complete() error {
 		return fmt.Errorf("an origin has 1, 3 or 5 nodes: %d would survive no more failures than %d", nodes, nodes-1)
 	case c.Number < 1 || c.Number > nodes:
 		return fmt.Errorf("the node's number is %d, and must be its place among the peers: 1 to %d", c.Number, nodes)
+	case c.RequestMemory < blob.MaxBatchBytes:
+		return errors.New("the memory for requests must hold the largest upload, which is 512 MiB")
 	case !(c.RequestsPerSecond >= 1 && c.ScrubBytesPerSecond > 0):
 		return errors.New("the request rate must be at least 1, and the scrub rate above 0")
 	}

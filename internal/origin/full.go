@@ -5,7 +5,7 @@ import (
 	"io"
 	"net/http"
 
-	"velmora.example/roadside.git/internal/origin/replica"
+	"velmora.example/roadside.git/internal/blob"
 	"velmora.example/roadside.git/internal/originapi"
 	"velmora.example/roadside.git/internal/title"
 	"velmora.example/roadside.git/internal/wire"
@@ -15,21 +15,20 @@ import (
 // right with no catalogue, so it serves those. It never says that it lacks something, since the
 // node may be behind.
 func (n *Node) fullDiskHandler() http.Handler {
-	from := func(shelves ...*replica.Shelf) wire.Handler {
+	from := func(open func(context.Context, title.Hash) (io.ReadSeekCloser, error)) wire.Handler {
 		return func(w http.ResponseWriter, r *http.Request) error {
 			return serveObject(w, r, func(ctx context.Context, hash title.Hash) (io.ReadSeekCloser, error) {
-				for _, shelf := range shelves {
-					if reader, err := n.gates.read(ctx, shelf, hash); err == nil {
-						return reader, nil
-					}
+				reader, err := open(ctx, hash)
+				if err != nil {
+					return nil, n.notReady()
 				}
-				return nil, n.notReady()
+				return reader, nil
 			})
 		}
 	}
 	mux := http.NewServeMux()
-	mux.Handle("GET "+originapi.PathChunks+"{hash}", from(n.titles))
-	mux.Handle("GET "+originapi.PathBlobs+"{hash}", from(n.titles, n.blobs))
+	mux.Handle("GET "+originapi.PathChunks+"{hash}", from(n.openChunk))
+	mux.Handle("GET "+originapi.PathBlobs+"{hash}", from(n.openUnlistedBlob))
 	mux.Handle("/", wire.Handler(func(_ http.ResponseWriter, r *http.Request) error {
 		if r.Method == http.MethodGet {
 			return n.notReady()
@@ -37,4 +36,18 @@ func (n *Node) fullDiskHandler() http.Handler {
 		return wire.Errorf(http.StatusInsufficientStorage, "%v", n.notReady())
 	}))
 	return mux
+}
+
+func (n *Node) openChunk(ctx context.Context, hash title.Hash) (io.ReadSeekCloser, error) {
+	return n.gates.read(ctx, n.titles, hash)
+}
+
+// openUnlistedBlob has no catalogue to tell a manifest from a chunk, so it goes by the bytes.
+func (n *Node) openUnlistedBlob(ctx context.Context, hash title.Hash) (io.ReadSeekCloser, error) {
+	encoded, err := blob.ReadAll(n.openChunk(ctx, hash))
+	if err != nil {
+		return n.gates.read(ctx, n.blobs, hash)
+	}
+	_, err = title.Decode(encoded)
+	return blob.InMemory(encoded), err
 }

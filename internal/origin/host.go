@@ -42,7 +42,7 @@ type Host struct {
 	// Era is 1 in a new cluster, and higher after each restore from backup.
 	Era uint32
 
-	// Mux is served with TLS and a rate limit, and no timeout. Routes are open to anyone unless
+	// Mux is served with TLS, a rate limit and wire.ServerLimits. Routes are open to anyone unless
 	// they are behind Guard.
 	Mux   *http.ServeMux
 	Guard *wire.Guard

@@ -82,7 +82,8 @@ func (s *service) Catalogue(ctx context.Context) ([]Listing, <-chan struct{}, er
 func (s *service) Track(ctx context.Context, id chunk.TrackID) (*title.Track, error) {
 	digest, known := s.catalogue.ManifestOf(id)
 	if !known { // The mirror may be a moment behind.
-		if err := s.catalogue.Sync(ctx); err != nil {
+		err := s.gates.askEtcd(ctx, s.catalogue.Sync)
+		if err != nil {
 			return nil, err
 		}
 		digest, known = s.catalogue.ManifestOf(id)

@@ -109,9 +109,9 @@ func (n *Node) Run(ctx context.Context) error {
 	// The port outlives etcd, which hands over its leadership through it.
 	serving, stopServing := context.WithCancel(context.WithoutCancel(ctx))
 	group, ctx := errgroup.WithContext(ctx)
-	secure := n.credential.ServerTLS()
-	listener := wire.GateHandshakes(n.config.Listener, secure, n.gates.forHandshake)
-	group.Go(func() error { return wire.Serve(serving, listener, secure, n.handler()) })
+	group.Go(func() error {
+		return n.limits().Serve(serving, n.config.Listener, n.credential.ServerTLS(), n.handler())
+	})
 	group.Go(func() error {
 		defer stopServing()
 		if n.member != nil {
@@ -144,7 +144,9 @@ func (n *Node) serveOutside(ctx context.Context) error {
 // handler answers for health and for etcd at all times, and for the rest once the node has caught up.
 func (n *Node) handler() http.Handler {
 	mux := http.NewServeMux()
-	wire.Health(mux, n.Ready)
+	wire.Health(mux, func(ctx context.Context) error {
+		return n.gates.askEtcd(ctx, n.Ready)
+	})
 	if n.member != nil {
 		n.member.Routes(mux, n.peersOnly)
 	}

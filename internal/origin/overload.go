@@ -20,7 +20,7 @@ const (
 	gateWait = 1500 * time.Millisecond
 	// A read also waits for the disk, and far longer for a bucket.
 	diskReadsPerCore, bucketReadsPerCore = 4, 32
-	// mostLookups bounds the reads that anonymous callers have under way in etcd.
+	// mostLookups bounds the reads that tablets and strangers have under way in etcd.
 	mostLookups = 256
 )
 
@@ -43,6 +43,25 @@ func newGates(c *Config, shed *prometheus.CounterVec) gates {
 		handshakes: gate("handshake", cores), nodeHandshakes: gate("handshake", 2),
 		reads: gate("read", cores*readsPerCore), lookups: gate("lookup", mostLookups),
 	}
+}
+
+// limits bound the node's connections and requests.
+func (n *Node) limits() wire.Limits {
+	limits := wire.ServerLimits()
+	limits.Memory = n.config.RequestMemory
+	limits.Handshakes = n.gates.forHandshake
+	limits.Shed = func(what string) { n.metrics.shed.WithLabelValues(what).Inc() }
+	return limits
+}
+
+// askEtcd makes a client's call to etcd in its turn.
+func (g *gates) askEtcd(ctx context.Context, call func(context.Context) error) error {
+	err := g.lookups.Enter(ctx)
+	if err != nil {
+		return err
+	}
+	defer g.lookups.Leave()
+	return call(ctx)
 }
 
 func (g *gates) forHandshake(hello *tls.ClientHelloInfo) *wire.Gate {

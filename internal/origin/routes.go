@@ -11,6 +11,7 @@ import (
 	"velmora.example/roadside.git/internal/blob"
 	"velmora.example/roadside.git/internal/chunk"
 	"velmora.example/roadside.git/internal/origin/catalogue"
+	"velmora.example/roadside.git/internal/origin/replica"
 	"velmora.example/roadside.git/internal/originapi"
 	"velmora.example/roadside.git/internal/title"
 	"velmora.example/roadside.git/internal/trust"
@@ -32,9 +33,7 @@ func (s *service) routes() {
 		"GET " + originapi.PathBlobs + "{hash}":  s.serveBlob,
 		"GET " + originapi.PathTracks + "{id}":   s.serveTrack,
 		"GET " + originapi.PathLookup:            s.serveLookup,
-		"POST " + originapi.PathEnrol: wire.Endpoint(wire.JSON, smallBytes, func(r *http.Request, e originapi.Enrolment) ([]byte, error) {
-			return s.catalogue.Enrol(r.Context(), s.config.Authority, e)
-		}),
+		"POST " + originapi.PathEnrol:            wire.Endpoint(wire.JSON, smallBytes, s.enrol),
 	} {
 		s.mux.Handle(pattern, s.metrics.counted(pattern, handler))
 	}
@@ -87,25 +86,43 @@ func (s *service) operatorsOnly(next http.Handler) http.Handler {
 }
 
 func (s *service) serveChunk(w http.ResponseWriter, r *http.Request) error {
-	return serveObject(w, r, func(ctx context.Context, hash title.Hash) (io.ReadSeekCloser, error) {
-		return s.gates.read(ctx, s.titles, hash)
-	})
+	return serveObject(w, r, s.openChunk)
 }
 
-// serveBlob looks on both shelves, since manifests are kept with their chunks.
+// serveBlob looks on both shelves, since manifests are kept with their chunks. It serves no chunk,
+// since an access point passes blobs on with no admission.
 func (s *service) serveBlob(w http.ResponseWriter, r *http.Request) error {
 	return serveObject(w, r, func(ctx context.Context, hash title.Hash) (io.ReadSeekCloser, error) {
-		if !s.catalogue.HasBlob(hash) {
-			if reader, err := s.gates.read(ctx, s.titles, hash); err == nil || !s.isBlob(ctx, hash) {
-				return reader, err
+		if s.shelfOfBlob(hash) == nil { // The mirror may be a moment behind.
+			err := s.gates.askEtcd(ctx, s.catalogue.Sync)
+			if err != nil {
+				return nil, err
 			}
 		}
-		return s.gates.read(ctx, s.blobs, hash)
+		shelf := s.shelfOfBlob(hash)
+		if shelf == nil {
+			return nil, blob.ErrNotFound
+		}
+		return s.gates.read(ctx, shelf, hash)
 	})
 }
 
-func (s *service) isBlob(ctx context.Context, hash title.Hash) bool {
-	return s.catalogue.Sync(ctx) == nil && s.catalogue.HasBlob(hash)
+func (s *service) shelfOfBlob(hash title.Hash) *replica.Shelf {
+	switch {
+	case s.catalogue.HasBlob(hash):
+		return s.blobs
+	case s.catalogue.HasManifest(hash):
+		return s.titles
+	}
+	return nil
+}
+
+func (s *service) enrol(r *http.Request, enrolment originapi.Enrolment) (certificate []byte, err error) {
+	err = s.gates.askEtcd(r.Context(), func(ctx context.Context) (err error) {
+		certificate, err = s.catalogue.Enrol(ctx, s.config.Authority, enrolment)
+		return err
+	})
+	return certificate, err
 }
 
 func serveObject(w http.ResponseWriter, r *http.Request, open func(context.Context, title.Hash) (io.ReadSeekCloser, error)) error {
@@ -121,14 +138,18 @@ func serveObject(w http.ResponseWriter, r *http.Request, open func(context.Conte
 	}
 	defer reader.Close()
 	w.Header().Set("ETag", `"`+hash.String()+`"`)
-	serveImmutable(w, r, reader)
-	return nil
+	return serveImmutable(w, r, reader)
 }
 
-func serveImmutable(w http.ResponseWriter, r *http.Request, content io.ReadSeeker) {
+func serveImmutable(w http.ResponseWriter, r *http.Request, content io.ReadSeeker) error {
+	err := wire.Hold(r.Context(), blob.MemoryOf(content))
+	if err != nil {
+		return err
+	}
 	wire.SetType(w, wire.TypeBytes)
 	w.Header().Set("Cache-Control", "max-age=31536000, immutable")
 	http.ServeContent(w, r, "", time.Time{}, content)
+	return nil
 }
 
 func (s *service) serveTrack(w http.ResponseWriter, r *http.Request) error {
@@ -140,8 +161,7 @@ func (s *service) serveTrack(w http.ResponseWriter, r *http.Request) error {
 	if err != nil {
 		return err
 	}
-	serveImmutable(w, r, blob.InMemory(track.Encode()))
-	return nil
+	return serveImmutable(w, r, blob.InMemory(track.Encode()))
 }
 
 func (s *service) serveLookup(w http.ResponseWriter, r *http.Request) error {
@@ -152,11 +172,8 @@ func (s *service) serveLookup(w http.ResponseWriter, r *http.Request) error {
 	} else if len(nonce) > originapi.MaxNonceBytes {
 		return wire.Errorf(http.StatusBadRequest, "the nonce is longer than %d bytes", originapi.MaxNonceBytes)
 	}
-	if err := s.gates.lookups.Enter(r.Context()); err != nil {
-		return err
-	}
-	err := s.catalogue.Sync(r.Context())
-	if s.gates.lookups.Leave(); err != nil {
+	err := s.gates.askEtcd(r.Context(), s.catalogue.Sync)
+	if err != nil {
 		return err
 	}
 	entry := s.catalogue.Title(name)

@@ -134,3 +134,15 @@ func TestMistakesAtStartAreNamed(t *testing.T) {
 	c.Stop(0)
 	failsWith("back it up and restore it", func(config *origin.Config) { config.Peers = []string{"a", "b", "c"} })
 }
+
+func TestAChunkIsNoBlob(t *testing.T) {
+	t.Parallel()
+	c := origintest.Start(t, 1, nil)
+	draft, objects := origintest.Draft("film", 1, 1, 2000)
+	entry := c.Publish(draft, objects)
+	tablet := c.Client(c.Authority.Bundle)
+	_, err := tablet.Blob(t.Context(), entry.Manifest)
+	require.NoError(t, err)
+	_, err = tablet.Blob(t.Context(), objects[0].Hash)
+	require.Equal(t, http.StatusNotFound, wire.Status(err))
+}

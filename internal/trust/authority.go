@@ -118,7 +118,7 @@ func (a *Authority) issue(role Role, name string, key *ecdsa.PublicKey, hosts []
 		}
 	case RoleAP:
 		template.DNSNames = []string{anyAPHost, apHost(name)}
-	case RoleOperator, RoleMonitor:
+	case RoleOperator, RoleMonitor, RoleTablet:
 		template.ExtKeyUsage = []x509.ExtKeyUsage{x509.ExtKeyUsageClientAuth}
 	default:
 		return nil, fmt.Errorf("unknown role %q", role)

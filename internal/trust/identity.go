@@ -4,7 +4,7 @@
 // There are three kinds of file, all PEM, and each holds what the one before it does:
 //
 //	Bundle      public: the authority's certificate and the key that checks signatures
-//	Credential  secret: also one access point's or operator's certificate and key
+//	Credential  secret: also one holder's certificate and key
 //	Authority   secret: a bundle with the keys that issue and sign; only origin nodes have it
 package trust
 
@@ -22,13 +22,15 @@ import (
 // Role says what the holder of a credential may do.
 type Role string
 
-// The roles. Tablets have none: they present no certificate.
+// The roles.
 const (
 	RoleOrigin   Role = "origin"
 	RoleOperator Role = "operator"
 	RoleAP       Role = "ap"
 	// RoleMonitor may only read metrics.
 	RoleMonitor Role = "monitor"
+	// RoleTablet may only watch.
+	RoleTablet Role = "tablet"
 )
 
 // Certificates carry fixed host names, so that verification does not depend on addresses.

@@ -2,7 +2,6 @@ package wire
 
 import (
 	"context"
-	"net/http"
 	"runtime"
 	"time"
 
@@ -31,7 +30,7 @@ func (g *Gate) Enter(ctx context.Context) error {
 		defer cancel()
 		if g.room.Acquire(ctx, 1) != nil {
 			g.shed()
-			return Errorf(http.StatusServiceUnavailable, "this node is overloaded")
+			return errOverloaded
 		}
 	}
 	// Work that never blocks would end its turn before the next caller ran, and the crowd would

@@ -1,8 +1,8 @@
 package wire
 
 import (
-	"net"
 	"net/http"
+	"net/netip"
 	"sync"
 
 	"golang.org/x/time/rate"
@@ -57,11 +57,26 @@ func (l *Limiter) Wrap(next http.Handler) http.Handler {
 	})
 }
 
-// Client names the sender of a request: by its credential, or else by its IP address.
+// Client names the sender of a request: by its credential, or else by its IP address. A whole fleet
+// of tablets may share a credential, so they are told apart by both.
 func Client(r *http.Request) string {
-	if id, ok := trust.Peer(r.TLS); ok {
-		return id.Subject()
+	id, ok := trust.Peer(r.TLS)
+	switch {
+	case !ok:
+		return hostOf(r.RemoteAddr)
+	case id.Role == trust.RoleTablet:
+		return id.Subject() + " " + hostOf(r.RemoteAddr)
 	}
-	host, _, _ := net.SplitHostPort(r.RemoteAddr) // Those without an address share one allowance.
-	return host
+	return id.Subject()
+}
+
+// hostOf gives an address's host. For IPv6 that is its network, since one machine may have all of that.
+func hostOf(address string) string {
+	const networkBits = 64
+	parsed, _ := netip.ParseAddrPort(address) // Those without an IP address count as one host.
+	host := parsed.Addr().Unmap()
+	if host.Is6() && !host.IsLinkLocalUnicast() {
+		return netip.PrefixFrom(host, networkBits).Masked().String()
+	}
+	return host.String()
 }

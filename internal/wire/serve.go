@@ -10,10 +10,20 @@ import (
 	"net/http"
 	"syscall"
 	"time"
+
+	"velmora.example/roadside.git/internal/pause"
 )
 
-// shutdownGrace is how long requests in progress get to finish.
-const shutdownGrace = 2 * time.Second
+const (
+	// shutdownGrace is how long requests in progress get to finish.
+	shutdownGrace = 2 * time.Second
+	// headerWait covers a handshake, or a request's headers, on a link that loses many packets.
+	headerWait = 20 * time.Second
+	// idleWait is longer than our clients keep a connection, so that it is they who close it.
+	idleWait = 2 * time.Minute
+	// longestSweep is the most time between two looks for stalled clients. Each look reads every seat.
+	longestSweep = 2 * time.Second
+)
 
 // Listen opens a TCP port, and says so plainly if it is taken.
 func Listen(ctx context.Context, address string) (net.Listener, error) {
@@ -24,19 +34,39 @@ func Listen(ctx context.Context, address string) (net.Listener, error) {
 	return listener, err
 }
 
+// Serve serves within ServerLimits.
+func Serve(ctx context.Context, listener net.Listener, config *tls.Config, handler http.Handler) error {
+	return ServerLimits().Serve(ctx, listener, config, handler)
+}
+
 // Serve answers HTTP/1.1 and HTTP/2 until ctx ends, gives requests in progress a moment to
 // finish, and returns nil. A nil config serves plain HTTP, for a player on the same machine.
-func Serve(ctx context.Context, listener net.Listener, config *tls.Config, handler http.Handler) error {
+func (l Limits) Serve(ctx context.Context, listener net.Listener, config *tls.Config, handler http.Handler) error {
+	connections := newRoom(int64(l.Connections), func() { l.shed("connection") })
+	requests := newRoom(l.Memory, func() { l.shed("request") })
+	listener = seatedListener{Listener: listener, room: connections, stall: l.Stall}
+	if l.Handshakes != nil {
+		config = gateHandshakes(config, l.Handshakes)
+	}
 	server := &http.Server{
-		Handler:           handler,
+		Handler:           l.seatRequests(requests, handler),
+		ConnContext:       withConn,
 		TLSConfig:         config,
-		ReadHeaderTimeout: 20 * time.Second,
-		IdleTimeout:       2 * time.Minute,
+		ReadHeaderTimeout: headerWait,
+		IdleTimeout:       idleWait,
 		MaxHeaderBytes:    16 << 10,
+		HTTP2: &http.HTTP2Config{
+			MaxConcurrentStreams:          streamsPerConnection,
+			MaxReadFrameSize:              16 << 10, // the least allowed: each connection keeps a buffer for one
+			MaxReceiveBufferPerConnection: l.Window,
+			MaxReceiveBufferPerStream:     l.Window,
+		},
 		// Vehicles leave range in mid-handshake all day long.
 		ErrorLog: slog.NewLogLogger(slog.Default().Handler(), slog.LevelDebug),
 	}
-	listener = keepDescriptors(listener)
+	sweeping, stopSweeping := context.WithCancel(ctx)
+	defer stopSweeping()
+	go l.sweep(sweeping, connections, requests)
 	failed := make(chan error, 1)
 	go func() {
 		if config == nil {
@@ -59,6 +89,24 @@ func Serve(ctx context.Context, listener net.Listener, config *tls.Config, handl
 		return err
 	}
 	return nil
+}
+
+// sweep hangs up on clients that have stalled, until ctx ends.
+func (l Limits) sweep(ctx context.Context, connections, requests *room) {
+	for pause.For(ctx, min(l.Stall/4, longestSweep)) {
+		// An idle connection that net/http has not closed by now is stuck on the end of an answer.
+		stuck := connections.waitingOver(idleWait + l.Stall)
+		for _, stalled := range append(requests.waitingOver(l.Stall), stuck...) {
+			l.shed("stalled")
+			stalled.conn.Close()
+		}
+	}
+}
+
+func (l Limits) shed(what string) {
+	if l.Shed != nil {
+		l.Shed(what)
+	}
 }
 
 // Paths of the checks that Health adds.

@@ -55,16 +55,3 @@ func TestLimiterForgetsOnlyIdleClients(t *testing.T) {
 	require.True(t, limiter.Allow("idle"))
 	require.LessOrEqual(t, len(limiter.recent)+len(limiter.older), 2*clientsPerGeneration)
 }
-
-func TestConnectionsAreShedWhenDescriptorsRunShort(t *testing.T) {
-	for limit, served := range map[uint64]bool{3: false, 1 << 20: true} {
-		server := httptest.NewUnstartedServer(http.NotFoundHandler())
-		server.Listener = shedding{Listener: server.Listener, limit: limit}
-		server.Start()
-		resp, err := server.Client().Get(server.URL)
-		if require.Equal(t, served, err == nil, err); served {
-			resp.Body.Close()
-		}
-		server.Close()
-	}
-}

@@ -93,6 +93,6 @@ func (f *tabletFlags) run(cmd *cobra.Command) error {
 	fmt.Fprintf(cmd.OutOrStdout(), "Play http://%s%s\n", listener.Addr(), tablet.TitlePath("NAME"))
 	group, ctx := errgroup.WithContext(cmd.Context())
 	group.Go(func() error { return t.Run(ctx) })
-	group.Go(func() error { return wire.Serve(ctx, listener, nil, t.Handler()) })
+	group.Go(func() error { return wire.PlayerLimits().Serve(ctx, listener, nil, t.Handler()) })
 	return group.Wait()
 }

@@ -65,6 +65,7 @@ type Catalogue struct {
 	revoked *trust.RevocationList
 
 	manifestOfTrack map[chunk.TrackID]title.Hash
+	manifests       map[title.Hash]bool
 	subjectOfToken  map[string]string
 }
 
@@ -72,11 +73,12 @@ type Catalogue struct {
 func New(etcd *clientv3.Client, revocations *trust.Revocations) *Catalogue {
 	c := &Catalogue{
 		etcd: etcd, advanced: make(chan struct{}), retitled: make(chan struct{}),
-		manifestOfTrack: map[chunk.TrackID]title.Hash{}, subjectOfToken: map[string]string{},
+		manifestOfTrack: map[chunk.TrackID]title.Hash{}, manifests: map[title.Hash]bool{}, subjectOfToken: map[string]string{},
 	}
 	c.cluster = newTable[cluster]("cluster", nil)
 	c.titles = newTable("title", func(string, originapi.Title, bool) { wake(&c.retitled) })
 	c.versions = newTable("version", func(_ string, v version, present bool) {
+		setOrDelete(c.manifests, v.Manifest, true, present)
 		for _, id := range v.Tracks {
 			setOrDelete(c.manifestOfTrack, id, v.Manifest, present)
 		}

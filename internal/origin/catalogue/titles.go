@@ -60,6 +60,13 @@ func (c *Catalogue) ManifestOf(id chunk.TrackID) (title.Hash, bool) {
 	return digest, exists
 }
 
+// HasManifest reports whether a digest is the manifest of a version that has not been purged.
+func (c *Catalogue) HasManifest(digest title.Hash) bool {
+	c.mu.RLock()
+	defer c.mu.RUnlock()
+	return c.manifests[digest]
+}
+
 // Edit is a title's entry as it was read, on the way to being changed.
 type Edit struct {
 	originapi.Title

@@ -1,0 +1,62 @@
+package ap
+
+import (
+	"context"
+	"net/http"
+
+	"golang.org/x/sync/semaphore"
+	"golang.org/x/time/rate"
+)
+
+// Blobs pass no admission, so these keep them from taking the radio from chunks that did.
+const (
+	// blobsPerTablet is a placement, a flow model, and the manifests of a passenger who is browsing.
+	blobsPerTablet = 8
+	// blobsOfRadio is the most of the radio that large blobs take. It still brings one tablet a
+	// city's placement within one short contact.
+	blobsOfRadio = 0.25
+	// blobBurst lets the largest manifest that a viewer waits for go at once.
+	blobBurst = promptBytes
+)
+
+// A blobAllowance is what one connection may take of blobs.
+type blobAllowance struct {
+	open *semaphore.Weighted
+	link *rate.Limiter
+}
+
+func newBlobAllowance(linkRate float64) *blobAllowance {
+	return &blobAllowance{open: semaphore.NewWeighted(blobsPerTablet), link: rate.NewLimiter(rate.Limit(linkRate), blobBurst)}
+}
+
+func (cs *contacts) blobAllowance(r *http.Request) *blobAllowance {
+	c, open := cs.of(r)
+	if !open { // Nothing can be sent any more.
+		return newBlobAllowance(cs.linkRate)
+	}
+	return c.blobs
+}
+
+// paceBlob holds an answer to its tablet's rate, and a large one to its part of the radio too.
+func (d *Daemon) paceBlob(ctx context.Context, w http.ResponseWriter, allowance *blobAllowance, size int32) http.ResponseWriter {
+	w = &pacedWriter{ResponseWriter: w, ctx: ctx, limiter: allowance.link}
+	if size > promptBytes {
+		w = &pacedWriter{ResponseWriter: w, ctx: ctx, limiter: d.blobs.radio}
+	}
+	return w
+}
+
+// A pacedWriter takes writes of up to its limiter's burst.
+type pacedWriter struct {
+	http.ResponseWriter
+	ctx     context.Context //nolint:containedctx // Write takes none.
+	limiter *rate.Limiter
+}
+
+func (w *pacedWriter) Write(p []byte) (int, error) {
+	err := w.limiter.WaitN(w.ctx, len(p))
+	if err != nil {
+		return 0, err
+	}
+	return w.ResponseWriter.Write(p)
+}

@@ -1,0 +1,106 @@
+package wire
+
+import (
+	"context"
+	"crypto/tls"
+	"net"
+	"sync"
+	"sync/atomic"
+	"time"
+)
+
+// seatedListener gives each connection a seat, and hangs up on one that gets none.
+type seatedListener struct {
+	net.Listener
+	room  *room
+	stall time.Duration
+}
+
+func (l seatedListener) Accept() (net.Conn, error) {
+	for {
+		accepted, err := l.Listener.Accept()
+		if err != nil {
+			return nil, err
+		}
+		c := &conn{Conn: accepted, room: l.room, idleSince: time.Now()}
+		c.seat = seat{host: hostOf(accepted.RemoteAddr().String()), conn: c, waited: c.idle}
+		if l.room.take(&c.seat, 1) {
+			GiveUpAfter(accepted, l.stall)
+			return c, nil
+		}
+		accepted.Close()
+	}
+}
+
+// conn is a client's connection, under TLS.
+type conn struct {
+	net.Conn
+	room *room
+	seat seat
+	// turn is the gate that its handshake has entered, until it leaves.
+	turn atomic.Pointer[Gate]
+
+	mu        sync.Mutex
+	requests  int
+	idleSince time.Time
+}
+
+type connKey struct{}
+
+// withConn lets a connection's requests find it.
+func withConn(ctx context.Context, accepted net.Conn) context.Context {
+	if secure, ok := accepted.(*tls.Conn); ok {
+		accepted = secure.NetConn()
+	}
+	return context.WithValue(ctx, connKey{}, accepted)
+}
+
+// count adds to the number of open requests.
+func (c *conn) count(requests int) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	c.requests += requests
+	c.idleSince = time.Now()
+}
+
+// idle gives the time for which no request has been open.
+func (c *conn) idle() time.Duration {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if c.requests > 0 {
+		return 0
+	}
+	return time.Since(c.idleSince)
+}
+
+// gateHandshakes gives a copy of config whose handshakes pass the gate that choose picks.
+func gateHandshakes(config *tls.Config, choose func(*tls.ClientHelloInfo) *Gate) *tls.Config {
+	config = config.Clone()
+	config.GetConfigForClient = func(hello *tls.ClientHelloInfo) (*tls.Config, error) {
+		gate := choose(hello)
+		err := gate.Enter(hello.Context())
+		if err == nil {
+			hello.Conn.(*conn).turn.Store(gate) //nolint:forcetypeassert // The listener makes no other.
+		}
+		return nil, err
+	}
+	return config
+}
+
+func (c *conn) endTurn() {
+	gate := c.turn.Swap(nil)
+	if gate != nil {
+		gate.Leave()
+	}
+}
+
+func (c *conn) Write(p []byte) (int, error) {
+	c.endTurn()
+	return c.Conn.Write(p)
+}
+
+func (c *conn) Close() error {
+	c.endTurn()
+	c.room.leave(&c.seat)
+	return c.Conn.Close()
+}

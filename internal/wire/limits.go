@@ -1,0 +1,65 @@
+package wire
+
+import (
+	"crypto/tls"
+	"syscall"
+	"time"
+)
+
+// Limits bound what clients can take of a server, whatever their credentials. Only origin nodes'
+// requests are not counted.
+type Limits struct {
+	// Connections and Requests are the most that are open at once.
+	Connections, Requests int
+	// Memory is the most bytes that open requests hold. Each counts for at least an equal part.
+	Memory int64
+	// Window is how much of its requests' bodies an HTTP/2 connection may send before they are read.
+	Window int
+	// Stall is how long a client may take to send, or to read, the next stepBytes.
+	Stall time.Duration
+
+	// Handshakes, if set, picks the gate that a TLS handshake passes. A turn lasts from the client's
+	// whole hello to the server's answer, so a slow client holds none.
+	Handshakes func(*tls.ClientHelloInfo) *Gate
+	// Shed, if set, hears of each "connection" or "request" that is ended or refused for lack of
+	// room, and of each request that has "stalled".
+	Shed func(what string)
+}
+
+const (
+	// DefaultStall outlasts a tunnel, and a fill that yields to viewers. With stepBytes, it drops a
+	// client that is slower than about 1 kB a second.
+	DefaultStall = 30 * time.Second
+	stepBytes    = 32 << 10
+
+	// DefaultMemory has room for mostRequests of 64 kB, which is what one that sends a file takes.
+	DefaultMemory = 4 << 30
+	// mostRequests and mostConnections fit a third of four times the reference city on one node.
+	mostRequests, mostConnections = 1 << 16, 1 << 17
+
+	// streamsPerConnection leaves room beside a tablet's 12 chunks for its hellos, stagings and blobs.
+	streamsPerConnection = 32
+)
+
+// ServerLimits are for a machine in a data centre. Connections get five eighths of the process's
+// file descriptors. Requests get two eighths, at two each, for a file or for calls to peers. The
+// last eighth is the process's own.
+func ServerLimits() Limits {
+	var files syscall.Rlimit
+	_ = syscall.Getrlimit(syscall.RLIMIT_NOFILE, &files) // It fails only for an unknown resource.
+	eighth := files.Cur / 8
+	return Limits{
+		Connections: int(min(5*eighth, mostConnections)),
+		Requests:    int(min(eighth, mostRequests)),
+		Memory:      DefaultMemory,
+		Window:      1 << 20, // 160 Mbps over a round trip of 50 ms
+		Stall:       DefaultStall,
+	}
+}
+
+// PlayerLimits are for players and browsers on the same machine, which open about six connections
+// each. A paused player stops reading in mid-chunk and expects the rest later, so it is cut off
+// only after a night, or when its room is needed.
+func PlayerLimits() Limits {
+	return Limits{Connections: 256, Requests: 128, Memory: 256 << 20, Stall: 12 * time.Hour}
+}

@@ -1,0 +1,127 @@
+package wire
+
+import (
+	"io"
+	"sync"
+	"time"
+)
+
+const (
+	// sampleSeats is how many seats are compared to find one to free. It keeps a flood cheap, and
+	// nearly always finds a client that holds a twentieth of the room.
+	sampleSeats = 64
+	// briefWait is how long a client that is doing its best may keep the server waiting.
+	briefWait = 250 * time.Millisecond
+)
+
+// A seat is one connection's or one request's part of a room.
+type seat struct {
+	host string
+	// conn is closed to free the seat. Ending one stream is not enough: that has to be written to a
+	// client that may not be reading.
+	conn io.Closer
+	// waited gives the time for which the server has now been waiting for the client.
+	waited func() time.Duration
+
+	size int64 // guarded by the room
+}
+
+// A room shares out something scarce. When it is full, a newcomer takes the place of a client that
+// keeps the server waiting, or that holds far more. So filling it locks nobody else out.
+type room struct {
+	capacity int64
+	shed     func()
+
+	mu     sync.Mutex
+	used   int64
+	seats  map[*seat]struct{}
+	byHost map[string]int64
+}
+
+func newRoom(capacity int64, shed func()) *room {
+	return &room{capacity: capacity, shed: shed, seats: map[*seat]struct{}{}, byHost: map[string]int64{}}
+}
+
+// take gives a seat at least this size, and reports whether there was room.
+func (r *room) take(s *seat, size int64) bool {
+	losers, taken := r.makeRoom(s, min(size, r.capacity))
+	for _, loser := range losers {
+		r.shed()
+		loser.conn.Close()
+	}
+	if !taken {
+		r.shed()
+	}
+	return taken
+}
+
+func (r *room) makeRoom(s *seat, size int64) (losers []*seat, taken bool) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	more := size - s.size
+	if more <= 0 {
+		return nil, true
+	}
+	for r.used+more > r.capacity {
+		loser := r.worst(s, r.byHost[s.host]+more)
+		if loser == nil {
+			return losers, false
+		}
+		r.free(loser)
+		losers = append(losers, loser)
+	}
+	r.seats[s] = struct{}{}
+	r.used += more
+	r.byHost[s.host] += more
+	s.size = size
+	return losers, true
+}
+
+// worst finds the seat that should yield to a newcomer whose host would then hold this much.
+func (r *room) worst(newcomer *seat, wouldHold int64) (worst *seat) {
+	var worstBlame float64
+	seen := 0
+	for s := range r.seats { // A map's order is random.
+		waited := s.waited()
+		held := r.byHost[s.host]
+		yields := s != newcomer && (waited >= briefWait || held > 2*wouldHold)
+		blame := float64(held) * (waited + briefWait).Seconds()
+		if yields && blame > worstBlame {
+			worst, worstBlame = s, blame
+		}
+		seen++
+		if seen == sampleSeats {
+			break
+		}
+	}
+	return worst
+}
+
+// leave frees a seat, unless it is free already.
+func (r *room) leave(s *seat) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	r.free(s)
+}
+
+func (r *room) free(s *seat) {
+	delete(r.seats, s)
+	r.used -= s.size
+	r.byHost[s.host] -= s.size
+	s.size = 0
+	if r.byHost[s.host] == 0 {
+		delete(r.byHost, s.host)
+	}
+}
+
+// waitingOver lists the seats whose clients have kept the server waiting for longer than limit.
+func (r *room) waitingOver(limit time.Duration) (late []*seat) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	for s := range r.seats {
+		if s.waited() > limit {
+			late = append(late, s)
+		}
+	}
+	return late
+}

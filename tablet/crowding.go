@@ -1,0 +1,51 @@
+package tablet
+
+import (
+	"cmp"
+	"slices"
+
+	"velmora.example/roadside.git/internal/title"
+)
+
+// leastChunks is the room that a view needs: one chunk for its player, and the next on its way.
+const leastChunks = 2
+
+// A stream fetches its next chunk however small its part of the capacity is. So when there are too
+// many views for the capacity, some must stop. One that is stopped starts again when its player asks.
+
+// makeWayFor stops views that no player is waiting on, until all that are left have room for chunks of this size.
+func (t *Tablet) makeWayFor(v *View, c title.Chunk) {
+	for _, s := range t.othersByNeed(v) {
+		enough := int64(t.sharers(v))*leastChunks*int64(c.Size) <= t.held.capacity
+		if enough || len(s.player.waiting) > 0 {
+			return
+		}
+		s.stop()
+	}
+}
+
+// freeRoomFor stops other views, even ones that players wait on, until a chunk can be stored.
+func (t *Tablet) freeRoomFor(v *View, c title.Chunk) {
+	fits := func() bool {
+		t.held.makeRoom(int64(c.Size))
+		return t.held.stored+int64(c.Size) <= t.held.capacity
+	}
+	if t.held.chunks[c.Hash] != nil {
+		return
+	}
+	for _, s := range t.othersByNeed(v) {
+		if fits() {
+			return
+		}
+		s.stop()
+	}
+}
+
+// othersByNeed lists the other views' streams, with those first whose players seem to have gone.
+func (t *Tablet) othersByNeed(v *View) []*stream {
+	others := slices.DeleteFunc(slices.Clone(t.streams), func(s *stream) bool { return s.view == v })
+	slices.SortFunc(others, func(a, b *stream) int {
+		return cmp.Or(cmp.Compare(len(a.player.waiting), len(b.player.waiting)), cmp.Compare(a.idle, b.idle))
+	})
+	return others
+}
