@@ -14,7 +14,7 @@ import (
 
 // Config describes a tablet. Bundle, Locator and Physics are required.
 type Config struct {
-	// Bundle is the public part of the cluster's trust.
+	// Bundle is the cluster's trust and the tablet's credential, from LoadBundle.
 	Bundle *Bundle
 	// Locator says which access point is in range.
 	Locator Locator
@@ -41,11 +41,13 @@ type Config struct {
 	History history.Sink
 }
 
-// Bundle is what a tablet checks the origin and the access points against.
+// Bundle is what a tablet checks the origin and the access points against, and the credential that
+// it shows them.
 type Bundle = trust.Bundle
 
-// LoadBundle reads the bundle.pem that "roadside init" wrote.
-func LoadBundle(path string) (*Bundle, error) { return trust.LoadBundle(path) }
+// LoadBundle reads the bundle.pem that "roadside init" wrote, and the tablet.pem beside it. Without that,
+// only an open catalogue plays. Path may also be a tablet's credential, which holds the bundle too.
+func LoadBundle(path string) (*Bundle, error) { return trust.LoadTabletBundle(path) }
 
 // Physics is a city.json.
 type Physics = scenario.Physics

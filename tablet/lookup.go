@@ -1,6 +1,7 @@
 package tablet
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -132,7 +133,7 @@ func byRadio[T any](ctx context.Context, t *Tablet, call func(context.Context, w
 	defer t.mu.Unlock()
 	for t.radio == nil {
 		if err := t.await(ctx, &t.joined); err != nil {
-			return answer, errors.New("no access point is in range")
+			return answer, cmp.Or(t.revoked.refusal, errors.New("no access point is in range"))
 		}
 	}
 	r := t.radio

@@ -37,7 +37,9 @@ type radio struct {
 // visit stays connected to the access point for as long as the contact lasts.
 func (t *Tablet) visit(ctx context.Context, c Contact) {
 	for {
-		client, err := apapi.Dial(ctx, apapi.Config{Address: c.Address, Trust: t.cfg.Bundle, Dial: c.Link.Dial, WrapTransport: c.Link.Wrap})
+		client, err := apapi.Dial(ctx, apapi.Config{
+			Address: c.Address, Trust: t.cfg.Bundle, Revoked: t.revoked.Revoked, Dial: c.Link.Dial, WrapTransport: c.Link.Wrap,
+		})
 		if err == nil {
 			t.stay(ctx, c, client)
 		} else {
@@ -52,9 +54,8 @@ func (t *Tablet) visit(ctx context.Context, c Contact) {
 // stay returns when the contact ends or the connection fails.
 func (t *Tablet) stay(ctx context.Context, c Contact, client *apapi.Client) {
 	defer client.Close()
-	if !t.trusts(ctx, client) {
-		client.Close()
-		pause.For(ctx, downloadRetry)
+	if client.Shunned() {
+		t.hearOut(ctx, client)
 		return
 	}
 	r := &radio{client: client, ap: c.AP}
@@ -136,6 +137,7 @@ func (t *Tablet) hello(s *stream, looks []serve.Look) {
 
 		t.mu.Lock()
 		defer t.mu.Unlock()
+		t.noteRefusal(err)
 		switch {
 		case err != nil:
 			slog.Debug("an access point did not welcome the tablet", "ap", r.ap, "error", err)

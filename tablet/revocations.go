@@ -2,10 +2,14 @@ package tablet
 
 import (
 	"context"
+	"fmt"
 	"log/slog"
+	"net/http"
 
 	"velmora.example/roadside.git/internal/apapi"
+	"velmora.example/roadside.git/internal/pause"
 	"velmora.example/roadside.git/internal/trust"
+	"velmora.example/roadside.git/internal/wire"
 )
 
 // revocations is the newest list that an access point has passed on. The origin signs it, so any may.
@@ -14,15 +18,32 @@ type revocations struct {
 	version trust.ListVersion
 	// askedOf lets each connection be asked once.
 	askedOf *radio
+	// refusal says why the last access point did not accept the tablet's credential, if it didn't.
+	refusal error
 }
 
-// trusts reports whether an access point may hear what the tablet wants. One that looks revoked may
-// have been enrolled anew since, and gets to show a list that says so.
-func (t *Tablet) trusts(ctx context.Context, client *apapi.Client) bool {
+// hearOut lets an access point that looks revoked show a list by which it has been enrolled anew. If it
+// has none, it is left alone for a while.
+func (t *Tablet) hearOut(ctx context.Context, client *apapi.Client) {
+	t.fetchRevocations(ctx, client)
+	client.Close()
 	if t.revoked.Revoked(client.Identity()) {
-		t.fetchRevocations(ctx, client)
+		pause.For(ctx, downloadRetry)
 	}
-	return !t.revoked.Revoked(client.Identity())
+}
+
+// noteRefusal takes the outcome of a hello, and keeps it if the tablet's own credential was refused.
+func (t *Tablet) noteRefusal(err error) {
+	status := wire.Status(err)
+	switch {
+	case err == nil:
+		t.revoked.refusal = nil
+	case status == http.StatusUnauthorized || status == http.StatusForbidden:
+		if t.revoked.refusal == nil {
+			slog.Warn("an access point refuses this tablet", "error", err)
+		}
+		t.revoked.refusal = fmt.Errorf("an access point refused this tablet: %w", err)
+	}
 }
 
 // refreshRevocations downloads the list of the access point in range, if it says that it is newer.

@@ -164,6 +164,9 @@ func (v *View) queue(played *playedTrack, index int32) func() {
 }
 
 func (v *View) obstacle(played *playedTrack) error {
+	if v.tablet.revoked.refusal != nil {
+		return errors.Join(v.tablet.revoked.refusal, played.trouble)
+	}
 	if v.tablet.radio == nil && v.tablet.origin == nil {
 		return errors.New("no access point is in range, and there is no cellular")
 	}

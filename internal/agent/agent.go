@@ -49,6 +49,8 @@ type Config struct {
 	Station Station
 	// Revocations, if set, is kept up with the origin's.
 	Revocations *Revocations
+	// Openness, if set, is kept up with the origin's too.
+	Openness *Openness
 	// OpenTable, if set, stands in for the function of that name, so that many agents in one process
 	// can share its work.
 	OpenTable func(packed []byte) (*placement.Table, error)
@@ -173,6 +175,12 @@ func (a *Agent) hear(news *fleetapi.News) {
 	}
 	if news.Pages != nil {
 		a.directory.announce(news.Pages)
+	}
+	if news.OpenCatalogue != nil && a.config.Openness != nil {
+		err := a.config.Openness.take(*news.OpenCatalogue)
+		if err != nil {
+			a.config.Log.Warn("a restart would forget whether the catalogue is open", "open", *news.OpenCatalogue, "error", err)
+		}
 	}
 	if news.Revocations != nil && a.config.Revocations != nil {
 		if err := a.config.Revocations.take(news.Revocations); err != nil {

@@ -98,7 +98,7 @@ func (d *Daemon) era() uint32 {
 func (d *Daemon) runAgent(ctx context.Context) {
 	a := agent.New(agent.Config{
 		Origin: d.origin, Bundle: d.cfg.Credential.Bundle, Index: d.index(), Address: d.cfg.Address, Station: station{d},
-		Revocations: d.revoked, Trouble: &d.trouble, Log: d.log,
+		Revocations: d.revoked, Openness: d.openness, Trouble: &d.trouble, Log: d.log,
 	})
 	d.agent.Store(a)
 	a.Run(ctx)

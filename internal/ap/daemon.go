@@ -58,6 +58,7 @@ type Daemon struct {
 	trouble  agent.Trouble
 	guard    wire.Guard
 	revoked  *agent.Revocations
+	openness *agent.Openness
 	contacts *contacts
 	backhaul *backhaul
 	metrics  *metrics
@@ -141,6 +142,7 @@ func (d *Daemon) openFolder() error {
 		return err
 	}
 	d.closers = append(d.closers, d.blobs.close)
+	d.openness = agent.LoadOpenness(filepath.Join(d.cfg.Dir, "catalogue"), d.cfg.Credential.Bundle, &d.guard.OpenCatalogue)
 	d.revoked = agent.NewRevocations(filepath.Join(d.cfg.Dir, "revocations"), &d.guard.Revocations)
 	if err := d.revoked.Load(d.cfg.Credential.Bundle); err != nil {
 		d.log.Warn("no revocations are known until the origin is reached", "error", err)
@@ -189,16 +191,17 @@ func (d *Daemon) handler() http.Handler {
 	mux, guard := http.NewServeMux(), &d.guard
 	for route, handler := range map[string]wire.Handler{
 		"POST " + apapi.PathHello:                      wire.Endpoint(wire.CBOR, apapi.MaxRequestBytes, d.hello),
-		"GET " + apapi.PathAlive:                       d.alive,
 		"GET " + apapi.PathChunks + apapi.ChunkPattern: d.serveChunk,
 		"POST " + apapi.PathStage:                      wire.Endpoint(wire.CBOR, apapi.MaxRequestBytes, d.stage),
 		"GET " + apapi.PathBulletin:                    d.serveBulletin,
 		"GET " + apapi.PathBlobs + "{hash}":            d.serveBlob,
-		"GET " + apapi.PathRevocations:                 wire.Query(wire.CBOR, d.notice),
 		"GET " + apapi.PathLookup:                      d.lookup,
 	} {
-		mux.Handle(route, d.contacts.limit(handler))
+		mux.Handle(route, guard.Viewers(d.contacts.limit(handler)))
 	}
+	// A tablet shows no credential to an access point that looks revoked, which may clear itself by these.
+	mux.Handle("GET "+apapi.PathAlive, d.contacts.limit(d.alive))
+	mux.Handle("GET "+apapi.PathRevocations, d.contacts.limit(wire.Query(wire.CBOR, d.notice)))
 	mux.Handle("GET "+apapi.PathPeerChunks+apapi.ChunkPattern, guard.Require(wire.Handler(d.upload), trust.RoleAP))
 	mux.Handle("POST "+apapi.PathPeerStage, guard.Require(d.contacts.limit(wire.Endpoint(wire.CBOR, apapi.MaxRequestBytes, d.stageHere)), trust.RoleAP))
 	mux.Handle("GET "+originapi.PathMetrics, guard.Require(d.metrics.handler(), trust.RoleOperator, trust.RoleMonitor))

@@ -54,6 +54,8 @@ type testOrigin struct {
 func newOrigin(t testing.TB) *testOrigin {
 	authority, err := trust.NewAuthority()
 	require.NoError(t, err)
+	authority.Bundle, err = authority.TabletBundle("test")
+	require.NoError(t, err)
 	o := &testOrigin{
 		t: t, authority: authority, objects: map[string][]byte{}, orders: map[int]*holder.Order{}, reports: map[int]holder.Report{},
 		wants: map[int]placement.Digest{}, tables: map[placement.Digest][]byte{},

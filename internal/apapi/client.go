@@ -27,6 +27,9 @@ type Config struct {
 	// Address is a host and port. Any access point of the cluster may answer there.
 	Address string
 	Trust   trust.Dialer
+	// Revoked, if set, names access points that are shown no credential, since it would tell them who
+	// is passing. See Client.Shunned.
+	Revoked func(trust.Identity) bool
 	// Dial and WrapTransport may be nil.
 	Dial          wire.DialFunc
 	WrapTransport func(http.RoundTripper) http.RoundTripper
@@ -39,6 +42,7 @@ type Config struct {
 type Client struct {
 	address   string
 	identity  trust.Identity
+	shunned   bool
 	transport http.RoundTripper
 	watch     watch
 	silent    atomic.Bool
@@ -63,7 +67,15 @@ func Dial(ctx context.Context, cfg Config) (*Client, error) {
 	t := wire.NewTransport(cfg.Trust.APTLS(""), cfg.Dial)
 	t.TLSClientConfig.VerifyConnection = func(state tls.ConnectionState) error {
 		c.identity, _ = trust.Peer(&state) // The chain has been verified by now.
+		c.shunned = cfg.Revoked != nil && cfg.Revoked(c.identity)
 		return nil
+	}
+	shown := t.TLSClientConfig.Certificates
+	t.TLSClientConfig.GetClientCertificate = func(*tls.CertificateRequestInfo) (*tls.Certificate, error) {
+		if c.shunned || len(shown) == 0 {
+			return new(tls.Certificate), nil
+		}
+		return &shown[0], nil
 	}
 	// Our headers seldom repeat, so tables of them would only take up the access point's memory.
 	t.HTTP2 = &http.HTTP2Config{MaxReadFrameSize: frameBytes, MaxEncoderHeaderTableSize: 1, MaxDecoderHeaderTableSize: 1}
@@ -108,6 +120,9 @@ func (c *Client) Err() error {
 
 // Identity gives the credential that the access point has shown.
 func (c *Client) Identity() trust.Identity { return c.identity }
+
+// Shunned reports whether the access point looked revoked, and was shown no credential.
+func (c *Client) Shunned() bool { return c.shunned }
 
 // Revocations gives the access point's list of revoked ones, if the origin signed it.
 func (c *Client) Revocations(ctx context.Context, bundle *trust.Bundle) (*trust.RevocationList, error) {

@@ -22,8 +22,8 @@ func credentialsCommand() *cobra.Command {
 func tokenCommand() *cobra.Command {
 	cmd := &cobra.Command{
 		Use:   "token ROLE NAME",
-		Short: "Print a one-time enrolment token for an ap, operator or monitor",
-		Long:  "Print a one-time enrolment token, good for 30 days. ROLE is ap, operator or monitor.",
+		Short: "Print a one-time enrolment token for an ap, tablet, operator or monitor",
+		Long:  "Print a one-time enrolment token, good for 30 days. ROLE is ap, tablet, operator or monitor.",
 		Args:  cobra.ExactArgs(2),
 	}
 	return new(operatorFlags).operate(cmd, func(client *originapi.Client, args []string) error {
@@ -93,7 +93,7 @@ func saveCredential(cmd *cobra.Command, path string, obtain func() (*trust.Crede
 func revokeCommand() *cobra.Command {
 	cmd := &cobra.Command{
 		Use:   "revoke ROLE NAME",
-		Short: "End every credential and token of an ap, operator or monitor",
+		Short: "End every credential and token of an ap, tablet, operator or monitor",
 		Long:  "End every credential and token of a name. Enrolling with a new token brings the name back.",
 		Args:  cobra.ExactArgs(2),
 	}

@@ -21,8 +21,10 @@ func initCommand() *cobra.Command {
 				return err
 			}
 			_, err := fmt.Fprintf(cmd.OutOrStdout(), "%s\tsecret: for origin nodes only; keep a copy with your backups\n"+
-				"%s\tsecret: for the operator \"admin\"\n%s\tpublic: for access points and tablets\n",
-				filepath.Join(dir, trust.AuthorityFile), filepath.Join(dir, trust.OperatorFile), filepath.Join(dir, trust.BundleFile))
+				"%s\tsecret: for the operator \"admin\"\n%s\tsecret: lets tablets watch; put it beside their bundle\n"+
+				"%s\tpublic: for access points and tablets\n",
+				filepath.Join(dir, trust.AuthorityFile), filepath.Join(dir, trust.OperatorFile),
+				filepath.Join(dir, trust.TabletFile), filepath.Join(dir, trust.BundleFile))
 			return err
 		},
 	}

@@ -57,7 +57,7 @@ type Config struct {
 type Cluster struct {
 	// Origins and APs list every node, also those on other machines.
 	Origins, APs []*Node
-	// Bundle is what tablets trust. Operator and Fleet call the origin with an operator's credential.
+	// Bundle is what tablets trust and show. Operator and Fleet call the origin with an operator's credential.
 	Bundle   *trust.Bundle
 	Operator *originapi.Client
 	Fleet    *fleetapi.Client
@@ -127,7 +127,10 @@ func (c *Cluster) setUpTrust() (err error) {
 	if err != nil {
 		return err
 	}
-	c.Bundle = c.authority.Bundle
+	c.Bundle, err = c.authority.TabletBundle("drill")
+	if err != nil {
+		return err
+	}
 	c.Operator = originapi.New(c.OriginAddresses(), operator, originapi.Options{Patience: patience})
 	c.Fleet = fleetapi.NewClient(c.Operator)
 	return nil

@@ -84,7 +84,7 @@ func guards(t *testing.T) {
 	require.Equal(t, fleetapi.HealthNew, listed[0].Health, "so that `aps tokens` finds it at once")
 	street := r.credential("a")
 
-	for _, who := range []trust.Dialer{street, r.Authority.Bundle} {
+	for _, who := range []trust.Dialer{street, r.Authority.Bundle, r.Authority.Bundle.Public()} {
 		intruder := fleetapi.NewClient(r.Client(who))
 		_, status := intruder.Status(ctx)
 		_, tokens := intruder.Tokens(ctx, []string{"a"})

@@ -95,7 +95,7 @@ func (n *node) route() {
 	mux.Handle("GET "+fleetapi.PathSelf, wire.Query(wire.CBOR, o.identify))
 	mux.Handle("POST "+fleetapi.PathStream, wire.Handler(o.serveStream))
 	mux.Handle("GET "+fleetapi.PathDirectory+"{page}", guard.Require(wire.Query(wire.CBOR, o.page), trust.RoleAP))
-	mux.Handle("GET "+fleetapi.PathOutlook, wire.Query(wire.CBOR, o.outlook))
+	mux.Handle("GET "+fleetapi.PathOutlook, guard.Viewers(wire.Query(wire.CBOR, o.outlook)))
 	mux.Handle("POST "+pathSummary, guard.Require(wire.Endpoint(wire.CBOR, maxSummaryBytes, n.takeSummary), trust.RoleOrigin))
 
 	mux.Handle("GET "+fleetapi.PathStatus, query(n, (*term).status))

@@ -58,6 +58,7 @@ type stream struct {
 	// The writer's memory of what it has sent.
 	sentSeq                holder.Seq
 	sentModel, sentTable   placement.Digest
+	sentOpenness           bool
 	sentPages              []uint32
 	resendDue, bulletinDue time.Time
 }
@@ -192,6 +193,10 @@ func (s *stream) news(ctx context.Context) *fleetapi.News {
 	if has, list := s.revocations.Load(), s.office.node.host.RevocationList(); has != nil && has.Less(list.Version) {
 		news.Revocations = list
 		s.revocations.Store(&list.Version)
+	}
+	if !s.sentOpenness {
+		news.OpenCatalogue = new(s.office.node.host.Guard.OpenCatalogue.Load())
+		s.sentOpenness = true
 	}
 	// An order does not wait behind a bulletin.
 	if news.Order == nil && at.After(s.bulletinDue) {

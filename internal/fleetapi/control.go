@@ -20,7 +20,7 @@ const (
 	PathDirectory = "/v1/agent/directory/"
 )
 
-// PathOutlook answers anyone's GET with an Outlook, as CBOR.
+// PathOutlook answers a viewer's GET with an Outlook, as CBOR.
 const PathOutlook = "/v1/outlook"
 
 // PageSize is the number of access points on one Page.
@@ -67,6 +67,8 @@ type News struct {
 	Table []byte `cbor:"5,keyasint,omitempty"`
 	// Revocations is the whole list, if the node's is newer than the agent's.
 	Revocations *trust.RevocationList `cbor:"6,keyasint,omitempty"`
+	// OpenCatalogue says whether anyone may watch. A stream's first News has it.
+	OpenCatalogue *bool `cbor:"16,keyasint,omitempty"`
 }
 
 // Peer says how to reach an access point. Address is empty if it has never connected.

@@ -53,6 +53,8 @@ type Config struct {
 	// TrustDisk starts the node without hearing from peers that might know its disk to be rolled back.
 	TrustDisk bool
 
+	// OpenCatalogue lets anyone watch, from this node and from the access points that it looks after.
+	OpenCatalogue bool
 	// RequestsPerSecond is each client's allowance. See wire.Client for what one client is.
 	RequestsPerSecond float64
 	// RequestMemory is the most bytes that open requests hold.

@@ -56,7 +56,7 @@ type Host struct {
 // Services are the node's operations that a mounted part may call.
 type Services interface {
 	// PutBlob returns once data is synced on a majority of nodes. It is then healed, backed up and
-	// served to anyone at originapi.PathBlobs, until DeleteBlob.
+	// served to viewers at originapi.PathBlobs, until DeleteBlob.
 	PutBlob(ctx context.Context, data []byte) (title.Hash, error)
 	// GetBlob reads a blob, from a peer if need be. Its errors include blob.ErrNotFound.
 	GetBlob(ctx context.Context, digest title.Hash) ([]byte, error)

@@ -84,6 +84,8 @@ func (n *Node) open(ctx context.Context) (err error) {
 	n.blobs = replica.New(string(catalogue.Blobs), n.stores.blobs, c.S3 != nil, n.group, c.Log)
 	n.metrics = newMetrics(n)
 	n.gates = newGates(c, n.metrics.shed)
+	n.guard.OpenCatalogue.Store(c.OpenCatalogue)
+	n.recallRevocations()
 	n.guard.Refresh = func(ctx context.Context) error {
 		if err := n.Ready(ctx); err != nil {
 			return wire.Errorf(http.StatusServiceUnavailable, "can't check the credential: %v", err)

@@ -11,7 +11,6 @@ import (
 
 	"velmora.example/roadside.git/internal/origin/replica"
 	"velmora.example/roadside.git/internal/title"
-	"velmora.example/roadside.git/internal/trust"
 	"velmora.example/roadside.git/internal/wire"
 )
 
@@ -29,6 +28,7 @@ type gates struct {
 	handshakes, reads, lookups *wire.Gate
 	// nodeHandshakes lets a node that returns reach the others ahead of its own former clients.
 	nodeHandshakes *wire.Gate
+	nodeHost       string
 }
 
 func newGates(c *Config, shed *prometheus.CounterVec) gates {
@@ -40,7 +40,7 @@ func newGates(c *Config, shed *prometheus.CounterVec) gates {
 		readsPerCore = bucketReadsPerCore
 	}
 	return gates{
-		handshakes: gate("handshake", cores), nodeHandshakes: gate("handshake", 2),
+		handshakes: gate("handshake", cores), nodeHandshakes: gate("handshake", 2), nodeHost: c.Authority.NodeHost(),
 		reads: gate("read", cores*readsPerCore), lookups: gate("lookup", mostLookups),
 	}
 }
@@ -65,7 +65,7 @@ func (g *gates) askEtcd(ctx context.Context, call func(context.Context) error) e
 }
 
 func (g *gates) forHandshake(hello *tls.ClientHelloInfo) *wire.Gate {
-	if hello.ServerName == trust.NodeHost {
+	if hello.ServerName == g.nodeHost {
 		return g.nodeHandshakes
 	}
 	return g.handshakes

@@ -46,7 +46,9 @@ func TestAnOverloadedNodeShedsClientsAndStillHearsNodes(t *testing.T) {
 	object := blob.NewObject([]byte("a chunk"))
 	require.NoError(t, n.titles.Store.Put(ctx, []blob.Object{object}))
 
-	tablet := originapi.New([]string{n.Addr()}, authority.Bundle, originapi.Options{})
+	viewer, err := authority.TabletBundle("bus")
+	require.NoError(t, err)
+	tablet := originapi.New([]string{n.Addr()}, viewer, originapi.Options{})
 	defer tablet.Close()
 	shake := func(who trust.Dialer) error {
 		conn, err := (&tls.Dialer{Config: who.OriginTLS()}).DialContext(ctx, "tcp", n.Addr())

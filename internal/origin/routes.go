@@ -33,10 +33,11 @@ func (s *service) routes() {
 		"GET " + originapi.PathBlobs + "{hash}":  s.serveBlob,
 		"GET " + originapi.PathTracks + "{id}":   s.serveTrack,
 		"GET " + originapi.PathLookup:            s.serveLookup,
-		"POST " + originapi.PathEnrol:            wire.Endpoint(wire.JSON, smallBytes, s.enrol),
 	} {
-		s.mux.Handle(pattern, s.metrics.counted(pattern, handler))
+		s.mux.Handle(pattern, s.metrics.counted(pattern, s.guard.Viewers(handler)))
 	}
+	const enrolling = "POST " + originapi.PathEnrol
+	s.mux.Handle(enrolling, s.metrics.counted(enrolling, wire.Endpoint(wire.JSON, smallBytes, s.enrol)))
 	for pattern, handler := range s.operatorRoutes() {
 		handler = wire.OnlyParameters(handler, operatorParameters[pattern]...)
 		s.mux.Handle(pattern, s.metrics.counted(pattern, s.operatorsOnly(handler)))

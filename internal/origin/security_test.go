@@ -37,9 +37,11 @@ func TestOnlyOperatorsAndPeersGetIn(t *testing.T) {
 			require.Equal(t, want, wire.Status(client.Call(t.Context(), wire.JSON, method, path, nil, nil)), route)
 		}
 	}
-	refused(c.Authority.Bundle, http.StatusUnauthorized, forOperators, forMonitors, forPeers)
+	forViewers := []string{"GET " + originapi.PathChunks + "0", "GET " + originapi.PathBlobs + "0", "GET " + originapi.PathTracks + "0", "GET " + originapi.PathLookup}
+	refused(c.Authority.Bundle.Public(), http.StatusUnauthorized, forViewers, forOperators, forMonitors, forPeers)
+	refused(c.Credential(trust.RoleTablet, "bus"), http.StatusForbidden, forOperators, forMonitors, forPeers)
 	refused(c.Credential(trust.RoleAP, "stolen"), http.StatusForbidden, forOperators, forMonitors, forPeers)
-	refused(c.Credential(trust.RoleMonitor, "prometheus"), http.StatusForbidden, forOperators, forPeers)
+	refused(c.Credential(trust.RoleMonitor, "prometheus"), http.StatusForbidden, forViewers, forOperators, forPeers)
 	refused(c.Credential(trust.RoleOperator, "admin"), http.StatusForbidden, forPeers)
 
 	resp, err := c.Client(c.Credential(trust.RoleMonitor, "prometheus")).Do(t.Context(), originapi.Request{Method: http.MethodGet, Path: originapi.PathMetrics})
@@ -47,13 +49,13 @@ func TestOnlyOperatorsAndPeersGetIn(t *testing.T) {
 	defer resp.Body.Close()
 	metrics, err := io.ReadAll(resp.Body)
 	require.NoError(t, err)
-	require.Contains(t, string(metrics), `roadside_origin_requests_total{code="403",route="POST /v1/upload"} 2`)
+	require.Contains(t, string(metrics), `roadside_origin_requests_total{code="403",route="POST /v1/upload"} 3`)
 }
 
 func TestEnrolmentAndRevocation(t *testing.T) {
 	t.Parallel()
 	c, ctx := origintest.Start(t, 3, nil), t.Context()
-	bundle := c.Authority.Bundle
+	bundle := c.Authority.Bundle.Public()
 	anonymous := c.Client(bundle)
 	token := func() trust.Token {
 		tokens, err := c.Operator.Tokens(ctx, trust.RoleOperator, []string{"ana", "rui"})
@@ -98,7 +100,7 @@ func TestEnrolmentAndRevocation(t *testing.T) {
 	require.Zero(t, works(first))
 
 	_, err = c.Operator.Tokens(ctx, trust.RoleOrigin, []string{"origin4"})
-	require.ErrorContains(t, err, "not ap, operator or monitor")
+	require.ErrorContains(t, err, "not ap, tablet, operator or monitor")
 }
 
 func TestEachClientHasItsOwnRate(t *testing.T) {

@@ -60,6 +60,7 @@ func (n *Node) serve(ctx context.Context, etcd *clientv3.Client) error {
 			group.Go(func() error { k.keep(ctx); return nil })
 			group.Go(func() error { k.scrub(ctx); return nil })
 		}
+		group.Go(func() error { s.saveRevocations(ctx); return nil })
 		n.service.Store(s)
 		n.config.Log.Info("serving", "address", n.Addr(), "era", s.catalogue.Era())
 		<-ctx.Done()

@@ -130,3 +130,26 @@ func TestNodesOutlastALackOfDescriptors(t *testing.T) {
 		c.AwaitHealed()
 	})
 }
+
+func TestAFullDiskOpensNoDoor(t *testing.T) {
+	netnstest.Run(t, func() {
+		c, disk := onOwnDisk(t, 1)
+		draft, objects := origintest.Draft("film", 1, 3, 2000)
+		c.Publish(draft, objects)
+		require.NoError(t, c.Operator.Revoke(t.Context(), originapi.Subject{Role: trust.RoleTablet, Name: "stolen"}))
+		overrun(t, c, disk)
+		c.Stop(0)
+		c.Start(0)
+		overrun(t, c, disk)
+
+		read := func(who trust.Dialer) error {
+			_, err := c.Client(who, 0).Chunk(t.Context(), chunkOf(objects[0]))
+			return err
+		}
+		require.NoError(t, read(c.Authority.Bundle))
+		require.ErrorContains(t, read(c.Authority.Bundle.Public()), "needs a tablet's credential")
+		require.ErrorContains(t, read(c.Credential(trust.RoleTablet, "stolen")), "can't check the credential")
+		_, err := c.Client(c.Authority.Bundle, 0).Blob(t.Context(), objects[0].Hash)
+		require.Equal(t, http.StatusServiceUnavailable, wire.Status(err), "a chunk is no blob")
+	})
+}

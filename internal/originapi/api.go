@@ -9,7 +9,7 @@ import (
 	"velmora.example/roadside.git/internal/trust"
 )
 
-// Paths that anyone may call. Those that end in a slash take a hash or a track ID after it.
+// Paths for viewers, and the one at which anyone may enrol. Those that end in a slash take a hash or a track ID after it.
 const (
 	PathChunks = "/v1/chunks/" // GET, with ranges
 	PathBlobs  = "/v1/blobs/"  // GET, with ranges: manifests, placements and flow models

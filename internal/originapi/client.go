@@ -58,7 +58,7 @@ type Client struct {
 }
 
 // New makes a client for the nodes at the given addresses, each host, host:port or an https URL.
-// Who is a *trust.Bundle for a tablet, and otherwise a *trust.Credential.
+// Who is a *trust.Bundle for a tablet or for enrolling, and otherwise a *trust.Credential.
 func New(addresses []string, who trust.Dialer, options Options) *Client {
 	transport := wire.NewTransport(who.OriginTLS(), options.Dial)
 	c := &Client{HTTP: &http.Client{Transport: transport}, transport: transport, patience: options.Patience}

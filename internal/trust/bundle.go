@@ -3,6 +3,7 @@ package trust
 import (
 	"crypto/ed25519"
 	"crypto/sha256"
+	"crypto/tls"
 	"crypto/x509"
 	"encoding/hex"
 	"errors"
@@ -12,11 +13,13 @@ import (
 	"velmora.example/roadside.git/internal/durable"
 )
 
-// Bundle is the public part of a cluster's trust: all that a tablet needs.
+// Bundle is the public part of a cluster's trust. A tablet's also has the credential that it shows.
 type Bundle struct {
 	root      *x509.Certificate
 	pool      *x509.CertPool
 	verifying ed25519.PublicKey
+	// shown is the certificate that its connections present, if any. It is never saved with the bundle.
+	shown []tls.Certificate
 }
 
 // LoadBundle reads a bundle from any of the three kinds of file.

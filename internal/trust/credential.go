@@ -15,7 +15,9 @@ import (
 type Credential struct {
 	Identity
 	Bundle *Bundle
-	pair   tls.Certificate
+	// NodeHost is Authority.NodeHost for an origin node, and empty for the rest.
+	NodeHost string
+	pair     tls.Certificate
 }
 
 // LoadCredential reads an operator's or access point's secret file.

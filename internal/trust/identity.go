@@ -37,10 +37,7 @@ const (
 const (
 	// OriginHost is in every origin node's certificate, and in no other.
 	OriginHost = "origin.roadside.internal"
-	// NodeHost is OriginHost as origin nodes spell it to each other. It proves nothing, and only picks
-	// the queue that a handshake waits in.
-	NodeHost  = "ORIGIN.roadside.internal"
-	anyAPHost = "ap.roadside.internal"
+	anyAPHost  = "ap.roadside.internal"
 )
 
 const maxNameBytes = 128

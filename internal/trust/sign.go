@@ -15,6 +15,10 @@ const (
 	DomainManifest    Domain = "roadside manifest 1"
 	DomainPlacement   Domain = "roadside placement record 1"
 	DomainRevocations Domain = "roadside revocations 1"
+	// DomainSavedRevocations is for the whole list, as an origin node keeps it on its disk.
+	DomainSavedRevocations Domain = "roadside saved revocations 1"
+	// DomainNodeHost is for Authority.NodeHost.
+	DomainNodeHost Domain = "roadside node host 1"
 )
 
 // ErrBadSignature means that the origin did not sign these bytes in this domain.

@@ -1,9 +1,12 @@
 package trust
 
-import "crypto/tls"
+import (
+	"cmp"
+	"crypto/tls"
+)
 
-// Dialer is the TLS side of a client. A *Bundle is an anonymous one, for tablets; a *Credential
-// also presents its certificate.
+// Dialer is the TLS side of a client. A *Credential presents its certificate. A *Bundle presents
+// none, unless it is a tablet's.
 type Dialer interface {
 	// OriginTLS accepts only origin nodes, at whatever address.
 	OriginTLS() *tls.Config
@@ -20,6 +23,7 @@ func baseTLS() *tls.Config {
 func (b *Bundle) clientTLS(host string) *tls.Config {
 	config := baseTLS()
 	config.RootCAs, config.ServerName = b.pool, host
+	config.Certificates = b.shown
 	return config
 }
 
@@ -41,9 +45,7 @@ func (b *Bundle) APTLS(name string) *tls.Config {
 // OriginTLS implements Dialer.
 func (c *Credential) OriginTLS() *tls.Config {
 	config := c.present(c.Bundle.OriginTLS())
-	if c.Role == RoleOrigin {
-		config.ServerName = NodeHost
-	}
+	config.ServerName = cmp.Or(c.NodeHost, OriginHost)
 	return config
 }
 

@@ -4,6 +4,7 @@ import (
 	"context"
 	"net/http"
 	"slices"
+	"sync/atomic"
 
 	"velmora.example/roadside.git/internal/trust"
 )
@@ -12,6 +13,8 @@ import (
 // connections that are already open.
 type Guard struct {
 	Revocations trust.Revocations
+	// OpenCatalogue lets anyone watch.
+	OpenCatalogue atomic.Bool
 	// Refresh, if set, brings Revocations up to date. It is called before a credential is refused
 	// as revoked, since one that another node has only just issued looks the same.
 	Refresh func(context.Context) error
@@ -43,6 +46,23 @@ func (g *Guard) Require(next http.Handler, roles ...trust.Role) http.Handler {
 			return err
 		}
 		next.ServeHTTP(w, r)
+		return nil
+	})
+}
+
+// Viewers lets through only callers that may read titles and placements.
+func (g *Guard) Viewers(next http.Handler) http.Handler {
+	guarded := g.Require(next, trust.RoleTablet, trust.RoleAP, trust.RoleOperator, trust.RoleOrigin)
+	return Handler(func(w http.ResponseWriter, r *http.Request) error {
+		_, shown := trust.Peer(r.TLS)
+		switch {
+		case g.OpenCatalogue.Load():
+			next.ServeHTTP(w, r)
+		case shown:
+			guarded.ServeHTTP(w, r)
+		default:
+			return Errorf(http.StatusUnauthorized, "watching needs a tablet's credential: put %s beside the bundle", trust.TabletFile)
+		}
 		return nil
 	})
 }

@@ -24,14 +24,15 @@ import (
 // A thief has an access point's credential, and counts what tablets tell it.
 type thief struct {
 	*httptest.Server
-	// calls counts connections, and told the requests that are not for its list of revocations.
+	// calls counts connections, and told the requests that show a credential or are not for its list of revocations.
 	calls, told atomic.Int64
 }
 
 func newThief(credential *trust.Credential) *thief {
 	th := new(thief)
 	th.Server = httptest.NewUnstartedServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
-		if r.URL.Path != apapi.PathRevocations && r.URL.Path != apapi.PathAlive {
+		_, identified := trust.Peer(r.TLS)
+		if identified || r.URL.Path != apapi.PathRevocations && r.URL.Path != apapi.PathAlive {
 			th.told.Add(1)
 		}
 		http.NotFound(w, r)

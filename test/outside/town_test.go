@@ -158,19 +158,29 @@ func (t *town) connect(context.Context) error {
 	if err != nil {
 		return err
 	}
-	t.bundle = operator.Bundle
+	authority, err := trust.LoadAuthority(t.path("keys", trust.AuthorityFile))
+	if err != nil {
+		return err
+	}
+	t.bundle, err = authority.TabletBundle("probe")
+	if err != nil {
+		return err
+	}
 	for _, n := range t.origins {
 		t.each = append(t.each, originapi.New([]string{n.address}, operator, originapi.Options{}))
 	}
 	return nil
 }
 
-func (t *town) startOrigin(ctx context.Context) error {
+func (t *town) startOrigin(ctx context.Context) error { return t.startOriginWith(ctx) }
+
+func (t *town) startOriginWith(ctx context.Context, flags ...string) error {
 	for i, n := range t.origins {
 		n.argv = n.host.Command([]string{
 			t.binary, "origin", "--peers", t.peers(), "--node", strconv.Itoa(i + 1), "--data", string(n.disk),
 			"--keys", t.path("keys", trust.AuthorityFile), "--reserve", fmt.Sprint(t.reserve), "--grace", "3s", "--scrub-pause", "3s",
 		})
+		n.argv = append(n.argv, flags...)
 		if err := n.start(); err != nil {
 			return err
 		}

@@ -8,6 +8,7 @@ import (
 	"errors"
 	"flag"
 	"fmt"
+	"net/http"
 	"os/exec"
 	"path/filepath"
 	"slices"
@@ -16,7 +17,10 @@ import (
 	"testing"
 	"time"
 
+	"velmora.example/roadside.git/internal/apapi"
 	"velmora.example/roadside.git/internal/fleetapi"
+	"velmora.example/roadside.git/internal/trust"
+	"velmora.example/roadside.git/internal/wire"
 )
 
 var (
@@ -27,6 +31,9 @@ var (
 
 // darkAP is the access point whose loss the saved town was repairing.
 const darkAP = 0
+
+// openCatalogue lets the saved town's tablets, which have no credential, go on playing.
+const openCatalogue = "--open-catalogue"
 
 // TestUpgrade starts a town on the folders that a release left in mid-repair, and judges all that has
 // happened to it, before and since. Without -older, every node starts as today's binary.
@@ -111,7 +118,11 @@ func (t *town) reopen(ctx context.Context, archive string) (err error) {
 	t.censusOfAll(ctx, afterRestart, nil)
 	defer t.during(t.origins[0], killed)()
 	note(t.recorder, &t.Faults, fault{span{0, t.now()}, t.aps[darkAP].name, killed})
-	return errors.Join(t.aps[darkAP].kill(), t.startOrigin(ctx))
+	var flags []string
+	if *older == "" {
+		flags = append(flags, openCatalogue)
+	}
+	return errors.Join(t.aps[darkAP].kill(), t.startOriginWith(ctx, flags...))
 }
 
 // upgrade follows the changelog's order under load, and repairs a cut while half the fleet is still old.
@@ -130,6 +141,9 @@ func (t *town) upgrade(ctx context.Context, today string, progress func(string))
 			if i := slices.Index(n.argv, old); old != today && i >= 0 && n.running() {
 				ended := t.during(n, killed)
 				n.argv[i] = today
+				if slices.Contains(t.origins, n) {
+					n.argv = append(n.argv, openCatalogue)
+				}
 				err = errors.Join(err, n.end(syscall.SIGTERM), n.start(), t.awaitHealed(ctx))
 				time.Sleep(time.Second)
 				ended()
@@ -150,10 +164,52 @@ func (t *town) upgrade(ctx context.Context, today string, progress func(string))
 	dark()
 	lost := t.recover(ctx)
 	progress("a mixed fleet has had a release and a repair")
-	if err := errors.Join(replace(t.tablets...), replace(t.aps...)); err != nil {
+	t.binary = today
+	if err := errors.Join(replace(t.tablets...), replace(t.aps...), t.closeCatalogue(ctx)); err != nil {
 		return err
 	}
 	unload()
 	clients.Wait()
 	return t.takeStock(ctx, lost)
+}
+
+// closeCatalogue gives the tablets a credential, and then has the origin require one.
+func (t *town) closeCatalogue(ctx context.Context) error {
+	t.must(upgrades, "an open catalogue lets a stranger in", func() error { return t.awaitStranger(ctx, 0) })
+	token, err := t.roadside(ctx, "credentials", "token", "tablet", "fleet")
+	if err != nil {
+		return err
+	}
+	_, err = t.roadside(ctx, "credentials", "enrol", string(token), t.path("keys", trust.TabletFile))
+	for _, n := range slices.Concat(t.tablets, t.origins) {
+		ended := t.during(n, killed)
+		n.argv = slices.DeleteFunc(n.argv, func(arg string) bool { return arg == openCatalogue })
+		err = errors.Join(err, n.end(syscall.SIGTERM), n.start(), t.awaitHealed(ctx))
+		time.Sleep(time.Second)
+		ended()
+	}
+	t.must(upgrades, "a closed catalogue keeps a stranger out", func() error { return t.awaitStranger(ctx, http.StatusUnauthorized) })
+	return err
+}
+
+// awaitStranger waits until every running access point answers a hello without a credential with this
+// status, which is 0 for a welcome.
+func (t *town) awaitStranger(ctx context.Context, want int) error {
+	return until(ctx, func(ctx context.Context, _ int) error {
+		for _, n := range t.aps {
+			if !n.running() {
+				continue
+			}
+			client, err := apapi.Dial(ctx, apapi.Config{Address: n.address, Trust: t.bundle.Public()})
+			if err != nil {
+				return err
+			}
+			_, err = client.Hello(ctx, apapi.Hello{})
+			client.Close()
+			if wire.Status(err) != want || want == 0 && err != nil {
+				return errors.Join(fmt.Errorf("%s has not answered as it should", n.name), err)
+			}
+		}
+		return nil
+	})
 }

@@ -40,7 +40,7 @@ With --origin it falls back to cellular; without, it uses the roadside alone.`,
 	}
 	flags := cmd.Flags()
 	flags.StringVar(&f.listen, "listen", "127.0.0.1:7480", "address for players")
-	flags.StringVar(&f.bundle, "bundle", "", `the bundle.pem that "roadside init" wrote`)
+	flags.StringVar(&f.bundle, "bundle", "", `the bundle.pem that "roadside init" wrote, with tablet.pem beside it; or a tablet's own credential`)
 	flags.StringVar(&f.gateway, "gateway", "", "`HOST:PORT` that is answered by the access point that the Wi-Fi has joined")
 	flags.StringSliceVar(&f.origins, "origin", nil, "origin nodes, as reached over cellular")
 	flags.StringVar(&f.spool, "spool", "", "folder to hold chunks in, for this tablet alone (default: roadside/spool-PORT in the user's cache folder)")
@@ -73,6 +73,9 @@ func (f *tabletFlags) config(cmd *cobra.Command, listening net.Addr) (cfg tablet
 	}
 	cfg.Observer.Joined = func(ap int32) { slog.Info("joined an access point", "ap", ap) }
 	cfg.Bundle, err = tablet.LoadBundle(f.bundle)
+	if err == nil && cfg.Bundle.Anonymous() {
+		slog.Warn("there is no tablet.pem beside the bundle, so only an open catalogue will play", "bundle", f.bundle)
+	}
 	return cfg, err
 }
 

@@ -27,8 +27,8 @@ type token struct {
 }
 
 func subjectKey(subject originapi.Subject) (string, error) {
-	if !slices.Contains([]trust.Role{trust.RoleAP, trust.RoleOperator, trust.RoleMonitor}, subject.Role) {
-		return "", wire.Errorf(http.StatusBadRequest, "the role is %q, not ap, operator or monitor", subject.Role)
+	if !slices.Contains([]trust.Role{trust.RoleAP, trust.RoleTablet, trust.RoleOperator, trust.RoleMonitor}, subject.Role) {
+		return "", wire.Errorf(http.StatusBadRequest, "the role is %q, not ap, tablet, operator or monitor", subject.Role)
 	}
 	if err := trust.CheckName(subject.Name); err != nil {
 		return "", wire.Errorf(http.StatusBadRequest, "%v", err)
@@ -95,7 +95,7 @@ func (c *Catalogue) Enrol(ctx context.Context, authority *trust.Authority, enrol
 		}
 		certificate, record.Certificate, record.PublicKey = issued, issued, enrolment.PublicKey
 		ops := []clientv3.Op{c.tokens.put(key, record), c.serials.put(key, id.Serial)}
-		if again {
+		if again || trust.IssuedByInit(key) {
 			ops = append(ops, c.ended.put(key, id.Serial))
 		}
 		return c.write(ctx, []clientv3.Cmp{unchanged}, ops...)

@@ -15,7 +15,6 @@ import (
 	"go.uber.org/zap/zapcore"
 
 	"velmora.example/roadside.git/internal/durable"
-	"velmora.example/roadside.git/internal/trust"
 )
 
 // handoverWait bounds the time that a stopping leader spends on finding a successor.
@@ -44,7 +43,7 @@ func (m *Member) startEtcd(members, clusterState string) (*embed.Etcd, error) {
 	config.AdvertisePeerUrls, config.AdvertiseClientUrls = []url.URL{*self}, []url.URL{*self}
 	config.InitialCluster, config.ClusterState = members, clusterState
 	config.InitialClusterToken = m.Credential.Bundle.Fingerprint()
-	config.PeerTLSInfo = transport.TLSInfo{CertFile: pair, KeyFile: pair, TrustedCAFile: root, ServerName: trust.NodeHost}
+	config.PeerTLSInfo = transport.TLSInfo{CertFile: pair, KeyFile: pair, TrustedCAFile: root, ServerName: m.Credential.NodeHost}
 	config.AutoCompactionMode, config.AutoCompactionRetention = embed.CompactorModePeriodic, "10m"
 	config.MaxLearners = len(m.Group.All)
 	// The strict check wants every member connected for 5 s. The only change made here swaps a

@@ -27,6 +27,7 @@ const Patience = 90 * time.Second
 
 // Cluster is an origin. Nodes are counted from 0 here.
 type Cluster struct {
+	// Authority's Bundle shows a tablet's credential. Its Public one is a stranger's.
 	Authority *trust.Authority
 	Addresses []string
 	// Operator reaches every node, with an operator's credential.
@@ -60,6 +61,8 @@ func Start(t testing.TB, nodes int, mount origin.Mount) *Cluster {
 // New makes a cluster's keys and ports, and starts nothing.
 func New(t testing.TB, nodes int) *Cluster {
 	authority, err := trust.NewAuthority()
+	require.NoError(t, err)
+	authority.Bundle, err = authority.TabletBundle("test")
 	require.NoError(t, err)
 	c := &Cluster{Authority: authority, t: t, running: make([]*run, nodes)}
 	for range nodes {

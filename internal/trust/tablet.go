@@ -1,0 +1,57 @@
+package trust
+
+import (
+	"crypto/tls"
+	"errors"
+	"fmt"
+	"io/fs"
+	"path/filepath"
+)
+
+// LoadTabletBundle reads a bundle that shows a tablet's credential. That is the file itself if it is
+// one, and otherwise the TabletFile beside it. With neither, the bundle is Anonymous.
+func LoadTabletBundle(path string) (*Bundle, error) {
+	own, err := LoadCredential(path)
+	if err == nil && own.Role == RoleTablet {
+		return own.AsBundle(), nil
+	}
+	bundle, err := LoadBundle(path)
+	if err != nil {
+		return nil, err
+	}
+	beside := filepath.Join(filepath.Dir(path), TabletFile)
+	credential, err := LoadCredential(beside)
+	switch {
+	case errors.Is(err, fs.ErrNotExist):
+		return bundle, nil
+	case err != nil:
+		return nil, err
+	case credential.Role != RoleTablet:
+		return nil, fmt.Errorf("%s is the credential of %s, not of a tablet", beside, credential.Subject())
+	case credential.Bundle.Fingerprint() != bundle.Fingerprint():
+		return nil, fmt.Errorf("%s is from another cluster than %s", beside, path)
+	}
+	return credential.AsBundle(), nil
+}
+
+// TabletBundle issues a tablet's credential, and gives the bundle that shows it.
+func (a *Authority) TabletBundle(name string) (*Bundle, error) {
+	credential, err := a.Issue(RoleTablet, name)
+	if err != nil {
+		return nil, err
+	}
+	return credential.AsBundle(), nil
+}
+
+// AsBundle gives a bundle that shows this credential.
+func (c *Credential) AsBundle() *Bundle {
+	bundle := *c.Bundle
+	bundle.shown = []tls.Certificate{c.pair}
+	return &bundle
+}
+
+// Anonymous reports whether the bundle shows no credential.
+func (b *Bundle) Anonymous() bool { return b.shown == nil }
+
+// Public gives the bundle without a credential.
+func (b *Bundle) Public() *Bundle { return newBundle(b.root, b.verifying) }
