@@ -1,7 +1,8 @@
 #!/bin/bash
 # Floods three origin nodes of one core each for 20 s: 1,000 clients a node ask for a 3 MB chunk, on
 # a new connection each time. Meanwhile it times /readyz, which needs etcd's majority, on connections
-# opened before. Needs roadside, wrk, curl and jq on PATH, and the ports 17420 to 17422.
+# opened before. The catalogue is open, since wrk shows no credential.
+# Needs roadside, wrk, curl and jq on PATH, and the ports 17420 to 17422.
 set -euo pipefail
 work=$(mktemp -d)
 trap 'kill -9 $(jobs -p) 2>/dev/null; wait 2>/dev/null; rm -rf "$work"' EXIT
@@ -10,7 +11,7 @@ roadside init >/dev/null
 ports=(17420 17421 17422)
 export ROADSIDE_ORIGIN=127.0.0.1:17420,127.0.0.1:17421,127.0.0.1:17422
 for n in 1 2 3; do
-  GOMAXPROCS=1 roadside origin --peers $ROADSIDE_ORIGIN --node $n --data "origin$n" >>log 2>&1 &
+  GOMAXPROCS=1 roadside origin --open-catalogue --peers $ROADSIDE_ORIGIN --node $n --data "origin$n" >>log 2>&1 &
 done
 mkdir film
 head -c 3000000 /dev/urandom >film/0.ts

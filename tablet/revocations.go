@@ -2,9 +2,13 @@ package tablet
 
 import (
 	"context"
+	"errors"
 	"fmt"
+	"io/fs"
 	"log/slog"
 	"net/http"
+	"os"
+	"path/filepath"
 
 	"velmora.example/roadside.git/internal/apapi"
 	"velmora.example/roadside.git/internal/pause"
@@ -65,10 +69,55 @@ func (t *Tablet) fetchRevocations(ctx context.Context, client *apapi.Client) {
 	t.mu.Lock()
 	defer t.mu.Unlock()
 	if t.revoked.version.Less(list.Version) {
-		t.revoked.version = list.Version
-		t.revoked.Replace(list)
+		t.revoked.use(list)
+		t.saveRevocations(list)
 	}
 	if r := t.radio; r != nil && t.revoked.Revoked(r.client.Identity()) {
 		t.lose(r)
 	}
+}
+
+func (r *revocations) use(list *trust.RevocationList) {
+	r.version = list.Version
+	r.Replace(list)
+}
+
+// revocationsFile, in the spool, keeps a revoked access point from fooling a tablet that has restarted.
+const revocationsFile = "revocations"
+
+// saveRevocations does not sync, since it holds the lock. A torn file fails its signature.
+func (t *Tablet) saveRevocations(list *trust.RevocationList) {
+	if t.cfg.Spool == "" {
+		return
+	}
+	encoded, err := wire.CBOR.Marshal(list.Notice)
+	if err == nil {
+		err = os.WriteFile(filepath.Join(t.cfg.Spool, revocationsFile), encoded, 0o600)
+	}
+	if err != nil {
+		slog.Warn("a restart would forget which access points are revoked", "error", err)
+	}
+}
+
+func (t *Tablet) recallRevocations() {
+	list, err := readRevocations(filepath.Join(t.cfg.Spool, revocationsFile), t.cfg.Bundle)
+	switch {
+	case err == nil:
+		t.revoked.use(list)
+	case !errors.Is(err, fs.ErrNotExist):
+		slog.Warn("no revocations are known until an access point is met", "error", err)
+	}
+}
+
+func readRevocations(path string, bundle *Bundle) (*trust.RevocationList, error) {
+	encoded, err := os.ReadFile(path)
+	if err != nil {
+		return nil, err
+	}
+	var notice trust.Signed
+	err = wire.CBOR.Unmarshal(encoded, &notice)
+	if err != nil {
+		return nil, err
+	}
+	return bundle.OpenNotice(notice)
 }

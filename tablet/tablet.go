@@ -76,6 +76,7 @@ func New(cfg Config) (*Tablet, error) {
 		if t.held.shelf, err = openDiskShelf(cfg.Spool); err != nil {
 			return nil, err
 		}
+		t.recallRevocations()
 	}
 	if len(cfg.Origins) > 0 && cfg.Physics.CellularLinkMbps > 0 {
 		t.origin = originapi.New(cfg.Origins, cfg.Bundle, originapi.Options{Dial: cfg.Cellular.Dial})

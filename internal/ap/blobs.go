@@ -178,6 +178,11 @@ func (d *Daemon) lookup(w http.ResponseWriter, r *http.Request) error {
 	}
 	ctx, cancel := context.WithTimeout(r.Context(), lookupWait)
 	defer cancel()
+	err := d.lookups.Enter(ctx)
+	if err != nil {
+		return err
+	}
+	defer d.lookups.Leave()
 	answered := d.backhaul.expect()
 	answer, err := d.origin.Lookup(ctx, r.URL.Query().Get("name"), r.URL.Query().Get("nonce"))
 	if answered(err); err != nil {

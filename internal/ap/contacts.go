@@ -24,10 +24,6 @@ const (
 	queueTime = 0.02
 )
 
-// limits fit a small machine. A jam has a few hundred tablets in range, and the scheduler admits 256
-// of their requests. One takes about 128 kB, with the piece of the chunk that it has read.
-var limits = wire.Limits{Connections: 1024, Requests: 512, Memory: 64 << 20, Window: 64 << 10, Stall: wire.DefaultStall}
-
 // A vehicle leaves without closing its connection, which these probes find out in seconds.
 var keepAlive = net.KeepAliveConfig{Enable: true, Idle: 4 * time.Second, Interval: time.Second, Count: 4}
 
@@ -62,7 +58,7 @@ func (cs *contacts) Accept() (net.Conn, error) {
 		// These fail only for a connection that is already gone.
 		_, _ = tcp.SetKeepAliveConfig(keepAlive), tcp.SetWriteBuffer(cs.sendBuffer)
 	}
-	wire.GiveUpAfter(conn, limits.Stall)
+	wire.GiveUpAfter(conn, wire.DefaultStall)
 	c := &contact{Conn: newBatcher(conn), socket: conn, owner: cs, limiter: rate.NewLimiter(requestsPerSecond, requestBurst), enter: time.Now()}
 	c.blobs = newBlobAllowance(cs.linkRate)
 	cs.open.Store(conn.RemoteAddr().String(), c)

@@ -62,6 +62,8 @@ type Daemon struct {
 	contacts *contacts
 	backhaul *backhaul
 	metrics  *metrics
+	// lookups and stagings bound those that are being passed on.
+	lookups, stagings *wire.Gate
 
 	fillValve                    valve
 	uplink                       uplink
@@ -118,6 +120,8 @@ func New(cfg Config) (*Daemon, error) {
 	d.contacts = &contacts{Listener: cfg.Listener, sendBuffer: int(sendBuffer), linkRate: cfg.Links.LinkRate, ended: d.reportContact}
 	d.blobs.radio = rate.NewLimiter(rate.Limit(cfg.Links.RadioRate*blobsOfRadio), blobBurst)
 	d.metrics = newMetrics(d)
+	d.lookups = d.gate("lookup", mostErrands)
+	d.stagings = d.gate("staging", mostErrands)
 	d.connect()
 	return d, nil
 }
@@ -174,7 +178,7 @@ func (d *Daemon) Run(ctx context.Context) error {
 		loops.Go(func() { loop(d.life) })
 	}
 	d.log.Info("access point started", "name", d.cfg.Credential.Name, "listen", d.cfg.Listener.Addr(), "placement", d.Number())
-	err := limits.Serve(ctx, d.contacts, d.cfg.Credential.ServerTLS(), d.handler())
+	err := d.limits().Serve(ctx, d.contacts, d.cfg.Credential.ServerTLS(), d.handler())
 	d.end()
 	loops.Wait()
 	return errors.Join(err, d.lastCommit(), d.close())

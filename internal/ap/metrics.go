@@ -18,6 +18,7 @@ const metricPrefix = "roadside_ap_"
 type metrics struct {
 	registry                                                *prometheus.Registry
 	verdicts, withdrawn, sentBytes, receivedBytes, failures *prometheus.CounterVec
+	shed                                                    *prometheus.CounterVec
 	damaged                                                 prometheus.Counter
 	verdictTime                                             prometheus.Histogram
 }
@@ -44,6 +45,7 @@ func newMetrics(d *Daemon) *metrics {
 		sentBytes:     counters("sent_bytes_total", "Chunk bytes sent.", "kind"),
 		receivedBytes: counters("received_bytes_total", "Chunk bytes received over the backhaul.", "kind", "from"),
 		failures:      counters("failures_total", "Failures that the access point works around.", "cause"),
+		shed:          counters("shed_total", "Work turned away for lack of room, and clients that stalled.", "work"),
 		damaged:       counters("damaged_chunks_total", "Stored chunks that failed their hash.").WithLabelValues(),
 		verdictTime: auto.NewHistogram(prometheus.HistogramOpts{
 			Name: metricPrefix + "verdict_seconds", Help: "Time from a request to its verdict.", Buckets: []float64{0.001, 0.01, 0.05, 0.1, 0.25, 1},

@@ -21,6 +21,10 @@ func (d *Daemon) stage(r *http.Request, s apapi.Stage) (serve.Staged, error) {
 	staged := serve.Staged{AP: s.Staging.AP}
 	ctx, cancel := context.WithTimeout(r.Context(), stagingWait)
 	defer cancel()
+	if d.stagings.Enter(ctx) != nil {
+		return staged, nil
+	}
+	defer d.stagings.Leave()
 	if address, ok := d.peerAddress(ctx, s.Staging.AP); ok && d.backhaul.up() {
 		answer, err := d.peers.Stage(ctx, address, s)
 		if err == nil {

@@ -48,7 +48,7 @@ func (b *Bundle) OpenNotice(notice Signed) (*RevocationList, error) {
 	if err != nil {
 		return nil, err
 	}
-	var list RevocationList
+	list := RevocationList{Notice: notice}
 	return &list, json.Unmarshal(payload, &list)
 }
 

@@ -103,7 +103,9 @@ func (t *town) steal(ctx context.Context, lost []int) error {
 	}
 	t.must(roles, "a thief hears from a tablet that has met nobody else", tells(true, th.Listener.Addr().String()))
 	t.must(roles, "a tablet that has met an honest access point tells a revoked one nothing", tells(false, t.aps[witness].address))
-	return nil
+	err = errors.Join(tablet.end(syscall.SIGTERM), tablet.start())
+	t.must(roles, "a restarted tablet tells a revoked access point nothing", tells(false, th.Listener.Addr().String()))
+	return err
 }
 
 // revoke returns once an access point's signed list has the thief's credential.

@@ -1,0 +1,38 @@
+package ap
+
+import (
+	"crypto/tls"
+	"runtime"
+	"time"
+
+	"velmora.example/roadside.git/internal/wire"
+)
+
+const (
+	// A jam has a few hundred tablets in range, and the scheduler admits 256 of their requests. One
+	// takes about 128 kB, with the piece of the chunk that it has read.
+	mostConnections, mostRequests = 1024, 512
+	requestMemory                 = mostRequests * 128 << 10
+	// requestWindow is the least that HTTP/2 allows, and many times a tablet's largest request.
+	requestWindow = 64 << 10
+
+	// mostErrands bounds the look-ups, and again the stagings, that are being passed on. Each takes a
+	// connection over the backhaul, for about one round trip.
+	mostErrands = 32
+	// turnWait is how long a handshake or an errand waits for its turn. Its client has given up by then.
+	turnWait = 2 * time.Second
+)
+
+// limits keep a crowd of clients within a small machine's memory, and leave it time for verdicts.
+func (d *Daemon) limits() wire.Limits {
+	handshakes := d.gate("handshake", runtime.GOMAXPROCS(0))
+	return wire.Limits{
+		Connections: mostConnections, Requests: mostRequests, Memory: requestMemory, Window: requestWindow, Stall: wire.DefaultStall,
+		Handshakes: func(*tls.ClientHelloInfo) *wire.Gate { return handshakes },
+		Shed:       func(work string) { d.metrics.shed.WithLabelValues(work).Inc() },
+	}
+}
+
+func (d *Daemon) gate(work string, size int) *wire.Gate {
+	return wire.NewGate(size, turnWait, d.metrics.shed.WithLabelValues(work).Inc)
+}
