@@ -13,10 +13,11 @@ const leastChunks = 2
 // A stream fetches its next chunk however small its part of the capacity is. So when there are too
 // many views for the capacity, some must stop. One that is stopped starts again when its player asks.
 
-// makeWayFor stops views that no player is waiting on, until all that are left have room for chunks of this size.
-func (t *Tablet) makeWayFor(v *View, c title.Chunk) {
+// makeWayFor stops views that no player is waiting on, until all that are left have room for a track's chunks.
+func (t *Tablet) makeWayFor(v *View, track *title.Track) {
+	meanChunk := track.Bytes() / int64(len(track.Chunks))
 	for _, s := range t.othersByNeed(v) {
-		enough := int64(t.sharers(v))*leastChunks*int64(c.Size) <= t.held.capacity
+		enough := int64(t.sharers(v))*leastChunks*meanChunk <= t.held.capacity
 		if enough || len(s.player.waiting) > 0 {
 			return
 		}

@@ -54,7 +54,7 @@ func (v *View) seek(track int, index int32, asked float64) {
 	if played.stream != nil {
 		played.stream.stop()
 	}
-	t.makeWayFor(v, v.manifest.Tracks[track].Chunks[index])
+	t.makeWayFor(v, &v.manifest.Tracks[track])
 	s := &stream{
 		view: v, track: &v.manifest.Tracks[track], player: played, position: track, sharers: t.sharers(v),
 		first: index, next: index, due: asked + t.cfg.Physics.StartupS, idle: t.now() + idleAfter, lastGet: t.now(),

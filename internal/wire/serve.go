@@ -8,6 +8,7 @@ import (
 	"log/slog"
 	"net"
 	"net/http"
+	"runtime/debug"
 	"syscall"
 	"time"
 
@@ -49,7 +50,7 @@ func (l Limits) Serve(ctx context.Context, listener net.Listener, config *tls.Co
 		config = gateHandshakes(config, l.Handshakes)
 	}
 	server := &http.Server{
-		Handler:           l.seatRequests(requests, handler),
+		Handler:           l.seatRequests(requests, logPanics(handler)),
 		ConnContext:       withConn,
 		TLSConfig:         config,
 		ReadHeaderTimeout: headerWait,
@@ -89,6 +90,23 @@ func (l Limits) Serve(ctx context.Context, listener net.Listener, config *tls.Co
 		return err
 	}
 	return nil
+}
+
+// logPanics keeps a handler's bug from being lost among the failed handshakes in the debug log.
+func logPanics(next http.Handler) http.Handler {
+	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		defer func() {
+			cause := recover()
+			if cause == nil {
+				return
+			}
+			if cause != any(http.ErrAbortHandler) {
+				slog.Error("a request panicked", "path", r.URL.Path, "cause", cause, "stack", string(debug.Stack()))
+			}
+			panic(http.ErrAbortHandler)
+		}()
+		next.ServeHTTP(w, r)
+	})
 }
 
 // sweep hangs up on clients that have stalled, until ctx ends.
