@@ -184,7 +184,7 @@ func (t *town) closeCatalogue(ctx context.Context) error {
 	for _, n := range slices.Concat(t.tablets, t.origins) {
 		ended := t.during(n, killed)
 		n.argv = slices.DeleteFunc(n.argv, func(arg string) bool { return arg == openCatalogue })
-		err = errors.Join(err, n.end(syscall.SIGTERM), n.start(), t.awaitHealed(ctx))
+		err = errors.Join(err, n.kill(), n.start(), t.awaitHealed(ctx))
 		time.Sleep(time.Second)
 		ended()
 	}
