@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"math"
 	"slices"
+	"sync/atomic"
 
 	"velmora.example/roadside.git/internal/chunk"
 	"velmora.example/roadside.git/internal/parallel"
@@ -34,34 +35,20 @@ func (s *start) link(chain *placement.Placement, most int, single bool) (*Result
 		// A batch that is too large goes in part. Later links ask for the rest.
 		taken = min(max(taken, 1), most)
 	}
-	table, err := s.moved(chain.Table, dealt[taken:])
+	ends := taken == len(dealt)
+	result, cramped, err := s.advance(chain, dealt, taken, ends, single)
+	// If disks have room for the rest only once the last batch's old copies are gone, one more link brings it.
+	if err == nil && ends && taken > 0 && !single && float64(cramped) > overRoom*float64(len(s.used)) {
+		ends = false
+		result, _, err = s.advance(chain, dealt, taken, ends, single)
+	}
 	if err != nil {
 		return nil, err
 	}
-	p, diff := chain.Clone(), placement.NewDiff(s.now.Table, table, s.track)
-	p.Table = table
-	result := &Result{Placement: p, Incoming: make([]int64, len(p.Shares)), More: table.InChain() || !s.lists(table), Links: 1}
-	shift := table.Lanes() - chain.Table.Lanes() // The last link drops the old plan's lanes.
-	paced := s.paced(dealt[:taken])
-	parallel.For(len(p.Shares), func(ap int) {
-		planned := chain.Planned[ap].Cuts()
-		if p.Planned[ap] = placement.NewShare(table, renumber(planned, shift), nil); p.Unconfirmed[ap] {
-			return
-		}
-		cuts := lower(chain.Shares[ap].Cuts(), planned, func(lane int32) bool { return lane >= chain.Table.FirstLane(1, 0) })
-		want, have := placement.NewShare(table, renumber(cuts, shift), nil), s.now.Shares[ap]
-		want = want.With(slices.DeleteFunc(slices.Clone(have.Singles()), func(id chunk.ID) bool { return moves(id.Track, chain.Table, table) }))
-		bytes, limit := diff.Bytes(have, want), s.linkRoom(ap)
-		if !single {
-			limit = min(limit, s.budget(ap), paced[ap])
-		}
-		if bytes > limit {
-			want, bytes = s.within(want, have, limit)
-		}
-		p.Shares[ap], result.Incoming[ap] = want, bytes
-	})
+	p := result.Placement
 	if !slices.EqualFunc(p.Shares, p.Planned, sameShare) || slices.Contains(p.Unconfirmed, true) {
-		p.KeepLastCopies(placement.New(table, p.Planned).Index(), s.now.Index(), func(ap int32) bool { return !marked(s.fleet.Plain, int(ap)) })
+		readsSingles := func(ap int32) bool { return !marked(s.fleet.Plain, int(ap)) }
+		p.KeepLastCopies(placement.New(p.Table, p.Planned).Index(), s.now.Index(), readsSingles)
 	}
 	forgetOldTables(p)
 	result.Remaining = slices.Clone(result.Incoming)
@@ -71,10 +58,48 @@ func (s *start) link(chain *placement.Placement, most int, single bool) (*Result
 		}
 	}
 	result.Bytes = sum(result.Remaining)
-	if taken < len(dealt) {
+	if !ends {
 		result.Links += s.linksAfter(chain, dealt, taken)
 	}
 	return result, nil
+}
+
+// advance gives the link in which so many more batches have moved. Cramped counts the access points
+// that have no room for all of their share beside the active one.
+func (s *start) advance(chain *placement.Placement, dealt []batch, taken int, ends, single bool) (result *Result, cramped int, err error) {
+	table, err := s.moved(chain.Table, dealt[taken:], ends)
+	if err != nil {
+		return nil, 0, err
+	}
+	p, diff := chain.Clone(), placement.NewDiff(s.now.Table, table, s.track)
+	p.Table = table
+	result = &Result{Placement: p, Incoming: make([]int64, len(p.Shares)), More: !ends || !s.lists(table), Links: 1}
+	shift := table.Lanes() - chain.Table.Lanes() // The last link drops the old plan's lanes.
+	paced := s.paced(dealt[:taken])
+	var full atomic.Int32
+	parallel.For(len(p.Shares), func(ap int) {
+		planned := chain.Planned[ap].Cuts()
+		p.Planned[ap] = placement.NewShare(table, renumber(planned, shift), nil)
+		if p.Unconfirmed[ap] {
+			return
+		}
+		cuts := lower(chain.Shares[ap].Cuts(), planned, func(lane int32) bool { return lane >= chain.Table.FirstLane(1, 0) })
+		want, have := placement.NewShare(table, renumber(cuts, shift), nil), s.now.Shares[ap]
+		want = want.With(slices.DeleteFunc(slices.Clone(have.Singles()), func(id chunk.ID) bool { return moves(id.Track, chain.Table, table) }))
+		bytes, room := diff.Bytes(have, want), s.linkRoom(ap)
+		limit := room
+		if !single {
+			limit = min(room, s.budget(ap), paced[ap])
+		}
+		if bytes > room && limit == room {
+			full.Add(1)
+		}
+		if bytes > limit {
+			want, bytes = s.within(want, have, limit)
+		}
+		p.Shares[ap], result.Incoming[ap] = want, bytes
+	})
+	return result, int(full.Load()), nil
 }
 
 func sameShare(a, b *placement.Share) bool { return a.Digest() == b.Digest() }
@@ -94,7 +119,7 @@ func (s *start) linksAfter(chain *placement.Placement, dealt []batch, taken int)
 	}
 	// The last link takes all of the room.
 	beforeLast := math.Ceil(float64(max(bytes-room, 0)) / (linkPart * float64(max(room, 1))))
-	return min(int(beforeLast)+1, len(dealt)-taken)
+	return min(int(beforeLast)+1, max(len(dealt)-taken, 1))
 }
 
 // moves reports whether a track changes its holders from one link of a chain to the next.
@@ -138,14 +163,15 @@ func (s *start) fitting(dealt []batch, single bool) int {
 }
 
 // moved gives the table in which only these batches have yet to move, and withdrawn tracks are gone.
-func (s *start) moved(table *placement.Table, waiting []batch) (*placement.Table, error) {
+// If it ends the chain, it has only the new plan's layer.
+func (s *start) moved(table *placement.Table, waiting []batch, ends bool) (*placement.Table, error) {
 	waits, layers := map[uint64]bool{}, table.Layers()
 	for _, b := range waiting {
 		for _, e := range b.entries {
 			waits[e.Title] = true
 		}
 	}
-	if len(waiting) == 0 {
+	if ends {
 		layers = layers[1:]
 	}
 	var entries []placement.Entry

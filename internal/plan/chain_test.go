@@ -131,3 +131,17 @@ func TestALinkKeepsALastCopyWhileItsNewHoldersCannotFetchIt(t *testing.T) {
 	}
 	require.Positive(t, kept)
 }
+
+func TestAChainEndsWithEveryShareWhole(t *testing.T) {
+	for seed := range uint64(4) {
+		first, in := crowdedTown(t, seed+1)
+		in.Tracks = in.Tracks[:30]
+		// Whole disks change hands, so a link's old copies take the room of its new ones.
+		moved := placement.New(first.Table, slices.Concat(first.Planned[1:], first.Planned[:1]))
+		links := chainOf(t, in, plan.Fleet{Active: first}, plan.Change{Back: moved})
+		last := links[len(links)-1]
+		for ap, planned := range last.Planned {
+			require.True(t, last.Shares[ap].Covers(planned), "seed %d, access point %d", seed+1, ap)
+		}
+	}
+}
