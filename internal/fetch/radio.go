@@ -180,7 +180,7 @@ func (v *View) request(now float64) {
 	}
 	for ; takes < openTakes && now >= c.takeAfter && v.requestBest(now, &c.takes, false); takes++ {
 	}
-	for ; relays < openRelays && now >= c.relayAfter && v.requestBest(now, &c.relays, true); relays++ {
+	for ; relays < int(openRelays) && now >= c.relayAfter && v.requestBest(now, &c.relays, true); relays++ {
 	}
 }
 

@@ -59,7 +59,7 @@ func (v *View) stage(now float64) {
 	for n, turn := range v.outlook.likely {
 		arrive += float64(turn.Hop) * v.trip.lately
 		likely *= min(float64(turn.Chance), 1)
-		if n >= stageHops || len(open) == 0 || likely < stageLikely || arrive > now+stageWithin || turn.To == v.trip.ap {
+		if n >= int(stageHops) || len(open) == 0 || likely < stageLikely || arrive > now+stageWithin || turn.To == v.trip.ap {
 			return
 		}
 		asked := slices.ContainsFunc(v.staged, func(s stagedChunk) bool { return s.ap == turn.To })
@@ -87,7 +87,7 @@ func (v *View) stageOpening(now float64) {
 func (v *View) stageAt(now float64, ap int32, arrive, likely float64, open *choices) {
 	st := serve.Staging{AP: ap, Track: v.track.ID, Arrive: float32(arrive - now)}
 	first := v.firstAfter(arrive + 2*reachMargin + reachDoubt*(arrive-now))
-	for len(*open) > 0 && len(st.Wants) < stageWants {
+	for len(*open) > 0 && len(st.Wants) < int(stageWants) {
 		if best := open.pop(); best.index >= first {
 			st.Wants = append(st.Wants, serve.Want{Index: best.index, Worth: best.worth * float32(likely*stageBid)})
 			v.stagedSet.Add(best.index)

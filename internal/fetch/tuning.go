@@ -16,14 +16,14 @@ const (
 	// copyDoubt is the chance that a copy on the route is not got after all.
 	copyDoubt = 0.03
 	// A contact that lasts longer than this is planned again.
-	replanEvery = 15
+	replanEvery = 15.0
 )
 
 // Passengers leave a view at a steady rate, but for the share who only sample a title.
 const (
-	meanView    = 1100
+	meanView    = 1100.0
 	samplers    = 0.25
-	meanSampled = 120
+	meanSampled = 120.0
 )
 
 // Supply and bids.
@@ -40,8 +40,8 @@ const (
 	// A copy that is passed by must be relayed later, which is worth at least this much to avoid.
 	takeFloor = 0.1
 	// A chunk's urgency halves this long before its deadline, or before it would stall the player.
-	soonSeconds  = 2
-	stallSeconds = 8
+	soonSeconds  = 2.0
+	stallSeconds = 8.0
 	// lateWorth is the most that is bid for a chunk that is late already, if there is cellular.
 	lateWorth = 0.2
 	// That rises to 1 for a view that has stalled longer than is bearable, over this many seconds more.
@@ -51,19 +51,19 @@ const (
 	calmLateCost = 0.7
 	// Where cellular is this many times slower than its best, bids begin to fall with the time until
 	// a chunk is played: by up to nearFirst, and by half of that at nearSeconds.
-	nearFrom    = 5
+	nearFrom    = 5.0
 	nearFirst   = 0.8
-	nearSeconds = 60
+	nearSeconds = 60.0
 	// openRelays are kept queued, so that the backhaul always has a choice.
-	openRelays = 3
+	openRelays = 3.0
 )
 
 // Staging.
 const (
 	// It asks this many access points ahead, if reached within this time, for so many chunks each.
-	stageHops   = 3
-	stageWithin = 60
-	stageWants  = 8
+	stageHops   = 3.0
+	stageWithin = 60.0
+	stageWants  = 8.0
 	// stageLikely is the least chance that the tablet will come.
 	stageLikely = 0.5
 	// A staged chunk bids this share of its worth, and has this chance of not being there.
@@ -76,7 +76,7 @@ const (
 // Cellular.
 const (
 	// A chunk this near its deadline is left to cellular, if this much of the backhaul goes to high bids.
-	leaveWithin = 4
+	leaveWithin = 4.0
 	leaveBusy   = 0.5
 	// Strain rises from 0 to 1 as slowness rises from strainFrom by strainSpan.
 	strainFrom = 1.1
@@ -97,7 +97,7 @@ const (
 	spreadMargin = 1.0
 	ownPad       = 0.3
 	// A chunk is fetched early if that relieves this much, and it is due no sooner than earlyLead.
-	reliefCost = 0.15
-	earlyLead  = 20
+	reliefCost = 5.0
+	earlyLead  = 20.0
 	earlyMost  = 4
 )

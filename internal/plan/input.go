@@ -61,6 +61,8 @@ type AP struct {
 	Disk int64
 	// Backhaul is in bytes a second, or zero if unknown.
 	Backhaul float64
+	// Radio is what its radio has really carried while busy, in bytes a second. Zero means Input.RadioRate.
+	Radio float64
 	// Crowd is how many tablets a tablet finds in range, on average.
 	Crowd float64
 	// Lon and Lat are both zero if unknown.
@@ -107,11 +109,12 @@ func FromCity(city *scenario.City, released bool) *Input {
 		Vehicles: city.History.Vehicles, Views: CityViews(city), Nodes: city.Nodes, Roads: city.Roads,
 		StartupS: city.StartupS, JoinS: city.JoinS, RadioRate: scenario.BytesPerSecond(city.RadioAPMbps),
 	}
-	crowds := journey.CrowdsOf(city)
+	crowds, radios := journey.CrowdsOf(city), radiosOf(city)
 	for i, ap := range city.APs {
 		in.APs = append(in.APs, AP{
 			Disk:     int64(ap.StorageGB * 1e9),
 			Backhaul: scenario.BytesPerSecond(ap.BackhaulMbps),
+			Radio:    radios[i],
 			Crowd:    crowds[i].Size(),
 			Lon:      ap.Lon, Lat: ap.Lat,
 		})
@@ -130,6 +133,22 @@ func FromCity(city *scenario.City, released bool) *Input {
 		}
 	}
 	return in
+}
+
+// radiosOf gives what each radio carried in a city's history, or zero where nothing was measured.
+func radiosOf(city *scenario.City) []float64 {
+	signals, seconds := make([]float64, len(city.APs)), make([]float64, len(city.APs))
+	for _, v := range city.History.Vehicles {
+		for _, c := range v.Contacts {
+			signals[c.AP] += c.Signal() * float64(c.Leave-c.Enter)
+			seconds[c.AP] += float64(c.Leave - c.Enter)
+		}
+	}
+	full := scenario.BytesPerSecond(city.RadioAPMbps) * city.MeanProfile()
+	for ap := range signals {
+		signals[ap] *= full / max(seconds[ap], 1e-9)
+	}
+	return signals
 }
 
 func (in *Input) reserve() float64 { return cmp.Or(in.Reserve, DefaultReserve) }
@@ -161,7 +180,7 @@ func (in *Input) Check() error {
 		return fmt.Errorf("the reserve must be a share of the disk below 1, not %v", in.Reserve)
 	}
 	for i, ap := range in.APs {
-		if ap.Disk < 0 || !usable(ap.Backhaul) || !usable(ap.Crowd) {
+		if ap.Disk < 0 || !usable(ap.Backhaul) || !usable(ap.Radio) || !usable(ap.Crowd) {
 			return fmt.Errorf("access point %d has a negative disk, rate or crowd", i)
 		}
 	}

@@ -1,6 +1,10 @@
 package plan
 
-import "velmora.example/roadside.git/internal/plan/journey"
+import (
+	"cmp"
+
+	"velmora.example/roadside.git/internal/plan/journey"
+)
 
 const (
 	// fullWeight is the weight of a journey with plenty of slack and no backhaul to spare. One with
@@ -14,12 +18,8 @@ const (
 	// A miss that idle backhaul will make up for weighs this part of one that it won't. The two
 	// are equally likely where a tablet's share of its last relayStops backhauls is enoughRelay of
 	// its bitrate, and a journey of relayS can use half of that share.
-	relayedWeight, enoughRelay = 0.2, 0.55
-	relayStops, relayS         = 24, 3
+	relayStops, relayS = 24, 3
 
-	// A radio serves all who pass while their bitrates sum to no more than easyRadio times its rate.
-	// Beyond, it serves fewer in proportion, down to leastServed.
-	easyRadio, leastServed = 1.2, 0.25
 	// A journey with less weight than this left counts as covered.
 	leastWeight = 6
 )
@@ -41,7 +41,7 @@ func (c *catalogue) rateLinks() links {
 	l := links{make([]float32, len(c.in.APs)), make([]float32, len(c.in.APs))}
 	for i, ap := range c.in.APs {
 		l.relay[i], l.served[i] = float32(ap.Backhaul/bitrate/(1+ap.Crowd)), 1
-		if easy := easyRadio * c.in.RadioRate / bitrate; easy > 0 && ap.Crowd > easy {
+		if easy := easyRadio * cmp.Or(ap.Radio, c.in.RadioRate) / bitrate; easy > 0 && ap.Crowd > easy {
 			l.served[i] = float32(max(easy/ap.Crowd, leastServed))
 		}
 	}
@@ -55,8 +55,8 @@ func (l links) missWeight(stops []int32, slack float32) float32 {
 	for _, ap := range stops {
 		relay += l.relay[ap] / float32(len(stops))
 	}
-	relay *= slack / (slack + relayS) / enoughRelay
-	dear := relayedWeight + (1-relayedWeight)/(1+relay*relay*relay*relay)
+	relay *= slack / (slack + relayS) / float32(enoughRelay)
+	dear := float32(relayedWeight) + float32(1-relayedWeight)/(1+relay*relay*relay*relay)
 	return dear * fullWeight * (1 + urgency*urgentS/(urgentS+slack))
 }
 
