@@ -186,7 +186,7 @@ func (t *Tablet) lookAgain() {
 	for _, s := range t.streams {
 		if s.offeredBy != nil && s.offeredBy == t.radio && s.offeredUnder != t.number() {
 			s.offeredBy = nil
-			s.fetch.Offered(serve.Offer{})
+			s.fetch.Offered(nil)
 			t.hello(s, []serve.Look{{Track: s.track.ID}})
 		}
 	}
@@ -215,7 +215,7 @@ func (s *stream) offered(r *radio, w apapi.Welcome, sent time.Time) {
 		offer.Placed = nil
 	}
 	s.offeredBy, s.offeredUnder = r, w.Number
-	s.fetch.Offered(offer)
+	s.fetch.Offered([]serve.Offer{offer})
 	s.step()
 }
 

@@ -9,7 +9,6 @@ import (
 	"velmora.example/roadside.git/internal/chunk"
 	"velmora.example/roadside.git/internal/fetch"
 	"velmora.example/roadside.git/internal/placement"
-	"velmora.example/roadside.git/internal/serve"
 	"velmora.example/roadside.git/internal/title"
 )
 
@@ -62,7 +61,7 @@ func (v *View) seek(track int, index int32, asked float64) {
 	}
 	// Each track has its part of the view's room, so all fit whichever the player picks.
 	room := int64(float64(t.held.capacity) / float64(s.sharers) * float64(s.track.Bytes()) / float64(v.manifest.Bytes()))
-	s.fetch = fetch.NewView(t.fetchConfig(room), t.trip, asked, s.track.Shape(), index)
+	s.fetch = fetch.NewView(t.fetchConfig(room), t.trip, asked, []*chunk.Track{s.track.Shape()}, index)
 	s.suspect = chunk.NewSet(int32(len(s.track.Chunks)))
 	s.timer = time.AfterFunc(math.MaxInt64, func() {
 		t.mu.Lock()
@@ -107,7 +106,7 @@ func (s *stream) adoptHeld(room int64) {
 			return
 		}
 		s.pin(i, held)
-		s.fetch.Holds(i)
+		s.fetch.Holds(fetch.Part{Index: i})
 		if held.byRadio == (chunk.ID{Track: s.track.ID, Index: i}) && held.view != s.view.id {
 			held.view = s.view.id
 			kept := s.transfer(i, Kept, Unknown)
@@ -147,8 +146,8 @@ func (s *stream) step() {
 	s.notePause()
 	t.refreshForecast()
 	orders := s.fetch.Step(now)
-	for _, index := range orders.Drops {
-		s.drop(index)
+	for _, part := range orders.Drops {
+		s.drop(part.Index)
 	}
 	for _, order := range orders.Gets {
 		s.start(order)
@@ -158,8 +157,8 @@ func (s *stream) step() {
 			g.cancel()
 		}
 	}
-	if orders.Look != nil {
-		t.hello(s, []serve.Look{*orders.Look})
+	if len(orders.Looks) > 0 {
+		t.hello(s, slices.Clone(orders.Looks))
 	}
 	for _, staging := range orders.Stagings {
 		staging.Wants = slices.Clone(staging.Wants)

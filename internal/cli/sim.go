@@ -23,7 +23,10 @@ import (
 	"velmora.example/roadside.git/internal/sim/control"
 )
 
+const anyRendition = -1
+
 type simRun struct {
+	rendition                                  int
 	method, tablet                             string
 	logPath, outagesOf, historyPath, from, out string
 	plane                                      control.Options
@@ -46,6 +49,8 @@ func simCommand() *cobra.Command {
 	f := cmd.Flags()
 	f.StringVar(&r.method, "placement", sim.Scatter, "scatter, or a peer: top-titles, top-chunks, lru, sprinkler, femto, random, everything")
 	f.StringVar(&r.tablet, "tablet", string(fetch.Full), "full, or a peer: greedy, lookahead, player")
+	f.IntVar(&r.rendition, "rendition", anyRendition, "pin the tablets and the placement to this rung of the ladder, from 0 for the full one")
+	f.Float64SliceVar(&r.plane.RungUse, "rung-use", nil, "place the ladder's renditions for these `shares` of viewing, such as 0.5,0.3,0.1,0.1")
 	f.BoolVar(&r.fairAirtime, "fair-airtime", false, "have the radios share their time evenly among tablets, as stock ones do")
 	f.Float64Var(&r.radioGuess, "radio-guess", 1, "radio rate that the nodes are configured with, as a multiple of the real one")
 	f.StringVar(&r.logPath, "log", "", "write the transfer log to this file, gzipped if it ends in .gz")
@@ -68,6 +73,9 @@ func (r *simRun) simulate(ctx context.Context, w io.Writer, dir string) error {
 	}
 	if !(r.radioGuess > 0) {
 		return errors.New("--radio-guess must be above 0")
+	}
+	if r.rendition != anyRendition {
+		opt.Rendition = &r.rendition
 	}
 	opt.FairAirtime, opt.RadioGuess = r.fairAirtime, r.radioGuess
 	if r.plane.GraceSeconds == 0 {

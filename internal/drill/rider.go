@@ -113,7 +113,7 @@ func (r *rider) watch(now float64) float64 {
 	config := fetch.ConfigFor(r.Policy, &r.City.Physics)
 	r.views, r.viewing = r.views[1:], &viewing{
 		index: index, track: &r.tracks[view.Title], player: r.players.Player(index),
-		fetch:   fetch.NewView(config, r.trip, view.Start, &r.tracks[view.Title], view.First),
+		fetch:   fetch.NewView(config, r.trip, view.Start, []*chunk.Track{&r.tracks[view.Title]}, view.First),
 		arrived: map[int32]float64{}, gets: map[fetch.GetID]context.CancelFunc{},
 	}
 	return r.watch(now)
@@ -142,8 +142,8 @@ func (r *rider) obey(ctx context.Context, orders *fetch.Orders) (wake float64) {
 		r.viewing.fetch.Guided(nil)
 	}
 	v, radio := r.viewing, r.radio
-	for _, index := range orders.Drops {
-		delete(v.arrived, index)
+	for _, part := range orders.Drops {
+		delete(v.arrived, part.Index)
 	}
 	for _, get := range orders.Gets {
 		getting, cancel := context.WithCancel(ctx)
@@ -159,7 +159,7 @@ func (r *rider) obey(ctx context.Context, orders *fetch.Orders) (wake float64) {
 			cancel()
 		}
 	}
-	if orders.Look != nil {
+	if len(orders.Looks) > 0 {
 		go func() {
 			offer := serve.Offer{Placed: chunk.NewSet(v.track.Count)}
 			for _, id := range r.contents(radio.AP) {
@@ -170,7 +170,7 @@ func (r *rider) obey(ctx context.Context, orders *fetch.Orders) (wake float64) {
 			pause.For(ctx, duration(r.City.RadioRTTMs/1000))
 			r.tell(ctx, func() {
 				if r.radio == radio {
-					v.fetch.Offered(offer)
+					v.fetch.Offered([]serve.Offer{offer})
 				}
 			})
 		}()

@@ -1,6 +1,6 @@
 // Package fetch makes a tablet's choices: which chunk to ask for, where, and when to fall back.
 //
-// A View plays one track. It has no I/O and no clock. Its caller reports each event, then calls
+// A View plays one ladder of tracks. It has no I/O and no clock. Its caller reports each event, then calls
 // Step and carries out the Orders. The views of one tablet share a Trip. Neither is safe for
 // concurrent use.
 package fetch
@@ -55,6 +55,15 @@ type Config struct {
 	Seed uint64
 }
 
+// MaxRungs is the most tracks that a view's ladder may have.
+const MaxRungs = guide.MaxTracks
+
+// A Part is one chunk in one rung of the ladder. Rung 0 is the largest.
+type Part struct {
+	Index int32
+	Rung  int
+}
+
 // A GetID names one Get within its view.
 type GetID uint32
 
@@ -62,7 +71,8 @@ type GetID uint32
 // offset from earlier gets: it keeps what a radio get received until the chunk is whole or dropped.
 // A radio get and a cellular get of one chunk may run side by side, and the first to end wins.
 type Get struct {
-	ID GetID
+	ID   GetID
+	Rung int
 	// Cellular sends it to the origin, and not to the access point in range.
 	Cellular bool
 	Request  serve.Request
@@ -84,8 +94,8 @@ const (
 // Orders is what the caller must do after a Step. It reports the end of every Get, also of a
 // cancelled one, with Answered (for a refusal) or Ended.
 type Orders struct {
-	// Look, if not nil, goes to the access point in range. The answer goes to Offered.
-	Look *serve.Look
+	// Looks, if there are any, go to the access point in range together. The answers go to Offered.
+	Looks []serve.Look
 	// Guide, if not nil, goes through that access point to the origin. The answer goes to Guided.
 	Guide   *guide.Ask
 	Gets    []Get
@@ -93,7 +103,7 @@ type Orders struct {
 	// Stagings go through the access point in range. An answer goes to Staged, and may be lost.
 	Stagings []serve.Staging
 	// Drops are chunks, whole or in part, to delete.
-	Drops []int32
+	Drops []Part
 	// Wake is the latest time for the next Step. It may be +Inf.
 	Wake float64
 }

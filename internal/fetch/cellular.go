@@ -2,6 +2,7 @@ package fetch
 
 import (
 	"cmp"
+	"math"
 	"slices"
 
 	"velmora.example/roadside.git/internal/flow"
@@ -13,16 +14,23 @@ type fallback struct {
 	// early are chunks that no backhaul is likely to bring, and that are due where cellular is strained.
 	early []int32
 
-	fetching       int32 // the chunk, or -1
+	fetching       Part // or noPart
 	isAhead        bool
+	received       int64
 	started, retry float64
 }
 
+var noPart = Part{Index: -1}
+
 const (
-	// cellularMargin covers the round trip and a small dip in the rate, in seconds.
+	// cellularMargin covers a small dip in the rate, in seconds.
 	cellularMargin = 0.3
 	cellularRetry  = 0.5
 )
+
+// Received reports how many bytes the cellular Get under way has brought so far. The caller reports
+// this before each Step, so that a get which is too slow can give way to a smaller rung.
+func (v *View) Received(bytes int64) { v.fallback.received = bytes }
 
 // cellularRate is the best guess at the link's rate.
 func (v *View) cellularRate() float64 { return cmp.Or(v.trip.modem.rate, v.cfg.CellularRate) }
@@ -33,15 +41,20 @@ func (v *View) slowness(rate float64) float64 {
 	if rate <= 0 {
 		return 1
 	}
-	return 2 * float64(v.track.Bytes) / max(v.track.Seconds, 1e-3) / rate
+	return 2 * float64(v.rungs[v.lowest()].track.Bytes) / max(v.track.Seconds, 1e-3) / rate
 }
 
 // strain gives the chance that cellular lets the player stall here.
 func (v *View) strain() float64 { return strainOf(v.slowness(v.cellularRate())) }
 
 // strainAt gives the same for another place.
-func (v *View) strainAt(load *flow.Load) float64 {
-	return strainOf(v.slowness(cmp.Or(float64(load.CellularRate), v.cfg.CellularRate)))
+func (v *View) strainAt(load *flow.Load) float64 { return strainOf(v.slowness(v.cellularRateAt(load))) }
+
+func (v *View) cellularRateAt(load *flow.Load) float64 {
+	if v.cfg.CellularRate <= 0 {
+		return 0
+	}
+	return cmp.Or(float64(load.CellularRate), v.cfg.CellularRate)
 }
 
 func strainOf(slowness float64) float64 { return min(max(slowness-strainFrom, 0)/strainSpan, 1) }
@@ -49,11 +62,11 @@ func strainOf(slowness float64) float64 { return min(max(slowness-strainFrom, 0)
 // reserves reports a chunk that no backhaul should fetch as well, since cellular is on it and is
 // either early or scarce.
 func (v *View) reserves(i int32) bool {
-	return v.fallback.fetching == i && (v.fallback.isAhead || v.strain() > reserveStrain)
+	return v.fallback.fetching.Index == i && (v.fallback.isAhead || v.strain() > reserveStrain)
 }
 
 func (f *fallback) ended(now float64, g get, outcome Outcome) {
-	f.fetching = -1
+	f.fetching = noPart
 	if outcome != Whole && !g.cancelled {
 		f.retry = now + cellularRetry
 	}
@@ -63,32 +76,65 @@ func (f *fallback) ended(now float64, g get, outcome Outcome) {
 // avoids a stall. Until then it may fetch an early one.
 func (v *View) stepCellular(now float64) {
 	i, f := v.missing(v.next), &v.fallback
-	if v.cfg.CellularRate <= 0 || i == v.track.Count || f.fetching >= 0 {
+	if f.fetching != noPart {
+		v.watchCellular(now)
 		return
 	}
-	// Until its last call, scarce cellular is not spent on what the radio is likely to bring.
+	if v.cfg.CellularRate <= 0 || i == v.track.Count {
+		return
+	}
 	const furthest = 60
-	for v.strain() > scarceStrain && i != v.first && now < v.lastCall(i) && (v.asked.Has(i) || v.Expects(i) || v.isStaged(i)) {
+	for v.leftToRadio(now, i) {
 		v.wakeBy(now, v.lastCall(i))
-		if i = v.missing(i + 1); i == v.track.Count || v.due(i) > now+furthest {
+		i = v.missing(i + 1)
+		if i == v.track.Count || v.due(i) > now+furthest {
 			return
 		}
 	}
-	start := max(v.fallBackAt(i), f.retry)
-	if now >= start && (i == v.missing(v.next) && v.makeRoomBeside(i, 0) || v.makeRoom(i)) {
-		v.orderCellular(now, i, false)
+	start, p := max(v.fallBackAt(i), f.retry), v.cellularPart(now, i)
+	if now >= start && (i == v.missing(v.next) && v.makeRoomBeside(p, 0) || v.makeRoom(p)) {
+		v.orderCellular(now, p, false)
 		return
 	}
 	v.wakeBy(now, start)
-	f.early = slices.DeleteFunc(f.early, func(i int32) bool { return i < v.next || v.have.Has(i) || v.asked.Has(i) || v.isStaged(i) })
-	if len(f.early) > 0 && now >= f.retry && now+v.cellularTime(f.early[0]) < start && v.makeRoom(f.early[0]) {
-		v.orderCellular(now, f.early[0], true)
+	f.early = slices.DeleteFunc(f.early, func(i int32) bool { return i < v.next || v.playable.Has(i) || v.asked.Has(i) || v.isStaged(i) })
+	if len(f.early) == 0 || now < f.retry {
+		return
+	}
+	p = v.plannedPart(f.early[0])
+	if now+v.cellularTime(p) < start && v.makeRoom(p) {
+		v.orderCellular(now, p, true)
 	}
 }
 
-// cellularTime is the likely time for the rest of a chunk.
-func (v *View) cellularTime(i int32) float64 {
-	return float64(v.track.Size(i)-v.piece(i))/v.cellularRate() + cellularRoundTrip
+// leftToRadio reports a chunk that cellular leaves alone until its last call: one that the radio has
+// promised if there is a smaller rung to fall back on, or is likely to bring if cellular is scarce.
+func (v *View) leftToRadio(now float64, i int32) bool {
+	if i == v.first || now >= v.lastCall(i) {
+		return false
+	}
+	if v.asked.Has(i) && len(v.rungs) > 1 {
+		return true
+	}
+	return v.strain() > scarceStrain && (v.asked.Has(i) || v.Expects(i) || v.isStaged(i))
+}
+
+// cellularTime is the likely time for the rest of a chunk, and paddedTime allows for a slower link.
+func (v *View) cellularTime(p Part) float64 { return v.rest(p)/v.cellularRate() + cellularRoundTrip }
+func (v *View) paddedTime(p Part) float64   { return v.cellularTime(p) * max(v.trip.modem.pad, 1) }
+
+// cellularFits reports whether cellular, started now, should bring a chunk in time.
+func (v *View) cellularFits(now float64, p Part) bool {
+	return v.cfg.CellularRate > 0 && v.fallback.fetching == noPart && now+v.cellularTime(p)*fitPad+cellularMargin <= v.due(p.Index)
+}
+
+// cellularPart gives a chunk in the best rung, from the planned one down, that cellular should bring in time.
+func (v *View) cellularPart(now float64, i int32) Part {
+	p := v.plannedPart(i)
+	for p.Rung < v.lowest() && !v.cellularFits(now, p) {
+		p.Rung++
+	}
+	return p
 }
 
 // lastCall gives the last time at which cellular could start on a chunk and, with luck, not stall.
@@ -97,26 +143,66 @@ func (v *View) lastCall(i int32) float64 {
 	if v.cfg.CellularRate <= 0 {
 		return v.due(i)
 	}
-	return v.due(i) - min(v.cellularTime(i), longestCall*v.track.Seconds) - cellularMargin
+	if len(v.rungs) > 1 {
+		return v.due(i) - min(v.paddedTime(Part{i, v.lowest()}), longestCall*v.track.Seconds) - cellularMargin - callCushion
+	}
+	return v.due(i) - min(v.cellularTime(Part{i, 0}), longestCall*v.track.Seconds) - cellularMargin
 }
 
 // fallBackAt gives the time at which a chunk must start over cellular.
 func (v *View) fallBackAt(i int32) float64 {
-	c := &v.contact
-	start := v.due(i) - v.cellularTime(i)*max(v.trip.modem.pad, 1) - cellularMargin
+	c, p := &v.contact, v.plannedPart(i)
+	start := v.due(i) - v.paddedTime(p) - cellularMargin
+	if len(v.rungs) > 1 { // There must be time to find the link too slow, and to fetch a smaller rung.
+		start = max(start, v.due(i)-longestLead) - cushion
+	}
 	if i == v.first && v.trip.inRange && (!c.offered || v.asked.Has(i)) {
 		// A start on cellular is late anyway, so the radio gets a moment to show what it can do:
 		// less of one where cellular is slow.
 		const headStart = 0.6
-		lead := max(headStart-max(v.cellularTime(i)-v.track.Seconds/2, 0), 0)
+		lead := max(headStart-max(v.cellularTime(Part{i, v.lowest()})-v.track.Seconds/2, 0), 0)
 		return max(start, v.nominal(i)-v.cfg.Startup+lead)
 	}
 	return start
 }
 
-func (v *View) orderCellular(now float64, i int32, ahead bool) {
+func (v *View) orderCellular(now float64, p Part, ahead bool) {
 	f := &v.fallback
-	f.fetching, f.isAhead = i, ahead
-	f.started = now
-	v.order(get{index: i, cellular: true}, serve.Request{Within: float32(v.due(i) - now), Worth: 1})
+	f.fetching, f.isAhead = p, ahead
+	f.started, f.received = now, 0
+	v.order(get{Part: p, cellular: true}, serve.Request{Within: float32(v.due(p.Index) - now), Worth: 1})
+	v.watchCellular(now)
+}
+
+// cellularEnd gives when the get under way should end, and its rate so far.
+func (v *View) cellularEnd(now float64) (end, rate float64) {
+	f := &v.fallback
+	rate = v.cellularRate()
+	if now >= f.started+watchEvery {
+		rate = max(float64(f.received), 1) / (now - f.started - cellularRoundTrip)
+	}
+	return now + math.Max(v.rest(f.fetching)-float64(f.received), 0)/rate, rate
+}
+
+// cellularBrings reports whether cellular is on a chunk, and should bring it in time.
+func (v *View) cellularBrings(now float64, i int32) bool {
+	if v.fallback.fetching.Index != i {
+		return false
+	}
+	end, _ := v.cellularEnd(now)
+	return end < v.due(i)
+}
+
+// watchCellular gives up a get that is going to be late, if the smallest rung would be here sooner.
+func (v *View) watchCellular(now float64) {
+	p := v.fallback.fetching
+	if len(v.rungs) == 1 || p.Index < v.next {
+		return
+	}
+	v.wakeBy(now, now+watchEvery)
+	end, rate := v.cellularEnd(now)
+	instead := now + cellularRoundTrip + v.rest(Part{p.Index, v.lowest()})/rate
+	if now >= v.fallback.started+watchEvery && end > v.due(p.Index) && instead+cellularMargin < end {
+		v.cancel(func(g *get) bool { return g.cellular })
+	}
 }

@@ -1,11 +1,15 @@
 package fetch
 
-import "math/bits"
+import (
+	"math"
+	"math/bits"
+)
 
-// How far ahead Player fetches, and Lookahead relays, in seconds.
+// How far ahead Player fetches, Lookahead relays and Greedy relays, in seconds.
 const (
 	playerBuffer   = 60
 	lookaheadRelay = 12
+	greedyRelay    = 1200
 )
 
 // planInOrder plans for Player and Lookahead: the sooner a chunk is due, the more it is worth.
@@ -16,29 +20,86 @@ func (v *View) planInOrder(now float64) {
 		takeUntil = v.firstAfter(now - v.lag + playerBuffer)
 		relayUntil = takeUntil
 	}
+	v.followBuffer(now)
 	for i := v.missing(v.next); i < relayUntil; i = v.missing(i + 1) {
-		if !c.has(i) {
-			c.relays = append(c.relays, v.bySoonest(now, i))
+		if !c.has(v.plannedPart(i)) {
+			c.relays = append(c.relays, v.bySoonest(now, v.plannedPart(i)))
 		}
 	}
-	v.listTakes(now, takeUntil, v.track.Seconds)
+	v.listInOrder(now, takeUntil)
 }
 
-func (v *View) bySoonest(now float64, i int32) choice {
-	return choice{i, float32(1 / (1 + max(v.due(i)-now, 0)))}
-}
-
-// listTakes lists the offered chunks before the given one, in order, and as many as the radio could bring in the given seconds.
-func (v *View) listTakes(now float64, until int32, seconds float64) {
+// planGreedily plans for Greedy. It takes what it meets, and relays and stages in order what its
+// route should not meet.
+func (v *View) planGreedily(now float64) {
+	const mostRelays = 48 // more than a contact and the stops that it stages at can bring
 	c := &v.contact
-	fastest := max(v.cfg.LinkRate, float64(c.offer.Load.RadioRate))
-	most := int(seconds*fastest/float64(v.track.Bytes)) + 2*openTakes
-	for w := v.next / 64; w*64 < until && len(c.takes) < most; w++ {
-		for left := (c.offer.Placed.Word(w) | c.offer.Spare.Word(w)) &^ v.have[w]; left != 0; left &= left - 1 {
-			i := w*64 + int32(bits.TrailingZeros64(left))
-			if i >= v.next && i < until && len(c.takes) < most {
-				c.takes = append(c.takes, v.bySoonest(now, i))
-			}
+	v.forgetStaged(now)
+	v.stalled = max(v.lag, now-v.nominal(v.next))
+	for i := range v.outlook.routes {
+		v.walk(now, &v.outlook.routes[i], nil)
+	}
+	v.followBuffer(now)
+	v.listInOrder(now, v.track.Count)
+	until := v.firstAfter(now + greedyRelay)
+	for i := v.missing(v.next); i < until && len(c.relays) < mostRelays; i = v.missing(i + 1) {
+		p := v.plannedPart(i)
+		if !c.has(p) && !v.Expects(i) && !v.isStaged(i) {
+			c.relays = append(c.relays, v.bySoonest(now, p))
 		}
+	}
+	v.stageOnce(now)
+}
+
+func (v *View) bySoonest(now float64, p Part) choice {
+	return newChoice(p, 1/(1+max(v.due(p.Index)-now, 0)))
+}
+
+// listInOrder lists the offered chunks before the given one, in the planned rung or a better one, and
+// as many as the radio could bring before the next plan.
+func (v *View) listInOrder(now float64, until int32) {
+	c, rung := &v.contact, v.plannedPart(v.next).Rung
+	fastest := max(v.cfg.LinkRate, float64(c.load.RadioRate))
+	most := int(v.replanEvery()*fastest/float64(v.rungs[rung].track.Bytes)) + 2*openTakes
+	for w := v.next / 64; w*64 < until && len(c.takes) < most; w++ {
+		listed := v.playable[w]
+		for r := rung; r >= max(rung-int(bolaAbove), 0); r-- {
+			for left := c.offeredWord(r, w) &^ listed; left != 0; left &= left - 1 {
+				i := w*64 + int32(bits.TrailingZeros64(left))
+				if i >= v.next && i < until {
+					c.takes = append(c.takes, v.bySoonest(now, Part{i, r}))
+				}
+			}
+			listed |= c.offeredWord(r, w)
+		}
+	}
+}
+
+// followBuffer plans one rung for all that is still to be fetched, by BOLA: the fuller the buffer, the
+// higher. The buffer is the playing time in hand, in which a hole ahead counts for less than its end.
+func (v *View) followBuffer(now float64) {
+	if !v.followsBuffer() {
+		return
+	}
+	buffer, weight := max(v.due(v.next)-now, 0), 1.0
+	for i := v.next; i < v.track.Count && buffer < 2*bolaFull && weight > 0.01; i++ {
+		if v.playable.Has(i) || bolaExpects > 0 && v.Expects(i) {
+			buffer += weight * v.track.Seconds
+		} else {
+			weight *= bolaHole
+		}
+	}
+	span := -math.Log(v.rungs[v.lowest()].size)
+	gamma := span / (bolaFull/bolaLow - 1)
+	best, most := 0, math.Inf(-1)
+	for r, rung := range v.rungs {
+		utility := 1 + span*rung.picture
+		score := (bolaLow/gamma*(utility+gamma) - buffer) / rung.size
+		if score > most {
+			best, most = r, score
+		}
+	}
+	for b := v.next / block; int(b) < len(v.planned); b++ {
+		v.planned[b] = uint8(best)
 	}
 }

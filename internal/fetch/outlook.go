@@ -20,9 +20,9 @@ type hop struct {
 // A route is one way ahead, known or guessed. Its first hop is the access point in range.
 type route struct {
 	hops []hop
-	// copies has a set for each hop, end to end: what the placement puts there.
+	// copies has a set for each hop and rung, end to end: what the placement puts there.
 	copies []uint64
-	// once and twice are the chunks that it meets in time, and at least two times.
+	// once and twice are the chunks that it meets in time, and at least two times, rung after rung.
 	once, twice chunk.Set
 	end         float64 // the time at its last hop
 }
@@ -35,7 +35,7 @@ type outlook struct {
 	told   bool
 	number placement.Number
 	likely []guide.Likely
-	// density is in 255ths, for each block of chunks.
+	// density is in 255ths, for each block of chunks of each rung.
 	density []uint8
 	// stay is the usual length of this contact, and usualHop the usual time between any two.
 	stay, usualHop float64
@@ -45,11 +45,24 @@ type outlook struct {
 // block is the number of chunks that share one entry in the tables of a forecast.
 const block = guide.Block
 
-func newOutlook(seed uint64, track *chunk.Track) outlook {
-	return outlook{
-		entries: -1, stay: flow.UsualStay, usualHop: flow.UsualHop, density: make([]uint8, guide.Blocks(track.Count)),
-		ask: guide.Ask{Tracks: []chunk.TrackID{track.ID}, Count: track.Count, Seed: seed << 20},
+func newOutlook(seed uint64, ladder []*chunk.Track) outlook {
+	o := outlook{entries: -1, stay: flow.UsualStay, usualHop: flow.UsualHop, ask: guide.Ask{Count: ladder[0].Count, Seed: seed << 20}}
+	for _, track := range ladder {
+		o.ask.Tracks = append(o.ask.Tracks, track.ID)
 	}
+	o.density = make([]uint8, len(ladder)*guide.Blocks(o.ask.Count))
+	return o
+}
+
+// ofRung picks one rung's set from those of all rungs.
+func (o *outlook) ofRung(sets chunk.Set, rung int) chunk.Set {
+	words := chunk.Words(o.ask.Count)
+	return sets[rung*words:][:words]
+}
+
+// densityOf gives the share of busy access points that hold a chunk.
+func (o *outlook) densityOf(rung int, index int32) float64 {
+	return float64(o.density[rung*guide.Blocks(o.ask.Count)+int(index/block)]) / math.MaxUint8
 }
 
 // follow moves the routes along to the access point in range, and drops what was wrong.
@@ -58,7 +71,8 @@ func (o *outlook) follow(t *Trip) {
 	if len(o.routes) != count {
 		o.routes = make([]route, count)
 		for i := range o.routes {
-			o.routes[i] = route{once: chunk.NewSet(o.ask.Count), twice: chunk.NewSet(o.ask.Count)}
+			words := len(o.ask.Tracks) * chunk.Words(o.ask.Count)
+			o.routes[i] = route{once: make(chunk.Set, words), twice: make(chunk.Set, words)}
 		}
 	}
 	if o.entries == t.entries || t.ap == flow.None {
@@ -182,22 +196,25 @@ func (r *route) extend(w *guide.Way, inRange int32) {
 	}
 }
 
-// meet counts a hop's copies from the given chunk on.
-func (r *route) meet(held chunk.Set, from int32) {
-	mask := ^uint64(0) << (from % 64)
-	for w := int(from / 64); w < len(held); w++ {
-		met := held[w] & mask
-		r.twice[w] |= r.once[w] & met
-		r.once[w] |= met
-		mask = ^uint64(0)
+// meet counts the copies of a route's n-th hop, from the given chunk on.
+func (o *outlook) meet(r *route, n int, from int32) {
+	held, words := r.heldAt(n), chunk.Words(o.ask.Count)
+	for start := 0; start < len(held); start += words {
+		mask := ^uint64(0) << (from % 64)
+		for w := start + int(from/64); w < start+words; w++ {
+			met := held[w] & mask
+			r.twice[w] |= r.once[w] & met
+			r.once[w] |= met
+			mask = ^uint64(0)
+		}
 	}
 }
 
 // Expects reports whether the view counts on meeting a placed copy of the chunk in time.
 func (v *View) Expects(index int32) bool {
-	met := 0
+	met, rung := 0, v.plannedPart(index).Rung
 	for _, r := range v.outlook.routes {
-		if r.once.Has(index) {
+		if v.outlook.ofRung(r.once, rung).Has(index) {
 			met++
 		}
 	}

@@ -8,7 +8,12 @@ import (
 
 // balance compares need and supply for one block of chunks.
 type balance struct {
-	need   links
+	// first is the block's first chunk, and wanted has a bit for each that is still to be played.
+	first  int32
+	wanted uint8
+	// needs is by rung, and rung is the one that is planned.
+	needs  [MaxRungs]links
+	rung   int
 	supply supply
 	// strain sums the strain on cellular over the hops at which the block comes due.
 	strain, hops float64
@@ -23,20 +28,32 @@ type balance struct {
 // links has a figure for the backhauls and one for the radios.
 type links struct{ relay, radio float64 }
 
-// weigh sets each block's pressure. A chunk in hand eases every later shortage too.
-func (v *View) weigh(now float64, blocks []balance) {
-	var need, bid links
-	var have supply
-	strained := v.strain()
-	helpless := min(max(v.slowness(v.cellularRate())-nearFrom, 0)/2, 1)
+func (l links) plus(m links) links  { return links{l.relay + m.relay, l.radio + m.radio} }
+func (l links) minus(m links) links { return links{l.relay - m.relay, l.radio - m.radio} }
+
+// weighWatching sets the chance that each block is watched.
+func (v *View) weighWatching(now float64, blocks []balance) {
 	sampling := samplers * math.Exp(-(v.track.Start(v.next)-v.track.Start(v.first))/meanSampled)
 	sampling /= sampling + 1 - samplers
 	ahead, each := max(v.nominal(v.next)-now, 0), block*v.track.Seconds
 	stays, samples := math.Exp(-ahead/meanView), math.Exp(-ahead/meanSampled)
 	staysOn, samplesOn := math.Exp(-each/meanView), math.Exp(-each/meanSampled)
 	for i := range blocks {
+		blocks[i].watched = (1-sampling)*stays + sampling*samples
+		stays, samples = stays*staysOn, samples*samplesOn
+	}
+}
+
+// weigh sets each block's pressure. A chunk in hand eases every later shortage too.
+func (v *View) weigh(now float64, blocks []balance) {
+	var need, bid links
+	var have supply
+	strained := v.strain()
+	// Where cellular can't help, the links go first to whoever is nearest to stalling.
+	favour := nearFirst * min(max(v.slowness(v.cellularRate())-nearFrom, 0)/2, 1)
+	for i := range blocks {
 		b := &blocks[i]
-		need.relay, need.radio = need.relay+b.need.relay, need.radio+b.need.radio
+		need = need.plus(b.needs[b.rung])
 		have.add(&b.supply, 1)
 		if b.hops > 0 {
 			strained = b.strain / b.hops
@@ -45,12 +62,11 @@ func (v *View) weigh(now float64, blocks []balance) {
 			most := v.lateCost(strained)
 			bid = links{price(need.relay, &have.relay, most), price(need.radio, &have.radio, most)}
 		}
-		b.watched = (1-sampling)*stays + sampling*samples
-		// Where cellular can't help, the links go first to whoever is nearest to stalling.
-		weight := b.watched * (1 - helpless*nearFirst*(1-1/(1+(ahead+v.lag+float64(i)*each)/nearSeconds)))
+		ahead := max(v.due(b.first)-now, 0)
+		distance := ahead / (ahead + nearSeconds)
+		weight := b.watched * (1 - favour*distance)
 		b.pressure = links{weight * bid.relay, weight * bid.radio}
 		b.relief = strained * max(b.pressure.relay, b.pressure.radio)
-		stays, samples = stays*staysOn, samples*samplesOn
 	}
 	for i := len(blocks) - 2; i >= 0; i-- {
 		b, later := &blocks[i], &blocks[i+1]
@@ -73,6 +89,7 @@ func price(need float64, have *[flow.Levels]float32, most float64) (bid float64)
 
 // shortage gives the chance that a need exceeds a supply, both being rough. Its tails are long.
 func shortage(need, have float64) float64 {
-	doubt := doubtFloor + doubtRoot*math.Sqrt(need+have)
-	return 0.5 + 0.5*(need-have)/math.Sqrt(sq(doubt)+sq(need-have))
+	return 0.5 + 0.5*(need-have)/math.Sqrt(sq(doubt(need, have))+sq(need-have))
 }
+
+func doubt(need, have float64) float64 { return doubtFloor + doubtRoot*math.Sqrt(max(need+have, 0)) }

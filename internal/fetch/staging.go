@@ -32,7 +32,7 @@ func (v *View) unstage(which func(stagedChunk) bool) {
 
 // forgetStaged drops what was staged here, where the offer now speaks, or off the route.
 func (v *View) forgetStaged(now float64) {
-	v.unstage(func(s stagedChunk) bool { return s.ap == v.trip.ap || s.until < now || v.have.Has(s.index) })
+	v.unstage(func(s stagedChunk) bool { return s.ap == v.trip.ap || s.until < now || v.has(v.plannedPart(s.index)) })
 }
 
 // stageOnce stages once in a contact, as soon as the way ahead is known.
@@ -51,9 +51,9 @@ func (v *View) stage(now float64) {
 	}
 	v.stageOpening(now)
 	open := slices.DeleteFunc(slices.Clone(c.relays), func(one choice) bool { return v.isStaged(one.index) || v.asked.Has(one.index) })
-	here := v.supplyAt(&c.offer.Load).relay[flow.Levels-1]
-	for n := int(float64(here)*(c.leave-now) + 0.5); n > 0 && len(open) > 0; n-- {
-		open.pop()
+	here := v.supplyAt(&c.load).relay[flow.Levels-1]
+	for left := float64(here) * (c.leave - now); len(open) > 0 && left >= v.rungs[open[0].rung].size/2; {
+		left -= v.rungs[open.pop().rung].size
 	}
 	arrive, likely := v.trip.entered, 1.0
 	for n, turn := range v.outlook.likely {
@@ -72,28 +72,38 @@ func (v *View) stage(now float64) {
 // stageOpening has the next access point pull the view's first chunk too, if this one may be gone
 // before it has relayed it.
 func (v *View) stageOpening(now float64) {
-	if c := &v.contact; v.have.Has(v.first) || v.next != v.first || c.has(v.first) || c.leave > now+openingStay {
+	c, p := &v.contact, v.plannedPart(v.first)
+	if v.playable.Has(v.first) || v.next != v.first || c.has(p) || c.leave > now+openingStay {
 		return
 	}
 	turn := v.outlook.likely[0]
 	if turn.To != v.trip.ap {
 		arrive := max(v.trip.entered+float64(turn.Hop)*v.trip.lately-now, v.track.Seconds)
 		v.pending.Stagings = append(v.pending.Stagings, serve.Staging{
-			AP: turn.To, Track: v.track.ID, Arrive: float32(2 * arrive), Wants: []serve.Want{{Index: v.first, Worth: 1}},
+			AP: turn.To, Track: v.rungs[p.Rung].track.ID, Arrive: float32(2 * arrive), Wants: []serve.Want{{Index: v.first, Worth: 1}},
 		})
 	}
 }
 
 func (v *View) stageAt(now float64, ap int32, arrive, likely float64, open *choices) {
-	st := serve.Staging{AP: ap, Track: v.track.ID, Arrive: float32(arrive - now)}
+	st := serve.Staging{AP: ap, Arrive: float32(arrive - now)}
 	first := v.firstAfter(arrive + 2*reachMargin + reachDoubt*(arrive-now))
-	for len(*open) > 0 && len(st.Wants) < int(stageWants) {
-		if best := open.pop(); best.index >= first {
+	var others choices // A staging is for one track: that of its best chunk.
+	for bytes := 0.0; len(*open) > 0 && bytes < stageWants && len(st.Wants) < serve.MostStaged; {
+		best := open.pop()
+		r := &v.rungs[best.rung]
+		switch {
+		case best.index < first:
+		case len(st.Wants) > 0 && r.track.ID != st.Track:
+			others = append(others, best)
+		default:
+			st.Track, bytes = r.track.ID, bytes+r.size
 			st.Wants = append(st.Wants, serve.Want{Index: best.index, Worth: best.worth * float32(likely*stageBid)})
 			v.stagedSet.Add(best.index)
 			v.staged = append(v.staged, stagedChunk{best.index, ap, now + 1.5*(arrive-now)})
 		}
 	}
+	*open = append(*open, others...)
 	if len(st.Wants) == 0 {
 		return
 	}

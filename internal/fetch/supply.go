@@ -7,10 +7,14 @@ import (
 )
 
 // supply is how many chunks a tablet can count on getting for each of flow.Bids: over a backhaul,
-// and over the radio.
-type supply struct{ relay, radio [flow.Levels]float32 }
+// and over the radio. Chunks are those of the largest rung. cellular is what that link could bring.
+type supply struct {
+	relay, radio [flow.Levels]float32
+	cellular     float32
+}
 
 func (s *supply) add(more *supply, times float64) {
+	s.cellular += more.cellular * float32(times)
 	for k := range flow.Levels {
 		s.relay[k] += more.relay[k] * float32(times)
 		s.radio[k] += more.radio[k] * float32(times)
@@ -24,6 +28,7 @@ func (v *View) supplyAt(load *flow.Load) (s supply) {
 	relay := float32(linkShare) * load.BackhaulRate * perByte / sharers
 	radio := float32(linkShare) * cmp.Or(load.RadioRate, float32(v.cfg.RadioRate)) * perByte / sharers
 	link := float32(linkShare) * cmp.Or(load.LinkRate, float32(v.cfg.LinkRate)) * perByte
+	s.cellular = min(float32(v.cellularRateAt(load))*perByte, 1/float32(v.track.Seconds))
 	for k := range flow.Levels {
 		s.relay[k] = relay * (1 - load.BackhaulTaken[k])
 		s.radio[k] = min(link, radio*(1-load.RadioTaken[k]))
@@ -37,7 +42,7 @@ func (v *View) walk(now float64, r *route, blocks []balance) (perSecond supply) 
 	clear(r.once)
 	clear(r.twice)
 	if r.end = now; len(r.hops) == 0 {
-		here := v.supplyAt(&v.contact.offer.Load)
+		here := v.supplyAt(&v.contact.load)
 		perSecond.add(&here, 0.5)
 		return perSecond
 	}
@@ -48,13 +53,13 @@ func (v *View) walk(now float64, r *route, blocks []balance) (perSecond supply) 
 		pace += (v.trip.pace - pace) / 8
 		state, load := h.load.State(), h.load.Load()
 		if state == flow.Unreported {
-			load = v.contact.offer.Load
+			load = v.contact.load
 		}
 		if first := v.firstAfter(r.end + reachMargin + reachDoubt*(r.end-now)); state != flow.Dark && first < v.track.Count {
-			r.meet(r.heldAt(n+1), first)
+			v.outlook.meet(r, n+1, first)
 			here, stay := v.supplyAt(&load), max(float64(h.turn.Stay)*pace-v.cfg.Join, 0)
 			total.add(&here, stay)
-			if b := int(first-v.next) / block; b < len(blocks) {
+			if b := int(first/block - v.next/block); b < len(blocks) {
 				blocks[b].supply.add(&here, stay*weight)
 				blocks[b].hops += weight
 				blocks[b].strain += weight * v.strainAt(&load)

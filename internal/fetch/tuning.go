@@ -101,3 +101,32 @@ const (
 	earlyLead  = 20.0
 	earlyMost  = 4
 )
+
+// Ladders.
+const (
+	leastTake     = 0.0
+	roomyDeadline = 1.0
+	fullBid       = 3.0
+	rungSupply    = 1.0
+	rungRadio     = 1.0
+	farSupply     = 0.5
+	cellularShare = 0.15
+	stepWeight    = 2.0
+	rungDoubt     = 0.5
+	hedgeUp       = 0.02
+	hedgeDown     = 0.02
+	rescueLead    = 8.0
+	stepDownLead  = 5.0
+	rescueBid     = 0.35
+	rungSoon      = 12.0
+	fitPad        = 1.1
+	callCushion   = 0.5
+	longestLead   = 8.0
+	cushion       = 1.0
+	watchEvery    = 0.4
+	bolaLow       = 10.0
+	bolaFull      = 60.0
+	bolaHole      = 0.0
+	bolaAbove     = 0.0
+	bolaExpects   = 0.0
+)

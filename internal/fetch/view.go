@@ -9,22 +9,29 @@ import (
 	"velmora.example/roadside.git/internal/serve"
 )
 
-// View is the fetching for one playback of one track. A seek starts another view.
+// View is the fetching for one playback of one ladder. A seek starts another view.
 type View struct {
-	cfg   Config
+	cfg  Config
+	trip *Trip
+	// rungs are the renditions, largest first. track is the first of them, which gives the chunks' times.
+	rungs []rung
 	track *chunk.Track
-	trip  *Trip
 
 	// Chunk i is on time until epoch + track.Start(i). The player runs lag seconds behind that.
 	first, next int32
 	epoch, lag  float64
 	stalled     float64 // the lag, and the stall under way, at the last plan
 
-	have, asked chunk.Set // whole; being fetched over the radio
-	held        int64     // bytes of both, and of the pieces
-	pieces      []piece
-	gets        []get
-	lastID      GetID
+	// planned has the rung to fetch for each block of chunks, and playing is the last handed over.
+	planned []uint8
+	playing int
+
+	// playable are the chunks that are whole in any rung, and asked those being fetched over the radio.
+	playable, asked chunk.Set
+	held            int64 // bytes of both, and of the pieces
+	pieces          []piece
+	gets            []get
+	lastID          GetID
 
 	contact   contact
 	outlook   outlook
@@ -35,41 +42,49 @@ type View struct {
 	out, pending Orders
 }
 
-// A piece is the start of a chunk whose transfer was cut off.
-type piece struct {
-	index int32
-	bytes int64
+// A rung is one rendition of the ladder.
+type rung struct {
+	track *chunk.Track
+	// size is a share of the largest rendition's, and picture is from 0 to 1.
+	size, picture float64
+	// have are the whole chunks, and refused those not to ask for again before the next plan.
+	have, refused chunk.Set
 }
 
 // A get is a Get that has not ended.
 type get struct {
+	Part
 	id                         GetID
-	index                      int32
 	from                       int64
 	cellular, relay, cancelled bool
 }
 
-// NewView starts playing a track at the given chunk.
-func NewView(cfg Config, trip *Trip, now float64, track *chunk.Track, first int32) *View {
+// NewView starts playing at the given chunk. The ladder has one or more tracks with the same chunk
+// times, largest first, and at most MaxRungs.
+func NewView(cfg Config, trip *Trip, now float64, ladder []*chunk.Track, first int32) *View {
+	track := ladder[0]
 	// The view's sets are read together, so they lie together.
-	words := len(chunk.NewSet(track.Count))
-	sets := make(chunk.Set, 4*words)
-	return &View{
-		cfg: cfg, track: track, trip: trip, first: first, next: first,
-		epoch: now + cfg.Startup - track.Start(first),
-		have:  sets[:words], asked: sets[words : 2*words], stagedSet: sets[2*words : 3*words],
-		fallback: fallback{fetching: -1},
-		outlook:  newOutlook(cfg.Seed, track),
-		contact:  contact{number: -1, refused: sets[3*words:]},
+	words := chunk.Words(track.Count)
+	sets := make(chunk.Set, (3+2*len(ladder))*words)
+	newSet := func() (set chunk.Set) {
+		set, sets = sets[:words:words], sets[words:]
+		return set
 	}
-}
-
-// Holds reports a whole, verified chunk that the tablet has from an earlier view.
-func (v *View) Holds(index int32) {
-	if index >= v.next && index < v.track.Count && !v.have.Has(index) {
-		v.have.Add(index)
-		v.held += v.track.Size(index)
+	v := &View{
+		cfg: cfg, track: track, trip: trip, first: first, next: first, playing: noRung,
+		epoch:    now + cfg.Startup - track.Start(first),
+		planned:  make([]uint8, track.Count/block+1),
+		playable: newSet(), asked: newSet(), stagedSet: newSet(),
+		fallback: fallback{fetching: noPart},
+		outlook:  newOutlook(cfg.Seed, ladder),
+		contact:  contact{number: -1},
 	}
+	share := func(t *chunk.Track) float64 { return float64(max(t.Bytes, 1)) / float64(max(track.Bytes, 1)) }
+	for _, t := range ladder {
+		picture := chunk.Picture(share(t), share(ladder[len(ladder)-1]))
+		v.rungs = append(v.rungs, rung{track: t, size: share(t), picture: picture, have: newSet(), refused: newSet()})
+	}
+	return v
 }
 
 // Playing reports that the player needs the given chunk next, at the given time. The chunks before
@@ -81,27 +96,32 @@ func (v *View) Playing(index int32, due float64) {
 		v.drop(v.next)
 	}
 	v.lag = due - v.nominal(index)
-	// A player that is far behind was paused. Its old schedule means nothing any more.
+	// A player that is far behind was paused, and one with a ladder has nothing to catch up with.
+	// Their old schedules mean nothing any more.
 	const longestStall = 600
-	if v.lag < -1e-6 || v.lag > longestStall {
+	if v.lag < -1e-6 || v.lag > longestStall || v.lag > 1e-6 && v.choosesRungs() {
 		v.epoch, v.lag = v.epoch+v.lag, 0
 		moved = true
 	}
-	if moved && (!v.cfg.Policy.guided() || v.outran()) {
+	if moved && (!v.cfg.Policy.guided() || v.followsBuffer() || v.outran()) {
 		v.contact.planned = math.Inf(-1)
 	}
 }
 
 // outran reports a player that has got ahead of the plan, as one that fills its own buffer can.
 func (v *View) outran() bool {
-	return !v.have.Has(v.next) && !v.asked.Has(v.next) && !v.contact.refused.Has(v.next)
+	if v.next >= v.track.Count || v.choosesRungs() { // With a ladder, rescue sees to the next chunks.
+		return false
+	}
+	return !v.playable.Has(v.next) && !v.asked.Has(v.next) && !v.rungs[0].refused.Has(v.next)
 }
 
 // Answered reports an access point's verdict on a Get: when it is first given, and when an
 // admitted request is withdrawn before its first byte. A refusal ends the Get.
 func (v *View) Answered(now float64, id GetID, verdict serve.Verdict) {
-	if at := v.getAt(id); at >= 0 && verdict != serve.Admitted {
-		v.contact.refuse(now, v.gets[at], verdict, v.gets[at].index == v.first)
+	at := v.getAt(id)
+	if at >= 0 && verdict != serve.Admitted {
+		v.refused(now, v.gets[at].Part, verdict)
 		v.Ended(now, id, 0, Cut)
 	}
 }
@@ -114,28 +134,28 @@ func (v *View) Ended(now float64, id GetID, bytes int64, outcome Outcome) {
 	}
 	g := v.gets[at]
 	v.gets = slices.Delete(v.gets, at, at+1)
-	size := v.track.Size(g.index)
+	size := v.size(g.Part)
 	if g.cellular {
 		v.trip.modem.measure(bytes, now-v.fallback.started)
 		v.fallback.ended(now, g, outcome)
 	} else {
-		v.asked.Remove(g.index)
+		v.asked.Remove(g.Index)
 		v.held -= size - g.from
 		v.contact.ended(g, outcome)
 	}
 	switch {
-	case v.have.Has(g.index):
-	case g.index < v.next:
-		v.pending.Drops = append(v.pending.Drops, g.index)
+	case v.has(g.Part):
+	case g.Index < v.next:
+		v.pending.Drops = append(v.pending.Drops, g.Part)
 	case outcome == Whole:
-		v.setPiece(g.index, 0)
-		v.Holds(g.index)
-		v.cancel(g.index)
+		v.setPiece(g.Part, 0)
+		v.Holds(g.Part)
+		v.cancel(func(other *get) bool { return other.Index == g.Index && (other.Rung >= g.Rung || other.cellular) })
 	case outcome == Corrupt:
-		v.setPiece(g.index, 0)
-		v.cancel(g.index)
-	case !g.cellular && g.from == v.piece(g.index) && g.from+bytes < size:
-		v.setPiece(g.index, g.from+bytes)
+		v.setPiece(g.Part, 0)
+		v.cancel(func(other *get) bool { return other.Part == g.Part })
+	case !g.cellular && g.from == v.piece(g.Part) && g.from+bytes < size:
+		v.setPiece(g.Part, g.from+bytes)
 	}
 }
 
@@ -145,7 +165,7 @@ func (v *View) Step(now float64) *Orders {
 	v.stepRadio(now)
 	v.stepCellular(now)
 	v.out, v.pending = v.pending, Orders{
-		Gets: v.out.Gets[:0], Cancels: v.out.Cancels[:0], Stagings: v.out.Stagings[:0], Drops: v.out.Drops[:0],
+		Looks: v.out.Looks[:0], Gets: v.out.Gets[:0], Cancels: v.out.Cancels[:0], Stagings: v.out.Stagings[:0], Drops: v.out.Drops[:0],
 	}
 	return &v.out
 }
@@ -162,10 +182,12 @@ func (v *View) due(i int32) float64     { return v.nominal(i) + v.lag }
 // firstAfter gives the first chunk that is still on time at the given moment.
 func (v *View) firstAfter(at float64) int32 { return max(v.next, v.track.Before(at-v.epoch)) }
 
-// missing gives the first chunk from i on that is not whole, or the track's length.
-func (v *View) missing(i int32) int32 {
+// missing gives the first chunk from i on that is whole in no rung, or the track's length.
+func (v *View) missing(i int32) int32 { return v.firstOutside(v.playable, i) }
+
+func (v *View) firstOutside(set chunk.Set, i int32) int32 {
 	for i < v.track.Count {
-		run := int32(bits.TrailingZeros64(^(v.have[i/64] >> (i % 64))))
+		run := int32(bits.TrailingZeros64(^(set[i/64] >> (i % 64))))
 		if run == 0 {
 			break
 		}
@@ -180,74 +202,24 @@ func (v *View) getAt(id GetID) int {
 
 func (v *View) order(g get, r serve.Request) {
 	v.lastID++
-	g.id, g.from = v.lastID, v.piece(g.index)
+	g.id, g.from = v.lastID, v.piece(g.Part)
 	v.gets = append(v.gets, g)
-	r.Chunk, r.From, r.Relay = chunk.ID{Track: v.track.ID, Index: g.index}, g.from, g.relay
-	v.pending.Gets = append(v.pending.Gets, Get{g.id, g.cellular, r})
+	r.Chunk = chunk.ID{Track: v.rungs[g.Rung].track.ID, Index: g.Index}
+	r.From, r.Relay = g.from, g.relay
+	v.pending.Gets = append(v.pending.Gets, Get{ID: g.id, Rung: g.Rung, Cellular: g.cellular, Request: r})
 	if !g.cellular {
-		v.asked.Add(g.index)
-		v.held += v.track.Size(g.index) - g.from
+		v.asked.Add(g.Index)
+		v.held += v.size(g.Part) - g.from
 	}
 }
 
-// cancel ends every get of a chunk.
-func (v *View) cancel(index int32) {
+// cancel ends the gets that which picks.
+func (v *View) cancel(which func(*get) bool) {
 	for i := range v.gets {
-		if v.gets[i].index == index {
-			v.cancelGet(&v.gets[i])
+		g := &v.gets[i]
+		if !g.cancelled && which(g) {
+			g.cancelled = true
+			v.pending.Cancels = append(v.pending.Cancels, g.id)
 		}
 	}
-}
-
-func (v *View) cancelGet(g *get) {
-	if !g.cancelled {
-		g.cancelled = true
-		v.pending.Cancels = append(v.pending.Cancels, g.id)
-	}
-}
-
-func (v *View) piece(index int32) int64 {
-	for _, p := range v.pieces {
-		if p.index == index {
-			return p.bytes
-		}
-	}
-	return 0
-}
-
-func (v *View) setPiece(index int32, bytes int64) {
-	v.held += bytes - v.piece(index)
-	v.pieces = slices.DeleteFunc(v.pieces, func(p piece) bool { return p.index == index })
-	if bytes > 0 {
-		v.pieces = append(v.pieces, piece{index, bytes})
-	}
-}
-
-func (v *View) drop(index int32) {
-	if v.have.Has(index) || v.piece(index) > 0 {
-		v.pending.Drops = append(v.pending.Drops, index)
-	}
-	if v.have.Has(index) {
-		v.have.Remove(index)
-		v.held -= v.track.Size(index)
-	}
-	v.setPiece(index, 0)
-	v.cancel(index)
-}
-
-// makeRoom reports whether a chunk fits, after dropping much later ones if need be. One chunk's
-// room is kept for the fallback.
-func (v *View) makeRoom(index int32) bool { return v.makeRoomBeside(index, v.track.Bytes) }
-
-func (v *View) makeRoomBeside(index int32, kept int64) bool {
-	need := v.track.Size(index) + kept
-	if v.held+need <= v.cfg.Room {
-		return true
-	}
-	for last := v.track.Count - 1; last > index+(index-v.next) && v.held+need > v.cfg.Room; last-- {
-		if v.have.Has(last) {
-			v.drop(last)
-		}
-	}
-	return v.held+need <= v.cfg.Room || index == v.next
 }

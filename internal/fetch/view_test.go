@@ -66,12 +66,12 @@ func joined(t *testing.T, cfg fetch.Config, f guide.City, has int32, placed chun
 	t.Helper()
 	trip := fetch.NewTrip()
 	trip.Enter(0, 0)
-	v := fetch.NewView(cfg, trip, 0, track, 0)
+	v := fetch.NewView(cfg, trip, 0, []*chunk.Track{track}, 0)
 	for i := range has {
-		v.Holds(i)
+		v.Holds(fetch.Part{Index: i})
 	}
-	require.NotNil(t, step(v, 0, f).Look)
-	v.Offered(serve.Offer{Placed: placed, Load: idle})
+	require.NotEmpty(t, step(v, 0, f).Looks)
+	v.Offered([]serve.Offer{{Placed: placed, Load: idle}})
 	return v, trip
 }
 
@@ -140,9 +140,9 @@ func TestStagesEachChunkAtOneAccessPointAhead(t *testing.T) {
 }
 
 func TestFallsBackInTimeAndNoSooner(t *testing.T) {
-	v := fetch.NewView(config, fetch.NewTrip(), 0, track, 0)
+	v := fetch.NewView(config, fetch.NewTrip(), 0, []*chunk.Track{track}, 0)
 	for i := range int32(5) {
-		v.Holds(i)
+		v.Holds(fetch.Part{Index: i})
 	}
 	orders := step(v, 0, guide.City{})
 	require.Empty(t, orders.Gets)
@@ -163,7 +163,7 @@ func TestAPieceContinuesElsewhereUnlessItFailsTheHash(t *testing.T) {
 
 	trip.Enter(3, 1)
 	step(v, 3, f)
-	v.Offered(serve.Offer{Placed: set(50), Load: idle})
+	v.Offered([]serve.Offer{{Placed: set(50), Load: idle}})
 	get = step(v, 3, f).Gets[0]
 	require.Equal(t, int64(1000), get.Request.From)
 	v.Ended(3.5, get.ID, size-1000, fetch.Corrupt)
@@ -181,7 +181,7 @@ func TestKeepsItsRoomAndFinishesUnderRandomAnswers(t *testing.T) {
 		dice, cfg, f := rand.New(rand.NewPCG(seed, 0)), config, road(nil)
 		cfg.Policy, cfg.Room = []fetch.Policy{fetch.Full, fetch.Greedy, fetch.Lookahead, fetch.Player}[seed%4], size*int64(2+dice.IntN(30))
 		trip := fetch.NewTrip()
-		v, held, open, next := fetch.NewView(cfg, trip, 0, track, 0), map[int32]int64{}, map[fetch.GetID]fetch.Get{}, int32(0)
+		v, held, open, next := fetch.NewView(cfg, trip, 0, []*chunk.Track{track}, 0), map[int32]int64{}, map[fetch.GetID]fetch.Get{}, int32(0)
 		for now, due := 0.0, 2.0; next < track.Count; now += 0.25 {
 			require.Less(t, now, 5000.0, "seed %d is stuck at chunk %d", seed, next)
 			if int(4*now)%60 == 0 {
@@ -192,8 +192,8 @@ func TestKeepsItsRoomAndFinishesUnderRandomAnswers(t *testing.T) {
 				v.Playing(next, due)
 			}
 			orders := step(v, now, f)
-			for _, i := range orders.Drops {
-				delete(held, i)
+			for _, part := range orders.Drops {
+				delete(held, part.Index)
 			}
 			for _, g := range orders.Gets {
 				require.True(t, g.Request.Chunk.Index >= next && g.Request.Chunk.Index < track.Count)
@@ -204,8 +204,8 @@ func TestKeepsItsRoomAndFinishesUnderRandomAnswers(t *testing.T) {
 				delete(open, id)
 				v.Ended(now, id, 0, fetch.Cut)
 			}
-			if orders.Look != nil {
-				v.Offered(serve.Offer{Placed: chunk.Set{dice.Uint64(), dice.Uint64(), dice.Uint64(), 0}, Load: idle})
+			if len(orders.Looks) > 0 {
+				v.Offered([]serve.Offer{{Placed: chunk.Set{dice.Uint64(), dice.Uint64(), dice.Uint64(), 0}, Load: idle}})
 			}
 			answerOldest(v, now, dice, open, held)
 			total := int64(0)

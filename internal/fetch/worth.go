@@ -1,8 +1,11 @@
 package fetch
 
-import "sync"
+import (
+	"math/bits"
+	"sync"
+)
 
-// The Full policy bids for a chunk what it is worth in late chunks:
+// The Full policy bids for a chunk what it is worth:
 //
 //	the chance that it is watched
 //	x the chance that no copy of it is met later, in time
@@ -10,17 +13,14 @@ import "sync"
 //
 // An access point serves the highest bid. So a tablet that heads into a jam, a dark area or a busy
 // road outbids one that can afford to wait, and nobody fetches far ahead what may never be watched.
-
-// A gap is a chunk that the view lacks, with its chance of not being met later.
-type gap struct {
-	index  int32
-	missed float64
-}
+// With a ladder, a view steps down where the bids would cost more than the picture is worth.
 
 // scratch is the working memory of one plan.
 type scratch struct {
 	blocks []balance
-	gaps   []gap
+	binds  []binds
+	// horizon is the mean time at which the routes end.
+	horizon float64
 }
 
 var scratches = sync.Pool{New: func() any { return new(scratch) }}
@@ -30,59 +30,109 @@ func (v *View) planByWorth(now float64) {
 	s, _ := scratches.Get().(*scratch)
 	defer scratches.Put(s)
 	v.forgetStaged(now)
-	v.findGaps(now, s)
+	v.stalled = max(v.lag, now-v.nominal(v.next))
+	v.survey(now, s)
+	v.weighWatching(now, s.blocks)
+	if v.choosesRungs() {
+		v.chooseRungs(s)
+	}
 	v.weigh(now, s.blocks)
 	v.listChoices(now, s)
 	v.stageOnce(now)
 }
 
 func (v *View) listChoices(now float64, s *scratch) {
-	// Worth falls with distance, so after this many sure misses no later chunk would be chosen.
+	// Worth falls with distance, so after this many sure misses no later relay would be chosen.
 	const mostSure, sure = 48, 0.9
-	c, sureMisses, soonEnd := &v.contact, 0, v.firstAfter(now+10*stallSeconds)
-	v.stalled = max(v.lag, now-v.nominal(v.next))
-	for _, g := range s.gaps {
-		b, i, soon := &s.blocks[(g.index-v.next)/block], g.index, 0.0
-		if i < soonEnd {
-			soon = v.urgency(now, i)
-		}
-		if c.has(i) {
-			c.takes = append(c.takes, v.choose(i, max(soon, g.missed*max(b.pressure.relay, takeFloor*b.watched), b.pressure.radio)))
-			continue
-		}
+	sureMisses := 0
+	for n := range s.blocks {
+		b := &s.blocks[n]
+		v.listHedges(b)
+		lacking := b.wanted &^ eight(v.rungs[b.rung].have, b.first)
 		if sureMisses >= mostSure {
+			lacking &= uint8(v.contact.offeredWord(b.rung, b.first/64) >> (b.first % 64))
+		}
+		if lacking == 0 {
 			continue
 		}
-		if g.missed > sure {
-			sureMisses++
+		chances := v.chancesOf(now, b, b.rung, s)
+		for ; lacking != 0; lacking &= lacking - 1 {
+			at := bits.TrailingZeros8(lacking)
+			p, missed := Part{b.first + int32(at), b.rung}, chances.missed(at)
+			if v.contact.has(p) {
+				v.listTake(now, p, missed, b)
+				continue
+			}
+			v.listRelay(now, p, missed, b)
+			if missed > sure {
+				sureMisses++
+			}
 		}
-		worth := g.missed * max(soon, b.pressure.relay)
-		if i < soonEnd && v.nominal(i) < now && v.cfg.CellularRate > 0 {
-			worth = soon
+	}
+}
+
+func (v *View) listTake(now float64, p Part, missed float64, b *balance) {
+	worth := max(v.urgency(now, p), missed*max(b.pressure.relay, takeFloor*b.watched), b.pressure.radio)
+	if worth > leastTake {
+		v.contact.takes = append(v.contact.takes, v.choose(p, worth))
+	}
+}
+
+func (v *View) listRelay(now float64, p Part, missed float64, b *balance) {
+	soon, due := v.urgency(now, p), v.nominal(p.Index)
+	worth := missed * max(soon, b.pressure.relay)
+	if due < now && v.cfg.CellularRate > 0 {
+		worth = soon
+	}
+	if worth > relayCost*(1-missed*b.watched)+missCost*(1-missed) {
+		v.contact.relays = append(v.contact.relays, v.choose(p, worth))
+	}
+	f := &v.fallback
+	if missed*b.relief > reliefCost && len(f.early) < earlyMost && due > now+earlyLead && missed*b.relief > reliefCost+v.strain() {
+		f.early = append(f.early, p.Index)
+	}
+}
+
+// listHedges lists a block's offered copies in the other rungs, for airtime that nobody else wants.
+// The plan may yet change, and a copy that was passed by is seldom met again.
+func (v *View) listHedges(b *balance) {
+	for r := range v.rungs {
+		hedge := hedgeUp
+		if r > b.rung {
+			hedge = hedgeDown
 		}
-		if worth > relayCost*(1-g.missed*b.watched)+missCost*(1-g.missed) {
-			c.relays = append(c.relays, v.choose(i, worth))
-		}
-		if early := &v.fallback.early; g.missed*b.relief > reliefCost+v.strain() && v.nominal(i) > now+earlyLead && len(*early) < earlyMost {
-			*early = append(*early, i)
+		offered := uint8(v.contact.offeredWord(r, b.first/64) >> (b.first % 64))
+		left := offered & b.wanted &^ eight(v.rungs[r].have, b.first)
+		for ; left != 0 && r != b.rung && hedge > 0; left &= left - 1 {
+			p := Part{b.first + int32(bits.TrailingZeros8(left)), r}
+			if r < b.rung || !v.playable.Has(p.Index) {
+				v.contact.takes = append(v.contact.takes, v.choose(p, hedge*b.watched))
+			}
 		}
 	}
 }
 
 // choose breaks ties in favour of the chunk that is due first.
-func (v *View) choose(i int32, worth float64) choice {
+func (v *View) choose(p Part, worth float64) choice {
 	const tieSpan = 1000
-	return choice{i, float32(worth / (1 + float64(i-v.next)/tieSpan))}
+	return newChoice(p, worth/(1+float64(p.Index-v.next)/tieSpan))
 }
 
 // urgency is what a chunk is worth for being due soon. One that is late already is only worth the
 // stall that it might save.
-func (v *View) urgency(now float64, i int32) float64 {
+func (v *View) urgency(now float64, p Part) float64 {
+	i := p.Index
+	ahead := max(v.due(i)-now, 0)
+	nearStall := 1 / (1 + sq(ahead/stallSeconds))
 	switch {
+	case ahead > 10*stallSeconds:
+		return 0
+	case v.choosesRungs():
+		return v.rescueWorth(p) / (1 + sq(ahead/rungSoon))
 	case i == v.first || v.cfg.CellularRate <= 0:
-		return 1 / (1 + sq(max(v.due(i)-now, 0)/stallSeconds))
+		return nearStall
 	case v.nominal(i) < now:
-		return (lateWorth + (1-lateWorth)*v.hardship()) / (1 + sq(max(v.due(i)-now, 0)/stallSeconds))
+		return (lateWorth + (1-lateWorth)*v.hardship()) * nearStall
 	}
 	return v.lateCost(v.strain()) / (1 + sq((v.nominal(i)-now)/soonSeconds))
 }
@@ -93,7 +143,7 @@ func (v *View) hardship() float64 { return min(max(v.stalled-bearableStall, 0)/h
 
 // lateCost is the highest bid for a chunk. A late one costs more where cellular can't make up for it.
 func (v *View) lateCost(strain float64) float64 {
-	if v.cfg.CellularRate <= 0 {
+	if v.cfg.CellularRate <= 0 || v.choosesRungs() {
 		return 1
 	}
 	return calmLateCost + (1-calmLateCost)*strain

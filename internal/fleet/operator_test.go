@@ -123,7 +123,9 @@ func TestTheConsoleFollowsTheCluster(t *testing.T) {
 	b.WaitFor(`byId("copies").textContent.includes("plays from the origin")`)
 	b.Screenshot("console-held")
 	r.hold(false)
-	r.await(func(s *fleetapi.Status) bool { return s.Fleet.Load.Fill > 0 && s.Fleet.Load.Backhaul >= s.Fleet.Load.Fill })
+	r.await(func(s *fleetapi.Status) bool {
+		return s.Fleet.Load.Fill > 0 && s.Fleet.Load.Backhaul >= s.Fleet.Load.Fill
+	})
 	active := r.settle().Active.Number
 	b.WaitFor(`byId("copies").textContent.includes("In placement ` + active + `,") && document.querySelector("#copies polyline")`)
 

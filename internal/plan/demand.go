@@ -30,9 +30,10 @@ type Demand struct {
 
 // Demand fits the model to the input's forecasts and measured views.
 func (in *Input) Demand() *Demand {
-	d := &Demand{Popularity: popularity(in.Tracks), watched: make([]float64, ticks+1)}
+	d := &Demand{Popularity: in.plays(), watched: make([]float64, ticks+1)}
+	all := sum(d.Popularity)
 	for i, t := range in.Tracks {
-		d.typical += d.Popularity[i] * t.length()
+		d.typical += d.Popularity[i] * t.length() / all
 	}
 	// A view that ran to the title's end says only that the viewer would have stayed that long.
 	left, ended := make([]float64, ticks+1), make([]float64, ticks+1)

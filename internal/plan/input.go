@@ -50,6 +50,8 @@ type Input struct {
 	StartupS, JoinS float64
 	// RadioRate is what an access point sends to all its tablets, in bytes a second, or zero if unknown.
 	RadioRate float64
+	// RungUse, if not nil, gives the share of viewing on each rung of a ladder, in place of the planner's own estimate.
+	RungUse []float64
 	// Reserve is the share of each disk that the target copies leave over. Zero means DefaultReserve.
 	// Up to that size, a plan puts extra copies in most of it. A larger one is kept wholly free.
 	Reserve float64
@@ -74,6 +76,9 @@ type Track struct {
 	chunk.Track
 	// Title is the same for all tracks of a title version, and for no others.
 	Title uint64
+	// Full names the largest track of its ladder, if it is a smaller one. That track's Forecast and
+	// Views are then those of the whole ladder, and its own are ignored.
+	Full chunk.TrackID
 	// Forecast is the expected number of views that play this track, in any unit.
 	Forecast float64
 	// Views counts the measured views that played it.
@@ -88,9 +93,16 @@ type View struct {
 	From, Played, Length float32
 }
 
-// CityTrack gives the one track of a scenario's title. Its ID is the title's index plus one.
-func CityTrack(city *scenario.City, title int32) chunk.Track {
-	return chunk.Track{ID: chunk.TrackID(title) + 1, Count: city.Titles[title].Chunks, Bytes: city.ChunkBytes, Seconds: city.ChunkS}
+// CityTrack gives the full rendition of a scenario's title.
+func CityTrack(city *scenario.City, title int32) chunk.Track { return *CityLadder(city, title)[0] }
+
+// CityLadder gives the renditions of a scenario's title. Tracks are numbered from 1, title by title.
+func CityLadder(city *scenario.City, title int32) (ladder []*chunk.Track) {
+	for rung := range city.Rungs() {
+		id := chunk.TrackID(int(title)*city.Rungs() + rung + 1)
+		ladder = append(ladder, &chunk.Track{ID: id, Count: city.Titles[title].Chunks, Bytes: city.RungBytes(rung), Seconds: city.ChunkS})
+	}
+	return ladder
 }
 
 // CityViews gives the views of a scenario's history.
@@ -128,8 +140,15 @@ func FromCity(city *scenario.City, released bool) *Input {
 		absent = scenario.StatusRetiring
 	}
 	for i, t := range city.Titles {
-		if t.Status != absent {
-			in.Tracks = append(in.Tracks, Track{CityTrack(city, int32(i)), uint64(i), t.Forecast, views[i], t.Status == scenario.StatusNew})
+		if t.Status == absent {
+			continue
+		}
+		var full chunk.TrackID
+		for _, track := range CityLadder(city, int32(i)) {
+			in.Tracks = append(in.Tracks, Track{
+				Track: *track, Title: uint64(i), Full: full, Forecast: t.Forecast, Views: views[i], New: t.Status == scenario.StatusNew,
+			})
+			full = cmp.Or(full, track.ID)
 		}
 	}
 	return in

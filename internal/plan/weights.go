@@ -37,7 +37,7 @@ func (c *catalogue) rateLinks() links {
 	for i, t := range c.in.Tracks {
 		bitrate += c.demand.Popularity[i] * float64(t.Bytes) / max(t.Seconds, 1e-3)
 	}
-	bitrate = max(bitrate, 1)
+	bitrate = max(bitrate/max(sum(c.demand.Popularity), 1e-9), 1)
 	l := links{make([]float32, len(c.in.APs)), make([]float32, len(c.in.APs))}
 	for i, ap := range c.in.APs {
 		l.relay[i], l.served[i] = float32(ap.Backhaul/bitrate/(1+ap.Crowd)), 1

@@ -10,6 +10,9 @@ import (
 // NeverStarted is the start wait, in seconds, of a view that never gets its first chunk.
 const NeverStarted = 3600
 
+// HandSlack is how long after it is first whole a chunk may be handed over, and still play at once.
+const HandSlack = 0.25
+
 // A span is a stretch of the run, in seconds.
 type span struct{ from, to float64 }
 

@@ -3,7 +3,8 @@ package serve
 import "velmora.example/roadside.git/internal/chunk"
 
 const (
-	stagedPerTablet = 32
+	// MostStaged is how many chunks a tablet may have staged at one access point.
+	MostStaged = 32
 	// longestStaging bounds how early a tablet may ask, in seconds.
 	longestStaging = 300
 )
@@ -21,13 +22,13 @@ func (s *Scheduler) Stage(now float64, tablet Tablet, st Staging, track *chunk.T
 			mine++
 		}
 	}
-	for _, w := range st.Wants[:min(len(st.Wants), stagedPerTablet)] {
+	for _, w := range st.Wants[:min(len(st.Wants), MostStaged)] {
 		if w.Index < 0 || w.Index >= track.Count || !finite(w.Worth) {
 			continue
 		}
 		id, size, worth := chunk.ID{Track: track.ID, Index: w.Index}, float64(track.Size(w.Index)), clampWorth(w.Worth)
 		if !placed.Has(w.Index) && !s.spare.Touch(id) {
-			if mine >= stagedPerTablet || s.canPull(size) != Admitted || size+s.outbid(worth) > s.stagingRoom(load, worth)*float64(st.Arrive) {
+			if mine >= MostStaged || s.canPull(size) != Admitted || size+s.outbid(worth) > s.stagingRoom(load, worth)*float64(st.Arrive) {
 				continue
 			}
 			p := s.pull(id)

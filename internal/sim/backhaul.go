@@ -110,9 +110,10 @@ func (s *station) pullOf(k *worker, now float64, id chunk.ID) *pull {
 		return &b.pulls[at]
 	}
 	s.fetchHashes(k, now, id.Track)
+	title, rung := k.plane.Title(id.Track)
 	b.pulls = append(b.pulls, pull{chunk: id, transfer: transfer{
-		row:  score.Row{Kind: score.Pull, AP: s.ap, Title: k.plane.Title(id.Track), Chunk: id.Index, From: score.Origin},
-		size: float64(k.city.ChunkBytes), ready: max(now, b.tracksAt) + s.cfg.BackhaulRTT,
+		row:  score.Row{Kind: score.Pull, AP: s.ap, Title: title, Rendition: uint8(rung), Chunk: id.Index, From: score.Origin},
+		size: float64(k.city.RungBytes(rung)), ready: max(now, b.tracksAt) + s.cfg.BackhaulRTT,
 	}})
 	return &b.pulls[len(b.pulls)-1]
 }

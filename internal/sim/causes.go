@@ -67,14 +67,14 @@ func (v *vehicle) sawOffer(k *worker, now float64, offer *serve.Offer) {
 		v.offered[w] |= offer.Placed[w] & inTime
 	}
 	for i := first; i < min(v.track.Before(now+notice-v.nominal(k, 0)), v.track.Count); i++ {
-		if !v.have.Has(i) && v.fetch.Expects(i) {
+		if !v.onTime.Has(i) && v.fetch.Expects(i) {
 			v.expected.Add(i)
 		}
 	}
 }
 
 func (v *vehicle) sawArrival(k *worker, now float64, row *score.Row) {
-	if row.Kind != score.Cellular && now <= v.nominal(k, row.Chunk)+1e-3 {
+	if row.Kind != score.Cellular && row.Rendition == 0 && now <= v.nominal(k, row.Chunk)+1e-3 {
 		v.onTime.Add(row.Chunk)
 	}
 }

@@ -12,8 +12,8 @@ func (v *vehicle) startCellular(k *worker, now float64, g fetch.Get) {
 	index := g.Request.Chunk.Index
 	v.cellularGet, v.cellularAt = g.ID, now
 	v.cellular = transfer{
-		row:  score.Row{Kind: score.Cellular, View: v.view, Title: k.live.Views[v.view].Title, Chunk: index},
-		size: float64(v.track.Size(index) - g.Request.From), ready: now + k.city.CellularRTTMs/1000,
+		row:  v.row(k, score.Cellular, g),
+		size: float64(v.ladder[g.Rung].Size(index) - g.Request.From), ready: now + k.city.CellularRTTMs/1000,
 	}
 	v.setCellularRate(k, now)
 }

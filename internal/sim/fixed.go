@@ -22,7 +22,7 @@ const (
 type Fixed struct {
 	first   placement.Map
 	city    *scenario.City
-	tracks  []chunk.Track
+	tracks  []*chunk.Track // in order of ID
 	spare   []int64
 	now     float64
 	downAt  map[int32]float64
@@ -33,7 +33,7 @@ type Fixed struct {
 func NewFixed(city *scenario.City, m placement.Map, spare float64) *Fixed {
 	f := &Fixed{first: m, city: city, downAt: map[int32]float64{}}
 	for title := range city.Titles {
-		f.tracks = append(f.tracks, plan.CityTrack(city, int32(title)))
+		f.tracks = append(f.tracks, plan.CityLadder(city, int32(title))...)
 	}
 	for _, ap := range city.APs {
 		f.wipedAt = append(f.wipedAt, math.Inf(1))
@@ -60,11 +60,19 @@ func (f *Fixed) Advance(now float64, events []scenario.Event, _ *score.Shard) er
 	return nil
 }
 
-// Track implements Plane.
-func (f *Fixed) Track(title int32) *chunk.Track { return &f.tracks[title] }
+// Ladder implements Plane.
+func (f *Fixed) Ladder(title int32) []*chunk.Track {
+	return f.tracks[int(title)*f.city.Rungs():][:f.city.Rungs()]
+}
 
 // Title implements Plane.
-func (f *Fixed) Title(track chunk.TrackID) int32 { return int32(track - f.tracks[0].ID) }
+func (f *Fixed) Title(track chunk.TrackID) (title int32, rung int) {
+	slot := int(f.slot(track))
+	return int32(slot / f.city.Rungs()), slot % f.city.Rungs()
+}
+
+// slot gives a track's place in tracks.
+func (f *Fixed) slot(track chunk.TrackID) int32 { return int32(track - f.tracks[0].ID) }
 
 // Version implements Plane.
 func (f *Fixed) Version(ap int32) uint64 {
@@ -105,8 +113,8 @@ func (f *Fixed) Settled() bool { return true }
 func (f *Fixed) Finish(now float64, rows *score.Shard) (score.Control, error) {
 	var held []score.Row
 	for ap := range int32(len(f.city.APs)) {
-		for title := 0; score.Audited(ap) && title < len(f.tracks); title++ {
-			track, until := &f.tracks[title], min(now, f.wipedAt[ap])
+		for slot := 0; score.Audited(ap) && slot < len(f.tracks); slot++ {
+			track, until := f.tracks[slot], min(now, f.wipedAt[ap])
 			set := chunk.NewSet(track.Count)
 			f.first.Held(ap, track, set)
 			for index := range set.All() {
@@ -123,5 +131,8 @@ func (f *Fixed) audit(rows []score.Row, ap int32, id chunk.ID, from, to float64)
 	if !score.Audited(ap) {
 		return rows
 	}
-	return append(rows, score.Row{Kind: score.Holds, AP: ap, Title: f.Title(id.Track), Chunk: id.Index, Start: from, End: to, Bytes: f.city.ChunkBytes})
+	title, rung := f.Title(id.Track)
+	return append(rows, score.Row{
+		Kind: score.Holds, AP: ap, Title: title, Rendition: uint8(rung), Chunk: id.Index, Start: from, End: to, Bytes: f.city.RungBytes(rung),
+	})
 }

@@ -13,18 +13,18 @@ import (
 // pullThrough is the plane of the lru peer: each disk is a cache of what was pulled through it.
 //
 // A list of every cached chunk in the city would not fit in memory. So the warm start is a map,
-// older than anything that the run has used, and it is evicted a title at a time in mixed order.
+// older than anything that the run has used, and it is evicted a track at a time in mixed order.
 type pullThrough struct {
 	*Fixed
 	caches []cache
-	order  []int32 // the titles, mixed
-	place  []int32 // each title's place in order
+	order  []int32 // the tracks, mixed
+	place  []int32 // each track's place in order
 }
 
 type cache struct {
 	used      chunk.LRU
 	warmBytes int64 // left of the warm start, and not used since; -1 until first needed
-	warmGone  int32 // titles evicted from the warm start
+	warmGone  int32 // tracks evicted from the warm start
 	pending   []chunk.ID
 	version   uint64
 
@@ -34,9 +34,9 @@ type cache struct {
 }
 
 func newPullThrough(city *scenario.City, warm placement.Map) *pullThrough {
-	p := &pullThrough{Fixed: NewFixed(city, warm, 0), caches: make([]cache, len(city.APs)), place: make([]int32, len(city.Titles))}
-	for at, title := range rand.New(rand.NewPCG(1, 1)).Perm(len(city.Titles)) {
-		p.order, p.place[title] = append(p.order, int32(title)), int32(at)
+	p := &pullThrough{Fixed: NewFixed(city, warm, 0), caches: make([]cache, len(city.APs)), place: make([]int32, len(city.Titles)*city.Rungs())}
+	for at, slot := range rand.New(rand.NewPCG(1, 1)).Perm(len(city.Titles) * city.Rungs()) {
+		p.order, p.place[slot] = append(p.order, int32(slot)), int32(at)
 	}
 	for ap := range p.caches {
 		if p.caches[ap].warmBytes = -1; score.Audited(int32(ap)) {
@@ -63,15 +63,15 @@ func (p *pullThrough) use(ap int32, id chunk.ID) {
 	p.caches[ap].pending = append(p.caches[ap].pending, id)
 }
 
-// turn gives a title's place in the order in which an access point evicts its warm start.
-func (p *pullThrough) turn(ap, title int32) int32 {
-	return int32((int64(p.place[title]) + p.offset(ap)) % int64(len(p.order)))
+// turn gives a track's place in the order in which an access point evicts its warm start.
+func (p *pullThrough) turn(ap, slot int32) int32 {
+	return int32((int64(p.place[slot]) + p.offset(ap)) % int64(len(p.order)))
 }
 
 func (p *pullThrough) offset(ap int32) int64 { return int64(ap) * 7919 % int64(len(p.order)) }
 
 func (p *pullThrough) warm(ap int32, track *chunk.Track, into chunk.Set) {
-	if p.turn(ap, p.Title(track.ID)) < p.caches[ap].warmGone {
+	if p.turn(ap, p.slot(track.ID)) < p.caches[ap].warmGone {
 		clear(into)
 	} else {
 		p.Fixed.Held(ap, track, into)
@@ -96,19 +96,18 @@ func (p *pullThrough) Disk(ap int32) (int64, serve.FillClass, int64) {
 }
 
 func (p *pullThrough) admit(ap int32, c *cache) {
-	size := p.city.ChunkBytes
 	if c.warmBytes < 0 {
 		c.warmBytes = 0
-		for title := range p.tracks {
-			c.warmBytes += int64(p.warmSet(ap, int32(title)).Len()) * size
+		for slot := range p.tracks {
+			c.warmBytes += int64(p.warmSet(ap, int32(slot)).Len()) * p.tracks[slot].Bytes
 		}
 	}
 	for _, id := range c.pending {
 		if c.used.Touch(id) {
 			continue
 		}
-		since := p.now
-		if p.warmSet(ap, p.Title(id.Track)).Has(id.Index) {
+		since, size := p.now, p.tracks[p.slot(id.Track)].Bytes
+		if p.warmSet(ap, p.slot(id.Track)).Has(id.Index) {
 			c.warmBytes, since = c.warmBytes-size, 0
 		} else {
 			c.version++
@@ -120,16 +119,16 @@ func (p *pullThrough) admit(ap int32, c *cache) {
 	c.pending = c.pending[:0]
 }
 
-func (p *pullThrough) warmSet(ap, title int32) chunk.Set {
-	set := chunk.NewSet(p.tracks[title].Count)
-	p.warm(ap, &p.tracks[title], set)
+func (p *pullThrough) warmSet(ap, slot int32) chunk.Set {
+	set := chunk.NewSet(p.tracks[slot].Count)
+	p.warm(ap, p.tracks[slot], set)
 	return set
 }
 
 func (p *pullThrough) evict(ap int32, c *cache) {
-	disk, titles := int64(p.city.APs[ap].StorageGB*1e9), int64(len(p.order))
-	for c.warmBytes+c.used.Bytes() > disk && int64(c.warmGone) < titles {
-		c.warmBytes -= p.endWarm(ap, p.order[(int64(c.warmGone)+titles-p.offset(ap))%titles], p.now)
+	disk, tracks := int64(p.city.APs[ap].StorageGB*1e9), int64(len(p.order))
+	for c.warmBytes+c.used.Bytes() > disk && int64(c.warmGone) < tracks {
+		c.warmBytes -= p.endWarm(ap, p.order[(int64(c.warmGone)+tracks-p.offset(ap))%tracks], p.now)
 		c.warmGone++
 		c.version++
 	}
@@ -141,14 +140,14 @@ func (p *pullThrough) evict(ap int32, c *cache) {
 	})
 }
 
-// endWarm closes the record of a title's unused warm chunks, and gives their size.
-func (p *pullThrough) endWarm(ap, title int32, now float64) (bytes int64) {
+// endWarm closes the record of a track's unused warm chunks, and gives their size.
+func (p *pullThrough) endWarm(ap, slot int32, now float64) (bytes int64) {
 	c := &p.caches[ap]
-	used := c.used.Of(p.tracks[title].ID)
-	for index := range p.warmSet(ap, title).All() {
+	used := c.used.Of(p.tracks[slot].ID)
+	for index := range p.warmSet(ap, slot).All() {
 		if !used.Has(index) {
-			c.ended = p.audit(c.ended, ap, chunk.ID{Track: p.tracks[title].ID, Index: index}, 0, now)
-			bytes += p.city.ChunkBytes
+			c.ended = p.audit(c.ended, ap, chunk.ID{Track: p.tracks[slot].ID, Index: index}, 0, now)
+			bytes += p.tracks[slot].Bytes
 		}
 	}
 	return bytes
@@ -160,8 +159,8 @@ func (p *pullThrough) endAll(ap int32, now float64) {
 		return
 	}
 	c := &p.caches[ap]
-	for title := range p.tracks {
-		p.endWarm(ap, int32(title), now)
+	for slot := range p.tracks {
+		p.endWarm(ap, int32(slot), now)
 	}
 	for id, since := range c.since {
 		c.ended = p.audit(c.ended, ap, id, since, now)

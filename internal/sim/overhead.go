@@ -73,7 +73,8 @@ func (s *station) fetchHashes(k *worker, now float64, id chunk.TrackID) {
 	}
 	b.tracks = append(b.tracks, make(chunk.Set, max(chunk.Words(index+1)-len(b.tracks), 0))...)
 	b.tracks.Add(index)
-	chunks := k.city.Titles[k.plane.Title(id)].Chunks
+	title, _ := k.plane.Title(id)
+	chunks := k.city.Titles[title].Chunks
 	b.tracksAt = now + s.cfg.BackhaulRTT + s.download(k, now, hashBytes*int(chunks))
 }
 

@@ -17,9 +17,10 @@ type Plane interface {
 	// itself applies them to radios and backhauls, at their exact times.
 	Advance(now float64, events []scenario.Event, rows *score.Shard) error
 
-	// Track gives the version of a title that a new view gets, and Title the reverse.
-	Track(title int32) *chunk.Track
-	Title(track chunk.TrackID) int32
+	// Ladder gives the renditions of the version of a title that a new view gets, and Title the
+	// reverse. A ladder's tracks have IDs in a row.
+	Ladder(title int32) []*chunk.Track
+	Title(track chunk.TrackID) (title int32, rung int)
 
 	// Held gives the placed copies that an access point offers. It changes only with Version.
 	placement.Map

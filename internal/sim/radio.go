@@ -73,11 +73,11 @@ func (s *station) moveSends(k *worker, from, to float64) {
 // ask puts a tablet's request to the scheduler.
 func (s *station) ask(k *worker, now float64, v *vehicle, g fetch.Get) serve.Verdict {
 	r, kind := g.Request, score.Passed
-	if v.placedAt(k, s).Has(r.Chunk.Index) {
+	if v.placedAt(k, s, g.Rung).Has(r.Chunk.Index) {
 		kind = score.Placed
 	}
 	s.lastTicket++
-	size := v.track.Size(r.Chunk.Index)
+	size := v.ladder[g.Rung].Size(r.Chunk.Index)
 	verdict := s.scheduler.Ask(now, s.lastTicket, serve.Tablet(v.index), r, size, kind == score.Placed)
 	if verdict != serve.Admitted {
 		return verdict
@@ -86,9 +86,10 @@ func (s *station) ask(k *worker, now float64, v *vehicle, g fetch.Get) serve.Ver
 		k.cached(s.ap, r.Chunk)
 	}
 	s.stale = true
+	row := v.row(k, kind, g)
+	row.AP = s.ap
 	s.sends = append(s.sends, send{ticket: s.lastTicket, vehicle: v, get: g.ID, asked: now, due: now + float64(r.Within), transfer: transfer{
-		row:  score.Row{Kind: kind, AP: s.ap, View: v.view, Title: k.live.Views[v.view].Title, Chunk: r.Chunk.Index},
-		size: float64(size - r.From), ready: now + s.cfg.RadioRTT,
+		row: row, size: float64(size - r.From), ready: now + s.cfg.RadioRTT,
 	}})
 	return verdict
 }

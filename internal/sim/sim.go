@@ -35,6 +35,8 @@ const (
 // Options says how to run a scenario.
 type Options struct {
 	Tablet fetch.Policy
+	// Rendition, if not nil, pins the tablets and the placement to one rung of the ladder.
+	Rendition *int
 	// FairAirtime has the radios share their time evenly, as stock ones do.
 	FairAirtime bool
 	// RadioGuess is the radio rate that access points and tablets are configured with, as a multiple of
@@ -71,6 +73,8 @@ type world struct {
 	plane  Plane
 	scorer *score.Scorer
 	tablet fetch.Config
+	// Tablets may play so many rungs of the ladder, from firstRung on.
+	firstRung, rungs int
 
 	now, end float64       // of the step
 	known    guide.City    // to the origin
@@ -141,6 +145,10 @@ func newWorld(city *scenario.City, live *scenario.Live, plane Plane, opt Options
 		tablet: fetch.ConfigFor(opt.Tablet, &city.Physics),
 		known:  guide.City{Flow: flow.Build(len(city.APs), city.History.Vehicles)},
 		shared: newSharedLinks(city, live),
+	}
+	w.rungs = city.Rungs()
+	if opt.Rendition != nil {
+		w.firstRung, w.rungs = *opt.Rendition, 1
 	}
 	w.tablet.LinkRate *= opt.radioGuess()
 	w.tablet.RadioRate *= opt.radioGuess()

@@ -32,6 +32,13 @@ func Simulate(ctx context.Context, city *scenario.City, live *scenario.Live, pla
 	if err := CheckNames(placement, opt.Tablet); err != nil {
 		return nil, err
 	}
+	if opt.Rendition != nil && (*opt.Rendition < 0 || *opt.Rendition >= city.Rungs()) {
+		return nil, fmt.Errorf("there is no rendition %d: the scenario's ladder has 0 to %d", *opt.Rendition, city.Rungs()-1)
+	}
+	if opt.Rendition != nil {
+		opt.Control.RungUse = make([]float64, city.Rungs())
+		opt.Control.RungUse[*opt.Rendition] = 1
+	}
 	plane, err := newPlane(city, live, placement, opt)
 	if err != nil {
 		return nil, err
@@ -45,6 +52,7 @@ func Simulate(ctx context.Context, city *scenario.City, live *scenario.Live, pla
 
 func newPlane(city *scenario.City, live *scenario.Live, name string, opt Options) (Plane, error) {
 	in := plan.FromCity(city, opt.Control.Released)
+	in.RungUse = opt.Control.RungUse
 	if name == Scatter {
 		in.Reserve = opt.Control.Reserve
 		first, err := firstPlacement(city, in, opt.First)

@@ -123,7 +123,7 @@ func (s *station) begin(k *worker) {
 // withdrawUnplaced ends the sends of copies that are no longer offered.
 func (s *station) withdrawUnplaced(k *worker) {
 	for i := len(s.sends) - 1; i >= 0; i-- {
-		if t := &s.sends[i]; t.row.Kind == score.Placed && !t.vehicle.placedAt(k, s).Has(t.row.Chunk) {
+		if t := &s.sends[i]; t.row.Kind == score.Placed && !t.vehicle.placedAt(k, s, int(t.row.Rendition)-k.firstRung).Has(t.row.Chunk) {
 			s.withdraw(k, k.now, i, serve.NotHeld)
 		}
 	}

@@ -41,33 +41,11 @@ type vehicle struct {
 	cellularUntil   float64
 }
 
-// viewing is the state of the current view. fetch is nil between views.
-type viewing struct {
-	view      int32
-	track     *chunk.Track
-	player    *score.Player
-	fetch     *fetch.View
-	fetchWake float64
-	// lookUpAt is when the title's version is known or, until found is set, when to ask for it.
-	lookUpAt   float64
-	found      bool
-	have       chunk.Set
-	needs      int32 // the chunk that the player is at
-	playerWake float64
-	arrived    float64 // of the chunk that the player waited for
-
-	placed        chunk.Set
-	placedAP      int32
-	placedVersion uint64
-
-	blame
-}
-
 // mail is an answer on its way to the tablet.
 type mail struct {
 	at      float64
 	kind    mailKind
-	offer   *serve.Offer
+	offers  []serve.Offer
 	guide   *guide.Ask
 	get     fetch.GetID
 	verdict serve.Verdict
@@ -138,6 +116,7 @@ func (v *vehicle) act(k *worker, s *station, now float64) {
 	}
 	v.readMail(k, s, now)
 	for again := true; again; {
+		v.fetch.Received(int64(v.cellular.moved))
 		again = v.obey(k, s, now, v.fetch.Step(now))
 	}
 	v.wake = min(v.wake, v.fetchWake)
@@ -192,66 +171,6 @@ func (v *vehicle) wentSilent(k *worker, now float64, t *send) {
 	v.received(k, now, t.get, &t.transfer)
 }
 
-// watch starts, plays and ends views, and gives the time of the next change.
-func (v *vehicle) watch(k *worker, s *station, now float64) float64 {
-	next := math.Inf(1)
-	if v.fetch != nil && now < v.playerWake {
-		return v.playerWake
-	}
-	if v.fetch != nil {
-		next = v.play(k, now)
-		if end := min(v.player.End(), k.city.ScoreToS); now >= end {
-			v.hangUp(k, s, now)
-			v.endCellular(k, now)
-			v.viewing, next = viewing{}, math.Inf(1)
-		} else {
-			next = min(next, end)
-			v.playerWake = next
-		}
-	}
-	if v.fetch != nil || len(v.views) == 0 || now >= k.city.ScoreToS {
-		return next
-	}
-	if start := k.live.Views[v.views[0]].Start; now < start {
-		return start
-	}
-	v.startView(k)
-	return v.watch(k, s, now)
-}
-
-func (v *vehicle) startView(k *worker) {
-	view := &k.live.Views[v.views[0]]
-	track, cfg := k.plane.Track(view.Title), k.tablet
-	cfg.Seed = uint64(v.views[0])
-	v.viewing = viewing{
-		needs: view.First, view: v.views[0], track: track, player: k.scorer.Player(v.views[0]),
-		fetch: fetch.NewView(cfg, v.trip, view.Start, track, view.First),
-		have:  chunk.NewSet(track.Count), placed: chunk.NewSet(track.Count), placedAP: -1, blame: newBlame(track),
-	}
-	v.lastView, v.views = v.view, v.views[1:]
-}
-
-// play hands the player the chunks that it needs by now, and gives the time that it needs the next.
-func (v *vehicle) play(k *worker, now float64) float64 {
-	for {
-		index, at, ok := v.player.Need()
-		switch v.needs = index; {
-		case !ok:
-			return math.Inf(1)
-		case at > now:
-			v.fetch.Playing(index, at)
-			return at
-		case !v.have.Has(index):
-			return math.Inf(1)
-		}
-		v.player.Play(v.arrived, 0)
-		if again, _, _ := v.player.Need(); again == index { // The next view has begun.
-			return math.Inf(1)
-		}
-		v.judge(k, index)
-	}
-}
-
 func (v *vehicle) post(m mail) {
 	v.mail, v.wake = append(v.mail, m), min(v.wake, m.at)
 }
@@ -262,7 +181,7 @@ func (v *vehicle) readMail(k *worker, s *station, now float64) {
 		case m.at > now:
 			return false
 		case m.kind == offerMail:
-			v.fetch.Offered(*m.offer)
+			v.fetch.Offered(m.offers)
 		case m.kind == guideMail:
 			v.fetch.Guided(s.guide(k, now, v, m.guide))
 		default:
@@ -275,9 +194,6 @@ func (v *vehicle) readMail(k *worker, s *station, now float64) {
 // obey carries out the view's orders, and reports whether that gave the view news at once.
 func (v *vehicle) obey(k *worker, s *station, now float64, o *fetch.Orders) (news bool) {
 	v.fetchWake = o.Wake
-	for _, index := range o.Drops {
-		v.have.Remove(index)
-	}
 	for _, id := range o.Cancels {
 		if news = true; id == v.cellularGet {
 			v.endCellular(k, now)
@@ -286,11 +202,8 @@ func (v *vehicle) obey(k *worker, s *station, now float64, o *fetch.Orders) (new
 		}
 	}
 	heard := v.joined && s.powered
-	if o.Look != nil && heard {
-		offer := s.scheduler.Look(now, serve.Tablet(v.index), *o.Look, slices.Clone(v.placedAt(k, s)))
-		v.sawOffer(k, now, &offer)
-		s.fetchHashes(k, now, v.track.ID)
-		v.post(mail{at: now + s.cfg.RadioRTT, kind: offerMail, offer: &offer})
+	if len(o.Looks) > 0 && heard {
+		v.look(k, s, now, o.Looks)
 	}
 	if o.Guide != nil && heard {
 		// A tablet on a gateway learns which access point it has joined only from the welcome.
@@ -309,20 +222,25 @@ func (v *vehicle) obey(k *worker, s *station, now float64, o *fetch.Orders) (new
 	}
 	for _, st := range o.Stagings {
 		if heard && s.reachesOrigin() {
-			k.stagings = append(k.stagings, staging{st, v.track, now, stagingSender{v.index, v.contact, v.view}})
+			k.stagings = append(k.stagings, staging{st, v.trackOf(st.Track), now, stagingSender{v.index, v.contact, v.view}})
 		}
 	}
 	return news
 }
 
-// placedAt gives the placed copies of the view's track that a station offers.
-func (v *vehicle) placedAt(k *worker, s *station) chunk.Set {
-	if v.placedAP != s.ap || v.placedVersion != s.version {
-		v.placedAP, v.placedVersion = s.ap, s.version
-		k.plane.Held(s.ap, v.track, v.placed)
+func (v *vehicle) look(k *worker, s *station, now float64, looks []serve.Look) {
+	offers := make([]serve.Offer, len(looks))
+	for rung, look := range looks {
+		offers[rung] = s.scheduler.Look(now, serve.Tablet(v.index), look, slices.Clone(v.placedAt(k, s, rung)))
 	}
-	return v.placed
+	v.sawOffer(k, now, &offers[0])
+	if len(looks) == 1 { // Of a ladder, most rungs are never relayed.
+		s.fetchHashes(k, now, v.track.ID)
+	}
+	v.post(mail{at: now + s.cfg.RadioRTT, kind: offerMail, offers: offers})
 }
+
+func (v *vehicle) trackOf(id chunk.TrackID) *chunk.Track { return v.ladder[id-v.track.ID] }
 
 // received tells the view of a transfer that has ended, whole or not.
 func (v *vehicle) received(k *worker, now float64, id fetch.GetID, t *transfer) {
@@ -331,14 +249,6 @@ func (v *vehicle) received(k *worker, now float64, id fetch.GetID, t *transfer) 
 		v.fetch.Ended(now, id, t.logged, fetch.Cut)
 		return
 	}
-	if t.row.Chunk == v.needs && !v.have.Has(v.needs) {
-		v.arrived, v.playerWake = now, now
-		v.player.Arrived(now)
-	}
-	if k.city.Rungs() > 1 {
-		k.rows.Add(score.Row{Kind: score.Handed, View: v.view, Title: t.row.Title, Chunk: t.row.Chunk, Start: now, End: now})
-	}
-	v.have.Add(t.row.Chunk)
-	v.sawArrival(k, now, &t.row)
+	v.noteWhole(k, now, &t.row)
 	v.fetch.Ended(now, id, t.logged, fetch.Whole)
 }

@@ -13,10 +13,12 @@ import (
 
 // run is a range of a track's chunks that have the same value.
 type run struct {
-	band     int
-	from, to int32
-	value    float64
+	band        int
+	from, to    int32
+	value, size float64 // of each chunk
 }
+
+func (r run) room() float64 { return r.size * float64(r.to-r.from) }
 
 // drawn holds each chunk with a chance that depends on the disk's size but not on where it stands.
 // The chances are laid end to end, and an access point takes the chunks at every whole step from a
@@ -36,7 +38,7 @@ func (c *city) draw(edges []int32, chances func(runs []run, room float64) []floa
 		d.first = append(d.first, len(d.runs))
 		for band := 0; edges[band] < t.Count; band++ {
 			from, to := edges[band], min(edges[band+1], t.Count)
-			d.runs = append(d.runs, run{band, from, to, c.value(slot, from, to)})
+			d.runs = append(d.runs, run{band, from, to, c.value(slot, from, to), c.size(slot)})
 		}
 	}
 	d.first = append(d.first, len(d.runs))
@@ -84,7 +86,7 @@ func fill(runs []run, room float64, chance func(r run, scale float64) float64) [
 	step := sort.Search(steps, func(step int) bool {
 		total, s := 0.0, scale(step+1)
 		for _, r := range runs {
-			total += chance(r, s) * float64(r.to-r.from)
+			total += chance(r, s) * r.room()
 		}
 		return total > room
 	})
@@ -102,7 +104,7 @@ func topChunks(c *city) placement.Map {
 	return c.draw(c.edges(1.08), func(runs []run, room float64) []float64 {
 		chances := make([]float64, len(runs))
 		for _, i := range ranking.By(len(runs), func(i int) float64 { return runs[i].value }) {
-			if chunks := float64(runs[i].to - runs[i].from); chunks <= room {
+			if chunks := runs[i].room(); chunks <= room {
 				chances[i], room = 1, room-chunks
 			}
 		}
@@ -114,7 +116,7 @@ func topChunks(c *city) placement.Map {
 // was asked of it within a time that is just long enough to fill it.
 func warmLRU(c *city) placement.Map {
 	return c.draw(c.edges(1.15), func(runs []run, room float64) []float64 {
-		return fill(runs, room, func(r run, time float64) float64 { return -math.Expm1(-r.value * time) })
+		return fill(runs, room, func(r run, time float64) float64 { return -math.Expm1(-r.value * r.size * time) })
 	})
 }
 

@@ -3,6 +3,7 @@
 package peer
 
 import (
+	"cmp"
 	"fmt"
 	"slices"
 	"strings"
@@ -43,8 +44,15 @@ func New(name string, in *plan.Input) (placement.Map, error) {
 	if err := in.Check(); err != nil {
 		return nil, err
 	}
-	c := &city{Input: in, demand: in.Demand(), slots: map[chunk.TrackID]int{}}
-	for slot, t := range in.Tracks {
+	// With tracks of one size side by side, a drawn placement is off by at most a chunk of each size.
+	sorted := *in
+	sorted.Tracks = slices.Clone(in.Tracks)
+	slices.SortStableFunc(sorted.Tracks, func(a, b plan.Track) int { return cmp.Compare(b.Bytes, a.Bytes) })
+	c := &city{Input: &sorted, demand: sorted.Demand(), slots: map[chunk.TrackID]int{}}
+	for slot, t := range c.Tracks {
+		if slot > 0 && t.Bytes != c.Tracks[slot-1].Bytes {
+			c.sizes++
+		}
 		c.slots[t.ID] = slot
 		c.chunkBytes = max(c.chunkBytes, t.Bytes, int64(slices.Max(append([]int32{0}, t.Sizes...))))
 		c.longest = max(c.longest, t.Count)
@@ -53,8 +61,8 @@ func New(name string, in *plan.Input) (placement.Map, error) {
 	return builders[i].build(c), nil
 }
 
-// city is the input with what all peers work out from it. Scenarios have chunks of one size and
-// length, so the peers count every chunk as the largest.
+// city is the input with what all peers work out from it. They count room in chunks of the
+// largest size, and value each chunk by its plays for that much room.
 type city struct {
 	*plan.Input
 	demand     *plan.Demand
@@ -62,15 +70,21 @@ type city struct {
 	chunkBytes int64
 	chunkS     float64
 	longest    int32
+	sizes      int64 // beyond the first
 }
 
 // room gives the number of chunks that fit on a disk.
-func (c *city) room(ap int) int64 { return c.APs[ap].Disk / max(c.chunkBytes, 1) }
+func (c *city) room(ap int) int64 { return max(c.APs[ap].Disk/max(c.chunkBytes, 1)-c.sizes, 0) }
 
-// value gives the chance that a view plays one given chunk of a track, between two indexes.
+// size gives the room that one chunk of a track takes.
+func (c *city) size(slot int) float64 {
+	return float64(max(c.Tracks[slot].Bytes, 1)) / float64(max(c.chunkBytes, 1))
+}
+
+// value gives the chance that a view plays one given chunk of a track, between two indexes, for its size.
 func (c *city) value(slot int, from, to int32) float64 {
 	length := float64(c.Tracks[slot].Count) * c.chunkS
-	return c.demand.Popularity[slot] * c.demand.Played(float64(from)*c.chunkS, float64(to)*c.chunkS, length)
+	return c.demand.Popularity[slot] * c.demand.Played(float64(from)*c.chunkS, float64(to)*c.chunkS, length) / c.size(slot)
 }
 
 // edges splits the positions of the longest track into ranges, each wider by a factor.

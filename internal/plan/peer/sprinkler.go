@@ -54,10 +54,10 @@ func sprinkler(c *city) placement.Map {
 		}
 	}
 	p.titles = parallel.Map(len(c.APs), func(ap int) int {
-		room, held := c.room(ap), chunk.NewSet(c.longest)
+		room, held := float64(c.room(ap)), chunk.NewSet(c.longest)
 		for rank, slot := range order {
 			p.covered(int32(ap), &c.Tracks[slot].Track, held)
-			if room -= int64(held.Len()); room < 0 {
+			if room -= c.size(slot) * float64(held.Len()); room < 0 {
 				return rank
 			}
 		}

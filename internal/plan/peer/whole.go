@@ -13,7 +13,7 @@ import (
 type wholeTitles struct {
 	slots   map[chunk.TrackID]int
 	holders []chunk.Set // by track: a set of access points
-	room    []int64
+	room    []float64
 }
 
 func (c *city) wholeTitles() *wholeTitles {
@@ -22,7 +22,7 @@ func (c *city) wholeTitles() *wholeTitles {
 		w.holders = append(w.holders, chunk.NewSet(int32(len(c.APs))))
 	}
 	for ap := range c.APs {
-		w.room = append(w.room, c.room(ap))
+		w.room = append(w.room, float64(c.room(ap)))
 	}
 	return w
 }
@@ -36,11 +36,11 @@ func (w *wholeTitles) Held(ap int32, track *chunk.Track, into chunk.Set) {
 }
 
 // put stores a title on an access point, if it is not there and fits.
-func (w *wholeTitles) put(slot int, chunks, ap int32) bool {
-	if w.room[ap] < int64(chunks) || w.holders[slot].Has(ap) {
+func (w *wholeTitles) put(slot int, chunks float64, ap int32) bool {
+	if w.room[ap] < chunks || w.holders[slot].Has(ap) {
 		return false
 	}
-	w.room[ap] -= int64(chunks)
+	w.room[ap] -= chunks
 	w.holders[slot].Add(ap)
 	return true
 }
@@ -49,7 +49,7 @@ func (w *wholeTitles) put(slot int, chunks, ap int32) bool {
 func (w *wholeTitles) topUp(c *city, order []int) *wholeTitles {
 	for _, slot := range order {
 		for ap := range int32(len(w.room)) {
-			w.put(slot, c.Tracks[slot].Count, ap)
+			w.put(slot, c.size(slot)*float64(c.Tracks[slot].Count), ap)
 		}
 	}
 	return w
@@ -86,7 +86,7 @@ func femto(c *city) placement.Map {
 				if titles[slot].gains == nil {
 					titles[slot] = newCoverage(sample, alone)
 				}
-				best[slot] = titles[slot].spread(w, slot, c.Tracks[slot].Count, least)
+				best[slot] = titles[slot].spread(w, slot, c.size(slot)*float64(c.Tracks[slot].Count), least)
 			}
 			if best[slot] == 0 {
 				titles[slot] = coverage{}
@@ -123,7 +123,7 @@ func (v coverage) add(ap int32) {
 }
 
 // spread stores a title wherever it gains at least so much, and gives a bound on the gains left.
-func (v coverage) spread(w *wholeTitles, slot int, chunks, least int32) (best int32) {
+func (v coverage) spread(w *wholeTitles, slot int, chunks float64, least int32) (best int32) {
 	for i := range v.gains {
 		// Each title starts somewhere else, so that they don't all prefer the same access points.
 		ap := i + slot*7919%len(v.gains)
@@ -132,7 +132,7 @@ func (v coverage) spread(w *wholeTitles, slot int, chunks, least int32) (best in
 		}
 		if gain := v.gains[ap]; gain >= least && w.put(slot, chunks, int32(ap)) {
 			v.add(int32(ap))
-		} else if gain > best && w.room[ap] >= int64(chunks) {
+		} else if gain > best && w.room[ap] >= chunks {
 			best = gain
 		}
 	}

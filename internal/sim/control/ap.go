@@ -163,12 +163,13 @@ func (a *accessPoint) audit(rows *score.Shard) {
 	p := a.plane
 	offers := append(a.offers, offer{p.now, a.whole.Table().Empty()})
 	for _, track := range p.catalogue.tracks {
+		title, rung := p.Title(track.ID)
 		was, is, since := chunk.NewSet(track.Count), chunk.NewSet(track.Count), make([]float64, track.Count)
 		for _, o := range offers {
 			o.share.Held(track.ID, is)
 			for index := range was.All() {
 				if !is.Has(index) {
-					rows.Add(score.Row{Kind: score.Holds, AP: a.index, Title: p.Title(track.ID), Chunk: index, Start: since[index], End: o.from, Bytes: track.Bytes})
+					rows.Add(score.Row{Kind: score.Holds, AP: a.index, Title: title, Rendition: uint8(rung), Chunk: index, Start: since[index], End: o.from, Bytes: track.Bytes})
 				}
 			}
 			for index := range is.All() {

@@ -26,6 +26,8 @@ const epoch = 1e6
 
 // Options are a user's choices.
 type Options struct {
+	// RungUse is as in plan.Input.
+	RungUse []float64
 	// Reserve is as in plan.Input, and GraceSeconds as in rollout.Config.
 	Reserve, GraceSeconds float64
 	// SingleSwitch rolls the release out as one placement, or fails.
@@ -141,11 +143,13 @@ func (p *Plane) apply(e scenario.Event) {
 	}
 }
 
-// Track gives the version of a title that a new view gets.
-func (p *Plane) Track(title int32) *chunk.Track { return p.catalogue.current[title] }
+// Ladder gives the renditions of the version of a title that a new view gets.
+func (p *Plane) Ladder(title int32) []*chunk.Track { return p.catalogue.current[title] }
 
-// Title gives the title that a track belongs to.
-func (p *Plane) Title(track chunk.TrackID) int32 { return p.catalogue.titles[track] }
+// Title gives the title that a track belongs to, and its rung.
+func (p *Plane) Title(track chunk.TrackID) (title int32, rung int) {
+	return p.catalogue.titles[track], int(track-1) % p.City.Rungs()
+}
 
 // Held gives the placed copies that an access point offers.
 func (p *Plane) Held(ap int32, track *chunk.Track, into chunk.Set) {
@@ -217,12 +221,16 @@ func (p *Plane) Finish(now float64, rows *score.Shard) (score.Control, error) {
 // input is what the planner may know now.
 func (p *Plane) input() (*plan.Input, error) {
 	in := plan.FromCity(p.City, p.catalogue.released)
-	in.Reserve = p.Reserve
+	in.Reserve, in.RungUse = p.Reserve, p.RungUse
 	for i := range in.Tracks {
 		// Each title keeps the popularity of its first version.
 		t := &in.Tracks[i]
-		t.Track = *p.catalogue.current[t.Title]
-		t.Title = uint64(t.ID - 1)
+		title, rung := p.Title(t.ID)
+		ladder := p.Ladder(title)
+		t.Track, t.Title = *ladder[rung], uint64(int(ladder[0].ID-1)/len(ladder))
+		if rung > 0 {
+			t.Full = ladder[0].ID
+		}
 	}
 	return in, nil
 }

@@ -1,0 +1,153 @@
+package sim
+
+import (
+	"math"
+
+	"velmora.example/roadside.git/internal/chunk"
+	"velmora.example/roadside.git/internal/fetch"
+	"velmora.example/roadside.git/internal/score"
+)
+
+// viewing is the state of the current view. fetch is nil between views.
+type viewing struct {
+	view int32
+	// ladder has the tracks that the view may play, and track is the first of them.
+	ladder    []*chunk.Track
+	track     *chunk.Track
+	player    *score.Player
+	fetch     *fetch.View
+	fetchWake float64
+	// lookUpAt is when the title's version is known or, until found is set, when to ask for it.
+	lookUpAt float64
+	found    bool
+
+	needs      int32 // the chunk that the player is to be handed next
+	playerWake float64
+	// wholeAt has the time at which each chunk was first whole in any rung.
+	wholeAt []float32
+
+	placed        []chunk.Set // by rung
+	placedAP      int32
+	placedVersion uint64
+
+	blame
+}
+
+// watch starts, plays and ends views, and gives the time of the next change.
+func (v *vehicle) watch(k *worker, s *station, now float64) float64 {
+	next := math.Inf(1)
+	if v.fetch != nil && now < v.playerWake {
+		return v.playerWake
+	}
+	if v.fetch != nil {
+		next = v.play(k, now)
+		end := min(v.player.End(), k.city.ScoreToS)
+		if now >= end {
+			v.hangUp(k, s, now)
+			v.endCellular(k, now)
+			v.viewing, next = viewing{}, math.Inf(1)
+		} else {
+			next = min(next, end)
+			v.playerWake = next
+		}
+	}
+	if v.fetch != nil || len(v.views) == 0 || now >= k.city.ScoreToS {
+		return next
+	}
+	start := k.live.Views[v.views[0]].Start
+	if now < start {
+		return start
+	}
+	v.startView(k)
+	return v.watch(k, s, now)
+}
+
+func (v *vehicle) startView(k *worker) {
+	view := &k.live.Views[v.views[0]]
+	ladder, cfg := k.plane.Ladder(view.Title)[k.firstRung:][:k.rungs], k.tablet
+	cfg.Seed = uint64(v.views[0])
+	v.viewing = viewing{
+		needs: view.First, view: v.views[0], ladder: ladder, track: ladder[0], player: k.scorer.Player(v.views[0]),
+		fetch:   fetch.NewView(cfg, v.trip, view.Start, ladder, view.First),
+		wholeAt: make([]float32, view.Chunks), placedAP: -1, blame: newBlame(ladder[0]),
+	}
+	for range ladder {
+		v.placed = append(v.placed, chunk.NewSet(v.track.Count))
+	}
+	v.lastView, v.views = v.view, v.views[1:]
+}
+
+// play hands the player the chunks whose time has come, and gives the time of the next. A first chunk
+// goes as soon as the tablet lets it, since that ends the wait for the start.
+func (v *vehicle) play(k *worker, now float64) float64 {
+	view := &k.live.Views[v.view]
+	for {
+		index, at, ok := v.player.Need()
+		v.needs = index
+		if !ok {
+			return math.Inf(1)
+		}
+		v.fetch.Playing(index, at)
+		handBy := v.fetch.HandBy(index)
+		if now < handBy-timeNoise && index != view.First {
+			return handBy
+		}
+		rung, ok := v.fetch.Hand(now, index)
+		if !ok && now < handBy {
+			return handBy
+		}
+		if !ok || !v.hand(k, now, index, k.firstRung+rung) {
+			return math.Inf(1)
+		}
+		v.judge(k, index)
+	}
+}
+
+// timeNoise is more than the rounding of a sum of times, in seconds.
+const timeNoise = 1e-6
+
+// hand gives the player a chunk. It reports false if the next view has begun.
+func (v *vehicle) hand(k *worker, now float64, index int32, rendition int) bool {
+	view, ready := &k.live.Views[v.view], now
+	if k.rungs > 1 {
+		k.rows.Add(score.Row{Kind: score.Handed, View: v.view, Title: view.Title, Chunk: index, Rendition: uint8(rendition), Start: now, End: now})
+		if index != view.First && now > float64(v.wholeAt[index-view.First])+score.HandSlack {
+			ready += k.city.ChunkS
+		}
+	}
+	v.player.Play(ready, rendition)
+	next, _, _ := v.player.Need()
+	return next != index
+}
+
+// noteWhole notes a chunk that has just become whole in some rung.
+func (v *vehicle) noteWhole(k *worker, now float64, row *score.Row) {
+	view := &k.live.Views[v.view]
+	n := row.Chunk - view.First
+	if n < view.Chunks && v.wholeAt[n] == 0 {
+		v.wholeAt[n] = float32(now)
+	}
+	if row.Chunk == v.needs {
+		v.playerWake = now
+	}
+	if k.rungs < k.city.Rungs() { // A tablet that is pinned to one rendition has nothing to wait for.
+		k.rows.Add(score.Row{Kind: score.Handed, View: v.view, Title: view.Title, Chunk: row.Chunk, Rendition: row.Rendition, Start: now, End: now})
+	}
+	v.sawArrival(k, now, row)
+}
+
+// placedAt gives the placed copies that a station offers of one of the view's rungs.
+func (v *vehicle) placedAt(k *worker, s *station, rung int) chunk.Set {
+	if v.placedAP != s.ap || v.placedVersion != s.version {
+		v.placedAP, v.placedVersion = s.ap, s.version
+		for r, track := range v.ladder {
+			k.plane.Held(s.ap, track, v.placed[r])
+		}
+	}
+	return v.placed[rung]
+}
+
+// row begins the log's row for a get.
+func (v *vehicle) row(k *worker, kind score.Kind, g fetch.Get) score.Row {
+	return score.Row{Kind: kind, View: v.view, Title: k.live.Views[v.view].Title, Chunk: g.Request.Chunk.Index, Rendition: uint8(k.firstRung + g.Rung)}
+}
