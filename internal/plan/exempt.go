@@ -39,9 +39,9 @@ func median(values []int64) int64 {
 }
 
 // Exempt lists, in rising order, the reachable access points that a repair does not wait for: the
-// slow and the stuck ones, and those whose disks are too small. A chunk that every other reachable access point
-// holds is at its target. Where half of the holders would be exempt, they are the rule, and only
-// those without room for one chunk are.
+// slow, the stuck, and those whose disks are too small. A chunk that every other reachable access
+// point holds is at its target. Where half of the holders would be exempt, they are the rule, and
+// only those without room for one chunk are.
 func Exempt(p *placement.Placement, fleet Fleet, disks []int64) []int32 {
 	var diskless, slow, others []int32
 	chunkBytes := p.Table.LargestChunk()

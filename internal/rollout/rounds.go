@@ -1,6 +1,8 @@
 package rollout
 
 import (
+	"slices"
+
 	"velmora.example/roadside.git/internal/placement"
 	"velmora.example/roadside.git/internal/plan"
 )
@@ -25,7 +27,7 @@ func (l *Leader) roundOver(now float64, p *progress) bool {
 	if !entry.Reason.Repair() || l.census.out == 0 {
 		return false
 	}
-	if now-entry.Since >= staleSeconds && l.roundStale() {
+	if now-entry.Since >= staleSeconds && l.roundStale() || now-entry.Since >= patienceSeconds && l.turnedSlow(p) {
 		return true
 	}
 	// A remainder that hardly shrinks is one that only the slow can take.
@@ -70,19 +72,41 @@ func (l *Leader) roundStale() bool {
 	return false
 }
 
+// turnedSlow reports whether only slow access points are still filling, and the pending repair was
+// planned without knowing that of one. A link is measured only while it is in use.
+func (l *Leader) turnedSlow(p *progress) bool {
+	slow, known := l.slowAPs(), l.snapshot.State.Pending.Slow
+	return allListed(p.moving, slow) && !allListed(p.moving, known)
+}
+
+// allListed reports whether every access point is in a list that is in rising order.
+func allListed(aps, list []int32) bool {
+	return !slices.ContainsFunc(aps, func(ap int32) bool {
+		_, found := slices.BinarySearch(list, ap)
+		return !found
+	})
+}
+
+// slowAPs lists, in rising order, the usable access points whose backhaul is slow.
+func (l *Leader) slowAPs() []int32 {
+	rates := make([]int64, l.registered)
+	for ap := range rates {
+		if m := &l.members.all[ap]; m.Report != nil && l.usable(int32(ap)) {
+			rates[ap] = m.Report.Rate
+		}
+	}
+	return plan.Slow(rates)
+}
+
 // describeForRepair tells a job whom it is not to wait for, and who can take no singles.
 func (l *Leader) describeForRepair(now float64, j *Job) {
-	rates := make([]int64, l.registered)
 	for ap := range l.registered {
 		m := &l.members.all[ap]
 		j.plain = append(j.plain, m.Report == nil || m.Report.ShareVersion < placement.ShareVersion)
 		j.stuck = append(j.stuck, m.wasStuck(now))
 		j.behind = append(j.behind, m.Report != nil && m.Report.Behind)
-		if m.Report != nil && !j.down[ap] {
-			rates[ap] = m.Report.Rate
-		}
 	}
-	j.slow = plan.Slow(rates)
+	j.slow = l.slowAPs()
 }
 
 // wasStuck reports whether an access point was given up so lately that repair asks nothing of it.

@@ -131,3 +131,32 @@ func TestTheBulkOfARepairGivesWayToAChangeInTheFleet(t *testing.T) {
 		require.Equal(t, c.ends, ended, name)
 	}
 }
+
+func TestARoundEndsForAnAccessPointThatTurnsOutToBeSlow(t *testing.T) {
+	for name, c := range map[string]struct {
+		rate  int64
+		known []int32
+		ends  bool
+	}{
+		"it is as fast as the others":        {rate: 100},
+		"it has turned slow":                 {rate: 10, ends: true},
+		"it was asked since nobody had room": {rate: 10, known: []int32{1}},
+	} {
+		s, ready := repairing(t, rollout.Entry{})
+		s.State.Pending.Slow, ready.Rate = c.known, 100
+		last := ready
+		last.Rate, last.PendingMissing = c.rate, s.State.Pending.Bytes
+		l, d, ended := newLeader(s), rollout.NewDesk(1, nil), false
+		l.SetCatalogue(100, 0, true) // so that no plan waits for the round
+		for now := 100.0; now < 150 && !ended; now++ {
+			last.PendingMissing--
+			d.Report(now, 1, last)
+			for ap := int32(2); ap < 100; ap++ {
+				d.Report(now, ap, ready)
+			}
+			exchange(now, d, l)
+			ended = l.Step(now).Job != nil
+		}
+		require.Equal(t, c.ends, ended, name)
+	}
+}
