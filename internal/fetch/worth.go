@@ -125,11 +125,13 @@ func (v *View) urgency(now float64, p Part) float64 {
 	ahead := max(v.due(i)-now, 0)
 	nearStall := 1 / (1 + sq(ahead/stallSeconds))
 	switch {
+	case i == v.first:
+		return 1
 	case ahead > 10*stallSeconds:
 		return 0
 	case v.choosesRungs():
 		return v.rescueWorth(p) / (1 + sq(ahead/rungSoon))
-	case i == v.first || v.cfg.CellularRate <= 0:
+	case v.cfg.CellularRate <= 0:
 		return nearStall
 	case v.nominal(i) < now:
 		return (lateWorth + (1-lateWorth)*v.hardship()) * nearStall
