@@ -28,7 +28,7 @@ func (f *storageFlags) add(cmd *cobra.Command) {
 	flags := cmd.Flags()
 	flags.StringVar(&f.dir, "data", "origin-data", "the node's `folder`")
 	flags.StringVar(&f.keys, "keys", filepath.Join(keysDir, trust.AuthorityFile), "the origin's key `file`, from roadside init")
-	flags.StringVar(&f.s3.URL, "s3", "", "keep objects at this `URL`, https://host/bucket[/prefix], with $AWS_ACCESS_KEY_ID and $AWS_SECRET_ACCESS_KEY")
+	flags.StringVar(&f.s3.URL, "s3", "", "keep objects at this `URL`, https://host/bucket[/prefix], with $AWS_ACCESS_KEY_ID, $AWS_SECRET_ACCESS_KEY and any $AWS_SESSION_TOKEN")
 	flags.StringVar(&f.s3.Region, "s3-region", os.Getenv("AWS_REGION"), "the bucket's region ($AWS_REGION; default: ask the server)")
 }
 
@@ -36,6 +36,7 @@ func (f *storageFlags) load() (origin.Storage, *trust.Authority, error) {
 	storage := origin.Storage{Dir: f.dir}
 	if f.s3.URL != "" {
 		f.s3.AccessKey, f.s3.SecretKey = os.Getenv("AWS_ACCESS_KEY_ID"), os.Getenv("AWS_SECRET_ACCESS_KEY")
+		f.s3.SessionToken = os.Getenv("AWS_SESSION_TOKEN")
 		storage.S3 = &f.s3
 	}
 	authority, err := trust.LoadAuthority(f.keys)

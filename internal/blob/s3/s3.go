@@ -35,6 +35,8 @@ type Config struct {
 	URL                  string
 	Region               string
 	AccessKey, SecretKey string
+	// SessionToken goes with temporary keys.
+	SessionToken string
 }
 
 // Store is one folder of a bucket, with one key for each object.
@@ -52,7 +54,7 @@ func Open(ctx context.Context, config Config, folder string) (*Store, error) {
 	}
 	bucket, prefix, _ := strings.Cut(strings.Trim(address.Path, "/"), "/")
 	client, err := minio.New(address.Host, &minio.Options{
-		Creds:  credentials.NewStaticV4(config.AccessKey, config.SecretKey, ""),
+		Creds:  credentials.NewStaticV4(config.AccessKey, config.SecretKey, config.SessionToken),
 		Secure: address.Scheme == "https", Region: config.Region,
 	})
 	if err != nil {

@@ -3,6 +3,8 @@ package s3_test
 import (
 	"bytes"
 	"crypto/rand"
+	"net/http"
+	"net/http/httptest"
 	"testing"
 
 	"github.com/minio/minio-go/v7"
@@ -39,4 +41,19 @@ func TestConformance(t *testing.T) {
 		_, err := s3.Open(t.Context(), bad, "titles")
 		require.ErrorContains(t, err, want)
 	}
+}
+
+func TestTheSessionTokenIsSent(t *testing.T) {
+	bucket := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		if r.Header.Get("X-Amz-Security-Token") != "token" {
+			w.WriteHeader(http.StatusForbidden)
+		}
+	}))
+	defer bucket.Close()
+	config := s3.Config{URL: bucket.URL + "/bucket", Region: "local", AccessKey: "temporary", SecretKey: "secret"}
+	_, err := s3.Open(t.Context(), config, "titles")
+	require.ErrorContains(t, err, "can't reach the bucket")
+	config.SessionToken = "token"
+	_, err = s3.Open(t.Context(), config, "titles")
+	require.NoError(t, err)
 }
