@@ -14,6 +14,7 @@ import (
 
 	"velmora.example/roadside.git/internal/originapi"
 	"velmora.example/roadside.git/internal/trust"
+	"velmora.example/roadside.git/internal/wire"
 )
 
 // keysDir is where init puts a cluster's keys, and the other commands look for them.
@@ -49,7 +50,7 @@ func (f *operatorFlags) client() (*originapi.Client, error) {
 		return nil, err
 	}
 	f.bundle = credential.Bundle
-	options := originapi.Options{Patience: operatorPatience}
+	options := originapi.Options{Dial: wire.DialProbing, Patience: operatorPatience}
 	if f.impatient {
 		options.Patience = 0
 	}

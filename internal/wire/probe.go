@@ -1,0 +1,21 @@
+package wire
+
+import (
+	"context"
+	"net"
+	"time"
+)
+
+// probingDialer asks after a quiet connection every second, the least that TCP allows. It gives one up
+// after 30 probes with no answer, which outlasts a caller's own wait.
+var probingDialer = net.Dialer{
+	Timeout:         5 * time.Second,
+	KeepAliveConfig: net.KeepAliveConfig{Enable: true, Idle: time.Second, Interval: time.Second, Count: 30},
+}
+
+// DialProbing is a DialFunc whose connections fail as soon as a machine is back from a power loss. Such
+// a machine closes nothing, so a request that waits for its answer learns of it only by sending, and
+// Go's first probe comes after 15 s. It is for the few clients that publish, not for a city of them.
+func DialProbing(ctx context.Context, network, address string) (net.Conn, error) {
+	return probingDialer.DialContext(ctx, network, address)
+}
