@@ -1,10 +1,11 @@
 // Package backup copies an origin's titles, blobs and metadata to a folder, and out of it again.
 //
 // The folder has two stores and a snapshot. The snapshot is written last, so an interrupted backup
-// leaves the previous one whole, and the next run copies only what is new.
+// leaves the previous one whole, and the next run copies only what is new or has been damaged.
 package backup
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -12,6 +13,7 @@ import (
 	"net/http"
 	"os"
 	"path/filepath"
+	"sync"
 
 	"go.etcd.io/etcd/client/pkg/v3/fileutil"
 	"golang.org/x/sync/errgroup"
@@ -28,13 +30,20 @@ const (
 	snapshotFile = "snapshot.cbor"
 	// copiers is how many titles are copied at once.
 	copiers = 8
+	// mostNamed keeps the list of a backup's damaged objects to a screen.
+	mostNamed = 20
 )
 
 // source reads checked objects.
 type source struct {
 	chunk          func(context.Context, title.Chunk) ([]byte, error)
 	manifest, blob func(context.Context, title.Hash) ([]byte, error)
+	// unreadable is told of an object that can't be read. If it returns nil, the copy goes on without it.
+	unreadable func(error) error
 }
+
+// ErrIncomplete means that all but some damaged objects were copied out of a backup.
+var ErrIncomplete = errors.New("the backup is damaged")
 
 // folder is an open backup.
 type folder struct {
@@ -55,7 +64,8 @@ func open(dir string) (f folder, err error) {
 	return f, nil
 }
 
-// Save brings the backup in dir up to date with a running origin.
+// Save brings the backup in dir up to date with a running origin. It reads all that the backup
+// already holds, and fetches again what is damaged.
 func Save(ctx context.Context, client *originapi.Client, bundle *trust.Bundle, dir string) (snapshot originapi.Snapshot, err error) {
 	path := filepath.Join(dir, snapshotFile)
 	if _, err := ReadSnapshot(path, bundle); errors.Is(err, errOtherCluster) {
@@ -72,13 +82,15 @@ func Save(ctx context.Context, client *originapi.Client, bundle *trust.Bundle, d
 	if err := client.Call(ctx, wire.CBOR, http.MethodGet, originapi.PathBackup, nil, &snapshot); err != nil {
 		return snapshot, err
 	}
-	if err := copyAll(ctx, snapshot, source{chunk: client.Chunk, manifest: client.Blob, blob: client.Blob}, to.titles, to.blobs); err != nil {
+	from := source{chunk: client.Chunk, manifest: client.Blob, blob: client.Blob, unreadable: func(err error) error { return err }}
+	if err := copyAll(ctx, snapshot, from, to.titles, to.blobs); err != nil {
 		return snapshot, err
 	}
 	return snapshot, WriteSnapshot(path, bundle, snapshot)
 }
 
-// Unpack checks and copies a backup's objects into two stores, and returns its metadata.
+// Unpack checks and copies a backup's objects into two stores, and returns its metadata. It does so
+// with ErrIncomplete too.
 func Unpack(ctx context.Context, dir string, bundle *trust.Bundle, titles, blobs blob.Store) (originapi.Snapshot, error) {
 	snapshot, err := ReadSnapshot(filepath.Join(dir, snapshotFile), bundle)
 	if errors.Is(err, fs.ErrNotExist) {
@@ -91,7 +103,9 @@ func Unpack(ctx context.Context, dir string, bundle *trust.Bundle, titles, blobs
 		return snapshot, err
 	}
 	defer f.Close()
-	return snapshot, copyAll(ctx, snapshot, source{
+	var lost losses
+	err = copyAll(ctx, snapshot, source{
+		unreadable: lost.add,
 		chunk: func(ctx context.Context, c title.Chunk) ([]byte, error) {
 			return blob.ReadAll(f.titles.Open(ctx, c.Hash))
 		},
@@ -102,6 +116,31 @@ func Unpack(ctx context.Context, dir string, bundle *trust.Bundle, titles, blobs
 			return blob.ReadAll(f.blobs.Open(ctx, hash))
 		},
 	}, titles, blobs)
+	return snapshot, cmp.Or(err, lost.err())
+}
+
+// losses gathers the objects that a backup no longer has.
+type losses struct {
+	mu   sync.Mutex
+	errs []error
+}
+
+func (l *losses) add(err error) error {
+	if !errors.Is(err, title.ErrWrongBytes) && !errors.Is(err, blob.ErrNotFound) {
+		return err
+	}
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	l.errs = append(l.errs, err)
+	return nil
+}
+
+func (l *losses) err() error {
+	if len(l.errs) == 0 {
+		return nil
+	}
+	named := l.errs[:min(len(l.errs), mostNamed)]
+	return fmt.Errorf("%w: %d of its objects can't be read: %w", ErrIncomplete, len(l.errs), errors.Join(named...))
 }
 
 // copyAll takes the blobs first, since the origin soon deletes those of a replaced placement.
@@ -110,30 +149,31 @@ func copyAll(ctx context.Context, snapshot originapi.Snapshot, from source, titl
 	group.SetLimit(copiers)
 	for _, digest := range snapshot.Blobs {
 		group.Go(func() error {
-			_, err := copyOne(ctx, digest, from.blob, blobs)
+			_, err := from.copyOne(ctx, digest, from.blob, blobs)
 			return err
 		})
 	}
 	for _, digest := range snapshot.Manifests {
-		group.Go(func() error { return copyTitle(ctx, digest, from, titles) })
+		group.Go(func() error { return from.copyTitle(ctx, digest, titles) })
 	}
 	return group.Wait()
 }
 
-func copyOne(ctx context.Context, digest title.Hash, read func(context.Context, title.Hash) ([]byte, error), to blob.Store) ([]byte, error) {
+// copyOne returns no bytes and no error for an object that the copy goes on without.
+func (from source) copyOne(ctx context.Context, digest title.Hash, read func(context.Context, title.Hash) ([]byte, error), to blob.Store) ([]byte, error) {
 	if data, err := blob.ReadAll(to.Open(ctx, digest)); err == nil {
 		return data, nil
 	}
 	data, err := read(ctx, digest)
 	if err != nil {
-		return nil, fmt.Errorf("object %s: %w", digest, err)
+		return nil, from.unreadable(fmt.Errorf("object %s: %w", digest, err))
 	}
 	return data, to.Put(ctx, []blob.Object{{Hash: digest, Data: data}})
 }
 
-func copyTitle(ctx context.Context, digest title.Hash, from source, to blob.Store) error {
-	encoded, err := copyOne(ctx, digest, from.manifest, to)
-	if err != nil {
+func (from source) copyTitle(ctx context.Context, digest title.Hash, to blob.Store) error {
+	encoded, err := from.copyOne(ctx, digest, from.manifest, to)
+	if err != nil || encoded == nil {
 		return err
 	}
 	manifest, err := title.Decode(encoded)
@@ -141,22 +181,36 @@ func copyTitle(ctx context.Context, digest title.Hash, from source, to blob.Stor
 		return err
 	}
 	for i := range manifest.Tracks {
-		lacking, err := blob.Lacking(ctx, to, manifest.Tracks[i].Chunks)
+		chunks := manifest.Tracks[i].Chunks
+		_, err := blob.Check(ctx, to, blob.Hashes(chunks))
+		if err != nil {
+			return err
+		}
+		lacking, err := blob.Lacking(ctx, to, chunks)
 		if err != nil {
 			return err
 		}
 		for batch := range blob.Batches(lacking) {
-			objects := make([]blob.Object, len(batch))
-			for j, c := range batch {
-				objects[j].Hash = c.Hash
-				if objects[j].Data, err = from.chunk(ctx, c); err != nil {
-					return fmt.Errorf("chunk %s of %q: %w", c.Hash, manifest.Name, err)
-				}
-			}
-			if err := to.Put(ctx, objects); err != nil {
+			if err := from.copyBatch(ctx, manifest.Name, batch, to); err != nil {
 				return err
 			}
 		}
 	}
 	return nil
+}
+
+func (from source) copyBatch(ctx context.Context, name string, batch []title.Chunk, to blob.Store) error {
+	var objects []blob.Object
+	for _, c := range batch {
+		data, err := from.chunk(ctx, c)
+		if err == nil {
+			objects = append(objects, blob.Object{Hash: c.Hash, Data: data})
+			continue
+		}
+		err = from.unreadable(fmt.Errorf("chunk %s of %q: %w", c.Hash, name, err))
+		if err != nil {
+			return err
+		}
+	}
+	return to.Put(ctx, objects)
 }

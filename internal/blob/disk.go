@@ -147,8 +147,16 @@ func (d *Disk) erase(dead []location) error {
 }
 
 // Put implements Store.
-func (d *Disk) Put(_ context.Context, objects []Object) error {
+func (d *Disk) Put(ctx context.Context, objects []Object) error {
 	if err := Verify(objects...); err != nil {
+		return err
+	}
+	hashes := make([]title.Hash, len(objects))
+	for i, object := range objects {
+		hashes[i] = object.Hash
+	}
+	_, err := Check(ctx, d, hashes)
+	if err != nil {
 		return err
 	}
 	fresh, bytes := d.fresh(objects)
@@ -204,15 +212,19 @@ func (d *Disk) Open(_ context.Context, hash title.Hash) (io.ReadSeekCloser, erro
 	for {
 		d.mu.RLock()
 		at, exists := d.index[hash]
+		wasDamaged := d.damaged[hash]
 		d.mu.RUnlock()
 		if !exists {
 			return nil, ErrNotFound
 		}
 		reader, err := d.open(hash, at)
+		if err == nil && wasDamaged { // It was a read error that has passed.
+			d.setDamaged(hash, at, false)
+		}
 		if !errors.Is(err, title.ErrWrongBytes) {
 			return reader, err
 		}
-		if d.markDamaged(hash, at) {
+		if d.setDamaged(hash, at, true) {
 			return nil, fmt.Errorf("object %s in %s: %w", hash, d.path(at.pack), err)
 		}
 	}
@@ -228,14 +240,14 @@ func (d *Disk) open(hash title.Hash, at location) (io.ReadSeekCloser, error) {
 	return check(io.NewSectionReader(file, at.offset, int64(at.size)), file, hash)
 }
 
-// markDamaged reports false if the copy was in fact deleted or replaced while it was being read.
-func (d *Disk) markDamaged(hash title.Hash, at location) bool {
+// setDamaged reports false if the copy was in fact deleted or replaced while it was being read.
+func (d *Disk) setDamaged(hash title.Hash, at location, damaged bool) bool {
 	d.mu.Lock()
 	defer d.mu.Unlock()
 	if d.index[hash] != at {
 		return false
 	}
-	d.damaged[hash] = true
+	d.damaged[hash] = damaged
 	return true
 }
 

@@ -91,6 +91,30 @@ func TestLeftoversAndNewerFormats(t *testing.T) {
 	require.ErrorContains(t, err, "format 2 is newer")
 }
 
+func TestAFlippedBitInAPacksHeaderCostsNothing(t *testing.T) {
+	dir, objects := t.TempDir(), blobtest.Objects(1, 100, 0, 200)
+	require.NoError(t, open(t, dir).Put(t.Context(), objects))
+	path, whole := onlyPack(t, dir)
+	for bit := range 16 * 8 {
+		flipped := slices.Clone(whole)
+		flipped[bit/8] ^= 1 << (bit % 8)
+		require.NoError(t, os.WriteFile(path, flipped, 0o600))
+		blobtest.RequireHolds(t, open(t, dir), objects...)
+	}
+}
+
+func TestACopyThatReadsWellAgainCounts(t *testing.T) {
+	dir, objects := t.TempDir(), blobtest.Objects(1, 100)
+	store := open(t, dir)
+	require.NoError(t, store.Put(t.Context(), objects))
+	path, whole := onlyPack(t, dir)
+	require.NoError(t, os.Truncate(path, 0))
+	_, err := store.Open(t.Context(), objects[0].Hash)
+	require.ErrorIs(t, err, title.ErrWrongBytes)
+	require.NoError(t, os.WriteFile(path, whole, 0o600))
+	blobtest.RequireHolds(t, store, objects...)
+}
+
 // Whatever a pack's file holds, the store gives right bytes or an error.
 func FuzzPack(f *testing.F) {
 	dir := f.TempDir()

@@ -19,7 +19,7 @@ import (
 //	objects
 //
 // A slot whose checksum is wrong is empty. So deleting is one small overwrite that can't be torn,
-// and a flipped bit in a slot costs one object.
+// a flipped bit in a slot costs one object, and one in the header costs none.
 const (
 	packMagic   = "RSPK"
 	packFormat  = 1
@@ -30,7 +30,7 @@ const (
 var (
 	castagnoli = crc32.MakeTable(crc32.Castagnoli)
 
-	errDamagedPack = errors.New("the pack's header is damaged")
+	errDamagedPack = errors.New("the pack's header or slots can't be read")
 )
 
 // location is where an object is.
@@ -83,21 +83,27 @@ func writePack(path string, pack uint64, objects []Object) ([]entry, error) {
 func readPack(file io.Reader, fileBytes int64, pack uint64) ([]entry, error) {
 	in := bufio.NewReader(file)
 	header := make([]byte, headerBytes)
-	if _, err := io.ReadFull(in, header); err != nil || string(header[:4]) != packMagic || !intact(header) {
+	if _, err := io.ReadFull(in, header); err != nil {
 		return nil, errors.Join(errDamagedPack, err)
 	}
-	if format := binary.BigEndian.Uint32(header[4:]); format > packFormat {
-		return nil, fmt.Errorf("its format %d is newer than this program's %d", format, packFormat)
+	// With no header to go by, the slots end where the first object begins.
+	slotsEnd := fileBytes
+	if string(header[:4]) == packMagic && intact(header) {
+		if format := binary.BigEndian.Uint32(header[4:]); format > packFormat {
+			return nil, fmt.Errorf("its format %d is newer than this program's %d", format, packFormat)
+		}
+		slotsEnd = headerBytes + slotBytes*int64(binary.BigEndian.Uint32(header[8:]))
 	}
 	var entries []entry
 	slot := make([]byte, slotBytes)
-	for i := range binary.BigEndian.Uint32(header[8:]) {
+	for i := uint32(0); headerBytes+slotBytes*int64(i+1) <= slotsEnd; i++ {
 		if _, err := io.ReadFull(in, slot); err != nil {
 			return nil, errors.Join(errDamagedPack, err)
 		}
 		at := location{pack: pack, offset: int64(binary.BigEndian.Uint64(slot[32:])), size: binary.BigEndian.Uint32(slot[40:]), slot: i}
 		if intact(slot) && at.offset >= 0 && at.offset <= fileBytes-int64(at.size) {
 			entries = append(entries, entry{title.Hash(slot), at})
+			slotsEnd = min(slotsEnd, at.offset)
 		}
 	}
 	return entries, nil

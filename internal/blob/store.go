@@ -8,12 +8,18 @@ import (
 	"fmt"
 	"io"
 	"iter"
+	"slices"
+
+	"golang.org/x/sync/errgroup"
 
 	"velmora.example/roadside.git/internal/title"
 )
 
 // Absent is the size that Store.Sizes gives for an object that is not there.
 const Absent = -1
+
+// checkers is how many objects Check reads at once: enough to keep a disk busy, and not all the cores.
+const checkers = 4
 
 // ErrNotFound means that a store does not hold an object.
 var ErrNotFound = errors.New("no such object")
@@ -30,11 +36,12 @@ func NewObject(data []byte) Object { return Object{Hash: title.Sum(data), Data: 
 // Store is a content-addressed store. Its methods are safe for concurrent use.
 type Store interface {
 	// Put stores objects, which survive a power cut once it returns nil. If one does not match
-	// its hash, Put stores none and returns title.ErrWrongBytes.
+	// its hash, Put stores none and returns title.ErrWrongBytes. It replaces a copy that is damaged,
+	// whether or not a read has found that yet.
 	Put(ctx context.Context, objects []Object) error
 	// Open checks an object against its hash, and returns a reader that gives only those bytes.
 	// Its errors include ErrNotFound and title.ErrWrongBytes. A damaged object is kept, but
-	// Sizes calls it Absent until it has been Put again.
+	// Sizes calls it Absent until it has been Put again, or reads well.
 	Open(ctx context.Context, hash title.Hash) (io.ReadSeekCloser, error)
 	// Sizes gives the size of each object, or Absent.
 	Sizes(ctx context.Context, hashes []title.Hash) ([]int64, error)
@@ -95,6 +102,40 @@ func Hashes(chunks []title.Chunk) []title.Hash {
 		hashes[i] = c.Hash
 	}
 	return hashes
+}
+
+// Check reads those of the objects that a store holds, so that Sizes then calls the damaged ones
+// Absent. It returns the errors of those.
+func Check(ctx context.Context, store Store, hashes []title.Hash) (damage []error, err error) {
+	sizes, err := store.Sizes(ctx, hashes)
+	if err != nil {
+		return nil, err
+	}
+	damage = make([]error, len(hashes))
+	group, ctx := errgroup.WithContext(ctx)
+	group.SetLimit(checkers)
+	for i, size := range sizes {
+		if size == Absent {
+			continue
+		}
+		group.Go(func() error {
+			if ctx.Err() != nil {
+				return ctx.Err()
+			}
+			reader, err := store.Open(ctx, hashes[i])
+			switch {
+			case err == nil:
+				return reader.Close()
+			case errors.Is(err, title.ErrWrongBytes):
+				damage[i] = err
+			case !errors.Is(err, ErrNotFound):
+				return err
+			}
+			return nil
+		})
+	}
+	err = group.Wait()
+	return slices.DeleteFunc(damage, func(err error) bool { return err == nil }), err
 }
 
 // Lacking picks the chunks that a store does not hold, each once.

@@ -17,7 +17,7 @@ func backupCommand() *cobra.Command {
 		Use:   "backup DIR",
 		Short: "Copy a running origin's titles, placements and metadata to a folder",
 		Long: "Copy a running origin's titles, placements and metadata to DIR. A later backup to the same folder copies\n" +
-			"only what is new. The backup has no keys: keep a copy of origin.pem too.",
+			"only what is new, and checks and mends the rest. The backup has no keys: keep a copy of origin.pem too.",
 		Args: cobra.ExactArgs(1),
 	}
 	return op.operate(cmd, func(client *originapi.Client, args []string) error {

@@ -49,6 +49,9 @@ func (k *keeper) healRoots(ctx context.Context, roots []title.Hash) (int, error)
 			continue
 		}
 		leaves, err := k.leaves(ctx, root)
+		if err == nil && k.damageSeen {
+			err = k.readIfDamaged(ctx, leaves)
+		}
 		if err != nil {
 			lacking[root], cause = true, err
 			continue
@@ -62,6 +65,16 @@ func (k *keeper) healRoots(ctx context.Context, roots []title.Hash) (int, error)
 		k.held[root] = !slices.ContainsFunc(leaves, func(c title.Chunk) bool { return lackingLeaves[c.Hash] })
 	}
 	return len(lacking) + len(lackingLeaves), cmp.Or(cause, err)
+}
+
+// readIfDamaged reads all of a title's chunks if one is lacking. They were written side by side, so
+// damage to one has often reached others.
+func (k *keeper) readIfDamaged(ctx context.Context, chunks []title.Chunk) error {
+	lacking, err := blob.Lacking(ctx, k.shelf.Store, chunks)
+	if err != nil || len(lacking) == 0 {
+		return err
+	}
+	return k.shelf.CheckHere(ctx, blob.Hashes(chunks))
 }
 
 // fetchLacking stores those of the objects that this node lacks, and returns the ones that it could not.

@@ -37,6 +37,8 @@ type keeper struct {
 	// held has the roots that were found whole since the last sign of damage.
 	held    map[title.Hash]bool
 	missing atomic.Int64
+	// damageSeen is set from a sign of damage until the end of the next heal.
+	damageSeen bool
 }
 
 func (s *service) titleKeeper() *keeper {
@@ -68,10 +70,12 @@ func (k *keeper) keep(ctx context.Context) {
 		}
 		k.forgetReplaced()
 		k.heal(ctx)
+		k.damageSeen = false
 		select {
 		case <-advanced:
 		case <-k.shelf.Damaged:
 			k.recheck(func(title.Hash) bool { return true })
+			k.damageSeen = true
 		case <-time.After(healRetry):
 		case <-ctx.Done():
 		}

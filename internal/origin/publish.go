@@ -18,8 +18,9 @@ import (
 	"velmora.example/roadside.git/internal/wire"
 )
 
+// serveMissing has the copies read, since the publisher will not send what it is told is here.
 func (s *service) serveMissing(r *http.Request, hashes []title.Hash) ([]title.Hash, error) {
-	sizes, err := s.titles.Sizes(r.Context(), hashes, s.catalogue.Fence(catalogue.Titles).Against(hashes))
+	sizes, err := s.titles.CheckedSizes(r.Context(), hashes, s.catalogue.Fence(catalogue.Titles).Against(hashes))
 	missing := []title.Hash{}
 	for i, size := range sizes {
 		if size == blob.Absent {

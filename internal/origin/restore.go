@@ -26,7 +26,8 @@ const stagedFile = "restore.cbor"
 var eraEpoch = time.Date(2025, 1, 1, 0, 0, 0, 0, time.UTC)
 
 // Restore fills the new folder of an origin's first node from a backup. The cluster that is then
-// started has the backup's titles and placements, in the era that Restore returns.
+// started has the backup's titles and placements, in the era that Restore returns. With
+// backup.ErrIncomplete, it has all but the damaged objects.
 func Restore(ctx context.Context, from string, to Storage, bundle *trust.Bundle) (uint32, error) {
 	for _, name := range []string{"member.json", "etcd"} {
 		if _, err := os.Stat(filepath.Join(to.Dir, name)); err == nil {
@@ -38,11 +39,15 @@ func Restore(ctx context.Context, from string, to Storage, bundle *trust.Bundle)
 		return 0, err
 	}
 	defer stores.Close()
-	snapshot, err := backup.Unpack(ctx, from, bundle, stores.titles, stores.blobs)
-	if err != nil {
-		return 0, err
+	snapshot, unpackErr := backup.Unpack(ctx, from, bundle, stores.titles, stores.blobs)
+	if unpackErr != nil && !errors.Is(unpackErr, backup.ErrIncomplete) {
+		return 0, unpackErr
 	}
-	return stage(to.Dir, bundle, snapshot)
+	era, err := stage(to.Dir, bundle, snapshot)
+	if err == nil && unpackErr != nil {
+		err = fmt.Errorf("%w\nAll the rest is restored in %s: start the origin, and publish those titles again", unpackErr, to.Dir)
+	}
+	return era, err
 }
 
 // Salvage turns a stopped node's folder into that of a new origin's first node, as Restore does

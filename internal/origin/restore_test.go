@@ -2,6 +2,7 @@ package origin_test
 
 import (
 	"context"
+	"os"
 	"path/filepath"
 	"slices"
 	"sync/atomic"
@@ -69,10 +70,47 @@ func TestRestoreStartsAHigherEra(t *testing.T) {
 	require.Equal(t, "a placement", string(data))
 	_, err = c.Client(c.Credential(trust.RoleOperator, "gone")).Titles(ctx)
 	require.ErrorContains(t, err, "revoked")
+}
 
-	flip(t, filepath.Join(dir, "titles", "*.pack"), first[3].Data[:32])
-	_, err = origin.Restore(ctx, dir, origin.Storage{Dir: t.TempDir()}, c.Authority.Bundle)
+func TestABackupIsMendedByTheNextAndRestoresWhatItCan(t *testing.T) {
+	t.Parallel()
+	c, ctx := origintest.Start(t, 1, nil), t.Context()
+	first, second := publish(c, "first", 1), publish(c, "second", 2)
+	entry, err := c.Operator.Title(ctx, "first")
+	require.NoError(t, err)
+	dir := t.TempDir()
+	save := func() {
+		_, err := backup.Save(ctx, c.Operator, c.Authority.Bundle, dir)
+		require.NoError(t, err)
+	}
+	save()
+	packs := filepath.Join(dir, "titles", "*.pack")
+	for part, damage := range map[string]func(){
+		"a chunk":       func() { flip(t, packs, first[3].Data[:32]) },
+		"a slot":        func() { flip(t, packs, second[1].Hash[:]) },
+		"a manifest":    func() { flip(t, packs, entry.Manifest[:]) },
+		"pack headers":  func() { flip(t, packs, []byte("RSPK")) },
+		"the snapshot":  func() { flip(t, filepath.Join(dir, "snapshot.cbor"), []byte("origin/title/")) },
+		"all the packs": func() { require.NoError(t, os.RemoveAll(filepath.Dir(packs))) },
+	} {
+		damage()
+		save()
+		restored := origin.Storage{Dir: t.TempDir()}
+		_, err = origin.Restore(ctx, dir, restored, c.Authority.Bundle)
+		require.NoError(t, err, part)
+		requireHolds(t, restored.Dir, slices.Concat(first, second))
+	}
+
+	flip(t, packs, first[3].Data[:32])
+	c.Stop(0)
+	wipe(t, c, 0)
+	_, err = origin.Restore(ctx, dir, c.Configs[0].Storage, c.Authority.Bundle)
+	require.ErrorIs(t, err, backup.ErrIncomplete)
 	require.ErrorContains(t, err, `of "first"`)
+	c.StartAll()
+	requirePlays(t, c, "second", second)
+	c.Publish(origintest.DraftOf("first", first), first[3:4])
+	requirePlays(t, c, "first", first)
 }
 
 // A mounted part's records have no checksum of the catalogue's: only the peers can show the damage.

@@ -11,13 +11,13 @@ import (
 	"velmora.example/roadside.git/internal/wire"
 )
 
-// MaxMissing is the most hashes in one request to PathMissing.
-const MaxMissing = 1 << 16
+// missingAtOnce keeps a request to PathMissing within slowWait, though the nodes read each chunk that they have.
+const missingAtOnce = 256
 
-// Missing returns those of the hashes whose bytes are not yet on a majority of nodes.
+// Missing returns those of the hashes whose bytes are not whole on a majority of nodes.
 func (c *Client) Missing(ctx context.Context, hashes []title.Hash) ([]title.Hash, error) {
 	var missing []title.Hash
-	for some := range slices.Chunk(hashes, MaxMissing) {
+	for some := range slices.Chunk(hashes, missingAtOnce) {
 		var answer []title.Hash
 		if err := c.Call(ctx, wire.JSON, http.MethodPost, PathMissing, some, &answer); err != nil {
 			return nil, err

@@ -37,7 +37,8 @@ func Objects(seed byte, sizes ...int) (objects []blob.Object) {
 func Run(t *testing.T, subject func(*testing.T) Subject) {
 	for name, test := range map[string]func(*testing.T, Subject){
 		"objects outlast a restart": roundTrip, "ranges": ranges, "wrong bytes are refused": wrongBytes,
-		"delete": deletion, "damage is found and mended": damage, "concurrent puts": concurrent, "a long listing": longListing,
+		"delete": deletion, "damage is found and mended": damage, "a put mends unread damage": unreadDamage,
+		"concurrent puts": concurrent, "a long listing": longListing,
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
@@ -129,6 +130,14 @@ func damage(t *testing.T, s Subject) {
 	require.EqualValues(t, blob.Absent, size(t, store, objects[0]))
 	require.NoError(t, store.Put(t.Context(), objects))
 	RequireHolds(t, store, objects...)
+	RequireHolds(t, s.Open(), objects...)
+}
+
+func unreadDamage(t *testing.T, s Subject) {
+	store, objects := s.Open(), Objects(8, 3000, 500)
+	require.NoError(t, store.Put(t.Context(), objects))
+	s.Damage(objects[0])
+	require.NoError(t, store.Put(t.Context(), objects))
 	RequireHolds(t, s.Open(), objects...)
 }
 

@@ -42,14 +42,27 @@ func (s *Shelf) OpenElsewhere(ctx context.Context, hash title.Hash, localErr err
 func (s *Shelf) OpenHere(ctx context.Context, hash title.Hash) (io.ReadSeekCloser, error) {
 	reader, err := s.Store.Open(ctx, hash)
 	if errors.Is(err, title.ErrWrongBytes) {
-		s.log.Error("found a damaged copy", "error", err)
-		s.DamagedReads.Add(1)
-		select {
-		case s.Damaged <- struct{}{}:
-		default:
-		}
+		s.tellDamage(err)
 	}
 	return reader, err
+}
+
+// CheckHere reads this node's own copies, and tells of damage.
+func (s *Shelf) CheckHere(ctx context.Context, hashes []title.Hash) error {
+	damage, err := blob.Check(ctx, s.Store, hashes)
+	for _, found := range damage {
+		s.tellDamage(found)
+	}
+	return err
+}
+
+func (s *Shelf) tellDamage(err error) {
+	s.log.Error("found a damaged copy", "error", err)
+	s.DamagedReads.Add(1)
+	select {
+	case s.Damaged <- struct{}{}:
+	default:
+	}
 }
 
 // Read is Open for the whole of an object.

@@ -15,6 +15,8 @@ const (
 	pathSizes = "/sizes"
 	pathFetch = "/fetch"
 
+	queryEvidence = "evidence"
+
 	// maxFetchBytes ends an answer, for an asker that could not know the sizes. It asks again for the rest.
 	maxFetchBytes = 256 << 20
 )
@@ -24,7 +26,9 @@ func (s *Shelf) Routes(mux *http.ServeMux, protect func(http.Handler) http.Handl
 	mux.Handle("POST "+s.path+pathPut, protect(wire.Handler(s.servePut)))
 	mux.Handle("POST "+s.path+pathFetch, protect(wire.Handler(s.serveFetch)))
 	mux.Handle("POST "+s.path+pathSizes, protect(wire.Endpoint(wire.CBOR, peer.MaxMessageBytes,
-		func(r *http.Request, hashes []title.Hash) ([]int64, error) { return s.Store.Sizes(r.Context(), hashes) })))
+		func(r *http.Request, hashes []title.Hash) ([]int64, error) {
+			return s.sizesHere(r.Context(), hashes, evidence(r.URL.Query().Get(queryEvidence)))
+		})))
 }
 
 func (s *Shelf) servePut(w http.ResponseWriter, r *http.Request) error {

@@ -6,6 +6,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"iter"
 	"log/slog"
 	"net/http"
 	"slices"
@@ -32,6 +33,16 @@ const (
 	hedgeWait = time.Second
 	// maxHashes is the most hashes in one request.
 	maxHashes = 1 << 16
+	// maxRead is the same for objects that must be read. At 3 MB each, a disk of 100 MB/s needs half of countWait.
+	maxRead = 256
+)
+
+// evidence is what a node goes by when it counts its copies.
+type evidence string
+
+const (
+	byIndex   evidence = "index"
+	byReading evidence = "reading"
 )
 
 // Shelf is one node's store, together with the same store on its peers.
@@ -148,15 +159,37 @@ func (s *Shelf) putOn(ctx context.Context, node peer.Peer, objects []blob.Object
 
 // Sizes gives the size of each object that is on a majority of nodes, and blob.Absent for the
 // rest. Copies on the nodes named in skip do not count. If too few nodes answer, its error is a 503.
-func (s *Shelf) Sizes(ctx context.Context, hashes []title.Hash, skip []string) (sizes []int64, err error) {
+func (s *Shelf) Sizes(ctx context.Context, hashes []title.Hash, skip []string) ([]int64, error) {
+	return s.sizes(ctx, slices.Chunk(hashes, maxHashes), skip, byIndex)
+}
+
+// CheckedSizes is Sizes, but counts only the copies that each node has just read and found whole.
+func (s *Shelf) CheckedSizes(ctx context.Context, hashes []title.Hash, skip []string) ([]int64, error) {
+	return s.sizes(ctx, slices.Chunk(hashes, maxRead), skip, byReading)
+}
+
+func (s *Shelf) sizesHere(ctx context.Context, hashes []title.Hash, by evidence) ([]int64, error) {
+	if by == byReading {
+		// The asker stops at a majority. The other nodes read on, to mend their copies too.
+		reading, cancel := context.WithTimeout(context.WithoutCancel(ctx), countWait)
+		defer cancel()
+		err := s.CheckHere(reading, hashes)
+		if err != nil {
+			return nil, err
+		}
+	}
+	return s.Store.Sizes(ctx, hashes)
+}
+
+func (s *Shelf) sizes(ctx context.Context, batches iter.Seq[[]title.Hash], skip []string, by evidence) (sizes []int64, err error) {
 	nodes := slices.DeleteFunc(slices.Clone(s.group.All), func(node peer.Peer) bool {
 		return slices.Contains(skip, node.Name) || s.shared && len(skip) > 0
 	})
 	if len(nodes) < s.group.Majority() {
 		return nil, wire.Errorf(http.StatusServiceUnavailable, "waiting for %v to finish a purge", skip)
 	}
-	for some := range slices.Chunk(hashes, maxHashes) {
-		found, err := s.count(ctx, nodes, some)
+	for some := range batches {
+		found, err := s.count(ctx, nodes, some, by)
 		if err != nil {
 			return nil, err
 		}
@@ -165,14 +198,14 @@ func (s *Shelf) Sizes(ctx context.Context, hashes []title.Hash, skip []string) (
 	return sizes, nil
 }
 
-func (s *Shelf) count(ctx context.Context, nodes []peer.Peer, hashes []title.Hash) ([]int64, error) {
+func (s *Shelf) count(ctx context.Context, nodes []peer.Peer, hashes []title.Hash, by evidence) ([]int64, error) {
 	ctx, cancel := context.WithTimeout(ctx, countWait)
 	defer cancel()
 	answers := peer.Ask(nodes, func(node peer.Peer) ([]int64, error) {
 		if node == s.group.Self {
-			return s.Store.Sizes(ctx, hashes)
+			return s.sizesHere(ctx, hashes, by)
 		}
-		return peer.Call[[]int64](ctx, s.group, node, s.path+pathSizes, hashes)
+		return peer.Call[[]int64](ctx, s.group, node, s.path+pathSizes+"?"+queryEvidence+"="+string(by), hashes)
 	})
 	sizes, copies := slices.Repeat([]int64{blob.Absent}, len(hashes)), make([]int, len(hashes))
 	var failures []error
