@@ -22,18 +22,11 @@ func wipe(t *testing.T, c *origintest.Cluster, node int) {
 	require.NoError(t, os.RemoveAll(c.Configs[node].Dir))
 }
 
-// snapshot copies a stopped node's folder, and returns what puts the copy back.
-func snapshot(t *testing.T, c *origintest.Cluster, node int) (rollBack func()) {
-	copied := filepath.Join(t.TempDir(), "copy")
-	require.NoError(t, os.CopyFS(copied, os.DirFS(c.Configs[node].Dir)))
-	return func() {
-		wipe(t, c, node)
-		require.NoError(t, os.Rename(copied, c.Configs[node].Dir))
-	}
-}
-
 // flip changes a bit wherever the files that match a pattern hold the given bytes.
-func flip(t *testing.T, pattern string, text []byte) {
+func flip(t *testing.T, pattern string, text []byte) { flipNear(t, pattern, text, 0) }
+
+// flipNear changes a bit at an offset from each of those places.
+func flipNear(t *testing.T, pattern string, text []byte, offset int) {
 	files, err := filepath.Glob(pattern)
 	require.NoError(t, err)
 	flips := 0
@@ -43,8 +36,8 @@ func flip(t *testing.T, pattern string, text []byte) {
 		file, err := os.OpenFile(name, os.O_WRONLY, 0)
 		require.NoError(t, err)
 		for at := bytes.Index(data, text); at >= 0; at = bytes.Index(data, text) {
-			data[at] ^= 1
-			_, err = file.WriteAt(data[at:at+1], int64(at))
+			_, err = file.WriteAt([]byte{data[at+offset] ^ 1}, int64(at+offset))
+			data[at] ^= 1 // so that the search moves on
 			require.NoError(t, err)
 			flips++
 		}
@@ -113,45 +106,16 @@ func TestFiveNodesLoseTwoDisksWhileAllAreDown(t *testing.T) {
 	requirePlays(t, c, "film", objects, 0)
 }
 
-// Nodes 0 and 1 acknowledge a title. Node 0 forgets it, and meets node 2, which never knew. They
-// are a majority, and plain etcd would carry on without the title.
-func TestAForgetfulNodeDoesNotVoteWithAStaleOne(t *testing.T) {
-	t.Parallel()
-	for _, how := range []string{"wiped", "rolled back"} {
-		t.Run(how, func(t *testing.T) {
-			t.Parallel()
-			c := origintest.Start(t, 3, nil)
-			c.Stop(0, 1, 2)
-			forget := snapshot(t, c, 0)
-			if how == "wiped" {
-				forget = func() { wipe(t, c, 0) }
-			}
-			c.Start(0, 1)
-			objects := publish(c, "film", 1)
-			c.Stop(0, 1)
-			forget()
-
-			c.Start(0, 2)
-			awaitProblem(c, 0, "waiting for")
-			// The lookup outlasts both the wait for absent nodes and an election.
-			for giveUp := time.Now().Add(6 * time.Second); time.Now().Before(giveUp); time.Sleep(50 * time.Millisecond) {
-				_, err := lookUp(t.Context(), c.Authority.Bundle, c.Client(c.Authority.Bundle, 0, 2), "film")
-				require.Error(t, err)
-			}
-			c.StartAll()
-			c.AwaitHealed()
-			requirePlays(t, c, "film", objects, 0)
-		})
-	}
-}
-
-func TestTwoOfThreeComeBack(t *testing.T) {
+func TestTwoOfThreeWaitForTheThirdOrItsReplacement(t *testing.T) {
 	t.Parallel()
 	c := origintest.Start(t, 3, nil)
 	objects := publish(c, "film", 1)
 	c.Stop(0, 1, 2)
 	c.Start(1, 2)
-	c.AwaitReady(1, 2)
+	awaitProblem(c, 1, "waiting for [origin1]")
+	awaitProblem(c, 2, "waiting for [origin1]")
+	wipe(t, c, 0)
+	c.StartAll()
 	requirePlays(t, c, "film", objects)
 }
 
@@ -161,7 +125,7 @@ func TestEveryFolderIsMoved(t *testing.T) {
 	objects := publish(c, "film", 1)
 	c.Stop(0, 1, 2)
 	for node := range 3 {
-		snapshot(t, c, node)()
+		c.Configs[node].Dir = copyOf(t, c, node)
 	}
 	c.StartAll()
 	requirePlays(t, c, "film", objects)
@@ -255,6 +219,47 @@ func TestALostChunkIsReportedAndCanBePublishedAgain(t *testing.T) {
 	publish(c, "film", 1)
 	c.AwaitHealed()
 	requirePlays(t, c, "film", objects)
+}
+
+func TestPublishingAgainMendsDamageThatNothingHasRead(t *testing.T) {
+	t.Parallel()
+	for _, nodes := range []int{1, 3} {
+		c := origintest.Start(t, nodes, nil)
+		objects := publish(c, "film", 1)
+		c.AwaitHealed()
+		for node := range nodes {
+			flip(t, packs(c, node), objects[0].Data[:32])
+			flip(t, packs(c, node), objects[1].Data[:32])
+		}
+		// One chunk is asked after, as `roadside publish` does, and the other is just sent.
+		missing, err := c.Operator.Missing(t.Context(), []title.Hash{objects[0].Hash, objects[2].Hash})
+		require.NoError(t, err)
+		require.Equal(t, []title.Hash{objects[0].Hash}, missing)
+		publish(c, "film", 1)
+		c.AwaitHealed()
+		for node := range nodes {
+			c.Stop(node)
+			requireHolds(t, c.Configs[node].Dir, objects)
+		}
+	}
+}
+
+func TestOneDamagedChunkHasItsTitleChecked(t *testing.T) {
+	t.Parallel()
+	c := origintest.Start(t, 1, nil)
+	objects := publish(c, "film", 1)
+	for _, object := range objects[:3] {
+		flip(t, packs(c, 0), object.Data[:32])
+	}
+	_, err := c.Operator.Chunk(t.Context(), chunkOf(objects[0]))
+	require.Error(t, err)
+	c.Await(func() error {
+		nodes, err := c.Operator.Nodes(t.Context())
+		if err != nil || nodes[0].Missing != 3 {
+			return fmt.Errorf("not all the damage is reported: %v %w", nodes, err)
+		}
+		return nil
+	})
 }
 
 func TestDamagedMetadataIsFetchedAnew(t *testing.T) {

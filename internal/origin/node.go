@@ -76,7 +76,7 @@ func (n *Node) open(ctx context.Context) (err error) {
 		return err
 	}
 	c.Log = c.Log.With("node", name)
-	n.group = peer.NewGroup(c.Peers, c.Number, &http.Client{Transport: wire.NewTransport(n.credential.OriginTLS(), nil)})
+	n.group = peer.NewGroup(c.Peers, c.Number, &http.Client{Transport: wire.NewTransport(n.credential.OriginTLS(), wire.DialProbing)})
 	if n.stores, err = c.open(ctx); err != nil {
 		return err
 	}
@@ -87,7 +87,7 @@ func (n *Node) open(ctx context.Context) (err error) {
 	n.guard.OpenCatalogue.Store(c.OpenCatalogue)
 	n.recallRevocations()
 	n.guard.Refresh = func(ctx context.Context) error {
-		if err := n.Ready(ctx); err != nil {
+		if err := n.catchUp(ctx); err != nil {
 			return wire.Errorf(http.StatusServiceUnavailable, "can't check the credential: %v", err)
 		}
 		return nil
@@ -201,8 +201,18 @@ func (n *Node) problem() string {
 	return "loading the catalogue"
 }
 
-// Ready returns nil if the node has caught up and can reach a majority, and otherwise the reason.
+// Ready returns nil if the node has caught up and can write to a majority, and otherwise the reason.
 func (n *Node) Ready(ctx context.Context) error {
+	err := n.catchUp(ctx)
+	s := n.service.Load()
+	if err != nil || s == nil {
+		return err
+	}
+	return s.catalogue.Writable()
+}
+
+// catchUp returns nil once the node has every change that was acknowledged before the call.
+func (n *Node) catchUp(ctx context.Context) error {
 	s := n.service.Load()
 	if s == nil {
 		return errors.New(n.problem())
@@ -222,7 +232,9 @@ func (n *Node) state(ctx context.Context) originapi.Node {
 		state.Problem = err.Error()
 	}
 	if s := n.service.Load(); s != nil {
-		state.Healed, state.Missing = state.Problem == "" && s.healed(ctx), s.missing()
+		confirmed := n.member == nil || n.member.Confirmed()
+		state.Healed = state.Problem == "" && confirmed && s.healed(ctx)
+		state.Missing = s.missing()
 	}
 	return state
 }

@@ -2,11 +2,13 @@ package origin_test
 
 import (
 	"errors"
+	"net/http"
 	"net/url"
 	"path/filepath"
 	"testing"
 
 	"github.com/stretchr/testify/require"
+	"go.etcd.io/etcd/api/v3/etcdserverpb"
 	clientv3 "go.etcd.io/etcd/client/v3"
 	"go.etcd.io/etcd/client/v3/namespace"
 	"go.etcd.io/etcd/server/v3/embed"
@@ -19,6 +21,7 @@ import (
 	"velmora.example/roadside.git/internal/originapi"
 	"velmora.example/roadside.git/internal/title"
 	"velmora.example/roadside.git/internal/trust"
+	"velmora.example/roadside.git/internal/wire"
 )
 
 // outsideEtcd starts an etcd that is reached over its ordinary client port.
@@ -95,4 +98,29 @@ func TestANodeThatDiesWhileSweepingABucketHoldsUpOnlyWhatItWasDeleting(t *testin
 		}
 		return err
 	})
+}
+
+func TestAFullQuotaIsNamed(t *testing.T) {
+	t.Parallel()
+	c, ctx := origintest.New(t, 1), t.Context()
+	c.Configs[0].Etcd = outsideEtcd(t)
+	c.StartAll()
+	objects := publish(c, "film", 1)
+	etcd, err := clientv3.New(*c.Configs[0].Etcd)
+	require.NoError(t, err)
+	defer etcd.Close()
+	alarm := &etcdserverpb.AlarmRequest{Action: etcdserverpb.AlarmRequest_ACTIVATE, Alarm: etcdserverpb.AlarmType_NOSPACE, MemberID: 1}
+	_, err = etcdserverpb.NewMaintenanceClient(etcd.ActiveConnection()).Alarm(ctx, alarm)
+	require.NoError(t, err)
+
+	awaitProblem(c, 0, "quota")
+	_, err = c.Operator.Withdraw(ctx, "film")
+	require.ErrorContains(t, err, "quota")
+	require.Equal(t, http.StatusInsufficientStorage, wire.Status(err))
+	requirePlays(t, c, "film", objects)
+
+	_, err = etcd.AlarmDisarm(ctx, &clientv3.AlarmMember{})
+	require.NoError(t, err)
+	c.AwaitReady(0)
+	publish(c, "later", 2)
 }

@@ -44,6 +44,9 @@ func (n *Node) serve(ctx context.Context, etcd *clientv3.Client) error {
 	s.keepers = []*keeper{s.titleKeeper(), s.blobKeeper()}
 	group, ctx := errgroup.WithContext(ctx)
 	group.Go(func() error { return s.catalogue.Follow(ctx) })
+	if n.member == nil { // The embedded etcd has no quota.
+		group.Go(func() error { s.catalogue.WatchQuota(ctx); return nil })
+	}
 	group.Go(func() error {
 		if err := s.awaitFounding(ctx); err != nil {
 			return err

@@ -10,8 +10,10 @@ import (
 	"errors"
 	"fmt"
 	"net/http"
+	"slices"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"go.etcd.io/etcd/api/v3/mvccpb"
@@ -29,6 +31,11 @@ const (
 	root = "origin/"
 	// headKey is written by every transaction, so that its revision tells how far a mirror must be.
 	headKey = root + "head"
+	// refused is the head's value after a transaction whose conditions did not hold. A damaged record
+	// makes them fail on its own node alone, so a mirror reads all records anew before it goes on.
+	refused = "refused"
+	// firstKey sorts before every key.
+	firstKey = "\x00"
 
 	// attemptWait bounds one call to etcd, which never answers a write that went to a dead leader.
 	attemptWait = 2 * time.Second
@@ -45,6 +52,7 @@ var ErrRetry = errors.New("try again")
 // Catalogue is one node's view of the metadata. It is safe for concurrent use.
 type Catalogue struct {
 	etcd *clientv3.Client
+	full atomic.Bool // whether the last write met etcd's quota
 
 	mu       sync.RWMutex
 	revision int64
@@ -114,10 +122,13 @@ func (c *Catalogue) Follow(ctx context.Context) error {
 	known := map[string]bool{}
 	for ; ctx.Err() == nil; pause.For(ctx, retryPause) {
 		load, cancel := context.WithTimeout(ctx, retryWait)
-		all, err := c.etcd.Get(load, root, clientv3.WithPrefix())
+		all, err := c.etcd.Get(load, firstKey, clientv3.WithFromKey())
 		cancel()
 		if err != nil {
 			continue
+		}
+		if err := checkRecords(all.Kvs); err != nil {
+			return err
 		}
 		if err := c.apply(known, reloadEvents(known, all), all.Header.Revision); err != nil {
 			return err
@@ -135,7 +146,9 @@ func reloadEvents(known map[string]bool, all *clientv3.GetResponse) (events []*c
 		events = append(events, &clientv3.Event{Type: clientv3.EventTypeDelete, Kv: &mvccpb.KeyValue{Key: []byte(key)}})
 	}
 	for _, kv := range all.Kvs {
-		events = append(events, &clientv3.Event{Type: clientv3.EventTypePut, Kv: kv})
+		if strings.HasPrefix(string(kv.Key), root) {
+			events = append(events, &clientv3.Event{Type: clientv3.EventTypePut, Kv: kv})
+		}
 	}
 	return events
 }
@@ -146,6 +159,9 @@ func (c *Catalogue) watch(ctx context.Context, known map[string]bool, from int64
 	ctx, cancel := context.WithCancel(clientv3.WithRequireLeader(ctx))
 	defer cancel()
 	for news := range c.etcd.Watch(ctx, root, clientv3.WithPrefix(), clientv3.WithRev(from)) {
+		if slices.ContainsFunc(news.Events, isRefusal) {
+			return nil
+		}
 		if n := len(news.Events); n > 0 {
 			if err := c.apply(known, news.Events, news.Events[n-1].Kv.ModRevision); err != nil {
 				return err
@@ -153,6 +169,10 @@ func (c *Catalogue) watch(ctx context.Context, known map[string]bool, from int64
 		}
 	}
 	return nil
+}
+
+func isRefusal(event *clientv3.Event) bool {
+	return string(event.Kv.Key) == headKey && string(event.Kv.Value) == refused
 }
 
 // apply takes in whole revisions: etcd never splits one between two watch answers.
@@ -239,7 +259,11 @@ func noMajority(err error) error {
 func (c *Catalogue) write(ctx context.Context, conditions []clientv3.Cmp, ops ...clientv3.Op) error {
 	ctx, cancel := context.WithTimeout(ctx, attemptWait)
 	defer cancel()
-	result, err := c.etcd.Txn(ctx).If(conditions...).Then(append(ops[:len(ops):len(ops)], clientv3.OpPut(headKey, ""))...).Commit()
+	ops = append(slices.Clip(ops), clientv3.OpPut(headKey, ""))
+	result, err := c.etcd.Txn(ctx).If(conditions...).Then(ops...).Else(clientv3.OpPut(headKey, refused)).Commit()
+	if c.noteQuota(err) {
+		return errQuota
+	}
 	if err != nil {
 		return noMajority(err)
 	}

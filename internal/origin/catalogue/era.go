@@ -44,9 +44,12 @@ func (c *Catalogue) Snapshot(ctx context.Context) (originapi.Snapshot, error) {
 	settings := newTable("cluster", func(_ string, v cluster, _ bool) { snapshot.Era = v.Era })
 	versions := newTable("version", func(_ string, v version, _ bool) { snapshot.Manifests = append(snapshot.Manifests, v.Manifest) })
 	blobs := newTable("blob", func(_ string, digest title.Hash, _ bool) { snapshot.Blobs = append(snapshot.Blobs, digest) })
-	for from, revision, more := "\x00", int64(0), true; more; {
+	for from, revision, more := firstKey, int64(0), true; more; {
 		page, err := c.etcd.Get(ctx, from, clientv3.WithFromKey(), clientv3.WithRev(revision), clientv3.WithLimit(pageKeys))
 		if err != nil {
+			return snapshot, err
+		}
+		if err := checkRecords(page.Kvs); err != nil {
 			return snapshot, err
 		}
 		if more = page.More; revision == 0 {

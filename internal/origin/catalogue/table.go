@@ -7,6 +7,7 @@ import (
 	"hash/crc32"
 	"strings"
 
+	"go.etcd.io/etcd/api/v3/mvccpb"
 	clientv3 "go.etcd.io/etcd/client/v3"
 
 	"velmora.example/roadside.git/internal/wire"
@@ -28,14 +29,35 @@ func encodeValue(key string, v any) string {
 }
 
 func decodeValue(key string, value []byte, v any) error {
-	end := len(value) - crc32.Size
-	if end < 1 || binary.BigEndian.Uint32(value[end:]) != checksum(key, value[:end]) {
+	if !intact(key, value) {
 		return fmt.Errorf("%q: %w", key, ErrDamaged)
 	}
 	if value[0] > valueFormat {
 		return fmt.Errorf("the record %q has format %d, which is newer than this program's %d", key, value[0], valueFormat)
 	}
-	return wire.CBOR.Unmarshal(value[1:end], v)
+	return wire.CBOR.Unmarshal(value[1:len(value)-crc32.Size], v)
+}
+
+func intact(key string, value []byte) bool {
+	end := len(value) - crc32.Size
+	return end >= 1 && binary.BigEndian.Uint32(value[end:]) == checksum(key, value[:end])
+}
+
+// checkRecords finds a damaged record of the catalogue, even if the damage has taken its key out of
+// its table, or from under the root.
+func checkRecords(records []*mvccpb.KeyValue) error {
+	for _, record := range records {
+		key := string(record.Key)
+		if key == headKey || len(key) < len(root) {
+			continue
+		}
+		underRoot := strings.HasPrefix(key, root)
+		writtenUnderRoot := intact(root+key[len(root):], record.Value)
+		if underRoot != writtenUnderRoot {
+			return fmt.Errorf("%q: %w", key, ErrDamaged)
+		}
+	}
+	return nil
 }
 
 func checksum(key string, value []byte) uint32 {

@@ -4,9 +4,22 @@ import (
 	"testing"
 
 	"github.com/stretchr/testify/require"
+	"go.etcd.io/etcd/api/v3/mvccpb"
 
 	"velmora.example/roadside.git/internal/originapi"
 )
+
+func TestEveryFlippedBitInAKeyIsFound(t *testing.T) {
+	const key = root + "title/film"
+	value := []byte(encodeValue(key, originapi.Title{Name: "film"}))
+	others := []*mvccpb.KeyValue{{Key: []byte(headKey)}, {Key: []byte("fleet/followed/state"), Value: value}, {Key: []byte(key), Value: value}}
+	require.NoError(t, checkRecords(others))
+	for bit := range len(key) * 8 {
+		flipped := []byte(key)
+		flipped[bit/8] ^= 1 << (bit % 8)
+		require.ErrorIs(t, checkRecords([]*mvccpb.KeyValue{{Key: flipped, Value: value}}), ErrDamaged, "%q", flipped)
+	}
+}
 
 func FuzzValue(f *testing.F) {
 	want := originapi.Title{Name: "film", Version: 3}

@@ -1,6 +1,7 @@
 package member
 
 import (
+	"cmp"
 	"fmt"
 	"maps"
 	"slices"
@@ -18,9 +19,6 @@ const (
 	rejoining phase = "rejoining"
 )
 
-// freshMarks is how many marks a witness may be behind, and still have been in touch to the end.
-const freshMarks = 6
-
 // report is what nodes tell each other about their disks.
 type report struct {
 	Name  string
@@ -31,11 +29,19 @@ type report struct {
 	// is below a witness's has been rolled back.
 	Mark uint64
 	Seen map[string]uint64
-	// Suspect means that the folder is a copy of the one that the node wrote, or keeps crashing etcd.
-	Suspect bool
+	// Suspect means that the folder keeps crashing etcd, and Full that the disk has no room to start it.
+	Suspect, Full bool
 	// Running means that the node's etcd is started, and Quorum that it has just reached a majority.
 	Running, Quorum bool
+	// Log is given only to a node that is starting, and only in place of Quorum. To such a node, Quorum
+	// means that this one has caught up since it was asked.
+	Log logEnd
+	// Acknowledged is how far the leader knows the starting node's log to have come.
+	Acknowledged uint64
 }
+
+// starting reports whether a node has a log, and is waiting to run etcd on it.
+func (r report) starting() bool { return r.Phase == voter && !r.Running }
 
 type action int
 
@@ -58,9 +64,9 @@ type verdict struct {
 type view struct {
 	self  report
 	heard map[string]report // the other nodes that answered
-	// absent names the others that did not, and overdue is whether they have had their time to.
+	// absent names the others that did not, and trusted is the operator's word in place of theirs.
 	absent  []string
-	overdue bool
+	trusted bool
 }
 
 func (v view) minority() int { return (len(v.heard) + len(v.absent)) / 2 }
@@ -71,7 +77,13 @@ func (v view) lost(node report) bool {
 		return true
 	}
 	// A running node's mark may have risen since it answered.
-	return !node.Running && (v.self.Seen[node.Name] > node.Mark || v.count(func(r report) bool { return r.Seen[node.Name] > node.Mark }) > 0)
+	return !node.Running && v.contradicted(node)
+}
+
+// contradicted reports whether a witness has heard a higher mark from the node than it has now.
+func (v view) contradicted(node report) bool {
+	heardMore := func(r report) bool { return r.Seen[node.Name] > node.Mark }
+	return heardMore(v.self) || v.count(heardMore) > 0
 }
 
 // count counts among the other nodes.
@@ -110,6 +122,8 @@ func (v view) decide() verdict {
 		return verdict{action: forget, why: "its disk is empty or rolled back"}
 	case v.self.Phase == pledged:
 		return verdict{action: start}
+	case v.self.starting() && v.count(func(r report) bool { return r.Acknowledged > v.self.Log.Index }) > 0:
+		return verdict{action: forget, why: "its log has lost entries that it had acknowledged"}
 	}
 	if v.self.Phase == rejoining || v.self.Suspect {
 		for _, name := range slices.Sorted(maps.Keys(v.heard)) {
@@ -121,10 +135,10 @@ func (v view) decide() verdict {
 	if why := v.beyondBudget(); why != "" {
 		return verdict{why: why}
 	}
-	if v.self.Phase == rejoining || !v.vouched() {
-		return verdict{why: v.waitingFor()}
+	if v.self.Phase == rejoining || v.standsAside(v.self) {
+		return verdict{why: "waiting for a majority of the other nodes, to catch up from them"}
 	}
-	return verdict{action: start}
+	return v.takeTurn()
 }
 
 // found starts a new cluster in two steps, so that no node runs etcd while another is still
@@ -141,26 +155,58 @@ func (v view) found() verdict {
 	return verdict{action: start}
 }
 
-// vouched reports whether enough witnesses have spoken for a disk that none has contradicted.
-func (v view) vouched() bool {
+// standsAside reports whether a node will not vote with the log that it has. A suspect one does only
+// where the others are too few without it.
+func (v view) standsAside(node report) bool {
 	sound := func(r report) bool { return !v.lost(r) && !r.Suspect }
-	switch {
-	case v.self.Suspect:
-		// Where the sound nodes are a majority, they go first. Where they aren't, as when every
-		// folder was moved, the word of all the witnesses has to do.
-		return len(v.absent) == 0 && v.count(sound) <= v.minority()
-	case len(v.absent) == 0 || v.count(sound) > v.minority():
-		return true // every majority that this node was ever in has a witness here
+	others := v.count(sound) + len(v.absent)
+	if sound(v.self) {
+		others++
 	}
-	// The absent nodes may have seen more. They can't have if a majority stopped hearing from
-	// this node just when its disk says that it stopped.
-	inTouch := func(r report) bool { return sound(r) && r.Seen[v.self.Name]+freshMarks >= v.self.Mark }
-	return v.overdue && v.count(inTouch) >= v.minority()
+	return v.lost(node) || node.Suspect && others > v.minority()
 }
 
-func (v view) waitingFor() string {
-	if v.self.Phase == rejoining || len(v.absent) == 0 {
-		return "waiting for a majority of the other nodes, to catch up from them"
+// takeTurn starts a node that no witness has contradicted. Its disk may still have forgotten a write,
+// since a witness's memory of it may be older than that. But within the fault budget each
+// acknowledged write is in some node's log, and so in the newest of all. Raft keeps the write if
+// every majority has a node with that log. So all must be heard, and at most a minority may run
+// with less, until they have caught up.
+func (v view) takeTurn() verdict {
+	atWork := v.count(func(r report) bool { return r.Quorum }) > 0
+	if len(v.absent) > 0 && !atWork && !v.trusted {
+		return verdict{why: fmt.Sprintf("waiting for %v, to check that this disk has not been rolled back", v.absent)}
 	}
-	return fmt.Sprintf("waiting for %v, to check that this disk has not been rolled back", v.absent)
+	voters := slices.DeleteFunc(slices.Collect(maps.Values(v.heard)), v.standsAside)
+	voters = append(voters, v.self)
+	slices.SortFunc(voters, newestFirst)
+	newest := voters[0]
+	behind := func(r report) bool { return !r.Quorum && (atWork || r.Log != newest.Log) }
+	if !behind(v.self) {
+		return verdict{action: start}
+	}
+	var ahead []string // the others that may be voting with less
+	if !v.trusted {
+		ahead = slices.Clone(v.absent)
+	}
+	for _, r := range voters {
+		goesFirst := r.Running || !r.Full && newestFirst(r, v.self) < 0
+		if behind(r) && goesFirst {
+			ahead = append(ahead, r.Name)
+		}
+	}
+	if len(ahead) < v.minority() {
+		return verdict{action: start}
+	}
+	return verdict{why: fmt.Sprintf("waiting for %v to catch up with %s, which has the newest log", ahead, newest.Name)}
+}
+
+// newestFirst gives every node the same order of starting.
+func newestFirst(a, b report) int {
+	switch {
+	case a.Quorum && !b.Quorum:
+		return -1
+	case b.Quorum && !a.Quorum:
+		return 1
+	}
+	return cmp.Or(b.Log.compare(a.Log), cmp.Compare(a.Name, b.Name))
 }

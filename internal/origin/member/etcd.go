@@ -1,6 +1,7 @@
 package member
 
 import (
+	"context"
 	"errors"
 	"fmt"
 	"log/slog"
@@ -9,12 +10,14 @@ import (
 	"time"
 
 	"go.etcd.io/etcd/client/pkg/v3/transport"
+	clientv3 "go.etcd.io/etcd/client/v3"
 	"go.etcd.io/etcd/server/v3/embed"
 	"go.etcd.io/etcd/server/v3/storage/wal"
 	"go.uber.org/zap"
 	"go.uber.org/zap/zapcore"
 
 	"velmora.example/roadside.git/internal/durable"
+	"velmora.example/roadside.git/internal/pause"
 )
 
 // handoverWait bounds the time that a stopping leader spends on finding a successor.
@@ -55,16 +58,15 @@ func (m *Member) startEtcd(members, clusterState string) (*embed.Etcd, error) {
 func baseConfig(dir string, log *slog.Logger) *embed.Config {
 	config := embed.NewConfig()
 	config.Dir, config.ListenPeerUrls, config.ListenClientUrls = dir, nil, nil
+	// A quota would stop all writes while the disk has room, and nobody could lift it: there is no
+	// client port. Compaction bounds the database, and watchRoom guards the disk.
+	config.QuotaBackendBytes = -1
 	config.ZapLoggerBuilder = embed.NewZapLoggerBuilder(etcdLogger(log))
 	return config
 }
 
 func launch(config *embed.Config) (server *embed.Etcd, err error) {
-	defer func() {
-		if cause := recover(); cause != nil { // as etcd does on some damaged files
-			err = fmt.Errorf("etcd: %v", cause)
-		}
-	}()
+	defer catchPanic(&err)
 	if server, err = embed.StartEtcd(config); err != nil {
 		return nil, fmt.Errorf("etcd: %w", err)
 	}
@@ -73,6 +75,19 @@ func launch(config *embed.Config) (server *embed.Etcd, err error) {
 		return nil, err
 	}
 	return server, nil
+}
+
+// clearAlarms lets a database that has met a quota take writes again.
+func (m *Member) clearAlarms(ctx context.Context, live *running) {
+	for len(live.server.Server.Alarms()) > 0 {
+		call, cancel := context.WithTimeout(ctx, changeWait)
+		_, err := live.client.AlarmDisarm(call, &clientv3.AlarmMember{}) // The empty one stands for all.
+		cancel()
+		m.Log.Info("clearing etcd's alarms", "error", err)
+		if !pause.For(ctx, answerWait) {
+			return
+		}
+	}
 }
 
 func stopEtcd(server *embed.Etcd) {

@@ -1,8 +1,10 @@
 // Package member runs an origin node's embedded etcd, and decides when it may.
 //
 // Raft is safe only while no voter forgets what it has synced, and etcd does not notice when one
-// has. So before a node starts etcd it compares its disk with what its peers remember of it. If it
-// is behind, it leaves the cluster, and comes back as a learner that votes once it has caught up.
+// has. So a node starts etcd only when, whatever its disk has forgotten, no majority can form
+// without an acknowledged write (admit.go). A node that is known to have forgotten something, or
+// whose database is damaged (inspect.go, ledger.go, compare.go), leaves the cluster, and comes back
+// as a learner that votes once it has caught up.
 package member
 
 import (
@@ -11,7 +13,6 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
-	"net/http"
 	"slices"
 	"strings"
 	"sync"
@@ -20,8 +21,6 @@ import (
 
 	clientv3 "go.etcd.io/etcd/client/v3"
 	"go.etcd.io/etcd/server/v3/embed"
-	"go.etcd.io/etcd/server/v3/etcdserver/api/etcdhttp"
-	"go.etcd.io/etcd/server/v3/etcdserver/api/v3client"
 
 	"velmora.example/roadside.git/internal/origin/peer"
 	"velmora.example/roadside.git/internal/pause"
@@ -32,7 +31,7 @@ import (
 const (
 	// retryPause is the time between two looks at the peers while etcd is stopped.
 	retryPause = 100 * time.Millisecond
-	// absenceWait is how long a starting node waits for all its peers before a majority may do.
+	// absenceWait is how long a starting node waits for all its peers before TrustDisk stands in for them.
 	absenceWait = 2 * time.Second
 )
 
@@ -69,14 +68,11 @@ type Member struct {
 type status struct {
 	suspect, damaged bool
 	running, quorum  bool
-	problem          string
-	full             error
-}
-
-type running struct {
-	server  *embed.Etcd
-	client  *clientv3.Client
-	handler http.Handler
+	// confirmed is whether the database passed its last check, and doubt why the node waits for that.
+	confirmed bool
+	doubt     string
+	problem   string
+	full      error
 }
 
 // Open reads a member's state from its folder.
@@ -96,7 +92,7 @@ func Open(config Config) (*Member, error) {
 	}
 	s.Name, s.Nodes = m.Group.Self.Name, nodes
 	m.state = s
-	m.status.suspect = s.Phase == voter && (!m.folder.sealed(s.Seal) || s.Starts >= crashLimit)
+	m.status.suspect = s.Phase == voter && s.Starts >= crashLimit
 	m.status.problem = "starting"
 	return m, nil
 }
@@ -113,17 +109,31 @@ func (m *Member) peerURL(node peer.Peer) string {
 func (m *Member) Problem() string {
 	m.mu.Lock()
 	defer m.mu.Unlock()
-	return m.status.problem
+	return cmp.Or(m.status.problem, m.status.doubt)
 }
 
-func (m *Member) setProblem(problem string) {
-	changed := false
-	m.setStatus(func(s *status) { changed, s.problem = s.problem != problem, problem })
+// Confirmed reports whether the metadata matched a majority's when they were last compared.
+func (m *Member) Confirmed() bool {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	return m.status.confirmed
+}
+
+func (m *Member) setProblem(problem string) { m.announce(&m.status.problem, problem) }
+
+func (m *Member) setDoubt(doubt string) { m.announce(&m.status.doubt, doubt) }
+
+// announce sets one of the status's reasons, and logs it if it is new.
+func (m *Member) announce(reason *string, text string) {
+	m.mu.Lock()
+	changed := *reason != text
+	*reason = text
+	m.mu.Unlock()
 	switch {
-	case changed && strings.HasPrefix(problem, "stopped"):
-		m.Log.Error(problem)
-	case changed && problem != "":
-		m.Log.Info(problem)
+	case changed && strings.HasPrefix(text, "stopped"):
+		m.Log.Error(text)
+	case changed && text != "":
+		m.Log.Info(text)
 	}
 }
 
@@ -149,6 +159,8 @@ func (m *Member) Run(ctx context.Context, serve func(context.Context, *clientv3.
 		case len(m.Group.All) > 1 && (errors.Is(err, ErrDamaged) || errors.Is(err, errRemoved)):
 			m.Log.Warn("this node must catch up from its peers", "cause", err)
 			m.setStatus(func(s *status) { s.damaged = true })
+		case errors.Is(err, ErrDamaged):
+			return fmt.Errorf("%w; a lone node has no peer to mend it from: restore from a backup", err)
 		default:
 			return err
 		}
@@ -162,11 +174,15 @@ func (m *Member) step(ctx context.Context, overdue bool, serve func(context.Cont
 	}
 	m.setStatus(func(s *status) { s.full = nil })
 	v := m.survey(ctx)
-	v.overdue = overdue
-	next := v.decide()
-	if next.action == wait && m.TrustDisk && v.self.Phase == voter && len(v.absent) > 0 && v.beyondBudget() == "" && overdue {
-		next.action = start
+	v.trusted = m.TrustDisk && overdue
+	if v.self.starting() {
+		end, err := m.folder.checkLog(m.saved().Applied)
+		if err != nil {
+			return m.blame(err)
+		}
+		v.self.Log = end
 	}
+	next := v.decide()
 	switch next.action {
 	case wait:
 		if len(m.Group.All) == 1 && v.self.Phase == rejoining {
@@ -196,66 +212,35 @@ func (m *Member) start(ctx context.Context, serve func(context.Context, *clientv
 		return err
 	}
 	defer m.endRun()
+	err := m.folder.inspect(m.saved())
+	if err != nil {
+		return m.blame(err)
+	}
 	server, err := m.startEtcd(strings.Join(members, ","), embed.ClusterStateFlagNew)
-	if shortage(err) {
-		return err
-	} else if err != nil {
-		// Where etcd panics, it keeps no cause.
-		return cmp.Or(m.needRoom(roomToRun), fmt.Errorf("%w: %w", ErrDamaged, err))
+	if err != nil {
+		return m.blame(err)
 	}
 	return m.attend(ctx, server, serve)
 }
 
-// beginRun seals the folder, which is trusted from here on.
+// blame takes a failure to open etcd's files for damage, unless it is for lack of something.
+func (m *Member) blame(err error) error {
+	if shortage(err) {
+		return err
+	}
+	// Where etcd panics, it keeps no cause.
+	return cmp.Or(m.needRoom(roomToRun), fmt.Errorf("%w: %w", ErrDamaged, err))
+}
+
 func (m *Member) beginRun(change func(*state)) error {
-	fresh, err := m.folder.reseal(m.state.Seal)
+	err := m.save(change)
 	if err != nil {
 		return err
 	}
-	if err := m.save(func(s *state) { s.Seal = fresh; change(s) }); err != nil {
-		return err
-	}
-	m.setStatus(func(s *status) { s.suspect, s.damaged, s.running = false, false, true })
+	m.setStatus(func(s *status) { *s = status{running: true, problem: s.problem} })
 	return nil
 }
 
 func (m *Member) endRun() {
-	m.setStatus(func(s *status) { s.running, s.quorum, s.problem = false, false, "starting" })
-}
-
-// attend looks after a started server until ctx ends or it stops, and then closes it.
-func (m *Member) attend(ctx context.Context, server *embed.Etcd, serve func(context.Context, *clientv3.Client) error) error {
-	live := &running{server: server, client: v3client.New(server.Server), handler: etcdhttp.NewPeerHandler(server.GetLogger(), server.Server)}
-	m.live.Store(live)
-	ctx, cancel := context.WithCancelCause(ctx)
-	var helpers sync.WaitGroup
-	defer func() {
-		cancel(nil)
-		helpers.Wait()
-		_ = live.client.Close() // It only ever reports that it was cancelled.
-		stopEtcd(server)
-		m.live.Store(nil)
-	}()
-	helpers.Go(func() {
-		select {
-		case <-server.Server.StoppingNotify():
-			cancel(errRemoved)
-		case <-ctx.Done():
-		}
-	})
-	helpers.Go(func() { m.watchRoom(ctx, cancel) })
-	err := m.becomeVoter(ctx, live)
-	if err == nil {
-		for !m.beat(ctx, live) && pause.For(ctx, retryPause) {
-		}
-		err = m.compare(ctx, live)
-	}
-	if err == nil {
-		helpers.Go(func() { m.keepBeating(ctx, live, cancel) })
-		err = serve(ctx, live.client)
-	}
-	if ctx.Err() != nil {
-		return context.Cause(ctx)
-	}
-	return err
+	m.setStatus(func(s *status) { *s = status{problem: "starting"} })
 }

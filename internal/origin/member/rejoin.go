@@ -39,6 +39,7 @@ func (m *Member) rejoin(ctx context.Context, v view, via string, serve func(cont
 	}
 	err = m.beginRun(func(s *state) {
 		s.Phase, s.Starts = rejoining, 0
+		s.Applied, s.Checksum = 0, checksum{}
 		for _, witness := range v.heard {
 			s.Mark = max(s.Mark, witness.Seen[s.Name]+1)
 		}
@@ -112,6 +113,11 @@ func (m *Member) readmit(r *http.Request, name string) (string, error) {
 	ctx, node, live := r.Context(), m.named(name), m.live.Load()
 	if live == nil || node.URL == "" || node == m.Group.Self {
 		return "", wire.Errorf(http.StatusServiceUnavailable, "%s can't readmit %q", m.Group.Self.Name, name)
+	}
+	// The learner copies a database, and must not come to outvote a sound one with it.
+	err := m.compare(ctx, live)
+	if err != nil {
+		return "", unavailable(err)
 	}
 	list, err := live.client.MemberList(ctx)
 	if err != nil {

@@ -11,7 +11,6 @@ import (
 
 	"go.etcd.io/etcd/server/v3/storage/datadir"
 	"go.etcd.io/etcd/server/v3/storage/wal"
-	"golang.org/x/sys/unix"
 
 	"velmora.example/roadside.git/internal/durable"
 )
@@ -30,16 +29,11 @@ type state struct {
 	Phase phase             `json:"phase"`
 	Mark  uint64            `json:"mark"`
 	Seen  map[string]uint64 `json:"seen"`
-	// Seal identifies a file that is made anew at each start.
-	Seal seal `json:"seal"`
+	// Applied is an entry that etcd's log has reached, and Checksum what its database held about then.
+	Applied  uint64   `json:"applied"`
+	Checksum checksum `json:"checksum"`
 	// Starts counts the starts of etcd since it last reached a majority.
 	Starts int `json:"starts"`
-}
-
-// seal holds what no copy of a file can reproduce.
-type seal struct {
-	Inode   uint64 `json:"inode"`
-	Changed int64  `json:"changed"`
 }
 
 type stateFile struct {
@@ -55,9 +49,9 @@ func (f folder) path(name string) string { return filepath.Join(string(f), name)
 func (f folder) etcd() string            { return f.path("etcd") }
 func (f folder) hasLog() bool            { return wal.Exist(datadir.ToWALDir(f.etcd())) }
 
-// load reads the state, and puts right its phase by what else is in the folder. A damaged state is
-// like a missing one: its mark of zero has the witnesses call the disk rolled back.
-func (f folder) load() (state, error) {
+// read gives the state as it is on disk. A damaged state is like a missing one: its mark of zero has
+// the witnesses call the disk rolled back.
+func (f folder) read() (state, error) {
 	var s state
 	var file stateFile
 	data, err := os.ReadFile(f.path(stateName))
@@ -71,6 +65,15 @@ func (f folder) load() (state, error) {
 		if err := json.Unmarshal(file.State, &s); err != nil {
 			return s, fmt.Errorf("%s: %w", f.path(stateName), err)
 		}
+	}
+	return s, nil
+}
+
+// load reads the state, and puts right its phase by what else is in the folder.
+func (f folder) load() (state, error) {
+	s, err := f.read()
+	if err != nil {
+		return s, err
 	}
 	if s.Seen == nil {
 		s.Seen = map[string]uint64{}
@@ -94,38 +97,6 @@ func (f folder) save(s state) error {
 		return err
 	}
 	return durable.WriteFile(f.path(stateName), data, 0o600)
-}
-
-// seal gives the seal on disk, or none. Two files take turns, so that a crash between making a
-// seal and recording it leaves the recorded one in place.
-func (f folder) seal(turn int) seal {
-	var stat unix.Stat_t
-	if unix.Stat(f.sealPath(turn), &stat) != nil {
-		return seal{}
-	}
-	return seal{Inode: stat.Ino, Changed: stat.Ctim.Nano()}
-}
-
-func (f folder) sealPath(turn int) string { return f.path(fmt.Sprintf("seal%d", turn)) }
-
-// sealed reports whether this is the very folder in which the seal was made.
-func (f folder) sealed(want seal) bool {
-	return want != seal{} && (f.seal(0) == want || f.seal(1) == want)
-}
-
-// reseal makes a new seal, and leaves the old one.
-func (f folder) reseal(old seal) (seal, error) {
-	turn := 0
-	if f.seal(0) == old {
-		turn = 1
-	}
-	file, err := os.Create(f.sealPath(turn))
-	if err != nil {
-		return seal{}, err
-	}
-	_, err = file.WriteString("Tells this folder from a copy of it.\n")
-	err = errors.Join(err, file.Sync(), file.Close())
-	return f.seal(turn), err
 }
 
 // setAside moves etcd's files out of the way, and keeps them until the next time.

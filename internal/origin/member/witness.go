@@ -1,6 +1,7 @@
 package member
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -25,16 +26,16 @@ const (
 	beatEvery = 500 * time.Millisecond
 	// answerWait is how long a peer gets to report, and etcd to reach a majority.
 	answerWait = time.Second
+	// logWait is the same for a report to a starting node. The peer may wait for a majority in vain,
+	// and then read its whole log, which takes about 0.2 s at its usual length.
+	logWait = 3 * answerWait
 )
 
 var errStopped = wire.Errorf(http.StatusServiceUnavailable, "etcd is not running here")
 
 // Routes adds what other nodes call. Only they may get through protect.
 func (m *Member) Routes(mux *http.ServeMux, protect func(http.Handler) http.Handler) {
-	mux.Handle("POST "+pathReport, protect(wire.Endpoint(wire.CBOR, peer.MaxMessageBytes, func(_ *http.Request, from report) (report, error) {
-		m.witness(from)
-		return m.report(), nil
-	})))
+	mux.Handle("POST "+pathReport, protect(wire.Endpoint(wire.CBOR, peer.MaxMessageBytes, m.answer)))
 	mux.Handle("POST "+pathRejoin, protect(wire.Endpoint(wire.CBOR, peer.MaxMessageBytes, m.readmit)))
 	mux.Handle("POST "+pathDigest, protect(wire.Endpoint(wire.CBOR, peer.MaxMessageBytes, func(r *http.Request, revision int64) (digest, error) {
 		return m.digest(r.Context(), revision)
@@ -52,12 +53,45 @@ func (m *Member) Routes(mux *http.ServeMux, protect func(http.Handler) http.Hand
 	}
 }
 
+// answer gives this node's report. To a node that is starting, it also shows what this one holds now.
+func (m *Member) answer(request *http.Request, from report) (report, error) {
+	m.witness(from)
+	own := m.report()
+	if !from.starting() || own.Phase != voter {
+		return own, nil
+	}
+	live := m.live.Load()
+	var err error
+	if live == nil {
+		own.Quorum = false
+		own.Log, err = m.folder.checkLog(m.saved().Applied)
+		if err != nil {
+			return report{}, unavailable(err)
+		}
+		return own, nil
+	}
+	own.Acknowledged = live.acknowledgedBy(m.named(from.Name))
+	own.Quorum = own.Quorum && live.catchUp(request.Context()) == nil
+	if !own.Quorum {
+		own.Log, err = m.auditLog(live)
+	}
+	return own, err
+}
+
+// saved gives the state, whose Seen the caller must not use.
+func (m *Member) saved() state {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	return m.state
+}
+
 func (m *Member) report() report {
 	m.mu.Lock()
 	defer m.mu.Unlock()
 	r := report{
 		Name: m.state.Name, Nodes: m.state.Nodes, Phase: m.state.Phase, Mark: m.state.Mark, Seen: maps.Clone(m.state.Seen),
 		Suspect: m.status.suspect, Running: m.status.running, Quorum: m.status.quorum,
+		Full: m.status.full != nil,
 	}
 	if m.status.damaged {
 		r.Phase = rejoining
@@ -110,7 +144,11 @@ func (m *Member) survey(ctx context.Context) view {
 }
 
 func (m *Member) swap(ctx context.Context, node peer.Peer, own report) (report, error) {
-	ctx, cancel := context.WithTimeout(ctx, answerWait)
+	patience := answerWait
+	if own.starting() {
+		patience = logWait
+	}
+	ctx, cancel := context.WithTimeout(ctx, patience)
 	defer cancel()
 	r, err := peer.Call[report](ctx, m.Group, node, pathReport, own)
 	if err == nil && (r.Name != node.Name || !slices.Equal(r.Nodes, own.Nodes)) {
@@ -123,52 +161,81 @@ func (m *Member) swap(ctx context.Context, node peer.Peer, own report) (report, 
 	return r, err
 }
 
-// beat raises the mark if this node is part of a majority, tells the witnesses, and reports whether it is.
-func (m *Member) beat(ctx context.Context, live *running) bool {
-	read, cancel := context.WithTimeout(ctx, answerWait)
-	defer cancel()
-	_, err := live.client.Get(read, "origin/") // any linearizable read needs a majority
-	quorum := err == nil
+// beat raises the mark if this node is part of a majority, and tells the witnesses. It fails if one
+// of them has heard a higher mark: the machine was then put back to a snapshot, memory and all.
+func (m *Member) beat(ctx context.Context, live *running) error {
+	quorum := live.catchUp(ctx) == nil
 	m.setStatus(func(s *status) { s.quorum = quorum })
 	if quorum {
 		m.setProblem("")
-		if err := m.save(func(s *state) { s.Mark, s.Starts = s.Mark+1, 0 }); err != nil {
-			m.Log.Error("can't record this node's progress", "error", err)
-		}
+		m.recordProgress(live)
 	}
-	if v := m.survey(ctx); !quorum && ctx.Err() == nil {
-		problem := v.beyondBudget()
-		if problem == "" {
-			problem = "waiting for a majority of origin nodes to agree on a leader"
-		}
-		m.setProblem(problem)
+	v := m.survey(ctx)
+	if !quorum {
+		m.explainNoQuorum(ctx, v)
 	}
-	return quorum
+	if v.contradicted(v.self) {
+		return fmt.Errorf("%w: this node was rolled back while it ran", ErrDamaged)
+	}
+	return nil
 }
 
-func (m *Member) keepBeating(ctx context.Context, live *running, fail context.CancelCauseFunc) {
-	for beats := 1; len(m.Group.All) > 1 && pause.For(ctx, beatEvery); beats++ {
-		m.beat(ctx, live)
-		if beats%int(compareEvery/beatEvery) == 0 {
-			if err := m.compare(ctx, live); err != nil {
-				fail(err)
-			}
-		}
-		if err := m.checkFiles(); err != nil {
-			fail(err)
-		}
+func (m *Member) recordProgress(live *running) {
+	err := m.save(func(s *state) {
+		s.Mark++
+		s.Starts = 0
+		s.Applied = live.server.Server.AppliedIndex()
+		s.Checksum = live.ledger.checksum()
+	})
+	if err != nil {
+		m.Log.Error("can't record this node's progress", "error", err)
 	}
 }
 
-// checkFiles notices a folder that was emptied or swapped under the running node, whose writes
-// then go to files that no restart would find.
+// recordLastWrites brings the checksum up to the moment at which the node stops.
+func (m *Member) recordLastWrites(live *running) {
+	total := live.ledger.checksum()
+	if total.Revision == 0 {
+		return
+	}
+	err := m.save(func(s *state) { s.Checksum = total })
+	if err != nil {
+		m.Log.Warn("can't record this node's last writes", "error", err)
+	}
+}
+
+func (m *Member) explainNoQuorum(ctx context.Context, v view) {
+	if ctx.Err() != nil {
+		return
+	}
+	problem := "waiting for a majority of origin nodes to agree on a leader"
+	if len(v.absent) > 0 {
+		problem += fmt.Sprintf(": no answer from %v", v.absent)
+	}
+	m.setProblem(cmp.Or(v.beyondBudget(), problem))
+}
+
+func (m *Member) keepBeating(ctx context.Context, live *running) error {
+	for pause.For(ctx, beatEvery) {
+		err := m.checkFiles()
+		if err == nil {
+			err = m.beat(ctx, live)
+		}
+		if err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// checkFiles notices a folder that was emptied or rolled back under the running node, whose writes
+// then go to files that no restart would find. The next beat rewrites a state that is only damaged.
 func (m *Member) checkFiles() error {
-	m.mu.Lock()
-	want := m.state.Seal
-	m.mu.Unlock()
-	// Nothing here opens a file, which would fail in a process that is out of descriptors.
+	want := m.saved().Mark
+	onDisk, readErr := m.folder.read()
+	rolledBack := readErr == nil && onDisk.Name != "" && onDisk.Mark < want
 	_, err := os.Stat(datadir.ToWALDir(m.folder.etcd()))
-	if m.folder.seal(0).Inode != want.Inode && m.folder.seal(1).Inode != want.Inode || errors.Is(err, fs.ErrNotExist) {
+	if rolledBack || errors.Is(err, fs.ErrNotExist) {
 		return fmt.Errorf("the files in %s were removed or replaced while the node ran: start it again", m.Dir)
 	}
 	return nil

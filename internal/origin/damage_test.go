@@ -1,0 +1,259 @@
+package origin_test
+
+import (
+	"bytes"
+	"context"
+	"encoding/binary"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"hash/crc32"
+	"os"
+	"path/filepath"
+	"slices"
+	"sync/atomic"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+	"go.etcd.io/etcd/api/v3/mvccpb"
+	clientv3 "go.etcd.io/etcd/client/v3"
+
+	"velmora.example/roadside.git/internal/blob"
+	"velmora.example/roadside.git/internal/origin"
+	"velmora.example/roadside.git/internal/origin/origintest"
+	"velmora.example/roadside.git/internal/originapi"
+	"velmora.example/roadside.git/internal/trust"
+)
+
+const (
+	databaseFile = "etcd/member/snap/db"
+	logFiles     = "etcd/member/wal/*.wal"
+	// mountedKey is a mounted part's record, which has no checksum of its own.
+	mountedKey = "fleet/followed/state"
+)
+
+// aim is a bit to flip: the lowest in the byte at an offset from each place where the files hold a text.
+type aim struct {
+	files, text string
+	offset      int
+}
+
+func (a aim) flip(t *testing.T, dir string) {
+	flipNear(t, filepath.Join(dir, a.files), []byte(a.text), a.offset)
+}
+
+// In etcd's database, a record's key is followed by its revisions. Before it are two bytes of its own
+// encoding, and before those the 17 of the revision under which it is filed.
+var (
+	titleKey      = aim{databaseFile, "origin/title/film", 10}
+	titleRevision = aim{databaseFile, "origin/title/film", len("origin/title/film") + 3}
+	mountedValue  = aim{databaseFile, "placement seven", 12}
+)
+
+// stocked is an origin that has every kind of record.
+type stocked struct {
+	*origintest.Cluster
+	hosts []atomic.Pointer[origin.Host]
+	film  []blob.Object
+}
+
+func startStocked(t *testing.T, nodes int) *stocked {
+	s, ctx := &stocked{hosts: make([]atomic.Pointer[origin.Host], nodes)}, t.Context()
+	s.Cluster = origintest.Start(t, nodes, func(_ context.Context, host *origin.Host) (func(context.Context) error, error) {
+		s.hosts[slices.Index(host.Peers, host.Self)].Store(host)
+		return func(context.Context) error { return nil }, nil
+	})
+	host := s.hosts[0].Load()
+	require.NoError(t, s.Operator.Sweep(ctx))
+	_, err := host.PutBlob(ctx, []byte("a placement's shares"))
+	require.NoError(t, err)
+	_, err = host.Etcd.Put(ctx, mountedKey, "placement seven")
+	require.NoError(t, err)
+	_, err = host.IssueTokens(ctx, trust.RoleAP, []string{"corner"})
+	require.NoError(t, err)
+	require.NoError(t, host.Revoke(ctx, originapi.Subject{Role: trust.RoleOperator, Name: "gone"}))
+	s.Await(func() error {
+		swept, err := host.Etcd.Get(ctx, "origin/sweeper/", clientv3.WithPrefix())
+		if err != nil || len(swept.Kvs) < nodes || slices.ContainsFunc(swept.Kvs, func(kv *mvccpb.KeyValue) bool { return kv.Version < 2 }) {
+			return errors.Join(errors.New("the sweep is not over"), err)
+		}
+		return nil
+	})
+	s.film = publish(s.Cluster, "film", 1)
+	s.AwaitHealed()
+	return s
+}
+
+// records lists all that a node's etcd holds.
+func (s *stocked) records(t *testing.T, node int) (records []string) {
+	s.Await(func() error {
+		all, err := s.hosts[node].Load().Etcd.Get(t.Context(), "\x00", clientv3.WithFromKey())
+		if err != nil {
+			return err
+		}
+		for _, kv := range all.Kvs {
+			if string(kv.Key) != "origin/head" {
+				records = append(records, fmt.Sprintf("%q %q %d %d", kv.Key, kv.Value, kv.CreateRevision, kv.ModRevision))
+			}
+		}
+		return nil
+	})
+	return records
+}
+
+// requireMended brings every node back, and checks each one's records and disk.
+func (s *stocked) requireMended(t *testing.T, want []string) {
+	s.StartAll()
+	s.AwaitHealed()
+	for node := range s.hosts {
+		require.Equal(t, want, s.records(t, node), "node %d", node)
+		requirePlays(t, s.Cluster, "film", s.film, node)
+	}
+}
+
+// Node 2 is down while a title is acknowledged, so the damage hits one of its only two copies.
+func TestAimedDamageToAStoppedNode(t *testing.T) {
+	t.Parallel()
+	aims := map[string]aim{
+		"the root of a key":      {databaseFile, "origin/title/film", 2},
+		"a title's table":        titleKey,
+		"a title's name":         {databaseFile, "origin/title/film", 14},
+		"a title's revision":     titleRevision,
+		"where a title is filed": {databaseFile, "origin/title/film", -12},
+		"a record's encoding":    {databaseFile, "origin/title/film", -1},
+		"a title's value":        {databaseFile, "live", 0},
+		"a mounted part's key":   {databaseFile, mountedKey, 3},
+		"a mounted part's value": mountedValue,
+		"the head":               {databaseFile, "origin/head", 8},
+		"the last applied entry": {databaseFile, "consistent_index", len("consistent_index") + 6},
+		"a member's address":     {databaseFile, "https://127", 9},
+		"the database's headers": {databaseFile, string(binary.LittleEndian.AppendUint32(nil, 0xED0CDAED)), 0},
+		"a record in the log":    {logFiles, "origin/title/film", 10},
+		"the state":              {"member.json", `"mark":`, len(`"mark":`)},
+		"etcd's credential":      {"node.pem", "BEGIN", 0},
+		"a pack's header":        {"titles/*.pack", "RSPK", 11},
+		"a pack's slot":          {"titles/*.pack", "RSPK", 20},
+		"a manifest":             {"titles/*.pack", "RSTM", 8},
+		"a placement":            {"blobs/*.pack", "shares", 0},
+	}
+	for _, table := range []string{"cluster", "version", "blob", "garbage", "sweeper", "token", "serial", "ended"} {
+		aims["the table "+table] = aim{databaseFile, "origin/" + table + "/", 8}
+	}
+	for name, aim := range aims {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			s := startStocked(t, 3)
+			s.Stop(2)
+			s.film = publish(s.Cluster, "film", 2)
+			want := s.records(t, 1)
+			s.Stop(0)
+			aim.flip(t, s.Configs[0].Dir)
+			s.Start(0)
+			awaitProblem(s.Cluster, 0, "waiting for")
+			s.requireMended(t, want)
+		})
+	}
+}
+
+// awaitStored waits until a running node's files hold what an aim is for.
+func awaitStored(c *origintest.Cluster, node int, a aim) {
+	c.Await(func() error {
+		files, err := filepath.Glob(filepath.Join(c.Configs[node].Dir, a.files))
+		for _, name := range files {
+			data, _ := os.ReadFile(name)
+			if bytes.Contains(data, []byte(a.text)) {
+				return nil
+			}
+		}
+		return errors.Join(errors.New("not stored"), err)
+	})
+}
+
+func TestAimedDamageToARunningNode(t *testing.T) {
+	t.Parallel()
+	for name, aim := range map[string]aim{
+		"a title's table": titleKey, "a mounted part's value": mountedValue, "a record in the log": {logFiles, "origin/title/film", 10},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			s := startStocked(t, 3)
+			s.Stop(2)
+			awaitStored(s.Cluster, 0, titleKey)
+			// etcd reads its latest records from memory until the next write, which a leader makes twice a second.
+			_, err := s.hosts[0].Load().Etcd.Put(t.Context(), "fleet/followed/leader", "origin1")
+			require.NoError(t, err)
+			want := s.records(t, 1)
+			aim.flip(t, s.Configs[0].Dir)
+			stored, err := s.hosts[0].Load().Etcd.Get(t.Context(), mountedKey)
+			require.True(t, err != nil || string(stored.Kvs[0].Value) == "placement seven")
+			awaitProblem(s.Cluster, 0, "to catch up from them")
+			s.requireMended(t, want)
+		})
+	}
+}
+
+// With a flipped revision, a transaction that the other nodes commit fails on this one.
+func TestANodeThatMissesAWriteGivesNoStaleAnswer(t *testing.T) {
+	t.Parallel()
+	s := startStocked(t, 3)
+	awaitStored(s.Cluster, 0, titleRevision)
+	titleRevision.flip(t, s.Configs[0].Dir)
+	draft, objects := origintest.Draft("film", 2, 8, 5000)
+	operator := s.Client(s.Credential(trust.RoleOperator, "second"), 1)
+	require.NoError(t, operator.Upload(t.Context(), objects))
+	entry, err := operator.Commit(t.Context(), draft, 1)
+	require.NoError(t, err)
+	s.Await(func() error {
+		found, err := lookUp(t.Context(), s.Authority.Bundle, s.Client(s.Authority.Bundle, 0), "film")
+		require.True(t, err != nil || found.Version == entry.Version, "version %d", found.Version)
+		return err
+	})
+}
+
+// Node 0 has no checksum to go by, so only the others can tell.
+func TestTwoNodesThatDifferWaitForTheThird(t *testing.T) {
+	t.Parallel()
+	s := startStocked(t, 3)
+	want := s.records(t, 1)
+	s.Stop(2, 1, 0)
+	forgetChecksum(t, s.Configs[0].Dir)
+	mountedValue.flip(t, s.Configs[0].Dir)
+	s.Configs[0].TrustDisk, s.Configs[1].TrustDisk = true, true
+	s.Start(0, 1)
+	awaitProblem(s.Cluster, 0, "no majority says which is right; no answer from [origin3]")
+	awaitProblem(s.Cluster, 1, "no majority says which is right; no answer from [origin3]")
+	s.requireMended(t, want)
+}
+
+// forgetChecksum leaves a state with no checksum of the database, as the first release wrote it.
+func forgetChecksum(t *testing.T, dir string) {
+	path := filepath.Join(dir, "member.json")
+	data, err := os.ReadFile(path)
+	require.NoError(t, err)
+	var file struct{ State map[string]json.RawMessage }
+	require.NoError(t, json.Unmarshal(data, &file))
+	delete(file.State, "checksum")
+	state, err := json.Marshal(file.State)
+	require.NoError(t, err)
+	data = fmt.Appendf(nil, `{"format":1,"checksum":%d,"state":%s}`, crc32.ChecksumIEEE(state), state)
+	require.NoError(t, os.WriteFile(path, data, 0o600))
+}
+
+func TestALoneNodeWithDamagedMetadataSaysSo(t *testing.T) {
+	t.Parallel()
+	for name, aim := range map[string]aim{"a title's table": titleKey, "a mounted part's value": mountedValue} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			s := startStocked(t, 1)
+			s.Stop(0)
+			aim.flip(t, s.Configs[0].Dir)
+			config := s.Configs[0]
+			config.Listen = "127.0.0.1:0"
+			ctx, cancel := context.WithTimeout(t.Context(), origintest.Patience)
+			defer cancel()
+			node, err := origin.New(ctx, config)
+			require.NoError(t, err)
+			require.ErrorContains(t, node.Run(ctx), "restore from a backup")
+		})
+	}
+}

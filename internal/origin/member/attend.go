@@ -1,0 +1,114 @@
+package member
+
+import (
+	"context"
+	"errors"
+	"net/http"
+	"sync"
+
+	clientv3 "go.etcd.io/etcd/client/v3"
+	"go.etcd.io/etcd/server/v3/embed"
+	"go.etcd.io/etcd/server/v3/etcdserver/api/etcdhttp"
+	"go.etcd.io/etcd/server/v3/etcdserver/api/v3client"
+	"golang.org/x/sync/errgroup"
+
+	"velmora.example/roadside.git/internal/pause"
+)
+
+// running is a started etcd.
+type running struct {
+	server *embed.Etcd
+	// client reads through the ledger.
+	client  *clientv3.Client
+	ledger  *ledger
+	handler http.Handler
+}
+
+// catchUp returns once the database has all that was committed before the call. That needs a majority.
+func (live *running) catchUp(ctx context.Context) error {
+	ctx, cancel := context.WithTimeout(ctx, answerWait)
+	defer cancel()
+	_, err := live.ledger.KV.Get(ctx, firstKey) // Any linearizable read will do.
+	return err
+}
+
+// attend looks after a started server until ctx ends or it stops, and then closes it.
+func (m *Member) attend(ctx context.Context, server *embed.Etcd, serve func(context.Context, *clientv3.Client) error) error {
+	ctx, cancel := context.WithCancelCause(ctx)
+	client := v3client.New(server.Server)
+	live := &running{
+		server: server, client: client, ledger: newLedger(client.KV, cancel),
+		handler: etcdhttp.NewPeerHandler(server.GetLogger(), server.Server),
+	}
+	client.KV = live.ledger
+	m.live.Store(live)
+	var helpers sync.WaitGroup
+	defer func() {
+		cancel(nil)
+		helpers.Wait()
+		m.recordLastWrites(live)
+		_ = live.client.Close() // It only ever reports that it was cancelled.
+		stopEtcd(server)
+		m.live.Store(nil)
+	}()
+	helpers.Go(func() {
+		select {
+		case <-server.Server.StoppingNotify():
+			cancel(errRemoved)
+		case <-ctx.Done():
+		}
+	})
+	helpers.Go(func() { m.watchRoom(ctx, cancel) })
+	err := m.takePlace(ctx, live)
+	if err == nil {
+		helpers.Go(func() { live.ledger.follow(ctx, client.Watcher) })
+		helpers.Go(func() { cancel(m.keepBeating(ctx, live)) })
+		helpers.Go(func() { m.clearAlarms(ctx, live) })
+		err = m.serveWhileConfirmed(ctx, live, serve)
+	}
+	if ctx.Err() != nil {
+		return context.Cause(ctx)
+	}
+	return err
+}
+
+// takePlace returns once the node votes, has caught up, and has found its database as it left it.
+func (m *Member) takePlace(ctx context.Context, live *running) error {
+	err := m.becomeVoter(ctx, live)
+	if err != nil {
+		return err
+	}
+	for live.catchUp(ctx) != nil {
+		m.explainNoQuorum(ctx, m.survey(ctx))
+		if !pause.For(ctx, retryPause) {
+			return ctx.Err()
+		}
+	}
+	err = live.ledger.verify(ctx, m.saved().Checksum)
+	if err != nil {
+		return err
+	}
+	err = live.ledger.load(ctx)
+	if err != nil {
+		return err
+	}
+	return m.beat(ctx, live)
+}
+
+// serveWhileConfirmed calls serve for as long as no node disputes the database. Through a dispute
+// the node goes on voting, so that an absent node can come back and settle it.
+func (m *Member) serveWhileConfirmed(ctx context.Context, live *running, serve func(context.Context, *clientv3.Client) error) error {
+	for {
+		err := m.awaitConfirmed(ctx, live)
+		if err != nil {
+			return err
+		}
+		group, serving := errgroup.WithContext(ctx)
+		group.Go(func() error { return m.keepChecking(serving, live) })
+		group.Go(func() error { return serve(serving, live.client) })
+		err = group.Wait()
+		if !errors.Is(err, errDisputed) {
+			return err
+		}
+	}
+}
