@@ -8,20 +8,11 @@ import (
 )
 
 const (
-	// OriginAllowance is the share of its bytes that an access point may take from the origin, rather
-	// than wait for its peers.
-	OriginAllowance = 0.17
-	// PatienceSeconds is how long it waits for peers beyond that, if a placement needs the bytes.
-	PatienceSeconds = 10
 	// MostFills at a time are enough to hide round trips and one slow peer.
 	MostFills = 3
 	// MostUploads at a time are few, so that a peer which would get a thin share asks elsewhere.
 	MostUploads = 3
 
-	// missRun is the number of refusals in a row after which peers are left alone for a pause, which
-	// doubles with each run: most refusals cost a TLS handshake at both ends.
-	missRun                       = 6
-	pauseSeconds, maxPauseSeconds = 0.2, 3
 	// maxRestSeconds bounds the wait of a lane whose feeds have all refused, which doubles each time.
 	maxRestSeconds = 4
 )
@@ -78,12 +69,7 @@ type queue struct {
 	streams     []*stream
 	flying      map[chunk.ID]flight
 	flyingBytes int64
-
-	// allowance is the bytes that may yet come from the origin without waiting.
-	allowance int64
-	// misses counts the peers' refusals since any gave a chunk, the first of them at missingSince.
-	misses                   int
-	missingSince, pauseUntil float64
+	ration      Ration
 }
 
 func (q *queue) reset(wants []want, s *setting) {
@@ -94,7 +80,7 @@ func (q *queue) reset(wants []want, s *setting) {
 		q.flying[id] = flight{want: f.want, began: f.began}
 	}
 	sortWants(wants, s)
-	q.streams, q.misses, q.pauseUntil = nil, 0, 0
+	q.streams = nil
 	byLane, total := map[[2]int32]*stream{}, int64(0)
 	for _, w := range slices.Backward(wants) {
 		p := s.parts[w.tier]
@@ -114,12 +100,8 @@ func (q *queue) reset(wants []want, s *setting) {
 			total += w.bytes
 		}
 	}
-	q.allowance = Advance(total)
+	q.ration = NewRation(total)
 }
-
-// Advance gives the part of the allowance for the required bytes that is lent at the start, when no
-// peer has anything. The rest is earned by filling.
-func Advance(required int64) int64 { return int64(OriginAllowance * float64(required) / 4) }
 
 // next gives the first chunk that a peer may have, or that no peer will. Once peers keep refusing,
 // it gives one from the origin instead, if the allowance or the wait permits.
@@ -129,7 +111,7 @@ func (q *queue) next(now float64, fits func(*want) bool) (Fill, uint8, bool) {
 		if len(s.wants) == 0 || !fits(s.head()) {
 			continue
 		}
-		if now >= s.restUntil && (now >= q.pauseUntil || len(s.feeds) == 0) {
+		if now >= s.restUntil && (q.ration.PeersOpen(now) || len(s.feeds) == 0) {
 			open = earlier(open, s)
 		}
 		// The origin's bytes go to the chunk that the most peers wait for.
@@ -138,13 +120,13 @@ func (q *queue) next(now float64, fits func(*want) bool) (Fill, uint8, bool) {
 		}
 	}
 	switch {
-	case open != nil && open.head().tier == ahead && refused != nil && refused.head().tier != ahead && q.allowance > 0:
+	case open != nil && open.head().tier == ahead && refused != nil && refused.head().tier != ahead && q.ration.InCredit():
 		return q.launch(now, refused, Origin) // Filling ahead must not keep a placement waiting.
 	case open != nil && len(open.feeds) == 0:
 		return q.launch(now, open, Origin)
 	case open != nil:
 		return q.launch(now, open, open.feeds[open.feed])
-	case refused != nil && (q.allowance > 0 || refused.head().tier != ahead && q.misses > 0 && now-q.missingSince >= PatienceSeconds):
+	case refused != nil && q.ration.OriginOpen(now, refused.head().tier != ahead):
 		return q.launch(now, refused, Origin)
 	}
 	return Fill{}, 0, false
@@ -163,7 +145,7 @@ func (q *queue) launch(now float64, s *stream, from int32) (Fill, uint8, bool) {
 	s.wants = s.wants[:len(s.wants)-1]
 	q.flying[w.id], q.flyingBytes = flight{w, s, now}, q.flyingBytes+w.bytes
 	if from == Origin {
-		q.allowance -= w.bytes
+		q.ration.Spend(w.bytes)
 	}
 	return Fill{ID: w.id, Bytes: w.bytes, From: from}, w.tier, true
 }
@@ -177,11 +159,12 @@ func (q *queue) land(id chunk.ID) flight {
 
 func (q *queue) succeeded(f Fill) {
 	s := q.land(f.ID).stream
-	q.allowance += int64(OriginAllowance * float64(f.Bytes))
+	q.ration.Earn(f.Bytes)
 	if f.From == Origin {
 		return
 	}
-	if q.misses, q.pauseUntil = 0, 0; s != nil {
+	q.ration.Fed()
+	if s != nil {
 		s.misses, s.refusedAt = 0, 0
 	}
 }
@@ -195,14 +178,11 @@ func (q *queue) failed(now float64, f Fill) {
 	s.wants = append(s.wants, landed.want)
 	if f.From == Origin {
 		// Its peers get another round first, so an origin that is down is not asked in a loop.
-		q.allowance, s.misses, s.restUntil = q.allowance+f.Bytes, 0, now+1
+		q.ration.Spend(-f.Bytes)
+		s.misses, s.restUntil = 0, now+1
 		return
 	}
-	if q.misses++; q.misses == 1 {
-		q.missingSince = landed.began
-	} else if q.misses%missRun == 0 {
-		q.pauseUntil = now + min(pauseSeconds*float64(int(1)<<min(q.misses/missRun, 8)), maxPauseSeconds)
-	}
+	q.ration.Refused(landed.began, now)
 	if len(s.feeds) == 0 || s.feeds[s.feed] != f.From {
 		return // Another fill has already moved the stream on.
 	}
@@ -212,6 +192,6 @@ func (q *queue) failed(now float64, f Fill) {
 		s.misses += len(s.feeds) - 1 - (s.misses-1)%len(s.feeds)
 	}
 	if rounds := s.misses / len(s.feeds); s.misses%len(s.feeds) == 0 {
-		s.refusedAt, s.restUntil = now, now+min(pauseSeconds*float64(int(1)<<min(rounds-1, 8)), maxRestSeconds)
+		s.refusedAt, s.restUntil = now, now+doubled(rounds-1, maxRestSeconds)
 	}
 }

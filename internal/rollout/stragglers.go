@@ -175,6 +175,10 @@ func (l *Leader) tailOver(now float64, p *progress) bool {
 	if behind == len(p.moving) && !entry.Reason.Repair() {
 		patience = linkPatienceSeconds // Being behind allows for the patience already.
 	}
+	// One whose origin node was lost is not slow, and has its time to find another.
+	if l.anyUnheard(p.moving) {
+		return false
+	}
 	// That time is only for those that can make it.
 	left := s.tailSince + again*(s.tailSince-entry.Since) - now
 	return now-s.tailSince >= patience && !slices.ContainsFunc(p.moving, func(ap int32) bool { return secondsLeft(l.members.all[ap].Report) < left })

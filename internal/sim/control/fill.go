@@ -62,9 +62,7 @@ type filling struct {
 	missing, holes int64
 	// incoming has arrived for the parcels, and filled in all.
 	incoming, filled int64
-	allowance        int64
-	// fedAt is when a peer last had something for it.
-	fedAt float64
+	ration           holder.Ration
 }
 
 func (f *filling) parcel(key laneKey) *parcel {
@@ -75,7 +73,8 @@ func (f *filling) parcel(key laneKey) *parcel {
 }
 
 func (a *accessPoint) setParcels(parcels []parcel) {
-	a.parcels, a.missing, a.incoming, a.fedAt = parcels, 0, 0, a.plane.now
+	a.parcels = parcels
+	a.missing, a.incoming = 0, 0
 	for i := range parcels {
 		a.missing += max(parcels[i].required-parcels[i].got, 0)
 		a.incoming += parcels[i].got
@@ -86,7 +85,7 @@ func (a *accessPoint) setParcels(parcels []parcel) {
 		evicted := max(min(a.used+a.incoming+a.missing-a.capacity, pc.got-pc.required), 0)
 		pc.got, a.incoming = pc.got-evicted, a.incoming-evicted
 	}
-	a.allowance = holder.Advance(a.missing)
+	a.ration = holder.NewRation(a.missing)
 	a.reopen()
 }
 
@@ -168,6 +167,9 @@ func (a *accessPoint) carry(from, to float64, bytes int64, rows *score.Shard) (f
 			fromOrigin += n
 		} else {
 			a.plane.sources.uplinks[t.row.From].sent.Add(n)
+			if size := a.plane.City.ChunkBytes; (t.got+n)/size > t.got/size || n == t.left {
+				a.ration.Fed()
+			}
 		}
 		t.row.End, t.row.Bytes = to, t.row.Bytes+n
 		t.got, t.left, bytes = t.got+n, t.left-n, bytes-n
@@ -210,7 +212,7 @@ func (a *accessPoint) land(t *transfer, rows *score.Shard) {
 	pc.got, a.incoming, a.missing = pc.got+bytes, a.incoming+bytes, a.missing-required
 	pc.lack[a.index] = pc.lacking()
 	a.filled += bytes
-	a.allowance += int64(holder.OriginAllowance * float64(bytes))
+	a.ration.Earn(bytes)
 	a.news = a.news || required > 0 && a.missing == 0
 	// One that refills its active share offers what it has gained, an eighth of its disk at a time.
 	if required > 0 && a.pending == nil && (a.missing == 0 || a.holes-a.missing > a.capacity/8) {

@@ -13,8 +13,6 @@ import (
 const (
 	// pieceSeconds is the time that one transfer would take with a backhaul to itself.
 	pieceSeconds = 6
-	// probes is the number of lanes for which an access point can ask its feeds in a second.
-	probes = 6
 	// rounds is the most transfers that an access point begins in a step.
 	rounds = 3
 	// originFillShare is the part of the origin's link that filling may take.
@@ -165,7 +163,7 @@ func (s *sources) bid(a *accessPoint) (bid, bool) {
 		// The origin is asked for what the most peers wait for. Filling ahead goes evenly through the
 		// lanes, so there that is one of those just tried.
 		wanted := open[tier*a.cursor[tier]%len(open)]
-		for range min(int(probes*a.plane.Step)+1, len(open)) {
+		for tried := 0; tried < len(open) && a.ration.PeersOpen(a.plane.now); tried++ {
 			pc := open[a.cursor[tier]%len(open)]
 			if b := piece(pc); s.fromPeer(a, &b) || len(pc.feeds.Peers()) == 0 {
 				a.cursor[tier] = a.cursor[tier]%len(open) + tier
@@ -175,10 +173,7 @@ func (s *sources) bid(a *accessPoint) (bid, bool) {
 				wanted = pc
 			}
 		}
-		switch b := piece(wanted); {
-		case tier == 0 && s.fromPeer(a, &b):
-			return b, true
-		case a.allowance > 0 || tier == 0 && a.plane.now-a.fedAt >= holder.PatienceSeconds:
+		if b := piece(wanted); len(wanted.feeds.Peers()) == 0 || a.ration.OriginOpen(a.plane.now, tier == 0) {
 			b.bytes = min(b.bytes, max(a.plane.City.ChunkBytes, int64(a.rate*a.plane.Step)))
 			return b, true
 		}
@@ -189,14 +184,16 @@ func (s *sources) bid(a *accessPoint) (bid, bool) {
 func (s *sources) fromPeer(a *accessPoint, b *bid) bool {
 	pc := b.parcel
 	for _, feed := range pc.feeds.Peers() {
-		if !s.uplinks[feed].free() {
-			continue
+		if !a.ration.PeersOpen(a.plane.now) {
+			break
 		}
 		// The piece must be a whole chunk, or all that is asked.
-		if has := pc.reach(pc.lack[feed]) - pc.got - pc.granted; has >= min(b.bytes, a.plane.City.ChunkBytes) {
+		has := pc.reach(pc.lack[feed]) - pc.got - pc.granted
+		if s.uplinks[feed].free() && has >= min(b.bytes, a.plane.City.ChunkBytes) {
 			b.from, b.bytes = feed, min(b.bytes, has, int64(pieceSeconds*s.uplinks[feed].rate)+1)
 			return true
 		}
+		a.ration.Refused(a.plane.now, a.plane.now)
 	}
 	return false
 }
@@ -204,9 +201,7 @@ func (s *sources) fromPeer(a *accessPoint, b *bid) bool {
 func (a *accessPoint) begin(b bid) {
 	pc := b.parcel
 	if pc.granted += b.bytes; b.from == score.Origin {
-		a.allowance -= b.bytes
-	} else {
-		a.fedAt = a.plane.now
+		a.ration.Spend(b.bytes)
 	}
 	a.transfers = append(a.transfers, transfer{parcel: pc, left: b.bytes, row: score.Row{Kind: score.Fill, AP: a.index, From: b.from}})
 	for tier, open := range a.open {

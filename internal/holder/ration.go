@@ -1,0 +1,70 @@
+package holder
+
+import "math"
+
+const (
+	// originAllowance is the share of its bytes that an access point may take from the origin, rather
+	// than wait for its peers. It keeps a whole city's release under a fifth from the origin.
+	originAllowance = 0.17
+	// advance is the part of the allowance that is lent at the start, when no peer has anything. The
+	// rest is earned by filling. It is lent anew for each placement, so more would add up over a chain.
+	advance = 0.1
+	// PatienceSeconds is how long it waits for peers beyond that, if a placement needs the bytes.
+	PatienceSeconds = 10
+
+	// missRun is the number of refusals in a row after which peers are left alone for a pause, which
+	// doubles with each run: most refusals cost a TLS handshake at both ends.
+	missRun                       = 6
+	pauseSeconds, maxPauseSeconds = 0.2, 3
+)
+
+// Ration decides when an access point may ask its peers for a fill, and when the origin. A Holder has
+// one, and so has the simulator's stand-in for a holder.
+type Ration struct {
+	// allowance is the bytes that may yet come from the origin without waiting.
+	allowance int64
+	// misses counts the peers' refusals since any gave a chunk, the first of them at missingSince.
+	misses                   int
+	missingSince, pauseUntil float64
+}
+
+// NewRation gives the ration for a placement that requires so many more bytes.
+func NewRation(required int64) Ration {
+	return Ration{allowance: int64(advance * originAllowance * float64(required))}
+}
+
+// PeersOpen reports whether peers may be asked now.
+func (r *Ration) PeersOpen(now float64) bool { return now >= r.pauseUntil }
+
+// InCredit reports whether any of the allowance is left.
+func (r *Ration) InCredit() bool { return r.allowance > 0 }
+
+// OriginOpen reports whether the origin may be asked for a chunk that the peers have refused.
+// Required says that it is not only being filled ahead.
+func (r *Ration) OriginOpen(now float64, required bool) bool {
+	outOfPatience := r.misses > 0 && now-r.missingSince >= PatienceSeconds
+	return r.InCredit() || required && outOfPatience
+}
+
+// Spend counts bytes that the origin is asked for. Those of a fill that failed are given back as a negative number.
+func (r *Ration) Spend(bytes int64) { r.allowance -= bytes }
+
+// Earn counts bytes that were filled, from any source.
+func (r *Ration) Earn(bytes int64) { r.allowance += int64(originAllowance * float64(bytes)) }
+
+// Fed says that a peer has given a chunk.
+func (r *Ration) Fed() { r.misses, r.pauseUntil = 0, 0 }
+
+// Refused says that a peer which was asked at one time has not given the chunk by now.
+func (r *Ration) Refused(asked, now float64) {
+	r.misses++
+	if r.misses == 1 {
+		r.missingSince = asked
+	}
+	if r.misses%missRun == 0 {
+		r.pauseUntil = now + doubled(r.misses/missRun, maxPauseSeconds)
+	}
+}
+
+// doubled gives pauseSeconds, doubled so many times, but no more than most.
+func doubled(times int, most float64) float64 { return min(math.Ldexp(pauseSeconds, times), most) }
