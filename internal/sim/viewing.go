@@ -126,6 +126,9 @@ func (v *vehicle) noteWhole(k *worker, now float64, row *score.Row) {
 	n := row.Chunk - view.First
 	if n < view.Chunks && v.wholeAt[n] == 0 {
 		v.wholeAt[n] = float32(now)
+		if n == 0 {
+			v.player.Arrived(now)
+		}
 	}
 	if row.Chunk == v.needs {
 		v.playerWake = now
