@@ -22,12 +22,14 @@ import (
 	"velmora.example/roadside.git/internal/origin"
 	"velmora.example/roadside.git/internal/origin/origintest"
 	"velmora.example/roadside.git/internal/originapi"
+	"velmora.example/roadside.git/internal/title"
 	"velmora.example/roadside.git/internal/trust"
 )
 
 const (
 	databaseFile = "etcd/member/snap/db"
 	logFiles     = "etcd/member/wal/*.wal"
+	placement    = "a placement's shares"
 	// mountedKey is a mounted part's record, which has no checksum of its own.
 	mountedKey = "fleet/followed/state"
 )
@@ -65,7 +67,7 @@ func startStocked(t *testing.T, nodes int) *stocked {
 	})
 	host := s.hosts[0].Load()
 	require.NoError(t, s.Operator.Sweep(ctx))
-	_, err := host.PutBlob(ctx, []byte("a placement's shares"))
+	_, err := host.PutBlob(ctx, []byte(placement))
 	require.NoError(t, err)
 	_, err = host.Etcd.Put(ctx, mountedKey, "placement seven")
 	require.NoError(t, err)
@@ -101,13 +103,18 @@ func (s *stocked) records(t *testing.T, node int) (records []string) {
 	return records
 }
 
-// requireMended brings every node back, and checks each one's records and disk.
+// requireMended brings every node back, and checks each one's records and answers.
 func (s *stocked) requireMended(t *testing.T, want []string) {
 	s.StartAll()
 	s.AwaitHealed()
 	for node := range s.hosts {
 		require.Equal(t, want, s.records(t, node), "node %d", node)
 		requirePlays(t, s.Cluster, "film", s.film, node)
+		shares, err := s.Client(s.Authority.Bundle, node).Blob(t.Context(), title.Sum([]byte(placement)))
+		require.NoError(t, err)
+		require.Equal(t, placement, string(shares))
+		_, err = s.Client(s.Credential(trust.RoleOperator, "gone"), node).Titles(t.Context())
+		require.ErrorContains(t, err, "revoked")
 	}
 }
 
@@ -130,6 +137,7 @@ func TestAimedDamageToAStoppedNode(t *testing.T) {
 		"the database's headers": {databaseFile, string(binary.LittleEndian.AppendUint32(nil, 0xED0CDAED)), 0},
 		"a record in the log":    {logFiles, "origin/title/film", 10},
 		"the state":              {"member.json", `"mark":`, len(`"mark":`)},
+		"the saved revocations":  {"revocations", "gone", 0},
 		"etcd's credential":      {"node.pem", "BEGIN", 0},
 		"a pack's header":        {"titles/*.pack", "RSPK", 11},
 		"a pack's slot":          {"titles/*.pack", "RSPK", 20},
@@ -216,7 +224,9 @@ func TestTwoNodesThatDifferWaitForTheThird(t *testing.T) {
 	s := startStocked(t, 3)
 	want := s.records(t, 1)
 	s.Stop(2, 1, 0)
-	forgetChecksum(t, s.Configs[0].Dir)
+	state := readState(t, s.Configs[0].Dir)
+	delete(state, "checksum") // as the first release wrote it
+	writeState(t, s.Configs[0].Dir, state)
 	mountedValue.flip(t, s.Configs[0].Dir)
 	s.Configs[0].TrustDisk, s.Configs[1].TrustDisk = true, true
 	s.Start(0, 1)
@@ -225,18 +235,20 @@ func TestTwoNodesThatDifferWaitForTheThird(t *testing.T) {
 	s.requireMended(t, want)
 }
 
-// forgetChecksum leaves a state with no checksum of the database, as the first release wrote it.
-func forgetChecksum(t *testing.T, dir string) {
-	path := filepath.Join(dir, "member.json")
-	data, err := os.ReadFile(path)
+// readState gives the fields of a stopped node's member.json.
+func readState(t *testing.T, dir string) map[string]json.RawMessage {
+	data, err := os.ReadFile(filepath.Join(dir, "member.json"))
 	require.NoError(t, err)
 	var file struct{ State map[string]json.RawMessage }
 	require.NoError(t, json.Unmarshal(data, &file))
-	delete(file.State, "checksum")
-	state, err := json.Marshal(file.State)
+	return file.State
+}
+
+func writeState(t *testing.T, dir string, fields map[string]json.RawMessage) {
+	state, err := json.Marshal(fields)
 	require.NoError(t, err)
-	data = fmt.Appendf(nil, `{"format":1,"checksum":%d,"state":%s}`, crc32.ChecksumIEEE(state), state)
-	require.NoError(t, os.WriteFile(path, data, 0o600))
+	data := fmt.Appendf(nil, `{"format":1,"checksum":%d,"state":%s}`, crc32.ChecksumIEEE(state), state)
+	require.NoError(t, os.WriteFile(filepath.Join(dir, "member.json"), data, 0o600))
 }
 
 func TestALoneNodeWithDamagedMetadataSaysSo(t *testing.T) {

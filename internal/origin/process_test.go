@@ -73,6 +73,8 @@ type processes struct {
 	addresses []string
 	ports     []*os.File
 	children  []*exec.Cmd
+	bundle    *trust.Bundle
+	operator  *trust.Credential
 }
 
 func (p *processes) folder(node int) string { return filepath.Join(p.dir, strconv.Itoa(node)) }
@@ -143,11 +145,9 @@ func (p *processes) inject(random *rand.Rand) (disksLost bool) {
 	return disksLost
 }
 
-// TestProcessesUnderFaults republishes titles without a pause. No lookup may give a version older
-// than one acknowledged before it, and in the end every disk must hold every acknowledged version.
-func TestProcessesUnderFaults(t *testing.T) {
-	t.Parallel()
-	p := &processes{t: t, dir: t.TempDir(), children: make([]*exec.Cmd, *faultNodes)}
+// startProcesses returns once every node is healed.
+func startProcesses(t *testing.T, nodes int) *processes {
+	p := &processes{t: t, dir: t.TempDir(), children: make([]*exec.Cmd, nodes)}
 	authority, err := trust.Init(p.dir)
 	require.NoError(t, err)
 	for range p.children {
@@ -164,41 +164,82 @@ func TestProcessesUnderFaults(t *testing.T) {
 	}
 	operator, err := trust.LoadCredential(filepath.Join(p.dir, trust.OperatorFile))
 	require.NoError(t, err)
-	client := func() *originapi.Client {
-		return originapi.New(p.addresses, operator, originapi.Options{Patience: origintest.Patience})
-	}
-	awaitHealed := func() {
-		c := client()
-		defer c.Close()
-		require.EventuallyWithT(t, func(collect *assert.CollectT) {
-			nodes, err := c.Nodes(t.Context())
-			require.NoError(collect, err)
-			for _, node := range nodes {
-				require.True(collect, node.Healed && node.Problem == "", "%+v", node)
-			}
-		}, origintest.Patience, 20*time.Millisecond)
-	}
-	awaitHealed()
+	p.bundle, p.operator = authority.Bundle, operator
+	p.awaitHealed()
+	return p
+}
 
+func (p *processes) client() *originapi.Client {
+	return originapi.New(p.addresses, p.operator, originapi.Options{Patience: origintest.Patience})
+}
+
+func (p *processes) awaitHealed() {
+	c := p.client()
+	defer c.Close()
+	require.EventuallyWithT(p.t, func(collect *assert.CollectT) {
+		nodes, err := c.Nodes(p.t.Context())
+		require.NoError(collect, err)
+		for _, node := range nodes {
+			require.True(collect, node.Healed && node.Problem == "", "%+v", node)
+		}
+	}, origintest.Patience, 20*time.Millisecond)
+}
+
+// The mark is left as it was, so only the leader knows what the node had. etcd would end the process
+// at that leader's first word.
+func TestARollbackThatNoMarkShowsUnderALeaderThatStays(t *testing.T) {
+	t.Parallel()
+	p := startProcesses(t, 3)
+	operator := p.client()
+	defer operator.Close()
+	var all []blob.Object
+	for node := range p.children {
+		p.copyAside(node)
+		draft, objects := origintest.Draft("film", uint64(node), 2, 2000)
+		require.NoError(t, operator.Upload(t.Context(), objects))
+		_, err := operator.Commit(t.Context(), draft, 1)
+		require.NoError(t, err)
+		all = append(all, objects...)
+		p.awaitHealed()
+		p.kill(node)
+		mark := readState(t, p.folder(node))["mark"]
+		putBack(t, p.folder(node)+".old", p.folder(node), ".")
+		state := readState(t, p.folder(node))
+		state["mark"] = mark
+		writeState(t, p.folder(node), state)
+		p.start(node)
+		p.awaitHealed()
+	}
+	for node := range p.children {
+		p.kill(node)
+		requireHolds(t, p.folder(node), all)
+	}
+}
+
+// TestProcessesUnderFaults republishes titles without a pause. No lookup may give a version older
+// than one acknowledged before it, and in the end every disk must hold every acknowledged version.
+func TestProcessesUnderFaults(t *testing.T) {
+	t.Parallel()
+	p := startProcesses(t, *faultNodes)
 	var done atomic.Bool
 	var group errgroup.Group
 	acknowledged := make([][]blob.Object, 4)
 	for i := range acknowledged {
 		group.Go(func() (err error) {
-			acknowledged[i], err = republish(t.Context(), authority.Bundle, client(), client(), uint64(i), &done)
+			acknowledged[i], err = republish(t.Context(), p.bundle, p.client(), p.client(), uint64(i), &done)
 			return err
 		})
 	}
 	random := rand.New(rand.NewPCG(*faultSeed, 0))
 	for range *faultCount {
 		if p.inject(random) {
-			awaitHealed() // The budget is a minority of disks until they are healed.
+			p.awaitHealed() // The budget is a minority of disks until they are healed.
 		}
 		time.Sleep(time.Duration(random.IntN(1000)) * time.Millisecond)
 	}
 	done.Store(true)
 	require.NoError(t, group.Wait())
-	awaitHealed()
+	p.awaitHealed()
 	all := slices.Concat(acknowledged...)
 	t.Log("seed", *faultSeed, "acknowledged", len(all)/2, "versions")
 	for node := range p.children {

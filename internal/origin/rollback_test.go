@@ -91,3 +91,22 @@ func TestAForgetfulNodeDoesNotVoteWithAStaleOne(t *testing.T) {
 		})
 	}
 }
+
+func TestANodeStopsIfItsFolderIsRolledBackUnderIt(t *testing.T) {
+	t.Parallel()
+	c := origintest.Start(t, 3, nil)
+	c.Stop(0)
+	old := copyOf(t, c, 0)
+	c.StartAll()
+	c.Stop(2)
+	objects := publish(c, "film", 1)
+	// The node may write its state anew just after one attempt.
+	c.Await(func() error {
+		putBack(t, old, c.Configs[0].Dir, "member.json")
+		return c.Failure(0, "replaced while the node ran")
+	})
+	putBack(t, old, c.Configs[0].Dir, ".")
+	c.StartAll()
+	c.AwaitHealed()
+	requirePlays(t, c, "film", objects, 0)
+}

@@ -44,6 +44,7 @@ type Cluster struct {
 type run struct {
 	node *origin.Node
 	stop func() error
+	done chan error
 }
 
 type link struct{ from, to string }
@@ -135,7 +136,7 @@ func (c *Cluster) Start(nodes ...int) {
 		require.NoError(c.t, err)
 		done := make(chan error, 1)
 		go func() { done <- node.Run(ctx) }()
-		c.running[i] = &run{node: node, stop: func() error { cancel(); return <-done }}
+		c.running[i] = &run{node: node, done: done, stop: func() error { cancel(); return <-done }}
 	}
 }
 
@@ -145,6 +146,18 @@ func (c *Cluster) Stop(nodes ...int) {
 		r := c.running[i]
 		c.running[i] = nil
 		require.NoError(c.t, r.stop())
+	}
+}
+
+// Failure returns nil if a node has stopped by itself, which it must have done for the given cause.
+func (c *Cluster) Failure(node int, cause string) error {
+	select {
+	case err := <-c.running[node].done:
+		c.running[node] = nil
+		require.ErrorContains(c.t, err, cause)
+		return nil
+	default:
+		return fmt.Errorf("node %d is still running", node)
 	}
 }
 

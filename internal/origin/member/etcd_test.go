@@ -1,0 +1,33 @@
+package member
+
+import (
+	"log/slog"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
+	"go.etcd.io/etcd/server/v3/etcdserver/api/v3client"
+)
+
+func TestADatabaseThatMetAQuotaTakesWritesAgain(t *testing.T) {
+	m, dir := &Member{Config: Config{Log: slog.New(slog.DiscardHandler)}}, t.TempDir()
+	run := func(quota int64) *running {
+		config := baseConfig(dir, m.Log)
+		config.QuotaBackendBytes = quota
+		server, err := launch(config)
+		require.NoError(t, err)
+		<-server.Server.ReadyNotify()
+		return &running{server: server, client: v3client.New(server.Server)}
+	}
+	live := run(1)
+	_, err := live.client.Put(t.Context(), "key", "value")
+	require.ErrorIs(t, err, rpctypes.ErrNoSpace)
+	require.Eventually(t, func() bool { return len(live.server.Server.Alarms()) > 0 }, changeWait, retryPause)
+	stopEtcd(live.server)
+
+	live = run(baseConfig(dir, m.Log).QuotaBackendBytes)
+	defer stopEtcd(live.server)
+	m.clearAlarms(t.Context(), live)
+	_, err = live.client.Put(t.Context(), "key", "value")
+	require.NoError(t, err)
+}
