@@ -25,7 +25,7 @@ present heard it to the end and no folder is a copy. The rule is the pure functi
 
 With three nodes, no rule can both serve with one node absent and catch every rollback: "the third is
 down" and "the third knows more" look the same. What is left open is a snapshot below the file
-system, restored while every later witness is absent. docs/origin.md says so.
+system, restored while every later witness is absent. That lost a title, and [the rule was replaced](origin-rollback.md).
 
 Founding takes two steps (pledge, then start). With one, a slow founder could not tell "the others
 have begun" from "my disk was wiped".

@@ -1,0 +1,39 @@
+# Damage that nothing had read
+
+## etcd's database
+
+One bit flipped in a title's key while another node was down. The key no longer fell in any table, so its checksum was never looked at,
+and the node called the title unknown. A republish then succeeded on that node alone, since etcd judges a transaction's conditions
+on each node's own database. The comparison of databases wanted two dissenters, and took any error for agreement. All three showed healed.
+
+| option | verdict |
+| --- | --- |
+| check every key's checksum, whatever its table | built, and not enough: the control plane's records have none, and nothing covers revisions or a record that has vanished |
+| a checksum in every value | not built: it needs a migration, breaks conditions on values, and still misses revisions |
+| only a stricter comparison | built, and not enough: two nodes that differ can't tell which is right, a lone node has nobody to ask, and a learner could copy the damage and outvote the sound node |
+| a hash of the database file at each stop | not built: a crash leaves none |
+| **a ledger: a checksum of each record, taken from the write as it is applied, and their sum in `member.json`** | built. A node knows by itself, at each read and for the whole database |
+
+The sum on disk is up to half a second behind after a crash. The comparison covers that, and now must agree before a node answers.
+
+A flipped revision in a running node is read by no `Get`, but makes a transaction fail there alone. A failed transaction now leaves a
+trace, and the catalogue reads everything through the ledger before it goes on.
+
+A wrong guess in a test: a flip in a running node's file was found by the comparison, and not by the ledger. etcd went on answering reads of
+its latest records from memory until the next write. A real leader writes twice a second, and the test now writes once.
+
+## Packs and backups
+
+Publishing and the backup both asked the index whether a chunk was there. So a second publish mended only the chunks that a viewer
+had met, and a second backup reported success on a folder that could not be restored. Each now reads what it counts on.
+
+The price is a read of every chunk that is already there: for a backup, the whole folder at each run. Remembering recent checks would save
+that, and was not built, since whoever publishes again usually has a reason to doubt them. New content costs nothing more.
+
+A damaged pack header cost the whole pack, and one damaged chunk a whole restore. The slots are now read without the header, and a restore
+goes on and names what is lost.
+
+## The quota
+
+The embedded etcd has no client port, so nobody could have lifted a quota's alarm. It now has no quota. An outside one is probed with a write
+that never takes effect: listing its alarms needs rights that the origin may not have.
