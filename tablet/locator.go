@@ -31,18 +31,6 @@ type Contact struct {
 	Route []int32
 }
 
-// Gateway is the Locator of a real vehicle: a fixed address that is answered by whichever access
-// point the Wi-Fi has joined.
-type Gateway struct {
-	Address string
-	Link    Link
-}
-
-// Locate implements Locator.
-func (g Gateway) Locate(ctx context.Context, visit func(context.Context, Contact)) {
-	visit(ctx, Contact{Address: g.Address, Link: g.Link, AP: Unknown})
-}
-
 // Replay is the Locator of a recorded trip.
 type Replay struct {
 	// Start is the moment that the stops' times count from. Stops are in order, and don't overlap.

@@ -20,6 +20,7 @@ import (
 type tabletFlags struct {
 	listen, bundle, gateway, spool, physics string
 	origins                                 []string
+	wifi, cellular                          string
 	gigabytes                               float64
 }
 
@@ -43,6 +44,8 @@ With --origin it falls back to cellular; without, it uses the roadside alone.`,
 	flags.StringVar(&f.bundle, "bundle", "", `the bundle.pem that "roadside init" wrote, with tablet.pem beside it; or a tablet's own credential`)
 	flags.StringVar(&f.gateway, "gateway", "", "`HOST:PORT` that is answered by the access point that the Wi-Fi has joined")
 	flags.StringSliceVar(&f.origins, "origin", nil, "origin nodes, as reached over cellular")
+	flags.StringVar(&f.wifi, "wifi-interface", "", "network `interface` for the gateway (default: as the machine routes it)")
+	flags.StringVar(&f.cellular, "cellular-interface", "", "network `interface` for the origin (default: as the machine routes it)")
 	flags.StringVar(&f.spool, "spool", "", "folder to hold chunks in, for this tablet alone (default: roadside/spool-PORT in the user's cache folder)")
 	flags.StringVar(&f.physics, "physics", "", "a city.json with the links' rates (default: the reference city's)")
 	flags.Float64Var(&f.gigabytes, "tablet-gb", tablet.DefaultPhysics().TabletGB, "most that the tablet holds; overrides --physics")
@@ -54,7 +57,8 @@ func (f *tabletFlags) config(cmd *cobra.Command, listening net.Addr) (cfg tablet
 	if _, _, err := net.SplitHostPort(f.gateway); err != nil {
 		return cfg, fmt.Errorf("--gateway: %w", err)
 	}
-	cfg = tablet.Config{Locator: tablet.Gateway{Address: f.gateway}, Origins: f.origins, Spool: f.spool, Physics: tablet.DefaultPhysics()}
+	cfg = tablet.Config{Locator: tablet.Gateway{Address: f.gateway, Link: linkOn(f.wifi)}, Origins: f.origins, Spool: f.spool, Physics: tablet.DefaultPhysics()}
+	cfg.Cellular = linkOn(f.cellular)
 	if f.physics != "" {
 		if cfg.Physics, err = scenario.LoadPhysics(f.physics); err != nil {
 			return cfg, err
@@ -77,6 +81,17 @@ func (f *tabletFlags) config(cmd *cobra.Command, listening net.Addr) (cfg tablet
 		slog.Warn("there is no tablet.pem beside the bundle, so only an open catalogue will play", "bundle", f.bundle)
 	}
 	return cfg, err
+}
+
+// linkOn only warns of a missing interface, since a modem's may appear after the tablet has started.
+func linkOn(name string) tablet.Link {
+	if name == "" {
+		return tablet.Link{}
+	}
+	if _, err := net.InterfaceByName(name); err != nil {
+		slog.Warn("a link can't be used until its interface appears", "interface", name, "error", err)
+	}
+	return tablet.OnInterface(name)
 }
 
 func (f *tabletFlags) run(cmd *cobra.Command) error {

@@ -1,0 +1,88 @@
+package tablet
+
+import (
+	"context"
+	"log/slog"
+	"net"
+	"net/netip"
+	"sync"
+	"syscall"
+	"time"
+)
+
+// connectWithin bounds a connection's set-up on a link that loses every packet.
+const connectWithin = 5 * time.Second
+
+// OnInterface gives a Link whose connections use only the named network interface, whatever the
+// machine's default route is. The interface may come and go. It needs Linux.
+func OnInterface(name string) Link {
+	dialer := &net.Dialer{Timeout: connectWithin, Control: func(_, _ string, socket syscall.RawConn) error {
+		return bindToInterface(socket, name)
+	}}
+	return Link{Dial: dialer.DialContext}
+}
+
+// Gateway is the Locator of a real vehicle: a fixed address that is answered by whichever access
+// point the Wi-Fi has joined.
+//
+// When the Wi-Fi roams and its carrier stays up, the kernel goes on sending to the last access point's
+// hardware address, for half a minute or more. So a Gateway has it ask anew before each connection.
+// That needs CAP_NET_ADMIN, on Linux. Without it, the Gateway logs one warning.
+type Gateway struct {
+	Address string
+	Link    Link
+}
+
+// Locate implements Locator.
+func (g Gateway) Locate(ctx context.Context, visit func(context.Context, Contact)) {
+	dialer := &roamingDialer{dial: g.Link.Dial}
+	if dialer.dial == nil {
+		dialer.dial = (&net.Dialer{Timeout: connectWithin}).DialContext
+	}
+	dialer.remember(g.Address)
+	link := g.Link
+	link.Dial = dialer.connect
+	visit(ctx, Contact{Address: g.Address, Link: link, AP: Unknown})
+}
+
+// roamingDialer connects to whoever has the gateway's address now.
+type roamingDialer struct {
+	dial func(ctx context.Context, network, address string) (net.Conn, error)
+
+	mu sync.Mutex
+	// gateway is not valid until the first connection, if the address is a name.
+	gateway netip.Addr
+	warned  bool
+}
+
+func (d *roamingDialer) connect(ctx context.Context, network, address string) (net.Conn, error) {
+	d.forgetHardware()
+	conn, err := d.dial(ctx, network, address)
+	if err == nil {
+		d.remember(conn.RemoteAddr().String())
+	}
+	return conn, err
+}
+
+func (d *roamingDialer) remember(address string) {
+	parsed, err := netip.ParseAddrPort(address)
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	if err == nil {
+		d.gateway = parsed.Addr().Unmap().WithZone("")
+	}
+}
+
+func (d *roamingDialer) forgetHardware() {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	if !d.gateway.IsValid() || d.gateway.IsLoopback() {
+		return
+	}
+	err := forgetNeighbour(d.gateway)
+	if err != nil && !d.warned {
+		d.warned = true
+		slog.Warn("can't clear the gateway's hardware address, so joining the next access point may take half a minute: "+
+			"give this program CAP_NET_ADMIN, or give all access points one MAC address", "gateway", d.gateway, "error", err)
+	}
+}
