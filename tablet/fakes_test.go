@@ -159,6 +159,7 @@ type fakeAP struct {
 	send         func(w http.ResponseWriter, r *http.Request, ask apapi.Ask, rest []byte)
 	lookup, blob http.HandlerFunc
 	flow         placement.Digest
+	atlas        atomic.Pointer[title.Hash]
 
 	address string
 	// frozen stops it from answering anything, as a paused process does.
@@ -185,6 +186,7 @@ func (w *world) ap(a *fakeAP) *fakeAP {
 	mux := http.NewServeMux()
 	mux.HandleFunc(apapi.PathAlive, func(http.ResponseWriter, *http.Request) {})
 	mux.HandleFunc(apapi.PathLookup, a.lookup)
+	mux.Handle(apapi.PathAtlas, wire.Query(wire.CBOR, func(*http.Request) (*title.Hash, error) { return a.atlas.Load(), nil }))
 	mux.HandleFunc(apapi.PathBlobs+"{hash}", a.blob)
 	mux.Handle(apapi.PathHello, wire.Endpoint(wire.CBOR, apapi.MaxRequestBytes, func(_ *http.Request, h apapi.Hello) (apapi.Welcome, error) {
 		a.carried.Store(h.Record)

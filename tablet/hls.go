@@ -22,7 +22,6 @@ const (
 	chunkTimeout = 30 * time.Second
 
 	rememberedViews = 64
-	maxRouteBytes   = 1 << 20
 )
 
 // TitlePath gives the path, under Handler, at which a player opens a title.
@@ -32,7 +31,7 @@ func TitlePath(name string) string { return "/titles/" + url.PathEscape(name) + 
 //
 //	GET /titles/NAME/index.m3u8  begins a view of the newest version, and redirects to its playlist
 //	GET /views/ID/PATH           a file of the package, as it was published, with ranges
-//	PUT /route                   a JSON array for SetRoute
+//	PUT /route                   a JSON array for SetRoute, or an object for Follow
 //
 // All of a package's URIs are relative, so the redirect keeps a player on one version.
 func (t *Tablet) Handler() http.Handler {
@@ -44,13 +43,7 @@ func (t *Tablet) Handler() http.Handler {
 		w.Header().Set("Access-Control-Allow-Headers", "Range")
 		return nil
 	}))
-	mux.Handle("PUT /route", wire.Endpoint(wire.JSON, maxRouteBytes, func(_ *http.Request, route []int32) ([]int32, error) {
-		if slices.ContainsFunc(route, func(ap int32) bool { return ap < 0 }) {
-			return nil, wire.Errorf(http.StatusBadRequest, "a route lists access points by their indexes, from 0")
-		}
-		t.SetRoute(route)
-		return route, nil
-	}))
+	mux.Handle("PUT /route", wire.OnlyParameters(wire.Handler(t.putRoute)))
 	return mux
 }
 

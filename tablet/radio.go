@@ -95,6 +95,7 @@ func (t *Tablet) enter(r *radio, route []int32) {
 }
 
 func (t *Tablet) announce(r *radio) {
+	t.followTo(r.ap)
 	if r.ap != Unknown && t.cfg.Observer.Joined != nil {
 		t.cfg.Observer.Joined(r.ap)
 	}

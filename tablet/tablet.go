@@ -56,6 +56,7 @@ type Tablet struct {
 	record   *placement.Record
 	forecast forecast
 	revoked  revocations
+	follower follower
 }
 
 // New checks the configuration. The tablet meets no access point until Run is called.
@@ -116,6 +117,7 @@ func (t *Tablet) Run(ctx context.Context) error {
 func (t *Tablet) SetRoute(ahead []int32) {
 	t.mu.Lock()
 	defer t.mu.Unlock()
+	t.follower.route = nil
 	t.trip.SetRoute(slices.Clone(ahead))
 }
 

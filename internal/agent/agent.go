@@ -72,6 +72,7 @@ type Agent struct {
 	mu       sync.Mutex
 	want     placement.Digest
 	model    placement.Digest
+	atlas    placement.Digest
 	bulletin flow.Bulletin
 	heard    time.Time
 	contacts []contact
@@ -119,6 +120,13 @@ func (a *Agent) Model() placement.Digest {
 	a.mu.Lock()
 	defer a.mu.Unlock()
 	return a.model
+}
+
+// Atlas names the blob of the newest atlas. It is zero if there is none.
+func (a *Agent) Atlas() placement.Digest {
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	return a.atlas
 }
 
 // Bulletin gives the newest bulletin, which the caller must not change, and when it came.
@@ -190,6 +198,7 @@ func (a *Agent) hear(news *fleetapi.News) {
 	a.mu.Lock()
 	defer a.mu.Unlock()
 	a.model = cmp.Or(news.Model, a.model)
+	a.atlas = cmp.Or(news.Atlas, a.atlas)
 	if news.Bulletin != nil {
 		a.bulletin, a.heard = news.Bulletin, time.Now()
 	}

@@ -197,6 +197,14 @@ func (d *Daemon) serveBulletin(w http.ResponseWriter, _ *http.Request) error {
 	return writeBytes(w, bulletin)
 }
 
+func (d *Daemon) atlasDigest(*http.Request) (digest title.Hash, err error) {
+	d.withAgent(func(a *agent.Agent) { digest = title.Hash(a.Atlas()) })
+	if digest == (title.Hash{}) {
+		return digest, wire.Errorf(http.StatusNotFound, "the origin has named no atlas yet")
+	}
+	return digest, nil
+}
+
 func writeBytes(w http.ResponseWriter, b []byte) error {
 	wire.SetType(w, wire.TypeBytes)
 	w.Header().Set("Content-Length", strconv.Itoa(len(b)))

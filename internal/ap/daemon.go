@@ -198,6 +198,7 @@ func (d *Daemon) handler() http.Handler {
 		"GET " + apapi.PathChunks + apapi.ChunkPattern: d.serveChunk,
 		"POST " + apapi.PathStage:                      wire.Endpoint(wire.CBOR, apapi.MaxRequestBytes, d.stage),
 		"GET " + apapi.PathBulletin:                    d.serveBulletin,
+		"GET " + apapi.PathAtlas:                       wire.Query(wire.CBOR, d.atlasDigest),
 		"GET " + apapi.PathBlobs + "{hash}":            d.serveBlob,
 		"GET " + apapi.PathLookup:                      d.lookup,
 	} {

@@ -176,6 +176,16 @@ func (c *Client) Bulletin(ctx context.Context) (flow.Bulletin, error) {
 	return c.read(ctx, http.MethodGet, PathBulletin, nil, maxAnswerBytes)
 }
 
+// AtlasDigest names the blob of the city's atlas.
+func (c *Client) AtlasDigest(ctx context.Context) (digest title.Hash, err error) {
+	body, err := c.read(ctx, http.MethodGet, PathAtlas, nil, MaxRequestBytes)
+	if err != nil {
+		return digest, err
+	}
+	err = wire.CBOR.Unmarshal(body, &digest)
+	return digest, err
+}
+
 // Blob gives a manifest, placement or flow model, checked against the hash that names it.
 func (c *Client) Blob(ctx context.Context, hash title.Hash) ([]byte, error) {
 	b, err := c.read(ctx, http.MethodGet, PathBlobs+hash.String(), nil, MaxBlobBytes)

@@ -16,6 +16,7 @@ const (
 	PathChunks      = "/v1/chunks/" // then TRACK/INDEX
 	PathStage       = "/v1/stage"
 	PathBulletin    = "/v1/bulletin"
+	PathAtlas       = "/v1/atlas"
 	PathBlobs       = "/v1/blobs/" // then the SHA-256 in hexadecimal
 	PathLookup      = "/v1/lookup"
 	PathRevocations = "/v1/revocations"

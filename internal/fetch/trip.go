@@ -74,3 +74,6 @@ func (t *Trip) time(usual float64) {
 	t.pace += (ratio - t.pace) / float64(min(t.entries, 24))
 	t.lately += (ratio - t.lately) / float64(min(t.entries, 4))
 }
+
+// Route gives the access points ahead, if they are known.
+func (t *Trip) Route() []int32 { return t.route }

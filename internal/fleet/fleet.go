@@ -108,6 +108,7 @@ func (n *node) route() {
 	mux.Handle("POST "+fleetapi.PathRetire, command(n, (*term).retire))
 	mux.Handle("POST "+fleetapi.PathRevoke, command(n, (*term).revoke))
 	mux.Handle("POST "+fleetapi.PathForecasts, command(n, (*term).setForecasts))
+	mux.Handle("POST "+fleetapi.PathLines, command(n, (*term).setLines))
 	mux.Handle("POST "+fleetapi.PathHold, command(n, (*term).hold))
 	mux.Handle("POST "+fleetapi.PathReplan, command(n, (*term).replan))
 	mux.Handle("POST "+fleetapi.PathRollback, command(n, (*term).rollback))

@@ -30,6 +30,8 @@ type settings struct {
 	// These name blobs, and are zero where there is none: a streets, a traffic, forecasts by title,
 	// and a flow.Model.
 	Streets, Traffic, Forecasts, Model title.Hash
+	// Lines names a []fleetapi.Line, and Atlas the atlas.Atlas of those and the roster.
+	Lines, Atlas title.Hash `cbor:",omitzero"`
 	// Notes name the blobs that hold what was reported after Traffic was saved, each a tidings.
 	Notes []title.Hash `cbor:",omitempty"`
 }

@@ -59,6 +59,7 @@ type stream struct {
 	sentSeq                holder.Seq
 	sentModel, sentTable   placement.Digest
 	sentOpenness           bool
+	sentAtlas              placement.Digest
 	sentPages              []uint32
 	resendDue, bulletinDue time.Time
 }
@@ -186,6 +187,9 @@ func (s *stream) news(ctx context.Context) *fleetapi.News {
 	}
 	if model := placement.Digest(records.settings.Model); model != s.sentModel {
 		news.Model, s.sentModel = model, model
+	}
+	if atlas := placement.Digest(records.settings.Atlas); atlas != s.sentAtlas {
+		news.Atlas, s.sentAtlas = atlas, atlas
 	}
 	if pages := records.roster.versions; !slices.Equal(pages, s.sentPages) {
 		news.Pages, s.sentPages = pages, pages

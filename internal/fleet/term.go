@@ -105,6 +105,7 @@ func (n *node) lead(ctx context.Context, fence clientv3.Cmp) error {
 	t.every(stepEvery, func() error { t.advance(); return nil })
 	t.every(summaryEvery, t.saveAddresses)
 	t.every(bulletinBuildEvery, t.buildBulletin)
+	t.every(atlasEvery, t.atlasKeeper())
 	t.every(n.Learn, t.learn)
 	t.every(n.Note, t.note)
 	t.every(n.Keep/2, t.collect)

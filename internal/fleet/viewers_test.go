@@ -28,7 +28,7 @@ var (
 	}
 	apViewerRoutes = []string{
 		"POST " + apapi.PathHello, "GET " + apapi.PathChunks + "0/0", "POST " + apapi.PathStage, "GET " + apapi.PathBulletin,
-		"GET " + apapi.PathBlobs + "0", "GET " + apapi.PathLookup,
+		"GET " + apapi.PathBlobs + "0", "GET " + apapi.PathLookup, "GET " + apapi.PathAtlas,
 	}
 )
 

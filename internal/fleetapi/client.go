@@ -98,6 +98,12 @@ func (c *Client) SetForecasts(ctx context.Context, forecasts []Forecast) error {
 	return c.post(ctx, PathForecasts, forecasts, nil)
 }
 
+// SetLines replaces the lines that tablets know by name. List the most frequent ways first.
+func (c *Client) SetLines(ctx context.Context, lines []Line) (set LinesSet, err error) {
+	err = c.post(ctx, PathLines, lines, &set)
+	return set, err
+}
+
 // Hold begins or ends a hold.
 func (c *Client) Hold(ctx context.Context, hold Hold) error {
 	return c.command(ctx, PathHold, hold, nil)

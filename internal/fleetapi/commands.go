@@ -1,5 +1,7 @@
 package fleetapi
 
+import "velmora.example/roadside.git/internal/atlas"
+
 // Names lists access points by name.
 type Names struct {
 	Names []string `json:"names" wire:"required"`
@@ -16,6 +18,20 @@ type Token struct {
 type Forecast struct {
 	Title string  `json:"title" wire:"required"`
 	Views float64 `json:"views" wire:"required"`
+}
+
+// Line is one way of a line in the timetable, and its course as an encoded polyline.
+type Line struct {
+	atlas.Line
+	Polyline string `json:"polyline" wire:"required"`
+}
+
+// LinesSet answers a list of lines.
+type LinesSet struct {
+	// Passing counts those that pass an access point.
+	Passing int `json:"passing"`
+	// AtlasBytes is what a tablet downloads to follow routes.
+	AtlasBytes int `json:"atlas_bytes"`
 }
 
 // Hold stops or resumes the planning of changes to the catalogue. Repair goes on regardless.

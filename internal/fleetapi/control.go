@@ -69,6 +69,8 @@ type News struct {
 	Revocations *trust.RevocationList `cbor:"6,keyasint,omitempty"`
 	// OpenCatalogue says whether anyone may watch. A stream's first News has it.
 	OpenCatalogue *bool `cbor:"16,keyasint,omitempty"`
+	// Atlas names the blob by which tablets turn routes into access points.
+	Atlas placement.Digest `cbor:"20,keyasint,omitzero"`
 }
 
 // Peer says how to reach an access point. Address is empty if it has never connected.

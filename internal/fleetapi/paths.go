@@ -16,6 +16,8 @@ const (
 	PathCity = "/v1/city"
 	// PathForecasts takes a POST of []Forecast.
 	PathForecasts = "/v1/forecasts"
+	// PathLines answers a POST of []Line with LinesSet.
+	PathLines = "/v1/lines"
 	// PathTokens answers a POST of Names with []Token.
 	PathTokens = "/v1/aps/tokens"
 	// PathRetire takes a POST of Names.

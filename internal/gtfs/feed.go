@@ -18,7 +18,7 @@ import (
 
 // Stop is a place where vehicles call.
 type Stop struct {
-	ID string
+	ID, Name string
 	geo.Position
 }
 
@@ -100,18 +100,18 @@ func (r *reader) noteNearMiss(name string) {
 
 func (r *reader) readStops() error {
 	r.stops = map[string]int32{}
-	return r.read("stops.txt", table.Columns("stop_id", "stop_lon", "stop_lat"), func(row *table.Row) {
+	return r.read("stops.txt", table.Columns("stop_id", "stop_lon", "stop_lat", "stop_name?"), func(row *table.Row) {
 		if !row.Given(1) || !row.Given(2) { // allowed for the inner parts of stations, where no trip calls
 			return
 		}
-		stop := Stop{ID: row.Text(0), Position: position(row, 1, 2)}
+		stop := Stop{ID: row.Text(0), Name: row.Label(3), Position: position(row, 1, 2)}
 		earlier, listed := r.stops[stop.ID]
 		switch {
 		case row.Err() != nil:
 		case !listed:
 			r.stops[stop.ID] = int32(len(r.Stops))
 			r.Stops = append(r.Stops, stop)
-		case r.Stops[earlier] != stop:
+		case r.Stops[earlier].Position != stop.Position:
 			r.note("rows of stops.txt dropped: the stop is listed twice", stop.ID)
 		}
 	})

@@ -33,6 +33,7 @@ type Call struct {
 // Trip is a vehicle's way along a route. Its first and last calls have times, which never go back.
 type Trip struct {
 	ID, Service, Block, Shape string
+	Heading                   Heading
 	OnRoads                   bool
 	Calls                     []Call
 	// Departures lists when the trip leaves its first stop, if frequencies.txt repeats it. The
@@ -41,9 +42,10 @@ type Trip struct {
 }
 
 func (r *reader) readTrips() error {
-	offRoad := map[string]bool{}
-	err := r.readOptional("routes.txt", table.Columns("route_id", "route_type"), func(row *table.Row) {
+	offRoad, lines := map[string]bool{}, map[string]string{}
+	err := r.readOptional("routes.txt", table.Columns("route_id", "route_type", "route_short_name?", "route_long_name?"), func(row *table.Row) {
 		route := row.TextOr(0, "")
+		lines[route] = cmp.Or(row.Label(2), row.Label(3))
 		routeType, err := strconv.Atoi(strings.TrimSuffix(row.TextOr(1, ""), ".0"))
 		if err != nil {
 			r.note("routes are taken for bus routes: their route_type is not a number", route)
@@ -54,8 +56,11 @@ func (r *reader) readTrips() error {
 		return err
 	}
 	r.trips = map[string]*Trip{}
-	return r.read("trips.txt", table.Columns("trip_id", "service_id", "route_id", "block_id?", "shape_id?"), func(row *table.Row) {
+	columns := table.Columns("trip_id", "service_id", "route_id", "block_id?", "shape_id?", "direction_id?", "trip_headsign?")
+	return r.read("trips.txt", columns, func(row *table.Row) {
 		trip := &Trip{ID: row.Text(0), Service: row.Text(1), OnRoads: !offRoad[row.TextOr(2, "")], Block: row.TextOr(3, ""), Shape: row.TextOr(4, "")}
+		route := row.TextOr(2, "")
+		trip.Heading = Heading{Route: route, Line: cmp.Or(lines[route], route), Direction: row.Label(5), Towards: row.Label(6)}
 		if row.Err() != nil {
 			return
 		}

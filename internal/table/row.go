@@ -94,6 +94,9 @@ func (r *Row) TextOr(column int, otherwise string) string {
 	return value
 }
 
+// Label is for a cell that is only shown to people, and is not worth refusing a table for. It may be empty.
+func (r *Row) Label(column int) string { return strings.ToValidUTF8(r.cell(column), "\uFFFD") }
+
 // Choice gives the index of the word, in any letter case, that the cell holds.
 func (r *Row) Choice(column int, words ...string) int {
 	value := r.Text(column)

@@ -19,11 +19,16 @@ import (
 // byteOrderMark begins the files that some Windows programs save.
 const byteOrderMark = "\uFEFF"
 
+// TrimJSON takes off what an editor may have put around a value.
+func TrimJSON(body []byte) []byte {
+	return bytes.TrimSpace(bytes.TrimPrefix(body, []byte(byteOrderMark)))
+}
+
 // UnmarshalStrict is json.Unmarshal for a request. It refuses a key that v has no field for, a key
 // that is given twice, a null in place of anything but a list, and the lack of a key whose field has
 // the tag `wire:"required"`.
 func UnmarshalStrict(body []byte, v any) error {
-	body = bytes.TrimSpace(bytes.TrimPrefix(body, []byte(byteOrderMark)))
+	body = TrimJSON(body)
 	if err := json.Unmarshal(body, v); err != nil {
 		return err
 	}

@@ -1,0 +1,18 @@
+# Roaming to another MAC address
+
+**The problem.** Every access point answers at one gateway address. Drills swap a dialer, and the tests of `Gateway` did too, so no test had a
+neighbour table. In network namespaces, with a bridge for the air and a carrier that stays up, the tablet of 286abc0 took 27.35, 27.53 and 27.57 s
+to join the next access point. The kernel trusts a reachable entry for 15 to 45 s, and then probes the old address before it asks everyone.
+
+| option | result |
+| --- | --- |
+| ask for one MAC address on every access point | 0.39 s (median of 10), the quickest, since the new access point resets the old connection at once. But it is a demand on hardware that we don't choose, and forgetting it costs most contacts |
+| **delete the neighbour entry before each connection** | chosen: 1.15 s (median of 10), and 0.53 s after a gap. It needs `CAP_NET_ADMIN`. It covers IPv6 too, and the kernel holds the first packet until the answer comes |
+| send our own ARP request | not built. `CAP_NET_RAW` is no smaller a right, it is IPv4 only, and the kernel ignores a changed address for a second after the last change |
+| broadcast a datagram, so that the access point's answer makes it ask for the tablet, which mends the tablet's entry | not built. It needs no right, but an access point that remembers the tablet doesn't ask, and buses come back |
+| shorten the kernel's timers | not built. It changes the machine for every program, and is still seconds |
+
+Most of the 1.15 s is the 850 ms for which a silent access point is waited for. Shortening that would drop slow ones that are still there.
+
+Without the right, the one roam that was measured took 27.51 s, so the tablet warns. It can't tell whether all access points share a MAC address,
+and warns then too.

@@ -1,0 +1,21 @@
+# Routes from coordinates and lines
+
+**The problem.** A known route was a list of access point indexes. A navigator has a polyline, and a bus has a line number.
+
+| where coordinates become access points | for and against |
+| --- | --- |
+| at the origin, on request | Not built. The fewest bytes for one route, but each change of route needs the network, and the origin would see where every vehicle is going |
+| at the access point | Not built. It needs no backhaul, but 12,000 small machines would each keep the city's index in memory |
+| **on the tablet, from one small blob** | Chosen. It travels and is cached like any blob, and only tablets that have a route fetch it |
+
+**Size.** Positions are rounded to 0.0001 degrees and stored as differences. A line is stored as the access points that it passes, and not as its shape.
+12,000 sites in no order take 59,004 bytes, and 125,711 with 600 ways of 15 km: a twenty-fourth of one chunk. That was too little to be worth
+splitting by area. Opening it and following a course of 42 km took 26 ms on one core of a busy server.
+
+**What rounding costs.** 2,000 vehicles drove through a made-up city of 3,000 sites, and made 489,671 contacts under the importer's rule. The lists from
+their courses had 99.98% of those in order with exact positions, and 99.95% with rounded ones. Both sides use the same rule (stay until out of
+100 m, then join the nearest), so this measures the rounding and the stepping alone. A real radio will differ more, and nobody has measured how much.
+
+**Keeping the place.** `fetch.Trip` looks only 8 access points ahead, which suits a list that begins at the vehicle. A line is set in mid-journey, is
+kept for the next run, and may come back along the same street. So the tablet searches the whole list: first just ahead, then just behind, which
+moves nothing, then anywhere.

@@ -1,0 +1,185 @@
+package tablet
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"log/slog"
+	"slices"
+	"time"
+
+	"velmora.example/roadside.git/internal/atlas"
+	"velmora.example/roadside.git/internal/pause"
+	"velmora.example/roadside.git/internal/title"
+)
+
+const (
+	// atlasLife is how long a tablet on a route goes without asking whether the atlas has changed. Asking
+	// costs one small request, and a new access point or timetable is in no hurry.
+	atlasLife = 10 * time.Minute
+	// atlasWithin bounds a wait on an access point that never sends the atlas. A weak link needs a few seconds.
+	atlasWithin = 20 * time.Second
+	// mostSkipped is how many access points a vehicle may drive past unjoined. It is kept small, or
+	// on a route that comes back the tablet would take one behind it for the same one on the way back.
+	mostSkipped = 3
+	// mostRevisited is how far back the Wi-Fi may go, where streets run close. Further back, the vehicle has begun its next run.
+	mostRevisited = 8
+)
+
+// ErrRouteKept means that a tablet doesn't yet know where the access points are. It follows the
+// route from the first one that can tell it.
+var ErrRouteKept = errors.New("the route is kept until an access point can tell the tablet where the others are")
+
+// follower keeps a tablet's place on a Route.
+type follower struct {
+	// route is nil unless one is being followed.
+	route *Route
+	// passes lists the access points of the whole route, or else err says why it can't.
+	passes []int32
+	err    error
+	// next is the place in passes of the first one ahead.
+	next int
+
+	atlas  *atlas.Atlas
+	digest title.Hash
+	// asking is set while an access point is asked for the atlas, and asked is raised afterwards.
+	asking bool
+	asked  signal
+	askDue time.Time
+}
+
+// Follow tells the tablet its route, in place of any other, and gives the access points ahead. The
+// vehicle may be anywhere along it.
+//
+// The first call downloads the city's atlas from the access point in range. If there is none, or
+// ctx ends first, the error is ErrRouteKept.
+func (t *Tablet) Follow(ctx context.Context, route Route) ([]int32, error) {
+	if err := route.check(); err != nil {
+		return nil, err
+	}
+	route.Course = slices.Clone(route.Course)
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	f := &t.follower
+	f.route = &route
+	t.trace()
+	if f.err != nil { // A newer atlas may know better.
+		f.askDue = time.Time{}
+	}
+	t.refreshAtlas()
+	for f.err != nil && f.asking && f.route == &route {
+		if t.await(ctx, &f.asked) != nil {
+			break
+		}
+	}
+	if f.route != &route {
+		return nil, errors.New("another route was set meanwhile")
+	}
+	return append([]int32{}, f.passes[f.next:]...), f.err
+}
+
+// trace turns the route into access points.
+func (t *Tablet) trace() {
+	f := &t.follower
+	f.passes, f.err = nil, ErrRouteKept
+	if f.atlas != nil {
+		f.passes, f.err = f.route.passes(f.atlas)
+	}
+	f.next = 0
+	if t.radio != nil {
+		f.pass(t.radio.ap)
+	}
+	t.trip.SetRoute(f.ahead())
+}
+
+// ahead is nil if the route is not known.
+func (f *follower) ahead() []int32 { return f.passes[f.next:] }
+
+// followTo moves along the route to an access point that the tablet has joined.
+func (t *Tablet) followTo(ap int32) {
+	f := &t.follower
+	if f.route == nil {
+		return
+	}
+	f.pass(ap)
+	t.trip.SetRoute(f.ahead())
+	t.refreshAtlas()
+}
+
+// pass finds an access point on the route, which may come by it more than once.
+func (f *follower) pass(ap int32) {
+	behind := f.passes[max(f.next-mostRevisited, 0):f.next]
+	if len(behind) > 0 && behind[len(behind)-1] == ap {
+		return
+	}
+	ahead := slices.Index(f.ahead(), ap)
+	anywhere := slices.Index(f.passes, ap)
+	switch {
+	case ahead >= 0 && ahead <= mostSkipped:
+		f.next += ahead + 1
+	case slices.Contains(behind, ap):
+	case ahead >= 0:
+		f.next += ahead + 1
+	case anywhere >= 0:
+		f.next = anywhere + 1
+	}
+}
+
+// refreshAtlas asks the access point in range for the atlas, if that is due.
+func (t *Tablet) refreshAtlas() {
+	f, r := &t.follower, t.radio
+	if r == nil || f.asking || time.Now().Before(f.askDue) || t.life.Err() != nil {
+		return
+	}
+	f.asking = true
+	have := f.digest
+	t.spawn(func() {
+		digest, newer, err := r.downloadAtlas(have)
+
+		t.mu.Lock()
+		defer t.mu.Unlock()
+		defer f.asked.raise()
+		f.asking = false
+		if err != nil {
+			slog.Debug("can't download the atlas", "error", err)
+			t.spawn(t.retryAtlas)
+			return
+		}
+		f.askDue = time.Now().Add(atlasLife)
+		f.digest, f.atlas = digest, cmp.Or(newer, f.atlas)
+		if newer == nil || f.route == nil {
+			return
+		}
+		t.trace()
+		if f.err != nil {
+			slog.Warn("the route can't be followed", "error", f.err)
+		}
+	})
+}
+
+// retryAtlas is for a vehicle that stays where it is, as a bus does at its terminus.
+func (t *Tablet) retryAtlas() {
+	pause.For(t.life, downloadRetry)
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	if t.follower.route != nil {
+		t.refreshAtlas()
+	}
+}
+
+// downloadAtlas gives no atlas if the access point has the one that the tablet has.
+func (r *radio) downloadAtlas(have title.Hash) (title.Hash, *atlas.Atlas, error) {
+	ctx, cancel := context.WithTimeout(r.ctx, atlasWithin)
+	defer cancel()
+	digest, err := r.client.AtlasDigest(ctx)
+	if err != nil || digest == have {
+		return digest, nil, err
+	}
+	encoded, err := r.client.Blob(ctx, digest)
+	if err != nil {
+		return digest, nil, fmt.Errorf("atlas %s: %w", digest, err)
+	}
+	newer, err := atlas.Decode(encoded)
+	return digest, newer, err
+}

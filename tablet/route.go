@@ -1,0 +1,152 @@
+package tablet
+
+import (
+	"bytes"
+	"cmp"
+	"context"
+	"encoding/json"
+	"errors"
+	"net/http"
+	"slices"
+	"time"
+
+	"velmora.example/roadside.git/internal/atlas"
+	"velmora.example/roadside.git/internal/geo"
+	"velmora.example/roadside.git/internal/wire"
+)
+
+const (
+	// maxRouteBytes holds a day's route as GeoJSON, with a position every few metres.
+	maxRouteBytes = 4 << 20
+	// routeWait is how long PUT /route waits for the atlas before it answers that the route is kept.
+	// It covers the download, and stays under callers' usual timeouts.
+	routeWait = 3 * time.Second
+)
+
+// Position is a place in degrees of longitude and latitude.
+type Position = geo.Position
+
+// Route is where a vehicle is going: either a Course or a Line.
+type Route struct {
+	// Course follows the roads, with a position at every bend.
+	Course []Position
+	// Line is a route_short_name or route_id in the timetable that the origin was given. Direction is
+	// its direction_id, "0" or "1", and Towards its headsign. Either is enough to tell the way.
+	Line, Direction, Towards string
+}
+
+// Polyline reads an encoded polyline. Its precision is usually 5 decimal places, and sometimes 6.
+func Polyline(text string, precision int) (Route, error) {
+	course, err := atlas.DecodePolyline(text, precision)
+	return Route{Course: course}, err
+}
+
+// GeoJSON reads a GeoJSON line: bare, in a Feature or in a FeatureCollection.
+func GeoJSON(body []byte) (Route, error) {
+	course, err := atlas.DecodeGeoJSON(wire.TrimJSON(body))
+	return Route{Course: course}, err
+}
+
+func (r *Route) check() error {
+	switch {
+	case r.Line == "" && r.Direction+r.Towards != "":
+		return errors.New("a direction or a headsign needs a line")
+	case r.Line == "":
+		return atlas.CheckCourse(r.Course)
+	case len(r.Course) > 0:
+		return errors.New("a route is a course or a line, not both")
+	case !slices.Contains([]string{"", "0", "1"}, r.Direction):
+		return errors.New("a direction is 0 or 1")
+	}
+	return nil
+}
+
+func (r *Route) passes(a *atlas.Atlas) ([]int32, error) {
+	if r.Line != "" {
+		return a.OnLine(r.Line, r.Direction, r.Towards)
+	}
+	return a.Along(r.Course)
+}
+
+// routeRequest is a body of PUT /route that is neither a list nor GeoJSON.
+type routeRequest struct {
+	Polyline  string      `json:"polyline"`
+	Precision int         `json:"precision"`
+	Line      word        `json:"line"`
+	Direction json.Number `json:"direction"`
+	Towards   string      `json:"towards"`
+}
+
+// A word is a string that may also be sent as a number, as a line's name often is.
+type word string
+
+func (w *word) UnmarshalJSON(value []byte) error {
+	if json.Unmarshal(value, (*json.Number)(w)) == nil {
+		return nil
+	}
+	return json.Unmarshal(value, (*string)(w))
+}
+
+// readRoute reads a JSON object in any of a route's forms.
+func readRoute(body []byte) (Route, error) {
+	var kind struct {
+		Type *string `json:"type"`
+	}
+	if json.Unmarshal(body, &kind) == nil && kind.Type != nil {
+		return GeoJSON(body)
+	}
+	var request routeRequest
+	if err := wire.UnmarshalStrict(body, &request); err != nil {
+		return Route{}, err
+	}
+	if (request.Polyline == "") == (request.Line == "") {
+		return Route{}, errors.New(`give a "polyline", a "line", GeoJSON, or a list of access points`)
+	}
+	route := Route{Line: string(request.Line), Direction: request.Direction.String(), Towards: request.Towards}
+	if request.Polyline != "" {
+		var err error
+		route.Course, err = atlas.DecodePolyline(request.Polyline, cmp.Or(request.Precision, atlas.UsualPrecision))
+		if err != nil {
+			return Route{}, err
+		}
+	}
+	return route, route.check()
+}
+
+// putRoute answers with the access points ahead.
+func (t *Tablet) putRoute(w http.ResponseWriter, r *http.Request) error {
+	var body json.RawMessage
+	if err := wire.JSON.Read(r, maxRouteBytes, &body); err != nil {
+		return err
+	}
+	if !bytes.HasPrefix(body, []byte("{")) {
+		return t.putIndexes(w, body)
+	}
+	route, err := readRoute(body)
+	if err != nil {
+		return wire.Errorf(http.StatusBadRequest, "the route: %v", err)
+	}
+	ctx, cancel := context.WithTimeout(r.Context(), routeWait)
+	defer cancel()
+	ahead, err := t.Follow(ctx, route)
+	switch {
+	case errors.Is(err, ErrRouteKept):
+		wire.SetType(w, wire.TypeJSON)
+		w.WriteHeader(http.StatusAccepted)
+		_, _ = w.Write([]byte("[]")) // The caller may be gone.
+		return nil
+	case err != nil:
+		return wire.Errorf(http.StatusUnprocessableEntity, "%v", err)
+	}
+	return wire.JSON.Write(w, ahead)
+}
+
+func (t *Tablet) putIndexes(w http.ResponseWriter, body []byte) error {
+	var ahead []int32
+	err := wire.UnmarshalStrict(body, &ahead)
+	if err != nil || slices.ContainsFunc(ahead, func(ap int32) bool { return ap < 0 }) {
+		return wire.Errorf(http.StatusBadRequest, "a list is of access points' indexes, from 0: send coordinates as a GeoJSON LineString")
+	}
+	t.SetRoute(ahead)
+	return wire.JSON.Write(w, ahead)
+}
