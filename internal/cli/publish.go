@@ -10,12 +10,14 @@ import (
 	"os"
 	"path/filepath"
 	"sync"
+	"text/tabwriter"
 	"time"
 
 	"github.com/dustin/go-humanize"
 	"github.com/spf13/cobra"
 
 	"velmora.example/roadside.git/internal/publish"
+	"velmora.example/roadside.git/internal/title"
 )
 
 type publishFlags struct {
@@ -34,7 +36,7 @@ func publishCommand() *cobra.Command {
 		Long: `Publish sends titles to the origin. SOURCE is one of:
 
   an HLS playlist, or a folder with one   one title, byte for byte
-  a video file                            one title, which ffmpeg cuts into 4-second chunks
+  a video file                            one title, which ffmpeg cuts into a ladder of four sizes
   a folder of such folders and videos     a title for each
   a .csv list                             the columns title and path, and optionally forecast and shares
 
@@ -109,6 +111,7 @@ func (f *publishFlags) run(cmd *cobra.Command, source string) error {
 		default:
 			fmt.Fprintf(out, "[%d/%d] %s: version %d, %d chunks, %s, of which %s sent\n",
 				published+1, len(items), r.Name, r.Version, r.Chunks, humanize.Bytes(uint64(r.Bytes)), humanize.Bytes(uint64(r.Sent)))
+			printLadders(out, r.Ladders)
 		}
 		published++
 	})
@@ -118,12 +121,32 @@ func (f *publishFlags) run(cmd *cobra.Command, source string) error {
 	return errors.Join(failures...)
 }
 
+func printLadders(w io.Writer, ladders []title.Ladder) {
+	for i, ladder := range ladders {
+		if i == 0 {
+			fmt.Fprintln(w, "  ladder:")
+		} else {
+			fmt.Fprintln(w, "  with other chunk times:")
+		}
+		table := tabwriter.NewWriter(w, 0, 0, 2, ' ', 0)
+		for _, r := range ladder {
+			share := float64(r.Bytes) / float64(ladders[0][0].Bytes)
+			fmt.Fprintf(table, "    %s\t%s\t%s\t%.2f", r.Playlist, r.Resolution, humanize.Bytes(uint64(r.Bytes)), share)
+			if r.Obstacle != "" {
+				fmt.Fprintf(table, "\tcan't be mixed with %s: other %s", ladder[0].Playlist, r.Obstacle)
+			}
+			fmt.Fprintln(table)
+		}
+		table.Flush()
+	}
+}
+
 // printProgress writes a line every two seconds for each step under way. Several titles are in
 // hand at once, and a night's release is read from a log, so these are lines and not a bar.
 func printProgress(w io.Writer) publish.Progress {
 	const every = 2 * time.Second
 	var mu sync.Mutex
-	return func(title string, step publish.Step, total int64) func(int64) {
+	return func(name string, step publish.Step, total int64) func(int64) {
 		began, printed, done := time.Now(), time.Now(), int64(0)
 		return func(n int64) {
 			mu.Lock()
@@ -132,10 +155,10 @@ func printProgress(w io.Writer) publish.Progress {
 				return
 			}
 			if printed = time.Now(); step == publish.Cutting {
-				fmt.Fprintf(w, "%s: cutting, %s of video done\n", title, time.Duration(done)*time.Second)
+				fmt.Fprintf(w, "%s: cutting, %s of video encoded in all passes\n", name, time.Duration(done)*time.Second)
 				return
 			}
-			fmt.Fprintf(w, "%s: %s, %d%% of %s at %s/s\n", title, step, 100*done/total,
+			fmt.Fprintf(w, "%s: %s, %d%% of %s at %s/s\n", name, step, 100*done/total,
 				humanize.Bytes(uint64(total)), humanize.Bytes(uint64(float64(done)/time.Since(began).Seconds())))
 		}
 	}

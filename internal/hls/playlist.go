@@ -3,7 +3,9 @@
 package hls
 
 import (
+	"encoding/binary"
 	"regexp"
+	"slices"
 	"time"
 )
 
@@ -73,6 +75,14 @@ type Key struct {
 	IV string
 }
 
+// IVFor gives the IV of the segment with the given sequence number (RFC 8216, 5.2).
+func (k Key) IVFor(sequence uint64) []byte {
+	if k.IV != "" {
+		return []byte(k.IV)
+	}
+	return binary.BigEndian.AppendUint64(make([]byte, 8), sequence)
+}
+
 // WholeSegments is the method that encrypts a segment from its first byte to its last.
 const WholeSegments = "AES-128"
 
@@ -102,6 +112,14 @@ type Rendition struct {
 	Groups     []Group
 	Codecs     string
 	Resolution string
+	VideoRange string
+}
+
+// HasSeparateSound reports whether a variant uses sound from another playlist.
+func (p *Playlist) HasSeparateSound(variant Rendition) bool {
+	return slices.ContainsFunc(p.Renditions, func(r Rendition) bool {
+		return r.Role == Audio && slices.Contains(variant.Groups, r.Groups[0])
+	})
 }
 
 // Use is what a player does with a Resource.

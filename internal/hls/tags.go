@@ -77,7 +77,7 @@ func (p *parser) beginVariant(values map[string]string) {
 	if p.variant != nil {
 		p.flaw("the variant before this one has no URI%s", hashHint)
 	}
-	p.variant = &Rendition{Role: Variant, Codecs: values["CODECS"], Resolution: values["RESOLUTION"]}
+	p.variant = &Rendition{Role: Variant, Codecs: values["CODECS"], Resolution: values["RESOLUTION"], VideoRange: values["VIDEO-RANGE"]}
 	for _, role := range []Role{Audio, Video, Subtitles} {
 		if id := values[string(role)]; id != "" {
 			p.variant.Groups = append(p.variant.Groups, Group{role, id})

@@ -187,16 +187,10 @@ func (n *inspection) checkRole(top *hls.Playlist, r hls.Rendition) error {
 		return fmt.Errorf("%s is listed as sound, and has none", r.Path)
 	case !has.Picture && (r.Role == hls.Video || r.NamesPicture()):
 		return fmt.Errorf("%s is listed with a picture, and has none", r.Path)
-	case !has.Sound && r.NamesSound() && !hasSeparateSound(top, r):
+	case !has.Sound && r.NamesSound() && !top.HasSeparateSound(r):
 		return fmt.Errorf("%s is listed with sound (CODECS=%q), and has none, nor an AUDIO group that does", r.Path, r.Codecs)
 	}
 	return nil
-}
-
-func hasSeparateSound(top *hls.Playlist, variant hls.Rendition) bool {
-	return slices.ContainsFunc(top.Renditions, func(r hls.Rendition) bool {
-		return r.Role == hls.Audio && slices.Contains(variant.Groups, r.Groups[0])
-	})
 }
 
 func (n *inspection) checkSameFilm(p, model *hls.Playlist, slack float64) error {

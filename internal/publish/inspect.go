@@ -5,7 +5,6 @@ import (
 	"context"
 	"crypto/aes"
 	"crypto/cipher"
-	"encoding/binary"
 	"errors"
 	"fmt"
 
@@ -98,12 +97,8 @@ func (n *inspection) decrypt(b []byte, key hls.Key, sequence uint64) ([]byte, er
 	case key.Path == "":
 		return nil, errKeyElsewhere
 	}
-	iv := []byte(key.IV)
-	if len(iv) == 0 {
-		iv = binary.BigEndian.AppendUint64(make([]byte, 8), sequence)
-	}
 	plain := make([]byte, len(b))
-	cipher.NewCBCDecrypter(n.keys[key.Path], iv).CryptBlocks(plain, b)
+	cipher.NewCBCDecrypter(n.keys[key.Path], key.IVFor(sequence)).CryptBlocks(plain, b)
 	padding := int(plain[len(plain)-1])
 	if padding < 1 || padding > aes.BlockSize || !bytes.HasSuffix(plain, bytes.Repeat([]byte{byte(padding)}, padding)) {
 		return nil, fmt.Errorf("it is cut short, or %s is not its key", key.Path)

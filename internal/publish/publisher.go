@@ -10,6 +10,7 @@ import (
 	"log/slog"
 	"os"
 	"path/filepath"
+	"slices"
 	"strings"
 
 	"golang.org/x/sync/errgroup"
@@ -93,7 +94,12 @@ func (p Publisher) send(ctx context.Context, item Item, pkg *Package) (Result, e
 	if err := pkg.SetShares(item.Shares); err != nil {
 		return Result{}, sourceError{err}
 	}
-	return Send(ctx, p.Origin, pkg, item.Forecast, p.Progress)
+	result, err := Send(ctx, p.Origin, pkg, item.Forecast, p.Progress)
+	ladders := pkg.Manifest.Ladders()
+	if len(slices.Concat(ladders...)) > 1 {
+		result.Ladders = ladders
+	}
+	return result, err
 }
 
 var errCutIsGone = errors.New("the origin lacks chunks of a cut that was deleted")
@@ -109,7 +115,6 @@ func (p Publisher) publishVideo(ctx context.Context, item Item) (Result, error) 
 	draft := dir + ".manifest"
 	if encoded, err := os.ReadFile(draft); err == nil {
 		if m, err := title.Decode(encoded); err == nil {
-			m.Tracks[0].Share = 1
 			result, err := p.send(ctx, item, &Package{Manifest: m, read: func(int, int, []byte) error { return errCutIsGone }})
 			if !errors.Is(err, errCutIsGone) {
 				return result, err
@@ -129,15 +134,15 @@ func (p Publisher) publishVideo(ctx context.Context, item Item) (Result, error) 
 		}
 		return Result{}, sourceError{err}
 	}
+	encoded, err := pkg.Manifest.Encode() // with the default shares, which the next run may want
+	if err != nil {
+		return Result{}, sourceError{err}
+	}
 	result, err := p.send(ctx, item, pkg)
 	if err != nil {
 		return result, err
 	}
-	encoded, err := pkg.Manifest.Encode()
-	if err == nil {
-		err = errors.Join(os.WriteFile(draft, encoded, 0o600), os.RemoveAll(dir))
-	}
-	if err != nil {
+	if err := errors.Join(os.WriteFile(draft, encoded, 0o600), os.RemoveAll(dir)); err != nil {
 		slog.Warn("the title is published, but its cut could not be tidied away", "title", item.Name, "error", err)
 	}
 	return result, nil

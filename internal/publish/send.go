@@ -31,6 +31,8 @@ type Result struct {
 	originapi.Title
 	// Sent counts the bytes that the origin did not have already.
 	Sent int64 `json:"sent_bytes"`
+	// Ladders is set by a Publisher, for a title with several video renditions.
+	Ladders []title.Ladder `json:"ladders,omitempty"`
 }
 
 // Send uploads the chunks that the origin lacks, and commits the manifest. It keeps no state of its

@@ -3,7 +3,10 @@ package publish
 import (
 	"fmt"
 	"os"
+	"os/exec"
 	"path/filepath"
+	"regexp"
+	"slices"
 	"strings"
 	"testing"
 
@@ -31,6 +34,8 @@ func requirePlays(t *testing.T, name, content string, seconds float64) {
 	t.Helper()
 	p, _, err := cutUp(t, name, content)
 	require.NoError(t, err)
+	require.Len(t, p.Manifest.Ladders(), 1)
+	require.Len(t, p.Manifest.Ladders()[0], 4)
 	for i, track := range p.Manifest.Tracks {
 		var total float64
 		for index, c := range track.Chunks {
@@ -112,6 +117,71 @@ func TestSoundStaysInStepWithThePicture(t *testing.T) {
 		runFFmpeg(t, dir, "-i index.m3u8 -vf blackdetect,metadata=print:file=picture.txt -af silencedetect,ametadata=print:file=sound.txt -f null -")
 		require.InDelta(t, logged(t, dir, "picture.txt", "black_end"), logged(t, dir, "sound.txt", "silence_end"), 0.08, name)
 	}
+}
+
+func TestVideoBecomesALadderThatCanBeMixed(t *testing.T) {
+	t.Parallel()
+	f := packaged(t, "-f lavfi -i testsrc2=s=480x270:r=30000/1001:d=10,noise=alls=12:allf=t "+testSound+testCoding+"-t 10 film.mkv")
+	p, dir, err := cutUp(t, "film.mkv", f["film.mkv"])
+	require.NoError(t, err)
+	ladders := p.Manifest.Ladders()
+	require.Len(t, ladders, 1)
+	var sizes []string
+	for i, r := range ladders[0] {
+		sizes = append(sizes, r.Resolution)
+		require.InEpsilon(t, 1/float64(int(1)<<i), float64(r.Bytes)/float64(ladders[0][0].Bytes), 0.25, r.Playlist)
+		require.Zero(t, r.Mix)
+	}
+	require.Equal(t, []string{"480x270", "320x180", "240x134", "160x90"}, sizes)
+
+	mixed := files{"index.m3u8": string(p.Manifest.File("index.m3u8").Parts[0].Inline)}
+	for index, rung := range []int{3, 0, 2} {
+		b, err := p.Chunk(ladders[0][rung].Track, index)
+		require.NoError(t, err)
+		mixed[fmt.Sprintf("index-%05d.ts", index)] = string(b)
+	}
+	frameTimes := func(dir string) string {
+		out, err := exec.CommandContext(t.Context(), "ffprobe", "-v", "quiet", "-of", "csv", "-show_entries", "frame=media_type,pts,key_frame", filepath.Join(dir, "index.m3u8")).Output()
+		require.NoError(t, err)
+		frames := regexp.MustCompile(`(video|audio),\d,\d+`).FindAllString(string(out), -1)
+		require.Greater(t, len(frames), 700)
+		slices.Sort(frames)
+		return strings.Join(frames, " ")
+	}
+	require.Equal(t, frameTimes(dir), frameTimes(mixed.write(t)))
+}
+
+func TestVideoKeepsItsLanguagesAndSubtitles(t *testing.T) {
+	t.Parallel()
+	dir := files{"a.srt": "1\n00:00:01,000 --> 00:00:02,500\nOlá\n\n2\n00:09:59,000 --> 00:10:01,000\nAdeus\n"}.write(t)
+	runFFmpeg(t, dir, "-f lavfi -i color=s=32x18:r=1:d=12 -f lavfi -i sine=d=12 -f lavfi -i sine=d=2 -i a.srt -map 0 -map 1 -map 2 -map 3 -map 3 "+testCoding+
+		`-metadata:s:1 language=por -metadata:s:2 language=ger -metadata:s:2 title="Neu",URI="x" -disposition:1 0 -disposition:2 default `+
+		"-metadata:s:3 language=por -metadata:s:4 language=por -disposition:3 0 -disposition:4 forced film.mkv")
+	film, err := os.ReadFile(filepath.Join(dir, "film.mkv"))
+	require.NoError(t, err)
+	p, _, err := cutUp(t, "film.mkv", string(film))
+	require.NoError(t, err)
+	got := assemble(t, p)
+	for _, attributes := range []string{
+		`NAME="'Neu',URI='x'",LANGUAGE="de",DEFAULT=YES,AUTOSELECT=YES,CHANNELS="2",URI="sound1.m3u8"`,
+		`NAME="pt",LANGUAGE="pt",DEFAULT=NO,AUTOSELECT=YES,CHANNELS="2",URI="sound2.m3u8"`,
+		`NAME="pt",LANGUAGE="pt",DEFAULT=NO,AUTOSELECT=YES,FORCED=NO,URI="subtitles1.m3u8"`,
+		`NAME="pt 2",LANGUAGE="pt",DEFAULT=NO,AUTOSELECT=YES,FORCED=YES,URI="subtitles2.m3u8"`,
+	} {
+		require.Contains(t, got[p.Manifest.Entry], attributes)
+	}
+	require.Len(t, p.Manifest.Ladders()[0], 4)
+
+	picture, err := container.Inspect([]byte(got["index-00000.ts"]), container.Init{})
+	require.NoError(t, err)
+	sound, err := container.Inspect([]byte(got["sound1-00000.ts"]), container.Init{})
+	require.NoError(t, err)
+	require.InDelta(t, picture.Start, sound.Start, 0.03)
+	var from, to float64
+	_, err = fmt.Sscanf(strings.Split(got["subtitles1-00000.vtt"], "\n\n")[1], "00:00:%f --> 00:00:%f\nOlá", &from, &to)
+	require.NoError(t, err)
+	require.InDelta(t, picture.Start+1, from, 0.05)
+	require.InDelta(t, picture.Start+2.5, to, 0.05)
 }
 
 func logged(t *testing.T, dir, name, key string) float64 {

@@ -19,12 +19,17 @@ const (
 )
 
 // h264 is the coding that every HLS player has, with a key frame at each cut and nowhere else.
-var h264 = words("-c:v libx264 -preset veryfast -pix_fmt yuv420p -force_key_frames expr:gte(t,n_forced*%d) -g 1000 -sc_threshold 0", chunkSeconds)
+func h264(quality, maxBitRate, bufferBits float64) []string {
+	return words("-c:v libx264 -preset veryfast -pix_fmt yuv420p -crf %.1f -maxrate %.0f -bufsize %.0f "+
+		"-force_key_frames expr:gte(t,n_forced*%d) -g 1000 -sc_threshold 0", quality, maxBitRate, bufferBits, chunkSeconds)
+}
+
+func subtitlesFile(s stream) string { return fmt.Sprintf("subtitles-%d.vtt", s.Index) }
 
 func soundFile(s stream) string { return fmt.Sprintf("sound-%d.mka", s.Index) }
 
 // convert decodes the recording, once, into a file for each stream, all on a clock that starts at
-// 0. The picture is then final: at a steady rate to the very end, and at no more than 5.5 Mbps.
+// 0. The picture is then the top rung's, at a steady rate to the very end.
 // The sound is lossless, and is padded later: ffmpeg learns that a stream has ended only at the end
 // of its file, by when it has written the chunks that needed the silence.
 func convert(ctx context.Context, dir string, r recording, t timeline, advance func(int64)) error {
@@ -43,11 +48,14 @@ func convert(ctx context.Context, dir string, r recording, t timeline, advance f
 	arguments := slices.Concat(
 		words("-threads %d -reinit_filter:v 0", decoderThreads), input(r.path),
 		words("-map 0:%d %s -disposition 0 -vf %s -frames:v %d", r.picture.Index, bare, filters, t.frames),
-		h264, words("-crf 21 -maxrate 5500k -bufsize 5500k %s", pictureFile))
+		h264(topQuality, topBitRate, topBitRate), words(pictureFile))
 	for _, s := range r.sounds {
 		// These filters keep no state, since they start again whenever a broadcast changes its channels.
 		filters := fmt.Sprintf("atrim=start=%f,asetpts=PTS-%[1]f/TB,aresample=48000:async=1", t.start)
 		arguments = append(arguments, words("-map 0:%d %s -af %s -ac 2 -c:a flac -sample_fmt s16 %s", s.Index, bare, filters, soundFile(s))...)
+	}
+	for _, s := range r.subtitles {
+		arguments = append(arguments, words("-map 0:%d %s -c:s webvtt %s", s.Index, bare, subtitlesFile(s))...)
 	}
 	var j judge
 	run := ffmpeg(advance, arguments)

@@ -1,5 +1,5 @@
 // Package cut has ffmpeg turn a video file into an HLS package. It surveys the file, converts each
-// stream by itself, and then cuts the streams into chunks.
+// stream by itself, and then cuts the streams into a ladder of four rungs.
 package cut
 
 import (
@@ -12,7 +12,7 @@ import (
 )
 
 // Recipe names the way that videos are cut. Change it with any change to what comes out.
-const Recipe = "2"
+const Recipe = "3"
 
 // chunkSeconds suits the short contacts between a vehicle and an access point.
 const chunkSeconds = 4
@@ -21,7 +21,7 @@ const chunkSeconds = 4
 type damage struct{ error }
 
 // Video cuts the video file into the folder out, which appears only when it is complete. It tells
-// advance of each further second of video that is converted.
+// advance of each further second of video in each of its passes.
 func Video(ctx context.Context, video, out string, advance func(int64)) error {
 	video, err := filepath.Abs(video)
 	if err != nil {
@@ -42,7 +42,8 @@ func Video(ctx context.Context, video, out string, advance func(int64)) error {
 	if err != nil {
 		return err
 	}
-	if err := pack(ctx, dir, r, t, func(int64) {}); err != nil {
+	p := packer{dir: dir, recording: r, timeline: t, rungs: ladder(), advance: advance}
+	if err := p.pack(ctx); err != nil {
 		return fmt.Errorf("cutting %s: %w", video, err)
 	}
 	return os.Rename(filepath.Join(dir, packageFolder), out)

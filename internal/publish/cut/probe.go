@@ -29,6 +29,7 @@ type stream struct {
 	Height      int    `json:"height"`
 	Level       int    `json:"level"`
 	Channels    int    `json:"channels"`
+	StartTime   string `json:"start_time"`
 	BaseRate    string `json:"r_frame_rate"`
 	MeanRate    string `json:"avg_frame_rate"`
 	Disposition struct {

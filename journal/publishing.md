@@ -1,0 +1,47 @@
+# Publishing only what plays, and making a ladder
+
+## The problem
+Titles were acknowledged that no player could finish: a web page saved as a segment, three URIs that were one file, an interstitial
+left out, chunks with no sound, slides at one frame in 20 s. And a broadcast that began between key frames was refused.
+
+## Checking a package
+**Decode it all with ffmpeg.** Not tried: a package would then need ffmpeg, and ffmpeg plays through missing sound and timestamp jumps,
+which are what stop a browser. **Read the framing and timestamps (chosen).** It runs on the bytes that are being hashed anyway.
+
+The risk is refusing good packages. So a step in time may match either the playlist or the media, and a short MPEG-TS segment passes if
+its continuity counters run into the next one, as they do while a screen recording stands still. Shaka Packager's 7 sample packages and 14
+forms from ffmpeg pass. A playlist whose segments are all in an unknown container still passes, as it did in the last release.
+
+The parser keeps new faults in `Playlist.Flaw` and not in its error, since it also reads the playlists of titles that are already published.
+
+## Cutting a recording
+I ruled out one ffmpeg run with `apad` from how ffmpeg works, without measuring it: a stream's end is known only at the file's end, so
+the silence comes after the chunks that needed it. A filter that pads from time 0 also starts again whenever a broadcast changes its
+channels. Hence three steps: survey the packets, convert each stream to a file of its own, and cut.
+
+To tell a ragged start from damage, ffmpeg logs a mark for each frame, which places each complaint. Its progress reports come by the
+wall clock, and so can't. Cover art at first gave no frames, since it has no duration: it is now looped.
+
+## The rungs' sizes
+A fixed bit rate would give a lower rung a share that varies from chunk to chunk. Each rung has a constant quality instead, corrected in up to
+three tries. These are the rungs' shares of the top one for 10 s of 480x270 with heavy grain, the worst input that I found:
+
+| rule | 1/2 | 1/4 | 1/8 |
+| --- | --- | --- | --- |
+| 6 steps of quality a halving, no better than 16 | 0.46 | 0.21 | 0.09 |
+| A measured step, no better than 10 | 0.74 | 0.32 | 0.13 |
+| And capped at its share of the top rung's busiest chunk | 0.59 | 0.32 | 0.13 |
+| And a first rise of one halving at most (chosen) | 0.53 | 0.25 | 0.13 |
+
+I first blamed the step for the 0.09. It was the bound of 16: scaling down removes grain, so the rung looked perfect while still too small.
+Shaka Packager's 360-line sample clip, looped, gives 0.49, 0.25 and 0.14, and a 1080-line test pattern 0.44, 0.24 and 0.13.
+
+A lone sound stays inside the chunks, and the top rung is still `index.m3u8`, so a view fetches one track and `--share index.m3u8=` still works.
+
+Six cuts (two languages, subtitles, slides, late sound) played to the end at six times speed in hls.js with forced switches, in Shaka 5.3.8, and in
+Chromium's own player. Both scripts showed a cue due at 5 s at 5.07 to 5.09 s. mpv on ffmpeg 5.1 listed both languages and no subtitles.
+
+## Finding a ladder
+Storing it in the manifest would leave published titles without one, and give each a new version when it is published again. The playlists, and
+nearly always the keys and init sections, are inline, so it is worked out from them. A key or init section that isn't inline is compared by
+its place, which can only keep apart rungs that could have been mixed.
