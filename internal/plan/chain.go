@@ -48,7 +48,9 @@ func (s *start) link(chain *placement.Placement, most int, single bool) (*Result
 	p := result.Placement
 	if !slices.EqualFunc(p.Shares, p.Planned, sameShare) || slices.Contains(p.Unconfirmed, true) {
 		readsSingles := func(ap int32) bool { return !marked(s.fleet.Plain, int(ap)) }
-		p.KeepLastCopies(placement.New(p.Table, p.Planned).Index(), s.now.Index(), readsSingles)
+		planned := placement.New(p.Table, p.Planned).Index()
+		dropReplaced(p, planned)
+		p.KeepLastCopies(planned, s.now.Index(), readsSingles)
 	}
 	forgetOldTables(p)
 	result.Remaining = slices.Clone(result.Incoming)
@@ -100,6 +102,23 @@ func (s *start) advance(chain *placement.Placement, dealt []batch, taken int, en
 		p.Shares[ap], result.Incoming[ap] = want, bytes
 	})
 	return result, int(full.Load()), nil
+}
+
+// dropReplaced takes from a link the singles of chunks that it requires of all their planned holders.
+func dropReplaced(p *placement.Placement, planned *placement.Index) {
+	replaced := func(id chunk.ID) bool {
+		holders := planned.Holding(p.Table.Locate(id))
+		// The first test is only a quick way to the usual answer.
+		return !slices.ContainsFunc(holders, func(ap int32) bool { return p.Unconfirmed[ap] }) &&
+			!slices.ContainsFunc(holders, func(ap int32) bool { return !p.Shares[ap].Has(id) })
+	}
+	p.Shares = parallel.Map(len(p.Shares), func(ap int) *placement.Share {
+		share := p.Shares[ap]
+		if p.Unconfirmed[ap] {
+			return share
+		}
+		return share.Without(slices.DeleteFunc(slices.Clone(share.Singles()), func(id chunk.ID) bool { return !replaced(id) }))
+	})
 }
 
 func sameShare(a, b *placement.Share) bool { return a.Digest() == b.Digest() }

@@ -132,7 +132,7 @@ func TestALinkKeepsALastCopyWhileItsNewHoldersCannotFetchIt(t *testing.T) {
 	require.Positive(t, kept)
 }
 
-func TestAChainEndsWithEveryShareWhole(t *testing.T) {
+func TestAChainEndsWithEveryShareAsPlanned(t *testing.T) {
 	for seed := range uint64(4) {
 		first, in := crowdedTown(t, seed+1)
 		in.Tracks = in.Tracks[:30]
@@ -141,7 +141,7 @@ func TestAChainEndsWithEveryShareWhole(t *testing.T) {
 		links := chainOf(t, in, plan.Fleet{Active: first}, plan.Change{Back: moved})
 		last := links[len(links)-1]
 		for ap, planned := range last.Planned {
-			require.True(t, last.Shares[ap].Covers(planned), "seed %d, access point %d", seed+1, ap)
+			require.Equal(t, planned.Digest(), last.Shares[ap].Digest(), "seed %d, access point %d", seed+1, ap)
 		}
 	}
 }
