@@ -78,8 +78,9 @@ func (s *station) fetchHashes(k *worker, now float64, id chunk.TrackID) {
 	b.tracksAt = now + s.cfg.BackhaulRTT + s.download(k, now, hashBytes*int(chunks))
 }
 
-// lookUp has the vehicle ask the origin for its title's version and manifest. It gives when they
-// have come or, if ok is false, when to ask again. Only a majority of the origin's nodes can answer.
+// lookUp has the vehicle ask the origin for its title's version and manifest, over the radio or else
+// over cellular. It gives when they have come or, if ok is false, when to ask again. Only a majority of
+// the origin's nodes can answer.
 func (v *vehicle) lookUp(k *worker, s *station, now float64) (at float64, ok bool) {
 	size := lookupBytes + hashBytes*int(v.track.Count)*k.city.Rungs()
 	if !k.shared.majority {
@@ -92,13 +93,19 @@ func (v *vehicle) lookUp(k *worker, s *station, now float64) (at float64, ok boo
 	if v.cellular.rate <= 0 {
 		return now + lookupRetry, false
 	}
-	bytes := k.scaled(size)
+	// The two ways race, so cellular loses its bytes if an access point is joined first.
+	start := now + 2*k.city.CellularRTTMs/1000
+	end := start + k.scaled(size)/v.cellular.rate
+	join := k.roster.seats[v.index].join
+	ok = join <= now || end < join
+	if !ok {
+		end = join
+	}
+	bytes := max(end-start, 0) * v.cellular.rate
 	k.used.districts[v.cellularDistrict].count(bytes, bytes)
 	k.used.origin.count(bytes, bytes)
-	start := now + 2*k.city.CellularRTTMs/1000
-	end := start + bytes/v.cellular.rate
-	k.rows.Add(score.Row{Kind: score.ControlBytes, AP: score.None, View: v.view, Start: start, End: end, Bytes: int64(bytes)})
-	return end, true
+	k.rows.Add(score.Row{Kind: score.ControlBytes, AP: score.None, View: v.view, Start: min(start, end), End: end, Bytes: int64(bytes)})
+	return end, ok
 }
 
 // guide has the origin answer a vehicle's question, and charges both links for it.
