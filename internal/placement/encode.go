@@ -25,6 +25,9 @@ const (
 // still written in version 1, so it keeps its digest, and older programs read it.
 const ShareVersion = 2
 
+// TableVersion is the newest version of the table format. It adds rungs, and only a table with them is written in it.
+const TableVersion = 2
+
 // A cut's first number holds the change of cut-off, and in its last two bits the lanes skipped.
 // From longSkip lanes on, the rest follow in a second number.
 const longSkip = 3
@@ -36,8 +39,11 @@ func header(format string) []byte { return append([]byte(format), version) }
 func body(data []byte, format string) ([]byte, error) {
 	rest, ok := bytes.CutPrefix(data, []byte(format))
 	newest := byte(version)
-	if format == shareFormat {
+	switch format {
+	case shareFormat:
 		newest = ShareVersion
+	case tableFormat:
+		newest = TableVersion
 	}
 	switch {
 	case !ok || len(rest) == 0:
@@ -66,29 +72,6 @@ func unmarshal(data []byte, format string, v any) error {
 		return err
 	}
 	return mode.Unmarshal(b, v)
-}
-
-type storedTable struct {
-	_       struct{} `cbor:",toarray"`
-	Layers  [][]Band
-	Entries []Entry
-}
-
-// Encode gives the table's stored form, whose SHA-256 is its digest.
-func (t *Table) Encode() []byte {
-	return marshal(tableFormat, storedTable{Layers: t.layers, Entries: t.entries})
-}
-
-// DecodeTable reads what Table.Encode wrote.
-func DecodeTable(data []byte) (t *Table, err error) {
-	var stored storedTable
-	if err = unmarshal(data, tableFormat, &stored); err == nil {
-		t, err = NewTable(stored.Layers, stored.Entries)
-	}
-	if err != nil {
-		return nil, fmt.Errorf("track table: %w", err)
-	}
-	return t, nil
 }
 
 // Encode gives the share's stored form, whose SHA-256 is its digest. It names the table by digest.

@@ -103,8 +103,8 @@ func (s *Share) Held(track chunk.TrackID, into chunk.Set) {
 
 // selected adds the chunks of e that the cuts select.
 func (s *Share) selected(e *Entry, into chunk.Set) {
-	first, cuts, from := s.table.firstLane[e.Layer], s.cuts, int32(0)
-	if e.Layer > 0 {
+	first, cuts, from := s.table.laneStarts(e), s.cuts, int32(0)
+	if first[0] > 0 {
 		skip, _ := slices.BinarySearch(cuts, NewCut(first[0], 0))
 		cuts = cuts[skip:]
 	}

@@ -15,15 +15,24 @@ const (
 	maxChunks = 1 << 22 // in one track
 )
 
+// Rungs is how many sizes of rendition can have lanes of their own.
+const Rungs = 4
+
 // Level is a chunk's value for each of its bytes, rounded on a logarithmic scale. No access point
 // holds a chunk of level 0.
 type Level = uint8
 
-// Band is a range of playing positions of similar slack. It reaches to the next band's From.
+// Band is a range of playing positions of similar slack. It reaches to the next From of its rung.
 type Band struct {
 	_     struct{} `cbor:",toarray"`
 	From  float32  // seconds from the start of a track
 	Lanes int32
+	// Rung says which renditions it is for. A layer has the bands of each rung in turn.
+	Rung uint8 `cbor:"-"`
+}
+
+func (b Band) before(next Band) bool {
+	return b.Rung < next.Rung || b.Rung == next.Rung && b.From < next.From
 }
 
 // Span is the part of a track that lies in one band: the chunks from the last span's End to this one's.
@@ -31,6 +40,8 @@ type Span struct {
 	_     struct{} `cbor:",toarray"`
 	End   int32
 	Level Level
+	// Rung is that of its band, and the same for all spans of a track.
+	Rung uint8 `cbor:"-"`
 }
 
 // Entry is one track of a table.
@@ -41,8 +52,8 @@ type Entry struct {
 	Title uint64
 	// Bytes is the size of the mean chunk.
 	Bytes int64
-	// Layer names the plan that places the track, and Spans has an entry for each of its bands
-	// that the track reaches. A track that a chain has yet to bring in has none.
+	// Layer names the plan that places the track, and Spans has an entry for each of its rung's
+	// bands that the track reaches. A track that a chain has yet to bring in has none.
 	Layer uint8
 	Spans []Span
 	// Next holds the track's spans in layer 1, while a chain has yet to move it there. The chain
@@ -65,7 +76,8 @@ type Table struct {
 	layers  [][]Band
 	entries []Entry
 
-	firstLane [][]int32 // for each layer and band, and one more for the layer's end
+	firstLane [][]int32        // for each layer and band, and one more for the layer's end
+	firstBand [][Rungs + 1]int // for each layer and rung, and one more for the layer's end
 	slots     map[chunk.TrackID]int32
 	digest    Digest
 	empty     *Share
@@ -80,13 +92,18 @@ func NewTable(layers [][]Band, entries []Entry) (*Table, error) {
 	lanes := int32(0)
 	for _, bands := range layers {
 		first := []int32{lanes}
+		var firstBand [Rungs + 1]int
 		for i, b := range bands {
-			if b.Lanes < 1 || b.Lanes > maxLanes-lanes || !(b.From >= 0) || i > 0 && b.From <= bands[i-1].From {
+			if b.Lanes < 1 || b.Lanes > maxLanes-lanes || !(b.From >= 0) || b.Rung >= Rungs || i > 0 && !bands[i-1].before(b) {
 				return nil, fmt.Errorf("band %d is out of order or has a bad number of lanes", i)
 			}
 			lanes += b.Lanes
 			first = append(first, lanes)
+			for rung := b.Rung + 1; rung <= Rungs; rung++ {
+				firstBand[rung]++
+			}
 		}
+		t.firstBand = append(t.firstBand, firstBand)
 		t.firstLane = append(t.firstLane, first)
 	}
 	for i := range entries {
@@ -105,9 +122,9 @@ func (t *Table) check(slot int) error {
 	switch {
 	case slot > 0 && t.entries[slot-1].Track >= e.Track:
 		return errors.New("out of order or listed twice")
-	case int(e.Layer) >= len(t.layers) || len(e.Spans) > len(t.layers[e.Layer]):
+	case int(e.Layer) >= len(t.layers) || !t.hasBands(e.Layer, e.Spans):
 		return errors.New("names a layer or band that the table lacks")
-	case len(e.Next) > 0 && (len(t.layers) < 2 || e.Layer != 0 || len(e.Next) > len(t.layers[1])):
+	case len(e.Next) > 0 && (len(t.layers) < 2 || e.Layer != 0 || !t.hasBands(1, e.Next)):
 		return errors.New("has no layer to move to")
 	case e.Bytes < 0 || e.Bytes > 1<<32:
 		return errors.New("has a bad chunk size")
@@ -115,13 +132,30 @@ func (t *Table) check(slot int) error {
 	for _, spans := range [][]Span{e.Spans, e.Next} {
 		from := int32(0)
 		for _, s := range spans {
-			if s.End < from || s.End > maxChunks {
+			if s.End < from || s.End > maxChunks || s.Rung != spans[0].Rung {
 				return errors.New("has spans that are out of order or too long")
 			}
 			from = s.End
 		}
 	}
 	return nil
+}
+
+func rungOf(spans []Span) uint8 {
+	if len(spans) == 0 {
+		return 0
+	}
+	return spans[0].Rung
+}
+
+func (t *Table) hasBands(layer uint8, spans []Span) bool {
+	rung := rungOf(spans)
+	return rung < Rungs && len(spans) <= t.firstBand[layer][rung+1]-t.firstBand[layer][rung]
+}
+
+// laneStarts gives the first lane of each band that an entry has a span for, and then the last band's end.
+func (t *Table) laneStarts(e *Entry) []int32 {
+	return t.firstLane[e.Layer][t.firstBand[e.Layer][rungOf(e.Spans)]:]
 }
 
 // Digest names the table.
@@ -182,15 +216,16 @@ func (t *Table) Locate(id chunk.ID) (lane int32, level Level) {
 	if band > 0 {
 		from = e.Spans[band-1].End
 	}
-	lanes := t.layers[e.Layer][band].Lanes
-	return t.firstLane[e.Layer][band] + (turn(e.Track, band, lanes)+id.Index-from)%lanes, e.Spans[band].Level
+	starts := t.laneStarts(e)
+	lanes := starts[band+1] - starts[band]
+	return starts[band] + (turn(e.Track, band, lanes)+id.Index-from)%lanes, e.Spans[band].Level
 }
 
 // Walk calls visit for each chunk of an entry, in order, with what Locate would give.
 func (t *Table) Walk(e *Entry, visit func(index, lane int32, level Level)) {
-	index := int32(0)
+	index, starts := int32(0), t.laneStarts(e)
 	for band, s := range e.Spans {
-		first, lanes := t.firstLane[e.Layer][band], t.layers[e.Layer][band].Lanes
+		first, lanes := starts[band], starts[band+1]-starts[band]
 		for at := turn(e.Track, band, lanes); index < s.End; index++ {
 			visit(index, first+at, s.Level)
 			if at++; at == lanes {

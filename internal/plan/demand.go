@@ -23,6 +23,7 @@ type Demand struct {
 	// Popularity gives each of the input's tracks its share of all plays.
 	Popularity []float64
 
+	ladders ladders
 	resumed float64   // share of views that begin in mid-title, anywhere alike
 	watched []float64 // expected seconds that a view plays of its first so many ticks
 	typical float64   // length of a viewed title
@@ -30,7 +31,8 @@ type Demand struct {
 
 // Demand fits the model to the input's forecasts and measured views.
 func (in *Input) Demand() *Demand {
-	d := &Demand{Popularity: in.plays(), watched: make([]float64, ticks+1)}
+	ladders := in.ladders()
+	d := &Demand{Popularity: ladders.plays, ladders: ladders, watched: make([]float64, ticks+1)}
 	all := sum(d.Popularity)
 	for i, t := range in.Tracks {
 		d.typical += d.Popularity[i] * t.length() / all

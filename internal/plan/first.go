@@ -3,6 +3,7 @@ package plan
 import (
 	"fmt"
 	"math"
+	"slices"
 
 	"velmora.example/roadside.git/internal/parallel"
 	"velmora.example/roadside.git/internal/placement"
@@ -77,14 +78,20 @@ func (m *model) extra(lanes []lane, shares []*placement.Share) uint16 {
 func translate(s *placement.Share, to *placement.Table) (cuts []placement.Cut) {
 	from := s.Table()
 	for layer, bands := range to.Layers() {
-		source, rest := min(layer, len(from.Layers())-1), s.Cuts()
+		source := min(layer, len(from.Layers())-1)
 		if !to.InChain() {
 			source = len(from.Layers()) - 1
 		}
-		for i, b := range bands[:min(len(bands), len(from.Layers()[source]))] {
-			first, end := from.FirstLane(source, i), from.FirstLane(source, i+1)
+		rest := s.Cuts()
+		for i, b := range bands {
+			same := slices.Index(from.Layers()[source], b)
+			if same < 0 {
+				continue
+			}
+			first, end := from.FirstLane(source, same), from.FirstLane(source, same+1)
 			for ; len(rest) > 0 && rest[0].Lane() < end; rest = rest[1:] {
-				if c := rest[0]; c.Lane() >= first && from.Layers()[source][i] == b {
+				c := rest[0]
+				if c.Lane() >= first {
 					cuts = append(cuts, placement.NewCut(to.FirstLane(layer, i)+c.Lane()-first, c.Level()))
 				}
 			}

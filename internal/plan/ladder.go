@@ -1,15 +1,55 @@
 package plan
 
 import (
+	"cmp"
 	"math"
 
 	"velmora.example/roadside.git/internal/chunk"
+	"velmora.example/roadside.git/internal/placement"
 	"velmora.example/roadside.git/internal/ranking"
 )
 
-// plays gives each of the input's tracks its share of all plays, from each title's popularity and
-// the use of its rungs.
-func (in *Input) plays() []float64 {
+// The planner sorts renditions into rungs that each halve the size. Every rung has lanes of its own,
+// which go where journeys are likely to play it: the smaller ones where the links are short.
+
+// uses are the shares of viewing on each rung.
+type uses [placement.Rungs]float64
+
+// supply is what a tablet gets of each link, as a multiple of the full rendition's bitrate.
+type supply struct{ relay, radio float64 }
+
+// uses estimates which rungs are played on such links. Viewers lie around the rung that just fits.
+func (s supply) uses() (u uses) {
+	affordable := min(radioReach*s.radio, relayReach*s.relay+spareReach)
+	fitting := min(max(-math.Log2(affordable), 0), placement.Rungs-1)
+	total := 0.0
+	for rung := range u {
+		distance := float64(rung) - fitting
+		u[rung] = math.Exp(-math.Pow(math.Abs(distance)/rungSpread, 2))
+		if distance > 0 {
+			u[rung] = math.Exp(-distance/lowerSpread) * math.Min(fitting+0.1, 1)
+			u[rung] = max(u[rung], math.Exp(-math.Pow(distance/rungSpread, 2))*math.Min(fitting+0.1, 1))
+		}
+		total += u[rung]
+	}
+	for rung := range u {
+		u[rung] /= total
+	}
+	return u
+}
+
+// ladders is how the input's tracks form ladders, and how much each rung is played.
+type ladders struct {
+	// rungs gives each track's rung, and plays its share of all plays.
+	rungs []uint8
+	plays []float64
+	// bitrate is that of the mean view's full rendition, in bytes a second.
+	bitrate float64
+	// mean is over the whole city. It is zero unless rungs are placed by the roads that play them.
+	mean uses
+}
+
+func (in *Input) ladders() ladders {
 	var full []Track
 	slots := map[chunk.TrackID]int{}
 	for _, t := range in.Tracks {
@@ -18,33 +58,73 @@ func (in *Input) plays() []float64 {
 			full = append(full, t)
 		}
 	}
-	popular := popularity(full)
+	l := ladders{rungs: make([]uint8, len(in.Tracks)), plays: popularity(full)}
+	for slot, t := range full {
+		l.bitrate += l.plays[slot] * float64(t.Bytes) / max(t.Seconds, 1e-3)
+	}
+	l.bitrate = max(l.bitrate, 1)
 	if len(full) == len(in.Tracks) {
-		return popular
+		return l
 	}
-	ahead, sum := make([]float64, len(full)), 0.0
-	for _, slot := range ranking.Of(popular) {
-		ahead[slot] = sum
-		sum += popular[slot]
+	if in.RungUse == nil {
+		l.mean = in.meanUses(l.bitrate)
 	}
-	plays := make([]float64, len(in.Tracks))
+	popular, ahead := l.plays, playsAhead(l.plays)
+	l.plays = make([]float64, len(in.Tracks))
+	steps := make([]int, len(full))
 	for i, t := range in.Tracks {
-		slot, rung := slots[t.ID], 0
-		if t.Full != 0 {
-			slot = slots[t.Full]
-			rung = int(math.Round(math.Log2(float64(full[slot].Bytes) / float64(t.Bytes))))
-		}
-		use := [...]float64{1, head1, head2, head3}
-		if ahead[slot] > split {
-			use = [...]float64{tail0, tail1, tail2, tail3}
-		}
-		if ahead[slot] > split2 {
-			use = [...]float64{far0, far1, far2, far3}
-		}
-		plays[i] = popular[slot] * use[rung] * math.Exp2(-float64(rung))
+		slot := slots[cmp.Or(t.Full, t.ID)]
 		if in.RungUse != nil {
-			plays[i] = popular[slot] * in.RungUse[rung]
+			l.plays[i] = popular[slot] * in.RungUse[min(steps[slot], len(in.RungUse)-1)]
+			steps[slot]++
+			continue
+		}
+		if t.Full != 0 {
+			halvings := math.Round(math.Log2(float64(full[slot].Bytes) / float64(max(t.Bytes, 1))))
+			l.rungs[i] = uint8(min(max(halvings, 1), placement.Rungs-1))
+		}
+		tilt := 1.0
+		if l.rungs[i] == 0 {
+			tilt = 1 - tailCut*(1-l.mean[0])/(1+math.Exp((split-ahead[slot])/0.05))
+		} else {
+			tilt = (1 - headCut/(1+math.Exp((ahead[slot]-split)/0.05))) * math.Pow(rungValue, float64(l.rungs[i]))
+		}
+		l.plays[i] = popular[slot] * l.mean[l.rungs[i]] * max(tilt, 0.02)
+	}
+	return l
+}
+
+// playsAhead gives, for each title, the share of all plays that go to more popular ones.
+func playsAhead(plays []float64) []float64 {
+	ahead, sum := make([]float64, len(plays)), 0.0
+	for _, slot := range ranking.Of(plays) {
+		ahead[slot] = sum
+		sum += plays[slot]
+	}
+	return ahead
+}
+
+// supplyAt gives what a tablet gets at an access point in its usual crowd. An unknown radio is plenty.
+func (in *Input) supplyAt(ap AP, bitrate float64) supply {
+	const plenty = 4
+	demand := bitrate * (1 + ap.Crowd)
+	return supply{relay: ap.Backhaul / demand, radio: min(cmp.Or(ap.Radio, in.RadioRate, math.Inf(1))/demand, plenty)}
+}
+
+// meanUses weighs each access point's uses by its crowd.
+func (in *Input) meanUses(bitrate float64) (mean uses) {
+	// A rung that is hardly played still needs levels that can be told apart.
+	const least = 0.01
+	crowds := 0.0
+	for _, ap := range in.APs {
+		crowd := ap.Crowd + least
+		crowds += crowd
+		for rung, use := range in.supplyAt(ap, bitrate).uses() {
+			mean[rung] += crowd * use
 		}
 	}
-	return plays
+	for rung := range mean {
+		mean[rung] = max(mean[rung]/max(crowds, least), least)
+	}
+	return mean
 }

@@ -14,16 +14,17 @@ import (
 type band struct {
 	from, to   float64
 	first, end int32 // lanes
+	rung       uint8
 }
 
 func bandsOf(table *placement.Table) (bands []band) {
 	for layer, list := range table.Layers() {
 		for i, b := range list {
 			to := max(float64(b.From)*bandGrowth, float64(b.From)+tickS)
-			if i+1 < len(list) {
+			if i+1 < len(list) && list[i+1].Rung == b.Rung {
 				to = float64(list[i+1].From)
 			}
-			bands = append(bands, band{float64(b.From), to, table.FirstLane(layer, i), table.FirstLane(layer, i+1)})
+			bands = append(bands, band{float64(b.From), to, table.FirstLane(layer, i), table.FirstLane(layer, i+1), b.Rung})
 		}
 	}
 	return bands

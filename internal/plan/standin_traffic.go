@@ -42,7 +42,7 @@ func (r *repair) gains(lanes []int32) [][]uint8 {
 		}
 		rated := make([]uint8, len(k.gains))
 		for ap, gain := range k.gains {
-			rated[ap] = uint8(min(toLevels(float32(gain)+w.floors[ap]), 255))
+			rated[ap] = uint8(min(max(toLevels(float32(gain)+w.floors[ap]), 0), 255))
 		}
 		gains[lanes[i]] = rated
 	})

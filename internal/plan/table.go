@@ -89,7 +89,8 @@ func (c *catalogue) table(inPlace *placement.Table) (*placement.Table, error) {
 	}
 	starts := bandStarts(min(longest, 1e7))
 	entries, exact := make([]placement.Entry, len(c.in.Tracks)), make([][]float64, len(c.in.Tracks))
-	bandBytes, bandChunks := make([]float64, len(starts)), make([]float64, len(starts))
+	rungs := c.demand.ladders.rungs
+	loads := make([]bandLoad, len(starts)*(1+int(slices.Max(append([]uint8{0}, rungs...)))))
 	for i, t := range c.in.Tracks {
 		entries[i] = placement.Entry{Track: t.ID, Title: t.Title, Bytes: t.Bytes}
 		for band, from := 0, int32(0); from < t.Count; band++ {
@@ -102,35 +103,48 @@ func (c *catalogue) table(inPlace *placement.Table) (*placement.Table, error) {
 				size += float64(t.Size(index))
 			}
 			worth := c.value(t.ID, from, end) * float64(end-from) / max(size, 1) * bytes / max(seconds, 1e-9)
-			entries[i].Spans = append(entries[i].Spans, placement.Span{End: end})
+			entries[i].Spans = append(entries[i].Spans, placement.Span{End: end, Rung: rungs[i]})
 			exact[i] = append(exact[i], topLevel+levelsPerOctave*math.Log2(max(worth, 1e-12)))
-			bandBytes[band], bandChunks[band], from = bandBytes[band]+size, bandChunks[band]+float64(end-from), end
+			load := &loads[int(rungs[i])*len(starts)+band]
+			load.bytes += size
+			load.chunks += float64(end - from)
+			from = end
 		}
 	}
-	bands := c.bands(starts, bandBytes, bandChunks, inPlace)
+	bands := c.bands(starts, loads, inPlace)
 	round(entries, exact, inPlace)
 	slices.SortFunc(entries, func(a, b placement.Entry) int { return cmp.Compare(a.Track, b.Track) })
 	return placement.NewTable([][]placement.Band{bands}, entries)
 }
 
-// bands gives each band lanes of a small share of the usual disk.
-func (c *catalogue) bands(starts, bytes, chunks []float64, inPlace *placement.Table) []placement.Band {
-	disks := []float64{}
+// bandLoad is all that lies in one band.
+type bandLoad struct{ bytes, chunks float64 }
+
+// bands gives each band lanes of a small share of the usual disk. loads has the bands of each rung in turn.
+func (c *catalogue) bands(starts []float64, loads []bandLoad, inPlace *placement.Table) []placement.Band {
+	var disks []float64
 	for _, ap := range c.in.APs {
 		if ap.Disk > 0 {
 			disks = append(disks, float64(ap.Disk))
 		}
 	}
-	laneBytes := max(sum(bytes), 1)
-	if slices.Sort(disks); len(disks) > 0 {
+	laneBytes := 1.0
+	for _, load := range loads {
+		laneBytes += load.bytes
+	}
+	slices.Sort(disks)
+	if len(disks) > 0 {
 		laneBytes = max(laneBytes/mostLanes, laneShare*disks[len(disks)/2])
 	}
-	bands := make([]placement.Band, len(starts))
-	for i, from := range starts {
-		lanes := int32(max(1, min(math.Ceil(bytes[i]/laneBytes), chunks[i])))
-		bands[i] = placement.Band{From: float32(from), Lanes: lanes}
-		if inPlace != nil && i < len(inPlace.Layers()[0]) {
-			if old := inPlace.Layers()[0][i]; old.From == bands[i].From && 2*old.Lanes >= lanes && old.Lanes <= 2*lanes {
+	bands := make([]placement.Band, len(loads))
+	for i, load := range loads {
+		lanes := int32(max(1, min(math.Ceil(load.bytes/laneBytes), load.chunks)))
+		bands[i] = placement.Band{From: float32(starts[i%len(starts)]), Lanes: lanes, Rung: uint8(i / len(starts))}
+		if inPlace == nil {
+			continue
+		}
+		for _, old := range inPlace.Layers()[0] {
+			if old.From == bands[i].From && old.Rung == bands[i].Rung && 2*old.Lanes >= lanes && old.Lanes <= 2*lanes {
 				bands[i] = old
 			}
 		}

@@ -2,7 +2,9 @@ package plan
 
 import (
 	"cmp"
+	"math"
 
+	"velmora.example/roadside.git/internal/placement"
 	"velmora.example/roadside.git/internal/plan/journey"
 )
 
@@ -18,7 +20,7 @@ const (
 	// A miss that idle backhaul will make up for weighs this part of one that it won't. The two
 	// are equally likely where a tablet's share of its last relayStops backhauls is enoughRelay of
 	// its bitrate, and a journey of relayS can use half of that share.
-	relayStops, relayS = 24, 3
+	relayS = 3
 
 	// A journey with less weight than this left counts as covered.
 	leastWeight = 6
@@ -26,38 +28,48 @@ const (
 
 // links is what each access point can do for a tablet in its usual crowd.
 type links struct {
-	// relay is the tablet's share of the backhaul, as a multiple of its bitrate.
-	relay []float32
-	// served is the chance that the radio has time to send it a copy.
-	served []float32
+	supplies []supply
+	// served is, for each rung, the chance that the radio has time to send it a copy.
+	served [placement.Rungs][]float32
+	// byUse says that a journey counts only as far as it is likely to play the rung.
+	byUse bool
 }
 
 func (c *catalogue) rateLinks() links {
-	var bitrate float64
-	for i, t := range c.in.Tracks {
-		bitrate += c.demand.Popularity[i] * float64(t.Bytes) / max(t.Seconds, 1e-3)
-	}
-	bitrate = max(bitrate/max(sum(c.demand.Popularity), 1e-9), 1)
-	l := links{make([]float32, len(c.in.APs)), make([]float32, len(c.in.APs))}
-	for i, ap := range c.in.APs {
-		l.relay[i], l.served[i] = float32(ap.Backhaul/bitrate/(1+ap.Crowd)), 1
-		if easy := easyRadio * cmp.Or(ap.Radio, c.in.RadioRate) / bitrate; easy > 0 && ap.Crowd > easy {
-			l.served[i] = float32(max(easy/ap.Crowd, leastServed))
+	ladders := &c.demand.ladders
+	l := links{byUse: ladders.mean != uses{}}
+	for _, ap := range c.in.APs {
+		s := c.in.supplyAt(ap, ladders.bitrate)
+		l.supplies = append(l.supplies, s)
+		for rung := range l.served {
+			served := easyRadio * s.radio * (1 + ap.Crowd) / max(ap.Crowd, 1e-9) * math.Exp2(float64(rung))
+			if l.byUse {
+				served *= ladderEase
+			}
+			l.served[rung] = append(l.served[rung], float32(min(max(served, leastServed), 1)))
 		}
 	}
 	return l
 }
 
-// missWeight gives what a miss costs on a journey.
-func (l links) missWeight(stops []int32, slack float32) float32 {
-	var relay float32
-	stops = stops[max(len(stops)-relayStops, 0):]
+// missWeight gives what a miss of a rung's chunk costs on a journey.
+func (l links) missWeight(stops []int32, slack float64, rung uint8) float64 {
+	var mean supply
+	stops = stops[max(len(stops)-int(relayStops), 0):]
 	for _, ap := range stops {
-		relay += l.relay[ap] / float32(len(stops))
+		mean.relay += l.supplies[ap].relay / float64(len(stops))
+		mean.radio += l.supplies[ap].radio / float64(len(stops))
 	}
-	relay *= slack / (slack + relayS) / float32(enoughRelay)
-	dear := float32(relayedWeight) + float32(1-relayedWeight)/(1+relay*relay*relay*relay)
-	return dear * fullWeight * (1 + urgency*urgentS/(urgentS+slack))
+	relay := mean.relay * math.Exp2(float64(rung)) * slack / (slack + relayS) / enoughRelay
+	dear := relayedWeight + (1-relayedWeight)/(1+relay*relay*relay*relay)
+	return l.use(mean, rung) * dear * fullWeight * (1 + urgency*urgentS/(urgentS+slack))
+}
+
+func (l links) use(s supply, rung uint8) float64 {
+	if !l.byUse {
+		return 1
+	}
+	return s.uses()[rung]
 }
 
 // journeys is a band's sample, weighted by what a miss costs on each.
@@ -76,17 +88,17 @@ type journeys struct {
 // journeys draws and weighs a band's sample for planning.
 func (m *model) journeys(b band, depth int) *journeys {
 	sample, l, aps := m.sample(b, planningSeed, depth), m.links(), len(m.in.APs)
-	w := &journeys{Sample: sample, weights: make([]uint8, sample.Len()), served: l.served, gains: make([]int32, aps), floors: make([]float32, aps)}
+	w := &journeys{Sample: sample, weights: make([]uint8, sample.Len()), served: l.served[b.rung], gains: make([]int32, aps), floors: make([]float32, aps)}
 	for j := range int32(sample.Len()) {
-		w.weights[j] = uint8(l.missWeight(sample.Stops(j), max(sample.Slack[j], 0)))
+		w.weights[j] = uint8(l.missWeight(sample.Stops(j), float64(max(sample.Slack[j], 0)), b.rung))
 		for _, ap := range sample.Stops(j) {
 			w.gains[ap] += int32(w.weights[j])
 		}
 	}
 	for ap, gain := range w.gains {
-		w.floors[ap] = fullWeight*unseen + redundancy*float32(gain)
+		w.floors[ap] = fullWeight*unseen*float32(l.use(l.supplies[ap], b.rung)) + redundancy*float32(gain)
 	}
-	w.scale = toLevels(float32(fullWeight * max(sample.Len(), 1)))
+	w.scale = toLevels(float32(fullWeight * float64(max(sample.Len(), 1)) * cmp.Or(m.demand.ladders.mean[b.rung], 1)))
 	return w
 }
 

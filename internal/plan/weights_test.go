@@ -36,7 +36,7 @@ func TestACrowdedHolderLeavesASecondCopyWorthHaving(t *testing.T) {
 
 func TestAMissWeighsMostWhereItCannotBeRelayed(t *testing.T) {
 	l := street(30).links()
-	quiet, busy, opening := l.missWeight([]int32{0}, 600), l.missWeight([]int32{1}, 600), l.missWeight([]int32{0}, 2)
+	quiet, busy, opening := l.missWeight([]int32{0}, 600, 0), l.missWeight([]int32{1}, 600, 0), l.missWeight([]int32{0}, 2, 0)
 	require.Greater(t, busy, 4*quiet)
 	require.Greater(t, opening, 2*quiet)
 }
