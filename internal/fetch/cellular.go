@@ -84,8 +84,10 @@ func (v *View) stepCellular(now float64) {
 		return
 	}
 	const furthest = 60
+	call := math.Inf(1)
 	for v.leftToRadio(now, i) {
-		v.wakeBy(now, v.lastCall(i))
+		call = min(call, v.lastCall(i))
+		v.wakeBy(now, call)
 		i = v.missing(i + 1)
 		if i == v.track.Count || v.due(i) > now+furthest {
 			return
@@ -102,21 +104,18 @@ func (v *View) stepCellular(now float64) {
 		return
 	}
 	p = v.plannedPart(f.early[0])
-	if now+v.cellularTime(p) < start && v.makeRoom(p) {
+	if now+v.cellularTime(p) < min(start, call) && v.makeRoom(p) {
 		v.orderCellular(now, p, true)
 	}
 }
 
 // leftToRadio reports a chunk that cellular leaves alone until its last call: one that the radio has
-// promised if there is a smaller rung to fall back on, or is likely to bring if cellular is scarce.
+// promised, or is likely to bring if cellular is scarce.
 func (v *View) leftToRadio(now float64, i int32) bool {
 	if i == v.first || now >= v.lastCall(i) {
 		return false
 	}
-	if v.asked.Has(i) && len(v.rungs) > 1 {
-		return true
-	}
-	return v.strain() > scarceStrain && (v.asked.Has(i) || v.Expects(i) || v.isStaged(i))
+	return v.asked.Has(i) || v.strain() > scarceStrain && (v.Expects(i) || v.isStaged(i))
 }
 
 // cellularTime is the likely time for the rest of a chunk, and paddedTime allows for a slower link.
@@ -199,10 +198,27 @@ func (v *View) watchCellular(now float64) {
 	if len(v.rungs) == 1 || p.Index < v.next {
 		return
 	}
+	if v.fallback.isAhead { // It gives way to a chunk that can't wait.
+		v.yieldCellular(now)
+		return
+	}
 	v.wakeBy(now, now+watchEvery)
 	end, rate := v.cellularEnd(now)
 	instead := now + cellularRoundTrip + v.rest(Part{p.Index, v.lowest()})/rate
 	if now >= v.fallback.started+watchEvery && end > v.due(p.Index) && instead+cellularMargin < end {
 		v.cancel(func(g *get) bool { return g.cellular })
 	}
+}
+
+func (v *View) yieldCellular(now float64) {
+	i := v.missing(v.next)
+	if i == v.track.Count {
+		return
+	}
+	if i == v.fallback.fetching.Index && now >= v.fallBackAt(i) {
+		v.fallback.isAhead = false
+	} else if now >= v.lastCall(i) || now >= v.fallBackAt(i) && !v.asked.Has(i) {
+		v.cancel(func(g *get) bool { return g.cellular })
+	}
+	v.wakeBy(now, max(v.fallBackAt(i), now+watchEvery))
 }

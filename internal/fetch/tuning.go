@@ -9,19 +9,19 @@ const (
 	guideWait = 0.2
 	guideLead = 8
 	// guessTrust is how far the guessed routes count, against the density of copies.
-	guessTrust = 0.8
+	guessTrust = 0.7
 	// A copy is within reach if it is met this long before its deadline, plus a share of the time until then.
 	reachMargin = 1.5
 	reachDoubt  = 0.02
 	// copyDoubt is the chance that a copy on the route is not got after all.
-	copyDoubt = 0.03
+	copyDoubt = 0.1
 	// A contact that lasts longer than this is planned again.
 	replanEvery = 15.0
 )
 
 // Passengers leave a view at a steady rate, but for the share who only sample a title.
 const (
-	meanView    = 1100.0
+	meanView    = 750.0
 	samplers    = 0.25
 	meanSampled = 120.0
 )
@@ -29,21 +29,21 @@ const (
 // Supply and bids.
 const (
 	// A tablet counts on this much of an open link, and on less for each other tablet there.
-	linkShare   = 0.8
-	crowdWeight = 0.1
+	linkShare   = 0.6
+	crowdWeight = 0.08
 	// The doubt about a balance of needed and available chunks: a constant, and a multiple of its root.
 	doubtFloor = 1.0
-	doubtRoot  = 2.0
+	doubtRoot  = 4.2
 	// A relay must outweigh its chance of being needless, and of displacing a placed copy, at these costs.
-	relayCost = 0.02
-	missCost  = 0.15
+	relayCost = 0.01
+	missCost  = 0.04
 	// A copy that is passed by must be relayed later, which is worth at least this much to avoid.
-	takeFloor = 0.1
+	takeFloor = 0.14
 	// A chunk's urgency halves this long before its deadline, or before it would stall the player.
-	soonSeconds  = 2.0
+	soonSeconds  = 2.8
 	stallSeconds = 8.0
 	// lateWorth is the most that is bid for a chunk that is late already, if there is cellular.
-	lateWorth = 0.2
+	lateWorth = 0.06
 	// That rises to 1 for a view that has stalled longer than is bearable, over this many seconds more.
 	bearableStall = 60
 	hardshipSpan  = 60
@@ -62,13 +62,13 @@ const (
 const (
 	// It asks this many access points ahead, if reached within this time, for so many chunks each.
 	stageHops   = 3.0
-	stageWithin = 60.0
+	stageWithin = 90.0
 	stageWants  = 8.0
 	// stageLikely is the least chance that the tablet will come.
-	stageLikely = 0.5
+	stageLikely = 0.3
 	// A staged chunk bids this share of its worth, and has this chance of not being there.
-	stageBid   = 0.7
-	stageDoubt = 0.2
+	stageBid   = 0.6
+	stageDoubt = 0.16
 	// A view's first chunk is staged too if the contact has no more than this left.
 	openingStay = 3
 )
@@ -94,39 +94,41 @@ const (
 	ownRateWeight = 0.3
 	// The fallback allows for a rate that is spreadMargin times the usual spread below the estimate. A
 	// rate that the tablet has just measured itself needs only the part ownPad of that.
-	spreadMargin = 1.0
+	spreadMargin = 1.5
 	ownPad       = 0.3
 	// A chunk is fetched early if that relieves this much, and it is due no sooner than earlyLead.
-	reliefCost = 5.0
+	reliefCost = 0.45
 	earlyLead  = 20.0
-	earlyMost  = 4
+	earlyMost  = 4.0
 )
 
 // Ladders.
 const (
-	leastTake     = 0.0
-	roomyDeadline = 1.0
-	fullBid       = 3.0
-	rungSupply    = 1.0
-	rungRadio     = 1.0
-	farSupply     = 0.5
-	cellularShare = 0.15
-	stepWeight    = 2.0
-	rungDoubt     = 0.5
-	hedgeUp       = 0.02
-	hedgeDown     = 0.02
-	rescueLead    = 8.0
-	stepDownLead  = 5.0
-	rescueBid     = 0.35
-	rungSoon      = 12.0
-	fitPad        = 1.1
-	callCushion   = 0.5
-	longestLead   = 8.0
-	cushion       = 1.0
-	watchEvery    = 0.4
-	bolaLow       = 10.0
-	bolaFull      = 60.0
-	bolaHole      = 0.0
-	bolaAbove     = 0.0
-	bolaExpects   = 0.0
+	leastTake      = 0.001
+	roomyDeadline  = 1.0
+	fullBid        = 2.0
+	rungSupply     = 1.0
+	rungRadio      = 1.0
+	farSupply      = 0.5
+	cellularShare  = 0.4
+	stepWeight     = 2.0
+	rungDoubt      = 0.25
+	hedgeUp        = 0.02
+	hedgeDown      = 0.02
+	rescueLead     = 8.0
+	stepDownLead   = 5.0
+	rescueBid      = 0.35
+	rungSoon       = 12.0
+	cellularBid    = 0.27
+	leastEarlyRate = 0.5
+	fitPad         = 1.1
+	callCushion    = 0.5
+	longestLead    = 8.0
+	cushion        = 1.0
+	watchEvery     = 0.4
+	bolaLow        = 10.0
+	bolaFull       = 60.0
+	bolaHole       = 0.0
+	bolaAbove      = 0.0
+	bolaExpects    = 0.0
 )

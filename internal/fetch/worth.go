@@ -88,9 +88,18 @@ func (v *View) listRelay(now float64, p Part, missed float64, b *balance) {
 		v.contact.relays = append(v.contact.relays, v.choose(p, worth))
 	}
 	f := &v.fallback
-	if missed*b.relief > reliefCost && len(f.early) < earlyMost && due > now+earlyLead && missed*b.relief > reliefCost+v.strain() {
+	if len(f.early) < int(earlyMost) && due > now+earlyLead && v.worthCellular(missed, b) {
 		f.early = append(f.early, p.Index)
 	}
+}
+
+// worthCellular reports whether a chunk should come over cellular before it is due: with a ladder, if
+// the roadside's links are dearer, and otherwise if cellular will be slower by then.
+func (v *View) worthCellular(missed float64, b *balance) bool {
+	if v.choosesRungs() {
+		return missed*b.pressure.relay > cellularBid && v.cellularRate()*v.track.Seconds > leastEarlyRate*float64(v.track.Bytes)
+	}
+	return missed*b.relief > reliefCost && missed*b.relief > reliefCost+v.strain()
 }
 
 // listHedges lists a block's offered copies in the other rungs, for airtime that nobody else wants.

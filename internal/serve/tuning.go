@@ -25,7 +25,7 @@ const (
 	// sampleSeconds of airtime make a sample. Less would be mostly the noise of round trips.
 	sampleSeconds = 0.04
 	// A sample counts half after sampleLife, in which a vehicle passes a tenth of a site's range.
-	sampleLife = 2.0
+	sampleLife = 2.5
 	// A tablet's level is the mean of its last levelMemory samples of up to levelSeconds each, and
 	// of levelDoubt more at the site's usual level.
 	levelSeconds = 0.15
@@ -50,7 +50,7 @@ const (
 	recheckSeconds = 0.4
 	steadyDoubt    = 0.01
 	// patience is how strongly a tablet is put off while its rate is below its peak to come.
-	patience   = 3.0
+	patience   = 3.5
 	worthPower = 1.0
 
 	// shortestStay is assumed of a tablet that names less.
