@@ -152,8 +152,11 @@ func (v *View) lastCall(i int32) float64 {
 func (v *View) fallBackAt(i int32) float64 {
 	c, p := &v.contact, v.plannedPart(i)
 	start := v.due(i) - v.paddedTime(p) - cellularMargin
-	if len(v.rungs) > 1 { // There must be time to find the link too slow, and to fetch a smaller rung.
+	// With a ladder, there must be time to find the link too slow, and to fetch a smaller rung.
+	if v.choosesRungs() {
 		start = max(start, v.due(i)-longestLead) - cushion
+	} else if v.followsBuffer() {
+		start = max(start, v.due(i)-longestLead) - bolaCushion
 	}
 	if i == v.first && v.trip.inRange && (!c.offered || v.asked.Has(i)) {
 		// A start on cellular is late anyway, so the radio gets a moment to show what it can do:

@@ -109,8 +109,8 @@ func (v *View) stepRadio(now float64) {
 	if !v.trip.inRange || c.distrusted || v.firstOutside(v.rungs[0].have, v.next) == v.track.Count {
 		return
 	}
-	if v.cfg.Policy.guided() {
-		v.outlook.follow(v.trip)
+	if v.cfg.Policy.guided() && v.outlook.follow(v.trip) {
+		c.guided = math.Inf(-1)
 	}
 	if now >= c.looked+lookAgainAfter {
 		v.look(now)

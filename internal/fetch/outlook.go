@@ -65,10 +65,12 @@ func (o *outlook) densityOf(rung int, index int32) float64 {
 	return float64(o.density[rung*guide.Blocks(o.ask.Count)+int(index/block)]) / math.MaxUint8
 }
 
-// follow moves the routes along to the access point in range, and drops what was wrong.
-func (o *outlook) follow(t *Trip) {
+// follow moves the routes along to the access point in range, and drops what was wrong. It reports
+// whether they must start afresh, as when the route has just become known.
+func (o *outlook) follow(t *Trip) (afresh bool) {
 	count, _ := guide.Shape(len(t.route) > 0)
-	if len(o.routes) != count {
+	afresh = len(o.routes) != count
+	if afresh {
 		o.routes = make([]route, count)
 		for i := range o.routes {
 			words := len(o.ask.Tracks) * chunk.Words(o.ask.Count)
@@ -76,7 +78,7 @@ func (o *outlook) follow(t *Trip) {
 		}
 	}
 	if o.entries == t.entries || t.ap == flow.None {
-		return
+		return afresh
 	}
 	o.entries, o.likely = t.entries, o.likely[:0]
 	stays, kept := 0.0, 0.0
@@ -91,6 +93,7 @@ func (o *outlook) follow(t *Trip) {
 	if kept > 0 {
 		o.stay = stays / kept
 	}
+	return afresh
 }
 
 // trim keeps the part of a route that is still possible.

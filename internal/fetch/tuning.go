@@ -126,9 +126,10 @@ const (
 	longestLead    = 8.0
 	cushion        = 1.0
 	watchEvery     = 0.4
-	bolaLow        = 10.0
-	bolaFull       = 60.0
-	bolaHole       = 0.0
-	bolaAbove      = 0.0
+	bolaCushion    = 7.5
+	bolaLow        = 1.0
+	bolaFull       = 20.0
+	bolaHole       = 1.0
+	bolaAbove      = 3.0
 	bolaExpects    = 0.0
 )

@@ -105,7 +105,9 @@ func TestRelaysOnlyWhatTheRoadAheadLacks(t *testing.T) {
 		}
 	}
 	f := road(map[int32]chunk.Set{1: ahead, 2: ahead})
-	v, _ := joined(t, config, f, 12, nil)
+	v, trip := joined(t, config, f, 12, nil)
+	trip.SetRoute([]int32{1, 2, 3})
+	require.NotNil(t, step(v, 0, f).Guide, "a route that becomes known is asked about at once")
 	asked := drain(v, f)
 	require.Len(t, asked, 1)
 	require.Equal(t, int32(14), asked[0].Chunk.Index)

@@ -5,11 +5,11 @@ const (
 	// Beyond, it serves fewer in proportion, down to leastServed.
 	relayStops    = 24.0
 	radioReach    = 1.6
-	relayReach    = 4.0
+	relayReach    = 4.7
 	spareReach    = 0.2
 	rungSpread    = 0.9
 	lowerSpread   = 0.4
-	ladderEase    = 1.5
+	ladderEase    = 1.2
 	tailCut       = 1.0
 	headCut       = 0.7
 	split         = 0.7
