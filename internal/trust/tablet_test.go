@@ -1,6 +1,9 @@
 package trust
 
 import (
+	"crypto/tls"
+	"io"
+	"net"
 	"os"
 	"path/filepath"
 	"testing"
@@ -41,5 +44,45 @@ func TestATabletFindsItsCredential(t *testing.T) {
 		require.NoError(t, os.WriteFile(tabletFile, contents, 0o600))
 		_, err := LoadTabletBundle(bundleFile)
 		require.ErrorContains(t, err, cause)
+	}
+}
+
+// flights is a client's connection that notes the bytes of each turn in which it speaks.
+type flights struct {
+	net.Conn
+	sent     []int
+	speaking bool
+}
+
+func (f *flights) Write(p []byte) (int, error) {
+	if !f.speaking {
+		f.sent = append(f.sent, 0)
+	}
+	f.speaking = true
+	f.sent[len(f.sent)-1] += len(p)
+	return f.Conn.Write(p)
+}
+
+func (f *flights) Read(p []byte) (int, error) {
+	f.speaking = false
+	return f.Conn.Read(p)
+}
+
+func TestACredentialTakesNoFurtherRoundTrip(t *testing.T) {
+	authority, err := NewAuthority()
+	require.NoError(t, err)
+	ap, err := authority.Issue(RoleAP, "north")
+	require.NoError(t, err)
+	tablet, err := authority.TabletBundle("first")
+	require.NoError(t, err)
+	for _, bundle := range []*Bundle{tablet.Public(), tablet} {
+		near, far := net.Pipe()
+		go func() { _, _ = io.Copy(io.Discard, tls.Server(far, ap.ServerTLS())) }()
+		client := &flights{Conn: near}
+		_, err := tls.Client(client, bundle.APTLS("")).Write([]byte("hello"))
+		require.NoError(t, err)
+		require.NoError(t, near.Close())
+		t.Logf("anonymous %v: flights of %v bytes", bundle.Anonymous(), client.sent)
+		require.Len(t, client.sent, 2, "the first request goes with the second flight")
 	}
 }
