@@ -273,6 +273,14 @@ func TestOneHostCannotKeepAllTheRoom(t *testing.T) {
 	})
 }
 
+func TestOneConnectionCannotKeepAllTheRoomFromItsNeighbour(t *testing.T) {
+	withRig(t, testLimits, func(r *rig) {
+		r.askMany("192.0.2.1", "/body", testLimits.Requests)
+		time.Sleep(time.Millisecond)
+		require.Equal(t, http.StatusOK, status(r.ask("192.0.2.1", "/", 0)))
+	})
+}
+
 func TestAConnectionHasFewStreams(t *testing.T) {
 	withRig(t, ServerLimits(), func(r *rig) {
 		r.askMany("192.0.2.1", "/busy", 100)

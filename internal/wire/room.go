@@ -36,10 +36,11 @@ type room struct {
 	used   int64
 	seats  map[*seat]struct{}
 	byHost map[string]int64
+	byConn map[io.Closer]int64
 }
 
 func newRoom(capacity int64, shed func()) *room {
-	return &room{capacity: capacity, shed: shed, seats: map[*seat]struct{}{}, byHost: map[string]int64{}}
+	return &room{capacity: capacity, shed: shed, seats: map[*seat]struct{}{}, byHost: map[string]int64{}, byConn: map[io.Closer]int64{}}
 }
 
 // take gives a seat at least this size, and reports whether there was room.
@@ -63,7 +64,7 @@ func (r *room) makeRoom(s *seat, size int64) (losers []*seat, taken bool) {
 		return nil, true
 	}
 	for r.used+more > r.capacity {
-		loser := r.worst(s, r.byHost[s.host]+more)
+		loser := r.worst(s, more)
 		if loser == nil {
 			return losers, false
 		}
@@ -71,20 +72,21 @@ func (r *room) makeRoom(s *seat, size int64) (losers []*seat, taken bool) {
 		losers = append(losers, loser)
 	}
 	r.seats[s] = struct{}{}
-	r.used += more
-	r.byHost[s.host] += more
-	s.size = size
+	r.grow(s, more)
 	return losers, true
 }
 
-// worst finds the seat that should yield to a newcomer whose host would then hold this much.
-func (r *room) worst(newcomer *seat, wouldHold int64) (worst *seat) {
+// worst finds the seat that should yield to a newcomer that wants more.
+func (r *room) worst(newcomer *seat, more int64) (worst *seat) {
 	var worstBlame float64
 	seen := 0
 	for s := range r.seats { // A map's order is random.
 		waited := s.waited()
 		held := r.byHost[s.host]
-		yields := s != newcomer && (waited >= briefWait || held > 2*wouldHold)
+		hostHogs := held > 2*(r.byHost[newcomer.host]+more)
+		// This tells apart clients behind one address, when a flood renews its streams within briefWait.
+		connHogs := waited > 0 && r.byConn[s.conn] > 2*(r.byConn[newcomer.conn]+more)
+		yields := s != newcomer && (waited >= briefWait || hostHogs || connHogs)
 		blame := float64(held) * (waited + briefWait).Seconds()
 		if yields && blame > worstBlame {
 			worst, worstBlame = s, blame
@@ -106,11 +108,20 @@ func (r *room) leave(s *seat) {
 
 func (r *room) free(s *seat) {
 	delete(r.seats, s)
-	r.used -= s.size
-	r.byHost[s.host] -= s.size
-	s.size = 0
-	if r.byHost[s.host] == 0 {
-		delete(r.byHost, s.host)
+	r.grow(s, -s.size)
+}
+
+func (r *room) grow(s *seat, by int64) {
+	s.size += by
+	r.used += by
+	tally(r.byHost, s.host, by)
+	tally(r.byConn, s.conn, by)
+}
+
+func tally[K comparable](totals map[K]int64, key K, more int64) {
+	totals[key] += more
+	if totals[key] == 0 {
+		delete(totals, key)
 	}
 }
 
