@@ -8,6 +8,7 @@
 package airtime
 
 import (
+	"math"
 	"slices"
 	"sort"
 
@@ -26,16 +27,23 @@ const (
 var overloads = []float32{0.95, 1, 1.05, 1.1}
 
 type market struct {
-	city   *scenario.City
-	live   *scenario.Live
-	slots  int
+	city  *scenario.City
+	live  *scenario.Live
+	slots int
+	// most is the price at which a chunk is left to be late.
+	most   float32
 	prices []float32 // by access point, then minute
 }
 
-// A lot is the chunks that one contact can carry within one minute.
+// rents are the prices of overloaded airtime that are tried, in late chunks for a chunk's time at the
+// full rate. The best is the signal of the last transfer that is worth its airtime.
+var rents = []float32{1, 0.8, 0.6, 0.4}
+
+// A lot is the chunks that one contact can carry at one signal within one minute. Each of them uses
+// airtime chunks' worth of the radio's full rate.
 type lot struct {
-	slot        int
-	price, left float32
+	slot                 int
+	price, left, airtime float32
 }
 
 // tally is what some views bought.
@@ -47,7 +55,7 @@ type tally struct {
 // Floor gives a late share that no placement and no tablet can get below.
 func Floor(city *scenario.City, live *scenario.Live) float64 {
 	slots := int(city.ScoreToS/slotSeconds) + 1
-	m := market{city, live, slots, make([]float32, slots*len(city.APs))}
+	m := market{city, live, slots, math.MaxFloat32, make([]float32, slots*len(city.APs))}
 	capacity := scenario.BytesPerSecond(city.RadioAPMbps) * slotSeconds / float64(city.ChunkBytes)
 	for round := range rounds {
 		used, step := m.buyAll().used, 2/float32(round+2)
@@ -56,17 +64,28 @@ func Floor(city *scenario.City, live *scenario.Live) float64 {
 		}
 	}
 	loads, best := slices.Clone(m.prices), 0.0
+	m.most = 1
 	for _, least := range overloads {
-		rent := 0.0
-		for slot, load := range loads {
-			if m.prices[slot] = 0; load > least {
-				m.prices[slot], rent = 1, rent+capacity
-			}
+		for _, rent := range rents {
+			best = max(best, m.bound(loads, least, rent, capacity))
 		}
-		t := m.buyAll()
-		best = max(best, (t.cost-rent)/max(t.scored, 1))
 	}
 	return best
+}
+
+// bound prices the airtime that is loaded beyond least. Whatever the prices, the views' least cost less
+// the worth of all that airtime is a lower bound on their late chunks.
+func (m *market) bound(loads []float32, least, rent float32, capacity float64) float64 {
+	worth := 0.0
+	for slot, load := range loads {
+		m.prices[slot] = 0
+		if load > least {
+			m.prices[slot] = rent
+			worth += float64(rent) * capacity
+		}
+	}
+	t := m.buyAll()
+	return (t.cost - worth) / max(t.scored, 1)
 }
 
 func (m *market) buyAll() tally {
@@ -106,7 +125,8 @@ func (m *market) buy(v *scenario.View, lots []lot, t *tally) []lot {
 		}
 		for ; len(contacts) > 0 && float64(contacts[0].Enter) < due; contacts = contacts[1:] {
 			c := contacts[0]
-			if lots = m.offer(lots, c.AP, max(float64(c.Enter)+m.city.JoinS, until), min(float64(c.Leave), due)); float64(c.Leave) > due {
+			lots = m.offer(lots, c, max(float64(c.Enter)+m.city.JoinS, until), min(float64(c.Leave), due))
+			if float64(c.Leave) > due {
 				break
 			}
 		}
@@ -115,7 +135,7 @@ func (m *market) buy(v *scenario.View, lots []lot, t *tally) []lot {
 		for need > 0 && len(lots) > 0 {
 			cheapest := &lots[len(lots)-1]
 			got := min(need, cheapest.left)
-			t.used[cheapest.slot] += got
+			t.used[cheapest.slot] += got * cheapest.airtime
 			t.cost, need = t.cost+float64(got*cheapest.price), need-got
 			if cheapest.left -= got; cheapest.left <= 0 {
 				lots = lots[:len(lots)-1]
@@ -127,16 +147,19 @@ func (m *market) buy(v *scenario.View, lots []lot, t *tally) []lot {
 }
 
 // offer adds a stretch of a contact to the lots, which are kept dearest first.
-func (m *market) offer(lots []lot, ap int32, from, to float64) []lot {
+func (m *market) offer(lots []lot, c scenario.Contact, from, to float64) []lot {
 	perSecond := scenario.BytesPerSecond(m.city.RadioLinkMbps) / float64(m.city.ChunkBytes)
 	for from < to {
+		signal, steadyUntil := m.city.RadioShare(c, from)
 		minute := int(from / slotSeconds)
-		end := min(to, float64(minute+1)*slotSeconds)
-		slot := int(ap)*m.slots + minute
-		l := lot{slot, m.prices[slot], float32((end - from) * perSecond)}
-		from = end
+		end := min(to, steadyUntil, float64(minute+1)*slotSeconds)
+		l := lot{slot: int(c.AP)*m.slots + minute, left: float32((end - from) * perSecond * signal), airtime: float32(1 / signal)}
+		l.price, from = m.prices[l.slot]*l.airtime, end
+		if signal <= 0 || l.price > m.most {
+			continue
+		}
 		at := sort.Search(len(lots), func(i int) bool { return lots[i].price < l.price })
-		if at > 0 && lots[at-1].slot == slot {
+		if at > 0 && lots[at-1].slot == l.slot && lots[at-1].airtime == l.airtime {
 			lots[at-1].left += l.left
 		} else {
 			lots = slices.Insert(lots, at, l)

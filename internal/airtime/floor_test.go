@@ -48,3 +48,13 @@ func TestNoRadioSendsBeforeTheRunBegins(t *testing.T) {
 	live.Views[0].Start, live.Vehicles[0].Contacts[0] = -100, scenario.Contact{Enter: -100, Leave: -10}
 	require.InDelta(t, 1, airtime.Floor(city, live), 1e-6)
 }
+
+func TestAWeakSignalTakesMoreOfTheRadio(t *testing.T) {
+	city, live := parked(25)
+	for v := range live.Vehicles {
+		live.Vehicles[v].Contacts[0].Fade = 0.6
+	}
+	floor := airtime.Floor(city, live)
+	require.LessOrEqual(t, floor, 0.6)
+	require.Greater(t, floor, 0.55)
+}

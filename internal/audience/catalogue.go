@@ -8,6 +8,7 @@ import (
 	"slices"
 
 	"velmora.example/roadside.git/internal/draw"
+	"velmora.example/roadside.git/internal/ranking"
 	"velmora.example/roadside.git/internal/scenario"
 )
 
@@ -31,11 +32,13 @@ type Taste struct {
 	ForecastError float64
 	// Turnover is the share of titles that retire with the release. As many new ones arrive.
 	Turnover float64
+	// Novelty is how many times more popular a new title is than an old one.
+	Novelty float64
 }
 
 // DefaultTaste gives a catalogue like the real city's, with fewer titles for fewer access points.
 func DefaultTaste(aps int) Taste {
-	return Taste{Titles: min(max(aps*2/3, 20), ReferenceTitles), Chunks: ReferenceChunks, Zipf: 1.045, ForecastError: 0.3}
+	return Taste{Titles: min(max(aps*2/3, 20), ReferenceTitles), Chunks: ReferenceChunks, Zipf: 1.045, ForecastError: 0.3, Novelty: 1}
 }
 
 // Catalogue is the titles, and how popular each really is.
@@ -52,6 +55,9 @@ func NewCatalogue(taste Taste, seed draw.Seed) Catalogue {
 	for i, rank := range r.Perm(taste.Titles + leaving) {
 		plateau := 1 + plateauShare*float64(taste.Titles)
 		popularity := 1e5 * math.Pow(plateau/(plateau+float64(rank)), taste.Zipf)
+		if i >= taste.Titles {
+			popularity *= taste.Novelty
+		}
 		title := scenario.Title{
 			Name:     fmt.Sprint("t", i),
 			Chunks:   max(1, int32(math.Round(float64(taste.Chunks)*(0.6+0.8*r.Float64())))),
@@ -78,6 +84,19 @@ func CatalogueOf(titles []scenario.Title) (Catalogue, error) {
 		return Catalogue{}, errors.New("no live title has a forecast above 0")
 	}
 	return c, nil
+}
+
+// surprises gives a popularity that only the few least expected of the live titles have.
+func (c Catalogue) surprises() []float64 {
+	const hits = 5
+	popularity, found := make([]float64, len(c.Titles)), 0
+	for _, title := range slices.Backward(ranking.Of(c.popularity)) {
+		if c.Titles[title].Status == scenario.StatusLive && found < hits {
+			popularity[title] = 1
+			found++
+		}
+	}
+	return popularity
 }
 
 // choices holds the titles that a passenger may choose before and after the release.

@@ -28,6 +28,8 @@ type Viewing struct {
 	Resumed float64
 	// From ShiftAt on, the share Shifted of views follow an unrelated order of popularity.
 	Shifted, ShiftAt float64
+	// The share Surprise of views go to a few titles of the long tail.
+	Surprise float64
 	// If Release is set, views from ReleaseAt on are of new titles, and not of retiring ones.
 	Release   bool
 	ReleaseAt float64
@@ -38,6 +40,9 @@ func (c Catalogue) Watch(vehicles []traffic.Driven, viewing Viewing, seed draw.S
 	reordered := slices.Clone(c.popularity)
 	seed.For("shift").Rand().Shuffle(len(reordered), func(i, j int) { reordered[i], reordered[j] = reordered[j], reordered[i] })
 	w := watcher{Viewing: viewing, titles: c.Titles, usual: c.choices(c.popularity), shifted: c.choices(reordered)}
+	if viewing.Surprise > 0 {
+		w.surprises = c.choices(c.surprises())
+	}
 	for v, vehicle := range vehicles {
 		period.Vehicles = append(period.Vehicles, vehicle.Vehicle)
 		r := seed.For("views").Item(v).Rand()
@@ -58,8 +63,8 @@ func (c Catalogue) Watch(vehicles []traffic.Driven, viewing Viewing, seed draw.S
 
 type watcher struct {
 	Viewing
-	titles         []scenario.Title
-	usual, shifted choices
+	titles                    []scenario.Title
+	usual, shifted, surprises choices
 }
 
 // next draws the view of a passenger who is free from the given time.
@@ -69,6 +74,9 @@ func (w watcher) next(r *rand.Rand, free float64) scenario.View {
 	from := w.usual
 	if r.Float64() < w.Shifted && view.Start >= w.ShiftAt {
 		from = w.shifted
+	}
+	if w.Surprise > 0 && r.Float64() < w.Surprise {
+		from = w.surprises
 	}
 	urn := from.before
 	if w.Release && view.Start >= w.ReleaseAt {

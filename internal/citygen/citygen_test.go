@@ -174,3 +174,19 @@ func TestBadConfig(t *testing.T) {
 		require.ErrorContains(t, err, want)
 	}
 }
+
+func TestAStreetCityKeepsItsLinksThroughItsFiles(t *testing.T) {
+	c := citygen.Town().Street()
+	c.Kind, c.APs = citygen.PowerCut, 40
+	city, live, err := citygen.Generate(c)
+	require.NoError(t, err)
+	dir := t.TempDir()
+	require.NoError(t, scenario.Write(dir, city, live))
+	loadedCity, loadedLive, err := scenario.Load(dir)
+	require.NoError(t, err)
+	require.Equal(t, city.Physics, loadedCity.Physics)
+	require.Equal(t, 4, loadedCity.Rungs())
+	require.Equal(t, live.Vehicles[0].Contacts, loadedLive.Vehicles[0].Contacts)
+	require.Less(t, live.Vehicles[0].Contacts[0].Signal()*live.Vehicles[0].Contacts[1].Signal(), 1.0)
+	require.True(t, slices.ContainsFunc(loadedLive.Events, func(e scenario.Event) bool { return e.Kind == scenario.Backhaul }))
+}

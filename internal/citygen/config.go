@@ -52,6 +52,14 @@ type Config struct {
 	Gaps float64
 	// UnseenJam leaves the jam of a rush out of history.
 	UnseenJam bool
+	// Fading gives each site and contact a Wi-Fi signal and a cellular rate of its own.
+	Fading bool
+	// Focus is how strongly trips are drawn to the centre, where 1 is an ordinary city.
+	Focus float64
+	// Surprise is the share of the run's views that go to a few titles which nobody expected.
+	Surprise float64
+	// Ragged has other sites fail too, during a power cut or a release.
+	Ragged bool
 	// PowerBackS is how long a power cut lasts, or 0 for the rest of the run.
 	PowerBackS float64
 }
@@ -67,7 +75,7 @@ func Default(aps int) Config {
 		DiskShare: min(max(60.0/audience.ReferenceTitles, 7.5/float64(max(aps, 1))), 0.4),
 		RangeM:    traffic.DefaultRangeM,
 		HistoryS:  3600, WarmupS: 1800, ScoredS: 1800,
-		Resumed: audience.DefaultResumed, KnownRoutes: 0.5,
+		Resumed: audience.DefaultResumed, KnownRoutes: 0.5, Focus: 1,
 	}
 }
 
@@ -101,6 +109,9 @@ func (c Config) validate() error {
 		{"popularity shift", c.PopularityShift, 0, 1},
 		{"traffic shift", c.TrafficShift, 0, 1},
 		{"share of known routes", c.KnownRoutes, 0, 1},
+		{"focus", c.Focus, 0, 10},
+		{"surprise share", c.Surprise, 0, 1},
+		{"novelty", c.Novelty, 0.01, 100},
 		{"share of gaps", c.Gaps, 0, 0.8},
 	} {
 		if !(v.value >= v.least && v.value <= v.most) {

@@ -36,7 +36,7 @@ func Generate(c Config) (*scenario.City, *scenario.Live, error) {
 	if err != nil {
 		return nil, nil, err
 	}
-	model, err := traffic.NewModel(traffic.NewGraph(plane, streets.nodes, streets.roads), seed.For("traffic"))
+	model, err := traffic.NewModel(traffic.NewGraph(plane, streets.nodes, streets.roads), c.Focus, seed.For("traffic"))
 	if err != nil {
 		return nil, nil, err
 	}
@@ -55,7 +55,11 @@ func Generate(c Config) (*scenario.City, *scenario.Live, error) {
 	city := &scenario.City{Physics: c.physics(), Nodes: streets.nodes, Roads: streets.roads, Titles: catalogue.Titles}
 	traffic.Install(city, plane, sites)
 	period := func(day traffic.Day, viewing audience.Viewing) scenario.Period {
-		return catalogue.Watch(model.Fleet(day).Drive(sites, c.RangeM), viewing, seed.For(day.Name))
+		p := catalogue.Watch(model.Fleet(day).Drive(sites, c.RangeM), viewing, seed.For(day.Name))
+		if c.Fading {
+			fade(p.Vehicles, len(sites), seed.For("sites"), seed.For(day.Name).For("signals"))
+		}
+		return p
 	}
 	city.History = period(c.history())
 	return city, &scenario.Live{Period: period(c.live()), Events: c.events(sites, seed.For("events").Rand())}, nil
@@ -85,6 +89,7 @@ func (c Config) live() (traffic.Day, audience.Viewing) {
 	day, viewing := c.period("live", c.WarmupS+c.ScoredS)
 	day.Changed = c.TrafficShift
 	viewing.Shifted, viewing.ShiftAt = c.PopularityShift, c.WarmupS
+	viewing.Surprise = c.Surprise
 	switch c.Kind {
 	case Rush:
 		day.JamShare, day.JamAt = jamShare, c.WarmupS
@@ -109,6 +114,12 @@ func (c Config) events(sites []geo.Point, r *rand.Rand) (events []scenario.Event
 			}
 		}
 	case Evening, Rush:
+	}
+	if c.Ragged && len(events) > 0 {
+		spared := slices.DeleteFunc(r.Perm(len(sites)), func(ap int) bool {
+			return slices.ContainsFunc(events, func(e scenario.Event) bool { return e.Kind == scenario.APDown && e.Target == int32(ap) })
+		})
+		events = append(events, c.raggedEvents(spared[:int(math.Ceil(faultyShare*float64(len(spared))))], r)...)
 	}
 	scenario.SortEvents(events)
 	return events

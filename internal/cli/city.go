@@ -1,10 +1,12 @@
 package cli
 
 import (
+	"errors"
 	"fmt"
 	"io"
 
 	"github.com/spf13/cobra"
+	"github.com/spf13/pflag"
 
 	"velmora.example/roadside.git/internal/citygen"
 	"velmora.example/roadside.git/internal/scenario"
@@ -13,14 +15,20 @@ import (
 func cityCommand() *cobra.Command {
 	const realCityAPs = 12_000
 	c := citygen.Default(realCityAPs)
+	var street, fading, ladder bool
 	cmd := &cobra.Command{
 		Use:   "city DIR",
 		Short: "Generate a scenario of any size, with no outside data",
 		Example: `  roadside city big
+  roadside city real --street
   roadside city jam --kind rush --unseen-jam --layout radial --aps 2000
   roadside city small --aps 200 --titles 100 --chunks 300 --chunk-bytes 12000 --warmup 60 --scored 240`,
 		Args: cobra.ExactArgs(1),
 		RunE: func(cmd *cobra.Command, args []string) error {
+			err := underFlags(cmd.Flags(), func() { c = withForms(c, street, fading, ladder) })
+			if err != nil {
+				return err
+			}
 			sized, given := citygen.Default(c.APs), cmd.Flags().Changed
 			if !given("vehicles") {
 				c.Vehicles = sized.Vehicles
@@ -46,6 +54,13 @@ func cityCommand() *cobra.Command {
 	f.IntVar(&c.APs, "aps", c.APs, "access points; the streets grow with them")
 	f.StringVar((*string)(&c.Kind), "kind", string(c.Kind), "evening, rush, powercut or release")
 	f.StringVar((*string)(&c.Layout), "layout", string(c.Layout), "grid, radial or river")
+	f.BoolVar(&street, "street", false, "short for --fading --ladder --ragged --focus 2 --resume 0.3 --forecast-error 0.6 --surprise 0.05 --novelty 2.5")
+	f.BoolVar(&fading, "fading", false, "one shared channel whose rate varies with distance, uneven cellular, and 2 s to join")
+	f.BoolVar(&ladder, "ladder", false, "each title has three smaller renditions too")
+	f.BoolVar(&c.Ragged, "ragged", false, "1 site in 100 fails too, during a power cut or a release")
+	f.Float64Var(&c.Focus, "focus", c.Focus, "how strongly trips are drawn to the centre")
+	f.Float64Var(&c.Surprise, "surprise", 0, "share of the run's views that go to five titles which nobody expected")
+	f.Float64Var(&c.Novelty, "novelty", c.Novelty, "how many times more popular a new title is than an old one")
 	f.Uint64Var(&c.Seed, "seed", c.Seed, "random seed")
 	f.IntVar(&c.Vehicles, "vehicles", 0, "vehicles (default 5 for each access point)")
 	f.IntVar(&c.Titles, "titles", 0, "titles (default 2 for every 3 access points, from 20 to 8000)")
@@ -70,6 +85,30 @@ func cityCommand() *cobra.Command {
 	f.Float64Var(&c.Physics.JoinS, "join", c.Physics.JoinS, "seconds that joining an access point takes")
 	f.Float64Var(&c.Physics.CellularLinkMbps, "cellular-mbps", c.Physics.CellularLinkMbps, "most that one tablet gets over cellular; 0 for none")
 	return cmd
+}
+
+func withForms(c citygen.Config, street, fading, ladder bool) citygen.Config {
+	if street {
+		return c.Street()
+	}
+	if fading {
+		c = c.WithFading()
+	}
+	if ladder {
+		c = c.WithLadder()
+	}
+	return c
+}
+
+// underFlags makes a change to the flags' variables, and then sets those that were given again.
+func underFlags(flags *pflag.FlagSet, change func()) (err error) {
+	given := map[string]string{}
+	flags.Visit(func(f *pflag.Flag) { given[f.Name] = f.Value.String() })
+	change()
+	for name, value := range given {
+		err = errors.Join(err, flags.Set(name, value))
+	}
+	return err
 }
 
 // writeScenario stores a scenario and says what is in it.

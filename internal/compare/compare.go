@@ -32,6 +32,23 @@ var Product = Pair{sim.Scatter, fetch.Full}
 type Row struct {
 	Pair
 	*sim.Result
+	// ladder is set if the scenario's titles have several renditions.
+	ladder bool
+}
+
+// figure is what rows are ranked by: the viewing loss with a ladder, and otherwise the late share.
+func (r *Row) figure() float64 {
+	if r.ladder {
+		return r.ViewingLoss
+	}
+	return r.LateShare
+}
+
+func (r *Row) figureName() string {
+	if r.ladder {
+		return "viewing loss"
+	}
+	return "late share"
 }
 
 // Comparison is the results so far, in the order in which they were run.
@@ -44,7 +61,7 @@ func Pairs(placements, tablets []string) ([]Pair, error) {
 		placements = append(peer.Names(), sim.Scatter)
 	}
 	if len(tablets) == 0 {
-		tablets = []string{string(fetch.Lookahead), string(fetch.Full), string(fetch.Player)}
+		tablets = []string{string(fetch.Greedy), string(fetch.Lookahead), string(fetch.Full), string(fetch.Player)}
 	}
 	pairs := []Pair{Product}
 	for _, tablet := range tablets {
@@ -74,7 +91,7 @@ func Run(ctx context.Context, city *scenario.City, live *scenario.Live, pairs []
 		if err != nil {
 			return nil, fmt.Errorf("%s: %w", p, err)
 		}
-		c = append(c, Row{p, result})
+		c = append(c, Row{p, result, city.Rungs() > 1})
 		if err := c.write(dir); err != nil {
 			return nil, err
 		}
@@ -83,12 +100,12 @@ func Run(ctx context.Context, city *scenario.City, live *scenario.Live, pairs []
 	return c, nil
 }
 
-// BestPeer gives the real peer placement with the lowest late share, or nil if none has run. It
+// BestPeer gives the real peer placement with the lowest figure, or nil if none has run. It
 // counts the runs with the product's tablet, or else those with the others.
 func (c Comparison) BestPeer(withOurTablet bool) (best *Row) {
 	for i, r := range c {
 		rival := r.Placement != sim.Scatter && r.Placement != floor && (r.Tablet == fetch.Full) == withOurTablet
-		if rival && (best == nil || r.LateShare < best.LateShare) {
+		if rival && (best == nil || r.figure() < best.figure()) {
 			best = &c[i]
 		}
 	}

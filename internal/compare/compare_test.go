@@ -18,7 +18,7 @@ func TestEveryPairRunsAndIsWritten(t *testing.T) {
 	require.NoError(t, err)
 	pairs, err := compare.Pairs(nil, nil)
 	require.NoError(t, err)
-	require.Len(t, pairs, 7*3+1)
+	require.Len(t, pairs, 7*4+1)
 
 	dir := t.TempDir()
 	c, err := compare.Run(t.Context(), city, live, pairs, dir)

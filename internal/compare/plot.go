@@ -27,7 +27,7 @@ func (r *Row) colour() string {
 func (c Comparison) bars() string {
 	var b strings.Builder
 	fmt.Fprintf(&b, svgOpen, 45+22*len(c), "Chunks that did not arrive over Wi-Fi by their deadline")
-	for i, r := range c.byLateShare() {
+	for i, r := range c.ranked() {
 		y, width := 35+22*i, 500*r.LateShare
 		fmt.Fprintf(&b, `<text x="190" y="%d" text-anchor="end">%s</text><rect x="200" y="%d" width="%.1f" height="17" fill="%s"/><text x="%.1f" y="%d">%.1f%%</text>`,
 			y+13, r.Pair, y, width, r.colour(), 205+width, y+13, 100*r.LateShare)

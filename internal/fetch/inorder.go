@@ -63,7 +63,7 @@ func (v *View) listInOrder(now float64, until int32) {
 	most := int(v.replanEvery()*fastest/float64(v.rungs[rung].track.Bytes)) + 2*openTakes
 	for w := v.next / 64; w*64 < until && len(c.takes) < most; w++ {
 		listed := v.playable[w]
-		for r := rung; r >= max(rung-int(bolaAbove), 0); r-- {
+		for r := rung; r >= 0; r-- {
 			for left := c.offeredWord(r, w) &^ listed; left != 0; left &= left - 1 {
 				i := w*64 + int32(bits.TrailingZeros64(left))
 				if i >= v.next && i < until {
@@ -76,19 +76,12 @@ func (v *View) listInOrder(now float64, until int32) {
 }
 
 // followBuffer plans one rung for all that is still to be fetched, by BOLA: the fuller the buffer, the
-// higher. The buffer is the playing time in hand, in which a hole ahead counts for less than its end.
+// higher. The buffer is all the playing time in hand, which did better than only that before the first hole.
 func (v *View) followBuffer(now float64) {
 	if !v.followsBuffer() {
 		return
 	}
-	buffer, weight := max(v.due(v.next)-now, 0), 1.0
-	for i := v.next; i < v.track.Count && buffer < 2*bolaFull && weight > 0.01; i++ {
-		if v.playable.Has(i) || bolaExpects > 0 && v.Expects(i) {
-			buffer += weight * v.track.Seconds
-		} else {
-			weight *= bolaHole
-		}
-	}
+	buffer := max(v.due(v.next)-now, 0) + float64(v.playable.Len())*v.track.Seconds
 	span := -math.Log(v.rungs[v.lowest()].size)
 	gamma := span / (bolaFull/bolaLow - 1)
 	best, most := 0, math.Inf(-1)

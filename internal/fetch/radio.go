@@ -99,9 +99,8 @@ func (v *View) within(now float64, p Part, relay bool) float64 {
 	if i == v.first {
 		return max(v.nominal(i)-now, soonest)
 	}
-	// A busy backhaul admits only what leaves room for an opening, so a tight deadline is a sure refusal.
 	for _, deadline := range [...]float64{min(v.nominal(i), v.lastCall(i)), v.nominal(i), v.due(i)} {
-		if deadline-now > least*roomyDeadline || deadline == v.due(i) && deadline-now > least {
+		if deadline-now > least {
 			return deadline - now
 		}
 	}

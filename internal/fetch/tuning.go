@@ -105,7 +105,6 @@ const (
 // Ladders.
 const (
 	leastTake      = 0.001
-	roomyDeadline  = 1.0
 	fullBid        = 2.0
 	rungSupply     = 1.0
 	rungRadio      = 1.0
@@ -129,7 +128,4 @@ const (
 	bolaCushion    = 7.5
 	bolaLow        = 1.0
 	bolaFull       = 20.0
-	bolaHole       = 1.0
-	bolaAbove      = 3.0
-	bolaExpects    = 0.0
 )

@@ -188,5 +188,5 @@ func (s *Scheduler) nextSend(pressed int) (best *job) {
 // toward the mast, since the same bytes will soon take less time.
 func (j *job) gain() float64 {
 	g := j.guest
-	return math.Pow(j.worth, worthPower) * j.size / j.left * g.rate * math.Pow(g.rate/g.peak, patience)
+	return j.worth * j.size / j.left * g.rate * math.Pow(g.rate/g.peak, patience)
 }

@@ -50,8 +50,7 @@ const (
 	recheckSeconds = 0.4
 	steadyDoubt    = 0.01
 	// patience is how strongly a tablet is put off while its rate is below its peak to come.
-	patience   = 3.5
-	worthPower = 1.0
+	patience = 3.5
 
 	// shortestStay is assumed of a tablet that names less.
 	shortestStay = 2

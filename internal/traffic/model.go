@@ -20,6 +20,7 @@ const (
 // near ones, on roughly the quickest way.
 type Model struct {
 	graph *Graph
+	focus float64
 	seed  draw.Seed
 	// places are the junctions where trips begin and end, and signs lead to each.
 	places []int32
@@ -35,14 +36,15 @@ type demand struct {
 	next  []draw.Urn // for each place, where to go from there
 }
 
-// NewModel prepares the routes between places that are spread over the graph.
-func NewModel(graph *Graph, seed draw.Seed) (*Model, error) {
+// NewModel prepares the routes between places that are spread over the graph. focus is how strongly
+// trips are drawn downtown, where 1 is an ordinary city.
+func NewModel(graph *Graph, focus float64, seed draw.Seed) (*Model, error) {
 	core := graph.Core()
 	if len(core) < 2 {
 		return nil, errors.New("the map has no two junctions with a way there and back")
 	}
 	seed.For("places").Rand().Shuffle(len(core), func(i, j int) { core[i], core[j] = core[j], core[i] })
-	m := &Model{graph: graph, seed: seed, places: core[:min(len(core), mostPlaces, 2+mostSignposts/len(graph.Points))]}
+	m := &Model{graph: graph, focus: focus, seed: seed, places: core[:min(len(core), mostPlaces, 2+mostSignposts/len(graph.Points))]}
 	m.signs = make([][]int32, len(m.places))
 	parallel.For(len(m.places), func(place int) {
 		taste := seed.For("routes").Item(place)
@@ -60,7 +62,7 @@ func (m *Model) newDemand(seed draw.Seed) demand {
 	downtown := r.IntN(count)
 	pull := make([]float64, count)
 	for place := range pull {
-		pull[place] = math.Exp(r.NormFloat64()) * (1 + 4*math.Exp(-m.distance(place, downtown)/tripScaleM))
+		pull[place] = math.Exp(r.NormFloat64()) * math.Pow(1+4*math.Exp(-m.distance(place, downtown)/tripScaleM), m.focus)
 	}
 	d := demand{seed: seed, start: draw.NewUrn(count, func(place int) float64 { return pull[place] })}
 	for from := range count {
