@@ -79,6 +79,8 @@ are about to go dark. It was not built.
 
 ## Moving little while power may return
 
+This rule was later [taken out](#early-chunks-wait-for-nothing).
+
 Early copies are 5.4% of the lost bytes in the reference city, and a fifth in a catalogue of short titles. The planner's weights had been bent to keep that under 5%.
 
 | option | verdict |
@@ -102,6 +104,51 @@ The price is `repair_early_s`. The least valuable early copies now wait for the 
 | settling after a rollback | The schedule asks for the next plan, and then demands the whole catalogue |
 | seeds | 20 and 25 again |
 | the checker's targets | It works out from the planned shares how many copies can be extra. The planner's figure can only raise a target |
+
+## Early chunks wait for nothing
+
+The 4% rule met its target by making passengers pay. In the town of `TestPowerCut`, early chunks took 1,024 s where they had taken 143 s. We dropped the
+target and the rule, and the test has its first bound again. The reference city loses nothing by it: its early copies are 3.9% of the lost bytes, which is within the rule.
+The town now moves 24% of them if power returns.
+
+Reading the leader for other waits, we found two. A loss during a pending bulk waited for all of it, so such a round now ends. And each cut started the grace
+period afresh, so a district that failed every twelve minutes kept a dead access point's late chunks from ever being replaced. A cut now does that once.
+
+## Sites that can't take their part
+
+With 2% of the backhauls slow or cut and some disks wiped, `repair_full_s` was null on 1,000 points while the leader said "repaired", and on 3,000 `repair_early_s` was too.
+Both the figure and the system were wrong, and for one reason. A target was capped at the number of reachable access points, so a chunk that nearly all held had to be on *every* one.
+
+- The figure took a wiped site for reachable, and so wanted those chunks on it, a day before it would be refilled. The leader had rightly left it out.
+- The leader did wait for slow sites. On 3,000 points the last 831 MB of early copies took nine rounds and 1,122 s, and the wiped sites were back before that.
+- A site with no disk could never take them, so the leader reported a shortfall for good.
+
+| option | verdict |
+| --- | --- |
+| Treat such sites as down | Their copies are real, and they are often on busy roads. Replacing 2% of the fleet, while it still serves, would use a third of the reserve |
+| Lower the cap by their number | A chunk would then pass for whole with a copy missing on a healthy site, wherever a slow one held it |
+| Judge by idle backhaul | A healthy, saturated site reports as little as a slow one, and the set would change from round to round |
+| Record in the placement who is let off | A new stored format, and the figure would rest on the leader's word |
+| **A chunk is at its target once every site but the exempt holds it** | Kept. Slowness goes by the measured rate of the whole link, so the figure can work out the same set from the scenario alone |
+
+Our first version still gave slow sites stand-ins in proportion to their pace, and whatever was left when others were full. In a town of 200 with nine very slow links,
+the bulk then took 11 hours. They are now asked only once a pass without them has found nothing to do. That was not the whole cause: that town had lost 6.5%, more than its
+fast sites had room for, and such a repair still goes at the slow sites' pace. The other choice is to report a shortfall with room left.
+
+One run on 1,000 points never ended. A chunk came from a feed with a very slow uplink, and two thirds of it counted as enough gain to supersede, which threw the part away: over 60 rounds
+for one chunk before we stopped it. A part of a chunk now counts for nothing, and slow sites feed nobody.
+
+When half of the lost sites came back, taking them back replaced the pending bulk and discarded what it had filled, twice. Ending the round instead keeps it:
+on 1,000 points the bytes moved fell from 2.1 TB to 1.7.
+
+## Retired during a hold
+
+The census skipped retired access points, on the ground that a plan would follow. Under a hold none does. A repair that something else set off did worse: it emptied a retired
+site with its first placement, before the late chunks had been replaced. Such a site is now unconfirmed, like a lost one, which also lets extra copies make way. It keeps its share until
+the planner finds nothing missing.
+
+Seeded runs of holds, thefts, retirements and additions, judged by the holders' own offers, then found that a site brought back under a hold was not asked for a chunk that only it lacked.
+From reading, the last plan was compared with the fleet by the *number* of retired sites, so swapping one for another was never planned for.
 
 ## Views outside the dark area
 They get later for half an hour after the cut, and repair does not help. At full size the five districts beside the dark area stall 3 to 12%: views that
