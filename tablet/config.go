@@ -84,12 +84,14 @@ const (
 	Passed   Source = "passed"   // relayed or staged by an access point
 	Cellular Source = "cellular" // the origin
 	Kept     Source = "kept"     // still on the tablet, from the radio during an earlier view
+	// KeptCellular is as Kept, for a chunk of which some came over cellular.
+	KeptCellular Source = "kept_cellular"
 )
 
 // Transfer is one piece of a chunk, with the times of its first and last byte.
 type Transfer struct {
 	Source Source
-	AP     int32 // Unknown for Cellular and Kept
+	AP     int32 // Unknown for Cellular, Kept and KeptCellular
 	// Label is the one that the view was opened with, and Track the path of a media playlist.
 	Label        int32
 	Title, Track string

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"sync/atomic"
 	"time"
 
 	"velmora.example/roadside.git/internal/apapi"
@@ -47,6 +48,8 @@ type get struct {
 	sent, heard time.Time
 	// admittedAfter is 0 until the access point has said yes.
 	admittedAfter time.Duration
+	// received is the bytes that it has brought so far, for others than its task to read.
+	received atomic.Int64
 }
 
 // start carries out an order for a get.
@@ -79,6 +82,15 @@ func (s *stream) start(order fetch.Get) {
 		t.held.reserve(-coming)
 		s.ended(g, err)
 	})
+}
+
+// reportCellular tells package fetch how far the cellular get has come, which is how it measures the link.
+func (s *stream) reportCellular() {
+	for _, g := range s.gets {
+		if g.Cellular {
+			s.fetch.Received(g.received.Load())
+		}
+	}
 }
 
 // neglected gives the seconds for which the player has been stalled on a chunk with no get under way.
@@ -168,6 +180,7 @@ func (g *get) receive(body io.ReadCloser, progress func()) error {
 				g.transfer.First = g.heard
 			}
 			g.bytes, g.transfer.Bytes, g.transfer.Last = g.bytes[:len(g.bytes)+n], g.transfer.Bytes+int64(n), g.heard
+			g.received.Add(int64(n))
 			progress()
 		}
 		if err != nil && len(g.bytes) < cap(g.bytes) {

@@ -23,10 +23,11 @@ type holding struct {
 	title.Chunk
 	pins  int
 	loose *list.Element
-	// byRadio names the chunk that these bytes came as, if they came wholly by radio, and view
+	// cameAs names the chunk that these bytes came as, and keptAs says whether wholly by radio. view is
 	// the last view that was credited with them.
-	byRadio chunk.ID
-	view    uint64
+	cameAs chunk.ID
+	keptAs Source
+	view   uint64
 }
 
 // add stores a verified chunk, unpinned, unless it is there already.

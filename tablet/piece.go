@@ -121,8 +121,10 @@ func (s *stream) keep(g *get) {
 		t.stopStreams()
 		return
 	}
-	if !g.Cellular {
-		held.byRadio, held.view = g.Request.Chunk, s.view.id
+	held.cameAs, held.view = g.Request.Chunk, s.view.id
+	held.keptAs = Kept
+	if g.Cellular {
+		held.keptAs = KeptCellular
 	}
 	if !s.stopped {
 		s.pin(g.Request.Chunk.Index, held)

@@ -107,9 +107,9 @@ func (s *stream) adoptHeld(room int64) {
 		}
 		s.pin(i, held)
 		s.fetch.Holds(fetch.Part{Index: i})
-		if held.byRadio == (chunk.ID{Track: s.track.ID, Index: i}) && held.view != s.view.id {
+		if held.cameAs == (chunk.ID{Track: s.track.ID, Index: i}) && held.view != s.view.id {
 			held.view = s.view.id
-			kept := s.transfer(i, Kept, Unknown)
+			kept := s.transfer(i, held.keptAs, Unknown)
 			kept.Bytes, kept.First, kept.Last = int64(held.Size), now, now
 			t.cfg.Observer.transfers(kept)
 		}
@@ -145,6 +145,7 @@ func (s *stream) step() {
 	}
 	s.notePause()
 	t.refreshForecast()
+	s.reportCellular()
 	orders := s.fetch.Step(now)
 	for _, part := range orders.Drops {
 		s.drop(part.Index)

@@ -20,8 +20,6 @@ const (
 	tabletSilence = 8 * time.Second
 	// A tablet makes about one request a second, and a few dozen on joining.
 	requestsPerSecond, requestBurst = 250, 500
-	// queueTime bounds, in seconds at a link's rate, the bytes that a verdict can be stuck behind.
-	queueTime = 0.02
 )
 
 // A vehicle leaves without closing its connection, which these probes find out in seconds.
@@ -32,6 +30,7 @@ type contacts struct {
 	net.Listener
 	sendBuffer int
 	linkRate   float64
+	radioRTT   float64
 	ended      func(tablet serve.Tablet, enter, leave time.Time)
 	open       sync.Map // remote address to *contact
 }
@@ -42,6 +41,7 @@ type contact struct {
 	owner   *contacts
 	limiter *rate.Limiter
 	blobs   *blobAllowance
+	link    *airlink
 	enter   time.Time
 
 	mu     sync.Mutex
@@ -61,6 +61,7 @@ func (cs *contacts) Accept() (net.Conn, error) {
 	wire.GiveUpAfter(conn, wire.DefaultStall)
 	c := &contact{Conn: newBatcher(conn), socket: conn, owner: cs, limiter: rate.NewLimiter(requestsPerSecond, requestBurst), enter: time.Now()}
 	c.blobs = newBlobAllowance(cs.linkRate)
+	c.link = newAirlink(conn, cs.sendBuffer, cs.radioRTT)
 	cs.open.Store(conn.RemoteAddr().String(), c)
 	return c, nil
 }
@@ -87,15 +88,18 @@ func (cs *contacts) tablet(r *http.Request, named serve.Tablet) serve.Tablet {
 	return c.tablet
 }
 
+func (cs *contacts) airlink(r *http.Request) *airlink {
+	c, open := cs.of(r)
+	if !open { // Nothing can be sent any more.
+		return newAirlink(nil, 0, 0)
+	}
+	return c.link
+}
+
 // delay gives the seconds that a request's connection now spends in queues, there and back.
 func (cs *contacts) delay(r *http.Request) (seconds float64) {
-	if c, ok := cs.of(r); ok {
-		wire.OnSocket(c.socket, func(fd int) {
-			least, now := roundTrips(fd)
-			seconds = now - least
-		})
-	}
-	return seconds
+	state := cs.airlink(r).state()
+	return state.trip - state.leastTrip
 }
 
 // limit answers 429 to a connection that asks too often.

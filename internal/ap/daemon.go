@@ -88,6 +88,7 @@ type Daemon struct {
 	sends     map[serve.Ticket]*send
 	pulls     map[chunk.ID]*transfer
 	granted   []*transfer
+	sending   []*send // those of granted that have the radio
 	late      float32
 
 	filling  int
@@ -117,7 +118,7 @@ func New(cfg Config) (*Daemon, error) {
 	d.followBackhaul()
 	d.uplink.configure(cfg.Links.BackhaulRate)
 	sendBuffer := min(max(cfg.Links.LinkRate*queueTime, usualWindow), largestWindow)
-	d.contacts = &contacts{Listener: cfg.Listener, sendBuffer: int(sendBuffer), linkRate: cfg.Links.LinkRate, ended: d.reportContact}
+	d.contacts = &contacts{Listener: cfg.Listener, sendBuffer: int(sendBuffer), linkRate: cfg.Links.LinkRate, radioRTT: cfg.Links.RadioRTT, ended: d.reportContact}
 	d.blobs.radio = rate.NewLimiter(rate.Limit(cfg.Links.RadioRate*blobsOfRadio), blobBurst)
 	d.metrics = newMetrics(d)
 	d.lookups = d.gate("lookup", mostErrands)

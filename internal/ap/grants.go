@@ -2,6 +2,7 @@ package ap
 
 import (
 	"context"
+	"slices"
 	"time"
 
 	"velmora.example/roadside.git/internal/apapi"
@@ -19,6 +20,12 @@ type transfer struct {
 // before unlocking.
 func (d *Daemon) step() {
 	now := d.now()
+	for _, s := range d.sending { // One whose write is stuck can't measure itself.
+		if s.link.silent() {
+			got := s.link.look(0)
+			d.scheduler.Carried(now, s.ticket, got.bytes, got.seconds)
+		}
+	}
 	d.scheduler.SetSpareRoom(d.spareRoom())
 	g := d.scheduler.Step(now)
 	for _, id := range g.Evicted {
@@ -35,8 +42,26 @@ func (d *Daemon) step() {
 			delete(d.pulls, id)
 		}
 	}
+	d.setTurns(g.Sends) // before a valve lets a send go
 	d.setValves(g)
-	d.wake.Reset(seconds(g.Wake - now))
+	wait := seconds(g.Wake - now)
+	if len(d.sending) > 0 {
+		wait = min(wait, quietLimit)
+	}
+	d.wake.Reset(wait)
+}
+
+// setTurns tells the tablets' links which of them have the radio.
+func (d *Daemon) setTurns(granted []serve.Send) {
+	before := d.sending
+	d.sending = make([]*send, len(granted))
+	for i, g := range granted {
+		d.sending[i] = d.sends[g.Ticket]
+		d.sending[i].link.setTurn(true)
+	}
+	for _, old := range before {
+		old.link.setTurn(slices.ContainsFunc(d.sending, func(s *send) bool { return s.link == old.link }))
+	}
 }
 
 func (d *Daemon) setValves(g *serve.Grants) {

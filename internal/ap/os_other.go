@@ -2,5 +2,6 @@
 
 package ap
 
-// roundTrips are not known here, so the configured round trip and rate hold.
-func roundTrips(int) (least, now float64) { return 0, 0 }
+// stateOf knows nothing here. So the configured round trip holds, and bytes count as arrived once
+// the socket's small buffer has taken them.
+func stateOf(int) socketState { return socketState{} }

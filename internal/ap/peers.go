@@ -8,6 +8,7 @@ import (
 	"velmora.example/roadside.git/internal/apapi"
 	"velmora.example/roadside.git/internal/holder"
 	"velmora.example/roadside.git/internal/serve"
+	"velmora.example/roadside.git/internal/store"
 )
 
 const (
@@ -48,12 +49,30 @@ func (d *Daemon) upload(w http.ResponseWriter, r *http.Request) error {
 	request.Admit(w, apapi.Answer{}, size)
 	out := newStream(w, uploadStall, func() {})
 	defer out.close()
-	sent := d.metrics.sentBytes.WithLabelValues("peer")
-	part := span{request.Request.From, request.End(size), pieceFor(d.backhaul.rate())}
-	_ = d.pour(r.Context(), out, reader, part, &d.uplink.valve, func(n int) { // If it fails, the peer sees a short body.
-		sent.Add(float64(n))
+	_ = d.pour(r, out, reader, request.Request.From, request.End(size)) // If it fails, the peer sees a short body.
+	return nil
+}
+
+// pour writes a range of a chunk at the uplink's pace.
+func (d *Daemon) pour(r *http.Request, out *stream, reader *store.Reader, from, to int64) error {
+	sent, most := d.metrics.sentBytes.WithLabelValues("peer"), pieceFor(d.backhaul.rate())
+	for from < to {
+		piece, err := d.slice(reader, from, min(most, to-from))
+		if err != nil {
+			return err
+		}
+		// Paying first keeps an upload from ending, and giving up its place, a piece too early.
+		d.uplink.pay(len(piece))
+		if err := d.uplink.wait(r.Context()); err != nil {
+			return err
+		}
+		if err := out.write(piece); err != nil {
+			return err
+		}
+		from += int64(len(piece))
+		sent.Add(float64(len(piece)))
 		d.uplink.hear(d.contacts.delay(r))
-	})
+	}
 	return nil
 }
 

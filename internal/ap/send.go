@@ -20,10 +20,11 @@ const (
 	stallLimit = 1500 * time.Millisecond
 )
 
-// A send is one request for a chunk.
+// A send is one request for a chunk. It pays nothing to its valve, which only says whose turn it is.
 type send struct {
 	transfer
 	apapi.ChunkRequest
+	link   *airlink
 	ticket serve.Ticket
 	answer apapi.Answer
 	size   int64
@@ -39,7 +40,7 @@ func (d *Daemon) serveChunk(w http.ResponseWriter, r *http.Request) error {
 	}
 	ctx, cancel := context.WithCancelCause(r.Context())
 	defer cancel(nil)
-	s := &send{ChunkRequest: request}
+	s := &send{ChunkRequest: request, link: d.contacts.airlink(r)}
 	s.cancel, s.Tablet = cancel, d.contacts.tablet(r, s.Tablet)
 	if err := d.meet(ctx, s.Record, nil); err != nil {
 		return err
@@ -174,38 +175,17 @@ func (d *Daemon) deliver(ctx context.Context, w http.ResponseWriter, s *send, re
 	if told != nil {
 		return told
 	}
-	sent := d.metrics.sent(s.answer.Placed)
-	return d.pour(ctx, out, reader, span{s.Request.From, s.End(s.size), pieceFor(d.cfg.Links.LinkRate)}, &s.valve, func(n int) {
-		sent.Add(float64(n))
-		d.mu.Lock()
-		defer d.mu.Unlock()
-		d.scheduler.Sent(s.ticket, float64(n))
-	})
+	return d.transmit(ctx, out, reader, s)
 }
 
-// span is a range of a chunk, and how much of it to move at once.
-type span struct{ from, to, piece int64 }
-
-// pour writes a span of a chunk through a valve.
-func (d *Daemon) pour(ctx context.Context, out *stream, reader *store.Reader, s span, v *valve, sent func(int)) error {
-	for s.from < s.to {
-		piece, err := reader.Slice(s.from, min(s.piece, s.to-s.from))
-		if err != nil {
-			d.lost(reader.Chunk().ID, err)
-			return apapi.Refusal{Verdict: serve.NotHeld}
-		}
-		// Paying first keeps a send from ending, and giving up its airtime, a piece too early.
-		v.pay(len(piece))
-		if err := v.wait(ctx); err != nil {
-			return err
-		}
-		if err := out.write(piece); err != nil {
-			return err
-		}
-		s.from += int64(len(piece))
-		sent(len(piece))
+// slice reads a part of an open chunk, and withdraws the chunk if that fails.
+func (d *Daemon) slice(reader *store.Reader, from, size int64) ([]byte, error) {
+	piece, err := reader.Slice(from, size)
+	if err != nil {
+		d.lost(reader.Chunk().ID, err)
+		return nil, apapi.Refusal{Verdict: serve.NotHeld}
 	}
-	return nil
+	return piece, nil
 }
 
 // open verifies a stored chunk, and withdraws it if it fails.

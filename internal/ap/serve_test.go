@@ -129,7 +129,7 @@ func TestAccessPointThatCannotSwitchServesNoPlacedCopies(t *testing.T) {
 func TestASwitchWithdrawsTheSendsOfCopiesThatItDrops(t *testing.T) {
 	t.Parallel()
 	o := newOrigin(t)
-	s := o.site(0, func(c *Config) { c.Links.RadioRate, c.Links.LinkRate = 100, 100 })
+	s := o.site(0, radioOf(100))
 	dropped, next := o.publish("a", 1, 1, smallestPiece), o.publish("b", 1, 1, 1000)
 	r := request(dropped.chunk(0), false)
 	r.Within, r.Stay = 600, 600
@@ -158,7 +158,7 @@ func TestReencodedTitleNeverMixesWithTheOldVersion(t *testing.T) {
 func TestOverloadedRadioRefusesWithAReasonAndKeepsQueuedRequestsAlive(t *testing.T) {
 	t.Parallel()
 	o := newOrigin(t)
-	s := o.site(0, func(c *Config) { c.Links.RadioRate, c.Links.LinkRate = 10_000, 10_000 })
+	s := o.site(0, radioOf(10_000))
 	f := o.publish("a", 1, 3, 15_000)
 	record := o.place(0, 1, o.part(holder.Origin, f))
 	first, err := s.visit(1, record).ask(request(f.chunk(0), false))
@@ -174,7 +174,7 @@ func TestOverloadedRadioRefusesWithAReasonAndKeepsQueuedRequestsAlive(t *testing
 func TestVerdictDoesNotWaitForTheFirstPiece(t *testing.T) {
 	t.Parallel()
 	o := newOrigin(t)
-	s, f := o.site(2, func(c *Config) { c.Links.RadioRate, c.Links.LinkRate = 50, 50 }), o.publish("a", 1, 1, smallestPiece)
+	s, f := o.site(2, radioOf(50)), o.publish("a", 1, 1, smallestPiece)
 	record := o.place(2, 1, o.part(holder.Origin, f))
 	r := request(f.chunk(0), false)
 	r.Within, r.Stay = 600, 600

@@ -4,6 +4,7 @@ import (
 	"context"
 	"io"
 	"log/slog"
+	"net/http"
 	"strconv"
 	"sync"
 	"testing"
@@ -13,7 +14,9 @@ import (
 	"velmora.example/roadside.git/internal/apapi"
 	"velmora.example/roadside.git/internal/chunk"
 	"velmora.example/roadside.git/internal/placement"
+	"velmora.example/roadside.git/internal/scenario"
 	"velmora.example/roadside.git/internal/serve"
+	"velmora.example/roadside.git/internal/shape"
 )
 
 var quietLog = slog.NewLogLogger(slog.DiscardHandler, slog.LevelDebug)
@@ -48,6 +51,22 @@ func (o *testOrigin) site(index int, options ...func(*Config)) *site {
 	o.announce(index, s.config.Address)
 	eventually(o.t, func() bool { return s.ready(o.t.Context()) == nil })
 	return s
+}
+
+// radioOf gives a site a radio that really has the given rate, in bytes a second, and serves one tablet at a time.
+func radioOf(rate float64) func(*Config) {
+	return func(c *Config) {
+		c.Links.RadioRate, c.Links.LinkRate = rate, rate
+		radio := []*shape.Pipe{shape.NewRadio(3e6, rate/scenario.Payload)}
+		c.WrapHandler = func(next http.Handler) http.Handler {
+			return shape.Handler(next, func(r *http.Request) []*shape.Pipe {
+				if apapi.IsChunk(r) {
+					return radio
+				}
+				return nil
+			})
+		}
+	}
 }
 
 func (s *site) start() {

@@ -43,8 +43,7 @@ func (w *window) fit(ctx context.Context, rate, rtt float64) context.Context {
 func (w *window) resize(fd int, rate, rtt float64) {
 	packet, _ := syscall.GetsockoptInt(fd, syscall.IPPROTO_TCP, syscall.TCP_MAXSEG)
 	doubled, _ := syscall.GetsockoptInt(fd, syscall.SOL_SOCKET, syscall.SO_RCVBUF)
-	least, _ := roundTrips(fd)
-	inFlight := rate * (cmp.Or(least, rtt) + windowSlack)
+	inFlight := rate * (cmp.Or(stateOf(fd).leastTrip, rtt) + windowSlack)
 	size := max(int(min(inFlight, largestWindow)), min(fewestPackets*packet, usualWindow))
 	w.owed.Store(0)
 	if 3*size < 2*doubled && doubled < 3*size {

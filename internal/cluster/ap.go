@@ -51,13 +51,13 @@ func openAP(ctx context.Context, s *spec, record history.Sink) (_ daemon, err er
 	scale := shape.Scale(s.Physics.ChunkBytes)
 	n := &apNode{
 		spec: s, uplink: shape.NewPipe(scale, shape.Unlimited), downlink: shape.NewPipe(scale, shape.Unlimited),
-		radio: shape.NewPipe(scale, scenario.BytesPerSecond(s.Physics.RadioAPMbps)), offersChanged: make(chan time.Time, 1),
+		radio: shape.NewRadio(scale, scenario.BytesPerSecond(s.Physics.RadioAPMbps)), offersChanged: make(chan time.Time, 1),
 	}
-	n.backhaul = shape.NewLink(ctx, shape.Config{Scale: scale, Up: []*shape.Pipe{n.uplink}, Down: []*shape.Pipe{n.downlink}})
+	n.backhaul = shape.NewLink(ctx, shape.Config{Scale: scale, Up: []*shape.Pipe{n.uplink}, Down: []*shape.Pipe{n.downlink}, OnControl: n.traceControl})
 	config := ap.Config{
 		Dir: s.Dir, Origins: s.Origins, Address: s.Address, Quota: s.quota(),
 		Links: serve.Config{
-			RadioRate: scenario.BytesPerSecond(s.Physics.RadioAPMbps), LinkRate: scenario.BytesPerSecond(s.Physics.RadioLinkMbps),
+			RadioRate: s.RadioGuess * scenario.BytesPerSecond(s.Physics.RadioAPMbps), LinkRate: s.RadioGuess * scenario.BytesPerSecond(s.Physics.RadioLinkMbps),
 			BackhaulRate: scenario.BytesPerSecond(s.Physics.BackhaulMbps), RadioRTT: s.Physics.RadioRTTMs / 1000, BackhaulRTT: s.Physics.BackhaulRTTMs / 1000,
 		},
 		Dial: n.backhaul.Dial, PromptBlobs: !s.KernelShaped, History: record,
@@ -65,7 +65,7 @@ func openAP(ctx context.Context, s *spec, record history.Sink) (_ daemon, err er
 		WrapTransport: func(next http.RoundTripper) http.RoundTripper {
 			return &depot{s.Depot, &n.shaped, n.backhaul.Transport(next, IsChunk)}
 		},
-		WrapHandler: func(next http.Handler) http.Handler { return shape.Handler(next, n.pipeFor) },
+		WrapHandler: func(next http.Handler) http.Handler { return shape.Handler(next, n.pipesFor) },
 	}
 	if score.Audited(int32(s.Index)) {
 		config.OnOffers = n.noteOffers
@@ -83,12 +83,15 @@ func openAP(ctx context.Context, s *spec, record history.Sink) (_ daemon, err er
 	return n, err
 }
 
-func (n *apNode) pipeFor(r *http.Request) *shape.Pipe {
+func (n *apNode) pipesFor(r *http.Request) []*shape.Pipe {
 	switch {
 	case apapi.IsPeerChunk(r):
-		return n.uplink
+		return []*shape.Pipe{n.uplink}
 	case apapi.IsChunk(r):
-		return n.radio
+		signal := passOf(r).Signal(&n.Physics)
+		// A tablet is sent one chunk at a time, so each answer can have a pipe of its own for the link.
+		link := shape.NewRadio(shape.Scale(n.Physics.ChunkBytes), scenario.BytesPerSecond(n.Physics.RadioLinkMbps))
+		return []*shape.Pipe{n.radio.At(signal), link.At(signal)}
 	}
 	return nil
 }
@@ -145,6 +148,15 @@ func (n *apNode) traceTransfer(t ap.Transfer) {
 	n.record(trace.Entry{Transfer: &trace.Transfer{
 		Kind: kind, AP: int32(n.Index), From: t.From, Chunk: t.Chunk, First: trace.At(t.First), Last: trace.At(t.Last), Bytes: t.Bytes,
 	}})
+}
+
+// traceControl leaves out handshakes with peers, which tell it nothing of the city.
+func (n *apNode) traceControl(c shape.Control) {
+	if slices.Contains(n.Origins, c.From) && n.shaped.Load() {
+		n.record(trace.Entry{Transfer: &trace.Transfer{
+			Kind: score.ControlBytes, AP: int32(n.Index), View: score.None, From: score.Origin, First: trace.At(c.First), Last: trace.At(c.Last), Bytes: c.Bytes,
+		}})
+	}
 }
 
 func (n *apNode) record(e trace.Entry) {

@@ -51,6 +51,8 @@ type Config struct {
 	// KernelBackhaul, above 0, has the kernel shape each backhaul, at this multiple of the rate that
 	// the access point was configured with. It needs Namespaces.
 	KernelBackhaul float64
+	// RadioGuess is the radio rate that access points are configured with, as a multiple of the real one. 0 means 1.
+	RadioGuess float64
 }
 
 // Cluster is a running cluster, or this machine's part of one.
@@ -165,8 +167,8 @@ func (c *Cluster) Shape(ctx context.Context) error {
 	return each(c.APs, func(n *Node) error { return n.host.Limit(ctx, n.backhaul*c.config.KernelBackhaul, queueSeconds) })
 }
 
-// Foretell tells the shapers when access points, by address, will have no power or no backhaul.
-// No byte then crosses such a link, however late its processes hear of PowerOff or SetBackhaul.
+// Foretell tells the shapers when access points, by address, will have no power, no backhaul or a slow one.
+// No chunk then beats such a link, however late its processes hear of PowerOff or SetBackhaul.
 func (c *Cluster) Foretell(outages map[string][]shape.Outage) {
 	c.change(func() { c.outages = outages })
 }

@@ -32,14 +32,14 @@ func openOrigin(ctx context.Context, s *spec, record history.Sink) (daemon, erro
 	n.node, err = origin.New(ctx, origin.Config{
 		Storage: origin.Storage{Dir: s.Dir}, Authority: authority, Listen: s.Listen, Peers: s.Origins, Number: s.Index + 1,
 		RequestsPerSecond: sharedAddressRate, History: record, Mount: fleet.Config{Grace: s.Grace, History: record}.Mount,
-		WrapHandler: func(next http.Handler) http.Handler { return shape.Handler(next, n.pipeFor) },
+		WrapHandler: func(next http.Handler) http.Handler { return shape.Handler(next, n.pipesFor) },
 	})
 	return n, err
 }
 
-func (n *originNode) pipeFor(r *http.Request) *shape.Pipe {
+func (n *originNode) pipesFor(r *http.Request) []*shape.Pipe {
 	if IsChunk(r) {
-		return n.out
+		return []*shape.Pipe{n.out}
 	}
 	return nil
 }

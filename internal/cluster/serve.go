@@ -42,6 +42,7 @@ type spec struct {
 	Grace           time.Duration
 	Neighbours      int // the access points on this machine
 	KernelShaped    bool
+	RadioGuess      float64
 }
 
 // quota is at least the one byte that a store needs, so that a scenario may give a site no disk.

@@ -1,15 +1,18 @@
 package drill
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"net/http"
+	"sort"
 	"sync"
 	"time"
 
 	"velmora.example/roadside.git/internal/cluster"
 	"velmora.example/roadside.git/internal/pause"
 	"velmora.example/roadside.git/internal/scenario"
+	"velmora.example/roadside.git/internal/score"
 	"velmora.example/roadside.git/internal/shape"
 	"velmora.example/roadside.git/tablet"
 )
@@ -82,7 +85,8 @@ func (a *airwaves) setDark(ap int32, dark bool) {
 
 // join waits for an access point to have power, and for the time that joining takes. The link ends
 // with ctx.
-func (a *airwaves) join(ctx context.Context, ap int32, pipe *shape.Pipe) (tablet.Link, error) {
+func (a *airwaves) join(ctx context.Context, pass cluster.Pass, onControl func(shape.Control)) (tablet.Link, error) {
+	ap := pass.Contact.AP
 	r := &a.radios[ap]
 	a.mu.Lock()
 	dark := r.dark
@@ -97,10 +101,12 @@ func (a *airwaves) join(ctx context.Context, ap int32, pipe *shape.Pipe) (tablet
 	if !pause.For(ctx, duration(a.city.JoinS)) {
 		return tablet.Link{}, context.Cause(ctx)
 	}
-	link := shape.NewLink(ctx, shape.Config{Scale: a.scale, RTT: duration(a.city.RadioRTTMs / 1000), Down: []*shape.Pipe{pipe}})
+	signal := pass.Signal(&a.city.Physics)
+	down := []*shape.Pipe{shape.NewRadio(a.scale, scenario.BytesPerSecond(a.city.RadioLinkMbps)).At(signal)}
 	if r.total != nil {
-		link.SetDown(pipe, r.total)
+		down = append(down, r.total.At(signal))
 	}
+	link := shape.NewLink(ctx, shape.Config{Scale: a.scale, RTT: duration(a.city.RadioRTTMs / 1000), Down: down, OnControl: onControl})
 	a.mu.Lock()
 	defer a.mu.Unlock()
 	link.Silence(shape.Everywhere, r.dark != nil)
@@ -113,44 +119,71 @@ func (a *airwaves) join(ctx context.Context, ap int32, pipe *shape.Pipe) (tablet
 		defer a.mu.Unlock()
 		delete(r.joined, link)
 	})
-	return over(link), nil
+	return tablet.Link{Dial: link.Dial, Wrap: func(next http.RoundTripper) http.RoundTripper { return over(link).Wrap(pass.Transport(next)) }}, nil
 }
 
 func over(link *shape.Link) tablet.Link {
 	return tablet.Link{Dial: link.Dial, Wrap: func(next http.RoundTripper) http.RoundTripper { return link.Transport(next, cluster.IsChunk) }}
 }
 
-// equip gives a vehicle's way through the city, and its cellular link.
-func (a *airwaves) equip(ctx context.Context, vehicle *scenario.Vehicle, zero time.Time, address func(ap int32) string) (tablet.Replay, tablet.Link) {
-	city := a.city
-	radio, modem := a.pipe(city.RadioLinkMbps), a.pipe(city.CellularLinkMbps)
-	cellular := shape.NewLink(ctx, shape.Config{Scale: a.scale, RTT: duration(city.CellularRTTMs / 1000)})
-	enter := func(ap int32) { cellular.SetDown(modem, a.districts[city.APs[ap].District]) }
-	enter(0)
-	if len(vehicle.Contacts) > 0 {
-		enter(vehicle.Contacts[0].AP)
+// A controlSink hears of the control bytes that a tablet got from an access point, or with score.None over cellular.
+type controlSink func(ap int32, c shape.Control)
+
+func (sink controlSink) from(ap int32) func(shape.Control) {
+	if sink == nil {
+		return nil
 	}
+	return func(c shape.Control) { sink(ap, c) }
+}
+
+// equip gives a vehicle's way through the city, and its cellular link. The sink may be nil.
+func (a *airwaves) equip(ctx context.Context, vehicle *scenario.Vehicle, zero time.Time, address func(ap int32) string, sink controlSink) (tablet.Replay, tablet.Link) {
+	city := a.city
+	modem := shape.NewModem(a.scale, scenario.BytesPerSecond(city.CellularLinkMbps)).At(func() float64 { return lastEntered(vehicle, zero).Cellular() })
+	cellular := shape.NewLink(ctx, shape.Config{Scale: a.scale, RTT: duration(city.CellularRTTMs / 1000), OnControl: sink.from(score.None)})
+	enter := func(ap int32) { cellular.SetDown(modem, a.districts[city.APs[ap].District]) }
+	enter(lastEntered(vehicle, zero).AP)
 	replay := tablet.Replay{Start: zero, RouteKnown: vehicle.RouteKnown}
 	for _, c := range vehicle.Contacts {
 		replay.Stops = append(replay.Stops, tablet.Stop{AP: c.AP, Enter: duration(float64(c.Enter)), Leave: duration(float64(c.Leave)) - leaveAhead})
 	}
 	replay.Join = func(ctx context.Context, ap int32) (string, tablet.Link, error) {
 		enter(ap)
-		link, err := a.join(ctx, ap, radio)
+		link, err := a.join(ctx, cluster.Pass{Zero: zero, Contact: lastEntered(vehicle, zero)}, sink.from(ap))
 		return address(ap), link, err
 	}
 	return replay, over(cellular)
 }
 
+// lastEntered gives the contact that a vehicle last began, or else its first. One without any has
+// full signal by the first access point.
+func lastEntered(vehicle *scenario.Vehicle, zero time.Time) scenario.Contact {
+	contacts, now := vehicle.Contacts, time.Since(zero).Seconds()
+	if len(contacts) == 0 {
+		return scenario.Contact{}
+	}
+	// Times are rounded on their way to a timer, which may then fire just before them.
+	const rounding = 1e-6
+	next := sort.Search(len(contacts), func(i int) bool { return float64(contacts[i].Enter) > now+rounding })
+	return contacts[max(next-1, 0)]
+}
+
 // TabletConfig describes the tablet of a vehicle, with its radio and cellular links shaped. They
 // end with ctx.
 func (d *Drill) TabletConfig(ctx context.Context, vehicle *scenario.Vehicle) tablet.Config {
+	return d.tabletConfig(ctx, vehicle, nil)
+}
+
+func (d *Drill) tabletConfig(ctx context.Context, vehicle *scenario.Vehicle, sink controlSink) tablet.Config {
 	city := d.options.City
-	replay, cellular := d.airwaves.equip(ctx, vehicle, d.Zero, func(ap int32) string { return d.Cluster.APs[ap].Address })
+	replay, cellular := d.airwaves.equip(ctx, vehicle, d.Zero, func(ap int32) string { return d.Cluster.APs[ap].Address }, sink)
 	config := tablet.Config{
 		Bundle: d.Cluster.Bundle, Locator: replay, Physics: city.Physics, Shared: d.shared, Policy: d.options.Policy,
 		History: d.history.Record,
 	}
+	guess := cmp.Or(d.options.RadioGuess, 1)
+	config.Physics.RadioAPMbps *= guess
+	config.Physics.RadioLinkMbps *= guess
 	if city.CellularLinkMbps > 0 && city.CellularDistrictMbps > 0 {
 		config.Origins, config.Cellular = d.Cluster.OriginAddresses(), cellular
 	}

@@ -1,6 +1,7 @@
 package drill
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -23,26 +24,43 @@ const cutAhead = 0.1
 
 // foretell gives the shapers, and not the daemons behind them, the times of the scenario's outages.
 func (d *Drill) foretell() {
-	const year = 365 * 24 * 3600
-	events, backhauls := d.options.Live.Events, map[string][]shape.Outage{}
-	for i, cut := range events {
-		if due(cut) == cut.At {
-			continue
-		}
-		outage, power := shape.Outage{From: d.at(due(cut)), Until: d.at(cut.At + year)}, cut.Kind == scenario.APDown
-		if end := slices.IndexFunc(events[i:], func(e scenario.Event) bool {
-			powered, linked := e.Kind == scenario.APUp || e.Kind == scenario.APWiped, e.Kind == scenario.Backhaul && e.Value > 0
-			return e.Target == cut.Target && (power && powered || !power && linked)
-		}); end >= 0 {
-			outage.Until = d.at(events[i+end].At)
-		}
-		address := d.target(cut).Address
-		if backhauls[address] = append(backhauls[address], outage); power {
-			radio := &d.airwaves.radios[cut.Target]
+	city, events := d.options.City, d.options.Live.Events
+	fastest := slices.MaxFunc(city.APs, func(a, b scenario.AP) int { return cmp.Compare(a.BackhaulMbps, b.BackhaulMbps) }).BackhaulMbps
+	backhauls := map[string][]shape.Outage{}
+	add := func(e scenario.Event, later []scenario.Event) {
+		address, outage := d.target(e).Address, d.outage(e, later)
+		backhauls[address] = append(backhauls[address], outage)
+		if e.Kind == scenario.APDown {
+			radio := &d.airwaves.radios[e.Target]
 			radio.outages = append(radio.outages, outage)
 		}
 	}
+	for i, ap := range city.APs {
+		if ap.BackhaulMbps < fastest { // Its peers could read faster than it sends.
+			add(scenario.Event{Kind: scenario.Backhaul, Target: int32(i), Value: ap.BackhaulMbps}, events)
+		}
+	}
+	for i, e := range events {
+		if e.Kind == scenario.APDown || e.Kind == scenario.Backhaul {
+			add(e, events[i+1:])
+		}
+	}
 	d.Cluster.Foretell(backhauls)
+}
+
+// outage gives the time from a loss of power or a change of backhaul until a later event ends it.
+func (d *Drill) outage(begin scenario.Event, later []scenario.Event) shape.Outage {
+	const year = 365 * 24 * 3600
+	outage := shape.Outage{From: d.at(due(begin)), Until: d.at(begin.At + year)}
+	enders := []scenario.EventKind{scenario.APUp, scenario.APWiped}
+	if begin.Kind == scenario.Backhaul {
+		outage.Rate, enders = scenario.BytesPerSecond(begin.Value), []scenario.EventKind{scenario.Backhaul}
+	}
+	end := slices.IndexFunc(later, func(e scenario.Event) bool { return e.Target == begin.Target && slices.Contains(enders, e.Kind) })
+	if end >= 0 {
+		outage.Until = d.at(later[end].At)
+	}
+	return outage
 }
 
 // applyEvents applies the scenario's events as their times come, and returns after the last of them

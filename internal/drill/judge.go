@@ -26,6 +26,11 @@ type Result struct {
 	// Promises is the checker's judgement of each.
 	Promises [5]check.Verdict `json:"promises"`
 	Requests check.Requests   `json:"requests"`
+	// BrokenAdmissions is the share of admitted requests that were withdrawn, late or given up, of
+	// those that the tablet did not end by leaving or by a change of mind.
+	BrokenAdmissions float64 `json:"broken_admissions"`
+	// Notices says how soon tablets knew of the scenario's faults.
+	Notices []Notice `json:"notices,omitempty"`
 	// Placements counts those that became active after time 0.
 	Placements int `json:"placements"`
 
@@ -66,6 +71,7 @@ func Judge(city *scenario.City, live *scenario.Live, dir, logPath string) (_ *Re
 	for ap := range int32(len(city.APs)) {
 		j.feedHolds(j.offerings[ap])
 	}
+	j.feedHandovers()
 	j.result.Result = j.scorer.Result()
 	j.result.Seeks, j.result.SeekP50S, j.result.SeekP99S = len(j.seeks), score.Quantile(j.seeks, 0.5), score.Quantile(j.seeks, 0.99)
 	return &j.result, j.checkPromises(dir)
@@ -81,6 +87,8 @@ type judge struct {
 	scorer *score.Scorer
 	shard  *score.Shard
 	seeks  []float64
+	// pieces are those that tablets got, if the scenario has a ladder.
+	pieces []score.Row
 	result Result
 }
 
@@ -102,7 +110,7 @@ func (j *judge) checkPromises(dir string) error {
 			j.result.Placements++
 		}
 	}
-	return nil
+	return j.judgeAdmissions(histories, zero)
 }
 
 func find(dir, extension string) (paths []string, err error) {
@@ -162,13 +170,33 @@ func (j *judge) feedTransfer(t *trace.Transfer) {
 		Start: t.First.Since(j.run.Zero), End: t.Last.Since(j.run.Zero), Bytes: t.Bytes,
 	}
 	wanted := true
-	if t.Kind == score.Pull {
+	switch t.Kind {
+	case score.Fill, score.ControlBytes:
+	case score.Pull:
 		row.Title, wanted = j.titles[t.Chunk.Track]
-	} else if t.Kind != score.Fill {
+	default:
 		row.Title = j.live.Views[t.View].Title
+		if j.city.Rungs() > 1 {
+			j.pieces = append(j.pieces, row)
+		}
 	}
 	if wanted && row.Start >= 0 {
 		j.shard.Add(row)
+	}
+}
+
+// feedHandovers hands each chunk over as it becomes whole. A drill publishes only a ladder's first
+// rendition, so its tablets have nothing to hold out for.
+func (j *judge) feedHandovers() {
+	slices.SortStableFunc(j.pieces, func(a, b score.Row) int { return cmp.Compare(a.End, b.End) })
+	got := map[[2]int32]int64{}
+	for _, p := range j.pieces {
+		key := [2]int32{p.View, p.Chunk}
+		before := got[key]
+		got[key] += p.Bytes
+		if before < j.city.ChunkBytes && got[key] >= j.city.ChunkBytes {
+			j.shard.Add(score.Row{Kind: score.Handed, View: p.View, Title: p.Title, Chunk: p.Chunk, Start: p.End, End: p.End})
+		}
 	}
 }
 

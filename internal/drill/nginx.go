@@ -26,6 +26,7 @@ import (
 	"velmora.example/roadside.git/internal/pause"
 	"velmora.example/roadside.git/internal/plan"
 	"velmora.example/roadside.git/internal/plan/peer"
+	"velmora.example/roadside.git/internal/scenario"
 	"velmora.example/roadside.git/internal/score"
 	"velmora.example/roadside.git/internal/shape"
 	"velmora.example/roadside.git/internal/trace"
@@ -77,7 +78,7 @@ func playOnNginx(ctx context.Context, options Options) (err error) {
 	}
 	for i, ap := range city.APs {
 		d.backhauls = append(d.backhauls, d.airwaves.pipe(ap.BackhaulMbps))
-		d.airwaves.radios[i].total = d.airwaves.pipe(city.RadioAPMbps)
+		d.airwaves.radios[i].total = shape.NewRadio(d.airwaves.scale, scenario.BytesPerSecond(city.RadioAPMbps))
 	}
 	listener, err := wire.Listen(ctx, "127.0.0.1:0")
 	if err != nil {
@@ -217,7 +218,7 @@ func (d *cacheDrill) serveOrigin(w http.ResponseWriter, r *http.Request) {
 		http.NotFound(w, r)
 		return
 	}
-	shape.Handler(zeros, func(*http.Request) *shape.Pipe { return d.backhauls[ap] }).ServeHTTP(m, r)
+	shape.Handler(zeros, func(*http.Request) []*shape.Pipe { return d.backhauls[ap : ap+1] }).ServeHTTP(m, r)
 }
 
 // A meter traces each piece of a pull as it leaves the backhaul, since nginx passes it on at once.

@@ -56,7 +56,7 @@ func plainClient(link tablet.Link) *http.Client {
 }
 
 func (r *rider) ride(ctx context.Context, vehicle *scenario.Vehicle) {
-	replay, cellular := r.airwaves.equip(ctx, vehicle, r.Zero, func(ap int32) string { return r.caches[ap].Address })
+	replay, cellular := r.airwaves.equip(ctx, vehicle, r.Zero, func(ap int32) string { return r.caches[ap].Address }, nil)
 	r.cellular = plainClient(cellular)
 	go replay.Locate(ctx, func(inRange context.Context, c tablet.Contact) {
 		r.tell(ctx, func() {

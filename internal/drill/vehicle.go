@@ -4,6 +4,7 @@ import (
 	"context"
 	"log/slog"
 	"math/rand/v2"
+	"sort"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -12,6 +13,7 @@ import (
 	"velmora.example/roadside.git/internal/pause"
 	"velmora.example/roadside.git/internal/scenario"
 	"velmora.example/roadside.git/internal/score"
+	"velmora.example/roadside.git/internal/shape"
 	"velmora.example/roadside.git/internal/trace"
 	"velmora.example/roadside.git/tablet"
 )
@@ -26,6 +28,7 @@ const (
 
 var kinds = map[tablet.Source]score.Kind{
 	tablet.Placed: score.Placed, tablet.Passed: score.Passed, tablet.Cellular: score.Cellular, tablet.Kept: score.Kept,
+	tablet.KeptCellular: score.KeptCellular,
 }
 
 // drive runs every vehicle until the end of the scored window.
@@ -37,9 +40,9 @@ func (d *Drill) drive(ctx context.Context) error {
 	// These players only keep time. The run is scored from the trace.
 	players := score.New(city, live, nil)
 	group, ctx := errgroup.WithContext(ctx)
-	ride := func(vehicle int, observer tablet.Observer, passenger func(*tablet.Tablet)) {
+	ride := func(vehicle int, observer tablet.Observer, sink controlSink, passenger func(*tablet.Tablet)) {
 		group.Go(func() error {
-			config := d.TabletConfig(ctx, &live.Vehicles[vehicle])
+			config := d.tabletConfig(ctx, &live.Vehicles[vehicle], sink)
 			config.Seed, config.Observer = d.options.Seed<<32+uint64(vehicle), observer
 			config.History = d.recordsOf(vehicle).history.Record
 			t, err := tablet.New(config)
@@ -52,16 +55,31 @@ func (d *Drill) drive(ctx context.Context) error {
 		})
 	}
 	for i := d.options.Machines.This; i < len(live.Vehicles); i += d.options.drivers() {
-		ride(i, observe(d.recordsOf(i).trace), func(t *tablet.Tablet) {
+		ride(i, observe(d.recordsOf(i).trace), d.traceControl(i, views[i]), func(t *tablet.Tablet) {
 			for _, view := range views[i] {
 				d.watch(ctx, t, view, players.Player(view))
 			}
 		})
 		if i < d.options.Seekers {
-			ride(i, tablet.Observer{}, func(t *tablet.Tablet) { d.seek(ctx, t, rand.New(rand.NewPCG(d.options.Seed, uint64(i)))) })
+			ride(i, tablet.Observer{}, nil, func(t *tablet.Tablet) { d.seek(ctx, t, rand.New(rand.NewPCG(d.options.Seed, uint64(i)))) })
 		}
 	}
 	return group.Wait()
+}
+
+// traceControl logs a vehicle's control bytes under its present, last or first view. The log has no
+// place for those of a vehicle without one.
+func (d *Drill) traceControl(vehicle int, views []int32) controlSink {
+	if len(views) == 0 {
+		return nil
+	}
+	return func(ap int32, c shape.Control) {
+		at := c.First.Sub(d.Zero).Seconds()
+		next := sort.Search(len(views), func(i int) bool { return d.options.Live.Views[views[i]].Start > at })
+		d.recordsOf(vehicle).trace.Add(trace.Entry{Transfer: &trace.Transfer{
+			Kind: score.ControlBytes, AP: ap, View: views[max(next-1, 0)], First: trace.At(c.First), Last: trace.At(c.Last), Bytes: c.Bytes,
+		}})
+	}
 }
 
 func viewsByVehicle(live *scenario.Live) [][]int32 {

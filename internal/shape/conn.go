@@ -55,6 +55,7 @@ func (c *conn) Read(p []byte) (int, error) {
 	if lost := errors.Join(sleep(c.open, chargeControl(c.link.downPipes(), n)), c.link.open(c.open, c.addr)); lost != nil {
 		return 0, lost
 	}
+	c.link.meter.count(c.addr, n)
 	return n, err
 }
 

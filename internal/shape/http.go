@@ -5,6 +5,7 @@ import (
 	"errors"
 	"io"
 	"net/http"
+	"slices"
 )
 
 // Transport wraps the transport of a client that dials through the link. The bodies of the
@@ -25,7 +26,7 @@ func (t *transport) RoundTrip(r *http.Request) (*http.Response, error) {
 		return resp, err
 	}
 	ctx, cancel := t.link.during(r.Context())
-	b := &body{resp.Body, t.link, r.URL.Host, ctx, cancel}
+	b := &body{ReadCloser: resp.Body, link: t.link, addr: r.URL.Host, ctx: ctx, cancel: cancel}
 	t.link.hold(b, true)
 	resp.Body = b
 	return resp, nil
@@ -47,17 +48,39 @@ type body struct {
 	addr   string
 	ctx    context.Context
 	cancel context.CancelFunc
+	slowed *Pipe // nil while no outage slows it
 }
 
 func (b *body) Read(p []byte) (int, error) {
-	n, err := b.ReadCloser.Read(p[:min(len(p), b.link.scale.piece())])
+	l := b.link
+	n, err := b.ReadCloser.Read(p[:min(len(p), pieceFor(l.scale, b.pipes()))])
 	if n == 0 {
 		return 0, err
 	}
-	if lost := errors.Join(b.link.open(b.ctx, b.addr), passChunk(b.ctx, b.link.downPipes(), n), b.link.open(b.ctx, b.addr)); lost != nil {
+	l.meter.count(b.addr, -n)
+	rest := float64(n) * (1 - l.scale.control())
+	if b.slowed != nil { // The connection knows nothing of this pipe.
+		chargeControl([]*Pipe{b.slowed}, n)
+	}
+	if lost := errors.Join(l.open(b.ctx, b.addr), passChunk(b.ctx, b.pipes(), rest), l.open(b.ctx, b.addr)); lost != nil {
 		return 0, lost
 	}
 	return n, err
+}
+
+// pipes gives all that the body crosses now. An outage that slows its sender counts here too: the bytes
+// may have been in this machine's buffers for long, and a reader that comes late would get them at once.
+func (b *body) pipes() []*Pipe {
+	rate := b.link.ceiling(b.addr)
+	if rate == Unlimited {
+		b.slowed = nil
+		return b.link.downPipes()
+	}
+	if b.slowed == nil {
+		b.slowed = NewPipe(b.link.scale, rate)
+	}
+	b.slowed.SetRate(rate)
+	return append(slices.Clip(b.link.downPipes()), b.slowed)
 }
 
 func (b *body) Close() error {
@@ -66,12 +89,13 @@ func (b *body) Close() error {
 	return b.ReadCloser.Close()
 }
 
-// Handler holds back what a server sends, for the capacity that its receivers share: a radio, an
-// uplink. pipeFor gives the pipe that a response crosses, or nil if it is not a chunk.
-func Handler(next http.Handler, pipeFor func(*http.Request) *Pipe) http.Handler {
+// Handler holds back what a server sends: for a radio, an uplink. pipesFor gives the pipes that a
+// response crosses, or none if it is not a chunk.
+func Handler(next http.Handler, pipesFor func(*http.Request) []*Pipe) http.Handler {
 	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
-		if pipe := pipeFor(r); pipe != nil {
-			w = &writer{ResponseWriter: w, request: r, pipe: pipe, status: http.StatusOK}
+		pipes := pipesFor(r)
+		if len(pipes) > 0 {
+			w = &writer{ResponseWriter: w, request: r, pipes: pipes, status: http.StatusOK}
 		}
 		next.ServeHTTP(w, r)
 	})
@@ -80,7 +104,7 @@ func Handler(next http.Handler, pipeFor func(*http.Request) *Pipe) http.Handler 
 type writer struct {
 	http.ResponseWriter
 	request *http.Request
-	pipe    *Pipe
+	pipes   []*Pipe
 	status  int
 }
 
@@ -89,18 +113,21 @@ func (w *writer) WriteHeader(status int) {
 	w.ResponseWriter.WriteHeader(status)
 }
 
+// fastest is the rate above which a pipe passes a buffer's worth within milliseconds, so that
+// flushing each piece would only cost system calls.
+const fastest = 1e6
+
 func (w *writer) Write(p []byte) (written int, err error) {
 	if !carriesBytes(w.status) {
 		return w.ResponseWriter.Write(p)
 	}
 	for written < len(p) && err == nil {
-		piece := p[written:min(len(p), written+w.pipe.scale.piece())]
-		if wait := w.pipe.chunks.take(float64(len(piece))); wait > 0 {
+		piece := p[written:min(len(p), written+pieceFor(w.pipes[0].scale, w.pipes))]
+		if written > 0 && w.pipes[0].chunks.currentRate() < fastest {
 			w.Flush()
-			if err := sleep(w.request.Context(), wait); err != nil {
-				w.pipe.chunks.take(-float64(len(piece)))
-				return written, err
-			}
+		}
+		if err := passChunk(w.request.Context(), w.pipes, float64(len(piece))); err != nil {
+			return written, err
 		}
 		var n int
 		n, err = w.ResponseWriter.Write(piece)

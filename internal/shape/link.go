@@ -26,6 +26,7 @@ type Link struct {
 	scale Scale
 	rtt   atomic.Int64
 	up    []*Pipe
+	meter meter
 
 	mu      sync.Mutex
 	down    []*Pipe
@@ -42,6 +43,8 @@ type Config struct {
 	Scale    Scale
 	RTT      time.Duration
 	Up, Down []*Pipe // all that bytes cross on their way from and to the dialling end
+	// OnControl, if set, hears of the bytes other than chunks that have come to the dialling end.
+	OnControl func(Control)
 }
 
 // NewLink returns a link that is cut when ctx ends.
@@ -49,6 +52,8 @@ func NewLink(ctx context.Context, c Config) *Link {
 	l := &Link{scale: c.Scale, up: c.Up, down: c.Down, silent: map[string]bool{}, holding: map[*body]struct{}{}, changed: make(chan struct{})}
 	l.ctx, l.end = context.WithCancelCause(ctx)
 	l.SetRTT(c.RTT)
+	l.meter = meter{scale: c.Scale, report: c.OnControl, sums: map[string]*Control{}}
+	context.AfterFunc(l.ctx, l.meter.flush)
 	return l
 }
 
@@ -84,9 +89,33 @@ func (l *Link) Silence(addr string, silent bool) {
 	l.changed = make(chan struct{})
 }
 
-// An Outage is a silence that is known ahead. It begins by the clock, so it is on time also in a
-// process that is too busy to hear a call of Silence.
-type Outage struct{ From, Until time.Time }
+// An Outage is a silence, or a slow time, that is known ahead. It begins by the clock, so it is on
+// time also in a process that is too busy to hear of it.
+type Outage struct {
+	From, Until time.Time
+	// Rate is the bytes a second that are left for a chunk. It is 0 for a silence.
+	Rate float64
+}
+
+func (o Outage) holds() bool {
+	now := time.Now()
+	return now.After(o.From) && now.Before(o.Until)
+}
+
+// ceiling gives the rate that outages now leave for a chunk from addr, if they leave any.
+func (l *Link) ceiling(addr string) float64 {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	rate := Unlimited
+	for _, name := range [...]string{addr, Everywhere} {
+		for _, outage := range l.outages[name] {
+			if outage.Rate > 0 && outage.holds() {
+				rate = min(rate, outage.Rate)
+			}
+		}
+	}
+	return rate
+}
 
 // SetOutages replaces the outages, which are by address or for Everywhere. It keeps the map.
 func (l *Link) SetOutages(outages map[string][]Outage) {
@@ -101,7 +130,7 @@ func (l *Link) SetOutages(outages map[string][]Outage) {
 func (l *Link) silence(addr string) (silent bool, until time.Time) {
 	for _, name := range [...]string{addr, Everywhere} {
 		for _, outage := range l.outages[name] {
-			if now := time.Now(); now.After(outage.From) && now.Before(outage.Until) {
+			if outage.Rate == 0 && outage.holds() {
 				return true, outage.Until
 			}
 		}

@@ -9,8 +9,11 @@ package shape
 import (
 	"context"
 	"math"
+	"slices"
 	"sync"
 	"time"
+
+	"velmora.example/roadside.git/internal/scenario"
 )
 
 // realChunkBytes is the size of the chunks that a scenario's may be scaled down from.
@@ -29,52 +32,104 @@ func (s Scale) control() float64 { return min(1, float64(s)/realChunkBytes) }
 // quarter of a chunk that a shaper may burst.
 func (s Scale) piece() int { return int(min(max(s/8, 1), 64<<10)) }
 
+const (
+	// longestPiece, in seconds, cuts pieces further on a slow link, where whole ones would look like
+	// silence. It is what a piece takes on the reference backhaul.
+	longestPiece = 0.16
+	// A radio changes hands within airTurn seconds. It saves up airSlack, which covers a late timer.
+	airTurn, airSlack = 0.04, 0.02
+	// weakest is the share of its rate below which a link carries no chunks, and control bytes as at that share.
+	weakest = 1e-3
+)
+
 // Pipe is the capacity of one direction of a link. Those who share it take turns, piece by piece.
 type Pipe struct {
 	scale Scale
 	// Control bytes queue only behind each other. At the real scale they would wait for a packet,
 	// and a piece of a small chunk is many packets' time. They still use up the chunks' tokens.
-	control, chunks bucket
+	control, chunks *bucket
+	// turn is the most seconds that one piece takes.
+	turn   float64
+	signal Signal
 }
 
-// NewPipe returns a pipe that carries bytesPerSecond, which must be above 0.
+// A Signal gives the share of its rate that a link has now.
+type Signal func() float64
+
+// NewPipe returns a pipe of bytesPerSecond, which must be above 0. Packets' headers take their part of that.
 func NewPipe(scale Scale, bytesPerSecond float64) *Pipe {
-	p := &Pipe{scale: scale}
-	p.chunks.burst = float64(scale.piece())
-	p.control.burst = p.chunks.burst
+	return newPipe(scale, bytesPerSecond, longestPiece, longestPiece)
+}
+
+// NewRadio returns a pipe for a radio, which passes short pieces and saves up almost nothing.
+func NewRadio(scale Scale, bytesPerSecond float64) *Pipe {
+	return newPipe(scale, bytesPerSecond, airTurn, airSlack)
+}
+
+// NewModem returns a pipe for a cellular link. It has one user, so its pieces can be long.
+func NewModem(scale Scale, bytesPerSecond float64) *Pipe {
+	return newPipe(scale, bytesPerSecond, longestPiece, airSlack)
+}
+
+func newPipe(scale Scale, bytesPerSecond, turn, slack float64) *Pipe {
+	newBucket := func() *bucket { return &bucket{slack: slack, most: float64(scale.piece()), at: time.Now()} }
+	p := &Pipe{scale: scale, control: newBucket(), chunks: newBucket(), turn: turn, signal: func() float64 { return 1 }}
 	p.SetRate(bytesPerSecond)
 	return p
 }
 
+// At gives the pipe as one user with a signal finds it. Users share its time, not its bytes.
+func (p *Pipe) At(signal Signal) *Pipe {
+	faded := *p
+	faded.signal = signal
+	return &faded
+}
+
 // SetRate changes the pipe's rate, which must be above 0. Link.Silence stops a link.
 func (p *Pipe) SetRate(bytesPerSecond float64) {
-	p.control.setRate(bytesPerSecond)
-	p.chunks.setRate(bytesPerSecond)
+	p.control.setRate(bytesPerSecond * scenario.Payload)
+	p.chunks.setRate(bytesPerSecond * scenario.Payload)
+}
+
+// cost gives the tokens for some bytes, which are more the weaker the signal.
+func (p *Pipe) cost(bytes float64) float64 { return bytes / max(p.signal(), weakest) }
+
+// pieceFor gives the most bytes of a chunk that cross all the pipes at once.
+func pieceFor(scale Scale, pipes []*Pipe) int {
+	piece := float64(scale.piece())
+	for _, p := range pipes {
+		piece = min(piece, p.chunks.currentRate()*p.signal()*p.turn)
+	}
+	return max(int(piece), 1)
 }
 
 // chargeControl takes n bytes of a connection, and gives how long they have to wait.
 func chargeControl(pipes []*Pipe, n int) (wait time.Duration) {
 	for _, p := range pipes {
-		cost := float64(n) * p.scale.control()
+		cost := p.cost(float64(n) * p.scale.control())
 		p.chunks.take(cost)
 		wait = max(wait, p.control.take(cost))
 	}
 	return wait
 }
 
-// passChunk waits until n bytes of a chunk have crossed all the pipes.
-func passChunk(ctx context.Context, pipes []*Pipe, n int) error {
-	var wait time.Duration
-	cost := func(p *Pipe) float64 { return float64(n) * (1 - p.scale.control()) }
-	for _, p := range pipes {
-		if cost(p) > 0 {
-			wait = max(wait, p.chunks.take(cost(p)))
+// passChunk waits until bytes of a chunk have crossed all the pipes.
+func passChunk(ctx context.Context, pipes []*Pipe, bytes float64) error {
+	for slices.ContainsFunc(pipes, func(p *Pipe) bool { return p.signal() < weakest }) {
+		if err := sleep(ctx, longestPiece*1000*time.Millisecond); err != nil {
+			return err
 		}
+	}
+	var wait time.Duration
+	costs := make([]float64, len(pipes))
+	for i, p := range pipes {
+		costs[i] = p.cost(bytes)
+		wait = max(wait, p.chunks.take(costs[i]))
 	}
 	err := sleep(ctx, wait)
 	if err != nil {
-		for _, p := range pipes {
-			p.chunks.take(-cost(p))
+		for i, p := range pipes {
+			p.chunks.take(-costs[i])
 		}
 	}
 	return err
@@ -83,20 +138,30 @@ func passChunk(ctx context.Context, pipes []*Pipe, n int) error {
 // A bucket hands out tokens on credit, in order. x/time/rate counts only whole tokens, and a
 // control byte costs a small part of one.
 type bucket struct {
-	mu                  sync.Mutex
-	rate, burst, tokens float64
-	at                  time.Time
+	// It saves up slack seconds of its rate, and never more than most.
+	slack, most float64
+
+	mu           sync.Mutex
+	rate, tokens float64
+	at           time.Time
 }
 
 func (b *bucket) refill() {
 	now := time.Now()
-	b.tokens, b.at = min(b.burst, b.tokens+now.Sub(b.at).Seconds()*b.rate), now
+	b.tokens, b.at = min(b.most, b.slack*b.rate, b.tokens+now.Sub(b.at).Seconds()*b.rate), now
 }
 
 func (b *bucket) setRate(rate float64) {
 	b.mu.Lock()
 	defer b.mu.Unlock()
+	b.refill()
 	b.rate = rate
+}
+
+func (b *bucket) currentRate() float64 {
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	return b.rate
 }
 
 // take gives the time until the tokens are paid for.

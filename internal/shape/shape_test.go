@@ -3,6 +3,7 @@ package shape
 import (
 	"bytes"
 	"context"
+	"errors"
 	"io"
 	"net/http"
 	"net/http/httptest"
@@ -12,7 +13,10 @@ import (
 	"testing/synctest"
 	"time"
 
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
+
+	"velmora.example/roadside.git/internal/scenario"
 )
 
 const small Scale = 12000
@@ -26,12 +30,12 @@ func TestSharersOfAPipeGetItsRateTogether(t *testing.T) {
 				pipes := []*Pipe{NewPipe(small, 6000), shared}
 				for range 80 {
 					chargeControl(pipes, small.piece())
-					_ = passChunk(t.Context(), pipes, small.piece())
+					_ = passChunk(t.Context(), pipes, float64(small.piece())*(1-small.control()))
 				}
 			})
 		}
 		all.Wait()
-		require.InDelta(t, 60, time.Since(start).Seconds(), 0.2)
+		require.InDelta(t, 60/scenario.Payload, time.Since(start).Seconds(), 0.2)
 	})
 }
 
@@ -39,16 +43,16 @@ func TestControlBytesAreChargedAtTheScaleAndPassQueuedChunks(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		pipe := NewPipe(small, 10000)
 		pipe.chunks.take(50000)
-		require.Zero(t, chargeControl([]*Pipe{pipe}, 4000))
-		require.InDelta(t, 4, chargeControl([]*Pipe{pipe}, 10e6).Seconds(), 0.2, "10 MB at 20 Mbps")
+		require.Less(t, chargeControl([]*Pipe{pipe}, 4000), 2*time.Millisecond)
+		require.InDelta(t, 4/scenario.Payload, chargeControl([]*Pipe{pipe}, 10e6).Seconds(), 0.2, "10 MB at 20 Mbps")
 	})
 }
 
 // serve answers every request with one chunk, and returns a client that reaches it over link.
-func serve(t *testing.T, link *Link, sender *Pipe) (get func(context.Context) (io.ReadCloser, error), addr string) {
+func serve(t *testing.T, link *Link, sender ...*Pipe) (get func(context.Context) (io.ReadCloser, error), addr string) {
 	t.Helper()
 	chunk := http.HandlerFunc(func(w http.ResponseWriter, _ *http.Request) { _, _ = w.Write(make([]byte, small)) })
-	server := httptest.NewServer(Handler(chunk, func(*http.Request) *Pipe { return sender }))
+	server := httptest.NewServer(Handler(chunk, func(*http.Request) []*Pipe { return sender }))
 	t.Cleanup(server.Close)
 	t.Cleanup(link.Cut)
 	client := http.Client{Transport: link.Transport(&http.Transport{DialContext: link.Dial}, func(*http.Request) bool { return true })}
@@ -82,7 +86,7 @@ func TestAChunkIsNoFasterThanEitherEndAllows(t *testing.T) {
 
 func TestACutLosesBytesThatAreAlreadyBuffered(t *testing.T) {
 	link := NewLink(t.Context(), Config{Scale: small, Down: []*Pipe{NewPipe(small, 100)}})
-	get, _ := serve(t, link, nil)
+	get, _ := serve(t, link)
 	body, err := get(t.Context())
 	require.NoError(t, err)
 	defer body.Close()
@@ -96,7 +100,7 @@ func TestACutLosesBytesThatAreAlreadyBuffered(t *testing.T) {
 
 func TestSilenceHoldsTrafficWithoutAnError(t *testing.T) {
 	link := NewLink(t.Context(), Config{Scale: small})
-	get, addr := serve(t, link, nil)
+	get, addr := serve(t, link)
 	link.Silence(addr, true)
 	impatient, cancel := context.WithTimeout(t.Context(), 100*time.Millisecond)
 	defer cancel()
@@ -111,7 +115,7 @@ func TestSilenceHoldsTrafficWithoutAnError(t *testing.T) {
 
 func TestHangingUpEndsABodyThatSilenceHoldsBack(t *testing.T) {
 	link := NewLink(t.Context(), Config{Scale: small})
-	get, addr := serve(t, link, nil)
+	get, addr := serve(t, link)
 	body, err := get(t.Context())
 	require.NoError(t, err)
 	defer body.Close()
@@ -127,15 +131,69 @@ func TestHangingUpEndsABodyThatSilenceHoldsBack(t *testing.T) {
 
 func TestAnOutageBeginsAndEndsByTheClock(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		link, start := NewLink(t.Context(), Config{Scale: small, Down: []*Pipe{NewPipe(small, 1000)}}), time.Now()
-		link.SetOutages(map[string][]Outage{"peer": {{From: start.Add(5 * time.Second), Until: start.Add(time.Minute)}}})
-		chunk := &body{io.NopCloser(bytes.NewReader(make([]byte, small))), link, "peer", t.Context(), func() {}}
+		link, start := NewLink(t.Context(), Config{Scale: small, Down: []*Pipe{NewPipe(small, 10000)}}), time.Now()
+		link.SetOutages(map[string][]Outage{"peer": {{From: start.Add(time.Second / 2), Until: start.Add(time.Minute)}}})
+		chunk := bodyFrom(t, link, "peer")
 		var times []time.Duration
 		for _, err := chunk.Read(make([]byte, small)); err == nil; _, err = chunk.Read(make([]byte, small)) {
 			times = append(times, time.Since(start))
-			require.False(t, time.Since(start) > 5*time.Second && time.Since(start) < time.Minute, "%v", times)
+			require.False(t, time.Since(start) > time.Second/2 && time.Since(start) < time.Minute, "%v", times)
 		}
 		require.Len(t, times, 8)
 		require.Contains(t, times, time.Minute)
 	})
+}
+
+// bodyFrom gives a chunk that is whole in the receiver's buffers.
+func bodyFrom(t *testing.T, link *Link, addr string) *body {
+	return &body{ReadCloser: io.NopCloser(bytes.NewReader(make([]byte, small))), link: link, addr: addr, ctx: t.Context()}
+}
+
+func TestASlowedSenderSlowsBytesThatAreAlreadyBuffered(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		link, start := NewLink(t.Context(), Config{Scale: small, Down: []*Pipe{NewPipe(small, 10000)}}), time.Now()
+		link.SetOutages(map[string][]Outage{"peer": {{From: start.Add(-time.Second), Until: start.Add(time.Hour), Rate: 1000}}})
+		chunk, last := bodyFrom(t, link, "peer"), start
+		for _, err := chunk.Read(make([]byte, small)); err == nil; _, err = chunk.Read(make([]byte, small)) {
+			require.Less(t, time.Since(last), 200*time.Millisecond, "a slow link is not a silent one")
+			last = time.Now()
+		}
+		require.InDelta(t, 12/scenario.Payload, time.Since(start).Seconds(), 0.2)
+	})
+}
+
+func TestARadioIsSharedByTime(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const rate, seconds = 30000, 20
+		radio := NewRadio(small, rate)
+		ctx, cancel := context.WithTimeout(t.Context(), seconds*time.Second)
+		defer cancel()
+		var all sync.WaitGroup
+		for _, share := range []float64{1, 0.1, 0} {
+			all.Go(func() {
+				pipes, got := []*Pipe{radio.At(func() float64 { return share })}, 0
+				for piece := pieceFor(small, pipes); passChunk(ctx, pipes, float64(piece)) == nil; {
+					got += piece
+				}
+				want := share * rate * scenario.Payload * seconds / 2
+				assert.InDelta(t, want, got, want/50, "at a signal of %v", share)
+			})
+		}
+		all.Wait()
+	})
+}
+
+func TestControlBytesAreSummedWithoutTheChunks(t *testing.T) {
+	const full Scale = realChunkBytes
+	sums := make(chan Control, 1)
+	link := NewLink(t.Context(), Config{Scale: full, OnControl: func(c Control) { sums <- c }})
+	get, addr := serve(t, link)
+	body, err := get(t.Context())
+	require.NoError(t, err)
+	_, err = io.Copy(io.Discard, body)
+	require.NoError(t, errors.Join(err, body.Close()))
+	link.Cut()
+	sum := <-sums
+	require.Equal(t, addr, sum.From)
+	require.InDelta(t, 150, sum.Bytes, 100, "the answer's headers")
 }
