@@ -41,6 +41,7 @@ func (t *term) planInput(of inputs) func() (*plan.Input, error) {
 			in.APs = append(in.APs, plan.AP{
 				Disk: int64(m.StorageGB * 1e9), Lon: m.Lon, Lat: m.Lat,
 				Backhaul: scenario.BytesPerSecond(m.BackhaulMbps), Crowd: crowdAt(known.traffic.Crowds, ap).Size(),
+				Radio: known.traffic.Radios[int32(ap)].rate(),
 			})
 		}
 		exposure := known.traffic.longestExposure()

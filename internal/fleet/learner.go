@@ -23,6 +23,7 @@ const (
 type measurements struct {
 	journeys [][]contact
 	crowds   []journey.Crowd
+	radios   map[int32]radio
 	views    []plan.View
 	byTrack  map[chunk.TrackID]float64
 	total    float64
@@ -72,6 +73,7 @@ func (l *learner) observe(news *tidings, c *catalogue) {
 		}
 	}
 	m := &l.measured
+	m.hearRadios(news.Loads)
 	for _, view := range news.Views {
 		ref, live := c.tracks[view.Track]
 		if !live {
@@ -174,7 +176,7 @@ func (t *term) loadOnce(onOffer *catalogue) error {
 
 // add brings the known traffic up to date. It needs l.knowing.
 func (l *learner) add(m *measurements, seconds float64, onOffer *catalogue, aps int) {
-	if len(m.journeys) > 0 || m.total > 0 {
+	if len(m.journeys) > 0 || m.total > 0 || len(m.radios) > 0 {
 		known := *l.known
 		known.traffic = known.traffic.with(m, seconds, onOffer, aps)
 		l.known, l.unsaved = &known, true

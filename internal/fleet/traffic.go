@@ -32,6 +32,8 @@ type traffic struct {
 	Titles   map[string]popularity
 	// Crowds is by access point, and may end before the last.
 	Crowds []journey.Crowd
+	// Radios is by access point too.
+	Radios map[int32]radio `cbor:",omitempty"`
 	// Loaded says that all of it is from a scenario's history, and none from access points' reports.
 	Loaded bool `cbor:",omitempty"`
 }
@@ -89,7 +91,7 @@ func (t *traffic) vehicles(aps int) []scenario.Vehicle {
 
 // trafficOf takes a city's history. index gives each of its access points' registered index.
 func trafficOf(city *scenario.City, index []int32) *traffic {
-	t := &traffic{Views: plan.CityViews(city), Titles: map[string]popularity{}, Loaded: true}
+	t := &traffic{Views: plan.CityViews(city), Titles: map[string]popularity{}, Radios: map[int32]radio{}, Loaded: true}
 	for _, vehicle := range city.History.Vehicles {
 		trip := make([]contact, len(vehicle.Contacts))
 		for i, c := range vehicle.Contacts {
@@ -101,6 +103,9 @@ func trafficOf(city *scenario.City, index []int32) *traffic {
 	for i, crowd := range journey.CrowdsOf(city) {
 		t.Crowds = append(t.Crowds, make([]journey.Crowd, max(int(index[i])+1-len(t.Crowds), 0))...)
 		t.Crowds[index[i]] = crowd
+	}
+	for i, rate := range plan.RadiosOf(city) {
+		t.Radios[index[i]] = radioOf(rate, historySeconds)
 	}
 	views := make([]float64, len(city.Titles))
 	for _, view := range city.History.Views {
@@ -129,7 +134,9 @@ func (t *traffic) with(m *measurements, seconds float64, onOffer *catalogue, aps
 		next.Views = sample(next.Views, view, len(next.Views) < sampledViews)
 	}
 	kept := math.Exp2(-seconds / halfLifeSeconds)
+	next.Radios = make(map[int32]radio, aps)
 	for ap := range aps {
+		next.Radios[int32(ap)] = m.radios[int32(ap)].after(t.Radios[int32(ap)], kept)
 		next.Crowds = append(next.Crowds, crowdAt(m.crowds, ap).After(crowdAt(t.Crowds, ap), kept))
 	}
 	if m.total == 0 {

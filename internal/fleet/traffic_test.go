@@ -7,9 +7,11 @@ import (
 
 	"velmora.example/roadside.git/internal/apapi"
 	"velmora.example/roadside.git/internal/chunk"
+	"velmora.example/roadside.git/internal/flow"
 	"velmora.example/roadside.git/internal/origin"
 	"velmora.example/roadside.git/internal/originapi"
 	"velmora.example/roadside.git/internal/plan"
+	"velmora.example/roadside.git/internal/wire"
 )
 
 // catalogueOf gives the named titles one track each, numbered from 1.
@@ -91,4 +93,23 @@ func TestCrowdsAreLearnedFromContacts(t *testing.T) {
 
 	// A quiet spell does not make a busy access point look quiet.
 	require.InDelta(t, 30, crowdAt(known.with(&measurements{}, 3600, catalogueOf(), 3).Crowds, 0).Size(), 1e-9)
+}
+
+func TestRadiosAreLearnedFromBusyAccessPointsAndStored(t *testing.T) {
+	l := newLearner()
+	l.observe(&tidings{Loads: []apLoad{
+		{AP: 0, Load: flow.Load{Radio: 0.75, RadioRate: 4e6}},
+		{AP: 0, Load: flow.Load{Radio: 0.25, RadioRate: 8e6}},
+		{AP: 1, Load: flow.Load{RadioRate: 18e6}},
+		{AP: 2, Load: flow.Load{RadioRate: 18e6}},
+	}}, catalogueOf())
+	m, _ := l.harvest(0, 3)
+	loaded := &traffic{Radios: map[int32]radio{1: radioOf(9e6, historySeconds)}}
+	stored, err := wire.CBOR.Marshal(loaded.with(m, 3600, catalogueOf(), 3))
+	require.NoError(t, err)
+	var known traffic
+	require.NoError(t, wire.CBOR.Unmarshal(stored, &known))
+	require.InEpsilon(t, 5e6, known.Radios[0].rate(), 1e-6)
+	require.InEpsilon(t, 9e6, known.Radios[1].rate(), 1e-6, "an idle radio's guess changes nothing")
+	require.Zero(t, known.Radios[2].rate())
 }

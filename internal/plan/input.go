@@ -121,7 +121,7 @@ func FromCity(city *scenario.City, released bool) *Input {
 		Vehicles: city.History.Vehicles, Views: CityViews(city), Nodes: city.Nodes, Roads: city.Roads,
 		StartupS: city.StartupS, JoinS: city.JoinS, RadioRate: scenario.BytesPerSecond(city.RadioAPMbps),
 	}
-	crowds, radios := journey.CrowdsOf(city), radiosOf(city)
+	crowds, radios := journey.CrowdsOf(city), RadiosOf(city)
 	for i, ap := range city.APs {
 		in.APs = append(in.APs, AP{
 			Disk:     int64(ap.StorageGB * 1e9),
@@ -154,8 +154,8 @@ func FromCity(city *scenario.City, released bool) *Input {
 	return in
 }
 
-// radiosOf gives what each radio carried in a city's history, or zero where nothing was measured.
-func radiosOf(city *scenario.City) []float64 {
+// RadiosOf gives what each radio carried in a city's history, or zero where nothing was measured.
+func RadiosOf(city *scenario.City) []float64 {
 	signals, seconds := make([]float64, len(city.APs)), make([]float64, len(city.APs))
 	for _, v := range city.History.Vehicles {
 		for _, c := range v.Contacts {
