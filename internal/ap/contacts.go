@@ -1,8 +1,10 @@
 package ap
 
 import (
+	"cmp"
 	"errors"
 	"io"
+	"math/rand/v2"
 	"net"
 	"net/http"
 	"sync"
@@ -37,12 +39,13 @@ type contacts struct {
 
 type contact struct {
 	net.Conn
-	socket  net.Conn
-	owner   *contacts
-	limiter *rate.Limiter
-	blobs   *blobAllowance
-	link    *airlink
-	enter   time.Time
+	socket   net.Conn
+	owner    *contacts
+	limiter  *rate.Limiter
+	blobs    *blobAllowance
+	nameless serve.Tablet
+	link     *airlink
+	enter    time.Time
 
 	mu     sync.Mutex
 	tablet serve.Tablet // 0 until it has said who it is
@@ -61,6 +64,7 @@ func (cs *contacts) Accept() (net.Conn, error) {
 	wire.GiveUpAfter(conn, wire.DefaultStall)
 	c := &contact{Conn: newBatcher(conn), socket: conn, owner: cs, limiter: rate.NewLimiter(requestsPerSecond, requestBurst), enter: time.Now()}
 	c.blobs = newBlobAllowance(cs.linkRate)
+	c.nameless = serve.Tablet(rand.Uint64())
 	c.link = newAirlink(conn, cs.sendBuffer, cs.radioRTT)
 	cs.open.Store(conn.RemoteAddr().String(), c)
 	return c, nil
@@ -73,7 +77,7 @@ func (cs *contacts) of(r *http.Request) (*contact, bool) {
 }
 
 // tablet gives the tablet that a request speaks for: the first that its connection named, so that
-// other names bring no new quota.
+// other names bring no new quota. Clients that name none each have a link of their own all the same.
 func (cs *contacts) tablet(r *http.Request, named serve.Tablet) serve.Tablet {
 	c, ok := cs.of(r)
 	if !ok {
@@ -85,7 +89,7 @@ func (cs *contacts) tablet(r *http.Request, named serve.Tablet) serve.Tablet {
 		c.tablet = named
 		wire.GiveUpAfter(c.socket, tabletSilence)
 	}
-	return c.tablet
+	return cmp.Or(c.tablet, c.nameless)
 }
 
 func (cs *contacts) airlink(r *http.Request) *airlink {

@@ -19,9 +19,13 @@ type guest struct {
 	// as a multiple of the site's pattern.
 	sampled, recent, level float64
 	samples                float64
+	// taught is the airtime in each phase that the site's pattern has learned from it.
+	taught [phases]float64
 
 	// rate is the estimate for now, and peak the best that is still to come, in bytes a second.
 	rate, peak, estimated float64
+	// crawling is set while its rate is far below any that distance explains. It then gets only airtime that nobody else wants.
+	crawling bool
 
 	queued  float64 // scratch of timeRadio
 	sending bool    // scratch of grantRadio
@@ -42,7 +46,7 @@ func (s *Scheduler) guest(now float64, tablet Tablet) *guest {
 // arrive begins a contact. The tablet's jobs, if it has any left from the last one, stay.
 func (g *guest) arrive(now float64, tablet Tablet, stay float64) {
 	never := math.Inf(-1)
-	*g = guest{tablet: tablet, jobs: g.jobs, arrived: now, leave: now + stay, heard: now, sampled: never, estimated: never, recent: 1, level: 1}
+	*g = guest{tablet: tablet, jobs: g.jobs, taught: g.taught, arrived: now, leave: now + stay, heard: now, sampled: never, estimated: never, recent: 1, level: 1}
 }
 
 // forgetGuests drops the tablets that have gone, since a tablet leaves without a word.
@@ -74,6 +78,7 @@ func (s *Scheduler) estimate(now float64, g *guest) {
 	fresh := 1 / (1 + sq((now-g.sampled)/sampleLife))
 	g.rate = usual * (fresh*g.recent + (1-fresh)*g.level)
 	g.peak = max(best*g.level, g.rate)
+	g.crawling = g.rate < usual/wildFactor
 	g.estimated = now
 }
 
@@ -92,7 +97,7 @@ func (s *Scheduler) Carried(now float64, ticket Ticket, bytes, seconds float64) 
 	}
 	s.estimate(now, g)
 	rate := max(g.carried/g.airtime, slowestLink*s.cfg.LinkRate)
-	s.pattern.learn(g.phase(now), rate, g.rate, g.airtime)
+	s.teach(g, g.phase(now), rate)
 	usual, _ := s.pattern.at(g.phase(now))
 	weight := min(g.airtime/levelSeconds, 1)
 	g.samples = min(g.samples+weight, levelMemory)
@@ -100,6 +105,23 @@ func (s *Scheduler) Carried(now float64, ticket Ticket, bytes, seconds float64) 
 	g.level += (g.recent - g.level) * weight / (g.samples + levelDoubt)
 	g.carried, g.airtime = 0, 0
 	g.sampled, g.estimated = now, math.Inf(-1)
+}
+
+// teach passes a guest's sample on to the site's pattern. A tablet can read as slowly as it likes,
+// so no one of them counts for much.
+func (s *Scheduler) teach(g *guest, phase, rate float64) {
+	taught := &g.taught[phaseIndex(phase)]
+	seconds := min(g.airtime, mostTaught-*taught)
+	if seconds <= 0 {
+		return
+	}
+	*taught += seconds
+	usual, _ := s.pattern.at(phase)
+	if rate < usual/wildFactor { // It has gone, or stopped reading.
+		seconds = sampleSeconds
+		*taught = mostTaught
+	}
+	s.pattern.learn(phase, min(max(rate, usual/wildFactor), usual*wildFactor), g.rate, seconds)
 }
 
 func sq(x float64) float64 { return x * x }

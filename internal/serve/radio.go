@@ -80,14 +80,16 @@ func (s *Scheduler) timeRadio(now float64) {
 		own := s.sendTime(j)
 		j.guest.queued += own
 		j.slack = j.deadline - now - max(others/s.streams+own, j.guest.queued)
-		others += own
+		if !j.guest.crawling {
+			others += own
+		}
 	}
 }
 
 // radioFits reports whether the new job, and all that it goes ahead of, can be on time.
 func (s *Scheduler) radioFits(now float64, added *job) bool {
 	s.timeRadio(now)
-	return !slices.ContainsFunc(s.jobs[slices.Index(s.jobs, added):], func(j *job) bool { return j.slack < 0 })
+	return !slices.ContainsFunc(s.jobs[slices.Index(s.jobs, added):], func(j *job) bool { return j.slack < 0 && (j == added || !j.guest.crawling) })
 }
 
 // tolerance is how late a job may end: a send that is nearly over is quicker to finish than to fetch again.
@@ -119,7 +121,9 @@ func (s *Scheduler) grantRadio(now float64) {
 	for i, j := range s.jobs {
 		j.guest.sending = false
 		if j.slack <= guard {
-			pressed = i + 1
+			if !j.guest.crawling {
+				pressed = i + 1
+			}
 			s.wakeBy(now, min(max(j.deadline, now+guard), j.deadline+tolerance/2))
 		} else {
 			s.wakeBy(now, now+j.slack-guard/2)
@@ -174,7 +178,7 @@ func (s *Scheduler) nextSend(pressed int) (best *job) {
 		if j.pull != nil || j.guest.sending || j.left <= 0 {
 			continue
 		}
-		if i < pressed {
+		if i < pressed && !j.guest.crawling {
 			return j
 		}
 		if gain := j.gain(); gain > most {
@@ -188,5 +192,8 @@ func (s *Scheduler) nextSend(pressed int) (best *job) {
 // toward the mast, since the same bytes will soon take less time.
 func (j *job) gain() float64 {
 	g := j.guest
+	if g.crawling {
+		return 0
+	}
 	return j.worth * j.size / j.left * g.rate * math.Pow(g.rate/g.peak, patience)
 }

@@ -41,6 +41,12 @@ const (
 	mostRadioDoubt = 0.6
 	// slowestLink, as a share of the configured rate, keeps a dead link's times finite.
 	slowestLink = 1e-3
+	// mostTaught is the airtime that one tablet adds to each phase of the pattern. All together they
+	// are a fifth of its memory.
+	mostTaught = 0.5
+	// A rate that is off the site's usual one by wildFactor is not the radio's doing. A poor signal at
+	// the edge of range, taken for the middle, is off by about 13.
+	wildFactor = 16
 	// estimateEvery spares working the same estimates out again for each request of a burst.
 	estimateEvery = 0.1
 

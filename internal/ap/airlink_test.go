@@ -1,0 +1,79 @@
+package ap
+
+import (
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/stretchr/testify/require"
+)
+
+// queuedRadio takes any number of bytes at once, as a socket does, and delivers them at its rate.
+type queuedRadio struct {
+	rate, queued float64
+	at           time.Time
+}
+
+const radioTrip = 0.01
+
+func (r *queuedRadio) state() socketState {
+	r.queued = max(r.queued-time.Since(r.at).Seconds()*r.rate, 0)
+	r.at = time.Now()
+	return socketState{unacknowledged: int(r.queued), leastTrip: radioTrip}
+}
+
+// feed sends for a while as the daemon does, and gives the sum of the samples and the longest queue in seconds.
+func (r *queuedRadio) feed(l *airlink, d time.Duration) (sum sample, longest float64) {
+	for start := time.Now(); time.Since(start) < d; {
+		written, wait := 0, l.full()
+		time.Sleep(wait)
+		r.state()
+		if wait == 0 {
+			written = usualPiece
+		}
+		r.queued += float64(written)
+		got := l.look(written)
+		sum.bytes += got.bytes
+		sum.seconds += got.seconds
+		longest = max(longest, r.queued/r.rate)
+	}
+	return sum, longest
+}
+
+func onQueuedRadio() (*queuedRadio, *airlink) {
+	radio := &queuedRadio{at: time.Now()}
+	link := &airlink{state: radio.state, grow: func(int) {}}
+	link.setTurn(true)
+	return radio, link
+}
+
+func TestAirlinkMeasuresWhatArrivesAndKeepsItsQueueShort(t *testing.T) {
+	t.Parallel()
+	synctest.Test(t, func(t *testing.T) {
+		radio, link := onQueuedRadio()
+		for _, radio.rate = range []float64{1e6, 4e7, 4e6, 3e5} {
+			first, _ := radio.feed(link, time.Second)
+			require.InEpsilon(t, radio.rate, first.bytes/first.seconds, 0.1, "from the first second")
+			later, queue := radio.feed(link, time.Second)
+			require.InEpsilon(t, radio.rate, later.bytes/later.seconds, 0.02)
+			require.Less(t, queue, 0.08, "at %v bytes a second", radio.rate)
+		}
+	})
+}
+
+func TestAirlinkCountsSilenceOnlyOnItsTurn(t *testing.T) {
+	t.Parallel()
+	synctest.Test(t, func(t *testing.T) {
+		radio, link := onQueuedRadio()
+		link.setTurn(false)
+		waiting, _ := radio.feed(link, 2*stallLimit)
+		require.Zero(t, waiting)
+		require.False(t, link.stalled())
+
+		link.setTurn(true)
+		gone, _ := radio.feed(link, stallLimit+quietLimit)
+		require.Zero(t, gone.bytes)
+		require.GreaterOrEqual(t, gone.seconds, stallLimit.Seconds())
+		require.True(t, link.stalled())
+	})
+}
