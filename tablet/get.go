@@ -12,6 +12,7 @@ import (
 	"velmora.example/roadside.git/internal/fetch"
 	"velmora.example/roadside.git/internal/history"
 	"velmora.example/roadside.git/internal/serve"
+	"velmora.example/roadside.git/internal/tally"
 	"velmora.example/roadside.git/internal/title"
 )
 
@@ -41,8 +42,10 @@ type get struct {
 	cancel func()
 
 	// bytes starts as the piece that earlier gets brought.
-	bytes    []byte
+	bytes []byte
+	// transfer says where the bytes come from, and tally when they came.
 	transfer Transfer
+	tally    tally.Tally
 	answer   apapi.Answer
 	// heard is when the access point last said anything about this get.
 	sent, heard time.Time
@@ -91,6 +94,18 @@ func (s *stream) reportCellular() {
 			s.fetch.Received(g.received.Load())
 		}
 	}
+}
+
+// transfers gives what the get has brought, for the Observer.
+func (g *get) transfers() []Transfer {
+	parts := make([]Transfer, len(g.tally))
+	for i, stretch := range g.tally {
+		parts[i] = g.transfer
+		parts[i].First = stretch.First
+		parts[i].Last = stretch.Last
+		parts[i].Bytes = stretch.Bytes
+	}
+	return parts
 }
 
 // neglected gives the seconds for which the player has been stalled on a chunk with no get under way.
@@ -176,10 +191,9 @@ func (g *get) receive(body io.ReadCloser, progress func()) error {
 	for len(g.bytes) < cap(g.bytes) {
 		n, err := body.Read(g.bytes[len(g.bytes):cap(g.bytes)])
 		if n > 0 {
-			if g.heard = time.Now(); g.transfer.Bytes == 0 {
-				g.transfer.First = g.heard
-			}
-			g.bytes, g.transfer.Bytes, g.transfer.Last = g.bytes[:len(g.bytes)+n], g.transfer.Bytes+int64(n), g.heard
+			g.heard = time.Now()
+			g.bytes = g.bytes[:len(g.bytes)+n]
+			g.tally.Count(n)
 			g.received.Add(int64(n))
 			progress()
 		}

@@ -53,19 +53,19 @@ func (s *stream) ended(g *get, err error) {
 		s.player.trouble = err
 	}
 
-	outcome, brought := fetch.Cut, g.transfer.Bytes
+	outcome, brought := fetch.Cut, g.received.Load()
 	switch {
 	case err == nil:
 		outcome = fetch.Whole
 		s.settle(index)
-		t.cfg.Observer.transfers(g.transfer)
+		t.cfg.Observer.transfers(g.transfers()...)
 		s.keep(g)
 	case errors.Is(err, title.ErrWrongBytes):
 		outcome = fetch.Corrupt
 		s.suspect.Add(index)
 		slog.Warn("a chunk failed its hash, and will be fetched again", "title", s.track.Title, "chunk", index, "ap", g.transfer.AP, "from", g.Request.From)
 		if s.takePiece(index); g.Cellular {
-			t.cfg.Observer.transfers(g.transfer)
+			t.cfg.Observer.transfers(g.transfers()...)
 		}
 	case !s.cut(g, err) && !g.Cellular:
 		brought = 0
@@ -73,7 +73,7 @@ func (s *stream) ended(g *get, err error) {
 
 	if verdict, refused := apapi.Refused(err); s.stopped {
 		return
-	} else if refused && g.transfer.Bytes == 0 {
+	} else if refused && g.received.Load() == 0 {
 		s.fetch.Answered(t.now(), g.ID, verdict)
 	} else {
 		s.fetch.Ended(t.now(), g.ID, brought, outcome)
@@ -96,14 +96,14 @@ func (s *stream) cut(g *get, err error) bool {
 	}
 	p := s.pieces[index]
 	wanted := !s.stopped && index >= s.next && s.pinned[index] == nil && !s.suspect.Has(index)
-	if g.Cellular || !wanted || g.transfer.Bytes == 0 || int64(len(p.bytes)) != g.Request.From {
+	if g.Cellular || !wanted || g.received.Load() == 0 || int64(len(p.bytes)) != g.Request.From {
 		if g.Cellular || !s.suspect.Has(index) {
-			t.cfg.Observer.transfers(g.transfer)
+			t.cfg.Observer.transfers(g.transfers()...)
 		}
 		return false
 	}
-	t.held.reserve(g.transfer.Bytes)
-	s.pieces[index] = piece{slices.Clone(g.bytes), append(p.transfers, g.transfer)}
+	t.held.reserve(g.received.Load())
+	s.pieces[index] = piece{slices.Clone(g.bytes), append(p.transfers, g.transfers()...)}
 	return true
 }
 
@@ -147,7 +147,7 @@ func (g *get) noteEnd(err error) {
 	e := history.Event{AP: g.transfer.AP, Track: g.Request.Chunk.Track, Index: g.Request.Chunk.Index, Took: min(time.Since(g.heard), g.radio.client.Quiet()).Seconds()}
 	e.Request = history.Request{Admitted: g.admittedAfter.Seconds(), Deadline: float64(g.Request.Within), Ended: time.Since(g.sent).Seconds()}
 	switch why, refused := apapi.Refused(err); {
-	case g.transfer.Bytes == int64(g.want.Size):
+	case g.received.Load() == int64(g.want.Size):
 		e.Kind, e.Hash, e.Took = history.Served, t.seen(g.bytes), e.Request.Ended
 		if g.answer.Placed {
 			e.Number = g.answer.Number

@@ -44,7 +44,8 @@ type Config struct {
 	// Disk takes the place of the store's folder.
 	Disk    disk.FS
 	History history.Sink
-	// OnTransfer hears of each chunk that came over the backhaul, whole or in part.
+	// OnTransfer hears of each chunk that came over the backhaul, whole or in part. One that took over 10 s
+	// is told in several parts.
 	OnTransfer func(Transfer)
 	// OnOffers is called when Daemon.Offered may have changed. It must not block or call the daemon.
 	OnOffers func()

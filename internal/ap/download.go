@@ -50,8 +50,8 @@ func (d *Daemon) download(ctx context.Context, dl *download) error {
 		in.progress = a.Filled
 	}
 	err := d.put(ctx, dl, in)
-	if in.bytes > 0 {
-		t := Transfer{Fill: dl.kind != store.Spare, Chunk: dl.chunk.ID, From: dl.from, First: in.first, Last: in.last, Bytes: in.bytes}
+	for _, part := range in.tally {
+		t := Transfer{Fill: dl.kind != store.Spare, Chunk: dl.chunk.ID, From: dl.from, First: part.First, Last: part.Last, Bytes: part.Bytes}
 		if d.metrics.received(t); d.cfg.OnTransfer != nil {
 			d.cfg.OnTransfer(t)
 		}

@@ -3,9 +3,9 @@ package ap
 import (
 	"context"
 	"io"
-	"time"
 
 	"velmora.example/roadside.git/internal/serve"
+	"velmora.example/roadside.git/internal/tally"
 )
 
 // An intake reads a body through a valve.
@@ -20,9 +20,8 @@ type intake struct {
 	measure  func(u serve.Usage, pace float64) // may be nil
 	progress func(int)                         // may be nil
 
-	used        serve.Usage // by the valve, up to the last read
-	first, last time.Time
-	bytes       int64
+	used  serve.Usage // by the valve, up to the last read
+	tally tally.Tally
 }
 
 func (in *intake) Read(p []byte) (int, error) {
@@ -40,13 +39,11 @@ func (in *intake) Read(p []byte) (int, error) {
 		in.valve.pay(n)
 	}
 	used, pace := in.valve.usage()
-	if in.last = time.Now(); in.bytes == 0 {
-		in.first = in.last
-	} else if paced && in.measure != nil {
+	if len(in.tally) > 0 && paced && in.measure != nil {
 		in.measure(serve.Usage{Allowed: used.Allowed - in.used.Allowed, Moved: used.Moved - in.used.Moved}, pace)
 	}
 	in.used = used
-	in.bytes += int64(n)
+	in.tally.Count(n)
 	in.window.owed.Add(-int64(n))
 	if in.progress != nil {
 		in.progress(n)

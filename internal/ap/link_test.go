@@ -71,14 +71,18 @@ func TestBackhaulEstimateFollowsTheRealRateDownAndUp(t *testing.T) {
 		}{{configured, 0}, {configured / 4, 3}, {configured / 10, 3}, {configured, 4}} {
 			link.rate = phase.rate
 			pull(phase.settle)
-			before := in.bytes
+			in.tally = nil
 			for range 60 {
 				pull(1)
 				o := b.outlook()
 				require.InEpsilon(t, phase.rate, o.Rate, 0.2, "real rate %v", phase.rate)
 				require.LessOrEqual(t, o.Rate*(1-o.Doubt), phase.rate, "what is promised is there")
 			}
-			require.Greater(t, float64(in.bytes-before), 0.9*60*phase.rate)
+			var came int64
+			for _, part := range in.tally {
+				came += part.Bytes
+			}
+			require.Greater(t, float64(came), 0.9*60*phase.rate)
 			require.Less(t, b.outlook().Doubt, 0.1)
 		}
 	})

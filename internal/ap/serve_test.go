@@ -129,8 +129,8 @@ func TestAccessPointThatCannotSwitchServesNoPlacedCopies(t *testing.T) {
 func TestASwitchWithdrawsTheSendsOfCopiesThatItDrops(t *testing.T) {
 	t.Parallel()
 	o := newOrigin(t)
-	s := o.site(0, radioOf(100))
-	dropped, next := o.publish("a", 1, 1, smallestPiece), o.publish("b", 1, 1, 1000)
+	s := o.site(0, radioOf(1000))
+	dropped, next := o.publish("a", 1, 1, 30_000), o.publish("b", 1, 1, 1000)
 	r := request(dropped.chunk(0), false)
 	r.Within, r.Stay = 600, 600
 	delivery, err := s.visit(1, o.place(0, 1, o.part(holder.Origin, dropped))).ask(r)

@@ -230,7 +230,9 @@ type meter struct {
 
 func (m *meter) Write(p []byte) (int, error) {
 	piece := m.pull
-	piece.Count(len(p))
+	now := trace.At(time.Now())
+	piece.First, piece.Last = now, now
+	piece.Bytes = int64(len(p))
 	m.trace.Add(trace.Entry{Transfer: &piece})
 	return m.ResponseWriter.Write(p)
 }

@@ -13,6 +13,7 @@ import (
 	"velmora.example/roadside.git/internal/scenario"
 	"velmora.example/roadside.git/internal/score"
 	"velmora.example/roadside.git/internal/serve"
+	"velmora.example/roadside.git/internal/tally"
 	"velmora.example/roadside.git/internal/trace"
 	"velmora.example/roadside.git/internal/wire"
 	"velmora.example/roadside.git/tablet"
@@ -193,15 +194,20 @@ func (r *rider) get(ctx context.Context, view int32, radio *visit, get fetch.Get
 	if resp.Header.Get(nginxcache.StatusHeader) == "HIT" {
 		t.Kind = score.Placed
 	}
+	var got tally.Tally
 	for buffer := make([]byte, 32<<10); err == nil; {
 		var n int
 		n, err = resp.Body.Read(buffer)
-		t.Count(n)
+		got.Count(n)
 	}
-	if t.Bytes > 0 {
+	var bytes int64
+	for _, part := range got {
+		t.First, t.Last = trace.At(part.First), trace.At(part.Last)
+		t.Bytes = part.Bytes
 		r.trace.Add(trace.Entry{Transfer: &t})
+		bytes += part.Bytes
 	}
-	return t.Bytes, nil
+	return bytes, nil
 }
 
 func (r *rider) ended(v *viewing, get fetch.Get, bytes int64, err error) {

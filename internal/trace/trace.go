@@ -66,17 +66,6 @@ type Transfer struct {
 	Bytes          int64
 }
 
-// Count adds n bytes that have just arrived.
-func (t *Transfer) Count(n int) {
-	if n == 0 {
-		return
-	}
-	if t.Last = At(time.Now()); t.Bytes == 0 {
-		t.First = t.Last
-	}
-	t.Bytes += int64(n)
-}
-
 // Offering lists all the placed copies that an access point offers, from now until its next one.
 type Offering struct {
 	At     Time
