@@ -13,8 +13,8 @@ const (
 	// A verdict waits behind them. Less would let the radio run dry when acknowledgements bunch up.
 	queueTime = 0.03
 	// A link starts with firstFlight bytes on their way, and again after coldAfter without a grant, in
-	// which a vehicle's signal can change severalfold. leastFlight keeps TCP's loss recovery quick.
-	firstFlight, leastFlight = 32 << 10, 8 << 10
+	// which a vehicle's signal can change severalfold. That is about what TCP starts with. leastFlight keeps TCP's loss recovery quick.
+	firstFlight, leastFlight = 16 << 10, 8 << 10
 	coldAfter                = time.Second
 	// fitEvery, beyond a round trip, is the time over which arrivals size the flight. Wi-Fi sends in
 	// bursts of a few milliseconds.
