@@ -36,6 +36,7 @@ type apNode struct {
 	daemon                  *ap.Daemon
 	backhaul                *shape.Link
 	uplink, downlink, radio *shape.Pipe
+	links                   tabletLinks
 	trace                   *trace.Writer
 	offersChanged           chan time.Time
 	shaped                  atomic.Bool
@@ -53,6 +54,7 @@ func openAP(ctx context.Context, s *spec, record history.Sink) (_ daemon, err er
 		spec: s, uplink: shape.NewPipe(scale, shape.Unlimited), downlink: shape.NewPipe(scale, shape.Unlimited),
 		radio: shape.NewRadio(scale, scenario.BytesPerSecond(s.Physics.RadioAPMbps)), offersChanged: make(chan time.Time, 1),
 	}
+	n.links = tabletLinks{scale: scale, rate: scenario.BytesPerSecond(s.Physics.RadioLinkMbps), open: map[string]*tabletLink{}}
 	n.backhaul = shape.NewLink(ctx, shape.Config{Scale: scale, Up: []*shape.Pipe{n.uplink}, Down: []*shape.Pipe{n.downlink}, OnControl: n.traceControl})
 	config := ap.Config{
 		Dir: s.Dir, Origins: s.Origins, Address: s.Address, Quota: s.quota(),
@@ -89,9 +91,7 @@ func (n *apNode) pipesFor(r *http.Request) []*shape.Pipe {
 		return []*shape.Pipe{n.uplink}
 	case apapi.IsChunk(r):
 		signal := passOf(r).Signal(&n.Physics)
-		// A tablet is sent one chunk at a time, so each answer can have a pipe of its own for the link.
-		link := shape.NewRadio(shape.Scale(n.Physics.ChunkBytes), scenario.BytesPerSecond(n.Physics.RadioLinkMbps))
-		return []*shape.Pipe{n.radio.At(signal), link.At(signal)}
+		return []*shape.Pipe{n.radio.At(signal), n.links.of(r).At(signal)}
 	}
 	return nil
 }

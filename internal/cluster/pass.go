@@ -1,8 +1,10 @@
 package cluster
 
 import (
+	"context"
 	"fmt"
 	"net/http"
+	"sync"
 	"time"
 
 	"velmora.example/roadside.git/internal/apapi"
@@ -56,4 +58,38 @@ func passOf(r *http.Request) (p Pass) {
 		p.Zero = time.UnixMicro(zero)
 	}
 	return p
+}
+
+// tabletLinks gives each connection to an access point a pipe of its own, while it has a request open.
+type tabletLinks struct {
+	scale shape.Scale
+	rate  float64
+
+	mu   sync.Mutex
+	open map[string]*tabletLink
+}
+
+type tabletLink struct {
+	pipe     *shape.Pipe
+	requests int
+}
+
+func (ls *tabletLinks) of(r *http.Request) *shape.Pipe {
+	ls.mu.Lock()
+	defer ls.mu.Unlock()
+	link := ls.open[r.RemoteAddr]
+	if link == nil {
+		link = &tabletLink{pipe: shape.NewRadio(ls.scale, ls.rate)}
+		ls.open[r.RemoteAddr] = link
+	}
+	link.requests++
+	context.AfterFunc(r.Context(), func() {
+		ls.mu.Lock()
+		defer ls.mu.Unlock()
+		link.requests--
+		if link.requests == 0 {
+			delete(ls.open, r.RemoteAddr)
+		}
+	})
+	return link.pipe
 }

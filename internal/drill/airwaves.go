@@ -101,11 +101,7 @@ func (a *airwaves) join(ctx context.Context, pass cluster.Pass, onControl func(s
 	if !pause.For(ctx, duration(a.city.JoinS)) {
 		return tablet.Link{}, context.Cause(ctx)
 	}
-	signal := pass.Signal(&a.city.Physics)
-	down := []*shape.Pipe{shape.NewRadio(a.scale, scenario.BytesPerSecond(a.city.RadioLinkMbps)).At(signal)}
-	if r.total != nil {
-		down = append(down, r.total.At(signal))
-	}
+	down := a.radioPipes(r, pass.Signal(&a.city.Physics))
 	link := shape.NewLink(ctx, shape.Config{Scale: a.scale, RTT: duration(a.city.RadioRTTMs / 1000), Down: down, OnControl: onControl})
 	a.mu.Lock()
 	defer a.mu.Unlock()
@@ -120,6 +116,17 @@ func (a *airwaves) join(ctx context.Context, pass cluster.Pass, onControl func(s
 		delete(r.joined, link)
 	})
 	return tablet.Link{Dial: link.Dial, Wrap: func(next http.RoundTripper) http.RoundTripper { return over(link).Wrap(pass.Transport(next)) }}, nil
+}
+
+// radioPipes gives what a tablet's end of a radio link holds bytes back by.
+func (a *airwaves) radioPipes(r *radio, signal shape.Signal) []*shape.Pipe {
+	rate := scenario.BytesPerSecond(a.city.RadioLinkMbps)
+	if r.total != nil {
+		return []*shape.Pipe{shape.NewRadio(a.scale, rate).At(signal), r.total.At(signal)}
+	}
+	// The access point's process has shaped them. This only keeps a tablet that reads late from getting
+	// them all at once. It charges no headers, so that such a tablet catches up.
+	return []*shape.Pipe{shape.NewPipe(a.scale, rate/scenario.Payload).At(signal)}
 }
 
 func over(link *shape.Link) tablet.Link {
