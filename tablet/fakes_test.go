@@ -17,6 +17,7 @@ import (
 
 	"velmora.example/roadside.git/internal/apapi"
 	"velmora.example/roadside.git/internal/chunk"
+	"velmora.example/roadside.git/internal/guide"
 	"velmora.example/roadside.git/internal/history"
 	"velmora.example/roadside.git/internal/originapi"
 	"velmora.example/roadside.git/internal/placement"
@@ -158,13 +159,15 @@ type fakeAP struct {
 	// send, lookup and blob replace the honest answers. Send gets the bytes that were asked for.
 	send         func(w http.ResponseWriter, r *http.Request, ask apapi.Ask, rest []byte)
 	lookup, blob http.HandlerFunc
-	flow         placement.Digest
-	atlas        atomic.Pointer[title.Hash]
+	// guide answers questions about the road ahead. Without it, the access point is one that has no such route.
+	guide func(*http.Request, guide.Ask) (guide.Answer, error)
+	atlas atomic.Pointer[title.Hash]
 
 	address string
 	// frozen stops it from answering anything, as a paused process does.
 	frozen  atomic.Bool
 	carried atomic.Pointer[placement.Record]
+	proof   atomic.Pointer[placement.Proof]
 }
 
 func (w *world) ap(a *fakeAP) *fakeAP {
@@ -188,9 +191,13 @@ func (w *world) ap(a *fakeAP) *fakeAP {
 	mux.HandleFunc(apapi.PathLookup, a.lookup)
 	mux.Handle(apapi.PathAtlas, wire.Query(wire.CBOR, func(*http.Request) (*title.Hash, error) { return a.atlas.Load(), nil }))
 	mux.HandleFunc(apapi.PathBlobs+"{hash}", a.blob)
+	if a.guide != nil {
+		mux.Handle(apapi.PathGuide, wire.Endpoint(wire.CBOR, guide.MaxAskBytes, a.guide))
+	}
 	mux.Handle(apapi.PathHello, wire.Endpoint(wire.CBOR, apapi.MaxRequestBytes, func(_ *http.Request, h apapi.Hello) (apapi.Welcome, error) {
 		a.carried.Store(h.Record)
-		welcome := apapi.Welcome{AP: a.index, Standing: standing, Flow: a.flow}
+		a.proof.Store(&h.Proof)
+		welcome := apapi.Welcome{AP: a.index, Standing: standing}
 		for _, look := range h.Looks {
 			n := int32(len(trackOf(look.Track).Chunks))
 			all := chunk.NewSet(n)

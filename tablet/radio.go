@@ -12,11 +12,12 @@ import (
 	"velmora.example/roadside.git/internal/pause"
 	"velmora.example/roadside.git/internal/placement"
 	"velmora.example/roadside.git/internal/serve"
-	"velmora.example/roadside.git/internal/title"
 )
 
 const (
 	redialAfter = 200 * time.Millisecond
+	// downloadRetry is the pause after a failed download of the atlas or the revocations.
+	downloadRetry = 5 * time.Second
 	// heartbeat is how soon a tablet on a gateway notices that the Wi-Fi has moved on.
 	heartbeat = 300 * time.Millisecond
 	// answerWithin bounds a wait on an access point that shows signs of life but never answers.
@@ -129,7 +130,7 @@ func (t *Tablet) hello(s *stream, looks []serve.Look) {
 	if r == nil {
 		return
 	}
-	hello := apapi.Hello{Tablet: t.alias, Record: t.record, Proof: t.forecast.proof(r.ap), Looks: looks, Views: t.watched}
+	hello := apapi.Hello{Tablet: t.alias, Record: t.record, Proof: t.proofs.of(r.ap, t.number()), Looks: looks, Views: t.watched}
 	r.hailed, t.watched = true, nil
 	t.spawn(func() {
 		ctx, cancel := context.WithTimeout(r.ctx, answerWithin)
@@ -159,14 +160,10 @@ func (t *Tablet) welcomed(w apapi.Welcome) {
 		t.trip.Identify(r.ap)
 		t.announce(r)
 	}
-	if w.Flow != (placement.Digest{}) {
-		t.forecast.flow.want = title.Hash(w.Flow)
-	}
 	if t.follow(w.Record); t.worksUnder(w.Number) { // it may have caught up with the tablet
 		t.lookAgain()
 	}
 	t.refreshRevocations(w.Revocations)
-	t.refreshForecast()
 }
 
 // follow moves the tablet to a newer placement, if the origin signed the record.
@@ -178,7 +175,7 @@ func (t *Tablet) follow(record *placement.Record) {
 		slog.Warn("an access point sent a forged placement record", "error", err)
 		return
 	}
-	t.record, t.forecast.placement.want = record, title.Hash(record.Placement)
+	t.record = record
 	t.lookAgain()
 }
 

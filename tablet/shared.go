@@ -5,17 +5,14 @@ import (
 	"sync"
 	"weak"
 
-	"velmora.example/roadside.git/internal/flow"
 	"velmora.example/roadside.git/internal/title"
 )
 
-// Shared lets many tablets in one process keep one copy of each manifest, forecast and chunk.
+// Shared lets many tablets in one process keep one copy of each manifest and chunk.
 // Each tablet still looks up its own titles, and fetches and verifies its own chunks.
 type Shared struct {
-	chunks     memoryShelf
-	manifests  byDigest[title.Manifest]
-	placements byDigest[provenPlacement]
-	flows      byDigest[flow.Model]
+	chunks    memoryShelf
+	manifests byDigest[title.Manifest]
 }
 
 // NewShared returns an empty Shared.
@@ -25,8 +22,7 @@ func NewShared() *Shared {
 
 // byDigest finds decoded blobs by their digest, for as long as any tablet uses them.
 type byDigest[T any] struct {
-	values  sync.Map // title.Hash to weak.Pointer[T]
-	loading sync.Map // title.Hash to nothing
+	values sync.Map // title.Hash to weak.Pointer[T]
 }
 
 func (c *byDigest[T]) get(digest title.Hash) *T {
@@ -40,11 +36,3 @@ func (c *byDigest[T]) put(digest title.Hash, value *T) {
 	c.values.Store(digest, pointer)
 	runtime.AddCleanup(value, func(struct{}) { c.values.CompareAndDelete(digest, pointer) }, struct{}{})
 }
-
-// claim reports whether the caller is the only one to download a blob. It must then release it.
-func (c *byDigest[T]) claim(digest title.Hash) bool {
-	_, taken := c.loading.LoadOrStore(digest, nil)
-	return !taken
-}
-
-func (c *byDigest[T]) release(digest title.Hash) { c.loading.Delete(digest) }

@@ -8,6 +8,7 @@ import (
 	"velmora.example/roadside.git/internal/apapi"
 	"velmora.example/roadside.git/internal/chunk"
 	"velmora.example/roadside.git/internal/fetch"
+	"velmora.example/roadside.git/internal/guide"
 	"velmora.example/roadside.git/internal/placement"
 	"velmora.example/roadside.git/internal/title"
 )
@@ -45,6 +46,8 @@ type stream struct {
 	// Who made the offer in hand, and under which placement.
 	offeredBy    *radio
 	offeredUnder placement.Number
+	// asked is the last question about the road ahead. An answer to another would not fit.
+	asked *guide.Ask
 }
 
 // seek replaces a track's stream with one that was asked to start at the given chunk and time.
@@ -144,7 +147,6 @@ func (s *stream) step() {
 		return
 	}
 	s.notePause()
-	t.refreshForecast()
 	s.reportCellular()
 	orders := s.fetch.Step(now)
 	for _, part := range orders.Drops {
@@ -165,11 +167,10 @@ func (s *stream) step() {
 		staging.Wants = slices.Clone(staging.Wants)
 		s.stage(staging)
 	}
-	wake := min(orders.Wake, max(s.idle, now+1))
 	if orders.Guide != nil {
-		s.fetch.Guided(t.forecast.answer(orders.Guide))
-		wake = now
+		s.askGuide(orders.Guide)
 	}
+	wake := min(orders.Wake, max(s.idle, now+1))
 	s.timer.Reset(time.Duration((wake - now) * float64(time.Second)))
 }
 

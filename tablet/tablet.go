@@ -54,7 +54,7 @@ type Tablet struct {
 	alias    serve.Tablet
 	aliased  time.Time
 	record   *placement.Record
-	forecast forecast
+	proofs   proofs
 	revoked  revocations
 	follower follower
 }

@@ -6,7 +6,6 @@ import (
 	"net"
 	"net/http"
 	"slices"
-	"strconv"
 	"sync"
 	"sync/atomic"
 	"testing"
@@ -15,10 +14,6 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"velmora.example/roadside.git/internal/apapi"
-	"velmora.example/roadside.git/internal/flow"
-	"velmora.example/roadside.git/internal/placement"
-	"velmora.example/roadside.git/internal/scenario"
-	"velmora.example/roadside.git/internal/title"
 )
 
 func TestReadsAheadWithinItsCapacity(t *testing.T) {
@@ -160,52 +155,4 @@ func TestViewTakesOverTheRoomOfOneThatEnded(t *testing.T) {
 	first.Close()
 	r.play(second, film, 1, 2)
 	r.until(func() bool { return len(second.tracks[0].stream.pinned) > 6 })
-}
-
-func TestForecastDownloadSpansContacts(t *testing.T) {
-	w := newWorld(t)
-	encoded, err := flow.Build(3, []scenario.Vehicle{{Contacts: []scenario.Contact{{AP: 1, Leave: 9}, {AP: 2, Enter: 10, Leave: 20}}}}).Encode()
-	require.NoError(t, err)
-	digest := title.Sum(encoded)
-	w.blobs[digest] = encoded
-	r := w.rider().goTo(w.ap(&fakeAP{index: 1, flow: placement.Digest(digest), blob: func(rw http.ResponseWriter, r *http.Request) {
-		if r.PathValue("hash") == digest.String() {
-			rw.Header().Set("Content-Length", strconv.Itoa(len(encoded)))
-			_, _ = rw.Write(encoded[:10])
-		}
-	}}))
-	r.until(func() bool { return !r.forecast.flow.running && len(r.forecast.flow.start) == 10 })
-	r.locked(func() { r.forecast.flow.notBefore = time.Time{} })
-	r.goTo(w.ap(&fakeAP{index: 2, blob: func(rw http.ResponseWriter, r *http.Request) {
-		if r.Header.Get("Range") == "bytes=10-" {
-			w.blob(rw, r)
-		}
-	}}))
-	r.until(func() bool { return r.forecast.flow.value.APs() == 3 })
-}
-
-func TestLargeForecastIsNotDownloadedAgainAtOnce(t *testing.T) {
-	w := newWorld(t)
-	model := func(aps int) (placement.Digest, int) {
-		encoded, err := flow.Build(aps, nil).Encode()
-		require.NoError(t, err)
-		w.blobs[title.Sum(encoded)] = encoded
-		return placement.Digest(title.Sum(encoded)), len(encoded)
-	}
-	const many = 700_000
-	large, size := model(many)
-	newer, _ := model(3)
-	require.Greater(t, float64(size), forecastRate*longEnough.Seconds())
-
-	r := w.rider().goTo(w.ap(&fakeAP{index: 1, flow: large}))
-	r.until(func() bool { return r.forecast.flow.value.APs() == many })
-	r.goTo(w.ap(&fakeAP{index: 2, flow: newer}))
-	r.until(func() bool { return r.forecast.flow.want == title.Hash(newer) })
-	r.locked(func() {
-		require.False(t, r.forecast.flow.running)
-		require.Equal(t, title.Hash(large), r.forecast.flow.have)
-		r.forecast.flow.notBefore = time.Time{}
-		r.refreshForecast()
-	})
-	r.until(func() bool { return r.forecast.flow.value.APs() == 3 })
 }

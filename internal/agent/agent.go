@@ -71,10 +71,7 @@ type Agent struct {
 
 	mu       sync.Mutex
 	want     placement.Digest
-	model    placement.Digest
 	atlas    placement.Digest
-	bulletin flow.Bulletin
-	heard    time.Time
 	contacts []contact
 	views    []apapi.View
 }
@@ -115,25 +112,11 @@ func (a *Agent) Changed() {
 // Connected reports whether an origin node is answering.
 func (a *Agent) Connected() bool { return a.connected.Load() }
 
-// Model names the blob of the newest flow model. It is zero if there is none.
-func (a *Agent) Model() placement.Digest {
-	a.mu.Lock()
-	defer a.mu.Unlock()
-	return a.model
-}
-
 // Atlas names the blob of the newest atlas. It is zero if there is none.
 func (a *Agent) Atlas() placement.Digest {
 	a.mu.Lock()
 	defer a.mu.Unlock()
 	return a.atlas
-}
-
-// Bulletin gives the newest bulletin, which the caller must not change, and when it came.
-func (a *Agent) Bulletin() (flow.Bulletin, time.Time) {
-	a.mu.Lock()
-	defer a.mu.Unlock()
-	return a.bulletin, a.heard
 }
 
 // Contact reports a contact that has ended. Trip is the tablet's random number for its trip.
@@ -197,9 +180,5 @@ func (a *Agent) hear(news *fleetapi.News) {
 	}
 	a.mu.Lock()
 	defer a.mu.Unlock()
-	a.model = cmp.Or(news.Model, a.model)
 	a.atlas = cmp.Or(news.Atlas, a.atlas)
-	if news.Bulletin != nil {
-		a.bulletin, a.heard = news.Bulletin, time.Now()
-	}
 }

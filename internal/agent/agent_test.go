@@ -84,7 +84,7 @@ func node(paused bool) http.HandlerFunc {
 	return func(w http.ResponseWriter, r *http.Request) {
 		link := http.NewResponseController(w)
 		for link.EnableFullDuplex() == nil && link.Flush() == nil && fleetapi.ReadFrame(r.Body, 1<<20, &fleetapi.Beat{}) == nil {
-			if !paused && fleetapi.WriteFrame(w, fleetapi.News{Model: placement.Digest{7}}) != nil {
+			if !paused && fleetapi.WriteFrame(w, fleetapi.News{Atlas: placement.Digest{7}}) != nil {
 				return
 			}
 		}
@@ -98,7 +98,7 @@ func TestAnAgentLeavesASilentNode(t *testing.T) {
 	ctx, stop := context.WithCancel(t.Context())
 	defer stop()
 	running.Go(func() { a.Run(ctx) })
-	require.Eventually(t, func() bool { return a.Connected() && a.Model() == placement.Digest{7} }, patience, poll)
+	require.Eventually(t, func() bool { return a.Connected() && a.Atlas() == placement.Digest{7} }, patience, poll)
 }
 
 func TestTheDirectoryFollowsChangesAndOutlivesTheOrigin(t *testing.T) {

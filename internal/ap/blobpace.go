@@ -10,10 +10,10 @@ import (
 
 // Blobs pass no admission, so these keep them from taking the radio from chunks that did.
 const (
-	// blobsPerTablet is a placement, a flow model, and the manifests of a passenger who is browsing.
+	// blobsPerTablet is an atlas, and the manifests of a passenger who is browsing.
 	blobsPerTablet = 8
 	// blobsOfRadio is the most of the radio that large blobs take. It still brings one tablet a
-	// city's placement within one short contact.
+	// city's atlas within one short contact.
 	blobsOfRadio = 0.25
 	// blobBurst lets the largest manifest that a viewer waits for go at once.
 	blobBurst = promptBytes

@@ -37,7 +37,7 @@ const (
 	lookupWait      = 5 * time.Second
 )
 
-// blobs caches manifests, placements and flow models for tablets, and tracks. They are the spare
+// blobs caches manifests and atlases for tablets, and tracks. They are the spare
 // chunks of a store of their own, so they are verified, take no memory, and go in a restart.
 type blobs struct {
 	store   *store.Store
@@ -189,12 +189,6 @@ func (d *Daemon) lookup(w http.ResponseWriter, r *http.Request) error {
 		return passedOn(err)
 	}
 	return writeBytes(w, answer)
-}
-
-func (d *Daemon) serveBulletin(w http.ResponseWriter, _ *http.Request) error {
-	var bulletin []byte
-	d.withAgent(func(a *agent.Agent) { bulletin, _ = a.Bulletin() })
-	return writeBytes(w, bulletin)
 }
 
 func (d *Daemon) atlasDigest(*http.Request) (digest title.Hash, err error) {

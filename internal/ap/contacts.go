@@ -43,6 +43,7 @@ type contact struct {
 	owner    *contacts
 	limiter  *rate.Limiter
 	blobs    *blobAllowance
+	guides   *rate.Limiter
 	nameless serve.Tablet
 	link     *airlink
 	enter    time.Time
@@ -64,6 +65,7 @@ func (cs *contacts) Accept() (net.Conn, error) {
 	wire.GiveUpAfter(conn, wire.DefaultStall)
 	c := &contact{Conn: newBatcher(conn), socket: conn, owner: cs, limiter: rate.NewLimiter(requestsPerSecond, requestBurst), enter: time.Now()}
 	c.blobs = newBlobAllowance(cs.linkRate)
+	c.guides = rate.NewLimiter(guideWorkPerSecond, guideWorkBurst)
 	c.nameless = serve.Tablet(rand.Uint64())
 	c.link = newAirlink(conn, cs.sendBuffer, cs.radioRTT)
 	cs.open.Store(conn.RemoteAddr().String(), c)

@@ -62,8 +62,8 @@ type Daemon struct {
 	contacts *contacts
 	backhaul *backhaul
 	metrics  *metrics
-	// lookups and stagings bound those that are being passed on.
-	lookups, stagings *wire.Gate
+	// These bound the errands that are being passed on.
+	lookups, stagings, guides *wire.Gate
 
 	fillValve                    valve
 	uplink                       uplink
@@ -123,6 +123,7 @@ func New(cfg Config) (*Daemon, error) {
 	d.metrics = newMetrics(d)
 	d.lookups = d.gate("lookup", mostErrands)
 	d.stagings = d.gate("staging", mostErrands)
+	d.guides = d.gate("guide", mostErrands)
 	d.connect()
 	return d, nil
 }
@@ -198,7 +199,7 @@ func (d *Daemon) handler() http.Handler {
 		"POST " + apapi.PathHello:                      wire.Endpoint(wire.CBOR, apapi.MaxRequestBytes, d.hello),
 		"GET " + apapi.PathChunks + apapi.ChunkPattern: d.serveChunk,
 		"POST " + apapi.PathStage:                      wire.Endpoint(wire.CBOR, apapi.MaxRequestBytes, d.stage),
-		"GET " + apapi.PathBulletin:                    d.serveBulletin,
+		"POST " + apapi.PathGuide:                      d.guide,
 		"GET " + apapi.PathAtlas:                       wire.Query(wire.CBOR, d.atlasDigest),
 		"GET " + apapi.PathBlobs + "{hash}":            d.serveBlob,
 		"GET " + apapi.PathLookup:                      d.lookup,

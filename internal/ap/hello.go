@@ -24,10 +24,7 @@ func (d *Daemon) hello(r *http.Request, h apapi.Hello) (apapi.Welcome, error) {
 	}
 	w := apapi.Welcome{Offers: make([]serve.Offer, len(h.Looks)), Revocations: d.revoked.Version()}
 	h.Tablet = d.contacts.tablet(r, h.Tablet)
-	d.withAgent(func(a *agent.Agent) {
-		w.Flow = a.Model()
-		a.Viewed(h.Views...)
-	})
+	d.withAgent(func(a *agent.Agent) { a.Viewed(h.Views...) })
 	d.update(func() {
 		var current bool
 		w.AP = d.holder.AP

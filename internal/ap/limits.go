@@ -16,8 +16,8 @@ const (
 	// requestWindow is the least that HTTP/2 allows, and many times a tablet's largest request.
 	requestWindow = 64 << 10
 
-	// mostErrands bounds the look-ups, and again the stagings, that are being passed on. Each takes a
-	// connection over the backhaul, for about one round trip.
+	// mostErrands bounds the look-ups that are being passed on, and again the stagings and the guides. Each
+	// takes a connection over the backhaul, for about one round trip.
 	mostErrands = 32
 	// turnWait is how long a handshake or an errand waits for its turn. Its client has given up by then.
 	turnWait = 2 * time.Second

@@ -3,6 +3,7 @@ package ap
 import (
 	"bytes"
 	"context"
+	"io"
 	"math/rand/v2"
 	"net"
 	"net/http"
@@ -70,6 +71,7 @@ func newOrigin(t testing.TB) *testOrigin {
 		return page, nil
 	}))
 	mux.HandleFunc(originapi.PathLookup, func(w http.ResponseWriter, r *http.Request) { _, _ = w.Write([]byte(r.URL.RawQuery)) })
+	mux.HandleFunc(originapi.PathGuide, func(w http.ResponseWriter, r *http.Request) { _, _ = io.Copy(w, r.Body) }) // an echo
 	wire.Health(mux, func(context.Context) error { return nil })
 	o.address = o.serve(trust.RoleOrigin, "origin", http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		if o.silent.Load() {

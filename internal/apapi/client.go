@@ -15,7 +15,7 @@ import (
 	"sync"
 	"sync/atomic"
 
-	"velmora.example/roadside.git/internal/flow"
+	"velmora.example/roadside.git/internal/guide"
 	"velmora.example/roadside.git/internal/serve"
 	"velmora.example/roadside.git/internal/title"
 	"velmora.example/roadside.git/internal/trust"
@@ -139,7 +139,7 @@ func (c *Client) Revocations(ctx context.Context, bundle *trust.Bundle) (*trust.
 
 // Hello learns who the access point is and what it offers, in one round trip.
 func (c *Client) Hello(ctx context.Context, h Hello) (w Welcome, err error) {
-	if err = c.post(ctx, PathHello, h, &w); err == nil && len(w.Offers) != len(h.Looks) {
+	if err = c.post(ctx, PathHello, h, &w, maxAnswerBytes); err == nil && len(w.Offers) != len(h.Looks) {
 		err = fmt.Errorf("got %d offers for %d looks", len(w.Offers), len(h.Looks))
 	}
 	return w, err
@@ -147,7 +147,7 @@ func (c *Client) Hello(ctx context.Context, h Hello) (w Welcome, err error) {
 
 // Stage sends a staging request through this access point to the one that it names.
 func (c *Client) Stage(ctx context.Context, s Stage) (staged serve.Staged, err error) {
-	err = c.post(ctx, PathStage, s, &staged)
+	err = c.post(ctx, PathStage, s, &staged, maxAnswerBytes)
 	return staged, err
 }
 
@@ -171,9 +171,14 @@ func (c *Client) Chunk(ctx context.Context, ask Ask) (*Delivery, error) {
 	return d, nil
 }
 
-// Bulletin gives the last bulletin that the access point had from the origin. It may be empty.
-func (c *Client) Bulletin(ctx context.Context) (flow.Bulletin, error) {
-	return c.read(ctx, http.MethodGet, PathBulletin, nil, maxAnswerBytes)
+// Guide asks the origin, through this access point, about the road ahead.
+func (c *Client) Guide(ctx context.Context, ask *guide.Ask) (*guide.Answer, error) {
+	var answer guide.Answer
+	err := c.post(ctx, PathGuide, ask, &answer, ask.MaxAnswerBytes())
+	if err != nil {
+		return nil, err
+	}
+	return &answer, nil
 }
 
 // AtlasDigest names the blob of the city's atlas.
@@ -186,9 +191,14 @@ func (c *Client) AtlasDigest(ctx context.Context) (digest title.Hash, err error)
 	return digest, err
 }
 
-// Blob gives a manifest, placement or flow model, checked against the hash that names it.
+// Blob gives a manifest or an atlas, checked against the hash that names it.
 func (c *Client) Blob(ctx context.Context, hash title.Hash) ([]byte, error) {
-	b, err := c.read(ctx, http.MethodGet, PathBlobs+hash.String(), nil, MaxBlobBytes)
+	body, err := c.OpenBlob(ctx, hash, 0)
+	if err != nil {
+		return nil, err
+	}
+	defer body.Close()
+	b, err := wire.ReadAll(body, -1, MaxBlobBytes)
 	if err == nil && title.Sum(b) != hash {
 		return nil, fmt.Errorf("blob %s: %w", hash, title.ErrWrongBytes)
 	}
@@ -221,10 +231,10 @@ func (c *Client) open(ctx context.Context, path string, header http.Header, from
 	return resp, checkChunk(resp, from)
 }
 
-func (c *Client) post(ctx context.Context, path string, in, out any) error {
+func (c *Client) post(ctx context.Context, path string, in, out any, limit int64) error {
 	body, err := wire.CBOR.Marshal(in)
 	if err == nil {
-		body, err = c.read(ctx, http.MethodPost, path, body, maxAnswerBytes)
+		body, err = c.read(ctx, http.MethodPost, path, body, limit)
 	}
 	if err != nil {
 		return err

@@ -15,7 +15,7 @@ const (
 	PathAlive       = "/v1/alive"
 	PathChunks      = "/v1/chunks/" // then TRACK/INDEX
 	PathStage       = "/v1/stage"
-	PathBulletin    = "/v1/bulletin"
+	PathGuide       = "/v1/guide"
 	PathAtlas       = "/v1/atlas"
 	PathBlobs       = "/v1/blobs/" // then the SHA-256 in hexadecimal
 	PathLookup      = "/v1/lookup"
@@ -70,8 +70,6 @@ type Welcome struct {
 	Standing
 	// Offers has one entry for each Look.
 	Offers []serve.Offer
-	// Flow names the blob of the newest flow model. It is zero if there is none.
-	Flow placement.Digest
 	// Revocations is the version of the list at PathRevocations. It is zero if there is none.
 	Revocations trust.ListVersion `cbor:",omitzero"`
 }

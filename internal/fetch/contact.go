@@ -148,7 +148,7 @@ func (v *View) look(now float64) {
 // askGuide asks for the road ahead with each look, as soon as the access point is known.
 func (v *View) askGuide(now float64) {
 	c := &v.contact
-	if v.cfg.Policy.guided() && c.guided < c.looked && v.trip.ap != flow.None && v.track.Count <= guide.MaxChunks {
+	if v.cfg.Policy.guided() && c.guided < c.looked && v.trip.ap != flow.None && guide.Covers(len(v.rungs), v.track.Count) {
 		c.guided, c.guideBy = now, now+guideWait
 		v.pending.Guide = v.outlook.question(v.trip)
 	}

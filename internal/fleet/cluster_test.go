@@ -36,6 +36,8 @@ func TestCluster(t *testing.T) {
 		"plans learn from reports":              learning,
 		"reports outlive the leader":            notes,
 		"tablets and restarts keep revocations": revocations,
+		"any node guides, alone too":            guiding,
+		"a tablet brings the news":              bringingNews,
 		"guards and bad input":                  guards,
 		"a crowd outlives the origin":           crowd,
 	} {
@@ -54,7 +56,7 @@ func publishing(t *testing.T) {
 	require.Greater(t, placed.Share(0).Bytes(), int64(quota/2))
 
 	r.Await(func() error {
-		if r.outlook().Bulletin.Entry(0).State() != flow.Lit {
+		if r.stateOf(0) != flow.Lit {
 			return errors.New("no load in the bulletin")
 		}
 		return nil
@@ -212,8 +214,7 @@ func powerCut(t *testing.T) {
 	for _, i := range dark {
 		require.Equal(t, fleetapi.HealthDown, aps[i].Health)
 		require.False(t, repaired.Requires(int32(i)))
-		state := r.outlook().Bulletin.Entry(int32(i)).State()
-		require.Equal(t, flow.Dark, state)
+		require.Equal(t, flow.Dark, r.stateOf(int32(i)))
 	}
 
 	r.powerUp(dark...)

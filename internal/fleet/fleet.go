@@ -18,6 +18,7 @@ import (
 	"velmora.example/roadside.git/internal/fleetapi"
 	"velmora.example/roadside.git/internal/history"
 	"velmora.example/roadside.git/internal/origin"
+	"velmora.example/roadside.git/internal/originapi"
 	"velmora.example/roadside.git/internal/parallel"
 	"velmora.example/roadside.git/internal/rollout"
 	"velmora.example/roadside.git/internal/trust"
@@ -55,6 +56,7 @@ type node struct {
 	host    *origin.Host
 	mirror  *mirror
 	office  *office
+	guides  *guides
 	metrics *metrics
 
 	mu sync.Mutex
@@ -72,6 +74,7 @@ func (c Config) Mount(ctx context.Context, host *origin.Host) (func(context.Cont
 	}
 	n.metrics = newMetrics()
 	n.office = newOffice(n, rollout.NewDesk(rand.Uint64(), c.History))
+	n.guides = newGuides(n)
 	n.route()
 	if err := host.Metrics.Register(n); err != nil {
 		return nil, err
@@ -81,7 +84,7 @@ func (c Config) Mount(ctx context.Context, host *origin.Host) (func(context.Cont
 
 func (n *node) run(ctx context.Context) error {
 	var work sync.WaitGroup
-	for _, loop := range []func(context.Context){n.mirror.follow, n.followState, n.summarise, n.campaign} {
+	for _, loop := range []func(context.Context){n.mirror.follow, n.followState, n.guides.followModel, n.summarise, n.campaign} {
 		work.Go(func() { loop(ctx) })
 	}
 	<-ctx.Done()
@@ -95,6 +98,7 @@ func (n *node) route() {
 	mux.Handle("GET "+fleetapi.PathSelf, wire.Query(wire.CBOR, o.identify))
 	mux.Handle("POST "+fleetapi.PathStream, wire.Handler(o.serveStream))
 	mux.Handle("GET "+fleetapi.PathDirectory+"{page}", guard.Require(wire.Query(wire.CBOR, o.page), trust.RoleAP))
+	mux.Handle("POST "+originapi.PathGuide, wire.Handler(n.guides.serve))
 	mux.Handle("GET "+fleetapi.PathOutlook, guard.Viewers(wire.Query(wire.CBOR, o.outlook)))
 	mux.Handle("POST "+pathSummary, guard.Require(wire.Endpoint(wire.CBOR, maxSummaryBytes, n.takeSummary), trust.RoleOrigin))
 

@@ -13,6 +13,7 @@ const metricPrefix = "roadside_fleet_"
 // metrics are the counters of one node. The gauges are read at each scrape.
 type metrics struct {
 	connections, beats, orders, summaryFailures, terms prometheus.Counter
+	guides, guidesRefused                              prometheus.Counter
 	activations                                        *prometheus.CounterVec
 	planning                                           *prometheus.HistogramVec
 }
@@ -27,6 +28,8 @@ func newMetrics() *metrics {
 		orders:          counter("orders_total", "Orders that this node has sent to agents."),
 		summaryFailures: counter("summary_failures_total", "Summaries from this node that no leader answered."),
 		terms:           counter("terms_total", "Times that this node became the leader."),
+		guides:          counter("guides_total", "Questions about the road ahead that this node has answered."),
+		guidesRefused:   counter("guides_refused_total", "Such questions that it turned away, since it was busy or an access point asked too often."),
 		activations: prometheus.NewCounterVec(prometheus.CounterOpts{
 			Name: metricPrefix + "activations_total", Help: "Placements that this node activated.",
 		}, []string{"reason"}),
@@ -42,7 +45,7 @@ func (*node) Describe(chan<- *prometheus.Desc) {}
 // Collect implements prometheus.Collector.
 func (n *node) Collect(out chan<- prometheus.Metric) {
 	m := n.metrics
-	for _, c := range []prometheus.Collector{m.connections, m.beats, m.orders, m.summaryFailures, m.terms, m.activations, m.planning} {
+	for _, c := range []prometheus.Collector{m.connections, m.beats, m.orders, m.summaryFailures, m.terms, m.guides, m.guidesRefused, m.activations, m.planning} {
 		c.Collect(out)
 	}
 	t, g := n.leading(), gauges(out)

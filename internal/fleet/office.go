@@ -11,7 +11,6 @@ import (
 	"golang.org/x/time/rate"
 
 	"velmora.example/roadside.git/internal/fleetapi"
-	"velmora.example/roadside.git/internal/flow"
 	"velmora.example/roadside.git/internal/holder"
 	"velmora.example/roadside.git/internal/placement"
 	"velmora.example/roadside.git/internal/rollout"
@@ -45,7 +44,6 @@ type office struct {
 	answered   time.Time
 	outbox     tidings
 	allowances map[int32]allowance
-	bulletin   flow.Bulletin
 	// tables caches the encodings of the tables that the desk's snapshot has.
 	tables map[placement.Digest]func() []byte
 }
@@ -147,12 +145,6 @@ func (o *office) connected() int {
 	return len(o.streams)
 }
 
-func (o *office) latestBulletin() flow.Bulletin {
-	o.mu.Lock()
-	defer o.mu.Unlock()
-	return o.bulletin
-}
-
 // identify gives the index of the access point that makes a request.
 func (o *office) identify(r *http.Request) (int32, error) {
 	id, err := o.node.host.Guard.Caller(r, trust.RoleAP)
@@ -200,7 +192,7 @@ func (o *office) page(r *http.Request) (fleetapi.Page, error) {
 
 func (o *office) outlook(*http.Request) (fleetapi.Outlook, error) {
 	records := o.node.mirror.records()
-	outlook := fleetapi.Outlook{Model: placement.Digest(records.settings.Model), Bulletin: o.latestBulletin()}
+	outlook := fleetapi.Outlook{Model: placement.Digest(records.settings.Model)}
 	if active := records.state.Active; active != nil {
 		outlook.Record = &active.Record
 	}

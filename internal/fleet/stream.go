@@ -2,7 +2,6 @@ package fleet
 
 import (
 	"context"
-	"math/rand/v2"
 	"net"
 	"net/http"
 	"slices"
@@ -30,13 +29,6 @@ const (
 	slowestLink = 2000
 	// resendAfter gives an access point the time to save an order.
 	resendAfter = 3 * time.Second
-	// A bulletin grows with the fleet. In a very large one it is sent less often, so that it keeps to
-	// bulletinRate bytes a second, which is 0.3% of the reference backhaul.
-	bulletinEvery = 30 * time.Second
-	bulletinRate  = 7500
-	// bulletinSpread is the time, for each access point in the fleet, over which first bulletins
-	// are spread. A fleet that connects all at once then takes them at an even rate.
-	bulletinSpread = 2500 * time.Microsecond
 )
 
 // stream is the node's end of one agent's connection.
@@ -56,12 +48,12 @@ type stream struct {
 	loadDue  float64
 	toldFill float32
 	// The writer's memory of what it has sent.
-	sentSeq                holder.Seq
-	sentModel, sentTable   placement.Digest
-	sentOpenness           bool
-	sentAtlas              placement.Digest
-	sentPages              []uint32
-	resendDue, bulletinDue time.Time
+	sentSeq      holder.Seq
+	sentTable    placement.Digest
+	sentOpenness bool
+	sentAtlas    placement.Digest
+	sentPages    []uint32
+	resendDue    time.Time
 }
 
 func (o *office) serveStream(w http.ResponseWriter, r *http.Request) error {
@@ -81,8 +73,6 @@ func (o *office) serveStream(w http.ResponseWriter, r *http.Request) error {
 	defer end()
 	s := &stream{office: o, ap: ap, address: address, woken: make(chan struct{}, 1), end: end}
 	s.caller, _ = trust.Peer(r.TLS) // identify has checked it
-	spread := time.Duration(len(o.node.mirror.records().roster.members)) * bulletinSpread
-	s.bulletinDue = time.Now().Add(rand.N(spread))
 	if err := o.attach(s); err != nil {
 		return err
 	}
@@ -154,7 +144,7 @@ func (s *stream) write(ctx context.Context, w http.ResponseWriter, link *http.Re
 		case <-s.woken:
 		}
 		news := s.news(ctx)
-		wait := streamWait + time.Duration(len(news.Table)+len(news.Bulletin))*time.Second/slowestLink
+		wait := streamWait + time.Duration(len(news.Table))*time.Second/slowestLink
 		if link.SetWriteDeadline(time.Now().Add(wait)) != nil || fleetapi.WriteFrame(w, news) != nil || link.Flush() != nil {
 			return
 		}
@@ -185,9 +175,6 @@ func (s *stream) news(ctx context.Context) *fleetapi.News {
 		s.sentSeq, s.resendDue = news.Order.Seq, at.Add(resendAfter)
 		s.office.node.metrics.orders.Inc()
 	}
-	if model := placement.Digest(records.settings.Model); model != s.sentModel {
-		news.Model, s.sentModel = model, model
-	}
 	if atlas := placement.Digest(records.settings.Atlas); atlas != s.sentAtlas {
 		news.Atlas, s.sentAtlas = atlas, atlas
 	}
@@ -201,12 +188,6 @@ func (s *stream) news(ctx context.Context) *fleetapi.News {
 	if !s.sentOpenness {
 		news.OpenCatalogue = new(s.office.node.host.Guard.OpenCatalogue.Load())
 		s.sentOpenness = true
-	}
-	// An order does not wait behind a bulletin.
-	if news.Order == nil && at.After(s.bulletinDue) {
-		if news.Bulletin = s.office.latestBulletin(); news.Bulletin != nil {
-			s.bulletinDue = at.Add(max(bulletinEvery, time.Duration(len(news.Bulletin))*time.Second/bulletinRate))
-		}
 	}
 	return news
 }

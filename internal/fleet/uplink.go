@@ -35,9 +35,11 @@ type summary struct {
 // receipt answers a summary.
 type receipt struct {
 	Ack rollout.Ack
-	// Bulletin is left out unless its Edition is another than the node's.
-	Bulletin flow.Bulletin
-	Edition  int64
+	// Entries are the bulletin's, of EntryBytes each, and are left out unless its Edition is another than
+	// the node's. Released nodes read a field named Bulletin in another layout, so none may have that name.
+	Entries    []byte
+	EntryBytes int
+	Edition    int64
 }
 
 // summarise asks the desk for a summary at every tick, since that is how it notices silence, and
@@ -69,13 +71,13 @@ func (n *node) deliver(ctx context.Context, s *summary) int64 {
 		n.host.Log.Debug("summary not delivered", "error", err)
 		return s.Bulletin
 	}
+	if answer.Edition != s.Bulletin && answer.Edition != 0 { // A new leader has none at first.
+		n.guides.setBulletin(flow.ReadBulletin(answer.Entries, answer.EntryBytes))
+	}
 	n.office.mu.Lock()
 	defer n.office.mu.Unlock()
 	n.office.desk.Ack(answer.Ack)
 	n.office.answered = time.Now()
-	if answer.Bulletin != nil {
-		n.office.bulletin = answer.Bulletin
-	}
 	return answer.Edition
 }
 

@@ -27,7 +27,7 @@ var (
 		"GET " + originapi.PathLookup, "GET " + fleetapi.PathOutlook,
 	}
 	apViewerRoutes = []string{
-		"POST " + apapi.PathHello, "GET " + apapi.PathChunks + "0/0", "POST " + apapi.PathStage, "GET " + apapi.PathBulletin,
+		"POST " + apapi.PathHello, "GET " + apapi.PathChunks + "0/0", "POST " + apapi.PathStage, "POST " + apapi.PathGuide,
 		"GET " + apapi.PathBlobs + "0", "GET " + apapi.PathLookup, "GET " + apapi.PathAtlas,
 	}
 )

@@ -56,11 +56,9 @@ type Contact struct {
 }
 
 // News is what an origin node sends an agent. It answers every Beat, so that silence means
-// failure, and has only the fields that changed.
+// failure, and has only the fields that changed. Released programs give keys 2 and 3 other meanings.
 type News struct {
-	Order    *holder.Order    `cbor:"1,keyasint,omitempty"`
-	Model    placement.Digest `cbor:"2,keyasint,omitzero"`
-	Bulletin flow.Bulletin    `cbor:"3,keyasint,omitempty"`
+	Order *holder.Order `cbor:"1,keyasint,omitempty"`
 	// Pages has the version of each page of the directory.
 	Pages []uint32 `cbor:"4,keyasint,omitempty"`
 	// Table is the track table that the agent wants: its encoding, through Pack.
@@ -86,13 +84,12 @@ type Page struct {
 	Peers   []Peer
 }
 
-// Outlook is what a tablet forecasts from. The record names the placement's blob.
+// Outlook names what the origin guides tablets by. The record names the placement's blob.
 type Outlook struct {
 	// Record is nil before the first placement.
 	Record *placement.Record
 	// Model names the blob of the flow model, and is zero if there is none.
-	Model    placement.Digest
-	Bulletin flow.Bulletin
+	Model placement.Digest
 }
 
 // VerifyRecord checks that the origin signed an activation record.

@@ -39,7 +39,8 @@ const (
 )
 
 // An Entry is an access point's state and load in a few bytes. The zero Entry is Unreported, and any
-// bytes are safe to read as one.
+// bytes are safe to read as one. Tablets of other releases read these, so a byte keeps its place and
+// meaning, and new ones go at the end.
 type Entry [entryBytes]byte
 
 const (
@@ -81,12 +82,24 @@ func (e Entry) Load() Load {
 	return l
 }
 
-// A Bulletin has an Entry for every access point, and so shows every jam and dark area. It is its
-// own wire form. An empty one knows nothing, and any bytes are safe to read as one.
+// A Bulletin has an Entry for every access point, and so shows every jam and dark area. An empty
+// one knows nothing, and any bytes are safe to read as one.
 type Bulletin []byte
 
 // NewBulletin returns a bulletin with nothing reported.
 func NewBulletin(aps int) Bulletin { return make(Bulletin, aps*entryBytes) }
+
+// ReadBulletin takes the bytes of a bulletin whose entries have another size, as another release's may.
+func ReadBulletin(entries []byte, size int) Bulletin {
+	if size < 1 {
+		return nil
+	}
+	b := NewBulletin(len(entries) / size)
+	for ap := range len(entries) / size {
+		copy(b[ap*entryBytes:][:entryBytes], entries[ap*size:][:size])
+	}
+	return b
+}
 
 // Set records an access point's load.
 func (b Bulletin) Set(ap int32, l Load) {

@@ -1,5 +1,5 @@
 // Package flow describes traffic: where vehicles go next (Model) and how loaded each access point
-// is now (Bulletin). The origin builds both, and tablets forecast their trips from them.
+// is now (Bulletin). The origin builds both, and guides tablets by them.
 package flow
 
 import (
@@ -49,12 +49,17 @@ func (m *Model) APs() int32 {
 	return int32(len(m.First) - 1)
 }
 
-// turns gives the turns at ap that came from the given access point or, without any, all at ap.
-func (m *Model) turns(from, ap int32) []Turn {
+// TurnsAt gives all the turns at an access point. The caller must not change them.
+func (m *Model) TurnsAt(ap int32) []Turn {
 	if ap < 0 || ap >= m.APs() {
 		return nil
 	}
-	all := m.Turns[m.First[ap]:m.First[ap+1]]
+	return m.Turns[m.First[ap]:m.First[ap+1]]
+}
+
+// turns gives the turns at ap that came from the given access point or, without any, all at ap.
+func (m *Model) turns(from, ap int32) []Turn {
+	all := m.TurnsAt(ap)
 	lo := 0
 	for lo < len(all) && all[lo].From != from {
 		lo++

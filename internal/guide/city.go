@@ -13,8 +13,10 @@ import (
 type City struct {
 	Number    placement.Number
 	Placement placement.Map
-	Flow      *flow.Model
-	Bulletin  flow.Bulletin
+	// Tree is the placement's.
+	Tree     *placement.Tree
+	Flow     *flow.Model
+	Bulletin flow.Bulletin
 }
 
 // Answer overwrites into with the answer to an Ask that has passed Check. It reuses into's memory.
@@ -33,6 +35,7 @@ func (c *City) Answer(ask *Ask, into *Answer) {
 		UsualHop: c.Flow.Pass(flow.None, flow.None, flow.None).Hop,
 		Likely:   c.likeliest(ask, into.Likely[:0]),
 		Ways:     slices.Grow(into.Ways[:0], ways)[:ways],
+		Proofs:   into.Proofs[:0],
 	}
 	for i := range into.Ways {
 		var kept []int32
@@ -43,6 +46,41 @@ func (c *City) Answer(ask *Ask, into *Answer) {
 	}
 	if afresh {
 		into.Density = c.density(ask, dice)
+	}
+	c.proveAhead(ask, into)
+}
+
+// proveAhead adds proofs for every next turn, and then for the new hops of the ways, nearest first.
+// Those of kept hops came with an earlier answer.
+func (c *City) proveAhead(ask *Ask, into *Answer) {
+	if c.Tree == nil {
+		return
+	}
+	if len(ask.Route) > 0 {
+		c.prove(ask.Route[0], into)
+	}
+	for _, turn := range c.Flow.TurnsAt(ask.AP) {
+		c.prove(turn.To, into)
+	}
+	_, length := ask.shape()
+	for n := range length {
+		for i := range into.Ways {
+			w := &into.Ways[i]
+			kept := len(w.Loads) - len(w.New)
+			if kept <= n && n < len(w.Loads) {
+				c.prove(w.New[n-kept].To, into)
+			}
+		}
+	}
+}
+
+// prove passes over an access point that is heard from, since the origin tells it the news.
+func (c *City) prove(ap int32, into *Answer) {
+	if ap < 0 || len(into.Proofs) == MaxProofs || c.Bulletin.Entry(ap).State() == flow.Lit {
+		return
+	}
+	if !slices.ContainsFunc(into.Proofs, func(p Proof) bool { return p.AP == ap }) {
+		into.Proofs = append(into.Proofs, Proof{AP: ap, Path: c.Tree.Proof(ap)})
 	}
 }
 

@@ -7,6 +7,7 @@ package guide
 
 import (
 	"errors"
+	"slices"
 
 	"velmora.example/roadside.git/internal/chunk"
 	"velmora.example/roadside.git/internal/flow"
@@ -25,12 +26,17 @@ const (
 	// Block is the number of chunks that share one entry of Answer.Density.
 	Block = 8
 
-	// MaxTracks and MaxChunks bound the work of one Ask.
+	// MaxProofs covers a dark stretch of five minutes, in 7 kB for a city.
+	MaxProofs = 16
+
+	// MaxTracks and MaxChunks, which counts all tracks together, bound the work of one Ask.
 	MaxTracks = 8
-	MaxChunks = 1 << 15
+	MaxChunks = 1 << 16
+	// MaxAskBytes is over twice the largest encoding of an Ask that passes Check.
+	MaxAskBytes = 4 << 10
 )
 
-// An Ask says where a tablet is and what it plays. It names no tablet.
+// An Ask says where a tablet is and what it plays. It names no tablet, and must not be kept or logged.
 type Ask struct {
 	// Tracks are renditions of one title, with Count chunks each.
 	Tracks []chunk.TrackID
@@ -47,10 +53,27 @@ type Ask struct {
 	Seed uint64
 }
 
+// Clone gives a copy that shares no memory with a.
+func (a *Ask) Clone() *Ask {
+	clone := *a
+	clone.Tracks = slices.Clone(a.Tracks)
+	clone.Route = slices.Clone(a.Route)
+	clone.Kept = nil
+	for _, kept := range a.Kept {
+		clone.Kept = append(clone.Kept, slices.Clone(kept))
+	}
+	return &clone
+}
+
+// Covers reports whether there can be a guide for so many tracks of so many chunks each.
+func Covers(tracks int, count int32) bool {
+	return tracks >= 1 && tracks <= MaxTracks && count >= 1 && int(count) <= MaxChunks/tracks
+}
+
 // Check reports an Ask that is out of bounds.
 func (a *Ask) Check() error {
-	if len(a.Tracks) == 0 || len(a.Tracks) > MaxTracks || a.Count < 1 || a.Count > MaxChunks {
-		return errors.New("a guide is for 1 to 8 tracks of at most 32,768 chunks")
+	if !Covers(len(a.Tracks), a.Count) {
+		return errors.New("a guide is for 1 to 8 tracks, with at most 65,536 chunks in all")
 	}
 	ways, hops := a.shape()
 	if len(a.Route) > KnownHops || len(a.Kept) > ways {
@@ -63,6 +86,15 @@ func (a *Ask) Check() error {
 	}
 	return nil
 }
+
+// MaxWork is the most that Work gives.
+const MaxWork = 1 + MaxChunks/workChunks
+
+// workChunks is about four renditions of a film. Their sets cost as much as the rest of an answer.
+const workChunks = 4096
+
+// Work weighs an Ask that has passed Check, for limits on rates. One track of a film is 1.
+func (a *Ask) Work() int { return 1 + len(a.Tracks)*int(a.Count)/workChunks }
 
 // shape gives the number of ways that the answer has, and the most hops in each.
 func (a *Ask) shape() (ways, hops int) { return Shape(len(a.Route) > 0) }
@@ -86,6 +118,15 @@ type Answer struct {
 	// Density has a byte for each Block of each track in turn: the 255ths of busy access points that
 	// hold such a chunk. It comes only when the ways start afresh.
 	Density []uint8
+	// Proofs are for the nearest access points ahead that may have missed the news of this placement.
+	Proofs []Proof `cbor:",omitempty"`
+}
+
+// A Proof lets an access point that is cut off from the origin switch when the tablet gets there.
+type Proof struct {
+	_    struct{} `cbor:",toarray"`
+	AP   int32
+	Path placement.Proof
 }
 
 // Likely is a step of the likeliest way on.
@@ -112,30 +153,4 @@ type Hop struct {
 	To int32
 	// Stay is the usual seconds in range, and Hop those until the next is entered.
 	Stay, Hop float32
-}
-
-// Bytes is about the size of an Ask on the wire.
-func (a *Ask) Bytes() int {
-	const fixed, track, ap = 100, 9, 3
-	bytes := fixed + track*len(a.Tracks) + ap*len(a.Route)
-	for _, kept := range a.Kept {
-		bytes += ap * len(kept)
-	}
-	return bytes
-}
-
-// Bytes is about the size of an Answer on the wire.
-func (a *Answer) Bytes() int {
-	const fixed, hop, emptyWord, word = 90, 14, 1, 9
-	bytes := fixed + hop*len(a.Likely) + len(a.Density)
-	for i := range a.Ways {
-		w := &a.Ways[i]
-		bytes += (len(flow.Entry{})+1)*len(w.Loads) + hop*len(w.New) + emptyWord*len(w.Copies)
-		for _, bits := range w.Copies {
-			if bits != 0 {
-				bytes += word - emptyWord
-			}
-		}
-	}
-	return bytes
 }

@@ -18,6 +18,9 @@ const (
 	PathEnrol  = "/v1/enrol"   // POST Enrolment
 )
 
+// PathGuide answers an access point's POST of a guide.Ask with a guide.Answer, both as CBOR.
+const PathGuide = "/v1/agent/guide"
+
 // Paths for operators. Bodies are JSON, but for an upload, which is a blob batch, and the backup.
 const (
 	PathMissing  = "/v1/missing"            // POST hashes

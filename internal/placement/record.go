@@ -32,6 +32,9 @@ func (r *Record) Names(ap int32, share Digest, proof Proof) bool {
 // Proof leads from one access point's share to the root of a Tree.
 type Proof []Digest
 
+// LongestProof follows from the size of an access point's index.
+const LongestProof = 31
+
 // Root gives the root that the proof leads to.
 func (p Proof) Root(ap int32, share Digest) Digest {
 	d := leaf(ap, share)

@@ -3,6 +3,7 @@ package rollout
 import (
 	"crypto/sha256"
 	"fmt"
+	"sync"
 
 	"velmora.example/roadside.git/internal/holder"
 	"velmora.example/roadside.git/internal/parallel"
@@ -102,6 +103,7 @@ type Layout struct {
 	*placement.Placement
 	Digest placement.Digest
 	index  *placement.Index
+	tree   func() *placement.Tree
 	tables map[placement.Digest]*placement.Table
 	// end is the table that its chain ends with, but with its own lanes. It is nil outside a chain.
 	end *placement.Table
@@ -126,6 +128,7 @@ type Layout struct {
 // NewLayout prepares a placement whose encoding has the given digest.
 func NewLayout(p *placement.Placement, digest placement.Digest) *Layout {
 	l := &Layout{Placement: p, Digest: digest, index: p.Index(), tables: map[placement.Digest]*placement.Table{p.Table.Digest(): p.Table}}
+	l.tree = sync.OnceValue(p.Tree)
 	for ap, s := range p.Shares {
 		l.tables[s.Table().Digest()] = s.Table()
 		l.holds = append(l.holds, !s.IsEmpty() || !p.Planned[ap].IsEmpty())
@@ -156,6 +159,9 @@ func (l *Layout) doesWithout(earlier *Layout) bool {
 
 // Index gives the placement's index, which is already built.
 func (l *Layout) Index() *placement.Index { return l.index }
+
+// Tree gives the placement's tree, which is built once.
+func (l *Layout) Tree() *placement.Tree { return l.tree() }
 
 func chainEnd(t *placement.Table) *placement.Table {
 	var entries []placement.Entry

@@ -1,0 +1,143 @@
+package fleet_test
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"net/http"
+	"sync"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"velmora.example/roadside.git/internal/chunk"
+	"velmora.example/roadside.git/internal/fleet"
+	"velmora.example/roadside.git/internal/fleetapi"
+	"velmora.example/roadside.git/internal/flow"
+	"velmora.example/roadside.git/internal/guide"
+	"velmora.example/roadside.git/internal/originapi"
+	"velmora.example/roadside.git/internal/placement"
+	"velmora.example/roadside.git/internal/trust"
+	"velmora.example/roadside.git/internal/wire"
+	"velmora.example/roadside.git/tablet"
+)
+
+func askAt(ap int32, track chunk.TrackID) *guide.Ask {
+	return &guide.Ask{Tracks: []chunk.TrackID{track}, Count: chunks, Before: flow.None, From: flow.None, AP: ap}
+}
+
+// guide asks one node, on a connection of its own.
+func (r *rig) guide(who trust.Dialer, node int, ask any) (answer guide.Answer, err error) {
+	client := originapi.New(r.Addresses[node:node+1], who, originapi.Options{})
+	defer client.Close()
+	err = client.Call(r.t.Context(), wire.CBOR, http.MethodPost, originapi.PathGuide, ask, &answer)
+	return answer, err
+}
+
+// stateOf gives what the first node tells tablets of an access point.
+func (r *rig) stateOf(ap int32) flow.State {
+	answer, err := r.guide(r.sites[0].config.Credential, 0, askAt(ap, 0))
+	require.NoError(r.t, err)
+	return answer.Ways[0].Loads[0].State()
+}
+
+func guiding(t *testing.T) {
+	r := newTown(t, 3, fleet.Config{})
+	placed, site := r.download(r.settle().Active), r.sites[0].config.Credential
+	track := placed.Table.Entries()[0].Track
+	want := chunk.NewSet(chunks)
+	placed.Held(1, &chunk.Track{ID: track}, want)
+	guides := func(node int) error {
+		answer, err := r.guide(site, node, askAt(1, track))
+		if err != nil {
+			return err
+		}
+		way := answer.Ways[0]
+		if answer.Number != placed.Number || way.Copies[0] != want[0] || way.Loads[0].State() != flow.Lit || len(way.New) < 2 {
+			return fmt.Errorf("node %d lacks the placement, the bulletin or the flow model: %+v", node, answer)
+		}
+		return nil
+	}
+	r.Await(func() error { return errors.Join(guides(0), guides(1), guides(2)) })
+	r.Stop(0)
+	r.Stop(1)
+	require.NoError(t, guides(2))
+
+	status := func(who trust.Dialer, ask any) int {
+		_, err := r.guide(who, 2, ask)
+		return wire.Status(err)
+	}
+	require.Equal(t, http.StatusForbidden, status(r.Authority.Bundle, askAt(1, track)), "a tablet would show who it is")
+	require.Equal(t, http.StatusBadRequest, status(site, guide.Ask{}))
+	require.Equal(t, http.StatusRequestEntityTooLarge, status(site, guide.Ask{Route: make([]int32, guide.MaxAskBytes)}))
+	largest := guide.Ask{Tracks: []chunk.TrackID{0}, Count: guide.MaxChunks, AP: flow.None}
+	r.Await(func() error {
+		for range 20 {
+			if status(site, largest) == http.StatusTooManyRequests {
+				return nil
+			}
+		}
+		return errors.New("an access point may ask without end")
+	})
+	require.Zero(t, status(r.sites[1].config.Credential, askAt(1, track)), "each has its own limit")
+}
+
+// ride is a tablet's locator that a test moves by hand.
+type ride chan tablet.Contact
+
+func (moves ride) Locate(ctx context.Context, visit func(context.Context, tablet.Contact)) {
+	var visiting sync.WaitGroup
+	defer visiting.Wait()
+	for leave := func() {}; ctx.Err() == nil; {
+		select {
+		case contact := <-moves:
+			leave()
+			visiting.Wait()
+			inRange, cancel := context.WithCancel(ctx)
+			leave = cancel
+			visiting.Go(func() { visit(inRange, contact) })
+		case <-ctx.Done():
+		}
+	}
+}
+
+// bringingNews cuts an access point off before the placement that does without it is even planned.
+// Only a proof can then show it that its share still holds.
+func bringingNews(t *testing.T) {
+	const lit, cut = 0, 1
+	r, ctx := newTown(t, 1, fleet.Config{}), t.Context()
+	r.sites[cut].stop()
+	r.sites[cut].config.Origins = []string{r.sites[lit].config.Address} // which is no origin
+	r.powerUp(cut)
+	var active placement.Number
+	r.await(func(s *fleetapi.Status) bool {
+		p := r.download(s.Active)
+		active = p.Number
+		return s.Settled && !p.Requires(cut) && r.stateOf(cut) == flow.Dark
+	})
+	require.True(t, r.sites[cut].daemon.Number().Less(active))
+
+	moves, physics := make(ride), tablet.DefaultPhysics()
+	physics.TabletGB = 4 * chunkBytes / 1e9 // so that it has more to ask for
+	device, err := tablet.New(tablet.Config{Bundle: r.Authority.Bundle, Locator: moves, Physics: physics})
+	require.NoError(t, err)
+	stopped := make(chan error)
+	go func() { stopped <- device.Run(ctx) }()
+	t.Cleanup(func() { require.NoError(t, <-stopped) })
+	goTo := func(ap int32, ahead ...int32) {
+		moves <- tablet.Contact{Address: r.sites[ap].config.Address, AP: ap, Route: ahead}
+	}
+	r.Await(func() error {
+		goTo(lit, cut)
+		view, err := device.Open(ctx, tablet.Start{Title: "film 0"})
+		require.NoError(t, err)
+		defer view.Close()
+		_, err = view.Chunk(ctx, 0)
+		require.NoError(t, err)
+		goTo(cut)
+		if r.sites[cut].daemon.Number().Less(active) {
+			return errors.New("it has not switched")
+		}
+		return nil
+	})
+}
