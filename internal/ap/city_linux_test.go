@@ -18,7 +18,6 @@ import (
 	"velmora.example/roadside.git/internal/apapi"
 	"velmora.example/roadside.git/internal/chunk"
 	"velmora.example/roadside.git/internal/holder"
-	"velmora.example/roadside.git/internal/originapi"
 	"velmora.example/roadside.git/internal/placement"
 	"velmora.example/roadside.git/internal/title"
 	"velmora.example/roadside.git/internal/trust"
@@ -99,7 +98,7 @@ func (c *city) publish() *placement.Share {
 		m := title.Manifest{Name: strconv.Itoa(n), Tracks: []title.Track{{Playlist: "index.m3u8", Chunks: slices.Repeat(one, cityBands*bandChunks)}}}
 		m.SetVersion(1)
 		track := &m.Tracks[0]
-		c.origin.with(func() { c.origin.objects[fmt.Sprint(originapi.PathTracks, track.ID)] = track.Encode() })
+		c.origin.list(track)
 		c.tracks = append(c.tracks, track.ID)
 		entries = append(entries, placement.Entry{Track: track.ID, Bytes: int64(len(content)), Spans: spans})
 	}

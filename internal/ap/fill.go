@@ -55,7 +55,7 @@ func (d *Daemon) fetchFill(ctx context.Context, f holder.Fill) error {
 		}
 		d.lost(f.ID, nil)
 	}
-	c, err := d.describe(ctx, f.ID)
+	c, err := d.describeAlone(ctx, f.ID)
 	if err != nil {
 		return err
 	}

@@ -37,8 +37,8 @@ func (d *Daemon) hello(r *http.Request, h apapi.Hello) (apapi.Welcome, error) {
 			w.Offers[i] = d.scheduler.Look(d.now(), h.Tablet, look, placed)
 		}
 	})
-	for _, look := range h.Looks {
-		d.prefetch(look.Track)
+	if len(h.Looks) == 1 { // Of a ladder, most rungs are never relayed.
+		d.prefetch(h.Looks[0].Track)
 	}
 	return w, nil
 }

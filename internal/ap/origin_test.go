@@ -41,7 +41,8 @@ type testOrigin struct {
 	silent    atomic.Bool
 
 	mu       sync.Mutex
-	objects  map[string][]byte // by path
+	objects  map[string][]byte       // by path
+	tracks   map[string]*title.Track // by ID
 	fault    func(w http.ResponseWriter, r *http.Request, chunk []byte)
 	orders   map[int]*holder.Order
 	reports  map[int]holder.Report
@@ -59,11 +60,12 @@ func newOrigin(t testing.TB) *testOrigin {
 	require.NoError(t, err)
 	o := &testOrigin{
 		t: t, authority: authority, objects: map[string][]byte{}, orders: map[int]*holder.Order{}, reports: map[int]holder.Report{},
-		wants: map[int]placement.Digest{}, tables: map[placement.Digest][]byte{},
+		wants: map[int]placement.Digest{}, tables: map[placement.Digest][]byte{}, tracks: map[string]*title.Track{},
 		peers: fleetapi.Page{Version: 1, Peers: make([]fleetapi.Peer, 4)},
 	}
 	mux := http.NewServeMux()
 	mux.HandleFunc("/", o.object)
+	mux.Handle(originapi.PathTracks+"{id}/{index}", wire.Query(wire.CBOR, o.describe))
 	mux.HandleFunc(fleetapi.PathStream, o.stream)
 	mux.Handle(fleetapi.PathSelf, wire.Query(wire.CBOR, func(r *http.Request) (int, error) { return caller(r), nil }))
 	mux.Handle(fleetapi.PathDirectory, wire.Query(wire.CBOR, func(*http.Request) (page fleetapi.Page, _ error) {
@@ -182,8 +184,27 @@ func (o *testOrigin) publish(name string, version uint64, count, size int) (f fi
 	}
 	m.SetVersion(version)
 	f.id = m.Tracks[0].ID
-	o.with(func() { o.objects[originapi.PathTracks+strconv.FormatUint(uint64(f.id), 10)] = m.Tracks[0].Encode() })
+	o.list(&m.Tracks[0])
 	return f
+}
+
+// list serves a track's hashes, whole and one by one.
+func (o *testOrigin) list(track *title.Track) {
+	o.with(func() {
+		o.objects[originapi.PathTracks+strconv.FormatUint(uint64(track.ID), 10)] = track.Encode()
+		o.tracks[strconv.FormatUint(uint64(track.ID), 10)] = track
+	})
+}
+
+func (o *testOrigin) describe(r *http.Request) (title.Chunk, error) {
+	o.mu.Lock()
+	defer o.mu.Unlock()
+	track := o.tracks[r.PathValue("id")]
+	index, _ := strconv.Atoi(r.PathValue("index"))
+	if track == nil || index >= len(track.Chunks) {
+		return title.Chunk{}, wire.Errorf(http.StatusNotFound, "no such chunk")
+	}
+	return track.Chunks[index], nil
 }
 
 func (o *testOrigin) store(path string, content []byte) title.Hash {

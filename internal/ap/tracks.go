@@ -150,6 +150,17 @@ func (d *Daemon) describe(ctx context.Context, id chunk.ID) (store.Chunk, error)
 	return store.Chunk{ID: id, Size: c.Size, Digest: c.Hash}, nil
 }
 
+// describeAlone asks the origin for one chunk's size and hash. A share has only a few chunks of most
+// tracks, so their whole lists would add about 1% to filling, and push the viewers' out of the cache.
+func (d *Daemon) describeAlone(ctx context.Context, id chunk.ID) (store.Chunk, error) {
+	ctx, cancel := context.WithTimeout(ctx, trackWait)
+	defer cancel()
+	answered := d.backhaul.expect()
+	c, err := d.origin.Describe(ctx, id)
+	answered(err)
+	return store.Chunk{ID: id, Size: c.Size, Digest: c.Hash}, err
+}
+
 func whyNotDescribed(err error) serve.Verdict {
 	switch {
 	case errors.Is(err, errNotInCatalogue):

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"io"
 	"net/http"
+	"net/url"
 	"os"
 	"path/filepath"
 	"strings"
@@ -13,7 +14,7 @@ import (
 	"velmora.example/roadside.git/internal/originapi"
 )
 
-// A depot is a folder through which all the access points of one machine fetch chunks and tracks
+// A depot is a folder through which all the access points of one machine fetch chunks and their hashes
 // until links are shaped. A thousand of them would otherwise ask the origin a million times, which
 // takes a shared machine longer than the drill. They check what they get as always.
 type depot struct {
@@ -27,7 +28,7 @@ func (d *depot) RoundTrip(r *http.Request) (*http.Response, error) {
 	if d.closed.Load() || !lasting || r.Header.Get("Range") != "" {
 		return d.next.RoundTrip(r)
 	}
-	path := filepath.Join(d.dir, filepath.Base(r.URL.Path))
+	path := filepath.Join(d.dir, url.PathEscape(r.URL.Path))
 	body, err := os.ReadFile(path)
 	if err != nil {
 		resp, err := d.next.RoundTrip(r)

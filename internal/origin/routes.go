@@ -29,10 +29,11 @@ func (s *service) routes() {
 	s.titles.Routes(s.mux, s.peersOnly)
 	s.blobs.Routes(s.mux, s.peersOnly)
 	for pattern, handler := range map[string]wire.Handler{
-		"GET " + originapi.PathChunks + "{hash}": s.serveChunk,
-		"GET " + originapi.PathBlobs + "{hash}":  s.serveBlob,
-		"GET " + originapi.PathTracks + "{id}":   s.serveTrack,
-		"GET " + originapi.PathLookup:            s.serveLookup,
+		"GET " + originapi.PathChunks + "{hash}":       s.serveChunk,
+		"GET " + originapi.PathBlobs + "{hash}":        s.serveBlob,
+		"GET " + originapi.PathTracks + "{id}":         s.serveTrack,
+		"GET " + originapi.PathTracks + "{id}/{index}": wire.Query(wire.CBOR, s.describeChunk),
+		"GET " + originapi.PathLookup:                  s.serveLookup,
 	} {
 		s.mux.Handle(pattern, s.metrics.counted(pattern, s.guard.Viewers(handler)))
 	}
@@ -153,16 +154,32 @@ func serveImmutable(w http.ResponseWriter, r *http.Request, content io.ReadSeeke
 	return nil
 }
 
-func (s *service) serveTrack(w http.ResponseWriter, r *http.Request) error {
+func (s *service) trackIn(r *http.Request) (*title.Track, error) {
 	id, err := strconv.ParseUint(r.PathValue("id"), 10, 64)
 	if err != nil {
-		return wire.Errorf(http.StatusBadRequest, "%.40q is not a track ID", r.PathValue("id"))
+		return nil, wire.Errorf(http.StatusBadRequest, "%.40q is not a track ID", r.PathValue("id"))
 	}
-	track, err := s.Track(r.Context(), chunk.TrackID(id))
+	return s.Track(r.Context(), chunk.TrackID(id))
+}
+
+func (s *service) serveTrack(w http.ResponseWriter, r *http.Request) error {
+	track, err := s.trackIn(r)
 	if err != nil {
 		return err
 	}
 	return serveImmutable(w, r, blob.InMemory(track.Encode()))
+}
+
+func (s *service) describeChunk(r *http.Request) (title.Chunk, error) {
+	track, err := s.trackIn(r)
+	if err != nil {
+		return title.Chunk{}, err
+	}
+	index, err := strconv.Atoi(r.PathValue("index"))
+	if err != nil || index < 0 || index >= len(track.Chunks) {
+		return title.Chunk{}, wire.Errorf(http.StatusNotFound, "track %d has no chunk %.40q", track.ID, r.PathValue("index"))
+	}
+	return track.Chunks[index], nil
 }
 
 func (s *service) serveLookup(w http.ResponseWriter, r *http.Request) error {

@@ -37,7 +37,7 @@ func TestOnlyOperatorsAndPeersGetIn(t *testing.T) {
 			require.Equal(t, want, wire.Status(client.Call(t.Context(), wire.JSON, method, path, nil, nil)), route)
 		}
 	}
-	forViewers := []string{"GET " + originapi.PathChunks + "0", "GET " + originapi.PathBlobs + "0", "GET " + originapi.PathTracks + "0", "GET " + originapi.PathLookup}
+	forViewers := []string{"GET " + originapi.PathChunks + "0", "GET " + originapi.PathBlobs + "0", "GET " + originapi.PathTracks + "0", "GET " + originapi.PathTracks + "0/0", "GET " + originapi.PathLookup}
 	refused(c.Authority.Bundle.Public(), http.StatusUnauthorized, forViewers, forOperators, forMonitors, forPeers)
 	refused(c.Credential(trust.RoleTablet, "bus"), http.StatusForbidden, forOperators, forMonitors, forPeers)
 	refused(c.Credential(trust.RoleAP, "stolen"), http.StatusForbidden, forOperators, forMonitors, forPeers)

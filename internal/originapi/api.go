@@ -13,7 +13,7 @@ import (
 const (
 	PathChunks = "/v1/chunks/" // GET, with ranges
 	PathBlobs  = "/v1/blobs/"  // GET, with ranges: manifests, placements and flow models
-	PathTracks = "/v1/tracks/" // GET: the track's own encoding
+	PathTracks = "/v1/tracks/" // GET: the track's own encoding or, with /INDEX after the ID, one title.Chunk as CBOR
 	PathLookup = "/v1/lookup"  // GET ?name=&nonce=: a signed Lookup, as CBOR
 	PathEnrol  = "/v1/enrol"   // POST Enrolment
 )

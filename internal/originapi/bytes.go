@@ -10,6 +10,7 @@ import (
 	"velmora.example/roadside.git/internal/blob"
 	"velmora.example/roadside.git/internal/chunk"
 	"velmora.example/roadside.git/internal/title"
+	"velmora.example/roadside.git/internal/wire"
 )
 
 // Chunk fetches a whole chunk, and checks it.
@@ -62,4 +63,10 @@ func (c *Client) Track(ctx context.Context, id chunk.TrackID) (track *title.Trac
 		return err
 	})
 	return track, err
+}
+
+// Describe gives one chunk's hash and size, without the rest of its track. An unknown chunk is a 404.
+func (c *Client) Describe(ctx context.Context, id chunk.ID) (described title.Chunk, err error) {
+	err = c.Call(ctx, wire.CBOR, http.MethodGet, fmt.Sprintf("%s%d/%d", PathTracks, id.Track, id.Index), nil, &described)
+	return described, err
 }

@@ -32,6 +32,8 @@ type backhaul struct {
 	// tracks are those whose hashes the station has fetched, and tracksAt is when the last came.
 	tracks   chunk.Set
 	tracksAt float64
+	// news is the control bytes, at full size, that have yet to cross.
+	news float64
 }
 
 type pull struct {

@@ -100,6 +100,9 @@ func (f *Fixed) Dark(ap int32) bool {
 	return down && f.now >= at+noticeAfter
 }
 
+// News implements Plane.
+func (f *Fixed) News(int32) int { return 0 }
+
 // Disk implements Plane.
 func (f *Fixed) Disk(ap int32) (int64, serve.FillClass, int64) { return f.spare[ap], serve.NoFill, 0 }
 

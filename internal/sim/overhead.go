@@ -5,23 +5,32 @@ import (
 
 	"velmora.example/roadside.git/internal/chunk"
 	"velmora.example/roadside.git/internal/guide"
+	"velmora.example/roadside.git/internal/holder"
 	"velmora.example/roadside.git/internal/scenario"
 	"velmora.example/roadside.git/internal/score"
 )
 
-// What the daemons send beside chunks, in bytes.
+// What access points and tablets are sent beside chunks, in bytes above TCP.
 const (
-	// joinBytes is a TLS handshake with both certificates, a hello and its welcome.
-	joinBytes = 4000
+	// handshakeBytes opens a connection, and offerBytes is what a welcome has for each look.
+	handshakeBytes, offerBytes = 1100, 350
+	// welcomeBytes answers a tablet's heartbeat, and newsBytes an access point's.
+	welcomeBytes, newsBytes = 207, 32
+	// describeBytes is the origin's answer with the hash of one chunk that is to be filled.
+	describeBytes = 205
 	// lookupBytes is the origin's signed word on a title's version.
-	lookupBytes = 600
+	lookupBytes = 380
 	// hashBytes is what a manifest has for each chunk.
 	hashBytes = 40
 )
 
 const (
-	// findGateway is the mean wait until a tablet notices a new access point: half of its heartbeat.
-	findGateway = 0.15
+	// A tablet notices a new access point by its heartbeat, so after half of one on average.
+	tabletHeartbeat = 0.3
+	findGateway     = tabletHeartbeat / 2
+	// A station's news is summed into rows of at least leastNews, since a city's heartbeats would
+	// fill the log. It takes at most newsShare of the backhaul, and so comes in pieces.
+	leastNews, newsShare = 2000, 0.2
 	// lookupRetry is the pause before a tablet asks again for a title's version.
 	lookupRetry = 0.2
 	// realChunkBytes is the size that smaller chunks are taken to be scaled down from. Control bytes are scaled alike.
@@ -31,8 +40,13 @@ const (
 // joinSeconds is the time from entering range until a tablet can say hello. TCP and TLS take a round trip each.
 func joinSeconds(p *scenario.Physics) float64 { return p.JoinS + findGateway + 2*p.RadioRTTMs/1000 }
 
-func (w *world) scaled(bytes int) float64 {
-	return math.Ceil(float64(bytes) * min(float64(w.city.ChunkBytes)/realChunkBytes, 1))
+func (w *world) scale() float64 { return min(float64(w.city.ChunkBytes)/realChunkBytes, 1) }
+
+func (w *world) scaled(bytes int) float64 { return math.Ceil(float64(bytes) * w.scale()) }
+
+// contactBytes is what a tablet is sent for a contact of so many seconds, whether or not it plays.
+func contactBytes(seconds float64) int {
+	return handshakeBytes + int(welcomeBytes*(1+seconds/tabletHeartbeat))
 }
 
 // tell sends control bytes to a vehicle over the radio. They go ahead of the chunks under way.
@@ -62,6 +76,31 @@ func (s *station) download(k *worker, now float64, size int) (seconds float64) {
 	k.used.origin.count(bytes, bytes)
 	k.rows.Add(score.Row{Kind: score.ControlBytes, AP: s.ap, View: score.None, From: score.Origin, Start: now, End: now, Bytes: int64(bytes)})
 	return seconds
+}
+
+// hearNews takes, at the end of a step, what the control plane has sent and what filling has needed.
+func (s *station) hearNews(k *worker) {
+	if !s.reachesOrigin() {
+		return
+	}
+	b, step := &s.backhaul, k.end-k.now
+	b.news += newsBytes*step/holder.HeartbeatSeconds + float64(k.plane.News(s.ap))
+	if b.news >= leastNews {
+		piece := math.Ceil(min(b.news, newsShare*b.rate*step/k.scale(), newsShare*realChunkBytes))
+		b.news -= piece
+		s.download(k, k.end, int(piece))
+	}
+}
+
+// noteFilled adds the hash of each chunk filled. Feeds differ from lane to lane, so each chunk from a
+// peer is taken to need a new connection.
+func (s *station) noteFilled(k *worker, fromOrigin int64) {
+	var meanChunk float64
+	for rung := range k.city.Rungs() {
+		meanChunk += float64(k.city.RungBytes(rung)) / float64(k.city.Rungs())
+	}
+	fromPeers := max(s.filled-float64(fromOrigin), 0)
+	s.backhaul.news += (describeBytes*s.filled + handshakeBytes*fromPeers) / meanChunk
 }
 
 // fetchHashes has the station fetch a track's part of its manifest, unless it has it already. It

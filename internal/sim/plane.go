@@ -30,6 +30,9 @@ type Plane interface {
 	// Dark reports whether the origin has noticed that the access point is gone.
 	Dark(ap int32) bool
 
+	// News gives the bytes of orders and the like that the access point has been sent since the last call.
+	News(ap int32) int
+
 	// Disk gives the room that is left for spare chunks, and the filling that waits.
 	Disk(ap int32) (spareRoom int64, class serve.FillClass, fillBytes int64)
 	// Filled reports bytes of filling that the access point's downlink carried in this step. They

@@ -190,6 +190,9 @@ func (w *world) cached(ap int32, id chunk.ID) {
 func (w *world) step() {
 	if w.known.Placement != w.plane.Forecast() {
 		w.known.Placement, w.known.Number = w.plane.Forecast(), w.known.Number.Next()
+		if ours, ok := w.known.Placement.(*placement.Placement); ok {
+			w.known.Tree = ours.Tree()
+		}
 	}
 	w.announce()
 	w.roster.assign(w)

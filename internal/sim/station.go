@@ -89,9 +89,12 @@ func (s *station) run(k *worker, members []*vehicle) {
 	for _, v := range members {
 		v.moveCellular(k, k.end)
 	}
+	s.hearNews(k)
 	if s.filled+s.viewerTook > 0 {
 		// The control plane limits the origin's filling, so the throttle only has to leave it room.
-		k.used.origin.moved += k.plane.Filled(s.ap, k.now, k.end, int64(math.Round(s.filled)), int64(s.viewerTook), k.rows)
+		fromOrigin := k.plane.Filled(s.ap, k.now, k.end, int64(math.Round(s.filled)), int64(s.viewerTook), k.rows)
+		k.used.origin.moved += fromOrigin
+		s.noteFilled(k, fromOrigin)
 	}
 }
 

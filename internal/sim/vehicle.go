@@ -137,7 +137,7 @@ func (v *vehicle) drive(k *worker, s *station, now float64) float64 {
 		if v.contact = seat.contact; s.powered {
 			v.joined, v.leaveAt = true, min(seat.leave, k.city.ScoreToS)
 			v.trip.Enter(now, s.ap)
-			s.tell(k, now, v, joinBytes)
+			s.tell(k, now, v, contactBytes(v.leaveAt-now))
 		}
 	}
 	if v.joined && now >= v.leaveAt {
@@ -233,6 +233,7 @@ func (v *vehicle) look(k *worker, s *station, now float64, looks []serve.Look) {
 	for rung, look := range looks {
 		offers[rung] = s.scheduler.Look(now, serve.Tablet(v.index), look, slices.Clone(v.placedAt(k, s, rung)))
 	}
+	s.tell(k, now, v, welcomeBytes+offerBytes*len(looks))
 	v.sawOffer(k, now, &offers[0])
 	if len(looks) == 1 { // Of a ladder, most rungs are never relayed.
 		s.fetchHashes(k, now, v.track.ID)

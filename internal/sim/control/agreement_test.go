@@ -40,7 +40,8 @@ func (tr trial) plane(t *testing.T, step float64) *Plane {
 }
 
 func outcomeOf(p *Plane, filled, fromOrigin int64) outcome {
-	return outcome{p.origin.activatedAt - eventsAt, float64(filled), float64(fromOrigin) / float64(filled)}
+	last := p.meter.Placements[len(p.meter.Placements)-1]
+	return outcome{last.ActiveS - eventsAt, float64(filled), float64(fromOrigin) / float64(filled)}
 }
 
 // byLanes runs the trial as a simulation does, but with no viewers.

@@ -38,6 +38,7 @@ type accessPoint struct {
 	// copies, and news that a report is due.
 	outdated, damaged, news bool
 	heartbeatAt             float64
+	inbox
 
 	// whole is the part of active that it holds, and used the size of that, or 0 until it is needed.
 	whole *placement.Share

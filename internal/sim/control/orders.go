@@ -16,9 +16,7 @@ import (
 // deliverOrders brings each access point that can be reached up to the committed state.
 func (p *Plane) deliverOrders(rows *score.Shard) {
 	o, reachable := p.origin, p.origin.nodesUp() > 0
-	if p.now >= o.activatedAt+forecastSeconds {
-		p.forecast = o.state.Active.Placement
-	}
+	p.forecast = o.state.Active.Placement
 	var due, asked []*accessPoint
 	for i := range p.aps {
 		a := &p.aps[i]
@@ -66,6 +64,7 @@ func (a *accessPoint) meetTablets(active *rollout.Layout) {
 // take carries out an order, and reports whether the access point switched.
 func (a *accessPoint) take(s *rollout.Snapshot) (switched bool) {
 	before := a.shares()
+	a.receive(s)
 	if share := s.Active.Share(a.index); share.Digest() != a.active.Digest() || a.pending == nil && a.whole != a.active {
 		a.keep(share)
 	}

@@ -17,8 +17,6 @@ const (
 	repairSeconds    = 5  // also a later link of a chain
 	supersedeSeconds = 2
 	electionSeconds  = 5
-	// forecastSeconds is how long tablets take to download a new placement.
-	forecastSeconds = 30
 )
 
 // origin is the origin nodes, and their etcd.
@@ -39,8 +37,6 @@ type origin struct {
 	// inGrace says that the leader only waits out a grace period, and asking that it waits for
 	// stragglers' answers.
 	inGrace, asking bool
-
-	activatedAt float64
 }
 
 func newOrigin(p *Plane) *origin {
@@ -192,7 +188,6 @@ func (o *origin) run(job *rollout.Job) {
 
 func (o *origin) commit(s *rollout.Snapshot) {
 	if s.Active != o.state.Active {
-		o.activatedAt = o.now
 		o.meter.activated(o.now, o.state.State.Pending)
 	}
 	if e := s.State.Pending; e != nil && e.Basis.Catalogue == o.catalogue.digest {

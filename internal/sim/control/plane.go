@@ -68,6 +68,7 @@ type Plane struct {
 	forecast *placement.Placement
 
 	diffs   diffs
+	tables  tableSizes
 	sources sources
 	checker *check.Checker
 	meter   meter
@@ -159,7 +160,7 @@ func (p *Plane) Held(ap int32, track *chunk.Track, into chunk.Set) {
 // Version changes whenever Held does.
 func (p *Plane) Version(ap int32) uint64 { return p.aps[ap].version }
 
-// Forecast gives the placement that tablets have downloaded.
+// Forecast gives the placement that the origin guides tablets by.
 func (p *Plane) Forecast() placement.Map { return p.forecast }
 
 // Active gives the placement that is active now.
