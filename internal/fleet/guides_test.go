@@ -118,6 +118,7 @@ func bringingNews(t *testing.T) {
 	require.True(t, r.sites[cut].daemon.Number().Less(active))
 
 	moves, physics := make(ride), tablet.DefaultPhysics()
+	physics.ChunkBytes = chunkBytes
 	physics.TabletGB = 4 * chunkBytes / 1e9 // so that it has more to ask for
 	device, err := tablet.New(tablet.Config{Bundle: r.Authority.Bundle, Locator: moves, Physics: physics})
 	require.NoError(t, err)

@@ -16,7 +16,7 @@ const (
 	orderBytes = 360
 	feedsBytes = 12
 	// peerBytes is a name and an address in the directory.
-	peerBytes = 32
+	peerBytes = 28
 )
 
 // inbox counts what an access point is sent.
