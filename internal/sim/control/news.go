@@ -13,7 +13,7 @@ import (
 // they are encoded. Making every order's feeds would take longer than the rest of a run.
 const (
 	// orderBytes is an order without its shares: the signed record, and some digests.
-	orderBytes = 360
+	orderBytes = 310
 	feedsBytes = 12
 	// peerBytes is a name and an address in the directory.
 	peerBytes = 28
