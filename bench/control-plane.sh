@@ -45,7 +45,7 @@ place() {
 	echo "first placement active after $SECONDS s"
 }
 
-# steady prints each node's CPU and memory, and an agent's bytes, over one round of bulletins.
+# steady prints each node's CPU and memory, and an agent's bytes, over 30 s.
 steady() {
 	declare -A before
 	for node in $(nodes); do before[$node]=$(metric "$node" process_cpu_seconds_total); done
