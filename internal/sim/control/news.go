@@ -4,7 +4,8 @@ import (
 	"slices"
 	"sync"
 
-	"velmora.example/roadside.git/internal/fleetapi"
+	"github.com/klauspost/compress/zstd"
+
 	"velmora.example/roadside.git/internal/placement"
 	"velmora.example/roadside.git/internal/rollout"
 )
@@ -79,13 +80,11 @@ func (a *accessPoint) readDirectory() {
 	}
 }
 
-// tableSizes packs each track table once. It is safe for concurrent use.
+// tableSizes compresses each track table once. It is safe for concurrent use.
 type tableSizes struct{ byDigest sync.Map }
 
 func (t *tableSizes) bytes(table *placement.Table) int {
-	size, _ := t.byDigest.LoadOrStore(table.Digest(), sync.OnceValue(func() int {
-		packed, _ := fleetapi.Pack(table.Encode()) // Bytes always encode.
-		return len(packed)
-	}))
+	compress := func() int { return len(zstd.EncodeTo(nil, table.Encode())) }
+	size, _ := t.byDigest.LoadOrStore(table.Digest(), sync.OnceValue(compress))
 	return size.(func() int)()
 }
