@@ -15,6 +15,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"velmora.example/roadside.git/internal/blob"
+	"velmora.example/roadside.git/internal/chunk"
 	"velmora.example/roadside.git/internal/history"
 	"velmora.example/roadside.git/internal/origin/origintest"
 	"velmora.example/roadside.git/internal/originapi"
@@ -110,6 +111,14 @@ func TestATitlesLife(t *testing.T) {
 	require.NoError(t, err)
 	_, err = c.Operator.Track(ctx, old.Tracks[0].ID)
 	require.NoError(t, err, "a playback may still be on the replaced version")
+	one := chunk.ID{Track: old.Tracks[0].ID, Index: 1}
+	described, err := c.Operator.Describe(ctx, one)
+	require.NoError(t, err)
+	require.Equal(t, old.Tracks[0].Chunks[1], described)
+	for _, one.Index = range []int32{-1, int32(len(first))} {
+		_, err = c.Operator.Describe(ctx, one)
+		require.Equal(t, http.StatusNotFound, wire.Status(err))
+	}
 
 	_, err = c.Operator.Purge(ctx, name)
 	require.NoError(t, err)
