@@ -156,7 +156,7 @@ func TestANoticeNamesOnlyAccessPointsAndCannotBeForged(t *testing.T) {
 	require.Len(t, list.Only, 2)
 	opened, err := authority.Bundle.OpenNotice(list.Notice)
 	require.NoError(t, err)
-	require.Equal(t, &RevocationList{Version: version, Only: map[string]string{"ap/a": ""}}, opened)
+	require.Equal(t, &RevocationList{Version: version, Only: map[string]string{"ap/a": ""}, Notice: list.Notice}, opened)
 
 	list.Notice.Payload = []byte(`{"Version":{"Era":9}}`)
 	_, err = authority.Bundle.OpenNotice(list.Notice)
