@@ -22,6 +22,10 @@ trace, and the catalogue reads everything through the ledger before it goes on.
 A wrong guess in a test: a flip in a running node's file was found by the comparison, and not by the ledger. etcd went on answering reads of
 its latest records from memory until the next write. A real leader writes twice a second, and the test now writes once.
 
+I flipped one random bit in the database of a killed lone node with 20 titles, 599 times, a third of them in pages' headers. The node listed the same
+titles 301 times, refused to start and named the damage 291 times, and crashed 7 times. It never listed others. Six crashes were bbolt's own check of
+its pages, which runs in a goroutine that outlives the panic, so it can't safely be run ahead. The count of failed starts takes care of those.
+
 ## Packs and backups
 
 Publishing and the backup both asked the index whether a chunk was there. So a second publish mended only the chunks that a viewer

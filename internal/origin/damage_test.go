@@ -17,6 +17,8 @@ import (
 	"github.com/stretchr/testify/require"
 	"go.etcd.io/etcd/api/v3/mvccpb"
 	clientv3 "go.etcd.io/etcd/client/v3"
+	"go.etcd.io/etcd/server/v3/etcdserver"
+	"golang.org/x/sync/errgroup"
 
 	"velmora.example/roadside.git/internal/blob"
 	"velmora.example/roadside.git/internal/origin"
@@ -179,7 +181,7 @@ func awaitStored(c *origintest.Cluster, node int, a aim) {
 
 func TestAimedDamageToARunningNode(t *testing.T) {
 	t.Parallel()
-	for name, aim := range map[string]aim{
+	for name, target := range map[string]aim{
 		"a title's table": titleKey, "a mounted part's value": mountedValue, "a record in the log": {logFiles, "origin/title/film", 10},
 	} {
 		t.Run(name, func(t *testing.T) {
@@ -190,8 +192,10 @@ func TestAimedDamageToARunningNode(t *testing.T) {
 			// etcd reads its latest records from memory until the next write, which a leader makes twice a second.
 			_, err := s.hosts[0].Load().Etcd.Put(t.Context(), "fleet/followed/leader", "origin1")
 			require.NoError(t, err)
+			// Until that is stored too, records may move between the search for the bit and its flip.
+			awaitStored(s.Cluster, 0, aim{files: databaseFile, text: "fleet/followed/leader"})
 			want := s.records(t, 1)
-			aim.flip(t, s.Configs[0].Dir)
+			target.flip(t, s.Configs[0].Dir)
 			stored, err := s.hosts[0].Load().Etcd.Get(t.Context(), mountedKey)
 			require.True(t, err != nil || string(stored.Kvs[0].Value) == "placement seven")
 			awaitProblem(s.Cluster, 0, "to catch up from them")
@@ -268,4 +272,45 @@ func TestALoneNodeWithDamagedMetadataSaysSo(t *testing.T) {
 			require.ErrorContains(t, node.Run(ctx), "restore from a backup")
 		})
 	}
+}
+
+// A node that is sent a whole database has no checksums for it, and must not take that for damage.
+func TestANodeThatFellFarBehindIsNotCalledDamaged(t *testing.T) {
+	t.Parallel()
+	for name, leave := range map[string]func(*stocked){
+		"stopped": func(s *stocked) { s.Stop(2) }, "cut off": func(s *stocked) { s.Isolate(2) },
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			s := startStocked(t, 3)
+			leave(s)
+			s.film = publish(s.Cluster, "film", 2)
+			s.AwaitReady(0)
+			s.outrunLog(t)
+			want := s.records(t, 0)
+			s.Reconnect()
+			s.requireMended(t, want)
+			s.Stop(2)
+			s.requireMended(t, want)
+			require.NoDirExists(t, filepath.Join(s.Configs[2].Dir, "etcd.replaced"))
+		})
+	}
+}
+
+// outrunLog writes until etcd has cut its log, and then compacts its database.
+func (s *stocked) outrunLog(t *testing.T) {
+	etcd := s.hosts[0].Load().Etcd
+	var group errgroup.Group
+	group.SetLimit(200)
+	for range etcdserver.DefaultSnapshotCount + 100 {
+		group.Go(func() error {
+			_, err := etcd.Put(t.Context(), "fleet/followed/leader", "origin1")
+			return err
+		})
+	}
+	require.NoError(t, group.Wait())
+	latest, err := etcd.Get(t.Context(), mountedKey)
+	require.NoError(t, err)
+	_, err = etcd.Compact(t.Context(), latest.Header.Revision-1)
+	require.NoError(t, err)
 }
