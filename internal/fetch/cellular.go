@@ -16,8 +16,10 @@ type fallback struct {
 
 	fetching       Part // or noPart
 	isAhead        bool
-	received       int64
 	started, retry float64
+	// received is what the get has brought. It had brought checkedBytes at the time checked, at the rate before that.
+	received, checkedBytes int64
+	checked, rate          float64
 }
 
 var noPart = Part{Index: -1}
@@ -171,28 +173,26 @@ func (v *View) fallBackAt(i int32) float64 {
 func (v *View) orderCellular(now float64, p Part, ahead bool) {
 	f := &v.fallback
 	f.fetching, f.isAhead = p, ahead
-	f.started, f.received = now, 0
+	f.started, f.checked = now, now+cellularRoundTrip
+	f.received, f.checkedBytes = 0, 0
+	f.rate = v.cellularRate()
 	v.order(get{Part: p, cellular: true}, serve.Request{Within: float32(v.due(p.Index) - now), Worth: 1})
 	v.watchCellular(now)
 }
 
-// cellularEnd gives when the get under way should end, and its rate so far.
-func (v *View) cellularEnd(now float64) (end, rate float64) {
+// cellularEnd gives when the get under way should end, at its latest rate.
+func (v *View) cellularEnd(now float64) float64 {
 	f := &v.fallback
-	rate = v.cellularRate()
-	if now >= f.started+watchEvery {
-		rate = max(float64(f.received), 1) / (now - f.started - cellularRoundTrip)
+	if now >= f.checked+watchEvery {
+		f.rate = max(float64(f.received-f.checkedBytes), 1) / (now - f.checked)
+		f.checked, f.checkedBytes = now, f.received
 	}
-	return now + math.Max(v.rest(f.fetching)-float64(f.received), 0)/rate, rate
+	return now + math.Max(v.rest(f.fetching)-float64(f.received), 0)/f.rate
 }
 
 // cellularBrings reports whether cellular is on a chunk, and should bring it in time.
 func (v *View) cellularBrings(now float64, i int32) bool {
-	if v.fallback.fetching.Index != i {
-		return false
-	}
-	end, _ := v.cellularEnd(now)
-	return end < v.due(i)
+	return v.fallback.fetching.Index == i && v.cellularEnd(now) < v.due(i)
 }
 
 // watchCellular gives up a get that is going to be late, if the smallest rung would be here sooner.
@@ -205,10 +205,10 @@ func (v *View) watchCellular(now float64) {
 		v.yieldCellular(now)
 		return
 	}
-	v.wakeBy(now, now+watchEvery)
-	end, rate := v.cellularEnd(now)
-	instead := now + cellularRoundTrip + v.rest(Part{p.Index, v.lowest()})/rate
-	if now >= v.fallback.started+watchEvery && end > v.due(p.Index) && instead+cellularMargin < end {
+	f, end := &v.fallback, v.cellularEnd(now)
+	v.wakeBy(now, f.checked+watchEvery)
+	instead := now + cellularRoundTrip + v.rest(Part{p.Index, v.lowest()})/f.rate
+	if now >= f.started+watchEvery && end > v.due(p.Index) && instead+cellularMargin < end {
 		v.cancel(func(g *get) bool { return g.cellular })
 	}
 }

@@ -103,6 +103,9 @@ func (b *binds) cost(spent, more links) (cost float64) {
 		relay := rungShortage(b.relay[k].need+spent.relay+more.relay, b.relay[k].have)
 		radio := rungShortage(b.radio[k].need+spent.radio+more.radio, b.radio[k].have)
 		cost += span * (more.relay*relay + more.radio*radio)
+		if k == flow.Levels-1 { // What no bid can buy is paid for in stalls.
+			cost += beyondBid * (more.relay*sq(relay) + more.radio*sq(radio))
+		}
 	}
 	return cost
 }

@@ -106,6 +106,7 @@ const (
 const (
 	leastTake      = 0.001
 	fullBid        = 2.0
+	beyondBid      = 1.0
 	rungSupply     = 1.3
 	rungRadio      = 1.0
 	farSupply      = 0.4
@@ -123,7 +124,7 @@ const (
 	fitPad         = 1.1
 	callCushion    = 0.6
 	longestLead    = 9.0
-	cushion        = 1.0
+	cushion        = 2.0
 	watchEvery     = 0.4
 	bolaCushion    = 7.5
 	bolaLow        = 1.0

@@ -137,6 +137,9 @@ func (v *View) Ended(now float64, id GetID, bytes int64, outcome Outcome) {
 	size := v.size(g.Part)
 	if g.cellular {
 		v.trip.modem.measure(bytes, now-v.fallback.started)
+		if g.cancelled && v.fallback.checkedBytes > 0 { // It may have been given up because the link has just slowed.
+			v.trip.modem.rate = min(v.trip.modem.rate, v.fallback.rate)
+		}
 		v.fallback.ended(now, g, outcome)
 	} else {
 		v.asked.Remove(g.Index)

@@ -69,7 +69,7 @@ func (s *Scheduler) relay(now float64, j *job, opening bool) Verdict {
 	s.rebid(j.pull)
 	end := now
 	if first := s.roomFor(j.pull); first == nil {
-		end += s.sendTime(j) // The room is taken by chunks that are about to be sent.
+		end += sendTime(j) // The room is taken by chunks that are about to be sent.
 	} else if first != j.pull && (!opening || s.yieldsToOpening() == nil) {
 		end += s.pullTime(first)
 	}
@@ -91,7 +91,7 @@ func (s *Scheduler) rebid(p *pull) {
 	p.deadline, p.worth, p.leave = math.Inf(1), 0, math.Inf(-1)
 	for _, j := range s.jobs {
 		if j.pull == p {
-			send := s.sendTime(j)
+			send := sendTime(j)
 			p.deadline, p.worth, p.leave = min(p.deadline, j.deadline-send), p.worth+j.worth, max(p.leave, j.leave-send)
 		}
 	}

@@ -23,7 +23,8 @@ type guest struct {
 	taught [phases]float64
 
 	// rate is the estimate for now, and peak the best that is still to come, in bytes a second.
-	rate, peak, estimated float64
+	// sure is what may be promised.
+	rate, peak, sure, estimated float64
 	// crawling is set while its rate is far below any that distance explains. It then gets only airtime that nobody else wants.
 	crawling bool
 
@@ -79,6 +80,7 @@ func (s *Scheduler) estimate(now float64, g *guest) {
 	g.rate = usual * (fresh*g.recent + (1-fresh)*g.level)
 	g.peak = max(best*g.level, g.rate)
 	g.crawling = g.rate < usual/wildFactor
+	g.sure = min(g.rate, usual*g.recent) * (1 - s.pattern.doubt())
 	g.estimated = now
 }
 

@@ -61,9 +61,7 @@ func (s *Scheduler) withdraw(j *job, why Verdict) {
 }
 
 // sendTime is the longest that the rest of a job should take with its link to itself.
-func (s *Scheduler) sendTime(j *job) float64 {
-	return j.left / (j.guest.rate * (1 - s.pattern.doubt()))
-}
+func sendTime(j *job) float64 { return j.left / j.guest.sure }
 
 // leastSendTime is the least that it can take.
 func leastSendTime(j *job) float64 { return j.left / j.guest.peak }
@@ -77,7 +75,7 @@ func (s *Scheduler) timeRadio(now float64) {
 	}
 	others := 0.0
 	for _, j := range s.jobs {
-		own := s.sendTime(j)
+		own := sendTime(j)
 		j.guest.queued += own
 		j.slack = j.deadline - now - max(others/s.streams+own, j.guest.queued)
 		if !j.guest.crawling {
@@ -165,7 +163,7 @@ func (s *Scheduler) mostSends(now float64) int {
 	}
 	most := math.Ceil(s.streams)
 	for _, j := range s.sending {
-		if now+s.sendTime(j)*most/s.streams > j.deadline && now+s.sendTime(j) <= j.deadline {
+		if now+sendTime(j)*most/s.streams > j.deadline && now+sendTime(j) <= j.deadline {
 			return int(s.streams)
 		}
 	}

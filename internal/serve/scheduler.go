@@ -128,8 +128,7 @@ func (s *Scheduler) Look(now float64, tablet Tablet, l Look, placed chunk.Set) O
 		g.arrive(now, tablet, float64(l.Stay))
 	}
 	s.estimate(now, g)
-	sure := g.rate * (1 - s.pattern.doubt())
-	return Offer{Placed: placed, Spare: s.spare.Of(l.Track), Load: s.Load(now), Rate: float32(sure)}
+	return Offer{Placed: placed, Spare: s.spare.Of(l.Track), Load: s.Load(now), Rate: float32(g.sure)}
 }
 
 // Ask admits or refuses a request for a chunk of the given size. placed says whether the access

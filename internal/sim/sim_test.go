@@ -5,6 +5,7 @@ import (
 	"os"
 	"path/filepath"
 	"runtime"
+	"slices"
 	"strconv"
 	"testing"
 
@@ -132,4 +133,48 @@ func TestLogKeepsToContactsPowerAndRates(t *testing.T) {
 	for _, bytes := range pulled {
 		require.LessOrEqual(t, bytes, scenario.BytesPerSecond(city.BackhaulMbps)*(city.ScoreToS+1))
 	}
+}
+
+func street(t *testing.T, change func(*citygen.Config)) (*scenario.City, *scenario.Live) {
+	t.Helper()
+	return district(t, func(c *citygen.Config) {
+		*c = c.WithFading()
+		c.Vehicles, c.DiskShare = 560, 0.06
+		change(c)
+	})
+}
+
+func TestSchedulingByAirtimeBeatsFairShares(t *testing.T) {
+	city, live := street(t, func(*citygen.Config) {})
+	ours := simulate(t, city, live, sim.Scatter, ourTablet)
+	fair := simulate(t, city, live, sim.Scatter, sim.Options{Tablet: fetch.Full, FairAirtime: true})
+	greedy := simulate(t, city, live, "random", sim.Options{Tablet: fetch.Greedy})
+	require.Less(t, ours.LateShare, 0.9*fair.LateShare)
+	require.Less(t, ours.LateShare, 0.75*greedy.LateShare)
+	require.Less(t, ours.BrokenAdmissions, 0.01)
+	require.Less(t, ours.ControlLoad, 0.02)
+	for _, guess := range []float64{0.5, 2} {
+		untold := simulate(t, city, live, sim.Scatter, sim.Options{Tablet: fetch.Full, RadioGuess: guess})
+		require.InEpsilon(t, ours.LateShare, untold.LateShare, 0.1)
+	}
+}
+
+func TestALadderTradesStallsForPicture(t *testing.T) {
+	city, live := street(t, func(c *citygen.Config) { *c = c.WithLadder() })
+	ours := simulate(t, city, live, sim.Scatter, ourTablet)
+	pinned := simulate(t, city, live, sim.Scatter, sim.Options{Tablet: fetch.Full, Rendition: new(0)})
+	peer := simulate(t, city, live, "random", sim.Options{Tablet: fetch.Greedy})
+	require.Less(t, ours.StallShare, 0.001)
+	require.Greater(t, pinned.StallShare, 0.01)
+	require.Less(t, ours.ViewingLoss, pinned.ViewingLoss)
+	require.Less(t, ours.ViewingLoss, 0.75*peer.ViewingLoss)
+}
+
+func TestNoViewBeginsWhileTheOriginIsDown(t *testing.T) {
+	city, live := district(t, nil)
+	for node := range int32(3) {
+		live.Events = append(live.Events, scenario.Event{At: -1, Kind: scenario.OriginDown, Target: node})
+	}
+	live.Views = slices.DeleteFunc(live.Views, func(v scenario.View) bool { return v.Start < 1 })
+	require.InDelta(t, 1, simulate(t, city, live, "everything", ourTablet).LateShare, 1e-9)
 }
