@@ -8,6 +8,7 @@ import (
 	"io"
 	"log/slog"
 	"os"
+	"slices"
 
 	"github.com/spf13/cobra"
 
@@ -70,6 +71,9 @@ func (r *simRun) simulate(ctx context.Context, w io.Writer, dir string) error {
 	opt := sim.Options{Tablet: fetch.Policy(r.tablet), Control: r.plane, Progress: func(now float64) { slog.Debug("simulating", "at_s", now) }}
 	if err := errors.Join(sim.CheckNames(r.method, opt.Tablet), checkReserve(r.plane.Reserve)); err != nil {
 		return err
+	}
+	if slices.ContainsFunc(r.plane.RungUse, func(use float64) bool { return !(use >= 0 && use <= 1) }) {
+		return errors.New("--rung-use must be shares from 0 to 1")
 	}
 	if !(r.radioGuess > 0) {
 		return errors.New("--radio-guess must be above 0")

@@ -39,6 +39,8 @@ const (
 	missCost  = 0.04
 	// A copy that is passed by must be relayed later, which is worth at least this much to avoid.
 	takeFloor = 0.14
+	// A copy that is worth less than leastTake is left, since it is unlikely to be both needed and watched.
+	leastTake = 0.001
 	// A chunk's urgency halves this long before its deadline, or before it would stall the player.
 	soonSeconds  = 2.8
 	stallSeconds = 8.0
@@ -102,31 +104,59 @@ const (
 	earlyMost  = 4.0
 )
 
-// Ladders.
+// Choosing rungs. journal/ladder.md says how these were fitted.
 const (
-	leastTake      = 0.001
-	fullBid        = 2.0
-	beyondBid      = 1.0
-	rungSupply     = 1.3
-	rungRadio      = 1.0
-	farSupply      = 0.4
-	cellularShare  = 0.4
-	stepWeight     = 1.3
-	rungDoubt      = 0.25
-	hedgeUp        = 0.02
-	hedgeDown      = 0.02
-	rescueLead     = 10.0
-	stepDownLead   = 4.3
-	rescueBid      = 0.42
-	rungSoon       = 14.0
+	// fullBid is the picture that a chunk of the largest rung costs at a bid of 1. Less keeps more
+	// viewers on high rungs, and leans harder on cellular.
+	fullBid = 1.5
+	// beyondBid is what a shortage that no bid can cure costs on top, in bids. Without it a view would
+	// never take the last step down.
+	beyondBid = 2.0
+	// A plan counts on rungSupply times the supply that its bids count on, since those err on the safe
+	// side, and on rungRadio times that of the radios. That grows by up to farSupply for a block that
+	// may never be watched.
+	rungSupply = 1.3
+	rungRadio  = 1.0
+	farSupply  = 0.4
+	// It counts on cellularShare of what cellular could bring. More saves picture until a district is full.
+	cellularShare = 0.4
+	// rungDoubt is the part of a bid's doubt that a choice of rung has.
+	rungDoubt = 0.25
+	// stepWeight is over 1, since most steps are taken back later.
+	stepWeight = 1.3
+	// A copy in a rung above or below the plan's is worth this much: enough for idle airtime only.
+	hedgeUp   = 0.02
+	hedgeDown = 0.02
+)
+
+// Keeping a view with a ladder from stalling.
+const (
+	// A chunk that is missing rescueLead before it is due is asked for at once. From stepDownLead on it
+	// may come in a lower rung. Sooner gives picture away that the next access point would have brought.
+	rescueLead   = 10.0
+	stepDownLead = 4.3
+	// rescueBid is what such a chunk of the largest rung is worth. Its urgency halves rungSoon ahead.
+	rescueBid = 0.42
+	rungSoon  = 14.0
+	// Cellular starts cushion sooner than it must, but no more than longestLead and that before a chunk
+	// is due. Its last call comes callCushion sooner. Both leave time to find the link slow.
+	cushion     = 2.0
+	longestLead = 9.0
+	callCushion = 0.6
+	// A rung fits on cellular if it would be in time at fitPad times its likely time.
+	fitPad = 1.1
+	// watchEvery is how often a cellular get is checked. Less would measure mostly its round trip.
+	watchEvery = 0.4
+	// A chunk comes over cellular ahead of time if relaying it is worth more than cellularBid, and the
+	// link has leastEarlyRate of the full bitrate. That rate falls as a district fills, and so this stops first.
 	cellularBid    = 0.27
 	leastEarlyRate = 0.5
-	fitPad         = 1.1
-	callCushion    = 0.6
-	longestLead    = 9.0
-	cushion        = 2.0
-	watchEvery     = 0.4
-	bolaCushion    = 7.5
-	bolaLow        = 1.0
-	bolaFull       = 20.0
+)
+
+// The peers' BOLA, fitted like ours. It takes the lowest rung up to a buffer of bolaLow and the highest
+// from bolaFull, and starts cellular bolaCushion sooner than it must.
+const (
+	bolaLow     = 1.0
+	bolaFull    = 20.0
+	bolaCushion = 7.5
 )

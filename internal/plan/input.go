@@ -50,7 +50,8 @@ type Input struct {
 	StartupS, JoinS float64
 	// RadioRate is what an access point sends to all its tablets, in bytes a second, or zero if unknown.
 	RadioRate float64
-	// RungUse, if not nil, gives the share of viewing on each rung of a ladder, in place of the planner's own estimate.
+	// RungUse, if not nil, gives the share of viewing on each rung of a ladder, in place of the planner's own
+	// estimate. Its last entry also stands for the rungs below. A ladder's tracks must then be in order.
 	RungUse []float64
 	// Reserve is the share of each disk that the target copies leave over. Zero means DefaultReserve.
 	// Up to that size, a plan puts extra copies in most of it. A larger one is kept wholly free.

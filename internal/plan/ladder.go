@@ -18,20 +18,20 @@ type uses [placement.Rungs]float64
 // supply is what a tablet gets of each link, as a multiple of the full rendition's bitrate.
 type supply struct{ relay, radio float64 }
 
-// uses estimates which rungs are played on such links. Viewers lie around the rung that just fits.
+// uses estimates which rungs are played on such links. Viewers lie around the rung that just fits,
+// and where the full one fits with ease, hardly any are below it.
 func (s supply) uses() (u uses) {
-	affordable := min(radioReach*s.radio, relayReach*s.relay+spareReach)
+	const evenWithEase = 0.1
+	affordable := min(radioReach*s.radio, relayReach*s.relay+cellularReach)
 	fitting := min(max(-math.Log2(affordable), 0), placement.Rungs-1)
-	total := 0.0
 	for rung := range u {
-		distance := float64(rung) - fitting
-		u[rung] = math.Exp(-math.Pow(math.Abs(distance)/rungSpread, 2))
+		distance := (float64(rung) - fitting) / rungSpread
+		u[rung] = math.Exp(-distance * distance)
 		if distance > 0 {
-			u[rung] = math.Exp(-distance/lowerSpread) * math.Min(fitting+0.1, 1)
-			u[rung] = max(u[rung], math.Exp(-math.Pow(distance/rungSpread, 2))*math.Min(fitting+0.1, 1))
+			u[rung] *= min(fitting+evenWithEase, 1)
 		}
-		total += u[rung]
 	}
+	total := sum(u[:])
 	for rung := range u {
 		u[rung] /= total
 	}
@@ -63,12 +63,15 @@ func (in *Input) ladders() ladders {
 		l.bitrate += l.plays[slot] * float64(t.Bytes) / max(t.Seconds, 1e-3)
 	}
 	l.bitrate = max(l.bitrate, 1)
-	if len(full) == len(in.Tracks) {
-		return l
+	if len(full) < len(in.Tracks) {
+		l.split(in, full, slots)
 	}
-	if in.RungUse == nil {
-		l.mean = in.meanUses(l.bitrate)
-	}
+	return l
+}
+
+// split deals each title's plays out to the rungs of its ladder.
+func (l *ladders) split(in *Input, full []Track, slots map[chunk.TrackID]int) {
+	mean := in.meanUses(l.bitrate)
 	popular, ahead := l.plays, playsAhead(l.plays)
 	l.plays = make([]float64, len(in.Tracks))
 	steps := make([]int, len(full))
@@ -83,15 +86,21 @@ func (in *Input) ladders() ladders {
 			halvings := math.Round(math.Log2(float64(full[slot].Bytes) / float64(max(t.Bytes, 1))))
 			l.rungs[i] = uint8(min(max(halvings, 1), placement.Rungs-1))
 		}
-		tilt := 1.0
-		if l.rungs[i] == 0 {
-			tilt = 1 - tailCut*(1-l.mean[0])/(1+math.Exp((split-ahead[slot])/0.05))
-		} else {
-			tilt = (1 - headCut/(1+math.Exp((ahead[slot]-split)/0.05))) * math.Pow(rungValue, float64(l.rungs[i]))
-		}
-		l.plays[i] = popular[slot] * l.mean[l.rungs[i]] * max(tilt, 0.02)
+		l.plays[i] = popular[slot] * mean[l.rungs[i]] * tilt(l.rungs[i], ahead[slot], mean[0])
+		l.mean = mean
 	}
-	return l
+}
+
+// tilt is how much more than the city's mean a title's copies in a rung are worth. A popular title has
+// so many full copies that it needs little backhaul, and keeps its picture where one of the long tail
+// steps down. ahead is the share of plays that go to more popular titles.
+func tilt(rung uint8, ahead, fullUse float64) float64 {
+	const blend, least = 0.05, 0.02
+	tail := 1 / (1 + math.Exp((tailFrom-ahead)/blend))
+	if rung == 0 {
+		return max(1-tail*(1-fullUse), least)
+	}
+	return max((1-headCut*(1-tail))*math.Pow(rungValue, float64(rung)), least)
 }
 
 // playsAhead gives, for each title, the share of all plays that go to more popular ones.

@@ -17,10 +17,9 @@ const (
 	// missed, and a part of all that pass it, since access points fail.
 	unseen, redundancy = 0.04, 0.002
 
-	// A miss that idle backhaul will make up for weighs this part of one that it won't. The two
-	// are equally likely where a tablet's share of its last relayStops backhauls is enoughRelay of
-	// its bitrate, and a journey of relayS can use half of that share.
-	relayS = 3
+	// A journey's links are those of its last relayStops access points, which is about as far back as a
+	// tablet loads up. One of relayS seconds can use half of its share of their backhauls.
+	relayStops, relayS = 32, 3
 
 	// A journey with less weight than this left counts as covered.
 	leastWeight = 6
@@ -43,9 +42,6 @@ func (c *catalogue) rateLinks() links {
 		l.supplies = append(l.supplies, s)
 		for rung := range l.served {
 			served := easyRadio * s.radio * (1 + ap.Crowd) / max(ap.Crowd, 1e-9) * math.Exp2(float64(rung))
-			if l.byUse {
-				served *= ladderEase
-			}
 			l.served[rung] = append(l.served[rung], float32(min(max(served, leastServed), 1)))
 		}
 	}
@@ -55,7 +51,7 @@ func (c *catalogue) rateLinks() links {
 // missWeight gives what a miss of a rung's chunk costs on a journey.
 func (l links) missWeight(stops []int32, slack float64, rung uint8) float64 {
 	var mean supply
-	stops = stops[max(len(stops)-int(relayStops), 0):]
+	stops = stops[max(len(stops)-relayStops, 0):]
 	for _, ap := range stops {
 		mean.relay += l.supplies[ap].relay / float64(len(stops))
 		mean.radio += l.supplies[ap].radio / float64(len(stops))

@@ -28,6 +28,10 @@ type guest struct {
 	// crawling is set while its rate is far below any that distance explains. It then gets only airtime that nobody else wants.
 	crawling bool
 
+	// merit is the rate, less a part for a tablet that is still coming toward the mast, since the same
+	// bytes will soon take less time.
+	merit float64
+
 	queued  float64 // scratch of timeRadio
 	sending bool    // scratch of grantRadio
 }
@@ -81,6 +85,7 @@ func (s *Scheduler) estimate(now float64, g *guest) {
 	g.peak = max(best*g.level, g.rate)
 	g.crawling = g.rate < usual/wildFactor
 	g.sure = min(g.rate, usual*g.recent) * (1 - s.pattern.doubt())
+	g.merit = g.rate * math.Pow(g.rate/g.peak, patience)
 	g.estimated = now
 }
 

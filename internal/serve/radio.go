@@ -115,24 +115,20 @@ func (s *Scheduler) withdrawLate(now float64) {
 // airtime gains. It serves few tablets at full speed, since half a chunk is of no use.
 func (s *Scheduler) grantRadio(now float64) {
 	s.timeRadio(now)
-	pressed := 0
-	for i, j := range s.jobs {
+	for _, j := range s.jobs {
 		j.guest.sending = false
 		if j.slack <= guard {
-			if !j.guest.crawling {
-				pressed = i + 1
-			}
 			s.wakeBy(now, min(max(j.deadline, now+guard), j.deadline+tolerance/2))
 		} else {
 			s.wakeBy(now, now+j.slack-guard/2)
 		}
 	}
 	s.sending = s.sending[:0]
-	waiting := s.nextSend(pressed)
+	waiting := s.nextSend()
 	for waiting != nil && len(s.sending) < s.mostSends(now) {
 		waiting.guest.sending = true
 		s.sending = append(s.sending, waiting)
-		waiting = s.nextSend(pressed)
+		waiting = s.nextSend()
 	}
 	s.timeShare = min(s.streams/float64(len(s.sending)), 1)
 	s.meter.radio = 0
@@ -170,28 +166,25 @@ func (s *Scheduler) mostSends(now float64) int {
 	return int(most)
 }
 
-func (s *Scheduler) nextSend(pressed int) (best *job) {
+// nextSend gives the job that gains most, among those that are due no later than the first that is
+// short of slack. All of those must go before that one's deadline, so their order is free.
+func (s *Scheduler) nextSend() (best *job) {
 	most := -1.0
-	for i, j := range s.jobs {
-		if j.pull != nil || j.guest.sending || j.left <= 0 {
-			continue
+	for _, j := range s.jobs {
+		if j.pull == nil && !j.guest.sending && j.left > 0 && j.gain() > most {
+			best, most = j, j.gain()
 		}
-		if i < pressed && !j.guest.crawling {
-			return j
-		}
-		if gain := j.gain(); gain > most {
-			best, most = j, gain
+		if j.slack <= guard && !j.guest.crawling && most > 0 {
+			break
 		}
 	}
 	return best
 }
 
-// gain is what a second of airtime is worth to a job. It is less for a tablet that is still coming
-// toward the mast, since the same bytes will soon take less time.
+// gain is what a second of airtime is worth to a job.
 func (j *job) gain() float64 {
-	g := j.guest
-	if g.crawling {
+	if j.guest.crawling {
 		return 0
 	}
-	return j.worth * j.size / j.left * g.rate * math.Pow(g.rate/g.peak, patience)
+	return j.worth * j.size / j.left * j.guest.merit
 }

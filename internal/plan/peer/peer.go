@@ -27,6 +27,10 @@ var builders = []struct {
 	{"everything", func(*city) placement.Map { return everything{} }},
 }
 
+// usualRungUse is how a peer values the renditions of a ladder, unless it is told. It was the best of
+// those tried in journal/ladder.md.
+var usualRungUse = []float64{1, 0.02, 0.002}
+
 // Names lists the peers. The last has unlimited disks, so it is a floor and no rival.
 func Names() (names []string) {
 	for _, b := range builders {
@@ -46,6 +50,9 @@ func New(name string, in *plan.Input) (placement.Map, error) {
 	}
 	// With tracks of one size side by side, a drawn placement is off by at most a chunk of each size.
 	sorted := *in
+	if in.RungUse == nil {
+		sorted.RungUse = usualRungUse
+	}
 	sorted.Tracks = slices.Clone(in.Tracks)
 	slices.SortStableFunc(sorted.Tracks, func(a, b plan.Track) int { return cmp.Compare(b.Bytes, a.Bytes) })
 	c := &city{Input: &sorted, demand: sorted.Demand(), slots: map[chunk.TrackID]int{}}
