@@ -97,14 +97,14 @@ func TestAdmitsByTheMeasuredRateWhateverWasConfigured(t *testing.T) {
 }
 
 func TestASlowTabletDoesNotSlowTheRest(t *testing.T) {
-	a := newAir(channel, func(tablet serve.Tablet, _ float64) float64 {
-		return map[serve.Tablet]float64{1: 1, 2: 1, 3: 0.05}[tablet]
-	})
-	a.keepBusy(30, 1, 2, 3)
+	signals := map[serve.Tablet]float64{1: 1, 2: 1, 3: 0.2, 4: 0.02}
+	a := newAir(channel, func(tablet serve.Tablet, _ float64) float64 { return signals[tablet] })
+	a.keepBusy(30, 1, 2, 3, 4)
 	require.Greater(t, a.got[1]+a.got[2], 0.9*30*channel.RadioRate)
-	require.Equal(t, serve.Admitted, a.ask(3, 8, 1000), "what is due is still admitted")
+	require.Equal(t, serve.RadioBusy, a.ask(4, 100, 1000), "one that crawls is promised nothing")
+	require.Equal(t, serve.Admitted, a.ask(3, 4, 1000), "one that is only far away still gets what is due")
 	due := a.tickets
-	a.keepBusy(8, 1, 2)
+	a.keepBusy(4, 1, 2)
 	require.LessOrEqual(t, a.left[due], 0.0)
 }
 

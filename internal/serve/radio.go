@@ -87,6 +87,10 @@ func (s *Scheduler) timeRadio(now float64) {
 // radioFits reports whether the new job, and all that it goes ahead of, can be on time.
 func (s *Scheduler) radioFits(now float64, added *job) bool {
 	s.timeRadio(now)
+	others := func(j *job) bool { return !j.guest.crawling }
+	if added.guest.crawling && slices.ContainsFunc(s.jobs, others) { // Airtime that nobody else wants can't be promised.
+		return false
+	}
 	return !slices.ContainsFunc(s.jobs[slices.Index(s.jobs, added):], func(j *job) bool { return j.slack < 0 && (j == added || !j.guest.crawling) })
 }
 
