@@ -101,11 +101,20 @@ func TestASlowTabletDoesNotSlowTheRest(t *testing.T) {
 	a := newAir(channel, func(tablet serve.Tablet, _ float64) float64 { return signals[tablet] })
 	a.keepBusy(30, 1, 2, 3, 4)
 	require.Greater(t, a.got[1]+a.got[2], 0.9*30*channel.RadioRate)
-	require.Equal(t, serve.RadioBusy, a.ask(4, 100, 1000), "one that crawls is promised nothing")
 	require.Equal(t, serve.Admitted, a.ask(3, 4, 1000), "one that is only far away still gets what is due")
 	due := a.tickets
 	a.keepBusy(4, 1, 2)
 	require.LessOrEqual(t, a.left[due], 0.0)
+}
+
+func TestATabletThatCrawlsIsPromisedNothingWhileOthersWait(t *testing.T) {
+	signals := map[serve.Tablet]float64{1: 1, 2: 0.01}
+	a := newAir(channel, func(tablet serve.Tablet, _ float64) float64 { return signals[tablet] })
+	a.keepBusy(30, 1)
+	a.keepBusy(1, 2)
+	require.Equal(t, serve.Admitted, a.ask(2, 1000, 1000))
+	require.Equal(t, serve.Admitted, a.ask(1, 1000, 1000))
+	require.Equal(t, serve.RadioBusy, a.ask(2, 1000, 1000))
 }
 
 // Vehicles pass one after another, each for 16 s, and four are in range at a time. Each wants 30 chunks.
