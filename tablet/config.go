@@ -69,6 +69,8 @@ type Observer struct {
 	// Transfer is told of each piece of a chunk. A piece that came by radio is reported once its
 	// chunk is verified or given up, and not at all if the chunk fails its hash.
 	Transfer func(Transfer)
+	// Handed is told of each chunk that a player is given.
+	Handed func(Handover)
 	// Verdict is told how long it took to learn that an access point would not deliver.
 	Verdict func(time.Duration)
 	// Joined is told of each access point that the tablet joins.
@@ -96,8 +98,19 @@ type Transfer struct {
 	Label        int32
 	Title, Track string
 	Chunk        int32
-	Bytes        int64
-	First, Last  time.Time
+	// Rung is the track's place in its ladder, from 0 for the largest. It is 0 for a track in none.
+	Rung        int
+	Bytes       int64
+	First, Last time.Time
+}
+
+// Handover says in which rung a player was given a chunk, and when. The fields are as in Transfer.
+type Handover struct {
+	Label        int32
+	Title, Track string
+	Chunk        int32
+	Rung         int
+	At           time.Time
 }
 
 func (o Observer) transfers(pieces ...Transfer) {

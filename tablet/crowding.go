@@ -18,7 +18,7 @@ func (t *Tablet) makeWayFor(v *View, track *title.Track) {
 	meanChunk := track.Bytes() / int64(len(track.Chunks))
 	for _, s := range t.othersByNeed(v) {
 		enough := int64(t.sharers(v))*leastChunks*meanChunk <= t.held.capacity
-		if enough || len(s.player.waiting) > 0 {
+		if enough || len(s.feed.waiting) > 0 {
 			return
 		}
 		s.stop()
@@ -46,7 +46,7 @@ func (t *Tablet) freeRoomFor(v *View, c title.Chunk) {
 func (t *Tablet) othersByNeed(v *View) []*stream {
 	others := slices.DeleteFunc(slices.Clone(t.streams), func(s *stream) bool { return s.view == v })
 	slices.SortFunc(others, func(a, b *stream) int {
-		return cmp.Or(cmp.Compare(len(a.player.waiting), len(b.player.waiting)), cmp.Compare(a.idle, b.idle))
+		return cmp.Or(cmp.Compare(len(a.feed.waiting), len(b.feed.waiting)), cmp.Compare(a.idle, b.idle))
 	})
 	return others
 }

@@ -118,7 +118,7 @@ func TestSilentAccessPointIsGivenUp(t *testing.T) {
 	v := r.watch(0)
 	r.until(func() bool { return r.noted(history.GaveUp) == 1 && r.radio == nil && len(r.verdicts) == 1 })
 	r.locked(func() {
-		require.ErrorIs(t, v.tracks[0].trouble, apapi.ErrSilent)
+		require.ErrorIs(t, v.main.trouble, apapi.ErrSilent)
 		t.Log("given up after", r.verdicts[0])
 	})
 	r.goTo(w.ap(&fakeAP{index: 2})).play(v, film, 0, 1)

@@ -25,17 +25,21 @@ var contentTypes = map[string]string{
 // serveFile answers with a file of the view's package, or the range of it that was asked for.
 func serveFile(w http.ResponseWriter, r *http.Request, view *View, file *title.File) error {
 	content := &fileReader{parts: file.Parts, loaded: -1, chunk: func(p title.Part) ([]byte, error) {
-		err := wire.Hold(r.Context(), view.manifest.PartSize(p))
+		err := wire.Hold(r.Context(), view.edition.PartSize(p))
 		if err != nil {
 			return nil, err
 		}
 		ctx, cancel := context.WithTimeout(r.Context(), chunkTimeout)
 		defer cancel()
-		return view.chunk(ctx, int(p.Track), p.Index, patience)
+		view.tablet.mu.Lock()
+		f := view.feed(int(p.Track))
+		view.tablet.mu.Unlock()
+		b, _, err := f.play(ctx, p.Index, patience)
+		return b, err
 	}}
 	var size int64
 	for _, part := range file.Parts {
-		size += view.manifest.PartSize(part)
+		size += view.edition.PartSize(part)
 		content.ends = append(content.ends, size)
 	}
 	contentType, known := contentTypes[strings.ToLower(path.Ext(file.Path))]

@@ -57,13 +57,14 @@ type get struct {
 
 // start carries out an order for a get.
 func (s *stream) start(order fetch.Get) {
-	t, index := s.view.tablet, order.Request.Chunk.Index
-	g := &get{Get: order, stream: s, want: s.track.Chunks[index], transfer: s.transfer(index, Cellular, Unknown)}
+	t, g := s.view.tablet, &get{Get: order, stream: s}
+	part := g.part()
+	g.want, g.transfer = s.feed.chunk(part), s.transfer(part, Cellular)
 	g.sent, g.heard = time.Now(), time.Now()
-	g.bytes = s.pieceUpTo(index, order.Request.From)
+	g.bytes = s.pieceUpTo(part, order.Request.From)
 	parent := t.life
 	if order.Cellular {
-		t.note(history.Event{Kind: history.FellBack, Track: s.track.ID, Index: index, Took: s.neglected(index)})
+		t.note(history.Event{Kind: history.FellBack, Track: order.Request.Chunk.Track, Index: part.Index, Took: s.neglected(part.Index)})
 	} else {
 		g.radio, g.ask = t.radio, apapi.Ask{Tablet: t.alias, Record: t.record, Request: order.Request, Size: g.want.Size}
 		parent, g.transfer.AP = g.radio.ctx, g.radio.ap
@@ -86,6 +87,8 @@ func (s *stream) start(order fetch.Get) {
 		s.ended(g, err)
 	})
 }
+
+func (g *get) part() fetch.Part { return fetch.Part{Index: g.Request.Chunk.Index, Rung: g.Rung} }
 
 // reportCellular tells package fetch how far the cellular get has come, which is how it measures the link.
 func (s *stream) reportCellular() {
@@ -110,7 +113,7 @@ func (g *get) transfers() []Transfer {
 
 // neglected gives the seconds for which the player has been stalled on a chunk with no get under way.
 func (s *stream) neglected(index int32) float64 {
-	if index != s.next || s.player.waiting[index] == 0 || len(s.gets) > 0 {
+	if index != s.next || s.feed.waiting[index] == 0 || len(s.gets) > 0 {
 		return 0
 	}
 	return max(0, s.view.tablet.now()-max(s.due, s.lastGet))

@@ -85,7 +85,7 @@ func (s *hlsServer) begin(w http.ResponseWriter, r *http.Request) error {
 		s.views = slices.Delete(s.views, 0, 1)
 	}
 	// The location is relative, so that the handler can be mounted under any prefix.
-	w.Header().Set("Location", (&url.URL{Path: "../../views/" + id + "/" + view.manifest.Entry}).EscapedPath())
+	w.Header().Set("Location", (&url.URL{Path: "../../views/" + id + "/" + view.edition.Entry}).EscapedPath())
 	w.Header().Set("Cache-Control", "no-store")
 	w.WriteHeader(http.StatusFound)
 	return nil
@@ -108,9 +108,9 @@ func (s *hlsServer) file(w http.ResponseWriter, r *http.Request) error {
 	if view == nil {
 		return wire.Errorf(http.StatusGone, "this view has ended, or the tablet has restarted: open the title again")
 	}
-	file := view.manifest.File(r.PathValue("path"))
+	file := view.edition.File(r.PathValue("path"))
 	if file == nil {
-		return wire.Errorf(http.StatusNotFound, "%q has no file %q", view.manifest.Name, r.PathValue("path"))
+		return wire.Errorf(http.StatusNotFound, "%q has no file %q", view.edition.Name, r.PathValue("path"))
 	}
 	return serveFile(w, r, view, file)
 }

@@ -29,7 +29,7 @@ type way interface {
 
 // resolve finds the current version of a title. It always asks the origin, which signs a fresh
 // nonce into its answer, so no access point or cache can pass off an older version.
-func (t *Tablet) resolve(ctx context.Context, name string) (*title.Manifest, error) {
+func (t *Tablet) resolve(ctx context.Context, name string) (*edition, error) {
 	if err := title.CheckName(name); err != nil {
 		return nil, fmt.Errorf("%w: %w", ErrNoTitle, err)
 	}
@@ -48,7 +48,7 @@ func (t *Tablet) resolve(ctx context.Context, name string) (*title.Manifest, err
 		return nil, fmt.Errorf("%w: %q is %s", ErrNoTitle, name, current.State)
 	}
 
-	cache := &t.cfg.Shared.manifests
+	cache := &t.cfg.Shared.editions
 	if m := cache.get(current.Manifest); m != nil {
 		return m, nil
 	}
@@ -58,7 +58,7 @@ func (t *Tablet) resolve(ctx context.Context, name string) (*title.Manifest, err
 	if err != nil {
 		return nil, fmt.Errorf("can't fetch the manifest of %q: %w", name, err)
 	}
-	m, err := title.Decode(encoded)
+	m, err := decodeEdition(encoded)
 	if err == nil {
 		cache.put(current.Manifest, m)
 	}

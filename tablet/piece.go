@@ -22,49 +22,49 @@ type piece struct {
 }
 
 // pieceUpTo gives the bytes that a get from the given offset continues.
-func (s *stream) pieceUpTo(index int32, from int64) []byte {
-	if int64(len(s.pieces[index].bytes)) != from { // package fetch has given that piece up
-		s.takePiece(index)
+func (s *stream) pieceUpTo(part fetch.Part, from int64) []byte {
+	if int64(len(s.pieces[part].bytes)) != from { // package fetch has given that piece up
+		s.takePiece(part)
 	}
-	return s.pieces[index].bytes
+	return s.pieces[part].bytes
 }
 
-func (s *stream) takePiece(index int32) piece {
-	p := s.pieces[index]
-	delete(s.pieces, index)
+func (s *stream) takePiece(part fetch.Part) piece {
+	p := s.pieces[part]
+	delete(s.pieces, part)
 	s.view.tablet.held.reserve(-int64(len(p.bytes)))
 	return p
 }
 
 // settle reports a piece's transfers, and forgets it.
-func (s *stream) settle(index int32) {
-	if _, ok := s.pieces[index]; ok {
-		s.view.tablet.cfg.Observer.transfers(s.takePiece(index).transfers...)
+func (s *stream) settle(part fetch.Part) {
+	if _, ok := s.pieces[part]; ok {
+		s.view.tablet.cfg.Observer.transfers(s.takePiece(part).transfers...)
 	}
 }
 
 // ended deals with the end of a get. A nil error means a whole, verified chunk.
 func (s *stream) ended(g *get, err error) {
-	t, index := s.view.tablet, g.Request.Chunk.Index
+	t, part := s.view.tablet, g.part()
 	delete(s.gets, g.ID)
 	s.lastGet = t.now()
 	g.noteEnd(err)
 	if err != nil && !errors.Is(err, context.Canceled) {
-		s.player.trouble = err
+		s.feed.trouble = err
 	}
 
 	outcome, brought := fetch.Cut, g.received.Load()
 	switch {
 	case err == nil:
 		outcome = fetch.Whole
-		s.settle(index)
+		s.settle(part)
 		t.cfg.Observer.transfers(g.transfers()...)
 		s.keep(g)
 	case errors.Is(err, title.ErrWrongBytes):
 		outcome = fetch.Corrupt
-		s.suspect.Add(index)
-		slog.Warn("a chunk failed its hash, and will be fetched again", "title", s.track.Title, "chunk", index, "ap", g.transfer.AP, "from", g.Request.From)
-		if s.takePiece(index); g.Cellular {
+		s.suspect[part] = true
+		slog.Warn("a chunk failed its hash, and will be fetched again", "title", s.track.Title, "chunk", part.Index, "ap", g.transfer.AP, "from", g.Request.From)
+		if s.takePiece(part); g.Cellular {
 			t.cfg.Observer.transfers(g.transfers()...)
 		}
 	case !s.cut(g, err) && !g.Cellular:
@@ -85,25 +85,26 @@ func (s *stream) ended(g *get, err error) {
 		t.check(g.radio)
 	}
 	s.step()
+	s.view.changed.raise() // A first chunk may have been waiting for this one.
 }
 
 // cut keeps what an unfinished get brought, if it continues the piece of a chunk that is still
 // wanted, and reports whether it did.
 func (s *stream) cut(g *get, err error) bool {
-	t, index := s.view.tablet, g.Request.Chunk.Index
-	if status := wire.Status(err); g.Cellular && index == s.next && (status == http.StatusNotFound || status == http.StatusGone) {
+	t, part := s.view.tablet, g.part()
+	if status := wire.Status(err); g.Cellular && part.Index == s.next && (status == http.StatusNotFound || status == http.StatusGone) {
 		s.giveUp(err)
 	}
-	p := s.pieces[index]
-	wanted := !s.stopped && index >= s.next && s.pinned[index] == nil && !s.suspect.Has(index)
+	p := s.pieces[part]
+	wanted := !s.stopped && part.Index >= s.next && s.pinned[part] == nil && !s.suspect[part]
 	if g.Cellular || !wanted || g.received.Load() == 0 || int64(len(p.bytes)) != g.Request.From {
-		if g.Cellular || !s.suspect.Has(index) {
+		if g.Cellular || !s.suspect[part] {
 			t.cfg.Observer.transfers(g.transfers()...)
 		}
 		return false
 	}
 	t.held.reserve(g.received.Load())
-	s.pieces[index] = piece{slices.Clone(g.bytes), append(p.transfers, g.transfers()...)}
+	s.pieces[part] = piece{slices.Clone(g.bytes), append(p.transfers, g.transfers()...)}
 	return true
 }
 
@@ -127,14 +128,14 @@ func (s *stream) keep(g *get) {
 		held.keptAs = KeptCellular
 	}
 	if !s.stopped {
-		s.pin(g.Request.Chunk.Index, held)
+		s.pin(g.part(), held)
 	}
 	s.view.changed.raise()
 }
 
 // giveUp fails the player's waiting call at once. A later call tries again.
 func (s *stream) giveUp(err error) {
-	s.player.trouble, s.player.hopeless = err, true
+	s.feed.trouble, s.feed.hopeless = err, true
 	s.view.changed.raise()
 }
 

@@ -185,7 +185,7 @@ func (t *Tablet) lookAgain() {
 		if s.offeredBy != nil && s.offeredBy == t.radio && s.offeredUnder != t.number() {
 			s.offeredBy = nil
 			s.fetch.Offered(nil)
-			t.hello(s, []serve.Look{{Track: s.track.ID}})
+			t.hello(s, s.looks())
 		}
 	}
 }
@@ -201,19 +201,21 @@ func (t *Tablet) number() placement.Number {
 func (t *Tablet) worksUnder(n placement.Number) bool { return !n.IsZero() && n == t.number() }
 
 func (s *stream) offered(r *radio, w apapi.Welcome, sent time.Time) {
-	t, offer := s.view.tablet, w.Offers[0]
+	t := s.view.tablet
 	if s.stopped {
 		return
 	}
-	if t.worksUnder(w.Number) {
-		t.note(history.Event{
-			Kind: history.Offered, AP: r.ap, Number: w.Number, Track: s.track.ID, Chunks: offer.Placed, Took: time.Since(sent).Seconds(),
-		})
-	} else {
-		offer.Placed = nil
+	for i, rung := range s.feed.rungs {
+		if t.worksUnder(w.Number) {
+			t.note(history.Event{
+				Kind: history.Offered, AP: r.ap, Number: w.Number, Track: rung.ID, Chunks: w.Offers[i].Placed, Took: time.Since(sent).Seconds(),
+			})
+		} else {
+			w.Offers[i].Placed = nil
+		}
 	}
 	s.offeredBy, s.offeredUnder = r, w.Number
-	s.fetch.Offered([]serve.Offer{offer})
+	s.fetch.Offered(w.Offers)
 	s.step()
 }
 

@@ -11,8 +11,8 @@ import (
 // Shared lets many tablets in one process keep one copy of each manifest and chunk.
 // Each tablet still looks up its own titles, and fetches and verifies its own chunks.
 type Shared struct {
-	chunks    memoryShelf
-	manifests byDigest[title.Manifest]
+	chunks   memoryShelf
+	editions byDigest[edition]
 }
 
 // NewShared returns an empty Shared.

@@ -10,6 +10,7 @@ import (
 	"velmora.example/roadside.git/internal/fetch"
 	"velmora.example/roadside.git/internal/guide"
 	"velmora.example/roadside.git/internal/placement"
+	"velmora.example/roadside.git/internal/serve"
 	"velmora.example/roadside.git/internal/title"
 )
 
@@ -20,14 +21,13 @@ const (
 	idleAfter   = 20
 )
 
-// stream fetches one track for one view, from one seek to the next. All its methods need the
-// tablet's lock.
+// stream fetches for one feed, from one seek to the next. All its methods need the tablet's lock.
 type stream struct {
-	view     *View
-	track    *title.Track
-	player   *playedTrack
-	position int // of the track in the manifest
-	fetch    *fetch.View
+	view *View
+	feed *feed
+	// track is the largest rung, which gives the chunks' times.
+	track *title.Track
+	fetch *fetch.View
 	// sharers is the number of views that the tablet's capacity was divided among.
 	sharers int
 
@@ -35,9 +35,9 @@ type stream struct {
 	first, next int32
 	due, idle   float64
 
-	pinned  map[int32]*holding
-	pieces  map[int32]piece
-	suspect chunk.Set // failed their hash once, so they must now come whole from one source
+	pinned  map[fetch.Part]*holding
+	pieces  map[fetch.Part]piece
+	suspect map[fetch.Part]bool // failed their hash once, so they must now come whole from one source
 	gets    map[fetch.GetID]*get
 	lastGet float64 // when one last ended, or the stream began
 	timer   *time.Timer
@@ -50,28 +50,32 @@ type stream struct {
 	asked *guide.Ask
 }
 
-// seek replaces a track's stream with one that was asked to start at the given chunk and time.
-func (v *View) seek(track int, index int32, asked float64) {
-	t, played := v.tablet, &v.tracks[track]
-	if played.stream != nil {
-		played.stream.stop()
+// seek replaces the feed's stream with one that was asked to start at the given chunk and time.
+func (f *feed) seek(index int32, asked float64) {
+	v, t := f.view, f.view.tablet
+	if f.stream != nil {
+		f.stream.stop()
 	}
-	t.makeWayFor(v, &v.manifest.Tracks[track])
+	clear(f.handed)
+	t.makeWayFor(v, f.rungs[0].Track)
 	s := &stream{
-		view: v, track: &v.manifest.Tracks[track], player: played, position: track, sharers: t.sharers(v),
+		view: v, feed: f, track: f.rungs[0].Track, sharers: t.sharers(v),
 		first: index, next: index, due: asked + t.cfg.Physics.StartupS, idle: t.now() + idleAfter, lastGet: t.now(),
-		pinned: map[int32]*holding{}, pieces: map[int32]piece{}, gets: map[fetch.GetID]*get{},
+		pinned: map[fetch.Part]*holding{}, pieces: map[fetch.Part]piece{}, suspect: map[fetch.Part]bool{}, gets: map[fetch.GetID]*get{},
 	}
-	// Each track has its part of the view's room, so all fit whichever the player picks.
-	room := int64(float64(t.held.capacity) / float64(s.sharers) * float64(s.track.Bytes()) / float64(v.manifest.Bytes()))
-	s.fetch = fetch.NewView(t.fetchConfig(room), t.trip, asked, []*chunk.Track{s.track.Shape()}, index)
-	s.suspect = chunk.NewSet(int32(len(s.track.Chunks)))
+	var shapes []*chunk.Track
+	for _, r := range f.rungs {
+		shapes = append(shapes, r.Shape())
+	}
+	room := int64(float64(t.held.capacity) / float64(s.sharers) * f.share())
+	s.fetch = fetch.NewView(t.fetchConfig(room), t.trip, asked, shapes, index)
 	s.timer = time.AfterFunc(math.MaxInt64, func() {
 		t.mu.Lock()
 		defer t.mu.Unlock()
 		s.step()
 	})
-	played.stream, t.streams = s, append(t.streams, s)
+	f.stream = s
+	t.streams = append(t.streams, s)
 	for _, other := range slices.Clone(t.streams) {
 		if other.sharers < s.sharers {
 			other.restart()
@@ -79,6 +83,16 @@ func (v *View) seek(track int, index int32, asked float64) {
 	}
 	s.adoptHeld(room)
 	s.step()
+}
+
+// share gives the feed's part of its view's room. The parts go by size, so that all fit whichever
+// tracks the player picks.
+func (f *feed) share() float64 {
+	var own int64
+	for _, r := range f.rungs {
+		own += r.Bytes()
+	}
+	return float64(own) / float64(f.view.edition.Bytes())
 }
 
 // sharers counts the views being played, with v.
@@ -93,55 +107,79 @@ func (t *Tablet) sharers(v *View) int {
 // restart replaces the stream with one on the same clock, which has its present share of the capacity.
 func (s *stream) restart() {
 	if !s.stopped {
-		s.view.seek(s.position, s.next, s.due-s.view.tablet.cfg.Physics.StartupS)
+		s.feed.seek(s.next, s.due-s.view.tablet.cfg.Physics.StartupS)
 	}
 }
 
-// adoptHeld takes over the chunks that the tablet has already, as far as the room goes.
+// adoptHeld takes over the chunks that the tablet has already, each in its best rung, as far as the room goes.
 func (s *stream) adoptHeld(room int64) {
 	t, now := s.view.tablet, time.Now()
 	for i := s.first; int(i) < len(s.track.Chunks); i++ {
-		held := t.held.chunks[s.track.Chunks[i].Hash]
+		part, held := s.feed.bestHeld(i)
 		if held == nil {
 			continue
 		}
-		if room -= int64(held.Size); room < int64(held.Size) { // the fallback needs room for one
+		room -= int64(held.Size)
+		if room < int64(held.Size) { // the fallback needs room for one
 			return
 		}
-		s.pin(i, held)
-		s.fetch.Holds(fetch.Part{Index: i})
-		if held.cameAs == (chunk.ID{Track: s.track.ID, Index: i}) && held.view != s.view.id {
+		s.pin(part, held)
+		s.fetch.Holds(part)
+		if held.cameAs == (chunk.ID{Track: s.feed.rungs[part.Rung].ID, Index: i}) && held.view != s.view.id {
 			held.view = s.view.id
-			kept := s.transfer(i, held.keptAs, Unknown)
-			kept.Bytes, kept.First, kept.Last = int64(held.Size), now, now
+			kept := s.transfer(part, held.keptAs)
+			kept.Bytes = int64(held.Size)
+			kept.First, kept.Last = now, now
 			t.cfg.Observer.transfers(kept)
 		}
 	}
 }
 
-func (s *stream) transfer(index int32, source Source, ap int32) Transfer {
-	return Transfer{Source: source, AP: ap, Label: s.view.label, Title: s.track.Title, Track: s.track.Playlist, Chunk: index}
+// bestHeld gives a chunk in the best rung that the tablet holds, or nil.
+func (f *feed) bestHeld(index int32) (fetch.Part, *holding) {
+	for r := range f.rungs {
+		part := fetch.Part{Index: index, Rung: r}
+		held := f.holding(part)
+		if held != nil {
+			return part, held
+		}
+	}
+	return fetch.Part{}, nil
 }
 
-func (s *stream) pin(index int32, held *holding) {
-	if s.pinned[index] == nil {
-		s.pinned[index] = held
+func (s *stream) transfer(part fetch.Part, source Source) Transfer {
+	r := s.feed.rungs[part.Rung]
+	return Transfer{Source: source, AP: Unknown, Label: s.view.label, Title: r.Title, Track: r.Playlist, Chunk: part.Index, Rung: r.number}
+}
+
+// looks asks what an access point has of each rung.
+func (s *stream) looks() (looks []serve.Look) {
+	for _, r := range s.feed.rungs {
+		looks = append(looks, serve.Look{Track: r.ID})
+	}
+	return looks
+}
+
+func (s *stream) pin(part fetch.Part, held *holding) {
+	if s.pinned[part] == nil {
+		s.pinned[part] = held
 		s.view.tablet.held.pin(held)
 	}
 }
 
-func (s *stream) drop(index int32) {
-	if held := s.pinned[index]; held != nil {
-		delete(s.pinned, index)
+func (s *stream) drop(part fetch.Part) {
+	held := s.pinned[part]
+	if held != nil {
+		delete(s.pinned, part)
 		s.view.tablet.held.unpin(held)
 	}
-	s.settle(index)
+	s.settle(part)
 }
 
 // step asks package fetch what to do, and does it.
 func (s *stream) step() {
 	t := s.view.tablet
-	now, abandoned := t.now(), len(s.player.waiting) == 0
+	now, abandoned := t.now(), len(s.feed.waiting) == 0
 	if s.stopped || abandoned && now >= s.idle {
 		s.stop()
 		return
@@ -150,7 +188,7 @@ func (s *stream) step() {
 	s.reportCellular()
 	orders := s.fetch.Step(now)
 	for _, part := range orders.Drops {
-		s.drop(part.Index)
+		s.drop(part)
 	}
 	for _, order := range orders.Gets {
 		s.start(order)
@@ -171,13 +209,13 @@ func (s *stream) step() {
 		s.askGuide(orders.Guide)
 	}
 	wake := min(orders.Wake, max(s.idle, now+1))
-	s.timer.Reset(time.Duration((wake - now) * float64(time.Second)))
+	s.timer.Reset(seconds(wake - now))
 }
 
 // notePause holds the clock back while the player doesn't ask for a chunk that is due. Otherwise a
 // paused title would go on downloading over cellular.
 func (s *stream) notePause() {
-	if now := s.view.tablet.now(); now > s.due+pausedAfter && s.player.waiting[s.next] == 0 {
+	if now := s.view.tablet.now(); now > s.due+pausedAfter && s.feed.waiting[s.next] == 0 {
 		s.due = now
 		s.fetch.Playing(s.next, s.due)
 	}
@@ -197,7 +235,7 @@ func (s *stream) played(waited, eager bool) {
 	if waited && now > s.due || eager && s.next == s.first {
 		s.due = now
 	}
-	s.player.trouble = nil
+	s.feed.trouble = nil
 	s.advance(s.next + 1)
 }
 
@@ -215,17 +253,19 @@ func (s *stream) stop() {
 		return
 	}
 	t := s.view.tablet
-	s.stopped, s.player.stream = true, nil
+	s.stopped, s.feed.stream = true, nil
 	t.streams = slices.DeleteFunc(t.streams, func(other *stream) bool { return other == s })
 	s.timer.Stop()
 	for _, g := range s.gets {
 		g.cancel()
 	}
 	for i := range int32(len(s.track.Chunks)) { // in order, so that the earliest are evicted first
-		s.drop(i)
+		for r := range s.feed.rungs {
+			s.drop(fetch.Part{Index: i, Rung: r})
+		}
 	}
 	if s.next > s.first {
-		t.report(apapi.View{Track: s.track.ID, First: s.first, Chunks: s.next - s.first})
+		t.report(apapi.View{Track: s.feed.rungs[0].largest.ID, First: s.first, Chunks: s.next - s.first})
 	}
 	s.view.changed.raise()
 }

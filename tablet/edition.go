@@ -1,0 +1,68 @@
+package tablet
+
+import (
+	"slices"
+
+	"velmora.example/roadside.git/internal/fetch"
+	"velmora.example/roadside.git/internal/title"
+)
+
+// edition is one version of a title, with what the tablet works out from its manifest. Views and
+// tablets share it, so it never changes.
+type edition struct {
+	*title.Manifest
+	ladders []title.Ladder
+}
+
+func decodeEdition(encoded []byte) (*edition, error) {
+	m, err := title.Decode(encoded)
+	if err != nil {
+		return nil, err
+	}
+	return &edition{Manifest: m, ladders: m.Ladders()}, nil
+}
+
+// A rung is a track, with its place in the title's ladders. A track that is in none, such as a
+// sound track, is a ladder of its own.
+type rung struct {
+	*title.Track
+	// number counts from 0 for the largest, which is the track that views are reported under.
+	number  int
+	largest *title.Track
+}
+
+// rung gives the track at a position in the manifest.
+func (e *edition) rung(track int) rung {
+	for _, ladder := range e.ladders {
+		number := slices.IndexFunc(ladder, func(r title.Rung) bool { return r.Track == track })
+		if number >= 0 {
+			return rung{&e.Tracks[track], number, &e.Tracks[ladder[0].Track]}
+		}
+	}
+	return rung{&e.Tracks[track], 0, &e.Tracks[track]}
+}
+
+// mainLadder gives the positions of the tracks in the ladder with the largest rendition. A title
+// without a picture has its first track instead.
+func (e *edition) mainLadder() []int {
+	if len(e.ladders) == 0 {
+		return []int{0}
+	}
+	var tracks []int
+	for _, r := range e.ladders[0] {
+		tracks = append(tracks, r.Track)
+	}
+	return thinned(tracks)
+}
+
+// thinned leaves out rungs at even steps, if there are more than package fetch takes.
+func thinned(tracks []int) []int {
+	if len(tracks) <= fetch.MaxRungs {
+		return tracks
+	}
+	kept := make([]int, fetch.MaxRungs)
+	for i := range kept {
+		kept[i] = tracks[i*(len(tracks)-1)/(fetch.MaxRungs-1)]
+	}
+	return kept
+}
