@@ -5,7 +5,7 @@ import "math"
 const (
 	// originAllowance is the share of its bytes that an access point may take from the origin, rather
 	// than wait for its peers. It keeps a whole city's release under a fifth from the origin.
-	originAllowance = 0.17
+	originAllowance = 0.19
 	// advance is the part of the allowance that is lent at the start, when no peer has anything. The
 	// rest is earned by filling. It is lent anew for each placement, so more would add up over a chain.
 	advance = 0.1
@@ -13,8 +13,9 @@ const (
 	PatienceSeconds = 10
 
 	// missRun is the number of refusals in a row after which peers are left alone for a pause, which
-	// doubles with each run: most refusals cost a TLS handshake at both ends.
-	missRun                       = 6
+	// doubles with each run: most refusals cost a TLS handshake at both ends. A shorter run turns to the
+	// origin while other lanes still have willing feeds.
+	missRun                       = 9
 	pauseSeconds, maxPauseSeconds = 0.2, 3
 )
 
