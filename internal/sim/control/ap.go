@@ -21,7 +21,7 @@ type accessPoint struct {
 	plane    *Plane
 	index    int32
 	capacity int64
-	// rate is that of each direction of its backhaul.
+	// rate is that of each direction of its backhaul, less the packets' headers.
 	rate    float64
 	powered bool
 	// quietUntil ends the step in which its power or backhaul changed. Nothing is filled in that one.
@@ -64,7 +64,7 @@ type offer struct {
 func (a *accessPoint) init(p *Plane, index int32) {
 	site, share := &p.City.APs[index], p.First.Share(index)
 	*a = accessPoint{
-		plane: p, index: index, capacity: int64(site.StorageGB * 1e9), rate: scenario.BytesPerSecond(site.BackhaulMbps), powered: true,
+		plane: p, index: index, capacity: int64(site.StorageGB * 1e9), rate: scenario.Payload * scenario.BytesPerSecond(site.BackhaulMbps), powered: true,
 		seq: firstSeq, serving: p.First.Number, active: share, whole: share,
 	}
 	a.offer(0, share)
@@ -107,7 +107,7 @@ func (a *accessPoint) apply(e scenario.Event) {
 		}
 		a.hold(a.whole.Table().Empty())
 	case scenario.Backhaul:
-		a.rate = scenario.BytesPerSecond(e.Value)
+		a.rate = scenario.Payload * scenario.BytesPerSecond(e.Value)
 	case scenario.Corrupt:
 		// It finds the damage at once. A real one does when it next reads the chunk, and sends none of it.
 		chunks := slices.Collect(a.whole.Chunks())

@@ -57,7 +57,7 @@ func (town *holderTown) apply(e scenario.Event) {
 	case scenario.APDown:
 		town.sites[e.Target].powered = false
 	case scenario.Backhaul:
-		town.sites[e.Target].rate = scenario.BytesPerSecond(e.Value)
+		town.sites[e.Target].rate = scenario.Payload * scenario.BytesPerSecond(e.Value)
 	default:
 		town.plane.apply(e)
 	}
