@@ -1,6 +1,9 @@
 package rollout
 
-import "cmp"
+import (
+	"cmp"
+	"slices"
+)
 
 const (
 	// An access point is behind if it will need over lateness times as long as a placement should take.
@@ -10,11 +13,16 @@ const (
 	mostBehind = 0.25
 )
 
+// due gives the time by which an access point that is not behind has filled the pending placement.
+func (l *Leader) due(patience float64) float64 {
+	entry := l.snapshot.State.Pending
+	return entry.Since + lateness*cmp.Or(entry.UsualSeconds, entry.Seconds) + patience
+}
+
 // behind counts those still filling that will need far longer than the pending placement should take.
 // It gives 0 if they are too many to be exceptions.
 func (l *Leader) behind(now float64, p *progress, patience float64) (n int) {
-	entry := l.snapshot.State.Pending
-	due := entry.Since + lateness*cmp.Or(entry.UsualSeconds, entry.Seconds) + patience
+	due := l.due(patience)
 	for _, ap := range p.moving {
 		n += count(now+secondsLeft(l.members.all[ap].Report) > due)
 	}
@@ -22,4 +30,33 @@ func (l *Leader) behind(now float64, p *progress, patience float64) (n int) {
 		return 0
 	}
 	return n
+}
+
+// noteOverdue remembers the access points that are being let off a link which should have ended by now.
+func (l *Leader) noteOverdue(now float64, p *progress) {
+	if !l.snapshot.Pending.Table.InChain() || l.snapshot.State.Pending.Reason.Repair() || now < l.due(linkPatienceSeconds) {
+		return
+	}
+	for _, ap := range slices.Concat(p.moving, p.stuck) {
+		l.members.all[ap].overdue = now
+	}
+}
+
+// spareOverdue has a link ask nothing of those that were lately overdue, whatever rate they report. Else
+// each of a chain's short links would wait for them again. They go on filling ahead.
+func (l *Leader) spareOverdue(now float64, j *Job) {
+	var overdue []int32
+	for ap := range l.registered {
+		if at := l.members.all[ap].overdue; at != 0 && now-at < penaltySeconds {
+			overdue = append(overdue, int32(ap))
+		}
+	}
+	if float64(len(overdue)) > mostBehind*float64(l.registered) {
+		return
+	}
+	for _, ap := range overdue {
+		j.idle[ap] = 0
+	}
+	j.slow = slices.Compact(slices.Sorted(slices.Values(slices.Concat(j.slow, overdue))))
+	j.entry.Slow = j.slow
 }

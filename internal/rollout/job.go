@@ -116,6 +116,7 @@ func (l *Leader) fleetJob(now float64, reason Reason) *Job {
 func (l *Leader) planJob(now float64, reason Reason) *Job {
 	j := l.fleetJob(now, reason)
 	if l.continuing() {
+		l.spareOverdue(now, j)
 		return j
 	}
 	j.entry.Link, j.entry.Basis = 0, Basis{Reason: reason, At: now, Catalogue: l.catalogue, APs: l.registered, Retired: l.retired}

@@ -114,6 +114,7 @@ func (l *Leader) unstick(now float64) *Job {
 	for _, ap := range p.stuck {
 		l.members.all[ap].stuck = now
 	}
+	l.noteOverdue(now, &p)
 	return l.supersedeJob(now)
 }
 
