@@ -25,9 +25,12 @@ const (
 )
 
 const (
-	// A tablet notices a new access point by its heartbeat, so after half of one on average.
 	tabletHeartbeat = 0.3
-	findGateway     = tabletHeartbeat / 2
+	// findGateway is the mean wait from the Wi-Fi's association until a searching tablet's next try.
+	findGateway = 0.15
+	// missGateway is the least time from one access point to the next. The tablet's next heartbeat
+	// goes unanswered, it waits out the silence, and then it pauses.
+	missGateway = tabletHeartbeat/2 + silence + 0.2
 	// A station's news is summed into rows of at least leastNews, since a city's heartbeats would
 	// fill the log. It takes at most newsShare of the backhaul, and so comes in pieces.
 	leastNews, newsShare = 2000, 0.2

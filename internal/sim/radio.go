@@ -103,11 +103,17 @@ func (s *station) sendAt(ticket serve.Ticket) int {
 	return -1
 }
 
-// finish logs a send and takes it off the radio.
+// finish ends a send, and tells the scheduler.
 func (s *station) finish(k *worker, at int) send {
+	t := s.take(k, at)
+	s.scheduler.Finish(t.ticket)
+	return t
+}
+
+// take logs a send and takes it off the radio.
+func (s *station) take(k *worker, at int) send {
 	t := s.sends[at]
 	t.log(k.rows)
-	s.scheduler.Finish(t.ticket)
 	s.sends, s.stale = slices.Delete(s.sends, at, at+1), true
 	return t
 }

@@ -70,6 +70,9 @@ func (s *seat) advance(contacts []scenario.Contact, now, joinS float64) {
 		c := contacts[s.contact]
 		// The log's times are rounded to milliseconds, and must stay within the contact.
 		s.ap, s.join, s.leave = c.AP, float64(c.Enter)+joinS, float64(c.Leave)-1e-3
+		if s.contact > 0 {
+			s.join = max(s.join, float64(contacts[s.contact-1].Leave)+missGateway)
+		}
 		if s.leave > max(now, s.join) {
 			return
 		}

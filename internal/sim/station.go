@@ -18,6 +18,7 @@ type station struct {
 	stagings  []staging
 
 	sends      []send
+	orphans    []orphan
 	timeShare  float64 // of a stream, that each granted send has
 	backhaul   backhaul
 	lastTicket serve.Ticket
@@ -54,7 +55,7 @@ func (s *station) restart(powered bool) {
 	s.backhaul.told = serve.Backhaul{Rate: s.cfg.BackhaulRate}
 	s.backhaul.noticeAt = math.Inf(1)
 	s.spareRoom, s.fillClass = 0, serve.NoFill
-	s.fillRate = 0
+	s.fillRate, s.orphans = 0, nil
 }
 
 // run takes the station and the vehicles at it through one step.
@@ -67,6 +68,7 @@ func (s *station) run(k *worker, members []*vehicle) {
 		s.applyEvents(k, now)
 		if s.powered {
 			s.watchBackhaul(k, now)
+			s.missOrphans(now)
 		}
 		for again := true; again; {
 			for _, v := range members {
@@ -155,9 +157,12 @@ func (s *station) grant(k *worker, now float64) (news bool) {
 	g := s.scheduler.Step(now)
 	s.stale, s.wake = false, g.Wake
 	for _, w := range g.Withdrawn {
-		s.withdraw(k, now, s.sendAt(w.Ticket), w.Verdict)
+		if !s.dropOrphan(w.Ticket) {
+			s.withdraw(k, now, s.sendAt(w.Ticket), w.Verdict)
+		}
 	}
 	s.grantSends(k, now, g.Sends)
+	s.grantOrphans(now, g.Sends)
 	s.grantPulls(k, now, g)
 	return len(g.Withdrawn) > 0
 }
@@ -171,6 +176,9 @@ func (s *station) nextEvent(now float64) float64 {
 		if s.sends[i].granted {
 			next = min(next, s.sends[i].endsAt(now), s.sends[i].steadyUntil)
 		}
+	}
+	for i := range s.orphans {
+		next = min(next, s.orphans[i].endsAt, s.orphans[i].sampleAt)
 	}
 	for i := range s.backhaul.pulls {
 		next = min(next, s.backhaul.pulls[i].endsAt(now))

@@ -12,8 +12,9 @@ import (
 	"velmora.example/roadside.git/internal/serve"
 )
 
-// silence is how long a tablet waits on an access point that has lost power, in seconds.
-const silence = 0.8
+// silence is how long a tablet waits on an access point that has lost power, and an access point on a
+// tablet that has left, in seconds.
+const silence = 0.85
 
 // A vehicle is one tablet, with the real fetching code, and its passenger.
 type vehicle struct {
@@ -143,6 +144,9 @@ func (v *vehicle) drive(k *worker, s *station, now float64) float64 {
 	if v.joined && now >= v.leaveAt {
 		v.joined, v.lastInRange = false, now
 		v.trip.Leave()
+		if s != nil {
+			s.orphanSends(k, now, v)
+		}
 		v.hangUp(k, s, now)
 	}
 	if v.joined {
