@@ -53,6 +53,22 @@ bytes for each lane, and takes them from the real feeds over shared uplinks. It 
 ahead are the ones that the next link wants, and it finds damaged chunks at once. The desks, the leader
 and the planner are the real ones.
 
+Nothing held that twin to the holder. Running real holders in its place would share all the logic, but not at the city's size. So a test now runs both under one origin, in a town of 100.
+Its first run agreed within 5% on time, and not on the origin's part: 17.8% against the holders' 24.3% in a release, and 9.1% against 13.9% in a repair. The twin asked 21 feeds
+before it turned to the origin, and the holder 6. With 21 the holder took 17.2%. Both now use one `Ration`, and agree within about a point.
+
+That put the simulator's town of 200 at 20.4%, over the target of a fifth, where the product had been all along.
+
+| refusals before a pause | allowance | lent at the start | town of 200 | whole city | its `rollout_s` |
+| --- | --- | --- | --- | --- | --- |
+| 6 | 0.17 | a quarter | 20.4% | | |
+| 6 | 0.15 | a quarter | 19.0% | | |
+| 9 | 0.17 | a quarter | 18.9% | | |
+| 6 | 0.17 | a tenth | 18.4% | 17.9% | 19,709 |
+| 9 (kept) | 0.19 | a tenth | 18.2% | 18.5% | 19,234 |
+
+Nine costs more handshakes, which matters only in a drill. We did not measure how many.
+
 ## A handshake for each peer asked
 
 A drill of 1,000 access points spent much of its processor time on TLS handshakes while filling. A
