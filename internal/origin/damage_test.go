@@ -311,6 +311,7 @@ func (s *stocked) outrunLog(t *testing.T) {
 	require.NoError(t, group.Wait())
 	latest, err := etcd.Get(t.Context(), mountedKey)
 	require.NoError(t, err)
-	_, err = etcd.Compact(t.Context(), latest.Header.Revision-1)
+	_, err = etcd.Compact(t.Context(), latest.Header.Revision-1, clientv3.WithCompactPhysical())
 	require.NoError(t, err)
+	s.keepWriting(t)
 }

@@ -103,8 +103,10 @@ func (l *ledger) verify(ctx context.Context, want checksum) error {
 }
 
 // audit verifies the whole database.
-func (l *ledger) audit(ctx context.Context) error {
-	err := l.verify(ctx, l.checksum())
+func (l *ledger) audit(ctx context.Context) error { return l.auditAgainst(ctx, l.checksum()) }
+
+func (l *ledger) auditAgainst(ctx context.Context, want checksum) error {
+	err := l.verify(ctx, want)
 	if errors.Is(err, ErrDamaged) {
 		l.fail(err)
 	}

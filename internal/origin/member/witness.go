@@ -51,6 +51,8 @@ func (m *Member) Routes(mux *http.ServeMux, protect func(http.Handler) http.Hand
 	for _, path := range []string{"/raft", "/raft/", "/members", "/members/", "/leases", "/leases/", "/downgrade/", "/version"} {
 		mux.Handle(path, etcd)
 	}
+	mux.Handle(pathSnapshot, m.vetSnapshots(etcd))
+	mux.Handle("POST "+pathAudit, protect(wire.Query(wire.CBOR, m.vouch)))
 }
 
 // answer gives this node's report. To a node that is starting, it also shows what this one holds now.

@@ -1,0 +1,78 @@
+package member
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"net/http"
+
+	"velmora.example/roadside.git/internal/origin/peer"
+	"velmora.example/roadside.git/internal/trust"
+	"velmora.example/roadside.git/internal/wire"
+)
+
+// A node that is far behind is sent the leader's database file as it is. Damage in it would then be on
+// two disks, so the node takes the file only if the sender's passes an audit once it has been read.
+
+const (
+	pathSnapshot = "/raft/snapshot"
+	pathAudit    = "/peer/v1/audit"
+)
+
+// vetSnapshots makes a database's transfer fail at its end, unless the sender vouches for it.
+func (m *Member) vetSnapshots(etcd http.Handler) http.Handler {
+	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		sender, _ := trust.Peer(r.TLS)
+		r.Body = vetted{ReadCloser: r.Body, vet: func() error { return m.askForAudit(r.Context(), m.named(sender.Name)) }}
+		etcd.ServeHTTP(w, r)
+	})
+}
+
+// vetted is a body that ends well only if vet agrees.
+type vetted struct {
+	io.ReadCloser
+	vet func() error
+}
+
+func (v vetted) Read(into []byte) (int, error) {
+	n, err := v.ReadCloser.Read(into)
+	if !errors.Is(err, io.EOF) {
+		return n, err
+	}
+	err = v.vet()
+	if err != nil {
+		return n, fmt.Errorf("the sender does not vouch for its database: %w", err)
+	}
+	return n, io.EOF
+}
+
+func (m *Member) askForAudit(ctx context.Context, sender peer.Peer) error {
+	ctx, cancel := context.WithTimeout(ctx, compareWait)
+	defer cancel()
+	_, err := peer.Call[struct{}](ctx, m.Group, sender, pathAudit, nil)
+	if wire.Status(err) == http.StatusNotFound {
+		return nil // In mid-upgrade, the sender has no checksums to go by.
+	}
+	return err
+}
+
+// vouch audits the database for a peer. It needs no majority, since there may be none without that peer.
+func (m *Member) vouch(r *http.Request) (struct{}, error) {
+	live := m.live.Load()
+	if live == nil {
+		return struct{}{}, errStopped
+	}
+	want := live.ledger.checksum()
+	if want.Revision == 0 {
+		want = m.saved().Checksum
+	}
+	if want.Revision > live.server.Server.KV().Rev() {
+		return struct{}{}, nil // After a crash, it may take that majority to get so far again.
+	}
+	err := live.ledger.auditAgainst(r.Context(), want)
+	if err != nil {
+		return struct{}{}, unavailable(err)
+	}
+	return struct{}{}, nil
+}

@@ -1,0 +1,64 @@
+package origin_test
+
+import (
+	"context"
+	"sync"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"velmora.example/roadside.git/internal/origin/origintest"
+	"velmora.example/roadside.git/internal/pause"
+)
+
+// leader gives the node whose etcd leads.
+func (s *stocked) leader(t *testing.T, running ...int) (leader int) {
+	require.Eventually(t, func() bool {
+		for _, leader = range running {
+			status, err := s.hosts[leader].Load().Etcd.Status(t.Context(), "")
+			if err == nil && status.Leader == status.Header.MemberId {
+				return true
+			}
+		}
+		return false
+	}, origintest.Patience, 10*time.Millisecond)
+	return leader
+}
+
+// keepWriting adds to the log as a control plane's leader does, but changes no record. An etcd that
+// has just been sent a database counts itself as overloaded until the next entry comes.
+func (s *stocked) keepWriting(t *testing.T) {
+	var writer sync.WaitGroup
+	t.Cleanup(writer.Wait)
+	writer.Go(func() {
+		for turn := 0; pause.For(t.Context(), time.Second/2); turn++ {
+			ctx, cancel := context.WithTimeout(t.Context(), time.Second)
+			_, _ = s.hosts[turn%2].Load().Etcd.Delete(ctx, "no such key") // The node may be down.
+			cancel()
+		}
+	})
+}
+
+// A node that is far behind is sent the leader's database file, so one flipped bit could reach a majority.
+func TestDamageIsNotPassedOnToANodeThatFellFarBehind(t *testing.T) {
+	t.Parallel()
+	for name, target := range map[string]aim{"a title's table": titleKey, "a mounted part's value": mountedValue} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			s := startStocked(t, 3)
+			s.Isolate(2)
+			s.AwaitReady(0, 1)
+			s.outrunLog(t)
+			leader := s.leader(t, 0, 1)
+			// Once a further write is stored, no record moves, and none is read from memory.
+			_, err := s.hosts[leader].Load().Etcd.Put(t.Context(), "fleet/followed/last", "the last write")
+			require.NoError(t, err)
+			awaitStored(s.Cluster, leader, aim{files: databaseFile, text: "the last write"})
+			want := s.records(t, leader)
+			target.flip(t, s.Configs[leader].Dir)
+			s.Reconnect()
+			s.requireMended(t, want)
+		})
+	}
+}
