@@ -167,6 +167,7 @@ func (a *Agent) hear(news *fleetapi.News) {
 	if news.Pages != nil {
 		a.directory.announce(news.Pages)
 	}
+	a.saveAgain()
 	if news.OpenCatalogue != nil && a.config.Openness != nil {
 		err := a.config.Openness.take(*news.OpenCatalogue)
 		if err != nil {

@@ -4,14 +4,13 @@ import (
 	"os"
 	"sync/atomic"
 
-	"velmora.example/roadside.git/internal/durable"
 	"velmora.example/roadside.git/internal/trust"
 )
 
 // Openness is the origin's word on whether anyone may watch, as an access point keeps it: in force,
 // and on its disk.
 type Openness struct {
-	path    string
+	keptFile
 	inForce *atomic.Bool
 	// open is what the file says while the catalogue is open. Anything else, such as a damaged file or
 	// another cluster's, leaves it closed.
@@ -20,7 +19,7 @@ type Openness struct {
 
 // LoadOpenness puts the saved word in force.
 func LoadOpenness(path string, bundle *trust.Bundle, inForce *atomic.Bool) *Openness {
-	o := &Openness{path: path, inForce: inForce, open: "open " + bundle.Fingerprint() + "\n"}
+	o := &Openness{keptFile: keptFile{path: path}, inForce: inForce, open: "open " + bundle.Fingerprint() + "\n"}
 	saved, err := os.ReadFile(path)
 	inForce.Store(err == nil && string(saved) == o.open)
 	return o
@@ -34,5 +33,5 @@ func (o *Openness) take(open bool) error {
 	if open {
 		word = o.open
 	}
-	return durable.WriteFile(o.path, []byte(word), 0o600)
+	return o.write([]byte(word))
 }

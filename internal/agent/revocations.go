@@ -7,7 +7,6 @@ import (
 	"os"
 	"sync/atomic"
 
-	"velmora.example/roadside.git/internal/durable"
 	"velmora.example/roadside.git/internal/fleetapi"
 	"velmora.example/roadside.git/internal/trust"
 )
@@ -15,14 +14,14 @@ import (
 // Revocations is the origin's list as an access point keeps it: in force, on its disk, and on offer
 // to tablets.
 type Revocations struct {
-	path    string
+	keptFile
 	inForce *trust.Revocations
 	list    atomic.Pointer[trust.RevocationList]
 }
 
 // NewRevocations keeps each new list in a file, and in inForce. It knows none until Load.
 func NewRevocations(path string, inForce *trust.Revocations) *Revocations {
-	r := &Revocations{path: path, inForce: inForce}
+	r := &Revocations{keptFile: keptFile{path: path}, inForce: inForce}
 	r.list.Store(&trust.RevocationList{})
 	return r
 }
@@ -74,5 +73,5 @@ func (r *Revocations) take(list *trust.RevocationList) error {
 	if err != nil {
 		return err
 	}
-	return durable.WriteFile(r.path, packed, 0o600)
+	return r.write(packed)
 }
