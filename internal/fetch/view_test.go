@@ -112,6 +112,14 @@ func TestRelaysOnlyWhatTheRoadAheadLacks(t *testing.T) {
 	require.Len(t, asked, 1)
 	require.Equal(t, int32(14), asked[0].Chunk.Index)
 	require.True(t, asked[0].Relay)
+
+	// With no route, the vehicle may turn off. What the usual road has is then worth only a small bid.
+	v, _ = joined(t, config, f, 12, nil)
+	asked = drain(v, f)
+	require.Equal(t, int32(14), asked[0].Chunk.Index)
+	for _, hedge := range asked[1:] {
+		require.Less(t, hedge.Worth, asked[0].Worth/3)
+	}
 }
 
 func TestBidsMoreBeforeADarkArea(t *testing.T) {

@@ -152,14 +152,16 @@ func TestDamagedIndexNeverNamesOverwrittenBytes(t *testing.T) {
 }
 
 func TestZeroFilledChunkFileIsFoundAtStart(t *testing.T) {
-	fs := &disk.Model{}
-	s := open(t, fs, 1e6)
-	put(t, s, 1, 4096, Written)
-	intact := put(t, s, 2, 4096, Written)
-	commit(t, s)
-	_, err := s.data.WriteAt(make([]byte, 2*blockBytes), 0) // The stamp and the first chunk.
-	require.NoError(t, err)
-	after := open(t, fs, 1e6)
-	require.Equal(t, []chunk.ID{intact}, after.Copies())
-	require.NotEqual(t, s.Incarnation(), after.Incarnation())
+	for what, from := range map[string]int64{"the stamp and the first chunk": 0, "the first chunk alone": blockBytes} {
+		fs := &disk.Model{}
+		s := open(t, fs, 1e6)
+		put(t, s, 1, 4096, Written)
+		intact := put(t, s, 2, 4096, Written)
+		commit(t, s)
+		_, err := s.data.WriteAt(make([]byte, 2*blockBytes-from), from)
+		require.NoError(t, err)
+		after := open(t, fs, 1e6)
+		require.Equal(t, []chunk.ID{intact}, after.Copies(), what)
+		require.NotEqual(t, s.Incarnation(), after.Incarnation(), what)
+	}
 }
