@@ -90,15 +90,25 @@ func (s saboteur) between(ctx context.Context, do, undo func() error) error {
 	return undo()
 }
 
-// blackOut kills every origin node at once.
-func (s saboteur) blackOut(ctx context.Context) error {
+// takeOrigin keeps other saboteurs off every origin node, until the function that it returns is called.
+func (s saboteur) takeOrigin() func() {
+	var ends []func()
 	for _, n := range s.origins {
 		n.turn.Lock()
-		defer n.turn.Unlock()
 	}
 	for _, n := range s.origins {
-		defer s.during(n, blackout)()
+		ends = append(ends, s.during(n, blackout), n.turn.Unlock)
 	}
+	return func() {
+		for _, end := range ends {
+			end()
+		}
+	}
+}
+
+// blackOut kills every origin node at once.
+func (s saboteur) blackOut(ctx context.Context) error {
+	defer s.takeOrigin()()
 	all := func(do func(*node) error) func() error {
 		return func() (err error) {
 			for _, n := range s.origins {

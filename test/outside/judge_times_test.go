@@ -51,7 +51,8 @@ func (j *judge) times() {
 	j.remarks = append(j.remarks, "verdicts as measured: "+spread(raw), "those with under 10 ms of starvation: "+spread(unstarved))
 	for _, o := range j.Openings {
 		j.check(promptNo, "a player that opens a title has an answer within 8 s", o.took()-o.Starved <= openLimit, o)
-		if j.originsTroubled(o.span) == 0 && !strings.HasSuffix(o.Tablet, roadsideOnly) && o.Starved < silence {
+		// A tablet that is told to stop gives an open request an error.
+		if j.originsTroubled(o.span) == 0 && !j.suffered(o.Tablet, o.span) && !strings.HasSuffix(o.Tablet, roadsideOnly) && o.Starved < silence {
 			j.check(promptNo, "a title opens while the origin is whole", o.Status == http.StatusOK || o.Status == http.StatusNotFound, o)
 		}
 	}

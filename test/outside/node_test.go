@@ -30,7 +30,7 @@ type node struct {
 
 	mu      sync.Mutex
 	process *os.Process
-	gone    chan struct{}
+	gone    chan error // gets how the process ended
 }
 
 func (n *node) start() error {
@@ -48,15 +48,14 @@ func (n *node) launch() error {
 	fmt.Fprintf(log, "--- started at %.2f s\n", n.rec.now())
 	cmd := exec.Command(n.argv[0], n.argv[1:]...)
 	cmd.Stdout, cmd.Stderr, cmd.SysProcAttr = log, log, &syscall.SysProcAttr{Pdeathsig: syscall.SIGKILL}
-	started, gone := make(chan error), make(chan struct{})
+	started, gone := make(chan error), make(chan error, 1)
 	go func() {
 		runtime.LockOSThread() // The child dies with the thread that started it.
 		err := cmd.Start()
 		if started <- err; err != nil {
 			return
 		}
-		_ = cmd.Wait() // Its log says why.
-		close(gone)
+		gone <- cmd.Wait()
 		n.revive(cmd.Process)
 	}()
 	if err := <-started; err != nil {
@@ -84,7 +83,10 @@ func (n *node) revive(ended *os.Process) {
 
 func (n *node) kill() error { return n.end(syscall.SIGKILL) }
 
-// end returns once the process has gone.
+// stopLimit is a server's 2 s for open requests, an etcd leader's 1 s to hand over, and time to sync.
+const stopLimit = 10 * time.Second
+
+// end returns once the process has gone. After SIGTERM that must be soon, and with status 0.
 func (n *node) end(s syscall.Signal) error {
 	n.mu.Lock()
 	defer n.mu.Unlock()
@@ -92,8 +94,12 @@ func (n *node) end(s syscall.Signal) error {
 		return nil
 	}
 	err := ignoreDone(n.process.Signal(s))
-	<-n.gone
+	sent := time.Now()
+	exit := <-n.gone
 	n.process = nil
+	if s == syscall.SIGTERM && (exit != nil || time.Since(sent) > stopLimit) {
+		return errors.Join(fmt.Errorf("%s did not stop cleanly, and took %v", n.name, time.Since(sent)), exit)
+	}
 	return err
 }
 

@@ -52,6 +52,9 @@ func (t *town) run(ctx context.Context, progress func(string)) error {
 	if err := t.takeStock(ctx, lost); err != nil {
 		return err
 	}
+	if err := t.stealTablet(ctx); err != nil {
+		return err
+	}
 	return t.steal(ctx, lost)
 }
 
@@ -111,7 +114,10 @@ func (t *town) sabotage(ctx context.Context, troubled *[]int) error {
 	})
 	group.Go(func() error {
 		s := saboteur{t, t.rng("origin damage", 0)}
-		return s.deal(ctx, damages, t.longestFault, func(kind string) error {
+		return s.deal(ctx, slices.Concat(damages, []string{rolledBackAlone, flippedAlone}), t.longestFault, func(kind string) error {
+			if kind == rolledBackAlone || kind == flippedAlone {
+				return errors.Join(s.damageWithANodeAway(ctx, kind), t.awaitHealed(context.WithoutCancel(ctx)))
+			}
 			return errors.Join(s.inject(ctx, kind, pick(s.rng, t.origins)), t.awaitHealed(context.WithoutCancel(ctx)))
 		})
 	})

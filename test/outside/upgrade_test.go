@@ -17,10 +17,8 @@ import (
 	"testing"
 	"time"
 
-	"velmora.example/roadside.git/internal/apapi"
 	"velmora.example/roadside.git/internal/fleetapi"
 	"velmora.example/roadside.git/internal/trust"
-	"velmora.example/roadside.git/internal/wire"
 )
 
 var (
@@ -184,7 +182,7 @@ func (t *town) closeCatalogue(ctx context.Context) error {
 	for _, n := range slices.Concat(t.tablets, t.origins) {
 		ended := t.during(n, killed)
 		n.argv = slices.DeleteFunc(n.argv, func(arg string) bool { return arg == openCatalogue })
-		err = errors.Join(err, n.kill(), n.start(), t.awaitHealed(ctx))
+		err = errors.Join(err, n.end(syscall.SIGTERM), n.start(), t.awaitHealed(ctx))
 		time.Sleep(time.Second)
 		ended()
 	}
@@ -195,21 +193,5 @@ func (t *town) closeCatalogue(ctx context.Context) error {
 // awaitStranger waits until every running access point answers a hello without a credential with this
 // status, which is 0 for a welcome.
 func (t *town) awaitStranger(ctx context.Context, want int) error {
-	return until(ctx, func(ctx context.Context, _ int) error {
-		for _, n := range t.aps {
-			if !n.running() {
-				continue
-			}
-			client, err := apapi.Dial(ctx, apapi.Config{Address: n.address, Trust: t.bundle.Public()})
-			if err != nil {
-				return err
-			}
-			_, err = client.Hello(ctx, apapi.Hello{})
-			client.Close()
-			if wire.Status(err) != want || want == 0 && err != nil {
-				return errors.Join(fmt.Errorf("%s has not answered as it should", n.name), err)
-			}
-		}
-		return nil
-	})
+	return until(ctx, func(ctx context.Context, _ int) error { return apsAnswer(ctx, t.aps, t.bundle.Public(), want) })
 }
