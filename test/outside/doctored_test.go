@@ -109,7 +109,8 @@ var doctors = map[string]func(*testing.T, *record){
 		r.Asks = append(r.Asks, ask{span: span{forever + 1, forever + 1.5}, Looked: forever + 1, Verdict: admitted, Outcome: "no-backhaul"})
 	},
 	"away from faults, 95% of admitted relays are kept": func(_ *testing.T, r *record) {
-		withdrawn := ask{span: span{2 * forever, 2 * forever}, Looked: 2 * forever, Verdict: admitted, Outcome: "no-room"}
+		const unharmed = -1 // Any real access point may have had its bits flipped, which would excuse it.
+		withdrawn := ask{span: span{2 * forever, 2 * forever}, AP: unharmed, Looked: 2 * forever, Verdict: admitted, Outcome: "no-room"}
 		r.Asks = append(r.Asks, slices.Repeat([]ask{withdrawn}, len(r.Asks)/10)...)
 	},
 	"a daemon exits only if bits on its disk were flipped": func(_ *testing.T, r *record) {
