@@ -195,3 +195,51 @@ shares of format 2 beside format 1 (9 of 40), and an old tablet played on. The s
 | the backhaul's estimate | Stricter: 4 s to recover for 25, and no promise above the real rate. It reads at the configured pace, as the daemon now does |
 | the serving benchmark's client | It reads as a tablet does, and nginx gets the same. The figure rose by the client, not the server, and its page gives both |
 | `TestARunCanStartWhereAReleaseEnded`, the release's origin share (a fifth for a quarter), the rest | New, stricter, or only rearranged |
+
+## The third check
+
+It followed the work on rollbacks, damage, tablets' credentials and repair since 286abc0, again by someone who wrote none of it.
+Random faults had found none of the earlier losses, so it began by reading the code for corners.
+
+### What it found
+
+| finding | cause | fix |
+| --- | --- | --- |
+| **One flipped bit stopped the origin for good** (promise 5: one damaged disk is within the budget). Both aimed flips did it | A node that is far behind is sent the leader's database file, as it is. The leader audits itself only every 10 s. In between, the damage reached a second disk, and the one sound node was no majority | The receiver has the sender audit itself once the file has come, and drops it otherwise. The comparison's own call would not do: it needs a majority, which may need that file |
+| **A restarted access point served a revoked tablet**, with the origin paused | Its disk was full when the list came. It held the list in memory, so the origin never sent it again, and nothing retried the write | Each message from the origin retries it, and the word on an open catalogue too |
+
+Seen and left:
+- An etcd that has just taken a database refuses its own proposals as "too many requests" until the next entry comes. With no writer, a learner
+  stood still for over a minute. A real leader writes twice a second, so the tests that send a database now do so too.
+- With the origin's link saturated by viewers, the simulator's fills from the origin all but stop: 0.16% of that link, where
+  `TestViewersAndFillingShareTheOriginsLink` first asked for 10%. They resume when the viewers go.
+
+Two failures were the check's own. A test flipped its bit while a compaction was still moving pages, and crashed bbolt. And the doctored relays were
+put on access point 0, where a seed that had flipped its bits excused them.
+
+### What is new in the check
+
+- A rollback in place, whole or in part, or flipped bits, on one of the only two nodes that have a title. The other comes back last.
+- A tablet is enrolled and revoked. Every node must refuse it, and so must access points that restart with the origin paused.
+- After SIGTERM, a daemon must exit with status 0 within 10 s.
+
+Seeds 101 and 102, with both fixes, on 4 cores: 20 access points and 150 s of faults each, and no breach. Beside them, by hand: retiring and bringing back
+access points under a hold, with the origin restarted; and a release with two unreadable disks, two throttled sites and a dead one. Both ended with their copies on offer.
+
+### The tests that changed since 286abc0
+
+| test | as strict? |
+| --- | --- |
+| `TestTwoOfThreeComeBack`, `TestDecide` | Reversed, by the documented rule for starting. Each changed row now waits where it started |
+| `TestAForgetfulNodeDoesNotVoteWithAStaleOne` | Stricter: nine rollbacks for two. `--trust-disk` is only in its set-up |
+| `TestAimedDamageToARunningNode` | Yes. Before the added write, etcd answered from memory, with the right record. The wait keeps the flip on its target |
+| `TestUpgrade` | It killed nodes after SIGTERM had failed once. SIGTERM is back, and passed six times of six. The likely cause, from the code: a stopping tablet answers an open request with an error, which the judge held against the origin. It no longer does |
+| `TestConnectionsAreShedWhenDescriptorsRunShort` | Gone with its mechanism. The tests of the limits ask for more: a bound, and room for a newcomer |
+| `TestPowerCut` | Stricter: 600 s with no grace period taken off |
+| `TestPowerReturns`, `TestLittleMovesWhilePowerMayReturn` | Looser, as documented: early chunks no longer wait. The bytes must now equal the missing early copies |
+| `TestViewersAndFillingShareTheOriginsLink` | **Looser**: 4% for 10%, with a sixteenth of the viewers. The first workload fails, as above. Its bounds on the total are stricter |
+| `TestRelaysOnlyWhatTheRoadAheadLacks` | **Looser**: it was given a route. Without one, the tablet relays four chunks for one. That case is back, and asks that the other three bid under a third as much |
+| `TestZeroFilledChunkFileIsFoundAtStart` | It also zeroed the stamp. The chunk alone is back |
+| `TestUnevenChunksNeverOutgrowTheQuota` | Yes, but for the stamp's one block |
+| `TestEveryURIIsFollowed` | Yes. Its package is now a valid one, and real AES-128 is in the tests of inspection |
+| `TestPageShowsAWholeCity`, and the rest | Stricter, rearranged, or gone with what they tested |
