@@ -4,7 +4,7 @@ TOOLS        := $(CURDIR)/bin/tools
 LINT_VERSION := v2.16.0
 # These tests hold real nodes to real deadlines, so each package has the machine to itself.
 DAEMONS      := ./internal/ap ./internal/fleet ./internal/origin ./tablet
-TOWNS        := ./internal/demo ./internal/drill ./test/outside
+TOWNS        := ./internal/demo ./internal/drill ./internal/field ./test/outside
 # What the daemons are made of, and share between goroutines. These and DAEMONS run under the race detector, which needs gcc.
 DAEMON_PARTS := $(addprefix ./internal/,agent apapi backup blob console fleetapi originapi origin/*/ store trust wire)
 PLATFORMS    := amd64 arm64 armv7

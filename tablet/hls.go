@@ -1,12 +1,14 @@
 package tablet
 
 import (
+	"cmp"
 	"context"
 	"crypto/rand"
 	"errors"
 	"net/http"
 	"net/url"
 	"slices"
+	"strconv"
 	"sync"
 	"time"
 
@@ -70,7 +72,11 @@ type namedView struct {
 func (s *hlsServer) begin(w http.ResponseWriter, r *http.Request) error {
 	ctx, cancel := context.WithTimeout(r.Context(), openTimeout)
 	defer cancel()
-	view, err := s.tablet.open(ctx, r.PathValue("name"), 0)
+	label, err := strconv.ParseInt(cmp.Or(r.URL.Query().Get("label"), "0"), 10, 32)
+	if err != nil {
+		return wire.Errorf(http.StatusBadRequest, "a label is a whole number of 32 bits")
+	}
+	view, err := s.tablet.open(ctx, r.PathValue("name"), int32(label))
 	switch {
 	case errors.Is(err, ErrNoTitle):
 		return wire.Errorf(http.StatusNotFound, "%v", err)

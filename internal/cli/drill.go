@@ -5,6 +5,8 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"os"
+	"path/filepath"
 	"time"
 
 	"github.com/spf13/cobra"
@@ -12,6 +14,7 @@ import (
 	"velmora.example/roadside.git/internal/cluster"
 	"velmora.example/roadside.git/internal/drill"
 	"velmora.example/roadside.git/internal/fetch"
+	"velmora.example/roadside.git/internal/field"
 	"velmora.example/roadside.git/internal/netns"
 	"velmora.example/roadside.git/internal/scenario"
 )
@@ -20,6 +23,7 @@ type drillFlags struct {
 	drill.Options
 	log, judge string
 	asJSON     bool
+	unscaled   bool
 }
 
 func drillCommand() *cobra.Command {
@@ -49,6 +53,7 @@ The exit code is 0 if every promise was kept, and 1 if one was broken or the dri
 	flags.DurationVar(&f.Settle, "settle", 20*time.Minute, "longest wait after the scored window for repair and rollout to end")
 	flags.DurationVar(&f.Grace, "grace", 0, "how long the bulk of a repair waits for power to return (default: the origin's)")
 	flags.BoolVar(&f.Faults, "faults", false, "inject random faults into nodes, network and disks (Linux)")
+	flags.BoolVar(&f.unscaled, "unscaled", false, "run the shipped programs from this one's folder, each in a network namespace, with real roams and tc (Linux)")
 	flags.BoolVar(&f.Nginx, "nginx", false, "run nginx on each access point in place of the product, to check the lru peer")
 	flags.IntVar(&f.Seekers, "seekers", 0, "add this many tablets that keep seeking, and time their seeks")
 	flags.Float64Var(&f.KernelBackhaul, "kernel-backhaul", 0, "shape backhaul with tc, at this multiple of the configured rate (Linux)")
@@ -61,6 +66,7 @@ The exit code is 0 if every promise was kept, and 1 if one was broken or the dri
 	flags.TimeVar(&f.StartAt, "start-at", time.Time{}, []string{time.RFC3339}, "with --machines: time 0, such as 2030-01-31T18:00:00Z")
 	flags.StringVar(&f.judge, "judge", "", "run nothing, and score the records in this folder and those below it")
 	cmd.MarkFlagsRequiredTogether("machines", "machine", "keys", "start-at")
+	cmd.MarkFlagsMutuallyExclusive("unscaled", "nginx")
 	return cmd
 }
 
@@ -68,13 +74,20 @@ func (f *drillFlags) run(ctx context.Context, dir string, out io.Writer) (err er
 	if !(f.RadioGuess > 0) {
 		return errors.New("--radio-guess must be above 0")
 	}
-	if f.Namespaces = f.Faults || f.KernelBackhaul > 0; f.Namespaces {
+	if f.Namespaces = f.Faults || f.unscaled || f.KernelBackhaul > 0; f.Namespaces {
 		if err := netns.Enter(); err != nil {
 			return err
 		}
 	}
 	if f.City, f.Live, err = scenario.Load(dir); err != nil {
 		return err
+	}
+	if f.unscaled {
+		self, err := os.Executable()
+		if err != nil {
+			return err
+		}
+		field.Equip(&f.Options, filepath.Dir(self))
 	}
 	var result *drill.Result
 	switch {

@@ -41,6 +41,9 @@ func (c *Cluster) place(ctx context.Context, n *Node, nth int) (err error) {
 		}
 		n.Local, n.Address = true, net.JoinHostPort(n.host.IP.String(), originapi.DefaultPort)
 		n.listen = n.Address
+		if c.shipped() {
+			return n.tune(ctx)
+		}
 		n.disk, err = c.network.AddDisk(ctx, n.Dir)
 	default:
 		n.Local = true

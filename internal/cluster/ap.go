@@ -11,6 +11,7 @@ import (
 
 	"velmora.example/roadside.git/internal/ap"
 	"velmora.example/roadside.git/internal/apapi"
+	"velmora.example/roadside.git/internal/chunk"
 	"velmora.example/roadside.git/internal/history"
 	"velmora.example/roadside.git/internal/originapi"
 	"velmora.example/roadside.git/internal/scenario"
@@ -38,7 +39,7 @@ type apNode struct {
 	uplink, downlink, radio *shape.Pipe
 	links                   tabletLinks
 	trace                   *trace.Writer
-	offersChanged           chan time.Time
+	offers                  ap.OfferWatch
 	shaped                  atomic.Bool
 	last                    conditions
 }
@@ -52,7 +53,7 @@ func openAP(ctx context.Context, s *spec, record history.Sink) (_ daemon, err er
 	scale := shape.Scale(s.Physics.ChunkBytes)
 	n := &apNode{
 		spec: s, uplink: shape.NewPipe(scale, shape.Unlimited), downlink: shape.NewPipe(scale, shape.Unlimited),
-		radio: shape.NewRadio(scale, scenario.BytesPerSecond(s.Physics.RadioAPMbps)), offersChanged: make(chan time.Time, 1),
+		radio: shape.NewRadio(scale, scenario.BytesPerSecond(s.Physics.RadioAPMbps)), offers: ap.NewOfferWatch(),
 	}
 	n.links = tabletLinks{scale: scale, rate: scenario.BytesPerSecond(s.Physics.RadioLinkMbps), open: map[string]*tabletLink{}}
 	n.backhaul = shape.NewLink(ctx, shape.Config{Scale: scale, Up: []*shape.Pipe{n.uplink}, Down: []*shape.Pipe{n.downlink}, OnControl: n.traceControl})
@@ -70,7 +71,7 @@ func openAP(ctx context.Context, s *spec, record history.Sink) (_ daemon, err er
 		WrapHandler: func(next http.Handler) http.Handler { return shape.Handler(next, n.pipesFor) },
 	}
 	if score.Audited(int32(s.Index)) {
-		config.OnOffers = n.noteOffers
+		config.OnOffers = n.offers.Note
 	}
 	if config.Credential, err = trust.LoadCredential(s.Credential); err != nil {
 		return nil, err
@@ -97,11 +98,9 @@ func (n *apNode) pipesFor(r *http.Request) []*shape.Pipe {
 }
 
 func (n *apNode) run(ctx context.Context) error {
-	go func() {
-		for at := range n.offersChanged {
-			n.record(trace.Entry{Offering: &trace.Offering{At: trace.At(at), AP: int32(n.Index), Chunks: n.daemon.Offered()}})
-		}
-	}()
+	go n.offers.Follow(ctx, n.daemon, func(at time.Time, copies []chunk.ID) {
+		n.record(trace.Entry{Offering: &trace.Offering{At: trace.At(at), AP: int32(n.Index), Chunks: copies}})
+	})
 	return n.daemon.Run(ctx)
 }
 
@@ -131,13 +130,6 @@ func (n *apNode) apply(c conditions) {
 		n.backhaul.SetOutages(c.Outages)
 	}
 	n.last = c
-}
-
-func (n *apNode) noteOffers() {
-	select {
-	case n.offersChanged <- time.Now():
-	default:
-	}
 }
 
 func (n *apNode) traceTransfer(t ap.Transfer) {

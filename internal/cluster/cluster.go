@@ -51,6 +51,9 @@ type Config struct {
 	// KernelBackhaul, above 0, has the kernel shape each backhaul, at this multiple of the rate that
 	// the access point was configured with. It needs Namespaces.
 	KernelBackhaul float64
+	// Programs, if set, is a folder with the shipped programs, which then run in place of this one. They
+	// have no shapers and no faults but a kill. It needs Namespaces.
+	Programs string
 	// RadioGuess is the radio rate that access points are configured with, as a multiple of the real one. 0 means 1.
 	RadioGuess float64
 }
@@ -59,6 +62,8 @@ type Config struct {
 type Cluster struct {
 	// Origins and APs list every node, also those on other machines.
 	Origins, APs []*Node
+	// Tablets are those from AddTablets.
+	Tablets []*Node
 	// Bundle is what tablets trust and show. Operator and Fleet call the origin with an operator's credential.
 	Bundle   *trust.Bundle
 	Operator *originapi.Client
@@ -95,6 +100,11 @@ func Start(ctx context.Context, config Config) (*Cluster, error) {
 func (c *Cluster) start(ctx context.Context) (err error) {
 	for _, dir := range []string{c.Records(), c.depot(), c.path("logs"), c.path("credentials")} {
 		if err := os.MkdirAll(dir, 0o700); err != nil {
+			return err
+		}
+	}
+	if c.shipped() {
+		if err := c.findPrograms(); err != nil {
 			return err
 		}
 	}
@@ -146,15 +156,19 @@ func (c *Cluster) StartAPs() error {
 		if _, err := os.Stat(n.credential()); err == nil {
 			return n.PowerOn()
 		}
-		credential, err := c.authority.Issue(trust.RoleAP, c.config.City.APs[n.index].Name)
-		if err == nil {
-			err = credential.Save(n.credential())
-		}
-		if err != nil {
+		if err := c.issue(n, trust.RoleAP, c.config.City.APs[n.index].Name); err != nil {
 			return err
 		}
 		return n.PowerOn()
 	})
+}
+
+func (c *Cluster) issue(n *Node, role trust.Role, name string) error {
+	credential, err := c.authority.Issue(role, name)
+	if err != nil {
+		return err
+	}
+	return credential.Save(n.credential())
 }
 
 // Shape gives all links the scenario's rates from now on.
@@ -162,6 +176,11 @@ func (c *Cluster) Shape(ctx context.Context) error {
 	c.change(func() { c.shaped = true })
 	if c.config.KernelBackhaul == 0 {
 		return nil
+	}
+	if !c.shipped() {
+		if err := each(c.APs, func(n *Node) error { return n.host.Bunch(ctx, 1) }); err != nil {
+			return err
+		}
 	}
 	const queueSeconds = 2 // as in a cheap modem
 	return each(c.APs, func(n *Node) error { return n.host.Limit(ctx, n.backhaul*c.config.KernelBackhaul, queueSeconds) })
@@ -197,7 +216,7 @@ func (c *Cluster) Records() string { return c.path("records") }
 // Close kills every process, and deletes the nodes' disks. Their logs and records stay.
 func (c *Cluster) Close() error {
 	c.change(func() { c.closed = true })
-	nodes := slices.Concat(c.APs, c.Origins)
+	nodes := slices.Concat(c.Tablets, c.APs, c.Origins)
 	err := errors.Join(each(nodes, (*Node).Kill), each(nodes, (*Node).removeDisk), os.RemoveAll(c.depot()))
 	for _, port := range c.reserved {
 		err = errors.Join(err, port.Release())
@@ -224,6 +243,9 @@ func (c *Cluster) addNodes(ctx context.Context, role role, first, count int) (no
 	for i := range count {
 		n := &Node{Name: string(role) + strconv.Itoa(i), cluster: c, role: role, index: i}
 		n.Dir = c.disk(n.Name)
+		if role == roleTablet {
+			n.Dir = c.path("spools", n.Name)
+		}
 		if role == roleAP {
 			n.backhaul = scenario.BytesPerSecond(c.config.City.APs[i].BackhaulMbps)
 		}

@@ -1,6 +1,7 @@
 package cluster
 
 import (
+	"bytes"
 	"cmp"
 	"context"
 	"errors"
@@ -14,7 +15,7 @@ import (
 	"velmora.example/roadside.git/internal/trust"
 )
 
-// Node is an origin node or an access point. For one on another machine, PowerOff, PowerOn, Wipe and
+// Node is an origin node, an access point or a tablet. For one on another machine, PowerOff, PowerOn, Wipe and
 // SetBackhaul only tell this machine's nodes whether they can reach it.
 type Node struct {
 	Name, Address string
@@ -64,6 +65,9 @@ func (n *Node) start(wanted func() bool) error {
 		// The kernel shares by thread, so hundreds of access points would crowd out the origin and the vehicles.
 		argv = append([]string{"nice", "-n", "10"}, argv...)
 	}
+	if c.shipped() {
+		argv = n.shippedCommand()
+	}
 	if n.host != nil {
 		argv = n.host.Command(argv)
 	}
@@ -92,14 +96,20 @@ func (n *Node) Dark() bool {
 
 // Kill ends the node's process at once, as a crash would.
 func (n *Node) Kill() error {
-	n.cluster.mu.Lock()
-	p := n.process
-	n.process = nil
-	n.cluster.mu.Unlock()
+	p := n.disown()
 	if p == nil {
 		return nil
 	}
 	return p.kill()
+}
+
+// disown takes the node's process from it, so that its end is not one by itself.
+func (n *Node) disown() *process {
+	n.cluster.mu.Lock()
+	defer n.cluster.mu.Unlock()
+	p := n.process
+	n.process = nil
+	return p
 }
 
 // Pause freezes the node's process, or lets it go on.
@@ -140,6 +150,15 @@ func Drop(ctx context.Context, from, to *Node) (undo func(context.Context) error
 // Log is the file that the node's output goes to.
 func (n *Node) Log() string { return n.cluster.path("logs", n.Name+".log") }
 
+// LogTail gives the end of the Log, for an error's text.
+func (n *Node) LogTail() []byte {
+	text, err := os.ReadFile(n.Log())
+	if err != nil {
+		return []byte(err.Error())
+	}
+	return bytes.TrimSpace(text[max(0, len(text)-2000):])
+}
+
 func (n *Node) credential() string { return n.cluster.path("credentials", n.Name+".pem") }
 func (n *Node) snapshot() string   { return n.Dir + ".snapshot" }
 
@@ -157,6 +176,7 @@ func (n *Node) spec() *spec {
 		Grace: c.config.Grace, Neighbours: c.neighbours(), KernelShaped: c.config.KernelBackhaul > 0,
 		RadioGuess: cmp.Or(c.config.RadioGuess, 1),
 	}
+	s.Shipped = c.shipped()
 	if n.role == roleAP {
 		site := c.config.City.APs[n.index]
 		s.Credential, s.Physics.StorageGB = n.credential(), site.StorageGB

@@ -26,6 +26,7 @@ type role string
 const (
 	roleOrigin role = "origin"
 	roleAP     role = "ap"
+	roleTablet role = "tablet"
 )
 
 // A spec is the first thing that a node's process reads.
@@ -35,6 +36,7 @@ type spec struct {
 	Index           int
 	Dir, Records    string
 	Depot           string
+	Shipped         bool
 	Credential      string
 	Listen, Address string
 	Origins         []string
@@ -50,7 +52,7 @@ func (s *spec) quota() int64 { return max(int64(s.Physics.StorageGB*1e9), 1) }
 
 // environment keeps a thousand access points within one machine's threads and processors.
 func (s *spec) environment() []string {
-	if s.Role == roleAP {
+	if s.Role == roleAP && !s.Shipped {
 		return []string{"GOMAXPROCS=1", "GOGC=200"}
 	}
 	return nil

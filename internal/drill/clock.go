@@ -13,6 +13,14 @@ type clock struct {
 	Zero time.Time
 }
 
+// Now gives the scenario's time.
+func (d *Drill) Now() float64 { return d.now() }
+
+// SleepUntil reports whether the scenario got to a time before ctx ended.
+func (d *Drill) SleepUntil(ctx context.Context, seconds float64) bool {
+	return d.sleepUntil(ctx, seconds)
+}
+
 func (c *clock) at(seconds float64) time.Time { return c.Zero.Add(duration(seconds)) }
 
 func (c *clock) now() float64 { return time.Since(c.Zero).Seconds() }

@@ -16,6 +16,7 @@ import (
 	"velmora.example/roadside.git/internal/cluster"
 	"velmora.example/roadside.git/internal/fetch"
 	"velmora.example/roadside.git/internal/scenario"
+	"velmora.example/roadside.git/internal/score"
 	"velmora.example/roadside.git/tablet"
 )
 
@@ -33,6 +34,9 @@ type Options struct {
 	Nginx bool
 	// Seekers is the number of vehicles that carry a second tablet, whose passenger keeps seeking.
 	Seekers int
+
+	// Street, if set, runs the vehicles in place of this process.
+	Street Street
 
 	// Publish, if set, may publish more titles before the first placement is planned.
 	Publish func(context.Context, *cluster.Cluster) error
@@ -54,6 +58,9 @@ type Drill struct {
 	airwaves   *airwaves
 	leader     int // the origin node that led at the start
 	shared     *tablet.Shared
+	views      [][]int32 // by vehicle
+	// players only keep time. The run is scored from the trace.
+	players *score.Scorer
 }
 
 // Start starts the cluster, publishes the live titles and rolls out the first placement, over links
@@ -67,6 +74,7 @@ func Start(ctx context.Context, options Options) (*Drill, error) {
 		return nil, err
 	}
 	d := &Drill{Cluster: c, options: options, airwaves: newAirwaves(options.City, options.drivers()), shared: tablet.NewShared()}
+	d.views, d.players = viewsByVehicle(options.Live), score.New(options.City, options.Live, nil)
 	if err := d.watched(ctx, d.setUp); err != nil {
 		return nil, errors.Join(err, d.Close())
 	}
@@ -80,6 +88,9 @@ func (o *Options) check() error {
 		}
 	}
 	if err := cmp.Or(o.Policy, fetch.Full).Check(); err != nil {
+		return err
+	}
+	if err := o.checkStreet(); err != nil {
 		return err
 	}
 	m := o.Machines
@@ -128,6 +139,9 @@ func (d *Drill) setUp(ctx context.Context) (err error) {
 		return errors.Join(d.auditAPs(), d.Cluster.Shape(ctx), d.Cluster.StartAPs())
 	default:
 		err = d.Cluster.StartAPs()
+	}
+	if err == nil && d.options.Street != nil {
+		err = d.options.Street.SetUp(ctx, d)
 	}
 	if err != nil {
 		return err

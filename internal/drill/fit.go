@@ -34,9 +34,35 @@ func (o *Options) checkFit() error {
 		disks += min(ap.StorageGB*1e9, catalogue)
 	}
 	originsHere := (o.Origins + machines - 1) / machines
-	const depot = 1
-	need := uint64(catalogue*float64(originsHere+depot) + disks/float64(machines))
-	dir := cmp.Or(o.Disks, o.Dir)
+	need := map[string]float64{}
+	nodes := cmp.Or(o.Disks, o.Dir)
+	need[nodes] = catalogue*float64(originsHere) + disks/float64(machines)
+	if o.Street == nil {
+		need[nodes] += catalogue // the depot
+	} else {
+		need[o.Dir] += o.spoolBytes()
+	}
+	for dir, bytes := range need {
+		if err := checkRoom(dir, uint64(bytes)); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// spoolBytes is the most that tablets with disks of their own can come to hold.
+func (o *Options) spoolBytes() (bytes float64) {
+	for _, views := range viewsByVehicle(o.Live) {
+		var opened float64
+		for _, view := range views {
+			opened += float64(o.City.Titles[o.Live.Views[view].Title].Chunks) * float64(o.City.ChunkBytes)
+		}
+		bytes += min(opened, o.City.TabletGB*1e9)
+	}
+	return bytes
+}
+
+func checkRoom(dir string, need uint64) error {
 	if err := os.MkdirAll(dir, 0o700); err != nil {
 		return err
 	}
@@ -45,7 +71,7 @@ func (o *Options) checkFit() error {
 		return err
 	}
 	if free := stat.Bavail * uint64(stat.Bsize); need > free {
-		return fmt.Errorf("the drill needs %s in %s, which has %s free: make the scenario with a smaller --chunk-bytes, or use roadside sim",
+		return fmt.Errorf("the drill needs %s in %s, which has %s free: make the scenario with a smaller --chunk-bytes, catalogue or tablet_gb, or use roadside sim",
 			humanize.Bytes(need), filepath.Clean(dir), humanize.Bytes(free))
 	}
 	return nil

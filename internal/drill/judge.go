@@ -40,6 +40,10 @@ type Result struct {
 	Seeks    int     `json:"seeks,omitzero"`
 	SeekP50S float64 `json:"seek_p50_s,omitzero"`
 	SeekP99S float64 `json:"seek_p99_s,omitzero"`
+	// Finds counts the contacts in which a tablet found the gateway, and the times are from the end of join_s until then.
+	Finds    int     `json:"finds,omitzero"`
+	FindP50S float64 `json:"find_p50_s,omitzero"`
+	FindP99S float64 `json:"find_p99_s,omitzero"`
 }
 
 // Judge scores a drill from the records of all its processes, which it finds anywhere under dir. It
@@ -74,6 +78,8 @@ func Judge(city *scenario.City, live *scenario.Live, dir, logPath string) (_ *Re
 	j.feedHandovers()
 	j.result.Result = j.scorer.Result()
 	j.result.Seeks, j.result.SeekP50S, j.result.SeekP99S = len(j.seeks), score.Quantile(j.seeks, 0.5), score.Quantile(j.seeks, 0.99)
+	j.result.Finds = len(j.finds)
+	j.result.FindP50S, j.result.FindP99S = score.Quantile(j.finds, 0.5), score.Quantile(j.finds, 0.99)
 	return &j.result, j.checkPromises(dir)
 }
 
@@ -83,6 +89,8 @@ type judge struct {
 	run       *trace.Run
 	titles    map[chunk.TrackID]int32
 	offerings map[int32][]*trace.Offering
+
+	finds []float64
 
 	scorer *score.Scorer
 	shard  *score.Shard
@@ -152,6 +160,8 @@ func (j *judge) feed(e *trace.Entry) {
 		j.shard.Verdict(e.Verdict.Seconds)
 	case e.Seek != nil:
 		j.seeks = append(j.seeks, e.Seek.Seconds)
+	case e.Find != nil:
+		j.finds = append(j.finds, e.Find.Seconds)
 	case e.Fault != "":
 		j.result.Faults[e.Fault]++
 	case e.Arrival != nil:

@@ -50,6 +50,9 @@ func (d *Drill) recordsOf(vehicle int) records {
 // Close ends the cluster and the drill's records.
 func (d *Drill) Close() error {
 	err := d.Cluster.Close()
+	if d.options.Street != nil {
+		err = errors.Join(err, d.options.Street.Close())
+	}
 	for _, r := range d.allRecords {
 		err = errors.Join(err, r.trace.Close(), r.history.Close())
 	}

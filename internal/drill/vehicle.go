@@ -33,12 +33,12 @@ var kinds = map[tablet.Source]score.Kind{
 
 // drive runs every vehicle until the end of the scored window.
 func (d *Drill) drive(ctx context.Context) error {
+	if d.options.Street != nil {
+		return d.options.Street.Drive(ctx)
+	}
 	city, live := d.options.City, d.options.Live
 	ctx, cancel := context.WithDeadline(ctx, d.at(city.ScoreToS))
 	defer cancel()
-	views := viewsByVehicle(live)
-	// These players only keep time. The run is scored from the trace.
-	players := score.New(city, live, nil)
 	group, ctx := errgroup.WithContext(ctx)
 	ride := func(vehicle int, observer tablet.Observer, sink controlSink, passenger func(*tablet.Tablet)) {
 		group.Go(func() error {
@@ -55,10 +55,8 @@ func (d *Drill) drive(ctx context.Context) error {
 		})
 	}
 	for i := d.options.Machines.This; i < len(live.Vehicles); i += d.options.drivers() {
-		ride(i, observe(d.recordsOf(i).trace), d.traceControl(i, views[i]), func(t *tablet.Tablet) {
-			for _, view := range views[i] {
-				d.watch(ctx, t, view, players.Player(view))
-			}
+		ride(i, observe(d.recordsOf(i).trace), d.traceControl(i, d.views[i]), func(t *tablet.Tablet) {
+			d.Ride(ctx, int32(i), func(ctx context.Context, start tablet.Start) (Playback, error) { return t.Open(ctx, start) })
 		})
 		if i < d.options.Seekers {
 			ride(i, tablet.Observer{}, nil, func(t *tablet.Tablet) { d.seek(ctx, t, rand.New(rand.NewPCG(d.options.Seed, uint64(i)))) })
@@ -105,7 +103,7 @@ func observe(w *trace.Writer) tablet.Observer {
 }
 
 // watch is the passenger of one view.
-func (d *Drill) watch(ctx context.Context, t *tablet.Tablet, index int32, player *score.Player) {
+func (d *Drill) watch(ctx context.Context, open Opener, index int32, player *score.Player) {
 	v, city := d.options.Live.Views[index], d.options.City
 	ctx, cancel := context.WithDeadline(ctx, d.at(min(player.End(), city.ScoreToS)))
 	defer cancel()
@@ -113,8 +111,8 @@ func (d *Drill) watch(ctx context.Context, t *tablet.Tablet, index int32, player
 		return
 	}
 	witness := d.catalogue.witness(v.Title)
-	view, ok := persist(ctx, v.Name, func() (*tablet.View, error) {
-		return t.Open(ctx, tablet.Start{Title: city.Titles[v.Title].Name, First: v.First, Label: index})
+	view, ok := persist(ctx, v.Name, func() (Playback, error) {
+		return open(ctx, tablet.Start{Title: city.Titles[v.Title].Name, First: v.First, Label: index})
 	})
 	if !ok {
 		return

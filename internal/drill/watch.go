@@ -1,12 +1,10 @@
 package drill
 
 import (
-	"bytes"
 	"context"
 	"errors"
 	"fmt"
 	"log/slog"
-	"os"
 	"slices"
 	"time"
 
@@ -25,8 +23,8 @@ const (
 func (d *Drill) watched(ctx context.Context, work func(context.Context) error) error {
 	ctx, cancel := context.WithCancelCause(ctx)
 	defer cancel(nil)
+	nodes := slices.Concat(d.Cluster.Origins, d.Cluster.APs, d.Cluster.Tablets)
 	go func() {
-		nodes := slices.Concat(d.Cluster.Origins, d.Cluster.APs)
 		for pause.For(ctx, time.Second) {
 			for _, n := range nodes {
 				if err := d.tend(n); err != nil {
@@ -47,18 +45,10 @@ func (d *Drill) tend(n *cluster.Node) error {
 		return nil
 	}
 	if !d.options.Faults {
-		return fmt.Errorf("%s exited. Its log ends:\n%s", n.Name, tail(n.Log()))
+		return fmt.Errorf("%s exited. Its log ends:\n%s", n.Name, n.LogTail())
 	}
 	d.note("exited by itself", n)
 	return n.Revive()
-}
-
-func tail(path string) []byte {
-	text, err := os.ReadFile(path)
-	if err != nil {
-		return []byte(err.Error())
-	}
-	return bytes.TrimSpace(text[max(0, len(text)-2000):])
 }
 
 // held keeps the origin from planning until change has been made whole.

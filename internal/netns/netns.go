@@ -12,6 +12,7 @@ import (
 	"net/netip"
 	"os"
 	"os/exec"
+	"strconv"
 	"strings"
 	"syscall"
 )
@@ -95,20 +96,33 @@ func (h *Host) Command(argv []string) []string {
 // queue of the given length. Traffic with the hub, where the tablets are, is left alone.
 func (h *Host) Limit(ctx context.Context, bytesPerSecond, queueSeconds float64) error {
 	script := func(device, hubSide string) string {
-		return fmt.Sprintf(`qdisc add dev %[1]s root handle 1: htb default 1
-class add dev %[1]s parent 1: classid 1:1 htb rate %.0[2]fbps quantum 1514
-qdisc add dev %[1]s parent 1:1 bfifo limit %.0[3]f
-filter add dev %[1]s parent 1: protocol ip u32 match ip %[4]s %[5]s/32 flowid 1:0
-`, device, bytesPerSecond, bytesPerSecond*queueSeconds, hubSide, hub)
+		return fmt.Sprintf("qdisc add dev %s root handle 1: htb default 1\n", device) + limit(device, bytesPerSecond, queueSeconds) +
+			fmt.Sprintf("filter add dev %s parent 1: protocol ip u32 match ip %s %s/32 flowid 1:0\n", device, hubSide, hub)
 	}
-	// Without this the sender builds packets of up to 64 kB, which a slow link's queue can't hold.
-	if err := run(ctx, "", "ip", "link", "set", h.name, "gso_max_segs", "1"); err != nil {
-		return err
-	}
+	return errors.Join(run(ctx, script(h.name, "src"), "tc", "-batch", "-"), h.tc(ctx, script(Uplink, "dst")))
+}
+
+// SetDownlink changes the rate at which a host with a Limit receives.
+func (h *Host) SetDownlink(ctx context.Context, bytesPerSecond, queueSeconds float64) error {
+	return run(ctx, limit(h.name, bytesPerSecond, queueSeconds), "tc", "-batch", "-")
+}
+
+func limit(device string, rate, queueSeconds float64) string {
+	return class(device, "1:", "1:1", rate, rate) + fifo(device, "1:1", rate*queueSeconds)
+}
+
+// Bunch limits the frames that cross the host's link as one packet. Otherwise a sender builds packets
+// of up to 64 kB, which a slow link's queue can't hold.
+func (h *Host) Bunch(ctx context.Context, frames int) error {
+	most := strconv.Itoa(frames)
 	return errors.Join(
-		run(ctx, "", "ip", "-netns", h.name, "link", "set", "eth0", "gso_max_segs", "1"),
-		run(ctx, script(h.name, "src"), "tc", "-batch", "-"),
-		run(ctx, script("eth0", "dst"), "tc", "-netns", h.name, "-batch", "-"))
+		run(ctx, "", "ip", "link", "set", h.name, "gso_max_segs", most),
+		run(ctx, "", "ip", "-netns", h.name, "link", "set", Uplink, "gso_max_segs", most))
+}
+
+// UseCubic gives the host's new connections Linux's usual congestion control, whatever this machine's is.
+func (h *Host) UseCubic(ctx context.Context) error {
+	return run(ctx, "", "ip", "-netns", h.name, "route", "replace", "default", "dev", Uplink, "congctl", "cubic")
 }
 
 // Drop makes the hub lose the packets that one host sends to another, until undo is called. A nil

@@ -9,6 +9,9 @@ import (
 	"velmora.example/roadside.git/internal/title"
 )
 
+// SyntheticMedia is the file, beside the playlist, that has all of a synthetic title's chunks.
+const SyntheticMedia = "chunks.ts"
+
 // Synthetic makes a one-track title of pseudo-random chunks, for drills and tests. The bytes
 // depend on the name and the seed, and are made again whenever they are read.
 func Synthetic(name string, seed uint64, chunks, chunkBytes int, chunkSeconds float64) (*Package, error) {
@@ -26,11 +29,11 @@ func Synthetic(name string, seed uint64, chunks, chunkBytes int, chunkSeconds fl
 		if i == 0 {
 			text = append(text, "@0"...)
 		}
-		text = append(text, "\nchunks.ts\n"...)
+		text = append(text, "\n"+SyntheticMedia+"\n"...)
 	}
 	p := &Package{
 		Manifest: &title.Manifest{Name: name, Entry: entry, Tracks: []title.Track{track}, Files: []title.File{
-			{Path: "chunks.ts", Parts: parts},
+			{Path: SyntheticMedia, Parts: parts},
 			{Path: entry, Parts: []title.Part{{Inline: append(text, "#EXT-X-ENDLIST\n"...)}}},
 		}},
 		read: func(_, index int, into []byte) error {

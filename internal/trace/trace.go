@@ -41,6 +41,8 @@ type Entry struct {
 	// Verdict is the time from a tablet's request until it knew that it would not be served in time,
 	// and Seek the time from a jump to the chunk there.
 	Verdict, Seek *Wait
+	// Find is the time from a Wi-Fi's association until its tablet knew the access point.
+	Find *Wait
 	// Fault names a random fault that was injected.
 	Fault string
 }

@@ -12,7 +12,9 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"velmora.example/roadside.git/internal/activity"
 	"velmora.example/roadside.git/internal/ap"
+	"velmora.example/roadside.git/internal/cli/program"
 	"velmora.example/roadside.git/internal/serve"
 	"velmora.example/roadside.git/internal/trust"
 	"velmora.example/roadside.git/internal/wire"
@@ -53,11 +55,14 @@ The credential that it gets is kept in the folder. A new token at a later start 
 	link := flags.Float64("radio-link-mbps", 60, "first guess at what one tablet gets; the real rate is measured")
 	radioRTT := flags.Duration("radio-rtt", 10*time.Millisecond, "round trip to a tablet")
 	backhaulRTT := flags.Duration("backhaul-rtt", 30*time.Millisecond, "round trip to the origin")
+	var records program.Records
+	records.AddFlags(cmd)
 	cobra.CheckErr(cmd.MarkFlagRequired("dir"))
 	cobra.CheckErr(cmd.MarkFlagRequired("origin"))
 
-	cmd.RunE = func(cmd *cobra.Command, _ []string) error {
+	cmd.RunE = records.Around(func(cmd *cobra.Command) error {
 		const mbps = 1e6 / 8
+		cfg.History = records.History
 		cfg.Quota = int64(*storage * 1e9)
 		cfg.Links = serve.Config{
 			RadioRate: *radio * mbps, LinkRate: *link * mbps, BackhaulRate: *backhaul * mbps,
@@ -79,14 +84,14 @@ The credential that it gets is kept in the folder. A new token at a later start 
 		defer cfg.Listener.Close()
 		cfg.Address = cmp.Or(cfg.Address, cfg.Listener.Addr().String())
 		return enrolment.Run(cmd.Context(), func(ctx context.Context, credential *trust.Credential) error {
-			return run(ctx, &cfg, credential)
+			return run(ctx, &cfg, credential, records.Activity)
 		})
-	}
+	})
 	return cmd
 }
 
 // run runs the access point under one credential. The run under an earlier one has closed the listener.
-func run(ctx context.Context, cfg *ap.Config, credential *trust.Credential) (err error) {
+func run(ctx context.Context, cfg *ap.Config, credential *trust.Credential, log *activity.Writer) (err error) {
 	if cfg.Credential != nil {
 		cfg.Listener, err = wire.Listen(ctx, cfg.Listener.Addr().String())
 		if err != nil {
@@ -95,6 +100,9 @@ func run(ctx context.Context, cfg *ap.Config, credential *trust.Credential) (err
 		defer cfg.Listener.Close()
 	}
 	cfg.Credential = credential
+	if log != nil {
+		return runLogged(ctx, *cfg, log)
+	}
 	daemon, err := ap.New(*cfg)
 	if err != nil {
 		return err

@@ -12,6 +12,7 @@ import (
 	"github.com/spf13/cobra"
 	"golang.org/x/sync/errgroup"
 
+	"velmora.example/roadside.git/internal/cli/program"
 	"velmora.example/roadside.git/internal/scenario"
 	"velmora.example/roadside.git/internal/wire"
 	"velmora.example/roadside.git/tablet"
@@ -22,6 +23,7 @@ type tabletFlags struct {
 	origins                                 []string
 	wifi, cellular                          string
 	gigabytes                               float64
+	records                                 program.Records
 }
 
 // Command is "roadside tablet", and the whole of roadside-tablet.
@@ -37,7 +39,7 @@ func Command() *cobra.Command {
 It reads ahead from whichever access point answers at the gateway address, and verifies every chunk.
 With --origin it falls back to cellular; without, it uses the roadside alone.`,
 		Args: cobra.NoArgs,
-		RunE: func(cmd *cobra.Command, _ []string) error { return f.run(cmd) },
+		RunE: f.records.Around(f.run),
 	}
 	flags := cmd.Flags()
 	flags.StringVar(&f.listen, "listen", "127.0.0.1:7480", "address for players")
@@ -49,6 +51,7 @@ With --origin it falls back to cellular; without, it uses the roadside alone.`,
 	flags.StringVar(&f.spool, "spool", "", "folder to hold chunks in, for this tablet alone (default: roadside/spool-PORT in the user's cache folder)")
 	flags.StringVar(&f.physics, "physics", "", "a city.json with the links' rates (default: the reference city's)")
 	flags.Float64Var(&f.gigabytes, "tablet-gb", tablet.DefaultPhysics().TabletGB, "most that the tablet holds; overrides --physics")
+	f.records.AddFlags(cmd)
 	cobra.CheckErr(errors.Join(cmd.MarkFlagRequired("bundle"), cmd.MarkFlagRequired("gateway")))
 	return cmd
 }
@@ -75,7 +78,7 @@ func (f *tabletFlags) config(cmd *cobra.Command, listening net.Addr) (cfg tablet
 		_, port, _ := net.SplitHostPort(listening.String())
 		cfg.Spool = filepath.Join(cache, "roadside", "spool-"+port)
 	}
-	cfg.Observer.Joined = func(ap int32) { slog.Info("joined an access point", "ap", ap) }
+	cfg.Observer, cfg.History = observer(f.records.Activity), f.records.History
 	cfg.Bundle, err = tablet.LoadBundle(f.bundle)
 	if err == nil && cfg.Bundle.Anonymous() {
 		slog.Warn("there is no tablet.pem beside the bundle, so only an open catalogue will play", "bundle", f.bundle)
