@@ -10,8 +10,13 @@ import (
 	"time"
 )
 
-// connectWithin bounds a connection's set-up on a link that loses every packet.
-const connectWithin = 5 * time.Second
+const (
+	// connectWithin bounds a connection's set-up on a link that loses every packet.
+	connectWithin = 5 * time.Second
+	// askEvery is how often a silent gateway is tried anew. The kernel would wait a second, which is
+	// much of a contact. Each try costs one small broadcast.
+	askEvery = 150 * time.Millisecond
+)
 
 // OnInterface gives a Link whose connections use only the named network interface, whatever the
 // machine's default route is. The interface may come and go. It needs Linux.
@@ -55,7 +60,38 @@ type roamingDialer struct {
 	warned  bool
 }
 
+// connect starts an attempt every askEvery, and ends with the first that has an answer. The earlier
+// ones go on, so that a link with a long round trip connects too.
 func (d *roamingDialer) connect(ctx context.Context, network, address string) (net.Conn, error) {
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	type answer struct {
+		conn net.Conn
+		err  error
+	}
+	first := make(chan answer)
+	for {
+		go func() {
+			conn, err := d.attempt(ctx, network, address)
+			select {
+			case first <- answer{conn, err}:
+			case <-ctx.Done():
+				if err == nil {
+					_ = conn.Close()
+				}
+			}
+		}()
+		select {
+		case a := <-first:
+			return a.conn, a.err
+		case <-ctx.Done():
+			return nil, ctx.Err()
+		case <-time.After(askEvery):
+		}
+	}
+}
+
+func (d *roamingDialer) attempt(ctx context.Context, network, address string) (net.Conn, error) {
 	d.forgetHardware()
 	conn, err := d.dial(ctx, network, address)
 	if err == nil {
