@@ -34,6 +34,8 @@ type socketState struct {
 	unacknowledged int
 	// leastTrip and trip are the shortest round trip and the present one, in seconds.
 	leastTrip, trip float64
+	// unheard is the time since any packet came.
+	unheard time.Duration
 }
 
 // An airlink follows the chunk bytes on their way to one tablet, by TCP's acknowledgements. It keeps

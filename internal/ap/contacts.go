@@ -2,17 +2,21 @@ package ap
 
 import (
 	"cmp"
+	"context"
 	"errors"
 	"io"
 	"math/rand/v2"
 	"net"
 	"net/http"
 	"sync"
+	"sync/atomic"
 	"syscall"
 	"time"
 
 	"golang.org/x/time/rate"
 
+	"velmora.example/roadside.git/internal/apapi"
+	"velmora.example/roadside.git/internal/pause"
 	"velmora.example/roadside.git/internal/serve"
 	"velmora.example/roadside.git/internal/wire"
 )
@@ -47,6 +51,8 @@ type contact struct {
 	nameless serve.Tablet
 	link     *airlink
 	enter    time.Time
+	// greeted is set by a hello. Such a client asks for signs of life while it waits, and so gives them too.
+	greeted atomic.Bool
 
 	mu     sync.Mutex
 	tablet serve.Tablet // 0 until it has said who it is
@@ -92,6 +98,31 @@ func (cs *contacts) tablet(r *http.Request, named serve.Tablet) serve.Tablet {
 		wire.GiveUpAfter(c.socket, tabletSilence)
 	}
 	return cmp.Or(c.tablet, c.nameless)
+}
+
+func (cs *contacts) greet(r *http.Request) {
+	c, open := cs.of(r)
+	if open {
+		c.greeted.Store(true)
+	}
+}
+
+// whenGone calls gone if a request's tablet falls silent before ctx ends. A vehicle leaves without a word,
+// and its requests would go on taking airtime and backhaul. By then the tablet has given them up too.
+func (cs *contacts) whenGone(ctx context.Context, r *http.Request, gone func()) {
+	c, open := cs.of(r)
+	if !open || !c.greeted.Load() {
+		return
+	}
+	go func() {
+		for wait := apapi.Patience; pause.For(ctx, wait); {
+			wait = apapi.Patience - c.link.state().unheard
+			if wait <= 0 {
+				gone()
+				return
+			}
+		}
+	}()
 }
 
 func (cs *contacts) airlink(r *http.Request) *airlink {

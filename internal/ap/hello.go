@@ -24,6 +24,7 @@ func (d *Daemon) hello(r *http.Request, h apapi.Hello) (apapi.Welcome, error) {
 	}
 	w := apapi.Welcome{Offers: make([]serve.Offer, len(h.Looks)), Revocations: d.revoked.Version()}
 	h.Tablet = d.contacts.tablet(r, h.Tablet)
+	d.contacts.greet(r)
 	d.withAgent(func(a *agent.Agent) { a.Viewed(h.Views...) })
 	d.update(func() {
 		var current bool

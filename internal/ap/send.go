@@ -20,6 +20,8 @@ const (
 	stallLimit = 1500 * time.Millisecond
 )
 
+var errGone = errors.New("the tablet has left")
+
 // A send is one request for a chunk. It pays nothing to its valve, which only says whose turn it is.
 type send struct {
 	transfer
@@ -49,6 +51,7 @@ func (d *Daemon) serveChunk(w http.ResponseWriter, r *http.Request) error {
 	var reader *store.Reader
 	if verdict == serve.Admitted {
 		defer d.finish(s)
+		d.contacts.whenGone(ctx, r, func() { cancel(errGone) })
 		// If the chunk can go at once, damage is still in time for a plain refusal.
 		if !s.unchecked && s.valve.open() {
 			if reader, err = d.open(s.Request.Chunk); err != nil {
@@ -63,7 +66,13 @@ func (d *Daemon) serveChunk(w http.ResponseWriter, r *http.Request) error {
 		return nil
 	}
 	s.Admit(w, s.answer, s.size)
-	verdict, withdrawn := apapi.Refused(d.deliver(ctx, w, s, reader))
+	err = d.deliver(ctx, w, s, reader)
+	if errors.Is(err, errGone) { // Nobody is late for it, but a tablet that was only slow must be told.
+		d.metrics.withdrawn.WithLabelValues("gone").Inc()
+		apapi.Withdraw(w, serve.RadioBusy)
+		return nil
+	}
+	verdict, withdrawn := apapi.Refused(err)
 	if d.noteOutcome(verdict); withdrawn {
 		d.metrics.withdrawn.WithLabelValues(verdict.String()).Inc()
 		apapi.Withdraw(w, verdict)
