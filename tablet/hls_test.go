@@ -117,6 +117,7 @@ func TestRangesAndErrors(t *testing.T) {
 	require.Equal(t, http.StatusNotFound, w.call(http.MethodGet, top.beside("other.ts"), "").StatusCode)
 	require.Equal(t, http.StatusNotFound, w.call(http.MethodGet, base+TitlePath("other"), "").StatusCode)
 	require.Equal(t, http.StatusGone, w.call(http.MethodGet, base+"/views/old/index.m3u8", "").StatusCode)
+	require.Equal(t, http.StatusBadRequest, w.call(http.MethodGet, base+TitlePath("film")+"?label=one", "").StatusCode)
 	require.Equal(t, http.StatusOK, w.call(http.MethodPut, base+"/route", "[4, 2]").StatusCode)
 	require.Equal(t, http.StatusBadRequest, w.call(http.MethodPut, base+"/route", "[-4]").StatusCode)
 }
