@@ -3,6 +3,8 @@ package rollout
 import (
 	"cmp"
 	"slices"
+
+	"velmora.example/roadside.git/internal/holder"
 )
 
 const (
@@ -38,7 +40,9 @@ func (l *Leader) noteOverdue(now float64, p *progress) {
 		return
 	}
 	for _, ap := range slices.Concat(p.moving, p.stuck) {
-		l.members.all[ap].overdue = now
+		if m := &l.members.all[ap]; m.Report != nil {
+			m.overdue, m.filledThen = now, m.Report.Filled
+		}
 	}
 }
 
@@ -47,7 +51,12 @@ func (l *Leader) noteOverdue(now float64, p *progress) {
 func (l *Leader) spareOverdue(now float64, j *Job) {
 	var overdue []int32
 	for ap := range l.registered {
-		if at := l.members.all[ap].overdue; at != 0 && now-at < penaltySeconds {
+		m := &l.members.all[ap]
+		if m.overdue == 0 || now-m.overdue >= penaltySeconds {
+			continue
+		}
+		// One that has since filled more than it had under way was only waiting for a slow peer.
+		if m.Report.Filled-m.filledThen <= holder.MostFills*l.snapshot.Active.chunkBytes {
 			overdue = append(overdue, int32(ap))
 		}
 	}

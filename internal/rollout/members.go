@@ -53,8 +53,9 @@ type member struct {
 	// progressed is when its pending share last changed or grew, and stuck when it was last given up
 	// for making no progress.
 	progressed, stuck float64
-	// overdue is when it was last let off a link that should have ended.
-	overdue float64
+	// overdue is when it was last let off a link that should have ended, and filledThen its Filled at the time.
+	overdue    float64
+	filledThen int64
 	// taken is the last pending share that it reported.
 	taken placement.Digest
 	// refilled is when it last lacked nothing of its active share, or was filling. starved says that
