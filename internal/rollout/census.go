@@ -92,6 +92,18 @@ func (l *Leader) leaving(ap int32) bool {
 	return !planComes || !active.Requires(ap) || !l.usable(ap)
 }
 
+// countsOnRetired reports whether the active placement still requires copies of a retired access point.
+// No repair is complete until the plan that is on its way has moved them.
+func (l *Leader) countsOnRetired() bool {
+	active := l.snapshot.Active
+	for ap, share := range active.Shares {
+		if l.members.all[ap].retired && active.Requires(int32(ap)) && !share.IsEmpty() {
+			return true
+		}
+	}
+	return false
+}
+
 // newlyRetired reports whether the last plan took a retired access point for a member, and gave it a share.
 func (l *Leader) newlyRetired(ap int32) bool {
 	active := l.snapshot.Active

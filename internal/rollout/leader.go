@@ -228,7 +228,7 @@ func (l *Leader) Finished(now float64, j *Job) error {
 			state.Seq, state.Pending = l.nextSeq(), nil
 		}
 		l.next = &Snapshot{State: &state, Active: l.snapshot.Active}
-	case j.entry.Reason == ReasonBulk && j.short.Copies == 0:
+	case j.entry.Reason == ReasonBulk && j.short.Copies == 0 && !l.countsOnRetired():
 		l.History.Record(history.Event{Kind: history.Repaired, Digest: history.Short(l.snapshot.Active.Digest), Exempt: j.exempt})
 	}
 	return nil
