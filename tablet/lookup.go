@@ -142,7 +142,8 @@ func byRadio[T any](ctx context.Context, t *Tablet, call func(context.Context, w
 	t.mu.Lock()
 	if err != nil {
 		t.check(r)
-		err = fmt.Errorf("through the access point: %w", err)
+		// A refused hello ends the connection, and with it this call, which then knows no reason.
+		err = fmt.Errorf("through the access point: %w", cmp.Or(t.revoked.refusal, err))
 	}
 	return answer, err
 }

@@ -2,6 +2,7 @@ package ap
 
 import (
 	"context"
+	"flag"
 	"fmt"
 	"io"
 	"math/rand/v2"
@@ -20,7 +21,9 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"velmora.example/roadside.git/internal/apapi"
+	"velmora.example/roadside.git/internal/netns"
 	"velmora.example/roadside.git/internal/pause"
+	"velmora.example/roadside.git/internal/scenario"
 	"velmora.example/roadside.git/internal/serve"
 	"velmora.example/roadside.git/internal/trust"
 	"velmora.example/roadside.git/internal/wire"
@@ -34,8 +37,11 @@ const (
 	servePasses  = 8
 )
 
-// BenchmarkCity measures one access point process. Run it with -benchtime 1x. It needs nginx.
+// BenchmarkCity measures one access point process. Run it with -benchtime 1x, and no tests. It needs nginx.
 func BenchmarkCity(b *testing.B) {
+	require.Equal(b, "^$", flag.Lookup("test.run").Value.String(), "the process starts again in a network namespace, which tests don't expect")
+	require.NoError(b, netns.Enter())
+	shell(b, "ip link set lo up")
 	c := newCity(b)
 	b.Run("restart", func(b *testing.B) {
 		for b.Loop() {
@@ -71,6 +77,7 @@ type load struct {
 // overload has each viewer ask for a chunk every 4 s, due in 1 s to latest, and join anew every 5 to 40 s.
 func (c *city) overload(b *testing.B, viewers int, latest float32) {
 	c.start(nil)
+	defer shapeLoopback(b, c.address, radioBytes/scenario.Payload)()
 	var l load
 	for b.Loop() {
 		ctx, cancel := context.WithTimeout(b.Context(), overloadTime)
