@@ -197,7 +197,8 @@ func fetchInto(ctx context.Context, whole []byte, transport http.RoundTripper, u
 }
 
 // nginx serves the same chunks as static files, in one process and with the same cipher.
-const nginxConfig = `daemon off; master_process off; pid nginx.pid; error_log stderr; events {}
+const nginxConfig = `user root;
+daemon off; master_process off; pid nginx.pid; error_log stderr; events {}
 http {
 	access_log off; sendfile on; keepalive_requests 1000000; output_buffers 2 256k; http2_chunk_size 64k;
 	client_body_temp_path .; proxy_temp_path .; fastcgi_temp_path .; uwsgi_temp_path .; scgi_temp_path .;

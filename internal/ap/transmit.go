@@ -23,7 +23,7 @@ func (d *Daemon) transmit(ctx context.Context, out *stream, reader *store.Reader
 			return err
 		}
 		_, rate := s.valve.usage()
-		most := min(pieceFor(rate), int64(max(rate*radioPieceTime, leastRadioPiece)))
+		most := min(pieceFor(d.cfg.Links.LinkRate), int64(max(rate*radioPieceTime, leastRadioPiece)))
 		piece, err := d.slice(reader, from, min(most, to-from))
 		if err != nil {
 			return err

@@ -172,6 +172,7 @@ func (v *vehicle) hangUp(k *worker, s *station, now float64) {
 func (v *vehicle) wentSilent(k *worker, now float64, t *send) {
 	v.leaveAt = min(v.leaveAt, now+silence)
 	k.rows.Verdict(v.leaveAt - t.asked)
+	k.admissions.count(true)
 	v.received(k, now, t.get, &t.transfer)
 }
 
