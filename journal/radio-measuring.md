@@ -66,3 +66,10 @@ and one that reconnects under many names counts as many tablets.
   Both were mended without first reproducing the refused fills, so which of them it was is not known.
 - **A new pipe for each answer** saved up 20 ms while its request waited. The sender was then 5% faster than the tablet's shaper, a backlog grew behind
   the daemon's back, and a placed chunk took 0.72 s for 0.42. With the origin down for a while, the drill was 50.4% late against the simulator's 49.3%. With one pipe for each connection it was 49.3%.
+- **A gap that was not the radio's.** A fading evening of 200 points with a short warm-up was 44.0% late against 41.0%, with the same bytes moved. The drill's
+  tablets relayed further ahead. I put it down to their downloaded bulletins being older than the simulator's. Once the origin guided both, 100 points went from 1.8 points apart to 0.4.
+
+## What it cost
+
+Serving at full speed takes about a sixth more processor time. Under ten times the load with far deadlines, 83 to 86% of the radio goes into whole chunks, where the
+self-paced daemon had 98%. The link is now the kernel's and the scheduler has changed too, and the three were not told apart.
