@@ -21,6 +21,7 @@ And the town's sites were registered with a seventy-fifth of their real rate. Th
 and asked each slow site for one chunk. A median can't be moved by one false claim, so it needs no such cap.
 
 Slowness that shows in no rate still cost each link about 15 s: 97 and 113 s in the fault simulator's town, against 22. A site that was overdue is now spared the next links, which made that 34 and 58.
+That also spared a sound site which had only been waiting for a slow peer, and the real town fell to 2,854 copies. One that has since filled four chunks is asked again: 3,082.
 
 On 1,000 points we expected the two slow backhauls to be the cause. Once repair no longer waited for them, early chunks were still short for 16,129 s, and the rest for 30,761.
 The cause was the two wiped sites. In mid-chain they come back on a newer table with an empty share, so repair took them for sound ones with very large gaps, and waited
