@@ -1,6 +1,7 @@
 package fetch
 
 import (
+	"cmp"
 	"math"
 
 	"velmora.example/roadside.git/internal/flow"
@@ -12,6 +13,8 @@ type modem struct {
 	rate, pad float64
 	// usualPad is the pad of a rate that other tablets have measured.
 	usualPad float64
+	// area is the mean rate at the last few access points. Places differ widely, so only this shows that a district is full.
+	area float64
 	// measured is the tablet's own last sample, until that has been passed on.
 	measured float64
 }
@@ -22,6 +25,7 @@ func (m *modem) hear(load *flow.Load) {
 	if !(theirs > 0) || math.IsInf(theirs, 1) {
 		return
 	}
+	m.area = math.Pow(theirs, areaWeight) * math.Pow(cmp.Or(m.area, theirs), 1-areaWeight)
 	if m.rate > 0 {
 		theirs = math.Pow(theirs, 1-ownRateWeight) * math.Pow(m.rate, ownRateWeight)
 	}

@@ -94,6 +94,8 @@ const (
 	shortestSample    = 0.1
 	// On joining, the tablet's own last rate has this weight beside what others have had there.
 	ownRateWeight = 0.3
+	// areaWeight is each access point's part in the rate around here: less is steadier, and later.
+	areaWeight = 0.15
 	// The fallback allows for a rate that is spreadMargin times the usual spread below the estimate. A
 	// rate that the tablet has just measured itself needs only the part ownPad of that.
 	spreadMargin = 1.5
@@ -108,18 +110,18 @@ const (
 const (
 	// fullBid is the picture that a chunk of the largest rung costs at a bid of 1. Less keeps more
 	// viewers on high rungs, and leans harder on cellular.
-	fullBid = 1.5
+	fullBid = 2.3
 	// beyondBid is what a shortage that no bid can cure costs on top, in bids. Without it a view would
 	// never take the last step down.
 	beyondBid = 2.0
 	// A plan counts on rungSupply times the supply that its bids count on, since those err on the safe
 	// side, and on rungRadio times that of the radios. That grows by up to farSupply for a block that
 	// may never be watched.
-	rungSupply = 1.3
+	rungSupply = 1.15
 	rungRadio  = 1.0
 	farSupply  = 0.4
 	// It counts on cellularShare of what cellular could bring. More saves picture until a district is full.
-	cellularShare = 0.4
+	cellularShare = 0.2
 	// rungDoubt is the part of a bid's doubt that a choice of rung has.
 	rungDoubt = 0.25
 	// stepWeight is over 1, since most steps are taken back later.
@@ -148,9 +150,11 @@ const (
 	// watchEvery is how often a cellular get is checked. Less would measure mostly its round trip.
 	watchEvery = 0.4
 	// A chunk comes over cellular ahead of time if relaying it is worth more than cellularBid, and the
-	// link has leastEarlyRate of the full bitrate. That rate falls as a district fills, and so this stops first.
-	cellularBid    = 0.27
-	leastEarlyRate = 0.5
+	// link has leastEarlyRate of the full bitrate here, and leastAreaRate around here. That falls as a
+	// district fills, and so this stops while starts and fallbacks still have room.
+	leastAreaRate  = 0.9
+	cellularBid    = 0.35
+	leastEarlyRate = 0.3
 )
 
 // The peers' BOLA, fitted like ours. It takes the lowest rung up to a buffer of bolaLow and the highest
