@@ -36,7 +36,7 @@ A site's peak is 150 Mbps x 0.956 for headers x 0.8 for the mean signal x 0.92 f
 | by gain, on a guess | 10% | 82 | 96 |
 | by deadline | 8% | 36 | 61 |
 
-So a crowded radio carries 85 of 105 Mbps, where equal shares carry about 69. With unlimited disks the full city is 0.17% late. The radios are not what is short.
+So a crowded radio carries 85 of 105 Mbps, where equal shares would carry the profile's mean, 68. With unlimited disks the full city is 0.17% late. The radios are not what is short.
 
 ## What else we tried
 | change, from 10.8% | late | kept |
@@ -48,6 +48,8 @@ So a crowded radio carries 85 of 105 Mbps, where equal shares carry about 69. Wi
 | Cheaper relays | 9.42% | yes |
 | Five relays queued, not three | 9.87% | no |
 | Three rounds of a 32-run factorial over 28 constants | 8.2% | most |
+| A relayed chunk counts three times on the radio, since a sixth of what busy backhauls pulled was never collected | 7.81% against 7.97% | yes |
+| Pull less for a tablet that is about to leave | 7.69% against 7.97% | yes |
 | Refuse a request that is due before the tablet reaches the mast, unless it gains as much a second as the radio usually does | 8.02% against 8.05%. In a town with twice the vehicles, stall 31.1% against 33.2% | no: little for twenty lines and a new reason to refuse |
 | Among the requests that must all go before one deadline, send the best first and not the earliest | the same. In that town, 46.6% against 47.0% late | yes: it is less code |
 

@@ -15,7 +15,7 @@ Figures are `viewing_loss` from `roadside sim` on seed 2, one run each. *Small* 
 | **Raise from the lowest rung, a step at a time, nearest block first** | Built. It is exact for cumulative limits, and costs three passes over the blocks |
 
 Bids are for a byte. So a popular title, which lacks a seventh of its chunks, can outbid a tail title for them and keep its picture. That was not designed: it
-falls out, and the top titles lose a fifth of what the tail does.
+falls out, and in one early run the top titles lost 0.026 by their rungs where the tail lost 0.243.
 
 ## Round 1: it works at once
 | small | loss | reduced | stall | cellular load |

@@ -160,7 +160,7 @@ const (
 // The peers' BOLA, fitted like ours. It takes the lowest rung up to a buffer of bolaLow and the highest
 // from bolaFull, and starts cellular bolaCushion sooner than it must.
 const (
-	bolaLow     = 1.0
-	bolaFull    = 20.0
-	bolaCushion = 7.5
+	bolaLow     = 35.0
+	bolaFull    = 170.0
+	bolaCushion = 2.0
 )

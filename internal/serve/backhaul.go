@@ -220,7 +220,7 @@ func (s *Scheduler) openNext(now float64, running *pull) {
 
 // bid is a pull's worth for each byte that is left, less the chance that its tablets will be gone.
 func (s *Scheduler) bid(now float64, p *pull) float64 {
-	there := min(max(0.5+(p.leave-now-s.pullTime(p)*(1-s.link.doubt))/(2*stayDoubt), 0.02), 1)
+	there := min(max(0.5+(p.leave-leaveEarly-now-s.pullTime(p)*(1-s.link.doubt))/(2*stayDoubt), 0.02), 1)
 	bid := p.worth*there + p.stagedWorth
 	if p.started {
 		bid *= stickiness * p.size / max(p.left, 1)

@@ -15,6 +15,7 @@ type job struct {
 	size, left      float64
 	deadline, leave float64
 	worth           float64
+	passed          bool    // its bytes were pulled for viewers
 	pull            *pull   // the bytes that it waits for, if any
 	slack           float64 // set by timeRadio
 }
@@ -190,5 +191,9 @@ func (j *job) gain() float64 {
 	if j.guest.crawling {
 		return 0
 	}
-	return j.worth * j.size / j.left * j.guest.merit
+	gain := j.worth * j.size / j.left * j.guest.merit
+	if j.passed {
+		gain *= passedBonus
+	}
+	return gain
 }

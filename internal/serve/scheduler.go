@@ -151,7 +151,7 @@ func (s *Scheduler) Ask(now float64, ticket Ticket, tablet Tablet, r Request, si
 	}
 	j := s.newJob(job{
 		ticket: ticket, guest: g, chunk: r.Chunk, size: float64(size), left: float64(size - r.From),
-		deadline: now + float64(r.Within) - s.cfg.RadioRTT, leave: now + float64(r.Stay), worth: clampWorth(r.Worth),
+		deadline: now + float64(r.Within) - s.cfg.RadioRTT, leave: now + float64(r.Stay), worth: clampWorth(r.Worth), passed: !placed,
 	})
 	verdict := Admitted
 	if !s.radioFits(now, j) {

@@ -381,3 +381,21 @@ func TestAStalledRelayIsWithdrawnSoonAfterItsDeadline(t *testing.T) {
 		require.Less(t, now, within+0.26)
 	}
 }
+
+func TestBackhaulGoesFirstToWhoeverWillStayToTakeIt(t *testing.T) {
+	r, leaving := newRig(links), request(1, 100, 0.6)
+	leaving.Stay = 4
+	r.ask(1, leaving, false)
+	r.ask(2, request(2, 100, 0.4), false)
+	r.run(1.5)
+	require.Equal(t, []chunk.ID{id(2)}, r.pulled)
+}
+
+func TestAPulledChunkGoesBeforeAPlacedOneOfSomewhatMoreWorth(t *testing.T) {
+	r := newRig(links)
+	r.Keep(id(2), size)
+	placed, _ := r.ask(1, request(1, 100, 0.4), true)
+	passed, _ := r.ask(1, request(2, 100, 0.2), false)
+	r.run(1)
+	require.Less(t, r.served[passed], r.served[placed])
+}

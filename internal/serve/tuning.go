@@ -3,12 +3,14 @@ package serve
 const (
 	// loadMemory is the time over which load is averaged, in seconds.
 	loadMemory = 120
-	// stayDoubt is the seconds by which a tablet may misjudge its stay.
-	stayDoubt = 2
+	// stayDoubt is the seconds by which a tablet may misjudge its stay. A pull should end leaveEarly
+	// before that, since the last of a contact has a weak signal and a wait for the radio.
+	stayDoubt  = 4.0
+	leaveEarly = 2.5
 	// stickiness is how much more a pull must be worth to interrupt one that has begun.
-	stickiness = 4
+	stickiness = 4.0
 	// openings is the number of first chunks that a full backhaul queue still has room for.
-	openings = 2
+	openings = 2.0
 
 	// Bulk fill's floor falls to LeastFloor as the share of the backhaul that goes to high bids rises
 	// from dearFrom by dearSpan, or as the strain on cellular rises to strainSpan.
@@ -55,6 +57,8 @@ const (
 	probeSeconds   = 0.06
 	recheckSeconds = 0.4
 	steadyDoubt    = 0.01
+	// passedBonus puts a relayed chunk ahead of a placed one of its worth, since backhaul has been spent on it.
+	passedBonus = 3.0
 	// patience is how strongly a tablet is put off while its rate is below its peak to come.
 	patience = 3.5
 
