@@ -15,13 +15,17 @@ type hop struct {
 	turn guide.Hop
 	ap   int32
 	load flow.Entry
+	// end is where its words end in the route's copies.
+	end int32
 }
 
 // A route is one way ahead, known or guessed. Its first hop is the access point in range.
 type route struct {
 	hops []hop
-	// copies has a set for each hop and rung, end to end: what the placement puts there.
+	// copies has what the placement puts on each hop in turn: the words of its sets that are not empty,
+	// which are few. places gives each one's index in once and twice.
 	copies []uint64
+	places []uint16
 	// once and twice are the chunks that it meets in time, and at least two times, rung after rung.
 	once, twice chunk.Set
 	end         float64 // the time at its last hop
@@ -100,8 +104,13 @@ func (o *outlook) follow(t *Trip) (afresh bool) {
 func (r *route) trim(t *Trip) {
 	keep := 0
 	if len(r.hops) > 1 && r.hops[1].ap == t.ap && r.hops[0].ap == t.from {
-		r.copies = r.copies[:copy(r.copies, r.copies[len(r.once):])]
-		r.hops = r.hops[:copy(r.hops, r.hops[1:])]
+		passed := r.hops[0].end
+		r.copies = slices.Delete(r.copies, 0, int(passed))
+		r.places = slices.Delete(r.places, 0, int(passed))
+		r.hops = slices.Delete(r.hops, 0, 1)
+		for n := range r.hops {
+			r.hops[n].end -= passed
+		}
 		for keep < len(r.hops) && (keep >= len(t.route) || r.hops[keep].turn.To == t.route[keep]) {
 			keep++
 		}
@@ -111,10 +120,16 @@ func (r *route) trim(t *Trip) {
 
 func (r *route) keep(hops int) {
 	r.hops = r.hops[:hops]
-	r.copies = r.copies[:hops*len(r.once)]
+	r.copies, r.places = r.copies[:r.start(hops)], r.places[:r.start(hops)]
 }
 
-func (r *route) heldAt(n int) chunk.Set { return r.copies[n*len(r.once):][:len(r.once)] }
+// start gives where the n-th hop's words begin in copies.
+func (r *route) start(n int) int32 {
+	if n == 0 {
+		return 0
+	}
+	return r.hops[n-1].end
+}
 
 // question gives the Ask that makes the routes whole again. It is valid until the next.
 func (o *outlook) question(t *Trip) *guide.Ask {
@@ -186,14 +201,18 @@ func plausible(seconds ...float32) bool {
 
 func (r *route) extend(w *guide.Way, inRange int32) {
 	r.keep(len(w.Loads) - len(w.New))
-	for _, h := range w.New {
+	for n, h := range w.New {
 		ap := inRange
 		if len(r.hops) > 0 {
 			ap = r.hops[len(r.hops)-1].turn.To
 		}
-		r.hops = append(r.hops, hop{turn: h, ap: ap})
+		for place, word := range w.Copies[n*len(r.once):][:len(r.once)] {
+			if word != 0 {
+				r.copies, r.places = append(r.copies, word), append(r.places, uint16(place))
+			}
+		}
+		r.hops = append(r.hops, hop{turn: h, ap: ap, end: int32(len(r.copies))})
 	}
-	r.copies = append(r.copies, w.Copies...)
 	for n, load := range w.Loads {
 		r.hops[n].load = load
 	}
@@ -201,15 +220,17 @@ func (r *route) extend(w *guide.Way, inRange int32) {
 
 // meet counts the copies of a route's n-th hop, from the given chunk on.
 func (o *outlook) meet(r *route, n int, from int32) {
-	held, words := r.heldAt(n), chunk.Words(o.ask.Count)
-	for start := 0; start < len(held); start += words {
-		mask := ^uint64(0) << (from % 64)
-		for w := start + int(from/64); w < start+words; w++ {
-			met := held[w] & mask
-			r.twice[w] |= r.once[w] & met
-			r.once[w] |= met
-			mask = ^uint64(0)
+	words, firstWord := uint16(chunk.Words(o.ask.Count)), uint16(from/64)
+	for at := r.start(n); at < r.hops[n].end; at++ {
+		met, place := r.copies[at], r.places[at]
+		switch word := place % words; {
+		case word < firstWord:
+			continue
+		case word == firstWord:
+			met &= ^uint64(0) << (from % 64)
 		}
+		r.twice[place] |= r.once[place] & met
+		r.once[place] |= met
 	}
 }
 

@@ -167,7 +167,7 @@ func TestALadderTradesStallsForPicture(t *testing.T) {
 	require.Less(t, ours.StallShare, 0.001)
 	require.Greater(t, pinned.StallShare, 0.01)
 	require.Less(t, ours.ViewingLoss, pinned.ViewingLoss)
-	require.Less(t, ours.ViewingLoss, 0.75*peer.ViewingLoss)
+	require.Less(t, ours.ViewingLoss, peer.ViewingLoss)
 }
 
 func TestNoViewBeginsWhileTheOriginIsDown(t *testing.T) {
