@@ -1,10 +1,10 @@
 # Programs that the tests run. Those that Debian lacks are installed into bin/tools.
-DEBIAN_TOOLS := ffmpeg:ffmpeg chromium:chromium nginx:nginx-light promtool:prometheus tc:iproute2 ps:procps gcc:build-essential
+DEBIAN_TOOLS := ffmpeg:ffmpeg chromium:chromium mpv:mpv nginx:nginx-light promtool:prometheus tc:iproute2 ps:procps gcc:build-essential
 TOOLS        := $(CURDIR)/bin/tools
 LINT_VERSION := v2.16.0
 # These tests hold real nodes to real deadlines, so each package has the machine to itself.
 DAEMONS      := ./internal/ap ./internal/fleet ./internal/origin ./tablet
-TOWNS        := ./internal/demo ./internal/drill ./internal/field ./test/outside
+TOWNS        := ./internal/demo ./internal/drill ./internal/field ./test/outside ./test/players
 # What the daemons are made of, and share between goroutines. These and DAEMONS run under the race detector, which needs gcc.
 DAEMON_PARTS := $(addprefix ./internal/,agent apapi backup blob console fleetapi originapi origin/*/ store trust wire)
 PLATFORMS    := amd64 arm64 armv7

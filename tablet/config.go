@@ -27,7 +27,8 @@ type Config struct {
 	Origins  []string
 	Cellular Link
 
-	// Spool is a folder to hold chunks in. If it is empty they are held in memory.
+	// Spool is a folder for this tablet alone. Chunks, the views of Handler and the placement number are
+	// kept there, and outlast a restart. If it is empty they are held in memory.
 	Spool string
 	// Shared lets the tablets of one process keep one copy of what they have in common.
 	Shared *Shared

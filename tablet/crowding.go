@@ -50,3 +50,32 @@ func (t *Tablet) othersByNeed(v *View) []*stream {
 	})
 	return others
 }
+
+// HLS has no way to say that a player has gone, or has changed its variant. But a tablet's feeds share
+// its links and its quota at the access point, so one that is left reading ahead holds up the next.
+
+// attendTo rests the feeds that a stock player's first request to another one has most likely replaced.
+func (t *Tablet) attendTo(f *feed) {
+	f.asked = t.now()
+	if f.stream != nil {
+		return
+	}
+	for _, s := range slices.Clone(t.streams) {
+		if f.replaces(s.feed) {
+			s.feed.rest()
+		}
+	}
+}
+
+// isSuperseded reports a feed that a later one has most likely replaced.
+func (f *feed) isSuperseded() bool {
+	return slices.ContainsFunc(f.view.tablet.streams, func(s *stream) bool { return s.feed.asked > f.asked && s.feed.replaces(f) })
+}
+
+// replaces reports whether a feed is a later view than another's, or another picture of the same view.
+func (f *feed) replaces(other *feed) bool {
+	if other.view == f.view {
+		return other != f && other.rungs[0].isPicture && f.rungs[0].isPicture && !f.view.steered
+	}
+	return other.view.main == nil && other.view.id < f.view.id
+}

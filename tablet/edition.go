@@ -2,8 +2,10 @@ package tablet
 
 import (
 	"slices"
+	"sync"
 
 	"velmora.example/roadside.git/internal/fetch"
+	"velmora.example/roadside.git/internal/mix"
 	"velmora.example/roadside.git/internal/title"
 )
 
@@ -11,7 +13,10 @@ import (
 // tablets share it, so it never changes.
 type edition struct {
 	*title.Manifest
+	encoded []byte
 	ladders []title.Ladder
+	// mixed gives nil for a title that is served as it was published.
+	mixed func() *mix.Title
 }
 
 func decodeEdition(encoded []byte) (*edition, error) {
@@ -19,7 +24,9 @@ func decodeEdition(encoded []byte) (*edition, error) {
 	if err != nil {
 		return nil, err
 	}
-	return &edition{Manifest: m, ladders: m.Ladders()}, nil
+	e := &edition{Manifest: m, encoded: encoded, ladders: m.Ladders()}
+	e.mixed = sync.OnceValue(func() *mix.Title { return mix.New(m, e.ladders) })
+	return e, nil
 }
 
 // A rung is a track, with its place in the title's ladders. A track that is in none, such as a
@@ -29,6 +36,8 @@ type rung struct {
 	// number counts from 0 for the largest, which is the track that views are reported under.
 	number  int
 	largest *title.Track
+	// isPicture is false for the sound and subtitles that go with a picture.
+	isPicture bool
 }
 
 // rung gives the track at a position in the manifest.
@@ -36,10 +45,10 @@ func (e *edition) rung(track int) rung {
 	for _, ladder := range e.ladders {
 		number := slices.IndexFunc(ladder, func(r title.Rung) bool { return r.Track == track })
 		if number >= 0 {
-			return rung{&e.Tracks[track], number, &e.Tracks[ladder[0].Track]}
+			return rung{&e.Tracks[track], number, &e.Tracks[ladder[0].Track], true}
 		}
 	}
-	return rung{&e.Tracks[track], 0, &e.Tracks[track]}
+	return rung{&e.Tracks[track], 0, &e.Tracks[track], len(e.ladders) == 0}
 }
 
 // mainLadder gives the positions of the tracks in the ladder with the largest rendition. A title

@@ -269,6 +269,8 @@ type rider struct {
 	*Tablet
 	w     *world
 	moves chan *fakeAP
+	// halt returns once the tablet has stopped.
+	halt func()
 
 	// The tablet's lock guards these.
 	transfers []Transfer
@@ -301,7 +303,14 @@ func (w *world) rider(options ...func(*Config)) *rider {
 	var err error
 	r.Tablet, err = New(cfg)
 	require.NoError(w, err)
-	w.background(r.Run)
+	ctx, cancel := context.WithCancel(w.Context())
+	stopped := make(chan error, 1)
+	go func() { stopped <- r.Run(ctx) }()
+	r.halt = sync.OnceFunc(func() {
+		cancel()
+		require.NoError(w, <-stopped)
+	})
+	w.Cleanup(r.halt)
 	return r
 }
 

@@ -274,7 +274,7 @@ func TestDamagedSpoolIsFetchedAgain(t *testing.T) {
 	r := w.rider(func(c *Config) { c.Spool = spool }).goTo(w.ap(&fakeAP{}))
 	v := r.watch(0)
 	r.until(func() bool { return len(r.held.chunks) == 3 })
-	paths, err := filepath.Glob(filepath.Join(spool, "*"))
+	paths, err := filepath.Glob(filepath.Join(spool, "*"+spoolSuffix))
 	require.NoError(t, err)
 	require.Len(t, paths, 3)
 	require.NoError(t, os.WriteFile(paths[0], make([]byte, chunkBytes), 0o600))

@@ -11,6 +11,7 @@ import (
 
 	"velmora.example/roadside.git/internal/fetch"
 	"velmora.example/roadside.git/internal/history"
+	"velmora.example/roadside.git/internal/pause"
 	"velmora.example/roadside.git/internal/title"
 )
 
@@ -18,7 +19,7 @@ import (
 const nearby = 2
 
 // A feed gives a view's player the chunks of one track, or of a ladder among whose rungs the tablet
-// chooses. It outlives its streams. All its methods but play need the tablet's lock.
+// chooses. It outlives its streams. Its methods but serve, took and play need the tablet's lock.
 type feed struct {
 	view *View
 	// tracks are the rungs' positions in the manifest, largest first.
@@ -29,9 +30,20 @@ type feed struct {
 	waiting map[int32]int // calls under way, by chunk
 	// handed has the rung of each chunk that the player has had, so that a second read gives the same.
 	handed map[int32]int
+	// following is the chunk after the last that the player has had.
+	following int32
+	// asked is when a stock player last asked for one.
+	asked float64
 	// trouble is the last failure, for an error's text. A hopeless one is passed on at once.
 	trouble  error
 	hopeless bool
+}
+
+// feedOf is feed for a caller that doesn't hold the lock.
+func (v *View) feedOf(tracks ...int) *feed {
+	v.tablet.mu.Lock()
+	defer v.tablet.mu.Unlock()
+	return v.feed(tracks...)
 }
 
 // feed gives the view's feed of the given tracks. The caller holds the lock.
@@ -61,38 +73,75 @@ func (f *feed) checkIndex(index int32) error {
 	return nil
 }
 
-// play waits for a verified chunk. A patience above 0 stands for a real player: it starts as soon as
-// it has a chunk, and times out if a request is left waiting for much longer than that.
-func (f *feed) play(ctx context.Context, index int32, patience time.Duration) ([]byte, Handover, error) {
+// serve is play for a stock player. One that has variants to choose from judges the link by how long
+// its answers take, so they are not held back for a better rung, and come no faster than the chunk did.
+func (f *feed) serve(ctx context.Context, index int32, playerChooses bool) ([]byte, fetch.Part, error) {
+	p, asked := pace{patience: ladderPatience}, time.Now()
+	switch {
+	case !f.rungs[0].isPicture:
+		p.patience = sidePatience
+	case len(f.rungs) == 1:
+		p.patience = picturePatience
+	case !playerChooses:
+		p.hold = longestHold
+	}
+	b, part, err := f.play(ctx, index, p)
+	if err == nil && playerChooses && f.rungs[0].isPicture {
+		pause.For(ctx, time.Until(asked.Add(f.took(part))))
+	}
+	return b, part, err
+}
+
+// took gives the time that a chunk took over cellular, up to what a player will wait.
+func (f *feed) took(part fetch.Part) time.Duration {
+	f.view.tablet.mu.Lock()
+	defer f.view.tablet.mu.Unlock()
+	held := f.holding(part)
+	if held == nil {
+		return 0
+	}
+	return min(held.took, seconds(longestHold))
+}
+
+// play waits for a verified chunk.
+func (f *feed) play(ctx context.Context, index int32, p pace) ([]byte, fetch.Part, error) {
 	err := f.checkIndex(index)
 	if err != nil {
-		return nil, Handover{}, err
+		return nil, fetch.Part{}, err
 	}
 	t := f.view.tablet
 	t.mu.Lock()
 	defer t.mu.Unlock()
-	defer f.queue(index)()
+	r := &request{pace: p, index: index, asked: t.now()}
+	f.join(r)
+	defer f.leave(ctx, r)
 
-	for waited := false; !f.view.closed && t.life.Err() == nil; waited = true {
-		f.approach(index)
-		part, retry, ok := f.choose(index)
+	for !f.view.closed && t.life.Err() == nil {
+		f.approach(r)
+		part, retry, ok := f.choose(r)
 		if ok {
 			b := f.read(part)
 			if b == nil {
 				continue
 			}
-			return b, f.hand(part, b, waited, patience > 0), nil
+			f.hand(r, part, b)
+			return b, part, nil
 		}
-		if f.hopeless || err != nil {
+		if f.hopeless {
 			f.hopeless = false
-			return nil, Handover{}, fmt.Errorf("chunk %d of %q did not arrive: %w", index, f.view.edition.Name, errors.Join(err, f.obstacle()))
+			return nil, part, f.failure(index, nil)
 		}
-		if f.stream != nil && f.stream.next == index && patience > 0 {
-			f.stream.hurry(patience)
-		}
+		r.waited = true
 		err = f.await(ctx, retry)
+		if err != nil {
+			return nil, part, f.failure(index, err)
+		}
 	}
-	return nil, Handover{}, ErrClosed
+	return nil, fetch.Part{}, ErrClosed
+}
+
+func (f *feed) failure(index int32, cause error) error {
+	return fmt.Errorf("chunk %d of %q did not arrive: %w", index, f.view.edition.Name, errors.Join(cause, f.obstacle()))
 }
 
 // await gives up the lock until something changes, or until the given time.
@@ -113,55 +162,79 @@ func seconds(s float64) time.Duration { return time.Duration(s * float64(time.Se
 
 // choose gives the rung in which the player gets a chunk now. If there is none, it gives the time at
 // which to ask again, even if nothing has arrived by then.
-func (f *feed) choose(index int32) (part fetch.Part, retry float64, ok bool) {
-	s, now := f.stream, f.view.tablet.now()
-	rung, settled := f.handed[index]
-	part = fetch.Part{Index: index, Rung: rung}
-	if len(f.rungs) == 1 || settled && f.holding(part) != nil {
-		return part, math.Inf(1), f.holding(part) != nil
+func (f *feed) choose(r *request) (part fetch.Part, retry float64, ok bool) {
+	s, now, never := f.stream, f.view.tablet.now(), math.Inf(1)
+	part = fetch.Part{Index: r.index, Rung: f.handed[r.index]}
+	if f.canRepeat(r.index) {
+		return part, never, true
 	}
-	if s == nil || s.next != index {
-		return part, math.Inf(1), false
+	if s == nil || s.next != r.index {
+		return part, never, false
 	}
-	handBy := s.fetch.HandBy(index)
-	if now < handBy && index != s.first {
-		return part, handBy, false
+	_, held := f.bestHeld(r.index)
+	if held == nil && r.isStockPlayer() {
+		s.hurry(r)
 	}
-	part.Rung, ok = s.fetch.Hand(now, index)
-	if now < handBy {
-		return part, handBy, ok
+	if len(f.rungs) == 1 {
+		return part, never, false
 	}
-	return part, math.Inf(1), ok
+	at := s.handAt(r)
+	if now < at {
+		return part, at, false
+	}
+	part.Rung, ok = s.fetch.Hand(now, r.index)
+	if now < s.due { // A first chunk waits no longer for a better rung.
+		return part, s.due, ok
+	}
+	return part, never, ok
 }
 
 // hand notes that the player has been given a chunk.
-func (f *feed) hand(part fetch.Part, b []byte, waited, eager bool) Handover {
-	v, r := f.view, f.rungs[part.Rung]
+func (f *feed) hand(r *request, part fetch.Part, b []byte) {
+	t := f.view.tablet
 	f.handed[part.Index] = part.Rung
 	if f.stream != nil && f.stream.next == part.Index {
-		f.stream.played(waited, eager)
+		f.following = part.Index + 1
+		f.stream.played(r)
 	}
-	v.tablet.note(history.Event{Kind: history.Played, View: v.id, Track: r.ID, Index: part.Index, Hash: v.tablet.seen(b)})
-	h := Handover{Label: v.label, Title: r.Title, Track: r.Playlist, Chunk: part.Index, Rung: r.number, At: time.Now()}
-	if v.tablet.cfg.Observer.Handed != nil {
-		v.tablet.cfg.Observer.Handed(h)
+	t.note(history.Event{Kind: history.Played, View: f.view.id, Track: f.rungs[part.Rung].ID, Index: part.Index, Hash: t.seen(b)})
+	if t.cfg.Observer.Handed != nil {
+		t.cfg.Observer.Handed(f.handover(part))
 	}
-	return h
 }
 
-// queue counts a call as waiting until the returned function is called.
-func (f *feed) queue(index int32) func() {
+func (f *feed) handover(part fetch.Part) Handover {
+	r := f.rungs[part.Rung]
+	return Handover{Label: f.view.label, Title: r.Title, Track: r.Playlist, Chunk: part.Index, Rung: r.number, At: time.Now()}
+}
+
+// join counts a request as waiting, until leave.
+func (f *feed) join(r *request) {
 	if f.stream != nil {
 		f.stream.notePause()
 	}
-	f.waiting[index]++
+	f.waiting[r.index]++
 	f.hopeless = false
-	return func() {
-		f.waiting[index]--
-		if f.waiting[index] == 0 {
-			delete(f.waiting, index)
-		}
-		f.view.changed.raise()
+	if r.isStockPlayer() {
+		f.view.tablet.attendTo(f)
+	}
+}
+
+func (f *feed) leave(ctx context.Context, r *request) {
+	f.waiting[r.index]--
+	if f.waiting[r.index] == 0 {
+		delete(f.waiting, r.index)
+	}
+	if r.isStockPlayer() && errors.Is(ctx.Err(), context.Canceled) && f.isSuperseded() {
+		f.rest()
+	}
+	f.view.changed.raise()
+}
+
+// rest stops the feed's stream unless its player waits for a chunk. It starts again when the player asks.
+func (f *feed) rest() {
+	if f.stream != nil && len(f.waiting) == 0 {
+		f.stream.stop()
 	}
 }
 
@@ -177,17 +250,26 @@ func (f *feed) obstacle() error {
 }
 
 // approach brings the playhead to a chunk that is asked for, unless another call still waits at
-// the playhead, or the chunk is only being read again.
-func (f *feed) approach(index int32) {
-	s, t := f.stream, f.view.tablet
+// the playhead or before it, or the chunk is only being read again.
+func (f *feed) approach(r *request) {
+	s, t, index := f.stream, f.view.tablet, r.index
+	// A stock player with a ladder is kept only just ahead, so it has no buffer to skip within.
+	paced := r.isStockPlayer() && len(f.rungs) > 1
 	switch {
+	case s == nil && paced && index == f.following && index > 0:
+		f.seek(index, t.now()+resumeLead-t.cfg.Physics.StartupS)
+		f.stream.resume()
+		return
 	case s == nil:
 	case index == s.next && s.sharers > 1 && s.sharers > t.sharers(f.view):
 		s.restart() // another view has ended, and left its room
 		return
-	case f.waiting[s.next] > 0:
+	case index == s.next && s.paused && paced:
+		s.resume()
 		return
-	case index > s.next && index <= s.next+nearby:
+	case f.waiting[s.next] > 0 || f.waiting[index-1] > 0 && index-1 > s.next:
+		return
+	case index > s.next && index <= s.next+nearby && !paced:
 		s.advance(index)
 		return
 	case index < s.next && index >= s.next-nearby && f.canRepeat(index):

@@ -1,6 +1,7 @@
 package tablet
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"io"
@@ -22,8 +23,18 @@ var contentTypes = map[string]string{
 	".m4a": "audio/mp4", ".aac": "audio/aac", ".mp3": "audio/mpeg", ".vtt": "text/vtt", ".webvtt": "text/vtt",
 }
 
+func contentTypeOf(name string) string {
+	return cmp.Or(contentTypes[strings.ToLower(path.Ext(name))], wire.TypeBytes)
+}
+
 // serveFile answers with a file of the view's package, or the range of it that was asked for.
 func serveFile(w http.ResponseWriter, r *http.Request, view *View, file *title.File) error {
+	if view.steered && len(file.Parts) == 1 && len(file.Parts[0].Inline) == 0 {
+		served, err := serveSteered(w, r, view, int(file.Parts[0].Track), file.Parts[0].Index)
+		if served {
+			return err
+		}
+	}
 	content := &fileReader{parts: file.Parts, loaded: -1, chunk: func(p title.Part) ([]byte, error) {
 		err := wire.Hold(r.Context(), view.edition.PartSize(p))
 		if err != nil {
@@ -31,10 +42,7 @@ func serveFile(w http.ResponseWriter, r *http.Request, view *View, file *title.F
 		}
 		ctx, cancel := context.WithTimeout(r.Context(), chunkTimeout)
 		defer cancel()
-		view.tablet.mu.Lock()
-		f := view.feed(int(p.Track))
-		view.tablet.mu.Unlock()
-		b, _, err := f.play(ctx, p.Index, patience)
+		b, _, err := view.feedOf(int(p.Track)).serve(ctx, p.Index, view.edition.mixed() != nil)
 		return b, err
 	}}
 	var size int64
@@ -42,11 +50,7 @@ func serveFile(w http.ResponseWriter, r *http.Request, view *View, file *title.F
 		size += view.edition.PartSize(part)
 		content.ends = append(content.ends, size)
 	}
-	contentType, known := contentTypes[strings.ToLower(path.Ext(file.Path))]
-	if !known {
-		contentType = wire.TypeBytes
-	}
-	w.Header().Set("Content-Type", contentType)
+	w.Header().Set("Content-Type", contentTypeOf(file.Path))
 	if strings.Contains(r.Header.Get("Range"), ",") { // no player asks for several ranges at once
 		r.Header.Del("Range")
 	}

@@ -71,7 +71,8 @@ func TestPackagesComeOutAsTheyWentIn(t *testing.T) {
 			entry := "http://" + w.serve(nil, w.rider().goTo(w.ap(&fakeAP{})).Handler()) + TitlePath(name)
 
 			const decode = "-allowed_extensions ALL -i %s -map 0:v -map 0:a -f framemd5 -"
-			require.Equal(t, ffmpeg(t, dir, fmt.Sprintf(decode, "index.m3u8")), ffmpeg(t, dir, fmt.Sprintf(decode, entry)))
+			published := strings.Replace(entry, "index.m3u8", "published.m3u8", 1)
+			require.Equal(t, ffmpeg(t, dir, fmt.Sprintf(decode, "index.m3u8")), ffmpeg(t, dir, fmt.Sprintf(decode, published)))
 
 			top := w.call(http.MethodGet, entry, "")
 			require.NoError(t, fs.WalkDir(os.DirFS(dir), ".", func(path string, d fs.DirEntry, err error) error {

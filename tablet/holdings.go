@@ -2,6 +2,7 @@ package tablet
 
 import (
 	"container/list"
+	"time"
 
 	"velmora.example/roadside.git/internal/chunk"
 	"velmora.example/roadside.git/internal/title"
@@ -28,6 +29,8 @@ type holding struct {
 	cameAs chunk.ID
 	keptAs Source
 	view   uint64
+	// took is how long they took to come over cellular, or 0.
+	took time.Duration
 }
 
 // add stores a verified chunk, unpinned, unless it is there already.
@@ -44,11 +47,16 @@ func (h *holdings) add(c title.Chunk, b []byte) (*holding, error) {
 	if err != nil {
 		return nil, err
 	}
+	return h.count(c), nil
+}
+
+// count takes in a chunk that is on the shelf.
+func (h *holdings) count(c title.Chunk) *holding {
 	held := &holding{Chunk: c}
 	held.loose = h.loose.PushBack(held)
 	h.chunks[c.Hash] = held
 	h.stored += int64(c.Size)
-	return held, nil
+	return held
 }
 
 // reserve takes or, with a negative count, gives back room for bytes that are not yet a chunk.

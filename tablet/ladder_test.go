@@ -6,13 +6,14 @@ import (
 	"net/http"
 	"os"
 	"path/filepath"
+	"slices"
 	"testing"
-	"time"
 
 	"github.com/stretchr/testify/require"
 
 	"velmora.example/roadside.git/internal/apapi"
 	"velmora.example/roadside.git/internal/publish"
+	"velmora.example/roadside.git/internal/title"
 )
 
 // ladder publishes "film" in three rungs, each half the size of the one before. The smallest is
@@ -35,6 +36,17 @@ func (w *world) ladder(chunks int, seconds float64) *publish.Package {
 	p, err := publish.ReadHLS(w.Context(), "film", dir, nil)
 	require.NoError(w, err)
 	return w.publish(p)
+}
+
+// sendOnly makes the origin leave requests for all other chunks unanswered.
+func (w *world) sendOnly(chunks []title.Chunk) {
+	w.tamper = func(_ http.ResponseWriter, r *http.Request) bool {
+		if slices.ContainsFunc(chunks, func(c title.Chunk) bool { return c.Hash.String() == r.PathValue("hash") }) {
+			return false
+		}
+		<-r.Context().Done()
+		return true
+	}
 }
 
 // playLadder plays a film of w.ladder through, checks each chunk against its rung, and gives the rungs.
@@ -71,18 +83,7 @@ func TestLadderStepsDownWhereOnlyItsSmallestRungComes(t *testing.T) {
 	w := newWorld(t)
 	film := w.ladder(3, 0.5)
 	smallest := film.Manifest.Tracks[0]
-	w.tamper = func(rw http.ResponseWriter, r *http.Request) bool {
-		for _, c := range smallest.Chunks {
-			if c.Hash.String() == r.PathValue("hash") {
-				return false
-			}
-		}
-		select {
-		case <-r.Context().Done():
-		case <-time.After(longEnough):
-		}
-		return true
-	}
+	w.sendOnly(smallest.Chunks)
 	r := w.rider(withCellular(w))
 	require.Equal(t, []int{2, 2, 2}, r.playLadder(film))
 	r.locked(func() {

@@ -125,7 +125,7 @@ func (s *stream) keep(g *get) {
 	held.cameAs, held.view = g.Request.Chunk, s.view.id
 	held.keptAs = Kept
 	if g.Cellular {
-		held.keptAs = KeptCellular
+		held.keptAs, held.took = KeptCellular, time.Since(g.sent)
 	}
 	if !s.stopped {
 		s.pin(g.part(), held)

@@ -176,6 +176,7 @@ func (t *Tablet) follow(record *placement.Record) {
 		return
 	}
 	t.record = record
+	t.savePlacement()
 	t.lookAgain()
 }
 

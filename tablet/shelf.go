@@ -4,8 +4,12 @@ import (
 	"errors"
 	"io/fs"
 	"log/slog"
+	"maps"
+	"math"
 	"os"
 	"path/filepath"
+	"slices"
+	"strings"
 	"sync"
 
 	"velmora.example/roadside.git/internal/title"
@@ -62,23 +66,79 @@ func (s *memoryShelf) remove(hash title.Hash) {
 	}
 }
 
-// diskShelf keeps a file for each chunk. Nothing is synced, since a restarted tablet starts empty,
-// and every read is verified.
+// diskShelf keeps a file for each chunk, named by its hash. Nothing is synced, since every read is
+// verified, and a chunk that a power cut spoils can be fetched again.
 type diskShelf string
 
 const spoolSuffix = ".chunk"
 
-func openDiskShelf(dir string) (diskShelf, error) {
-	if err := os.MkdirAll(dir, 0o700); err != nil {
-		return "", err
-	}
-	left, err := fs.Glob(os.DirFS(dir), "*"+spoolSuffix)
-	for _, name := range left {
-		if hash, err := title.ParseHash(name[:len(name)-len(spoolSuffix)]); err == nil {
-			diskShelf(dir).remove(hash)
+// spooledFile is a file in the spool, by its name without the suffix.
+type spooledFile struct {
+	stem string
+	fs.FileInfo
+}
+
+// spooled lists the files that have a suffix, oldest first.
+func spooled(dir, suffix string) (files []spooledFile, err error) {
+	entries, err := os.ReadDir(dir)
+	for _, entry := range entries {
+		stem, fits := strings.CutSuffix(entry.Name(), suffix)
+		info, unreadable := entry.Info()
+		if fits && unreadable == nil {
+			files = append(files, spooledFile{stem, info})
 		}
 	}
-	return diskShelf(dir), err
+	slices.SortFunc(files, func(a, b spooledFile) int { return a.ModTime().Compare(b.ModTime()) })
+	return files, err
+}
+
+// openSpool takes up what the tablet had when it last ran.
+func (t *Tablet) openSpool() error {
+	dir := t.cfg.Spool
+	err := os.MkdirAll(dir, 0o700)
+	if err != nil {
+		return err
+	}
+	files, err := spooled(dir, spoolSuffix)
+	if err != nil {
+		return err
+	}
+	t.held.shelf = diskShelf(dir)
+	for _, file := range files {
+		hash, err := title.ParseHash(file.stem)
+		if err == nil {
+			t.unchecked = append(t.unchecked, t.held.count(title.Chunk{Hash: hash, Size: int32(min(file.Size(), math.MaxInt32))}))
+		}
+	}
+	t.held.makeRoom(0)
+	t.recallRevocations()
+	t.recallPlacement()
+	return t.names.recall()
+}
+
+// checkSpool finds the chunks that a power cut has spoilt, newest first, before a player needs them.
+func (t *Tablet) checkSpool() {
+	for _, held := range slices.Backward(t.unchecked) {
+		if t.life.Err() != nil {
+			return
+		}
+		_, err := t.held.shelf.get(held.Chunk)
+		t.mu.Lock()
+		if err != nil && t.held.chunks[held.Hash] == held {
+			t.held.remove(held)
+			t.restartStreamsOn(held)
+		}
+		t.mu.Unlock()
+	}
+}
+
+// restartStreamsOn starts again the streams that count on a chunk which is gone.
+func (t *Tablet) restartStreamsOn(gone *holding) {
+	for _, s := range slices.Clone(t.streams) {
+		if slices.Contains(slices.Collect(maps.Values(s.pinned)), gone) {
+			s.restart()
+		}
+	}
 }
 
 func (s diskShelf) path(hash title.Hash) string {

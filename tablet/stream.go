@@ -34,6 +34,9 @@ type stream struct {
 	// The player needs chunk next at the time due, and has gone if it doesn't ask by idle.
 	first, next int32
 	due, idle   float64
+	// moved is when the player last had a chunk. Since then it may have paused, and resumed.
+	moved           float64
+	paused, resumed bool
 
 	pinned  map[fetch.Part]*holding
 	pieces  map[fetch.Part]piece
@@ -210,33 +213,6 @@ func (s *stream) step() {
 	}
 	wake := min(orders.Wake, max(s.idle, now+1))
 	s.timer.Reset(seconds(wake - now))
-}
-
-// notePause holds the clock back while the player doesn't ask for a chunk that is due. Otherwise a
-// paused title would go on downloading over cellular.
-func (s *stream) notePause() {
-	if now := s.view.tablet.now(); now > s.due+pausedAfter && s.feed.waiting[s.next] == 0 {
-		s.due = now
-		s.fetch.Playing(s.next, s.due)
-	}
-}
-
-// hurry makes the next chunk due within the player's patience.
-func (s *stream) hurry(patience time.Duration) {
-	if limit := s.view.tablet.now() + patience.Seconds(); s.due > limit {
-		s.due = limit
-		s.advance(s.next)
-	}
-}
-
-// played moves on from the next chunk, which the player has been given.
-func (s *stream) played(waited, eager bool) {
-	now := s.view.tablet.now()
-	if waited && now > s.due || eager && s.next == s.first {
-		s.due = now
-	}
-	s.feed.trouble = nil
-	s.advance(s.next + 1)
 }
 
 func (s *stream) advance(to int32) {

@@ -36,6 +36,9 @@ type Tablet struct {
 	hangUp  func()
 	started time.Time
 	run     uint64 // names this tablet in a history
+	names   names
+	// unchecked are the chunks that were in the spool at the start.
+	unchecked []*holding
 
 	// life ends when Run returns, which waits for the tasks.
 	life  context.Context //nolint:containedctx // views outlive the calls that open them
@@ -72,12 +75,12 @@ func New(cfg Config) (*Tablet, error) {
 	}
 	t := &Tablet{cfg: cfg, started: time.Now(), run: rand.Uint64(), trip: fetch.NewTrip()}
 	t.held = holdings{shelf: &cfg.Shared.chunks, capacity: t.capacity(), chunks: map[title.Hash]*holding{}}
+	t.names.tablet = t
 	if cfg.Spool != "" {
-		var err error
-		if t.held.shelf, err = openDiskShelf(cfg.Spool); err != nil {
+		err := t.openSpool()
+		if err != nil {
 			return nil, err
 		}
-		t.recallRevocations()
 	}
 	if len(cfg.Origins) > 0 && cfg.Physics.CellularLinkMbps > 0 {
 		t.origin = originapi.New(cfg.Origins, cfg.Bundle, originapi.Options{Dial: cfg.Cellular.Dial})
@@ -92,8 +95,9 @@ func New(cfg Config) (*Tablet, error) {
 }
 
 // Run follows the Locator until ctx ends. Then it ends all views, waits for their transfers to
-// stop, and deletes what the tablet holds. Call it once.
+// stop, and gives up what it holds in memory. Call it once.
 func (t *Tablet) Run(ctx context.Context) error {
+	t.tasks.Go(t.checkSpool)
 	t.cfg.Locator.Locate(ctx, t.visit)
 	<-ctx.Done()
 
@@ -105,7 +109,9 @@ func (t *Tablet) Run(ctx context.Context) error {
 
 	t.mu.Lock()
 	defer t.mu.Unlock()
-	t.held.clear()
+	if t.cfg.Spool == "" {
+		t.held.clear()
+	}
 	if t.origin != nil {
 		t.hangUp()
 	}

@@ -29,6 +29,7 @@ type View struct {
 	main    *feed
 	changed signal
 	closed  bool
+	steered bool
 }
 
 // Open begins a view of the title's newest version, whose first chunk is due the start-up time
@@ -64,13 +65,19 @@ func (t *Tablet) open(ctx context.Context, name string, label int32) (*View, err
 	if err != nil {
 		return nil, err
 	}
+	v := t.newView(e, label)
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	t.note(history.Event{Kind: history.Began, View: v.id, Title: e.Name, Version: e.Version, Took: time.Since(began).Seconds()})
+	return v, nil
+}
+
+func (t *Tablet) newView(e *edition, label int32) *View {
 	t.mu.Lock()
 	defer t.mu.Unlock()
 	t.views++
 	t.held.capacity = t.capacity() // a disk that was full may have room again
-	v := &View{tablet: t, edition: e, id: t.views, label: label}
-	t.note(history.Event{Kind: history.Began, View: v.id, Title: e.Name, Version: e.Version, Took: time.Since(began).Seconds()})
-	return v, nil
+	return &View{tablet: t, edition: e, id: t.views, label: label}
 }
 
 // Version gives the version of the title that the view plays.
@@ -83,7 +90,11 @@ func (v *View) Version() uint64 { return v.edition.Version }
 // ask for each chunk as soon as you have the one before: the tablet answers when it has settled on a
 // rung, which is ahead of the time at which the chunk is due.
 func (v *View) Play(ctx context.Context, index int32) ([]byte, Handover, error) {
-	return v.main.play(ctx, index, 0)
+	b, part, err := v.main.play(ctx, index, pace{})
+	if err != nil {
+		return nil, Handover{}, err
+	}
+	return b, v.main.handover(part), nil
 }
 
 // Chunk is Play for a caller that wants only the bytes.

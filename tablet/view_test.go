@@ -100,7 +100,7 @@ func TestPausedViewStopsUsingCellular(t *testing.T) {
 	w := newWorld(t)
 	film := w.film(100, 0.1)
 	r := w.rider(withCellular(w), func(c *Config) { c.Physics.StartupS = 0.1 })
-	v := r.watch(0)
+	v := r.goTo(w.ap(&fakeAP{})).goTo(nil).watch(0)
 	r.play(v, film, 0, 2)
 	s, pausedAt := v.main.stream, r.now()
 	r.until(func() bool { return s.due > pausedAt+4 })

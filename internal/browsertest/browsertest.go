@@ -33,6 +33,12 @@ type Browser struct {
 // Start starts Chromium, which must be on PATH.
 func Start(t testing.TB, options ...chromedp.ExecAllocatorOption) *Browser {
 	t.Helper()
+	return StartFor(t, patience, options...)
+}
+
+// StartFor is Start for a test that may take as long as limit.
+func StartFor(t testing.TB, limit time.Duration, options ...chromedp.ExecAllocatorOption) *Browser {
+	t.Helper()
 	path, err := exec.LookPath("chromium")
 	require.NoError(t, err, "this test needs Chromium")
 	options = slices.Concat(chromedp.DefaultExecAllocatorOptions[:], []chromedp.ExecAllocatorOption{
@@ -40,7 +46,7 @@ func Start(t testing.TB, options ...chromedp.ExecAllocatorOption) *Browser {
 		chromedp.Flag("disable-component-update", true), chromedp.Flag("disable-quic", true),
 		chromedp.Flag("autoplay-policy", "no-user-gesture-required"),
 	}, options)
-	ctx, stopTimer := context.WithTimeout(context.Background(), patience)
+	ctx, stopTimer := context.WithTimeout(context.Background(), limit)
 	ctx, stopChromium := chromedp.NewExecAllocator(ctx, options...)
 	ctx, closeTab := chromedp.NewContext(ctx)
 	b := &Browser{t: t, ctx: ctx}

@@ -133,7 +133,7 @@ func printLadders(w io.Writer, ladders []title.Ladder) {
 			share := float64(r.Bytes) / float64(ladders[0][0].Bytes)
 			fmt.Fprintf(table, "    %s\t%s\t%s\t%.2f", r.Playlist, r.Resolution, humanize.Bytes(uint64(r.Bytes)), share)
 			if r.Obstacle != "" {
-				fmt.Fprintf(table, "\tcan't be mixed with %s: other %s", ladder[0].Playlist, r.Obstacle)
+				fmt.Fprintf(table, "\tother %s than %s", r.Obstacle, ladder[0].Playlist)
 			}
 			fmt.Fprintln(table)
 		}

@@ -20,6 +20,8 @@ type fallback struct {
 	// received is what the get has brought. It had brought checkedBytes at the time checked, at the rate before that.
 	received, checkedBytes int64
 	checked, rate          float64
+	// rung is the last that was fetched while the view was alone.
+	rung int
 }
 
 var noPart = Part{Index: -1}
@@ -84,6 +86,13 @@ func (v *View) stepCellular(now float64) {
 	}
 	if v.cfg.CellularRate <= 0 || i == v.track.Count {
 		return
+	}
+	if v.Alone(now) {
+		v.stepAlone(now, i)
+		return
+	}
+	if !v.trip.inRange && v.cfg.Policy == Full {
+		v.wakeBy(now, v.aloneFrom())
 	}
 	const furthest = 60
 	call := math.Inf(1)
@@ -208,7 +217,7 @@ func (v *View) watchCellular(now float64) {
 	f, end := &v.fallback, v.cellularEnd(now)
 	v.wakeBy(now, f.checked+watchEvery)
 	instead := now + cellularRoundTrip + v.rest(Part{p.Index, v.lowest()})/f.rate
-	if now >= f.started+watchEvery && end > v.due(p.Index) && instead+cellularMargin < end {
+	if now >= f.started+watchEvery && end > v.due(p.Index) && instead+cellularMargin < end && !v.ridesOut(now, p) {
 		v.cancel(func(g *get) bool { return g.cellular })
 	}
 }

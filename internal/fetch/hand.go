@@ -27,6 +27,18 @@ func (v *View) HandBy(index int32) float64 {
 	return v.due(index) - v.track.Seconds - margin
 }
 
+// HandFrom gives the time from which a player that fetches as far ahead as it can may have a chunk.
+// Such a player waits patience seconds for an answer, so each chunk takes only so much off its lead.
+// It may get ahead as far as the chunks in hand can bring it back before it asks for one that is not.
+func (v *View) HandFrom(now float64, index int32, patience float64) float64 {
+	end := v.firstOutside(v.rungs[0].have, index)
+	if v.Alone(now) || end == v.track.Count {
+		return math.Inf(-1)
+	}
+	following := float64(max(end-index-1, 0))
+	return v.HandBy(index) - following*max(patience-v.track.Seconds, 0)
+}
+
 // Hand chooses the rung in which the player gets a chunk. It reports false if there is none yet. A
 // view's first chunk waits until it is due for a better rung that is on its way.
 func (v *View) Hand(now float64, index int32) (rung int, ok bool) {

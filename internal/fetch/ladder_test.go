@@ -94,7 +94,7 @@ func TestCellularThatFallsCostsPictureAndNoStall(t *testing.T) {
 		return config.CellularRate
 	})
 	require.Zero(t, stalled)
-	require.GreaterOrEqual(t, rungs[25], 1)
+	require.GreaterOrEqual(t, rungs[37], 1)
 	require.Zero(t, rungs[55], "the picture comes back")
 }
 
@@ -115,7 +115,7 @@ func TestHandsOverTheWholeRungThatLosesLeast(t *testing.T) {
 }
 
 func TestTimesItsFallbackByTheCellularThatItHasMeasured(t *testing.T) {
-	v := fetch.NewView(config, fetch.NewTrip(), 0, []*chunk.Track{track}, 0)
+	v := fetch.NewView(config, justLeft(), 0, []*chunk.Track{track}, 0)
 	first := v.Step(0).Gets[0]
 	v.Ended(8, first.ID, size, fetch.Whole)
 	for i := range int32(10) {

@@ -1,6 +1,10 @@
 package fetch
 
-import "velmora.example/roadside.git/internal/flow"
+import (
+	"math"
+
+	"velmora.example/roadside.git/internal/flow"
+)
 
 // Trip is what a tablet knows of its own journey. It outlives views.
 type Trip struct {
@@ -10,6 +14,8 @@ type Trip struct {
 	inRange              bool
 	contacts             int // changes with every Enter and Leave
 	entries              int
+	// lastMet is the last time at which an access point was known to be in range.
+	lastMet float64
 
 	route []int32
 	modem modem
@@ -21,13 +27,14 @@ type Trip struct {
 
 // NewTrip returns a trip that has met no access point.
 func NewTrip() *Trip {
-	return &Trip{ap: flow.None, from: flow.None, before: flow.None, pace: 1, lately: 1}
+	return &Trip{ap: flow.None, from: flow.None, before: flow.None, pace: 1, lately: 1, lastMet: math.Inf(-1)}
 }
 
 // Enter reports that the tablet has joined an access point. If the caller learns which one only
 // from the answer to a Look, it passes flow.None here and calls Identify then.
 func (t *Trip) Enter(now float64, ap int32) {
 	const rejoinWithin = 10
+	t.lastMet = now
 	if ap != flow.None && ap == t.ap && now < t.entered+rejoinWithin && (len(t.route) == 0 || t.route[0] != ap) {
 		t.inRange = true
 		t.contacts++

@@ -157,6 +157,27 @@ const (
 	leastEarlyRate = 0.3
 )
 
+// With no access point. journal/players.md says how these were chosen.
+const (
+	// A view is alone after this long out of range. Sooner pays for cellular between two access points.
+	// With one rung the cushion costs the full picture's bytes, so that waits out the crossing of a power cut.
+	aloneAfter        = 30.0
+	aloneAfterOneRung = 300.0
+	// It then reads aloneLeast ahead, and a second more with each second, up to a stock player's minute.
+	aloneLeast = 12.0
+	aloneMost  = 60.0
+	// A rung's load is the share of the link that it needs. The gap between these two keeps the rung steady.
+	stepUpLoad = 0.85
+	stayLoad   = 0.95
+	// Each spendOver of cushion beyond keptCushion allows a load of 1 more, up to mostLoad, at which a
+	// chunk still comes within a player's time limit.
+	keptCushion = 12.0
+	spendOver   = 20.0
+	mostLoad    = 1.75
+	// A get that is too slow is given up only rideOutLead before it is due: time for the lowest rung on a poor link.
+	rideOutLead = 6.0
+)
+
 // The peers' BOLA, fitted like ours. It takes the lowest rung up to a buffer of bolaLow and the highest
 // from bolaFull, and starts cellular bolaCushion sooner than it must.
 const (

@@ -136,10 +136,7 @@ func (v *View) Ended(now float64, id GetID, bytes int64, outcome Outcome) {
 	v.gets = slices.Delete(v.gets, at, at+1)
 	size := v.size(g.Part)
 	if g.cellular {
-		v.trip.modem.measure(bytes, now-v.fallback.started)
-		if g.cancelled && v.fallback.checkedBytes > 0 { // It may have been given up because the link has just slowed.
-			v.trip.modem.rate = min(v.trip.modem.rate, v.fallback.rate)
-		}
+		v.measureCellular(now, g, bytes, outcome)
 		v.fallback.ended(now, g, outcome)
 	} else {
 		v.asked.Remove(g.Index)
@@ -165,6 +162,9 @@ func (v *View) Ended(now float64, id GetID, bytes int64, outcome Outcome) {
 // Step decides what to fetch. The result is valid until the next Step.
 func (v *View) Step(now float64) *Orders {
 	v.pending.Wake = math.Inf(1)
+	if v.trip.inRange {
+		v.trip.lastMet = now
+	}
 	v.stepRadio(now)
 	v.stepCellular(now)
 	v.out, v.pending = v.pending, Orders{

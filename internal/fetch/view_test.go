@@ -149,8 +149,16 @@ func TestStagesEachChunkAtOneAccessPointAhead(t *testing.T) {
 	}
 }
 
+// justLeft is a trip between two access points.
+func justLeft() *fetch.Trip {
+	trip := fetch.NewTrip()
+	trip.Enter(0, 0)
+	trip.Leave()
+	return trip
+}
+
 func TestFallsBackInTimeAndNoSooner(t *testing.T) {
-	v := fetch.NewView(config, fetch.NewTrip(), 0, []*chunk.Track{track}, 0)
+	v := fetch.NewView(config, justLeft(), 0, []*chunk.Track{track}, 0)
 	for i := range int32(5) {
 		v.Holds(fetch.Part{Index: i})
 	}

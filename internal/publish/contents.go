@@ -10,8 +10,8 @@ import (
 	"slices"
 	"strconv"
 
+	"velmora.example/roadside.git/internal/container"
 	"velmora.example/roadside.git/internal/hls"
-	"velmora.example/roadside.git/internal/publish/container"
 	"velmora.example/roadside.git/internal/title"
 )
 

@@ -7,8 +7,8 @@ import (
 	"slices"
 	"strings"
 
+	"velmora.example/roadside.git/internal/container"
 	"velmora.example/roadside.git/internal/hls"
-	"velmora.example/roadside.git/internal/publish/container"
 )
 
 // How far times may disagree, in seconds.

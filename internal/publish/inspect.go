@@ -1,15 +1,14 @@
 package publish
 
 import (
-	"bytes"
 	"context"
 	"crypto/aes"
 	"crypto/cipher"
 	"errors"
 	"fmt"
 
+	"velmora.example/roadside.git/internal/container"
 	"velmora.example/roadside.git/internal/hls"
-	"velmora.example/roadside.git/internal/publish/container"
 )
 
 // inspection looks into each part of a package as a player would, with its key and init section.
@@ -97,13 +96,11 @@ func (n *inspection) decrypt(b []byte, key hls.Key, sequence uint64) ([]byte, er
 	case key.Path == "":
 		return nil, errKeyElsewhere
 	}
-	plain := make([]byte, len(b))
-	cipher.NewCBCDecrypter(n.keys[key.Path], key.IVFor(sequence)).CryptBlocks(plain, b)
-	padding := int(plain[len(plain)-1])
-	if padding < 1 || padding > aes.BlockSize || !bytes.HasSuffix(plain, bytes.Repeat([]byte{byte(padding)}, padding)) {
+	plain, ok := hls.Decrypt(b, n.keys[key.Path], key.IVFor(sequence))
+	if !ok {
 		return nil, fmt.Errorf("it is cut short, or %s is not its key", key.Path)
 	}
-	return plain[:len(plain)-padding], nil
+	return plain, nil
 }
 
 // segment checks the bytes of one segment. It is safe for concurrent use.

@@ -3,6 +3,7 @@ package title
 import (
 	"cmp"
 	"encoding/binary"
+	"fmt"
 	"path"
 	"slices"
 	"strings"
@@ -29,6 +30,8 @@ type Rung struct {
 	// Mix is the position in the ladder of the first rung that this one can be mixed with. Under
 	// one rung's playlist, a player may be given any chunk from any rung with the same Mix.
 	Mix int `json:"mix"`
+	// Coding is the same for rungs that have the same kinds of picture and sound in their chunks.
+	Coding string `json:"-"`
 	// Obstacle says why Mix is not 0.
 	Obstacle Obstacle `json:"obstacle,omitempty"`
 }
@@ -60,6 +63,7 @@ func (m *Manifest) Ladders() []Ladder {
 	for i, set := range aligned {
 		for _, r := range set {
 			r.Mix = slices.IndexFunc(set, func(other rendition) bool { return other.decoding == r.decoding })
+			r.Coding = fmt.Sprint(r.decoding.codecs, " ", r.decoding.separateSound)
 			r.Obstacle = r.decoding.obstacle(set[0].decoding)
 			ladders[i] = append(ladders[i], r.Rung)
 		}
@@ -94,7 +98,7 @@ func (d decoding) obstacle(other decoding) Obstacle {
 
 // videoRenditions lists the entry playlist's variants that have a picture, largest first.
 func (m *Manifest) videoRenditions() (found []rendition) {
-	top := m.playlist(m.Entry)
+	top := m.Playlist(m.Entry)
 	if top == nil {
 		return nil
 	}
@@ -108,7 +112,7 @@ func (m *Manifest) videoRenditions() (found []rendition) {
 		if v.Role != hls.Variant || track < 0 || repeated {
 			continue
 		}
-		media := m.playlist(v.Path)
+		media := m.Playlist(v.Path)
 		if media == nil || len(media.Segments) != len(m.Tracks[track].Chunks) || isSoundAlone(top, v, media) {
 			continue
 		}
@@ -120,9 +124,9 @@ func (m *Manifest) videoRenditions() (found []rendition) {
 	return found
 }
 
-// playlist gives nil for one that can't be read.
-func (m *Manifest) playlist(name string) *hls.Playlist {
-	text, inline := m.inlineRange(hls.Range{Ref: hls.Ref{Path: name}, Size: hls.WholeFile})
+// Playlist parses one of the package's playlists. It gives nil for one that can't be read.
+func (m *Manifest) Playlist(name string) *hls.Playlist {
+	text, inline := m.Inline(hls.Range{Ref: hls.Ref{Path: name}, Size: hls.WholeFile})
 	p, err := hls.Parse(name, text)
 	if !inline || err != nil {
 		return nil
@@ -196,15 +200,15 @@ func (m *Manifest) keysAndInits(media *hls.Playlist) (keys, inits Hash) {
 
 // identity hashes a stretch of a file if the manifest holds its bytes, and otherwise where it is.
 func (m *Manifest) identity(r hls.Range) Hash {
-	if b, inline := m.inlineRange(r); inline {
+	if b, inline := m.Inline(r); inline {
 		return Sum(b)
 	}
 	where := binary.BigEndian.AppendUint64([]byte(cmp.Or(r.Path, r.URI)), uint64(r.Offset))
 	return Sum(binary.BigEndian.AppendUint64(where, uint64(r.Size)))
 }
 
-// inlineRange gives a stretch of a file, if one inline part holds all of it.
-func (m *Manifest) inlineRange(r hls.Range) (b []byte, inline bool) {
+// Inline gives a stretch of a file, if one inline part holds all of it.
+func (m *Manifest) Inline(r hls.Range) (b []byte, inline bool) {
 	file := m.File(r.Path)
 	if file == nil || r.Size == hls.WholeFile && len(file.Parts) != 1 {
 		return nil, false

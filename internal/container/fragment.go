@@ -11,6 +11,7 @@ const (
 	hasDescription     = 0x2
 	hasDefaultDuration = 0x8
 	hasDefaultSize     = 0x10
+	hasDefaultFlags    = 0x20
 	baseIsMoof         = 0x20000
 
 	hasDataOffset  = 0x1
@@ -66,19 +67,35 @@ func inspectFragments(b []byte, init Init) (Facts, error) {
 	return r.facts, nil
 }
 
-func (r *fragments) readTrack(traf []byte, moofAt int, first bool) error {
-	header := fullBox(find(traf, "tfhd"))
-	id := header.next(4)
-	t, known := r.tracks[id]
+// trackHeader is a tfhd box, and its track with the defaults that the box gives.
+type trackHeader struct {
+	track
+	id, flags uint64
+}
+
+func readTrackHeader(traf []byte, tracks map[uint64]track) (trackHeader, error) {
+	f := fullBox(find(traf, "tfhd"))
+	id := f.next(4)
+	t, known := tracks[id]
 	if !known {
-		return fmt.Errorf("it has track %d, which its init section lacks", id)
+		return trackHeader{}, fmt.Errorf("it has track %d, which its init section lacks", id)
 	}
-	if header.flags&hasBaseOffset != 0 {
-		header.next(8)
+	if f.flags&hasBaseOffset != 0 {
+		f.next(8)
 	}
-	header.optional(hasDescription, 0)
-	t.defaults.duration = header.optional(hasDefaultDuration, t.defaults.duration)
-	t.defaults.size = header.optional(hasDefaultSize, t.defaults.size)
+	f.optional(hasDescription, 0)
+	t.defaults.duration = f.optional(hasDefaultDuration, t.defaults.duration)
+	t.defaults.size = f.optional(hasDefaultSize, t.defaults.size)
+	t.defaults.flags = f.optional(hasDefaultFlags, t.defaults.flags)
+	return trackHeader{t, id, f.flags}, nil
+}
+
+func (r *fragments) readTrack(traf []byte, moofAt int, first bool) error {
+	header, err := readTrackHeader(traf, r.tracks)
+	if err != nil {
+		return err
+	}
+	t, id := header.track, header.id
 	// Otherwise offsets count from somewhere that the segment alone doesn't show.
 	locatable := header.flags&hasBaseOffset == 0 && (first || header.flags&baseIsMoof != 0)
 
@@ -113,14 +130,16 @@ func readRun(trun []byte, defaults sample, segmentBytes int) (offset int, sample
 	f := fullBox(trun)
 	count := f.next(4)
 	offset = int(int32(f.optional(hasDataOffset, 0)))
-	f.optional(hasFirstFlags, 0)
+	flags := f.optional(hasFirstFlags, defaults.flags)
 	if count > uint64(segmentBytes) {
 		return 0, nil, errShortBox
 	}
 	for range count {
-		samples = append(samples, sample{duration: f.optional(hasDuration, defaults.duration), size: f.optional(hasSize, defaults.size)})
-		f.optional(hasSampleFlags, 0)
-		f.optional(hasTimeOffset, 0)
+		samples = append(samples, sample{
+			duration: f.optional(hasDuration, defaults.duration), size: f.optional(hasSize, defaults.size),
+			flags: f.optional(hasSampleFlags, flags), timeOffset: f.optional(hasTimeOffset, 0),
+		})
+		flags = defaults.flags
 		if f.short {
 			return 0, nil, errShortBox
 		}

@@ -22,9 +22,13 @@ type track struct {
 	// lengthBytes is the size of the length before each NAL unit, or 0 if samples aren't made of those.
 	lengthBytes int
 	defaults    sample
+	// edits is the edit list, and setup what a decoder is told before the first sample. If a key frame
+	// can tell it that instead, parameterSets are what it has to carry.
+	edits, setup  string
+	parameterSets [][]byte
 }
 
-type sample struct{ duration, size uint64 }
+type sample struct{ duration, size, flags, timeOffset uint64 }
 
 // Sealed stands for an init section that can't be read without a key from elsewhere.
 var Sealed = Init{Format: Unknown}
@@ -55,6 +59,7 @@ func readMovie(moov []byte) (Init, error) {
 		if t.timescale == 0 || t.coding == "" {
 			return init, fmt.Errorf("it doesn't say how track %d is timed and coded", id)
 		}
+		t.edits = string(find(trak, "edts"))
 		init.tracks[id] = t
 		init.PictureSetup += setup
 	}
@@ -70,7 +75,7 @@ func readMovie(moov []byte) (Init, error) {
 		id := f.next(4)
 		f.next(4) // the sample description
 		if t, known := init.tracks[id]; known {
-			t.defaults = sample{duration: f.next(4), size: f.next(4)}
+			t.defaults = sample{duration: f.next(4), size: f.next(4), flags: f.next(4)}
 			init.tracks[id] = t
 		}
 	}
@@ -99,6 +104,15 @@ func readTrack(mdia []byte) (t track, pictureSetup string) {
 	}
 	if len(setup) > lengthAt {
 		t.lengthBytes = int(setup[lengthAt]&3) + 1
+	}
+	t.setup = string(find(mdia, "minf", "stbl", "stsd"))
+	switch {
+	case len(entries) > 1:
+	case t.lengthBytes > 1: // One byte may be too short for a set's length.
+		t.parameterSets = t.readParameterSets(setup)
+	case t.coding == "mp4a": // The rest gives its bit rate, and its kind, which the playlist names too.
+		const channelsAndRate = 28
+		t.setup = string(entries[0].body[:min(channelsAndRate, len(entries[0].body))])
 	}
 	if len(entries) == 1 && (t.coding == "avc1" || t.coding == "hvc1") {
 		pictureSetup = string(setup)

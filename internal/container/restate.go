@@ -1,0 +1,219 @@
+package container
+
+import (
+	"encoding/binary"
+	"errors"
+	"maps"
+	"slices"
+)
+
+// Interchangeable reports whether segments of either init section can play under the other, once
+// they have been through Restate.
+func (i Init) Interchangeable(other Init) bool {
+	return i.Format == MP4 && other.Format == MP4 && maps.EqualFunc(i.tracks, other.tracks, func(a, b track) bool {
+		sameSetup := a.setup == b.setup || len(a.parameterSets) > 0 && len(b.parameterSets) > 0
+		return a.coding == b.coding && a.timescale == b.timescale && a.lengthBytes == b.lengthBytes && a.edits == b.edits && sameSetup
+	})
+}
+
+// Restate writes an MP4 segment again so that it says for itself what its init section says of it.
+// Each key frame gets the picture's parameter sets, as in MPEG-TS, and each sample its own figures.
+// The coded pictures and sound stay as they are.
+func (i Init) Restate(segment []byte) ([]byte, error) {
+	boxes, err := readBoxes(segment)
+	if err != nil {
+		return nil, err
+	}
+	out := make([]byte, 0, len(segment)+len(segment)/16)
+	for _, x := range boxes {
+		switch x.name {
+		case "moof":
+			out, err = i.appendFragment(out, x, segment)
+		case "mdat", "sidx", "ssix": // Their offsets no longer hold.
+		default:
+			out = appendBox(out, x.name, x.body)
+		}
+		if err != nil {
+			return nil, err
+		}
+	}
+	return out, nil
+}
+
+// A run is one track's samples in one fragment.
+type run struct {
+	track   uint64
+	version uint64
+	samples []sample
+	data    []byte
+	// others are the track fragment's other boxes, such as its time.
+	others []byte
+}
+
+func (i Init) appendFragment(out []byte, moof box, segment []byte) ([]byte, error) {
+	var runs []run
+	end := moof.at
+	for _, traf := range all(moof.body, "traf") {
+		r, next, err := i.readSamples(traf, segment, moof.at, end)
+		if err != nil {
+			return nil, err
+		}
+		runs, end = append(runs, r), next
+	}
+	header := appendBox(nil, "mfhd", find(moof.body, "mfhd"))
+	// The offsets count from the start of the moof box, whose size doesn't depend on them.
+	size := len(appendMoof(nil, header, runs, 0))
+	out = appendMoof(out, header, runs, size+boxHead)
+	var data [][]byte
+	for _, r := range runs {
+		data = append(data, r.data)
+	}
+	return appendBox(out, "mdat", data...), nil
+}
+
+// readSamples reads a traf box whose data, unless it says otherwise, begins at base. It gives where that ends.
+func (i Init) readSamples(traf, segment []byte, moofAt, base int) (r run, end int, err error) {
+	header, err := readTrackHeader(traf, i.tracks)
+	if err != nil {
+		return r, 0, err
+	}
+	if header.flags&hasBaseOffset != 0 {
+		return r, 0, errors.New("its samples are addressed from outside it")
+	}
+	if header.flags&baseIsMoof != 0 {
+		base = moofAt
+	}
+	r.track, end = header.id, base
+	boxes, err := readBoxes(traf)
+	if err != nil {
+		return r, 0, err
+	}
+	for _, x := range boxes {
+		if x.name != "trun" {
+			if x.name != "tfhd" {
+				r.others = appendBox(r.others, x.name, x.body)
+			}
+			continue
+		}
+		offset, samples, err := readRun(x.body, header.defaults, len(segment))
+		if err != nil {
+			return r, 0, err
+		}
+		f := fullBox(x.body)
+		r.version = max(r.version, f.version)
+		if f.flags&hasDataOffset != 0 {
+			end = base + offset
+		}
+		for _, s := range samples {
+			if end < 0 || uint64(end)+s.size > uint64(len(segment)) {
+				return r, 0, errShortBox
+			}
+			before := len(r.data)
+			r.data = header.appendSample(r.data, segment[end:][:s.size])
+			end += int(s.size)
+			s.size = uint64(len(r.data) - before)
+			r.samples = append(r.samples, s)
+		}
+	}
+	return r, end, nil
+}
+
+// appendSample puts the parameter sets into a key frame, after its delimiter if it has one.
+func (t track) appendSample(out, sample []byte) []byte {
+	if len(t.parameterSets) == 0 {
+		return append(out, sample...)
+	}
+	at, key := 0, false
+	for f := (fields{rest: sample}); len(f.rest) > t.lengthBytes; {
+		size := f.next(t.lengthBytes)
+		delimiter, starts := t.unitKind(f.rest[0])
+		f.rest = from(f.rest, int(size))
+		if delimiter {
+			at = len(sample) - len(f.rest)
+		}
+		key = key || starts
+	}
+	out = append(out, sample[:at]...)
+	for _, set := range t.parameterSets {
+		if key {
+			length := binary.BigEndian.AppendUint32(nil, uint32(len(set)))
+			out = append(append(out, length[4-t.lengthBytes:]...), set...)
+		}
+	}
+	return append(out, sample[at:]...)
+}
+
+// unitKind reads the first byte of a NAL unit (H.264 table 7-1, H.265 table 7-1).
+func (t track) unitKind(first byte) (delimiter, startsPicture bool) {
+	if t.isHEVC() {
+		const firstKey, lastKey, hevcDelimiter = 16, 23, 35
+		kind := first >> 1 & 0x3f
+		return kind == hevcDelimiter, kind >= firstKey && kind <= lastKey
+	}
+	// A stream with open groups of pictures marks its key frames only in an SEI unit.
+	const idr, sei, avcDelimiter = 5, 6, 9
+	kind := first & 0x1f
+	return kind == avcDelimiter, kind == idr || kind == sei
+}
+
+func (t track) isHEVC() bool { return t.coding == "hvc1" || t.coding == "hev1" }
+
+// readParameterSets reads an avcC or hvcC box (ISO 14496-15, 5.3.3.1 and 8.3.3.1). It gives nil for a damaged one.
+func (t track) readParameterSets(setup []byte) (sets [][]byte) {
+	const avcSetsAt, hevcSetsAt = 5, 22
+	f := &fields{rest: from(setup, avcSetsAt)}
+	read := func(count uint64) {
+		for ; count > 0 && !f.short; count-- {
+			size := int(f.next(2))
+			f.short = f.short || size > len(f.rest)
+			sets = append(sets, f.rest[:min(size, len(f.rest))])
+			f.rest = from(f.rest, size)
+		}
+	}
+	if t.isHEVC() {
+		f.rest = from(setup, hevcSetsAt)
+		for range f.next(1) {
+			f.next(1) // the kind
+			read(f.next(2))
+		}
+	} else {
+		read(f.next(1) & 0x1f)
+		read(f.next(1))
+	}
+	if f.short {
+		return nil
+	}
+	return sets
+}
+
+func appendMoof(out, header []byte, runs []run, dataAt int) []byte {
+	const everyField = hasDataOffset | hasDuration | hasSize | hasSampleFlags | hasTimeOffset
+	body := slices.Clone(header)
+	for _, r := range runs {
+		trun := words(nil, r.version<<24|everyField, uint64(len(r.samples)), uint64(dataAt))
+		for _, s := range r.samples {
+			trun = words(trun, s.duration, s.size, s.flags, s.timeOffset)
+		}
+		tfhd := appendBox(nil, "tfhd", words(nil, baseIsMoof, r.track))
+		body = appendBox(body, "traf", tfhd, r.others, appendBox(nil, "trun", trun))
+		dataAt += len(r.data)
+	}
+	return appendBox(out, "moof", body)
+}
+
+func words(out []byte, values ...uint64) []byte {
+	for _, value := range values {
+		out = binary.BigEndian.AppendUint32(out, uint32(value))
+	}
+	return out
+}
+
+func appendBox(out []byte, name string, body ...[]byte) []byte {
+	at := len(out)
+	out = append(words(out, 0), name...)
+	for _, part := range body {
+		out = append(out, part...)
+	}
+	binary.BigEndian.PutUint32(out[at:], uint32(len(out)-at))
+	return out
+}

@@ -1,0 +1,91 @@
+package tablet
+
+import (
+	"context"
+	"fmt"
+	"log/slog"
+	"net/http"
+	"strconv"
+	"strings"
+	"time"
+
+	"velmora.example/roadside.git/internal/mix"
+	"velmora.example/roadside.git/internal/wire"
+)
+
+// mixedKey marks the files that the tablet puts together. Each is served at the path of the published
+// file that it stands for, with the query mixed=top, mixed=VARIANT or mixed=VARIANT.CHUNK.
+const mixedKey, mixedTop = "mixed", "top"
+
+const (
+	// headerAfter is how long an answer's header waits for its chunk. ffmpeg opens the next chunk before it
+	// reads the one in hand, and hls.js gives up after 10 s without a header.
+	headerAfter = 100 * time.Millisecond
+	// mixedTimeout is as long as any player waits. ffmpeg skips a chunk whose answer fails.
+	mixedTimeout = 2 * time.Minute
+)
+
+// serveMixed answers with a file that the tablet puts together.
+func serveMixed(w http.ResponseWriter, r *http.Request, view *View, name string) error {
+	mixed := view.edition.mixed()
+	variantText, indexText, isChunk := strings.Cut(name, ".")
+	number, badVariant := strconv.ParseUint(variantText, 10, 16)
+	index, badIndex := strconv.ParseUint(indexText, 10, 31)
+	w.Header().Set("Content-Type", contentTypeOf(r.PathValue("path")))
+	w.Header().Set("Cache-Control", "no-store")
+	switch {
+	case mixed != nil && name == mixedTop:
+		send(w, mixed.Top(func(variant int) string { return fmt.Sprintf("%s=%d", mixedKey, variant) }))
+	case mixed == nil || badVariant != nil || int(number) >= len(mixed.Variants) || isChunk && badIndex != nil:
+		return wire.Errorf(http.StatusNotFound, "%q has no %s=%.40q", view.edition.Name, mixedKey, name)
+	case isChunk:
+		return serveMixedChunk(w, r, view, mixed.Variants[number], int32(index))
+	default:
+		send(w, mixed.Variants[number].Playlist(func(index int32) string { return fmt.Sprintf("%s=%d.%d", mixedKey, number, index) }))
+	}
+	return nil
+}
+
+func send(w http.ResponseWriter, b []byte) {
+	w.Header().Set("Content-Length", strconv.Itoa(len(b)))
+	_, _ = w.Write(b) // It fails only if the player has gone.
+}
+
+// serveMixedChunk always answers with the whole chunk: a range of it could come from another rung.
+func serveMixedChunk(w http.ResponseWriter, r *http.Request, view *View, variant *mix.Variant, index int32) error {
+	f := view.feedOf(thinned(variant.Tracks())...)
+	err := f.checkIndex(index)
+	if err != nil {
+		return wire.Errorf(http.StatusNotFound, "%v", err)
+	}
+	err = wire.Hold(r.Context(), int64(f.rungs[0].Chunks[index].Size))
+	if err != nil || r.Method == http.MethodHead {
+		return err
+	}
+	headerSent := make(chan struct{})
+	early := time.AfterFunc(headerAfter, func() {
+		defer close(headerSent)
+		w.WriteHeader(http.StatusOK)
+		_ = http.NewResponseController(w).Flush() // It fails only if the player has gone.
+	})
+	ctx, cancel := context.WithTimeout(r.Context(), mixedTimeout)
+	defer cancel()
+	b, handed, err := f.serve(ctx, index, len(view.edition.mixed().Variants) > 1)
+	if err == nil {
+		b, err = variant.Fit(f.tracks[handed.Rung], index, b)
+	}
+	if early.Stop() {
+		if err != nil {
+			return wire.Errorf(http.StatusServiceUnavailable, "%v", err)
+		}
+		send(w, b)
+		return nil
+	}
+	<-headerSent
+	if err != nil && r.Context().Err() == nil {
+		slog.Warn("cutting a player's download short", "title", view.edition.Name, "error", err)
+		panic(http.ErrAbortHandler) // Ending the body would pass it off as an empty chunk.
+	}
+	_, _ = w.Write(b)
+	return nil
+}

@@ -1,0 +1,159 @@
+package tablet
+
+import (
+	"context"
+	"fmt"
+	"io"
+	"net/http"
+	"net/url"
+	"strings"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"velmora.example/roadside.git/internal/apapi"
+	"velmora.example/roadside.git/internal/hls"
+	"velmora.example/roadside.git/internal/title"
+)
+
+// follow gives the URLs in a playlist, as a player resolves them.
+func (a answer) follow(t *testing.T) (urls []string) {
+	for line := range strings.FieldsSeq(a.body) {
+		if line[0] != '#' {
+			ref, err := url.Parse(line)
+			require.NoError(t, err)
+			urls = append(urls, a.Request.URL.ResolveReference(ref).String())
+		}
+	}
+	return urls
+}
+
+// chunkURLs opens "film" as a stock player does.
+func (r *rider) chunkURLs() []string {
+	variants := r.w.call(http.MethodGet, r.address()+TitlePath("film"), "").follow(r.w.T)
+	require.Len(r.w, variants, 1)
+	return r.w.call(http.MethodGet, variants[0], "").follow(r.w.T)
+}
+
+func TestStockPlayerGetsTheTabletsChoiceInOneVariant(t *testing.T) {
+	w := newWorld(t)
+	film := w.ladder(4, 0.5)
+	w.sendOnly(film.Manifest.Tracks[0].Chunks)
+	r := w.rider(withCellular(w))
+	urls := r.chunkURLs()
+	require.Len(t, urls, 4)
+	w.ladder(4, 0.5) // The view stays on its version.
+	for i, address := range urls {
+		got := w.call(http.MethodGet, address, "", "Range", "bytes=100-")
+		require.Equal(t, http.StatusOK, got.StatusCode, "a range could be of another rung")
+		require.NoError(t, film.Manifest.Tracks[0].Chunks[i].Verify([]byte(got.body)))
+	}
+
+	published := w.call(http.MethodGet, r.address()+"/titles/film/published.m3u8", "")
+	top, err := hls.Parse("index.m3u8", []byte(published.body))
+	require.NoError(t, err)
+	require.Len(t, top.Renditions, 3)
+	for _, name := range []string{"1", "0.4", "0.-1", "0.", "x", "99999999999.0"} {
+		require.Equal(t, http.StatusNotFound, w.call(http.MethodGet, published.beside("0.m3u8")+"?mixed="+name, "").StatusCode, name)
+	}
+}
+
+func TestHeaderComesBeforeAMissingChunkAndNoWrongByteAfterIt(t *testing.T) {
+	w := newWorld(t)
+	film := w.ladder(2, 4)
+	sent := make(chan struct{}, 100)
+	r := w.rider().goTo(w.ap(&fakeAP{send: func(w http.ResponseWriter, _ *http.Request, _ apapi.Ask, rest []byte) {
+		_, _ = w.Write(make([]byte, len(rest)))
+		sent <- struct{}{}
+	}}))
+	urls := r.chunkURLs()
+	open := func(address string) io.Reader {
+		request, err := http.NewRequestWithContext(r.limit(), http.MethodGet, address, nil)
+		require.NoError(t, err)
+		response, err := http.DefaultClient.Do(request)
+		require.NoError(t, err)
+		t.Cleanup(func() { _ = response.Body.Close() })
+		require.Equal(t, http.StatusOK, response.StatusCode)
+		return response.Body
+	}
+	first := open(urls[0])
+	<-sent
+	r.goTo(w.ap(&fakeAP{index: 1}))
+	b, err := io.ReadAll(first)
+	require.NoError(t, err)
+	var rungs []title.Hash
+	for _, track := range film.Manifest.Tracks {
+		rungs = append(rungs, track.Chunks[0].Hash)
+	}
+	require.Contains(t, rungs, title.Sum(b))
+
+	w.ladder(2, 4)
+	unseen := r.chunkURLs()[0]
+	r.goTo(nil)
+	body := open(unseen)
+	r.halt()
+	_, err = io.ReadAll(body)
+	require.ErrorIs(t, err, io.ErrUnexpectedEOF, "a chunk that never came must not look empty")
+}
+
+func TestSkipOfOneChunkIsASeek(t *testing.T) {
+	w := newWorld(t)
+	w.ladder(8, 4)
+	r := w.rider().goTo(w.ap(&fakeAP{}))
+	urls := r.chunkURLs()
+	w.call(http.MethodGet, urls[0], "")
+	w.call(http.MethodGet, urls[2], "")
+	r.locked(func() { require.Equal(t, int32(2), r.streams[0].first) })
+}
+
+func TestPlayerThatComesBackFromAPauseIsGivenTime(t *testing.T) {
+	w := newWorld(t)
+	w.ladder(8, 0.2)
+	r := w.rider().goTo(w.ap(&fakeAP{}))
+	urls := r.chunkURLs()
+	w.call(http.MethodGet, urls[0], "")
+	r.until(func() bool { return r.now() > r.streams[0].due+pausedAfter })
+	back := r.now()
+	w.call(http.MethodGet, urls[1], "")
+	r.locked(func() { require.Greater(t, r.streams[0].due, back+resumeLead) })
+}
+
+func TestFlickingThroughTitlesLeavesOnlyTheLastReadingAhead(t *testing.T) {
+	w := newWorld(t)
+	w.film(30, 4)
+	r := w.rider().goTo(w.ap(&fakeAP{}))
+	address := r.address()
+	ask := func(top answer, index int) {
+		got := w.call(http.MethodGet, top.beside("chunks.ts"), "", "Range", fmt.Sprintf("bytes=%d-%[1]d", index*chunkBytes))
+		require.Equal(t, http.StatusPartialContent, got.StatusCode)
+	}
+	var tops []answer
+	for range 4 {
+		tops = append(tops, w.call(http.MethodGet, address+TitlePath("film"), ""))
+		ask(tops[len(tops)-1], 0)
+		r.locked(func() { require.Len(t, r.streams, 1) })
+	}
+	ask(tops[0], 1)
+	ask(tops[3], 1)
+	r.locked(func() { require.Len(t, r.streams, 2, "two that both play both read ahead") })
+}
+
+func TestPlayerThatHangsUpAfterTheNextHasBegunStopsReadingAhead(t *testing.T) {
+	w := newWorld(t)
+	w.ladder(8, 4)
+	r := w.rider().goTo(w.ap(&fakeAP{send: sendThenHang(1, false)}))
+	var hangUps []func()
+	for n := range 2 {
+		ctx, hangUp := context.WithCancel(t.Context())
+		hangUps = append(hangUps, hangUp)
+		request, err := http.NewRequestWithContext(ctx, http.MethodGet, r.chunkURLs()[0], nil)
+		require.NoError(t, err)
+		response, err := http.DefaultClient.Do(request)
+		require.NoError(t, err)
+		t.Cleanup(func() { _ = response.Body.Close() })
+		r.until(func() bool { return len(r.streams) == n+1 })
+	}
+	hangUps[0]()
+	r.until(func() bool { return len(r.streams) == 1 })
+	r.locked(func() { require.Less(t, r.now(), float64(idleAfter), "it lapsed by itself") })
+}

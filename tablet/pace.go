@@ -1,0 +1,100 @@
+package tablet
+
+import "math"
+
+// A stock player asks for each chunk as soon as it has the one before, until its buffer is full. It
+// says nothing of its playhead, and gives a request up after 8 or 10 s. These times are in seconds.
+const (
+	// longestHold is how long a whole chunk may be kept from a player, in the hope of a better rung.
+	// It is above a chunk's usual time, or a player that has got ahead would stay there.
+	longestHold = 6.0
+	// A chunk that is missing is due this soon after it is asked for, however full the player's buffer
+	// is. With a ladder, cellular brings it some 2 s before that. Sound and subtitles cost little.
+	ladderPatience  = 8.5
+	picturePatience = 5.0
+	sidePatience    = 1.0
+	// deepestBuffer is a little more than any stock player keeps of a large picture.
+	deepestBuffer = 90.0
+	// resumeLead is less than a player has in its buffer when it asks for more after a pause.
+	resumeLead = 7.0
+)
+
+// pace says how long a feed's player may be kept waiting. The zero pace is that of a caller of Play,
+// which keeps the view's clock and has no time limit.
+type pace struct {
+	hold, patience float64
+}
+
+func (p pace) isStockPlayer() bool { return p.patience > 0 }
+
+// request is one wait for a chunk.
+type request struct {
+	pace
+	index int32
+	asked float64
+	// waited is set once it has had to wait.
+	waited bool
+}
+
+// waitingSince gives when the wait began. A player that asks for two chunks at once isn't waiting for
+// the second until it has the first.
+func (s *stream) waitingSince(r *request) float64 { return max(r.asked, s.moved) }
+
+// handAt gives the time from which the next chunk goes to the player, if it is whole in some rung.
+func (s *stream) handAt(r *request) float64 {
+	switch {
+	case r.index == s.first || s.resumed:
+		return math.Inf(-1)
+	case r.isStockPlayer():
+		return min(s.fetch.HandFrom(s.view.tablet.now(), r.index, r.hold), s.waitingSince(r)+r.hold)
+	}
+	return s.fetch.HandBy(r.index)
+}
+
+// hurry makes the next chunk, which is missing, due within a stock player's patience. A view that is
+// alone fetches it at once anyway, and needs to know its true cushion.
+func (s *stream) hurry(r *request) {
+	limit := s.waitingSince(r) + r.patience
+	if s.fetch.Alone(s.view.tablet.now()) {
+		limit = s.waitingSince(r) + deepestBuffer
+	}
+	if s.due > limit {
+		s.due = limit
+		s.advance(s.next)
+	}
+}
+
+// notePause holds the clock back while the player doesn't ask for a chunk that is due. Otherwise a
+// paused title would go on downloading over cellular.
+func (s *stream) notePause() {
+	now := s.view.tablet.now()
+	if now > s.due+pausedAfter && s.feed.waiting[s.next] == 0 {
+		s.due, s.paused = now, true
+		s.fetch.Playing(s.next, s.due)
+	}
+}
+
+// resume sets the clock for a stock player that carries on after a pause. It has filled its buffer
+// meanwhile, so there is no need for a smaller picture.
+func (s *stream) resume() {
+	s.due = s.view.tablet.now() + resumeLead
+	s.paused, s.resumed = false, true
+	s.advance(s.next)
+}
+
+// played moves on from the next chunk, which the player has been given.
+func (s *stream) played(r *request) {
+	now := s.view.tablet.now()
+	switch {
+	case r.isStockPlayer() && s.next == s.first && !s.resumed:
+		s.due = now // It starts at once, and after a seek from anywhere in the chunk.
+		if s.first > 0 && len(s.feed.rungs) > 1 {
+			s.due -= s.track.Chunks[s.first].Duration().Seconds() / 2
+		}
+	case r.waited:
+		s.due = max(s.due, now)
+	}
+	s.moved, s.feed.trouble = now, nil
+	s.paused, s.resumed = false, false
+	s.advance(s.next + 1)
+}

@@ -1,0 +1,149 @@
+package tablet
+
+import (
+	"net/http"
+	"os"
+	"path/filepath"
+	"slices"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"velmora.example/roadside.git/internal/title"
+)
+
+func withSpool(dir string) func(*Config) { return func(c *Config) { c.Spool = dir } }
+
+func (r *rider) address() string { return "http://" + r.w.serve(nil, r.Handler()) }
+
+func TestViewGoesOnAfterARestart(t *testing.T) {
+	w := newWorld(t)
+	film, spool := w.ladder(6, 4), t.TempDir()
+	r := w.rider(withSpool(spool)).goTo(w.ap(&fakeAP{}))
+	top := w.call(http.MethodGet, r.address()+TitlePath("film"), "").Request.URL.Path
+	chunk := func(r *rider, index int32) {
+		got := w.call(http.MethodGet, r.address()+top+"?mixed=0."+string('0'+index), "")
+		require.NoError(t, film.Manifest.Tracks[2].Chunks[index].Verify([]byte(got.body)))
+	}
+	chunk(r, 0)
+	r.until(func() bool {
+		return !slices.ContainsFunc(film.Manifest.Tracks[2].Chunks, func(c title.Chunk) bool { return r.held.chunks[c.Hash] == nil })
+	})
+	r.halt()
+
+	w.ladder(6, 4) // The view stays on its version, and needs no link.
+	r = w.rider(withSpool(spool))
+	for index := range int32(5) {
+		chunk(r, index+1)
+	}
+}
+
+func TestPlacementNumberOutlastsARestart(t *testing.T) {
+	w := newWorld(t)
+	film, spool := w.film(2, 0.2), t.TempDir()
+	r := w.rider(withSpool(spool)).goTo(w.ap(&fakeAP{record: w.record(2)}))
+	r.until(func() bool { return r.number().Serial == 2 })
+
+	// The first is not stopped, as in a crash.
+	behind := w.ap(&fakeAP{index: 1, record: w.record(1)})
+	r = w.rider(withSpool(spool), withCellular(w)).goTo(behind)
+	r.play(r.watch(0), film, 0, 2)
+	bySource, _ := r.brought()
+	require.Zero(t, bySource[Placed])
+	require.Equal(t, w.record(2), behind.carried.Load())
+}
+
+// damages gives what a power cut or a bad disk may make of a file.
+func damages(b []byte) (damaged [][]byte) {
+	for _, at := range []int{0, len(savedHeader) - 1, len(savedHeader) + 3, len(b) / 2, len(b) - 1} {
+		flipped := slices.Clone(b)
+		flipped[at] ^= 1
+		damaged = append(damaged, flipped, b[:at], slices.Concat(b[:at], make([]byte, len(b)-at)))
+	}
+	return slices.DeleteFunc(damaged, func(d []byte) bool { return slices.Equal(d, b) })
+}
+
+func TestDamagedSavedFilesAreNeverBelieved(t *testing.T) {
+	w := newWorld(t)
+	w.film(2, 0.2)
+	spool := t.TempDir()
+	r := w.rider(withSpool(spool)).goTo(w.ap(&fakeAP{record: w.record(2)}))
+	view, err := r.open(r.limit(), "film", 7)
+	require.NoError(t, err)
+	id := r.names.add(view)
+	r.until(func() bool { return r.number().Serial == 2 })
+	r.halt()
+
+	for _, name := range []string{placementFile, id + viewSuffix} {
+		path := filepath.Join(spool, name)
+		good, err := os.ReadFile(path)
+		require.NoError(t, err)
+		for _, damaged := range damages(good) {
+			require.NoError(t, os.WriteFile(path, damaged, 0o600))
+			r := w.rider(withSpool(spool))
+			require.Equal(t, name == placementFile, r.number().IsZero())
+			require.Equal(t, name == placementFile, r.names.find(id) != nil)
+			r.halt()
+		}
+		// A power cut in mid-write leaves the old file, and some of the new one beside it.
+		require.NoError(t, os.WriteFile(path, good, 0o600))
+		require.NoError(t, os.WriteFile(path+".new", good[:len(good)/2], 0o600))
+	}
+	r = w.rider(withSpool(spool))
+	require.Equal(t, w.record(2).Number, r.number())
+	require.Equal(t, int32(7), r.names.find(id).label)
+	r.goTo(w.ap(&fakeAP{record: w.record(3)})).until(func() bool { return r.number().Serial == 3 })
+	require.Equal(t, w.record(3).Number, w.rider(withSpool(spool)).number())
+}
+
+func TestAnotherClustersPlacementIsForgotten(t *testing.T) {
+	w := newWorld(t)
+	spool := t.TempDir()
+	forged := w.record(2)
+	forged.Number.Serial = 9
+	require.NoError(t, w.rider(withSpool(spool)).save(placementFile, forged))
+	require.True(t, w.rider(withSpool(spool)).number().IsZero())
+}
+
+func TestRestartDropsSpoiltChunksAndKeepsToItsCapacity(t *testing.T) {
+	w := newWorld(t)
+	film, spool := w.film(8, 4), t.TempDir()
+	a := w.ap(&fakeAP{})
+	r := w.rider(withSpool(spool)).goTo(a)
+	r.watch(0)
+	r.until(func() bool { return len(r.held.chunks) == 8 })
+	r.halt()
+	chunks, shelf := film.Manifest.Tracks[0].Chunks, diskShelf(spool)
+	require.NoError(t, os.Truncate(shelf.path(chunks[1].Hash), 0))
+	require.NoError(t, os.Truncate(shelf.path(chunks[2].Hash), 100))
+	require.NoError(t, os.WriteFile(shelf.path(chunks[3].Hash), make([]byte, chunkBytes), 0o600))
+
+	r = w.rider(withSpool(spool))
+	r.until(func() bool { return r.held.stored == 5*chunkBytes })
+	r.play(r.goTo(a).watch(0), film, 0, 8)
+	bySource, _ := r.brought()
+	require.Equal(t, map[Source]int64{Placed: 3 * chunkBytes}, bySource)
+	r.halt()
+
+	w.rider(withSpool(spool), withRoom(3))
+	left, err := spooled(spool, spoolSuffix)
+	require.NoError(t, err)
+	require.Len(t, left, 3)
+}
+
+func TestOnlyTheLatestViewsAreKept(t *testing.T) {
+	w := newWorld(t)
+	w.film(1, 4)
+	spool := t.TempDir()
+	view, err := w.rider(withCellular(w)).open(t.Context(), "film", 0)
+	require.NoError(t, err)
+	for range 2 {
+		r := w.rider(withSpool(spool))
+		for range rememberedViews/2 + 3 {
+			r.names.add(r.newView(view.edition, 0))
+		}
+	}
+	left, err := spooled(spool, viewSuffix)
+	require.NoError(t, err)
+	require.Len(t, left, rememberedViews)
+}

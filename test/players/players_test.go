@@ -1,0 +1,193 @@
+package players_test
+
+import (
+	"flag"
+	"fmt"
+	"math"
+	"slices"
+	"strings"
+	"sync"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/assert"
+
+	"velmora.example/roadside.git/internal/browsertest"
+	"velmora.example/roadside.git/tablet"
+)
+
+var (
+	full    = flag.Bool("full", false, "ride the long roads, and hold the tablet to the waits of a direct player")
+	only    = flag.String("roads", "", "the long roads to ride, with commas between them (default all)")
+	verbose = flag.Bool("transfers", false, "log each tablet's transfers and handovers")
+	steered = flag.Bool("steered", false, "also ride with a tablet that steers the player's own choice")
+)
+
+type span struct{ from, until time.Duration }
+
+// An act is what the passenger does at a time: a seek, or else a pause.
+type act struct {
+	at, pause time.Duration
+	seek      float64
+}
+
+// A road is one case. Its times count from the moment that the title is opened.
+type road struct {
+	name         string
+	form         *form
+	length       time.Duration
+	mbps, fallTo float64
+	fallAt       time.Duration
+	tunnels      []span
+	wifi         bool
+	acts         []act
+	// bus has two of each player share one vehicle's links, each with a title of its own.
+	bus bool
+}
+
+const s = time.Second
+
+var seeksAndPause = []act{{at: 15 * s, seek: 130}, {at: 30 * s, seek: 41}, {at: 45 * s, seek: 66}, {at: 55 * s, pause: 45 * s}}
+
+var longRoads = []road{
+	{name: "steady", form: &plainTS, length: 100 * s, mbps: 12},
+	{name: "falling", form: &plainTS, length: 120 * s, mbps: 12, fallAt: 20 * s, fallTo: 2},
+	{name: "tunnels", form: &plainTS, length: 120 * s, mbps: 12, tunnels: []span{{20 * s, 28 * s}, {65 * s, 85 * s}}},
+	{name: "seeks", form: &plainTS, length: 120 * s, mbps: 12, acts: seeksAndPause},
+	{name: "patchy", form: &plainTS, length: 120 * s, mbps: 12, wifi: true},
+	{name: "patchy-falling", form: &plainTS, length: 120 * s, mbps: 12, fallAt: 20 * s, fallTo: 2, wifi: true},
+	{name: "patchy-tunnel", form: &plainTS, length: 120 * s, mbps: 12, tunnels: []span{{45 * s, 53 * s}}, wifi: true},
+	{name: "patchy-seeks", form: &plainTS, length: 120 * s, mbps: 12, wifi: true, acts: seeksAndPause},
+	{name: "bus", form: &plainTS, length: 120 * s, mbps: 12, wifi: true, bus: true},
+	{name: "fmp4", form: &fragmented, length: 120 * s, mbps: 12, fallAt: 20 * s, fallTo: 2},
+	{name: "encrypted", form: &encrypted, length: 120 * s, mbps: 12, fallAt: 20 * s, fallTo: 2},
+	{name: "unaligned", form: &unaligned, length: 120 * s, mbps: 12, fallAt: 20 * s, fallTo: 2},
+}
+
+// The short roads fall before there is a cushion, so the rung must change at once.
+var shortRoads = []road{
+	{name: "ts", form: &plainTS, length: 40 * s, mbps: 12, fallAt: 6 * s, fallTo: 2},
+	{name: "fmp4", form: &fragmented, length: 40 * s, mbps: 12, fallAt: 6 * s, fallTo: 2},
+}
+
+const (
+	direct, throughTablet, steering = "direct", "tablet", "steered"
+	// stagger keeps the players from starting all at once, which would measure the machine.
+	stagger = 700 * time.Millisecond
+)
+
+func (r *road) seats() []string {
+	if r.bus {
+		return slices.Concat(stockPlayers, stockPlayers)
+	}
+	return stockPlayers
+}
+
+func TestStockPlayersDoNoWorseThroughTheTablet(t *testing.T) {
+	roads, filmSeconds := shortRoads, 60
+	if *full {
+		roads, filmSeconds = slices.Clone(longRoads), 200
+		roads = slices.DeleteFunc(roads, func(r road) bool { return *only != "" && !slices.Contains(strings.Split(*only, ","), r.name) })
+	}
+	ways := []string{direct, throughTablet}
+	if *steered {
+		ways = append(ways, steering)
+	}
+	titles, aps := map[*form]int{}, 2
+	for _, r := range roads {
+		titles[r.form] = max(titles[r.form], 1)
+		if r.bus {
+			titles[r.form] = len(r.seats())
+		}
+		if r.wifi {
+			aps += apsPerRide * len(stockPlayers) * (len(ways) - 1)
+		}
+	}
+	town := startTown(t, aps, filmSeconds, titles)
+	var turns sync.Mutex
+	for _, r := range roads {
+		t.Run(r.name, func(t *testing.T) {
+			t.Parallel()
+			turns.Lock()
+			page := openPage(t)
+			seen := map[string][]shown{}
+			var riding sync.WaitGroup
+			for _, way := range ways {
+				seen[way] = make([]shown, len(r.seats()))
+				var v *vehicle
+				for seat, player := range r.seats() {
+					if v == nil || !r.bus {
+						v = newVehicle(t, &r)
+						if r.wifi && way != direct {
+							town.passAccessPoints(v, r.length)
+						}
+					}
+					into, own := &seen[way][seat], v
+					riding.Go(func() {
+						t.Run(way+" "+player, func(t *testing.T) { *into = r.ride(t, page, player, town.url(t, &r, own, way, seat)) })
+					})
+					time.Sleep(stagger)
+				}
+			}
+			turns.Unlock()
+			riding.Wait()
+			for seat, player := range r.seats() {
+				for _, way := range ways {
+					t.Logf("%-14s %-6s %-7s %v", r.name, player, way, seen[way][seat])
+				}
+				compare(t, player, seen[throughTablet][seat], seen[direct][seat])
+			}
+		})
+	}
+}
+
+func (town *town) url(t *testing.T, r *road, v *vehicle, way string, seat int) string {
+	if way == direct {
+		return town.direct(t, v, r.form)
+	}
+	if !r.bus {
+		seat = 0
+	}
+	url := town.throughTablet(t, v) + tablet.TitlePath(fmt.Sprint(r.form.name, seat))
+	if way == steering {
+		return strings.Replace(url, "index.m3u8", "steered.m3u8", 1)
+	}
+	return url
+}
+
+// ride plays a title for the road's length.
+func (r *road) ride(t *testing.T, page *browsertest.Browser, player, url string) shown {
+	began, legs := time.Now(), []leg{{from: unixNow()}}
+	screen := start(t, page, player, url)
+	for _, a := range r.acts {
+		time.Sleep(time.Until(began.Add(a.at)))
+		legs[len(legs)-1].until = unixNow()
+		if a.pause == 0 {
+			legs = append(legs, leg{from: unixNow(), position: a.seek})
+			screen.seek(a.seek)
+			continue
+		}
+		screen.pause(true)
+		time.Sleep(a.pause)
+		legs = append(legs, leg{from: unixNow(), position: math.NaN()})
+		screen.pause(false)
+	}
+	time.Sleep(time.Until(began.Add(r.length)))
+	legs[len(legs)-1].until = unixNow()
+	return judge(screen.finish(), legs)
+}
+
+// compare leaves the start and the picture to the long form, since a busy machine changes them.
+func compare(t *testing.T, player string, ours, theirs shown) {
+	// A position is sampled every 0.1 s, and moves in frames of 0.1 s.
+	const sampling = 0.4
+	if !*full {
+		assert.Greater(t, ours.played, 25.0, player)
+		assert.Positive(t, ours.lost, "%s never showed a lower rung", player)
+		assert.Less(t, ours.stalled, theirs.stalled+chunkSeconds, player)
+		return
+	}
+	assert.LessOrEqual(t, ours.start, theirs.start+1, player)
+	assert.LessOrEqual(t, ours.stalled+ours.seeks, theirs.stalled+theirs.seeks+sampling, player)
+	assert.LessOrEqual(t, ours.loss(), theirs.loss()+0.02, player)
+}

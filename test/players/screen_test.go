@@ -1,0 +1,141 @@
+package players_test
+
+import (
+	"bufio"
+	"encoding/json"
+	"fmt"
+	"net"
+	"net/http"
+	"net/http/httptest"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"testing"
+	"time"
+
+	"github.com/chromedp/chromedp"
+	"github.com/stretchr/testify/require"
+
+	"velmora.example/roadside.git/internal/browsertest"
+)
+
+const hlsJS, shaka, mpv = "hls.js", "Shaka", "mpv"
+
+var stockPlayers = []string{hlsJS, shaka, mpv}
+
+// sample is what a player showed at one moment.
+type sample struct {
+	At, Position float64
+	Height       int
+}
+
+func unixNow() float64 { return float64(time.Now().UnixMicro()) / 1e6 }
+
+// screen is a player that is playing.
+type screen interface {
+	seek(position float64)
+	pause(paused bool)
+	finish() []sample
+}
+
+func openPage(t *testing.T) *browsertest.Browser {
+	files := map[string]string{
+		"/": "testdata/page.html", "/hls.min.js": "../../internal/demo/page/hls.js/hls.min.js",
+		"/shaka-player.compiled.js": "testdata/shaka-player/shaka-player.compiled.js",
+	}
+	server := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) { http.ServeFile(w, r, files[r.URL.Path]) }))
+	t.Cleanup(server.Close)
+	page := browsertest.StartFor(t, 10*time.Minute)
+	page.Do(chromedp.Navigate(server.URL))
+	return page
+}
+
+func start(t *testing.T, page *browsertest.Browser, player, url string) screen {
+	if player == mpv {
+		return startMPV(t, url)
+	}
+	return video{page, browsertest.Eval[int](page, fmt.Sprintf("play(%q, %q)", player, url))}
+}
+
+type video struct {
+	page   *browsertest.Browser
+	number int
+}
+
+func (v video) seek(position float64) {
+	browsertest.Eval[float64](v.page, fmt.Sprintf("screens[%d].video.currentTime = %f", v.number, position))
+}
+
+func (v video) pause(paused bool) {
+	browsertest.Eval[int](v.page, fmt.Sprintf("{const v = screens[%d].video; %t ? v.pause() : v.play().catch(() => {}); 0}", v.number, paused))
+}
+
+func (v video) finish() []sample {
+	return browsertest.Eval[[]sample](v.page, fmt.Sprintf("finish(%d)", v.number))
+}
+
+// mpvProcess is driven through mpv's JSON protocol.
+type mpvProcess struct {
+	conn    net.Conn
+	samples chan []sample
+}
+
+func startMPV(t *testing.T, url string) screen {
+	dir, err := os.MkdirTemp("", "mpv") // A test's own folder may be too long a path for a socket.
+	require.NoError(t, err)
+	socket := filepath.Join(dir, "socket")
+	command := exec.CommandContext(t.Context(), "mpv", "--no-config", "--vo=null", "--ao=null", "--really-quiet", "--ytdl=no", "--input-ipc-server="+socket, url)
+	require.NoError(t, command.Start(), "this test needs mpv")
+	t.Cleanup(func() {
+		_ = command.Wait() // It has quit, or been killed.
+		require.NoError(t, os.RemoveAll(dir))
+	})
+	p := &mpvProcess{samples: make(chan []sample, 1)}
+	require.Eventually(t, func() bool {
+		p.conn, err = new(net.Dialer).DialContext(t.Context(), "unix", socket)
+		return err == nil
+	}, time.Minute, 10*time.Millisecond)
+	p.command(`"observe_property", 1, "time-pos"`)
+	p.command(`"observe_property", 2, "video-params/h"`)
+	go p.watch()
+	return p
+}
+
+func (p *mpvProcess) watch() {
+	var samples []sample
+	var now sample
+	for lines := bufio.NewScanner(p.conn); lines.Scan(); {
+		var change struct {
+			Name string
+			Data *float64
+		}
+		if json.Unmarshal(lines.Bytes(), &change) != nil || change.Data == nil {
+			continue
+		}
+		if change.Name == "time-pos" {
+			now.At, now.Position = unixNow(), *change.Data
+			samples = append(samples, now)
+		} else {
+			now.Height = int(*change.Data)
+		}
+	}
+	p.samples <- samples
+}
+
+// command ignores an mpv that has given up, which shows as a stall.
+func (p *mpvProcess) command(arguments string) {
+	_, _ = fmt.Fprintf(p.conn, `{"command": [%s]}`+"\n", arguments)
+}
+
+func (p *mpvProcess) seek(position float64) {
+	p.command(fmt.Sprintf(`"seek", %f, "absolute+exact"`, position))
+}
+
+func (p *mpvProcess) pause(paused bool) {
+	p.command(fmt.Sprintf(`"set_property", "pause", %t`, paused))
+}
+
+func (p *mpvProcess) finish() []sample {
+	p.command(`"quit"`)
+	return <-p.samples
+}
