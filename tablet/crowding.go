@@ -75,7 +75,7 @@ func (f *feed) isSuperseded() bool {
 // replaces reports whether a feed is a later view than another's, or another picture of the same view.
 func (f *feed) replaces(other *feed) bool {
 	if other.view == f.view {
-		return other != f && other.rungs[0].isPicture && f.rungs[0].isPicture && !f.view.steered
+		return other != f && other.rungs[0].isPicture && f.rungs[0].isPicture
 	}
 	return other.view.main == nil && other.view.id < f.view.id
 }

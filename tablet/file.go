@@ -29,12 +29,6 @@ func contentTypeOf(name string) string {
 
 // serveFile answers with a file of the view's package, or the range of it that was asked for.
 func serveFile(w http.ResponseWriter, r *http.Request, view *View, file *title.File) error {
-	if view.steered && len(file.Parts) == 1 && len(file.Parts[0].Inline) == 0 {
-		served, err := serveSteered(w, r, view, int(file.Parts[0].Track), file.Parts[0].Index)
-		if served {
-			return err
-		}
-	}
 	content := &fileReader{parts: file.Parts, loaded: -1, chunk: func(p title.Part) ([]byte, error) {
 		err := wire.Hold(r.Context(), view.edition.PartSize(p))
 		if err != nil {

@@ -36,7 +36,6 @@ func (t *Tablet) Handler() http.Handler {
 	mux := http.NewServeMux()
 	mux.Handle("GET /titles/{name}/index.m3u8", anyPage(t.beginView))
 	mux.Handle("GET /titles/{name}/published.m3u8", anyPage(t.beginView))
-	mux.Handle("GET /titles/{name}/steered.m3u8", anyPage(t.beginView))
 	mux.Handle("GET /views/{id}/{path...}", anyPage(t.serveView))
 	mux.Handle("OPTIONS /", anyPage(func(w http.ResponseWriter, _ *http.Request) error {
 		w.Header().Set("Access-Control-Allow-Headers", "Range")
@@ -72,7 +71,6 @@ func (t *Tablet) beginView(w http.ResponseWriter, r *http.Request) error {
 	id := t.names.add(view)
 	// The location is relative, so that the handler can be mounted under any prefix.
 	location := url.URL{Path: "../../views/" + id + "/" + view.edition.Entry}
-	view.steered = strings.HasSuffix(r.URL.Path, "/steered.m3u8")
 	if strings.HasSuffix(r.URL.Path, "/index.m3u8") && view.edition.mixed() != nil {
 		location.RawQuery = mixedKey + "=" + mixedTop
 	}

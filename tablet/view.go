@@ -29,7 +29,6 @@ type View struct {
 	main    *feed
 	changed signal
 	closed  bool
-	steered bool
 }
 
 // Open begins a view of the title's newest version, whose first chunk is due the start-up time

@@ -20,7 +20,6 @@ var (
 	full    = flag.Bool("full", false, "ride the long roads, and hold the tablet to the waits of a direct player")
 	only    = flag.String("roads", "", "the long roads to ride, with commas between them (default all)")
 	verbose = flag.Bool("transfers", false, "log each tablet's transfers and handovers")
-	steered = flag.Bool("steered", false, "also ride with a tablet that steers the player's own choice")
 )
 
 type span struct{ from, until time.Duration }
@@ -71,10 +70,12 @@ var shortRoads = []road{
 }
 
 const (
-	direct, throughTablet, steering = "direct", "tablet", "steered"
+	direct, throughTablet = "direct", "tablet"
 	// stagger keeps the players from starting all at once, which would measure the machine.
 	stagger = 700 * time.Millisecond
 )
+
+var ways = []string{direct, throughTablet}
 
 func (r *road) seats() []string {
 	if r.bus {
@@ -89,10 +90,6 @@ func TestStockPlayersDoNoWorseThroughTheTablet(t *testing.T) {
 		roads, filmSeconds = slices.Clone(longRoads), 200
 		roads = slices.DeleteFunc(roads, func(r road) bool { return *only != "" && !slices.Contains(strings.Split(*only, ","), r.name) })
 	}
-	ways := []string{direct, throughTablet}
-	if *steered {
-		ways = append(ways, steering)
-	}
 	titles, aps := map[*form]int{}, 2
 	for _, r := range roads {
 		titles[r.form] = max(titles[r.form], 1)
@@ -100,7 +97,7 @@ func TestStockPlayersDoNoWorseThroughTheTablet(t *testing.T) {
 			titles[r.form] = len(r.seats())
 		}
 		if r.wifi {
-			aps += apsPerRide * len(stockPlayers) * (len(ways) - 1)
+			aps += apsPerRide * len(stockPlayers)
 		}
 	}
 	town := startTown(t, aps, filmSeconds, titles)
@@ -148,11 +145,7 @@ func (town *town) url(t *testing.T, r *road, v *vehicle, way string, seat int) s
 	if !r.bus {
 		seat = 0
 	}
-	url := town.throughTablet(t, v) + tablet.TitlePath(fmt.Sprint(r.form.name, seat))
-	if way == steering {
-		return strings.Replace(url, "index.m3u8", "steered.m3u8", 1)
-	}
-	return url
+	return town.throughTablet(t, v) + tablet.TitlePath(fmt.Sprint(r.form.name, seat))
 }
 
 // ride plays a title for the road's length.
