@@ -32,14 +32,14 @@ type act struct {
 
 // A road is one case. Its times count from the moment that the title is opened.
 type road struct {
-	name         string
-	form         *form
-	length       time.Duration
-	mbps, fallTo float64
-	fallAt       time.Duration
-	tunnels      []span
-	wifi         bool
-	acts         []act
+	name              string
+	form              *form
+	length            time.Duration
+	mbps, fallTo      float64
+	fallAt, restartAt time.Duration
+	tunnels           []span
+	wifi              bool
+	acts              []act
 	// bus has two of each player share one vehicle's links, each with a title of its own.
 	bus bool
 }
@@ -58,6 +58,8 @@ var longRoads = []road{
 	{name: "patchy-tunnel", form: &plainTS, length: 120 * s, mbps: 12, tunnels: []span{{45 * s, 53 * s}}, wifi: true},
 	{name: "patchy-seeks", form: &plainTS, length: 120 * s, mbps: 12, wifi: true, acts: seeksAndPause},
 	{name: "bus", form: &plainTS, length: 120 * s, mbps: 12, wifi: true, bus: true},
+	{name: "restart", form: &plainTS, length: 100 * s, mbps: 12, restartAt: 30 * s},
+	{name: "one-rung", form: &oneRung, length: 100 * s, mbps: 12, tunnels: []span{{20 * s, 28 * s}}},
 	{name: "fmp4", form: &fragmented, length: 120 * s, mbps: 12, fallAt: 20 * s, fallTo: 2},
 	{name: "encrypted", form: &encrypted, length: 120 * s, mbps: 12, fallAt: 20 * s, fallTo: 2},
 	{name: "unaligned", form: &unaligned, length: 120 * s, mbps: 12, fallAt: 20 * s, fallTo: 2},
@@ -145,7 +147,7 @@ func (town *town) url(t *testing.T, r *road, v *vehicle, way string, seat int) s
 	if !r.bus {
 		seat = 0
 	}
-	return town.throughTablet(t, v) + tablet.TitlePath(fmt.Sprint(r.form.name, seat))
+	return town.throughTablet(t, v, r.restartAt) + tablet.TitlePath(fmt.Sprint(r.form.name, seat))
 }
 
 // ride plays a title for the road's length.

@@ -18,6 +18,7 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/require"
+	"golang.org/x/sync/errgroup"
 
 	"velmora.example/roadside.git/internal/citygen"
 	"velmora.example/roadside.git/internal/cluster"
@@ -41,12 +42,13 @@ var heights = []int{144, 108, 72, 54}
 type form struct {
 	name string
 	// rung gives the further arguments for one rung's playlist.
-	rung          func(rung int) string
-	separateSound bool
+	rung                  func(rung int) string
+	separateSound, single bool
 }
 
 var (
 	plainTS = form{name: "ts", rung: func(int) string { return "" }}
+	oneRung = form{name: "single", single: true, rung: plainTS.rung}
 	// Each rung has its own init section.
 	fragmented = form{name: "fmp4", separateSound: true, rung: func(rung int) string {
 		return fmt.Sprintf("-hls_segment_type fmp4 -hls_fmp4_init_filename init%d.mp4", rung)
@@ -84,6 +86,9 @@ func (f form) make(t *testing.T, dir string, seconds int) {
 			"-g 1000 -force_key_frames expr:gte(t,n_forced*%d)", float64(bits)*overhead-48_000, chunkSeconds)
 		ffmpeg(t, dir, fmt.Sprintf(picture+" %s %s %s %s rung%d-.m3u8", width, height, inChunks, common, coding, f.rung(rung), rung))
 		top += fmt.Sprintf("#EXT-X-STREAM-INF:BANDWIDTH=%d,RESOLUTION=%dx%d,CODECS=\"avc1.42c01f,mp4a.40.2\"%s\nrung%d-.m3u8\n", bits, width, height, group, rung)
+		if f.single {
+			break
+		}
 	}
 	require.NoError(t, os.WriteFile(filepath.Join(dir, "index.m3u8"), []byte(top), 0o600))
 }
@@ -215,7 +220,7 @@ func (town *town) direct(t *testing.T, v *vehicle, f *form) string {
 }
 
 // throughTablet starts a tablet in the vehicle, and gives its address.
-func (town *town) throughTablet(t *testing.T, v *vehicle) string {
+func (town *town) throughTablet(t *testing.T, v *vehicle, restartAt time.Duration) string {
 	ctx := t.Context()
 	config := town.TabletConfig(ctx, &v.trip)
 	config.Cellular = tablet.Link{Dial: v.cellular.Dial, Wrap: v.overCellular}
@@ -237,16 +242,35 @@ func (town *town) throughTablet(t *testing.T, v *vehicle) string {
 			t.Logf("%6.2f to %6.2f %s %s %d, %d bytes", x.First.Sub(zero).Seconds(), x.Last.Sub(zero).Seconds(), x.Source, x.Track, x.Chunk, x.Bytes)
 		}
 	}
-	device, err := tablet.New(config)
-	require.NoError(t, err)
 	listener, err := wire.Listen(ctx, "127.0.0.1:0")
 	require.NoError(t, err)
-	stopped := make(chan error, 2)
-	go func() { stopped <- device.Run(ctx) }()
-	go func() { stopped <- wire.PlayerLimits().Serve(ctx, listener, nil, device.Handler()) }()
-	t.Cleanup(func() {
-		require.NoError(t, <-stopped)
-		require.NoError(t, <-stopped)
-	})
-	return "http://" + listener.Addr().String()
+	address, stopped := listener.Addr().String(), make(chan error, 1)
+	go func() { stopped <- runTablet(ctx, config, listener, restartAt) }()
+	t.Cleanup(func() { require.NoError(t, <-stopped) })
+	return "http://" + address
+}
+
+// runTablet serves players until ctx ends. If restartAt is above 0, the tablet is gone for half a second then.
+func runTablet(ctx context.Context, config tablet.Config, listener net.Listener, restartAt time.Duration) error {
+	if restartAt > 0 {
+		first, cancel := context.WithTimeout(ctx, restartAt)
+		defer cancel()
+		err := runTablet(first, config, listener, 0)
+		if err != nil {
+			return err
+		}
+		time.Sleep(time.Second / 2)
+		listener, err = wire.Listen(ctx, listener.Addr().String())
+		if err != nil {
+			return err
+		}
+	}
+	device, err := tablet.New(config)
+	if err != nil {
+		return err
+	}
+	var group errgroup.Group
+	group.Go(func() error { return device.Run(ctx) })
+	group.Go(func() error { return wire.PlayerLimits().Serve(ctx, listener, nil, device.Handler()) })
+	return group.Wait()
 }
