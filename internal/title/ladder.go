@@ -3,7 +3,6 @@ package title
 import (
 	"cmp"
 	"encoding/binary"
-	"fmt"
 	"path"
 	"slices"
 	"strings"
@@ -30,8 +29,8 @@ type Rung struct {
 	// Mix is the position in the ladder of the first rung that this one can be mixed with. Under
 	// one rung's playlist, a player may be given any chunk from any rung with the same Mix.
 	Mix int `json:"mix"`
-	// Coding is the same for rungs that have the same kinds of picture and sound in their chunks.
-	Coding string `json:"-"`
+	// Coding is the position of the first rung that has the same kinds of picture and sound in its chunks.
+	Coding int `json:"-"`
 	// Obstacle says why Mix is not 0.
 	Obstacle Obstacle `json:"obstacle,omitempty"`
 }
@@ -63,7 +62,7 @@ func (m *Manifest) Ladders() []Ladder {
 	for i, set := range aligned {
 		for _, r := range set {
 			r.Mix = slices.IndexFunc(set, func(other rendition) bool { return other.decoding == r.decoding })
-			r.Coding = fmt.Sprint(r.decoding.codecs, " ", r.decoding.separateSound)
+			r.Coding = slices.IndexFunc(set, func(other rendition) bool { return r.decoding.obstacle(other.decoding) != OtherCodecs })
 			r.Obstacle = r.decoding.obstacle(set[0].decoding)
 			ladders[i] = append(ladders[i], r.Rung)
 		}
