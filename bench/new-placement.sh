@@ -16,7 +16,7 @@ package() {
 # logged MESSAGE NUMBER FILE... waits for a message about a placement, and prints its time.
 logged() {
 	until cat "${@:3}" | jq -Rer --arg msg "$1" --arg number "$2" \
-		'fromjson? | select(.msg == $msg and "\(.number.Era).\(.number.Serial)" == $number) | .time'; do
+		'fromjson? | select(.msg == $msg and "\(.number.era).\(.number.serial)" == $number) | .time'; do
 		sleep 0.2
 	done | xargs -I{} date -d {} +%s.%N
 }
