@@ -15,10 +15,13 @@ package() {
 
 # logged MESSAGE NUMBER FILE... waits for a message about a placement, and prints its time.
 logged() {
-	until cat "${@:3}" | jq -Rer --arg msg "$1" --arg number "$2" \
-		'fromjson? | select(.msg == $msg and "\(.number.era).\(.number.serial)" == $number) | .time'; do
+	local time=
+	while [ -z "$time" ]; do
 		sleep 0.2
-	done | xargs -I{} date -d {} +%s.%N
+		time=$(cat "${@:3}" | jq -Rr --arg msg "$1" --arg number "$2" \
+			'fromjson? | select(.msg == $msg and "\(.number.era).\(.number.serial)" == $number) | .time')
+	done
+	date -d "$time" +%s.%N
 }
 
 package film 1200
