@@ -73,3 +73,10 @@ and one that reconnects under many names counts as many tablets.
 
 Serving at full speed takes about a sixth more processor time. Under ten times the load with far deadlines, 83 to 86% of the radio goes into whole chunks, where the
 self-paced daemon had 98%. The link is now the kernel's and the scheduler has changed too, and the three were not told apart.
+
+## One silent sample
+
+Promising a tablet no more than it last carried was right in the simulator, which has no samples of nothing. In a drill of 60 points it took the late share to 57.3% against
+the simulator's 48.5%, with 24,000 refusals. A tablet with one such sample was refused, so never measured again, and the long times of its jobs got the others refused.
+I first blamed delayed acknowledgements of small packets, since the run had crossed a veth; allowing for three packets changed nothing, and loopback did the same.
+The promise now has a floor of a quarter of the estimate, and silence counts after 500 ms, not 300. Two runs were then 53.1% and 50.4% late.

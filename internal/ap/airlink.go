@@ -22,8 +22,9 @@ const (
 	// rampTrips is how many round trips of a turn show TCP's slow start more than the radio.
 	rampTrips = 4
 	// quietLimit is the time without an arrival that counts as a sample of nothing. It is over TCP's
-	// shortest timeout, so that one lost packet doesn't.
-	quietLimit = 300 * time.Millisecond
+	// shortest timeout, so that one lost packet doesn't, and over a first piece's time on a link of a
+	// twentieth of the rate that was expected.
+	quietLimit = 500 * time.Millisecond
 	// A full link is looked at again within these times. The kernel has no event for an acknowledgement.
 	soonestPoll, latestPoll = 0.001, 0.01
 )

@@ -84,7 +84,8 @@ func (s *Scheduler) estimate(now float64, g *guest) {
 	g.rate = usual * (fresh*g.recent + (1-fresh)*g.level)
 	g.peak = max(best*g.level, g.rate)
 	g.crawling = g.rate < usual/wildFactor
-	g.sure = min(g.rate, usual*g.recent) * (1 - s.pattern.doubt())
+	last := max(usual*g.recent, g.rate/mostShortfall)
+	g.sure = min(g.rate, last) * (1 - s.pattern.doubt())
 	g.merit = g.rate * math.Pow(g.rate/g.peak, patience)
 	g.estimated = now
 }

@@ -49,6 +49,10 @@ const (
 	// A rate that is off the site's usual one by wildFactor is not the radio's doing. A poor signal at
 	// the edge of range, taken for the middle, is off by about 13.
 	wildFactor = 16
+	// A tablet is promised no more than it last carried, down to its estimate over mostShortfall. Without
+	// that floor one silent moment would get it refused, and so never measured again, and its jobs' long
+	// times would get the others refused too.
+	mostShortfall = 4
 	// estimateEvery spares working the same estimates out again for each request of a burst.
 	estimateEvery = 0.1
 
