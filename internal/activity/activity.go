@@ -8,10 +8,10 @@ import (
 	"fmt"
 	"io"
 	"os"
-	"sync"
 	"time"
 
 	"velmora.example/roadside.git/internal/chunk"
+	"velmora.example/roadside.git/internal/jsonlines"
 )
 
 // Kind says what an Entry tells. A tablet's pieces have their source as their kind, such as "placed".
@@ -49,11 +49,7 @@ type Entry struct {
 }
 
 // Writer appends entries to a file, each at once, so that a kill loses none. It is safe for concurrent use.
-type Writer struct {
-	mu   sync.Mutex
-	file *os.File
-	err  error
-}
+type Writer struct{ lines *jsonlines.Writer }
 
 // Append opens a log, and creates it if need be.
 func Append(path string) (*Writer, error) {
@@ -61,24 +57,14 @@ func Append(path string) (*Writer, error) {
 	if err != nil {
 		return nil, err
 	}
-	return &Writer{file: file}, nil
+	return &Writer{jsonlines.NewWriter(file)}, nil
 }
 
 // Add writes an entry. Close reports any error.
-func (w *Writer) Add(e Entry) {
-	w.mu.Lock()
-	defer w.mu.Unlock()
-	if w.err == nil {
-		w.err = json.NewEncoder(w.file).Encode(e)
-	}
-}
+func (w *Writer) Add(e Entry) { w.lines.Write(e) }
 
 // Close closes the file, and gives the first error in writing it.
-func (w *Writer) Close() error {
-	w.mu.Lock()
-	defer w.mu.Unlock()
-	return errors.Join(w.err, w.file.Close())
-}
+func (w *Writer) Close() error { return w.lines.Close() }
 
 // Read calls each for the entries of a log. A last one that a kill cut short is left out.
 func Read(path string, each func(Entry)) error {

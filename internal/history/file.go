@@ -12,6 +12,7 @@ import (
 	"sync"
 	"time"
 
+	"velmora.example/roadside.git/internal/jsonlines"
 	"velmora.example/roadside.git/internal/placement"
 )
 
@@ -27,9 +28,8 @@ type line struct {
 // Writer appends events to a file. Each is written at once, so that killing the process loses none.
 // It is safe for concurrent use.
 type Writer struct {
-	mu   sync.Mutex
-	file *os.File
-	err  error
+	mu    sync.Mutex // keeps the lines in order of time
+	lines *jsonlines.Writer
 }
 
 // Append opens a history file, and creates it if need be.
@@ -47,7 +47,7 @@ func open(path string, mode int) (*Writer, error) {
 	if _, err := fmt.Fprintf(file, "\n{\"roadside_history\":%d}\n", format); err != nil {
 		return nil, errors.Join(err, file.Close())
 	}
-	return &Writer{file: file}, nil
+	return &Writer{lines: jsonlines.NewWriter(file)}, nil
 }
 
 // Record is a Sink. An event with no time gets the wall clock's.
@@ -61,17 +61,11 @@ func (w *Writer) Record(e Event) {
 	if l.At == 0 {
 		l.At = float64(time.Now().UnixMicro()) / 1e6
 	}
-	if w.err == nil {
-		w.err = json.NewEncoder(w.file).Encode(l)
-	}
+	w.lines.Write(l)
 }
 
 // Close closes the file, and gives the first error in writing it.
-func (w *Writer) Close() error {
-	w.mu.Lock()
-	defer w.mu.Unlock()
-	return errors.Join(w.err, w.file.Close())
-}
+func (w *Writer) Close() error { return w.lines.Close() }
 
 // maxLineBytes leaves room for the longest line, which holds a whole placement.
 const maxLineBytes = 256 << 20
