@@ -35,3 +35,18 @@ the long tail that the roadside lacks, so a benchmark of a few hot chunks would 
 
 Listing 8,000 titles took 89, 90 and 126 ms at p99, against a target of 100. Keeping the encoded answer
 until a title changes (69738b8) gave 61, 67 and 75 ms, in alternate runs.
+
+## A late delete in a bucket
+
+The fence kept publishes off an object while a node was deleting it, but was lifted when the node gave up or restarted. The bucket might still carry that delete
+out. The S3 library's own retries did the same: the first attempt could arrive after the second had succeeded.
+
+| option | why not, or why |
+| --- | --- |
+| Wait before lifting the fence | No time bounds a request that is on its way |
+| A conditional delete | The same bytes get the same ETag |
+| Delete by version | Needs a versioned bucket |
+| A fresh key for every put | Every read would need a listing, or an index of 8.9 million keys |
+| **Retire only the keys in doubt** | One more listing, usually empty, for each batch that is put or counted, and for a read that finds nothing |
+
+The fence already records what a node is about to delete, so a node that restarts knows which keys to retire.

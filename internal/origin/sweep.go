@@ -6,6 +6,7 @@ import (
 	"maps"
 	"slices"
 
+	"velmora.example/roadside.git/internal/blob/s3"
 	"velmora.example/roadside.git/internal/title"
 )
 
@@ -21,7 +22,8 @@ func (k *keeper) interrupted() bool {
 // deletes nothing more. The slow part comes first, while publishes may still count on this node.
 func (k *keeper) sweep(ctx context.Context, request int64) error {
 	if k.interrupted() {
-		if err := k.catalogue.EndSweep(ctx, k.name, k.group.Self.Name, 0); err != nil {
+		err := k.endInterrupted(ctx)
+		if err != nil {
 			return err
 		}
 	}
@@ -41,11 +43,36 @@ func (k *keeper) sweep(ctx context.Context, request int64) error {
 		steps = slices.Collect(slices.Chunk(steps[0], bucketStep))
 	}
 	for _, step := range steps {
-		if err := k.sweepStep(ctx, step, garbage, spared); err != nil {
+		err := k.sweepStep(ctx, step, garbage, spared)
+		if errors.Is(err, s3.ErrUnsettled) {
+			return err // The fence stays until endInterrupted.
+		}
+		if err != nil {
 			return errors.Join(err, k.catalogue.EndSweep(ctx, k.name, k.group.Self.Name, 0))
 		}
 	}
 	return k.catalogue.EndSweep(ctx, k.name, k.group.Self.Name, request)
+}
+
+// endInterrupted lifts the fence of a step that did not end. A bucket may yet carry out its deletes,
+// so their keys are retired first.
+func (k *keeper) endInterrupted(ctx context.Context) error {
+	bucket, shared := k.shelf.Store.(*s3.Store)
+	if shared {
+		doomed := map[title.Hash]bool{}
+		for _, hash := range k.catalogue.Fence(k.name).Doomed(k.group.Self.Name) {
+			doomed[hash] = true
+		}
+		err := k.spare(ctx, doomed, map[title.Hash]bool{})
+		if err != nil {
+			return err
+		}
+		err = bucket.Retire(ctx, slices.Collect(maps.Keys(doomed)))
+		if err != nil {
+			return err
+		}
+	}
+	return k.catalogue.EndSweep(ctx, k.name, k.group.Self.Name, 0)
 }
 
 // sweepStep fences publishes off some of the garbage, and deletes what is still garbage then.

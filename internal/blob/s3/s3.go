@@ -4,7 +4,9 @@ package s3
 
 import (
 	"bytes"
+	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"io"
 	"iter"
@@ -41,7 +43,10 @@ type Config struct {
 
 // Store is one folder of a bucket, with one key for each object.
 type Store struct {
-	client         *minio.Client
+	client *minio.Client
+	// deleter never sends a request twice, since the first could be carried out after the second.
+	deleter        *minio.Client
+	generations    generations
 	bucket, prefix string
 	damaged        sync.Map // of title.Hash
 }
@@ -53,10 +58,16 @@ func Open(ctx context.Context, config Config, folder string) (*Store, error) {
 		return nil, fmt.Errorf("the S3 address %q is not of the form https://host/bucket[/prefix]", config.URL)
 	}
 	bucket, prefix, _ := strings.Cut(strings.Trim(address.Path, "/"), "/")
-	client, err := minio.New(address.Host, &minio.Options{
+	options := minio.Options{
 		Creds:  credentials.NewStaticV4(config.AccessKey, config.SecretKey, config.SessionToken),
 		Secure: address.Scheme == "https", Region: config.Region,
-	})
+	}
+	client, err := minio.New(address.Host, &options)
+	if err != nil {
+		return nil, fmt.Errorf("%s: %w", config.URL, err)
+	}
+	options.MaxRetries = 1 // It counts attempts.
+	deleter, err := minio.New(address.Host, &options)
 	if err != nil {
 		return nil, fmt.Errorf("%s: %w", config.URL, err)
 	}
@@ -65,10 +76,11 @@ func Open(ctx context.Context, config Config, folder string) (*Store, error) {
 	} else if !exists {
 		return nil, fmt.Errorf("the bucket %q does not exist at %s", bucket, address.Host)
 	}
-	return &Store{client: client, bucket: bucket, prefix: path.Join(prefix, layout, folder) + "/"}, nil
+	return &Store{
+		client: client, deleter: deleter, bucket: bucket, prefix: path.Join(prefix, layout, folder) + "/",
+		generations: generations{read: map[string]bool{}, of: map[title.Hash]int{}},
+	}, nil
 }
-
-func (s *Store) key(hash title.Hash) string { return s.prefix + hash.String() }
 
 // each calls do for 0 to n-1, several at once.
 func each(ctx context.Context, n int, do func(context.Context, int) error) error {
@@ -88,10 +100,13 @@ func (s *Store) Put(ctx context.Context, objects []blob.Object) error {
 	if err := blob.Verify(objects...); err != nil {
 		return err
 	}
-	options := minio.PutObjectOptions{ContentType: wire.TypeBytes, DisableMultipart: true, SendContentMd5: true, DisableContentSha256: true}
+	err := s.refresh(ctx)
+	if err != nil {
+		return err
+	}
 	return each(ctx, len(objects), func(ctx context.Context, i int) error {
 		object := objects[i]
-		_, err := s.client.PutObject(ctx, s.bucket, s.key(object.Hash), bytes.NewReader(object.Data), int64(len(object.Data)), options)
+		err := s.put(ctx, s.key(object.Hash), object.Data)
 		if err == nil {
 			s.damaged.Delete(object.Hash)
 		}
@@ -99,17 +114,40 @@ func (s *Store) Put(ctx context.Context, objects []blob.Object) error {
 	})
 }
 
+func (s *Store) put(ctx context.Context, key string, data []byte) error {
+	options := minio.PutObjectOptions{ContentType: wire.TypeBytes, DisableMultipart: true, SendContentMd5: true, DisableContentSha256: true}
+	_, err := s.client.PutObject(ctx, s.bucket, key, bytes.NewReader(data), int64(len(data)), options)
+	return err
+}
+
+func (s *Store) get(ctx context.Context, key string) ([]byte, error) {
+	body, info, _, err := minio.Core{Client: s.client}.GetObject(ctx, s.bucket, key, minio.GetObjectOptions{})
+	if err != nil {
+		return nil, err
+	}
+	defer body.Close()
+	return wire.ReadAll(body, info.Size, blob.MaxBatchBytes)
+}
+
 // Open implements blob.Store. It holds the whole object in memory.
 func (s *Store) Open(ctx context.Context, hash title.Hash) (io.ReadSeekCloser, error) {
-	body, info, _, err := minio.Core{Client: s.client}.GetObject(ctx, s.bucket, s.key(hash), minio.GetObjectOptions{})
+	key := s.key(hash)
+	reader, err := s.openKey(ctx, key, hash)
+	if !errors.Is(err, blob.ErrNotFound) && !errors.Is(err, title.ErrWrongBytes) {
+		return reader, err
+	}
+	refreshErr := s.refresh(ctx)
+	if refreshErr != nil || s.key(hash) == key {
+		return nil, cmp.Or(refreshErr, err)
+	}
+	return s.openKey(ctx, s.key(hash), hash)
+}
+
+func (s *Store) openKey(ctx context.Context, key string, hash title.Hash) (io.ReadSeekCloser, error) {
+	data, err := s.get(ctx, key)
 	if absent(err) {
 		return nil, blob.ErrNotFound
 	} else if err != nil {
-		return nil, fmt.Errorf("S3: %w", err)
-	}
-	defer body.Close()
-	data, err := wire.ReadAll(body, info.Size, blob.MaxBatchBytes)
-	if err != nil {
 		return nil, fmt.Errorf("S3: %w", err)
 	}
 	if err := blob.Verify(blob.Object{Hash: hash, Data: data}); err != nil {
@@ -124,8 +162,12 @@ func absent(err error) bool { return minio.ToErrorResponse(err).Code == minio.No
 
 // Sizes implements blob.Store.
 func (s *Store) Sizes(ctx context.Context, hashes []title.Hash) ([]int64, error) {
+	err := s.refresh(ctx)
+	if err != nil {
+		return nil, err
+	}
 	sizes := make([]int64, len(hashes))
-	err := each(ctx, len(hashes), func(ctx context.Context, i int) error {
+	err = each(ctx, len(hashes), func(ctx context.Context, i int) error {
 		info, err := s.client.StatObject(ctx, s.bucket, s.key(hashes[i]), minio.StatObjectOptions{})
 		if _, damaged := s.damaged.Load(hashes[i]); damaged || absent(err) {
 			info.Size, err = blob.Absent, nil
@@ -139,24 +181,41 @@ func (s *Store) Sizes(ctx context.Context, hashes []title.Hash) ([]int64, error)
 	return sizes, nil
 }
 
-// Delete implements blob.Store.
-func (s *Store) Delete(ctx context.Context, hashes []title.Hash) error {
-	return each(ctx, len(hashes), func(ctx context.Context, i int) error {
-		return s.client.RemoveObject(ctx, s.bucket, s.key(hashes[i]), minio.RemoveObjectOptions{})
-	})
-}
-
 // List implements blob.Store. It passes over keys that are not hashes.
 func (s *Store) List(ctx context.Context) iter.Seq2[title.Hash, error] {
 	return func(yield func(title.Hash, error) bool) {
-		for info := range s.client.ListObjectsIter(ctx, s.bucket, minio.ListObjectsOptions{Prefix: s.prefix, Recursive: true}) {
+		var previous title.Hash // An object's generations are listed together.
+		for key, err := range s.keys(ctx, s.prefix) {
+			if err != nil {
+				yield(title.Hash{}, err)
+				return
+			}
+			hash, err := s.hashOf(key)
+			if err != nil || hash == previous {
+				continue
+			}
+			previous = hash
+			if !yield(hash, nil) {
+				return
+			}
+		}
+	}
+}
+
+// keys lists the keys that begin with a prefix. A listing that is cut short ends in an error.
+func (s *Store) keys(ctx context.Context, prefix string) iter.Seq2[string, error] {
+	return func(yield func(string, error) bool) {
+		for info := range s.client.ListObjectsIter(ctx, s.bucket, minio.ListObjectsOptions{Prefix: prefix, Recursive: true}) {
 			if info.Err != nil {
-				yield(title.Hash{}, fmt.Errorf("S3: %w", info.Err))
+				yield("", fmt.Errorf("S3: %w", info.Err))
 				return
 			}
-			if hash, err := title.ParseHash(strings.TrimPrefix(info.Key, s.prefix)); err == nil && !yield(hash, nil) {
+			if !yield(info.Key, nil) {
 				return
 			}
+		}
+		if ctx.Err() != nil {
+			yield("", ctx.Err())
 		}
 	}
 }

@@ -59,6 +59,9 @@ func (f Fence) Against(hashes []title.Hash) []string {
 	})
 }
 
+// Doomed lists all that a node may be deleting from a shared bucket.
+func (f Fence) Doomed(node string) []title.Hash { return f.only[node] }
+
 // Fence raises a fence, within an Update.
 func (c *Catalogue) Fence(shelf Shelf) Fence {
 	c.mu.RLock()
