@@ -24,7 +24,12 @@ its latest records from memory until the next write. A real leader writes twice 
 
 I flipped one random bit in the database of a killed lone node with 20 titles, 599 times, a third of them in pages' headers. The node listed the same
 titles 301 times, refused to start and named the damage 291 times, and crashed 7 times. It never listed others. Six crashes were bbolt's own check of
-its pages, which runs in a goroutine that outlives the panic, so it can't safely be run ahead. The count of failed starts takes care of those.
+its pages, which runs in a goroutine that outlives the panic, so it can't safely be run ahead.
+
+The count of failed starts seemed to take care of those. But 1,200 flips aimed at the bytes in use found worse: six times the process hung, and had to be killed.
+All six were in the page that lists the buckets. bbolt trusts its pages, so no use of bbolt can check them. The node now reads them first as plain bytes.
+Of 2,400 flips in a killed node's database, a third in pages' headers and a third in that page, 1,286 were named as damage and 1,114 served. None crashed or hung.
+That run did not compare the answers of those that served.
 
 ## Packs and backups
 

@@ -52,6 +52,8 @@ var (
 	titleKey      = aim{databaseFile, "origin/title/film", 10}
 	titleRevision = aim{databaseFile, "origin/title/film", len("origin/title/film") + 3}
 	mountedValue  = aim{databaseFile, "placement seven", 12}
+	// A bucket's name is followed by its own header, and then by that of its page.
+	pageKind = aim{databaseFile, "authRoles", len("authRoles") + 16 + 8}
 )
 
 // stocked is an origin that has every kind of record.
@@ -133,6 +135,7 @@ func TestAimedDamageToAStoppedNode(t *testing.T) {
 		"a title's value":        {databaseFile, "live", 0},
 		"a mounted part's key":   {databaseFile, mountedKey, 3},
 		"a mounted part's value": mountedValue,
+		"a page's kind":          pageKind,
 		"the head":               {databaseFile, "origin/head", 8},
 		"the last applied entry": {databaseFile, "consistent_index", len("consistent_index") + 6},
 		"a member's address":     {databaseFile, "https://127", 9},
@@ -257,7 +260,7 @@ func writeState(t *testing.T, dir string, fields map[string]json.RawMessage) {
 
 func TestALoneNodeWithDamagedMetadataSaysSo(t *testing.T) {
 	t.Parallel()
-	for name, aim := range map[string]aim{"a title's table": titleKey, "a mounted part's value": mountedValue} {
+	for name, aim := range map[string]aim{"a title's table": titleKey, "a mounted part's value": mountedValue, "a page's kind": pageKind} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
 			s := startStocked(t, 1)

@@ -6,6 +6,7 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
+	"os"
 	"runtime/debug"
 	"slices"
 	"time"
@@ -24,7 +25,7 @@ const lockWait = time.Second
 
 // inspect looks, while etcd is stopped, for damage that would end the process once it ran, and for
 // files that are older than the rest of the folder.
-func (f folder) inspect(s state) (err error) {
+func (f folder) inspect(s state) error {
 	if s.Phase != voter {
 		return nil
 	}
@@ -32,26 +33,42 @@ func (f folder) inspect(s state) (err error) {
 	if err != nil {
 		return err
 	}
+	return readDatabase(datadir.ToBackendFileName(f.etcd()), func(bucket, key, value []byte) error {
+		switch {
+		case bytes.Equal(bucket, schema.Key.Name()):
+			return checkRevision(key, value)
+		case bytes.Equal(bucket, schema.Members.Name()):
+			return checkMember(key, value, s.Nodes)
+		case bytes.Equal(key, schema.MetaConsistentIndexKeyName) && binary.BigEndian.Uint64(value) > end.Index:
+			return errors.New("etcd's database is ahead of its log")
+		}
+		return nil
+	})
+}
+
+// readDatabase checks a database's structure, and then visits its records.
+func readDatabase(path string, visit func(bucket, key, value []byte) error) (err error) {
 	defer catchPanic(&err)
-	defer debug.SetPanicOnFault(debug.SetPanicOnFault(true)) // A wrong page number points outside the mapped file.
-	db, err := bbolt.Open(datadir.ToBackendFileName(f.etcd()), 0o600, &bbolt.Options{ReadOnly: true, Timeout: lockWait})
+	defer debug.SetPanicOnFault(debug.SetPanicOnFault(true)) // A file that is cut short ends before its mapping.
+	file, err := os.Open(path)
+	if err != nil {
+		return fmt.Errorf("etcd's database: %w", err)
+	}
+	defer file.Close()
+	db, err := bbolt.Open(path, 0o600, &bbolt.Options{ReadOnly: true, Timeout: lockWait})
 	if err != nil {
 		return fmt.Errorf("etcd's database: %w", err)
 	}
 	defer db.Close()
 	return db.View(func(tx *bbolt.Tx) error {
-		return tx.ForEach(func(name []byte, bucket *bbolt.Bucket) error {
-			return walk(bucket, func(key, value []byte) error {
-				switch {
-				case bytes.Equal(name, schema.Key.Name()):
-					return checkRevision(key, value)
-				case bytes.Equal(name, schema.Members.Name()):
-					return checkMember(key, value, s.Nodes)
-				case bytes.Equal(key, schema.MetaConsistentIndexKeyName) && binary.BigEndian.Uint64(value) > end.Index:
-					return errors.New("etcd's database is ahead of its log")
-				}
-				return nil
-			})
+		root, pageBytes := tx.Cursor().Bucket(), uint64(db.Info().PageSize)
+		all := pages{file: file, pageBytes: pageBytes, count: uint64(tx.Size()) / pageBytes, reached: map[uint64]bool{}}
+		_, err := all.checkTree(uint64(root.Root()), bucketValue)
+		if err != nil {
+			return fmt.Errorf("etcd's database: %w", err)
+		}
+		return walk(root, func(name, _ []byte) error {
+			return walk(tx.Bucket(name), func(key, value []byte) error { return visit(name, key, value) })
 		})
 	})
 }

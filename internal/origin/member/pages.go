@@ -1,0 +1,150 @@
+package member
+
+import (
+	"bytes"
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"io"
+)
+
+// bbolt trusts its pages. On a damaged one it may loop until memory runs out, or fail in a goroutine
+// of its own, which ends the process. Its own check does the same. So the pages are first read here,
+// as plain bytes, in the format of bbolt's files since version 2.
+const (
+	// A page's header has its number (8 bytes), kind (2), count of elements (2), and further pages (4).
+	headerBytes = 16
+	// A branch's element has an offset, a key's length (4 each) and a page (8). A leaf's has flags,
+	// an offset, and the lengths of a key and a value (4 each). Keys and values follow with no gaps.
+	elementBytes = 16
+	// A bucket's value has its root page and a counter. If the root is 0, a leaf follows.
+	bucketBytes = 16
+
+	branchPage, leafPage = 1, 2
+	// The root's values are buckets. etcd has no buckets within those.
+	plainValue, bucketValue = 0, 1
+)
+
+var order = binary.NativeEndian
+
+// pages is a database file. Its headers have checksums, so pageBytes and count can be trusted.
+type pages struct {
+	file             io.ReaderAt
+	pageBytes, count uint64
+	reached          map[uint64]bool
+}
+
+type element struct {
+	key, value []byte
+	child      uint64
+	flags      uint32
+}
+
+// checkTree checks a page and all below it, whose values must have the given flags. It returns the first key.
+func (p pages) checkTree(id uint64, flags uint32) (first []byte, err error) {
+	page, err := p.read(id)
+	if err == nil {
+		first, err = p.checkPage(page, flags)
+	}
+	if err != nil {
+		return nil, fmt.Errorf("page %d: %w", id, err)
+	}
+	return first, nil
+}
+
+func (p pages) read(id uint64) ([]byte, error) {
+	if id >= p.count {
+		return nil, errors.New("it is beyond the end")
+	}
+	header := make([]byte, headerBytes)
+	_, err := p.file.ReadAt(header, int64(id*p.pageBytes))
+	if err != nil {
+		return nil, err
+	}
+	length := uint64(order.Uint32(header[12:])) + 1
+	if order.Uint64(header) != id || id+length > p.count {
+		return nil, errors.New("its header is damaged")
+	}
+	for part := id; part < id+length; part++ {
+		if p.reached[part] {
+			return nil, errors.New("it is used twice")
+		}
+		p.reached[part] = true
+	}
+	page := make([]byte, length*p.pageBytes)
+	_, err = p.file.ReadAt(page, int64(id*p.pageBytes))
+	return page, err
+}
+
+func (p pages) checkPage(page []byte, flags uint32) (first []byte, err error) {
+	elements, err := elementsOf(page)
+	if err != nil || len(elements) == 0 {
+		return nil, err
+	}
+	for _, e := range elements {
+		switch {
+		case kindOf(page) == branchPage:
+			err = p.checkChild(e, flags)
+		case e.flags != flags:
+			err = errors.New("a value has the wrong flags")
+		case flags == bucketValue:
+			err = p.checkBucket(e.value)
+		}
+		if err != nil {
+			return nil, err
+		}
+	}
+	return elements[0].key, nil
+}
+
+func (p pages) checkChild(e element, flags uint32) error {
+	first, err := p.checkTree(e.child, flags)
+	if err == nil && !bytes.Equal(first, e.key) {
+		return fmt.Errorf("its key for page %d is not the first there", e.child)
+	}
+	return err
+}
+
+func (p pages) checkBucket(value []byte) (err error) {
+	switch {
+	case len(value) == bucketBytes:
+		_, err = p.checkTree(order.Uint64(value), plainValue)
+	case len(value) < bucketBytes+headerBytes || order.Uint64(value) != 0 || kindOf(value[bucketBytes:]) != leafPage:
+		err = errors.New("a bucket's header is damaged")
+	default:
+		_, err = p.checkPage(value[bucketBytes:], plainValue)
+	}
+	return err
+}
+
+func kindOf(page []byte) uint16 { return order.Uint16(page[8:]) }
+
+func elementsOf(page []byte) ([]element, error) {
+	kind, count := kindOf(page), uint64(order.Uint16(page[10:]))
+	next := headerBytes + count*elementBytes
+	known := kind == leafPage || kind == branchPage && count > 0
+	if !known || next > uint64(len(page)) {
+		return nil, errors.New("its kind or its count is damaged")
+	}
+	elements := make([]element, count)
+	for i := range count {
+		at := headerBytes + i*elementBytes
+		e, fields := &elements[i], page[at:at+elementBytes]
+		var valueBytes uint64
+		if kind == leafPage {
+			e.flags = order.Uint32(fields)
+			valueBytes = uint64(order.Uint32(fields[12:]))
+			fields = fields[4:]
+		} else {
+			e.child = order.Uint64(fields[8:])
+		}
+		keyEnd := next + uint64(order.Uint32(fields[4:]))
+		end := keyEnd + valueBytes
+		if at+uint64(order.Uint32(fields)) != next || keyEnd == next || end > uint64(len(page)) {
+			return nil, fmt.Errorf("element %d is out of place", i)
+		}
+		e.key, e.value = page[next:keyEnd], page[keyEnd:end]
+		next = end
+	}
+	return elements, nil
+}
