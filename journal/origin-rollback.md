@@ -58,11 +58,23 @@ None was built. Each is judged on argument.
 | Five nodes | A restart while one is down. Works today | Two more copies of 27 TB |
 | Acknowledge only on all three | Any one sound disk has everything | No publishing while any node is down |
 
-## What is left
+## Snapshots with memory
 
-A snapshot that includes memory never restarts the process, and looks like a pause from inside. The node leaves when a witness
-contradicts its mark. A peer that has restarted won't join it. One that was only cut off since the snapshot will. Closing that means
-treating every loss of a majority as a restart, so that a pause of one node while another is down would be a lasting outage too.
+Such a snapshot never restarts the process. The node left when a witness contradicted its mark, but a peer that had only been cut off since the
+snapshot would form a majority with it.
+
+| option | why not, or why |
+| --- | --- |
+| Treat every loss of a majority as a restart | A pause or partition of one node while another is down becomes a lasting outage |
+| Watch for the wall clock to jump | Kept, but not enough: the jump comes only when a time service has noticed, and the vote may come first |
+| The kernel's notice of a new VM generation | Not built. It would also cover a hypervisor that moves the steady clock forward, but needs a recent kernel and the hypervisor's help, and I had no way to raise one in a test |
+| **Compare steady clocks with a peer before taking Raft's messages from it** | The dangerous peer is one that stayed running, so its clock has the time that the other lost. A stopped process loses none |
+
+A comparison can't be kept for later, since a restored node also remembers having just made one. So each new stream has its own. My first version
+had the peer cut the link with etcd's `CutPeer`, and mend it, many times a second. On a node that had rejoined, each mending started more goroutines, and etcd never stopped.
+
+The tests move a node's clocks. No real machine was snapshotted. If every clock is moved forward, a restored machine and a paused one give their peer the same
+messages, and only the first option is safe.
 
 ## The pause of 9 s after a power loss
 

@@ -21,6 +21,7 @@ import (
 	"velmora.example/roadside.git/internal/blob"
 	"velmora.example/roadside.git/internal/blob/s3"
 	"velmora.example/roadside.git/internal/history"
+	"velmora.example/roadside.git/internal/origin/member"
 	"velmora.example/roadside.git/internal/originapi"
 	"velmora.example/roadside.git/internal/trust"
 	"velmora.example/roadside.git/internal/wire"
@@ -52,6 +53,8 @@ type Config struct {
 	Etcd *clientv3.Config
 	// TrustDisk starts the node without hearing from peers that might know its disk to be rolled back.
 	TrustDisk bool
+	// Clocks, if set, stands in for the machine's clocks where they show that it was put back in time.
+	Clocks func() member.Clocks
 
 	// OpenCatalogue lets anyone watch, from this node and from the access points that it looks after.
 	OpenCatalogue bool

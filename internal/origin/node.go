@@ -93,7 +93,7 @@ func (n *Node) open(ctx context.Context) (err error) {
 		return nil
 	}
 	if c.Etcd == nil {
-		n.member, err = member.Open(member.Config{Dir: c.Dir, Group: n.group, Credential: n.credential, TrustDisk: c.TrustDisk, Log: c.Log})
+		n.member, err = member.Open(member.Config{Dir: c.Dir, Group: n.group, Credential: n.credential, TrustDisk: c.TrustDisk, Clocks: c.Clocks, Log: c.Log})
 	}
 	if err != nil {
 		return errors.Join(err, n.stores.Close())

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"maps"
 	"slices"
+	"time"
 )
 
 // phase is how far a node's disk has come.
@@ -38,6 +39,11 @@ type report struct {
 	Log logEnd
 	// Acknowledged is how far the leader knows the starting node's log to have come.
 	Acknowledged uint64
+	// Life names the time since the node last started afresh, and Uptime is its steady clock. Lagging
+	// has the other nodes' lives in which this one has seen that clock lose time.
+	Life    string
+	Uptime  time.Duration
+	Lagging []string
 }
 
 // starting reports whether a node has a log, and is waiting to run etcd on it.

@@ -59,6 +59,7 @@ func (m *Member) attend(ctx context.Context, server *embed.Etcd, serve func(cont
 		}
 	})
 	helpers.Go(func() { m.watchRoom(ctx, cancel) })
+	helpers.Go(func() { m.watchClocks(ctx, cancel) })
 	err := m.takePlace(ctx, live)
 	if err == nil {
 		helpers.Go(func() { live.ledger.follow(ctx, client.Watcher) })

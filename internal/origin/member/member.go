@@ -2,7 +2,8 @@
 //
 // Raft is safe only while no voter forgets what it has synced, and etcd does not notice when one
 // has. So a node starts etcd only when, whatever its disk has forgotten, no majority can form
-// without an acknowledged write (admit.go). A node that is known to have forgotten something, or
+// without an acknowledged write (admit.go). A machine that may have been put back with its memory
+// starts again too (clocks.go). A node that is known to have forgotten something, or
 // whose database is damaged (inspect.go, ledger.go, compare.go), leaves the cluster, and comes back
 // as a learner that votes once it has caught up.
 package member
@@ -48,7 +49,9 @@ type Config struct {
 	// TrustDisk is the operator's word that the disk has not been rolled back, in place of that of
 	// peers which are absent. It does not overrule a peer that says otherwise.
 	TrustDisk bool
-	Log       *slog.Logger
+	// Clocks, if set, stands in for the machine's.
+	Clocks func() Clocks
+	Log    *slog.Logger
 }
 
 // Member is one node's place in the replicated metadata.
@@ -56,6 +59,7 @@ type Member struct {
 	Config
 	folder folder
 	live   atomic.Pointer[running]
+	times  *timekeeper
 
 	// saving orders the changes of state, so that reports never wait for the disk.
 	saving sync.Mutex
@@ -77,7 +81,7 @@ type status struct {
 
 // Open reads a member's state from its folder.
 func Open(config Config) (*Member, error) {
-	m := &Member{Config: config, folder: folder(config.Dir)}
+	m := &Member{Config: config, folder: folder(config.Dir), times: newTimekeeper(config.Clocks)}
 	s, err := m.folder.load()
 	if err != nil {
 		return nil, err
@@ -150,6 +154,9 @@ func (m *Member) Run(ctx context.Context, serve func(context.Context, *clientv3.
 		err := m.step(ctx, time.Since(since) > absenceWait, serve)
 		switch {
 		case err == nil || ctx.Err() != nil:
+		case errors.Is(err, errLostTime):
+			m.Log.Warn("this node starts again as after a restart", "cause", err)
+			m.TrustDisk = false // The operator's word was about the disk at the start.
 		case shortage(err):
 			m.setProblem(err.Error())
 			if wire.DiskFull(err) {
@@ -173,6 +180,7 @@ func (m *Member) step(ctx context.Context, overdue bool, serve func(context.Cont
 		return err
 	}
 	m.setStatus(func(s *status) { s.full = nil })
+	m.times.startAfresh()
 	v := m.survey(ctx)
 	v.trusted = m.TrustDisk && overdue
 	if v.self.starting() {

@@ -10,12 +10,15 @@ import (
 	"net/http"
 	"os"
 	"slices"
+	"strings"
 	"time"
 
+	"go.etcd.io/etcd/server/v3/etcdserver/api/rafthttp"
 	"go.etcd.io/etcd/server/v3/storage/datadir"
 
 	"velmora.example/roadside.git/internal/origin/peer"
 	"velmora.example/roadside.git/internal/pause"
+	"velmora.example/roadside.git/internal/trust"
 	"velmora.example/roadside.git/internal/wire"
 )
 
@@ -44,6 +47,13 @@ func (m *Member) Routes(mux *http.ServeMux, protect func(http.Handler) http.Hand
 		live := m.live.Load()
 		if live == nil {
 			return errStopped
+		}
+		if strings.HasPrefix(r.URL.Path, rafthttp.RaftPrefix) && r.URL.Path != rafthttp.ProbingPrefix {
+			sender, _ := trust.Peer(r.TLS)
+			err := m.compareClocks(r.Context(), sender.Name)
+			if err != nil {
+				return err
+			}
 		}
 		live.handler.ServeHTTP(w, r)
 		return nil
@@ -95,6 +105,7 @@ func (m *Member) report() report {
 		Suspect: m.status.suspect, Running: m.status.running, Quorum: m.status.quorum,
 		Full: m.status.full != nil,
 	}
+	m.times.describe(&r)
 	if m.status.damaged {
 		r.Phase = rejoining
 	}
@@ -152,6 +163,7 @@ func (m *Member) swap(ctx context.Context, node peer.Peer, own report) (report, 
 	}
 	ctx, cancel := context.WithTimeout(ctx, patience)
 	defer cancel()
+	asked := m.times.read().Uptime
 	r, err := peer.Call[report](ctx, m.Group, node, pathReport, own)
 	if err == nil && (r.Name != node.Name || !slices.Equal(r.Nodes, own.Nodes)) {
 		err = fmt.Errorf("%s calls itself %s of %v, not %s of %v", node.URL, r.Name, r.Nodes, node.Name, own.Nodes)
@@ -159,6 +171,7 @@ func (m *Member) swap(ctx context.Context, node peer.Peer, own report) (report, 
 	}
 	if err == nil {
 		m.witness(r)
+		m.times.hear(r, asked)
 	}
 	return r, err
 }
