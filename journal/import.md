@@ -55,3 +55,7 @@ Liverpool's bus traces, none of these rules drops anything.
 **Choosing columns by their values.** The first heading that matched made `device`, a model's name, the client, and `Name`, a park, the access point. No order of
 headings is right for all files: `mac` is the client in one log and the access point in the next. So all candidates are read, the first whose values
 can do the job is taken, and the import says which. Digits are the opposite case: `160030` may be a time of day or seconds, so it is refused when the whole column looks like the first.
+
+**Fewer sites for Porto.** With 100 made-up vehicles, its map gave 5,214 sites before the rules for buses and cars changed, and 4,343 after. I suspected lost roads, but
+it has 305 more. Any change to the graph draws other trips. Seeds 1 to 10 give 4,247 to 5,686 sites before (mean 5,080), and 4,343 to 5,663 after (mean 4,935).
+From road tables, which the rules don't touch, both give 5,158.

@@ -14,7 +14,9 @@ import (
 	"strings"
 
 	"golang.org/x/sync/errgroup"
+	"golang.org/x/text/unicode/norm"
 
+	"velmora.example/roadside.git/internal/originapi"
 	"velmora.example/roadside.git/internal/publish/cut"
 	"velmora.example/roadside.git/internal/title"
 )
@@ -80,6 +82,10 @@ func (p Publisher) Publish(ctx context.Context, item Item) (Result, error) {
 	if err != nil {
 		return Result{}, sourceError{err}
 	}
+	item.Name, err = p.composed(ctx, item.Name)
+	if err != nil {
+		return Result{}, err
+	}
 	if !info.IsDir() && !isPlaylist(item.Source) {
 		return p.publishVideo(ctx, item)
 	}
@@ -88,6 +94,19 @@ func (p Publisher) Publish(ctx context.Context, item Item) (Result, error) {
 		return Result{}, sourceError{err}
 	}
 	return p.send(ctx, item, pkg)
+}
+
+// composed spells a name's accents as keyboards do, where macOS writes two characters. Otherwise nobody
+// could type the title. One that is already in the catalogue keeps its name.
+func (p Publisher) composed(ctx context.Context, name string) (string, error) {
+	if norm.NFC.IsNormalString(name) {
+		return name, nil
+	}
+	entry, err := p.Origin.Title(ctx, name)
+	if err != nil || entry.State != originapi.Unknown {
+		return name, err
+	}
+	return norm.NFC.String(name), nil
 }
 
 func (p Publisher) send(ctx context.Context, item Item, pkg *Package) (Result, error) {

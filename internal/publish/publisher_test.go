@@ -33,6 +33,15 @@ func newOrigin() *fakeOrigin {
 	return &fakeOrigin{chunks: map[title.Hash]bool{}, titles: map[string]*title.Manifest{}, room: 1 << 20}
 }
 
+func (o *fakeOrigin) Title(_ context.Context, name string) (originapi.Title, error) {
+	o.mu.Lock()
+	defer o.mu.Unlock()
+	if o.titles[name] == nil {
+		return originapi.Title{Name: name, State: originapi.Unknown}, nil
+	}
+	return originapi.Title{Name: name, State: originapi.Live}, nil
+}
+
 func (o *fakeOrigin) Missing(_ context.Context, hashes []title.Hash) ([]title.Hash, error) {
 	o.mu.Lock()
 	defer o.mu.Unlock()
@@ -205,5 +214,23 @@ func TestDamagedVideoIsNotPublished(t *testing.T) {
 			require.NoError(t, err)
 			require.Empty(t, left)
 		}
+	}
+}
+
+func TestAccentsMayBeSpeltEitherWay(t *testing.T) {
+	const typed, fromMac = "caf\u00e9", "cafe\u0301"
+	for onDisk, listed := range map[string]string{typed: fromMac, fromMac: typed} {
+		dir := files{
+			onDisk + "/index.m3u8": media("#EXTINF:4,", "0.ts"), onDisk + "/0.ts": "a", "list.csv": "title,path\n" + listed + "," + listed + "\n",
+		}.write(t)
+		origin := newOrigin()
+		_, _, err := release(t, Publisher{Origin: origin}, filepath.Join(dir, "list.csv"))
+		require.NoError(t, err)
+		require.Contains(t, origin.titles, typed)
+
+		origin.titles = map[string]*title.Manifest{fromMac: origin.titles[typed]}
+		_, _, err = release(t, Publisher{Origin: origin}, filepath.Join(dir, "list.csv"))
+		require.NoError(t, err)
+		require.Equal(t, listed == typed, origin.titles[typed] != nil, "a title that exists keeps its name")
 	}
 }

@@ -9,6 +9,8 @@ import (
 	"strconv"
 	"strings"
 
+	"golang.org/x/text/unicode/norm"
+
 	"velmora.example/roadside.git/internal/table"
 	"velmora.example/roadside.git/internal/title"
 )
@@ -93,6 +95,22 @@ func folderItems(dir string, forecast float64) (items []Item, skipped []string, 
 	return items, skipped, nil
 }
 
+// listedPath finds a file that a list names. An accent may be one character in the list and two on the
+// disk, or the reverse, since macOS writes it as two.
+func listedPath(folder, path string) string {
+	if filepath.IsAbs(path) {
+		folder = ""
+	}
+	for _, spelling := range []string{path, norm.NFC.String(path), norm.NFD.String(path)} {
+		found := filepath.Join(folder, spelling)
+		_, err := os.Stat(found)
+		if err == nil {
+			return found
+		}
+	}
+	return filepath.Join(folder, path)
+}
+
 func listItems(list string, forecast float64) (items []Item, err error) {
 	const name, source, views, shares = 0, 1, 2, 3
 	err = table.ReadFile(list, table.Columns("title|name", "path|source|file", "forecast?", "shares?"), func(row *table.Row) {
@@ -100,9 +118,7 @@ func listItems(list string, forecast float64) (items []Item, err error) {
 		if err := title.CheckName(item.Name); err != nil {
 			row.Fail(name, "can't be used: %v", err)
 		}
-		if !filepath.IsAbs(item.Source) {
-			item.Source = filepath.Join(filepath.Dir(list), item.Source)
-		}
+		item.Source = listedPath(filepath.Dir(list), item.Source)
 		if _, err := os.Stat(item.Source); err != nil {
 			row.Fail(source, "can't be read: %v", err)
 		}

@@ -21,6 +21,7 @@ const (
 
 // Origin is the part of *originapi.Client that publishing uses.
 type Origin interface {
+	Title(ctx context.Context, name string) (originapi.Title, error)
 	Missing(ctx context.Context, hashes []title.Hash) ([]title.Hash, error)
 	Upload(ctx context.Context, chunks []blob.Object) error
 	Commit(ctx context.Context, draft *title.Manifest, forecast float64) (originapi.Title, error)

@@ -30,6 +30,7 @@ type blocks map[string][][]byte
 func parseBlocks(data []byte) (blocks, error) {
 	found := blocks{}
 	rest := bytes.TrimPrefix(data, []byte("\uFEFF"))
+	rest = bytes.ReplaceAll(rest, []byte("\r"), []byte("\n")) // Empty lines do no harm.
 	for {
 		var block *pem.Block
 		if block, rest = pem.Decode(rest); block == nil {

@@ -127,6 +127,7 @@ func TestFiles(t *testing.T) {
 		return err
 	}
 	require.NoError(t, reload(append([]byte("\uFEFF"), bytes.ReplaceAll(operator.PEM(), []byte("\n"), []byte("\r\n"))...)))
+	require.NoError(t, reload(bytes.ReplaceAll(operator.PEM(), []byte("\n"), []byte("\r"))))
 	require.ErrorContains(t, reload(append(operator.PEM(), encodeBlock(blockFormat, []byte{2})...)), "format 2 is newer")
 }
 
