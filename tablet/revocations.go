@@ -19,7 +19,7 @@ import (
 // revocations is the newest list that an access point has passed on. The origin signs it, so any may.
 type revocations struct {
 	trust.Revocations
-	version trust.ListVersion
+	list trust.RevocationList
 	// askedOf lets each connection be asked once.
 	askedOf *radio
 	// refusal says why the last access point did not accept the tablet's credential, if it didn't.
@@ -52,7 +52,7 @@ func (t *Tablet) noteRefusal(err error) {
 
 // refreshRevocations downloads the list of the access point in range, if it says that it is newer.
 func (t *Tablet) refreshRevocations(theirs trust.ListVersion) {
-	if r := t.radio; t.revoked.version.Less(theirs) && t.revoked.askedOf != r {
+	if r := t.radio; t.revoked.list.Version.Less(theirs) && t.revoked.askedOf != r {
 		t.revoked.askedOf = r
 		t.spawn(func() { t.fetchRevocations(r.ctx, r.client) })
 	}
@@ -68,17 +68,37 @@ func (t *Tablet) fetchRevocations(ctx context.Context, client *apapi.Client) {
 	}
 	t.mu.Lock()
 	defer t.mu.Unlock()
-	if t.revoked.version.Less(list.Version) {
-		t.revoked.use(list)
-		t.saveRevocations(list)
+	if t.revoked.list.Version.Less(list.Version) {
+		t.takeRevocations(ctx, list)
 	}
 	if r := t.radio; r != nil && t.revoked.Revoked(r.client.Identity()) {
 		t.lose(r)
 	}
 }
 
+// takeRevocations puts a newer list in force. If a restore has undone some of the tablet's own, that
+// stays in force too, and is handed back to the origin.
+func (t *Tablet) takeRevocations(ctx context.Context, list *trust.RevocationList) {
+	own := t.revoked.list
+	merged, undone := own.After(list)
+	if !undone {
+		t.revoked.use(list)
+		t.saveRevocations(list)
+		return
+	}
+	t.revoked.Replace(merged)
+	if t.origin == nil {
+		return
+	}
+	t.spawn(func() {
+		ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), answerWithin)
+		defer cancel()
+		_ = t.origin.Reinstate(ctx, &own) // It is tried again at the next access point.
+	})
+}
+
 func (r *revocations) use(list *trust.RevocationList) {
-	r.version = list.Version
+	r.list = *list
 	r.Replace(list)
 }
 

@@ -148,7 +148,7 @@ func (a *Agent) beat(first bool) *fleetapi.Beat {
 		})
 	}
 	if beat.Views, beat.Want = next(&a.views), a.want; first && a.config.Revocations != nil {
-		beat.Revocations = a.config.Revocations.Version()
+		beat.Revocations = a.config.Revocations.sealedVersion()
 	}
 	return &beat
 }

@@ -27,12 +27,16 @@ func TestAFlippedBitInTheSavedRevocationsIsRefusedOrChangesNothing(t *testing.T)
 		damaged := slices.Clone(whole)
 		damaged[bit/8] ^= 1 << (bit % 8)
 		require.NoError(t, os.WriteFile(path, damaged, 0o600))
+		require.NoError(t, os.RemoveAll(path+".copy"))
 		var inForce trust.Revocations
 		saved := agent.NewRevocations(path, &inForce)
 		if saved.Load(authority.Bundle) != nil {
 			require.Zero(t, saved.Version(), "the origin then sends its own")
-			continue
+			require.True(t, inForce.Unknown.Load())
+			require.NoError(t, os.WriteFile(path+".copy", whole, 0o600))
+			require.NoError(t, saved.Load(authority.Bundle))
 		}
+		require.False(t, inForce.Unknown.Load())
 		require.Equal(t, list.Version, saved.Version(), "bit %d", bit)
 		require.True(t, inForce.Revoked(trust.Identity{Role: trust.RoleAP, Name: "stolen", Serial: "1"}), "bit %d", bit)
 		require.True(t, inForce.Revoked(trust.Identity{Role: trust.RoleMonitor, Name: "left", Serial: "1"}), "bit %d", bit)

@@ -83,6 +83,9 @@ func (a *Agent) converse(ctx context.Context, node, home string) error {
 	if err == nil {
 		group.Go(func() error { return a.speak(ctx, stream) })
 	}
+	if a.config.Revocations != nil {
+		group.Go(func() error { a.config.Revocations.handBack(ctx, a.config.Origin, a.config.Log); return nil })
+	}
 	if node != home {
 		group.Go(func() error { return a.awaitHome(ctx, home) })
 	}

@@ -34,7 +34,9 @@ func restoreCommand() *cobra.Command {
 		Use:   "restore DIR",
 		Short: "Prepare a new origin from a backup",
 		Long: "Fill node 1's new --data folder from the backup in DIR. Then start that node, and the others on empty\n" +
-			"folders. The new origin may have other addresses, another number of nodes, or another kind of store.",
+			"folders. The new origin may have other addresses, another number of nodes, or another kind of store.\n\n" +
+			"Access points hand back the revocations that came after the backup. To have them from the first moment,\n" +
+			"copy the file \"revocations\" from a surviving node's folder into the new one.",
 		Args: cobra.ExactArgs(1),
 	}
 	return refound(cmd, func(storage origin.Storage, bundle *trust.Bundle, args []string) (uint32, error) {

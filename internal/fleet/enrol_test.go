@@ -23,7 +23,9 @@ import (
 	"velmora.example/roadside.git/internal/fleetapi"
 	"velmora.example/roadside.git/internal/origin"
 	"velmora.example/roadside.git/internal/origin/origintest"
+	"velmora.example/roadside.git/internal/originapi"
 	"velmora.example/roadside.git/internal/serve"
+	"velmora.example/roadside.git/internal/title"
 	"velmora.example/roadside.git/internal/trust"
 	"velmora.example/roadside.git/internal/wire"
 )
@@ -202,4 +204,75 @@ func TestAUselessTokenKeepsTheCredentialAndANewOneReplacesADamagedOne(t *testing
 	require.ErrorContains(t, err, "needs a new --token")
 	c.start(c.token("north"))
 	c.awaitReadiness(ready)
+}
+
+// refusal gives the access point's answer to a tablet's hello, or nil.
+func (c *cabinet) refusal(tablet *trust.Bundle) error {
+	address, _ := c.address.Load().(string)
+	client, err := apapi.Dial(c.t.Context(), apapi.Config{Address: address, Trust: tablet})
+	require.NoError(c.t, err)
+	defer client.Close()
+	_, err = client.Hello(c.t.Context(), apapi.Hello{Tablet: 1})
+	return err
+}
+
+// revokeTablet returns once the access point refuses a new tablet.
+func (c *cabinet) revokeTablet(name string) *trust.Bundle {
+	tablet, err := c.Authority.TabletBundle(name)
+	require.NoError(c.t, err)
+	require.NoError(c.t, c.Operator.Revoke(c.t.Context(), originapi.Subject{Role: trust.RoleTablet, Name: name}))
+	require.Eventually(c.t, func() bool { return wire.Status(c.refusal(tablet)) == http.StatusForbidden }, origintest.Patience, 50*time.Millisecond)
+	return tablet
+}
+
+func TestAnAccessPointHandsBackTheRevocationsThatARestoreUndid(t *testing.T) {
+	t.Parallel()
+	c := newCabinet(t)
+	c.start(c.add("north"))
+	c.awaitReadiness(ready)
+	saved := c.backUp()
+	stolen := c.revokeTablet("stolen")
+
+	c.restore(saved)
+	origin := c.Client(stolen, 0)
+	require.Eventually(t, func() bool {
+		assert.ErrorContains(t, c.refusal(stolen), "revoked")
+		_, err := origin.Blob(t.Context(), title.Hash{})
+		return wire.Status(err) == http.StatusForbidden
+	}, origintest.Patience, 50*time.Millisecond)
+	later := c.revokeTablet("later")
+
+	c.stop()
+	c.Stop(0)
+	c.start("")
+	c.awaitReadiness("no origin node is answering")
+	require.ErrorContains(t, c.refusal(stolen), "revoked")
+	require.ErrorContains(t, c.refusal(later), "revoked")
+}
+
+func TestDamagedRevocationsLetNobodyInWhoWasRevoked(t *testing.T) {
+	t.Parallel()
+	c := newCabinet(t)
+	c.start(c.add("north"))
+	c.awaitReadiness(ready)
+	stolen := c.revokeTablet("stolen")
+	restartWithDamaged := func(files ...string) {
+		c.stop()
+		for _, file := range files {
+			require.NoError(t, os.Truncate(filepath.Join(c.dir, file), 20))
+		}
+		c.start("")
+		c.awaitReadiness("no origin node is answering")
+	}
+	c.Stop(0)
+
+	restartWithDamaged("revocations")
+	require.ErrorContains(t, c.refusal(stolen), "revoked")
+	require.NoError(t, c.refusal(c.Authority.Bundle))
+
+	restartWithDamaged("revocations", "revocations.copy")
+	require.ErrorContains(t, c.refusal(stolen), "damaged")
+	c.StartAll()
+	c.Await(func() error { return c.refusal(c.Authority.Bundle) })
+	require.ErrorContains(t, c.refusal(stolen), "revoked")
 }

@@ -4,10 +4,12 @@ import (
 	"context"
 	"errors"
 	"io/fs"
+	"net/http"
 	"os"
 	"path/filepath"
 
 	"velmora.example/roadside.git/internal/durable"
+	"velmora.example/roadside.git/internal/pause"
 	"velmora.example/roadside.git/internal/trust"
 	"velmora.example/roadside.git/internal/wire"
 )
@@ -19,29 +21,49 @@ func (n *Node) revocationsPath() string { return filepath.Join(n.config.Dir, "re
 
 // recallRevocations puts the saved list in force. The catalogue's word then replaces it.
 func (n *Node) recallRevocations() {
-	ended, err := n.readRevocations()
-	if err != nil && !errors.Is(err, fs.ErrNotExist) {
-		n.config.Log.Warn("no revocations are known until the node has caught up", "file", n.revocationsPath(), "error", err)
+	list, err := n.readRevocations()
+	switch {
+	case err == nil:
+		n.guard.Revocations.Replace(list)
+	case !errors.Is(err, fs.ErrNotExist):
+		n.config.Log.Warn("no client is let in until the node has caught up", "file", n.revocationsPath(), "error", err)
+		n.guard.Revocations.Unknown.Store(true)
 	}
-	n.guard.Revocations.Replace(&trust.RevocationList{Only: ended})
 }
 
-func (n *Node) readRevocations() (ended map[string]string, err error) {
+func (n *Node) readRevocations() (*trust.RevocationList, error) {
 	saved, err := os.ReadFile(n.revocationsPath())
 	if err != nil {
 		return nil, err
 	}
-	var signed trust.Signed
-	err = wire.CBOR.Unmarshal(saved, &signed)
+	var list trust.RevocationList
+	err = wire.CBOR.Unmarshal(saved, &list)
 	if err != nil {
 		return nil, err
 	}
-	payload, err := n.config.Authority.Bundle.Verify(trust.DomainSavedRevocations, signed)
-	if err != nil {
-		return nil, err
+	return &list, n.config.Authority.Bundle.CheckSeal(&list)
+}
+
+// reinstateSaved gives the catalogue the saved list, which may have survived from before a restore.
+// It returns once the catalogue's revocations are complete, or ctx has ended.
+func (s *service) reinstateSaved(ctx context.Context) error {
+	list, unreadable := s.readRevocations()
+	for unreadable == nil && s.catalogue.Reinstate(ctx, list) != nil {
+		if !pause.For(ctx, settleWait) {
+			return ctx.Err()
+		}
 	}
-	err = wire.CBOR.Unmarshal(payload, &ended)
-	return ended, err
+	s.guard.Revocations.Unknown.Store(false)
+	return nil
+}
+
+// reinstate takes a list from before a restore. Only its signature counts, not who brings it.
+func (s *service) reinstate(r *http.Request, list trust.RevocationList) (struct{}, error) {
+	signed, err := s.config.Authority.Bundle.SignedPart(&list)
+	if err != nil {
+		return struct{}{}, wire.Errorf(http.StatusBadRequest, "%v", err)
+	}
+	return struct{}{}, s.gates.askEtcd(r.Context(), func(ctx context.Context) error { return s.catalogue.Reinstate(ctx, signed) })
 }
 
 // saveRevocations keeps the file up with the catalogue, until ctx ends.
@@ -51,7 +73,7 @@ func (s *service) saveRevocations(ctx context.Context) {
 		advanced := s.catalogue.Advanced()
 		list := s.RevocationList()
 		if list.Version != saved {
-			err := s.writeRevocations(list.Only)
+			err := s.writeRevocations(list)
 			if err == nil {
 				saved = list.Version
 			} else {
@@ -65,14 +87,10 @@ func (s *service) saveRevocations(ctx context.Context) {
 	}
 }
 
-func (n *Node) writeRevocations(ended map[string]string) error {
-	payload, err := wire.CBOR.Marshal(ended)
+func (n *Node) writeRevocations(list *trust.RevocationList) error {
+	encoded, err := wire.CBOR.Marshal(list)
 	if err != nil {
 		return err
 	}
-	signed, err := wire.CBOR.Marshal(n.config.Authority.Sign(trust.DomainSavedRevocations, payload))
-	if err != nil {
-		return err
-	}
-	return durable.WriteFile(n.revocationsPath(), signed, 0o600)
+	return durable.WriteFile(n.revocationsPath(), encoded, 0o600)
 }

@@ -34,6 +34,7 @@ func (s *service) routes() {
 		"GET " + originapi.PathTracks + "{id}":         s.serveTrack,
 		"GET " + originapi.PathTracks + "{id}/{index}": wire.Query(wire.CBOR, s.describeChunk),
 		"GET " + originapi.PathLookup:                  s.serveLookup,
+		"POST " + originapi.PathReinstate:              wire.Endpoint(wire.CBOR, listBytes, s.reinstate),
 	} {
 		s.mux.Handle(pattern, s.metrics.counted(pattern, s.guard.Viewers(handler)))
 	}

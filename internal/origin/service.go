@@ -51,6 +51,10 @@ func (n *Node) serve(ctx context.Context, etcd *clientv3.Client) error {
 		if err := s.awaitFounding(ctx); err != nil {
 			return err
 		}
+		err := s.reinstateSaved(ctx)
+		if err != nil {
+			return err
+		}
 		s.routes()
 		if n.config.Mount != nil {
 			run, err := n.config.Mount(ctx, s.host(etcd))

@@ -23,19 +23,20 @@ const PathGuide = "/v1/agent/guide"
 
 // Paths for operators. Bodies are JSON, but for an upload, which is a blob batch, and the backup.
 const (
-	PathMissing  = "/v1/missing"            // POST hashes
-	PathUpload   = "/v1/upload"             // POST
-	PathTitles   = "/v1/titles"             // GET
-	PathTitle    = "/v1/title"              // GET ?name=
-	PathCommit   = "/v1/title/commit"       // POST Commit
-	PathWithdraw = "/v1/title/withdraw"     // POST Change
-	PathPurge    = "/v1/title/purge"        // POST Change
-	PathSweep    = "/v1/sweep"              // POST
-	PathTokens   = "/v1/credentials/tokens" // POST TokenRequest
-	PathRevoke   = "/v1/credentials/revoke" // POST Subject
-	PathNodes    = "/v1/nodes"              // GET
-	PathBackup   = "/v1/backup"             // GET
-	PathMetrics  = "/metrics"               // GET, in Prometheus's format
+	PathMissing   = "/v1/missing"               // POST hashes
+	PathUpload    = "/v1/upload"                // POST
+	PathTitles    = "/v1/titles"                // GET
+	PathTitle     = "/v1/title"                 // GET ?name=
+	PathCommit    = "/v1/title/commit"          // POST Commit
+	PathWithdraw  = "/v1/title/withdraw"        // POST Change
+	PathPurge     = "/v1/title/purge"           // POST Change
+	PathSweep     = "/v1/sweep"                 // POST
+	PathTokens    = "/v1/credentials/tokens"    // POST TokenRequest
+	PathRevoke    = "/v1/credentials/revoke"    // POST Subject
+	PathReinstate = "/v1/credentials/reinstate" // POST trust.RevocationList, as CBOR
+	PathNodes     = "/v1/nodes"                 // GET
+	PathBackup    = "/v1/backup"                // GET
+	PathMetrics   = "/metrics"                  // GET, in Prometheus's format
 )
 
 // State says whether a title can be played.

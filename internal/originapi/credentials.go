@@ -29,6 +29,11 @@ func (c *Client) Enrol(ctx context.Context, bundle *trust.Bundle, token trust.To
 	return applicant.Credential(bundle, certificate)
 }
 
+// Reinstate hands the origin a list of revocations from before it was restored.
+func (c *Client) Reinstate(ctx context.Context, list *trust.RevocationList) error {
+	return c.Call(ctx, wire.CBOR, http.MethodPost, PathReinstate, list, nil)
+}
+
 // Revoke ends every credential and unused token of a subject.
 func (c *Client) Revoke(ctx context.Context, subject Subject) error {
 	return c.Call(ctx, wire.JSON, http.MethodPost, PathRevoke, subject, nil)

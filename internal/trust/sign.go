@@ -15,8 +15,8 @@ const (
 	DomainManifest    Domain = "roadside manifest 1"
 	DomainPlacement   Domain = "roadside placement record 1"
 	DomainRevocations Domain = "roadside revocations 1"
-	// DomainSavedRevocations is for the whole list, as an origin node keeps it on its disk.
-	DomainSavedRevocations Domain = "roadside saved revocations 1"
+	// DomainAllRevocations is for the whole list, and DomainRevocations for the part that tablets get.
+	DomainAllRevocations Domain = "roadside all revocations 1"
 	// DomainNodeHost is for Authority.NodeHost.
 	DomainNodeHost Domain = "roadside node host 1"
 )

@@ -31,6 +31,8 @@ func (g *Guard) Caller(r *http.Request, roles ...trust.Role) (trust.Identity, er
 	switch {
 	case !ok:
 		return id, Errorf(http.StatusUnauthorized, "this needs a credential with a role of %v", roles)
+	case g.Revocations.Unknown.Load() && id.Role != trust.RoleOrigin:
+		return id, Errorf(http.StatusServiceUnavailable, "no credential can be checked: the saved revocations are damaged, and the origin's have not yet come")
 	case g.Revocations.Revoked(id):
 		return id, Errorf(http.StatusForbidden, "the credential of %s is revoked", id.Subject())
 	case !slices.Contains(roles, id.Role):

@@ -69,6 +69,8 @@ type Catalogue struct {
 	serials  *table[string]
 	// ended repeats the rows of serials whose subjects have had a credential ended.
 	ended *table[string]
+	// since has the time of each row of serials. Unlike the row's revision, it outlives a restore.
+	since *table[trust.ListVersion]
 	// revoked is made from ended, and is nil once that has changed.
 	revoked *trust.RevocationList
 
@@ -101,6 +103,7 @@ func New(etcd *clientv3.Client, revocations *trust.Revocations) *Catalogue {
 		}
 	})
 	c.ended = newTable("ended", func(string, string, bool) { c.revoked = nil })
+	c.since = newTable[trust.ListVersion]("since", nil)
 	return c
 }
 
@@ -184,7 +187,7 @@ func (c *Catalogue) apply(known map[string]bool, events []*clientv3.Event, revis
 		setOrDelete(known, key, true, !deleted)
 		for _, apply := range []func(string, []byte, int64, bool) error{
 			c.cluster.apply, c.titles.apply, c.versions.apply, c.blobs.apply, c.garbage.apply, c.sweepers.apply, c.tokens.apply,
-			c.serials.apply, c.ended.apply,
+			c.serials.apply, c.ended.apply, c.since.apply,
 		} {
 			if err := apply(key, event.Kv.Value, event.Kv.ModRevision, deleted); err != nil {
 				return err

@@ -3,6 +3,7 @@ package catalogue
 import (
 	"bytes"
 	"context"
+	"maps"
 	"net/http"
 	"slices"
 	"time"
@@ -77,6 +78,7 @@ func (c *Catalogue) Enrol(ctx context.Context, authority *trust.Authority, enrol
 		key, known := c.subjectOfToken[enrolment.Token.Digest()]
 		record, unchanged := c.tokens.rows[key].value, c.tokens.unchanged(key)
 		_, again := c.serials.rows[key]
+		now, sameSerial := c.now(), c.serials.unchanged(key)
 		c.mu.RUnlock()
 		switch {
 		case !known:
@@ -94,11 +96,11 @@ func (c *Catalogue) Enrol(ctx context.Context, authority *trust.Authority, enrol
 			return wire.Errorf(http.StatusBadRequest, "%v", err)
 		}
 		certificate, record.Certificate, record.PublicKey = issued, issued, enrolment.PublicKey
-		ops := []clientv3.Op{c.tokens.put(key, record), c.serials.put(key, id.Serial)}
+		ops := []clientv3.Op{c.tokens.put(key, record), c.serials.put(key, id.Serial), c.since.put(key, now)}
 		if again || trust.IssuedByInit(key) {
 			ops = append(ops, c.ended.put(key, id.Serial))
 		}
-		return c.write(ctx, []clientv3.Cmp{unchanged}, ops...)
+		return c.write(ctx, []clientv3.Cmp{unchanged, sameSerial}, ops...)
 	})
 	return certificate, err
 }
@@ -109,10 +111,65 @@ func (c *Catalogue) Revoke(ctx context.Context, subject originapi.Subject) error
 	if err != nil {
 		return err
 	}
-	if err := c.writeAll(ctx, nil, []clientv3.Op{c.tokens.remove(key), c.serials.put(key, ""), c.ended.put(key, "")}); err != nil {
+	err = c.Update(ctx, func() error {
+		c.mu.RLock()
+		now, unchanged := c.now(), c.serials.unchanged(key)
+		c.mu.RUnlock()
+		return c.write(ctx, []clientv3.Cmp{unchanged}, append(c.end(key, "", now), c.tokens.remove(key))...)
+	})
+	if err != nil {
 		return err
 	}
 	return c.Sync(ctx)
+}
+
+// now is later than the time of every row in the mirror. The caller holds the lock.
+func (c *Catalogue) now() trust.ListVersion {
+	return trust.ListVersion{Era: c.cluster.rows[clusterName].value.Era, Revision: c.revision + 1}
+}
+
+// end gives the writes that end all of a subject's credentials but one.
+func (c *Catalogue) end(subject, serial string, since trust.ListVersion) []clientv3.Op {
+	return []clientv3.Op{c.serials.put(subject, serial), c.ended.put(subject, serial), c.since.put(subject, since)}
+}
+
+// Reinstate takes in what a list of an earlier era knows, and the backup did not. Of two entries for
+// one subject the later stands, so lists may come in any order, and any number of times.
+func (c *Catalogue) Reinstate(ctx context.Context, list *trust.RevocationList) error {
+	if list.Version.Era >= c.Era() {
+		return nil
+	}
+	const subjectsAtOnce = maxOps / 3 // end makes three writes.
+	for subjects := range slices.Chunk(slices.Sorted(maps.Keys(list.Only)), subjectsAtOnce) {
+		err := c.Update(ctx, func() error {
+			conditions, ops := c.reinstatements(list, subjects)
+			if len(ops) == 0 {
+				return nil
+			}
+			return c.write(ctx, conditions, ops...)
+		})
+		if err != nil {
+			return err
+		}
+	}
+	return c.Sync(ctx)
+}
+
+func (c *Catalogue) reinstatements(list *trust.RevocationList, subjects []string) (conditions []clientv3.Cmp, ops []clientv3.Op) {
+	c.mu.RLock()
+	defer c.mu.RUnlock()
+	for _, subject := range subjects {
+		_, listed := c.ended.rows[subject]
+		ours, theirs := c.since.rows[subject].value, list.Since[subject]
+		switch {
+		case ours.Less(theirs) || ours == theirs && !listed:
+			ops = append(ops, c.end(subject, list.Only[subject], theirs)...)
+		case !listed: // It was enrolled after the restore, as if for the first time.
+			ops = append(ops, c.end(subject, c.serials.rows[subject].value, ours)...)
+		}
+		conditions = append(conditions, c.serials.unchanged(subject))
+	}
+	return conditions, ops
 }
 
 // RevocationList gives the list for access points, which the caller must not change. Call it only
@@ -122,9 +179,10 @@ func (c *Catalogue) RevocationList(authority *trust.Authority) *trust.Revocation
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	if c.revoked == nil {
-		c.revoked = &trust.RevocationList{Version: trust.ListVersion{Era: era}, Only: map[string]string{}}
+		c.revoked = &trust.RevocationList{Version: trust.ListVersion{Era: era}, Only: map[string]string{}, Since: map[string]trust.ListVersion{}}
 		for subject, row := range c.ended.rows {
 			c.revoked.Only[subject] = row.value
+			c.revoked.Since[subject] = c.since.rows[subject].value
 			c.revoked.Version.Revision = max(c.revoked.Version.Revision, row.revision)
 		}
 		c.revoked = authority.WithNotice(*c.revoked)

@@ -1,0 +1,109 @@
+package origin_test
+
+import (
+	"context"
+	"net/http"
+	"os"
+	"path/filepath"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"velmora.example/roadside.git/internal/backup"
+	"velmora.example/roadside.git/internal/origin"
+	"velmora.example/roadside.git/internal/origin/origintest"
+	"velmora.example/roadside.git/internal/originapi"
+	"velmora.example/roadside.git/internal/title"
+	"velmora.example/roadside.git/internal/trust"
+	"velmora.example/roadside.git/internal/wire"
+)
+
+func TestRevocationsThatARestoreUndidAreReinstated(t *testing.T) {
+	t.Parallel()
+	var host atomic.Pointer[origin.Host]
+	c := origintest.Start(t, 1, func(_ context.Context, mounted *origin.Host) (func(context.Context) error, error) {
+		host.Store(mounted)
+		return func(context.Context) error { return nil }, nil
+	})
+	ctx, dir := t.Context(), t.TempDir()
+	enrol := func(name string) *trust.Credential {
+		tokens, err := c.Operator.Tokens(ctx, trust.RoleAP, []string{name})
+		require.NoError(t, err)
+		credential, err := c.Operator.Enrol(ctx, c.Authority.Bundle.Public(), tokens[0])
+		require.NoError(t, err)
+		return credential
+	}
+	revoke := func(name string) {
+		require.NoError(t, c.Operator.Revoke(ctx, originapi.Subject{Role: trust.RoleAP, Name: name}))
+	}
+	getsIn := func(credential *trust.Credential) bool {
+		_, err := c.Operator.Titles(ctx) // This brings the node's mirror up to date.
+		require.NoError(t, err)
+		_, err = c.Client(credential, 0).Blob(ctx, title.Hash{})
+		return wire.Status(err) != http.StatusForbidden
+	}
+	restore := func() {
+		c.Configs[0].Dir += "-restored"
+		_, err := origin.Restore(ctx, dir, c.Configs[0].Storage, c.Authority.Bundle)
+		require.NoError(t, err)
+	}
+	stolen, replaced := enrol("stolen"), enrol("replaced")
+	_, err := backup.Save(ctx, c.Operator, c.Authority.Bundle, dir)
+	require.NoError(t, err)
+	forgotten := enrol("forgotten")
+	for _, name := range []string{"stolen", "replaced", "forgotten"} {
+		revoke(name)
+	}
+	earlier := host.Load().RevocationList()
+	replacement := enrol("replaced")
+	require.True(t, getsIn(replacement))
+	later := host.Load().RevocationList()
+
+	c.Stop(0)
+	restore()
+	c.StartAll()
+	anew := enrol("forgotten")
+	forged := trust.RevocationList{Version: later.Version, Only: map[string]string{"ap/stolen": ""}, Seal: later.Seal}
+	require.ErrorContains(t, c.Operator.Reinstate(ctx, &forged), "signature")
+	require.True(t, getsIn(stolen))
+	// A tablet has only the notice. The earlier list must not undo the later.
+	for _, list := range []*trust.RevocationList{{Notice: later.Notice}, earlier, later} {
+		require.NoError(t, c.Client(c.Authority.Bundle).Reinstate(ctx, list))
+		for credential, want := range map[*trust.Credential]bool{stolen: false, replaced: false, forgotten: false, replacement: true, anew: true} {
+			require.Equal(t, want, getsIn(credential), credential.Subject())
+		}
+	}
+	_, undone := later.After(host.Load().RevocationList())
+	require.False(t, undone)
+
+	// The same backup is restored again, beside a surviving node's file.
+	awaitStored(c, 0, aim{files: "revocations", text: "ap/stolen"})
+	c.Stop(0)
+	surviving, err := os.ReadFile(filepath.Join(c.Configs[0].Dir, "revocations"))
+	require.NoError(t, err)
+	time.Sleep(time.Second) // Eras are counted in seconds.
+	restore()
+	require.NoError(t, os.WriteFile(filepath.Join(c.Configs[0].Dir, "revocations"), surviving, 0o600))
+	c.StartAll()
+	require.False(t, getsIn(stolen))
+	require.True(t, getsIn(replacement))
+}
+
+func TestANodeWithDamagedRevocationsLetsNobodyInUntilItHasCaughtUp(t *testing.T) {
+	t.Parallel()
+	c, ctx := origintest.Start(t, 3, nil), t.Context()
+	require.NoError(t, c.Operator.Revoke(ctx, originapi.Subject{Role: trust.RoleOperator, Name: "gone"}))
+	saved := aim{files: "revocations", text: "gone"}
+	awaitStored(c, 0, saved)
+	c.Stop(0, 1, 2)
+	saved.flip(t, c.Configs[0].Dir)
+	c.Start(0)
+	gone := c.Client(c.Credential(trust.RoleOperator, "gone"), 0)
+	_, err := gone.Nodes(ctx)
+	require.ErrorContains(t, err, "damaged")
+	c.StartAll()
+	_, err = gone.Nodes(ctx)
+	require.ErrorContains(t, err, "is revoked")
+}
