@@ -151,7 +151,7 @@ func (d *Daemon) openFolder() error {
 	d.openness = agent.LoadOpenness(filepath.Join(d.cfg.Dir, "catalogue"), d.cfg.Credential.Bundle, &d.guard.OpenCatalogue)
 	d.revoked = agent.NewRevocations(filepath.Join(d.cfg.Dir, "revocations"), &d.guard.Revocations)
 	if err := d.revoked.Load(d.cfg.Credential.Bundle); err != nil {
-		d.log.Warn("no revocations are known until the origin is reached", "error", err)
+		d.log.Warn("nobody is let in until the origin is reached", "error", err)
 	}
 	return d.restore(d.readState())
 }
@@ -195,8 +195,10 @@ func (d *Daemon) close() (err error) {
 
 func (d *Daemon) handler() http.Handler {
 	mux, guard := http.NewServeMux(), &d.guard
+	shares := newFairShares()
+	// A hello is answered at once, and without it a tablet behind a busy gateway could not join.
+	mux.Handle("POST "+apapi.PathHello, guard.Viewers(d.contacts.limit(wire.Endpoint(wire.CBOR, apapi.MaxRequestBytes, d.hello))))
 	for route, handler := range map[string]wire.Handler{
-		"POST " + apapi.PathHello:                      wire.Endpoint(wire.CBOR, apapi.MaxRequestBytes, d.hello),
 		"GET " + apapi.PathChunks + apapi.ChunkPattern: d.serveChunk,
 		"POST " + apapi.PathStage:                      wire.Endpoint(wire.CBOR, apapi.MaxRequestBytes, d.stage),
 		"POST " + apapi.PathGuide:                      d.guide,
@@ -204,7 +206,7 @@ func (d *Daemon) handler() http.Handler {
 		"GET " + apapi.PathBlobs + "{hash}":            d.serveBlob,
 		"GET " + apapi.PathLookup:                      d.lookup,
 	} {
-		mux.Handle(route, guard.Viewers(d.contacts.limit(handler)))
+		mux.Handle(route, guard.Viewers(d.contacts.limit(shares.limit(handler))))
 	}
 	// A tablet shows no credential to an access point that looks revoked, which may clear itself by these.
 	mux.Handle("GET "+apapi.PathAlive, d.contacts.limit(d.alive))

@@ -10,8 +10,8 @@ import (
 
 const (
 	// A jam has a few hundred tablets in range, and the scheduler admits 256 of their requests. One
-	// takes about 128 kB, with the piece of the chunk that it has read.
-	mostConnections, mostRequests = 1024, 512
+	// takes about 128 kB, with the piece of the chunk that it has read. A connection takes about 45 kB.
+	mostConnections, mostRequests = 384, 320
 	requestMemory                 = mostRequests * 128 << 10
 	// requestWindow is the least that HTTP/2 allows, and many times a tablet's largest request.
 	requestWindow = 64 << 10

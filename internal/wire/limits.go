@@ -47,7 +47,11 @@ const (
 func ServerLimits() Limits {
 	var files syscall.Rlimit
 	_ = syscall.Getrlimit(syscall.RLIMIT_NOFILE, &files) // It fails only for an unknown resource.
-	eighth := files.Cur / 8
+	return limitsWithin(files.Cur)
+}
+
+func limitsWithin(descriptors uint64) Limits {
+	eighth := descriptors / 8
 	return Limits{
 		Connections: int(min(5*eighth, mostConnections)),
 		Requests:    int(min(eighth, mostRequests)),

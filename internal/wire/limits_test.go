@@ -7,14 +7,19 @@ import (
 	"crypto/tls"
 	"fmt"
 	"io"
+	"math"
 	"net"
 	"net/http"
 	"net/netip"
+	"runtime"
+	"slices"
 	"strings"
 	"sync/atomic"
+	"syscall"
 	"testing"
 	"testing/synctest"
 	"time"
+	"weak"
 
 	"github.com/stretchr/testify/require"
 	"golang.org/x/net/http2"
@@ -110,6 +115,8 @@ type client struct {
 	*tls.Conn
 	// dropped is set once the server has hung up.
 	dropped *atomic.Bool
+	// address is kept only by the server's end of the connection.
+	address weak.Pointer[net.TCPAddr]
 }
 
 // dial leaves the handshake to the first write.
@@ -118,8 +125,9 @@ func (r *rig) dial(host, protocol string) client {
 	r.dialled = append(r.dialled, ours)
 	config := r.authority.Bundle.APTLS("")
 	config.NextProtos = []string{protocol}
-	c := client{tls.Client(ours, config), new(atomic.Bool)}
-	r.arrivals <- fromHost{theirs, net.TCPAddrFromAddrPort(netip.AddrPortFrom(netip.MustParseAddr(host), 1)), c.dropped}
+	address := net.TCPAddrFromAddrPort(netip.AddrPortFrom(netip.MustParseAddr(host), 1))
+	c := client{tls.Client(ours, config), new(atomic.Bool), weak.Make(address)}
+	r.arrivals <- fromHost{theirs, address, c.dropped}
 	return c
 }
 
@@ -285,5 +293,52 @@ func TestAConnectionHasFewStreams(t *testing.T) {
 	withRig(t, ServerLimits(), func(r *rig) {
 		r.askMany("192.0.2.1", "/busy", 100)
 		require.EqualValues(t, streamsPerConnection, r.running.Load())
+	})
+}
+
+// A connection takes one descriptor, and a request up to two more.
+func TestACrowdLeavesTheProcessAnEighthOfItsDescriptors(t *testing.T) {
+	const descriptors = 64
+	withRig(t, limitsWithin(descriptors), func(r *rig) {
+		var crowd []client
+		for i := range 2 * descriptors {
+			crowd = append(crowd, r.askMany(fmt.Sprint("192.0.2.", i), "/busy", 3))
+			time.Sleep(briefWait)
+			open := len(slices.DeleteFunc(slices.Clone(crowd), func(c client) bool { return c.dropped.Load() }))
+			require.LessOrEqual(t, open+2*int(r.running.Load()), descriptors*7/8)
+		}
+		require.GreaterOrEqual(t, int(r.running.Load()), descriptors/16)
+	})
+}
+
+func TestServerLimitsFollowTheDescriptorLimit(t *testing.T) {
+	var was syscall.Rlimit
+	require.NoError(t, syscall.Getrlimit(syscall.RLIMIT_NOFILE, &was))
+	require.NoError(t, syscall.Setrlimit(syscall.RLIMIT_NOFILE, &syscall.Rlimit{Cur: 256, Max: was.Max}))
+	few := ServerLimits()
+	require.NoError(t, syscall.Setrlimit(syscall.RLIMIT_NOFILE, &was))
+	require.Equal(t, []int{160, 32}, []int{few.Connections, few.Requests})
+	unlimited := limitsWithin(math.MaxUint64)
+	require.Equal(t, []int{mostConnections, mostRequests}, []int{unlimited.Connections, unlimited.Requests})
+}
+
+func TestAConnectionThatEndsInMidRequestIsForgotten(t *testing.T) {
+	withRig(t, testLimits, func(r *rig) {
+		c := r.askMany("192.0.2.1", "/busy", 3)
+		require.NoError(t, c.NetConn().Close())
+		time.Sleep(10 * time.Second)
+		runtime.GC()
+		runtime.GC() // Pools empty only at the second.
+		require.Nil(t, c.address.Value())
+	})
+}
+
+func TestAnIdleConnectionIsClosed(t *testing.T) {
+	withRig(t, testLimits, func(r *rig) {
+		c := r.askMany("192.0.2.1", "/", 0)
+		time.Sleep(idleWait - time.Second)
+		require.False(t, c.dropped.Load())
+		time.Sleep(2 * longestSweep)
+		require.True(t, c.dropped.Load())
 	})
 }

@@ -49,12 +49,13 @@ func (l Limits) Serve(ctx context.Context, listener net.Listener, config *tls.Co
 	if l.Handshakes != nil {
 		config = gateHandshakes(config, l.Handshakes)
 	}
+	// There is no IdleTimeout, since sweep closes idle connections. With one, net/http keeps each HTTP/2
+	// connection that ended in mid-request in memory for that long.
 	server := &http.Server{
 		Handler:           l.seatRequests(requests, logPanics(handler)),
 		ConnContext:       withConn,
 		TLSConfig:         config,
 		ReadHeaderTimeout: headerWait,
-		IdleTimeout:       idleWait,
 		MaxHeaderBytes:    16 << 10,
 		HTTP2: &http.HTTP2Config{
 			MaxConcurrentStreams:          streamsPerConnection,
@@ -109,12 +110,14 @@ func logPanics(next http.Handler) http.Handler {
 	})
 }
 
-// sweep hangs up on clients that have stalled, until ctx ends.
+// sweep hangs up on clients that are idle or have stalled, until ctx ends.
 func (l Limits) sweep(ctx context.Context, connections, requests *room) {
 	for pause.For(ctx, min(l.Stall/4, longestSweep)) {
-		// An idle connection that net/http has not closed by now is stuck on the end of an answer.
-		stuck := connections.waitingOver(idleWait + l.Stall)
-		for _, stalled := range append(requests.waitingOver(l.Stall), stuck...) {
+		// A connection that looks idle may be waiting for its client to read the end of an answer.
+		for _, idle := range connections.waitingOver(max(idleWait, l.Stall)) {
+			idle.conn.Close()
+		}
+		for _, stalled := range requests.waitingOver(l.Stall) {
 			l.shed("stalled")
 			stalled.conn.Close()
 		}
