@@ -1,7 +1,7 @@
 package blobtest
 
 import (
-	"errors"
+	"context"
 	"net"
 	"os"
 	"os/exec"
@@ -22,8 +22,20 @@ const Bucket = "roadside"
 
 const identities = `{"identities": [{"name": "test", "credentials": [{"accessKey": "key", "secretKey": "secret"}], "actions": ["Admin"]}]}`
 
+// starts is how often SeaweedFS may exit as it starts. Another test may take one of its ports before it does.
+const starts = 3
+
 // Seaweed runs SeaweedFS on loopback until the test ends, and returns a bucket in it.
-func Seaweed(t *testing.T) (s3.Config, *minio.Client) {
+func Seaweed(t *testing.T) (config s3.Config, client *minio.Client) {
+	for i := 0; i < starts && client == nil; i++ {
+		config, client = startSeaweed(t)
+	}
+	require.NotNil(t, client, "SeaweedFS keeps exiting")
+	return config, client
+}
+
+// startSeaweed gives no client if SeaweedFS exits.
+func startSeaweed(t *testing.T) (s3.Config, *minio.Client) {
 	weed, err := exec.LookPath("weed")
 	require.NoError(t, err, "this test needs SeaweedFS: make test installs it")
 	// Unix sockets need a short path.
@@ -50,14 +62,25 @@ func Seaweed(t *testing.T) (s3.Config, *minio.Client) {
 	server := exec.Command(weed, args...)
 	server.Dir, server.Stderr = dir, t.Output()
 	require.NoError(t, server.Start())
-	t.Cleanup(func() { _ = errors.Join(server.Process.Kill(), server.Wait()) })
+	running, exited := context.WithCancel(context.Background())
+	go func() {
+		_ = server.Wait() // Its log has the cause.
+		exited()
+	}()
+	t.Cleanup(func() {
+		_ = server.Process.Kill() // It may have exited.
+		<-running.Done()
+	})
 
 	client, err := minio.New(address, &minio.Options{Creds: credentials.NewStaticV4("key", "secret", ""), MaxRetries: 1})
 	require.NoError(t, err)
 	require.Eventually(t, func() bool {
 		_ = client.MakeBucket(t.Context(), Bucket, minio.MakeBucketOptions{}) // It may exist from the last try.
 		_, err := client.PutObject(t.Context(), Bucket, "probe", strings.NewReader("x"), 1, minio.PutObjectOptions{})
-		return err == nil
+		return err == nil || running.Err() != nil
 	}, 90*time.Second, 100*time.Millisecond, "SeaweedFS did not start")
+	if running.Err() != nil {
+		return s3.Config{}, nil
+	}
 	return s3.Config{URL: "http://" + address + "/" + Bucket, AccessKey: "key", SecretKey: "secret"}, client
 }
