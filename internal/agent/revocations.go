@@ -39,21 +39,26 @@ func NewRevocations(path string, inForce *trust.Revocations) *Revocations {
 // Load puts the saved list in force, if there is one. If all that it finds is damaged or another
 // cluster's, it fails, and the revocations are unknown until the origin's list comes.
 func (r *Revocations) Load(bundle *trust.Bundle) error {
+	var newest *trust.RevocationList
 	var damage error
 	for i := range r.files {
 		path := r.files[i].path
 		list, err := readList(path, bundle)
-		if err == nil {
-			r.use(list)
-			_ = r.save(list) // This mends the other copy. A read-only disk keeps what it has.
-			return nil
-		}
-		if !errors.Is(err, fs.ErrNotExist) {
+		switch {
+		case errors.Is(err, fs.ErrNotExist):
+		case err != nil:
 			damage = errors.Join(damage, fmt.Errorf("%s: %w", path, err))
+		case newest == nil || newest.Version.Less(list.Version):
+			newest = list
 		}
 	}
-	r.inForce.Unknown.Store(damage != nil)
-	return damage
+	if newest == nil {
+		r.inForce.Unknown.Store(damage != nil)
+		return damage
+	}
+	r.use(newest)
+	_ = r.save(newest) // This mends the other copy, and is tried again if it fails.
+	return nil
 }
 
 func readList(path string, bundle *trust.Bundle) (*trust.RevocationList, error) {
@@ -104,7 +109,6 @@ func (r *Revocations) take(list *trust.RevocationList) error {
 	return nil
 }
 
-// save writes the copy that Load prefers first.
 func (r *Revocations) save(list *trust.RevocationList) error {
 	packed, err := fleetapi.Pack(list)
 	if err != nil {

@@ -74,7 +74,7 @@ func (l *life) requireHealed() {
 	}
 }
 
-var folderFiles = []string{"store/chunks", "store/index.0", "store/index.1", "blobs/chunks", "blobs/index.0", "blobs/index.1", "lock", "revocations"}
+var folderFiles = []string{"store/chunks", "store/index.0", "store/index.1", "blobs/chunks", "blobs/index.0", "blobs/index.1", "lock", "revocations", "revocations.copy"}
 
 func TestAnyFileThatIsRolledBackDamagedOrLostCostsOnlyTime(t *testing.T) {
 	t.Parallel()

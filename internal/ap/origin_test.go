@@ -149,8 +149,10 @@ func (o *testOrigin) stream(w http.ResponseWriter, r *http.Request) {
 			})
 		}
 	}()
+	unsent := o.authority.WithNotice(trust.RevocationList{Version: trust.ListVersion{Era: 1}})
 	for pause.For(r.Context(), 20*time.Millisecond) && !o.silent.Load() {
-		var news fleetapi.News
+		news := fleetapi.News{Revocations: unsent}
+		unsent = nil
 		o.with(func() {
 			if order := o.orders[index]; order != nil && o.reports[index].Seq != order.Seq {
 				news.Order = order
