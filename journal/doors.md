@@ -59,7 +59,41 @@ with 92.8% of the radio used in time in both.
 It seemed enough that a seat yields after 0.25 s of waiting, or to a host that holds less than half as much. But a flood takes each seat the
 moment it may, so a client behind the same address nearly always found none that was old enough. A connection with many stalled streams now yields at once.
 
-## Left open
+## The 293 MB
 
-A restore from backup undoes later revocations. Access points still hold the newer list, but a backup doesn't record which version it has, so
-the origin could not tell a newer list from an older one.
+I took it for the cost of 1,024 connections and their streams. `BenchmarkFlood` showed otherwise: memory rose by about 65 kB for each connection that had
+ever come, while only 20 were open. When an HTTP/2 connection ends with a stream open, net/http stops its idle timer and then starts it again, which
+keeps the connection for two minutes. So did every vehicle that left in mid-chunk. The server now has no idle timer, and its own sweep closes idle connections.
+
+Peak MB of `roadside-ap` with a city's share, under 3,000 connections, on four cores. One run each, and the honest tablet was served every time.
+
+| each connection | at first | no timer; 512 connections, 384 requests | 384 and 320 |
+| --- | --- | --- | --- |
+| is silent | 73 | 53 | 48 |
+| asks for 250 chunks | 107 | 69 | 60 |
+| asks for 250 blobs | 250 | 58 | 53 |
+| begins 250 hellos | 182 | 41 | 39 |
+
+## Many connections from one device
+
+| option | why not, or why |
+| --- | --- |
+| One quota for a credential, or for an address | Locks out a fleet that shares it |
+| Only a device's first few connections get quotas | The ninth tablet behind a gateway gets nothing, however idle the others are |
+| **Bound the open requests of a device and of a credential, while someone else is asking** | A fleet that is alone loses nothing, and one that isn't still has more open than the radio sends |
+
+Requests that are already admitted run on, so a newcomer may wait for some of them. Stagings are bounded only for each connection and in all.
+
+## Revocations after a restore
+
+Access points still held the newer list, but a backup did not record which version it had, so the origin could not tell a newer list from an older one.
+
+| option | why not, or why |
+| --- | --- |
+| Never forget a revoked serial | Revoking goes by name, with no record of what was issued. And a name that is enrolled again must get in |
+| Record the list's version in the backup | Fails when one backup is restored twice, and can't tell what was changed since the restore |
+| **Give each entry its era and revision, and sign the whole list** | The later entry stands, so lists may come in any order and from anyone. A stolen access point can only repeat what the origin once said |
+
+Until the first list comes back, a restored origin lets in what the backup did. Waiting for one would stop a restore in a city with no access point up.
+
+A damaged file used to count as an empty list. Refusing everyone is safe, but would let one flipped bit stop an access point that is cut off. So it keeps two copies.
