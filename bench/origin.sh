@@ -1,7 +1,7 @@
 #!/bin/bash
 # Publishes 1.5 GB to three origin nodes, kills and pauses the leader, and then serves chunks from
 # one core beside nginx, both over TLS.
-# Needs nginx, wrk, openssl, 8 cores, and the ports 17400 to 17403.
+# Needs nginx, wrk, openssl, 4 cores, and the ports 17400 to 17403.
 set -euo pipefail
 work=$(mktemp -d)
 pids=()
@@ -23,8 +23,9 @@ sync
 
 ./roadside init >/dev/null
 export ROADSIDE_ORIGIN=127.0.0.1:17400,127.0.0.1:17401,127.0.0.1:17402
+# wrk shows no certificate, so the catalogue is open.
 up() {
-  ./roadside origin --peers $ROADSIDE_ORIGIN --listen "127.0.0.1:$((17399 + $1))" --node "$1" --data "origin$1" --log-level error >/dev/null &
+  ./roadside origin --peers $ROADSIDE_ORIGIN --listen "127.0.0.1:$((17399 + $1))" --node "$1" --data "origin$1" --open-catalogue --log-level error >/dev/null &
   pids[$1 - 1]=$!
 }
 for n in 1 2 3; do up $n; done
@@ -72,5 +73,5 @@ pids+=($!)
 taskset -a -p -c 0 "${pids[0]}" >/dev/null
 sleep 2
 for server in roadside:17400 nginx:17403; do
-  echo "${server%:*} on one core: $(taskset -c 4-7 wrk -t 4 -c 32 -d 5 -s chunks.lua "https://127.0.0.1:${server#*:}" | tail -n 1)"
+  echo "${server%:*} on one core: $(taskset -c 1-3 wrk -t 3 -c 32 -d 5 -s chunks.lua "https://127.0.0.1:${server#*:}" | tail -n 1)"
 done
