@@ -80,3 +80,8 @@ of what the busy backhauls pull, 85% is passed on and watched. It takes more pla
   pattern. A promise now goes by the lower of the estimate and the last sample.
 - With the backhaul gauge in the simulator, an origin that is eight times oversubscribed makes every link look a hundredth as fast, and bulk filling all but stops,
   also from peers. The daemon does the same. It is by design that bulk yields to starved viewers, but the gauge can't tell a slow origin from a slow link.
+
+## Staging was fitted to one city
+The fit staged further ahead, and on less likely turns. On a 200-point town with small disks, a night's late share then rose from 2.9% to 5.2%. Two things were wrong
+that the fitted city hid. A staged chunk could be due 3 s after the tablet's arrival, which left no time to relay it if the staging failed. And a busy access point with
+room for 32 chunks had evicted it by then. With 30 s of margin, and no staging that the spare space won't outlast, the town is at 2.4%, and the fitted city keeps its gain.

@@ -82,6 +82,9 @@ func (v *View) followBuffer(now float64) {
 		return
 	}
 	buffer := max(v.due(v.next)-now, 0) + float64(v.playable.Len())*v.track.Seconds
+	// Near a view's start and a title's end, no tablet can hold much, so the marks are lower there.
+	edge := min(v.track.Start(v.next)-v.track.Start(v.first), v.track.Start(v.track.Count-1)-v.track.Start(v.next))
+	buffer /= min(max(edge*bolaEdge/bolaFull, bolaLeast), 1)
 	span := -math.Log(v.rungs[v.lowest()].size)
 	gamma := span / (bolaFull/bolaLow - 1)
 	best, most := 0, math.Inf(-1)

@@ -87,7 +87,7 @@ func (v *View) stageOpening(now float64) {
 
 func (v *View) stageAt(now float64, ap int32, arrive, likely float64, open *choices) {
 	st := serve.Staging{AP: ap, Arrive: float32(arrive - now)}
-	first := v.firstAfter(arrive + 2*reachMargin + reachDoubt*(arrive-now))
+	first := v.firstAfter(arrive + stageMargin + stageSlack*(arrive-now))
 	var others choices // A staging is for one track: that of its best chunk.
 	for bytes := 0.0; len(*open) > 0 && bytes < stageWants && len(st.Wants) < serve.MostStaged; {
 		best := open.pop()

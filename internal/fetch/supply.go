@@ -28,7 +28,10 @@ func (v *View) supplyAt(load *flow.Load) (s supply) {
 	relay := float32(linkShare) * load.BackhaulRate * perByte / sharers
 	radio := float32(linkShare) * cmp.Or(load.RadioRate, float32(v.cfg.RadioRate)) * perByte / sharers
 	link := float32(linkShare) * cmp.Or(load.LinkRate, float32(v.cfg.LinkRate)) * perByte
-	s.cellular = min(float32(v.cellularRateAt(load))*perByte, 1/float32(v.track.Seconds))
+	// Cellular counts as far as it should carry the largest rung even on a poor pass.
+	poorPass := float32(v.cellularRateAt(load)) / (1 + float32(poorSpreads)*load.CellularSpread)
+	realTime := 1 / float32(v.track.Seconds)
+	s.cellular = min(max(poorPass*perByte-realTime, 0), realTime)
 	for k := range flow.Levels {
 		s.relay[k] = relay * (1 - load.BackhaulTaken[k])
 		s.radio[k] = min(link, radio*(1-load.RadioTaken[k]))

@@ -66,8 +66,12 @@ const (
 	stageHops   = 3.0
 	stageWithin = 90.0
 	stageWants  = 8.0
+	// A staged chunk must be due stageMargin after the tablet should be there, plus stageSlack of the time
+	// until then, so that it can still be relayed if the staging fails.
+	stageMargin = 30.0
+	stageSlack  = 0.5
 	// stageLikely is the least chance that the tablet will come.
-	stageLikely = 0.3
+	stageLikely = 0.5
 	// A staged chunk bids this share of its worth, and has this chance of not being there.
 	stageBid   = 0.6
 	stageDoubt = 0.16
@@ -121,7 +125,9 @@ const (
 	rungRadio  = 1.0
 	farSupply  = 0.4
 	// It counts on cellularShare of what cellular could bring. More saves picture until a district is full.
-	cellularShare = 0.2
+	cellularShare = 0.5
+	// poorSpreads is how many of its usual spreads a poor pass is below a place's mean rate.
+	poorSpreads = 4.0
 	// rungDoubt is the part of a bid's doubt that a choice of rung has.
 	rungDoubt = 0.25
 	// stepWeight is over 1, since most steps are taken back later.
@@ -179,9 +185,12 @@ const (
 )
 
 // The peers' BOLA, fitted like ours. It takes the lowest rung up to a buffer of bolaLow and the highest
-// from bolaFull, and starts cellular bolaCushion sooner than it must.
+// from bolaFull, and starts cellular bolaCushion sooner than it must. Near either end of a view, bolaFull
+// falls to bolaEdge of the time to that end, but not below the part bolaLeast.
 const (
 	bolaLow     = 35.0
 	bolaFull    = 170.0
+	bolaEdge    = 0.5
+	bolaLeast   = 0.1
 	bolaCushion = 2.0
 )

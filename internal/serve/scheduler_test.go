@@ -399,3 +399,17 @@ func TestAPulledChunkGoesBeforeAPlacedOneOfSomewhatMoreWorth(t *testing.T) {
 	r.run(1)
 	require.Less(t, r.served[passed], r.served[placed])
 }
+
+func TestNothingIsStagedThatWouldBeEvictedBeforeTheTabletComes(t *testing.T) {
+	cramped := links
+	cramped.SpareRoom = 20 * size
+	r, track := newRig(cramped), &chunk.Track{ID: 2, Count: 10, Bytes: size}
+	for i := range int32(50) {
+		r.ask(serve.Tablet(i), request(i, 1000, 0.01), false)
+	}
+	r.run(40)
+	staging := serve.Staging{Track: 2, Arrive: 60, Wants: []serve.Want{{Index: 1, Worth: 1}}}
+	require.Empty(t, r.Stage(r.now, 99, staging, track, nil).Accepted)
+	staging.Arrive = 10
+	require.NotEmpty(t, r.Stage(r.now, 99, staging, track, nil).Accepted)
+}

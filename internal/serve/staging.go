@@ -17,6 +17,10 @@ func (s *Scheduler) Stage(now float64, tablet Tablet, st Staging, track *chunk.T
 		return answer
 	}
 	load, mine := s.Load(now), 0
+	// Later pulls push a chunk out of a small spare space before the tablet comes for it.
+	if s.cfg.BackhaulRate*float64(load.Backhaul*st.Arrive) > spareLasts*float64(s.cfg.SpareRoom) {
+		return answer
+	}
 	for _, p := range s.pulls {
 		if p.stagedWorth > 0 && p.stagedFor == tablet {
 			mine++

@@ -7,6 +7,8 @@ const (
 	// before that, since the last of a contact has a weak signal and a wait for the radio.
 	stayDoubt  = 4.0
 	leaveEarly = 2.5
+	// spareLasts is the part of the spare space that may be pulled while a staged chunk waits for its tablet.
+	spareLasts = 0.7
 	// stickiness is how much more a pull must be worth to interrupt one that has begun.
 	stickiness = 4.0
 	// openings is the number of first chunks that a full backhaul queue still has room for.

@@ -160,14 +160,17 @@ func TestSchedulingByAirtimeBeatsFairShares(t *testing.T) {
 }
 
 func TestALadderTradesStallsForPicture(t *testing.T) {
-	city, live := street(t, func(c *citygen.Config) { *c = c.WithLadder() })
+	city, live := street(t, func(c *citygen.Config) {
+		*c = c.WithLadder()
+		c.Physics.CellularDistrictMbps = 250 // as short as in a city's centre
+	})
 	ours := simulate(t, city, live, sim.Scatter, ourTablet)
 	pinned := simulate(t, city, live, sim.Scatter, sim.Options{Tablet: fetch.Full, Rendition: new(0)})
 	peer := simulate(t, city, live, "random", sim.Options{Tablet: fetch.Greedy})
 	require.Less(t, ours.StallShare, 0.001)
 	require.Greater(t, pinned.StallShare, 0.01)
 	require.Less(t, ours.ViewingLoss, pinned.ViewingLoss)
-	require.Less(t, ours.ViewingLoss, peer.ViewingLoss)
+	require.Less(t, ours.ViewingLoss, 0.75*peer.ViewingLoss)
 }
 
 func TestNoViewBeginsWhileTheOriginIsDown(t *testing.T) {
