@@ -128,7 +128,7 @@ func (s *stream) adoptHeld(room int64) {
 		}
 		s.pin(part, held)
 		s.fetch.Holds(part)
-		if held.cameAs == (chunk.ID{Track: s.feed.rungs[part.Rung].ID, Index: i}) && held.view != s.view.id {
+		if held.cameAs == (chunk.ID{Track: s.feed.rungs[part.Rung].ID, Index: i}) && held.view < s.view.id {
 			held.view = s.view.id
 			kept := s.transfer(part, held.keptAs)
 			kept.Bytes = int64(held.Size)

@@ -54,6 +54,22 @@ func TestResumedViewKeepsWhatWasReadAhead(t *testing.T) {
 	require.Equal(t, map[Source]int64{Placed: 10 * chunkBytes, Kept: 6 * chunkBytes}, bySource)
 }
 
+func TestAViewKeepsNothingFromALaterOne(t *testing.T) {
+	w := newWorld(t)
+	w.film(10, 4)
+	r := w.rider().goTo(w.ap(&fakeAP{}))
+	r.watch(0)
+	r.until(func() bool { return len(r.held.chunks) == 10 })
+	r.watch(0)
+	r.locked(func() {
+		for _, s := range slices.Clone(r.streams) {
+			s.restart()
+		}
+	})
+	bySource, _ := r.brought()
+	require.Equal(t, int64(10*chunkBytes), bySource[Kept])
+}
+
 func TestSeeksFromManyCallersAtOnce(t *testing.T) {
 	w := newWorld(t)
 	film := w.film(200, 4)
