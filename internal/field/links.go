@@ -17,6 +17,8 @@ import (
 const (
 	// leaveAhead is how many seconds early a vehicle is taken off the air, since that takes a command.
 	leaveAhead = 0.02
+	// lastLeaveAhead is the same at the end of the run, when all leave at once and the kernel takes them in turn.
+	lastLeaveAhead = 0.3
 	// The seconds of its present rate that a link queues: Wi-Fi drivers keep little, and cellular networks much.
 	radioQueue, cellularQueue = 0.1, 0.5
 	// tolerableLag is how many seconds late a link may change before bytes show in the log that the scenario doesn't allow.
@@ -109,7 +111,7 @@ func (s *Street) follow(ctx context.Context, changes []change) error {
 func (s *Street) roams(vehicle int) (changes []change) {
 	station := s.stations[vehicle]
 	for _, c := range s.live.Vehicles[vehicle].Contacts {
-		joined, left := float64(c.Enter)+s.city.JoinS, float64(c.Leave)-leaveAhead
+		joined, left := float64(c.Enter)+s.city.JoinS, min(float64(c.Leave)-leaveAhead, s.city.ScoreToS-lastLeaveAhead)
 		if joined < left {
 			join := func(ctx context.Context) error { return station.Join(ctx, s.masts[c.AP]) }
 			changes = append(changes, change{joined, join}, change{left, station.Leave})
