@@ -19,7 +19,7 @@ import (
 const nearby = 2
 
 // A feed gives a view's player the chunks of one track, or of a ladder among whose rungs the tablet
-// chooses. It outlives its streams. Its methods but serve, took and play need the tablet's lock.
+// chooses. It outlives its streams. Its methods but serve, linkTime and play need the tablet's lock.
 type feed struct {
 	view *View
 	// tracks are the rungs' positions in the manifest, largest first.
@@ -34,6 +34,8 @@ type feed struct {
 	following int32
 	// asked is when a stock player last asked for one.
 	asked float64
+	// probedFrom is where the player would have gone on, if it had not begun to probe. Otherwise it is 0.
+	probedFrom int32
 	// trouble is the last failure, for an error's text. A hopeless one is passed on at once.
 	trouble  error
 	hopeless bool
@@ -74,7 +76,7 @@ func (f *feed) checkIndex(index int32) error {
 }
 
 // serve is play for a stock player. One that has variants to choose from judges the link by how long
-// its answers take, so they are not held back for a better rung, and come no faster than the chunk did.
+// its answers take, so they are not held back for a better rung, and come no faster than cellular would bring them.
 func (f *feed) serve(ctx context.Context, index int32, playerChooses bool) ([]byte, fetch.Part, error) {
 	p, asked := pace{patience: ladderPatience}, time.Now()
 	switch {
@@ -87,20 +89,9 @@ func (f *feed) serve(ctx context.Context, index int32, playerChooses bool) ([]by
 	}
 	b, part, err := f.play(ctx, index, p)
 	if err == nil && playerChooses && f.rungs[0].isPicture {
-		pause.For(ctx, time.Until(asked.Add(f.took(part))))
+		pause.For(ctx, time.Until(asked.Add(f.linkTime(part))))
 	}
 	return b, part, err
-}
-
-// took gives the time that a chunk took over cellular, up to what a player will wait.
-func (f *feed) took(part fetch.Part) time.Duration {
-	f.view.tablet.mu.Lock()
-	defer f.view.tablet.mu.Unlock()
-	held := f.holding(part)
-	if held == nil {
-		return 0
-	}
-	return min(held.took, seconds(longestHold))
 }
 
 // play waits for a verified chunk.
@@ -273,6 +264,10 @@ func (f *feed) approach(r *request) {
 		s.advance(index)
 		return
 	case index < s.next && index >= s.next-nearby && f.canRepeat(index):
+		return
+	}
+	if paced && f.isProbe(index) {
+		f.seek(index, t.now()+probeLead-t.cfg.Physics.StartupS)
 		return
 	}
 	f.seek(index, t.now())

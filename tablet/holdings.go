@@ -2,7 +2,6 @@ package tablet
 
 import (
 	"container/list"
-	"time"
 
 	"velmora.example/roadside.git/internal/chunk"
 	"velmora.example/roadside.git/internal/title"
@@ -29,8 +28,6 @@ type holding struct {
 	cameAs chunk.ID
 	keptAs Source
 	view   uint64
-	// took is how long they took to come over cellular, or 0.
-	took time.Duration
 }
 
 // add stores a verified chunk, unpinned, unless it is there already.

@@ -157,3 +157,24 @@ func TestPlayerThatHangsUpAfterTheNextHasBegunStopsReadingAhead(t *testing.T) {
 	r.until(func() bool { return len(r.streams) == 1 })
 	r.locked(func() { require.Less(t, r.now(), float64(idleAfter), "it lapsed by itself") })
 }
+
+func TestChunksThatAPlayerOnlyProbesComeInTheSmallestRung(t *testing.T) {
+	w := newWorld(t)
+	w.ladder(20, 4)
+	r := w.rider(withCellular(w), func(c *Config) { c.Physics.CellularLinkMbps = 0.2 }) // The largest takes 0.8 s.
+	view, err := r.open(r.limit(), "film", 0)
+	require.NoError(t, err)
+	f := view.feedOf(view.edition.mainLadder()...)
+	var rungs []int
+	for _, index := range []int32{0, 10, 19, 1} {
+		r.locked(func() {
+			if f.stream != nil {
+				f.stream.moved = r.now() + longEnough.Seconds() // However slow this machine is, it asks at once.
+			}
+		})
+		_, part, err := f.serve(r.limit(), index, false)
+		require.NoError(t, err)
+		rungs = append(rungs, part.Rung)
+	}
+	require.Equal(t, []int{0, 2, 2, 0}, rungs)
+}

@@ -1,6 +1,11 @@
 package tablet
 
-import "math"
+import (
+	"math"
+	"time"
+
+	"velmora.example/roadside.git/internal/fetch"
+)
 
 // A stock player asks for each chunk as soon as it has the one before, until its buffer is full. It
 // says nothing of its playhead, and gives a request up after 8 or 10 s. These times are in seconds.
@@ -17,6 +22,10 @@ const (
 	deepestBuffer = 90.0
 	// resumeLead is less than a player has in its buffer when it asks for more after a pause.
 	resumeLead = 7.0
+	// A seek within probeWithin of another's first chunk is too quick for a passenger who watches. Its chunk
+	// is due in probeLead, which means the smallest rung unless a better one is at hand.
+	probeWithin = 0.3
+	probeLead   = 0.5
 )
 
 // pace says how long a feed's player may be kept waiting. The zero pace is that of a caller of Play,
@@ -97,4 +106,37 @@ func (s *stream) played(r *request) {
 	s.moved, s.feed.trouble = now, nil
 	s.paused, s.resumed = false, false
 	s.advance(s.next + 1)
+}
+
+// isProbe reports a seek whose chunk will hardly be shown. Shaka looks for captions in the middle and at the
+// end of an fMP4 title before it starts, and then goes on from its first chunk.
+func (f *feed) isProbe(index int32) bool {
+	s := f.stream
+	quick := s != nil && s.next == s.first+1 && f.view.tablet.now() < s.moved+probeWithin
+	if !quick || index == f.probedFrom {
+		f.probedFrom = 0
+		return false
+	}
+	if f.probedFrom == 0 {
+		f.probedFrom = s.next
+	}
+	return true
+}
+
+// notePace takes in a get that has brought a whole chunk.
+func (v *View) notePace(g *get) {
+	if g.Cellular && g.stream.feed.rungs[0].isPicture {
+		v.byteTime = time.Since(g.sent).Seconds() / float64(max(g.received.Load(), 1))
+	}
+}
+
+// linkTime gives the time that a chunk which came over cellular would take now, up to what a player will wait.
+func (f *feed) linkTime(part fetch.Part) time.Duration {
+	f.view.tablet.mu.Lock()
+	defer f.view.tablet.mu.Unlock()
+	held := f.holding(part)
+	if held == nil || held.keptAs != KeptCellular {
+		return 0
+	}
+	return seconds(min(f.view.byteTime*float64(held.Size), longestHold))
 }

@@ -60,6 +60,7 @@ func (s *stream) ended(g *get, err error) {
 		s.settle(part)
 		t.cfg.Observer.transfers(g.transfers()...)
 		s.keep(g)
+		s.view.notePace(g)
 	case errors.Is(err, title.ErrWrongBytes):
 		outcome = fetch.Corrupt
 		s.suspect[part] = true
@@ -125,7 +126,7 @@ func (s *stream) keep(g *get) {
 	held.cameAs, held.view = g.Request.Chunk, s.view.id
 	held.keptAs = Kept
 	if g.Cellular {
-		held.keptAs, held.took = KeptCellular, time.Since(g.sent)
+		held.keptAs = KeptCellular
 	}
 	if !s.stopped {
 		s.pin(g.part(), held)

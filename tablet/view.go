@@ -29,6 +29,8 @@ type View struct {
 	main    *feed
 	changed signal
 	closed  bool
+	// byteTime is the seconds that each byte of its last picture took over cellular.
+	byteTime float64
 }
 
 // Open begins a view of the title's newest version, whose first chunk is due the start-up time
