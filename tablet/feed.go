@@ -11,7 +11,6 @@ import (
 
 	"velmora.example/roadside.git/internal/fetch"
 	"velmora.example/roadside.git/internal/history"
-	"velmora.example/roadside.git/internal/pause"
 	"velmora.example/roadside.git/internal/title"
 )
 
@@ -19,7 +18,7 @@ import (
 const nearby = 2
 
 // A feed gives a view's player the chunks of one track, or of a ladder among whose rungs the tablet
-// chooses. It outlives its streams. Its methods but serve, linkTime and play need the tablet's lock.
+// chooses. It outlives its streams. Its methods but serve, play and byteTime need the tablet's lock.
 type feed struct {
 	view *View
 	// tracks are the rungs' positions in the manifest, largest first.
@@ -75,10 +74,10 @@ func (f *feed) checkIndex(index int32) error {
 	return nil
 }
 
-// serve is play for a stock player. One that has variants to choose from judges the link by how long
-// its answers take, so they are not held back for a better rung, and come no faster than cellular would bring them.
+// serve is play for a stock player. One that has variants to choose from would take a chunk that is
+// held back for a slow link.
 func (f *feed) serve(ctx context.Context, index int32, playerChooses bool) ([]byte, fetch.Part, error) {
-	p, asked := pace{patience: ladderPatience}, time.Now()
+	p := pace{patience: ladderPatience}
 	switch {
 	case !f.rungs[0].isPicture:
 		p.patience = sidePatience
@@ -87,11 +86,7 @@ func (f *feed) serve(ctx context.Context, index int32, playerChooses bool) ([]by
 	case !playerChooses:
 		p.hold = longestHold
 	}
-	b, part, err := f.play(ctx, index, p)
-	if err == nil && playerChooses && f.rungs[0].isPicture {
-		pause.For(ctx, time.Until(asked.Add(f.linkTime(part))))
-	}
-	return b, part, err
+	return f.play(ctx, index, p)
 }
 
 // play waits for a verified chunk.
@@ -216,8 +211,8 @@ func (f *feed) leave(ctx context.Context, r *request) {
 	if f.waiting[r.index] == 0 {
 		delete(f.waiting, r.index)
 	}
-	if r.isStockPlayer() && errors.Is(ctx.Err(), context.Canceled) && f.isSuperseded() {
-		f.rest()
+	if r.isStockPlayer() && errors.Is(ctx.Err(), context.Canceled) {
+		f.hungUp(r)
 	}
 	f.view.changed.raise()
 }
@@ -247,7 +242,7 @@ func (f *feed) approach(r *request) {
 	// A stock player with a ladder is kept only just ahead, so it has no buffer to skip within.
 	paced := r.isStockPlayer() && len(f.rungs) > 1
 	switch {
-	case s == nil && paced && index == f.following && index > 0:
+	case s == nil && paced && index > 0 && (index == f.following || f.following == 0 && f.view.reopened):
 		f.seek(index, t.now()+resumeLead-t.cfg.Physics.StartupS)
 		f.stream.resume()
 		return
@@ -255,6 +250,7 @@ func (f *feed) approach(r *request) {
 	case index == s.next && s.sharers > 1 && s.sharers > t.sharers(f.view):
 		s.restart() // another view has ended, and left its room
 		return
+	case index == s.next && s.skipped && paced: // It has skipped into the chunk that it was waiting for.
 	case index == s.next && s.paused && paced:
 		s.resume()
 		return

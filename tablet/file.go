@@ -29,6 +29,7 @@ func contentTypeOf(name string) string {
 
 // serveFile answers with a file of the view's package, or the range of it that was asked for.
 func serveFile(w http.ResponseWriter, r *http.Request, view *View, file *title.File) error {
+	body := &trickle{ResponseWriter: w, ctx: r.Context()}
 	content := &fileReader{parts: file.Parts, loaded: -1, chunk: func(p title.Part) ([]byte, error) {
 		err := wire.Hold(r.Context(), view.edition.PartSize(p))
 		if err != nil {
@@ -36,7 +37,11 @@ func serveFile(w http.ResponseWriter, r *http.Request, view *View, file *title.F
 		}
 		ctx, cancel := context.WithTimeout(r.Context(), chunkTimeout)
 		defer cancel()
-		b, _, err := view.feedOf(int(p.Track)).serve(ctx, p.Index, view.edition.mixed() != nil)
+		f, playerChooses := view.feedOf(int(p.Track)), view.edition.mixed() != nil
+		b, handed, err := f.serve(ctx, p.Index, playerChooses)
+		if err == nil && playerChooses {
+			body.byteTime = f.byteTime(handed)
+		}
 		return b, err
 	}}
 	var size int64
@@ -49,7 +54,7 @@ func serveFile(w http.ResponseWriter, r *http.Request, view *View, file *title.F
 		r.Header.Del("Range")
 	}
 
-	answer := &lateHeader{ResponseWriter: w}
+	answer := &lateHeader{ResponseWriter: body}
 	http.ServeContent(answer, r, "", time.Time{}, io.NewSectionReader(content, 0, size))
 	switch {
 	case content.err == nil:

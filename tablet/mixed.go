@@ -19,7 +19,7 @@ const mixedKey, mixedTop = "mixed", "top"
 
 const (
 	// headerAfter is how long an answer's header waits for its chunk. ffmpeg opens the next chunk before it
-	// reads the one in hand, and hls.js gives up after 10 s without a header.
+	// reads the one in hand, so a late header would hold up the chunk before.
 	headerAfter = 100 * time.Millisecond
 	// mixedTimeout is as long as any player waits. ffmpeg skips a chunk whose answer fails.
 	mixedTimeout = 2 * time.Minute
@@ -70,7 +70,11 @@ func serveMixedChunk(w http.ResponseWriter, r *http.Request, view *View, variant
 	})
 	ctx, cancel := context.WithTimeout(r.Context(), mixedTimeout)
 	defer cancel()
-	b, handed, err := f.serve(ctx, index, len(view.edition.mixed().Variants) > 1)
+	playerChooses, body := len(view.edition.mixed().Variants) > 1, &trickle{ResponseWriter: w, ctx: ctx}
+	b, handed, err := f.serve(ctx, index, playerChooses)
+	if err == nil && playerChooses {
+		body.byteTime = f.byteTime(handed)
+	}
 	if err == nil {
 		b, err = variant.Fit(f.tracks[handed.Rung], index, b)
 	}
@@ -78,7 +82,7 @@ func serveMixedChunk(w http.ResponseWriter, r *http.Request, view *View, variant
 		if err != nil {
 			return wire.Errorf(http.StatusServiceUnavailable, "%v", err)
 		}
-		send(w, b)
+		send(body, b)
 		return nil
 	}
 	<-headerSent
@@ -86,6 +90,6 @@ func serveMixedChunk(w http.ResponseWriter, r *http.Request, view *View, variant
 		slog.Warn("cutting a player's download short", "title", view.edition.Name, "error", err)
 		panic(http.ErrAbortHandler) // Ending the body would pass it off as an empty chunk.
 	}
-	_, _ = w.Write(b)
+	_, _ = body.Write(b)
 	return nil
 }

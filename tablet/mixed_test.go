@@ -12,6 +12,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"velmora.example/roadside.git/internal/apapi"
+	"velmora.example/roadside.git/internal/fetch"
 	"velmora.example/roadside.git/internal/hls"
 	"velmora.example/roadside.git/internal/title"
 )
@@ -177,4 +178,28 @@ func TestChunksThatAPlayerOnlyProbesComeInTheSmallestRung(t *testing.T) {
 		rungs = append(rungs, part.Rung)
 	}
 	require.Equal(t, []int{0, 2, 2, 0}, rungs)
+}
+
+func TestSkipIntoTheChunkThatIsHeldBackIsASeek(t *testing.T) {
+	w := newWorld(t)
+	w.ladder(40, 4)
+	r := w.rider(withRoom(6)).goTo(w.ap(&fakeAP{}))
+	view, err := r.open(r.limit(), "film", 0)
+	require.NoError(t, err)
+	f := view.feedOf(view.edition.mainLadder()...)
+	gone, hangUp := context.WithCancel(t.Context())
+	hangUp()
+	_, _, err = f.serve(r.limit(), 0, false)
+	require.NoError(t, err)
+	r.until(func() bool { return f.holding(fetch.Part{Index: 1}) != nil })
+	r.locked(func() {
+		f.stream.due += 100 // The player has got far ahead.
+		f.stream.moved = r.now()
+		f.stream.advance(1)
+	})
+	_, _, err = f.serve(gone, 1, false)
+	require.ErrorIs(t, err, context.Canceled)
+	_, _, err = f.serve(r.limit(), 1, false)
+	require.NoError(t, err)
+	r.locked(func() { require.Equal(t, int32(1), f.stream.first) })
 }

@@ -91,7 +91,9 @@ func (n *names) reopen(id string) (*View, error) {
 	if err != nil {
 		return nil, err
 	}
-	return n.tablet.newView(e, saved.Label), nil
+	view := n.tablet.newView(e, saved.Label)
+	view.reopened = true
+	return view, nil
 }
 
 func (n *names) forget(at int) {

@@ -1,11 +1,6 @@
 package tablet
 
-import (
-	"math"
-	"time"
-
-	"velmora.example/roadside.git/internal/fetch"
-)
+import "math"
 
 // A stock player asks for each chunk as soon as it has the one before, until its buffer is full. It
 // says nothing of its playhead, and gives a request up after 8 or 10 s. These times are in seconds.
@@ -105,7 +100,20 @@ func (s *stream) played(r *request) {
 	}
 	s.moved, s.feed.trouble = now, nil
 	s.paused, s.resumed = false, false
+	s.skipped = false
 	s.advance(s.next + 1)
+}
+
+// hungUp takes in a request that a stock player has given up. If that was sooner than any times out, the
+// passenger has left or skipped.
+func (f *feed) hungUp(r *request) {
+	s := f.stream
+	switch {
+	case f.isSuperseded():
+		f.rest()
+	case s != nil && s.next == r.index && s.next != s.first:
+		s.skipped = f.view.tablet.now() < s.waitingSince(r)+longestHold
+	}
 }
 
 // isProbe reports a seek whose chunk will hardly be shown. Shaka looks for captions in the middle and at the
@@ -121,22 +129,4 @@ func (f *feed) isProbe(index int32) bool {
 		f.probedFrom = s.next
 	}
 	return true
-}
-
-// notePace takes in a get that has brought a whole chunk.
-func (v *View) notePace(g *get) {
-	if g.Cellular && g.stream.feed.rungs[0].isPicture {
-		v.byteTime = time.Since(g.sent).Seconds() / float64(max(g.received.Load(), 1))
-	}
-}
-
-// linkTime gives the time that a chunk which came over cellular would take now, up to what a player will wait.
-func (f *feed) linkTime(part fetch.Part) time.Duration {
-	f.view.tablet.mu.Lock()
-	defer f.view.tablet.mu.Unlock()
-	held := f.holding(part)
-	if held == nil || held.keptAs != KeptCellular {
-		return 0
-	}
-	return seconds(min(f.view.byteTime*float64(held.Size), longestHold))
 }

@@ -34,9 +34,9 @@ type stream struct {
 	// The player needs chunk next at the time due, and has gone if it doesn't ask by idle.
 	first, next int32
 	due, idle   float64
-	// moved is when the player last had a chunk. Since then it may have paused, and resumed.
-	moved           float64
-	paused, resumed bool
+	// moved is when the player last had a chunk. Since then it may have paused and resumed, or skipped.
+	moved                    float64
+	paused, resumed, skipped bool
 
 	pinned  map[fetch.Part]*holding
 	pieces  map[fetch.Part]piece

@@ -29,6 +29,8 @@ type View struct {
 	main    *feed
 	changed signal
 	closed  bool
+	// reopened marks a view from before a restart, whose player is in mid-film.
+	reopened bool
 	// byteTime is the seconds that each byte of its last picture took over cellular.
 	byteTime float64
 }

@@ -52,8 +52,7 @@ func (v *View) sustainedPart(now float64, i int32) Part {
 		if p.Rung >= v.fallback.rung {
 			allowed = min(stayLoad+spare/spendOver, mostLoad)
 		}
-		load := float64(v.rungs[p.Rung].track.Bytes) / v.cellularRate() / v.track.Seconds
-		if load <= allowed && v.cellularFits(now, p) {
+		if v.load(p.Rung) <= allowed && v.cellularFits(now, p) {
 			return p
 		}
 	}

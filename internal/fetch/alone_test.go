@@ -5,6 +5,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"velmora.example/roadside.git/internal/chunk"
 	"velmora.example/roadside.git/internal/fetch"
 )
 
@@ -60,6 +61,33 @@ func TestAPlayerGetsAheadOnlyAsFarAsItCanBeBroughtBack(t *testing.T) {
 
 func TestAViewThatIsAloneKeepsNoPlayerWaiting(t *testing.T) {
 	v := fetch.NewView(config, fetch.NewTrip(), 0, ladder(), 0)
-	v.Holds(fetch.Part{Index: 5, Rung: 2})
+	v.Holds(fetch.Part{Index: 5})
+	v.Holds(fetch.Part{Index: 6, Rung: 2})
 	require.Less(t, v.HandFrom(1, 5, 6), 0.0)
+	require.Equal(t, v.HandBy(6), v.HandFrom(1, 6, 6), "unless cellular is to bring a better rung")
+}
+
+func TestCellularMendsAChunkThatIsHeldOnlyInALowRung(t *testing.T) {
+	firstGet := func(cellularRate float64) (get fetch.Get, at float64) {
+		cfg := config
+		cfg.CellularRate = cellularRate
+		v := fetch.NewView(cfg, justLeft(), 0, ladder(), 0)
+		for i := range track.Count {
+			v.Holds(fetch.Part{Index: i, Rung: map[bool]int{true: 3}[i == 5]})
+		}
+		for range 20 {
+			orders := v.Step(at)
+			if len(orders.Gets) > 0 {
+				return orders.Gets[0], at
+			}
+			at = min(orders.Wake, at+1)
+		}
+		return get, at
+	}
+	get, at := firstGet(config.CellularRate)
+	const handBy, takes = 18, 2
+	require.Equal(t, chunk.ID{Track: track.ID, Index: 5}, get.Request.Chunk)
+	require.InDelta(t, handBy-takes-3, at, 2)
+	get, _ = firstGet(config.CellularRate / 4)
+	require.Zero(t, get, "a link without room is kept for stalls")
 }

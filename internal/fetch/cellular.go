@@ -39,6 +39,17 @@ func (v *View) Received(bytes int64) { v.fallback.received = bytes }
 // cellularRate is the best guess at the link's rate.
 func (v *View) cellularRate() float64 { return cmp.Or(v.trip.modem.rate, v.cfg.CellularRate) }
 
+// cellularHasRoom reports a link that may be used for more than keeping the player from stalling.
+func (v *View) cellularHasRoom() bool {
+	bitrate := float64(v.track.Bytes) / v.track.Seconds
+	return v.cfg.CellularRate > 0 && cmp.Or(v.trip.modem.area, v.cfg.CellularRate) > leastAreaRate*bitrate && v.cellularRate() > leastEarlyRate*bitrate
+}
+
+// load gives the share of the cellular link that a rung needs.
+func (v *View) load(rung int) float64 {
+	return float64(v.rungs[rung].track.Bytes) / v.track.Seconds / v.cellularRate()
+}
+
 // slowness gives a chunk's time at a cellular rate, as a multiple of half its playing time. That is
 // the most that leaves a player in peace.
 func (v *View) slowness(rate float64) float64 {

@@ -32,7 +32,8 @@ func (v *View) HandBy(index int32) float64 {
 // It may get ahead as far as the chunks in hand can bring it back before it asks for one that is not.
 func (v *View) HandFrom(now float64, index int32, patience float64) float64 {
 	end := v.firstOutside(v.rungs[0].have, index)
-	if v.Alone(now) || end == v.track.Count {
+	_, mends := v.mendedPart(index)
+	if v.Alone(now) && !mends || end == v.track.Count {
 		return math.Inf(-1)
 	}
 	following := float64(max(end-index-1, 0))

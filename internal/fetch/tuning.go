@@ -153,6 +153,9 @@ const (
 	callCushion = 0.6
 	// A rung fits on cellular if it would be in time at fitPad times its likely time.
 	fitPad = 1.1
+	// A chunk that is whole only below its plan comes over cellular from mendLead before it is handed over.
+	// Sooner pays for what the next access point would have brought.
+	mendLead = 5.0
 	// watchEvery is how often a cellular get is checked. Less would measure mostly its round trip.
 	watchEvery = 0.4
 	// A chunk comes over cellular ahead of time if relaying it is worth more than cellularBid, and the

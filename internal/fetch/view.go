@@ -167,6 +167,7 @@ func (v *View) Step(now float64) *Orders {
 	}
 	v.stepRadio(now)
 	v.stepCellular(now)
+	v.mend(now)
 	v.out, v.pending = v.pending, Orders{
 		Looks: v.out.Looks[:0], Gets: v.out.Gets[:0], Cancels: v.out.Cancels[:0], Stagings: v.out.Stagings[:0], Drops: v.out.Drops[:0],
 	}

@@ -1,7 +1,6 @@
 package fetch
 
 import (
-	"cmp"
 	"math/bits"
 	"sync"
 )
@@ -98,9 +97,7 @@ func (v *View) listRelay(now float64, p Part, missed float64, b *balance) {
 // the roadside's links are dearer, and otherwise if cellular will be slower by then.
 func (v *View) worthCellular(missed float64, b *balance) bool {
 	if v.choosesRungs() {
-		bitrate := float64(v.track.Bytes) / v.track.Seconds
-		roomy := cmp.Or(v.trip.modem.area, v.cfg.CellularRate) > leastAreaRate*bitrate && v.cellularRate() > leastEarlyRate*bitrate
-		return roomy && missed*b.pressure.relay > cellularBid
+		return v.cellularHasRoom() && missed*b.pressure.relay > cellularBid
 	}
 	return missed*b.relief > reliefCost && missed*b.relief > reliefCost+v.strain()
 }

@@ -80,8 +80,11 @@ const (
 var ways = []string{direct, throughTablet}
 
 func (r *road) seats() []string {
-	if r.bus {
+	switch {
+	case r.bus:
 		return slices.Concat(stockPlayers, stockPlayers)
+	case r.restartAt > 0: // mpv skips each chunk that it is refused a connection for.
+		return []string{hlsJS, shaka}
 	}
 	return stockPlayers
 }
