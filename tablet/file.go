@@ -54,7 +54,7 @@ func serveFile(w http.ResponseWriter, r *http.Request, view *View, file *title.F
 		r.Header.Del("Range")
 	}
 
-	answer := &lateHeader{ResponseWriter: body}
+	answer := &lateHeader{ResponseWriter: body, prompt: opensAhead(r)}
 	http.ServeContent(answer, r, "", time.Time{}, io.NewSectionReader(content, 0, size))
 	switch {
 	case content.err == nil:
@@ -96,15 +96,25 @@ func (f *fileReader) ReadAt(into []byte, offset int64) (int, error) {
 	return copy(into, f.bytes[int64(len(f.bytes))-(f.ends[i]-offset):]), nil
 }
 
+// opensAhead reports ffmpeg, and so mpv, by a header that it always sends. It waits for the next chunk's
+// header before it reads the chunk in hand, and makes no use of an error's status.
+func opensAhead(r *http.Request) bool { return r.Header.Get("Icy-MetaData") != "" }
+
 // lateHeader holds the status back until the first byte of the body, so that a chunk that can't be
-// had is still answered with an error.
+// had is still answered with an error. If it is prompt, it sends the status at once instead.
 type lateHeader struct {
 	http.ResponseWriter
-	status int
-	sent   bool
+	status       int
+	prompt, sent bool
 }
 
-func (w *lateHeader) WriteHeader(status int) { w.status = status }
+func (w *lateHeader) WriteHeader(status int) {
+	w.status = status
+	if w.prompt {
+		w.send()
+		_ = http.NewResponseController(w.ResponseWriter).Flush() // It fails only if the player has gone.
+	}
+}
 
 func (w *lateHeader) Write(b []byte) (int, error) {
 	w.send()

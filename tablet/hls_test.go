@@ -27,8 +27,8 @@ func (w *world) call(method, address, body string, header ...string) answer {
 	w.Helper()
 	request, err := http.NewRequestWithContext(w.Context(), method, address, strings.NewReader(body))
 	require.NoError(w, err)
-	if len(header) > 0 {
-		request.Header.Set(header[0], header[1])
+	for i := 0; i < len(header); i += 2 {
+		request.Header.Set(header[i], header[i+1])
 	}
 	response, err := http.DefaultClient.Do(request)
 	require.NoError(w, err)
@@ -113,6 +113,9 @@ func TestRangesAndErrors(t *testing.T) {
 	got = w.call(http.MethodGet, media, "", "Range", "bytes=40000-")
 	require.Equal(t, http.StatusServiceUnavailable, got.StatusCode)
 	require.Contains(t, got.body, "it was purged")
+	got = w.call(http.MethodGet, media, "", "Range", "bytes=40000-", "Icy-MetaData", "1")
+	require.Equal(t, http.StatusPartialContent, got.StatusCode, "ffmpeg gets its header before the chunk is there")
+	require.ErrorIs(t, got.err, io.ErrUnexpectedEOF)
 
 	require.Equal(t, http.StatusRequestedRangeNotSatisfiable, w.call(http.MethodGet, media, "", "Range", "bytes=60000-").StatusCode)
 	require.Equal(t, http.StatusNotFound, w.call(http.MethodGet, top.beside("other.ts"), "").StatusCode)

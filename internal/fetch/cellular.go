@@ -151,7 +151,7 @@ func (v *View) cellularFits(now float64, p Part) bool {
 
 // cellularPart gives a chunk in the best rung, from the planned one down, that cellular should bring in time.
 func (v *View) cellularPart(now float64, i int32) Part {
-	p := v.plannedPart(i)
+	p := v.steadyPart(i)
 	for p.Rung < v.lowest() && !v.cellularFits(now, p) {
 		p.Rung++
 	}

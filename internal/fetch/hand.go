@@ -11,6 +11,29 @@ const noRung = -1
 // plannedPart gives a chunk in the rung that the plan has for it.
 func (v *View) plannedPart(i int32) Part { return Part{i, int(v.planned[i/block])} }
 
+// steadyPart is plannedPart for a chunk that is due soon, but in no better rung than both its neighbours
+// have. Alone it would gain one picture, and lose two in steps.
+func (v *View) steadyPart(i int32) Part {
+	p, before := v.plannedPart(i), v.playing
+	if i > v.next {
+		before = v.bestWhole(i - 1)
+	}
+	if v.choosesRungs() && i+1 < v.track.Count {
+		p.Rung = max(p.Rung, min(before, v.bestWhole(i+1)))
+	}
+	return p
+}
+
+// bestWhole gives the best rung in which a chunk is whole, or noRung.
+func (v *View) bestWhole(i int32) int {
+	for r := range v.rungs {
+		if v.has(Part{i, r}) {
+			return r
+		}
+	}
+	return noRung
+}
+
 func (v *View) lowest() int { return len(v.rungs) - 1 }
 
 // choosesRungs reports a view that plans its rungs by worth, and followsBuffer one that picks them by BOLA.

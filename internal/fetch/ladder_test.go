@@ -146,3 +146,14 @@ func TestAGuideThatDoesNotFitIsIgnored(t *testing.T) {
 		require.False(t, v.Expects(30))
 	}
 }
+
+func TestAGapBetweenLowRungsIsNotFilledWithTheLargest(t *testing.T) {
+	v := fetch.NewView(config, justLeft(), 0, ladder(), 0)
+	v.Holds(fetch.Part{Index: 0, Rung: 2})
+	v.Holds(fetch.Part{Index: 2, Rung: 3})
+	v.Hand(2, 0)
+	v.Playing(1, 6)
+	get := v.Step(2).Gets[0]
+	require.Equal(t, int32(1), get.Request.Chunk.Index)
+	require.Equal(t, 2, get.Rung)
+}

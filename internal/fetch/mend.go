@@ -37,10 +37,5 @@ func (v *View) mendedPart(i int32) (p Part, wanted bool) {
 	for p.Rung < v.lowest() && v.load(p.Rung) > stepUpLoad {
 		p.Rung++
 	}
-	for r := range p.Rung + 1 {
-		if v.has(Part{i, r}) {
-			return p, false
-		}
-	}
-	return p, v.playable.Has(i) && !v.asked.Has(i)
+	return p, v.bestWhole(i) > p.Rung && !v.asked.Has(i)
 }

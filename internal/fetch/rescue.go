@@ -17,7 +17,7 @@ func (v *View) rescue(now float64) {
 }
 
 func (v *View) rescueChunk(now float64, i int32) {
-	c, planned := &v.contact, v.plannedPart(i)
+	c, planned := &v.contact, v.steadyPart(i)
 	for p := planned; p.Rung <= v.lowest(); p.Rung++ {
 		relay := !c.has(p)
 		possible := !v.rungs[p.Rung].refused.Has(i) && now >= c.takeAfter && (!relay || now >= c.relayAfter)
