@@ -46,3 +46,18 @@ goes on and names what is lost.
 
 The embedded etcd has no client port, so nobody could have lifted a quota's alarm. It now has no quota. An outside one is probed with a write
 that never takes effect: listing its alarms needs rights that the origin may not have.
+
+## What the checks cost
+
+The first release and the program with all these checks ran alternately on one machine of 4 cores. The differences are within the spread between runs.
+
+| | first release | with the checks |
+| --- | --- | --- |
+| `roadside publish`, MB/s | 194, 243, 251 | 246, 235, 214 |
+| `BenchmarkPublish`, 3 MB chunks, MB/s | 166, 266, 257 | 256, 264, 281 |
+| the same, 12 kB chunks | 208, 212, 210 | 179, 245, 212 |
+| serving on one core, Gbps | 5.2, 4.0, 4.1 | 5.1, 4.0, 3.6 |
+| a new view, median ms | 4.9, 3.1 | 3.1, 4.2 |
+| seconds from a restart to serving | 6.8, 7.1 | 5.5, 7.4 |
+
+All of these publish new chunks. Publishing the same ones again, which now reads them, was not timed.
