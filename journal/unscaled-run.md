@@ -47,8 +47,15 @@ A client that never said hello may wait in silence, so it keeps the long limits.
 It now starts a try every 150 ms and keeps the earlier ones, and the median is 0.15 s. So that charge stays. The 1.15 s of [a roam](roaming.md) is mostly
 the wait for the last access point, which runs while the Wi-Fi associates. The simulator now lets no contact start within 1.2 s of the last one's end, which matters only if `join_s` is about 1 or less.
 
+**A second town**, with 120 vehicles and short views, was 13.3% late against the simulator's 10.6%, and the referee refused 15 rows.
+Fourteen were `kept` rows: two overlapping views each claimed the other's chunks. Now only the later one does. One was the harness's: at the end all vehicles leave
+at once, and the kernel took too long over it. With both mended, and on a later commit, the log was accepted, and the town was 10.4% late against 11.0%.
+Neither mend explains those 3 points. That commit also changed how the scheduler takes a silent sample, and which tablets a backhaul pulls for; I did not try them apart.
+
 ## What is left
 
 - An HLS player can't say that it has gone, so a tablet reads ahead for 20 s more: 0.64 GB of 34.5 GB by radio came after a view's nominal end, against 0.09 GB in the simulator.
-- A real tablet keeps chunks for its next view, which supplied 175 of 8,669 scored chunks in so small a catalogue. The simulator keeps none. This flatters the real run, by 2 points at most.
+  In the second town it was 4.0 GB of 53.9, against 0.3.
+- A real tablet keeps chunks for its next view, which supplied 175 of 8,669 scored chunks in so small a catalogue. The simulator keeps none. In the second town it was 507 of 10,236.
+  This flatters the real runs by up to 2 and 5 points, and so may hide other costs.
 - All 2,222 requests that tablets gave up ended within 1.5 s of a contact's end. The judge can't yet tell these from broken admissions.
