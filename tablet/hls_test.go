@@ -73,6 +73,8 @@ func TestPackagesComeOutAsTheyWentIn(t *testing.T) {
 			const decode = "-allowed_extensions ALL -i %s -map 0:v -map 0:a -f framemd5 -"
 			published := strings.Replace(entry, "index.m3u8", "published.m3u8", 1)
 			require.Equal(t, ffmpeg(t, dir, fmt.Sprintf(decode, "index.m3u8")), ffmpeg(t, dir, fmt.Sprintf(decode, published)))
+			const listen = "-allowed_extensions ALL -i %s -map 0:a:0 -f framemd5 -"
+			require.Equal(t, ffmpeg(t, dir, fmt.Sprintf(listen, "index.m3u8")), ffmpeg(t, dir, fmt.Sprintf(listen, entry)), "the sound beside the tablet's choice")
 
 			top := w.call(http.MethodGet, entry, "")
 			require.NoError(t, fs.WalkDir(os.DirFS(dir), ".", func(path string, d fs.DirEntry, err error) error {
