@@ -24,7 +24,7 @@ Figures are from `test/players`, one run each on a quiet machine. *Loss* counts 
 | Shaka | 0.9, 0.6, 0.68 | 1.5, 0.6, 0.47 | 2.3, 2.6, 1.25 |
 | mpv | 6.4, 0.1, 0.83 | 1.7, 0.7, 0.50 | 15.0, 4.0, 2.26 |
 
-Steering was not tuned, and could be better than this. But its faults are of its kind: a player follows a new rate some chunks late, and each of those must be fetched
+That town had one title, so its access points held more of the film than in the manual's table. Steering was not tuned, and could be better than this. But its faults are of its kind: a player follows a new rate some chunks late, and each of those must be fetched
 in the wrong rung too. mpv doesn't follow at all. We kept one variant.
 
 ## What it took to mix
@@ -63,11 +63,11 @@ One rung got later for no less stall, so it waits 300 s. The other constants of 
 ## What real players taught us
 - On patchy Wi-Fi with good cellular we lost 0.26 to 0.35, and direct hls.js 0.02. A spare copy in the lowest rung made a chunk playable, so cellular stood idle. Mending
   such chunks brought that to 0.02 to 0.09. The simulated evening hardly noticed: 0.0797 to 0.0794, and 0.0792 with a lead of 8 s in place of 5.
-- On the bus the picture lost was over 1, worse than the lowest rung throughout: gaps between low chunks were filled with the largest. Capping a gap at its neighbours
+- On the bus, four of six lost a picture of over 1, worse than the lowest rung throughout: gaps between low chunks were filled with the largest. Capping a gap at its neighbours
   took the six from a mean of 0.99 to 0.86, and the evening from 0.0793 to 0.0791.
 - ffmpeg opens the next chunk before it reads the one in hand, so it gets its headers at once. With one rung that took mpv's start from 4.7 s to 2.6.
 - Shaka probes three chunks of an fMP4 title for captions. Declaring none would stop it, and hide captions that are there. Probes get the smallest rung: 4.0 s became 2.6.
-- For rungs that can't be mixed, we first delayed each answer by the link's time. hls.js took the delay for latency and the link for endless: it stalled 3.9 s in one run and 25.9 s
+- For rungs that can't be mixed, we first delayed each answer by the link's time. hls.js seems to have taken the delay for latency and the link for endless: it stalled 3.9 s in one run and 25.9 s
   in the next. Sending the bytes at the link's pace gave 1.6 and 0.2 s. It costs Shaka 4.7 s in place of 1.5 to 2.6, and mpv 72 s in place of 62. None matches direct.
 
 ## Restarts and flicking
