@@ -18,7 +18,8 @@ groups:
         labels: {severity: ticket}
         annotations: {summary: "An origin node's disk returned damaged bytes"}
       - alert: RoadsideOriginDiskFilling
-        expr: predict_linear(roadside_origin_disk_free_bytes[1d], 3 * 86400) < 0
+        # Without an hour of readings, a few seconds of writing would forecast a full disk.
+        expr: predict_linear(roadside_origin_disk_free_bytes[1d], 3 * 86400) < 0 and roadside_origin_disk_free_bytes offset 1h
         for: 6h
         labels: {severity: ticket}
         annotations: {summary: "An origin node's disk will be full within three days"}

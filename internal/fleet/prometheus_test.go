@@ -10,6 +10,7 @@ import (
 	"path/filepath"
 	"regexp"
 	"strings"
+	"sync"
 	"testing"
 	"time"
 
@@ -17,6 +18,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"velmora.example/roadside.git/internal/fleet"
+	"velmora.example/roadside.git/internal/pause"
 	"velmora.example/roadside.git/internal/trust"
 )
 
@@ -46,18 +48,18 @@ func startPrometheus(t *testing.T, r *rig, rules []byte) prometheus {
 	return prometheus(address)
 }
 
-// series counts what a query gives.
-func (p prometheus) series(query string) (int, error) {
+// series gives the labels and values that a query finds.
+func (p prometheus) series(query string) ([]any, error) {
 	response, err := http.Get("http://" + string(p) + "/api/v1/query?query=" + url.QueryEscape(query))
 	if err != nil {
-		return 0, err
+		return nil, err
 	}
 	defer response.Body.Close()
 	var answer struct {
-		Data struct{ Result []json.RawMessage }
+		Data struct{ Result []any }
 	}
 	err = json.NewDecoder(response.Body).Decode(&answer)
-	return len(answer.Data.Result), err
+	return answer.Data.Result, err
 }
 
 func (p prometheus) await(t *testing.T, query string, want int) {
@@ -65,8 +67,23 @@ func (p prometheus) await(t *testing.T, query string, want int) {
 	require.EventuallyWithT(t, func(t *assert.CollectT) {
 		got, err := p.series(query)
 		require.NoError(t, err)
-		require.Equal(t, want, got)
+		require.Len(t, got, want)
 	}, time.Minute, 100*time.Millisecond, query)
+}
+
+// keepWriting takes 3 MB of the nodes' disk in each second until the test ends, as a publisher would.
+func keepWriting(t *testing.T) {
+	file, err := os.Create(filepath.Join(t.TempDir(), "upload"))
+	require.NoError(t, err)
+	var writing sync.WaitGroup
+	t.Cleanup(writing.Wait)
+	writing.Go(func() {
+		defer file.Close()
+		for pause.For(t.Context(), 100*time.Millisecond) {
+			_, err := file.Write(make([]byte, 300_000))
+			assert.NoError(t, err)
+		}
+	})
 }
 
 // An alert counts here from when it is pending. TestAlertRules shows when it then fires.
@@ -75,6 +92,7 @@ func TestTheShippedFilesRaiseAnAlertForADeadNodeInARealPrometheus(t *testing.T) 
 	rules, err := os.ReadFile(alertRules)
 	require.NoError(t, err)
 	r := newOrigin(t, 3, fleet.Config{})
+	keepWriting(t)
 	p := startPrometheus(t, r, rules)
 	p.await(t, "up == 1", 3)
 	selectors := regexp.MustCompile(`\w+\{[^}]*\}|roadside_(fleet|origin)_\w+`).FindAllString(string(rules), -1)
@@ -82,6 +100,7 @@ func TestTheShippedFilesRaiseAnAlertForADeadNodeInARealPrometheus(t *testing.T) 
 	for _, selector := range selectors {
 		p.await(t, "count("+selector+")", 1)
 	}
+	p.await(t, "count_over_time(up[1m]) >= 5", 3) // Rules that go by a trend need a few readings.
 	p.await(t, "ALERTS", 0)
 
 	r.Stop(2)

@@ -39,3 +39,15 @@ tests:
             exp_annotations: {summary: "An origin node is down, catching up, or cut off from the majority"}
           - exp_labels: {severity: page, job: roadside, instance: b}
             exp_annotations: {summary: "An origin node is down, catching up, or cut off from the majority"}
+  - name: a disk that keeps filling raises a ticket, but its first readings forecast nothing
+    interval: 1m
+    input_series:
+      - {series: 'roadside_origin_disk_free_bytes{instance="a"}', values: 2000-1x480}
+    promql_expr_test:
+      - {eval_time: 30m, expr: 'ALERTS{alertname="RoadsideOriginDiskFilling"}'}
+    alert_rule_test:
+      - eval_time: 8h
+        alertname: RoadsideOriginDiskFilling
+        exp_alerts:
+          - exp_labels: {severity: ticket, instance: a}
+            exp_annotations: {summary: "An origin node's disk will be full within three days"}
