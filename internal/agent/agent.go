@@ -67,6 +67,7 @@ type Agent struct {
 	changed   chan struct{}
 	intake    intake
 	connected atomic.Bool
+	heardAt   atomic.Pointer[time.Time]
 	fill      fillMeter
 
 	mu       sync.Mutex
@@ -110,7 +111,7 @@ func (a *Agent) Changed() {
 }
 
 // Connected reports whether an origin node is answering.
-func (a *Agent) Connected() bool { return a.connected.Load() }
+func (a *Agent) Connected() bool { return a.connected.Load() && a.quiet() < silence }
 
 // Atlas names the blob of the newest atlas. It is zero if there is none.
 func (a *Agent) Atlas() placement.Digest {

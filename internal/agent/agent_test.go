@@ -82,6 +82,9 @@ func packed(t *testing.T, table *placement.Table) []byte {
 // node takes beats, and answers them unless it is paused.
 func node(paused bool) http.HandlerFunc {
 	return func(w http.ResponseWriter, r *http.Request) {
+		if r.URL.Path == wire.PathReady {
+			return
+		}
 		link := http.NewResponseController(w)
 		for link.EnableFullDuplex() == nil && link.Flush() == nil && fleetapi.ReadFrame(r.Body, 1<<20, &fleetapi.Beat{}) == nil {
 			if !paused && fleetapi.WriteFrame(w, fleetapi.News{Atlas: placement.Digest{7}}) != nil {
@@ -92,6 +95,7 @@ func node(paused bool) http.HandlerFunc {
 }
 
 func TestAnAgentLeavesASilentNode(t *testing.T) {
+	t.Parallel()
 	a := New(Config{Origin: clientOf(t, node(true), node(false)), Station: &station{}})
 	var running sync.WaitGroup
 	defer running.Wait()
@@ -99,6 +103,32 @@ func TestAnAgentLeavesASilentNode(t *testing.T) {
 	defer stop()
 	running.Go(func() { a.Run(ctx) })
 	require.Eventually(t, func() bool { return a.Connected() && a.Atlas() == placement.Digest{7} }, patience, poll)
+}
+
+// Behind a full downlink, the beats get out and nothing comes back, from any node.
+func TestAnAgentThatHearsNoNodeGoesOnBeating(t *testing.T) {
+	t.Parallel()
+	var streams, beats atomic.Int32
+	unheard := http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		if r.URL.Path != fleetapi.PathStream {
+			<-r.Context().Done()
+			return
+		}
+		streams.Add(1)
+		link := http.NewResponseController(w)
+		for link.EnableFullDuplex() == nil && link.Flush() == nil && fleetapi.ReadFrame(r.Body, 1<<20, &fleetapi.Beat{}) == nil {
+			beats.Add(1)
+		}
+	})
+	a := New(Config{Origin: clientOf(t, unheard, unheard), Station: &station{}})
+	var running sync.WaitGroup
+	defer running.Wait()
+	ctx, stop := context.WithCancel(t.Context())
+	defer stop()
+	running.Go(func() { a.Run(ctx) })
+	require.Eventually(t, func() bool { return beats.Load() > int32(steady/heartbeat) }, patience, poll)
+	require.EqualValues(t, 1, streams.Load())
+	require.False(t, a.Connected())
 }
 
 func TestTheDirectoryFollowsChangesAndOutlivesTheOrigin(t *testing.T) {

@@ -3,6 +3,7 @@ package agent
 import (
 	"context"
 	"errors"
+	"fmt"
 	"math/rand/v2"
 	"net/http"
 	"net/url"
@@ -20,6 +21,8 @@ const (
 	heartbeat = holder.HeartbeatSeconds * time.Second
 	// silence is two missed answers. It leaves time to reach another node before being declared dead.
 	silence = 2*heartbeat + heartbeat/4
+	// longestSilence ends a stream though no other node answers. TCP's retries are that far apart by then.
+	longestSilence = time.Minute
 	// leastGap keeps a station that changes all the time from flooding the origin.
 	leastGap = 20 * time.Millisecond
 
@@ -33,7 +36,14 @@ const (
 	maxNewsBytes = 64 << 20
 )
 
-var errHomeIsBack = errors.New("the home node is back")
+// A move ends a stream because another node has just answered.
+type move struct {
+	node int
+	// cause is nil when the agent only goes home.
+	cause error
+}
+
+func (m *move) Error() string { return fmt.Sprint("moving to node ", m.node) }
 
 // Run keeps the agent connected until ctx ends. It prefers a home node, chosen by index so that the
 // nodes have equal shares. When a node fails, its agents spread evenly over the others.
@@ -47,7 +57,7 @@ func (a *Agent) Run(ctx context.Context) {
 	node, backoff, warned := home, firstPause, false
 	for {
 		began := time.Now()
-		err := a.converse(ctx, urls[node], urls[home])
+		err := a.converse(ctx, node, home)
 		// A stream that soon failed may be a sign of overload, which a quick return would add to.
 		if a.connected.Swap(false) && time.Since(began) >= steady {
 			backoff, warned = firstPause, false
@@ -55,24 +65,41 @@ func (a *Agent) Run(ctx context.Context) {
 		if ctx.Err() != nil {
 			return
 		}
-		if errors.Is(err, errHomeIsBack) {
-			node = home
+		to, moving := errors.AsType[*move](err)
+		if moving && to.cause == nil {
+			node = to.node
 			continue
+		}
+		if moving {
+			err = to.cause
 		}
 		refused := a.config.Trouble.Note(urls[node], err)
 		if !warned || refused {
 			a.config.Log.Warn("no stream to the origin", "node", urls[node], "error", err)
 		}
-		node = (node + 1 + rand.IntN(max(len(urls)-1, 1))) % len(urls)
-		pause.For(ctx, rand.N(backoff))
+		if moving {
+			node = to.node
+		} else {
+			node = a.another(node)
+			pause.For(ctx, rand.N(backoff))
+		}
 		backoff, warned = min(2*backoff, longestPause), true
 	}
 }
 
-// converse runs one stream until it fails.
-func (a *Agent) converse(ctx context.Context, node, home string) error {
+// another draws one of the other nodes, or gives the only one.
+func (a *Agent) another(node int) int {
+	nodes := len(a.config.Origin.URLs)
+	return (node + 1 + rand.IntN(max(nodes-1, 1))) % nodes
+}
+
+// converse runs one stream until it fails, or the agent moves.
+func (a *Agent) converse(ctx context.Context, node, home int) error {
 	group, ctx := errgroup.WithContext(ctx)
-	stream, err := fleetapi.OpenStream(ctx, a.config.Origin.HTTP, node+fleetapi.PathStream+"?address="+url.QueryEscape(a.config.Address), silence)
+	a.heard()
+	group.Go(func() error { return a.awaitBetter(ctx, node) })
+	address := a.config.Origin.URLs[node] + fleetapi.PathStream + "?address=" + url.QueryEscape(a.config.Address)
+	stream, err := fleetapi.OpenStream(ctx, a.config.Origin.HTTP, address, longestSilence, a.heard)
 	group.Go(func() error {
 		if err != nil {
 			return err
@@ -90,6 +117,30 @@ func (a *Agent) converse(ctx context.Context, node, home string) error {
 		group.Go(func() error { return a.awaitHome(ctx, home) })
 	}
 	return group.Wait()
+}
+
+func (a *Agent) heard() { a.heardAt.Store(new(time.Now())) }
+
+// quiet gives the time since the stream began, or last brought a byte.
+func (a *Agent) quiet() time.Duration { return time.Since(*a.heardAt.Load()) }
+
+// awaitBetter returns a move once the node is silent and another answers. Silence alone proves nothing: a
+// full downlink drops the answers while the beats still get out, and would drop a new handshake too.
+func (a *Agent) awaitBetter(ctx context.Context, node int) error {
+	backoff := firstPause
+	for pause.For(ctx, max(silence-a.quiet(), 0)+rand.N(backoff)) {
+		if a.quiet() < silence {
+			backoff = firstPause
+			continue
+		}
+		other := a.another(node)
+		err := a.ready(ctx, other)
+		if err == nil && a.quiet() >= silence {
+			return &move{node: other, cause: fleetapi.ErrSilent}
+		}
+		backoff = min(2*backoff, longestPause)
+	}
+	return ctx.Err()
 }
 
 func (a *Agent) listen(stream *fleetapi.Stream) error {
@@ -123,20 +174,20 @@ func (a *Agent) speak(ctx context.Context, stream *fleetapi.Stream) error {
 	}
 }
 
-// awaitHome returns errHomeIsBack once the home node is ready.
-func (a *Agent) awaitHome(ctx context.Context, home string) error {
+// awaitHome returns a move once the home node is ready.
+func (a *Agent) awaitHome(ctx context.Context, home int) error {
 	for pause.For(ctx, homesick/2+rand.N(homesick)) {
 		if a.ready(ctx, home) == nil {
-			return errHomeIsBack
+			return &move{node: home}
 		}
 	}
 	return ctx.Err()
 }
 
-func (a *Agent) ready(ctx context.Context, node string) error {
+func (a *Agent) ready(ctx context.Context, node int) error {
 	ctx, cancel := context.WithTimeout(ctx, silence)
 	defer cancel()
-	request, err := http.NewRequestWithContext(ctx, http.MethodGet, node+wire.PathReady, nil)
+	request, err := http.NewRequestWithContext(ctx, http.MethodGet, a.config.Origin.URLs[node]+wire.PathReady, nil)
 	if err != nil {
 		return err
 	}

@@ -30,7 +30,7 @@ import (
 // beat sends one beat as an access point, and waits for its answer.
 func (r *rig) beat(credential *trust.Credential, address string, beat *fleetapi.Beat) error {
 	client := r.Client(credential)
-	stream, err := fleetapi.OpenStream(r.t.Context(), client.HTTP, client.URLs[0]+fleetapi.PathStream+"?address="+address, origintest.Patience)
+	stream, err := fleetapi.OpenStream(r.t.Context(), client.HTTP, client.URLs[0]+fleetapi.PathStream+"?address="+address, origintest.Patience, func() {})
 	if err != nil {
 		return err
 	}

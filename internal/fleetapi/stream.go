@@ -50,15 +50,17 @@ type Stream struct {
 	cancel  context.CancelCauseFunc
 	cause   func() error
 	silence time.Duration
+	heard   func()
 	timer   *time.Timer
 }
 
 // OpenStream opens a stream, which ends with ctx, or once no byte has come for the given silence.
-func OpenStream(ctx context.Context, client *http.Client, url string, silence time.Duration) (*Stream, error) {
+// It calls heard whenever bytes come.
+func OpenStream(ctx context.Context, client *http.Client, url string, silence time.Duration, heard func()) (*Stream, error) {
 	ctx, cancel := context.WithCancelCause(ctx)
 	body, up := io.Pipe()
 	context.AfterFunc(ctx, func() { up.CloseWithError(context.Cause(ctx)) })
-	s := &Stream{up: up, cancel: cancel, silence: silence, cause: func() error { return context.Cause(ctx) }}
+	s := &Stream{up: up, cancel: cancel, silence: silence, heard: heard, cause: func() error { return context.Cause(ctx) }}
 	s.timer = time.AfterFunc(silence, func() { cancel(ErrSilent) })
 	if err := s.open(ctx, client, url, body); err != nil {
 		s.timer.Stop()
@@ -108,5 +110,9 @@ type watched struct{ *Stream }
 
 func (w watched) Read(p []byte) (int, error) {
 	w.timer.Reset(w.silence)
-	return w.down.Read(p)
+	n, err := w.down.Read(p)
+	if n > 0 {
+		w.heard()
+	}
+	return n, err
 }

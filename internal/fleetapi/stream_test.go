@@ -23,7 +23,7 @@ func TestARefusalArrivesWhileTheRequestIsStillOpen(t *testing.T) {
 	server := serve(t, func(w http.ResponseWriter, r *http.Request) {
 		wire.WriteError(w, r, wire.Errorf(http.StatusServiceUnavailable, "not ready"))
 	})
-	_, err := OpenStream(t.Context(), server.Client(), server.URL, time.Minute)
+	_, err := OpenStream(t.Context(), server.Client(), server.URL, time.Minute, func() {})
 	require.Equal(t, http.StatusServiceUnavailable, wire.Status(err))
 }
 
@@ -35,7 +35,7 @@ func TestAStreamEndsWhenTheServerFallsSilent(t *testing.T) {
 			_ = ReadFrame(r.Body, 100, &word) // It waits until the client hangs up.
 		}
 	})
-	stream, err := OpenStream(t.Context(), server.Client(), server.URL, 3*time.Second)
+	stream, err := OpenStream(t.Context(), server.Client(), server.URL, 3*time.Second, func() {})
 	require.NoError(t, err)
 	defer stream.Close()
 	require.NoError(t, stream.Send("echo"))

@@ -108,7 +108,7 @@ func TestOverheadsAreWithinATenthOfTheRealMessages(t *testing.T) {
 		_, err := origin.Lookup(ctx, "", "")
 		return err
 	}), "a look-up")
-	stream, err := fleetapi.OpenStream(ctx, origin.HTTP, origin.URLs[0]+fleetapi.PathStream, time.Minute)
+	stream, err := fleetapi.OpenStream(ctx, origin.HTTP, origin.URLs[0]+fleetapi.PathStream, time.Minute, func() {})
 	require.NoError(t, err)
 	defer stream.Close()
 	near(newsBytes, brings(func() error {
