@@ -23,6 +23,9 @@ func (r *Report) Control(start float64, city *scenario.City, events []scenario.E
 			c.RolloutS = rolloutTime(first, after, events[i].At, arrivals(city, events[:i]))
 		}
 	}
+	if first, after := r.around(start, 0); first != nil && len(events) > 0 {
+		c.EarlyShortS = longestEarlyShort(first, after, city.APs, events)
+	}
 	return c
 }
 
@@ -73,6 +76,42 @@ func repairTimes(c *score.Control, before *placement.Placement, after []Activati
 			return
 		}
 	}
+}
+
+// longestEarlyShort gives the longest unbroken time for which any early chunk was below its target, whether
+// through a loss or through a placement that lacked copies. It gives nil if the run ended in such a time.
+func longestEarlyShort(active *placement.Placement, after []Activation, aps []scenario.AP, events []scenario.Event) *float64 {
+	var moments []float64
+	for _, a := range after {
+		moments = append(moments, a.At)
+	}
+	for _, e := range events {
+		moments = append(moments, e.At)
+	}
+	slices.Sort(moments)
+	var longest, since float64
+	short := false
+	for _, at := range slices.Compact(moments) {
+		activated := false
+		for ; len(after) > 0 && after[0].At <= at; after = after[1:] {
+			active, activated = after[0].Placement, true
+		}
+		// Each look counts every chunk, so it is spared for the further losses of a cut. A return counts once it is confirmed.
+		if short && !activated {
+			continue
+		}
+		if short {
+			longest = max(longest, at-since)
+		} else {
+			since = at
+		}
+		down, exempt := condition(active, aps, events, at)
+		short = plan.Short(active, down, exempt...).EarlyCopies > 0
+	}
+	if short {
+		return nil
+	}
+	return &longest
 }
 
 // condition marks the access points that can hold no copy of a placement at a time: those without

@@ -4,6 +4,9 @@ import (
 	"testing"
 
 	"github.com/stretchr/testify/require"
+
+	"velmora.example/roadside.git/internal/plan"
+	"velmora.example/roadside.git/internal/rollout"
 )
 
 // released reports whether the newest title is placed, and no chain is under way.
@@ -79,4 +82,57 @@ func TestAFewSlowSitesDoNotSetAReleasesPace(t *testing.T) {
 			}
 		})
 	}
+}
+
+// slowRelease gives a town that has been filling a release's first placement for a while, and has far to go.
+func slowRelease(t *testing.T) *world {
+	w := town(t)
+	w.registry.diskBytes *= 4
+	for _, ap := range w.aps {
+		ap.slow = 20
+		ap.crash(1, func() {})
+	}
+	for range 30 {
+		w.publish()
+	}
+	w.runUntil(w.now + 300)
+	require.Equal(t, rollout.ReasonRelease, w.state().Pending.Reason)
+	require.False(t, w.leading().desk.Snapshot().Active.Table.InChain())
+	return w
+}
+
+func TestALossInterruptsAPendingPlanAndKeepsItsCopies(t *testing.T) {
+	w := slowRelease(t)
+	before, survivor := w.state().Active.Record.Number, w.aps[1]
+	filled := survivor.disk.chunks()
+	w.cut(1, 1e6)
+	for end := w.now + 240; ; w.runUntil(w.now + 1) {
+		require.Less(t, w.now, end)
+		active := w.leading().desk.Snapshot().Active
+		if !active.Requires(0) && plan.Short(active.Placement, []bool{true}).EarlyCopies == 0 {
+			break
+		}
+	}
+	require.False(t, w.released())
+	require.Subset(t, survivor.disk.chunks(), filled)
+
+	for end := w.now + settleSeconds; !w.released(); w.runUntil(w.now + 1) {
+		require.Less(t, w.now, end)
+	}
+	require.Equal(t, before, w.state().Earlier[0].Record.Number, "a rollback still goes to the plan before the release")
+}
+
+// An access point is down at every moment. Each loses a twentieth of its time, and the rest stand in for it.
+func TestAReleaseKeepsItsPaceThoughALossIsAlwaysWaiting(t *testing.T) {
+	calm := slowRelease(t)
+	for !calm.released() {
+		calm.runUntil(calm.now + 10)
+	}
+	w := slowRelease(t)
+	for losses := 0; !w.released(); losses++ {
+		require.Less(t, w.now, 1.5*calm.now)
+		w.aps[losses%len(w.aps)].crash(80, func() {})
+		w.runUntil(w.now + 70)
+	}
+	require.Greater(t, w.counts["prepared: repair early"], 10)
 }

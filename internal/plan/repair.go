@@ -15,6 +15,9 @@ const (
 	firstPart = 1.0 / 6
 	// A bulk of more than longBulk of all disks waits for a placement of the early copies alone.
 	longBulk = 0.005
+	// An access point gets ownGapSeconds of its idle backhaul to make good its own early chunks. That is
+	// about what a round takes anyway. Beyond it, the whole fleet is quicker, and stands in.
+	ownGapSeconds = 30
 )
 
 // repair is one repair in the making.
@@ -141,6 +144,10 @@ func (r *repair) giveBack(ap int) {
 			wants = append(wants, h)
 		}
 	}
+	limit := r.limit[ap]
+	if r.stage == Early && ap < len(r.fleet.Idle) {
+		limit = min(limit, ownGapSeconds*r.fleet.Idle[ap])
+	}
 	gained := make([][]int32, len(wants))
 	for level := levels - 1; level > 0; level-- {
 		for i, h := range wants {
@@ -149,7 +156,7 @@ func (r *repair) giveBack(ap int) {
 			}
 			t := &r.tallies[h.lane]
 			for at := t.chunks[level+1]; at < t.chunks[level]; at++ {
-				if !t.has(h, at) && t.sizes[at] <= r.limit[ap]-r.incoming[ap] {
+				if !t.has(h, at) && t.sizes[at] <= limit-r.incoming[ap] {
 					gained[i], r.incoming[ap] = append(gained[i], at), r.incoming[ap]+t.sizes[at]
 					r.changed[ap].Store(true)
 				}

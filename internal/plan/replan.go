@@ -52,6 +52,46 @@ func Replan(in *Input, fleet Fleet, change Change) (*Result, error) {
 	return result, nil
 }
 
+// Open gives the active placement as the start of a chain to the plan that next is, or is a link of. No
+// title has moved in it, and it takes no filling. While it is active, that plan is filled ahead.
+func Open(in *Input, fleet Fleet, next *placement.Placement) (*placement.Placement, error) {
+	fleet.Budget = make([]int64, len(in.APs))
+	s := newModel(in).start(fleet)
+	goal, err := s.planOf(next)
+	if err != nil {
+		return nil, err
+	}
+	chain, _, err := s.chainTo(goal)
+	if err != nil {
+		return nil, err
+	}
+	result, _, err := s.advance(chain, s.waiting(chain), 0, false, false)
+	if err != nil {
+		return nil, err
+	}
+	forgetOldTables(result.Placement)
+	return result.Placement, nil
+}
+
+// planOf gives the plan that a placement follows, as it will be at the end of any chain.
+func (s *start) planOf(p *placement.Placement) (*placement.Placement, error) {
+	table := p.Table
+	if table.InChain() {
+		var err error
+		table, err = s.moved(table, nil, true)
+		if err != nil {
+			return nil, err
+		}
+	}
+	shares := slices.Repeat([]*placement.Share{table.Empty()}, len(s.used))
+	for ap, planned := range p.Planned {
+		shares[ap] = placement.NewShare(table, renumber(planned.Cuts(), table.Lanes()-p.Table.Lanes()), nil)
+	}
+	goal := placement.New(table, shares)
+	goal.Extra = p.Extra
+	return goal, nil
+}
+
 func (m *model) fromNothing(fleet Fleet) (*Result, error) {
 	p, err := m.plan(fleet, inertia{})
 	if err != nil {

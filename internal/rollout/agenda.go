@@ -57,6 +57,7 @@ type agenda struct {
 	interrupted     int
 	// putOff says that a cut has made an earlier loss wait for a further grace period.
 	putOff bool
+	turn   turn
 	// idleBasis is a basis for which there was nothing to place.
 	idleBasis *Basis
 	// resizes is the members' count of that name, as of the last plan.
@@ -68,6 +69,7 @@ func newAgenda(now float64) agenda {
 	a := agenda{catalogue: debounce{quiet: 1, most: 60}, fleet: debounce{quiet: 4, most: 75}}
 	a.repaired, a.repairedAt, a.cutAt, a.returnAt = noStage, never, never, never
 	a.catalogue.touch(now)
+	a.turn.since = now
 	return a
 }
 
@@ -94,6 +96,9 @@ func (a *agenda) activated(now float64, e *Entry, lostMore bool) {
 	if a.repaired = noStage; !e.Reason.Urgent() && e.Reason != ReasonSettle {
 		a.interrupted = 0
 	}
+	if !e.Reason.Repair() {
+		a.turn.planActivated()
+	}
 	switch {
 	case e.Reason.Urgent() && !e.More && e.GivenUp.Rounds == 0:
 		a.repaired = stages[e.Reason]
@@ -117,19 +122,22 @@ func (l *Leader) choose(now float64) *Job {
 	if j := l.emergency(now); j != nil {
 		return j
 	}
+	repair := l.repairDue(now)
+	if repair == ReasonEarly && l.planYields(now) {
+		l.agenda.turn.noteYield(l.pendingBytesLeft())
+		return l.repairJob(now, repair)
+	}
 	if l.snapshot.Pending != nil {
 		return l.unstick(now)
 	}
-	active := l.snapshot.State.Active
-	repair, planDue := l.repairDue(now), l.planDue(now)
+	// A link also waits out the few seconds before a change in the fleet is repaired, or the repair would wait for the link.
+	earlyWanted := repair == ReasonEarly || l.continuing() && l.census.lost+l.census.back > 0
 	switch {
-	case repair == ReasonEarly && (active.Reason == ReasonApproaches || !active.Reason.Repair() && l.census.out >= l.cutSize()):
-		return l.fleetJob(now, repair)
-	// Plans and small repairs take turns, so that neither starves the other.
-	case planDue && (repair != ReasonEarly || active.Reason.Repair() || l.census.lost+l.census.out == 0):
+	case l.planDue(now) && (!earlyWanted || l.plansTurn(now)):
+		l.agenda.turn.toPlans(now, l.continuing())
 		return l.planJob(now, l.planReason())
 	case repair != "":
-		return l.fleetJob(now, repair)
+		return l.repairJob(now, repair)
 	}
 	return nil
 }
@@ -145,7 +153,7 @@ func (l *Leader) emergency(now float64) *Job {
 		return nil
 	case l.census.cut >= l.cutSize() && now-a.cutAt >= gap && (pending == nil || !pending.Reason.Urgent()):
 		a.cutAt, a.interrupted = now, a.interrupted+count(pending != nil)
-		j := l.fleetJob(now, ReasonApproaches)
+		j := l.repairJob(now, ReasonApproaches)
 		// A cut starts the grace period afresh, but only once: repeated cuts would put the bulk off for good.
 		if fresh := j.entry.LostSince == now; fresh || !a.putOff {
 			j.entry.LostSince, a.putOff = now, !fresh
@@ -153,7 +161,7 @@ func (l *Leader) emergency(now float64) *Job {
 		return j
 	case pending != nil && pending.Reason.Repair() && now-a.returnAt >= gap && l.mostReturned():
 		a.returnAt, a.interrupted = now, a.interrupted+1
-		return l.fleetJob(now, ReasonSettle)
+		return l.repairJob(now, ReasonSettle)
 	}
 	return nil
 }
@@ -184,7 +192,7 @@ func (l *Leader) repairDue(now float64) Reason {
 	rested := now-a.repairedAt >= repairGapSeconds
 	changed := c.lost+c.back > 0
 	switch {
-	case l.graceLeft(now) == 0 && !l.snapshot.Active.Table.InChain() && (a.repaired == plan.Early && c.lost == 0 || c.out == 0 && rested && a.repaired < plan.Bulk):
+	case l.graceLeft(now) == 0 && !l.snapshot.Active.Table.InChain() && a.repaired == plan.Early && c.lost == 0:
 		return ReasonBulk
 	case a.repaired < plan.Early && (rested || a.repaired == plan.Approaches), changed && rested:
 		return ReasonEarly

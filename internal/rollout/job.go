@@ -37,6 +37,10 @@ type Job struct {
 	// resizes is the members' count of that name, if the job makes a new plan.
 	resizes int
 
+	// displaced is a pending plan that a repair replaces, and carries on as a chain so that its filling is kept.
+	displaced      *Layout
+	displacedEntry *Entry
+
 	commanded, dryRun, singleSwitch bool
 	back                            *Entry
 	// again is the placement to be given a new number, in place of planning. In it, each key of
@@ -110,6 +114,21 @@ func (l *Leader) fleetJob(now float64, reason Reason) *Job {
 	}
 	l.describeForRepair(now, j)
 	j.entry.Slow = j.slow
+	return j
+}
+
+// repairJob gives a job whose placement takes the place of any pending one.
+func (l *Leader) repairJob(now float64, reason Reason) *Job {
+	l.agenda.turn.toRepairs(now)
+	j := l.fleetJob(now, reason)
+	if l.continuing() {
+		l.spareOverdue(now, j)
+		return j
+	}
+	pending, entry := l.snapshot.Pending, l.snapshot.State.Pending
+	if pending != nil && (!entry.Reason.Repair() || pending.Table.InChain()) {
+		j.displaced, j.displacedEntry = pending, entry
+	}
 	return j
 }
 
@@ -266,6 +285,9 @@ func (j *Job) survey(in plan.Input) (*plan.Input, plan.Fleet) {
 
 func (j *Job) repair(in *plan.Input, fleet plan.Fleet) (*plan.Result, error) {
 	result, err := plan.Repair(in, fleet, stages[j.entry.Reason])
+	if err == nil && result.Placement != nil && j.displaced != nil {
+		return j.repairOnTheWay(in, fleet)
+	}
 	if err != nil || result.Placement != nil || j.entry.Reason != ReasonBulk {
 		return result, err
 	}
@@ -278,6 +300,24 @@ func (j *Job) repair(in *plan.Input, fleet plan.Fleet) (*plan.Result, error) {
 			result.Placement = fleet.Active
 		}
 	}
+	return result, nil
+}
+
+// repairOnTheWay gives a repair that is also the start of a chain to the displaced plan.
+func (j *Job) repairOnTheWay(in *plan.Input, fleet plan.Fleet) (*plan.Result, error) {
+	opened, err := plan.Open(in, fleet, j.displaced.Placement)
+	if err != nil {
+		return nil, err
+	}
+	fleet.Active = opened
+	result, err := plan.Repair(in, fleet, stages[j.entry.Reason])
+	if err != nil {
+		return nil, err
+	}
+	result.Placement = cmp.Or(result.Placement, opened)
+	j.entry.Basis = j.displacedEntry.Basis
+	j.entry.Link, j.entry.Links = 0, j.displacedEntry.Links
+	j.entry.Later = j.displacedEntry.Bytes + j.displacedEntry.Later
 	return result, nil
 }
 

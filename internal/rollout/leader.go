@@ -176,7 +176,8 @@ func (l *Leader) activation(now float64) *Snapshot {
 	state, entry := *l.snapshot.State, *l.snapshot.State.Pending
 	entry.Since, entry.Record.Signature, entry.Pressed = now, l.Sign(entry.Record.Message()), nil
 	// A rollback goes back to a whole plan, as it last stood before the next one began.
-	if old := l.snapshot.Active; old != nil && !old.Table.InChain() && !entry.Reason.Repair() && entry.Reason != ReasonRestore {
+	newPlan := !entry.Reason.Repair() && entry.Reason != ReasonRestore || l.snapshot.Pending.Table.InChain()
+	if old := l.snapshot.Active; old != nil && !old.Table.InChain() && newPlan {
 		state.Earlier = append([]Entry{*state.Active}, state.Earlier[:min(len(state.Earlier), keptEarlier-1)]...)
 	}
 	state.Seq, state.Active, state.Pending = l.nextSeq(), &entry, nil

@@ -178,7 +178,7 @@ func chainEnd(t *placement.Table) *placement.Table {
 }
 
 // Ahead gives what later placements will ask of an access point, or nil: its share at the end of
-// the chain, or else what it was planned to hold and has been let off, or else what
+// the chain, or else what it was planned to hold and has missed or been let off, or else what
 // a repair must ask of it.
 func (l *Layout) Ahead(ap int32) *placement.Share {
 	switch {
@@ -186,7 +186,7 @@ func (l *Layout) Ahead(ap int32) *placement.Share {
 		return nil
 	case l.end != nil:
 		return placement.NewShare(l.end, l.Planned[ap].Cuts(), nil)
-	case l.Planned[ap].Digest() != l.Shares[ap].Digest() && (!l.lean || l.letOff(ap)):
+	case l.Planned[ap].Digest() != l.Shares[ap].Digest() && (!l.lean || l.behind[ap] || l.letOff(ap)):
 		return l.Planned[ap]
 	case l.lean && l.Requires(ap) && !l.Planned[ap].IsEmpty() && !l.Shares[ap].Covers(l.common):
 		return l.common

@@ -219,7 +219,7 @@ func (l *Leader) anyUnheard(aps []int32) bool {
 func (l *Leader) again(now float64) *Job {
 	l.stragglers.began = now
 	if reason := l.snapshot.State.Pending.Reason; reason.Repair() {
-		return l.fleetJob(now, reason)
+		return l.repairJob(now, reason)
 	}
 	return l.planJob(now, l.planReason())
 }

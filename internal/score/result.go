@@ -50,7 +50,9 @@ type Control struct {
 	RepairEarlyS *float64 `json:"repair_early_s"`
 	RepairFullS  *float64 `json:"repair_full_s"`
 	RolloutS     *float64 `json:"rollout_s"`
-	Violations   int      `json:"violations"`
+	// EarlyShortS is the longest unbroken time for which some early chunk was below its target.
+	EarlyShortS *float64 `json:"early_short_s"`
+	Violations  int      `json:"violations"`
 }
 
 // Shares are the main figures for some of a run's chunks and viewing time.

@@ -37,6 +37,7 @@ func (r *Result) WriteSummary(out io.Writer) error {
 	seconds("repair_first_s", r.RepairFirstS)
 	seconds("repair_early_s", r.RepairEarlyS)
 	seconds("repair_full_s", r.RepairFullS)
+	seconds("early_short_s", r.EarlyShortS)
 	seconds("rollout_s", r.RolloutS)
 	line("violations", "%d", r.Violations)
 	_, err := io.WriteString(out, text.String())

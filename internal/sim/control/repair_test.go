@@ -4,10 +4,12 @@ import (
 	"slices"
 	"testing"
 
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
 	"velmora.example/roadside.git/internal/citygen"
 	"velmora.example/roadside.git/internal/scenario"
+	"velmora.example/roadside.git/internal/sim"
 	"velmora.example/roadside.git/internal/sim/control"
 )
 
@@ -35,4 +37,42 @@ func TestFaultySitesDoNotKeepARepairFromEnding(t *testing.T) {
 	require.NotNil(t, r.RepairFullS)
 	require.LessOrEqual(t, *r.RepairEarlyS, 600.0)
 	require.LessOrEqual(t, *r.RepairFullS-r.GraceWaitS, 1200.0)
+}
+
+// slowRelease runs a release whose links take over ten minutes, with further events.
+func slowRelease(t *testing.T, opt control.Options, events ...scenario.Event) *sim.Result {
+	city, live := generate(t, func(c *citygen.Config) {
+		c.Kind, c.Vehicles, c.Titles, c.DiskShare, c.ScoredS = "release", 5, 150, 0.1, 3000
+	})
+	for ap := range city.APs {
+		city.APs[ap].BackhaulMbps = 5
+	}
+	live.Events = append(live.Events, events...)
+	return simulate(t, city, live, opt)
+}
+
+func TestEarlyChunksWaitForNoRelease(t *testing.T) {
+	var steady []scenario.Event
+	for i := range int32(8) {
+		steady = append(steady, scenario.Event{At: 400 + 200*float64(i), Kind: scenario.APDown, Target: 20 * i})
+	}
+	faults := map[string][]scenario.Event{
+		"one early loss":  {{At: 300, Kind: scenario.APDown, Target: 7}},
+		"loss after loss": steady,
+		"a slow site":     {{At: 300, Kind: scenario.Backhaul, Target: 7, Value: 0.3}},
+		"a wiped site":    {{At: 900, Kind: scenario.APDown, Target: 7}, {At: 1300, Kind: scenario.APWiped, Target: 7}},
+	}
+	for form, opt := range map[string]control.Options{"chain": {}, "one placement": {Reserve: 0.4}} {
+		usual := slowRelease(t, opt)
+		for name, events := range faults {
+			t.Run(form+", "+name, func(t *testing.T) {
+				t.Parallel()
+				r := slowRelease(t, opt, events...)
+				require.NotNil(t, r.EarlyShortS)
+				assert.Positive(t, *r.EarlyShortS)
+				assert.LessOrEqual(t, *r.EarlyShortS, 400.0)
+				assert.LessOrEqual(t, *r.RolloutS, *usual.RolloutS*1.1, "what was filled for the release is kept")
+			})
+		}
+	}
 }

@@ -1,0 +1,87 @@
+package rollout
+
+import "math"
+
+const (
+	// planTurnSeconds is how long a plan, or a run of short links, goes on before a repair of early chunks
+	// takes over. A link whose copies were all filled ahead must be able to end in that time.
+	planTurnSeconds = staleSeconds
+	// repairTurnSeconds is how long rounds of such a repair may keep a plan waiting. Under steady failures
+	// they never end. A chain is filled ahead meanwhile, so it loses little.
+	repairTurnSeconds = 300
+)
+
+// turn shares the one pending placement between plans and repairs, so that neither starves the other.
+type turn struct {
+	// repairs says whose turn began at since.
+	repairs bool
+	since   float64
+	// leastLeft is the fewest bytes that the next link has lacked on yielding, or 0 before it first does.
+	// setbacks counts the times that it has yielded without getting any further.
+	leastLeft int64
+	setbacks  int
+}
+
+func (t *turn) toRepairs(now float64) {
+	if !t.repairs {
+		t.repairs, t.since = true, now
+	}
+}
+
+func (t *turn) toPlans(now float64, continuing bool) {
+	if t.repairs || !continuing {
+		t.repairs, t.since = false, now
+	}
+}
+
+// noteYield ends the turn of a pending plan that lacks so many bytes.
+func (t *turn) noteYield(left int64) {
+	t.repairs = false
+	if t.leastLeft == 0 || left < t.leastLeft {
+		t.leastLeft = max(left, 1)
+	} else {
+		t.setbacks++
+	}
+}
+
+// planActivated also ends a turn in which repair found nothing to do, and left the plan pending.
+func (t *turn) planActivated() { *t = turn{since: t.since} }
+
+// plansTurn reports whether a plan that is due goes before a repair of early chunks that is due too.
+func (l *Leader) plansTurn(now float64) bool {
+	a, active := &l.agenda, l.snapshot.State.Active
+	switch {
+	case active.Reason == ReasonApproaches:
+		return false
+	case active.Reason.Repair():
+		unfinished := a.repaired < stages[ReasonEarly] && active.Reason == ReasonEarly
+		furtherLoss := l.continuing() && l.census.lost > 0
+		return !unfinished && !furtherLoss || now-a.turn.since >= repairTurnSeconds
+	case l.census.lost+l.census.out > 0:
+		return false
+	}
+	// Only copies that were let off are missing, and the next link asks for those too.
+	return !l.continuing() || now-a.turn.since < planTurnSeconds
+}
+
+// planYields reports whether a pending plan is to make way for a repair of early chunks. Its copies stay,
+// as filled ahead. Its time doubles whenever it has got no further, so it ends whatever keeps failing.
+func (l *Leader) planYields(now float64) bool {
+	entry := l.snapshot.State.Pending
+	if entry == nil || entry.Reason.Repair() || entry.Reason == ReasonRestore {
+		return false
+	}
+	ending := l.stragglers.askedAt != 0 || entry.GivenUp.Rounds > 0
+	short := l.census.lost > 0 || l.agenda.repaired < stages[ReasonEarly]
+	return short && !ending && now-entry.Since >= math.Ldexp(planTurnSeconds, l.agenda.turn.setbacks)
+}
+
+// pendingBytesLeft gives what the access points that are up have yet to fill for the pending placement.
+func (l *Leader) pendingBytesLeft() (left int64) {
+	for ap := range l.members.all {
+		if m := &l.members.all[ap]; m.Health == Up {
+			left += min(m.Report.PendingMissing, largestClaim)
+		}
+	}
+	return left
+}
