@@ -91,3 +91,16 @@ streams, and some were declared down. At 48,000 no placement became active in 34
 | the peer directory | Sending it to everyone is 144 million entries at 12,000. It is cut into pages of 256. The stream carries only each page's checksum, and an agent fetches a page when it needs a peer on it and the checksum has changed |
 | revocations | The origin knows the one good serial of every enrolled name, about 50 bytes each. Access points get only the names that have had a credential ended, whole, and only when their version is older, so a reconnect costs nothing and a node that lags can't undo one |
 | the bulletin | It is sent whole, and is most of the control traffic: 6.7 kB/s at 12,000, against 0.17 kB/s of reports. At 48,000 that would be 1% of a backhaul, so its rate is capped and it comes less often. Later it stopped going to access points at all: see [guide.md](guide.md) |
+
+## A full downlink is not a dead node
+
+With two of 24 downlinks shaped to 24 kbit/s, behind a queue of three packets, the status showed sites down during a release. In our runs they were
+always the shaped ones. Their fills pushed the origin's answers out of the queue. After 4.5 s the agent closed a stream whose beats were still getting out,
+and then had 4.5 s for each new handshake, on the same link. In two runs of 150 s, one site was down for 87 s on end, and the other run lost a site four times.
+
+| option | verdict |
+| --- | --- |
+| Wait longer before leaving | Not built. An agent that can't reach one node would be declared down before it tried another |
+| Wait longer on a link that is known to be slow | Not built. The first fill is what shows that it is slow |
+| Keep two streams, until the new one answers | Not built. Contacts and views would have to be shared out between them |
+| **Stay, and ask another node's `/readyz`. Move only if it answers** | Kept. The same two runs then lost one site for half a second, which starts no repair. We did not find what held its beats up |

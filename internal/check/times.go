@@ -96,7 +96,7 @@ func longestEarlyShort(active *placement.Placement, after []Activation, aps []sc
 		for ; len(after) > 0 && after[0].At <= at; after = after[1:] {
 			active, activated = after[0].Placement, true
 		}
-		// Each look counts every chunk, so it is spared for the further losses of a cut. A return counts once it is confirmed.
+		// Each look counts every chunk, so it is spared for the further losses of a cut.
 		if short && !activated {
 			continue
 		}
@@ -106,6 +106,10 @@ func longestEarlyShort(active *placement.Placement, after []Activation, aps []sc
 			since = at
 		}
 		down, exempt := condition(active, aps, events, at)
+		// One that is back counts once it is confirmed. Until then it would only raise the targets that are capped.
+		for ap, unconfirmed := range active.Unconfirmed {
+			down[ap] = down[ap] || unconfirmed
+		}
 		short = plan.Short(active, down, exempt...).EarlyCopies > 0
 	}
 	if short {

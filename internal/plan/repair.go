@@ -8,6 +8,7 @@ import (
 	"sync/atomic"
 
 	"velmora.example/roadside.git/internal/parallel"
+	"velmora.example/roadside.git/internal/placement"
 )
 
 const (
@@ -50,7 +51,28 @@ func Repair(in *Input, fleet Fleet, stage Stage) (*Result, error) {
 	if err := in.fits(fleet.Active); err != nil {
 		return nil, err
 	}
-	r := newRepair(newModel(in).start(fleet), stage)
+	return newModel(in).start(fleet).repair(stage), nil
+}
+
+// RepairToward is Repair, but its placement also begins a chain to the plan that next is, or is a link of. No
+// title moves in it. While it is pending or active, that plan is filled ahead. It always gives a placement.
+func RepairToward(in *Input, fleet Fleet, stage Stage, next *placement.Placement) (*Result, error) {
+	m := newModel(in)
+	before := m.start(fleet)
+	opened, err := before.open(next)
+	if err != nil {
+		return nil, err
+	}
+	fleet.Active = opened
+	s := m.start(fleet)
+	s.used = before.used // Withdrawn titles leave with this placement, but take their room until it is active.
+	result := s.repair(stage)
+	result.Placement = cmp.Or(result.Placement, opened)
+	return result, nil
+}
+
+func (s *start) repair(stage Stage) *Result {
+	r, fleet := newRepair(s, stage), s.fleet
 	r.shed()
 	if stage >= Early {
 		r.makeGood()
@@ -64,9 +86,9 @@ func Repair(in *Input, fleet Fleet, stage Stage) (*Result, error) {
 	})
 	if slices.Equal(r.now.Unconfirmed, fleet.Active.Unconfirmed) &&
 		slices.EqualFunc(r.now.Shares, fleet.Active.Shares, sameShare) {
-		return &Result{Incoming: r.incoming, Exempt: r.exempt}, nil
+		return &Result{Incoming: r.incoming, Exempt: r.exempt}
 	}
-	return &Result{Placement: r.now, Incoming: r.incoming, More: more, Exempt: r.exempt, Links: 1, Bytes: sum(r.incoming)}, nil
+	return &Result{Placement: r.now, Incoming: r.incoming, More: more, Exempt: r.exempt, Links: 1, Bytes: sum(r.incoming)}
 }
 
 func newRepair(s *start, stage Stage) *repair {

@@ -52,11 +52,10 @@ func Replan(in *Input, fleet Fleet, change Change) (*Result, error) {
 	return result, nil
 }
 
-// Open gives the active placement as the start of a chain to the plan that next is, or is a link of. No
-// title has moved in it, and it takes no filling. While it is active, that plan is filled ahead.
-func Open(in *Input, fleet Fleet, next *placement.Placement) (*placement.Placement, error) {
-	fleet.Budget = make([]int64, len(in.APs))
-	s := newModel(in).start(fleet)
+// open gives the active placement as the start of a chain to the plan that next follows. No title has moved
+// in it, and it takes no filling.
+func (s *start) open(next *placement.Placement) (*placement.Placement, error) {
+	s.fleet.Budget = make([]int64, len(s.used))
 	goal, err := s.planOf(next)
 	if err != nil {
 		return nil, err

@@ -51,6 +51,8 @@ type agenda struct {
 	short      plan.Shortfall
 	// excused says that the last repair did not wait for a slow access point, which may have caught up since.
 	excused bool
+	// gaveUpEarly is the job's flag of that name, for the pending placement.
+	gaveUpEarly bool
 	// cutAt and returnAt are the times of the last emergencies, and interrupted counts those that
 	// have replaced a placement since the last that was neither urgent nor a taking back.
 	cutAt, returnAt float64
@@ -77,6 +79,7 @@ var stages = map[Reason]plan.Stage{ReasonSettle: plan.Settle, ReasonApproaches: 
 
 func (a *agenda) finished(now float64, j *Job) {
 	a.resizes = max(a.resizes, j.resizes)
+	a.gaveUpEarly = j.gaveUpEarly || a.gaveUpEarly && j.Superseding()
 	a.putOff = a.putOff && j.entry.LostSince != 0 && (j.entry.Reason != ReasonBulk || j.layout != nil)
 	if j.entry.Reason.Repair() && !j.Superseding() {
 		a.excused = len(j.slow) > 0 || slices.Contains(j.stuck, true)
@@ -103,7 +106,7 @@ func (a *agenda) activated(now float64, e *Entry, lostMore bool) {
 	case e.Reason.Urgent() && !e.More && e.GivenUp.Rounds == 0:
 		a.repaired = stages[e.Reason]
 	// The bulk counts as done only once the planner finds nothing left, which also gives the shortfall.
-	case e.Reason == ReasonBulk && 2*e.GivenUp.Bytes <= e.Bytes && e.LostSince != 0 && !lostMore:
+	case e.Reason == ReasonBulk && 2*e.GivenUp.Bytes <= e.Bytes && e.LostSince != 0 && !lostMore && !a.gaveUpEarly:
 		a.repaired = plan.Early
 	// In mid-chain, a rest would let the next link go before the repair of this one's early chunks.
 	case e.GivenUp.Rounds > 0 && !e.Reason.Urgent() && (e.Reason.Repair() || e.Link >= e.Links):

@@ -55,7 +55,9 @@ type Job struct {
 	preview Preview
 	short   plan.Shortfall
 	exempt  []int32
-	err     error
+	// gaveUpEarly says that superseding a round of the bulk has left early chunks short.
+	gaveUpEarly bool
+	err         error
 }
 
 // Preview is what a plan gains and costs.
@@ -219,6 +221,9 @@ func (j *Job) reduce() *placement.Placement {
 	if j.active != nil && len(j.verified) > 0 {
 		p.KeepLastCopies(j.again.index, j.active.index, func(ap int32) bool { return j.intact[ap] })
 	}
+	if j.entry.Reason == ReasonBulk {
+		j.gaveUpEarly = plan.Short(p, p.Unconfirmed).EarlyCopies > plan.Short(j.again.Placement, p.Unconfirmed).EarlyCopies
+	}
 	return p
 }
 
@@ -305,20 +310,10 @@ func (j *Job) repair(in *plan.Input, fleet plan.Fleet) (*plan.Result, error) {
 
 // repairOnTheWay gives a repair that is also the start of a chain to the displaced plan.
 func (j *Job) repairOnTheWay(in *plan.Input, fleet plan.Fleet) (*plan.Result, error) {
-	opened, err := plan.Open(in, fleet, j.displaced.Placement)
-	if err != nil {
-		return nil, err
-	}
-	fleet.Active = opened
-	result, err := plan.Repair(in, fleet, stages[j.entry.Reason])
-	if err != nil {
-		return nil, err
-	}
-	result.Placement = cmp.Or(result.Placement, opened)
 	j.entry.Basis = j.displacedEntry.Basis
 	j.entry.Link, j.entry.Links = 0, j.displacedEntry.Links
 	j.entry.Later = j.displacedEntry.Bytes + j.displacedEntry.Later
-	return result, nil
+	return plan.RepairToward(in, fleet, stages[j.entry.Reason], j.displaced.Placement)
 }
 
 func (j *Job) replan(in *plan.Input, fleet plan.Fleet, blobs Blobs) (result *plan.Result, err error) {
