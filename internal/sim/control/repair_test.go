@@ -76,3 +76,13 @@ func TestEarlyChunksWaitForNoRelease(t *testing.T) {
 		}
 	}
 }
+
+// A round of the bulk can drop a stand-in for an early copy that it asks for, and that is then let off.
+func TestEarlyChunksThatTheBulkGivesUpDoNotWaitForIt(t *testing.T) {
+	events := []scenario.Event{{At: 300, Kind: scenario.Backhaul, Target: 100, Value: 2.6}}
+	for ap := range int32(12) {
+		events = append(events, scenario.Event{At: 300, Kind: scenario.APDown, Target: ap})
+	}
+	r := slowRelease(t, control.Options{}, events...)
+	require.LessOrEqual(t, *r.EarlyShortS, *r.RepairEarlyS, "no later shortage lasts longer than that of the cut itself")
+}
