@@ -146,7 +146,11 @@ func (v *View) paddedTime(p Part) float64   { return v.cellularTime(p) * max(v.t
 
 // cellularFits reports whether cellular, started now, should bring a chunk in time.
 func (v *View) cellularFits(now float64, p Part) bool {
-	return v.cfg.CellularRate > 0 && v.fallback.fetching == noPart && now+v.cellularTime(p)*fitPad+cellularMargin <= v.due(p.Index)
+	seconds := v.cellularTime(p) * fitPad
+	if p.Index == v.first { // A start has no time for a second try.
+		seconds = v.paddedTime(p) * startPad
+	}
+	return v.cfg.CellularRate > 0 && v.fallback.fetching == noPart && now+seconds+cellularMargin <= v.due(p.Index)
 }
 
 // cellularPart gives a chunk in the best rung, from the planned one down, that cellular should bring in time.

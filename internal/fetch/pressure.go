@@ -36,8 +36,12 @@ func (v *View) weighWatching(now float64, blocks []balance) {
 	sampling := samplers * math.Exp(-(v.track.Start(v.next)-v.track.Start(v.first))/meanSampled)
 	sampling /= sampling + 1 - samplers
 	ahead, each := max(v.nominal(v.next)-now, 0), block*v.track.Seconds
-	stays, samples := math.Exp(-ahead/meanView), math.Exp(-ahead/meanSampled)
-	staysOn, samplesOn := math.Exp(-each/meanView), math.Exp(-each/meanSampled)
+	mean := meanView
+	if v.choosesRungs() {
+		mean = ladderView
+	}
+	stays, samples := math.Exp(-ahead/mean), math.Exp(-ahead/meanSampled)
+	staysOn, samplesOn := math.Exp(-each/mean), math.Exp(-each/meanSampled)
 	for i := range blocks {
 		blocks[i].watched = (1-sampling)*stays + sampling*samples
 		stays, samples = stays*staysOn, samples*samplesOn

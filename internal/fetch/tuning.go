@@ -114,7 +114,7 @@ const (
 const (
 	// fullBid is the picture that a chunk of the largest rung costs at a bid of 1. Less keeps more
 	// viewers on high rungs, and leans harder on cellular.
-	fullBid = 2.3
+	fullBid = 2.4
 	// beyondBid is what a shortage that no bid can cure costs on top, in bids. Without it a view would
 	// never take the last step down.
 	beyondBid = 2.0
@@ -128,10 +128,12 @@ const (
 	cellularShare = 0.5
 	// poorSpreads is how many of its usual spreads a poor pass is below a place's mean rate.
 	poorSpreads = 4.0
+	// ladderView stands for meanView. It is shorter, since a chunk far ahead may also be planned anew in another rung.
+	ladderView = 520.0
 	// rungDoubt is the part of a bid's doubt that a choice of rung has.
 	rungDoubt = 0.25
 	// stepWeight is over 1, since most steps are taken back later.
-	stepWeight = 1.3
+	stepWeight = 2.4
 	// A copy in a rung above or below the plan's is worth this much: enough for idle airtime only.
 	hedgeUp   = 0.02
 	hedgeDown = 0.02
@@ -145,14 +147,16 @@ const (
 	stepDownLead = 4.3
 	// rescueBid is what such a chunk of the largest rung is worth. Its urgency halves rungSoon ahead.
 	rescueBid = 0.42
-	rungSoon  = 14.0
+	rungSoon  = 22.0
 	// Cellular starts cushion sooner than it must, but no more than longestLead and that before a chunk
 	// is due. Its last call comes callCushion sooner. Both leave time to find the link slow.
-	cushion     = 2.0
+	cushion     = 1.5
 	longestLead = 9.0
 	callCushion = 0.6
-	// A rung fits on cellular if it would be in time at fitPad times its likely time.
-	fitPad = 1.1
+	// A rung fits on cellular if it would be in time at fitPad times its likely time. A view's first
+	// chunk must fit at startPad times its padded time.
+	fitPad   = 1.1
+	startPad = 2.0
 	// A chunk that is whole only below its plan comes over cellular from mendLead before it is handed over.
 	// Sooner pays for what the next access point would have brought.
 	mendLead = 5.0
@@ -162,7 +166,7 @@ const (
 	// link has leastEarlyRate of the full bitrate here, and leastAreaRate around here. That falls as a
 	// district fills, and so this stops while starts and fallbacks still have room.
 	leastAreaRate  = 0.9
-	cellularBid    = 0.35
+	cellularBid    = 0.5
 	leastEarlyRate = 0.3
 )
 
