@@ -150,7 +150,7 @@ const (
 	rungSoon  = 22.0
 	// Cellular starts cushion sooner than it must, but no more than longestLead and that before a chunk
 	// is due. Its last call comes callCushion sooner. Both leave time to find the link slow.
-	cushion     = 1.5
+	cushion     = 2.0
 	longestLead = 9.0
 	callCushion = 0.6
 	// A rung fits on cellular if it would be in time at fitPad times its likely time. A view's first
