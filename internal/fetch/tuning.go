@@ -195,9 +195,9 @@ const (
 // from bolaFull, and starts cellular bolaCushion sooner than it must. Near either end of a view, bolaFull
 // falls to bolaEdge of the time to that end, but not below the part bolaLeast.
 const (
-	bolaLow     = 35.0
-	bolaFull    = 170.0
-	bolaEdge    = 0.5
+	bolaLow     = 60.0
+	bolaFull    = 260.0
+	bolaEdge    = 0.7
 	bolaLeast   = 0.1
 	bolaCushion = 2.0
 )
