@@ -24,6 +24,7 @@ type drillFlags struct {
 	log, judge string
 	asJSON     bool
 	unscaled   bool
+	rendition  int
 }
 
 func drillCommand() *cobra.Command {
@@ -48,6 +49,7 @@ The exit code is 0 if every promise was kept, and 1 if one was broken or the dri
 	flags.StringVar(&f.Disks, "disks", "", "put the nodes' disks in this new folder (default: inside --work)")
 	flags.IntVar(&f.Origins, "origins", 3, "origin nodes: 1, 3 or 5")
 	flags.StringVar((*string)(&f.Policy), "tablet", string(fetch.Full), "how tablets fetch: full, or a peer: greedy, lookahead, player")
+	flags.IntVar(&f.rendition, "rendition", anyRendition, "publish only this rung of the ladder, from 0 for the full one")
 	flags.Float64Var(&f.RadioGuess, "radio-guess", 1, "radio rate that the nodes are configured with, as a multiple of the real one")
 	flags.Uint64Var(&f.Seed, "seed", 1, "seed of the tablets' guesses and of random faults")
 	flags.DurationVar(&f.Settle, "settle", 20*time.Minute, "longest wait after the scored window for repair and rollout to end")
@@ -73,6 +75,9 @@ The exit code is 0 if every promise was kept, and 1 if one was broken or the dri
 func (f *drillFlags) run(ctx context.Context, dir string, out io.Writer) (err error) {
 	if !(f.RadioGuess > 0) {
 		return errors.New("--radio-guess must be above 0")
+	}
+	if f.rendition != anyRendition {
+		f.Rendition = &f.rendition
 	}
 	if f.Namespaces = f.Faults || f.unscaled || f.KernelBackhaul > 0; f.Namespaces {
 		if err := netns.Enter(); err != nil {

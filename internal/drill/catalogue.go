@@ -56,7 +56,7 @@ func (c *catalogue) publishAll(ctx context.Context, statuses ...scenario.Status)
 func (c *catalogue) makeVersion(index int32) (*publish.Package, error) {
 	city, v := c.drill.options.City, &c.titles[index]
 	t := city.Titles[index]
-	p, err := publish.Synthetic(t.Name, uint64(len(v.sent)), int(t.Chunks), int(city.ChunkBytes), city.ChunkS)
+	p, err := publish.SyntheticLadder(t.Name, uint64(len(v.sent)), int(t.Chunks), c.drill.options.chunkSizes(), city.ChunkS)
 	if err != nil {
 		return nil, fmt.Errorf("title %s: %w", t.Name, err)
 	}
@@ -99,16 +99,19 @@ func (c *catalogue) publish(ctx context.Context, index int32) error {
 	manifest := *p.Manifest
 	manifest.Tracks = slices.Clone(manifest.Tracks)
 	manifest.SetVersion(entry.Version)
-	track := &manifest.Tracks[0]
 	c.mu.Lock()
-	v.acked, c.acknowledged = len(v.sent), append(c.acknowledged, track)
-	c.mu.Unlock()
-	event := history.Event{Kind: history.Published, Title: t.Name, Version: entry.Version, Track: track.ID}
-	for _, chunk := range track.Chunks {
-		event.Hashes = append(event.Hashes, history.Short(chunk.Hash))
+	defer c.mu.Unlock()
+	v.acked = len(v.sent)
+	for rung := range manifest.Tracks {
+		track := &manifest.Tracks[rung]
+		c.acknowledged = append(c.acknowledged, track)
+		event := history.Event{Kind: history.Published, Title: t.Name, Version: entry.Version, Track: track.ID}
+		for _, chunk := range track.Chunks {
+			event.Hashes = append(event.Hashes, history.Short(chunk.Hash))
+		}
+		d.history.Record(event)
+		d.trace.Add(trace.Entry{Title: &trace.Title{Track: track.ID, Title: index, Rung: rung}})
 	}
-	d.history.Record(event)
-	d.trace.Add(trace.Entry{Title: &trace.Title{Track: track.ID, Title: index}})
 	return nil
 }
 
@@ -133,7 +136,8 @@ func (c *catalogue) witness(title int32) *witness {
 	return &witness{catalogue: c, title: title, oldest: max(c.titles[title].acked-1, 0)}
 }
 
-func (w *witness) confirms(index int32, played []byte) bool {
+// confirms checks a chunk against the rung that the tablet says it is in.
+func (w *witness) confirms(index int32, rung int, played []byte) bool {
 	possible := []*publish.Package{w.version}
 	if w.version == nil {
 		w.catalogue.mu.Lock()
@@ -141,7 +145,7 @@ func (w *witness) confirms(index int32, played []byte) bool {
 		w.catalogue.mu.Unlock()
 	}
 	for _, p := range possible {
-		if published, err := p.Chunk(0, int(index)); err == nil && bytes.Equal(published, played) {
+		if published, err := p.Chunk(rung, int(index)); err == nil && bytes.Equal(published, played) {
 			w.version = p
 			return true
 		}

@@ -27,6 +27,8 @@ type Options struct {
 	// Policy is how the tablets fetch. The default is the product's.
 	Policy fetch.Policy
 	Seed   uint64
+	// Rendition, if not nil, is the only one of the scenario's ladder to be published.
+	Rendition *int
 
 	// Faults injects random faults, drawn from Seed, besides the scenario's events. It needs Namespaces.
 	Faults bool
@@ -90,7 +92,7 @@ func (o *Options) check() error {
 	if err := cmp.Or(o.Policy, fetch.Full).Check(); err != nil {
 		return err
 	}
-	if err := o.checkStreet(); err != nil {
+	if err := errors.Join(o.checkRendition(), o.checkStreet()); err != nil {
 		return err
 	}
 	m := o.Machines

@@ -111,6 +111,7 @@ func TestADrillThatCannotRunIsRefusedBeforeItStarts(t *testing.T) {
 		"1, 3 or 5":     func(o *drill.Options) { o.Origins = 2 },
 		"origin node 1": func(o *drill.Options) { o.Live.Events = []scenario.Event{{Kind: scenario.OriginDown, Target: 1}} },
 		"--chunk-bytes": func(o *drill.Options) { o.City.ChunkBytes = 1e13 },
+		"no rendition":  func(o *drill.Options) { o.Rendition = new(1) },
 		"no tablet":     func(o *drill.Options) { o.Policy = "psychic" },
 		"one for nodes": func(o *drill.Options) { o.Machines = cluster.Machines{Hosts: []string{"a"}, Drivers: 1} },
 		"the same keys": func(o *drill.Options) { o.Machines = cluster.Machines{Hosts: []string{"a", "b"}, Drivers: 1} },

@@ -37,7 +37,7 @@ func (d *Drill) finish(ctx context.Context) error {
 	// Access points trace the transfers that losing power breaks off.
 	d.Cluster.PowerOffAPs()
 	if d.leads() {
-		d.trace.Add(trace.Entry{Run: &trace.Run{Zero: trace.At(d.Zero), End: trace.At(time.Now())}})
+		d.trace.Add(trace.Entry{Run: &trace.Run{Zero: trace.At(d.Zero), End: trace.At(time.Now()), Renditions: d.Renditions()}})
 	}
 	return d.auditAPs()
 }

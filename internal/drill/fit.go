@@ -28,7 +28,9 @@ func (o *Options) checkFit() error {
 	}
 	var catalogue, disks float64
 	for _, t := range city.Titles {
-		catalogue += float64(t.Chunks) * float64(city.ChunkBytes)
+		for _, size := range o.chunkSizes() {
+			catalogue += float64(t.Chunks) * float64(size)
+		}
 	}
 	for _, ap := range city.APs {
 		disks += min(ap.StorageGB*1e9, catalogue)

@@ -49,7 +49,7 @@ type Result struct {
 // Judge scores a drill from the records of all its processes, which it finds anywhere under dir. It
 // writes the transfer log to logPath, unless that is empty.
 func Judge(city *scenario.City, live *scenario.Live, dir, logPath string) (_ *Result, err error) {
-	j := &judge{city: city, live: live, titles: map[chunk.TrackID]int32{}, offerings: map[int32][]*trace.Offering{}}
+	j := &judge{city: city, live: live, titles: map[chunk.TrackID]*trace.Title{}, offerings: map[int32][]*trace.Offering{}}
 	traces, err := find(dir, trace.Extension)
 	if err != nil {
 		return nil, err
@@ -75,7 +75,7 @@ func Judge(city *scenario.City, live *scenario.Live, dir, logPath string) (_ *Re
 	for ap := range int32(len(city.APs)) {
 		j.feedHolds(j.offerings[ap])
 	}
-	j.feedHandovers()
+	j.feedPlayers()
 	j.result.Result = j.scorer.Result()
 	j.result.Seeks, j.result.SeekP50S, j.result.SeekP99S = len(j.seeks), score.Quantile(j.seeks, 0.5), score.Quantile(j.seeks, 0.99)
 	j.result.Finds = len(j.finds)
@@ -87,7 +87,7 @@ type judge struct {
 	city      *scenario.City
 	live      *scenario.Live
 	run       *trace.Run
-	titles    map[chunk.TrackID]int32
+	titles    map[chunk.TrackID]*trace.Title
 	offerings map[int32][]*trace.Offering
 
 	finds []float64
@@ -96,8 +96,9 @@ type judge struct {
 	shard  *score.Shard
 	seeks  []float64
 	// pieces are those that tablets got, if the scenario has a ladder.
-	pieces []score.Row
-	result Result
+	pieces   []score.Row
+	arrivals []*trace.Arrival
+	result   Result
 }
 
 func (j *judge) checkPromises(dir string) error {
@@ -146,7 +147,7 @@ func (j *judge) learn(e *trace.Entry) {
 	case e.Run != nil:
 		j.run = e.Run
 	case e.Title != nil:
-		j.titles[e.Title.Track] = e.Title.Title
+		j.titles[e.Title.Track] = e.Title
 	case e.Offering != nil:
 		j.offerings[e.Offering.AP] = append(j.offerings[e.Offering.AP], e.Offering)
 	}
@@ -165,7 +166,7 @@ func (j *judge) feed(e *trace.Entry) {
 	case e.Fault != "":
 		j.result.Faults[e.Fault]++
 	case e.Arrival != nil:
-		j.scorer.Player(e.Arrival.View).Play(e.Arrival.Seconds, 0)
+		j.arrivals = append(j.arrivals, e.Arrival)
 		j.result.PlayedChunks++
 		if e.Arrival.Wrong {
 			j.result.WrongChunks++
@@ -183,9 +184,9 @@ func (j *judge) feedTransfer(t *trace.Transfer) {
 	switch t.Kind {
 	case score.Fill, score.ControlBytes:
 	case score.Pull:
-		row.Title, wanted = j.titles[t.Chunk.Track]
+		row.Title, row.Rendition, wanted = j.identify(t.Chunk.Track)
 	default:
-		row.Title = j.live.Views[t.View].Title
+		row.Title, row.Rendition = j.live.Views[t.View].Title, j.rendition(t.Rung)
 		if j.city.Rungs() > 1 {
 			j.pieces = append(j.pieces, row)
 		}
@@ -195,20 +196,16 @@ func (j *judge) feedTransfer(t *trace.Transfer) {
 	}
 }
 
-// feedHandovers hands each chunk over as it becomes whole. A drill publishes only a ladder's first
-// rendition, so its tablets have nothing to hold out for.
-func (j *judge) feedHandovers() {
-	slices.SortStableFunc(j.pieces, func(a, b score.Row) int { return cmp.Compare(a.End, b.End) })
-	got := map[[2]int32]int64{}
-	for _, p := range j.pieces {
-		key := [2]int32{p.View, p.Chunk}
-		before := got[key]
-		got[key] += p.Bytes
-		if before < j.city.ChunkBytes && got[key] >= j.city.ChunkBytes {
-			j.shard.Add(score.Row{Kind: score.Handed, View: p.View, Title: p.Title, Chunk: p.Chunk, Start: p.End, End: p.End})
-		}
+// identify gives a track's place in the scenario, if it has one.
+func (j *judge) identify(track chunk.TrackID) (title int32, rendition uint8, known bool) {
+	t := j.titles[track]
+	if t == nil {
+		return 0, 0, false
 	}
+	return t.Title, j.rendition(t.Rung), true
 }
+
+func (j *judge) rendition(rung int) uint8 { return uint8(j.run.Renditions.First + rung) }
 
 // feedHolds turns one access point's offerings into a row for each unbroken offer of a copy.
 func (j *judge) feedHolds(offerings []*trace.Offering) {
@@ -225,9 +222,12 @@ func (j *judge) feedHolds(offerings []*trace.Offering) {
 		// A loss of power at time 0 comes a little early. Its rows have no length, but show what the disk began with.
 		inRun := o.At.Since(j.run.Zero) > -2*cutAhead
 		for id, start := range since {
-			title, known := j.titles[id.Track]
+			title, rendition, known := j.identify(id.Track)
 			if _, still := offered[id]; !still && known && inRun {
-				j.shard.Add(score.Row{Kind: score.Holds, AP: offerings[i-1].AP, Title: title, Chunk: id.Index, Start: start, End: now, Bytes: j.city.ChunkBytes})
+				j.shard.Add(score.Row{
+					Kind: score.Holds, AP: offerings[i-1].AP, Title: title, Rendition: rendition, Chunk: id.Index,
+					Start: start, End: now, Bytes: j.city.RungBytes(int(rendition)),
+				})
 			}
 		}
 		since = offered

@@ -19,7 +19,7 @@ func (d *Drill) seek(ctx context.Context, t *tablet.Tablet, rng *rand.Rand) {
 	city := d.options.City
 	for d.sleepUntil(ctx, max(d.now(), city.ScoreFromS)+rng.Float64()*city.ChunkS) {
 		title := city.Titles[pick(rng, d.options.Live.Views).Title]
-		view, err := t.Open(ctx, tablet.Start{Title: title.Name})
+		view, err := t.Open(ctx, tablet.Start{Title: title.Name, Ladder: true})
 		if err != nil {
 			continue
 		}

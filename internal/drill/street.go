@@ -22,7 +22,7 @@ type Street interface {
 
 // A Playback is a view as its passenger has it.
 type Playback interface {
-	Chunk(ctx context.Context, index int32) ([]byte, error)
+	Play(ctx context.Context, index int32) ([]byte, tablet.Handover, error)
 	Close()
 }
 

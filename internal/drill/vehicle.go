@@ -93,7 +93,7 @@ func observe(w *trace.Writer) tablet.Observer {
 		Transfer: func(t tablet.Transfer) {
 			w.Add(trace.Entry{Transfer: &trace.Transfer{
 				Kind: kinds[t.Source], AP: t.AP, View: t.Label, Chunk: chunk.ID{Index: t.Chunk},
-				First: trace.At(t.First), Last: trace.At(t.Last), Bytes: t.Bytes,
+				First: trace.At(t.First), Last: trace.At(t.Last), Bytes: t.Bytes, Rung: t.Rung,
 			}})
 		},
 		Verdict: func(took time.Duration) {
@@ -112,24 +112,29 @@ func (d *Drill) watch(ctx context.Context, open Opener, index int32, player *sco
 	}
 	witness := d.catalogue.witness(v.Title)
 	view, ok := persist(ctx, v.Name, func() (Playback, error) {
-		return open(ctx, tablet.Start{Title: city.Titles[v.Title].Name, First: v.First, Label: index})
+		return open(ctx, tablet.Start{Title: city.Titles[v.Title].Name, First: v.First, Label: index, Ladder: true})
 	})
 	if !ok {
 		return
 	}
 	defer view.Close()
 	for next, at, more := player.Need(); more; next, at, more = player.Need() {
-		if next > v.First && !d.sleepUntil(ctx, at-askAhead) {
+		// A tablet that chooses rungs is asked at once, and answers when it has chosen.
+		if next > v.First && d.options.renditions().Count == 1 && !d.sleepUntil(ctx, at-askAhead) {
 			return
 		}
-		played, ok := persist(ctx, v.Name, func() ([]byte, error) { return view.Chunk(ctx, next) })
+		var handed tablet.Handover
+		played, ok := persist(ctx, v.Name, func() (b []byte, err error) {
+			b, handed, err = view.Play(ctx, next)
+			return b, err
+		})
 		if !ok {
 			return
 		}
 		arrived := d.now()
 		player.Play(arrived, 0)
-		right := witness.confirms(next, played)
-		d.recordsOf(int(v.Vehicle)).trace.Add(trace.Entry{Arrival: &trace.Arrival{View: index, Seconds: arrived, Wrong: !right}})
+		right := witness.confirms(next, handed.Rung, played)
+		d.recordsOf(int(v.Vehicle)).trace.Add(trace.Entry{Arrival: &trace.Arrival{View: index, Rung: handed.Rung, Seconds: arrived, Wrong: !right}})
 		if !right {
 			slog.Error("wrong bytes were played", "view", v.Name, "chunk", next)
 		}

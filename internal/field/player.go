@@ -72,7 +72,7 @@ func (s *Street) opener(address string) drill.Opener {
 		defer playlist.Body.Close()
 		_, err = io.Copy(io.Discard, playlist.Body)
 		media := playlist.Request.URL.ResolveReference(&url.URL{Path: publish.SyntheticMedia})
-		return playback{media.String(), s.city.ChunkBytes}, err
+		return playback{media.String(), s.city.RungBytes(s.drill.Renditions().First)}, err
 	}
 }
 
@@ -81,17 +81,18 @@ type playback struct {
 	chunkBytes int64
 }
 
-func (p playback) Chunk(ctx context.Context, index int32) ([]byte, error) {
+// Play gives no rung, since a title has one rendition here.
+func (p playback) Play(ctx context.Context, index int32) ([]byte, tablet.Handover, error) {
 	from := int64(index) * p.chunkBytes
 	span := fmt.Sprintf("bytes=%d-%d", from, from+p.chunkBytes-1)
 	answer, err := send(ctx, http.MethodGet, p.media, http.Header{"Range": {span}}, nil)
 	if err != nil {
-		return nil, err
+		return nil, tablet.Handover{}, err
 	}
 	defer answer.Body.Close()
 	chunk := make([]byte, p.chunkBytes)
 	_, err = io.ReadFull(answer.Body, chunk)
-	return chunk, err
+	return chunk, tablet.Handover{}, err
 }
 
 // Close does nothing, since HLS has no way to say that the passenger has left.

@@ -5,6 +5,8 @@ import (
 	"fmt"
 	"math"
 	"math/rand/v2"
+	"slices"
+	"strings"
 
 	"velmora.example/roadside.git/internal/title"
 )
@@ -15,34 +17,59 @@ const SyntheticMedia = "chunks.ts"
 // Synthetic makes a one-track title of pseudo-random chunks, for drills and tests. The bytes
 // depend on the name and the seed, and are made again whenever they are read.
 func Synthetic(name string, seed uint64, chunks, chunkBytes int, chunkSeconds float64) (*Package, error) {
-	const entry = "index.m3u8"
-	if chunks > title.MaxChunks || chunkBytes > title.MaxChunkBytes {
+	return SyntheticLadder(name, seed, chunks, []int{chunkBytes}, chunkSeconds)
+}
+
+// SyntheticLadder is Synthetic with a track for each size of chunk, largest first.
+func SyntheticLadder(name string, seed uint64, chunks int, chunkBytes []int, chunkSeconds float64) (*Package, error) {
+	if chunks > title.MaxChunks || slices.Max(chunkBytes) > title.MaxChunkBytes {
 		return nil, fmt.Errorf("a title may have %d chunks of %d bytes at most", title.MaxChunks, title.MaxChunkBytes)
 	}
-	track := title.Track{Playlist: entry, Share: 1}
+	m := &title.Manifest{Name: name}
+	top := []byte("#EXTM3U\n")
+	for _, size := range chunkBytes {
+		playlist := addSyntheticTrack(m, chunks, size, chunkSeconds, 1/float64(len(chunkBytes)))
+		top = fmt.Appendf(top, "#EXT-X-STREAM-INF:BANDWIDTH=%.0f\n%s\n", math.Ceil(8*float64(size)/chunkSeconds), playlist)
+	}
+	m.Entry = m.Tracks[0].Playlist
+	if len(chunkBytes) > 1 {
+		m.Entry = "top.m3u8"
+		m.Files = append(m.Files, title.File{Path: m.Entry, Parts: []title.Part{{Inline: top}}})
+	}
+	slices.SortFunc(m.Files, func(a, b title.File) int { return strings.Compare(a.Path, b.Path) })
+	err := m.Validate()
+	if err != nil {
+		return nil, err
+	}
+	p := &Package{Manifest: m, read: func(track, index int, into []byte) error {
+		_, err := rand.NewChaCha8(title.Sum(fmt.Appendf(nil, "%q %d %d", name, seed, track*chunks+index))).Read(into)
+		return err
+	}}
+	return p, p.hash(context.Background(), nil, func(int, int, []byte) error { return nil })
+}
+
+// addSyntheticTrack gives the path of the track's playlist. Each track but the first has a folder.
+func addSyntheticTrack(m *title.Manifest, chunks, chunkBytes int, chunkSeconds, share float64) string {
+	position, folder := len(m.Tracks), ""
+	if position > 0 {
+		folder = fmt.Sprintf("%d/", position)
+	}
+	track := title.Track{Playlist: folder + "index.m3u8", Share: share}
 	text := fmt.Appendf(nil, "#EXTM3U\n#EXT-X-VERSION:4\n#EXT-X-TARGETDURATION:%.0f\n#EXT-X-PLAYLIST-TYPE:VOD\n", math.Ceil(chunkSeconds))
 	var parts []title.Part
 	for i := range chunks {
 		track.Chunks = append(track.Chunks, title.Chunk{Size: int32(chunkBytes), Micros: uint32(math.Round(chunkSeconds * 1e6))})
-		parts = append(parts, title.Part{Index: int32(i)})
+		parts = append(parts, title.Part{Track: int32(position), Index: int32(i)})
 		text = fmt.Appendf(text, "#EXTINF:%g,\n#EXT-X-BYTERANGE:%d", chunkSeconds, chunkBytes)
 		if i == 0 {
 			text = append(text, "@0"...)
 		}
 		text = append(text, "\n"+SyntheticMedia+"\n"...)
 	}
-	p := &Package{
-		Manifest: &title.Manifest{Name: name, Entry: entry, Tracks: []title.Track{track}, Files: []title.File{
-			{Path: SyntheticMedia, Parts: parts},
-			{Path: entry, Parts: []title.Part{{Inline: append(text, "#EXT-X-ENDLIST\n"...)}}},
-		}},
-		read: func(_, index int, into []byte) error {
-			_, err := rand.NewChaCha8(title.Sum(fmt.Appendf(nil, "%q %d %d", name, seed, index))).Read(into)
-			return err
-		},
-	}
-	if err := p.Manifest.Validate(); err != nil {
-		return nil, err
-	}
-	return p, p.hash(context.Background(), nil, func(int, int, []byte) error { return nil })
+	m.Tracks = append(m.Tracks, track)
+	m.Files = append(m.Files,
+		title.File{Path: folder + SyntheticMedia, Parts: parts},
+		title.File{Path: track.Playlist, Parts: []title.Part{{Inline: append(text, "#EXT-X-ENDLIST\n"...)}}},
+	)
+	return track.Playlist
 }

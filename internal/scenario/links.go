@@ -55,6 +55,14 @@ func (p *Physics) MeanProfile() float64 {
 // Rungs counts each title's renditions.
 func (p *Physics) Rungs() int { return max(len(p.Ladder), 1) }
 
+// CheckRendition reports a rendition that the ladder doesn't have.
+func (p *Physics) CheckRendition(rung int) error {
+	if rung < 0 || rung >= p.Rungs() {
+		return fmt.Errorf("there is no rendition %d: the scenario's ladder has 0 to %d", rung, p.Rungs()-1)
+	}
+	return nil
+}
+
 // RungBytes gives the size of a chunk in a rendition. Rendition 0 is the full one.
 func (p *Physics) RungBytes(rung int) int64 {
 	if rung == 0 {

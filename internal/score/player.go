@@ -65,6 +65,15 @@ func (p *Player) Arrived(at float64) {
 	}
 }
 
+// Ready gives the time from which the chunk that Need named can play, if a tablet that chooses rungs
+// hands it over at the given time. Players fetch ahead, so holding out for a better rung has a price.
+func (p *Player) Ready(firstWhole, handed float64) float64 {
+	if p.played > 0 && handed > firstWhole+HandSlack {
+		return handed + p.physics.ChunkS
+	}
+	return handed
+}
+
 // Play takes the chunk that Need named, in a rendition that can play from the time ready on. For any
 // chunk but a view's first, a time before the chunk was needed may stand in for the real one.
 func (p *Player) Play(ready float64, rung int) {

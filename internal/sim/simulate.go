@@ -32,10 +32,11 @@ func Simulate(ctx context.Context, city *scenario.City, live *scenario.Live, pla
 	if err := CheckNames(placement, opt.Tablet); err != nil {
 		return nil, err
 	}
-	if opt.Rendition != nil && (*opt.Rendition < 0 || *opt.Rendition >= city.Rungs()) {
-		return nil, fmt.Errorf("there is no rendition %d: the scenario's ladder has 0 to %d", *opt.Rendition, city.Rungs()-1)
-	}
 	if opt.Rendition != nil {
+		err := city.CheckRendition(*opt.Rendition)
+		if err != nil {
+			return nil, err
+		}
 		opt.Control.RungUse = make([]float64, city.Rungs())
 		opt.Control.RungUse[*opt.Rendition] = 1
 	}

@@ -111,9 +111,7 @@ func (v *vehicle) hand(k *worker, now float64, index int32, rendition int) bool 
 	view, ready := &k.live.Views[v.view], now
 	if k.rungs > 1 {
 		k.rows.Add(score.Row{Kind: score.Handed, View: v.view, Title: view.Title, Chunk: index, Rendition: uint8(rendition), Start: now, End: now})
-		if index != view.First && now > float64(v.wholeAt[index-view.First])+score.HandSlack {
-			ready += k.city.ChunkS
-		}
+		ready = v.player.Ready(float64(v.wholeAt[index-view.First]), now)
 	}
 	v.player.Play(ready, rendition)
 	next, _, _ := v.player.Need()

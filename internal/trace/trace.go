@@ -51,12 +51,18 @@ type Entry struct {
 type Run struct {
 	// Zero is the scenario's time 0.
 	Zero, End Time
+	// Renditions are those that were published.
+	Renditions Renditions
 }
+
+// Renditions is a run of a ladder's rungs: all of them, or one. Elsewhere in a trace, a Rung counts from First.
+type Renditions struct{ First, Count int }
 
 // Title says which of the scenario's titles a track is a version of.
 type Title struct {
 	Track chunk.TrackID
 	Title int32
+	Rung  int
 }
 
 // Transfer is a score.Row as a process knows it.
@@ -66,6 +72,8 @@ type Transfer struct {
 	Chunk          chunk.ID
 	First, Last    Time
 	Bytes          int64
+	// Rung is known only to a tablet. An access point gives the track.
+	Rung int
 }
 
 // Offering lists all the placed copies that an access point offers, from now until its next one.
@@ -78,6 +86,7 @@ type Offering struct {
 // Arrival says that a view's player was given the next chunk that it needed.
 type Arrival struct {
 	View int32
+	Rung int
 	// Seconds counts from time 0.
 	Seconds float64
 	// Wrong is set if the bytes differed from what was published.
