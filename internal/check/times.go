@@ -165,13 +165,15 @@ func arrivals(city *scenario.City, earlier []scenario.Event) int {
 // rolloutTime finds the first placement after a release that ends a chain, and has all the arrivals.
 func rolloutTime(first *placement.Placement, after []Activation, release float64, arrivals int) *float64 {
 	for _, a := range after {
-		added := map[uint64]bool{}
+		// A smaller rendition of an old title may be new to the table too.
+		titles, old := map[uint64]bool{}, map[uint64]bool{}
 		for _, e := range a.Placement.Table.Entries() {
-			if first.Table.Entry(e.Track) == nil {
-				added[e.Title] = true
+			titles[e.Title] = true
+			if first.Table.Entry(e.Track) != nil {
+				old[e.Title] = true
 			}
 		}
-		if a.At > release && len(added) >= arrivals && !a.Placement.Table.InChain() {
+		if a.At > release && len(titles)-len(old) >= arrivals && !a.Placement.Table.InChain() {
 			return new(a.At - release)
 		}
 	}

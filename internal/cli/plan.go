@@ -5,10 +5,13 @@ import (
 	"fmt"
 	"io"
 	"os"
+	"strings"
 	"time"
 
 	"github.com/spf13/cobra"
 
+	"velmora.example/roadside.git/internal/chunk"
+	"velmora.example/roadside.git/internal/placement"
 	"velmora.example/roadside.git/internal/plan"
 	"velmora.example/roadside.git/internal/plan/picture"
 	"velmora.example/roadside.git/internal/scenario"
@@ -22,6 +25,8 @@ type planSummary struct {
 	Lanes             int32   `json:"lanes"`
 	ExpectedMissShare float64 `json:"expected_miss_share"`
 	MissShareBound    float64 `json:"miss_share_bound,omitempty"`
+	// BytesByRendition gives each rendition's share of the placed bytes, if there is a ladder.
+	BytesByRendition []float64 `json:"bytes_by_rendition,omitempty"`
 }
 
 type planRun struct {
@@ -70,6 +75,9 @@ func (r planRun) plan(out io.Writer, dir string) error {
 	for _, share := range p.Shares {
 		s.LargestShareBytes = max(s.LargestShareBytes, len(share.Encode()))
 	}
+	if city.Rungs() > 1 {
+		s.BytesByRendition = bytesByRendition(city, in, p)
+	}
 	s.ExpectedMissShare, err = plan.MissShare(in, p)
 	if err == nil && r.bound {
 		s.MissShareBound, err = plan.Bound(in)
@@ -87,9 +95,37 @@ func (r planRun) plan(out io.Writer, dir string) error {
 		return json.NewEncoder(out).Encode(s)
 	}
 	_, err = fmt.Fprintf(out, "Planned %d titles on %d access points in %.1f s.\nThe placement takes %.1f MB, and its largest share %.1f kB.\nExpected placement miss share: %.1f%%\n",
-		len(in.Tracks), len(in.APs), s.PlanS, float64(s.PlacementBytes)/1e6, float64(s.LargestShareBytes)/1e3, 100*s.ExpectedMissShare)
+		len(in.Ranked()), len(in.APs), s.PlanS, float64(s.PlacementBytes)/1e6, float64(s.LargestShareBytes)/1e3, 100*s.ExpectedMissShare)
+	if err == nil && len(s.BytesByRendition) > 0 {
+		_, err = fmt.Fprintf(out, "The placed bytes, from the full rendition down: %s\n", percentages(s.BytesByRendition))
+	}
 	if err == nil && r.bound {
 		_, err = fmt.Fprintf(out, "No placement on these disks can miss less than %.1f%%\n", 100*s.MissShareBound)
 	}
 	return err
+}
+
+// bytesByRendition takes an input from plan.FromCity, which lists each title's renditions in turn.
+func bytesByRendition(city *scenario.City, in *plan.Input, p *placement.Placement) []float64 {
+	index, shares := p.Index(), make([]float64, city.Rungs())
+	var all float64
+	for i, track := range in.Tracks {
+		for position := range track.Count {
+			bytes := float64(index.Target(chunk.ID{Track: track.ID, Index: position})) * float64(track.Bytes)
+			shares[i%len(shares)] += bytes
+			all += bytes
+		}
+	}
+	for rung := range shares {
+		shares[rung] /= max(all, 1)
+	}
+	return shares
+}
+
+func percentages(shares []float64) string {
+	var texts []string
+	for _, share := range shares {
+		texts = append(texts, fmt.Sprintf("%.1f%%", 100*share))
+	}
+	return strings.Join(texts, ", ")
 }

@@ -125,6 +125,9 @@ func printCopies(w io.Writer, copies *fleetapi.Copies) {
 		for i := 0; i < len(track.ByPosition); i = 2*i + 1 {
 			fmt.Fprintf(w, " %d:%d", i, track.ByPosition[i])
 		}
+		if len(copies.Tracks) > 1 {
+			fmt.Fprintf(w, " (%q)", track.Playlist)
+		}
 		fmt.Fprintln(w)
 	}
 }

@@ -1,6 +1,7 @@
 package fleet
 
 import (
+	"velmora.example/roadside.git/internal/origin"
 	"velmora.example/roadside.git/internal/plan"
 	"velmora.example/roadside.git/internal/scenario"
 )
@@ -50,14 +51,29 @@ func (t *term) planInput(of inputs) func() (*plan.Input, error) {
 			if !set {
 				forecast = title.Forecast
 			}
-			for position, track := range title.Tracks {
-				views, measured := known.traffic.Titles[title.Name].views(position, track.Share, exposure)
-				in.Tracks = append(in.Tracks, plan.Track{
-					Track: *track.Track, Title: uint64(title.Tracks[0].ID),
-					Forecast: forecast * track.Share, Views: views, New: !measured,
-				})
-			}
+			in.Tracks = append(in.Tracks, tracksToPlace(title.Tracks, forecast, known.traffic.Titles[title.Name], exposure)...)
 		}
 		return in, nil
 	}
+}
+
+// tracksToPlace describes a title to the planner. The largest track of a ladder stands for all its
+// rungs, since tablets choose among them: the planner works out how much each is played, and where.
+func tracksToPlace(tracks []origin.Track, forecast float64, viewed popularity, longestExposure float64) []plan.Track {
+	shares, reported := make([]float64, len(tracks)), make([]float64, len(tracks))
+	for position, track := range tracks {
+		shares[track.Largest] = min(shares[track.Largest]+track.Share, 1)
+		reported[track.Largest] += viewed.reported(position)
+	}
+	placed := make([]plan.Track, len(tracks))
+	for position, track := range tracks {
+		views, measured := viewed.views(shares[position], reported[position], longestExposure)
+		placed[position] = plan.Track{
+			Track: *track.Track, Title: uint64(tracks[0].ID), Forecast: forecast * shares[position], Views: views, New: !measured,
+		}
+		if track.Largest != position {
+			placed[position].Full = tracks[track.Largest].ID
+		}
+	}
+	return placed
 }

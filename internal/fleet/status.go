@@ -47,7 +47,7 @@ func (t *term) describe() fleetapi.Status {
 		}
 	}
 	for _, title := range t.catalogue.titles {
-		if !places(snapshot.Active, title.Tracks[0].ID) {
+		if !places(snapshot.Active, title.Tracks[title.Tracks[0].Largest].ID) {
 			s.Unplaced++
 		}
 	}
@@ -225,13 +225,16 @@ func (t *term) copies(r *http.Request) (fleetapi.Copies, error) {
 		copies.Placement = active.Number.String()
 	}
 	for _, track := range c.titles[i].Tracks {
-		copies.Tracks = append(copies.Tracks, countCopies(active, track.Track, down))
+		copies.Tracks = append(copies.Tracks, countCopies(active, track, down))
 	}
 	return copies, nil
 }
 
-func countCopies(active *rollout.Layout, track *chunk.Track, down []bool) fleetapi.TrackCopies {
-	c := fleetapi.TrackCopies{Track: strconv.FormatUint(uint64(track.ID), 10), ByPosition: make([]int32, track.Count), ByAP: make([]int32, len(down))}
+func countCopies(active *rollout.Layout, track origin.Track, down []bool) fleetapi.TrackCopies {
+	c := fleetapi.TrackCopies{
+		Track: strconv.FormatUint(uint64(track.ID), 10), Playlist: track.Playlist,
+		ByPosition: make([]int32, track.Count), ByAP: make([]int32, len(down)),
+	}
 	if active == nil {
 		return c
 	}

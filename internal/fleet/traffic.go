@@ -56,15 +56,20 @@ type popularity struct {
 	Exposure float64
 }
 
-// views estimates a track's views, had it been on offer for the longest exposure.
-func (p popularity) views(position int, share, longest float64) (views float64, measured bool) {
+// reported gives the views that tablets have reported under one of the title's tracks.
+func (p popularity) reported(position int) float64 {
+	if position >= len(p.Tracks) {
+		return 0
+	}
+	return p.Tracks[position]
+}
+
+// views estimates the views of a track or a ladder, had it been on offer for the longest exposure.
+func (p popularity) views(share, reported, longest float64) (views float64, measured bool) {
 	if p.Exposure == 0 || p.Exposure < leastExposure*longest {
 		return 0, false
 	}
-	if views = p.Views * share; position < len(p.Tracks) {
-		views += p.Tracks[position]
-	}
-	return views * longest / p.Exposure, true
+	return (p.Views*share + reported) * longest / p.Exposure, true
 }
 
 func (t *traffic) longestExposure() (longest float64) {

@@ -42,7 +42,8 @@ func TestContactsBecomeJourneysWithoutTripOrClock(t *testing.T) {
 
 func TestALateTitleIsJudgedByItsTimeOnOffer(t *testing.T) {
 	estimate := func(known *traffic, name string) (float64, bool) {
-		return known.Titles[name].views(0, 1, known.longestExposure())
+		title := known.Titles[name]
+		return title.views(1, title.reported(0), known.longestExposure())
 	}
 	known := new(traffic).with(&measurements{total: 1000, byTrack: map[chunk.TrackID]float64{1: 500}}, 0, catalogueOf("old"), 1)
 	both := &measurements{total: 200, byTrack: map[chunk.TrackID]float64{1: 100, 2: 100}}

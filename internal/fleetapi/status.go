@@ -178,6 +178,8 @@ type Copies struct {
 type TrackCopies struct {
 	// Track is the track's number, in decimal.
 	Track string `json:"track"`
+	// Playlist is the path of its media playlist, which tells a title's renditions apart.
+	Playlist string `json:"playlist"`
 	// ByPosition counts each chunk's copies.
 	ByPosition []int32 `json:"by_position"`
 	// ByAP counts the chunks on each access point, by its index.

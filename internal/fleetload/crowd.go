@@ -77,6 +77,7 @@ func (c *Crowd) newStation(ap fleetapi.AP, origin *originapi.Client, bundle *tru
 	s := &station{crowd: c, tables: map[placement.Digest]bool{}, report: holder.Report{
 		Incarnation: rand.Uint64(), Capacity: int64(ap.StorageGB * 1e9), Idle: int64(scenario.BytesPerSecond(ap.BackhaulMbps)),
 		ShareVersion: placement.ShareVersion,
+		TableVersion: placement.TableVersion,
 	}}
 	s.agent = agent.New(agent.Config{
 		Origin: origin, Bundle: bundle, Index: ap.Index, Address: "stand-in.invalid:1", Station: s, OpenTable: c.openTable,

@@ -169,7 +169,8 @@ func (h *Holder) Report(idle int64) Report {
 		Active: s.parts[active].digest(), Pending: s.parts[pending].digest(), Ahead: s.parts[ahead].digest(),
 		ActiveMissing: h.ledger.missing[active], PendingMissing: h.ledger.missing[pending],
 		Filled: h.filled, Capacity: h.Capacity, Idle: idle, Verified: h.verified, ShareVersion: placement.ShareVersion,
-		Behind: h.ledger.missing[ahead] > 0,
+		TableVersion: placement.TableVersion,
+		Behind:       h.ledger.missing[ahead] > 0,
 	}
 }
 

@@ -89,6 +89,11 @@ type Listing struct {
 // Track is what planning needs to know of a track.
 type Track struct {
 	*chunk.Track
+	// Playlist is the path of its media playlist.
+	Playlist string
 	// Share is the forecast fraction of the title's views that play this track.
 	Share float64
+	// Largest is the position among the title's tracks of the largest in this one's ladder. A track
+	// that is in none, such as sound or subtitles, gives its own.
+	Largest int
 }

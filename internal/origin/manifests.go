@@ -33,14 +33,26 @@ func (s *service) contents(ctx context.Context, digest title.Hash) (*contents, e
 	if err != nil {
 		return nil, fmt.Errorf("manifest %s: %w", digest, err)
 	}
-	c := &contents{title: manifest.Name, tracks: manifest.Tracks}
-	for i := range c.tracks {
-		c.shapes = append(c.shapes, Track{Track: c.tracks[i].Shape(), Share: c.tracks[i].Share})
-	}
+	c := &contents{title: manifest.Name, tracks: manifest.Tracks, shapes: shapesOf(manifest)}
 	if s.catalogue.Title(c.title).Manifest == digest {
 		s.current.Store(digest, c)
 	}
 	return c, nil
+}
+
+func shapesOf(m *title.Manifest) (shapes []Track) {
+	for i := range m.Tracks {
+		shapes = append(shapes, Track{Track: m.Tracks[i].Shape(), Playlist: m.Tracks[i].Playlist, Share: m.Tracks[i].Share, Largest: i})
+	}
+	if len(shapes) == 1 { // Its playlist need not be parsed.
+		return shapes
+	}
+	for _, ladder := range m.Ladders() {
+		for _, rung := range ladder {
+			shapes[rung.Track].Largest = ladder[0].Track
+		}
+	}
+	return shapes
 }
 
 // forgetReplaced drops from the cache the versions that are no longer current.

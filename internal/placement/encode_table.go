@@ -22,13 +22,11 @@ type storedLadders struct {
 // Encode gives the table's stored form, whose SHA-256 is its digest.
 func (t *Table) Encode() []byte {
 	stored := storedLadders{Table: storedTable{Layers: t.layers, Entries: t.entries}}
-	for _, bands := range t.layers {
-		for _, b := range bands {
-			stored.Rungs = append(stored.Rungs, b.Rung)
-		}
-	}
-	if !slices.ContainsFunc(stored.Rungs, func(rung uint8) bool { return rung > 0 }) {
+	if !t.HasRungs() {
 		return marshal(tableFormat, stored.Table)
+	}
+	for _, b := range slices.Concat(t.layers...) {
+		stored.Rungs = append(stored.Rungs, b.Rung)
 	}
 	for _, e := range t.entries {
 		stored.Rungs = append(stored.Rungs, rungOf(e.Spans), rungOf(e.Next))

@@ -11,26 +11,40 @@ import (
 	"velmora.example/roadside.git/internal/placement"
 )
 
-// randomTable has tracks 1 to 12, in both layers. Some are longer than a band has lanes.
+// randomTable has tracks 1 to 12, in both layers. Some are longer than a band has lanes. Each
+// layer is as likely to have rungs as not.
 func randomTable(t testing.TB, r *rand.Rand) *placement.Table {
+	return tableWithRungs(t, r, [2]int{max(1, r.IntN(2)*(2+r.IntN(3))), max(1, r.IntN(2)*placement.Rungs)})
+}
+
+func tableWithRungs(t testing.TB, r *rand.Rand, rungs [2]int) *placement.Table {
 	layers := make([][]placement.Band, 2)
 	for i := range layers {
-		for band := range 5 {
-			layers[i] = append(layers[i], placement.Band{From: float32(band * 40), Lanes: 1 + r.Int32N(20)})
+		for band := range 5 * rungs[i] {
+			layers[i] = append(layers[i], placement.Band{From: float32(band % 5 * 40), Lanes: 1 + r.Int32N(20), Rung: uint8(band / 5)})
 		}
 	}
 	var entries []placement.Entry
 	for id := range chunk.TrackID(12) {
 		e := placement.Entry{Track: id + 1, Bytes: 100 + r.Int64N(100), Layer: uint8(r.IntN(2))}
-		for end := int32(0); len(e.Spans) < 5 && r.IntN(8) > 0; {
-			end += r.Int32N(30)
-			e.Spans = append(e.Spans, placement.Span{End: end, Level: uint8(r.IntN(10))})
+		e.Spans = randomSpans(r, rungs[e.Layer])
+		if e.Layer == 0 {
+			e.Next = randomSpans(r, rungs[1])
 		}
 		entries = append(entries, e)
 	}
 	table, err := placement.NewTable(layers, entries)
 	require.NoError(t, err)
 	return table
+}
+
+func randomSpans(r *rand.Rand, rungs int) (spans []placement.Span) {
+	rung := uint8(r.IntN(rungs))
+	for end := int32(0); len(spans) < 5 && r.IntN(8) > 0; {
+		end += r.Int32N(30)
+		spans = append(spans, placement.Span{End: end, Level: uint8(r.IntN(10)), Rung: rung})
+	}
+	return spans
 }
 
 func randomShare(r *rand.Rand, table *placement.Table) *placement.Share {
@@ -199,7 +213,9 @@ func FuzzDecode(f *testing.F) {
 }
 
 func FuzzDecodeTable(f *testing.F) {
-	f.Add(randomTable(f, rand.New(rand.NewPCG(1, 0))).Encode())
+	for _, rungs := range [][2]int{{1, 1}, {2, 4}} {
+		f.Add(tableWithRungs(f, rand.New(rand.NewPCG(1, 0)), rungs).Encode())
+	}
 	f.Fuzz(func(t *testing.T, data []byte) {
 		if table, err := placement.DecodeTable(data); err == nil {
 			s := placement.NewShare(table, []placement.Cut{placement.NewCut(0, 1)}, nil)

@@ -179,6 +179,11 @@ func (t *Table) Entry(track chunk.TrackID) *Entry {
 // InChain reports whether the table belongs to a link of a chain that has more to come.
 func (t *Table) InChain() bool { return len(t.layers) > 1 }
 
+// HasRungs reports whether smaller renditions have lanes of their own, which takes TableVersion.
+func (t *Table) HasRungs() bool {
+	return slices.ContainsFunc(t.layers, func(bands []Band) bool { return len(bands) > 0 && bands[len(bands)-1].Rung > 0 })
+}
+
 // Empty gives the share that holds nothing.
 func (t *Table) Empty() *Share { return t.empty }
 

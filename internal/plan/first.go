@@ -52,6 +52,10 @@ func (m *model) plan(fleet Fleet, stay inertia) (*placement.Placement, error) {
 	}
 	k := m.market(table, capacity, holders, stay)
 	cuts := k.fit()
+	table, err = m.trimmed(table, cuts)
+	if err != nil {
+		return nil, err
+	}
 	p := placement.New(table, parallel.Map(len(cuts), func(ap int) *placement.Share {
 		return placement.NewShare(table, cuts[ap], nil)
 	}))

@@ -167,12 +167,12 @@ func holdBack(goal, now *placement.Placement, diff *placement.Diff, limit func(a
 }
 
 // outdated reports whether the active plan is for other tracks or other disks than the input's: it
-// overfills a disk, or leaves one empty that the next plan would use.
+// overfills a disk, leaves one empty that the next plan would use, or has no lanes for its rungs.
 func (s *start) outdated(next *placement.Placement) bool {
 	for ap, planned := range s.now.Planned {
 		if bytes := held(s.lanes, planned); bytes > s.capacity[ap] || bytes == 0 && len(next.Shares[ap].Cuts()) > 0 {
 			return true
 		}
 	}
-	return !s.lists(s.now.Table)
+	return !s.lists(s.now.Table) || next.Table.HasRungs() && !s.now.Table.HasRungs()
 }

@@ -53,6 +53,9 @@ type Input struct {
 	// RungUse, if not nil, gives the share of viewing on each rung of a ladder, in place of the planner's own
 	// estimate. Its last entry also stands for the rungs below. A ladder's tracks must then be in order.
 	RungUse []float64
+	// SharedLanes puts all rungs in the same lanes, which gives a table of the first format. Each
+	// rung then has its share of the copies, but not on the roads that play it.
+	SharedLanes bool
 	// Reserve is the share of each disk that the target copies leave over. Zero means DefaultReserve.
 	// Up to that size, a plan puts extra copies in most of it. A larger one is kept wholly free.
 	Reserve float64

@@ -3,6 +3,7 @@ package plan
 import (
 	"cmp"
 	"math"
+	"slices"
 
 	"velmora.example/roadside.git/internal/chunk"
 	"velmora.example/roadside.git/internal/placement"
@@ -69,6 +70,15 @@ func (in *Input) ladders() ladders {
 	return l
 }
 
+// Ranked gives each ladder's largest track, and each track that is in no ladder, the most played first.
+func (in *Input) Ranked() (ranked []*Track) {
+	full := slices.DeleteFunc(slices.Clone(in.Tracks), func(t Track) bool { return t.Full != 0 })
+	for _, slot := range ranking.Of(popularity(full)) {
+		ranked = append(ranked, &full[slot])
+	}
+	return ranked
+}
+
 // split deals each title's plays out to the rungs of its ladder.
 func (l *ladders) split(in *Input, full []Track, slots map[chunk.TrackID]int) {
 	mean := in.meanUses(l.bitrate)
@@ -82,12 +92,15 @@ func (l *ladders) split(in *Input, full []Track, slots map[chunk.TrackID]int) {
 			steps[slot]++
 			continue
 		}
+		var rung uint8
 		if t.Full != 0 {
 			halvings := math.Round(math.Log2(float64(full[slot].Bytes) / float64(max(t.Bytes, 1))))
-			l.rungs[i] = uint8(min(max(halvings, 1), placement.Rungs-1))
+			rung = uint8(min(max(halvings, 1), placement.Rungs-1))
 		}
-		l.plays[i] = popular[slot] * mean[l.rungs[i]] * tilt(l.rungs[i], ahead[slot], mean[0])
-		l.mean = mean
+		l.plays[i] = popular[slot] * mean[rung] * tilt(rung, ahead[slot], mean[0])
+		if !in.SharedLanes {
+			l.rungs[i], l.mean = rung, mean
+		}
 	}
 }
 

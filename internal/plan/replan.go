@@ -104,9 +104,11 @@ func (m *model) fromNothing(fleet Fleet) (*Result, error) {
 	return &Result{Placement: p, Incoming: incoming, Links: 1, Bytes: sum(incoming), MissBefore: 1, MissAfter: m.missShare(p)}, nil
 }
 
-// lists reports whether a table has just the catalogue's tracks.
+// lists reports whether a table has just the catalogue's tracks. It may lack a ladder's smaller ones.
 func (c *catalogue) lists(table *placement.Table) bool {
-	return len(table.Entries()) == len(c.slots) && !slices.ContainsFunc(table.Entries(), func(e placement.Entry) bool { return c.track(e.Track) == nil })
+	withdrawn := func(e placement.Entry) bool { return c.track(e.Track) == nil }
+	unplanned := func(t Track) bool { return t.Full == 0 && table.Entry(t.ID) == nil }
+	return !slices.ContainsFunc(table.Entries(), withdrawn) && !slices.ContainsFunc(c.in.Tracks, unplanned)
 }
 
 // chainTo gives the active placement in the form of a chain's link in which no title has moved yet,

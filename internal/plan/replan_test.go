@@ -138,6 +138,66 @@ func unevenTrack(r *rand.Rand, id chunk.TrackID) plan.Track {
 	return t
 }
 
+// smallerTrack gives a rung of the ladder that full is the top of.
+func smallerTrack(full plan.Track, id chunk.TrackID, halvings int) plan.Track {
+	small := plan.Track{Track: full.Track, Title: full.Title, Full: full.ID}
+	small.ID, small.Bytes, small.Sizes = id, full.Bytes>>halvings, nil
+	return small
+}
+
+// Ladders come and go at random, and the fleet comes to read rungs at some point.
+func TestAnyHistoryOfLaddersEndsAtRest(t *testing.T) {
+	for seed := range uint64(25) {
+		t.Log("seed", seed)
+		r := rand.New(rand.NewPCG(seed, 0))
+		in := &plan.Input{APs: slices.Repeat([]plan.AP{{Disk: 4000, Backhaul: 50, Crowd: 30 * r.Float64()}}, 5), RadioRate: 100, SharedLanes: true}
+		first, err := plan.First(in)
+		require.NoError(t, err)
+		var tracks []plan.Track
+		fleet := plan.Fleet{Active: first, Down: make([]bool, len(in.APs))}
+		step := stepper(t, in, &tracks, &fleet)
+		for range 30 {
+			switch r.IntN(6) {
+			case 0, 1:
+				full := unevenTrack(r, chunk.TrackID(len(tracks)+1))
+				full.Title, full.Sizes = uint64(full.ID), nil
+				ladder := []plan.Track{full, smallerTrack(full, full.ID+1, 1), smallerTrack(full, full.ID+2, 3)}
+				tracks, in.Tracks = append(tracks, ladder...), append(in.Tracks, ladder...)
+			case 2:
+				in.Tracks = in.Tracks[min(3, len(in.Tracks)):]
+			case 3:
+				ap := r.IntN(len(in.APs))
+				fleet.Down[ap] = !fleet.Down[ap]
+			case 4:
+				in.SharedLanes = false
+			}
+			if r.IntN(2) == 0 {
+				step(plan.Replan(in, fleet, plan.Change{}))
+			} else {
+				step(plan.Repair(in, fleet, plan.Stage(r.IntN(4))))
+			}
+		}
+		fleet.Down = nil
+		for steps := 0; step(plan.Repair(in, fleet, plan.Bulk)) || step(plan.Replan(in, fleet, plan.Change{})); steps++ {
+			require.Less(t, steps, 100)
+		}
+		require.Equal(t, !in.SharedLanes && len(in.Tracks) > 0, fleet.Active.Table.HasRungs())
+		require.Zero(t, plan.Short(fleet.Active, nil))
+	}
+}
+
+// stepper gives a function that checks a result, makes its placement the active one, and reports whether it had one.
+func stepper(t *testing.T, in *plan.Input, tracks *[]plan.Track, fleet *plan.Fleet) func(*plan.Result, error) bool {
+	return func(result *plan.Result, err error) bool {
+		require.NoError(t, err)
+		if result.Placement != nil {
+			requireFits(t, in, *tracks, *fleet, result)
+			fleet.Active = result.Placement
+		}
+		return result.Placement != nil
+	}
+}
+
 // Titles and access points come and go at random, in mid-chain too. Every placement must fit, and
 // once things are calm the planner must come to rest with all targets met.
 func TestAnyHistoryEndsAtRest(t *testing.T) {
@@ -148,14 +208,7 @@ func TestAnyHistoryEndsAtRest(t *testing.T) {
 		require.NoError(t, err)
 		var tracks []plan.Track
 		fleet := plan.Fleet{Active: first, Down: make([]bool, 99)}
-		step := func(result *plan.Result, err error) bool {
-			require.NoError(t, err)
-			if result.Placement != nil {
-				requireFits(t, in, tracks, fleet, result)
-				fleet.Active = result.Placement
-			}
-			return result.Placement != nil
-		}
+		step := stepper(t, in, &tracks, &fleet)
 		for range 30 {
 			switch ap := r.IntN(len(fleet.Active.Shares)); r.IntN(7) {
 			case 0, 1:

@@ -10,7 +10,6 @@ import (
 	"velmora.example/roadside.git/internal/chunk"
 	"velmora.example/roadside.git/internal/fetch"
 	"velmora.example/roadside.git/internal/plan"
-	"velmora.example/roadside.git/internal/ranking"
 	"velmora.example/roadside.git/internal/scenario"
 	"velmora.example/roadside.git/internal/score"
 	"velmora.example/roadside.git/internal/sim"
@@ -48,7 +47,7 @@ type Site struct {
 	score.Shares
 }
 
-// Copies counts the copies of each chunk of one title.
+// Copies counts the copies of each chunk of one title, in its full rendition.
 type Copies struct {
 	Title      string  `json:"title"`
 	Rank       int     `json:"rank"`
@@ -102,9 +101,9 @@ func countCopies(city *scenario.City) (all []Copies, err error) {
 	if err != nil {
 		return nil, err
 	}
-	ranked := ranking.Of(in.Demand().Popularity)
+	ranked := in.Ranked()
 	for _, rank := range slices.Compact([]int{0, len(ranked) / 50, len(ranked) / 10, len(ranked) / 2}) {
-		track := &in.Tracks[ranked[rank]]
+		track := ranked[rank]
 		copies, held := make([]int32, track.Count), chunk.NewSet(track.Count)
 		for ap := range int32(len(city.APs)) {
 			placed.Held(ap, &track.Track, held)

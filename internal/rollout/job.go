@@ -30,6 +30,8 @@ type Job struct {
 	// These are as in plan.Fleet.
 	stuck, behind, plain []bool
 	slow                 []int32
+	// sharedLanes is as in plan.Input.
+	sharedLanes bool
 	// emptied lists the access points whose active share is of no use.
 	emptied []int32
 	// leaving lists the retired ones whose copies a repair replaces. They serve them until it has.
@@ -115,7 +117,7 @@ func (l *Leader) fleetJob(now float64, reason Reason) *Job {
 		j.entry.LostSince = now
 	}
 	l.describeForRepair(now, j)
-	j.entry.Slow = j.slow
+	j.entry.Slow, j.sharedLanes = j.slow, !l.mayPlaceRungs()
 	return j
 }
 
@@ -132,6 +134,18 @@ func (l *Leader) repairJob(now float64, reason Reason) *Job {
 		j.displaced, j.displacedEntry = pending, entry
 	}
 	return j
+}
+
+// mayPlaceRungs reports whether a table may have rungs, which older access points can't read. It waits
+// for all that this leader has heard from, but not for a dead one that it hasn't. Once rungs are placed
+// they stay, since one old spare must not have the city's disks filled twice over.
+func (l *Leader) mayPlaceRungs() bool {
+	if active := l.snapshot.Active; active != nil && active.Table.HasRungs() {
+		return true
+	}
+	return !slices.ContainsFunc(l.members.all, func(m member) bool {
+		return !m.retired && m.Report != nil && m.Report.TableVersion < placement.TableVersion
+	})
 }
 
 func (l *Leader) planJob(now float64, reason Reason) *Job {
@@ -262,6 +276,7 @@ func (j *Job) plan(input func() (*plan.Input, error), blobs Blobs) (*placement.P
 // survey brings the planner's input up to date with what the access points have reported.
 func (j *Job) survey(in plan.Input) (*plan.Input, plan.Fleet) {
 	in.APs = slices.Clone(in.APs[:min(len(in.APs), len(j.down))])
+	in.SharedLanes = j.sharedLanes
 	fleet := plan.Fleet{Down: j.down[:len(in.APs)], Slow: j.slow, Stuck: j.stuck, Behind: j.behind, Plain: j.plain}
 	horizon, limited := horizons[j.entry.Reason]
 	for ap := range in.APs {

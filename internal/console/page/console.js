@@ -77,7 +77,7 @@ function showCopies({ title, gone, placement, tracks }) {
   if (!tracks?.some((track) => track.by_position?.some(Boolean))) {
     return showTracks([], [line(`No access point that is up holds ${title}. It plays from the origin.`)]);
   }
-  const curves = tracks.map((t) => ({ name: tracks.length > 1 ? `${title}, track ${t.track}` : title, copies: t.by_position ?? [] }));
+  const curves = tracks.map((t) => ({ name: tracks.length > 1 ? t.playlist : title, copies: t.by_position ?? [] }));
   showTracks(tracks, [line(`In placement ${placement}, on access points that are up:`, "faint"), copiesChart(curves, 410, 150)]);
 }
 

@@ -29,12 +29,9 @@ type canvas struct {
 	ranked []*plan.Track // most popular first
 }
 
-// SVG draws a placement that was made for this input.
+// SVG draws a placement that was made for this input. Of a ladder, it shows the full rendition.
 func SVG(in *plan.Input, p *placement.Placement) []byte {
-	c := &canvas{in: in, index: p.Index()}
-	for _, i := range ranking.Of(in.Demand().Popularity) {
-		c.ranked = append(c.ranked, &in.Tracks[i])
-	}
+	c := &canvas{in: in, index: p.Index(), ranked: in.Ranked()}
 	fmt.Fprintf(c, `<svg xmlns="http://www.w3.org/2000/svg" viewBox="0 0 %d %d" font-family="sans-serif" font-size="13">`, width, height)
 	c.WriteString(`<rect width="100%" height="100%" fill="white"/>`)
 	if len(in.APs) > 0 && len(in.Tracks) > 0 {

@@ -143,6 +143,7 @@ func (a *accessPoint) report() holder.Report {
 		Incarnation: a.incarnation, Seq: a.seq, Serving: a.serving, Active: digestOf(a.active), Pending: digestOf(a.pending),
 		ActiveMissing: a.holes, Filled: a.filled, Capacity: a.capacity, Idle: int64(max(a.rate-a.viewerRate, a.rate*floor)), Verified: a.verified,
 		Rate: int64(a.rate), ShareVersion: placement.ShareVersion,
+		TableVersion: placement.TableVersion,
 	}
 	if a.pending == nil {
 		r.ActiveMissing = a.unverified()
