@@ -27,6 +27,7 @@ func demoCommand() *cobra.Command {
 		Long: `Demo starts an origin and 24 access points as real processes, with TLS and shaped links. It
 publishes a catalogue, rolls out a placement, and drives 48 vehicles whose passengers watch titles.
 It prints the address of a page where a clip plays beside a map of where each chunk came from.
+That tablet alone meets a power cut along its road, and steps down to a smaller picture until it ends.
 
 When the time is up it prints the passengers' score. Ctrl-C ends it early, and leaves nothing behind.`,
 		Args: cobra.NoArgs,

@@ -1,4 +1,4 @@
-// Package demo runs a small town on this machine, and shows a clip playing in one of its vehicles.
+// Package demo runs a small town on this machine, and shows a clip playing through a power cut in one of its vehicles.
 // It is a drill with one more title and a web page: every node is a real process, with security on.
 package demo
 
@@ -46,6 +46,8 @@ type Demo struct {
 	city  *scenario.City
 	live  *scenario.Live
 	clip  *publish.Package
+	// cut is when each ride meets its power cut, in seconds from its start.
+	cut span
 }
 
 // Start makes up a town, starts its origin and access points, publishes the titles and rolls out a
@@ -55,7 +57,7 @@ func Start(ctx context.Context, options Options) (*Demo, error) {
 }
 
 func demoTown(length time.Duration) citygen.Config {
-	town := citygen.Town()
+	town := citygen.Town().WithLadder()
 	town.APs, town.Vehicles, town.Titles, town.DiskShare = 24, 48, 12, 0.14
 	town.Chunks, town.ChunkBytes = clipChunks, clipChunkBytes
 	town.WarmupS, town.ScoredS = 0, length.Seconds()
@@ -63,7 +65,7 @@ func demoTown(length time.Duration) citygen.Config {
 }
 
 func startIn(ctx context.Context, dir string, town citygen.Config) (*Demo, error) {
-	d := new(Demo)
+	d := &Demo{cut: usualCut}
 	var err error
 	if d.city, d.live, err = citygen.Generate(town); err != nil {
 		return nil, err

@@ -7,6 +7,7 @@ import (
 	"net"
 	"net/http"
 	"net/http/httptest"
+	"net/url"
 	"os"
 	"os/exec"
 	"path"
@@ -45,18 +46,38 @@ func TestUnattendedRunIsScored(t *testing.T) {
 	require.Zero(t, result.Violations)
 }
 
-func TestPlayers(t *testing.T) {
-	t.Parallel()
-	town := demoTown(time.Hour) // with faster links, since these players take three minutes of video in seconds
-	town.Vehicles, town.Physics.BackhaulMbps, town.Physics.RadioLinkMbps, town.Physics.RadioAPMbps = 8, 100, 200, 400
-	d, listener := start(t, town)
+// run drives a town until the test ends, and gives its page's address.
+func run(t *testing.T, d *Demo, listener net.Listener) string {
 	ended := make(chan error)
 	go func() {
 		_, err := d.Run(t.Context(), listener)
 		ended <- err
 	}()
 	t.Cleanup(func() { require.ErrorIs(t, <-ended, context.Canceled) })
-	site := "http://" + listener.Addr().String()
+	return "http://" + listener.Addr().String()
+}
+
+func TestThePictureStepsDownInThePowerCutAndUpAfterIt(t *testing.T) {
+	t.Parallel()
+	d, listener := start(t, demoTown(time.Hour))
+	site := run(t, d, listener)
+	b := browsertest.Start(t)
+	b.Do(chromedp.Navigate(site))
+	const status = `document.querySelector("#status")`
+	b.WaitFor(status + `.matches(".cut") && / came in (180|90|54)p over cellular/.test(` + status + `.textContent)`)
+	b.WaitFor(`document.querySelector("#map .ap.dark")`)
+	b.Screenshot("demo-cut")
+	b.WaitFor(`!` + status + `.matches(".cut") && / came in 360p from access point/.test(` + status + `.textContent)`)
+	b.Screenshot("demo")
+	require.Equal(t, "0.0 s", browsertest.Eval[string](b, `document.querySelector("#stalled").textContent`))
+}
+
+func TestPlayers(t *testing.T) {
+	t.Parallel()
+	town := demoTown(time.Hour) // with faster links, since these players take three minutes of video in seconds
+	town.Vehicles, town.Physics.BackhaulMbps, town.Physics.RadioLinkMbps, town.Physics.RadioAPMbps = 8, 100, 200, 400
+	d, listener := start(t, town)
+	site := run(t, d, listener)
 
 	t.Run("the page, then hls.js on a tour", func(t *testing.T) {
 		t.Parallel()
@@ -64,7 +85,6 @@ func TestPlayers(t *testing.T) {
 		b.Do(chromedp.Navigate(site))
 		b.WaitFor(`document.querySelector("video").currentTime > 1 && document.querySelector("#map .tag")`)
 		b.WaitFor(`/^Chunk \d+ came /.test(document.querySelector("#status").textContent)`)
-		b.Screenshot("demo")
 
 		tour := startTour(t, d)
 		b.Do(chromedp.Navigate(site + "/page/hls.js/LICENSE"))
@@ -75,7 +95,7 @@ func TestPlayers(t *testing.T) {
 	t.Run("ffmpeg on a tour", func(t *testing.T) {
 		t.Parallel()
 		tour := startTour(t, d)
-		require.Equal(t, frames(t, "clip/index.m3u8"), frames(t, tour.url))
+		require.Equal(t, frames(t, topRung+"index.m3u8"), frames(t, tour.url))
 		tour.check(t)
 	})
 }
@@ -119,6 +139,9 @@ type tour struct {
 	served    map[string]string
 }
 
+// topRung is the folder of the rendition that a tour plays, as it was published.
+const topRung = "clip/0/"
+
 const quietStop = 3 * time.Second
 
 func startTour(t *testing.T, d *Demo) *tour {
@@ -141,7 +164,12 @@ func startTour(t *testing.T, d *Demo) *tour {
 		require.NoError(t, <-stopped)
 		server.Close()
 	})
-	tour.url = server.URL + tablet.TitlePath(clipName)
+	opening, err := http.NewRequestWithContext(t.Context(), http.MethodGet, server.URL+tablet.TitlePath(clipName), nil)
+	require.NoError(t, err)
+	entry, err := server.Client().Do(opening)
+	require.NoError(t, err)
+	require.NoError(t, entry.Body.Close())
+	tour.url = entry.Request.URL.ResolveReference(&url.URL{Path: "0/index.m3u8"}).String()
 	return tour
 }
 
@@ -191,10 +219,10 @@ func (tour *tour) check(t *testing.T) {
 	defer tour.mu.Unlock()
 	t.Logf("%d access points supplied bytes", len(tour.suppliers))
 	require.GreaterOrEqual(t, len(tour.suppliers), 10)
-	files, err := clip.ReadDir("clip")
+	files, err := clip.ReadDir(path.Clean(topRung))
 	require.NoError(t, err)
 	for _, file := range files {
-		published, err := clip.ReadFile("clip/" + file.Name())
+		published, err := clip.ReadFile(topRung + file.Name())
 		require.NoError(t, err)
 		require.True(t, string(published) == tour.served[file.Name()], file.Name())
 	}

@@ -22,8 +22,13 @@ type town struct {
 	Roads  []scenario.Road
 	APs    []scenario.AP
 	Trips  [][]scenario.Contact
-	Chunks []int32 // their sizes
+	Rungs  []rung // of the clip, largest first
 	ChunkS float64
+}
+
+type rung struct {
+	Resolution string
+	Chunks     []int32 // their sizes
 }
 
 func (d *Demo) town(*http.Request) (town, error) {
@@ -31,8 +36,12 @@ func (d *Demo) town(*http.Request) (town, error) {
 	for _, v := range d.live.Vehicles {
 		t.Trips = append(t.Trips, append([]scenario.Contact{}, v.Contacts...))
 	}
-	for _, c := range d.clip.Manifest.Tracks[0].Chunks {
-		t.Chunks = append(t.Chunks, c.Size)
+	for _, r := range d.clip.Manifest.Ladders()[0] {
+		var sizes []int32
+		for _, c := range d.clip.Manifest.Tracks[r.Track].Chunks {
+			sizes = append(sizes, c.Size)
+		}
+		t.Rungs = append(t.Rungs, rung{r.Resolution, sizes})
 	}
 	return t, nil
 }

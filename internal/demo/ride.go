@@ -2,12 +2,14 @@ package demo
 
 import (
 	"context"
+	"maps"
 	"net/http"
 	"slices"
 	"strconv"
 	"sync"
 	"time"
 
+	"velmora.example/roadside.git/internal/scenario"
 	"velmora.example/roadside.git/internal/wire"
 	"velmora.example/roadside.git/tablet"
 )
@@ -32,14 +34,17 @@ type ride struct {
 	vehicle int
 	hls     http.Handler
 	end     context.CancelFunc
+	cut     powerCut
 
 	mu     sync.Mutex
 	pieces []piece
+	handed map[int32]int
 }
 
 // piece is what the page is told of a transfer.
 type piece struct {
 	Chunk  int32         `json:"chunk"`
+	Rung   int           `json:"rung"`
 	Source tablet.Source `json:"source"`
 	AP     int32         `json:"ap"`
 	Bytes  int64         `json:"bytes"`
@@ -51,6 +56,9 @@ type progress struct {
 	Now     float64 `json:"now"`
 	Vehicle int     `json:"vehicle"`
 	Pieces  []piece `json:"pieces"`
+	// Handed has the rung of each chunk that the player has been given.
+	Handed map[int32]int `json:"handed"`
+	Cut    powerCut      `json:"cut"`
 }
 
 func newRides(ctx context.Context, d *Demo) *rides { return &rides{demo: d, ctx: ctx} }
@@ -58,8 +66,7 @@ func newRides(ctx context.Context, d *Demo) *rides { return &rides{demo: d, ctx:
 func (d *Demo) seconds(at time.Time) float64 { return at.Sub(d.drill.Zero).Seconds() }
 
 // busiestVehicle picks the vehicle that passes the most access points while the clip plays.
-func (d *Demo) busiestVehicle() (best int) {
-	from := float32(d.seconds(time.Now()))
+func (d *Demo) busiestVehicle(from float32) (best int) {
 	to, most := from+float32(clipChunks*d.city.ChunkS), 0
 	for i, v := range d.live.Vehicles {
 		passed := map[int32]bool{}
@@ -84,14 +91,20 @@ func (rs *rides) begin() (*ride, error) {
 	}
 	rs.begun++
 	ctx, end := context.WithCancel(rs.ctx)
-	r := &ride{id: strconv.Itoa(rs.begun), vehicle: d.busiestVehicle(), end: end, pieces: []piece{}}
-	vehicle := d.live.Vehicles[r.vehicle]
-	vehicle.RouteKnown = true
+	now := float32(d.seconds(time.Now()))
+	r := &ride{id: strconv.Itoa(rs.begun), vehicle: d.busiestVehicle(now), end: end, pieces: []piece{}, handed: map[int32]int{}}
+	vehicle := scenario.Vehicle{RouteKnown: true}
+	vehicle.Contacts, r.cut = throughCut(d.live.Vehicles[r.vehicle].Contacts, span{now + d.cut.From, now + d.cut.To})
 	config := d.drill.TabletConfig(ctx, &vehicle)
 	config.Observer.Transfer = func(t tablet.Transfer) {
 		r.mu.Lock()
 		defer r.mu.Unlock()
-		r.pieces = append(r.pieces, piece{t.Chunk, t.Source, t.AP, t.Bytes, d.seconds(t.Last)})
+		r.pieces = append(r.pieces, piece{t.Chunk, t.Rung, t.Source, t.AP, t.Bytes, d.seconds(t.Last)})
+	}
+	config.Observer.Handed = func(h tablet.Handover) {
+		r.mu.Lock()
+		defer r.mu.Unlock()
+		r.handed[h.Chunk] = h.Rung
 	}
 	t, err := tablet.New(config)
 	if err != nil {
@@ -120,5 +133,5 @@ func (rs *rides) find(id string) (*ride, error) {
 func (r *ride) progress(now float64) progress {
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	return progress{Now: now, Vehicle: r.vehicle, Pieces: slices.Clone(r.pieces)}
+	return progress{Now: now, Vehicle: r.vehicle, Pieces: slices.Clone(r.pieces), Handed: maps.Clone(r.handed), Cut: r.cut}
 }

@@ -6,51 +6,79 @@ const $ = (selector) => document.querySelector(selector);
 const video = $("video");
 const town = await (await fetch("town")).json();
 const map = new TownMap($("#map"), town);
-const cells = town.Chunks.map((_, i) => Object.assign($("#chunks").appendChild(document.createElement("li")), { textContent: i }));
+const addItem = (list, textContent) => Object.assign($(list).appendChild(document.createElement("li")), { textContent });
+const cells = town.Rungs[0].Chunks.map((_, i) => addItem("#chunks", i));
+const pictures = town.Rungs.map((rung) => `${rung.Resolution.split("x")[1]}p`);
+pictures.forEach((name) => addItem("#rungs", name));
 
 let player;
 let ride; // its address, and when it began
 let failure;
+// These are in milliseconds. Waits for the start and after a seek are no stalls.
+let stalled, stalledSince;
 
 function play() {
   player?.destroy();
-  ride = failure = undefined;
-  // The tablet holds the buffer. A short one here leaves it the most time to find each chunk.
-  player = new Hls({ maxBufferLength: 8, maxMaxBufferLength: 8 });
+  ride = failure = stalledSince = undefined;
+  stalled = 0;
+  player = new Hls();
   player.on(Hls.Events.MANIFEST_LOADED, (_, { url }) => (ride = { url: url.replace(/views\/.*/, "progress") }));
   player.on(Hls.Events.ERROR, (_, { fatal, details }) => fatal && (failure = `The player stopped: ${details}. Reload to start again.`));
   player.loadSource("clip.m3u8");
   player.attachMedia(video);
 }
 
-// Gives, for each whole chunk, its last piece: a chunk may have begun at an earlier access point.
-function arrivals(pieces) {
-  const whole = new Array(town.Chunks.length).fill(undefined);
-  const radioBytes = town.Chunks.map(() => 0);
-  const cellularBytes = town.Chunks.map(() => 0);
-  for (const piece of pieces) {
+const stalledNow = () => stalled + (stalledSince ? performance.now() - stalledSince : 0);
+video.addEventListener("waiting", () => {
+  if (video.currentTime > 0.5 && !video.seeking) stalledSince ??= performance.now();
+});
+video.addEventListener("playing", () => {
+  stalled = stalledNow();
+  stalledSince = undefined;
+});
+
+// Gives, for each chunk that is whole in a rung, its last piece: it may have begun at an earlier access point.
+function arrivalsIn(rung, pieces) {
+  const sizes = town.Rungs[rung].Chunks;
+  const whole = sizes.map(() => undefined);
+  const radioBytes = sizes.map(() => 0);
+  const cellularBytes = sizes.map(() => 0);
+  for (const piece of pieces.filter((p) => p.rung === rung)) {
     const i = piece.chunk;
     (piece.source === "cellular" ? cellularBytes : radioBytes)[i] += piece.bytes;
-    if (radioBytes[i] >= town.Chunks[i] && piece.source !== "cellular") whole[i] = piece;
-    else if (radioBytes[i] + cellularBytes[i] >= town.Chunks[i]) whole[i] ??= { ...piece, source: "cellular", ap: -1 };
+    if (radioBytes[i] >= sizes[i] && piece.source !== "cellular") whole[i] = piece;
+    else if (radioBytes[i] + cellularBytes[i] >= sizes[i]) whole[i] ??= { ...piece, source: "cellular", ap: -1 };
   }
   return whole;
 }
 
-function show({ now, vehicle, pieces }, since) {
-  const whole = arrivals(pieces);
+// Gives each chunk in the rung that the player was handed, or else in the best that the tablet holds.
+function arrivals(pieces, handed) {
+  const byRung = town.Rungs.map((_, rung) => arrivalsIn(rung, pieces));
+  return cells.map((_, i) => byRung[handed[i]]?.[i] ?? byRung.map((whole) => whole[i]).find(Boolean));
+}
+
+function show({ now, vehicle, pieces, handed, cut }, since) {
+  const whole = arrivals(pieces, handed);
   const playing = Math.min(Math.floor(video.currentTime / town.ChunkS), cells.length - 1);
-  const from = (a) => (a.ap < 0 ? "over cellular" : `from access point ${town.APs[a.ap].Name}`);
+  const came = (a) => `came in ${pictures[a.rung]} ${a.ap < 0 ? "over cellular" : `from access point ${town.APs[a.ap].Name}`}`;
   cells.forEach((cell, i) => {
-    cell.className = `${whole[i]?.source ?? "missing"} ${i === playing ? "playing" : ""}`;
-    cell.title = whole[i] ? `Came ${from(whole[i])}` : "Not here yet";
+    cell.className = whole[i]?.source ?? "missing";
+    cell.classList.toggle("playing", i === playing);
+    cell.classList.toggle("ahead", Boolean(whole[i]) && i > playing);
+    cell.style.setProperty("--height", whole[i] ? `${100 * (1 - whole[i].rung / pictures.length)}%` : "");
+    cell.title = whole[i] ? `It ${came(whole[i])}` : "Not here yet";
   });
   for (const source of ["placed", "passed", "cellular"]) $(`#${source}`).textContent = whole.filter((a) => a?.source === source).length;
+  $("#stalled").textContent = `${(stalledNow() / 1000).toFixed(1)} s`;
   map.tag(vehicle, whole, playing);
-  const joined = map.move(vehicle, since, now);
-  const where = joined === undefined ? "Between access points." : `In range of ${town.APs[joined].Name}.`;
-  const what = whole[playing] ? `Chunk ${playing} came ${from(whole[playing])}.` : `Waiting for chunk ${playing}.`;
+  const inCut = cut.from <= now && now < cut.to;
+  const joined = map.move(vehicle, since, now, inCut ? cut.dark : []);
+  const outOfRange = inCut ? "No Wi-Fi, and cellular is crowded." : "Between access points.";
+  const where = joined === undefined ? outOfRange : `In range of ${town.APs[joined].Name}.`;
+  const what = whole[playing] ? `Chunk ${playing} ${came(whole[playing])}.` : `Waiting for chunk ${playing}.`;
   $("#status").textContent = failure ?? `${what} ${where}`;
+  $("#status").classList.toggle("cut", inCut);
 }
 
 video.addEventListener("ended", play);

@@ -48,7 +48,7 @@ export class TownMap {
   }
 
   // Moves the vehicles, and gives the access point that ours is in range of, if any.
-  move(ours, since, now) {
+  move(ours, since, now, dark) {
     const place = (circle, [x, y]) => {
       circle.setAttribute("cx", x);
       circle.setAttribute("cy", y);
@@ -58,8 +58,9 @@ export class TownMap {
     const passed = trip.filter((c) => midTime(c) > since && midTime(c) <= now).map((c) => this.sites[c.AP]);
     place(this.ours, this.position(trip, now));
     this.trail.setAttribute("points", [this.position(trip, since), ...passed, this.position(trip, now)].join(" "));
-    const joined = trip.find((c) => c.Enter <= now && now < c.Leave)?.AP;
+    const joined = trip.find((c) => c.Enter <= now && now < c.Leave && !dark.includes(c.AP))?.AP;
     this.aps.forEach((ap, i) => ap.classList.toggle("joined", i === joined));
+    this.aps.forEach((ap, i) => ap.classList.toggle("dark", dark.includes(i)));
     return joined;
   }
 
