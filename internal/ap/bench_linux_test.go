@@ -39,10 +39,8 @@ const (
 
 // BenchmarkCity measures one access point process. Run it with -benchtime 1x, and no tests. It needs nginx.
 func BenchmarkCity(b *testing.B) {
-	require.Equal(b, "^$", flag.Lookup("test.run").Value.String(), "the process starts again in a network namespace, which tests don't expect")
-	require.NoError(b, netns.Enter())
-	shell(b, "ip link set lo up")
-	c := newCity(b)
+	enterNamespace(b)
+	c := newCity(b, oneRendition)
 	b.Run("restart", func(b *testing.B) {
 		for b.Loop() {
 			c.start(nil)
@@ -62,6 +60,30 @@ func BenchmarkCity(b *testing.B) {
 		b.Run(protocol+"/nginx", func(b *testing.B) {
 			nginx, address := c.nginx(b)
 			b.ReportMetric(c.saturate(b, nginx, address, protocol, servePasses), "Gbps/core")
+		})
+	}
+}
+
+func enterNamespace(b *testing.B) {
+	require.Equal(b, "^$", flag.Lookup("test.run").Value.String(), "the process starts again in a network namespace, which tests don't expect")
+	require.NoError(b, netns.Enter())
+	shell(b, "ip link set lo up")
+}
+
+// BenchmarkLadders measures the memory that larger tables and smaller chunks take. Run it as BenchmarkCity.
+func BenchmarkLadders(b *testing.B) {
+	enterNamespace(b)
+	for i, name := range []string{"one-rendition", "usual", "crowded"} {
+		b.Run(name, func(b *testing.B) {
+			c := newCity(b, []cityShape{oneRendition, usualLadders, crowdedLadders}[i])
+			b.Run("chain", func(b *testing.B) {
+				c.start(nil)
+				for b.Loop() {
+					c.followChain()
+				}
+				b.ReportMetric(c.peakMB(), "peak-MB")
+			})
+			b.Run("overload", func(b *testing.B) { c.overload(b, 10*carried, 300) })
 		})
 	}
 }

@@ -26,10 +26,21 @@ import (
 // A share of the city's size and shape: about 67,000 chunks of 8,000 tracks. So that it fits any
 // disk, only the chunks of some tracks have their full size.
 const (
-	cityTracks, fullTracks          = 8000, 24
-	cityBands, bandChunks, cityCuts = 25, 44, 46
-	bandLanes                       = 240
-	fullChunk, smallChunk           = 3_000_000, 4096
+	cityTracks, fullTracks = 8000, 24
+	cityBands, bandChunks  = 25, 44
+	bandLanes              = 240
+	fullChunk, smallChunk  = 3_000_000, 4096
+)
+
+// A cityShape has further tracks for the smaller rungs of ladders, and the share's number of lanes.
+type cityShape struct{ smallerTracks, cuts int32 }
+
+// The shapes with ladders have as many spans as the table of the whole city's street rush. The crowded
+// one has as many chunks as its fullest share.
+var (
+	oneRendition   = cityShape{cuts: 46}
+	usualLadders   = cityShape{smallerTracks: 10_000, cuts: 46}
+	crowdedLadders = cityShape{smallerTracks: 10_000, cuts: 90}
 )
 
 // A city is one real `roadside-ap` process with such a share.
@@ -39,13 +50,14 @@ type city struct {
 	binary, dir string
 	address     string
 	record      *placement.Record
+	share       *placement.Share
 	tracks      []chunk.TrackID
 	full        []chunk.ID // the full-size chunks that it holds
 	content     []byte     // of each of them
 	process     *exec.Cmd
 }
 
-func newCity(b *testing.B) *city {
+func newCity(b *testing.B, shape cityShape) *city {
 	o := newOrigin(b)
 	c := &city{b: b, origin: o, dir: b.TempDir(), binary: filepath.Join(b.TempDir(), "roadside-ap"), address: freeAddress(b)}
 	build := exec.CommandContext(b.Context(), "go", "build", "-o", c.binary, "../../cmd/roadside-ap")
@@ -53,7 +65,8 @@ func newCity(b *testing.B) *city {
 	out, err := build.CombinedOutput()
 	require.NoError(b, err, string(out))
 	require.NoError(b, o.issue(trust.RoleAP, "0").Save(filepath.Join(c.dir, "ap.pem")))
-	share := c.publish()
+	share := c.publish(shape)
+	c.share = share
 	for id := range share.Chunks() {
 		if share.Table().Entry(id.Track).Bytes == fullChunk {
 			c.full = append(c.full, id)
@@ -75,7 +88,7 @@ func freeAddress(b *testing.B) string {
 	return listener.Addr().String()
 }
 
-func (c *city) publish() *placement.Share {
+func (c *city) publish(shape cityShape) *placement.Share {
 	c.content = c.origin.publish("full", 1, 1, fullChunk).chunks[0]
 	small := c.origin.publish("small", 1, 1, smallChunk).chunks[0]
 	var bands []placement.Band
@@ -85,8 +98,8 @@ func (c *city) publish() *placement.Share {
 		bands = append(bands, placement.Band{From: float32(band), Lanes: bandLanes})
 		spans = append(spans, placement.Span{End: (band + 1) * bandChunks, Level: 1})
 	}
-	for cut := range int32(cityCuts) {
-		cuts = append(cuts, placement.NewCut(cut*cityBands*bandLanes/cityCuts, 1))
+	for cut := range shape.cuts {
+		cuts = append(cuts, placement.NewCut(cut*cityBands*bandLanes/shape.cuts, 1))
 	}
 	var entries []placement.Entry
 	for n := range cityTracks {
@@ -102,10 +115,44 @@ func (c *city) publish() *placement.Share {
 		c.tracks = append(c.tracks, track.ID)
 		entries = append(entries, placement.Entry{Track: track.ID, Bytes: int64(len(content)), Spans: spans})
 	}
+	if shape.smallerTracks > 0 {
+		smallerBands, smallerSpans := slices.Clone(bands), slices.Clone(spans)
+		for i := range smallerBands {
+			smallerBands[i].Rung, smallerSpans[i].Rung = 1, 1
+		}
+		bands = append(bands, smallerBands...)
+		for n := range shape.smallerTracks {
+			entries = append(entries, placement.Entry{Track: chunk.TrackID(n + 1), Bytes: smallChunk, Spans: smallerSpans})
+		}
+	}
 	slices.SortFunc(entries, func(a, b placement.Entry) int { return cmp.Compare(a.Track, b.Track) })
 	table, err := placement.NewTable([][]placement.Band{bands}, entries)
 	require.NoError(c.b, err)
 	return placement.NewShare(table, cuts, nil)
+}
+
+// link gives the share on the table of a chain's link, which has two plans for every track.
+func (c *city) link(number uint8) holder.Part {
+	table := c.share.Table()
+	entries := slices.Clone(table.Entries())
+	for i := range entries {
+		entries[i].Next, entries[i].Batch = entries[i].Spans, number
+	}
+	chained, err := placement.NewTable(slices.Repeat(table.Layers(), 2), entries)
+	require.NoError(c.b, err)
+	return c.origin.partOf(placement.NewShare(chained, c.share.Cuts(), nil), holder.Origin)
+}
+
+// followChain takes the access point through some links, and back to a table of one plan.
+func (c *city) followChain() {
+	active, serial := c.origin.partOf(c.share, holder.Origin), c.record.Number.Serial
+	for _, pending := range []holder.Part{c.link(1), c.link(2), c.link(3), active} {
+		c.origin.order(0, holder.Order{Record: *c.origin.record(serial, active), Active: active, Pending: pending})
+		eventually(c.b, func() bool { return c.origin.settled(0) })
+		active, serial = pending, serial+1
+		c.origin.place(0, serial, active)
+	}
+	c.record = c.origin.record(serial, active)
 }
 
 // start starts the process afresh, and returns once it offers its copies.

@@ -160,6 +160,27 @@ func TestARelayFromAnUnknownTrackIsAdmittedOnTheTabletsWordAndThenChecked(t *tes
 	}
 }
 
+func TestOfALadderOnlyTheRelayedRungsHashesAreFetched(t *testing.T) {
+	t.Parallel()
+	o := newOrigin(t)
+	s, large, small := o.site(0), o.publish("large", 1, 2, 2000), o.publish("small", 1, 2, 1000)
+	v := s.visit(1, nil)
+	_, err := v.Hello(t.Context(), apapi.Hello{Tablet: v.id, Looks: []serve.Look{{Track: large.id}, {Track: small.id}}})
+	require.NoError(t, err)
+	// The tablet's word on the size spares it the wait for the hashes.
+	d, err := v.Chunk(t.Context(), apapi.Ask{Tablet: v.id, Request: request(small.chunk(1), true), Size: 1000})
+	require.NoError(t, err)
+	defer d.Close()
+	b, err := io.ReadAll(d)
+	require.NoError(t, err)
+	require.Equal(t, small.chunks[1], b)
+
+	s.tracks.mu.Lock()
+	defer s.tracks.mu.Unlock()
+	require.Empty(t, s.tracks.fetching)
+	require.Equal(t, []chunk.TrackID{small.id}, s.tracks.recent.Keys())
+}
+
 func TestSilentOriginWithdrawsARelayAndThenRefusesAtOnce(t *testing.T) {
 	t.Parallel()
 	o := newOrigin(t)

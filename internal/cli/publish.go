@@ -51,7 +51,7 @@ The exit status is 1 if any title was not published.`,
 	flags := cmd.Flags()
 	flags.StringVar(&f.name, "name", "", "the title's name (default: that of the folder or video file)")
 	flags.Float64Var(&f.forecast, "forecast", 1, "expected views, in the same unit for all titles")
-	flags.StringArrayVar(&f.shares, "share", nil, "`PLAYLIST=FRACTION` of the title's views that play a rendition; repeatable")
+	flags.StringArrayVar(&f.shares, "share", nil, "`PLAYLIST=FRACTION` of the title's views that play a track (a ladder's rungs are added up); repeatable")
 	flags.StringVar(&f.work, "work", "", "folder to cut videos in (default: roadside/cuts in the user's cache folder)")
 	flags.BoolVar(&f.asJSON, "json", false, "print one JSON object for each title")
 	return cmd

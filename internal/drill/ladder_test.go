@@ -64,7 +64,7 @@ func TestAPinnedRenditionIsTheOnlyOneThatMoves(t *testing.T) {
 	t.Parallel()
 	result, rows := playLadder(t, func(o *drill.Options) { o.Rendition = new(2) })
 	require.InDelta(t, 1, result.ReducedShare, 1e-9)
-	for _, kind := range []string{"handed", "holds", "pull"} {
+	for _, kind := range []string{"handed", "holds", "placed"} {
 		require.Len(t, rows[kind], 1, kind)
 		require.Positive(t, rows[kind]["2"], kind)
 	}

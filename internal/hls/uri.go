@@ -21,6 +21,8 @@ var (
 // Resolve follows a URI in the file at from, as a player would.
 func Resolve(from, uri string) (Ref, error) {
 	switch {
+	case isPlain(uri): // An origin node parses millions of these when it starts.
+		return Ref{URI: uri, Path: path.Join(path.Dir(from), uri)}, nil
 	case onThisMachine.MatchString(uri):
 		return Ref{}, fmt.Errorf("%.120q leaves the package", uri)
 	case remote.MatchString(uri):
@@ -42,6 +44,15 @@ func Resolve(from, uri string) (Ref, error) {
 		return Ref{}, fmt.Errorf("%.120q has a backslash: write / between folders, or escape it as %%5C in a name", uri)
 	}
 	return Ref{URI: uri, Path: target, Query: u.RawQuery}, nil
+}
+
+// isPlain reports a URI that is a path at or below its file's folder, and needs no unescaping.
+func isPlain(uri string) bool {
+	special := func(r rune) bool {
+		alphanumeric := 'a' <= r && r <= 'z' || 'A' <= r && r <= 'Z' || '0' <= r && r <= '9'
+		return !alphanumeric && !strings.ContainsRune("._-/", r)
+	}
+	return !strings.ContainsFunc(uri, special) && !strings.HasPrefix(uri, "/") && !strings.Contains(uri, "..")
 }
 
 func misread(uri, cause string) error {

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"net/http"
 	"runtime"
+	"sync"
 
 	"golang.org/x/sync/errgroup"
 
@@ -17,7 +18,7 @@ import (
 type contents struct {
 	title  string
 	tracks []title.Track
-	shapes []Track
+	shapes func() []Track
 }
 
 // contents reads a manifest, and remembers it if it is its title's current version.
@@ -33,8 +34,9 @@ func (s *service) contents(ctx context.Context, digest title.Hash) (*contents, e
 	if err != nil {
 		return nil, fmt.Errorf("manifest %s: %w", digest, err)
 	}
-	c := &contents{title: manifest.Name, tracks: manifest.Tracks, shapes: shapesOf(manifest)}
+	c := &contents{title: manifest.Name, tracks: manifest.Tracks, shapes: sync.OnceValue(func() []Track { return shapesOf(manifest) })}
 	if s.catalogue.Title(c.title).Manifest == digest {
+		c.shapes() // Every node has them ready, so that a new leader need not parse the catalogue's playlists.
 		s.current.Store(digest, c)
 	}
 	return c, nil
@@ -80,7 +82,7 @@ func (s *service) Catalogue(ctx context.Context) ([]Listing, <-chan struct{}, er
 			if err != nil {
 				return fmt.Errorf("title %q: %w", entry.Name, err)
 			}
-			listings[i] = Listing{Title: entry, Tracks: c.shapes}
+			listings[i] = Listing{Title: entry, Tracks: c.shapes()}
 			return nil
 		})
 	}

@@ -23,8 +23,9 @@ const admitted, delivered, silent, broken, unanswered = "admitted", "delivered",
 
 // carried is the newest placement that any client has seen.
 type carried struct {
-	record *placement.Record
-	tree   *placement.Tree
+	record   *placement.Record
+	tree     *placement.Tree
+	hasRungs bool
 }
 
 // sawRecord records an activation, with its placement, the first time that one is shown.
@@ -46,7 +47,7 @@ func (t *town) sawRecord(ctx context.Context, r *placement.Record) {
 	if err != nil {
 		t.placements.Delete(string(r.Message())) // The next sight of it tries again.
 	} else if newest := t.newest.Load(); newest == nil || newest.record.Number.Less(r.Number) {
-		t.newest.Store(&carried{r, p.Tree()})
+		t.newest.Store(&carried{r, p.Tree(), p.Table.HasRungs()})
 	}
 }
 

@@ -9,6 +9,7 @@ import (
 	"flag"
 	"fmt"
 	"net/http"
+	"os"
 	"os/exec"
 	"path/filepath"
 	"slices"
@@ -160,15 +161,46 @@ func (t *town) upgrade(ctx context.Context, today string, progress func(string))
 		return err
 	}
 	dark()
+	t.must(upgrades, "a ladder is published", func() error { return t.publishLadder(ctx) })
 	lost := t.recover(ctx)
+	t.must(upgrades, "rungs are placed only if every access point reads them", func() error { return t.awaitRungs(ctx, old == today) })
 	progress("a mixed fleet has had a release and a repair")
 	t.binary = today
 	if err := errors.Join(replace(t.tablets...), replace(t.aps...), t.closeCatalogue(ctx)); err != nil {
 		return err
 	}
+	t.must(upgrades, "an upgraded fleet has its rungs placed", func() error {
+		_, err := t.roadside(ctx, "replan")
+		return errors.Join(err, t.awaitRungs(ctx, true))
+	})
 	unload()
 	clients.Wait()
 	return t.takeStock(ctx, lost)
+}
+
+// publishLadder adds a title of two renditions, which nobody watches.
+func (t *town) publishLadder(ctx context.Context) error {
+	dir, top := t.path("packages", "ladder"), "#EXTM3U\n"
+	for _, rendition := range []string{"a", "b"} {
+		_, err := writePackage(filepath.Join(dir, rendition), rendition, 1)
+		if err != nil {
+			return err
+		}
+		top += "#EXT-X-STREAM-INF:BANDWIDTH=1000\n" + rendition + "/index.m3u8\n"
+	}
+	err := os.WriteFile(filepath.Join(dir, "top.m3u8"), []byte(top), 0o600)
+	if err == nil {
+		_, err = t.roadside(ctx, publish, dir)
+	}
+	return err
+}
+
+// awaitRungs waits for the fleet to settle on a placement that has rungs, or has none.
+func (t *town) awaitRungs(ctx context.Context, want bool) error {
+	return t.await(ctx, func(s *fleetapi.Status) bool {
+		newest := t.newest.Load()
+		return s.Settled && s.Unplaced == 0 && newest != nil && newest.record.Number.String() == s.Active.Number && newest.hasRungs == want
+	})
 }
 
 // closeCatalogue gives the tablets a credential, and then has the origin require one.

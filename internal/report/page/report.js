@@ -17,9 +17,17 @@ byId("figures").append(
   figure(`${result.start_wait_p99_s.toFixed(1)} s`, "to start a view, 99th percentile"),
   figure(percent(result.cellular_load), "of bytes over cellular"));
 
+const hasLadder = physics.ladder?.length > 1;
+const ofLadder = (...items) => (hasLadder ? items : []);
+byId("figures").append(...ofLadder(
+  figure(percent(result.reduced_share), "of viewing time in a smaller picture, which counts as late"),
+  figure(result.viewing_loss.toFixed(2), "viewing loss: 0 is perfect, and 1 the smallest picture throughout")));
+
 byId("upgrades").append(
-  table(["", "late", "placement miss", "stalled", "origin load"], [{ ...result, name: "as it is" }, ...report.upgrades ?? []].map((run) =>
-    [run.name, percent(run.late_share), percent(run.placement_miss_share), percent(run.stall_share), percent(run.origin_load)])),
+  table(["", "late", "placement miss", "stalled", ...ofLadder("viewing loss"), "origin load"],
+    [{ ...result, name: "as it is" }, ...report.upgrades ?? []].map((run) => [
+      run.name, percent(run.late_share), percent(run.placement_miss_share), percent(run.stall_share),
+      ...ofLadder(run.viewing_loss.toFixed(2)), percent(run.origin_load)])),
   remark(report.upgrades
     ? "Each row is planned and simulated anew. New access points stand beside those with the most late chunks, and add no coverage."
     : "Upgrades were not simulated."));
@@ -50,7 +58,8 @@ byId("groups").append(groupTable("views", [
   ...renamed(result.by_popularity, (name) => `titles ranked ${name.replace("_", " ")}`)]));
 
 byId("copies").append(copiesChart(report.copies.map(({ title, rank, by_position }) =>
-  ({ name: `${title} (rank ${count(rank)})`, copies: by_position })), 550, 250));
+  ({ name: `${title} (rank ${count(rank)})`, copies: by_position })), 550, 250),
+...ofLadder(remark("These are the copies of each title's full rendition.")));
 
 byId("assumptions").textContent = `Simulated with chunks of ${bytes(physics.chunk_bytes)} for ${physics.chunk_s} s; ` +
   `usually ${bytes(physics.storage_gb * 1e9)} of disk and ${physics.backhaul_mbps} Mbps of backhaul; radios of ${physics.radio_ap_mbps} Mbps, ` +

@@ -1,0 +1,32 @@
+package origin
+
+import (
+	"slices"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"velmora.example/roadside.git/internal/publish"
+	"velmora.example/roadside.git/internal/title"
+)
+
+func TestEachTrackNamesTheLargestOfItsLadder(t *testing.T) {
+	p, err := publish.SyntheticLadder("film", 0, 3, []int{10, 40, 20}, 4)
+	require.NoError(t, err)
+	m := p.Manifest
+	m.Tracks = append(m.Tracks, title.Track{Playlist: "sound.m3u8", Chunks: slices.Clone(m.Tracks[0].Chunks)})
+	var largest []int
+	for _, shape := range shapesOf(m) {
+		largest = append(largest, shape.Largest)
+	}
+	require.Equal(t, []int{1, 1, 1, 3}, largest)
+}
+
+// BenchmarkShapesOfALadder is what a leader does for each title of its catalogue.
+func BenchmarkShapesOfALadder(b *testing.B) {
+	p, err := publish.SyntheticLadder("film", 0, 1111, []int{80, 40, 20, 10}, 4)
+	require.NoError(b, err)
+	for b.Loop() {
+		shapesOf(p.Manifest)
+	}
+}
