@@ -66,5 +66,10 @@ func OpenTable(packed []byte) (*placement.Table, error) {
 	if err := fleetapi.Unpack(packed, &encoded); err != nil {
 		return nil, err
 	}
-	return placement.DecodeTable(encoded)
+	table, err := placement.DecodeTable(encoded)
+	if err != nil {
+		return nil, err
+	}
+	table.Deflated() // The holder would else wait for this under its lock.
+	return table, nil
 }

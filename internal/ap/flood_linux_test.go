@@ -28,7 +28,7 @@ const (
 // BenchmarkFlood opens connections with a tablet's credential, and reads nothing from them. An honest
 // tablet comes from the same address meanwhile. Run it with -benchtime 1x.
 func BenchmarkFlood(b *testing.B) {
-	c := newCity(b)
+	c := newCity(b, oneRendition)
 	id := c.full[0]
 	for _, kind := range []struct {
 		name, method, path string

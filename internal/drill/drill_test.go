@@ -64,7 +64,10 @@ func requireKept(t *testing.T, result *drill.Result) {
 
 func TestARushKeepsThePromises(t *testing.T) {
 	t.Parallel()
-	result := play(t, town(t, citygen.Rush))
+	options := town(t, citygen.Rush)
+	tomorrow := scenario.Event{At: 24 * 3600, Kind: scenario.Republish} // which the drill must not wait for
+	options.Live.Events = append(options.Live.Events, tomorrow)
+	result := play(t, options)
 	require.Less(t, result.PlacementMissShare, 1.0)
 }
 

@@ -64,7 +64,7 @@ func (d *Drill) outage(begin scenario.Event, later []scenario.Event) shape.Outag
 }
 
 // applyEvents applies the scenario's events as their times come, and returns after the last of them
-// or at the end of the window, whichever is later.
+// or at the end of the window, whichever is later. It waits no longer after the window than Settle.
 func (d *Drill) applyEvents(ctx context.Context) error {
 	group, ctx := errgroup.WithContext(ctx)
 	// Each target's events keep their order, and a slow one holds up no other target's.
@@ -74,6 +74,9 @@ func (d *Drill) applyEvents(ctx context.Context) error {
 	}
 	queues := map[target][]scenario.Event{}
 	for _, e := range d.options.Live.Events {
+		if e.At > d.options.City.ScoreToS+d.options.Settle.Seconds() {
+			continue
+		}
 		t := target{index: e.Target}
 		switch e.Kind {
 		case scenario.OriginDown, scenario.OriginUp:

@@ -205,8 +205,8 @@ func TestAStragglerSaysWhatItHasVerified(t *testing.T) {
 }
 
 func TestANewerFormatIsRefused(t *testing.T) {
-	_, err := holder.New(holder.Config{}, []byte{2, 0}, slices.Values([]chunk.ID{}))
-	require.ErrorContains(t, err, "format 2")
+	_, err := holder.New(holder.Config{}, []byte{3, 0}, slices.Values([]chunk.ID{}))
+	require.ErrorContains(t, err, "format 3")
 }
 
 func FuzzSavedState(f *testing.F) {

@@ -10,7 +10,9 @@ import (
 	"velmora.example/roadside.git/internal/placement"
 )
 
-const format = 1
+// format is that of the saved state. Its tables are deflated, since several copies of it are in memory
+// while it is saved. Format 1 had them as they are stored.
+const format = 2
 
 // The tiers of a setting, in the order in which they are filled.
 const (
@@ -121,7 +123,7 @@ func (s *setting) encode() []byte {
 		}
 	}
 	for _, t := range s.tables() {
-		saved.Tables = append(saved.Tables, t.Encode())
+		saved.Tables = append(saved.Tables, t.Deflated())
 	}
 	b, _ := cbor.Marshal(saved) // these types always encode
 	return append([]byte{format}, b...)
@@ -131,8 +133,13 @@ func decodeSetting(b []byte) (*setting, error) {
 	if len(b) == 0 {
 		return &setting{}, nil
 	}
-	if b[0] != format {
-		return nil, fmt.Errorf("it has format %d, and this build reads only format %d", b[0], format)
+	readTable := placement.InflateTable
+	switch b[0] {
+	case format:
+	case 1:
+		readTable = placement.DecodeTable
+	default:
+		return nil, fmt.Errorf("it has format %d, and this build reads up to format %d", b[0], format)
 	}
 	var saved savedState
 	if err := cbor.Unmarshal(b[1:], &saved); err != nil {
@@ -141,7 +148,7 @@ func decodeSetting(b []byte) (*setting, error) {
 	tables := make([]*placement.Table, len(saved.Tables))
 	for i, encoded := range saved.Tables {
 		var err error
-		if tables[i], err = placement.DecodeTable(encoded); err != nil {
+		if tables[i], err = readTable(encoded); err != nil {
 			return nil, err
 		}
 	}

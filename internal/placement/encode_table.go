@@ -1,8 +1,13 @@
 package placement
 
 import (
+	"bytes"
+	"compress/flate"
 	"fmt"
+	"io"
 	"slices"
+
+	"github.com/fxamacker/cbor/v2"
 )
 
 type storedTable struct {
@@ -21,19 +26,72 @@ type storedLadders struct {
 
 // Encode gives the table's stored form, whose SHA-256 is its digest.
 func (t *Table) Encode() []byte {
-	stored := storedLadders{Table: storedTable{Layers: t.layers, Entries: t.entries}}
-	if !t.HasRungs() {
-		return marshal(tableFormat, stored.Table)
+	var encoded bytes.Buffer
+	t.write(&encoded)
+	return encoded.Bytes()
+}
+
+// write gives w a storedTable or a storedLadders. It goes entry by entry, since an access point has no
+// memory to spare for the whole. Neither w nor the encoding of such plain data may fail.
+func (t *Table) write(w io.Writer) {
+	head := header(tableFormat)
+	if t.HasRungs() {
+		head[len(tableFormat)] = TableVersion
+		head = append(head, arrayHead(2)...)
 	}
+	_, _ = w.Write(append(head, arrayHead(2)...))
+	encoder := cbor.NewEncoder(w)
+	_ = encoder.Encode(t.layers)
+	if len(t.entries) == 0 {
+		_ = encoder.Encode(t.entries) // Nil and empty differ.
+	} else {
+		_, _ = w.Write(arrayHead(len(t.entries)))
+	}
+	for i := range t.entries {
+		_ = encoder.Encode(&t.entries[i])
+	}
+	if t.HasRungs() {
+		_ = encoder.Encode(t.rungs())
+	}
+}
+
+// arrayHead begins a CBOR array. It is the length as a number, under another major type.
+func arrayHead(length int) []byte {
+	const majorTypeArray = 4 << 5
+	head, _ := cbor.Marshal(uint(length)) // A number always encodes.
+	head[0] |= majorTypeArray
+	return head
+}
+
+func (t *Table) rungs() (rungs []uint8) {
 	for _, b := range slices.Concat(t.layers...) {
-		stored.Rungs = append(stored.Rungs, b.Rung)
+		rungs = append(rungs, b.Rung)
 	}
 	for _, e := range t.entries {
-		stored.Rungs = append(stored.Rungs, rungOf(e.Spans), rungOf(e.Next))
+		rungs = append(rungs, rungOf(e.Spans), rungOf(e.Next))
 	}
-	encoded := marshal(tableFormat, stored)
-	encoded[len(tableFormat)] = TableVersion
-	return encoded
+	return rungs
+}
+
+// Deflated gives the stored form compressed. The first call takes a while, and the table keeps the
+// result, which the caller must not change.
+func (t *Table) Deflated() []byte { return t.deflated() }
+
+func (t *Table) deflate() []byte {
+	var deflated bytes.Buffer
+	w, _ := flate.NewWriter(&deflated, flate.BestSpeed) // The level is valid.
+	t.write(w)
+	_ = w.Close() // A buffer takes all.
+	return bytes.Clone(deflated.Bytes())
+}
+
+// InflateTable reads what Table.Deflated gave.
+func InflateTable(deflated []byte) (*Table, error) {
+	encoded, err := io.ReadAll(flate.NewReader(bytes.NewReader(deflated)))
+	if err != nil {
+		return nil, fmt.Errorf("track table: %w", err)
+	}
+	return DecodeTable(encoded)
 }
 
 // DecodeTable reads what Table.Encode wrote.

@@ -1,10 +1,12 @@
 package placement_test
 
 import (
+	"crypto/sha256"
 	"math/rand/v2"
 	"slices"
 	"testing"
 
+	"github.com/fxamacker/cbor/v2"
 	"github.com/stretchr/testify/require"
 
 	"velmora.example/roadside.git/internal/chunk"
@@ -26,9 +28,27 @@ func TestOnlyATableWithRungsIsInTheSecondFormat(t *testing.T) {
 			require.NoError(t, err)
 			require.Equal(t, table.Layers(), decoded.Layers())
 			require.Equal(t, table.Entries(), decoded.Entries())
-			require.Equal(t, table.Digest(), decoded.Digest())
+			require.Equal(t, placement.Digest(sha256.Sum256(encoded)), decoded.Digest())
+			inflated, err := placement.InflateTable(table.Deflated())
+			require.NoError(t, err)
+			require.Equal(t, table.Digest(), inflated.Digest())
 		}
 	})
+}
+
+// A digest must never change, since shares name their table by it.
+func TestATableOfTheFirstFormatIsPlainCBOR(t *testing.T) {
+	for _, entries := range [][]placement.Entry{nil, {}, make([]placement.Entry, 1), make([]placement.Entry, 300)} {
+		for i := range entries {
+			entries[i] = placement.Entry{Track: chunk.TrackID(i), Spans: []placement.Span{{End: 30, Level: 200}}}
+		}
+		layers := [][]placement.Band{{{Lanes: 3}}}
+		table, err := placement.NewTable(layers, entries)
+		require.NoError(t, err)
+		plain, err := cbor.Marshal([]any{layers, entries})
+		require.NoError(t, err)
+		require.Equal(t, append([]byte("RST\x01"), plain...), table.Encode())
+	}
 }
 
 func TestAChunkLiesInALaneOfItsOwnRungHoweverItIsAskedFor(t *testing.T) {

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"sync"
 
 	"velmora.example/roadside.git/internal/chunk"
 )
@@ -81,6 +82,7 @@ type Table struct {
 	slots     map[chunk.TrackID]int32
 	digest    Digest
 	empty     *Share
+	deflated  func() []byte
 }
 
 // NewTable checks and takes over its arguments. The entries must be in rising order of Track.
@@ -112,7 +114,9 @@ func NewTable(layers [][]Band, entries []Entry) (*Table, error) {
 		}
 		t.slots[entries[i].Track] = int32(i)
 	}
-	t.digest = sha256.Sum256(t.Encode())
+	hash := sha256.New()
+	t.write(hash)
+	t.digest, t.deflated = Digest(hash.Sum(nil)), sync.OnceValue(t.deflate)
 	t.empty = NewShare(t, nil, nil)
 	return t, nil
 }
