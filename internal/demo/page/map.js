@@ -3,6 +3,7 @@
 const SIZE = 1000;
 const MARGIN = 90;
 const TAG = { width: 30, height: 24, perRow: 5 };
+const CELLULAR_GROUP_S = 25; // about a block's drive, so that groups don't overlap
 
 function add(parent, name, attributes = {}) {
   const element = parent.appendChild(document.createElementNS("http://www.w3.org/2000/svg", name));
@@ -64,16 +65,17 @@ export class TownMap {
     return joined;
   }
 
-  // Tags each access point with its chunks. One that came over cellular is put where the vehicle was.
+  // Tags each access point with its chunks. Those that came over cellular are put above where the vehicle was.
   tag(ours, arrivals, playing) {
     this.tags.replaceChildren();
-    const groups = Map.groupBy(arrivals.filter(Boolean), (a) => (a.ap < 0 ? a : a.ap));
+    const groups = Map.groupBy(arrivals.filter(Boolean), (a) => (a.ap < 0 ? `cellular ${Math.floor(a.at / CELLULAR_GROUP_S)}` : a.ap));
     this.aps.forEach((ap, i) => ap.classList.toggle("used", groups.has(i)));
     for (const group of groups.values()) {
       const [x, y] = this.sites[group[0].ap] ?? this.position(this.trips[ours], group[0].at);
       const left = x - (Math.min(group.length, TAG.perRow) * TAG.width) / 2;
+      const top = group[0].ap < 0 ? y - 16 - Math.ceil(group.length / TAG.perRow) * TAG.height : y + 18;
       group.forEach(({ chunk, source }, i) => {
-        const at = [left + (i % TAG.perRow) * TAG.width, y + 18 + Math.floor(i / TAG.perRow) * TAG.height];
+        const at = [left + (i % TAG.perRow) * TAG.width, top + Math.floor(i / TAG.perRow) * TAG.height];
         const tag = add(this.tags, "g", { class: `tag ${source} ${chunk === playing ? "playing" : ""}`, transform: `translate(${at})` });
         add(tag, "rect", { width: TAG.width - 2, height: TAG.height - 2, rx: 4 });
         add(tag, "text", { x: TAG.width / 2 - 1, y: TAG.height / 2 - 1 }).textContent = chunk;
