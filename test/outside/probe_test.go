@@ -23,9 +23,8 @@ const admitted, delivered, silent, broken, unanswered = "admitted", "delivered",
 
 // carried is the newest placement that any client has seen.
 type carried struct {
-	record   *placement.Record
-	tree     *placement.Tree
-	hasRungs bool
+	record *placement.Record
+	tree   *placement.Tree
 }
 
 // sawRecord records an activation, with its placement, the first time that one is shown.
@@ -47,7 +46,7 @@ func (t *town) sawRecord(ctx context.Context, r *placement.Record) {
 	if err != nil {
 		t.placements.Delete(string(r.Message())) // The next sight of it tries again.
 	} else if newest := t.newest.Load(); newest == nil || newest.record.Number.Less(r.Number) {
-		t.newest.Store(&carried{r, p.Tree(), p.Table.HasRungs()})
+		t.newest.Store(&carried{r, p.Tree()})
 	}
 }
 

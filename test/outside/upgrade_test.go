@@ -19,6 +19,8 @@ import (
 	"time"
 
 	"velmora.example/roadside.git/internal/fleetapi"
+	"velmora.example/roadside.git/internal/placement"
+	"velmora.example/roadside.git/internal/title"
 	"velmora.example/roadside.git/internal/trust"
 )
 
@@ -169,13 +171,18 @@ func (t *town) upgrade(ctx context.Context, today string, progress func(string))
 	if err := errors.Join(replace(t.tablets...), replace(t.aps...), t.closeCatalogue(ctx)); err != nil {
 		return err
 	}
-	t.must(upgrades, "an upgraded fleet has its rungs placed", func() error {
-		_, err := t.roadside(ctx, "replan")
-		return errors.Join(err, t.awaitRungs(ctx, true))
-	})
 	unload()
 	clients.Wait()
-	return t.takeStock(ctx, lost)
+	err := t.takeStock(ctx, lost)
+	// This comes last, since a new plan has other targets than the repair is judged by.
+	t.must(upgrades, "an upgraded fleet has its rungs placed", func() error {
+		replan := func(ctx context.Context, _ int) error {
+			_, err := t.roadside(ctx, "replan")
+			return err
+		}
+		return errors.Join(until(ctx, replan), t.awaitRungs(ctx, true))
+	})
+	return err
 }
 
 // publishLadder adds a title of two renditions, which nobody watches.
@@ -198,9 +205,24 @@ func (t *town) publishLadder(ctx context.Context) error {
 // awaitRungs waits for the fleet to settle on a placement that has rungs, or has none.
 func (t *town) awaitRungs(ctx context.Context, want bool) error {
 	return t.await(ctx, func(s *fleetapi.Status) bool {
-		newest := t.newest.Load()
-		return s.Settled && s.Unplaced == 0 && newest != nil && newest.record.Number.String() == s.Active.Number && newest.hasRungs == want
+		if !s.Settled || s.Unplaced > 0 {
+			return false
+		}
+		active, err := t.readPlacement(ctx, s.Active.Digest)
+		return err == nil && active.Table.HasRungs() == want
 	})
+}
+
+func (t *town) readPlacement(ctx context.Context, digest string) (*placement.Placement, error) {
+	hash, err := title.ParseHash(digest)
+	if err != nil {
+		return nil, err
+	}
+	encoded, err := t.each[0].Blob(ctx, hash)
+	if err != nil {
+		return nil, err
+	}
+	return placement.Decode(encoded)
 }
 
 // closeCatalogue gives the tablets a credential, and then has the origin require one.
