@@ -75,14 +75,17 @@ func (t *Table) rungs() (rungs []uint8) {
 
 // Deflated gives the stored form compressed. The first call takes a while, and the table keeps the
 // result, which the caller must not change.
-func (t *Table) Deflated() []byte { return t.deflated() }
+func (t *Table) Deflated() []byte {
+	t.deflating.Do(t.deflate)
+	return t.deflated
+}
 
-func (t *Table) deflate() []byte {
+func (t *Table) deflate() {
 	var deflated bytes.Buffer
 	w, _ := flate.NewWriter(&deflated, flate.BestSpeed) // The level is valid.
 	t.write(w)
 	_ = w.Close() // A buffer takes all.
-	return bytes.Clone(deflated.Bytes())
+	t.deflated = bytes.Clone(deflated.Bytes())
 }
 
 // InflateTable reads what Table.Deflated gave.

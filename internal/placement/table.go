@@ -82,7 +82,9 @@ type Table struct {
 	slots     map[chunk.TrackID]int32
 	digest    Digest
 	empty     *Share
-	deflated  func() []byte
+
+	deflating sync.Once
+	deflated  []byte
 }
 
 // NewTable checks and takes over its arguments. The entries must be in rising order of Track.
@@ -116,7 +118,7 @@ func NewTable(layers [][]Band, entries []Entry) (*Table, error) {
 	}
 	hash := sha256.New()
 	t.write(hash)
-	t.digest, t.deflated = Digest(hash.Sum(nil)), sync.OnceValue(t.deflate)
+	t.digest = Digest(hash.Sum(nil))
 	t.empty = NewShare(t, nil, nil)
 	return t, nil
 }
