@@ -1,6 +1,7 @@
 package agent
 
 import (
+	"errors"
 	"slices"
 
 	"velmora.example/roadside.git/internal/fleetapi"
@@ -60,16 +61,20 @@ func (in *intake) add(config Config, news *fleetapi.News) (want placement.Digest
 	return want, config.Station.Order(in.order, in.tables...)
 }
 
-// OpenTable decodes a track table as the origin sends it.
+// OpenTable decodes a track table as the origin sends it, and gives a lean one.
 func OpenTable(packed []byte) (*placement.Table, error) {
-	var encoded []byte
-	if err := fleetapi.Unpack(packed, &encoded); err != nil {
-		return nil, err
+	var opened openedTable
+	err := fleetapi.Unpack(packed, &opened)
+	if err == nil && opened.table == nil {
+		err = errors.New("the origin sent something else for a track table")
 	}
-	table, err := placement.DecodeTable(encoded)
-	if err != nil {
-		return nil, err
-	}
-	table.Deflated() // The holder would else wait for this under its lock.
-	return table, nil
+	return opened.table, err
+}
+
+// openedTable is decoded straight from the unpacked bytes, where a []byte would be a further copy.
+type openedTable struct{ table *placement.Table }
+
+func (o *openedTable) UnmarshalBinary(encoded []byte) (err error) {
+	o.table, err = placement.DecodeLeanTable(encoded)
+	return err
 }

@@ -3,6 +3,7 @@ package ap
 import (
 	"cmp"
 	"fmt"
+	"math/rand/v2"
 	"os"
 	"os/exec"
 	"path/filepath"
@@ -125,10 +126,24 @@ func (c *city) publish(shape cityShape) *placement.Share {
 			entries = append(entries, placement.Entry{Track: chunk.TrackID(n + 1), Bytes: smallChunk, Spans: smallerSpans})
 		}
 	}
+	for i := range entries {
+		entries[i].Spans = withLevels(entries[i].Spans, uint64(i))
+	}
 	slices.SortFunc(entries, func(a, b placement.Entry) int { return cmp.Compare(a.Track, b.Track) })
 	table, err := placement.NewTable([][]placement.Band{bands}, entries)
 	require.NoError(c.b, err)
 	return placement.NewShare(table, cuts, nil)
+}
+
+// withLevels gives spans whose levels fall unevenly, so that a table compresses no better than a real one.
+func withLevels(spans []placement.Span, seed uint64) []placement.Span {
+	r := rand.New(rand.NewPCG(seed, 0))
+	spans, level := slices.Clone(spans), 100+r.IntN(100)
+	for i := range spans {
+		level -= r.IntN(3)
+		spans[i].Level = placement.Level(level)
+	}
+	return spans
 }
 
 // link gives the share on the table of a chain's link, which has two plans for every track.
@@ -136,7 +151,7 @@ func (c *city) link(number uint8) holder.Part {
 	table := c.share.Table()
 	entries := slices.Clone(table.Entries())
 	for i := range entries {
-		entries[i].Next, entries[i].Batch = entries[i].Spans, number
+		entries[i].Next, entries[i].Batch = withLevels(entries[i].Spans, uint64(len(entries)+i)), number
 	}
 	chained, err := placement.NewTable(slices.Repeat(table.Layers(), 2), entries)
 	require.NoError(c.b, err)

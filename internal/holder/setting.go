@@ -137,7 +137,7 @@ func decodeSetting(b []byte) (*setting, error) {
 	switch b[0] {
 	case format:
 	case 1:
-		readTable = placement.DecodeTable
+		readTable = placement.DecodeLeanTable
 	default:
 		return nil, fmt.Errorf("it has format %d, and this build reads up to format %d", b[0], format)
 	}

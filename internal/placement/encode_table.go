@@ -2,7 +2,7 @@ package placement
 
 import (
 	"bytes"
-	"compress/flate"
+	"crypto/sha256"
 	"fmt"
 	"io"
 	"slices"
@@ -10,29 +10,39 @@ import (
 	"github.com/fxamacker/cbor/v2"
 )
 
-type storedTable struct {
+type storedTable[E any] struct {
 	_       struct{} `cbor:",toarray"`
 	Layers  [][]Band
-	Entries []Entry
+	Entries []E
 }
 
 // storedLadders is version 2. Rungs has one for each band of each layer, and then two for each
 // entry: those of its Spans and its Next.
-type storedLadders struct {
+type storedLadders[E any] struct {
 	_     struct{} `cbor:",toarray"`
-	Table storedTable
+	Table storedTable[E]
 	Rungs []uint8
 }
 
 // Encode gives the table's stored form, whose SHA-256 is its digest.
 func (t *Table) Encode() []byte {
+	if t.deflated != nil {
+		encoded, _ := inflate(t.deflated) // This program deflated it, or has inflated it before.
+		return encoded
+	}
 	var encoded bytes.Buffer
 	t.write(&encoded)
 	return encoded.Bytes()
 }
 
-// write gives w a storedTable or a storedLadders. It goes entry by entry, since an access point has no
-// memory to spare for the whole. Neither w nor the encoding of such plain data may fail.
+func (t *Table) hash() Digest {
+	hash := sha256.New()
+	t.write(hash)
+	return Digest(hash.Sum(nil))
+}
+
+// write gives w a storedTable or a storedLadders, entry by entry, so that hashing needs no copy of
+// the whole. Neither w nor the encoding of such plain data may fail.
 func (t *Table) write(w io.Writer) {
 	head := header(tableFormat)
 	if t.HasRungs() {
@@ -73,63 +83,52 @@ func (t *Table) rungs() (rungs []uint8) {
 	return rungs
 }
 
-// Deflated gives the stored form compressed. The first call takes a while, and the table keeps the
-// result, which the caller must not change.
-func (t *Table) Deflated() []byte {
-	t.deflating.Do(t.deflate)
-	return t.deflated
-}
-
-func (t *Table) deflate() {
-	var deflated bytes.Buffer
-	w, _ := flate.NewWriter(&deflated, flate.BestSpeed) // The level is valid.
-	t.write(w)
-	_ = w.Close() // A buffer takes all.
-	t.deflated = bytes.Clone(deflated.Bytes())
-}
-
-// InflateTable reads what Table.Deflated gave.
-func InflateTable(deflated []byte) (*Table, error) {
-	encoded, err := io.ReadAll(flate.NewReader(bytes.NewReader(deflated)))
-	if err != nil {
-		return nil, fmt.Errorf("track table: %w", err)
-	}
-	return DecodeTable(encoded)
-}
-
 // DecodeTable reads what Table.Encode wrote.
 func DecodeTable(data []byte) (*Table, error) {
-	stored, err := readTable(data)
+	t, err := readTable[Entry](data)
 	if err != nil {
 		return nil, fmt.Errorf("track table: %w", err)
 	}
-	t, err := NewTable(stored.Layers, stored.Entries)
-	if err != nil {
-		return nil, fmt.Errorf("track table: %w", err)
-	}
+	t.name(t.hash())
 	return t, nil
 }
 
-func readTable(data []byte) (*storedTable, error) {
-	var stored storedLadders
-	table := &stored.Table
-	if len(data) <= len(tableFormat) || data[len(tableFormat)] != TableVersion {
-		return table, unmarshal(data, tableFormat, table)
+// readTable gives a table that has yet to be named.
+func readTable[E Entry | leanEntry](data []byte) (*Table, error) {
+	var stored storedLadders[E]
+	hasRungs := len(data) > len(tableFormat) && data[len(tableFormat)] == TableVersion
+	var into any = &stored.Table
+	if hasRungs {
+		into = &stored
 	}
-	err := unmarshal(data, tableFormat, &stored)
+	err := unmarshal(data, tableFormat, into)
 	if err != nil {
 		return nil, err
 	}
-	rungs := stored.Rungs
-	if len(rungs) != len(slices.Concat(table.Layers...))+2*len(table.Entries) {
+	var entries []Entry
+	if stored.Table.Entries != nil { // Nil and empty have different digests.
+		entries = make([]Entry, len(stored.Table.Entries))
+	}
+	for i, e := range stored.Table.Entries {
+		entries[i] = Entry(e)
+	}
+	if hasRungs && !setRungs(stored.Table.Layers, entries, stored.Rungs) {
 		return nil, errDamaged
 	}
-	for _, bands := range table.Layers {
+	return checkedTable(stored.Table.Layers, entries)
+}
+
+// setRungs reports whether there are as many rungs as the table needs.
+func setRungs(layers [][]Band, entries []Entry, rungs []uint8) bool {
+	if len(rungs) != len(slices.Concat(layers...))+2*len(entries) {
+		return false
+	}
+	for _, bands := range layers {
 		for i := range bands {
 			bands[i].Rung, rungs = rungs[0], rungs[1:]
 		}
 	}
-	for _, e := range table.Entries {
+	for _, e := range entries {
 		for _, spans := range [][]Span{e.Spans, e.Next} {
 			for i := range spans {
 				spans[i].Rung = rungs[0]
@@ -137,5 +136,5 @@ func readTable(data []byte) (*storedTable, error) {
 			rungs = rungs[1:]
 		}
 	}
-	return table, nil
+	return true
 }

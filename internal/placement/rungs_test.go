@@ -29,9 +29,25 @@ func TestOnlyATableWithRungsIsInTheSecondFormat(t *testing.T) {
 			require.Equal(t, table.Layers(), decoded.Layers())
 			require.Equal(t, table.Entries(), decoded.Entries())
 			require.Equal(t, placement.Digest(sha256.Sum256(encoded)), decoded.Digest())
-			inflated, err := placement.InflateTable(table.Deflated())
+		}
+	})
+}
+
+func TestALeanTableSelectsAndEncodesAsTheWholeOne(t *testing.T) {
+	seeds(t, func(r *rand.Rand) {
+		table := randomTable(t, r)
+		share := randomShare(r, table)
+		received, err := placement.DecodeLeanTable(table.Encode())
+		require.NoError(t, err)
+		for _, saved := range []*placement.Table{table, received} {
+			lean, err := placement.InflateTable(saved.Deflated())
 			require.NoError(t, err)
-			require.Equal(t, table.Digest(), inflated.Digest())
+			require.Equal(t, table.Encode(), lean.Encode())
+			require.False(t, slices.ContainsFunc(lean.Entries(), func(e placement.Entry) bool { return e.Next != nil }))
+			same, err := placement.DecodeShare(share.Encode(), lean)
+			require.NoError(t, err)
+			require.Equal(t, share.Digest(), same.Digest())
+			require.Equal(t, slices.Collect(share.Chunks()), slices.Collect(same.Chunks()))
 		}
 	})
 }

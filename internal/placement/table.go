@@ -1,11 +1,9 @@
 package placement
 
 import (
-	"crypto/sha256"
 	"errors"
 	"fmt"
 	"slices"
-	"sync"
 
 	"velmora.example/roadside.git/internal/chunk"
 )
@@ -82,13 +80,27 @@ type Table struct {
 	slots     map[chunk.TrackID]int32
 	digest    Digest
 	empty     *Share
-
-	deflating sync.Once
-	deflated  []byte
+	// deflated is the stored form of a lean table.
+	deflated []byte
 }
 
 // NewTable checks and takes over its arguments. The entries must be in rising order of Track.
 func NewTable(layers [][]Band, entries []Entry) (*Table, error) {
+	t, err := checkedTable(layers, entries)
+	if err != nil {
+		return nil, err
+	}
+	t.name(t.hash())
+	return t, nil
+}
+
+// name completes a checked table.
+func (t *Table) name(digest Digest) {
+	t.digest = digest
+	t.empty = NewShare(t, nil, nil)
+}
+
+func checkedTable(layers [][]Band, entries []Entry) (*Table, error) {
 	if len(layers) < 1 || len(layers) > 2 {
 		return nil, fmt.Errorf("a table has one or two layers, not %d", len(layers))
 	}
@@ -116,10 +128,6 @@ func NewTable(layers [][]Band, entries []Entry) (*Table, error) {
 		}
 		t.slots[entries[i].Track] = int32(i)
 	}
-	hash := sha256.New()
-	t.write(hash)
-	t.digest = Digest(hash.Sum(nil))
-	t.empty = NewShare(t, nil, nil)
 	return t, nil
 }
 
