@@ -202,14 +202,22 @@ func (t *town) publishLadder(ctx context.Context) error {
 	return err
 }
 
-// awaitRungs waits for the fleet to settle on a placement that has rungs, or has none.
+// awaitRungs waits for the fleet to settle on a placement that has rungs, or has none. It records
+// no status, since the judge holds the final census to the last one.
 func (t *town) awaitRungs(ctx context.Context, want bool) error {
-	return t.await(ctx, func(s *fleetapi.Status) bool {
+	return until(ctx, func(ctx context.Context, _ int) error {
+		s, err := fleetapi.NewClient(t.each[0]).Status(ctx)
+		if err != nil {
+			return err
+		}
 		if !s.Settled || s.Unplaced > 0 {
-			return false
+			return fmt.Errorf("still %s", s.Activity())
 		}
 		active, err := t.readPlacement(ctx, s.Active.Digest)
-		return err == nil && active.Table.HasRungs() == want
+		if err == nil && active.Table.HasRungs() != want {
+			err = fmt.Errorf("placement %s has rungs: %v", s.Active.Number, !want)
+		}
+		return err
 	})
 }
 
