@@ -68,6 +68,7 @@ func TestThePictureStepsDownInThePowerCutAndUpAfterIt(t *testing.T) {
 	b.WaitFor(`document.querySelector("#map .ap.dark")`)
 	b.Screenshot("demo-cut")
 	b.WaitFor(`!` + status + `.matches(".cut") && / came in 360p from access point/.test(` + status + `.textContent)`)
+	b.WaitFor(`Math.floor(document.querySelector("video").currentTime) % 4 === 2`) // The screen lags a chunk's start.
 	b.Screenshot("demo")
 	require.Equal(t, "0.0 s", browsertest.Eval[string](b, `document.querySelector("#stalled").textContent`))
 }
