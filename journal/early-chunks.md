@@ -27,7 +27,12 @@ went first if no access point was out, and otherwise after one round of repair, 
 | the same for any site, and a link waits for a change in the fleet to settle | 95 | 117 | 18,678 | 14,509 |
 | a site that missed the last link keeps filling it ahead | 99 | 127 | 18,697 | 14,593 |
 
-The bulk ends later than before. We did not look into why.
+The bulk ends later than before. We did not look into why. [Today's figures](../docs/performance/release.md#faults-in-mid-release) are from a later build.
+
+With 6% of the sites cut in mid-release, `repair_early_s` was 354, but `early_short_s` 1,047. The long shortage came in the bulk, after a round that was superseded. The leader
+took early chunks to be whole after any such round. It now counts whether superseding gave one up, and the longest shortage is the cut's own.
+
+At first the figure also counted a site that had power again, but was not yet confirmed, as an empty disk. That raised the capped targets, and showed 923 s for a ragged cut in which no copy had gone.
 
 ## What the small towns found
 
@@ -37,3 +42,4 @@ The bulk ends later than before. We did not look into why.
 - With a loss every 70 s, a release on real holders took 5,390 s, against 1,820 before the change and 1,730 with no fault. A
   site that was down when the last link was planned got an order with nothing ahead, and deleted all that it had filled. That fault was there before, but
   a link was planned only once. It now takes 2,100 s. With a loss every 30 s it takes 2,510, where it took 4,640.
+- One of the first few thousand fault schedules overfilled a disk. The repair that began a chain had counted on the room of withdrawn titles, which leave only once it is active.
