@@ -15,6 +15,12 @@ func (q *Queue[T]) Push(key float64, value T) {
 	heap.Fix(&q.entries, len(q.entries)-1)
 }
 
+// Least gives the value with the least key, and leaves it in. The queue must not be empty.
+func (q *Queue[T]) Least() T { return q.entries[0].value }
+
+// Clear empties the queue, and keeps its memory.
+func (q *Queue[T]) Clear() { q.entries = q.entries[:0] }
+
 // Pop takes out the value with the least key. The queue must not be empty.
 func (q *Queue[T]) Pop() (key float64, value T) {
 	least := q.entries[0]
