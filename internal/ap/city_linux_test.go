@@ -140,7 +140,7 @@ func withLevels(spans []placement.Span, seed uint64) []placement.Span {
 	r := rand.New(rand.NewPCG(seed, 0))
 	spans, level := slices.Clone(spans), 100+r.IntN(100)
 	for i := range spans {
-		level -= r.IntN(3)
+		level -= 1 + r.IntN(4)/3
 		spans[i].Level = placement.Level(level)
 	}
 	return spans

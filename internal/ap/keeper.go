@@ -100,8 +100,10 @@ func (d *Daemon) commit() error {
 	d.mu.Unlock()
 
 	before := d.store.State()
-	if work.Save != nil {
-		d.store.SetState(append(binary.BigEndian.AppendUint32(d.stateHead(), uint32(h.AP)), work.Save...))
+	saving := work.Save != nil
+	if saving {
+		// This takes no second copy if Save has room to spare.
+		d.store.SetState(slices.Insert(work.Save, 0, binary.BigEndian.AppendUint32(d.stateHead(), uint32(h.AP))...))
 	}
 	if len(work.Delete) > 0 {
 		d.offersChanged()
@@ -110,7 +112,7 @@ func (d *Daemon) commit() error {
 		d.store.Delete(id)
 	}
 	err := d.store.Commit()
-	if err != nil && work.Save != nil {
+	if err != nil && saving {
 		d.store.SetState(before) // One that does not fit must not hold up deletions.
 	}
 

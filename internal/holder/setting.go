@@ -1,6 +1,7 @@
 package holder
 
 import (
+	"bytes"
 	"errors"
 	"fmt"
 	"slices"
@@ -122,11 +123,16 @@ func (s *setting) encode() []byte {
 			*p = Part{Digest: have.digest(), Share: have.share.Encode(), Feeds: have.feeds}
 		}
 	}
+	// The buffer has its size from the start, since growing it would copy the tables again and again.
+	const orderBytes = 64 << 10 // more than three shares and their feeds usually take
+	size := orderBytes
 	for _, t := range s.tables() {
-		saved.Tables = append(saved.Tables, t.Deflated())
+		deflated := t.Deflated()
+		saved.Tables, size = append(saved.Tables, deflated), size+len(deflated)
 	}
-	b, _ := cbor.Marshal(saved) // these types always encode
-	return append([]byte{format}, b...)
+	b := bytes.NewBuffer(append(make([]byte, 0, size), format))
+	_ = cbor.MarshalToBuffer(saved, b) // these types always encode
+	return b.Bytes()
 }
 
 func decodeSetting(b []byte) (*setting, error) {

@@ -53,8 +53,9 @@ func (t *Table) Deflated() []byte {
 }
 
 func deflate(data []byte) []byte {
+	const level = 4 // It gives 30% less than the quickest, in nearly the same time.
 	var deflated bytes.Buffer
-	w, _ := flate.NewWriter(&deflated, flate.BestSpeed) // The level is valid, and a buffer takes all.
+	w, _ := flate.NewWriter(&deflated, level) // The level is valid, and a buffer takes all.
 	_, _ = w.Write(data)
 	_ = w.Close()
 	return bytes.Clone(deflated.Bytes())

@@ -83,10 +83,11 @@ func (s *Store) syncChunks() error {
 // record writes one frame: the header, the deletions, and what is left of the synced batch.
 func (s *Store) record(batch []*entry) error {
 	deleted := len(s.deleted)
-	kind, b := byte(frameChange), s.change(batch)
-	if s.index.end == 0 || !s.index.fits(s.index.end, len(b)-frameHead) {
-		kind, b = frameSnapshot, s.snapshot(batch)
+	kind, frame := byte(frameChange), s.change
+	if s.index.end == 0 || !s.index.fits(s.index.end, s.changeBytes(batch)) {
+		kind, frame = frameSnapshot, s.snapshot
 	}
+	b := frame(batch)
 	s.headerDirty = false
 	if err := s.unlocked(func() error { return s.index.write(kind, b) }); err != nil {
 		s.headerDirty = true
@@ -103,8 +104,21 @@ func (s *Store) record(batch []*entry) error {
 	return nil
 }
 
+func (s *Store) changeBytes(batch []*entry) int {
+	n := len(s.deleted) * idRecordBytes
+	if s.headerDirty {
+		n += s.header.recordBytes()
+	}
+	for _, e := range batch {
+		if e.kind == Written {
+			n += e.recordBytes()
+		}
+	}
+	return n
+}
+
 func (s *Store) change(batch []*entry) []byte {
-	b := newFrame(0)
+	b := newFrame(s.changeBytes(batch))
 	if s.headerDirty {
 		b = appendHeader(b, s.header)
 	}

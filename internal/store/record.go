@@ -14,6 +14,9 @@ const (
 	tagDelete = 'D' // track, index
 )
 
+// idRecordBytes is a tag, a track and an index.
+const idRecordBytes = 1 + 8 + 4
+
 var errRecord = errors.New("malformed index record")
 
 var le = binary.LittleEndian
@@ -26,7 +29,7 @@ type header struct {
 
 func (h header) recordBytes() int { return 1 + 8 + 4 + len(h.state) }
 
-func (e *entry) recordBytes() int { return 1 + 12 + 4 + len(e.digest) + 4 + 8*len(e.extents()) }
+func (e *entry) recordBytes() int { return idRecordBytes + 4 + len(e.digest) + 4 + 8*len(e.extents()) }
 
 func appendHeader(b []byte, h header) []byte {
 	b = le.AppendUint64(append(b, tagHeader), h.incarnation)
