@@ -28,7 +28,17 @@ The fullest share had 68,342 and 131,330 chunks, where the usual one has 65,300.
 | the rush's, hashed entry by entry | 2.5 | 5.7 | 6.3 |
 
 A link of a chain has two plans for each track, and an access point holds two links. Saving them made several copies of their stored form, so it now saves them deflated:
-0.7 MB for the rush's table. We did not try packing a span into four bytes, which would have changed every user of the table for a third of its size.
+0.5 MB for the rush's table. It also drops each entry's next plan, which only the planner reads.
+
+| peak MB while following a chain | usual share | fullest share |
+| --- | --- | --- |
+| tables saved deflated. Every track of the benchmark had the same levels, which flattered it | 71.9 | 76.2 |
+| no next plans, and levels that compress worse than real ones | 72.6 | 92.2 |
+| fewer copies while saving, a stronger deflate, and levels that compress about as real ones do | 70.5 | 75.6 |
+
+The benchmark changed between the rows, so they don't show what each step gave. With one rendition, the first row's build took 46.3. By our count of the live data we expected
+under 60, and we have not found the rest. Large short-lived buffers may leave the heap in pieces: the unpacked table, and the index's snapshot, which is built whole.
+We did not try packing a span into four bytes, which would change every user of the table.
 
 ## Reading ladders
 `Manifest.Ladders` parses every playlist: 10 ms for a film of four rungs, and 6 ms once plain URIs skipped the regular expressions. For 8,000 titles that is still 48 s of one core.
@@ -41,4 +51,4 @@ the power to return, 1,000 s after its window. It now waits for events no longer
 
 ## The demo
 A real cut would darken the town for every open page, and again each time the clip began. So it is played to one tablet, by taking contacts from its vehicle.
-It begins after 6 s. Any later, and the tablet has so much of the clip that nothing shows.
+It begins after 6 s. We did not try later times: without a cut, the tablet had nearly the whole clip before it was half played.

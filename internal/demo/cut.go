@@ -6,7 +6,7 @@ import (
 	"velmora.example/roadside.git/internal/scenario"
 )
 
-// usualCut comes early, since a tablet would have the whole clip within half a minute. It leaves the
+// usualCut comes early, before the tablet has collected most of the clip. It leaves the
 // clip's second half to show the picture coming back.
 var usualCut = span{From: 6, To: 70}
 
