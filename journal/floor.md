@@ -21,9 +21,13 @@ Seed 1, 12,000 points, 8 cores of a busy machine. Worths are of the best prices 
 
 | scenario | options | floor | worths | time |
 | --- | --- | --- | --- | --- |
+| street evening | `--cellular-load 0.03` | 0.0001 | all under 0.0001 | 82 s |
 | street evening | `--disks --cellular-load 0.03` | 0.0000 | all under 0.0001 | 163 s |
 | evening with fading and one rendition (late share) | `--disks` | 0.0010 | all under 0.0001 | 167 s |
+| street evening, scored from time 0 | `--cellular-load 0.03` | 0.0001 | all under 0.0001 | 118 s |
+| street evening, scored from time 0 | `--disks --cellular-load 0.03` | 0.0000 | all under 0.0001 | 264 s |
 | street rush | `--cellular-load 0.05` | 0.0068 | radios 0.0114, districts 0.0058 | 84 s |
+| street rush | none | 0.0068 | radios 0.0115, districts 0.0059 | 82 s |
 | plain rush with a ladder | `--cellular-load 0.05` | 0.0000 | radios 0.0130, districts 0.0048 | 45 s |
 
 The radios alone give 2.47% late on the plain rush ([rush.md](rush.md)), and these prices gave 2.21%. So the older search stays for that case.
@@ -38,11 +42,12 @@ We took the disks away altogether in a trial build, and made each view pull its 
 | the same, scored from time 0 | 0.108 |
 
 Viewers need at most 30 Mbps for each access point, and its backhaul has 20. But the first half hour is not scored, so a system that knew each route and each passenger's
-stay would play nothing then, and load ahead. An hour of backhaul nearly carries half an hour of viewing, without any disk. So no better way to price disks
+stay would play nothing then, and load ahead. An hour of backhaul nearly carries half an hour of viewing, without any disk. So we expect that no better way to price disks
 would lift this kind of bound near our loss. One that did would have to charge for not knowing: where a vehicle will go, and when its passenger will stop.
 We did not build that. The distance from us to the floor is therefore no measure of what a better design could gain.
 
-On 1,000 points the disks' part is weaker still. The bound knows which chunks the run's 16,000 views play, and the disks hold many copies of each.
+Scoring from time 0 doesn't help either: with the disks back, the whole city's floor is again 0. How much of that is slack in the tolls we don't know.
+On 1,000 points they are surely weak. The bound knows which chunks the run's 16,000 views play, and the disks hold many copies of each.
 With no backhaul at all it gave 1.1% late on the fading evening, where our placement misses 41%.
 
 ## The search
