@@ -147,3 +147,25 @@ func TestOnlyTheLatestViewsAreKept(t *testing.T) {
 	require.NoError(t, err)
 	require.Len(t, left, rememberedViews)
 }
+
+// A misdirected write leaves a whole, sound file under another name.
+func TestAViewIsNotRecalledFromAnothersFile(t *testing.T) {
+	w := newWorld(t)
+	spool := t.TempDir()
+	r := w.rider(withSpool(spool), withCellular(w))
+	var ids []string
+	for range 2 {
+		w.film(2, 4)
+		view, err := r.open(r.limit(), "film", 0)
+		require.NoError(t, err)
+		ids = append(ids, r.names.add(view))
+	}
+	r.halt()
+	later, err := os.ReadFile(filepath.Join(spool, ids[1]+viewSuffix))
+	require.NoError(t, err)
+	require.NoError(t, os.WriteFile(filepath.Join(spool, ids[0]+viewSuffix), later, 0o600))
+
+	r = w.rider(withSpool(spool))
+	require.True(t, r.names.find(ids[0]) == nil, "it would play another version")
+	require.NotNil(t, r.names.find(ids[1]))
+}

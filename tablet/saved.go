@@ -16,7 +16,7 @@ import (
 	"velmora.example/roadside.git/internal/wire"
 )
 
-// A saved file, in the spool, is savedHeader, the hash of the rest, and a value in CBOR. The header
+// A saved file, in the spool, is savedHeader, a savedSum, and a value in CBOR. The header
 // ends with the format's version.
 const (
 	savedHeader = "RSTB\x00\x01"
@@ -24,6 +24,11 @@ const (
 	mostSavedBytes = 256 << 20
 	placementFile  = "placement"
 )
+
+// savedSum covers the name too, so that one view's file can't pass for another's.
+func savedSum(name string, body []byte) title.Hash {
+	return title.Sum(slices.Concat([]byte(name), body))
+}
 
 // save replaces a file in the spool, if there is one, so that a power cut leaves the old or the new.
 func (t *Tablet) save(name string, value any) error {
@@ -34,7 +39,7 @@ func (t *Tablet) save(name string, value any) error {
 	if err != nil {
 		return err
 	}
-	sum := title.Sum(body)
+	sum := savedSum(name, body)
 	return durable.WriteFile(filepath.Join(t.cfg.Spool, name), slices.Concat([]byte(savedHeader), sum[:], body), 0o600)
 }
 
@@ -46,7 +51,7 @@ func (t *Tablet) load(name string, value any) error {
 	}
 	const hashBytes = len(title.Hash{})
 	b, known := bytes.CutPrefix(b, []byte(savedHeader))
-	if !known || len(b) < hashBytes || title.Hash(b) != title.Sum(b[hashBytes:]) {
+	if !known || len(b) < hashBytes || title.Hash(b) != savedSum(name, b[hashBytes:]) {
 		return fmt.Errorf("%s is damaged, or from a later release", path)
 	}
 	return wire.CBOR.Unmarshal(b[hashBytes:], value)
