@@ -162,7 +162,7 @@ func TestPlayerThatHangsUpAfterTheNextHasBegunStopsReadingAhead(t *testing.T) {
 func TestChunksThatAPlayerOnlyProbesComeInTheSmallestRung(t *testing.T) {
 	w := newWorld(t)
 	w.ladder(20, 4)
-	r := w.rider(withCellular(w), func(c *Config) { c.Physics.CellularLinkMbps = 0.2 }) // The largest takes 0.8 s.
+	r := w.rider(withCellular(w), func(c *Config) { c.Physics.CellularLinkMbps = 0.32 }) // The largest takes 0.5 s, which fits a start.
 	view, err := r.open(r.limit(), "film", 0)
 	require.NoError(t, err)
 	f := view.feedOf(view.edition.mainLadder()...)
