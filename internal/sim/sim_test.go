@@ -173,6 +173,15 @@ func TestALadderTradesStallsForPicture(t *testing.T) {
 	require.Less(t, ours.ViewingLoss, 0.75*peer.ViewingLoss)
 }
 
+// Here the largest rung alone has the lower viewing loss: see journal/independent-check.md.
+func TestALadderRarelyStallsWhereCellularIsAmple(t *testing.T) {
+	city, live := street(t, func(c *citygen.Config) { *c = c.WithLadder() })
+	ours := simulate(t, city, live, sim.Scatter, ourTablet)
+	peer := simulate(t, city, live, "random", sim.Options{Tablet: fetch.Greedy})
+	require.Less(t, ours.StallShare, 0.001)
+	require.Less(t, ours.ViewingLoss, 0.75*peer.ViewingLoss)
+}
+
 func TestNoViewBeginsWhileTheOriginIsDown(t *testing.T) {
 	city, live := district(t, nil)
 	for node := range int32(3) {
