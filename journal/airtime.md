@@ -85,3 +85,9 @@ of what the busy backhauls pull, 85% is passed on and watched. It takes more pla
 The fit staged further ahead, and on less likely turns. On a 200-point town with small disks, a night's late share then rose from 2.9% to 5.2%. Two things were wrong
 that the fitted city hid. A staged chunk could be due 3 s after the tablet's arrival, which left no time to relay it if the staging failed. And a busy access point with
 room for 32 chunks had evicted it by then. With 30 s of margin, and no staging that the spare space won't outlast, the town is at 2.4%, and the fitted city keeps its gain.
+
+## What the costs cost
+The plain evening on seed 1 was 2.43% late when the simulator gave things away. The released code on links 4.4% slower, with a join 0.17 s longer, is 3.35% late and stalls 0.44%.
+Today's, which also pays for its gauge, its control bytes and the vehicles that leave without a word, is 3.96% and 1.14%. We suspected our new constants, which were fitted on
+fading links. They are not the cause: on the plain city of seed 2, from 1,300 to 1,700 s, they gave 5.24% late, and four groups of the old ones 5.27 to 5.43%.
+The centre is so near its limit that each percent of supply counts several times.

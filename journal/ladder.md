@@ -48,6 +48,21 @@ The full city gave 0.135 at a load of 0.023 before, and 0.106 at 0.057 after, bu
 full, and a start out of range shares that link equally with every early fetch. A tablet's own rate can't show this, since places differ by a factor of three either way.
 The mean over the last few access points can.
 
+## Round 4: the whole city, at the peer's cellular load
+The best peer uses little cellular at full size, and we may use no more. So we ran a 16-run factorial over 15 constants on the whole city of seed 3, from 1,100 to 1,400 s.
+Its runs lie along one line, from a loss of 0.169 at a cellular load of 0.008 to 0.121 at 0.043: most constants only trade the one for the other. Three moved the line.
+A shorter expected view took 0.004 off, a planner that counts on some cellular and so places fewer small rungs 0.003, and earlier urgency 0.001.
+
+| full | loss | cellular load | stall | start, p99 |
+| --- | --- | --- | --- | --- |
+| round 3, counting on cellular heavily | 0.109 | 0.062 | 0.089% | 5.7 s |
+| the same, more warily | 0.101 | 0.053 | 0.024% | 4.1 s |
+| **kept** | 0.126 | 0.021 | 0.003% | 3.1 s |
+| with a still shorter view and earlier urgency | 0.134 | 0.021 | 0.003% | 3.1 s |
+
+This gives picture away wherever cellular has room. The small city loses 0.123 with the kept constants, and 0.046 with those that use six times the cellular.
+An authority with cheap data would want the other end, and there is no setting for it yet.
+
 ## A fault that a unit test found
 With a bid of 1 worth two pictures, the last step down could never pay: it saves an eighth of a chunk and costs a third. The city's runs did not show it, since
 rescue stepped down chunk by chunk. A shortage that no bid can cure now costs extra.
@@ -66,3 +81,18 @@ rescue stepped down chunk by chunk. A shortage that no bid can cure now costs ex
 | `lru` in place of `random` | 0.161 | 0.140 |
 
 Those constants collapse at full size (0.407, with 4.3% stall), for the same reason as ours. So the peer's defaults were fitted at full size too.
+
+| full; BOLA's low and full marks | loss | cellular load | stall |
+| --- | --- | --- | --- |
+| 6 and 50 s | 0.329 | 0.045 | 2.2% |
+| 20 and 120 | 0.290 | 0.029 | 1.0% |
+| the same, with rungs placed 100:40:10:2 | 0.336 | 0.031 | 1.1% |
+| 35 and 170 | 0.288 | 0.020 | 0.55% |
+| the same on `lru` | 0.293 | 0.027 | 1.0% |
+| 25 and 240, cellular 5 s early | 0.284 | 0.015 | 0.25% |
+| 60 and 240 | 0.294 | 0.012 | 0.10% |
+| 35 and 170, both lower near a view's ends | 0.285 | 0.036 | 1.2% |
+| **60 and 260, likewise: kept** | 0.271 | 0.025 | 0.46% |
+
+Without the lower marks near the ends, a town of short titles lost 0.69, since no buffer could reach them. With them it lost 0.34, and 0.18 with the small city's constants.
+So no one set of constants is the peer's best everywhere, and on small cities its default is weaker than it could be.
