@@ -32,7 +32,7 @@ type simRun struct {
 	logPath, outagesOf, historyPath, from, out string
 	plane                                      control.Options
 	radioGuess                                 float64
-	asJSON, fairAirtime                        bool
+	asJSON, fairAirtime, stop                  bool
 }
 
 func simCommand() *cobra.Command {
@@ -63,6 +63,7 @@ func simCommand() *cobra.Command {
 	f.StringVar(&r.from, "from", "", "start from the placement in this `file`, which plan --out or sim --out wrote")
 	f.StringVar(&r.out, "out", "", "write the placement that is active at the end to this `file`")
 	f.BoolVar(&r.plane.Released, "released", false, "start with the scenario's release already done")
+	f.BoolVar(&r.stop, "stop-with-viewers", false, "end with the scored window, though a repair or a rollout is under way")
 	f.BoolVar(&r.asJSON, "json", false, "print one JSON object, with all breakdowns")
 	return cmd
 }
@@ -82,6 +83,7 @@ func (r *simRun) simulate(ctx context.Context, w io.Writer, dir string) error {
 		opt.Rendition = &r.rendition
 	}
 	opt.FairAirtime, opt.RadioGuess = r.fairAirtime, r.radioGuess
+	opt.StopWithViewers = r.stop
 	if r.plane.GraceSeconds == 0 {
 		return errors.New("--grace must be above 0")
 	}

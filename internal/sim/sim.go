@@ -42,6 +42,8 @@ type Options struct {
 	// RadioGuess is the radio rate that access points and tablets are configured with, as a multiple of
 	// the real one. Zero means 1.
 	RadioGuess float64
+	// StopWithViewers ends the run with the scored window, though a repair or a rollout is under way.
+	StopWithViewers bool
 	// Log, if not nil, gets the transfer log.
 	Log *score.Log
 	// Outages, if not nil, replace the run's own events in telling which views cross a dark area.
@@ -104,7 +106,11 @@ type worker struct {
 func Run(ctx context.Context, city *scenario.City, live *scenario.Live, plane Plane, opt Options) (*Result, error) {
 	w := newWorld(city, live, plane, opt)
 	step, rows := stepSeconds(city), w.workers[0].rows
-	for n := 1; w.now < city.ScoreToS || !plane.Settled() && w.now < city.ScoreToS+longestAftermath; n++ {
+	latest := city.ScoreToS + longestAftermath
+	if opt.StopWithViewers {
+		latest = city.ScoreToS
+	}
+	for n := 1; w.now < city.ScoreToS || !plane.Settled() && w.now < latest; n++ {
 		if err := ctx.Err(); err != nil {
 			return nil, err
 		}

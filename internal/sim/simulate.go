@@ -85,15 +85,18 @@ func firstPlacement(city *scenario.City, in *plan.Input, stored *placement.Place
 		return plan.First(in)
 	case len(stored.Shares) != len(city.APs):
 		return nil, fmt.Errorf("the stored placement has %d access points, and the scenario %d", len(stored.Shares), len(city.APs))
-	case stored.Table.InChain() || slices.Contains(stored.Unconfirmed, true):
-		return nil, errors.New("the stored placement is in the middle of a release, or has access points that are down")
+	case stored.Table.InChain():
+		return nil, errors.New("the stored placement is in the middle of a release")
 	}
+	stored = withoutDown(stored)
 	listed := map[chunk.TrackID]*plan.Track{}
 	for i := range in.Tracks {
 		listed[in.Tracks[i].ID] = &in.Tracks[i]
 	}
 	for _, e := range stored.Table.Entries() {
-		if t := listed[e.Track]; t == nil || t.Count != e.Count() || t.Bytes != e.Bytes {
+		t := listed[e.Track]
+		// A table leaves out the end of a smaller rendition, if that has no copies.
+		if t == nil || t.Count < e.Count() || t.Count > e.Count() && t.Full == 0 || t.Bytes != e.Bytes {
 			return nil, fmt.Errorf("the stored placement's track %d is no title of the scenario's at its start: was it stored for another one, or on the other side of its release?", e.Track)
 		}
 	}
@@ -104,4 +107,16 @@ func firstPlacement(city *scenario.City, in *plan.Input, stored *placement.Place
 		}
 	}
 	return stored, nil
+}
+
+// withoutDown gives a placement whose unconfirmed access points are up, and hold nothing.
+func withoutDown(stored *placement.Placement) *placement.Placement {
+	p := stored.Clone()
+	for ap, down := range stored.Unconfirmed {
+		if down {
+			p.Unconfirmed[ap] = false
+			p.Shares[ap], p.Planned[ap] = p.Table.Empty(), p.Table.Empty()
+		}
+	}
+	return p
 }

@@ -108,6 +108,30 @@ func TestARunCanStartWhereAReleaseEnded(t *testing.T) {
 	require.ErrorContains(t, err, "whose disk has")
 }
 
+func TestARunCanStartWhereAReleaseWithLaddersAndLossesEnded(t *testing.T) {
+	city, live := generate(t, func(c *citygen.Config) { c.Kind = "release" })
+	city.Ladder = []float64{1, 0.5, 0.25, 0.125}
+	live.Events = append(live.Events, scenario.Event{At: 200, Kind: scenario.APDown, Target: 7})
+	night := simulate(t, city, live, control.Options{})
+	require.NotNil(t, night.RolloutS)
+	require.NotNil(t, night.RepairFullS)
+
+	live.Events = nil
+	opt := sim.Options{Tablet: fetch.Full, First: night.Last, Control: control.Options{Released: true}}
+	next, err := sim.Simulate(t.Context(), city, live, sim.Scatter, opt)
+	require.NoError(t, err)
+	require.True(t, next.Last.Shares[7].IsEmpty())
+	require.Equal(t, night.Last.Shares[8].Digest(), next.Last.Shares[8].Digest())
+}
+
+func TestARunCanStopWithItsViewers(t *testing.T) {
+	city, live := generate(t, func(c *citygen.Config) { c.Kind = "release" })
+	r, err := sim.Simulate(t.Context(), city, live, sim.Scatter, sim.Options{Tablet: fetch.Full, StopWithViewers: true})
+	require.NoError(t, err)
+	require.Positive(t, r.FillBytes)
+	require.Nil(t, r.RolloutS)
+}
+
 func TestSingleSwitch(t *testing.T) {
 	city, live := generate(t, func(c *citygen.Config) { c.Kind = "release" })
 	_, err := sim.Simulate(t.Context(), city, live, sim.Scatter, sim.Options{Tablet: fetch.Full, Control: control.Options{SingleSwitch: true}})
