@@ -58,6 +58,7 @@ The exit code is 0 if every promise was kept, and 1 if one was broken or the dri
 	flags.BoolVar(&f.unscaled, "unscaled", false, "run the shipped programs from this one's folder, each in a network namespace, with real roams and tc (Linux)")
 	flags.BoolVar(&f.Nginx, "nginx", false, "run nginx on each access point in place of the product, to check the lru peer")
 	flags.IntVar(&f.Seekers, "seekers", 0, "add this many tablets that keep seeking, and time their seeks")
+	flags.IntVar(&f.Browsers, "browsers", 0, "this many vehicles' passengers watch with hls.js in Chromium; what they show is set beside their score")
 	flags.Float64Var(&f.KernelBackhaul, "kernel-backhaul", 0, "shape backhaul with tc, at this multiple of the configured rate (Linux)")
 	flags.StringSliceVar(&f.Machines.Hosts, "machines", nil, "the hosts of a drill on several machines")
 	flags.IntVar(&f.Machines.Drivers, "drivers", 1, "how many of the first --machines drive the vehicles; the others run the nodes")
@@ -113,6 +114,9 @@ func (f *drillFlags) run(ctx context.Context, dir string, out io.Writer) (err er
 		err = printJSON(out, result)
 	} else {
 		err = result.WriteSummary(out)
+		if result.Browsers != nil {
+			err = errors.Join(err, result.Browsers.WriteSummary(out))
+		}
 		printVerdicts(out, result.Promises[:])
 	}
 	if result.Violations > 0 {

@@ -29,9 +29,9 @@ var starter = sync.OnceValue(func() chan<- func() {
 	return jobs
 })
 
-// startTied starts a command that dies with this process, even if it is paused at the time. It
+// StartTied starts a command that dies with this process, even if it is paused at the time. It
 // gets its own process group, so that Ctrl-C leaves the order of stopping to the cluster.
-func startTied(cmd *exec.Cmd) error {
+func StartTied(cmd *exec.Cmd) error {
 	cmd.SysProcAttr = &syscall.SysProcAttr{Setpgid: true, Pdeathsig: syscall.SIGKILL}
 	started := make(chan error)
 	starter() <- func() { started <- cmd.Start() }

@@ -32,7 +32,7 @@ func startProcess(argv []string, logPath string, s *spec, c conditions) (*proces
 	if err != nil {
 		return nil, err
 	}
-	if err := startTied(cmd); err != nil {
+	if err := StartTied(cmd); err != nil {
 		return nil, err
 	}
 	p := &process{cmd: cmd, conditions: make(chan conditions, 1), exited: make(chan struct{})}

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"velmora.example/roadside.git/internal/scenario"
+	"velmora.example/roadside.git/internal/web/hlsjs"
 	"velmora.example/roadside.git/internal/wire"
 	"velmora.example/roadside.git/tablet"
 )
@@ -49,6 +50,7 @@ func (d *Demo) town(*http.Request) (town, error) {
 func (d *Demo) handler(rides *rides) http.Handler {
 	mux := http.NewServeMux()
 	mux.Handle("GET /page/", http.FileServerFS(page))
+	mux.Handle("GET /page/hls.js/", http.StripPrefix("/page/hls.js", http.FileServerFS(hlsjs.Files)))
 	mux.HandleFunc("GET /{$}", func(w http.ResponseWriter, r *http.Request) { http.ServeFileFS(w, r, page, "page/index.html") })
 	mux.Handle("GET /town", wire.Query(wire.JSON, d.town))
 	mux.Handle("GET "+ClipPath, wire.Handler(func(w http.ResponseWriter, r *http.Request) error {

@@ -56,7 +56,7 @@ func (c *catalogue) publishAll(ctx context.Context, statuses ...scenario.Status)
 func (c *catalogue) makeVersion(index int32) (*publish.Package, error) {
 	city, v := c.drill.options.City, &c.titles[index]
 	t := city.Titles[index]
-	p, err := publish.SyntheticLadder(t.Name, uint64(len(v.sent)), int(t.Chunks), c.drill.options.chunkSizes(), city.ChunkS)
+	p, err := publish.SyntheticFilm(t.Name, uint64(len(v.sent)), int(t.Chunks), c.drill.options.chunkSizes(), city.ChunkS, c.drill.browsers.filmOf(index))
 	if err != nil {
 		return nil, fmt.Errorf("title %s: %w", t.Name, err)
 	}

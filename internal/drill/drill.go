@@ -36,6 +36,8 @@ type Options struct {
 	Nginx bool
 	// Seekers is the number of vehicles that carry a second tablet, whose passenger keeps seeking.
 	Seekers int
+	// Browsers is the number of vehicles whose passenger is hls.js in Chromium. It needs chromium and ffmpeg.
+	Browsers int
 
 	// Street, if set, runs the vehicles in place of this process.
 	Street Street
@@ -58,6 +60,7 @@ type Drill struct {
 	allRecords []records
 	catalogue  *catalogue
 	airwaves   *airwaves
+	browsers   browsers
 	leader     int // the origin node that led at the start
 	shared     *tablet.Shared
 	views      [][]int32 // by vehicle
@@ -92,7 +95,7 @@ func (o *Options) check() error {
 	if err := cmp.Or(o.Policy, fetch.Full).Check(); err != nil {
 		return err
 	}
-	if err := errors.Join(o.checkRendition(), o.checkStreet()); err != nil {
+	if err := errors.Join(o.checkRendition(), o.checkStreet(), o.checkBrowsers()); err != nil {
 		return err
 	}
 	m := o.Machines
@@ -130,6 +133,10 @@ func (d *Drill) setUp(ctx context.Context) (err error) {
 		return err
 	}
 	d.catalogue = newCatalogue(d)
+	err = d.seatBrowsers(ctx)
+	if err != nil {
+		return err
+	}
 	switch {
 	case d.leads():
 		err = d.firstPlacement(ctx)

@@ -33,6 +33,8 @@ type Result struct {
 	Notices []Notice `json:"notices,omitempty"`
 	// Placements counts those that became active after time 0.
 	Placements int `json:"placements"`
+	// Browsers is nil for a drill without any.
+	Browsers *Agreement `json:"browsers,omitempty"`
 
 	// Faults counts the random faults of each kind.
 	Faults map[string]int `json:"faults,omitempty"`
@@ -76,7 +78,7 @@ func Judge(city *scenario.City, live *scenario.Live, dir, logPath string) (_ *Re
 		j.feedHolds(j.offerings[ap])
 	}
 	j.feedPlayers()
-	j.result.Result = j.scorer.Result()
+	j.result.Result, j.result.Browsers = j.scorer.Result(), j.agreement()
 	j.result.Seeks, j.result.SeekP50S, j.result.SeekP99S = len(j.seeks), score.Quantile(j.seeks, 0.5), score.Quantile(j.seeks, 0.99)
 	j.result.Finds = len(j.finds)
 	j.result.FindP50S, j.result.FindP99S = score.Quantile(j.finds, 0.5), score.Quantile(j.finds, 0.99)
@@ -98,6 +100,7 @@ type judge struct {
 	// pieces are those that tablets got, if the scenario has a ladder.
 	pieces   []score.Row
 	arrivals []*trace.Arrival
+	shown    []*trace.Shown
 	result   Result
 }
 
@@ -163,6 +166,8 @@ func (j *judge) feed(e *trace.Entry) {
 		j.seeks = append(j.seeks, e.Seek.Seconds)
 	case e.Find != nil:
 		j.finds = append(j.finds, e.Find.Seconds)
+	case e.Shown != nil:
+		j.shown = append(j.shown, e.Shown)
 	case e.Fault != "":
 		j.result.Faults[e.Fault]++
 	case e.Arrival != nil:

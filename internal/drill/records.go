@@ -49,6 +49,7 @@ func (d *Drill) recordsOf(vehicle int) records {
 
 // Close ends the cluster and the drill's records.
 func (d *Drill) Close() error {
+	d.browsers.close()
 	err := d.Cluster.Close()
 	if d.options.Street != nil {
 		err = errors.Join(err, d.options.Street.Close())

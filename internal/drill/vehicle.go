@@ -2,6 +2,7 @@ package drill
 
 import (
 	"context"
+	"errors"
 	"log/slog"
 	"math/rand/v2"
 	"sort"
@@ -36,33 +37,57 @@ func (d *Drill) drive(ctx context.Context) error {
 	if d.options.Street != nil {
 		return d.options.Street.Drive(ctx)
 	}
-	city, live := d.options.City, d.options.Live
-	ctx, cancel := context.WithDeadline(ctx, d.at(city.ScoreToS))
+	riding, cancel := context.WithDeadline(ctx, d.at(d.options.City.ScoreToS))
 	defer cancel()
-	group, ctx := errgroup.WithContext(ctx)
-	ride := func(vehicle int, observer tablet.Observer, sink controlSink, passenger func(*tablet.Tablet)) {
-		group.Go(func() error {
-			config := d.tabletConfig(ctx, &live.Vehicles[vehicle], sink)
-			config.Seed, config.Observer = d.options.Seed<<32+uint64(vehicle), observer
-			config.History = d.recordsOf(vehicle).history.Record
-			t, err := tablet.New(config)
-			if err != nil {
-				return err
-			}
+	group, riding := errgroup.WithContext(riding)
+	for i := d.options.Machines.This; i < len(d.options.Live.Vehicles); i += d.options.drivers() {
+		err := d.board(riding, group, i)
+		if err != nil {
+			cancel()
+			return errors.Join(err, group.Wait())
+		}
+	}
+	return errors.Join(d.watchBrowsers(ctx), group.Wait())
+}
+
+// board starts a vehicle's tablets and passengers.
+func (d *Drill) board(ctx context.Context, group *errgroup.Group, vehicle int) error {
+	start := func(observer tablet.Observer, sink controlSink) (*tablet.Tablet, error) {
+		config := d.tabletConfig(ctx, &d.options.Live.Vehicles[vehicle], sink)
+		config.Seed, config.Observer = d.options.Seed<<32+uint64(vehicle), observer
+		config.History = d.recordsOf(vehicle).history.Record
+		t, err := tablet.New(config)
+		if err == nil {
 			group.Go(func() error { return t.Run(ctx) })
-			passenger(t)
+		}
+		return t, err
+	}
+	if vehicle < d.options.Seekers {
+		t, err := start(tablet.Observer{}, nil)
+		if err != nil {
+			return err
+		}
+		group.Go(func() error {
+			d.seek(ctx, t, rand.New(rand.NewPCG(d.options.Seed, uint64(vehicle))))
 			return nil
 		})
 	}
-	for i := d.options.Machines.This; i < len(live.Vehicles); i += d.options.drivers() {
-		ride(i, observe(d.recordsOf(i).trace), d.traceControl(i, d.views[i]), func(t *tablet.Tablet) {
-			d.Ride(ctx, int32(i), func(ctx context.Context, start tablet.Start) (Playback, error) { return t.Open(ctx, start) })
-		})
-		if i < d.options.Seekers {
-			ride(i, tablet.Observer{}, nil, func(t *tablet.Tablet) { d.seek(ctx, t, rand.New(rand.NewPCG(d.options.Seed, uint64(i)))) })
-		}
+	observer, hasBrowser := observe(d.recordsOf(vehicle).trace), d.browsers.vehicles[vehicle]
+	if hasBrowser {
+		observer.Handed = d.handedToBrowser
 	}
-	return group.Wait()
+	t, err := start(observer, d.traceControl(vehicle, d.views[vehicle]))
+	if err != nil {
+		return err
+	}
+	if hasBrowser {
+		return d.boardBrowser(ctx, group, vehicle, t)
+	}
+	group.Go(func() error {
+		d.Ride(ctx, int32(vehicle), func(ctx context.Context, start tablet.Start) (Playback, error) { return t.Open(ctx, start) })
+		return nil
+	})
+	return nil
 }
 
 // traceControl logs a vehicle's control bytes under its present, last or first view. The log has no

@@ -2,6 +2,7 @@ package publish
 
 import (
 	"context"
+	"encoding/binary"
 	"fmt"
 	"math"
 	"math/rand/v2"
@@ -22,13 +23,41 @@ func Synthetic(name string, seed uint64, chunks, chunkBytes int, chunkSeconds fl
 
 // SyntheticLadder is Synthetic with a track for each size of chunk, largest first.
 func SyntheticLadder(name string, seed uint64, chunks int, chunkBytes []int, chunkSeconds float64) (*Package, error) {
+	return SyntheticFilm(name, seed, chunks, chunkBytes, chunkSeconds, nil)
+}
+
+// A Reel is one rung of a film in fMP4.
+type Reel struct {
+	Init   []byte
+	Chunks [][]byte
+}
+
+// fill begins a synthetic chunk with the reel's, and makes its other bytes a box that players skip.
+func (r *Reel) fill(index int, into []byte) error {
+	const boxHead = 8
+	head := r.Chunks[index]
+	if len(into) < len(head)+boxHead {
+		return fmt.Errorf("a chunk of %d bytes is too small to be played: it needs %d", len(into), len(head)+boxHead)
+	}
+	rest := into[copy(into, head):]
+	binary.BigEndian.PutUint32(rest, uint32(len(rest)))
+	copy(rest[4:], "free")
+	return nil
+}
+
+// SyntheticFilm is SyntheticLadder for a title that a real player can play, unless film is nil.
+func SyntheticFilm(name string, seed uint64, chunks int, chunkBytes []int, chunkSeconds float64, film []Reel) (*Package, error) {
 	if chunks > title.MaxChunks || slices.Max(chunkBytes) > title.MaxChunkBytes {
 		return nil, fmt.Errorf("a title may have %d chunks of %d bytes at most", title.MaxChunks, title.MaxChunkBytes)
 	}
 	m := &title.Manifest{Name: name}
 	top := []byte("#EXTM3U\n")
-	for _, size := range chunkBytes {
-		playlist := addSyntheticTrack(m, chunks, size, chunkSeconds, 1/float64(len(chunkBytes)))
+	for rung, size := range chunkBytes {
+		var init []byte
+		if film != nil {
+			init = film[rung].Init
+		}
+		playlist := addSyntheticTrack(m, chunks, size, chunkSeconds, 1/float64(len(chunkBytes)), init)
 		top = fmt.Appendf(top, "#EXT-X-STREAM-INF:BANDWIDTH=%.0f\n%s\n", math.Ceil(8*float64(size)/chunkSeconds), playlist)
 	}
 	m.Entry = m.Tracks[0].Playlist
@@ -43,19 +72,26 @@ func SyntheticLadder(name string, seed uint64, chunks int, chunkBytes []int, chu
 	}
 	p := &Package{Manifest: m, read: func(track, index int, into []byte) error {
 		_, err := rand.NewChaCha8(title.Sum(fmt.Appendf(nil, "%q %d %d", name, seed, track*chunks+index))).Read(into)
-		return err
+		if err != nil || film == nil {
+			return err
+		}
+		return film[track].fill(index, into)
 	}}
 	return p, p.hash(context.Background(), nil, func(int, int, []byte) error { return nil })
 }
 
 // addSyntheticTrack gives the path of the track's playlist. Each track but the first has a folder.
-func addSyntheticTrack(m *title.Manifest, chunks, chunkBytes int, chunkSeconds, share float64) string {
+func addSyntheticTrack(m *title.Manifest, chunks, chunkBytes int, chunkSeconds, share float64, init []byte) string {
 	position, folder := len(m.Tracks), ""
 	if position > 0 {
 		folder = fmt.Sprintf("%d/", position)
 	}
 	track := title.Track{Playlist: folder + "index.m3u8", Share: share}
 	text := fmt.Appendf(nil, "#EXTM3U\n#EXT-X-VERSION:4\n#EXT-X-TARGETDURATION:%.0f\n#EXT-X-PLAYLIST-TYPE:VOD\n", math.Ceil(chunkSeconds))
+	if init != nil {
+		text = append(text, "#EXT-X-MAP:URI=\"init.mp4\"\n"...)
+		m.Files = append(m.Files, title.File{Path: folder + "init.mp4", Parts: []title.Part{{Inline: init}}})
+	}
 	var parts []title.Part
 	for i := range chunks {
 		track.Chunks = append(track.Chunks, title.Chunk{Size: int32(chunkBytes), Micros: uint32(math.Round(chunkSeconds * 1e6))})

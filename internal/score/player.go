@@ -122,6 +122,16 @@ func (p *Player) End() float64 {
 	return min(p.needAt, p.cut)
 }
 
+// Viewing is what a passenger had of a view, in seconds. Waited is the start's time beyond startup_s, and
+// Lost is in seconds of full picture.
+type Viewing struct{ StartWait, Waited, Stalled, Played, Reduced, Lost float64 }
+
+// Viewing sums up the view until the given time.
+func (p *Player) Viewing(until float64) Viewing {
+	s := p.seenIn(span{0, until})
+	return Viewing{p.startWait, s.waited, s.stalled, s.played, s.reduced, s.lost}
+}
+
 // seenIn sums up the part of the view that lies in a span.
 func (p *Player) seenIn(in span) (s seen) {
 	if p.played == 0 {

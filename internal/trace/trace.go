@@ -38,6 +38,7 @@ type Entry struct {
 	Transfer *Transfer
 	Offering *Offering
 	Arrival  *Arrival
+	Shown    *Shown
 	// Verdict is the time from a tablet's request until it knew that it would not be served in time,
 	// and Seek the time from a jump to the chunk there.
 	Verdict, Seek *Wait
@@ -91,6 +92,13 @@ type Arrival struct {
 	Seconds float64
 	// Wrong is set if the bytes differed from what was published.
 	Wrong bool
+}
+
+// Shown is what a real browser showed of a view. Rungs has each chunk's, by its index.
+type Shown struct {
+	View int32
+	score.Viewing
+	Rungs map[int32]int
 }
 
 // Wait is how long something took.

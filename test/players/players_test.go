@@ -13,6 +13,7 @@ import (
 	"github.com/stretchr/testify/assert"
 
 	"velmora.example/roadside.git/internal/browsertest"
+	"velmora.example/roadside.git/internal/screen"
 	"velmora.example/roadside.git/tablet"
 )
 
@@ -112,10 +113,10 @@ func TestStockPlayersDoNoWorseThroughTheTablet(t *testing.T) {
 			t.Parallel()
 			turns.Lock()
 			page := openPage(t)
-			seen := map[string][]shown{}
+			seen := map[string][]screen.Shown{}
 			var riding sync.WaitGroup
 			for _, way := range ways {
-				seen[way] = make([]shown, len(r.seats()))
+				seen[way] = make([]screen.Shown, len(r.seats()))
 				var v *vehicle
 				for seat, player := range r.seats() {
 					if v == nil || !r.bus {
@@ -135,7 +136,7 @@ func TestStockPlayersDoNoWorseThroughTheTablet(t *testing.T) {
 			riding.Wait()
 			for seat, player := range r.seats() {
 				for _, way := range ways {
-					t.Logf("%-14s %-6s %-7s %v", r.name, player, way, seen[way][seat])
+					t.Logf("%-14s %-6s %-7s %v  loss %.3f", r.name, player, way, seen[way][seat], loss(seen[way][seat]))
 				}
 				compare(t, player, seen[throughTablet][seat], seen[direct][seat])
 			}
@@ -154,38 +155,46 @@ func (town *town) url(t *testing.T, r *road, v *vehicle, way string, seat int) s
 }
 
 // ride plays a title for the road's length.
-func (r *road) ride(t *testing.T, page *browsertest.Browser, player, url string) shown {
-	began, legs := time.Now(), []leg{{from: unixNow()}}
-	screen := start(t, page, player, url)
+func (r *road) ride(t *testing.T, page *browsertest.Browser, player, url string) screen.Shown {
+	began, legs := time.Now(), []screen.Leg{{From: unixNow()}}
+	playing := start(t, page, player, url)
 	for _, a := range r.acts {
 		time.Sleep(time.Until(began.Add(a.at)))
-		legs[len(legs)-1].until = unixNow()
+		legs[len(legs)-1].Until = unixNow()
 		if a.pause == 0 {
-			legs = append(legs, leg{from: unixNow(), position: a.seek})
-			screen.seek(a.seek)
+			legs = append(legs, screen.Leg{From: unixNow(), Position: a.seek})
+			playing.seek(a.seek)
 			continue
 		}
-		screen.pause(true)
+		playing.pause(true)
 		time.Sleep(a.pause)
-		legs = append(legs, leg{from: unixNow(), position: math.NaN()})
-		screen.pause(false)
+		legs = append(legs, screen.Leg{From: unixNow(), Position: math.NaN()})
+		playing.pause(false)
 	}
 	time.Sleep(time.Until(began.Add(r.length)))
-	legs[len(legs)-1].until = unixNow()
-	return judge(screen.finish(), legs)
+	legs[len(legs)-1].Until = unixNow()
+	return ladder.Judge(playing.finish(), legs)
+}
+
+var ladder = screen.Ladder{Heights: heights, Pictures: []float64{1, 2.0 / 3, 1.0 / 3, 0}, ChunkS: chunkSeconds}
+
+// loss counts a second of stall as one chunk's picture.
+func loss(s screen.Shown) float64 {
+	waited := s.Stalled + s.Seeks + max(s.Start-2, 0)
+	return (s.Lost + waited*chunkSeconds) / (s.Played + waited)
 }
 
 // compare leaves the start and the picture to the long form, since a busy machine changes them.
-func compare(t *testing.T, player string, ours, theirs shown) {
+func compare(t *testing.T, player string, ours, theirs screen.Shown) {
 	// A position is sampled every 0.1 s, and moves in frames of 0.1 s.
 	const sampling = 0.4
 	if !*full {
-		assert.Greater(t, ours.played, 25.0, player)
-		assert.Positive(t, ours.lost, "%s never showed a lower rung", player)
-		assert.Less(t, ours.stalled, theirs.stalled+chunkSeconds, player)
+		assert.Greater(t, ours.Played, 25.0, player)
+		assert.Positive(t, ours.Lost, "%s never showed a lower rung", player)
+		assert.Less(t, ours.Stalled, theirs.Stalled+chunkSeconds, player)
 		return
 	}
-	assert.LessOrEqual(t, ours.start, theirs.start+1, player)
-	assert.LessOrEqual(t, ours.stalled+ours.seeks, theirs.stalled+theirs.seeks+sampling, player)
-	assert.LessOrEqual(t, ours.loss(), theirs.loss()+0.02, player)
+	assert.LessOrEqual(t, ours.Start, theirs.Start+1, player)
+	assert.LessOrEqual(t, ours.Stalled+ours.Seeks, theirs.Stalled+theirs.Seeks+sampling, player)
+	assert.LessOrEqual(t, loss(ours), loss(theirs)+0.02, player)
 }

@@ -17,30 +17,25 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"velmora.example/roadside.git/internal/browsertest"
+	"velmora.example/roadside.git/internal/screen"
 )
 
 const hlsJS, shaka, mpv = "hls.js", "Shaka", "mpv"
 
 var stockPlayers = []string{hlsJS, shaka, mpv}
 
-// sample is what a player showed at one moment.
-type sample struct {
-	At, Position float64
-	Height       int
-}
-
 func unixNow() float64 { return float64(time.Now().UnixMicro()) / 1e6 }
 
-// screen is a player that is playing.
-type screen interface {
+// playback is a player that is playing.
+type playback interface {
 	seek(position float64)
 	pause(paused bool)
-	finish() []sample
+	finish() []screen.Sample
 }
 
 func openPage(t *testing.T) *browsertest.Browser {
 	files := map[string]string{
-		"/": "testdata/page.html", "/hls.min.js": "../../internal/demo/page/hls.js/hls.min.js",
+		"/": "testdata/page.html", "/hls.min.js": "../../internal/web/hlsjs/hls.min.js",
 		"/shaka-player.compiled.js": "testdata/shaka-player/shaka-player.compiled.js",
 	}
 	server := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) { http.ServeFile(w, r, files[r.URL.Path]) }))
@@ -50,7 +45,7 @@ func openPage(t *testing.T) *browsertest.Browser {
 	return page
 }
 
-func start(t *testing.T, page *browsertest.Browser, player, url string) screen {
+func start(t *testing.T, page *browsertest.Browser, player, url string) playback {
 	if player == mpv {
 		return startMPV(t, url)
 	}
@@ -70,17 +65,17 @@ func (v video) pause(paused bool) {
 	browsertest.Eval[int](v.page, fmt.Sprintf("{const v = screens[%d].video; %t ? v.pause() : v.play().catch(() => {}); 0}", v.number, paused))
 }
 
-func (v video) finish() []sample {
-	return browsertest.Eval[[]sample](v.page, fmt.Sprintf("finish(%d)", v.number))
+func (v video) finish() []screen.Sample {
+	return browsertest.Eval[[]screen.Sample](v.page, fmt.Sprintf("finish(%d)", v.number))
 }
 
 // mpvProcess is driven through mpv's JSON protocol.
 type mpvProcess struct {
 	conn    net.Conn
-	samples chan []sample
+	samples chan []screen.Sample
 }
 
-func startMPV(t *testing.T, url string) screen {
+func startMPV(t *testing.T, url string) playback {
 	dir, err := os.MkdirTemp("", "mpv") // A test's own folder may be too long a path for a socket.
 	require.NoError(t, err)
 	socket := filepath.Join(dir, "socket")
@@ -90,7 +85,7 @@ func startMPV(t *testing.T, url string) screen {
 		_ = command.Wait() // It has quit, or been killed.
 		require.NoError(t, os.RemoveAll(dir))
 	})
-	p := &mpvProcess{samples: make(chan []sample, 1)}
+	p := &mpvProcess{samples: make(chan []screen.Sample, 1)}
 	require.Eventually(t, func() bool {
 		p.conn, err = new(net.Dialer).DialContext(t.Context(), "unix", socket)
 		return err == nil
@@ -102,8 +97,8 @@ func startMPV(t *testing.T, url string) screen {
 }
 
 func (p *mpvProcess) watch() {
-	var samples []sample
-	var now sample
+	var samples []screen.Sample
+	var now screen.Sample
 	for lines := bufio.NewScanner(p.conn); lines.Scan(); {
 		var change struct {
 			Name string
@@ -135,7 +130,7 @@ func (p *mpvProcess) pause(paused bool) {
 	p.command(fmt.Sprintf(`"set_property", "pause", %t`, paused))
 }
 
-func (p *mpvProcess) finish() []sample {
+func (p *mpvProcess) finish() []screen.Sample {
 	p.command(`"quit"`)
 	return <-p.samples
 }

@@ -1,0 +1,9 @@
+// Package hlsjs holds hls.js, the stock player of the demo's page and of a drill's browsers.
+package hlsjs
+
+import "embed"
+
+// Files holds hls.min.js and its LICENSE.
+//
+//go:embed hls.min.js LICENSE
+var Files embed.FS
