@@ -244,3 +244,45 @@ Three origins also lost power three times each in mid-publish, with unsynced wri
 | `TestUnevenChunksNeverOutgrowTheQuota` | Yes, but for the stamp's one block |
 | `TestEveryURIIsFollowed` | Yes. Its package is now a valid one, and real AES-128 is in the tests of inspection |
 | `TestPageShowsAWholeCity`, and the rest | Stricter, rearranged, or gone with what they tested |
+
+## The fourth check
+
+It followed ladders, the tablet's spool, guides and revocations after a restore, again by someone who wrote none of it.
+
+### What it found
+
+| finding | cause | fix |
+| --- | --- | --- |
+| **A 5% cut ended in a shortfall** of 2 early copies in 899 (promise 5), with room on every disk. Seed 201, at eaf53d7 | A purge had stalled a repair twice, so 16 sound access points were given up as stuck. They then filled a whole release, but repair asks nothing of such ones for 4 minutes. Only the other four got copies. In the fault simulation, early chunks then take 131 s for 28 s | Open. Ending the penalty once a share has been filled gives 30 s there |
+| **A restarted tablet played another title** at a view's URL (promise 1), once in about 198,000 chunks | Another view's file had been copied over that view's. It was whole, and its hash did not cover its name | 834fc62 |
+| A test of the tablet had failed since cb94f65 | A start must now fit twice over, and the test's link was too slow for that | 3e08075: 0.32 Mbps for 0.2, and the same assertion |
+
+Seen and left:
+- **With ample cellular, a ladder loses more than its largest rung alone**: 0.150 against 0.102 on the simulator tests' street, though it has no stall against 2.4%.
+  Before 8a369b6 it was 0.107 against 0.106.
+- An access point that was enrolled after the backup does not hand its revocations to the restored origin. If it is their only witness, it alone refuses those credentials.
+
+### What was run
+
+By hand, as a client, with one origin node:
+- Four runs of 150 s played a ladder's mixed variant through republishes, kills and pauses, with 143 restarts of the tablet. Its spool was flipped, cut short,
+  partly deleted, overwritten or rolled back. The run with the fix had no wrong chunk in 124,306.
+- Ladders with their own init sections, and with their own keys, crossed a republish and several kills. Each decoded frame was one of the first version's.
+- Revocations from three eras came together, whichever witness returned first, and outlasted restarts. Credentials that were enrolled again kept working.
+- 2,500 asks for a guide with odd values got an answer or a 400. With the origin paused, the 503 took 1 s.
+
+At **eaf53d7**, on 4 cores: seeds 201 and 202, with 20 access points, 6 tablets and 120 s of faults. Seed 202 had no breach, and 201 only the one above. The upgrade from
+286abc0 had none, and the demo played. 10,000 fault schedules had no violation, and all settled.
+
+### The tests that changed since the third check
+
+| test | as strict? |
+| --- | --- |
+| `TestALadderTradesStallsForPicture` | **No.** Its margin over the peer was dropped, and restored. But its street was given less cellular, and the first street fails it, as above. That street is back, with the bounds on stall and on the peer |
+| `TestCellularThatFallsCostsPictureAndNoStall`, and the test of the fallback's timing | Yes, as documented: a tablet that is alone reads 60 s ahead, so it steps down later, and has no fallback to time |
+| the players' run with a restart | Looser, as documented: mpv is left out, since it skips chunks while the tablet is down |
+| an opening is excused while its tablet stops | Only while that tablet's own fault lasts. The 8 s and the version are still judged |
+| doctored relays on no real access point | Yes: it only keeps the doctored record from being excused |
+| `outrunLog` | Yes for a fleet, whose leader writes as often. A learner with no writer, which stands still, is no longer tested |
+| `TestPlayers` of the demo | Yes for bytes. Its tours now play the largest rung as published, and a new test plays the mixed one |
+| the saved revocations, the alerts, `TestUpgrade`, random tables, and the rest | Stricter, or only rearranged. The holder refuses format 3 for 2, which it now writes |
