@@ -1,0 +1,108 @@
+# The city against its peers, before the simulator paid for everything
+
+These are the figures of the release at 286abc0: an ideal radio, no packet headers, free control bytes, and no `greedy` peer.
+They are kept for the ranking of the weaker peers, and for the cities away from home.
+
+## Evening peak
+
+    roadside compare evening
+
+Ours and the best peer are at commit 890fdd8. An independent referee checked our transfer log against the contacts, link rates and disks, and worked out the
+same figures. The `top-` and `player` rows are at 0451a10. The other peers are at ea94ab0, before the scheduler kept room for openings, which makes a peer slightly later.
+
+| placement | tablet | late | placement miss | stall | origin load | start, p99 | stall of the worst 1% of views | stall in the worst district |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| **scatter** | **full** | **2.43%** | 32.99% | 0.044% | 0.428 | 2.7 s | 13 s | 0.5% |
+| random | full | 8.52% | 40.4% | 4.9% | 0.522 | 29 s | 599 s | 26% |
+| lru | full | 8.94% | 38.9% | 5.9% | 0.518 | 31 s | 624 s | 30% |
+| sprinkler | full | 17.5% | 51.7% | 12.8% | 0.572 | 38 s | 924 s | 47% |
+| femto | full | 51.2% | 83.4% | 29.5% | 0.638 | 47 s | 1,182 s | 52% |
+| random (**best peer**) | lookahead | 23.8% | 41.2% | 6.7% | 0.415 | 12 s | 558 s | 22% |
+| lru | lookahead | 26.6% | 44.5% | 8.2% | 0.442 | 28 s | 586 s | 25% |
+| sprinkler | lookahead | 36.1% | 52.2% | 12.5% | 0.460 | 33 s | 770 s | 35% |
+| top-chunks | lookahead | 68.5% | 78.5% | 30.9% | 0.558 | 19 s | 1,144 s | 54% |
+| femto | lookahead | 73.3% | 85.6% | 25.3% | 0.559 | 45 s | 997 s | 46% |
+| top-titles | lookahead | 74.4% | 83.7% | 34.9% | 0.580 | 20 s | 1,191 s | 59% |
+| random | player | 82.6% | 94.0% | 35.0% | 0.580 | 20 s | 1,099 s | 59% |
+
+Our late share is 0.10 of the best peer's, and 0.29 of the best peer placement's with our tablet. `femto` counts a journey as covered by
+one whole copy, as its authors' static model does, and one contact can't carry a title. With unlimited airtime it misses about as much as `random`.
+The other pairs were not run at this size. On the 1,000-point city below, with our tablet, `top-chunks` is 50% late and `top-titles` 60%.
+
+| our late chunks by cause | points |
+| --- | --- |
+| no copy within reach, and no backhaul | 1.78 |
+| a view's first three chunks | 0.32 |
+| no coverage | 0.16 |
+| no airtime | 0.12 |
+| never played | 0.04 |
+| wrong route guess | 0.02 |
+
+| our late share by | |
+| --- | --- |
+| route | known 2.32%, unknown 2.55% |
+| start | from the beginning 2.05%, resumed 4.50% |
+| popularity | top 1% of titles 0.57%, to 5% 0.94%, to 20% 2.28%, to 50% 4.36%, the rest 5.88% |
+| minute | 2.20% to 2.82% |
+
+## Rush
+
+    roadside compare rush --placements random,lru,everything
+    roadside floor rush
+
+9,000 vehicles share one corridor. All rows are at commit 890fdd8, but for `lru` at ea94ab0.
+
+| placement | tablet | late | placement miss | stall | origin load | stall of the worst 1% of views |
+| --- | --- | --- | --- | --- | --- | --- |
+| **scatter** | **full** | **13.2%** | 40.5% | 8.8% | 0.413 | 1,155 s |
+| random | full | 18.3% | 46.5% | 11.9% | 0.502 | 1,219 s |
+| random (**best peer**) | lookahead | 30.1% | 46.6% | 13.3% | 0.396 | 1,228 s |
+| lru | lookahead | 32.8% | 49.7% | 13.8% | 0.421 | 1,187 s |
+| unlimited disks | full | 12.4% | 12.4% | 6.7% | 0.019 | 940 s |
+
+Our late share is 0.44 of the best peer's. Our stall share is 0.66 of its, which **misses** the aim of a half. So would unlimited disks, just,
+since the corridor's radios and cellular are full ([why](rush.md)). Of the 13.2 points, 7.7 were
+never played because the view ended in a stall, 2.9 had no airtime, 2.1 had no copy and no backhaul, and 0.4 were at a view's start.
+
+The floor that the radios set is 2.47% late, so we are 10.8 points above it. It lets a
+tablet load a whole view before the corridor, from unlimited disks, knowing its route and when its passenger will leave.
+
+## Away from home
+
+    roadside city DIR --aps 1000 --titles 8000 --seed 11 --warmup 1200 --scored 900 CHANGE
+    roadside compare DIR --placements random,lru,femto --tablets lookahead
+
+At commit 0451a10. Each cell is ours, then the best peer's, which is `random` but for São Paulo's `lru`. The peers were not run with our tablet here.
+
+| change | late | ratio | placement miss | stall | origin load |
+| --- | --- | --- | --- | --- | --- |
+| none | 4.9%, 32.4% | 0.15 | 39%, 46% | 0%, 6.0% | 0.55, 0.48 |
+| `--forecast-error 1.5` | 6.2%, 35.2% | 0.18 | 42%, 49% | 0%, 7.1% | 0.57, 0.49 |
+| `--popularity-shift 0.3` | 6.2%, 34.9% | 0.18 | 42%, 49% | 0%, 7.8% | 0.56, 0.48 |
+| `--resume 0` | 2.7%, 28.3% | 0.09 | 35%, 43% | 0%, 4.5% | 0.51, 0.44 |
+| `--resume 0.5` | 8.7%, 37.3% | 0.23 | 45%, 51% | 0.03%, 9.2% | 0.59, 0.51 |
+| `--traffic-shift 0.5` | 4.1%, 30.9% | 0.13 | 40%, 46% | 0%, 3.7% | 0.56, 0.49 |
+| `--known-routes 0` | 6.9%, 32.4% | 0.21 | 40%, 46% | 0%, 6.0% | 0.54, 0.48 |
+| `--gaps 0.25` | 24.4%, 45.7% | **0.53** | 49%, 55% | 12.4%, 21.3% | 0.51, 0.43 |
+| `--cellular-mbps 0` | 16.0%, 37.0% | 0.43 | 40%, 47% | 9.0%, 23.2% | 0.48, 0.37 |
+| `--radio-link-mbps 30 --radio-ap-mbps 75 --join 3` | 17.6%, 42.8% | 0.41 | 54%, 55% | 3.5%, 10.7% | 0.63, 0.51 |
+| `--kind rush --unseen-jam` | 11.2%, 35.3% | 0.32 | 43%, 48% | 2.6%, 13.4% | 0.55, 0.46 |
+| Porto Alegre | 0.6%, 14.3% | 0.04 | 20%, 28% | 0%, 2.2% | 0.29, 0.31 |
+| São Paulo | 12.9%, 30.5% | 0.42 | 31%, 36% | 9.0%, 13.7% | 0.28, 0.25 |
+
+The two real cities are [imported](../docs/import.md) from their maps and bus timetables, with made-up cars and viewing: `--sites 4500 --vehicles 20000`
+and `--sites 3500 --vehicles 15000`. They ran against `random` and `lru`. In all rows but one, we pull 13 to 31% more from the origin than the peer.
+
+## The simulator's speed
+
+On an otherwise idle 32-core x86-64 machine (AMD EPYC), one run each, reading and planning included.
+
+| `roadside sim` on | commit | seconds | CPU seconds | peak memory |
+| --- | --- | --- | --- | --- |
+| `evening`, one hour | 0451a10 | 100 | 2,205 | 6.6 GB |
+| the same, which came out 3.08% late | v0.1.0 | 119 | 2,829 | 7.7 GB |
+| `roadside city --aps 12000 --warmup 100 --scored 100` | 0451a10 | 23, of which 14 to plan | 353 | 4.2 GB |
+| the same with `--aps 48000`, and 4.9 times the contacts | 0451a10 | 126, of which 75 to plan | 1,897 | 19.9 GB |
+
+The last two are cold starts, and show time only. Service at 48,000 access points is not shown to hold: that run was twice as late as the smaller
+one, probably because the generated city keeps the origin at 300 Gbps.
