@@ -80,6 +80,7 @@ func (q *queue) reset(wants []want, s *setting) {
 		q.flying[id] = flight{want: f.want, began: f.began}
 	}
 	sortWants(wants, s)
+	unfinished := slices.ContainsFunc(q.streams, func(s *stream) bool { return len(s.wants) > 0 })
 	q.streams = nil
 	byLane, total := map[[2]int32]*stream{}, int64(0)
 	for _, w := range slices.Backward(wants) {
@@ -100,7 +101,7 @@ func (q *queue) reset(wants []want, s *setting) {
 			total += w.bytes
 		}
 	}
-	q.ration = NewRation(total)
+	q.ration.Renew(total, unfinished, s.urgent)
 }
 
 // next gives the first chunk that a peer may have, or that no peer will. Once peers keep refusing,

@@ -7,7 +7,7 @@ const (
 	// than wait for its peers. It keeps a whole city's release under a fifth from the origin.
 	originAllowance = 0.19
 	// advance is the part of the allowance that is lent at the start, when no peer has anything. The
-	// rest is earned by filling. It is lent anew for each placement, so more would add up over a chain.
+	// rest is earned by filling.
 	advance = 0.1
 	// PatienceSeconds is how long it waits for peers beyond that, if a placement needs the bytes.
 	PatienceSeconds = 10
@@ -22,16 +22,28 @@ const (
 // Ration decides when an access point may ask its peers for a fill, and when the origin. A Holder has
 // one, and so has the simulator's stand-in for a holder.
 type Ration struct {
-	// allowance is the bytes that may yet come from the origin without waiting.
-	allowance int64
+	// allowance is the bytes that may yet come from the origin without waiting, and lent the advance so far.
+	allowance, lent int64
 	// misses counts the peers' refusals since any gave a chunk, the first of them at missingSince.
 	misses                   int
 	missingSince, pauseUntil float64
 }
 
-// NewRation gives the ration for a placement that requires so many more bytes.
-func NewRation(required int64) Ration {
-	return Ration{allowance: int64(advance * originAllowance * float64(required))}
+// Renew begins a placement that requires so many more bytes. While earlier filling is unfinished, the advance
+// is not lent again: under steady failures a link is planned anew dozens of times, and that would add up.
+// An urgent placement has its own advance all the same.
+func (r *Ration) Renew(required int64, unfinished, urgent bool) {
+	loan := int64(advance * originAllowance * float64(required))
+	next := Ration{allowance: loan, lent: loan}
+	if unfinished {
+		carried := max(r.allowance, -r.lent) + max(loan-r.lent, 0)
+		next.lent = max(loan, r.lent)
+		next.allowance = min(carried, next.lent)
+	}
+	if urgent {
+		next.allowance = max(next.allowance, loan)
+	}
+	*r = next
 }
 
 // PeersOpen reports whether peers may be asked now.

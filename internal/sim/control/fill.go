@@ -60,9 +60,9 @@ type filling struct {
 
 	// missing is the required bytes that have not arrived, and holes what whole lacks of active.
 	missing, holes int64
-	// incoming has arrived for the parcels, and filled in all.
-	incoming, filled int64
-	ration           holder.Ration
+	// Of all parcelBytes, incoming has arrived. filled counts all that ever has.
+	parcelBytes, incoming, filled int64
+	ration                        holder.Ration
 }
 
 func (f *filling) parcel(key laneKey) *parcel {
@@ -73,9 +73,12 @@ func (f *filling) parcel(key laneKey) *parcel {
 }
 
 func (a *accessPoint) setParcels(parcels []parcel) {
+	unfinished := a.incoming < a.parcelBytes
 	a.parcels = parcels
 	a.missing, a.incoming = 0, 0
+	a.parcelBytes = 0
 	for i := range parcels {
+		a.parcelBytes += parcels[i].size
 		a.missing += max(parcels[i].required-parcels[i].got, 0)
 		a.incoming += parcels[i].got
 	}
@@ -85,7 +88,7 @@ func (a *accessPoint) setParcels(parcels []parcel) {
 		evicted := max(min(a.used+a.incoming+a.missing-a.capacity, pc.got-pc.required), 0)
 		pc.got, a.incoming = pc.got-evicted, a.incoming-evicted
 	}
-	a.ration = holder.NewRation(a.missing)
+	a.ration.Renew(a.missing, unfinished, a.urgent && a.pending != nil)
 	a.reopen()
 }
 
