@@ -171,6 +171,7 @@ func (h *Holder) Report(idle int64) Report {
 		Filled: h.filled, Capacity: h.Capacity, Idle: idle, Verified: h.verified, ShareVersion: placement.ShareVersion,
 		TableVersion: placement.TableVersion,
 		Behind:       h.ledger.missing[ahead] > 0,
+		AheadMissing: h.ledger.missing[ahead],
 	}
 }
 

@@ -100,6 +100,8 @@ type Report struct {
 	ShareVersion uint8 `cbor:"20,keyasint,omitzero"`
 	// Behind says that it lacks a part of Ahead.
 	Behind bool `cbor:"21,keyasint,omitzero"`
+	// AheadMissing is the bytes of Ahead that are not yet verified. An earlier release sends only Behind.
+	AheadMissing int64 `cbor:"30,keyasint,omitzero"`
 	// TableVersion is the newest track table format that it reads. Zero means the first.
 	TableVersion uint8 `cbor:"22,keyasint,omitzero"`
 }

@@ -5,6 +5,7 @@ import (
 	"slices"
 
 	"velmora.example/roadside.git/internal/chunk"
+	"velmora.example/roadside.git/internal/parallel"
 )
 
 // Diff measures the bytes between shares on two tables without listing their chunks, so it serves
@@ -58,9 +59,7 @@ func NewDiff(from, to *Table, tracks func(chunk.TrackID) *chunk.Track) *Diff {
 			last[lane][level] = int32(len(d.lanes[lane]))
 		})
 	}
-	for lane, moves := range d.lanes {
-		d.lanes[lane] = merged(moves)
-	}
+	parallel.For(len(d.lanes), func(lane int) { d.lanes[lane] = merged(d.lanes[lane]) })
 	return d
 }
 

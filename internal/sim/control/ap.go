@@ -49,6 +49,8 @@ type accessPoint struct {
 	offers  []offer
 
 	filling
+	// compared has its latest comparisons, the newest first.
+	compared []comparison
 
 	// viewerRate is the recent mean, as of viewersAt, and viewerBytes the sum.
 	viewerRate, viewersAt float64
@@ -151,6 +153,9 @@ func (a *accessPoint) report() holder.Report {
 		r.PendingMissing = a.unverified()
 	}
 	r.Behind = slices.ContainsFunc(a.parcels, parcel.behind)
+	if a.ahead != nil {
+		r.AheadMissing = max(a.parcelBytes-a.incoming, 0)
+	}
 	return r
 }
 

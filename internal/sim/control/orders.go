@@ -138,15 +138,16 @@ func (a *accessPoint) gained(share *placement.Share) *placement.Share {
 func (a *accessPoint) review(s *rollout.Snapshot) {
 	byKey := map[laneKey]*parcel{}
 	add := func(share *placement.Share, from *rollout.Layout, required bool) {
-		a.plane.diffs.byLane(a.whole, share, func(lane int32, bytes int64) {
-			key := a.keyOf(share, lane)
+		for _, lack := range a.lacks(share) {
+			key := a.keyOf(share, lack.lane)
 			if byKey[key] == nil {
-				byKey[key] = &parcel{key: key, feeds: from.Feeds(a.index, share, lane)}
+				byKey[key] = &parcel{key: key, feeds: from.Feeds(a.index, share, lack.lane)}
 			}
-			if byKey[key].size = max(byKey[key].size, bytes); required {
-				byKey[key].required = bytes
+			byKey[key].size = max(byKey[key].size, lack.bytes)
+			if required {
+				byKey[key].required = lack.bytes
 			}
-		})
+		}
 	}
 	if a.holes = a.plane.diffs.bytes(a.whole, a.active); a.pending != nil {
 		add(a.pending, s.Pending, true)
@@ -168,6 +169,38 @@ func (a *accessPoint) review(s *rollout.Snapshot) {
 		a.used = a.plane.diffs.bytes(nil, a.whole)
 	}
 	a.setParcels(parcels)
+}
+
+// laneBytes is so many bytes of one lane.
+type laneBytes struct {
+	lane  int32
+	bytes int64
+}
+
+// comparison is what one share has beyond another.
+type comparison struct {
+	have, want placement.Digest
+	lanes      []laneBytes
+}
+
+// keptComparisons is enough for a link, the chain's end and a round of repair, which take turns all night.
+const keptComparisons = 3
+
+// lacks gives the bytes of a share that are not in whole.
+func (a *accessPoint) lacks(share *placement.Share) []laneBytes {
+	c := comparison{have: a.whole.Digest(), want: share.Digest()}
+	if c.have == c.want {
+		return nil
+	}
+	known := slices.IndexFunc(a.compared, func(old comparison) bool { return old.have == c.have && old.want == c.want })
+	if known >= 0 {
+		c = a.compared[known]
+		a.compared = slices.Delete(a.compared, known, known+1)
+	} else {
+		a.plane.diffs.byLane(a.whole, share, func(lane int32, bytes int64) { c.lanes = append(c.lanes, laneBytes{lane, bytes}) })
+	}
+	a.compared = slices.Insert(a.compared[:min(len(a.compared), keptComparisons-1)], 0, c)
+	return c.lanes
 }
 
 // diffs measures shares against each other. It is safe for concurrent use.
