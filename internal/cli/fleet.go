@@ -24,6 +24,7 @@ func (f *fleetFlags) add(cmd *cobra.Command) {
 	cmd.Flags().Float64Var(&f.Reserve, "reserve", plan.DefaultReserve, "share of each access point's disk that plans leave free")
 	cmd.Flags().DurationVar(&f.Grace, "grace", 15*time.Minute, "how long the bulk of a repair waits for power to return")
 	cmd.Flags().DurationVar(&f.Replan, "replan-every", 24*time.Hour, "time between plans from measured traffic")
+	cmd.Flags().DurationVar(&f.Deadline, "release-deadline", 6*time.Hour, "time in which a release or other plan is rolled out; later idle hours do what does not fit")
 }
 
 func (f *fleetFlags) mount(sink history.Sink) (origin.Mount, error) {
@@ -32,6 +33,10 @@ func (f *fleetFlags) mount(sink history.Sink) (origin.Mount, error) {
 	}
 	if f.Grace <= 0 || f.Replan <= 0 {
 		return nil, errors.New("--grace and --replan-every must be above 0")
+	}
+	err := fleetapi.CheckDeadline(f.Deadline.Seconds())
+	if err != nil {
+		return nil, fmt.Errorf("--release-deadline: %w", err)
 	}
 	f.History = sink
 	return f.Mount, nil

@@ -4,6 +4,7 @@ import (
 	"context"
 	"fmt"
 	"io"
+	"time"
 
 	"github.com/spf13/cobra"
 
@@ -11,6 +12,19 @@ import (
 )
 
 const singleSwitchUsage = "roll out as one placement, or refuse if the disks have no room for that"
+
+// deadlineFlag adds --deadline, which sets seconds if it is given.
+func deadlineFlag(cmd *cobra.Command, seconds *float64) {
+	usage := "`time` in which to roll out, such as 4h; later idle hours do what does not fit (default: the origin's --release-deadline)"
+	cmd.Flags().Func("deadline", usage, func(text string) error {
+		deadline, err := time.ParseDuration(text)
+		if err != nil {
+			return err
+		}
+		*seconds = deadline.Seconds()
+		return fleetapi.CheckDeadline(*seconds)
+	})
+}
 
 func replanCommand() *cobra.Command {
 	var replan fleetapi.Replan
@@ -22,6 +36,7 @@ every live title, also those that a hold keeps back. Follow it with roadside sta
 		Args: cobra.NoArgs,
 	}
 	cmd.Flags().BoolVar(&replan.SingleSwitch, "single-switch", false, singleSwitchUsage)
+	deadlineFlag(cmd, &replan.DeadlineSeconds)
 	return withPreview(cmd, &replan.DryRun, func(ctx context.Context, client *fleetapi.Client, _ []string) (fleetapi.Preview, error) {
 		return client.Replan(ctx, replan)
 	})
@@ -64,6 +79,9 @@ func printPreview(out io.Writer, p fleetapi.Preview) error {
 	}
 	_, err := fmt.Fprintf(out, "expected placement miss: %.1f%% now, %.1f%% after\nto fill: %s, in about %s\n",
 		100*p.MissBefore, 100*p.MissAfter, byteSize(p.Bytes), timeSpan(p.Seconds))
+	if p.DeferredBytes > 0 {
+		fmt.Fprintf(out, "left to later idle hours, to end within %s: about %s\n", timeSpan(p.DeadlineSeconds), byteSize(p.DeferredBytes))
+	}
 	if len(p.Links) > 1 {
 		fmt.Fprintf(out, "as a chain of about %d placements, each complete by itself:\n", len(p.Links))
 		for i, link := range p.Links {
@@ -81,13 +99,15 @@ func releaseCommand() *cobra.Command {
 once, run release hold, publish and withdraw, and then run release start. Titles play from the
 origin meanwhile, and repair goes on.`,
 	}
-	var singleSwitch bool
+	var request fleetapi.Hold
 	hold := &cobra.Command{Use: "hold", Short: "Stop planning for changes to the catalogue", Args: cobra.NoArgs}
 	start := &cobra.Command{Use: "start", Short: "End the hold, and roll out all that it held back", Args: cobra.NoArgs}
-	start.Flags().BoolVar(&singleSwitch, "single-switch", false, singleSwitchUsage)
+	start.Flags().BoolVar(&request.SingleSwitch, "single-switch", false, singleSwitchUsage)
+	deadlineFlag(start, &request.DeadlineSeconds)
 	for _, sub := range []*cobra.Command{hold, start} {
 		cmd.AddCommand(withFleet(sub, func(ctx context.Context, client *fleetapi.Client, _ io.Writer, _ []string) error {
-			return client.Hold(ctx, fleetapi.Hold{Held: sub == hold, SingleSwitch: singleSwitch})
+			request.Held = sub == hold
+			return client.Hold(ctx, request)
 		}))
 	}
 	return cmd

@@ -9,11 +9,13 @@ import (
 	"log/slog"
 	"os"
 	"slices"
+	"time"
 
 	"github.com/spf13/cobra"
 
 	"velmora.example/roadside.git/internal/durable"
 	"velmora.example/roadside.git/internal/fetch"
+	"velmora.example/roadside.git/internal/fleetapi"
 	"velmora.example/roadside.git/internal/history"
 	"velmora.example/roadside.git/internal/placement"
 	"velmora.example/roadside.git/internal/plan"
@@ -31,6 +33,7 @@ type simRun struct {
 	method, tablet                             string
 	logPath, outagesOf, historyPath, from, out string
 	plane                                      control.Options
+	deadline                                   time.Duration
 	radioGuess                                 float64
 	asJSON, fairAirtime, stop                  bool
 }
@@ -59,6 +62,8 @@ func simCommand() *cobra.Command {
 	f.Float64Var(&r.plane.Reserve, "reserve", plan.DefaultReserve, "share of each disk that plans leave free")
 	f.BoolVar(&r.plane.SingleSwitch, "single-switch", false, "roll the release out as one placement; needs a --reserve of about 0.25")
 	f.Float64Var(&r.plane.GraceSeconds, "grace", rollout.DefaultGraceSeconds, "seconds for which the bulk of a repair waits for power to return")
+	f.DurationVar(&r.deadline, "deadline", rollout.DefaultDeadlineSeconds*time.Second, "time in which the release is to be rolled out")
+	f.BoolVar(&r.plane.SkipRest, "skip-rest", false, "leave undone what the release's deadline puts off to later idle hours")
 	f.StringVar(&r.historyPath, "history", "", "write the control plane's history to this file, for roadside check")
 	f.StringVar(&r.from, "from", "", "start from the placement in this `file`, which plan --out or sim --out wrote")
 	f.StringVar(&r.out, "out", "", "write the placement that is active at the end to this `file`")
@@ -70,9 +75,10 @@ func simCommand() *cobra.Command {
 
 func (r *simRun) simulate(ctx context.Context, w io.Writer, dir string) error {
 	opt := sim.Options{Tablet: fetch.Policy(r.tablet), Control: r.plane, Progress: func(now float64) { slog.Debug("simulating", "at_s", now) }}
-	if err := errors.Join(sim.CheckNames(r.method, opt.Tablet), checkReserve(r.plane.Reserve)); err != nil {
+	if err := errors.Join(sim.CheckNames(r.method, opt.Tablet), checkReserve(r.plane.Reserve), fleetapi.CheckDeadline(r.deadline.Seconds())); err != nil {
 		return err
 	}
+	opt.Control.DeadlineSeconds = r.deadline.Seconds()
 	if slices.ContainsFunc(r.plane.RungUse, func(use float64) bool { return !(use >= 0 && use <= 1) }) {
 		return errors.New("--rung-use must be shares from 0 to 1")
 	}

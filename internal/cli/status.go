@@ -90,6 +90,9 @@ func printStatus(out io.Writer, s *fullStatus) error {
 	if r := s.Rollout; r != nil {
 		printRollout(w, s.Pending, r)
 	}
+	if s.DeferredBytes > 0 {
+		fmt.Fprintf(w, "deferred\tabout %s, to keep a deadline; it is filled while viewers leave the backhaul idle\n", byteSize(s.DeferredBytes))
+	}
 	if r := s.Repair; r != nil {
 		fmt.Fprintf(w, "repair\t%s: %d access points lost with %s, %s of grace left, %s short\n",
 			r.Stage, r.LostAPs, byteSize(r.LostBytes), timeSpan(r.GraceSecondsLeft), byteSize(r.ShortfallBytes))
@@ -106,6 +109,9 @@ func printStatus(out io.Writer, s *fullStatus) error {
 func printRollout(w io.Writer, p *fleetapi.Placement, r *fleetapi.Rollout) {
 	fmt.Fprintf(w, "pending\t%s (%s), link %d of %d: %s of %s left, about %s to the end\n",
 		p.Number, p.Reason, r.Link, r.Links, byteSize(r.BytesLeft), byteSize(r.Bytes), timeSpan(r.SecondsLeft))
+	if !r.Deadline.IsZero() {
+		fmt.Fprintf(w, "\tto end by %s\n", r.Deadline.Local().Format(time.DateTime))
+	}
 	for _, s := range r.WaitingFor[:min(len(r.WaitingFor), shownStragglers)] {
 		fmt.Fprintf(w, "\twaiting for %s (%s): %s\n", s.Name, s.Reason, byteSize(s.BytesLeft))
 	}

@@ -27,6 +27,8 @@ type accessPoint struct {
 	slow float64
 	// unrated reports no rate, as an earlier release does, and unaware the usual one, whatever slow is.
 	unrated, unaware bool
+	// busy says that it is slow because viewers take the rest of its backhaul.
+	busy bool
 	// refusesChunks fails only the writes of chunks. quota, if set, is less than its registered disk.
 	refusesChunks bool
 	quota         int64
@@ -87,6 +89,9 @@ func (a *accessPoint) report() {
 	}
 	if !a.unrated {
 		report.Rate = report.Idle
+	}
+	if a.busy {
+		report.Rate = backhaul
 	}
 	a.send(&a.host, &origin.host, func() { origin.report(a, report) })
 }

@@ -72,7 +72,7 @@ func (n *node) learn(r *registry) {
 	if r.term >= n.term && (r.leader != n || r.term == n.resigned) {
 		n.leader, n.term = nil, r.term
 	} else if r.term >= n.term && r.revision == n.revision && (n.leader == nil || r.term > n.term) {
-		cfg := rollout.Config{Era: r.era, Sign: sign, GraceSeconds: cmp.Or(n.grace, graceSeconds), History: n.record}
+		cfg := rollout.Config{Era: r.era, Sign: sign, GraceSeconds: cmp.Or(n.grace, graceSeconds), DeadlineSeconds: n.deadline, History: n.record}
 		n.leader, n.term, n.leaderRevision = rollout.NewLeader(cfg, n.clock(&n.host), n.desk.Snapshot()), r.term, r.revision
 		n.note("new leader", n.name)
 	}

@@ -136,8 +136,13 @@ func (w *world) judge() (err error) {
 }
 
 func runSchedule(seed uint64, trace func(string, ...any)) (*world, error) {
+	return runScheduleWithin(0, seed, trace)
+}
+
+// runScheduleWithin gives plans so many seconds, or the default for zero.
+func runScheduleWithin(deadline float64, seed uint64, trace func(string, ...any)) (*world, error) {
 	w := newWorld(seed, 1+2*int(seed%3), 3+int(seed%10))
-	w.trace = trace
+	w.trace, w.deadline = trace, deadline
 	w.runUntil(w.between(0, 60))
 	w.storm()
 	w.runUntil(w.now + longestOutage)

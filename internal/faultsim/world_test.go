@@ -21,8 +21,8 @@ type world struct {
 	// blocked has the one-way cuts between hosts.
 	blocked map[[2]*host]bool
 
-	// grace, if set, is the grace period of the leaders that are elected from now on.
-	grace float64
+	// grace and deadline, if set, are the settings of the leaders that are elected from now on.
+	grace, deadline float64
 
 	registry registry
 	nodes    []*node

@@ -17,6 +17,7 @@ import (
 	"velmora.example/roadside.git/internal/fleetapi"
 	"velmora.example/roadside.git/internal/flow"
 	"velmora.example/roadside.git/internal/plan"
+	"velmora.example/roadside.git/internal/rollout"
 	"velmora.example/roadside.git/internal/title"
 	"velmora.example/roadside.git/internal/trust"
 	"velmora.example/roadside.git/internal/wire"
@@ -28,6 +29,7 @@ func TestCluster(t *testing.T) {
 	for name, run := range map[string]func(*testing.T){
 		"publishing leads to a placement":       publishing,
 		"a held release and its rollback":       releasing,
+		"a release with a deadline":             keepingADeadline,
 		"a new leader resumes a rollout":        failover,
 		"a leader that is cut off":              isolation,
 		"a rollout outlives a straggler":        straggler,
@@ -114,6 +116,8 @@ func releasing(t *testing.T) {
 	require.Positive(t, preview.Bytes)
 	require.Positive(t, preview.Seconds)
 	require.Greater(t, len(preview.Links), 1)
+	require.InDelta(t, rollout.DefaultDeadlineSeconds, preview.DeadlineSeconds, 1)
+	require.Zero(t, preview.DeferredBytes)
 
 	err = r.client.Hold(ctx, fleetapi.Hold{SingleSwitch: true})
 	require.ErrorContains(t, err, plan.ErrNoRoom.Error())
@@ -141,6 +145,30 @@ func releasing(t *testing.T) {
 	require.Equal(t, "rollback", back.Active.Reason)
 	require.True(t, r.download(after.Active).Number.Less(r.requireServed(back).Number))
 	require.Equal(t, usual, r.copiesOf("film 3"))
+}
+
+func keepingADeadline(t *testing.T) {
+	r, ctx := newTown(t, 1, fleet.Config{Deadline: 3 * time.Hour}), t.Context()
+	r.settle()
+	r.hold(true)
+	r.starve(true)
+	r.publish("late", 99)
+	preview, err := r.client.Replan(ctx, fleetapi.Replan{DryRun: true})
+	require.NoError(t, err)
+	require.InDelta(t, 3*3600, preview.DeadlineSeconds, 1)
+	for _, seconds := range []float64{-1, 5, 1e12} {
+		err = r.client.Hold(ctx, fleetapi.Hold{DeadlineSeconds: seconds})
+		require.Equal(t, http.StatusBadRequest, wire.Status(err))
+	}
+	err = r.client.Hold(ctx, fleetapi.Hold{Held: true, DeadlineSeconds: 600})
+	require.Equal(t, http.StatusBadRequest, wire.Status(err))
+
+	require.NoError(t, r.client.Hold(ctx, fleetapi.Hold{DeadlineSeconds: 600}))
+	status := r.await(func(s *fleetapi.Status) bool { return s.Rollout != nil })
+	require.False(t, status.Held)
+	require.WithinDuration(t, time.Now().Add(10*time.Minute), status.Rollout.Deadline, time.Minute)
+	r.starve(false)
+	require.Zero(t, r.settle().Unplaced)
 }
 
 // stall begins a rollout that can't end until the access points are no longer starved.

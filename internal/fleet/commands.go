@@ -36,11 +36,13 @@ func (t *term) saveSettings(s settings) error {
 }
 
 func (t *term) hold(ctx context.Context, in fleetapi.Hold) (done, error) {
-	if in.Held && in.SingleSwitch {
-		return done{}, wire.Errorf(http.StatusBadRequest, "single_switch goes with the end of a hold, not its start")
+	c := rollout.Command{SingleSwitch: in.SingleSwitch, DeadlineSeconds: in.DeadlineSeconds}
+	commanded := c != rollout.Command{}
+	if in.Held && commanded {
+		return done{}, wire.Errorf(http.StatusBadRequest, "single_switch and deadline_seconds go with the end of a hold, not its start")
 	}
-	if in.SingleSwitch {
-		if _, err := t.carryOut(ctx, rollout.Command{SingleSwitch: true}); err != nil {
+	if commanded {
+		if _, err := t.carryOut(ctx, c); err != nil {
 			return done{}, err
 		}
 	} else if _, err := t.refreshCatalogue(ctx); err != nil {
@@ -54,7 +56,7 @@ func (t *term) hold(ctx context.Context, in fleetapi.Hold) (done, error) {
 }
 
 func (t *term) replan(ctx context.Context, in fleetapi.Replan) (fleetapi.Preview, error) {
-	return t.carryOut(ctx, rollout.Command{DryRun: in.DryRun, SingleSwitch: in.SingleSwitch})
+	return t.carryOut(ctx, rollout.Command{DryRun: in.DryRun, SingleSwitch: in.SingleSwitch, DeadlineSeconds: in.DeadlineSeconds})
 }
 
 func (t *term) rollback(ctx context.Context, in fleetapi.Rollback) (fleetapi.Preview, error) {
@@ -69,6 +71,10 @@ func (t *term) rollback(ctx context.Context, in fleetapi.Rollback) (fleetapi.Pre
 
 // carryOut returns once the command's placement is pending, or its dry run is over.
 func (t *term) carryOut(ctx context.Context, c rollout.Command) (fleetapi.Preview, error) {
+	err := fleetapi.CheckDeadline(c.DeadlineSeconds)
+	if err != nil && c.DeadlineSeconds != 0 {
+		return fleetapi.Preview{}, wire.Errorf(http.StatusBadRequest, "%v", err)
+	}
 	if c.DryRun {
 		t.previewing.Lock()
 		defer t.previewing.Unlock()
@@ -114,6 +120,7 @@ func (t *term) jobFor(ctx context.Context, c rollout.Command) (*rollout.Job, inp
 // previewOf knows the first link of a chain, and shares the rest evenly among the others.
 func previewOf(p rollout.Preview) fleetapi.Preview {
 	out := fleetapi.Preview{MissBefore: p.MissBefore, MissAfter: p.MissAfter, Bytes: p.Bytes, Seconds: p.Seconds, Links: []fleetapi.Link{}}
+	out.DeadlineSeconds, out.DeferredBytes = p.DeadlineSeconds, p.Deferred
 	for link := range p.Links {
 		if link == 0 {
 			out.Links = append(out.Links, fleetapi.Link{Bytes: p.FirstBytes, Seconds: p.FirstSeconds})

@@ -39,6 +39,8 @@ type Config struct {
 	// Grace is how long the bulk of a repair waits for power to return, and Replan the time between
 	// plans from measured traffic. Zero means package rollout's defaults.
 	Grace, Replan time.Duration
+	// Deadline is the time in which a release, or any other new plan, is rolled out. The default is 6 hours.
+	Deadline time.Duration
 	// Learn is the time between saves of the measured traffic, each with a new flow model. The
 	// default is an hour.
 	Learn time.Duration

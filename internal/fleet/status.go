@@ -1,6 +1,7 @@
 package fleet
 
 import (
+	"cmp"
 	"net/http"
 	"slices"
 	"strconv"
@@ -36,6 +37,9 @@ func (t *term) describe() fleetapi.Status {
 		Settled: doing.Settled, Planning: doing.Planning, Problem: doing.Problem,
 		Active: t.placementOf(state.Active, snapshot.Active), Pending: t.placementOf(state.Pending, snapshot.Pending),
 		Rollout: t.rolloutOf(doing.Rollout, state.Pending), Earlier: []fleetapi.Placement{},
+	}
+	if newest := cmp.Or(state.Pending, state.Active); newest != nil {
+		s.DeferredBytes = newest.Deferred
 	}
 	for i := range state.Earlier {
 		s.Earlier = append(s.Earlier, *t.placementOf(&state.Earlier[i], nil))
@@ -103,7 +107,7 @@ func (t *term) rolloutOf(r *rollout.Rollout, pending *rollout.Entry) *fleetapi.R
 	}
 	out := &fleetapi.Rollout{
 		Link: 1, Links: 1, Ready: r.Ready, Required: r.Required, Bytes: max(pending.Bytes, r.BytesLeft), BytesLeft: r.BytesLeft,
-		SecondsLeft: r.SecondsLeft, WaitingFor: []fleetapi.Straggler{}, GivenUp: givenUp(pending),
+		SecondsLeft: r.SecondsLeft, Deadline: timeOf(r.Deadline), WaitingFor: []fleetapi.Straggler{}, GivenUp: givenUp(pending),
 	}
 	if !pending.Reason.Repair() {
 		out.Link, out.Links = max(pending.Link, 1), max(pending.Links, 1)

@@ -87,7 +87,8 @@ func (n *node) lead(ctx context.Context, fence clientv3.Cmp) error {
 	}
 	t.leader = rollout.NewLeader(rollout.Config{
 		Era: n.host.Era, GraceSeconds: n.Grace.Seconds(), ReplanSeconds: n.Replan.Seconds(), History: n.History,
-		Sign: func(message []byte) []byte { return n.host.Authority.Sign(trust.DomainPlacement, message).Signature },
+		DeadlineSeconds: n.Deadline.Seconds(),
+		Sign:            func(message []byte) []byte { return n.host.Authority.Sign(trust.DomainPlacement, message).Signature },
 	}, now(), snapshot)
 	t.leader.SetFleet(len(t.roster.members), t.roster.retired())
 	catalogue, err := t.refreshCatalogue(ctx)

@@ -1,6 +1,10 @@
 package fleetapi
 
-import "velmora.example/roadside.git/internal/atlas"
+import (
+	"fmt"
+
+	"velmora.example/roadside.git/internal/atlas"
+)
 
 // Names lists access points by name.
 type Names struct {
@@ -40,12 +44,25 @@ type Hold struct {
 	// SingleSwitch, when a hold ends, rolls out all that it held back as one placement. If the disks
 	// have no room for that, the request is refused and the hold stays.
 	SingleSwitch bool `json:"single_switch"`
+	// DeadlineSeconds, when a hold ends, is as in Replan.
+	DeadlineSeconds float64 `json:"deadline_seconds,omitzero"`
+}
+
+// CheckDeadline refuses a time that no rollout could keep, or that is no deadline at all.
+func CheckDeadline(seconds float64) error {
+	const minute, month = 60, 30 * 24 * 3600
+	if seconds >= minute && seconds <= month {
+		return nil
+	}
+	return fmt.Errorf("a deadline is from 1 minute to 30 days, not %g s", seconds)
 }
 
 // Replan asks for a new plan from the traffic and views measured so far.
 type Replan struct {
 	DryRun       bool `json:"dry_run"`
 	SingleSwitch bool `json:"single_switch"`
+	// DeadlineSeconds is the time in which the plan is to be rolled out. Zero means the origin's --release-deadline.
+	DeadlineSeconds float64 `json:"deadline_seconds,omitzero"`
 }
 
 // Preview is what a new plan would gain and cost.
@@ -56,6 +73,10 @@ type Preview struct {
 	Bytes      int64   `json:"bytes"`
 	Seconds    float64 `json:"seconds"`
 	Links      []Link  `json:"links"`
+	// To end within DeadlineSeconds, the plan leaves about DeferredBytes more to later idle hours.
+	// The first placement and a rollback have no deadline.
+	DeadlineSeconds float64 `json:"deadline_seconds,omitzero"`
+	DeferredBytes   int64   `json:"deferred_bytes"`
 }
 
 // Link is one placement of a chain. Only the first has been planned: the rest share the remainder evenly.

@@ -18,6 +18,8 @@ type Status struct {
 	Settled bool `json:"settled"`
 	// Planning is true while the leader computes a placement.
 	Planning bool `json:"planning"`
+	// DeferredBytes estimates what the newest plan has left to later idle hours, to keep its deadline.
+	DeferredBytes int64 `json:"deferred_bytes"`
 	// Problem says why the leader cannot do what it should, if it cannot.
 	Problem string `json:"problem,omitempty"`
 
@@ -132,6 +134,8 @@ type Rollout struct {
 	BytesLeft int64 `json:"bytes_left"`
 	// SecondsLeft estimates the time to the end of the chain.
 	SecondsLeft float64 `json:"seconds_left"`
+	// Deadline is when the chain is to have ended. The first placement, a rollback and a repair by itself have none.
+	Deadline time.Time `json:"deadline,omitzero"`
 	// WaitingFor lists the access points with the most time left, at most 20.
 	WaitingFor []Straggler `json:"waiting_for"`
 	// GivenUp is what superseding has dropped so far. A later placement makes it good.

@@ -30,7 +30,7 @@ func Bound(in *Input) (float64, error) {
 		return 0, err
 	}
 	m := newModel(in)
-	table, err := m.table(nil)
+	table, err := m.table(nil, inertia{})
 	if err != nil {
 		return 0, err
 	}

@@ -36,11 +36,14 @@ func (m *model) plan(fleet Fleet, stay inertia) (*placement.Placement, error) {
 	if fleet.Active != nil {
 		inPlace = fleet.Active.Table
 	}
-	table, err := m.table(inPlace)
+	table, err := m.table(inPlace, stay)
 	if err != nil {
 		return nil, err
 	}
 	capacity, holders := m.in.Capacities(), make([][]holder, table.Lanes())
+	for ap, limit := range fleet.limits {
+		capacity[ap] = min(capacity[ap], limit)
+	}
 	for ap := range int32(len(capacity)) {
 		if fleet.down(int(ap)) {
 			capacity[ap] = 0

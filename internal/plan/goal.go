@@ -30,6 +30,9 @@ type option struct {
 	miss float64
 	// moved is the bytes that it needs, over those that are placed now.
 	moved float64
+	// Its bytes take about so many seconds to roll out. For want of time, it leaves out the deferred ones.
+	bytes, deferred int64
+	seconds         float64
 }
 
 // beats reports whether an option's gain over another pays for its further bytes.
@@ -49,38 +52,69 @@ func (s *start) goal(now option, change Change) (option, error) {
 		p.Extra = back.Extra
 		return option{Placement: p, miss: s.missShare(p)}, nil
 	}
-	quick, err := s.option(firm, change.SingleSwitch)
+	quick, err := s.option(change.inertia(), change.SingleSwitch)
 	if err != nil {
 		return now, err
 	}
+	outdated := s.outdated(quick.Placement)
+	best := now
+	if outdated || quick.beats(now) {
+		best = quick
+	}
+	if !change.inTime(best) {
+		best, err = s.affordable(quick, change)
+		if !outdated && best.miss >= now.miss {
+			return now, err
+		}
+		return best, err
+	}
 	// A few new titles or disks get the quickest change, and so does a single switch, which is short
 	// of room. The next re-plan can polish it.
-	outdated := s.outdated(quick.Placement)
-	if outdated && (quick.moved < largeChange || change.SingleSwitch) {
-		return quick, nil
+	if change.Rest || outdated && (quick.moved < largeChange || change.SingleSwitch) {
+		return best, nil
 	}
 	thorough, err := s.option(loose, change.SingleSwitch)
 	if err != nil {
 		return now, err
 	}
 	if outdated {
-		return s.quickest(quick, thorough)
+		return s.quickest(quick, thorough, change)
 	}
-	best := now
-	for _, next := range []option{quick, thorough} {
-		if next.beats(best) {
-			best = next
+	return s.polished(best, thorough, change)
+}
+
+// inertia gives that of the quickest plan.
+func (c Change) inertia() inertia {
+	stay := firm
+	stay.catchUp = c.Rest
+	return stay
+}
+
+// polished gives the plan with the least inertia that is in time, if it beats the best so far.
+func (s *start) polished(best, thorough option, change Change) (_ option, err error) {
+	next := thorough
+	for _, stay := range slices.Backward(between) {
+		if change.inTime(next) || !next.beats(best) {
+			break
 		}
+		next, err = s.option(stay, change.SingleSwitch)
+		if err != nil {
+			return best, err
+		}
+	}
+	if change.inTime(next) && next.beats(best) {
+		return next, nil
 	}
 	return best, nil
 }
 
 // quickest gives the plan with the most inertia that misses at most mostRegret more than the
-// thorough one. If that would move too much, it gives the quick one, which has the most.
-func (s *start) quickest(quick, thorough option) (_ option, err error) {
+// thorough one. If that would move too much or take too long, it gives the quick one, which has the most.
+func (s *start) quickest(quick, thorough option, change Change) (_ option, err error) {
+	tooSlow := func(o option) bool { return o.moved > mostSlower*quick.moved || !change.inTime(o) }
 	next := quick
 	for _, stay := range between {
-		if next.miss <= thorough.miss+mostRegret || next.moved > mostSlower*quick.moved {
+		if next.miss <= thorough.miss+mostRegret || tooSlow(next) {
 			break
 		}
 		if next, err = s.option(stay, false); err != nil {
@@ -90,14 +124,19 @@ func (s *start) quickest(quick, thorough option) (_ option, err error) {
 	if next.miss > thorough.miss+mostRegret {
 		next = thorough
 	}
-	if next.moved > mostSlower*quick.moved {
+	if tooSlow(next) {
 		return quick, nil
 	}
 	return next, nil
 }
 
 func (s *start) option(stay inertia, single bool) (option, error) {
-	p, err := s.plan(Fleet{Active: s.now, Down: s.fleet.Down}, stay)
+	return s.optionWithin(nil, stay, single)
+}
+
+// optionWithin puts no more on each disk than its limit, if there are any.
+func (s *start) optionWithin(limits []int64, stay inertia, single bool) (option, error) {
+	p, err := s.plan(Fleet{Active: s.now, Down: s.fleet.Down, limits: limits}, stay)
 	if err != nil {
 		return option{}, err
 	}
@@ -115,7 +154,8 @@ func (s *start) option(stay inertia, single bool) (option, error) {
 	if single {
 		holdBack(p, s.now, diff, s.linkRoom)
 	}
-	return option{p, s.missShare(p), moved}, nil
+	seconds := chainOverhead * s.fillSeconds(bytes)
+	return option{Placement: p, miss: s.missShare(p), moved: moved, bytes: sum(bytes), seconds: seconds}, nil
 }
 
 // even holds back the few access points that a release would keep filling long after the rest.

@@ -37,6 +37,11 @@ type Fleet struct {
 	// Idle gives the bytes a second that viewers leave of each backhaul. With it, a link of a chain
 	// asks a slow access point only for what it can fetch while the others fetch theirs.
 	Idle []int64
+	// Lacking gives the bytes that access points say they have yet to fill for the end of the active chain.
+	// That is less than the shares show, by what they have filled ahead.
+	Lacking map[int]int64
+	// limits, if not nil, bounds the bytes that a plan puts on each disk.
+	limits []int64
 }
 
 // Result is a proposed placement.
@@ -55,6 +60,8 @@ type Result struct {
 	// included, and Bytes how much they fetch together.
 	Links int
 	Bytes int64
+	// Deferred estimates the further bytes that this call left out for want of time.
+	Deferred int64
 	// Remaining splits Bytes by access point. It is nil for a repair, and for a plan from nothing.
 	Remaining []int64
 	// MissBefore and MissAfter are the expected placement miss shares, now and after the last link.
@@ -68,6 +75,11 @@ type Change struct {
 	SingleSwitch bool
 	// Back is an earlier placement to go back to, in place of planning anew.
 	Back *placement.Placement
+	// Seconds is the time that is left for the whole change, at the rates of Fleet.Idle. Zero sets no
+	// limit, and none applies to going back.
+	Seconds float64
+	// Rest asks only for what an earlier change has deferred.
+	Rest bool
 }
 
 // Stage limits a repair to its more urgent parts. Each stage includes those before it.

@@ -21,6 +21,10 @@ type inertia struct {
 	// A copy in place is also taken to cover this many standard errors more than the sample says.
 	// On quiet roads the sample is thin, and chance alone would move most copies.
 	doubt float32
+	// discount is how many levels lower a chunk is ranked if its level would rise.
+	discount float64
+	// catchUp has levels rise that an earlier discount has left only a little too low.
+	catchUp bool
 }
 
 // A re-plan is made both ways, and the loose one is taken only if its gain pays for its bytes.

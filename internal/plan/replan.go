@@ -2,7 +2,6 @@ package plan
 
 import (
 	"errors"
-	"math"
 	"slices"
 
 	"velmora.example/roadside.git/internal/parallel"
@@ -12,6 +11,8 @@ import (
 // Replan moves toward the best plan for the input's catalogue, traffic and access points, and
 // fixes new target copy counts. Copies in place are free, and a gain too small to pay for its
 // backhaul moves nothing. With no active placement it plans from nothing, whatever the budgets.
+//
+// A change that would take longer than Change.Seconds is made smaller, and Result.Deferred says by how much.
 //
 // A change that does not fit beside the active placement becomes a chain, and Replan gives its
 // first link. The link carries the rest of the chain (Table.InChain), so any later Replan, by any
@@ -30,7 +31,7 @@ func Replan(in *Input, fleet Fleet, change Change) (*Result, error) {
 		if change.Back != nil {
 			return nil, errors.New("can't go back in the middle of a chain")
 		}
-		return s.link(s.now, math.MaxInt, change.SingleSwitch)
+		return s.nextLink(change)
 	}
 	now := option{Placement: s.now, miss: m.missShare(s.now)}
 	goal, err := s.goal(now, change)
@@ -49,6 +50,7 @@ func Replan(in *Input, fleet Fleet, change Change) (*Result, error) {
 		return nil, err
 	}
 	result.MissBefore, result.MissAfter = now.miss, goal.miss
+	result.Deferred = goal.deferred
 	return result, nil
 }
 

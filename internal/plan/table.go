@@ -81,7 +81,7 @@ func (c *catalogue) value(id chunk.TrackID, from, to int32) float64 {
 
 // table rounds the values of the catalogue's chunks and cuts them into lanes. What is near enough
 // to the table in place, if there is one, stays as it is there.
-func (c *catalogue) table(inPlace *placement.Table) (*placement.Table, error) {
+func (c *catalogue) table(inPlace *placement.Table, stay inertia) (*placement.Table, error) {
 	var longest, bytes, seconds float64
 	for _, t := range c.in.Tracks {
 		longest = max(longest, t.Start(max(t.Count-1, 0))+t.Seconds)
@@ -112,7 +112,7 @@ func (c *catalogue) table(inPlace *placement.Table) (*placement.Table, error) {
 		}
 	}
 	bands := c.bands(starts, loads, inPlace)
-	round(entries, exact, inPlace)
+	round(entries, exact, inPlace, stay)
 	slices.SortFunc(entries, func(a, b placement.Entry) int { return cmp.Compare(a.Track, b.Track) })
 	return placement.NewTable([][]placement.Band{bands}, entries)
 }
@@ -154,7 +154,7 @@ func (c *catalogue) bands(starts []float64, loads []bandLoad, inPlace *placement
 
 // round sets the entries' levels. It first shifts all values onto the scale of the table in place,
 // so that a title which comes or goes does not change every other title's level.
-func round(entries []placement.Entry, exact [][]float64, inPlace *placement.Table) {
+func round(entries []placement.Entry, exact [][]float64, inPlace *placement.Table, stay inertia) {
 	old := make([][]placement.Span, len(entries))
 	var shifts []float64
 	for i, e := range entries {
@@ -171,11 +171,26 @@ func round(entries []placement.Entry, exact [][]float64, inPlace *placement.Tabl
 	}
 	for i, e := range entries {
 		for band := range e.Spans {
-			level := exact[i][band] + shift
-			if band < len(old[i]) && math.Abs(level-float64(old[i][band].Level)) <= levelSlack {
-				level = float64(old[i][band].Level)
-			}
+			level := stay.level(exact[i][band]+shift, old[i], band)
 			e.Spans[band].Level = placement.Level(min(max(math.Round(level), 1), levels-1))
 		}
 	}
+}
+
+// level gives the level for a band of a track that has so much value, and these spans in place.
+func (stay inertia) level(value float64, inPlace []placement.Span, band int) float64 {
+	if band >= len(inPlace) {
+		return value - stay.discount
+	}
+	old, riseSlack := float64(inPlace[band].Level), float64(levelSlack)
+	if stay.catchUp {
+		riseSlack = 1
+	}
+	switch {
+	case value > old+riseSlack:
+		return max(value-stay.discount, old)
+	case value < old-levelSlack:
+		return value
+	}
+	return old
 }

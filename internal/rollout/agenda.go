@@ -62,6 +62,8 @@ type agenda struct {
 	turn   turn
 	// idleBasis is a basis for which there was nothing to place.
 	idleBasis *Basis
+	// waitingSince is the last time at which no change to the catalogue waited for a plan.
+	waitingSince float64
 	// resizes is the members' count of that name, as of the last plan.
 	resizes int
 }
@@ -71,7 +73,7 @@ func newAgenda(now float64) agenda {
 	a := agenda{catalogue: debounce{quiet: 1, most: 60}, fleet: debounce{quiet: 4, most: 75}}
 	a.repaired, a.repairedAt, a.cutAt, a.returnAt = noStage, never, never, never
 	a.catalogue.touch(now)
-	a.turn.since = now
+	a.turn.since, a.waitingSince = now, now
 	return a
 }
 
@@ -126,6 +128,9 @@ func (l *Leader) choose(now float64) *Job {
 		return j
 	}
 	repair := l.repairDue(now)
+	if repair == ReasonEarly && l.lossResumesRepair(now) {
+		return l.repairJob(now, repair)
+	}
 	if repair == ReasonEarly && l.planYields(now) {
 		l.agenda.turn.noteYield(l.pendingBytesLeft())
 		return l.repairJob(now, repair)
@@ -138,7 +143,7 @@ func (l *Leader) choose(now float64) *Job {
 	switch {
 	case l.planDue(now) && (!earlyWanted || l.plansTurn(now)):
 		l.agenda.turn.toPlans(now, l.continuing())
-		return l.planJob(now, l.planReason())
+		return l.planJob(now, l.dueReason(now))
 	case repair != "":
 		return l.repairJob(now, repair)
 	}
@@ -218,13 +223,18 @@ func (l *Leader) graceLeft(now float64) float64 {
 
 // planWanted reports whether the active plan is unfinished or out of date.
 func (l *Leader) planWanted(now float64) bool {
-	b, active := l.basis(), l.snapshot.State.Active
 	switch {
 	case l.continuing():
 		return true
-	case l.held || active == nil && l.catalogue == 0:
+	case l.held || l.snapshot.State.Active == nil && l.catalogue == 0:
 		return false
 	}
+	return l.outOfDate(now) || l.restWanted(now)
+}
+
+// outOfDate reports whether the last plan is too old, or was made for another catalogue or fleet.
+func (l *Leader) outOfDate(now float64) bool {
+	b := l.basis()
 	if b == nil || b.Catalogue != l.catalogue || now-b.At >= l.ReplanSeconds {
 		return true
 	}
@@ -239,6 +249,14 @@ func (l *Leader) continuing() bool {
 func (l *Leader) planDue(now float64) bool {
 	complete := l.census.up == l.census.serving && l.snapshot.Active == nil
 	return l.planWanted(now) && (l.continuing() || l.agenda.catalogue.over(now) && (complete || l.agenda.fleet.over(now)))
+}
+
+// dueReason says what a plan that no operator has asked for is for.
+func (l *Leader) dueReason(now float64) Reason {
+	if !l.continuing() && !l.outOfDate(now) && l.restWanted(now) {
+		return ReasonRest
+	}
+	return l.planReason()
 }
 
 func (l *Leader) planReason() Reason {

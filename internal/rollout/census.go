@@ -23,6 +23,8 @@ type census struct {
 	altered bool
 	// suspect says that the leader can't see most of the fleet, so the fault is likely its own.
 	suspect bool
+	// quiet says that viewers leave most backhaul idle. It is measured only while something waits for that.
+	quiet bool
 }
 
 // usable reports whether new placements may count on an access point. One that has lost much of its
@@ -71,6 +73,7 @@ func (l *Leader) takeCensus(now float64) {
 		c.out += count(!usable && active.holds[i])
 	}
 	c.altered, c.suspect = active != nil && active.altered, seen*2 < required
+	c.quiet = active != nil && l.snapshot.State.Active.Deferred > 0 && l.quiet()
 	if c.lost > l.census.lost || c.back > l.census.back || c.newcomers > l.census.newcomers {
 		l.agenda.fleet.touch(now)
 	}

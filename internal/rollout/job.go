@@ -23,6 +23,8 @@ type Job struct {
 	active  *Layout
 	// entry describes the placement to be made.
 	entry Entry
+	// began is when the leader gave it out.
+	began float64
 
 	// down, capacity and idle describe each access point. Capacity is -1 where it is unknown.
 	down           []bool
@@ -30,6 +32,7 @@ type Job struct {
 	// These are as in plan.Fleet.
 	stuck, behind, plain []bool
 	slow                 []int32
+	lacking              map[int]int64
 	// sharedLanes is as in plan.Input.
 	sharedLanes bool
 	// emptied lists the access points whose active share is of no use.
@@ -71,6 +74,9 @@ type Preview struct {
 	Links                 int
 	Bytes, FirstBytes     int64
 	Seconds, FirstSeconds float64
+	// To end within DeadlineSeconds, if that is not zero, it leaves Deferred bytes to later idle hours.
+	DeadlineSeconds float64
+	Deferred        int64
 }
 
 // Reason says what the job is for.
@@ -83,6 +89,7 @@ func (l *Leader) newJob(reason Reason) *Job {
 	j := &Job{history: l.History, active: l.snapshot.Active}
 	if active := l.snapshot.State.Active; active != nil {
 		j.entry = Entry{Basis: active.Basis, LostSince: active.LostSince, Link: active.Link, Links: active.Links, Later: active.Later}
+		j.entry.Deadline, j.entry.Deferred = active.Deadline, active.Deferred
 	}
 	j.entry.Reason, j.entry.Record.Number = reason, l.nextNumber()
 	return j
@@ -91,6 +98,7 @@ func (l *Leader) newJob(reason Reason) *Job {
 // fleetJob gives a job that knows the state of each access point.
 func (l *Leader) fleetJob(now float64, reason Reason) *Job {
 	j := l.newJob(reason)
+	j.began = now
 	j.down, j.capacity, j.idle = make([]bool, l.registered), make([]int64, l.registered), make([]int64, l.registered)
 	for i := range l.registered {
 		ap, m := int32(i), &l.members.all[i]
@@ -152,9 +160,15 @@ func (l *Leader) planJob(now float64, reason Reason) *Job {
 	j := l.fleetJob(now, reason)
 	if l.continuing() {
 		l.spareOverdue(now, j)
+		j.lacking = l.lacking()
 		return j
 	}
 	j.entry.Link, j.entry.Basis = 0, Basis{Reason: reason, At: now, Catalogue: l.catalogue, APs: l.registered, Retired: l.retired}
+	if reason == ReasonRest {
+		j.entry.Basis.At = l.basis().At // The next scheduled plan keeps its hour.
+	}
+	j.entry.Deferred = 0
+	j.setDeadline(l.timeFor(now, reason))
 	j.resizes = l.members.resizes
 	for ap, down := range j.down {
 		if down || l.members.all[ap].retired {
@@ -266,7 +280,14 @@ func (j *Job) plan(input func() (*plan.Input, error), blobs Blobs) (*placement.P
 	if !j.entry.Reason.Repair() {
 		j.entry.Links, j.entry.Later = j.entry.Link+max(result.Links, 1), max(result.Bytes-j.entry.Bytes, 0)
 		j.entry.Link++
-		j.entry.Pressed = laggards(in.APs, j.idle, result.Remaining)
+		if j.entry.Reason != ReasonRest {
+			j.entry.Pressed = laggards(in.APs, j.idle, result.Remaining)
+		}
+		j.entry.Deferred += result.Deferred
+		j.preview.Deferred = j.entry.Deferred
+		if j.entry.Deadline != nil {
+			j.preview.DeadlineSeconds = max(j.entry.Deadline.At-j.began, 0)
+		}
 		j.preview.Links, j.preview.Bytes = max(result.Links, 1), j.entry.Bytes+j.entry.Later
 		j.preview.FirstSeconds, j.preview.Seconds = fillSeconds(in.APs, j.idle, result)
 	}
@@ -277,7 +298,7 @@ func (j *Job) plan(input func() (*plan.Input, error), blobs Blobs) (*placement.P
 func (j *Job) survey(in plan.Input) (*plan.Input, plan.Fleet) {
 	in.APs = slices.Clone(in.APs[:min(len(in.APs), len(j.down))])
 	in.SharedLanes = j.sharedLanes
-	fleet := plan.Fleet{Down: j.down[:len(in.APs)], Slow: j.slow, Stuck: j.stuck, Behind: j.behind, Plain: j.plain}
+	fleet := plan.Fleet{Down: j.down[:len(in.APs)], Slow: j.slow, Stuck: j.stuck, Behind: j.behind, Plain: j.plain, Lacking: j.lacking}
 	horizon, limited := horizons[j.entry.Reason]
 	for ap := range in.APs {
 		// An access point can claim less than it was registered with, but no more.
@@ -326,13 +347,14 @@ func (j *Job) repair(in *plan.Input, fleet plan.Fleet) (*plan.Result, error) {
 // repairOnTheWay gives a repair that is also the start of a chain to the displaced plan.
 func (j *Job) repairOnTheWay(in *plan.Input, fleet plan.Fleet) (*plan.Result, error) {
 	j.entry.Basis = j.displacedEntry.Basis
+	j.entry.Deadline, j.entry.Deferred = j.displacedEntry.Deadline, j.displacedEntry.Deferred
 	j.entry.Link, j.entry.Links = 0, j.displacedEntry.Links
 	j.entry.Later = j.displacedEntry.Bytes + j.displacedEntry.Later
 	return plan.RepairToward(in, fleet, stages[j.entry.Reason], j.displaced.Placement)
 }
 
 func (j *Job) replan(in *plan.Input, fleet plan.Fleet, blobs Blobs) (result *plan.Result, err error) {
-	change := plan.Change{SingleSwitch: j.singleSwitch}
+	change := plan.Change{SingleSwitch: j.singleSwitch, Seconds: j.secondsToFill(), Rest: j.entry.Reason == ReasonRest}
 	if j.back != nil {
 		if change.Back, err = loadPlacement(j.back, blobs); err != nil {
 			return nil, err

@@ -13,8 +13,9 @@ import (
 
 // The defaults of Config.
 const (
-	DefaultGraceSeconds  = 900
-	DefaultReplanSeconds = 24 * 3600
+	DefaultGraceSeconds    = 900
+	DefaultReplanSeconds   = 24 * 3600
+	DefaultDeadlineSeconds = 6 * 3600
 )
 
 // Config holds a leader's settings.
@@ -27,7 +28,9 @@ type Config struct {
 	GraceSeconds float64
 	// ReplanSeconds is the time between plans from measured traffic.
 	ReplanSeconds float64
-	History       history.Sink
+	// DeadlineSeconds is the time that a release, or any other new plan, has to be rolled out.
+	DeadlineSeconds float64
+	History         history.Sink
 }
 
 // Leader decides what the cluster does next. Make a new one on winning an election, from a state
@@ -70,6 +73,7 @@ type Step struct {
 // NewLeader takes over from the given state.
 func NewLeader(cfg Config, now float64, s *Snapshot) *Leader {
 	cfg.GraceSeconds, cfg.ReplanSeconds = cmp.Or(cfg.GraceSeconds, DefaultGraceSeconds), cmp.Or(cfg.ReplanSeconds, DefaultReplanSeconds)
+	cfg.DeadlineSeconds = cmp.Or(cfg.DeadlineSeconds, DefaultDeadlineSeconds)
 	l := &Leader{Config: cfg, snapshot: s, members: members{desks: map[uint64]*deskView{}}, agenda: newAgenda(now)}
 	l.stragglers.began = now
 	if s.Active != nil {
@@ -126,6 +130,7 @@ func (l *Leader) Snapshot() *Snapshot { return l.snapshot }
 func (l *Leader) Step(now float64) Step {
 	l.members.review(now)
 	l.takeCensus(now)
+	l.noteCatalogue(now)
 	if l.job != nil || l.committing != nil {
 		return Step{}
 	}
@@ -177,7 +182,8 @@ func (l *Leader) activation(now float64) *Snapshot {
 	entry.Since, entry.Record.Signature, entry.Pressed = now, l.Sign(entry.Record.Message()), nil
 	// A rollback goes back to a whole plan, as it last stood before the next one began.
 	newPlan := !entry.Reason.Repair() && entry.Reason != ReasonRestore || l.snapshot.Pending.Table.InChain()
-	if old := l.snapshot.Active; old != nil && !old.Table.InChain() && newPlan {
+	// The rest of a release is a part of it.
+	if old := l.snapshot.Active; old != nil && !old.Table.InChain() && newPlan && entry.Basis.Reason != ReasonRest {
 		state.Earlier = append([]Entry{*state.Active}, state.Earlier[:min(len(state.Earlier), keptEarlier-1)]...)
 	}
 	state.Seq, state.Active, state.Pending = l.nextSeq(), &entry, nil
@@ -224,7 +230,7 @@ func (l *Leader) Finished(now float64, j *Job) error {
 	case state.Active != nil && !j.entry.Reason.Repair():
 		// The active placement is already the best for this basis.
 		entry := *state.Active
-		entry.Basis = j.entry.Basis
+		entry.Basis, entry.Deferred = j.entry.Basis, 0
 		if state.Active = &entry; state.Pending != nil {
 			state.Seq, state.Pending = l.nextSeq(), nil
 		}
@@ -241,6 +247,8 @@ type Command struct {
 	DryRun bool
 	// SingleSwitch forbids a chain. Without the room, the job ends with plan.ErrNoRoom.
 	SingleSwitch bool
+	// DeadlineSeconds, if not zero, takes the place of the leader's.
+	DeadlineSeconds float64
 	// Rollback goes back to the plan To of State.Earlier, or to the newest there if To is zero.
 	Rollback bool
 	To       placement.Number
@@ -261,6 +269,9 @@ func (l *Leader) Command(now float64, c Command) (*Job, error) {
 	}
 	j := l.planJob(now, l.planReason())
 	j.commanded, j.dryRun, j.singleSwitch = true, c.DryRun, c.SingleSwitch
+	if c.DeadlineSeconds > 0 && !l.continuing() {
+		j.setDeadline(c.DeadlineSeconds)
+	}
 	if c.Rollback {
 		earlier := l.snapshot.State.Earlier
 		i := slices.IndexFunc(earlier, func(e Entry) bool { return c.To.IsZero() || e.Record.Number == c.To })
@@ -268,6 +279,7 @@ func (l *Leader) Command(now float64, c Command) (*Job, error) {
 			return nil, fmt.Errorf("no such earlier placement: only the last %d plans are kept", keptEarlier)
 		}
 		j.back, j.entry.Reason, j.entry.Basis.Reason = &earlier[i], ReasonRollback, ReasonRollback
+		j.entry.Deadline = nil
 	}
 	if !c.DryRun {
 		l.job = j

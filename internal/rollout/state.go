@@ -43,6 +43,7 @@ type Reason string
 const (
 	ReasonPlan       Reason = "plan"    // the first, or on schedule, on command or for a changed fleet
 	ReasonRelease    Reason = "release" // the catalogue changed
+	ReasonRest       Reason = "rest"    // a step of what a deadline has put off
 	ReasonRollback   Reason = "rollback"
 	ReasonRestore    Reason = "restore" // the restored placement again, in the new era
 	ReasonSettle     Reason = "take back"
@@ -90,6 +91,16 @@ type Entry struct {
 	// Pressed lists, in rising order, the access points that fill it as urgently as an urgent repair.
 	// It is dropped on activation.
 	Pressed []int32 `cbor:"20,keyasint,omitempty"`
+	// Deadline is that of the last plan that was not a repair, if it had one. To keep it, that plan
+	// left about Deferred bytes to later idle hours.
+	Deadline *Deadline `cbor:"30,keyasint,omitempty"`
+	Deferred int64     `cbor:"31,keyasint,omitempty"`
+}
+
+// Deadline says when a plan's last placement is to be active, and when its filling is to end for that.
+type Deadline struct {
+	At       float64 `cbor:"1,keyasint"`
+	FilledBy float64 `cbor:"2,keyasint"`
 }
 
 // Urgent reports whether an access point's fill goes before staging on its backhaul.

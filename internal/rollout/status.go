@@ -29,6 +29,8 @@ type Rollout struct {
 	BytesLeft       int64
 	// SecondsLeft estimates the time to the end of the chain.
 	SecondsLeft float64
+	// Deadline is when the chain is to have ended, or 0.
+	Deadline float64
 	// WaitingFor lists the access points with the most time left.
 	WaitingFor []Straggler
 }
@@ -118,6 +120,10 @@ func (l *Leader) rolloutStatus(now float64) *Rollout {
 		}
 	}
 	r.SecondsLeft += float64(entry.Later) / float64(idle)
+	if entry.Deadline != nil && (!entry.Reason.Repair() || l.snapshot.Pending.Table.InChain()) {
+		r.Deadline = entry.Deadline.At
+		r.SecondsLeft = min(r.SecondsLeft, max(r.Deadline-now, 0))
+	}
 	return r
 }
 

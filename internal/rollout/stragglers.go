@@ -143,7 +143,7 @@ func (l *Leader) waitedEnough(now float64, p *progress) bool {
 	case entry.GivenUp.Rounds > 0:
 		// A superseding placement asks nothing new, so its access points have only to answer.
 		return now-s.began >= patienceSeconds/3 && !l.anyUnheard(p.moving)
-	case l.roundOver(now, p):
+	case l.roundOver(now, p) || l.outOfTime(now):
 		return true
 	case len(p.moving)*2 <= p.required && now-entry.Since >= overdue*(entry.Seconds+patienceSeconds) && l.holdingUp(now, p):
 		return true
@@ -221,5 +221,5 @@ func (l *Leader) again(now float64) *Job {
 	if reason := l.snapshot.State.Pending.Reason; reason.Repair() {
 		return l.repairJob(now, reason)
 	}
-	return l.planJob(now, l.planReason())
+	return l.planJob(now, l.dueReason(now))
 }

@@ -9,6 +9,9 @@ const (
 	// repairTurnSeconds is how long rounds of such a repair may keep a plan waiting. Under steady failures
 	// they never end. A chain is filled ahead meanwhile, so it loses little.
 	repairTurnSeconds = 300
+	// A loss in the last moments of a repair's turn is acted on up to unnoticedSeconds after its end: the
+	// silence, the wait for further losses, and the planning of a link.
+	unnoticedSeconds = 20
 )
 
 // turn shares the one pending placement between plans and repairs, so that neither starves the other.
@@ -16,6 +19,8 @@ type turn struct {
 	// repairs says whose turn began at since.
 	repairs bool
 	since   float64
+	// repairsSince is when the last turn of repairs began, if the plans' turn followed one.
+	repairsSince float64
 	// leastLeft is the fewest bytes that the next link has lacked on yielding, or 0 before it first does.
 	// setbacks counts the times that it has yielded without getting any further.
 	leastLeft int64
@@ -29,9 +34,21 @@ func (t *turn) toRepairs(now float64) {
 }
 
 func (t *turn) toPlans(now float64, continuing bool) {
+	if t.repairs {
+		t.repairsSince = t.since
+	}
 	if t.repairs || !continuing {
 		t.repairs, t.since = false, now
 	}
+}
+
+// resume goes back to the last turn of repairs, if that has only just ended and has time left. It reports whether it did.
+func (t *turn) resume(now float64) bool {
+	if t.repairs || now-t.since >= unnoticedSeconds || now-t.repairsSince >= repairTurnSeconds {
+		return false
+	}
+	t.repairs, t.since = true, t.repairsSince
+	return true
 }
 
 // noteYield ends the turn of a pending plan that lacks so many bytes.
@@ -51,6 +68,8 @@ func (t *turn) planActivated() { *t = turn{since: t.since} }
 func (l *Leader) plansTurn(now float64) bool {
 	a, active := &l.agenda, l.snapshot.State.Active
 	switch {
+	case l.closing(now):
+		return true
 	case active.Reason == ReasonApproaches:
 		return false
 	case active.Reason.Repair():
@@ -64,6 +83,15 @@ func (l *Leader) plansTurn(now float64) bool {
 	return !l.continuing() || now-a.turn.since < planTurnSeconds
 }
 
+// lossResumesRepair reports whether a loss has just become known that would have kept a link from beginning.
+func (l *Leader) lossResumesRepair(now float64) bool {
+	entry := l.snapshot.State.Pending
+	if entry == nil || entry.Reason.Repair() || entry.GivenUp.Rounds > 0 || !l.continuing() || l.closing(now) {
+		return false
+	}
+	return l.census.lost > 0 && l.agenda.turn.resume(now)
+}
+
 // planYields reports whether a pending plan is to make way for a repair of early chunks. Its copies stay,
 // as filled ahead. Its time doubles whenever it has got no further, so it ends whatever keeps failing.
 func (l *Leader) planYields(now float64) bool {
@@ -71,7 +99,7 @@ func (l *Leader) planYields(now float64) bool {
 	if entry == nil || entry.Reason.Repair() || entry.Reason == ReasonRestore {
 		return false
 	}
-	ending := l.stragglers.askedAt != 0 || entry.GivenUp.Rounds > 0
+	ending := l.stragglers.askedAt != 0 || entry.GivenUp.Rounds > 0 || l.outOfTime(now)
 	short := l.census.lost > 0 || l.agenda.repaired < stages[ReasonEarly]
 	return short && !ending && now-entry.Since >= math.Ldexp(planTurnSeconds, l.agenda.turn.setbacks)
 }

@@ -82,6 +82,23 @@ func TestRelease(t *testing.T) {
 	require.LessOrEqual(t, r.OriginFillBytes, r.FillBytes/5)
 }
 
+func TestAReleaseKeepsItsDeadlineAndItsRestFollows(t *testing.T) {
+	city, live := generate(t, func(c *citygen.Config) { c.Kind = "release" })
+	whole := simulate(t, city, live, control.Options{})
+	require.Nil(t, whole.RestS)
+
+	deadline := 0.8 * *whole.RolloutS
+	r := simulate(t, city, live, control.Options{DeadlineSeconds: deadline})
+	require.Less(t, *r.RolloutS, deadline)
+	require.Positive(t, r.DeferredBytes)
+	require.Greater(t, *r.RestS, *r.RolloutS)
+
+	skipped := simulate(t, city, live, control.Options{DeadlineSeconds: deadline, SkipRest: true})
+	require.Equal(t, *r.RolloutS, *skipped.RolloutS)
+	require.Nil(t, skipped.RestS)
+	require.Less(t, skipped.FillBytes, r.FillBytes)
+}
+
 func TestARunCanStartWhereAReleaseEnded(t *testing.T) {
 	city, live := generate(t, func(c *citygen.Config) { c.Kind = "release" })
 	night := simulate(t, city, live, control.Options{})

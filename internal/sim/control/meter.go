@@ -21,11 +21,17 @@ type Figures struct {
 	// GraceWaitS is the time for which repair only waited out the grace period.
 	GraceWaitS float64 `json:"grace_wait_s"`
 	// BackhaulLimitS is the time in which all live downlinks together, less what viewers took, could
-	// carry the run's fill_bytes. It counts from the first ap_down or the release, without GraceWaitS.
+	// carry the run's fill_bytes, less RestBytes. It counts from the first ap_down or the release, without GraceWaitS.
 	BackhaulLimitS float64 `json:"backhaul_limit_s"`
 	// SlowestS is the time that the most burdened access point's own downlink needed for its fill,
 	// had viewers taken none of it.
 	SlowestS float64 `json:"slowest_ap_s"`
+	// DeferredBytes estimates what the release left to later idle hours, to keep its deadline.
+	DeferredBytes int64 `json:"deferred_bytes"`
+	// RestS is the time from the release until the last placement for that was active, and RestBytes the
+	// part of fill_bytes from the first on.
+	RestS     *float64 `json:"rest_s"`
+	RestBytes int64    `json:"rest_bytes"`
 	// Placements lists those that became active.
 	Placements []Rollout `json:"placements"`
 }
@@ -51,6 +57,8 @@ type meter struct {
 	begun               bool
 	viewerBytes, filled int64
 	filledAt            float64
+	// resting says that a release's rest has begun.
+	resting bool
 }
 
 func (m *meter) lost(a *accessPoint, at float64) {
@@ -63,6 +71,13 @@ func (m *meter) lost(a *accessPoint, at float64) {
 func (m *meter) activated(now float64, e *rollout.Entry) {
 	m.Placements = append(m.Placements, Rollout{e.Record.Number.String(), e.Reason, e.Since - epoch, now, e.Bytes, e.GivenUp.Bytes})
 	slog.Debug("activated", "placement", m.Placements[len(m.Placements)-1])
+}
+
+func (m *meter) committed(s *rollout.State) {
+	m.resting = m.resting || s.Pending != nil && s.Pending.Reason == rollout.ReasonRest
+	if s.Active.Reason == rollout.ReasonRelease && !m.resting {
+		m.DeferredBytes = s.Active.Deferred
+	}
 }
 
 func (m *meter) stalled(now float64) bool { return now-m.filledAt > stallSeconds }
@@ -86,6 +101,9 @@ func (m *meter) step(p *Plane) {
 	if filled > m.filled || m.filledAt == 0 {
 		m.filledAt = p.now
 	}
+	if m.resting {
+		m.RestBytes += filled - m.filled
+	}
 	m.viewerBytes, m.filled = viewerBytes, filled
 	maps.DeleteFunc(m.downAt, func(ap int32, at float64) bool {
 		if p.Dark(ap) {
@@ -97,7 +115,13 @@ func (m *meter) step(p *Plane) {
 
 // Figures gives the figures of a finished run.
 func (p *Plane) Figures() Figures {
-	f, left := p.meter.Figures, float64(p.meter.filled)
+	f, left := p.meter.Figures, float64(p.meter.filled-p.meter.RestBytes)
+	release := slices.IndexFunc(p.events, func(e scenario.Event) bool { return e.Kind == scenario.Release })
+	for _, placed := range f.Placements {
+		if placed.Reason == rollout.ReasonRest && release >= 0 {
+			f.RestS = new(placed.ActiveS - p.events[release].At)
+		}
+	}
 	for _, idle := range p.meter.idle {
 		if left > 0 {
 			f.BackhaulLimitS, left = f.BackhaulLimitS+p.Step, left-idle

@@ -13,8 +13,9 @@ import (
 
 // The virtual seconds that the origin's own work takes. They are fixed, so that a run repeats.
 const (
-	planSeconds      = 60 // a re-plan makes two plans
-	repairSeconds    = 5  // also a later link of a chain
+	planSeconds      = 60  // a re-plan makes two plans
+	searchSeconds    = 120 // one that has too little time makes two or three, and seldom more
+	repairSeconds    = 5   // also a later link of a chain
 	supersedeSeconds = 2
 	electionSeconds  = 5
 )
@@ -130,6 +131,7 @@ func (o *origin) lead(now float64) {
 	if o.leader == nil && o.now >= o.electAt && o.nodesUp()*2 > len(o.desks) {
 		// No schedule: a simulation gives the planner no new measurements.
 		cfg := rollout.Config{Sign: func([]byte) []byte { return nil }, GraceSeconds: o.GraceSeconds, ReplanSeconds: math.Inf(1), History: o.record}
+		cfg.DeadlineSeconds = o.DeadlineSeconds
 		o.leader, o.leaderNode = rollout.NewLeader(cfg, now, o.state), o.nodeFor(0)
 		o.leader.SetFleet(len(o.aps), nil)
 	}
@@ -147,7 +149,7 @@ func (o *origin) lead(now float64) {
 		o.settled = o.nodesUp()*2 < len(o.desks)
 		return
 	}
-	o.leader.SetCatalogue(now, o.catalogue.digest, o.held)
+	o.leader.SetCatalogue(now, o.catalogue.digest, o.held || o.skipsRest())
 	if o.job != nil && o.now >= o.jobEnds {
 		o.err, o.job = errors.Join(o.err, o.leader.Finished(now, o.job)), nil
 	}
@@ -164,6 +166,12 @@ func (o *origin) lead(now float64) {
 	o.review(now)
 }
 
+// skipsRest reports whether to hold new plans back, since the next would be a release's rest.
+func (o *origin) skipsRest() bool {
+	active := o.state.State.Active
+	return o.SkipRest && active.Deferred > 0 && active.Basis.Catalogue == o.catalogue.digest
+}
+
 func (o *origin) review(now float64) {
 	if o.settled, o.inGrace = false, false; o.job != nil || o.state.Pending != nil && !o.meter.stalled(o.now) {
 		return
@@ -175,12 +183,14 @@ func (o *origin) review(now float64) {
 
 // run works the job out at once. The leader gets the result when its time has passed.
 func (o *origin) run(job *rollout.Job) {
-	_, _ = job.Run(o.input, discard{}) // Finished gives the error.
+	preview, _ := job.Run(o.input, discard{}) // Finished gives the error.
 	switch o.job = job; {
 	case job.Superseding():
 		o.jobEnds = o.now + supersedeSeconds
 	case job.Reason().Repair() || o.state.Active.Table.InChain():
 		o.jobEnds = o.now + repairSeconds
+	case preview.Deferred > 0:
+		o.jobEnds = o.now + searchSeconds
 	default:
 		o.jobEnds = o.now + planSeconds
 	}
@@ -190,6 +200,7 @@ func (o *origin) commit(s *rollout.Snapshot) {
 	if s.Active != o.state.Active {
 		o.meter.activated(o.now, o.state.State.Pending)
 	}
+	o.meter.committed(s.State)
 	if e := s.State.Pending; e != nil && e.Basis.Catalogue == o.catalogue.digest {
 		o.held = false
 	}

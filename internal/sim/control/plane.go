@@ -28,8 +28,10 @@ const epoch = 1e6
 type Options struct {
 	// RungUse is as in plan.Input.
 	RungUse []float64
-	// Reserve is as in plan.Input, and GraceSeconds as in rollout.Config.
-	Reserve, GraceSeconds float64
+	// Reserve is as in plan.Input, and GraceSeconds and DeadlineSeconds as in rollout.Config.
+	Reserve, GraceSeconds, DeadlineSeconds float64
+	// SkipRest leaves undone what a release's deadline puts off.
+	SkipRest bool
 	// SingleSwitch rolls the release out as one placement, or fails.
 	SingleSwitch bool
 	// Released starts the run with the scenario's release already done. Its event then does nothing.

@@ -1,0 +1,107 @@
+package rollout
+
+const (
+	// A plan is to be filled closingSeconds before its deadline, or closingPart of its time if that is
+	// less. That allows for superseding a round of repair, and then two links.
+	closingSeconds = 300
+	closingPart    = 0.25
+	// A link may take linkSlack times its part of the time that is left. The first has nothing filled
+	// ahead, and so needs more than its part. With more, a slow fleet's last link would bear all the loss.
+	linkSlack = 1.25
+	// restSeconds is the time of each step of what a deadline has put off. A release or a command may have
+	// to wait that long, and the morning may come meanwhile. Shorter steps spend more of it on their ends.
+	restSeconds = 3600
+)
+
+// noteCatalogue keeps the time since which a change to the catalogue has waited for a plan.
+func (l *Leader) noteCatalogue(now float64) {
+	basis := l.basis()
+	if pending := l.snapshot.State.Pending; pending != nil {
+		basis = &pending.Basis
+	}
+	if l.held || basis == nil || basis.Catalogue == l.catalogue {
+		l.agenda.waitingSince = now
+	}
+}
+
+// timeFor gives the seconds that a new plan has. Up to half of a release's may have gone in waiting for other work.
+func (l *Leader) timeFor(now float64, reason Reason) float64 {
+	if reason == ReasonRest {
+		return restSeconds
+	}
+	waited := min(max(now-l.agenda.waitingSince, 0), l.DeadlineSeconds/2)
+	return l.DeadlineSeconds - waited
+}
+
+// setDeadline gives a new plan so many seconds. The first has no deadline, since nothing is served until it is active.
+func (j *Job) setDeadline(seconds float64) {
+	if j.active != nil {
+		at := j.began + seconds
+		j.entry.Deadline = &Deadline{At: at, FilledBy: at - min(closingSeconds, closingPart*seconds)}
+	}
+}
+
+// secondsToFill gives the time that a job's plan has left, or zero if it has no deadline.
+func (j *Job) secondsToFill() float64 {
+	if j.entry.Deadline == nil {
+		return 0
+	}
+	return max(j.entry.Deadline.FilledBy-j.began, 1)
+}
+
+// lacking gives the bytes that access points have yet to fill for the end of the active chain, where their reports say.
+func (l *Leader) lacking() map[int]int64 {
+	lacking, since := map[int]int64{}, l.snapshot.State.Active.From
+	for ap := range l.members.all {
+		r := l.members.all[ap].Report
+		if r != nil && !r.Seq.Less(since) && (r.AheadMissing > 0 || !r.Behind) {
+			lacking[ap] = max(r.AheadMissing, 0)
+		}
+	}
+	return lacking
+}
+
+// closing reports whether the active chain's time for filling is over. Its links then go before any repair of early chunks.
+func (l *Leader) closing(now float64) bool {
+	if !l.continuing() {
+		return false
+	}
+	deadline := l.snapshot.State.Active.Deadline
+	return deadline != nil && now >= deadline.FilledBy
+}
+
+// outOfTime reports whether the pending plan or link has had its part of the time to the deadline, or
+// a round of repair keeps a chain from closing.
+func (l *Leader) outOfTime(now float64) bool {
+	e := l.snapshot.State.Pending
+	switch {
+	case e.Deadline == nil:
+		return false
+	case e.Reason.Repair():
+		return e.Reason == ReasonEarly && l.snapshot.Pending.Table.InChain() && now >= max(e.Deadline.FilledBy, e.Since+linkPatienceSeconds)
+	}
+	part := min(linkSlack*float64(e.Bytes+1)/float64(e.Bytes+e.Later+1), 1)
+	left := e.Deadline.FilledBy - e.Since
+	// Orders and reports need a moment, however few the bytes.
+	least := min(max(left, linkPatienceSeconds), patienceSeconds)
+	return now-e.Since >= max(part*left, least)
+}
+
+// restWanted reports whether to go on with what a deadline has put off. That waits for idle hours, and for
+// power to return, since a plan counts on no access point that is down.
+func (l *Leader) restWanted(now float64) bool {
+	active := l.snapshot.State.Active
+	return active != nil && active.Deferred > 0 && l.census.quiet && l.graceLeft(now) == 0
+}
+
+// quiet reports whether viewers leave the mean access point quietShare of its backhaul.
+func (l *Leader) quiet() bool {
+	var shares, measured float64
+	for ap := range l.members.all {
+		if m := &l.members.all[ap]; m.Health == Up && m.Report.Rate > 0 {
+			shares += min(float64(max(m.Report.Idle, 0))/float64(m.Report.Rate), 1)
+			measured++
+		}
+	}
+	return shares >= quietShare*measured
+}
