@@ -26,13 +26,18 @@ func tokenCommand() *cobra.Command {
 		Long:  "Print a one-time enrolment token, good for 30 days. ROLE is ap, tablet, operator or monitor.",
 		Args:  cobra.ExactArgs(2),
 	}
+	replace := addReplaceFlag(cmd)
 	return new(operatorFlags).operate(cmd, func(client *originapi.Client, args []string) error {
-		tokens, err := client.Tokens(cmd.Context(), trust.Role(args[0]), args[1:])
+		tokens, err := client.RequestTokens(cmd.Context(), originapi.TokenRequest{Role: trust.Role(args[0]), Names: args[1:], Replace: *replace})
 		for _, token := range tokens {
 			fmt.Fprintln(cmd.OutOrStdout(), token)
 		}
 		return err
 	})
+}
+
+func addReplaceFlag(cmd *cobra.Command) *bool {
+	return cmd.Flags().Bool("replace", false, "void the unused tokens that were printed earlier for the same name")
 }
 
 func enrolCommand() *cobra.Command {

@@ -22,7 +22,9 @@ type done struct{}
 // query serves an operator's request that has no JSON body, and no query parameters but the named ones.
 func query[Out any](n *node, answer func(*term, *http.Request) (Out, error), parameters ...string) http.Handler {
 	return n.atLeader(func(t *term) http.Handler {
-		handler := wire.Query(wire.JSON, func(r *http.Request) (Out, error) { return answer(t, r) })
+		handler := wire.Query(wire.JSON, func(r *http.Request) (Out, error) {
+			return audited(t, r, nil, func() (Out, error) { return answer(t, r) })
+		})
 		return wire.OnlyParameters(handler, parameters...)
 	})
 }
@@ -30,7 +32,9 @@ func query[Out any](n *node, answer func(*term, *http.Request) (Out, error), par
 // command serves an operator's request that has a JSON body, and no query.
 func command[In, Out any](n *node, answer func(*term, context.Context, In) (Out, error)) http.Handler {
 	return n.atLeader(func(t *term) http.Handler {
-		handler := wire.Endpoint(wire.JSON, maxCommandBytes, func(r *http.Request, in In) (Out, error) { return answer(t, r.Context(), in) })
+		handler := wire.Endpoint(wire.JSON, maxCommandBytes, func(r *http.Request, in In) (Out, error) {
+			return audited(t, r, in, func() (Out, error) { return answer(t, r.Context(), in) })
+		})
 		return wire.OnlyParameters(handler)
 	})
 }
@@ -44,7 +48,7 @@ func (n *node) atLeader(handler func(*term) http.Handler) http.Handler {
 			return err
 		}
 		if t := n.leading(); t != nil {
-			handler(t).ServeHTTP(w, r)
+			handler(t).ServeHTTP(w, origin.Acting(r))
 			return nil
 		}
 		if caller.Role == trust.RoleOrigin {
@@ -65,7 +69,10 @@ func (n *node) forward(w http.ResponseWriter, r *http.Request) error {
 		return err
 	}
 	proxy := httputil.ReverseProxy{
-		Rewrite:   func(r *httputil.ProxyRequest) { r.SetURL(target) },
+		Rewrite: func(r *httputil.ProxyRequest) {
+			r.SetURL(target)
+			origin.PassActor(r.In, r.Out)
+		},
 		Transport: n.host.PeerHTTP.Transport,
 		ErrorHandler: func(w http.ResponseWriter, r *http.Request, err error) {
 			wire.WriteError(w, r, wire.Errorf(http.StatusServiceUnavailable, "the leader does not answer: %v", err))

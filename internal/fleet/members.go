@@ -148,12 +148,12 @@ func (r *roster) indexes(names []string) ([]int32, error) {
 	return aps, nil
 }
 
-func (t *term) tokens(ctx context.Context, in fleetapi.Names) ([]fleetapi.Token, error) {
+func (t *term) tokens(ctx context.Context, in fleetapi.TokenRequest) ([]fleetapi.Token, error) {
 	aps, err := t.currentRoster().indexes(in.Names)
 	if err != nil {
 		return nil, err
 	}
-	issued, err := t.node.host.IssueTokens(ctx, trust.RoleAP, in.Names)
+	issued, err := t.node.host.IssueTokens(ctx, originapi.TokenRequest{Role: trust.RoleAP, Names: in.Names, Replace: in.Replace})
 	if err != nil {
 		return nil, err
 	}

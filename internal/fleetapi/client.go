@@ -77,9 +77,14 @@ func (c *Client) Register(ctx context.Context, sites []Site) error {
 	return c.post(ctx, PathAPs, sites, nil)
 }
 
-// Tokens gets a one-time enrolment token for each of the named access points.
-func (c *Client) Tokens(ctx context.Context, names []string) (tokens []Token, err error) {
-	err = c.post(ctx, PathTokens, Names{Names: names}, &tokens)
+// Tokens gets a one-time enrolment token for each of the named access points. Its unused ones stay good.
+func (c *Client) Tokens(ctx context.Context, names []string) ([]Token, error) {
+	return c.RequestTokens(ctx, TokenRequest{Names: names})
+}
+
+// RequestTokens is Tokens with a say over the unused ones.
+func (c *Client) RequestTokens(ctx context.Context, request TokenRequest) (tokens []Token, err error) {
+	err = c.post(ctx, PathTokens, request, &tokens)
 	return tokens, err
 }
 

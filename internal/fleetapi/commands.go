@@ -11,6 +11,13 @@ type Names struct {
 	Names []string `json:"names" wire:"required"`
 }
 
+// TokenRequest asks for a token for each of some access points.
+type TokenRequest struct {
+	Names []string `json:"names" wire:"required"`
+	// Replace voids their unused tokens.
+	Replace bool `json:"replace,omitempty"`
+}
+
 // Token is an access point's one-time enrolment token.
 type Token struct {
 	Name  string `json:"name"`

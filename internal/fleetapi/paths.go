@@ -18,7 +18,7 @@ const (
 	PathForecasts = "/v1/forecasts"
 	// PathLines answers a POST of []Line with LinesSet.
 	PathLines = "/v1/lines"
-	// PathTokens answers a POST of Names with []Token.
+	// PathTokens answers a POST of TokenRequest with []Token.
 	PathTokens = "/v1/aps/tokens"
 	// PathRetire takes a POST of Names.
 	PathRetire = "/v1/aps/retire"

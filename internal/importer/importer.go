@@ -116,6 +116,15 @@ func Import(c Config) (*scenario.City, *scenario.Live, []Note, error) {
 	return &j.city, live, j.list, err
 }
 
+// ReadAPs reads a list of access points by itself, as Import does, into a city that has nothing else. Those
+// that the list gives no disk or backhaul get the physics'.
+func ReadAPs(path string, physics scenario.Physics) (*scenario.City, []Note, error) {
+	j := &job{Config: Default()}
+	j.APs, j.city.Physics = path, physics
+	err := j.readAPs()
+	return &j.city, j.list, err
+}
+
 func (j *job) readPhysics() (err error) {
 	j.city.Physics = scenario.Reference()
 	if j.Physics != "" {

@@ -75,7 +75,7 @@ func startStocked(t *testing.T, nodes int) *stocked {
 	require.NoError(t, err)
 	_, err = host.Etcd.Put(ctx, mountedKey, "placement seven")
 	require.NoError(t, err)
-	_, err = host.IssueTokens(ctx, trust.RoleAP, []string{"corner"})
+	_, err = host.IssueTokens(ctx, originapi.TokenRequest{Role: trust.RoleAP, Names: []string{"corner"}})
 	require.NoError(t, err)
 	require.NoError(t, host.Revoke(ctx, originapi.Subject{Role: trust.RoleOperator, Name: "gone"}))
 	s.Await(func() error {

@@ -69,12 +69,16 @@ type Services interface {
 	// Track finds a track of any version that has not been purged. An unknown ID is a 404.
 	Track(ctx context.Context, id chunk.TrackID) (*title.Track, error)
 
-	// IssueTokens makes a one-time enrolment token for each name, in place of any unused one.
-	IssueTokens(ctx context.Context, role trust.Role, names []string) ([]trust.Token, error)
+	// IssueTokens makes a one-time enrolment token for each name.
+	IssueTokens(ctx context.Context, request originapi.TokenRequest) ([]trust.Token, error)
 	// Revoke ends a subject's credentials and token. Every node's Guard then refuses it.
 	Revoke(ctx context.Context, subject originapi.Subject) error
 	// RevocationList gives the revocations that this node has seen, for access points. Do not change it.
 	RevocationList() *trust.RevocationList
+
+	// Audited enters a change in the audit log, makes it, and notes its outcome. The context must be from Acting.
+	// IssueTokens and Revoke log themselves.
+	Audited(ctx context.Context, what, detail string, change func() error) error
 
 	// Nodes asks each origin node for its state.
 	Nodes(ctx context.Context) []originapi.Node

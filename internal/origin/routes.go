@@ -10,7 +10,6 @@ import (
 
 	"velmora.example/roadside.git/internal/blob"
 	"velmora.example/roadside.git/internal/chunk"
-	"velmora.example/roadside.git/internal/origin/catalogue"
 	"velmora.example/roadside.git/internal/origin/replica"
 	"velmora.example/roadside.git/internal/originapi"
 	"velmora.example/roadside.git/internal/title"
@@ -47,7 +46,7 @@ func (s *service) routes() {
 }
 
 // operatorParameters has the query parameters of the operator's routes that take any.
-var operatorParameters = map[string][]string{"GET " + originapi.PathTitle: {"name"}}
+var operatorParameters = map[string][]string{"GET " + originapi.PathTitle: {"name"}, "GET " + originapi.PathAudit: {"after"}}
 
 func (s *service) operatorRoutes() map[string]wire.Handler {
 	return map[string]wire.Handler{
@@ -57,14 +56,15 @@ func (s *service) operatorRoutes() map[string]wire.Handler {
 		"POST " + originapi.PathWithdraw: wire.Endpoint(wire.JSON, smallBytes, s.withdraw),
 		"POST " + originapi.PathPurge:    wire.Endpoint(wire.JSON, smallBytes, s.purge),
 		"POST " + originapi.PathSweep: wire.NoBody(func(_ http.ResponseWriter, r *http.Request) error {
-			return s.catalogue.RequestSweep(r.Context(), catalogue.Titles)
+			return s.catalogue.PurgeUploads(r.Context())
 		}),
 		"GET " + originapi.PathTitle: wire.Query(wire.JSON, func(r *http.Request) (originapi.Title, error) {
 			return s.catalogue.Title(r.URL.Query().Get("name")), nil
 		}),
 		"GET " + originapi.PathTitles: s.serveTitles,
+		"GET " + originapi.PathAudit:  wire.Query(wire.JSON, s.actions),
 		"POST " + originapi.PathTokens: wire.Endpoint(wire.JSON, listBytes, func(r *http.Request, t originapi.TokenRequest) ([]trust.Token, error) {
-			return s.IssueTokens(r.Context(), t.Role, t.Names)
+			return s.IssueTokens(r.Context(), t)
 		}),
 		"POST " + originapi.PathRevoke: wire.Endpoint(wire.JSON, smallBytes, func(r *http.Request, subject originapi.Subject) (originapi.Subject, error) {
 			return subject, s.Revoke(r.Context(), subject)
@@ -83,7 +83,7 @@ func (s *service) operatorsOnly(next http.Handler) http.Handler {
 		if err := s.catalogue.Sync(r.Context()); err != nil {
 			return err
 		}
-		next.ServeHTTP(w, r)
+		next.ServeHTTP(w, Acting(r))
 		return nil
 	}), trust.RoleOperator)
 }
@@ -121,7 +121,7 @@ func (s *service) shelfOfBlob(hash title.Hash) *replica.Shelf {
 }
 
 func (s *service) enrol(r *http.Request, enrolment originapi.Enrolment) (certificate []byte, err error) {
-	err = s.gates.askEtcd(r.Context(), func(ctx context.Context) (err error) {
+	err = s.gates.askEtcd(Acting(r).Context(), func(ctx context.Context) (err error) {
 		certificate, err = s.catalogue.Enrol(ctx, s.config.Authority, enrolment)
 		return err
 	})

@@ -78,8 +78,11 @@ func TestEnrolmentAndRevocation(t *testing.T) {
 		return nodes
 	}
 
-	replaced, once := token(), token()
-	_, err := anonymous.Enrol(ctx, bundle, replaced)
+	replaced := token()
+	_, err := c.Operator.RequestTokens(ctx, originapi.TokenRequest{Role: trust.RoleOperator, Names: []string{"ana"}, Replace: true})
+	require.NoError(t, err)
+	once, newer := token(), token()
+	_, err = anonymous.Enrol(ctx, bundle, replaced)
 	require.ErrorContains(t, err, "unknown")
 	first, err := anonymous.Enrol(ctx, bundle, " "+trust.Token(strings.ToLower(string(once)))+"\r\n")
 	require.NoError(t, err)
@@ -87,6 +90,8 @@ func TestEnrolmentAndRevocation(t *testing.T) {
 	require.Equal(t, 3, works(first))
 	_, err = anonymous.Enrol(ctx, bundle, once)
 	require.ErrorContains(t, err, "has been used")
+	_, err = anonymous.Enrol(ctx, bundle, newer)
+	require.ErrorContains(t, err, "has enrolled with another")
 
 	unused := token()
 	require.NoError(t, c.Operator.Revoke(ctx, originapi.Subject{Role: trust.RoleOperator, Name: "ana"}))

@@ -111,8 +111,8 @@ func (s *service) host(etcd *clientv3.Client) *Host {
 }
 
 // IssueTokens implements Services.
-func (s *service) IssueTokens(ctx context.Context, role trust.Role, names []string) ([]trust.Token, error) {
-	return s.catalogue.IssueTokens(ctx, role, names)
+func (s *service) IssueTokens(ctx context.Context, request originapi.TokenRequest) ([]trust.Token, error) {
+	return s.catalogue.IssueTokens(ctx, request)
 }
 
 // Revoke implements Services.

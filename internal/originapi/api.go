@@ -88,6 +88,8 @@ type Subject struct {
 type TokenRequest struct {
 	Role  trust.Role `json:"role"`
 	Names []string   `json:"names"`
+	// Replace voids the names' unused tokens.
+	Replace bool `json:"replace,omitempty"`
 }
 
 // Enrolment exchanges a token for a certificate.

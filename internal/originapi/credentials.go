@@ -8,9 +8,14 @@ import (
 	"velmora.example/roadside.git/internal/wire"
 )
 
-// Tokens gets a one-time enrolment token for each name. It replaces any unused token for that name.
-func (c *Client) Tokens(ctx context.Context, role trust.Role, names []string) (tokens []trust.Token, err error) {
-	err = c.Call(ctx, wire.JSON, http.MethodPost, PathTokens, TokenRequest{Role: role, Names: names}, &tokens)
+// Tokens gets a one-time enrolment token for each name. Its unused ones stay good.
+func (c *Client) Tokens(ctx context.Context, role trust.Role, names []string) ([]trust.Token, error) {
+	return c.RequestTokens(ctx, TokenRequest{Role: role, Names: names})
+}
+
+// RequestTokens is Tokens with a say over the unused ones.
+func (c *Client) RequestTokens(ctx context.Context, request TokenRequest) (tokens []trust.Token, err error) {
+	err = c.Call(ctx, wire.JSON, http.MethodPost, PathTokens, request, &tokens)
 	return tokens, err
 }
 

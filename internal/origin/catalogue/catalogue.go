@@ -1,5 +1,5 @@
 // Package catalogue is the origin's metadata in etcd: titles and their versions, blobs, enrolment
-// tokens and revocations. Each node follows it into a mirror in memory.
+// tokens, revocations and the audit log. Each node follows it into a mirror in memory.
 //
 // A read is linearizable if it comes after Sync. A write is a transaction that compares the
 // revisions which it read from the mirror, so a stale mirror costs a retry and nothing else.
@@ -96,7 +96,11 @@ func New(etcd *clientv3.Client, revocations *trust.Revocations) *Catalogue {
 	c.blobs = newTable[title.Hash]("blob", nil)
 	c.garbage = newTable[struct{}]("garbage", nil)
 	c.sweepers = newTable[sweeper]("sweeper", nil)
-	c.tokens = newTable("token", func(subject string, t token, present bool) { setOrDelete(c.subjectOfToken, t.Digest, subject, present) })
+	c.tokens = newTable("token", func(subject string, t token, present bool) {
+		for digest := range t.expiries() {
+			setOrDelete(c.subjectOfToken, digest, subject, present)
+		}
+	})
 	c.serials = newTable("serial", func(subject, serial string, present bool) {
 		if present {
 			revocations.Only(subject, serial)

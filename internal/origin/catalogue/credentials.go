@@ -1,12 +1,10 @@
 package catalogue
 
 import (
-	"bytes"
 	"context"
 	"maps"
 	"net/http"
 	"slices"
-	"time"
 
 	clientv3 "go.etcd.io/etcd/client/v3"
 
@@ -14,18 +12,6 @@ import (
 	"velmora.example/roadside.git/internal/trust"
 	"velmora.example/roadside.git/internal/wire"
 )
-
-// tokenLife is how long a token may wait for its installer.
-const tokenLife = 30 * 24 * time.Hour
-
-// token is a subject's latest enrolment token.
-type token struct {
-	originapi.Subject
-	Digest  string
-	Expires time.Time
-	// A used token keeps its answer, in case that was lost on the way. It is of no use without the key.
-	PublicKey, Certificate []byte
-}
 
 func subjectKey(subject originapi.Subject) (string, error) {
 	if !slices.Contains([]trust.Role{trust.RoleAP, trust.RoleTablet, trust.RoleOperator, trust.RoleMonitor}, subject.Role) {
@@ -35,24 +21,6 @@ func subjectKey(subject originapi.Subject) (string, error) {
 		return "", wire.Errorf(http.StatusBadRequest, "%v", err)
 	}
 	return trust.Identity{Role: subject.Role, Name: subject.Name}.Subject(), nil
-}
-
-// IssueTokens makes a one-time enrolment token for each name, in place of any unused one.
-func (c *Catalogue) IssueTokens(ctx context.Context, role trust.Role, names []string) ([]trust.Token, error) {
-	tokens, ops, listed := make([]trust.Token, len(names)), make([]clientv3.Op, len(names)), map[string]bool{}
-	for i, name := range names {
-		subject := originapi.Subject{Role: role, Name: name}
-		key, err := subjectKey(subject)
-		if err != nil {
-			return nil, err
-		}
-		if listed[key] {
-			return nil, wire.Errorf(http.StatusBadRequest, "the name %q is listed twice", name)
-		}
-		listed[key], tokens[i] = true, trust.NewToken()
-		ops[i] = c.tokens.put(key, token{Subject: subject, Digest: tokens[i].Digest(), Expires: time.Now().Add(tokenLife)})
-	}
-	return tokens, c.writeAll(ctx, nil, ops)
 }
 
 // writeAll commits any number of ops, in as many transactions as they need.
@@ -71,40 +39,6 @@ func (c *Catalogue) writeAll(ctx context.Context, conditions []clientv3.Cmp, ops
 	return nil
 }
 
-// Enrol uses up a token, and returns a certificate that replaces the subject's earlier ones.
-func (c *Catalogue) Enrol(ctx context.Context, authority *trust.Authority, enrolment originapi.Enrolment) (certificate []byte, err error) {
-	err = c.Update(ctx, func() error {
-		c.mu.RLock()
-		key, known := c.subjectOfToken[enrolment.Token.Digest()]
-		record, unchanged := c.tokens.rows[key].value, c.tokens.unchanged(key)
-		_, again := c.serials.rows[key]
-		now, sameSerial := c.now(), c.serials.unchanged(key)
-		c.mu.RUnlock()
-		switch {
-		case !known:
-			return wire.Errorf(http.StatusForbidden, "the enrolment token is unknown: it is mistyped, revoked, or replaced by a newer one")
-		case record.Certificate != nil && bytes.Equal(record.PublicKey, enrolment.PublicKey):
-			certificate = record.Certificate
-			return nil
-		case record.Certificate != nil:
-			return wire.Errorf(http.StatusForbidden, "the enrolment token of %s has been used", key)
-		case time.Now().After(record.Expires):
-			return wire.Errorf(http.StatusForbidden, "the enrolment token of %s has expired", key)
-		}
-		issued, id, err := authority.Certify(record.Role, record.Name, enrolment.PublicKey)
-		if err != nil {
-			return wire.Errorf(http.StatusBadRequest, "%v", err)
-		}
-		certificate, record.Certificate, record.PublicKey = issued, issued, enrolment.PublicKey
-		ops := []clientv3.Op{c.tokens.put(key, record), c.serials.put(key, id.Serial), c.since.put(key, now)}
-		if again || trust.IssuedByInit(key) {
-			ops = append(ops, c.ended.put(key, id.Serial))
-		}
-		return c.write(ctx, []clientv3.Cmp{unchanged, sameSerial}, ops...)
-	})
-	return certificate, err
-}
-
 // Revoke ends a subject's credentials and token.
 func (c *Catalogue) Revoke(ctx context.Context, subject originapi.Subject) error {
 	key, err := subjectKey(subject)
@@ -115,7 +49,7 @@ func (c *Catalogue) Revoke(ctx context.Context, subject originapi.Subject) error
 		c.mu.RLock()
 		now, unchanged := c.now(), c.serials.unchanged(key)
 		c.mu.RUnlock()
-		return c.write(ctx, []clientv3.Cmp{unchanged}, append(c.end(key, "", now), c.tokens.remove(key))...)
+		return c.write(ctx, []clientv3.Cmp{unchanged}, append(c.end(key, "", now), c.tokens.remove(key), c.logged(ctx, "revoke", "", key))...)
 	})
 	if err != nil {
 		return err

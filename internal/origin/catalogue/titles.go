@@ -90,6 +90,10 @@ func (e *Edit) write(ctx context.Context, conditions []clientv3.Cmp, ops ...clie
 	return e.catalogue.write(ctx, append(conditions, e.unchanged), append(ops, e.catalogue.titles.put(e.Name, e.Title))...)
 }
 
+func (e *Edit) logged(ctx context.Context, what, format string, version uint64) clientv3.Op {
+	return e.catalogue.logged(ctx, what, fmt.Sprintf(format, version), e.Name)
+}
+
 // Publish commits the entry as live, with its version's tracks. The caller must have found every
 // object of that version on a majority of nodes since it raised the fence.
 func (e *Edit) Publish(ctx context.Context, fence Fence, tracks []chunk.TrackID) error {
@@ -100,7 +104,7 @@ func (e *Edit) Publish(ctx context.Context, fence Fence, tracks []chunk.TrackID)
 	}
 	e.State = originapi.Live
 	record := e.catalogue.versions.put(versionName(e.Name, e.Version), version{Manifest: e.Manifest, Tracks: tracks})
-	return e.write(ctx, []clientv3.Cmp{fence.holds}, record)
+	return e.write(ctx, []clientv3.Cmp{fence.holds}, record, e.logged(ctx, "publish", "version %d", e.Version))
 }
 
 // Withdraw commits the entry as withdrawn.
@@ -109,7 +113,7 @@ func (e *Edit) Withdraw(ctx context.Context) error {
 		return e.notFound()
 	}
 	e.State = originapi.Withdrawn
-	return e.write(ctx, nil)
+	return e.write(ctx, nil, e.logged(ctx, "withdraw", "version %d", e.Version))
 }
 
 // Purgeable gives the first version that Purge would keep.
@@ -130,7 +134,7 @@ func (e *Edit) Purge(ctx context.Context) error {
 	if e.State != originapi.Live {
 		e.Title = originapi.Title{Name: e.Name, State: originapi.Unknown, Version: e.Version, Changes: e.Changes}
 	}
-	return e.write(ctx, nil, forget, e.catalogue.requestSweep(Titles))
+	return e.write(ctx, nil, forget, e.catalogue.requestSweep(Titles), e.logged(ctx, "purge", "versions before %d", e.Purgeable()))
 }
 
 func (e *Edit) notFound() error {

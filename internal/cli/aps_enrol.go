@@ -1,0 +1,138 @@
+package cli
+
+import (
+	"context"
+	"encoding/csv"
+	"errors"
+	"fmt"
+	"io"
+	"slices"
+
+	"github.com/spf13/cobra"
+
+	"velmora.example/roadside.git/internal/fleetapi"
+	"velmora.example/roadside.git/internal/importer"
+	"velmora.example/roadside.git/internal/scenario"
+)
+
+func apsAddCommand() *cobra.Command {
+	var site fleetapi.Site
+	cmd := &cobra.Command{
+		Use:   "add {NAME --lon DEGREES --lat DEGREES | --list FILE}",
+		Short: "Register one access point or a list of them, and print enrolment tokens",
+		Long: `Register one access point, and print its enrolment token. A name that is known takes the new
+description, and comes back if it was retired.
+
+With --list, register all those in a CSV or GeoJSON file that has their names and positions, and print a
+token for each that has never connected, as CSV. A list leaves retired ones as they are.`,
+		Example: "  roadside aps add north-12 --lon -8.61 --lat 41.15\n  roadside aps add --list masts.csv > tokens.csv",
+		Args:    cobra.MaximumNArgs(1),
+	}
+	list := cmd.Flags().String("list", "", "a `file` of access points, as roadside import --aps takes")
+	cmd.Flags().Float64Var(&site.Lon, "lon", 0, "longitude")
+	cmd.Flags().Float64Var(&site.Lat, "lat", 0, "latitude")
+	cmd.Flags().StringVar(&site.District, "district", "", "district")
+	cmd.Flags().Float64Var(&site.StorageGB, "storage-gb", scenario.Reference().StorageGB, "its disk, until it reports its own")
+	cmd.Flags().Float64Var(&site.BackhaulMbps, "backhaul-mbps", scenario.Reference().BackhaulMbps, "its backhaul")
+	for _, ofOne := range []string{"lon", "lat", "district"} {
+		cmd.MarkFlagsMutuallyExclusive("list", ofOne)
+	}
+	return withFleet(cmd, func(ctx context.Context, client *fleetapi.Client, out io.Writer, args []string) error {
+		switch {
+		case (*list == "") == (len(args) == 0):
+			return errors.New("give either one access point's NAME, or --list")
+		case *list != "":
+			return addList(cmd, client, *list, site)
+		case !cmd.Flags().Changed("lon") || !cmd.Flags().Changed("lat"):
+			return errors.New("give --lon and --lat: the planner needs to know which roads pass the access point")
+		}
+		site.Name = args[0]
+		err := client.Register(ctx, []fleetapi.Site{site})
+		if err != nil {
+			return err
+		}
+		tokens, err := client.Tokens(ctx, args)
+		if err != nil {
+			return err
+		}
+		_, err = fmt.Fprintln(out, tokens[0].Token)
+		return err
+	})
+}
+
+// addList registers the access points in a file. Those for which it gives no disk or backhaul get usual's.
+func addList(cmd *cobra.Command, client *fleetapi.Client, path string, usual fleetapi.Site) error {
+	ctx, physics := cmd.Context(), scenario.Reference()
+	physics.StorageGB, physics.BackhaulMbps = usual.StorageGB, usual.BackhaulMbps
+	city, notes, err := importer.ReadAPs(path, physics)
+	for _, note := range notes {
+		fmt.Fprintln(cmd.ErrOrStderr(), note)
+	}
+	if err != nil {
+		return err
+	}
+	known, err := client.APs(ctx)
+	if err != nil {
+		return err
+	}
+	health := map[string]fleetapi.Health{}
+	for _, ap := range known {
+		health[ap.Name] = ap.Health
+	}
+	sites := slices.DeleteFunc(fleetapi.Sites(city), func(site fleetapi.Site) bool { return health[site.Name] == fleetapi.HealthRetired })
+	err = client.Register(ctx, sites)
+	if err != nil {
+		return err
+	}
+	waiting := []string{}
+	for _, site := range sites {
+		if health[site.Name] == "" || health[site.Name] == fleetapi.HealthNew {
+			waiting = append(waiting, site.Name)
+		}
+	}
+	fmt.Fprintf(cmd.ErrOrStderr(), "registered %d access points, of which %d have yet to connect; %d stay retired\n",
+		len(sites), len(waiting), len(city.APs)-len(sites))
+	return printTokens(ctx, client, cmd.OutOrStdout(), fleetapi.TokenRequest{Names: waiting})
+}
+
+func apsTokensCommand() *cobra.Command {
+	cmd := &cobra.Command{
+		Use:   "tokens [NAME...]",
+		Short: "Print one-time enrolment tokens, as CSV",
+		Long: `Print a one-time enrolment token for each named access point, as CSV. With no names, print one for
+each that has never connected. Tokens that were printed earlier stay good until the access point enrols.`,
+	}
+	replace := addReplaceFlag(cmd)
+	return withFleet(cmd, func(ctx context.Context, client *fleetapi.Client, out io.Writer, names []string) (err error) {
+		if len(names) == 0 {
+			names, err = neverConnected(ctx, client)
+		}
+		if err != nil {
+			return err
+		}
+		return printTokens(ctx, client, out, fleetapi.TokenRequest{Names: names, Replace: *replace})
+	})
+}
+
+func printTokens(ctx context.Context, client *fleetapi.Client, out io.Writer, request fleetapi.TokenRequest) error {
+	tokens, err := client.RequestTokens(ctx, request)
+	if err != nil {
+		return err
+	}
+	rows := [][]string{{"ap", "token"}}
+	for _, token := range tokens {
+		rows = append(rows, []string{token.Name, token.Token})
+	}
+	return csv.NewWriter(out).WriteAll(rows)
+}
+
+func neverConnected(ctx context.Context, client *fleetapi.Client) ([]string, error) {
+	aps, err := client.APs(ctx)
+	names := []string{}
+	for _, ap := range aps {
+		if ap.Health == fleetapi.HealthNew {
+			names = append(names, ap.Name)
+		}
+	}
+	return names, err
+}

@@ -1,0 +1,72 @@
+package cli
+
+import (
+	"cmp"
+	"encoding/json"
+	"fmt"
+	"slices"
+	"strconv"
+	"strings"
+	"time"
+	"unicode"
+
+	"github.com/spf13/cobra"
+
+	"velmora.example/roadside.git/internal/originapi"
+)
+
+// shownObjects and shownDetail keep an entry to a line. --json has all of it.
+const (
+	shownObjects = 3
+	shownDetail  = 100
+)
+
+func auditCommand() *cobra.Command {
+	cmd := &cobra.Command{
+		Use:   "audit [NAME]",
+		Short: "Show who has changed what, oldest first",
+		Long: "Show who has changed what, oldest first. With a NAME, show only what was done to that title, or\n" +
+			"to or by that credential, such as operator/ana.",
+		Args: cobra.MaximumNArgs(1),
+	}
+	since := cmd.Flags().Duration("since", 0, "show only this last `time`, such as 24h")
+	asJSON := cmd.Flags().Bool("json", false, "print each entry in full, as a line of JSON")
+	return new(operatorFlags).operate(cmd, func(client *originapi.Client, args []string) error {
+		table, lines := newTable(cmd.OutOrStdout()), json.NewEncoder(cmd.OutOrStdout())
+		if !*asJSON {
+			fmt.Fprintln(table, "TIME\tWHO\tFROM\tWHAT\tOUTCOME\tDETAIL")
+		}
+		err := client.Audit(cmd.Context(), func(action originapi.Action) (err error) {
+			switch {
+			case *since != 0 && time.Since(action.Time) > *since:
+			case len(args) > 0 && action.Who != args[0] && !slices.Contains(action.Objects, args[0]):
+			case *asJSON:
+				err = lines.Encode(action)
+			default:
+				_, err = fmt.Fprintln(table, describeAction(action))
+			}
+			return err
+		})
+		return cmp.Or(err, table.Flush())
+	})
+}
+
+func describeAction(action originapi.Action) string {
+	about := strings.Join(action.Objects[:min(len(action.Objects), shownObjects)], ", ")
+	if len(action.Objects) > shownObjects {
+		about += fmt.Sprintf(" and %d more", len(action.Objects)-shownObjects)
+	}
+	about = strings.TrimSpace(fmt.Sprintf("%s %.*s", about, shownDetail, action.Detail))
+	outcome := "done"
+	if action.Problem != "" {
+		outcome = "in doubt or refused"
+		about += ": " + action.Problem
+	}
+	cells := []string{action.Time.Format(time.RFC3339), action.Who, action.From, action.What, outcome, about}
+	for i, cell := range cells {
+		if strings.ContainsFunc(cell, func(r rune) bool { return !unicode.IsPrint(r) }) {
+			cells[i] = strconv.Quote(cell) // Nobody's text may pass for a line of the log.
+		}
+	}
+	return strings.Join(cells, "\t")
+}

@@ -1,0 +1,45 @@
+package origin
+
+import (
+	"context"
+	"net"
+	"net/http"
+	"net/url"
+
+	"velmora.example/roadside.git/internal/origin/catalogue"
+	"velmora.example/roadside.git/internal/originapi"
+	"velmora.example/roadside.git/internal/trust"
+)
+
+// headerActor says for whom a node passes a request on. Only another node is believed.
+const headerActor = "Roadside-Actor"
+
+// PassActor makes a request that goes on to another node count as that of the caller of in.
+func PassActor(in, out *http.Request) {
+	actor := actorOf(in)
+	out.Header.Set(headerActor, url.Values{"who": {actor.Who}, "from": {actor.From}}.Encode())
+}
+
+// Acting gives a request whose changes are logged as its caller's.
+func Acting(r *http.Request) *http.Request {
+	return r.WithContext(catalogue.WithActor(r.Context(), actorOf(r)))
+}
+
+func actorOf(r *http.Request) catalogue.Actor {
+	caller, _ := trust.Peer(r.TLS)
+	passed, _ := url.ParseQuery(r.Header.Get(headerActor))
+	if caller.Role == trust.RoleOrigin && passed.Has("who") {
+		return catalogue.Actor{Who: passed.Get("who"), From: passed.Get("from")}
+	}
+	host, _, _ := net.SplitHostPort(r.RemoteAddr) // A TCP connection has one.
+	return catalogue.Actor{Who: caller.Subject(), From: host}
+}
+
+// Audited implements Services.
+func (s *service) Audited(ctx context.Context, what, detail string, change func() error) error {
+	return s.catalogue.Audited(ctx, what, detail, change)
+}
+
+func (s *service) actions(r *http.Request) ([]originapi.Action, error) {
+	return s.catalogue.Actions(r.Context(), r.URL.Query().Get("after"))
+}

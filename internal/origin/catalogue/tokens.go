@@ -1,0 +1,144 @@
+package catalogue
+
+import (
+	"bytes"
+	"context"
+	"maps"
+	"net/http"
+	"slices"
+	"time"
+
+	clientv3 "go.etcd.io/etcd/client/v3"
+
+	"velmora.example/roadside.git/internal/originapi"
+	"velmora.example/roadside.git/internal/trust"
+	"velmora.example/roadside.git/internal/wire"
+)
+
+const (
+	// tokenLife is how long a token may wait for its installer.
+	tokenLife = 30 * 24 * time.Hour
+	// mostUnused lets a list be printed every day of a token's life, and keeps a transaction under etcd's 1.5 MB.
+	mostUnused = 64
+)
+
+// token is a subject's latest enrolment token, and the unused ones before it.
+type token struct {
+	originapi.Subject
+	Digest  string
+	Expires time.Time
+	// Earlier says when each of those expires, by its digest.
+	Earlier map[string]time.Time `cbor:",omitempty"`
+	// A used token keeps its answer, in case that was lost on the way. It is of no use without the key.
+	PublicKey, Certificate []byte
+}
+
+// expiries says when each of the subject's tokens expires, by its digest.
+func (t token) expiries() map[string]time.Time {
+	all := map[string]time.Time{t.Digest: t.Expires}
+	maps.Copy(all, t.Earlier)
+	return all
+}
+
+// unused gives the expiries of the tokens that would still work.
+func (t token) unused() map[string]time.Time {
+	if t.Certificate != nil {
+		return nil
+	}
+	unused := t.expiries()
+	maps.DeleteFunc(unused, func(_ string, expires time.Time) bool { return time.Now().After(expires) })
+	return unused
+}
+
+// IssueTokens makes a one-time enrolment token for each name. Its unused ones stay good, unless the
+// request replaces them.
+func (c *Catalogue) IssueTokens(ctx context.Context, request originapi.TokenRequest) ([]trust.Token, error) {
+	listed := map[string]bool{}
+	for _, name := range request.Names {
+		_, err := subjectKey(originapi.Subject{Role: request.Role, Name: name})
+		if err != nil {
+			return nil, err
+		}
+		if listed[name] {
+			return nil, wire.Errorf(http.StatusBadRequest, "the name %q is listed twice", name)
+		}
+		listed[name] = true
+	}
+	tokens := []trust.Token{}
+	for names := range slices.Chunk(request.Names, maxOps-1) { // One more write logs them.
+		request.Names = names
+		batch := make([]trust.Token, len(names))
+		for i := range batch {
+			batch[i] = trust.NewToken()
+		}
+		err := c.Update(ctx, func() error { return c.addTokens(ctx, request, batch) })
+		if err != nil {
+			return nil, err
+		}
+		tokens = append(tokens, batch...)
+	}
+	return tokens, nil
+}
+
+func (c *Catalogue) addTokens(ctx context.Context, request originapi.TokenRequest, tokens []trust.Token) error {
+	var conditions []clientv3.Cmp
+	var ops []clientv3.Op
+	var keys []string
+	for i, name := range request.Names {
+		key := trust.Identity{Role: request.Role, Name: name}.Subject()
+		next := token{Subject: originapi.Subject{Role: request.Role, Name: name}, Digest: tokens[i].Digest(), Expires: time.Now().Add(tokenLife)}
+		c.mu.RLock()
+		if !request.Replace {
+			next.Earlier = c.tokens.rows[key].value.unused()
+		}
+		conditions = append(conditions, c.tokens.unchanged(key))
+		c.mu.RUnlock()
+		delete(next.Earlier, next.Digest) // An earlier attempt may have been committed.
+		if len(next.Earlier) >= mostUnused {
+			return wire.Errorf(http.StatusConflict, "%s has %d unused tokens: use one, or void them with --replace", key, len(next.Earlier))
+		}
+		ops, keys = append(ops, c.tokens.put(key, next)), append(keys, key)
+	}
+	detail := ""
+	if request.Replace {
+		detail = "in place of unused ones"
+	}
+	return c.write(ctx, conditions, append(ops, c.logged(ctx, "token", detail, keys...))...)
+}
+
+// Enrol uses up a subject's tokens, and returns a certificate that replaces its earlier ones.
+func (c *Catalogue) Enrol(ctx context.Context, authority *trust.Authority, enrolment originapi.Enrolment) (certificate []byte, err error) {
+	digest := enrolment.Token.Digest()
+	err = c.Update(ctx, func() error {
+		c.mu.RLock()
+		key, known := c.subjectOfToken[digest]
+		record, unchanged := c.tokens.rows[key].value, c.tokens.unchanged(key)
+		_, again := c.serials.rows[key]
+		now, sameSerial := c.now(), c.serials.unchanged(key)
+		c.mu.RUnlock()
+		switch {
+		case !known:
+			return wire.Errorf(http.StatusForbidden, "the enrolment token is unknown: it is mistyped, revoked or replaced, or its name has enrolled with another")
+		case record.Certificate != nil && bytes.Equal(record.PublicKey, enrolment.PublicKey):
+			certificate = record.Certificate
+			return nil
+		case record.Certificate != nil:
+			return wire.Errorf(http.StatusForbidden, "the enrolment token of %s has been used", key)
+		case time.Now().After(record.expiries()[digest]):
+			return wire.Errorf(http.StatusForbidden, "the enrolment token of %s has expired", key)
+		}
+		issued, id, err := authority.Certify(record.Role, record.Name, enrolment.PublicKey)
+		if err != nil {
+			return wire.Errorf(http.StatusBadRequest, "%v", err)
+		}
+		certificate = issued
+		used := token{Subject: record.Subject, Digest: digest, PublicKey: enrolment.PublicKey, Certificate: issued}
+		enrolled := c.logged(WithActor(ctx, Actor{Who: key, From: ActorOf(ctx).From}), "enrol", "", key)
+		ops := []clientv3.Op{c.tokens.put(key, used), c.serials.put(key, id.Serial), c.since.put(key, now), enrolled}
+		if again || trust.IssuedByInit(key) {
+			ops = append(ops, c.ended.put(key, id.Serial))
+		}
+		return c.write(ctx, []clientv3.Cmp{unchanged, sameSerial}, ops...)
+	})
+	return certificate, err
+}
