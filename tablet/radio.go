@@ -37,10 +37,10 @@ type radio struct {
 
 // visit stays connected to the access point for as long as the contact lasts.
 func (t *Tablet) visit(ctx context.Context, c Contact) {
+	dialling := apapi.Config{Address: c.Address, Trust: t.cfg.Bundle, Revoked: t.revoked.Revoked, Dial: c.Link.Dial, WrapTransport: c.Link.Wrap}
+	t.followKeysAt(ctx, dialling)
 	for {
-		client, err := apapi.Dial(ctx, apapi.Config{
-			Address: c.Address, Trust: t.cfg.Bundle, Revoked: t.revoked.Revoked, Dial: c.Link.Dial, WrapTransport: c.Link.Wrap,
-		})
+		client, err := apapi.Dial(ctx, dialling)
 		if err == nil {
 			t.stay(ctx, c, client)
 		} else {

@@ -120,10 +120,11 @@ func (t *Tablet) saveRevocations(list *trust.RevocationList) {
 }
 
 func (t *Tablet) recallRevocations() {
-	list, err := readRevocations(filepath.Join(t.cfg.Spool, revocationsFile), t.cfg.Bundle)
+	list, err := readRevocations(filepath.Join(t.cfg.Spool, revocationsFile), t.cfg.Bundle.WithRetired())
 	switch {
 	case err == nil:
 		t.revoked.use(list)
+		t.revoked.outdateRetired(t.cfg.Bundle)
 	case !errors.Is(err, fs.ErrNotExist):
 		slog.Warn("no revocations are known until an access point is met", "error", err)
 	}

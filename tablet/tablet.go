@@ -24,6 +24,7 @@ import (
 	"velmora.example/roadside.git/internal/placement"
 	"velmora.example/roadside.git/internal/serve"
 	"velmora.example/roadside.git/internal/title"
+	"velmora.example/roadside.git/internal/trust"
 )
 
 // ErrClosed means that a view was closed, or that its tablet has stopped.
@@ -34,6 +35,7 @@ type Tablet struct {
 	cfg     Config
 	origin  *originapi.Client // nil without cellular
 	hangUp  func()
+	keys    *trust.Keeper
 	started time.Time
 	run     uint64 // names this tablet in a history
 	names   names
@@ -76,6 +78,7 @@ func New(cfg Config) (*Tablet, error) {
 	t := &Tablet{cfg: cfg, started: time.Now(), run: rand.Uint64(), trip: fetch.NewTrip()}
 	t.held = holdings{shelf: &cfg.Shared.chunks, capacity: t.capacity(), chunks: map[title.Hash]*holding{}}
 	t.names.tablet = t
+	t.recallKeys()
 	if cfg.Spool != "" {
 		err := t.openSpool()
 		if err != nil {
@@ -98,6 +101,7 @@ func New(cfg Config) (*Tablet, error) {
 // stop, and gives up what it holds in memory. Call it once.
 func (t *Tablet) Run(ctx context.Context) error {
 	t.tasks.Go(t.checkSpool)
+	t.tasks.Go(t.followKeysOverCellular)
 	t.cfg.Locator.Locate(ctx, t.visit)
 	<-ctx.Done()
 

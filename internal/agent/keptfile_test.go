@@ -19,7 +19,7 @@ func TestWhatTheDiskRefusedIsSavedOnceItCanBe(t *testing.T) {
 	dir := filepath.Join(t.TempDir(), "not there yet")
 	revocations, catalogue := filepath.Join(dir, "revocations"), filepath.Join(dir, "catalogue")
 	a := New(Config{
-		Revocations: NewRevocations(revocations, new(trust.Revocations)),
+		Revocations: NewRevocations(revocations, authority.Bundle, new(trust.Revocations)),
 		Openness:    LoadOpenness(catalogue, authority.Bundle, new(atomic.Bool)),
 		Log:         slog.New(slog.DiscardHandler),
 	})
@@ -29,7 +29,7 @@ func TestWhatTheDiskRefusedIsSavedOnceItCanBe(t *testing.T) {
 	a.hear(&fleetapi.News{})
 
 	var revoked trust.Revocations
-	require.NoError(t, NewRevocations(revocations, &revoked).Load(authority.Bundle))
+	require.NoError(t, NewRevocations(revocations, authority.Bundle, &revoked).Load())
 	require.True(t, revoked.Revoked(trust.Identity{Role: trust.RoleTablet, Name: "stolen", Serial: "1"}))
 	var open atomic.Bool
 	LoadOpenness(catalogue, authority.Bundle, &open)

@@ -22,6 +22,7 @@ type Revocations struct {
 	// files are two copies, since an access point that can read neither lets nobody in.
 	files   [2]keptFile
 	inForce *trust.Revocations
+	bundle  *trust.Bundle
 	list    atomic.Pointer[trust.RevocationList]
 	// undone gets a value when the origin has been restored without some of the list.
 	undone chan struct{}
@@ -30,20 +31,20 @@ type Revocations struct {
 }
 
 // NewRevocations keeps each new list in a file, and in inForce. It knows none until Load.
-func NewRevocations(path string, inForce *trust.Revocations) *Revocations {
-	r := &Revocations{files: [2]keptFile{{path: path}, {path: path + ".copy"}}, inForce: inForce, undone: make(chan struct{}, 1)}
+func NewRevocations(path string, bundle *trust.Bundle, inForce *trust.Revocations) *Revocations {
+	r := &Revocations{files: [2]keptFile{{path: path}, {path: path + ".copy"}}, bundle: bundle, inForce: inForce, undone: make(chan struct{}, 1)}
 	r.list.Store(&trust.RevocationList{})
 	return r
 }
 
 // Load puts the saved list in force, if there is one. If all that it finds is damaged or another
 // cluster's, it fails, and the revocations are unknown until the origin's list comes.
-func (r *Revocations) Load(bundle *trust.Bundle) error {
+func (r *Revocations) Load() error {
 	var newest *trust.RevocationList
 	var damage error
 	for i := range r.files {
 		path := r.files[i].path
-		list, err := readList(path, bundle)
+		list, err := readList(path, r.bundle.WithRetired())
 		switch {
 		case errors.Is(err, fs.ErrNotExist):
 		case err != nil:
@@ -95,6 +96,9 @@ func (r *Revocations) use(list *trust.RevocationList) {
 // in force too, and on the disk, until the origin has it back.
 func (r *Revocations) take(list *trust.RevocationList) error {
 	saved := r.list.Load()
+	if !signedUnder(r.bundle, saved) { // A retired key's list has no say in what follows it.
+		saved, r.latest = &trust.RevocationList{}, trust.ListVersion{}
+	}
 	if list.Version.Less(saved.Version) || list.Version.Less(r.latest) {
 		return nil
 	}
@@ -107,6 +111,11 @@ func (r *Revocations) take(list *trust.RevocationList) error {
 	r.inForce.Replace(merged)
 	r.noteUndone()
 	return nil
+}
+
+func signedUnder(bundle *trust.Bundle, list *trust.RevocationList) bool {
+	_, err := bundle.SignedPart(list)
+	return err == nil
 }
 
 func (r *Revocations) save(list *trust.RevocationList) error {
@@ -143,10 +152,10 @@ func (r *Revocations) noteUndone() {
 	}
 }
 
-// sealedVersion is zero for a list that could not be handed back, so that the next node sends its own.
+// sealedVersion is zero for a list that could not be handed back, or whose key is no longer in use, so that the next node sends its own.
 func (r *Revocations) sealedVersion() trust.ListVersion {
 	list := r.list.Load()
-	if list.Seal == nil {
+	if list.Seal == nil || !signedUnder(r.bundle.InUse(), list) {
 		return trust.ListVersion{}
 	}
 	return list.Version

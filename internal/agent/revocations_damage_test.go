@@ -29,12 +29,12 @@ func TestAFlippedBitInTheSavedRevocationsIsRefusedOrChangesNothing(t *testing.T)
 		require.NoError(t, os.WriteFile(path, damaged, 0o600))
 		require.NoError(t, os.RemoveAll(path+".copy"))
 		var inForce trust.Revocations
-		saved := agent.NewRevocations(path, &inForce)
-		if saved.Load(authority.Bundle) != nil {
+		saved := agent.NewRevocations(path, authority.Bundle, &inForce)
+		if saved.Load() != nil {
 			require.Zero(t, saved.Version(), "the origin then sends its own")
 			require.True(t, inForce.Unknown.Load())
 			require.NoError(t, os.WriteFile(path+".copy", whole, 0o600))
-			require.NoError(t, saved.Load(authority.Bundle))
+			require.NoError(t, saved.Load())
 		}
 		require.False(t, inForce.Unknown.Load())
 		require.Equal(t, list.Version, saved.Version(), "bit %d", bit)

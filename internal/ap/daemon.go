@@ -57,6 +57,7 @@ type Daemon struct {
 	agent    atomic.Pointer[agent.Agent]
 	trouble  agent.Trouble
 	guard    wire.Guard
+	keys     *trust.Keeper
 	revoked  *agent.Revocations
 	openness *agent.Openness
 	contacts *contacts
@@ -148,9 +149,10 @@ func (d *Daemon) openFolder() error {
 		return err
 	}
 	d.closers = append(d.closers, d.blobs.close)
+	d.recallKeys()
 	d.openness = agent.LoadOpenness(filepath.Join(d.cfg.Dir, "catalogue"), d.cfg.Credential.Bundle, &d.guard.OpenCatalogue)
-	d.revoked = agent.NewRevocations(filepath.Join(d.cfg.Dir, "revocations"), &d.guard.Revocations)
-	if err := d.revoked.Load(d.cfg.Credential.Bundle); err != nil {
+	d.revoked = agent.NewRevocations(filepath.Join(d.cfg.Dir, "revocations"), d.cfg.Credential.Bundle, &d.guard.Revocations)
+	if err := d.revoked.Load(); err != nil {
 		d.log.Warn("nobody is let in until the origin is reached", "error", err)
 	}
 	return d.restore(d.readState())
@@ -176,7 +178,7 @@ func (d *Daemon) connect() {
 // Run serves until ctx ends, then syncs what it has filled and releases the folder.
 func (d *Daemon) Run(ctx context.Context) error {
 	var loops sync.WaitGroup
-	for _, loop := range []func(context.Context){d.control, d.keep, d.fill, d.scrub, d.retryReads, d.stepWhenDue, d.meterBackhaul, d.testBackhaul} {
+	for _, loop := range []func(context.Context){d.control, d.followKeys, d.keep, d.fill, d.scrub, d.retryReads, d.stepWhenDue, d.meterBackhaul, d.testBackhaul} {
 		loops.Go(func() { loop(d.life) })
 	}
 	d.log.Info("access point started", "name", d.cfg.Credential.Name, "listen", d.cfg.Listener.Addr(), "placement", d.Number())
@@ -214,6 +216,7 @@ func (d *Daemon) handler() http.Handler {
 	mux.Handle("GET "+apapi.PathPeerChunks+apapi.ChunkPattern, guard.Require(wire.Handler(d.upload), trust.RoleAP))
 	mux.Handle("POST "+apapi.PathPeerStage, guard.Require(d.contacts.limit(wire.Endpoint(wire.CBOR, apapi.MaxRequestBytes, d.stageHere)), trust.RoleAP))
 	mux.Handle("GET "+originapi.PathMetrics, guard.Require(d.metrics.handler(), trust.RoleOperator, trust.RoleMonitor))
+	d.routeKeys(mux)
 	wire.Health(mux, d.ready)
 	if d.cfg.WrapHandler != nil {
 		return d.cfg.WrapHandler(mux)

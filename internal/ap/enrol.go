@@ -114,12 +114,13 @@ func (e Enrolment) enrol(ctx context.Context, bundle *trust.Bundle, patience tim
 			return nil, err
 		}
 	}
+	bundle = bundle.Public() // It must catch up apart from the running daemon's, whose credential may be revoked.
 	// The token works once, so find out first whether what it gives can be kept.
 	err = errors.Join(os.WriteFile(e.Path+".test", bundle.PEM(), 0o600), os.RemoveAll(e.Path+".test"))
 	if err != nil {
 		return nil, fmt.Errorf("a credential could not be saved: %w", err)
 	}
-	origin := originapi.New(e.Origins, bundle, originapi.Options{Patience: patience})
+	origin := originapi.New(e.Origins, bundle, originapi.Options{Patience: patience, Keys: bundle})
 	defer origin.Close()
 	credential, err := origin.Enrol(ctx, bundle, e.Token)
 	if err != nil {

@@ -65,18 +65,7 @@ func Dial(ctx context.Context, cfg Config) (*Client, error) {
 		c.Close()
 	}
 	t := wire.NewTransport(cfg.Trust.APTLS(""), cfg.Dial)
-	t.TLSClientConfig.VerifyConnection = func(state tls.ConnectionState) error {
-		c.identity, _ = trust.Peer(&state) // The chain has been verified by now.
-		c.shunned = cfg.Revoked != nil && cfg.Revoked(c.identity)
-		return nil
-	}
-	shown := t.TLSClientConfig.Certificates
-	t.TLSClientConfig.GetClientCertificate = func(*tls.CertificateRequestInfo) (*tls.Certificate, error) {
-		if c.shunned || len(shown) == 0 {
-			return new(tls.Certificate), nil
-		}
-		return &shown[0], nil
-	}
+	c.identifyBy(t.TLSClientConfig, cfg.Revoked)
 	// Our headers seldom repeat, so tables of them would only take up the access point's memory.
 	t.HTTP2 = &http.HTTP2Config{MaxReadFrameSize: frameBytes, MaxEncoderHeaderTableSize: 1, MaxDecoderHeaderTableSize: 1}
 	t.Protocols = new(http.Protocols)
@@ -101,6 +90,22 @@ func Dial(ctx context.Context, cfg Config) (*Client, error) {
 		c.transport = cfg.WrapTransport(conn)
 	}
 	return c, nil
+}
+
+// identifyBy has a handshake note who the access point is, and show no credential to a revoked one.
+func (c *Client) identifyBy(config *tls.Config, revoked func(trust.Identity) bool) {
+	verify, certificateFor := config.VerifyConnection, config.GetClientCertificate
+	config.VerifyConnection = func(state tls.ConnectionState) error {
+		c.identity = trust.Server(&state)
+		c.shunned = revoked != nil && revoked(c.identity)
+		return verify(state)
+	}
+	config.GetClientCertificate = func(server *tls.CertificateRequestInfo) (*tls.Certificate, error) {
+		if c.shunned {
+			return new(tls.Certificate), nil
+		}
+		return certificateFor(server)
+	}
 }
 
 // Close ends the contact and all its calls. It does not wait for the access point.

@@ -52,11 +52,7 @@ func auditCommand() *cobra.Command {
 }
 
 func describeAction(action originapi.Action) string {
-	about := strings.Join(action.Objects[:min(len(action.Objects), shownObjects)], ", ")
-	if len(action.Objects) > shownObjects {
-		about += fmt.Sprintf(" and %d more", len(action.Objects)-shownObjects)
-	}
-	about = strings.TrimSpace(fmt.Sprintf("%s %.*s", about, shownDetail, action.Detail))
+	about := strings.TrimSpace(fmt.Sprintf("%s %.*s", abridged(action.Objects, shownObjects), shownDetail, action.Detail))
 	outcome := "done"
 	if action.Problem != "" {
 		outcome = "in doubt or refused"

@@ -15,7 +15,7 @@ import (
 
 func credentialsCommand() *cobra.Command {
 	cmd := &cobra.Command{Use: "credentials", Short: "Give out and revoke credentials"}
-	cmd.AddCommand(tokenCommand(), enrolCommand(), revokeCommand(), issueCommand())
+	cmd.AddCommand(tokenCommand(), enrolCommand(), renewCommand(), revokeCommand(), issueCommand())
 	return cmd
 }
 
@@ -51,7 +51,7 @@ func enrolCommand() *cobra.Command {
 			return err
 		}
 		return saveCredential(cmd, args[1], func() (*trust.Credential, error) {
-			return originapi.New(origins, bundle, originapi.Options{Patience: operatorPatience}).Enrol(cmd.Context(), bundle, trust.Token(args[0]))
+			return originapi.New(origins, bundle, originapi.Options{Patience: operatorPatience, Keys: bundle}).Enrol(cmd.Context(), bundle, trust.Token(args[0]))
 		})
 	}
 	return cmd

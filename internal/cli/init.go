@@ -22,9 +22,9 @@ func initCommand() *cobra.Command {
 			}
 			_, err := fmt.Fprintf(cmd.OutOrStdout(), "%s\tsecret: for origin nodes only; keep a copy with your backups\n"+
 				"%s\tsecret: for the operator \"admin\"\n%s\tsecret: lets tablets watch; put it beside their bundle\n"+
-				"%s\tpublic: for access points and tablets\n",
+				"%s\tpublic: for access points and tablets\n%s\tsecret: rotates the keys; keep it in a safe, and on no node\n",
 				filepath.Join(dir, trust.AuthorityFile), filepath.Join(dir, trust.OperatorFile),
-				filepath.Join(dir, trust.TabletFile), filepath.Join(dir, trust.BundleFile))
+				filepath.Join(dir, trust.TabletFile), filepath.Join(dir, trust.BundleFile), filepath.Join(dir, trust.RotationFile))
 			return err
 		},
 	}

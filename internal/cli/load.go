@@ -52,17 +52,21 @@ func describeLoad(city *scenario.City, loaded fleetapi.Loaded) string {
 	if loaded.Added < len(city.APs) {
 		text += fmt.Sprintf("%d access points are new, and %d have a changed description\n", loaded.Added, loaded.Changed)
 	}
-	if retired := len(loaded.Retired); retired > 0 {
-		names := strings.Join(loaded.Retired[:min(retired, shownRetired)], ", ")
-		if retired > shownRetired {
-			names += fmt.Sprintf(" and %d more", retired-shownRetired)
-		}
-		text += fmt.Sprintf("still retired: %s; `roadside aps add` brings one back\n", names)
+	if len(loaded.Retired) > 0 {
+		text += fmt.Sprintf("still retired: %s; `roadside aps add` brings one back\n", abridged(loaded.Retired, shownRetired))
 	}
 	if loaded.KeptTraffic {
 		text += "the origin keeps the traffic that it has; --replace-traffic puts the scenario's history in its place\n"
 	}
 	return text
+}
+
+// abridged lists the first names, and counts the rest.
+func abridged(names []string, most int) string {
+	if len(names) <= most {
+		return strings.Join(names, ", ")
+	}
+	return fmt.Sprintf("%s and %d more", strings.Join(names[:most], ", "), len(names)-most)
 }
 
 func forecastCommand() *cobra.Command {

@@ -1,9 +1,12 @@
 package cli
 
 import (
+	"bytes"
 	"cmp"
+	"context"
 	"encoding/json"
 	"io"
+	"log/slog"
 	"os"
 	"path/filepath"
 	"strings"
@@ -12,6 +15,7 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"velmora.example/roadside.git/internal/durable"
 	"velmora.example/roadside.git/internal/originapi"
 	"velmora.example/roadside.git/internal/trust"
 	"velmora.example/roadside.git/internal/wire"
@@ -29,8 +33,10 @@ type operatorFlags struct {
 	credential string
 	// impatient makes a call fail once each node has, where the caller asks again by itself.
 	impatient bool
-	// bundle is set by client.
+	// These are set by client. Loaded is the credential as it was read.
 	bundle *trust.Bundle
+	holder *trust.Credential
+	loaded []byte
 }
 
 func (f *operatorFlags) add(cmd *cobra.Command) {
@@ -49,8 +55,9 @@ func (f *operatorFlags) client() (*originapi.Client, error) {
 	if err != nil {
 		return nil, err
 	}
-	f.bundle = credential.Bundle
-	options := originapi.Options{Dial: wire.DialProbing, Patience: operatorPatience}
+	f.bundle, f.holder = credential.AsBundle(), credential
+	f.loaded = credential.PEM()
+	options := originapi.Options{Dial: wire.DialProbing, Patience: operatorPatience, Keys: f.bundle}
 	if f.impatient {
 		options.Patience = 0
 	}
@@ -61,14 +68,41 @@ func (f *operatorFlags) client() (*originapi.Client, error) {
 func (f *operatorFlags) operate(cmd *cobra.Command, run func(client *originapi.Client, args []string) error) *cobra.Command {
 	f.add(cmd)
 	cmd.RunE = func(_ *cobra.Command, args []string) error {
-		client, err := f.client()
-		if err != nil {
-			return err
-		}
-		defer client.Close()
-		return run(client, args)
+		return f.call(cmd.Context(), func(client *originapi.Client) error { return run(client, args) })
 	}
 	return cmd
+}
+
+// call gives run a client.
+func (f *operatorFlags) call(ctx context.Context, run func(*originapi.Client) error) error {
+	client, err := f.client()
+	if err != nil {
+		return err
+	}
+	defer f.close(ctx, client)
+	return run(client)
+}
+
+// close ends the use of a client.
+func (f *operatorFlags) close(ctx context.Context, client *originapi.Client) {
+	defer client.Close()
+	err := f.keepUp(ctx, client)
+	if err != nil && ctx.Err() == nil {
+		slog.Warn("the credential is not up with the origin's keys", "file", f.credential, "error", err)
+	}
+}
+
+// keepUp follows any rotation that the client has heard of, and saves the credential.
+func (f *operatorFlags) keepUp(ctx context.Context, client *originapi.Client) error {
+	err := f.bundle.CatchUp(ctx, client)
+	if err != nil || bytes.Equal(f.holder.PEM(), f.loaded) {
+		return err
+	}
+	saved, err := trust.LoadCredential(f.credential)
+	if err != nil || !bytes.Equal(saved.PEM(), f.loaded) { // Another command has written it meanwhile.
+		return err
+	}
+	return durable.Rewrite(f.credential, f.holder.PEM())
 }
 
 // newTable aligns tab-separated columns. Flush writes them.

@@ -89,7 +89,7 @@ func (f *publishFlags) run(cmd *cobra.Command, source string) error {
 	if err != nil {
 		return err
 	}
-	defer client.Close()
+	defer f.operator.close(cmd.Context(), client)
 	if f.work == "" {
 		cache, err := os.UserCacheDir()
 		if err != nil {

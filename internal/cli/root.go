@@ -25,7 +25,7 @@ func Root() *cobra.Command {
 	group("Run", demoCommand(), initCommand(), originCommand(), apcmd.Command(), tabletcmd.Command())
 	group("Titles", publishCommand(), titlesCommand(), forecastCommand(), releaseCommand(), withdrawCommand(), purgeCommand())
 	group("Operate", statusCommand(), consoleCommand(), nodesCommand(), apsCommand(), loadCommand(), linesCommand(), replanCommand(), rollbackCommand(),
-		credentialsCommand(), auditCommand(), backupCommand(), restoreCommand(), salvageCommand())
+		credentialsCommand(), keysCommand(), auditCommand(), backupCommand(), restoreCommand(), salvageCommand())
 	group("Plan a city", importCommand(), cityCommand(), planCommand(), reportCommand())
 	group("Measure", simCommand(), compareCommand(), floorCommand(), drillCommand(), checkCommand(), agentsCommand())
 	root.AddCommand(program.VersionCommand(), nodeCommand())

@@ -13,15 +13,42 @@ func WriteFile(path string, data []byte, mode os.FileMode) error {
 	temp := path + ".new"
 	_ = os.Remove(temp) // A crash may have left one, with another mode.
 	file, err := os.OpenFile(temp, os.O_WRONLY|os.O_CREATE|os.O_EXCL, mode)
-	if err == nil {
-		_, err = file.Write(data)
-		err = errors.Join(err, file.Sync(), file.Close())
+	if err != nil {
+		return fmt.Errorf("write %s: %w", path, err)
 	}
+	return install(file, data, path)
+}
+
+// Rewrite is WriteFile for a user's own file. It follows links, and keeps the file's owner and mode. Calls may overlap.
+func Rewrite(path string, data []byte) error {
+	path, err := filepath.EvalSymlinks(path)
+	if err != nil {
+		return err
+	}
+	old, err := os.Stat(path)
+	if err != nil {
+		return err
+	}
+	file, err := os.CreateTemp(filepath.Dir(path), filepath.Base(path)+".new")
+	if err != nil {
+		return fmt.Errorf("write %s: %w", path, err)
+	}
+	err = errors.Join(file.Chmod(old.Mode()), copyOwner(file, old))
+	if err != nil {
+		return errors.Join(err, file.Close(), os.Remove(file.Name()))
+	}
+	return install(file, data, path)
+}
+
+// install fills a new file, and moves it to path.
+func install(file *os.File, data []byte, path string) error {
+	_, err := file.Write(data)
+	err = errors.Join(err, file.Sync(), file.Close())
 	if err == nil {
-		err = os.Rename(temp, path)
+		err = os.Rename(file.Name(), path)
 	}
 	if err != nil {
-		_ = os.Remove(temp) // It may not exist.
+		_ = os.Remove(file.Name()) // The first failure is the one to report.
 		return fmt.Errorf("write %s: %w", path, err)
 	}
 	return SyncDir(filepath.Dir(path))

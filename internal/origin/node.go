@@ -157,6 +157,7 @@ func (n *Node) handler() http.Handler {
 		return n.Nodes(r.Context()), nil
 	})), trust.RoleOperator, trust.RoleMonitor))
 	mux.Handle("GET "+originapi.PathMetrics, n.guard.Require(n.metrics.handler(), trust.RoleOperator, trust.RoleMonitor))
+	mux.Handle("GET "+originapi.PathKeys, wire.Query(wire.CBOR, n.keySteps))
 	whileFull := n.fullDiskHandler()
 	mux.Handle("/", wire.Handler(func(w http.ResponseWriter, r *http.Request) error {
 		s := n.service.Load()
@@ -228,6 +229,7 @@ func (n *Node) catchUp(ctx context.Context) error {
 
 func (n *Node) state(ctx context.Context) originapi.Node {
 	state := originapi.Node{Name: n.group.Self.Name, Address: originapi.HostPort(n.group.Self.URL)}
+	state.Keys, state.KeyStep = n.config.Authority.Bundle.KeysID(), n.config.Authority.Bundle.Step()
 	if err := n.Ready(ctx); err != nil {
 		state.Problem = err.Error()
 	}

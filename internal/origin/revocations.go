@@ -41,7 +41,7 @@ func (n *Node) readRevocations() (*trust.RevocationList, error) {
 	if err != nil {
 		return nil, err
 	}
-	return &list, n.config.Authority.Bundle.CheckSeal(&list)
+	return &list, n.config.Authority.Bundle.WithRetired().CheckSeal(&list)
 }
 
 // reinstateSaved gives the catalogue the saved list, which may have survived from before a restore.

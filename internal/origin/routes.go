@@ -39,6 +39,8 @@ func (s *service) routes() {
 	}
 	const enrolling = "POST " + originapi.PathEnrol
 	s.mux.Handle(enrolling, s.metrics.counted(enrolling, wire.Endpoint(wire.JSON, smallBytes, s.enrol)))
+	const renewing = "POST " + originapi.PathRenew
+	s.mux.Handle(renewing, s.metrics.counted(renewing, wire.Endpoint(wire.CBOR, originapi.MaxCertificateBytes, s.renew)))
 	for pattern, handler := range s.operatorRoutes() {
 		handler = wire.OnlyParameters(handler, operatorParameters[pattern]...)
 		s.mux.Handle(pattern, s.metrics.counted(pattern, s.operatorsOnly(handler)))
@@ -61,8 +63,9 @@ func (s *service) operatorRoutes() map[string]wire.Handler {
 		"GET " + originapi.PathTitle: wire.Query(wire.JSON, func(r *http.Request) (originapi.Title, error) {
 			return s.catalogue.Title(r.URL.Query().Get("name")), nil
 		}),
-		"GET " + originapi.PathTitles: s.serveTitles,
-		"GET " + originapi.PathAudit:  wire.Query(wire.JSON, s.actions),
+		"GET " + originapi.PathTitles:  s.serveTitles,
+		"GET " + originapi.PathAudit:   wire.Query(wire.JSON, s.actions),
+		"GET " + originapi.PathHolders: wire.Query(wire.JSON, s.holders),
 		"POST " + originapi.PathTokens: wire.Endpoint(wire.JSON, listBytes, func(r *http.Request, t originapi.TokenRequest) ([]trust.Token, error) {
 			return s.IssueTokens(r.Context(), t)
 		}),

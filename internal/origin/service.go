@@ -51,7 +51,11 @@ func (n *Node) serve(ctx context.Context, etcd *clientv3.Client) error {
 		if err := s.awaitFounding(ctx); err != nil {
 			return err
 		}
-		err := s.reinstateSaved(ctx)
+		err := s.checkKeys()
+		if err != nil {
+			return err
+		}
+		err = s.reinstateSaved(ctx)
 		if err != nil {
 			return err
 		}
@@ -68,6 +72,7 @@ func (n *Node) serve(ctx context.Context, etcd *clientv3.Client) error {
 			group.Go(func() error { k.scrub(ctx); return nil })
 		}
 		group.Go(func() error { s.saveRevocations(ctx); return nil })
+		group.Go(func() error { s.recordKeys(ctx); return nil })
 		n.service.Store(s)
 		n.config.Log.Info("serving", "address", n.Addr(), "era", s.catalogue.Era())
 		<-ctx.Done()

@@ -108,6 +108,9 @@ type Node struct {
 	Healed bool `json:"healed"`
 	// Missing counts the objects that it lacks and could not get from a peer.
 	Missing int `json:"missing"`
+	// Keys is the trust.Bundle.KeysID of its key file, and KeyStep how far that has been rotated.
+	Keys    string     `json:"keys,omitempty"`
+	KeyStep trust.Step `json:"key_step,omitempty"`
 }
 
 // Snapshot is the origin's metadata at one moment, and the objects that it names.

@@ -42,6 +42,9 @@ type Options struct {
 	WrapTransport func(http.RoundTripper) http.RoundTripper
 	// Patience is how long a call keeps going round the nodes. With none, it tries each once.
 	Patience time.Duration
+	// Keys, if set, is the client's own bundle, and catches up when a call fails because of a rotation.
+	// A daemon has a trust.Keeper instead.
+	Keys *trust.Bundle
 }
 
 // Client calls an origin. It keeps to one node, and moves to the next when that one fails, is
@@ -54,6 +57,7 @@ type Client struct {
 
 	transport *http.Transport
 	patience  time.Duration
+	keys      *trust.Bundle
 	preferred atomic.Int32
 }
 
@@ -61,7 +65,7 @@ type Client struct {
 // Who is a *trust.Bundle for a tablet or for enrolling, and otherwise a *trust.Credential.
 func New(addresses []string, who trust.Dialer, options Options) *Client {
 	transport := wire.NewTransport(who.OriginTLS(), options.Dial)
-	c := &Client{HTTP: &http.Client{Transport: transport}, transport: transport, patience: options.Patience}
+	c := &Client{HTTP: &http.Client{Transport: transport}, transport: transport, patience: options.Patience, keys: options.Keys}
 	if options.WrapTransport != nil {
 		c.HTTP.Transport = options.WrapTransport(transport)
 	}
@@ -133,8 +137,8 @@ func (c *Client) read(ctx context.Context, request Request, limit int64, check f
 	return body, nil
 }
 
-// each tries the nodes in turn until use accepts an answer, or a node refuses for good.
-func (c *Client) each(ctx context.Context, request Request, use func(*http.Response) error) error {
+// rounds tries the nodes in turn until use accepts an answer, or a node refuses for good.
+func (c *Client) rounds(ctx context.Context, request Request, use func(*http.Response) error) error {
 	if len(c.URLs) == 0 {
 		return errors.New("no origin address is set")
 	}

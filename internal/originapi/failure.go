@@ -10,6 +10,7 @@ import (
 	"net/http"
 	"time"
 
+	"velmora.example/roadside.git/internal/trust"
 	"velmora.example/roadside.git/internal/wire"
 )
 
@@ -23,7 +24,7 @@ func final(err error) bool {
 func lasting(err error) bool {
 	_, untrusted := errors.AsType[*tls.CertificateVerificationError](err)
 	status := wire.Status(err)
-	return untrusted || status == http.StatusInsufficientStorage || status == http.StatusInternalServerError
+	return untrusted || errors.Is(err, trust.ErrNothingNewer) || status == http.StatusInsufficientStorage || status == http.StatusInternalServerError
 }
 
 // summarise prefers what a node said to the news that another could not be reached.

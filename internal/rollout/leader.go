@@ -78,6 +78,7 @@ func NewLeader(cfg Config, now float64, s *Snapshot) *Leader {
 	l.stragglers.began = now
 	if s.Active != nil {
 		recordActivation(l.History, s)
+		l.next = l.signedAnew()
 	}
 	for _, layout := range s.layouts() {
 		l.grow(len(layout.Shares))
@@ -188,6 +189,18 @@ func (l *Leader) activation(now float64) *Snapshot {
 	}
 	state.Seq, state.Active, state.Pending = l.nextSeq(), &entry, nil
 	return &Snapshot{State: &state, Active: l.snapshot.Pending}
+}
+
+// signedAnew gives the state with this leader's signature on the active record, or nil if it has that.
+// After a rotation of the keys, that is how access points come to show one which tablets accept.
+func (l *Leader) signedAnew() *Snapshot {
+	state, entry := *l.snapshot.State, *l.snapshot.State.Active
+	entry.Record.Signature = l.Sign(entry.Record.Message())
+	if slices.Equal(entry.Record.Signature, state.Active.Record.Signature) {
+		return nil
+	}
+	state.Seq, state.Active = l.nextSeq(), &entry
+	return &Snapshot{State: &state, Active: l.snapshot.Active, Pending: l.snapshot.Pending}
 }
 
 // Committed says that the last Step's Commit is in place.

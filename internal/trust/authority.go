@@ -10,7 +10,9 @@ import (
 	"errors"
 	"fmt"
 	"net"
+	"net/url"
 	"slices"
+	"strconv"
 	"time"
 	"unicode"
 
@@ -26,37 +28,102 @@ var (
 
 // Authority issues credentials and signs for the origin.
 type Authority struct {
-	Bundle  *Bundle
+	Bundle *Bundle
+	secrets
+	// known is for Known.
+	known []*x509.Certificate
+}
+
+// secrets is the half of a generation that origin nodes have.
+type secrets struct {
 	issuing *ecdsa.PrivateKey
 	signing ed25519.PrivateKey
 }
 
-// NewAuthority makes the keys of a new cluster.
-func NewAuthority() (*Authority, error) {
-	issuing, err := newKey()
+// secretBlocks names the PEM blocks of some secrets.
+type secretBlocks struct{ issuing, signing string }
+
+var (
+	inUseBlocks     = secretBlocks{blockIssuingKey, blockSigningKey}
+	announcedBlocks = secretBlocks{blockNextIssuingKey, blockNextSigningKey}
+)
+
+func parseSecrets(b blocks, kinds secretBlocks, public generation) (*secrets, error) {
+	issuing, err := privateKey[*ecdsa.PrivateKey](b, kinds.issuing)
 	if err != nil {
 		return nil, err
 	}
-	verifying, signing, err := ed25519.GenerateKey(nil)
+	signing, err := privateKey[ed25519.PrivateKey](b, kinds.signing)
 	if err != nil {
 		return nil, err
+	}
+	if !issuing.PublicKey.Equal(public.root.PublicKey) || !public.verifying.Equal(signing.Public()) {
+		return nil, errors.New("its secret keys do not belong to its public ones")
+	}
+	return &secrets{issuing: issuing, signing: signing}, nil
+}
+
+func (s *secrets) pem(kinds secretBlocks) []byte {
+	return slices.Concat(encodeKey(kinds.issuing, s.issuing), encodeKey(kinds.signing, s.signing))
+}
+
+// freshKeys is all of a new generation.
+type freshKeys struct {
+	generation
+	secrets
+	rotation ed25519.PrivateKey
+}
+
+func makeGeneration(number int) (fresh freshKeys, err error) {
+	fresh.issuing, err = newKey()
+	if err != nil {
+		return fresh, err
+	}
+	fresh.verifying, fresh.signing, err = ed25519.GenerateKey(nil)
+	if err != nil {
+		return fresh, err
+	}
+	var rotationKey ed25519.PublicKey
+	rotationKey, fresh.rotation, err = ed25519.GenerateKey(nil)
+	if err != nil {
+		return fresh, err
+	}
+	name := "roadside authority"
+	if number > 1 { // A server tells its clients by name which authorities it accepts.
+		name += " " + strconv.Itoa(number)
 	}
 	template := &x509.Certificate{
-		Subject:   pkix.Name{CommonName: "roadside authority"},
+		Subject:   pkix.Name{CommonName: name},
 		NotBefore: notBefore, NotAfter: notAfter,
 		KeyUsage: x509.KeyUsageCertSign,
 		IsCA:     true, BasicConstraintsValid: true, MaxPathLenZero: true,
+		URIs: []*url.URL{rotationURI(rotationKey)},
 	}
-	root, err := certify(template, template, &issuing.PublicKey, issuing)
+	fresh.root, err = certify(template, template, &fresh.issuing.PublicKey, fresh.issuing)
+	return fresh, err
+}
+
+func (f freshKeys) authority() *Authority {
+	return &Authority{Bundle: newBundle(newKeys([]generation{f.generation}, nil)), secrets: f.secrets}
+}
+
+// NewAuthority makes the keys of a new cluster that is never rotated. Init makes one that can be.
+func NewAuthority() (*Authority, error) {
+	first, err := makeGeneration(1)
 	if err != nil {
 		return nil, err
 	}
-	return &Authority{Bundle: newBundle(root, verifying), issuing: issuing, signing: signing}, nil
+	return first.authority(), nil
 }
 
 // LoadAuthority reads the origin nodes' secret file.
 func LoadAuthority(path string) (*Authority, error) {
-	return load(path, "the origin's key file", parseAuthority)
+	return load(path, "the origin's key file", func(b blocks) (*Authority, error) {
+		if b.last(blockRotationKey) != nil {
+			return nil, fmt.Errorf("it has the rotation key, which must stay off origin nodes: give them %s", AuthorityFile)
+		}
+		return parseAuthority(b)
+	})
 }
 
 func parseAuthority(b blocks) (*Authority, error) {
@@ -64,24 +131,31 @@ func parseAuthority(b blocks) (*Authority, error) {
 	if err != nil {
 		return nil, err
 	}
-	issuing, err := privateKey[*ecdsa.PrivateKey](b, blockIssuingKey)
+	inUse, err := parseSecrets(b, inUseBlocks, bundle.keys().inUse())
 	if err != nil {
 		return nil, err
 	}
-	signing, err := privateKey[ed25519.PrivateKey](b, blockSigningKey)
-	if err != nil {
-		return nil, err
+	a := &Authority{Bundle: bundle, secrets: *inUse}
+	for _, der := range b[blockKnown] {
+		cert, err := x509.ParseCertificate(der)
+		if err != nil || !issuedBy(cert, bundle.keys().generations...) {
+			return nil, fmt.Errorf("a %s block is damaged", blockKnown)
+		}
+		a.known = append(a.known, cert)
 	}
-	if !issuing.PublicKey.Equal(bundle.root.PublicKey) || !bundle.verifying.Equal(signing.Public()) {
-		return nil, errors.New("its secret keys do not belong to its public ones")
+	return a, nil
+}
+
+func (a *Authority) pem() []byte {
+	text := slices.Concat(a.Bundle.PEM(), a.secrets.pem(inUseBlocks))
+	for _, cert := range a.known {
+		text = append(text, encodeBlock(blockKnown, cert.Raw)...)
 	}
-	return &Authority{Bundle: bundle, issuing: issuing, signing: signing}, nil
+	return text
 }
 
 // Save writes the authority, readable only by its owner.
-func (a *Authority) Save(path string) error {
-	return durable.WriteFile(path, slices.Concat(a.Bundle.PEM(), encodeKey(blockIssuingKey, a.issuing), encodeKey(blockSigningKey, a.signing)), 0o600)
-}
+func (a *Authority) Save(path string) error { return durable.WriteFile(path, a.pem(), 0o600) }
 
 // Issue makes a credential with a new key. Hosts are extra names or addresses for an origin
 // node, so that browsers and Prometheus can verify it; other roles take none.
@@ -115,6 +189,14 @@ func (a *Authority) NodeHost() string {
 }
 
 func (a *Authority) issue(role Role, name string, key *ecdsa.PublicKey, hosts []string) (*x509.Certificate, error) {
+	template, err := a.template(role, name, hosts)
+	if err != nil {
+		return nil, err
+	}
+	return certify(template, a.Bundle.keys().inUse().root, key, a.issuing)
+}
+
+func (a *Authority) template(role Role, name string, hosts []string) (*x509.Certificate, error) {
 	if err := CheckName(name); err != nil {
 		return nil, err
 	}
@@ -123,6 +205,10 @@ func (a *Authority) issue(role Role, name string, key *ecdsa.PublicKey, hosts []
 		NotBefore: notBefore, NotAfter: notAfter,
 		KeyUsage:    x509.KeyUsageDigitalSignature,
 		ExtKeyUsage: []x509.ExtKeyUsage{x509.ExtKeyUsageClientAuth, x509.ExtKeyUsageServerAuth},
+	}
+	step := a.Bundle.Step()
+	if step > 0 { // So every handshake tells a client that is behind.
+		template.Subject.SerialNumber = strconv.Itoa(int(step))
 	}
 	switch role {
 	case RoleOrigin:
@@ -141,7 +227,7 @@ func (a *Authority) issue(role Role, name string, key *ecdsa.PublicKey, hosts []
 	default:
 		return nil, fmt.Errorf("unknown role %q", role)
 	}
-	return certify(template, a.Bundle.root, key, a.issuing)
+	return template, nil
 }
 
 func certify(template, parent *x509.Certificate, key *ecdsa.PublicKey, issuing *ecdsa.PrivateKey) (*x509.Certificate, error) {

@@ -1,6 +1,7 @@
 package trust
 
 import (
+	"crypto"
 	"crypto/ecdsa"
 	"crypto/tls"
 	"crypto/x509"
@@ -17,7 +18,7 @@ type Credential struct {
 	Bundle *Bundle
 	// NodeHost is Authority.NodeHost for an origin node, and empty for the rest.
 	NodeHost string
-	pair     tls.Certificate
+	pair     *pair
 }
 
 // LoadCredential reads an operator's or access point's secret file.
@@ -34,6 +35,9 @@ func parseCredential(b blocks) (*Credential, error) {
 	if err != nil {
 		return nil, err
 	}
+	if len(b[blockCertificate]) == 0 {
+		return nil, errors.New("its certificate is missing")
+	}
 	cert, err := x509.ParseCertificate(b[blockCertificate][0])
 	if err != nil {
 		return nil, fmt.Errorf("its certificate is damaged: %w", err)
@@ -45,16 +49,22 @@ func newCredential(bundle *Bundle, cert *x509.Certificate, key *ecdsa.PrivateKey
 	if !key.PublicKey.Equal(cert.PublicKey) {
 		return nil, errors.New("the key does not belong to the certificate")
 	}
-	if err := cert.CheckSignatureFrom(bundle.root); err != nil {
-		return nil, fmt.Errorf("the certificate is not from this cluster's authority: %w", err)
+	if !issuedBy(cert, bundle.keys().generations...) { // One from a retired authority can still be renewed.
+		return nil, errors.New("the certificate is not from this cluster's authority")
 	}
-	pair := tls.Certificate{Certificate: [][]byte{cert.Raw}, PrivateKey: key, Leaf: cert}
-	return &Credential{Identity: identityOf(cert), Bundle: bundle, pair: pair}, nil
+	c := &Credential{Identity: identityOf(cert), Bundle: bundle, pair: new(pair)}
+	c.pair.Store(newPair(cert, key))
+	return c, nil
+}
+
+func newPair(cert *x509.Certificate, key crypto.PrivateKey) *tls.Certificate {
+	return &tls.Certificate{Certificate: [][]byte{cert.Raw}, PrivateKey: key, Leaf: cert}
 }
 
 // PEM gives the contents of the credential's file.
 func (c *Credential) PEM() []byte {
-	return slices.Concat(encodeBlock(blockCertificate, c.pair.Leaf.Raw), encodeKey(blockKey, c.pair.PrivateKey), c.Bundle.PEM())
+	held := c.pair.Load()
+	return slices.Concat(encodeBlock(blockCertificate, held.Leaf.Raw), encodeKey(blockKey, held.PrivateKey), c.Bundle.PEM())
 }
 
 // Save writes the credential, readable only by its owner.

@@ -1,11 +1,12 @@
 // Package trust holds who may do what: the certificate authority, the credentials that it issues,
-// their revocation, and the origin's signatures.
+// their revocation, the origin's signatures, and the rotation of its keys.
 //
-// There are three kinds of file, all PEM, and each holds what the one before it does:
+// There are four kinds of file, all PEM, and each holds a bundle:
 //
 //	Bundle      public: the authority's certificate and the key that checks signatures
 //	Credential  secret: also one holder's certificate and key
 //	Authority   secret: a bundle with the keys that issue and sign; only origin nodes have it
+//	Folder      secret: an authority with the key that rotates it; no daemon has it
 package trust
 
 import (
@@ -53,7 +54,7 @@ type Identity struct {
 // Subject gives the role and name as one string, such as "ap/north-12".
 func (id Identity) Subject() string { return string(id.Role) + "/" + id.Name }
 
-// Peer gives the verified identity of the other end of a connection, if it presented one.
+// Peer gives a server the verified identity of its client, if that presented one.
 // A server must also check it against its Revocations.
 func Peer(state *tls.ConnectionState) (Identity, bool) {
 	if state == nil || len(state.VerifiedChains) == 0 {
@@ -61,6 +62,9 @@ func Peer(state *tls.ConnectionState) (Identity, bool) {
 	}
 	return identityOf(state.VerifiedChains[0][0]), true
 }
+
+// Server gives a client the identity of a server that its Dialer has accepted.
+func Server(state *tls.ConnectionState) Identity { return identityOf(state.PeerCertificates[0]) }
 
 func identityOf(cert *x509.Certificate) Identity {
 	return Identity{

@@ -10,6 +10,7 @@ import (
 // The files that Init writes.
 const (
 	AuthorityFile = "origin.pem"
+	RotationFile  = "rotation.pem"
 	OperatorFile  = "operator.pem"
 	TabletFile    = "tablet.pem"
 	BundleFile    = "bundle.pem"
@@ -31,19 +32,23 @@ func IssuedByInit(subject string) bool {
 	return false
 }
 
-// Init sets up a new cluster's trust in dir: the origin's keys, credentials for the operator "admin"
+// Init sets up a new cluster's trust in dir: the origin's keys, the one that rotates them, credentials for the operator "admin"
 // and the tablet "first", and the public bundle. It never overwrites keys.
 func Init(dir string) (*Authority, error) {
-	if _, err := os.Stat(filepath.Join(dir, AuthorityFile)); err == nil {
-		return nil, fmt.Errorf("%s holds a cluster's keys already: %w", dir, fs.ErrExist)
+	for _, file := range []string{AuthorityFile, RotationFile} {
+		_, err := os.Stat(filepath.Join(dir, file))
+		if err == nil {
+			return nil, fmt.Errorf("%s holds a cluster's keys already: %w", dir, fs.ErrExist)
+		}
 	}
 	if err := os.MkdirAll(dir, 0o700); err != nil {
 		return nil, err
 	}
-	authority, err := NewAuthority()
+	first, err := makeGeneration(1)
 	if err != nil {
 		return nil, err
 	}
+	authority := first.authority()
 	for file, id := range firstCredentials {
 		credential, err := authority.Issue(id.Role, id.Name)
 		if err == nil {
@@ -57,6 +62,10 @@ func Init(dir string) (*Authority, error) {
 	if err != nil {
 		return nil, err
 	}
-	// The authority goes last, so that an interrupted Init can be run again.
+	// The origin's keys go last, so that an interrupted Init can be run again, or finished by Folder.Finish.
+	err = (&Folder{Authority: authority, dir: dir, rotation: first.rotation}).save()
+	if err != nil {
+		return nil, err
+	}
 	return authority, authority.Save(filepath.Join(dir, AuthorityFile))
 }

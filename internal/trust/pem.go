@@ -12,16 +12,24 @@ import (
 
 // PEM block types. The plain CERTIFICATE and PRIVATE KEY let curl and Prometheus use the files as they are.
 const (
-	blockFormat       = "ROADSIDE FORMAT"
-	blockCertificate  = "CERTIFICATE"
-	blockKey          = "PRIVATE KEY"
-	blockVerifyingKey = "ROADSIDE VERIFYING KEY"
-	blockChecksum     = "ROADSIDE CHECKSUM"
-	blockIssuingKey   = "ROADSIDE ISSUING KEY"
-	blockSigningKey   = "ROADSIDE SIGNING KEY"
+	blockFormat         = "ROADSIDE FORMAT"
+	blockCertificate    = "CERTIFICATE"
+	blockKey            = "PRIVATE KEY"
+	blockVerifyingKey   = "ROADSIDE VERIFYING KEY"
+	blockChecksum       = "ROADSIDE CHECKSUM"
+	blockIssuingKey     = "ROADSIDE ISSUING KEY"
+	blockSigningKey     = "ROADSIDE SIGNING KEY"
+	blockFirstRoot      = "ROADSIDE FIRST AUTHORITY"
+	blockStep           = "ROADSIDE ROTATION STEP"
+	blockKnown          = "ROADSIDE KNOWN CREDENTIAL"
+	blockRotationKey    = "ROADSIDE ROTATION KEY"
+	blockNextIssuingKey = "ROADSIDE NEXT ISSUING KEY"
+	blockNextSigningKey = "ROADSIDE NEXT SIGNING KEY"
 
-	formatVersion = 1
-	maxFileBytes  = 64 << 10
+	// A file takes the second format at its first rotation, which older programs can't follow.
+	formatFirst, formatRotated = 1, 2
+	// maxFileBytes holds several hundred rotations.
+	maxFileBytes = 1 << 20
 )
 
 // blocks holds the contents of a PEM file by block type, in the file's order.
@@ -41,8 +49,8 @@ func parseBlocks(data []byte) (blocks, error) {
 	switch version := found.last(blockFormat); {
 	case len(version) != 1:
 		return nil, errors.New("not a roadside PEM file: it has no " + blockFormat + " block")
-	case version[0] > formatVersion:
-		return nil, fmt.Errorf("format %d is newer than this program's %d", version[0], formatVersion)
+	case version[0] > formatRotated:
+		return nil, fmt.Errorf("format %d is newer than this program's %d", version[0], formatRotated)
 	}
 	return found, nil
 }

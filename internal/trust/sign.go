@@ -19,6 +19,8 @@ const (
 	DomainAllRevocations Domain = "roadside all revocations 1"
 	// DomainNodeHost is for Authority.NodeHost.
 	DomainNodeHost Domain = "roadside node host 1"
+	// domainStep is for the steps of a rotation, which the rotation key signs.
+	domainStep Domain = "roadside rotation step 1"
 )
 
 // ErrBadSignature means that the origin did not sign these bytes in this domain.
@@ -35,12 +37,15 @@ func (a *Authority) Sign(domain Domain, payload []byte) Signed {
 	return Signed{Payload: payload, Signature: ed25519.Sign(a.signing, message(domain, payload))}
 }
 
-// Verify returns the payload if the origin signed it in this domain, or else ErrBadSignature.
+// Verify returns the payload if a key that is not retired signed it in this domain, or else ErrBadSignature.
 func (b *Bundle) Verify(domain Domain, signed Signed) ([]byte, error) {
-	if !ed25519.Verify(b.verifying, message(domain, signed.Payload), signed.Signature) {
-		return nil, fmt.Errorf("%s: %w", domain, ErrBadSignature)
+	signedMessage := message(domain, signed.Payload)
+	for _, g := range b.keys().accepted {
+		if ed25519.Verify(g.verifying, signedMessage, signed.Signature) {
+			return signed.Payload, nil
+		}
 	}
-	return signed.Payload, nil
+	return nil, fmt.Errorf("%s: %w", domain, ErrBadSignature)
 }
 
 // message is what Ed25519 sees. The digest has a fixed length, so no two inputs share a message.

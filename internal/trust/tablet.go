@@ -1,7 +1,6 @@
 package trust
 
 import (
-	"crypto/tls"
 	"errors"
 	"fmt"
 	"io/fs"
@@ -31,6 +30,7 @@ func LoadTabletBundle(path string) (*Bundle, error) {
 	case credential.Bundle.Fingerprint() != bundle.Fingerprint():
 		return nil, fmt.Errorf("%s is from another cluster than %s", beside, path)
 	}
+	_ = credential.Bundle.takeSteps(bundle.Steps()) // Either file may be the newer.
 	return credential.AsBundle(), nil
 }
 
@@ -44,14 +44,10 @@ func (a *Authority) TabletBundle(name string) (*Bundle, error) {
 }
 
 // AsBundle gives a bundle that shows this credential.
-func (c *Credential) AsBundle() *Bundle {
-	bundle := *c.Bundle
-	bundle.shown = []tls.Certificate{c.pair}
-	return &bundle
-}
+func (c *Credential) AsBundle() *Bundle { return &Bundle{ring: c.Bundle.ring, shown: c.pair} }
 
 // Anonymous reports whether the bundle shows no credential.
 func (b *Bundle) Anonymous() bool { return b.shown == nil }
 
 // Public gives the bundle without a credential.
-func (b *Bundle) Public() *Bundle { return newBundle(b.root, b.verifying) }
+func (b *Bundle) Public() *Bundle { return newBundle(b.keys()) }

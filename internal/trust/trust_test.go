@@ -73,7 +73,9 @@ func TestAnotherClusterIsAStranger(t *testing.T) {
 	theirs := issue(t, newAuthority(t), RoleOperator, "admin")
 	_, err := connect(t, theirs.OriginTLS(), ours.ServerTLS())
 	require.ErrorContains(t, err, "unknown authority")
-	id, _ := connect(t, theirs.present(ours.Bundle.OriginTLS()), ours.ServerTLS())
+	pushy := ours.Bundle.OriginTLS()
+	pushy.GetClientCertificate = theirs.AsBundle().certificateFor
+	id, _ := connect(t, pushy, ours.ServerTLS())
 	require.Zero(t, id)
 }
 
@@ -144,7 +146,7 @@ func FuzzCredential(f *testing.F) {
 		_, err = parseAuthority(found)
 		require.Error(t, err)
 		if credential, err := parseCredential(found); err == nil {
-			require.NoError(t, credential.pair.Leaf.CheckSignatureFrom(credential.Bundle.root))
+			require.NoError(t, credential.pair.Load().Leaf.CheckSignatureFrom(credential.Bundle.root))
 		}
 	})
 }

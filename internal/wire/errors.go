@@ -12,6 +12,8 @@ import (
 	"net/http"
 	"strings"
 	"syscall"
+
+	"velmora.example/roadside.git/internal/trust"
 )
 
 const maxErrorBytes = 8 << 10
@@ -29,6 +31,11 @@ func Errorf(status int, format string, args ...any) error {
 
 // Error implements error.
 func (e *Error) Error() string { return e.Message }
+
+// Is lets package trust, which knows no statuses, tell a refusal from a failure.
+func (e *Error) Is(target error) bool {
+	return target == trust.ErrRefused && e.Status == http.StatusForbidden
+}
 
 // Status gives the HTTP status of the Error in err's chain, or 0 if there is none, as when the
 // server was never reached.
@@ -67,6 +74,10 @@ func WriteError(w http.ResponseWriter, r *http.Request, err error) {
 	default:
 		status = http.StatusInternalServerError
 		slog.Error("request failed", "method", r.Method, "path", r.URL.Path, "error", err)
+	}
+	_, shown := trust.Peer(r.TLS)
+	if status == http.StatusUnauthorized && (shown || r.ProtoMajor == 1) {
+		w.Header().Set("Connection", "close") // A renewed credential needs a new handshake, and a pool would go on without.
 	}
 	SetType(w, TypeJSON)
 	w.WriteHeader(status)

@@ -13,6 +13,8 @@ import (
 // connections that are already open.
 type Guard struct {
 	Revocations trust.Revocations
+	// Keys, if set, may retire an authority while connections are open.
+	Keys *trust.Bundle
 	// OpenCatalogue lets anyone watch.
 	OpenCatalogue atomic.Bool
 	// Refresh, if set, brings Revocations up to date. It is called before a credential is refused
@@ -31,6 +33,8 @@ func (g *Guard) Caller(r *http.Request, roles ...trust.Role) (trust.Identity, er
 	switch {
 	case !ok:
 		return id, Errorf(http.StatusUnauthorized, "this needs a credential with a role of %v", roles)
+	case g.Keys != nil && g.Keys.Retired(r.TLS):
+		return id, Errorf(http.StatusUnauthorized, "the credential of %s is from a retired authority, and must be renewed", id.Subject())
 	case g.Revocations.Unknown.Load() && id.Role != trust.RoleOrigin:
 		return id, Errorf(http.StatusServiceUnavailable, "no credential can be checked: the saved revocations are damaged, and the origin's have not yet come")
 	case g.Revocations.Revoked(id):

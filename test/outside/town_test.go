@@ -56,6 +56,7 @@ type town struct {
 	origins, aps, tablets []*node
 	titles                []*published
 	bundle                *trust.Bundle
+	operator              *trust.Credential
 	// each has an operator's client for each origin node, which tries that one alone, and once.
 	each []*originapi.Client
 
@@ -166,6 +167,7 @@ func (t *town) connect(context.Context) error {
 	if err != nil {
 		return err
 	}
+	t.operator = operator
 	for _, n := range t.origins {
 		t.each = append(t.each, originapi.New([]string{n.address}, operator, originapi.Options{}))
 	}

@@ -54,7 +54,9 @@ func TestUpgrade(t *testing.T) {
 			return err
 		}
 		progress("the saved folders are open")
-		return town.upgrade(ctx, today, progress)
+		err := town.upgrade(ctx, today, progress)
+		town.must(upgrades, "the release's keys are replaced at one go", func() error { return town.rotateAtOnce(ctx) })
+		return err
 	})
 	requireKept(t, path)
 	testDoctored(t, path, map[string]func(*testing.T, *record){

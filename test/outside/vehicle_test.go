@@ -37,7 +37,7 @@ func (v *vehicle) enter(ctx context.Context, address string) {
 }
 
 // addTablet starts a tablet, whose gateway address leads to the access point in its vehicle's range.
-func (t *town) addTablet(ctx context.Context, car *vehicle, cellular bool, group *sync.WaitGroup) (*node, error) {
+func (t *town) addTablet(ctx context.Context, car *vehicle, cellular bool, group *sync.WaitGroup, flags ...string) (*node, error) {
 	gateway, err := net.Listen("tcp", "127.0.0.1:0")
 	if err != nil {
 		return nil, err
@@ -54,6 +54,7 @@ func (t *town) addTablet(ctx context.Context, car *vehicle, cellular bool, group
 		"env", "GOMAXPROCS=2", t.binary, "tablet", "--listen", n.address, "--bundle", t.path(bundleFile), "--gateway", gateway.Addr().String(),
 		"--spool", t.path("spools", n.name), "--physics", t.path("city", "city.json"),
 	}
+	n.argv = append(n.argv, flags...)
 	if !cellular {
 		n.name += roadsideOnly
 	} else {

@@ -70,7 +70,9 @@ type Catalogue struct {
 	// ended repeats the rows of serials whose subjects have had a credential ended.
 	ended *table[string]
 	// since has the time of each row of serials. Unlike the row's revision, it outlives a restore.
-	since *table[trust.ListVersion]
+	since    *table[trust.ListVersion]
+	holders  *table[holder]
+	keySteps *table[trust.Step]
 	// revoked is made from ended, and is nil once that has changed.
 	revoked *trust.RevocationList
 
@@ -108,6 +110,8 @@ func New(etcd *clientv3.Client, revocations *trust.Revocations) *Catalogue {
 	})
 	c.ended = newTable("ended", func(string, string, bool) { c.revoked = nil })
 	c.since = newTable[trust.ListVersion]("since", nil)
+	c.holders = newTable[holder]("holder", nil)
+	c.keySteps = newTable[trust.Step]("keys", nil)
 	return c
 }
 
@@ -191,7 +195,7 @@ func (c *Catalogue) apply(known map[string]bool, events []*clientv3.Event, revis
 		setOrDelete(known, key, true, !deleted)
 		for _, apply := range []func(string, []byte, int64, bool) error{
 			c.cluster.apply, c.titles.apply, c.versions.apply, c.blobs.apply, c.garbage.apply, c.sweepers.apply, c.tokens.apply,
-			c.serials.apply, c.ended.apply, c.since.apply,
+			c.serials.apply, c.ended.apply, c.since.apply, c.holders.apply, c.keySteps.apply,
 		} {
 			if err := apply(key, event.Kv.Value, event.Kv.ModRevision, deleted); err != nil {
 				return err

@@ -131,10 +131,14 @@ func (c *Catalogue) Enrol(ctx context.Context, authority *trust.Authority, enrol
 		if err != nil {
 			return wire.Errorf(http.StatusBadRequest, "%v", err)
 		}
+		held, err := holderOf(issued, authority.Bundle.Step())
+		if err != nil {
+			return err
+		}
 		certificate = issued
 		used := token{Subject: record.Subject, Digest: digest, PublicKey: enrolment.PublicKey, Certificate: issued}
 		enrolled := c.logged(WithActor(ctx, Actor{Who: key, From: ActorOf(ctx).From}), "enrol", "", key)
-		ops := []clientv3.Op{c.tokens.put(key, used), c.serials.put(key, id.Serial), c.since.put(key, now), enrolled}
+		ops := []clientv3.Op{c.tokens.put(key, used), c.serials.put(key, id.Serial), c.since.put(key, now), c.holders.put(key, held), enrolled}
 		if again || trust.IssuedByInit(key) {
 			ops = append(ops, c.ended.put(key, id.Serial))
 		}

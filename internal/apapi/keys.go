@@ -1,0 +1,53 @@
+package apapi
+
+import (
+	"context"
+	"errors"
+	"net/http"
+
+	"velmora.example/roadside.git/internal/originapi"
+	"velmora.example/roadside.git/internal/trust"
+	"velmora.example/roadside.git/internal/wire"
+)
+
+// KeySource reaches the origin's keys through an access point. Each call has a connection of its own,
+// since a tablet that is behind may be able to make no other.
+type KeySource Config
+
+// Steps implements trust.Source.
+func (s KeySource) Steps(ctx context.Context, take func([]trust.Signed) error) error {
+	s.Trust, s.Revoked = trust.Unchecked{}, nil
+	client, err := Dial(ctx, Config(s))
+	if err != nil {
+		return err
+	}
+	defer client.Close()
+	body, err := client.read(ctx, http.MethodGet, originapi.PathKeys, nil, originapi.MaxStepsBytes)
+	if err != nil {
+		return err
+	}
+	var steps []trust.Signed
+	err = wire.CBOR.Unmarshal(body, &steps)
+	if err != nil {
+		return err
+	}
+	return take(steps)
+}
+
+// Renew implements trust.Source.
+func (s KeySource) Renew(ctx context.Context, certificate []byte, take func([]byte) error) error {
+	client, err := Dial(ctx, Config(s))
+	if err != nil {
+		return err
+	}
+	defer client.Close()
+	if client.Shunned() {
+		return errors.New("the access point is revoked")
+	}
+	var renewed []byte
+	err = client.post(ctx, originapi.PathRenew, certificate, &renewed, originapi.MaxCertificateBytes)
+	if err != nil {
+		return err
+	}
+	return take(renewed)
+}

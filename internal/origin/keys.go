@@ -1,0 +1,52 @@
+package origin
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"net/http"
+
+	"velmora.example/roadside.git/internal/origin/catalogue"
+	"velmora.example/roadside.git/internal/originapi"
+	"velmora.example/roadside.git/internal/pause"
+	"velmora.example/roadside.git/internal/trust"
+)
+
+// A node's keys are those in its file, for as long as it runs. A rotation is three restarts.
+
+func (n *Node) keySteps(*http.Request) ([]trust.Signed, error) {
+	return n.config.Authority.Bundle.Steps(), nil
+}
+
+func (s *service) renew(r *http.Request, certificate []byte) (renewed []byte, err error) {
+	err = s.gates.askEtcd(Acting(r).Context(), func(ctx context.Context) (err error) {
+		renewed, err = s.catalogue.Renew(ctx, s.config.Authority, certificate)
+		return err
+	})
+	return renewed, err
+}
+
+func (s *service) holders(*http.Request) ([]originapi.Holder, error) {
+	return s.catalogue.Holders(), nil
+}
+
+// checkKeys refuses an old copy of the key file. One step behind is a node that waits for its turn.
+func (s *service) checkKeys() error {
+	own, furthest := s.config.Authority.Bundle.Step(), s.catalogue.KeyStep()
+	if own+1 < furthest {
+		return fmt.Errorf("this node's keys are %v, but the cluster's are %v: give it the latest %s", own, furthest, trust.AuthorityFile)
+	}
+	return nil
+}
+
+// recordKeys notes the node's step, and the credentials from an earlier release, unless ctx ends first.
+func (s *service) recordKeys(ctx context.Context) {
+	ctx = catalogue.WithActor(ctx, catalogue.Actor{Who: s.credential.Subject()})
+	for {
+		err := errors.Join(s.catalogue.RecordKeyStep(ctx, s.config.Authority.Bundle.Step()), s.catalogue.RecordEnrolled(ctx))
+		if err == nil || !pause.For(ctx, settleWait) {
+			return
+		}
+		s.config.Log.Warn("can't record the keys yet", "error", err)
+	}
+}

@@ -1,0 +1,240 @@
+package trust
+
+import (
+	"context"
+	"crypto/x509"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io/fs"
+	"log/slog"
+	"math/rand/v2"
+	"sync"
+	"time"
+
+	"velmora.example/roadside.git/internal/durable"
+	"velmora.example/roadside.git/internal/pause"
+)
+
+const (
+	// firstRetry is short, since a holder that is two steps behind is shut out meanwhile.
+	firstRetry = 500 * time.Millisecond
+	// SlowRetry keeps a whole fleet's attempts to a thousand a second. It follows any refusal.
+	SlowRetry = time.Minute
+)
+
+var (
+	// ErrNothingNewer means that a server's answer is no further on than the bundle.
+	ErrNothingNewer = errors.New("it has nothing newer")
+	// ErrRefused matches a server's refusal of a credential.
+	ErrRefused = errors.New("the credential is refused")
+)
+
+// Source is a way to the origin's keys. Each method passes an answer to take, and may try another server if that fails.
+type Source interface {
+	// Steps gets a server's Bundle.Steps. It must dial as Unchecked.
+	Steps(ctx context.Context, take func([]Signed) error) error
+	// Renew gets what Authority.Renew makes of a certificate. It must check the server, which learns the holder's name.
+	Renew(ctx context.Context, certificate []byte, take func([]byte) error) error
+}
+
+// position says how far a holder's keys are, and how far its certificate.
+type position struct{ keys, certificate Step }
+
+func (p position) String() string { return fmt.Sprint(int(p.keys), "/", int(p.certificate)) }
+
+func (b *Bundle) position() position {
+	step := b.Step()
+	if b.shown == nil {
+		return position{step, step}
+	}
+	return position{step, stepOf(b.shown.Load().Leaf)}
+}
+
+func (p position) needsRenewal() bool { return p.certificate < p.keys }
+
+// Behind reports whether CatchUp has anything to do.
+func (b *Bundle) Behind() bool {
+	return Step(b.ring.heard.Load()) > b.Step() || b.position().needsRenewal()
+}
+
+func (b *Bundle) hear(step Step) {
+	if step > b.Step() {
+		b.ring.heard.Store(int64(step))
+		_ = b.ring.change(func() error { return nil })
+	}
+}
+
+func (r *ring) change(apply func() error) error {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	err := apply()
+	if err == nil {
+		close(r.news)
+		r.news = make(chan struct{})
+	}
+	return err
+}
+
+func (r *ring) watch() <-chan struct{} {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	return r.news
+}
+
+// CatchUp takes the steps that the bundle has heard of, and then renews the certificate that it shows.
+func (b *Bundle) CatchUp(ctx context.Context, source Source) error {
+	heard := b.ring.heard.Load()
+	if Step(heard) > b.Step() {
+		err := source.Steps(ctx, b.takeSteps)
+		if errors.Is(err, ErrNothingNewer) {
+			b.ring.heard.CompareAndSwap(heard, 0)
+		} else if err != nil {
+			return fmt.Errorf("learn of the origin's new keys: %w", err)
+		}
+	}
+	if !b.position().needsRenewal() {
+		return nil
+	}
+	err := source.Renew(ctx, b.shown.Load().Leaf.Raw, b.takeCertificate)
+	if err != nil && b.position().needsRenewal() { // Another source may have been quicker.
+		return fmt.Errorf("renew the credential under the origin's new keys: %w", err)
+	}
+	return nil
+}
+
+func (b *Bundle) takeSteps(steps []Signed) error {
+	return b.ring.change(func() error {
+		have := b.keys()
+		if len(steps) <= len(have.steps) {
+			return ErrNothingNewer
+		}
+		next, err := have.after(steps[len(have.steps):]...)
+		if err == nil {
+			b.ring.keys.Store(next)
+		}
+		return err
+	})
+}
+
+func (b *Bundle) takeCertificate(certificate []byte) error {
+	cert, err := x509.ParseCertificate(certificate)
+	if err != nil {
+		return err
+	}
+	return b.ring.change(func() error {
+		have, k := b.shown.Load(), b.keys()
+		step := stepOf(cert)
+		switch {
+		case step <= stepOf(have.Leaf):
+			return ErrNothingNewer
+		case step > k.step():
+			return errors.New("the certificate is of a later step than the keys")
+		case Holder(cert) != Holder(have.Leaf) || !issuedBy(cert, k.generations[step.Generation()-1]):
+			return errors.New("the certificate is not this credential's")
+		}
+		b.shown.Store(newPair(cert, have.PrivateKey))
+		return nil
+	})
+}
+
+// Keeper keeps a daemon's bundle up with the origin's keys. What it learns is public, and goes into a
+// file of its own, so the files that the daemon was given may be read-only.
+type Keeper struct {
+	bundle  *Bundle
+	path    string
+	changed func()
+
+	mu          sync.Mutex
+	told, saved position
+}
+
+// kept is a Keeper's file.
+type kept struct {
+	Steps       []Signed
+	Certificate []byte
+}
+
+// NewKeeper brings a bundle as far as the file at path has it. Path may be empty. Follow calls changed,
+// one call at a time, after the bundle has moved on: connections from before are then best closed.
+func NewKeeper(bundle *Bundle, path string, changed func()) *Keeper {
+	k := &Keeper{bundle: bundle, path: path, changed: changed}
+	err := k.recall()
+	if err != nil && !errors.Is(err, fs.ErrNotExist) {
+		slog.Warn("the origin's newer keys have to be learned again", "file", path, "error", err)
+	}
+	k.told, k.saved = bundle.position(), bundle.position()
+	return k
+}
+
+func (k *Keeper) recall() error {
+	text, err := durable.ReadFile(k.path, maxFileBytes)
+	if err != nil {
+		return err
+	}
+	var file kept
+	err = json.Unmarshal(text, &file)
+	if err == nil {
+		err = k.bundle.takeSteps(file.Steps)
+	}
+	if err != nil && !errors.Is(err, ErrNothingNewer) {
+		return err
+	}
+	if !k.bundle.Anonymous() {
+		_ = k.bundle.takeCertificate(file.Certificate) // It may be that of an earlier enrolment.
+	}
+	return nil
+}
+
+// Follow catches up from a source whenever the bundle is behind, until ctx ends. Its pauses after
+// failures grow to about longestRetry. Several may run at once.
+func (k *Keeper) Follow(ctx context.Context, source Source, longestRetry time.Duration) {
+	for wait, failures := firstRetry, 0; ctx.Err() == nil; {
+		news := k.bundle.ring.watch()
+		err := errors.Join(k.bundle.CatchUp(ctx, source), k.settle())
+		if err == nil {
+			wait, failures = firstRetry, 0
+			select {
+			case <-news:
+			case <-ctx.Done():
+			}
+			continue
+		}
+		failures++
+		refused := errors.Is(err, ErrRefused)
+		if refused {
+			wait = SlowRetry
+		}
+		if refused || failures == 2 && ctx.Err() == nil { // A single failure is usual while nodes restart.
+			slog.Warn("not yet up with the origin's keys", "error", err)
+		}
+		pause.For(ctx, wait/2+rand.N(wait))
+		wait = min(2*wait, longestRetry)
+	}
+}
+
+func (k *Keeper) settle() error {
+	k.mu.Lock()
+	defer k.mu.Unlock()
+	now := k.bundle.position()
+	if now != k.told {
+		slog.Info("following the origin's keys", "keys", now.keys.String(), "renewed", !now.needsRenewal())
+		k.told = now
+		k.changed()
+	}
+	if now == k.saved || k.path == "" {
+		return nil
+	}
+	file := kept{Steps: k.bundle.Steps()}
+	if !k.bundle.Anonymous() {
+		file.Certificate = k.bundle.shown.Load().Leaf.Raw
+	}
+	text, err := json.Marshal(file)
+	if err == nil {
+		err = durable.WriteFile(k.path, text, 0o600)
+	}
+	if err == nil {
+		k.saved = now
+	}
+	return err
+}

@@ -1,0 +1,64 @@
+package tablet
+
+import (
+	"context"
+	"path/filepath"
+	"time"
+
+	"velmora.example/roadside.git/internal/apapi"
+	"velmora.example/roadside.git/internal/fleetapi"
+	"velmora.example/roadside.git/internal/trust"
+)
+
+// keysFile, in the spool, has what the tablet has learned of the rotations of the origin's keys.
+const keysFile = "keys"
+
+// keysRetry is shorter than a contact, since a gateway leads to one access point after another.
+const keysRetry = 2 * time.Second
+
+// recallKeys must come before anything that the origin signed is read from the spool.
+func (t *Tablet) recallKeys() {
+	path := ""
+	if t.cfg.Spool != "" {
+		path = filepath.Join(t.cfg.Spool, keysFile)
+	}
+	t.keys = trust.NewKeeper(t.cfg.Bundle, path, t.keysChanged)
+}
+
+// followKeysAt lets the tablet catch up through an access point, for as long as the contact lasts.
+func (t *Tablet) followKeysAt(ctx context.Context, dialling apapi.Config) {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	t.spawn(func() { t.keys.Follow(ctx, apapi.KeySource(dialling), keysRetry) })
+}
+
+func (t *Tablet) followKeysOverCellular() {
+	if t.origin != nil {
+		t.keys.Follow(t.life, t.origin, trust.SlowRetry)
+	}
+}
+
+// keysChanged leaves the connections that were made under the earlier keys. It forgets a placement's number
+// that a retired key signed: with a leaked key, that could be too high for any other to follow it.
+func (t *Tablet) keysChanged() {
+	if t.origin != nil {
+		t.hangUp()
+	}
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	t.revoked.outdateRetired(t.cfg.Bundle)
+	if t.record != nil && fleetapi.VerifyRecord(t.cfg.Bundle, t.record) != nil {
+		t.record = nil
+	}
+	if t.radio != nil {
+		t.lose(t.radio)
+	}
+}
+
+// outdateRetired keeps a list that a retired key signed in force, but lets any other replace it.
+func (r *revocations) outdateRetired(bundle *Bundle) {
+	_, err := bundle.OpenNotice(r.list.Notice)
+	if err != nil {
+		r.list = trust.RevocationList{}
+	}
+}
