@@ -90,6 +90,7 @@ func (n *node) lead(ctx context.Context, fence clientv3.Cmp) error {
 		DeadlineSeconds: n.Deadline.Seconds(),
 		Sign:            func(message []byte) []byte { return n.host.Authority.Sign(trust.DomainPlacement, message).Signature },
 	}, now(), snapshot)
+	t.leader.SignAnew()
 	t.leader.SetFleet(len(t.roster.members), t.roster.retired())
 	catalogue, err := t.refreshCatalogue(ctx)
 	if err != nil {

@@ -78,7 +78,6 @@ func NewLeader(cfg Config, now float64, s *Snapshot) *Leader {
 	l.stragglers.began = now
 	if s.Active != nil {
 		recordActivation(l.History, s)
-		l.next = l.signedAnew()
 	}
 	for _, layout := range s.layouts() {
 		l.grow(len(layout.Shares))
@@ -191,16 +190,19 @@ func (l *Leader) activation(now float64) *Snapshot {
 	return &Snapshot{State: &state, Active: l.snapshot.Pending}
 }
 
-// signedAnew gives the state with this leader's signature on the active record, or nil if it has that.
+// SignAnew has the first Step commit the active record with this leader's signature, unless it has that.
 // After a rotation of the keys, that is how access points come to show one which tablets accept.
-func (l *Leader) signedAnew() *Snapshot {
+func (l *Leader) SignAnew() {
+	if l.snapshot.Active == nil {
+		return
+	}
 	state, entry := *l.snapshot.State, *l.snapshot.State.Active
 	entry.Record.Signature = l.Sign(entry.Record.Message())
 	if slices.Equal(entry.Record.Signature, state.Active.Record.Signature) {
-		return nil
+		return
 	}
 	state.Seq, state.Active = l.nextSeq(), &entry
-	return &Snapshot{State: &state, Active: l.snapshot.Active, Pending: l.snapshot.Pending}
+	l.next = &Snapshot{State: &state, Active: l.snapshot.Active, Pending: l.snapshot.Pending}
 }
 
 // Committed says that the last Step's Commit is in place.

@@ -130,7 +130,7 @@ func TestFiles(t *testing.T) {
 	}
 	require.NoError(t, reload(append([]byte("\uFEFF"), bytes.ReplaceAll(operator.PEM(), []byte("\n"), []byte("\r\n"))...)))
 	require.NoError(t, reload(bytes.ReplaceAll(operator.PEM(), []byte("\n"), []byte("\r"))))
-	require.ErrorContains(t, reload(append(operator.PEM(), encodeBlock(blockFormat, []byte{2})...)), "format 2 is newer")
+	require.ErrorContains(t, reload(append(operator.PEM(), encodeBlock(blockFormat, []byte{3})...)), "format 3 is newer")
 }
 
 func FuzzCredential(f *testing.F) {
@@ -146,7 +146,7 @@ func FuzzCredential(f *testing.F) {
 		_, err = parseAuthority(found)
 		require.Error(t, err)
 		if credential, err := parseCredential(found); err == nil {
-			require.NoError(t, credential.pair.Load().Leaf.CheckSignatureFrom(credential.Bundle.root))
+			require.NoError(t, credential.pair.Load().Leaf.CheckSignatureFrom(credential.Bundle.keys().inUse().root))
 		}
 	})
 }
