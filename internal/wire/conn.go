@@ -75,14 +75,16 @@ func (c *conn) idle() time.Duration {
 
 // gateHandshakes gives a copy of config whose handshakes pass the gate that choose picks.
 func gateHandshakes(config *tls.Config, choose func(*tls.ClientHelloInfo) *Gate) *tls.Config {
+	renewed := config.GetConfigForClient
 	config = config.Clone()
 	config.GetConfigForClient = func(hello *tls.ClientHelloInfo) (*tls.Config, error) {
 		gate := choose(hello)
 		err := gate.Enter(hello.Context())
-		if err == nil {
-			hello.Conn.(*conn).turn.Store(gate) //nolint:forcetypeassert // The listener makes no other.
+		if err != nil {
+			return nil, err
 		}
-		return nil, err
+		hello.Conn.(*conn).turn.Store(gate) //nolint:forcetypeassert // The listener makes no other.
+		return renewed(hello)
 	}
 	return config
 }

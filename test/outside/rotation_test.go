@@ -80,6 +80,7 @@ func (t *town) rotate(ctx context.Context, progress func(string)) error {
 	woken := t.during(asleep, killed)
 	t.aps = t.aps[:len(t.aps)-1] // No vehicle passes it.
 	err = errors.Join(asleep.kill(), t.openSafe(ctx, &clients), t.startPassengers(loading, &clients))
+	err = errors.Join(err, t.await(ctx, func(s *fleetapi.Status) bool { return s.Fleet.Down == 1 }))
 	if err != nil {
 		return err
 	}
