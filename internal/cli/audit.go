@@ -53,9 +53,13 @@ func auditCommand() *cobra.Command {
 
 func describeAction(action originapi.Action) string {
 	about := strings.TrimSpace(fmt.Sprintf("%s %.*s", abridged(action.Objects, shownObjects), shownDetail, action.Detail))
-	outcome := "done"
-	if action.Problem != "" {
-		outcome = "in doubt or refused"
+	outcome := "failed"
+	switch action.Problem {
+	case "":
+		outcome = "done"
+	case originapi.Unsettled:
+		outcome = "unknown"
+	default:
 		about += ": " + action.Problem
 	}
 	cells := []string{action.Time.Format(time.RFC3339), action.Who, action.From, action.What, outcome, about}

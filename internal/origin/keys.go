@@ -18,12 +18,13 @@ func (n *Node) keySteps(*http.Request) ([]trust.Signed, error) {
 	return n.config.Authority.Bundle.Steps(), nil
 }
 
-func (s *service) renew(r *http.Request, certificate []byte) (renewed []byte, err error) {
-	err = s.gates.askEtcd(Acting(r).Context(), func(ctx context.Context) (err error) {
-		renewed, err = s.catalogue.Renew(ctx, s.config.Authority, certificate)
-		return err
-	})
-	return renewed, err
+func (s *service) renew(r *http.Request, certificate []byte) ([]byte, error) {
+	err := s.gates.renewals.Enter(r.Context())
+	if err != nil {
+		return nil, err
+	}
+	defer s.gates.renewals.Leave()
+	return s.catalogue.Renew(Acting(r).Context(), s.config.Authority, certificate)
 }
 
 func (s *service) holders(*http.Request) ([]originapi.Holder, error) {

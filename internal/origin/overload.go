@@ -21,11 +21,13 @@ const (
 	diskReadsPerCore, bucketReadsPerCore = 4, 32
 	// mostLookups bounds the reads that tablets and strangers have under way in etcd.
 	mostLookups = 256
+	// mostRenewals keeps a whole fleet's, which come together, from taking the lookups' turns.
+	mostRenewals = 32
 )
 
 // gates bound the work that anyone can cause, so that etcd and the leader keep their share of the node.
 type gates struct {
-	handshakes, reads, lookups *wire.Gate
+	handshakes, reads, lookups, renewals *wire.Gate
 	// nodeHandshakes lets a node that returns reach the others ahead of its own former clients.
 	nodeHandshakes *wire.Gate
 	nodeHost       string
@@ -41,7 +43,7 @@ func newGates(c *Config, shed *prometheus.CounterVec) gates {
 	}
 	return gates{
 		handshakes: gate("handshake", cores), nodeHandshakes: gate("handshake", 2), nodeHost: c.Authority.NodeHost(),
-		reads: gate("read", cores*readsPerCore), lookups: gate("lookup", mostLookups),
+		reads: gate("read", cores*readsPerCore), lookups: gate("lookup", mostLookups), renewals: gate("renewal", mostRenewals),
 	}
 }
 

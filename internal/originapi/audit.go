@@ -12,6 +12,9 @@ import (
 // PathAudit answers an operator's GET ?after=ID with the next Actions, oldest first, and with none at the end.
 const PathAudit = "/v1/audit"
 
+// Unsettled is the problem of an action that has begun, for as long as nothing else is known.
+const Unsettled = "not known to have ended"
+
 // Action is an entry of the audit log.
 type Action struct {
 	// ID sorts after that of every action which was acknowledged before this one began.

@@ -73,7 +73,7 @@ func (c *conn) idle() time.Duration {
 	return time.Since(c.idleSince)
 }
 
-// gateHandshakes gives a copy of config whose handshakes pass the gate that choose picks.
+// gateHandshakes gives a copy of a ServerTLS config, whose handshakes pass the gate that choose picks.
 func gateHandshakes(config *tls.Config, choose func(*tls.ClientHelloInfo) *Gate) *tls.Config {
 	renewed := config.GetConfigForClient
 	config = config.Clone()

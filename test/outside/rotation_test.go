@@ -101,7 +101,7 @@ func (t *town) rotate(ctx context.Context, progress func(string)) error {
 	woken()
 	t.aps = append(t.aps, asleep)
 	t.must(roles, "every access point shows what the new key signed", func() error { return t.awaitNewSignatures(ctx) })
-	return nil
+	return t.takeStock(ctx, t.recover(ctx))
 }
 
 // openSafe copies the keys, and has the test's own clients follow them as a daemon would.

@@ -20,9 +20,6 @@ const (
 	auditPage = 250
 )
 
-// unsettled is the problem of an action that has begun, for as long as nothing else is known.
-const unsettled = "not known to have ended"
-
 // Actor is who asks for a change, and from which address.
 type Actor struct{ Who, From string }
 
@@ -65,7 +62,7 @@ func (c *Catalogue) logged(ctx context.Context, what, detail string, objects ...
 // Audited makes a change that is not the catalogue's own. The entry is committed first, so that no
 // change goes unlogged, and its outcome is filled in afterwards.
 func (c *Catalogue) Audited(ctx context.Context, what, detail string, change func() error) error {
-	action := originapi.Action{What: what, Detail: detail, Problem: unsettled}
+	action := originapi.Action{What: what, Detail: detail, Problem: originapi.Unsettled}
 	err := c.Update(ctx, func() error {
 		if action.ID == "" {
 			action = c.stamped(ctx, action)
