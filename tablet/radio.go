@@ -172,7 +172,7 @@ func (t *Tablet) follow(record *placement.Record) {
 		return
 	}
 	if err := fleetapi.VerifyRecord(t.cfg.Bundle, record); err != nil {
-		slog.Warn("an access point sent a forged placement record", "error", err)
+		slog.Warn("an access point sent a placement record that is forged, or signed by a retired key", "error", err)
 		return
 	}
 	t.record = record

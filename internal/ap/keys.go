@@ -37,7 +37,7 @@ func (d *Daemon) routeKeys(mux *http.ServeMux) {
 		defer renewals.Leave()
 		err = d.origin.Renew(ctx, certificate, func(answer []byte) error {
 			renewed = answer
-			return nil
+			return d.cfg.Credential.Bundle.CheckRenewal(answer)
 		})
 		if err != nil {
 			return nil, passedOn(err)

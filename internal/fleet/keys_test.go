@@ -189,6 +189,11 @@ func TestAfterALeakABackupIsRestoredUnderNewKeys(t *testing.T) {
 	_, err = backup.Save(ctx, d.Operator, d.Authority.Bundle, saved)
 	require.NoError(t, err)
 	intruder := d.enrolled(trust.RoleOperator, "mallory")
+	parked, err := apapi.Dial(ctx, apapi.Config{Address: d.sites[0].config.Address, Trust: intruder})
+	require.NoError(t, err)
+	defer parked.Close()
+	_, err = parked.Hello(ctx, apapi.Hello{})
+	require.NoError(t, err)
 	d.must(d.asAdmin("credentials", "revoke", "tablet", "first"))
 	d.Await(func() error { return d.answersHello(first, http.StatusForbidden) })
 
@@ -206,6 +211,8 @@ func TestAfterALeakABackupIsRestoredUnderNewKeys(t *testing.T) {
 	require.ErrorContains(t, d.watches(intruder), "not the one on record")
 	require.NoError(t, d.watches(first))
 	d.Await(func() error { return d.answersHello(first, 0) })
+	_, err = parked.Hello(ctx, apapi.Hello{})
+	require.ErrorContains(t, err, "retired authority", "on a connection from before")
 	d.await(func(s *fleetapi.Status) bool { return s.Settled && s.Fleet.Up == 1 })
 }
 

@@ -25,6 +25,15 @@ func Holder(cert *x509.Certificate) Holding {
 // Accepts reports whether an authority that is not retired has issued a certificate.
 func (b *Bundle) Accepts(cert *x509.Certificate) bool { return issuedBy(cert, b.keys().accepted...) }
 
+// CheckRenewal fails for a certificate from before the bundle's step, as a node gives that has yet to be restarted.
+func (b *Bundle) CheckRenewal(certificate []byte) error {
+	cert, err := x509.ParseCertificate(certificate)
+	if err == nil && stepOf(cert) < b.Step() {
+		return ErrNothingNewer
+	}
+	return err
+}
+
 // Known lists the credentials of a subject that were in the keys' folder at a rotation. The origin
 // never saw those of Init being made.
 func (a *Authority) Known(subject string) (holdings []Holding) {

@@ -1,0 +1,51 @@
+package tablet
+
+import (
+	"encoding/json"
+	"math"
+	"os"
+	"path/filepath"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"velmora.example/roadside.git/internal/placement"
+	"velmora.example/roadside.git/internal/trust"
+)
+
+func TestWhatARetiredKeySignedBlocksNothingNewer(t *testing.T) {
+	keys, spool := t.TempDir(), t.TempDir()
+	leaked, err := trust.Init(keys)
+	require.NoError(t, err)
+	start := func() *Tablet {
+		bundle, err := leaked.TabletBundle("bus")
+		require.NoError(t, err)
+		device, err := New(Config{Bundle: bundle.Public(), Locator: Gateway{}, Physics: DefaultPhysics(), Spool: spool})
+		require.NoError(t, err)
+		return device
+	}
+	record := &placement.Record{Number: placement.Number{Era: math.MaxUint32, Serial: 1}}
+	record.Signature = leaked.Sign(trust.DomainPlacement, record.Message()).Signature
+	stolen := trust.Identity{Role: trust.RoleAP, Name: "stolen", Serial: "1"}
+	list := leaked.WithNotice(trust.RevocationList{Version: trust.ListVersion{Era: math.MaxUint32}, Only: map[string]string{stolen.Subject(): ""}})
+	running := start()
+	running.follow(record)
+	running.takeRevocations(t.Context(), list)
+
+	folder, err := trust.OpenFolder(keys)
+	require.NoError(t, err)
+	for _, retired := range []bool{false, false, true} {
+		_, err = folder.Advance()
+		require.NoError(t, err)
+		learned, err := json.Marshal(map[string][]trust.Signed{"Steps": folder.Authority.Bundle.Steps()})
+		require.NoError(t, err)
+		require.NoError(t, os.WriteFile(filepath.Join(spool, keysFile), learned, 0o600))
+		running.recallKeys()
+		running.keysChanged()
+		for _, device := range []*Tablet{running, start()} {
+			require.Equal(t, retired, device.number().IsZero())
+			require.Equal(t, retired, device.revoked.list.Version == trust.ListVersion{})
+			require.True(t, device.revoked.Revoked(stolen))
+		}
+	}
+}
