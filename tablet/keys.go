@@ -2,6 +2,7 @@ package tablet
 
 import (
 	"context"
+	"math/rand/v2"
 	"path/filepath"
 	"time"
 
@@ -29,12 +30,13 @@ func (t *Tablet) recallKeys() {
 func (t *Tablet) followKeysAt(ctx context.Context, dialling apapi.Config) {
 	t.mu.Lock()
 	defer t.mu.Unlock()
-	t.spawn(func() { t.keys.Follow(ctx, apapi.KeySource(dialling), keysRetry) })
+	t.spawn(func() { t.keys.Follow(ctx, apapi.KeySource(dialling), trust.Pace{LongestRetry: keysRetry}) })
 }
 
 func (t *Tablet) followKeysOverCellular() {
 	if t.origin != nil {
-		t.keys.Follow(t.life, t.origin, trust.SlowRetry)
+		turn := func() time.Duration { return rand.N(trust.SlowRetry) } // An access point is likely to come first.
+		t.keys.Follow(t.life, t.origin, trust.Pace{Turn: turn, LongestRetry: trust.SlowRetry})
 	}
 }
 

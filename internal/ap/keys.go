@@ -4,6 +4,7 @@ import (
 	"context"
 	"net/http"
 	"path/filepath"
+	"time"
 
 	"velmora.example/roadside.git/internal/originapi"
 	"velmora.example/roadside.git/internal/trust"
@@ -19,7 +20,10 @@ func (d *Daemon) recallKeys() {
 	d.guard.Keys = d.cfg.Credential.Bundle
 }
 
-func (d *Daemon) followKeys(ctx context.Context) { d.keys.Follow(ctx, d.origin, trust.SlowRetry) }
+func (d *Daemon) followKeys(ctx context.Context) {
+	turn := func() time.Duration { return trust.TurnOf(d.index()) }
+	d.keys.Follow(ctx, d.origin, trust.Pace{Turn: turn, LongestRetry: trust.SlowRetry})
+}
 
 // routeKeys serves anyone, since a tablet that has missed a rotation can show no credential.
 func (d *Daemon) routeKeys(mux *http.ServeMux) {

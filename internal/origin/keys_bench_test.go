@@ -20,10 +20,13 @@ import (
 	"velmora.example/roadside.git/internal/trust"
 )
 
-// BenchmarkAFleetFollowsAStep has 12,000 holders hear of a step within 12 s, which is an agent's longest
-// pause, and times a tablet's lookups until the last is renewed. Run it with -benchtime 1x.
+// hearing is an agent's longest pause before it connects again.
+const hearing = 12 * time.Second
+
+// BenchmarkAFleetFollowsAStep has 12,000 holders hear of a step as they reconnect, and times a viewer's
+// lookups until the last is renewed. Run it with -benchtime 1x.
 func BenchmarkAFleetFollowsAStep(b *testing.B) {
-	const fleet, hearing = 12_000, 12 * time.Second
+	const fleet = 12_000
 	defer slog.SetLogLoggerLevel(slog.SetLogLoggerLevel(slog.LevelError))
 	c, keys := origintest.New(b, 3), b.TempDir()
 	start := func() {
@@ -52,10 +55,10 @@ func BenchmarkAFleetFollowsAStep(b *testing.B) {
 
 		renewing, done := context.WithCancel(b.Context())
 		var following sync.WaitGroup
-		for _, holder := range holders {
+		for i, holder := range holders {
 			following.Go(func() {
 				time.Sleep(rand.N(hearing))
-				followOnce(b.Context(), c.Addresses, holder)
+				followOnce(b.Context(), c.Addresses, holder, trust.TurnOf(int32(i)))
 			})
 		}
 		go func() { following.Wait(); done() }()
@@ -94,17 +97,18 @@ func enrolFleet(b *testing.B, c *origintest.Cluster, size int) []*trust.Bundle {
 	return holders
 }
 
-func followOnce(ctx context.Context, addresses []string, holder *trust.Bundle) {
+func followOnce(ctx context.Context, addresses []string, holder *trust.Bundle, turn time.Duration) {
 	ctx, done := context.WithCancel(ctx)
 	defer done()
 	client := originapi.New(addresses, holder, originapi.Options{})
 	defer client.Close()
-	for !holder.Behind() && ctx.Err() == nil {
-		_ = client.Greet(ctx) // The handshake is what counts.
+	for client.Greet(ctx) != nil && !holder.Behind() && ctx.Err() == nil {
+		pause.For(ctx, rand.N(hearing))
 	}
+	client.Close() // An agent's connection is taken up by its stream.
 	trust.NewKeeper(holder, "", func() {
 		if !holder.Behind() {
 			done()
 		}
-	}).Follow(ctx, client, trust.SlowRetry)
+	}).Follow(ctx, client, trust.Pace{Turn: func() time.Duration { return turn }, LongestRetry: trust.SlowRetry})
 }

@@ -19,6 +19,8 @@ import (
 const (
 	// firstRetry is short, since a holder that is two steps behind is shut out meanwhile.
 	firstRetry = 500 * time.Millisecond
+	// betweenTurns spreads 12,000 holders, at two handshakes and a write each, over a minute.
+	betweenTurns = 5 * time.Millisecond
 	// SlowRetry keeps a whole fleet's attempts to a thousand a second. It follows any refusal.
 	SlowRetry = time.Minute
 )
@@ -54,8 +56,12 @@ func (b *Bundle) position() position {
 func (p position) needsRenewal() bool { return p.certificate < p.keys }
 
 // Behind reports whether CatchUp has anything to do.
-func (b *Bundle) Behind() bool {
-	return Step(b.ring.heard.Load()) > b.Step() || b.position().needsRenewal()
+func (b *Bundle) Behind() bool { return b.lag() > 0 }
+
+// lag counts the steps that the bundle knows of, and it or its certificate has yet to take.
+func (b *Bundle) lag() Step {
+	at := b.position()
+	return max(Step(b.ring.heard.Load()), at.keys) - min(at.keys, at.certificate)
 }
 
 func (b *Bundle) hear(step Step) {
@@ -186,18 +192,45 @@ func (k *Keeper) recall() error {
 	return nil
 }
 
-// Follow catches up from a source whenever the bundle is behind, until ctx ends. Its pauses after
-// failures grow to about longestRetry. Several may run at once.
-func (k *Keeper) Follow(ctx context.Context, source Source, longestRetry time.Duration) {
+// Pace says how eagerly a Keeper asks a source.
+type Pace struct {
+	// Turn, if set, gives the wait of a holder that is just one step behind, and so still let in. A whole
+	// fleet hears of a step at once.
+	Turn func() time.Duration
+	// LongestRetry is about the most that it pauses after a failure.
+	LongestRetry time.Duration
+}
+
+// TurnOf is the Turn of the holder at some place in a fleet.
+func TurnOf(place int32) time.Duration { return time.Duration(place) * betweenTurns }
+
+// awaitTurn returns early if the bundle catches up by other means, or falls further behind.
+func (b *Bundle) awaitTurn(ctx context.Context, turn time.Duration) {
+	ctx, cancel := context.WithTimeout(ctx, turn)
+	defer cancel()
+	for news := b.ring.watch(); b.lag() == 1 && ctx.Err() == nil; news = b.ring.watch() {
+		awaitNews(ctx, news)
+	}
+}
+
+func awaitNews(ctx context.Context, news <-chan struct{}) {
+	select {
+	case <-news:
+	case <-ctx.Done():
+	}
+}
+
+// Follow catches up from a source whenever the bundle is behind, until ctx ends. Several may run at once.
+func (k *Keeper) Follow(ctx context.Context, source Source, pace Pace) {
 	for wait, failures := firstRetry, 0; ctx.Err() == nil; {
 		news := k.bundle.ring.watch()
+		if failures == 0 && pace.Turn != nil {
+			k.bundle.awaitTurn(ctx, pace.Turn())
+		}
 		err := errors.Join(k.bundle.CatchUp(ctx, source), k.settle())
 		if err == nil {
 			wait, failures = firstRetry, 0
-			select {
-			case <-news:
-			case <-ctx.Done():
-			}
+			awaitNews(ctx, news)
 			continue
 		}
 		failures++
@@ -209,7 +242,7 @@ func (k *Keeper) Follow(ctx context.Context, source Source, longestRetry time.Du
 			slog.Warn("not yet up with the origin's keys", "error", err)
 		}
 		pause.For(ctx, wait/2+rand.N(wait))
-		wait = min(2*wait, longestRetry)
+		wait = min(2*wait, pace.LongestRetry)
 	}
 }
 

@@ -11,6 +11,8 @@ import (
 	"path/filepath"
 	"slices"
 	"testing"
+	"testing/synctest"
+	"time"
 
 	"github.com/stretchr/testify/require"
 )
@@ -99,7 +101,8 @@ func TestAHolderThatMissedTwoRotationsCatchesUpAndRemembers(t *testing.T) {
 	require.ErrorContains(t, err, "unknown authority")
 
 	ctx, done := context.WithCancel(t.Context())
-	NewKeeper(ap.AsBundle(), kept, done).Follow(ctx, trustingOrigin{latest}, SlowRetry)
+	never := func() time.Duration { return time.Hour } // One that is shut out waits for no turn.
+	NewKeeper(ap.AsBundle(), kept, done).Follow(ctx, trustingOrigin{latest}, Pace{Turn: never})
 	restarted, err := LoadCredential(given)
 	require.NoError(t, err)
 	NewKeeper(restarted.AsBundle(), kept, nil)
@@ -114,6 +117,18 @@ func TestAHolderThatMissedTwoRotationsCatchesUpAndRemembers(t *testing.T) {
 		_, err = connect(t, configs[0], issue(t, byStep[3], RoleOrigin, "thief").ServerTLS())
 		require.Error(t, err)
 	}
+}
+
+func TestAHolderOneStepBehindWaitsForItsTurn(t *testing.T) {
+	_, byStep := rotated(t, 1)
+	synctest.Test(t, func(t *testing.T) {
+		ap, began := device(t, byStep[0], RoleAP).AsBundle(), time.Now()
+		ap.hear(1)
+		ctx, done := context.WithCancel(t.Context())
+		NewKeeper(ap, "", done).Follow(ctx, trustingOrigin{byStep[1]}, Pace{Turn: func() time.Duration { return TurnOf(12_000) }})
+		require.Equal(t, time.Minute, time.Since(began))
+		require.False(t, ap.Behind())
+	})
 }
 
 func TestTheNodesKeysCannotRotate(t *testing.T) {
