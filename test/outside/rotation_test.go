@@ -113,7 +113,9 @@ func (t *town) openSafe(ctx context.Context, group *sync.WaitGroup) error {
 	t.bundle = probe
 	for _, bundle := range []*trust.Bundle{probe, t.operator.AsBundle()} {
 		client := originapi.New(strings.Split(t.peers(), ","), bundle, originapi.Options{})
-		group.Go(func() { trust.NewKeeper(bundle, "", client.Close).Follow(ctx, client, trust.Pace{LongestRetry: time.Second}) })
+		group.Go(func() {
+			trust.NewKeeper(bundle, "", client.Close).Follow(ctx, client, trust.Pace{LongestRetry: time.Second})
+		})
 		group.Go(func() {
 			for pause.For(ctx, pollEvery) {
 				_ = client.Greet(ctx) // The next may find a node.
