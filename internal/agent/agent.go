@@ -27,9 +27,8 @@ const maxWaiting = 8 * fleetapi.MaxObserved
 // Station is the access point that an agent speaks for. Its methods are called from several
 // goroutines, and must not wait for the disk or the network.
 type Station interface {
-	// State gives holder.Holder.Report, the recent load, and the share of the chunks lately asked
-	// for that could not be delivered in time.
-	State() (report holder.Report, load flow.Load, late float32)
+	// State gives holder.Holder.Report, and the recent load and service.
+	State() (holder.Report, flow.Load, fleetapi.Service)
 	// Lacks is holder.Holder.Lacks.
 	Lacks(order *holder.Order) []placement.Digest
 	// Order is holder.Holder.Order. The agent has checked the record's signature and the tables.
@@ -139,7 +138,7 @@ func (a *Agent) Viewed(views ...apapi.View) {
 // beat takes the next message from the station and from what waits.
 func (a *Agent) beat(first bool) *fleetapi.Beat {
 	var beat fleetapi.Beat
-	beat.Report, beat.Load, beat.Late = a.config.Station.State()
+	beat.Report, beat.Load, beat.Service = a.config.Station.State()
 	a.mu.Lock()
 	defer a.mu.Unlock()
 	beat.FillRate = a.fill.read(time.Now())

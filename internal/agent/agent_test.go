@@ -27,8 +27,10 @@ type station struct {
 	taken []*holder.Order
 }
 
-func (*station) State() (holder.Report, flow.Load, float32) { return holder.Report{}, flow.Load{}, 0 }
-func (s *station) Lacks(*holder.Order) []placement.Digest   { return s.lacks }
+func (*station) State() (holder.Report, flow.Load, fleetapi.Service) {
+	return holder.Report{}, flow.Load{}, fleetapi.Service{}
+}
+func (s *station) Lacks(*holder.Order) []placement.Digest { return s.lacks }
 
 func (s *station) Order(order *holder.Order, _ ...*placement.Table) error {
 	s.taken = append(s.taken, order)

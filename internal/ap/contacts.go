@@ -38,7 +38,9 @@ type contacts struct {
 	linkRate   float64
 	radioRTT   float64
 	ended      func(tablet serve.Tablet, enter, leave time.Time)
-	open       sync.Map // remote address to *contact
+	// left is called when a client has no connection any more.
+	left func(tablet serve.Tablet, heard time.Time)
+	open sync.Map // remote address to *contact
 }
 
 type contact struct {
@@ -98,6 +100,17 @@ func (cs *contacts) tablet(r *http.Request, named serve.Tablet) serve.Tablet {
 		wire.GiveUpAfter(c.socket, tabletSilence)
 	}
 	return cmp.Or(c.tablet, c.nameless)
+}
+
+func (cs *contacts) connected(tablet serve.Tablet) (found bool) {
+	cs.open.Range(func(_, value any) bool {
+		c, _ := value.(*contact)
+		c.mu.Lock()
+		defer c.mu.Unlock()
+		found = c.tablet == tablet
+		return !found
+	})
+	return found
 }
 
 func (cs *contacts) greet(r *http.Request) {
@@ -166,6 +179,10 @@ func (c *contact) Close() error {
 		c.mu.Unlock()
 		if tablet != 0 {
 			c.owner.ended(tablet, c.enter, leave)
+		}
+		// A tablet that has dialled again leaves its old connection to time out.
+		if tablet == 0 || !c.owner.connected(tablet) {
+			c.owner.left(cmp.Or(tablet, c.nameless), leave)
 		}
 	}
 	return c.Conn.Close()

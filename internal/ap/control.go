@@ -8,15 +8,13 @@ import (
 	"time"
 
 	"velmora.example/roadside.git/internal/agent"
+	"velmora.example/roadside.git/internal/fleetapi"
 	"velmora.example/roadside.git/internal/flow"
 	"velmora.example/roadside.git/internal/holder"
 	"velmora.example/roadside.git/internal/pause"
 	"velmora.example/roadside.git/internal/placement"
 	"velmora.example/roadside.git/internal/serve"
 )
-
-// lateMemory is the number of requests over which the late share is averaged.
-const lateMemory = 200
 
 // eraPoll is how often the origin's era is looked at. It costs one lock, and a restore is rare.
 const eraPoll = time.Second
@@ -121,21 +119,6 @@ func (d *Daemon) reportContact(tablet serve.Tablet, enter, leave time.Time) {
 	d.withAgent(func(a *agent.Agent) { a.Contact(uint64(tablet), enter, leave) })
 }
 
-// noteOutcome counts a request that was served, or one that the links could not serve in time.
-func (d *Daemon) noteOutcome(v serve.Verdict) {
-	var late float32
-	switch v {
-	case serve.NotHeld, serve.Malformed, serve.OverQuota:
-		return
-	case serve.RadioBusy, serve.BackhaulBusy, serve.NoBackhaul, serve.NoRoom:
-		late = 1
-	case serve.Admitted:
-	}
-	d.mu.Lock()
-	defer d.mu.Unlock()
-	d.late += (late - d.late) / lateMemory
-}
-
 // ready gives the reason why the access point is not fully working, if there is one.
 func (d *Daemon) ready(context.Context) error {
 	d.mu.Lock()
@@ -154,13 +137,13 @@ func (d *Daemon) ready(context.Context) error {
 // station is the daemon as its agent sees it.
 type station struct{ *Daemon }
 
-func (s station) State() (holder.Report, flow.Load, float32) {
+func (s station) State() (holder.Report, flow.Load, fleetapi.Service) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	load := s.scheduler.Load(s.now())
 	report := s.holder.Report(int64(load.BackhaulRate * max(1-load.Backhaul, float32(s.scheduler.Floor()))))
 	report.Rate = int64(load.BackhaulRate)
-	return report, load, s.late
+	return report, load, s.service.report(s.now())
 }
 
 func (s station) Lacks(order *holder.Order) []placement.Digest {

@@ -90,7 +90,7 @@ type Daemon struct {
 	pulls     map[chunk.ID]*transfer
 	granted   []*transfer
 	sending   []*send // those of granted that have the radio
-	late      float32
+	service   service
 
 	filling  int
 	unsynced []holder.Fill
@@ -109,7 +109,7 @@ func New(cfg Config) (*Daemon, error) {
 		tracks: newTracks(), backhaul: newBackhaul(cfg.Links.BackhaulRate), uploads: make(chan struct{}, holder.MostUploads),
 		keeperDue: newSignal(), fillDue: newSignal(), scrubDue: newSignal(), saved: make(chan struct{}),
 		scheduler: serve.New(cfg.Links), sends: map[serve.Ticket]*send{}, pulls: map[chunk.ID]*transfer{},
-		shunned: map[int32]time.Time{},
+		shunned: map[int32]time.Time{}, service: newService(),
 	}
 	if err := d.openFolder(); err != nil {
 		return nil, errors.Join(fmt.Errorf("the access point's folder %s: %w", cfg.Dir, err), d.close())
@@ -119,7 +119,10 @@ func New(cfg Config) (*Daemon, error) {
 	d.followBackhaul()
 	d.uplink.configure(cfg.Links.BackhaulRate)
 	sendBuffer := min(max(cfg.Links.LinkRate*queueTime, usualWindow), largestWindow)
-	d.contacts = &contacts{Listener: cfg.Listener, sendBuffer: int(sendBuffer), linkRate: cfg.Links.LinkRate, radioRTT: cfg.Links.RadioRTT, ended: d.reportContact}
+	d.contacts = &contacts{
+		Listener: cfg.Listener, sendBuffer: int(sendBuffer), linkRate: cfg.Links.LinkRate, radioRTT: cfg.Links.RadioRTT,
+		ended: d.reportContact, left: d.noteDeparture,
+	}
 	d.blobs.radio = rate.NewLimiter(rate.Limit(cfg.Links.RadioRate*blobsOfRadio), blobBurst)
 	d.metrics = newMetrics(d)
 	d.lookups = d.gate("lookup", mostErrands)

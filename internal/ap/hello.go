@@ -27,6 +27,7 @@ func (d *Daemon) hello(r *http.Request, h apapi.Hello) (apapi.Welcome, error) {
 	d.contacts.greet(r)
 	d.withAgent(func(a *agent.Agent) { a.Viewed(h.Views...) })
 	d.update(func() {
+		d.service.inRange.Hear(d.now(), h.Tablet)
 		var current bool
 		w.AP = d.holder.AP
 		w.Standing, current = d.standing(h.Record)

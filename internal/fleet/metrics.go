@@ -76,11 +76,11 @@ func (g gauges) status(s fleetapi.Status) {
 	}
 	g.set("origins_down", "Origin nodes that the leader does not hear from.", float64(down))
 	g.set("unswitched_access_points", "Access points that are up and do not serve the active placement.", float64(s.Fleet.Up-s.Fleet.Switched))
-	g.set("late_share", "Share of the chunks asked of access points that they could not deliver in time.", s.Fleet.Load.LateShare)
+	g.set("late_share", "Share of the chunks asked of access points in the last minute that they could not deliver in time.", s.Fleet.Load.LateShare)
 	g.set("radio_load", "Mean share of a radio that viewers use.", s.Fleet.Load.Radio)
 	g.set("backhaul_load", "Mean share of a backhaul that viewers use.", s.Fleet.Load.Backhaul-s.Fleet.Load.Fill)
 	g.set("fill_load", "Mean share of a backhaul that filling uses.", s.Fleet.Load.Fill)
-	g.set("tablets", "Viewing tablets in range of an access point.", float64(s.Fleet.Load.Tablets))
+	g.set("tablets", "Tablets in range of an access point.", float64(s.Fleet.Load.Tablets))
 	g.set("unplaced_titles", "Live titles that the active placement lacks.", float64(s.Unplaced))
 	g.set("held", "1 while changes to the catalogue are held back.", flag(s.Held))
 	g.set("problem", "1 while the status shows a problem.", flag(s.Problem != ""))

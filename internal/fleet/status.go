@@ -140,9 +140,10 @@ func (t *term) health(ap int32, m rollout.Member) fleetapi.Health {
 
 func (t *term) loadOf(ap int32) fleetapi.Load {
 	l, fill := t.loads[ap], t.fills[ap]
+	service := t.services[ap]
 	return fleetapi.Load{
 		Radio: rounded(l.Load.Radio), Backhaul: rounded(l.Load.Backhaul + fill), Fill: rounded(fill),
-		Tablets: int(l.Load.Crowd + 0.5), LateShare: rounded(l.Late),
+		Tablets: int(service.Tablets + 0.5), Requests: int(service.Asked), LateShare: rounded(service.LateShare()),
 	}
 }
 
@@ -152,7 +153,7 @@ func rounded(share float32) float64 { return float64(int(share*1e4+0.5)) / 1e4 }
 // census counts the access points by health, and those that are up by desk.
 func (t *term) census() (fleetapi.Fleet, map[uint64]int) {
 	f, byDesk := fleetapi.Fleet{Total: len(t.roster.members)}, map[uint64]int{}
-	var crowd float64
+	var service fleetapi.Service
 	for ap := range int32(f.Total) {
 		m := t.leader.Member(ap)
 		switch t.health(ap, m) {
@@ -163,8 +164,9 @@ func (t *term) census() (fleetapi.Fleet, map[uint64]int) {
 			f.Load.Radio += float64(l.Load.Radio)
 			f.Load.Backhaul += float64(l.Load.Backhaul) + float64(t.fills[ap])
 			f.Load.Fill += float64(t.fills[ap])
-			f.Load.LateShare += float64(l.Late * l.Load.Crowd)
-			crowd += float64(l.Load.Crowd)
+			service.Tablets += t.services[ap].Tablets
+			service.Asked += t.services[ap].Asked
+			service.Late += t.services[ap].Late
 		case fleetapi.HealthReconnecting:
 			f.Reconnecting++
 		case fleetapi.HealthDown:
@@ -178,9 +180,9 @@ func (t *term) census() (fleetapi.Fleet, map[uint64]int) {
 	f.Load.Radio /= float64(max(f.Up, 1))
 	f.Load.Backhaul /= float64(max(f.Up, 1))
 	f.Load.Fill /= float64(max(f.Up, 1))
-	if f.Load.Tablets = int(crowd + 0.5); crowd > 0 {
-		f.Load.LateShare /= crowd
-	}
+	f.Load.Tablets = int(service.Tablets + 0.5)
+	f.Load.Requests = int(service.Asked)
+	f.Load.LateShare = rounded(service.LateShare())
 	return f, byDesk
 }
 

@@ -57,6 +57,7 @@ type term struct {
 	desks     map[string]deskSeen
 	loads     map[int32]apLoad
 	fills     map[int32]float32
+	services  map[int32]fleetapi.Service
 	addresses map[int32]string
 	bulletin  flow.Bulletin
 	edition   int64
@@ -83,7 +84,8 @@ func (n *node) lead(ctx context.Context, fence clientv3.Cmp) error {
 	}
 	t := &term{
 		node: n, ctx: ctx, end: end, fence: fence, stateRevision: records.stateRevision, roster: records.roster, settings: records.settings,
-		desks: map[string]deskSeen{}, loads: map[int32]apLoad{}, fills: map[int32]float32{}, addresses: map[int32]string{}, learner: newLearner(),
+		desks: map[string]deskSeen{}, loads: map[int32]apLoad{}, fills: map[int32]float32{}, services: map[int32]fleetapi.Service{},
+		addresses: map[int32]string{}, learner: newLearner(),
 	}
 	t.leader = rollout.NewLeader(rollout.Config{
 		Era: n.host.Era, GraceSeconds: n.Grace.Seconds(), ReplanSeconds: n.Replan.Seconds(), History: n.History,
@@ -245,6 +247,7 @@ func (t *term) summary(s *summary) receipt {
 	for _, load := range s.Tidings.Loads {
 		t.loads[load.AP] = load
 		t.fills[load.AP] = s.Tidings.Fills[load.AP]
+		t.services[load.AP] = s.Tidings.Services[load.AP]
 	}
 	for ap, address := range s.Tidings.Addresses {
 		t.addresses[ap] = address

@@ -32,7 +32,9 @@ const (
 type tidings struct {
 	Loads []apLoad
 	// Fills has the share of the backhaul that fills use, for each of Loads.
-	Fills     map[int32]float32 `cbor:",omitempty"`
+	Fills map[int32]float32 `cbor:",omitempty"`
+	// Services has the service, for each of Loads.
+	Services  map[int32]fleetapi.Service `cbor:",omitempty"`
 	Addresses map[int32]string
 	Contacts  []tripContact
 	Views     []apapi.View
@@ -42,7 +44,8 @@ type apLoad struct {
 	_    struct{} `cbor:",toarray"`
 	AP   int32
 	Load flow.Load
-	Late float32
+	// Unused keeps the array at the length that the other nodes expect during an upgrade.
+	Unused float32
 }
 
 type tripContact struct {
@@ -91,11 +94,19 @@ func (box *tidings) addLoad(s *stream, beat *fleetapi.Beat, at float64) {
 		return
 	}
 	s.loadDue, s.toldFill = at+loadSeconds, fill
-	box.Loads = append(box.Loads, apLoad{AP: s.ap, Load: load, Late: within(beat.Late, 1)})
+	box.Loads = append(box.Loads, apLoad{AP: s.ap, Load: load})
 	if box.Fills == nil {
 		box.Fills = map[int32]float32{}
+		box.Services = map[int32]fleetapi.Service{}
 	}
 	box.Fills[s.ap] = fill
+	box.Services[s.ap] = saneService(beat.Service)
+}
+
+// saneService bounds what one access point can add to the fleet's sums, at several times a jam's.
+func saneService(s fleetapi.Service) fleetapi.Service {
+	asked := within(s.Asked, 1e5)
+	return fleetapi.Service{Tablets: within(s.Tablets, 1e4), Asked: asked, Late: within(s.Late, asked)}
 }
 
 func saneLoad(l flow.Load) flow.Load {

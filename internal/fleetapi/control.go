@@ -33,8 +33,7 @@ const MaxObserved = 256
 type Beat struct {
 	Report holder.Report `cbor:"1,keyasint"`
 	Load   flow.Load     `cbor:"2,keyasint,omitzero"`
-	// Late is the share of the chunks lately asked of it that it could not deliver in time.
-	Late     float32      `cbor:"3,keyasint,omitzero"`
+	// Key 3 was a late share that did not age.
 	Contacts []Contact    `cbor:"4,keyasint,omitempty"`
 	Views    []apapi.View `cbor:"5,keyasint,omitempty"`
 	// Want names a track table that it needs before it can take its order.
@@ -43,7 +42,20 @@ type Beat struct {
 	Revocations trust.ListVersion `cbor:"7,keyasint,omitzero"`
 	// FillRate is the bytes a second at which placed copies have just come in. Load counts only viewers.
 	FillRate float32 `cbor:"8,keyasint,omitzero"`
+	Service  Service `cbor:"9,keyasint,omitzero"`
 }
+
+// Service is what an access point has lately done for passengers.
+type Service struct {
+	// Tablets is the mean number in range over the last half minute, watching or not.
+	Tablets float32 `cbor:"1,keyasint,omitzero"`
+	// Asked counts the requests for chunks in the last minute, and Late those that the links could not meet in time.
+	Asked float32 `cbor:"2,keyasint,omitzero"`
+	Late  float32 `cbor:"3,keyasint,omitzero"`
+}
+
+// LateShare is 0 if nothing was asked.
+func (s Service) LateShare() float32 { return s.Late / max(s.Asked, 1) }
 
 // Contact is one tablet's time in range.
 type Contact struct {

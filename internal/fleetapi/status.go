@@ -51,8 +51,8 @@ type Fleet struct {
 	Reconnecting int `json:"reconnecting"`
 	// Switched counts the access points that are up and serve the active placement.
 	Switched int `json:"switched"`
-	// Load holds the means over the access points that are up, except that Tablets is the sum and
-	// LateShare is weighted by tablets.
+	// Load holds the means over the access points that are up, except that Tablets and Requests are
+	// sums and LateShare is of all the requests.
 	Load Load `json:"load"`
 }
 
@@ -75,8 +75,11 @@ type Load struct {
 	// Backhaul is the share in use, for viewers and for filling, and Fill the part of that for filling.
 	Backhaul float64 `json:"backhaul"`
 	Fill     float64 `json:"fill"`
-	Tablets  int     `json:"tablets"`
-	// LateShare is the share of the chunks asked of it that it could not deliver in time.
+	// Tablets is the mean number in range over the last half minute, watching or not.
+	Tablets int `json:"tablets"`
+	// Requests counts the chunks asked of it in the last minute, and LateShare is the share of them
+	// that it could not deliver in time.
+	Requests  int     `json:"requests"`
 	LateShare float64 `json:"late_share"`
 }
 

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"velmora.example/roadside.git/internal/agent"
+	"velmora.example/roadside.git/internal/fleetapi"
 	"velmora.example/roadside.git/internal/flow"
 	"velmora.example/roadside.git/internal/holder"
 	"velmora.example/roadside.git/internal/placement"
@@ -21,11 +22,11 @@ type station struct {
 	tables map[placement.Digest]bool
 }
 
-func (s *station) State() (holder.Report, flow.Load, float32) {
+func (s *station) State() (holder.Report, flow.Load, fleetapi.Service) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	load := flow.Load{Crowd: 10 * rand.Float32(), Radio: rand.Float32(), Backhaul: rand.Float32(), BackhaulRate: float32(s.report.Idle)}
-	return s.report, load, rand.Float32() / 10
+	return s.report, load, fleetapi.Service{Tablets: load.Crowd, Asked: 100, Late: 10 * rand.Float32()}
 }
 
 func (s *station) Lacks(order *holder.Order) (digests []placement.Digest) {

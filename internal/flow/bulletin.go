@@ -10,7 +10,7 @@ const Levels = 5
 
 // Load is how busy an access point has lately been.
 type Load struct {
-	// Crowd is the mean number of viewing tablets in range.
+	// Crowd is the mean number of viewing tablets in range over the last half minute, moving or not.
 	Crowd float32
 	// Radio and Backhaul are the shares of each link that viewers used.
 	Radio, Backhaul float32

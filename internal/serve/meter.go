@@ -4,6 +4,7 @@ import (
 	"math"
 
 	"velmora.example/roadside.git/internal/flow"
+	"velmora.example/roadside.git/internal/recent"
 )
 
 // meter averages the use of the links over time.
@@ -14,10 +15,23 @@ type meter struct {
 	age              float64
 	started          bool
 	cellular, spread mean
+	cellularAt       float64 // when a tablet last spoke of cellular
+	// crowd has the tablets in range that look or ask.
+	crowd recent.Presence[Tablet]
 
 	radio, backhaul, price    float64 // since the last Step
 	radioTaken, backhaulTaken [flow.Levels]float32
 }
+
+const (
+	// crowdSpan is the seconds over which the crowd is averaged: about one contact, so that a jam shows as it forms.
+	crowdSpan = 30
+	// cellularLife is the seconds for which the last word on cellular holds. Tablets that are told of a
+	// slow one leave it alone, so they may never bring the news that it has recovered.
+	cellularLife = 300
+)
+
+func newMeter() meter { return meter{crowd: recent.NewPresence[Tablet](crowdSpan, guestMemory)} }
 
 // take counts a share of a link that goes to a bid.
 func take(taken *[flow.Levels]float32, bid, share float64) {
@@ -39,28 +53,29 @@ func (m *meter) advance(now float64) {
 	m.load.Radio += weight * (float32(m.radio) - m.load.Radio)
 	m.load.Backhaul += weight * (float32(m.backhaul) - m.load.Backhaul)
 	m.load.Price += weight * (float32(m.price) - m.load.Price)
-	m.load.Crowd -= weight * m.load.Crowd
 	m.load.Strain -= weight * m.load.Strain
 	for k := range flow.Levels {
 		m.load.RadioTaken[k] += weight * (m.radioTaken[k] - m.load.RadioTaken[k])
 		m.load.BackhaulTaken[k] += weight * (m.backhaulTaken[k] - m.load.BackhaulTaken[k])
 	}
+	if now > m.cellularAt+cellularLife {
+		m.cellular, m.spread = mean{}, mean{}
+		m.load.CellularRate, m.load.CellularSpread = 0, 0
+	}
 }
 
 func (m *meter) memory() float64 { return max(m.age, loadMemory/6) }
 
-// arrive counts a tablet's whole stay when it begins, since a tablet leaves without a word.
-func (m *meter) arrive(now float64, l Look) {
+// hear takes a tablet's word on cellular.
+func (m *meter) hear(now float64, l Look) {
 	m.advance(now)
-	if l.Stay > 0 {
-		m.load.Crowd += min(l.Stay, 60) / float32(m.memory())
-	}
 	if l.CellularRate > 0 && finite(l.CellularRate) && finite(l.Strain) {
 		// Rates are spread by factors, so their logarithms are averaged.
 		level := math.Log(float64(l.CellularRate))
 		if m.cellular.weight > 0 {
 			m.spread.add(math.Abs(level-m.cellular.value), 1, 2*cellularMemory)
 		}
+		m.cellularAt = now
 		m.cellular.add(level, 1, cellularMemory)
 		m.load.CellularSpread = float32(m.spread.value)
 		m.load.CellularRate = float32(math.Exp(m.cellular.value))

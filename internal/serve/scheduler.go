@@ -116,12 +116,14 @@ func New(cfg Config) *Scheduler {
 	cfg.LinkRate = min(cfg.LinkRate, cfg.RadioRate)
 	return &Scheduler{
 		cfg: cfg, guests: map[Tablet]*guest{}, pattern: newPattern(cfg.LinkRate), streams: cfg.RadioRate / cfg.LinkRate, timeShare: 1,
+		meter: newMeter(),
 	}
 }
 
 // Look answers a tablet's Look. placed is what the access point may offer of the track.
 func (s *Scheduler) Look(now float64, tablet Tablet, l Look, placed chunk.Set) Offer {
-	s.meter.arrive(now, l)
+	s.meter.hear(now, l)
+	s.meter.crowd.Hear(now, tablet)
 	s.unstage(tablet, l.Track)
 	g := s.guest(now, tablet)
 	if l.Stay > 0 && finite(l.Stay) {
@@ -137,6 +139,7 @@ func (s *Scheduler) Ask(now float64, ticket Ticket, tablet Tablet, r Request, si
 	if r.From < 0 || r.From >= size || !finite(r.Within) || !finite(r.Stay) || !finite(r.Worth) {
 		return Malformed
 	}
+	s.meter.crowd.Hear(now, tablet)
 	held := placed || s.spare.Touch(r.Chunk)
 	if !held && !r.Relay {
 		return NotHeld
@@ -179,6 +182,9 @@ func (s *Scheduler) Finish(ticket Ticket) {
 	}
 }
 
+// Leave reports that a tablet went out of range at a time, which may be some seconds ago.
+func (s *Scheduler) Leave(at float64, tablet Tablet) { s.meter.crowd.Leave(at, tablet) }
+
 // SetFill says what kind of filling waits for the backhaul.
 func (s *Scheduler) SetFill(class FillClass) { s.fill = class }
 
@@ -186,6 +192,7 @@ func (s *Scheduler) SetFill(class FillClass) { s.fill = class }
 func (s *Scheduler) Load(now float64) Load {
 	s.meter.advance(now)
 	l := s.meter.load
+	l.Crowd = float32(s.meter.crowd.Mean(now))
 	l.BackhaulRate = float32(s.cfg.BackhaulRate)
 	l.RadioRate = float32(s.pattern.overall.value * s.streams)
 	l.LinkRate = float32(s.pattern.linkRate())

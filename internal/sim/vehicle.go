@@ -145,6 +145,7 @@ func (v *vehicle) drive(k *worker, s *station, now float64) float64 {
 		v.joined, v.lastInRange = false, now
 		v.trip.Leave()
 		if s != nil {
+			s.scheduler.Leave(now, serve.Tablet(v.index))
 			s.orphanSends(k, now, v)
 		}
 		v.hangUp(k, s, now)

@@ -1,0 +1,69 @@
+package recent
+
+import "slices"
+
+// mostPresent bounds memory under a flood of names. It is several times what fits on one radio.
+const mostPresent = 2048
+
+// A Presence counts who is there. It is a mean over a span, and not a count of the moment, so that
+// a departure which is noticed late can be booked at the time when it happened.
+type Presence[K comparable] struct {
+	patience float64
+	visits   []visit[K] // a slice, so that sums come out the same on every run
+	ended    Sum
+}
+
+type visit[K comparable] struct {
+	who          K
+	since, heard float64
+}
+
+// NewPresence returns a Presence that averages over span. Whoever is not heard for patience has left.
+func NewPresence[K comparable](span, patience float64) Presence[K] {
+	return Presence[K]{patience: patience, ended: NewSum(span)}
+}
+
+// Hear notes that someone is there now.
+func (p *Presence[K]) Hear(now float64, who K) {
+	p.expire(now)
+	i := p.find(who)
+	if i >= 0 {
+		p.visits[i].heard = now
+	} else if len(p.visits) < mostPresent {
+		p.visits = append(p.visits, visit[K]{who: who, since: now, heard: now})
+	}
+}
+
+// Leave notes that someone left at a time, which may be in the past.
+func (p *Presence[K]) Leave(at float64, who K) {
+	i := p.find(who)
+	if i < 0 {
+		return
+	}
+	v := p.visits[i]
+	p.ended.addSeconds(v.since, min(at, v.heard+p.patience))
+	p.visits = slices.Delete(p.visits, i, i+1)
+}
+
+// Mean gives how many were there, on average over the span that ends now.
+func (p *Presence[K]) Mean(now float64) float64 {
+	p.expire(now)
+	start := p.ended.start(now)
+	seconds := p.ended.Total(now)
+	for _, v := range p.visits {
+		seconds += now - max(v.since, start)
+	}
+	return seconds / (now - start)
+}
+
+func (p *Presence[K]) find(who K) int {
+	return slices.IndexFunc(p.visits, func(v visit[K]) bool { return v.who == who })
+}
+
+func (p *Presence[K]) expire(now float64) {
+	for i := len(p.visits) - 1; i >= 0; i-- {
+		if now > p.visits[i].heard+p.patience {
+			p.Leave(now, p.visits[i].who)
+		}
+	}
+}
