@@ -36,9 +36,12 @@ func auditCommand() *cobra.Command {
 		if !*asJSON {
 			fmt.Fprintln(table, "TIME\tWHO\tFROM\tWHAT\tOUTCOME\tDETAIL")
 		}
-		err := client.Audit(cmd.Context(), func(action originapi.Action) (err error) {
+		var from time.Time
+		if *since != 0 {
+			from = time.Now().Add(-*since)
+		}
+		err := client.Audit(cmd.Context(), from, func(action originapi.Action) (err error) {
 			switch {
-			case *since != 0 && time.Since(action.Time) > *since:
 			case len(args) > 0 && action.Who != args[0] && !slices.Contains(action.Objects, args[0]):
 			case *asJSON:
 				err = lines.Encode(action)

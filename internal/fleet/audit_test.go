@@ -5,6 +5,7 @@ import (
 	"net/http"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -18,8 +19,11 @@ import (
 )
 
 func (r *rig) auditLog() (lines []string) {
-	require.NoError(r.t, r.Operator.Audit(r.t.Context(), func(a originapi.Action) error {
+	require.NoError(r.t, r.Operator.Audit(r.t.Context(), time.Time{}, func(a originapi.Action) error {
 		require.Equal(r.t, "127.0.0.1", a.From)
+		if a.What == "renew" { // These tests' operators were issued, so each goes on record at some time after its first request.
+			return nil
+		}
 		lines = append(lines, strings.Join(strings.Fields(fmt.Sprintln(a.Who, a.What, a.Objects, a.Detail, a.Problem)), " "))
 		return nil
 	}))
@@ -67,7 +71,7 @@ func TestTheAuditLogNamesWhoChangedWhat(t *testing.T) {
 	} {
 		require.True(t, strings.HasPrefix(want[i], start), "%q is not %q", want[i], start)
 	}
-	err = r.Client(r.Credential(trust.RoleMonitor, "m")).Audit(ctx, nil)
+	err = r.Client(r.Credential(trust.RoleMonitor, "m")).Audit(ctx, time.Time{}, nil)
 	require.Equal(t, http.StatusForbidden, wire.Status(err))
 
 	r.Stop(follower)
@@ -96,4 +100,22 @@ func TestALongAuditLogIsReadWholeAndInOrder(t *testing.T) {
 		want = append(want, fmt.Sprintf("operator/test revoke [tablet/%d]", i))
 	}
 	require.Equal(t, want, r.auditLog())
+}
+
+func TestTheAuditLogIsReadFromAGivenTime(t *testing.T) {
+	t.Parallel()
+	d := newDesk(t)
+	d.must(d.asAdmin("credentials", "revoke", "tablet", "earlier"))
+	between := time.Now()
+	d.must(d.asAdmin("credentials", "revoke", "tablet", "later"))
+	var objects []string
+	require.NoError(t, d.Operator.Audit(t.Context(), between, func(a originapi.Action) error {
+		objects = append(objects, a.Objects...)
+		return nil
+	}))
+	require.Equal(t, []string{"tablet/later"}, objects)
+	require.Contains(t, d.must(d.asAdmin("audit", "--since", "1h")), "tablet/earlier")
+	require.NotContains(t, d.must(d.asAdmin("audit", "--since", "1ns")), "tablet/")
+	err := d.Operator.Call(t.Context(), wire.JSON, http.MethodGet, originapi.PathAudit+"?since=yesterday", nil, nil)
+	require.Equal(t, http.StatusBadRequest, wire.Status(err))
 }

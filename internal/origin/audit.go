@@ -5,10 +5,12 @@ import (
 	"net"
 	"net/http"
 	"net/url"
+	"time"
 
 	"velmora.example/roadside.git/internal/origin/catalogue"
 	"velmora.example/roadside.git/internal/originapi"
 	"velmora.example/roadside.git/internal/trust"
+	"velmora.example/roadside.git/internal/wire"
 )
 
 // headerActor says for whom a node passes a request on. Only another node is believed.
@@ -41,5 +43,13 @@ func (s *service) Audited(ctx context.Context, what, detail string, change func(
 }
 
 func (s *service) actions(r *http.Request) ([]originapi.Action, error) {
-	return s.catalogue.Actions(r.Context(), r.URL.Query().Get("after"))
+	query := r.URL.Query()
+	var since time.Time
+	if query.Has("since") {
+		err := since.UnmarshalText([]byte(query.Get("since")))
+		if err != nil {
+			return nil, wire.Errorf(http.StatusBadRequest, "since must be a time such as 2027-01-06T09:00:00Z, not %.80q", query.Get("since"))
+		}
+	}
+	return s.catalogue.Actions(r.Context(), query.Get("after"), since)
 }

@@ -48,7 +48,7 @@ func (s *service) routes() {
 }
 
 // operatorParameters has the query parameters of the operator's routes that take any.
-var operatorParameters = map[string][]string{"GET " + originapi.PathTitle: {"name"}, "GET " + originapi.PathAudit: {"after"}}
+var operatorParameters = map[string][]string{"GET " + originapi.PathTitle: {"name"}, "GET " + originapi.PathAudit: {"after", "since"}}
 
 func (s *service) operatorRoutes() map[string]wire.Handler {
 	return map[string]wire.Handler{

@@ -10,6 +10,7 @@ import (
 )
 
 // PathAudit answers an operator's GET ?after=ID with the next Actions, oldest first, and with none at the end.
+// With &since=TIME, in RFC 3339, it leaves out those from before then.
 const PathAudit = "/v1/audit"
 
 // Unsettled is the problem of an action that has begun, for as long as nothing else is known.
@@ -32,11 +33,15 @@ type Action struct {
 	Problem string `json:"problem,omitempty"`
 }
 
-// Audit calls visit with each entry of the audit log, oldest first, until it fails.
-func (c *Client) Audit(ctx context.Context, visit func(Action) error) error {
-	for after := ""; ; {
+// Audit calls visit with each entry of the audit log from since on, oldest first, until it fails. Since may be zero.
+func (c *Client) Audit(ctx context.Context, since time.Time, visit func(Action) error) error {
+	query := url.Values{}
+	if !since.IsZero() {
+		query.Set("since", since.UTC().Format(time.RFC3339Nano))
+	}
+	for {
 		var page []Action
-		err := c.Call(ctx, wire.JSON, http.MethodGet, PathAudit+"?after="+url.QueryEscape(after), nil, &page)
+		err := c.Call(ctx, wire.JSON, http.MethodGet, PathAudit+"?"+query.Encode(), nil, &page)
 		if err != nil || len(page) == 0 {
 			return err
 		}
@@ -46,6 +51,6 @@ func (c *Client) Audit(ctx context.Context, visit func(Action) error) error {
 				return err
 			}
 		}
-		after = page[len(page)-1].ID
+		query.Set("after", page[len(page)-1].ID)
 	}
 }

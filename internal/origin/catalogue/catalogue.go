@@ -73,6 +73,7 @@ type Catalogue struct {
 	since    *table[trust.ListVersion]
 	holders  *table[holder]
 	keySteps *table[trust.Step]
+	audit    auditIndex
 	// revoked is made from ended, and is nil once that has changed.
 	revoked *trust.RevocationList
 
@@ -195,7 +196,7 @@ func (c *Catalogue) apply(known map[string]bool, events []*clientv3.Event, revis
 		setOrDelete(known, key, true, !deleted)
 		for _, apply := range []func(string, []byte, int64, bool) error{
 			c.cluster.apply, c.titles.apply, c.versions.apply, c.blobs.apply, c.garbage.apply, c.sweepers.apply, c.tokens.apply,
-			c.serials.apply, c.ended.apply, c.since.apply, c.holders.apply, c.keySteps.apply,
+			c.serials.apply, c.ended.apply, c.since.apply, c.holders.apply, c.keySteps.apply, c.audit.apply,
 		} {
 			if err := apply(key, event.Kv.Value, event.Kv.ModRevision, deleted); err != nil {
 				return err
