@@ -41,6 +41,7 @@ func (t *Tablet) resolve(ctx context.Context, name string) (*edition, error) {
 		}
 		return originapi.OpenLookup(t.cfg.Bundle, answer, name, nonce)
 	})
+	t.keys.HearEra(current.Era)
 	switch {
 	case err != nil:
 		return nil, fmt.Errorf("can't ask the origin for the current version of %q: %w", name, err)

@@ -221,10 +221,11 @@ func (d *Daemon) handler() http.Handler {
 	mux.Handle("GET "+originapi.PathMetrics, guard.Require(d.metrics.handler(), trust.RoleOperator, trust.RoleMonitor))
 	d.routeKeys(mux)
 	wire.Health(mux, d.ready)
+	handler := apapi.TellKeyStep(d.cfg.Credential.Bundle, mux)
 	if d.cfg.WrapHandler != nil {
-		return d.cfg.WrapHandler(mux)
+		return d.cfg.WrapHandler(handler)
 	}
-	return mux
+	return handler
 }
 
 // alive takes the lock, so that a daemon which is stuck does not seem to be working.

@@ -41,6 +41,7 @@ type Config struct {
 // dial again.
 type Client struct {
 	address   string
+	keys      trust.Dialer
 	identity  trust.Identity
 	shunned   bool
 	transport http.RoundTripper
@@ -57,7 +58,7 @@ const frameBytes = 64 << 10
 func Dial(ctx context.Context, cfg Config) (*Client, error) {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
-	c := &Client{address: cfg.Address}
+	c := &Client{address: cfg.Address, keys: cfg.Trust}
 	c.watch.probe = c.probe
 	c.watch.giveUp = func() {
 		c.silent.Store(true)
@@ -272,6 +273,7 @@ func (c *Client) do(ctx context.Context, method, path string, header http.Header
 		c.watch.end()
 		return nil, c.explain(err)
 	}
+	c.hearKeyStep(resp.Header)
 	resp.Body = &watchedBody{ReadCloser: resp.Body, client: c, resp: resp, done: sync.OnceFunc(c.watch.end)}
 	return resp, nil
 }

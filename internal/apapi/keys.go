@@ -4,11 +4,34 @@ import (
 	"context"
 	"errors"
 	"net/http"
+	"strconv"
 
 	"velmora.example/roadside.git/internal/originapi"
 	"velmora.example/roadside.git/internal/trust"
 	"velmora.example/roadside.git/internal/wire"
 )
+
+// headerKeyStep is on each answer of an access point whose keys have been rotated. A handshake says the
+// same, but a tablet that stands still makes no other.
+const headerKeyStep = "Key-Step"
+
+// TellKeyStep has every answer say how far an access point's keys are.
+func TellKeyStep(keys *trust.Bundle, next http.Handler) http.Handler {
+	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		step := keys.Step()
+		if step > 0 {
+			w.Header().Set(headerKeyStep, strconv.Itoa(int(step)))
+		}
+		next.ServeHTTP(w, r)
+	})
+}
+
+func (c *Client) hearKeyStep(answer http.Header) {
+	step, err := strconv.ParseUint(answer.Get(headerKeyStep), 10, 16)
+	if err == nil {
+		c.keys.Hear(trust.Step(step))
+	}
+}
 
 // KeySource reaches the origin's keys through an access point. Each call has a connection of its own,
 // since a tablet that is behind may be able to make no other.

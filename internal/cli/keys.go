@@ -118,10 +118,11 @@ It refuses until every node, and every access point that is up, has taken the la
 		if err != nil {
 			return err
 		}
-		step := folder.Advance
 		if folder.Unfinished() {
-			step = folder.Finish
-		} else if !*force {
+			return finishStep(cmd.OutOrStdout(), dir, folder)
+		}
+		err = folder.Complete() // A refusal may ask for the nodes' file.
+		if err == nil && !*force {
 			err = op.call(cmd.Context(), func(client *originapi.Client) error {
 				return checkTaken(cmd.Context(), client, folder.Authority.Bundle)
 			})
@@ -129,7 +130,7 @@ It refuses until every node, and every access point that is up, has taken the la
 		if err != nil {
 			return err
 		}
-		renewed, err := step()
+		renewed, err := folder.Advance()
 		if err != nil {
 			return err
 		}
@@ -137,6 +138,23 @@ It refuses until every node, and every access point that is up, has taken the la
 		return err
 	}
 	return cmd
+}
+
+// finishStep mends the files of a step that was cut short, and says that it took no other.
+func finishStep(out io.Writer, dir string, folder *trust.Folder) error {
+	renewed, err := folder.Finish()
+	if err != nil {
+		return err
+	}
+	report := fmt.Sprintf("No new step was taken: %s was out of date or damaged, and has been written again.\n", filepath.Join(dir, trust.AuthorityFile))
+	step := folder.Authority.Bundle.Step()
+	if step == 0 {
+		report += "Run roadside keys rotate again to begin the rotation.\n"
+	} else {
+		report += describeStep(dir, step, renewed)
+	}
+	_, err = io.WriteString(out, report)
+	return err
 }
 
 // checkTaken fails unless the cluster has caught up with a folder's keys.

@@ -24,7 +24,8 @@ func (s *service) renew(r *http.Request, certificate []byte) ([]byte, error) {
 		return nil, err
 	}
 	defer s.gates.renewals.Leave()
-	return s.catalogue.Renew(Acting(r).Context(), s.config.Authority, certificate)
+	// A tablet that leaves the access point's range meanwhile must be on record all the same.
+	return s.catalogue.Renew(context.WithoutCancel(Acting(r).Context()), s.config.Authority, certificate)
 }
 
 func (s *service) holders(*http.Request) ([]originapi.Holder, error) {

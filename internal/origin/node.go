@@ -174,9 +174,12 @@ func (n *Node) handler() http.Handler {
 	var handler http.Handler = http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		if id, _ := trust.Peer(r.TLS); id.Role == trust.RoleOrigin {
 			mux.ServeHTTP(w, r)
-		} else {
-			limited.ServeHTTP(w, r)
+			return
 		}
+		if s := n.service.Load(); s != nil {
+			s.recorder.note(r)
+		}
+		limited.ServeHTTP(w, r)
 	})
 	if n.config.WrapHandler != nil {
 		handler = n.config.WrapHandler(handler)

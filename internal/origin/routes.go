@@ -199,7 +199,8 @@ func (s *service) serveLookup(w http.ResponseWriter, r *http.Request) error {
 		return err
 	}
 	entry := s.catalogue.Title(name)
-	answer, err := originapi.Lookup{Name: name, Nonce: nonce, State: entry.State, Version: entry.Version, Manifest: entry.Manifest}.Sign(s.config.Authority)
+	lookup := originapi.Lookup{Name: name, Nonce: nonce, State: entry.State, Version: entry.Version, Manifest: entry.Manifest, Era: s.catalogue.Era()}
+	answer, err := lookup.Sign(s.config.Authority)
 	if err != nil {
 		return err
 	}

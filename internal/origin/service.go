@@ -26,11 +26,12 @@ type service struct {
 	catalogue *catalogue.Catalogue
 	// current maps the digest of each current version to its *contents, since every access point
 	// asks for each track. That is about 50 kB for a film.
-	current sync.Map
-	listing listing
-	uploads *replica.Intake
-	keepers []*keeper
-	mux     *http.ServeMux
+	current  sync.Map
+	listing  listing
+	uploads  *replica.Intake
+	keepers  []*keeper
+	recorder *recorder
+	mux      *http.ServeMux
 	// mounted has the mounted part's metrics.
 	mounted *prometheus.Registry
 }
@@ -42,6 +43,7 @@ func (n *Node) serve(ctx context.Context, etcd *clientv3.Client) error {
 		uploads: replica.NewIntake(), mux: http.NewServeMux(), mounted: prometheus.NewRegistry(),
 	}
 	s.keepers = []*keeper{s.titleKeeper(), s.blobKeeper()}
+	s.recorder = newRecorder(s.catalogue, n.config.Authority)
 	group, ctx := errgroup.WithContext(ctx)
 	group.Go(func() error { return s.catalogue.Follow(ctx) })
 	if n.member == nil { // The embedded etcd has no quota.
@@ -73,6 +75,7 @@ func (n *Node) serve(ctx context.Context, etcd *clientv3.Client) error {
 		}
 		group.Go(func() error { s.saveRevocations(ctx); return nil })
 		group.Go(func() error { s.recordKeys(ctx); return nil })
+		group.Go(func() error { s.recorder.run(ctx); return nil })
 		n.service.Store(s)
 		n.config.Log.Info("serving", "address", n.Addr(), "era", s.catalogue.Era())
 		<-ctx.Done()

@@ -27,6 +27,8 @@ type Lookup struct {
 	State    State
 	Version  uint64
 	Manifest title.Hash
+	// Era rises with each restore of the origin.
+	Era uint32 `cbor:",omitempty"`
 }
 
 // NewNonce draws the nonce for one lookup.

@@ -1,6 +1,7 @@
 package trust
 
 import (
+	"bytes"
 	"context"
 	"crypto/x509"
 	"encoding/json"
@@ -10,6 +11,7 @@ import (
 	"log/slog"
 	"math/rand/v2"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"velmora.example/roadside.git/internal/durable"
@@ -50,7 +52,7 @@ func (b *Bundle) position() position {
 	if b.shown == nil {
 		return position{step, step}
 	}
-	return position{step, stepOf(b.shown.Load().Leaf)}
+	return position{step, StepOf(b.shown.Load().Leaf)}
 }
 
 func (p position) needsRenewal() bool { return p.certificate < p.keys }
@@ -64,12 +66,14 @@ func (b *Bundle) lag() Step {
 	return max(Step(b.ring.heard.Load()), at.keys) - min(at.keys, at.certificate)
 }
 
-func (b *Bundle) hear(step Step) {
-	if step > b.Step() {
-		b.ring.heard.Store(int64(step))
-		_ = b.ring.change(func() error { return nil })
+// Hear takes a server's word for the step of its keys. A later one than the bundle's is only a reason to ask.
+func (b *Bundle) Hear(step Step) {
+	if step > b.Step() && b.ring.heard.Swap(int64(step)) != int64(step) {
+		b.ring.wake()
 	}
 }
+
+func (r *ring) wake() { _ = r.change(func() error { return nil }) }
 
 func (r *ring) change(apply func() error) error {
 	r.mu.Lock()
@@ -130,9 +134,9 @@ func (b *Bundle) takeCertificate(certificate []byte) error {
 	}
 	return b.ring.change(func() error {
 		have, k := b.shown.Load(), b.keys()
-		step := stepOf(cert)
+		step := StepOf(cert)
 		switch {
-		case step <= stepOf(have.Leaf):
+		case step <= StepOf(have.Leaf):
 			return ErrNothingNewer
 		case step > k.step():
 			return errors.New("the certificate is of a later step than the keys")
@@ -151,14 +155,19 @@ type Keeper struct {
 	path    string
 	changed func()
 
+	// era is the origin's at its last word, and recordedIn the last one in which it had the credential on record.
+	era, recordedIn atomic.Uint32
+
 	mu          sync.Mutex
 	told, saved position
+	savedEra    uint32
 }
 
 // kept is a Keeper's file.
 type kept struct {
 	Steps       []Signed
 	Certificate []byte
+	RecordedIn  uint32 `json:",omitempty"`
 }
 
 // NewKeeper brings a bundle as far as the file at path has it. Path may be empty. Follow calls changed,
@@ -170,6 +179,7 @@ func NewKeeper(bundle *Bundle, path string, changed func()) *Keeper {
 		slog.Warn("the origin's newer keys have to be learned again", "file", path, "error", err)
 	}
 	k.told, k.saved = bundle.position(), bundle.position()
+	k.savedEra = k.recordedIn.Load()
 	return k
 }
 
@@ -186,9 +196,34 @@ func (k *Keeper) recall() error {
 	if err != nil && !errors.Is(err, ErrNothingNewer) {
 		return err
 	}
-	if !k.bundle.Anonymous() {
-		_ = k.bundle.takeCertificate(file.Certificate) // It may be that of an earlier enrolment.
+	if k.bundle.Anonymous() {
+		return nil
 	}
+	_ = k.bundle.takeCertificate(file.Certificate) // It may be that of an earlier enrolment.
+	if bytes.Equal(file.Certificate, k.bundle.shown.Load().Leaf.Raw) {
+		k.recordedIn.Store(file.RecordedIn)
+	}
+	return nil
+}
+
+// HearEra takes the origin's present era. A restored origin may have no record of the credential, and does not
+// see one that is shown only to access points. So Follow shows it once in each era after the first.
+func (k *Keeper) HearEra(era uint32) {
+	if era > FirstEra && !k.bundle.Anonymous() && k.era.Swap(era) != era {
+		k.bundle.ring.wake()
+	}
+}
+
+func (k *Keeper) getOnRecord(ctx context.Context, source Source) error {
+	era := k.era.Load()
+	if era == 0 || era == k.recordedIn.Load() {
+		return nil
+	}
+	err := source.Renew(ctx, k.bundle.shown.Load().Leaf.Raw, func([]byte) error { return nil })
+	if err != nil {
+		return fmt.Errorf("show the credential to the restored origin: %w", err)
+	}
+	k.recordedIn.Store(era)
 	return nil
 }
 
@@ -227,7 +262,7 @@ func (k *Keeper) Follow(ctx context.Context, source Source, pace Pace) {
 		if failures == 0 && pace.Turn != nil {
 			k.bundle.awaitTurn(ctx, pace.Turn())
 		}
-		err := errors.Join(k.bundle.CatchUp(ctx, source), k.settle())
+		err := errors.Join(k.bundle.CatchUp(ctx, source), k.getOnRecord(ctx, source), k.settle())
 		if err == nil {
 			wait, failures = firstRetry, 0
 			awaitNews(ctx, news)
@@ -255,10 +290,11 @@ func (k *Keeper) settle() error {
 		k.told = now
 		k.changed()
 	}
-	if now == k.saved || k.path == "" {
+	file := kept{Steps: k.bundle.Steps(), RecordedIn: k.recordedIn.Load()}
+	unchanged := now == k.saved && file.RecordedIn == k.savedEra
+	if unchanged || k.path == "" {
 		return nil
 	}
-	file := kept{Steps: k.bundle.Steps()}
 	if !k.bundle.Anonymous() {
 		file.Certificate = k.bundle.shown.Load().Leaf.Raw
 	}
@@ -267,7 +303,7 @@ func (k *Keeper) settle() error {
 		err = durable.WriteFile(k.path, text, 0o600)
 	}
 	if err == nil {
-		k.saved = now
+		k.saved, k.savedEra = now, file.RecordedIn
 	}
 	return err
 }

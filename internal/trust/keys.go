@@ -48,8 +48,8 @@ func (s Step) String() string {
 	return fmt.Sprintf("generation %d alone", s.Generation())
 }
 
-// stepOf gives the step at which a certificate says that it was issued.
-func stepOf(cert *x509.Certificate) Step {
+// StepOf gives the step at which a certificate says that it was issued.
+func StepOf(cert *x509.Certificate) Step {
 	step, _ := strconv.ParseUint(cert.Subject.SerialNumber, 10, 16) // It is empty at step 0.
 	return Step(step)
 }

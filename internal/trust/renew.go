@@ -28,7 +28,7 @@ func (b *Bundle) Accepts(cert *x509.Certificate) bool { return issuedBy(cert, b.
 // CheckRenewal fails for a certificate from before the bundle's step, as a node gives that has yet to be restarted.
 func (b *Bundle) CheckRenewal(certificate []byte) error {
 	cert, err := x509.ParseCertificate(certificate)
-	if err == nil && stepOf(cert) < b.Step() {
+	if err == nil && StepOf(cert) < b.Step() {
 		return ErrNothingNewer
 	}
 	return err

@@ -102,6 +102,9 @@ func (b *Bundle) OpenNotice(notice Signed) (*RevocationList, error) {
 	return &list, json.Unmarshal(payload, &list)
 }
 
+// FirstEra is that of an origin which has never been restored.
+const FirstEra = 1
+
 // ListVersion orders RevocationLists, so that a node that lags can't undo a revocation.
 type ListVersion struct {
 	Era      uint32

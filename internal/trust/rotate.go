@@ -80,14 +80,31 @@ func (f *Folder) save() error {
 	return durable.WriteFile(filepath.Join(f.dir, RotationFile), text, 0o600)
 }
 
-// Unfinished reports whether the last step has yet to reach the other files. Finish is then due.
+// Unfinished reports whether the nodes' file is from before the last step, or damaged. Finish is then due.
+// A file that is missing has been moved to a node, since Advance never takes a step without it.
 func (f *Folder) Unfinished() bool {
 	given, err := LoadAuthority(filepath.Join(f.dir, AuthorityFile))
+	if errors.Is(err, fs.ErrNotExist) {
+		return false
+	}
 	return err != nil || !bytes.Equal(given.pem(), f.Authority.pem())
+}
+
+// Complete writes the nodes' file again if it is missing, with all that comes before it.
+func (f *Folder) Complete() error {
+	_, err := os.Stat(filepath.Join(f.dir, AuthorityFile))
+	if errors.Is(err, fs.ErrNotExist) {
+		_, err = f.Finish()
+	}
+	return err
 }
 
 // Advance takes the next step, and rewrites the folder's files. It gives the names of the credentials among them.
 func (f *Folder) Advance() ([]string, error) {
+	err := f.Complete()
+	if err != nil {
+		return nil, err
+	}
 	credentials, err := f.credentials()
 	if err != nil {
 		return nil, err

@@ -123,7 +123,7 @@ func TestAHolderOneStepBehindWaitsForItsTurn(t *testing.T) {
 	_, byStep := rotated(t, 1)
 	synctest.Test(t, func(t *testing.T) {
 		ap, began := device(t, byStep[0], RoleAP).AsBundle(), time.Now()
-		ap.hear(1)
+		ap.Hear(1)
 		ctx, done := context.WithCancel(t.Context())
 		NewKeeper(ap, "", done).Follow(ctx, trustingOrigin{byStep[1]}, Pace{Turn: func() time.Duration { return TurnOf(12_000) }})
 		require.Equal(t, time.Minute, time.Since(began))

@@ -16,6 +16,8 @@ type Dialer interface {
 	OriginTLS() *tls.Config
 	// APTLS accepts only the named access point, or any access point if the name is empty.
 	APTLS(name string) *tls.Config
+	// Hear is Bundle.Hear, for what a server says after the handshake.
+	Hear(step Step)
 }
 
 // baseTLS offers X25519 alone: the hybrid post-quantum exchange adds 2.3 kB to the handshake
@@ -45,7 +47,7 @@ func (b *Bundle) clientTLS(host string) *tls.Config {
 
 // checkServer needs a chain that is not empty, as a server's never is.
 func (b *Bundle) checkServer(chain []*x509.Certificate, host string, now time.Time) error {
-	b.hear(stepOf(chain[0]))
+	b.Hear(StepOf(chain[0]))
 	_, err := chain[0].Verify(x509.VerifyOptions{Roots: b.keys().pool, DNSName: host, CurrentTime: now})
 	if err != nil {
 		return &tls.CertificateVerificationError{UnverifiedCertificates: chain, Err: err}
@@ -101,6 +103,9 @@ func (c *Credential) OriginTLS() *tls.Config {
 // APTLS implements Dialer.
 func (c *Credential) APTLS(name string) *tls.Config { return c.AsBundle().APTLS(name) }
 
+// Hear implements Dialer.
+func (c *Credential) Hear(step Step) { c.Bundle.Hear(step) }
+
 // Unchecked is a Dialer that shows nothing, and accepts any server. It is only for fetching the steps of
 // a rotation, which carry their own proof.
 type Unchecked struct{}
@@ -110,6 +115,9 @@ func (Unchecked) OriginTLS() *tls.Config { return uncheckedTLS(OriginHost) }
 
 // APTLS implements Dialer.
 func (Unchecked) APTLS(string) *tls.Config { return uncheckedTLS(anyAPHost) }
+
+// Hear implements Dialer.
+func (Unchecked) Hear(Step) {}
 
 // ServerTLS serves with this credential, as it is renewed. Clients may be anonymous, but a certificate
 // that one presents must be from this cluster; see Peer.

@@ -40,6 +40,92 @@ func (c *Catalogue) isRevoked(id trust.Identity) bool {
 	return listed && serial.value != id.Serial
 }
 
+// missesCredentials reports whether the role may have credentials that the catalogue never saw being made: those
+// that a restore has undone, and operators' from "credentials issue". It needs the lock.
+func (c *Catalogue) missesCredentials(role trust.Role) bool {
+	return c.now().Era > trust.FirstEra || role == trust.RoleOperator
+}
+
+// mayHaveCredential is false only if the subject is sure never to have had one. It needs the lock.
+func (c *Catalogue) mayHaveCredential(authority *trust.Authority, role trust.Role, key string) bool {
+	_, enrolled := c.serials.rows[key]
+	_, recorded := c.holders.rows[key]
+	inFolder := trust.IssuedByInit(key) || len(authority.Known(key)) > 0
+	return enrolled || recorded || inFolder || c.missesCredentials(role)
+}
+
+// Claim is a certificate that was shown or sent to the origin, and who did that.
+type Claim struct {
+	holder
+	// accepted is set if an authority that is not retired issued it.
+	accepted bool
+	from     string
+}
+
+// standing is what the record says of a claim.
+type standing int
+
+const (
+	standingRecorded standing = iota
+	// standingBehind is a genuine credential, whose step the record lacks.
+	standingBehind
+	// standingNew is a credential that may go on record, since its subject has no other.
+	standingNew
+	standingRevoked
+	standingOther
+)
+
+// standingOf needs the lock.
+func (c *Catalogue) standingOf(authority *trust.Authority, claim Claim) standing {
+	record, recorded := c.holders.rows[claim.Subject()]
+	switch {
+	case c.isRevoked(claim.Identity):
+		return standingRevoked
+	case record.value.Holding == claim.Holding && record.value.Step >= claim.Step:
+		return standingRecorded
+	}
+	genuine := authority.Known(claim.Subject())
+	if recorded {
+		genuine = append(genuine, record.value.Holding)
+	}
+	genuine = slices.DeleteFunc(genuine, func(h trust.Holding) bool { return c.isRevoked(h.Identity) })
+	switch {
+	case slices.Contains(genuine, claim.Holding):
+		return standingBehind
+	case len(genuine) == 0 && claim.accepted:
+		return standingNew
+	}
+	return standingOther
+}
+
+// record puts on record those of the claims that may be, in one transaction, and gives their standings before it.
+// Call it within an Update, with one claim for a subject.
+func (c *Catalogue) record(ctx context.Context, authority *trust.Authority, claims ...Claim) ([]standing, error) {
+	var conditions []clientv3.Cmp
+	var ops []clientv3.Op
+	standings := make([]standing, len(claims))
+	for i, claim := range claims {
+		key := claim.Subject()
+		c.mu.RLock()
+		standings[i] = c.standingOf(authority, claim)
+		sameSerial, sameHolder := c.serials.unchanged(key), c.holders.unchanged(key)
+		c.mu.RUnlock()
+		switch standings[i] {
+		case standingBehind:
+			conditions = append(conditions, sameSerial)
+			ops = append(ops, c.holders.put(key, claim.holder))
+		case standingNew:
+			adopted := c.logged(WithActor(ctx, Actor{Who: key, From: claim.from}), "renew", "a credential that was not on record", key)
+			conditions = append(conditions, sameSerial, sameHolder)
+			ops = append(ops, c.holders.put(key, claim.holder), adopted)
+		}
+	}
+	if len(ops) == 0 {
+		return standings, nil
+	}
+	return standings, c.write(ctx, conditions, ops...)
+}
+
 // Renew gives a credential's certificate under the authority's keys. One that is not on record goes on
 // record, if its authority is still accepted and its subject has no other.
 func (c *Catalogue) Renew(ctx context.Context, authority *trust.Authority, certificate []byte) ([]byte, error) {
@@ -47,39 +133,56 @@ func (c *Catalogue) Renew(ctx context.Context, authority *trust.Authority, certi
 	if err != nil {
 		return nil, wire.Errorf(http.StatusBadRequest, "%v", err)
 	}
-	next := holder{Holding: trust.Holder(cert), Step: authority.Bundle.Step()}
-	key, err := subjectKey(originapi.Subject{Role: next.Role, Name: next.Name})
+	renewed := holder{Holding: trust.Holder(cert), Step: authority.Bundle.Step()}
+	claim := Claim{holder: renewed, accepted: authority.Bundle.Accepts(cert), from: ActorOf(ctx).From}
+	key, err := subjectKey(originapi.Subject{Role: claim.Role, Name: claim.Name})
 	if err != nil {
 		return nil, err
 	}
-	err = c.Update(ctx, func() error {
-		c.mu.RLock()
-		record, recorded := c.holders.rows[key]
-		genuine := authority.Known(key)
-		if recorded {
-			genuine = append(genuine, record.value.Holding)
-		}
-		genuine = slices.DeleteFunc(genuine, func(h trust.Holding) bool { return c.isRevoked(h.Identity) })
-		revoked, conditions := c.isRevoked(next.Identity), []clientv3.Cmp{c.serials.unchanged(key)}
-		unchanged := c.holders.unchanged(key)
-		c.mu.RUnlock()
-		switch {
-		case revoked:
-			return wire.Errorf(http.StatusForbidden, "the credential of %s is revoked", key)
-		case record.value.Holding == next.Holding && record.value.Step >= next.Step:
-			return nil
-		case slices.Contains(genuine, next.Holding):
-			return c.write(ctx, conditions, c.holders.put(key, next))
-		case len(genuine) > 0 || !authority.Bundle.Accepts(cert):
-			return wire.Errorf(http.StatusForbidden, "this credential of %s is not the one on record: enrol it again with a new token", key)
-		}
-		adopted := c.logged(WithActor(ctx, Actor{Who: key, From: ActorOf(ctx).From}), "renew", "a credential that was not on record", key)
-		return c.write(ctx, append(conditions, unchanged), c.holders.put(key, next), adopted)
+	var standings []standing
+	err = c.Update(ctx, func() (err error) {
+		standings, err = c.record(ctx, authority, claim)
+		return err
 	})
-	if err != nil {
+	switch {
+	case err != nil:
 		return nil, err
+	case standings[0] == standingRevoked:
+		return nil, wire.Errorf(http.StatusForbidden, "the credential of %s is revoked", key)
+	case standings[0] == standingOther:
+		return nil, wire.Errorf(http.StatusForbidden, "this credential of %s is not the one on record: enrol it again with a new token", key)
 	}
 	return authority.Renew(cert)
+}
+
+// Unrecorded gives the claim of a certificate that a handshake has accepted, if the record lacks the credential
+// or its step. It goes by the mirror alone, so it is cheap enough for every request.
+func (c *Catalogue) Unrecorded(authority *trust.Authority, cert *x509.Certificate, from string) (claim Claim, lacking bool) {
+	shown := holder{Holding: trust.Holder(cert), Step: min(trust.StepOf(cert), authority.Bundle.Step())}
+	claim = Claim{holder: shown, accepted: true, from: from}
+	c.mu.RLock()
+	defer c.mu.RUnlock()
+	if !c.missesCredentials(claim.Role) {
+		return claim, false
+	}
+	standing := c.standingOf(authority, claim)
+	// The first step puts those of init on record, from the keys' folder.
+	return claim, standing == standingBehind || standing == standingNew && !trust.IssuedByInit(claim.Subject())
+}
+
+// Record puts on record what Unrecorded gave, with one claim for a subject.
+func (c *Catalogue) Record(ctx context.Context, authority *trust.Authority, claims []Claim) error {
+	const claimsAtOnce = maxOps / 2 // Each has up to two conditions, and two writes.
+	for some := range slices.Chunk(claims, claimsAtOnce) {
+		err := c.Update(ctx, func() error {
+			_, err := c.record(ctx, authority, some...)
+			return err
+		})
+		if err != nil {
+			return err
+		}
+	}
+	return nil
 }
 
 // Holders lists the credentials that are on record and not revoked.

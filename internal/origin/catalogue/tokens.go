@@ -113,7 +113,7 @@ func (c *Catalogue) Enrol(ctx context.Context, authority *trust.Authority, enrol
 		c.mu.RLock()
 		key, known := c.subjectOfToken[digest]
 		record, unchanged := c.tokens.rows[key].value, c.tokens.unchanged(key)
-		_, again := c.serials.rows[key]
+		replaces := c.mayHaveCredential(authority, record.Role, key)
 		now, sameSerial := c.now(), c.serials.unchanged(key)
 		c.mu.RUnlock()
 		switch {
@@ -139,7 +139,7 @@ func (c *Catalogue) Enrol(ctx context.Context, authority *trust.Authority, enrol
 		used := token{Subject: record.Subject, Digest: digest, PublicKey: enrolment.PublicKey, Certificate: issued}
 		enrolled := c.logged(WithActor(ctx, Actor{Who: key, From: ActorOf(ctx).From}), "enrol", "", key)
 		ops := []clientv3.Op{c.tokens.put(key, used), c.serials.put(key, id.Serial), c.since.put(key, now), c.holders.put(key, held), enrolled}
-		if again || trust.IssuedByInit(key) {
+		if replaces {
 			ops = append(ops, c.ended.put(key, id.Serial))
 		}
 		return c.write(ctx, []clientv3.Cmp{unchanged, sameSerial}, ops...)
