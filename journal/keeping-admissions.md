@@ -48,6 +48,24 @@ origin would handle an update for every 8 kB.
 **Keeping a copy through a switch** (571a419) saved the requests that wait for the radio when a new placement deletes
 their chunk. It sent placed copies after their offers had ended, which the referee refuses. They are withdrawn instead (f88d24d).
 
+## A slow source is not a slow backhaul
+
+With viewers filling the origin's link, each pull got a twentieth of its grant. The gauge took that for the backhaul, and gave fills their floor of
+that: 1.5% of a twentieth, on a link that was idle. `TestViewersAndFillingShareTheOriginsLink` showed it, and had been eased until it didn't.
+
+One source alone can't tell the two apart, so fills are the experiment. The link has an estimate of its own, which only fills that fall short can
+lower. While pulls get under 0.4 of it, fills may have half.
+
+| on that test's first workload | fills' part of the origin's link | filled from peers, in origin links |
+| --- | --- | --- |
+| one estimate | 0.1% | 0.09 |
+| two | 11.4% | 1.74 |
+| a gauge that is told the truth | 14.2% | 2.47 |
+
+Giving fills all that pulls leave was turned down on paper. On a link that really is slow, fills then take from the pull, the pull's estimate falls, and
+fills are given more. A fixed half has no such loop. It costs a slow link one try in about 80 s, and its pulls keep over 93%.
+On 1,000 points the evenings are unchanged, and the power cut is 6.87% late for 6.85%.
+
 ## Wrong guesses
 
 - Slow start was suspected. The drill's round trip is not the kernel's, so it plays no part there, and is untested.

@@ -45,6 +45,11 @@ type outlook struct {
 	gauge serve.Gauge
 }
 
+// differs reports whether grants that were made under the other outlook are out of date.
+func (o outlook) differs(other outlook) bool {
+	return o.Backhaul != other.Backhaul || o.gauge.FillPace(o.Rate) != other.gauge.FillPace(o.Rate)
+}
+
 func (b *backhaul) outlook() outlook {
 	b.mu.Lock()
 	defer b.mu.Unlock()
@@ -64,18 +69,21 @@ func (b *backhaul) up() bool { return b.rate() > 0 }
 
 // change runs a change under the lock, and has the scheduler told if there is news.
 func (b *backhaul) change(f func()) {
-	before := b.outlook().Backhaul
+	before := b.outlook()
 	b.mu.Lock()
 	f()
 	b.mu.Unlock()
-	if b.outlook().Backhaul != before {
+	if b.outlook().differs(before) {
 		b.measured.raise()
 	}
 }
 
 func (b *backhaul) pulled(u serve.Usage, _ float64) { b.change(func() { b.gauge.Pulled(u) }) }
 
-func (b *backhaul) filled(u serve.Usage, pace float64) { b.change(func() { b.gauge.Filled(u, pace) }) }
+// filled gives the measure for a fill from the origin, or from a peer.
+func (b *backhaul) filled(fromOrigin bool) func(u serve.Usage, pace float64) {
+	return func(u serve.Usage, pace float64) { b.change(func() { b.gauge.Filled(u, pace, fromOrigin) }) }
+}
 
 // expect starts the wait for an answer from the origin. Its result ends it.
 func (b *backhaul) expect() (answered func(error)) {

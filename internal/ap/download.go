@@ -41,10 +41,9 @@ func (d *Daemon) download(ctx context.Context, dl *download) error {
 		return err
 	}
 	in := &intake{ctx: ctx, body: from, valve: dl.valve, piece: pieceFor(d.backhaul.rate()), window: &from.window, bulk: bulk, progress: dl.progress}
-	if !bulk {
-		in.measure = d.backhaul.pulled
-	} else if dl.from == holder.Origin { // A busy peer says nothing about our link.
-		in.measure = d.backhaul.filled
+	in.measure = d.backhaul.pulled
+	if bulk {
+		in.measure = d.backhaul.filled(dl.from == holder.Origin)
 	}
 	if a := d.agent.Load(); bulk && a != nil {
 		in.progress = a.Filled

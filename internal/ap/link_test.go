@@ -93,7 +93,7 @@ func TestFillsAloneFindASlowLinkAndAnIdleOneIsForgotten(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		b, link := newBackhaul(configured), &slowLink{rate: configured / 4, at: time.Now()}
 		require.Greater(t, b.outlook().Doubt, 0.5, "half the configured rate is not taken for granted")
-		in := &intake{ctx: t.Context(), body: link, valve: new(valve), piece: usualPiece, window: new(window), measure: b.filled}
+		in := &intake{ctx: t.Context(), body: link, valve: new(valve), piece: usualPiece, window: new(window), measure: b.filled(true)}
 		moveFor(t, b, in, 20, b.rate)
 		require.InEpsilon(t, link.rate, b.rate(), 0.35)
 		for range 300 {

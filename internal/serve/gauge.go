@@ -1,5 +1,7 @@
 package serve
 
+import "math"
+
 const (
 	// sampleTime is the seconds of granted transfer that make one sample.
 	sampleTime = 0.5
@@ -24,20 +26,33 @@ const (
 	fillHeadroom = 0.95
 	// atLimit is the part of its configured rate below which a link is the limit.
 	atLimit = 0.98
+	// Pulls that get less than starved of the link are held up by their source, and fills may have beside of
+	// the link meanwhile. That is a fixed part: one that grew as pulls got less could squeeze them out.
+	starved, beside = 0.4, 0.5
+	// fillsTake is what fills get of a full link on which a pull runs too, since they are three streams in four.
+	fillsTake = 0.75
+	// What the link is thought to carry doubles in retryTime seconds, so that fills try again for more. On a
+	// link that really is slow, each try takes about a second from the pulls.
+	retryTime = 60
 )
 
 // A Gauge estimates what the backhaul gives viewers, from what their pulls got of their grants.
 // That takes in packet headers, other traffic, and a slow origin or disk. Pulls are held only to
 // the configured rate, so each of them would find a faster link at once.
+//
+// One slow source looks like a slow link, and only other transfers can tell them apart. So the link has
+// an estimate of its own, by which fills are paced, and which falls only when they fall short too.
 type Gauge struct {
 	configured float64
 	// share is the estimate as a part of the configured rate, and spread the part of it by which samples fall short.
 	share, spread float64
+	// link is the part of the configured rate that all sources together can bring. It is at least share.
+	link float64
 	// stale falls with each sample, and rises with time, up to 1.
 	stale         float64
 	idle, latency float64 // seconds
 
-	pulls, fills Usage
+	pulls, fills, originFills Usage
 }
 
 // Usage is the bytes that a valve allowed, and those that came.
@@ -53,7 +68,9 @@ func (u *Usage) sample(more Usage, rate float64) (used float64, whole bool) {
 }
 
 // NewGauge returns a gauge that has only the configured rate to go by, in bytes a second.
-func NewGauge(configured float64) Gauge { return Gauge{configured: configured, share: 1, stale: 1} }
+func NewGauge(configured float64) Gauge {
+	return Gauge{configured: configured, share: 1, link: 1, stale: 1}
+}
 
 // Backhaul gives the estimate.
 func (g *Gauge) Backhaul() Backhaul {
@@ -64,12 +81,18 @@ func (g *Gauge) Backhaul() Backhaul {
 // that the link is meant to carry, and so it measures the link.
 func (g *Gauge) PullPace(rate float64) float64 { return rate / g.share }
 
-// FillPace gives the pace for fills that are granted the given rate.
+// FillPace gives the pace for fills that are granted the given rate. They also get some of the link
+// that the pulls' source leaves unused.
 func (g *Gauge) FillPace(rate float64) float64 {
-	if g.share < atLimit {
-		return fillHeadroom * rate
+	link := g.link * g.configured
+	pace := min(rate/g.share*g.link, link)
+	if g.share < starved*g.link {
+		pace = max(pace, beside*link)
 	}
-	return rate
+	if g.link < atLimit {
+		return fillHeadroom * pace
+	}
+	return pace
 }
 
 // Pulled takes in a pull's progress. Its valve is set as for the configured rate.
@@ -79,13 +102,30 @@ func (g *Gauge) Pulled(u Usage) {
 	}
 }
 
-// Filled takes in fills' progress at a pace. They are held to the estimate, so they can show only
-// that it is too high. Those that are held to their floor show nothing, since any link carries that.
-func (g *Gauge) Filled(u Usage, pace float64) {
+// Filled takes in fills' progress at a pace. They are held to the estimates, so they can show only
+// that those are too high. Fills at their floor show nothing, since any link carries that. A busy peer
+// says nothing of what pulls get.
+func (g *Gauge) Filled(u Usage, pace float64, fromOrigin bool) {
 	if pace <= g.share*g.configured/2 {
 		return
 	}
-	switch used, whole := g.fills.sample(u, 2*g.share*g.configured); {
+	if fromOrigin {
+		g.filledFromOrigin(u, pace)
+	}
+	used, whole := g.fills.sample(u, pace)
+	carried := used * pace / g.configured
+	alone := carried > fillsShort*g.link
+	switch {
+	case whole && used < fillsShort:
+		g.link = max(min(carried/fillsTake, g.link), g.share)
+	case whole && alone: // Trying for more costs no viewer anything.
+		g.link = min(g.link/fillsTake, 1)
+	}
+}
+
+func (g *Gauge) filledFromOrigin(u Usage, pace float64) {
+	u.Allowed *= min(g.share*g.configured/pace, 1) // Beyond the estimate, a shortfall is no news.
+	switch used, whole := g.originFills.sample(u, 2*g.share*g.configured); {
 	case whole && used < fillsShort:
 		g.learn(g.share * (used + 1) / 2)
 	case whole && used > fillsMet:
@@ -101,6 +141,7 @@ func (g *Gauge) learn(share float64) {
 	}
 	g.spread += (shortfall*(1-g.stale) - g.spread) / 4
 	g.share = min(max(g.share+(share-g.share)*max(gain, g.stale), slowest), 1)
+	g.link = max(g.link, g.share)
 	g.stale, g.idle = g.stale/3, 0
 }
 
@@ -116,6 +157,7 @@ func (g *Gauge) Age(passed float64) {
 		drift = (1 - g.share) * min(passed/driftTime, 1)
 	}
 	g.share += drift
+	g.link = min(max(g.link*math.Exp2(passed/retryTime), g.share), 1)
 	g.stale = min(g.stale+passed/forgetTime+drift/g.share/unsure, 1)
 }
 

@@ -14,6 +14,10 @@ import (
 // the link as down after downAfter. It tests a link that is down every retestAfter.
 const suspectAfter, downAfter, retestAfter = 0.65, 3.15, 0.5
 
+// notable is the least change of an estimate that is acted on. Smaller ones would cost a step of the
+// scheduler each, and alter none of its choices.
+const notable = 0.01
+
 // A backhaul is a station's link to the origin, and what the station has measured of it.
 type backhaul struct {
 	// rate is what the link really carries, in bytes a second. The station knows only its gauge.
@@ -26,9 +30,12 @@ type backhaul struct {
 	// noticeAt is when the station next learns more of that.
 	noticeAt float64
 
-	pulls        []pull
-	fillPace     float64
-	originFactor float64
+	pulls []pull
+	// fillPace is what fills are allowed, and fullFillPace what they would be with the link to themselves.
+	fillPace, fullFillPace float64
+	// fillsFromOrigin says that the origin sent some of the last step's filling.
+	fillsFromOrigin bool
+	originFactor    float64
 	// tracks are those whose hashes the station has fetched, and tracksAt is when the last came.
 	tracks   chunk.Set
 	tracksAt float64
@@ -66,8 +73,6 @@ func (s *station) watchBackhaul(k *worker, now float64) {
 	default:
 		known.Rate = 0
 	}
-	// Smaller changes would cost a step of the scheduler each, and alter none of its choices.
-	const notable = 0.01
 	if math.Abs(known.Rate-b.told.Rate) > notable*b.told.Rate || math.Abs(known.Doubt-b.told.Doubt) > notable {
 		b.told, s.stale = known, true
 		s.scheduler.Measured(known)
@@ -90,10 +95,14 @@ func (s *station) grantPulls(k *worker, now float64, g *serve.Grants) {
 	for i := range b.pulls {
 		b.pulls[i].pace, b.pulls[i].rate = 0, 0
 	}
-	b.fillPace = b.gauge.FillPace(g.FillRate)
+	b.fillPace = 0
+	if s.fillClass != serve.NoFill {
+		b.fillPace = b.gauge.FillPace(g.FillRate)
+	}
+	b.fullFillPace = b.gauge.FillPace(b.told.Rate)
 	wanted := b.fillPace
 	for _, granted := range g.Pulls {
-		wanted += b.gauge.PullPace(granted.Rate)
+		wanted += b.gauge.PullPace(granted.Rate) * b.originFactor
 	}
 	carried := min(b.rate/max(wanted, 1), 1)
 	s.fillRate = b.fillPace * carried
@@ -151,8 +160,21 @@ func (s *station) movePulls(k *worker, from, to float64) {
 		}
 	}
 	if s.fillRate > 0 {
-		b.gauge.Filled(serve.Usage{Allowed: b.fillPace * (to - from), Moved: s.fillRate * (to - from)}, b.fillPace)
-		s.filled = min(s.filled+s.fillRate*(to-from), s.fillLeft)
+		s.moveFills(to - from)
+	}
+}
+
+// moveFills runs the filling for so many seconds.
+func (s *station) moveFills(seconds float64) {
+	b, before := &s.backhaul, s.filled
+	used := serve.Usage{Allowed: b.fillPace * seconds, Moved: s.fillRate * seconds}
+	s.filled = min(s.filled+used.Moved, s.fillLeft)
+	if !b.fillsFromOrigin { // The origin's pieces end early only because they are cut to the step.
+		used.Moved = s.filled - before
+	}
+	b.gauge.Filled(used, b.fillPace, b.fillsFromOrigin)
+	if b.gauge.FillPace(b.told.Rate) < b.fullFillPace*(1-notable) {
+		s.stale = true
 	}
 }
 

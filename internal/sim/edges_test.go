@@ -30,12 +30,7 @@ func TestDistrictsWithoutCellularAreTabletsWithoutIt(t *testing.T) {
 }
 
 func TestViewersAndFillingShareTheOriginsLink(t *testing.T) {
-	city, live := district(t, func(c *citygen.Config) {
-		c.Physics.OriginMbps, c.WarmupS = 100, 0
-		c.ScoredS = 480 // The first link only makes room, so the window reaches beyond it.
-	})
-	// Bulk fill yields to viewers who are starved, so there are only enough of them to fill the link.
-	live.Views = slices.DeleteFunc(live.Views, func(v scenario.View) bool { return v.Vehicle%16 != 0 })
+	city, live := district(t, func(c *citygen.Config) { c.Physics.OriginMbps, c.WarmupS = 100, 0 })
 	for title := range int32(20) {
 		live.Events = append(live.Events, scenario.Event{Kind: scenario.Republish, Target: title})
 	}
@@ -47,7 +42,7 @@ func TestViewersAndFillingShareTheOriginsLink(t *testing.T) {
 		}
 	}
 	capacity := scenario.BytesPerSecond(city.OriginMbps) * city.ScoreToS
-	require.Greater(t, sent[true], 0.04*capacity)
+	require.Greater(t, sent[true], 0.1*capacity)
 	require.Greater(t, sent[true]+sent[false], 0.9*capacity)
 	require.Less(t, sent[true]+sent[false], capacity)
 }

@@ -96,6 +96,7 @@ func (s *station) run(k *worker, members []*vehicle) {
 		// The control plane limits the origin's filling, so the throttle only has to leave it room.
 		fromOrigin := k.plane.Filled(s.ap, k.now, k.end, int64(math.Round(s.filled)), int64(s.viewerTook), k.rows)
 		k.used.origin.moved += fromOrigin
+		s.backhaul.fillsFromOrigin = fromOrigin > 0
 		s.noteFilled(k, fromOrigin)
 	}
 }
