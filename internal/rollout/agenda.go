@@ -179,7 +179,7 @@ func (l *Leader) returned() (usable, all int) {
 	for ap, unconfirmed := range l.snapshot.Pending.Unconfirmed {
 		if unconfirmed && !l.members.all[ap].retired {
 			all++
-			usable += count(l.usable(int32(ap)))
+			usable += count(l.members.all[ap].Health == Up && l.usable(int32(ap)))
 		}
 	}
 	return usable, all

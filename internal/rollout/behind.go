@@ -52,7 +52,7 @@ func (l *Leader) spareOverdue(now float64, j *Job) {
 	var overdue []int32
 	for ap := range l.registered {
 		m := &l.members.all[ap]
-		if m.overdue == 0 || now-m.overdue >= penaltySeconds {
+		if m.overdue == 0 || now-m.overdue >= stallSeconds {
 			continue
 		}
 		// One that has since filled more than it had under way was only waiting for a slow peer.

@@ -47,7 +47,7 @@ func wiped(r *holder.Report) bool { return r.ActiveMissing > r.Capacity/10 }
 
 func (l *Leader) takeCensus(now float64) {
 	var c census
-	active, required, seen := l.snapshot.Active, 0, 0
+	active := l.snapshot.Active
 	for i := range l.members.all[:l.registered] {
 		ap, m := int32(i), &l.members.all[i]
 		if m.retired {
@@ -65,14 +65,13 @@ func (l *Leader) takeCensus(now float64) {
 		if active == nil || i >= len(active.Shares) {
 			continue
 		}
-		required += count(active.Requires(ap))
-		seen += count(active.Requires(ap) && m.Health == Up)
 		c.lost += count(!usable && active.Requires(ap))
 		c.cut += count(m.Health == Down && active.Requires(ap) && now-m.downAt < cutSeconds)
 		c.back += count(usable && !active.Requires(ap))
 		c.out += count(!usable && active.holds[i])
 	}
-	c.altered, c.suspect = active != nil && active.altered, seen*2 < required
+	c.altered = active != nil && active.altered
+	c.suspect = active != nil && l.members.blindSince != 0
 	c.quiet = active != nil && l.snapshot.State.Active.Deferred > 0 && l.quiet()
 	if c.lost > l.census.lost || c.back > l.census.back || c.newcomers > l.census.newcomers {
 		l.agenda.fleet.touch(now)
@@ -80,6 +79,11 @@ func (l *Leader) takeCensus(now float64) {
 	// A newcomer may have room for what had none, or for a chunk that all others hold.
 	if c.newcomers > l.census.newcomers {
 		l.agenda.repaired = min(l.agenda.repaired, plan.Early)
+	}
+	// So may one that fills again, and early chunks may be among those.
+	recovered := l.reviewStalls(now, c.lost > l.census.lost)
+	if recovered && c.lost == 0 {
+		l.agenda.repaired = noStage
 	}
 	l.census = c
 }

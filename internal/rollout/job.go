@@ -106,7 +106,7 @@ func (l *Leader) fleetJob(now float64, reason Reason) *Job {
 		if m.Report != nil {
 			j.capacity[i], j.idle[i] = m.Report.Capacity, m.Report.Idle
 		}
-		if m.wasStuck(now) {
+		if m.stalled() {
 			j.idle[i] = 0
 		}
 		if m.retired {
@@ -124,7 +124,7 @@ func (l *Leader) fleetJob(now float64, reason Reason) *Job {
 	case l.census.lost > 0 && (j.entry.LostSince == 0 || l.agenda.repaired == plan.Bulk):
 		j.entry.LostSince = now
 	}
-	l.describeForRepair(now, j)
+	l.describeForRepair(j)
 	j.entry.Slow, j.sharedLanes = j.slow, !l.mayPlaceRungs()
 	return j
 }

@@ -74,29 +74,25 @@ type Step struct {
 func NewLeader(cfg Config, now float64, s *Snapshot) *Leader {
 	cfg.GraceSeconds, cfg.ReplanSeconds = cmp.Or(cfg.GraceSeconds, DefaultGraceSeconds), cmp.Or(cfg.ReplanSeconds, DefaultReplanSeconds)
 	cfg.DeadlineSeconds = cmp.Or(cfg.DeadlineSeconds, DefaultDeadlineSeconds)
-	l := &Leader{Config: cfg, snapshot: s, members: members{desks: map[uint64]*deskView{}}, agenda: newAgenda(now)}
+	l := &Leader{Config: cfg, snapshot: s, members: members{desks: map[uint64]*deskView{}, ranAt: now}, agenda: newAgenda(now)}
 	l.stragglers.began = now
 	if s.Active != nil {
 		recordActivation(l.History, s)
 	}
 	for _, layout := range s.layouts() {
-		l.grow(len(layout.Shares))
+		l.members.grow(len(layout.Shares))
 		for ap := range layout.Shares {
 			if layout.Requires(int32(ap)) {
-				l.members.all[ap].unheardUntil = now + reconnectSeconds
+				l.members.all[ap].silentAt, l.members.all[ap].doubtedAt = now, now
 			}
 		}
 	}
 	return l
 }
 
-func (l *Leader) grow(aps int) {
-	l.members.all = append(l.members.all, make([]member, max(aps-len(l.members.all), 0))...)
-}
-
 // SetFleet gives the number of access points that were ever registered, and the retired ones.
 func (l *Leader) SetFleet(registered int, retired []int32) {
-	l.grow(registered)
+	l.members.grow(registered)
 	l.registered, l.retired = registered, len(retired)
 	for ap := range l.members.all {
 		l.members.all[ap].retired = false
@@ -129,6 +125,9 @@ func (l *Leader) Snapshot() *Snapshot { return l.snapshot }
 // Step gives what is to be done now, which is usually nothing.
 func (l *Leader) Step(now float64) Step {
 	l.members.review(now)
+	if layout := cmp.Or(l.snapshot.Active, l.snapshot.Pending); layout != nil {
+		l.members.noticeBlindness(now, layout)
+	}
 	l.takeCensus(now)
 	l.noteCatalogue(now)
 	if l.job != nil || l.committing != nil {

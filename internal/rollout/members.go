@@ -12,9 +12,6 @@ import (
 const (
 	// deskSeconds is how long a desk may be silent before the leader forgets what it said.
 	deskSeconds = 3
-	// reconnectSeconds is how long access points have to find another origin node after theirs is
-	// lost, or to be heard of by a new leader.
-	reconnectSeconds = 35
 	// starvedSeconds is how long an access point may lack copies of its active share and fill nothing.
 	// It is twice what the slowest backhaul is given before it counts as stuck.
 	starvedSeconds = 600
@@ -27,7 +24,7 @@ type Health uint8
 
 // The states of an access point.
 const (
-	// Unheard is one whose origin node or leader has just changed. It is taken to be as it was.
+	// Unheard is one whose silence may be the origin's fault. It is taken to be as it was.
 	Unheard Health = iota
 	Up
 	Down
@@ -48,11 +45,16 @@ type member struct {
 	// sources has an entry for each desk that hears it, the latest last. One that has moved has two
 	// for a while.
 	sources []source
-	// unheardUntil ends its time to reconnect, and downAt is when it was last declared down.
-	unheardUntil, downAt float64
-	// progressed is when its pending share last changed or grew, and stuck when it was last given up
-	// for making no progress.
-	progressed, stuck float64
+	// lastDesk is the desk that last heard it.
+	lastDesk uint64
+	// silentAt is when the leader last lost word of it, and downAt when it was last declared down.
+	silentAt, downAt float64
+	// doubtedAt is the last time at which the origin may have been unable to hear it.
+	doubtedAt float64
+	// progressed is when its pending share last changed or grew.
+	progressed float64
+	// stall is from when it was last given up for making no progress.
+	stall stall
 	// overdue is when it was last let off a link that should have ended, and filledThen its Filled at the time.
 	overdue    float64
 	filledThen int64
@@ -74,6 +76,9 @@ type source struct {
 type deskView struct {
 	have  uint64
 	heard float64
+	// holds counts the access points that it hears, and left has those that it has stopped hearing.
+	holds int
+	left  recent
 }
 
 // members turns the desks' summaries into each access point's health.
@@ -85,35 +90,54 @@ type members struct {
 	takenAt float64
 	// resizes counts the changes in the size of a disk.
 	resizes int
+	// ranAt is when the leader last ran. blindSince is when it stopped hearing most of the fleet, or 0.
+	ranAt, blindSince float64
+	// returned has the access points that have been heard after a silence.
+	returned recent
 }
 
 func (ms *members) summary(now float64, s *Summary) (have uint64) {
+	ms.noticePause(now)
 	d := ms.desks[s.Desk]
 	if d == nil {
 		d = &deskView{}
 		ms.desks[s.Desk] = d
+		// After a break, what it says of its access points may be from before the break.
+		ms.doubtDesk(now, s.Desk)
 	}
-	if d.heard = now; s.From > d.have || s.To <= d.have {
+	d.heard = now
+	if s.From > d.have || s.To <= d.have {
 		return d.have
 	}
 	if s.From == 0 && d.have > 0 {
 		// A whole summary leaves out the silent ones.
-		for ap := range ms.all {
-			ms.all[ap].drop(s.Desk)
-		}
+		ms.forget(s.Desk)
+		d.holds = 0
 	}
 	d.have = s.To
+	left := 0
 	for _, c := range s.Changes {
-		if short := int(c.AP) + 1 - len(ms.all); short > 0 {
-			// Its registration has yet to reach the leader.
-			ms.all = append(ms.all, make([]member, short)...)
-		}
+		ms.grow(int(c.AP) + 1) // Its registration may have yet to reach the leader.
 		m := &ms.all[c.AP]
-		if m.drop(s.Desk); c.Report != nil {
-			m.sources, m.unheardUntil = append(m.sources, source{s.Desk, c.Report}), 0
+		had := m.drop(s.Desk)
+		if c.Report != nil {
+			m.sources = append(m.sources, source{s.Desk, c.Report})
 		}
+		d.holds += count(c.Report != nil) - count(had)
+		left += count(had && c.Report == nil)
 	}
+	ms.noticeDeafDesk(now, s.Desk, left)
 	return d.have
+}
+
+func (ms *members) grow(aps int) {
+	ms.all = append(ms.all, make([]member, max(aps-len(ms.all), 0))...)
+}
+
+func (ms *members) forget(desk uint64) {
+	for ap := range ms.all {
+		ms.all[ap].drop(desk)
+	}
 }
 
 func (m *member) drop(desk uint64) (had bool) {
@@ -124,40 +148,36 @@ func (m *member) drop(desk uint64) (had bool) {
 
 // review forgets silent desks, and brings each member up to date.
 func (ms *members) review(now float64) {
+	ms.noticePause(now)
 	for _, id := range slices.Sorted(maps.Keys(ms.desks)) {
-		if d := ms.desks[id]; now-d.heard >= deskSeconds {
+		if now-ms.desks[id].heard >= deskSeconds {
 			delete(ms.desks, id)
-			ms.orphan(now, id)
+			ms.doubtDesk(now, id)
+			ms.forget(id)
 		}
 	}
+	returned := 0
 	for ap := range ms.all {
 		m := &ms.all[ap]
-		if m.review(now); m.Report != nil && m.Report.Pending != m.taken && m.Report.Pending != (placement.Digest{}) {
+		returned += count(m.Health != Up && len(m.sources) > 0)
+		m.review(now)
+		if m.Report == nil {
+			continue
+		}
+		if m.Report.Pending != m.taken && m.Report.Pending != (placement.Digest{}) {
 			m.taken, ms.takenAt = m.Report.Pending, now
 		}
-		if m.Report != nil && math.Abs(float64(m.Report.Capacity-m.disk)) > resizedShare*float64(m.disk) {
+		if math.Abs(float64(m.Report.Capacity-m.disk)) > resizedShare*float64(m.disk) {
 			ms.resizes += count(m.disk != 0)
 			m.disk = m.Report.Capacity
 		}
 	}
-}
-
-func (ms *members) orphan(now float64, desk uint64) {
-	for ap := range ms.all {
-		m := &ms.all[ap]
-		if latest := len(m.sources) > 0 && m.sources[len(m.sources)-1].desk == desk; m.drop(desk) && (latest || len(m.sources) == 0) {
-			m.unheardUntil = now + reconnectSeconds
-		}
-	}
+	ms.noticeStorm(now, returned)
 }
 
 func (m *member) review(now float64) {
 	if len(m.sources) == 0 {
-		if m.Desk = 0; now < m.unheardUntil {
-			m.Health = Unheard
-		} else if m.Health != Down {
-			m.Health, m.downAt = Down, now
-		}
+		m.judgeSilence(now)
 		return
 	}
 	latest := m.sources[len(m.sources)-1]
@@ -169,5 +189,5 @@ func (m *member) review(now float64) {
 		m.refilled = now
 	}
 	m.starved = now-m.refilled >= starvedSeconds
-	m.Member = Member{Health: Up, Desk: latest.desk, Report: is}
+	m.Member, m.lastDesk = Member{Health: Up, Desk: latest.desk, Report: is}, latest.desk
 }

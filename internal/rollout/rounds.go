@@ -99,15 +99,12 @@ func (l *Leader) slowAPs() []int32 {
 }
 
 // describeForRepair tells a job whom it is not to wait for, and who can take no singles.
-func (l *Leader) describeForRepair(now float64, j *Job) {
+func (l *Leader) describeForRepair(j *Job) {
 	for ap := range l.registered {
 		m := &l.members.all[ap]
 		j.plain = append(j.plain, m.Report == nil || m.Report.ShareVersion < placement.ShareVersion)
-		j.stuck = append(j.stuck, m.wasStuck(now))
+		j.stuck = append(j.stuck, m.stalled())
 		j.behind = append(j.behind, m.Report != nil && m.Report.Behind)
 	}
 	j.slow = l.slowAPs()
 }
-
-// wasStuck reports whether an access point was given up so lately that repair asks nothing of it.
-func (m *member) wasStuck(now float64) bool { return m.stuck != 0 && now-m.stuck < penaltySeconds }

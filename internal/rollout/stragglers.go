@@ -22,8 +22,6 @@ const (
 	overdue = 3
 	// answerSeconds is how long a straggler has to say what it has verified.
 	answerSeconds = 5
-	// penaltySeconds is how long repair asks nothing of an access point that was stuck.
-	penaltySeconds = 240
 )
 
 // stragglers follows the end of one pending placement's rollout.
@@ -72,7 +70,7 @@ func (l *Leader) progress(now float64) (p progress) {
 		case l.ready(ap):
 		case l.absent(ap):
 			p.down = append(p.down, ap)
-		case now-max(m.progressed, l.stragglers.began, l.members.takenAt) >= l.stuckAfter(m.Report):
+		case now-max(m.progressed, m.doubtedAt, l.stragglers.began, l.members.takenAt) >= l.stuckAfter(m.Report):
 			p.stuck = append(p.stuck, ap)
 		default:
 			p.moving = append(p.moving, ap)
@@ -97,7 +95,7 @@ func (l *Leader) unstick(now float64) *Job {
 	if intact*2 > p.required && active != nil && active.Number.Era >= l.Era && entry.GivenUp.Rounds == 0 && !outdated {
 		return l.again(now)
 	}
-	if len(p.down)*2 > p.required && active == nil || !l.waitedEnough(now, &p) {
+	if len(p.down)*2 > p.required && active == nil || !l.waitedEnough(now, &p) || l.anyInDoubt(now, &p) {
 		return nil
 	}
 	if s.askedAt == 0 && entry.GivenUp.Rounds == 0 {
@@ -111,9 +109,7 @@ func (l *Leader) unstick(now float64) *Job {
 	if l.answersDue(now) {
 		return nil
 	}
-	for _, ap := range p.stuck {
-		l.members.all[ap].stuck = now
-	}
+	l.noteStalls(now, p.stuck)
 	l.noteOverdue(now, &p)
 	return l.supersedeJob(now)
 }
@@ -142,7 +138,7 @@ func (l *Leader) waitedEnough(now float64, p *progress) bool {
 		return false
 	case entry.GivenUp.Rounds > 0:
 		// A superseding placement asks nothing new, so its access points have only to answer.
-		return now-s.began >= patienceSeconds/3 && !l.anyUnheard(p.moving)
+		return now-s.began >= patienceSeconds/3
 	case l.roundOver(now, p) || l.outOfTime(now):
 		return true
 	case len(p.moving)*2 <= p.required && now-entry.Since >= overdue*(entry.Seconds+patienceSeconds) && l.holdingUp(now, p):
@@ -176,10 +172,6 @@ func (l *Leader) tailOver(now float64, p *progress) bool {
 	if behind == len(p.moving) && !entry.Reason.Repair() {
 		patience = linkPatienceSeconds // Being behind allows for the patience already.
 	}
-	// One whose origin node was lost is not slow, and has its time to find another.
-	if l.anyUnheard(p.moving) {
-		return false
-	}
 	// That time is only for those that can make it.
 	left := s.tailSince + again*(s.tailSince-entry.Since) - now
 	return now-s.tailSince >= patience && !slices.ContainsFunc(p.moving, func(ap int32) bool { return secondsLeft(l.members.all[ap].Report) < left })
@@ -206,13 +198,13 @@ func (l *Leader) holdingUp(now float64, p *progress) bool {
 	return 2*left < l.snapshot.State.Pending.Bytes || l.census.lost > 0 || l.planWanted(now)
 }
 
-func (l *Leader) anyUnheard(aps []int32) bool {
-	for _, ap := range aps {
-		if l.members.all[ap].Health == Unheard {
-			return true
-		}
-	}
-	return false
+// anyInDoubt reports whether superseding could take a sound access point for dead. Those that a fault
+// at the origin silences go within a heartbeat of each other, and only then does that fault show.
+func (l *Leader) anyInDoubt(now float64, p *progress) bool {
+	return slices.ContainsFunc(slices.Concat(p.moving, p.stuck, p.down), func(ap int32) bool {
+		m := &l.members.all[ap]
+		return m.Health == Unheard || m.Health == Down && now-m.downAt < holder.HeartbeatSeconds
+	})
 }
 
 // again gives a job that plans the pending placement afresh.

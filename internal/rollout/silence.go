@@ -1,0 +1,140 @@
+package rollout
+
+import (
+	"slices"
+
+	"velmora.example/roadside.git/internal/holder"
+)
+
+// Silence shows that an access point is down only if the origin could have heard it. So each sign of
+// a fault at the origin's end casts doubt on the access points that it may have touched, and one that
+// was silent at that time has reconnectSeconds from then to be heard.
+
+const (
+	// reconnectSeconds allows an agent two of its longest pauses between attempts, and their timeouts.
+	reconnectSeconds = 35
+	// longestDoubt keeps an origin that falters again and again from hiding a loss for good.
+	longestDoubt = 300
+	// A storm is cutShare of the fleet, and at least stormAPs, coming back within SilentSeconds.
+	// Fewer can be chance, and are no load for an origin.
+	stormAPs = 10
+)
+
+// judgeSilence sets the health of a member that no desk hears.
+func (m *member) judgeSilence(now float64) {
+	if m.Health == Up {
+		m.silentAt = now
+	}
+	m.Desk = 0
+	// A beat that was waiting in a socket during the fault is read just after it.
+	silentInDoubt := m.silentAt-SilentSeconds <= m.doubtedAt+holder.HeartbeatSeconds
+	timeLeft := now < min(m.doubtedAt+reconnectSeconds, m.silentAt+longestDoubt)
+	switch {
+	case silentInDoubt && timeLeft:
+		m.Health = Unheard
+	case m.Health != Down:
+		m.Health, m.downAt = Down, now
+	}
+}
+
+// open reports whether a fault that showed at the given time could explain a member's silence. A fault
+// shows late, so that includes a verdict from shortly before, but none on a member that was never expected.
+func (m *member) open(faultAt float64) bool {
+	if m.Health == Up {
+		return true
+	}
+	return m.silentAt != 0 && (m.Health == Unheard || m.downAt >= faultAt-SilentSeconds)
+}
+
+// doubt says that the origin may not have heard a member until now.
+func (m *member) doubt(now float64) {
+	m.doubtedAt = now
+	if len(m.sources) == 0 {
+		m.judgeSilence(now)
+	}
+}
+
+func (ms *members) doubtDesk(now float64, desk uint64) {
+	for ap := range ms.all {
+		if m := &ms.all[ap]; m.lastDesk == desk && m.open(now) {
+			m.doubt(now)
+		}
+	}
+}
+
+// doubtAll is for a time in which the leader could judge nobody. No silence counts from before its end.
+func (ms *members) doubtAll(since, now float64) {
+	for ap := range ms.all {
+		if m := &ms.all[ap]; m.open(since) {
+			m.silentAt = now
+			m.doubt(now)
+		}
+	}
+}
+
+// noticePause looks for a time in which the leader did not run, or a step of its clock.
+func (ms *members) noticePause(now float64) {
+	if now-ms.ranAt >= deskSeconds || now < ms.ranAt-deskSeconds {
+		ms.doubtAll(ms.ranAt, now)
+	}
+	ms.ranAt = now
+}
+
+// noticeDeafDesk takes the number of access points that a desk has just stopped hearing. They are dealt
+// out to the desks by index and not by district, so a desk that loses most of its own is itself at fault.
+func (ms *members) noticeDeafDesk(now float64, desk uint64, left int) {
+	if left == 0 {
+		return
+	}
+	d := ms.desks[desk]
+	lately := d.left.add(now, left)
+	if lately >= cutAPs && lately > d.holds {
+		ms.doubtDesk(now, desk)
+	}
+}
+
+// noticeStorm takes the number of access points that have just been heard after a silence. While many
+// are, the rest may be waiting their turn at an origin that is too busy for all.
+func (ms *members) noticeStorm(now float64, returned int) {
+	if returned == 0 {
+		return
+	}
+	lately := ms.returned.add(now, returned)
+	if lately < max(int(cutShare*float64(len(ms.all))), stormAPs) {
+		return
+	}
+	for ap := range ms.all {
+		if m := &ms.all[ap]; m.Health != Up && m.open(now) {
+			m.doubt(now)
+		}
+	}
+}
+
+// noticeBlindness looks for the end of a time in which most of a placement's access points were out of reach.
+func (ms *members) noticeBlindness(now float64, layout *Layout) {
+	required, heard := 0, 0
+	for ap := range layout.Shares {
+		if layout.Requires(int32(ap)) && !ms.all[ap].retired {
+			required++
+			heard += count(ms.all[ap].Health == Up)
+		}
+	}
+	blind := 2*heard < required
+	switch {
+	case blind && ms.blindSince == 0:
+		ms.blindSince = now
+	case !blind && ms.blindSince != 0:
+		ms.doubtAll(ms.blindSince, now)
+		ms.blindSince = 0
+	}
+}
+
+// recent holds the times of the events in the last SilentSeconds.
+type recent []float64
+
+// add notes some more events, and gives the number that it now holds.
+func (r *recent) add(now float64, events int) int {
+	*r = slices.DeleteFunc(*r, func(at float64) bool { return at > now || at < now-SilentSeconds })
+	*r = append(*r, slices.Repeat([]float64{now}, events)...)
+	return len(*r)
+}
