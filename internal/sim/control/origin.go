@@ -112,6 +112,18 @@ func (p *Plane) gatherReports() {
 	})
 }
 
+// takeOffice has the leader hear the fleet for the last few seconds before now. Else the first event
+// would meet a new leader, which gives a silent access point far longer.
+func (o *origin) takeOffice() {
+	now := o.now
+	o.electAt = math.Inf(-1)
+	for before := 2 * holder.HeartbeatSeconds; before > 0; before-- {
+		o.now = now - float64(before)
+		o.think()
+	}
+	o.now = now
+}
+
 // think hands the reports to the desks, and steps the leader.
 func (o *origin) think() {
 	now := epoch + o.now

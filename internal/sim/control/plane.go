@@ -110,12 +110,16 @@ func (p *Plane) Advance(now float64, events []scenario.Event, rows *score.Shard)
 	if p.origin == nil && len(events) == 0 {
 		return nil
 	}
-	if p.origin == nil {
+	first := p.origin == nil
+	if first {
 		p.origin = newOrigin(p)
 	}
 	p.meter.step(p)
 	p.deliverOrders(rows)
 	p.gatherReports()
+	if first {
+		p.origin.takeOffice()
+	}
 	for _, e := range events {
 		p.apply(e)
 	}
