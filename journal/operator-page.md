@@ -6,7 +6,7 @@
 | --- | --- |
 | import the credential and the authority into the browser | the authority could then vouch for any web site, and its key is on every origin node. Any page could also make the browser call the API with the credential |
 | a bearer token or cookie that the origin accepts | a second kind of credential to issue, expire and revoke, and the browser still has to trust the authority |
-| **a gateway on the operator's loopback** | chosen: it holds the credential, and forwards only five read paths and the page's files |
+| **a gateway on the operator's loopback** | chosen: it holds the credential, and forwards only five read paths. It serves the page's files itself, since a reload with the origin down showed raw JSON |
 
 The gateway's secret is in the path, because browsers send a cookie for `127.0.0.1` to every port there. The two other options were reasoned about, not built.
 

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/dustin/go-humanize"
+	"github.com/dustin/go-humanize/english"
 	"github.com/spf13/cobra"
 
 	"velmora.example/roadside.git/internal/fleetapi"
@@ -55,6 +56,8 @@ func statusCommand() *cobra.Command {
 	})
 }
 
+func accessPoints(n int) string { return english.Plural(n, "access point", "") }
+
 func byteSize(n int64) string { return humanize.Bytes(uint64(max(n, 0))) }
 
 // timeSpan rounds up, so that only no time at all is 0s.
@@ -64,9 +67,9 @@ func timeSpan(seconds float64) time.Duration {
 
 func printStatus(out io.Writer, s *fullStatus) error {
 	w := newTable(out)
-	fmt.Fprintf(w, "state\t%s\n", s.Activity())
+	fmt.Fprintf(w, "state\t%s\n", s.Summarise().Text)
 	for _, node := range s.Origins {
-		state := fmt.Sprintf("up, %d access points", node.APs)
+		state := "up, " + accessPoints(node.APs)
 		if node.Leader {
 			state += ", leader"
 		} else if !node.Up {
@@ -76,15 +79,15 @@ func printStatus(out io.Writer, s *fullStatus) error {
 	}
 	f := s.Fleet
 	fmt.Fprintf(w, "access points\t%d up, %d reconnecting, %d down, %d new, %d retired\n", f.Up, f.Reconnecting, f.Down, f.New, f.Retired)
-	fmt.Fprintf(w, "load\t%d tablets, radio %.0f%%, backhaul %.0f%% (%.0f%% for filling), late %.1f%%\n",
-		f.Load.Tablets, 100*f.Load.Radio, 100*f.Load.Backhaul, 100*f.Load.Fill, 100*f.Load.LateShare)
+	fmt.Fprintf(w, "load\t%s, radio %.0f%%, backhaul %.0f%% (%.0f%% for filling), late %.1f%%\n",
+		english.Plural(f.Load.Tablets, "tablet", ""), 100*f.Load.Radio, 100*f.Load.Backhaul, 100*f.Load.Fill, 100*f.Load.LateShare)
 	fmt.Fprintf(w, "titles\t%d, of which %d are not yet placed and play from the origin\n", s.Titles, s.Unplaced)
 	if s.Held {
 		fmt.Fprintln(w, "\tchanges are held back until `roadside release start`")
 	}
 	if p := s.Active; p != nil {
-		fmt.Fprintf(w, "active\t%s (%s) for %s: %s of copies, served by %d access points\n",
-			p.Number, p.Reason, timeSpan(s.Time.Sub(p.Since).Seconds()), byteSize(p.Bytes), f.Switched)
+		fmt.Fprintf(w, "active\t%s (%s) for %s: %s of copies, served by %s\n",
+			p.Number, p.Reason, timeSpan(s.Time.Sub(p.Since).Seconds()), byteSize(p.Bytes), accessPoints(f.Switched))
 		printGivenUp(w, p.GivenUp)
 	}
 	if r := s.Rollout; r != nil {
@@ -94,8 +97,8 @@ func printStatus(out io.Writer, s *fullStatus) error {
 		fmt.Fprintf(w, "deferred\tabout %s, to keep a deadline; it is filled while viewers leave the backhaul idle\n", byteSize(s.DeferredBytes))
 	}
 	if r := s.Repair; r != nil {
-		fmt.Fprintf(w, "repair\t%s: %d access points lost with %s, %s of grace left, %s short\n",
-			r.Stage, r.LostAPs, byteSize(r.LostBytes), timeSpan(r.GraceSecondsLeft), byteSize(r.ShortfallBytes))
+		fmt.Fprintf(w, "repair\t%s: %s lost (%d up and refilling) with %s, %s of grace left, %s short\n",
+			r.Stage, accessPoints(r.LostAPs), r.RefillingAPs, byteSize(r.LostBytes), timeSpan(r.GraceSecondsLeft), byteSize(r.ShortfallBytes))
 	}
 	for _, p := range s.Earlier {
 		fmt.Fprintf(w, "earlier\t%s (%s) from %s\n", p.Number, p.Reason, p.Since.Local().Format(time.DateTime))
@@ -120,7 +123,7 @@ func printRollout(w io.Writer, p *fleetapi.Placement, r *fleetapi.Rollout) {
 
 func printGivenUp(w io.Writer, g fleetapi.GivenUp) {
 	if g.APs > 0 {
-		fmt.Fprintf(w, "\tgave up %s on %d access points, which a later placement makes good\n", byteSize(g.Bytes), g.APs)
+		fmt.Fprintf(w, "\tgave up %s on %s, which a later placement makes good\n", byteSize(g.Bytes), accessPoints(g.APs))
 	}
 }
 

@@ -1,5 +1,5 @@
-// Package console is the operator's page. The origin serves its files, and it draws what the
-// operator's API answers. A browser reaches both through a Gateway.
+// Package console is the operator's page. It draws what the operator's API answers.
+// A browser gets both from a Gateway.
 package console
 
 import (

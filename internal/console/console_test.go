@@ -72,8 +72,8 @@ func newFakeOrigin() *fakeOrigin {
 		},
 		Repair: &fleetapi.Repair{Stage: "early", LostAPs: 720, LostBytes: 14e13, ShortfallBytes: 3e12},
 	}
+	status.State = status.Summarise()
 	o := &fakeOrigin{mux: http.NewServeMux()}
-	o.mux.Handle(console.Path, http.StripPrefix(console.Path, console.Handler()))
 	for path, answer := range map[string]any{
 		fleetapi.PathStatus: status, fleetapi.PathAPs: aps, fleetapi.PathRoads: roads, originapi.PathBackup: "secrets",
 		originapi.PathTitles: []originapi.Title{{Name: "bear", State: originapi.Live}, {Name: hostile, State: originapi.Live}},
@@ -125,10 +125,6 @@ func TestPageShowsAWholeCity(t *testing.T) {
 	require.Zero(t, browsertest.Eval[int](b, `document.querySelectorAll("img, script:not([src])").length`))
 	b.Screenshot("console-test")
 
-	for stage, want := range map[string]string{"grace": "warn", "shortfall": "bad", "done": "good"} {
-		require.Equal(t, want, browsertest.Eval[string](b, `showSummary({settled: true, repair: {stage: "`+stage+`"}}), byId("state").className`), stage)
-	}
-
 	// A gesture moves the finished picture. Nothing is drawn until it rests.
 	require.Zero(t, browsertest.Eval[int](b, `
 		window.drawn = 0;
@@ -143,14 +139,13 @@ func TestPageShowsAWholeCity(t *testing.T) {
 	origin.down.Store(true)
 	b.WaitFor(`document.body.className === "stale" && byId("state").textContent.includes("no origin node answers")`)
 	origin.down.Store(false)
-	b.WaitFor(`document.body.className === "" && byId("state").textContent === "Rolling out 1.8"`)
+	b.WaitFor(`document.body.className === "" && byId("state").textContent === "Rolling out link 2 of 5: 9,000 of 11,280 access points ready; 720 access points down"`)
 
 	// An origin that is paused or cut off gives no error.
 	origin.mute.Store(true)
 	b.WaitFor(`document.body.className === "stale" && byId("state").textContent.includes("does not answer")`)
 	origin.mute.Store(false)
 	b.WaitFor(`document.body.className === ""`)
-	require.Equal(t, "1 of 2 origin nodes down", browsertest.Eval[string](b, `showSummary({settled: true, origins: [{up: true}, {up: false}]}), byId("state").textContent`))
 }
 
 func TestGatewayOnlyReadsAndNeedsItsSecret(t *testing.T) {

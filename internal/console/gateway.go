@@ -5,6 +5,7 @@ import (
 	"context"
 	"crypto/rand"
 	"crypto/subtle"
+	"errors"
 	"fmt"
 	"io"
 	"net"
@@ -65,9 +66,13 @@ func (g *Gateway) forward(w http.ResponseWriter, r *http.Request) error {
 	if r.Method != http.MethodGet || !isPage && !slices.Contains(readPaths, target.Path) {
 		return wire.Errorf(http.StatusForbidden, "the console only shows the cluster's state")
 	}
+	if isPage { // It comes from this program, so that it can say that the origin is down.
+		http.StripPrefix("/"+secret+Path, Handler()).ServeHTTP(w, r)
+		return nil
+	}
 	answer, err := g.origin.Do(r.Context(), originapi.Request{Method: http.MethodGet, Path: target.RequestURI()})
 	if err != nil {
-		return wire.Errorf(cmp.Or(wire.Status(err), http.StatusBadGateway), "%v", err)
+		return plainly(err)
 	}
 	defer answer.Body.Close()
 	w.Header().Set("Content-Type", answer.Header.Get("Content-Type"))
@@ -75,4 +80,13 @@ func (g *Gateway) forward(w http.ResponseWriter, r *http.Request) error {
 		panic(http.ErrAbortHandler) // so that the browser does not take a part for the whole
 	}
 	return nil
+}
+
+// plainly passes on what a node said, and sums up failures to dial, which have a line for each node.
+func plainly(err error) error {
+	failure, ofNetwork := errors.AsType[*net.OpError](err)
+	if ofNetwork && failure.Op == "dial" && wire.Status(err) == 0 {
+		return wire.Errorf(http.StatusBadGateway, "no origin node can be reached (%v)", failure.Err)
+	}
+	return wire.Errorf(cmp.Or(wire.Status(err), http.StatusBadGateway), "%v", err)
 }

@@ -43,6 +43,12 @@ func (c claim) holds() clientv3.Cmp {
 	return clientv3.Compare(clientv3.Value(keyLeader), "=", string(c))
 }
 
+// termEnd says when and why a node stopped leading, or failed to begin.
+type termEnd struct {
+	at    time.Time
+	cause error
+}
+
 // campaign leads whenever this node is elected, until ctx ends.
 func (n *node) campaign(ctx context.Context) {
 	for {
@@ -51,6 +57,7 @@ func (n *node) campaign(ctx context.Context) {
 			return
 		}
 		err := n.serveTerm(ctx, mine)
+		n.lastTerm.Store(&termEnd{at: time.Now(), cause: err})
 		// Giving up the claim lets another node take over at once.
 		n.tryWrite(context.WithoutCancel(ctx), mine.holds(), clientv3.OpDelete(keyLeader))
 		if !pause.For(ctx, retryPause) {

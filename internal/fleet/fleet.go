@@ -12,6 +12,7 @@ import (
 	"math/rand/v2"
 	"net/http"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"velmora.example/roadside.git/internal/console"
@@ -60,6 +61,8 @@ type node struct {
 	office  *office
 	guides  *guides
 	metrics *metrics
+	// lastTerm is nil until this node has stopped leading.
+	lastTerm atomic.Pointer[termEnd]
 
 	mu sync.Mutex
 	// term is nil unless this node leads.

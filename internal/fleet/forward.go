@@ -6,6 +6,7 @@ import (
 	"net/http/httputil"
 	"net/url"
 	"slices"
+	"time"
 
 	"velmora.example/roadside.git/internal/origin"
 	"velmora.example/roadside.git/internal/trust"
@@ -52,16 +53,32 @@ func (n *node) atLeader(handler func(*term) http.Handler) http.Handler {
 			return nil
 		}
 		if caller.Role == trust.RoleOrigin {
-			return errNoLeader
+			return n.whyNoLeader()
+		}
+		// Without a majority no election can end, and the leader on record may be long gone.
+		err = n.host.Outage(r.Context())
+		if err != nil {
+			return err
 		}
 		return n.forward(w, r)
 	})
 }
 
+// whyNoLeader tells an election from one that this node keeps winning, only to fail as leader.
+func (n *node) whyNoLeader() error {
+	// failureLife covers every node's turn at leading.
+	const failureLife = 10 * time.Second
+	last := n.lastTerm.Load()
+	if last == nil || time.Since(last.at) > failureLife {
+		return errNoLeader
+	}
+	return wire.Errorf(http.StatusServiceUnavailable, "the origin has no leader, and %s could not lead: %v", n.host.Self.Name, last.cause)
+}
+
 func (n *node) forward(w http.ResponseWriter, r *http.Request) error {
 	ctx, leader, stop, err := n.towardLeader(r.Context())
 	if err != nil {
-		return err
+		return n.whyNoLeader()
 	}
 	defer stop()
 	target, err := url.Parse(leader)
@@ -75,7 +92,7 @@ func (n *node) forward(w http.ResponseWriter, r *http.Request) error {
 		},
 		Transport: n.host.PeerHTTP.Transport,
 		ErrorHandler: func(w http.ResponseWriter, r *http.Request, err error) {
-			wire.WriteError(w, r, wire.Errorf(http.StatusServiceUnavailable, "the leader does not answer: %v", err))
+			wire.WriteError(w, r, wire.Errorf(http.StatusServiceUnavailable, "the leader at %s does not answer: %v", target.Host, err))
 		},
 	}
 	proxy.ServeHTTP(w, r.WithContext(ctx))

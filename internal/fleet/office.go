@@ -153,6 +153,7 @@ func (o *office) identify(r *http.Request) (int32, error) {
 	}
 	ap, ok := o.node.mirror.records().roster.byName[id.Name]
 	if !ok {
+		o.turnAway(id.Name)
 		// This node may lag behind the registration, so another is worth asking.
 		return 0, wire.Errorf(http.StatusServiceUnavailable, "the access point %q is not registered: add it with `roadside aps add`", id.Name)
 	}

@@ -5,6 +5,7 @@ import (
 	"net/http"
 	"slices"
 	"strconv"
+	"strings"
 	"time"
 
 	"velmora.example/roadside.git/internal/chunk"
@@ -34,7 +35,7 @@ func (t *term) describe() fleetapi.Status {
 	state := snapshot.State
 	s := fleetapi.Status{
 		Time: time.Now().UTC(), Titles: len(t.catalogue.titles), Held: t.settings.Held,
-		Settled: doing.Settled, Planning: doing.Planning, Problem: doing.Problem,
+		Settled: doing.Settled, Planning: doing.Planning, Problem: t.problem(doing.Problem),
 		Active: t.placementOf(state.Active, snapshot.Active), Pending: t.placementOf(state.Pending, snapshot.Pending),
 		Rollout: t.rolloutOf(doing.Rollout, state.Pending), Earlier: []fleetapi.Placement{},
 	}
@@ -46,7 +47,7 @@ func (t *term) describe() fleetapi.Status {
 	}
 	if r := doing.Repair; r != nil {
 		s.Repair = &fleetapi.Repair{
-			Stage: r.Stage, Since: timeOf(r.Since), LostAPs: r.LostAPs, LostBytes: r.LostBytes,
+			Stage: r.Stage, Since: timeOf(r.Since), LostAPs: r.LostAPs, LostBytes: r.LostBytes, RefillingAPs: min(t.refilling(), r.LostAPs),
 			GraceSecondsLeft: r.GraceSecondsLeft, ShortfallBytes: r.ShortfallBytes,
 		}
 	}
@@ -65,7 +66,28 @@ func (t *term) describe() fleetapi.Status {
 			Name: peer.Name, URL: peer.URL, Leader: leader, Up: leader || time.Since(seen.at) < nodeSilence, APs: byDesk[seen.id],
 		})
 	}
+	s.State = s.Summarise()
 	return s
+}
+
+// problem joins all that keeps the origin from its work. It needs t.mu.
+func (t *term) problem(ofRollout string) string {
+	problems := []string{t.strangers.problem(time.Now(), t.roster.byName), ofRollout}
+	fault := t.node.host.Fault()
+	if fault != nil {
+		problems = append(problems, fault.Error())
+	}
+	return strings.Join(slices.DeleteFunc(problems, func(p string) bool { return p == "" }), "; ")
+}
+
+// refilling counts the access points that are up and lack their share. It needs t.mu.
+func (t *term) refilling() (n int) {
+	for ap := range int32(len(t.roster.members)) {
+		if t.health(ap, t.leader.Member(ap)) == fleetapi.HealthUp && !t.leader.Holds(ap) {
+			n++
+		}
+	}
+	return n
 }
 
 func places(layout *rollout.Layout, track chunk.TrackID) bool {

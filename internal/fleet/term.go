@@ -57,6 +57,7 @@ type term struct {
 	desks     map[string]deskSeen
 	loads     map[int32]apLoad
 	fills     map[int32]float32
+	strangers strangers
 	services  map[int32]fleetapi.Service
 	addresses map[int32]string
 	bulletin  flow.Bulletin
@@ -85,7 +86,7 @@ func (n *node) lead(ctx context.Context, fence clientv3.Cmp) error {
 	t := &term{
 		node: n, ctx: ctx, end: end, fence: fence, stateRevision: records.stateRevision, roster: records.roster, settings: records.settings,
 		desks: map[string]deskSeen{}, loads: map[int32]apLoad{}, fills: map[int32]float32{}, services: map[int32]fleetapi.Service{},
-		addresses: map[int32]string{}, learner: newLearner(),
+		addresses: map[int32]string{}, strangers: strangers{}, learner: newLearner(),
 	}
 	t.leader = rollout.NewLeader(rollout.Config{
 		Era: n.host.Era, GraceSeconds: n.Grace.Seconds(), ReplanSeconds: n.Replan.Seconds(), History: n.History,
@@ -251,6 +252,9 @@ func (t *term) summary(s *summary) receipt {
 	}
 	for ap, address := range s.Tidings.Addresses {
 		t.addresses[ap] = address
+	}
+	for _, name := range s.Tidings.Strangers {
+		t.strangers[name] = time.Now()
 	}
 	catalogue := t.catalogue
 	t.mu.Unlock()

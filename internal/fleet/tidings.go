@@ -38,6 +38,8 @@ type tidings struct {
 	Addresses map[int32]string
 	Contacts  []tripContact
 	Views     []apapi.View
+	// Strangers names the callers that were turned away as not registered.
+	Strangers []string `cbor:",omitempty"`
 }
 
 type apLoad struct {

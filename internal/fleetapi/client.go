@@ -140,7 +140,7 @@ func (c *Client) Wait(ctx context.Context, done func(*Status) bool) (Status, err
 		case err == nil && done(&status):
 			return status, nil
 		case err == nil:
-			last = status.Activity()
+			last = status.State.Text
 		case wire.Status(err)/100 == 4:
 			return status, err
 		case ctx.Err() == nil:
@@ -150,25 +150,4 @@ func (c *Client) Wait(ctx context.Context, done func(*Status) bool) (Status, err
 			return status, fmt.Errorf("wait for the origin (%s): %w", last, ctx.Err())
 		}
 	}
-}
-
-// Activity says in a few words what the leader is doing.
-func (s *Status) Activity() string {
-	switch {
-	case s.Problem != "":
-		return s.Problem
-	case s.Rollout != nil:
-		return fmt.Sprintf("rolling out link %d of %d: %d of %d access points ready", s.Rollout.Link, s.Rollout.Links, s.Rollout.Ready, s.Rollout.Required)
-	case s.Planning:
-		return "planning"
-	case s.Repair != nil && s.Repair.Stage == "shortfall":
-		return "copies are short of their targets, and the disks have no room"
-	case s.Repair != nil && s.Repair.Stage == "grace":
-		return "copies are short of their targets, while power may yet return"
-	case s.Held:
-		return "holding changes to the catalogue"
-	case s.Settled:
-		return "settled"
-	}
-	return fmt.Sprintf("%d of %d access points up, %d switched", s.Fleet.Up, s.Fleet.Total-s.Fleet.Retired, s.Fleet.Switched)
 }

@@ -4,9 +4,11 @@ import "time"
 
 // Status is the state of the whole system, without the list of access points.
 type Status struct {
-	Time    time.Time `json:"time"`
-	Origins []Origin  `json:"origins"`
-	Fleet   Fleet     `json:"fleet"`
+	Time time.Time `json:"time"`
+	// State is what Summarise gives for the rest.
+	State   Headline `json:"state"`
+	Origins []Origin `json:"origins"`
+	Fleet   Fleet    `json:"fleet"`
 	// Titles counts the titles in the catalogue, and Unplaced those that the active placement lacks.
 	// These play from the origin.
 	Titles   int `json:"titles"`
@@ -20,7 +22,7 @@ type Status struct {
 	Planning bool `json:"planning"`
 	// DeferredBytes estimates what the newest plan has left to later idle hours, to keep its deadline.
 	DeferredBytes int64 `json:"deferred_bytes"`
-	// Problem says why the leader cannot do what it should, if it cannot.
+	// Problem says why the origin cannot do what it should, if it cannot.
 	Problem string `json:"problem,omitempty"`
 
 	Active  *Placement `json:"active"`
@@ -164,9 +166,11 @@ type Repair struct {
 	// Stage is the part that is being repaired or waited for.
 	Stage string    `json:"stage"`
 	Since time.Time `json:"since,omitzero"`
-	// LostAPs counts the unreachable access points, and LostBytes their copies.
-	LostAPs   int   `json:"lost_aps"`
-	LostBytes int64 `json:"lost_bytes"`
+	// LostAPs counts the access points whose copies are lost, and LostBytes those copies. RefillingAPs
+	// of them are up, as after a wiped disk, and the rest are unreachable or retired.
+	RefillingAPs int   `json:"refilling_aps"`
+	LostAPs      int   `json:"lost_aps"`
+	LostBytes    int64 `json:"lost_bytes"`
 	// GraceSecondsLeft is how much longer the bulk waits for power to return.
 	GraceSecondsLeft float64 `json:"grace_seconds_left"`
 	// ShortfallBytes is what the remaining disks have no room for.

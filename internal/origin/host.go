@@ -82,6 +82,10 @@ type Services interface {
 
 	// Nodes asks each origin node for its state.
 	Nodes(ctx context.Context) []originapi.Node
+	// Outage is nil if this node can write to a majority, and otherwise a 503 with each node's reason.
+	Outage(ctx context.Context) error
+	// Fault says what a node that has a majority still can't do, if anything.
+	Fault() error
 }
 
 // Listing is a title with the tracks of its current version. They are shared: do not change them.

@@ -165,7 +165,7 @@ func (n *Node) handler() http.Handler {
 			whileFull.ServeHTTP(w, r)
 			return nil
 		} else if s == nil {
-			return n.notReady()
+			return n.whyNotServing(r)
 		}
 		s.mux.ServeHTTP(w, r)
 		return nil

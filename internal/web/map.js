@@ -5,8 +5,7 @@
 "use strict";
 
 // A scale sorts values into coloured classes. Later classes are drawn on top.
-function shareScale(limits, noValue) {
-  const colours = ["#2c7fb8", "#8fc3a6", "#f2c14e", "#ec8436", "#b3202c"];
+function shareScale(limits, noValue, colours = ["#2c7fb8", "#8fc3a6", "#f2c14e", "#ec8436", "#b3202c"]) {
   const labels = [...limits.map((limit) => `under ${100 * limit}%`), `${100 * limits.at(-1)}% or more`];
   return {
     classes: [{ label: noValue, colour: "#b9c0ca" }, ...labels.map((label, i) => ({ label, colour: colours[i] }))],
@@ -27,6 +26,7 @@ function mainRange(degrees) {
 class CityMap {
   static #restMs = 150;
   static #pickPixels = 12;
+  static #mostInTip = 3;
 
   #box; #legend; #tip;
   #roadLayer = element("canvas");
@@ -36,6 +36,7 @@ class CityMap {
   #classes = []; #classOfSite = []; #describe;
   #view = null; // pixel = (x + lon * scale * squeeze, y - lat * scale)
   #drawn = null; // the view that the layers show
+  #pointed = null; // the pixel that the tip is about
   #roadsStale = true; #moved = false; #timer = 0;
 
   constructor(box) {
@@ -54,9 +55,11 @@ class CityMap {
     }, { passive: false });
     box.addEventListener("pointermove", (event) => {
       if (event.buttons) this.#move(1, event.movementX, event.movementY);
-      else this.#pick(...this.#pointer(event));
+      else this.#point(this.#pointer(event));
     });
-    box.addEventListener("pointerleave", () => { this.#tip.hidden = true; });
+    // A finger has no hover, so its tip comes with a tap and stays.
+    box.addEventListener("click", (event) => this.#point(event.target.closest("button") ? null : this.#pointer(event)));
+    box.addEventListener("pointerleave", (event) => { if (event.pointerType === "mouse") this.#point(null); });
     new ResizeObserver(() => { this.#roadsStale = true; this.#draw(); }).observe(box);
   }
 
@@ -80,6 +83,7 @@ class CityMap {
       return element("span", {}, swatch, `${label} (${count(tally[i])})`);
     }));
     if (!this.#timer) this.#draw();
+    this.#point(this.#pointed);
   }
 
   #pointer(event) {
@@ -96,7 +100,8 @@ class CityMap {
     const view = this.#view = { ...old, scale: old.scale * factor, x: old.x * factor + dx, y: old.y * factor + dy };
     const grown = view.scale / this.#drawn.scale;
     this.#transform(`translate(${view.x - this.#drawn.x * grown}px, ${view.y - this.#drawn.y * grown}px) scale(${grown})`);
-    this.#moved = this.#tip.hidden = true;
+    this.#moved = true;
+    this.#point(null);
     clearTimeout(this.#timer);
     this.#timer = setTimeout(() => { this.#timer = 0; this.#draw(); }, CityMap.#restMs);
   }
@@ -146,9 +151,11 @@ class CityMap {
     pen.stroke();
   }
 
+  #side() { return Math.min(12, Math.max(2.5, this.#view.scale * 0.0009)); } // of a dot: about 100 m
+
   #drawSites() {
     const pen = this.#clear(this.#siteLayer);
-    const side = Math.min(12, Math.max(2.5, this.#view.scale * 0.0009)); // about 100 m
+    const side = this.#side();
     this.#classes.forEach(({ colour }, wanted) => {
       pen.fillStyle = colour;
       this.#sites.forEach(({ lon, lat }, i) => {
@@ -157,17 +164,27 @@ class CityMap {
     });
   }
 
-  #pick(x, y) {
-    if (!this.#view) return;
-    let nearest = -1, least = CityMap.#pickPixels;
-    this.#sites.forEach(({ lon, lat }, i) => {
-      const distance = Math.abs(this.#x(lon) - x) + Math.abs(this.#y(lat) - y);
-      if (distance < least) [nearest, least] = [i, distance];
-    });
-    this.#tip.hidden = nearest < 0;
-    if (nearest < 0) return;
-    this.#tip.textContent = this.#describe(nearest);
-    this.#tip.style.left = `${Math.min(x + 14, this.#box.clientWidth - this.#tip.offsetWidth - 4)}px`;
-    this.#tip.style.top = `${Math.min(y + 14, this.#box.clientHeight - this.#tip.offsetHeight - 4)}px`;
+  // sitesAt gives the site nearest to a pixel and those that share its dot, with the one that is drawn on top first.
+  #sitesAt(x, y) {
+    const distanceTo = (i, x, y) => Math.abs(this.#x(this.#sites[i].lon) - x) + Math.abs(this.#y(this.#sites[i].lat) - y);
+    const near = [...this.#sites.keys()].filter((i) => distanceTo(i, x, y) < CityMap.#pickPixels);
+    if (!near.length) return [];
+    const { lon, lat } = this.#sites[near.reduce((a, b) => (distanceTo(b, x, y) < distanceTo(a, x, y) ? b : a))];
+    const sharing = near.filter((i) => distanceTo(i, this.#x(lon), this.#y(lat)) < this.#side() / 2);
+    return sharing.sort((a, b) => this.#classOfSite[b] - this.#classOfSite[a]);
+  }
+
+  // point shows the tip for a pixel, or none for null.
+  #point(pixel) {
+    this.#pointed = pixel;
+    const found = pixel && this.#view ? this.#sitesAt(...pixel) : [];
+    this.#tip.hidden = !found.length;
+    if (!found.length) return;
+    const texts = found.slice(0, CityMap.#mostInTip).map((i) => this.#describe(i));
+    if (found.length > texts.length) texts.push(`and ${count(found.length - texts.length)} more here`);
+    this.#tip.textContent = texts.join("\n\n");
+    const [x, y] = pixel;
+    this.#tip.style.left = `${Math.max(0, Math.min(x + 14, this.#box.clientWidth - this.#tip.offsetWidth - 4))}px`;
+    this.#tip.style.top = `${Math.max(0, Math.min(y + 14, this.#box.clientHeight - this.#tip.offsetHeight - 4))}px`;
   }
 }

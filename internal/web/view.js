@@ -20,6 +20,8 @@ function figure(value, meaning, tone = "") {
 }
 
 const count = (n) => n.toLocaleString("en");
+const noun = (n, one) => (n === 1 ? one : `${one}s`);
+const counted = (n, one) => `${count(n)} ${noun(n, one)}`;
 const percent = (share) => (100 * share).toFixed(share < 0.1 ? 2 : 1) + "%";
 
 function bytes(n) {

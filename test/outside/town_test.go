@@ -258,7 +258,7 @@ func (t *town) await(ctx context.Context, done func(*fleetapi.Status) bool) erro
 	return until(ctx, func(ctx context.Context, i int) error {
 		status, err := t.status(ctx, i%len(t.each))
 		if err == nil && !done(&status) {
-			err = fmt.Errorf("still %s; fleet %+v; repair %+v", status.Activity(), status.Fleet, status.Repair)
+			err = fmt.Errorf("still %s; fleet %+v; repair %+v", status.Summarise().Text, status.Fleet, status.Repair)
 		}
 		return err
 	})

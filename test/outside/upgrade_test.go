@@ -213,7 +213,7 @@ func (t *town) awaitRungs(ctx context.Context, want bool) error {
 			return err
 		}
 		if !s.Settled || s.Unplaced > 0 {
-			return fmt.Errorf("still %s", s.Activity())
+			return fmt.Errorf("still %s", s.Summarise().Text)
 		}
 		active, err := t.readPlacement(ctx, s.Active.Digest)
 		if err == nil && active.Table.HasRungs() != want {

@@ -2,7 +2,7 @@
 "use strict";
 
 const map = new CityMap(byId("map"));
-const state = { status: null, aps: [], titles: [], layer: "Health", title: null, held: [], chunks: 0 };
+const state = { status: null, aps: [], titles: [], layer: "Health", title: null, tracks: [], playlist: null, held: [] };
 
 const healthScale = {
   classes: [
@@ -12,35 +12,43 @@ const healthScale = {
 };
 const loadScale = shareScale([0.25, 0.5, 0.75, 0.9], "not up");
 const heldLayer = "Share of title held";
-const heldShares = shareScale([0.02, 0.1, 0.25, 0.5], "none");
+const heldShares = shareScale([0.02, 0.1, 0.25, 0.5], "none", ["#cfe3d4", "#9ccbae", "#5fae8a", "#2b8a6e", "#0b5446"]);
 const heldScale = {
-  classes: [...heldShares.classes, { label: "down", colour: "#1c2430" }],
+  classes: [...heldShares.classes, { label: "down", colour: "#b3202c" }],
   classOf: (value) => (value === "down" ? heldShares.classes.length : heldShares.classOf(value)),
 };
+// The map shows one of a title's tracks at a time, since a whole rung is all that a passenger needs.
+const shownTrack = () => state.tracks.find((track) => track.playlist === state.playlist) ?? state.tracks[0];
+const heldBy = (ap) => state.held[ap.index] ?? 0;
 const ifUp = (value) => (ap) => (ap.health === "up" ? value(ap) : null);
 const layers = {
   "Health": [healthScale, (ap) => (ap.health === "up" && ap.missing_bytes > 0 ? "filling" : ap.health)],
   "Late share": [shareScale([0.01, 0.05, 0.1, 0.25], "not up"), ifUp((ap) => ap.load.late_share)],
   "Radio": [loadScale, ifUp((ap) => ap.load.radio)],
   "Backhaul": [loadScale, ifUp((ap) => ap.load.backhaul)],
-  [heldLayer]: [heldScale, (ap) => (ap.health === "down" ? "down" : state.held[ap.index] / state.chunks || null)],
+  [heldLayer]: [heldScale, (ap) => (ap.health === "down" ? "down" : heldBy(ap) / shownTrack()?.by_position?.length || null)],
 };
 
 function describe(ap) {
   const lines = [ap.name, `${ap.health}, in ${ap.district || "no district"}`];
   if (ap.health === "up") {
-    lines.push(`${ap.load.tablets} tablets, ${percent(ap.load.late_share)} late`,
+    lines.push(`${counted(ap.load.tablets, "tablet")}, ${percent(ap.load.late_share)} late`,
       `radio ${percent(ap.load.radio)}, backhaul ${percent(ap.load.backhaul)} (${percent(ap.load.fill)} for filling)`,
       `placement ${ap.placement ?? "none"}, ${bytes(ap.missing_bytes)} to fill`);
   }
-  if (state.title !== null) lines.push(`${count(state.held[ap.index] ?? 0)} chunks of ${state.title}`);
+  if (state.title !== null) {
+    const track = state.tracks.length > 1 ? ` (${shownTrack().playlist})` : "";
+    lines.push(`${counted(heldBy(ap), "chunk")} of ${state.title}${track}`);
+  }
   return lines.join("\n");
 }
 
 function showMap() {
+  state.held = shownTrack()?.by_ap ?? [];
   const { aps } = state, [scale, value] = layers[state.layer];
   map.show(aps, scale, (i) => value(aps[i]), (i) => describe(aps[i]));
   for (const button of byId("layers").children) button.ariaPressed = button.textContent === state.layer;
+  for (const button of byId("copies").querySelectorAll("button")) button.ariaPressed = button.textContent === shownTrack().playlist;
 }
 
 function showMatches() {
@@ -54,6 +62,7 @@ function showMatches() {
 
 function chooseTitle(title) {
   state.title = title;
+  state.playlist = null;
   state.layer = heldLayer;
   showTracks([], [line("Counting.", "faint")]);
   feeds.copies.refresh();
@@ -78,14 +87,21 @@ function showCopies({ title, gone, placement, tracks }) {
     return showTracks([], [line(`No access point that is up holds ${title}. It plays from the origin.`)]);
   }
   const curves = tracks.map((t) => ({ name: tracks.length > 1 ? t.playlist : title, copies: t.by_position ?? [] }));
-  showTracks(tracks, [line(`In placement ${placement}, on access points that are up:`, "faint"), copiesChart(curves, 410, 150)]);
+  showTracks(tracks, [
+    line(title),
+    line(`In placement ${placement}, on access points that are up:`, "faint"),
+    copiesChart(curves, 410, 150),
+    table(["track on the map", "fewest copies"], tracks.map(trackRow))]);
+}
+
+function trackRow({ playlist, by_position: copies }) {
+  const button = element("button", { onclick() { state.playlist = playlist; state.layer = heldLayer; showMap(); } }, playlist);
+  return [button, count(copies?.length ? copies.reduce((a, b) => Math.min(a, b)) : 0)];
 }
 
 function showTracks(tracks, parts) {
   byId("copies").replaceChildren(...parts);
-  state.chunks = tracks.reduce((sum, track) => sum + (track.by_position?.length ?? 0), 0);
-  state.held = [];
-  for (const track of tracks) track.by_ap?.forEach((chunks, ap) => { state.held[ap] = (state.held[ap] ?? 0) + chunks; });
+  state.tracks = tracks;
   showMap();
 }
 
@@ -108,8 +124,8 @@ function followStatus(status) {
 function showHeadline() {
   const failure = Object.values(feeds).find((feed) => feed.failure)?.failure;
   document.body.classList.toggle("stale", Boolean(failure));
-  if (failure) showState(`Out of date: ${failure}`, "bad");
-  else if (state.status) showSummary(state.status);
+  if (failure) showState(state.status ? `Out of date: ${failure}` : capitalised(failure), "bad");
+  else if (state.status) showState(capitalised(state.status.state.text), state.status.state.level);
 }
 
 // The status is small, and is what shows that the origin has stopped. Its patience allows for one

@@ -7,18 +7,7 @@ function showState(text, tone) {
   Object.assign(byId("state"), { textContent: text, className: tone });
 }
 
-function showSummary(status) {
-  const { origins } = status;
-  const originsDown = (origins ?? []).filter((origin) => !origin.up).length;
-  if (status.problem) showState(status.problem, "bad");
-  else if (originsDown > 0) showState(`${originsDown} of ${origins.length} origin nodes down`, "bad");
-  else if (status.planning) showState("Planning", "warn");
-  else if (status.pending) showState(`Rolling out ${status.pending.number}`, "warn");
-  else if (status.repair?.stage === "shortfall") showState("Copies are short of their targets, and the disks have no room", "bad");
-  else if (status.repair?.stage === "grace") showState("Copies are short of their targets, while power may yet return", "warn");
-  else if (status.held) showState("New titles are held back from planning", "warn");
-  else showState(status.settled ? "Settled" : "Not yet settled", status.settled ? "good" : "warn");
-}
+const capitalised = (text) => text.charAt(0).toUpperCase() + text.slice(1);
 
 function showStatus(status) {
   const { fleet, origins } = status;
@@ -26,12 +15,12 @@ function showStatus(status) {
 
   const expected = fleet.total - fleet.retired;
   byId("figures").replaceChildren(
-    figure(count(fleet.up), `of ${count(expected)} access points up`, fleet.up < expected ? "bad" : ""),
-    figure(count(fleet.load.tablets), "tablets in range"),
+    figure(count(fleet.up), `of ${counted(expected, "access point")} up`, fleet.up < expected ? "bad" : ""),
+    figure(count(fleet.load.tablets), `${noun(fleet.load.tablets, "tablet")} in range`),
     figure(percent(fleet.load.late_share), "of requests not met in time"),
     figure(percent(fleet.load.radio), "of radios in use"),
     figure(percent(fleet.load.backhaul), fleet.load.fill > 0 ? `of backhaul in use, ${percent(fleet.load.fill)} for filling` : "of backhaul in use"),
-    figure(count(status.titles), `titles, ${count(status.unplaced_titles)} not yet placed`));
+    figure(count(status.titles), `${noun(status.titles, "title")}, ${count(status.unplaced_titles)} not yet placed`));
   byId("rollout").replaceChildren(...activePlacement(status), ...pendingPlacement(status));
   byId("repair").replaceChildren(...repairState(status.repair));
   byId("origins").replaceChildren(table(["node", "state", "access points"], (origins ?? []).map((origin) => [
@@ -56,20 +45,26 @@ function pendingPlacement({ pending, rollout }) {
     line(`${count(rollout.ready)} of ${count(rollout.required)} ready, ${bytes(rollout.bytes_left)} to fill. ` +
       (rollout.seconds_left > 0 ? `About ${duration(rollout.seconds_left)} left${chain ? " in all" : ""}.` : "")),
   ];
-  if (rollout.waiting_for?.length) {
-    parts.push(table(["waiting for", "why", "to fill", "time"], rollout.waiting_for.slice(0, shown).map((ap) =>
+  // One that has yet to answer its order has no figures.
+  const waiting = (rollout.waiting_for ?? []).filter((ap) => ap.bytes_left > 0 || ap.reason !== "filling");
+  if (waiting.length) {
+    parts.push(table(["waiting for", "why", "to fill", "time"], waiting.slice(0, shown).map((ap) =>
       [ap.name, ap.reason, bytes(ap.bytes_left), ap.seconds_left > 0 ? duration(ap.seconds_left) : "unknown"])));
   }
   return [...parts, ...givenUp(rollout.given_up)];
 }
 
 function givenUp({ aps, bytes: dropped }) {
-  return aps > 0 ? [line(`Given up for now: ${bytes(dropped)} on ${count(aps)} access points.`, "warn")] : [];
+  return aps > 0 ? [line(`Given up for now: ${bytes(dropped)} on ${counted(aps, "access point")}.`, "warn")] : [];
 }
 
 function repairState(repair) {
-  if (!repair) return [line("No copies are lost.", "faint")];
-  const parts = [line(`${count(repair.lost_aps)} access points are unreachable, with ${bytes(repair.lost_bytes)} of copies. Stage: ${repair.stage}.`)];
+  if (!repair || (repair.lost_aps === 0 && repair.stage === "done")) return [line("No copies are lost.", "faint")];
+  const gone = repair.lost_aps - repair.refilling_aps, parts = [];
+  if (gone > 0) parts.push(line(`${counted(gone, "access point")} unreachable or retired.`));
+  if (repair.refilling_aps > 0) parts.push(line(`${counted(repair.refilling_aps, "access point")} up, and filling again.`));
+  if (repair.lost_aps > 0) parts.push(line(`${bytes(repair.lost_bytes)} of copies lost. Stage: ${repair.stage}.`));
+  else parts.push(line("No access point is lost, but the placement is not yet as planned."));
   if (repair.grace_seconds_left > 0) parts.push(line(`The bulk waits ${duration(repair.grace_seconds_left)} more for power to return.`, "faint"));
   if (repair.shortfall_bytes > 0) parts.push(line(`Shortfall: the remaining disks have no room for ${bytes(repair.shortfall_bytes)}.`, "bad"));
   return parts;

@@ -1,0 +1,101 @@
+package fleetapi
+
+import (
+	"fmt"
+	"strings"
+
+	"github.com/dustin/go-humanize"
+	"github.com/dustin/go-humanize/english"
+)
+
+// A Level says how much a Headline needs an operator.
+type Level string
+
+// The levels.
+const (
+	LevelGood Level = "good"
+	LevelWarn Level = "warn"
+	LevelBad  Level = "bad"
+)
+
+// A Headline is a Status in one sentence.
+type Headline struct {
+	Text  string `json:"text"`
+	Level Level  `json:"level"`
+}
+
+const (
+	// badLateShare is the alert's limit too. Some refusals are usual, since tablets bid for more than they need.
+	badLateShare = 0.25
+	// fewestRequests keeps a quiet night's handful of refusals out of the headline.
+	fewestRequests = 10
+)
+
+// Summarise says what the leader is doing, and then what is wrong all the same.
+func (s *Status) Summarise() Headline {
+	h := s.activity()
+	var troubles []string
+	for _, trouble := range s.troubles() {
+		troubles = append(troubles, trouble.Text)
+		if h.Level != LevelBad {
+			h.Level = trouble.Level
+		}
+	}
+	if len(troubles) > 0 {
+		h.Text += "; " + strings.Join(troubles, "; ")
+	}
+	return h
+}
+
+func (s *Status) activity() Headline {
+	switch {
+	case s.Problem != "":
+		return Headline{s.Problem, LevelBad}
+	case s.Titles == 0 && s.Fleet.Total == 0:
+		return Headline{"empty: no title is live and no access point is registered. Unless this origin is new, check its disk and --data", LevelWarn}
+	case s.Rollout != nil:
+		r := s.Rollout
+		return Headline{fmt.Sprintf("rolling out link %d of %d: %s ready", r.Link, r.Links, someOf(r.Ready, r.Required)), LevelWarn}
+	case s.Planning:
+		return Headline{"planning", LevelWarn}
+	case s.Repair != nil && s.Repair.Stage == "shortfall":
+		return Headline{"copies are short of their targets, and the disks have no room", LevelBad}
+	case s.Repair != nil && s.Repair.RefillingAPs > 0 && s.Repair.RefillingAPs == s.Repair.LostAPs:
+		return Headline{"refilling " + accessPoints(s.Repair.RefillingAPs), LevelWarn}
+	case s.Repair != nil && s.Repair.Stage == "grace":
+		return Headline{"copies are short of their targets, while power may yet return", LevelWarn}
+	case s.Held:
+		return Headline{"holding changes to the catalogue", LevelWarn}
+	case s.Settled:
+		return Headline{"settled", LevelGood}
+	}
+	f := s.Fleet
+	return Headline{fmt.Sprintf("%s up, %d switched", someOf(f.Up, f.Total-f.Retired), f.Switched), LevelWarn}
+}
+
+func (s *Status) troubles() (found []Headline) {
+	for _, node := range s.Origins {
+		if !node.Up {
+			found = append(found, Headline{"no word from " + node.Name, LevelBad})
+		}
+	}
+	f := s.Fleet
+	if f.Load.Requests >= fewestRequests && f.Load.LateShare > badLateShare {
+		found = append(found, Headline{fmt.Sprintf("%.0f%% of requests are not met in time", 100*f.Load.LateShare), LevelBad})
+	}
+	if f.Down > 0 {
+		level := LevelWarn
+		if f.Down > f.Up {
+			level = LevelBad
+		}
+		found = append(found, Headline{accessPoints(f.Down) + " down", level})
+	}
+	if f.New > 0 {
+		found = append(found, Headline{accessPoints(f.New) + " never connected", LevelWarn})
+	}
+	return found
+}
+
+func someOf(some, all int) string { return humanize.Comma(int64(some)) + " of " + accessPoints(all) }
+
+func accessPoints(n int) string { return english.Plural(n, "access point", "") }
