@@ -126,14 +126,14 @@ func printLadders(w io.Writer, ladders []title.Ladder) {
 		if i == 0 {
 			fmt.Fprintln(w, "  ladder:")
 		} else {
-			fmt.Fprintln(w, "  with other chunk times:")
+			fmt.Fprintln(w, "  not mixed with those above:")
 		}
 		table := tabwriter.NewWriter(w, 0, 0, 2, ' ', 0)
 		for _, r := range ladder {
 			share := float64(r.Bytes) / float64(ladders[0][0].Bytes)
 			fmt.Fprintf(table, "    %s\t%s\t%s\t%.2f", r.Playlist, r.Resolution, humanize.Bytes(uint64(r.Bytes)), share)
 			if r.Obstacle != "" {
-				fmt.Fprintf(table, "\tother %s than %s", r.Obstacle, ladder[0].Playlist)
+				fmt.Fprintf(table, "\t%s", r.Obstacle)
 			}
 			fmt.Fprintln(table)
 		}

@@ -13,6 +13,7 @@ type Init struct {
 	PictureSetup string
 
 	tracks map[uint64]track
+	order  []uint64 // of the tracks' IDs
 }
 
 type track struct {
@@ -22,11 +23,15 @@ type track struct {
 	// lengthBytes is the size of the length before each NAL unit, or 0 if samples aren't made of those.
 	lengthBytes int
 	defaults    sample
-	// edits is the edit list, and setup what a decoder is told before the first sample. If a key frame
-	// can tell it that instead, parameterSets are what it has to carry.
-	edits, setup  string
+	// trak is the track's whole box, and entries are its sample descriptions: what a decoder is told before
+	// the first sample. If a key frame can tell it that instead, parameterSets are what it has to carry.
+	trak          []byte
+	entries       []box
 	parameterSets [][]byte
 }
+
+// The fixed fields of a sample description, after which come its boxes (ISO 14496-12, 12.1.3 and 12.2.3).
+const visualEntryBytes, soundEntryBytes = 78, 28
 
 type sample struct{ duration, size, flags, timeOffset uint64 }
 
@@ -59,8 +64,9 @@ func readMovie(moov []byte) (Init, error) {
 		if t.timescale == 0 || t.coding == "" {
 			return init, fmt.Errorf("it doesn't say how track %d is timed and coded", id)
 		}
-		t.edits = string(find(trak, "edts"))
+		t.trak = trak
 		init.tracks[id] = t
+		init.order = append(init.order, id)
 		init.PictureSetup += setup
 	}
 	defaults := all(find(moov, "mvex"), "trex")
@@ -83,8 +89,8 @@ func readMovie(moov []byte) (Init, error) {
 }
 
 func readTrack(mdia []byte) (t track, pictureSetup string) {
-	// Offsets into the hdlr and stsd boxes, a visual sample entry, and the two configurations.
-	const handlerAt, entriesAt, setupAt, avcLengthAt, hevcLengthAt = 8, 8, 78, 4, 21
+	// Offsets into the hdlr and stsd boxes, and the two configurations.
+	const handlerAt, entriesAt, avcLengthAt, hevcLengthAt = 8, 8, 4, 21
 	t.timescale = afterDates(find(mdia, "mdhd"))
 	if hdlr := find(mdia, "hdlr"); len(hdlr) >= handlerAt+4 {
 		t.handler = string(hdlr[handlerAt:][:4])
@@ -98,21 +104,16 @@ func readTrack(mdia []byte) (t track, pictureSetup string) {
 	var lengthAt int
 	switch t.coding {
 	case "avc1", "avc3":
-		setup, lengthAt = find(from(entries[0].body, setupAt), "avcC"), avcLengthAt
+		setup, lengthAt = find(from(entries[0].body, visualEntryBytes), "avcC"), avcLengthAt
 	case "hvc1", "hev1":
-		setup, lengthAt = find(from(entries[0].body, setupAt), "hvcC"), hevcLengthAt
+		setup, lengthAt = find(from(entries[0].body, visualEntryBytes), "hvcC"), hevcLengthAt
 	}
 	if len(setup) > lengthAt {
 		t.lengthBytes = int(setup[lengthAt]&3) + 1
 	}
-	t.setup = string(find(mdia, "minf", "stbl", "stsd"))
-	switch {
-	case len(entries) > 1:
-	case t.lengthBytes > 1: // One byte may be too short for a set's length.
+	t.entries = entries
+	if len(entries) == 1 && t.lengthBytes > 1 { // One byte may be too short for a set's length.
 		t.parameterSets = t.readParameterSets(setup)
-	case t.coding == "mp4a": // The rest gives its bit rate, and its kind, which the playlist names too.
-		const channelsAndRate = 28
-		t.setup = string(entries[0].body[:min(channelsAndRate, len(entries[0].body))])
 	}
 	if len(entries) == 1 && (t.coding == "avc1" || t.coding == "hvc1") {
 		pictureSetup = string(setup)

@@ -3,18 +3,8 @@ package container
 import (
 	"encoding/binary"
 	"errors"
-	"maps"
 	"slices"
 )
-
-// Interchangeable reports whether segments of either init section can play under the other, once
-// they have been through Restate.
-func (i Init) Interchangeable(other Init) bool {
-	return i.Format == MP4 && other.Format == MP4 && maps.EqualFunc(i.tracks, other.tracks, func(a, b track) bool {
-		sameSetup := a.setup == b.setup || len(a.parameterSets) > 0 && len(b.parameterSets) > 0
-		return a.coding == b.coding && a.timescale == b.timescale && a.lengthBytes == b.lengthBytes && a.edits == b.edits && sameSetup
-	})
-}
 
 // Restate writes an MP4 segment again so that it says for itself what its init section says of it.
 // Each key frame gets the picture's parameter sets, as in MPEG-TS, and each sample its own figures.
@@ -50,8 +40,7 @@ type run struct {
 	others []byte
 }
 
-func (i Init) appendFragment(out []byte, moof box, segment []byte) ([]byte, error) {
-	var runs []run
+func (i Init) readFragment(moof box, segment []byte) (runs []run, err error) {
 	end := moof.at
 	for _, traf := range all(moof.body, "traf") {
 		r, next, err := i.readSamples(traf, segment, moof.at, end)
@@ -59,6 +48,14 @@ func (i Init) appendFragment(out []byte, moof box, segment []byte) ([]byte, erro
 			return nil, err
 		}
 		runs, end = append(runs, r), next
+	}
+	return runs, nil
+}
+
+func (i Init) appendFragment(out []byte, moof box, segment []byte) ([]byte, error) {
+	runs, err := i.readFragment(moof, segment)
+	if err != nil {
+		return nil, err
 	}
 	header := appendBox(nil, "mfhd", find(moof.body, "mfhd"))
 	// The offsets count from the start of the moof box, whose size doesn't depend on them.
@@ -104,6 +101,7 @@ func (i Init) readSamples(traf, segment []byte, moofAt, base int) (r run, end in
 		if f.flags&hasDataOffset != 0 {
 			end = base + offset
 		}
+		r.data = slices.Grow(r.data, roomFor(samples, len(segment)))
 		for _, s := range samples {
 			if end < 0 || uint64(end)+s.size > uint64(len(segment)) {
 				return r, 0, errShortBox
@@ -116,6 +114,16 @@ func (i Init) readSamples(traf, segment []byte, moofAt, base int) (r run, end in
 		}
 	}
 	return r, end, nil
+}
+
+// roomFor gives about the size of samples once they have their parameter sets.
+func roomFor(samples []sample, segmentBytes int) int {
+	const setsBytes = 1 << 10
+	var size uint64
+	for _, s := range samples {
+		size += s.size
+	}
+	return int(min(size, uint64(segmentBytes))) + setsBytes
 }
 
 // appendSample puts the parameter sets into a key frame, after its delimiter if it has one.

@@ -1,5 +1,5 @@
-// Package mix puts the rungs of a title's ladder together into one HLS variant, so that whoever
-// serves it can choose each chunk's rung, and the player has nothing to choose. It does no I/O.
+// Package mix finds out which renditions of a title make a ladder, and puts a ladder's rungs together
+// into one HLS variant, so that whoever serves it can choose each chunk's rung. It does no I/O.
 //
 // A variant has the playlist of its largest rung. Where another rung has its own key or init
 // section, Variant.Fit turns its chunks into ones that play under that playlist.
@@ -12,94 +12,94 @@ import (
 	"velmora.example/roadside.git/internal/title"
 )
 
-// Title is a title with its rungs put together. It has more than one variant only if some rungs
-// can't be: they have other chunk times or codecs, or keys that are not in the package.
+// Title is a title with a variant for each of its ladders.
 type Title struct {
 	Variants []*Variant
 	top      *hls.Playlist
 }
 
-// Variant is rungs that play under one playlist, largest first.
+// Variant is a ladder's rungs under one playlist, largest first.
 type Variant struct {
 	rungs []*rung
-	// recrypt and restate say that the rungs differ in their keys or init sections, and in the latter.
-	recrypt, restate bool
+	// restate says that the rungs differ in their init sections.
+	restate bool
 }
 
 // New gives nil for a title that has nothing to choose from, or whose picture has alternatives of
 // another kind, such as camera angles.
 func New(m *title.Manifest, ladders []title.Ladder) *Title {
 	t := &Title{top: m.Playlist(m.Entry)}
-	rungs := 0
-	for _, ladder := range ladders {
-		first := len(t.Variants)
-		for _, r := range ladder {
-			t.add(readRung(m, r), first)
-			rungs++
-		}
-	}
-	if rungs < 2 || slices.ContainsFunc(t.top.Renditions, t.isAngle) {
+	if len(slices.Concat(ladders...)) < 2 || hasAngles(t.top) {
 		return nil
+	}
+	for _, ladder := range ladders {
+		v := readVariant(m, ladder)
+		if v == nil {
+			return nil
+		}
+		t.Variants = append(t.Variants, v)
 	}
 	return t
 }
 
-// isAngle reports an alternative picture that is no variant's own.
-func (t *Title) isAngle(r hls.Rendition) bool {
-	return r.Role == hls.Video && t.rungAt(r.Path) == nil
-}
-
-func (t *Title) rungAt(playlist string) *rung {
-	for _, v := range t.Variants {
-		for _, r := range v.rungs {
-			if r.Playlist == playlist {
-				return r
-			}
+// readVariant gives nil for a ladder that the manifest's own files don't bear out.
+func readVariant(m *title.Manifest, ladder title.Ladder) *Variant {
+	v := &Variant{}
+	for _, of := range ladder {
+		media := m.Playlist(of.Playlist)
+		if media == nil || len(media.Segments) != len(m.Tracks[of.Track].Chunks) {
+			return nil
 		}
-	}
-	return nil
-}
-
-// add puts a rung into the first variant, from the given one on, that it can play in.
-func (t *Title) add(r *rung, first int) {
-	for _, v := range t.Variants[first:] {
+		r := readRung(m, of.Track, media)
+		if r.sealed != nil && len(ladder) > 1 {
+			return nil
+		}
+		v.rungs = append(v.rungs, r)
 		lead := v.rungs[0]
-		if r.Mix == lead.Mix || r.fitsUnder(lead) {
-			v.rungs = append(v.rungs, r)
-			v.recrypt = v.recrypt || r.Mix != lead.Mix
-			v.restate = v.restate || r.Mix != lead.Mix && len(r.inits) > 0
-			return
-		}
+		sameInits := slices.EqualFunc(media.Segments, lead.media.Segments, func(a, b hls.Segment) bool {
+			return r.inits[a.Init].sum == lead.inits[b.Init].sum
+		})
+		v.restate = v.restate || !sameInits
 	}
-	t.Variants = append(t.Variants, &Variant{rungs: []*rung{r}})
+	return v
+}
+
+// hasAngles reports an alternative picture that is no variant's own.
+func hasAngles(top *hls.Playlist) bool {
+	return slices.ContainsFunc(top.Renditions, func(r hls.Rendition) bool {
+		isOwn := func(v hls.Rendition) bool { return v.Role == hls.Variant && v.Path == r.Path }
+		return r.Role == hls.Video && !slices.ContainsFunc(top.Renditions, isOwn)
+	})
+}
+
+// variantWith gives the position of the variant that has a playlist among its rungs, or -1.
+func (t *Title) variantWith(playlist string) int {
+	return slices.IndexFunc(t.Variants, func(v *Variant) bool {
+		return slices.ContainsFunc(v.rungs, func(r *rung) bool { return r.media.Path == playlist })
+	})
 }
 
 // Tracks gives the rungs' positions in the manifest.
 func (v *Variant) Tracks() (tracks []int) {
 	for _, r := range v.rungs {
-		tracks = append(tracks, r.Track)
+		tracks = append(tracks, r.track)
 	}
 	return tracks
 }
 
 // Fit gives what the player gets for a verified chunk of one of the variant's tracks. It leaves b as it is.
 func (v *Variant) Fit(track int, index int32, b []byte) ([]byte, error) {
-	if !v.recrypt {
+	r, lead := v.rungs[slices.Index(v.Tracks(), track)], v.rungs[0]
+	own, leads := r.media.Segments[index], lead.media.Segments[index]
+	if !v.restate && r.sealOf(own) == lead.sealOf(leads) {
 		return b, nil
 	}
-	r := v.rungs[slices.Index(v.Tracks(), track)]
-	segment := r.media.Segments[index]
-	b, err := r.decrypt(b, segment.Key, segment.Sequence)
-	if err == nil && v.restate {
-		b, err = r.inits[segment.Init].Restate(b)
+	b, err := r.decrypt(b, own.Key, own.Sequence)
+	if err == nil && v.restate && own.Init.Path != "" {
+		b, err = r.inits[own.Init].Restate(b)
 	}
-	if err != nil {
-		return nil, err
+	if err != nil || leads.Key.Method != hls.WholeSegments {
+		return b, err
 	}
-	lead := v.rungs[0]
-	segment = lead.media.Segments[index]
-	if segment.Key.Method == "" {
-		return b, nil
-	}
-	return hls.Encrypt(b, lead.keys[segment.Key.Path], segment.Key.IVFor(segment.Sequence)), nil
+	return hls.Encrypt(b, lead.keys[leads.Key.Path], leads.Key.IVFor(leads.Sequence)), nil
 }

@@ -19,7 +19,7 @@ import (
 
 const framesInChunk = 10
 
-func ffmpeg(t *testing.T, dir, arguments string) string {
+func ffmpeg(t testing.TB, dir, arguments string) string {
 	t.Helper()
 	command := exec.CommandContext(t.Context(), "ffmpeg", strings.Fields("-v error "+arguments)...)
 	command.Dir = dir
@@ -57,7 +57,7 @@ func pack(t *testing.T, arguments string, more ...string) (dir string, p *publis
 	return dir, read(t, dir)
 }
 
-func read(t *testing.T, dir string) *publish.Package {
+func read(t testing.TB, dir string) *publish.Package {
 	p, err := publish.ReadHLS(t.Context(), "film", dir, nil)
 	require.NoError(t, err)
 	return p
@@ -156,7 +156,9 @@ func TestPlaylistsKeepAllButTheOtherRungs(t *testing.T) {
 	} {
 		require.NoError(t, os.WriteFile(filepath.Join(dir, name), []byte(text), 0o600))
 	}
-	mixed := mixOf(read(t, dir))
+	p := read(t, dir)
+	publish.DeclareLadder(p.Manifest)
+	mixed := mixOf(p)
 	require.Equal(t, "#EXTM3U\n"+alternatives+large+"large.m3u8?v=0\n", string(mixed.Top(func(v int) string { return fmt.Sprint("v=", v) })))
 	require.Equal(t, "#EXTM3U\n#EXT-X-TARGETDURATION:4\n#EXTINF:4,\nlarge.ts?c=0\n#EXT-X-GAP\n#EXTINF:4,\nlost\n#EXTINF:4,\nlarge.ts?c=1\n#EXT-X-ENDLIST\n",
 		string(mixed.Variants[0].Playlist(func(i int32) string { return fmt.Sprint("c=", i) })))

@@ -13,23 +13,35 @@ import (
 // Top gives the entry playlist, with only the variants that were put together. Their URIs get the
 // queries that query gives for their positions. A variant that is sound alone is left out, since a
 // player would flee to it whenever it is kept waiting.
+//
+// Sound or subtitles that are listed only with a smaller rung are offered with its whole ladder.
 func (t *Title) Top(query func(variant int) string) []byte {
+	text := lines(t.top)
+	listings := t.listings(text)
+	offered := map[offer]bool{}
+	leads := map[int]listing{}
+	for _, l := range slices.Backward(listings) {
+		if l.isLead {
+			leads[l.variant] = l
+			t.offer(offered, l)
+		}
+	}
+	dropped := map[int]bool{}
+	for _, l := range listings {
+		lead, hasLead := leads[l.variant]
+		switch {
+		case l.isLead:
+			text[l.uriAt] = withQuery(l.uri, query(l.variant))
+		case hasLead && t.offer(offered, l):
+			text[l.tagAt], text[l.uriAt] = lead.withGroupsOf(l), withQuery(lead.uri, query(l.variant))
+		default:
+			dropped[l.tagAt], dropped[l.uriAt] = true, true
+		}
+	}
 	var out []string
-	tagAt := 0
-	for _, line := range lines(t.top) {
-		if strings.HasPrefix(line, "#EXT-X-STREAM-INF") {
-			tagAt = len(out)
-		}
-		if !isURI(line) {
+	for at, line := range text {
+		if !dropped[at] {
 			out = append(out, line)
-			continue
-		}
-		ref, _ := hls.Resolve(t.top.Path, line) // It has been parsed before.
-		variant := slices.IndexFunc(t.Variants, func(v *Variant) bool { return v.rungs[0].Playlist == ref.Path })
-		if variant < 0 {
-			out = slices.Delete(out, tagAt, tagAt+1)
-		} else {
-			out = append(out, withQuery(line, query(variant)))
 		}
 	}
 	return join(out)

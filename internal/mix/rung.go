@@ -1,10 +1,11 @@
 package mix
 
 import (
+	"cmp"
 	"crypto/aes"
 	"crypto/cipher"
+	"errors"
 	"fmt"
-	"slices"
 
 	"velmora.example/roadside.git/internal/container"
 	"velmora.example/roadside.git/internal/hls"
@@ -13,72 +14,96 @@ import (
 
 // rung is a rendition, with the keys and init sections of its chunks.
 type rung struct {
-	title.Rung
+	track int
 	media *hls.Playlist
-	keys  map[string]cipher.Block
-	inits map[hls.Init]container.Init
-	// sealed is set if the package doesn't have all that it takes to read its chunks.
-	sealed bool
+	keys  map[string]key
+	inits map[hls.Init]initSection
+	// sealed says what the manifest lacks to read its chunks, if anything.
+	sealed error
 }
 
-func readRung(m *title.Manifest, of title.Rung) *rung {
-	r := &rung{Rung: of, media: m.Playlist(of.Playlist), keys: map[string]cipher.Block{}, inits: map[hls.Init]container.Init{}}
-	for _, s := range r.media.Segments {
-		if !r.loadKey(m, s.Key) || !r.loadKey(m, s.Init.Key) || !r.loadInit(m, s) {
-			r.sealed = true
+type key struct {
+	cipher.Block
+	secret string
+}
+
+type initSection struct {
+	container.Init
+	sum title.Hash
+}
+
+func readRung(m *title.Manifest, track int, media *hls.Playlist) *rung {
+	r := &rung{track: track, media: media, keys: map[string]key{}, inits: map[hls.Init]initSection{}}
+	for _, s := range media.Segments {
+		r.sealed = cmp.Or(r.loadKey(m, s.Key), r.loadKey(m, s.Init.Key), r.loadInit(m, s))
+		if r.sealed != nil {
 			break
 		}
 	}
 	return r
 }
 
-func (r *rung) loadKey(m *title.Manifest, key hls.Key) bool {
-	if key.Method != hls.WholeSegments {
-		return key.Method == ""
+// isBySample reports encryption that leaves a chunk's framing and headers clear.
+func isBySample(k hls.Key) bool { return k.Method != "" && k.Method != hls.WholeSegments }
+
+func (r *rung) loadKey(m *title.Manifest, k hls.Key) error {
+	_, known := r.keys[k.Path]
+	if known || k.Method == "" {
+		return nil
 	}
-	if r.keys[key.Path] != nil {
-		return true
-	}
-	secret, _ := m.Inline(hls.Range{Ref: key.Ref, Size: hls.WholeFile})
+	secret, _ := m.Inline(hls.Range{Ref: k.Ref, Size: hls.WholeFile})
 	block, err := aes.NewCipher(secret)
-	r.keys[key.Path] = block
-	return err == nil
+	switch {
+	case err == nil:
+		r.keys[k.Path] = key{block, string(secret)}
+	case !isBySample(k):
+		return errors.New("its chunks are encrypted with a key that is not in the manifest")
+	}
+	return nil
 }
 
-func (r *rung) loadInit(m *title.Manifest, s hls.Segment) bool {
+func (r *rung) loadInit(m *title.Manifest, s hls.Segment) error {
 	_, known := r.inits[s.Init]
 	if known || s.Init.Path == "" {
-		return true
+		return nil
 	}
 	b, inline := m.Inline(s.Init.Range)
+	if !inline {
+		return errors.New("its init section is too large for the manifest")
+	}
 	var err error
 	if container.Sniff(b) != container.MP4 { // Packagers differ on whether a key before it applies to it.
 		b, err = r.decrypt(b, s.Init.Key, s.Sequence)
 	}
-	if !inline || err != nil {
-		return false
+	if err != nil {
+		return err
 	}
-	r.inits[s.Init], err = container.ReadInit(b)
-	return err == nil
+	init, err := container.ReadInit(b)
+	r.inits[s.Init] = initSection{init, title.Sum(b)}
+	return err
 }
 
-func (r *rung) decrypt(b []byte, key hls.Key, sequence uint64) ([]byte, error) {
-	if key.Method == "" {
+// decrypt undoes the encryption of a whole segment, if it has that.
+func (r *rung) decrypt(b []byte, k hls.Key, sequence uint64) ([]byte, error) {
+	if k.Method != hls.WholeSegments {
 		return b, nil
 	}
-	plain, ok := hls.Decrypt(b, r.keys[key.Path], key.IVFor(sequence))
-	if !ok {
-		return nil, fmt.Errorf("%s is not the key of a chunk of %s", key.Path, r.Playlist)
+	own, known := r.keys[k.Path]
+	if known {
+		b, known = hls.Decrypt(b, own, k.IVFor(sequence))
 	}
-	return plain, nil
+	if !known {
+		return nil, fmt.Errorf("%s is not the key of a chunk of %s", k.URI, r.media.Path)
+	}
+	return b, nil
 }
 
-// fitsUnder reports whether the rung's chunks can be turned into ones for another's playlist.
-func (r *rung) fitsUnder(lead *rung) bool {
-	if r.sealed || lead.sealed || r.Coding != lead.Coding {
-		return false
+// A seal is how a chunk is encrypted. A key that the manifest doesn't have goes by its address.
+type seal struct{ method, key, iv string }
+
+func (r *rung) sealOf(s hls.Segment) seal {
+	if s.Key.Method == "" {
+		return seal{}
 	}
-	return slices.EqualFunc(r.media.Segments, lead.media.Segments, func(a, b hls.Segment) bool {
-		return a.Init.Path == "" && b.Init.Path == "" || r.inits[a.Init].Interchangeable(lead.inits[b.Init])
-	})
+	return seal{s.Key.Method, cmp.Or(r.keys[s.Key.Path].secret, s.Key.Path, s.Key.URI), string(s.Key.IVFor(s.Sequence))}
 }

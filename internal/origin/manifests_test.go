@@ -20,6 +20,9 @@ func TestEachTrackNamesTheLargestOfItsLadder(t *testing.T) {
 		largest = append(largest, shape.Largest)
 	}
 	require.Equal(t, []int{1, 1, 1, 3}, largest)
+
+	m.Findings[2].Lead = m.Findings[2].Track
+	require.Equal(t, 0, shapesOf(m)[0].Largest, "a tablet doesn't mix it, so it is planned by itself")
 }
 
 // BenchmarkShapesOfALadder is what a leader does for each title of its catalogue.

@@ -9,6 +9,7 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"velmora.example/roadside.git/internal/mix"
 	"velmora.example/roadside.git/internal/title"
 )
 
@@ -45,7 +46,9 @@ func ReadHLS(ctx context.Context, name, source string, progress Progress) (*Pack
 	if err != nil {
 		return nil, err
 	}
+	examiner := mix.Examine(p.Manifest)
 	err = p.hash(ctx, progress, func(track, index int, b []byte) error {
+		examiner.Read(track, index, b)
 		if t := l.tracks[track]; !t.SideTrack {
 			return seen.segment(t, index, b)
 		}
@@ -54,6 +57,7 @@ func ReadHLS(ctx context.Context, name, source string, progress Progress) (*Pack
 	if err != nil {
 		return nil, err
 	}
+	p.Manifest.Findings = examiner.Findings()
 	return p, seen.finish(ctx)
 }
 

@@ -10,7 +10,6 @@ import (
 	"log/slog"
 	"os"
 	"path/filepath"
-	"slices"
 	"strings"
 
 	"golang.org/x/sync/errgroup"
@@ -114,9 +113,8 @@ func (p Publisher) send(ctx context.Context, item Item, pkg *Package) (Result, e
 		return Result{}, sourceError{err}
 	}
 	result, err := Send(ctx, p.Origin, pkg, item.Forecast, p.Progress)
-	ladders := pkg.Manifest.Ladders()
-	if len(slices.Concat(ladders...)) > 1 {
-		result.Ladders = ladders
+	if len(pkg.Manifest.Findings) > 0 { // An earlier release's cut has none: the origin examines that.
+		result.Ladders = pkg.Manifest.Ladders()
 	}
 	return result, err
 }

@@ -66,6 +66,7 @@ func SyntheticFilm(name string, seed uint64, chunks int, chunkBytes []int, chunk
 		m.Files = append(m.Files, title.File{Path: m.Entry, Parts: []title.Part{{Inline: top}}})
 	}
 	slices.SortFunc(m.Files, func(a, b title.File) int { return strings.Compare(a.Path, b.Path) })
+	DeclareLadder(m)
 	err := m.Validate()
 	if err != nil {
 		return nil, err
@@ -78,6 +79,19 @@ func SyntheticFilm(name string, seed uint64, chunks int, chunkBytes []int, chunk
 		return film[track].fill(index, into)
 	}}
 	return p, p.hash(context.Background(), nil, func(int, int, []byte) error { return nil })
+}
+
+// DeclareLadder makes one ladder of a title's renditions, unexamined. It is for stand-ins, whose
+// bytes no player decodes, or which were made alike.
+func DeclareLadder(m *title.Manifest) {
+	renditions := m.Renditions()
+	if len(renditions) < 2 {
+		return
+	}
+	m.Findings = nil
+	for _, r := range renditions {
+		m.Findings = append(m.Findings, title.Finding{Track: r.Track, Lead: renditions[0].Track})
+	}
 }
 
 // addSyntheticTrack gives the path of the track's playlist. Each track but the first has a folder.

@@ -130,7 +130,7 @@ func TestVideoBecomesALadderThatCanBeMixed(t *testing.T) {
 	for i, r := range ladders[0] {
 		sizes = append(sizes, r.Resolution)
 		require.InEpsilon(t, 1/float64(int(1)<<i), float64(r.Bytes)/float64(ladders[0][0].Bytes), 0.25, r.Playlist)
-		require.Zero(t, r.Mix)
+		require.Empty(t, r.Obstacle)
 	}
 	require.Equal(t, []string{"480x270", "320x180", "240x134", "160x90"}, sizes)
 

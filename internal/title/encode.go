@@ -62,11 +62,11 @@ func Decode(encoded []byte) (*Manifest, error) {
 	return m, nil
 }
 
-// Content hashes everything but the version. The origin compares it with the current version's,
-// so that publishing the same package again changes nothing.
+// Content hashes everything but the version and the findings, which follow from the chunks. The origin
+// compares it with the current version's, so that publishing the same package again changes nothing.
 func (m *Manifest) Content() Hash {
 	draft := *m
-	draft.Version = 0
+	draft.Version, draft.Findings = 0, nil
 	return Sum(marshal(&draft))
 }
 

@@ -2,20 +2,15 @@ package title
 
 import (
 	"cmp"
-	"encoding/binary"
 	"path"
 	"slices"
 	"strings"
-	"time"
 
 	"velmora.example/roadside.git/internal/hls"
 )
 
-// alignSlack covers durations that packagers round differently, and is about one frame.
-const alignSlack = 45 * time.Millisecond
-
-// Ladder is video renditions with the same chunk times, largest first: chunk i of each rung is the
-// same stretch of the film.
+// Ladder is video renditions, largest first, of which a player may be given any for any chunk. The
+// planner places a ladder's rungs together, and a tablet offers them as one variant.
 type Ladder []Rung
 
 // Rung is one video rendition.
@@ -26,77 +21,64 @@ type Rung struct {
 	Bytes    int64  `json:"bytes"`
 	// Resolution is as the package declares it, and may be empty.
 	Resolution string `json:"resolution,omitempty"`
-	// Mix is the position in the ladder of the first rung that this one can be mixed with. Under
-	// one rung's playlist, a player may be given any chunk from any rung with the same Mix.
-	Mix int `json:"mix"`
-	// Coding is the position of the first rung that has the same kinds of picture and sound in its chunks.
-	Coding int `json:"-"`
-	// Obstacle says why Mix is not 0.
-	Obstacle Obstacle `json:"obstacle,omitempty"`
+	// Obstacle is that of its Finding.
+	Obstacle string `json:"obstacle,omitempty"`
 }
 
-// Obstacle is what two rungs differ in, so that their chunks can't be mixed in one stream.
-type Obstacle string
+// Finding is what reading all of a rendition's chunks has shown. Package mix makes them.
+type Finding struct {
+	// Track and Lead are positions in Manifest.Tracks. Lead is the largest rung of its ladder, or NoPicture.
+	Track int `cbor:"1,keyasint"`
+	Lead  int `cbor:"2,keyasint"`
+	// Obstacle says, for an operator, why it is not mixed with the title's largest rendition, or with any.
+	Obstacle string `cbor:"3,keyasint,omitempty"`
+}
 
-// The obstacles. A rung that has several shows the first.
-const (
-	OtherCodecs     Obstacle = "codecs"     // or dynamic range, or whether the sound is in the chunks
-	OtherEncryption Obstacle = "encryption" // method, key or IV
-	OtherInit       Obstacle = "init section"
-)
+// NoPicture is the Lead of a variant that has turned out to be sound alone.
+const NoPicture = -1
 
-// Ladders sorts the title's video renditions by their chunk times. There are several ladders only
-// if the renditions are not aligned, and the first has the largest rendition. A title with one
-// rendition has one ladder of one rung. It parses the title's playlists: keep the result.
-func (m *Manifest) Ladders() []Ladder {
-	var aligned [][]rendition
-	for _, r := range m.videoRenditions() {
-		at := slices.IndexFunc(aligned, func(set []rendition) bool { return sameTimes(set[0].media, r.media) })
-		if at < 0 {
-			at = len(aligned)
-			aligned = append(aligned, nil)
-		}
-		aligned[at] = append(aligned[at], r)
+// Ladders sorts the title's video renditions into ladders, of which the first has the largest
+// rendition. One that has not been found to mix with another is a ladder of one rung. It parses
+// playlists: keep the result.
+func (m *Manifest) Ladders() (ladders []Ladder) {
+	top := m.Playlist(m.Entry)
+	if top == nil {
+		return nil
 	}
-	ladders := make([]Ladder, len(aligned))
-	for i, set := range aligned {
-		for _, r := range set {
-			r.Mix = slices.IndexFunc(set, func(other rendition) bool { return other.decoding == r.decoding })
-			r.Coding = slices.IndexFunc(set, func(other rendition) bool { return r.decoding.obstacle(other.decoding) != OtherCodecs })
-			r.Obstacle = r.decoding.obstacle(set[0].decoding)
-			ladders[i] = append(ladders[i], r.Rung)
+	findings := m.Findings
+	if len(findings) == 0 {
+		for _, r := range m.Renditions() {
+			findings = append(findings, Finding{Track: r.Track, Lead: r.Track})
+		}
+	}
+	for _, f := range findings {
+		t := &m.Tracks[f.Track]
+		rung := Rung{Track: f.Track, Playlist: t.Playlist, Bytes: t.Bytes(), Obstacle: f.Obstacle}
+		listed := slices.IndexFunc(top.Renditions, func(r hls.Rendition) bool { return r.Role == hls.Variant && r.Path == t.Playlist })
+		if listed >= 0 {
+			rung.Resolution = top.Renditions[listed].Resolution
+		}
+		at := slices.IndexFunc(ladders, func(l Ladder) bool { return l[0].Track == f.Lead })
+		if at >= 0 {
+			ladders[at] = append(ladders[at], rung)
+		} else if f.Lead != NoPicture {
+			ladders = append(ladders, Ladder{rung})
 		}
 	}
 	return ladders
 }
 
-type rendition struct {
-	Rung
-	media    *hls.Playlist
-	decoding decoding
+// Rendition is a variant that may have a picture, as far as the playlists tell.
+type Rendition struct {
+	// Track is a position in Manifest.Tracks.
+	Track int
+	// Listing is its first entry in the entry playlist.
+	Listing hls.Rendition
+	Media   *hls.Playlist
 }
 
-// decoding is all that a player takes from a playlist to make sense of its chunks.
-type decoding struct {
-	codecs        string
-	separateSound bool
-	keys, inits   Hash
-}
-
-func (d decoding) obstacle(other decoding) Obstacle {
-	switch {
-	case d.codecs != other.codecs || d.separateSound != other.separateSound:
-		return OtherCodecs
-	case d.keys != other.keys:
-		return OtherEncryption
-	case d.inits != other.inits:
-		return OtherInit
-	}
-	return ""
-}
-
-// videoRenditions lists the entry playlist's variants that have a picture, largest first.
-func (m *Manifest) videoRenditions() (found []rendition) {
+// Renditions lists the entry playlist's variants that may have a picture, largest first.
+func (m *Manifest) Renditions() (found []Rendition) {
 	top := m.Playlist(m.Entry)
 	if top == nil {
 		return nil
@@ -107,7 +89,7 @@ func (m *Manifest) videoRenditions() (found []rendition) {
 	}
 	for _, v := range variants {
 		track := slices.IndexFunc(m.Tracks, func(t Track) bool { return t.Playlist == v.Path })
-		repeated := slices.ContainsFunc(found, func(r rendition) bool { return r.Track == track })
+		repeated := slices.ContainsFunc(found, func(r Rendition) bool { return r.Track == track })
 		if v.Role != hls.Variant || track < 0 || repeated {
 			continue
 		}
@@ -115,11 +97,9 @@ func (m *Manifest) videoRenditions() (found []rendition) {
 		if media == nil || len(media.Segments) != len(m.Tracks[track].Chunks) || isSoundAlone(top, v, media) {
 			continue
 		}
-		d := decoding{codecs: codecFamilies(v), separateSound: top.HasSeparateSound(v)}
-		d.keys, d.inits = m.keysAndInits(media)
-		found = append(found, rendition{Rung{Track: track, Playlist: v.Path, Bytes: m.Tracks[track].Bytes(), Resolution: v.Resolution}, media, d})
+		found = append(found, Rendition{track, v, media})
 	}
-	slices.SortStableFunc(found, func(a, b rendition) int { return cmp.Compare(b.Bytes, a.Bytes) })
+	slices.SortStableFunc(found, func(a, b Rendition) int { return cmp.Compare(m.Tracks[b.Track].Bytes(), m.Tracks[a.Track].Bytes()) })
 	return found
 }
 
@@ -141,69 +121,6 @@ func isSoundAlone(top *hls.Playlist, v hls.Rendition, media *hls.Playlist) bool 
 	}
 	alsoAnAlternative := slices.ContainsFunc(top.Renditions, func(r hls.Rendition) bool { return r.Role == hls.Audio && r.Path == v.Path })
 	return v.NamesSound() || alsoAnAlternative || slices.Contains(soundExtensions, strings.ToLower(path.Ext(media.Segments[0].Path)))
-}
-
-// codecFamilies drops the profiles and levels of H.264, since a stream restates them at each key
-// frame, and HEVC's levels. Sound is compared whole.
-func codecFamilies(v hls.Rendition) string {
-	var families []string
-	for codec := range strings.SplitSeq(strings.ToLower(v.Codecs), ",") {
-		parts := strings.Split(strings.TrimSpace(codec), ".")
-		switch parts[0] {
-		case "avc1", "avc3":
-			parts = parts[:1]
-		case "hvc1", "hev1":
-			parts = parts[:min(2, len(parts))]
-		}
-		families = append(families, strings.Join(parts, "."))
-	}
-	slices.Sort(families)
-	return strings.Join(families, ",") + " " + cmp.Or(v.VideoRange, "SDR")
-}
-
-func sameTimes(a, b *hls.Playlist) bool {
-	// The last chunk may end a few frames sooner in one rendition.
-	const endSlack = 10 * alignSlack
-	return (a.Duration-b.Duration).Abs() <= endSlack && slices.EqualFunc(a.Segments, b.Segments, func(x, y hls.Segment) bool {
-		return (x.Start-y.Start).Abs() <= alignSlack && x.Break == y.Break
-	})
-}
-
-// keysAndInits hashes how each chunk is encrypted, and the init section of each.
-func (m *Manifest) keysAndInits(media *hls.Playlist) (keys, inits Hash) {
-	known := map[hls.Range]Hash{}
-	appendIdentity := func(b []byte, r hls.Range) []byte {
-		sum, seen := known[r]
-		if !seen {
-			sum = m.identity(r)
-			known[r] = sum
-		}
-		return append(b, sum[:]...)
-	}
-	appendKey := func(b []byte, key hls.Key, sequence uint64) []byte {
-		if key.Method == "" {
-			return append(b, 0)
-		}
-		b = append(b, key.Method...)
-		b = append(b, key.IVFor(sequence)...)
-		return appendIdentity(b, hls.Range{Ref: key.Ref, Size: hls.WholeFile})
-	}
-	var keyList, initList []byte
-	for _, s := range media.Segments {
-		keyList = appendKey(keyList, s.Key, s.Sequence)
-		initList = appendKey(initList, s.Init.Key, 0)
-		initList = appendIdentity(initList, s.Init.Range)
-	}
-	return Sum(keyList), Sum(initList)
-}
-
-// identity hashes a stretch of a file if the manifest holds its bytes, and otherwise where it is.
-func (m *Manifest) identity(r hls.Range) Hash {
-	if b, inline := m.Inline(r); inline {
-		return Sum(b)
-	}
-	where := binary.BigEndian.AppendUint64([]byte(cmp.Or(r.Path, r.URI)), uint64(r.Offset))
-	return Sum(binary.BigEndian.AppendUint64(where, uint64(r.Size)))
 }
 
 // Inline gives a stretch of a file, if one inline part holds all of it.

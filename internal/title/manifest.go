@@ -17,6 +17,9 @@ type Manifest struct {
 	Tracks []Track `cbor:"4,keyasint"`
 	// Files are sorted by path.
 	Files []File `cbor:"5,keyasint"`
+	// Findings has an entry for each of Renditions, in that order, once their chunks have been
+	// examined. A title with one rendition needs none.
+	Findings []Finding `cbor:"6,keyasint,omitempty"`
 }
 
 // SetVersion turns a draft into the given version, and derives the ID of each track.

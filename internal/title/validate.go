@@ -68,6 +68,25 @@ func (m *Manifest) Validate() error {
 	if m.File(m.Entry) == nil {
 		return fmt.Errorf("the entry playlist %q is not among the files", m.Entry)
 	}
+	return m.validateFindings()
+}
+
+func (m *Manifest) validateFindings() error {
+	leads := map[int]int{}
+	for _, f := range m.Findings {
+		_, repeated := leads[f.Track]
+		if f.Track < 0 || f.Track >= len(m.Tracks) || repeated {
+			return fmt.Errorf("a finding is of track %d, which doesn't exist or has another", f.Track)
+		}
+		leads[f.Track] = f.Lead
+		if f.Lead == NoPicture {
+			continue
+		}
+		leadsLead, listed := leads[f.Lead]
+		if !listed || leadsLead != f.Lead || len(m.Tracks[f.Lead].Chunks) != len(m.Tracks[f.Track].Chunks) {
+			return fmt.Errorf("track %d can't be in a ladder that begins with track %d", f.Track, f.Lead)
+		}
+	}
 	return nil
 }
 

@@ -187,17 +187,10 @@ func (t *town) upgrade(ctx context.Context, today string, progress func(string))
 	return err
 }
 
-// publishLadder adds a title of two renditions, which nobody watches.
+// publishLadder adds a title of several renditions, which nobody watches. Only real ones make a ladder.
 func (t *town) publishLadder(ctx context.Context) error {
-	dir, top := t.path("packages", "ladder"), "#EXTM3U\n"
-	for _, rendition := range []string{"a", "b"} {
-		_, err := writePackage(filepath.Join(dir, rendition), rendition, 1)
-		if err != nil {
-			return err
-		}
-		top += "#EXT-X-STREAM-INF:BANDWIDTH=1000\n" + rendition + "/index.m3u8\n"
-	}
-	err := os.WriteFile(filepath.Join(dir, "top.m3u8"), []byte(top), 0o600)
+	dir := t.path("packages", "ladder")
+	err := os.CopyFS(dir, os.DirFS("../../internal/demo/clip"))
 	if err == nil {
 		_, err = t.roadside(ctx, publish, dir)
 	}

@@ -52,6 +52,13 @@ func (c *Catalogue) Titles() ([]originapi.Title, <-chan struct{}) {
 	return titles, changed
 }
 
+// Tracks gives the tracks of an entry's version.
+func (c *Catalogue) Tracks(entry originapi.Title) []chunk.TrackID {
+	c.mu.RLock()
+	defer c.mu.RUnlock()
+	return c.versions.rows[versionName(entry.Name, entry.Version)].value.Tracks
+}
+
 // ManifestOf finds the manifest that has a track.
 func (c *Catalogue) ManifestOf(id chunk.TrackID) (title.Hash, bool) {
 	c.mu.RLock()
@@ -105,6 +112,17 @@ func (e *Edit) Publish(ctx context.Context, fence Fence, tracks []chunk.TrackID)
 	e.State = originapi.Live
 	record := e.catalogue.versions.put(versionName(e.Name, e.Version), version{Manifest: e.Manifest, Tracks: tracks})
 	return e.write(ctx, []clientv3.Cmp{fence.holds}, record, e.logged(ctx, "publish", "version %d", e.Version))
+}
+
+// Amend commits the entry with another manifest for its version, which must have the same tracks. The
+// caller must have found it on a majority of nodes since it raised the fence. The former manifest
+// is kept until the version is purged, since a look-up may have just named it.
+func (e *Edit) Amend(ctx context.Context, fence Fence, manifest title.Hash) error {
+	versions, name := e.catalogue.versions, versionName(e.Name, e.Version)
+	amended := versions.put(name, version{Manifest: manifest, Tracks: e.catalogue.Tracks(e.Title)})
+	former := versions.put(name+"\x00former", version{Manifest: e.Manifest})
+	e.Manifest = manifest
+	return e.write(ctx, []clientv3.Cmp{fence.holds}, amended, former)
 }
 
 // Withdraw commits the entry as withdrawn.

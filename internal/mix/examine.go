@@ -1,0 +1,183 @@
+package mix
+
+import (
+	"cmp"
+	"fmt"
+	"slices"
+	"strings"
+	"time"
+
+	"velmora.example/roadside.git/internal/container"
+	"velmora.example/roadside.git/internal/hls"
+	"velmora.example/roadside.git/internal/title"
+)
+
+const (
+	// alignSlack covers durations that packagers round differently, and is about one frame.
+	alignSlack = 45 * time.Millisecond
+	// endSlack lets the last chunk end a few frames sooner in one rendition.
+	endSlack = 10 * alignSlack
+)
+
+// Examiner finds out from their chunks which of a title's renditions can be mixed. This is the only
+// place where that is decided: the planner and the tablets go by its findings, in the manifest.
+type Examiner struct {
+	renditions []*examined
+	angles     bool
+}
+
+type examined struct {
+	*rung
+	listing hls.Rendition
+	// codings and flaws have an entry for each chunk. One with a flaw can't be compared.
+	codings []container.Coding
+	flaws   []error
+}
+
+// Examine begins with a title's manifest, whose hashes it doesn't need.
+func Examine(m *title.Manifest) *Examiner {
+	e := &Examiner{}
+	renditions := m.Renditions()
+	if len(renditions) < 2 {
+		return e
+	}
+	e.angles = hasAngles(m.Playlist(m.Entry))
+	for _, r := range renditions {
+		chunks := len(r.Media.Segments)
+		e.renditions = append(e.renditions, &examined{
+			rung: readRung(m, r.Track, r.Media), listing: r.Listing, codings: make([]container.Coding, chunks), flaws: make([]error, chunks),
+		})
+	}
+	return e
+}
+
+// Tracks gives the positions in the manifest of the tracks whose every chunk must be given to Read.
+func (e *Examiner) Tracks() (tracks []int) {
+	for _, r := range e.renditions {
+		tracks = append(tracks, r.track)
+	}
+	return tracks
+}
+
+// Read looks into a chunk, and ignores one of any other track. It keeps none of b, and is safe for concurrent use.
+func (e *Examiner) Read(track, index int, b []byte) {
+	for _, r := range e.renditions {
+		if r.track == track && r.sealed == nil {
+			r.codings[index], r.flaws[index] = r.describe(r.media.Segments[index], b)
+		}
+	}
+}
+
+func (r *examined) describe(s hls.Segment, b []byte) (container.Coding, error) {
+	plain, err := r.decrypt(b, s.Key, s.Sequence)
+	if err != nil {
+		return container.Coding{}, fmt.Errorf("can't be decrypted: %w", err)
+	}
+	if container.Sniff(plain) == container.Unknown { // The tablet's tests still make ladders of noise.
+		return container.Coding{}, nil
+	}
+	return container.Describe(plain, r.inits[s.Init].Init)
+}
+
+// Findings puts each rendition into the ladder of the largest one that it is alike to.
+func (e *Examiner) Findings() (findings []title.Finding) {
+	var leads []*examined
+	for _, r := range e.renditions {
+		f := title.Finding{Track: r.track, Lead: r.track, Obstacle: r.flaw()}
+		switch {
+		case r.isSoundAlone():
+			f = title.Finding{Track: r.track, Lead: title.NoPicture}
+		case e.angles:
+			f.Obstacle = "the title has alternative pictures, such as camera angles"
+		case f.Obstacle == "":
+			f = r.findLadder(leads)
+			if f.Lead == r.track {
+				leads = append(leads, r)
+			}
+		}
+		findings = append(findings, f)
+	}
+	return findings
+}
+
+func (r *examined) isSoundAlone() bool {
+	hasPicture := slices.ContainsFunc(r.codings, func(c container.Coding) bool { return c.Picture })
+	return r.hasSound() && !hasPicture
+}
+
+func (r *examined) hasSound() bool {
+	return slices.ContainsFunc(r.codings, func(c container.Coding) bool { return c.Sound })
+}
+
+// flaw says why the rendition can be mixed with no other, if that is so.
+func (r *examined) flaw() string {
+	if r.sealed != nil {
+		return r.sealed.Error()
+	}
+	for i, c := range r.codings {
+		switch {
+		case r.flaws[i] != nil:
+			return fmt.Sprintf("chunk %d %v", i, r.flaws[i])
+		case i > 0 && !c.StartsFresh(): // Nothing is played before the first.
+			return fmt.Sprintf("chunk %d doesn't begin with a key frame of a closed group", i)
+		}
+	}
+	return ""
+}
+
+func (r *examined) findLadder(leads []*examined) title.Finding {
+	f := title.Finding{Track: r.track, Lead: r.track}
+	for _, lead := range leads {
+		difference := r.difference(lead)
+		if difference == "" {
+			f.Lead = lead.track
+			break
+		}
+		f.Obstacle = cmp.Or(f.Obstacle, fmt.Sprintf("it differs from %s in %s", lead.media.Path, difference))
+	}
+	return f
+}
+
+// difference names what keeps the rendition's chunks from playing under the lead's playlist, or gives "".
+// Where each chunk is alike to the lead's, any change between two chunks is one that the lead has too.
+func (r *examined) difference(lead *examined) string {
+	if !sameTimes(r.media, lead.media) {
+		return "chunk times"
+	}
+	for i, c := range r.codings {
+		s, leads := r.media.Segments[i], lead.media.Segments[i]
+		bySample := isBySample(s.Key) || isBySample(leads.Key)
+		if bySample && r.sealOf(s) != lead.sealOf(leads) {
+			return fmt.Sprintf("sample encryption, at chunk %d", i)
+		}
+		difference := c.Difference(lead.codings[i], i == len(r.codings)-1)
+		if difference != "" {
+			return fmt.Sprintf("%s, at chunk %d", difference, i)
+		}
+	}
+	// A frame's header doesn't tell HE-AAC from plain AAC at half the rate, so players go by CODECS.
+	own, leads := soundCodecs(r.listing), soundCodecs(lead.listing)
+	if r.hasSound() && len(own) > 0 && len(leads) > 0 && !strings.EqualFold(strings.Join(own, ","), strings.Join(leads, ",")) {
+		return "the sound's CODECS"
+	}
+	return ""
+}
+
+func sameTimes(a, b *hls.Playlist) bool {
+	return (a.Duration-b.Duration).Abs() <= endSlack && slices.EqualFunc(a.Segments, b.Segments, func(x, y hls.Segment) bool {
+		return (x.Start-y.Start).Abs() <= alignSlack && x.Break == y.Break
+	})
+}
+
+func soundCodecs(v hls.Rendition) []string { return codecsThat(v, hls.Rendition.NamesSound) }
+
+// codecsThat gives those of a variant's CODECS that pass a test by themselves.
+func codecsThat(v hls.Rendition, test func(hls.Rendition) bool) (codecs []string) {
+	for codec := range strings.SplitSeq(v.Codecs, ",") {
+		codec = strings.TrimSpace(codec)
+		if codec != "" && test(hls.Rendition{Codecs: codec}) {
+			codecs = append(codecs, codec)
+		}
+	}
+	return codecs
+}

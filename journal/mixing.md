@@ -1,0 +1,52 @@
+# Which rungs may be mixed
+
+## The problem
+The tablet mixed any renditions whose playlists had the same chunk times and `CODECS`. A playlist says little, and need say nothing but `BANDWIDTH`.
+Packages that play from a plain server came out of the tablet with 44.1 and 48 kHz sound in one variant, with other PIDs, with clocks 1.4 s apart, with a change of
+rung between key frames, or with a sound-only variant as a rung. A player resets its demuxer and decoders when it changes variant. Within one variant it has no reason to.
+
+There were also two meanings of "ladder". The planner went by chunk times alone, and the tablet split that set further. So the planner could count on a
+smaller rung that no tablet would step down to.
+
+## Options
+Only the last was built.
+
+| option | why not |
+| --- | --- |
+| Compare more attributes of the playlists | No attribute has PIDs, clocks or key frames, and nearly all are optional |
+| The tablet compares each chunk as it arrives | It has shown the variants by then, and has paid for the chunk. The planner would know nothing |
+| Rewrite PIDs and timestamps in the tablet | That mends two differences out of about twenty |
+| Keep each chunk's description in the manifest, and decide when reading it | The origin and tablets of different releases would decide differently, and a view can't start without its manifest |
+| Decide once, from every chunk, and keep only the verdict | Chosen. It is two numbers and a reason for each rendition |
+
+A rung is compared with its ladder's largest, chunk by chunk. Then any change between two chunks of the mixed stream is one that the largest rung has too, which also
+covers advertisements with other settings. What can't be read is not mixed. That costs the ladders of titles under `AES-128` with a key server, which used to be mixed unseen.
+
+A rendition with one chunk that begins between key frames leaves the ladder whole. Changing rung only at the others would need the fetcher, the planner and the simulator to know of such points.
+
+H.264 profiles used to be let differ, since each key frame restates them. We now keep them apart: a Baseline rung is there for a device that can't decode the others.
+
+`BenchmarkExamine`, one core of an AMD EPYC, chunks of 0.7 MB:
+
+| | MB/s |
+| --- | --- |
+| MPEG-TS | 2,260 |
+| fMP4, growing the buffer sample by sample | 230 |
+| fMP4, sizing it first. The tablet's `Restate` shares that code | 1,750 |
+
+mediacommon reads the parameter sets. It can't read HEVC with long-term reference pictures or with profiles for sub-layers, so those are not mixed.
+
+## Sound groups
+Only the largest rung's lines were kept, so AAC that was listed with a small rung alone was lost, and Chromium was left with AC-3. Such a group is now listed again with the
+whole ladder, under the largest rung's `BANDWIDTH`. With its own lower figure, a player that the tablet keeps waiting would flee to it. We played both shapes, AC-3 with AAC and
+AAC with AAC, for 15 s in hls.js, Shaka and mpv: each reached 14.5 s or more, in the largest picture.
+
+## Titles that are already published
+Their manifests have no findings, so they are not mixed. Publishing them again would need the sources, and a new version has new track IDs, which places the whole catalogue again.
+So the origin examines them, and gives the same version a manifest with findings. Track IDs don't cover the findings. The former manifest gets a record of its own under the version,
+which older nodes keep, back up and purge like any other.
+
+The fleet's digest of the catalogue ignores ladders, on purpose. Otherwise each of thousands of examined titles would set off a plan in which the others have no ladder yet.
+
+## Left open
+ExoPlayer's MPEG-TS reader is reported to take the picture's size from the first chunk. We had no device to try, so docs/tablet.md states it as a limit.
