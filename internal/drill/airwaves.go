@@ -28,6 +28,8 @@ type airwaves struct {
 	city      *scenario.City
 	scale     shape.Scale
 	districts []*shape.Pipe
+	// originOutages are the times for which the scenario takes the origin nodes' power, by address.
+	originOutages map[string][]shape.Outage
 
 	mu     sync.Mutex
 	radios []radio
@@ -49,6 +51,7 @@ type radio struct {
 // of each district's cellular capacity.
 func newAirwaves(city *scenario.City, parts int) *airwaves {
 	a := &airwaves{city: city, scale: shape.Scale(city.ChunkBytes), radios: make([]radio, len(city.APs))}
+	a.originOutages = map[string][]shape.Outage{}
 	for range city.Districts {
 		a.districts = append(a.districts, a.pipe(city.CellularDistrictMbps/float64(parts)))
 	}
@@ -148,6 +151,7 @@ func (a *airwaves) equip(ctx context.Context, vehicle *scenario.Vehicle, zero ti
 	city := a.city
 	modem := shape.NewModem(a.scale, scenario.BytesPerSecond(city.CellularLinkMbps)).At(func() float64 { return lastEntered(vehicle, zero).Cellular() })
 	cellular := shape.NewLink(ctx, shape.Config{Scale: a.scale, RTT: duration(city.CellularRTTMs / 1000), OnControl: sink.from(score.None)})
+	cellular.SetOutages(a.originOutages)
 	enter := func(ap int32) { cellular.SetDown(modem, a.districts[city.APs[ap].District]) }
 	enter(lastEntered(vehicle, zero).AP)
 	replay := tablet.Replay{Start: zero, RouteKnown: vehicle.RouteKnown}

@@ -30,9 +30,13 @@ func (d *Drill) foretell() {
 	add := func(e scenario.Event, later []scenario.Event) {
 		address, outage := d.target(e).Address, d.outage(e, later)
 		backhauls[address] = append(backhauls[address], outage)
-		if e.Kind == scenario.APDown {
+		switch e.Kind {
+		case scenario.APDown:
 			radio := &d.airwaves.radios[e.Target]
 			radio.outages = append(radio.outages, outage)
+		case scenario.OriginDown: // Whole chunks wait in their receivers' buffers, and must stay there.
+			d.airwaves.originOutages[address] = backhauls[address]
+		default:
 		}
 	}
 	for i, ap := range city.APs {
@@ -41,7 +45,7 @@ func (d *Drill) foretell() {
 		}
 	}
 	for i, e := range events {
-		if e.Kind == scenario.APDown || e.Kind == scenario.Backhaul {
+		if e.Kind == scenario.APDown || e.Kind == scenario.Backhaul || e.Kind == scenario.OriginDown {
 			add(e, events[i+1:])
 		}
 	}
@@ -53,8 +57,12 @@ func (d *Drill) outage(begin scenario.Event, later []scenario.Event) shape.Outag
 	const year = 365 * 24 * 3600
 	outage := shape.Outage{From: d.at(due(begin)), Until: d.at(begin.At + year)}
 	enders := []scenario.EventKind{scenario.APUp, scenario.APWiped}
-	if begin.Kind == scenario.Backhaul {
+	switch begin.Kind {
+	case scenario.Backhaul:
 		outage.Rate, enders = scenario.BytesPerSecond(begin.Value), []scenario.EventKind{scenario.Backhaul}
+	case scenario.OriginDown:
+		enders = []scenario.EventKind{scenario.OriginUp}
+	default:
 	}
 	end := slices.IndexFunc(later, func(e scenario.Event) bool { return e.Target == begin.Target && slices.Contains(enders, e.Kind) })
 	if end >= 0 {
