@@ -13,6 +13,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"velmora.example/roadside.git/internal/cli/program"
+	"velmora.example/roadside.git/internal/portkeep"
 	"velmora.example/roadside.git/internal/scenario"
 	"velmora.example/roadside.git/internal/wire"
 	"velmora.example/roadside.git/tablet"
@@ -98,11 +99,11 @@ func linkOn(name string) tablet.Link {
 }
 
 func (f *tabletFlags) run(cmd *cobra.Command) error {
-	listener, err := wire.Listen(cmd.Context(), f.listen)
+	listener, err := portkeep.Listen(cmd.Context(), f.listen)
 	if err != nil {
 		return err
 	}
-	defer listener.Close()
+	defer listener.Leave()
 	cfg, err := f.config(cmd, listener.Addr())
 	if err != nil {
 		return err
