@@ -42,6 +42,35 @@ func (t *Tablet) freeRoomFor(v *View, c title.Chunk) {
 	}
 }
 
+// giveUpChunk deletes the chunk that is needed least, and keeps others from taking its room. It reports
+// false if the tablet holds none.
+func (t *Tablet) giveUpChunk() bool {
+	spare := t.held.oldestLoose()
+	if spare == nil {
+		spare = t.furthestAhead()
+	}
+	if spare == nil {
+		return false
+	}
+	t.held.remove(spare)
+	t.held.capacity = t.held.stored
+	t.restartStreamsOn(spare)
+	return true
+}
+
+// furthestAhead gives the chunk that a stream counts on and needs last, or nil.
+func (t *Tablet) furthestAhead() (furthest *holding) {
+	most := int32(-1)
+	for _, s := range t.streams {
+		for part, held := range s.pinned {
+			if part.Index-s.next > most {
+				most, furthest = part.Index-s.next, held
+			}
+		}
+	}
+	return furthest
+}
+
 // othersByNeed lists the other views' streams, with those first whose players seem to have gone.
 func (t *Tablet) othersByNeed(v *View) []*stream {
 	others := slices.DeleteFunc(slices.Clone(t.streams), func(s *stream) bool { return s.view == v })

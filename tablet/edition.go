@@ -29,6 +29,14 @@ func decodeEdition(encoded []byte) (*edition, error) {
 	return e, nil
 }
 
+// hasVariants reports a title whose published playlist gives a player more than one rendition to choose from.
+func (e *edition) hasVariants() bool {
+	if len(e.ladders) == 0 {
+		return len(e.Tracks) > 1
+	}
+	return len(e.ladders) > 1 || len(e.ladders[0]) > 1
+}
+
 // A rung is a track, with its place in the title's ladders. A track that is in none, such as a
 // sound track, is a ladder of its own.
 type rung struct {

@@ -18,7 +18,7 @@ import (
 const nearby = 2
 
 // A feed gives a view's player the chunks of one track, or of a ladder among whose rungs the tablet
-// chooses. It outlives its streams. Its methods but serve, play and byteTime need the tablet's lock.
+// chooses. It outlives its streams. Its methods but paceFor, serve, play, hasTimedOut and those in trickle.go need the tablet's lock.
 type feed struct {
 	view *View
 	// tracks are the rungs' positions in the manifest, largest first.
@@ -35,6 +35,10 @@ type feed struct {
 	asked float64
 	// probedFrom is where the player would have gone on, if it had not begun to probe. Otherwise it is 0.
 	probedFrom int32
+	// timedOut has the chunks that a stock player has waited for until it gave up, and not had since.
+	timedOut map[int32]bool
+	// linkFree is when the chunks that were sent at the pace of cellular have had their time.
+	linkFree time.Time
 	// trouble is the last failure, for an error's text. A hopeless one is passed on at once.
 	trouble  error
 	hopeless bool
@@ -53,7 +57,7 @@ func (v *View) feed(tracks ...int) *feed {
 	if at >= 0 {
 		return v.feeds[at]
 	}
-	f := &feed{view: v, tracks: tracks, waiting: map[int32]int{}, handed: map[int32]int{}}
+	f := &feed{view: v, tracks: tracks, waiting: map[int32]int{}, handed: map[int32]int{}, timedOut: map[int32]bool{}}
 	for _, track := range tracks {
 		f.rungs = append(f.rungs, v.edition.rung(track))
 	}
@@ -74,19 +78,9 @@ func (f *feed) checkIndex(index int32) error {
 	return nil
 }
 
-// serve is play for a stock player. One that has variants to choose from would take a chunk that is
-// held back for a slow link.
+// serve is play for a stock player.
 func (f *feed) serve(ctx context.Context, index int32, playerChooses bool) ([]byte, fetch.Part, error) {
-	p := pace{patience: ladderPatience}
-	switch {
-	case !f.rungs[0].isPicture:
-		p.patience = sidePatience
-	case len(f.rungs) == 1:
-		p.patience = picturePatience
-	case !playerChooses:
-		p.hold = longestHold
-	}
-	return f.play(ctx, index, p)
+	return f.play(ctx, index, f.paceFor(playerChooses))
 }
 
 // play waits for a verified chunk.
@@ -119,11 +113,25 @@ func (f *feed) play(ctx context.Context, index int32, p pace) ([]byte, fetch.Par
 		}
 		r.waited = true
 		err = f.await(ctx, retry)
-		if err != nil {
+		if err != nil && t.life.Err() == nil {
 			return nil, part, f.failure(index, err)
 		}
 	}
-	return nil, fetch.Part{}, ErrClosed
+	return f.lastWord(r)
+}
+
+// lastWord gives a stock player a chunk that was only being held back when the tablet stopped. mpv would skip it.
+func (f *feed) lastWord(r *request) ([]byte, fetch.Part, error) {
+	part, held := f.bestHeld(r.index)
+	if held == nil || f.view.closed || !r.isStockPlayer() {
+		return nil, part, ErrClosed
+	}
+	b := f.read(part)
+	if b == nil {
+		return nil, part, ErrClosed
+	}
+	f.hand(r, part, b)
+	return b, part, nil
 }
 
 func (f *feed) failure(index int32, cause error) error {
@@ -151,7 +159,8 @@ func seconds(s float64) time.Duration { return time.Duration(s * float64(time.Se
 func (f *feed) choose(r *request) (part fetch.Part, retry float64, ok bool) {
 	s, now, never := f.stream, f.view.tablet.now(), math.Inf(1)
 	part = fetch.Part{Index: r.index, Rung: f.handed[r.index]}
-	if f.canRepeat(r.index) {
+	comingUp := s != nil && r.hold > 0 && r.index >= s.next && r.index <= s.next+nearby
+	if f.canRepeat(r.index) && !comingUp {
 		return part, never, true
 	}
 	if s == nil || s.next != r.index {
@@ -161,12 +170,12 @@ func (f *feed) choose(r *request) (part fetch.Part, retry float64, ok bool) {
 	if held == nil && r.isStockPlayer() {
 		s.hurry(r)
 	}
-	if len(f.rungs) == 1 {
-		return part, never, false
-	}
 	at := s.handAt(r)
 	if now < at {
 		return part, at, false
+	}
+	if len(f.rungs) == 1 {
+		return part, never, held != nil
 	}
 	part.Rung, ok = s.fetch.Hand(now, r.index)
 	if now < s.due { // A first chunk waits no longer for a better rung.
@@ -179,6 +188,7 @@ func (f *feed) choose(r *request) (part fetch.Part, retry float64, ok bool) {
 func (f *feed) hand(r *request, part fetch.Part, b []byte) {
 	t := f.view.tablet
 	f.handed[part.Index] = part.Rung
+	delete(f.timedOut, part.Index)
 	if f.stream != nil && f.stream.next == part.Index {
 		f.following = part.Index + 1
 		f.stream.played(r)
@@ -229,18 +239,22 @@ func (f *feed) obstacle() error {
 	if t.revoked.refusal != nil {
 		return errors.Join(t.revoked.refusal, f.trouble)
 	}
-	if t.radio == nil && t.origin == nil {
+	switch {
+	case t.radio == nil && t.origin == nil:
 		return errors.New("no access point is in range, and there is no cellular")
+	case f.trouble != nil:
+		return f.trouble
+	case t.origin == nil:
+		return errors.New("the access point in range has not sent it, and there is no cellular")
 	}
-	return f.trouble
+	return errors.New("neither an access point nor the origin has sent it")
 }
 
 // approach brings the playhead to a chunk that is asked for, unless another call still waits at
 // the playhead or before it, or the chunk is only being read again.
 func (f *feed) approach(r *request) {
 	s, t, index := f.stream, f.view.tablet, r.index
-	// A stock player with a ladder is kept only just ahead, so it has no buffer to skip within.
-	paced := r.isStockPlayer() && len(f.rungs) > 1
+	paced := f.paces(r)
 	switch {
 	case s == nil && paced && index > 0 && (index == f.following || f.following == 0 && f.view.reopened):
 		f.seek(index, t.now()+resumeLead-t.cfg.Physics.StartupS)

@@ -13,12 +13,8 @@ import (
 	"velmora.example/roadside.git/internal/wire"
 )
 
-const (
-	// Players time out after about 10 s, so they are told the cause before that.
-	openTimeout = 8 * time.Second
-	// chunkTimeout ends a wait for a published file that nothing can satisfy.
-	chunkTimeout = 30 * time.Second
-)
+// openTimeout is under the 8 s after which the first player times out, so that each is told the cause.
+const openTimeout = 7500 * time.Millisecond
 
 // TitlePath gives the path, under Handler, at which a player opens a title.
 func TitlePath(name string) string { return "/titles/" + url.PathEscape(name) + "/index.m3u8" }
@@ -68,7 +64,10 @@ func (t *Tablet) beginView(w http.ResponseWriter, r *http.Request) error {
 	case err != nil:
 		return wire.Errorf(http.StatusServiceUnavailable, "%v", err)
 	}
-	id := t.names.add(view)
+	id, err := t.names.add(view)
+	if err != nil {
+		return wire.Errorf(http.StatusServiceUnavailable, "the tablet can't save a new view: %v", err)
+	}
 	// The location is relative, so that the handler can be mounted under any prefix.
 	location := url.URL{Path: "../../views/" + id + "/" + view.edition.Entry}
 	if strings.HasSuffix(r.URL.Path, "/index.m3u8") && view.edition.mixed() != nil {
@@ -85,6 +84,7 @@ func (t *Tablet) serveView(w http.ResponseWriter, r *http.Request) error {
 	if view == nil {
 		return wire.Errorf(http.StatusGone, "this view has ended: open the title again")
 	}
+	defer t.names.release(r.PathValue("id"))
 	name := r.URL.Query().Get(mixedKey)
 	if name != "" {
 		return serveMixed(w, r, view, name)

@@ -7,6 +7,9 @@ import (
 	"velmora.example/roadside.git/internal/title"
 )
 
+// mostLoose bounds the memory that tiny chunks take to keep track of, at about 8 MB. It is 2 GB of sound.
+const mostLoose = 1 << 15
+
 // holdings accounts for the tablet's capacity. A chunk that a view counts on is pinned. The others
 // stay, for a rewind or a resumed view, until their room is needed.
 type holdings struct {
@@ -63,15 +66,20 @@ func (h *holdings) reserve(bytes int64) {
 }
 
 func (h *holdings) makeRoom(bytes int64) {
-	for h.stored+h.reserved+bytes > h.capacity && h.loose.Len() > 0 {
+	for h.stored+h.reserved+bytes > h.capacity && h.loose.Len() > 0 || h.loose.Len() > mostLoose {
 		h.evict()
 	}
 }
 
-func (h *holdings) evict() {
-	if held, ok := h.loose.Front().Value.(*holding); ok {
-		h.remove(held)
+func (h *holdings) evict() { h.remove(h.oldestLoose()) }
+
+// oldestLoose gives nil if all chunks are pinned.
+func (h *holdings) oldestLoose() *holding {
+	if h.loose.Len() == 0 {
+		return nil
 	}
+	held, _ := h.loose.Front().Value.(*holding)
+	return held
 }
 
 // remove deletes a chunk, pinned or not, unless it is gone already.

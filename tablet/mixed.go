@@ -1,13 +1,10 @@
 package tablet
 
 import (
-	"context"
 	"fmt"
-	"log/slog"
 	"net/http"
 	"strconv"
 	"strings"
-	"time"
 
 	"velmora.example/roadside.git/internal/mix"
 	"velmora.example/roadside.git/internal/wire"
@@ -16,14 +13,6 @@ import (
 // mixedKey marks the files that the tablet puts together. Each is served at the path of the published
 // file that it stands for, with the query mixed=top, mixed=VARIANT or mixed=VARIANT.CHUNK.
 const mixedKey, mixedTop = "mixed", "top"
-
-const (
-	// headerAfter is how long an answer's header waits for its chunk. ffmpeg opens the next chunk before it
-	// reads the one in hand, so a late header would hold up the chunk before.
-	headerAfter = 100 * time.Millisecond
-	// mixedTimeout is as long as any player waits. ffmpeg skips a chunk whose answer fails.
-	mixedTimeout = 2 * time.Minute
-)
 
 // serveMixed answers with a file that the tablet puts together.
 func serveMixed(w http.ResponseWriter, r *http.Request, view *View, name string) error {
@@ -62,34 +51,13 @@ func serveMixedChunk(w http.ResponseWriter, r *http.Request, view *View, variant
 	if err != nil || r.Method == http.MethodHead {
 		return err
 	}
-	headerSent := make(chan struct{})
-	early := time.AfterFunc(headerAfter, func() {
-		defer close(headerSent)
-		w.WriteHeader(http.StatusOK)
-		_ = http.NewResponseController(w).Flush() // It fails only if the player has gone.
-	})
-	ctx, cancel := context.WithTimeout(r.Context(), mixedTimeout)
-	defer cancel()
-	playerChooses, body := len(view.edition.mixed().Variants) > 1, &trickle{ResponseWriter: w, ctx: ctx}
-	b, handed, err := f.serve(ctx, index, playerChooses)
-	if err == nil && playerChooses {
-		body.byteTime = f.byteTime(handed)
-	}
+	body := newReply(w, r, len(view.edition.mixed().Variants) > 1)
+	b, handed, err := body.await(f, index, true)
 	if err == nil {
 		b, err = variant.Fit(f.tracks[handed.Rung], index, b)
 	}
-	if early.Stop() {
-		if err != nil {
-			return wire.Errorf(http.StatusServiceUnavailable, "%v", err)
-		}
+	if err == nil {
 		send(body, b)
-		return nil
 	}
-	<-headerSent
-	if err != nil && r.Context().Err() == nil {
-		slog.Warn("cutting a player's download short", "title", view.edition.Name, "error", err)
-		panic(http.ErrAbortHandler) // Ending the body would pass it off as an empty chunk.
-	}
-	_, _ = body.Write(b)
-	return nil
+	return body.end(err)
 }

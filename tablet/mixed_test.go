@@ -71,6 +71,7 @@ func TestHeaderComesBeforeAMissingChunkAndNoWrongByteAfterIt(t *testing.T) {
 	open := func(address string) io.Reader {
 		request, err := http.NewRequestWithContext(r.limit(), http.MethodGet, address, nil)
 		require.NoError(t, err)
+		request.Header.Set(asFFmpeg[0], asFFmpeg[1])
 		response, err := http.DefaultClient.Do(request)
 		require.NoError(t, err)
 		t.Cleanup(func() { _ = response.Body.Close() })
@@ -149,6 +150,7 @@ func TestPlayerThatHangsUpAfterTheNextHasBegunStopsReadingAhead(t *testing.T) {
 		hangUps = append(hangUps, hangUp)
 		request, err := http.NewRequestWithContext(ctx, http.MethodGet, r.chunkURLs()[0], nil)
 		require.NoError(t, err)
+		request.Header.Set(asFFmpeg[0], asFFmpeg[1]) // It gets its header without the chunk.
 		response, err := http.DefaultClient.Do(request)
 		require.NoError(t, err)
 		t.Cleanup(func() { _ = response.Body.Close() })

@@ -14,19 +14,27 @@ import (
 const (
 	rememberedViews = 64
 	viewSuffix      = ".view"
+	// A decoded manifest takes 5 to 30 MB, and about a tenth of a second to decode again. So a view that no
+	// request is using stays in memory only if it is among the latest few: more of them while it reads ahead.
+	idleViews, readingViews = 2, 8
 )
 
 // names has the views that players know by their URLs. With a spool, they outlast a restart.
+// Its lock comes before the tablet's.
 type names struct {
 	tablet *Tablet
 	mu     sync.Mutex
-	views  []namedView // least recently used first
+	views  []*namedView // least recently used first
 }
 
 type namedView struct {
 	id string
-	// view is nil for one from before a restart, until its player asks for it.
-	view *View
+	// view is nil while it is only saved: in the spool, or else in saved.
+	view  *View
+	saved savedView
+	// number is the view's in the history, or 0 for one from before a restart.
+	number   uint64
+	requests int
 }
 
 // savedView is all that a view needs to stay on its version. Its player's next request says where it is.
@@ -39,66 +47,112 @@ type savedView struct {
 func (n *names) recall() error {
 	files, err := spooled(n.tablet.cfg.Spool, viewSuffix)
 	for _, file := range files {
-		n.views = append(n.views, namedView{id: file.stem})
+		n.views = append(n.views, &namedView{id: file.stem})
 	}
 	return err
 }
 
-// add gives a new view its ID, and ends the view that has gone unused for longest if there are too many.
-func (n *names) add(view *View) string {
-	id := rand.Text()
-	err := n.tablet.save(id+viewSuffix, savedView{view.edition.encoded, view.label})
-	if err != nil {
-		slog.Warn("a restart would end this view", "title", view.edition.Name, "error", err)
+// add saves a new view and gives its ID. It ends the view that has gone unused for longest if there are too many.
+func (n *names) add(view *View) (string, error) {
+	t := n.tablet
+	named := &namedView{id: rand.Text(), view: view, number: view.id}
+	saved := savedView{view.edition.encoded, view.label}
+	if t.cfg.Spool == "" {
+		named.saved = saved
 	}
+	save := func() error { return t.save(named.id+viewSuffix, saved) }
+	err := save() // Playing goes on meanwhile.
+	t.mu.Lock()
+	err = t.insist(err, save)
+	t.mu.Unlock()
+	if err != nil {
+		return "", err
+	}
+
 	n.mu.Lock()
 	defer n.mu.Unlock()
-	n.views = append(n.views, namedView{id, view})
+	n.views = append(n.views, named)
 	for len(n.views) > rememberedViews {
-		n.forget(0)
+		n.forgetOldest()
 	}
-	return id
+	n.putAway()
+	return named.id, nil
 }
 
-// find gives nil for a view that has ended.
+// find gives nil for a view that has ended. Any other stays open until it is released.
 func (n *names) find(id string) *View {
 	n.mu.Lock()
 	defer n.mu.Unlock()
-	at := slices.IndexFunc(n.views, func(v namedView) bool { return v.id == id })
+	at := n.index(id)
 	if at < 0 {
 		return nil
 	}
 	found := n.views[at]
 	if found.view == nil {
-		var err error
-		found.view, err = n.reopen(id)
+		err := n.reopen(found)
 		if err != nil {
-			slog.Warn("a view from before the restart can't go on", "error", err)
+			slog.Warn("a saved view can't go on", "error", err)
 			return nil
 		}
 	}
+	found.requests++
 	n.views = append(slices.Delete(n.views, at, at+1), found)
 	return found.view
 }
 
-func (n *names) reopen(id string) (*View, error) {
-	var saved savedView
-	err := n.tablet.load(id+viewSuffix, &saved)
-	if err != nil {
-		return nil, err
+// release ends the use of a view that find gave.
+func (n *names) release(id string) {
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	at := n.index(id)
+	if at >= 0 {
+		n.views[at].requests--
 	}
-	e, err := decodeEdition(saved.Manifest)
-	if err != nil {
-		return nil, err
-	}
-	view := n.tablet.newView(e, saved.Label)
-	view.reopened = true
-	return view, nil
+	n.putAway()
 }
 
-func (n *names) forget(at int) {
-	old, spool := n.views[at], n.tablet.cfg.Spool
-	n.views = slices.Delete(n.views, at, at+1)
+func (n *names) index(id string) int {
+	return slices.IndexFunc(n.views, func(v *namedView) bool { return v.id == id })
+}
+
+// putAway leaves only the saved form of the views that need not be in memory.
+func (n *names) putAway() {
+	for at, named := range n.views {
+		later := len(n.views) - 1 - at
+		if named.view == nil || named.requests > 0 || later < idleViews {
+			continue
+		}
+		if later >= readingViews || !named.view.isReading() {
+			named.view.Close()
+			named.view = nil
+		}
+	}
+}
+
+func (n *names) reopen(named *namedView) error {
+	t, saved := n.tablet, named.saved
+	if t.cfg.Spool != "" {
+		err := t.load(named.id+viewSuffix, &saved)
+		if err != nil {
+			return err
+		}
+	}
+	e, err := t.cfg.Shared.decode(saved.Manifest)
+	if err != nil {
+		return err
+	}
+	view := t.newView(e, saved.Label)
+	view.reopened = true
+	if named.number != 0 {
+		view.id = named.number
+	}
+	named.view, named.number = view, view.id
+	return nil
+}
+
+func (n *names) forgetOldest() {
+	old, spool := n.views[0], n.tablet.cfg.Spool
+	n.views = slices.Delete(n.views, 0, 1)
 	if old.view != nil {
 		old.view.Close()
 	}

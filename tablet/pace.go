@@ -5,14 +5,20 @@ import "math"
 // A stock player asks for each chunk as soon as it has the one before, until its buffer is full. It
 // says nothing of its playhead, and gives a request up after 8 or 10 s. These times are in seconds.
 const (
-	// longestHold is how long a whole chunk may be kept from a player, in the hope of a better rung.
+	// longestHold is how long a whole chunk may be kept from a player, so that it asks for none long before it is due.
 	// It is above a chunk's usual time, or a player that has got ahead would stay there.
 	longestHold = 6.0
 	// A chunk that is missing is due this soon after it is asked for, however full the player's buffer
-	// is. With a ladder, cellular brings it some 2 s before that. Sound and subtitles cost little.
-	ladderPatience  = 8.5
-	picturePatience = 5.0
+	// is. ExoPlayer waits for 8 s. A variant that the player has chosen must show the link sooner, and sound and
+	// subtitles cost little.
+	pacedPatience   = 7.5
+	variantPatience = 5.0
 	sidePatience    = 1.0
+	// leastLead is the least that a player has left when it gets the next chunk. It covers a restart.
+	leastLead = 2.0
+	// A player gets further ahead only by what it could beyond strictWithin, which takes a minute of chunks
+	// in hand. A skip inside its buffer can't be seen, and makes it stall when that lead is taken back.
+	strictWithin = 30.0
 	// deepestBuffer is a little more than any stock player keeps of a large picture.
 	deepestBuffer = 90.0
 	// resumeLead is less than a player has in its buffer when it asks for more after a pause.
@@ -30,6 +36,23 @@ type pace struct {
 }
 
 func (p pace) isStockPlayer() bool { return p.patience > 0 }
+
+// paceFor gives a stock player's pace. One that has variants to choose from would take a chunk that is
+// held back for a slow link.
+func (f *feed) paceFor(playerChooses bool) pace {
+	switch {
+	case !f.rungs[0].isPicture:
+		return pace{patience: sidePatience}
+	case !playerChooses:
+		return pace{hold: longestHold, patience: pacedPatience}
+	case len(f.rungs) == 1:
+		return pace{patience: variantPatience}
+	}
+	return pace{patience: pacedPatience}
+}
+
+// paces reports a stock player that is kept only just ahead, so that it has no buffer to skip within.
+func (f *feed) paces(r *request) bool { return r.hold > 0 || r.isStockPlayer() && len(f.rungs) > 1 }
 
 // request is one wait for a chunk.
 type request struct {
@@ -50,9 +73,17 @@ func (s *stream) handAt(r *request) float64 {
 	case r.index == s.first || s.resumed:
 		return math.Inf(-1)
 	case r.isStockPlayer():
-		return min(s.fetch.HandFrom(s.view.tablet.now(), r.index, r.hold), s.waitingSince(r)+r.hold)
+		return min(s.due-s.lead(r), s.waitingSince(r)+r.hold)
 	}
 	return s.fetch.HandBy(r.index)
+}
+
+// lead gives how long before it is due a stock player gets the next chunk. That is when it asks for the
+// one after, which must then be due within its patience, or that deadline would be brought forward.
+func (s *stream) lead(r *request) float64 {
+	playing := s.track.Chunks[r.index].Duration().Seconds()
+	free := s.fetch.HandBy(r.index) - s.fetch.HandFrom(s.view.tablet.now(), r.index, r.hold)
+	return max(min(r.patience-playing, playing), leastLead) + max(free-strictWithin, 0)
 }
 
 // hurry makes the next chunk, which is missing, due within a stock player's patience. A view that is
@@ -92,7 +123,7 @@ func (s *stream) played(r *request) {
 	switch {
 	case r.isStockPlayer() && s.next == s.first && !s.resumed:
 		s.due = now // It starts at once, and after a seek from anywhere in the chunk.
-		if s.first > 0 && len(s.feed.rungs) > 1 {
+		if s.first > 0 && s.feed.paces(r) {
 			s.due -= s.track.Chunks[s.first].Duration().Seconds() / 2
 		}
 	case r.waited:
@@ -107,13 +138,23 @@ func (s *stream) played(r *request) {
 // hungUp takes in a request that a stock player has given up. If that was sooner than any times out, the
 // passenger has left or skipped.
 func (f *feed) hungUp(r *request) {
-	s := f.stream
+	s, now := f.stream, f.view.tablet.now()
+	if now > r.asked+pacedPatience {
+		f.timedOut[r.index] = true
+	}
 	switch {
 	case f.isSuperseded():
 		f.rest()
 	case s != nil && s.next == r.index && s.next != s.first:
-		s.skipped = f.view.tablet.now() < s.waitingSince(r)+longestHold
+		s.skipped = now < s.waitingSince(r)+longestHold
 	}
+}
+
+// hasTimedOut reports a chunk that a stock player has given up waiting for.
+func (f *feed) hasTimedOut(index int32) bool {
+	f.view.tablet.mu.Lock()
+	defer f.view.tablet.mu.Unlock()
+	return f.timedOut[index]
 }
 
 // isProbe reports a seek whose chunk will hardly be shown. Shaka looks for captions in the middle and at the

@@ -89,11 +89,14 @@ func (s *stream) ended(g *get, err error) {
 	s.view.changed.raise() // A first chunk may have been waiting for this one.
 }
 
+// lastingRefusals are the origin's answers that waiting doesn't change: a purged title or a revoked tablet.
+var lastingRefusals = []int{http.StatusNotFound, http.StatusGone, http.StatusUnauthorized, http.StatusForbidden}
+
 // cut keeps what an unfinished get brought, if it continues the piece of a chunk that is still
 // wanted, and reports whether it did.
 func (s *stream) cut(g *get, err error) bool {
 	t, part := s.view.tablet, g.part()
-	if status := wire.Status(err); g.Cellular && part.Index == s.next && (status == http.StatusNotFound || status == http.StatusGone) {
+	if g.Cellular && part.Index == s.next && slices.Contains(lastingRefusals, wire.Status(err)) {
 		s.giveUp(err)
 	}
 	p := s.pieces[part]

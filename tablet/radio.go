@@ -175,9 +175,10 @@ func (t *Tablet) follow(record *placement.Record) {
 		slog.Warn("an access point sent a placement record that is forged, or signed by a retired key", "error", err)
 		return
 	}
-	t.record = record
-	t.savePlacement()
-	t.lookAgain()
+	if t.savePlacement(record) {
+		t.record = record
+		t.lookAgain()
+	}
 }
 
 // lookAgain replaces the offers that the access point in range made under another placement.

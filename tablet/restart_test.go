@@ -70,7 +70,8 @@ func TestDamagedSavedFilesAreNeverBelieved(t *testing.T) {
 	r := w.rider(withSpool(spool)).goTo(w.ap(&fakeAP{record: w.record(2)}))
 	view, err := r.open(r.limit(), "film", 7)
 	require.NoError(t, err)
-	id := r.names.add(view)
+	id, err := r.names.add(view)
+	require.NoError(t, err)
 	r.until(func() bool { return r.number().Serial == 2 })
 	r.halt()
 
@@ -140,7 +141,8 @@ func TestOnlyTheLatestViewsAreKept(t *testing.T) {
 	for range 2 {
 		r := w.rider(withSpool(spool))
 		for range rememberedViews/2 + 3 {
-			r.names.add(r.newView(view.edition, 0))
+			_, err = r.names.add(r.newView(view.edition, 0))
+			require.NoError(t, err)
 		}
 	}
 	left, err := spooled(spool, viewSuffix)
@@ -158,7 +160,9 @@ func TestAViewIsNotRecalledFromAnothersFile(t *testing.T) {
 		w.film(2, 4)
 		view, err := r.open(r.limit(), "film", 0)
 		require.NoError(t, err)
-		ids = append(ids, r.names.add(view))
+		id, err := r.names.add(view)
+		require.NoError(t, err)
+		ids = append(ids, id)
 	}
 	r.halt()
 	later, err := os.ReadFile(filepath.Join(spool, ids[1]+viewSuffix))

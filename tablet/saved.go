@@ -8,6 +8,7 @@ import (
 	"log/slog"
 	"path/filepath"
 	"slices"
+	"syscall"
 
 	"velmora.example/roadside.git/internal/durable"
 	"velmora.example/roadside.git/internal/fleetapi"
@@ -40,8 +41,19 @@ func (t *Tablet) save(name string, value any) error {
 		return err
 	}
 	sum := savedSum(name, body)
-	return durable.WriteFile(filepath.Join(t.cfg.Spool, name), slices.Concat([]byte(savedHeader), sum[:], body), 0o600)
+	return t.write(filepath.Join(t.cfg.Spool, name), slices.Concat([]byte(savedHeader), sum[:], body), 0o600)
 }
+
+// insist tries a write again for as long as the disk is full and a chunk can be given up, since chunks can
+// be fetched again. It takes the first try's outcome. The caller holds the lock.
+func (t *Tablet) insist(err error, write func() error) error {
+	for isFull(err) && t.giveUpChunk() {
+		err = write()
+	}
+	return err
+}
+
+func isFull(err error) bool { return errors.Is(err, syscall.ENOSPC) || errors.Is(err, syscall.EDQUOT) }
 
 func (t *Tablet) load(name string, value any) error {
 	path := filepath.Join(t.cfg.Spool, name)
@@ -57,13 +69,16 @@ func (t *Tablet) load(name string, value any) error {
 	return wire.CBOR.Unmarshal(b[hashBytes:], value)
 }
 
-// savePlacement syncs with the lock held, so that the tablet never works under a number that a power
-// cut would take back. A city has a new placement only every few minutes.
-func (t *Tablet) savePlacement() {
-	err := t.save(placementFile, t.record)
-	if err != nil {
-		slog.Warn("a restart would forget the placement number", "error", err)
+// savePlacement syncs with the lock held, and reports whether the tablet may work under the record: a
+// restart must not take its number back. A city has a new placement only every few minutes.
+func (t *Tablet) savePlacement(record *placement.Record) bool {
+	save := func() error { return t.save(placementFile, record) }
+	err := t.insist(save(), save)
+	if err != nil && t.unsaved != record.Number {
+		t.unsaved = record.Number
+		slog.Warn("the tablet takes no copies under a new placement until it can save the number", "number", record.Number, "error", err)
 	}
+	return err == nil
 }
 
 func (t *Tablet) recallPlacement() {

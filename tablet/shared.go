@@ -20,6 +20,20 @@ func NewShared() *Shared {
 	return &Shared{chunks: memoryShelf{chunks: map[title.Hash]sharedChunk{}}}
 }
 
+// decode gives the edition of a manifest, which is decoded once for all that use it.
+func (s *Shared) decode(encoded []byte) (*edition, error) {
+	digest := title.Sum(encoded)
+	known := s.editions.get(digest)
+	if known != nil {
+		return known, nil
+	}
+	e, err := decodeEdition(encoded)
+	if err == nil {
+		s.editions.put(digest, e)
+	}
+	return e, err
+}
+
 // byDigest finds decoded blobs by their digest, for as long as any tablet uses them.
 type byDigest[T any] struct {
 	values sync.Map // title.Hash to weak.Pointer[T]

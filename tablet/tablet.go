@@ -12,12 +12,14 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"io/fs"
 	"math/rand/v2"
 	"slices"
 	"sync"
 	"time"
 
 	"velmora.example/roadside.git/internal/apapi"
+	"velmora.example/roadside.git/internal/durable"
 	"velmora.example/roadside.git/internal/fetch"
 	"velmora.example/roadside.git/internal/history"
 	"velmora.example/roadside.git/internal/originapi"
@@ -41,6 +43,10 @@ type Tablet struct {
 	names   names
 	// unchecked are the chunks that were in the spool at the start.
 	unchecked []*holding
+	// write replaces a file in the spool.
+	write func(path string, b []byte, mode fs.FileMode) error
+	// chunkTimeout ends a player's wait for a chunk.
+	chunkTimeout time.Duration
 
 	// life ends when Run returns, which waits for the tasks.
 	life  context.Context //nolint:containedctx // views outlive the calls that open them
@@ -59,6 +65,7 @@ type Tablet struct {
 	alias    serve.Tablet
 	aliased  time.Time
 	record   *placement.Record
+	unsaved  placement.Number // the last that could not be saved, so that the log says so once
 	proofs   proofs
 	revoked  revocations
 	follower follower
@@ -75,7 +82,7 @@ func New(cfg Config) (*Tablet, error) {
 	if cfg.Policy = cmp.Or(cfg.Policy, fetch.Full); cfg.Shared == nil {
 		cfg.Shared = NewShared()
 	}
-	t := &Tablet{cfg: cfg, started: time.Now(), run: rand.Uint64(), trip: fetch.NewTrip()}
+	t := &Tablet{cfg: cfg, started: time.Now(), run: rand.Uint64(), trip: fetch.NewTrip(), write: durable.WriteFile, chunkTimeout: chunkTimeout}
 	t.held = holdings{shelf: &cfg.Shared.chunks, capacity: t.capacity(), chunks: map[title.Hash]*holding{}}
 	t.names.tablet = t
 	t.recallKeys()

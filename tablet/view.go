@@ -2,6 +2,7 @@ package tablet
 
 import (
 	"context"
+	"slices"
 	"time"
 
 	"velmora.example/roadside.git/internal/history"
@@ -29,7 +30,7 @@ type View struct {
 	main    *feed
 	changed signal
 	closed  bool
-	// reopened marks a view from before a restart, whose player is in mid-film.
+	// reopened marks a view that was only saved, whose player is in mid-film.
 	reopened bool
 	// byteTime is the seconds that each byte of its last picture took over cellular.
 	byteTime float64
@@ -117,4 +118,11 @@ func (v *View) Close() {
 		}
 	}
 	v.changed.raise()
+}
+
+// isReading reports a view that is fetching for its player.
+func (v *View) isReading() bool {
+	v.tablet.mu.Lock()
+	defer v.tablet.mu.Unlock()
+	return slices.ContainsFunc(v.feeds, func(f *feed) bool { return f.stream != nil })
 }

@@ -1,0 +1,50 @@
+package tablet
+
+import (
+	"bytes"
+	"crypto/aes"
+	"encoding/binary"
+	"slices"
+	"time"
+
+	"velmora.example/roadside.git/internal/hls"
+	"velmora.example/roadside.git/internal/title"
+)
+
+// Shaka gives a request up if 10 s pass without 16 kB of its body, or 5 s without 16 kB more. The second
+// time, it ends the film. So a browser that asks again for a chunk that it has timed out on is sent filler
+// while it waits: bytes that the container's format defines as nothing.
+const (
+	fillEvery   = 3 * time.Second
+	packetBytes = 188
+	// fillerBytes is whole packets of MPEG-TS, and whole blocks of AES.
+	fillerBytes = 88 * packetBytes
+)
+
+// filler gives what may go before a chunk, any number of times, or nil if nothing may.
+func filler(m *title.Manifest, track *title.Track, index int32) []byte {
+	segment := m.Playlist(track.Playlist).Segments[index]
+	var b []byte
+	switch {
+	case segment.Init.Path != "":
+		b = binary.BigEndian.AppendUint32(nil, fillerBytes)
+		b = append(b, "free"...)
+		b = append(b, make([]byte, fillerBytes-len(b))...)
+	case contentTypeOf(segment.Path) == typeTransportStream:
+		const nullHeader = "\x47\x1f\xff\x10"
+		packet := slices.Concat([]byte(nullHeader), bytes.Repeat([]byte{0xff}, packetBytes-len(nullHeader)))
+		b = bytes.Repeat(packet, fillerBytes/packetBytes)
+	}
+	if b == nil || segment.Key.Method != hls.WholeSegments {
+		return b
+	}
+	secret, _ := m.Inline(hls.Range{Ref: segment.Key.Ref, Size: hls.WholeFile})
+	key, err := aes.NewCipher(secret)
+	if err != nil { // The key is not in the package.
+		return nil
+	}
+	// With the IV as its last block, whatever follows decrypts as if it came first. That block turns into
+	// noise, in a place that nothing reads.
+	iv := segment.Key.IVFor(segment.Sequence)
+	return append(hls.Encrypt(b, key, iv)[:fillerBytes-len(iv)], iv...)
+}

@@ -1,0 +1,64 @@
+package tablet
+
+import (
+	"fmt"
+	"net/http"
+	"runtime"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"velmora.example/roadside.git/internal/publish"
+	"velmora.example/roadside.git/internal/title"
+)
+
+func TestTitlesThatWereTriedLeaveMemoryAndStillPlay(t *testing.T) {
+	for name, spool := range map[string]string{"with a spool": t.TempDir(), "without": ""} {
+		t.Run(name, func(t *testing.T) {
+			w := newWorld(t)
+			r := w.rider(withSpool(spool)).goTo(w.ap(&fakeAP{}))
+			address := r.address()
+			decoded := func() (n int) {
+				runtime.GC()
+				for _, lookup := range w.current {
+					if r.cfg.Shared.editions.get(lookup.Manifest) != nil {
+						n++
+					}
+				}
+				return n
+			}
+			var (
+				tops  []answer
+				films []*publish.Package
+			)
+			play := func(n, index int) {
+				got := w.call(http.MethodGet, tops[n].beside("chunks.ts"), "", "Range", fmt.Sprintf("bytes=%d-%d", index*chunkBytes, (index+1)*chunkBytes-1))
+				require.NoError(t, films[n].Manifest.Tracks[0].Chunks[index].Verify([]byte(got.body)))
+			}
+			for n := range 3 * readingViews {
+				film, err := publish.Synthetic(fmt.Sprint(n), uint64(n), 2, chunkBytes, 4)
+				require.NoError(t, err)
+				films = append(films, w.publish(film))
+				tops = append(tops, w.call(http.MethodGet, address+TitlePath(film.Manifest.Name), ""))
+				play(n, 0)
+			}
+			require.Eventually(t, func() bool { return decoded() <= idleViews }, longEnough, lookupRetry)
+
+			for n := len(tops) - 1; n >= 0; n-- { // Each is older than the last, so none ends another's reading.
+				play(n, 1)
+			}
+			require.Eventually(t, func() bool { return decoded() <= readingViews }, longEnough, lookupRetry)
+		})
+	}
+}
+
+func TestTinyChunksAreNotKeptWithoutLimit(t *testing.T) {
+	t.Parallel()
+	h := holdings{shelf: &NewShared().chunks, capacity: 1 << 30, chunks: map[title.Hash]*holding{}}
+	for n := range mostLoose + 100 {
+		b := fmt.Append(nil, n)
+		_, err := h.add(title.Chunk{Hash: title.Sum(b), Size: int32(len(b))}, b)
+		require.NoError(t, err)
+	}
+	require.LessOrEqual(t, len(h.chunks), mostLoose+1)
+}

@@ -1,0 +1,192 @@
+package tablet
+
+import (
+	"context"
+	"errors"
+	"log/slog"
+	"net/http"
+	"strings"
+	"time"
+
+	"velmora.example/roadside.git/internal/fetch"
+	"velmora.example/roadside.git/internal/pause"
+	"velmora.example/roadside.git/internal/wire"
+)
+
+const (
+	// chunkTimeout ends a wait for a chunk that nothing can satisfy.
+	chunkTimeout = 30 * time.Second
+	// ffmpegWaits is how many of those ffmpeg is kept for. It shows no error, and skips a chunk that fails.
+	ffmpegWaits = 4
+	// browserPatience is when a browser gets its header without the chunk: hls.js gives up on that after 10 s.
+	browserPatience = 7 * time.Second
+	// latencyWithin is the same where it chooses among variants, since it takes that wait for the link's latency.
+	latencyWithin = 100 * time.Millisecond
+	// sendPiece is an eighth of a second on a poor link.
+	sendPiece = 32 << 10
+)
+
+// A reply answers a player's request for chunks. It holds the status back until the first byte of the
+// body, so that a chunk which can't be had is answered with the cause. Only a player that can't wait for
+// that gets it sooner, and then a body that is cut short.
+type reply struct {
+	http.ResponseWriter
+	request *http.Request
+	// playerChooses is set if the player has variants to choose from.
+	playerChooses bool
+
+	status int
+	sent   bool
+	// timeLeft gives the time over which to spread the rest of the chunk in hand. It is nil without one.
+	timeLeft  func() time.Duration
+	bytesLeft int
+}
+
+func newReply(w http.ResponseWriter, r *http.Request, playerChooses bool) *reply {
+	return &reply{ResponseWriter: w, request: r, playerChooses: playerChooses, status: http.StatusOK}
+}
+
+// isFFmpeg reports ffmpeg, and so mpv, by a header that it always sends.
+func (w *reply) isFFmpeg() bool { return w.request.Header.Get("Icy-MetaData") != "" }
+
+func (w *reply) isBrowser() bool { return strings.HasPrefix(w.request.UserAgent(), "Mozilla/") }
+
+// await waits for a chunk, which Write then sends at the right pace. Filler may go before one that is the whole body.
+func (w *reply) await(f *feed, index int32, wholeBody bool) ([]byte, fetch.Part, error) {
+	var (
+		b     []byte
+		part  fetch.Part
+		err   error
+		began = time.Now()
+		done  = make(chan struct{})
+	)
+	lastTry := wholeBody && w.isBrowser() && f.hasTimedOut(index)
+	if w.isFFmpeg() { // It opens the next chunk before it reads the one in hand.
+		w.sendHeader()
+	}
+	go func() {
+		defer close(done)
+		b, part, err = w.serve(f, index)
+	}()
+	switch {
+	case lastTry:
+		w.fillUntil(done, func() []byte { return filler(f.view.edition.Manifest, f.rungs[0].Track, index) })
+	case w.isBrowser() && w.playerChooses:
+		w.sendHeaderUnless(done, latencyWithin)
+	case w.isBrowser():
+		w.sendHeaderUnless(done, browserPatience)
+	}
+	<-done
+	if err == nil {
+		w.bytesLeft, w.timeLeft = len(b), w.paceOf(f, part, began)
+	}
+	return b, part, err
+}
+
+func (w *reply) serve(f *feed, index int32) ([]byte, fetch.Part, error) {
+	for waits := 1; ; waits++ {
+		ctx, cancel := context.WithTimeout(w.request.Context(), f.view.tablet.chunkTimeout)
+		b, part, err := f.serve(ctx, index, w.playerChooses)
+		timedOut := errors.Is(ctx.Err(), context.DeadlineExceeded)
+		cancel()
+		if err == nil || !timedOut || !w.isFFmpeg() || waits == ffmpegWaits {
+			return b, part, err
+		}
+		slog.Warn("a player is still waiting", "error", err)
+	}
+}
+
+// paceOf gives nil for a chunk that goes out at once.
+func (w *reply) paceOf(f *feed, part fetch.Part, asked time.Time) func() time.Duration {
+	switch {
+	case w.isFFmpeg() && w.Header().Get("Content-Type") == typeTransportStream:
+		// A crash may cut the chunk short meanwhile, and only in MPEG-TS does ffmpeg then find its place again.
+		return func() time.Duration { return f.untilNext(part.Index, f.paceFor(w.playerChooses)) }
+	case w.isFFmpeg(): // It never changes its variant.
+		return nil
+	case w.playerChooses:
+		end := f.overCellular(part, asked)
+		return func() time.Duration { return time.Until(end) }
+	}
+	return nil
+}
+
+func (w *reply) sendHeaderUnless(done <-chan struct{}, within time.Duration) {
+	select {
+	case <-done:
+	case <-time.After(within):
+		w.sendHeader()
+	}
+}
+
+// fillUntil keeps a request alive that would otherwise end the film.
+func (w *reply) fillUntil(done <-chan struct{}, makeFiller func() []byte) {
+	var b []byte
+	for wait := browserPatience; ; wait = fillEvery {
+		select {
+		case <-done:
+			return
+		case <-time.After(wait):
+		}
+		if !w.sent {
+			b = makeFiller()
+			w.Header().Del("Content-Length")
+		}
+		w.sendHeader()
+		_, _ = w.write(b) // It fails only if the player has gone, which ends the wait too.
+	}
+}
+
+// WriteHeader only notes the status.
+func (w *reply) WriteHeader(status int) { w.status = status }
+
+func (w *reply) sendHeader() {
+	if !w.sent {
+		w.sent = true
+		w.ResponseWriter.WriteHeader(w.status)
+		_ = http.NewResponseController(w.ResponseWriter).Flush() // It fails only if the player has gone.
+	}
+}
+
+func (w *reply) Write(b []byte) (written int, err error) {
+	w.sendHeader()
+	for written < len(b) && err == nil {
+		n := min(len(b)-written, sendPiece)
+		var spread time.Duration
+		if w.timeLeft != nil && w.bytesLeft > n {
+			spread = w.timeLeft() * time.Duration(n) / time.Duration(w.bytesLeft)
+		}
+		n, err = w.write(b[written : written+n])
+		written += n
+		w.bytesLeft -= n
+		if spread > 0 {
+			pause.For(w.request.Context(), spread)
+		}
+	}
+	return written, err
+}
+
+func (w *reply) write(b []byte) (int, error) {
+	n, err := w.ResponseWriter.Write(b)
+	if err == nil {
+		err = http.NewResponseController(w.ResponseWriter).Flush()
+	}
+	return n, err
+}
+
+// end finishes the answer, or tells the player why it can't be.
+func (w *reply) end(failure error) error {
+	switch {
+	case failure == nil:
+		w.sendHeader()
+	case w.request.Context().Err() != nil:
+	case w.sent:
+		slog.Warn("cutting a player's download short", "error", failure)
+		panic(http.ErrAbortHandler) // Ending the body could pass it off as whole.
+	default:
+		w.Header().Del("Content-Length")
+		w.Header().Del("Content-Range")
+		return wire.Errorf(http.StatusServiceUnavailable, "%v", failure)
+	}
+	return nil
+}

@@ -1,0 +1,210 @@
+package tablet
+
+import (
+	"context"
+	"crypto/aes"
+	"io"
+	"net/http"
+	"os"
+	"path/filepath"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"velmora.example/roadside.git/internal/fetch"
+	"velmora.example/roadside.git/internal/hls"
+	"velmora.example/roadside.git/internal/publish"
+	"velmora.example/roadside.git/internal/wire"
+)
+
+var (
+	asFFmpeg  = []string{"Icy-MetaData", "1"}
+	asBrowser = []string{"User-Agent", "Mozilla/5.0"}
+)
+
+// firstChunks opens "film" both ways, and gives the URLs of its first chunk as mixed and as published.
+func (r *rider) firstChunks() []string {
+	published := r.w.call(http.MethodGet, r.address()+"/titles/film/published.m3u8", "")
+	return []string{r.chunkURLs()[0], published.beside("0-0.ts")}
+}
+
+func TestEveryWaitEndsWithItsCause(t *testing.T) {
+	w := newWorld(t)
+	w.ladder(2, 4)
+	r := w.rider().goTo(w.ap(&fakeAP{}))
+	r.chunkTimeout = 50 * time.Millisecond
+	urls := r.firstChunks()
+	r.goTo(nil)
+	for _, address := range urls {
+		got := w.call(http.MethodGet, address, "")
+		require.Equal(t, http.StatusServiceUnavailable, got.StatusCode, address)
+		require.Contains(t, got.body, "no access point is in range")
+		require.ErrorIs(t, w.call(http.MethodGet, address, "", asFFmpeg...).err, io.ErrUnexpectedEOF)
+	}
+}
+
+func TestATabletThatTheOriginRefusesSaysSoAtOnce(t *testing.T) {
+	w := newWorld(t)
+	w.ladder(2, 4)
+	w.tamper = func(rw http.ResponseWriter, r *http.Request) bool {
+		wire.WriteError(rw, r, wire.Errorf(http.StatusForbidden, "it was revoked"))
+		return true
+	}
+	for _, address := range w.rider(withCellular(w)).firstChunks() {
+		got := w.call(http.MethodGet, address, "")
+		require.Equal(t, http.StatusServiceUnavailable, got.StatusCode, address)
+		require.Contains(t, got.body, "it was revoked")
+		require.NotContains(t, got.body, context.DeadlineExceeded.Error())
+	}
+}
+
+func TestTheWaitForAChunkCountsTowardsItsTimeOnTheLink(t *testing.T) {
+	w := newWorld(t)
+	w.ladder(2, 4)
+	r := w.rider(withCellular(w))
+	view, err := r.open(r.limit(), "film", 0)
+	require.NoError(t, err)
+	f := view.feedOf(2)
+	for index := range int32(2) {
+		_, _, err = f.serve(r.limit(), index, true)
+		require.NoError(t, err)
+	}
+	r.locked(func() { view.byteTime = 3.0 / chunkBytes })
+	asked := time.Now().Add(-time.Minute)
+	require.WithinDuration(t, asked.Add(3*time.Second), f.overCellular(fetch.Part{}, asked), time.Millisecond)
+	require.WithinDuration(t, asked.Add(6*time.Second), f.overCellular(fetch.Part{Index: 1}, asked), time.Millisecond, "two at once share the link")
+}
+
+// With little room the tablet never has more than the next few chunks, as on a poor road.
+func TestAPacedPlayerBringsNoDeadlineForward(t *testing.T) {
+	for name, rungs := range map[string]func(*world){
+		"one rendition": func(w *world) { w.film(40, 4) },
+		"a ladder":      func(w *world) { w.ladder(40, 4) },
+	} {
+		t.Run(name, func(t *testing.T) {
+			w := newWorld(t)
+			rungs(w)
+			r := w.rider(withRoom(6)).goTo(w.ap(&fakeAP{}))
+			view, err := r.open(r.limit(), "film", 0)
+			require.NoError(t, err)
+			f := view.feedOf(view.edition.mainLadder()...)
+			serve := func(ctx context.Context, index int32) error {
+				_, _, err := f.serve(ctx, index, false)
+				return err
+			}
+			require.NoError(t, serve(r.limit(), 0))
+			var start float64
+			r.locked(func() { start = f.stream.due - 4 })
+			require.NoError(t, serve(r.limit(), 1))
+
+			// It asks for two at once, as Shaka and ffmpeg do, and gets neither yet.
+			soon, cancel := context.WithTimeout(t.Context(), 200*time.Millisecond)
+			defer cancel()
+			first := make(chan error)
+			go func() { first <- serve(soon, 2) }()
+			r.until(func() bool { return f.waiting[2] > 0 || soon.Err() != nil })
+			require.ErrorIs(t, serve(soon, 3), context.DeadlineExceeded)
+			require.ErrorIs(t, <-first, context.DeadlineExceeded)
+
+			r.locked(func() {
+				s, next := f.stream, &request{pace: f.paceFor(false), index: 2}
+				s.hurry(next)
+				require.InDelta(t, start+8, s.due, 0.001)
+				const exoPlayerWaits = 8
+				require.Less(t, s.due, s.moved+exoPlayerWaits)
+				require.Less(t, s.due+4, s.handAt(next)+exoPlayerWaits, "nor for the one after")
+			})
+		})
+	}
+}
+
+func TestAChunkThatIsHeldBackGoesOutWhenTheTabletStops(t *testing.T) {
+	w := newWorld(t)
+	film := w.ladder(40, 4)
+	r := w.rider(withRoom(6), withSpool(t.TempDir())).goTo(w.ap(&fakeAP{}))
+	urls := r.chunkURLs()
+	w.call(http.MethodGet, urls[0], "")
+	w.call(http.MethodGet, urls[1], "")
+	answered := make(chan answer)
+	go func() { answered <- w.call(http.MethodGet, urls[2], "") }()
+	wanted := film.Manifest.Tracks[2].Chunks[2]
+	r.until(func() bool { return r.streams[0].feed.waiting[2] > 0 && r.held.chunks[wanted.Hash] != nil })
+	r.halt()
+	require.NoError(t, wanted.Verify([]byte((<-answered).body)))
+}
+
+func TestFillerChangesNoFrame(t *testing.T) {
+	t.Parallel()
+	const source = "-f lavfi -i testsrc=size=96x54:rate=10:duration=3 -f lavfi -i sine=duration=3 " +
+		"-c:v libx264 -preset ultrafast -g 10 -c:a aac -hls_time 1 -hls_playlist_type vod "
+	const secret = "0123456789abcdef"
+	for name, arguments := range map[string]string{
+		"ts": "", "fmp4": "-hls_segment_type fmp4 ", "encrypted": "-hls_enc 1 -hls_enc_key " + secret + " ",
+	} {
+		t.Run(name, func(t *testing.T) {
+			dir := t.TempDir()
+			ffmpeg(t, dir, source+arguments+"index.m3u8")
+			p, err := publish.ReadHLS(t.Context(), name, dir, nil)
+			require.NoError(t, err)
+			const decode = "-allowed_extensions ALL -i index.m3u8 -f framemd5 -"
+			want := ffmpeg(t, dir, decode)
+
+			b := filler(p.Manifest, &p.Manifest.Tracks[0], 1)
+			require.Len(t, b, fillerBytes)
+			chunk, err := p.Chunk(0, 1)
+			require.NoError(t, err)
+			segment := p.Manifest.Playlist("index.m3u8").Segments[1]
+			filled := slices.Concat(b, b, chunk)
+			require.NoError(t, os.WriteFile(filepath.Join(dir, segment.Path), filled, 0o600))
+			require.Equal(t, want, ffmpeg(t, dir, decode))
+
+			if segment.Key.Method != "" {
+				key, err := aes.NewCipher([]byte(secret))
+				require.NoError(t, err)
+				plain, _ := hls.Decrypt(chunk, key, segment.Key.IVFor(segment.Sequence))
+				whole, _ := hls.Decrypt(filled, key, segment.Key.IVFor(segment.Sequence))
+				require.True(t, len(plain) > 0 && strings.HasSuffix(string(whole), string(plain)))
+			}
+		})
+	}
+}
+
+func TestOnlyABrowsersLastTryIsKeptAliveWithFiller(t *testing.T) {
+	w := newWorld(t)
+	film := w.ladder(2, 4)
+	a := w.ap(&fakeAP{})
+	r := w.rider().goTo(a)
+	urls := []string{r.chunkURLs()[0], r.chunkURLs()[0]}
+	r.goTo(nil)
+	gone, hangUp := context.WithCancel(t.Context())
+	hangUp()
+	view := r.names.find(strings.Split(urls[0], "/")[4])
+	f := view.feedOf(view.edition.mainLadder()...)
+	r.locked(func() { f.leave(gone, &request{pace: f.paceFor(false), asked: r.now() - 10}) })
+	r.locked(func() { clear(f.waiting) })
+
+	bodies := make(chan string)
+	for _, address := range urls {
+		go func() { bodies <- w.call(http.MethodGet, address, "", asBrowser...).body }()
+	}
+	time.Sleep(browserPatience + time.Second)
+	r.goTo(a)
+	var before []int
+	for range urls {
+		body := <-bodies
+		for _, track := range film.Manifest.Tracks {
+			chunk := string(w.bytesOf(track.Chunks[0].Hash))
+			if strings.HasSuffix(body, chunk) {
+				before = append(before, len(body)-len(chunk))
+			}
+		}
+	}
+	slices.Sort(before)
+	require.Len(t, before, 2)
+	require.Zero(t, before[0])
+	require.Positive(t, before[1])
+	require.Zero(t, before[1]%fillerBytes)
+}
