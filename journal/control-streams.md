@@ -89,7 +89,7 @@ streams, and some were declared down. At 48,000 no placement became active in 34
 | what | choice |
 | --- | --- |
 | the peer directory | Sending it to everyone is 144 million entries at 12,000. It is cut into pages of 256. The stream carries only each page's checksum, and an agent fetches a page when it needs a peer on it and the checksum has changed |
-| revocations | The origin knows the one good serial of every enrolled name, about 50 bytes each. Access points get only the names that have had a credential ended, whole, and only when their version is older, so a reconnect costs nothing and a node that lags can't undo one |
+| revocations | The origin knows the one good serial of every enrolled name, about 50 bytes each. Access points get only the names that have had a credential ended, whole, and only when their version is older, so a reconnect costs nothing and a node that lags can't undo one. Later they got only the changes: see [revocations.md](revocations.md) |
 | the bulletin | It is sent whole, and is most of the control traffic: 6.7 kB/s at 12,000, against 0.17 kB/s of reports. At 48,000 that would be 1% of a backhaul, so its rate is capped and it comes less often. Later it stopped going to access points at all: see [guide.md](guide.md) |
 
 ## A full downlink is not a dead node

@@ -8,6 +8,7 @@ import (
 
 	"velmora.example/roadside.git/internal/apapi"
 	"velmora.example/roadside.git/internal/fleetapi"
+	"velmora.example/roadside.git/internal/revocation"
 	"velmora.example/roadside.git/internal/trust"
 )
 
@@ -19,11 +20,16 @@ const keysRetry = 2 * time.Second
 
 // recallKeys must come before anything that the origin signed is read from the spool.
 func (t *Tablet) recallKeys() {
-	path := ""
-	if t.cfg.Spool != "" {
-		path = filepath.Join(t.cfg.Spool, keysFile)
+	t.keys = trust.NewKeeper(t.cfg.Bundle, t.inSpool(keysFile), t.keysChanged)
+	t.revoked.ledger = revocation.New(t.inSpool(revocationsFile), t.cfg.Bundle, &t.revoked.Revocations)
+}
+
+// inSpool gives a file's path, which is empty if there is no spool.
+func (t *Tablet) inSpool(name string) string {
+	if t.cfg.Spool == "" {
+		return ""
 	}
-	t.keys = trust.NewKeeper(t.cfg.Bundle, path, t.keysChanged)
+	return filepath.Join(t.cfg.Spool, name)
 }
 
 // followKeysAt lets the tablet catch up through an access point, for as long as the contact lasts.
@@ -48,19 +54,10 @@ func (t *Tablet) keysChanged() {
 	}
 	t.mu.Lock()
 	defer t.mu.Unlock()
-	t.revoked.outdateRetired(t.cfg.Bundle)
 	if t.record != nil && fleetapi.VerifyRecord(t.cfg.Bundle, t.record) != nil {
 		t.record = nil
 	}
 	if t.radio != nil {
 		t.lose(t.radio)
-	}
-}
-
-// outdateRetired keeps a list that a retired key signed in force, but lets any other replace it.
-func (r *revocations) outdateRetired(bundle *Bundle) {
-	_, err := bundle.OpenNotice(r.list.Notice)
-	if err != nil {
-		r.list = trust.RevocationList{}
 	}
 }

@@ -27,10 +27,10 @@ func TestWhatARetiredKeySignedBlocksNothingNewer(t *testing.T) {
 	record := &placement.Record{Number: placement.Number{Era: math.MaxUint32, Serial: 1}}
 	record.Signature = leaked.Sign(trust.DomainPlacement, record.Message()).Signature
 	stolen := trust.Identity{Role: trust.RoleAP, Name: "stolen", Serial: "1"}
-	list := leaked.WithNotice(trust.RevocationList{Version: trust.ListVersion{Era: math.MaxUint32}, Only: map[string]string{stolen.Subject(): ""}})
+	notice := leaked.Notice(trust.RevocationList{Version: trust.ListVersion{Era: math.MaxUint32}, Only: map[string]string{stolen.Subject(): ""}})
 	running := start()
 	running.follow(record)
-	running.takeRevocations(t.Context(), list)
+	require.NoError(t, running.revoked.ledger.Take(&trust.RevocationList{Notice: notice}))
 
 	folder, err := trust.OpenFolder(keys)
 	require.NoError(t, err)
@@ -40,11 +40,11 @@ func TestWhatARetiredKeySignedBlocksNothingNewer(t *testing.T) {
 		learned, err := json.Marshal(map[string][]trust.Signed{"Steps": folder.Authority.Bundle.Steps()})
 		require.NoError(t, err)
 		require.NoError(t, os.WriteFile(filepath.Join(spool, keysFile), learned, 0o600))
-		running.recallKeys()
+		trust.NewKeeper(running.cfg.Bundle, filepath.Join(spool, keysFile), nil)
 		running.keysChanged()
 		for _, device := range []*Tablet{running, start()} {
 			require.Equal(t, retired, device.number().IsZero())
-			require.Equal(t, retired, device.revoked.list.Version == trust.ListVersion{})
+			require.Equal(t, retired, device.revoked.ledger.Version() == trust.ListVersion{})
 			require.True(t, device.revoked.Revoked(stolen))
 		}
 	}

@@ -4,14 +4,12 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"io/fs"
 	"log/slog"
 	"net/http"
-	"os"
-	"path/filepath"
 
 	"velmora.example/roadside.git/internal/apapi"
 	"velmora.example/roadside.git/internal/pause"
+	"velmora.example/roadside.git/internal/revocation"
 	"velmora.example/roadside.git/internal/trust"
 	"velmora.example/roadside.git/internal/wire"
 )
@@ -19,11 +17,16 @@ import (
 // revocations is the newest list that an access point has passed on. The origin signs it, so any may.
 type revocations struct {
 	trust.Revocations
-	list trust.RevocationList
-	// askedOf lets each connection be asked once.
-	askedOf *radio
+	ledger *revocation.Ledger
+	// asked lets each connection be asked once for each version.
+	asked asking
 	// refusal says why the last access point did not accept the tablet's credential, if it didn't.
 	refusal error
+}
+
+type asking struct {
+	radio   *radio
+	version trust.ListVersion
 }
 
 // hearOut lets an access point that looks revoked show a list by which it has been enrolled anew. If it
@@ -50,10 +53,13 @@ func (t *Tablet) noteRefusal(err error) {
 	}
 }
 
-// refreshRevocations downloads the list of the access point in range, if it says that it is newer.
+// refreshRevocations downloads what is new in the list of the access point in range, if it says that there is any.
 func (t *Tablet) refreshRevocations(theirs trust.ListVersion) {
-	if r := t.radio; t.revoked.list.Version.Less(theirs) && t.revoked.askedOf != r {
-		t.revoked.askedOf = r
+	r, ledger := t.radio, t.revoked.ledger
+	ask := asking{radio: r, version: theirs}
+	due := ledger.Version().Less(theirs) || ledger.Owed()
+	if due && t.revoked.asked != ask {
+		t.revoked.asked = ask
 		t.spawn(func() { t.fetchRevocations(r.ctx, r.client) })
 	}
 }
@@ -61,84 +67,39 @@ func (t *Tablet) refreshRevocations(theirs trust.ListVersion) {
 func (t *Tablet) fetchRevocations(ctx context.Context, client *apapi.Client) {
 	ctx, cancel := context.WithTimeout(ctx, answerWithin)
 	defer cancel()
-	list, err := client.Revocations(ctx, t.cfg.Bundle)
+	ledger := t.revoked.ledger
+	lists, err := client.Revocations(ctx, ledger.Version())
 	if err != nil {
 		slog.Debug("no list of revoked access points", "ap", client.Identity().Name, "error", err)
 		return
 	}
+	err = ledger.Take(lists...)
+	if err != nil && !errors.Is(err, trust.ErrBadSignature) { // That is usual from one that is behind with the keys.
+		slog.Warn("the revoked access points were not taken, or a restart would forget them", "error", err)
+	}
 	t.mu.Lock()
 	defer t.mu.Unlock()
-	if t.revoked.list.Version.Less(list.Version) {
-		t.takeRevocations(ctx, list)
-	}
 	if r := t.radio; r != nil && t.revoked.Revoked(r.client.Identity()) {
 		t.lose(r)
 	}
+	if t.origin != nil && ledger.Owed() {
+		t.spawn(t.handBack)
+	}
 }
 
-// takeRevocations puts a newer list in force. If a restore has undone some of the tablet's own, that
-// stays in force too, and is handed back to the origin.
-func (t *Tablet) takeRevocations(ctx context.Context, list *trust.RevocationList) {
-	own := t.revoked.list
-	merged, undone := own.After(list)
-	if !undone {
-		t.revoked.use(list)
-		t.saveRevocations(list)
-		return
-	}
-	t.revoked.Replace(merged)
-	if t.origin == nil {
-		return
-	}
-	t.spawn(func() {
-		ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), answerWithin)
-		defer cancel()
-		_ = t.origin.Reinstate(ctx, &own) // It is tried again at the next access point.
-	})
-}
-
-func (r *revocations) use(list *trust.RevocationList) {
-	r.list = *list
-	r.Replace(list)
+// handBack gives a restored origin the revocations that it lacks.
+func (t *Tablet) handBack() {
+	ctx, cancel := context.WithTimeout(t.life, answerWithin)
+	defer cancel()
+	_ = t.revoked.ledger.HandBack(ctx, t.origin.Reinstate) // It is tried again at the next access point.
 }
 
 // revocationsFile, in the spool, keeps a revoked access point from fooling a tablet that has restarted.
 const revocationsFile = "revocations"
 
-// saveRevocations does not sync, since it holds the lock. A torn file fails its signature.
-func (t *Tablet) saveRevocations(list *trust.RevocationList) {
-	if t.cfg.Spool == "" {
-		return
-	}
-	encoded, err := wire.CBOR.Marshal(list.Notice)
-	if err == nil {
-		err = os.WriteFile(filepath.Join(t.cfg.Spool, revocationsFile), encoded, 0o600)
-	}
-	if err != nil {
-		slog.Warn("a restart would forget which access points are revoked", "error", err)
-	}
-}
-
 func (t *Tablet) recallRevocations() {
-	list, err := readRevocations(filepath.Join(t.cfg.Spool, revocationsFile), t.cfg.Bundle.WithRetired())
-	switch {
-	case err == nil:
-		t.revoked.use(list)
-		t.revoked.outdateRetired(t.cfg.Bundle)
-	case !errors.Is(err, fs.ErrNotExist):
+	err := t.revoked.ledger.Load()
+	if err != nil {
 		slog.Warn("no revocations are known until an access point is met", "error", err)
 	}
-}
-
-func readRevocations(path string, bundle *Bundle) (*trust.RevocationList, error) {
-	encoded, err := os.ReadFile(path)
-	if err != nil {
-		return nil, err
-	}
-	var notice trust.Signed
-	err = wire.CBOR.Unmarshal(encoded, &notice)
-	if err != nil {
-		return nil, err
-	}
-	return bundle.OpenNotice(notice)
 }

@@ -17,6 +17,7 @@ import (
 	"velmora.example/roadside.git/internal/holder"
 	"velmora.example/roadside.git/internal/originapi"
 	"velmora.example/roadside.git/internal/placement"
+	"velmora.example/roadside.git/internal/revocation"
 	"velmora.example/roadside.git/internal/trust"
 	"velmora.example/roadside.git/internal/wire"
 )
@@ -46,8 +47,8 @@ type Config struct {
 	// unspecified, the origin puts in the one that it sees.
 	Address string
 	Station Station
-	// Revocations, if set, is kept up with the origin's.
-	Revocations *Revocations
+	// Revocations, if set, is kept up with the origin's. Otherwise the agent keeps only their version.
+	Revocations *revocation.Ledger
 	// Openness, if set, is kept up with the origin's too.
 	Openness *Openness
 	// OpenTable, if set, stands in for the function of that name, so that many agents in one process
@@ -74,6 +75,8 @@ type Agent struct {
 	atlas    placement.Digest
 	contacts []contact
 	views    []apapi.View
+	// listVersion stands in for Config.Revocations.
+	listVersion trust.ListVersion
 }
 
 type contact struct {
@@ -136,7 +139,7 @@ func (a *Agent) Viewed(views ...apapi.View) {
 }
 
 // beat takes the next message from the station and from what waits.
-func (a *Agent) beat(first bool) *fleetapi.Beat {
+func (a *Agent) beat() *fleetapi.Beat {
 	var beat fleetapi.Beat
 	beat.Report, beat.Load, beat.Service = a.config.Station.State()
 	a.mu.Lock()
@@ -147,9 +150,7 @@ func (a *Agent) beat(first bool) *fleetapi.Beat {
 			Trip: c.trip, Enter: float32(time.Since(c.enter).Seconds()), Leave: float32(time.Since(c.leave).Seconds()),
 		})
 	}
-	if beat.Views, beat.Want = next(&a.views), a.want; first && a.config.Revocations != nil {
-		beat.Revocations = a.config.Revocations.sealedVersion()
-	}
+	beat.Views, beat.Want = next(&a.views), a.want
 	return &beat
 }
 
@@ -174,10 +175,8 @@ func (a *Agent) hear(news *fleetapi.News) {
 			a.config.Log.Warn("a restart would forget whether the catalogue is open", "open", *news.OpenCatalogue, "error", err)
 		}
 	}
-	if news.Revocations != nil && a.config.Revocations != nil {
-		if err := a.config.Revocations.take(news.Revocations); err != nil {
-			a.config.Log.Warn("the revocations are in force, but a restart would forget them", "error", err)
-		}
+	if news.Revocations != nil {
+		a.takeRevocations(news.Revocations)
 	}
 	a.mu.Lock()
 	defer a.mu.Unlock()

@@ -68,10 +68,10 @@ func TestOnlyWhatTheOriginSignedReachesTheStation(t *testing.T) {
 	s.lacks = []placement.Digest{needed.Digest()}
 	require.NoError(t, a.take(&fleetapi.News{Order: &order}))
 	require.NoError(t, a.take(&fleetapi.News{Table: packed(t, other)}))
-	require.Equal(t, needed.Digest(), a.beat(false).Want)
+	require.Equal(t, needed.Digest(), a.beat().Want)
 	require.Len(t, s.taken, 1)
 	require.NoError(t, a.take(&fleetapi.News{Table: packed(t, needed)}))
-	require.Zero(t, a.beat(false).Want)
+	require.Zero(t, a.beat().Want)
 	require.Len(t, s.taken, 2)
 }
 

@@ -40,6 +40,6 @@ func (a *Agent) saveAgain() {
 		_ = a.config.Openness.flush()
 	}
 	if a.config.Revocations != nil {
-		_ = a.config.Revocations.flush()
+		_ = a.config.Revocations.Flush()
 	}
 }

@@ -14,6 +14,7 @@ import (
 	"velmora.example/roadside.git/internal/fleetapi"
 	"velmora.example/roadside.git/internal/holder"
 	"velmora.example/roadside.git/internal/pause"
+	"velmora.example/roadside.git/internal/trust"
 	"velmora.example/roadside.git/internal/wire"
 )
 
@@ -111,7 +112,7 @@ func (a *Agent) converse(ctx context.Context, node, home int) error {
 		group.Go(func() error { return a.speak(ctx, stream) })
 	}
 	if a.config.Revocations != nil {
-		group.Go(func() error { a.config.Revocations.handBack(ctx, a.config.Origin, a.config.Log); return nil })
+		group.Go(func() error { a.handBack(ctx); return nil })
 	}
 	if node != home {
 		group.Go(func() error { return a.awaitHome(ctx, home) })
@@ -159,8 +160,13 @@ func (a *Agent) speak(ctx context.Context, stream *fleetapi.Stream) error {
 	// The first wait is random, so that agents which connected together don't beat together.
 	timer := time.NewTimer(rand.N(heartbeat))
 	defer timer.Stop()
-	for first := true; ; first = false {
-		if err := stream.Send(a.beat(first)); err != nil {
+	var said *trust.ListVersion
+	for {
+		beat, wanted := a.beat(), a.wantedRevocations()
+		if said == nil || *said != wanted {
+			beat.Revocations, said = &wanted, &wanted
+		}
+		if err := stream.Send(beat); err != nil {
 			return err
 		}
 		select {

@@ -26,6 +26,7 @@ import (
 	"velmora.example/roadside.git/internal/holder"
 	"velmora.example/roadside.git/internal/originapi"
 	"velmora.example/roadside.git/internal/placement"
+	"velmora.example/roadside.git/internal/revocation"
 	"velmora.example/roadside.git/internal/serve"
 	"velmora.example/roadside.git/internal/store"
 	"velmora.example/roadside.git/internal/trust"
@@ -58,7 +59,7 @@ type Daemon struct {
 	trouble  agent.Trouble
 	guard    wire.Guard
 	keys     *trust.Keeper
-	revoked  *agent.Revocations
+	revoked  *revocation.Ledger
 	openness *agent.Openness
 	contacts *contacts
 	backhaul *backhaul
@@ -154,7 +155,7 @@ func (d *Daemon) openFolder() error {
 	d.closers = append(d.closers, d.blobs.close)
 	d.recallKeys()
 	d.openness = agent.LoadOpenness(filepath.Join(d.cfg.Dir, "catalogue"), d.cfg.Credential.Bundle, &d.guard.OpenCatalogue)
-	d.revoked = agent.NewRevocations(filepath.Join(d.cfg.Dir, "revocations"), d.cfg.Credential.Bundle, &d.guard.Revocations)
+	d.revoked = revocation.New(filepath.Join(d.cfg.Dir, "revocations"), d.cfg.Credential.Bundle, &d.guard.Revocations)
 	if err := d.revoked.Load(); err != nil {
 		d.log.Warn("nobody is let in until the origin is reached", "error", err)
 	}
@@ -215,7 +216,7 @@ func (d *Daemon) handler() http.Handler {
 	}
 	// A tablet shows no credential to an access point that looks revoked, which may clear itself by these.
 	mux.Handle("GET "+apapi.PathAlive, d.contacts.limit(d.alive))
-	mux.Handle("GET "+apapi.PathRevocations, d.contacts.limit(wire.Query(wire.CBOR, d.notice)))
+	mux.Handle("GET "+apapi.PathRevocations, d.contacts.limit(apapi.ServeRevocations(d.revoked)))
 	mux.Handle("GET "+apapi.PathPeerChunks+apapi.ChunkPattern, guard.Require(wire.Handler(d.upload), trust.RoleAP))
 	mux.Handle("POST "+apapi.PathPeerStage, guard.Require(d.contacts.limit(wire.Endpoint(wire.CBOR, apapi.MaxRequestBytes, d.stageHere)), trust.RoleAP))
 	mux.Handle("GET "+originapi.PathMetrics, guard.Require(d.metrics.handler(), trust.RoleOperator, trust.RoleMonitor))

@@ -11,7 +11,6 @@ import (
 	"velmora.example/roadside.git/internal/fleetapi"
 	"velmora.example/roadside.git/internal/placement"
 	"velmora.example/roadside.git/internal/serve"
-	"velmora.example/roadside.git/internal/trust"
 	"velmora.example/roadside.git/internal/wire"
 )
 
@@ -22,7 +21,7 @@ func (d *Daemon) hello(r *http.Request, h apapi.Hello) (apapi.Welcome, error) {
 	if err := d.meet(r.Context(), h.Record, h.Proof); err != nil {
 		return apapi.Welcome{}, err
 	}
-	w := apapi.Welcome{Offers: make([]serve.Offer, len(h.Looks)), Revocations: d.revoked.Version()}
+	w := apapi.Welcome{Offers: make([]serve.Offer, len(h.Looks)), Revocations: d.revoked.NoticeVersion()}
 	h.Tablet = d.contacts.tablet(r, h.Tablet)
 	d.contacts.greet(r)
 	d.withAgent(func(a *agent.Agent) { a.Viewed(h.Views...) })
@@ -44,8 +43,6 @@ func (d *Daemon) hello(r *http.Request, h apapi.Hello) (apapi.Welcome, error) {
 	}
 	return w, nil
 }
-
-func (d *Daemon) notice(*http.Request) (trust.Signed, error) { return d.revoked.Notice(), nil }
 
 // meet switches to a tablet's placement if it is newer and this access point has its share. The
 // switch is a write to the disk, for which it waits only briefly.

@@ -149,7 +149,7 @@ func (o *testOrigin) stream(w http.ResponseWriter, r *http.Request) {
 			})
 		}
 	}()
-	unsent := o.authority.WithNotice(trust.RevocationList{Version: trust.ListVersion{Era: 1}})
+	unsent := o.authority.Seal(trust.RevocationList{Version: trust.ListVersion{Era: 1}})
 	for pause.For(r.Context(), 20*time.Millisecond) && !o.silent.Load() {
 		news := fleetapi.News{Revocations: unsent}
 		unsent = nil

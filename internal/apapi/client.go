@@ -130,19 +130,6 @@ func (c *Client) Identity() trust.Identity { return c.identity }
 // Shunned reports whether the access point looked revoked, and was shown no credential.
 func (c *Client) Shunned() bool { return c.shunned }
 
-// Revocations gives the access point's list of revoked ones, if the origin signed it.
-func (c *Client) Revocations(ctx context.Context, bundle *trust.Bundle) (*trust.RevocationList, error) {
-	var notice trust.Signed
-	body, err := c.read(ctx, http.MethodGet, PathRevocations, nil, maxAnswerBytes)
-	if err == nil {
-		err = wire.CBOR.Unmarshal(body, &notice)
-	}
-	if err != nil {
-		return nil, err
-	}
-	return bundle.OpenNotice(notice)
-}
-
 // Hello learns who the access point is and what it offers, in one round trip.
 func (c *Client) Hello(ctx context.Context, h Hello) (w Welcome, err error) {
 	if err = c.post(ctx, PathHello, h, &w, maxAnswerBytes); err == nil && len(w.Offers) != len(h.Looks) {

@@ -19,6 +19,7 @@ import (
 	"velmora.example/roadside.git/internal/origin"
 	"velmora.example/roadside.git/internal/origin/origintest"
 	"velmora.example/roadside.git/internal/originapi"
+	"velmora.example/roadside.git/internal/revocation"
 	"velmora.example/roadside.git/internal/trust"
 	"velmora.example/roadside.git/internal/wire"
 )
@@ -231,6 +232,10 @@ func (d *desk) answersHello(tablet *trust.Credential, want int) error {
 	case want != 0:
 		return nil
 	}
-	_, err = client.Revocations(d.t.Context(), tablet.Bundle)
+	lists, err := client.Revocations(d.t.Context(), trust.ListVersion{})
+	if len(lists) == 0 {
+		return errors.Join(errors.New("it has no revocations"), err)
+	}
+	err = revocation.New("", tablet.Bundle, new(trust.Revocations)).Take(lists...)
 	return errors.Join(err, fleetapi.VerifyRecord(tablet.Bundle, welcome.Record))
 }

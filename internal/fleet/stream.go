@@ -41,8 +41,8 @@ type stream struct {
 	end     context.CancelFunc
 	// want is the table that the last beat asked for.
 	want atomic.Pointer[placement.Digest]
-	// revocations is the version that the agent has or was sent, and nil before its first beat.
-	revocations atomic.Pointer[trust.ListVersion]
+	// listed is how far the agent has the revocations, and nil before its first beat.
+	listed atomic.Pointer[listed]
 
 	// The reader's memory.
 	loadDue  float64
@@ -54,6 +54,12 @@ type stream struct {
 	sentAtlas    placement.Digest
 	sentPages    []uint32
 	resendDue    time.Time
+}
+
+// listed is the version of the revocations that an agent has or was sent.
+type listed struct {
+	version      trust.ListVersion
+	takesChanges bool
 }
 
 func (o *office) serveStream(w http.ResponseWriter, r *http.Request) error {
@@ -116,8 +122,10 @@ func (s *stream) read(ctx context.Context, r *http.Request, link *http.ResponseC
 		if fleetapi.ReadFrame(r.Body, maxBeatBytes, &beat) != nil || s.office.node.host.Guard.Revocations.Revoked(s.caller) {
 			return
 		}
-		if s.revocations.Load() == nil {
-			s.revocations.Store(new(beat.Revocations))
+		if beat.Revocations != nil {
+			s.listed.Store(&listed{version: *beat.Revocations, takesChanges: true})
+		} else if s.listed.Load() == nil {
+			s.listed.Store(new(listed))
 		}
 		if s.office.hear(s, &beat); beat.Want == (placement.Digest{}) {
 			s.want.Store(nil)
@@ -181,13 +189,27 @@ func (s *stream) news(ctx context.Context) *fleetapi.News {
 	if pages := records.roster.versions; !slices.Equal(pages, s.sentPages) {
 		news.Pages, s.sentPages = pages, pages
 	}
-	if has, list := s.revocations.Load(), s.office.node.host.RevocationList(); has != nil && has.Less(list.Version) {
-		news.Revocations = list
-		s.revocations.Store(&list.Version)
-	}
+	news.Revocations = s.revocations()
 	if !s.sentOpenness {
 		news.OpenCatalogue = new(s.office.node.host.Guard.OpenCatalogue.Load())
 		s.sentOpenness = true
 	}
 	return news
+}
+
+// revocations gives what the agent lacks of the list, or nil.
+func (s *stream) revocations() *trust.RevocationList {
+	has, host := s.listed.Load(), s.office.node.host
+	if has == nil {
+		return nil
+	}
+	list := host.RevocationsAfter(has.version)
+	if list == nil {
+		return nil
+	}
+	if !has.takesChanges {
+		list = host.RevocationsAfter(trust.ListVersion{})
+	}
+	s.listed.CompareAndSwap(has, &listed{version: list.Version, takesChanges: has.takesChanges}) // A beat's word stands.
+	return list
 }

@@ -38,11 +38,13 @@ type Beat struct {
 	Views    []apapi.View `cbor:"5,keyasint,omitempty"`
 	// Want names a track table that it needs before it can take its order.
 	Want placement.Digest `cbor:"6,keyasint,omitzero"`
-	// Revocations is the version of the list that it has. Only a stream's first Beat says so.
-	Revocations trust.ListVersion `cbor:"7,keyasint,omitzero"`
+	// Key 7 was the version of a list that could only be replaced whole.
 	// FillRate is the bytes a second at which placed copies have just come in. Load counts only viewers.
 	FillRate float32 `cbor:"8,keyasint,omitzero"`
 	Service  Service `cbor:"9,keyasint,omitzero"`
+	// Revocations is the version of the list whose changes it wants, or zero for the whole list. It is in a
+	// stream's first Beat, and in those after it has changed.
+	Revocations *trust.ListVersion `cbor:"12,keyasint,omitempty"`
 }
 
 // Service is what an access point has lately done for passengers.
@@ -75,7 +77,7 @@ type News struct {
 	Pages []uint32 `cbor:"4,keyasint,omitempty"`
 	// Table is the track table that the agent wants: its encoding, through Pack.
 	Table []byte `cbor:"5,keyasint,omitempty"`
-	// Revocations is the whole list, if the node's is newer than the agent's.
+	// Revocations is what the agent lacks of the list. One that has not said what it wants gets it whole at each change.
 	Revocations *trust.RevocationList `cbor:"6,keyasint,omitempty"`
 	// OpenCatalogue says whether anyone may watch. A stream's first News has it.
 	OpenCatalogue *bool `cbor:"16,keyasint,omitempty"`

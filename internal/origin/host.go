@@ -73,8 +73,9 @@ type Services interface {
 	IssueTokens(ctx context.Context, request originapi.TokenRequest) ([]trust.Token, error)
 	// Revoke ends a subject's credentials and token. Every node's Guard then refuses it.
 	Revoke(ctx context.Context, subject originapi.Subject) error
-	// RevocationList gives the revocations that this node has seen, for access points. Do not change it.
-	RevocationList() *trust.RevocationList
+	// RevocationsAfter gives what an access point with some version lacks of the revocations that this node has
+	// seen: the changes, or nil if there are none, or the whole list for zero. Do not change it.
+	RevocationsAfter(has trust.ListVersion) *trust.RevocationList
 
 	// Audited enters a change in the audit log, makes it, and notes its outcome. The context must be from Acting.
 	// IssueTokens and Revoke log themselves.

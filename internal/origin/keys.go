@@ -45,7 +45,7 @@ func (s *service) checkKeys() error {
 func (s *service) recordKeys(ctx context.Context) {
 	ctx = catalogue.WithActor(ctx, catalogue.Actor{Who: s.credential.Subject()})
 	for {
-		err := errors.Join(s.catalogue.RecordKeyStep(ctx, s.config.Authority.Bundle.Step()), s.catalogue.RecordEnrolled(ctx))
+		err := errors.Join(s.catalogue.RecordKeyStep(ctx, s.config.Authority), s.catalogue.RecordEnrolled(ctx))
 		if err == nil || !pause.For(ctx, settleWait) {
 			return
 		}

@@ -7,6 +7,7 @@ import (
 	"net/http"
 	"os"
 	"path/filepath"
+	"time"
 
 	"velmora.example/roadside.git/internal/durable"
 	"velmora.example/roadside.git/internal/pause"
@@ -24,7 +25,7 @@ func (n *Node) recallRevocations() {
 	list, err := n.readRevocations()
 	switch {
 	case err == nil:
-		n.guard.Revocations.Replace(list)
+		n.guard.Revocations.Replace(list.Only)
 	case !errors.Is(err, fs.ErrNotExist):
 		n.config.Log.Warn("no client is let in until the node has caught up", "file", n.revocationsPath(), "error", err)
 		n.guard.Revocations.Unknown.Store(true)
@@ -48,7 +49,7 @@ func (n *Node) readRevocations() (*trust.RevocationList, error) {
 // It returns once the catalogue's revocations are complete, or ctx has ended.
 func (s *service) reinstateSaved(ctx context.Context) error {
 	list, unreadable := s.readRevocations()
-	for unreadable == nil && s.catalogue.Reinstate(ctx, list) != nil {
+	for unreadable == nil && s.catalogue.Reinstate(ctx, s.config.Authority, list) != nil {
 		if !pause.For(ctx, settleWait) {
 			return ctx.Err()
 		}
@@ -59,19 +60,24 @@ func (s *service) reinstateSaved(ctx context.Context) error {
 
 // reinstate takes a list from before a restore. Only its signature counts, not who brings it.
 func (s *service) reinstate(r *http.Request, list trust.RevocationList) (struct{}, error) {
-	signed, err := s.config.Authority.Bundle.SignedPart(&list)
+	signed, _, err := s.config.Authority.Bundle.SignedPart(&list)
 	if err != nil {
 		return struct{}{}, wire.Errorf(http.StatusBadRequest, "%v", err)
 	}
-	return struct{}{}, s.gates.askEtcd(r.Context(), func(ctx context.Context) error { return s.catalogue.Reinstate(ctx, signed) })
+	return struct{}{}, s.gates.askEtcd(r.Context(), func(ctx context.Context) error {
+		return s.catalogue.Reinstate(ctx, s.config.Authority, signed)
+	})
 }
+
+// restPerWork keeps the file to a tenth of a core in a run of revocations, however long the list is.
+const restPerWork = 9
 
 // saveRevocations keeps the file up with the catalogue, until ctx ends.
 func (s *service) saveRevocations(ctx context.Context) {
 	var saved trust.ListVersion
 	for ctx.Err() == nil {
-		advanced := s.catalogue.Advanced()
-		list := s.RevocationList()
+		advanced, began := s.catalogue.Advanced(), time.Now()
+		list := s.RevocationsAfter(trust.ListVersion{})
 		if list.Version != saved {
 			err := s.writeRevocations(list)
 			if err == nil {
@@ -79,6 +85,7 @@ func (s *service) saveRevocations(ctx context.Context) {
 			} else {
 				s.config.Log.Warn("can't save the revocations", "error", err)
 			}
+			pause.For(ctx, restPerWork*time.Since(began))
 		}
 		select {
 		case <-advanced:

@@ -15,6 +15,7 @@ import (
 	"velmora.example/roadside.git/internal/origin"
 	"velmora.example/roadside.git/internal/origin/origintest"
 	"velmora.example/roadside.git/internal/originapi"
+	"velmora.example/roadside.git/internal/revocation"
 	"velmora.example/roadside.git/internal/title"
 	"velmora.example/roadside.git/internal/trust"
 	"velmora.example/roadside.git/internal/wire"
@@ -56,10 +57,10 @@ func TestRevocationsThatARestoreUndidAreReinstated(t *testing.T) {
 	for _, name := range []string{"stolen", "replaced", "forgotten"} {
 		revoke(name)
 	}
-	earlier := host.Load().RevocationList()
+	earlier := host.Load().RevocationsAfter(trust.ListVersion{})
 	replacement := enrol("replaced")
 	require.True(t, getsIn(replacement))
-	later := host.Load().RevocationList()
+	later := host.Load().RevocationsAfter(trust.ListVersion{})
 
 	c.Stop(0)
 	restore()
@@ -75,8 +76,9 @@ func TestRevocationsThatARestoreUndidAreReinstated(t *testing.T) {
 			require.Equal(t, want, getsIn(credential), credential.Subject())
 		}
 	}
-	_, undone := later.After(host.Load().RevocationList())
-	require.False(t, undone)
+	device := revocation.New("", c.Authority.Bundle, new(trust.Revocations))
+	require.NoError(t, device.Take(later, host.Load().RevocationsAfter(trust.ListVersion{})))
+	require.False(t, device.Owed())
 
 	// The same backup is restored again, beside a surviving node's file.
 	awaitStored(c, 0, aim{files: "revocations", text: "ap/stolen"})

@@ -125,12 +125,12 @@ func (s *service) IssueTokens(ctx context.Context, request originapi.TokenReques
 
 // Revoke implements Services.
 func (s *service) Revoke(ctx context.Context, subject originapi.Subject) error {
-	return s.catalogue.Revoke(ctx, subject)
+	return s.catalogue.Revoke(ctx, s.config.Authority, subject)
 }
 
-// RevocationList implements Services.
-func (s *service) RevocationList() *trust.RevocationList {
-	return s.catalogue.RevocationList(s.config.Authority)
+// RevocationsAfter implements Services.
+func (s *service) RevocationsAfter(has trust.ListVersion) *trust.RevocationList {
+	return s.catalogue.RevocationsAfter(s.config.Authority, has)
 }
 
 func (s *service) healed(ctx context.Context) bool {

@@ -122,10 +122,3 @@ func (b *Bundle) WithRetired() *Bundle {
 	k.accepted = k.generations
 	return newBundle(&k)
 }
-
-// InUse gives a bundle that takes only the signatures of the key that is in use.
-func (b *Bundle) InUse() *Bundle {
-	k := *b.keys()
-	k.accepted = []generation{k.inUse()}
-	return newBundle(&k)
-}

@@ -37,6 +37,14 @@ func (s Step) Stage() Stage { return Stage(s) % stages }
 // Generation gives the number of the keys that are in use, from 1.
 func (s Step) Generation() int { return 1 + int(s+1)/int(stages) }
 
+// OldestAccepted gives the number of the oldest keys that are not retired.
+func (s Step) OldestAccepted() int { return 1 + int(s)/int(stages) }
+
+// Outlived reports whether, by a later step, the certificates that there were at this one are refused everywhere.
+// Those may be from a node that was a step ahead, and a device may be a step behind. It also waits for the next
+// switch of keys, so that a backup can be restored across a whole rotation with nothing forgotten.
+func (s Step) Outlived(now Step) bool { return now.Generation() > (s+1).Generation()+1 }
+
 // String implements fmt.Stringer.
 func (s Step) String() string {
 	switch s.Stage() {
@@ -109,7 +117,7 @@ type keys struct {
 
 func newKeys(generations []generation, steps []Signed) *keys {
 	k := &keys{generations: generations, steps: steps, pool: x509.NewCertPool()}
-	k.accepted = generations[len(steps)/int(stages):]
+	k.accepted = generations[k.step().OldestAccepted()-1:]
 	for _, g := range k.accepted {
 		k.pool.AddCert(g.root)
 	}

@@ -2,8 +2,6 @@ package trust
 
 import (
 	"encoding/json"
-	"maps"
-	"strings"
 	"sync"
 	"sync/atomic"
 )
@@ -26,80 +24,82 @@ func (r *Revocations) Revoked(id Identity) bool {
 	return listed && serial != id.Serial
 }
 
-// RevocationList is the part of the origin's Revocations that access points need: the subjects that
-// have had a credential ended. It leaves out those that were enrolled just once, which is nearly all.
+// RevocationList is the part of the origin's Revocations that access points need: the subjects that may
+// have had a credential ended. It is the whole list, or the entries that have changed since some version.
 type RevocationList struct {
 	Version ListVersion
+	// From is the version that the changes follow, and zero for a whole list.
+	From ListVersion `json:",omitzero"`
 	// Only has each subject's one good serial, which is empty if it has none.
 	Only map[string]string
 	// Since says when each entry was made, so that the lists from before and after a restore can be merged.
 	Since map[string]ListVersion `json:",omitempty"`
-	// Notice is the list of access points alone, signed, for passing on to tablets. See OpenNotice.
+	// Notice is the same for access points' credentials alone, with versions of its own, for passing on to
+	// tablets. It is empty if none of those has changed.
 	Notice Signed `json:",omitzero"`
-	// Seal signs the whole list.
+	// Seal signs all but the Notice.
 	Seal []byte `json:",omitempty"`
 }
 
-// WithNotice gives a copy of the list that has its Notice and its Seal.
-func (a *Authority) WithNotice(list RevocationList) *RevocationList {
-	private := func(subject string) bool { return !strings.HasPrefix(subject, Identity{Role: RoleAP}.Subject()) }
-	public := RevocationList{Version: list.Version, Only: maps.Clone(list.Only), Since: maps.Clone(list.Since)}
-	maps.DeleteFunc(public.Only, func(subject, _ string) bool { return private(subject) })
-	maps.DeleteFunc(public.Since, func(subject string, _ ListVersion) bool { return private(subject) })
-	list.Notice = a.Sign(DomainRevocations, public.payload())
-	list.Seal = a.Sign(DomainAllRevocations, list.payload()).Signature
-	return &list
-}
+// Whole reports whether the list stands by itself.
+func (l *RevocationList) Whole() bool { return l.From == ListVersion{} }
 
 func (l *RevocationList) payload() []byte {
-	unsigned := RevocationList{Version: l.Version, Only: l.Only, Since: l.Since}
+	unsigned := RevocationList{Version: l.Version, From: l.From, Only: l.Only, Since: l.Since}
 	payload, _ := json.Marshal(unsigned) //nolint:errchkjson // It has only text and integers.
 	return payload
 }
 
-// CheckSeal fails unless the origin signed the whole list.
+// Seal gives a copy of the list that has its Seal.
+func (a *Authority) Seal(list RevocationList) *RevocationList {
+	list.Seal = a.Sign(DomainAllRevocations, list.payload()).Signature
+	return &list
+}
+
+// Notice signs a list for tablets.
+func (a *Authority) Notice(list RevocationList) Signed {
+	if list.Whole() {
+		return a.Sign(DomainRevocations, list.payload())
+	}
+	return a.Sign(DomainRevocationChanges, list.payload())
+}
+
+// CheckSeal fails unless the origin sealed the list.
 func (b *Bundle) CheckSeal(list *RevocationList) error {
-	_, err := b.Verify(DomainAllRevocations, Signed{Payload: list.payload(), Signature: list.Seal})
+	_, err := b.sealer(list)
 	return err
 }
 
-// SignedPart gives as much of a list as the origin has signed: all of it, or what its Notice has.
-func (b *Bundle) SignedPart(list *RevocationList) (*RevocationList, error) {
-	if b.CheckSeal(list) == nil {
-		return list, nil
-	}
-	return b.OpenNotice(list.Notice)
+func (b *Bundle) sealer(list *RevocationList) (generation int, err error) {
+	return b.signer(DomainAllRevocations, Signed{Payload: list.payload(), Signature: list.Seal})
 }
 
-// After gives a newer list together with what this one knows and a restore from backup has undone. If
-// there is no such thing, it gives the newer list itself, and false.
-func (l *RevocationList) After(newer *RevocationList) (merged *RevocationList, undone bool) {
-	if newer.Version.Era <= l.Version.Era {
-		return newer, false
+// SignedPart gives as much of a list as the origin has signed: all of it, or what its Notice has. It also gives
+// the generation of the key.
+func (b *Bundle) SignedPart(list *RevocationList) (signed *RevocationList, generation int, err error) {
+	generation, err = b.sealer(list)
+	if err == nil {
+		return list, generation, nil
 	}
-	merged = &RevocationList{Version: newer.Version, Only: map[string]string{}}
-	maps.Copy(merged.Only, newer.Only)
-	for subject, serial := range l.Only {
-		_, listed := newer.Only[subject]
-		if !listed || newer.Since[subject].Less(l.Since[subject]) {
-			merged.Only[subject] = serial
-			undone = true
-		}
-	}
-	if !undone {
-		return newer, false
-	}
-	return merged, true
+	return b.openNotice(list.Notice)
 }
 
 // OpenNotice gives the list in a notice, if the origin signed it.
 func (b *Bundle) OpenNotice(notice Signed) (*RevocationList, error) {
-	payload, err := b.Verify(DomainRevocations, notice)
+	list, _, err := b.openNotice(notice)
+	return list, err
+}
+
+func (b *Bundle) openNotice(notice Signed) (list *RevocationList, generation int, err error) {
+	generation, err = b.signer(DomainRevocationChanges, notice)
 	if err != nil {
-		return nil, err
+		generation, err = b.signer(DomainRevocations, notice)
 	}
-	list := RevocationList{Notice: notice}
-	return &list, json.Unmarshal(payload, &list)
+	if err != nil {
+		return nil, 0, err
+	}
+	list = &RevocationList{Notice: notice}
+	return list, generation, json.Unmarshal(notice.Payload, list)
 }
 
 // FirstEra is that of an origin which has never been restored.
@@ -116,14 +116,14 @@ func (v ListVersion) Less(w ListVersion) bool {
 	return v.Era < w.Era || v.Era == w.Era && v.Revision < w.Revision
 }
 
-// Replace makes the list all that is known.
-func (r *Revocations) Replace(list *RevocationList) {
-	for subject, serial := range list.Only {
+// Replace makes these serials, by subject, all that is known.
+func (r *Revocations) Replace(only map[string]string) {
+	for subject, serial := range only {
 		r.Only(subject, serial)
 	}
 	for key := range r.only.Range {
 		subject, _ := key.(string)
-		if _, listed := list.Only[subject]; !listed {
+		if _, listed := only[subject]; !listed {
 			r.only.Delete(key)
 		}
 	}

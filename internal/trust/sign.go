@@ -17,6 +17,8 @@ const (
 	DomainRevocations Domain = "roadside revocations 1"
 	// DomainAllRevocations is for the whole list, and DomainRevocations for the part that tablets get.
 	DomainAllRevocations Domain = "roadside all revocations 1"
+	// DomainRevocationChanges is for the changes to that part, which must never pass for all of it.
+	DomainRevocationChanges Domain = "roadside revocation changes 1"
 	// DomainNodeHost is for Authority.NodeHost.
 	DomainNodeHost Domain = "roadside node host 1"
 	// domainStep is for the steps of a rotation, which the rotation key signs.
@@ -39,13 +41,23 @@ func (a *Authority) Sign(domain Domain, payload []byte) Signed {
 
 // Verify returns the payload if a key that is not retired signed it in this domain, or else ErrBadSignature.
 func (b *Bundle) Verify(domain Domain, signed Signed) ([]byte, error) {
-	signedMessage := message(domain, signed.Payload)
-	for _, g := range b.keys().accepted {
+	_, err := b.signer(domain, signed)
+	if err != nil {
+		return nil, err
+	}
+	return signed.Payload, nil
+}
+
+// signer is Verify, and gives the generation of the key.
+func (b *Bundle) signer(domain Domain, signed Signed) (generation int, err error) {
+	k, signedMessage := b.keys(), message(domain, signed.Payload)
+	retired := len(k.generations) - len(k.accepted)
+	for i, g := range k.accepted {
 		if ed25519.Verify(g.verifying, signedMessage, signed.Signature) {
-			return signed.Payload, nil
+			return retired + i + 1, nil
 		}
 	}
-	return nil, fmt.Errorf("%s: %w", domain, ErrBadSignature)
+	return 0, fmt.Errorf("%s: %w", domain, ErrBadSignature)
 }
 
 // message is what Ed25519 sees. The digest has a fixed length, so no two inputs share a message.

@@ -151,17 +151,23 @@ func FuzzCredential(f *testing.F) {
 	})
 }
 
-func TestANoticeNamesOnlyAccessPointsAndCannotBeForged(t *testing.T) {
+func TestANoticeCannotBeForgedAndChangesCannotPassForAWholeList(t *testing.T) {
 	authority, err := NewAuthority()
 	require.NoError(t, err)
-	version := ListVersion{Era: 1, Revision: 7}
-	list := authority.WithNotice(RevocationList{Version: version, Only: map[string]string{"ap/a": "", "operator/ana": ""}})
-	require.Len(t, list.Only, 2)
+	list := RevocationList{Version: ListVersion{Era: 1, Revision: 7}, Only: map[string]string{"ap/a": ""}}
+	list.Notice = authority.Notice(list)
 	opened, err := authority.Bundle.OpenNotice(list.Notice)
 	require.NoError(t, err)
-	require.Equal(t, &RevocationList{Version: version, Only: map[string]string{"ap/a": ""}, Notice: list.Notice}, opened)
+	require.Equal(t, &list, opened)
 
 	list.Notice.Payload = []byte(`{"Version":{"Era":9}}`)
 	_, err = authority.Bundle.OpenNotice(list.Notice)
 	require.ErrorIs(t, err, ErrBadSignature)
+
+	list.From = ListVersion{Era: 1}
+	_, err = authority.Bundle.Verify(DomainRevocations, authority.Notice(list))
+	require.ErrorIs(t, err, ErrBadSignature)
+	changes := authority.Seal(list)
+	changes.From = ListVersion{}
+	require.ErrorIs(t, authority.Bundle.CheckSeal(changes), ErrBadSignature)
 }

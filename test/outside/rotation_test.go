@@ -314,7 +314,7 @@ func (t *town) checkSignatures(ctx context.Context, ap *node) error {
 	case t.bundle.Step() != lastStep || welcome.Record == nil:
 		return fmt.Errorf("%s shows no placement under the new keys", ap.name)
 	}
-	_, err = client.Revocations(ctx, t.bundle)
+	_, err = t.revokedAt(ctx, client)
 	return errors.Join(err, fleetapi.VerifyRecord(t.bundle, welcome.Record))
 }
 

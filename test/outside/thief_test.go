@@ -18,6 +18,7 @@ import (
 
 	"velmora.example/roadside.git/internal/apapi"
 	"velmora.example/roadside.git/internal/pause"
+	"velmora.example/roadside.git/internal/revocation"
 	"velmora.example/roadside.git/internal/trust"
 )
 
@@ -124,14 +125,23 @@ func (t *town) revoke(ctx context.Context, th *thief, witness int) error {
 			return err
 		}
 		defer v.client.Close()
-		list, err := v.client.Revocations(ctx, t.bundle)
+		revoked, err := t.revokedAt(ctx, v.client)
 		if err != nil {
 			return err
 		}
-		var revoked trust.Revocations
-		if revoked.Replace(list); !revoked.Revoked(stolen.Identity()) {
+		if !revoked.Revoked(stolen.Identity()) {
 			return errors.New("its list lacks the stolen credential")
 		}
 		return nil
 	})
+}
+
+// revokedAt fails unless an access point has a list that the origin signed.
+func (t *town) revokedAt(ctx context.Context, client *apapi.Client) (*trust.Revocations, error) {
+	lists, err := client.Revocations(ctx, trust.ListVersion{})
+	if len(lists) == 0 {
+		return nil, errors.Join(errors.New("it has no revocations"), err)
+	}
+	revoked := new(trust.Revocations)
+	return revoked, revocation.New("", t.bundle, revoked).Take(lists...)
 }

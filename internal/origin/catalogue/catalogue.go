@@ -70,12 +70,18 @@ type Catalogue struct {
 	// ended repeats the rows of serials whose subjects have had a credential ended.
 	ended *table[string]
 	// since has the time of each row of serials. Unlike the row's revision, it outlives a restore.
-	since    *table[trust.ListVersion]
-	holders  *table[holder]
-	keySteps *table[trust.Step]
-	audit    auditIndex
-	// revoked is made from ended, and is nil once that has changed.
-	revoked *trust.RevocationList
+	since        *table[trust.ListVersion]
+	holders      *table[holder]
+	keySteps     *table[trust.Step]
+	restorations *table[restoration]
+	audit        auditIndex
+	// endedAt has the step of the keys at which each row of ended was written. An earlier release kept none.
+	endedAt *table[trust.Step]
+	// newlyEnded has the subjects whose rows of ended the publisher has yet to take.
+	newlyEnded map[string]bool
+	publisher  publisher
+	// reinstating keeps a fleet that hands back the same list from spoiling each other's transactions.
+	reinstating sync.Mutex
 
 	manifestOfTrack map[chunk.TrackID]title.Hash
 	manifests       map[title.Hash]bool
@@ -85,7 +91,7 @@ type Catalogue struct {
 // New makes an empty mirror, which Follow fills. It keeps revocations up to date.
 func New(etcd *clientv3.Client, revocations *trust.Revocations) *Catalogue {
 	c := &Catalogue{
-		etcd: etcd, advanced: make(chan struct{}), retitled: make(chan struct{}),
+		etcd: etcd, advanced: make(chan struct{}), retitled: make(chan struct{}), newlyEnded: map[string]bool{},
 		manifestOfTrack: map[chunk.TrackID]title.Hash{}, manifests: map[title.Hash]bool{}, subjectOfToken: map[string]string{},
 	}
 	c.cluster = newTable[cluster]("cluster", nil)
@@ -109,10 +115,12 @@ func New(etcd *clientv3.Client, revocations *trust.Revocations) *Catalogue {
 			revocations.Only(subject, serial)
 		}
 	})
-	c.ended = newTable("ended", func(string, string, bool) { c.revoked = nil })
+	c.ended = newTable("ended", func(subject, _ string, present bool) { setOrDelete(c.newlyEnded, subject, true, present) })
+	c.endedAt = newTable[trust.Step]("endedat", nil)
 	c.since = newTable[trust.ListVersion]("since", nil)
 	c.holders = newTable[holder]("holder", nil)
 	c.keySteps = newTable[trust.Step]("keys", nil)
+	c.restorations = newTable[restoration]("restoration", nil)
 	return c
 }
 
@@ -196,7 +204,7 @@ func (c *Catalogue) apply(known map[string]bool, events []*clientv3.Event, revis
 		setOrDelete(known, key, true, !deleted)
 		for _, apply := range []func(string, []byte, int64, bool) error{
 			c.cluster.apply, c.titles.apply, c.versions.apply, c.blobs.apply, c.garbage.apply, c.sweepers.apply, c.tokens.apply,
-			c.serials.apply, c.ended.apply, c.since.apply, c.holders.apply, c.keySteps.apply, c.audit.apply,
+			c.serials.apply, c.ended.apply, c.endedAt.apply, c.since.apply, c.holders.apply, c.keySteps.apply, c.restorations.apply, c.audit.apply,
 		} {
 			if err := apply(key, event.Kv.Value, event.Kv.ModRevision, deleted); err != nil {
 				return err

@@ -40,16 +40,16 @@ func (c *Catalogue) writeAll(ctx context.Context, conditions []clientv3.Cmp, ops
 }
 
 // Revoke ends a subject's credentials and token.
-func (c *Catalogue) Revoke(ctx context.Context, subject originapi.Subject) error {
+func (c *Catalogue) Revoke(ctx context.Context, authority *trust.Authority, subject originapi.Subject) error {
 	key, err := subjectKey(subject)
 	if err != nil {
 		return err
 	}
 	err = c.Update(ctx, func() error {
 		c.mu.RLock()
-		now, unchanged := c.now(), c.serials.unchanged(key)
+		ended, unchanged := c.end(authority, key, "", c.now()), c.serials.unchanged(key)
 		c.mu.RUnlock()
-		return c.write(ctx, []clientv3.Cmp{unchanged}, append(c.end(key, "", now), c.tokens.remove(key), c.logged(ctx, "revoke", "", key))...)
+		return c.write(ctx, []clientv3.Cmp{unchanged}, append(ended, c.tokens.remove(key), c.logged(ctx, "revoke", "", key))...)
 	})
 	if err != nil {
 		return err
@@ -62,34 +62,46 @@ func (c *Catalogue) now() trust.ListVersion {
 	return trust.ListVersion{Era: c.cluster.rows[clusterName].value.Era, Revision: c.revision + 1}
 }
 
-// end gives the writes that end all of a subject's credentials but one.
-func (c *Catalogue) end(subject, serial string, since trust.ListVersion) []clientv3.Op {
-	return []clientv3.Op{c.serials.put(subject, serial), c.ended.put(subject, serial), c.since.put(subject, since)}
+// writesToEnd is how many end gives.
+const writesToEnd = 4
+
+// end gives the writes that end all of a subject's credentials but one. It needs the lock.
+func (c *Catalogue) end(authority *trust.Authority, subject, serial string, since trust.ListVersion) []clientv3.Op {
+	step := max(authority.Bundle.Step(), c.keySteps.rows[keyStepName].value)
+	return []clientv3.Op{c.serials.put(subject, serial), c.since.put(subject, since), c.ended.put(subject, serial), c.endedAt.put(subject, step)}
 }
 
 // Reinstate takes in what a list of an earlier era knows, and the backup did not. Of two entries for
 // one subject the later stands, so lists may come in any order, and any number of times.
-func (c *Catalogue) Reinstate(ctx context.Context, list *trust.RevocationList) error {
+func (c *Catalogue) Reinstate(ctx context.Context, authority *trust.Authority, list *trust.RevocationList) error {
 	if list.Version.Era >= c.Era() {
 		return nil
 	}
-	const subjectsAtOnce = maxOps / 3 // end makes three writes.
-	for subjects := range slices.Chunk(slices.Sorted(maps.Keys(list.Only)), subjectsAtOnce) {
+	c.reinstating.Lock()
+	defer c.reinstating.Unlock()
+	for subjects := range slices.Chunk(slices.Sorted(maps.Keys(list.Only)), maxOps/writesToEnd) {
+		_, lacking := c.reinstatements(authority, list, subjects)
+		if len(lacking) == 0 { // What the mirror has, etcd has.
+			continue
+		}
 		err := c.Update(ctx, func() error {
-			conditions, ops := c.reinstatements(list, subjects)
+			conditions, ops := c.reinstatements(authority, list, subjects)
 			if len(ops) == 0 {
 				return nil
 			}
 			return c.write(ctx, conditions, ops...)
 		})
+		if err == nil {
+			err = c.Sync(ctx)
+		}
 		if err != nil {
 			return err
 		}
 	}
-	return c.Sync(ctx)
+	return nil
 }
 
-func (c *Catalogue) reinstatements(list *trust.RevocationList, subjects []string) (conditions []clientv3.Cmp, ops []clientv3.Op) {
+func (c *Catalogue) reinstatements(authority *trust.Authority, list *trust.RevocationList, subjects []string) (conditions []clientv3.Cmp, ops []clientv3.Op) {
 	c.mu.RLock()
 	defer c.mu.RUnlock()
 	for _, subject := range subjects {
@@ -97,29 +109,11 @@ func (c *Catalogue) reinstatements(list *trust.RevocationList, subjects []string
 		ours, theirs := c.since.rows[subject].value, list.Since[subject]
 		switch {
 		case ours.Less(theirs) || ours == theirs && !listed:
-			ops = append(ops, c.end(subject, list.Only[subject], theirs)...)
-		case !listed: // It was enrolled after the restore, as if for the first time.
-			ops = append(ops, c.end(subject, c.serials.rows[subject].value, ours)...)
+			ops = append(ops, c.end(authority, subject, list.Only[subject], theirs)...)
+		case !listed: // An earlier release enrolled it after the restore, as if for the first time.
+			ops = append(ops, c.end(authority, subject, c.serials.rows[subject].value, ours)...)
 		}
 		conditions = append(conditions, c.serials.unchanged(subject))
 	}
 	return conditions, ops
-}
-
-// RevocationList gives the list for access points, which the caller must not change. Call it only
-// once the cluster has its era.
-func (c *Catalogue) RevocationList(authority *trust.Authority) *trust.RevocationList {
-	era := c.Era()
-	c.mu.Lock()
-	defer c.mu.Unlock()
-	if c.revoked == nil {
-		c.revoked = &trust.RevocationList{Version: trust.ListVersion{Era: era}, Only: map[string]string{}, Since: map[string]trust.ListVersion{}}
-		for subject, row := range c.ended.rows {
-			c.revoked.Only[subject] = row.value
-			c.revoked.Since[subject] = c.since.rows[subject].value
-			c.revoked.Version.Revision = max(c.revoked.Version.Revision, row.revision)
-		}
-		c.revoked = authority.WithNotice(*c.revoked)
-	}
-	return c.revoked
 }

@@ -50,8 +50,12 @@ func (c *Catalogue) missesCredentials(role trust.Role) bool {
 func (c *Catalogue) mayHaveCredential(authority *trust.Authority, role trust.Role, key string) bool {
 	_, enrolled := c.serials.rows[key]
 	_, recorded := c.holders.rows[key]
-	inFolder := trust.IssuedByInit(key) || len(authority.Known(key)) > 0
-	return enrolled || recorded || inFolder || c.missesCredentials(role)
+	return enrolled || recorded || inFolder(authority, key) || c.missesCredentials(role)
+}
+
+// inFolder reports whether a subject has had a credential in the keys' folder.
+func inFolder(authority *trust.Authority, key string) bool {
+	return trust.IssuedByInit(key) || len(authority.Known(key)) > 0
 }
 
 // Claim is a certificate that was shown or sent to the origin, and who did that.
@@ -72,6 +76,8 @@ const (
 	// standingNew is a credential that may go on record, since its subject has no other.
 	standingNew
 	standingRevoked
+	// standingDoubtful is on record only in a backup so old that its revocation may have left the list since.
+	standingDoubtful
 	standingOther
 )
 
@@ -81,6 +87,8 @@ func (c *Catalogue) standingOf(authority *trust.Authority, claim Claim) standing
 	switch {
 	case c.isRevoked(claim.Identity):
 		return standingRevoked
+	case recorded && !claim.accepted && record.value.Step < c.restoration(authority).TrustedFrom && prunable(authority, claim.Subject()):
+		return standingDoubtful
 	case record.value.Holding == claim.Holding && record.value.Step >= claim.Step:
 		return standingRecorded
 	}
@@ -149,6 +157,8 @@ func (c *Catalogue) Renew(ctx context.Context, authority *trust.Authority, certi
 		return nil, err
 	case standings[0] == standingRevoked:
 		return nil, wire.Errorf(http.StatusForbidden, "the credential of %s is revoked", key)
+	case standings[0] == standingDoubtful:
+		return nil, wire.Errorf(http.StatusForbidden, "the restored backup is too many rotations old to vouch for %s: enrol it again with a new token", key)
 	case standings[0] == standingOther:
 		return nil, wire.Errorf(http.StatusForbidden, "this credential of %s is not the one on record: enrol it again with a new token", key)
 	}
@@ -244,27 +254,4 @@ func (c *Catalogue) recordings(subjects []string) (conditions []clientv3.Cmp, op
 		conditions, ops = append(conditions, c.tokens.unchanged(key)), append(ops, c.holders.put(key, record))
 	}
 	return conditions, ops, nil
-}
-
-// keyStepName is the one row of its table.
-const keyStepName = "step"
-
-// KeyStep gives the furthest step of the keys that a node has served with.
-func (c *Catalogue) KeyStep() trust.Step {
-	c.mu.RLock()
-	defer c.mu.RUnlock()
-	return c.keySteps.rows[keyStepName].value
-}
-
-// RecordKeyStep raises KeyStep, and logs that.
-func (c *Catalogue) RecordKeyStep(ctx context.Context, step trust.Step) error {
-	return c.Update(ctx, func() error {
-		c.mu.RLock()
-		known, unchanged := c.keySteps.rows[keyStepName].value, c.keySteps.unchanged(keyStepName)
-		c.mu.RUnlock()
-		if step <= known {
-			return nil
-		}
-		return c.write(ctx, []clientv3.Cmp{unchanged}, c.keySteps.put(keyStepName, step), c.logged(ctx, "keys", step.String()))
-	})
 }

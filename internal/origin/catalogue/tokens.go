@@ -113,7 +113,6 @@ func (c *Catalogue) Enrol(ctx context.Context, authority *trust.Authority, enrol
 		c.mu.RLock()
 		key, known := c.subjectOfToken[digest]
 		record, unchanged := c.tokens.rows[key].value, c.tokens.unchanged(key)
-		replaces := c.mayHaveCredential(authority, record.Role, key)
 		now, sameSerial := c.now(), c.serials.unchanged(key)
 		c.mu.RUnlock()
 		switch {
@@ -138,10 +137,14 @@ func (c *Catalogue) Enrol(ctx context.Context, authority *trust.Authority, enrol
 		certificate = issued
 		used := token{Subject: record.Subject, Digest: digest, PublicKey: enrolment.PublicKey, Certificate: issued}
 		enrolled := c.logged(WithActor(ctx, Actor{Who: key, From: ActorOf(ctx).From}), "enrol", "", key)
-		ops := []clientv3.Op{c.tokens.put(key, used), c.serials.put(key, id.Serial), c.since.put(key, now), c.holders.put(key, held), enrolled}
-		if replaces {
-			ops = append(ops, c.ended.put(key, id.Serial))
+		ops := []clientv3.Op{c.tokens.put(key, used), c.holders.put(key, held), enrolled}
+		c.mu.RLock()
+		if c.mayHaveCredential(authority, record.Role, key) {
+			ops = append(ops, c.end(authority, key, id.Serial, now)...)
+		} else {
+			ops = append(ops, c.serials.put(key, id.Serial), c.since.put(key, now))
 		}
+		c.mu.RUnlock()
 		return c.write(ctx, []clientv3.Cmp{unchanged, sameSerial}, ops...)
 	})
 	return certificate, err
