@@ -25,7 +25,8 @@ Tablets read the crowd, so it changes what they fetch. Cities of 1,500 access po
 | street evening | 18.57% | 18.13% | 0.0806 | 0.0786 |
 | street rush | 21.92% | 21.32% | 0.1003 | 0.0995 |
 
-The shares of radio and backhaul did age already, by half in 83 s. Admission and the fill floor were tuned on them, so they stay as they are.
+The shares of radio and backhaul did age, by half in 83 s, and I first left them. A run with eight real tablets then showed "0 tablets, backhaul 33%"
+75 s after they were killed. The status now has the last 30 s. The slower means stay in the bulletin and the fill floor, which were tuned on them.
 
 ## The wrong cause
 

@@ -143,7 +143,7 @@ func (s station) State() (holder.Report, flow.Load, fleetapi.Service) {
 	load := s.scheduler.Load(s.now())
 	report := s.holder.Report(int64(load.BackhaulRate * max(1-load.Backhaul, float32(s.scheduler.Floor()))))
 	report.Rate = int64(load.BackhaulRate)
-	return report, load, s.service.report(s.now())
+	return report, load, s.serviceAt(s.now())
 }
 
 func (s station) Lacks(order *holder.Order) []placement.Digest {

@@ -44,8 +44,13 @@ func (s *service) note(now float64, v serve.Verdict) {
 	s.asked.Add(now, 1)
 }
 
-func (s *service) report(now float64) fleetapi.Service {
-	return fleetapi.Service{Tablets: float32(s.inRange.Mean(now)), Asked: float32(s.asked.Total(now)), Late: float32(s.late.Total(now))}
+// serviceAt needs d.mu.
+func (d *Daemon) serviceAt(now float64) fleetapi.Service {
+	radio, backhaul := d.scheduler.Use(now)
+	return fleetapi.Service{
+		Tablets: float32(d.service.inRange.Mean(now)), Asked: float32(d.service.asked.Total(now)), Late: float32(d.service.late.Total(now)),
+		Radio: float32(radio), Backhaul: float32(backhaul),
+	}
 }
 
 func (d *Daemon) noteOutcome(v serve.Verdict) {

@@ -15,7 +15,7 @@ func (s *site) after(seconds float64) (service fleetapi.Service, crowd float32) 
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	then := s.now() + seconds
-	return s.service.report(then), s.scheduler.Load(then).Crowd
+	return s.serviceAt(then), s.scheduler.Load(then).Crowd
 }
 
 func (s *site) connections() (n int) {

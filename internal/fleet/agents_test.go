@@ -102,7 +102,7 @@ func guards(t *testing.T) {
 
 	nan := float32(math.NaN())
 	wild := &fleetapi.Beat{Load: flow.Load{Crowd: nan, Radio: 7, Backhaul: -1}, Contacts: []fleetapi.Contact{{Enter: nan}}}
-	wild.Service = fleetapi.Service{Tablets: nan, Asked: -1, Late: 9}
+	wild.Service = fleetapi.Service{Tablets: nan, Asked: -1, Late: 9, Radio: 7, Backhaul: -1}
 	require.NoError(t, r.beat(street, ":1", wild))
 	require.Equal(t, fleetapi.Load{Radio: 1}, r.await(func(s *fleetapi.Status) bool { return s.Fleet.Up == 1 }).Fleet.Load)
 

@@ -161,10 +161,9 @@ func (t *term) health(ap int32, m rollout.Member) fleetapi.Health {
 }
 
 func (t *term) loadOf(ap int32) fleetapi.Load {
-	l, fill := t.loads[ap], t.fills[ap]
-	service := t.services[ap]
+	service, fill := t.services[ap], t.fills[ap]
 	return fleetapi.Load{
-		Radio: rounded(l.Load.Radio), Backhaul: rounded(l.Load.Backhaul + fill), Fill: rounded(fill),
+		Radio: rounded(service.Radio), Backhaul: rounded(service.Backhaul + fill), Fill: rounded(fill),
 		Tablets: int(service.Tablets + 0.5), Requests: int(service.Asked), LateShare: rounded(service.LateShare()),
 	}
 }
@@ -182,9 +181,8 @@ func (t *term) census() (fleetapi.Fleet, map[uint64]int) {
 		case fleetapi.HealthUp:
 			f.Up++
 			byDesk[m.Desk]++
-			l := t.loads[ap]
-			f.Load.Radio += float64(l.Load.Radio)
-			f.Load.Backhaul += float64(l.Load.Backhaul) + float64(t.fills[ap])
+			f.Load.Radio += float64(t.services[ap].Radio)
+			f.Load.Backhaul += float64(t.services[ap].Backhaul) + float64(t.fills[ap])
 			f.Load.Fill += float64(t.fills[ap])
 			service.Tablets += t.services[ap].Tablets
 			service.Asked += t.services[ap].Asked

@@ -90,7 +90,8 @@ func (o *office) hear(s *stream, beat *fleetapi.Beat) {
 // addLoad passes a beat's load on if it is due, or if filling has begun, ended or changed much.
 func (box *tidings) addLoad(s *stream, beat *fleetapi.Beat, at float64) {
 	load := saneLoad(beat.Load)
-	fill := within(beat.FillRate/load.BackhaulRate, 1-load.Backhaul)
+	service := saneService(beat.Service)
+	fill := within(beat.FillRate/load.BackhaulRate, 1-service.Backhaul)
 	changed := (fill > 0) != (s.toldFill > 0) || max(fill-s.toldFill, s.toldFill-fill) >= fillStep
 	if at < s.loadDue && !changed || len(box.Loads) >= maxOutbox {
 		return
@@ -102,13 +103,15 @@ func (box *tidings) addLoad(s *stream, beat *fleetapi.Beat, at float64) {
 		box.Services = map[int32]fleetapi.Service{}
 	}
 	box.Fills[s.ap] = fill
-	box.Services[s.ap] = saneService(beat.Service)
+	box.Services[s.ap] = service
 }
 
 // saneService bounds what one access point can add to the fleet's sums, at several times a jam's.
 func saneService(s fleetapi.Service) fleetapi.Service {
 	asked := within(s.Asked, 1e5)
-	return fleetapi.Service{Tablets: within(s.Tablets, 1e4), Asked: asked, Late: within(s.Late, asked)}
+	return fleetapi.Service{
+		Tablets: within(s.Tablets, 1e4), Asked: asked, Late: within(s.Late, asked), Radio: within(s.Radio, 1), Backhaul: within(s.Backhaul, 1),
+	}
 }
 
 func saneLoad(l flow.Load) flow.Load {

@@ -54,6 +54,9 @@ type Service struct {
 	// Asked counts the requests for chunks in the last minute, and Late those that the links could not meet in time.
 	Asked float32 `cbor:"2,keyasint,omitzero"`
 	Late  float32 `cbor:"3,keyasint,omitzero"`
+	// Radio and Backhaul are the shares of each link that viewers used in the last half minute.
+	Radio    float32 `cbor:"4,keyasint,omitzero"`
+	Backhaul float32 `cbor:"5,keyasint,omitzero"`
 }
 
 // LateShare is 0 if nothing was asked.

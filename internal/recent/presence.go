@@ -41,7 +41,7 @@ func (p *Presence[K]) Leave(at float64, who K) {
 		return
 	}
 	v := p.visits[i]
-	p.ended.addSeconds(v.since, min(at, v.heard+p.patience))
+	p.ended.AddRate(v.since, min(at, v.heard+p.patience), 1)
 	p.visits = slices.Delete(p.visits, i, i+1)
 }
 

@@ -27,14 +27,17 @@ func (s *Sum) Total(now float64) (total float64) {
 	return total
 }
 
+// Rate gives the Total for each second of the span.
+func (s *Sum) Rate(now float64) float64 { return s.Total(now) / (now - s.start(now)) }
+
 // start gives the time from which Total counts.
 func (s *Sum) start(now float64) float64 { return float64(s.slot(now)-slots+1) * s.step }
 
-// addSeconds counts each second between two times.
-func (s *Sum) addSeconds(from, to float64) {
+// AddRate counts an amount for each second between two times.
+func (s *Sum) AddRate(from, to, rate float64) {
 	for slot := s.slot(max(from, s.start(to))); slot <= s.slot(to); slot++ {
 		begins := float64(slot) * s.step
-		s.addTo(slot, max(min(to, begins+s.step)-max(from, begins), 0))
+		s.addTo(slot, rate*max(min(to, begins+s.step)-max(from, begins), 0))
 	}
 }
 

@@ -18,6 +18,8 @@ type meter struct {
 	cellularAt       float64 // when a tablet last spoke of cellular
 	// crowd has the tablets in range that look or ask.
 	crowd recent.Presence[Tablet]
+	// These have the seconds for which viewers used each link.
+	radioUse, backhaulUse recent.Sum
 
 	radio, backhaul, price    float64 // since the last Step
 	radioTaken, backhaulTaken [flow.Levels]float32
@@ -26,12 +28,23 @@ type meter struct {
 const (
 	// crowdSpan is the seconds over which the crowd is averaged: about one contact, so that a jam shows as it forms.
 	crowdSpan = 30
+	// useSpan is the same for the links as an operator sees them, so that they go idle with the crowd.
+	useSpan = crowdSpan
 	// cellularLife is the seconds for which the last word on cellular holds. Tablets that are told of a
 	// slow one leave it alone, so they may never bring the news that it has recovered.
 	cellularLife = 300
 )
 
-func newMeter() meter { return meter{crowd: recent.NewPresence[Tablet](crowdSpan, guestMemory)} }
+func newMeter() meter {
+	return meter{crowd: recent.NewPresence[Tablet](crowdSpan, guestMemory), radioUse: recent.NewSum(useSpan), backhaulUse: recent.NewSum(useSpan)}
+}
+
+// Use gives the shares of the links that viewers took in the last half minute. Load has a longer
+// memory, which suits a forecast, but shows an idle link as busy for minutes.
+func (s *Scheduler) Use(now float64) (radio, backhaul float64) {
+	s.meter.advance(now)
+	return s.meter.radioUse.Rate(now), s.meter.backhaulUse.Rate(now)
+}
 
 // take counts a share of a link that goes to a bid.
 func take(taken *[flow.Levels]float32, bid, share float64) {
@@ -48,6 +61,8 @@ func (m *meter) advance(now float64) {
 	if passed <= 0 {
 		return
 	}
+	m.radioUse.AddRate(m.at, now, m.radio)
+	m.backhaulUse.AddRate(m.at, now, m.backhaul)
 	m.at, m.age = now, min(m.age+passed, loadMemory)
 	weight := float32(min(passed/m.memory(), 1))
 	m.load.Radio += weight * (float32(m.radio) - m.load.Radio)

@@ -45,3 +45,17 @@ func TestOldWordOfCellularIsForgotten(t *testing.T) {
 	s.Look(601, 1, serve.Look{CellularRate: 1e6}, nil)
 	require.InEpsilon(t, 1e6, s.Load(601).CellularRate, 1e-3)
 }
+
+func TestTheLinksShowIdleOnceTheLoadHasStopped(t *testing.T) {
+	s := serve.New(links)
+	require.Equal(t, serve.Admitted, s.Ask(0, 1, 1, request(0, 20, 1), size, false))
+	s.Step(0)
+	s.PullEnded(id(0), true)
+	s.Finish(1)
+	s.Step(3)
+	_, backhaul := s.Use(10)
+	require.InDelta(t, 0.1, backhaul, 0.01)
+	radio, backhaul := s.Use(34)
+	require.Zero(t, radio)
+	require.Zero(t, backhaul)
+}
