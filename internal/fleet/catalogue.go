@@ -1,6 +1,7 @@
 package fleet
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 
@@ -42,6 +43,15 @@ func newCatalogue(listings []origin.Listing, changed <-chan struct{}) *catalogue
 
 // refreshCatalogue shows the leader every change that was acknowledged before the call.
 func (t *term) refreshCatalogue(ctx context.Context) (*catalogue, error) {
+	c, err := t.readCatalogue(ctx)
+	if err != nil {
+		// A leader may outlast its majority for some seconds, and then knows as little of the cause as any node.
+		return nil, cmp.Or(t.node.host.Outage(ctx), err)
+	}
+	return c, nil
+}
+
+func (t *term) readCatalogue(ctx context.Context) (*catalogue, error) {
 	t.reading.Lock()
 	defer t.reading.Unlock()
 	ctx, cancel := context.WithTimeout(ctx, etcdWait)
