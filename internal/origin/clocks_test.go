@@ -5,8 +5,6 @@ import (
 	"testing"
 	"time"
 
-	"github.com/stretchr/testify/require"
-
 	"velmora.example/roadside.git/internal/origin/member"
 	"velmora.example/roadside.git/internal/origin/origintest"
 )
@@ -50,11 +48,7 @@ func TestAMachineThatLostTimeDoesNotVoteWithAPeerThatWasCutOff(t *testing.T) {
 			shiftClocks(shift)
 			time.Sleep(time.Second) // The node looks at its wall clock.
 			c.Reconnect()
-			pair := c.Client(c.Authority.Bundle, 0, 1)
-			for giveUp := time.Now().Add(5 * time.Second); time.Now().Before(giveUp); time.Sleep(50 * time.Millisecond) {
-				_, err := lookUp(t.Context(), c.Authority.Bundle, pair, "film")
-				require.Error(t, err)
-			}
+			requireNoLookup(t, c, 5*time.Second, 0, 1)
 			awaitProblem(c, 0, "waiting for [origin3], to check")
 			c.StartAll()
 			requirePlays(t, c, "film", objects, 0)

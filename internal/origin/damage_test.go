@@ -11,6 +11,7 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
+	"strings"
 	"sync/atomic"
 	"testing"
 
@@ -162,7 +163,16 @@ func TestAimedDamageToAStoppedNode(t *testing.T) {
 			s.Stop(0)
 			aim.flip(t, s.Configs[0].Dir)
 			s.Start(0)
-			awaitProblem(s.Cluster, 0, "waiting for")
+			// Node 1 vouches for it, so it serves unless it finds the damage.
+			s.Await(func() error {
+				err := s.Ready(0)
+				if err == nil {
+					require.Equal(t, want, s.records(t, 0))
+				} else if strings.Contains(err.Error(), "to catch up from them") {
+					return nil
+				}
+				return err
+			})
 			s.requireMended(t, want)
 		})
 	}

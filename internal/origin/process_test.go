@@ -5,6 +5,7 @@ import (
 	"errors"
 	"flag"
 	"fmt"
+	"io"
 	"log/slog"
 	"math/rand/v2"
 	"net"
@@ -75,6 +76,7 @@ type processes struct {
 	children  []*exec.Cmd
 	bundle    *trust.Bundle
 	operator  *trust.Credential
+	pairings  pairings
 }
 
 func (p *processes) folder(node int) string { return filepath.Join(p.dir, strconv.Itoa(node)) }
@@ -83,7 +85,7 @@ func (p *processes) start(node int) {
 	child := exec.Command(os.Args[0])
 	args := append([]string{filepath.Join(p.dir, trust.AuthorityFile), p.folder(node), strconv.Itoa(node + 1)}, p.addresses...)
 	child.Env = append(os.Environ(), nodeVariable+"="+strings.Join(args, "\n"))
-	child.ExtraFiles, child.Stderr = p.ports[node:node+1], p.t.Output()
+	child.ExtraFiles, child.Stderr = p.ports[node:node+1], io.MultiWriter(p.t.Output(), &p.pairings)
 	require.NoError(p.t, child.Start())
 	p.children[node] = child
 }

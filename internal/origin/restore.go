@@ -19,9 +19,6 @@ import (
 	"velmora.example/roadside.git/internal/trust"
 )
 
-// stagedFile holds the metadata of a backup until the first node has founded a cluster on it.
-const stagedFile = "restore.cbor"
-
 // eraEpoch is where the clock's eras start, so that they fit in 32 bits until the 2160s.
 var eraEpoch = time.Date(2025, 1, 1, 0, 0, 0, 0, time.UTC)
 
@@ -60,9 +57,14 @@ func Salvage(ctx context.Context, storage Storage, bundle *trust.Bundle) (era ui
 	defer stores.Close()
 	err = member.Salvage(ctx, storage.Dir, func(etcd *clientv3.Client) error {
 		snapshot, err := catalogue.New(etcd, new(trust.Revocations)).Snapshot(ctx)
-		if err == nil {
-			era, err = stage(storage.Dir, bundle, snapshot)
+		if err != nil {
+			return err
 		}
+		// The folder may hold a restore, which must not be replaced by nothing.
+		if snapshot.Era == 0 {
+			return fmt.Errorf("%s holds no catalogue to salvage: its cluster was never founded", storage.Dir)
+		}
+		era, err = stage(storage.Dir, bundle, snapshot)
 		return err
 	})
 	return era, err
@@ -71,7 +73,7 @@ func Salvage(ctx context.Context, storage Storage, bundle *trust.Bundle) (era ui
 func stage(dir string, bundle *trust.Bundle, snapshot originapi.Snapshot) (uint32, error) {
 	// The same backup may have been restored before, and nothing but the clock knows of that.
 	snapshot.Era = max(snapshot.Era+1, uint32(max(time.Since(eraEpoch), 0)/time.Second))
-	return snapshot.Era, backup.WriteSnapshot(filepath.Join(dir, stagedFile), bundle, snapshot)
+	return snapshot.Era, backup.WriteSnapshot(filepath.Join(dir, member.StagedName), bundle, snapshot)
 }
 
 // staged is what a cluster is founded on: a restored snapshot, or nothing, in era 1.
@@ -81,7 +83,7 @@ type staged struct {
 }
 
 func readStaged(dir string, bundle *trust.Bundle) (staged, error) {
-	path := filepath.Join(dir, stagedFile)
+	path := filepath.Join(dir, member.StagedName)
 	snapshot, err := backup.ReadSnapshot(path, bundle)
 	if errors.Is(err, fs.ErrNotExist) {
 		return staged{Snapshot: originapi.Snapshot{Era: 1}}, nil

@@ -1,6 +1,7 @@
 package origin_test
 
 import (
+	"encoding/json"
 	"io/fs"
 	"maps"
 	"os"
@@ -11,6 +12,8 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"velmora.example/roadside.git/internal/backup"
+	"velmora.example/roadside.git/internal/origin"
 	"velmora.example/roadside.git/internal/origin/origintest"
 )
 
@@ -77,10 +80,7 @@ func TestAForgetfulNodeDoesNotVoteWithAStaleOne(t *testing.T) {
 			awaitProblem(c, 0, "waiting for")
 			awaitProblem(c, 2, "waiting for [origin2]")
 			// The lookup outlasts both the wait for absent nodes and an election.
-			for giveUp := time.Now().Add(6 * time.Second); time.Now().Before(giveUp); time.Sleep(50 * time.Millisecond) {
-				_, err := lookUp(t.Context(), c.Authority.Bundle, c.Client(c.Authority.Bundle, 0, 2), "film")
-				require.Error(t, err)
-			}
+			requireNoLookup(t, c, 6*time.Second, 0, 2)
 			c.StartAll()
 			c.AwaitHealed()
 			for node := range 3 {
@@ -109,4 +109,123 @@ func TestANodeStopsIfItsFolderIsRolledBackUnderIt(t *testing.T) {
 	c.StartAll()
 	c.AwaitHealed()
 	requirePlays(t, c, "film", objects, 0)
+}
+
+// failStarts makes a stopped node's folder as it is after four starts that reached no majority.
+func failStarts(t *testing.T, dir, crash string) {
+	state := readState(t, dir)
+	state["starts"] = json.RawMessage("4")
+	writeState(t, dir, state)
+	require.NoError(t, os.WriteFile(filepath.Join(dir, "crash.log"), []byte(crash), 0o600))
+}
+
+// Node 1 forgets a title, and no mark shows it. So node 0 has the only log with it.
+func TestTheLogOfANodeThatKeepsFailingStillCounts(t *testing.T) {
+	t.Parallel()
+	c := origintest.Start(t, 3, nil)
+	c.Stop(2, 1)
+	old := copyOf(t, c, 1)
+	c.Start(1)
+	objects := publish(c, "film", 1)
+	c.Stop(0, 1)
+	mark := readState(t, c.Configs[1].Dir)["mark"]
+	putBack(t, old, c.Configs[1].Dir, ".")
+	state := readState(t, c.Configs[1].Dir)
+	state["mark"] = mark
+	writeState(t, c.Configs[1].Dir, state)
+	failStarts(t, c.Configs[0].Dir, "panic")
+	c.StartAll()
+	requirePlays(t, c, "film", objects, 1)
+}
+
+func TestOnlyACrashLoopCostsANodeItsLog(t *testing.T) {
+	t.Parallel()
+	c := origintest.Start(t, 3, nil)
+	replaced := filepath.Join(c.Configs[0].Dir, "etcd.replaced")
+	for _, crash := range []string{"", "panic"} {
+		require.NoDirExists(t, replaced)
+		c.Stop(0)
+		publish(c, "film"+crash, 1)
+		failStarts(t, c.Configs[0].Dir, crash)
+		time.Sleep(time.Second) // Two beats, so that the others show their majority.
+		c.StartAll()
+	}
+	require.DirExists(t, replaced)
+}
+
+func TestADiskFromBeforeARestoreRejoins(t *testing.T) {
+	t.Parallel()
+	for name, test := range map[string]struct {
+		path    string
+		stopped []int
+		// unrecorded leaves the foundings out of every folder, as earlier releases did.
+		unrecorded bool
+	}{
+		"beside a majority":     {path: ".", stopped: []int{2}},
+		"after a cut to all":    {path: ".", stopped: []int{0, 1, 2}},
+		"etcd's files alone":    {path: "etcd", stopped: []int{0, 1, 2}},
+		"the state alone":       {path: "member.json", stopped: []int{0, 1, 2}},
+		"of an earlier release": {path: ".", stopped: []int{0, 1, 2}, unrecorded: true},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			c, saved := origintest.Start(t, 3, nil), t.TempDir()
+			_, err := backup.Save(t.Context(), c.Operator, c.Authority.Bundle, saved)
+			require.NoError(t, err)
+			for version := range uint64(20) { // The old log is to be the longer one.
+				publish(c, "undone", version)
+			}
+			c.Stop(2, 1, 0)
+			old := copyOf(t, c, 2)
+			state := readState(t, old)
+			state["seen"] = json.RawMessage(`{"origin1":1000000000000,"origin2":1000000000000}`)
+			writeState(t, old, state)
+			for node := range 3 {
+				wipe(t, c, node)
+			}
+			_, err = origin.Restore(t.Context(), saved, c.Configs[0].Storage, c.Authority.Bundle)
+			require.NoError(t, err)
+			c.StartAll()
+			objects := publish(c, "film", 1)
+			c.AwaitHealed()
+
+			c.Stop(test.stopped...)
+			path := filepath.Join(c.Configs[2].Dir, test.path)
+			require.NoError(t, os.RemoveAll(path))
+			require.NoError(t, os.Rename(filepath.Join(old, test.path), path))
+			for node := 0; node < 3 && test.unrecorded; node++ {
+				state := readState(t, c.Configs[node].Dir)
+				delete(state, "founding")
+				delete(state, "cluster")
+				writeState(t, c.Configs[node].Dir, state)
+			}
+			c.StartAll()
+			c.AwaitHealed()
+			requirePlays(t, c, "film", objects, 2)
+			for node := range 2 {
+				require.NoDirExists(t, filepath.Join(c.Configs[node].Dir, "etcd.replaced"))
+			}
+		})
+	}
+}
+
+func TestARestoreThatMeetsAnOldFolderSaysSoAndGoesOn(t *testing.T) {
+	t.Parallel()
+	c, saved := origintest.Start(t, 3, nil), t.TempDir()
+	objects := publish(c, "film", 1)
+	_, err := backup.Save(t.Context(), c.Operator, c.Authority.Bundle, saved)
+	require.NoError(t, err)
+	c.Stop(0, 1, 2)
+	wipe(t, c, 0)
+	wipe(t, c, 1)
+	_, err = origin.Restore(t.Context(), saved, c.Configs[0].Storage, c.Authority.Bundle)
+	require.NoError(t, err)
+	c.Start(0, 1, 2)
+	for node := range 3 {
+		awaitProblem(c, node, "stopped: a restore is waiting, but [origin3]")
+	}
+	c.Stop(2)
+	wipe(t, c, 2)
+	c.StartAll()
+	requirePlays(t, c, "film", objects)
 }

@@ -4,6 +4,7 @@ import (
 	"context"
 	"strings"
 
+	"go.etcd.io/etcd/api/v3/mvccpb"
 	clientv3 "go.etcd.io/etcd/client/v3"
 
 	"velmora.example/roadside.git/internal/originapi"
@@ -26,6 +27,15 @@ func (c *Catalogue) Era() uint32 {
 	c.mu.RLock()
 	defer c.mu.RUnlock()
 	return c.cluster.rows[clusterName].value.Era
+}
+
+// EraIn gives the era if a record is the one that holds it, and is intact. Otherwise it gives 0.
+func EraIn(record *mvccpb.KeyValue) uint32 {
+	settings := newTable[cluster]("cluster", nil)
+	if settings.apply(string(record.Key), record.Value, record.ModRevision, false) != nil {
+		return 0
+	}
+	return settings.rows[clusterName].value.Era
 }
 
 // Found loads records, if there are any, into a cluster that is not yet founded, and then founds it.

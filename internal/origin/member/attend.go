@@ -32,8 +32,17 @@ func (live *running) catchUp(ctx context.Context) error {
 	return err
 }
 
+// commit returns once an entry that was proposed after the call is in this node's log, and committed.
+func (live *running) commit(ctx context.Context) error {
+	ctx, cancel := context.WithTimeout(ctx, answerWait)
+	defer cancel()
+	_, err := live.ledger.Delete(ctx, firstKey) // There is no such record, so nothing changes.
+	return err
+}
+
 // attend looks after a started server until ctx ends or it stops, and then closes it.
 func (m *Member) attend(ctx context.Context, server *embed.Etcd, serve func(context.Context, *clientv3.Client) error) error {
+	process := ctx
 	ctx, cancel := context.WithCancelCause(ctx)
 	client := v3client.New(server.Server)
 	live := &running{
@@ -46,6 +55,9 @@ func (m *Member) attend(ctx context.Context, server *embed.Etcd, serve func(cont
 	defer func() {
 		cancel(nil)
 		helpers.Wait()
+		if process.Err() != nil {
+			m.pairBeforeStop(context.WithoutCancel(process), live)
+		}
 		m.recordLastWrites(live)
 		_ = live.client.Close() // It only ever reports that it was cancelled.
 		stopEtcd(server)
@@ -80,7 +92,10 @@ func (m *Member) takePlace(ctx context.Context, live *running) error {
 		return err
 	}
 	for live.catchUp(ctx) != nil {
-		m.explainNoQuorum(ctx, m.survey(ctx))
+		err = m.steer(ctx, live)
+		if err != nil {
+			return err
+		}
 		if !pause.For(ctx, retryPause) {
 			return ctx.Err()
 		}

@@ -8,6 +8,7 @@ import (
 	"sync"
 	"time"
 
+	"velmora.example/roadside.git/internal/origin/member/admit"
 	"velmora.example/roadside.git/internal/pause"
 )
 
@@ -94,7 +95,7 @@ func (t *timekeeper) lostTime() bool {
 // fellBehind reports whether a clock has lost time, given how far it went while another went at least so far.
 func fellBehind(went, other time.Duration) bool { return went < other-slip-other/drift }
 
-func (t *timekeeper) describe(own *report) {
+func (t *timekeeper) describe(own *admit.Report) {
 	t.mu.Lock()
 	defer t.mu.Unlock()
 	own.Life = t.life
@@ -107,7 +108,7 @@ func (t *timekeeper) describe(own *report) {
 }
 
 // hear takes a peer's answer to a question that was asked at the given uptime.
-func (t *timekeeper) hear(answer report, asked time.Duration) {
+func (t *timekeeper) hear(answer admit.Report, asked time.Duration) {
 	t.mu.Lock()
 	defer t.mu.Unlock()
 	if slices.Contains(answer.Lagging, t.life) {
@@ -129,18 +130,6 @@ func (t *timekeeper) inStep(name string) bool {
 	defer t.mu.Unlock()
 	other, met := t.peers[name]
 	return met && !other.lagging && !t.lost
-}
-
-// compareClocks fails unless Raft's messages may pass between this node and a peer.
-func (m *Member) compareClocks(ctx context.Context, name string) error {
-	_, err := m.swap(ctx, m.named(name), m.report())
-	if err != nil {
-		return unavailable(err)
-	}
-	if !m.times.inStep(name) {
-		return unavailable(errLostTime)
-	}
-	return nil
 }
 
 // watchClocks stops etcd once this node has lost time.

@@ -5,6 +5,8 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/require"
+
+	"velmora.example/roadside.git/internal/origin/member/admit"
 )
 
 func TestOnlyAClockThatLosesTimeIsOutOfStep(t *testing.T) {
@@ -23,11 +25,11 @@ func TestOnlyAClockThatLosesTimeIsOutOfStep(t *testing.T) {
 		now := Clocks{Uptime: time.Minute}
 		keeper := newTimekeeper(func() Clocks { return now })
 		require.False(t, keeper.inStep("peer"), name)
-		keeper.hear(report{Name: "peer", Life: "first", Uptime: time.Hour}, now.Uptime)
+		keeper.hear(admit.Report{Name: "peer", Life: "first", Uptime: time.Hour}, now.Uptime)
 		require.True(t, keeper.inStep("peer"), name)
 		now.Uptime += c.ours
 		for range 2 {
-			keeper.hear(report{Name: "peer", Life: c.life, Uptime: time.Hour + c.theirs}, now.Uptime)
+			keeper.hear(admit.Report{Name: "peer", Life: c.life, Uptime: time.Hour + c.theirs}, now.Uptime)
 			require.Equal(t, c.inStep, keeper.inStep("peer"), name)
 		}
 	}

@@ -46,6 +46,10 @@ func (m *Member) startEtcd(members, clusterState string) (*embed.Etcd, error) {
 	config.AdvertisePeerUrls, config.AdvertiseClientUrls = []url.URL{*self}, []url.URL{*self}
 	config.InitialCluster, config.ClusterState = members, clusterState
 	config.InitialClusterToken = m.Credential.Bundle.Fingerprint()
+	// Each founding has its own ID, so that etcd refuses the messages of an earlier one too.
+	if founded := m.saved().Founding.At; founded != 0 {
+		config.InitialClusterToken += fmt.Sprint("-", founded)
+	}
 	config.PeerTLSInfo = transport.TLSInfo{CertFile: pair, KeyFile: pair, TrustedCAFile: root, ServerName: m.Credential.NodeHost}
 	config.AutoCompactionMode, config.AutoCompactionRetention = embed.CompactorModePeriodic, "10m"
 	config.MaxLearners = len(m.Group.All)

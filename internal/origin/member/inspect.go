@@ -18,6 +18,9 @@ import (
 	"go.etcd.io/etcd/server/v3/storage/mvcc"
 	"go.etcd.io/etcd/server/v3/storage/schema"
 	"google.golang.org/protobuf/proto"
+
+	"velmora.example/roadside.git/internal/origin/catalogue"
+	"velmora.example/roadside.git/internal/origin/member/admit"
 )
 
 // lockWait bounds the wait for the database's lock, which is free while etcd is stopped.
@@ -26,10 +29,10 @@ const lockWait = time.Second
 // inspect looks, while etcd is stopped, for damage that would end the process once it ran, and for
 // files that are older than the rest of the folder.
 func (f folder) inspect(s state) error {
-	if s.Phase != voter {
+	if s.Phase != admit.Voter {
 		return nil
 	}
-	end, err := f.checkLog(s.Applied)
+	end, err := f.checkLog(s)
 	if err != nil {
 		return err
 	}
@@ -44,6 +47,19 @@ func (f folder) inspect(s state) error {
 		}
 		return nil
 	})
+}
+
+// storedEra gives the era of the catalogue in a stopped etcd's database, or 0 if that can't be told.
+func (f folder) storedEra() (era uint32) {
+	// Damage is for inspect to report.
+	_ = readDatabase(datadir.ToBackendFileName(f.etcd()), func(bucket, _, value []byte) error {
+		var record mvccpb.KeyValue
+		if bytes.Equal(bucket, schema.Key.Name()) && proto.Unmarshal(value, &record) == nil {
+			era = max(era, catalogue.EraIn(&record))
+		}
+		return nil
+	})
+	return era
 }
 
 // readDatabase checks a database's structure, and then visits its records.

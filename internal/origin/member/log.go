@@ -1,72 +1,94 @@
 package member
 
 import (
-	"cmp"
 	"encoding/json"
 	"expvar"
 	"fmt"
 	"slices"
 
+	"go.etcd.io/etcd/api/v3/etcdserverpb"
 	"go.etcd.io/etcd/server/v3/storage/datadir"
 	"go.etcd.io/etcd/server/v3/storage/wal"
+	"go.etcd.io/etcd/server/v3/storage/wal/walpb"
 	"go.uber.org/zap"
+	"google.golang.org/protobuf/proto"
 
+	"velmora.example/roadside.git/internal/origin/member/admit"
 	"velmora.example/roadside.git/internal/origin/peer"
 )
 
 // logReads is how often a log must fail to be called damaged. One read may meet a write, or the deletion of an old segment.
 const logReads = 3
 
-// logEnd is the last entry of a Raft log. The log that ends later holds all that was committed in the other.
-type logEnd struct {
-	Term, Index uint64
-}
-
-func (e logEnd) compare(other logEnd) int {
-	return cmp.Or(cmp.Compare(e.Term, other.Term), cmp.Compare(e.Index, other.Index))
-}
-
-// readLogEnd reads etcd's log and checks its checksums. It takes no lock, so etcd may be running.
-func (f folder) readLogEnd() (end logEnd, err error) {
-	defer catchPanic(&err)
-	dir := datadir.ToWALDir(f.etcd())
+// lastSnapshot gives the place from which etcd would read its log.
+func lastSnapshot(dir string) (*walpb.Snapshot, error) {
 	snapshots, err := wal.ValidSnapshotEntries(zap.NewNop(), dir)
 	if err != nil {
-		return logEnd{}, fmt.Errorf("etcd's log: %w", err)
+		return nil, err
 	}
 	if len(snapshots) == 0 {
-		return logEnd{}, fmt.Errorf("etcd's log in %s has lost its beginning", dir)
+		return nil, fmt.Errorf("%s has lost its beginning", dir)
 	}
-	latest := snapshots[len(snapshots)-1]
-	log, err := wal.OpenForRead(zap.NewNop(), dir, latest)
-	if err != nil {
-		return logEnd{}, fmt.Errorf("etcd's log: %w", err)
-	}
-	defer log.Close()
-	_, _, entries, err := log.ReadAll()
-	if err != nil {
-		return logEnd{}, fmt.Errorf("etcd's log: %w", err)
-	}
-	if len(entries) == 0 {
-		return logEnd{Term: latest.GetTerm(), Index: latest.GetIndex()}, nil
-	}
-	last := entries[len(entries)-1]
-	return logEnd{Term: last.GetTerm(), Index: last.GetIndex()}, nil
+	return snapshots[len(snapshots)-1], nil
 }
 
-// checkLog is readLogEnd for a log that is known to have reached an entry.
-func (f folder) checkLog(reached uint64) (logEnd, error) {
-	end, err := f.readLogEnd()
-	if err == nil && end.Index < reached {
-		err = fmt.Errorf("etcd's log ends at entry %d, and had reached %d", end.Index, reached)
+// readLog reads etcd's log and checks its checksums. It takes no lock, so etcd may be running.
+func (f folder) readLog() (end admit.LogEnd, cluster uint64, err error) {
+	defer catchPanic(&err)
+	dir := datadir.ToWALDir(f.etcd())
+	latest, err := lastSnapshot(dir)
+	if err != nil {
+		return end, 0, err
 	}
-	return end, err
+	log, err := wal.OpenForRead(zap.NewNop(), dir, latest)
+	if err != nil {
+		return end, 0, err
+	}
+	defer log.Close()
+	header, _, entries, err := log.ReadAll()
+	if err != nil {
+		return end, 0, err
+	}
+	end = admit.LogEnd{Term: latest.GetTerm(), Index: latest.GetIndex()}
+	if len(entries) > 0 {
+		last := entries[len(entries)-1]
+		end = admit.LogEnd{Term: last.GetTerm(), Index: last.GetIndex()}
+	}
+	var metadata etcdserverpb.Metadata
+	err = proto.Unmarshal(header, &metadata)
+	return end, metadata.GetClusterID(), err
+}
+
+// checkLog gives the end of etcd's log, if that is the log which the state remembers.
+func (f folder) checkLog(s state) (admit.LogEnd, error) {
+	if s.Phase == admit.Pledged && !f.hasLog() {
+		return admit.LogEnd{}, nil
+	}
+	end, cluster, err := f.readLog()
+	switch {
+	case err != nil:
+		return end, fmt.Errorf("etcd's log: %w", err)
+	case s.Cluster != 0 && cluster != s.Cluster:
+		return end, fmt.Errorf("etcd's log is of cluster %x, not %x", cluster, s.Cluster)
+	case end.Index < s.Applied:
+		return end, fmt.Errorf("etcd's log ends at entry %d, and had reached %d", end.Index, s.Applied)
+	}
+	return end, nil
+}
+
+// logEnd reads this node's log, whether or not etcd runs.
+func (m *Member) logEnd() (admit.LogEnd, error) {
+	live := m.live.Load()
+	if live == nil {
+		return m.folder.checkLog(m.saved())
+	}
+	return m.auditLog(live)
 }
 
 // auditLog checks the log of a running etcd, which never reads it again by itself.
-func (m *Member) auditLog(live *running) (end logEnd, err error) {
+func (m *Member) auditLog(live *running) (end admit.LogEnd, err error) {
 	for range logReads {
-		end, err = m.folder.checkLog(m.saved().Applied)
+		end, err = m.folder.checkLog(m.saved())
 		if err == nil || shortage(err) {
 			return end, err
 		}

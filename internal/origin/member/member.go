@@ -1,11 +1,10 @@
 // Package member runs an origin node's embedded etcd, and decides when it may.
 //
 // Raft is safe only while no voter forgets what it has synced, and etcd does not notice when one
-// has. So a node starts etcd only when, whatever its disk has forgotten, no majority can form
-// without an acknowledged write (admit.go). A machine that may have been put back with its memory
-// starts again too (clocks.go). A node that is known to have forgotten something, or
-// whose database is damaged (inspect.go, ledger.go, compare.go), leaves the cluster, and comes back
-// as a learner that votes once it has caught up.
+// has. So a node starts etcd, and lets Raft's messages pass, only as package admit allows. A machine
+// that may have been put back with its memory starts again too (clocks.go). A node that is known to
+// have forgotten something, or whose database is damaged (inspect.go, ledger.go, compare.go), leaves
+// the cluster, and comes back as a learner that votes once it has caught up.
 package member
 
 import (
@@ -23,6 +22,7 @@ import (
 	clientv3 "go.etcd.io/etcd/client/v3"
 	"go.etcd.io/etcd/server/v3/embed"
 
+	"velmora.example/roadside.git/internal/origin/member/admit"
 	"velmora.example/roadside.git/internal/origin/peer"
 	"velmora.example/roadside.git/internal/pause"
 	"velmora.example/roadside.git/internal/trust"
@@ -46,8 +46,8 @@ type Config struct {
 	Dir        string
 	Group      peer.Group
 	Credential *trust.Credential
-	// TrustDisk is the operator's word that the disk has not been rolled back, in place of that of
-	// peers which are absent. It does not overrule a peer that says otherwise.
+	// TrustDisk is the operator's word that the disk has not been rolled back, and that the absent
+	// peers are stopped. It lasts until the node has a majority, and does not overrule a peer that answers.
 	TrustDisk bool
 	// Clocks, if set, stands in for the machine's.
 	Clocks func() Clocks
@@ -60,18 +60,22 @@ type Member struct {
 	folder folder
 	live   atomic.Pointer[running]
 	times  *timekeeper
+	roll   roll
 
 	// saving orders the changes of state, so that reports never wait for the disk.
 	saving sync.Mutex
 	mu     sync.Mutex
 	state  state // as on disk, but for Seen, which may be ahead
 	status status
+	// trustedFrom is when TrustDisk takes effect, or zero if it does not hold.
+	trustedFrom time.Time
 }
 
 // status is what a member knows of itself in this process only.
 type status struct {
 	suspect, damaged bool
 	running, quorum  bool
+	links            admit.Links
 	// confirmed is whether the database passed its last check, and doubt why the node waits for that.
 	confirmed bool
 	doubt     string
@@ -96,7 +100,10 @@ func Open(config Config) (*Member, error) {
 	}
 	s.Name, s.Nodes = m.Group.Self.Name, nodes
 	m.state = s
-	m.status.suspect = s.Phase == voter && s.Starts >= crashLimit
+	m.status.suspect = s.Phase == admit.Voter && s.Starts >= crashLimit && m.folder.crashed()
+	if config.TrustDisk {
+		m.trustedFrom = time.Now().Add(absenceWait)
+	}
 	m.status.problem = "starting"
 	return m, nil
 }
@@ -109,7 +116,8 @@ func (m *Member) peerURL(node peer.Peer) string {
 	return node.URL
 }
 
-// Problem says why the member is not part of a working majority, or is empty.
+// Problem says why the member is not part of a working majority, or is empty. It is a sentence for an
+// operator that names the nodes waited for. It begins with "stopped" if waiting will not end it.
 func (m *Member) Problem() string {
 	m.mu.Lock()
 	defer m.mu.Unlock()
@@ -150,13 +158,13 @@ func (m *Member) setStatus(change func(*status)) {
 // Run calls serve each time that this node becomes a voter, and ends serve's context when it stops
 // being one. It returns when ctx ends, or with an error that neither rejoining nor waiting would cure.
 func (m *Member) Run(ctx context.Context, serve func(context.Context, *clientv3.Client) error) error {
-	for since := time.Now(); ctx.Err() == nil; pause.For(ctx, retryPause) {
-		err := m.step(ctx, time.Since(since) > absenceWait, serve)
+	for ; ctx.Err() == nil; pause.For(ctx, retryPause) {
+		err := m.step(ctx, serve)
 		switch {
 		case err == nil || ctx.Err() != nil:
 		case errors.Is(err, errLostTime):
 			m.Log.Warn("this node starts again as after a restart", "cause", err)
-			m.TrustDisk = false // The operator's word was about the disk at the start.
+			m.endTrust() // The operator's word was about the disk at the start.
 		case shortage(err):
 			m.setProblem(err.Error())
 			if wire.DiskFull(err) {
@@ -175,52 +183,55 @@ func (m *Member) Run(ctx context.Context, serve func(context.Context, *clientv3.
 	return nil
 }
 
-func (m *Member) step(ctx context.Context, overdue bool, serve func(context.Context, *clientv3.Client) error) error {
+func (m *Member) endTrust() {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	m.trustedFrom = time.Time{}
+}
+
+func (m *Member) step(ctx context.Context, serve func(context.Context, *clientv3.Client) error) error {
 	if err := m.needRoom(roomToStart); err != nil {
 		return err
 	}
 	m.setStatus(func(s *status) { s.full = nil })
 	m.times.startAfresh()
-	v := m.survey(ctx)
-	v.trusted = m.TrustDisk && overdue
-	if v.self.starting() {
-		end, err := m.folder.checkLog(m.saved().Applied)
-		if err != nil {
-			return m.blame(err)
-		}
-		v.self.Log = end
+	v, err := m.surveyLogs(ctx)
+	if err != nil {
+		return m.blame(err)
 	}
-	next := v.decide()
-	switch next.action {
-	case wait:
-		if len(m.Group.All) == 1 && v.self.Phase == rejoining {
-			return errors.New(next.why)
+	next := v.Decide()
+	switch next.Action {
+	case admit.Wait:
+		if len(m.Group.All) == 1 && v.Self.Phase == admit.Rejoining {
+			return errors.New(next.Reason.String())
 		}
-		m.setProblem(next.why)
-	case pledge:
-		return m.save(func(s *state) { s.Phase = pledged })
-	case forget:
-		m.Log.Warn("this node must catch up from its peers", "cause", next.why)
-		return m.save(func(s *state) { s.Phase = rejoining })
-	case rejoin:
-		return m.rejoin(ctx, v, next.via, serve)
-	case start:
-		return m.start(ctx, serve)
+		m.setProblem(next.Reason.String())
+	case admit.Pledge:
+		return m.save(func(s *state) { s.Phase, s.Founding = admit.Pledged, next.Founding })
+	case admit.Rejoin:
+		return m.rejoin(ctx, next, serve)
+	case admit.Start:
+		return m.start(ctx, next.Links, serve)
 	}
 	return nil
 }
 
 // start runs etcd on the data that is there, or founds a cluster.
-func (m *Member) start(ctx context.Context, serve func(context.Context, *clientv3.Client) error) error {
+func (m *Member) start(ctx context.Context, links admit.Links, serve func(context.Context, *clientv3.Client) error) error {
 	var members []string
 	for _, node := range m.Group.All {
 		members = append(members, node.Name+"="+m.peerURL(node))
 	}
-	if err := m.beginRun(func(s *state) { s.Starts++ }); err != nil {
+	err := m.folder.recordCrashes()
+	if err != nil {
+		return err
+	}
+	err = m.beginRun(links, func(s *state) { s.Starts++ })
+	if err != nil {
 		return err
 	}
 	defer m.endRun()
-	err := m.folder.inspect(m.saved())
+	err = m.folder.inspect(m.saved())
 	if err != nil {
 		return m.blame(err)
 	}
@@ -240,12 +251,12 @@ func (m *Member) blame(err error) error {
 	return cmp.Or(m.needRoom(roomToRun), fmt.Errorf("%w: %w", ErrDamaged, err))
 }
 
-func (m *Member) beginRun(change func(*state)) error {
+func (m *Member) beginRun(links admit.Links, change func(*state)) error {
 	err := m.save(change)
 	if err != nil {
 		return err
 	}
-	m.setStatus(func(s *status) { *s = status{running: true, problem: s.problem} })
+	m.setStatus(func(s *status) { *s = status{running: true, links: links, problem: s.problem} })
 	return nil
 }
 

@@ -13,6 +13,7 @@ import (
 	clientv3 "go.etcd.io/etcd/client/v3"
 	"go.etcd.io/etcd/server/v3/embed"
 
+	"velmora.example/roadside.git/internal/origin/member/admit"
 	"velmora.example/roadside.git/internal/origin/peer"
 	"velmora.example/roadside.git/internal/pause"
 	"velmora.example/roadside.git/internal/wire"
@@ -28,21 +29,20 @@ const (
 var errUnheard = errors.New("no leader has been heard from")
 
 // rejoin has a peer swap this node's old membership for a learner's, and starts from nothing.
-func (m *Member) rejoin(ctx context.Context, v view, via string, serve func(context.Context, *clientv3.Client) error) error {
+func (m *Member) rejoin(ctx context.Context, how admit.Verdict, serve func(context.Context, *clientv3.Client) error) error {
+	// The peer checks that this node wants to. A suspect's log counts until its place is gone.
+	m.setStatus(func(s *status) { s.damaged = s.damaged || !s.suspect })
 	m.setProblem("catching up from the other nodes as a learner")
 	call, cancel := context.WithTimeout(ctx, changeWait)
 	defer cancel()
-	members, err := peer.Call[string](call, m.Group, m.named(via), pathRejoin, m.Group.Self.Name)
+	members, err := peer.Call[string](call, m.Group, m.named(how.Via), pathRejoin, m.Group.Self.Name)
 	if err != nil {
 		m.Log.Warn("can't rejoin yet", "error", err)
 		return nil
 	}
-	err = m.beginRun(func(s *state) {
-		s.Phase, s.Starts = rejoining, 0
-		s.Applied, s.Checksum = 0, checksum{}
-		for _, witness := range v.heard {
-			s.Mark = max(s.Mark, witness.Seen[s.Name]+1)
-		}
+	m.Log.Warn("this node's disk is empty, rolled back or damaged: it catches up from its peers")
+	err = m.beginRun(admit.Links{}, func(s *state) {
+		*s = state{Name: s.Name, Nodes: s.Nodes, Phase: admit.Rejoining, Founding: how.Founding, Mark: s.Mark, Seen: s.Seen}
 	})
 	if err != nil {
 		return err
@@ -66,7 +66,7 @@ func (m *Member) rejoin(ctx context.Context, v view, via string, serve func(cont
 // becomeVoter promotes a learner, which etcd's leader allows only once it has caught up.
 func (m *Member) becomeVoter(ctx context.Context, live *running) error {
 	server := live.server.Server
-	for heard := time.Now(); m.report().Phase == rejoining; {
+	for heard := time.Now(); m.report().Phase == admit.Rejoining; {
 		if self := server.Cluster().Member(server.MemberID()); self != nil && !self.IsLearner && ready(live) {
 			m.Log.Info("caught up, and voting again")
 			break
@@ -86,7 +86,13 @@ func (m *Member) becomeVoter(ctx context.Context, live *running) error {
 			return ctx.Err()
 		}
 	}
-	return m.save(func(s *state) { s.Phase = voter })
+	return m.save(func(s *state) {
+		if s.Phase == admit.Rejoining {
+			live.renewMark(s)
+		}
+		s.Phase = admit.Voter
+		s.Cluster = uint64(server.Cluster().ID())
+	})
 }
 
 // ready reports whether the server has applied the log up to an entry of its own from this run.
@@ -124,7 +130,7 @@ func (m *Member) readmit(r *http.Request, name string) (string, error) {
 		return "", unavailable(err)
 	}
 	// The request may be an old one, or from a second process that took the name by mistake.
-	if now, err := m.swap(ctx, node, m.report()); err != nil || now.Running || now.Phase != rejoining && !now.Suspect {
+	if now, err := m.swap(ctx, node, m.report()); err != nil || now.Running || now.Phase != admit.Rejoining && !now.Suspect {
 		return "", wire.Errorf(http.StatusConflict, "the node at %s is not waiting to rejoin", node.URL)
 	}
 	for _, old := range list.Members {

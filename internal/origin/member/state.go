@@ -8,27 +8,36 @@ import (
 	"io/fs"
 	"os"
 	"path/filepath"
+	"runtime/debug"
 
 	"go.etcd.io/etcd/server/v3/storage/datadir"
 	"go.etcd.io/etcd/server/v3/storage/wal"
 
 	"velmora.example/roadside.git/internal/durable"
+	"velmora.example/roadside.git/internal/origin/member/admit"
 )
 
 const (
+	// StagedName is the file that holds a backup's metadata until a cluster has been founded on it.
+	StagedName = "restore.cbor"
+
+	crashName   = "crash.log"
 	stateName   = "member.json"
 	stateFormat = 1
-	// crashLimit is how many starts in a row may fail before the disk is suspected.
+	// crashLimit is how many starts in a row may fail, the last in a crash, before the disk is suspected.
 	crashLimit = 4
 )
 
-// state is what a node remembers beside etcd's own files. See report for the fields they share.
+// state is what a node remembers beside etcd's own files. See admit.Report for the fields they share.
 type state struct {
-	Name  string            `json:"name"`
-	Nodes []string          `json:"nodes"`
-	Phase phase             `json:"phase"`
-	Mark  uint64            `json:"mark"`
-	Seen  map[string]uint64 `json:"seen"`
+	Name     string            `json:"name"`
+	Nodes    []string          `json:"nodes"`
+	Phase    admit.Phase       `json:"phase"`
+	Founding admit.Founding    `json:"founding"`
+	Mark     uint64            `json:"mark"`
+	Seen     map[string]uint64 `json:"seen"`
+	// Cluster is the ID in etcd's log, which differs for each founding.
+	Cluster uint64 `json:"cluster"`
 	// Applied is an entry that etcd's log has reached, and Checksum what its database held about then.
 	Applied  uint64   `json:"applied"`
 	Checksum checksum `json:"checksum"`
@@ -48,6 +57,27 @@ type folder string
 func (f folder) path(name string) string { return filepath.Join(string(f), name) }
 func (f folder) etcd() string            { return f.path("etcd") }
 func (f folder) hasLog() bool            { return wal.Exist(datadir.ToWALDir(f.etcd())) }
+
+func (f folder) restored() bool {
+	_, err := os.Stat(f.path(StagedName))
+	return err == nil
+}
+
+// recordCrashes has the runtime leave word if it ends this process, as it does when etcd panics in one
+// of its goroutines. A kill or a power cut leaves none, and says nothing about the disk.
+func (f folder) recordCrashes() error {
+	file, err := os.OpenFile(f.path(crashName), os.O_WRONLY|os.O_CREATE|os.O_TRUNC, 0o600)
+	if err != nil {
+		return err
+	}
+	return errors.Join(debug.SetCrashOutput(file, debug.CrashOptions{}), file.Close())
+}
+
+// crashed reports whether the last start of etcd ended in a crash.
+func (f folder) crashed() bool {
+	info, err := os.Stat(f.path(crashName))
+	return err == nil && info.Size() > 0
+}
 
 // read gives the state as it is on disk. A damaged state is like a missing one: its mark of zero has
 // the witnesses call the disk rolled back.
@@ -79,10 +109,13 @@ func (f folder) load() (state, error) {
 		s.Seen = map[string]uint64{}
 	}
 	switch {
-	case s.Phase == voter && !f.hasLog():
-		s.Phase = rejoining
-	case s.Phase != rejoining && f.hasLog():
-		s.Phase = voter
+	case s.Phase == admit.Voter && !f.hasLog():
+		s.Phase = admit.Rejoining
+	case s.Phase != admit.Rejoining && f.hasLog():
+		s.Phase = admit.Voter
+	}
+	if s.Phase == admit.Voter && s.Founding == (admit.Founding{}) {
+		s.Founding.Era = f.storedEra()
 	}
 	return s, nil
 }

@@ -1,7 +1,6 @@
 package member
 
 import (
-	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -10,15 +9,13 @@ import (
 	"net/http"
 	"os"
 	"slices"
-	"strings"
 	"time"
 
-	"go.etcd.io/etcd/server/v3/etcdserver/api/rafthttp"
 	"go.etcd.io/etcd/server/v3/storage/datadir"
 
+	"velmora.example/roadside.git/internal/origin/member/admit"
 	"velmora.example/roadside.git/internal/origin/peer"
 	"velmora.example/roadside.git/internal/pause"
-	"velmora.example/roadside.git/internal/trust"
 	"velmora.example/roadside.git/internal/wire"
 )
 
@@ -29,9 +26,8 @@ const (
 	beatEvery = 500 * time.Millisecond
 	// answerWait is how long a peer gets to report, and etcd to reach a majority.
 	answerWait = time.Second
-	// logWait is the same for a report to a starting node. The peer may wait for a majority in vain,
-	// and then read its whole log, which takes about 0.2 s at its usual length.
-	logWait = 3 * answerWait
+	// marksPerEntry is how many marks a node can raise while the log stands still: 97 days' worth.
+	marksPerEntry = 1 << 24
 )
 
 var errStopped = wire.Errorf(http.StatusServiceUnavailable, "etcd is not running here")
@@ -43,21 +39,7 @@ func (m *Member) Routes(mux *http.ServeMux, protect func(http.Handler) http.Hand
 	mux.Handle("POST "+pathDigest, protect(wire.Endpoint(wire.CBOR, peer.MaxMessageBytes, func(r *http.Request, revision int64) (digest, error) {
 		return m.digest(r.Context(), revision)
 	})))
-	etcd := protect(wire.Handler(func(w http.ResponseWriter, r *http.Request) error {
-		live := m.live.Load()
-		if live == nil {
-			return errStopped
-		}
-		if strings.HasPrefix(r.URL.Path, rafthttp.RaftPrefix) && r.URL.Path != rafthttp.ProbingPrefix {
-			sender, _ := trust.Peer(r.TLS)
-			err := m.compareClocks(r.Context(), sender.Name)
-			if err != nil {
-				return err
-			}
-		}
-		live.handler.ServeHTTP(w, r)
-		return nil
-	}))
+	etcd := protect(wire.Handler(m.passToEtcd))
 	for _, path := range []string{"/raft", "/raft/", "/members", "/members/", "/leases", "/leases/", "/downgrade/", "/version"} {
 		mux.Handle(path, etcd)
 	}
@@ -65,29 +47,31 @@ func (m *Member) Routes(mux *http.ServeMux, protect func(http.Handler) http.Hand
 	mux.Handle("POST "+pathAudit, protect(wire.Query(wire.CBOR, m.vouch)))
 }
 
-// answer gives this node's report. To a node that is starting, it also shows what this one holds now.
-func (m *Member) answer(request *http.Request, from report) (report, error) {
+// answer gives this node's report. To a node that asks as a stopped one, it also shows what this one holds now.
+func (m *Member) answer(request *http.Request, from admit.Report) (admit.Report, error) {
 	m.witness(from)
 	own := m.report()
-	if !from.starting() || own.Phase != voter {
+	// A release that keeps no links takes Raft's messages from every node that answers it.
+	if from.Running && !from.KeepsLinks && !admit.Linked(&own, &from) {
+		return admit.Report{}, errUnlinked
+	}
+	if from.Running || !own.HasLog() {
 		return own, nil
 	}
 	live := m.live.Load()
-	var err error
-	if live == nil {
-		own.Quorum = false
-		own.Log, err = m.folder.checkLog(m.saved().Applied)
-		if err != nil {
-			return report{}, unavailable(err)
-		}
+	if live != nil {
+		own.Acknowledged = live.acknowledgedBy(m.named(from.Name))
+	}
+	own.Quorum = own.Quorum && live != nil && live.catchUp(request.Context()) == nil
+	if own.Quorum {
 		return own, nil
 	}
-	own.Acknowledged = live.acknowledgedBy(m.named(from.Name))
-	own.Quorum = own.Quorum && live.catchUp(request.Context()) == nil
-	if !own.Quorum {
-		own.Log, err = m.auditLog(live)
+	var err error
+	own.Log, err = m.logEnd()
+	if err != nil {
+		return admit.Report{}, unavailable(err)
 	}
-	return own, err
+	return own, nil
 }
 
 // saved gives the state, whose Seen the caller must not use.
@@ -97,25 +81,27 @@ func (m *Member) saved() state {
 	return m.state
 }
 
-func (m *Member) report() report {
+func (m *Member) report() admit.Report {
+	restored := m.folder.restored()
 	m.mu.Lock()
 	defer m.mu.Unlock()
-	r := report{
-		Name: m.state.Name, Nodes: m.state.Nodes, Phase: m.state.Phase, Mark: m.state.Mark, Seen: maps.Clone(m.state.Seen),
-		Suspect: m.status.suspect, Running: m.status.running, Quorum: m.status.quorum,
-		Full: m.status.full != nil,
+	r := admit.Report{
+		Name: m.state.Name, Nodes: m.state.Nodes, Phase: m.state.Phase, Founding: m.state.Founding,
+		Mark: m.state.Mark, Seen: maps.Clone(m.state.Seen),
+		Suspect: m.status.suspect, Restored: restored, Trusted: !m.trustedFrom.IsZero() && time.Now().After(m.trustedFrom),
+		Running: m.status.running, Quorum: m.status.quorum, Links: m.status.links, KeepsLinks: true, Hears: m.roll.present(),
 	}
 	m.times.describe(&r)
 	if m.status.damaged {
-		r.Phase = rejoining
+		r.Phase = admit.Rejoining
 	}
 	return r
 }
 
-func (m *Member) witness(r report) {
+func (m *Member) witness(r admit.Report) {
 	m.mu.Lock()
 	defer m.mu.Unlock()
-	if slices.Equal(r.Nodes, m.state.Nodes) {
+	if slices.Equal(r.Nodes, m.state.Nodes) && r.Founding.Same(m.state.Founding) {
 		m.state.Seen[r.Name] = max(m.state.Seen[r.Name], r.Mark)
 	}
 }
@@ -128,75 +114,48 @@ func (m *Member) save(change func(*state)) error {
 	next := m.state
 	next.Seen = maps.Clone(next.Seen)
 	m.mu.Unlock()
+	before := next.Founding
 	change(&next)
+	refounded := !next.Founding.Same(before)
+	if refounded {
+		next.Seen = map[string]uint64{}
+	}
 	if err := m.folder.save(next); err != nil {
 		return err
 	}
 	m.mu.Lock()
 	defer m.mu.Unlock()
-	next.Seen = m.state.Seen
+	if !refounded {
+		next.Seen = m.state.Seen
+	}
 	m.state = next
 	return nil
 }
 
-// survey swaps reports with every other node.
-func (m *Member) survey(ctx context.Context) view {
-	v := view{self: m.report(), heard: map[string]report{}}
-	others := m.Group.Others()
-	answers := peer.Ask(others, func(node peer.Peer) (report, error) { return m.swap(ctx, node, v.self) })
-	for range others {
-		if answer := <-answers; answer.Err == nil {
-			v.heard[answer.From.Name] = answer.Value
-		} else {
-			v.absent = append(v.absent, answer.From.Name)
-			m.Log.Debug("no report", "error", answer.Err)
-		}
-	}
-	slices.Sort(v.absent)
-	return v
-}
-
-func (m *Member) swap(ctx context.Context, node peer.Peer, own report) (report, error) {
-	patience := answerWait
-	if own.starting() {
-		patience = logWait
-	}
-	ctx, cancel := context.WithTimeout(ctx, patience)
-	defer cancel()
-	asked := m.times.read().Uptime
-	r, err := peer.Call[report](ctx, m.Group, node, pathReport, own)
-	if err == nil && (r.Name != node.Name || !slices.Equal(r.Nodes, own.Nodes)) {
-		err = fmt.Errorf("%s calls itself %s of %v, not %s of %v", node.URL, r.Name, r.Nodes, node.Name, own.Nodes)
-		m.Log.Warn("the nodes' settings disagree", "error", err)
-	}
-	if err == nil {
-		m.witness(r)
-		m.times.hear(r, asked)
-	}
-	return r, err
-}
-
-// beat raises the mark if this node is part of a majority, and tells the witnesses. It fails if one
-// of them has heard a higher mark: the machine was then put back to a snapshot, memory and all.
+// beat raises the mark if this node is part of a majority, and tells the witnesses.
 func (m *Member) beat(ctx context.Context, live *running) error {
 	quorum := live.catchUp(ctx) == nil
 	m.setStatus(func(s *status) { s.quorum = quorum })
 	if quorum {
 		m.setProblem("")
+		m.endTrust()
 		m.recordProgress(live)
 	}
-	v := m.survey(ctx)
-	if !quorum {
-		m.explainNoQuorum(ctx, v)
-	}
-	if v.contradicted(v.self) {
-		return fmt.Errorf("%w: this node was rolled back while it ran", ErrDamaged)
-	}
-	return nil
+	return m.steer(ctx, live)
+}
+
+// renewMark is for a node that has made good what it may have forgotten. It takes the mark past any that
+// an absent witness remembers, which would otherwise call a sound disk lost.
+func (live *running) renewMark(s *state) {
+	s.Mark = max(s.Mark, live.server.Server.AppliedIndex()*marksPerEntry)
 }
 
 func (m *Member) recordProgress(live *running) {
+	behind := m.links().Behind()
 	err := m.save(func(s *state) {
+		if behind {
+			live.renewMark(s)
+		}
 		s.Mark++
 		s.Starts = 0
 		s.Applied = live.server.Server.AppliedIndex()
@@ -219,19 +178,16 @@ func (m *Member) recordLastWrites(live *running) {
 	}
 }
 
-func (m *Member) explainNoQuorum(ctx context.Context, v view) {
-	if ctx.Err() != nil {
-		return
+// beatPause is short while a pair is made or ended, since a fault that falls between costs an outage.
+func (m *Member) beatPause() time.Duration {
+	if m.links().Stage.Settled() {
+		return beatEvery
 	}
-	problem := "waiting for a majority of origin nodes to agree on a leader"
-	if len(v.absent) > 0 {
-		problem += fmt.Sprintf(": no answer from %v", v.absent)
-	}
-	m.setProblem(cmp.Or(v.beyondBudget(), problem))
+	return retryPause
 }
 
 func (m *Member) keepBeating(ctx context.Context, live *running) error {
-	for pause.For(ctx, beatEvery) {
+	for pause.For(ctx, m.beatPause()) {
 		err := m.checkFiles()
 		if err == nil {
 			err = m.beat(ctx, live)

@@ -1,0 +1,102 @@
+package admit_test
+
+import (
+	"encoding/json"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"slices"
+	"strings"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+)
+
+// A bug is one edit to the rule, which exists only in the build of its search.
+type bug struct {
+	name, file, from, to string
+	breach               breach
+}
+
+// pastBugs were once in the rule.
+var pastBugs = []bug{
+	{
+		"two of three start on each other's word", "start.go",
+		"v.Self.Trusted && len(v.Absent)", "len(v.Absent)", titleLost,
+	},
+	{
+		"marks alone show a rollback", "report.go",
+		"return !r.Links.Behind() ||", "return true ||", titleLost,
+	},
+	{
+		"a node that keeps failing to start stands aside", "start.go",
+		"return !v.lost(node) }", "return !v.lost(node) && !node.Suspect }", titleLost,
+	},
+	{
+		"marks are compared across a restore", "view.go",
+		"witness.Founding.Same(node.Founding) && ", "", noService,
+	},
+	{
+		"logs are compared across a restore", "view.go",
+		"|| v.superseded(node) ||", "||", noService,
+	},
+	{
+		"a late founder starts at once", "start.go",
+		"sources, known := v.sources()\n\tif !known {", "sources, known := v.sources()\n\tif !known && v.Self.Phase != Pledged {", titleLost,
+	},
+	{
+		"any node that is left will do for a salvage", "reason.go",
+		"best := newest(", "best := slices.Clip(", harmfulAdvice,
+	},
+}
+
+// otherBugs each take out one more of its parts. They are planted only with -full.
+var otherBugs = []bug{
+	{
+		"a cluster is founded in one step", "start.go",
+		"if len(late) > 0 {", "if false {", noService,
+	},
+	{
+		"no pair is made", "pair.go",
+		"v.Gone || other.countsOn(v.Self)", "false", restartCosts,
+	},
+	{
+		"a promise vouches as a seal does", "pair.go",
+		"r.Links.Stage == Sealed && r.countsOn(other)", "r.countsOn(other)", titleLost,
+	},
+	{
+		"a node seals without its partner's promise", "pair.go",
+		"len(partner) > 0 && partner[0].countsOn(v.Self)", "len(partner) > 0", titleLost,
+	},
+	{
+		"a node leaves its pair unreleased", "pair.go",
+		"if released || partnerStopped {", "if released || partnerStopped || len(third) > 0 {", titleLost,
+	},
+	{
+		"a restart ends a promise", "start.go",
+		"switch len(bound) {", "switch 0 * len(bound) {", titleLost,
+	},
+}
+
+func TestPlantedBugsAreCaught(t *testing.T) {
+	bugs := pastBugs
+	if *full {
+		bugs = slices.Concat(bugs, otherBugs)
+	}
+	for _, bug := range bugs {
+		t.Run(bug.name, func(t *testing.T) {
+			source, err := os.ReadFile(bug.file)
+			require.NoError(t, err)
+			require.Equal(t, 1, strings.Count(string(source), bug.from), "the code that this bug edits has changed")
+			dir := t.TempDir()
+			edited, overlay := filepath.Join(dir, bug.file), filepath.Join(dir, "overlay.json")
+			require.NoError(t, os.WriteFile(edited, []byte(strings.Replace(string(source), bug.from, bug.to, 1)), 0o600))
+			replace, err := json.Marshal(map[string]any{"Replace": map[string]string{bug.file: edited}})
+			require.NoError(t, err)
+			require.NoError(t, os.WriteFile(overlay, replace, 0o600))
+
+			out, _ := exec.CommandContext(t.Context(), "go", "test", "-overlay", overlay, "-vet=off", "-run", "TestSearch", ".").CombinedOutput()
+			require.Contains(t, string(out), "breach: "+string(bug.breach))
+		})
+	}
+}

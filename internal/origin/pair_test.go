@@ -1,0 +1,106 @@
+package origin_test
+
+import (
+	"bytes"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"velmora.example/roadside.git/internal/origin/origintest"
+)
+
+// pairings counts the seals that nodes have logged.
+type pairings struct{ atomic.Int64 }
+
+func (p *pairings) Write(lines []byte) (int, error) {
+	p.Add(int64(bytes.Count(lines, []byte("paired while"))))
+	return len(lines), nil
+}
+
+func (p *pairings) await(t *testing.T, count int64) {
+	require.Eventually(t, func() bool { return p.Load() >= count }, origintest.Patience, 10*time.Millisecond)
+}
+
+// The dead node's port stays open and silent, as after a power cut.
+func TestWithOneProcessDeadTheOthersCanBeKilledInTurn(t *testing.T) {
+	t.Parallel()
+	p := startProcesses(t, 3)
+	operator := p.client()
+	defer operator.Close()
+	p.kill(2)
+	for node := range 2 {
+		p.pairings.await(t, int64(2+node))
+		p.kill(node)
+		p.start(node)
+		draft, objects := origintest.Draft("film", uint64(node), 2, 2000)
+		require.NoError(t, operator.Upload(t.Context(), objects))
+		entry, err := operator.Commit(t.Context(), draft, 1)
+		require.NoError(t, err)
+		require.EqualValues(t, node+1, entry.Version)
+	}
+	p.start(2)
+	p.awaitHealed()
+}
+
+func TestWithOneNodeDownARestartOrAClockStepCostsNoMore(t *testing.T) {
+	t.Parallel()
+	c, shift := startShiftable(t)
+	c.Stop(2)
+	for node := range 2 {
+		c.Stop(node)
+		c.Start(node)
+		c.AwaitReady(0, 1)
+	}
+	objects := publish(c, "film", 1)
+	shift.wall.Add(int64(2 * time.Second))
+	awaitProblem(c, 0, "")
+	c.AwaitReady(0, 1)
+	requirePlays(t, c, "film", objects, 0)
+
+	// Once the third is back, it can take the place of either.
+	c.StartAll()
+	c.Isolate(0)
+	requirePlays(t, c, "film", publish(c, "film", 2), 2)
+}
+
+// Node 1 would vouch for node 0, so that must acknowledge nothing with node 2 while node 1 is away.
+func TestAPartnerSendsNothingToTheThirdUntilItIsReleased(t *testing.T) {
+	t.Parallel()
+	for name, remedy := range map[string]func(*testing.T, *origintest.Cluster){
+		"the partner starts": func(_ *testing.T, c *origintest.Cluster) { c.Start(1) },
+		"it is replaced": func(t *testing.T, c *origintest.Cluster) {
+			wipe(t, c, 1)
+			c.Start(1)
+		},
+		"the third's disk is trusted": func(_ *testing.T, c *origintest.Cluster) {
+			c.Stop(2)
+			c.Configs[2].TrustDisk = true
+			c.Start(2)
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			c := origintest.Start(t, 3, nil)
+			c.Isolate(2)
+			objects := publish(c, "film", 1)
+			c.Stop(1)
+			c.Reconnect()
+			awaitProblem(c, 0, "waiting for [origin2], to end the pair")
+			requireNoLookup(t, c, 3*time.Second, 0, 2)
+			remedy(t, c)
+			c.AwaitReady(0, 2)
+			requirePlays(t, c, "film", objects, 2)
+		})
+	}
+}
+
+// requireNoLookup asks some nodes for a title, for longer than an election takes.
+func requireNoLookup(t *testing.T, c *origintest.Cluster, span time.Duration, nodes ...int) {
+	client := c.Client(c.Authority.Bundle, nodes...)
+	for giveUp := time.Now().Add(span); time.Now().Before(giveUp); time.Sleep(50 * time.Millisecond) {
+		_, err := lookUp(t.Context(), c.Authority.Bundle, client, "film")
+		require.Error(t, err)
+	}
+}
