@@ -17,46 +17,80 @@ Take two histories. In one, all three nodes lose power, and 1 and 3 come back. I
 and 1 is put back. The disks of 1 and 3 are the same in both. A rule that serves in the first loses a title in the second.
 A witness that never stopped is no better: it may have been cut off at the moment of the copy.
 
+## The second rule, and its two losses
+
+A node started once every other had answered, or a majority worked without it. Marks rise twice a second, so a snapshot from the last
+half second has the right mark and lacks a write. So the nodes also read their Raft logs, and took turns: at most a minority ran with less
+than the newest. Around that grew an order of starting, with exceptions for full disks and for nodes that kept failing. It was tested with 35 chosen views and 2,000 random orders.
+
+- **Four kills at the start lost a title.** The node counted as suspect and stood aside, and it had the only newest log.
+- **One disk from before a restore stopped all three.** Its marks were higher, so it called the two sound disks rolled back, and they wrote that down.
+  The advice was to salvage "a node that is left", which was the old one.
+
+Both came from treating a hint as proof. Its table of costs had a third fault: with one node down, restarting another was an outage until an operator acted.
+
 ## The rule
 
-A node starts once every other has answered, or a majority works without it.
+The four invariants are at the top of `internal/origin/member/admit/report.go`. The change that removed most was to stop asking when a node may run, and
+ask with whom it may talk. A node that may be behind starts at once, and exchanges Raft's messages only with nodes that are known to have everything. The order of starting, the count
+of nodes ahead, and both exceptions are gone. The check sits where clocks were already compared, before etcd sees a peer's request.
 
-That is not enough by itself, which I saw only while writing the argument down. Marks rise twice a second, so a snapshot from
-the last half second has the right mark and lacks a write. All three then start, and the two that lack it can elect each other.
-So the nodes read their Raft logs, and at most a minority may run with less than the newest until a majority has caught up.
-Safety now rests on the logs alone. Marks only tell a node early that it should rejoin.
-
-The same small rollback under a leader that stays makes etcd panic, since the leader remembers more than the node has.
-The leader's report now carries what it remembers.
-
-## What it costs
-
-| with three nodes | before | now |
+| question | chosen | not chosen |
 | --- | --- | --- |
-| one restarts, the others are up | no outage | the same |
-| all lose power, and all come back | served when two were back | waits for the last |
-| one is down, and another restarts | an outage as long as the restart | **an outage until the first is back, is replaced by an empty one, or the operator gives `--trust-disk`** |
-| one is destroyed, and the others lose power | 15 s | **the same outage** |
-| one is down, and another is paused or cut off for a while | an outage for that while | the same |
+| how to keep a stale majority from forming | limit each node's links | Turns. A node that got room on its disk could overtake one that had just decided to go before it, so they needed a claim and a second survey. Filtering votes by log needs etcd's streams decoded |
+| what a crash loop means | Rejoin beside a working majority, and otherwise nothing. It counts only if the runtime wrote `crash.log` | Counting kills, which turns a sound disk into a lost one with no disk fault at all |
+| how to tell clusters apart | a stamp that node 1 makes at the founding, which also goes into etcd's cluster ID | The catalogue's era: it is 1 in every new cluster, and is written only after etcd runs. It stands in for the stamp in older folders. A vote among the disks: two old ones would silently undo a restore |
+| when "this disk is lost" is written down | after a majority has taken the node's place away | At once, which kept the two sound nodes stopped after the old disk was gone |
 
-An outage stops publishing, repair and new playbacks. Access points go on serving their copies. Five nodes can restart one while
-another is down, but after a cut to all they also wait for all, since two rolled-back disks and one absent node can hide a write.
+## One node down, and another restarts
 
-With all three back after 3 s, publishing resumed 4.1 to 5.8 s after the cut, six times. Before, its first acknowledgement came after
-3.5 to 5.0 s in five rounds of six (`bench/origin-pause.sh`, 4 cores).
+Two survivors of three promise each other to send the third nothing, and each then commits a write. From then on each has all that the other has acknowledged.
 
-## Designs that would cost less
+| option | verdict |
+| --- | --- |
+| **a pair, kept in memory** | Built. A restarted node learns of its promise from its partner, so nothing is stored, and no rollback can bring a promise back |
+| a pair on disk | It would also survive a cut to both. But `--trust-disk` must be able to break a pair, and a later rollback then revives it: the two old partners start, and lack what one of them acknowledged with the third |
+| a pair with a lease | The third could take a dead partner's place after the lease. But only restarts shorter than the lease are free, and safety would rest on clocks |
+| the same for three of five | Five already restart one while another is down. With three members, a promise can be read from one life of a node and broken by the next |
+| have Raft drop the absent node | Each absence ends in a full rejoin |
+| a fourth machine as witness, or a counter that can't be rolled back | Another machine and a sync in each write, or a TPM that is too slow |
 
-None was built. Each is judged on argument.
+Only the first was built. It has a price that no design of this kind avoids. If one partner fails before the third is back, the third can't take its place, even if it was only cut off:
+to the other partner, "it restarted" and "it went on with the third, and was rolled back" would look the same. So a pair is made at once only if the third's port refuses
+connections, or a node is told to stop. A silent third gets 10 s, so that short partitions that follow each other cost what they did.
 
-| design | what it wins | what it costs |
-| --- | --- | --- |
-| Record on both survivors that the third is out, and let it back only with the word of both | While it is out, every write is on both, so each is a full witness of the other. One down and then a restart is no outage. This is the common case, and the first that I would build | A second membership protocol beside Raft's, which must also hold back a node that was only cut off. If a survivor then dies, the node that is out can't take its place. No help when all stop at once |
-| Have Raft drop the absent node, so that the two are the whole cluster | The same, with etcd's own means | Each absence ends in a full rejoin, and a restart that races the change must be told from a rollback across it |
-| A fourth, small witness that stores only the end of the log, told before each acknowledgement | Any two nodes and the witness can start, even after a cut to all | Another machine to run, and a round trip and a sync in each write |
-| A counter that can't be rolled back: a TPM's, or a conditional write to a bucket | A node can vouch for itself, so two of three always do | It must rise with each write to be exact, which a TPM is too slow for. A virtual one is rolled back with its machine |
-| Five nodes | A restart while one is down. Works today | Two more copies of 27 TB |
-| Acknowledge only on all three | Any one sound disk has everything | No publishing while any node is down |
+Seconds from the second node's start until both are ready, three rounds of `bench/origin-restart.sh` on 4 cores:
+
+| the third node is | then the second is | 1d9dda6 | now |
+| --- | --- | --- | --- |
+| killed | stopped at once | no service | 1.3 to 2.3 |
+| killed | killed 5 s later | no service | 1.3 to 2.6 |
+| silent | stopped at once | no service | 4.6 to 5.2 |
+| silent | killed 15 s later | no service | 4.4 to 5.4 |
+
+A cut to all still waits for all, as it must. With all three back after 3 s, the second rule resumed publishing 4.1 to 5.8 s after the cut (`bench/origin-pause.sh`).
+
+## The search
+
+Only the order of logs matters to the rule, so the model keeps each log as its rank. That makes the states finite with no limit on faults or titles.
+
+| search (`-full`) | states |
+| --- | --- |
+| three nodes, every move, any witnesses of a rollback | 319,524 |
+| three nodes, with anything between a decision and its act | 8,428,593 |
+| five nodes, every move, one title | 4,217,102 |
+| five nodes, two titles, with no trust, crash loop or new restore | 1,788,242 |
+
+I had argued the new rule through before I wrote the search, and it still found four faults:
+
+- A founder that had only pledged counted as lost beside an old disk, though its cluster had begun to run.
+- With every node free to stamp a founding, a late pledge could outbid a cluster that had started. Now only node 1 stamps.
+- A node that had made good a rollback kept its low mark, so a witness that came back later called a healed disk lost. The mark now jumps once the node has caught up.
+- A node with `--trust-disk` that heard nobody forgot its promise to a partner that was only cut off, and a title was lost ten steps in. The flag now stands in for a minority at most.
+  The short form misses this one.
+
+Reading found two more. A founder rolled back to its pledge started on no one's word. And `salvage` dropped the entries that the node did not yet know to be committed,
+which can include the last acknowledged title. Each bug of the earlier rules is planted in `planted_test.go`, and the short form catches all seven.
 
 ## Snapshots with memory
 
