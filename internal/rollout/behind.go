@@ -21,19 +21,6 @@ func (l *Leader) due(patience float64) float64 {
 	return entry.Since + lateness*cmp.Or(entry.UsualSeconds, entry.Seconds) + patience
 }
 
-// behind counts those still filling that will need far longer than the pending placement should take.
-// It gives 0 if they are too many to be exceptions.
-func (l *Leader) behind(now float64, p *progress, patience float64) (n int) {
-	due := l.due(patience)
-	for _, ap := range p.moving {
-		n += count(now+secondsLeft(l.members.all[ap].Report) > due)
-	}
-	if float64(n) > mostBehind*float64(p.required) {
-		return 0
-	}
-	return n
-}
-
 // noteOverdue remembers the access points that are being let off a link which should have ended by now.
 func (l *Leader) noteOverdue(now float64, p *progress) {
 	if !l.snapshot.Pending.Table.InChain() || l.snapshot.State.Pending.Reason.Repair() || now < l.due(linkPatienceSeconds) {

@@ -1,7 +1,10 @@
 package rollout
 
 import (
+	"math"
+	"os"
 	"slices"
+	"strconv"
 
 	"velmora.example/roadside.git/internal/holder"
 )
@@ -9,17 +12,10 @@ import (
 const (
 	// stuckSeconds without progress makes an access point a straggler.
 	stuckSeconds = 45
-	// Once all but tailShare of the access points are ready, the rest get tailTime
-	// as long again, and at least patienceSeconds.
-	tailShare       = 0.05
-	tailTime        = 0.1
-	patienceSeconds = 30
-	// A chain's links are long, so they get only linkTailTime. In mid-chain the least is
-	// linkPatienceSeconds, since the next link asks again for what is let off.
-	linkTailTime        = 0.05
+	// patienceSeconds is what a step gets beyond its time. In mid-chain it is linkPatienceSeconds, since
+	// the next link asks again for what is let off.
+	patienceSeconds     = 30
 	linkPatienceSeconds = 5
-	// However many are left, up to half, they get only overdue times as long as was expected.
-	overdue = 3
 	// answerSeconds is how long a straggler has to say what it has verified.
 	answerSeconds = 5
 )
@@ -31,6 +27,7 @@ type stragglers struct {
 	// 0 until then.
 	tailSince, askedAt float64
 	asked              []int32
+	mostWorking        int
 	// silent of those have yet to answer, and answeredAt is when that last changed.
 	silent     int
 	answeredAt float64
@@ -129,52 +126,67 @@ func (l *Leader) answersDue(now float64) bool {
 }
 
 func (l *Leader) waitedEnough(now float64, p *progress) bool {
-	s, entry := &l.stragglers, l.snapshot.State.Pending
+	s, due := &l.stragglers, l.stepDeadline(now, p)
 	switch {
 	case len(p.moving) == 0 || s.askedAt != 0:
 		return true
 	case now-l.members.takenAt < answerSeconds:
-		s.tailSince = 0
 		return false
-	case entry.GivenUp.Rounds > 0:
+	case l.snapshot.State.Pending.GivenUp.Rounds > 0:
 		// A superseding placement asks nothing new, so its access points have only to answer.
 		return now-s.began >= patienceSeconds/3
-	case l.roundOver(now, p) || l.outOfTime(now):
-		return true
-	case len(p.moving)*2 <= p.required && now-entry.Since >= overdue*(entry.Seconds+patienceSeconds) && l.holdingUp(now, p):
-		return true
 	}
-	return l.tailOver(now, p)
+	return now >= due || l.outOfTime(now)
 }
 
-// tailOver reports whether few access points are still filling, those that are far behind aside, and
-// they have had their time.
-func (l *Leader) tailOver(now float64, p *progress) bool {
-	s, entry := &l.stragglers, l.snapshot.State.Pending
-	again, patience := tailTime, float64(patienceSeconds)
-	if !entry.Reason.Repair() && entry.Links > 1 {
-		again = linkTailTime
-		if entry.Link < entry.Links {
-			patience = linkPatienceSeconds
-		}
+func knob(name string, value float64) float64 {
+	if v, err := strconv.ParseFloat(os.Getenv(name), 64); err == nil {
+		return v
 	}
-	behind := l.behind(now, p, patience)
-	few := len(p.moving)-behind <= max(int(tailShare*float64(p.required)), 1) && len(p.moving) < p.required
-	// A plan's titles wait for it, however few of its bytes are in.
-	titlesWait := behind > 0 && !entry.Reason.Repair()
-	if !few || !titlesWait && !l.holdingUp(now, p) {
+	return value
+}
+
+var (
+	fixedPlan, fixedRepair   = knob("FIXED_PLAN", 0), knob("FIXED_REPAIR", 0)
+	planLate, planMargin     = knob("PLAN_LATE", 0.25), knob("PLAN_MARGIN", 0.25)
+	repairLate, repairMargin = knob("REPAIR_LATE", 0.45), knob("REPAIR_MARGIN", 0.05)
+)
+
+// stepDeadline gives the time at which the pending placement is superseded by what has been verified.
+func (l *Leader) stepDeadline(now float64, p *progress) float64 {
+	s, e := &l.stragglers, l.snapshot.State.Pending
+	late, margin, patience, fixed := planLate, planMargin, float64(patienceSeconds), fixedPlan
+	switch {
+	case e.Reason.Repair() && l.census.out > 0:
+		late, margin, patience, fixed = repairLate, repairMargin, roundSeconds, fixedRepair
+	case !e.Reason.Repair() && e.Link < e.Links:
+		patience = linkPatienceSeconds
+	}
+	due := math.Inf(1)
+	if e.Reason.Repair() && l.census.out > 0 && l.roundStale() {
+		due = e.Since + staleSeconds
+	}
+	if fixed > 0 {
+		return min(due, e.Since+fixed*e.UsualSeconds+patience)
+	}
+	working := 0
+	for _, ap := range p.moving {
+		r := l.members.all[ap].Report
+		working += count(r != nil && r.Pending == l.snapshot.Pending.Shares[ap].Digest() && r.PendingMissing > 0)
+	}
+	s.mostWorking = max(s.mostWorking, working)
+	if float64(len(p.moving)) > late*float64(s.mostWorking) {
 		s.tailSince = 0
-		return false
-	}
-	if s.tailSince == 0 {
+	} else if s.tailSince == 0 {
 		s.tailSince = now
 	}
-	if behind == len(p.moving) && !entry.Reason.Repair() {
-		patience = linkPatienceSeconds // Being behind allows for the patience already.
+	if s.tailSince != 0 {
+		due = min(due, s.tailSince+margin*(s.tailSince-e.Since)+patience)
 	}
-	// That time is only for those that can make it.
-	left := s.tailSince + again*(s.tailSince-entry.Since) - now
-	return now-s.tailSince >= patience && !slices.ContainsFunc(p.moving, func(ap int32) bool { return secondsLeft(l.members.all[ap].Report) < left })
+	if 2*len(p.moving) <= p.required && (l.census.lost > 0 || l.planWanted(now) || l.turnedSlow(p)) {
+		due = min(due, l.due(patience))
+	}
+	return due
 }
 
 // secondsLeft estimates how long an access point needs for its pending share.
@@ -183,19 +195,6 @@ func secondsLeft(r *holder.Report) float64 {
 		return 0
 	}
 	return float64(r.PendingMissing) / float64(max(r.Idle, 1))
-}
-
-// holdingUp reports whether anything is gained by not waiting: most of the placement's bytes come
-// on offer, or other work can begin.
-func (l *Leader) holdingUp(now float64, p *progress) bool {
-	var left int64
-	for _, ap := range p.moving {
-		if r := l.members.all[ap].Report; r != nil {
-			// A part of a chunk is lost to superseding, so it counts for nothing.
-			left += min(max(r.PendingMissing, l.snapshot.Pending.chunkBytes), largestClaim)
-		}
-	}
-	return 2*left < l.snapshot.State.Pending.Bytes || l.census.lost > 0 || l.planWanted(now)
 }
 
 // anyInDoubt reports whether superseding could take a sound access point for dead. Those that a fault
