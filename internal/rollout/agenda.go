@@ -136,7 +136,7 @@ func (l *Leader) choose(now float64) *Job {
 		return l.repairJob(now, repair)
 	}
 	if l.snapshot.Pending != nil {
-		return l.unstick(now)
+		return l.endStep(now)
 	}
 	// A link also waits out the few seconds before a change in the fleet is repaired, or the repair would wait for the link.
 	earlyWanted := repair == ReasonEarly || l.continuing() && l.census.lost+l.census.back > 0

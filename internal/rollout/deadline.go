@@ -1,5 +1,7 @@
 package rollout
 
+import "math"
+
 const (
 	// A plan is to be filled closingSeconds before its deadline, or closingPart of its time if that is
 	// less. That allows for superseding a round of repair, and then two links.
@@ -70,21 +72,22 @@ func (l *Leader) closing(now float64) bool {
 	return deadline != nil && now >= deadline.FilledBy
 }
 
-// outOfTime reports whether the pending plan or link has had its part of the time to the deadline, or
-// a round of repair keeps a chain from closing.
-func (l *Leader) outOfTime(now float64) bool {
+// releaseDeadline gives the time by which the pending plan or link has had its part of the time to its plan's
+// deadline, or at which a round of repair would keep a chain from closing.
+func (l *Leader) releaseDeadline() float64 {
 	e := l.snapshot.State.Pending
+	holdsChainUp := e.Reason == ReasonEarly && l.snapshot.Pending.Table.InChain()
 	switch {
-	case e.Deadline == nil:
-		return false
-	case e.Reason.Repair():
-		return e.Reason == ReasonEarly && l.snapshot.Pending.Table.InChain() && now >= max(e.Deadline.FilledBy, e.Since+linkPatienceSeconds)
+	case e.Deadline == nil || e.Reason.Repair() && !holdsChainUp:
+		return math.Inf(1)
+	case holdsChainUp:
+		return max(e.Deadline.FilledBy, e.Since+linkPatienceSeconds)
 	}
 	part := min(linkSlack*float64(e.Bytes+1)/float64(e.Bytes+e.Later+1), 1)
 	left := e.Deadline.FilledBy - e.Since
 	// Orders and reports need a moment, however few the bytes.
 	least := min(max(left, linkPatienceSeconds), patienceSeconds)
-	return now-e.Since >= max(part*left, least)
+	return e.Since + max(part*left, least)
 }
 
 // restWanted reports whether to go on with what a deadline has put off. That waits for idle hours, and for

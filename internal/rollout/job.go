@@ -109,6 +109,9 @@ func (l *Leader) fleetJob(now float64, reason Reason) *Job {
 		if m.stalled() {
 			j.idle[i] = 0
 		}
+		j.stuck = append(j.stuck, m.stalled())
+		j.behind = append(j.behind, m.Report != nil && m.Report.Behind)
+		j.plain = append(j.plain, m.Report == nil || m.Report.ShareVersion < placement.ShareVersion)
 		if m.retired {
 			j.capacity[i], j.idle[i] = 0, 0
 		}
@@ -124,7 +127,7 @@ func (l *Leader) fleetJob(now float64, reason Reason) *Job {
 	case l.census.lost > 0 && (j.entry.LostSince == 0 || l.agenda.repaired == plan.Bulk):
 		j.entry.LostSince = now
 	}
-	l.describeForRepair(j)
+	j.slow = l.slowAPs()
 	j.entry.Slow, j.sharedLanes = j.slow, !l.mayPlaceRungs()
 	return j
 }
@@ -133,12 +136,8 @@ func (l *Leader) fleetJob(now float64, reason Reason) *Job {
 func (l *Leader) repairJob(now float64, reason Reason) *Job {
 	l.agenda.turn.toRepairs(now)
 	j := l.fleetJob(now, reason)
-	if l.continuing() {
-		l.spareOverdue(now, j)
-		return j
-	}
 	pending, entry := l.snapshot.Pending, l.snapshot.State.Pending
-	if pending != nil && (!entry.Reason.Repair() || pending.Table.InChain()) {
+	if !l.continuing() && pending != nil && (!entry.Reason.Repair() || pending.Table.InChain()) {
 		j.displaced, j.displacedEntry = pending, entry
 	}
 	return j
@@ -159,7 +158,6 @@ func (l *Leader) mayPlaceRungs() bool {
 func (l *Leader) planJob(now float64, reason Reason) *Job {
 	j := l.fleetJob(now, reason)
 	if l.continuing() {
-		l.spareOverdue(now, j)
 		j.lacking = l.lacking()
 		return j
 	}

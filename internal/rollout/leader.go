@@ -55,8 +55,8 @@ type Leader struct {
 	problem error
 	retryAt float64
 
-	agenda     agenda
-	stragglers stragglers
+	agenda agenda
+	step   step
 }
 
 // Step is what the caller is to do next. At most one field is set.
@@ -75,7 +75,7 @@ func NewLeader(cfg Config, now float64, s *Snapshot) *Leader {
 	cfg.GraceSeconds, cfg.ReplanSeconds = cmp.Or(cfg.GraceSeconds, DefaultGraceSeconds), cmp.Or(cfg.ReplanSeconds, DefaultReplanSeconds)
 	cfg.DeadlineSeconds = cmp.Or(cfg.DeadlineSeconds, DefaultDeadlineSeconds)
 	l := &Leader{Config: cfg, snapshot: s, members: members{desks: map[uint64]*deskView{}, ranAt: now}, agenda: newAgenda(now)}
-	l.stragglers.began = now
+	l.step.began = now
 	if s.Active != nil {
 		recordActivation(l.History, s)
 	}
@@ -116,7 +116,7 @@ func (l *Leader) SetCatalogue(now float64, digest uint64, held bool) {
 
 // Summary takes a desk's summary.
 func (l *Leader) Summary(now float64, s *Summary) Ack {
-	return Ack{Have: l.members.summary(now, s), Ask: l.stragglers.asked}
+	return Ack{Have: l.members.summary(now, s), Ask: l.step.poll.asked}
 }
 
 // Snapshot gives the last committed state.
@@ -213,7 +213,7 @@ func (l *Leader) Committed(now float64) {
 		l.agenda.activated(now, l.snapshot.State.Active, l.snapshot.Active.doesWithout(before.Active))
 	}
 	if l.snapshot.Pending != before.Pending {
-		l.stragglers = stragglers{began: now}
+		l.step = step{began: now}
 	}
 }
 

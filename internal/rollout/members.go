@@ -53,13 +53,10 @@ type member struct {
 	doubtedAt float64
 	// progressed is when its pending share last changed or grew.
 	progressed float64
-	// stall is from when it was last given up for making no progress.
-	stall stall
-	// overdue is when it was last let off a link that should have ended, and filledThen its Filled at the time.
-	overdue    float64
-	filledThen int64
-	// taken is the last pending share that it reported.
-	taken placement.Digest
+	stall      stall
+	// taken is the last pending share that it reported, and filledBefore its count of bytes filled until then.
+	taken        placement.Digest
+	filledBefore int64
 	// refilled is when it last lacked nothing of its active share, or was filling. starved says that
 	// this is so long ago that its disk or its link must be at fault.
 	refilled float64
@@ -165,7 +162,8 @@ func (ms *members) review(now float64) {
 			continue
 		}
 		if m.Report.Pending != m.taken && m.Report.Pending != (placement.Digest{}) {
-			m.taken, ms.takenAt = m.Report.Pending, now
+			m.taken, m.filledBefore = m.Report.Pending, m.Report.Filled
+			ms.takenAt = now
 		}
 		if math.Abs(float64(m.Report.Capacity-m.disk)) > resizedShare*float64(m.disk) {
 			ms.resizes += count(m.disk != 0)

@@ -1,26 +1,47 @@
 package rollout
 
-import "cmp"
+import (
+	"cmp"
+	"slices"
 
-// stallSeconds is the longest that repair does without an access point that was stuck. It is less
+	"velmora.example/roadside.git/internal/holder"
+	"velmora.example/roadside.git/internal/plan"
+)
+
+// stallSeconds is the longest that the leader does without an access point that has stalled. It is less
 // than recheckSeconds, so that each further look asks it again.
 const stallSeconds = 240
 
-// stall records that an access point was given up for filling nothing. Repair then asks nothing of it, or
-// each round would wait for it again. That is a guess about the present, so it ends with any reason to try afresh.
+// stall records that an access point held a step up, whatever rate it reports. Later steps ask nothing of it, or each
+// would wait for it again. That is a guess about the present, so it ends with any reason to try afresh.
 type stall struct {
 	// at is 0 if there is none.
 	at float64
-	// filled is its count of bytes filled at that time, and catalogue is that of the placement.
-	filled    int64
+	// filled is its count of bytes filled at that time, and underWay what it may have had on the way.
+	filled, underWay int64
+	// catalogue is that of the step.
 	catalogue uint64
 }
 
-// noteStalls marks the stuck access points of a placement that is being superseded.
-func (l *Leader) noteStalls(now float64, stuck []int32) {
-	for _, ap := range stuck {
+// noteStalls marks those that a step gives up as stuck, and the late ones of a link that have filled next to nothing in it.
+func (l *Leader) noteStalls(now float64, p *progress) {
+	pending, entry := l.snapshot.Pending, l.snapshot.State.Pending
+	mark := func(m *member, underWay int64) {
+		m.stall = stall{at: now, filled: m.Report.Filled, underWay: underWay, catalogue: entry.Basis.Catalogue}
+	}
+	for _, ap := range p.stuck {
 		if m := &l.members.all[ap]; m.Report != nil {
-			m.stall = stall{at: now, filled: m.Report.Filled, catalogue: l.snapshot.State.Pending.Basis.Catalogue}
+			mark(m, 0)
+		}
+	}
+	link := pending.Table.InChain() && !entry.Reason.Repair()
+	if !link || !p.lateAreFew() {
+		return
+	}
+	underWay := holder.MostFills * pending.chunkBytes
+	for _, ap := range p.moving {
+		if m := &l.members.all[ap]; m.Report != nil && m.Report.Filled-m.filledBefore <= underWay {
+			mark(m, underWay)
 		}
 	}
 }
@@ -34,7 +55,9 @@ func (l *Leader) reviewStalls(now float64, furtherLoss bool) (recovered bool) {
 		if !m.stalled() {
 			continue
 		}
-		fills := m.Report.Filled != m.stall.filled
+		// A restart sets the count back.
+		gain := m.Report.Filled - m.stall.filled
+		fills := gain > m.stall.underWay || gain < 0
 		// The fault may have been a title's: nobody can fill one that has been purged.
 		otherTitles := newest == nil || newest.Basis.Catalogue != m.stall.catalogue
 		if fills || otherTitles || furtherLoss || now-m.stall.at >= stallSeconds {
@@ -46,3 +69,21 @@ func (l *Leader) reviewStalls(now float64, furtherLoss bool) (recovered bool) {
 }
 
 func (m *member) stalled() bool { return m.stall.at != 0 }
+
+// slowAPs lists, in rising order, the usable access points whose backhaul is slow. In mid-chain that includes
+// the stalled, which go on filling ahead.
+func (l *Leader) slowAPs() []int32 {
+	var stalled []int32
+	rates := make([]int64, l.registered)
+	for i := range rates {
+		ap, m := int32(i), &l.members.all[i]
+		if m.Report == nil || !l.usable(ap) {
+			continue
+		}
+		rates[ap] = m.Report.Rate
+		if m.stalled() && l.continuing() {
+			stalled = append(stalled, ap)
+		}
+	}
+	return slices.Compact(slices.Sorted(slices.Values(append(stalled, plan.Slow(rates)...))))
+}

@@ -73,7 +73,9 @@ func (l *Leader) plansTurn(now float64) bool {
 	case active.Reason == ReasonApproaches:
 		return false
 	case active.Reason.Repair():
-		unfinished := a.repaired < stages[ReasonEarly] && active.Reason == ReasonEarly
+		// A round that brought nothing may have asked for purged titles, which only a plan takes away.
+		gained := active.GivenUp.Rounds == 0 || active.GivenUp.Bytes < active.Bytes
+		unfinished := a.repaired < stages[ReasonEarly] && active.Reason == ReasonEarly && gained
 		furtherLoss := l.continuing() && l.census.lost > 0
 		return !unfinished && !furtherLoss || now-a.turn.since >= repairTurnSeconds
 	case l.census.lost+l.census.out > 0:
@@ -99,7 +101,7 @@ func (l *Leader) planYields(now float64) bool {
 	if entry == nil || entry.Reason.Repair() || entry.Reason == ReasonRestore {
 		return false
 	}
-	ending := l.stragglers.askedAt != 0 || entry.GivenUp.Rounds > 0 || l.outOfTime(now)
+	ending := l.step.poll.askedAt != 0 || entry.GivenUp.Rounds > 0 || now >= l.releaseDeadline()
 	short := l.census.lost > 0 || l.agenda.repaired < stages[ReasonEarly]
 	return short && !ending && now-entry.Since >= math.Ldexp(planTurnSeconds, l.agenda.turn.setbacks)
 }

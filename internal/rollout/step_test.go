@@ -12,21 +12,17 @@ import (
 )
 
 // repairing gives a state in which access point 0 of 100 is lost, and a bulk repair is pending.
-func repairing(t *testing.T, last rollout.Entry) (*rollout.Snapshot, holder.Report) {
+func repairing(t *testing.T) (*rollout.Snapshot, holder.Report) {
 	s, ready := prepared(t, 100)
 	s.Pending.Unconfirmed[0] = true
-	s.Active, s.State.Active = rollout.NewLayout(s.Pending.Placement, placement.Digest{}), &last
+	s.Active, s.State.Active = rollout.NewLayout(s.Pending.Placement, placement.Digest{}), &rollout.Entry{}
 	*s.State.Pending = rollout.Entry{Reason: rollout.ReasonBulk, From: s.State.Seq, Since: 100, Bytes: 10_000, Seconds: 100}
 	ready.Idle, ready.Capacity = 1, 1000
 	return s, ready
 }
 
 func TestARepairIsCutShortOnlyWhereAnotherRoundPays(t *testing.T) {
-	cutShort := func(bytes int64) rollout.Entry {
-		return rollout.Entry{Reason: rollout.ReasonBulk, Bytes: bytes, GivenUp: rollout.GivenUp{Rounds: 1}}
-	}
 	for name, c := range map[string]struct {
-		last    rollout.Entry
 		slow    int32
 		missing int64
 		cut     bool
@@ -35,16 +31,15 @@ func TestARepairIsCutShortOnlyWhereAnotherRoundPays(t *testing.T) {
 		"most are still at work":                  {slow: 70, missing: 40},
 		"the rest are nearly done":                {slow: 20, missing: 5},
 		"much of it is yet to come":               {slow: 20, missing: 300},
-		"the rounds are shrinking":                {last: cutShort(50_000), slow: 20, missing: 60, cut: true},
-		"only the slow can take the remainder":    {last: cutShort(12_000), slow: 20, missing: 60},
+		"the remainder would be over a third":     {slow: 20, missing: 190},
 	} {
-		s, ready := repairing(t, c.last)
+		s, ready := repairing(t)
 		l, d, cut := newLeader(s), rollout.NewDesk(1, nil), false
 		for now := 100.0; now < 125 && !cut; now++ {
 			for ap := int32(1); ap < 100; ap++ {
 				r := ready
 				if ap <= c.slow {
-					r.PendingMissing = c.missing
+					r.PendingMissing = max(c.missing-int64(now-100)*r.Idle, 0)
 				}
 				d.Report(now, ap, r)
 			}
@@ -78,7 +73,7 @@ func TestChunksThatAllMustHoldAreFilledAhead(t *testing.T) {
 }
 
 func TestARoundWaitsWhileAnswersKeepComing(t *testing.T) {
-	s, ready := repairing(t, rollout.Entry{})
+	s, ready := repairing(t)
 	l, d, answers := newLeader(s), rollout.NewDesk(1, nil), int32(0)
 	for now := 100.0; l.Step(now).Job == nil; now++ {
 		require.Less(t, now, 160.0)
@@ -112,7 +107,7 @@ func TestTheBulkOfARepairGivesWayToAChangeInTheFleet(t *testing.T) {
 		"several return":   {back: 4, ends: true},
 		"one more is lost": {lost: true, ends: true},
 	} {
-		s, ready := repairing(t, rollout.Entry{})
+		s, ready := repairing(t)
 		copy(s.Pending.Unconfirmed, slices.Repeat([]bool{true}, 10))
 		ready.PendingMissing = 10_000
 		l, d, ended := newLeader(s), rollout.NewDesk(1, nil), false
@@ -142,7 +137,7 @@ func TestARoundEndsForAnAccessPointThatTurnsOutToBeSlow(t *testing.T) {
 		"it has turned slow":                 {rate: 10, ends: true},
 		"it was asked since nobody had room": {rate: 10, known: []int32{1}},
 	} {
-		s, ready := repairing(t, rollout.Entry{})
+		s, ready := repairing(t)
 		s.State.Pending.Slow, ready.Rate = c.known, 100
 		last := ready
 		last.Rate, last.PendingMissing = c.rate, s.State.Pending.Bytes
@@ -153,6 +148,34 @@ func TestARoundEndsForAnAccessPointThatTurnsOutToBeSlow(t *testing.T) {
 			d.Report(now, 1, last)
 			for ap := int32(2); ap < 100; ap++ {
 				d.Report(now, ap, ready)
+			}
+			exchange(now, d, l)
+			ended = l.Step(now).Job != nil
+		}
+		require.Equal(t, c.ends, ended, name)
+	}
+}
+
+func TestOnlyAHandfulIsLetOffMostOfAStepAndOnlyForOtherWork(t *testing.T) {
+	for name, c := range map[string]struct {
+		filling       int32
+		release, ends bool
+	}{
+		"nothing waits":                  {filling: 3},
+		"a release waits":                {filling: 3, release: true, ends: true},
+		"a release waits for many disks": {filling: 20, release: true},
+	} {
+		s, ready := repairing(t)
+		s.State.Pending.Seconds = 10_000
+		l, d, ended := newLeader(s), rollout.NewDesk(1, nil), false
+		l.SetCatalogue(100, 1, !c.release)
+		for now := 100.0; now < 160 && !ended; now++ {
+			for ap := int32(1); ap < 100; ap++ {
+				r := ready
+				if ap <= c.filling {
+					r.PendingMissing = s.State.Pending.Bytes/int64(c.filling) - int64(now)
+				}
+				d.Report(now, ap, r)
 			}
 			exchange(now, d, l)
 			ended = l.Step(now).Job != nil

@@ -1,0 +1,87 @@
+package rollout
+
+import (
+	"slices"
+
+	"velmora.example/roadside.git/internal/holder"
+)
+
+// stuckSeconds is how long an access point may show no progress. That is a few of its desk's reports of it.
+const stuckSeconds = 45
+
+// progress sorts the access points that the pending placement requires.
+type progress struct {
+	required int
+	// Those that are not ready are moving, stuck or absent.
+	moving, stuck, down []int32
+}
+
+// late gives the share of the required access points that still fill.
+func (p *progress) late() float64 { return float64(len(p.moving)) / float64(max(p.required, 1)) }
+
+// lateAreFew reports whether those are a minority. More are the fleet's pace, and no exception to it.
+func (p *progress) lateAreFew() bool { return 2*len(p.moving) <= p.required }
+
+// absent reports whether an access point is down, or has lost so much that it is as good as down.
+func (l *Leader) absent(ap int32) bool {
+	m := &l.members.all[ap]
+	return m.Health == Down || m.Health == Up && wiped(m.Report) && !l.usable(ap)
+}
+
+// stuckAfter gives how long an access point may show no progress. Only whole chunks show, and a slow
+// backhaul brings a few side by side.
+func (l *Leader) stuckAfter(r *holder.Report) float64 {
+	const chunks, most = 4, 300
+	if r == nil || r.Idle <= 0 {
+		return stuckSeconds
+	}
+	return min(max(chunks*float64(l.snapshot.Pending.chunkBytes)/float64(r.Idle), stuckSeconds), most)
+}
+
+func (l *Leader) progress(now float64) (p progress) {
+	for i := range l.snapshot.Pending.Shares {
+		ap, m := int32(i), &l.members.all[i]
+		if !l.snapshot.Pending.Requires(ap) {
+			continue
+		}
+		p.required++
+		switch {
+		case l.ready(ap):
+		case l.absent(ap):
+			p.down = append(p.down, ap)
+		case now-max(m.progressed, m.doubtedAt, l.step.began, l.members.takenAt) >= l.stuckAfter(m.Report):
+			p.stuck = append(p.stuck, ap)
+		default:
+			p.moving = append(p.moving, ap)
+		}
+	}
+	return p
+}
+
+// secondsLeft estimates how long an access point needs for its pending share.
+func secondsLeft(r *holder.Report) float64 {
+	if r == nil {
+		return 0
+	}
+	return float64(r.PendingMissing) / float64(max(r.Idle, 1))
+}
+
+// bytesLeft gives what some access points have yet to fill for the pending placement.
+func (l *Leader) bytesLeft(aps []int32) (left int64) {
+	for _, ap := range aps {
+		if r := l.members.all[ap].Report; r != nil {
+			// A part of a chunk is lost to superseding, so it counts for nothing.
+			left += min(max(r.PendingMissing, l.snapshot.Pending.chunkBytes), largestClaim)
+		}
+	}
+	return left
+}
+
+// anyInDoubt reports whether superseding could take a sound access point for dead. Those that a fault
+// at the origin silences go within a heartbeat of each other, and only then does that fault show.
+func (l *Leader) anyInDoubt(now float64, p *progress) bool {
+	return slices.ContainsFunc(slices.Concat(p.moving, p.stuck, p.down), func(ap int32) bool {
+		m := &l.members.all[ap]
+		return m.Health == Unheard || m.Health == Down && now-m.downAt < holder.HeartbeatSeconds
+	})
+}

@@ -1,0 +1,158 @@
+package rollout
+
+import (
+	"cmp"
+	"math"
+	"slices"
+)
+
+// Each pending placement is a step, be it a plan, a link of a chain or a round of repair. A step has
+// a deadline, and is then superseded by what has been verified. journal/step-deadline.md has the trials.
+
+const (
+	// lateness is how many times its expected time a step may keep other work waiting. Chance and viewers
+	// account for up to that much.
+	lateness = 1.5
+	// handfulShare of a fleet is so few that the reserve can stand in for all that they lack.
+	handfulShare = 0.05
+	// roundSeconds is about what it costs to supersede a placement, switch, and plan the remainder.
+	roundSeconds = 12
+	// staleSeconds is how long a step runs before a change in the fleet may end it. That keeps the cost of
+	// ending steps to about a tenth of the time under steady failures.
+	staleSeconds = 10 * roundSeconds
+	// patienceSeconds lets the orders go out, and three reports of progress come back.
+	patienceSeconds = 3 * progressSeconds
+	// linkPatienceSeconds is enough in mid-chain, since the next link asks again for what is let off.
+	linkPatienceSeconds = 5
+)
+
+// pace says how long a step waits for its last access points. The fleet has done its part once only
+// the late share of it still fills. Those then get margin times as long again, and patience.
+type pace struct{ late, margin, patience float64 }
+
+var (
+	// Any access point can take a stand-in, so waiting for the unluckiest would leave the others idle.
+	roundPace = pace{late: 0.55, margin: 0, patience: roundSeconds}
+	// Nobody else can fill an access point's planned share, so most of the late are given time to finish.
+	planPace = pace{late: 0.25, margin: 0.25, patience: patienceSeconds}
+	linkPace = pace{late: planPace.late, margin: planPace.margin, patience: linkPatienceSeconds}
+)
+
+// step is the leader's memory of the pending placement's rollout.
+type step struct {
+	began float64
+	// fleetDoneAt is when the fleet had done its part, or 0 until then.
+	fleetDoneAt float64
+	poll        poll
+}
+
+// standsIn reports whether the pending placement replaces lost copies.
+func (l *Leader) standsIn() bool { return l.snapshot.State.Pending.Reason.Repair() && l.census.out > 0 }
+
+func (l *Leader) pace() pace {
+	entry := l.snapshot.State.Pending
+	switch {
+	case l.standsIn():
+		return roundPace
+	case !entry.Reason.Repair() && entry.Link < entry.Links:
+		return linkPace
+	}
+	return planPace
+}
+
+// mostIn reports whether two thirds of the pending placement's bytes are in.
+func (l *Leader) mostIn(p *progress) bool {
+	return 3*l.bytesLeft(p.moving) < l.snapshot.State.Pending.Bytes
+}
+
+// noteFleetDone keeps the time since which few access points still fill, and most bytes are in. Without
+// the second, a step whose work is all on a few would be cut short again and again.
+func (l *Leader) noteFleetDone(now float64, p *progress) {
+	switch {
+	case p.late() > l.pace().late || !l.mostIn(p):
+		l.step.fleetDoneAt = 0
+	case l.step.fleetDoneAt == 0:
+		l.step.fleetDoneAt = now
+	}
+}
+
+// stepDeadline gives the time at which the pending placement is to be superseded, as far as is known yet.
+func (l *Leader) stepDeadline(now float64, p *progress) float64 {
+	if l.snapshot.State.Pending.GivenUp.Rounds > 0 {
+		// A superseding placement asks nothing new, so its access points have only to answer.
+		return l.step.began + progressSeconds
+	}
+	return min(l.pacedDeadline(), l.neededAt(now, p), l.staleAt(p), l.releaseDeadline())
+}
+
+// pacedDeadline follows the fleet's own pace, so it never cuts a step short that is slow for everybody.
+func (l *Leader) pacedDeadline() float64 {
+	done, pace := l.step.fleetDoneAt, l.pace()
+	if done == 0 {
+		return math.Inf(1)
+	}
+	return done + pace.margin*(done-l.snapshot.State.Pending.Since) + pace.patience
+}
+
+// neededAt gives the deadline of a step that keeps titles or a repair waiting for a minority of the fleet.
+func (l *Leader) neededAt(now float64, p *progress) float64 {
+	workWaits := l.census.lost > 0 || l.planWanted(now)
+	if !workWaits || !p.lateAreFew() {
+		return math.Inf(1)
+	}
+	entry := l.snapshot.State.Pending
+	soonest := entry.Since + patienceSeconds
+	if l.pace() == linkPace {
+		soonest = entry.Since + linkPatienceSeconds
+	}
+	// The expected time says nothing if it is that of a handful with all the work, such as new disks.
+	handful := p.late() <= handfulShare || len(p.moving) == 1
+	if handful && !l.mostIn(p) {
+		return soonest
+	}
+	return soonest + lateness*cmp.Or(entry.UsualSeconds, entry.Seconds)
+}
+
+// staleAt gives the deadline of a round of repair that was planned for a fleet which has since changed.
+func (l *Leader) staleAt(p *progress) float64 {
+	since := l.snapshot.State.Pending.Since
+	switch {
+	case l.standsIn() && l.turnedSlow(p):
+		return since + patienceSeconds
+	case l.standsIn() && l.fleetChanged():
+		return since + staleSeconds
+	}
+	return math.Inf(1)
+}
+
+// fleetChanged reports whether the fleet has changed under a pending repair: many access points are back,
+// or another has been lost, whose early chunks are not to wait for the bulk.
+func (l *Leader) fleetChanged() bool {
+	if back, _ := l.returned(); back >= l.cutSize() {
+		return true
+	}
+	if l.snapshot.State.Pending.Reason != ReasonBulk {
+		return false
+	}
+	for i, holds := range l.snapshot.Pending.holds {
+		if ap := int32(i); holds && l.snapshot.Pending.Requires(ap) && (l.absent(ap) || l.leaving(ap)) {
+			return true
+		}
+	}
+	return false
+}
+
+// turnedSlow reports whether only slow access points are still filling, and the pending repair was
+// planned without knowing that of one. A link is measured only while it is in use.
+func (l *Leader) turnedSlow(p *progress) bool {
+	slow, known := l.slowAPs(), l.snapshot.State.Pending.Slow
+	return allListed(p.moving, slow) && !allListed(p.moving, known)
+}
+
+// allListed reports whether every access point is in a list that is in rising order.
+func allListed(aps, list []int32) bool {
+	return !slices.ContainsFunc(aps, func(ap int32) bool {
+		_, found := slices.BinarySearch(list, ap)
+		return !found
+	})
+}
