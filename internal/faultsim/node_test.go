@@ -27,6 +27,8 @@ type node struct {
 	term, leaderRevision int
 	// resigned is a term that it no longer renews or serves.
 	resigned int
+	// loadsNothing keeps it from loading any further state.
+	loadsNothing bool
 }
 
 func (n *node) start() {
@@ -59,7 +61,7 @@ func (n *node) poll() {
 }
 
 func (n *node) learn(r *registry) {
-	if r.revision > n.revision {
+	if r.revision > n.revision && !n.loadsNothing {
 		state, err := rollout.DecodeState(r.state)
 		n.must(err)
 		snapshot, err := rollout.Load(state, &n.registry, n.desk.Snapshot())
@@ -93,6 +95,9 @@ func (n *node) set(s *rollout.Snapshot) {
 }
 
 func (n *node) report(ap *accessPoint, r holder.Report) {
+	if n.desk.Outdated() {
+		return
+	}
 	n.desk.Report(n.clock(&n.host), ap.index, r)
 	n.order(ap)
 }

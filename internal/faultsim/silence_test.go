@@ -113,6 +113,15 @@ func TestAReleaseGivesNobodyUpForAFaultAtTheOrigin(t *testing.T) {
 	require.Zero(t, w.counts["proposed"])
 }
 
+func TestNobodyIsGivenUpBecauseItsNodeCannotLoadAPlacement(t *testing.T) {
+	w := town(t)
+	w.nodes[slices.IndexFunc(w.nodes, func(n *node) bool { return n != w.leading() })].loadsNothing = true
+	w.publish()
+	w.runUntil(w.now + 5)
+	require.NoError(t, w.settle())
+	require.Zero(t, w.counts["superseded"])
+}
+
 func TestALossIsRepairedThoughTheOriginKeepsFaltering(t *testing.T) {
 	w := town(t)
 	lost := w.aps[0]

@@ -17,6 +17,8 @@ const (
 	progressSeconds = 10
 	// pausedSeconds is a gap between summaries which shows that the desk itself was not running.
 	pausedSeconds = 1.5
+	// lagSeconds is how long a desk may lack the leader's state. Loading the largest placement takes a few.
+	lagSeconds = 20
 )
 
 // Summary tells the leader what has changed at a desk since the version that it acknowledged.
@@ -24,6 +26,8 @@ type Summary struct {
 	Desk     uint64 `cbor:"1,keyasint"`
 	From, To uint64
 	Changes  []Change `cbor:"2,keyasint,omitempty"`
+	// Lags says that it can't give its access points the leader's latest orders yet.
+	Lags bool `cbor:"3,keyasint,omitempty"`
 }
 
 // Change is an access point's latest report, or none if it has gone silent.
@@ -39,6 +43,8 @@ type Ack struct {
 	Have uint64 `cbor:"1,keyasint"`
 	// Ask lists, in rising order, the stragglers that are to say what they have verified.
 	Ask []int32 `cbor:"2,keyasint,omitempty"`
+	// Seq is that of the leader's state.
+	Seq holder.Seq `cbor:"3,keyasint"`
 }
 
 // Desk looks after the access points that are connected to one origin node. It is not safe for
@@ -47,6 +53,7 @@ type Ack struct {
 //   - Call Report with each report, and then send that access point its Order.
 //   - Send the leader a Summary every SummarySeconds, and pass its answer to Ack. Call Summary that
 //     often even when there is no leader, or while an earlier one waits for its answer.
+//   - Turn access points away while it is Outdated, so that they go to another node.
 //
 // A closed connection is no event: only silence makes an access point down.
 type Desk struct {
@@ -58,6 +65,9 @@ type Desk struct {
 	version, acked uint64
 	ask            []int32
 	lastSummary    float64
+	// leaderSeq is the last Ack's, and currentAt when the desk last had that state.
+	leaderSeq holder.Seq
+	currentAt float64
 }
 
 type row struct {
@@ -164,7 +174,10 @@ func (d *Desk) Summary(now float64) Summary {
 	gap := now - d.lastSummary
 	paused := gap > pausedSeconds || gap < 0
 	d.lastSummary = now
-	s := Summary{Desk: d.id, From: d.acked}
+	s := Summary{Desk: d.id, From: d.acked, Lags: d.lags()}
+	if paused || !s.Lags {
+		d.currentAt = now
+	}
 	for ap := range d.rows {
 		r := &d.rows[ap]
 		if paused {
@@ -182,4 +195,12 @@ func (d *Desk) Summary(now float64) Summary {
 }
 
 // Ack takes the leader's answer.
-func (d *Desk) Ack(a Ack) { d.acked, d.ask = min(a.Have, d.version), a.Ask }
+func (d *Desk) Ack(a Ack) {
+	d.acked = min(a.Have, d.version)
+	d.ask, d.leaderSeq = a.Ask, a.Seq
+}
+
+func (d *Desk) lags() bool { return d.snapshot.State.Seq.Less(d.leaderSeq) }
+
+// Outdated reports whether the desk has lacked the leader's state for so long that its access points would be given up.
+func (d *Desk) Outdated() bool { return d.lags() && d.lastSummary-d.currentAt >= lagSeconds }

@@ -116,7 +116,12 @@ func (l *Leader) SetCatalogue(now float64, digest uint64, held bool) {
 
 // Summary takes a desk's summary.
 func (l *Leader) Summary(now float64, s *Summary) Ack {
-	return Ack{Have: l.members.summary(now, s), Ask: l.step.poll.asked}
+	have := l.members.summary(now, s)
+	// Orders that wait at a desk are still being handed out, until it has had time to turn its access points away.
+	if s.Lags && l.members.desks[s.Desk].holds > 0 && now-l.step.began < lagSeconds+reconnectSeconds {
+		l.members.takenAt = now
+	}
+	return Ack{Have: have, Ask: l.step.poll.asked, Seq: l.snapshot.State.Seq}
 }
 
 // Snapshot gives the last committed state.

@@ -30,6 +30,12 @@ func newLeader(s *rollout.Snapshot) *rollout.Leader {
 	return l
 }
 
+func newDesk(s *rollout.Snapshot) *rollout.Desk {
+	d := rollout.NewDesk(1, nil)
+	d.Set(s)
+	return d
+}
+
 func exchange(now float64, d *rollout.Desk, l *rollout.Leader) int {
 	s := d.Summary(now)
 	d.Ack(l.Summary(now, &s))

@@ -34,7 +34,7 @@ func TestARepairIsCutShortOnlyWhereAnotherRoundPays(t *testing.T) {
 		"the remainder would be over a third":     {slow: 20, missing: 190},
 	} {
 		s, ready := repairing(t)
-		l, d, cut := newLeader(s), rollout.NewDesk(1, nil), false
+		l, d, cut := newLeader(s), newDesk(s), false
 		for now := 100.0; now < 125 && !cut; now++ {
 			for ap := int32(1); ap < 100; ap++ {
 				r := ready
@@ -74,7 +74,7 @@ func TestChunksThatAllMustHoldAreFilledAhead(t *testing.T) {
 
 func TestARoundWaitsWhileAnswersKeepComing(t *testing.T) {
 	s, ready := repairing(t)
-	l, d, answers := newLeader(s), rollout.NewDesk(1, nil), int32(0)
+	l, d, answers := newLeader(s), newDesk(s), int32(0)
 	for now := 100.0; l.Step(now).Job == nil; now++ {
 		require.Less(t, now, 160.0)
 		if order, _ := d.Order(20); order.Ask {
@@ -90,7 +90,6 @@ func TestARoundWaitsWhileAnswersKeepComing(t *testing.T) {
 			}
 			d.Report(now, ap, r)
 		}
-		d.Set(s)
 		exchange(now, d, l)
 	}
 	require.EqualValues(t, 20, answers)
@@ -110,7 +109,7 @@ func TestTheBulkOfARepairGivesWayToAChangeInTheFleet(t *testing.T) {
 		s, ready := repairing(t)
 		copy(s.Pending.Unconfirmed, slices.Repeat([]bool{true}, 10))
 		ready.PendingMissing = 10_000
-		l, d, ended := newLeader(s), rollout.NewDesk(1, nil), false
+		l, d, ended := newLeader(s), newDesk(s), false
 		for now := 100.0; now < 260 && !ended; now++ {
 			ready.PendingMissing--
 			for ap := 10 - c.back; ap < 100; ap++ {
@@ -141,7 +140,7 @@ func TestARoundEndsForAnAccessPointThatTurnsOutToBeSlow(t *testing.T) {
 		s.State.Pending.Slow, ready.Rate = c.known, 100
 		last := ready
 		last.Rate, last.PendingMissing = c.rate, s.State.Pending.Bytes
-		l, d, ended := newLeader(s), rollout.NewDesk(1, nil), false
+		l, d, ended := newLeader(s), newDesk(s), false
 		l.SetCatalogue(100, 0, true) // so that no plan waits for the round
 		for now := 100.0; now < 150 && !ended; now++ {
 			last.PendingMissing--
@@ -167,7 +166,7 @@ func TestOnlyAHandfulIsLetOffMostOfAStepAndOnlyForOtherWork(t *testing.T) {
 	} {
 		s, ready := repairing(t)
 		s.State.Pending.Seconds = 10_000
-		l, d, ended := newLeader(s), rollout.NewDesk(1, nil), false
+		l, d, ended := newLeader(s), newDesk(s), false
 		l.SetCatalogue(100, 1, !c.release)
 		for now := 100.0; now < 160 && !ended; now++ {
 			for ap := int32(1); ap < 100; ap++ {

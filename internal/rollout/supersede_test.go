@@ -25,7 +25,7 @@ func TestALastCopyStaysWhenItsNewHolderIsLetOff(t *testing.T) {
 		}
 		s.Active, s.Pending = heldBy(oldHolder), heldBy(newHolder)
 		s.State.Active = &rollout.Entry{}
-		l, d := newLeader(s), rollout.NewDesk(1, nil)
+		l, d := newLeader(s), newDesk(s)
 
 		var job *rollout.Job
 		now := 100.0
