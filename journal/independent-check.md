@@ -253,7 +253,7 @@ It followed ladders, the tablet's spool, guides and revocations after a restore,
 
 | finding | cause | fix |
 | --- | --- | --- |
-| **A 5% cut ended in a shortfall** of 2 early copies in 899 (promise 5), with room on every disk. Seed 201, at eaf53d7 | A purge had stalled a repair twice, so 16 sound access points were given up as stuck. They then filled a whole release, but repair asks nothing of such ones for 4 minutes. Only the other four got copies. In the fault simulation, early chunks then take 131 s for 28 s | Open. Ending the penalty once a share has been filled gives 30 s there |
+| **A 5% cut ended in a shortfall** of 2 early copies in 899 (promise 5), with room on every disk. Seed 201, at eaf53d7 | A purge had stalled a repair twice, so 16 sound access points were given up as stuck. They then filled a whole release, but repair asks nothing of such ones for 4 minutes. Only the other four got copies. In the fault simulation, early chunks then take 131 s for 28 s | 420f04f: the penalty now ends on evidence ([silence-and-stalls.md](silence-and-stalls.md)) |
 | **A restarted tablet played another title** at a view's URL (promise 1), once in about 198,000 chunks | Another view's file had been copied over that view's. It was whole, and its hash did not cover its name | 834fc62 |
 | A test of the tablet had failed since cb94f65 | A start must now fit twice over, and the test's link was too slow for that | 3e08075: 0.32 Mbps for 0.2, and the same assertion |
 

@@ -37,7 +37,7 @@ This rule changed five times.
 | The same | In a small link with two slow access points, two was more than 5% of those at work. 13 GB took 2,452 s | The same run |
 | The last 5% of the fleet, and only if they hold something up | Eight wiped disks of 50 refilled their whole shares. They were more than 5% and all moving, so an urgent repair stayed pending for over 7 minutes | A drill with random faults |
 | Also: a wiped disk counts as down, and up to half are let off after three times the expected time | "Holding something up" meant that most of those with work were done. At the end of a bulk repair many had a few chunks and a few busy ones had the rest, so 38 of 41 GB were given up after 80 s, again and again | A simulated power cut at peak |
-| Today: it means that most of the bytes are done | | |
+| Then: it means that most of the bytes are done | The rules piled up, and [one deadline](step-deadline.md) replaced them | |
 
 ## Emergencies must not starve the rest
 
