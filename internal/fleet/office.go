@@ -102,10 +102,11 @@ func (o *office) order(ctx context.Context, ap int32, skip func(holder.Seq) bool
 }
 
 // cutOff reports whether the node has been out of the leader's reach for longer than an election
-// takes. Its access points must then try the other nodes, or the leader would take them for dead.
+// takes, or can't load its state. Its access points must then try the other nodes, or the leader would
+// take them for dead.
 // It needs o.mu.
 func (o *office) cutOff() bool {
-	return len(o.node.host.Peers) > 1 && time.Since(o.answered) > cutOffAfter
+	return len(o.node.host.Peers) > 1 && (time.Since(o.answered) > cutOffAfter || o.desk.Outdated())
 }
 
 // attach makes s the access point's only stream at this node.
