@@ -19,6 +19,12 @@ func TestSchedulesWithShortDeadlines(t *testing.T) {
 	}
 }
 
+// A disk that had been let off most of its share took stand-ins, and then had no room to fill that share ahead.
+func TestADiskThatCannotFillAheadIsStillMadeGood(t *testing.T) {
+	_, err := runScheduleWithin(4, 1568, nil)
+	require.NoError(t, err)
+}
+
 // The town's backhauls are slowed so many times, which makes its release take about twelve minutes.
 const nightPace, nightDeadline = 36, 500
 

@@ -170,7 +170,7 @@ func (h *Holder) Report(idle int64) Report {
 		ActiveMissing: h.ledger.missing[active], PendingMissing: h.ledger.missing[pending],
 		Filled: h.filled, Capacity: h.Capacity, Idle: idle, Verified: h.verified, ShareVersion: placement.ShareVersion,
 		TableVersion: placement.TableVersion,
-		Behind:       h.ledger.missing[ahead] > 0,
+		Behind:       h.fillsAhead(),
 		AheadMissing: h.ledger.missing[ahead],
 	}
 }

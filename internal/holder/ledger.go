@@ -96,9 +96,24 @@ func (h *Holder) fits(w *want) bool {
 	case active:
 		return h.ledger.missing[pending] == 0 || need+h.ledger.missing[pending] <= h.Capacity
 	case ahead:
-		return need+h.ledger.owed+h.margin+int64(StagingRoom*float64(h.Capacity)) <= h.Capacity
+		return need <= h.roomAhead()
 	}
 	return true
+}
+
+// roomAhead gives the most that the disk may hold after a fill ahead.
+func (h *Holder) roomAhead() int64 {
+	return h.Capacity - h.ledger.owed - h.margin - int64(StagingRoom*float64(h.Capacity))
+}
+
+// fillsAhead reports whether more will be filled ahead. A repair waits for that before it asks a late
+// access point for its planned share, so it must not hold where stand-ins have taken the room.
+func (h *Holder) fillsAhead() bool {
+	missing, free := h.ledger.missing[ahead], h.roomAhead()-h.ledger.used
+	if missing == 0 {
+		return false
+	}
+	return free >= missing || free >= h.saved.parts[ahead].share.Table().LargestChunk()
 }
 
 // Cramped says that the disk had no room for a fill. Call it after Failed. Some of the copies that

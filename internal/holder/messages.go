@@ -98,7 +98,7 @@ type Report struct {
 	Rate int64 `cbor:"13,keyasint,omitzero"`
 	// ShareVersion is the newest share format that it reads. Zero means the first.
 	ShareVersion uint8 `cbor:"20,keyasint,omitzero"`
-	// Behind says that it lacks a part of Ahead.
+	// Behind says that it lacks a part of Ahead, and has room to go on filling it.
 	Behind bool `cbor:"21,keyasint,omitzero"`
 	// AheadMissing is the bytes of Ahead that are not yet verified. An earlier release sends only Behind.
 	AheadMissing int64 `cbor:"30,keyasint,omitzero"`
