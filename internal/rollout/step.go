@@ -27,7 +27,7 @@ const (
 )
 
 // pace says how long a step waits for its last access points. The fleet has done its part once only
-// the late share of it still fills. Those then get margin times as long again, and patience.
+// the late share of it still fills. Those then get patience, and margin times as long again while any can finish in that.
 type pace struct{ late, margin, patience float64 }
 
 var (
@@ -82,16 +82,21 @@ func (l *Leader) stepDeadline(now float64, p *progress) float64 {
 		// A superseding placement asks nothing new, so its access points have only to answer.
 		return l.step.began + progressSeconds
 	}
-	return min(l.pacedDeadline(), l.neededAt(now, p), l.staleAt(p), l.releaseDeadline())
+	return min(l.pacedDeadline(now, p), l.neededAt(now, p), l.staleAt(p), l.releaseDeadline())
 }
 
 // pacedDeadline follows the fleet's own pace, so it never cuts a step short that is slow for everybody.
-func (l *Leader) pacedDeadline() float64 {
+func (l *Leader) pacedDeadline(now float64, p *progress) float64 {
 	done, pace := l.step.fleetDoneAt, l.pace()
 	if done == 0 {
 		return math.Inf(1)
 	}
-	return done + pace.margin*(done-l.snapshot.State.Pending.Since) + pace.patience
+	end := done + pace.margin*(done-l.snapshot.State.Pending.Since)
+	canMakeIt := func(ap int32) bool { return now+secondsLeft(l.members.all[ap].Report) < end }
+	if slices.ContainsFunc(p.moving, canMakeIt) {
+		return end + pace.patience
+	}
+	return done + pace.patience
 }
 
 // neededAt gives the deadline of a step that keeps titles or a repair waiting for a minority of the fleet.
