@@ -35,6 +35,7 @@ func (w *world) ladder(chunks int, seconds float64) *publish.Package {
 	require.NoError(w, os.WriteFile(filepath.Join(dir, "index.m3u8"), []byte(top), 0o600))
 	p, err := publish.ReadHLS(w.Context(), "film", dir, nil)
 	require.NoError(w, err)
+	publish.DeclareLadder(p.Manifest)
 	return w.publish(p)
 }
 
