@@ -74,6 +74,7 @@ func (n *Node) serve(ctx context.Context, etcd *clientv3.Client) error {
 			group.Go(func() error { k.scrub(ctx); return nil })
 		}
 		group.Go(func() error { s.saveRevocations(ctx); return nil })
+		group.Go(func() error { s.examineTitles(ctx); return nil })
 		group.Go(func() error { s.recordKeys(ctx); return nil })
 		group.Go(func() error { s.recorder.run(ctx); return nil })
 		n.service.Store(s)
