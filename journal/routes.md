@@ -19,3 +19,9 @@ their courses had 99.98% of those in order with exact positions, and 99.95% with
 **Keeping the place.** `fetch.Trip` looks only 8 access points ahead, which suits a list that begins at the vehicle. A line is set in mid-journey, is
 kept for the next run, and may come back along the same street. So the tablet searches the whole list: first just ahead, then just behind, which
 moves nothing, then anywhere.
+
+**Routes that were misread.** Each of these got a 200 and a wrong list: the parts of a `MultiLineString` that don't join (a feed converter writes a line's
+patterns so), a `null` longitude, which Go reads as 0, a leg whose type is misspelt, a polyline whose backslashes were escaped twice, and a
+`route_id` that is another line's name. The limit of 1,000 km had seemed to cover wild positions, but longitude 0 is only 714 km from 10 degrees east
+at latitude 50. So a step may now be 50 km at most. A polyline with heights can't be told from one without: read as triples, any short
+route also gives a plausible course. It is only documented.

@@ -2,16 +2,18 @@ package tablet
 
 import (
 	"bytes"
-	"cmp"
 	"context"
 	"encoding/json"
 	"errors"
+	"fmt"
 	"net/http"
 	"slices"
+	"strings"
 	"time"
 
 	"velmora.example/roadside.git/internal/atlas"
 	"velmora.example/roadside.git/internal/geo"
+	"velmora.example/roadside.git/internal/strictjson"
 	"velmora.example/roadside.git/internal/wire"
 )
 
@@ -21,6 +23,9 @@ const (
 	// routeWait is how long PUT /route waits for the atlas before it answers that the route is kept.
 	// It covers the download, and stays under callers' usual timeouts.
 	routeWait = 3 * time.Second
+	// longestStraightM is more than a city's roads run without a bend. A longer step comes from a coordinate
+	// that is mistyped, or 0 for want of one.
+	longestStraightM = 50e3
 )
 
 // Position is a place in degrees of longitude and latitude.
@@ -37,13 +42,18 @@ type Route struct {
 
 // Polyline reads an encoded polyline. Its precision is usually 5 decimal places, and sometimes 6.
 func Polyline(text string, precision int) (Route, error) {
+	// A backslash is one of the code's characters. Doubled, it puts latitudes in the place of longitudes.
+	pairs := strings.Count(text, `\\`)
+	if pairs > 1 && 2*pairs == strings.Count(text, `\`) {
+		return Route{}, errors.New("every backslash in the polyline is doubled: it was escaped once too often")
+	}
 	course, err := atlas.DecodePolyline(text, precision)
 	return Route{Course: course}, err
 }
 
 // GeoJSON reads a GeoJSON line: bare, in a Feature or in a FeatureCollection.
 func GeoJSON(body []byte) (Route, error) {
-	course, err := atlas.DecodeGeoJSON(wire.TrimJSON(body))
+	course, err := atlas.DecodeGeoJSON(body)
 	return Route{Course: course}, err
 }
 
@@ -52,11 +62,25 @@ func (r *Route) check() error {
 	case r.Line == "" && r.Direction+r.Towards != "":
 		return errors.New("a direction or a headsign needs a line")
 	case r.Line == "":
-		return atlas.CheckCourse(r.Course)
+		return checkRoads(r.Course)
 	case len(r.Course) > 0:
 		return errors.New("a route is a course or a line, not both")
 	case !slices.Contains([]string{"", "0", "1"}, r.Direction):
 		return errors.New("a direction is 0 or 1")
+	}
+	return nil
+}
+
+// checkRoads refuses a course that can't be along roads.
+func checkRoads(course []Position) error {
+	if err := atlas.CheckCourse(course); err != nil {
+		return err
+	}
+	for i, at := range course[1:] {
+		metres := at.Distance(course[i])
+		if metres > longestStraightM {
+			return fmt.Errorf("the route leaps %.0f km to position %d, at longitude %g and latitude %g", metres/1e3, i+2, at.Lon, at.Lat)
+		}
 	}
 	return nil
 }
@@ -71,7 +95,7 @@ func (r *Route) passes(a *atlas.Atlas) ([]int32, error) {
 // routeRequest is a body of PUT /route that is neither a list nor GeoJSON.
 type routeRequest struct {
 	Polyline  string      `json:"polyline"`
-	Precision int         `json:"precision"`
+	Precision *int        `json:"precision"`
 	Line      word        `json:"line"`
 	Direction json.Number `json:"direction"`
 	Towards   string      `json:"towards"`
@@ -96,21 +120,26 @@ func readRoute(body []byte) (Route, error) {
 		return GeoJSON(body)
 	}
 	var request routeRequest
-	if err := wire.UnmarshalStrict(body, &request); err != nil {
+	if err := strictjson.Unmarshal(body, &request); err != nil {
 		return Route{}, err
 	}
 	if (request.Polyline == "") == (request.Line == "") {
 		return Route{}, errors.New(`give a "polyline", a "line", GeoJSON, or a list of access points`)
 	}
 	route := Route{Line: string(request.Line), Direction: request.Direction.String(), Towards: request.Towards}
-	if request.Polyline != "" {
-		var err error
-		route.Course, err = atlas.DecodePolyline(request.Polyline, cmp.Or(request.Precision, atlas.UsualPrecision))
-		if err != nil {
-			return Route{}, err
-		}
+	if request.Line != "" && request.Precision != nil {
+		return Route{}, errors.New("a precision needs a polyline")
 	}
-	return route, route.check()
+	if request.Line != "" {
+		return route, nil
+	}
+	precision := atlas.UsualPrecision
+	if request.Precision != nil {
+		precision = *request.Precision
+	}
+	decoded, err := Polyline(request.Polyline, precision)
+	route.Course = decoded.Course
+	return route, err
 }
 
 // putRoute answers with the access points ahead.
@@ -123,6 +152,9 @@ func (t *Tablet) putRoute(w http.ResponseWriter, r *http.Request) error {
 		return t.putIndexes(w, body)
 	}
 	route, err := readRoute(body)
+	if err == nil {
+		err = route.check()
+	}
 	if err != nil {
 		return wire.Errorf(http.StatusBadRequest, "the route: %v", err)
 	}
@@ -143,7 +175,7 @@ func (t *Tablet) putRoute(w http.ResponseWriter, r *http.Request) error {
 
 func (t *Tablet) putIndexes(w http.ResponseWriter, body []byte) error {
 	var ahead []int32
-	err := wire.UnmarshalStrict(body, &ahead)
+	err := strictjson.Unmarshal(body, &ahead)
 	if err != nil || slices.ContainsFunc(ahead, func(ap int32) bool { return ap < 0 }) {
 		return wire.Errorf(http.StatusBadRequest, "a list is of access points' indexes, from 0: send coordinates as a GeoJSON LineString")
 	}

@@ -64,6 +64,12 @@ func TestARouteIsTakenInEveryForm(t *testing.T) {
 	for body, cause := range map[string]string{
 		`{"line": "500", "directon": 1}`: "directon", `{"line": "500", "direction": 2}`: "0 or 1", `{}`: "polyline",
 		`[[10, 50], [10, 51]]`: "GeoJSON", `{"polyline": "10,50"}`: "not an encoded polyline", `{"type": "Point"}`: "no LineString",
+		`null`: "null", `[17, null]`: "indexes", `{"line": "500", "direction": null}`: "null", `{"line": "500", "precision": 6}`: "needs a polyline",
+		`{"type": "LineString", "coordinates": [[10, 50.048], [null, 50.057]]}`:                              "null",
+		`{"type": "LineString", "coordinates": [[10, 50.048], [0, 50.057]]}`:                                 "leaps 714 km to position 2",
+		`{"type": "MultiLineString", "coordinates": [[[10, 50], [10, 50.057]], [[10, 50.01], [10, 50.02]]]}`: "don't follow on",
+		fmt.Sprintf(`{"polyline": %q, "precision": 0}`, polyline):                                            "precision is from",
+		fmt.Sprintf(`{"polyline": %q}`, polyline+`\\gE\\gE`):                                                 "escaped once too often",
 	} {
 		status, answer := r.putRoute(body)
 		require.Equal(t, http.StatusBadRequest, status, body)

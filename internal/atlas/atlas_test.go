@@ -55,11 +55,14 @@ func TestALineIsFoundOnlyIfItsWayIsClear(t *testing.T) {
 	a.AddLine(Line{"9", "r9", "", "East"}, []geo.Position{at(0, 0), at(400, 0)})
 	a.AddLine(Line{"9", "r9", "", "West"}, []geo.Position{at(400, 0), at(0, 0)})
 	a.AddLine(Line{"far", "r0", "", ""}, []geo.Position{at(0, 900), at(400, 900)})
+	a.AddLine(Line{"1", "2", "0", "Mill"}, []geo.Position{at(0, 0), at(400, 0)})
+	a.AddLine(Line{"2", "3", "0", "Park"}, []geo.Position{at(400, 0), at(800, 0)})
 	a, err = Decode(a.Encode())
 	require.NoError(t, err)
 
 	for ask, want := range map[[3]string][]int32{
 		{"5m", "0", ""}: {0, 1, 3, 7}, {"r5", "1", ""}: {7, 3, 1, 0}, {"5M", "", "school"}: {0, 1}, {"9", "", "West"}: {1, 0},
+		{"id:2", "0", ""}: {0, 1}, {"name:2", "0", ""}: {1, 3}, {"2", "", "Park"}: {1, 3},
 	} {
 		got, err := a.OnLine(ask[0], ask[1], ask[2])
 		require.NoError(t, err, ask)
@@ -67,7 +70,7 @@ func TestALineIsFoundOnlyIfItsWayIsClear(t *testing.T) {
 	}
 	for ask, cause := range map[[3]string]string{
 		{"5M", "", ""}: `towards "Market" in direction 1`, {"9", "", ""}: "say which way", {"5M", "1", "Harbour"}: "doesn't go that way",
-		{"6", "0", ""}: `no line "6"`, {"far", "", ""}: "passes no access point",
+		{"6", "0", ""}: `no line "6"`, {"far", "", ""}: "passes no access point", {"2", "0", ""}: "several lines",
 	} {
 		_, err := a.OnLine(ask[0], ask[1], ask[2])
 		require.ErrorContains(t, err, cause, ask)
@@ -163,7 +166,7 @@ func TestGeoJSON(t *testing.T) {
 	}
 	for text, positions := range map[string]int{
 		first: 2, feature(first): 2, collection(stop, first): 2, collection("null", first): 2, collection(first, second): 4,
-		`{"type":"MultiLineString","coordinates":[[[-8.6,41.1],[-8.5,41.1]],[[-8.4,41.1]]]}`: 3,
+		`{"type":"MultiLineString","coordinates":[[[-8.6,41.1],[-8.5,41.1]],[[-8.5,41.1],[-8.4,41.1]]]}`: 4,
 	} {
 		course, err := DecodeGeoJSON([]byte(text))
 		require.NoError(t, err, text)
@@ -172,9 +175,18 @@ func TestGeoJSON(t *testing.T) {
 	}
 	for text, cause := range map[string]string{
 		stop: "no LineString", collection(first, first): "don't follow on",
-		`{"type":"LineString","coordinates":[[1],[2]]}`:                     "a longitude and a latitude",
-		`{"type":"LineString","coordinates":[[532000,4555000],[1,2]]}`:      "not on the globe",
-		`{"type":"LineString","coordinates":[["-8.6","41.1"],[-8.5,41.1]]}`: "the coordinates of the LineString",
+		`{"type":"MultiLineString","coordinates":[[[-8.6,41.1],[-8.5,41.1]],[[-8.58,41.1],[-8.55,41.1]]]}`: "line 2 begins over 50 m",
+		`{"type":"MultiLineString","coordinates":[[[-8.6,41.1],[-8.5,41.1]],null]}`:                        "item 2: null",
+		`{"type":"MultiLineString","coordinates":[[[-8.6,41.1],[-8.5,41.1]],[]]}`:                          "two positions",
+		`{"type":"LineString","coordinates":[[-8.6,41.1],[null,41.1]]}`:                                    "item 2: item 1: null",
+		`{"type":"LineString","coordinates":[[1,2],[1,3]],"Coordinates":[[1,3],[1,2]]}`:                    "given twice",
+		`{"type":"FeatureCollection","features":[` + feature(first) + `,null]}`:                            "item 2: null",
+		collection(first, `{"type":"LineString","coordinates":null}`):                                      `"coordinates": null`,
+		collection(first, `{"type":"Linestring","coordinates":[[-8.5,41.1],[-8.5,41.2]]}`):                 "not a type of GeoJSON",
+		collection(first, `{"coordinates":[[-8.5,41.1],[-8.5,41.2]]}`):                                     `"type" is missing`,
+		`{"type":"LineString","coordinates":[[1],[2]]}`:                                                    "a longitude and a latitude",
+		`{"type":"LineString","coordinates":[[532000,4555000],[1,2]]}`:                                     "not on the globe",
+		`{"type":"LineString","coordinates":[["-8.6","41.1"],[-8.5,41.1]]}`:                                "the coordinates of the LineString",
 	} {
 		_, err := DecodeGeoJSON([]byte(text))
 		require.ErrorContains(t, err, cause, text)

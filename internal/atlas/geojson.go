@@ -4,73 +4,100 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
-	"slices"
 
 	"velmora.example/roadside.git/internal/geo"
+	"velmora.example/roadside.git/internal/strictjson"
 )
 
 // geoJSON has what is needed of any GeoJSON object. Others' keys are allowed there.
 type geoJSON struct {
-	Type        string          `json:"type"`
+	Type        string          `json:"type" wire:"required"`
 	Coordinates json.RawMessage `json:"coordinates"`
-	Geometry    *geoJSON        `json:"geometry"`
-	Geometries  []geoJSON       `json:"geometries"`
-	Features    []geoJSON       `json:"features"`
+	// Geometry is null for a feature that has no place (RFC 7946, 3.2).
+	Geometry   *geoJSON  `json:"geometry" wire:"nullable"`
+	Geometries []geoJSON `json:"geometries"`
+	Features   []geoJSON `json:"features"`
 }
 
-// joinM is how near its end the next line of a collection must begin, to be the next leg of one
-// route. Legs meet at a stop, perhaps on its two sides of a street.
+// joinM is how near its end the next line must begin, to be the next leg of one route. Legs meet at a
+// stop, perhaps on its two sides of a street.
 const joinM = 50
 
 // DecodeGeoJSON reads a LineString or a MultiLineString: bare, in a Feature, or in a collection. There
-// points are passed over, and several lines must follow on from each other.
+// points and areas are passed over. Several lines must follow on from each other.
 func DecodeGeoJSON(body []byte) ([]geo.Position, error) {
 	var object geoJSON
-	if err := json.Unmarshal(body, &object); err != nil {
+	if err := strictjson.UnmarshalKnown(body, &object); err != nil {
 		return nil, err
 	}
-	course, err := object.appendTo(nil)
+	lines, err := object.lines()
 	if err != nil {
 		return nil, err
 	}
-	if len(course) == 0 {
+	if len(lines) == 0 {
 		return nil, fmt.Errorf("this GeoJSON %.40q has no LineString", object.Type)
+	}
+	var course []geo.Position
+	for i, line := range lines {
+		leg, err := positionsOf(line)
+		if err != nil {
+			return nil, err
+		}
+		if i > 0 && leg[0].Distance(course[len(course)-1]) > joinM {
+			return nil, fmt.Errorf("the lines don't follow on from each other: line %d begins over %d m from the end of line %d. Send one route", i+1, joinM, i)
+		}
+		course = append(course, leg...)
 	}
 	return course, CheckCourse(course)
 }
 
-func (g *geoJSON) appendTo(course []geo.Position) ([]geo.Position, error) {
-	var parts [][][]float64
-	var err error
+func positionsOf(line [][]float64) ([]geo.Position, error) {
+	if len(line) < 2 {
+		return nil, errors.New("a line needs at least two positions")
+	}
+	positions := make([]geo.Position, len(line))
+	for i, pair := range line {
+		if len(pair) < 2 {
+			return nil, errors.New("a position needs a longitude and a latitude")
+		}
+		positions[i] = geo.Position{Lon: pair[0], Lat: pair[1]}
+	}
+	return positions, nil
+}
+
+// lines gives the coordinates of each line in the object, in order.
+func (g geoJSON) lines() (lines [][][]float64, err error) {
 	switch g.Type {
 	case "LineString":
-		parts = make([][][]float64, 1)
-		err = json.Unmarshal(g.Coordinates, &parts[0])
+		lines = make([][][]float64, 1)
+		err = strictjson.Unmarshal(g.Coordinates, &lines[0])
 	case "MultiLineString":
-		err = json.Unmarshal(g.Coordinates, &parts)
+		err = strictjson.Unmarshal(g.Coordinates, &lines)
+	case "Feature":
+		if g.Geometry != nil {
+			return g.Geometry.lines()
+		}
+	case "FeatureCollection":
+		return linesOfAll(g.Features)
+	case "GeometryCollection":
+		return linesOfAll(g.Geometries)
+	case "Point", "MultiPoint", "Polygon", "MultiPolygon":
+	default:
+		return nil, fmt.Errorf("%.40q is not a type of GeoJSON, such as LineString", g.Type)
 	}
 	if err != nil {
 		return nil, fmt.Errorf("the coordinates of the %s: %w", g.Type, err)
 	}
-	for i, pair := range slices.Concat(parts...) {
-		if len(pair) < 2 {
-			return nil, errors.New("a position needs a longitude and a latitude")
-		}
-		at := geo.Position{Lon: pair[0], Lat: pair[1]}
-		if i == 0 && len(course) > 0 && at.Distance(course[len(course)-1]) > joinM {
-			return nil, errors.New("the collection has several lines that don't follow on from each other: send one route")
-		}
-		course = append(course, at)
-	}
-	inner := slices.Concat(g.Geometries, g.Features)
-	if g.Geometry != nil {
-		inner = append(inner, *g.Geometry)
-	}
-	for i := range inner {
-		course, err = inner[i].appendTo(course)
+	return lines, nil
+}
+
+func linesOfAll(objects []geoJSON) (all [][][]float64, err error) {
+	for _, object := range objects {
+		lines, err := object.lines()
 		if err != nil {
 			return nil, err
 		}
+		all = append(all, lines...)
 	}
-	return course, nil
+	return all, nil
 }

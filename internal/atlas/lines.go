@@ -37,17 +37,14 @@ func (a *Atlas) AddLine(line Line, course []geo.Position) int {
 	return len(passed)
 }
 
-// OnLine gives the access points along a line. Name may be its name or its ID. Direction and towards
-// may be empty, as long as what is given tells which way it goes. Of the ways in one direction, the
-// most frequent is taken.
+// OnLine gives the access points along a line. Name may be its name or its ID, with "name:" or "id:" before
+// it if that is also another line's. Direction and towards may be empty, as long as what is given tells
+// which way it goes. Of the ways in one direction, the most frequent is taken.
 func (a *Atlas) OnLine(name, direction, towards string) ([]int32, error) {
 	if len(a.lines) == 0 {
 		return nil, errors.New("the origin has no timetable: give it one with `roadside lines`")
 	}
-	ways := keep(a.lines, func(l passingLine) bool { return strings.EqualFold(l.Name, name) })
-	if len(ways) == 0 {
-		ways = keep(a.lines, func(l passingLine) bool { return l.ID == name })
-	}
+	ways := keep(a.lines, func(l passingLine) bool { return l.isCalled(name) })
 	if len(ways) == 0 {
 		return nil, fmt.Errorf("the timetable has no line %.60q", name)
 	}
@@ -57,6 +54,8 @@ func (a *Atlas) OnLine(name, direction, towards string) ([]int32, error) {
 	switch {
 	case len(matches) == 0:
 		return nil, fmt.Errorf("the line %q doesn't go that way: it has %s", name, listWays(ways))
+	case slices.ContainsFunc(matches, func(l passingLine) bool { return l.ID != matches[0].ID }):
+		return nil, fmt.Errorf(`%q stands for several lines, so put "name:" before a name or "id:" before an ID: there are %s`, name, listWays(matches))
 	case slices.ContainsFunc(matches, func(l passingLine) bool { return !l.goesWith(matches[0].Line) }):
 		return nil, fmt.Errorf("say which way the line %q goes: it has %s", name, listWays(matches))
 	case len(matches[0].passed) == 0:
@@ -65,9 +64,13 @@ func (a *Atlas) OnLine(name, direction, towards string) ([]int32, error) {
 	return slices.Clone(matches[0].passed), nil
 }
 
-// goesWith reports whether two ways are known to be of one line, in one direction.
+func (l Line) isCalled(name string) bool {
+	return strings.EqualFold(l.Name, name) || strings.EqualFold("name:"+l.Name, name) || l.ID == name || "id:"+l.ID == name
+}
+
+// goesWith reports whether two ways of a line are known to go in one direction.
 func (l Line) goesWith(other Line) bool {
-	return l.ID == other.ID && cmp.Or(l.Direction, l.Towards) == cmp.Or(other.Direction, other.Towards)
+	return cmp.Or(l.Direction, l.Towards) == cmp.Or(other.Direction, other.Towards)
 }
 
 func keep(lines []passingLine, wanted func(passingLine) bool) []passingLine {
@@ -77,7 +80,7 @@ func keep(lines []passingLine, wanted func(passingLine) bool) []passingLine {
 func listWays(ways []passingLine) string {
 	var texts []string
 	for _, l := range ways[:min(len(ways), shownChoices)] {
-		text := fmt.Sprintf("ID %q towards %q", l.ID, l.Towards)
+		text := fmt.Sprintf("%q with the ID %q towards %q", l.Name, l.ID, l.Towards)
 		if l.Direction != "" {
 			text += " in direction " + l.Direction
 		}

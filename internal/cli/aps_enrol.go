@@ -11,6 +11,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"velmora.example/roadside.git/internal/fleetapi"
+	"velmora.example/roadside.git/internal/geo"
 	"velmora.example/roadside.git/internal/importer"
 	"velmora.example/roadside.git/internal/scenario"
 )
@@ -24,11 +25,13 @@ func apsAddCommand() *cobra.Command {
 description, and comes back if it was retired.
 
 With --list, register all those in a CSV or GeoJSON file that has their names and positions, and print a
-token for each that has never connected, as CSV. A list leaves retired ones as they are.`,
+token for each that has never connected, as CSV. A list leaves retired ones as they are. In a newer
+edition of a list, the registered ones are found by their names and positions, and keep their names.`,
 		Example: "  roadside aps add north-12 --lon -8.61 --lat 41.15\n  roadside aps add --list masts.csv > tokens.csv",
 		Args:    cobra.MaximumNArgs(1),
 	}
 	list := cmd.Flags().String("list", "", "a `file` of access points, as roadside import --aps takes")
+	match := addMatchFlag(cmd)
 	cmd.Flags().Float64Var(&site.Lon, "lon", 0, "longitude")
 	cmd.Flags().Float64Var(&site.Lat, "lat", 0, "latitude")
 	cmd.Flags().StringVar(&site.District, "district", "", "district")
@@ -42,7 +45,7 @@ token for each that has never connected, as CSV. A list leaves retired ones as t
 		case (*list == "") == (len(args) == 0):
 			return errors.New("give either one access point's NAME, or --list")
 		case *list != "":
-			return addList(cmd, client, *list, site)
+			return addList(cmd, client, *list, site, *match)
 		case !cmd.Flags().Changed("lon") || !cmd.Flags().Changed("lat"):
 			return errors.New("give --lon and --lat: the planner needs to know which roads pass the access point")
 		}
@@ -60,18 +63,38 @@ token for each that has never connected, as CSV. A list leaves retired ones as t
 	})
 }
 
+func addMatchFlag(cmd *cobra.Command) *string {
+	return cmd.Flags().String("match", "", "go by `name` or by position, where a list's disagree with the registered ones (default: refuse it)")
+}
+
+func registryOf(known []fleetapi.AP, match string) (importer.Registry, error) {
+	registry := importer.Registry{Match: importer.Match(match)}
+	if !slices.Contains([]importer.Match{importer.Refuse, importer.ByName, importer.ByPosition}, registry.Match) {
+		return registry, fmt.Errorf("--match is %q, and must be name or position", match)
+	}
+	for _, ap := range known {
+		position := geo.Position{Lon: ap.Lon, Lat: ap.Lat}
+		registry.APs = append(registry.APs, importer.Registered{Name: ap.Name, Position: position, Retired: ap.Health == fleetapi.HealthRetired})
+	}
+	return registry, nil
+}
+
 // addList registers the access points in a file. Those for which it gives no disk or backhaul get usual's.
-func addList(cmd *cobra.Command, client *fleetapi.Client, path string, usual fleetapi.Site) error {
+func addList(cmd *cobra.Command, client *fleetapi.Client, path string, usual fleetapi.Site, match string) error {
 	ctx, physics := cmd.Context(), scenario.Reference()
 	physics.StorageGB, physics.BackhaulMbps = usual.StorageGB, usual.BackhaulMbps
-	city, notes, err := importer.ReadAPs(path, physics)
-	for _, note := range notes {
-		fmt.Fprintln(cmd.ErrOrStderr(), note)
-	}
+	known, err := client.APs(ctx)
 	if err != nil {
 		return err
 	}
-	known, err := client.APs(ctx)
+	registry, err := registryOf(known, match)
+	if err != nil {
+		return err
+	}
+	city, notes, err := importer.ReadAPs(path, physics, registry)
+	for _, note := range notes {
+		fmt.Fprintln(cmd.ErrOrStderr(), note)
+	}
 	if err != nil {
 		return err
 	}

@@ -25,9 +25,21 @@ this; to plan now, run roadside replan.`,
 		Args: cobra.ExactArgs(1),
 	}
 	replace := cmd.Flags().Bool("replace-traffic", false, "discard the traffic that the origin has measured, and take the scenario's history")
+	match := addMatchFlag(cmd)
 	return withFleet(cmd, func(ctx context.Context, client *fleetapi.Client, out io.Writer, args []string) error {
 		city, err := scenario.LoadCity(args[0])
 		if err != nil {
+			return err
+		}
+		known, err := client.APs(ctx)
+		if err != nil {
+			return err
+		}
+		registry, err := registryOf(known, *match)
+		if err != nil {
+			return err
+		}
+		if err := registry.Rename(city); err != nil {
 			return err
 		}
 		loaded, err := client.LoadCity(ctx, city, *replace)

@@ -1,6 +1,9 @@
 package geo
 
-import "math"
+import (
+	"iter"
+	"math"
+)
 
 // Cell is a square of the plane.
 type Cell struct{ X, Y int32 }
@@ -51,6 +54,17 @@ func (x *Index) Nearest(at Point) (nearest int32, found bool) {
 		}
 	}
 	return nearest, found
+}
+
+// Within gives the indexes of all the points within reach.
+func (x *Index) Within(at Point) iter.Seq[int32] {
+	return func(yield func(int32) bool) {
+		for _, i := range x.cells[CellOf(at, x.reach)] {
+			if x.Reaches(i, at) && !yield(i) {
+				return
+			}
+		}
+	}
 }
 
 // Reaches reports whether point i is within reach.

@@ -37,13 +37,17 @@ type apList struct {
 	rowWord string
 	names   *labels
 	entries []listedAP
+
+	registry Registry
 }
 
-func (j *job) readAPs() error {
+func (j *job) readAPs() error { return j.readRegisteredAPs(Registry{}) }
+
+func (j *job) readRegisteredAPs(registry Registry) error {
 	if j.APs == "" {
 		return nil
 	}
-	list := &apList{job: j, file: j.APs, rowWord: "line"}
+	list := &apList{job: j, file: j.APs, rowWord: "line", registry: registry}
 	if err := list.read(); err != nil {
 		return err
 	}
@@ -58,8 +62,7 @@ func (j *job) readAPs() error {
 		return err
 	}
 	list.entries = without(list.entries, wild)
-	list.install()
-	return nil
+	return registry.rename(j.city.APs, list.install())
 }
 
 func (l *apList) read() error {
@@ -108,15 +111,19 @@ func (l *apList) amount(row *table.Row, column int, otherwise float64) float64 {
 	return value
 }
 
-// install makes the entries the city's access points.
-func (l *apList) install() {
-	j, key := l.job, l.keyColumn()
+// install makes the entries the city's access points, and gives the labels of each.
+func (l *apList) install() map[int32][]string {
+	j, key := l.job, l.registry.column(l.entries)
+	if key < 0 {
+		key = l.keyColumn()
+	}
+	labels := map[int32][]string{}
 	index := map[string]int32{}
 	var districts []string
 	for _, entry := range l.entries {
 		name := entry.label()
 		if key >= 0 {
-			name = entry.labels[key]
+			name = cmp.Or(entry.labels[key], name)
 		} else if cmp.Or(entry.labels...) == "" {
 			j.count(l.file, "access points have no name, and are named by their place in the file", name)
 		}
@@ -132,6 +139,7 @@ func (l *apList) install() {
 		}
 		ap = int32(len(j.city.APs))
 		index[name] = ap
+		labels[ap] = entry.labels
 		j.aps.add(ap, name, entry.labels)
 		j.city.APs = append(j.city.APs, scenario.AP{
 			Name: name, Lon: entry.Lon, Lat: entry.Lat, StorageGB: entry.storageGB, BackhaulMbps: entry.backhaulMbps,
@@ -144,6 +152,7 @@ func (l *apList) install() {
 	}
 	l.assignDistricts(districts)
 	l.noteCrowds()
+	return labels
 }
 
 // noteCrowds tells of many access points at one position, which is where a geocoder puts the addresses that it can't find.

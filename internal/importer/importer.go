@@ -117,11 +117,11 @@ func Import(c Config) (*scenario.City, *scenario.Live, []Note, error) {
 }
 
 // ReadAPs reads a list of access points by itself, as Import does, into a city that has nothing else. Those
-// that the list gives no disk or backhaul get the physics'.
-func ReadAPs(path string, physics scenario.Physics) (*scenario.City, []Note, error) {
+// that the list gives no disk or backhaul get the physics', and those in the registry their names there.
+func ReadAPs(path string, physics scenario.Physics, registry Registry) (*scenario.City, []Note, error) {
 	j := &job{Config: Default()}
 	j.APs, j.city.Physics = path, physics
-	err := j.readAPs()
+	err := j.readRegisteredAPs(registry)
 	return &j.city, j.list, err
 }
 

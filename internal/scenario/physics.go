@@ -1,6 +1,7 @@
 package scenario
 
 import (
+	"bytes"
 	"encoding/json"
 	"errors"
 	"fmt"
@@ -9,6 +10,7 @@ import (
 	"reflect"
 	"strings"
 
+	"velmora.example/roadside.git/internal/strictjson"
 	"velmora.example/roadside.git/internal/table"
 )
 
@@ -104,7 +106,7 @@ func decodePhysics(r io.Reader) (Physics, error) {
 		Physics
 		ChunkBytes float64 `json:"chunk_bytes"`
 	}{Reference(), float64(Reference().ChunkBytes)}
-	if err := json.Unmarshal(text, &loose); err != nil {
+	if err := strictjson.UnmarshalKnown(text, &loose); err != nil {
 		if wrong, ok := errors.AsType[*json.UnmarshalTypeError](err); ok && wrong.Field != "" {
 			wanted := "a number"
 			if wrong.Type.Kind() == reflect.Slice {
@@ -112,7 +114,10 @@ func decodePhysics(r io.Reader) (Physics, error) {
 			}
 			return Physics{}, fmt.Errorf("%s must be %s, not a %s", strings.TrimPrefix(wrong.Field, "Physics."), wanted, wrong.Value)
 		}
-		return Physics{}, fmt.Errorf("not a JSON object: %w", err)
+		if !json.Valid(text) || !bytes.HasPrefix(bytes.TrimSpace(text), []byte("{")) {
+			return Physics{}, fmt.Errorf("not a JSON object: %w", err)
+		}
+		return Physics{}, err
 	}
 	if loose.ChunkBytes > maxChunkBytes || loose.ChunkBytes != float64(int64(loose.ChunkBytes)) {
 		return Physics{}, fmt.Errorf("chunk_bytes is %v, and must be a whole number up to %d", loose.ChunkBytes, maxChunkBytes)

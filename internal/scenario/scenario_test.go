@@ -93,6 +93,11 @@ func TestMalformedScenarios(t *testing.T) {
 	const contacts, views = "vehicle,ap,enter_s,leave_s\n", "view,vehicle,start_s,title,first_chunk,chunks\n"
 	for _, c := range []struct{ file, text, want string }{
 		{"city.json", `{"chunk_s": 0}`, "city.json: chunk_s is 0, and must be above 0"},
+		{"city.json", `{"radio_profile": [1, null]}`, `"radio_profile": item 2: null is not a value`},
+		{"city.json", `{"ladder": null}`, `"ladder": null is not a value`},
+		{"city.json", `{"storage_gb": null}`, `"storage_gb": null is not a value`},
+		{"city.json", `{"join_s": 1, "join_s": 2}`, `"join_s" is given twice`},
+		{"city.json", `null`, "not a JSON object"},
 		{"city.json", `{"join_s": "1"}`, "join_s must be a number, not a string"},
 		{"city.json", `{"chunk_bytes": 1.5}`, "chunk_bytes is 1.5, and must be a whole number"},
 		{"city.json", `{}`, "a run needs a scored window"},

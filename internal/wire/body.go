@@ -11,6 +11,8 @@ import (
 	"strconv"
 
 	"github.com/fxamacker/cbor/v2"
+
+	"velmora.example/roadside.git/internal/strictjson"
 )
 
 // Content types.
@@ -32,7 +34,7 @@ type Codec struct {
 // The two encodings: CBOR between daemons, and JSON for operators.
 var (
 	CBOR = newCBOR()
-	JSON = Codec{Type: TypeJSON, Marshal: json.Marshal, Unmarshal: json.Unmarshal, unmarshalRequest: UnmarshalStrict}
+	JSON = Codec{Type: TypeJSON, Marshal: json.Marshal, Unmarshal: json.Unmarshal, unmarshalRequest: strictjson.Unmarshal}
 )
 
 // newCBOR encodes deterministically, so that equal values have equal digests. The size limit of

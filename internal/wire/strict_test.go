@@ -45,7 +45,7 @@ func TestARequestIsUnderstoodWhollyOrRefused(t *testing.T) {
 
 	var got order
 	saved := "\uFEFF{\r\n \"name\": \"a\", \"dry_run\": true, \"sites\": null, \"draft\": \"AQ==\", \"at\": \"2020-01-01T00:00:00Z\"\r\n}\r\n"
-	require.NoError(t, wire.UnmarshalStrict([]byte(saved), &got))
+	require.NoError(t, wire.JSON.Read(httptest.NewRequest(http.MethodPost, "/", strings.NewReader(saved)), 1000, &got))
 	require.Equal(t, order{named: named{"a"}, DryRun: true, Draft: []byte{1}, At: time.Date(2020, 1, 1, 0, 0, 0, 0, time.UTC)}, got)
 
 	require.NoError(t, wire.JSON.Unmarshal([]byte(`{"from_a_later_release":1}`), new(order)), "an answer may have new keys")
