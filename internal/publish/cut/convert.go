@@ -1,6 +1,7 @@
 package cut
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -16,39 +17,34 @@ const (
 	// edgeFrames is how near its ends a recording may be ragged: the decoder's lead, and as many
 	// frames as may be out of order.
 	edgeFrames = decoderThreads + 16
+	// fineClock keeps frames' own times, which ffmpeg would round to the rate in the header.
+	fineClock = "1:90000"
 )
 
 // h264 is the coding that every HLS player has, with a key frame at each cut and nowhere else.
 func h264(quality, maxBitRate, bufferBits float64) []string {
 	return words("-c:v libx264 -preset veryfast -pix_fmt yuv420p -crf %.1f -maxrate %.0f -bufsize %.0f "+
-		"-force_key_frames expr:gte(t,n_forced*%d) -g 1000 -sc_threshold 0", quality, maxBitRate, bufferBits, chunkSeconds)
+		"-force_key_frames expr:gte(t,n_forced*%d) -g 1000 -sc_threshold 0 %s", quality, maxBitRate, bufferBits, chunkSeconds, bt709Tags)
 }
 
 func subtitlesFile(s stream) string { return fmt.Sprintf("subtitles-%d.vtt", s.Index) }
 
 func soundFile(s stream) string { return fmt.Sprintf("sound-%d.mka", s.Index) }
 
-// convert decodes the recording, once, into a file for each stream, all on a clock that starts at
+// convert decodes the recording into a file for each stream, all on a clock that starts at
 // 0. The picture is then the top rung's, at a steady rate to the very end.
 // The sound is lossless, and is padded later: ffmpeg learns that a stream has ended only at the end
 // of its file, by when it has written the chunks that needed the silence.
 func convert(ctx context.Context, dir string, r recording, t timeline, advance func(int64)) error {
 	const bare = "-map_metadata -1 -map_chapters -1"
-	clock := fmt.Sprintf("setpts=PTS-%f/TB", t.start)
-	if r.picture.Disposition.Cover != 0 { // it has no time, and no duration
-		clock = "loop=-1:1,setpts=N/TB"
+	coding := "rawvideo"
+	if r.picture.Captions != 0 { // They travel inside H.264's frames.
+		coding = "libx264 -preset ultrafast -qp 0"
 	}
-	filters := strings.Join([]string{
-		"metadata=mode=add:key=" + frameMark + ":value=1,metadata=mode=print:key=" + frameMark,
-		"scale=trunc(iw/2)*2:trunc(ih/2)*2,format=yuv420p", // and the first frame's size and format stay
-		clock,
-		"fps=" + t.rate + ":start_time=0:eof_action=pass",
-		"tpad=stop=-1:stop_mode=clone",
-	}, ",")
 	arguments := slices.Concat(
-		words("-threads %d -reinit_filter:v 0", decoderThreads), input(r.path),
-		words("-map 0:%d %s -disposition 0 -vf %s -frames:v %d", r.picture.Index, bare, filters, t.frames),
-		h264(topQuality, topBitRate, topBitRate), words(pictureFile))
+		words("-nostdin -nostats -threads %d", decoderThreads), r.input(),
+		words("-map 0:%d %s -disposition 0 -vf %s", r.picture.Index, bare, pictureFilters(r, t)),
+		words("-fps_mode passthrough -enc_time_base %s -c:v %s -f nut pipe:1", fineClock, coding))
 	for _, s := range r.sounds {
 		// These filters keep no state, since they start again whenever a broadcast changes its channels.
 		filters := fmt.Sprintf("atrim=start=%f,asetpts=PTS-%[1]f/TB,aresample=48000:async=1", t.start)
@@ -58,16 +54,36 @@ func convert(ctx context.Context, dir string, r recording, t timeline, advance f
 		arguments = append(arguments, words("-map 0:%d %s -c:s webvtt %s", s.Index, bare, subtitlesFile(s))...)
 	}
 	var j judge
-	run := ffmpeg(advance, arguments)
-	run.log = j.hear
-	err := run.run(ctx, dir)
-	if _, failed := errors.AsType[failure](err); err != nil && !failed {
-		return err
+	decodeErr, encodeErr := job{program: "ffmpeg", arguments: arguments, log: j.hear}.into(ctx, dir, encode(r, t, advance))
+	for _, err := range []error{encodeErr, decodeErr} {
+		if _, failed := errors.AsType[failure](err); err != nil && !failed {
+			return err
+		}
 	}
-	if verdict := j.verdict(r.capture || t.ragged, r.capture); verdict != nil {
-		return verdict
+	return cmp.Or(j.verdict(r.capture || t.ragged, r.capture), decodeErr, encodeErr)
+}
+
+// pictureFilters make each frame as a player shows it, on one canvas. They keep no state, since they start
+// again whenever the frames change their size.
+func pictureFilters(r recording, t timeline) string {
+	filters := []string{"metadata=mode=add:key=" + frameMark + ":value=1,metadata=mode=print:key=" + frameMark}
+	if r.picture.Disposition.Cover != 0 { // it has no time
+		filters = append(filters, "setpts=0")
 	}
-	return err
+	turn := r.picture.orientation()
+	on := turn.turn(canvasFor(t.source, t.start+t.seconds()))
+	return strings.Join(slices.Concat(filters, t.whole(), turn.filters(), []string{colourFilters(t.source, on)}), ",")
+}
+
+// encode gives the job that makes the top rung of those frames. It is a program of its own, so that its
+// filters, which keep the time, never start again.
+func encode(r recording, t timeline, advance func(int64)) job {
+	clock := fmt.Sprintf("setpts=PTS-%f/TB", t.start)
+	if r.picture.Disposition.Cover != 0 { // it has no duration
+		clock = "loop=-1:1,setpts=N/TB"
+	}
+	return ffmpeg(advance, words("-copyts -f nut -i pipe:0 -vf %s,%s -frames:v %d", clock, t.steady(), t.frames),
+		h264(topQuality, topBitRate, topBitRate), words(pictureFile))
 }
 
 // frameMark is what ffmpeg logs for each frame, which places its complaints among the frames.

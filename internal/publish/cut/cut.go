@@ -12,7 +12,7 @@ import (
 )
 
 // Recipe names the way that videos are cut. Change it with any change to what comes out.
-const Recipe = "3"
+const Recipe = "4"
 
 // chunkSeconds suits the short contacts between a vehicle and an access point.
 const chunkSeconds = 4

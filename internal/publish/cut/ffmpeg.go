@@ -6,11 +6,13 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"os"
 	"os/exec"
 	"regexp"
 	"slices"
 	"strconv"
 	"strings"
+	"sync"
 )
 
 // job is one run of ffmpeg or ffprobe. Its listeners, which may be nil, are called concurrently.
@@ -19,6 +21,8 @@ type job struct {
 	arguments []string
 	output    func(line string)
 	log       func(level, message string)
+	// stdin and stdout, if set, are the ends of a pipe between two jobs.
+	stdin, stdout *os.File
 }
 
 var logLine = regexp.MustCompile(`^(?:\[[^\]]* @ [^\]]*\] )*\[(panic|fatal|error|warning|info)\] (.*)`)
@@ -38,6 +42,12 @@ func (j job) run(ctx context.Context, dir string) error {
 	stderr, errErr := command.StderrPipe()
 	if err := errors.Join(outErr, errErr); err != nil {
 		return err
+	}
+	if j.stdin != nil {
+		command.Stdin = j.stdin
+	}
+	if j.stdout != nil {
+		command.Stdout = j.stdout
 	}
 	if err := command.Start(); err != nil {
 		return fmt.Errorf("cutting a video file needs %s: %w", j.program, err)
@@ -76,6 +86,27 @@ func (j job) run(ctx context.Context, dir string) error {
 		return fmt.Errorf("%s failed: %w", j.program, err)
 	}
 	return nil
+}
+
+// into runs the job with its output piped into the next. The next may stop reading early.
+func (j job) into(ctx context.Context, dir string, next job) (own, nexts error) {
+	reader, writer, err := os.Pipe()
+	if err != nil {
+		return err, nil
+	}
+	j.stdout, next.stdin = writer, reader
+	var both sync.WaitGroup
+	both.Go(func() {
+		defer writer.Close()
+		own = j.run(ctx, dir)
+	})
+	nexts = next.run(ctx, dir)
+	if nexts == nil {
+		_, nexts = io.Copy(io.Discard, reader)
+	}
+	reader.Close()
+	both.Wait()
+	return own, nexts
 }
 
 func eachLine(r io.Reader, use func(string)) {

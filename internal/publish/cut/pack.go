@@ -142,7 +142,7 @@ func (p packer) correct(rungs []*rung, topRate float64) (again []*rung, err erro
 			return nil, err
 		}
 		wanted := topRate * r.bytes
-		fixed := 8 * frameOverhead * fraction(p.rate)
+		fixed := 8 * frameOverhead * p.perSecond()
 		if p.soundIsInChunks() {
 			fixed += r.soundBitRate
 		}

@@ -1,9 +1,11 @@
 package cut
 
 import (
+	"cmp"
 	"context"
 	"encoding/json"
 	"errors"
+	"fmt"
 	"log/slog"
 	"math/big"
 	"slices"
@@ -22,20 +24,28 @@ type recording struct {
 
 // stream is a stream as ffprobe describes it.
 type stream struct {
-	Index       int    `json:"index"`
-	Kind        string `json:"codec_type"`
-	Codec       string `json:"codec_name"`
-	Width       int    `json:"width"`
-	Height      int    `json:"height"`
-	Level       int    `json:"level"`
-	Channels    int    `json:"channels"`
-	StartTime   string `json:"start_time"`
-	BaseRate    string `json:"r_frame_rate"`
-	MeanRate    string `json:"avg_frame_rate"`
+	Index     int    `json:"index"`
+	Kind      string `json:"codec_type"`
+	Codec     string `json:"codec_name"`
+	Width     int    `json:"width"`
+	Height    int    `json:"height"`
+	Level     int    `json:"level"`
+	Channels  int    `json:"channels"`
+	StartTime string `json:"start_time"`
+	BaseRate  string `json:"r_frame_rate"`
+	MeanRate  string `json:"avg_frame_rate"`
+	Captions  int    `json:"closed_captions"`
+	SideData  []struct {
+		Matrix             string `json:"displaymatrix"`
+		DolbyVisionProfile int    `json:"dv_profile"`
+	} `json:"side_data_list"`
 	Disposition struct {
-		Default int `json:"default"`
-		Forced  int `json:"forced"`
-		Cover   int `json:"attached_pic"`
+		Default    int `json:"default"`
+		Forced     int `json:"forced"`
+		Cover      int `json:"attached_pic"`
+		Thumbnails int `json:"timed_thumbnails"`
+		Commentary int `json:"comment"`
+		Described  int `json:"visual_impaired"`
 	} `json:"disposition"`
 	Tags struct {
 		Language string `json:"language"`
@@ -44,9 +54,48 @@ type stream struct {
 	} `json:"tags"`
 }
 
-type description struct {
+func (s stream) orientation() orientation {
+	for _, data := range s.SideData {
+		if data.Matrix != "" {
+			return readOrientation(data.Matrix)
+		}
+	}
+	return orientation{}
+}
+
+// needsDolbyVision reports a picture that is purple and green without Dolby's own processing. The other
+// profiles hold ordinary HDR.
+func (s stream) needsDolbyVision() bool {
+	for _, data := range s.SideData {
+		if data.DolbyVisionProfile == 5 {
+			return true
+		}
+	}
+	return false
+}
+
+// illustration is 1 for cover art and the thumbnails of chapters, and otherwise 0.
+func (s stream) illustration() int { return max(s.Disposition.Cover, s.Disposition.Thumbnails) }
+
+// comparePreference orders streams of one kind as a player chooses among them.
+func comparePreference(a, b stream) int {
+	return cmp.Or(a.illustration()-b.illustration(), b.Disposition.Default-a.Disposition.Default,
+		a.Disposition.Commentary-b.Disposition.Commentary, a.Disposition.Described-b.Disposition.Described)
+}
+
+// program is one channel of a broadcast.
+type program struct {
 	Streams []stream `json:"streams"`
-	Format  struct {
+}
+
+func (p program) has(s stream) bool {
+	return slices.ContainsFunc(p.Streams, func(own stream) bool { return own.Index == s.Index })
+}
+
+type description struct {
+	Programs []program `json:"programs"`
+	Streams  []stream  `json:"streams"`
+	Format   struct {
 		Name     string `json:"format_name"`
 		Duration string `json:"duration"`
 	} `json:"format"`
@@ -58,11 +107,19 @@ func input(path string) []string {
 	return append(words("-protocol_whitelist file -analyzeduration 300M -probesize 200M -i"), "file:"+path)
 }
 
-func describe(ctx context.Context, dir, path string) (d description, err error) {
+// input opens the recording, and keeps ffmpeg from turning a picture that we turn ourselves.
+func (r recording) input() []string {
+	if r.picture.orientation() != (orientation{}) {
+		return append(words("-noautorotate"), input(r.path)...)
+	}
+	return input(r.path)
+}
+
+func describe(ctx context.Context, dir string, input []string) (d description, err error) {
 	var text strings.Builder
 	err = job{
 		program:   "ffprobe",
-		arguments: slices.Concat(words("-of json -show_streams -show_format"), input(path)),
+		arguments: slices.Concat(words("-of json -show_streams -show_programs -show_format"), input),
 		output:    func(line string) { text.WriteString(line) },
 	}.run(ctx, dir)
 	if err != nil {
@@ -80,7 +137,7 @@ var (
 )
 
 func probe(ctx context.Context, dir, path string) (recording, error) {
-	d, err := describe(ctx, dir, path)
+	d, err := describe(ctx, dir, input(path))
 	if err != nil {
 		return recording{}, err
 	}
@@ -106,9 +163,20 @@ func probe(ctx context.Context, dir, path string) (recording, error) {
 	case unknownSound && len(r.sounds) == 0:
 		return r, damage{errors.New("ffmpeg doesn't know how its sound is coded")}
 	}
-	// Cover art is the picture only if there is no other.
-	r.picture = slices.MinFunc(pictures, func(a, b stream) int { return a.Disposition.Cover - b.Disposition.Cover })
-	slices.SortStableFunc(r.sounds, func(a, b stream) int { return b.Disposition.Default - a.Disposition.Default })
+	r.picture = slices.MinFunc(pictures, comparePreference)
+	if r.picture.needsDolbyVision() {
+		return r, fmt.Errorf("%s is Dolby Vision of profile 5, whose colours can't be converted: publish a copy in HDR10 or SDR", path)
+	}
+	for _, s := range pictures {
+		if s.Index != r.picture.Index && s.illustration() == 0 {
+			slog.Warn("leaving out a second picture", "file", path, "stream", s.Index, "kept", r.picture.Index)
+		}
+	}
+	channel := slices.IndexFunc(d.Programs, func(p program) bool { return p.has(r.picture) })
+	ofAnotherChannel := func(s stream) bool { return len(d.Programs) > 1 && channel >= 0 && !d.Programs[channel].has(s) }
+	r.sounds = slices.DeleteFunc(r.sounds, ofAnotherChannel)
+	r.subtitles = slices.DeleteFunc(r.subtitles, ofAnotherChannel)
+	slices.SortStableFunc(r.sounds, comparePreference)
 	return r, nil
 }
 
@@ -128,6 +196,10 @@ func fraction(text string) float64 {
 	if !ok {
 		return 0
 	}
+	return toFloat(exact)
+}
+
+func toFloat(exact *big.Rat) float64 {
 	value, _ := exact.Float64()
 	return value
 }

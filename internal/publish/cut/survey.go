@@ -12,53 +12,54 @@ import (
 	"velmora.example/roadside.git/internal/title"
 )
 
-const (
-	// Slides and stills are repeated at minRate: players need frames in every chunk, and each
-	// costs a packet. Above maxRate, tablets' decoders fall behind.
-	minRate, maxRate = 10, 60
-	// rateSlack covers containers that round times to milliseconds.
-	rateSlack = 0.05
-	// soundOverhang is the padding of a sound codec's last frames, which is not worth more picture.
-	soundOverhang = 0.1
-)
+// soundOverhang is the padding of a sound codec's last frames, which is not worth more picture.
+const soundOverhang = 0.1
 
 // timeline is the part of a recording that is published, in seconds on ffmpeg's clock.
 type timeline struct {
 	start float64
-	// rate is a steady frame rate, as ffmpeg reads it.
-	rate   string
+	motion
 	frames int
+	// source has the recording's own frames.
+	source []frame
 	// ragged is set if the recording begins with frames whose references were cut off.
 	ragged bool
 	// silent has the sound streams, by index, that hold nothing.
 	silent map[int]bool
 }
 
-func (t timeline) seconds() float64 { return float64(t.frames) / fraction(t.rate) }
+func (t timeline) seconds() float64 { return float64(t.frames) / t.perSecond() }
 
 // packets gathers the lines of ffmpeg's framecrc format. Stream 0 is the picture.
 type packets struct {
 	ticks    map[int]float64 // seconds in each stream's unit of time
 	ends     map[int]float64
-	shown    []float64
 	keyFound bool
 	firstKey float64
 	// beforeKey and leading are set by frames stored before the first key frame, or shown before it.
 	beforeKey, leading bool
 }
 
-// survey reads the packets' times, since the lengths and rates in a file's header are often
-// missing or wrong.
+// survey reads the packets' times and decodes the picture, since the lengths, rates and sizes in a file's
+// header are often missing or wrong.
 func survey(ctx context.Context, dir string, r recording) (timeline, error) {
 	p := packets{ticks: map[int]float64{}, ends: map[int]float64{}}
-	arguments := slices.Concat(words("-nostdin -nostats"), input(r.path), r.maps(), words("-c copy -copyinkf -f framecrc pipe:1"))
-	if err := (job{program: "ffmpeg", arguments: arguments, output: p.add}).run(ctx, dir); err != nil {
+	decoded := frameLog{colours: map[colour]*colour{}}
+	arguments := slices.Concat(words("-nostdin -nostats -threads %d", decoderThreads), r.input(),
+		r.maps(), words("-c copy -copyinkf -f framecrc pipe:1"),
+		words("-map 0:%d -vf %s -autoscale 0 -fps_mode passthrough -enc_time_base %s -f null -", r.picture.Index, showFrames, fineClock))
+	err := job{program: "ffmpeg", arguments: arguments, output: p.add, log: decoded.hear}.run(ctx, dir)
+	if err != nil {
 		return timeline{}, err
 	}
-	if len(p.shown) == 0 {
-		return timeline{}, damage{errors.New("it has no picture")}
+	if len(decoded.frames) == 0 {
+		return timeline{}, damage{errors.New("no frame of it can be decoded")}
 	}
-	t := timeline{rate: steadyRate(r.picture, p.shown), ragged: p.beforeKey || p.leading, silent: map[int]bool{}}
+	t := timeline{source: decoded.frames, ragged: p.beforeKey || p.leading, silent: map[int]bool{}}
+	t.motion, err = findMotion(ctx, dir, r, t.source)
+	if err != nil {
+		return t, err
+	}
 	if p.beforeKey && p.keyFound {
 		t.start = max(0, p.firstKey)
 	}
@@ -73,7 +74,7 @@ func survey(ctx context.Context, dir string, r recording) (timeline, error) {
 	if end-t.start > title.MaxChunks*chunkSeconds {
 		return t, damage{fmt.Errorf("its timestamps span %.0f hours", (end-t.start)/3600)}
 	}
-	t.frames = max(1, int(math.Round((end-t.start)*fraction(t.rate))))
+	t.frames = max(1, int(math.Round((end-t.start)*t.perSecond())))
 	return t, nil
 }
 
@@ -100,7 +101,6 @@ func (p *packets) add(line string) {
 	if index != 0 {
 		return
 	}
-	p.shown = append(p.shown, at)
 	switch {
 	case p.keyFound:
 		p.leading = p.leading || at < p.firstKey
@@ -109,25 +109,4 @@ func (p *packets) add(line string) {
 	default:
 		p.beforeKey = true
 	}
-}
-
-// steadyRate keeps the recording's usual frame rate, exactly as its header has it if that agrees.
-func steadyRate(picture stream, shown []float64) string {
-	slices.Sort(shown)
-	shown = slices.Compact(shown)
-	var steps []float64
-	for i := 1; i < len(shown); i++ {
-		steps = append(steps, shown[i]-shown[i-1])
-	}
-	usual := float64(minRate)
-	if len(steps) > 0 {
-		slices.Sort(steps)
-		usual = min(max(1/steps[len(steps)/2], minRate), maxRate)
-	}
-	for _, declared := range []string{picture.BaseRate, picture.MeanRate} {
-		if math.Abs(fraction(declared)/usual-1) < rateSlack {
-			return declared
-		}
-	}
-	return strconv.Itoa(int(math.Round(usual)))
 }

@@ -34,14 +34,14 @@ func (p packer) writeTopPlaylist(ctx context.Context) error {
 		if err != nil {
 			return err
 		}
-		d, err := describe(ctx, p.dir, m.firstChunk)
+		d, err := describe(ctx, p.dir, append(words("-f mpegts"), input(m.firstChunk)...)) // a tiny one isn't recognised
 		if err != nil {
 			return err
 		}
 		picture := d.Streams[0]
 		clock = fraction(picture.StartTime)
 		tag := fmt.Sprintf("#EXT-X-STREAM-INF:BANDWIDTH=%.0f,AVERAGE-BANDWIDTH=%.0f,RESOLUTION=%dx%d,FRAME-RATE=%.3f,%s",
-			m.peakBitRate+separateSound.peakBitRate, m.meanBitRate+separateSound.meanBitRate, picture.Width, picture.Height, fraction(p.rate), p.codecsAndGroups(picture))
+			m.peakBitRate+separateSound.peakBitRate, m.meanBitRate+separateSound.meanBitRate, picture.Width, picture.Height, p.perSecond(), p.codecsAndGroups(picture))
 		lines = append(lines, tag, r.name+".m3u8")
 	}
 	for i, s := range p.subtitles {

@@ -1,0 +1,117 @@
+package cut
+
+import (
+	"fmt"
+	"slices"
+	"strings"
+)
+
+// Every rung is BT.709 in the limited range, and says so. Tablets show that alike, while a player guesses
+// an untagged picture's colours from its size, and so would guess differently for each rung.
+const bt709Tags = "-color_range tv -colorspace bt709 -color_primaries bt709 -color_trc bt709"
+
+const (
+	// whiteNits is the light of HDR's ordinary white (ITU-R BT.2408).
+	whiteNits = 203
+	// peakNits is what most HDR is graded for. Anything brighter is white.
+	peakNits = 1000
+	// untouchedShare is the share of white up to which light stays as it is. Highlights are squeezed into the rest.
+	untouchedShare = 0.5
+)
+
+// colour says what a frame's numbers mean, in ffmpeg's names.
+type colour struct {
+	fullRange                   bool
+	matrix, primaries, transfer string
+}
+
+var (
+	// scaleMatrices are those that the scale filter knows, with its names for them.
+	scaleMatrices = map[string]string{
+		"bt709": "bt709", "bt470bg": "bt601", "smpte170m": "bt601", "fcc": "fcc", "smpte240m": "smpte240m", "bt2020nc": "bt2020",
+	}
+	rareMatrices = []string{"ycgco", "bt2020c", "ictcp"}
+	// Players convert only these primaries and transfers, and show the rest as if they were BT.709's.
+	widePrimaries = []string{"bt2020", "smpte431", "smpte432"}
+	hdrTransfers  = []string{"smpte2084", "arib-std-b67"}
+)
+
+// asShown fills in what a file leaves unsaid, as desktop players do, and drops what they ignore.
+func (c colour) asShown(s shape) colour {
+	const hdWidth, sdHeight = 1280, 576
+	if !c.isHDR() && c.transfer != "linear" {
+		c.transfer = "bt709"
+	}
+	switch {
+	case scaleMatrices[c.matrix] != "" || slices.Contains(rareMatrices, c.matrix):
+	case c.isHDR():
+		c.matrix = "bt2020nc"
+	case s.width >= hdWidth || s.height > sdHeight || c.matrix == "gbr":
+		c.matrix = "bt709"
+	default:
+		c.matrix = "smpte170m"
+	}
+	unsaid := c.primaries == "unknown" || c.primaries == ""
+	switch {
+	case slices.Contains(widePrimaries, c.primaries):
+	case unsaid && strings.HasPrefix(c.matrix, "bt2020"):
+		c.primaries = "bt2020"
+	default:
+		c.primaries = "bt709"
+	}
+	return c
+}
+
+func (c colour) isHDR() bool { return slices.Contains(hdrTransfers, c.transfer) }
+
+// filters put frames of this colour on the canvas, in BT.709.
+func (c colour) filters(on canvas) string {
+	inRange := "tv"
+	if c.fullRange {
+		inRange = "pc"
+	}
+	scale := "scale=" + on.fit() + ":flags=bicubic+accurate_rnd+full_chroma_int:alphablend=uniform_color:in_range=" + inRange + ":out_range=tv"
+	matrix := scaleMatrices[c.matrix]
+	if matrix != "" && c.primaries == "bt709" && c.transfer == "bt709" {
+		return scale + ":in_color_matrix=" + matrix + ":out_color_matrix=bt709,format=yuv420p," + on.bars()
+	}
+	if matrix != "" {
+		scale += ":in_color_matrix=" + matrix + ":out_color_matrix=" + matrix
+	}
+	filters := []string{
+		scale, "format=yuv420p10le", on.bars(),
+		fmt.Sprintf("setparams=range=tv:colorspace=%s:color_primaries=%s:color_trc=%s", c.matrix, c.primaries, c.transfer),
+		fmt.Sprintf("zscale=transfer=linear:npl=%d,format=gbrpf32le,zscale=primaries=bt709", whiteNits),
+	}
+	if c.isHDR() {
+		filters = append(filters, fmt.Sprintf("tonemap=mobius:param=%g:peak=%f:desat=0", untouchedShare, float64(peakNits)/whiteNits))
+	}
+	return strings.Join(append(filters, "zscale=transfer=bt709:matrix=bt709:range=tv,format=yuv420p"), ",")
+}
+
+// colourFilters put all the frames on the canvas, in BT.709. A filter's options can't change on the way, so
+// each of several colours has a branch, which is laid over the first one's for the times that it has.
+func colourFilters(frames []frame, on canvas) string {
+	const margin = 0.001 // below a frame, and above the rounding of times
+	var colours []*colour
+	times := map[*colour][]string{}
+	for i, f := range frames {
+		if i > 0 && f.colour == frames[i-1].colour {
+			continue
+		}
+		if times[f.colour] == nil {
+			colours = append(colours, f.colour)
+		}
+		times[f.colour] = append(times[f.colour], fmt.Sprintf("+gte(t,%f)", f.at-margin))
+		if i > 0 {
+			ended := frames[i-1].colour
+			times[ended] = append(times[ended], fmt.Sprintf("-gte(t,%f)", f.at-margin))
+		}
+	}
+	graph := colours[0].filters(on)
+	for i, c := range colours[1:] {
+		graph = fmt.Sprintf("split[in%d][other%[1]d];[in%[1]d]%s[under%[1]d];[other%[1]d]%[3]s[over%[1]d];[under%[1]d][over%[1]d]overlay=enable='%[4]s'",
+			i, graph, c.filters(on), strings.Join(times[c], ""))
+	}
+	return graph
+}

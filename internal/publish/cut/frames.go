@@ -1,0 +1,58 @@
+package cut
+
+import (
+	"regexp"
+	"strconv"
+	"strings"
+)
+
+// frame is a frame as the decoder gives it. A header describes only the first, and a recording may change at any.
+type frame struct {
+	at float64
+	// order is the field that comes first, or empty for a frame that has no fields.
+	order  fieldOrder
+	shape  shape
+	colour *colour
+}
+
+// frameLog gathers what ffmpeg's showinfo filter logs.
+type frameLog struct {
+	frames []frame
+	// format is the last frame's pixel format.
+	format string
+	// colours lets the frames of a long film share a few values.
+	colours map[colour]*colour
+}
+
+// showFrames is the filter that a frameLog listens to.
+const showFrames = "settb=AVTB,showinfo=checksum=0"
+
+var (
+	fieldOrders = map[string]fieldOrder{"T": topFirst, "B": bottomFirst}
+	frameLine   = regexp.MustCompile(`^n: *\d+ pts: *(\S+) .* fmt:(\S+) .*sar:(\S+) s:(\d+)x(\d+) i:(\w)`)
+	colourLine  = regexp.MustCompile(`^color_range:(\S+) color_space:(\S+) color_primaries:(\S+) color_trc:(\S+)`)
+)
+
+func (l *frameLog) hear(_, message string) {
+	if parts := frameLine.FindStringSubmatch(message); parts != nil {
+		micros, _ := strconv.ParseFloat(parts[1], 64) // cover art has no time
+		width, _ := strconv.Atoi(parts[4])
+		height, _ := strconv.Atoi(parts[5])
+		l.format = parts[2]
+		l.frames = append(l.frames, frame{at: micros / 1e6, order: fieldOrders[parts[6]], shape: shape{width, height, fraction(parts[3])}})
+		l.setColour(colour{})
+	}
+	if parts := colourLine.FindStringSubmatch(message); parts != nil && len(l.frames) > 0 {
+		l.setColour(colour{fullRange: parts[1] == "pc", matrix: parts[2], primaries: parts[3], transfer: parts[4]})
+	}
+}
+
+func (l *frameLog) setColour(tagged colour) {
+	last := &l.frames[len(l.frames)-1]
+	tagged.fullRange = tagged.fullRange || strings.HasPrefix(l.format, "yuvj")
+	c := tagged.asShown(last.shape)
+	if l.colours[c] == nil {
+		l.colours[c] = &c
+	}
+	last.colour = l.colours[c]
+}
