@@ -19,6 +19,9 @@ const (
 	edgeFrames = decoderThreads + 16
 	// fineClock keeps frames' own times, which ffmpeg would round to the rate in the header.
 	fineClock = "1:90000"
+	// stereo mixes any channels down as loud as players do, and limits the peaks that would then clip. Scaling
+	// the mix so that none can, as ffmpeg would, leaves a film in 5.1 about 8 dB quieter than one in stereo.
+	stereo = "aresample=48000:async=1,aformat=sample_fmts=dbl:channel_layouts=stereo,alimiter=attack=1:level=0"
 )
 
 // h264 is the coding that every HLS player has, with a key frame at each cut and nowhere else.
@@ -47,8 +50,8 @@ func convert(ctx context.Context, dir string, r recording, t timeline, advance f
 		words("-fps_mode passthrough -enc_time_base %s -c:v %s -f nut pipe:1", fineClock, coding))
 	for _, s := range r.sounds {
 		// These filters keep no state, since they start again whenever a broadcast changes its channels.
-		filters := fmt.Sprintf("atrim=start=%f,asetpts=PTS-%[1]f/TB,aresample=48000:async=1", t.start)
-		arguments = append(arguments, words("-map 0:%d %s -af %s -ac 2 -c:a flac -sample_fmt s16 %s", s.Index, bare, filters, soundFile(s))...)
+		filters := fmt.Sprintf("atrim=start=%f,asetpts=PTS-%[1]f/TB,%s", t.start, stereo)
+		arguments = append(arguments, words("-map 0:%d %s -af %s -c:a flac -sample_fmt s16 %s", s.Index, bare, filters, soundFile(s))...)
 	}
 	for _, s := range r.subtitles {
 		arguments = append(arguments, words("-map 0:%d %s -c:s webvtt %s", s.Index, bare, subtitlesFile(s))...)
@@ -70,9 +73,9 @@ func pictureFilters(r recording, t timeline) string {
 	if r.picture.Disposition.Cover != 0 { // it has no time
 		filters = append(filters, "setpts=0")
 	}
-	turn := r.picture.orientation()
+	turn := r.aperture.turn
 	on := turn.turn(canvasFor(t.source, t.start+t.seconds()))
-	return strings.Join(slices.Concat(filters, t.whole(), turn.filters(), []string{colourFilters(t.source, on)}), ",")
+	return strings.Join(slices.Concat(filters, t.whole(), r.aperture.filters(), turn.filters(), []string{colourFilters(t.source, on)}), ",")
 }
 
 // encode gives the job that makes the top rung of those frames. It is a program of its own, so that its

@@ -10,6 +10,7 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
+	"slices"
 	"strings"
 	"testing"
 
@@ -254,4 +255,52 @@ func TestEveryRungHasTheColoursThatAPlayerShows(t *testing.T) {
 		top := convertUp(t, made(t, "-f lavfi -i color=white@0:s=96x54:d=0.2,format=rgba -c:v png a.mov"))
 		requireColour(t, [3]int{}, top.frames[0], 2)
 	})
+}
+
+// Each file gets its crop in place of something of the same length that ffmpeg writes.
+func TestThePictureIsCroppedAsItsContainerSays(t *testing.T) {
+	t.Parallel()
+	const source = "-f lavfi -i color=s=96x48:d=0.2,drawbox=16:8:32:16:white:fill " + fineH264
+	mp4 := contentOf(t, made(t, source+"-color_primaries bt709 -movflags write_colr a.mp4"))
+	at := bytes.Index(mp4, []byte("colr")) - 4
+	room := bytes.Index(mp4, []byte("stts")) - 4 - at
+	clap, err := binary.Append(nil, binary.BigEndian, []int32{int32(room), 0x636c6170, 64, 1, 40, 1, 0, 1, 4, 1})
+	require.NoError(t, err)
+	copy(mp4[at:], clap)
+
+	mkv := contentOf(t, made(t, source+"-write_crc32 0 -color_primaries bt709 -color_trc bt709 -colorspace bt709 -color_range tv a.mkv"))
+	withColourAs := func(elements string) []byte {
+		b := bytes.Clone(mkv)
+		at := bytes.Index(b, []byte("\x55\xb0"))
+		padding := 3 + int(b[at+2]&0x7f) - len(elements) - 2
+		copy(b[at:], append([]byte(elements), 0xec, 0x80|byte(padding)))
+		return b
+	}
+	for name, c := range map[string]struct {
+		file       []byte
+		size, box  image.Point
+		whiteStart image.Point
+	}{
+		"clap.mp4": {mp4, image.Pt(64, 40), image.Pt(32, 16), image.Pt(0, 0)},
+		"crop.mkv": {withColourAs("\x54\xcc\x81\x10\x54\xbb\x81\x04\x54\xaa\x81\x02"), image.Pt(80, 42), image.Pt(32, 16), image.Pt(0, 4)},
+		"roll.mkv": {withColourAs("\x76\x70\x87\x76\x75\x84\xc2\xb4\x00\x00"), image.Pt(48, 96), image.Pt(16, 32), image.Pt(24, 16)},
+	} {
+		frame := convertUp(t, saved(t, name, c.file)).frames[0]
+		require.Equal(t, c.size, frame.Bounds().Size(), name)
+		require.Equal(t, image.Rectangle{c.whiteStart, c.whiteStart.Add(c.box)}, whiteBox(frame), name)
+	}
+}
+
+func TestSpeechInSurroundSoundIsAsLoudAsInStereo(t *testing.T) {
+	t.Parallel()
+	peak := func(channels string) (most int16) {
+		dir := t.TempDir()
+		r, _, err := prepare(t.Context(), dir, made(t, "-f lavfi -i color=s=32x18:d=1 -f lavfi -i sine=d=1,pan="+channels+" -c:a flac a.mkv"), func(int64) {})
+		require.NoError(t, err)
+		for sample := range slices.Chunk(contentOf(t, made(t, "-i "+filepath.Join(dir, soundFile(r.sounds[0]))+" -f s16le raw")), 2) {
+			most = max(most, int16(binary.LittleEndian.Uint16(sample)))
+		}
+		return most
+	}
+	require.InEpsilon(t, peak("stereo|FL=0.707*c0|FR=0.707*c0"), peak("5.1|FC=c0"), 0.02)
 }

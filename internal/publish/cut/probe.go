@@ -16,6 +16,7 @@ import (
 type recording struct {
 	path      string
 	picture   stream
+	aperture  aperture
 	sounds    []stream
 	subtitles []stream
 	// capture is set if the file doesn't record its length, so it may begin and end anywhere.
@@ -38,6 +39,8 @@ type stream struct {
 	SideData  []struct {
 		Matrix             string `json:"displaymatrix"`
 		DolbyVisionProfile int    `json:"dv_profile"`
+		// Cropped is set by an ffmpeg that crops as the container says.
+		Cropped *int `json:"crop_top"`
 	} `json:"side_data_list"`
 	Disposition struct {
 		Default    int `json:"default"`
@@ -54,13 +57,17 @@ type stream struct {
 	} `json:"tags"`
 }
 
-func (s stream) orientation() orientation {
+// completed gives a container's aperture without what ffmpeg does by itself, and with the turn that it has read.
+func (s stream) completed(a aperture) aperture {
 	for _, data := range s.SideData {
+		if data.Cropped != nil {
+			a = aperture{turn: a.turn}
+		}
 		if data.Matrix != "" {
-			return readOrientation(data.Matrix)
+			a.turn = readOrientation(data.Matrix)
 		}
 	}
-	return orientation{}
+	return a
 }
 
 // needsDolbyVision reports a picture that is purple and green without Dolby's own processing. The other
@@ -109,7 +116,7 @@ func input(path string) []string {
 
 // input opens the recording, and keeps ffmpeg from turning a picture that we turn ourselves.
 func (r recording) input() []string {
-	if r.picture.orientation() != (orientation{}) {
+	if r.aperture.turn != (orientation{}) {
 		return append(words("-noautorotate"), input(r.path)...)
 	}
 	return input(r.path)
@@ -172,6 +179,11 @@ func probe(ctx context.Context, dir, path string) (recording, error) {
 			slog.Warn("leaving out a second picture", "file", path, "stream", s.Index, "kept", r.picture.Index)
 		}
 	}
+	a, err := readAperture(path, d.Format.Name, r.picture, slices.IndexFunc(pictures, func(s stream) bool { return s.Index == r.picture.Index }))
+	if err != nil {
+		return r, err
+	}
+	r.aperture = r.picture.completed(a)
 	channel := slices.IndexFunc(d.Programs, func(p program) bool { return p.has(r.picture) })
 	ofAnotherChannel := func(s stream) bool { return len(d.Programs) > 1 && channel >= 0 && !d.Programs[channel].has(s) }
 	r.sounds = slices.DeleteFunc(r.sounds, ofAnotherChannel)

@@ -45,9 +45,10 @@ type packets struct {
 func survey(ctx context.Context, dir string, r recording) (timeline, error) {
 	p := packets{ticks: map[int]float64{}, ends: map[int]float64{}}
 	decoded := frameLog{colours: map[colour]*colour{}}
+	filters := strings.Join(append(r.aperture.filters(), showFrames), ",")
 	arguments := slices.Concat(words("-nostdin -nostats -threads %d", decoderThreads), r.input(),
 		r.maps(), words("-c copy -copyinkf -f framecrc pipe:1"),
-		words("-map 0:%d -vf %s -autoscale 0 -fps_mode passthrough -enc_time_base %s -f null -", r.picture.Index, showFrames, fineClock))
+		words("-map 0:%d -vf %s -autoscale 0 -fps_mode passthrough -enc_time_base %s -f null -", r.picture.Index, filters, fineClock))
 	err := job{program: "ffmpeg", arguments: arguments, output: p.add, log: decoded.hear}.run(ctx, dir)
 	if err != nil {
 		return timeline{}, err
@@ -63,7 +64,7 @@ func survey(ctx context.Context, dir string, r recording) (timeline, error) {
 	if p.beforeKey && p.keyFound {
 		t.start = max(0, p.firstKey)
 	}
-	end := p.ends[0]
+	end := max(p.ends[0], t.source[len(t.source)-1].at+1/t.perSecond()) // A packet may not say when it is shown.
 	for i, s := range r.sounds {
 		soundEnd := p.ends[i+1]
 		t.silent[s.Index] = soundEnd <= t.start+soundOverhang
