@@ -22,6 +22,38 @@ channels. Hence three steps: survey the packets, convert each stream to a file o
 To tell a ragged start from damage, ffmpeg logs a mark for each frame, which places each complaint. Its progress reports come by the
 wall clock, and so can't. Cover art at first gave no frames, since it has no duration: it is now looped.
 
+## Showing a video as a player does
+The header's first picture stream, at its first frame's size, was taken for the whole file. So a call that turned was stretched, a broadcast
+kept its combs, and an untagged 1080-line film had a 360-line rung that players read as BT.601. The survey now decodes every frame, and reads its size, fields and colour.
+
+| where the size changes | why, or why not |
+| --- | --- |
+| One ffmpeg whose filters never start again | What there was. Only `scale` takes a new size, and a deinterlacer has to come before it |
+| One ffmpeg whose filters do start again | Not built. `fps` would lose the frame that it holds, which for slides of different sizes is a whole slide |
+| **Two, with raw frames in a pipe** | Chosen. The first keeps no state, and the second never sees a change. Closed captions don't cross that pipe, so a stream that has them crosses as lossless H.264 |
+
+A frame for each field doubles the harm of a wrong field order: my own first test file had the wrong flag, and its bar went 4 pixels back in every other frame.
+So `idet` overrules a file's single flag, at odds of 10 to 1. Unflagged fields are left as they are, as players leave them, since `idet` alone can take vertical scrolling for combs.
+The median step between frames gave 30 or 20 for a DVD's film, whose frames last three fields and two in turn. Timing pairs of frames gives 24.
+ffmpeg scales a downmix into 16 bits so that it can't clip: a tone in the centre of 5.1 came out at -28.6 dB, and the same tone in mono at -21.0. The mix is now in floating point, with a limiter.
+
+## Which codecs pass
+I played packages of 4 s in Chromium 156 without hardware decoders, in hls.js 1.7.5 and Shaka 5.3.8.
+
+| package | hls.js | Shaka | so |
+| --- | --- | --- | --- |
+| MPEG-2, MPEG-4 part 2, JPEG or VP9 in MPEG-TS | sound alone, with no error | the same | refused |
+| MP2, AAC in LATM, M2TS, Matroska, FLV, `CODECS="h264,aac"` | fails | fails | refused |
+| DTS or PCM in MPEG-TS | picture alone | the same | refused |
+| HEVC, AC-3, E-AC-3 | fails, or picture alone | fails | a warning: they need a decoder that some devices have |
+| Opus in MPEG-TS, AAC Main | picture alone; fails | plays | a warning |
+| `CODECS` without the sound | plays | picture alone | a warning |
+| H.264 with 10 bits, 4:2:2 or 4:4:4; VP9 and AV1 in fMP4 | plays | plays | a warning, from reading and not from trial: many tablets can't decode them |
+| Variables | plays | plays | now accepted |
+| A byte-order mark, Latin-1, or no `#EXT-X-ENDLIST` | plays | plays | still refused: HLS forbids the first two, and the last may be cut short |
+
+I had expected a browser to say so when it lacks a codec. For MPEG-TS both players drop the stream silently, which is why a warning is not enough there.
+
 ## The rungs' sizes
 A fixed bit rate would give a lower rung a share that varies from chunk to chunk. Each rung has a constant quality instead, corrected in up to
 three tries. These are the rungs' shares of the top one for 10 s of 480x270 with heavy grain, the worst input that I found:

@@ -74,11 +74,8 @@ func (streams packetStreams) of(pid uint16) *packetStream {
 	return streams[pid]
 }
 
-func describePackets(b []byte) (Coding, error) {
-	c := Coding{format: TS}
-	if checkSync(b) != nil {
-		return c, errors.New("is not whole MPEG-TS packets")
-	}
+// readPacketStreams takes whole packets.
+func readPacketStreams(b []byte) packetStreams {
 	streams := packetStreams{}
 	for raw := range slices.Chunk(b, tsPacket) {
 		p := packet(raw)
@@ -86,6 +83,15 @@ func describePackets(b []byte) (Coding, error) {
 			streams.of(p.stream()).read(p)
 		}
 	}
+	return streams
+}
+
+func describePackets(b []byte) (Coding, error) {
+	c := Coding{format: TS}
+	if checkSync(b) != nil {
+		return c, errors.New("is not whole MPEG-TS packets")
+	}
+	streams := readPacketStreams(b)
 	for _, s := range streams {
 		c.Picture = c.Picture || s.picture
 		c.Sound = c.Sound || s.samples > 0 && !s.picture
@@ -117,26 +123,48 @@ func (f *fields) take(size uint64) []byte {
 
 func (f *fields) pid() uint16 { return uint16(f.next(2) & 0x1fff) }
 
-func (c *Coding) readProgram(streams packetStreams) error {
+// program is the table of a segment's first program.
+type program struct {
+	number           uint64
+	tableAt, clockAt uint16
+	rows             []programRow
+}
+
+type programRow struct {
+	kind        byte
+	pid         uint16
+	descriptors []byte
+}
+
+// program also reports whether the table is whole, and is the only one.
+func (streams packetStreams) program() (p program, sole bool) {
 	programs := streams.table(0)
-	number, tableAt := programs.next(2), programs.pid()
-	if number == 0 { // That row is the network's.
-		number, tableAt = programs.next(2), programs.pid()
+	p.number, p.tableAt = programs.next(2), programs.pid()
+	if p.number == 0 { // That row is the network's.
+		p.number, p.tableAt = programs.next(2), programs.pid()
 	}
-	rows := streams.table(tableAt)
-	c.layout = fmt.Sprintln(number, tableAt, rows.pid())
+	rows := streams.table(p.tableAt)
+	p.clockAt = rows.pid()
 	rows.take(rows.next(2) & 0x0fff) // the program's descriptors
 	for len(rows.rest) > 0 && !rows.short {
-		kind, pid := byte(rows.next(1)), rows.pid()
-		c.layout += fmt.Sprintln(kind, pid, lastingDescriptors(rows.take(rows.next(2)&0x0fff)))
-		s := streams.of(pid)
-		err := s.describe(kind)
+		p.rows = append(p.rows, programRow{kind: byte(rows.next(1)), pid: rows.pid(), descriptors: rows.take(rows.next(2) & 0x0fff)})
+	}
+	return p, !programs.short && !rows.short && len(programs.rest) == 0
+}
+
+func (c *Coding) readProgram(streams packetStreams) error {
+	p, sole := streams.program()
+	c.layout = fmt.Sprintln(p.number, p.tableAt, p.clockAt)
+	for _, row := range p.rows {
+		c.layout += fmt.Sprintln(row.kind, row.pid, lastingDescriptors(row.descriptors))
+		s := streams.of(row.pid)
+		err := s.describe(row.kind)
 		if err != nil {
 			return err
 		}
 		c.streams = append(c.streams, s.stream)
 	}
-	if programs.short || rows.short || len(programs.rest) > 0 {
+	if !sole {
 		return errors.New("has no MPEG-TS table of one program")
 	}
 	return nil
@@ -153,12 +181,18 @@ func lastingDescriptors(b []byte) (kept string) {
 	return kept
 }
 
-func (s *packetStream) describe(kind byte) error {
+// firstPayload gives what the first PES packet holds.
+func (s *packetStream) firstPayload() []byte {
 	const headerLengthAt = 8
 	f := &fields{rest: from(s.opening, headerLengthAt)}
 	f.take(f.next(1))
+	return f.rest
+}
+
+func (s *packetStream) describe(kind byte) error {
+	payload := s.firstPayload()
 	holds := streamTypes[kind]
-	if holds == dataCodec && s.samples > 0 && bytes.HasPrefix(f.rest, ac3Start) { // as DVB carries it
+	if holds == dataCodec && s.samples > 0 && bytes.HasPrefix(payload, ac3Start) { // as DVB carries it
 		holds = dolbyCodec
 	}
 	switch {
@@ -169,9 +203,9 @@ func (s *packetStream) describe(kind byte) error {
 	case s.samples == 0:
 		return nil
 	case holds == avcCodec || holds == hevcCodec:
-		return s.describePicture(splitUnits(f.rest), holds == hevcCodec)
+		return s.describePicture(splitUnits(payload), holds == hevcCodec)
 	}
-	return s.describeSound(f.rest, holds)
+	return s.describeSound(payload, holds)
 }
 
 // splitUnits finds the NAL units between start codes.

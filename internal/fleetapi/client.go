@@ -100,7 +100,7 @@ func (c *Client) Revoke(ctx context.Context, names []string) error {
 
 // SetForecasts replaces the forecasts of the named titles. The next plan uses them.
 func (c *Client) SetForecasts(ctx context.Context, forecasts []Forecast) error {
-	return c.post(ctx, PathForecasts, forecasts, nil)
+	return c.post(ctx, PathForecasts, append([]Forecast{}, forecasts...), nil) // never null
 }
 
 // SetLines replaces the lines that tablets know by name. List the most frequent ways first.

@@ -24,15 +24,19 @@ type parser struct {
 	ended     bool
 	keyIsNew  bool // no segment has come since the last key
 	hasGroups map[Group]bool
+	imports   map[string]string
 }
 
 // Parse reads the playlist that is at name in its package. See also Playlist.Flaw.
-func Parse(name string, text []byte) (*Playlist, error) {
+func Parse(name string, text []byte) (*Playlist, error) { return ParseUnder(nil, name, text) }
+
+// ParseUnder is Parse for a playlist that may import variables from top, which lists it. Top may be nil.
+func ParseUnder(top *Playlist, name string, text []byte) (*Playlist, error) {
 	lines := strings.Split(string(text), "\n")
 	first := strings.TrimSpace(lines[0])
 	switch {
 	case strings.HasPrefix(first, "\ufeff"):
-		return nil, fmt.Errorf("%s starts with a byte-order mark, which players reject: save it as plain UTF-8", name)
+		return nil, fmt.Errorf("%s starts with a byte-order mark, which HLS forbids and mpv rejects: save it as plain UTF-8", name)
 	case !utf8.Valid(text) || strings.Contains(first, "\x00"):
 		return nil, fmt.Errorf("%s is not UTF-8 text, as an HLS playlist must be", name)
 	case strings.HasPrefix(first, "#EXTM3U\r"):
@@ -41,6 +45,13 @@ func Parse(name string, text []byte) (*Playlist, error) {
 		return nil, fmt.Errorf("%s is not an HLS playlist: its first line is not #EXTM3U", name)
 	}
 	p := parser{Playlist: &Playlist{Path: name, Text: text, Windowed: true}, hasGroups: map[Group]bool{}}
+	if top != nil {
+		p.imports = top.variables
+	}
+	if strings.TrimSuffix(lines[0], "\r") != first {
+		p.line = 1
+		p.flaw("#EXTM3U has a space beside it, so hls.js takes the file for something else")
+	}
 	for i, raw := range lines {
 		p.line = i + 1
 		line := strings.Trim(raw, " \t\r")
@@ -48,11 +59,11 @@ func Parse(name string, text []byte) (*Playlist, error) {
 		switch {
 		case strings.HasPrefix(line, "#EXT"):
 			p.checkSpelling(raw)
-			err = p.tag(strings.TrimSpace(line))
+			err = p.tag(p.expand(strings.TrimSpace(line)))
 		case strings.HasPrefix(strings.ToUpper(line), "#EXT-X-"):
 			p.flaw("players take %.40q for a comment: a tag is written in capitals", line)
 		case strings.TrimSpace(line) != "" && line[0] != '#':
-			err = p.uri(line)
+			err = p.uri(p.expand(line))
 		}
 		if err != nil {
 			return nil, fmt.Errorf("%s line %d: %w", name, p.line, err)
@@ -138,8 +149,6 @@ func (p *parser) tag(line string) error {
 		}
 	case "#EXT-X-SKIP":
 		p.flaw("#EXT-X-SKIP stands for segments that are left out: publish the full playlist")
-	case "#EXT-X-DEFINE":
-		return errors.New("playlist variables (#EXT-X-DEFINE) are not supported")
 	default:
 		return p.tagWithAttributes(name, value)
 	}

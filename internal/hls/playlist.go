@@ -29,6 +29,8 @@ type Playlist struct {
 	// Flaw is the first fault that left the rest readable. A publisher refuses such a playlist,
 	// and a reader of one that is already published makes the best of it.
 	Flaw error
+
+	variables map[string]string
 }
 
 // Ref is where a URI leads.
@@ -83,9 +85,6 @@ func (k Key) IVFor(sequence uint64) []byte {
 	return binary.BigEndian.AppendUint64(make([]byte, 8), sequence)
 }
 
-// WholeSegments is the method that encrypts a segment from its first byte to its last.
-const WholeSegments = "AES-128"
-
 // Role is what a multivariant playlist uses a media playlist for.
 type Role string
 
@@ -110,6 +109,7 @@ type Rendition struct {
 	Role Role
 	// Groups are those that a variant uses, or the one that an alternative belongs to.
 	Groups     []Group
+	Bandwidth  string
 	Codecs     string
 	Resolution string
 	VideoRange string
@@ -128,7 +128,7 @@ type Use int
 // The uses.
 const (
 	Other     Use = iota
-	KeyFile       // 16 bytes
+	KeyFile       // the key itself
 	JSON          // session data, or a steering manifest
 	Asset         // an interstitial
 	AssetList     // JSON that lists interstitials
@@ -138,6 +138,8 @@ const (
 type Resource struct {
 	Ref
 	Use Use
+	// Method is set for a KeyFile.
+	Method string
 }
 
 var (

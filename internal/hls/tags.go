@@ -31,13 +31,15 @@ func (p *parser) tagWithAttributes(tag, list string) error {
 		return p.initSection(values)
 	case "#EXT-X-KEY", "#EXT-X-SESSION-KEY":
 		return p.key(values)
+	case "#EXT-X-DEFINE":
+		return p.define(values)
 	}
 	for _, name := range slices.Sorted(maps.Keys(values)) {
 		use, isURI := useOf(tag, name, values)
 		if !isURI || values[name] == "" {
 			continue
 		}
-		if _, err := p.resource(values[name], use); err != nil {
+		if _, err := p.resource(values[name], Resource{Use: use}); err != nil {
 			return err
 		}
 	}
@@ -61,7 +63,7 @@ func useOf(tag, attribute string, values map[string]string) (use Use, isURI bool
 
 // resource notes a file, and says where it is. What is on another server, such as a key, is the
 // player's business, and has no path.
-func (p *parser) resource(uri string, use Use) (Ref, error) {
+func (p *parser) resource(uri string, r Resource) (Ref, error) {
 	ref, err := Resolve(p.Path, uri)
 	if errors.Is(err, ErrRemote) {
 		return Ref{URI: uri}, nil
@@ -69,7 +71,8 @@ func (p *parser) resource(uri string, use Use) (Ref, error) {
 	if err != nil {
 		return Ref{}, err
 	}
-	p.Resources = append(p.Resources, Resource{ref, use})
+	r.Ref = ref
+	p.Resources = append(p.Resources, r)
 	return ref, nil
 }
 
@@ -77,7 +80,9 @@ func (p *parser) beginVariant(values map[string]string) {
 	if p.variant != nil {
 		p.flaw("the variant before this one has no URI%s", hashHint)
 	}
-	p.variant = &Rendition{Role: Variant, Codecs: values["CODECS"], Resolution: values["RESOLUTION"], VideoRange: values["VIDEO-RANGE"]}
+	p.variant = &Rendition{
+		Role: Variant, Bandwidth: values["BANDWIDTH"], Codecs: values["CODECS"], Resolution: values["RESOLUTION"], VideoRange: values["VIDEO-RANGE"],
+	}
 	for _, role := range []Role{Audio, Video, Subtitles} {
 		if id := values[string(role)]; id != "" {
 			p.variant.Groups = append(p.variant.Groups, Group{role, id})
@@ -129,11 +134,14 @@ func (p *parser) key(values map[string]string) (err error) {
 		p.flaw("a key needs a METHOD and a URI")
 		return nil
 	}
+	if key.Bytes() == 0 {
+		p.flaw("players don't know the METHOD %.40q: they know %q", key.Method, slices.Sorted(maps.Keys(methods)))
+	}
 	key.IV = p.parseIV(values["IV"])
 	if format := values["KEYFORMAT"]; format == "" || format == "identity" {
-		key.Ref, err = p.resource(key.URI, KeyFile)
+		key.Ref, err = p.resource(key.URI, Resource{Use: KeyFile, Method: key.Method})
 	} else {
-		_, err = p.resource(key.URI, Other)
+		_, err = p.resource(key.URI, Resource{Use: Other})
 	}
 	// Keys in a row are one key in several formats, and the package's own is the one to check.
 	if !p.keyIsNew || p.next.Key.Path == "" || key.Path != "" {

@@ -146,7 +146,7 @@ func (r *examined) difference(lead *examined) string {
 	}
 	for i, c := range r.codings {
 		s, leads := r.media.Segments[i], lead.media.Segments[i]
-		bySample := isBySample(s.Key) || isBySample(leads.Key)
+		bySample := isKept(s.Key) || isKept(leads.Key)
 		if bySample && r.sealOf(s) != lead.sealOf(leads) {
 			return fmt.Sprintf("sample encryption, at chunk %d", i)
 		}

@@ -98,7 +98,7 @@ func (v *Variant) Fit(track int, index int32, b []byte) ([]byte, error) {
 	if err == nil && v.restate && own.Init.Path != "" {
 		b, err = r.inits[own.Init].Restate(b)
 	}
-	if err != nil || leads.Key.Method != hls.WholeSegments {
+	if err != nil || !leads.Key.IsChained() {
 		return b, err
 	}
 	return hls.Encrypt(b, lead.keys[leads.Key.Path], leads.Key.IVFor(leads.Sequence)), nil

@@ -71,7 +71,7 @@ func (v *Variant) Playlist(query func(index int32) string) []byte {
 
 func lines(p *hls.Playlist) (trimmed []string) {
 	for line := range strings.Lines(string(p.Text)) {
-		trimmed = append(trimmed, strings.TrimSpace(line))
+		trimmed = append(trimmed, p.Expand(strings.TrimSpace(line)))
 	}
 	return trimmed
 }

@@ -43,8 +43,9 @@ func readRung(m *title.Manifest, track int, media *hls.Playlist) *rung {
 	return r
 }
 
-// isBySample reports encryption that leaves a chunk's framing and headers clear.
-func isBySample(k hls.Key) bool { return k.Method != "" && k.Method != hls.WholeSegments }
+// isKept reports encryption that is never undone: that of samples, which leaves framing and headers clear, and
+// the methods that must not encrypt another rung's chunk under the same IV.
+func isKept(k hls.Key) bool { return k.Method != "" && !k.IsChained() }
 
 func (r *rung) loadKey(m *title.Manifest, k hls.Key) error {
 	_, known := r.keys[k.Path]
@@ -56,7 +57,7 @@ func (r *rung) loadKey(m *title.Manifest, k hls.Key) error {
 	switch {
 	case err == nil:
 		r.keys[k.Path] = key{block, string(secret)}
-	case !isBySample(k):
+	case !isKept(k):
 		return errors.New("its chunks are encrypted with a key that is not in the manifest")
 	}
 	return nil
@@ -85,7 +86,7 @@ func (r *rung) loadInit(m *title.Manifest, s hls.Segment) error {
 
 // decrypt undoes the encryption of a whole segment, if it has that.
 func (r *rung) decrypt(b []byte, k hls.Key, sequence uint64) ([]byte, error) {
-	if k.Method != hls.WholeSegments {
+	if !k.IsChained() {
 		return b, nil
 	}
 	own, known := r.keys[k.Path]

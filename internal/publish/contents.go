@@ -2,8 +2,6 @@ package publish
 
 import (
 	"bytes"
-	"crypto/aes"
-	"encoding/json"
 	"errors"
 	"fmt"
 	"regexp"
@@ -12,6 +10,7 @@ import (
 
 	"velmora.example/roadside.git/internal/container"
 	"velmora.example/roadside.git/internal/hls"
+	"velmora.example/roadside.git/internal/strictjson"
 	"velmora.example/roadside.git/internal/title"
 )
 
@@ -43,7 +42,7 @@ func (c *contents) addTop(name string) error {
 	if c.byPath[name] != nil {
 		return nil
 	}
-	top, err := c.readPlaylist(name)
+	top, err := c.readPlaylist(nil, name)
 	if err != nil {
 		return err
 	}
@@ -59,8 +58,8 @@ func (c *contents) addTop(name string) error {
 	return c.addFiles(top)
 }
 
-func (c *contents) readPlaylist(name string) (*hls.Playlist, error) {
-	p, err := c.dir.playlist(name)
+func (c *contents) readPlaylist(top *hls.Playlist, name string) (*hls.Playlist, error) {
+	p, err := c.dir.playlist(top, name)
 	if err != nil {
 		return nil, err
 	}
@@ -76,7 +75,7 @@ func (c *contents) addRendition(top *hls.Playlist, r hls.Rendition) error {
 	}
 	p, known := c.byPath[r.Path]
 	if !known {
-		p, err = c.readPlaylist(r.Path)
+		p, err = c.readPlaylist(top, r.Path)
 	}
 	switch {
 	case err != nil:
@@ -114,7 +113,7 @@ func (c *contents) addSegment(from string, s *hls.Segment) (err error) {
 			return err
 		}
 	}
-	if s.Key.Path != "" && s.Key.Method != hls.WholeSegments { // there, decrypting shows a wrong key
+	if s.Key.Path != "" && !s.Key.IsWhole() { // there, decrypting shows a wrong key
 		if _, err := c.locate(from, wholeFile(s.Key.Ref)); err != nil {
 			return err
 		}
@@ -170,11 +169,12 @@ func (c *contents) size(from string, ref hls.Ref) (int64, error) {
 
 func (c *contents) addResource(from string, r hls.Resource) error {
 	size, err := c.size(from, r.Ref)
+	keyBytes := int64(hls.Key{Method: r.Method}.Bytes())
 	switch {
 	case err != nil:
 		return err
-	case r.Use == hls.KeyFile && size != aes.BlockSize:
-		return fmt.Errorf("the key %s has %d bytes, and must have %d: the key itself, not as text and with no newline", r.Path, size, aes.BlockSize)
+	case r.Use == hls.KeyFile && size != keyBytes:
+		return fmt.Errorf("the key %s has %d bytes, and must have %d for %s: the key itself, not as text and with no newline", r.Path, size, keyBytes, r.Method)
 	case r.Use == hls.JSON:
 		return c.readJSON(r.Path, new(any))
 	case r.Use == hls.AssetList:
@@ -205,7 +205,7 @@ func (c *contents) readJSON(name string, into any) error {
 	if err != nil {
 		return err
 	}
-	if err := json.Unmarshal(bytes.TrimPrefix(text, []byte("\ufeff")), into); err != nil {
+	if err := strictjson.UnmarshalKnown(text, into); err != nil {
 		return fmt.Errorf("%s is not the JSON that players expect: %w", name, err)
 	}
 	return nil
@@ -214,7 +214,7 @@ func (c *contents) readJSON(name string, into any) error {
 func (c *contents) addAssetList(name string) error {
 	var list struct {
 		Assets []struct {
-			URI string `json:"URI"`
+			URI string `json:"URI" wire:"required"`
 		} `json:"ASSETS"`
 	}
 	if err := c.readJSON(name, &list); err != nil {

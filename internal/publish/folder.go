@@ -84,12 +84,12 @@ func (d folder) readFile(name string) ([]byte, error) {
 	return d.read(hls.Range{Ref: hls.Ref{Path: name}, Size: hls.WholeFile})
 }
 
-func (d folder) playlist(name string) (*hls.Playlist, error) {
+func (d folder) playlist(top *hls.Playlist, name string) (*hls.Playlist, error) {
 	text, err := d.readFile(name)
 	if err != nil {
 		return nil, err
 	}
-	p, err := hls.Parse(name, text)
+	p, err := hls.ParseUnder(top, name, text)
 	if err != nil {
 		return nil, err
 	}
@@ -145,7 +145,7 @@ func (d folder) findEntry() (string, error) {
 	var tops []string
 	var unreadable error
 	for _, name := range names {
-		p, err := d.playlist(name)
+		p, err := d.playlist(nil, name)
 		if err != nil {
 			unreadable = errors.Join(unreadable, err)
 		} else if len(p.Renditions) > 0 || len(names) == 1 {

@@ -58,7 +58,9 @@ func ReadHLS(ctx context.Context, name, source string, progress Progress) (*Pack
 		return nil, err
 	}
 	p.Manifest.Findings = examiner.Findings()
-	return p, seen.finish(ctx)
+	err = seen.finish(ctx)
+	p.Warnings = seen.warnings
+	return p, err
 }
 
 // hash reads every chunk on all cores, checks it, and fills in its hash.

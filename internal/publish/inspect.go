@@ -17,13 +17,20 @@ type inspection struct {
 	keys  map[string]cipher.Block
 	inits map[hls.Init]container.Init
 	// facts has an entry for each segment. That of one whose key is elsewhere has no Format.
-	facts map[*hls.Playlist][]container.Facts
+	facts  map[*hls.Playlist][]container.Facts
+	codecs map[*hls.Playlist][][]container.Codec
+	// warnings name what keeps some players from playing the package.
+	warnings []string
 }
 
 func newInspection(c *contents) (*inspection, error) {
-	n := &inspection{contents: c, keys: map[string]cipher.Block{}, inits: map[hls.Init]container.Init{}, facts: map[*hls.Playlist][]container.Facts{}}
+	n := &inspection{
+		contents: c, keys: map[string]cipher.Block{}, inits: map[hls.Init]container.Init{},
+		facts: map[*hls.Playlist][]container.Facts{}, codecs: map[*hls.Playlist][][]container.Codec{},
+	}
 	for _, p := range c.playlists {
 		n.facts[p] = make([]container.Facts, len(p.Segments))
+		n.codecs[p] = make([][]container.Codec, len(p.Segments))
 		for _, s := range p.Segments {
 			if err := errors.Join(n.loadKey(s.Key.Path), n.loadKey(s.Init.Key.Path)); err != nil {
 				return nil, err
@@ -82,22 +89,23 @@ var errKeyElsewhere = errors.New("the key is not in the package")
 
 // decrypt undoes the encryption of a whole segment (RFC 8216, 5.2), if it has that. It leaves b as it is.
 func (n *inspection) decrypt(b []byte, key hls.Key, sequence uint64) ([]byte, error) {
-	if key.Method != hls.WholeSegments {
+	if !key.IsWhole() {
 		return b, nil
 	}
 	if err := container.CheckNotPlaceholder(b); err != nil {
 		return nil, err
 	}
 	switch format := container.Sniff(b); {
-	case len(b)%aes.BlockSize != 0:
+	case key.IsChained() && len(b)%aes.BlockSize != 0:
 		return nil, errors.New("the playlist says that it is encrypted, and its length is not a whole number of AES blocks")
 	case format == container.MP4:
 		return nil, errors.New("the playlist says that it is encrypted, and it is plain MP4")
 	case key.Path == "":
 		return nil, errKeyElsewhere
 	}
-	plain, ok := hls.Decrypt(b, n.keys[key.Path], key.IVFor(sequence))
-	if !ok {
+	plain, ok := key.Open(b, n.keys[key.Path], sequence)
+	// A counter has no padding to show a wrong key by.
+	if !ok || !key.IsChained() && container.Sniff(plain) == container.Unknown {
 		return nil, fmt.Errorf("it is cut short, or %s is not its key", key.Path)
 	}
 	return plain, nil
@@ -119,6 +127,10 @@ func (n *inspection) segment(p *hls.Playlist, index int, b []byte) error {
 	if err != nil {
 		return fmt.Errorf("the segment %s is damaged: %w", where(s.Range), err)
 	}
+	if other := container.OtherContainer(plain); other != "" {
+		return fmt.Errorf("the segment %s is %s, which browsers can't play: HLS has MPEG-TS and fragmented MP4. Publish the video file itself", where(s.Range), other)
+	}
+	n.codecs[p][index] = container.Codecs(plain, n.inits[s.Init])
 	return nil
 }
 
@@ -141,6 +153,11 @@ func (n *inspection) finish(ctx context.Context) error {
 		if err := n.checkRenditions(top); err != nil {
 			return fmt.Errorf("%s: %w", top.Path, err)
 		}
+		warnings, err := n.checkReach(top)
+		if err != nil {
+			return err
+		}
+		n.warnings = append(n.warnings, warnings...)
 	}
 	return nil
 }
@@ -164,7 +181,7 @@ func (n *inspection) previews(ctx context.Context, p *hls.Playlist, formats map[
 		if ctx.Err() != nil {
 			return ctx.Err()
 		}
-		if s.Key.Method == hls.WholeSegments {
+		if s.Key.IsWhole() {
 			continue
 		}
 		b, err := n.dir.read(s.Range)

@@ -13,6 +13,8 @@ import (
 // Package is a title that is ready to send: a draft manifest, and a way to read its chunks.
 type Package struct {
 	Manifest *title.Manifest
+	// Warnings name what keeps some players from playing it.
+	Warnings []string
 
 	// read fills into, which has the chunk's size. It is safe for concurrent use.
 	read func(track, index int, into []byte) error

@@ -112,6 +112,9 @@ func (p Publisher) send(ctx context.Context, item Item, pkg *Package) (Result, e
 	if err := pkg.SetShares(item.Shares); err != nil {
 		return Result{}, sourceError{err}
 	}
+	for _, warning := range pkg.Warnings {
+		slog.Warn(warning, "title", item.Name)
+	}
 	result, err := Send(ctx, p.Origin, pkg, item.Forecast, p.Progress)
 	if len(pkg.Manifest.Findings) > 0 { // An earlier release's cut has none: the origin examines that.
 		result.Ladders = pkg.Manifest.Ladders()

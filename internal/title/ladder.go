@@ -1,6 +1,7 @@
 package title
 
 import (
+	"bytes"
 	"cmp"
 	"path"
 	"slices"
@@ -106,7 +107,11 @@ func (m *Manifest) Renditions() (found []Rendition) {
 // Playlist parses one of the package's playlists. It gives nil for one that can't be read.
 func (m *Manifest) Playlist(name string) *hls.Playlist {
 	text, inline := m.Inline(hls.Range{Ref: hls.Ref{Path: name}, Size: hls.WholeFile})
-	p, err := hls.Parse(name, text)
+	var top *hls.Playlist
+	if name != m.Entry && bytes.Contains(text, []byte("IMPORT=")) {
+		top = m.Playlist(m.Entry)
+	}
+	p, err := hls.ParseUnder(top, name, text)
 	if !inline || err != nil {
 		return nil
 	}
