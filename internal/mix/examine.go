@@ -73,9 +73,6 @@ func (r *examined) describe(s hls.Segment, b []byte) (container.Coding, error) {
 	if err != nil {
 		return container.Coding{}, fmt.Errorf("can't be decrypted: %w", err)
 	}
-	if container.Sniff(plain) == container.Unknown { // The tablet's tests still make ladders of noise.
-		return container.Coding{}, nil
-	}
 	return container.Describe(plain, r.inits[s.Init].Init)
 }
 

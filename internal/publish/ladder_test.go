@@ -11,7 +11,7 @@ import (
 )
 
 // Package mix tests which rungs are found alike.
-func TestLadderHasOnlyPictures(t *testing.T) {
+func TestRenditionsThatCannotBeReadAreLaddersOfOneRung(t *testing.T) {
 	f := files{"index.m3u8": multivariant(`#EXT-X-MEDIA:TYPE=AUDIO,GROUP-ID="a",NAME="a",URI="voice"`)}
 	for _, v := range []struct {
 		name, attributes string
@@ -25,7 +25,11 @@ func TestLadderHasOnlyPictures(t *testing.T) {
 	require.NoError(t, err)
 	m, err := title.Decode(encoded)
 	require.NoError(t, err)
-	require.Equal(t, []title.Ladder{{{Track: 2, Playlist: "high", Bytes: 9}, {Track: 1, Playlist: "low", Bytes: 2}}}, m.Ladders())
+	const why = "chunk 0 is in no known format"
+	require.Equal(t, []title.Ladder{
+		{{Track: 2, Playlist: "high", Bytes: 9, Obstacle: why}},
+		{{Track: 1, Playlist: "low", Bytes: 2, Obstacle: why}},
+	}, m.Ladders())
 
 	one, err := Synthetic("film", 1, 3, 10, 4)
 	require.NoError(t, err)
