@@ -43,7 +43,7 @@ func TestCredentialsFollowTheirModel(t *testing.T) {
 			t.Parallel()
 			w := newCredentialWorld(t, seed)
 			moves := slices.Concat(
-				slices.Repeat([]func(){w.enrol, w.enrol, w.revoke, w.use, w.use, w.meetDevice, w.restartDevice}, 18),
+				slices.Repeat([]func(){w.enrolAny, w.enrolAny, w.revokeAny, w.use, w.use, w.meetDevice, w.restartDevice}, 18),
 				slices.Repeat([]func(){w.rotate}, 9),
 				slices.Repeat([]func(){w.issue, w.backUp, w.restore}, 4),
 			)
@@ -56,6 +56,36 @@ func TestCredentialsFollowTheirModel(t *testing.T) {
 			for _, h := range w.issued {
 				w.try(h)
 			}
+		})
+	}
+}
+
+// Random histories seldom have these two.
+func TestARevocationOutlastsARestoreOfABackupFromBeforeRotations(t *testing.T) {
+	t.Parallel()
+	for name, history := range map[string]struct{ stepsBefore, stepsWhileDown int }{
+		"the key that first signed it is retired with the restore": {2, 1},
+		"it has left the list": {5, 0},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			w := newCredentialWorld(t, 0)
+			stolen := originapi.Subject{Role: trust.RoleTablet, Name: "stolen"}
+			w.enrol(stolen)
+			w.backUp()
+			w.revoke(stolen)
+			w.catchUp(w.aps[0])
+			for range history.stepsBefore {
+				w.rotate()
+				w.catchUp(w.aps[0])
+			}
+			for range history.stepsWhileDown {
+				_, err := w.folder.Advance()
+				require.NoError(t, err)
+			}
+			w.restore()
+			w.catchUp(w.aps[0])
+			w.try(w.issued[0])
 		})
 	}
 }
@@ -164,8 +194,9 @@ func (w *credentialWorld) end(subject originapi.Subject) {
 	}
 }
 
-func (w *credentialWorld) enrol() {
-	subject := w.subject()
+func (w *credentialWorld) enrolAny() { w.enrol(w.subject()) }
+
+func (w *credentialWorld) enrol(subject originapi.Subject) {
 	w.t.Log("enrol", subject)
 	tokens, err := w.Operator.Tokens(w.t.Context(), subject.Role, []string{subject.Name})
 	require.NoError(w.t, err)
@@ -190,8 +221,9 @@ func (w *credentialWorld) issue() {
 	w.issued = append(w.issued, &held{Credential: credential})
 }
 
-func (w *credentialWorld) revoke() {
-	subject := w.subject()
+func (w *credentialWorld) revokeAny() { w.revoke(w.subject()) }
+
+func (w *credentialWorld) revoke(subject originapi.Subject) {
 	w.t.Log("revoke", subject)
 	require.NoError(w.t, w.Operator.Revoke(w.t.Context(), subject))
 	w.end(subject)
@@ -285,7 +317,7 @@ func (w *credentialWorld) restore() {
 	}
 	// Until an access point has handed its list back, anything may be done, and an ended credential may be renewed.
 	for range w.random.IntN(3) {
-		w.enrol()
+		w.enrolAny()
 	}
 	for _, h := range w.issued {
 		if h.ended && w.random.IntN(3) == 0 {
