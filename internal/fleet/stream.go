@@ -152,11 +152,20 @@ func (s *stream) write(ctx context.Context, w http.ResponseWriter, link *http.Re
 		case <-s.woken:
 		}
 		news := s.news(ctx)
-		wait := streamWait + time.Duration(len(news.Table))*time.Second/slowestLink
+		wait := streamWait + time.Duration(bulkOf(news))*time.Second/slowestLink
 		if link.SetWriteDeadline(time.Now().Add(wait)) != nil || fleetapi.WriteFrame(w, news) != nil || link.Flush() != nil {
 			return
 		}
 	}
+}
+
+// bulkOf gives about the bytes of what may be large in some news.
+func bulkOf(news *fleetapi.News) int {
+	const entryBytes = 100
+	if news.Revocations == nil {
+		return len(news.Table)
+	}
+	return len(news.Table) + entryBytes*len(news.Revocations.Only)
 }
 
 // news gives what the agent has yet to be told.

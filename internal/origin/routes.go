@@ -22,6 +22,8 @@ const (
 	smallBytes  = 4 << 10
 	listBytes   = 8 << 20
 	commitBytes = title.MaxManifestBytes*4/3 + smallBytes // base64
+	// revocationsBytes holds an entry for each of 240,000 tablets, as there may be after a restore.
+	revocationsBytes = 48 << 20
 )
 
 func (s *service) routes() {
@@ -33,7 +35,7 @@ func (s *service) routes() {
 		"GET " + originapi.PathTracks + "{id}":         s.serveTrack,
 		"GET " + originapi.PathTracks + "{id}/{index}": wire.Query(wire.CBOR, s.describeChunk),
 		"GET " + originapi.PathLookup:                  s.serveLookup,
-		"POST " + originapi.PathReinstate:              wire.Endpoint(wire.CBOR, listBytes, s.reinstate),
+		"POST " + originapi.PathReinstate:              wire.Endpoint(wire.CBOR, revocationsBytes, s.reinstate),
 	} {
 		s.mux.Handle(pattern, s.metrics.counted(pattern, s.guard.Viewers(handler)))
 	}
