@@ -2,6 +2,7 @@ package origin_test
 
 import (
 	"bytes"
+	"net/http"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -61,6 +62,7 @@ func TestWithOneNodeDownARestartOrAClockStepCostsNoMore(t *testing.T) {
 
 	// Once the third is back, it can take the place of either.
 	c.StartAll()
+	c.AwaitHealed()
 	c.Isolate(0)
 	requirePlays(t, c, "film", publish(c, "film", 2), 2)
 }
@@ -94,6 +96,29 @@ func TestAPartnerSendsNothingToTheThirdUntilItIsReleased(t *testing.T) {
 			requirePlays(t, c, "film", objects, 2)
 		})
 	}
+}
+
+// Node 2 stops answering reports, and keeps the streams that it had.
+func TestAPairClosesTheStreamsThatAreOlderThanIt(t *testing.T) {
+	t.Parallel()
+	c := origintest.New(t, 3)
+	var mute atomic.Bool
+	c.Configs[2].WrapHandler = func(next http.Handler) http.Handler {
+		return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+			if mute.Load() && r.URL.Path == "/peer/v1/report" {
+				panic(http.ErrAbortHandler)
+			}
+			next.ServeHTTP(w, r)
+		})
+	}
+	c.StartAll()
+	objects := publish(c, "film", 1)
+	mute.Store(true)
+	c.Stop(1)
+	requireNoLookup(t, c, 5*time.Second, 0, 2)
+	c.Start(1)
+	c.AwaitReady(0, 1)
+	requirePlays(t, c, "film", objects, 1)
 }
 
 // requireNoLookup asks some nodes for a title, for longer than an election takes.

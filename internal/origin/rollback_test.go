@@ -7,6 +7,7 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
+	"syscall"
 	"testing"
 	"time"
 
@@ -147,10 +148,26 @@ func TestOnlyACrashLoopCostsANodeItsLog(t *testing.T) {
 		c.Stop(0)
 		publish(c, "film"+crash, 1)
 		failStarts(t, c.Configs[0].Dir, crash)
-		time.Sleep(time.Second) // Two beats, so that the others show their majority.
+		// A node shows its majority from the beat in which it raises its mark.
+		mark := func() string { return string(readState(t, c.Configs[1].Dir)["mark"]) }
+		before := mark()
+		require.Eventually(t, func() bool { return mark() != before }, origintest.Patience, 10*time.Millisecond)
 		c.StartAll()
 	}
 	require.DirExists(t, replaced)
+}
+
+func TestACrashLeavesWordAndAKillDoesNot(t *testing.T) {
+	t.Parallel()
+	p := startProcesses(t, 3)
+	p.kill(0)
+	p.signal(1, syscall.SIGABRT)
+	require.Error(t, p.children[1].Wait())
+	for node, crashed := range []bool{false, true} {
+		word, err := os.ReadFile(filepath.Join(p.folder(node), "crash.log"))
+		require.NoError(t, err)
+		require.Equal(t, crashed, len(word) > 0)
+	}
 }
 
 func TestADiskFromBeforeARestoreRejoins(t *testing.T) {

@@ -124,11 +124,12 @@ func (m *Member) Problem() string {
 	return cmp.Or(m.status.problem, m.status.doubt)
 }
 
-// Confirmed reports whether the metadata matched a majority's when they were last compared.
+// Confirmed reports whether the metadata matched a majority's when they were last compared. A node
+// that is still ending its pair is not confirmed, since the third could not yet take its partner's place.
 func (m *Member) Confirmed() bool {
 	m.mu.Lock()
 	defer m.mu.Unlock()
-	return m.status.confirmed
+	return m.status.confirmed && m.status.links.Stage != admit.Leaving
 }
 
 func (m *Member) setProblem(problem string) { m.announce(&m.status.problem, problem) }
