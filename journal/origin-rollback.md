@@ -21,7 +21,7 @@ A witness that never stopped is no better: it may have been cut off at the momen
 
 A node started once every other had answered, or a majority worked without it. Marks rise twice a second, so a snapshot from the last
 half second has the right mark and lacks a write. So the nodes also read their Raft logs, and took turns: at most a minority ran with less
-than the newest. Around that grew an order of starting, with exceptions for full disks and for nodes that kept failing. It was tested with 35 chosen views and 2,000 random orders.
+than the newest. Around that grew an order of starting, with exceptions for full disks and for nodes that kept failing. It was tested with 34 chosen views and 2,000 random orders.
 
 - **Four kills at the start lost a title.** The node counted as suspect and stood aside, and it had the only newest log.
 - **One disk from before a restore stopped all three.** Its marks were higher, so it called the two sound disks rolled back, and they wrote that down.
@@ -68,7 +68,7 @@ Seconds from the second node's start until both are ready, three rounds of `benc
 | silent | stopped at once | no service | 4.6 to 5.2 |
 | silent | killed 15 s later | no service | 4.4 to 5.4 |
 
-A cut to all still waits for all, as it must. With all three back after 3 s, the second rule resumed publishing 4.1 to 5.8 s after the cut (`bench/origin-pause.sh`).
+A cut to all still waits for all, as it must. With all three back after 3 s, publishing resumes 4.0 to 4.8 s after the cut, and did after 4.1 to 5.8 s under the second rule (six rounds of `bench/origin-pause.sh`).
 
 ## The search
 
@@ -78,7 +78,7 @@ Only the order of logs matters to the rule, so the model keeps each log as its r
 | --- | --- |
 | three nodes, every move, any witnesses of a rollback | 319,524 |
 | three nodes, with anything between a decision and its act | 8,428,593 |
-| five nodes, every move, one title | 4,217,102 |
+| five nodes, every move, one title | 3,894,924 |
 | five nodes, two titles, with no trust, crash loop or new restore | 1,788,242 |
 
 I had argued the new rule through before I wrote the search, and it still found four faults:

@@ -85,7 +85,7 @@ func originCommand() *cobra.Command {
 	flags.IntVar(&f.config.Number, "node", 0, "this node's place in --peers, from 1")
 	flags.IntVar(&trial, "trial", 0, "start this many nodes on this machine, each a process with a folder under --data")
 	flags.StringSliceVar(&f.config.Hosts, "host", nil, "further `names` for the node's certificate, for browsers and Prometheus")
-	flags.BoolVar(&f.config.TrustDisk, "trust-disk", false, "start without absent peers' word that this disk has not been rolled back")
+	flags.BoolVar(&f.config.TrustDisk, "trust-disk", false, "start without absent peers: you know that they are stopped, and that this disk has not been rolled back")
 	flags.BoolVar(&f.config.OpenCatalogue, "open-catalogue", false, "let anyone watch, with no tablet's credential, here and at the access points")
 	flags.Float64Var(&f.config.RequestsPerSecond, "request-rate", origin.DefaultRequestsPerSecond, "requests a second allowed to each client")
 	flags.Float64Var(&f.memoryGiB, "request-memory", wire.DefaultMemory>>30, "GiB that open requests may hold")
