@@ -83,14 +83,14 @@ func (t *Tablet) othersByNeed(v *View) []*stream {
 // HLS has no way to say that a player has gone, or has changed its variant. But a tablet's feeds share
 // its links and its quota at the access point, so one that is left reading ahead holds up the next.
 
-// attendTo rests the feeds that a stock player's first request to another one has most likely replaced.
+// attendTo rests the feeds that a stock player's request to another one has most likely replaced: if it is
+// the first, or if it is the second since a picture of the same view was last asked for.
 func (t *Tablet) attendTo(f *feed) {
+	begins, before := f.stream == nil, f.asked
 	f.asked = t.now()
-	if f.stream != nil {
-		return
-	}
 	for _, s := range slices.Clone(t.streams) {
-		if f.replaces(s.feed) {
+		passedOver := s.view == f.view && s.feed.asked < before
+		if f.replaces(s.feed) && (begins || passedOver) {
 			s.feed.rest()
 		}
 	}

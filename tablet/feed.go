@@ -37,6 +37,8 @@ type feed struct {
 	probedFrom int32
 	// timedOut has the chunks that a stock player has waited for until it gave up, and not had since.
 	timedOut map[int32]bool
+	// skipRoom is the seconds by which the clock is still to be put forward, for a passenger who seeks.
+	skipRoom float64
 	// linkFree is when the chunks that were sent at the pace of cellular have had their time.
 	linkFree time.Time
 	// trouble is the last failure, for an error's text. A hopeless one is passed on at once.
@@ -170,6 +172,7 @@ func (f *feed) choose(r *request) (part fetch.Part, retry float64, ok bool) {
 	if held == nil && r.isStockPlayer() {
 		s.hurry(r)
 	}
+	s.makeSkipRoom(r)
 	at := s.handAt(r)
 	if now < at {
 		return part, at, false
@@ -279,6 +282,9 @@ func (f *feed) approach(r *request) {
 	if paced && f.isProbe(index) {
 		f.seek(index, t.now()+probeLead-t.cfg.Physics.StartupS)
 		return
+	}
+	if s != nil && paced && s.next > s.first+1 {
+		f.skipRoom = usualSkip
 	}
 	f.seek(index, t.now())
 }

@@ -15,8 +15,10 @@ import (
 // time, it ends the film. So a browser that asks again for a chunk that it has timed out on is sent filler
 // while it waits: bytes that the container's format defines as nothing.
 const (
-	fillEvery   = 3 * time.Second
-	packetBytes = 188
+	fillAfter, fillEvery = 7 * time.Second, 3 * time.Second
+	packetBytes          = 188
+	// nullHeader begins a packet of MPEG-TS that carries nothing.
+	nullHeader = "\x47\x1f\xff\x10"
 	// fillerBytes is whole packets of MPEG-TS, and whole blocks of AES.
 	fillerBytes = 88 * packetBytes
 )
@@ -31,7 +33,6 @@ func filler(m *title.Manifest, track *title.Track, index int32) []byte {
 		b = append(b, "free"...)
 		b = append(b, make([]byte, fillerBytes-len(b))...)
 	case contentTypeOf(segment.Path) == typeTransportStream:
-		const nullHeader = "\x47\x1f\xff\x10"
 		packet := slices.Concat([]byte(nullHeader), bytes.Repeat([]byte{0xff}, packetBytes-len(nullHeader)))
 		b = bytes.Repeat(packet, fillerBytes/packetBytes)
 	}
@@ -47,4 +48,18 @@ func filler(m *title.Manifest, track *title.Track, index int32) []byte {
 	// noise, in a place that nothing reads.
 	iv := segment.Key.IVFor(segment.Sequence)
 	return append(hls.Encrypt(b, key, iv)[:fillerBytes-len(iv)], iv...)
+}
+
+// firstByte gives what a chunk begins with in any film, or nil if that depends on its key or is not known.
+func firstByte(m *title.Manifest, track *title.Track, index int32) []byte {
+	segment := m.Playlist(track.Playlist).Segments[index]
+	switch {
+	case segment.Key.Method == hls.WholeSegments:
+		return nil
+	case segment.Init.Path != "":
+		return []byte{0} // of the size of a box, which is under 16 MB
+	case contentTypeOf(segment.Path) == typeTransportStream:
+		return []byte(nullHeader[:1])
+	}
+	return nil
 }

@@ -60,11 +60,7 @@ func (n *names) add(view *View) (string, error) {
 	if t.cfg.Spool == "" {
 		named.saved = saved
 	}
-	save := func() error { return t.save(named.id+viewSuffix, saved) }
-	err := save() // Playing goes on meanwhile.
-	t.mu.Lock()
-	err = t.insist(err, save)
-	t.mu.Unlock()
+	err := t.saveOverChunks(func() error { return t.save(named.id+viewSuffix, saved) })
 	if err != nil {
 		return "", err
 	}
@@ -118,11 +114,11 @@ func (n *names) index(id string) int {
 // putAway leaves only the saved form of the views that need not be in memory.
 func (n *names) putAway() {
 	for at, named := range n.views {
-		later := len(n.views) - 1 - at
-		if named.view == nil || named.requests > 0 || later < idleViews {
+		newer := len(n.views) - 1 - at
+		if named.view == nil || named.requests > 0 || newer < idleViews {
 			continue
 		}
-		if later >= readingViews || !named.view.isReading() {
+		if newer >= readingViews || !named.view.isReading() {
 			named.view.Close()
 			named.view = nil
 		}

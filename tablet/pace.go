@@ -1,6 +1,10 @@
 package tablet
 
-import "math"
+import (
+	"math"
+
+	"velmora.example/roadside.git/internal/fetch"
+)
 
 // A stock player asks for each chunk as soon as it has the one before, until its buffer is full. It
 // says nothing of its playhead, and gives a request up after 8 or 10 s. These times are in seconds.
@@ -19,6 +23,8 @@ const (
 	// A player gets further ahead only by what it could beyond strictWithin, which takes a minute of chunks
 	// in hand. A skip inside its buffer can't be seen, and makes it stall when that lead is taken back.
 	strictWithin = 30.0
+	// usualSkip is the step of most players' forward button.
+	usualSkip = 10.0
 	// deepestBuffer is a little more than any stock player keeps of a large picture.
 	deepestBuffer = 90.0
 	// resumeLead is less than a player has in its buffer when it asks for more after a pause.
@@ -84,6 +90,19 @@ func (s *stream) lead(r *request) float64 {
 	playing := s.track.Chunks[r.index].Duration().Seconds()
 	free := s.fetch.HandBy(r.index) - s.fetch.HandFrom(s.view.tablet.now(), r.index, r.hold)
 	return max(min(r.patience-playing, playing), leastLead) + max(free-strictWithin, 0)
+}
+
+// makeSkipRoom puts the clock forward, in place of holding back a chunk that can't get better. A passenger who
+// has sought once will likely skip again, and a skip into the player's buffer or the chunk that it waits for can't be
+// seen. This brings all deadlines forward, so other views do without.
+func (s *stream) makeSkipRoom(r *request) {
+	f := s.feed
+	early := min(f.skipRoom, s.handAt(r)-s.view.tablet.now())
+	if early > 0 && f.holding(fetch.Part{Index: r.index}) != nil {
+		f.skipRoom -= early
+		s.due -= early
+		s.advance(s.next)
+	}
 }
 
 // hurry makes the next chunk, which is missing, due within a stock player's patience. A view that is

@@ -1,6 +1,7 @@
 package tablet
 
 import (
+	"bytes"
 	"context"
 	"errors"
 	"log/slog"
@@ -18,13 +19,14 @@ const (
 	chunkTimeout = 30 * time.Second
 	// ffmpegWaits is how many of those ffmpeg is kept for. It shows no error, and skips a chunk that fails.
 	ffmpegWaits = 4
-	// browserPatience is when a browser gets its header without the chunk: hls.js gives up on that after 10 s.
-	browserPatience = 7 * time.Second
-	// latencyWithin is the same where it chooses among variants, since it takes that wait for the link's latency.
-	latencyWithin = 100 * time.Millisecond
+	// latency is when a browser that chooses among variants gets a chunk's first byte. hls.js takes the wait
+	// for that as the link's latency, and only the rest as its rate.
+	latency = 100 * time.Millisecond
 	// sendPiece is an eighth of a second on a poor link.
 	sendPiece = 32 << 10
 )
+
+var errOddStart = errors.New("the chunk does not begin as its format says")
 
 // A reply answers a player's request for chunks. It holds the status back until the first byte of the
 // body, so that a chunk which can't be had is answered with the cause. Only a player that can't wait for
@@ -37,6 +39,8 @@ type reply struct {
 
 	status int
 	sent   bool
+	// begun went out before its chunk was there, and is still to be matched with it.
+	begun []byte
 	// timeLeft gives the time over which to spread the rest of the chunk in hand. It is nil without one.
 	timeLeft  func() time.Duration
 	bytesLeft int
@@ -51,36 +55,48 @@ func (w *reply) isFFmpeg() bool { return w.request.Header.Get("Icy-MetaData") !=
 
 func (w *reply) isBrowser() bool { return strings.HasPrefix(w.request.UserAgent(), "Mozilla/") }
 
-// await waits for a chunk, which Write then sends at the right pace. Filler may go before one that is the whole body.
-func (w *reply) await(f *feed, index int32, wholeBody bool) ([]byte, fetch.Part, error) {
-	var (
-		b     []byte
-		part  fetch.Part
-		err   error
-		began = time.Now()
-		done  = make(chan struct{})
-	)
-	lastTry := wholeBody && w.isBrowser() && f.hasTimedOut(index)
-	if w.isFFmpeg() { // It opens the next chunk before it reads the one in hand.
-		w.sendHeader()
-	}
+// await waits for a chunk, which Write then sends at the right pace. wholeBody says that the answer is that chunk alone.
+func (w *reply) await(f *feed, index int32, wholeBody bool) (b []byte, part fetch.Part, err error) {
+	asked, done := time.Now(), make(chan struct{})
+	browser := wholeBody && w.isBrowser()
+	lastTry := browser && f.hasTimedOut(index)
 	go func() {
 		defer close(done)
 		b, part, err = w.serve(f, index)
 	}()
+	m, track := f.view.edition.Manifest, f.rungs[0].Track
 	switch {
+	case w.isFFmpeg(): // It opens the next chunk before it reads the one in hand.
+		w.sendHeader()
 	case lastTry:
-		w.fillUntil(done, func() []byte { return filler(f.view.edition.Manifest, f.rungs[0].Track, index) })
-	case w.isBrowser() && w.playerChooses:
-		w.sendHeaderUnless(done, latencyWithin)
-	case w.isBrowser():
-		w.sendHeaderUnless(done, browserPatience)
+		w.fillUntil(done, filler(m, track, index))
+	case browser && w.playerChooses && !within(latency, done):
+		w.begin(firstByte(m, track, index))
 	}
 	<-done
 	if err == nil {
-		w.bytesLeft, w.timeLeft = len(b), w.paceOf(f, part, began)
+		w.bytesLeft, w.timeLeft = len(b), w.paceOf(f, part, asked)
 	}
 	return b, part, err
+}
+
+// within reports whether a channel is closed in time.
+func within(limit time.Duration, done <-chan struct{}) bool {
+	select {
+	case <-done:
+		return true
+	case <-time.After(limit):
+		return false
+	}
+}
+
+// begin sends bytes that the chunk is expected to begin with.
+func (w *reply) begin(b []byte) {
+	if len(b) > 0 {
+		w.begun = b
+		w.sendHeader()
+		_, _ = w.write(b) // It fails only if the player has gone, which ends the wait too.
+	}
 }
 
 func (w *reply) serve(f *feed, index int32) ([]byte, fetch.Part, error) {
@@ -105,35 +121,18 @@ func (w *reply) paceOf(f *feed, part fetch.Part, asked time.Time) func() time.Du
 	case w.isFFmpeg(): // It never changes its variant.
 		return nil
 	case w.playerChooses:
-		end := f.overCellular(part, asked)
+		end := f.overCellular(part, asked, w.isBrowser() && !w.sent)
 		return func() time.Duration { return time.Until(end) }
 	}
 	return nil
 }
 
-func (w *reply) sendHeaderUnless(done <-chan struct{}, within time.Duration) {
-	select {
-	case <-done:
-	case <-time.After(within):
-		w.sendHeader()
-	}
-}
-
 // fillUntil keeps a request alive that would otherwise end the film.
-func (w *reply) fillUntil(done <-chan struct{}, makeFiller func() []byte) {
-	var b []byte
-	for wait := browserPatience; ; wait = fillEvery {
-		select {
-		case <-done:
-			return
-		case <-time.After(wait):
-		}
-		if !w.sent {
-			b = makeFiller()
-			w.Header().Del("Content-Length")
-		}
+func (w *reply) fillUntil(done <-chan struct{}, filler []byte) {
+	for wait := fillAfter; filler != nil && !within(wait, done); wait = fillEvery {
+		w.Header().Del("Content-Length")
 		w.sendHeader()
-		_, _ = w.write(b) // It fails only if the player has gone, which ends the wait too.
+		_, _ = w.write(filler) // It fails only if the player has gone, which ends the wait too.
 	}
 }
 
@@ -149,6 +148,10 @@ func (w *reply) sendHeader() {
 }
 
 func (w *reply) Write(b []byte) (written int, err error) {
+	if !bytes.HasPrefix(b, w.begun) { // The player asks again, and the chunk is in hand by then.
+		return 0, errOddStart
+	}
+	written, w.begun = len(w.begun), nil
 	w.sendHeader()
 	for written < len(b) && err == nil {
 		n := min(len(b)-written, sendPiece)
@@ -176,6 +179,9 @@ func (w *reply) write(b []byte) (int, error) {
 
 // end finishes the answer, or tells the player why it can't be.
 func (w *reply) end(failure error) error {
+	if failure == nil && w.begun != nil {
+		failure = errOddStart
+	}
 	switch {
 	case failure == nil:
 		w.sendHeader()

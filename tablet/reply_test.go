@@ -3,6 +3,7 @@ package tablet
 import (
 	"context"
 	"crypto/aes"
+	"fmt"
 	"io"
 	"net/http"
 	"os"
@@ -74,8 +75,8 @@ func TestTheWaitForAChunkCountsTowardsItsTimeOnTheLink(t *testing.T) {
 	}
 	r.locked(func() { view.byteTime = 3.0 / chunkBytes })
 	asked := time.Now().Add(-time.Minute)
-	require.WithinDuration(t, asked.Add(3*time.Second), f.overCellular(fetch.Part{}, asked), time.Millisecond)
-	require.WithinDuration(t, asked.Add(6*time.Second), f.overCellular(fetch.Part{Index: 1}, asked), time.Millisecond, "two at once share the link")
+	require.WithinDuration(t, asked.Add(3*time.Second), f.overCellular(fetch.Part{}, asked, false), time.Millisecond)
+	require.WithinDuration(t, asked.Add(6*time.Second), f.overCellular(fetch.Part{Index: 1}, asked, false), time.Millisecond, "two at once share the link")
 }
 
 // With little room the tablet never has more than the next few chunks, as on a poor road.
@@ -190,7 +191,7 @@ func TestOnlyABrowsersLastTryIsKeptAliveWithFiller(t *testing.T) {
 	for _, address := range urls {
 		go func() { bodies <- w.call(http.MethodGet, address, "", asBrowser...).body }()
 	}
-	time.Sleep(browserPatience + time.Second)
+	time.Sleep(fillAfter + time.Second)
 	r.goTo(a)
 	var before []int
 	for range urls {
@@ -207,4 +208,81 @@ func TestOnlyABrowsersLastTryIsKeptAliveWithFiller(t *testing.T) {
 	require.Zero(t, before[0])
 	require.Positive(t, before[1])
 	require.Zero(t, before[1]%fillerBytes)
+}
+
+func TestAPassengerWhoSeeksIsGivenRoomToSkip(t *testing.T) {
+	w := newWorld(t)
+	w.film(60, 4)
+	r := w.rider(withRoom(8)).goTo(w.ap(&fakeAP{}))
+	view, err := r.open(r.limit(), "film", 0)
+	require.NoError(t, err)
+	f := view.feedOf(0)
+	for _, index := range []int32{0, 1, 30, 31, 32, 33} {
+		_, _, err = f.serve(r.limit(), index, false)
+		require.NoError(t, err)
+	}
+	r.locked(func() {
+		const unskipped = 3*4 + 2 // from the middle of chunk 30 to chunk 34
+		require.Less(t, f.stream.due, r.now()+unskipped-6)
+		require.Less(t, f.skipRoom, usualSkip-6)
+	})
+}
+
+func TestAVariantThatWasOnlyProbedStopsReadingAhead(t *testing.T) {
+	w := newWorld(t)
+	w.ladder(8, 4)
+	r := w.rider().goTo(w.ap(&fakeAP{}))
+	view, err := r.open(r.limit(), "film", 0)
+	require.NoError(t, err)
+	played, probed := view.feedOf(2), view.feedOf(0)
+	r.locked(func() {
+		played.seek(0, r.now())
+		probed.seek(0, r.now())
+		r.attendTo(probed)
+		r.attendTo(played)
+		require.NotNil(t, probed.stream, "it may be playing both")
+		r.attendTo(played)
+		require.Nil(t, probed.stream)
+	})
+}
+
+func TestABrowserThatChoosesGetsAFirstByteEarlyButNeverAWrongOne(t *testing.T) {
+	w := newWorld(t)
+	dir := t.TempDir()
+	files := map[string]string{"index.m3u8": "#EXTM3U\n", "0.ts": "G is a sync byte", "1.ts": "not this"}
+	for rung := range 2 {
+		files["index.m3u8"] += fmt.Sprintf("#EXT-X-STREAM-INF:BANDWIDTH=%d,RESOLUTION=%dx%[2]d\n%d.m3u8\n", 1000>>rung, 800>>rung, rung)
+		files[fmt.Sprintf("%d.m3u8", rung)] = fmt.Sprintf("#EXTM3U\n#EXT-X-TARGETDURATION:4\n#EXTINF:4,\n%d.ts\n#EXT-X-ENDLIST\n", rung)
+	}
+	for name, text := range files {
+		require.NoError(t, os.WriteFile(filepath.Join(dir, name), []byte(text), 0o600))
+	}
+	film, err := publish.ReadHLS(t.Context(), "film", dir, nil)
+	require.NoError(t, err)
+	w.publish(film)
+	a := w.ap(&fakeAP{})
+	r := w.rider().goTo(a)
+	top := w.call(http.MethodGet, r.address()+"/titles/film/published.m3u8", "")
+
+	for _, name := range []string{"0.ts", "1.ts"} {
+		r.goTo(nil)
+		request, err := http.NewRequestWithContext(r.limit(), http.MethodGet, top.beside(name), nil)
+		require.NoError(t, err)
+		request.Header.Set(asBrowser[0], asBrowser[1])
+		response, err := http.DefaultClient.Do(request)
+		require.NoError(t, err)
+		first := make([]byte, 1)
+		_, err = io.ReadFull(response.Body, first)
+		require.NoError(t, err)
+		r.goTo(a)
+		rest, err := io.ReadAll(response.Body)
+		require.NoError(t, response.Body.Close())
+		if name == "0.ts" {
+			require.NoError(t, err)
+			require.Equal(t, files[name], string(first)+string(rest))
+			continue
+		}
+		require.ErrorIs(t, err, io.ErrUnexpectedEOF)
+		require.Equal(t, files[name], w.call(http.MethodGet, top.beside(name), "", asBrowser...).body)
+	}
 }

@@ -73,6 +73,7 @@ func (t *Tablet) fetchRevocations(ctx context.Context, client *apapi.Client) {
 		slog.Debug("no list of revoked access points", "ap", client.Identity().Name, "error", err)
 		return
 	}
+	t.leaveRoom()
 	err = ledger.Take(lists...)
 	if err != nil && !errors.Is(err, trust.ErrBadSignature) { // That is usual from one that is behind with the keys.
 		slog.Warn("the revoked access points were not taken, or a restart would forget them", "error", err)

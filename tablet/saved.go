@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"io/fs"
 	"log/slog"
+	"os"
 	"path/filepath"
 	"slices"
 	"syscall"
@@ -51,6 +52,25 @@ func (t *Tablet) insist(err error, write func() error) error {
 		err = write()
 	}
 	return err
+}
+
+// leaveRoom frees the disk for the keys or the revocations, which their own packages write.
+func (t *Tablet) leaveRoom() {
+	const name, enough = "room", 1 << 20 // some ten thousand revocations, twice
+	if t.cfg.Spool == "" {
+		return
+	}
+	try := func() error { return t.save(name, make([]byte, enough)) }
+	_ = t.saveOverChunks(try) // The write that follows reports its own failure.
+	_ = os.Remove(t.inSpool(name))
+}
+
+// saveOverChunks is insist for a caller that doesn't hold the lock. Playing goes on during the first try.
+func (t *Tablet) saveOverChunks(write func() error) error {
+	err := write()
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	return t.insist(err, write)
 }
 
 func isFull(err error) bool { return errors.Is(err, syscall.ENOSPC) || errors.Is(err, syscall.EDQUOT) }

@@ -81,3 +81,14 @@ func TestWhatCannotBeSavedIsNotUsed(t *testing.T) {
 	mended.Store(true)
 	r.goTo(nil).goTo(a).until(func() bool { return r.number().Serial == 1 })
 }
+
+func TestChunksMakeWayForNewKeys(t *testing.T) {
+	w := newWorld(t)
+	w.film(8, 4)
+	r := w.rider(withSpool(t.TempDir())).goTo(w.ap(&fakeAP{}))
+	r.watch(0)
+	r.until(func() bool { return len(r.held.chunks) == 8 })
+	r.goTo(nil).fillDisk()
+	r.keysChanged()
+	require.NoError(t, r.save(keysFile, "room"))
+}

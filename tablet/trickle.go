@@ -1,6 +1,7 @@
 package tablet
 
 import (
+	"slices"
 	"time"
 
 	"velmora.example/roadside.git/internal/fetch"
@@ -8,6 +9,11 @@ import (
 
 // A verified chunk is whole before its first byte goes out, so it could go in an instant. Two kinds of
 // player do better if it takes its time.
+
+// leastShown is the part of a chunk's time on the link that its bytes take for a browser which has waited
+// without any: a body that then came at once would look like an endless link. The tablet thus gets a chunk
+// ahead within three, and no answer takes half as long again as the link.
+const leastShown = 0.4
 
 // notePace takes in a get that has brought a whole chunk.
 func (v *View) notePace(g *get) {
@@ -18,19 +24,22 @@ func (v *View) notePace(g *get) {
 
 // overCellular gives when a picture that came that way would have ended, had the player fetched it by
 // itself. One that has variants to choose from judges the link by that. The time that it has waited counts.
-func (f *feed) overCellular(part fetch.Part, asked time.Time) time.Time {
+func (f *feed) overCellular(part fetch.Part, asked time.Time, waitedBlind bool) time.Time {
 	f.view.tablet.mu.Lock()
 	defer f.view.tablet.mu.Unlock()
 	held := f.holding(part)
 	if held == nil || held.keptAs != KeptCellular || !f.rungs[0].isPicture {
 		return asked
 	}
-	if f.linkFree.Before(asked) {
-		f.linkFree = asked
+	onLink := min(f.view.byteTime*float64(held.Size), longestHold)
+	f.linkFree = later(f.linkFree, asked).Add(seconds(onLink))
+	if waitedBlind {
+		f.linkFree = later(f.linkFree, time.Now().Add(seconds(leastShown*onLink)))
 	}
-	f.linkFree = f.linkFree.Add(seconds(min(f.view.byteTime*float64(held.Size), longestHold)))
 	return f.linkFree
 }
+
+func later(a, b time.Time) time.Time { return slices.MaxFunc([]time.Time{a, b}, time.Time.Compare) }
 
 // untilNext gives the time left until the chunk after the given one goes to the player. ffmpeg can't seek
 // while it waits for bytes, so it gets each chunk over that time, and not a pause between the two.

@@ -43,11 +43,16 @@ type road struct {
 	acts              []act
 	// bus has two of each player share one vehicle's links, each with a title of its own.
 	bus bool
+	// unmatched is for a road on which a direct player may give up, or never start. The film has only to go on.
+	unmatched bool
 }
 
 const s = time.Second
 
 var seeksAndPause = []act{{at: 15 * s, seek: 130}, {at: 30 * s, seek: 41}, {at: 45 * s, seek: 66}, {at: 55 * s, pause: 45 * s}}
+
+// longTunnel comes before there is a cushion, and outlasts both of Shaka's tries.
+var longTunnel = []span{{5 * s, 30 * s}}
 
 var longRoads = []road{
 	{name: "steady", form: &plainTS, length: 100 * s, mbps: 12},
@@ -61,6 +66,10 @@ var longRoads = []road{
 	{name: "bus", form: &plainTS, length: 120 * s, mbps: 12, wifi: true, bus: true},
 	{name: "restart", form: &plainTS, length: 100 * s, mbps: 12, restartAt: 30 * s},
 	{name: "one-rung", form: &oneRung, length: 100 * s, mbps: 12, tunnels: []span{{20 * s, 28 * s}}},
+	{name: "long-tunnel", form: &plainTS, length: 60 * s, mbps: 12, tunnels: longTunnel, unmatched: true},
+	{name: "long-tunnel-fmp4", form: &fragmented, length: 60 * s, mbps: 12, tunnels: longTunnel, unmatched: true},
+	{name: "long-tunnel-encrypted", form: &encrypted, length: 60 * s, mbps: 12, tunnels: longTunnel, unmatched: true},
+	{name: "long-tunnel-one-rung", form: &oneRung, length: 60 * s, mbps: 12, tunnels: longTunnel, unmatched: true},
 	{name: "fmp4", form: &fragmented, length: 120 * s, mbps: 12, fallAt: 20 * s, fallTo: 2},
 	{name: "encrypted", form: &encrypted, length: 120 * s, mbps: 12, fallAt: 20 * s, fallTo: 2},
 	{name: "unaligned", form: &unaligned, length: 120 * s, mbps: 12, fallAt: 20 * s, fallTo: 2},
@@ -81,13 +90,17 @@ const (
 var ways = []string{direct, throughTablet}
 
 func (r *road) seats() []string {
-	switch {
-	case r.bus:
+	if r.bus {
 		return slices.Concat(stockPlayers, stockPlayers)
-	case r.restartAt > 0: // mpv skips each chunk that it is refused a connection for.
-		return []string{hlsJS, shaka}
 	}
 	return stockPlayers
+}
+
+func (r *road) inTunnels() (sum time.Duration) {
+	for _, tunnel := range r.tunnels {
+		sum += tunnel.until - tunnel.from
+	}
+	return sum
 }
 
 func TestStockPlayersDoNoWorseThroughTheTablet(t *testing.T) {
@@ -138,7 +151,13 @@ func TestStockPlayersDoNoWorseThroughTheTablet(t *testing.T) {
 				for _, way := range ways {
 					t.Logf("%-14s %-6s %-7s %v  loss %.3f", r.name, player, way, seen[way][seat], loss(seen[way][seat]))
 				}
-				compare(t, player, seen[throughTablet][seat], seen[direct][seat])
+				ours := seen[throughTablet][seat]
+				if len(r.tunnels) > 0 {
+					assert.Less(t, ours.Stalled, r.inTunnels().Seconds(), "%s did not go on after a tunnel", player)
+				}
+				if !r.unmatched {
+					compare(t, player, ours, seen[direct][seat])
+				}
 			}
 		})
 	}
@@ -184,17 +203,16 @@ func loss(s screen.Shown) float64 {
 	return (s.Lost + waited*chunkSeconds) / (s.Played + waited)
 }
 
-// compare leaves the start and the picture to the long form, since a busy machine changes them.
+// compare leaves the start to the long form, since a busy machine changes it.
 func compare(t *testing.T, player string, ours, theirs screen.Shown) {
 	// A position is sampled every 0.1 s, and moves in frames of 0.1 s.
 	const sampling = 0.4
-	if !*full {
-		assert.Greater(t, ours.Played, 25.0, player)
-		assert.Positive(t, ours.Lost, "%s never showed a lower rung", player)
-		assert.Less(t, ours.Stalled, theirs.Stalled+chunkSeconds, player)
-		return
-	}
-	assert.LessOrEqual(t, ours.Start, theirs.Start+1, player)
 	assert.LessOrEqual(t, ours.Stalled+ours.Seeks, theirs.Stalled+theirs.Seeks+sampling, player)
 	assert.LessOrEqual(t, loss(ours), loss(theirs)+0.02, player)
+	if *full {
+		assert.LessOrEqual(t, ours.Start, theirs.Start+1, player)
+		return
+	}
+	assert.Greater(t, ours.Played, 25.0, player)
+	assert.Positive(t, ours.Lost, "%s never showed a lower rung", player)
 }

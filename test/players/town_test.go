@@ -23,6 +23,7 @@ import (
 	"velmora.example/roadside.git/internal/citygen"
 	"velmora.example/roadside.git/internal/cluster"
 	"velmora.example/roadside.git/internal/drill"
+	"velmora.example/roadside.git/internal/portkeep"
 	"velmora.example/roadside.git/internal/publish"
 	"velmora.example/roadside.git/internal/scenario"
 	"velmora.example/roadside.git/internal/shape"
@@ -242,7 +243,7 @@ func (town *town) throughTablet(t *testing.T, v *vehicle, restartAt time.Duratio
 			t.Logf("%6.2f to %6.2f %s %s %d, %d bytes", x.First.Sub(zero).Seconds(), x.Last.Sub(zero).Seconds(), x.Source, x.Track, x.Chunk, x.Bytes)
 		}
 	}
-	listener, err := wire.Listen(ctx, "127.0.0.1:0")
+	listener, err := portkeep.Listen(ctx, "127.0.0.1:0")
 	require.NoError(t, err)
 	address, stopped := listener.Addr().String(), make(chan error, 1)
 	go func() { stopped <- runTablet(ctx, config, listener, restartAt) }()
@@ -250,8 +251,8 @@ func (town *town) throughTablet(t *testing.T, v *vehicle, restartAt time.Duratio
 	return "http://" + address
 }
 
-// runTablet serves players until ctx ends. If restartAt is above 0, the tablet is gone for half a second then.
-func runTablet(ctx context.Context, config tablet.Config, listener net.Listener, restartAt time.Duration) error {
+// runTablet serves players until ctx ends. If restartAt is above 0, the tablet is gone for 2 s then, as under its unit.
+func runTablet(ctx context.Context, config tablet.Config, listener *portkeep.Port, restartAt time.Duration) error {
 	if restartAt > 0 {
 		first, cancel := context.WithTimeout(ctx, restartAt)
 		defer cancel()
@@ -259,12 +260,13 @@ func runTablet(ctx context.Context, config tablet.Config, listener net.Listener,
 		if err != nil {
 			return err
 		}
-		time.Sleep(time.Second / 2)
-		listener, err = wire.Listen(ctx, listener.Addr().String())
+		time.Sleep(2 * time.Second)
+		listener, err = portkeep.Listen(ctx, listener.Addr().String())
 		if err != nil {
 			return err
 		}
 	}
+	defer listener.Leave()
 	device, err := tablet.New(config)
 	if err != nil {
 		return err
