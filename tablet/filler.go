@@ -49,17 +49,3 @@ func filler(m *title.Manifest, track *title.Track, index int32) []byte {
 	iv := segment.Key.IVFor(segment.Sequence)
 	return append(hls.Encrypt(b, key, iv)[:fillerBytes-len(iv)], iv...)
 }
-
-// firstByte gives what a chunk begins with in any film, or nil if that depends on its key or is not known.
-func firstByte(m *title.Manifest, track *title.Track, index int32) []byte {
-	segment := m.Playlist(track.Playlist).Segments[index]
-	switch {
-	case segment.Key.Method == hls.WholeSegments:
-		return nil
-	case segment.Init.Path != "":
-		return []byte{0} // of the size of a box, which is under 16 MB
-	case contentTypeOf(segment.Path) == typeTransportStream:
-		return []byte(nullHeader[:1])
-	}
-	return nil
-}

@@ -1,7 +1,6 @@
 package tablet
 
 import (
-	"bytes"
 	"context"
 	"errors"
 	"log/slog"
@@ -19,14 +18,9 @@ const (
 	chunkTimeout = 30 * time.Second
 	// ffmpegWaits is how many of those ffmpeg is kept for. It shows no error, and skips a chunk that fails.
 	ffmpegWaits = 4
-	// latency is when a browser that chooses among variants gets a chunk's first byte. hls.js takes the wait
-	// for that as the link's latency, and only the rest as its rate.
-	latency = 100 * time.Millisecond
 	// sendPiece is an eighth of a second on a poor link.
 	sendPiece = 32 << 10
 )
-
-var errOddStart = errors.New("the chunk does not begin as its format says")
 
 // A reply answers a player's request for chunks. It holds the status back until the first byte of the
 // body, so that a chunk which can't be had is answered with the cause. Only a player that can't wait for
@@ -39,8 +33,6 @@ type reply struct {
 
 	status int
 	sent   bool
-	// begun went out before its chunk was there, and is still to be matched with it.
-	begun []byte
 	// timeLeft gives the time over which to spread the rest of the chunk in hand. It is nil without one.
 	timeLeft  func() time.Duration
 	bytesLeft int
@@ -58,20 +50,16 @@ func (w *reply) isBrowser() bool { return strings.HasPrefix(w.request.UserAgent(
 // await waits for a chunk, which Write then sends at the right pace. wholeBody says that the answer is that chunk alone.
 func (w *reply) await(f *feed, index int32, wholeBody bool) (b []byte, part fetch.Part, err error) {
 	asked, done := time.Now(), make(chan struct{})
-	browser := wholeBody && w.isBrowser()
-	lastTry := browser && f.hasTimedOut(index)
+	lastTry := wholeBody && w.isBrowser() && f.hasTimedOut(index)
 	go func() {
 		defer close(done)
 		b, part, err = w.serve(f, index)
 	}()
-	m, track := f.view.edition.Manifest, f.rungs[0].Track
 	switch {
 	case w.isFFmpeg(): // It opens the next chunk before it reads the one in hand.
 		w.sendHeader()
 	case lastTry:
-		w.fillUntil(done, filler(m, track, index))
-	case browser && w.playerChooses && !within(latency, done):
-		w.begin(firstByte(m, track, index))
+		w.fillUntil(done, filler(f.view.edition.Manifest, f.rungs[0].Track, index))
 	}
 	<-done
 	if err == nil {
@@ -87,15 +75,6 @@ func within(limit time.Duration, done <-chan struct{}) bool {
 		return true
 	case <-time.After(limit):
 		return false
-	}
-}
-
-// begin sends bytes that the chunk is expected to begin with.
-func (w *reply) begin(b []byte) {
-	if len(b) > 0 {
-		w.begun = b
-		w.sendHeader()
-		_, _ = w.write(b) // It fails only if the player has gone, which ends the wait too.
 	}
 }
 
@@ -121,7 +100,7 @@ func (w *reply) paceOf(f *feed, part fetch.Part, asked time.Time) func() time.Du
 	case w.isFFmpeg(): // It never changes its variant.
 		return nil
 	case w.playerChooses:
-		end := f.overCellular(part, asked, w.isBrowser() && !w.sent)
+		end := f.overCellular(part, asked, w.isBrowser())
 		return func() time.Duration { return time.Until(end) }
 	}
 	return nil
@@ -148,10 +127,6 @@ func (w *reply) sendHeader() {
 }
 
 func (w *reply) Write(b []byte) (written int, err error) {
-	if !bytes.HasPrefix(b, w.begun) { // The player asks again, and the chunk is in hand by then.
-		return 0, errOddStart
-	}
-	written, w.begun = len(w.begun), nil
 	w.sendHeader()
 	for written < len(b) && err == nil {
 		n := min(len(b)-written, sendPiece)
@@ -179,9 +154,6 @@ func (w *reply) write(b []byte) (int, error) {
 
 // end finishes the answer, or tells the player why it can't be.
 func (w *reply) end(failure error) error {
-	if failure == nil && w.begun != nil {
-		failure = errOddStart
-	}
 	switch {
 	case failure == nil:
 		w.sendHeader()

@@ -3,7 +3,6 @@ package tablet
 import (
 	"context"
 	"crypto/aes"
-	"fmt"
 	"io"
 	"net/http"
 	"os"
@@ -244,45 +243,4 @@ func TestAVariantThatWasOnlyProbedStopsReadingAhead(t *testing.T) {
 		r.attendTo(played)
 		require.Nil(t, probed.stream)
 	})
-}
-
-func TestABrowserThatChoosesGetsAFirstByteEarlyButNeverAWrongOne(t *testing.T) {
-	w := newWorld(t)
-	dir := t.TempDir()
-	files := map[string]string{"index.m3u8": "#EXTM3U\n", "0.ts": "G is a sync byte", "1.ts": "not this"}
-	for rung := range 2 {
-		files["index.m3u8"] += fmt.Sprintf("#EXT-X-STREAM-INF:BANDWIDTH=%d,RESOLUTION=%dx%[2]d\n%d.m3u8\n", 1000>>rung, 800>>rung, rung)
-		files[fmt.Sprintf("%d.m3u8", rung)] = fmt.Sprintf("#EXTM3U\n#EXT-X-TARGETDURATION:4\n#EXTINF:4,\n%d.ts\n#EXT-X-ENDLIST\n", rung)
-	}
-	for name, text := range files {
-		require.NoError(t, os.WriteFile(filepath.Join(dir, name), []byte(text), 0o600))
-	}
-	film, err := publish.ReadHLS(t.Context(), "film", dir, nil)
-	require.NoError(t, err)
-	w.publish(film)
-	a := w.ap(&fakeAP{})
-	r := w.rider().goTo(a)
-	top := w.call(http.MethodGet, r.address()+"/titles/film/published.m3u8", "")
-
-	for _, name := range []string{"0.ts", "1.ts"} {
-		r.goTo(nil)
-		request, err := http.NewRequestWithContext(r.limit(), http.MethodGet, top.beside(name), nil)
-		require.NoError(t, err)
-		request.Header.Set(asBrowser[0], asBrowser[1])
-		response, err := http.DefaultClient.Do(request)
-		require.NoError(t, err)
-		first := make([]byte, 1)
-		_, err = io.ReadFull(response.Body, first)
-		require.NoError(t, err)
-		r.goTo(a)
-		rest, err := io.ReadAll(response.Body)
-		require.NoError(t, response.Body.Close())
-		if name == "0.ts" {
-			require.NoError(t, err)
-			require.Equal(t, files[name], string(first)+string(rest))
-			continue
-		}
-		require.ErrorIs(t, err, io.ErrUnexpectedEOF)
-		require.Equal(t, files[name], w.call(http.MethodGet, top.beside(name), "", asBrowser...).body)
-	}
 }

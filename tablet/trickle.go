@@ -10,9 +10,9 @@ import (
 // A verified chunk is whole before its first byte goes out, so it could go in an instant. Two kinds of
 // player do better if it takes its time.
 
-// leastShown is the part of a chunk's time on the link that its bytes take for a browser which has waited
-// without any: a body that then came at once would look like an endless link. The tablet thus gets a chunk
-// ahead within three, and no answer takes half as long again as the link.
+// leastShown is the part of a chunk's time on the link that its bytes take for a browser, however long it has
+// waited. hls.js takes that wait for latency, and a body that then comes at once for an endless link. The tablet
+// thus gets a chunk ahead within three, and no answer takes half as long again as the link.
 const leastShown = 0.4
 
 // notePace takes in a get that has brought a whole chunk.
@@ -24,7 +24,7 @@ func (v *View) notePace(g *get) {
 
 // overCellular gives when a picture that came that way would have ended, had the player fetched it by
 // itself. One that has variants to choose from judges the link by that. The time that it has waited counts.
-func (f *feed) overCellular(part fetch.Part, asked time.Time, waitedBlind bool) time.Time {
+func (f *feed) overCellular(part fetch.Part, asked time.Time, browser bool) time.Time {
 	f.view.tablet.mu.Lock()
 	defer f.view.tablet.mu.Unlock()
 	held := f.holding(part)
@@ -33,7 +33,7 @@ func (f *feed) overCellular(part fetch.Part, asked time.Time, waitedBlind bool) 
 	}
 	onLink := min(f.view.byteTime*float64(held.Size), longestHold)
 	f.linkFree = later(f.linkFree, asked).Add(seconds(onLink))
-	if waitedBlind {
+	if browser {
 		f.linkFree = later(f.linkFree, time.Now().Add(seconds(leastShown*onLink)))
 	}
 	return f.linkFree
