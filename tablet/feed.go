@@ -18,7 +18,7 @@ import (
 const nearby = 2
 
 // A feed gives a view's player the chunks of one track, or of a ladder among whose rungs the tablet
-// chooses. It outlives its streams. Its methods but paceFor, serve, play, hasTimedOut and those in trickle.go need the tablet's lock.
+// chooses. It outlives its streams. Its methods but those that a reply calls need the tablet's lock.
 type feed struct {
 	view *View
 	// tracks are the rungs' positions in the manifest, largest first.
@@ -33,6 +33,8 @@ type feed struct {
 	following int32
 	// asked is when a stock player last asked for one.
 	asked float64
+	// mayProbe is set for a player that may probe before it starts.
+	mayProbe bool
 	// probedFrom is where the player would have gone on, if it had not begun to probe. Otherwise it is 0.
 	probedFrom int32
 	// timedOut has the chunks that a stock player has waited for until it gave up, and not had since.
@@ -262,6 +264,9 @@ func (f *feed) approach(r *request) {
 	case s == nil && paced && index > 0 && (index == f.following || f.following == 0 && f.view.reopened):
 		f.seek(index, t.now()+resumeLead-t.cfg.Physics.StartupS)
 		f.stream.resume()
+		return
+	case s == nil && paced && f.following == 0 && f.mayProbe && t.radio == nil:
+		f.seek(index, t.now()-2*probeLead)
 		return
 	case s == nil:
 	case index == s.next && s.sharers > 1 && s.sharers > t.sharers(f.view):

@@ -13,12 +13,12 @@ import (
 	"velmora.example/roadside.git/internal/wire"
 )
 
-const typeTransportStream = "video/mp2t"
+const typeTransportStream, typeMP4 = "video/mp2t", "video/mp4"
 
 // contentTypes has no type that a browser would run: a package's files are only ever media.
 var contentTypes = map[string]string{
 	".m3u8": "application/vnd.apple.mpegurl", ".m3u": "application/vnd.apple.mpegurl",
-	".ts": typeTransportStream, ".mp4": "video/mp4", ".m4s": "video/mp4", ".m4v": "video/mp4",
+	".ts": typeTransportStream, ".mp4": typeMP4, ".m4s": typeMP4, ".m4v": typeMP4,
 	".m4a": "audio/mp4", ".aac": "audio/aac", ".mp3": "audio/mpeg", ".vtt": "text/vtt", ".webvtt": "text/vtt",
 }
 

@@ -176,6 +176,13 @@ func (f *feed) hasTimedOut(index int32) bool {
 	return f.timedOut[index]
 }
 
+// expectProbes has a start over cellular leave time for the two probes that may follow its first chunk.
+func (f *feed) expectProbes() {
+	f.view.tablet.mu.Lock()
+	defer f.view.tablet.mu.Unlock()
+	f.mayProbe = true
+}
+
 // isProbe reports a seek whose chunk will hardly be shown. Shaka looks for captions in the middle and at the
 // end of an fMP4 title before it starts, and then goes on from its first chunk.
 func (f *feed) isProbe(index int32) bool {

@@ -51,6 +51,9 @@ func (w *reply) isBrowser() bool { return strings.HasPrefix(w.request.UserAgent(
 func (w *reply) await(f *feed, index int32, wholeBody bool) (b []byte, part fetch.Part, err error) {
 	asked, done := time.Now(), make(chan struct{})
 	lastTry := wholeBody && w.isBrowser() && f.hasTimedOut(index)
+	if w.isBrowser() && w.Header().Get("Content-Type") == typeMP4 {
+		f.expectProbes()
+	}
 	go func() {
 		defer close(done)
 		b, part, err = w.serve(f, index)

@@ -147,7 +147,7 @@ func (v *View) paddedTime(p Part) float64   { return v.cellularTime(p) * max(v.t
 // cellularFits reports whether cellular, started now, should bring a chunk in time.
 func (v *View) cellularFits(now float64, p Part) bool {
 	seconds := v.cellularTime(p) * fitPad
-	if p.Index == v.first { // A start has no time for a second try.
+	if p.Index == v.first && !v.Alone(now) { // A start has no time for a second try. Alone, it is as bold as a player by itself.
 		seconds = v.paddedTime(p) * startPad
 	}
 	return v.cfg.CellularRate > 0 && v.fallback.fetching == noPart && now+seconds+cellularMargin <= v.due(p.Index)
