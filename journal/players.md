@@ -46,7 +46,7 @@ So the tablet holds chunks back. At that pace a request waits 4 s for a chunk in
 simulator did not have to change. A player may get ahead where that is free: by 2 s for each further chunk in hand, which holds of 6 s take back before the gap.
 
 The price is a small buffer in the player, and a clock that the tablet can only guess. A skip inside that buffer stalled hls.js for about 4 s in two of four runs, and a
-player at a higher speed must run dry. Letting it run ahead should cure both, for 15% more loss in the whole city. We left that open.
+player at a higher speed must run dry. Letting it run ahead should cure both, for 15% more loss in the whole city. [waiting.md](waiting.md) has what became of that.
 
 ## With no Wi-Fi
 Falling back at the last moment left no cushion. A view that is alone now reads a minute ahead.

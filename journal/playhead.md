@@ -11,7 +11,7 @@ access point would come over cellular.
 **Keep a playing clock, and leave requests waiting until it says so.** This gives the roadside the most time, but a player
 with a 30 s buffer would wait up to 30 s for an answer, and hls.js gives up on a first byte after 10 s. Not built alone.
 
-**The clock, but no request waits for more than 5 s (chosen).** The player's buffer then costs slack. To see how much, three
+**The clock, but no request waits for more than 5 s (chosen at first).** The player's buffer then costs slack. To see how much, three
 scripted players took the demo clip's first 25 chunks at the same time, on a tablet each, three times over, on a busy 32-core machine:
 
 | player's buffer | chunks that used cellular | longest wait for an answer | stalls |
@@ -21,6 +21,8 @@ scripted players took the demo clip's first 25 chunks at the same time, on a tab
 | unlimited | 7, 3, 2 | 4.6 s | none |
 
 A usual buffer costs little, and no wait comes near a timeout. The sample is small, and the demo's town is well stocked.
+
+At full size it was not little, and one rendition is now paced as a ladder is: see [waiting.md](waiting.md).
 
 A pause shows as a chunk that is due and not asked for. The clock then stands still. Without that, the fallback would download
 the rest of a paused title over cellular, each chunk just in time.

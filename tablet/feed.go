@@ -211,10 +211,15 @@ func (f *feed) handover(part fetch.Part) Handover {
 
 // join counts a request as waiting, until leave.
 func (f *feed) join(r *request) {
-	if f.stream != nil {
-		f.stream.notePause()
+	s := f.stream
+	playsOn := s != nil && s.awaitsProbe() && r.index == s.next
+	if s != nil {
+		s.notePause()
 	}
 	f.waiting[r.index]++
+	if playsOn {
+		s.step()
+	}
 	f.hopeless = false
 	if r.isStockPlayer() {
 		f.view.tablet.attendTo(f)
@@ -264,9 +269,6 @@ func (f *feed) approach(r *request) {
 	case s == nil && paced && index > 0 && (index == f.following || f.following == 0 && f.view.reopened):
 		f.seek(index, t.now()+resumeLead-t.cfg.Physics.StartupS)
 		f.stream.resume()
-		return
-	case s == nil && paced && f.following == 0 && f.mayProbe && t.radio == nil:
-		f.seek(index, t.now()-2*probeLead)
 		return
 	case s == nil:
 	case index == s.next && s.sharers > 1 && s.sharers > t.sharers(f.view):

@@ -176,18 +176,34 @@ func (f *feed) hasTimedOut(index int32) bool {
 	return f.timedOut[index]
 }
 
-// expectProbes has a start over cellular leave time for the two probes that may follow its first chunk.
+// expectProbes notes a player that may probe.
 func (f *feed) expectProbes() {
 	f.view.tablet.mu.Lock()
 	defer f.view.tablet.mu.Unlock()
 	f.mayProbe = true
 }
 
+// awaitsProbe reports the moment around the hand-over of a first chunk in which the player may ask for quite another. To give a
+// get up then would cost the cellular connection, and the probe a handshake.
+func (s *stream) awaitsProbe() bool {
+	f := s.feed
+	if !f.mayProbe || s.view.tablet.radio != nil || len(s.gets) > 0 {
+		return false
+	}
+	_, first := f.bestHeld(s.first)
+	goingOut := s.next == s.first && first != nil && f.waiting[s.next] > 0
+	return goingOut || s.hasJustBegun() && f.waiting[s.next] == 0
+}
+
+func (s *stream) hasJustBegun() bool {
+	return s.next == s.first+1 && s.view.tablet.now() < s.moved+probeWithin
+}
+
 // isProbe reports a seek whose chunk will hardly be shown. Shaka looks for captions in the middle and at the
 // end of an fMP4 title before it starts, and then goes on from its first chunk.
 func (f *feed) isProbe(index int32) bool {
 	s := f.stream
-	quick := s != nil && s.next == s.first+1 && f.view.tablet.now() < s.moved+probeWithin
+	quick := s != nil && s.hasJustBegun()
 	if !quick || index == f.probedFrom {
 		f.probedFrom = 0
 		return false

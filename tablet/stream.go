@@ -187,6 +187,10 @@ func (s *stream) step() {
 		s.stop()
 		return
 	}
+	if s.awaitsProbe() {
+		s.timer.Reset(seconds(probeWithin))
+		return
+	}
 	s.notePause()
 	s.reportCellular()
 	orders := s.fetch.Step(now)
