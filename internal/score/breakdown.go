@@ -53,6 +53,9 @@ type breakdown struct {
 	views, minutes, districts []tally
 	tiers, aps                []tally
 	routeKnown, resumed, dark [2]tally
+	// surprises marks the titles that nobody forecast.
+	surprises       []bool
+	surpriseMinutes []tally
 }
 
 func (s *Scorer) breakDown() *breakdown {
@@ -61,6 +64,7 @@ func (s *Scorer) breakDown() *breakdown {
 		minutes: make([]tally, int(math.Ceil(s.city.ScoreToS/60))), tiers: make([]tally, len(popularityTiers)),
 		aps: make([]tally, len(s.city.APs)),
 	}
+	b.surprises, b.surpriseMinutes = surprises(s.city, s.live), make([]tally, len(b.minutes))
 	tiers, outages := s.titleTiers(), darkSpans(s.Outages)
 	for i := range s.live.Views {
 		v := &s.live.Views[i]
@@ -80,6 +84,7 @@ func (s *Scorer) breakDown() *breakdown {
 func (b *breakdown) tallyView(view int) (sum tally) {
 	v, player, window := &b.live.Views[view], &b.players[view], b.window()
 	whole := float32(float64(b.city.ChunkBytes) * 0.9999)
+	surprise := b.surprises[v.Title]
 	n := int32(0)
 	for ap, stay := range b.stays(&b.live.Vehicles[v.Vehicle]) {
 		if stay.to <= v.Start {
@@ -94,6 +99,9 @@ func (b *breakdown) tallyView(view int) (sum tally) {
 				one := tally{scored: 1, late: int64(bit(a.wifi < whole)), missed: int64(bit(a.placed < whole))}
 				here.add(one)
 				b.minutes[int(at/60)].add(one)
+				if surprise {
+					b.surpriseMinutes[int(at/60)].add(one)
+				}
 			}
 		}
 		here.seen = player.seenIn(span{max(stay.from, window.from), stay.to})
@@ -103,7 +111,11 @@ func (b *breakdown) tallyView(view int) (sum tally) {
 	}
 	for m := int(max(v.Start, window.from, 0) / 60); m < len(b.minutes) && float64(m)*60 < player.End(); m++ {
 		minute := span{max(float64(m)*60, window.from), min(float64(m+1)*60, window.to)}
-		b.minutes[m].add(tally{seen: player.seenIn(minute)})
+		played := tally{seen: player.seenIn(minute)}
+		b.minutes[m].add(played)
+		if surprise {
+			b.surpriseMinutes[m].add(played)
+		}
 	}
 	return sum
 }
@@ -167,6 +179,7 @@ func crossesDark(v *scenario.Vehicle, during span, dark map[int32][]span) bool {
 func (b *breakdown) report(r *Result) {
 	r.Shares = b.all.shares()
 	r.ByMinute = groups(b.minutes, strconv.Itoa)
+	r.SurprisesByMinute = groups(b.surpriseMinutes, strconv.Itoa)
 	r.ByDistrict = groups(b.districts, func(i int) string { return b.city.Districts[i] })
 	for i := range b.aps {
 		r.ByAP = append(r.ByAP, b.aps[i].shares())

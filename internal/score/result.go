@@ -39,6 +39,9 @@ type Result struct {
 	ByResumed    []Group `json:"by_resumed"`     // "from_start", "resumed"
 	ByDarkArea   []Group `json:"by_dark_area"`   // "outside", "crossing"
 
+	// SurprisesByMinute is ByMinute for the much watched titles that nobody forecast.
+	SurprisesByMinute []Group `json:"surprises_by_minute"`
+
 	// ByAP has an entry for each access point: where the vehicle was at the time.
 	ByAP []Shares `json:"-"`
 }
