@@ -29,8 +29,8 @@ An ID must never name other bytes, even after the origin is restored from a back
 counter would need its own durable state. The ID is instead the first 64 bits of the hash of the track's encoding.
 
 Leaving the version out of that hash would let an unchanged track keep its placed copies through a republish. I put it in, so
-that an ID leads to exactly one manifest and a purge has one owner to ask. So republishing with one more subtitle track places
-the video again. The origin still stores its bytes once.
+that an ID leads to exactly one manifest and a purge has one owner to ask. The copies are kept by other means:
+see [republish.md](republish.md).
 
 64 bits rule out accidents, not forgery. Access points therefore take tracks only from the origin, and tablets use full hashes.
 

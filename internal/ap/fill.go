@@ -59,6 +59,9 @@ func (d *Daemon) fetchFill(ctx context.Context, f holder.Fill) error {
 	if err != nil {
 		return err
 	}
+	if d.store.Link(c) { // An earlier version of its title has the same bytes here.
+		return nil
+	}
 	class := serve.BulkFill
 	if f.Urgent {
 		class = serve.UrgentFill

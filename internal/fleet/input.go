@@ -2,6 +2,7 @@ package fleet
 
 import (
 	"velmora.example/roadside.git/internal/origin"
+	"velmora.example/roadside.git/internal/placement"
 	"velmora.example/roadside.git/internal/plan"
 	"velmora.example/roadside.git/internal/scenario"
 )
@@ -38,6 +39,7 @@ func (t *term) planInput(of inputs) func() (*plan.Input, error) {
 			Vehicles: known.traffic.vehicles(len(of.roster.members)),
 			StartupS: physics.StartupS, JoinS: physics.JoinS, RadioRate: scenario.BytesPerSecond(physics.RadioAPMbps), Reserve: t.node.Reserve,
 		}
+		in.Heirs = func(table *placement.Table) []plan.Heir { return t.heirs(table, of.catalogue) }
 		for ap, m := range of.roster.members {
 			in.APs = append(in.APs, plan.AP{
 				Disk: int64(m.StorageGB * 1e9), Lon: m.Lon, Lat: m.Lat,

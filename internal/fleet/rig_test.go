@@ -49,6 +49,8 @@ type rig struct {
 	city   *scenario.City
 	sites  []*site
 	record history.Sink
+	// filled counts the bytes that all sites have fetched for placements.
+	filled atomic.Int64
 }
 
 type site struct {
@@ -135,6 +137,11 @@ func (r *rig) enrol(name string) {
 		Dir: r.t.TempDir(), Credential: r.credential(name), Origins: r.Addresses, Quota: quota, History: r.record,
 		Links: serve.Config{RadioRate: 1e7, LinkRate: 1e7, BackhaulRate: 1e7}, WrapTransport: s.wrap,
 		Log: slog.New(slog.NewTextHandler(r.t.Output(), &slog.HandlerOptions{Level: slog.LevelWarn})).With("ap", name),
+	}
+	s.config.OnTransfer = func(t ap.Transfer) {
+		if t.Fill {
+			r.filled.Add(t.Bytes)
+		}
 	}
 	r.sites = append(r.sites, s)
 	r.powerUp(len(r.sites) - 1)

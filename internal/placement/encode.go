@@ -25,8 +25,13 @@ const (
 // still written in version 1, so it keeps its digest, and older programs read it.
 const ShareVersion = 2
 
-// TableVersion is the newest version of the table format. It adds rungs, and only a table with them is written in it.
-const TableVersion = 2
+// Versions of the table format. A table is written in the first that can hold it.
+const (
+	RungsVersion = 2 // adds rungs
+	RootsVersion = 3 // adds the roots of republished tracks
+	// TableVersion is the newest.
+	TableVersion = RootsVersion
+)
 
 // A cut's first number holds the change of cut-off, and in its last two bits the lanes skipped.
 // From longSkip lanes on, the rest follow in a second number.

@@ -8,6 +8,8 @@ import (
 	"slices"
 
 	"github.com/fxamacker/cbor/v2"
+
+	"velmora.example/roadside.git/internal/chunk"
 )
 
 type storedTable[E any] struct {
@@ -22,6 +24,23 @@ type storedLadders[E any] struct {
 	_     struct{} `cbor:",toarray"`
 	Table storedTable[E]
 	Rungs []uint8
+}
+
+// storedRoots is version 3. Roots has one for each entry.
+type storedRoots[E any] struct {
+	_       struct{} `cbor:",toarray"`
+	Ladders storedLadders[E]
+	Roots   []chunk.TrackID
+}
+
+func (t *Table) version() byte {
+	switch {
+	case slices.ContainsFunc(t.entries, func(e Entry) bool { return e.Root != 0 }):
+		return RootsVersion
+	case t.HasRungs():
+		return RungsVersion
+	}
+	return version
 }
 
 // Encode gives the table's stored form, whose SHA-256 is its digest.
@@ -41,15 +60,14 @@ func (t *Table) hash() Digest {
 	return Digest(hash.Sum(nil))
 }
 
-// write gives w a storedTable or a storedLadders, entry by entry, so that hashing needs no copy of
+// write gives w the stored type of its version, entry by entry, so that hashing needs no copy of
 // the whole. Neither w nor the encoding of such plain data may fail.
 func (t *Table) write(w io.Writer) {
-	head := header(tableFormat)
-	if t.HasRungs() {
-		head[len(tableFormat)] = TableVersion
-		head = append(head, arrayHead(2)...)
+	format := t.version()
+	_, _ = w.Write(append([]byte(tableFormat), format))
+	for range format { // Each version is a pair, which begins with the version before it.
+		_, _ = w.Write(arrayHead(2))
 	}
-	_, _ = w.Write(append(head, arrayHead(2)...))
 	encoder := cbor.NewEncoder(w)
 	_ = encoder.Encode(t.layers)
 	if len(t.entries) == 0 {
@@ -60,8 +78,11 @@ func (t *Table) write(w io.Writer) {
 	for i := range t.entries {
 		_ = encoder.Encode(&t.entries[i])
 	}
-	if t.HasRungs() {
+	if format >= RungsVersion {
 		_ = encoder.Encode(t.rungs())
+	}
+	if format >= RootsVersion {
+		_ = encoder.Encode(t.roots())
 	}
 }
 
@@ -83,6 +104,13 @@ func (t *Table) rungs() (rungs []uint8) {
 	return rungs
 }
 
+func (t *Table) roots() (roots []chunk.TrackID) {
+	for _, e := range t.entries {
+		roots = append(roots, e.Root)
+	}
+	return roots
+}
+
 // DecodeTable reads what Table.Encode wrote.
 func DecodeTable(data []byte) (*Table, error) {
 	t, err := readTable[Entry](data)
@@ -95,11 +123,18 @@ func DecodeTable(data []byte) (*Table, error) {
 
 // readTable gives a table that has yet to be named.
 func readTable[E Entry | leanEntry](data []byte) (*Table, error) {
-	var stored storedLadders[E]
-	hasRungs := len(data) > len(tableFormat) && data[len(tableFormat)] == TableVersion
+	var whole storedRoots[E]
+	stored := &whole.Ladders
+	format := byte(version)
+	if len(data) > len(tableFormat) {
+		format = data[len(tableFormat)]
+	}
 	var into any = &stored.Table
-	if hasRungs {
-		into = &stored
+	switch format {
+	case RungsVersion:
+		into = stored
+	case RootsVersion:
+		into = &whole
 	}
 	err := unmarshal(data, tableFormat, into)
 	if err != nil {
@@ -112,8 +147,14 @@ func readTable[E Entry | leanEntry](data []byte) (*Table, error) {
 	for i, e := range stored.Table.Entries {
 		entries[i] = Entry(e)
 	}
-	if hasRungs && !setRungs(stored.Table.Layers, entries, stored.Rungs) {
+	if format >= RungsVersion && !setRungs(stored.Table.Layers, entries, stored.Rungs) {
 		return nil, errDamaged
+	}
+	if format >= RootsVersion && len(whole.Roots) != len(entries) {
+		return nil, errDamaged
+	}
+	for i, root := range whole.Roots {
+		entries[i].Root = root
 	}
 	return checkedTable(stored.Table.Layers, entries)
 }

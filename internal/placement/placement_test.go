@@ -177,7 +177,7 @@ func TestNewerFormatsAndForeignTablesAreRefused(t *testing.T) {
 	_, err := placement.Decode(newer(p.Encode(), 1))
 	require.ErrorContains(t, err, "format version 2")
 	_, err = placement.DecodeTable(newer(p.Table.Encode(), placement.TableVersion))
-	require.ErrorContains(t, err, "format version 3")
+	require.ErrorContains(t, err, "format version 4")
 	_, err = placement.DecodeShare(newer(p.Planned[0].Encode(), placement.ShareVersion), p.Table)
 	require.ErrorContains(t, err, "format version 3")
 	_, err = placement.DecodeShare(p.Shares[0].Encode(), p.Table)

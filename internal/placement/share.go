@@ -118,7 +118,7 @@ func (s *Share) selected(e *Entry, into chunk.Set) {
 			continue
 		}
 		lanes, end, next := first[band+1]-first[band], min(span.End, room), NewCut(first[band+1], 0)
-		start, length := first[band]+turn(e.Track, band, lanes), end-from
+		start, length := first[band]+turn(e.Seed(), band, lanes), end-from
 		for ; at < len(cuts) && cuts[at] < next; at++ {
 			i := cuts[at].Lane() - start
 			i += lanes & (i >> 31)

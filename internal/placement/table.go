@@ -1,6 +1,7 @@
 package placement
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"slices"
@@ -59,7 +60,12 @@ type Entry struct {
 	// moves tracks in rising order of Batch.
 	Next  []Span
 	Batch uint8
+	// Root, if not zero, is the track of an earlier version whose lanes this one has taken over.
+	Root chunk.TrackID `cbor:"-"`
 }
+
+// Seed gives the number that deals the track's chunks into lanes.
+func (e *Entry) Seed() chunk.TrackID { return cmp.Or(e.Root, e.Track) }
 
 // Count gives the number of chunks that the entry places.
 func (e *Entry) Count() int32 {
@@ -193,7 +199,7 @@ func (t *Table) Entry(track chunk.TrackID) *Entry {
 // InChain reports whether the table belongs to a link of a chain that has more to come.
 func (t *Table) InChain() bool { return len(t.layers) > 1 }
 
-// HasRungs reports whether smaller renditions have lanes of their own, which takes TableVersion.
+// HasRungs reports whether smaller renditions have lanes of their own, which takes RungsVersion.
 func (t *Table) HasRungs() bool {
 	return slices.ContainsFunc(t.layers, func(bands []Band) bool { return len(bands) > 0 && bands[len(bands)-1].Rung > 0 })
 }
@@ -218,8 +224,8 @@ func (t *Table) isEarly(lane int32) bool {
 
 // turn gives the lane, counted within the band, of a track's first chunk there. The following
 // chunks take the following lanes in a ring, which spreads a title over many access points.
-func turn(track chunk.TrackID, band int, lanes int32) int32 {
-	h := (uint64(track) + uint64(band+1)*0x9e3779b97f4a7c15) * 0xbf58476d1ce4e5b9
+func turn(seed chunk.TrackID, band int, lanes int32) int32 {
+	h := (uint64(seed) + uint64(band+1)*0x9e3779b97f4a7c15) * 0xbf58476d1ce4e5b9
 	h = (h ^ h>>29) * 0x94d049bb133111eb
 	return int32((h >> 32) * uint64(lanes) >> 32)
 }
@@ -237,7 +243,7 @@ func (t *Table) Locate(id chunk.ID) (lane int32, level Level) {
 	}
 	starts := t.laneStarts(e)
 	lanes := starts[band+1] - starts[band]
-	return starts[band] + (turn(e.Track, band, lanes)+id.Index-from)%lanes, e.Spans[band].Level
+	return starts[band] + (turn(e.Seed(), band, lanes)+id.Index-from)%lanes, e.Spans[band].Level
 }
 
 // Walk calls visit for each chunk of an entry, in order, with what Locate would give.
@@ -245,7 +251,7 @@ func (t *Table) Walk(e *Entry, visit func(index, lane int32, level Level)) {
 	index, starts := int32(0), t.laneStarts(e)
 	for band, s := range e.Spans {
 		first, lanes := starts[band], starts[band+1]-starts[band]
-		for at := turn(e.Track, band, lanes); index < s.End; index++ {
+		for at := turn(e.Seed(), band, lanes); index < s.End; index++ {
 			visit(index, first+at, s.Level)
 			if at++; at == lanes {
 				at = 0

@@ -79,7 +79,7 @@ func (s *start) weigh(entries []*placement.Entry, chain *placement.Placement, in
 		track := s.track(e.Track)
 		was = was[:0]
 		chain.Table.Walk(e, func(_, lane int32, level placement.Level) { was = append(was, placement.NewCut(lane, level)) })
-		chain.Table.Walk(&placement.Entry{Track: e.Track, Layer: 1, Spans: e.Next}, func(i, lane int32, level placement.Level) {
+		chain.Table.Walk(&placement.Entry{Track: e.Track, Root: e.Root, Layer: 1, Spans: e.Next}, func(i, lane int32, level placement.Level) {
 			var before []int32
 			if int(i) < len(was) {
 				before = index.Holding(was[i].Lane(), was[i].Level())

@@ -46,6 +46,10 @@ func (s *start) goal(now option, change Change) (option, error) {
 		if back.Table.InChain() {
 			return now, fmt.Errorf("placement %s is the middle of a chain, so it is no plan to go back to", back.Number)
 		}
+		back, err := s.inherit(back, Fleet{})
+		if err != nil {
+			return now, err
+		}
 		shares := slices.Repeat([]*placement.Share{back.Table.Empty()}, len(s.in.APs))
 		copy(shares, back.Planned)
 		p := placement.New(back.Table, shares)
@@ -214,5 +218,5 @@ func (s *start) outdated(next *placement.Placement) bool {
 			return true
 		}
 	}
-	return !s.lists(s.now.Table) || next.Table.HasRungs() && !s.now.Table.HasRungs()
+	return s.renamed || !s.lists(s.now.Table) || next.Table.HasRungs() && !s.now.Table.HasRungs()
 }

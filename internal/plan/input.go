@@ -7,6 +7,7 @@ import (
 	"math"
 
 	"velmora.example/roadside.git/internal/chunk"
+	"velmora.example/roadside.git/internal/placement"
 	"velmora.example/roadside.git/internal/plan/journey"
 	"velmora.example/roadside.git/internal/scenario"
 )
@@ -36,6 +37,8 @@ type Input struct {
 	APs []AP
 	// Tracks lists what is to be placed, in any order. A track that is left out is withdrawn.
 	Tracks []Track
+	// Heirs, if not nil, finds the tracks that republish those which a table has and Tracks lacks.
+	Heirs func(*placement.Table) []Heir
 
 	// Vehicles holds measured contacts. Only the Contacts of each are used, and a vehicle may be
 	// split into several.

@@ -26,7 +26,10 @@ func Replan(in *Input, fleet Fleet, change Change) (*Result, error) {
 	if fleet.Active == nil {
 		return m.fromNothing(fleet)
 	}
-	s := m.start(fleet)
+	s, err := m.startWithHeirs(fleet)
+	if err != nil {
+		return nil, err
+	}
 	if s.now.Table.InChain() {
 		if change.Back != nil {
 			return nil, errors.New("can't go back in the middle of a chain")
@@ -120,7 +123,7 @@ func (s *start) chainTo(goal *placement.Placement) (chain *placement.Placement, 
 	for i := range entries {
 		e := &entries[i]
 		e.Next, e.Spans = e.Spans, nil
-		if old := s.now.Table.Entry(e.Track); old != nil {
+		if old := s.now.Table.Entry(e.Track); old != nil && old.Root == e.Root {
 			e.Spans = old.Spans
 		}
 	}

@@ -24,6 +24,8 @@ type start struct {
 	lanes []lane
 	// The bytes on each reachable disk, and the most that a plan may put there.
 	used, capacity []int64
+	// renamed says that now has republished tracks in the places of their former versions.
+	renamed bool
 }
 
 func (m *model) start(fleet Fleet) *start {

@@ -93,6 +93,9 @@ func (c *catalogue) table(inPlace *placement.Table, stay inertia) (*placement.Ta
 	loads := make([]bandLoad, len(starts)*(1+int(slices.Max(append([]uint8{0}, rungs...)))))
 	for i, t := range c.in.Tracks {
 		entries[i] = placement.Entry{Track: t.ID, Title: t.Title, Bytes: t.Bytes}
+		if inPlace != nil && inPlace.Entry(t.ID) != nil {
+			entries[i].Root = inPlace.Entry(t.ID).Root
+		}
 		for band, from := 0, int32(0); from < t.Count; band++ {
 			end := t.Count
 			if band+1 < len(starts) {

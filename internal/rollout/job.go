@@ -35,6 +35,8 @@ type Job struct {
 	lacking              map[int]int64
 	// sharedLanes is as in plan.Input.
 	sharedLanes bool
+	// inherits says that republished tracks may take over the copies of their former versions.
+	inherits bool
 	// emptied lists the access points whose active share is of no use.
 	emptied []int32
 	// leaving lists the retired ones whose copies a repair replaces. They serve them until it has.
@@ -129,6 +131,7 @@ func (l *Leader) fleetJob(now float64, reason Reason) *Job {
 	}
 	j.slow = l.slowAPs()
 	j.entry.Slow, j.sharedLanes = j.slow, !l.mayPlaceRungs()
+	j.inherits = l.allRead(placement.RootsVersion)
 	return j
 }
 
@@ -150,8 +153,13 @@ func (l *Leader) mayPlaceRungs() bool {
 	if active := l.snapshot.Active; active != nil && active.Table.HasRungs() {
 		return true
 	}
+	return l.allRead(placement.RungsVersion)
+}
+
+// allRead reports whether every access point that this leader has heard from reads a version of the table.
+func (l *Leader) allRead(version uint8) bool {
 	return !slices.ContainsFunc(l.members.all, func(m member) bool {
-		return !m.retired && m.Report != nil && m.Report.TableVersion < placement.TableVersion
+		return !m.retired && m.Report != nil && m.Report.TableVersion < version
 	})
 }
 
@@ -296,6 +304,9 @@ func (j *Job) plan(input func() (*plan.Input, error), blobs Blobs) (*placement.P
 func (j *Job) survey(in plan.Input) (*plan.Input, plan.Fleet) {
 	in.APs = slices.Clone(in.APs[:min(len(in.APs), len(j.down))])
 	in.SharedLanes = j.sharedLanes
+	if !j.inherits {
+		in.Heirs = nil
+	}
 	fleet := plan.Fleet{Down: j.down[:len(in.APs)], Slow: j.slow, Stuck: j.stuck, Behind: j.behind, Plain: j.plain, Lacking: j.lacking}
 	horizon, limited := horizons[j.entry.Reason]
 	for ap := range in.APs {

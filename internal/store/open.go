@@ -88,7 +88,8 @@ func load(fs disk.FS) (s *Store, damaged bool, err error) {
 	for track, entries := range s.tracks {
 		s.tracks[track] = slices.Clone(entries) // Replaying left room to spare.
 	}
-	s.usage.Used = s.usage.Copies
+	s.findLinks()
+	s.usage.Used = s.usage.Copies - s.links.bytes
 	s.layOut()
 	return s, damaged, nil
 }

@@ -61,6 +61,7 @@ type Store struct {
 	mu          sync.Mutex
 	tracks      map[chunk.TrackID][]*entry // each sorted by index
 	space       space
+	links       links
 	usage       Usage
 	written     []*entry // to be added to the index
 	deleted     []*entry // to be taken out of it
@@ -84,7 +85,7 @@ type Usage struct {
 func (s *Store) Usage() Usage {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	return s.usage
+	return s.links.once(s.usage)
 }
 
 // Kind says how the store holds a chunk.
@@ -287,7 +288,8 @@ func (s *Store) count(e *entry, sign int64) {
 }
 
 func (s *Store) release(e *entry) {
-	if e.users--; e.users == 0 {
+	e.users--
+	if e.users == 0 && !s.links.drop(e) {
 		s.usage.Used -= int64(e.size)
 		s.space.give(e.extents())
 	}

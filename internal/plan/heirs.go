@@ -1,0 +1,105 @@
+package plan
+
+import (
+	"cmp"
+	"slices"
+
+	"velmora.example/roadside.git/internal/chunk"
+	"velmora.example/roadside.git/internal/parallel"
+	"velmora.example/roadside.git/internal/placement"
+)
+
+// Heir is a republished track that takes over the lanes of its former version. Its unchanged chunks
+// then fall to the access points that already have their bytes.
+type Heir struct {
+	Former, Track chunk.TrackID
+	// Changed lists the heir's chunks that differ from the former track's at the same index.
+	Changed []int32
+}
+
+// startWithHeirs gives a start in which the copies of republished tracks count as their heirs'.
+func (m *model) startWithHeirs(fleet Fleet) (*start, error) {
+	stored := m.start(fleet)
+	renamed, err := m.inherit(stored.now, fleet)
+	if err != nil || renamed == stored.now {
+		return stored, err
+	}
+	fleet.Active = renamed
+	s := m.start(fleet)
+	s.used = stored.used // The chunks that have changed keep their room until they are collected.
+	s.renamed = true
+	return s, nil
+}
+
+// inherit gives a placement in which each heir stands for its former track, and the shares lack
+// the chunks that have changed. It gives p itself if there is no heir.
+func (c *catalogue) inherit(p *placement.Placement, fleet Fleet) (*placement.Placement, error) {
+	if c.in.Heirs == nil {
+		return p, nil
+	}
+	heirs := c.in.Heirs(p.Table)
+	if len(heirs) == 0 {
+		return p, nil
+	}
+	heirOf := map[chunk.TrackID]chunk.TrackID{}
+	var changed []chunk.ID
+	for _, h := range heirs {
+		heirOf[h.Former] = h.Track
+		for _, index := range h.Changed {
+			changed = append(changed, chunk.ID{Track: h.Track, Index: index})
+		}
+	}
+	table, err := c.tableOfHeirs(p.Table, heirOf)
+	if err != nil {
+		return nil, err
+	}
+	renamed := p.Clone()
+	renamed.Table = table
+	parallel.For(len(p.Shares), func(ap int) {
+		renamed.Planned[ap] = placement.NewShare(table, p.Planned[ap].Cuts(), nil)
+		if !fleet.down(ap) && p.Shares[ap].Table().Digest() == p.Table.Digest() {
+			renamed.Shares[ap] = shareOfHeirs(p.Shares[ap], table, heirOf).Without(changed)
+		}
+	})
+	return renamed, nil
+}
+
+func (c *catalogue) tableOfHeirs(table *placement.Table, heirOf map[chunk.TrackID]chunk.TrackID) (*placement.Table, error) {
+	entries := slices.Clone(table.Entries())
+	for i := range entries {
+		e := &entries[i]
+		id, republished := heirOf[e.Track]
+		if !republished {
+			continue
+		}
+		heir := &c.in.Tracks[c.slots[id]]
+		e.Root = e.Seed()
+		e.Track, e.Title = heir.ID, heir.Title
+		e.Bytes = heir.Bytes
+		e.Spans, e.Next = clipped(e.Spans, heir.Count), clipped(e.Next, heir.Count)
+	}
+	slices.SortFunc(entries, func(a, b placement.Entry) int { return cmp.Compare(a.Track, b.Track) })
+	return placement.NewTable(table.Layers(), entries)
+}
+
+// clipped gives the spans of a track that may have become shorter.
+func clipped(spans []placement.Span, count int32) []placement.Span {
+	spans = slices.Clone(spans)
+	for i := range spans {
+		spans[i].End = min(spans[i].End, count)
+	}
+	return spans
+}
+
+func shareOfHeirs(s *placement.Share, table *placement.Table, heirOf map[chunk.TrackID]chunk.TrackID) *placement.Share {
+	var gaps, singles []chunk.ID
+	for id, held := range s.Exceptions() {
+		id.Track = cmp.Or(heirOf[id.Track], id.Track)
+		if held {
+			singles = append(singles, id)
+		} else {
+			gaps = append(gaps, id)
+		}
+	}
+	return placement.NewShare(table, s.Cuts(), nil).With(singles).Without(gaps)
+}
