@@ -26,6 +26,7 @@ type publishFlags struct {
 	forecast   float64
 	shares     []string
 	asJSON     bool
+	addRungs   bool
 }
 
 func publishCommand() *cobra.Command {
@@ -43,6 +44,9 @@ func publishCommand() *cobra.Command {
 A title appears only when all of it is safe at the origin. After an interruption, run the same
 command again: it sends only what is missing, and an unchanged title keeps its version.
 
+To share a release between machines, run the same command on each. They take turns at its titles,
+and each ends when all are in.
+
 The exit status is 1 if any title was not published.`,
 		Args: cobra.ExactArgs(1),
 		RunE: func(cmd *cobra.Command, args []string) error { return f.run(cmd, args[0]) },
@@ -53,6 +57,7 @@ The exit status is 1 if any title was not published.`,
 	flags.Float64Var(&f.forecast, "forecast", 1, "expected views, in the same unit for all titles")
 	flags.StringArrayVar(&f.shares, "share", nil, "`PLAYLIST=FRACTION` of the title's views that play a track (a ladder's rungs are added up); repeatable")
 	flags.StringVar(&f.work, "work", "", "folder to cut videos in (default: roadside/cuts in the user's cache folder)")
+	flags.BoolVar(&f.addRungs, "add-rungs", false, "give a package with one size of picture three smaller ones, with ffmpeg")
 	flags.BoolVar(&f.asJSON, "json", false, "print one JSON object for each title")
 	return cmd
 }
@@ -100,7 +105,7 @@ func (f *publishFlags) run(cmd *cobra.Command, source string) error {
 
 	var failures []error
 	published, out := 0, cmd.OutOrStdout()
-	publisher := publish.Publisher{Origin: client, Work: f.work, Progress: printProgress(cmd.ErrOrStderr())}
+	publisher := publish.Publisher{Origin: client, Work: f.work, AddRungs: f.addRungs, Progress: printProgress(cmd.ErrOrStderr())}
 	err = publisher.Release(cmd.Context(), items, func(item publish.Item, r publish.Result, err error) {
 		switch {
 		case err != nil:

@@ -9,7 +9,10 @@ import (
 // Restate writes an MP4 segment again so that it says for itself what its init section says of it.
 // Each key frame gets the picture's parameter sets, as in MPEG-TS, and each sample its own figures.
 // The coded pictures and sound stay as they are.
-func (i Init) Restate(segment []byte) ([]byte, error) {
+func (i Init) Restate(segment []byte) ([]byte, error) { return i.rewrite(segment, func(*run) {}) }
+
+// rewrite is Restate, with each run changed on the way.
+func (i Init) rewrite(segment []byte, change func(*run)) ([]byte, error) {
 	boxes, err := readBoxes(segment)
 	if err != nil {
 		return nil, err
@@ -18,7 +21,7 @@ func (i Init) Restate(segment []byte) ([]byte, error) {
 	for _, x := range boxes {
 		switch x.name {
 		case "moof":
-			out, err = i.appendFragment(out, x, segment)
+			out, err = i.appendFragment(out, x, segment, change)
 		case "mdat", "sidx", "ssix": // Their offsets no longer hold.
 		default:
 			out = appendBox(out, x.name, x.body)
@@ -52,10 +55,13 @@ func (i Init) readFragment(moof box, segment []byte) (runs []run, err error) {
 	return runs, nil
 }
 
-func (i Init) appendFragment(out []byte, moof box, segment []byte) ([]byte, error) {
+func (i Init) appendFragment(out []byte, moof box, segment []byte, change func(*run)) ([]byte, error) {
 	runs, err := i.readFragment(moof, segment)
 	if err != nil {
 		return nil, err
+	}
+	for at := range runs {
+		change(&runs[at])
 	}
 	header := appendBox(nil, "mfhd", find(moof.body, "mfhd"))
 	// The offsets count from the start of the moof box, whose size doesn't depend on them.

@@ -72,9 +72,7 @@ func readUnit(b []byte) (u unit, isMedia bool) {
 	if len(b) < timeAt+timeBytes || !bytes.HasPrefix(b, pesStart) || b[flagsAt]&0x80 == 0 {
 		return u, false
 	}
-	t := b[timeAt:]
-	ticks := int64(t[0]>>1&7)<<30 | int64(binary.BigEndian.Uint16(t[1:])>>1)<<15 | int64(binary.BigEndian.Uint16(t[3:])>>1)
-	u = unit{picture: b[3]&0xf0 == 0xe0, seconds: float64(ticks) / tsClock}
+	u = unit{picture: b[3]&0xf0 == 0xe0, seconds: float64(readTicks(b[timeAt:])) / tsClock}
 	body := b[min(timeAt+int(b[lengthAt]), len(b)):]
 	sound := b[3]&0xe0 == 0xc0 || b[3] == private && bytes.HasPrefix(body, ac3Start)
 	return u, u.picture || sound

@@ -27,6 +27,17 @@ func (p *Playlist) Expand(line string) string {
 	})
 }
 
+// Lines gives the playlist's lines, trimmed and expanded, for one who writes another like it.
+func (p *Playlist) Lines() (lines []string) {
+	for line := range strings.Lines(string(p.Text)) {
+		lines = append(lines, p.Expand(strings.TrimSpace(line)))
+	}
+	return lines
+}
+
+// IsURI reports whether one of Lines names a segment or a variant.
+func IsURI(line string) bool { return line != "" && line[0] != '#' }
+
 // expand is Expand for a line that players read, in which each variable must be defined by now.
 func (p *parser) expand(line string) string {
 	if strings.HasPrefix(line, "#EXTINF") || !strings.Contains(line, "{$") {

@@ -28,7 +28,7 @@ func (t *Title) listings(text []string) (listings []listing) {
 		if strings.HasPrefix(line, variantTag) {
 			tagAt = at
 		}
-		if !isURI(line) || tagAt < 0 || len(listings) == len(parsed) {
+		if !hls.IsURI(line) || tagAt < 0 || len(listings) == len(parsed) {
 			continue
 		}
 		l := listing{Rendition: parsed[len(listings)], tag: text[tagAt], uri: line, tagAt: tagAt, uriAt: at}

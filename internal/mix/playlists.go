@@ -16,7 +16,7 @@ import (
 //
 // Sound or subtitles that are listed only with a smaller rung are offered with its whole ladder.
 func (t *Title) Top(query func(variant int) string) []byte {
-	text := lines(t.top)
+	text := t.top.Lines()
 	listings := t.listings(text)
 	offered := map[offer]bool{}
 	leads := map[int]listing{}
@@ -52,15 +52,15 @@ func (t *Title) Top(query func(variant int) string) []byte {
 func (v *Variant) Playlist(query func(index int32) string) []byte {
 	var out []string
 	index, gap := int32(0), false
-	for _, line := range lines(v.rungs[0].media) {
+	for _, line := range v.rungs[0].media.Lines() {
 		switch tag, _, _ := strings.Cut(line, ":"); {
 		case tag == "#EXT-X-BYTERANGE":
 			continue
 		case tag == "#EXT-X-GAP":
 			gap = true
-		case isURI(line) && gap:
+		case hls.IsURI(line) && gap:
 			gap = false
-		case isURI(line):
+		case hls.IsURI(line):
 			line = withQuery(line, query(index))
 			index++
 		}
@@ -69,16 +69,7 @@ func (v *Variant) Playlist(query func(index int32) string) []byte {
 	return join(out)
 }
 
-func lines(p *hls.Playlist) (trimmed []string) {
-	for line := range strings.Lines(string(p.Text)) {
-		trimmed = append(trimmed, p.Expand(strings.TrimSpace(line)))
-	}
-	return trimmed
-}
-
 func join(lines []string) []byte { return []byte(strings.Join(lines, "\n") + "\n") }
-
-func isURI(line string) bool { return line != "" && line[0] != '#' }
 
 func withQuery(uri, query string) string {
 	end := strings.IndexAny(uri+"?", "?#")

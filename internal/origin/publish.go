@@ -65,6 +65,7 @@ func (s *service) commit(r *http.Request, request originapi.Commit) (entry origi
 			return err
 		}
 		edit.Forecast = request.Forecast
+		edit.Source, edit.Stamp = request.Source, request.Stamp
 		fence := s.catalogue.Fence(catalogue.Titles)
 		if err := s.checkChunks(ctx, fence, manifest); err != nil {
 			return err

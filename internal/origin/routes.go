@@ -57,6 +57,8 @@ func (s *service) operatorRoutes() map[string]wire.Handler {
 		"POST " + originapi.PathMissing:  wire.Endpoint(wire.JSON, listBytes, s.serveMissing),
 		"POST " + originapi.PathUpload:   s.serveUpload,
 		"POST " + originapi.PathCommit:   wire.Endpoint(wire.JSON, commitBytes, s.commit),
+		"POST " + originapi.PathClaim:    wire.Endpoint(wire.JSON, smallBytes, s.claim),
+		"POST " + originapi.PathUnclaim:  wire.Endpoint(wire.JSON, smallBytes, s.unclaim),
 		"POST " + originapi.PathWithdraw: wire.Endpoint(wire.JSON, smallBytes, s.withdraw),
 		"POST " + originapi.PathPurge:    wire.Endpoint(wire.JSON, smallBytes, s.purge),
 		"POST " + originapi.PathSweep: wire.NoBody(func(_ http.ResponseWriter, r *http.Request) error {

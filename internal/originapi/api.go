@@ -60,6 +60,10 @@ type Title struct {
 	Chunks    int       `json:"chunks"`
 	Bytes     int64     `json:"bytes"`
 	Published time.Time `json:"published,omitzero"`
+	// Source is a digest of what the version was encoded from, if a publisher encoded it. Stamp is one of the
+	// sizes and times of its files, if it came in a list. Both are the publisher's own, and spare it work.
+	Source title.Hash `json:"source,omitzero"`
+	Stamp  title.Hash `json:"stamp,omitzero"`
 	// Changes counts the entry's changes. A change names the count that it expects, so that a
 	// request which was delayed or repeated can't undo a later one.
 	Changes uint64 `json:"changes"`
@@ -76,6 +80,9 @@ type Commit struct {
 	Change
 	Draft    []byte  `json:"draft"`
 	Forecast float64 `json:"forecast"`
+	// Source and Stamp go into the Title.
+	Source title.Hash `json:"source,omitzero"`
+	Stamp  title.Hash `json:"stamp,omitzero"`
 }
 
 // Subject names the holder of a credential.

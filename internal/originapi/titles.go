@@ -49,6 +49,16 @@ func (c *Client) Commit(ctx context.Context, draft *title.Manifest, forecast flo
 	})
 }
 
+// CommitOnce is Commit for a caller that has read the entry itself. Its error is a 412 if the entry has changed
+// since, which may have been by this very request.
+func (c *Client) CommitOnce(ctx context.Context, draft *title.Manifest, request Commit) (entry Title, err error) {
+	request.Draft, err = draft.Encode()
+	if err == nil {
+		err = c.Call(ctx, wire.JSON, http.MethodPost, PathCommit, request, &entry)
+	}
+	return entry, err
+}
+
 // IsMissing reports whether a Commit failed because chunks are not on a majority of nodes.
 func IsMissing(err error) bool { return wire.Status(err) == http.StatusFailedDependency }
 

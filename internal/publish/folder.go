@@ -21,10 +21,20 @@ const maxPlaylistBytes = 16 << 20
 var errMissing = errors.New("is missing")
 
 // folder is a package's root. Its methods take slash-separated paths, and follow no link out of it.
-type folder string
+type folder struct {
+	path string
+	// over, if set, is a folder whose files are added to the package, or take the place of its own.
+	over string
+}
 
 func (d folder) open(name string) (*os.File, int64, error) {
-	root, err := os.OpenRoot(string(d))
+	if d.over != "" {
+		f, size, err := folder{path: d.over}.open(name)
+		if !errors.Is(err, errMissing) {
+			return f, size, err
+		}
+	}
+	root, err := os.OpenRoot(d.path)
 	if err != nil {
 		return nil, 0, err
 	}
@@ -32,7 +42,7 @@ func (d folder) open(name string) (*os.File, int64, error) {
 	info, err := root.Stat(filepath.FromSlash(name))
 	switch {
 	case errors.Is(err, fs.ErrNotExist):
-		return nil, 0, fmt.Errorf("%s %w from %s", name, errMissing, d)
+		return nil, 0, fmt.Errorf("%s %w from %s", name, errMissing, d.path)
 	case err != nil:
 		return nil, 0, fmt.Errorf("can't read %s within the package: %w", name, err)
 	case !info.Mode().IsRegular():
@@ -107,7 +117,7 @@ func (d folder) lookAlike(from string, ref hls.Ref) (advice string) {
 	if d.has(literal) {
 		return fmt.Sprintf("%q is there, but #, ? and %% have a meaning in a URI: rename the file, or escape its name as %s", literal, hls.Escape(ref.URI))
 	}
-	root, err := os.OpenRoot(string(d))
+	root, err := os.OpenRoot(d.path)
 	if err != nil {
 		return ""
 	}
@@ -123,7 +133,7 @@ func (d folder) lookAlike(from string, ref hls.Ref) (advice string) {
 
 // playlists names the playlists directly in the folder.
 func (d folder) playlists() ([]string, error) {
-	entries, err := os.ReadDir(string(d))
+	entries, err := os.ReadDir(d.path)
 	var names []string
 	for _, e := range entries {
 		if isPlaylist(e.Name()) && !strings.HasPrefix(e.Name(), ".") {
@@ -140,7 +150,7 @@ func (d folder) findEntry() (string, error) {
 		return "", err
 	}
 	if len(names) == 0 {
-		return "", fmt.Errorf("%s has no .m3u8 playlist", d)
+		return "", fmt.Errorf("%s has no .m3u8 playlist", d.path)
 	}
 	var tops []string
 	var unreadable error
@@ -158,7 +168,7 @@ func (d folder) findEntry() (string, error) {
 	case unreadable != nil:
 		return "", unreadable
 	}
-	return "", fmt.Errorf("can't tell which playlist in %s a player should open: name one of %q", d, names)
+	return "", fmt.Errorf("can't tell which playlist in %s a player should open: name one of %q", d.path, names)
 }
 
 func isPlaylist(name string) bool {

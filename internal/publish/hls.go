@@ -16,17 +16,28 @@ import (
 // ReadHLS reads, checks and hashes the HLS package at source: its top playlist, or a folder with
 // exactly one. The playlist's folder is the package, and nothing outside it is ever read.
 func ReadHLS(ctx context.Context, name, source string, progress Progress) (*Package, error) {
-	info, err := os.Stat(source)
+	dir, entry, err := locate(source)
 	if err != nil {
 		return nil, err
 	}
-	dir, entry := folder(filepath.Dir(source)), filepath.Base(source)
-	if info.IsDir() {
-		dir = folder(source)
-		if entry, err = dir.findEntry(); err != nil {
-			return nil, err
-		}
+	return readPackage(ctx, name, dir, entry, progress)
+}
+
+// locate gives the folder of the package at source, and its top playlist.
+func locate(source string) (dir folder, entry string, err error) {
+	info, err := os.Stat(source)
+	if err != nil {
+		return dir, "", err
 	}
+	if !info.IsDir() {
+		return folder{path: filepath.Dir(source)}, filepath.Base(source), nil
+	}
+	dir = folder{path: source}
+	entry, err = dir.findEntry()
+	return dir, entry, err
+}
+
+func readPackage(ctx context.Context, name string, dir folder, entry string, progress Progress) (*Package, error) {
 	c, err := readContents(dir, entry)
 	if err != nil {
 		return nil, err
@@ -59,7 +70,7 @@ func ReadHLS(ctx context.Context, name, source string, progress Progress) (*Pack
 	}
 	p.Manifest.Findings = examiner.Findings()
 	err = seen.finish(ctx)
-	p.Warnings = seen.warnings
+	p.Warnings, p.seen = seen.warnings, seen
 	return p, err
 }
 

@@ -38,6 +38,11 @@ func packaged(t testing.TB, commands ...string) files {
 	for _, arguments := range commands {
 		runFFmpeg(t, dir, arguments)
 	}
+	return filesIn(t, dir)
+}
+
+func filesIn(t testing.TB, dir string) files {
+	t.Helper()
 	entries, err := os.ReadDir(dir)
 	require.NoError(t, err)
 	made := files{}

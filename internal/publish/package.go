@@ -16,6 +16,8 @@ type Package struct {
 	// Warnings name what keeps some players from playing it.
 	Warnings []string
 
+	// seen is set for a package that was read from files.
+	seen *inspection
 	// read fills into, which has the chunk's size. It is safe for concurrent use.
 	read func(track, index int, into []byte) error
 }

@@ -2,69 +2,39 @@ package publish
 
 import (
 	"context"
-	"crypto/sha256"
 	"errors"
-	"fmt"
-	"io"
-	"io/fs"
 	"log/slog"
+	"net/http"
 	"os"
-	"path/filepath"
-	"strings"
+	"slices"
 
-	"golang.org/x/sync/errgroup"
 	"golang.org/x/text/unicode/norm"
 
 	"velmora.example/roadside.git/internal/originapi"
-	"velmora.example/roadside.git/internal/publish/cut"
 	"velmora.example/roadside.git/internal/title"
+	"velmora.example/roadside.git/internal/wire"
 )
 
-// titlesAtOnce lets one title be read while another is sent or committed.
-const titlesAtOnce = 3
+// Catalogue is the part of *originapi.Client that a Publisher uses.
+type Catalogue interface {
+	Store
+	Title(ctx context.Context, name string) (originapi.Title, error)
+	Manifest(ctx context.Context, digest title.Hash) (*title.Manifest, error)
+	CommitOnce(ctx context.Context, draft *title.Manifest, request originapi.Commit) (originapi.Title, error)
+	Claim(ctx context.Context, claim originapi.Claim) (originapi.Claimed, error)
+	Unclaim(ctx context.Context, claim originapi.Claim) error
+}
 
 // Publisher publishes titles from files.
 type Publisher struct {
-	Origin Origin
-	// Work is the folder in which video files are cut. A cut stays there until its title is
-	// acknowledged, and its manifest for good, so that no run has to cut a video again.
-	Work     string
+	Origin Catalogue
+	// Work is the folder in which videos are encoded. What is made stays there until its title is acknowledged.
+	Work string
+	// AddRungs gives a package that has one size of picture three smaller ones, so that a tablet can step down
+	// where it would stall. It is off because it needs ffmpeg, nearly doubles the title's bytes, and changes the
+	// top playlist. Turn it on unless the packager can make a ladder. See journal/publishing-a-night.md.
+	AddRungs bool
 	Progress Progress
-}
-
-// Release publishes each item, and tells done of each in turn. A title whose files are at fault
-// doesn't hold up the others. Trouble at the origin ends the release, since it would fail them all.
-func (p Publisher) Release(ctx context.Context, items []Item, done func(Item, Result, error)) error {
-	type outcome struct {
-		item   Item
-		result Result
-		err    error
-	}
-	outcomes := make(chan outcome)
-	group, groupCtx := errgroup.WithContext(ctx)
-	group.SetLimit(titlesAtOnce)
-	var stopped error
-	go func() {
-		defer close(outcomes)
-		for _, item := range items {
-			group.Go(func() error {
-				if groupCtx.Err() != nil {
-					return groupCtx.Err()
-				}
-				result, err := p.Publish(groupCtx, item)
-				if _, bad := errors.AsType[sourceError](err); err != nil && (!bad || groupCtx.Err() != nil) {
-					return fmt.Errorf("%s: %w", item.Name, err)
-				}
-				outcomes <- outcome{item, result, err}
-				return nil
-			})
-		}
-		stopped = group.Wait()
-	}()
-	for o := range outcomes {
-		done(o.item, o.result, o.err)
-	}
-	return stopped
 }
 
 // sourceError is the fault of one title's files.
@@ -74,110 +44,108 @@ func (e sourceError) Unwrap() error { return e.error }
 
 // Publish publishes one title. Nothing of it can be seen unless all of it is acknowledged.
 func (p Publisher) Publish(ctx context.Context, item Item) (Result, error) {
-	if err := title.CheckName(item.Name); err != nil {
-		return Result{}, sourceError{err}
-	}
-	info, err := os.Stat(item.Source)
-	if err != nil {
-		return Result{}, sourceError{err}
-	}
-	item.Name, err = p.composed(ctx, item.Name)
+	item, err := p.named(ctx, item)
 	if err != nil {
 		return Result{}, err
 	}
-	if !info.IsDir() && !isPlaylist(item.Source) {
-		return p.publishVideo(ctx, item)
+	return p.publish(ctx, item, title.Hash{})
+}
+
+// named spells a name's accents as keyboards do, where macOS writes two characters. Otherwise nobody
+// could type the title. One that is already in the catalogue keeps its name.
+func (p Publisher) named(ctx context.Context, item Item) (Item, error) {
+	if err := title.CheckName(item.Name); err != nil {
+		return item, sourceError{err}
+	}
+	if norm.NFC.IsNormalString(item.Name) {
+		return item, nil
+	}
+	entry, err := p.Origin.Title(ctx, item.Name)
+	if err == nil && entry.State == originapi.Unknown {
+		item.Name = norm.NFC.String(item.Name)
+	}
+	return item, err
+}
+
+func isVideo(source string) bool {
+	info, err := os.Stat(source)
+	return err == nil && !info.IsDir() && !isPlaylist(source)
+}
+
+func (p Publisher) publish(ctx context.Context, item Item, stamp title.Hash) (Result, error) {
+	send, err := p.prepare(ctx, item)
+	if err != nil {
+		return Result{}, sourceError{err}
+	}
+	return p.sendUntilIn(ctx, item, stamp, send)
+}
+
+// A sender makes one attempt.
+type sender func(context.Context, attempt) (Result, error)
+
+// prepare does what no attempt has to do again.
+func (p Publisher) prepare(ctx context.Context, item Item) (sender, error) {
+	if isVideo(item.Source) {
+		e, err := p.cutting(item)
+		return e.send, err
 	}
 	pkg, err := ReadHLS(ctx, item.Name, item.Source, p.Progress)
 	if err != nil {
-		return Result{}, sourceError{err}
+		return nil, err
 	}
-	return p.send(ctx, item, pkg)
+	if p.AddRungs && len(slices.Concat(pkg.Manifest.Ladders()...)) == 1 {
+		return p.withRungs(item, pkg), nil
+	}
+	return pkg.sendAsItIs, nil
 }
 
-// composed spells a name's accents as keyboards do, where macOS writes two characters. Otherwise nobody
-// could type the title. One that is already in the catalogue keeps its name.
-func (p Publisher) composed(ctx context.Context, name string) (string, error) {
-	if norm.NFC.IsNormalString(name) {
-		return name, nil
-	}
-	entry, err := p.Origin.Title(ctx, name)
-	if err != nil || entry.State != originapi.Unknown {
-		return name, err
-	}
-	return norm.NFC.String(name), nil
+func (p *Package) sendAsItIs(ctx context.Context, a attempt) (Result, error) {
+	return a.send(ctx, p, title.Hash{})
 }
 
-func (p Publisher) send(ctx context.Context, item Item, pkg *Package) (Result, error) {
-	if err := pkg.SetShares(item.Shares); err != nil {
+// sendUntilIn tries until no other change to the title comes first.
+func (p Publisher) sendUntilIn(ctx context.Context, item Item, stamp title.Hash, send sender) (Result, error) {
+	var sent int64
+	for {
+		entry, err := p.Origin.Title(ctx, item.Name)
+		if err != nil {
+			return Result{}, err
+		}
+		result, err := send(ctx, attempt{Publisher: p, item: item, entry: entry, stamp: stamp})
+		sent += result.Sent
+		result.Sent = sent
+		if wire.Status(err) != http.StatusPreconditionFailed && !errors.Is(err, errWorkInUse) {
+			return result, err
+		}
+	}
+}
+
+// attempt publishes an item over one state of its entry. Its error is a 412 if that state has passed.
+type attempt struct {
+	Publisher
+	item  Item
+	entry originapi.Title
+	stamp title.Hash
+}
+
+func (a attempt) send(ctx context.Context, pkg *Package, source title.Hash) (Result, error) {
+	if err := pkg.SetShares(a.item.Shares); err != nil {
 		return Result{}, sourceError{err}
 	}
 	for _, warning := range pkg.Warnings {
-		slog.Warn(warning, "title", item.Name)
+		slog.Warn(warning, "title", a.item.Name)
 	}
-	result, err := Send(ctx, p.Origin, pkg, item.Forecast, p.Progress)
-	if len(pkg.Manifest.Findings) > 0 { // An earlier release's cut has none: the origin examines that.
-		result.Ladders = pkg.Manifest.Ladders()
-	}
+	result, err := pkg.send(ctx, a.Origin, a.Progress, func() (originapi.Title, error) {
+		change := originapi.Change{Name: a.entry.Name, Changes: a.entry.Changes}
+		return a.Origin.CommitOnce(ctx, pkg.Manifest, originapi.Commit{Change: change, Forecast: a.item.Forecast, Source: source, Stamp: a.stamp})
+	})
+	result.Ladders = laddersOf(pkg.Manifest)
 	return result, err
 }
 
-var errCutIsGone = errors.New("the origin lacks chunks of a cut that was deleted")
-
-// publishVideo cuts a video at most once. The encoder's output differs from run to run, so cutting
-// again would turn a resumed release into a republish of every title in it.
-func (p Publisher) publishVideo(ctx context.Context, item Item) (Result, error) {
-	key, err := cutKey(item)
-	if err != nil {
-		return Result{}, sourceError{err}
+func laddersOf(m *title.Manifest) []title.Ladder {
+	if len(m.Findings) == 0 {
+		return nil
 	}
-	dir := filepath.Join(p.Work, key)
-	draft := dir + ".manifest"
-	if encoded, err := os.ReadFile(draft); err == nil {
-		if m, err := title.Decode(encoded); err == nil {
-			result, err := p.send(ctx, item, &Package{Manifest: m, read: func(int, int, []byte) error { return errCutIsGone }})
-			if !errors.Is(err, errCutIsGone) {
-				return result, err
-			}
-		}
-	}
-
-	if _, err := os.Stat(dir); errors.Is(err, fs.ErrNotExist) {
-		if err := cut.Video(ctx, item.Source, dir, p.Progress.begin(item.Name, Cutting, -1)); err != nil {
-			return Result{}, sourceError{err}
-		}
-	}
-	pkg, err := ReadHLS(ctx, item.Name, dir, p.Progress)
-	if err != nil {
-		if ctx.Err() == nil {
-			err = errors.Join(err, os.RemoveAll(dir)) // so that the next run cuts afresh
-		}
-		return Result{}, sourceError{err}
-	}
-	encoded, err := pkg.Manifest.Encode() // with the default shares, which the next run may want
-	if err != nil {
-		return Result{}, sourceError{err}
-	}
-	result, err := p.send(ctx, item, pkg)
-	if err != nil {
-		return result, err
-	}
-	if err := errors.Join(os.WriteFile(draft, encoded, 0o600), os.RemoveAll(dir)); err != nil {
-		slog.Warn("the title is published, but its cut could not be tidied away", "title", item.Name, "error", err)
-	}
-	return result, nil
-}
-
-// cutKey names a cut by all that it depends on: the video's bytes, the title and the recipe.
-func cutKey(item Item) (string, error) {
-	f, err := os.Open(item.Source)
-	if err != nil {
-		return "", err
-	}
-	defer f.Close()
-	sum := sha256.New()
-	if _, err := io.Copy(sum, io.MultiReader(f, strings.NewReader(fmt.Sprintf("%q %q", item.Name, cut.Recipe)))); err != nil {
-		return "", err
-	}
-	return title.Hash(sum.Sum(nil)).String(), nil
+	return m.Ladders()
 }

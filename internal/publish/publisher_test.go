@@ -22,15 +22,17 @@ import (
 // fakeOrigin keeps the origin's rules for publishing, in memory.
 type fakeOrigin struct {
 	mu     sync.Mutex
-	chunks map[title.Hash]bool
+	chunks map[title.Hash][]byte
 	titles map[string]*title.Manifest
+	// sources has what each title was encoded from.
+	sources map[string]title.Hash
 	// room is the number of chunks after which the disk is full, and beforeCommit runs once.
 	room         int
 	beforeCommit func()
 }
 
 func newOrigin() *fakeOrigin {
-	return &fakeOrigin{chunks: map[title.Hash]bool{}, titles: map[string]*title.Manifest{}, room: 1 << 20}
+	return &fakeOrigin{chunks: map[title.Hash][]byte{}, titles: map[string]*title.Manifest{}, sources: map[string]title.Hash{}, room: 1 << 20}
 }
 
 func (o *fakeOrigin) Title(_ context.Context, name string) (originapi.Title, error) {
@@ -39,13 +41,39 @@ func (o *fakeOrigin) Title(_ context.Context, name string) (originapi.Title, err
 	if o.titles[name] == nil {
 		return originapi.Title{Name: name, State: originapi.Unknown}, nil
 	}
-	return originapi.Title{Name: name, State: originapi.Live}, nil
+	return originapi.Title{Name: name, State: originapi.Live, Source: o.sources[name], Manifest: o.titles[name].Content()}, nil
 }
+
+func (o *fakeOrigin) Manifest(_ context.Context, digest title.Hash) (*title.Manifest, error) {
+	o.mu.Lock()
+	defer o.mu.Unlock()
+	for _, m := range o.titles {
+		if m.Content() == digest {
+			return m, nil
+		}
+	}
+	return nil, wire.Errorf(http.StatusNotFound, "no such manifest")
+}
+
+func (o *fakeOrigin) CommitOnce(ctx context.Context, draft *title.Manifest, request originapi.Commit) (originapi.Title, error) {
+	entry, err := o.Commit(ctx, draft, request.Forecast)
+	o.mu.Lock()
+	defer o.mu.Unlock()
+	o.sources[draft.Name] = request.Source
+	return entry, err
+}
+
+// Claim takes its caller for the only publisher. Several are tested on a real origin.
+func (o *fakeOrigin) Claim(_ context.Context, claim originapi.Claim) (originapi.Claimed, error) {
+	return originapi.Claimed{Holder: claim.Holder}, nil
+}
+
+func (o *fakeOrigin) Unclaim(context.Context, originapi.Claim) error { return nil }
 
 func (o *fakeOrigin) Missing(_ context.Context, hashes []title.Hash) ([]title.Hash, error) {
 	o.mu.Lock()
 	defer o.mu.Unlock()
-	return slices.DeleteFunc(hashes, func(h title.Hash) bool { return o.chunks[h] }), nil
+	return slices.DeleteFunc(hashes, func(h title.Hash) bool { return o.chunks[h] != nil }), nil
 }
 
 func (o *fakeOrigin) Upload(_ context.Context, objects []blob.Object) error {
@@ -58,7 +86,7 @@ func (o *fakeOrigin) Upload(_ context.Context, objects []blob.Object) error {
 		if len(o.chunks) >= o.room {
 			return wire.Errorf(http.StatusInsufficientStorage, "the disk is full")
 		}
-		o.chunks[object.Hash] = true
+		o.chunks[object.Hash] = slices.Clone(object.Data)
 	}
 	return nil
 }
@@ -71,7 +99,7 @@ func (o *fakeOrigin) Commit(_ context.Context, draft *title.Manifest, forecast f
 		o.beforeCommit = nil
 	}
 	for _, c := range draft.Tracks[0].Chunks {
-		if !o.chunks[c.Hash] {
+		if o.chunks[c.Hash] == nil {
 			return originapi.Title{}, wire.Errorf(http.StatusFailedDependency, "chunks are missing")
 		}
 	}

@@ -1,157 +1,158 @@
 package publish
 
 import (
+	"context"
+	"crypto/rand"
+	"errors"
 	"fmt"
-	"math"
+	"log/slog"
 	"os"
-	"path/filepath"
 	"slices"
-	"strconv"
-	"strings"
+	"sync"
+	"time"
 
-	"golang.org/x/text/unicode/norm"
+	"golang.org/x/sync/errgroup"
 
-	"velmora.example/roadside.git/internal/table"
+	"velmora.example/roadside.git/internal/originapi"
+	"velmora.example/roadside.git/internal/pause"
 	"velmora.example/roadside.git/internal/title"
 )
 
-// Item is one title to publish.
-type Item struct {
-	Name string
-	// Source is an HLS playlist, a folder with one, or a video file.
-	Source string
-	// Forecast is the expected number of views, in the same unit for all titles.
-	Forecast float64
-	// Shares overrides, by playlist, the fraction of those views that play each track.
-	Shares map[string]float64
-}
+const (
+	// titlesAtOnce lets one title be read while another is sent or committed.
+	titlesAtOnce = 3
+	// renewEvery lets a claim outlive a few renewals that fail.
+	renewEvery = originapi.ClaimLife / 5
+	// askEvery is how often a publisher with nothing left to do asks after the titles that others have in hand.
+	askEvery = time.Second
+)
 
-var videoExtensions = []string{".3gp", ".avi", ".flv", ".m2ts", ".m4v", ".mkv", ".mov", ".mp4", ".mpeg", ".mpg", ".mts", ".mxf", ".ogv", ".ts", ".webm", ".wmv"}
-
-// Items lists the titles at source, which is one of:
+// Release publishes each item, and tells done of each in turn. A title whose files are at fault
+// doesn't hold up the others. Trouble at the origin ends the release, since it would fail them all.
 //
-//   - a playlist, a folder with playlists, or a video file: one title, named after it
-//   - any other folder: a title for each folder and video file in it
-//   - a .csv table with the columns title, path and, optionally, forecast and shares
-//
-// Titles get the given forecast unless the table has one. Skipped names the other files in a folder.
-func Items(source string, forecast float64) (items []Item, skipped []string, err error) {
-	info, err := os.Stat(source)
-	if err != nil {
-		return nil, nil, err
-	}
-	if source, err = filepath.Abs(source); err != nil {
-		return nil, nil, err
-	}
-	lower := strings.ToLower(source)
-	switch playlists, _ := folder(source).playlists(); {
-	case info.IsDir() && len(playlists) == 0:
-		items, skipped, err = folderItems(source, forecast)
-	case !info.IsDir() && (strings.HasSuffix(lower, ".csv") || strings.HasSuffix(lower, ".csv.gz") || strings.HasSuffix(lower, ".tsv")):
-		items, err = listItems(source, forecast)
-	default:
-		items = []Item{{Name: defaultName(source, info.IsDir()), Source: source, Forecast: forecast}}
-	}
-	if err == nil && len(items) == 0 {
-		err = fmt.Errorf("%s has no playlists, videos or titles in it", source)
-	}
-	if err != nil {
-		return nil, nil, err
-	}
-	return items, skipped, checkDistinct(items)
-}
-
-// defaultName calls a package after its folder, and a video after its file.
-func defaultName(source string, isDir bool) string {
-	switch {
-	case isDir:
-		return filepath.Base(source)
-	case isPlaylist(source):
-		return filepath.Base(filepath.Dir(source))
-	}
-	return strings.TrimSuffix(filepath.Base(source), filepath.Ext(source))
-}
-
-func folderItems(dir string, forecast float64) (items []Item, skipped []string, err error) {
-	entries, err := os.ReadDir(dir)
-	if err != nil {
-		return nil, nil, err
-	}
-	for _, e := range entries {
-		if strings.HasPrefix(e.Name(), ".") {
-			continue
-		}
-		source := filepath.Join(dir, e.Name())
-		info, err := os.Stat(source)
-		if err != nil {
-			return nil, nil, err
-		}
-		if info.IsDir() || slices.Contains(videoExtensions, strings.ToLower(filepath.Ext(source))) {
-			items = append(items, Item{Name: defaultName(source, info.IsDir()), Source: source, Forecast: forecast})
-		} else {
-			skipped = append(skipped, e.Name())
-		}
-	}
-	return items, skipped, nil
-}
-
-// listedPath finds a file that a list names. An accent may be one character in the list and two on the
-// disk, or the reverse, since macOS writes it as two.
-func listedPath(folder, path string) string {
-	if filepath.IsAbs(path) {
-		folder = ""
-	}
-	for _, spelling := range []string{path, norm.NFC.String(path), norm.NFD.String(path)} {
-		found := filepath.Join(folder, spelling)
-		_, err := os.Stat(found)
-		if err == nil {
-			return found
-		}
-	}
-	return filepath.Join(folder, path)
-}
-
-func listItems(list string, forecast float64) (items []Item, err error) {
-	const name, source, views, shares = 0, 1, 2, 3
-	err = table.ReadFile(list, table.Columns("title|name", "path|source|file", "forecast?", "shares?"), func(row *table.Row) {
-		item := Item{Name: row.Text(name), Source: row.Text(source), Forecast: row.FloatOr(views, 0, math.MaxFloat32, forecast)}
-		if err := title.CheckName(item.Name); err != nil {
-			row.Fail(name, "can't be used: %v", err)
-		}
-		item.Source = listedPath(filepath.Dir(list), item.Source)
-		if _, err := os.Stat(item.Source); err != nil {
-			row.Fail(source, "can't be read: %v", err)
-		}
-		var err error
-		if item.Shares, err = ParseShares(strings.Fields(row.TextOr(shares, ""))); err != nil {
-			row.Fail(shares, "can't be used: %v", err)
-		}
-		items = append(items, item)
-	})
-	return items, err
-}
-
-// ParseShares reads pairs such as "720p.m3u8=0.8".
-func ParseShares(pairs []string) (map[string]float64, error) {
-	shares := make(map[string]float64, len(pairs))
-	for _, pair := range pairs {
-		at := strings.LastIndex(pair, "=")
-		share, err := strconv.ParseFloat(pair[at+1:], 64)
-		if at < 0 || err != nil || !(share >= 0 && share <= 1) {
-			return nil, fmt.Errorf("%q is not PLAYLIST=SHARE, with a share from 0 to 1", pair)
-		}
-		shares[pair[:at]] = share
-	}
-	return shares, nil
-}
-
-func checkDistinct(items []Item) error {
-	sources := make(map[string]string, len(items))
+// Any number of publishers may be given the same items. Each takes those that no other has in hand, and returns
+// when all are in. A title whose files are untouched since it was published is not read, unless it is the only one.
+func (p Publisher) Release(ctx context.Context, items []Item, done func(Item, Result, error)) error {
+	host, _ := os.Hostname() // It only helps to read a log.
+	const randomLetters = 8
+	r := &sharing{Publisher: p, holder: host + "/" + rand.Text()[:randomLetters], alone: len(items) == 1, done: done}
+	var pending []*turn
 	for _, item := range items {
-		if other, taken := sources[item.Name]; taken {
-			return fmt.Errorf("%s and %s would both be the title %q", other, item.Source, item.Name)
-		}
-		sources[item.Name] = item.Source
+		pending = append(pending, &turn{Item: item})
 	}
+	for {
+		group, groupCtx := errgroup.WithContext(ctx)
+		group.SetLimit(titlesAtOnce)
+		for _, t := range pending {
+			group.Go(func() error { return r.take(groupCtx, t) })
+		}
+		err := group.Wait()
+		pending = slices.DeleteFunc(pending, func(t *turn) bool { return t.settled })
+		if err != nil || len(pending) == 0 {
+			return err
+		}
+		slog.Debug("waiting for other publishers", "titles", len(pending))
+		if !pause.For(ctx, askEvery) {
+			return ctx.Err()
+		}
+	}
+}
+
+// sharing is one publisher's part in a release.
+type sharing struct {
+	Publisher
+	holder string
+	alone  bool
+
+	telling sync.Mutex
+	done    func(Item, Result, error)
+}
+
+// turn is an item on its way through a release.
+type turn struct {
+	Item
+	// stamp is taken once, before the files are first read.
+	stamp title.Hash
+	// holder is the other publisher that had it in hand when it was last asked for.
+	holder  string
+	settled bool
+}
+
+var errInHand = errors.New("another publisher has it in hand")
+
+func (r *sharing) take(ctx context.Context, t *turn) error {
+	if ctx.Err() != nil {
+		return ctx.Err()
+	}
+	result, err := r.try(ctx, t)
+	_, atFault := errors.AsType[sourceError](err)
+	switch {
+	case errors.Is(err, errInHand):
+		return nil
+	case err != nil && (!atFault || ctx.Err() != nil):
+		return fmt.Errorf("%s: %w", t.Name, err)
+	}
+	t.settled = true
+	r.telling.Lock()
+	defer r.telling.Unlock()
+	r.done(t.Item, result, err)
 	return nil
+}
+
+func (r *sharing) try(ctx context.Context, t *turn) (Result, error) {
+	if r.alone {
+		return r.Publish(ctx, t.Item)
+	}
+	item, err := r.named(ctx, t.Item)
+	if err != nil {
+		return Result{}, err
+	}
+	if t.stamp == (title.Hash{}) {
+		t.stamp, err = r.stampOf(item)
+	}
+	if err != nil {
+		return Result{}, sourceError{err}
+	}
+	answer, err := r.Origin.Claim(ctx, originapi.Claim{Name: item.Name, Holder: r.holder, Stamp: t.stamp})
+	switch {
+	case err != nil:
+		return Result{}, err
+	case answer.Holder == "":
+		return r.unchanged(ctx, answer.Title)
+	case answer.Holder != r.holder:
+		if answer.Holder != t.holder {
+			slog.Info(errInHand.Error(), "title", item.Name, "publisher", answer.Holder)
+		}
+		t.holder = answer.Holder
+		return Result{}, errInHand
+	}
+	defer r.hold(ctx, originapi.Claim{Name: item.Name, Holder: r.holder})()
+	return r.publish(ctx, item, t.stamp)
+}
+
+func (r *sharing) unchanged(ctx context.Context, entry originapi.Title) (Result, error) {
+	m, err := r.Origin.Manifest(ctx, entry.Manifest)
+	if err != nil {
+		return Result{}, err
+	}
+	return Result{Title: entry, Ladders: laddersOf(m)}, nil
+}
+
+// hold renews a claim until the function that it returns is called, which ends it. If either fails, two
+// publishers do the same work, or one waits for ClaimLife.
+func (r *sharing) hold(ctx context.Context, claim originapi.Claim) (end func()) {
+	holding, stop := context.WithCancel(ctx)
+	var renewing sync.WaitGroup
+	renewing.Go(func() {
+		for pause.For(holding, renewEvery) {
+			_, _ = r.Origin.Claim(holding, claim)
+		}
+	})
+	return func() {
+		stop()
+		renewing.Wait()
+		ending, cancel := context.WithTimeout(context.WithoutCancel(ctx), renewEvery)
+		defer cancel()
+		_ = r.Origin.Unclaim(ending, claim)
+	}
 }

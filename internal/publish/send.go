@@ -19,11 +19,15 @@ const (
 	commitTries = 5
 )
 
-// Origin is the part of *originapi.Client that publishing uses.
-type Origin interface {
-	Title(ctx context.Context, name string) (originapi.Title, error)
+// Store is the part of *originapi.Client that takes chunks.
+type Store interface {
 	Missing(ctx context.Context, hashes []title.Hash) ([]title.Hash, error)
 	Upload(ctx context.Context, chunks []blob.Object) error
+}
+
+// Origin is the part of *originapi.Client that Send uses.
+type Origin interface {
+	Store
 	Commit(ctx context.Context, draft *title.Manifest, forecast float64) (originapi.Title, error)
 }
 
@@ -38,7 +42,11 @@ type Result struct {
 
 // Send uploads the chunks that the origin lacks, and commits the manifest. It keeps no state of its
 // own: to resume after an interruption, call it again. An unchanged title keeps its version.
-func Send(ctx context.Context, origin Origin, p *Package, forecast float64, progress Progress) (result Result, err error) {
+func Send(ctx context.Context, origin Origin, p *Package, forecast float64, progress Progress) (Result, error) {
+	return p.send(ctx, origin, progress, func() (originapi.Title, error) { return origin.Commit(ctx, p.Manifest, forecast) })
+}
+
+func (p *Package) send(ctx context.Context, origin Store, progress Progress, commit func() (originapi.Title, error)) (result Result, err error) {
 	for range commitTries {
 		var missing []place
 		if missing, err = p.missing(ctx, origin); err != nil {
@@ -49,7 +57,8 @@ func Send(ctx context.Context, origin Origin, p *Package, forecast float64, prog
 			return result, err
 		}
 		result.Sent += sent
-		if result.Title, err = origin.Commit(ctx, p.Manifest, forecast); !originapi.IsMissing(err) {
+		result.Title, err = commit()
+		if !originapi.IsMissing(err) {
 			break
 		}
 	}
@@ -63,7 +72,7 @@ type place struct {
 }
 
 // missing lists, once each and in order, the chunks that the origin lacks.
-func (p *Package) missing(ctx context.Context, origin Origin) ([]place, error) {
+func (p *Package) missing(ctx context.Context, origin Store) ([]place, error) {
 	var hashes []title.Hash
 	places := map[title.Hash]place{}
 	for track, t := range p.Manifest.Tracks {
@@ -83,7 +92,7 @@ func (p *Package) missing(ctx context.Context, origin Origin) ([]place, error) {
 	return missing, err
 }
 
-func (p *Package) upload(ctx context.Context, origin Origin, chunks []place, progress Progress) (total int64, err error) {
+func (p *Package) upload(ctx context.Context, origin Store, chunks []place, progress Progress) (total int64, err error) {
 	for _, c := range chunks {
 		total += int64(c.Size)
 	}
@@ -111,7 +120,7 @@ func (p *Package) upload(ctx context.Context, origin Origin, chunks []place, pro
 	return total, ctx.Err()
 }
 
-func (p *Package) uploadBatch(ctx context.Context, origin Origin, batch []place) error {
+func (p *Package) uploadBatch(ctx context.Context, origin Store, batch []place) error {
 	objects := make([]blob.Object, len(batch))
 	for i, c := range batch {
 		b, err := p.Chunk(c.track, c.index)

@@ -2,6 +2,7 @@ package cut
 
 import (
 	"context"
+	"fmt"
 	"math"
 	"os"
 	"path/filepath"
@@ -56,6 +57,12 @@ func (r *rung) nextQuality(halvings float64) float64 {
 	}
 	r.triedQuality, r.triedHalvings = r.quality, halvings
 	return min(max(r.quality+change, bestQuality), worstQuality)
+}
+
+// scale gives the filter that makes the rung's size of the top one's, with a multiple of so many lines.
+func (r *rung) scale(lines int) string {
+	factor := fmt.Sprintf("%f*min(1\\,%d/min(iw\\,ih))", r.side, fullHD)
+	return fmt.Sprintf("scale=2*ceil(iw*%s/2-0.5):%d*ceil(ih*%[1]s/%[2]d-0.5)", factor, lines)
 }
 
 // ladder gives 1080, 720, 540 and 360 lines from full HD.
@@ -158,8 +165,7 @@ func (p packer) correct(rungs []*rung, topRate float64) (again []*rung, err erro
 
 // pictureOf holds a rung to its share of the top rung's busiest chunk.
 func pictureOf(r *rung, top measurement) []string {
-	factor := words("%f*min(1\\,%d/min(iw\\,ih))", r.side, fullHD)[0]
-	scale := words("-map 0:v -vf scale=2*ceil(iw*%s/2-0.5):2*ceil(ih*%[1]s/2-0.5)", factor)
+	scale := words("-map 0:v -vf %s", r.scale(2))
 	return slices.Concat(scale, h264(r.quality, min(topBitRate, top.peakBitRate)*r.bytes, topBitRate*r.bytes))
 }
 

@@ -25,18 +25,24 @@ type recording struct {
 
 // stream is a stream as ffprobe describes it.
 type stream struct {
-	Index     int    `json:"index"`
-	Kind      string `json:"codec_type"`
-	Codec     string `json:"codec_name"`
-	Width     int    `json:"width"`
-	Height    int    `json:"height"`
-	Level     int    `json:"level"`
-	Channels  int    `json:"channels"`
-	StartTime string `json:"start_time"`
-	BaseRate  string `json:"r_frame_rate"`
-	MeanRate  string `json:"avg_frame_rate"`
-	Captions  int    `json:"closed_captions"`
-	SideData  []struct {
+	Index      int    `json:"index"`
+	Kind       string `json:"codec_type"`
+	Codec      string `json:"codec_name"`
+	Width      int    `json:"width"`
+	Height     int    `json:"height"`
+	Profile    string `json:"profile"`
+	FieldOrder string `json:"field_order"`
+	Range      string `json:"color_range"`
+	Matrix     string `json:"color_space"`
+	Primaries  string `json:"color_primaries"`
+	Transfer   string `json:"color_transfer"`
+	Level      int    `json:"level"`
+	Channels   int    `json:"channels"`
+	StartTime  string `json:"start_time"`
+	BaseRate   string `json:"r_frame_rate"`
+	MeanRate   string `json:"avg_frame_rate"`
+	Captions   int    `json:"closed_captions"`
+	SideData   []struct {
 		Matrix             string `json:"displaymatrix"`
 		DolbyVisionProfile int    `json:"dv_profile"`
 		// Cropped is set by an ffmpeg that crops as the container says.

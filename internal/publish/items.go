@@ -1,0 +1,157 @@
+package publish
+
+import (
+	"fmt"
+	"math"
+	"os"
+	"path/filepath"
+	"slices"
+	"strconv"
+	"strings"
+
+	"golang.org/x/text/unicode/norm"
+
+	"velmora.example/roadside.git/internal/table"
+	"velmora.example/roadside.git/internal/title"
+)
+
+// Item is one title to publish.
+type Item struct {
+	Name string
+	// Source is an HLS playlist, a folder with one, or a video file.
+	Source string
+	// Forecast is the expected number of views, in the same unit for all titles.
+	Forecast float64
+	// Shares overrides, by playlist, the fraction of those views that play each track.
+	Shares map[string]float64
+}
+
+var videoExtensions = []string{".3gp", ".avi", ".flv", ".m2ts", ".m4v", ".mkv", ".mov", ".mp4", ".mpeg", ".mpg", ".mts", ".mxf", ".ogv", ".ts", ".webm", ".wmv"}
+
+// Items lists the titles at source, which is one of:
+//
+//   - a playlist, a folder with playlists, or a video file: one title, named after it
+//   - any other folder: a title for each folder and video file in it
+//   - a .csv table with the columns title, path and, optionally, forecast and shares
+//
+// Titles get the given forecast unless the table has one. Skipped names the other files in a folder.
+func Items(source string, forecast float64) (items []Item, skipped []string, err error) {
+	info, err := os.Stat(source)
+	if err != nil {
+		return nil, nil, err
+	}
+	if source, err = filepath.Abs(source); err != nil {
+		return nil, nil, err
+	}
+	lower := strings.ToLower(source)
+	switch playlists, _ := (folder{path: source}).playlists(); {
+	case info.IsDir() && len(playlists) == 0:
+		items, skipped, err = folderItems(source, forecast)
+	case !info.IsDir() && (strings.HasSuffix(lower, ".csv") || strings.HasSuffix(lower, ".csv.gz") || strings.HasSuffix(lower, ".tsv")):
+		items, err = listItems(source, forecast)
+	default:
+		items = []Item{{Name: defaultName(source, info.IsDir()), Source: source, Forecast: forecast}}
+	}
+	if err == nil && len(items) == 0 {
+		err = fmt.Errorf("%s has no playlists, videos or titles in it", source)
+	}
+	if err != nil {
+		return nil, nil, err
+	}
+	return items, skipped, checkDistinct(items)
+}
+
+// defaultName calls a package after its folder, and a video after its file.
+func defaultName(source string, isDir bool) string {
+	switch {
+	case isDir:
+		return filepath.Base(source)
+	case isPlaylist(source):
+		return filepath.Base(filepath.Dir(source))
+	}
+	return strings.TrimSuffix(filepath.Base(source), filepath.Ext(source))
+}
+
+func folderItems(dir string, forecast float64) (items []Item, skipped []string, err error) {
+	entries, err := os.ReadDir(dir)
+	if err != nil {
+		return nil, nil, err
+	}
+	for _, e := range entries {
+		if strings.HasPrefix(e.Name(), ".") {
+			continue
+		}
+		source := filepath.Join(dir, e.Name())
+		info, err := os.Stat(source)
+		if err != nil {
+			return nil, nil, err
+		}
+		if info.IsDir() || slices.Contains(videoExtensions, strings.ToLower(filepath.Ext(source))) {
+			items = append(items, Item{Name: defaultName(source, info.IsDir()), Source: source, Forecast: forecast})
+		} else {
+			skipped = append(skipped, e.Name())
+		}
+	}
+	return items, skipped, nil
+}
+
+// listedPath finds a file that a list names. An accent may be one character in the list and two on the
+// disk, or the reverse, since macOS writes it as two.
+func listedPath(folder, path string) string {
+	if filepath.IsAbs(path) {
+		folder = ""
+	}
+	for _, spelling := range []string{path, norm.NFC.String(path), norm.NFD.String(path)} {
+		found := filepath.Join(folder, spelling)
+		_, err := os.Stat(found)
+		if err == nil {
+			return found
+		}
+	}
+	return filepath.Join(folder, path)
+}
+
+func listItems(list string, forecast float64) (items []Item, err error) {
+	const name, source, views, shares = 0, 1, 2, 3
+	err = table.ReadFile(list, table.Columns("title|name", "path|source|file", "forecast?", "shares?"), func(row *table.Row) {
+		item := Item{Name: row.Text(name), Source: row.Text(source), Forecast: row.FloatOr(views, 0, math.MaxFloat32, forecast)}
+		if err := title.CheckName(item.Name); err != nil {
+			row.Fail(name, "can't be used: %v", err)
+		}
+		item.Source = listedPath(filepath.Dir(list), item.Source)
+		if _, err := os.Stat(item.Source); err != nil {
+			row.Fail(source, "can't be read: %v", err)
+		}
+		var err error
+		if item.Shares, err = ParseShares(strings.Fields(row.TextOr(shares, ""))); err != nil {
+			row.Fail(shares, "can't be used: %v", err)
+		}
+		items = append(items, item)
+	})
+	return items, err
+}
+
+// ParseShares reads pairs such as "720p.m3u8=0.8".
+func ParseShares(pairs []string) (map[string]float64, error) {
+	shares := make(map[string]float64, len(pairs))
+	for _, pair := range pairs {
+		at := strings.LastIndex(pair, "=")
+		share, err := strconv.ParseFloat(pair[at+1:], 64)
+		if at < 0 || err != nil || !(share >= 0 && share <= 1) {
+			return nil, fmt.Errorf("%q is not PLAYLIST=SHARE, with a share from 0 to 1", pair)
+		}
+		shares[pair[:at]] = share
+	}
+	return shares, nil
+}
+
+func checkDistinct(items []Item) error {
+	sources := make(map[string]string, len(items))
+	for _, item := range items {
+		if other, taken := sources[item.Name]; taken {
+			return fmt.Errorf("%s and %s would both be the title %q", other, item.Source, item.Name)
+		}
+		sources[item.Name] = item.Source
+	}
+	return nil
+}

@@ -1,0 +1,136 @@
+package publish
+
+import (
+	"context"
+	"fmt"
+	"os"
+	"path/filepath"
+	"sync"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+
+	"velmora.example/roadside.git/internal/origin/origintest"
+	"velmora.example/roadside.git/internal/originapi"
+	"velmora.example/roadside.git/internal/title"
+)
+
+func night(t *testing.T, titles int) string {
+	t.Helper()
+	all := files{}
+	for i := range titles {
+		all[fmt.Sprint(i, "/index.m3u8")] = media("#EXTINF:4,", "0.ts")
+		all[fmt.Sprint(i, "/0.ts")] = fmt.Sprint("film ", i)
+	}
+	return all.write(t)
+}
+
+// counting counts the times that a step begins.
+func counting(step Step, count *atomic.Int32) Progress {
+	return func(_ string, begun Step, _ int64) func(int64) {
+		if begun == step {
+			count.Add(1)
+		}
+		return func(int64) {}
+	}
+}
+
+func TestPublishersShareAListAndEachTitleIsReadOnce(t *testing.T) {
+	t.Parallel()
+	const titles = 20
+	c, dir := origintest.Start(t, 1, nil), night(t, titles)
+	var readings atomic.Int32
+	p := Publisher{Origin: c.Operator, Progress: counting(Reading, &readings)}
+	var machines sync.WaitGroup
+	for range 3 {
+		machines.Go(func() {
+			results, _, err := release(t, p, dir)
+			assert.NoError(t, err)
+			assert.Len(t, results, titles, "each ends when all are in")
+		})
+	}
+	machines.Wait()
+	require.EqualValues(t, titles, readings.Load())
+
+	edited := filepath.Join(dir, "7", "0.ts")
+	before, err := os.Stat(edited)
+	require.NoError(t, err)
+	require.NoError(t, os.WriteFile(edited, []byte("FILM 7"), 0o600))
+	require.NoError(t, os.Chtimes(edited, before.ModTime(), before.ModTime()))
+	_, err = c.Operator.Withdraw(t.Context(), "8")
+	require.NoError(t, err)
+	results, _, err := release(t, p, dir)
+	require.NoError(t, err)
+	require.EqualValues(t, titles+2, readings.Load(), "a rerun reads only what has changed")
+	require.EqualValues(t, 2, results["7"].Version, "an edit that keeps the size and the time")
+	require.Equal(t, originapi.Live, results["8"].State)
+	require.EqualValues(t, 1, results["9"].Version)
+}
+
+func TestADeadPublishersTitleIsTakenOver(t *testing.T) {
+	t.Parallel()
+	c := origintest.Start(t, 1, nil)
+	began := time.Now()
+	_, err := c.Operator.Claim(t.Context(), originapi.Claim{Name: "0", Holder: "dead"})
+	require.NoError(t, err)
+	require.NoError(t, c.Operator.Unclaim(t.Context(), originapi.Claim{Name: "0", Holder: "another"}))
+	results, _, err := release(t, Publisher{Origin: c.Operator}, night(t, 2))
+	require.NoError(t, err)
+	require.Len(t, results, 2)
+	require.GreaterOrEqual(t, time.Since(began), originapi.ClaimLife, "it was left to its holder until then")
+}
+
+// pausedOrigin does something else before its first commit.
+type pausedOrigin struct {
+	*originapi.Client
+	meanwhile func()
+}
+
+func (o pausedOrigin) CommitOnce(ctx context.Context, draft *title.Manifest, request originapi.Commit) (originapi.Title, error) {
+	o.meanwhile()
+	return o.Client.CommitOnce(ctx, draft, request)
+}
+
+func TestTwoEncodingsOfOneSourceMakeOneVersion(t *testing.T) {
+	t.Parallel()
+	c := origintest.Start(t, 1, nil)
+	// Each run gives other bytes, as an encoder's does.
+	encodeOn := func(origin Catalogue, bytes string) (Result, error) {
+		e := &encoding{
+			source: title.Sum([]byte("film.mp4")),
+			make: func(_ context.Context, dir string) error {
+				return os.CopyFS(dir, os.DirFS(files{"index.m3u8": media("#EXTINF:4,", "0.ts"), "0.ts": bytes}.write(t)))
+			},
+			read: func(ctx context.Context, dir string) (*Package, error) { return ReadHLS(ctx, "film", dir, nil) },
+		}
+		return Publisher{Origin: origin, Work: t.TempDir()}.sendUntilIn(t.Context(), Item{Name: "film"}, title.Hash{}, e.send)
+	}
+	var first Result
+	second, err := encodeOn(pausedOrigin{c.Operator, sync.OnceFunc(func() { first, _ = encodeOn(c.Operator, "quick") })}, "paused")
+	require.NoError(t, err)
+	require.EqualValues(t, 1, second.Version)
+	require.Equal(t, first.Manifest, second.Manifest)
+}
+
+func TestTwoProcessesInOneFolderCutOnce(t *testing.T) {
+	t.Parallel()
+	var cuts atomic.Int32
+	p := Publisher{Origin: origintest.Start(t, 1, nil).Operator, Work: t.TempDir(), Progress: counting(Cutting, &cuts)}
+	item := Item{Name: "film", Source: video(t, "film.mp4")}
+	var both sync.WaitGroup
+	for range 2 {
+		both.Go(func() {
+			result, err := p.Publish(t.Context(), item)
+			assert.NoError(t, err)
+			assert.EqualValues(t, 1, result.Version)
+		})
+	}
+	both.Wait()
+	p.Work = t.TempDir()
+	_, err := p.Publish(t.Context(), item)
+	require.NoError(t, err)
+	require.EqualValues(t, 1, cuts.Load(), "nor does another machine cut it again")
+}
