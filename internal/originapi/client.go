@@ -59,6 +59,7 @@ type Client struct {
 	patience  time.Duration
 	keys      *trust.Bundle
 	preferred atomic.Int32
+	uploads   spread
 }
 
 // New makes a client for the nodes at the given addresses, each host, host:port or an https URL.

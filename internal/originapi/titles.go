@@ -6,7 +6,6 @@ import (
 	"net/url"
 	"slices"
 
-	"velmora.example/roadside.git/internal/blob"
 	"velmora.example/roadside.git/internal/title"
 	"velmora.example/roadside.git/internal/wire"
 )
@@ -25,13 +24,6 @@ func (c *Client) Missing(ctx context.Context, hashes []title.Hash) ([]title.Hash
 		missing = append(missing, answer...)
 	}
 	return missing, nil
-}
-
-// Upload returns once the chunks are synced on a majority of nodes. For speed, send about
-// blob.GoodBatchBytes in a call, and make several calls at once. A full disk is a 507.
-func (c *Client) Upload(ctx context.Context, chunks []blob.Object) error {
-	_, err := c.read(ctx, Request{Method: http.MethodPost, Path: PathUpload, Body: blob.EncodeBatch(chunks)}, maxAnswerBytes, nil)
-	return err
 }
 
 // Commit publishes a draft manifest, and returns once the title can no longer be lost. A draft with

@@ -7,6 +7,7 @@ import (
 	"net/http"
 	"os"
 	"slices"
+	"sync"
 
 	"golang.org/x/text/unicode/norm"
 
@@ -35,6 +36,9 @@ type Publisher struct {
 	// top playlist. Turn it on unless the packager can make a ladder. See journal/publishing-a-night.md.
 	AddRungs bool
 	Progress Progress
+
+	// reading, if set, has packages read one at a time.
+	reading *sync.Mutex
 }
 
 // sourceError is the fault of one title's files.
@@ -89,7 +93,7 @@ func (p Publisher) prepare(ctx context.Context, item Item) (sender, error) {
 		e, err := p.cutting(item)
 		return e.send, err
 	}
-	pkg, err := ReadHLS(ctx, item.Name, item.Source, p.Progress)
+	pkg, err := p.read(ctx, item)
 	if err != nil {
 		return nil, err
 	}
@@ -97,6 +101,16 @@ func (p Publisher) prepare(ctx context.Context, item Item) (sender, error) {
 		return p.withRungs(item, pkg), nil
 	}
 	return pkg.sendAsItIs, nil
+}
+
+// read keeps the titles of a release out of step. Read together, they would all leave the link idle, and then
+// all want it. One reading has several cores to itself.
+func (p Publisher) read(ctx context.Context, item Item) (*Package, error) {
+	if p.reading != nil {
+		p.reading.Lock()
+		defer p.reading.Unlock()
+	}
+	return ReadHLS(ctx, item.Name, item.Source, p.Progress)
 }
 
 func (p *Package) sendAsItIs(ctx context.Context, a attempt) (Result, error) {
