@@ -36,8 +36,11 @@ func filler(m *title.Manifest, track *title.Track, index int32) []byte {
 		packet := slices.Concat([]byte(nullHeader), bytes.Repeat([]byte{0xff}, packetBytes-len(nullHeader)))
 		b = bytes.Repeat(packet, fillerBytes/packetBytes)
 	}
-	if b == nil || segment.Key.Method != hls.WholeSegments {
+	if b == nil || !segment.Key.IsWhole() {
 		return b
+	}
+	if !segment.Key.IsChained() { // Under a counter, whatever came first would shift the rest.
+		return nil
 	}
 	secret, _ := m.Inline(hls.Range{Ref: segment.Key.Ref, Size: hls.WholeFile})
 	key, err := aes.NewCipher(secret)

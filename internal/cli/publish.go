@@ -1,6 +1,7 @@
 package cli
 
 import (
+	"cmp"
 	"encoding/json"
 	"errors"
 	"fmt"
@@ -21,12 +22,13 @@ import (
 )
 
 type publishFlags struct {
-	operator   operatorFlags
-	name, work string
-	forecast   float64
-	shares     []string
-	asJSON     bool
-	addRungs   bool
+	operator    operatorFlags
+	name, work  string
+	from, until string
+	forecast    float64
+	shares      []string
+	asJSON      bool
+	addRungs    bool
 }
 
 func publishCommand() *cobra.Command {
@@ -39,7 +41,7 @@ func publishCommand() *cobra.Command {
   an HLS playlist, or a folder with one   one title, byte for byte
   a video file                            one title, which ffmpeg cuts into a ladder of four sizes
   a folder of such folders and videos     a title for each
-  a .csv list                             the columns title and path, and optionally forecast and shares
+  a .csv list                             the columns title and path, and optionally forecast, shares, from and until
 
 A title appears only when all of it is safe at the origin. After an interruption, run the same
 command again: it sends only what is missing, and an unchanged title keeps its version.
@@ -56,6 +58,8 @@ The exit status is 1 if any title was not published.`,
 	flags.StringVar(&f.name, "name", "", "the title's name (default: that of the folder or video file)")
 	flags.Float64Var(&f.forecast, "forecast", 1, "expected views, in the same unit for all titles")
 	flags.StringArrayVar(&f.shares, "share", nil, "`PLAYLIST=FRACTION` of the title's views that play a track (a ladder's rungs are added up); repeatable")
+	flags.StringVar(&f.from, "from", "", "the first `day` (in UTC) or time at which the titles may be watched, or none (default: as before)")
+	flags.StringVar(&f.until, "until", "", "the last `day` (in UTC) or time at which the titles may be watched, or none (default: as before)")
 	flags.StringVar(&f.work, "work", "", "folder to cut videos in (default: roadside/cuts in the user's cache folder)")
 	flags.BoolVar(&f.addRungs, "add-rungs", false, "give a package with one size of picture three smaller ones, with ffmpeg")
 	flags.BoolVar(&f.asJSON, "json", false, "print one JSON object for each title")
@@ -69,6 +73,14 @@ func (f *publishFlags) items(source string) ([]publish.Item, error) {
 	items, skipped, err := publish.Items(source, f.forecast)
 	if err != nil {
 		return nil, err
+	}
+	licence, err := publish.ParseLicence(f.from, f.until)
+	if err != nil {
+		return nil, err
+	}
+	for i := range items { // A list's own dates come first.
+		own := &items[i].Licence
+		own.From, own.Until = cmp.Or(own.From, licence.From), cmp.Or(own.Until, licence.Until)
 	}
 	for _, name := range skipped {
 		slog.Warn("skipping a file that is not named like a video", "file", name)

@@ -26,12 +26,20 @@ func titlesCommand() *cobra.Command {
 
 func printTitles(out io.Writer, titles []originapi.Title) error {
 	table := newTable(out)
-	fmt.Fprintln(table, "TITLE\tSTATE\tVERSION\tCHUNKS\tSIZE\tFORECAST\tPUBLISHED")
+	fmt.Fprintln(table, "TITLE\tSTATE\tVERSION\tCHUNKS\tSIZE\tFORECAST\tPUBLISHED\tFROM\tUNTIL")
 	for _, t := range titles {
-		fmt.Fprintf(table, "%s\t%s\t%d\t%d\t%s\t%.4g\t%s\n",
-			t.Name, t.State, t.Version, t.Chunks, humanize.Bytes(uint64(t.Bytes)), t.Forecast, t.Published.Format(time.RFC3339))
+		fmt.Fprintf(table, "%s\t%s\t%d\t%d\t%s\t%.4g\t%s\t%s\t%s\n",
+			t.Name, t.StateAt(time.Now()), t.Version, t.Chunks, humanize.Bytes(uint64(t.Bytes)), t.Forecast, t.Published.Format(time.RFC3339),
+			limitText(t.From), limitText(t.Until))
 	}
 	return table.Flush()
+}
+
+func limitText(limit time.Time) string {
+	if limit.IsZero() {
+		return "-"
+	}
+	return limit.Format(time.RFC3339)
 }
 
 func withdrawCommand() *cobra.Command {

@@ -78,6 +78,3 @@ func Encrypt(plain []byte, key cipher.Block, iv []byte) []byte {
 }
 
 func padding(n int) []byte { return bytes.Repeat([]byte{byte(n)}, n) }
-
-// WholeSegments is the commonest method that IsChained.
-const WholeSegments = "AES-128"

@@ -66,6 +66,7 @@ func (s *service) commit(r *http.Request, request originapi.Commit) (entry origi
 		}
 		edit.Forecast = request.Forecast
 		edit.Source, edit.Stamp = request.Source, request.Stamp
+		request.ApplyTo(&edit.Title)
 		fence := s.catalogue.Fence(catalogue.Titles)
 		if err := s.checkChunks(ctx, fence, manifest); err != nil {
 			return err

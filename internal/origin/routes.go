@@ -203,7 +203,7 @@ func (s *service) serveLookup(w http.ResponseWriter, r *http.Request) error {
 		return err
 	}
 	entry := s.catalogue.Title(name)
-	lookup := originapi.Lookup{Name: name, Nonce: nonce, State: entry.State, Version: entry.Version, Manifest: entry.Manifest, Era: s.catalogue.Era()}
+	lookup := originapi.Lookup{Name: name, Nonce: nonce, State: entry.StateAt(time.Now()), Version: entry.Version, Manifest: entry.Manifest, Era: s.catalogue.Era()}
 	answer, err := lookup.Sign(s.config.Authority)
 	if err != nil {
 		return err

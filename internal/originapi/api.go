@@ -60,6 +60,9 @@ type Title struct {
 	Chunks    int       `json:"chunks"`
 	Bytes     int64     `json:"bytes"`
 	Published time.Time `json:"published,omitzero"`
+	// From and Until bound the times at which a view may begin, unless they are zero.
+	From  time.Time `json:"from,omitzero"`
+	Until time.Time `json:"until,omitzero"`
 	// Source is a digest of what the version was encoded from, if a publisher encoded it. Stamp is one of the
 	// sizes and times of its files, if it came in a list. Both are the publisher's own, and spare it work.
 	Source title.Hash `json:"source,omitzero"`
@@ -78,6 +81,7 @@ type Change struct {
 // Commit makes a draft manifest, whose chunks are uploaded, the current version of its title.
 type Commit struct {
 	Change
+	Licence
 	Draft    []byte  `json:"draft"`
 	Forecast float64 `json:"forecast"`
 	// Source and Stamp go into the Title.

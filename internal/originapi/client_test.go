@@ -113,3 +113,33 @@ func FuzzLookup(f *testing.F) {
 		}
 	})
 }
+
+func TestUploadsAreSpreadOverTheNodesThatAnswer(t *testing.T) {
+	var uploads [4]atomic.Int32
+	node := func(i int, answer http.HandlerFunc) http.HandlerFunc {
+		return func(w http.ResponseWriter, r *http.Request) {
+			if r.URL.Path == PathUpload {
+				uploads[i].Add(1)
+			}
+			answer(w, r)
+		}
+	}
+	silent := func(_ http.ResponseWriter, r *http.Request) { <-r.Context().Done() }
+	failsUploads := func(w http.ResponseWriter, r *http.Request) {
+		if r.URL.Path == PathUpload {
+			w.WriteHeader(http.StatusServiceUnavailable)
+		}
+	}
+	client := clientOf(t, node(0, good), node(1, good), node(2, silent), node(3, failsUploads))
+	for uploads[1].Load() == 0 || uploads[3].Load() == 0 {
+		require.NoError(t, client.Upload(t.Context(), nil))
+		require.Less(t, uploads[0].Load(), int32(100_000), "all go to one node")
+	}
+	before := uploads[1].Load()
+	for range 10 {
+		require.NoError(t, client.Upload(t.Context(), nil))
+	}
+	require.EqualValues(t, 5, uploads[1].Load()-before)
+	require.Zero(t, uploads[2].Load())
+	require.EqualValues(t, 1, uploads[3].Load())
+}

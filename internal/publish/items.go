@@ -11,6 +11,7 @@ import (
 
 	"golang.org/x/text/unicode/norm"
 
+	"velmora.example/roadside.git/internal/originapi"
 	"velmora.example/roadside.git/internal/table"
 	"velmora.example/roadside.git/internal/title"
 )
@@ -23,7 +24,8 @@ type Item struct {
 	// Forecast is the expected number of views, in the same unit for all titles.
 	Forecast float64
 	// Shares overrides, by playlist, the fraction of those views that play each track.
-	Shares map[string]float64
+	Shares  map[string]float64
+	Licence originapi.Licence
 }
 
 var videoExtensions = []string{".3gp", ".avi", ".flv", ".m2ts", ".m4v", ".mkv", ".mov", ".mp4", ".mpeg", ".mpg", ".mts", ".mxf", ".ogv", ".ts", ".webm", ".wmv"}
@@ -32,7 +34,7 @@ var videoExtensions = []string{".3gp", ".avi", ".flv", ".m2ts", ".m4v", ".mkv", 
 //
 //   - a playlist, a folder with playlists, or a video file: one title, named after it
 //   - any other folder: a title for each folder and video file in it
-//   - a .csv table with the columns title, path and, optionally, forecast and shares
+//   - a .csv table with the columns title, path and, optionally, forecast, shares, from and until
 //
 // Titles get the given forecast unless the table has one. Skipped names the other files in a folder.
 func Items(source string, forecast float64) (items []Item, skipped []string, err error) {
@@ -112,8 +114,9 @@ func listedPath(folder, path string) string {
 }
 
 func listItems(list string, forecast float64) (items []Item, err error) {
-	const name, source, views, shares = 0, 1, 2, 3
-	err = table.ReadFile(list, table.Columns("title|name", "path|source|file", "forecast?", "shares?"), func(row *table.Row) {
+	const name, source, views, shares, from, until = 0, 1, 2, 3, 4, 5
+	columns := table.Columns("title|name", "path|source|file", "forecast?", "shares?", "from|licence_from|license_from?", "until|licence_until|license_until?")
+	err = table.ReadFile(list, columns, func(row *table.Row) {
 		item := Item{Name: row.Text(name), Source: row.Text(source), Forecast: row.FloatOr(views, 0, math.MaxFloat32, forecast)}
 		if err := title.CheckName(item.Name); err != nil {
 			row.Fail(name, "can't be used: %v", err)
@@ -125,6 +128,13 @@ func listItems(list string, forecast float64) (items []Item, err error) {
 		var err error
 		if item.Shares, err = ParseShares(strings.Fields(row.TextOr(shares, ""))); err != nil {
 			row.Fail(shares, "can't be used: %v", err)
+		}
+		if _, err := parseLimit(row.Label(from), 0); err != nil {
+			row.Fail(from, "can't be used: %v", err)
+		}
+		item.Licence, err = ParseLicence(row.Label(from), row.Label(until))
+		if err != nil {
+			row.Fail(until, "can't be used: %v", err)
 		}
 		items = append(items, item)
 	})

@@ -151,7 +151,8 @@ func (a attempt) send(ctx context.Context, pkg *Package, source title.Hash) (Res
 	}
 	result, err := pkg.send(ctx, a.Origin, a.Progress, func() (originapi.Title, error) {
 		change := originapi.Change{Name: a.entry.Name, Changes: a.entry.Changes}
-		return a.Origin.CommitOnce(ctx, pkg.Manifest, originapi.Commit{Change: change, Forecast: a.item.Forecast, Source: source, Stamp: a.stamp})
+		request := originapi.Commit{Change: change, Licence: a.item.Licence, Forecast: a.item.Forecast, Source: source, Stamp: a.stamp}
+		return a.Origin.CommitOnce(ctx, pkg.Manifest, request)
 	})
 	result.Ladders = laddersOf(pkg.Manifest)
 	return result, err

@@ -17,7 +17,7 @@ import (
 // size and its times. That of its last change can't be set back, so no edit keeps a stamp.
 func (p Publisher) stampOf(item Item) (title.Hash, error) {
 	sum := sha256.New()
-	fmt.Fprintf(sum, "%q %v %#v %v %q\n", item.Name, item.Forecast, item.Shares, p.AddRungs, cut.Recipe)
+	fmt.Fprintf(sum, "%q %v %#v %v %v %v %q\n", item.Name, item.Forecast, item.Shares, item.Licence.From, item.Licence.Until, p.AddRungs, cut.Recipe)
 	dir, names, err := filesOf(item.Source)
 	if err != nil {
 		return title.Hash{}, err

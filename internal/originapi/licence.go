@@ -1,0 +1,38 @@
+package originapi
+
+import "time"
+
+// The states that a look-up gives for a live title outside its licence.
+const (
+	NotYetLicensed   State = "not yet licensed"
+	NoLongerLicensed State = "no longer licensed"
+)
+
+// Licence changes the times from and until which a title may be watched. A nil one stays as it is, so that
+// no republish lifts a limit by an oversight. The zero time is no limit.
+type Licence struct {
+	From  *time.Time `json:"from,omitempty"`
+	Until *time.Time `json:"until,omitempty"`
+}
+
+// ApplyTo changes an entry.
+func (l Licence) ApplyTo(entry *Title) {
+	if l.From != nil {
+		entry.From = *l.From
+	}
+	if l.Until != nil {
+		entry.Until = *l.Until
+	}
+}
+
+// StateAt is the entry's State, or what its licence makes of that.
+func (t Title) StateAt(now time.Time) State {
+	switch {
+	case t.State != Live:
+	case !t.Until.IsZero() && !now.Before(t.Until):
+		return NoLongerLicensed
+	case now.Before(t.From):
+		return NotYetLicensed
+	}
+	return t.State
+}
