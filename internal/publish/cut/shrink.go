@@ -12,10 +12,8 @@ import (
 
 const (
 	segmentFile = "segment"
-	// shrinkQuality is better than a smaller rung's bytes allow for most pictures, so that its cap decides its size.
-	shrinkQuality = 18
-	// bufferFill is how full x264 takes its buffer to be at first. A segment has that much on top of its bit rate.
-	bufferFill = 0.9
+	// bufferSpent is how much of its buffer x264 has used up by the end of a segment, on top of its bit rate.
+	bufferSpent = 0.15
 )
 
 // SmallerRungs names the rungs below the top one, largest first.
@@ -119,6 +117,7 @@ func (s *Shrinker) output(r *rung, segment Segment) []string {
 	wanted := max(whole*r.bytes-float64(segment.OtherBytes), float64(segment.PictureBytes)*r.bytes/2)
 	buffered := segment.Seconds / 2
 	const leastBitRate = 8e3 // x264 counts in thousands.
-	bitRate := max(leastBitRate, 8*wanted/(segment.Seconds+bufferFill*buffered))
-	return append(arguments, "-vf", scale, "-crf", fmt.Sprint(shrinkQuality), "-maxrate", fmt.Sprint(int(bitRate)), "-bufsize", fmt.Sprint(int(math.Ceil(bitRate*buffered))))
+	bitRate := max(leastBitRate, 8*wanted/(segment.Seconds+bufferSpent*buffered))
+	// The quality is better than those bytes allow for most pictures, so the cap decides the size.
+	return append(arguments, "-vf", scale, "-crf", fmt.Sprint(bestQuality), "-maxrate", fmt.Sprint(int(bitRate)), "-bufsize", fmt.Sprint(int(math.Ceil(bitRate*buffered))))
 }
