@@ -28,6 +28,8 @@ var (
 	older   = flag.String("older", "", "an earlier release's roadside, from which TestUpgrade upgrades node by node")
 	folders = flag.String("folders", "testdata/first-release.tar.gz", "the stopped town that TestUpgrade starts from")
 	anew    = flag.Bool("write-folders", false, "first write -folders with -older")
+	// The test is told, since the access points' own word on this is what it judges.
+	predatesRungs = flag.Bool("older-predates-rungs", false, "-older is from before tables had rungs")
 )
 
 // darkAP is the access point whose loss the saved town was repairing.
@@ -167,7 +169,7 @@ func (t *town) upgrade(ctx context.Context, today string, progress func(string))
 	dark()
 	t.must(upgrades, "a ladder is published", func() error { return t.publishLadder(ctx) })
 	lost := t.recover(ctx)
-	t.must(upgrades, "rungs are placed only if every access point reads them", func() error { return t.awaitRungs(ctx, old == today) })
+	t.must(upgrades, "rungs are placed only if every access point reads them", func() error { return t.awaitRungs(ctx, !*predatesRungs) })
 	progress("a mixed fleet has had a release and a repair")
 	t.binary = today
 	if err := errors.Join(replace(t.tablets...), replace(t.aps...), t.closeCatalogue(ctx)); err != nil {
