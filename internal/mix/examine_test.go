@@ -158,6 +158,38 @@ func TestSampleEncryptionMixesOnlyUnderOneKey(t *testing.T) {
 	requireObstacle(t, dir, "sample encryption")
 }
 
+func TestSampleEncryptionGoesByTheKeysBytesAndItsIV(t *testing.T) {
+	t.Parallel()
+	const key = "#EXT-X-KEY:METHOD=SAMPLE-AES,URI="
+	sound := pair(t, "", "")
+	write(t, sound, "1.key", "0123456789abcdef")
+	write(t, sound, "copy.key", "0123456789abcdef")
+	write(t, sound, "2.key", "fedcba9876543210")
+	edit(t, sound, "r0-.m3u8", "#EXTINF", key+`"1.key"`+"\n#EXTINF")
+	for _, c := range []struct{ key, firstNumber, obstacle string }{
+		{`"copy.key"`, "0", ""},
+		{`"2.key"`, "0", "sample encryption"},
+		{`"1.key",IV=0x01`, "0", "sample encryption"},
+		{`"1.key"`, "1", "sample encryption"},
+	} {
+		dir := t.TempDir()
+		require.NoError(t, os.CopyFS(dir, os.DirFS(sound)))
+		edit(t, dir, "r1-.m3u8", "#EXTINF", key+c.key+"\n#EXTINF")
+		edit(t, dir, "r1-.m3u8", "SEQUENCE:0", "SEQUENCE:"+c.firstNumber)
+		requireObstacle(t, dir, c.obstacle)
+	}
+}
+
+func TestRungsMayDifferALittleInTheirTimesButNotInTheirBreaks(t *testing.T) {
+	t.Parallel()
+	dir := pair(t, "", "")
+	edit(t, dir, "r1-.m3u8", "#EXTINF:1.000000", "#EXTINF:1.004")
+	edit(t, dir, "r1-.m3u8", "#EXTINF:1.000000,\nr1-2", "#EXTINF:0.9,\nr1-2")
+	requireObstacle(t, dir, "")
+	edit(t, dir, "r1-.m3u8", "r1-0.ts\n", "r1-0.ts\n#EXT-X-DISCONTINUITY\n")
+	requireObstacle(t, dir, "chunk times")
+}
+
 func TestSoundThatIsDeclaredAsAnotherKindIsNotMixed(t *testing.T) {
 	t.Parallel()
 	dir := pair(t, "", "")

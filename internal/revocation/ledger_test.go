@@ -133,9 +133,11 @@ func TestAFlippedBitOrATornEndIsRefusedOrChangesNothing(t *testing.T) {
 	require.NoError(t, err)
 	var harmed [][]byte
 	for i := range sound {
-		flipped := slices.Clone(sound)
-		flipped[i] ^= 1 << (i % 8)
-		harmed = append(harmed, flipped)
+		for bit := range 8 {
+			flipped := slices.Clone(sound)
+			flipped[i] ^= 1 << bit
+			harmed = append(harmed, flipped)
+		}
 		if i != len(first) { // That is the file from before the change.
 			harmed = append(harmed, sound[:i])
 		}
@@ -161,6 +163,29 @@ func TestAFlippedBitOrATornEndIsRefusedOrChangesNothing(t *testing.T) {
 	mended, err := os.ReadFile(b.path)
 	require.NoError(t, err)
 	require.Equal(t, sound, mended)
+}
+
+func TestAFlippedBitInAnEarlierReleasesFileIsRefusedOrChangesNothing(t *testing.T) {
+	b := newBench(t)
+	list := b.sign(whole, at(1, 9), "", "stolen")
+	list.Only["monitor/left"] = ""
+	sound, err := fleetapi.Pack(b.authority.Seal(*list))
+	require.NoError(t, err)
+	for bit := range 8 * len(sound) {
+		damaged := slices.Clone(sound)
+		damaged[bit/8] ^= 1 << (bit % 8)
+		require.NoError(t, os.WriteFile(b.path, damaged, 0o600))
+		require.NoError(t, os.RemoveAll(b.path+".copy"))
+		if b.restart() != nil {
+			require.Zero(t, b.Wants(), "bit %d", bit)
+			require.True(t, b.inForce.Unknown.Load(), "bit %d", bit)
+			continue
+		}
+		require.False(t, b.inForce.Unknown.Load(), "bit %d", bit)
+		require.Equal(t, list.Version, b.Version(), "bit %d", bit)
+		require.True(t, b.refuses("stolen", "1"), "bit %d", bit)
+		require.True(t, b.inForce.Revoked(trust.Identity{Role: trust.RoleMonitor, Name: "left", Serial: "1"}), "bit %d", bit)
+	}
 }
 
 func TestTheFilesOfEarlierReleasesAreRead(t *testing.T) {
