@@ -93,12 +93,23 @@ func (n *Node) open(ctx context.Context) (err error) {
 		return nil
 	}
 	if c.Etcd == nil {
-		n.member, err = member.Open(member.Config{Dir: c.Dir, Group: n.group, Credential: n.credential, TrustDisk: c.TrustDisk, Clocks: c.Clocks, Log: c.Log})
+		n.member, err = n.openMember()
 	}
 	if err != nil {
 		return errors.Join(err, n.stores.Close())
 	}
 	return nil
+}
+
+func (n *Node) openMember() (*member.Member, error) {
+	c := &n.config
+	staged, err := readStaged(c.Dir, c.Authority.Bundle)
+	if err != nil {
+		return nil, err
+	}
+	return member.Open(member.Config{
+		Dir: c.Dir, Group: n.group, Credential: n.credential, TrustDisk: c.TrustDisk, Succeeds: staged.FoundedAt, Clocks: c.Clocks, Log: c.Log,
+	})
 }
 
 // Addr gives the address that the node listens on.

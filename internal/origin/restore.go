@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"io/fs"
+	"net/http"
 	"os"
 	"path/filepath"
 	"time"
@@ -21,6 +22,15 @@ import (
 
 // eraEpoch is where the clock's eras start, so that they fit in 32 bits until the 2160s.
 var eraEpoch = time.Date(2025, 1, 1, 0, 0, 0, 0, time.UTC)
+
+// snapshot gives what a backup holds beside the objects.
+func (s *service) snapshot(r *http.Request) (originapi.Snapshot, error) {
+	snapshot, err := s.catalogue.Snapshot(r.Context())
+	if s.member != nil {
+		snapshot.FoundedAt = s.member.FoundedAt()
+	}
+	return snapshot, err
+}
 
 // Restore fills the new folder of an origin's first node from a backup. The cluster that is then
 // started has the backup's titles and placements, in the era that Restore returns. With
@@ -55,7 +65,7 @@ func Salvage(ctx context.Context, storage Storage, bundle *trust.Bundle) (era ui
 		return 0, err
 	}
 	defer stores.Close()
-	err = member.Salvage(ctx, storage.Dir, func(etcd *clientv3.Client) error {
+	err = member.Salvage(ctx, storage.Dir, func(etcd *clientv3.Client, foundedAt int64) error {
 		snapshot, err := catalogue.New(etcd, new(trust.Revocations)).Snapshot(ctx)
 		if err != nil {
 			return err
@@ -64,6 +74,7 @@ func Salvage(ctx context.Context, storage Storage, bundle *trust.Bundle) (era ui
 		if snapshot.Era == 0 {
 			return fmt.Errorf("%s holds no catalogue to salvage: its cluster was never founded", storage.Dir)
 		}
+		snapshot.FoundedAt = foundedAt
 		era, err = stage(storage.Dir, bundle, snapshot)
 		return err
 	})

@@ -76,9 +76,7 @@ func (s *service) operatorRoutes() map[string]wire.Handler {
 		"POST " + originapi.PathRevoke: wire.Endpoint(wire.JSON, smallBytes, func(r *http.Request, subject originapi.Subject) (originapi.Subject, error) {
 			return subject, s.Revoke(r.Context(), subject)
 		}),
-		"GET " + originapi.PathBackup: wire.Query(wire.CBOR, func(r *http.Request) (originapi.Snapshot, error) {
-			return s.catalogue.Snapshot(r.Context())
-		}),
+		"GET " + originapi.PathBackup: wire.Query(wire.CBOR, s.snapshot),
 	}
 }
 

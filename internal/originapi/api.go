@@ -129,6 +129,8 @@ type Snapshot struct {
 	Era              uint32
 	Records          []Record
 	Manifests, Blobs []title.Hash
+	// FoundedAt is the cluster's stamp, in Unix milliseconds, which that of a restored one must pass.
+	FoundedAt int64 `cbor:",omitempty"`
 }
 
 // Record is a key of the replicated metadata.

@@ -49,6 +49,8 @@ type Config struct {
 	// TrustDisk is the operator's word that the disk has not been rolled back, and that the absent
 	// peers are stopped. It lasts until the node has a majority, and does not overrule a peer that answers.
 	TrustDisk bool
+	// Succeeds is the FoundedAt of the cluster whose backup the folder holds, or 0.
+	Succeeds int64
 	// Clocks, if set, stands in for the machine's.
 	Clocks func() Clocks
 	Log    *slog.Logger
@@ -115,6 +117,9 @@ func (m *Member) peerURL(node peer.Peer) string {
 	}
 	return node.URL
 }
+
+// FoundedAt gives the stamp that tells this cluster from those before a restore.
+func (m *Member) FoundedAt() int64 { return m.saved().Founding.At }
 
 // Problem says why the member is not part of a working majority, or is empty. It is a sentence for an
 // operator that names the nodes waited for. It begins with "stopped" if waiting will not end it.

@@ -16,10 +16,14 @@ import (
 
 // Salvage lets read see the metadata that a stopped node has, without the word of any peer. If
 // read succeeds, the folder leaves its cluster, and is as an empty one to etcd.
-func Salvage(ctx context.Context, dir string, read func(*clientv3.Client) error) error {
+func Salvage(ctx context.Context, dir string, read func(etcd *clientv3.Client, foundedAt int64) error) error {
 	f := folder(dir)
 	if !f.hasLog() {
 		return fmt.Errorf("%s holds no metadata to salvage", dir)
+	}
+	s, err := f.read()
+	if err != nil {
+		return err
 	}
 	// Forcing a cluster of one rewrites the log, so it is done to a copy.
 	config := baseConfig(f.path("etcd.salvage"), slog.Default())
@@ -28,7 +32,7 @@ func Salvage(ctx context.Context, dir string, read func(*clientv3.Client) error)
 		return err
 	}
 	defer os.RemoveAll(config.Dir)
-	err := commitWholeLog(datadir.ToWALDir(config.Dir))
+	err = commitWholeLog(datadir.ToWALDir(config.Dir))
 	if err != nil {
 		return fmt.Errorf("etcd's log: %w", err)
 	}
@@ -44,7 +48,7 @@ func Salvage(ctx context.Context, dir string, read func(*clientv3.Client) error)
 	}
 	client := v3client.New(server.Server)
 	defer client.Close()
-	if err := read(client); err != nil {
+	if err := read(client, s.Founding.At); err != nil {
 		return err
 	}
 	return errors.Join(f.setAside(), os.RemoveAll(f.path(stateName)))

@@ -37,7 +37,7 @@ func TestSalvageKeepsAWriteThatIsNotYetKnownToBeCommitted(t *testing.T) {
 	require.NoError(t, log.Save(hardState, entries))
 	require.NoError(t, log.Close())
 
-	require.NoError(t, Salvage(t.Context(), string(f), func(etcd *clientv3.Client) error {
+	require.NoError(t, Salvage(t.Context(), string(f), func(etcd *clientv3.Client, _ int64) error {
 		found, err := etcd.Get(t.Context(), "title")
 		require.NoError(t, err)
 		require.Len(t, found.Kvs, 1)

@@ -55,7 +55,7 @@ func (r *roll) take(v admit.View) time.Duration {
 // survey swaps reports with every other node. With logs, it asks as a stopped node does.
 func (m *Member) survey(ctx context.Context, logs bool) admit.View {
 	own := m.report()
-	v := admit.View{Self: &own, First: m.Group.Self == m.Group.All[0]}
+	v := admit.View{Self: &own, First: m.Group.Self == m.Group.All[0], Succeeds: m.Succeeds}
 	question := own
 	question.Running = !logs
 	others := m.Group.Others()

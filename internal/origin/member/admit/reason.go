@@ -19,6 +19,7 @@ const (
 	Paired                     // [the partners]
 	// The rest end only when an operator acts.
 	Unrestored  // [the nodes that still have data]
+	Misplaced   // [the nodes that hold a restore]
 	Refounded   // [the nodes of the new cluster]
 	TwoClusters // [the nodes of the earlier one]
 	DisksLost   // [the lost]
@@ -54,6 +55,9 @@ func (r Reason) String() string {
 	case Unrestored:
 		return fmt.Sprintf("stopped: a restore is waiting, but %v still have folders from before it; "+
 			"to go on with it, move those aside and start them on empty ones", r.Nodes)
+	case Misplaced:
+		return fmt.Sprintf("stopped: a restored or salvaged folder must be node 1's, and is at %v; "+
+			"stop both nodes, and move it here", r.Nodes)
 	case Refounded:
 		return fmt.Sprintf("stopped: %v are of a cluster that was founded on empty disks after this one's; "+
 			"start them on their own disks, or to give up what is here, start this node on an empty folder", r.Nodes)

@@ -100,6 +100,10 @@ func (v View) found() Verdict {
 	if len(v.Absent) > 0 {
 		return waitFor(MayBeNew, v.Absent)
 	}
+	restored := only(v.Heard, func(node *Report) bool { return node.Restored })
+	if v.First && !v.Self.Restored && len(restored) > 0 {
+		return waitFor(Misplaced, names(restored))
+	}
 	founding, stamped := v.nextFounding()
 	if !stamped {
 		return waitFor(Unpledged, names(v.Heard))
@@ -122,7 +126,7 @@ func (v View) nextFounding() (founding Founding, stamped bool) {
 	}
 	pledges := only(v.all(), func(node *Report) bool { return node.Phase == Pledged })
 	if len(pledges) == 0 {
-		return Founding{At: v.Now.UnixMilli(), Blank: !v.Self.Restored}, v.First
+		return Founding{At: max(v.Now.UnixMilli(), v.Succeeds+1), Blank: !v.Self.Restored}, v.First
 	}
 	return slices.MaxFunc(pledges, func(a, b *Report) int { return a.Founding.Compare(b.Founding) }).Founding, true
 }

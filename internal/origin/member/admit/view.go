@@ -15,9 +15,11 @@ type View struct {
 	Absent []string
 	// Gone means that the absent nodes seem to be stopped, and not just cut off for a moment.
 	Gone bool
-	// First is set on node 1, which stamps a new founding with Now.
-	First bool
-	Now   time.Time
+	// First is set on node 1, which stamps a new founding with Now. The stamp is later than Succeeds,
+	// that of the cluster which is being restored, whatever the clocks say.
+	First    bool
+	Now      time.Time
+	Succeeds int64
 }
 
 // all gives the reports of this node and of those that answered.
