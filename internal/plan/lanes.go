@@ -113,11 +113,20 @@ type model struct {
 	*catalogue
 	traffic func() *journey.Traffic
 	links   func() links
+	// samples maps a sampling to the function that gives its sample.
+	samples sync.Map
+}
+
+// A sampling is all that a band's sample depends on.
+type sampling struct {
+	from, to float64
+	seed     uint64
+	depth    int
 }
 
 func newModel(in *Input) *model {
 	c := newCatalogue(in)
-	return &model{c, sync.OnceValue(in.Traffic), sync.OnceValue(c.rateLinks)}
+	return &model{catalogue: c, traffic: sync.OnceValue(in.Traffic), links: sync.OnceValue(c.rateLinks)}
 }
 
 // Map gives the input's roads and sites.
@@ -134,8 +143,15 @@ func (in *Input) Traffic() *journey.Traffic {
 	return journey.NewTraffic(in.Map(), in.Vehicles, in.JoinS)
 }
 
-// sample draws journeys for a band.
+// sample gives journeys for a band. The rungs' bands of the same slack share theirs, since samples are
+// most of the planner's memory.
 func (m *model) sample(b band, seed uint64, depth int) *journey.Sample {
+	draw := sync.OnceValue(func() *journey.Sample { return m.draw(b, seed, depth) })
+	first, _ := m.samples.LoadOrStore(sampling{b.from, b.to, seed, depth}, draw)
+	return first.(func() *journey.Sample)() //nolint:forcetypeassert // It holds nothing else.
+}
+
+func (m *model) draw(b band, seed uint64, depth int) *journey.Sample {
 	return m.traffic().Sample(seed<<32|uint64(b.from), depth, func(r *rand.Rand) float64 {
 		return m.in.StartupS + m.demand.Slack(r, b.from, b.to)
 	})
