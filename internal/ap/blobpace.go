@@ -12,10 +12,10 @@ import (
 const (
 	// blobsPerTablet is an atlas, and the manifests of a passenger who is browsing.
 	blobsPerTablet = 8
-	// blobsOfRadio is the most of the radio that large blobs take. It still brings one tablet a
+	// blobsOfRadio is the most of the radio that blobs of bulk take. It still brings one tablet a
 	// city's atlas within one short contact.
 	blobsOfRadio = 0.25
-	// blobBurst lets the largest manifest that a viewer waits for go at once.
+	// blobBurst lets the manifest of a film of ordinary length go at once.
 	blobBurst = promptBytes
 )
 
@@ -37,10 +37,10 @@ func (cs *contacts) blobAllowance(r *http.Request) *blobAllowance {
 	return c.blobs
 }
 
-// paceBlob holds an answer to its tablet's rate, and a large one to its part of the radio too.
-func (d *Daemon) paceBlob(ctx context.Context, w http.ResponseWriter, allowance *blobAllowance, size int32) http.ResponseWriter {
+// paceBlob holds an answer to its tablet's rate, and one of bulk to its part of the radio too.
+func (d *Daemon) paceBlob(ctx context.Context, w http.ResponseWriter, allowance *blobAllowance, bulk bool) http.ResponseWriter {
 	w = &pacedWriter{ResponseWriter: w, ctx: ctx, limiter: allowance.link}
-	if size > promptBytes {
+	if bulk {
 		w = &pacedWriter{ResponseWriter: w, ctx: ctx, limiter: d.blobs.radio}
 	}
 	return w

@@ -27,7 +27,7 @@ func TestBlobsKeepToTheirPartOfTheRadio(t *testing.T) {
 			for range tablets {
 				allowance := newBlobAllowance(linkRate)
 				for range blobs {
-					w := d.paceBlob(t.Context(), httptest.NewRecorder(), allowance, size)
+					w := d.paceBlob(t.Context(), httptest.NewRecorder(), allowance, isBulk(nil, int64(size)))
 					sending.Go(func() { _, _ = io.CopyN(w, bytes.NewReader(make([]byte, size)), int64(size)) })
 				}
 			}

@@ -1,6 +1,7 @@
 package ap
 
 import (
+	"bufio"
 	"context"
 	"encoding/binary"
 	"errors"
@@ -30,8 +31,7 @@ const (
 	// blobQuota is the disk that the cache may take beside the chunks' quota.
 	blobQuota = apapi.MaxBlobBytes
 	mostBlobs = 2048
-	// promptBytes is the size up to which a blob is a manifest that a viewer waits for. A larger
-	// one waits its turn with the fills.
+	// promptBytes is the size up to which any blob is too small to be worth pacing.
 	promptBytes     = 512 << 10
 	mostBlobFetches = 16
 	lookupWait      = 5 * time.Second
@@ -118,12 +118,18 @@ func (d *Daemon) serveBlob(w http.ResponseWriter, r *http.Request) error {
 		return wire.Errorf(http.StatusNotFound, "there is no blob %s", hash)
 	}
 	if !d.cfg.PromptBlobs {
-		w = d.paceBlob(r.Context(), w, allowance, reader.Chunk().Size)
+		head := make([]byte, title.MagicBytes)
+		_, _ = reader.ReadAt(head, 0) // If this fails, so does the answer.
+		w = d.paceBlob(r.Context(), w, allowance, isBulk(head, int64(reader.Chunk().Size)))
 	}
 	wire.SetType(w, wire.TypeBytes)
 	http.ServeContent(w, r, "", time.Time{}, io.NewSectionReader(reader, 0, int64(reader.Chunk().Size)))
 	return nil
 }
+
+// isBulk reports whether a blob that begins with head can wait its turn, as an atlas can. A viewer waits
+// for a manifest, however long the film.
+func isBulk(head []byte, size int64) bool { return size > promptBytes && !title.IsManifest(head) }
 
 // openBlob fetches a blob if need be. The fetch outlives the request, for the next tablet's sake.
 func (d *Daemon) openBlob(ctx context.Context, hash title.Hash) (*store.Reader, error) {
@@ -163,12 +169,17 @@ func (d *Daemon) fetchBlob(hash title.Hash) error {
 	if resp.ContentLength > blobQuota {
 		return wire.ErrTooLarge
 	}
-	body := io.Reader(resp.Body)
-	if resp.ContentLength > promptBytes && !d.cfg.PromptBlobs {
-		defer d.claimBackhaul(serve.BulkFill, 0)()
-		body = &intake{ctx: d.life, body: body, valve: &d.fillValve, piece: pieceFor(d.backhaul.rate()), window: &w, bulk: true}
+	described := store.Chunk{ID: blobID(hash), Size: int32(resp.ContentLength), Digest: hash}
+	body := bufio.NewReaderSize(resp.Body, title.MagicBytes)
+	head, _ := body.Peek(title.MagicBytes) // A body that ends early fails its hash.
+	switch {
+	case !isBulk(head, resp.ContentLength):
+		return b.keep(described, body)
+	case d.cfg.PromptBlobs:
+		return b.put(described, body)
 	}
-	return b.keep(store.Chunk{ID: blobID(hash), Size: int32(resp.ContentLength), Digest: hash}, body)
+	defer d.claimBackhaul(serve.BulkFill, 0)()
+	return b.put(described, &intake{ctx: d.life, body: body, valve: &d.fillValve, piece: pieceFor(d.backhaul.rate()), window: &w, bulk: true})
 }
 
 // lookup passes a title look-up to the origin. The answer is signed, and is never cached.

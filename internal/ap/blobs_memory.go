@@ -15,10 +15,10 @@ const memoryQuota = 4 << 20
 // openMemoryBlobs makes the cache that stands in while the disk takes no writes. It takes no memory until then.
 func openMemoryBlobs() (*blobs, error) { return newBlobs(disk.Memory{}, memoryQuota) }
 
-// keep stores a blob. No view can begin without its manifest, so a small one goes to memory if the
-// disk is full or read-only.
+// keep stores a blob that a viewer waits for. No view can begin without its manifest, so it goes to memory
+// if the disk is full or read-only.
 func (b *blobs) keep(c store.Chunk, body io.Reader) error {
-	if c.Size <= 0 || c.Size > promptBytes {
+	if c.Size <= 0 || c.Size > memoryQuota {
 		return b.put(c, body)
 	}
 	content := make([]byte, c.Size)

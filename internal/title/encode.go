@@ -62,6 +62,12 @@ func Decode(encoded []byte) (*Manifest, error) {
 	return m, nil
 }
 
+// MagicBytes is how much of a blob IsManifest needs.
+const MagicBytes = len(manifestMagic)
+
+// IsManifest reports whether a blob that begins with these bytes is a manifest.
+func IsManifest(head []byte) bool { return bytes.HasPrefix(head, []byte(manifestMagic)) }
+
 // Content hashes everything but the version and the findings, which follow from the chunks. The origin
 // compares it with the current version's, so that publishing the same package again changes nothing.
 func (m *Manifest) Content() Hash {
