@@ -74,11 +74,11 @@ func readCity(r *http.Request) (*scenario.City, error) {
 	if err != nil {
 		return nil, err
 	}
-	var city scenario.City
-	if err := fleetapi.Unpack(packed, &city); err != nil {
+	city, err := fleetapi.UnpackCity(packed)
+	if err != nil {
 		return nil, err
 	}
-	return &city, checkCity(&city)
+	return city, checkCity(city)
 }
 
 // checkCity checks what the planner takes on trust.

@@ -73,15 +73,7 @@ type Loaded struct {
 // LoadCity registers a city's access points in order, and gives the origin its roads, physics,
 // forecasts and history. The names of vehicles and views are not sent.
 func (c *Client) LoadCity(ctx context.Context, city *scenario.City, replaceTraffic bool) (loaded Loaded, err error) {
-	sent := *city
-	sent.History = scenario.Period{}
-	for _, vehicle := range city.History.Vehicles {
-		sent.History.Vehicles = append(sent.History.Vehicles, scenario.Vehicle{Contacts: vehicle.Contacts})
-	}
-	for _, view := range city.History.Views {
-		sent.History.Views = append(sent.History.Views, scenario.View{Title: view.Title, First: view.First, Chunks: view.Chunks})
-	}
-	packed, err := Pack(&sent)
+	packed, err := packCity(city)
 	if err != nil {
 		return loaded, err
 	}
