@@ -22,6 +22,17 @@ const maxErrorBytes = 8 << 10
 type Error struct {
 	Status  int    `json:"-"`
 	Message string `json:"error"`
+	// Overloaded says that the server is sound and has too much to do, so that asking again at once does harm.
+	Overloaded bool `json:"overloaded,omitempty"`
+}
+
+// ErrOverloaded is the answer to work that is shed.
+var ErrOverloaded error = &Error{Status: http.StatusServiceUnavailable, Message: "this node is overloaded", Overloaded: true}
+
+// Overloaded reports whether err comes from work that was shed, here or on a server.
+func Overloaded(err error) bool {
+	failure, ok := errors.AsType[*Error](err)
+	return ok && failure.Overloaded
 }
 
 // Errorf makes an Error with an HTTP status.
@@ -81,7 +92,7 @@ func WriteError(w http.ResponseWriter, r *http.Request, err error) {
 	}
 	SetType(w, TypeJSON)
 	w.WriteHeader(status)
-	_ = json.NewEncoder(w).Encode(Error{Message: err.Error()}) // The client may be gone.
+	_ = json.NewEncoder(w).Encode(Error{Message: err.Error(), Overloaded: Overloaded(err)}) // The client may be gone.
 }
 
 // Check returns nil for a 2xx answer. Otherwise it closes the body and returns the *Error in it.

@@ -13,8 +13,6 @@ import (
 // largestWrite is timed as one step. It is the largest piece that an access point sends as one frame.
 const largestWrite = 64 << 10
 
-var errOverloaded = Errorf(http.StatusServiceUnavailable, "this node is overloaded")
-
 // seatRequests gives each request a seat in room, and times its client.
 func (l Limits) seatRequests(room *room, next http.Handler) http.Handler {
 	least := l.Memory / int64(l.Requests)
@@ -35,7 +33,7 @@ func (l Limits) seatRequests(room *room, next http.Handler) http.Handler {
 			next.ServeHTTP(e, e.watch(r))
 			return nil
 		case r.ProtoMajor == 1:
-			return errOverloaded
+			return ErrOverloaded
 		}
 		e.ended.Store(true)
 		panic(http.ErrAbortHandler) // An answer would wait for the client, with no seat.
@@ -72,7 +70,7 @@ func (e *exchange) hold(bytes int64) error {
 		return nil
 	}
 	if !e.room.take(&e.seat, bytes) {
-		return errOverloaded
+		return ErrOverloaded
 	}
 	if e.ended.Load() { // A proxy may go on reading the body after its handler has returned.
 		e.room.leave(&e.seat)

@@ -3,18 +3,30 @@ package wire
 import (
 	"context"
 	"runtime"
+	"sync"
 	"time"
 
 	"golang.org/x/sync/semaphore"
 )
 
+// paceMemory is the number of turns over which a gate's pace is averaged. Fewer would let one slow
+// turn have callers refused, and more would be slow to see that the work has become dearer.
+const paceMemory = 32
+
 // Gate bounds how much of one kind of work is under way. Work that waits its turn takes no
-// processor, so a crowd can't lengthen the run queue that heartbeats go through. Work that has
-// waited so long that its client is about to give up is shed.
+// processor, so a crowd can't lengthen the run queue that heartbeats go through. Work whose turn
+// would come too late for its client is shed at once, so that the rest is still on time.
 type Gate struct {
 	room *semaphore.Weighted
 	wait time.Duration
 	shed func()
+
+	mu      sync.Mutex
+	waiting int
+	// pace is the usual time from one turn to the next while there is a queue, and moved is when it last
+	// began or moved up.
+	pace  time.Duration
+	moved time.Time
 }
 
 // NewGate lets in size callers at once, and keeps others waiting for at most wait. It calls shed
@@ -23,20 +35,51 @@ func NewGate(size int, wait time.Duration, shed func()) *Gate {
 	return &Gate{room: semaphore.NewWeighted(int64(size)), wait: wait, shed: shed}
 }
 
-// Enter waits for a turn, which Leave ends. Its error is a 503.
+// Enter waits for a turn, which Leave ends. Its error is ErrOverloaded.
 func (g *Gate) Enter(ctx context.Context) error {
-	if !g.room.TryAcquire(1) {
-		ctx, cancel := context.WithTimeout(ctx, g.wait)
-		defer cancel()
-		if g.room.Acquire(ctx, 1) != nil {
-			g.shed()
-			return errOverloaded
-		}
+	entered := g.room.TryAcquire(1) || g.queue(ctx)
+	if !entered {
+		g.shed()
+		return ErrOverloaded
 	}
 	// Work that never blocks would end its turn before the next caller ran, and the crowd would
 	// stand in the run queue instead of here.
 	runtime.Gosched()
 	return nil
+}
+
+// queue reports whether a turn came in time.
+func (g *Gate) queue(ctx context.Context) bool {
+	if !g.join() {
+		return false
+	}
+	ctx, cancel := context.WithTimeout(ctx, g.wait)
+	defer cancel()
+	entered := g.room.Acquire(ctx, 1) == nil
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	g.waiting--
+	if entered {
+		now := time.Now()
+		g.pace += (now.Sub(g.moved) - g.pace) / paceMemory
+		g.moved = now
+	}
+	return entered
+}
+
+// join takes a place in the queue, unless those ahead would use up half of the wait. The other half is
+// for a pace that slows.
+func (g *Gate) join() bool {
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	if time.Duration(g.waiting)*g.pace > g.wait/2 {
+		return false
+	}
+	if g.waiting == 0 {
+		g.moved = time.Now()
+	}
+	g.waiting++
+	return true
 }
 
 // Leave ends a turn.

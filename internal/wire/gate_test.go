@@ -5,6 +5,8 @@ import (
 	"sync"
 	"sync/atomic"
 	"testing"
+	"testing/synctest"
+	"time"
 
 	"github.com/stretchr/testify/require"
 )
@@ -24,4 +26,35 @@ func TestACrowdWhoseWorkNeverBlocksStillFillsAGate(t *testing.T) {
 	}
 	crowd.Wait()
 	require.Greater(t, int(shed.Load()), callers/2)
+}
+
+func TestAGateThatIsOfferedTwiceItsWorkRefusesAtOnceAndKeepsItsPace(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const turn, wait, callers = time.Millisecond, 250 * time.Millisecond, 10_000
+		gate := NewGate(1, wait, func() {})
+		var served, refusedLate, servedLate atomic.Int32
+		var crowd sync.WaitGroup
+		for range callers {
+			time.Sleep(turn / 2)
+			crowd.Go(func() {
+				came := time.Now()
+				err := gate.Enter(t.Context())
+				waited := time.Since(came)
+				if Overloaded(err) {
+					refusedLate.Add(int32(min(waited, 1)))
+					return
+				}
+				if waited > wait*3/5 {
+					servedLate.Add(1)
+				}
+				served.Add(1)
+				time.Sleep(turn)
+				gate.Leave()
+			})
+		}
+		crowd.Wait()
+		require.GreaterOrEqual(t, int(served.Load()), callers/2)
+		require.Zero(t, refusedLate.Load())
+		require.Zero(t, servedLate.Load())
+	})
 }
