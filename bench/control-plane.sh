@@ -4,6 +4,7 @@
 #
 #   control-plane.sh all SCENARIO    three origin nodes and an agent for each access point, on this machine
 #   control-plane.sh carry SCENARIO  the same, without losing one node, whose agents may not fit on the others
+#   control-plane.sh tablets SCENARIO  with tablets' guides and starts, through faults and overload
 #   control-plane.sh elections       kill the leader of an empty origin 16 times, and time each successor
 #
 # On separate machines, start the origin nodes yourself, set ROADSIDE_ORIGIN and ROADSIDE_CREDENTIAL,
@@ -27,11 +28,12 @@ setup() {
 	roadside agents publish "$1"
 }
 
-# agents FIRST COUNT
+# agents FIRST COUNT [TABLETS AT EACH]
 agents() {
+	seat "${3:-0}"
 	for ((first = $1; first < $1 + $2; first += per_process)); do
 		left=$(($1 + $2 - first))
-		roadside agents --first $first --count $((left < per_process ? left : per_process)) >"agents-$first.json" &
+		roadside agents --first $first --count $((left < per_process ? left : per_process)) --tablets tablets >"agents-$first.json" &
 	done
 }
 
@@ -101,7 +103,7 @@ recovery() {
 }
 
 start_node() {
-	roadside origin --peers "$ROADSIDE_ORIGIN" --node "$1" --data "origin$1" --grace 10s >>"origin$1.log" 2>&1 &
+	${ORIGIN_PREFIX:-} roadside origin --peers "$ROADSIDE_ORIGIN" --node "$1" --data "origin$1" --grace 10s >>"origin$1.log" 2>&1 &
 	pids[$1]=$!
 }
 
@@ -166,6 +168,55 @@ restart_all() {
 	crash 1 2 3
 	for n in 1 2 3; do start_node $n; done
 	recovery
+}
+
+# served FROM TO sums up what this machine's tablets got between two Unix times. Rates are for a second,
+# and a time is that of the median second.
+served() {
+	jq -sc --argjson from "$1" --argjson to "$2" '
+		def rate(f): map(f) | add / ($to - $from) | round;
+		def typical(f): map(f) | sort | .[length / 2 | floor];
+		def kind(k): map(k) | {answered: rate(.answered), shed: rate(.shed), failed: rate(.failed), p50_ms: typical(.p50_ms), p99_ms: typical(.p99_ms)};
+		map(select(.unix_s > $from and .unix_s <= $to)) | {guides: kind(.guides), starts: kind(.starts), dials: (map(.dials) | add)}' agents-*.json
+}
+
+# during NAME COMMAND... runs a command, and prints what tablets got meanwhile.
+during() {
+	local from=$EPOCHSECONDS
+	"${@:2}"
+	sleep 1
+	echo "$1, $((EPOCHSECONDS - from)) s: $(served "$from" "$EPOCHSECONDS")"
+}
+
+# seat TABLETS sets their number at each of this machine's access points.
+seat() { echo "$1" >tablets; }
+
+# revoke COUNT
+revoke() {
+	seq "$1" | xargs -P 4 -I{} sh -c 'roadside credentials token tablet lost{} && roadside credentials revoke tablet lost{}' >/dev/null
+}
+
+# verdicts prints what the origin's logs say of lost leaders and access points.
+verdicts() { echo "leaders lost: $(cat origin?.log | grep -c 'no longer leading'), down: $(status | jq .fleet.down)"; }
+
+tablets() {
+	start_origin
+	setup "$1" >/dev/null
+	agents 0 "$(status | jq .fleet.total)" 5
+	all_up
+	during 'first placement' place
+	during steady sleep 10
+	for each in ${CROWDS:-20 40 80}; do
+		seat "$each"
+		sleep 5
+		during "$each tablets at each" sleep 10
+		verdicts
+	done
+	seat 5
+	sleep 5
+	during '1,000 revocations' revoke 1000
+	during 'loss of the leader' restart_leader
+	verdicts
 }
 
 all() { carry "$1" restart_leader; }

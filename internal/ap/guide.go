@@ -6,12 +6,11 @@ import (
 	"time"
 
 	"velmora.example/roadside.git/internal/guide"
+	"velmora.example/roadside.git/internal/originapi"
 	"velmora.example/roadside.git/internal/wire"
 )
 
 const (
-	// guideWait is how long a guide may take, there and back. A later one is of little use in a short contact.
-	guideWait = time.Second
 	// A tablet asks once for each track that it plays: on joining, after a seek, and twice a minute.
 	// The burst lets the largest question through beside a passenger's browsing.
 	guideWorkPerSecond, guideWorkBurst = 1, 2 * guide.MaxWork
@@ -45,7 +44,7 @@ func (d *Daemon) askOrigin(ctx context.Context, ask *guide.Ask) ([]byte, error) 
 	if !d.backhaul.up() {
 		return nil, errNoBackhaul
 	}
-	ctx, cancel := context.WithTimeout(ctx, guideWait)
+	ctx, cancel := context.WithTimeout(ctx, originapi.GuideWait)
 	defer cancel()
 	err := d.guides.Enter(ctx)
 	if err != nil {

@@ -5,11 +5,14 @@ import (
 	"encoding/json"
 	"fmt"
 	"io"
+	"strconv"
+	"strings"
 	"sync"
 	"time"
 
 	"github.com/spf13/cobra"
 
+	"velmora.example/roadside.git/internal/durable"
 	"velmora.example/roadside.git/internal/fleetapi"
 	"velmora.example/roadside.git/internal/fleetload"
 	"velmora.example/roadside.git/internal/originapi"
@@ -19,16 +22,21 @@ import (
 func agentsCommand() *cobra.Command {
 	var op operatorFlags
 	var first, count int
+	var tabletsPath string
 	cmd := &cobra.Command{
 		Use:   "agents --first INDEX --count N",
 		Short: "Load a test origin's control plane with many agents",
 		Long: `Run the real control client for many registered access points that have never connected, each with
 its own credential and connection. They store nothing and report every share as verified, so use
-this only on an origin that was set up for a load test. It prints one JSON line a second.`,
+this only on an origin that was set up for a load test. It prints one JSON line a second.
+
+With --tablets, each also passes on its tablets' guides and starts. The file is read again every second,
+so the load can be changed during a run.`,
 		Args: cobra.NoArgs,
 	}
 	cmd.Flags().IntVar(&first, "first", 0, "index of the first access point")
 	cmd.Flags().IntVar(&count, "count", 1000, "number of access points")
+	cmd.Flags().StringVar(&tabletsPath, "tablets", "", "`file` that holds the number of tablets at each access point; the reference city has 5")
 	cmd.AddCommand(agentsPublishCommand())
 	return op.operate(cmd, func(operator *originapi.Client, _ []string) error {
 		ctx, client := cmd.Context(), fleetapi.NewClient(operator)
@@ -39,21 +47,49 @@ this only on an origin that was set up for a load test. It prints one JSON line 
 		if first < 0 || count < 1 || count > len(aps)-first {
 			return fmt.Errorf("there are not %d access points from index %d: %d are registered", count, first, len(aps))
 		}
-		crowd, err := fleetload.Enrol(ctx, operator, op.bundle, aps[first:first+count])
+		_, err = readTablets(tabletsPath)
 		if err != nil {
 			return err
 		}
-		return runCrowd(ctx, crowd, client, cmd.OutOrStdout())
+		crowd, err := fleetload.Enrol(ctx, operator, op.bundle, aps[first:first+count])
+		if err == nil && tabletsPath != "" {
+			err = crowd.LearnTitles(ctx, operator)
+		}
+		if err != nil {
+			return err
+		}
+		return runCrowd(ctx, crowd, client, tabletsPath, cmd.OutOrStdout())
 	})
 }
 
-func runCrowd(ctx context.Context, crowd *fleetload.Crowd, client *fleetapi.Client, out io.Writer) error {
+// readTablets gives the number in a file, or 0 for no file.
+func readTablets(path string) (int, error) {
+	const mostBytes, mostTablets = 64, 10_000
+	if path == "" {
+		return 0, nil
+	}
+	text, err := durable.ReadFile(path, mostBytes)
+	if err != nil {
+		return 0, fmt.Errorf("--tablets: %w", err)
+	}
+	each, err := strconv.Atoi(strings.TrimSpace(string(text)))
+	if err != nil || each < 0 || each > mostTablets {
+		return 0, fmt.Errorf("--tablets: %s holds %q, not a whole number from 0 to %d", path, text, mostTablets)
+	}
+	return each, nil
+}
+
+func runCrowd(ctx context.Context, crowd *fleetload.Crowd, client *fleetapi.Client, tabletsPath string, out io.Writer) error {
 	var running sync.WaitGroup
 	defer running.Wait()
 	ctx, stop := context.WithCancel(ctx)
 	defer stop()
 	running.Go(func() { crowd.Run(ctx) })
 	for tick := time.Tick(time.Second); ctx.Err() == nil; <-tick {
+		each, err := readTablets(tabletsPath)
+		if err == nil { // The file may be half written.
+			crowd.Seat(each)
+		}
 		asking, cancel := context.WithTimeout(ctx, time.Second)
 		status, _ := client.Status(asking) // The samples go on while there is no leader.
 		cancel()

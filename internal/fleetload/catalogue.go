@@ -9,13 +9,16 @@ import (
 	"velmora.example/roadside.git/internal/originapi"
 	"velmora.example/roadside.git/internal/publish"
 	"velmora.example/roadside.git/internal/scenario"
-	"velmora.example/roadside.git/internal/title"
 )
 
-// Publish publishes a city's live titles at their full length and size. Each is one chunk over and
-// over, so the origin stores next to nothing, while the planner has the real work.
+// Publish publishes a city's live titles at their full length and size. Each rung is one chunk over
+// and over, so the origin stores next to nothing, while the planner has the real work.
 func Publish(ctx context.Context, operator *originapi.Client, city *scenario.City) error {
-	one, err := publish.Synthetic("stand-in", 0, 1, int(city.ChunkBytes), city.ChunkS)
+	sizes := make([]int, city.Rungs())
+	for rung := range sizes {
+		sizes[rung] = int(city.RungBytes(rung))
+	}
+	one, err := publish.SyntheticLadder("stand-in", 0, 1, sizes, city.ChunkS)
 	if err != nil {
 		return err
 	}
@@ -29,9 +32,11 @@ func Publish(ctx context.Context, operator *originapi.Client, city *scenario.Cit
 			continue
 		}
 		group.Go(func() error {
-			draft, track := *one.Manifest, one.Manifest.Tracks[0]
-			track.Chunks = slices.Repeat(track.Chunks, int(t.Chunks))
-			draft.Name, draft.Tracks = t.Name, []title.Track{track}
+			draft := *one.Manifest
+			draft.Name, draft.Tracks = t.Name, slices.Clone(draft.Tracks)
+			for i := range draft.Tracks {
+				draft.Tracks[i].Chunks = slices.Repeat(draft.Tracks[i].Chunks, int(t.Chunks))
+			}
 			_, err := operator.Commit(publishing, &draft, t.Forecast)
 			return err
 		})

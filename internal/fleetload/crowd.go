@@ -36,7 +36,10 @@ const (
 
 // Crowd is a set of agents.
 type Crowd struct {
+	bundle   *trust.Bundle
 	stations []*station
+	tablets  tablets
+	dials    atomic.Int64
 	up, down atomic.Int64
 	tables   sync.Map // a hash of the packed table, to a function that gives it decoded
 
@@ -58,14 +61,14 @@ func Enrol(ctx context.Context, operator *originapi.Client, bundle *trust.Bundle
 	if err != nil {
 		return nil, err
 	}
-	c := &Crowd{stations: make([]*station, len(aps))}
+	c := &Crowd{bundle: bundle, stations: make([]*station, len(aps)), tablets: tablets{guides: newOutcomes(), starts: newOutcomes()}}
 	group, ctx := errgroup.WithContext(ctx)
 	group.SetLimit(enrolling)
 	for i, ap := range aps {
 		group.Go(func() error {
 			credential, err := operator.Enrol(ctx, bundle, trust.Token(tokens[i].Token))
 			if err == nil {
-				c.stations[i] = c.newStation(ap, originapi.New(operator.URLs, credential, originapi.Options{Dial: c.dial}), bundle)
+				c.stations[i] = c.newStation(ap, originapi.New(operator.URLs, credential, originapi.Options{Dial: c.dial}))
 			}
 			return err
 		})
@@ -73,14 +76,14 @@ func Enrol(ctx context.Context, operator *originapi.Client, bundle *trust.Bundle
 	return c, group.Wait()
 }
 
-func (c *Crowd) newStation(ap fleetapi.AP, origin *originapi.Client, bundle *trust.Bundle) *station {
-	s := &station{crowd: c, tables: map[placement.Digest]bool{}, report: holder.Report{
+func (c *Crowd) newStation(ap fleetapi.AP, origin *originapi.Client) *station {
+	s := &station{crowd: c, index: ap.Index, origin: origin, tables: map[placement.Digest]bool{}, report: holder.Report{
 		Incarnation: rand.Uint64(), Capacity: int64(ap.StorageGB * 1e9), Idle: int64(scenario.BytesPerSecond(ap.BackhaulMbps)),
 		ShareVersion: placement.ShareVersion,
 		TableVersion: placement.TableVersion,
 	}}
 	s.agent = agent.New(agent.Config{
-		Origin: origin, Bundle: bundle, Index: ap.Index, Address: "stand-in.invalid:1", Station: s, OpenTable: c.openTable,
+		Origin: origin, Bundle: c.bundle, Index: ap.Index, Address: "stand-in.invalid:1", Station: s, OpenTable: c.openTable,
 		Log: slog.New(slog.DiscardHandler),
 	})
 	return s
@@ -100,6 +103,7 @@ func (c *Crowd) Run(ctx context.Context) {
 	for i, s := range c.stations {
 		agents.Go(func() {
 			if pause.For(ctx, time.Duration(i)*startEvery) {
+				agents.Go(func() { c.tablets.run(ctx, s) })
 				s.agent.Run(ctx)
 			}
 		})
@@ -137,6 +141,10 @@ type Sample struct {
 	// UpBytes and DownBytes have crossed all the agents' connections so far, TLS included.
 	UpBytes   int64 `json:"up_bytes"`
 	DownBytes int64 `json:"down_bytes"`
+	// Dials counts the connections that they have tried to open since the sample before.
+	Dials  int64    `json:"dials"`
+	Guides Outcomes `json:"guides"`
+	Starts Outcomes `json:"starts"`
 	// Switched agents have taken the active placement. Once that is all of them, the times are
 	// from just before its activation was committed, by the leader's clock.
 	Placement  string  `json:"placement,omitempty"`
@@ -149,6 +157,8 @@ type Sample struct {
 // Sample describes the crowd. Active is the origin's active placement, or nil.
 func (c *Crowd) Sample(active *fleetapi.Placement) Sample {
 	s := Sample{UnixS: float64(time.Now().UnixMilli()) / 1e3, Agents: len(c.stations), UpBytes: c.up.Load(), DownBytes: c.down.Load()}
+	s.Dials = c.dials.Swap(0)
+	s.Guides, s.Starts = c.tablets.guides.take(), c.tablets.starts.take()
 	for _, station := range c.stations {
 		if station.agent.Connected() {
 			s.Connected++
@@ -170,6 +180,7 @@ func (c *Crowd) Sample(active *fleetapi.Placement) Sample {
 }
 
 func (c *Crowd) dial(ctx context.Context, network, address string) (net.Conn, error) {
+	c.dials.Add(1)
 	conn, err := new(net.Dialer).DialContext(ctx, network, address)
 	if err != nil {
 		return nil, err

@@ -9,17 +9,23 @@ import (
 	"velmora.example/roadside.git/internal/fleetapi"
 	"velmora.example/roadside.git/internal/flow"
 	"velmora.example/roadside.git/internal/holder"
+	"velmora.example/roadside.git/internal/originapi"
 	"velmora.example/roadside.git/internal/placement"
 )
 
 // station stands in for an access point whose disk fills and syncs in no time.
 type station struct {
-	crowd *Crowd
-	agent *agent.Agent
+	crowd  *Crowd
+	index  int32
+	origin *originapi.Client
+	agent  *agent.Agent
 
 	mu     sync.Mutex
 	report holder.Report
 	tables map[placement.Digest]bool
+	// ways are what its tablets keep from one guide to the next, as told under waysNumber.
+	ways       [][]int32
+	waysNumber placement.Number
 }
 
 func (s *station) State() (holder.Report, flow.Load, fleetapi.Service) {
