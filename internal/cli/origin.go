@@ -13,6 +13,7 @@ import (
 
 	"velmora.example/roadside.git/internal/blob/s3"
 	"velmora.example/roadside.git/internal/history"
+	"velmora.example/roadside.git/internal/memory"
 	"velmora.example/roadside.git/internal/origin"
 	"velmora.example/roadside.git/internal/trust"
 	"velmora.example/roadside.git/internal/wire"
@@ -125,6 +126,8 @@ func (f *originFlags) run(cmd *cobra.Command) (err error) {
 	if config.Mount, err = f.fleet.mount(config.History); err != nil {
 		return err
 	}
+	config.Memory = memory.OfProcess()
+	config.Memory.TellCollector()
 	node, err := origin.New(cmd.Context(), config)
 	if err != nil {
 		return err

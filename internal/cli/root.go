@@ -24,10 +24,10 @@ func Root() *cobra.Command {
 	}
 	group("Run", demoCommand(), initCommand(), originCommand(), apcmd.Command(), tabletcmd.Command())
 	group("Titles", publishCommand(), titlesCommand(), forecastCommand(), releaseCommand(), withdrawCommand(), purgeCommand())
-	group("Operate", statusCommand(), consoleCommand(), nodesCommand(), apsCommand(), loadCommand(), linesCommand(), replanCommand(), rollbackCommand(),
+	group("Operate", statusCommand(), consoleCommand(), nodesCommand(), apsCommand(), withinMemory(loadCommand()), linesCommand(), replanCommand(), rollbackCommand(),
 		credentialsCommand(), keysCommand(), auditCommand(), backupCommand(), restoreCommand(), salvageCommand())
-	group("Plan a city", importCommand(), cityCommand(), planCommand(), reportCommand())
-	group("Measure", simCommand(), compareCommand(), floorCommand(), drillCommand(), checkCommand(), agentsCommand())
+	group("Plan a city", withinMemory(importCommand()), withinMemory(cityCommand()), withinMemory(planCommand()), withinMemory(reportCommand()))
+	group("Measure", withinMemory(simCommand()), withinMemory(compareCommand()), withinMemory(floorCommand()), drillCommand(), checkCommand(), agentsCommand())
 	root.AddCommand(program.VersionCommand(), nodeCommand())
 	return program.New(root)
 }

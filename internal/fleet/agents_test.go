@@ -1,13 +1,11 @@
 package fleet_test
 
 import (
-	"context"
 	"errors"
 	"fmt"
 	"io"
 	"math"
 	"net/http"
-	"sync"
 	"testing"
 	"time"
 
@@ -135,15 +133,7 @@ func crowd(t *testing.T) {
 	r.load(city, false)
 	r.hold(true)
 	require.NoError(t, fleetload.Publish(t.Context(), r.Operator, city))
-	aps, err := r.client.APs(t.Context())
-	require.NoError(t, err)
-	agents, err := fleetload.Enrol(t.Context(), r.Operator, r.Authority.Bundle, aps)
-	require.NoError(t, err)
-	var running sync.WaitGroup
-	defer running.Wait()
-	ctx, stop := context.WithCancel(t.Context())
-	defer stop()
-	running.Go(func() { agents.Run(ctx) })
+	agents, aps := r.runCrowd(), city.APs
 
 	everyone := func(s *fleetapi.Status) bool {
 		require.Zero(t, s.Fleet.Down)

@@ -183,7 +183,7 @@ func (t *term) nodesLoading() bool {
 // run does a job, and commits what it made.
 func (t *term) run(job *rollout.Job, inputs inputs) (rollout.Preview, error) {
 	began := time.Now()
-	preview, _ := job.Run(t.planInput(inputs), t.placements()) // Finished gives the error.
+	preview, _ := job.Run(t.inputWithinMemory(job, inputs), t.placements()) // Finished gives the error.
 	t.node.metrics.planning.WithLabelValues(string(job.Reason())).Observe(time.Since(began).Seconds())
 	t.mu.Lock()
 	err := t.leader.Finished(now(), job)

@@ -21,6 +21,7 @@ import (
 	"velmora.example/roadside.git/internal/blob"
 	"velmora.example/roadside.git/internal/blob/s3"
 	"velmora.example/roadside.git/internal/history"
+	"velmora.example/roadside.git/internal/memory"
 	"velmora.example/roadside.git/internal/origin/member"
 	"velmora.example/roadside.git/internal/originapi"
 	"velmora.example/roadside.git/internal/trust"
@@ -62,6 +63,8 @@ type Config struct {
 	RequestsPerSecond float64
 	// RequestMemory is the most bytes that open requests hold.
 	RequestMemory int64
+	// Memory is what the whole process may use. A plan that would not fit is refused. Zero sets no limit.
+	Memory memory.Limit
 	// The scrubber reads the whole store at this rate, and then pauses.
 	ScrubBytesPerSecond float64
 	ScrubPause          time.Duration

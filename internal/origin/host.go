@@ -10,6 +10,7 @@ import (
 
 	"velmora.example/roadside.git/internal/chunk"
 	"velmora.example/roadside.git/internal/history"
+	"velmora.example/roadside.git/internal/memory"
 	"velmora.example/roadside.git/internal/origin/peer"
 	"velmora.example/roadside.git/internal/originapi"
 	"velmora.example/roadside.git/internal/title"
@@ -41,6 +42,8 @@ type Host struct {
 	Etcd *clientv3.Client
 	// Era is 1 in a new cluster, and higher after each restore from backup.
 	Era uint32
+	// Memory is as in Config.
+	Memory memory.Limit
 
 	// Mux is served with TLS, a rate limit and wire.ServerLimits. Routes are open to anyone unless
 	// they are behind Guard.
