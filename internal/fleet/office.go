@@ -88,7 +88,7 @@ func (o *office) order(ctx context.Context, ap int32, skip func(holder.Seq) bool
 	if !due {
 		return nil, nil //nolint:nilnil // No order is due.
 	}
-	if err := o.ordering.Enter(ctx); err != nil {
+	if err := o.ordering.Queue(ctx); err != nil {
 		return nil, err
 	}
 	defer o.ordering.Leave()

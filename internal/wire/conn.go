@@ -79,7 +79,7 @@ func gateHandshakes(config *tls.Config, choose func(*tls.ClientHelloInfo) *Gate)
 	config = config.Clone()
 	config.GetConfigForClient = func(hello *tls.ClientHelloInfo) (*tls.Config, error) {
 		gate := choose(hello)
-		err := gate.Enter(hello.Context())
+		err := gate.Queue(hello.Context())
 		if err != nil {
 			return nil, err
 		}

@@ -2,6 +2,7 @@ package wire
 
 import (
 	"context"
+	"math"
 	"runtime"
 	"sync"
 	"time"
@@ -35,9 +36,17 @@ func NewGate(size int, wait time.Duration, shed func()) *Gate {
 	return &Gate{room: semaphore.NewWeighted(int64(size)), wait: wait, shed: shed}
 }
 
-// Enter waits for a turn, which Leave ends. Its error is ErrOverloaded.
+// Enter waits for a turn, which Leave ends, unless that would come too late. Its error is ErrOverloaded.
 func (g *Gate) Enter(ctx context.Context) error {
-	entered := g.room.TryAcquire(1) || g.queue(ctx)
+	// Half of the wait is for a pace that slows.
+	return g.enter(ctx, g.wait/2)
+}
+
+// Queue is Enter for a caller that would come straight back if it were refused. It is refused only after the whole wait.
+func (g *Gate) Queue(ctx context.Context) error { return g.enter(ctx, math.MaxInt64) }
+
+func (g *Gate) enter(ctx context.Context, longestQueue time.Duration) error {
+	entered := g.room.TryAcquire(1) || g.join(longestQueue) && g.await(ctx)
 	if !entered {
 		g.shed()
 		return ErrOverloaded
@@ -48,11 +57,8 @@ func (g *Gate) Enter(ctx context.Context) error {
 	return nil
 }
 
-// queue reports whether a turn came in time.
-func (g *Gate) queue(ctx context.Context) bool {
-	if !g.join() {
-		return false
-	}
+// await gives up the place that join took, and reports whether a turn came in time.
+func (g *Gate) await(ctx context.Context) bool {
 	ctx, cancel := context.WithTimeout(ctx, g.wait)
 	defer cancel()
 	entered := g.room.Acquire(ctx, 1) == nil
@@ -67,12 +73,11 @@ func (g *Gate) queue(ctx context.Context) bool {
 	return entered
 }
 
-// join takes a place in the queue, unless those ahead would use up half of the wait. The other half is
-// for a pace that slows.
-func (g *Gate) join() bool {
+// join takes a place in the queue, unless those ahead would take too long.
+func (g *Gate) join(longestQueue time.Duration) bool {
 	g.mu.Lock()
 	defer g.mu.Unlock()
-	if time.Duration(g.waiting)*g.pace > g.wait/2 {
+	if time.Duration(g.waiting)*g.pace > longestQueue {
 		return false
 	}
 	if g.waiting == 0 {

@@ -58,3 +58,14 @@ func TestAGateThatIsOfferedTwiceItsWorkRefusesAtOnceAndKeepsItsPace(t *testing.T
 		require.Zero(t, servedLate.Load())
 	})
 }
+
+func TestACallerThatQueuesIsRefusedOnlyAfterTheWholeWait(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		gate := NewGate(1, time.Second, func() {})
+		require.NoError(t, gate.Enter(t.Context()))
+		gate.waiting, gate.pace = 100, time.Second
+		began := time.Now()
+		require.True(t, Overloaded(gate.Queue(t.Context())))
+		require.Equal(t, time.Second, time.Since(began))
+	})
+}
