@@ -27,6 +27,8 @@ const (
 	// startWithin is how long a start may take before it counts as failed, and startRetry is a tablet's
 	// pause between two tries.
 	startWithin, startRetry = 10 * time.Second, 200 * time.Millisecond
+	// lookEvery is how often an access point without tablets looks for some.
+	lookEvery = 2 * time.Second
 	// filmsAsked is enough titles for the guides to miss the processor's caches.
 	filmsAsked = 256
 )
@@ -35,9 +37,11 @@ const (
 // or not their last question has been answered.
 type tablets struct {
 	// each is the number of tablets at an access point.
-	each   atomic.Int64
-	titles []string
-	films  []guide.Ask
+	each atomic.Int64
+	// gathered, if not 0, is the number that stand together at one.
+	gathered int64
+	titles   []string
+	films    []guide.Ask
 
 	guides, starts outcomes
 }
@@ -45,6 +49,20 @@ type tablets struct {
 // Seat has so many tablets at each access point ask for guides and begin views. It may be called at any
 // time after LearnTitles.
 func (c *Crowd) Seat(each int) { c.tablets.each.Store(int64(each)) }
+
+// Gather has the tablets stand at fewer access points, so many at each. The origin then has the same
+// questions on fewer connections. Call it before Run.
+func (c *Crowd) Gather(together int) { c.tablets.gathered = int64(together) }
+
+// at gives the number of tablets at one of so many access points.
+func (t *tablets) at(station, stations int) int64 {
+	each := t.each.Load()
+	if t.gathered <= each {
+		return each
+	}
+	left := each*int64(stations) - t.gathered*int64(station)
+	return min(max(left, 0), t.gathered)
+}
 
 // LearnTitles finds the titles that tablets will play. Call it before Run.
 func (c *Crowd) LearnTitles(ctx context.Context, operator *originapi.Client) error {
@@ -83,13 +101,15 @@ func questionOf(m *title.Manifest) guide.Ask {
 }
 
 // run has the tablets at one access point ask, until ctx ends.
-func (t *tablets) run(ctx context.Context, s *station) {
+func (t *tablets) run(ctx context.Context, s *station, present func() int64) {
 	var asking sync.WaitGroup
 	defer asking.Wait()
 	for {
-		each := t.each.Load()
-		gap := rand.ExpFloat64() * float64(guideEvery) / float64(max(each, 1))
-		if !pause.For(ctx, time.Duration(gap)) {
+		each, gap := present(), lookEvery
+		if each > 0 {
+			gap = time.Duration(rand.ExpFloat64() * float64(guideEvery) / float64(each))
+		}
+		if !pause.For(ctx, gap) {
 			return
 		}
 		if each == 0 {
