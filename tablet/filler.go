@@ -25,7 +25,11 @@ const (
 
 // filler gives what may go before a chunk, any number of times, or nil if nothing may.
 func filler(m *title.Manifest, track *title.Track, index int32) []byte {
-	segment := m.Playlist(track.Playlist).Segments[index]
+	media := m.Playlist(track.Playlist)
+	if media == nil || int(index) >= len(media.Segments) {
+		return nil
+	}
+	segment := media.Segments[index]
 	var b []byte
 	switch {
 	case segment.Init.Path != "":

@@ -6,6 +6,7 @@ import (
 	"log/slog"
 	"net/http"
 	"strings"
+	"sync"
 	"time"
 
 	"velmora.example/roadside.git/internal/fetch"
@@ -48,37 +49,24 @@ func (w *reply) isFFmpeg() bool { return w.request.Header.Get("Icy-MetaData") !=
 func (w *reply) isBrowser() bool { return strings.HasPrefix(w.request.UserAgent(), "Mozilla/") }
 
 // await waits for a chunk, which Write then sends at the right pace. wholeBody says that the answer is that chunk alone.
-func (w *reply) await(f *feed, index int32, wholeBody bool) (b []byte, part fetch.Part, err error) {
-	asked, done := time.Now(), make(chan struct{})
-	lastTry := wholeBody && w.isBrowser() && f.hasTimedOut(index)
+func (w *reply) await(f *feed, index int32, wholeBody bool) ([]byte, fetch.Part, error) {
+	asked := time.Now()
 	if w.isBrowser() && w.Header().Get("Content-Type") == typeMP4 {
 		f.expectProbes()
 	}
-	go func() {
-		defer close(done)
-		b, part, err = w.serve(f, index)
-	}()
 	switch {
 	case w.isFFmpeg(): // It opens the next chunk before it reads the one in hand.
 		w.sendHeader()
-	case lastTry:
-		w.fillUntil(done, filler(f.view.edition.Manifest, f.rungs[0].Track, index))
+	case w.isBrowser() && wholeBody && f.hasTimedOut(index):
+		stop := w.fill(filler(f.view.edition.Manifest, f.rungs[0].Track, index))
+		defer stop()
 	}
-	<-done
+	b, part, err := w.serve(f, index)
 	if err == nil {
-		w.bytesLeft, w.timeLeft = len(b), w.paceOf(f, part, asked)
+		w.bytesLeft = len(b)
+		w.timeLeft = w.paceOf(f, part, asked)
 	}
 	return b, part, err
-}
-
-// within reports whether a channel is closed in time.
-func within(limit time.Duration, done <-chan struct{}) bool {
-	select {
-	case <-done:
-		return true
-	case <-time.After(limit):
-		return false
-	}
 }
 
 func (w *reply) serve(f *feed, index int32) ([]byte, fetch.Part, error) {
@@ -109,12 +97,20 @@ func (w *reply) paceOf(f *feed, part fetch.Part, asked time.Time) func() time.Du
 	return nil
 }
 
-// fillUntil keeps a request alive that would otherwise end the film.
-func (w *reply) fillUntil(done <-chan struct{}, filler []byte) {
-	for wait := fillAfter; filler != nil && !within(wait, done); wait = fillEvery {
-		w.Header().Del("Content-Length")
-		w.sendHeader()
-		_, _ = w.write(filler) // It fails only if the player has gone, which ends the wait too.
+// fill keeps a request alive that would otherwise end the film. Nothing else may write until stop has returned.
+func (w *reply) fill(filler []byte) (stop func()) {
+	ctx, cancel := context.WithCancel(w.request.Context())
+	var filling sync.WaitGroup
+	filling.Go(func() {
+		for wait := fillAfter; filler != nil && pause.For(ctx, wait); wait = fillEvery {
+			w.Header().Del("Content-Length")
+			w.sendHeader()
+			_, _ = w.write(filler) // It fails only if the player has gone, which ends the wait too.
+		}
+	})
+	return func() {
+		cancel()
+		filling.Wait()
 	}
 }
 

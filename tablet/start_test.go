@@ -8,27 +8,28 @@ import (
 	"velmora.example/roadside.git/internal/history"
 )
 
-// The link is the reference city's against its ladder: the largest rung takes all of the start-up time.
-func TestAStartWithNoWiFiIsAsBoldAsAPlayerByItself(t *testing.T) {
+// aloneOn opens a ladder on a tablet that has only a cellular link, which it takes to have the given rate.
+func aloneOn(t *testing.T, mbps float64) (*rider, *feed) {
 	w := newWorld(t)
-	w.ladder(2, 4)
-	r := w.rider(withCellular(w), func(c *Config) { c.Physics.CellularLinkMbps = 0.08 })
+	w.ladder(8, 4)
+	r := w.rider(withCellular(w), func(c *Config) { c.Physics.CellularLinkMbps = mbps })
 	view, err := r.open(r.limit(), "film", 0)
 	require.NoError(t, err)
-	_, part, err := view.feedOf(view.edition.mainLadder()...).serve(r.limit(), 0, false)
+	return r, view.feedOf(view.edition.mainLadder()...)
+}
+
+// The link is the reference city's against its ladder: the largest rung takes all of the start-up time.
+func TestAStartWithNoWiFiIsAsBoldAsAPlayerByItself(t *testing.T) {
+	r, f := aloneOn(t, 0.08)
+	_, part, err := f.serve(r.limit(), 0, false)
 	require.NoError(t, err)
 	require.Equal(t, 1, part.Rung)
 }
 
 func TestNoGetBeginsThatAProbeWouldEnd(t *testing.T) {
-	w := newWorld(t)
-	w.ladder(8, 4)
-	r := w.rider(withCellular(w), func(c *Config) { c.Physics.CellularLinkMbps = 0.32 })
-	view, err := r.open(r.limit(), "film", 0)
-	require.NoError(t, err)
-	f := view.feedOf(view.edition.mainLadder()...)
+	r, f := aloneOn(t, 0.32)
 	f.expectProbes()
-	_, _, err = f.serve(r.limit(), 0, false)
+	_, _, err := f.serve(r.limit(), 0, false)
 	require.NoError(t, err)
 	r.locked(func() { require.True(t, r.noted(history.FellBack) == 1 || !f.stream.hasJustBegun()) })
 	r.until(func() bool { return r.noted(history.FellBack) > 1 })
