@@ -58,6 +58,15 @@ with ThreadPoolExecutor(4) as pool:
 END
 }
 
+# disk writes and syncs as a node does: many files of 16 MB at once.
+disk() {
+  local began
+  began=$(date +%s.%N)
+  seq 256 | xargs -P 16 -I N dd if=/dev/zero of="$work/probeN" bs=16M count=1 conv=fsync status=none
+  echo "sent $began $(date +%s.%N) $((256 << 24))" | total
+  rm "$work"/probe*
+}
+
 # send prints when it began and ended, and the bytes that it sent.
 send() {
   "$roadside" titles --origin "$2" >/dev/null
@@ -106,11 +115,7 @@ all() {
 }
 
 case ${1:-} in
-disk)
-  dd if=/dev/zero of="$work/probe" bs=16M count=256 conv=fsync 2>&1 | tail -n 1
-  rm "$work/probe"
-  ;;
-all | link | make | send | total | healed | node) "$@" ;;
+all | disk | link | make | send | total | healed | node) "$@" ;;
 *)
   sed -n '2,15s/^# \?//p' "$0"
   exit 2

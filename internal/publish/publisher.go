@@ -7,7 +7,6 @@ import (
 	"net/http"
 	"os"
 	"slices"
-	"sync"
 
 	"golang.org/x/text/unicode/norm"
 
@@ -36,9 +35,6 @@ type Publisher struct {
 	// top playlist. Turn it on unless the packager can make a ladder. See journal/publishing-a-night.md.
 	AddRungs bool
 	Progress Progress
-
-	// reading, if set, has packages read one at a time.
-	reading *sync.Mutex
 }
 
 // sourceError is the fault of one title's files.
@@ -93,7 +89,7 @@ func (p Publisher) prepare(ctx context.Context, item Item) (sender, error) {
 		e, err := p.cutting(item)
 		return e.send, err
 	}
-	pkg, err := p.read(ctx, item)
+	pkg, err := ReadHLS(ctx, item.Name, item.Source, p.Progress)
 	if err != nil {
 		return nil, err
 	}
@@ -101,16 +97,6 @@ func (p Publisher) prepare(ctx context.Context, item Item) (sender, error) {
 		return p.withRungs(item, pkg), nil
 	}
 	return pkg.sendAsItIs, nil
-}
-
-// read keeps the titles of a release out of step. Read together, they would all leave the link idle, and then
-// all want it. One reading has several cores to itself.
-func (p Publisher) read(ctx context.Context, item Item) (*Package, error) {
-	if p.reading != nil {
-		p.reading.Lock()
-		defer p.reading.Unlock()
-	}
-	return ReadHLS(ctx, item.Name, item.Source, p.Progress)
 }
 
 func (p *Package) sendAsItIs(ctx context.Context, a attempt) (Result, error) {

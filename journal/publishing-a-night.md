@@ -1,0 +1,56 @@
+# Getting a night's titles in
+
+**The problem.** With ladders a night is 9.5 TB, or 14 hours from one publisher, and 4,100 core-hours if it comes as video files. A second machine could not help:
+it would cut the same videos, and since x264's bytes differ from run to run, publish each as a new version.
+
+## Sharing a list
+| option | why, or why not |
+| --- | --- |
+| `--part I/N` | Not built. It needs a runner that numbers its jobs, and a slow or dead machine's part waits for it |
+| Lock files beside the list | Not built. It needs a shared folder that can be written, and whose locks work |
+| **Claims at the origin, as etcd leases** | Chosen. One command everywhere, and machines may come and go |
+
+A claim only saves work. Safety comes from the commit, which names the state of the entry that the publisher saw before it encoded. The loser of a race gets a 412,
+finds the winner's entry with the same source hash, and keeps that version. That hash replaced the manifests that each machine kept in its work folder.
+With 18 videos on three publishers and three nodes, I killed one publisher and one node and stopped a second publisher. The third had all in after 21 s, and all stayed at version 1 when the second woke.
+
+Every machine must also learn that a title is done without reading it, or N machines read the night N times. So the entry has a stamp of the files' sizes and times.
+I first chose rsync's rule, size and modification time, since it works across copies. But an edit that keeps both would then be skipped without a word. With the
+change time in the stamp no edit is missed, and copies only cost a reading.
+
+## The bottleneck
+Three publishers sent 3 GB to three nodes, each in a network namespace with a link of 1 Gbps (125 MB/s measured), with `bench/publish.sh`.
+
+| change | MB/s | one publisher, 1 GB | MB out of the three nodes |
+| --- | --- | --- | --- |
+| Before: a publisher keeps to one node | 82, 85 | 57 | 269, 2,144, 4,068 |
+| **Uploads go to the node with the fewest under way** | 116, 115 | 91 | 2,079, 2,276, 2,294 |
+| And one title is read at a time (in 8277e4c, since removed) | 111, 114 | 95 | |
+
+A node sends what it takes on to both others, so one node's uplink held a publisher to half the link. I expected three titles that are read together to leave the link idle
+together, but reading them in turn gained nothing that I could measure. A silent node would hold an upload for 20 s, so a node gets uploads only once it has answered a cheap request.
+Sending each chunk from the publisher to every node was not built: it triples the publishers' traffic, and the limit is already the link into a node.
+
+Without a limit on the links, the processors are the limit, and the profile is flat: SHA-256 20%, writing files 15%, AES 13%, and the sockets about 20%. Hashing on each node is a promise, so I left it.
+
+## Adding rungs
+Mixing needs the same stream IDs, tables, timescales, edit lists and timestamps as the package's own rendition.
+
+| option | why, or why not |
+| --- | --- |
+| Cut the package again like a video file | Not built. It encodes the top rung again, and loses the packager's keys, breaks and sound groups |
+| Have ffmpeg package the new rungs alike | Not built. It needs an option for each habit of each packager, and has none for some |
+| **Encode each segment's frames alone, and put them into the original segment** | Chosen. All but the picture is the same by construction, and breaks and odd lengths need no care |
+
+The new frames have no B-frames, so the nth takes the nth timestamp, and the decoder's clock runs on across a switch. That costs some picture for the bytes, which I have not measured.
+
+Each segment is capped at its share of the original's bytes. On 12 s of a grainy test pattern at 1080 lines, the rungs came to these shares of the top one:
+
+| rule | 1/2 | 1/4 | 1/8 |
+| --- | --- | --- | --- |
+| Rate factor 18 under the cap | 0.23 | 0.10 | 0.05 |
+| Rate factor 10 | 0.36 | 0.17 | 0.08 |
+| And a cap that counts on 0.15 of the buffer, in place of the 0.9 that x264 starts with (chosen) | 0.45 | 0.23 | 0.11 |
+
+MPEG-TS, encrypted MPEG-TS and fMP4 with added rungs played in hls.js and Shaka Player, and so did the first two under a playlist that changes rung at each of its first chunks.
+`--add-rungs` is off by default because it needs ffmpeg, nearly doubles a title's bytes, and changes its top playlist.
