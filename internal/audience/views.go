@@ -26,6 +26,8 @@ type Viewing struct {
 	Seconds, ChunkS float64
 	// Resumed is the share of views that begin in mid-title.
 	Resumed float64
+	// StayS is the mean time for which a passenger watches, or 0 for a third of the title.
+	StayS float64
 	// From ShiftAt on, the share Shifted of views follow an unrelated order of popularity.
 	Shifted, ShiftAt float64
 	// The share Surprise of views go to a few titles of the long tail.
@@ -88,6 +90,9 @@ func (w watcher) next(r *rand.Rand, free float64) scenario.View {
 		view.First = 1 + r.Int32N(length-1)
 	}
 	stay := r.ExpFloat64() * stayShare * float64(length)
+	if w.StayS > 0 {
+		stay *= w.StayS / w.ChunkS / (stayShare * float64(length))
+	}
 	if r.Float64() < sampleShare {
 		stay = r.Float64() * sampleChunks
 	}

@@ -50,6 +50,14 @@ type Config struct {
 	KnownRoutes float64
 	// Gaps is the share of sites that get no access point, in patches.
 	Gaps float64
+	// StayS is the mean time for which a passenger watches, or 0 for a third of the title.
+	StayS float64
+	// Standing is the share of vehicles that stand beside one access point all through the run.
+	Standing float64
+	// NoCellular is the share of sites, in patches, around which there is no cellular.
+	NoCellular float64
+	// JamShare is the share of vehicles that are in the jam of a rush.
+	JamShare float64
 	// UnseenJam leaves the jam of a rush out of history.
 	UnseenJam bool
 	// Fading gives each site and contact a Wi-Fi signal and a cellular rate of its own.
@@ -75,7 +83,7 @@ func Default(aps int) Config {
 		DiskShare: min(max(60.0/audience.ReferenceTitles, 7.5/float64(max(aps, 1))), 0.4),
 		RangeM:    traffic.DefaultRangeM,
 		HistoryS:  3600, WarmupS: 1800, ScoredS: 1800,
-		Resumed: audience.DefaultResumed, KnownRoutes: 0.5, Focus: 1,
+		Resumed: audience.DefaultResumed, KnownRoutes: 0.5, Focus: 1, JamShare: 0.15,
 	}
 }
 
@@ -112,6 +120,10 @@ func (c Config) validate() error {
 		{"focus", c.Focus, 0, 10},
 		{"surprise share", c.Surprise, 0, 1},
 		{"novelty", c.Novelty, 0.01, 100},
+		{"seconds watched", c.StayS, 0, 86_400},
+		{"standing share", c.Standing, 0, 1},
+		{"share without cellular", c.NoCellular, 0, 1},
+		{"share in the jam", c.JamShare, 0, 1},
 		{"share of gaps", c.Gaps, 0, 0.8},
 	} {
 		if !(v.value >= v.least && v.value <= v.most) {

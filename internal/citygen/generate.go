@@ -15,7 +15,6 @@ import (
 
 const (
 	streetRangesPerAP = 2.2 // length of street for each access point, in radio ranges
-	jamShare          = 0.15
 	darkShare         = 0.06
 	nightShare        = 0.1
 	turnoverShare     = 1500.0 / audience.ReferenceTitles
@@ -54,15 +53,19 @@ func Generate(c Config) (*scenario.City, *scenario.Live, error) {
 	catalogue := audience.NewCatalogue(c.Taste, seed)
 	city := &scenario.City{Physics: c.physics(), Nodes: streets.nodes, Roads: streets.roads, Titles: catalogue.Titles}
 	traffic.Install(city, plane, sites)
+	covered := leaveGaps(slices.Clone(sites), int(math.Ceil((1-c.NoCellular)*float64(len(sites)))), seed.For("cellular").Rand())
 	period := func(day traffic.Day, viewing audience.Viewing) scenario.Period {
 		p := catalogue.Watch(model.Fleet(day).Drive(sites, c.RangeM), viewing, seed.For(day.Name))
 		if c.Fading {
 			fade(p.Vehicles, len(sites), seed.For("sites"), seed.For(day.Name).For("signals"))
 		}
+		cutCellular(p.Vehicles, sites, covered)
 		return p
 	}
 	city.History = period(c.history())
-	return city, &scenario.Live{Period: period(c.live()), Events: c.events(sites, seed.For("events").Rand())}, nil
+	live := period(c.live())
+	park(live.Vehicles[:int(c.Standing*float64(len(live.Vehicles)))], city.ScoreToS)
+	return city, &scenario.Live{Period: live, Events: c.events(sites, seed.For("events").Rand())}, nil
 }
 
 func (c Config) physics() scenario.Physics {
@@ -74,13 +77,13 @@ func (c Config) physics() scenario.Physics {
 
 func (c Config) period(name string, seconds float64) (traffic.Day, audience.Viewing) {
 	return traffic.Day{Name: name, Vehicles: c.Vehicles, Seconds: seconds, KnownRoutes: c.KnownRoutes},
-		audience.Viewing{Seconds: seconds, ChunkS: c.Physics.ChunkS, Resumed: c.Resumed}
+		audience.Viewing{Seconds: seconds, ChunkS: c.Physics.ChunkS, Resumed: c.Resumed, StayS: c.StayS}
 }
 
 func (c Config) history() (traffic.Day, audience.Viewing) {
 	day, viewing := c.period("history", c.HistoryS)
 	if c.Kind == Rush && !c.UnseenJam {
-		day.JamShare, day.JamAt = jamShare, c.HistoryS/2
+		day.JamShare, day.JamAt = c.JamShare, c.HistoryS/2
 	}
 	return day, viewing
 }
@@ -92,7 +95,7 @@ func (c Config) live() (traffic.Day, audience.Viewing) {
 	viewing.Surprise = c.Surprise
 	switch c.Kind {
 	case Rush:
-		day.JamShare, day.JamAt = jamShare, c.WarmupS
+		day.JamShare, day.JamAt = c.JamShare, c.WarmupS
 	case Release:
 		day.Vehicles = int(math.Ceil(nightShare * float64(c.Vehicles)))
 		viewing.Release, viewing.ReleaseAt = true, c.WarmupS
@@ -123,6 +126,32 @@ func (c Config) events(sites []geo.Point, r *rand.Rand) (events []scenario.Event
 	}
 	scenario.SortEvents(events)
 	return events
+}
+
+// park has each vehicle stay at its first access point, with no route.
+func park(vehicles []scenario.Vehicle, until float64) {
+	for i := range vehicles {
+		v := &vehicles[i]
+		if len(v.Contacts) > 0 {
+			v.Contacts, v.RouteKnown = v.Contacts[:1], false
+			v.Contacts[0].Enter, v.Contacts[0].Leave = 0, float32(until)
+		}
+	}
+}
+
+// cutCellular leaves cellular only around the covered sites.
+func cutCellular(vehicles []scenario.Vehicle, sites, covered []geo.Point) {
+	has := map[geo.Point]bool{}
+	for _, site := range covered {
+		has[site] = true
+	}
+	for _, v := range vehicles {
+		for i, c := range v.Contacts {
+			if !has[sites[c.AP]] {
+				v.Contacts[i].CellularFade = 1
+			}
+		}
+	}
 }
 
 // leaveGaps removes patches of sites until only keep are left.

@@ -16,6 +16,7 @@ func cityCommand() *cobra.Command {
 	const realCityAPs = 12_000
 	c := citygen.Default(realCityAPs)
 	var street, fading, ladder bool
+	var sizes []float64
 	cmd := &cobra.Command{
 		Use:   "city DIR",
 		Short: "Generate a scenario of any size, with no outside data",
@@ -28,6 +29,9 @@ func cityCommand() *cobra.Command {
 			err := underFlags(cmd.Flags(), func() { c = withForms(c, street, fading, ladder) })
 			if err != nil {
 				return err
+			}
+			if len(sizes) > 0 {
+				c.Physics.Ladder = sizes
 			}
 			sized, given := citygen.Default(c.APs), cmd.Flags().Changed
 			if !given("vehicles") {
@@ -77,6 +81,10 @@ func cityCommand() *cobra.Command {
 	f.Float64Var(&c.TrafficShift, "traffic-shift", 0, "share of vehicles that go to other places than in history")
 	f.Float64Var(&c.KnownRoutes, "known-routes", c.KnownRoutes, "share of vehicles whose route is known")
 	f.Float64Var(&c.Gaps, "gaps", 0, "share of sites left without an access point, in patches")
+	f.Float64Var(&c.StayS, "ride", 0, "mean seconds for which a passenger watches (default a third of the title)")
+	f.Float64Var(&c.Standing, "standing", 0, "share of vehicles that stand beside one access point all through the run")
+	f.Float64Var(&c.NoCellular, "no-cellular", 0, "share of sites around which there is no cellular, in patches")
+	f.Float64Var(&c.JamShare, "jam-share", c.JamShare, "with --kind rush: share of vehicles that are in the jam")
 	f.BoolVar(&c.UnseenJam, "unseen-jam", false, "with --kind rush: history has no jam")
 	f.Float64Var(&c.PowerBackS, "power-back", 0, "with --kind powercut: seconds until power returns (default never)")
 	f.Float64Var(&c.RangeM, "range", c.RangeM, "metres that an access point reaches")
@@ -84,6 +92,8 @@ func cityCommand() *cobra.Command {
 	f.Float64Var(&c.Physics.RadioAPMbps, "radio-ap-mbps", c.Physics.RadioAPMbps, "most that an access point sends to all its tablets")
 	f.Float64Var(&c.Physics.JoinS, "join", c.Physics.JoinS, "seconds that joining an access point takes")
 	f.Float64Var(&c.Physics.CellularLinkMbps, "cellular-mbps", c.Physics.CellularLinkMbps, "most that one tablet gets over cellular; 0 for none")
+	f.Float64Var(&c.Physics.CellularDistrictMbps, "district-mbps", c.Physics.CellularDistrictMbps, "most that all tablets in a district get over cellular")
+	f.Float64SliceVar(&sizes, "rungs", nil, "each title's renditions, as falling `shares` of the largest, such as 1,0.6,0.2")
 	return cmd
 }
 
@@ -103,7 +113,11 @@ func withForms(c citygen.Config, street, fading, ladder bool) citygen.Config {
 // underFlags makes a change to the flags' variables, and then sets those that were given again.
 func underFlags(flags *pflag.FlagSet, change func()) (err error) {
 	given := map[string]string{}
-	flags.Visit(func(f *pflag.Flag) { given[f.Name] = f.Value.String() })
+	flags.Visit(func(f *pflag.Flag) {
+		if _, list := f.Value.(pflag.SliceValue); !list { // Setting a list again would add to it.
+			given[f.Name] = f.Value.String()
+		}
+	})
 	change()
 	for name, value := range given {
 		err = errors.Join(err, flags.Set(name, value))
