@@ -20,22 +20,22 @@ type uses [placement.Rungs]float64
 type supply struct{ relay, radio float64 }
 
 // uses estimates which rungs are played on such links. Viewers lie around the rung that just fits,
-// and where the full one fits with ease, hardly any are below it.
+// and where the full one fits with ease, none are below it.
 func (s supply) uses() (u uses) {
-	const evenWithEase = 0.1
-	affordable := min(radioReach*s.radio, relayReach*s.relay+cellularReach)
-	fitting := min(max(-math.Log2(affordable), 0), placement.Rungs-1)
+	affordable := min(radioReach*s.radio, relayReach*s.relay)
+	fitting := min(max(-rungSlope*math.Log2(affordable), 0), placement.Rungs-1)
 	for rung := range u {
 		distance := (float64(rung) - fitting) / rungSpread
 		u[rung] = math.Exp(-distance * distance)
 		if distance > 0 {
-			u[rung] *= min(fitting+evenWithEase, 1)
+			u[rung] *= min(fitting, 1)
 		}
 	}
 	total := sum(u[:])
 	for rung := range u {
 		u[rung] /= total
 	}
+	u[placement.Rungs-1] += floorUse * min(fitting, 1)
 	return u
 }
 
@@ -82,7 +82,7 @@ func (in *Input) Ranked() (ranked []*Track) {
 // split deals each title's plays out to the rungs of its ladder.
 func (l *ladders) split(in *Input, full []Track, slots map[chunk.TrackID]int) {
 	mean := in.meanUses(l.bitrate)
-	popular, ahead := l.plays, playsAhead(l.plays)
+	popular := l.plays
 	l.plays = make([]float64, len(in.Tracks))
 	steps := make([]int, len(full))
 	for i, t := range in.Tracks {
@@ -97,33 +97,12 @@ func (l *ladders) split(in *Input, full []Track, slots map[chunk.TrackID]int) {
 			halvings := math.Round(math.Log2(float64(full[slot].Bytes) / float64(max(t.Bytes, 1))))
 			rung = uint8(min(max(halvings, 1), placement.Rungs-1))
 		}
-		l.plays[i] = popular[slot] * mean[rung] * tilt(rung, ahead[slot], mean[0])
+		// A copy is worth the backhaul that it saves, which halves with each rung.
+		l.plays[i] = popular[slot] * mean[rung] / math.Exp2(float64(rung))
 		if !in.SharedLanes {
 			l.rungs[i], l.mean = rung, mean
 		}
 	}
-}
-
-// tilt is how much more than the city's mean a title's copies in a rung are worth. A popular title has
-// so many full copies that it needs little backhaul, and keeps its picture where one of the long tail
-// steps down. ahead is the share of plays that go to more popular titles.
-func tilt(rung uint8, ahead, fullUse float64) float64 {
-	const blend, least = 0.05, 0.02
-	tail := 1 / (1 + math.Exp((tailFrom-ahead)/blend))
-	if rung == 0 {
-		return max(1-tail*(1-fullUse), least)
-	}
-	return max((1-headCut*(1-tail))*math.Pow(rungValue, float64(rung)), least)
-}
-
-// playsAhead gives, for each title, the share of all plays that go to more popular ones.
-func playsAhead(plays []float64) []float64 {
-	ahead, sum := make([]float64, len(plays)), 0.0
-	for _, slot := range ranking.Of(plays) {
-		ahead[slot] = sum
-		sum += plays[slot]
-	}
-	return ahead
 }
 
 // supplyAt gives what a tablet gets at an access point in its usual crowd. An unknown radio is plenty.

@@ -13,20 +13,20 @@ const (
 	enoughRelay   = 0.7
 )
 
-// Which rungs are played where.
+// Which rungs are played where. journal/jam-placement.md says how these were fitted.
 const (
 	// A tablet keeps up radioReach times its share of a radio, since it loads up before a crowd. It keeps
-	// up relayReach times its share of a backhaul, since most chunks are placed, and cellularReach of
-	// the full bitrate more.
-	radioReach    = 2.2
-	relayReach    = 3.1
-	cellularReach = 0.35
-	// rungSpread is how many rungs viewers stray from the one that fits.
+	// up relayReach times its share of a backhaul, since most chunks are placed. Less of either puts small
+	// rungs on roads that are only busy, in the place of full ones that would be played.
+	radioReach = 2.2
+	relayReach = 8.0
+	// Each halving of the supply beyond that takes rungSlope rungs, and viewers stray rungSpread rungs from there.
+	rungSlope  = 1.7
 	rungSpread = 0.75
-	// Titles after the first tailFrom of all plays are the long tail. The others' smaller renditions
-	// lose headCut of their worth.
-	tailFrom = 0.85
-	headCut  = 0.85
-	// rungValue is what a play is worth beside one a rung higher: about the backhaul that its copy saves.
-	rungValue = 0.45
+	// floorUse is how much the lowest rung counts on such roads besides, as the floor under every view.
+	floorUse = 0.2
+	// Below jamRelay of its bitrate, a tablet's share of the backhauls makes a miss of a small rung dearer in
+	// proportion, up to mostJamWeight times.
+	jamRelay      = 0.2
+	mostJamWeight = 4.0
 )

@@ -58,6 +58,9 @@ func (l links) missWeight(stops []int32, slack float64, rung uint8) float64 {
 	}
 	relay := mean.relay * math.Exp2(float64(rung)) * slack / (slack + relayS) / enoughRelay
 	dear := relayedWeight + (1-relayedWeight)/(1+relay*relay*relay*relay)
+	if rung > 0 {
+		dear = max(dear, min(jamRelay/mean.relay, mostJamWeight))
+	}
 	return l.use(mean, rung) * dear * fullWeight * (1 + urgency*urgentS/(urgentS+slack))
 }
 
@@ -71,7 +74,7 @@ func (l links) use(s supply, rung uint8) float64 {
 // journeys is a band's sample, weighted by what a miss costs on each.
 type journeys struct {
 	*journey.Sample
-	weights []uint8
+	weights []uint16
 	served  []float32
 	// gains and floors give, for each access point, the weight that passes it, and what it is
 	// still worth when others cover all of that.
@@ -84,9 +87,9 @@ type journeys struct {
 // journeys draws and weighs a band's sample for planning.
 func (m *model) journeys(b band, depth int) *journeys {
 	sample, l, aps := m.sample(b, planningSeed, depth), m.links(), len(m.in.APs)
-	w := &journeys{Sample: sample, weights: make([]uint8, sample.Len()), served: l.served[b.rung], gains: make([]int32, aps), floors: make([]float32, aps)}
+	w := &journeys{Sample: sample, weights: make([]uint16, sample.Len()), served: l.served[b.rung], gains: make([]int32, aps), floors: make([]float32, aps)}
 	for j := range int32(sample.Len()) {
-		w.weights[j] = uint8(l.missWeight(sample.Stops(j), float64(max(sample.Slack[j], 0)), b.rung))
+		w.weights[j] = uint16(l.missWeight(sample.Stops(j), float64(max(sample.Slack[j], 0)), b.rung))
 		for _, ap := range sample.Stops(j) {
 			w.gains[ap] += int32(w.weights[j])
 		}
@@ -101,7 +104,7 @@ func (m *model) journeys(b band, depth int) *journeys {
 // cover is how much of each journey's weight the holders of a lane have left so far, and how much
 // of that passes each access point.
 type cover struct {
-	left  []uint8
+	left  []uint16
 	gains []int32
 }
 
@@ -117,7 +120,7 @@ func (c *cover) add(w *journeys, ap int32) {
 		if left == 0 {
 			continue
 		}
-		covered := uint8(float32(left) * served)
+		covered := uint16(float32(left) * served)
 		if left-covered < leastWeight {
 			covered = left
 		}
