@@ -79,9 +79,6 @@ func (s *stream) ended(g *get, err error) {
 	} else {
 		s.fetch.Ended(t.now(), g.ID, brought, outcome)
 	}
-	if outcome == fetch.Corrupt {
-		s.fetch.Playing(s.next, s.due) // has it plan again, if the player is left with nothing coming
-	}
 	if err != nil && g.radio != nil {
 		t.check(g.radio)
 	}

@@ -9,7 +9,6 @@
 package tablet
 
 import (
-	"cmp"
 	"context"
 	"errors"
 	"io/fs"
@@ -79,7 +78,7 @@ func New(cfg Config) (*Tablet, error) {
 	if err := cfg.Physics.Validate(); err != nil {
 		return nil, err
 	}
-	if cfg.Policy = cmp.Or(cfg.Policy, fetch.Full); cfg.Shared == nil {
+	if cfg.Shared == nil {
 		cfg.Shared = NewShared()
 	}
 	t := &Tablet{cfg: cfg, started: time.Now(), run: rand.Uint64(), trip: fetch.NewTrip(), write: durable.WriteFile, chunkTimeout: chunkTimeout}

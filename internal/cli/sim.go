@@ -14,7 +14,6 @@ import (
 	"github.com/spf13/cobra"
 
 	"velmora.example/roadside.git/internal/durable"
-	"velmora.example/roadside.git/internal/fetch"
 	"velmora.example/roadside.git/internal/fleetapi"
 	"velmora.example/roadside.git/internal/history"
 	"velmora.example/roadside.git/internal/placement"
@@ -24,6 +23,8 @@ import (
 	"velmora.example/roadside.git/internal/score"
 	"velmora.example/roadside.git/internal/sim"
 	"velmora.example/roadside.git/internal/sim/control"
+	"velmora.example/roadside.git/internal/sim/tablets"
+	"velmora.example/roadside.git/internal/tariff"
 )
 
 const anyRendition = -1
@@ -34,7 +35,7 @@ type simRun struct {
 	logPath, outagesOf, historyPath, from, out string
 	plane                                      control.Options
 	deadline                                   time.Duration
-	radioGuess                                 float64
+	radioGuess, budget                         float64
 	asJSON, fairAirtime, stop                  bool
 }
 
@@ -52,9 +53,10 @@ func simCommand() *cobra.Command {
 	}
 	f := cmd.Flags()
 	f.StringVar(&r.method, "placement", sim.Scatter, "scatter, or a peer: top-titles, top-chunks, lru, sprinkler, femto, random, everything")
-	f.StringVar(&r.tablet, "tablet", string(fetch.Full), "full, or a peer: greedy, lookahead, player")
+	f.StringVar(&r.tablet, "tablet", string(tablets.Full), "full, or a peer: greedy, lookahead, player")
 	f.IntVar(&r.rendition, "rendition", anyRendition, "pin the tablets and the placement to this rung of the ladder, from 0 for the full one")
 	f.Float64SliceVar(&r.plane.RungUse, "rung-use", nil, "place the ladder's renditions for these `shares` of viewing, such as 0.5,0.3,0.1,0.1")
+	f.Float64Var(&r.budget, "cellular-budget", tariff.DefaultBudget, "cellular load that the fleet may spend on a better picture")
 	f.BoolVar(&r.fairAirtime, "fair-airtime", false, "have the radios share their time evenly among tablets, as stock ones do")
 	f.Float64Var(&r.radioGuess, "radio-guess", 1, "radio rate that the nodes are configured with, as a multiple of the real one")
 	f.StringVar(&r.logPath, "log", "", "write the transfer log to this file, gzipped if it ends in .gz")
@@ -74,7 +76,7 @@ func simCommand() *cobra.Command {
 }
 
 func (r *simRun) simulate(ctx context.Context, w io.Writer, dir string) error {
-	opt := sim.Options{Tablet: fetch.Policy(r.tablet), Control: r.plane, Progress: func(now float64) { slog.Debug("simulating", "at_s", now) }}
+	opt := sim.Options{Tablet: tablets.Kind(r.tablet), Control: r.plane, Progress: func(now float64) { slog.Debug("simulating", "at_s", now) }}
 	if err := errors.Join(sim.CheckNames(r.method, opt.Tablet), checkReserve(r.plane.Reserve), fleetapi.CheckDeadline(r.deadline.Seconds())); err != nil {
 		return err
 	}
@@ -89,7 +91,7 @@ func (r *simRun) simulate(ctx context.Context, w io.Writer, dir string) error {
 		opt.Rendition = &r.rendition
 	}
 	opt.FairAirtime, opt.RadioGuess = r.fairAirtime, r.radioGuess
-	opt.StopWithViewers = r.stop
+	opt.StopWithViewers, opt.CellularBudget = r.stop, r.budget
 	if r.plane.GraceSeconds == 0 {
 		return errors.New("--grace must be above 0")
 	}

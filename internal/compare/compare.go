@@ -8,10 +8,10 @@ import (
 	"log/slog"
 	"runtime/debug"
 
-	"velmora.example/roadside.git/internal/fetch"
 	"velmora.example/roadside.git/internal/plan/peer"
 	"velmora.example/roadside.git/internal/scenario"
 	"velmora.example/roadside.git/internal/sim"
+	"velmora.example/roadside.git/internal/sim/tablets"
 )
 
 // floor is the peer with unlimited disks. It is no rival.
@@ -20,13 +20,13 @@ const floor = "everything"
 // A Pair is one placement with one kind of tablet.
 type Pair struct {
 	Placement string       `json:"placement"`
-	Tablet    fetch.Policy `json:"tablet"`
+	Tablet    tablets.Kind `json:"tablet"`
 }
 
 func (p Pair) String() string { return fmt.Sprintf("%s + %s", p.Placement, p.Tablet) }
 
 // Product is the pair that roadside runs.
-var Product = Pair{sim.Scatter, fetch.Full}
+var Product = Pair{sim.Scatter, tablets.Full}
 
 // A Row is one pair's result.
 type Row struct {
@@ -56,21 +56,21 @@ type Comparison []Row
 
 // Pairs gives the product, and each of the placements with each of the tablets. Where either list
 // is empty, it stands for all. The floor runs with the product's tablet only.
-func Pairs(placements, tablets []string) ([]Pair, error) {
+func Pairs(placements, kinds []string) ([]Pair, error) {
 	if len(placements) == 0 {
 		placements = append(peer.Names(), sim.Scatter)
 	}
-	if len(tablets) == 0 {
-		tablets = []string{string(fetch.Greedy), string(fetch.Lookahead), string(fetch.Full), string(fetch.Player)}
+	if len(kinds) == 0 {
+		kinds = []string{string(tablets.Greedy), string(tablets.Lookahead), string(tablets.Full), string(tablets.Player)}
 	}
 	pairs := []Pair{Product}
-	for _, tablet := range tablets {
+	for _, tablet := range kinds {
 		for _, placement := range placements {
-			p := Pair{placement, fetch.Policy(tablet)}
+			p := Pair{placement, tablets.Kind(tablet)}
 			if err := sim.CheckNames(p.Placement, p.Tablet); err != nil {
 				return nil, err
 			}
-			if p != Product && (p.Placement != floor || p.Tablet == fetch.Full) {
+			if p != Product && (p.Placement != floor || p.Tablet == tablets.Full) {
 				pairs = append(pairs, p)
 			}
 		}
@@ -104,7 +104,7 @@ func Run(ctx context.Context, city *scenario.City, live *scenario.Live, pairs []
 // counts the runs with the product's tablet, or else those with the others.
 func (c Comparison) BestPeer(withOurTablet bool) (best *Row) {
 	for i, r := range c {
-		rival := r.Placement != sim.Scatter && r.Placement != floor && (r.Tablet == fetch.Full) == withOurTablet
+		rival := r.Placement != sim.Scatter && r.Placement != floor && (r.Tablet == tablets.Full) == withOurTablet
 		if rival && (best == nil || r.figure() < best.figure()) {
 			best = &c[i]
 		}

@@ -10,7 +10,7 @@ import (
 
 	"velmora.example/roadside.git/internal/citygen"
 	"velmora.example/roadside.git/internal/compare"
-	"velmora.example/roadside.git/internal/fetch"
+	"velmora.example/roadside.git/internal/sim/tablets"
 )
 
 func TestEveryPairRunsAndIsWritten(t *testing.T) {
@@ -23,7 +23,7 @@ func TestEveryPairRunsAndIsWritten(t *testing.T) {
 	dir := t.TempDir()
 	c, err := compare.Run(t.Context(), city, live, pairs, dir)
 	require.NoError(t, err)
-	require.NotEqual(t, fetch.Full, c.BestPeer(false).Tablet)
+	require.NotEqual(t, tablets.Full, c.BestPeer(false).Tablet)
 	require.NotContains(t, []string{"scatter", "everything"}, c.BestPeer(true).Placement)
 	for _, name := range []string{"late.svg", "by-minute.svg"} {
 		plot, err := os.ReadFile(filepath.Join(dir, name))

@@ -4,7 +4,7 @@ import (
 	"fmt"
 	"strings"
 
-	"velmora.example/roadside.git/internal/fetch"
+	"velmora.example/roadside.git/internal/sim/tablets"
 )
 
 // The only text in the plots is numbers and the fixed names of placements and tablets.
@@ -17,7 +17,7 @@ func (r *Row) colour() string {
 	switch {
 	case r.Pair == Product:
 		return ours
-	case r.Tablet == fetch.Full:
+	case r.Tablet == tablets.Full:
 		return withOurTablet
 	}
 	return theOther

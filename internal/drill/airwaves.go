@@ -189,7 +189,7 @@ func (d *Drill) tabletConfig(ctx context.Context, vehicle *scenario.Vehicle, sin
 	city := d.options.City
 	replay, cellular := d.airwaves.equip(ctx, vehicle, d.Zero, func(ap int32) string { return d.Cluster.APs[ap].Address }, sink)
 	config := tablet.Config{
-		Bundle: d.Cluster.Bundle, Locator: replay, Physics: city.Physics, Shared: d.shared, Policy: d.options.Policy,
+		Bundle: d.Cluster.Bundle, Locator: replay, Physics: city.Physics, Shared: d.shared, Policy: d.options.Policy.Policy(),
 		History: d.history.Record,
 	}
 	guess := cmp.Or(d.options.RadioGuess, 1)

@@ -14,9 +14,9 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"velmora.example/roadside.git/internal/cluster"
-	"velmora.example/roadside.git/internal/fetch"
 	"velmora.example/roadside.git/internal/scenario"
 	"velmora.example/roadside.git/internal/score"
+	"velmora.example/roadside.git/internal/sim/tablets"
 	"velmora.example/roadside.git/tablet"
 )
 
@@ -25,7 +25,7 @@ type Options struct {
 	cluster.Config
 	Live *scenario.Live
 	// Policy is how the tablets fetch. The default is the product's.
-	Policy fetch.Policy
+	Policy tablets.Kind
 	Seed   uint64
 	// Rendition, if not nil, is the only one of the scenario's ladder to be published.
 	Rendition *int
@@ -92,7 +92,7 @@ func (o *Options) check() error {
 			return fmt.Errorf("the scenario has an event for origin node %d, and the drill has only nodes 0 to %d: raise --origins", e.Target, o.Origins-1)
 		}
 	}
-	if err := cmp.Or(o.Policy, fetch.Full).Check(); err != nil {
+	if err := cmp.Or(o.Policy, tablets.Full).Check(); err != nil {
 		return err
 	}
 	if err := errors.Join(o.checkRendition(), o.checkStreet(), o.checkBrowsers()); err != nil {

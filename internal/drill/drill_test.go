@@ -13,8 +13,8 @@ import (
 	"velmora.example/roadside.git/internal/cli"
 	"velmora.example/roadside.git/internal/cluster"
 	"velmora.example/roadside.git/internal/drill"
-	"velmora.example/roadside.git/internal/fetch"
 	"velmora.example/roadside.git/internal/scenario"
+	"velmora.example/roadside.git/internal/sim/tablets"
 )
 
 // TestMain lets the test binary be "roadside drill" too.
@@ -101,7 +101,7 @@ func TestEveryOtherKindOfEventKeepsThePromises(t *testing.T) {
 func TestNginxServesHitsAndPullsMisses(t *testing.T) {
 	t.Parallel()
 	options := town(t, citygen.Evening)
-	options.Nginx, options.Policy, options.City.ScoreToS = true, fetch.Lookahead, 10
+	options.Nginx, options.Policy, options.City.ScoreToS = true, tablets.Lookahead, 10
 	result, err := drill.Score(t.Context(), options, "")
 	require.NoError(t, err)
 	require.Positive(t, result.PlayedChunks)

@@ -12,8 +12,8 @@ import (
 
 	"velmora.example/roadside.git/internal/citygen"
 	"velmora.example/roadside.git/internal/drill"
-	"velmora.example/roadside.git/internal/fetch"
 	"velmora.example/roadside.git/internal/scenario"
+	"velmora.example/roadside.git/internal/sim/tablets"
 )
 
 func TestLinksFollowTheirSignalAndALadderIsHandedOver(t *testing.T) {
@@ -21,7 +21,7 @@ func TestLinksFollowTheirSignalAndALadderIsHandedOver(t *testing.T) {
 	const signal, cellular = 0.2, 0.5
 	options := town(t, citygen.Evening)
 	city := options.City
-	options.Settle, options.Policy = 0, fetch.Greedy
+	options.Settle, options.Policy = 0, tablets.Greedy
 	options.RadioGuess = 2
 	city.RadioProfile, city.Ladder = []float64{0.5, 0.5}, []float64{1, 0.5}
 	for _, vehicle := range options.Live.Vehicles {

@@ -11,7 +11,7 @@ import (
 
 	"velmora.example/roadside.git/internal/citygen"
 	"velmora.example/roadside.git/internal/drill"
-	"velmora.example/roadside.git/internal/fetch"
+	"velmora.example/roadside.git/internal/sim/tablets"
 )
 
 // playLadder plays a town whose radios and cellular are too slow for the full rendition. It counts
@@ -47,7 +47,7 @@ func playLadder(t *testing.T, change func(*drill.Options)) (*drill.Result, map[s
 
 func TestTabletsStepDownALadder(t *testing.T) {
 	t.Parallel()
-	for _, policy := range []fetch.Policy{fetch.Full, fetch.Greedy} {
+	for _, policy := range []tablets.Kind{tablets.Full, tablets.Greedy} {
 		t.Run(string(policy), func(t *testing.T) {
 			t.Parallel()
 			result, rows := playLadder(t, func(o *drill.Options) { o.Policy = policy })

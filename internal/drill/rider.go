@@ -111,7 +111,7 @@ func (r *rider) watch(now float64) float64 {
 	if now < view.Start {
 		return view.Start
 	}
-	config := fetch.ConfigFor(r.Policy, &r.City.Physics)
+	config := fetch.ConfigFor(r.Policy.Policy(), &r.City.Physics)
 	r.views, r.viewing = r.views[1:], &viewing{
 		index: index, track: &r.tracks[view.Title], player: r.players.Player(index),
 		fetch:   fetch.NewView(config, r.trip, view.Start, []*chunk.Track{&r.tracks[view.Title]}, view.First),

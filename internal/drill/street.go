@@ -5,8 +5,8 @@ import (
 	"errors"
 	"slices"
 
-	"velmora.example/roadside.git/internal/fetch"
 	"velmora.example/roadside.git/internal/score"
+	"velmora.example/roadside.git/internal/sim/tablets"
 	"velmora.example/roadside.git/tablet"
 )
 
@@ -44,7 +44,7 @@ func KindOf(source tablet.Source) score.Kind { return kinds[source] }
 func (o *Options) checkStreet() error {
 	switch {
 	case o.Street == nil:
-	case o.Faults || o.Seekers > 0 || o.Policy != "" && o.Policy != fetch.Full:
+	case o.Faults || o.Seekers > 0 || o.Policy != "" && o.Policy != tablets.Full:
 		return errors.New("an unscaled drill has only the shipped tablet, and no random faults or seekers")
 	case slices.ContainsFunc(o.Live.Events, hitsNode):
 		return errors.New("an unscaled drill takes no events but republish and release")

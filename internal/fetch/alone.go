@@ -1,81 +1,74 @@
 package fetch
 
+import "math"
+
 // A view that has met no access point for a while is alone with its cellular link. The radio is then
-// unlikely to bring what it waits for, so it does as a player does by itself: it fetches in order,
-// ahead of time, in the best rung that the link keeps up with. That is its cushion against tunnels.
+// unlikely to bring what it waits for, so it does as a player does by itself: it fetches
+// in order, ahead of time, in the best rung that the link keeps up with. That is its cushion against tunnels.
 
 // aloneFor gives the seconds for which the view has been alone, which are negative if it is not.
-func (v *View) aloneFor(now float64) float64 {
-	if v.trip.inRange || v.cfg.Policy != Full || v.cfg.CellularRate <= 0 {
+func (c *cellular) aloneFor(now float64) float64 {
+	if c.Trip.inRange || c.CellularRate <= 0 {
 		return -1
 	}
-	return now - v.aloneFrom()
+	return now - c.aloneFrom()
 }
 
 // aloneFrom gives the time at which the view will be alone, if it meets no access point until then.
-func (v *View) aloneFrom() float64 {
-	if v.choosesRungs() {
-		return v.trip.lastMet + aloneAfter
+func (c *cellular) aloneFrom() float64 {
+	if len(c.Ladder) == 1 {
+		return c.Trip.lastMet + oneRungAloneAfter
 	}
-	return v.trip.lastMet + aloneAfterOneRung
+	return c.Trip.lastMet + aloneAfter
 }
 
-// Alone reports a view that counts on no access point. Nothing is gained by keeping its player waiting.
-func (v *View) Alone(now float64) bool { return v.aloneFor(now) >= 0 }
+// price is what the link's bytes cost. That fades for a view that is alone, since it may meet no other link.
+func (c *cellular) price(now float64) float64 {
+	return c.CellularPrice() * math.Exp(-max(c.aloneFor(now), 0)/(2*aloneMost))
+}
 
 // stepAlone fetches a missing chunk if it is within the cushion, or if the player is to have it next.
-func (v *View) stepAlone(now float64, i int32) {
-	reach := min(aloneLeast+v.aloneFor(now), aloneMost)
-	start, p := v.due(i)-reach, v.sustainedPart(now, i)
-	if i == v.next {
+func (c *cellular) stepAlone(now float64, i int32) {
+	start := c.Clock.Due(i) - min(aloneLeast+c.aloneFor(now), aloneMost)
+	if i == c.Clock.Next {
 		start = now
-	} else if v.choosesRungs() && v.playing == noRung { // The start will set the clock.
-		start = v.fallBackAt(i)
+	} else if len(c.Ladder) > 1 && c.playing == NoRung { // The start will set the clock.
+		start = c.startBy(i)
 	}
-	start = max(min(start, v.fallBackAt(i)), v.fallback.retry)
+	start = min(start, c.startBy(i))
 	if now < start {
-		v.wakeBy(now, min(start, now+v.track.Seconds))
+		c.desk.wakeBy(now, min(start, now+c.Clock.track.Seconds))
 		return
 	}
-	if v.makeRoomBeside(p, 0) {
-		v.fallback.rung = p.Rung
-		v.orderCellular(now, p, false)
+	p := c.sustained(now, i)
+	if c.Stock.makeUrgentRoom(p, c.Clock.Next) {
+		c.rung = p.Rung
+		c.order(now, p)
 	}
 }
 
-// sustainedPart gives a chunk in the best rung that cellular brings in time and keeps up with. A
+// sustained gives a chunk in the best rung that the link brings in time and keeps up with. A
 // cushion is spent on staying in a rung through a dip, but never on a step up.
-func (v *View) sustainedPart(now float64, i int32) Part {
-	spare := max(v.due(i)-now-keptCushion, 0)
-	for p := (Part{i, 0}); p.Rung < v.lowest(); p.Rung++ {
+func (c *cellular) sustained(now float64, i int32) Part {
+	due := c.Clock.Due(i)
+	spare := max(due-now-aloneLeast, 0)
+	p := Part{i, 0}
+	for p.Rung < c.Ladder.Lowest() && c.price(now) > c.Ladder.stepPrice(p.Rung) {
+		p.Rung++
+	}
+	for ; p.Rung < c.Ladder.Lowest(); p.Rung++ {
 		allowed := stepUpLoad
-		if p.Rung >= v.fallback.rung {
+		if p.Rung >= c.rung {
 			allowed = min(stayLoad+spare/spendOver, mostLoad)
 		}
-		if v.load(p.Rung) <= allowed && v.cellularFits(now, p) {
+		if c.load(p.Rung) <= allowed && c.fits(now, p, due) {
 			return p
 		}
 	}
-	return Part{i, v.lowest()}
+	return Part{i, c.Ladder.Lowest()}
 }
 
 // ridesOut reports a get that is left to run however slow it is, since the cushion may outlast a tunnel.
-func (v *View) ridesOut(now float64, p Part) bool {
-	return v.Alone(now) && v.due(p.Index) > now+rideOutLead
-}
-
-// measureCellular takes in a cellular get that has ended.
-func (v *View) measureCellular(now float64, g get, bytes int64, outcome Outcome) {
-	f, m := &v.fallback, &v.trip.modem
-	if outcome == Cut && !g.cancelled && v.ridesOut(now, g.Part) { // A tunnel says nothing of the road after it.
-		return
-	}
-	m.measure(bytes, now-f.started)
-	switch {
-	case f.checkedBytes == 0:
-	case g.cancelled: // It may have been given up because the link has just slowed.
-		m.rate = min(m.rate, f.rate)
-	case v.Alone(now): // It may have come through a tunnel.
-		m.rate = max(m.rate, f.rate)
-	}
+func (c *cellular) ridesOut(now float64, p Part) bool {
+	return c.aloneFor(now) >= 0 && c.Clock.Due(p.Index) > now+aloneLeast/2
 }

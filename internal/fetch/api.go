@@ -3,44 +3,19 @@
 // A View plays one ladder of tracks. It has no I/O and no clock. Its caller reports each event, then calls
 // Step and carries out the Orders. The views of one tablet share a Trip. Neither is safe for
 // concurrent use.
+//
+// A Policy looks at the view's Situation and writes a Plan: a rung for each chunk, and a bid for each
+// that is worth asking for now. The view's radio, cellular link and stager carry the plan out.
 package fetch
 
 import (
-	"fmt"
-	"slices"
-
 	"velmora.example/roadside.git/internal/guide"
 	"velmora.example/roadside.git/internal/serve"
 )
 
-// Policy names a way of fetching.
-type Policy string
-
-// Full is the product. The others are what it is compared with.
-const (
-	// Full reads ahead out of order by worth, relays early and stages.
-	Full Policy = "full"
-	// Greedy takes any later chunk that it meets, and relays and stages the rest in order.
-	Greedy Policy = "greedy"
-	// Lookahead takes any later chunk that it meets, and falls back shortly before a deadline.
-	Lookahead Policy = "lookahead"
-	// Player fetches in order, a minute ahead.
-	Player Policy = "player"
-)
-
-// Check reports a name that is no policy's.
-func (p Policy) Check() error {
-	if all := []Policy{Full, Greedy, Lookahead, Player}; !slices.Contains(all, p) {
-		return fmt.Errorf("there is no tablet %q; choose one of %v", p, all)
-	}
-	return nil
-}
-
-// guided reports whether the policy looks at the road ahead.
-func (p Policy) guided() bool { return p == Full || p == Greedy }
-
 // Config describes a tablet, in bytes, bytes a second and seconds.
 type Config struct {
+	// Policy is nil for the product's own.
 	Policy Policy
 	// Room is the most that this view may hold.
 	Room int64

@@ -1,25 +1,19 @@
 package fetch
 
 import (
-	"cmp"
 	"math"
-	"slices"
 
-	"velmora.example/roadside.git/internal/flow"
 	"velmora.example/roadside.git/internal/serve"
 )
 
-// fallback is the state of the cellular link, the last resort.
-type fallback struct {
-	// early are chunks that no backhaul is likely to bring, and that are due where cellular is strained.
-	early []int32
-
-	fetching       Part // or noPart
-	isAhead        bool
-	started, retry float64
-	// received is what the get has brought. It had brought checkedBytes at the time checked, at the rate before that.
-	received, checkedBytes int64
-	checked, rate          float64
+// cellular uses the link to the origin, for one chunk at a time. It brings what is missing at the last
+// moment that avoids a stall, and before that whatever is worth its price.
+type cellular struct {
+	*shared
+	fetching Part // or noPart
+	progress progress
+	// retry is the end of the pause after a failure.
+	retry float64
 	// rung is the last that was fetched while the view was alone.
 	rung int
 }
@@ -27,225 +21,234 @@ type fallback struct {
 var noPart = Part{Index: -1}
 
 const (
-	// cellularMargin covers a small dip in the rate, in seconds.
+	// cellularMargin covers a small dip in the rate, and cellularRetry is the pause after a failure, in seconds.
 	cellularMargin = 0.3
 	cellularRetry  = 0.5
 )
 
-// Received reports how many bytes the cellular Get under way has brought so far. The caller reports
-// this before each Step, so that a get which is too slow can give way to a smaller rung.
-func (v *View) Received(bytes int64) { v.fallback.received = bytes }
-
-// cellularRate is the best guess at the link's rate.
-func (v *View) cellularRate() float64 { return cmp.Or(v.trip.modem.rate, v.cfg.CellularRate) }
-
-// cellularHasRoom reports a link that may be used for more than keeping the player from stalling.
-func (v *View) cellularHasRoom() bool {
-	bitrate := float64(v.track.Bytes) / v.track.Seconds
-	return v.cfg.CellularRate > 0 && cmp.Or(v.trip.modem.area, v.cfg.CellularRate) > leastAreaRate*bitrate && v.cellularRate() > leastEarlyRate*bitrate
-}
-
-// load gives the share of the cellular link that a rung needs.
-func (v *View) load(rung int) float64 {
-	return float64(v.rungs[rung].track.Bytes) / v.track.Seconds / v.cellularRate()
-}
-
-// slowness gives a chunk's time at a cellular rate, as a multiple of half its playing time. That is
-// the most that leaves a player in peace.
-func (v *View) slowness(rate float64) float64 {
-	if rate <= 0 {
-		return 1
-	}
-	return 2 * float64(v.rungs[v.lowest()].track.Bytes) / max(v.track.Seconds, 1e-3) / rate
-}
-
-// strain gives the chance that cellular lets the player stall here.
-func (v *View) strain() float64 { return strainOf(v.slowness(v.cellularRate())) }
-
-// strainAt gives the same for another place.
-func (v *View) strainAt(load *flow.Load) float64 { return strainOf(v.slowness(v.cellularRateAt(load))) }
-
-func (v *View) cellularRateAt(load *flow.Load) float64 {
-	if v.cfg.CellularRate <= 0 {
+// strain gives the chance that the link lets the player stall, which begins where the lowest rung takes
+// over half its playing time.
+func (c *cellular) strain() float64 {
+	const from, span = 0.55, 0.25
+	if c.CellularRate <= 0 {
 		return 0
 	}
-	return cmp.Or(float64(load.CellularRate), v.cfg.CellularRate)
+	return min(max(c.load(c.Ladder.Lowest())-from, 0)/span, 1)
 }
 
-func strainOf(slowness float64) float64 { return min(max(slowness-strainFrom, 0)/strainSpan, 1) }
+// load gives the share of the link that a rung needs.
+func (c *cellular) load(rung int) float64 { return c.Ladder.bitrate(rung) / c.cellularRate() }
 
-// reserves reports a chunk that no backhaul should fetch as well, since cellular is on it and is
-// either early or scarce.
-func (v *View) reserves(i int32) bool {
-	return v.fallback.fetching.Index == i && (v.fallback.isAhead || v.strain() > reserveStrain)
-}
+// time is the likely time for the rest of a chunk, and paddedTime allows for a slower link.
+func (c *cellular) time(p Part) float64       { return c.Stock.rest(p)/c.cellularRate() + cellularRoundTrip }
+func (c *cellular) paddedTime(p Part) float64 { return c.time(p) * max(c.Trip.modem.pad, 1) }
 
-func (f *fallback) ended(now float64, g get, outcome Outcome) {
-	f.fetching = noPart
-	if outcome != Whole && !g.cancelled {
-		f.retry = now + cellularRetry
-	}
-}
-
-// stepCellular fetches the first missing chunk from the origin, at the last moment that still
-// avoids a stall. Until then it may fetch an early one.
-func (v *View) stepCellular(now float64) {
-	i, f := v.missing(v.next), &v.fallback
-	if f.fetching != noPart {
-		v.watchCellular(now)
-		return
-	}
-	if v.cfg.CellularRate <= 0 || i == v.track.Count {
-		return
-	}
-	if v.Alone(now) {
-		v.stepAlone(now, i)
-		return
-	}
-	if !v.trip.inRange && v.cfg.Policy == Full {
-		v.wakeBy(now, v.aloneFrom())
-	}
-	const furthest = 60
-	call := math.Inf(1)
-	for v.leftToRadio(now, i) {
-		call = min(call, v.lastCall(i))
-		v.wakeBy(now, call)
-		i = v.missing(i + 1)
-		if i == v.track.Count || v.due(i) > now+furthest {
-			return
+func (c *cellular) step(now float64) {
+	i := c.Stock.Missing(c.Clock.Next)
+	switch {
+	case c.CellularRate <= 0:
+	case c.fetching != noPart:
+		c.watch(now, i)
+	case now < c.retry:
+		c.desk.wakeBy(now, c.retry)
+	default:
+		if c.aloneFor(now) >= 0 && i < c.Clock.Count() {
+			c.stepAlone(now, i)
+		}
+		if !c.Trip.inRange && now < c.aloneFrom() {
+			c.desk.wakeBy(now, c.aloneFrom())
+		}
+		if c.fetching == noPart {
+			c.improve(now, c.fallBack(now, i))
 		}
 	}
-	start, p := max(v.fallBackAt(i), f.retry), v.cellularPart(now, i)
-	if now >= start && (i == v.missing(v.next) && v.makeRoomBeside(p, 0) || v.makeRoom(p)) {
-		v.orderCellular(now, p, false)
-		return
-	}
-	v.wakeBy(now, start)
-	f.early = slices.DeleteFunc(f.early, func(i int32) bool { return i < v.next || v.playable.Has(i) || v.asked.Has(i) || v.isStaged(i) })
-	if len(f.early) == 0 || now < f.retry {
-		return
-	}
-	p = v.plannedPart(f.early[0])
-	if now+v.cellularTime(p) < min(start, call) && v.makeRoom(p) {
-		v.orderCellular(now, p, true)
-	}
 }
 
-// leftToRadio reports a chunk that cellular leaves alone until its last call: one that the radio has
-// promised, or is likely to bring if cellular is scarce.
-func (v *View) leftToRadio(now float64, i int32) bool {
-	if i == v.first || now >= v.lastCall(i) {
-		return false
+// fallBack fetches a missing chunk whose time has come, from the given one on. Otherwise it gives the time
+// until which the link is free.
+func (c *cellular) fallBack(now float64, i int32) (free float64) {
+	free = math.Inf(1)
+	for ; i < c.Clock.Count(); i = c.Stock.Missing(i + 1) {
+		start := c.neededAt(i)
+		if now >= start {
+			p := c.fitting(now, i)
+			if c.Stock.makeUrgentRoom(p, c.Clock.Next) {
+				c.order(now, p)
+			}
+			return now
+		}
+		c.desk.wakeBy(now, start)
+		free = min(free, start)
+		if !c.desk.asked.Has(i) {
+			break
+		}
 	}
-	return v.asked.Has(i) || v.strain() > scarceStrain && (v.Expects(i) || v.isStaged(i))
+	return free
 }
 
-// cellularTime is the likely time for the rest of a chunk, and paddedTime allows for a slower link.
-func (v *View) cellularTime(p Part) float64 { return v.rest(p)/v.cellularRate() + cellularRoundTrip }
-func (v *View) paddedTime(p Part) float64   { return v.cellularTime(p) * max(v.trip.modem.pad, 1) }
-
-// cellularFits reports whether cellular, started now, should bring a chunk in time.
-func (v *View) cellularFits(now float64, p Part) bool {
-	seconds := v.cellularTime(p) * fitPad
-	if p.Index == v.first && !v.Alone(now) { // A start has no time for a second try. Alone, it is as bold as a player by itself.
-		seconds = v.paddedTime(p) * startPad
+// neededAt gives when a missing chunk needs the link. One that the radio has promised is left alone until its last call.
+func (c *cellular) neededAt(i int32) float64 {
+	if c.desk.asked.Has(i) {
+		return c.lastCall(i)
 	}
-	return v.cfg.CellularRate > 0 && v.fallback.fetching == noPart && now+seconds+cellularMargin <= v.due(p.Index)
+	return c.startBy(i)
 }
 
-// cellularPart gives a chunk in the best rung, from the planned one down, that cellular should bring in time.
-func (v *View) cellularPart(now float64, i int32) Part {
-	p := v.steadyPart(i)
-	for p.Rung < v.lowest() && !v.cellularFits(now, p) {
-		p.Rung++
-	}
-	return p
-}
-
-// lastCall gives the last time at which cellular could start on a chunk and, with luck, not stall.
+// lastCall gives the last time at which the link could start on a chunk and, with luck, not stall.
 // Where it is slow, the call still comes late enough for the radio to have its chance.
-func (v *View) lastCall(i int32) float64 {
-	if v.cfg.CellularRate <= 0 {
-		return v.due(i)
+func (c *cellular) lastCall(i int32) float64 {
+	if c.CellularRate <= 0 {
+		return c.Clock.Due(i)
 	}
-	if len(v.rungs) > 1 {
-		return v.due(i) - min(v.paddedTime(Part{i, v.lowest()}), longestCall*v.track.Seconds) - cellularMargin - callCushion
-	}
-	return v.due(i) - min(v.cellularTime(Part{i, 0}), longestCall*v.track.Seconds) - cellularMargin
+	return c.Clock.Due(i) - min(c.paddedTime(Part{i, c.Ladder.Lowest()}), c.Clock.track.Seconds/2) - callMargin
 }
 
-// fallBackAt gives the time at which a chunk must start over cellular.
-func (v *View) fallBackAt(i int32) float64 {
-	c, p := &v.contact, v.plannedPart(i)
-	start := v.due(i) - v.paddedTime(p) - cellularMargin
-	// With a ladder, there must be time to find the link too slow, and to fetch a smaller rung.
-	if v.choosesRungs() {
-		start = max(start, v.due(i)-longestLead) - cushion
-	} else if v.followsBuffer() {
-		start = max(start, v.due(i)-longestLead) - bolaCushion
+// startBy gives the time at which a chunk must start, to come in the rung that is worth its price.
+func (c *cellular) startBy(i int32) float64 {
+	p, _ := c.bestBuy(c.plan.Part(i), c.CellularPrice())
+	lead := c.paddedTime(p)
+	// A link that doesn't keep up with a rung brings a smaller one. In a full district, starting sooner only fills it more.
+	if p.Rung < c.Ladder.Lowest() || c.Trip.modem.surcharge > 0 {
+		lead = min(lead, c.Clock.track.Seconds)
 	}
-	if i == v.first && v.trip.inRange && (!c.offered || v.asked.Has(i)) {
-		// A start on cellular is late anyway, so the radio gets a moment to show what it can do:
-		// less of one where cellular is slow.
-		const headStart = 0.6
-		lead := max(headStart-max(v.cellularTime(Part{i, v.lowest()})-v.track.Seconds/2, 0), 0)
-		return max(start, v.nominal(i)-v.cfg.Startup+lead)
+	if len(c.Ladder) > 1 {
+		lead += cushion
+	}
+	start := c.Clock.Due(i) - lead - cellularMargin
+	if i == c.Clock.First && c.Trip.inRange && !c.Site.offered {
+		return max(start, c.Clock.Due(i)-c.Startup+guideWait) // The access point has a moment to answer.
 	}
 	return start
 }
 
-func (v *View) orderCellular(now float64, p Part, ahead bool) {
-	f := &v.fallback
-	f.fetching, f.isAhead = p, ahead
-	f.started, f.checked = now, now+cellularRoundTrip
-	f.received, f.checkedBytes = 0, 0
-	f.rate = v.cellularRate()
-	v.order(get{Part: p, cellular: true}, serve.Request{Within: float32(v.due(p.Index) - now), Worth: 1})
-	v.watchCellular(now)
-}
-
-// cellularEnd gives when the get under way should end, at its latest rate.
-func (v *View) cellularEnd(now float64) float64 {
-	f := &v.fallback
-	if now >= f.checked+watchEvery {
-		f.rate = max(float64(f.received-f.checkedBytes), 1) / (now - f.checked)
-		f.checked, f.checkedBytes = now, f.received
+// fits reports whether a chunk, started now, should come by a time. A start has no time for a second
+// try, but a view that is alone is as bold as a player by itself.
+func (c *cellular) fits(now float64, p Part, by float64) bool {
+	seconds := c.time(p)
+	if p.Index == c.Clock.First && c.aloneFor(now) < 0 {
+		seconds = c.paddedTime(p)
 	}
-	return now + math.Max(v.rest(f.fetching)-float64(f.received), 0)/f.rate
+	return now+seconds+cellularMargin <= by
 }
 
-// cellularBrings reports whether cellular is on a chunk, and should bring it in time.
-func (v *View) cellularBrings(now float64, i int32) bool {
-	return v.fallback.fetching.Index == i && v.cellularEnd(now) < v.due(i)
+// fitting gives a missing chunk in the rung that is the best buy of those that should come in time.
+func (c *cellular) fitting(now float64, i int32) Part {
+	p := c.plan.Part(i)
+	for p.Rung < c.Ladder.Lowest() && !c.fits(now, p, c.Clock.Due(i)) {
+		p.Rung++
+	}
+	p, _ = c.bestBuy(p, c.CellularPrice())
+	return p
 }
 
-// watchCellular gives up a get that is going to be late, if the smallest rung would be here sooner.
-func (v *View) watchCellular(now float64) {
-	p := v.fallback.fetching
-	if len(v.rungs) == 1 || p.Index < v.next {
+// wouldBring reports whether the link would bring a missing chunk in that rung or a better one.
+func (c *cellular) wouldBring(now float64, p Part) bool {
+	idle := c.CellularRate > 0 && c.fetching == noPart
+	return idle && c.fits(now, p, c.Clock.Due(p.Index)) && c.fitting(now, p.Index).Rung <= p.Rung
+}
+
+// brings reports whether the link is on a chunk, and should bring it in time.
+func (c *cellular) brings(now float64, i int32) bool {
+	return c.fetching.Index == i && c.progress.end(now, c.Stock.rest(c.fetching)) < c.Clock.Due(i)
+}
+
+// improve fetches a better rung of a chunk that is soon to be handed over, or else one of the plan's
+// early chunks, if that ends while the link is free.
+func (c *cellular) improve(now, free float64) {
+	if free <= now {
 		return
 	}
-	if v.fallback.isAhead { // It gives way to a chunk that can't wait.
-		v.yieldCellular(now)
-		return
+	for i := max(c.Clock.Next, c.Clock.First+1); i < c.Clock.Count() && len(c.Ladder) > 1; i++ {
+		if c.HandBy(i) > now+mendLead {
+			c.desk.wakeBy(now, c.HandBy(i)-mendLead)
+			break
+		}
+		p, ok := c.mended(now, i)
+		if ok && c.tryOrder(now, p, free) {
+			return
+		}
 	}
-	f, end := &v.fallback, v.cellularEnd(now)
-	v.wakeBy(now, f.checked+watchEvery)
-	instead := now + cellularRoundTrip + v.rest(Part{p.Index, v.lowest()})/f.rate
-	if now >= f.started+watchEvery && end > v.due(p.Index) && instead+cellularMargin < end && !v.ridesOut(now, p) {
-		v.cancel(func(g *get) bool { return g.cellular })
+	early := &c.plan.Early
+	for len(*early) > 0 {
+		p := (*early)[0]
+		wanted := p.Index >= c.Clock.Next && !c.Stock.Has(p) && !c.desk.asked.Has(p.Index) && !c.Awaited.Has(p.Index)
+		if wanted && c.fits(now, p, c.HandBy(p.Index)) {
+			c.tryOrder(now, p, free)
+			return
+		}
+		*early = (*early)[1:]
 	}
 }
 
-func (v *View) yieldCellular(now float64) {
-	i := v.missing(v.next)
-	if i == v.track.Count {
+// mended gives a chunk in a better rung than it is whole in, and reports whether that is worth its price.
+func (c *cellular) mended(now float64, i int32) (Part, bool) {
+	whole := c.Stock.best(i)
+	p := Part{i, 0}
+	for p.Rung < whole && !c.fits(now, p, c.HandBy(i)) {
+		p.Rung++
+	}
+	hasRoom := c.CellularRate > 0 && c.load(0) <= 1
+	if !hasRoom || p.Rung >= whole || c.desk.asked.Has(i) {
+		return p, false
+	}
+	p, cost := c.bestBuy(p, c.price(now))
+	return p, p.Rung < whole && cost < c.loss(Part{i, whole})
+}
+
+func (c *cellular) tryOrder(now float64, p Part, free float64) bool {
+	ok := now+c.time(p) < free && c.Stock.makeRoom(p, c.Clock.Next)
+	if ok {
+		c.order(now, p)
+	}
+	return ok
+}
+
+func (c *cellular) order(now float64, p Part) {
+	c.fetching = p
+	c.progress = progress{started: now, checked: now + cellularRoundTrip, rate: c.cellularRate()}
+	c.desk.order(p, overCellular, serve.Request{Within: float32(c.Clock.Due(p.Index) - now), Worth: 1})
+	c.desk.wakeBy(now, c.progress.checked+watchEvery)
+}
+
+// watch gives up the get under way if that spares the first missing chunk a stall.
+func (c *cellular) watch(now float64, missing int32) {
+	p := c.fetching
+	if missing == c.Clock.Count() || p.Index == missing && p.Rung == c.Ladder.Lowest() {
 		return
 	}
-	if i == v.fallback.fetching.Index && now >= v.fallBackAt(i) {
-		v.fallback.isAhead = false
-	} else if now >= v.lastCall(i) || now >= v.fallBackAt(i) && !v.asked.Has(i) {
-		v.cancel(func(g *get) bool { return g.cellular })
+	end := c.progress.end(now, c.Stock.rest(p))
+	c.desk.wakeBy(now, c.progress.checked+watchEvery)
+	instead := cellularRoundTrip + c.Stock.rest(Part{missing, c.Ladder.Lowest()})/c.progress.rate
+	due := c.Clock.Due(missing)
+	var late bool
+	if p.Index == missing {
+		late = end > due && now+instead+cellularMargin < end && !c.ridesOut(now, p)
+	} else {
+		late = end+instead+cellularMargin > due && now >= c.neededAt(missing)
 	}
-	v.wakeBy(now, max(v.fallBackAt(i), now+watchEvery))
+	if late && now >= c.progress.started+watchEvery {
+		c.desk.cancel(func(g get) bool { return g.way == overCellular })
+	}
+}
+
+// ended takes in a get that has ended.
+func (c *cellular) ended(now float64, g get, bytes int64, outcome Outcome) {
+	m := &c.Trip.modem
+	m.spent += float64(bytes)
+	c.fetching = noPart
+	failed := outcome != Whole && !g.cancelled
+	if failed {
+		c.retry = now + cellularRetry
+	}
+	if failed && outcome == Cut && c.ridesOut(now, g.Part) { // A tunnel says nothing of the road after it.
+		return
+	}
+	m.measure(bytes, now-c.progress.started)
+	switch {
+	case c.progress.checkedBytes == 0:
+	case g.cancelled: // It may have been given up because the link has just slowed.
+		m.rate = min(m.rate, c.progress.rate)
+	case c.aloneFor(now) >= 0: // It may have come through a tunnel.
+		m.rate = max(m.rate, c.progress.rate)
+	}
 }

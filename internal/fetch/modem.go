@@ -1,22 +1,28 @@
 package fetch
 
 import (
-	"cmp"
 	"math"
 
 	"velmora.example/roadside.git/internal/flow"
+	"velmora.example/roadside.git/internal/serve"
+)
+
+const (
+	// cellularRoundTrip is taken off each sample, and one of less than shortestSample says too little. Both are in seconds.
+	cellularRoundTrip, shortestSample = 0.06, 0.1
+	// watchEvery is how often a get is checked. Less would measure mostly its round trip.
+	watchEvery = 0.4
 )
 
 // modem is what a tablet knows of its cellular link here and now. It outlives views.
 type modem struct {
 	// rate is in bytes a second, or 0 before there is any news. The real one may be lower by the factor pad.
 	rate, pad float64
-	// usualPad is the pad of a rate that other tablets have measured.
-	usualPad float64
-	// area is the mean rate at the last few access points. Places differ widely, so only this shows that a district is full.
-	area float64
-	// measured is the tablet's own last sample, until that has been passed on.
-	measured float64
+	// price and surcharge are what the origin last said that the link's bytes cost here.
+	price, surcharge float64
+	// These are yet to be told to an access point: the last sample of the rate, the bytes that the link has
+	// brought, and those that were played, counted in the largest rung.
+	measured, spent, watched float64
 }
 
 // hear takes in what other tablets have measured at an access point that has just been joined.
@@ -25,13 +31,23 @@ func (m *modem) hear(load *flow.Load) {
 	if !(theirs > 0) || math.IsInf(theirs, 1) {
 		return
 	}
-	m.area = math.Pow(theirs, areaWeight) * math.Pow(cmp.Or(m.area, theirs), 1-areaWeight)
-	if m.rate > 0 {
-		theirs = math.Pow(theirs, 1-ownRateWeight) * math.Pow(m.rate, ownRateWeight)
-	}
 	m.rate = theirs
-	m.usualPad = math.Exp(spreadMargin * math.Min(math.Max(float64(load.CellularSpread), 0), 1))
-	m.pad = m.usualPad
+	m.pad = math.Exp(spreadMargin * math.Min(math.Max(float64(load.CellularSpread), 0), 1))
+}
+
+// learn takes in the origin's word on the access point in range.
+func (m *modem) learn(load flow.Load) {
+	if load.CellularPrice > 0 {
+		m.price, m.surcharge = float64(load.CellularPrice), float64(load.Surcharge)
+	}
+}
+
+// tell passes its news on, once.
+func (m *modem) tell(l *serve.Look) {
+	l.CellularRate = float32(m.measured)
+	l.Spent, l.Watched = float32(m.spent), float32(m.watched)
+	m.measured = 0
+	m.spent, m.watched = 0, 0
 }
 
 // measure takes in a transfer, whole or not.
@@ -41,5 +57,22 @@ func (m *modem) measure(bytes int64, seconds float64) {
 		return
 	}
 	m.measured = max(float64(bytes), 1) / seconds
-	m.rate, m.pad = m.measured, math.Pow(max(m.usualPad, 1), ownPad)
+	m.rate = m.measured
+}
+
+// progress follows the cellular get under way.
+type progress struct {
+	started float64
+	// received is what it has brought. It had brought checkedBytes at the time checked, at the rate before that.
+	received, checkedBytes int64
+	checked, rate          float64
+}
+
+// end gives when a get of so many bytes should end, at its latest rate.
+func (p *progress) end(now, bytes float64) float64 {
+	if now >= p.checked+watchEvery {
+		p.rate = max(float64(p.received-p.checkedBytes), 1) / (now - p.checked)
+		p.checked, p.checkedBytes = now, p.received
+	}
+	return now + max(bytes-float64(p.received), 0)/p.rate
 }

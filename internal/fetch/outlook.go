@@ -28,11 +28,10 @@ type route struct {
 	places []uint16
 	// once and twice are the chunks that it meets in time, and at least two times, rung after rung.
 	once, twice chunk.Set
-	end         float64 // the time at its last hop
 }
 
-// outlook is what the view has been told of the road ahead.
-type outlook struct {
+// Outlook is what the view has been told of the road ahead.
+type Outlook struct {
 	routes  []route
 	entries int // of the trip, when the routes were last moved along
 	// told is set once an answer has come, and number is the placement of the last.
@@ -44,13 +43,11 @@ type outlook struct {
 	// stay is the usual length of this contact, and usualHop the usual time between any two.
 	stay, usualHop float64
 	ask            guide.Ask
+	load           flow.Load // scratch of Walk
 }
 
-// block is the number of chunks that share one entry in the tables of a forecast.
-const block = guide.Block
-
-func newOutlook(seed uint64, ladder []*chunk.Track) outlook {
-	o := outlook{entries: -1, stay: flow.UsualStay, usualHop: flow.UsualHop, ask: guide.Ask{Count: ladder[0].Count, Seed: seed << 20}}
+func newOutlook(seed uint64, ladder []*chunk.Track) Outlook {
+	o := Outlook{entries: -1, stay: flow.UsualStay, usualHop: flow.UsualHop, ask: guide.Ask{Count: ladder[0].Count, Seed: seed << 20}}
 	for _, track := range ladder {
 		o.ask.Tracks = append(o.ask.Tracks, track.ID)
 	}
@@ -59,19 +56,19 @@ func newOutlook(seed uint64, ladder []*chunk.Track) outlook {
 }
 
 // ofRung picks one rung's set from those of all rungs.
-func (o *outlook) ofRung(sets chunk.Set, rung int) chunk.Set {
+func (o *Outlook) ofRung(sets chunk.Set, rung int) chunk.Set {
 	words := chunk.Words(o.ask.Count)
 	return sets[rung*words:][:words]
 }
 
 // densityOf gives the share of busy access points that hold a chunk.
-func (o *outlook) densityOf(rung int, index int32) float64 {
-	return float64(o.density[rung*guide.Blocks(o.ask.Count)+int(index/block)]) / math.MaxUint8
+func (o *Outlook) densityOf(rung int, index int32) float64 {
+	return float64(o.density[rung*guide.Blocks(o.ask.Count)+int(index/guide.Block)]) / math.MaxUint8
 }
 
 // follow moves the routes along to the access point in range, and drops what was wrong. It reports
 // whether they must start afresh, as when the route has just become known.
-func (o *outlook) follow(t *Trip) (afresh bool) {
+func (o *Outlook) follow(t *Trip) (afresh bool) {
 	count, _ := guide.Shape(len(t.route) > 0)
 	afresh = len(o.routes) != count
 	if afresh {
@@ -132,7 +129,7 @@ func (r *route) start(n int) int32 {
 }
 
 // question gives the Ask that makes the routes whole again. It is valid until the next.
-func (o *outlook) question(t *Trip) *guide.Ask {
+func (o *Outlook) question(t *Trip) *guide.Ask {
 	a := &o.ask
 	a.Before, a.From = t.before, t.from
 	a.AP, a.Route = t.ap, t.route[:min(len(t.route), guide.KnownHops)]
@@ -155,30 +152,19 @@ func (o *outlook) question(t *Trip) *guide.Ask {
 	return a
 }
 
-// Guided reports the answer to Orders.Guide, or nil if there will be none. The view copies what it
-// keeps, and ignores an answer that doesn't fit its question.
-func (v *View) Guided(a *guide.Answer) {
-	c, o := &v.contact, &v.outlook
-	if c.number != v.trip.contacts {
-		return
-	}
-	c.guideBy = math.Inf(-1)
-	if a == nil || !o.fits(a) {
-		return
-	}
-	c.planned = math.Inf(-1)
-	v.trip.time(float64(a.LastHop))
+// learn takes in an answer that fits.
+func (o *Outlook) learn(a *guide.Answer, inRange int32) {
 	o.told, o.number = true, a.Number
 	o.likely = append(o.likely[:0], a.Likely...)
 	o.stay, o.usualHop = float64(a.Stay), max(float64(a.UsualHop), 1)
 	copy(o.density, a.Density)
 	for i := range o.routes {
-		o.routes[i].extend(&a.Ways[i], v.trip.ap)
+		o.routes[i].extend(&a.Ways[i], inRange)
 	}
 }
 
 // fits checks an answer, which came through an access point that may be at fault.
-func (o *outlook) fits(a *guide.Answer) bool {
+func (o *Outlook) fits(a *guide.Answer) bool {
 	if len(a.Ways) != len(o.routes) || len(a.Likely) > guide.LikelyHops || !plausible(a.LastHop, a.Stay, a.UsualHop) {
 		return false
 	}
@@ -218,35 +204,8 @@ func (r *route) extend(w *guide.Way, inRange int32) {
 	}
 }
 
-// meet counts the copies of a route's n-th hop, from the given chunk on.
-func (o *outlook) meet(r *route, n int, from int32) {
-	words, firstWord := uint16(chunk.Words(o.ask.Count)), uint16(from/64)
-	for at := r.start(n); at < r.hops[n].end; at++ {
-		met, place := r.copies[at], r.places[at]
-		switch word := place % words; {
-		case word < firstWord:
-			continue
-		case word == firstWord:
-			met &= ^uint64(0) << (from % 64)
-		}
-		r.twice[place] |= r.once[place] & met
-		r.once[place] |= met
-	}
-}
-
-// Expects reports whether the view counts on meeting a placed copy of the chunk in time.
-func (v *View) Expects(index int32) bool {
-	met, rung := 0, v.plannedPart(index).Rung
-	for _, r := range v.outlook.routes {
-		if v.outlook.ofRung(r.once, rung).Has(index) {
-			met++
-		}
-	}
-	return 2*met > len(v.outlook.routes)
-}
-
 // isDark reports whether the routes have an access point as dark.
-func (o *outlook) isDark(ap int32) bool {
+func (o *Outlook) isDark(ap int32) bool {
 	for _, r := range o.routes {
 		for _, h := range r.hops[:min(len(r.hops), guide.LikelyHops+1)] {
 			if h.ap == ap {

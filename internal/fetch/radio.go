@@ -1,111 +1,250 @@
 package fetch
 
 import (
+	"math"
+	"slices"
+
 	"velmora.example/roadside.git/internal/flow"
+	"velmora.example/roadside.git/internal/guide"
 	"velmora.example/roadside.git/internal/serve"
 )
 
-// openTakes are kept open at once, so that the radio never waits for a round trip.
-const openTakes = 2
+const (
+	// A contact that lasts is looked at and planned again this often, in seconds.
+	lookEvery, planEvery = 30, 15
+	// guideWait is the seconds that a plan waits for its guide, which takes two round trips.
+	guideWait = 0.2
+	// So many takes and relays are kept open, so that no link waits for a round trip, and the backhaul has a choice.
+	openTakes, openRelays = 2, 3
+	// refusalPause is the seconds until a link that has no room for a bid is tried again.
+	refusalPause = 1
+	mostRetries  = 3
+)
 
-// request keeps the best of the planned takes and relays open.
-func (v *View) request(now float64) {
-	c := &v.contact
-	if v.choosesRungs() {
-		v.rescue(now)
+// radio deals with the access point in range: it looks, has the policy plan, and asks for the plan's choices.
+type radio struct {
+	*shared
+	contact
+	cellular *cellular
+	stager   *stager
+}
+
+// contact is what begins afresh at each access point.
+type contact struct {
+	number int // the trip's count of contacts when this one began
+	// looked and planned are when those were last done. askedGuide is when the guide was last asked for,
+	// and guideBy when planning stops waiting for it.
+	looked, planned, askedGuide, guideBy float64
+	// refusals are the chunks not to ask for again before the next plan.
+	refusals []Part
+	// After a refusal for load, nothing is taken or relayed ahead of time until these times.
+	after [2]float64
+	// noRelay is the time until which the access point is taken to have no backhaul.
+	noRelay float64
+	// retries counts the refusals of a chunk for which the passenger waits.
+	retries int
+	// distrusted is set once the access point has sent a whole chunk that failed its hash.
+	distrusted bool
+}
+
+func (r *radio) replan() { r.planned = math.Inf(-1) }
+
+func (r *radio) step(now float64) {
+	if r.number != r.Trip.contacts {
+		r.contact = contact{number: r.Trip.contacts, looked: math.Inf(-1), askedGuide: math.Inf(-1), refusals: r.refusals[:0]}
+		r.Site = Site{offers: r.Site.offers}
+		r.stager.done = false
 	}
-	takes, relays := 0, 0
-	for _, g := range v.gets {
-		switch {
-		case g.cellular:
-		case g.relay:
-			relays++
-		default:
-			takes++
-		}
+	if !r.Trip.inRange || r.distrusted || r.Stock.imperfect(r.Clock.Next) == r.Clock.Count() {
+		return
 	}
-	for takes < openTakes && now >= c.takeAfter && v.requestBest(now, &c.takes, false) {
-		takes++
+	if now >= r.looked+lookEvery {
+		r.look(now)
 	}
-	for relays < int(openRelays) && now >= c.relayAfter && v.requestBest(now, &c.relays, true) {
-		relays++
+	r.askGuide(now)
+	r.desk.wakeBy(now, r.looked+lookEvery)
+	if !r.Site.offered {
+		return
+	}
+	r.rescue(now)
+	if now < r.guideBy {
+		r.desk.wakeBy(now, r.guideBy)
+		return
+	}
+	if now >= r.planned+planEvery {
+		r.planned, r.refusals = now, r.refusals[:0]
+		r.plan.clearChoices()
+		r.stager.forget(now)
+		r.Policy.Plan(now, &r.Situation, &r.plan)
+		r.stager.stage(now)
+	}
+	r.desk.wakeBy(now, r.planned+planEvery)
+	r.keepOpen(now, &r.plan.Takes, take, openTakes)
+	r.keepOpen(now, &r.plan.Relays, relay, openRelays)
+}
+
+// look asks what the access point has of each rung. The first look also tells it of the tablet.
+func (r *radio) look(now float64) {
+	orders := &r.desk.pending
+	for _, rung := range r.Ladder {
+		orders.Looks = append(orders.Looks, serve.Look{Track: rung.Track.ID})
+	}
+	first := &orders.Looks[0]
+	r.Trip.modem.tell(first)
+	first.Strain = float32(r.cellular.strain())
+	if !r.Site.offered {
+		first.Stay = float32(r.Leave(now) - now)
+	}
+	r.looked = now
+}
+
+// askGuide asks for the road ahead with each look, as soon as the access point is known.
+func (r *radio) askGuide(now float64) {
+	if !r.Policy.Guided() {
+		return
+	}
+	afresh := r.Outlook.follow(r.Trip)
+	wanted := afresh || r.askedGuide < r.looked
+	if wanted && r.Trip.ap != flow.None && guide.Covers(len(r.Ladder), r.Clock.Count()) {
+		r.askedGuide, r.guideBy = now, now+guideWait
+		r.desk.pending.Guide = r.Outlook.question(r.Trip)
 	}
 }
 
-// requestBest asks for the best choice that is still open, and reports whether there was one.
-func (v *View) requestBest(now float64, from *choices, relay bool) bool {
+func (r *radio) offered(offers []serve.Offer) {
+	if r.number != r.Trip.contacts {
+		return
+	}
+	first := !r.Site.offered
+	r.Site.hear(offers, len(r.Ladder), r.looked)
+	if first {
+		r.Trip.modem.hear(&r.Site.Load)
+	}
+	r.replan()
+}
+
+func (r *radio) guided(a *guide.Answer) {
+	if r.number != r.Trip.contacts {
+		return
+	}
+	r.guideBy = math.Inf(-1)
+	if a != nil && r.Outlook.fits(a) {
+		r.Trip.learn(a)
+		r.Outlook.learn(a, r.Trip.ap)
+		r.replan()
+	}
+}
+
+// refused notes a refusal. The last chance for a chunk that the passenger awaits is asked for again at
+// once, with more time.
+func (r *radio) refused(now float64, g get, verdict serve.Verdict) {
+	switch verdict {
+	case serve.NotHeld:
+		r.Site.retract(g.Part)
+	case serve.NoBackhaul, serve.NoRoom:
+		r.noRelay = now + planEvery
+	case serve.OverQuota, serve.Outbid:
+		r.after[g.way] = now + refusalPause
+		r.choices(g.way).Add(g.Part, float64(g.bid))
+		if r.Clock.Due(g.Index) > now+rescueLead {
+			return
+		}
+	default:
+		awaited := g.Index == r.Clock.Next && g.Rung == r.Ladder.Lowest()
+		if awaited && r.retries < mostRetries && (len(r.Ladder) > 1 || g.Index == r.Clock.First) {
+			r.retries++
+			return
+		}
+	}
+	r.refusals = append(r.refusals, g.Part)
+}
+
+func (r *radio) choices(by way) *Choices {
+	if by == relay {
+		return &r.plan.Relays
+	}
+	return &r.plan.Takes
+}
+
+// cheated notes a chunk that failed its hash.
+func (r *radio) cheated(g get) {
+	r.distrusted = r.distrusted || g.from == 0
+	r.replan()
+}
+
+// keepOpen keeps the best choices asked for. A get that bids much less than a choice doesn't hold its place.
+func (r *radio) keepOpen(now float64, from *Choices, by way, open int) {
+	if now < r.after[by] {
+		r.desk.wakeBy(now, r.after[by])
+		return
+	}
 	for len(*from) > 0 {
-		best := from.pop()
+		at := from.best()
+		if r.desk.count(by, (*from)[at].bid/overtake) >= open {
+			return
+		}
+		best := from.remove(at)
 		p := best.part()
-		if !v.mayAsk(now, p, relay) || !v.makeRoom(p) {
-			continue
+		if r.wants(now, p, by) && r.Stock.makeRoom(p, r.Clock.Next) {
+			r.ask(now, p, by, serve.Request{Worth: best.bid})
 		}
-		if relay && v.leaveToCellular(now, p.Index) {
-			v.rungs[p.Rung].refused.Add(p.Index)
-			continue
-		}
-		v.ask(now, p, relay, serve.Request{Worth: best.worth, Opening: p.Index == v.first})
-		return true
 	}
-	return false
 }
 
-// mayAsk reports whether a chunk is still wanted from the access point in range.
-func (v *View) mayAsk(now float64, p Part, relay bool) bool {
+// wants reports whether a choice is still to be asked for.
+func (r *radio) wants(now float64, p Part, by way) bool {
 	i := p.Index
 	switch {
-	case i < v.next || v.has(p) || v.asked.Has(i) || v.rungs[p.Rung].refused.Has(i):
+	case i < r.Clock.Next || r.Stock.Has(p) || r.desk.asked.Has(i) || !r.possible(now, p, by):
 		return false
-	case v.playable.Has(i):
-		return v.choosesRungs() && now+v.leastTime(now, p, relay) < v.HandBy(i)
-	case v.choosesRungs() && v.due(i) < now+rescueLead:
-		return false // It is left to rescue.
+	case r.cellular.fetching.Index == i:
+		return false
+	case r.Stock.playable.Has(i):
+		return now+r.leastTime(now, p, by) < r.HandBy(i)
 	}
-	return !relay || i == v.first || !v.reserves(i)
+	return r.Clock.Due(i) >= now+rescueLead && !r.leftToCellular(now, i, by)
 }
 
-func (v *View) ask(now float64, p Part, relay bool, r serve.Request) {
-	r.Within, r.Stay = float32(v.within(now, p, relay)), float32(v.contact.leave-now)
-	v.order(get{Part: p, relay: relay}, r)
+func (r *radio) possible(now float64, p Part, by way) bool {
+	return !slices.Contains(r.refusals, p) && (by == take || now >= r.noRelay)
 }
 
-// leaveToCellular reports a chunk that is too near its deadline to be worth a busy backhaul.
-func (v *View) leaveToCellular(now float64, i int32) bool {
-	busy := v.cfg.Policy == Greedy || float64(v.contact.load.BackhaulTaken[flow.Levels/2]) > leaveBusy
-	soon := v.nominal(i) < now+leaveWithin && i != v.first
-	return v.cfg.Policy.guided() && v.cfg.CellularRate > 0 && v.hardship() == 0 && soon && busy
+func (r *radio) ask(now float64, p Part, by way, request serve.Request) {
+	request.Within = float32(r.within(now, p, by))
+	request.Stay = float32(r.Leave(now) - now)
+	r.desk.order(p, by, request)
 }
 
 // leastTime is what a chunk takes from the access point in range, if nothing is ahead of it.
-func (v *View) leastTime(now float64, p Part, relay bool) float64 {
-	least := v.rest(p) / v.linkRate(now)
-	rate := float64(v.contact.load.BackhaulRate)
-	if relay && rate > 0 {
-		least += float64(v.size(p)) / rate
+func (r *radio) leastTime(now float64, p Part, by way) float64 {
+	least := r.Stock.rest(p) / r.Site.linkRate(now, r.LinkRate)
+	backhaul := float64(r.Site.Load.BackhaulRate)
+	if by == relay && backhaul > 0 {
+		least += float64(r.Ladder.bytes(p)) / backhaul
 	}
 	return least
 }
 
-// within gives a request's deadline: the first that can still be met of the fallback's last call, the
-// chunk's own and the player's. So an access point that fails its promise leaves time for cellular.
-// A player that waits anyway takes the chunk as soon as it can be had.
-func (v *View) within(now float64, p Part, relay bool) float64 {
-	const roundTrips = 0.06 // seconds, on both links
-	i, least := p.Index, v.leastTime(now, p, relay)
-	if v.playable.Has(i) {
-		return v.HandBy(i) - now
+// within gives a request's deadline: cellular's last call if that can still be met, so that an access
+// point that fails its promise leaves time to fall back. A player that waits anyway takes the chunk as
+// soon as it can be had.
+func (r *radio) within(now float64, p Part, by way) float64 {
+	if r.Stock.playable.Has(p.Index) {
+		return r.HandBy(p.Index) - now
 	}
-	soonest := least*(1.15+0.5*float64(v.contact.retries)) + roundTrips
-	if i == v.first {
-		return max(v.nominal(i)-now, soonest)
+	least := r.leastTime(now, p, by)
+	soonest := least*(1.15+0.5*float64(r.retries)) + cellularRoundTrip
+	due := r.Clock.Due(p.Index) - now
+	call := r.cellular.lastCall(p.Index) - now
+	switch {
+	case p.Index == r.Clock.First:
+		return max(due, soonest)
+	case due-r.behind() > least && due-r.behind() < call:
+		return due - r.behind()
+	case call > least:
+		return call
+	case due > least:
+		return due
 	}
-	for _, deadline := range [...]float64{min(v.nominal(i), v.lastCall(i)), v.nominal(i), v.due(i)} {
-		if deadline-now > least {
-			return deadline - now
-		}
-	}
-	if v.choosesRungs() {
-		return 2 * soonest
-	}
-	return 2*least + v.track.Seconds
+	return 2 * soonest
 }

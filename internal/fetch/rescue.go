@@ -2,40 +2,55 @@ package fetch
 
 import "velmora.example/roadside.git/internal/serve"
 
-// rescue sees to the chunks that are due soon and whole in no rung. Each is asked for in its planned
-// rung while there is time, and then in the best that the access point or cellular can still bring.
-func (v *View) rescue(now float64) {
-	for i := v.missing(v.next); i < v.track.Count; i = v.missing(i + 1) {
-		if v.due(i) >= now+rescueLead {
-			v.wakeBy(now, v.due(i)-rescueLead)
+// rescue sees to the chunks that are due soon and whole in no rung.
+func (r *radio) rescue(now float64) {
+	for i := r.Stock.Missing(r.Clock.Next); i < r.Clock.Count(); i = r.Stock.Missing(i + 1) {
+		from := r.Clock.Due(i) - rescueLead
+		if now <= from {
+			r.desk.wakeBy(now, from)
 			return
 		}
-		if !v.asked.Has(i) && (i == v.first || !v.cellularBrings(now, i)) {
-			v.rescueChunk(now, i)
+		if !r.desk.asked.Has(i) && (i == r.Clock.First || !r.cellular.brings(now, i)) {
+			r.rescueChunk(now, i)
 		}
 	}
 }
 
-func (v *View) rescueChunk(now float64, i int32) {
-	c, planned := &v.contact, v.steadyPart(i)
-	for p := planned; p.Rung <= v.lowest(); p.Rung++ {
-		relay := !c.has(p)
-		possible := !v.rungs[p.Rung].refused.Has(i) && now >= c.takeAfter && (!relay || now >= c.relayAfter)
-		inTime := now+v.leastTime(now, p, relay) < v.due(i) || p.Rung == v.lowest()
-		if possible && inTime && v.makeRoomBeside(p, 0) {
-			lastChance := p != planned || p.Rung == v.lowest()
-			v.ask(now, p, relay, serve.Request{Worth: float32(v.rescueWorth(p)), Opening: i == v.first || lastChance})
+// rescueChunk asks for a chunk in the best rung, from the planned one down, that the access point or cellular
+// can still bring. A start, a step down and the lowest rung are the view's floor, which goes before anybody's
+// better picture.
+func (r *radio) rescueChunk(now float64, i int32) {
+	const tieBreak = 0.01
+	opening := i == r.Clock.First
+	aim, _ := r.bestBuy(r.plan.Part(i), tieBreak)
+	for p := aim; p.Rung < len(r.Ladder); p.Rung++ {
+		by := relay
+		if r.Site.Offers(p) {
+			by = take
+		}
+		if r.canRescue(now, p, by) && r.Stock.makeUrgentRoom(p, r.Clock.Next) {
+			floor := opening || p != aim || p.Rung > 0 && p.Rung == r.Ladder.Lowest()
+			bid := r.urgency(now, p, by)
+			if floor {
+				bid = r.Ladder.holePrice(p.Rung)
+			}
+			if opening && p.Rung == r.Ladder.Lowest() {
+				bid *= openingBid
+			}
+			r.ask(now, p, by, serve.Request{Worth: float32(bid), Opening: floor})
 			return
 		}
-		if v.due(i) > now+stepDownLead {
-			v.wakeBy(now, v.due(i)-stepDownLead)
-			return
-		}
-		if i != v.first && v.cellularFits(now, p) {
+		if !opening && r.cellular.wouldBring(now, p) {
 			return
 		}
 	}
 }
 
-// rescueWorth is the bid for a chunk that would otherwise play a rung lower, between two steps.
-func (v *View) rescueWorth(p Part) float64 { return min(rescueBid/v.rungs[p.Rung].size, 1) }
+func (r *radio) canRescue(now float64, p Part, by way) bool {
+	inTime := p.Rung == r.Ladder.Lowest() || now+r.leastTime(now, p, by) < r.Clock.Due(p.Index)
+	return inTime && !r.leftToCellular(now, p.Index, by) && r.possible(now, p, by)
+}
+
+func (r *radio) leftToCellular(now float64, i int32, by way) bool {
+	return by == relay && i != r.Clock.First && r.CellularRate > 0 && r.Clock.Due(i) < now+r.plan.LeaveWithin
+}

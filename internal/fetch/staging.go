@@ -7,110 +7,100 @@ import (
 	"velmora.example/roadside.git/internal/serve"
 )
 
+// stager hands the relays that the access point in range won't get to over to those next on the road.
+type stager struct {
+	*shared
+	staged []stagedChunk
+	// done is set once it has staged from this access point.
+	done bool
+}
+
 // A stagedChunk has been asked for at an access point ahead.
 type stagedChunk struct {
-	index, ap int32
-	until     float64
+	Part
+	ap    int32
+	until float64
 }
 
-// Staged reports the answer to a Staging.
-func (v *View) Staged(answer serve.Staged) {
-	v.unstage(func(s stagedChunk) bool { return s.ap == answer.AP && !slices.Contains(answer.Accepted, s.index) })
+func (s *stager) answered(answer serve.Staged) {
+	s.unstage(func(c stagedChunk) bool { return c.ap == answer.AP && !slices.Contains(answer.Accepted, c.Index) })
 }
 
-func (v *View) isStaged(index int32) bool { return v.stagedSet.Has(index) }
+// forget drops what was staged here, where the offer now speaks, or off the route, or in another rung than is planned.
+func (s *stager) forget(now float64) {
+	s.unstage(func(c stagedChunk) bool {
+		return c.ap == s.Trip.ap || c.until < now || s.Stock.Has(c.Part) || c.Part != s.plan.Part(c.Index)
+	})
+}
 
-func (v *View) unstage(which func(stagedChunk) bool) {
-	v.staged = slices.DeleteFunc(v.staged, func(s stagedChunk) bool {
-		gone := which(s)
+func (s *stager) unstage(which func(stagedChunk) bool) {
+	s.staged = slices.DeleteFunc(s.staged, func(c stagedChunk) bool {
+		gone := which(c)
 		if gone {
-			v.stagedSet.Remove(s.index)
+			s.Awaited.Remove(c.Index)
 		}
 		return gone
 	})
 }
 
-// forgetStaged drops what was staged here, where the offer now speaks, or off the route.
-func (v *View) forgetStaged(now float64) {
-	v.unstage(func(s stagedChunk) bool { return s.ap == v.trip.ap || s.until < now || v.has(v.plannedPart(s.index)) })
-}
-
-// stageOnce stages once in a contact, as soon as the way ahead is known.
-func (v *View) stageOnce(now float64) {
-	if !v.contact.staged && len(v.outlook.likely) > 0 {
-		v.contact.staged = true
-		v.stage(now)
-	}
-}
-
-// stage hands the relays that this access point won't get to over to those next on the road.
-func (v *View) stage(now float64) {
-	c := &v.contact
-	if len(c.relays) == 0 {
+// stage stages once in a contact, as soon as the way ahead is known.
+func (s *stager) stage(now float64) {
+	if s.done || len(s.Outlook.likely) == 0 {
 		return
 	}
-	v.stageOpening(now)
-	open := slices.DeleteFunc(slices.Clone(c.relays), func(one choice) bool { return v.isStaged(one.index) || v.asked.Has(one.index) })
-	here := v.supplyAt(&c.load).relay[flow.Levels-1]
-	for left := float64(here) * (c.leave - now); len(open) > 0 && left >= v.rungs[open[0].rung].size/2; {
-		left -= v.rungs[open.pop().rung].size
+	s.done = true
+	open := slices.DeleteFunc(slices.Clone(s.plan.Relays), func(c choice) bool {
+		return s.Awaited.Has(c.index) || s.desk.asked.Has(c.index) || c.part() != s.plan.Part(c.index)
+	})
+	if len(open) == 0 {
+		return
 	}
-	arrive, likely := v.trip.entered, 1.0
-	for n, turn := range v.outlook.likely {
-		arrive += float64(turn.Hop) * v.trip.lately
+	level := flow.Level(float64(open[open.best()].bid))
+	here := float64(s.supplyHere(now)[backhauls][level]) * (s.Leave(now) - now)
+	for len(open) > 0 && here >= s.Ladder[open[0].rung].Size/2 {
+		here -= s.Ladder[open.remove(open.best()).rung].Size
+	}
+	arrive, likely := s.Trip.entered, 1.0
+	for n, turn := range s.Outlook.likely {
+		arrive += float64(turn.Hop) * s.Trip.lately
 		likely *= min(float64(turn.Chance), 1)
-		if n >= int(stageHops) || len(open) == 0 || likely < stageLikely || arrive > now+stageWithin || turn.To == v.trip.ap {
+		if n >= stageHops || len(open) == 0 || likely < stageLikely || turn.To == s.Trip.ap {
 			return
 		}
-		asked := slices.ContainsFunc(v.staged, func(s stagedChunk) bool { return s.ap == turn.To })
-		if !asked && !v.outlook.isDark(turn.To) {
-			v.stageAt(now, turn.To, arrive, likely, &open)
+		asked := slices.ContainsFunc(s.staged, func(c stagedChunk) bool { return c.ap == turn.To })
+		if !asked && !s.Outlook.isDark(turn.To) {
+			s.stageAt(now, turn.To, arrive, likely, &open)
 		}
 	}
 }
 
-// stageOpening has the next access point pull the view's first chunk too, if this one may be gone
-// before it has relayed it.
-func (v *View) stageOpening(now float64) {
-	c, p := &v.contact, v.plannedPart(v.first)
-	if v.playable.Has(v.first) || v.next != v.first || c.has(p) || c.leave > now+openingStay {
-		return
-	}
-	turn := v.outlook.likely[0]
-	if turn.To != v.trip.ap {
-		arrive := max(v.trip.entered+float64(turn.Hop)*v.trip.lately-now, v.track.Seconds)
-		v.pending.Stagings = append(v.pending.Stagings, serve.Staging{
-			AP: turn.To, Track: v.rungs[p.Rung].track.ID, Arrive: float32(2 * arrive), Wants: []serve.Want{{Index: v.first, Worth: 1}},
-		})
-	}
-}
-
-func (v *View) stageAt(now float64, ap int32, arrive, likely float64, open *choices) {
+func (s *stager) stageAt(now float64, ap int32, arrive, likely float64, open *Choices) {
 	st := serve.Staging{AP: ap, Arrive: float32(arrive - now)}
-	first := v.firstAfter(arrive + stageMargin + stageSlack*(arrive-now))
-	var others choices // A staging is for one track: that of its best chunk.
-	for bytes := 0.0; len(*open) > 0 && bytes < stageWants && len(st.Wants) < serve.MostStaged; {
-		best := open.pop()
-		r := &v.rungs[best.rung]
+	until := now + 1.5*(arrive-now)
+	first := s.Clock.DueAfter(until + s.behind() + rescueLead) // so that it can still be relayed if the staging fails
+	var others Choices                                         // A staging is for one track: that of its best chunk.
+	for size := 0.0; len(*open) > 0 && size < stageWants && len(st.Wants) < serve.MostStaged; {
+		best := open.remove(open.best())
+		rung := &s.Ladder[best.rung]
 		switch {
 		case best.index < first:
-		case len(st.Wants) > 0 && r.track.ID != st.Track:
+		case len(st.Wants) > 0 && rung.Track.ID != st.Track:
 			others = append(others, best)
 		default:
-			st.Track, bytes = r.track.ID, bytes+r.size
-			st.Wants = append(st.Wants, serve.Want{Index: best.index, Worth: best.worth * float32(likely*stageBid)})
-			v.stagedSet.Add(best.index)
-			v.staged = append(v.staged, stagedChunk{best.index, ap, now + 1.5*(arrive-now)})
+			st.Track, size = rung.Track.ID, size+rung.Size
+			st.Wants = append(st.Wants, serve.Want{Index: best.index, Worth: best.bid * float32(likely*stageBid)})
+			s.Awaited.Add(best.index)
+			s.staged = append(s.staged, stagedChunk{best.part(), ap, until})
 		}
 	}
 	*open = append(*open, others...)
 	if len(st.Wants) == 0 {
 		return
 	}
-	v.pending.Stagings = append(v.pending.Stagings, st)
-	for i := range v.contact.relays {
-		if one := &v.contact.relays[i]; slices.ContainsFunc(st.Wants, func(w serve.Want) bool { return w.Index == one.index }) {
-			one.worth *= float32(stageDoubt)
+	s.desk.pending.Stagings = append(s.desk.pending.Stagings, st)
+	for i, c := range s.plan.Relays {
+		if slices.ContainsFunc(st.Wants, func(w serve.Want) bool { return w.Index == c.index }) {
+			s.plan.Relays[i].bid *= stageDoubt
 		}
 	}
 }

@@ -6,70 +6,38 @@ import (
 	"velmora.example/roadside.git/internal/flow"
 )
 
-// supply is how many chunks a tablet can count on getting for each of flow.Bids: over a backhaul,
-// and over the radio. Chunks are those of the largest rung. cellular is what that link could bring.
-type supply struct {
-	relay, radio [flow.Levels]float32
-	cellular     float32
-}
+// supply is how many chunks of the largest rung a tablet can count on from each kind of link, at each level of bid.
+type supply [linkKinds][flow.Levels]float32
 
 func (s *supply) add(more *supply, times float64) {
-	s.cellular += more.cellular * float32(times)
-	for k := range flow.Levels {
-		s.relay[k] += more.relay[k] * float32(times)
-		s.radio[k] += more.radio[k] * float32(times)
+	for link := range s {
+		for k := range s[link] {
+			s[link][k] += more[link][k] * float32(times)
+		}
 	}
 }
 
-// supplyAt gives what an access point supplies in a second: the part of its links that higher bids
-// leave, shared with the other tablets there.
-func (v *View) supplyAt(load *flow.Load) (s supply) {
-	perByte, sharers := 1/float32(v.track.Bytes), 1+float32(crowdWeight)*load.Crowd
-	relay := float32(linkShare) * load.BackhaulRate * perByte / sharers
-	radio := float32(linkShare) * cmp.Or(load.RadioRate, float32(v.cfg.RadioRate)) * perByte / sharers
-	link := float32(linkShare) * cmp.Or(load.LinkRate, float32(v.cfg.LinkRate)) * perByte
-	// Cellular counts as far as it should carry the largest rung even on a poor pass.
-	poorPass := float32(v.cellularRateAt(load)) / (1 + float32(poorSpreads)*load.CellularSpread)
-	realTime := 1 / float32(v.track.Seconds)
-	s.cellular = min(max(poorPass*perByte-realTime, 0), realTime)
+// supplyAt gives what an access point supplies in a second, as it has measured.
+func (s *Situation) supplyAt(load *flow.Load) (out supply) {
+	perByte := 1 / float32(max(s.Ladder[0].Track.Bytes, 1))
+	backhaul := load.BackhaulRate * perByte * (1 - rivalsAnswer*load.BackhaulTaken[0])
+	radio := cmp.Or(load.RadioRate, float32(s.RadioRate)) * perByte * (1 - rivalsAnswer*load.RadioTaken[0])
+	link := cmp.Or(load.LinkRate, float32(s.LinkRate)) * perByte
 	for k := range flow.Levels {
-		s.relay[k] = relay * (1 - load.BackhaulTaken[k])
-		s.radio[k] = min(link, radio*(1-load.RadioTaken[k]))
+		out[backhauls][k] = backhaul * (1 - load.BackhaulTaken[k])
+		out[radios][k] = lesser(link, radio*(1-load.RadioTaken[k]))
 	}
-	return s
+	return out
 }
 
-// walk times a route. It notes the copies that are met in time, and adds each hop's supply to the
-// first block of chunks that is due after it.
-func (v *View) walk(now float64, r *route, blocks []balance) (perSecond supply) {
-	clear(r.once)
-	clear(r.twice)
-	if r.end = now; len(r.hops) == 0 {
-		here := v.supplyAt(&v.contact.load)
-		perSecond.add(&here, 0.5)
-		return perSecond
+// supplyHere is supplyAt for the access point in range. A tablet that has stood there alone is no rival to itself.
+func (s *Situation) supplyHere(now float64) supply {
+	load := s.Site.Load
+	own := float32(min((now-s.Trip.entered)/flow.UsualHop, 1))
+	others := min(max(load.Crowd-own, 0)/max(min(load.Crowd, 1), 1e-6), 1)
+	for k := range flow.Levels {
+		load.BackhaulTaken[k] *= others
+		load.RadioTaken[k] *= others
 	}
-	var total supply
-	weight, pace := 1/float64(len(v.outlook.routes)), v.trip.lately
-	r.end = max(v.trip.entered+float64(r.hops[0].turn.Hop)*pace, now+v.cfg.Join)
-	for n, h := range r.hops[1:] {
-		pace += (v.trip.pace - pace) / 8
-		state, load := h.load.State(), h.load.Load()
-		if state == flow.Unreported {
-			load = v.contact.load
-		}
-		if first := v.firstAfter(r.end + reachMargin + reachDoubt*(r.end-now)); state != flow.Dark && first < v.track.Count {
-			v.outlook.meet(r, n+1, first)
-			here, stay := v.supplyAt(&load), max(float64(h.turn.Stay)*pace-v.cfg.Join, 0)
-			total.add(&here, stay)
-			if b := int(first/block - v.next/block); b < len(blocks) {
-				blocks[b].supply.add(&here, stay*weight)
-				blocks[b].hops += weight
-				blocks[b].strain += weight * v.strainAt(&load)
-			}
-		}
-		r.end += float64(h.turn.Hop) * pace
-	}
-	perSecond.add(&total, 1/max(r.end-now, 1))
-	return perSecond
+	return s.supplyAt(&load)
 }

@@ -4,6 +4,7 @@ import (
 	"math"
 
 	"velmora.example/roadside.git/internal/flow"
+	"velmora.example/roadside.git/internal/guide"
 )
 
 // Trip is what a tablet knows of its own journey. It outlives views.
@@ -19,6 +20,8 @@ type Trip struct {
 
 	route []int32
 	modem modem
+	// audience says how long this city's passengers watch.
+	audience flow.Audience
 
 	// pace is this vehicle's usual time over the model's, and lately the same for its last hops.
 	pace, lately float64
@@ -27,7 +30,7 @@ type Trip struct {
 
 // NewTrip returns a trip that has met no access point.
 func NewTrip() *Trip {
-	return &Trip{ap: flow.None, from: flow.None, before: flow.None, pace: 1, lately: 1, lastMet: math.Inf(-1)}
+	return &Trip{ap: flow.None, from: flow.None, before: flow.None, pace: 1, lately: 1, lastMet: math.Inf(-1), modem: modem{price: flow.UsualCellularPrice}}
 }
 
 // Enter reports that the tablet has joined an access point. If the caller learns which one only
@@ -69,6 +72,17 @@ func (t *Trip) Leave() {
 // SetRoute gives the access points ahead, in order, or nil if they are not known. The trip keeps
 // the slice, and moves along it by itself.
 func (t *Trip) SetRoute(ahead []int32) { t.route = ahead }
+
+// learn takes in what a guide says of more than one view.
+func (t *Trip) learn(a *guide.Answer) {
+	t.time(float64(a.LastHop))
+	if len(a.Audience) > 0 {
+		t.audience = append(t.audience[:0], a.Audience...)
+	}
+	if len(a.Ways[0].Loads) > 0 {
+		t.modem.learn(a.Ways[0].Loads[0].Load())
+	}
+}
 
 // time compares the last hop with its usual seconds, once.
 func (t *Trip) time(usual float64) {

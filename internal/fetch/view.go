@@ -2,228 +2,140 @@ package fetch
 
 import (
 	"math"
-	"math/bits"
-	"slices"
 
 	"velmora.example/roadside.git/internal/chunk"
+	"velmora.example/roadside.git/internal/guide"
 	"velmora.example/roadside.git/internal/serve"
 )
 
 // View is the fetching for one playback of one ladder. A seek starts another view.
 type View struct {
-	cfg  Config
-	trip *Trip
-	// rungs are the renditions, largest first. track is the first of them, which gives the chunks' times.
-	rungs []rung
-	track *chunk.Track
-
-	// Chunk i is on time until epoch + track.Start(i). The player runs lag seconds behind that.
-	first, next int32
-	epoch, lag  float64
-	stalled     float64 // the lag, and the stall under way, at the last plan
-
-	// planned has the rung to fetch for each block of chunks, and playing is the last handed over.
-	planned []uint8
-	playing int
-
-	// playable are the chunks that are whole in any rung, and asked those being fetched over the radio.
-	playable, asked chunk.Set
-	held            int64 // bytes of both, and of the pieces
-	pieces          []piece
-	gets            []get
-	lastID          GetID
-
-	contact   contact
-	outlook   outlook
-	staged    []stagedChunk
-	stagedSet chunk.Set
-	fallback  fallback
-
-	out, pending Orders
+	shared
+	radio    radio
+	cellular cellular
+	stager   stager
 }
 
-// A rung is one rendition of the ladder.
-type rung struct {
-	track *chunk.Track
-	// size is a share of the largest rendition's, and picture is from 0 to 1.
-	size, picture float64
-	// have are the whole chunks, and refused those not to ask for again before the next plan.
-	have, refused chunk.Set
-}
-
-// A get is a Get that has not ended.
-type get struct {
-	Part
-	id                         GetID
-	from                       int64
-	cellular, relay, cancelled bool
+// shared is what the parts of a view work on.
+type shared struct {
+	Situation
+	plan Plan
+	desk desk
 }
 
 // NewView starts playing at the given chunk. The ladder has one or more tracks with the same chunk
 // times, largest first, and at most MaxRungs.
-func NewView(cfg Config, trip *Trip, now float64, ladder []*chunk.Track, first int32) *View {
-	track := ladder[0]
-	// The view's sets are read together, so they lie together.
-	words := chunk.Words(track.Count)
-	sets := make(chunk.Set, (3+2*len(ladder))*words)
-	newSet := func() (set chunk.Set) {
-		set, sets = sets[:words:words], sets[words:]
-		return set
+func NewView(cfg Config, trip *Trip, now float64, tracks []*chunk.Track, first int32) *View {
+	if cfg.Policy == nil {
+		cfg.Policy = market{}
 	}
-	v := &View{
-		cfg: cfg, track: track, trip: trip, first: first, next: first, playing: noRung,
-		epoch:    now + cfg.Startup - track.Start(first),
-		planned:  make([]uint8, track.Count/block+1),
-		playable: newSet(), asked: newSet(), stagedSet: newSet(),
-		fallback: fallback{fetching: noPart},
-		outlook:  newOutlook(cfg.Seed, ladder),
-		contact:  contact{number: -1},
+	track, ladder := tracks[0], newLadder(tracks)
+	v := new(View)
+	v.Situation = Situation{
+		Config: cfg, Trip: trip, Ladder: ladder, playing: NoRung,
+		Clock:   Clock{First: first, Next: first, track: track, epoch: now + cfg.Startup - track.Start(first)},
+		Stock:   newStock(ladder, cfg.Room),
+		Outlook: newOutlook(cfg.Seed, tracks),
+		Awaited: chunk.NewSet(track.Count),
 	}
-	share := func(t *chunk.Track) float64 { return float64(max(t.Bytes, 1)) / float64(max(track.Bytes, 1)) }
-	for _, t := range ladder {
-		picture := chunk.Picture(share(t), share(ladder[len(ladder)-1]))
-		v.rungs = append(v.rungs, rung{track: t, size: share(t), picture: picture, have: newSet(), refused: newSet()})
-	}
+	v.plan = Plan{Rungs: make([]uint8, track.Count)}
+	v.desk = desk{stock: &v.Stock, asked: chunk.NewSet(track.Count), pending: Orders{Wake: math.Inf(1)}}
+	v.stager = stager{shared: &v.shared}
+	v.cellular = cellular{shared: &v.shared, fetching: noPart}
+	v.radio = radio{shared: &v.shared, cellular: &v.cellular, stager: &v.stager, contact: contact{number: -1}}
 	return v
+}
+
+// Holds reports a whole, verified chunk that the tablet has from an earlier view.
+func (v *View) Holds(p Part) {
+	if p.Index >= v.Clock.Next && p.Index < v.Clock.Count() && !v.Stock.Has(p) {
+		v.Stock.add(p)
+	}
 }
 
 // Playing reports that the player needs the given chunk next, at the given time. The chunks before
 // it are dropped. The caller may leave out a report while the player keeps its pace, but makes one
 // after a stall or a pause.
 func (v *View) Playing(index int32, due float64) {
-	moved := v.next < index
-	for ; v.next < min(index, v.track.Count); v.next++ {
-		v.drop(v.next)
+	c := &v.Clock
+	moved := c.Next < index
+	for ; c.Next < min(index, c.Count()); c.Next++ {
+		v.Stock.drop(c.Next)
+		v.Trip.modem.watched += float64(v.Ladder.bytes(Part{Index: c.Next}))
 	}
-	v.lag = due - v.nominal(index)
-	// A player that is far behind was paused, and one with a ladder has nothing to catch up with.
-	// Their old schedules mean nothing any more.
-	const longestStall = 600
-	if v.lag < -1e-6 || v.lag > longestStall || v.lag > 1e-6 && v.choosesRungs() {
-		v.epoch, v.lag = v.epoch+v.lag, 0
-		moved = true
-	}
-	if moved && (!v.cfg.Policy.guided() || v.followsBuffer() || v.outran()) {
-		v.contact.planned = math.Inf(-1)
+	v.desk.cancel(func(g get) bool { return g.Index < c.Next })
+	c.set(index, due)
+	if moved && !v.Policy.Guided() {
+		v.radio.replan()
 	}
 }
 
-// outran reports a player that has got ahead of the plan, as one that fills its own buffer can.
-func (v *View) outran() bool {
-	if v.next >= v.track.Count || v.choosesRungs() { // With a ladder, rescue sees to the next chunks.
-		return false
-	}
-	return !v.playable.Has(v.next) && !v.asked.Has(v.next) && !v.rungs[0].refused.Has(v.next)
-}
+// Offered reports the answers to Orders.Looks. With none, it takes back the offers in hand. The view
+// keeps the offers' sets, and may change them.
+func (v *View) Offered(offers []serve.Offer) { v.radio.offered(offers) }
+
+// Guided reports the answer to Orders.Guide, or nil if there will be none. The view copies what it
+// keeps, and ignores an answer that doesn't fit its question.
+func (v *View) Guided(a *guide.Answer) { v.radio.guided(a) }
+
+// Staged reports the answer to a Staging.
+func (v *View) Staged(answer serve.Staged) { v.stager.answered(answer) }
+
+// Received reports how many bytes the cellular Get under way has brought so far. The caller reports
+// this before each Step, so that a get which is too slow can give way to a smaller rung.
+func (v *View) Received(bytes int64) { v.cellular.progress.received = bytes }
 
 // Answered reports an access point's verdict on a Get: when it is first given, and when an
 // admitted request is withdrawn before its first byte. A refusal ends the Get.
 func (v *View) Answered(now float64, id GetID, verdict serve.Verdict) {
-	at := v.getAt(id)
-	if at >= 0 && verdict != serve.Admitted {
-		v.refused(now, v.gets[at].Part, verdict)
-		v.Ended(now, id, 0, Cut)
+	if verdict == serve.Admitted {
+		return
+	}
+	g, ok := v.desk.close(id)
+	if ok {
+		v.radio.refused(now, g, verdict)
 	}
 }
 
 // Ended reports the end of a Get, and how many bytes it brought.
 func (v *View) Ended(now float64, id GetID, bytes int64, outcome Outcome) {
-	at := v.getAt(id)
-	if at < 0 {
+	g, ok := v.desk.close(id)
+	if !ok {
 		return
 	}
-	g := v.gets[at]
-	v.gets = slices.Delete(v.gets, at, at+1)
-	size := v.size(g.Part)
-	if g.cellular {
-		v.measureCellular(now, g, bytes, outcome)
-		v.fallback.ended(now, g, outcome)
-	} else {
-		v.asked.Remove(g.Index)
-		v.held -= size - g.from
-		v.contact.ended(g, outcome)
+	if g.way == overCellular {
+		v.cellular.ended(now, g, bytes, outcome)
+	} else if outcome == Corrupt {
+		v.radio.cheated(g)
 	}
+	s := &v.Stock
 	switch {
-	case v.has(g.Part):
-	case g.Index < v.next:
-		v.pending.Drops = append(v.pending.Drops, g.Part)
+	case s.Has(g.Part):
+	case g.Index < v.Clock.Next:
+		s.dropped = append(s.dropped, g.Part)
 	case outcome == Whole:
-		v.setPiece(g.Part, 0)
-		v.Holds(g.Part)
-		v.cancel(func(other *get) bool { return other.Index == g.Index && (other.Rung >= g.Rung || other.cellular) })
+		s.add(g.Part)
+		v.desk.cancel(func(other get) bool { return other.Index == g.Index && other.Rung >= g.Rung })
 	case outcome == Corrupt:
-		v.setPiece(g.Part, 0)
-		v.cancel(func(other *get) bool { return other.Part == g.Part })
-	case !g.cellular && g.from == v.piece(g.Part) && g.from+bytes < size:
-		v.setPiece(g.Part, g.from+bytes)
+		s.setPiece(g.Part, 0)
+		v.desk.cancel(func(other get) bool { return other.Part == g.Part })
+	case g.way != overCellular && g.from == s.piece(g.Part) && g.from+bytes < v.Ladder.bytes(g.Part):
+		s.setPiece(g.Part, g.from+bytes)
 	}
 }
 
 // Step decides what to fetch. The result is valid until the next Step.
 func (v *View) Step(now float64) *Orders {
-	v.pending.Wake = math.Inf(1)
-	if v.trip.inRange {
-		v.trip.lastMet = now
+	if v.Trip.inRange {
+		v.Trip.lastMet = now
 	}
-	v.stepRadio(now)
-	v.stepCellular(now)
-	v.mend(now)
-	v.out, v.pending = v.pending, Orders{
-		Looks: v.out.Looks[:0], Gets: v.out.Gets[:0], Cancels: v.out.Cancels[:0], Stagings: v.out.Stagings[:0], Drops: v.out.Drops[:0],
-	}
-	return &v.out
+	v.radio.step(now)
+	v.cellular.step(now)
+	return v.desk.send()
 }
 
-func (v *View) wakeBy(now, at float64) {
-	const soonest = 0.02
-	v.pending.Wake = min(v.pending.Wake, max(at, now+soonest))
-}
+// Expects reports whether the view counts on meeting a placed copy of the chunk in time.
+func (v *View) Expects(index int32) bool { return v.Outlook.Expects(v.plan.Part(index)) }
 
-// nominal is the time until which a chunk is on time, and due the time at which the player needs it.
-func (v *View) nominal(i int32) float64 { return v.epoch + v.track.Start(i) }
-func (v *View) due(i int32) float64     { return v.nominal(i) + v.lag }
-
-// firstAfter gives the first chunk that is still on time at the given moment.
-func (v *View) firstAfter(at float64) int32 { return max(v.next, v.track.Before(at-v.epoch)) }
-
-// missing gives the first chunk from i on that is whole in no rung, or the track's length.
-func (v *View) missing(i int32) int32 { return v.firstOutside(v.playable, i) }
-
-func (v *View) firstOutside(set chunk.Set, i int32) int32 {
-	for i < v.track.Count {
-		run := int32(bits.TrailingZeros64(^(set[i/64] >> (i % 64))))
-		if run == 0 {
-			break
-		}
-		i += run
-	}
-	return min(i, v.track.Count)
-}
-
-func (v *View) getAt(id GetID) int {
-	return slices.IndexFunc(v.gets, func(g get) bool { return g.id == id })
-}
-
-func (v *View) order(g get, r serve.Request) {
-	v.lastID++
-	g.id, g.from = v.lastID, v.piece(g.Part)
-	v.gets = append(v.gets, g)
-	r.Chunk = chunk.ID{Track: v.rungs[g.Rung].track.ID, Index: g.Index}
-	r.From, r.Relay = g.from, g.relay
-	v.pending.Gets = append(v.pending.Gets, Get{ID: g.id, Rung: g.Rung, Cellular: g.cellular, Request: r})
-	if !g.cellular {
-		v.asked.Add(g.Index)
-		v.held += v.size(g.Part) - g.from
-	}
-}
-
-// cancel ends the gets that which picks.
-func (v *View) cancel(which func(*get) bool) {
-	for i := range v.gets {
-		g := &v.gets[i]
-		if !g.cancelled && which(g) {
-			g.cancelled = true
-			v.pending.Cancels = append(v.pending.Cancels, g.id)
-		}
-	}
-}
+// Alone reports a view that counts on no access point. Nothing is gained by keeping its player waiting.
+func (v *View) Alone(now float64) bool { return v.cellular.aloneFor(now) >= 0 }

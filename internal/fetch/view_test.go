@@ -12,13 +12,14 @@ import (
 	"velmora.example/roadside.git/internal/guide"
 	"velmora.example/roadside.git/internal/scenario"
 	"velmora.example/roadside.git/internal/serve"
+	"velmora.example/roadside.git/internal/sim/tablets"
 )
 
 const size = 3_000_000
 
 var (
 	track  = &chunk.Track{ID: 9, Count: 200, Bytes: size, Seconds: 4}
-	config = fetch.Config{Policy: fetch.Full, Room: 2e9, Startup: 2, LinkRate: 7.5e6, RadioRate: 18.75e6, CellularRate: 1.5e6, Join: 1}
+	config = fetch.Config{Room: 2e9, Startup: 2, LinkRate: 7.5e6, RadioRate: 18.75e6, CellularRate: 1.5e6, Join: 1}
 	idle   = serve.Load{BackhaulRate: 2.5e6}
 )
 
@@ -173,7 +174,7 @@ func TestFallsBackInTimeAndNoSooner(t *testing.T) {
 
 func TestAPieceContinuesElsewhereUnlessItFailsTheHash(t *testing.T) {
 	cfg, f := config, guide.City{}
-	cfg.Policy = fetch.Lookahead
+	cfg.Policy = tablets.Lookahead.Policy()
 	v, trip := joined(t, cfg, f, 20, set(50))
 	get := step(v, 0, f).Gets[0]
 	trip.Leave()
@@ -197,7 +198,7 @@ func TestAPieceContinuesElsewhereUnlessItFailsTheHash(t *testing.T) {
 func TestKeepsItsRoomAndFinishesUnderRandomAnswers(t *testing.T) {
 	for seed := range uint64(40) {
 		dice, cfg, f := rand.New(rand.NewPCG(seed, 0)), config, road(nil)
-		cfg.Policy, cfg.Room = []fetch.Policy{fetch.Full, fetch.Greedy, fetch.Lookahead, fetch.Player}[seed%4], size*int64(2+dice.IntN(30))
+		cfg.Policy, cfg.Room = []tablets.Kind{tablets.Full, tablets.Greedy, tablets.Lookahead, tablets.Player}[seed%4].Policy(), size*int64(2+dice.IntN(30))
 		trip := fetch.NewTrip()
 		v, held, open, next := fetch.NewView(cfg, trip, 0, []*chunk.Track{track}, 0), map[int32]int64{}, map[fetch.GetID]fetch.Get{}, int32(0)
 		for now, due := 0.0, 2.0; next < track.Count; now += 0.25 {

@@ -239,7 +239,9 @@ func (t *term) storeTraffic(measured *traffic, aps int, into *settings) (err err
 	if into.Traffic, err = putValue(t, measured); err != nil {
 		return err
 	}
-	model, err := flow.Build(aps, measured.vehicles(aps)).Encode()
+	built := flow.Build(aps, measured.vehicles(aps))
+	built.Audience = flow.NewAudience(plan.Audience(measured.Views))
+	model, err := built.Encode()
 	if err != nil {
 		return err
 	}

@@ -15,6 +15,7 @@ import (
 	"velmora.example/roadside.git/internal/holder"
 	"velmora.example/roadside.git/internal/pause"
 	"velmora.example/roadside.git/internal/rollout"
+	"velmora.example/roadside.git/internal/tariff"
 	"velmora.example/roadside.git/internal/trust"
 	"velmora.example/roadside.git/internal/wire"
 )
@@ -61,6 +62,7 @@ type term struct {
 	services  map[int32]fleetapi.Service
 	addresses map[int32]string
 	bulletin  flow.Bulletin
+	tariff    *tariff.Tariff
 	edition   int64
 }
 
@@ -86,7 +88,7 @@ func (n *node) lead(ctx context.Context, fence clientv3.Cmp) error {
 	t := &term{
 		node: n, ctx: ctx, end: end, fence: fence, stateRevision: records.stateRevision, roster: records.roster, settings: records.settings,
 		desks: map[string]deskSeen{}, loads: map[int32]apLoad{}, fills: map[int32]float32{}, services: map[int32]fleetapi.Service{},
-		addresses: map[int32]string{}, strangers: strangers{}, learner: newLearner(),
+		addresses: map[int32]string{}, strangers: strangers{}, learner: newLearner(), tariff: tariff.New(tariff.DefaultBudget),
 	}
 	t.leader = rollout.NewLeader(rollout.Config{
 		Era: n.host.Era, GraceSeconds: n.Grace.Seconds(), ReplanSeconds: n.Replan.Seconds(), History: n.History,
@@ -264,20 +266,22 @@ func (t *term) summary(s *summary) receipt {
 
 const bulletinBuildEvery = 2 * time.Second
 
-// buildBulletin announces each access point's load, and which are dark.
+// buildBulletin announces each access point's load and the price of cellular there, and which are dark.
 func (t *term) buildBulletin() error {
 	t.mu.Lock()
 	defer t.mu.Unlock()
 	bulletin := flow.NewBulletin(len(t.roster.members))
+	var sites []tariff.Site
 	for i := range t.roster.members {
 		ap := int32(i)
 		m := t.leader.Member(ap)
 		if load, heard := t.loads[ap]; m.Health != rollout.Down && heard {
-			bulletin.Set(ap, load.Load)
+			sites = append(sites, tariff.Site{AP: ap, District: t.roster.members[i].District, Load: load.Load})
 		} else if m.Health == rollout.Down && t.health(ap, m) != fleetapi.HealthNew {
 			bulletin.SetDark(ap)
 		}
 	}
+	t.tariff.Announce(now(), sites, bulletin)
 	t.bulletin, t.edition = bulletin, time.Now().UnixNano()
 	return nil
 }

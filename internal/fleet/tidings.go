@@ -114,12 +114,17 @@ func saneService(s fleetapi.Service) fleetapi.Service {
 	}
 }
 
+// What one access point can add to the fleet's use of cellular, in bytes a second: about a jam's.
+const mostSpent, mostWatched = 3e7, 3e8
+
 func saneLoad(l flow.Load) flow.Load {
 	l.Crowd = within(l.Crowd, 1e4)
 	l.Strain, l.CellularSpread = within(l.Strain, 1), within(l.CellularSpread, 1)
 	for _, rate := range []*float32{&l.BackhaulRate, &l.RadioRate, &l.LinkRate, &l.CellularRate} {
 		*rate = within(*rate, 1e12)
 	}
+	l.Spent, l.Watched = within(l.Spent, mostSpent), within(l.Watched, mostWatched)
+	l.CellularSamples = within(l.CellularSamples, 1e4)
 	l.Radio, l.Backhaul, l.Price = within(l.Radio, 1), within(l.Backhaul, 1), within(l.Price, 1)
 	return l
 }

@@ -8,10 +8,10 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"velmora.example/roadside.git/internal/citygen"
-	"velmora.example/roadside.git/internal/fetch"
 	"velmora.example/roadside.git/internal/floor"
 	"velmora.example/roadside.git/internal/scenario"
 	"velmora.example/roadside.git/internal/sim"
+	"velmora.example/roadside.git/internal/sim/tablets"
 )
 
 var (
@@ -150,7 +150,7 @@ func TestNoSimulatedRunBeatsTheBounds(t *testing.T) {
 	for _, ladder := range []bool{false, true} {
 		city, live := starved(t, ladder)
 		for _, placement := range []string{sim.Scatter, "lru", "everything"} {
-			run, err := sim.Simulate(t.Context(), city, live, placement, sim.Options{Tablet: fetch.Full})
+			run, err := sim.Simulate(t.Context(), city, live, placement, sim.Options{Tablet: tablets.Full})
 			require.NoError(t, err)
 			figure := run.LateShare
 			if ladder {

@@ -2,11 +2,23 @@ package flow
 
 import "math"
 
-// Bids are the worths at which an access point reports how open its links are.
-var Bids = [Levels]float32{0.03, 0.12, 0.3, 0.55, 0.8}
+// Prices are where each level of bids begins. A price of 1 is one chunk's whole picture for the bytes of one
+// chunk of its title's largest rendition. A ladder of halves steps down at 2/3, 4/3 and 8/3.
+var Prices = [Levels]float32{0, 0.06, 0.18, 0.38, 0.667, 0.95, 1.334, 1.9, 2.67, 5}
 
-// Levels is the number of Bids.
-const Levels = 5
+// Levels is the number of Prices. The last level has no ceiling.
+const Levels = 10
+
+// Level gives the level of a bid.
+func Level(bid float64) (level int) {
+	for level+1 < Levels && float32(bid) >= Prices[level+1] {
+		level++
+	}
+	return level
+}
+
+// UsualCellularPrice holds until the origin has named one.
+const UsualCellularPrice = 1
 
 // Load is how busy an access point has lately been.
 type Load struct {
@@ -16,7 +28,7 @@ type Load struct {
 	Radio, Backhaul float32
 	// Price is the mean worth of what the backhaul carried for viewers, with idle time as 0.
 	Price float32
-	// RadioTaken and BackhaulTaken are the shares of each link that went to each of Bids or more.
+	// RadioTaken and BackhaulTaken are the shares of each link that a tablet doesn't get, by the level of its bid.
 	RadioTaken, BackhaulTaken [Levels]float32
 	// Strain is the chance that cellular lets a player stall here.
 	Strain float32
@@ -26,6 +38,14 @@ type Load struct {
 	BackhaulRate, RadioRate, LinkRate, CellularRate float32
 	// CellularSpread is how far those tablets differed, as the mean distance between natural logarithms.
 	CellularSpread float32
+	// CellularSamples counts the tablets that have lately told of their rate.
+	CellularSamples float32 `cbor:",omitempty"`
+	// Spent is the cellular bytes a second that tablets have lately told of, and Watched the bytes that
+	// they played, counted in the largest rendition.
+	Spent, Watched float32 `cbor:",omitempty"`
+	// CellularPrice is what keeps the authority's budget, and Surcharge comes on top while the site's district
+	// is full. The origin sets both, so they are 0 in an access point's own word.
+	CellularPrice, Surcharge float32 `cbor:",omitempty"`
 }
 
 // State says what the origin knows of an access point.
@@ -44,10 +64,14 @@ const (
 type Entry [entryBytes]byte
 
 const (
-	takenAt    = 11
-	entryBytes = takenAt + 2*Levels
+	priceAt    = 11 + 2*Levels
+	entryBytes = priceAt + 2
 	mostCrowd  = 256
+	mostPrice  = 16
 )
+
+// takenPlaces gives where an entry has each level of the radio and of the backhaul.
+var takenPlaces = [Levels][2]int{{11, 16}, {12, 17}, {13, 18}, {14, 19}, {15, 20}, {21, 22}, {23, 24}, {25, 26}, {27, 28}, {29, 30}}
 
 // NewEntry packs the load of an access point that is Lit.
 func NewEntry(l Load) Entry {
@@ -55,10 +79,11 @@ func NewEntry(l Load) Entry {
 		byte(Lit), pack(root(l.Crowd), root(mostCrowd)), pack(l.Radio, 1), pack(l.Backhaul, 1), pack(root(l.Price), 1), pack(l.Strain, 1),
 		packRate(l.BackhaulRate), packRate(l.RadioRate), packRate(l.LinkRate), packRate(l.CellularRate), pack(l.CellularSpread, 1),
 	}
-	for k := range Levels {
-		e[takenAt+k] = pack(l.RadioTaken[k], 1)
-		e[takenAt+Levels+k] = pack(l.BackhaulTaken[k], 1)
+	for k, at := range takenPlaces {
+		e[at[0]] = packTaken(l.RadioTaken[k])
+		e[at[1]] = packTaken(l.BackhaulTaken[k])
 	}
+	e[priceAt], e[priceAt+1] = packPrice(l.CellularPrice), packPrice(l.Surcharge)
 	return e
 }
 
@@ -75,10 +100,11 @@ func (e Entry) Load() Load {
 		Crowd: crowd * crowd, Radio: unpack(e[2], 1), Backhaul: unpack(e[3], 1), Price: price * price, Strain: unpack(e[5], 1),
 		BackhaulRate: rates[e[6]], RadioRate: rates[e[7]], LinkRate: rates[e[8]], CellularRate: rates[e[9]], CellularSpread: unpack(e[10], 1),
 	}
-	for k := range Levels {
-		l.RadioTaken[k] = unpack(e[takenAt+k], 1)
-		l.BackhaulTaken[k] = unpack(e[takenAt+Levels+k], 1)
+	for k, at := range takenPlaces {
+		l.RadioTaken[k] = unpackTaken(e[at[0]])
+		l.BackhaulTaken[k] = unpackTaken(e[at[1]])
 	}
+	l.CellularPrice, l.Surcharge = unpackPrice(e[priceAt]), unpackPrice(e[priceAt+1])
 	return l
 }
 
@@ -117,6 +143,21 @@ func (b Bulletin) Entry(ap int32) Entry {
 		return Entry{}
 	}
 	return Entry(b[at : at+entryBytes])
+}
+
+// packTaken keeps the root of what is left, since that is a hundredth in a jam.
+func packTaken(taken float32) byte { return pack(1-root(max(1-taken, 0)), 1) }
+
+func unpackTaken(b byte) float32 {
+	left := 1 - unpack(b, 1)
+	return 1 - left*left
+}
+
+func packPrice(price float32) byte { return pack(root(price), root(mostPrice)) }
+
+func unpackPrice(b byte) float32 {
+	r := unpack(b, root(mostPrice))
+	return r * r
 }
 
 func packRate(rate float32) byte { return pack(float32(math.Log2(float64(rate)+1)), 32) }

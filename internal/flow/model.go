@@ -33,6 +33,8 @@ type Model struct {
 	Turns []Turn
 	// Stay and Hop are the means over the whole city.
 	Stay, Hop float32
+	// Audience is empty in a model that was stored without one.
+	Audience Audience `cbor:",omitempty"`
 }
 
 // What a tablet assumes of a contact where nothing was measured.

@@ -47,6 +47,9 @@ func (c *City) Answer(ask *Ask, into *Answer) {
 	if afresh {
 		into.Density = c.density(ask, dice)
 	}
+	if afresh && c.Flow != nil {
+		into.Audience = c.Flow.Audience
+	}
 	c.proveAhead(ask, into)
 }
 

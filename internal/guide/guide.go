@@ -118,6 +118,8 @@ type Answer struct {
 	// Density has a byte for each Block of each track in turn: the 255ths of busy access points that
 	// hold such a chunk. It comes only when the ways start afresh.
 	Density []uint8
+	// Audience says how long this city's passengers watch. It comes with Density.
+	Audience flow.Audience `cbor:",omitempty"`
 	// Proofs are for the nearest access points ahead that may have missed the news of this placement.
 	Proofs []Proof `cbor:",omitempty"`
 }

@@ -33,7 +33,7 @@ func listBytes(aps []int32) int {
 
 // Bytes is about the size of an Answer on the wire.
 func (a *Answer) Bytes() int {
-	bytes := answerFixedBytes + hopBytes*len(a.Likely) + len(a.Density)
+	bytes := answerFixedBytes + hopBytes*len(a.Likely) + len(a.Density) + len(a.Audience)
 	for i := range a.Ways {
 		w := &a.Ways[i]
 		bytes += entryBytes*len(w.Loads) + hopBytes*len(w.New)

@@ -32,15 +32,28 @@ type Demand struct {
 // Demand fits the model to the input's forecasts and measured views.
 func (in *Input) Demand() *Demand {
 	ladders := in.ladders()
-	d := &Demand{Popularity: ladders.plays, ladders: ladders, watched: make([]float64, ticks+1)}
+	d := fitViews(in.Views)
+	d.Popularity, d.ladders = ladders.plays, ladders
 	all := sum(d.Popularity)
 	for i, t := range in.Tracks {
 		d.typical += d.Popularity[i] * t.length() / all
 	}
+	return d
+}
+
+// Audience gives the share of views that last longer than so many seconds, unless their title ends first.
+func Audience(views []View) (staying func(seconds float64) float64) {
+	d := fitViews(views)
+	return func(seconds float64) float64 { return (d.within(seconds+tickS) - d.within(seconds)) / tickS }
+}
+
+// fitViews fits where views begin and how long they last.
+func fitViews(measured []View) *Demand {
+	d := &Demand{watched: make([]float64, ticks+1)}
 	// A view that ran to the title's end says only that the viewer would have stayed that long.
 	left, ended := make([]float64, ticks+1), make([]float64, ticks+1)
 	views, resumed := 0.0, 0.0
-	for _, v := range in.Views {
+	for _, v := range measured {
 		if !(v.Played > 0) {
 			continue
 		}

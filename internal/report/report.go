@@ -8,11 +8,11 @@ import (
 	"slices"
 
 	"velmora.example/roadside.git/internal/chunk"
-	"velmora.example/roadside.git/internal/fetch"
 	"velmora.example/roadside.git/internal/plan"
 	"velmora.example/roadside.git/internal/scenario"
 	"velmora.example/roadside.git/internal/score"
 	"velmora.example/roadside.git/internal/sim"
+	"velmora.example/roadside.git/internal/sim/tablets"
 )
 
 // Options says how to make a report.
@@ -88,7 +88,7 @@ func Build(ctx context.Context, city *scenario.City, live *scenario.Live, opt Op
 }
 
 func simulate(ctx context.Context, city *scenario.City, live *scenario.Live) (*sim.Result, error) {
-	return sim.Simulate(ctx, city, live, sim.Scatter, sim.Options{Tablet: fetch.Full})
+	return sim.Simulate(ctx, city, live, sim.Scatter, sim.Options{Tablet: tablets.Full})
 }
 
 // countCopies plans the city, and counts the copies of the most popular title and of three less popular ones.

@@ -6,6 +6,7 @@ import (
 	"slices"
 
 	"velmora.example/roadside.git/internal/chunk"
+	"velmora.example/roadside.git/internal/flow"
 )
 
 // repairWorth is what urgent repair bids against early relay and staging.
@@ -182,13 +183,12 @@ func (s *Scheduler) grantBackhaul(now float64) {
 		best = s.makeRoomFor(best)
 	}
 	s.meter.backhaul, s.meter.price = 0, 0
-	clear(s.meter.backhaulTaken[:])
 	rate := 0.0
 	if best != nil && s.cfg.BackhaulRate > 0 && (s.fill != UrgentFill || bid >= repairWorth) {
 		rate, best.started = s.pullRate(now, best), true
 		s.next.Pulls = append(s.next.Pulls, Pull{best.chunk, rate})
 		s.meter.backhaul, s.meter.price = 1, min(best.worth+best.stagedWorth, 1)
-		take(&s.meter.backhaulTaken, s.meter.price, 1)
+		s.meter.backhauls.now.served[flow.Level(best.worth+best.stagedWorth)] = 1
 		s.openNext(now, best)
 	}
 	if s.fill != NoFill {

@@ -37,7 +37,7 @@ func (s *Scheduler) Floor() float64 {
 		return FillFloor
 	}
 	l := &s.meter.load
-	dear := (float64(l.BackhaulTaken[flow.Levels/2]) - dearFrom) / dearSpan
+	dear := (float64(s.meter.backhauls.servedFrom(flow.Level(dearPrice))) - dearFrom) / dearSpan
 	strained := float64(l.Strain) / strainSpan
 	return max(FillFloor*(1-max(dear, strained, 0)), LeastFloor)
 }

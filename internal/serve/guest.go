@@ -32,8 +32,9 @@ type guest struct {
 	// bytes will soon take less time.
 	merit float64
 
-	queued  float64 // scratch of timeRadio
-	sending bool    // scratch of grantRadio
+	queued                float64 // scratch of timeRadio
+	radioBid, backhaulBid float64 // scratch of countBidders
+	sending               bool    // scratch of grantRadio
 }
 
 // guest finds a tablet, or takes it in as if it had just joined.

@@ -18,6 +18,9 @@ type Look struct {
 	// CellularRate is what cellular has lately given it, in bytes a second, or 0 if it has no news
 	// since the last Look. Strain is the chance that this lets its player stall.
 	CellularRate, Strain float32
+	// Spent is the cellular bytes that it has had since the last Look, and Watched those that it has played,
+	// counted in the largest rendition.
+	Spent, Watched float32 `cbor:",omitempty"`
 }
 
 // An Offer answers a Look.
@@ -39,11 +42,11 @@ type Request struct {
 	Within float32
 	// Stay is how long the tablet expects to remain in range. It is below 0 for one that is overdue.
 	Stay float32
-	// Worth, from 0 to 1, is the chance that a chunk is late if this request is not served.
+	// Worth is the bid: the picture that the passenger loses without these bytes, as in flow.Prices. It has no ceiling.
 	Worth float32
 	// Relay allows the access point to pull a chunk that it lacks.
 	Relay bool
-	// Opening marks the first chunk of a view, for which a passenger is waiting.
+	// Opening marks a floor: the first chunk of a view, or the last chance for a chunk that is about to be late.
 	Opening bool
 }
 
@@ -61,9 +64,11 @@ const (
 	NoRoom
 	OverQuota
 	Malformed
+	// Outbid means that higher bids fill the link for now.
+	Outbid
 )
 
-var verdictNames = [...]string{"admitted", "not-held", "radio-busy", "backhaul-busy", "no-backhaul", "no-room", "over-quota", "malformed"}
+var verdictNames = [...]string{"admitted", "not-held", "radio-busy", "backhaul-busy", "no-backhaul", "no-room", "over-quota", "malformed", "outbid"}
 
 func (v Verdict) String() string {
 	if int(v) >= len(verdictNames) {

@@ -3,7 +3,6 @@ package serve
 import (
 	"math"
 
-	"velmora.example/roadside.git/internal/flow"
 	"velmora.example/roadside.git/internal/recent"
 )
 
@@ -21,8 +20,8 @@ type meter struct {
 	// These have the seconds for which viewers used each link.
 	radioUse, backhaulUse recent.Sum
 
-	radio, backhaul, price    float64 // since the last Step
-	radioTaken, backhaulTaken [flow.Levels]float32
+	radio, backhaul, price float64 // since the last Step
+	radios, backhauls      contest
 }
 
 const (
@@ -33,6 +32,8 @@ const (
 	// cellularLife is the seconds for which the last word on cellular holds. Tablets that are told of a
 	// slow one leave it alone, so they may never bring the news that it has recovered.
 	cellularLife = 300
+	// spendMemory is the seconds over which the use of cellular is averaged: two reports to the origin.
+	spendMemory = 60
 )
 
 func newMeter() meter {
@@ -44,13 +45,6 @@ func newMeter() meter {
 func (s *Scheduler) Use(now float64) (radio, backhaul float64) {
 	s.meter.advance(now)
 	return s.meter.radioUse.Rate(now), s.meter.backhaulUse.Rate(now)
-}
-
-// take counts a share of a link that goes to a bid.
-func take(taken *[flow.Levels]float32, bid, share float64) {
-	for k := 0; k < flow.Levels && float32(bid) >= flow.Bids[k]; k++ {
-		taken[k] += float32(share)
-	}
 }
 
 func (m *meter) advance(now float64) {
@@ -69,10 +63,13 @@ func (m *meter) advance(now float64) {
 	m.load.Backhaul += weight * (float32(m.backhaul) - m.load.Backhaul)
 	m.load.Price += weight * (float32(m.price) - m.load.Price)
 	m.load.Strain -= weight * m.load.Strain
-	for k := range flow.Levels {
-		m.load.RadioTaken[k] += weight * (m.radioTaken[k] - m.load.RadioTaken[k])
-		m.load.BackhaulTaken[k] += weight * (m.backhaulTaken[k] - m.load.BackhaulTaken[k])
-	}
+	kept := float32(math.Exp(-passed / spendMemory))
+	m.load.Spent *= kept
+	m.load.Watched *= kept
+	m.load.CellularSamples *= kept
+	quick := float32(min(passed/min(m.memory(), contestMemory), 1))
+	m.radios.advance(quick)
+	m.backhauls.advance(quick)
 	if now > m.cellularAt+cellularLife {
 		m.cellular, m.spread = mean{}, mean{}
 		m.load.CellularRate, m.load.CellularSpread = 0, 0
@@ -84,6 +81,10 @@ func (m *meter) memory() float64 { return max(m.age, loadMemory/6) }
 // hear takes a tablet's word on cellular.
 func (m *meter) hear(now float64, l Look) {
 	m.advance(now)
+	if l.Spent >= 0 && l.Watched >= 0 && finite(l.Spent+l.Watched) {
+		m.load.Spent += l.Spent / spendMemory
+		m.load.Watched += l.Watched / spendMemory
+	}
 	if l.CellularRate > 0 && finite(l.CellularRate) && finite(l.Strain) {
 		// Rates are spread by factors, so their logarithms are averaged.
 		level := math.Log(float64(l.CellularRate))
@@ -91,6 +92,7 @@ func (m *meter) hear(now float64, l Look) {
 			m.spread.add(math.Abs(level-m.cellular.value), 1, 2*cellularMemory)
 		}
 		m.cellularAt = now
+		m.load.CellularSamples++
 		m.cellular.add(level, 1, cellularMemory)
 		m.load.CellularSpread = float32(m.spread.value)
 		m.load.CellularRate = float32(math.Exp(m.cellular.value))

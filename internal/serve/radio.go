@@ -5,6 +5,7 @@ import (
 	"slices"
 
 	"velmora.example/roadside.git/internal/chunk"
+	"velmora.example/roadside.git/internal/flow"
 )
 
 // A job is an admitted request.
@@ -137,10 +138,9 @@ func (s *Scheduler) grantRadio(now float64) {
 	}
 	s.timeShare = min(s.streams/float64(len(s.sending)), 1)
 	s.meter.radio = 0
-	clear(s.meter.radioTaken[:])
 	for _, j := range s.sending {
 		s.meter.radio += s.timeShare / s.streams
-		take(&s.meter.radioTaken, j.worth, s.timeShare/s.streams)
+		s.meter.radios.now.served[flow.Level(j.worth)] += float32(s.timeShare / s.streams)
 		s.next.Sends = append(s.next.Sends, Send{j.ticket, j.guest.rate * s.timeShare})
 		if waiting != nil && s.pattern.doubt() > steadyDoubt {
 			s.wakeBy(now, now+j.guest.checkAfter(now))

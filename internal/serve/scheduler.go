@@ -7,8 +7,10 @@ package serve
 
 import (
 	"math"
+	"slices"
 
 	"velmora.example/roadside.git/internal/chunk"
+	"velmora.example/roadside.git/internal/flow"
 )
 
 // Config gives an access point's links, in bytes a second and seconds.
@@ -144,8 +146,8 @@ func (s *Scheduler) Ask(now float64, ticket Ticket, tablet Tablet, r Request, si
 	if !held && !r.Relay {
 		return NotHeld
 	}
-	if len(s.jobs) >= mostJobs || len(s.jobs) >= manyJobs && r.Within > dueSoon {
-		return RadioBusy
+	if len(s.jobs) >= mostJobs || len(s.jobs) >= manyJobs && r.Within > dueSoon && r.Worth < flow.Prices[flow.Levels-2] {
+		return Outbid
 	}
 	g := s.guest(now, tablet)
 	g.leave = now + float64(r.Stay)
@@ -156,12 +158,7 @@ func (s *Scheduler) Ask(now float64, ticket Ticket, tablet Tablet, r Request, si
 		ticket: ticket, guest: g, chunk: r.Chunk, size: float64(size), left: float64(size - r.From),
 		deadline: now + float64(r.Within) - s.cfg.RadioRTT, leave: now + float64(r.Stay), worth: clampWorth(r.Worth), passed: !placed,
 	})
-	verdict := Admitted
-	if !s.radioFits(now, j) {
-		verdict = RadioBusy
-	} else if !held {
-		verdict = s.relay(now, j, r.Opening)
-	}
+	verdict := s.admit(now, j, held, r.Opening)
 	if verdict != Admitted {
 		s.dropJob(j)
 	}
@@ -177,6 +174,7 @@ func (s *Scheduler) Sent(ticket Ticket, bytes float64) {
 
 // Finish ends a request, whether it was served, cancelled or cut off.
 func (s *Scheduler) Finish(ticket Ticket) {
+	s.next.Withdrawn = slices.DeleteFunc(s.next.Withdrawn, func(w Withdrawal) bool { return w.Ticket == ticket })
 	if j := s.job(ticket); j != nil {
 		s.dropJob(j)
 	}
@@ -192,6 +190,7 @@ func (s *Scheduler) SetFill(class FillClass) { s.fill = class }
 func (s *Scheduler) Load(now float64) Load {
 	s.meter.advance(now)
 	l := s.meter.load
+	l.RadioTaken, l.BackhaulTaken = s.meter.radios.taken(), s.meter.backhauls.taken()
 	l.Crowd = float32(s.meter.crowd.Mean(now))
 	l.BackhaulRate = float32(s.cfg.BackhaulRate)
 	l.RadioRate = float32(s.pattern.overall.value * s.streams)
@@ -205,6 +204,9 @@ func (s *Scheduler) Step(now float64) *Grants {
 	s.next.Wake = math.Inf(1)
 	s.withdrawLate(now)
 	s.withdrawUnpullable(now)
+	s.meter.radios.clear()
+	s.meter.backhauls.clear()
+	s.countBidders()
 	s.grantBackhaul(now)
 	s.grantRadio(now)
 	s.evict()
@@ -225,4 +227,4 @@ func (s *Scheduler) wakeBy(now, at float64) {
 
 func finite(v float32) bool { return !math.IsNaN(float64(v)) && !math.IsInf(float64(v), 0) }
 
-func clampWorth(w float32) float64 { return float64(min(max(w, 1e-6), 1)) }
+func clampWorth(w float32) float64 { return float64(max(w, 1e-6)) }

@@ -282,7 +282,7 @@ func TestBulkFillYieldsToViewersInNeedButNeverStops(t *testing.T) {
 		return r.filled / 100 / links.BackhaulRate
 	}
 	require.InEpsilon(t, serve.FillFloor, share(0.1, 0), 0.05)
-	require.InEpsilon(t, serve.LeastFloor, share(1, 0), 0.05)
+	require.InEpsilon(t, serve.LeastFloor, share(2.4, 0), 0.05)
 	require.InEpsilon(t, serve.LeastFloor, share(0.1, 1), 0.05)
 }
 

@@ -14,8 +14,9 @@ const (
 	// openings is the number of first chunks that a full backhaul queue still has room for.
 	openings = 2.0
 
-	// Bulk fill's floor falls to LeastFloor as the share of the backhaul that goes to high bids rises
+	// Bulk fill's floor falls to LeastFloor as the share of the backhaul that goes to bids of dearPrice rises
 	// from dearFrom by dearSpan, or as the strain on cellular rises to strainSpan.
+	dearPrice  = 1.9
 	dearFrom   = 0.2
 	dearSpan   = 0.2
 	strainSpan = 0.1

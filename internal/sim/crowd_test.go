@@ -6,8 +6,8 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"velmora.example/roadside.git/internal/citygen"
-	"velmora.example/roadside.git/internal/fetch"
 	"velmora.example/roadside.git/internal/scenario"
+	"velmora.example/roadside.git/internal/sim/tablets"
 )
 
 func TestTheCrowdIsTheVehiclesThatStandThere(t *testing.T) {
@@ -21,7 +21,7 @@ func TestTheCrowdIsTheVehiclesThatStandThere(t *testing.T) {
 		live.Vehicles = append(live.Vehicles, scenario.Vehicle{Contacts: []scenario.Contact{{Leave: leave}}})
 		live.Views = append(live.Views, scenario.View{Vehicle: bus, Chunks: 100})
 	}
-	opt := Options{Tablet: fetch.Full}
+	opt := Options{Tablet: tablets.Full}
 	plane, err := newPlane(city, live, "top-titles", opt)
 	require.NoError(t, err)
 	w := newWorld(city, live, plane, opt)

@@ -7,12 +7,12 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"velmora.example/roadside.git/internal/citygen"
-	"velmora.example/roadside.git/internal/fetch"
 	"velmora.example/roadside.git/internal/scenario"
 	"velmora.example/roadside.git/internal/sim"
+	"velmora.example/roadside.git/internal/sim/tablets"
 )
 
-var ourTablet = sim.Options{Tablet: fetch.Full}
+var ourTablet = sim.Options{Tablet: tablets.Full}
 
 func TestAViewThatTheRunEndsBeforeItPlaysHasItsRealStartWait(t *testing.T) {
 	city, live := district(t, func(c *citygen.Config) { c.Physics.StartupS = 30 })

@@ -13,7 +13,7 @@ import (
 // What access points and tablets are sent beside chunks, in bytes above TCP.
 const (
 	// handshakeBytes opens a connection, and offerBytes is what a welcome has for each look.
-	handshakeBytes, offerBytes = 1100, 350
+	handshakeBytes, offerBytes = 1100, 400
 	// welcomeBytes answers a tablet's heartbeat, and newsBytes an access point's.
 	welcomeBytes, newsBytes = 207, 32
 	// describeBytes is the origin's answer with the hash of one chunk that is to be filled.

@@ -20,9 +20,12 @@ import (
 	"velmora.example/roadside.git/internal/flow"
 	"velmora.example/roadside.git/internal/guide"
 	"velmora.example/roadside.git/internal/placement"
+	"velmora.example/roadside.git/internal/plan"
 	"velmora.example/roadside.git/internal/scenario"
 	"velmora.example/roadside.git/internal/score"
 	"velmora.example/roadside.git/internal/sim/control"
+	"velmora.example/roadside.git/internal/sim/tablets"
+	"velmora.example/roadside.git/internal/tariff"
 )
 
 const (
@@ -34,9 +37,11 @@ const (
 
 // Options says how to run a scenario.
 type Options struct {
-	Tablet fetch.Policy
+	Tablet tablets.Kind
 	// Rendition, if not nil, pins the tablets and the placement to one rung of the ladder.
 	Rendition *int
+	// CellularBudget is the cellular load that the fleet may spend. Zero means the default.
+	CellularBudget float64
 	// FairAirtime has the radios share their time evenly, as stock ones do.
 	FairAirtime bool
 	// RadioGuess is the radio rate that access points and tablets are configured with, as a multiple of
@@ -81,6 +86,7 @@ type world struct {
 	now, end float64       // of the step
 	known    guide.City    // to the origin
 	bulletin flow.Bulletin // made, and not yet known
+	tariff   *tariff.Tariff
 	events   []scenario.Event
 
 	stations []station
@@ -148,10 +154,12 @@ func stepSeconds(city *scenario.City) float64 { return min(max(city.JoinS, 0.25)
 func newWorld(city *scenario.City, live *scenario.Live, plane Plane, opt Options) *world {
 	w := &world{
 		city: city, live: live, plane: plane, scorer: score.New(city, live, opt.Log), events: live.Events,
-		tablet: fetch.ConfigFor(opt.Tablet, &city.Physics),
+		tablet: fetch.ConfigFor(opt.Tablet.Policy(), &city.Physics),
 		known:  guide.City{Flow: flow.Build(len(city.APs), city.History.Vehicles)},
 		shared: newSharedLinks(city, live),
 	}
+	w.known.Flow.Audience = flow.NewAudience(plan.Audience(plan.FromCity(city, false).Views))
+	w.tariff = tariff.New(cmp.Or(opt.CellularBudget, tariff.DefaultBudget))
 	w.rungs = city.Rungs()
 	if opt.Rendition != nil {
 		w.firstRung, w.rungs = *opt.Rendition, 1
@@ -219,17 +227,25 @@ func (w *world) announce() {
 	switch {
 	case w.now > w.city.ScoreToS:
 	case w.now > 0 && phase < w.end-w.now:
-		w.bulletin = flow.NewBulletin(len(w.stations))
-		for i := range w.stations {
-			if s := &w.stations[i]; w.plane.Dark(s.ap) {
-				w.bulletin.SetDark(s.ap)
-			} else if s.powered {
-				w.bulletin.Set(s.ap, s.scheduler.Load(w.now))
-			}
-		}
+		w.bulletin = w.gatherLoads()
 	case phase >= bulletinDelay && w.bulletin != nil:
 		w.known.Bulletin, w.bulletin = w.bulletin, nil
 	}
+}
+
+func (w *world) gatherLoads() flow.Bulletin {
+	bulletin := flow.NewBulletin(len(w.stations))
+	var sites []tariff.Site
+	for i := range w.stations {
+		s := &w.stations[i]
+		if w.plane.Dark(s.ap) {
+			bulletin.SetDark(s.ap)
+		} else if s.powered {
+			sites = append(sites, tariff.Site{AP: s.ap, District: w.city.Districts[w.city.APs[i].District], Load: s.scheduler.Load(w.now)})
+		}
+	}
+	w.tariff.Announce(w.now, sites, bulletin)
+	return bulletin
 }
 
 func (w *world) inParallel(n int, do func(*worker, int)) {

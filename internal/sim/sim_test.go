@@ -12,10 +12,10 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"velmora.example/roadside.git/internal/citygen"
-	"velmora.example/roadside.git/internal/fetch"
 	"velmora.example/roadside.git/internal/scenario"
 	"velmora.example/roadside.git/internal/score"
 	"velmora.example/roadside.git/internal/sim"
+	"velmora.example/roadside.git/internal/sim/tablets"
 )
 
 func district(t *testing.T, change func(*citygen.Config)) (*scenario.City, *scenario.Live) {
@@ -40,20 +40,20 @@ func simulate(t *testing.T, city *scenario.City, live *scenario.Live, placement 
 
 func TestProductBeatsThePeers(t *testing.T) {
 	city, live := district(t, nil)
-	ours := simulate(t, city, live, sim.Scatter, sim.Options{Tablet: fetch.Full})
+	ours := simulate(t, city, live, sim.Scatter, sim.Options{Tablet: tablets.Full})
 	for _, placement := range []string{"random", "lru"} {
-		peer := simulate(t, city, live, placement, sim.Options{Tablet: fetch.Lookahead})
+		peer := simulate(t, city, live, placement, sim.Options{Tablet: tablets.Lookahead})
 		require.Less(t, ours.LateShare, peer.LateShare*0.6, placement)
 	}
-	floor := simulate(t, city, live, "everything", sim.Options{Tablet: fetch.Full})
+	floor := simulate(t, city, live, "everything", sim.Options{Tablet: tablets.Full})
 	require.Less(t, floor.LateShare, ours.LateShare)
 	require.InDelta(t, floor.LateShare, floor.PlacementMissShare, 1e-9)
 }
 
 func TestRushStallsNobodyLongerThanThePeerDoes(t *testing.T) {
 	city, live := district(t, func(c *citygen.Config) { c.Kind, c.UnseenJam, c.Vehicles = "rush", true, 900 })
-	ours := simulate(t, city, live, sim.Scatter, sim.Options{Tablet: fetch.Full})
-	peer := simulate(t, city, live, "random", sim.Options{Tablet: fetch.Lookahead})
+	ours := simulate(t, city, live, sim.Scatter, sim.Options{Tablet: tablets.Full})
+	peer := simulate(t, city, live, "random", sim.Options{Tablet: tablets.Lookahead})
 	require.Less(t, ours.LateShare, peer.LateShare)
 	require.Less(t, ours.WorstViewsStallS, peer.WorstViewsStallS)
 	require.LessOrEqual(t, ours.VerdictP99Ms, 100.0)
@@ -62,16 +62,16 @@ func TestRushStallsNobodyLongerThanThePeerDoes(t *testing.T) {
 func TestSameResultOnAnyNumberOfCores(t *testing.T) {
 	city, live := district(t, nil)
 	defer runtime.GOMAXPROCS(runtime.GOMAXPROCS(1))
-	one := simulate(t, city, live, sim.Scatter, sim.Options{Tablet: fetch.Full})
+	one := simulate(t, city, live, sim.Scatter, sim.Options{Tablet: tablets.Full})
 	runtime.GOMAXPROCS(7)
-	require.Equal(t, one, simulate(t, city, live, sim.Scatter, sim.Options{Tablet: fetch.Full}))
+	require.Equal(t, one, simulate(t, city, live, sim.Scatter, sim.Options{Tablet: tablets.Full}))
 }
 
 func TestWithoutCellularViewsStallLessThanThePeers(t *testing.T) {
 	city, live := district(t, func(c *citygen.Config) { c.Physics.CellularLinkMbps = 0 })
-	r := simulate(t, city, live, sim.Scatter, sim.Options{Tablet: fetch.Full})
+	r := simulate(t, city, live, sim.Scatter, sim.Options{Tablet: tablets.Full})
 	require.Zero(t, r.CellularLoad)
-	peer := simulate(t, city, live, "random", sim.Options{Tablet: fetch.Lookahead})
+	peer := simulate(t, city, live, "random", sim.Options{Tablet: tablets.Lookahead})
 	require.Less(t, r.StallShare, peer.StallShare*0.75)
 }
 
@@ -81,7 +81,7 @@ func logOf(t *testing.T, city *scenario.City, live *scenario.Live, placement str
 	path := filepath.Join(t.TempDir(), "log.csv")
 	log, err := score.CreateLog(path, city, live)
 	require.NoError(t, err)
-	simulate(t, city, live, placement, sim.Options{Tablet: fetch.Full, Log: log})
+	simulate(t, city, live, placement, sim.Options{Tablet: tablets.Full, Log: log})
 	require.NoError(t, log.Close())
 	file, err := os.Open(path)
 	require.NoError(t, err)
@@ -147,14 +147,14 @@ func street(t *testing.T, change func(*citygen.Config)) (*scenario.City, *scenar
 func TestSchedulingByAirtimeBeatsFairShares(t *testing.T) {
 	city, live := street(t, func(*citygen.Config) {})
 	ours := simulate(t, city, live, sim.Scatter, ourTablet)
-	fair := simulate(t, city, live, sim.Scatter, sim.Options{Tablet: fetch.Full, FairAirtime: true})
-	greedy := simulate(t, city, live, "random", sim.Options{Tablet: fetch.Greedy})
+	fair := simulate(t, city, live, sim.Scatter, sim.Options{Tablet: tablets.Full, FairAirtime: true})
+	greedy := simulate(t, city, live, "random", sim.Options{Tablet: tablets.Greedy})
 	require.Less(t, ours.LateShare, 0.9*fair.LateShare)
 	require.Less(t, ours.LateShare, greedy.LateShare)
 	require.Less(t, ours.BrokenAdmissions, 0.01)
 	require.Less(t, ours.ControlLoad, 0.02)
 	for _, guess := range []float64{0.5, 2} {
-		untold := simulate(t, city, live, sim.Scatter, sim.Options{Tablet: fetch.Full, RadioGuess: guess})
+		untold := simulate(t, city, live, sim.Scatter, sim.Options{Tablet: tablets.Full, RadioGuess: guess})
 		require.InEpsilon(t, ours.LateShare, untold.LateShare, 0.1)
 	}
 }
@@ -165,21 +165,26 @@ func TestALadderTradesStallsForPicture(t *testing.T) {
 		c.Physics.CellularDistrictMbps = 250 // as short as in a city's centre
 	})
 	ours := simulate(t, city, live, sim.Scatter, ourTablet)
-	pinned := simulate(t, city, live, sim.Scatter, sim.Options{Tablet: fetch.Full, Rendition: new(0)})
-	peer := simulate(t, city, live, "random", sim.Options{Tablet: fetch.Greedy})
+	pinned := simulate(t, city, live, sim.Scatter, sim.Options{Tablet: tablets.Full, Rendition: new(0)})
+	peer := simulate(t, city, live, "random", sim.Options{Tablet: tablets.Greedy})
 	require.Less(t, ours.StallShare, 0.001)
 	require.Greater(t, pinned.StallShare, 0.01)
 	require.Less(t, ours.ViewingLoss, pinned.ViewingLoss)
 	require.Less(t, ours.ViewingLoss, 0.75*peer.ViewingLoss)
 }
 
-// Here the largest rung alone has the lower viewing loss: see journal/independent-check.md.
+// The largest rung alone spends seven times the default budget here, so it is compared at its own load.
 func TestALadderRarelyStallsWhereCellularIsAmple(t *testing.T) {
 	city, live := street(t, func(c *citygen.Config) { *c = c.WithLadder() })
 	ours := simulate(t, city, live, sim.Scatter, ourTablet)
-	peer := simulate(t, city, live, "random", sim.Options{Tablet: fetch.Greedy})
+	peer := simulate(t, city, live, "random", sim.Options{Tablet: tablets.Greedy})
 	require.Less(t, ours.StallShare, 0.001)
 	require.Less(t, ours.ViewingLoss, 0.75*peer.ViewingLoss)
+
+	pinned := simulate(t, city, live, sim.Scatter, sim.Options{Tablet: tablets.Full, Rendition: new(0)})
+	alike := simulate(t, city, live, sim.Scatter, sim.Options{Tablet: tablets.Full, CellularBudget: pinned.CellularLoad})
+	require.Less(t, alike.CellularLoad, pinned.CellularLoad)
+	require.Less(t, alike.ViewingLoss, pinned.ViewingLoss)
 }
 
 func TestNoViewBeginsWhileTheOriginIsDown(t *testing.T) {

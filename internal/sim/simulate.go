@@ -7,20 +7,20 @@ import (
 	"slices"
 
 	"velmora.example/roadside.git/internal/chunk"
-	"velmora.example/roadside.git/internal/fetch"
 	"velmora.example/roadside.git/internal/parallel"
 	"velmora.example/roadside.git/internal/placement"
 	"velmora.example/roadside.git/internal/plan"
 	"velmora.example/roadside.git/internal/plan/peer"
 	"velmora.example/roadside.git/internal/scenario"
 	"velmora.example/roadside.git/internal/sim/control"
+	"velmora.example/roadside.git/internal/sim/tablets"
 )
 
 // Scatter names the product's own placement. The others are its peers.
 const Scatter = "scatter"
 
 // CheckNames reports a placement or a tablet that does not exist.
-func CheckNames(placement string, tablet fetch.Policy) error {
+func CheckNames(placement string, tablet tablets.Kind) error {
 	if all := append([]string{Scatter}, peer.Names()...); !slices.Contains(all, placement) {
 		return fmt.Errorf("there is no placement %q; choose one of %v", placement, all)
 	}

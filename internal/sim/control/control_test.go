@@ -6,13 +6,13 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"velmora.example/roadside.git/internal/citygen"
-	"velmora.example/roadside.git/internal/fetch"
 	"velmora.example/roadside.git/internal/placement"
 	"velmora.example/roadside.git/internal/plan"
 	"velmora.example/roadside.git/internal/rollout"
 	"velmora.example/roadside.git/internal/scenario"
 	"velmora.example/roadside.git/internal/sim"
 	"velmora.example/roadside.git/internal/sim/control"
+	"velmora.example/roadside.git/internal/sim/tablets"
 )
 
 const eventAt = 60
@@ -29,7 +29,7 @@ func generate(t *testing.T, change func(*citygen.Config)) (*scenario.City, *scen
 }
 
 func simulate(t *testing.T, city *scenario.City, live *scenario.Live, opt control.Options) *sim.Result {
-	r, err := sim.Simulate(t.Context(), city, live, sim.Scatter, sim.Options{Tablet: fetch.Full, Control: opt})
+	r, err := sim.Simulate(t.Context(), city, live, sim.Scatter, sim.Options{Tablet: tablets.Full, Control: opt})
 	require.NoError(t, err)
 	require.Zero(t, r.Violations)
 	t.Logf("%+v, fill %d, from the origin %d", r.Figures, r.FillBytes, r.OriginFillBytes)
@@ -104,7 +104,7 @@ func TestARunCanStartWhereAReleaseEnded(t *testing.T) {
 	night := simulate(t, city, live, control.Options{})
 	stored, err := placement.Decode(night.Last.Encode())
 	require.NoError(t, err)
-	opt := sim.Options{Tablet: fetch.Full, First: stored}
+	opt := sim.Options{Tablet: tablets.Full, First: stored}
 	_, err = sim.Simulate(t.Context(), city, live, sim.Scatter, opt)
 	require.ErrorContains(t, err, "on the other side of its release")
 
@@ -134,7 +134,7 @@ func TestARunCanStartWhereAReleaseWithLaddersAndLossesEnded(t *testing.T) {
 	require.NotNil(t, night.RepairFullS)
 
 	live.Events = nil
-	opt := sim.Options{Tablet: fetch.Full, First: night.Last, Control: control.Options{Released: true}}
+	opt := sim.Options{Tablet: tablets.Full, First: night.Last, Control: control.Options{Released: true}}
 	next, err := sim.Simulate(t.Context(), city, live, sim.Scatter, opt)
 	require.NoError(t, err)
 	require.True(t, next.Last.Shares[7].IsEmpty())
@@ -143,7 +143,7 @@ func TestARunCanStartWhereAReleaseWithLaddersAndLossesEnded(t *testing.T) {
 
 func TestARunCanStopWithItsViewers(t *testing.T) {
 	city, live := generate(t, func(c *citygen.Config) { c.Kind = "release" })
-	r, err := sim.Simulate(t.Context(), city, live, sim.Scatter, sim.Options{Tablet: fetch.Full, StopWithViewers: true})
+	r, err := sim.Simulate(t.Context(), city, live, sim.Scatter, sim.Options{Tablet: tablets.Full, StopWithViewers: true})
 	require.NoError(t, err)
 	require.Positive(t, r.FillBytes)
 	require.Nil(t, r.RolloutS)
@@ -151,7 +151,7 @@ func TestARunCanStopWithItsViewers(t *testing.T) {
 
 func TestSingleSwitch(t *testing.T) {
 	city, live := generate(t, func(c *citygen.Config) { c.Kind = "release" })
-	_, err := sim.Simulate(t.Context(), city, live, sim.Scatter, sim.Options{Tablet: fetch.Full, Control: control.Options{SingleSwitch: true}})
+	_, err := sim.Simulate(t.Context(), city, live, sim.Scatter, sim.Options{Tablet: tablets.Full, Control: control.Options{SingleSwitch: true}})
 	require.ErrorIs(t, err, plan.ErrNoRoom)
 
 	r := simulate(t, city, live, control.Options{SingleSwitch: true, Reserve: 0.4})

@@ -1,0 +1,87 @@
+package fetch
+
+import (
+	"math/bits"
+)
+
+// A bidder lists the choices of one plan.
+type bidder struct {
+	*Situation
+	plan *Plan
+	now  float64
+	// sure counts the relays of chunks that will surely not be met.
+	sure int
+}
+
+// Bids fall with distance, so after mostRelays sure misses no later relay would be chosen.
+const mostRelays, sureMiss = 48, 0.9
+
+func (b *bidder) bidFor(block *block) {
+	for r := range b.Ladder {
+		wanted := block.lacking[r]
+		if b.sure >= mostRelays {
+			wanted &= block.offered[r]
+		}
+		for ; wanted != 0; wanted &= wanted - 1 {
+			at := bits.TrailingZeros8(wanted)
+			p, missed := Part{block.first + int32(at), r}, float64(block.missed[r][at])
+			switch {
+			case p != b.plan.Part(p.Index):
+			case block.offered[r]>>at&1 != 0:
+				b.take(p, block, missed)
+			default:
+				b.relay(p, block, missed)
+			}
+		}
+	}
+}
+
+func (b *bidder) take(p Part, block *block, missed float64) {
+	bid := max(float64(block.saved(float32(missed))+leastRelay*block.watched), b.urgency(b.now, p, take))
+	if bid > float64(leastRelay)/10 {
+		b.list(&b.plan.Takes, p, bid)
+	}
+}
+
+func (b *bidder) relay(p Part, block *block, missed float64) {
+	due := b.Clock.Due(p.Index)
+	bid := missed * max(float64(block.prices[backhauls]+leastRelay*block.watched), b.urgency(b.now, p, relay))
+	if due-b.behind() < b.now {
+		bid *= lateBid
+	}
+	// It is needless if it is not watched, and doubly so if a placed copy would have served.
+	needless := 2 - missed*float64(block.watched) - missed
+	if bid > float64(leastRelay)*needless {
+		b.list(&b.plan.Relays, p, bid)
+	}
+	if missed > sureMiss {
+		b.sure++
+	}
+	if len(b.plan.Early) < mostEarly && float64(block.saved(float32(missed))) > b.CellularPrice() && due > b.now+2*rescueLead {
+		b.plan.Early = append(b.plan.Early, p)
+	}
+}
+
+// list breaks ties in favour of the chunk that is due first.
+func (b *bidder) list(in *Choices, p Part, bid float64) {
+	const tieSpan = 1000
+	in.Add(p, bid/(1+float64(p.Index-b.Clock.Next)/tieSpan))
+}
+
+// urgency is the bid for a chunk that is due soon. It nears what a hole would cost, or the price of
+// cellular as far as that can fill one.
+func (s *Situation) urgency(now float64, p Part, by way) float64 {
+	soon := urgentSeconds
+	if len(s.Ladder) == 1 && by == relay {
+		soon = oneRungSeconds
+	}
+	const negligible = 0.1
+	ahead := max(s.Clock.Due(p.Index)-now, 0) / soon
+	nearness := (1/(1+ahead*ahead) - negligible) / (1 - negligible)
+	if nearness <= 0 {
+		return 0
+	}
+	hole := s.Ladder.holePrice(p.Rung)
+	fails := float64(shortage(float32(s.Ladder.bitrate(p.Rung)), float32(s.cellularRate())))
+	return nearness * (fails*hole + (1-fails)*min(hole, s.CellularPrice()))
+}

@@ -1,0 +1,136 @@
+package fetch
+
+import (
+	"cmp"
+	"math"
+	"math/bits"
+
+	"velmora.example/roadside.git/internal/guide"
+)
+
+// The kinds of link that a view buys bytes on.
+const (
+	backhauls = iota
+	radios
+	linkKinds
+)
+
+// A forecast is what a view will need and what the road ahead will supply, block by block. It is the
+// working memory of one plan.
+type forecast struct {
+	blocks []block
+	// horizon is the mean time at which the routes end.
+	horizon float64
+	// cellularRate is the mean on the routes.
+	cellularRate float32
+	shortages    []byLevel
+	costs        []rungCosts
+}
+
+// A block is guide.Block chunks in a row. A byte has a bit for each.
+type block struct {
+	first int32
+	// wanted are the chunks that are still to be played. Of those, lacking are not whole in a rung.
+	wanted           uint8
+	lacking, offered [MaxRungs]uint8
+	// missed is the chance that no copy of a lacking chunk is met in time, after this access point.
+	missed [MaxRungs][guide.Block]float32
+	// needs is what the block takes of each kind of link in each rung, and supply is what the road gives
+	// between the block before and this. Both are in chunks of the largest rung.
+	needs  [linkKinds][MaxRungs]float32
+	supply supply
+	// watched is the chance that it is played, and prices are what its bytes are worth having now.
+	watched float32
+	prices  [linkKinds]float32
+}
+
+// survey covers the chunks within reach of the tablet's room.
+func (f *forecast) survey(now float64, s *Situation, p *Plan) {
+	next := s.Clock.Next
+	const furthest = 2000 // chunks, which bounds the work however large the room is
+	reach := min(s.Room/max(s.Ladder[0].Track.Bytes, 1), furthest)
+	end := min(s.Clock.Count(), next+int32(reach)+1)
+	f.blocks = append(f.blocks[:0], make([]block, (end-1)/guide.Block-next/guide.Block+1)...)
+	beyond := f.addSupply(now, s)
+	played := s.Clock.Played()
+	staying := max(s.Trip.audience.Staying(played), 1e-6)
+	for n := range f.blocks {
+		b := &f.blocks[n]
+		b.first = (next/guide.Block + int32(n)) * guide.Block
+		b.wanted = uint8(1<<min(end-b.first, guide.Block)-1) &^ uint8(1<<max(next-b.first, 0)-1)
+		due := s.Clock.Due(max(b.first, next))
+		ahead := max(due-now, 0)
+		stays := s.Trip.audience.Staying(played+ahead) / staying
+		b.watched = float32(max(stays*math.Exp(-ahead/discountSeconds), 1e-6))
+		if due > f.horizon {
+			b.supply.add(&beyond, guide.Block*s.Clock.track.Seconds)
+		}
+		for r := range s.Ladder {
+			f.addNeeds(now, s, p, b, r)
+		}
+	}
+}
+
+// addSupply adds each hop's supply to the block of the first chunk that is due after it. It gives the supply
+// in a second beyond the routes' ends.
+func (f *forecast) addSupply(now float64, s *Situation) (beyond supply) {
+	here := s.supplyHere(now)
+	from, leave := now, s.Leave(now)
+	for n := 0; n < len(f.blocks) && from < leave; n++ {
+		end := min((s.Clock.Next/guide.Block+int32(n)+1)*guide.Block, s.Clock.Count())
+		until := min(s.Clock.Due(end-1), leave)
+		f.blocks[n].supply.add(&here, max(until-from, 0))
+		from = max(until, from)
+	}
+	routes := float64(s.Outlook.Routes())
+	var total supply
+	f.horizon = 0
+	hops, cellular := 0, 0.0
+	for route := range s.Outlook.Routes() {
+		end := s.Outlook.Walk(now, s, route, func(st Stop) {
+			one := s.supplyAt(st.Load)
+			total.add(&one, st.Stay)
+			hops++
+			cellular += min(cmp.Or(float64(st.Load.CellularRate), s.CellularRate), s.CellularRate)
+			n := int(st.First/guide.Block - s.Clock.Next/guide.Block)
+			if n < len(f.blocks) {
+				f.blocks[n].supply.add(&one, st.Stay/routes)
+			}
+		})
+		f.horizon += end / routes
+	}
+	f.cellularRate = float32((cellular + s.cellularRate()) / float64(hops+1))
+	if hops == 0 {
+		f.horizon = max(now, leave)
+		return here
+	}
+	beyond.add(&total, 1/(routes*max(f.horizon-max(now, leave), 1)))
+	return beyond
+}
+
+// addNeeds sums what a block needs in a rung: all that it lacks over the radio, and over a backhaul
+// what it is unlikely to meet.
+func (f *forecast) addNeeds(now float64, s *Situation, p *Plan, b *block, rung int) {
+	lacking := b.wanted &^ eight(s.Stock.have[rung].Word(b.first/64), b.first)
+	if lacking == 0 {
+		return
+	}
+	b.lacking[rung] = lacking
+	b.offered[rung] = eight(s.Site.Word(rung, b.first/64), b.first)
+	s.Outlook.missed(max(now, s.Leave(now)), s, f.horizon, Part{b.first, rung}, &b.missed[rung])
+	awaited := eight(s.Awaited.Word(b.first/64), b.first)
+	var relays float32
+	for left := lacking &^ b.offered[rung]; left != 0; left &= left - 1 {
+		at := bits.TrailingZeros8(left)
+		if awaited>>at&1 != 0 && int(p.Rungs[b.first+int32(at)]) == rung {
+			b.missed[rung][at] *= stageDoubt
+		}
+		relays += b.missed[rung][at]
+	}
+	size := float32(s.Ladder[rung].Size)
+	b.needs[backhauls][rung] = relays * size
+	b.needs[radios][rung] = float32(bits.OnesCount8(lacking)) * size
+}
+
+// eight gives a block's bits of the word that it lies in.
+func eight(word uint64, first int32) uint8 { return uint8(word >> (first % 64)) }

@@ -1,0 +1,61 @@
+package fetch
+
+import (
+	"cmp"
+
+	"velmora.example/roadside.git/internal/chunk"
+)
+
+// Situation is all that a view knows. A Policy must not change it, other than by Outlook.Walk.
+type Situation struct {
+	Config
+	Trip    *Trip
+	Ladder  Ladder
+	Clock   Clock
+	Stock   Stock
+	Site    Site
+	Outlook Outlook
+	// Awaited are the chunks that an access point ahead has been asked to pull, in their planned rungs.
+	Awaited chunk.Set
+	// playing is the rung that was last handed to the player.
+	playing int
+}
+
+// Leave gives when this contact is likely to end. A vehicle that has stayed twice as long as is usual is
+// standing, and is taken to stay as long again as it has stood.
+func (s *Situation) Leave(now float64) float64 {
+	usual := s.Trip.entered + s.Outlook.stay*s.Trip.lately - s.Join
+	overdue := now - usual - s.Outlook.stay
+	if overdue > 0 {
+		return now + overdue
+	}
+	return usual
+}
+
+// behind gives the seconds by which the view's chunks are wanted before they are due. A view with one rung
+// keeps the deadlines that it began with, and one with a ladder has nothing to catch up with.
+func (s *Situation) behind() float64 {
+	const longestStall = 600 // A player that is further behind was paused.
+	if len(s.Ladder) > 1 || s.Clock.Stalled > longestStall {
+		return 0
+	}
+	return s.Clock.Stalled
+}
+
+// cellularRate is the best guess at that link's rate.
+func (s *Situation) cellularRate() float64 {
+	if s.CellularRate <= 0 {
+		return 0
+	}
+	return cmp.Or(s.Trip.modem.rate, s.CellularRate)
+}
+
+// CellularPrice gives what cellular bytes cost the view here. With one rung they buy no picture, and keeping the film
+// playing comes before the budget.
+func (s *Situation) CellularPrice() float64 {
+	m := &s.Trip.modem
+	if len(s.Ladder) == 1 {
+		return oneRungPrice + m.surcharge
+	}
+	return m.price + m.surcharge
+}

@@ -1,0 +1,76 @@
+package serve
+
+const (
+	// A radio's queue holds about radioQueue seconds of the highest bids, and a backhaul's backhaulQueue. What is
+	// further back would not be reached within a contact, and only keeps out a later, higher bid.
+	radioQueue    = 6.0
+	backhaulQueue = 30.0
+	// A floor takes the place of admitted requests that bid this many times less.
+	displaceAt = 3.0
+)
+
+// admit decides on a job that has just been queued. For a floor it withdraws better pictures, cheapest first.
+func (s *Scheduler) admit(now float64, j *job, held, floor bool) Verdict {
+	verdict := s.auction(now, j, held)
+	if verdict != Admitted {
+		return verdict
+	}
+	for {
+		verdict = s.fit(now, j, held, floor)
+		if verdict != RadioBusy && verdict != BackhaulBusy || !floor {
+			return verdict
+		}
+		loser := s.cheapestAhead(j, verdict)
+		if loser == nil {
+			return verdict
+		}
+		s.withdraw(loser, verdict)
+	}
+}
+
+func (s *Scheduler) fit(now float64, j *job, held, floor bool) Verdict {
+	switch {
+	case !s.radioFits(now, j):
+		return RadioBusy
+	case held:
+		return Admitted
+	}
+	return s.relay(now, j, floor)
+}
+
+// auction refuses a job that higher bids leave no time for. Its deadline would otherwise put it ahead of them.
+func (s *Scheduler) auction(now float64, j *job, held bool) Verdict {
+	var airtime, pulling float64
+	for _, other := range s.jobs {
+		if other.worth <= j.worth || other.guest == j.guest {
+			continue
+		}
+		if other.pull != nil {
+			pulling += s.pullTime(other.pull)
+		} else if !other.guest.crawling {
+			airtime += other.left / max(other.guest.peak, 1) / s.streams
+		}
+	}
+	within := j.deadline - now
+	switch {
+	case airtime > radioQueue || !held && pulling > backhaulQueue:
+		return Outbid
+	case 2*airtime > within: // Their tablets keep two requests open, and ask for more.
+		return RadioBusy
+	case !held && pulling > within:
+		return BackhaulBusy
+	}
+	return Admitted
+}
+
+// cheapestAhead gives the job with the lowest bid, far below j's, that stands in its way on a link.
+func (s *Scheduler) cheapestAhead(j *job, link Verdict) (cheapest *job) {
+	const near = 4
+	for _, other := range s.jobs {
+		inTheWay := other.deadline < j.deadline+near && (link == RadioBusy || other.pull != nil)
+		if inTheWay && other.worth*displaceAt < j.worth && (cheapest == nil || other.worth < cheapest.worth) {
+			cheapest = other
+		}
+	}
+	return cheapest
+}

@@ -1,0 +1,69 @@
+package tablets
+
+import (
+	"math/bits"
+
+	"velmora.example/roadside.git/internal/fetch"
+)
+
+const (
+	// mostChoices is more of the largest rung than a contact and the stops that it stages at can bring.
+	mostChoices = 48
+	// Greedy leaves a chunk within leaveWithin seconds of its deadline to cellular, unless the view has
+	// stalled for longer than is bearable.
+	leaveWithin, bearableStall = 4, 60
+)
+
+// inOrder bids more for a chunk the sooner it is due.
+type inOrder struct {
+	// It takes and relays so far ahead.
+	takeSeconds, relaySeconds float64
+	// guided has it leave to its route what that should meet, and stage.
+	guided bool
+}
+
+func (o inOrder) Guided() bool { return o.guided }
+
+func (o inOrder) Plan(now float64, s *fetch.Situation, p *fetch.Plan) {
+	for route := range s.Outlook.Routes() {
+		s.Outlook.Walk(now, s, route, func(fetch.Stop) {})
+	}
+	rung := bola(now, s)
+	for i := s.Clock.Next; i < s.Clock.Count(); i++ {
+		p.Rungs[i] = uint8(rung)
+	}
+	o.listTakes(now, s, rung, &p.Takes)
+	until := min(s.Clock.DueAfter(now+o.relaySeconds), s.Clock.Count())
+	for i := s.Stock.Missing(s.Clock.Next); i < until && len(p.Relays) < mostChoices; i = s.Stock.Missing(i + 1) {
+		part := p.Part(i)
+		if !s.Site.Offers(part) && !s.Outlook.Expects(part) && !s.Awaited.Has(i) {
+			p.Relays.Add(part, bid(now, s, i))
+		}
+	}
+	p.LeaveWithin = 0
+	if o.guided && len(s.Ladder) == 1 && s.Clock.Stalled < bearableStall {
+		p.LeaveWithin = leaveWithin + s.Clock.Stalled
+	}
+}
+
+// listTakes lists the offered chunks that are missing, in the planned rung or a better one.
+func (o inOrder) listTakes(now float64, s *fetch.Situation, rung int, takes *fetch.Choices) {
+	until := min(s.Clock.DueAfter(now+o.takeSeconds), s.Clock.Count())
+	most := int(2 * mostChoices / s.Ladder[rung].Size)
+	for word := s.Clock.Next / 64; word*64 < until && len(*takes) < most; word++ {
+		listed := s.Stock.Playable().Word(word)
+		for r := rung; r >= 0; r-- {
+			for left := s.Site.Word(r, word) &^ listed; left != 0; left &= left - 1 {
+				i := word*64 + int32(bits.TrailingZeros64(left))
+				if i >= s.Clock.Next && i < until {
+					takes.Add(fetch.Part{Index: i, Rung: r}, bid(now, s, i))
+				}
+			}
+			listed |= s.Site.Word(r, word)
+		}
+	}
+}
+
+func bid(now float64, s *fetch.Situation, i int32) float64 {
+	return 1 / (1 + max(s.Clock.Due(i)-now, 0))
+}
