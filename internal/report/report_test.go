@@ -2,6 +2,7 @@ package report_test
 
 import (
 	"bytes"
+	"fmt"
 	"os"
 	"path/filepath"
 	"testing"
@@ -74,6 +75,11 @@ func TestReport(t *testing.T) {
 	require.InDelta(t, 100*r.Result.LateShare, browsertest.Eval[float64](b, `parseFloat(byId("figures").textContent)`), 0.051)
 	require.Equal(t, 5, browsertest.Eval[int](b, `document.querySelectorAll("#upgrades tr").length`))
 	b.Screenshot("report-test")
+
+	const wheelIsThePages = `byId("map").dispatchEvent(new WheelEvent("wheel", {deltaY: 50, cancelable: true, ctrlKey: %t}))`
+	require.True(t, browsertest.Eval[bool](b, fmt.Sprintf(wheelIsThePages, false)))
+	require.False(t, browsertest.Eval[bool](b, fmt.Sprintf(wheelIsThePages, true)))
+	require.True(t, browsertest.Eval[bool](b, `weakest.every((site) => lateScale.classOf(lateChunks(site)) === lateScale.classes.length - 1)`))
 }
 
 func TestReportOfACityThatStartsWithNoTitles(t *testing.T) {

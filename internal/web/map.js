@@ -5,12 +5,15 @@
 "use strict";
 
 // A scale sorts values into coloured classes. Later classes are drawn on top.
-function shareScale(limits, noValue, colours = ["#2c7fb8", "#8fc3a6", "#f2c14e", "#ec8436", "#b3202c"]) {
-  const labels = [...limits.map((limit) => `under ${100 * limit}%`), `${100 * limits.at(-1)}% or more`];
+function limitScale(limits, labels, noValue, colours) {
   return {
     classes: [{ label: noValue, colour: "#b9c0ca" }, ...labels.map((label, i) => ({ label, colour: colours[i] }))],
     classOf: (value) => (value === null ? 0 : 1 + limits.filter((limit) => value >= limit).length),
   };
+}
+
+function shareScale(limits, noValue, colours = ["#2c7fb8", "#8fc3a6", "#f2c14e", "#ec8436", "#b3202c"]) {
+  return limitScale(limits, [...limits.map((limit) => `under ${100 * limit}%`), `${100 * limits.at(-1)}% or more`], noValue, colours);
 }
 
 // mainRange gives the least and the most of some degrees, up to the first wide gap on either side of their middle,
@@ -39,7 +42,8 @@ class CityMap {
   #pointed = null; // the pixel that the tip is about
   #roadsStale = true; #moved = false; #timer = 0;
 
-  constructor(box) {
+  // In a page that scrolls, the wheel and a finger moving up or down are left to the page.
+  constructor(box, { inScrollingPage = false } = {}) {
     this.#box = box;
     this.#legend = element("div", { className: "legend" });
     this.#tip = element("div", { className: "tip", hidden: true });
@@ -49,7 +53,9 @@ class CityMap {
       button("+", "Zoom in", () => this.#zoom(2, ...centre())),
       button("\u2212", "Zoom out", () => this.#zoom(0.5, ...centre())),
       button("\u2302", "Show all", () => { this.#moved = false; this.#draw(); })));
+    if (inScrollingPage) box.style.touchAction = "pan-y";
     box.addEventListener("wheel", (event) => {
+      if (inScrollingPage && !event.ctrlKey && !event.metaKey) return;
       event.preventDefault();
       this.#zoom(Math.exp(-event.deltaY / 400), ...this.#pointer(event));
     }, { passive: false });
@@ -84,6 +90,19 @@ class CityMap {
     }));
     if (!this.#timer) this.#draw();
     this.#point(this.#pointed);
+  }
+
+  // focus brings a site to the middle, near enough to tell it from its neighbours, and shows its tip.
+  focus(i) {
+    const site = this.#sites[i], streetScale = 12000;
+    if (!site || !this.#view) return;
+    const middle = [this.#box.clientWidth / 2, this.#box.clientHeight / 2], factor = Math.max(streetScale / this.#view.scale, 1);
+    const { scale, squeeze } = this.#view, grown = scale * factor;
+    this.#view = { squeeze, scale: grown, x: middle[0] - site.lon * grown * squeeze, y: middle[1] + site.lat * grown };
+    this.#moved = true;
+    this.#draw();
+    this.#point(middle);
+    this.#box.scrollIntoView({ block: "nearest" });
   }
 
   #pointer(event) {

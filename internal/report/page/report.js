@@ -40,13 +40,21 @@ const causeNames = {
 byId("causes").append(table(["cause", "share of all chunks"], highest(Object.entries(result.late_by_cause), ([, share]) => share)
   .map(([cause, share]) => [causeNames[cause] ?? cause.replaceAll("_", " "), percent(share)])));
 
-const map = new CityMap(byId("map"));
+const map = new CityMap(byId("map"), { inScrollingPage: true });
 map.setRoads(report.roads ?? []);
-map.show(sites, shareScale([0.01, 0.05, 0.1, 0.25], "no viewers"), (i) => (sites[i].scored_chunks ? sites[i].late_share : null), (i) =>
+// The map and the table both go by the number of late chunks, and the table's rows are the map's worst class.
+const weakest = highest(sites.filter(lateChunks), lateChunks);
+const worst = weakest.length ? lateChunks(weakest.at(-1)) : 1;
+const limits = [...new Set([1, worst / 10, worst / 3, worst].map(Math.ceil))];
+const colours = ["#2c7fb8", "#8fc3a6", "#f2c14e", "#ec8436"].slice(0, limits.length).concat("#b3202c");
+const lateScale = limitScale(limits, ["none late", ...limits.map((limit) => `${count(limit)} or more`)], "no viewers", colours);
+map.show(sites, lateScale, (i) => (sites[i].scored_chunks ? lateChunks(sites[i]) : null), (i) =>
   `${sites[i].name}, in ${sites[i].district}\n${count(lateChunks(sites[i]))} of ${count(sites[i].scored_chunks)} chunks late`);
 
-byId("weakest").append(table(["access point", "latitude, longitude", "late chunks", "late"], highest(sites, lateChunks).map((site) =>
-  [site.name, `${site.lat.toFixed(4)}, ${site.lon.toFixed(4)}`, count(lateChunks(site)), percent(site.late_share)])));
+byId("weakest").append(table(["access point", "latitude, longitude", "late chunks", "late"], weakest.map((site) => [
+  element("button", { onclick: () => map.focus(sites.indexOf(site)) }, site.name),
+  `${site.lat.toFixed(4)}, ${site.lon.toFixed(4)}`, count(lateChunks(site)), percent(site.late_share)])),
+...(weakest.length ? [] : [remark("No chunk was late.")]));
 
 const groupTable = (heading, groups) => table([heading, "chunks", "late", "stalled"], groups.map((group) =>
   [group.name, count(group.scored_chunks), percent(group.late_share), percent(group.stall_share)]));
