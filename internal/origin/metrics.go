@@ -1,6 +1,7 @@
 package origin
 
 import (
+	"cmp"
 	"context"
 	"net/http"
 
@@ -9,6 +10,8 @@ import (
 	"github.com/prometheus/client_golang/prometheus/promauto"
 	"github.com/prometheus/client_golang/prometheus/promhttp"
 	"golang.org/x/sys/unix"
+
+	"velmora.example/roadside.git/internal/trust"
 )
 
 type metrics struct {
@@ -16,13 +19,13 @@ type metrics struct {
 	registry *prometheus.Registry
 
 	requests, shed                               *prometheus.CounterVec
-	sizes                                        *prometheus.SummaryVec
+	sizes, sentTo                                *prometheus.SummaryVec
 	uploaded, published, healed, swept, scrubbed prometheus.Counter
 }
 
 func newMetrics(n *Node) *metrics {
 	registry := prometheus.NewRegistry()
-	registry.MustRegister(collectors.NewGoCollector(), collectors.NewProcessCollector(collectors.ProcessCollectorOpts{}))
+	registry.MustRegister(collectors.NewGoCollector(), collectors.NewBuildInfoCollector(), collectors.NewProcessCollector(collectors.ProcessCollectorOpts{}))
 	with := promauto.With(prometheus.WrapRegistererWithPrefix("roadside_origin_", registry))
 	counter := func(name, help string) prometheus.Counter {
 		return with.NewCounter(prometheus.CounterOpts{Name: name, Help: help})
@@ -57,6 +60,7 @@ func newMetrics(n *Node) *metrics {
 		requests:  with.NewCounterVec(prometheus.CounterOpts{Name: "requests_total", Help: "Requests answered."}, []string{"route", "code"}),
 		shed:      with.NewCounterVec(prometheus.CounterOpts{Name: "shed_total", Help: "Work turned away because the node is overloaded."}, []string{"work"}),
 		sizes:     with.NewSummaryVec(prometheus.SummaryOpts{Name: "sent_bytes", Help: "Sizes of answers."}, []string{"route"}),
+		sentTo:    with.NewSummaryVec(prometheus.SummaryOpts{Name: "sent_to_bytes", Help: "The same, by the caller's role. Tablets call over cellular."}, []string{"role"}),
 		uploaded:  counter("uploaded_bytes_total", "Bytes that publishers sent through this node."),
 		published: counter("published_total", "Publishes that this node acknowledged."),
 		healed:    counter("healed_objects_total", "Objects copied from peers."),
@@ -74,7 +78,12 @@ func one(yes bool) float64 {
 
 func (m *metrics) counted(route string, next http.Handler) http.Handler {
 	labels := prometheus.Labels{"route": route}
-	return promhttp.InstrumentHandlerCounter(m.requests.MustCurryWith(labels), promhttp.InstrumentHandlerResponseSize(m.sizes.MustCurryWith(labels), next))
+	byRole := http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		caller, _ := trust.Peer(r.TLS)
+		role := cmp.Or(caller.Role, trust.RoleTablet) // One shows no credential to an open catalogue.
+		promhttp.InstrumentHandlerResponseSize(m.sentTo.MustCurryWith(prometheus.Labels{"role": string(role)}), next).ServeHTTP(w, r)
+	})
+	return promhttp.InstrumentHandlerCounter(m.requests.MustCurryWith(labels), promhttp.InstrumentHandlerResponseSize(m.sizes.MustCurryWith(labels), byRole))
 }
 
 // handler serves the node's metrics, and the mounted part's while there is one.

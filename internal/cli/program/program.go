@@ -31,7 +31,7 @@ func New(root *cobra.Command) *cobra.Command {
 // Alone makes one of roadside's commands a program of its own: "roadside ap" becomes roadside-ap.
 func Alone(cmd *cobra.Command) *cobra.Command {
 	cmd.Use = "roadside-" + cmd.Use
-	cmd.Version = version()
+	cmd.Version = fullVersion()
 	cmd.CompletionOptions.DisableDefaultCmd = true
 	return New(cmd)
 }

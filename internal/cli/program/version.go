@@ -3,9 +3,10 @@ package program
 import (
 	"fmt"
 	"runtime"
-	"runtime/debug"
 
 	"github.com/spf13/cobra"
+
+	"velmora.example/roadside.git/internal/version"
 )
 
 // VersionCommand prints the version that the Go tool took from the git tag and commit.
@@ -15,16 +16,11 @@ func VersionCommand() *cobra.Command {
 		Short: "Print the version",
 		Args:  cobra.NoArgs,
 		Run: func(cmd *cobra.Command, _ []string) {
-			fmt.Fprintln(cmd.OutOrStdout(), "roadside", version())
+			fmt.Fprintln(cmd.OutOrStdout(), "roadside", fullVersion())
 		},
 	}
 }
 
-func version() string {
-	module := "(unknown)"
-	build, ok := debug.ReadBuildInfo()
-	if ok {
-		module = build.Main.Version
-	}
-	return fmt.Sprintf("%s %s %s/%s", module, runtime.Version(), runtime.GOOS, runtime.GOARCH)
+func fullVersion() string {
+	return fmt.Sprintf("%s %s %s/%s", version.Current(), runtime.Version(), runtime.GOOS, runtime.GOARCH)
 }
