@@ -5,8 +5,8 @@ import (
 	"net/http"
 	"time"
 
+	"velmora.example/roadside.git/internal/hlsjs"
 	"velmora.example/roadside.git/internal/scenario"
-	"velmora.example/roadside.git/internal/web/hlsjs"
 	"velmora.example/roadside.git/internal/wire"
 	"velmora.example/roadside.git/tablet"
 )

@@ -14,7 +14,7 @@ import (
 	"time"
 
 	"velmora.example/roadside.git/internal/cluster"
-	"velmora.example/roadside.git/internal/web/hlsjs"
+	"velmora.example/roadside.git/internal/hlsjs"
 	"velmora.example/roadside.git/internal/wire"
 )
 

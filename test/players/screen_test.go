@@ -35,7 +35,7 @@ type playback interface {
 
 func openPage(t *testing.T) *browsertest.Browser {
 	files := map[string]string{
-		"/": "testdata/page.html", "/hls.min.js": "../../internal/web/hlsjs/hls.min.js",
+		"/": "testdata/page.html", "/hls.min.js": "../../internal/hlsjs/hls.min.js",
 		"/shaka-player.compiled.js": "testdata/shaka-player/shaka-player.compiled.js",
 	}
 	server := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) { http.ServeFile(w, r, files[r.URL.Path]) }))
