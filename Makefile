@@ -7,7 +7,7 @@ DAEMONS      := ./internal/ap ./internal/fleet ./internal/origin ./tablet
 TOWNS        := ./internal/demo ./internal/drill ./internal/field ./test/outside ./test/players
 # What the daemons are made of, and share between goroutines. These and DAEMONS run under the race detector, which needs gcc.
 DAEMON_PARTS := $(addprefix ./internal/,agent apapi backup blob console fleetapi originapi origin/*/ store trust wire)
-PLATFORMS    := amd64 arm64 armv7
+PLATFORMS    := amd64 arm64 armv7 mipsle android
 VERSION      ?= $(shell git describe --tags --always --dirty)
 
 export PATH := $(PATH):/usr/sbin:/sbin:$(TOOLS)/bin:$(TOOLS)/seaweedfs/bin
@@ -44,11 +44,19 @@ lint:
 dist: $(PLATFORMS:%=dist-%)
 	cd dist && sha256sum roadside-$(VERSION)-*.tar.gz > SHA256SUMS
 
-$(PLATFORMS:%=dist-%): NAME = roadside-$(VERSION)-linux-$*
+$(PLATFORMS:%=dist-%): SYSTEM = linux
+$(PLATFORMS:%=dist-%): ARCH = $*
+$(PLATFORMS:%=dist-%): PROGRAMS = ...
+$(PLATFORMS:%=dist-%): NAME = roadside-$(VERSION)-$(SYSTEM)-$(ARCH)
+dist-mipsle: PROGRAMS = roadside-ap
+dist-android: SYSTEM = android
+dist-android: ARCH = arm64
+dist-android: PROGRAMS = roadside-tablet
+# Routers' MIPS cores have no floating point, and OpenWrt's kernels don't emulate it.
 $(PLATFORMS:%=dist-%): dist-%:
 	rm -rf dist/$(NAME)
-	CGO_ENABLED=0 GOOS=linux GOARCH=$(subst armv7,arm,$*) GOARM=7 \
-		go build -trimpath -buildvcs=true -ldflags '-s -w' -o dist/$(NAME)/ ./cmd/...
+	CGO_ENABLED=0 GOOS=$(SYSTEM) GOARCH=$(subst armv7,arm,$(ARCH)) GOARM=7 GOMIPS=softfloat \
+		go build -trimpath -buildvcs=true -ldflags '-s -w' -o dist/$(NAME)/ ./cmd/$(PROGRAMS)
 	cp -r LICENSE README.md deploy docs dist/$(NAME)/
 	tar -C dist --owner=0 --group=0 -czf dist/$(NAME).tar.gz $(NAME)
 	rm -r dist/$(NAME)

@@ -12,9 +12,19 @@ func stateOf(fd int) socketState {
 	if err != nil {
 		return socketState{}
 	}
-	sent := int(info.Bytes_sent - info.Bytes_retrans - info.Bytes_acked)
+	queued, err := unix.IoctlGetUint32(fd, unix.SIOCOUTQ)
+	if err != nil {
+		return socketState{}
+	}
+	return stateFrom(info, int(queued))
+}
+
+// stateFrom takes the bytes in the send queue, sent or not. tcp_info counts those only from Linux 4.19
+// on, and an older kernel leaves the fields that it lacks at zero.
+func stateFrom(info *unix.TCPInfo, queued int) socketState {
+	unsent := min(int(info.Notsent_bytes), queued)
 	// A receiver may put off its word on one packet.
-	unacknowledged := max(sent-int(info.Snd_mss), 0) + int(info.Notsent_bytes)
+	unacknowledged := max(queued-unsent-int(info.Snd_mss), 0) + unsent
 	return socketState{
 		unacknowledged: unacknowledged, leastTrip: float64(info.Min_rtt) / 1e6, trip: float64(info.Rtt) / 1e6,
 		unheard: time.Duration(min(info.Last_ack_recv, info.Last_data_recv)) * time.Millisecond,
