@@ -10,26 +10,42 @@ import (
 	"strings"
 	"time"
 
+	"velmora.example/roadside.git/internal/passenger"
 	"velmora.example/roadside.git/internal/wire"
 )
 
 // openTimeout is under the 8 s after which the first player times out, so that each is told the cause.
 const openTimeout = 7500 * time.Millisecond
 
+// causeHeader comes with a 503, so that an app can tell a passenger whether waiting will help.
+const (
+	causeHeader     = "Roadside-Cause"
+	causeConnection = "connection"
+	causeTablet     = "tablet" // its credential or its disk
+)
+
 // TitlePath gives the path, under Handler, at which a player opens a title.
 func TitlePath(name string) string { return "/titles/" + url.PathEscape(name) + "/index.m3u8" }
 
-// Handler serves HLS to players on this machine:
+// Handler serves HLS to players on this machine, and a page to passengers:
 //
+//	GET /                            the passenger's page
+//	GET /titles                      what may be watched, as JSON
 //	GET /titles/NAME/index.m3u8      begins a view of the newest version, and redirects to a playlist
 //	                                 in which the tablet chooses each chunk's rung
 //	GET /titles/NAME/published.m3u8  the same, with the playlist as it was published
 //	GET /views/ID/PATH               a file of the package, as it was published, with ranges
 //	PUT /route                       a JSON array for SetRoute, or an object for Follow
+//	GET /bookmarks                   where each unfinished title was left, as JSON
+//	PUT /bookmarks/NAME              notes that for one title
+//	DELETE /bookmarks[/NAME]         forgets it for all, or for one
 //
 // All of a package's URIs are relative, so the redirect keeps a player on one version.
 func (t *Tablet) Handler() http.Handler {
 	mux := http.NewServeMux()
+	passenger.Mount(mux)
+	t.bookmarks.mount(mux)
+	mux.Handle("GET /titles", anyPage(t.list.serve))
 	mux.Handle("GET /titles/{name}/index.m3u8", anyPage(t.beginView))
 	mux.Handle("GET /titles/{name}/published.m3u8", anyPage(t.beginView))
 	mux.Handle("GET /views/{id}/{path...}", anyPage(t.serveView))
@@ -45,9 +61,21 @@ func (t *Tablet) Handler() http.Handler {
 func anyPage(next wire.Handler) wire.Handler {
 	return func(w http.ResponseWriter, r *http.Request) error {
 		w.Header().Set("Access-Control-Allow-Origin", "*")
+		w.Header().Set("Access-Control-Expose-Headers", causeHeader)
 		w.Header().Set("X-Content-Type-Options", "nosniff")
 		return next(w, r)
 	}
+}
+
+// unavailable answers a request that needed the origin.
+func unavailable(w http.ResponseWriter, err error) error {
+	cause := causeConnection
+	status := wire.Status(err)
+	if status == http.StatusUnauthorized || status == http.StatusForbidden {
+		cause = causeTablet
+	}
+	w.Header().Set(causeHeader, cause)
+	return wire.Errorf(http.StatusServiceUnavailable, "%v", err)
 }
 
 func (t *Tablet) beginView(w http.ResponseWriter, r *http.Request) error {
@@ -62,10 +90,11 @@ func (t *Tablet) beginView(w http.ResponseWriter, r *http.Request) error {
 	case errors.Is(err, ErrNoTitle):
 		return wire.Errorf(http.StatusNotFound, "%v", err)
 	case err != nil:
-		return wire.Errorf(http.StatusServiceUnavailable, "%v", err)
+		return unavailable(w, err)
 	}
 	id, err := t.names.add(view)
 	if err != nil {
+		w.Header().Set(causeHeader, causeTablet)
 		return wire.Errorf(http.StatusServiceUnavailable, "the tablet can't save a new view: %v", err)
 	}
 	// The location is relative, so that the handler can be mounted under any prefix.

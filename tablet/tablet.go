@@ -40,6 +40,9 @@ type Tablet struct {
 	started time.Time
 	run     uint64 // names this tablet in a history
 	names   names
+	// list and bookmarks are for the passenger's page, and have their own locks.
+	list      titleList
+	bookmarks bookmarks
 	// unchecked are the chunks that were in the spool at the start.
 	unchecked []*holding
 	// write replaces a file in the spool.
@@ -84,12 +87,16 @@ func New(cfg Config) (*Tablet, error) {
 	t := &Tablet{cfg: cfg, started: time.Now(), run: rand.Uint64(), trip: fetch.NewTrip(), write: durable.WriteFile, chunkTimeout: chunkTimeout}
 	t.held = holdings{shelf: &cfg.Shared.chunks, capacity: t.capacity(), chunks: map[title.Hash]*holding{}}
 	t.names.tablet = t
+	t.list.tablet = t
+	t.bookmarks.tablet = t
 	t.recallKeys()
 	if cfg.Spool != "" {
 		err := t.openSpool()
 		if err != nil {
 			return nil, err
 		}
+		t.list.recall()
+		t.bookmarks.recall()
 	}
 	if len(cfg.Origins) > 0 && cfg.Physics.CellularLinkMbps > 0 {
 		t.origin = originapi.New(cfg.Origins, cfg.Bundle, originapi.Options{Dial: cfg.Cellular.Dial})

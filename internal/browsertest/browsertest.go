@@ -3,6 +3,7 @@ package browsertest
 
 import (
 	"context"
+	"fmt"
 	"net/url"
 	"os"
 	"os/exec"
@@ -23,8 +24,9 @@ const patience = 3 * time.Minute
 // Browser is one tab. When the test ends, it fails if a page threw an exception or asked for
 // anything beyond this machine.
 type Browser struct {
-	t   testing.TB
-	ctx context.Context
+	t        testing.TB
+	ctx      context.Context
+	isTablet bool
 
 	mu       sync.Mutex
 	problems []string
@@ -98,11 +100,38 @@ func (b *Browser) WaitFor(expression string) {
 	}
 }
 
-// Screenshot saves the whole page as NAME.png in the folder that $SCREENSHOTS names, if it is set.
+// AsTablet gives the tab a ten-inch touch screen.
+func (b *Browser) AsTablet() {
+	b.t.Helper()
+	b.isTablet = true
+	b.Do(chromedp.EmulateViewport(1280, 800, chromedp.EmulateMobile, chromedp.EmulateTouch))
+}
+
+// Tap touches the middle of an element, once a finger there would reach it.
+func (b *Browser) Tap(selector string) {
+	b.t.Helper()
+	middle := fmt.Sprintf(`(() => {
+		const target = document.querySelector(%q);
+		if (!target) return null;
+		target.scrollIntoView({block: "center"});
+		const box = target.getBoundingClientRect();
+		const point = {x: box.x + box.width / 2, y: box.y + box.height / 2};
+		return target.contains(document.elementFromPoint(point.x, point.y)) ? point : null;
+	})()`, selector)
+	b.WaitFor(middle)
+	point := Eval[struct{ X, Y float64 }](b, middle)
+	b.Do(chromedp.TapXY(point.X, point.Y))
+}
+
+// Screenshot saves the whole page, or a tablet's screen, as NAME.png in the folder that $SCREENSHOTS names, if it is set.
 func (b *Browser) Screenshot(name string) {
 	b.t.Helper()
 	if dir := os.Getenv("SCREENSHOTS"); dir != "" {
-		png, err := chromedp.Run(b.ctx, chromedp.FullScreenshot(100))
+		capture := chromedp.FullScreenshot(100)
+		if b.isTablet {
+			capture = chromedp.CaptureScreenshot()
+		}
+		png, err := chromedp.Run(b.ctx, capture)
 		require.NoError(b.t, err)
 		require.NoError(b.t, os.WriteFile(filepath.Join(dir, name+".png"), png, 0o644))
 	}

@@ -28,6 +28,7 @@ func demoCommand() *cobra.Command {
 publishes a catalogue, rolls out a placement, and drives 48 vehicles whose passengers watch titles.
 It prints the address of a page where a clip plays beside a map of where each chunk came from.
 That tablet alone meets a power cut along its road, and steps down to a smaller picture until it ends.
+It also prints the addresses of the passenger's page and of the operator's console.
 
 When the time is up it prints the passengers' score. Ctrl-C ends it early, and leaves nothing behind.`,
 		Args: cobra.NoArgs,
@@ -68,6 +69,8 @@ func (f *demoFlags) run(cmd *cobra.Command) (err error) {
 		out = cmd.ErrOrStderr()
 	}
 	fmt.Fprintf(out, "\nWatch at http://%[1]s/\nor give any HLS player http://%[1]s%[2]s\n\n", listener.Addr(), demo.ClipPath)
+	fmt.Fprintf(out, "The passenger's page is at http://%s%s (only \"clip\" is real video)\n", listener.Addr(), demo.PassengerPath)
+	fmt.Fprintf(out, "The operator's console is at %s\n\n", d.ConsoleURL())
 	result, err := d.Run(cmd.Context(), listener)
 	switch {
 	case err != nil:

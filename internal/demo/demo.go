@@ -16,10 +16,12 @@ import (
 
 	"velmora.example/roadside.git/internal/citygen"
 	"velmora.example/roadside.git/internal/cluster"
+	"velmora.example/roadside.git/internal/console"
 	"velmora.example/roadside.git/internal/drill"
 	"velmora.example/roadside.git/internal/publish"
 	"velmora.example/roadside.git/internal/scenario"
 	"velmora.example/roadside.git/internal/wire"
+	"velmora.example/roadside.git/tablet"
 )
 
 //go:generate ./make-clip.sh
@@ -42,10 +44,11 @@ type Options struct {
 
 // Demo is a town that is ready to drive.
 type Demo struct {
-	drill *drill.Drill
-	city  *scenario.City
-	live  *scenario.Live
-	clip  *publish.Package
+	drill   *drill.Drill
+	console *console.Gateway
+	city    *scenario.City
+	live    *scenario.Live
+	clip    *publish.Package
 	// cut is when each ride meets its power cut, in seconds from its start.
 	cut span
 }
@@ -76,8 +79,18 @@ func startIn(ctx context.Context, dir string, town citygen.Config) (*Demo, error
 	d.drill, err = drill.Start(ctx, drill.Options{
 		Config: cluster.Config{Dir: filepath.Join(dir, "cluster"), City: d.city, Origins: 1}, Live: d.live, Publish: d.publishClip,
 	})
-	return d, err
+	if err != nil {
+		return nil, err
+	}
+	d.console, err = console.Listen(ctx, d.drill.Cluster.Operator, 0)
+	if err != nil {
+		return nil, errors.Join(err, d.drill.Close())
+	}
+	return d, nil
 }
+
+// ConsoleURL gives the secret address of the operator's page, which Run serves.
+func (d *Demo) ConsoleURL() string { return d.console.URL() }
 
 func readClip(ctx context.Context, dir string) (*publish.Package, error) {
 	files, err := fs.Sub(clip, "clip")
@@ -108,11 +121,18 @@ func (d *Demo) Run(ctx context.Context, listener net.Listener) (*drill.Result, e
 		defer stopServing()
 		return d.drill.Run(driving)
 	})
+	group.Go(func() error { return d.console.Serve(serving) })
 	group.Go(func() error {
 		rides := newRides(serving, d)
 		defer rides.running.Wait()
 		defer stopServing()
-		return wire.PlayerLimits().Serve(serving, listener, nil, d.handler(rides))
+		vehicle := scenario.Vehicle{RouteKnown: true, Contacts: d.live.Vehicles[d.busiestVehicle(0)].Contacts}
+		passengers, err := tablet.New(d.drill.TabletConfig(serving, &vehicle))
+		if err != nil {
+			return err
+		}
+		group.Go(func() error { return passengers.Run(serving) })
+		return wire.PlayerLimits().Serve(serving, listener, nil, d.handler(rides, passengers))
 	})
 	if err := errors.Join(group.Wait(), d.drill.Close()); err != nil {
 		return nil, err

@@ -93,6 +93,16 @@ func TestPlayers(t *testing.T) {
 		require.InDelta(t, clipChunks*d.city.ChunkS, seconds, 0.5)
 		tour.check(t)
 	})
+	t.Run("the passenger's page and the console", func(t *testing.T) {
+		t.Parallel()
+		b := browsertest.Start(t)
+		b.AsTablet()
+		b.Do(chromedp.Navigate(site + PassengerPath))
+		b.Tap(`.card[href="#play=clip"]`)
+		b.WaitFor(`document.querySelector("video").currentTime > 0`)
+		b.Do(chromedp.Navigate(d.ConsoleURL()))
+		b.WaitFor(`document.body.innerText.includes("24")`)
+	})
 	t.Run("ffmpeg on a tour", func(t *testing.T) {
 		t.Parallel()
 		tour := startTour(t, d)

@@ -3,6 +3,7 @@ package demo
 import (
 	"embed"
 	"net/http"
+	"path"
 	"time"
 
 	"velmora.example/roadside.git/internal/hlsjs"
@@ -16,6 +17,9 @@ var page embed.FS
 
 // ClipPath is where any HLS player can open the clip, on a tablet of its own.
 const ClipPath = "/clip.m3u8"
+
+// PassengerPath is where the passenger's page is, on a tablet that lasts as long as the demo.
+const PassengerPath = "/passenger/"
 
 // town is what the page draws. Trips has each vehicle's contacts.
 type town struct {
@@ -47,11 +51,12 @@ func (d *Demo) town(*http.Request) (town, error) {
 	return t, nil
 }
 
-func (d *Demo) handler(rides *rides) http.Handler {
+func (d *Demo) handler(rides *rides, passengers *tablet.Tablet) http.Handler {
 	mux := http.NewServeMux()
 	mux.Handle("GET /page/", http.FileServerFS(page))
 	mux.Handle("GET /page/hls.js/", http.StripPrefix("/page/hls.js", http.FileServerFS(hlsjs.Files)))
 	mux.HandleFunc("GET /{$}", func(w http.ResponseWriter, r *http.Request) { http.ServeFileFS(w, r, page, "page/index.html") })
+	mux.Handle(PassengerPath, http.StripPrefix(path.Clean(PassengerPath), passengers.Handler()))
 	mux.Handle("GET /town", wire.Query(wire.JSON, d.town))
 	mux.Handle("GET "+ClipPath, wire.Handler(func(w http.ResponseWriter, r *http.Request) error {
 		ride, err := rides.begin()

@@ -109,7 +109,8 @@ func (s *service) serveBlob(w http.ResponseWriter, r *http.Request) error {
 		}
 		shelf := s.shelfOfBlob(hash)
 		if shelf == nil {
-			return nil, blob.ErrNotFound
+			list, err := s.findList(ctx, hash)
+			return blob.InMemory(list), err
 		}
 		return s.gates.read(ctx, shelf, hash)
 	})
@@ -191,7 +192,7 @@ func (s *service) describeChunk(r *http.Request) (title.Chunk, error) {
 func (s *service) serveLookup(w http.ResponseWriter, r *http.Request) error {
 	query := r.URL.Query()
 	name, nonce := query.Get("name"), query.Get("nonce")
-	if err := title.CheckName(name); err != nil {
+	if err := title.CheckName(name); err != nil && name != originapi.ListName {
 		return wire.Errorf(http.StatusBadRequest, "%v", err)
 	} else if len(nonce) > originapi.MaxNonceBytes {
 		return wire.Errorf(http.StatusBadRequest, "the nonce is longer than %d bytes", originapi.MaxNonceBytes)
@@ -202,6 +203,13 @@ func (s *service) serveLookup(w http.ResponseWriter, r *http.Request) error {
 	}
 	entry := s.catalogue.Title(name)
 	lookup := originapi.Lookup{Name: name, Nonce: nonce, State: entry.StateAt(time.Now()), Version: entry.Version, Manifest: entry.Manifest, Era: s.catalogue.Era()}
+	if name == originapi.ListName {
+		list, err := s.currentList(r.Context())
+		if err != nil {
+			return err
+		}
+		lookup.State, lookup.Manifest = originapi.Live, list.Hash
+	}
 	answer, err := lookup.Sign(s.config.Authority)
 	if err != nil {
 		return err

@@ -28,6 +28,7 @@ type service struct {
 	// asks for each track. That is about 50 kB for a film.
 	current  sync.Map
 	listing  listing
+	lists    passengerLists
 	uploads  *replica.Intake
 	keepers  []*keeper
 	recorder *recorder

@@ -33,7 +33,7 @@ func Command() *cobra.Command {
 	cmd := &cobra.Command{
 		Use:   "tablet --bundle FILE --gateway HOST:PORT [--origin HOST]...",
 		Short: "Serve titles from the roadside to an HLS player on this machine",
-		Long: `Tablet is a local HLS server. Point any player at
+		Long: `Tablet is a local HLS server. Open http://127.0.0.1:7480/ in a browser, or point any player at
 
   http://127.0.0.1:7480/titles/NAME/index.m3u8
 
@@ -113,6 +113,7 @@ func (f *tabletFlags) run(cmd *cobra.Command) error {
 		return err
 	}
 	fmt.Fprintf(cmd.OutOrStdout(), "Play http://%s%s\n", listener.Addr(), tablet.TitlePath("NAME"))
+	fmt.Fprintf(cmd.OutOrStdout(), "The passenger's page is at http://%s/\n", listener.Addr())
 	group, ctx := errgroup.WithContext(cmd.Context())
 	group.Go(func() error { return t.Run(ctx) })
 	group.Go(func() error { return wire.PlayerLimits().Serve(ctx, listener, nil, t.Handler()) })

@@ -1,0 +1,121 @@
+// The screen on which a passenger finds a title.
+
+import { deleteBookmarks, getBookmarks, getTitles } from "./api.js";
+import { Catalogue } from "./catalogue.js";
+import { $, element, say } from "./dom.js";
+import { films, length, messages } from "./words.js";
+
+// Cards are made a few screens at a time, as the passenger scrolls, so the catalogue's size doesn't matter.
+const cardsAtOnce = 60;
+// In milliseconds. Asking costs the origin one look-up, and a screen may be left on all day.
+const refreshEvery = 15 * 60_000;
+const retryEvery = 3000;
+// One miss may be a roam, or a new list on its way.
+const missesToTell = 3;
+
+const grid = $("#all .grid");
+let catalogue;
+let listed; // the list as it came, to tell whether it has changed
+let order = "popular";
+let found = [];
+let timer;
+let misses = 0;
+
+function card(title, watched) {
+  const caption = watched === undefined ? length(title.seconds) : `${length(title.seconds - watched)} left`;
+  const link = element("a", { className: "card", href: `#${new URLSearchParams({ play: title.name })}`, draggable: false });
+  link.append(element("b", { dir: "auto" }, title.name), element("small", {}, caption));
+  const hash = [...title.name].reduce((sum, letter) => Math.imul(sum ^ letter.codePointAt(0), 16777619) >>> 0, 2166136261);
+  link.style.setProperty("--hue", hash % 360);
+  link.style.setProperty("--x", `${15 + ((hash >>> 12) % 75)}%`);
+  if (watched !== undefined) {
+    link.append(element("span", { className: "watched" }));
+    link.style.setProperty("--part", `${(100 * watched) / title.seconds}%`);
+  }
+  return link;
+}
+
+const nearEnd = new IntersectionObserver((ends) => ends.at(-1).isIntersecting && addCards(), { rootMargin: "100%" });
+
+function addCards() {
+  const shown = grid.childElementCount;
+  grid.append(...found.slice(shown, shown + cardsAtOnce).map((title) => card(title)));
+  nearEnd.disconnect(); // Observing anew reports an end that is still in sight.
+  if (grid.childElementCount < found.length) nearEnd.observe($("#more"));
+}
+
+function showTitles() {
+  if (!catalogue) return;
+  const query = $("#search").value.trim();
+  found = catalogue.find(query, order);
+  grid.replaceChildren();
+  addCards();
+  const none = found.length === 0;
+  $("#count").textContent = none ? "" : films(found.length) + (query ? " found" : "");
+  $("#orders").hidden = found.length < 2;
+  say($("#empty"), none && (query ? messages.noMatch : messages.noFilms));
+  showOrHideUnfinished();
+}
+
+function showOrHideUnfinished() {
+  $("#unfinished").hidden = $("#search").value.trim() !== "" || !$("#unfinished .card");
+}
+
+async function showUnfinished() {
+  const bookmarks = await getBookmarks().catch(() => []);
+  const playable = bookmarks.filter(({ title }) => catalogue?.get(title));
+  $("#unfinished .row").replaceChildren(...playable.map(({ title, place }) => card(catalogue.get(title), place.seconds)));
+  showOrHideUnfinished();
+}
+
+// Gives whether the list is now the origin's current one.
+async function refreshTitles() {
+  try {
+    const { current, titles } = await getTitles();
+    const text = JSON.stringify(titles);
+    if (text !== listed) {
+      listed = text;
+      catalogue = new Catalogue(titles);
+      showTitles();
+      await showUnfinished();
+    }
+    return current;
+  } catch (failure) {
+    if (!catalogue) say($("#empty"), failure.cause === "tablet" ? messages.tablet : messages.noList);
+    return false;
+  }
+}
+
+async function keepFresh() {
+  const current = await refreshTitles();
+  misses = current ? 0 : misses + 1;
+  $("#offline").hidden = misses < missesToTell || !catalogue;
+  clearTimeout(timer);
+  if (!$("#browse").inert) timer = setTimeout(keepFresh, current ? refreshEvery : retryEvery);
+}
+
+export function showBrowse() {
+  $("#browse").inert = false;
+  showUnfinished();
+  keepFresh();
+}
+
+// The screen stays under the player, so a passenger comes back to the same place in it.
+export function hideBrowse() {
+  $("#browse").inert = true;
+  clearTimeout(timer);
+}
+
+$("#search").addEventListener("input", () => {
+  showTitles();
+  scrollTo(0, 0);
+});
+$("#search").addEventListener("keydown", ({ key, target }) => key === "Enter" && target.blur()); // This puts the keyboard away.
+$("#forget").addEventListener("click", () => deleteBookmarks().then(showUnfinished));
+for (const button of $("#orders").children) {
+  button.addEventListener("click", () => {
+    order = button.dataset.order;
+    for (const other of $("#orders").children) other.ariaPressed = other === button;
+    showTitles();
+  });
+}

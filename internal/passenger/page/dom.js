@@ -1,0 +1,18 @@
+// Titles and tracks are named by publishers, so they enter the page only as text.
+
+export const $ = (selector) => document.querySelector(selector);
+
+export function element(tag, properties, ...children) {
+  const made = Object.assign(document.createElement(tag), properties);
+  made.append(...children);
+  return made;
+}
+
+// Fills a .message box with one of words.js's messages, or hides it.
+export function say(box, message) {
+  box.hidden = !message;
+  if (!message) return;
+  box.querySelector(".spinner").hidden = !message.waiting;
+  box.querySelector("h2").textContent = message.heading;
+  box.querySelector("p").textContent = message.advice ?? "";
+}

@@ -1,0 +1,173 @@
+// Plays one title with hls.js, keeps it going through failures, and keeps its bookmark.
+
+import { beginView, deleteBookmark, getBookmarks, putBookmark } from "./api.js";
+import { messages } from "./words.js";
+
+// These are in milliseconds. A power cut loses at most saveEvery of the passenger's place.
+const saveEvery = 5000;
+const retryAfter = 2000;
+// A shorter wait gets no spinner, and one of stalledAfter is explained.
+const loadingAfter = 500;
+const stalledAfter = 6000;
+// A film counts as seen once only its credits can be left.
+const seenAt = 0.97;
+
+// A choice is kept as "language/name", so that it carries over to a title with other names for its tracks.
+const keyOf = (track) => (track ? `${track.lang ?? ""}/${track.name}` : "");
+
+function indexOf(key, tracks) {
+  const same = tracks.findIndex((track) => keyOf(track) === key);
+  return same >= 0 ? same : tracks.findIndex((track) => track.lang && key.startsWith(`${track.lang}/`));
+}
+
+export class Playback {
+  #name;
+  #video;
+  #tell;
+  #hls;
+  #place;
+  #started = false;
+  #mended = false;
+  #stopped = new AbortController();
+  #waitingSince;
+  #saved;
+
+  // tell is given a message for the passenger, or nothing once the film plays.
+  constructor(name, video, tell) {
+    this.#name = name;
+    this.#video = video;
+    this.#tell = tell;
+    const on = (target, type, listener) => target.addEventListener(type, listener, { signal: this.#stopped.signal });
+    on(video, "canplay", () => this.#ready());
+    on(video, "playing", () => this.#ready());
+    on(video, "waiting", () => (this.#waitingSince ??= performance.now()));
+    on(video, "seeking", () => (this.#waitingSince ??= performance.now()));
+    on(video, "seeked", () => this.#ready());
+    on(video, "pause", () => this.#save());
+    on(window, "pagehide", () => this.#save());
+    const timers = [setInterval(() => this.#save(), saveEvery), setInterval(() => this.#explainWait(), loadingAfter / 2)];
+    this.#stopped.signal.addEventListener("abort", () => timers.forEach(clearInterval));
+    tell(messages.starting);
+    this.#open();
+  }
+
+  // The promise is kept once the place is saved.
+  stop() {
+    const saved = this.#save();
+    this.#stopped.abort();
+    this.#detach();
+    return saved;
+  }
+
+  get sounds() {
+    return { tracks: this.#hls?.audioTracks ?? [], chosen: this.#hls?.audioTrack };
+  }
+
+  get subtitles() {
+    return { tracks: this.#hls?.subtitleTracks ?? [], chosen: this.#hls?.subtitleTrack };
+  }
+
+  chooseSound(index) {
+    this.#hls.audioTrack = index;
+    this.#place.sound = keyOf(this.#hls.audioTracks[index]);
+    this.#save();
+  }
+
+  // An index of -1 turns them off.
+  chooseSubtitles(index) {
+    this.#hls.subtitleTrack = index;
+    this.#place.subtitles = keyOf(this.#hls.subtitleTracks[index]) || "off";
+    this.#save();
+  }
+
+  // A title with no bookmark begins in the languages of the last one.
+  async #findPlace() {
+    const bookmarks = await getBookmarks();
+    const own = bookmarks.find(({ title }) => title === this.#name);
+    return own?.place ?? { sound: "", subtitles: "", ...bookmarks[0]?.place, seconds: 0 };
+  }
+
+  async #open() {
+    try {
+      this.#place ??= await this.#findPlace();
+      const playlist = await beginView(this.#name);
+      if (!this.#stopped.signal.aborted) this.#attach(playlist);
+    } catch (failure) {
+      if (this.#stopped.signal.aborted) return;
+      const message = messages[failure.cause] ?? messages.unplayable;
+      this.#tell(message);
+      if (message.waiting) setTimeout(() => this.#stopped.signal.aborted || this.#open(), retryAfter);
+    }
+  }
+
+  #attach(playlist) {
+    this.#tell(messages.starting);
+    this.#waitingSince = performance.now();
+    const hls = new Hls({ startPosition: this.#place.seconds || -1, backBufferLength: 60 });
+    this.#hls = hls;
+    hls.on(Hls.Events.AUDIO_TRACKS_UPDATED, () => {
+      const index = indexOf(this.#place.sound, hls.audioTracks);
+      if (index >= 0) hls.audioTrack = index;
+    });
+    hls.on(Hls.Events.ERROR, (_, error) => this.#recover(error));
+    hls.loadSource(playlist);
+    hls.attachMedia(this.#video);
+    this.#video.play().catch(() => {}); // If the browser wants a tap first, the play button is shown.
+  }
+
+  #detach() {
+    this.#notePlace();
+    this.#started = false;
+    this.#waitingSince = undefined;
+    this.#hls?.destroy();
+    this.#hls = undefined;
+  }
+
+  #recover({ fatal, type, details, response }) {
+    const viewHasEnded = response?.code === 410;
+    if (!fatal && !viewHasEnded) return;
+    const hls = this.#hls;
+    // A key that can't be had is on another server, which the page may not ask.
+    const ofNetwork = type === Hls.ErrorTypes.NETWORK_ERROR && details !== Hls.ErrorDetails.KEY_LOAD_ERROR && !details.includes("Parsing");
+    if (ofNetwork && this.#started && !response?.code) {
+      // The same view needs only an access point, where a new one needs the origin.
+      setTimeout(() => hls === this.#hls && hls.startLoad(this.#video.currentTime), retryAfter);
+      return;
+    }
+    const mayWork = ofNetwork || viewHasEnded || (this.#started && !this.#mended);
+    this.#mended ||= !ofNetwork;
+    this.#detach();
+    this.#tell(mayWork ? messages.stalled : messages.unplayable);
+    if (mayWork) setTimeout(() => this.#stopped.signal.aborted || this.#open(), retryAfter);
+  }
+
+  #ready() {
+    const hls = this.#hls;
+    if (!hls) return;
+    // hls.js drops a choice of subtitles that is made before it has the video.
+    if (!this.#started && this.#place.subtitles) hls.subtitleTrack = indexOf(this.#place.subtitles, hls.subtitleTracks);
+    this.#started = true;
+    this.#waitingSince = undefined;
+    this.#tell();
+  }
+
+  #explainWait() {
+    const waited = performance.now() - (this.#waitingSince ?? Infinity);
+    if (waited > stalledAfter) this.#tell(this.#started ? messages.stalled : messages.slowStart);
+    else if (waited > loadingAfter && this.#started) this.#tell(messages.loading);
+  }
+
+  #notePlace() {
+    if (this.#started) this.#place.seconds = this.#video.currentTime;
+  }
+
+  #save() {
+    if (!this.#started) return undefined;
+    this.#notePlace();
+    const state = JSON.stringify(this.#place);
+    if (state === this.#saved) return undefined;
+    this.#saved = state;
+    const seen = this.#place.seconds >= seenAt * this.#video.duration;
+    return seen ? deleteBookmark(this.#name) : putBookmark(this.#name, this.#place);
+  }
+}

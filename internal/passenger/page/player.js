@@ -1,0 +1,130 @@
+// The screen on which a title plays, and its controls.
+
+import { $, element, say } from "./dom.js";
+import { Playback } from "./playback.js";
+import { clock, trackName } from "./words.js";
+
+const skipSeconds = 10;
+// The controls go this many milliseconds after the last touch.
+const idleAfter = 4000;
+
+const screen = $("#player");
+const video = $("video");
+let playback;
+let playing; // the title's name
+let idleTimer;
+let scrubbing = false;
+
+export function showPlayer(name) {
+  playing = name;
+  $("#playing").textContent = name;
+  screen.hidden = false;
+  playback = new Playback(name, video, tell);
+  $("#back").focus({ focusVisible: false });
+}
+
+// The promise is kept once the passenger's place is saved.
+export async function hidePlayer() {
+  const stopped = playback?.stop();
+  playback = undefined;
+  screen.hidden = true;
+  $("#choices").close();
+  if (document.fullscreenElement) document.exitFullscreen();
+  await stopped;
+}
+
+function tell(message) {
+  say($("#notice"), message);
+  const final = message && !message.waiting;
+  $("#retry").hidden = !final;
+  $("#leave").parentElement.hidden = !final;
+  screen.classList.toggle("unstarted", Boolean(final) || !video.duration);
+  showState();
+  if (message?.advice || !message) wake();
+}
+
+function wake() {
+  screen.classList.remove("idle");
+  clearTimeout(idleTimer);
+  idleTimer = setTimeout(rest, idleAfter);
+}
+
+function rest() {
+  const inUse = video.paused || scrubbing || !$("#notice").hidden || screen.querySelector(":focus-visible");
+  if (!inUse) screen.classList.add("idle");
+}
+
+const setIcon = (button, name) => button.querySelector("use").setAttribute("href", `#i-${name}`);
+const fill = (slider) => slider.style.setProperty("--part", `${(100 * slider.value) / slider.max}%`);
+
+function showState() {
+  const seek = $("#seek");
+  seek.max = Math.floor(video.duration) || 1;
+  if (!scrubbing) seek.value = Math.floor(video.currentTime);
+  seek.ariaValueText = clock(seek.valueAsNumber);
+  fill(seek);
+  $("#time").textContent = `${clock(seek.valueAsNumber)} / ${clock(Number(seek.max))}`;
+  $("#toggle").ariaLabel = video.paused ? "Play" : "Pause";
+  setIcon($("#toggle"), video.paused ? "play" : "pause");
+  $("#mute").ariaPressed = video.muted;
+  setIcon($("#mute"), video.muted ? "muted" : "sound");
+  $("#volume").value = video.muted ? 0 : video.volume;
+  fill($("#volume"));
+  $("#choose").hidden = !playback || (playback.sounds.tracks.length < 2 && playback.subtitles.tracks.length === 0);
+}
+
+function showChoices(fieldset, { tracks, chosen }, choose, noneName) {
+  const option = (name, index) => {
+    const radio = element("input", { type: "radio", name: fieldset.id, checked: index === chosen, onchange: () => choose(index) });
+    return element("label", {}, radio, name);
+  };
+  const options = tracks.map((track, index) => option(trackName(track, tracks), index));
+  if (noneName) options.unshift(option(noneName, -1));
+  fieldset.hidden = tracks.length === 0;
+  fieldset.querySelector("div").replaceChildren(...options);
+}
+
+// An empty fragment would scroll the list to its top.
+const leave = () => location.replace("#films");
+const clicks = {
+  back: leave,
+  leave,
+  retry() {
+    playback.stop();
+    showPlayer(playing);
+  },
+  restart: () => (video.currentTime = 0),
+  rewind: () => (video.currentTime -= skipSeconds),
+  forward: () => (video.currentTime += skipSeconds),
+  toggle: () => (video.paused ? video.play().catch(() => {}) : video.pause()), // A pause may overtake the play.
+  mute: () => (video.muted = !video.muted),
+  full: () => (document.fullscreenElement ? document.exitFullscreen() : screen.requestFullscreen()),
+  choose() {
+    showChoices($("#sounds"), playback.sounds, (index) => playback.chooseSound(index));
+    showChoices($("#subtitles"), playback.subtitles, (index) => playback.chooseSubtitles(index), "Off");
+    $("#choices").showModal();
+  },
+  done: () => $("#choices").close(),
+};
+for (const [id, click] of Object.entries(clicks)) $(`#${id}`).addEventListener("click", click);
+$("#full").hidden = !document.fullscreenEnabled;
+
+// The film moves only when the finger lifts, since each seek has the tablet fetch a chunk.
+$("#seek").addEventListener("input", () => {
+  scrubbing = true;
+  showState();
+});
+$("#seek").addEventListener("change", ({ target }) => {
+  scrubbing = false;
+  video.currentTime = target.valueAsNumber;
+});
+$("#volume").addEventListener("input", ({ target }) => {
+  video.volume = target.valueAsNumber;
+  video.muted = false;
+});
+
+screen.addEventListener("click", ({ target }) => (target === video && !screen.matches(".idle") ? rest() : wake()));
+for (const type of ["input", "change", "keydown"]) screen.addEventListener(type, wake);
+for (const type of ["timeupdate", "durationchange", "play", "pause", "volumechange"]) video.addEventListener(type, showState);
+video.addEventListener("pause", wake);
+video.addEventListener("ended", leave);

@@ -1,0 +1,98 @@
+package tablet
+
+import (
+	"errors"
+	"io/fs"
+	"log/slog"
+	"net/http"
+	"slices"
+	"sync"
+
+	"velmora.example/roadside.git/internal/title"
+	"velmora.example/roadside.git/internal/wire"
+)
+
+const (
+	bookmarksFile = "bookmarks"
+	// mostBookmarks keeps the file, which is written every few seconds of a film, within a page or two of flash.
+	mostBookmarks    = 24
+	maxBookmarkBytes = 1 << 10
+)
+
+// bookmarks say where passengers left off. They are kept by the tablet and not by the browser, since a
+// kiosk's browser forgets everything in a restart. They never leave the tablet, and no other site's page can read them.
+type bookmarks struct {
+	tablet *Tablet
+	mu     sync.Mutex
+	marks  []bookmark // latest first
+}
+
+type bookmark struct {
+	Title string `json:"title" cbor:"1,keyasint"`
+	Place place  `json:"place" cbor:"2,keyasint"`
+}
+
+// place is a point in a title, with the choices that it was watched with.
+type place struct {
+	Seconds float64 `json:"seconds" cbor:"1,keyasint" wire:"required"`
+	// Sound and Subtitles are the player's own words for them.
+	Sound     string `json:"sound" cbor:"2,keyasint"`
+	Subtitles string `json:"subtitles" cbor:"3,keyasint"`
+}
+
+func (b *bookmarks) recall() {
+	err := b.tablet.load(bookmarksFile, &b.marks)
+	if err != nil && !errors.Is(err, fs.ErrNotExist) {
+		slog.Warn("titles will play from their start", "error", err)
+	}
+}
+
+func (b *bookmarks) mount(mux *http.ServeMux) {
+	mux.Handle("GET /bookmarks", wire.Handler(b.get))
+	mux.Handle("PUT /bookmarks/{name}", wire.Handler(b.put))
+	mux.Handle("DELETE /bookmarks/{name}", wire.Handler(func(_ http.ResponseWriter, r *http.Request) error {
+		return b.change(func(marks []bookmark) []bookmark { return without(marks, r.PathValue("name")) })
+	}))
+	mux.Handle("DELETE /bookmarks", wire.Handler(func(http.ResponseWriter, *http.Request) error {
+		return b.change(func([]bookmark) []bookmark { return nil })
+	}))
+}
+
+func (b *bookmarks) get(w http.ResponseWriter, _ *http.Request) error {
+	b.mu.Lock()
+	marks := append([]bookmark{}, b.marks...)
+	b.mu.Unlock()
+	w.Header().Set("Cache-Control", "no-store")
+	return wire.JSON.Write(w, marks)
+}
+
+func (b *bookmarks) put(_ http.ResponseWriter, r *http.Request) error {
+	mark := bookmark{Title: r.PathValue("name")}
+	err := title.CheckName(mark.Title)
+	if err != nil {
+		return wire.Errorf(http.StatusBadRequest, "%v", err)
+	}
+	err = wire.JSON.Read(r, maxBookmarkBytes, &mark.Place)
+	if err != nil {
+		return err
+	}
+	if mark.Place.Seconds < 0 {
+		return wire.Errorf(http.StatusBadRequest, "a place is %v seconds from the start, and can't be before it", mark.Place.Seconds)
+	}
+	return b.change(func(marks []bookmark) []bookmark {
+		marks = slices.Insert(without(marks, mark.Title), 0, mark)
+		return marks[:min(len(marks), mostBookmarks)]
+	})
+}
+
+func without(marks []bookmark, name string) []bookmark {
+	return slices.DeleteFunc(marks, func(mark bookmark) bool { return mark.Title == name })
+}
+
+// change holds until the next restart even if it can't be saved.
+func (b *bookmarks) change(edit func([]bookmark) []bookmark) error {
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	b.marks = edit(b.marks)
+	return b.tablet.saveOverChunks(func() error { return b.tablet.save(bookmarksFile, b.marks) })
+}
