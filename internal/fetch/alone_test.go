@@ -91,3 +91,23 @@ func TestCellularMendsAChunkThatIsHeldOnlyInALowRung(t *testing.T) {
 	get, _ = firstGet(config.CellularRate / 4)
 	require.Zero(t, get, "a link without room is kept for stalls")
 }
+
+func TestAViewThatIsAloneSpendsItsCushionOnADipButNotOnAStepUp(t *testing.T) {
+	const full = size / 4
+	rungs, stalled := play(func(now float64) float64 {
+		if now > 100 && now < 130 {
+			return 0.75 * full
+		}
+		return config.CellularRate
+	})
+	require.Zero(t, stalled)
+	require.Equal(t, make([]int, 57), rungs[3:])
+
+	rungs, _ = play(func(now float64) float64 {
+		if now < 60 {
+			return 0.6 * full
+		}
+		return 1.08 * full
+	})
+	require.Equal(t, 1, rungs[59], "a link that only just carries a rung doesn't step up to it")
+}

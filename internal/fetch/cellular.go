@@ -187,7 +187,7 @@ func (c *cellular) mended(now float64, i int32) (Part, bool) {
 	for p.Rung < whole && !c.fits(now, p, c.HandBy(i)) {
 		p.Rung++
 	}
-	hasRoom := c.CellularRate > 0 && c.load(0) <= 1
+	hasRoom := c.CellularRate > 0 && c.load(0) <= stepUpLoad
 	if !hasRoom || p.Rung >= whole || c.desk.asked.Has(i) {
 		return p, false
 	}

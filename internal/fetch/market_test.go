@@ -33,6 +33,9 @@ type scene struct {
 	city   guide.City
 	here   serve.Load
 	holds  int32
+	// placed is what the access point offers of the largest rung, and route is nil unless it is known.
+	placed chunk.Set
+	route  []int32
 	// now is how long the tablet has been at the access point.
 	now float64
 }
@@ -48,12 +51,13 @@ func newScene(tracks []*chunk.Track, load serve.Load, holds int32) *scene {
 func (s *scene) join() *fetch.View {
 	trip := fetch.NewTrip()
 	trip.Enter(0, 0)
+	trip.SetRoute(s.route)
 	v := fetch.NewView(s.cfg, trip, s.now, s.tracks, 0)
 	for i := range s.holds {
 		v.Holds(fetch.Part{Index: i})
 	}
 	step(v, s.now, s.city)
-	v.Offered([]serve.Offer{{Load: s.here}})
+	v.Offered([]serve.Offer{{Load: s.here, Placed: s.placed}})
 	return v
 }
 

@@ -67,3 +67,11 @@ func TestALoadSaysWhatEachBidGets(t *testing.T) {
 	}
 	require.Less(t, s.Load(160).BackhaulTaken[0], float32(0.1), "an idle link soon costs nothing")
 }
+
+func TestALongRadioQueueTakesOnlyHigherBids(t *testing.T) {
+	s := serve.New(links)
+	for i := range int32(60) {
+		require.Equal(t, serve.Admitted, s.Ask(0, serve.Ticket(i), serve.Tablet(i), request(i, 300, 2), size, true))
+	}
+	require.Equal(t, serve.Outbid, s.Ask(0, 70, 70, request(70, 300, 1), size, true))
+}

@@ -45,7 +45,7 @@ func TestTheBudgetIsKeptWhateverPriceThatTakes(t *testing.T) {
 			spent, watched = spent+float64(load.Spent), watched+float64(load.Watched)
 			return load
 		})
-		require.InEpsilon(t, budget, spent/watched, 0.05)
+		require.InEpsilon(t, budget, spent/watched, 0.02)
 	}
 }
 
