@@ -51,7 +51,7 @@ func (f *forecast) survey(now float64, s *Situation, p *Plan) {
 	reach := min(s.Room/max(s.Ladder[0].Track.Bytes, 1), furthest)
 	end := min(s.Clock.Count(), next+int32(reach)+1)
 	f.blocks = append(f.blocks[:0], make([]block, (end-1)/guide.Block-next/guide.Block+1)...)
-	beyond := f.addSupply(now, s)
+	f.addSupply(now, s)
 	played := s.Clock.Played()
 	staying := max(s.Trip.audience.Staying(played), 1e-6)
 	for n := range f.blocks {
@@ -62,26 +62,18 @@ func (f *forecast) survey(now float64, s *Situation, p *Plan) {
 		ahead := max(due-now, 0)
 		stays := s.Trip.audience.Staying(played+ahead) / staying
 		b.watched = float32(max(stays*math.Exp(-ahead/discountSeconds), 1e-6))
-		if due > f.horizon {
-			b.supply.add(&beyond, guide.Block*s.Clock.track.Seconds)
-		}
 		for r := range s.Ladder {
 			f.addNeeds(now, s, p, b, r)
 		}
 	}
 }
 
-// addSupply adds each hop's supply to the block of the first chunk that is due after it. It gives the supply
-// in a second beyond the routes' ends.
-func (f *forecast) addSupply(now float64, s *Situation) (beyond supply) {
+// addSupply adds each hop's supply to the block of the first chunk that is due after it. Beyond the routes' ends, the road is
+// taken to go on as it has been.
+func (f *forecast) addSupply(now float64, s *Situation) {
 	here := s.supplyHere(now)
-	from, leave := now, s.Leave(now)
-	for n := 0; n < len(f.blocks) && from < leave; n++ {
-		end := min((s.Clock.Next/guide.Block+int32(n)+1)*guide.Block, s.Clock.Count())
-		until := min(s.Clock.Due(end-1), leave)
-		f.blocks[n].supply.add(&here, max(until-from, 0))
-		from = max(until, from)
-	}
+	leave := max(s.Leave(now), now)
+	f.spread(s, &here, now, leave)
 	routes := float64(s.Outlook.Routes())
 	var total supply
 	f.horizon = 0
@@ -101,11 +93,25 @@ func (f *forecast) addSupply(now float64, s *Situation) (beyond supply) {
 	}
 	f.cellularRate = float32((cellular + s.cellularRate()) / float64(hops+1))
 	if hops == 0 {
-		f.horizon = max(now, leave)
-		return here
+		f.horizon = leave
+		f.spread(s, &here, leave, math.Inf(1))
+		return
 	}
-	beyond.add(&total, 1/(routes*max(f.horizon-max(now, leave), 1)))
-	return beyond
+	var beyond supply
+	beyond.add(&total, 1/(routes*max(f.horizon-leave, 1)))
+	f.spread(s, &beyond, f.horizon, math.Inf(1))
+}
+
+// spread adds a steady supply between two times to the blocks that fall due meanwhile.
+func (f *forecast) spread(s *Situation, perSecond *supply, from, to float64) {
+	for n := 0; n < len(f.blocks) && from < to; n++ {
+		end := min((s.Clock.Next/guide.Block+int32(n)+1)*guide.Block, s.Clock.Count())
+		until := min(s.Clock.Due(end-1), to)
+		if until > from {
+			f.blocks[n].supply.add(perSecond, until-from)
+			from = until
+		}
+	}
 }
 
 // addNeeds sums what a block needs in a rung: all that it lacks over the radio, and over a backhaul
