@@ -58,19 +58,30 @@ type breakdown struct {
 	surpriseMinutes []tally
 }
 
-func (s *Scorer) breakDown() *breakdown {
+func (s *Scorer) newBreakdown() *breakdown {
 	b := &breakdown{
 		Scorer: s, views: make([]tally, len(s.players)), districts: make([]tally, len(s.city.Districts)),
 		minutes: make([]tally, int(math.Ceil(s.city.ScoreToS/60))), tiers: make([]tally, len(popularityTiers)),
 		aps: make([]tally, len(s.city.APs)),
 	}
 	b.surprises, b.surpriseMinutes = surprises(s.city, s.live), make([]tally, len(b.minutes))
+	return b
+}
+
+// breakDown tallies the views that are left, and sorts all into their groups. It can be called only once.
+func (s *Scorer) breakDown() *breakdown {
+	b := s.tallied
+	for _, view := range s.open {
+		b.views[view] = b.tallyView(view)
+	}
+	for view := s.next; view < len(s.players); view++ {
+		b.views[view] = b.tallyView(view)
+	}
 	tiers, outages := s.titleTiers(), darkSpans(s.Outages)
 	for i := range s.live.Views {
 		v := &s.live.Views[i]
 		vehicle := &s.live.Vehicles[v.Vehicle]
-		t := b.tallyView(i)
-		b.views[i] = t
+		t := b.views[i]
 		b.all.add(t)
 		b.tiers[tiers[v.Title]].add(t)
 		b.routeKnown[bit(vehicle.RouteKnown)].add(t)
@@ -95,7 +106,10 @@ func (b *breakdown) tallyView(view int) (sum tally) {
 		for ; n < v.Chunks && b.deadline(v, n) < stay.to; n++ {
 			b.due++
 			if at := b.deadline(v, n); at >= window.from {
-				a := b.onTime[view][n]
+				var a arrival
+				if b.onTime[view] != nil {
+					a = b.onTime[view][n]
+				}
 				one := tally{scored: 1, late: int64(bit(a.wifi < whole)), missed: int64(bit(a.placed < whole))}
 				here.add(one)
 				b.minutes[int(at/60)].add(one)

@@ -75,6 +75,7 @@ type Group struct {
 }
 
 // Result works out the figures and writes the rows that are still buffered. Feeding must be over.
+// Call it once.
 func (s *Scorer) Result() *Result {
 	var bytes [kindCount]int64
 	var originSent int64

@@ -106,3 +106,24 @@ fill,11.000,16.000,a,,,,50,"b,""2"""
 cellular,0.013,2.000,,v1,film,7,5,
 `, string(text))
 }
+
+func TestAViewThatIsForgottenIsScoredTheSameAndKeepsNoRecords(t *testing.T) {
+	run := func(forgetAt ...float64) (*score.Result, score.Viewing) {
+		city, live := town()
+		s := score.New(city, live, nil)
+		s.Shard().Add(score.Row{Kind: score.Placed, Chunk: 0, End: 2, Bytes: 1000})
+		s.Player(0).Play(3, 0)
+		s.Player(0).Play(9, 0) // after a stall of 2 s
+		for _, at := range forgetAt {
+			s.Forget(at)
+		}
+		s.Shard().Add(score.Row{Kind: score.Placed, View: 1, Chunk: 11, Start: 35, End: 36, Bytes: 1000})
+		s.Player(1).Play(36, 0)
+		return s.Result(), s.Player(0).Viewing(9)
+	}
+	whole, kept := run()
+	forgotten, left := run(10, 31, 32)
+	require.Equal(t, whole, forgotten)
+	require.InDelta(t, 2, kept.Stalled, 1e-9)
+	require.Zero(t, left.Stalled)
+}

@@ -1,6 +1,7 @@
 package score
 
 import (
+	"slices"
 	"sync"
 
 	"github.com/HdrHistogram/hdrhistogram-go"
@@ -25,7 +26,12 @@ type Scorer struct {
 	live    *scenario.Live
 	log     *Log
 	players []Player
-	onTime  [][]arrival
+	// onTime has a view's arrivals from its first until it is tallied.
+	onTime [][]arrival
+	// tallied has the views that are over. Open lists those before next that are not.
+	tallied *breakdown
+	open    []int
+	next    int
 
 	mu     sync.Mutex
 	shards []*Shard
@@ -40,13 +46,32 @@ func New(city *scenario.City, live *scenario.Live, log *Log) *Scorer {
 	latest := make([]*Player, len(live.Vehicles))
 	for i := range live.Views {
 		v := &live.Views[i]
-		s.players[i], s.onTime[i] = newPlayer(&city.Physics, v), make([]arrival, v.Chunks)
+		s.players[i] = newPlayer(&city.Physics, v)
 		if before := latest[v.Vehicle]; before != nil {
 			before.cut = v.Start
 		}
 		latest[v.Vehicle] = &s.players[i]
 	}
+	s.tallied = s.newBreakdown()
 	return s
+}
+
+// Forget tallies the views that had ended by the given time, and lets go of their chunks' records, which
+// would outgrow all else in a long run. Those views must be fed no more, and nothing may be fed meanwhile.
+func (s *Scorer) Forget(until float64) {
+	for ; s.next < len(s.players) && s.live.Views[s.next].Start <= until; s.next++ {
+		s.open = append(s.open, s.next)
+	}
+	s.open = slices.DeleteFunc(s.open, func(view int) bool {
+		p := &s.players[view]
+		if p.End() > until {
+			return false
+		}
+		s.tallied.views[view] = s.tallied.tallyView(view)
+		s.onTime[view] = nil
+		p.stalls, p.blurs = nil, nil
+		return true
+	})
 }
 
 // Player gives the player of a view. Stalls and start waits are read from it.
@@ -118,6 +143,9 @@ func (s *Scorer) credit(r *Row) {
 	n := r.Chunk - v.First
 	if r.Title != v.Title || n < 0 || n >= v.Chunks || float64(millis(r.End))/1000 > s.deadline(v, n)+1e-3 {
 		return
+	}
+	if s.onTime[r.View] == nil {
+		s.onTime[r.View] = make([]arrival, v.Chunks)
 	}
 	a := &s.onTime[r.View][n]
 	a.wifi += float32(r.Bytes)
