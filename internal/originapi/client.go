@@ -56,6 +56,8 @@ type Client struct {
 	HTTP *http.Client
 
 	transport *http.Transport
+	late      *lateAnswers
+	restraint restraint
 	patience  time.Duration
 	keys      *trust.Bundle
 	preferred atomic.Int32
@@ -70,6 +72,8 @@ func New(addresses []string, who trust.Dialer, options Options) *Client {
 	if options.WrapTransport != nil {
 		c.HTTP.Transport = options.WrapTransport(transport)
 	}
+	c.late = newLateAnswers(c.HTTP.Transport)
+	c.HTTP.Transport = c.late
 	for _, address := range addresses {
 		c.URLs = append(c.URLs, "https://"+HostPort(address))
 	}
@@ -86,8 +90,11 @@ func HostPort(address string) string {
 	return address
 }
 
-// Close drops idle connections. The client can still be used.
-func (c *Client) Close() { c.transport.CloseIdleConnections() }
+// Close drops the connections that no caller is using. The client can still be used.
+func (c *Client) Close() {
+	c.late.abandon()
+	c.transport.CloseIdleConnections()
+}
 
 // Request is a call that is safe to repeat: a node that seems to have failed may have acted on it.
 type Request struct {
@@ -98,6 +105,9 @@ type Request struct {
 	// Wait is how long a node may take to begin its answer before the next is tried. The default
 	// is 2 s for a GET and 20 s otherwise. It grows with each round, and a lone node gets 20 s or more.
 	Wait time.Duration
+
+	// optional requests are not worth a second node's time once one has shed them.
+	optional bool
 }
 
 // Do returns the first 2xx answer, whose body the caller must close. A node's refusal is a *wire.Error.
@@ -150,7 +160,8 @@ func (c *Client) rounds(ctx context.Context, request Request, use func(*http.Res
 		for i := range c.URLs {
 			node := (first + i) % len(c.URLs)
 			err := c.try(ctx, node, request, c.wait(request)*time.Duration(min(round, 4)), use)
-			if err == nil || final(err) || ctx.Err() != nil {
+			shed := request.optional && wire.Overloaded(err)
+			if err == nil || final(err) || shed || ctx.Err() != nil {
 				return err
 			}
 			c.passOver(node)
