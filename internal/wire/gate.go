@@ -24,10 +24,10 @@ type Gate struct {
 
 	mu      sync.Mutex
 	waiting int
-	// pace is the usual time from one turn to the next while there is a queue, and moved is when it last
-	// began or moved up.
-	pace  time.Duration
-	moved time.Time
+	// pace is the usual time from one turn to the next while there is a queue.
+	pace time.Duration
+	// began is when the queue formed, and moved when it last did that or moved up.
+	began, moved time.Time
 }
 
 // NewGate lets in size callers at once, and keeps others waiting for at most wait. It calls shed
@@ -77,11 +77,14 @@ func (g *Gate) await(ctx context.Context) bool {
 func (g *Gate) join(longestQueue time.Duration) bool {
 	g.mu.Lock()
 	defer g.mu.Unlock()
-	if time.Duration(g.waiting)*g.pace > longestQueue {
-		return false
-	}
+	now := time.Now()
 	if g.waiting == 0 {
-		g.moved = time.Now()
+		g.began, g.moved = now, now
+	}
+	// A burst soon clears, and may have come behind a pause that says nothing of the pace.
+	standing := now.Sub(g.began) > longestQueue
+	if standing && time.Duration(g.waiting)*g.pace > longestQueue {
+		return false
 	}
 	g.waiting++
 	return true

@@ -69,3 +69,25 @@ func TestACallerThatQueuesIsRefusedOnlyAfterTheWholeWait(t *testing.T) {
 		require.Equal(t, time.Second, time.Since(began))
 	})
 }
+
+func TestABurstAfterAPauseIsNotRefused(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		gate := NewGate(1, 250*time.Millisecond, func() { t.Error("refused") })
+		work := func(turn time.Duration) {
+			if gate.Enter(t.Context()) == nil {
+				time.Sleep(turn)
+				gate.Leave()
+			}
+		}
+		for _, burst := range []struct {
+			callers int
+			turn    time.Duration
+		}{{2, 200 * time.Millisecond}, {500, 100 * time.Microsecond}} {
+			var crowd sync.WaitGroup
+			for range burst.callers {
+				crowd.Go(func() { work(burst.turn) })
+			}
+			crowd.Wait()
+		}
+	})
+}
