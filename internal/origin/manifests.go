@@ -79,6 +79,11 @@ func (s *service) Catalogue(ctx context.Context) ([]Listing, <-chan struct{}, er
 	group, ctx := errgroup.WithContext(ctx)
 	group.SetLimit(runtime.GOMAXPROCS(0))
 	for i, entry := range titles {
+		cached, ok := s.current.Load(entry.Manifest)
+		if ok { // Every status asks, and a goroutine for each title would wait its turn behind the planner.
+			listings[i] = Listing{Title: entry, Tracks: cached.(*contents).shapes()}
+			continue
+		}
 		group.Go(func() error {
 			c, err := s.contents(ctx, entry.Manifest)
 			if err != nil {
