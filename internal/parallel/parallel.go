@@ -9,8 +9,11 @@ import (
 
 var spared atomic.Int32
 
-// SpareCore has For leave one core free from now on, for a process that must also answer heartbeats.
-func SpareCore() { spared.Store(1) }
+// mostSpared cores are enough for an origin node's part of the heartbeats and guides of four times the reference city.
+const mostSpared = 4
+
+// SpareCore has For leave half of the cores free from now on, or mostSpared, for a process that must also answer heartbeats.
+func SpareCore() { spared.Store(int32(min(runtime.GOMAXPROCS(0)/2, mostSpared))) }
 
 // For calls do for each i below n, in no set order, and returns when all calls have. For a result
 // that does not depend on the number of cores, each call must write only what belongs to its i.
