@@ -40,11 +40,12 @@ func (c *Client) Guide(ctx context.Context, ask *guide.Ask) ([]byte, error) {
 	node := int(c.preferred.Load())
 	request := Request{Method: http.MethodPost, Path: PathGuide, Body: net.Buffers{body}, optional: true}
 	answer, err := c.read(ctx, request, ask.MaxAnswerBytes(), nil)
-	if wire.Overloaded(err) {
+	// An origin that fails on every node is struggling too, or will be as it comes back.
+	if err != nil && !final(err) && ctx.Err() == nil {
 		c.restraint.shed()
-		if rand.IntN(moveOdds) == 0 {
-			c.passOver(node)
-		}
+	}
+	if wire.Overloaded(err) && rand.IntN(moveOdds) == 0 {
+		c.passOver(node)
 	}
 	return answer, err
 }
