@@ -4,6 +4,8 @@ import (
 	"cmp"
 	"context"
 	"fmt"
+	"sync"
+	"sync/atomic"
 
 	"velmora.example/roadside.git/internal/chunk"
 	"velmora.example/roadside.git/internal/origin"
@@ -41,9 +43,36 @@ func newCatalogue(listings []origin.Listing, changed <-chan struct{}) *catalogue
 	return c
 }
 
+// A refresher runs one read of the catalogue at a time. All who waited for the same read's end share the
+// next, so that a crowd of callers waits for two reads and not for one each.
+type refresher struct {
+	begun atomic.Uint64
+
+	mu sync.Mutex
+	// newest is from the last read that succeeded, and number counts the reads up to that one.
+	newest *catalogue
+	number uint64
+}
+
+// refresh gives the result of a read that began after the call.
+func (r *refresher) refresh(read func() (*catalogue, error)) (*catalogue, error) {
+	earlier := r.begun.Load()
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	if r.number > earlier {
+		return r.newest, nil
+	}
+	number := r.begun.Add(1)
+	c, err := read()
+	if err == nil {
+		r.newest, r.number = c, number
+	}
+	return c, err
+}
+
 // refreshCatalogue shows the leader every change that was acknowledged before the call.
 func (t *term) refreshCatalogue(ctx context.Context) (*catalogue, error) {
-	c, err := t.readCatalogue(ctx)
+	c, err := t.reading.refresh(func() (*catalogue, error) { return t.readCatalogue(ctx) })
 	if err != nil {
 		// A leader may outlast its majority for some seconds, and then knows as little of the cause as any node.
 		return nil, cmp.Or(t.node.host.Outage(ctx), err)
@@ -52,15 +81,13 @@ func (t *term) refreshCatalogue(ctx context.Context) (*catalogue, error) {
 }
 
 func (t *term) readCatalogue(ctx context.Context) (*catalogue, error) {
-	t.reading.Lock()
-	defer t.reading.Unlock()
 	ctx, cancel := context.WithTimeout(ctx, etcdWait)
 	defer cancel()
 	listings, changed, err := t.node.host.Catalogue(ctx)
 	if err != nil {
 		return nil, fmt.Errorf("read the catalogue: %w", err)
 	}
-	// Only the holder of t.reading sets t.catalogue.
+	// Only one read at a time sets t.catalogue.
 	if t.catalogue != nil && t.catalogue.changed == changed {
 		return t.catalogue, nil
 	}

@@ -43,8 +43,8 @@ type term struct {
 	proposed atomic.Pointer[rollout.Snapshot]
 	// writing is held to change the roster or the settings.
 	writing sync.Mutex
-	// reading is held to refresh the catalogue.
-	reading sync.Mutex
+	// reading refreshes the catalogue.
+	reading refresher
 	// previewing lets one dry run at a time use the planner.
 	previewing sync.Mutex
 	blobs      blobLedger
