@@ -31,6 +31,8 @@ type guides struct {
 	node *node
 	// turns leaves half of the cores to heartbeats and chunks.
 	turns *wire.Gate
+	// answers lends their memory. Growing it anew was most of a node's garbage, and guides are shed during collections.
+	answers sync.Pool
 
 	mu       sync.Mutex
 	model    *flow.Model
@@ -40,7 +42,7 @@ type guides struct {
 
 func newGuides(n *node) *guides {
 	turns := wire.NewGate(max(runtime.GOMAXPROCS(0)/2, 1), guideTurnWait, n.metrics.guidesRefused.Inc)
-	return &guides{node: n, turns: turns, limits: map[int32]*rate.Limiter{}}
+	return &guides{node: n, turns: turns, answers: sync.Pool{New: func() any { return new(guide.Answer) }}, limits: map[int32]*rate.Limiter{}}
 }
 
 func (g *guides) serve(w http.ResponseWriter, r *http.Request) error {
@@ -87,9 +89,10 @@ func (g *guides) answer(ctx context.Context, ask *guide.Ask) ([]byte, error) {
 		return nil, err
 	}
 	defer g.turns.Leave()
-	var answer guide.Answer
-	city.Answer(ask, &answer)
-	return wire.CBOR.Marshal(&answer)
+	answer, _ := g.answers.Get().(*guide.Answer)
+	defer g.answers.Put(answer)
+	city.Answer(ask, answer)
+	return wire.CBOR.Marshal(answer)
 }
 
 func (g *guides) city() (city guide.City) {
