@@ -286,3 +286,77 @@ At **eaf53d7**, on 4 cores: seeds 201 and 202, with 20 access points, 6 tablets 
 | `outrunLog` | Yes for a fleet, whose leader writes as often. A learner with no writer, which stands still, is no longer tested |
 | `TestPlayers` of the demo | Yes for bytes. Its tours now play the largest rung as published, and a new test plays the mixed one |
 | the saved revocations, the alerts, `TestUpgrade`, random tables, and the rest | Stricter, or only rearranged. The holder refuses format 3 for 2, which it now writes |
+
+## The fifth check
+
+It followed the origin's [new rule for starting](origin-rollback.md), again by someone who wrote none of it. It read the code for what the search leaves out.
+
+### What is promised of the origin
+
+| promise | source | checked by |
+| --- | --- | --- |
+| An acknowledged title outlasts any crashes, and a minority of lost or rolled-back disks | design 5, promises | Random faults, below. In the end each node alone gives every chunk |
+| No lookup denies an acknowledged title, and no chunk has other bytes | design 1, origin | Each node is asked by itself throughout |
+| A minority's absence stops nothing; with one node down, a restart or a clock step costs only itself | origin | 66 such restarts; partitions that follow each other |
+| Nodes heal by themselves, and none exits; a mixed cluster works | origin, promises | After each round of faults; `TestUpgrade` |
+| Each remedy ends in service, and no advice loses data | origin | `--trust-disk`, restore and salvage, by their documents |
+| A machine that is put back with its memory compares clocks before it votes | origin | Reading, and the lives of real streams. No machine was snapshotted |
+| Revocations outlast a restore, keys rotate without a pause, one placement is active, and a fault at the origin starts no repair | keys, rollout | Only by the existing tests |
+
+### What it found
+
+No fault in the four invariants. All three findings lie in what the model takes for granted.
+
+| finding | cause | fix |
+| --- | --- | --- |
+| **A salvage lost the whole catalogue.** The nodes named origin3. Its unit started the salvaged folder as node 3, which joined an empty cluster. Moved to node 1, it was refused, and a second salvage replaced its catalogue with the empty one | In the model, the restored node is node 1 by definition | Node 1 founds nothing while another node holds a restore, and says where that belongs |
+| **One old disk stopped a restored cluster** at its next restart, and all advised salvaging the old disk. The earlier cluster's stamp was set a day ahead | In the model, a later founding has a later stamp | A backup carries its stamp, and the next is later. Two restores of one backup still go by the clock |
+| **Raft's streams outlasted 30 s of silence**, where the comparison of clocks counts on 5. So a snapshot with memory had six times its stated window. The loss itself was not reproduced | etcd 3.7.4 sets its time limits in `Dial`, which Go ignores beside `DialContext` | The kernel ends a stream whose bytes go untaken for 5 s |
+
+The third showed as time. These are the seconds from the end of a partition until the node that was cut off answers a lookup, on an idle cluster of three:
+
+| | cut for 8 s | 14 s | 28 s | 55 s |
+| --- | --- | --- | --- | --- |
+| before | 5.5, 5.9 | 12.8, 13.2 | 3.0 | 5.4 |
+| a deadline on each write | | 12.6, 13.0 | | |
+| **the kernel's limit** | 0.1, 0.3 | 0.4, 5.8 | 0.5 | 0.4 |
+| that, and no connection used twice | 0.2, 0.4 | 0.4, 0.8 | 0.7 | 0.5 |
+
+I first guessed that a write was blocked. On that idle cluster none was: the stream only waited for TCP's next try. The last row costs a handshake for each message while streams are down, and was not kept.
+Before the fix, one partner also took 16 s to stop its etcd after a clock step. That ended 30 s into the third's silence, which fits this cause.
+
+Seen and left:
+- **A pair has its documented price.** Cut one node off for 14 s, and then at once another in its place: there is no service until that one is back. 1d9dda6 served after 1.5 s. The pair ends about 1 s after the third returns.
+- A peer's request for `/version` can panic in etcd as it stops. The server recovers it.
+- The model has whole terms, so a vote that is forgotten while it is on its way is not covered. Reading found no history that needs less than a vote delayed across a restart.
+
+### What was run
+
+Eight runs of 4 to 6 minutes, on real processes with a network namespace each, two or three runs to 4 cores. Five had three nodes and three had five, and in three a part of the nodes ran 1d9dda6.
+Three clients published throughout. The faults overlapped: kills, stops, pauses, partitions (one-way too), clock steps, wipes and rollbacks, most of them with the mark left as it was.
+Many rounds set the trap: a rolled-back node meets a stale one, with the rest out of reach. The last three runs had all the fixes.
+
+**No breach** in 594 faults, 8,241 acknowledged titles and 46,341 answered lookups. With one node away, publishing resumed a median of 1.9 s after another's restart.
+A binary that starts on a majority's word failed within 90 s. `--trust-disk` ended in service eight times of eight.
+
+The fourth check's breach is closed: seed 201 has all 882 copies on offer after its cut.
+
+`TestUpgrade` failed with 1d9dda6, and the test was wrong. It took every earlier binary for one that reads no rungs. It is now told, and passes.
+
+### The tests that changed since 1d9dda6
+
+| test | as strict? |
+| --- | --- |
+| the saved revocations' flipped bits | **No**: one bit of each byte, and none in the last release's format. All eight are back, in both formats |
+| publish's two tests of ladders | **No.** Their successors read real bytes, and ask much more. But they had lost breaks, rounded times, and sample keys told by bytes and IV. Those are back |
+| `TestDecide`, `TestNoMajorityStartsWithoutTheNewestLog` | Gone with their rule. The search asks more |
+| `TestAimedDamageToAStoppedNode` | Yes, as documented: a partner vouches, so the node may serve, and must then have exactly the right records |
+| `TestARepairIsCutShortOnlyWhereAnotherRoundPays` | Yes for today's rule: two rows went with theirs. Sites now progress at the rate that they report |
+| the audit log's tests | Slightly looser, as documented: they leave out `renew` entries, which come at no fixed time |
+| `TestBulkFillYieldsToViewersInNeedButNeverStops` | Yes, as documented: a bid of 2.4 for 1, on the new scale of bids |
+| two tests of a tablet's early header | Yes, for ffmpeg, as which they now ask |
+| `TestGeoJSON`, `TestNewerFormatsAndForeignTablesAreRefused` | Yes: the one had accepted parts that don't join, and the other follows the format |
+| the headline, the notice, a tablet's undone revocation | Moved, with their assertions |
+| faultsim's node, rollout's desks, declared ladders | Yes: they follow the daemon |
+| `TestViewersAndFillingShareTheOriginsLink`, the players' runs, `TestALadderRarelyStallsWhereCellularIsAmple` | Stricter. The first has its first workload and its 10% again |
+| the rest | New assertions, or only rearranged |

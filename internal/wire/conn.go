@@ -4,6 +4,7 @@ import (
 	"context"
 	"crypto/tls"
 	"net"
+	"net/http"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -53,6 +54,11 @@ func withConn(ctx context.Context, accepted net.Conn) context.Context {
 		accepted = secure.NetConn()
 	}
 	return context.WithValue(ctx, connKey{}, accepted)
+}
+
+// ConnOf gives the connection under a request that Limits.Serve has taken.
+func ConnOf(r *http.Request) net.Conn {
+	return r.Context().Value(connKey{}).(*conn).Conn //nolint:forcetypeassert // The listener makes no other.
 }
 
 // count adds to the number of open requests.

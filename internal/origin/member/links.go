@@ -22,6 +22,10 @@ import (
 // then three surveys that each wait for a silent node.
 const pairWait = 6 * time.Second
 
+// streamSilence is how long a stream's bytes may go untaken. A partition that outlasts it and one
+// heartbeat is followed by a comparison of clocks. etcd has the same limit, and fails to apply it.
+const streamSilence = 5 * time.Second
+
 var errUnlinked = wire.Errorf(http.StatusServiceUnavailable, "Raft's messages may not pass between these two nodes yet")
 
 func (m *Member) links() admit.Links {
@@ -44,6 +48,7 @@ func (m *Member) passToEtcd(w http.ResponseWriter, r *http.Request) error {
 		}
 	}
 	if strings.HasPrefix(r.URL.Path, rafthttp.RaftStreamPrefix) {
+		wire.GiveUpAfter(wire.ConnOf(r), streamSilence)
 		w = stream{ResponseWriter: w, shut: func() bool { return m.links().ShutsOut(sender.Name) }}
 	}
 	live.handler.ServeHTTP(w, r)
