@@ -36,6 +36,17 @@ type Report struct {
 	Copies   []Copies         `json:"copies"`
 	Sites    []Site           `json:"sites"`
 	Roads    [][4]float32     `json:"roads"`
+	// DiskShare is the part of the catalogue, in its full renditions, that the mean disk could hold.
+	DiskShare float64  `json:"disk_share"`
+	Events    []Events `json:"events"`
+}
+
+// Events sums up the scenario's events of one kind.
+type Events struct {
+	Kind scenario.EventKind `json:"kind"`
+	// Targets counts the access points, origin nodes or titles that they befall.
+	Targets int     `json:"targets"`
+	FirstS  float64 `json:"first_s"`
 }
 
 // Site is an access point, with the chunks that were due while it was the last that a vehicle had entered.
@@ -57,6 +68,7 @@ type Copies struct {
 // Build plans and simulates the scenario as it is, and again with each upgrade.
 func Build(ctx context.Context, city *scenario.City, live *scenario.Live, opt Options) (*Report, error) {
 	r := &Report{Name: opt.Name, Physics: city.Physics, Vehicles: len(live.Vehicles), Titles: len(city.Titles), Roads: scenario.Segments(city.Nodes, city.Roads)}
+	r.DiskShare, r.Events = diskShare(city), sumUp(live.Events)
 	var err error
 	opt.Progress("counting copies")
 	if r.Copies, err = countCopies(city); err != nil {
@@ -85,6 +97,35 @@ func Build(ctx context.Context, city *scenario.City, live *scenario.Live, opt Op
 		r.Upgrades = append(r.Upgrades, Upgrade{u.name, result.Shares, result.OriginLoad})
 	}
 	return r, nil
+}
+
+func diskShare(city *scenario.City) float64 {
+	var disks, catalogue float64
+	for _, ap := range city.APs {
+		disks += ap.StorageGB * 1e9
+	}
+	for _, t := range city.Titles {
+		catalogue += float64(t.Chunks) * float64(city.ChunkBytes)
+	}
+	return disks / max(catalogue*float64(len(city.APs)), 1)
+}
+
+// sumUp gives the kinds in the order in which they first happen.
+func sumUp(events []scenario.Event) (sums []Events) {
+	seen := map[scenario.Event]bool{}
+	for _, e := range events {
+		at := slices.IndexFunc(sums, func(sum Events) bool { return sum.Kind == e.Kind })
+		if at < 0 {
+			at = len(sums)
+			sums = append(sums, Events{Kind: e.Kind, FirstS: e.At})
+		}
+		timeless := scenario.Event{Kind: e.Kind, Target: e.Target}
+		if !seen[timeless] {
+			seen[timeless] = true
+			sums[at].Targets++
+		}
+	}
+	return sums
 }
 
 func simulate(ctx context.Context, city *scenario.City, live *scenario.Live) (*sim.Result, error) {

@@ -2,9 +2,11 @@ package report_test
 
 import (
 	"bytes"
+	"cmp"
 	"fmt"
 	"os"
 	"path/filepath"
+	"slices"
 	"testing"
 
 	"github.com/chromedp/chromedp"
@@ -14,6 +16,7 @@ import (
 	"velmora.example/roadside.git/internal/citygen"
 	"velmora.example/roadside.git/internal/report"
 	"velmora.example/roadside.git/internal/scenario"
+	"velmora.example/roadside.git/internal/score"
 )
 
 const hostile = `</script><script>document.title="run"</script><img src=x onerror="document.title='run'"><!--`
@@ -33,6 +36,22 @@ func starvedTown(t *testing.T) (*scenario.City, *scenario.Live) {
 		city.APs[i].Name = hostile + city.APs[i].Name
 	}
 	return city, live
+}
+
+func open(t *testing.T, r *report.Report) *browsertest.Browser {
+	var html bytes.Buffer
+	require.NoError(t, r.WriteHTML(&html))
+	path := filepath.Join(t.TempDir(), "report.html")
+	require.NoError(t, os.WriteFile(path, html.Bytes(), 0o644))
+
+	b := browsertest.Start(t)
+	b.Do(chromedp.Navigate("file://" + path))
+	b.WaitFor(`byId("assumptions").textContent && document.querySelector("canvas").width > 300`)
+	return b
+}
+
+func text(b *browsertest.Browser, id string) string {
+	return browsertest.Eval[string](b, `byId("`+id+`").innerText`)
 }
 
 func TestReport(t *testing.T) {
@@ -58,14 +77,7 @@ func TestReport(t *testing.T) {
 	for i := len(r.Sites); i < 12_000; i++ {
 		r.Sites = append(r.Sites, report.Site{Name: "more", Lon: -30 + float64(i%120)/500, Lat: 40 + float64(i/120)/700})
 	}
-	var html bytes.Buffer
-	require.NoError(t, r.WriteHTML(&html))
-	path := filepath.Join(t.TempDir(), "report.html")
-	require.NoError(t, os.WriteFile(path, html.Bytes(), 0o644))
-
-	b := browsertest.Start(t)
-	b.Do(chromedp.Navigate("file://" + path))
-	b.WaitFor(`byId("assumptions").textContent && document.querySelector("canvas").width > 300`)
+	b := open(t, r)
 	require.Equal(t, hostile+": roadside planning report", browsertest.Eval[string](b, "document.title"))
 	require.Zero(t, browsertest.Eval[int](b, `document.images.length`))
 	for _, id := range []string{"weakest", "districts", "copies"} {
@@ -75,6 +87,8 @@ func TestReport(t *testing.T) {
 	require.InDelta(t, 100*r.Result.LateShare, browsertest.Eval[float64](b, `parseFloat(byId("figures").textContent)`), 0.051)
 	require.Equal(t, 5, browsertest.Eval[int](b, `document.querySelectorAll("#upgrades tr").length`))
 	b.Screenshot("report-test")
+	best := slices.MinFunc(r.Upgrades, func(a, b report.Upgrade) int { return cmp.Compare(a.LateShare, b.LateShare) })
+	require.Contains(t, text(b, "upgrades"), "The best of these is "+best.Name)
 
 	const wheelIsThePages = `byId("map").dispatchEvent(new WheelEvent("wheel", {deltaY: 50, cancelable: true, ctrlKey: %t}))`
 	require.True(t, browsertest.Eval[bool](b, fmt.Sprintf(wheelIsThePages, false)))
@@ -92,4 +106,32 @@ func TestReportOfACityThatStartsWithNoTitles(t *testing.T) {
 	r, err := report.Build(t.Context(), city, live, report.Options{SkipUpgrades: true, Progress: func(string) {}})
 	require.NoError(t, err)
 	require.NotEmpty(t, r.Copies)
+}
+
+func TestReportSaysWhatWasSimulatedAndFitsAPhone(t *testing.T) {
+	city, live, err := citygen.Generate(citygen.Town().WithLadder())
+	require.NoError(t, err)
+	for i := range city.APs {
+		city.APs[i].StorageGB *= 100
+	}
+	live.Events = []scenario.Event{{At: 5, Kind: scenario.APDown}, {At: 6, Kind: scenario.APDown, Target: 1}, {At: 9, Kind: scenario.APUp}}
+	r, err := report.Build(t.Context(), city, live, report.Options{Progress: func(string) {}})
+	require.NoError(t, err)
+	for i := range r.Sites {
+		r.Sites[i].Shares = score.Shares{ScoredChunks: 100}
+	}
+	r.Sites[5].Shares = score.Shares{ScoredChunks: 1000, LateShare: 0.08}
+
+	b := open(t, r)
+	require.Equal(t, "The run includes a power cut at 2 access points (from 5 s) and the return of 1 access point (from 9 s).", text(b, "events"))
+	require.Contains(t, text(b, "flattery"), "One disk holds all of this catalogue")
+	require.Equal(t, 1, browsertest.Eval[int](b, `document.querySelectorAll("#weakest button").length`))
+
+	b.Do(chromedp.EmulateViewport(390, 800, chromedp.EmulateTouch))
+	b.Tap("#weakest button")
+	b.WaitFor(`document.querySelector("#map .tip:not([hidden])")?.innerText.includes("80 of 1,000 chunks late")`)
+	require.LessOrEqual(t, browsertest.Eval[int](b, `document.documentElement.scrollWidth`), 390)
+	const fiveLines = 110
+	require.Less(t, browsertest.Eval[int](b, `document.querySelector("#upgrades tr:last-child").offsetHeight`), fiveLines)
+	b.Screenshot("report-narrow")
 }

@@ -7,8 +7,29 @@ const remark = (text) => element("p", { className: "faint" }, text);
 const lateChunks = (shares) => Math.round(shares.late_share * shares.scored_chunks);
 const highest = (items, value) => items.toSorted((a, b) => value(b) - value(a)).slice(0, rowsShown);
 
-byId("summary").textContent = `${count(sites.length)} access points, ${count(report.vehicles)} vehicles and ${count(report.titles)} titles. ` +
+byId("summary").textContent = `${counted(sites.length, "access point")}, ${counted(report.vehicles, "vehicle")} and ${counted(report.titles, "title")}. ` +
   `${count(result.scored_chunks)} chunks scored over ${duration(physics.score_to_s - physics.score_from_s)} of simulated time.`;
+
+const eventNames = {
+  ap_down: (n) => `a power cut at ${counted(n, "access point")}`,
+  ap_up: (n) => `the return of ${counted(n, "access point")}`,
+  ap_wiped: (n) => `an emptied disk at ${counted(n, "access point")}`,
+  backhaul: (n) => `a change of backhaul at ${counted(n, "access point")}`,
+  corrupt: (n) => `damaged chunks at ${counted(n, "access point")}`,
+  origin_down: (n) => `the loss of ${counted(n, "origin node")}`,
+  origin_up: (n) => `the return of ${counted(n, "origin node")}`,
+  republish: (n) => `a new version of ${counted(n, "title")}`,
+  release: () => "a release of new titles",
+};
+const events = (report.events ?? []).map(({ kind, targets, first_s }) => `${eventNames[kind]?.(targets) ?? kind} (from ${duration(first_s)})`);
+byId("events").textContent = events.length ? `The run includes ${new Intl.ListFormat("en-GB").format(events)}.` : "No failure or release was simulated.";
+
+// A disk of 200 GB holds under 1% of 8,000 films.
+const flatteringShare = 0.05;
+if (report.disk_share >= flatteringShare) {
+  byId("flattery").textContent = `One disk holds ${report.disk_share >= 1 ? "all" : percent(report.disk_share)} of this catalogue. ` +
+    "If the real one is larger, these figures are too good: give it to roadside import with --titles.";
+}
 
 byId("figures").append(
   figure(percent(result.late_share), "expected late share: not on time over Wi-Fi"),
@@ -23,14 +44,24 @@ byId("figures").append(...ofLadder(
   figure(percent(result.reduced_share), "of viewing time in a smaller picture, which counts as late"),
   figure(result.viewing_loss.toFixed(2), "viewing loss: 0 is perfect, and 1 the smallest picture throughout")));
 
+function bestUpgrade() {
+  const [key, name, shown] = hasLadder ? ["viewing_loss", "viewing loss", (loss) => loss.toFixed(2)] : ["late_share", "the late share", percent];
+  const [best] = highest(report.upgrades, (run) => -run[key]);
+  const helps = parseFloat(shown(best[key])) < parseFloat(shown(result[key]));
+  return helps ? `The best of these is ${best.name}, which takes ${name} from ${shown(result[key])} to ${shown(best[key])}.` : `None of these lowers ${name}.`;
+}
+
 byId("upgrades").append(
+  ...(report.upgrades ? [element("p", {}, bestUpgrade())] : []),
   table(["", "late", "placement miss", "stalled", ...ofLadder("viewing loss"), "origin load"],
     [{ ...result, name: "as it is" }, ...report.upgrades ?? []].map((run) => [
       run.name, percent(run.late_share), percent(run.placement_miss_share), percent(run.stall_share),
       ...ofLadder(run.viewing_loss.toFixed(2)), percent(run.origin_load)])),
   remark(report.upgrades
     ? "Each row is planned and simulated anew. New access points stand beside those with the most late chunks, and add no coverage."
-    : "Upgrades were not simulated."));
+    : "Upgrades were not simulated."),
+  remark("Origin load is the bytes pulled over backhaul for viewers or sent over cellular, as a share of the bytes that they were due to play. " +
+    "It can pass 100%, since not all that is fetched is played."));
 
 const causeNames = {
   view_start: "the view had just begun", no_airtime: "a copy was in reach, but its radio was busy", no_coverage: "no access point was in range",
