@@ -141,7 +141,7 @@ func (t track) appendSample(out, sample []byte) []byte {
 	for f := (fields{rest: sample}); len(f.rest) > t.lengthBytes; {
 		size := f.next(t.lengthBytes)
 		delimiter, starts := t.unitKind(f.rest[0])
-		f.rest = from(f.rest, int(size))
+		f.rest = from(f.rest, int(min(size, uint64(len(f.rest)))))
 		if delimiter {
 			at = len(sample) - len(f.rest)
 		}

@@ -138,10 +138,10 @@ func (b Bulletin) SetDark(ap int32) { b[int(ap)*entryBytes] = byte(Dark) }
 
 // Entry gives an access point's entry.
 func (b Bulletin) Entry(ap int32) Entry {
-	at := int(ap) * entryBytes
-	if ap < 0 || at+entryBytes > len(b) {
+	if ap < 0 || int(ap) >= len(b)/entryBytes {
 		return Entry{}
 	}
+	at := int(ap) * entryBytes
 	return Entry(b[at : at+entryBytes])
 }
 

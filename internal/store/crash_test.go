@@ -94,7 +94,7 @@ func (c *cutFS) Open(name string) (disk.File, error) {
 func (c *cutFS) step() {
 	if c.cuts == nil && c.Calls() >= c.n {
 		c.cuts = []*disk.Model{c.Crash(nil), c.Crash(c.rng), c.Crash(c.rng), c.Crash(c.rng)}
-		c.Fail(1, math.MaxInt32)
+		c.Fail(1, math.MaxInt32/2) // Its end must fit an int of 32 bits.
 	}
 }
 
