@@ -15,7 +15,6 @@ import (
 	"velmora.example/roadside.git/internal/browsertest"
 	"velmora.example/roadside.git/internal/citygen"
 	"velmora.example/roadside.git/internal/cluster"
-	"velmora.example/roadside.git/internal/drill"
 	"velmora.example/roadside.git/internal/portkeep"
 	"velmora.example/roadside.git/internal/publish"
 	"velmora.example/roadside.git/internal/scenario"
@@ -63,9 +62,7 @@ func TestAPassengerFindsAFilmAndCarriesOnAfterARestart(t *testing.T) {
 		}
 		return nil
 	}
-	d, err := drill.Start(t.Context(), drill.Options{Config: cluster.Config{Dir: t.TempDir(), City: city, Origins: 1}, Live: live, Publish: publishAll})
-	require.NoError(t, err)
-	t.Cleanup(func() { require.NoError(t, d.Close()) })
+	d := startDrill(t, city, live, publishAll)
 
 	var trip scenario.Vehicle
 	for n := range int32(200) {

@@ -124,10 +124,15 @@ func startTown(t *testing.T, aps, seconds int, titles map[*form]int) *town {
 		}
 		return nil
 	}
+	d := startDrill(t, city, live, publishAll)
+	return &town{Drill: d, nginx: startNginx(t, films)}
+}
+
+func startDrill(t *testing.T, city *scenario.City, live *scenario.Live, publishAll func(context.Context, *cluster.Cluster) error) *drill.Drill {
 	d, err := drill.Start(t.Context(), drill.Options{Config: cluster.Config{Dir: t.TempDir(), City: city, Origins: 1}, Live: live, Publish: publishAll})
 	require.NoError(t, err)
 	t.Cleanup(func() { require.NoError(t, d.Close()) })
-	return &town{Drill: d, nginx: startNginx(t, films)}
+	return d
 }
 
 const nginxConfiguration = `daemon off; master_process off; pid nginx.pid; error_log stderr;
