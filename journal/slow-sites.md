@@ -48,6 +48,25 @@ What went wrong on the way:
 - With less room, a rollback's last link went in part, and a repair finished it. Such a chain now has one more link.
 - Kept copies then stayed until a repair dropped them. The link that brings the replacement now does.
 
+## An early copy that was locked out
+
+The drill of every kind of event now and then came to rest with early chunks short. We took it for a verdict on a stuck site that had outlived its evidence, and 26 runs in a row passed.
+It came once in 18 with another origin node cut, and that run's history showed one early copy missing, on a site with no fault. The repair had treated it as slow, probably because
+a few pulls had lowered its measured rate, which takes a minute to drift back.
+
+That alone would have cost 5 minutes, until the leader looked again. But the chunk was one that all the others held, so it counted as at its target, and when they ran out of room
+the same site was given nine late chunks. Its disk was then full, like every other, and no later repair could add the copy.
+
+| option | verdict |
+| --- | --- |
+| Judge slowness by the link's own estimate, not by what pulls got | Not built. That estimate falls only while fills run, so a repair's first round would not know the sites that really are slow |
+| Repair again as soon as a site is no longer slow | Not built. The disk is full by then, and in a large fleet some site is always crossing that line |
+| Always ask slow sites for such chunks in the end | Not built. No repair would be done before the slowest site |
+| **Before a slow site is given late chunks, give it the early ones that only it lacks** | Kept. It was about to be asked anyway |
+
+In the planner's town, with one site down and the wrong one slow, 5 early copies stayed short. Now none does, whichever is slow. Where the others have room for the whole repair,
+a site that is misjudged still gets such a chunk only at the next look.
+
 ## The 209 requests that a drill gave up
 
 [drills.md](../docs/performance/drills.md#the-release) has the trials. We suspected slow syncs and lost packets, and neither gave up one request. Starved processors did, and

@@ -7,6 +7,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"velmora.example/roadside.git/internal/chunk"
+	"velmora.example/roadside.git/internal/citygen"
 	"velmora.example/roadside.git/internal/plan"
 )
 
@@ -38,4 +39,17 @@ func TestOthersStandInForASlowAccessPointUntilItHasCaughtUp(t *testing.T) {
 	fleet.Behind = nil
 	repairAll(t, in, &fleet)
 	require.Equal(t, c.first.Encode(), fleet.Active.Encode())
+}
+
+// A rate can be misjudged, and once the disks are full no later repair could make the copies good.
+func TestASlowAccessPointTakesEarlyChunksBeforeLateOnesFillItsDisk(t *testing.T) {
+	town := planned(citygen.Generate(citygen.Town()))
+	in, down := town.input(false), []bool{true}
+	for slow := int32(1); slow < int32(len(in.APs)); slow++ {
+		fleet := plan.Fleet{Active: town.first.Clone(), Down: down, Slow: []int32{slow}}
+		repairUntilNothingIsLeft(t, in, &fleet)
+		short := plan.Short(fleet.Active, down)
+		require.Positive(t, short.Copies, "the reserve is too small for this loss")
+		require.Zero(t, short.EarlyCopies, slow)
+	}
 }

@@ -195,8 +195,38 @@ func (r *repair) replace() bool {
 	if r.replaceInOrder() {
 		return true
 	}
+	if len(r.exempt) == 0 || r.due(r.stage) <= 0 {
+		return false
+	}
 	r.lastResort = true
-	return len(r.exempt) > 0 && r.replaceInOrder()
+	return r.stage == Bulk && r.askSlowForEarly() || r.replaceInOrder()
+}
+
+// askSlowForEarly gives slow access points the early chunks that only the exempt lack, and reports whether
+// there were any. No repair waits for those copies, but late ones must not take the last room for them.
+func (r *repair) askSlowForEarly() bool {
+	a, before := r.newAssignment(Early), sum(r.incoming)
+	slow := slices.DeleteFunc(slices.Clone(r.exempt), func(ap int32) bool { return !listed(r.fleet.Slow, int(ap)) })
+	for lane := range int32(len(r.tallies)) {
+		t := &r.tallies[lane]
+		if !t.early || !slices.Contains(t.capped, true) {
+			continue
+		}
+		copies, putDown := t.copiesOn(t.holdings), a.take(lane)
+		for at := range int32(len(copies)) {
+			_, level := r.now.Table.Locate(t.ids[at])
+			for _, ap := range slow {
+				wanted := t.capped[at] && copies[at] < t.targets[level] && !t.has(a.inHand[ap], at)
+				if wanted && t.sizes[at] <= r.limit[ap]-r.incoming[ap] {
+					a.give(a.holdingFor(lane, ap), []int32{at})
+					copies[at]++
+				}
+			}
+		}
+		putDown()
+		t.count(r.able)
+	}
+	return sum(r.incoming) > before
 }
 
 func (r *repair) replaceInOrder() bool {

@@ -125,6 +125,12 @@ func TestAnOlderAccessPointIsGivenNoSingles(t *testing.T) {
 
 // repairAll repairs until the planner finds nothing left to do. Every target must then be met.
 func repairAll(t *testing.T, in *plan.Input, fleet *plan.Fleet) {
+	repairUntilNothingIsLeft(t, in, fleet)
+	_, missing := lacking(in, fleet.Active)
+	require.Zero(t, missing)
+}
+
+func repairUntilNothingIsLeft(t *testing.T, in *plan.Input, fleet *plan.Fleet) {
 	for rounds := 0; ; rounds++ {
 		require.Less(t, rounds, 8)
 		r, err := plan.Repair(in, *fleet, plan.Bulk)
@@ -135,8 +141,6 @@ func repairAll(t *testing.T, in *plan.Input, fleet *plan.Fleet) {
 		requireFits(t, in, in.Tracks, *fleet, r)
 		fleet.Active = r.Placement
 	}
-	_, missing := lacking(in, fleet.Active)
-	require.Zero(t, missing)
 }
 
 // The few disks that lack such chunks have room for only some of them, and must hand others over.
