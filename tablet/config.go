@@ -2,10 +2,13 @@ package tablet
 
 import (
 	"context"
+	"errors"
+	"fmt"
 	"net"
 	"net/http"
 	"time"
 
+	"velmora.example/roadside.git/internal/experience"
 	"velmora.example/roadside.git/internal/fetch"
 	"velmora.example/roadside.git/internal/history"
 	"velmora.example/roadside.git/internal/scenario"
@@ -26,6 +29,12 @@ type Config struct {
 	// any reaches the origin only through access points.
 	Origins  []string
 	Cellular Link
+	// CellularCap is the most bytes that may go over cellular in a calendar month, by UTC. 0 means no cap. The
+	// count outlasts a restart if there is a Spool. At the cap, what the roadside can't give fails with ErrCellularCap.
+	CellularCap int64
+
+	// Vehicle and Line name the tablet's reports of what passengers get. A Route's line takes the place of Line.
+	Vehicle, Line string
 
 	// Spool is a folder for this tablet alone. Chunks, the views of Handler and the placement number are
 	// kept there, and outlast a restart. If it is empty they are held in memory.
@@ -40,6 +49,17 @@ type Config struct {
 	Policy  fetch.Policy
 	Seed    uint64
 	History history.Sink
+}
+
+func (c *Config) check() error {
+	if c.CellularCap < 0 {
+		return errors.New("a cap on cellular can't be negative")
+	}
+	err := errors.Join(experience.CheckName(c.Vehicle), experience.CheckName(c.Line))
+	if err != nil {
+		return fmt.Errorf("the name of the vehicle or the line: %w", err)
+	}
+	return c.Physics.Validate()
 }
 
 // Bundle is what a tablet checks the origin and the access points against, and the credential that
@@ -76,6 +96,8 @@ type Observer struct {
 	Verdict func(time.Duration)
 	// Joined is told of each access point that the tablet joins.
 	Joined func(ap int32)
+	// Named is told the same access point's name, just before.
+	Named func(name string)
 }
 
 // Source says where a piece of a chunk came from.

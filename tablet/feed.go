@@ -1,6 +1,7 @@
 package tablet
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -9,6 +10,7 @@ import (
 	"slices"
 	"time"
 
+	"velmora.example/roadside.git/internal/experience"
 	"velmora.example/roadside.git/internal/fetch"
 	"velmora.example/roadside.git/internal/history"
 	"velmora.example/roadside.git/internal/title"
@@ -111,14 +113,17 @@ func (f *feed) play(ctx context.Context, index int32, p pace) ([]byte, fetch.Par
 			f.hand(r, part, b)
 			return b, part, nil
 		}
-		if f.hopeless {
+		if f.hopeless || f.isStranded(r) {
 			f.hopeless = false
-			return nil, part, f.failure(index, nil)
+			return nil, part, f.failure(r, nil)
+		}
+		if t.capped { // Nothing wakes it when it becomes stranded.
+			retry = min(retry, t.now()+0.5)
 		}
 		r.waited = true
 		err = f.await(ctx, retry)
 		if err != nil && t.life.Err() == nil {
-			return nil, part, f.failure(index, err)
+			return nil, part, f.failure(r, err)
 		}
 	}
 	return f.lastWord(r)
@@ -138,8 +143,19 @@ func (f *feed) lastWord(r *request) ([]byte, fetch.Part, error) {
 	return b, part, nil
 }
 
-func (f *feed) failure(index int32, cause error) error {
-	return fmt.Errorf("chunk %d of %q did not arrive: %w", index, f.view.edition.Name, errors.Join(cause, f.obstacle()))
+// isStranded reports a missing chunk that is due, on a tablet that may not use cellular and has no access point.
+func (f *feed) isStranded(r *request) bool {
+	t := f.view.tablet
+	_, held := f.bestHeld(r.index)
+	return t.stranded() != nil && held == nil && f.stream != nil && t.now() >= max(f.stream.due, r.asked+capPatience)
+}
+
+func (f *feed) failure(r *request, cause error) error {
+	// A caller of Play may end its wait by a deadline of its own.
+	if cause == nil || r.isStockPlayer() && !errors.Is(cause, context.Canceled) {
+		f.view.tablet.reporter.count(experience.Failures, 1)
+	}
+	return fmt.Errorf("chunk %d of %q did not arrive: %w", r.index, f.view.edition.Name, errors.Join(cause, f.obstacle()))
 }
 
 // await gives up the lock until something changes, or until the given time.
@@ -192,6 +208,7 @@ func (f *feed) choose(r *request) (part fetch.Part, retry float64, ok bool) {
 // hand notes that the player has been given a chunk.
 func (f *feed) hand(r *request, part fetch.Part, b []byte) {
 	t := f.view.tablet
+	f.notePlayed(r, part.Rung)
 	f.handed[part.Index] = part.Rung
 	delete(f.timedOut, part.Index)
 	if f.stream != nil && f.stream.next == part.Index {
@@ -216,6 +233,7 @@ func (f *feed) join(r *request) {
 	if s != nil {
 		s.notePause()
 	}
+	f.noteAsk(r)
 	f.waiting[r.index]++
 	if playsOn {
 		s.step()
@@ -227,6 +245,7 @@ func (f *feed) join(r *request) {
 }
 
 func (f *feed) leave(ctx context.Context, r *request) {
+	f.noteWait()
 	f.waiting[r.index]--
 	if f.waiting[r.index] == 0 {
 		delete(f.waiting, r.index)
@@ -250,6 +269,8 @@ func (f *feed) obstacle() error {
 		return errors.Join(t.revoked.refusal, f.trouble)
 	}
 	switch {
+	case t.capped:
+		return cmp.Or(t.stranded(), errors.Join(t.allowance.refusal(), errors.New("the access point in range has not sent it")))
 	case t.radio == nil && t.origin == nil:
 		return errors.New("no access point is in range, and there is no cellular")
 	case f.trouble != nil:

@@ -22,6 +22,7 @@ const (
 	causeHeader     = "Roadside-Cause"
 	causeConnection = "connection"
 	causeTablet     = "tablet" // its credential or its disk
+	causeCap        = "cap"    // the month's cellular is spent, and no access point is in range
 )
 
 // TitlePath gives the path, under Handler, at which a player opens a title.
@@ -39,6 +40,7 @@ func TitlePath(name string) string { return "/titles/" + url.PathEscape(name) + 
 //	GET /bookmarks                   where each unfinished title was left, as JSON
 //	PUT /bookmarks/NAME              notes that for one title
 //	DELETE /bookmarks[/NAME]         forgets it for all, or for one
+//	GET /healthz, /readyz, /metrics  for monitoring
 //
 // All of a package's URIs are relative, so the redirect keeps a player on one version.
 func (t *Tablet) Handler() http.Handler {
@@ -54,6 +56,7 @@ func (t *Tablet) Handler() http.Handler {
 		return nil
 	}))
 	mux.Handle("PUT /route", wire.OnlyParameters(wire.Handler(t.putRoute)))
+	t.routeMonitoring(mux)
 	return mux
 }
 
@@ -73,6 +76,9 @@ func unavailable(w http.ResponseWriter, err error) error {
 	status := wire.Status(err)
 	if status == http.StatusUnauthorized || status == http.StatusForbidden {
 		cause = causeTablet
+	}
+	if errors.Is(err, ErrCellularCap) {
+		cause = causeCap
 	}
 	w.Header().Set(causeHeader, cause)
 	return wire.Errorf(http.StatusServiceUnavailable, "%v", err)

@@ -49,6 +49,9 @@ func (s *stream) ended(g *get, err error) {
 	delete(s.gets, g.ID)
 	s.lastGet = t.now()
 	g.noteEnd(err)
+	if !g.Cellular {
+		t.reporter.measured(g.radio.ap, g.tally)
+	}
 	if err != nil && !errors.Is(err, context.Canceled) {
 		s.feed.trouble = err
 	}
@@ -64,7 +67,8 @@ func (s *stream) ended(g *get, err error) {
 	case errors.Is(err, title.ErrWrongBytes):
 		outcome = fetch.Corrupt
 		s.suspect[part] = true
-		slog.Warn("a chunk failed its hash, and will be fetched again", "title", s.track.Title, "chunk", part.Index, "ap", g.transfer.AP, "from", g.Request.From)
+		slog.Warn("a chunk failed its hash, and will be fetched again", "title", s.track.Title, "rendition", g.transfer.Track, "chunk", part.Index,
+			"source", g.sourceName(), "from", g.Request.From)
 		if s.takePiece(part); g.Cellular {
 			t.cfg.Observer.transfers(g.transfers()...)
 		}
@@ -84,6 +88,13 @@ func (s *stream) ended(g *get, err error) {
 	}
 	s.step()
 	s.view.changed.raise() // A first chunk may have been waiting for this one.
+}
+
+func (g *get) sourceName() string {
+	if g.Cellular {
+		return "the origin"
+	}
+	return g.radio.client.Identity().Name
 }
 
 // lastingRefusals are the origin's answers that waiting doesn't change: a purged title or a revoked tablet.

@@ -43,6 +43,7 @@ type Tablet struct {
 	// list and bookmarks are for the passenger's page, and have their own locks.
 	list      titleList
 	bookmarks bookmarks
+	allowance allowance
 	// unchecked are the chunks that were in the spool at the start.
 	unchecked []*holding
 	// write replaces a file in the spool.
@@ -71,6 +72,10 @@ type Tablet struct {
 	proofs   proofs
 	revoked  revocations
 	follower follower
+	reporter reporter
+	claimant claimant
+	// capped follows the allowance, within a second.
+	capped bool
 }
 
 // New checks the configuration. The tablet meets no access point until Run is called.
@@ -78,7 +83,7 @@ func New(cfg Config) (*Tablet, error) {
 	if cfg.Bundle == nil || cfg.Locator == nil {
 		return nil, errors.New("a tablet needs a Bundle and a Locator")
 	}
-	if err := cfg.Physics.Validate(); err != nil {
+	if err := cfg.check(); err != nil {
 		return nil, err
 	}
 	if cfg.Shared == nil {
@@ -98,8 +103,11 @@ func New(cfg Config) (*Tablet, error) {
 		t.list.recall()
 		t.bookmarks.recall()
 	}
+	t.reporter = newReporter()
+	t.recallViewing()
+	t.recallAllowance()
 	if len(cfg.Origins) > 0 && cfg.Physics.CellularLinkMbps > 0 {
-		t.origin = originapi.New(cfg.Origins, cfg.Bundle, originapi.Options{Dial: cfg.Cellular.Dial})
+		t.origin = originapi.New(cfg.Origins, cfg.Bundle, originapi.Options{Dial: t.allowance.around(cfg.Cellular.Dial)})
 		plain := *t.origin.HTTP
 		t.hangUp = plain.CloseIdleConnections
 		if cfg.Cellular.Wrap != nil {
@@ -115,6 +123,8 @@ func New(cfg Config) (*Tablet, error) {
 func (t *Tablet) Run(ctx context.Context) error {
 	t.tasks.Go(t.checkSpool)
 	t.tasks.Go(t.followKeysOverCellular)
+	t.tasks.Go(t.keepAccounts)
+	t.tasks.Go(t.claimViewing)
 	t.cfg.Locator.Locate(ctx, t.visit)
 	<-ctx.Done()
 
@@ -132,6 +142,7 @@ func (t *Tablet) Run(ctx context.Context) error {
 	if t.origin != nil {
 		t.hangUp()
 	}
+	_ = t.allowance.settle(0) // Under a cap, the file has no less than was spent.
 	return nil
 }
 
@@ -149,7 +160,7 @@ func (t *Tablet) capacity() int64 { return int64(t.cfg.Physics.TabletGB * 1e9) }
 func (t *Tablet) fetchConfig(room int64) fetch.Config {
 	c := fetch.ConfigFor(t.cfg.Policy, &t.cfg.Physics)
 	c.Room, c.Seed = room, t.cfg.Seed+t.views
-	if t.origin == nil {
+	if !t.hasCellular() {
 		c.CellularRate = 0
 	}
 	return c

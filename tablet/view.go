@@ -2,9 +2,12 @@ package tablet
 
 import (
 	"context"
+	"errors"
+	"fmt"
 	"slices"
 	"time"
 
+	"velmora.example/roadside.git/internal/experience"
 	"velmora.example/roadside.git/internal/history"
 )
 
@@ -34,6 +37,7 @@ type View struct {
 	reopened bool
 	// byteTime is the seconds that each byte of its last picture took over cellular.
 	byteTime float64
+	playhead playhead
 }
 
 // Open begins a view of the title's newest version, whose first chunk is due the start-up time
@@ -65,15 +69,33 @@ func (t *Tablet) Open(ctx context.Context, start Start) (*View, error) {
 // open begins a view that fetches nothing until it is asked for a chunk.
 func (t *Tablet) open(ctx context.Context, name string, label int32) (*View, error) {
 	began := time.Now()
+	ctx, stop := t.unlessStranded(ctx)
+	defer stop()
 	e, err := t.resolve(ctx, name)
 	if err != nil {
-		return nil, err
+		return nil, t.failedToOpen(ctx, name, err)
 	}
 	v := t.newView(e, label)
 	t.mu.Lock()
 	defer t.mu.Unlock()
+	v.playhead.lookup = time.Since(began).Seconds()
 	t.note(history.Event{Kind: history.Began, View: v.id, Title: e.Name, Version: e.Version, Took: time.Since(began).Seconds()})
 	return v, nil
+}
+
+// failedToOpen counts a failure, unless the title or the caller is its cause, and gives the error to pass on.
+func (t *Tablet) failedToOpen(ctx context.Context, name string, err error) error {
+	cause := context.Cause(ctx)
+	if errors.Is(err, ErrNoTitle) || errors.Is(cause, context.Canceled) {
+		return err
+	}
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	t.reporter.count(experience.Failures, 1)
+	if errors.Is(cause, ErrCellularCap) {
+		return fmt.Errorf("can't open %q: %w", name, cause)
+	}
+	return err
 }
 
 func (t *Tablet) newView(e *edition, label int32) *View {

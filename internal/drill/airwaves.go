@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"velmora.example/roadside.git/internal/cluster"
+	"velmora.example/roadside.git/internal/experience"
 	"velmora.example/roadside.git/internal/pause"
 	"velmora.example/roadside.git/internal/scenario"
 	"velmora.example/roadside.git/internal/score"
@@ -190,7 +191,7 @@ func (d *Drill) tabletConfig(ctx context.Context, vehicle *scenario.Vehicle, sin
 	replay, cellular := d.airwaves.equip(ctx, vehicle, d.Zero, func(ap int32) string { return d.Cluster.APs[ap].Address }, sink)
 	config := tablet.Config{
 		Bundle: d.Cluster.Bundle, Locator: replay, Physics: city.Physics, Shared: d.shared, Policy: d.options.Policy.Policy(),
-		History: d.history.Record,
+		History: d.history.Record, Vehicle: experience.Name(vehicle.Name),
 	}
 	guess := cmp.Or(d.options.RadioGuess, 1)
 	config.Physics.RadioAPMbps *= guess

@@ -5,10 +5,13 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
+	"math"
 	"net"
 	"os"
 	"path/filepath"
+	"regexp"
 
+	"github.com/dustin/go-humanize"
 	"github.com/spf13/cobra"
 	"golang.org/x/sync/errgroup"
 
@@ -23,6 +26,7 @@ type tabletFlags struct {
 	listen, bundle, gateway, spool, physics string
 	origins                                 []string
 	wifi, cellular                          string
+	vehicle, line, cellularCap              string
 	gigabytes                               float64
 	records                                 program.Records
 }
@@ -52,6 +56,9 @@ With --origin it falls back to cellular; without, it uses the roadside alone.`,
 	flags.StringVar(&f.spool, "spool", "", "folder to hold chunks in, for this tablet alone (default: roadside/spool-PORT in the user's cache folder)")
 	flags.StringVar(&f.physics, "physics", "", "a city.json with the links' rates (default: the reference city's)")
 	flags.Float64Var(&f.gigabytes, "tablet-gb", tablet.DefaultPhysics().TabletGB, "most that the tablet holds; overrides --physics")
+	flags.StringVar(&f.vehicle, "vehicle", "", "the vehicle's `name`, under which the origin shows what its passengers get")
+	flags.StringVar(&f.line, "line", "", "the same for its line (default: the line of the route that it is given)")
+	flags.StringVar(&f.cellularCap, "cellular-cap", "", "most cellular data in a calendar month, a `size` such as 5GB (default: no cap)")
 	f.records.AddFlags(cmd)
 	cobra.CheckErr(errors.Join(cmd.MarkFlagRequired("bundle"), cmd.MarkFlagRequired("gateway")))
 	return cmd
@@ -63,6 +70,11 @@ func (f *tabletFlags) config(cmd *cobra.Command, listening net.Addr) (cfg tablet
 	}
 	cfg = tablet.Config{Locator: tablet.Gateway{Address: f.gateway, Link: linkOn(f.wifi)}, Origins: f.origins, Spool: f.spool, Physics: tablet.DefaultPhysics()}
 	cfg.Cellular = linkOn(f.cellular)
+	cfg.Vehicle, cfg.Line = f.vehicle, f.line
+	cfg.CellularCap, err = parseCap(f.cellularCap)
+	if err != nil {
+		return cfg, err
+	}
 	if f.physics != "" {
 		if cfg.Physics, err = scenario.LoadPhysics(f.physics); err != nil {
 			return cfg, err
@@ -85,6 +97,21 @@ func (f *tabletFlags) config(cmd *cobra.Command, listening net.Addr) (cfg tablet
 		slog.Warn("there is no tablet.pem beside the bundle, so only an open catalogue will play", "bundle", f.bundle)
 	}
 	return cfg, err
+}
+
+// capPattern wants a unit, and no comma, which may mark thousands or decimals.
+var capPattern = regexp.MustCompile(`(?i)^[0-9.]+ ?[kmgt]i?b$`)
+
+// parseCap gives 0 for no cap.
+func parseCap(text string) (int64, error) {
+	if text == "" {
+		return 0, nil
+	}
+	bytes, err := humanize.ParseBytes(text)
+	if err != nil || !capPattern.MatchString(text) || bytes == 0 || bytes > math.MaxInt64 {
+		return 0, fmt.Errorf("--cellular-cap is a size above 0, such as 500MB or 2.5GB, not %q; for no cellular, leave out --origin", text)
+	}
+	return int64(bytes), nil
 }
 
 // linkOn only warns of a missing interface, since a modem's may appear after the tablet has started.

@@ -9,6 +9,11 @@ export const messages = {
     heading: "There is no connection just now",
     advice: "This can happen in a tunnel or between stops. Your film will start by itself as soon as the connection is back.",
   },
+  cap: {
+    waiting: true,
+    heading: "This tablet has used its mobile data for the month",
+    advice: "Your film will start by itself as soon as there is roadside Wi-Fi.",
+  },
   stalled: { waiting: true, heading: "Waiting for a connection", advice: "Your film will carry on from here by itself." },
   gone: { heading: "This film is no longer available", advice: "Sorry about that. Please choose another." },
   tablet: { heading: "This tablet can't play films at the moment", advice: "Please tell a member of staff." },

@@ -1,0 +1,123 @@
+package experience
+
+import (
+	"maps"
+	"slices"
+)
+
+const (
+	// mostVehicles and mostLines bound memory, at four times the reference city's vehicles.
+	mostVehicles, mostLines = 1 << 18, 1 << 11
+	// The access points that are remembered of each: more than either passes within the window.
+	vehicleSites, lineSites = 24, 1024
+)
+
+// A Board holds the figures of a whole fleet.
+type Board struct {
+	// Total has all that was ever reported.
+	Total  Figures
+	Radios Radios
+
+	fleet           window
+	lines, vehicles map[string]*Group
+}
+
+// A Group is a line or a vehicle.
+type Group struct {
+	// Line and Version are from the last report.
+	Line, Version string
+
+	heard float64
+	// cappedUntil outlasts the reports of a vehicle's other tablets.
+	cappedUntil float64
+	figures     window
+	sites       []visit
+}
+
+type visit struct{ ap, minute int32 }
+
+// NewBoard returns a board with nothing reported.
+func NewBoard() *Board { return &Board{lines: map[string]*Group{}, vehicles: map[string]*Group{}} }
+
+// Hear takes a report that is Tidy.
+func (b *Board) Hear(now float64, r *Report) {
+	var figures Figures
+	for figure, value := range r.Figures {
+		figures[figure] = float64(value)
+	}
+	passes := b.Radios.hear(now, r)
+	figures[Misses] += float64(len(passes) - len(r.Passes))
+	for figure, value := range figures {
+		b.Total[figure] += value
+	}
+	b.fleet.add(now, &figures)
+	line := groupOf(b.lines, r.Line, mostLines)
+	if line != nil {
+		line.hear(now, &figures, passes, lineSites)
+	}
+	vehicle := groupOf(b.vehicles, r.Vehicle, mostVehicles)
+	if vehicle != nil {
+		vehicle.hear(now, &figures, passes, vehicleSites)
+		vehicle.Line, vehicle.Version = r.Line, r.Version
+		if r.Capped {
+			vehicle.cappedUntil = now + WindowSeconds
+		}
+	}
+}
+
+// groupOf gives nil for no name, or if there is no room for another.
+func groupOf(groups map[string]*Group, name string, most int) *Group {
+	if name != "" && groups[name] == nil && len(groups) < most {
+		groups[name] = &Group{}
+	}
+	return groups[name]
+}
+
+// Fleet gives the figures of all tablets, over the window.
+func (b *Board) Fleet(now float64) Figures { return b.fleet.total(now) }
+
+// Lines gives the lines by name. Don't change the map.
+func (b *Board) Lines() map[string]*Group { return b.lines }
+
+// Vehicles gives the vehicles by name. Don't change the map.
+func (b *Board) Vehicles() map[string]*Group { return b.vehicles }
+
+// Review forgets the groups that have fallen silent, and judges the radios' rates anew.
+func (b *Board) Review(now float64) {
+	silent := func(_ string, g *Group) bool { return now > g.heard+WindowSeconds }
+	maps.DeleteFunc(b.lines, silent)
+	maps.DeleteFunc(b.vehicles, silent)
+	b.Radios.review()
+}
+
+func (g *Group) hear(now float64, figures *Figures, passes []Pass, mostSites int) {
+	g.heard = now
+	g.figures.add(now, figures)
+	for _, pass := range passes {
+		at := slices.IndexFunc(g.sites, func(v visit) bool { return v.ap == pass.AP })
+		if at < 0 && len(g.sites) == mostSites {
+			at = 0
+		}
+		if at >= 0 {
+			g.sites = slices.Delete(g.sites, at, at+1)
+		}
+		g.sites = append(g.sites, visit{pass.AP, minuteOf(now)})
+	}
+}
+
+// Figures gives the group's figures over the window.
+func (g *Group) Figures(now float64) Figures { return g.figures.total(now) }
+
+// IsCapped reports a vehicle with a tablet that has said, within the window, that its cellular is spent.
+func (g *Group) IsCapped(now float64) bool { return now < g.cappedUntil }
+
+// Sites gives the access points that the group has passed within the window, joined or not, the latest last.
+// Tablets named them, so they may not exist.
+func (g *Group) Sites(now float64) (aps []int32) {
+	for _, v := range g.sites {
+		if v.minute > minuteOf(now)-slots {
+			aps = append(aps, v.ap)
+		}
+	}
+	return aps
+}

@@ -1,0 +1,134 @@
+// Package experience sums up what passengers get, from their tablets' reports: by line, by vehicle, and
+// for each site's radio. A report names no passenger and no title.
+//
+// The package has no I/O and no clock, and is not safe for concurrent use. Times are in seconds.
+package experience
+
+import (
+	"fmt"
+	"strings"
+	"unicode"
+	"unicode/utf8"
+)
+
+// A Figure is one thing that tablets count. Its number travels, so new ones go at the end.
+type Figure uint8
+
+// The figures.
+const (
+	// PlayedSeconds is the film that players were given, and StalledSeconds their waits in mid-film.
+	PlayedSeconds Figure = iota
+	StalledSeconds
+	Stalls
+	// Starts counts the views that got a first chunk, StartSeconds their waits for it, and SlowStarts
+	// those over SlowStartSeconds.
+	Starts
+	StartSeconds
+	SlowStarts
+	// Failures counts the requests for a title or a chunk that a player was refused.
+	Failures
+	// CellularBytes is all that went over cellular, either way. WatchedBytes is the film played, in its largest rung.
+	CellularBytes
+	WatchedBytes
+	// Joins and Misses count the access points that were joined, and those that were passed unjoined.
+	Joins
+	Misses
+	// rungSeconds is the first of Rungs figures that divide PlayedSeconds.
+	rungSeconds
+	figureCount = rungSeconds + Rungs
+)
+
+const (
+	// Rungs is how many rungs are told apart. The last stands for all the smaller ones too.
+	Rungs = 4
+	// SlowStartSeconds is twice the usual start-up time.
+	SlowStartSeconds = 4
+	// MaxPasses is an hour's access points on a quiet road, or ten minutes' in the centre.
+	MaxPasses = 32
+	// MaxNameBytes bounds a vehicle's name, a line's and a version.
+	MaxNameBytes = 64
+	// NoAP stands for an access point that is not known.
+	NoAP = -1
+)
+
+// InRung gives the figure of the seconds played in a rung, from 0 for the largest.
+func InRung(rung int) Figure { return rungSeconds + Figure(min(rung, Rungs-1)) }
+
+// Figures has a sum of each Figure.
+type Figures [figureCount]float64
+
+// StallShare is the part of the passengers' time that they spent waiting in mid-film.
+func (f *Figures) StallShare() float64 {
+	return f.Ratio(StalledSeconds, f[PlayedSeconds]+f[StalledSeconds])
+}
+
+// Ratio divides a figure, and gives 0 for a whole of 0.
+func (f *Figures) Ratio(figure Figure, whole float64) float64 {
+	if whole <= 0 {
+		return 0
+	}
+	return f[figure] / whole
+}
+
+// A Report is what happened on one tablet since its last.
+type Report struct {
+	// Vehicle and Line are empty where the tablet has not been told them.
+	Vehicle string `cbor:"1,keyasint,omitempty"`
+	Line    string `cbor:"2,keyasint,omitempty"`
+	Version string `cbor:"3,keyasint,omitempty"`
+	// Figures leaves out those that are 0.
+	Figures map[Figure]float32 `cbor:"4,keyasint,omitempty"`
+	// Passes are in order. The first is the access point that the last report ended with, or NoAP. It
+	// is there for the way from it, and for its rate since.
+	Passes []Pass `cbor:"5,keyasint,omitempty"`
+	// Routed says that the tablet knew its route, so that Passes has those that it missed.
+	Routed bool `cbor:"6,keyasint,omitempty"`
+	// Capped says that it has spent its month's cellular.
+	Capped bool `cbor:"7,keyasint,omitempty"`
+}
+
+// A Pass is one access point on a tablet's way.
+type Pass struct {
+	AP     int32 `cbor:"1,keyasint"`
+	Missed bool  `cbor:"2,keyasint,omitempty"`
+	// Bytes of chunks came in Seconds, which count from each one's first byte to its last.
+	Bytes   float32 `cbor:"3,keyasint,omitzero"`
+	Seconds float32 `cbor:"4,keyasint,omitzero"`
+}
+
+// CheckName refuses what can't be a vehicle's name or a line's.
+func CheckName(name string) error {
+	if len(name) > MaxNameBytes || !utf8.ValidString(name) || strings.ContainsFunc(name, unicode.IsControl) {
+		return fmt.Errorf("%.80q must be at most %d bytes of text without control characters", name, MaxNameBytes)
+	}
+	return nil
+}
+
+// Name makes any text pass CheckName.
+func Name(text string) string {
+	text = strings.ToValidUTF8(text[:min(len(text), MaxNameBytes)], "")
+	return strings.Join(strings.FieldsFunc(text, unicode.IsControl), " ")
+}
+
+// Tidy brings a report within its limits, whoever wrote it.
+func (r *Report) Tidy() {
+	r.Vehicle = Name(r.Vehicle)
+	r.Line = Name(r.Line)
+	r.Version = Name(r.Version)
+	r.Passes = r.Passes[max(len(r.Passes)-MaxPasses, 0):]
+	for figure, value := range r.Figures {
+		if figure < figureCount && value > 0 {
+			r.Figures[figure] = min(value, figure.most())
+		} else {
+			delete(r.Figures, figure)
+		}
+	}
+}
+
+// most is about an hour's worth, so that one broken tablet can't outweigh a city.
+func (f Figure) most() float32 {
+	if f == CellularBytes || f == WatchedBytes {
+		return 1e10
+	}
+	return 3600
+}

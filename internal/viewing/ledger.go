@@ -1,0 +1,108 @@
+package viewing
+
+import (
+	"errors"
+	"maps"
+	"time"
+)
+
+const (
+	// mostMeters is four times the reference city's tablets, each replaced twice within keptDays.
+	mostMeters = 1 << 21
+	// mostPending bounds the titles, in all months together, that wait to be saved.
+	mostPending = 1 << 19
+	// keptDays is how long a silent meter's number is kept. One that comes back later may repeat what it last sent.
+	keptDays = 400
+	// oldestDays is how old viewing may be. A tablet that names an earlier month, or a later one, has a wrong clock.
+	oldestDays = 366
+)
+
+// ErrFull means that a claim should be sent again later.
+var ErrFull = errors.New("the ledger of viewing time is full")
+
+// Marks says, for each meter, how far its statements have been counted.
+type Marks map[uint64]Mark
+
+// A Mark is the number of a meter's last statement, and the day since 1970 on which it was counted.
+type Mark struct {
+	_      struct{} `cbor:",toarray"`
+	Number uint64
+	Day    int64
+}
+
+// A Ledger is the origin's end. It is not safe for concurrent use.
+type Ledger struct {
+	saved, counted Marks
+	// pending has, by month, what has been counted and not saved.
+	pending map[string]Seconds
+	entries int
+}
+
+// A Batch is what to save, all or nothing: time to add to each month, and marks to replace the old.
+type Batch struct {
+	Months map[string]Seconds
+	Marks  Marks
+}
+
+// NewLedger continues from the marks that were last saved.
+func NewLedger(saved Marks) *Ledger {
+	l := &Ledger{saved: saved, counted: Marks{}, pending: map[string]Seconds{}}
+	maps.Copy(l.counted, saved)
+	return l
+}
+
+func dayOf(at time.Time) int64 { return at.Unix() / (24 * 3600) }
+
+// Take counts the statements that are new, of a claim that has passed Check.
+func (l *Ledger) Take(now time.Time, c *Claim) (Receipt, error) {
+	_, known := l.counted[c.Meter]
+	if !known && len(l.counted) >= mostMeters || l.entries >= mostPending {
+		return Receipt{}, ErrFull
+	}
+	for _, s := range c.Statements {
+		if s.Number <= l.counted[c.Meter].Number {
+			continue
+		}
+		l.counted[c.Meter] = Mark{Number: s.Number, Day: dayOf(now)}
+		for _, e := range s.Entries {
+			l.count(now, e)
+		}
+	}
+	return Receipt{Saved: l.saved[c.Meter].Number}, nil
+}
+
+func (l *Ledger) count(now time.Time, e Entry) {
+	if e.Month > MonthOf(now) || e.Month < MonthOf(now.AddDate(0, 0, -oldestDays)) {
+		e.Month = MonthOf(now)
+	}
+	if l.pending[e.Month] == nil {
+		l.pending[e.Month] = Seconds{}
+	}
+	month := l.pending[e.Month]
+	if month[e.Title] == 0 {
+		l.entries++
+	}
+	month[e.Title] += e.Seconds
+}
+
+// Batch takes out what is to be saved, or gives nil if there is nothing. Call Saved or Unsaved before the next.
+func (l *Ledger) Batch(now time.Time) *Batch {
+	if len(l.pending) == 0 {
+		return nil
+	}
+	maps.DeleteFunc(l.counted, func(_ uint64, m Mark) bool { return m.Day < dayOf(now)-keptDays })
+	b := &Batch{Months: l.pending, Marks: maps.Clone(l.counted)}
+	l.pending, l.entries = map[string]Seconds{}, 0
+	return b
+}
+
+// Saved lets receipts cover a batch.
+func (l *Ledger) Saved(b *Batch) { l.saved = b.Marks }
+
+// Unsaved puts back a batch that surely was not saved.
+func (l *Ledger) Unsaved(b *Batch) {
+	for month, seconds := range b.Months {
+		l.pending[month] = seconds.Plus(l.pending[month])
+		l.entries += len(seconds)
+	}
+}

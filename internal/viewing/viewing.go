@@ -1,0 +1,143 @@
+// Package viewing counts the time for which each title is watched, exactly once.
+//
+// A tablet's Meter closes numbered statements, saves them, and sends them until the origin answers that it
+// has saved them too. The origin's Ledger takes each number once. So a message that is lost or repeated, or a
+// restart at either end, changes nothing.
+package viewing
+
+import (
+	"errors"
+	"fmt"
+	"maps"
+	"slices"
+	"time"
+
+	"velmora.example/roadside.git/internal/title"
+)
+
+const (
+	// Path takes a POST of a Claim and answers a Receipt, in CBOR, at an access point or the origin.
+	Path = "/v1/viewing/claims"
+	// MaxClaimBytes holds mostUnsaved full statements.
+	MaxClaimBytes = 64 << 10
+
+	// mostUnsaved statements wait for the origin. After that a meter goes on counting without closing any.
+	mostUnsaved = 4
+	// mostEntries is more titles than a passenger tries between statements. The rest wait for the next.
+	mostEntries = 48
+	// mostSeconds is a month.
+	mostSeconds = 31 * 24 * 3600
+
+	monthLayout = "2006-01"
+)
+
+// MonthOf names the month of a time, in UTC, as in 2030-01.
+func MonthOf(at time.Time) string { return at.UTC().Format(monthLayout) }
+
+// CheckMonth refuses what MonthOf would not give.
+func CheckMonth(month string) error {
+	_, err := time.Parse(monthLayout, month)
+	if err != nil {
+		return fmt.Errorf("a month is written as 2030-01, not %.40q", month)
+	}
+	return nil
+}
+
+// An Entry is time for which a title was watched.
+type Entry struct {
+	Month   string  `cbor:"1,keyasint"`
+	Title   string  `cbor:"2,keyasint"`
+	Seconds float64 `cbor:"3,keyasint"`
+}
+
+// A Statement never changes once it has its Number, which counts from 1.
+type Statement struct {
+	Number  uint64  `cbor:"1,keyasint"`
+	Entries []Entry `cbor:"2,keyasint"`
+}
+
+// A Claim has all of a meter's statements that the origin has not yet saved.
+type Claim struct {
+	// Meter is a random number, which names no tablet.
+	Meter      uint64      `cbor:"1,keyasint"`
+	Statements []Statement `cbor:"2,keyasint"`
+}
+
+// A Receipt says up to which number the origin has saved a meter's statements.
+type Receipt struct {
+	Saved uint64 `cbor:"1,keyasint"`
+}
+
+// Check refuses a claim that no Meter makes.
+func (c *Claim) Check() error {
+	if len(c.Statements) > mostUnsaved {
+		return fmt.Errorf("a claim has at most %d statements", mostUnsaved)
+	}
+	for _, s := range c.Statements {
+		if len(s.Entries) > mostEntries {
+			return fmt.Errorf("a statement has at most %d entries", mostEntries)
+		}
+		for _, e := range s.Entries {
+			err := errors.Join(title.CheckName(e.Title), CheckMonth(e.Month))
+			if err != nil {
+				return err
+			}
+			if !(e.Seconds > 0 && e.Seconds <= mostSeconds) {
+				return fmt.Errorf("%g s is not a viewing time", e.Seconds)
+			}
+		}
+	}
+	return nil
+}
+
+// A Meter is a tablet's end. Save it after Close, and before its Claim is sent.
+type Meter struct {
+	Claim Claim `cbor:"1,keyasint"`
+	// Last is the number of the last statement, and Open is what has been watched since.
+	Last uint64  `cbor:"2,keyasint"`
+	Open []Entry `cbor:"3,keyasint"`
+}
+
+// Add counts time watched.
+func (m *Meter) Add(e Entry) {
+	at := slices.IndexFunc(m.Open, func(o Entry) bool { return o.Month == e.Month && o.Title == e.Title })
+	if at < 0 {
+		m.Open = append(m.Open, e)
+		return
+	}
+	m.Open[at].Seconds = min(m.Open[at].Seconds+e.Seconds, mostSeconds)
+}
+
+// Close makes a statement of what is open, if there is room for one.
+func (m *Meter) Close() {
+	n := min(len(m.Open), mostEntries)
+	if n == 0 || len(m.Claim.Statements) == mostUnsaved {
+		return
+	}
+	m.Last++
+	m.Claim.Statements = append(m.Claim.Statements, Statement{m.Last, slices.Clone(m.Open[:n])})
+	m.Open = m.Open[n:]
+}
+
+// Settle forgets the statements that the origin has saved.
+func (m *Meter) Settle(r Receipt) {
+	m.Claim.Statements = slices.DeleteFunc(m.Claim.Statements, func(s Statement) bool { return s.Number <= r.Saved })
+}
+
+// Clone gives a copy that later changes leave alone.
+func (m *Meter) Clone() *Meter {
+	return &Meter{Claim: Claim{m.Claim.Meter, slices.Clone(m.Claim.Statements)}, Last: m.Last, Open: slices.Clone(m.Open)}
+}
+
+// Seconds has the time watched, by title.
+type Seconds map[string]float64
+
+// Plus gives the sum of two.
+func (s Seconds) Plus(other Seconds) Seconds {
+	sum := make(Seconds, len(s))
+	maps.Copy(sum, s)
+	for name, seconds := range other {
+		sum[name] += seconds
+	}
+	return sum
+}

@@ -1,0 +1,87 @@
+package viewing
+
+import (
+	"fmt"
+	"math"
+	"math/rand/v2"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+)
+
+var today = time.Date(2030, 3, 10, 0, 0, 0, 0, time.UTC)
+
+// pair is a tablet and an origin, each with what it has saved.
+type pair struct {
+	meter, savedMeter *Meter
+	ledger            *Ledger
+	savedMarks        Marks
+	savedSeconds      Seconds
+}
+
+func (p *pair) send(t *testing.T) Receipt {
+	p.meter.Close()
+	p.savedMeter = p.meter.Clone()
+	require.NoError(t, p.meter.Claim.Check())
+	receipt, err := p.ledger.Take(today, &p.meter.Claim)
+	require.NoError(t, err)
+	return receipt
+}
+
+func (p *pair) saveLedger(fails bool) {
+	batch := p.ledger.Batch(today)
+	switch {
+	case batch == nil:
+	case fails:
+		p.ledger.Unsaved(batch)
+	default:
+		p.savedMarks, p.savedSeconds = batch.Marks, p.savedSeconds.Plus(batch.Months[MonthOf(today)])
+		p.ledger.Saved(batch)
+	}
+}
+
+func TestTimeIsCountedOnceThroughLossesAndRestarts(t *testing.T) {
+	for seed := range uint64(50) {
+		rng, watched := rand.New(rand.NewPCG(seed, 0)), Seconds{}
+		p := &pair{meter: &Meter{}, savedMeter: &Meter{}, ledger: NewLedger(nil)}
+		for range 500 {
+			switch rng.IntN(7) {
+			case 0, 1:
+				name := fmt.Sprint("film ", rng.IntN(100))
+				watched[name] += 4
+				p.meter.Add(Entry{MonthOf(today), name, 4})
+				p.savedMeter = p.meter.Clone()
+			case 2:
+				p.meter.Settle(p.send(t))
+			case 3:
+				p.send(t)
+			case 4:
+				p.meter = p.savedMeter.Clone()
+			case 5:
+				p.ledger = NewLedger(p.savedMarks)
+			case 6:
+				p.saveLedger(rng.IntN(2) == 0)
+			}
+		}
+		for len(p.meter.Open)+len(p.meter.Claim.Statements) > 0 {
+			p.meter.Settle(p.send(t))
+			p.saveLedger(false)
+		}
+		require.Equal(t, watched, p.savedSeconds, "seed %d", seed)
+	}
+}
+
+func TestAWrongClocksViewingCountsInThePresentMonth(t *testing.T) {
+	l := NewLedger(nil)
+	_, err := l.Take(today, &Claim{Statements: []Statement{{1, []Entry{{"1970-01", "a", 1}, {"2099-01", "a", 2}, {"2030-02", "a", 4}}}}})
+	require.NoError(t, err)
+	require.Equal(t, map[string]Seconds{"2030-03": {"a": 3}, "2030-02": {"a": 4}}, l.Batch(today).Months)
+}
+
+func TestWildClaimsAreRefused(t *testing.T) {
+	for _, e := range []Entry{{"March", "a", 1}, {"2030-03", "", 1}, {"2030-03", "a", -1}, {"2030-03", "a", math.NaN()}, {"2030-03", "a", 1e9}} {
+		claim := Claim{Statements: []Statement{{1, []Entry{e}}}}
+		require.Error(t, claim.Check(), "%v", e)
+	}
+}

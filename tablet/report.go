@@ -1,0 +1,138 @@
+package tablet
+
+import (
+	"cmp"
+	"context"
+	"net/http"
+	"slices"
+	"time"
+
+	"velmora.example/roadside.git/internal/experience"
+	"velmora.example/roadside.git/internal/fleetapi"
+	"velmora.example/roadside.git/internal/pause"
+	"velmora.example/roadside.git/internal/tally"
+	"velmora.example/roadside.git/internal/version"
+	"velmora.example/roadside.git/internal/wire"
+)
+
+// Times between reports, in seconds. A report rides on a hello that goes anyway.
+const (
+	// cellularReport is for a viewer that no access point hears of. It is most gaps between two.
+	cellularReport = 45
+	// leastMeasured is more than a TLS record. The bytes of one arrive all at once, which says nothing of a rate.
+	leastMeasured = 20 << 10
+)
+
+// reporter gathers the next report. The tablet's lock guards it.
+type reporter struct {
+	// total has all since the start, and unsent what no report has had.
+	total, unsent experience.Figures
+	// passes is as in a report, and so is never empty.
+	passes []experience.Pass
+	// ahead is the start of the route, as it was before the next join.
+	ahead []int32
+	// taken is when the last report was, and toldCapped what it said.
+	taken      float64
+	toldCapped bool
+}
+
+func newReporter() reporter { return reporter{passes: []experience.Pass{{AP: experience.NoAP}}} }
+
+func (r *reporter) count(figure experience.Figure, amount float64) {
+	r.total[figure] += amount
+	r.unsent[figure] += amount
+}
+
+func (r *reporter) countStart(wait float64) {
+	r.count(experience.Starts, 1)
+	r.count(experience.StartSeconds, wait)
+	if wait > experience.SlowStartSeconds {
+		r.count(experience.SlowStarts, 1)
+	}
+}
+
+func (r *reporter) expect(route []int32) {
+	r.ahead = append(r.ahead[:0], route[:min(len(route), mostSkipped+1)]...)
+}
+
+// measured notes how fast a chunk came from an access point.
+func (r *reporter) measured(ap int32, stretches tally.Tally) {
+	for i, pass := range slices.Backward(r.passes) {
+		if pass.AP != ap || pass.Missed {
+			continue
+		}
+		for _, s := range stretches {
+			if s.Bytes >= leastMeasured {
+				r.passes[i].Bytes += float32(s.Bytes)
+				r.passes[i].Seconds += float32(s.Last.Sub(s.First).Seconds())
+			}
+		}
+		return
+	}
+}
+
+// hasViewer reports news of a passenger.
+func (r *reporter) hasViewer() bool {
+	return r.unsent[experience.PlayedSeconds]+r.unsent[experience.StalledSeconds]+r.unsent[experience.Failures] > 0
+}
+
+// putBack takes in a report that may not have arrived. If it did, its figures count twice.
+func (r *reporter) putBack(report *experience.Report) {
+	if report == nil {
+		return
+	}
+	for figure, value := range report.Figures {
+		r.unsent[figure] += float64(value)
+	}
+	r.passes = append(report.Passes, r.passes[1:]...)
+	r.passes = r.passes[max(len(r.passes)-experience.MaxPasses, 0):]
+}
+
+func (t *Tablet) takeReport() *experience.Report {
+	r := &t.reporter
+	report := &experience.Report{
+		Vehicle: t.cfg.Vehicle, Line: t.cfg.Line, Version: version.Current(), Figures: map[experience.Figure]float32{},
+		Passes: r.passes, Routed: len(t.trip.Route()) > 0, Capped: t.capped,
+	}
+	if t.follower.route != nil {
+		report.Line = cmp.Or(experience.Name(t.follower.route.Line), report.Line)
+	}
+	for figure, value := range r.unsent {
+		if value > 0 {
+			report.Figures[experience.Figure(figure)] = float32(value)
+		}
+	}
+	r.unsent = experience.Figures{}
+	r.passes = []experience.Pass{{AP: r.passes[len(r.passes)-1].AP}}
+	r.taken, r.toldCapped = t.now(), t.capped
+	return report
+}
+
+// keepAccounts brings up to date, once a second, what changes with time alone.
+func (t *Tablet) keepAccounts() {
+	for pause.For(t.life, time.Second) {
+		t.followAllowance()
+		t.mu.Lock()
+		t.reporter.expect(t.trip.Route())
+		for _, s := range t.streams {
+			s.feed.noteWait()
+		}
+		overdue := t.reporter.hasViewer() && t.now() >= t.reporter.taken+cellularReport
+		if overdue && t.hasCellular() {
+			report := t.takeReport()
+			t.spawn(func() { t.reportOverCellular(report) })
+		}
+		t.mu.Unlock()
+	}
+}
+
+func (t *Tablet) reportOverCellular(report *experience.Report) {
+	ctx, cancel := context.WithTimeout(t.life, seconds(cellularReport))
+	defer cancel()
+	err := t.origin.Call(ctx, wire.CBOR, http.MethodPost, fleetapi.PathReports, report, nil)
+	if err != nil {
+		t.mu.Lock()
+		defer t.mu.Unlock()
+		t.reporter.putBack(report)
+	}
+}
