@@ -35,6 +35,8 @@ type lane struct {
 	band        int
 	bottom, top int // lowest and highest level; top is 0 for an empty lane
 	early       bool
+	// smallest is set for the lowest rung of the longest ladders.
+	smallest bool
 
 	// Each is for the chunks at or above a level.
 	bytes  [levels + 1]int64
@@ -72,9 +74,10 @@ func (c *catalogue) sizes(e *placement.Entry) *chunk.Track {
 // lanes sums up each lane of a table, with real sizes and the catalogue's present values.
 func (c *catalogue) lanes(table *placement.Table) []lane {
 	lanes := make([]lane, table.Lanes())
-	for i, b := range bandsOf(table) {
+	bands := bandsOf(table)
+	for i, b := range bands {
 		for l := b.first; l < b.end; l++ {
-			lanes[l].band = i
+			lanes[l].band, lanes[l].smallest = i, b.rung > 0 && b.rung == bands[len(bands)-1].rung
 		}
 	}
 	entries := table.Entries()

@@ -31,6 +31,7 @@ type market struct {
 	journeys []*journeys // by band
 	inPlace  [][]holder  // by lane
 	capacity []int64
+	relayed  *relayPlan
 
 	base    []float64 // price, in levels, of a disk that is just full
 	prices  []float32
@@ -50,6 +51,7 @@ func (m *model) market(table *placement.Table, capacity []int64, inPlace [][]hol
 	k.journeys = parallel.Map(len(bands), func(i int) *journeys {
 		return m.journeys(bands[i], planningDepth)
 	})
+	k.relayed = newRelayPlan(k.lanes, m.traffic().Contacts, capacity)
 	var order []int
 	for l := range k.lanes {
 		if k.lanes[l].top > 0 {
@@ -154,7 +156,8 @@ func (k *market) rank(lanes []int, pass int) [][]bid {
 		r, _ := k.rankers.Get().(*ranker)
 		defer k.rankers.Put(r)
 		l := &k.lanes[lanes[i]]
-		return r.rank(l, k.journeys[l.band], k.prices, k.inPlace[lanes[i]], uint32(lanes[i]+pass*len(k.lanes)))
+		bids := r.rank(l, k.journeys[l.band], k.prices, k.inPlace[lanes[i]], uint32(lanes[i]+pass*len(k.lanes)))
+		return k.relayed.topUp(lanes[i], l, bids, k.inPlace[lanes[i]])
 	})
 }
 

@@ -46,12 +46,18 @@ type bid struct {
 	// The lowest levels that pay for keeping and for fetching a copy, and the cut-off in place.
 	keep, fetch float32
 	inPlace     int16
+	// pinned, unless it is 0, is the cut-off of a relay copy.
+	pinned int16
 }
 
 // level gives the cut-off that a bid comes to if the disk's price is higher by shift levels.
 // A cut-off in place stays until the bid is a move's cost away from it.
 func (b bid) level(shift float32) float32 {
-	return min(max(float32(b.inPlace), b.keep+shift), b.fetch+shift)
+	level := min(max(float32(b.inPlace), b.keep+shift), b.fetch+shift)
+	if b.pinned == 0 {
+		return level
+	}
+	return min(level, float32(b.pinned)+max(shift-levels, 0)) // A relay copy gives way after all others.
 }
 
 func (b bid) cutOff(shift float32) int {

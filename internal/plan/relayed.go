@@ -1,0 +1,125 @@
+package plan
+
+import (
+	"cmp"
+	"slices"
+)
+
+// A chunk that few vehicles would pass is worth no copy by the road, or only a few at the busiest sites. But
+// it is still watched, and relayed. So a lane that has too few copies on quiet disks, whose uplinks are idle,
+// gets relay copies there. journal/neighbours.md has the trials.
+const (
+	// relayShare is the most of all disks that they take.
+	relayShare = 0.05
+	// A lane is to have relayCopies on quiet disks. Each leaves out relayStep more levels of its lowest chunks than the last.
+	relayCopies = 4
+	relayStep   = levelsPerOctave
+	// Without the origin, one chunk that nobody holds ends a view. So the first lifelines of the smallest rung
+	// reach lifelineLead levels lower, which in a city is all of it.
+	lifelines, lifelineLead = 3, 12 * levelsPerOctave
+	// quietPart of the sites are quiet. A relay copy that is in place stays on the quietest stayPart.
+	quietPart, stayPart = 0.75, 0.95
+)
+
+// relayPlan says where relay copies go.
+type relayPlan struct {
+	// level is the lowest that a lane's first one reaches.
+	level int
+	// quiet lists those sites, and busier has for each site the part of them all that have less traffic.
+	quiet  []int32
+	busier []float64
+}
+
+func newRelayPlan(lanes []lane, contacts []float64, capacity []int64) *relayPlan {
+	r := &relayPlan{level: relayLevel(lanes, sum(capacity)), busier: slices.Repeat([]float64{1}, len(capacity))}
+	var sites []int32
+	for ap, bytes := range capacity {
+		if bytes > 0 {
+			sites = append(sites, int32(ap))
+		}
+	}
+	slices.SortStableFunc(sites, func(a, b int32) int { return cmp.Compare(contacts[a], contacts[b]) })
+	for i, ap := range sites {
+		r.busier[ap] = float64(i) / float64(len(sites))
+		if r.busier[ap] < quietPart {
+			r.quiet = append(r.quiet, ap)
+		}
+	}
+	return r
+}
+
+// relayLevel gives the lowest level that relay copies can reach, within their share of the disks.
+// Disks that can't hold the catalogue twice get none: they lack copies, not uplinks.
+func relayLevel(lanes []lane, capacity int64) int {
+	var catalogue int64
+	for l := range lanes {
+		catalogue += lanes[l].bytes[1]
+	}
+	if capacity < 2*catalogue {
+		return levels + lifelineLead
+	}
+	return int(bisect(1, levels+lifelineLead, func(level float32) bool {
+		var bytes int64
+		for l := range lanes {
+			for n := range relayCopies {
+				bytes += lanes[l].bytes[relayCutOff(&lanes[l], int(level), n)]
+			}
+		}
+		return float64(bytes) <= relayShare*float64(capacity)
+	}))
+}
+
+// relayCutOff gives the cut-off of a lane's n-th relay copy, if first ones reach a level.
+func relayCutOff(l *lane, level, n int) int {
+	if l.smallest && n < lifelines {
+		level -= lifelineLead
+	}
+	return l.cutOff(max(level+n*relayStep, 1))
+}
+
+// topUp adds to a lane's bids the relay copies that they lack.
+func (r *relayPlan) topUp(number int, l *lane, bids []bid, inPlace []holder) []bid {
+	var counted []int32
+	for n := range relayCopies {
+		cutOff := relayCutOff(l, r.level, n)
+		if cutOff == levels {
+			break
+		}
+		at := slices.IndexFunc(bids, func(b bid) bool {
+			return b.cutOff(0) <= cutOff && r.busier[b.ap] < quietPart && !slices.Contains(counted, b.ap)
+		})
+		if at >= 0 {
+			counted, bids[at].pinned = append(counted, bids[at].ap), int16(cutOff)
+			continue
+		}
+		host, found := r.kept(cutOff, inPlace, counted)
+		if !found {
+			host = holder{r.quiet[(number*relayCopies+n)%len(r.quiet)], int16(cutOff)}
+		}
+		if !slices.Contains(counted, host.ap) {
+			counted, bids = append(counted, host.ap), pinned(bids, host)
+		}
+	}
+	return bids
+}
+
+// kept gives the quietest holder in place that reaches about as far as a cut-off.
+func (r *relayPlan) kept(cutOff int, inPlace []holder, counted []int32) (best holder, found bool) {
+	quietest := stayPart
+	for _, h := range inPlace {
+		if int(h.cutOff) <= cutOff+levelSlack && r.busier[h.ap] < quietest && !slices.Contains(counted, h.ap) {
+			best, quietest = holder{h.ap, max(h.cutOff, int16(cutOff-levelSlack))}, r.busier[h.ap]
+		}
+	}
+	return best, quietest < stayPart
+}
+
+// pinned gives the bids with one that holds its cut-off at any usual price.
+func pinned(bids []bid, h holder) []bid {
+	at := slices.IndexFunc(bids, func(b bid) bool { return b.ap == h.ap })
+	if at < 0 {
+		return append(bids, bid{ap: h.ap, keep: 2 * levels, fetch: 2 * levels, inPlace: noCutOff, pinned: h.cutOff})
+	}
+	bids[at].pinned = h.cutOff
+	return bids
+}

@@ -1,0 +1,36 @@
+package plan_test
+
+import (
+	"slices"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"velmora.example/roadside.git/internal/chunk"
+	"velmora.example/roadside.git/internal/plan"
+	"velmora.example/roadside.git/internal/scenario"
+)
+
+func TestATitleThatIsWorthNoCopyByTheRoadHasRelayCopiesOnQuietDisks(t *testing.T) {
+	const aps, busy, chunks = 800, 200, 100
+	city := &scenario.City{Physics: scenario.Reference(), Titles: slices.Repeat([]scenario.Title{{Chunks: chunks, Forecast: 1000}}, 20)}
+	city.Titles[0].Forecast = 0.01
+	in := plan.FromCity(city, false)
+	for ap := range int32(aps) {
+		in.APs = append(in.APs, plan.AP{Disk: 300 * city.ChunkBytes, Backhaul: 2.5e6})
+		passes := 40
+		if ap < busy {
+			passes = 200
+		}
+		trip := scenario.Vehicle{Contacts: []scenario.Contact{{AP: ap, Leave: 1000}}}
+		in.Vehicles = append(in.Vehicles, slices.Repeat([]scenario.Vehicle{trip}, passes)...)
+	}
+	p, err := plan.First(in)
+	require.NoError(t, err)
+	index := p.Index()
+	for i := range int32(chunks) {
+		holders := index.Holders(chunk.ID{Track: in.Tracks[0].ID, Index: i}, nil)
+		quiet := slices.DeleteFunc(holders, func(ap int32) bool { return ap < busy })
+		require.GreaterOrEqual(t, len(quiet), 3, "chunk %d", i)
+	}
+}
