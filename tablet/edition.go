@@ -3,6 +3,7 @@ package tablet
 import (
 	"slices"
 	"sync"
+	"sync/atomic"
 
 	"velmora.example/roadside.git/internal/fetch"
 	"velmora.example/roadside.git/internal/mix"
@@ -10,10 +11,12 @@ import (
 )
 
 // edition is one version of a title, with what the tablet works out from its manifest. Views and
-// tablets share it, so it never changes.
+// tablets share it, so all but its lookup never changes.
 type edition struct {
 	*title.Manifest
 	encoded []byte
+	// lookup is a signed answer that names the manifest, by which an access point can trust it. It may be nil.
+	lookup  atomic.Pointer[[]byte]
 	ladders []title.Ladder
 	// mixed gives nil for a title that is served as it was published.
 	mixed func() *mix.Title

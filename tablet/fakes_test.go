@@ -162,6 +162,8 @@ type fakeAP struct {
 	// guide answers questions about the road ahead. Without it, the access point is one that has no such route.
 	guide func(*http.Request, guide.Ask) (guide.Answer, error)
 	atlas atomic.Pointer[title.Hash]
+	// manifest, if set, takes the signed manifest that each welcome then asks for.
+	manifest func(*http.Request, apapi.SignedManifest) (bool, error)
 
 	address string
 	// frozen stops it from answering anything, as a paused process does.
@@ -191,13 +193,16 @@ func (w *world) ap(a *fakeAP) *fakeAP {
 	mux.HandleFunc(apapi.PathLookup, a.lookup)
 	mux.Handle(apapi.PathAtlas, wire.Query(wire.CBOR, func(*http.Request) (*title.Hash, error) { return a.atlas.Load(), nil }))
 	mux.HandleFunc(apapi.PathBlobs+"{hash}", a.blob)
+	if a.manifest != nil {
+		mux.Handle(apapi.PathManifest, wire.Endpoint(wire.CBOR, apapi.MaxManifestBytes, a.manifest))
+	}
 	if a.guide != nil {
 		mux.Handle(apapi.PathGuide, wire.Endpoint(wire.CBOR, guide.MaxAskBytes, a.guide))
 	}
 	mux.Handle(apapi.PathHello, wire.Endpoint(wire.CBOR, apapi.MaxRequestBytes, func(_ *http.Request, h apapi.Hello) (apapi.Welcome, error) {
 		a.carried.Store(h.Record)
 		a.proof.Store(&h.Proof)
-		welcome := apapi.Welcome{AP: a.index, Standing: standing}
+		welcome := apapi.Welcome{AP: a.index, Standing: standing, WantsManifest: a.manifest != nil}
 		for _, look := range h.Looks {
 			n := int32(len(trackOf(look.Track).Chunks))
 			all := chunk.NewSet(n)

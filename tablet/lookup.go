@@ -34,12 +34,16 @@ func (t *Tablet) resolve(ctx context.Context, name string) (*edition, error) {
 		return nil, fmt.Errorf("%w: %w", ErrNoTitle, err)
 	}
 	nonce := originapi.NewNonce()
-	current, err := race(ctx, t, 0, func(ctx context.Context, w way) (originapi.Lookup, error) {
-		answer, err := w.Lookup(ctx, name, nonce)
-		if err != nil {
-			return originapi.Lookup{}, err
+	type answer struct {
+		originapi.Lookup
+		signed []byte
+	}
+	current, err := race(ctx, t, 0, func(ctx context.Context, w way) (a answer, err error) {
+		a.signed, err = w.Lookup(ctx, name, nonce)
+		if err == nil {
+			a.Lookup, err = originapi.OpenLookup(t.cfg.Bundle, a.signed, name, nonce)
 		}
-		return originapi.OpenLookup(t.cfg.Bundle, answer, name, nonce)
+		return a, err
 	})
 	t.keys.HearEra(current.Era)
 	switch {
@@ -49,19 +53,27 @@ func (t *Tablet) resolve(ctx context.Context, name string) (*edition, error) {
 		return nil, fmt.Errorf("%w: %q is %s", ErrNoTitle, name, current.State)
 	}
 
+	e, err := t.fetchEdition(ctx, name, current.Manifest)
+	if err == nil {
+		e.lookup.Store(&current.signed)
+	}
+	return e, err
+}
+
+func (t *Tablet) fetchEdition(ctx context.Context, name string, manifest title.Hash) (*edition, error) {
 	cache := &t.cfg.Shared.editions
-	if m := cache.get(current.Manifest); m != nil {
+	if m := cache.get(manifest); m != nil {
 		return m, nil
 	}
 	encoded, err := race(ctx, t, manifestHeadStart, func(ctx context.Context, w way) ([]byte, error) {
-		return w.Blob(ctx, current.Manifest)
+		return w.Blob(ctx, manifest)
 	})
 	if err != nil {
 		return nil, fmt.Errorf("can't fetch the manifest of %q: %w", name, err)
 	}
 	m, err := decodeEdition(encoded)
 	if err == nil {
-		cache.put(current.Manifest, m)
+		cache.put(manifest, m)
 	}
 	return m, err
 }

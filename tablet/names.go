@@ -41,6 +41,8 @@ type namedView struct {
 type savedView struct {
 	Manifest []byte `cbor:"1,keyasint"`
 	Label    int32  `cbor:"2,keyasint"`
+	// Lookup is the origin's signed word on the manifest, if there is one.
+	Lookup *[]byte `cbor:"3,keyasint,omitempty"`
 }
 
 // recall lists the views in the spool.
@@ -56,7 +58,7 @@ func (n *names) recall() error {
 func (n *names) add(view *View) (string, error) {
 	t := n.tablet
 	named := &namedView{id: rand.Text(), view: view, number: view.id}
-	saved := savedView{view.edition.encoded, view.label}
+	saved := savedView{view.edition.encoded, view.label, view.edition.lookup.Load()}
 	if t.cfg.Spool == "" {
 		named.saved = saved
 	}
@@ -137,6 +139,7 @@ func (n *names) reopen(named *namedView) error {
 	if err != nil {
 		return err
 	}
+	e.lookup.CompareAndSwap(nil, saved.Lookup)
 	view := t.newView(e, saved.Label)
 	view.reopened = true
 	if named.number != 0 {

@@ -136,6 +136,9 @@ func (t *Tablet) hello(s *stream, looks []serve.Look) {
 		ctx, cancel := context.WithTimeout(r.ctx, answerWithin)
 		defer cancel()
 		welcome, err := r.client.Hello(ctx, hello)
+		if err == nil && welcome.WantsManifest && s != nil {
+			r.sendManifest(ctx, s.view.edition) // before the offer, and so before any request to relay
+		}
 
 		t.mu.Lock()
 		defer t.mu.Unlock()
@@ -152,6 +155,18 @@ func (t *Tablet) hello(s *stream, looks []serve.Look) {
 			}
 		}
 	})
+}
+
+// sendManifest lets an access point that has lost the origin relay a title from its neighbours.
+func (r *radio) sendManifest(ctx context.Context, e *edition) {
+	lookup := e.lookup.Load()
+	if lookup == nil {
+		return
+	}
+	err := r.client.Manifest(ctx, apapi.SignedManifest{Lookup: *lookup, Manifest: e.encoded})
+	if err != nil {
+		slog.Debug("an access point did not take the manifest", "error", err)
+	}
 }
 
 func (t *Tablet) welcomed(w apapi.Welcome) {

@@ -3,6 +3,7 @@ package agent
 import (
 	"context"
 	"fmt"
+	"math/rand/v2"
 	"net/http"
 	"strconv"
 	"sync"
@@ -51,6 +52,54 @@ func (a *Agent) Peer(ctx context.Context, ap int32) (fleetapi.Peer, error) {
 		return peer, fmt.Errorf("access point %d has no known address", ap)
 	}
 	return peer, nil
+}
+
+// AnyPeer draws another access point than the given one from the pages that are at hand.
+func (a *Agent) AnyPeer(but int32) (ap int32, ok bool) {
+	d := &a.directory
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	var known int32
+	for number, p := range d.pages {
+		for row, peer := range p.Peers {
+			index := number*fleetapi.PageSize + int32(row)
+			if peer.Address == "" || index == but {
+				continue
+			}
+			known++
+			if rand.Int32N(known) == 0 {
+				ap = index
+			}
+		}
+	}
+	return ap, known > 0
+}
+
+// FetchDirectory brings every page up to date, one at a time, so that peers can be reached without the origin.
+func (a *Agent) FetchDirectory(ctx context.Context) error {
+	d := &a.directory
+	d.mu.Lock()
+	pages := int32(len(d.versions))
+	d.mu.Unlock()
+	for number := range pages {
+		_, fetching := d.look(ctx, number*fleetapi.PageSize)
+		if fetching == nil {
+			continue
+		}
+		select {
+		case <-fetching:
+		case <-ctx.Done():
+			return ctx.Err()
+		}
+	}
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	for number := range pages {
+		if d.pages[number] == nil || d.pages[number].Peers == nil {
+			return fmt.Errorf("page %d of the directory did not come", number)
+		}
+	}
+	return nil
 }
 
 // look gives what the cache has, and begins a download if the page is out of date.

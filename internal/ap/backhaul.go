@@ -7,8 +7,10 @@ import (
 	"sync"
 	"time"
 
+	"velmora.example/roadside.git/internal/chunk"
 	"velmora.example/roadside.git/internal/originapi"
 	"velmora.example/roadside.git/internal/pause"
+	"velmora.example/roadside.git/internal/relay"
 	"velmora.example/roadside.git/internal/serve"
 	"velmora.example/roadside.git/internal/wire"
 )
@@ -22,50 +24,71 @@ const (
 	testWait   = 2500 * time.Millisecond
 	// touchTime is how long an answer vouches for the link while there are no heartbeats.
 	touchTime = 5 * time.Second
+	// neighbourVouches is the same for a neighbour's, while the origin is silent. It outlasts two that are not answered.
+	neighbourVouches = 4 * signOfLife
 )
 
-// backhaul is what the access point knows of its link to the origin.
+// backhaul is what the access point knows of its link, and of the origin behind it.
 type backhaul struct {
-	// alarm asks for a test of the link, and measured says that the estimate has changed.
-	alarm, measured signal
+	// alarm asks for a test of the origin, doubted says that one has not passed promptly, and measured
+	// that the outlook may have changed.
+	alarm, doubted, measured signal
 
-	mu            sync.Mutex
-	gauge         serve.Gauge
-	suspect, down bool
-	heard         time.Time // from the origin
+	mu     sync.Mutex
+	gauge  serve.Gauge
+	origin relay.Health
+	heard  time.Time // from the origin
+	// neighbour is the last that answered, at neighbourAt.
+	neighbour   int32
+	neighbourAt time.Time
 }
 
 func newBackhaul(rate float64) *backhaul {
-	return &backhaul{alarm: newSignal(), measured: newSignal(), gauge: serve.NewGauge(rate)}
+	return &backhaul{alarm: newSignal(), doubted: newSignal(), measured: newSignal(), gauge: serve.NewGauge(rate)}
 }
 
 // An outlook is the backhaul at one moment.
 type outlook struct {
 	serve.Backhaul
-	gauge serve.Gauge
+	gauge  serve.Gauge
+	origin relay.Health
 }
 
 // differs reports whether grants that were made under the other outlook are out of date.
 func (o outlook) differs(other outlook) bool {
-	return o.Backhaul != other.Backhaul || o.gauge.FillPace(o.Rate) != other.gauge.FillPace(o.Rate)
+	return o.Backhaul != other.Backhaul || o.origin != other.origin || o.gauge.FillPace(o.Rate) != other.gauge.FillPace(o.Rate)
 }
 
 func (b *backhaul) outlook() outlook {
 	b.mu.Lock()
 	defer b.mu.Unlock()
-	o := outlook{b.gauge.Backhaul(), b.gauge}
-	if b.down {
+	o := outlook{b.gauge.Backhaul(), b.gauge, b.origin}
+	switch {
+	case time.Since(b.neighbourAt) < neighbourVouches:
+	case b.origin == relay.Down:
 		o.Rate = 0
-	} else if b.suspect {
+	case b.origin == relay.Suspect:
 		o.Doubt = serve.SuspectDoubt
 	}
 	return o
 }
 
-// rate is in bytes a second, and 0 while the origin can't be reached.
+func (b *backhaul) heardNeighbour(ap int32) {
+	b.change(func() { b.neighbour, b.neighbourAt = ap, time.Now() })
+}
+
+// lastNeighbour gives the one that last answered, if that was lately.
+func (b *backhaul) lastNeighbour() (ap int32, ok bool) {
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	return b.neighbour, time.Since(b.neighbourAt) < 2*signOfLife
+}
+
+// rate is in bytes a second, and 0 while neither the origin nor a neighbour can be reached.
 func (b *backhaul) rate() float64 { return b.outlook().Rate }
 
-func (b *backhaul) up() bool { return b.rate() > 0 }
+// up reports whether the origin is worth asking.
+func (b *backhaul) up() bool { return b.outlook().origin != relay.Down }
 
 // change runs a change under the lock, and has the scheduler told if there is news.
 func (b *backhaul) change(f func()) {
@@ -78,7 +101,7 @@ func (b *backhaul) change(f func()) {
 	}
 }
 
-func (b *backhaul) pulled(u serve.Usage, _ float64) { b.change(func() { b.gauge.Pulled(u) }) }
+func (b *backhaul) pulled(from int32, u serve.Usage) { b.change(func() { b.gauge.Pulled(from, u) }) }
 
 // filled gives the measure for a fill from the origin, or from a peer.
 func (b *backhaul) filled(fromOrigin bool) func(u serve.Usage, pace float64) {
@@ -112,7 +135,15 @@ func (d *Daemon) SetBackhaul(rate float64) {
 // followBackhaul passes the estimate on to all that depends on it.
 func (d *Daemon) followBackhaul() {
 	d.outlook = d.backhaul.outlook()
+	lost := d.sources.Origin != relay.Down && d.outlook.origin == relay.Down
+	d.sources.Origin = d.outlook.origin
+	if lost {
+		d.scheduler.KeepSourced(func(id chunk.ID) bool { return d.sources.Has(d.now(), id) })
+		d.tracks.giveUp()
+	}
+	d.outlook.Search = d.sources.Lead(d.roundTrip())
 	d.scheduler.Measured(d.outlook.Backhaul)
+	d.leaveSilentOrigin()
 }
 
 // meterBackhaul keeps the scheduler's idea of the link true.
@@ -135,7 +166,7 @@ func (d *Daemon) outOfTouch() bool {
 	b := d.backhaul
 	b.mu.Lock()
 	defer b.mu.Unlock()
-	if b.down || time.Since(b.heard) < touchTime {
+	if b.origin != relay.Up || time.Since(b.heard) < touchTime {
 		return false
 	}
 	b.alarm.raise()
@@ -143,13 +174,14 @@ func (d *Daemon) outOfTouch() bool {
 }
 
 // testBackhaul asks the origin for a sign of life after each alarm, and until it gets one.
-// Meanwhile nothing new is relayed, so tablets get a no at once.
+// Meanwhile nothing new is relayed from it, so tablets get a no at once for what no neighbour holds.
 func (d *Daemon) testBackhaul(ctx context.Context) {
 	b := d.backhaul
 	for b.alarm.wait(ctx) {
 		slow := make(chan struct{})
 		timer := time.AfterFunc(promptTest, func() {
-			b.change(func() { b.suspect = true })
+			b.change(func() { b.origin = max(b.origin, relay.Suspect) })
+			b.doubted.raise()
 			close(slow)
 		})
 		err := d.reachOrigin(ctx)
@@ -159,10 +191,15 @@ func (d *Daemon) testBackhaul(ctx context.Context) {
 		if ctx.Err() != nil {
 			return
 		}
-		if down := err != nil; down == b.up() {
-			d.log.Info("the backhaul changed", "up", !down, "error", err)
+		health := relay.Up
+		if err != nil {
+			health = relay.Down
+			b.doubted.raise()
 		}
-		b.change(func() { b.suspect, b.down = false, err != nil })
+		if (health == relay.Up) != b.up() {
+			d.log.Info("the backhaul changed", "up", err == nil, "error", err)
+		}
+		b.change(func() { b.origin = health })
 		if pause.For(ctx, meterTick/2); err != nil {
 			b.alarm.raise()
 		}

@@ -17,6 +17,7 @@ import (
 	"time"
 
 	"github.com/gofrs/flock"
+	lru "github.com/hashicorp/golang-lru/v2"
 	"golang.org/x/time/rate"
 
 	"velmora.example/roadside.git/internal/agent"
@@ -26,6 +27,7 @@ import (
 	"velmora.example/roadside.git/internal/holder"
 	"velmora.example/roadside.git/internal/originapi"
 	"velmora.example/roadside.git/internal/placement"
+	"velmora.example/roadside.git/internal/relay"
 	"velmora.example/roadside.git/internal/revocation"
 	"velmora.example/roadside.git/internal/serve"
 	"velmora.example/roadside.git/internal/store"
@@ -49,12 +51,16 @@ type Daemon struct {
 	end     context.CancelFunc
 	closers []func() error
 
-	store    *store.Store
-	blobs    *blobs
-	tracks   *tracks
-	origin   *originapi.Client
-	peers    apapi.Peers
-	hangUp   func() // closes the idle connections of both
+	store  *store.Store
+	blobs  *blobs
+	tracks *tracks
+	origin *originapi.Client
+	peers  apapi.Peers
+	// neighbours is for relays, and peers for filling and staging.
+	neighbours apapi.Peers
+	hangUp     func() // closes the idle connections of all three
+	// signed has the blob of each track's signed manifest.
+	signed   *lru.Cache[chunk.TrackID, chunk.ID]
 	agent    atomic.Pointer[agent.Agent]
 	trouble  agent.Trouble
 	guard    wire.Guard
@@ -65,11 +71,12 @@ type Daemon struct {
 	backhaul *backhaul
 	metrics  *metrics
 	// These bound the errands that are being passed on.
-	lookups, stagings, guides *wire.Gate
+	lookups, stagings, guides, manifests *wire.Gate
 
 	fillValve                    valve
 	uplink                       uplink
-	uploads                      chan struct{}
+	uploads                      atomic.Int32
+	relaying                     atomic.Bool // set while the uplink serves a neighbour's viewers
 	keeperDue, fillDue, scrubDue signal
 	retrying                     sync.Mutex // held for a whole round of retried reads
 
@@ -88,7 +95,8 @@ type Daemon struct {
 	steps     uint64
 	tickets   serve.Ticket
 	sends     map[serve.Ticket]*send
-	pulls     map[chunk.ID]*transfer
+	pulls     map[chunk.ID]*pull
+	sources   relay.Sources
 	granted   []*transfer
 	sending   []*send // those of granted that have the radio
 	service   service
@@ -97,7 +105,6 @@ type Daemon struct {
 	unsynced []holder.Fill
 	claims   [serve.UrgentFill + 1]int
 	incoming int64
-	shunned  map[int32]time.Time
 }
 
 // New opens an access point's folder. The daemon must then be Run, which releases it.
@@ -107,10 +114,10 @@ func New(cfg Config) (*Daemon, error) {
 	}
 	d := &Daemon{
 		cfg: cfg, log: cmp.Or(cfg.Log, slog.Default()), started: time.Now(),
-		tracks: newTracks(), backhaul: newBackhaul(cfg.Links.BackhaulRate), uploads: make(chan struct{}, holder.MostUploads),
+		tracks: newTracks(), backhaul: newBackhaul(cfg.Links.BackhaulRate),
 		keeperDue: newSignal(), fillDue: newSignal(), scrubDue: newSignal(), saved: make(chan struct{}),
-		scheduler: serve.New(cfg.Links), sends: map[serve.Ticket]*send{}, pulls: map[chunk.ID]*transfer{},
-		shunned: map[int32]time.Time{}, service: newService(),
+		scheduler: serve.New(cfg.Links), sends: map[serve.Ticket]*send{}, pulls: map[chunk.ID]*pull{},
+		service: newService(),
 	}
 	if err := d.openFolder(); err != nil {
 		return nil, errors.Join(fmt.Errorf("the access point's folder %s: %w", cfg.Dir, err), d.close())
@@ -129,6 +136,8 @@ func New(cfg Config) (*Daemon, error) {
 	d.lookups = d.gate("lookup", mostErrands)
 	d.stagings = d.gate("staging", mostErrands)
 	d.guides = d.gate("guide", mostErrands)
+	d.manifests = d.gate("manifest", manifestsAtOnce)
+	d.signed, _ = lru.New[chunk.TrackID, chunk.ID](signedTracks) // The size is valid.
 	d.connect()
 	return d, nil
 }
@@ -166,12 +175,16 @@ func (d *Daemon) connect() {
 	d.origin = originapi.New(d.cfg.Origins, d.cfg.Credential, originapi.Options{Dial: d.cfg.Dial, WrapTransport: d.cfg.WrapTransport})
 	peers := wire.NewTransport(d.cfg.Credential.APTLS(""), d.cfg.Dial)
 	peers.MaxIdleConns = mostIdlePeers
-	if d.peers.Transport = peers; d.cfg.WrapTransport != nil {
-		d.peers.Transport = d.cfg.WrapTransport(peers)
+	neighbours := wire.NewTransport(d.cfg.Credential.APTLS(""), d.cfg.Dial)
+	neighbours.MaxIdleConns, neighbours.IdleConnTimeout = mostAsked, askedLife
+	d.peers.Transport, d.neighbours.Transport = peers, neighbours
+	if d.cfg.WrapTransport != nil {
+		d.peers.Transport, d.neighbours.Transport = d.cfg.WrapTransport(peers), d.cfg.WrapTransport(neighbours)
 	}
 	d.hangUp = func() {
 		d.origin.Close()
 		peers.CloseIdleConnections()
+		neighbours.CloseIdleConnections()
 	}
 	d.closers = append(d.closers, func() error {
 		d.hangUp()
@@ -182,7 +195,7 @@ func (d *Daemon) connect() {
 // Run serves until ctx ends, then syncs what it has filled and releases the folder.
 func (d *Daemon) Run(ctx context.Context) error {
 	var loops sync.WaitGroup
-	for _, loop := range []func(context.Context){d.control, d.followKeys, d.keep, d.fill, d.scrub, d.retryReads, d.stepWhenDue, d.meterBackhaul, d.testBackhaul} {
+	for _, loop := range []func(context.Context){d.control, d.followKeys, d.keep, d.fill, d.scrub, d.retryReads, d.stepWhenDue, d.meterBackhaul, d.testBackhaul, d.watchNeighbours, d.followMap, d.followDirectory} {
 		loops.Go(func() { loop(d.life) })
 	}
 	d.log.Info("access point started", "name", d.cfg.Credential.Name, "listen", d.cfg.Listener.Addr(), "placement", d.Number())
@@ -207,6 +220,7 @@ func (d *Daemon) handler() http.Handler {
 	for route, handler := range map[string]wire.Handler{
 		"GET " + apapi.PathChunks + apapi.ChunkPattern: d.serveChunk,
 		"POST " + apapi.PathStage:                      wire.Endpoint(wire.CBOR, apapi.MaxRequestBytes, d.stage),
+		"POST " + apapi.PathManifest:                   d.takeManifest,
 		"POST " + apapi.PathGuide:                      d.guide,
 		"GET " + apapi.PathAtlas:                       wire.Query(wire.CBOR, d.atlasDigest),
 		"GET " + apapi.PathBlobs + "{hash}":            d.serveBlob,
@@ -218,6 +232,8 @@ func (d *Daemon) handler() http.Handler {
 	mux.Handle("GET "+apapi.PathAlive, d.contacts.limit(d.alive))
 	mux.Handle("GET "+apapi.PathRevocations, d.contacts.limit(apapi.ServeRevocations(d.revoked)))
 	mux.Handle("GET "+apapi.PathPeerChunks+apapi.ChunkPattern, guard.Require(wire.Handler(d.upload), trust.RoleAP))
+	mux.Handle("GET "+apapi.PathPeerRelay+apapi.ChunkPattern, guard.Require(wire.Handler(d.uploadRelay), trust.RoleAP))
+	mux.Handle("GET "+apapi.PathPeerManifest+apapi.ChunkPattern, guard.Require(d.contacts.limit(d.lendManifest), trust.RoleAP))
 	mux.Handle("POST "+apapi.PathPeerStage, guard.Require(d.contacts.limit(wire.Endpoint(wire.CBOR, apapi.MaxRequestBytes, d.stageHere)), trust.RoleAP))
 	mux.Handle("GET "+originapi.PathMetrics, guard.Require(d.metrics.handler(), trust.RoleOperator, trust.RoleMonitor))
 	d.routeKeys(mux)

@@ -6,8 +6,11 @@ import (
 	"io"
 	"time"
 
+	"velmora.example/roadside.git/internal/agent"
 	"velmora.example/roadside.git/internal/holder"
 	"velmora.example/roadside.git/internal/pause"
+	"velmora.example/roadside.git/internal/relay"
+	"velmora.example/roadside.git/internal/serve"
 	"velmora.example/roadside.git/internal/store"
 	"velmora.example/roadside.git/internal/wire"
 )
@@ -18,59 +21,103 @@ const (
 	roomWait, roomPoll = 3 * time.Second, 20 * time.Millisecond
 )
 
-// A download is one chunk on its way over the backhaul.
+var errSlowSource = errors.New("the source is too slow")
+
+// A download is a chunk on its way over the backhaul, from one source and from an offset on.
 type download struct {
-	chunk    store.Chunk
-	kind     store.Kind
-	from     int32
-	valve    *valve
-	progress func(int) // may be nil
+	chunk  store.Chunk
+	kind   store.Kind
+	from   int32
+	offset int64
+	// least is the bytes a second that a pull asks of the source.
+	least float64
+	valve *valve
 }
 
-// download fetches, verifies and stores a chunk.
+// A leg is an open download.
+type leg struct {
+	*download
+	daemon *Daemon
+	source *source
+	intake *intake
+	judged relay.Pace
+	slow   bool
+}
+
+// download fetches, verifies and stores a whole copy.
 func (d *Daemon) download(ctx context.Context, dl *download) error {
-	bulk := dl.kind != store.Spare
-	if bulk { // A new connection's first window comes at once, whatever the valve says.
-		if err := dl.valve.wait(ctx); err != nil {
-			return err
-		}
-	}
-	from := &source{daemon: d, ctx: ctx, download: dl}
-	defer from.close()
-	if err := from.open(); err != nil {
+	err := dl.valve.wait(ctx) // A new connection's first window comes at once, whatever the valve says.
+	if err != nil {
 		return err
 	}
-	in := &intake{ctx: ctx, body: from, valve: dl.valve, piece: pieceFor(d.backhaul.rate()), window: &from.window, bulk: bulk, progress: dl.progress}
-	in.measure = d.backhaul.pulled
-	if bulk {
-		in.measure = d.backhaul.filled(dl.from == holder.Origin)
+	l, err := d.openLeg(ctx, dl)
+	if err != nil {
+		return err
 	}
-	if a := d.agent.Load(); bulk && a != nil {
-		in.progress = a.Filled
-	}
-	err := d.put(ctx, dl, in)
-	for _, part := range in.tally {
-		t := Transfer{Fill: dl.kind != store.Spare, Chunk: dl.chunk.ID, From: dl.from, First: part.First, Last: part.Last, Bytes: part.Bytes}
-		if d.metrics.received(t); d.cfg.OnTransfer != nil {
-			d.cfg.OnTransfer(t)
-		}
-	}
-	switch {
-	case wire.DiskFull(err):
-		d.diskFull(err)
-	case errors.Is(err, store.ErrMismatch):
-		d.log.Warn("a source sent wrong bytes", "chunk", dl.chunk.ID, "peer", dl.from)
-		d.metrics.failures.WithLabelValues("wrong-bytes").Inc()
-		d.shun(dl.from, liarRest)
+	defer l.close()
+	err = d.put(ctx, dl.chunk, dl.kind, l)
+	if errors.Is(err, store.ErrMismatch) {
+		d.blame(dl.chunk.ID, []int32{dl.from})
 	}
 	return err
 }
 
-// put stores a download. Room that the scheduler has made for it may be held a little longer, by a
-// pull that is ending or a chunk that is being sent.
-func (d *Daemon) put(ctx context.Context, dl *download, body io.Reader) error {
+// openLeg returns when the source has begun its answer.
+func (d *Daemon) openLeg(ctx context.Context, dl *download) (*leg, error) {
+	from := &source{daemon: d, ctx: ctx, download: dl}
+	err := from.open()
+	if err != nil {
+		from.close()
+		return nil, err
+	}
+	in := &intake{ctx: ctx, body: from, valve: dl.valve, piece: pieceFor(d.backhaul.rate()), window: &from.window, bulk: dl.kind != store.Spare}
+	l := &leg{download: dl, daemon: d, source: from, intake: in, judged: relay.Pace{Least: dl.least}}
+	if in.bulk {
+		in.measure = d.backhaul.filled(dl.from == holder.Origin)
+		d.withAgent(func(a *agent.Agent) { in.progress = a.Filled })
+		return l, nil
+	}
+	in.measure = l.measure
+	if dl.from != holder.Origin {
+		in.longestPause = seconds(relay.PauseSeconds)
+	}
+	return l, nil
+}
+
+func (l *leg) measure(used serve.Usage, _ float64) {
+	b := l.daemon.backhaul
+	b.pulled(l.from, used)
+	l.slow = l.slow || l.judged.Slow(used, b.outlook().gauge.Configured())
+}
+
+func (l *leg) Read(p []byte) (int, error) {
+	if l.slow {
+		return 0, errSlowSource
+	}
+	return l.intake.Read(p)
+}
+
+// close hangs up, and reports the bytes that came.
+func (l *leg) close() {
+	d := l.daemon
+	l.source.close()
+	for _, part := range l.intake.tally {
+		t := Transfer{Fill: l.kind != store.Spare, Chunk: l.chunk.ID, From: l.from, First: part.First, Last: part.Last, Bytes: part.Bytes}
+		d.metrics.received(t)
+		if d.cfg.OnTransfer != nil {
+			d.cfg.OnTransfer(t)
+		}
+	}
+}
+
+// put verifies and stores a chunk. Room that the scheduler has made for it may be held a little longer,
+// by a pull that is ending or a chunk that is being sent.
+func (d *Daemon) put(ctx context.Context, c store.Chunk, kind store.Kind, body io.Reader) error {
 	for giveUp := time.Now().Add(roomWait); ; {
-		err := d.store.Put(dl.chunk, dl.kind, body)
+		err := d.store.Put(c, kind, body)
+		if wire.DiskFull(err) {
+			d.diskFull(err)
+		}
 		if !errors.Is(err, store.ErrNoRoom) || !d.busy() || time.Now().After(giveUp) || !pause.For(ctx, roomPoll) {
 			return err
 		}

@@ -79,7 +79,13 @@ func (d *Daemon) setValves(g *serve.Grants) {
 		if d.pulls[p.Chunk] == nil {
 			d.startPull(p.Chunk)
 		}
-		grant(d.pulls[p.Chunk], d.outlook.gauge.PullPace(p.Rate))
+		pull := d.pulls[p.Chunk]
+		newly := pull.granted != d.steps-1
+		pull.latest = d.now() + p.Slack
+		grant(&pull.transfer, d.outlook.gauge.PullPace(p.Rate))
+		if newly || p.Rate > 0 {
+			pull.listed.raise()
+		}
 	}
 	for _, t := range before {
 		if t.granted != d.steps {

@@ -28,7 +28,7 @@ func (d *Daemon) hello(r *http.Request, h apapi.Hello) (apapi.Welcome, error) {
 	d.update(func() {
 		d.service.inRange.Hear(d.now(), h.Tablet)
 		var current bool
-		w.AP = d.holder.AP
+		w.AP, w.WantsManifest = d.holder.AP, d.wantsManifest(h.Looks)
 		w.Standing, current = d.standing(h.Record)
 		for i, look := range h.Looks {
 			var placed chunk.Set
@@ -38,7 +38,7 @@ func (d *Daemon) hello(r *http.Request, h apapi.Hello) (apapi.Welcome, error) {
 			w.Offers[i] = d.scheduler.Look(d.now(), h.Tablet, look, placed)
 		}
 	})
-	if len(h.Looks) == 1 { // Of a ladder, most rungs are never relayed.
+	if len(h.Looks) == 1 && !w.WantsManifest { // Of a ladder, most rungs are never relayed.
 		d.prefetch(h.Looks[0].Track)
 	}
 	return w, nil

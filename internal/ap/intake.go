@@ -3,6 +3,7 @@ package ap
 import (
 	"context"
 	"io"
+	"time"
 
 	"velmora.example/roadside.git/internal/serve"
 	"velmora.example/roadside.git/internal/tally"
@@ -16,9 +17,11 @@ type intake struct {
 	piece  int64
 	window *window
 	// bulk bytes are paid for even if they came without a grant.
-	bulk     bool
-	measure  func(u serve.Usage, pace float64) // may be nil
-	progress func(int)                         // may be nil
+	bulk    bool
+	measure func(u serve.Usage, pace float64) // may be nil
+	// longestPause, unless it is 0, is how long the valve may stay shut.
+	longestPause time.Duration
+	progress     func(int) // may be nil
 
 	used  serve.Usage // by the valve, up to the last read
 	tally tally.Tally
@@ -27,7 +30,7 @@ type intake struct {
 func (in *intake) Read(p []byte) (int, error) {
 	paced := in.window.owed.Load() <= 0
 	if paced {
-		if err := in.valve.wait(in.ctx); err != nil {
+		if err := in.valve.waitUnlessShut(in.ctx, in.longestPause); err != nil {
 			return 0, err
 		}
 	}

@@ -10,6 +10,9 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/require"
+
+	"velmora.example/roadside.git/internal/holder"
+	"velmora.example/roadside.git/internal/serve"
 )
 
 func TestValvePacesAndFollowsItsGrant(t *testing.T) {
@@ -63,7 +66,7 @@ func TestBackhaulEstimateFollowsTheRealRateDownAndUp(t *testing.T) {
 	t.Parallel()
 	synctest.Test(t, func(t *testing.T) {
 		b, link := newBackhaul(configured), &slowLink{at: time.Now()}
-		in := &intake{ctx: t.Context(), body: link, valve: new(valve), piece: usualPiece, window: new(window), measure: b.pulled}
+		in := &intake{ctx: t.Context(), body: link, valve: new(valve), piece: usualPiece, window: new(window), measure: func(u serve.Usage, _ float64) { b.pulled(holder.Origin, u) }}
 		pull := func(seconds int) { moveFor(t, b, in, seconds, func() float64 { return configured }) }
 		for _, phase := range []struct {
 			rate   float64
@@ -124,6 +127,11 @@ func TestUploadsKeepTheQueueOfASlowUplinkShort(t *testing.T) {
 		}
 		require.Greater(t, carried, 0.85*actual*50)
 		require.Less(t, waited/5000, uplinkQueue)
+		part, _ := u.carries()
+		require.Equal(t, int32(1), holder.Uploads(part))
+		time.Sleep(2 * uplinkMemory)
+		_, rate := u.carries()
+		require.Equal(t, configured, rate, "an idle uplink is tried afresh")
 	})
 }
 

@@ -36,7 +36,7 @@ func newMetrics(d *Daemon) *metrics {
 	gauge("quota_bytes", "The storage quota.", func() float64 { return float64(d.cfg.Quota) })
 	gauge("copy_bytes", "Stored copies, placed or incoming.", func() float64 { return float64(d.store.Usage().Copies) })
 	gauge("spare_bytes", "Chunks in spare space.", func() float64 { return float64(d.store.Usage().Spare) })
-	gauge("backhaul_bytes_per_second", "The backhaul's estimated rate; 0 without the origin.", d.backhaul.rate)
+	gauge("backhaul_bytes_per_second", "The backhaul's estimated rate; 0 while nobody answers over it.", d.backhaul.rate)
 	gauge("placement_serial", "The serial of the placement being served.", func() float64 { return float64(d.Number().Serial) })
 	return &metrics{
 		registry:      registry,

@@ -22,6 +22,7 @@ import (
 	"velmora.example/roadside.git/internal/originapi"
 	"velmora.example/roadside.git/internal/pause"
 	"velmora.example/roadside.git/internal/placement"
+	"velmora.example/roadside.git/internal/relay"
 	"velmora.example/roadside.git/internal/title"
 	"velmora.example/roadside.git/internal/trust"
 	"velmora.example/roadside.git/internal/wire"
@@ -51,6 +52,8 @@ type testOrigin struct {
 	contacts []fleetapi.Contact
 	peers    fleetapi.Page
 	seq      uint64
+	// holders is the placement that maps are made from, if any.
+	holders *placement.Index
 }
 
 func newOrigin(t testing.TB) *testOrigin {
@@ -72,6 +75,15 @@ func newOrigin(t testing.TB) *testOrigin {
 		o.with(func() { page = fleetapi.Page{Version: o.peers.Version, Peers: slices.Clone(o.peers.Peers)} })
 		return page, nil
 	}))
+	mux.HandleFunc(fleetapi.PathHolders, func(w http.ResponseWriter, r *http.Request) {
+		sample := relay.Sample{AP: int32(caller(r))}
+		o.with(func() { sample.Index = o.holders })
+		if sample.Index == nil {
+			http.NotFound(w, r)
+		} else {
+			_, _ = w.Write(sample.Encode())
+		}
+	})
 	mux.HandleFunc(originapi.PathLookup, func(w http.ResponseWriter, r *http.Request) { _, _ = w.Write([]byte(r.URL.RawQuery)) })
 	mux.HandleFunc(originapi.PathGuide, func(w http.ResponseWriter, r *http.Request) { _, _ = io.Copy(w, r.Body) }) // an echo
 	wire.Health(mux, func(context.Context) error { return nil })
@@ -167,8 +179,9 @@ func (o *testOrigin) stream(w http.ResponseWriter, r *http.Request) {
 
 // A film is a published track, and its bytes.
 type film struct {
-	id     chunk.TrackID
-	chunks [][]byte
+	id       chunk.TrackID
+	chunks   [][]byte
+	manifest *title.Manifest
 }
 
 func (f film) chunk(i int32) chunk.ID { return chunk.ID{Track: f.id, Index: i} }
@@ -177,6 +190,7 @@ func (f film) chunk(i int32) chunk.ID { return chunk.ID{Track: f.id, Index: i} }
 func (o *testOrigin) publish(name string, version uint64, count, size int) (f film) {
 	random := rand.NewChaCha8(title.Sum([]byte(name + strconv.FormatUint(version, 10))))
 	m := title.Manifest{Name: name, Tracks: []title.Track{{Playlist: "index.m3u8"}}}
+	m.Entry, m.Files = "index.m3u8", []title.File{{Path: "index.m3u8", Parts: []title.Part{{Inline: []byte("#EXTM3U")}}}}
 	for range count {
 		b := make([]byte, size)
 		_, _ = random.Read(b)
@@ -185,7 +199,7 @@ func (o *testOrigin) publish(name string, version uint64, count, size int) (f fi
 		o.store(originapi.PathChunks, b)
 	}
 	m.SetVersion(version)
-	f.id = m.Tracks[0].ID
+	f.id, f.manifest = m.Tracks[0].ID, &m
 	o.list(&m.Tracks[0])
 	return f
 }

@@ -9,6 +9,7 @@ import (
 
 	"velmora.example/roadside.git/internal/apapi"
 	"velmora.example/roadside.git/internal/chunk"
+	"velmora.example/roadside.git/internal/relay"
 	"velmora.example/roadside.git/internal/serve"
 	"velmora.example/roadside.git/internal/store"
 )
@@ -82,7 +83,9 @@ func (d *Daemon) serveChunk(w http.ResponseWriter, r *http.Request) error {
 
 func (d *Daemon) admit(ctx context.Context, s *send, began time.Time) serve.Verdict {
 	id := s.Request.Chunk
-	if s.size = d.store.Size(id); s.size == 0 {
+	s.size = d.store.Size(id)
+	stored := s.size > 0
+	if !stored {
 		if !s.Request.Relay {
 			return serve.NotHeld
 		}
@@ -100,6 +103,9 @@ func (d *Daemon) admit(ctx context.Context, s *send, began time.Time) serve.Verd
 	if d.doubts.covers(id) {
 		return serve.NotHeld
 	}
+	if !stored && d.outlook.Rate > 0 && !d.sources.Has(d.now(), id) {
+		return serve.NotHeld // Other chunks can still be relayed.
+	}
 	standing, current := d.standing(s.Record)
 	s.answer = apapi.Answer{Standing: standing, Placed: current && d.holder.Offers(id)}
 	d.tickets++
@@ -115,14 +121,15 @@ func (d *Daemon) admit(ctx context.Context, s *send, began time.Time) serve.Verd
 // sizeRelay finds the size of a chunk that is not stored. If its track is still on its way from the
 // origin, the tablet's word will do for the verdict.
 func (d *Daemon) sizeRelay(ctx context.Context, s *send, began time.Time) error {
-	limit := began.Add(2 * verdictWait)
-	if s.Size > 0 {
+	comes := d.backhaul.outlook().origin == relay.Up || d.signed.Contains(s.Request.Chunk.Track)
+	limit, trusting := began.Add(2*verdictWait), s.Size > 0 && comes
+	if trusting {
 		limit = began
 	}
 	ctx, cancel := context.WithDeadline(ctx, limit)
 	defer cancel()
 	c, err := d.describe(ctx, s.Request.Chunk)
-	if s.size = int64(c.Size); s.Size > 0 && errors.Is(err, context.DeadlineExceeded) {
+	if s.size = int64(c.Size); trusting && errors.Is(err, context.DeadlineExceeded) {
 		s.size, s.unchecked = int64(s.Size), true
 		s.Request.Within -= float32(d.backhaul.outlook().Latency)
 		return nil

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"velmora.example/roadside.git/internal/holder"
+	"velmora.example/roadside.git/internal/relay"
 	"velmora.example/roadside.git/internal/store"
 	"velmora.example/roadside.git/internal/title"
 )
@@ -35,11 +36,11 @@ type source struct {
 	*download
 	window window
 
-	body             io.ReadCloser
-	watchdog         *time.Timer
-	hangUp           context.CancelCauseFunc
-	silent           func() bool
-	offset, attempts int64
+	body     io.ReadCloser
+	watchdog *time.Timer
+	hangUp   context.CancelCauseFunc
+	silent   func() bool
+	attempts int64
 	// waited is the time spent in reads, which leaves out our own pacing.
 	waited time.Duration
 }
@@ -48,7 +49,7 @@ type source struct {
 func (s *source) open() error {
 	for {
 		err := s.try()
-		if err == nil || s.kind != store.Spare || !s.silent() || s.attempts > mostResumes {
+		if err == nil || s.kind != store.Spare || s.from != holder.Origin || !s.silent() || s.attempts > mostResumes {
 			return err
 		}
 	}
@@ -76,6 +77,11 @@ func (s *source) try() (err error) {
 	if !ok {
 		return errSilentSource
 	}
+	if s.kind == store.Spare {
+		s.watchdog.Reset(d.patience())
+		s.body, err = d.neighbours.Relay(ctx, address, s.chunk.ID, s.least, s.offset, int64(s.chunk.Size))
+		return err
+	}
 	if s.body, err = d.peers.Chunk(ctx, address, s.chunk.ID); err != nil {
 		d.peerFailed(s.from, err)
 	}
@@ -93,8 +99,8 @@ func (s *source) Read(p []byte) (int, error) {
 		return n, err
 	}
 	if s.from != holder.Origin {
-		if s.silent() {
-			s.daemon.shun(s.from, slowRest)
+		if s.silent() && s.kind != store.Spare {
+			s.daemon.shun(s.from, relay.Slow)
 		}
 		return n, err
 	}
@@ -106,9 +112,9 @@ func (s *source) Read(p []byte) (int, error) {
 }
 
 // patience is how long one read may take. Tablets wait for a pull, so it gets little more than a
-// TLS record needs. All reads from a peer have one limit together.
+// TLS record needs. All reads of a fill from a peer have one limit together.
 func (s *source) patience() time.Duration {
-	if s.from != holder.Origin {
+	if s.from != holder.Origin && s.kind != store.Spare {
 		// A backhaul that is taken to be down has no rate, and no fill lasts an hour.
 		alone := min(float64(s.chunk.Size)/s.daemon.backhaul.rate(), time.Hour.Seconds())
 		return min(peerWait+seconds(slowPeer*alone)-s.waited, readWait)

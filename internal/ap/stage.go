@@ -16,6 +16,7 @@ const stagingWait = 2 * time.Second
 // ahead can't be reached, the answer is that it accepted nothing.
 func (d *Daemon) stage(r *http.Request, s apapi.Stage) (serve.Staged, error) {
 	if s.Tablet = d.contacts.tablet(r, s.Tablet); s.Staging.AP == d.index() {
+		s.Via = nil
 		return d.stageHere(r, s)
 	}
 	staged := serve.Staged{AP: s.Staging.AP}
@@ -25,7 +26,8 @@ func (d *Daemon) stage(r *http.Request, s apapi.Stage) (serve.Staged, error) {
 		return staged, nil
 	}
 	defer d.stagings.Leave()
-	if address, ok := d.peerAddress(ctx, s.Staging.AP); ok && d.backhaul.up() {
+	if address, ok := d.peerAddress(ctx, s.Staging.AP); ok && d.backhaul.rate() > 0 {
+		s.Via = new(d.index())
 		answer, err := d.peers.Stage(ctx, address, s)
 		if err == nil {
 			staged.Accepted = answer.Accepted
@@ -40,9 +42,14 @@ func (d *Daemon) stageHere(r *http.Request, s apapi.Stage) (serve.Staged, error)
 	staged := serve.Staged{AP: s.Staging.AP}
 	ctx, cancel := context.WithTimeout(r.Context(), stagingWait/2)
 	defer cancel()
+	if s.Via != nil {
+		d.borrowManifest(ctx, *s.Via, s.Staging.Track)
+	}
 	if track, err := d.track(ctx, s.Staging.Track); err == nil && s.Staging.AP == d.index() {
 		shape := track.Shape()
-		d.update(func() { staged = d.scheduler.Stage(d.now(), s.Tablet, s.Staging, shape, d.holder.Offer(shape.ID)) })
+		d.update(func() {
+			staged = d.scheduler.Stage(d.now(), s.Tablet, d.sources.Stageable(d.now(), s.Staging), shape, d.holder.Offer(shape.ID))
+		})
 	}
 	return staged, nil
 }

@@ -33,7 +33,7 @@ var (
 	errTooManyFetches = errors.New("too many fetches are under way")
 )
 
-// tracks keeps the hashes of the tracks that were last used. They come only from the origin, so
+// tracks keeps the hashes of the tracks that were last used. They come only on the origin's word, so
 // nothing outside the catalogue is ever pulled, and no peer's word counts.
 type tracks struct {
 	mu       sync.Mutex
@@ -43,9 +43,10 @@ type tracks struct {
 }
 
 type trackFetch struct {
-	done  chan struct{}
-	track *title.Track
-	err   error
+	done   chan struct{}
+	cancel context.CancelFunc
+	track  *title.Track
+	err    error
 }
 
 func newTracks() *tracks {
@@ -70,31 +71,43 @@ func (d *Daemon) fetchTrack(id chunk.TrackID) (*trackFetch, error) {
 	case len(t.fetching) >= mostTrackFetches:
 		return nil, errTooManyFetches
 	}
-	f := &trackFetch{done: make(chan struct{})}
+	ctx, cancel := context.WithTimeout(d.life, trackWait)
+	f := &trackFetch{done: make(chan struct{}), cancel: cancel}
 	t.fetching[id] = f
 	go func() {
 		defer close(f.done)
-		f.track, f.err = d.loadTrack(id)
+		defer cancel()
+		f.track, f.err = d.loadTrack(ctx, id)
 		t.end(id, f)
 	}()
 	return f, nil
 }
 
+// readBlob gives a whole blob that is in the cache.
+func (d *Daemon) readBlob(key chunk.ID) ([]byte, error) {
+	reader, err := d.blobs.open(key)
+	if err != nil {
+		return nil, err
+	}
+	defer reader.Close()
+	content := make([]byte, reader.Chunk().Size)
+	_, err = reader.ReadAt(content, 0)
+	return content, err
+}
+
 // loadTrack takes a track from the disk, or else from the origin.
-func (d *Daemon) loadTrack(id chunk.TrackID) (*title.Track, error) {
+func (d *Daemon) loadTrack(ctx context.Context, id chunk.TrackID) (*title.Track, error) {
 	key := chunk.ID{Track: id}
-	if reader, err := d.blobs.open(key); err == nil {
-		defer reader.Close()
-		encoded := make([]byte, reader.Chunk().Size)
-		if _, err := reader.ReadAt(encoded, 0); err == nil {
-			return title.DecodeTrack(id, encoded)
-		}
+	stored, err := d.readBlob(key)
+	if err == nil {
+		return title.DecodeTrack(id, stored)
+	}
+	if d.signed.Contains(id) {
+		return d.signedTrack(id)
 	}
 	if !d.backhaul.up() {
 		return nil, errNoBackhaul
 	}
-	ctx, cancel := context.WithTimeout(d.life, trackWait)
-	defer cancel()
 	answered := d.backhaul.expect()
 	track, err := d.origin.Track(ctx, id)
 	if answered(err); err != nil {
@@ -103,6 +116,15 @@ func (d *Daemon) loadTrack(id chunk.TrackID) (*title.Track, error) {
 	encoded := track.Encode()
 	_ = d.blobs.keep(store.Chunk{ID: key, Size: int32(len(encoded)), Digest: title.Sum(encoded)}, bytes.NewReader(encoded)) // It is only a cache.
 	return track, nil
+}
+
+// giveUp ends the fetches that wait for an origin which is down.
+func (t *tracks) giveUp() {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	for _, f := range t.fetching {
+		f.cancel()
+	}
 }
 
 func (t *tracks) end(id chunk.TrackID, f *trackFetch) {

@@ -13,6 +13,8 @@ const (
 	uplinkTick            = 200 * time.Millisecond
 	uplinkCut, uplinkRise = 0.85, 1.03
 	leastUplink           = 0.1
+	// An uplink that is taken to be slow is asked for nothing, and so is never measured. It is tried afresh after uplinkMemory.
+	uplinkMemory = time.Minute
 )
 
 // uplink paces uploads by the delay that they cause, since the link may be slower than configured.
@@ -31,6 +33,17 @@ func (u *uplink) configure(rate float64) {
 	defer u.mu.Unlock()
 	u.configured, u.share = rate, 1
 	u.set(rate)
+}
+
+// carries gives the uploads' pace, as a part of the configured rate and in bytes a second.
+func (u *uplink) carries() (part, rate float64) {
+	u.mu.Lock()
+	defer u.mu.Unlock()
+	if time.Since(u.since) > uplinkMemory {
+		u.share = 1
+		u.set(u.configured)
+	}
+	return u.share, u.share * u.configured
 }
 
 // hear takes the seconds by which an upload's round trip is above its shortest.

@@ -2,6 +2,7 @@ package ap
 
 import (
 	"context"
+	"errors"
 	"sync"
 	"time"
 
@@ -79,21 +80,31 @@ func (v *valve) open() bool {
 }
 
 // wait returns when a piece may move, or with the cause of ctx's end.
-func (v *valve) wait(ctx context.Context) error {
+func (v *valve) wait(ctx context.Context) error { return v.waitUnlessShut(ctx, 0) }
+
+var errPaused = errors.New("the transfer has lost its turn")
+
+// waitUnlessShut is wait, but gives errPaused if the valve stays shut for a time, unless that is 0.
+func (v *valve) waitUnlessShut(ctx context.Context, longest time.Duration) error {
 	for ctx.Err() == nil && !v.open() {
 		v.mu.Lock()
 		if v.changed == nil {
 			v.changed = make(chan struct{})
 		}
 		changed, due := v.changed, (<-chan time.Time)(nil)
+		var paused <-chan time.Time
 		if v.rate > 0 {
 			due = time.After(seconds(v.debt/v.rate) + time.Microsecond)
+		} else if longest > 0 {
+			paused = time.After(longest)
 		}
 		v.mu.Unlock()
 		select {
 		case <-ctx.Done():
 		case <-changed:
 		case <-due:
+		case <-paused:
+			return errPaused
 		}
 	}
 	return context.Cause(ctx)

@@ -50,7 +50,9 @@ func IsChunk(r *http.Request) bool {
 }
 
 // IsPeerChunk reports whether a request's answer is chunk bytes for a peer.
-func IsPeerChunk(r *http.Request) bool { return strings.HasPrefix(r.URL.Path, PathPeerChunks) }
+func IsPeerChunk(r *http.Request) bool {
+	return strings.HasPrefix(r.URL.Path, PathPeerChunks) || strings.HasPrefix(r.URL.Path, PathPeerRelay)
+}
 
 func chunkPath(prefix string, id chunk.ID) string {
 	return prefix + strconv.FormatUint(uint64(id.Track), 10) + "/" + strconv.Itoa(int(id.Index))

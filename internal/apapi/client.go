@@ -144,6 +144,19 @@ func (c *Client) Stage(ctx context.Context, s Stage) (staged serve.Staged, err e
 	return staged, err
 }
 
+// Manifest answers a Welcome that wants one.
+func (c *Client) Manifest(ctx context.Context, m SignedManifest) error {
+	body, err := wire.CBOR.Marshal(m)
+	if err != nil {
+		return err
+	}
+	if len(body) > MaxManifestBytes {
+		return wire.ErrTooLarge
+	}
+	_, err = c.read(ctx, http.MethodPost, PathManifest, body, MaxRequestBytes)
+	return err
+}
+
 // Delivery is an admitted chunk on its way. Reading gives its bytes from the offset asked for,
 // and a Refusal if the access point withdraws it. It must be closed.
 type Delivery struct {

@@ -11,25 +11,30 @@ import (
 
 // Paths. Those under /v1/peer/ need an access point's credential.
 const (
-	PathHello       = "/v1/hello"
-	PathAlive       = "/v1/alive"
-	PathChunks      = "/v1/chunks/" // then TRACK/INDEX
-	PathStage       = "/v1/stage"
-	PathGuide       = "/v1/guide"
-	PathAtlas       = "/v1/atlas"
-	PathBlobs       = "/v1/blobs/" // then the SHA-256 in hexadecimal
-	PathLookup      = "/v1/lookup"
-	PathRevocations = "/v1/revocations"
-	PathPeerChunks  = "/v1/peer/chunks/"
-	PathPeerStage   = "/v1/peer/stage"
+	PathHello        = "/v1/hello"
+	PathAlive        = "/v1/alive"
+	PathChunks       = "/v1/chunks/" // then TRACK/INDEX
+	PathStage        = "/v1/stage"
+	PathGuide        = "/v1/guide"
+	PathAtlas        = "/v1/atlas"
+	PathBlobs        = "/v1/blobs/" // then the SHA-256 in hexadecimal
+	PathLookup       = "/v1/lookup"
+	PathRevocations  = "/v1/revocations"
+	PathPeerChunks   = "/v1/peer/chunks/"
+	PathManifest     = "/v1/manifest"
+	PathPeerRelay    = "/v1/peer/relay/"    // then TRACK/INDEX
+	PathPeerManifest = "/v1/peer/manifest/" // then TRACK/0
+	PathPeerStage    = "/v1/peer/stage"
 )
 
 // Limits on messages.
 const (
 	MaxLooks        = 16
 	MaxRequestBytes = 8 << 10
-	MaxBlobBytes    = 512 << 20
-	maxAnswerBytes  = 8 << 20
+	// MaxManifestBytes holds the hashes of three hours in nine renditions.
+	MaxManifestBytes = 1 << 20
+	MaxBlobBytes     = 512 << 20
+	maxAnswerBytes   = 8 << 20
 )
 
 // Hello opens a contact, or looks again within one.
@@ -72,6 +77,14 @@ type Welcome struct {
 	Offers []serve.Offer
 	// Revocations is the version of the list at PathRevocations. It is zero if there is none.
 	Revocations trust.ListVersion `cbor:",omitzero"`
+	// WantsManifest asks for the SignedManifest of the tracks looked at. The origin is silent, and
+	// nothing of them can be relayed without it.
+	WantsManifest bool `cbor:",omitzero"`
+}
+
+// A SignedManifest is a manifest, with the origin's answer to a look-up that names it.
+type SignedManifest struct {
+	Lookup, Manifest []byte
 }
 
 // Ask is a request for a chunk.
@@ -88,4 +101,6 @@ type Ask struct {
 type Stage struct {
 	Tablet  serve.Tablet
 	Staging serve.Staging
+	// Via is the access point that forwarded it.
+	Via *int32 `cbor:",omitempty"`
 }

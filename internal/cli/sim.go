@@ -36,7 +36,7 @@ type simRun struct {
 	plane                                      control.Options
 	deadline                                   time.Duration
 	radioGuess, budget                         float64
-	asJSON, fairAirtime, stop                  bool
+	asJSON, fairAirtime, stop, originOnly      bool
 }
 
 func simCommand() *cobra.Command {
@@ -58,6 +58,7 @@ func simCommand() *cobra.Command {
 	f.Float64SliceVar(&r.plane.RungUse, "rung-use", nil, "place the ladder's renditions for these `shares` of viewing, such as 0.5,0.3,0.1,0.1")
 	f.Float64Var(&r.budget, "cellular-budget", tariff.DefaultBudget, "cellular load that the fleet may spend on a better picture")
 	f.BoolVar(&r.fairAirtime, "fair-airtime", false, "have the radios share their time evenly among tablets, as stock ones do")
+	f.BoolVar(&r.originOnly, "origin-only", false, "have access points relay from the origin alone, as the peers' do")
 	f.Float64Var(&r.radioGuess, "radio-guess", 1, "radio rate that the nodes are configured with, as a multiple of the real one")
 	f.StringVar(&r.logPath, "log", "", "write the transfer log to this file, gzipped if it ends in .gz")
 	f.StringVar(&r.outagesOf, "dark-area-of", "", "tell views apart by the power cut of this other scenario in the same city")
@@ -92,6 +93,7 @@ func (r *simRun) simulate(ctx context.Context, w io.Writer, dir string) error {
 	}
 	opt.FairAirtime, opt.RadioGuess = r.fairAirtime, r.radioGuess
 	opt.StopWithViewers, opt.CellularBudget = r.stop, r.budget
+	opt.OriginOnly = r.originOnly
 	if r.plane.GraceSeconds == 0 {
 		return errors.New("--grace must be above 0")
 	}

@@ -103,6 +103,7 @@ func (n *node) route() {
 	mux.Handle("GET "+fleetapi.PathSelf, wire.Query(wire.CBOR, o.identify))
 	mux.Handle("POST "+fleetapi.PathStream, wire.Handler(o.serveStream))
 	mux.Handle("GET "+fleetapi.PathDirectory+"{page}", guard.Require(wire.Query(wire.CBOR, o.page), trust.RoleAP))
+	mux.Handle("GET "+fleetapi.PathHolders+"{table}", n.serveHolders())
 	mux.Handle("POST "+originapi.PathGuide, wire.Handler(n.guides.serve))
 	mux.Handle("GET "+fleetapi.PathOutlook, guard.Viewers(wire.Query(wire.CBOR, o.outlook)))
 	mux.Handle("POST "+pathSummary, guard.Require(wire.Endpoint(wire.CBOR, maxSummaryBytes, n.takeSummary), trust.RoleOrigin))

@@ -16,6 +16,8 @@ const (
 	PathSelf = "/v1/agent/self"
 	// PathStream takes a POST ?address=HOST:PORT that never ends: Beat frames up, and News frames down.
 	PathStream = "/v1/agent/stream"
+	// PathHolders answers GET, with the digest of the active track table after it, with an encoded relay.Sample.
+	PathHolders = "/v1/agent/holders/"
 	// PathDirectory answers GET, with a page number after it, with a Page.
 	PathDirectory = "/v1/agent/directory/"
 )

@@ -134,6 +134,15 @@ func (h *Holder) Contact(r *placement.Record, proof placement.Proof) bool {
 // Record gives the record of the placement that the holder serves. Its number is zero if none.
 func (h *Holder) Record() *placement.Record { return &h.saved.record }
 
+// Table gives the track table of the share that is offered, or nil.
+func (h *Holder) Table() *placement.Table {
+	share := h.saved.parts[active].share
+	if share == nil {
+		return nil
+	}
+	return share.Table()
+}
+
 // Offer gives the copies of a track that are offered under the number of Record.
 func (h *Holder) Offer(track chunk.TrackID) chunk.Set {
 	have, share := h.have[track], h.saved.parts[active].share

@@ -45,6 +45,18 @@ func (l Lookup) Sign(authority *trust.Authority) ([]byte, error) {
 
 // OpenLookup checks that answer is the origin's answer to this name and nonce.
 func OpenLookup(bundle *trust.Bundle, answer []byte, name, nonce string) (Lookup, error) {
+	lookup, err := VerifyLookup(bundle, answer)
+	if err != nil {
+		return Lookup{}, err
+	}
+	if lookup.Name != name || lookup.Nonce != nonce {
+		return Lookup{}, errors.New("the signed lookup answers another question")
+	}
+	return lookup, nil
+}
+
+// VerifyLookup checks only that the origin gave the answer, to anyone and at any time.
+func VerifyLookup(bundle *trust.Bundle, answer []byte) (Lookup, error) {
 	var signed trust.Signed
 	if err := wire.CBOR.Unmarshal(answer, &signed); err != nil {
 		return Lookup{}, err
@@ -56,9 +68,6 @@ func OpenLookup(bundle *trust.Bundle, answer []byte, name, nonce string) (Lookup
 	var lookup Lookup
 	if err := wire.CBOR.Unmarshal(payload, &lookup); err != nil {
 		return Lookup{}, err
-	}
-	if lookup.Name != name || lookup.Nonce != nonce {
-		return Lookup{}, errors.New("the signed lookup answers another question")
 	}
 	return lookup, nil
 }

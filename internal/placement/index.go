@@ -87,6 +87,9 @@ func (p *Placement) singlesByLane() [][]int32 {
 	return byLane
 }
 
+// Table gives the placement's table.
+func (x *Index) Table() *Table { return x.p.Table }
+
 // Ranking gives the confirmed access points that hold a part of a lane, and their cut-offs, lowest
 // first. Gaps and singles aside, a chunk's holders are a prefix of it. The caller must not change them.
 func (x *Index) Ranking(lane int32) (aps []int32, cutOffs []Level) {

@@ -17,6 +17,7 @@ type pull struct {
 	chunk      chunk.ID
 	size, left float64
 	started    bool
+	ready      bool // its source is waiting to send
 	opening    bool // of a view, for which a passenger is waiting
 
 	// From its jobs: the earliest deadline (+Inf without any), their worth, the last to leave.
@@ -185,8 +186,9 @@ func (s *Scheduler) grantBackhaul(now float64) {
 	s.meter.backhaul, s.meter.price = 0, 0
 	rate := 0.0
 	if best != nil && s.cfg.BackhaulRate > 0 && (s.fill != UrgentFill || bid >= repairWorth) {
+		best = s.standIn(now, best)
 		rate, best.started = s.pullRate(now, best), true
-		s.next.Pulls = append(s.next.Pulls, Pull{best.chunk, rate})
+		s.next.Pulls = append(s.next.Pulls, Pull{best.chunk, rate, s.slack(now, best)})
 		s.meter.backhaul, s.meter.price = 1, min(best.worth+best.stagedWorth, 1)
 		s.meter.backhauls.now.served[flow.Level(best.worth+best.stagedWorth)] = 1
 		s.openNext(now, best)
@@ -197,12 +199,31 @@ func (s *Scheduler) grantBackhaul(now float64) {
 	s.floor.grant(s.fill != NoFill && s.cfg.BackhaulRate > 0, s.next.FillRate/s.cfg.BackhaulRate, s.Floor())
 }
 
+// Ready reports that a pull has a source whose bytes can come at once, or that it has lost it.
+func (s *Scheduler) Ready(id chunk.ID, ready bool) {
+	p := s.pull(id)
+	if p != nil {
+		p.ready = ready
+	}
+}
+
+// standIn gives the pull that has the link while the best one looks for a source. That is one which has a source, if any.
+func (s *Scheduler) standIn(now float64, best *pull) *pull {
+	at := slices.IndexFunc(s.pulls, func(p *pull) bool { return p.ready })
+	if best.ready || at < 0 {
+		return best
+	}
+	best.started = true
+	s.next.Pulls = append(s.next.Pulls, Pull{best.chunk, 0, s.slack(now, best)})
+	return s.pulls[at]
+}
+
 // openNext starts the next pull a round trip before the running one ends, so that the link never idles.
 func (s *Scheduler) openNext(now float64, running *pull) {
-	if len(s.pulls) < 2 {
+	if len(s.pulls) < 2 || len(s.next.Pulls) > 1 {
 		return
 	}
-	if open := now + running.left/s.pullRate(now, running) - 1.5*s.latency(); open > now+1e-6 {
+	if open := now + running.left/s.pullRate(now, running) - 1.5*s.latency() - s.link.search; open > now+1e-6 {
 		s.next.Wake = min(s.next.Wake, open)
 		return
 	}
@@ -214,7 +235,7 @@ func (s *Scheduler) openNext(now float64, running *pull) {
 	}
 	if s.roomFor(next) == next {
 		next.started = true
-		s.next.Pulls = append(s.next.Pulls, Pull{next.chunk, 0})
+		s.next.Pulls = append(s.next.Pulls, Pull{next.chunk, 0, s.slack(now+s.pullTime(running), next)})
 	}
 }
 

@@ -34,6 +34,8 @@ const (
 	// What the link is thought to carry doubles in retryTime seconds, so that fills try again for more. On a
 	// link that really is slow, each try takes about a second from the pulls.
 	retryTime = 60
+	// One source's good sample vouches for the link for vouchTime seconds, against another's sudden shortfall.
+	vouchTime = 3
 )
 
 // A Gauge estimates what the backhaul gives viewers, from what their pulls got of their grants.
@@ -51,6 +53,13 @@ type Gauge struct {
 	// stale falls with each sample, and rises with time, up to 1.
 	stale         float64
 	idle, latency float64 // seconds
+
+	// witness is the source of the last pull's sample that did not fall short, and vouched the seconds for which that holds.
+	witness int32
+	vouched float64
+	// suspect is the source of a shortfall since then, if suspected is set.
+	suspect   int32
+	suspected bool
 
 	pulls, fills, originFills Usage
 }
@@ -71,6 +80,9 @@ func (u *Usage) sample(more Usage, rate float64) (used float64, whole bool) {
 func NewGauge(configured float64) Gauge {
 	return Gauge{configured: configured, share: 1, link: 1, stale: 1}
 }
+
+// Configured gives the rate that the link is meant to carry.
+func (g Gauge) Configured() float64 { return g.configured }
 
 // Backhaul gives the estimate.
 func (g *Gauge) Backhaul() Backhaul {
@@ -95,11 +107,26 @@ func (g *Gauge) FillPace(rate float64) float64 {
 	return pace
 }
 
-// Pulled takes in a pull's progress. Its valve is set as for the configured rate.
-func (g *Gauge) Pulled(u Usage) {
-	if used, whole := g.pulls.sample(u, g.configured); whole {
-		g.learn(used)
+// Pulled takes in a pull's progress from a source. Its valve is set as for the configured rate. One source
+// that falls short just after another did not is taken to be slow itself. Two of them show a slow link.
+func (g *Gauge) Pulled(source int32, u Usage) {
+	used, whole := g.pulls.sample(u, g.configured)
+	if !whole {
+		return
 	}
+	short := used < (1-sudden)*g.share
+	alone := source != g.witness && (!g.suspected || source == g.suspect)
+	switch {
+	case !short:
+		g.witness, g.vouched = source, vouchTime
+		g.suspected = false
+	case g.vouched > 0 && alone:
+		g.suspect, g.suspected = source, true
+		return
+	default:
+		g.vouched = 0
+	}
+	g.learn(used)
 }
 
 // Filled takes in fills' progress at a pace. They are held to the estimates, so they can show only
@@ -152,6 +179,7 @@ func (g *Gauge) Answered(after float64) {
 
 // Age lets seconds pass. The estimate drifts back up, since a link that admits nothing is never measured.
 func (g *Gauge) Age(passed float64) {
+	g.vouched -= passed
 	drift := 0.0
 	if g.idle += passed; g.idle > idleTime {
 		drift = (1 - g.share) * min(passed/driftTime, 1)

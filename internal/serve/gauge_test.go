@@ -5,6 +5,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"velmora.example/roadside.git/internal/chunk"
 	"velmora.example/roadside.git/internal/serve"
 )
 
@@ -19,7 +20,7 @@ func shareLink(link, source float64) (pulled, filled float64) {
 		pullPace, fillPace := g.PullPace(rate*(1-serve.LeastFloor)), g.FillPace(rate*serve.LeastFloor)
 		pull := min(pullPace, source*configured, max(link*configured-fillPace, link*configured/4))
 		fill := min(fillPace, link*configured-pull)
-		g.Pulled(serve.Usage{Allowed: pullPace * tick, Moved: pull * tick})
+		g.Pulled(0, serve.Usage{Allowed: pullPace * tick, Moved: pull * tick})
 		g.Filled(serve.Usage{Allowed: fillPace * tick, Moved: fill * tick}, fillPace, false)
 		g.Age(tick)
 		pulled += pull / configured / ticks
@@ -41,4 +42,53 @@ func TestFillsLeaveASlowLinkToViewers(t *testing.T) {
 		pulled, _ := shareLink(link, 1)
 		require.Greater(t, pulled, 0.93*link, "the link carries %v", link)
 	}
+}
+
+func TestOneSlowSourceIsNotTakenForTheLinkButTwoAre(t *testing.T) {
+	const configured = 2.5e6
+	g := serve.NewGauge(configured)
+	pull := func(source int32, share float64) {
+		for range 2 {
+			g.Pulled(source, serve.Usage{Allowed: configured / 2, Moved: share * configured / 2})
+			g.Age(0.5)
+		}
+	}
+	for source := range int32(20) {
+		pull(2*source, 1)
+		pull(2*source+1, 0.1)
+		require.InDelta(t, configured, g.Backhaul().Rate, 1)
+	}
+	pull(100, 0.1)
+	pull(101, 0.1)
+	require.Less(t, g.Backhaul().Rate, 0.2*configured)
+}
+
+func TestAPullKeepsTheLinkUntilItsBetterHasASource(t *testing.T) {
+	r := newRig(links)
+	running := func() (index int32) {
+		for _, p := range r.Step(r.now).Pulls {
+			if p.Rate > 0 {
+				index = p.Chunk.Index
+			}
+		}
+		return index
+	}
+	early, urgent := request(1, 100, 0.01), request(2, 100, 1)
+	r.ask(1, early, false)
+	require.Equal(t, int32(1), running())
+	r.Ready(early.Chunk, true)
+	r.ask(2, urgent, false)
+	require.Equal(t, int32(1), running())
+	r.Ready(urgent.Chunk, true)
+	require.Equal(t, int32(2), running())
+}
+
+func TestAQueuedRelayIsWithdrawnAsSoonAsItHasNoSource(t *testing.T) {
+	r := newRig(links)
+	r.ask(1, request(1, 100, 1), false)
+	r.ask(1, request(2, 100, 1), false)
+	last, _ := r.ask(1, request(3, 100, 0.1), false)
+	r.Step(r.now)
+	r.KeepSourced(func(id chunk.ID) bool { return id.Index != 3 })
+	require.Equal(t, []serve.Withdrawal{{Ticket: last, Verdict: serve.NoBackhaul}}, r.Step(r.now).Withdrawn)
 }

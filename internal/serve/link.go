@@ -1,6 +1,10 @@
 package serve
 
-import "slices"
+import (
+	"slices"
+
+	"velmora.example/roadside.git/internal/chunk"
+)
 
 // Backhaul is what has been measured of the backhaul.
 type Backhaul struct {
@@ -10,6 +14,8 @@ type Backhaul struct {
 	Doubt float64
 	// Latency is the seconds until the origin answers. It counts if it is over the configured round trip.
 	Latency float64
+	// Search is the seconds that it takes to find a neighbour, beyond that. The next pull is opened so much earlier.
+	Search float64
 }
 
 // SuspectDoubt is the Doubt of a link that has gone silent. It leaves next to nothing to promise.
@@ -17,7 +23,7 @@ const SuspectDoubt = 0.999
 
 // link is what a Config doesn't say of the backhaul.
 type link struct {
-	doubt, latency float64
+	doubt, latency, search float64
 	// changed is set until the admitted relays have been held against a new measurement.
 	changed bool
 }
@@ -27,13 +33,31 @@ func (s *Scheduler) SetBackhaul(rate float64) { s.Measured(Backhaul{Rate: rate})
 
 // Measured gives the backhaul as far as it is known.
 func (s *Scheduler) Measured(b Backhaul) {
-	s.cfg.BackhaulRate, s.link = b.Rate, link{b.Doubt, b.Latency, true}
+	s.cfg.BackhaulRate, s.link = b.Rate, link{b.Doubt, b.Latency, b.Search, true}
 }
 
 // sureRate is the backhaul rate by which relays are admitted, and started in time.
 func (s *Scheduler) sureRate() float64 { return s.viewerRate() * (1 - s.link.doubt) }
 
 func (s *Scheduler) latency() float64 { return max(s.cfg.BackhaulRTT, s.link.latency) }
+
+// slack is the seconds by which a pull that goes on at the given time is early.
+func (s *Scheduler) slack(at float64, p *pull) float64 {
+	return p.deadline - at - s.pullTime(p) - s.latency()
+}
+
+// KeepSourced ends the pulls of the chunks that have no source any more, so that their tablets hear of it now.
+func (s *Scheduler) KeepSourced(hasSource func(chunk.ID) bool) {
+	for _, p := range slices.Clone(s.pulls) {
+		if hasSource(p.chunk) {
+			continue
+		}
+		s.PullEnded(p.chunk, false)
+		if p.started {
+			s.next.Abandoned = append(s.next.Abandoned, p.chunk)
+		}
+	}
+}
 
 // withdrawUnpullable refuses the relays that a slower link has no time for, even at best. Their tablets
 // hear of it now, and not at their deadlines, and the relays behind them can still be on time.

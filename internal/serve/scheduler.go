@@ -53,6 +53,8 @@ type Send struct {
 type Pull struct {
 	Chunk chunk.ID
 	Rate  float64
+	// Slack is the seconds that it may lose in finding a source, and yet be on time.
+	Slack float64
 }
 
 // A Withdrawal ends an admitted request that can no longer be served in time.

@@ -61,6 +61,7 @@ func (s *Scheduler) makeRoomFor(p *pull) *pull {
 	if p.opening && s.roomFor(p) != p {
 		if q := s.yieldsToOpening(); q != nil {
 			q.started, q.left = false, q.size
+			q.ready = false
 			s.next.Abandoned = append(s.next.Abandoned, q.chunk)
 		}
 	}

@@ -2,11 +2,11 @@ package sim
 
 import (
 	"math"
-	"slices"
 
 	"velmora.example/roadside.git/internal/chunk"
+	"velmora.example/roadside.git/internal/placement"
+	"velmora.example/roadside.git/internal/relay"
 	"velmora.example/roadside.git/internal/scenario"
-	"velmora.example/roadside.git/internal/score"
 	"velmora.example/roadside.git/internal/serve"
 )
 
@@ -24,9 +24,8 @@ type backhaul struct {
 	rate  float64
 	gauge serve.Gauge
 	told  serve.Backhaul // to the scheduler
-	// silent is set while nothing comes from the origin, and changed is when that last changed.
-	silent  bool
-	changed float64
+	// origin watches for a sign of life from the origin, and link for one from it or a neighbour.
+	origin, link watch
 	// noticeAt is when the station next learns more of that.
 	noticeAt float64
 
@@ -39,14 +38,44 @@ type backhaul struct {
 	// tracks are those whose hashes the station has fetched, and tracksAt is when the last came.
 	tracks   chunk.Set
 	tracksAt float64
+	// signed are the tracks whose signed manifests it has.
+	signed chunk.Set
 	// news is the control bytes, at full size, that have yet to cross.
 	news float64
+	// asking is the bytes of neighbours' handshakes and answers that are not yet logged.
+	asking float64
+	// mapped is the placement that its map of holders is from, since mappedAt.
+	mapped   *placement.Index
+	mappedAt float64
 }
 
-type pull struct {
-	transfer
-	chunk chunk.ID
-	pace  float64 // what the station allows, which the link may not carry
+// A watch follows whether something has fallen silent, as a daemon comes to know it.
+type watch struct {
+	silent  bool
+	changed float64
+	known   relay.Health
+}
+
+// look updates what is known, and gives when that may next change by itself.
+func (w *watch) look(now float64, silent bool) (again float64) {
+	if silent != w.silent {
+		w.silent, w.changed = silent, now
+	}
+	switch {
+	case !silent && w.known == relay.Down && now < w.changed+retestAfter:
+		return w.changed + retestAfter
+	case !silent:
+		w.known = relay.Up
+	case w.known == relay.Down:
+	case now < w.changed+suspectAfter:
+		return w.changed + suspectAfter
+	case now < w.changed+downAfter:
+		w.known = relay.Suspect
+		return w.changed + downAfter
+	default:
+		w.known = relay.Down
+	}
+	return math.Inf(1)
 }
 
 // payload gives what a link of the given Mbps carries above TCP, in bytes a second.
@@ -55,114 +84,34 @@ func payload(mbps float64) float64 { return scenario.BytesPerSecond(mbps) * scen
 // watchBackhaul tells the scheduler what a daemon would know of its link by now.
 func (s *station) watchBackhaul(k *worker, now float64) {
 	b := &s.backhaul
-	silent := b.rate <= 0 || k.shared.origin.factor <= 0
-	if silent != b.silent {
-		b.silent, b.changed = silent, now
+	cut, originGone := b.rate <= 0, k.shared.origin.factor <= 0
+	b.noticeAt = min(b.origin.look(now, cut || originGone), b.link.look(now, cut || originGone && s.sources.Finder == nil))
+	lost := s.sources.Origin != relay.Down && b.origin.known == relay.Down
+	s.sources.Origin = b.origin.known
+	if lost {
+		s.scheduler.KeepSourced(func(id chunk.ID) bool { return s.canRelay(now, id) })
 		s.stale = true
 	}
 	known := b.gauge.Backhaul()
-	b.noticeAt = math.Inf(1)
-	switch {
-	case !silent && b.told.Rate <= 0 && now < b.changed+retestAfter:
-		known.Rate, b.noticeAt = 0, b.changed+retestAfter
-	case !silent:
-	case now < b.changed+suspectAfter:
-		b.noticeAt = b.changed + suspectAfter
-	case now < b.changed+downAfter:
-		known.Doubt, b.noticeAt = serve.SuspectDoubt, b.changed+downAfter
-	default:
+	known.Search = s.sources.Lead(s.cfg.BackhaulRTT)
+	switch b.link.known {
+	case relay.Suspect:
+		known.Doubt = serve.SuspectDoubt
+	case relay.Down:
 		known.Rate = 0
+	default:
 	}
-	if math.Abs(known.Rate-b.told.Rate) > notable*b.told.Rate || math.Abs(known.Doubt-b.told.Doubt) > notable {
+	if math.Abs(known.Rate-b.told.Rate) > notable*b.told.Rate || math.Abs(known.Doubt-b.told.Doubt) > notable || known.Search != b.told.Search {
 		b.told, s.stale = known, true
 		s.scheduler.Measured(known)
 	}
 }
 
 // reachesOrigin reports whether a message would get through now.
-func (s *station) reachesOrigin() bool { return s.powered && !s.backhaul.silent }
+func (s *station) reachesOrigin() bool { return s.powered && !s.backhaul.origin.silent }
 
-// grantPulls starts and paces the pulls, and the filling beside them.
-func (s *station) grantPulls(k *worker, now float64, g *serve.Grants) {
-	b := &s.backhaul
-	for _, id := range g.Abandoned {
-		at := b.pullAt(id)
-		if at >= 0 {
-			b.pulls[at].log(k.rows)
-			b.pulls = slices.Delete(b.pulls, at, at+1)
-		}
-	}
-	for i := range b.pulls {
-		b.pulls[i].pace, b.pulls[i].rate = 0, 0
-	}
-	b.fillPace = 0
-	if s.fillClass != serve.NoFill {
-		b.fillPace = b.gauge.FillPace(g.FillRate)
-	}
-	b.fullFillPace = b.gauge.FillPace(b.told.Rate)
-	wanted := b.fillPace
-	for _, granted := range g.Pulls {
-		wanted += b.gauge.PullPace(granted.Rate) * b.originFactor
-	}
-	carried := min(b.rate/max(wanted, 1), 1)
-	s.fillRate = b.fillPace * carried
-	for _, granted := range g.Pulls {
-		p := s.pullOf(k, now, granted.Chunk)
-		p.pace = b.gauge.PullPace(granted.Rate)
-		p.rate = p.pace * carried * b.originFactor
-	}
-}
-
-// pullOf finds the pull of a chunk, or begins it.
-func (s *station) pullOf(k *worker, now float64, id chunk.ID) *pull {
-	b := &s.backhaul
-	at := b.pullAt(id)
-	if at >= 0 {
-		return &b.pulls[at]
-	}
-	s.fetchHashes(k, now, id.Track)
-	title, rung := k.plane.Title(id.Track)
-	b.pulls = append(b.pulls, pull{chunk: id, transfer: transfer{
-		row:  score.Row{Kind: score.Pull, AP: s.ap, Title: title, Rendition: uint8(rung), Chunk: id.Index, From: score.Origin},
-		size: float64(k.city.RungBytes(rung)), ready: max(now, b.tracksAt) + s.cfg.BackhaulRTT,
-	}})
-	return &b.pulls[len(b.pulls)-1]
-}
-
-func (b *backhaul) pullAt(id chunk.ID) int {
-	for i := range b.pulls {
-		if b.pulls[i].chunk == id {
-			return i
-		}
-	}
-	return -1
-}
-
-// movePulls runs the backhaul from one time to the next, and ends the pulls that are then over.
-func (s *station) movePulls(k *worker, from, to float64) {
-	b := &s.backhaul
-	for i := len(b.pulls) - 1; i >= 0; i-- {
-		p := &b.pulls[i]
-		if p.rate <= 0 {
-			continue
-		}
-		allowed := p.pace * max(to-max(from, p.ready), 0)
-		moved := p.move(from, to, k.rows)
-		b.gauge.Pulled(serve.Usage{Allowed: allowed, Moved: moved})
-		s.viewerTook += moved
-		k.used.origin.count(moved/b.originFactor, moved)
-		s.scheduler.Pulled(p.chunk, moved)
-		if p.done() {
-			p.log(k.rows)
-			s.scheduler.PullEnded(p.chunk, true)
-			k.cached(s.ap, p.chunk)
-			b.pulls, s.stale = slices.Delete(b.pulls, i, i+1), true
-		}
-	}
-	if s.fillRate > 0 {
-		s.moveFills(to - from)
-	}
-}
+// reachesNeighbours reports whether a message to another station would leave this one.
+func (s *station) reachesNeighbours() bool { return s.powered && !s.backhaul.link.silent }
 
 // moveFills runs the filling for so many seconds.
 func (s *station) moveFills(seconds float64) {
@@ -178,9 +127,18 @@ func (s *station) moveFills(seconds float64) {
 	}
 }
 
-func (s *station) dropPulls(k *worker) {
-	for i := range s.backhaul.pulls {
-		s.backhaul.pulls[i].log(k.rows)
+// followMap has the station fetch its map of holders, when a daemon would.
+func (s *station) followMap(k *worker) {
+	b := &s.backhaul
+	if k.index == nil || b.mapped == k.index || !s.reachesOrigin() {
+		return
 	}
-	s.backhaul.pulls = s.backhaul.pulls[:0]
+	if b.mapped != nil && !relay.Outdated(b.mapped.Table().Digest() == k.index.Table().Digest(), k.now-b.mappedAt) {
+		return
+	}
+	if k.now > 0 {
+		b.news += float64(k.mapBytes)
+	}
+	b.mapped, b.mappedAt = k.index, k.now
+	s.sources.Finder = relay.Sample{Index: k.index, AP: s.ap}
 }

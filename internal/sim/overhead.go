@@ -6,6 +6,7 @@ import (
 	"velmora.example/roadside.git/internal/chunk"
 	"velmora.example/roadside.git/internal/guide"
 	"velmora.example/roadside.git/internal/holder"
+	"velmora.example/roadside.git/internal/relay"
 	"velmora.example/roadside.git/internal/scenario"
 	"velmora.example/roadside.git/internal/score"
 )
@@ -20,6 +21,8 @@ const (
 	describeBytes = 205
 	// lookupBytes is the origin's signed word on a title's version.
 	lookupBytes = 380
+	// askBytes is a neighbour's answer to whether it is free.
+	askBytes = 150
 	// hashBytes is what a manifest has for each chunk.
 	hashBytes = 40
 )
@@ -34,6 +37,10 @@ const (
 	// A station's news is summed into rows of at least leastNews, since a city's heartbeats would
 	// fill the log. It takes at most newsShare of the backhaul, and so comes in pieces.
 	leastNews, newsShare = 2000, 0.2
+	// leastAsking is the same for asking neighbours.
+	leastAsking = 50_000
+	// uplinkShare is a tablet's rate in sending, as a part of that in receiving.
+	uplinkShare = 0.7
 	// lookupRetry is the pause before a tablet asks again for a title's version.
 	lookupRetry = 0.2
 	// realChunkBytes is the size that smaller chunks are taken to be scaled down from. Control bytes are scaled alike.
@@ -70,15 +77,43 @@ func (s *station) tell(k *worker, now float64, v *vehicle, size int) (seconds fl
 // download brings control bytes from the origin over the backhaul, ahead of the chunks under way.
 func (s *station) download(k *worker, now float64, size int) (seconds float64) {
 	bytes := k.scaled(size)
+	k.used.origin.count(bytes, bytes)
+	s.logControl(k, now, score.Origin, bytes)
+	return s.takeDownlink(now, bytes)
+}
+
+// takeDownlink puts control bytes ahead of the chunks on the backhaul, and gives their time.
+func (s *station) takeDownlink(now, bytes float64) (seconds float64) {
 	seconds = bytes / s.backhaul.rate
 	for i := range s.backhaul.pulls {
 		s.backhaul.pulls[i].delay(now, seconds)
 	}
 	s.filled -= min(s.fillRate*seconds, s.filled)
 	s.viewerTook += bytes
-	k.used.origin.count(bytes, bytes)
-	k.rows.Add(score.Row{Kind: score.ControlBytes, AP: s.ap, View: score.None, From: score.Origin, Start: now, End: now, Bytes: int64(bytes)})
 	return seconds
+}
+
+func (s *station) logControl(k *worker, now float64, from int32, bytes float64) {
+	k.rows.Add(score.Row{Kind: score.ControlBytes, AP: s.ap, View: score.None, From: from, Start: now, End: now, Bytes: int64(bytes)})
+}
+
+// hearNeighbour brings control bytes from another station, over its uplink and this one's downlink.
+func (s *station) hearNeighbour(k *worker, now float64, ap int32, bytes float64) (seconds float64) {
+	k.uplinks[ap].take(bytes / k.uplinks[ap].rate)
+	k.neighbours.Uploaded(ap, int64(bytes))
+	return s.takeDownlink(now, bytes)
+}
+
+// askNeighbour charges for asking another station whether it is free, on a new connection. A city's
+// rows for that would fill the log, so they are summed under the neighbour that was last asked.
+func (s *station) askNeighbour(k *worker, now float64, ap int32) {
+	b, bytes := &s.backhaul, k.scaled(handshakeBytes+askBytes)
+	s.hearNeighbour(k, now, ap, bytes)
+	b.asking += bytes
+	if b.asking >= leastAsking*k.scale() {
+		s.logControl(k, now, ap, b.asking)
+		b.asking = 0
+	}
 }
 
 // hearNews takes, at the end of a step, what the control plane has sent and what filling has needed.
@@ -109,22 +144,75 @@ func (s *station) noteFilled(k *worker, fromOrigin int64) {
 // fetchHashes has the station fetch a track's part of its manifest, unless it has it already. It
 // can relay nothing of the track until then.
 func (s *station) fetchHashes(k *worker, now float64, id chunk.TrackID) {
-	b, index := &s.backhaul, int32(id)
-	if b.tracks.Has(index) || !s.reachesOrigin() {
+	b := &s.backhaul
+	if b.tracks.Has(int32(id)) || !s.reachesOrigin() {
 		return
 	}
-	b.tracks = append(b.tracks, make(chunk.Set, max(chunk.Words(index+1)-len(b.tracks), 0))...)
-	b.tracks.Add(index)
+	b.tracks = with(b.tracks, id)
 	title, _ := k.plane.Title(id)
 	chunks := k.city.Titles[title].Chunks
 	b.tracksAt = now + s.cfg.BackhaulRTT + s.download(k, now, hashBytes*int(chunks))
+}
+
+// with adds a track to a set of them.
+func with(tracks chunk.Set, id chunk.TrackID) chunk.Set {
+	tracks = append(tracks, make(chunk.Set, max(chunk.Words(int32(id)+1)-len(tracks), 0))...)
+	tracks.Add(int32(id))
+	return tracks
+}
+
+// lacksHashes reports whether the station lacks a track's hashes, and knows that the origin can't give them.
+func (s *station) lacksHashes(track chunk.TrackID) bool {
+	return s.sources.Origin != relay.Up && !s.backhaul.tracks.Has(int32(track))
+}
+
+func (s *station) canRelay(now float64, id chunk.ID) bool {
+	return !s.lacksHashes(id.Track) && s.sources.Has(now, id)
+}
+
+// learnManifest gives the station all tracks of a title, and gives the size of their signed manifest.
+func (s *station) learnManifest(k *worker, track chunk.TrackID) (size int) {
+	title, rung := k.plane.Title(track)
+	for r := range k.city.Rungs() {
+		b, id := &s.backhaul, track+chunk.TrackID(r-rung)
+		b.tracks, b.signed = with(b.tracks, id), with(b.signed, id)
+	}
+	return k.manifestBytes(k.city.Titles[title].Chunks)
+}
+
+func (w *world) manifestBytes(chunks int32) int {
+	return lookupBytes + hashBytes*int(chunks)*w.city.Rungs()
+}
+
+// takeManifest has a vehicle send its manifest up to a station that needs it to do without the origin.
+func (s *station) takeManifest(k *worker, now float64, v *vehicle) {
+	relies := s.sources.Origin != relay.Up && s.sources.Finder != nil && s.reachesNeighbours()
+	if relies && !s.backhaul.signed.Has(int32(v.track.ID)) {
+		airtime := float64(s.learnManifest(k, v.track.ID)) / uplinkShare
+		s.backhaul.tracksAt = now + 2*s.cfg.RadioRTT + s.tell(k, now, v, int(airtime))
+	}
+}
+
+// borrowManifest has a station that needs a manifest for a staging take it from the one that passed
+// that on. It reports whether the station can then pull the track.
+func (s *station) borrowManifest(k *worker, via int32, track chunk.TrackID) bool {
+	if !s.lacksHashes(track) {
+		return true
+	}
+	if k.neighbours == nil || !k.uplinks[via].alive(k.now) {
+		return false
+	}
+	bytes := k.scaled(handshakeBytes + s.learnManifest(k, track))
+	s.logControl(k, k.now, via, bytes)
+	s.backhaul.tracksAt = k.now + relay.AskTrips*s.cfg.BackhaulRTT + s.hearNeighbour(k, k.now, via, bytes)
+	return true
 }
 
 // lookUp has the vehicle ask the origin for its title's version and manifest, over the radio or else
 // over cellular. It gives when they have come or, if ok is false, when to ask again. Only a majority of
 // the origin's nodes can answer.
 func (v *vehicle) lookUp(k *worker, s *station, now float64) (at float64, ok bool) {
-	size := lookupBytes + hashBytes*int(v.track.Count)*k.city.Rungs()
+	size := k.manifestBytes(v.track.Count)
 	if !k.shared.majority {
 		return now + lookupRetry, false
 	}

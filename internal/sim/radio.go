@@ -76,6 +76,7 @@ func (s *station) ask(k *worker, now float64, v *vehicle, g fetch.Get) serve.Ver
 	if v.placedAt(k, s, g.Rung).Has(r.Chunk.Index) {
 		kind = score.Placed
 	}
+	r.Relay = r.Relay && (s.backhaul.told.Rate <= 0 || s.canRelay(now, r.Chunk))
 	s.lastTicket++
 	size := v.ladder[g.Rung].Size(r.Chunk.Index)
 	verdict := s.scheduler.Ask(now, s.lastTicket, serve.Tablet(v.index), r, size, kind == score.Placed)

@@ -21,6 +21,7 @@ import (
 	"velmora.example/roadside.git/internal/guide"
 	"velmora.example/roadside.git/internal/placement"
 	"velmora.example/roadside.git/internal/plan"
+	"velmora.example/roadside.git/internal/relay"
 	"velmora.example/roadside.git/internal/scenario"
 	"velmora.example/roadside.git/internal/score"
 	"velmora.example/roadside.git/internal/sim/control"
@@ -44,6 +45,8 @@ type Options struct {
 	CellularBudget float64
 	// FairAirtime has the radios share their time evenly, as stock ones do.
 	FairAirtime bool
+	// OriginOnly has access points relay from the origin alone, as the peers' do. It is for comparing: see journal/neighbours.md.
+	OriginOnly bool
 	// RadioGuess is the radio rate that access points and tablets are configured with, as a multiple of
 	// the real one. Zero means 1.
 	RadioGuess float64
@@ -89,7 +92,14 @@ type world struct {
 	tariff   *tariff.Tariff
 	events   []scenario.Event
 
+	// neighbours is nil if all relays are from the origin. Otherwise index is the active placement's, and
+	// mapBytes the size of a map of its holders.
+	neighbours neighbourly
+	index      *placement.Index
+	mapBytes   int
+
 	stations []station
+	uplinks  []uplink
 	vehicles []vehicle
 	roster   roster
 	shared   sharedLinks
@@ -130,7 +140,7 @@ func Run(ctx context.Context, city *scenario.City, live *scenario.Live, plane Pl
 		}
 	}
 	for i := range w.stations {
-		w.stations[i].dropPulls(w.workers[0])
+		w.stations[i].dropPulls(w.workers[0], w.now)
 	}
 	control, err := plane.Finish(w.now, rows)
 	if err != nil {
@@ -170,6 +180,10 @@ func newWorld(city *scenario.City, live *scenario.Live, plane Plane, opt Options
 		w.scorer.Outages = opt.Outages
 	}
 	w.stations, w.vehicles = newStations(city, opt), newVehicles(live)
+	w.uplinks = make([]uplink, len(w.stations))
+	if !opt.OriginOnly {
+		w.neighbours, _ = plane.(neighbourly)
+	}
 	w.roster = newRoster(len(w.stations), len(w.vehicles))
 	for range runtime.GOMAXPROCS(0) {
 		w.workers = append(w.workers, &worker{world: w, rows: w.scorer.Shard(), used: newLinkUse(city)})
@@ -207,8 +221,13 @@ func (w *world) step() {
 		if ours, ok := w.known.Placement.(*placement.Placement); ok {
 			w.known.Tree = ours.Tree()
 		}
+		if w.neighbours != nil {
+			w.index = w.neighbours.Index()
+			w.mapBytes = len(relay.Sample{Index: w.index}.Encode())
+		}
 	}
 	w.announce()
+	w.showUplinks()
 	w.roster.assign(w)
 	w.inParallel(len(w.stations)+len(w.roster.alone), func(k *worker, i int) {
 		if i < len(w.stations) {

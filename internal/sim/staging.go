@@ -15,6 +15,8 @@ type staging struct {
 	track  *chunk.Track
 	sentAt float64
 	sender stagingSender
+	// via is the station that passed it on.
+	via int32
 }
 
 // stagingSender is the way back, which holds only while the vehicle stays in that contact and view.
@@ -43,13 +45,16 @@ func (s *station) answerStaging(k *worker) {
 		return cmp.Or(cmp.Compare(a.sentAt, b.sentAt), cmp.Compare(a.sender.vehicle, b.sender.vehicle))
 	})
 	for _, m := range s.stagings {
-		if !s.reachesOrigin() {
+		if !s.reachesNeighbours() {
 			break
 		}
 		placed := chunk.NewSet(m.track.Count)
 		k.plane.Held(s.ap, m.track, placed)
 		m.Arrive -= float32(k.now - m.sentAt)
-		answer := s.scheduler.Stage(k.now, serve.Tablet(m.sender.vehicle), m.Staging, m.track, placed)
+		if !s.borrowManifest(k, m.via, m.Track) {
+			m.Wants = nil
+		}
+		answer := s.scheduler.Stage(k.now, serve.Tablet(m.sender.vehicle), s.sources.Stageable(k.now, m.Staging), m.track, placed)
 		k.answers, s.stale = append(k.answers, stagingAnswer{answer, m.sender}), true
 	}
 	clear(s.stagings)

@@ -3,6 +3,7 @@ package sim
 import (
 	"math"
 
+	"velmora.example/roadside.git/internal/relay"
 	"velmora.example/roadside.git/internal/scenario"
 	"velmora.example/roadside.git/internal/score"
 	"velmora.example/roadside.git/internal/serve"
@@ -21,6 +22,7 @@ type station struct {
 	orphans    []orphan
 	timeShare  float64 // of a stream, that each granted send has
 	backhaul   backhaul
+	sources    relay.Sources
 	lastTicket serve.Ticket
 	wake       float64
 	stale      bool // the grants
@@ -42,7 +44,7 @@ func newStations(city *scenario.City, opt Options) []station {
 			BackhaulRate: scenario.BytesPerSecond(ap.BackhaulMbps), RadioRTT: city.RadioRTTMs / 1000, BackhaulRTT: city.BackhaulRTTMs / 1000,
 			FairAirtime: opt.FairAirtime,
 		}
-		s.backhaul = backhaul{rate: payload(ap.BackhaulMbps), originFactor: 1, changed: math.Inf(-1)}
+		s.backhaul = backhaul{rate: payload(ap.BackhaulMbps), originFactor: 1}
 		s.restart(true)
 	}
 	return stations
@@ -54,6 +56,7 @@ func (s *station) restart(powered bool) {
 	s.backhaul.gauge = serve.NewGauge(s.cfg.BackhaulRate)
 	s.backhaul.told = serve.Backhaul{Rate: s.cfg.BackhaulRate}
 	s.backhaul.noticeAt = math.Inf(1)
+	s.backhaul.mapped, s.sources = nil, relay.Sources{}
 	s.spareRoom, s.fillClass = 0, serve.NoFill
 	s.fillRate, s.orphans = 0, nil
 }
@@ -78,7 +81,11 @@ func (s *station) run(k *worker, members []*vehicle) {
 			}
 			again = (s.stale || s.wake <= now) && s.grant(k, now)
 		}
-		next := s.nextEvent(now)
+		s.tendPulls(k, now)
+		if s.stale && s.powered {
+			continue // A pull has found a source, or lost it.
+		}
+		next := s.nextEvent(k, now)
 		for _, v := range members {
 			next = min(next, v.wake)
 		}
@@ -109,6 +116,7 @@ func (s *station) begin(k *worker) {
 		return
 	}
 	s.backhaul.gauge.Age(k.end - k.now)
+	s.followMap(k)
 	room, class, fill := k.plane.Disk(s.ap)
 	if s.fillLeft = float64(fill); fill <= 0 {
 		class = serve.NoFill
@@ -145,7 +153,7 @@ func (s *station) applyEvents(k *worker, now float64) {
 				t := s.finish(k, len(s.sends)-1)
 				t.vehicle.wentSilent(k, now, &t)
 			}
-			s.dropPulls(k)
+			s.dropPulls(k, now)
 			s.restart(e.Kind != scenario.APDown)
 		default:
 			s.powered = true
@@ -168,7 +176,7 @@ func (s *station) grant(k *worker, now float64) (news bool) {
 	return len(g.Withdrawn) > 0
 }
 
-func (s *station) nextEvent(now float64) float64 {
+func (s *station) nextEvent(k *worker, now float64) float64 {
 	next := min(s.wake, s.backhaul.noticeAt)
 	if len(s.events) > 0 {
 		next = min(next, s.events[0].At)
@@ -182,7 +190,7 @@ func (s *station) nextEvent(now float64) float64 {
 		next = min(next, s.orphans[i].endsAt, s.orphans[i].sampleAt)
 	}
 	for i := range s.backhaul.pulls {
-		next = min(next, s.backhaul.pulls[i].endsAt(now))
+		next = min(next, s.backhaul.pulls[i].nextEvent(k, now))
 	}
 	return next
 }

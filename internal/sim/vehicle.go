@@ -227,8 +227,8 @@ func (v *vehicle) obey(k *worker, s *station, now float64, o *fetch.Orders) (new
 		}
 	}
 	for _, st := range o.Stagings {
-		if heard && s.reachesOrigin() {
-			k.stagings = append(k.stagings, staging{st, v.trackOf(st.Track), now, stagingSender{v.index, v.contact, v.view}})
+		if heard && s.reachesNeighbours() {
+			k.stagings = append(k.stagings, staging{st, v.trackOf(st.Track), now, stagingSender{v.index, v.contact, v.view}, s.ap})
 		}
 	}
 	return news
@@ -241,6 +241,7 @@ func (v *vehicle) look(k *worker, s *station, now float64, looks []serve.Look) {
 	}
 	s.tell(k, now, v, welcomeBytes+offerBytes*len(looks))
 	v.sawOffer(k, now, &offers[0])
+	s.takeManifest(k, now, v)
 	if len(looks) == 1 { // Of a ladder, most rungs are never relayed.
 		s.fetchHashes(k, now, v.track.ID)
 	}

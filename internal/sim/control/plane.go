@@ -68,6 +68,9 @@ type Plane struct {
 	thinking sync.WaitGroup
 	reports  []report
 	forecast *placement.Placement
+	// index is that of indexed.
+	index   *placement.Index
+	indexed *placement.Placement
 
 	diffs   diffs
 	tables  tableSizes

@@ -41,9 +41,11 @@ type uplink struct {
 	// rate is 0 while it can't be reached. It may send credit bytes in this step, and offers each
 	// transfer an equal share. What one leaves unused is for all in the next step.
 	rate, credit, share float64
+	// most is how many transfers it sends at once.
+	most int32
 }
 
-func (u *uplink) free() bool { return u.rate > 0 && u.uploads.Load() < holder.MostUploads }
+func (u *uplink) free() bool { return u.rate > 0 && u.uploads.Load() < u.most }
 
 // bid is a request that a source could meet, going by the state before the round.
 type bid struct {
@@ -97,6 +99,7 @@ func (s *sources) grant(p *Plane) {
 		u, a := &s.uplinks[ap], &p.aps[ap]
 		if u.rate = 0; a.connected() {
 			u.rate = a.rate
+			u.most = holder.Uploads(a.rate / (scenario.Payload * scenario.BytesPerSecond(p.City.APs[ap].BackhaulMbps)))
 		}
 		u.credit = min(u.credit-float64(u.sent.Swap(0)), u.rate*p.Step) + u.rate*p.Step
 	}
@@ -111,7 +114,7 @@ func (s *sources) grant(p *Plane) {
 	}
 	for ap := range s.uplinks {
 		u := &s.uplinks[ap]
-		u.share = min(u.credit/float64(max(u.uploads.Load(), 1)), u.rate*p.Step)
+		u.share = min(max(u.credit, 0)/float64(max(u.uploads.Load(), 1)), u.rate*p.Step)
 	}
 }
 
