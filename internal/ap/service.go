@@ -37,7 +37,7 @@ func (s *service) note(now float64, v serve.Verdict) {
 	switch v {
 	case serve.NotHeld, serve.Malformed, serve.OverQuota:
 		return
-	case serve.RadioBusy, serve.BackhaulBusy, serve.NoBackhaul, serve.NoRoom:
+	case serve.RadioBusy, serve.BackhaulBusy, serve.NoBackhaul, serve.NoRoom, serve.Outbid:
 		s.late.Add(now, 1)
 	case serve.Admitted:
 	}

@@ -66,3 +66,10 @@ func TestTheLateShareEndsWithTheLoad(t *testing.T) {
 	require.Zero(t, service)
 	require.Zero(t, crowd)
 }
+
+func TestRequestsThatAreOutbidCountAsLate(t *testing.T) {
+	s := newService()
+	s.note(0, serve.Admitted)
+	s.note(0, serve.Outbid)
+	require.InDelta(t, 0.5, s.late.Total(0)/s.asked.Total(0), 1e-9)
+}
