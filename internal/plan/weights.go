@@ -61,7 +61,12 @@ func (l links) missWeight(stops []int32, slack float64, rung uint8) float64 {
 	if rung > 0 {
 		dear = max(dear, min(jamRelay/mean.relay, mostJamWeight))
 	}
-	return l.use(mean, rung) * dear * fullWeight * (1 + urgency*urgentS/(urgentS+slack))
+	cost := l.use(mean, rung) * dear
+	if rung == placement.Rungs-1 && l.byUse {
+		busy := min(max(1/mean.relay-1, 0), 1) // from where a tablet's share of the backhauls is below its bitrate
+		cost += busy * busyFloor
+	}
+	return cost * fullWeight * (1 + urgency*urgentS/(urgentS+slack))
 }
 
 func (l links) use(s supply, rung uint8) float64 {
