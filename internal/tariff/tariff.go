@@ -23,10 +23,11 @@ const (
 	debtSeconds  = 300.0
 	usualSeconds = 1200.0
 	// A district is full where rates are below fullAt of its best. Its surcharge then rises by riseFrom and itself
-	// in riseSeconds, for each factor of e that they are lower. At mostSurcharge nothing is fetched early.
-	fullAt        = 0.8
-	riseFrom      = 1.5
-	riseSeconds   = 60.0
+	// in riseSeconds, for each factor of e that they are lower. Faster would swing, since demand falls steeply
+	// at a rung's step. At mostSurcharge nothing is fetched early.
+	fullAt        = 0.75
+	riseFrom      = 0.5
+	riseSeconds   = 150.0
 	mostSurcharge = 10.0
 )
 
