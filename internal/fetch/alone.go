@@ -61,11 +61,21 @@ func (c *cellular) sustained(now float64, i int32) Part {
 		if p.Rung >= c.rung {
 			allowed = min(stayLoad+spare/spendOver, mostLoad)
 		}
+		if c.inOutage(now) {
+			allowed = outageShare
+		}
 		if c.load(p.Rung) <= allowed && c.fits(now, p, due) {
 			return p
 		}
 	}
 	return Part{i, c.Ladder.Lowest()}
+}
+
+// inOutage reports a view that is alone where the origin had access points on its road. One that stays so for
+// long has more likely left the city.
+func (c *cellular) inOutage(now float64) bool {
+	const longestCrossing = 1200
+	return now > c.Trip.overdue && now < c.Trip.overdue+longestCrossing
 }
 
 // ridesOut reports a get that is left to run however slow it is, since the cushion may outlast a tunnel.

@@ -7,6 +7,7 @@ import (
 
 	"velmora.example/roadside.git/internal/chunk"
 	"velmora.example/roadside.git/internal/fetch"
+	"velmora.example/roadside.git/internal/guide"
 )
 
 func TestATunnelCostsAViewThatIsAloneNothing(t *testing.T) {
@@ -110,4 +111,20 @@ func TestAViewThatIsAloneSpendsItsCushionOnADipButNotOnAStepUp(t *testing.T) {
 		return 1.08 * full
 	})
 	require.Equal(t, 1, rungs[59], "a link that only just carries a rung doesn't step up to it")
+}
+
+func TestInAnOutageAViewLeavesMostOfCellularToTheOthers(t *testing.T) {
+	rungAfter := func(city guide.City) int {
+		trip := fetch.NewTrip()
+		trip.Enter(0, 0)
+		step(fetch.NewView(config, trip, 0, ladder(), 0), 0, city)
+		trip.Leave()
+		v := fetch.NewView(config, trip, 600, ladder(), 0)
+		v.Holds(fetch.Part{})
+		v.Hand(602, 0)
+		v.Playing(1, 620)
+		return v.Step(602).Gets[0].Rung
+	}
+	require.Zero(t, rungAfter(guide.City{}), "no access point was to come")
+	require.Positive(t, rungAfter(road(nil)))
 }

@@ -18,6 +18,9 @@ type Trip struct {
 	// lastMet is the last time at which an access point was known to be in range.
 	lastMet float64
 
+	// overdue is when the last guide had it past several more access points.
+	overdue float64
+
 	route []int32
 	modem modem
 	// audience says how long this city's passengers watch.
@@ -30,7 +33,7 @@ type Trip struct {
 
 // NewTrip returns a trip that has met no access point.
 func NewTrip() *Trip {
-	return &Trip{ap: flow.None, from: flow.None, before: flow.None, pace: 1, lately: 1, lastMet: math.Inf(-1), modem: modem{price: flow.UsualCellularPrice}}
+	return &Trip{ap: flow.None, from: flow.None, before: flow.None, pace: 1, lately: 1, lastMet: math.Inf(-1), overdue: math.Inf(1), modem: modem{price: flow.UsualCellularPrice}}
 }
 
 // Enter reports that the tablet has joined an access point. If the caller learns which one only
@@ -78,6 +81,14 @@ func (t *Trip) learn(a *guide.Answer) {
 	t.time(float64(a.LastHop))
 	if len(a.Audience) > 0 {
 		t.audience = append(t.audience[:0], a.Audience...)
+	}
+	const several = 2
+	t.overdue = math.Inf(1)
+	if len(a.Likely) > several {
+		t.overdue = t.entered
+		for _, turn := range a.Likely[:several] {
+			t.overdue += float64(turn.Hop)
+		}
 	}
 	if len(a.Ways[0].Loads) > 0 {
 		t.modem.learn(a.Ways[0].Loads[0].Load())

@@ -90,6 +90,8 @@ const (
 	// A rung's load is the share of the link that it needs. The gap between these two keeps the rung steady.
 	stepUpLoad = 0.85
 	stayLoad   = 0.95
+	// In an outage everyone around is on cellular too, so a view takes only outageShare of that.
+	outageShare = 0.3
 	// Each spendOver of cushion allows a load of 1 more, up to mostLoad, at which a chunk still comes within
 	// a player's time limit.
 	spendOver = 20.0
