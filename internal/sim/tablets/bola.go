@@ -15,7 +15,7 @@ const (
 	bolaEdge  = 0.7
 	bolaLeast = 0.1
 	// Cellular has room while its price is no higher than roomyPrice.
-	roomyPrice = 0.9
+	roomyPrice = 2.5
 )
 
 // bola gives one rung for all that is still to be fetched: the fuller the buffer, the higher. The buffer
