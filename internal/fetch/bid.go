@@ -9,8 +9,6 @@ type bidder struct {
 	*Situation
 	plan *Plan
 	now  float64
-	// stranded is set where cellular may not be there to fall back on.
-	stranded bool
 	// sure counts the relays of chunks that will surely not be met.
 	sure int
 }
@@ -21,7 +19,7 @@ const mostRelays, sureMiss = 48, 0.9
 func (b *bidder) bidFor(block *block) {
 	for r := range b.Ladder {
 		wanted := block.lacking[r]
-		if b.sure >= mostRelays && !(b.stranded && r == b.Ladder.Lowest() && b.Clock.Due(block.first) < b.now+floorLead) {
+		if b.sure >= mostRelays {
 			wanted &= block.offered[r]
 		}
 		for ; wanted != 0; wanted &= wanted - 1 {
@@ -29,7 +27,6 @@ func (b *bidder) bidFor(block *block) {
 			p, missed := Part{block.first + int32(at), r}, float64(block.missed[r][at])
 			switch {
 			case p != b.plan.Part(p.Index):
-				b.floor(p, block, block.offered[r]>>at&1 != 0)
 			case block.offered[r]>>at&1 != 0:
 				b.take(p, block, missed)
 			default:
@@ -37,20 +34,6 @@ func (b *bidder) bidFor(block *block) {
 			}
 		}
 	}
-}
-
-// floor lists the lowest rung of a missing chunk beside the planned one, where the road ahead is dear.
-func (b *bidder) floor(p Part, block *block, offered bool) {
-	ahead := b.Clock.Due(p.Index) - b.now
-	dear := block.saved(1) > floorPrice*block.watched || b.stranded
-	if p.Rung != b.Ladder.Lowest() || b.Stock.playable.Has(p.Index) || !dear || ahead > floorLead {
-		return
-	}
-	in := &b.plan.Relays
-	if offered {
-		in = &b.plan.Takes
-	}
-	in.Add(p, min(b.Ladder.stallPrice()/(1+ahead*ahead/(floorSoon*floorSoon)), floorBid))
 }
 
 func (b *bidder) take(p Part, block *block, missed float64) {

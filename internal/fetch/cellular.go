@@ -231,14 +231,6 @@ func (c *cellular) watch(now float64, missing int32) {
 	}
 }
 
-// noteSilence measures a get that has brought nothing, since one on a dead link never ends.
-func (c *cellular) noteSilence(now float64) {
-	const slowest = 8 // times less than the lowest rung needs, which keeps a site's mean within reason
-	if c.fetching != noPart && c.progress.received == 0 && now > c.progress.started+c.Clock.track.Seconds/2 {
-		c.Trip.modem.measured = c.Ladder.bitrate(c.Ladder.Lowest()) / slowest
-	}
-}
-
 // ended takes in a get that has ended.
 func (c *cellular) ended(now float64, g get, bytes int64, outcome Outcome) {
 	m := &c.Trip.modem

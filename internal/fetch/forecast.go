@@ -20,8 +20,7 @@ const (
 type forecast struct {
 	blocks []block
 	// horizon is the mean time at which the routes end.
-	horizon  float64
-	stranded bool
+	horizon float64
 	// cellularRate is the mean on the routes.
 	cellularRate float32
 	shortages    []byLevel
@@ -79,16 +78,11 @@ func (f *forecast) addSupply(now float64, s *Situation) {
 	var total supply
 	f.horizon = 0
 	hops, cellular := 0, 0.0
-	dead := s.Ladder.bitrate(s.Ladder.Lowest()) / 2
-	f.stranded = s.cellularRate() < dead
 	for route := range s.Outlook.Routes() {
 		end := s.Outlook.Walk(now, s, route, func(st Stop) {
 			one := s.supplyAt(st.Load)
 			total.add(&one, st.Stay)
 			hops++
-			if st.Load.CellularRate > 0 && float64(st.Load.CellularRate) < dead && s.Clock.Due(st.First) < now+deadWithin {
-				f.stranded = true
-			}
 			cellular += min(cmp.Or(float64(st.Load.CellularRate), s.CellularRate), s.CellularRate)
 			n := int(st.First/guide.Block - s.Clock.Next/guide.Block)
 			if n < len(f.blocks) {

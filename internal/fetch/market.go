@@ -26,7 +26,7 @@ func (market) Plan(now float64, s *Situation, p *Plan) {
 	if len(s.Ladder) > 1 {
 		f.chooseRungs(s, p.Rungs)
 	}
-	b := bidder{Situation: s, plan: p, now: now, stranded: f.stranded}
+	b := bidder{Situation: s, plan: p, now: now}
 	for n := range f.blocks {
 		b.bidFor(&f.blocks[n])
 	}

@@ -90,7 +90,6 @@ func (r *radio) look(now float64) {
 		orders.Looks = append(orders.Looks, serve.Look{Track: rung.Track.ID})
 	}
 	first := &orders.Looks[0]
-	r.cellular.noteSilence(now)
 	r.Trip.modem.tell(first)
 	first.Strain = float32(r.cellular.strain())
 	if !r.Site.offered {

@@ -39,12 +39,6 @@ const (
 	lateBid = 0.2
 	// openingBid puts a start before a stall, since passengers leave soonest then.
 	openingBid = 4.0
-	// Where prices ahead are above floorPrice, a view first holds the lowest rung for floorLead.
-	floorPrice float32 = 2
-	floorLead          = 60.0
-	floorBid           = 99.0
-	floorSoon          = 35.0
-	deadWithin         = 120.0
 	// rescueLead is when a missing chunk is asked for at once, in whichever rung can come.
 	rescueLead = 10.0
 	// A choice that bids overtake times an open request is asked for beside it.
