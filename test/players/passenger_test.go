@@ -132,6 +132,11 @@ func TestAPassengerFindsAFilmAndCarriesOnAfterARestart(t *testing.T) {
 	require.InDelta(t, left-savedEvery/2.0, browsertest.Eval[float64](b, `resumedAt`), savedEvery/2.0+1)
 	b.WaitFor(subtitle + ` && ` + inPortuguese)
 
+	// The list must wait for a bookmark that is slow to go.
+	browsertest.Eval[bool](b, `Boolean(window.fetch = ((ask) => async (path, options) => {
+		if (options?.method === "DELETE") await new Promise((go) => setTimeout(go, 500));
+		return ask(path, options);
+	})(fetch))`)
 	browsertest.Eval[float64](b, video+`.currentTime = 119`)
 	b.WaitFor(`document.querySelector("#player").hidden && document.querySelector("#unfinished").hidden`)
 }

@@ -31,6 +31,7 @@ export class Playback {
   #stopped = new AbortController();
   #waitingSince;
   #saved;
+  #saving;
 
   // tell is given a message for the passenger, or nothing once the film plays.
   constructor(name, video, tell) {
@@ -51,12 +52,12 @@ export class Playback {
     this.#open();
   }
 
-  // The promise is kept once the place is saved.
+  // The promise is kept once the place is saved, also if the pause at a film's end has only just begun that.
   stop() {
-    const saved = this.#save();
+    this.#save();
     this.#stopped.abort();
     this.#detach();
-    return saved;
+    return this.#saving;
   }
 
   get sounds() {
@@ -162,12 +163,12 @@ export class Playback {
   }
 
   #save() {
-    if (!this.#started) return undefined;
+    if (!this.#started) return;
     this.#notePlace();
     const state = JSON.stringify(this.#place);
-    if (state === this.#saved) return undefined;
+    if (state === this.#saved) return;
     this.#saved = state;
     const seen = this.#place.seconds >= seenAt * this.#video.duration;
-    return seen ? deleteBookmark(this.#name) : putBookmark(this.#name, this.#place);
+    this.#saving = seen ? deleteBookmark(this.#name) : putBookmark(this.#name, this.#place);
   }
 }
