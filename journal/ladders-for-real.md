@@ -38,7 +38,7 @@ A link of a chain has two plans for each track, and an access point holds two li
 
 The benchmark changed between the rows, so they don't show what each step gave. With one rendition, the first row's build took 46.3. By our count of the live data we expected
 under 60, and we have not found the rest. Large short-lived buffers may leave the heap in pieces: the unpacked table, and the index's snapshot, which is built whole.
-We did not try packing a span into four bytes, which would change every user of the table.
+We did not try packing a span into four bytes, which would change every user of the table. Tables have since left memory: [share-lists.md](share-lists.md).
 
 ## Reading ladders
 `Manifest.Ladders` parses every playlist: 10 ms for a film of four rungs, and 6 ms once plain URIs skipped the regular expressions. For 8,000 titles that is still 48 s of one core.

@@ -26,14 +26,16 @@ import (
 const maxWaiting = 8 * fleetapi.MaxObserved
 
 // Station is the access point that an agent speaks for. Its methods are called from several
-// goroutines, and must not wait for the disk or the network.
+// goroutines. Only Order may wait for the disk, and none for the network.
 type Station interface {
 	// State gives holder.Holder.Report, and the recent load and service.
 	State() (holder.Report, flow.Load, fleetapi.Service)
-	// Lacks is holder.Holder.Lacks.
+	// Lacks names the tables of the shares that holder.Holder.Lacks gives.
 	Lacks(order *holder.Order) []placement.Digest
-	// Order is holder.Holder.Order. The agent has checked the record's signature and the tables.
-	Order(order *holder.Order, tables ...*placement.Table) error
+	// Order takes an order, with those tables. The agent has checked the record's signature.
+	Order(order *holder.Order, tables ...*placement.TableFile) error
+	// Tables names those that are in use. The agent keeps no others.
+	Tables() []placement.Digest
 }
 
 // Config sets up an Agent.
@@ -51,9 +53,11 @@ type Config struct {
 	Revocations *revocation.Ledger
 	// Openness, if set, is kept up with the origin's too.
 	Openness *Openness
+	// TableFolder is where track tables are kept, and nothing else. Without one they stay in memory.
+	TableFolder string
 	// OpenTable, if set, stands in for the function of that name, so that many agents in one process
 	// can share its work.
-	OpenTable func(packed []byte) (*placement.Table, error)
+	OpenTable func(packed []byte) (*placement.TableFile, error)
 	// Trouble, if set, is told why streams fail.
 	Trouble *Trouble
 	// Log may be nil.
@@ -65,13 +69,17 @@ type Agent struct {
 	config    Config
 	directory directory
 	changed   chan struct{}
-	intake    intake
+	tables    tables
+	// waiting is the newest order, until its tables are here. Only the listening goroutine uses it.
+	waiting   *holder.Order
 	connected atomic.Bool
 	heardAt   atomic.Pointer[time.Time]
 	fill      fillMeter
 
-	mu       sync.Mutex
-	want     placement.Digest
+	mu   sync.Mutex
+	want placement.Digest
+	// missed is a table that no order waits for. One beat asks for it.
+	missed   placement.Digest
 	atlas    placement.Digest
 	contacts []contact
 	views    []apapi.View
@@ -101,6 +109,7 @@ func New(config Config) *Agent {
 	return &Agent{
 		config: config, directory: directory{origin: config.Origin, pages: map[int32]*page{}},
 		changed: make(chan struct{}, 1), fill: fillMeter{since: time.Now()},
+		tables: tables{folder: config.TableFolder, inMemory: config.OpenTable, open: map[placement.Digest]*placement.TableFile{}},
 	}
 }
 
@@ -150,7 +159,8 @@ func (a *Agent) beat() *fleetapi.Beat {
 			Trip: c.trip, Enter: float32(time.Since(c.enter).Seconds()), Leave: float32(time.Since(c.leave).Seconds()),
 		})
 	}
-	beat.Views, beat.Want = next(&a.views), a.want
+	beat.Views, beat.Want = next(&a.views), cmp.Or(a.want, a.missed)
+	a.missed = placement.Digest{} // The origin repeats no order while a table is wanted.
 	return &beat
 }
 

@@ -31,8 +31,15 @@ func (*station) State() (holder.Report, flow.Load, fleetapi.Service) {
 	return holder.Report{}, flow.Load{}, fleetapi.Service{}
 }
 func (s *station) Lacks(*holder.Order) []placement.Digest { return s.lacks }
+func (s *station) Tables() []placement.Digest             { return s.lacks }
 
-func (s *station) Order(order *holder.Order, _ ...*placement.Table) error {
+func (s *station) Order(order *holder.Order, tables ...*placement.TableFile) error {
+	for _, table := range tables {
+		_, err := table.Lists()
+		if err != nil {
+			return err
+		}
+	}
 	s.taken = append(s.taken, order)
 	return nil
 }
@@ -67,18 +74,12 @@ func TestOnlyWhatTheOriginSignedReachesTheStation(t *testing.T) {
 	require.NoError(t, err)
 	s.lacks = []placement.Digest{needed.Digest()}
 	require.NoError(t, a.take(&fleetapi.News{Order: &order}))
-	require.NoError(t, a.take(&fleetapi.News{Table: packed(t, other)}))
+	require.NoError(t, a.take(&fleetapi.News{Table: fleetapi.PackTable(other)}))
 	require.Equal(t, needed.Digest(), a.beat().Want)
 	require.Len(t, s.taken, 1)
-	require.NoError(t, a.take(&fleetapi.News{Table: packed(t, needed)}))
+	require.NoError(t, a.take(&fleetapi.News{Table: fleetapi.PackTable(needed)}))
 	require.Zero(t, a.beat().Want)
 	require.Len(t, s.taken, 2)
-}
-
-func packed(t *testing.T, table *placement.Table) []byte {
-	b, err := fleetapi.Pack(table.Encode())
-	require.NoError(t, err)
-	return b
 }
 
 // node takes beats, and answers them unless it is paused.

@@ -2,18 +2,11 @@ package agent
 
 import (
 	"errors"
-	"slices"
+	"fmt"
 
 	"velmora.example/roadside.git/internal/fleetapi"
-	"velmora.example/roadside.git/internal/holder"
 	"velmora.example/roadside.git/internal/placement"
 )
-
-// intake is the newest order, while it waits for its track tables. Only the listening goroutine uses it.
-type intake struct {
-	order  *holder.Order
-	tables []*placement.Table
-}
 
 // take passes an order on once its tables are here, and otherwise asks for the next of them. An
 // order that fails is dropped: the origin sends it again until the report shows it.
@@ -21,9 +14,9 @@ func (a *Agent) take(news *fleetapi.News) error {
 	if news.Order == nil && news.Table == nil {
 		return nil
 	}
-	want, err := a.intake.add(a.config, news)
+	want, err := a.advance(news)
 	if want == (placement.Digest{}) {
-		a.intake = intake{}
+		a.waiting = nil
 	}
 	// The leader waits for both: the request for a table, and the answer to its question.
 	if want != (placement.Digest{}) || news.Order != nil && news.Order.Ask {
@@ -35,46 +28,48 @@ func (a *Agent) take(news *fleetapi.News) error {
 	return err
 }
 
-func (in *intake) add(config Config, news *fleetapi.News) (want placement.Digest, err error) {
-	if order := news.Order; order != nil {
-		if in.order = order; !order.Record.Number.IsZero() {
-			if err := fleetapi.VerifyRecord(config.Bundle, &order.Record); err != nil {
-				return want, err
-			}
-		}
+// advance gives the table that the waiting order still lacks, if there is one.
+func (a *Agent) advance(news *fleetapi.News) (want placement.Digest, err error) {
+	if news.Order != nil && !news.Order.Record.Number.IsZero() {
+		err = fleetapi.VerifyRecord(a.config.Bundle, &news.Order.Record)
 	}
-	if in.order == nil {
-		return want, nil
+	if err == nil && news.Table != nil {
+		err = a.tables.add(news.Table)
+		news.Table = nil // Its memory is free for the lists.
 	}
-	if news.Table != nil {
-		table, err := config.OpenTable(news.Table)
-		if err != nil {
-			return want, err
-		}
-		in.tables = append(in.tables, table)
+	if news.Order != nil {
+		a.waiting = news.Order
 	}
-	for _, digest := range config.Station.Lacks(in.order) {
-		if !slices.ContainsFunc(in.tables, func(t *placement.Table) bool { return t.Digest() == digest }) {
+	if err != nil || a.waiting == nil {
+		return want, err
+	}
+	var tables []*placement.TableFile
+	for _, digest := range a.config.Station.Lacks(a.waiting) {
+		table := a.tables.find(digest)
+		if table == nil {
 			return digest, nil
 		}
+		tables = append(tables, table)
 	}
-	return want, config.Station.Order(in.order, in.tables...)
+	err = a.config.Station.Order(a.waiting, tables...)
+	if errors.Is(err, placement.ErrUnreadable) {
+		a.tables.doubt()
+	}
+	if err == nil {
+		a.tables.keepOnly(a.config.Station.Tables())
+	}
+	return want, err
 }
 
-// OpenTable decodes a track table as the origin sends it, and gives a lean one.
-func OpenTable(packed []byte) (*placement.Table, error) {
-	var opened openedTable
-	err := fleetapi.Unpack(packed, &opened)
-	if err == nil && opened.table == nil {
-		err = errors.New("the origin sent something else for a track table")
+// Table gives a track table. One that is lost, or came before the tables were kept, is asked for: call again later.
+func (a *Agent) Table(digest placement.Digest) (*placement.TableFile, error) {
+	table := a.tables.find(digest)
+	if table != nil {
+		return table, nil
 	}
-	return opened.table, err
-}
-
-// openedTable is decoded straight from the unpacked bytes, where a []byte would be a further copy.
-type openedTable struct{ table *placement.Table }
-
-func (o *openedTable) UnmarshalBinary(encoded []byte) (err error) {
-	o.table, err = placement.DecodeLeanTable(encoded)
-	return err
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	a.missed = digest
+	a.Changed()
+	return nil, fmt.Errorf("track table %s has yet to come", digest)
 }

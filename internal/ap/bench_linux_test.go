@@ -73,9 +73,9 @@ func enterNamespace(b *testing.B) {
 // BenchmarkLadders measures the memory that larger tables and smaller chunks take. Run it as BenchmarkCity.
 func BenchmarkLadders(b *testing.B) {
 	enterNamespace(b)
-	for i, name := range []string{"one-rendition", "usual", "crowded"} {
+	for i, name := range []string{"one-rendition", "usual", "crowded", "tenfold", "tenfold-ladders"} {
 		b.Run(name, func(b *testing.B) {
-			c := newCity(b, []cityShape{oneRendition, usualLadders, crowdedLadders}[i])
+			c := newCity(b, []cityShape{oneRendition, usualLadders, crowdedLadders, tenfold, tenfoldLadders}[i])
 			b.Run("chain", func(b *testing.B) {
 				c.start(nil)
 				for b.Loop() {

@@ -18,6 +18,7 @@ import (
 
 	"velmora.example/roadside.git/internal/apapi"
 	"velmora.example/roadside.git/internal/chunk"
+	"velmora.example/roadside.git/internal/draw"
 	"velmora.example/roadside.git/internal/holder"
 	"velmora.example/roadside.git/internal/placement"
 	"velmora.example/roadside.git/internal/title"
@@ -34,14 +35,17 @@ const (
 )
 
 // A cityShape has further tracks for the smaller rungs of ladders, and the share's number of lanes.
-type cityShape struct{ smallerTracks, cuts int32 }
+// Its catalogue may be some times the city's, with as many times the lanes.
+type cityShape struct{ smallerTracks, cuts, times int32 }
 
 // The shapes with ladders have as many spans as the table of the whole city's street rush. The crowded
 // one has as many chunks as its fullest share.
 var (
-	oneRendition   = cityShape{cuts: 46}
-	usualLadders   = cityShape{smallerTracks: 10_000, cuts: 46}
-	crowdedLadders = cityShape{smallerTracks: 10_000, cuts: 90}
+	oneRendition   = cityShape{cuts: 46, times: 1}
+	usualLadders   = cityShape{smallerTracks: 10_000, cuts: 46, times: 1}
+	crowdedLadders = cityShape{smallerTracks: 10_000, cuts: 90, times: 1}
+	tenfold        = cityShape{cuts: 46, times: 10}
+	tenfoldLadders = cityShape{smallerTracks: 100_000, cuts: 46, times: 10}
 )
 
 // A city is one real `roadside-ap` process with such a share.
@@ -96,16 +100,16 @@ func (c *city) publish(shape cityShape) *placement.Share {
 	var spans []placement.Span
 	var cuts []placement.Cut
 	for band := range int32(cityBands) {
-		bands = append(bands, placement.Band{From: float32(band), Lanes: bandLanes})
+		bands = append(bands, placement.Band{From: float32(band), Lanes: bandLanes * shape.times})
 		spans = append(spans, placement.Span{End: (band + 1) * bandChunks, Level: 1})
 	}
 	for cut := range shape.cuts {
-		cuts = append(cuts, placement.NewCut(cut*cityBands*bandLanes/shape.cuts, 1))
+		cuts = append(cuts, placement.NewCut(cut*cityBands*bandLanes*shape.times/shape.cuts, 1))
 	}
 	var entries []placement.Entry
 	for n := range cityTracks {
 		content := small
-		if n < fullTracks {
+		if n < int(fullTracks*shape.times) {
 			content = c.content
 		}
 		one := []title.Chunk{{Hash: title.Sum(content), Size: int32(len(content)), Micros: 4e6}}
@@ -115,6 +119,12 @@ func (c *city) publish(shape cityShape) *placement.Share {
 		c.origin.list(track)
 		c.tracks = append(c.tracks, track.ID)
 		entries = append(entries, placement.Entry{Track: track.ID, Bytes: int64(len(content)), Spans: spans})
+	}
+	// The further tracks are filled and never looked at, so one track's hashes do for them all.
+	for n := range chunk.TrackID(cityTracks * (shape.times - 1)) {
+		id := chunk.TrackID(draw.Seed(1).Item(int(n)))
+		c.origin.with(func() { c.origin.tracks[fmt.Sprint(id)] = c.origin.tracks[fmt.Sprint(c.tracks[cityTracks-1])] })
+		entries = append(entries, placement.Entry{Track: id, Bytes: smallChunk, Spans: spans})
 	}
 	if shape.smallerTracks > 0 {
 		smallerBands, smallerSpans := slices.Clone(bands), slices.Clone(spans)

@@ -4,6 +4,8 @@ import (
 	"context"
 	"fmt"
 	"math/rand/v2"
+	"path/filepath"
+	"slices"
 	"sync"
 	"time"
 
@@ -97,6 +99,7 @@ func (d *Daemon) runAgent(ctx context.Context) {
 	a := agent.New(agent.Config{
 		Origin: d.origin, Bundle: d.cfg.Credential.Bundle, Index: d.index(), Address: d.cfg.Address, Station: station{d},
 		Revocations: d.revoked, Openness: d.openness, Trouble: &d.trouble, Log: d.log,
+		TableFolder: filepath.Join(d.cfg.Dir, "tables"),
 	})
 	d.agent.Store(a)
 	a.Run(ctx)
@@ -146,15 +149,44 @@ func (s station) State() (holder.Report, flow.Load, fleetapi.Service) {
 	return report, load, s.serviceAt(s.now())
 }
 
-func (s station) Lacks(order *holder.Order) []placement.Digest {
+func (s station) lackedShares(order *holder.Order) [][]byte {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	return s.holder.Lacks(order)
 }
 
-func (s station) Order(order *holder.Order, tables ...*placement.Table) error {
+func (s station) Lacks(order *holder.Order) (digests []placement.Digest) {
+	for _, share := range s.lackedShares(order) {
+		digest, err := placement.TableOf(share)
+		if err == nil && !slices.Contains(digests, digest) { // The holder refuses an order with such a share.
+			digests = append(digests, digest)
+		}
+	}
+	return digests
+}
+
+// Order reads the tables without the lock, since that takes seconds with a large catalogue and a small processor.
+func (s station) Order(order *holder.Order, tables ...*placement.TableFile) error {
+	var lists []*placement.List
+	for _, table := range tables {
+		more, err := table.Lists(s.lackedShares(order)...)
+		if err != nil {
+			return err
+		}
+		lists = append(lists, more...)
+	}
 	defer s.keeperDue.raise()
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	return s.holder.Order(order, tables...)
+	return s.holder.Order(order, lists...)
+}
+
+func (s station) Tables() []placement.Digest {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	digests := s.holder.Tables()
+	if locator := s.tracks.locator.Load(); locator != nil { // The old map of holders serves until a new one has come.
+		digests = append(digests, locator.Digest())
+	}
+	return digests
 }

@@ -3,7 +3,6 @@ package ap
 import (
 	"context"
 	"errors"
-	"io"
 	"time"
 
 	"velmora.example/roadside.git/internal/agent"
@@ -55,7 +54,7 @@ func (d *Daemon) download(ctx context.Context, dl *download) error {
 		return err
 	}
 	defer l.close()
-	err = d.put(ctx, dl.chunk, dl.kind, l)
+	err = d.put(ctx, func() error { return d.store.Put(dl.chunk, dl.kind, l) })
 	if errors.Is(err, store.ErrMismatch) {
 		d.blame(dl.chunk.ID, []int32{dl.from})
 	}
@@ -110,11 +109,11 @@ func (l *leg) close() {
 	}
 }
 
-// put verifies and stores a chunk. Room that the scheduler has made for it may be held a little longer,
+// put stores a chunk by try. Room that the scheduler has made for it may be held a little longer,
 // by a pull that is ending or a chunk that is being sent.
-func (d *Daemon) put(ctx context.Context, c store.Chunk, kind store.Kind, body io.Reader) error {
+func (d *Daemon) put(ctx context.Context, try func() error) error {
 	for giveUp := time.Now().Add(roomWait); ; {
-		err := d.store.Put(c, kind, body)
+		err := try()
 		if wire.DiskFull(err) {
 			d.diskFull(err)
 		}

@@ -96,8 +96,13 @@ func TestAnyFileThatIsRolledBackDamagedOrLostCostsOnlyTime(t *testing.T) {
 			l := newLife(t)
 			l.stop()
 			now := readFolder(t, l.config.Dir)
-			require.Subset(t, folderFiles, slices.Collect(maps.Keys(now)), "each kind of file is tried")
-			for _, path := range folderFiles {
+			paths := slices.Clone(folderFiles)
+			for _, table := range (station{l.Daemon}).Tables() {
+				paths = append(paths, "tables/"+table.String())
+			}
+			paths = slices.Compact(slices.Sorted(slices.Values(paths)))
+			require.Subset(t, paths, slices.Collect(maps.Keys(now)), "each kind of file is tried")
+			for _, path := range paths {
 				t.Log(path)
 				now.writeInPlace(t, l.config.Dir)
 				folder{path: harm(l.young[path], slices.Clone(now[path]))}.writeInPlace(t, l.config.Dir)

@@ -144,7 +144,7 @@ func (d *Daemon) followMap(ctx context.Context) {
 		number, table := d.holder.Record().Number, d.holder.Table()
 		d.mu.Unlock()
 		a := d.agent.Load()
-		due := table != nil && number != held.number && relay.Outdated(table.Digest() == held.table, time.Since(held.at).Seconds())
+		due := table != (placement.Digest{}) && number != held.number && relay.Outdated(table == held.table, time.Since(held.at).Seconds())
 		if !due || a == nil || !a.Connected() {
 			wait = mapPoll
 			continue
@@ -152,20 +152,52 @@ func (d *Daemon) followMap(ctx context.Context) {
 		if !held.at.IsZero() { // The old one serves meanwhile.
 			pause.For(ctx, rand.N(mapSpread))
 		}
-		holders, err := a.Holders(ctx, table)
-		if err == nil {
-			err = a.FetchDirectory(ctx)
-		}
+		err := d.takeMap(ctx, a, table)
 		if err != nil {
 			d.log.Debug("no map of holders came", "error", err)
 			wait = min(2*wait, mapRetry)
 			continue
 		}
-		held.number, held.table = number, table.Digest()
+		held.number, held.table = number, table
 		held.at, wait = time.Now(), mapPoll
-		d.update(func() {
-			d.sources.Finder = holders
-			d.followBackhaul()
-		})
+	}
+}
+
+func (d *Daemon) takeMap(ctx context.Context, a *agent.Agent, table placement.Digest) error {
+	file, err := a.Table(table)
+	if err != nil {
+		return err
+	}
+	locator := placement.NewLocator(file)
+	holders, err := a.Holders(ctx, locator)
+	if err != nil {
+		return err
+	}
+	err = a.FetchDirectory(ctx)
+	if err != nil {
+		return err
+	}
+	before := d.tracks.locator.Swap(locator)
+	if before != nil { // Pulls that were admitted must go on finding their holders.
+		for _, track := range before.Loaded() {
+			d.locate(track)
+		}
+	}
+	d.update(func() {
+		d.sources.Finder = holders
+		d.followBackhaul()
+	})
+	return nil
+}
+
+// locate reads a track's lanes from the disk, so that its holders can be named under the lock.
+func (d *Daemon) locate(track chunk.TrackID) {
+	locator := d.tracks.locator.Load()
+	if locator == nil {
+		return
+	}
+	err := locator.Load(track)
+	if err != nil {
+		d.log.Debug("a track is left to the origin", "track", track, "error", err)
 	}
 }

@@ -162,6 +162,7 @@ func (o *testOrigin) stream(w http.ResponseWriter, r *http.Request) {
 		}
 	}()
 	unsent := o.authority.Seal(trust.RevocationList{Version: trust.ListVersion{Era: 1}})
+	var sentTable placement.Digest
 	for pause.For(r.Context(), 20*time.Millisecond) && !o.silent.Load() {
 		news := fleetapi.News{Revocations: unsent}
 		unsent = nil
@@ -169,7 +170,11 @@ func (o *testOrigin) stream(w http.ResponseWriter, r *http.Request) {
 			if order := o.orders[index]; order != nil && o.reports[index].Seq != order.Seq {
 				news.Order = order
 			}
-			news.Pages, news.Table = []uint32{o.peers.Version}, o.tables[o.wants[index]]
+			news.Pages = []uint32{o.peers.Version}
+			if o.wants[index] != sentTable { // Beats go on asking while it is on its way.
+				sentTable = o.wants[index]
+				news.Table = o.tables[sentTable]
+			}
 		})
 		if fleetapi.WriteFrame(w, news) != nil || control.Flush() != nil {
 			return
@@ -241,8 +246,7 @@ func (o *testOrigin) part(feed int32, films ...film) holder.Part {
 }
 
 func (o *testOrigin) partOf(share *placement.Share, feed int32) holder.Part {
-	table, err := fleetapi.Pack(share.Table().Encode())
-	require.NoError(o.t, err)
+	table := fleetapi.PackTable(share.Table())
 	o.with(func() { o.tables[share.Table().Digest()] = table })
 	feeds := slices.Repeat([]holder.Feeds{{From: [3]int32{feed, holder.Origin, holder.Origin}}}, len(share.Cuts()))
 	return holder.Part{Digest: share.Digest(), Share: share.Encode(), Feeds: feeds}

@@ -75,7 +75,7 @@ func (p *pull) run(id chunk.ID) (err error) {
 		return err
 	}
 	for lies := 0; ; lies++ {
-		err = d.put(p.ctx, p.chunk, store.Spare, p)
+		err = d.put(p.ctx, func() error { return d.putPulled(p.chunk, p) })
 		p.endLeg()
 		if !errors.Is(err, store.ErrMismatch) {
 			return err

@@ -7,11 +7,13 @@ import (
 	"math"
 	"net/http"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/hashicorp/golang-lru/v2/simplelru"
 
 	"velmora.example/roadside.git/internal/chunk"
+	"velmora.example/roadside.git/internal/placement"
 	"velmora.example/roadside.git/internal/serve"
 	"velmora.example/roadside.git/internal/store"
 	"velmora.example/roadside.git/internal/title"
@@ -36,10 +38,14 @@ var (
 // tracks keeps the hashes of the tracks that were last used. They come only on the origin's word, so
 // nothing outside the catalogue is ever pulled, and no peer's word counts.
 type tracks struct {
+	// locator is that of the map of holders, once one has come.
+	locator atomic.Pointer[placement.Locator]
+
 	mu       sync.Mutex
 	recent   *simplelru.LRU[chunk.TrackID, *trackFetch]
 	hashes   int
 	fetching map[chunk.TrackID]*trackFetch
+	relayers serve.Relayers
 }
 
 type trackFetch struct {
@@ -127,6 +133,13 @@ func (t *tracks) giveUp() {
 	}
 }
 
+// relayedAlone is serve.Relayers.Alone.
+func (t *tracks) relayedAlone(id chunk.TrackID, waiting []serve.Tablet) bool {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	return t.relayers.Alone(id, waiting)
+}
+
 func (t *tracks) end(id chunk.TrackID, f *trackFetch) {
 	t.mu.Lock()
 	defer t.mu.Unlock()
@@ -144,6 +157,7 @@ func (d *Daemon) track(ctx context.Context, id chunk.TrackID) (*title.Track, err
 	if err != nil {
 		return nil, err
 	}
+	d.locate(id)
 	select {
 	case <-f.done: // A track that is at hand wins over a deadline that has passed.
 	default:

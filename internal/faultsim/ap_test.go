@@ -97,11 +97,15 @@ func (a *accessPoint) report() {
 }
 
 func (a *accessPoint) take(order *holder.Order, from *rollout.Snapshot) {
-	var tables []*placement.Table
-	for _, digest := range a.holder.Lacks(order) {
-		tables = append(tables, from.Table(digest))
+	var lists []*placement.List
+	for _, share := range a.holder.Lacks(order) {
+		digest, err := placement.TableOf(share)
+		a.must(err)
+		list, err := from.Table(digest).List(share)
+		a.must(err)
+		lists = append(lists, list)
 	}
-	a.must(a.holder.Order(order, tables...))
+	a.must(a.holder.Order(order, lists...))
 	a.pump()
 }
 

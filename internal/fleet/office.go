@@ -166,10 +166,7 @@ func (o *office) identify(r *http.Request) (int32, error) {
 func (o *office) table(digest placement.Digest) []byte {
 	o.mu.Lock()
 	if table := o.desk.Snapshot().Table(digest); table != nil && o.tables[digest] == nil {
-		o.tables[digest] = sync.OnceValue(func() []byte {
-			packed, _ := fleetapi.Pack(table.Encode()) // Bytes always encode.
-			return packed
-		})
+		o.tables[digest] = sync.OnceValue(func() []byte { return fleetapi.PackTable(table) })
 	}
 	encoded := o.tables[digest]
 	o.mu.Unlock()

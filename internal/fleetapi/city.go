@@ -25,10 +25,18 @@ func Pack(v any) ([]byte, error) {
 	return zstd.EncodeTo([]byte{packFormat}, body), nil
 }
 
-// Unpack reads what Pack wrote.
-func Unpack(packed []byte, v any) error {
+func checkPacked(packed []byte) error {
 	if len(packed) == 0 || packed[0] != packFormat {
 		return fmt.Errorf("it is not in format %d, the only one that this program reads", packFormat)
+	}
+	return nil
+}
+
+// Unpack reads what Pack wrote.
+func Unpack(packed []byte, v any) error {
+	err := checkPacked(packed)
+	if err != nil {
+		return err
 	}
 	decoder, err := zstd.NewReader(nil, zstd.WithDecoderMaxMemory(MaxCityBytes), zstd.WithDecoderConcurrency(1))
 	if err != nil {

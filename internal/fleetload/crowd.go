@@ -91,9 +91,9 @@ func (c *Crowd) newStation(ap fleetapi.AP, origin *originapi.Client) *station {
 
 // openTable decodes each table once. An access point has a processor of its own for that, and
 // thousands that shared one would miss their heartbeats. Each agent still downloads it.
-func (c *Crowd) openTable(packed []byte) (*placement.Table, error) {
-	open, _ := c.tables.LoadOrStore(crc32.ChecksumIEEE(packed), sync.OnceValues(func() (*placement.Table, error) { return agent.OpenTable(packed) }))
-	return open.(func() (*placement.Table, error))() //nolint:forcetypeassert // It holds nothing else.
+func (c *Crowd) openTable(packed []byte) (*placement.TableFile, error) {
+	open, _ := c.tables.LoadOrStore(crc32.ChecksumIEEE(packed), sync.OnceValues(func() (*placement.TableFile, error) { return agent.OpenTable(packed) }))
+	return open.(func() (*placement.TableFile, error))() //nolint:forcetypeassert // It holds nothing else.
 }
 
 // Run runs the agents until ctx ends.

@@ -46,7 +46,10 @@ func (s *station) Lacks(order *holder.Order) (digests []placement.Digest) {
 	return digests
 }
 
-func (s *station) Order(order *holder.Order, tables ...*placement.Table) error {
+// Tables names none, since Lacks never asks for one twice.
+func (*station) Tables() []placement.Digest { return nil }
+
+func (s *station) Order(order *holder.Order, tables ...*placement.TableFile) error {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	for _, table := range tables {

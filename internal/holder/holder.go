@@ -2,7 +2,7 @@
 // ready, when it switches, what it offers and what it collects. It has no I/O and no clock.
 //
 // The caller holds one lock around all calls, and has these duties:
-//   - Pass on each Order from the origin, with the tables that Lacks names.
+//   - Pass on each Order from the origin, with the lists of the shares that Lacks gives.
 //   - Do each Work on the disk, one at a time, and then call Done.
 //   - Fetch each Fill, a few at a time. Call Stored once the chunk is verified and synced, and
 //     Failed otherwise, and then Cramped if the disk was full.
@@ -17,6 +17,7 @@ import (
 	"errors"
 	"fmt"
 	"iter"
+	"slices"
 
 	"velmora.example/roadside.git/internal/chunk"
 	"velmora.example/roadside.git/internal/history"
@@ -61,38 +62,33 @@ func New(cfg Config, saved []byte, stored iter.Seq[chunk.ID]) (*Holder, error) {
 	if err != nil {
 		return nil, fmt.Errorf("saved placement state: %w", err)
 	}
-	h := &Holder{Config: cfg, have: stock{}, saved: s, newest: s}
-	for id := range stored {
-		h.have.add(id)
-	}
+	h := &Holder{Config: cfg, have: stockOf(stored), saved: s, newest: s}
 	h.record(history.Event{Kind: history.Booted})
-	if h.History != nil {
-		for _, track := range h.have.tracks() {
-			h.record(history.Event{Kind: history.Stored, Track: track, Chunks: h.have[track]})
-		}
-	}
+	h.recordChunks(history.Stored, h.have...)
 	h.recordSwitch()
 	h.review()
 	return h, nil
 }
 
-// Lacks lists the track tables that an order needs and the holder doesn't have.
-func (h *Holder) Lacks(o *Order) (digests []placement.Digest) {
-	seen := map[placement.Digest]bool{}
-	for _, t := range h.newest.tables() {
-		seen[t.Digest()] = true
+// Lacks gives the encoded shares of an order whose lists the holder doesn't have.
+func (h *Holder) Lacks(o *Order) [][]byte {
+	if !h.newest.seq.Less(o.Seq) {
+		return nil
 	}
-	for _, p := range o.parts() {
-		if digest, err := placement.TableOf(p.Share); err == nil && !seen[digest] {
-			seen[digest], digests = true, append(digests, digest)
-		}
+	return h.newest.lacks(o)
+}
+
+// Tables names the tables of the shares that it has been given.
+func (h *Holder) Tables() (digests []placement.Digest) {
+	for _, l := range slices.Concat(h.saved.lists(), h.newest.lists()) {
+		digests = append(digests, l.Table())
 	}
 	return digests
 }
 
 // Order takes an order whose record's signature the caller has checked. One that is out of date is
 // ignored, and one that is malformed is an error.
-func (h *Holder) Order(o *Order, tables ...*placement.Table) error {
+func (h *Holder) Order(o *Order, lists ...*placement.List) error {
 	if o.Seq.Less(h.newest.seq) {
 		return nil
 	}
@@ -102,7 +98,7 @@ func (h *Holder) Order(o *Order, tables ...*placement.Table) error {
 	if o.Seq == h.newest.seq {
 		return nil
 	}
-	next, err := h.newest.apply(o, tables)
+	next, err := h.newest.apply(o, lists)
 	if errors.Is(err, errLeftOut) {
 		return nil // The next report gets a whole order.
 	} else if err != nil {
@@ -134,18 +130,18 @@ func (h *Holder) Contact(r *placement.Record, proof placement.Proof) bool {
 // Record gives the record of the placement that the holder serves. Its number is zero if none.
 func (h *Holder) Record() *placement.Record { return &h.saved.record }
 
-// Table gives the track table of the share that is offered, or nil.
-func (h *Holder) Table() *placement.Table {
+// Table names the track table of the share that is offered. It is zero if there is none.
+func (h *Holder) Table() placement.Digest {
 	share := h.saved.parts[active].share
 	if share == nil {
-		return nil
+		return placement.Digest{}
 	}
 	return share.Table()
 }
 
 // Offer gives the copies of a track that are offered under the number of Record.
 func (h *Holder) Offer(track chunk.TrackID) chunk.Set {
-	have, share := h.have[track], h.saved.parts[active].share
+	have, share := h.have.of(track), h.saved.parts[active].share
 	if len(have) == 0 || share == nil {
 		return nil
 	}
@@ -171,7 +167,7 @@ func (h *Holder) Has(id chunk.ID) bool { return h.have.has(id) }
 func (h *Holder) Report(idle int64) Report {
 	s := h.saved
 	if h.asked && h.verified == nil && s == h.newest && s.parts[pending].share != nil {
-		h.verified = s.parts[pending].share.Restrict(h.have.has).Encode()
+		h.verified = s.parts[pending].share.Restrict(h.have.has)
 	}
 	return Report{
 		Incarnation: h.Incarnation, Seq: s.seq, Serving: s.record.Number,
@@ -198,9 +194,7 @@ func (h *Holder) Work() (Work, bool) {
 	}
 	n := min(len(h.ledger.surplus), deleteBatch)
 	h.deleting, h.ledger.surplus = h.ledger.surplus[:n:n], h.ledger.surplus[n:]
-	for _, id := range h.deleting {
-		h.have.remove(id)
-	}
+	h.have.removeAll(h.deleting)
 	h.recordChunks(history.Collected, h.deleting...)
 	return Work{Delete: h.deleting}, true
 }
@@ -255,9 +249,7 @@ func (h *Holder) Failed(now float64, f Fill) { h.queue.failed(now, f) }
 // Lost says that stored chunks were found damaged, or can no longer be read. They are no
 // longer offered, and are filled again.
 func (h *Holder) Lost(ids ...chunk.ID) {
-	for _, id := range ids {
-		h.have.remove(id)
-	}
+	h.have.removeAll(ids)
 	h.recordChunks(history.Lost, ids...)
 	h.verified = nil
 	h.review()
@@ -265,9 +257,7 @@ func (h *Holder) Lost(ids ...chunk.ID) {
 
 // Found says that chunks which were given as Lost are on the disk after all.
 func (h *Holder) Found(ids ...chunk.ID) {
-	for _, id := range ids {
-		h.have.add(id)
-	}
+	h.have.addAll(ids)
 	h.recordChunks(history.Stored, ids...)
 	h.verified = nil
 	h.review()
@@ -282,12 +272,8 @@ func (h *Holder) recordChunks(kind history.Kind, ids ...chunk.ID) {
 	if h.History == nil {
 		return
 	}
-	byTrack := stock{}
-	for _, id := range ids {
-		byTrack.add(id)
-	}
-	for _, track := range byTrack.tracks() {
-		h.record(history.Event{Kind: kind, Track: track, Chunks: byTrack[track]})
+	for track, chunks := range stockOf(slices.Values(ids)).tracks() {
+		h.record(history.Event{Kind: kind, Track: track, Chunks: chunks})
 	}
 }
 

@@ -40,6 +40,17 @@ func order(seq, serial uint64, active, pending, ahead *placement.Share) *holder.
 	return &holder.Order{Seq: holder.Seq{Count: seq}, Record: record, Active: part(active), Pending: part(pending), Ahead: part(ahead), PendingPlacement: placement.Digest{1}}
 }
 
+// give passes on an order, with the lists that the holder lacks.
+func give(t testing.TB, h *holder.Holder, o *holder.Order, table *placement.Table) {
+	var lists []*placement.List
+	for _, share := range h.Lacks(o) {
+		list, err := table.List(share)
+		require.NoError(t, err)
+		lists = append(lists, list)
+	}
+	require.NoError(t, h.Order(o, lists...))
+}
+
 // rig is a holder on a disk that never fails.
 type rig struct {
 	*holder.Holder
@@ -61,7 +72,7 @@ func (r *rig) restart() {
 }
 
 func (r *rig) take(o *holder.Order) {
-	require.NoError(r.t, r.Order(o, table))
+	give(r.t, r.Holder, o, table)
 	r.work()
 }
 
@@ -205,14 +216,14 @@ func TestAStragglerSaysWhatItHasVerified(t *testing.T) {
 }
 
 func TestANewerFormatIsRefused(t *testing.T) {
-	_, err := holder.New(holder.Config{}, []byte{3, 0}, slices.Values([]chunk.ID{}))
-	require.ErrorContains(t, err, "format 3")
+	_, err := holder.New(holder.Config{}, []byte{4, 0}, slices.Values([]chunk.ID{}))
+	require.ErrorContains(t, err, "format 4")
 }
 
 func FuzzSavedState(f *testing.F) {
 	h, err := holder.New(holder.Config{}, nil, slices.Values([]chunk.ID{}))
 	require.NoError(f, err)
-	require.NoError(f, h.Order(order(1, 1, lanes(0), lanes(1), lanes(2)), table))
+	give(f, h, order(1, 1, lanes(0), lanes(1), lanes(2)), table)
 	work, _ := h.Work()
 	f.Add(work.Save)
 	f.Fuzz(func(t *testing.T, state []byte) {
@@ -252,7 +263,7 @@ func BenchmarkOrder(b *testing.B) {
 	o := order(0, 1, share(0), share(50), share(100))
 	for b.Loop() {
 		o.Seq.Count++
-		require.NoError(b, h.Order(o, city))
+		give(b, h, o, city)
 		_, _ = h.Work()
 		h.Done(nil)
 	}

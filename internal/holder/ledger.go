@@ -23,8 +23,12 @@ type ledger struct {
 func (l *ledger) gain(s *setting, f Fill) bool {
 	var in [tiers]bool
 	for tier, p := range s.parts {
-		if in[tier] = p.share != nil && p.share.Has(f.ID); in[tier] {
-			l.missing[tier] -= size(p.share.Table().Entry(f.ID.Track).Bytes)
+		if p.share == nil {
+			continue
+		}
+		if c, ok := p.share.Find(f.ID); ok {
+			in[tier] = true
+			l.missing[tier] -= size(c.Bytes)
 		}
 	}
 	if in[active] || in[pending] {
@@ -43,22 +47,21 @@ func size(meanBytes int64) int64 { return max(meanBytes, 1) }
 
 // review works out the ledger and the queue afresh.
 func (h *Holder) review() {
-	l, wanted, early := ledger{}, stock{}, []want(nil)
-	var wants []want
+	var l ledger
+	var wants, early []want
 	for tier, p := range h.saved.parts {
 		if p.share == nil {
 			continue
 		}
-		for id := range p.share.Chunks() {
-			w := want{id: id, bytes: size(p.share.Table().Entry(id.Track).Bytes), tier: uint8(tier)}
-			stored := h.have.has(id)
+		for c := range p.share.Copies() {
+			w := want{id: c.ID, bytes: size(c.Bytes), tier: uint8(tier)}
+			stored := h.have.has(c.ID)
 			if !stored {
 				l.missing[tier] += w.bytes
 			}
-			if wanted.has(id) {
+			if h.saved.holds(c.ID, tier) {
 				continue
 			}
-			wanted.add(id)
 			switch {
 			case stored:
 				if l.used += w.bytes; tier == ahead {
@@ -73,7 +76,11 @@ func (h *Holder) review() {
 	}
 	// Before its first order, a holder can't tell what is surplus.
 	if h.saved.seq != (Seq{}) {
-		l.surplus = h.have.minus(wanted)
+		for _, id := range h.have {
+			if !h.saved.holds(id, tiers) {
+				l.surplus = append(l.surplus, id)
+			}
+		}
 	}
 	// Copies that were filled ahead give way to those that are required now.
 	sortWants(early, h.saved)
@@ -113,7 +120,7 @@ func (h *Holder) fillsAhead() bool {
 	if missing == 0 {
 		return false
 	}
-	return free >= missing || free >= h.saved.parts[ahead].share.Table().LargestChunk()
+	return free >= missing || free >= h.saved.parts[ahead].share.LargestChunk()
 }
 
 // Cramped says that the disk had no room for a fill. Call it after Failed. Some of the copies that

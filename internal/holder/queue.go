@@ -32,9 +32,10 @@ type want struct {
 func sortWants(wants []want, s *setting) {
 	for i := range wants {
 		w, p := &wants[i], s.parts[wants[i].tier]
-		lane, level := p.share.Table().Locate(w.id)
-		if w.rank = int32(w.tier)<<24 | int32(p.feedsOf(lane).Depth)<<8 | int32(^level); w.tier == ahead {
-			w.rank |= int32(p.share.Table().Entry(w.id.Track).Batch) << 16
+		c, _ := p.share.Find(w.id)
+		w.rank = int32(w.tier)<<24 | int32(p.feedsOf(c.Lane).Depth)<<8 | int32(^c.Level)
+		if w.tier == ahead {
+			w.rank |= int32(c.Batch) << 16
 		}
 	}
 	slices.SortFunc(wants, func(a, b want) int {
@@ -85,11 +86,11 @@ func (q *queue) reset(wants []want, s *setting) {
 	byLane, total := map[[2]int32]*stream{}, int64(0)
 	for _, w := range slices.Backward(wants) {
 		p := s.parts[w.tier]
-		lane, _ := p.share.Table().Locate(w.id)
-		key := [2]int32{int32(w.tier), lane}
+		c, _ := p.share.Find(w.id)
+		key := [2]int32{int32(w.tier), c.Lane}
 		st := byLane[key]
 		if st == nil {
-			st = &stream{feeds: p.feedsOf(lane).Peers()}
+			st = &stream{feeds: p.feedsOf(c.Lane).Peers()}
 			byLane[key], q.streams = st, append(q.streams, st)
 		}
 		if f, ok := q.flying[w.id]; ok {

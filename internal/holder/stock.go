@@ -1,44 +1,68 @@
 package holder
 
 import (
-	"maps"
+	"iter"
 	"slices"
 
 	"velmora.example/roadside.git/internal/chunk"
+	"velmora.example/roadside.git/internal/placement"
 )
 
-// stock is a set of chunks.
-type stock map[chunk.TrackID]chunk.Set
+// stock is a set of chunks, in rising order. With a large catalogue most tracks have one chunk
+// in it, so a set for each track would take several times the memory.
+type stock []chunk.ID
 
-func (s stock) has(id chunk.ID) bool { return s[id.Track].Has(id.Index) }
-
-func (s stock) add(id chunk.ID) {
-	set := s[id.Track]
-	if short := int(id.Index)/64 + 1 - len(set); short > 0 {
-		set = append(set, make(chunk.Set, short)...)
-		s[id.Track] = set
-	}
-	set.Add(id.Index)
+func stockOf(ids iter.Seq[chunk.ID]) stock {
+	return slices.Compact(slices.SortedFunc(ids, placement.CompareIDs))
 }
 
-func (s stock) remove(id chunk.ID) {
-	set := s[id.Track]
-	if set.Remove(id.Index); set.Len() == 0 {
-		delete(s, id.Track)
+func (s stock) find(id chunk.ID) (int, bool) {
+	return slices.BinarySearchFunc(s, id, placement.CompareIDs)
+}
+
+func (s stock) has(id chunk.ID) bool {
+	_, ok := s.find(id)
+	return ok
+}
+
+func (s *stock) add(id chunk.ID) {
+	at, ok := s.find(id)
+	if !ok {
+		*s = slices.Insert(*s, at, id)
 	}
 }
 
-func (s stock) tracks() []chunk.TrackID { return slices.Sorted(maps.Keys(s)) }
+func (s *stock) addAll(ids []chunk.ID) { *s = stockOf(slices.Values(append(*s, ids...))) }
 
-// minus lists, in order, the chunks of s that other lacks.
-func (s stock) minus(other stock) (ids []chunk.ID) {
-	for _, track := range s.tracks() {
-		theirs := other[track]
-		for index := range s[track].All() {
-			if !theirs.Has(index) {
-				ids = append(ids, chunk.ID{Track: track, Index: index})
+func (s *stock) removeAll(ids []chunk.ID) {
+	*s = slices.DeleteFunc(*s, stockOf(slices.Values(ids)).has)
+}
+
+// of gives a track's chunks, or nil.
+func (s stock) of(track chunk.TrackID) chunk.Set {
+	from, _ := s.find(chunk.ID{Track: track})
+	to := from
+	for to < len(s) && s[to].Track == track {
+		to++
+	}
+	if to == from {
+		return nil
+	}
+	set := chunk.NewSet(s[to-1].Index + 1)
+	for _, id := range s[from:to] {
+		set.Add(id.Index)
+	}
+	return set
+}
+
+// tracks yields each track and its chunks.
+func (s stock) tracks() iter.Seq2[chunk.TrackID, chunk.Set] {
+	return func(yield func(chunk.TrackID, chunk.Set) bool) {
+		for i, id := range s {
+			first := i == 0 || s[i-1].Track != id.Track
+			if first && !yield(id.Track, s[i:].of(id.Track)) {
+				return
 			}
 		}
 	}
-	return ids
 }

@@ -82,8 +82,12 @@ func unmarshal(data []byte, format string, v any) error {
 // Encode gives the share's stored form, whose SHA-256 is its digest. It names the table by digest.
 // Lanes, cut-offs, tracks and chunks are stored as the steps between them.
 func (s *Share) Encode() []byte {
+	return s.encode(s.table.digest, func(track chunk.TrackID) int32 { return s.table.slots[track] })
+}
+
+func (s *Share) encode(table Digest, slotOf func(chunk.TrackID) int32) []byte {
 	b := append(make([]byte, 0, 48+2*len(s.cuts)), header(shareFormat)...)
-	b = binary.AppendUvarint(append(b, s.table.digest[:]...), uint64(len(s.cuts)))
+	b = binary.AppendUvarint(append(b, table[:]...), uint64(len(s.cuts)))
 	lane, level := int32(-1), int32(0)
 	for _, c := range s.cuts {
 		skip, rise := c.Lane()-lane-1, int32(c.Level())-level
@@ -93,17 +97,17 @@ func (s *Share) Encode() []byte {
 		lane, level = c.Lane(), int32(c.Level())
 	}
 	if len(s.singles) > 0 {
-		singles := s.table.appendIDs(nil, s.singles)
+		singles := appendIDs(nil, s.singles, slotOf)
 		b[len(shareFormat)] = ShareVersion
 		b = append(binary.AppendUvarint(b, uint64(len(singles))), singles...)
 	}
-	return s.table.appendIDs(b, s.gaps)
+	return appendIDs(b, s.gaps, slotOf)
 }
 
-func (t *Table) appendIDs(b []byte, ids []chunk.ID) []byte {
+func appendIDs(b []byte, ids []chunk.ID, slotOf func(chunk.TrackID) int32) []byte {
 	slot, index := int32(-1), int32(0)
 	for _, id := range ids {
-		if next := t.slots[id.Track]; next != slot {
+		if next := slotOf(id.Track); next != slot {
 			b = binary.AppendUvarint(b, uint64(next-slot-1)<<1|1)
 			slot, index = next, WholeTrack-1
 		}
@@ -127,6 +131,35 @@ func TableOf(share []byte) (Digest, error) {
 
 // DecodeShare reads what Share.Encode wrote.
 func DecodeShare(data []byte, table *Table) (*Share, error) {
+	tracks := 0
+	if table != nil {
+		tracks = len(table.entries)
+	}
+	s, err := readShare(data, table, tracks)
+	if err != nil {
+		return nil, err
+	}
+	for _, ids := range [][]chunk.ID{s.gaps, s.singles} {
+		for i := range ids {
+			ids[i].Track = table.entries[ids[i].Track].Track
+		}
+	}
+	if slices.ContainsFunc(s.singles, func(id chunk.ID) bool { return !s.maySingle(id) }) {
+		return nil, fmt.Errorf("share: %w", errDamaged)
+	}
+	return newShare(table, s.cuts, s.gaps, s.singles), nil
+}
+
+// bySlot names a chunk as a stored share does: by its track's place in the table.
+func bySlot(slot, index int32) chunk.ID { return chunk.ID{Track: chunk.TrackID(slot), Index: index} }
+
+// afterTable reads on from the table's digest, which TableOf has found.
+func afterTable(share []byte) *bytes.Reader {
+	return bytes.NewReader(share[len(header(shareFormat))+len(Digest{}):])
+}
+
+// readShare gives the cuts, and the gaps and singles by slot. It looks at none of the table's entries.
+func readShare(data []byte, table *Table, tracks int) (*Share, error) {
 	digest, err := TableOf(data)
 	if err != nil {
 		return nil, err
@@ -134,28 +167,27 @@ func DecodeShare(data []byte, table *Table) (*Share, error) {
 	if table == nil || digest != table.digest {
 		return nil, fmt.Errorf("share: needs track table %s", digest)
 	}
-	r := bytes.NewReader(data[len(header(shareFormat))+len(digest):])
-	cuts, ok := readCuts(r, table)
-	var gaps, singles []chunk.ID
+	r := afterTable(data)
+	cuts, ok := readCuts(r, table.Lanes())
+	s := &Share{table: table, cuts: cuts}
 	if ok && data[len(shareFormat)] == ShareVersion {
-		singles, ok = readSingles(r, &Share{table: table, cuts: cuts})
+		s.singles, ok = readSingles(r, tracks)
 	}
 	if ok {
-		gaps, ok = readIDs(r, 0, table)
+		s.gaps, ok = readIDs(r, 0, tracks)
 	}
 	if !ok {
 		return nil, fmt.Errorf("share: %w", errDamaged)
 	}
-	return newShare(table, cuts, gaps, singles), nil
+	return s, nil
 }
 
-func readSingles(r *bytes.Reader, beside *Share) ([]chunk.ID, bool) {
+func readSingles(r *bytes.Reader, tracks int) ([]chunk.ID, bool) {
 	size, ok := step(r)
 	if !ok || int(size) > r.Len() {
 		return nil, false
 	}
-	singles, ok := readIDs(r, r.Len()-int(size), beside.table)
-	return singles, ok && !slices.ContainsFunc(singles, func(id chunk.ID) bool { return !beside.maySingle(id) })
+	return readIDs(r, r.Len()-int(size), tracks)
 }
 
 // step reads a number that is small enough to add to another.
@@ -164,7 +196,7 @@ func step(r *bytes.Reader) (int32, bool) {
 	return int32(n), err == nil && n < math.MaxInt32/2
 }
 
-func readCuts(r *bytes.Reader, table *Table) ([]Cut, bool) {
+func readCuts(r *bytes.Reader, lanes int32) ([]Cut, bool) {
 	n, ok := step(r)
 	if !ok || int(n) > r.Len() {
 		return nil, false
@@ -178,7 +210,7 @@ func readCuts(r *bytes.Reader, table *Table) ([]Cut, bool) {
 			more, ok = step(r)
 			lane += more
 		}
-		if !ok || level < 1 || level > math.MaxUint8 || lane >= table.Lanes() {
+		if !ok || level < 1 || level > math.MaxUint8 || lane >= lanes {
 			return nil, false
 		}
 		cuts[i] = NewCut(lane, Level(level))
@@ -186,8 +218,8 @@ func readCuts(r *bytes.Reader, table *Table) ([]Cut, bool) {
 	return cuts, true
 }
 
-// readIDs reads chunks until only so many bytes are left.
-func readIDs(r *bytes.Reader, left int, table *Table) (ids []chunk.ID, ok bool) {
+// readIDs reads chunks, by slot, until only so many bytes are left.
+func readIDs(r *bytes.Reader, left, tracks int) (ids []chunk.ID, ok bool) {
 	slot, index := int32(-1), int32(0)
 	for r.Len() > left {
 		n, ok := step(r)
@@ -196,11 +228,11 @@ func readIDs(r *bytes.Reader, left int, table *Table) (ids []chunk.ID, ok bool) 
 		} else {
 			index += n>>1 + 1
 		}
-		if !ok || slot < 0 || int(slot) >= len(table.entries) || index >= maxChunks {
+		if !ok || slot < 0 || int(slot) >= tracks || index >= maxChunks {
 			return nil, false
 		}
 		if n&1 == 0 {
-			ids = append(ids, chunk.ID{Track: table.entries[slot].Track, Index: index})
+			ids = append(ids, bySlot(slot, index))
 		}
 	}
 	return ids, r.Len() == left

@@ -12,24 +12,24 @@ import (
 	"velmora.example/roadside.git/internal/chunk"
 )
 
-type storedTable[E any] struct {
+type storedTable struct {
 	_       struct{} `cbor:",toarray"`
 	Layers  [][]Band
-	Entries []E
+	Entries []Entry
 }
 
 // storedLadders is version 2. Rungs has one for each band of each layer, and then two for each
 // entry: those of its Spans and its Next.
-type storedLadders[E any] struct {
+type storedLadders struct {
 	_     struct{} `cbor:",toarray"`
-	Table storedTable[E]
+	Table storedTable
 	Rungs []uint8
 }
 
 // storedRoots is version 3. Roots has one for each entry.
-type storedRoots[E any] struct {
+type storedRoots struct {
 	_       struct{} `cbor:",toarray"`
-	Ladders storedLadders[E]
+	Ladders storedLadders
 	Roots   []chunk.TrackID
 }
 
@@ -45,10 +45,6 @@ func (t *Table) version() byte {
 
 // Encode gives the table's stored form, whose SHA-256 is its digest.
 func (t *Table) Encode() []byte {
-	if t.deflated != nil {
-		encoded, _ := inflate(t.deflated) // This program deflated it, or has inflated it before.
-		return encoded
-	}
 	var encoded bytes.Buffer
 	t.write(&encoded)
 	return encoded.Bytes()
@@ -113,7 +109,7 @@ func (t *Table) roots() (roots []chunk.TrackID) {
 
 // DecodeTable reads what Table.Encode wrote.
 func DecodeTable(data []byte) (*Table, error) {
-	t, err := readTable[Entry](data)
+	t, err := readTable(data)
 	if err != nil {
 		return nil, fmt.Errorf("track table: %w", err)
 	}
@@ -122,8 +118,8 @@ func DecodeTable(data []byte) (*Table, error) {
 }
 
 // readTable gives a table that has yet to be named.
-func readTable[E Entry | leanEntry](data []byte) (*Table, error) {
-	var whole storedRoots[E]
+func readTable(data []byte) (*Table, error) {
+	var whole storedRoots
 	stored := &whole.Ladders
 	format := byte(version)
 	if len(data) > len(tableFormat) {
@@ -140,13 +136,7 @@ func readTable[E Entry | leanEntry](data []byte) (*Table, error) {
 	if err != nil {
 		return nil, err
 	}
-	var entries []Entry
-	if stored.Table.Entries != nil { // Nil and empty have different digests.
-		entries = make([]Entry, len(stored.Table.Entries))
-	}
-	for i, e := range stored.Table.Entries {
-		entries[i] = Entry(e)
-	}
+	entries := stored.Table.Entries
 	if format >= RungsVersion && !setRungs(stored.Table.Layers, entries, stored.Rungs) {
 		return nil, errDamaged
 	}

@@ -33,25 +33,6 @@ func TestOnlyATableWithRungsIsInTheSecondFormat(t *testing.T) {
 	})
 }
 
-func TestALeanTableSelectsAndEncodesAsTheWholeOne(t *testing.T) {
-	seeds(t, func(r *rand.Rand) {
-		table := randomTable(t, r)
-		share := randomShare(r, table)
-		received, err := placement.DecodeLeanTable(table.Encode())
-		require.NoError(t, err)
-		for _, saved := range []*placement.Table{table, received} {
-			lean, err := placement.InflateTable(saved.Deflated())
-			require.NoError(t, err)
-			require.Equal(t, table.Encode(), lean.Encode())
-			require.False(t, slices.ContainsFunc(lean.Entries(), func(e placement.Entry) bool { return e.Next != nil }))
-			same, err := placement.DecodeShare(share.Encode(), lean)
-			require.NoError(t, err)
-			require.Equal(t, share.Digest(), same.Digest())
-			require.Equal(t, slices.Collect(share.Chunks()), slices.Collect(same.Chunks()))
-		}
-	})
-}
-
 // A digest must never change, since shares name their table by it.
 func TestATableOfTheFirstFormatIsPlainCBOR(t *testing.T) {
 	for _, entries := range [][]placement.Entry{nil, {}, make([]placement.Entry, 1), make([]placement.Entry, 300)} {

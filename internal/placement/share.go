@@ -83,7 +83,8 @@ func (s *Share) selects(id chunk.ID) bool {
 	return ok && level >= cutOff
 }
 
-func compareIDs(a, b chunk.ID) int {
+// CompareIDs orders chunks by track and index, as shares do.
+func CompareIDs(a, b chunk.ID) int {
 	return cmp.Or(cmp.Compare(a.Track, b.Track), cmp.Compare(a.Index, b.Index))
 }
 
@@ -134,7 +135,7 @@ func (s *Share) selected(e *Entry, into chunk.Set) {
 }
 
 func (s *Share) removeGaps(track chunk.TrackID, from chunk.Set) {
-	i, whole := slices.BinarySearchFunc(s.gaps, chunk.ID{Track: track, Index: WholeTrack}, compareIDs)
+	i, whole := slices.BinarySearchFunc(s.gaps, chunk.ID{Track: track, Index: WholeTrack}, CompareIDs)
 	if whole {
 		clear(from)
 		return

@@ -8,12 +8,12 @@ import (
 )
 
 func sortedIDs(ids []chunk.ID) []chunk.ID {
-	slices.SortFunc(ids, compareIDs)
+	slices.SortFunc(ids, CompareIDs)
 	return slices.Compact(ids)
 }
 
 func listed(sorted []chunk.ID, id chunk.ID) bool {
-	_, ok := slices.BinarySearchFunc(sorted, id, compareIDs)
+	_, ok := slices.BinarySearchFunc(sorted, id, CompareIDs)
 	return ok
 }
 
@@ -29,7 +29,7 @@ func (s *Share) maySingle(id chunk.ID) bool {
 }
 
 func (s *Share) addSingles(track chunk.TrackID, into chunk.Set) {
-	i, _ := slices.BinarySearchFunc(s.singles, chunk.ID{Track: track}, compareIDs)
+	i, _ := slices.BinarySearchFunc(s.singles, chunk.ID{Track: track}, CompareIDs)
 	for ; i < len(s.singles) && s.singles[i].Track == track && int(s.singles[i].Index) < len(into)*64; i++ {
 		into.Add(s.singles[i].Index)
 	}
@@ -57,8 +57,10 @@ func (s *Share) Plain() *Share {
 func (s *Share) Reach() []Cut { return s.reach }
 
 // ReachOf gives a lane's place in Reach.
-func (s *Share) ReachOf(lane int32) int {
-	i, _ := slices.BinarySearch(s.reach, NewCut(lane, 0))
+func (s *Share) ReachOf(lane int32) int { return placeOf(s.reach, lane) }
+
+func placeOf(reach []Cut, lane int32) int {
+	i, _ := slices.BinarySearch(reach, NewCut(lane, 0))
 	return i
 }
 
@@ -73,6 +75,10 @@ func (s *Share) findReach() []Cut {
 	for _, id := range s.singles {
 		reach = append(reach, NewCut(s.table.Locate(id)))
 	}
+	return lowestOfEachLane(reach)
+}
+
+func lowestOfEachLane(reach []Cut) []Cut {
 	slices.Sort(reach)
 	return slices.Clone(slices.CompactFunc(reach, func(a, b Cut) bool { return a.Lane() == b.Lane() }))
 }

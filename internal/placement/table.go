@@ -86,8 +86,6 @@ type Table struct {
 	slots     map[chunk.TrackID]int32
 	digest    Digest
 	empty     *Share
-	// deflated is the stored form of a lean table.
-	deflated []byte
 }
 
 // NewTable checks and takes over its arguments. The entries must be in rising order of Track.
@@ -233,17 +231,24 @@ func turn(seed chunk.TrackID, band int, lanes int32) int32 {
 // Locate gives a chunk's lane and level. The level is 0 if the table does not place the chunk.
 func (t *Table) Locate(id chunk.ID) (lane int32, level Level) {
 	e := t.Entry(id.Track)
-	if e == nil || id.Index < 0 || id.Index >= e.Count() {
+	if e == nil {
 		return 0, 0
 	}
-	band, _ := slices.BinarySearchFunc(e.Spans, id.Index+1, func(s Span, end int32) int { return int(s.End - end) })
+	return t.locateIn(e, id.Index)
+}
+
+func (t *Table) locateIn(e *Entry, index int32) (lane int32, level Level) {
+	if index < 0 || index >= e.Count() {
+		return 0, 0
+	}
+	band, _ := slices.BinarySearchFunc(e.Spans, index+1, func(s Span, end int32) int { return int(s.End - end) })
 	from := int32(0)
 	if band > 0 {
 		from = e.Spans[band-1].End
 	}
 	starts := t.laneStarts(e)
 	lanes := starts[band+1] - starts[band]
-	return starts[band] + (turn(e.Seed(), band, lanes)+id.Index-from)%lanes, e.Spans[band].Level
+	return starts[band] + (turn(e.Seed(), band, lanes)+index-from)%lanes, e.Spans[band].Level
 }
 
 // Walk calls visit for each chunk of an entry, in order, with what Locate would give.

@@ -84,9 +84,16 @@ func (s Sample) Encode() []byte {
 // MaxMapBytes is over the encoding of the most lanes, in a city of a million access points.
 const MaxMapBytes = 16 << 20
 
+// A Table is what a map needs of its track table: a placement.Table, or a placement.Locator.
+type Table interface {
+	Digest() placement.Digest
+	Lanes() int32
+	Locate(id chunk.ID) (lane int32, level placement.Level)
+}
+
 // A Map is a Sample as its access point keeps it. That is its encoding, so it takes little memory.
 type Map struct {
-	table   *placement.Table
+	table   Table
 	encoded []byte
 	// starts has the offset of each lane's count.
 	starts []int32
@@ -99,7 +106,7 @@ var (
 )
 
 // Decode checks and takes over the encoding of a Sample on the given table.
-func Decode(table *placement.Table, encoded []byte) (*Map, error) {
+func Decode(table Table, encoded []byte) (*Map, error) {
 	digest := table.Digest()
 	at := len(digest)
 	if len(encoded) < at || len(encoded) > MaxMapBytes {
@@ -138,9 +145,6 @@ func readEntry(b []byte) (ap int32, cutOff placement.Level, size int) {
 	}
 	return int32(number), b[0], 1 + length
 }
-
-// Table gives the table that the map is for.
-func (m *Map) Table() *placement.Table { return m.table }
 
 // Holders implements Finder.
 func (m *Map) Holders(id chunk.ID, into []int32) []int32 {

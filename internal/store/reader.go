@@ -25,6 +25,7 @@ var buffers = sync.Pool{New: func() any { return new(buffer) }}
 type Reader struct {
 	store  *Store
 	entry  *entry
+	memory *inMemory // nil for a chunk on the disk
 	check  checker
 	buf    *buffer
 	loaded int64 // which piece buf holds
@@ -42,7 +43,7 @@ func (s *Store) Open(id chunk.ID) (*Reader, error) {
 		return nil, ErrAbsent
 	}
 	e.users++
-	r := &Reader{store: s, entry: e, check: newChecker(e), buf: buffers.Get().(*buffer)}
+	r := &Reader{store: s, entry: e, memory: s.passing.find(e), check: newChecker(e), buf: buffers.Get().(*buffer)}
 	s.mu.Unlock()
 	if err := r.verify(); err != nil {
 		r.Close()
@@ -124,6 +125,11 @@ func (r *Reader) piece(index int64) []byte {
 }
 
 func (r *Reader) load(index int64) error {
+	if r.memory != nil {
+		*r.buf = *r.memory.pieces[index]
+		r.loaded = index
+		return nil
+	}
 	err := transfer(r.store.data.ReadAt, r.entry.extents(), r.piece(index), index*pieceBytes)
 	if err == nil {
 		r.loaded = index

@@ -62,6 +62,7 @@ type Store struct {
 	tracks      map[chunk.TrackID][]*entry // each sorted by index
 	space       space
 	links       links
+	passing     passing
 	usage       Usage
 	written     []*entry // to be added to the index
 	deleted     []*entry // to be taken out of it
@@ -131,8 +132,10 @@ func (s *Store) Copies() []chunk.ID {
 // Put reads exactly c.Size bytes from r and, if they match c.Digest, holds them as Spare or
 // Written. It returns ErrNoRoom before it reads anything. A chunk that is already held keeps
 // its bytes, and the stronger of the two kinds.
-func (s *Store) Put(c Chunk, kind Kind, r io.Reader) error {
-	e, err := s.reserve(c, kind)
+func (s *Store) Put(c Chunk, kind Kind, r io.Reader) error { return s.put(c, kind, false, r) }
+
+func (s *Store) put(c Chunk, kind Kind, inMemory bool, r io.Reader) error {
+	e, err := s.reserve(c, kind, inMemory)
 	if err != nil {
 		return err
 	}
@@ -157,6 +160,9 @@ func (s *Store) Keep(id chunk.ID) bool {
 	r, err := s.Open(id)
 	if err != nil {
 		return false
+	}
+	if r.memory != nil {
+		return s.moveToDisk(r)
 	}
 	defer r.Close()
 	s.mu.Lock()
@@ -194,7 +200,7 @@ func (s *Store) Close() error {
 	return errors.Join(s.data.Close(), s.index.close())
 }
 
-func (s *Store) reserve(c Chunk, kind Kind) (*entry, error) {
+func (s *Store) reserve(c Chunk, kind Kind, inMemory bool) (*entry, error) {
 	if c.Size <= 0 {
 		return nil, fmt.Errorf("a chunk of %d bytes cannot be stored", c.Size)
 	}
@@ -204,7 +210,13 @@ func (s *Store) reserve(c Chunk, kind Kind) (*entry, error) {
 		return nil, ErrNoRoom
 	}
 	s.usage.Used += int64(c.Size)
-	e := newEntry(c, kind, s.space.take(blocksFor(c.Size)))
+	var e *entry
+	if inMemory {
+		e = s.passing.add(c)
+	}
+	if e == nil {
+		e = newEntry(c, kind, s.space.take(blocksFor(c.Size)))
+	}
 	e.syncs = s.failedSyncs
 	return e, nil
 }
@@ -212,6 +224,9 @@ func (s *Store) reserve(c Chunk, kind Kind) (*entry, error) {
 func (s *Store) write(e *entry, r io.Reader) error {
 	buf := buffers.Get().(*buffer)
 	defer buffers.Put(buf)
+	s.mu.Lock()
+	memory := s.passing.find(e)
+	s.mu.Unlock()
 	check := newChecker(e)
 	for off := int64(0); off < int64(e.size); off += pieceBytes {
 		piece := buf[:min(pieceBytes, int64(e.size)-off)]
@@ -219,6 +234,10 @@ func (s *Store) write(e *entry, r io.Reader) error {
 			return fmt.Errorf("the chunk ended early: %w", err)
 		}
 		check.add(piece)
+		if memory != nil {
+			copy(memory.pieces[off/pieceBytes][:], piece)
+			continue
+		}
 		if err := transfer(s.data.WriteAt, e.extents(), piece, off); err != nil {
 			s.mu.Lock()
 			s.headerDirty = true // So the next Commit finds out whether the disk takes any write.
@@ -289,8 +308,11 @@ func (s *Store) count(e *entry, sign int64) {
 
 func (s *Store) release(e *entry) {
 	e.users--
-	if e.users == 0 && !s.links.drop(e) {
-		s.usage.Used -= int64(e.size)
+	if e.users > 0 || s.links.drop(e) {
+		return
+	}
+	s.usage.Used -= int64(e.size)
+	if !s.passing.drop(e) {
 		s.space.give(e.extents())
 	}
 }

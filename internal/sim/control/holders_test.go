@@ -86,11 +86,15 @@ func (town *holderTown) converse(ap int, s *holderSite) {
 	desk := p.origin.desks[p.origin.nodeFor(ap)]
 	order, ordered := desk.Order(int32(ap))
 	if ordered {
-		var tables []*placement.Table
-		for _, digest := range s.Lacks(&order) {
-			tables = append(tables, desk.Snapshot().Table(digest))
+		var lists []*placement.List
+		for _, share := range s.Lacks(&order) {
+			digest, err := placement.TableOf(share)
+			require.NoError(town.t, err)
+			list, err := desk.Snapshot().Table(digest).List(share)
+			require.NoError(town.t, err)
+			lists = append(lists, list)
 		}
-		require.NoError(town.t, s.Order(&order, tables...))
+		require.NoError(town.t, s.Order(&order, lists...))
 	}
 	for _, due := s.Work(); due; _, due = s.Work() {
 		s.Done(nil)

@@ -1,0 +1,37 @@
+# A list of the share, in place of the table
+
+## The problem
+
+An access point held every track table whole: two or three during a release, each once more in its saved state, and once more while it was unpacked. That follows the catalogue,
+though a disk holds the same 67,000 chunks whatever the catalogue's size.
+
+## Options
+
+| option | verdict |
+| --- | --- |
+| A tighter table in memory, of about 44 bytes a track | Not built. By arithmetic 8 MB a table for 80,000 titles with ladders, before the copies for saving, and it still follows the catalogue |
+| The origin sends each access point the list of its chunks | Not built. Every round of a repair would cost a pass over the table and some 400 kB for each of 12,000 |
+| Map the table's file into memory | Not built. Each new share reads all of it, so it would be resident all the same, and a failing disk would stop the process |
+| **Keep the table as a file, and make a list of each share from it** | Kept |
+
+The table's format and digest are unchanged, and so is all that the origin sends, but for a smaller compression window. The lists are in the saved state, so the files are only a cache and
+a start reads none of them. A file is hashed again after each pass: a wrong list would make a site ready without its copies, and the share's digest can't show that.
+
+Relays from neighbours need the lane of any chunk. A track's entry is read from the file beside its hashes, before the lock is taken, and the last 512 are kept.
+
+## Results
+
+Peak resident MB of one real process, one run each (`BenchmarkLadders`).
+
+| titles | filling, before | now | following a release, before | now |
+| --- | --- | --- | --- | --- |
+| 8,000 with ladders | 40.1 | 33.5 | 58.3 | 34.6 |
+| 80,000 | 75.6 | 36.4 | 163.3 | 46.3 |
+| 80,000 with ladders | 148.4 | 37.1 | 326.1 | 58.5 |
+
+The stored chunks also became one sorted slice in place of a bit set for each track, since with 80,000 titles most tracks have one chunk here. That step was not measured by itself.
+
+The first build took 70.5 MB for the last row. The benchmark's origin sent a table again every 20 ms for as long as it was wanted, where the real one sends it once, and the download was kept while the lists
+were made. Both were changed together. That origin had also inflated the old figures, to 69, 204 and 426 MB, and the table above has them without it.
+
+The price is a pass over the table for each new share, where there was one for each new table. It is made without the lock. We have not timed it on a small processor.
