@@ -240,7 +240,7 @@ func (v *vehicle) lookUp(k *worker, s *station, now float64) (at float64, ok boo
 
 // guide has the origin answer a vehicle's question, and charges both links for it.
 func (s *station) guide(k *worker, now float64, v *vehicle, ask *guide.Ask) *guide.Answer {
-	if !s.reachesOrigin() {
+	if !s.reachesOrigin() || s.losesGuide(k, now, ask) {
 		return nil
 	}
 	k.known.Answer(ask, &k.answer)

@@ -39,6 +39,8 @@ func (u *flowUse) take(from *flowUse) {
 type linkUse struct {
 	origin    flowUse
 	districts []flowUse
+	// guides counts questions, not bytes.
+	guides flowUse
 }
 
 func newLinkUse(city *scenario.City) linkUse {
@@ -52,6 +54,8 @@ type sharedLinks struct {
 	// majority is set while most of the origin's nodes have power.
 	majority  bool
 	districts []throttle
+	// guides keeps the origin's answers to guideRate a second.
+	guides throttle
 }
 
 func newSharedLinks(city *scenario.City, live *scenario.Live) sharedLinks {
@@ -62,6 +66,7 @@ func newSharedLinks(city *scenario.City, live *scenario.Live) sharedLinks {
 		}
 	}
 	s := sharedLinks{origin: throttle{factor: 1}, majority: true, originDown: make([]bool, nodes), districts: make([]throttle, len(city.Districts))}
+	s.guides.factor = 1
 	for i := range s.districts {
 		s.districts[i].factor = 1
 	}
@@ -76,10 +81,12 @@ func (s *sharedLinks) reshare(w *world) {
 		}
 	}
 	s.majority = up > 0.5
-	var origin flowUse
+	var origin, guides flowUse
 	for _, k := range w.workers {
 		origin.take(&k.used.origin)
+		guides.take(&k.used.guides)
 	}
+	s.guides.update(guideRate*up*seconds, guides)
 	s.origin.update(payload(w.city.OriginMbps)*up*seconds, origin)
 	for d := range s.districts {
 		var district flowUse
