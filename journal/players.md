@@ -69,6 +69,10 @@ One rung got later for no less stall, so it waits 300 s. The other constants of 
 - Shaka probes three chunks of an fMP4 title for captions. Declaring none would stop it, and hide captions that are there. Probes get the smallest rung: 4.0 s became 2.6.
 - For rungs that can't be mixed, we first delayed each answer by the link's time. hls.js seems to have taken the delay for latency and the link for endless: it stalled 3.9 s in one run and 25.9 s
   in the next. Sending the bytes at the link's pace gave 1.6 and 0.2 s. It costs Shaka 4.7 s in place of 1.5 to 2.6, and mpv 72 s in place of 62. None matches direct.
+- Then we sent a browser its header as soon as cellular began to bring the chunk, so that the wait would count as the link's time. With the body spread over 0.4 of that time, as it is,
+  hls.js stalled 0.1, 0.5 and 14 s, and Shaka 7, 28 and 28 s. Over 0.1 of it, Shaka never stalled in four runs (and lost 0.81 of the picture, against 0.64 directly), but hls.js stalled 0.1, 13, 38 and 38 s:
+  it asked for the largest rung again after each small chunk. Chromium seems to tell it of a header only with the body's first byte. We kept neither. Both players need early
+  bytes, and those need hashes for parts of a chunk.
 
 ## Restarts and flicking
 A view needs only its manifest to stay on its version, since the player's next request says where it is. So that is all that is saved. We thought of putting the manifest's digest in the
