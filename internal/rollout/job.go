@@ -5,6 +5,7 @@ import (
 	"crypto/sha256"
 	"slices"
 
+	"velmora.example/roadside.git/internal/demand"
 	"velmora.example/roadside.git/internal/history"
 	"velmora.example/roadside.git/internal/placement"
 	"velmora.example/roadside.git/internal/plan"
@@ -35,6 +36,7 @@ type Job struct {
 	lacking              map[int]int64
 	// sharedLanes is as in plan.Input.
 	sharedLanes bool
+	watching    demand.Shares
 	// inherits says that republished tracks may take over the copies of their former versions.
 	inherits bool
 	// emptied lists the access points whose active share is of no use.
@@ -131,6 +133,7 @@ func (l *Leader) fleetJob(now float64, reason Reason) *Job {
 	}
 	j.slow = l.slowAPs()
 	j.entry.Slow, j.sharedLanes = j.slow, !l.mayPlaceRungs()
+	j.watching = l.watching
 	j.inherits = l.allRead(placement.RootsVersion)
 	return j
 }
@@ -268,9 +271,12 @@ func (j *Job) plan(input func() (*plan.Input, error), blobs Blobs) (*placement.P
 	}
 	in, fleet := j.survey(*given)
 	var result *plan.Result
-	if j.entry.Reason.Repair() {
+	switch {
+	case j.entry.Reason == ReasonDemand:
+		result, err = plan.Follow(in, fleet, followSeconds)
+	case j.entry.Reason.Repair():
 		result, err = j.repair(in, fleet)
-	} else {
+	default:
 		result, err = j.replan(in, fleet, blobs)
 	}
 	if err != nil || result.Placement == nil {
@@ -303,7 +309,7 @@ func (j *Job) plan(input func() (*plan.Input, error), blobs Blobs) (*placement.P
 // survey brings the planner's input up to date with what the access points have reported.
 func (j *Job) survey(in plan.Input) (*plan.Input, plan.Fleet) {
 	in.APs = slices.Clone(in.APs[:min(len(in.APs), len(j.down))])
-	in.SharedLanes = j.sharedLanes
+	in.SharedLanes, in.Watching = j.sharedLanes, j.watching
 	if !j.inherits {
 		in.Heirs = nil
 	}
