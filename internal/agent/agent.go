@@ -151,6 +151,7 @@ func (a *Agent) Viewed(views ...apapi.View) {
 func (a *Agent) beat() *fleetapi.Beat {
 	var beat fleetapi.Beat
 	beat.Report, beat.Load, beat.Service = a.config.Station.State()
+	a.addVisits(&beat)
 	a.mu.Lock()
 	defer a.mu.Unlock()
 	beat.FillRate = a.fill.read(time.Now())
@@ -178,6 +179,7 @@ func (a *Agent) hear(news *fleetapi.News) {
 	if news.Pages != nil {
 		a.directory.announce(news.Pages)
 	}
+	a.passOnHot(news)
 	a.saveAgain()
 	if news.OpenCatalogue != nil && a.config.Openness != nil {
 		err := a.config.Openness.take(*news.OpenCatalogue)

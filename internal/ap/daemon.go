@@ -23,6 +23,7 @@ import (
 	"velmora.example/roadside.git/internal/agent"
 	"velmora.example/roadside.git/internal/apapi"
 	"velmora.example/roadside.git/internal/chunk"
+	"velmora.example/roadside.git/internal/demand"
 	"velmora.example/roadside.git/internal/disk"
 	"velmora.example/roadside.git/internal/holder"
 	"velmora.example/roadside.git/internal/originapi"
@@ -78,6 +79,7 @@ type Daemon struct {
 	uploads                      atomic.Int32
 	relaying                     atomic.Bool // set while the uplink serves a neighbour's viewers
 	keeperDue, fillDue, scrubDue signal
+	stockDue                     signal
 	retrying                     sync.Mutex // held for a whole round of retried reads
 
 	// mu guards the rest. It is never held across a call to the disk or the network.
@@ -100,6 +102,7 @@ type Daemon struct {
 	granted   []*transfer
 	sending   []*send // those of granted that have the radio
 	service   service
+	following following
 
 	filling  int
 	unsynced []holder.Fill
@@ -117,7 +120,7 @@ func New(cfg Config) (*Daemon, error) {
 		tracks: newTracks(), backhaul: newBackhaul(cfg.Links.BackhaulRate),
 		keeperDue: newSignal(), fillDue: newSignal(), scrubDue: newSignal(), saved: make(chan struct{}),
 		scheduler: serve.New(cfg.Links), sends: map[serve.Ticket]*send{}, pulls: map[chunk.ID]*pull{},
-		service: newService(),
+		service: newService(), following: following{stocker: demand.NewStocker()}, stockDue: newSignal(),
 	}
 	if err := d.openFolder(); err != nil {
 		return nil, errors.Join(fmt.Errorf("the access point's folder %s: %w", cfg.Dir, err), d.close())
@@ -195,7 +198,7 @@ func (d *Daemon) connect() {
 // Run serves until ctx ends, then syncs what it has filled and releases the folder.
 func (d *Daemon) Run(ctx context.Context) error {
 	var loops sync.WaitGroup
-	for _, loop := range []func(context.Context){d.control, d.followKeys, d.keep, d.fill, d.scrub, d.retryReads, d.stepWhenDue, d.meterBackhaul, d.testBackhaul, d.watchNeighbours, d.followMap, d.followDirectory} {
+	for _, loop := range []func(context.Context){d.control, d.followKeys, d.keep, d.fill, d.stock, d.scrub, d.retryReads, d.stepWhenDue, d.meterBackhaul, d.testBackhaul, d.watchNeighbours, d.followMap, d.followDirectory} {
 		loops.Go(func() { loop(d.life) })
 	}
 	d.log.Info("access point started", "name", d.cfg.Credential.Name, "listen", d.cfg.Listener.Addr(), "placement", d.Number())

@@ -31,6 +31,7 @@ func (d *Daemon) hello(r *http.Request, h apapi.Hello) (apapi.Welcome, error) {
 		w.AP, w.WantsManifest = d.holder.AP, d.wantsManifest(h.Looks)
 		w.Standing, current = d.standing(h.Record)
 		for i, look := range h.Looks {
+			d.following.noteLook(d.now(), look)
 			var placed chunk.Set
 			if current {
 				placed = d.doubts.without(look.Track, d.holder.Offer(look.Track))

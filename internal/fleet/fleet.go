@@ -16,6 +16,7 @@ import (
 	"time"
 
 	"velmora.example/roadside.git/internal/console"
+	"velmora.example/roadside.git/internal/demand"
 	"velmora.example/roadside.git/internal/fleetapi"
 	"velmora.example/roadside.git/internal/history"
 	"velmora.example/roadside.git/internal/origin"
@@ -48,6 +49,8 @@ type Config struct {
 	// Note is the time between notes of what has been reported since, which is the most that a
 	// change of leader loses. The default is 30 s.
 	Note time.Duration
+	// Watch is the time over which tablets' visits are counted to find the hot tracks. The default is a minute.
+	Watch time.Duration
 	// Keep is how long a blob outlives its use, for downloads in progress. The default is a minute.
 	Keep    time.Duration
 	History history.Sink
@@ -61,6 +64,8 @@ type node struct {
 	office  *office
 	guides  *guides
 	metrics *metrics
+	// hot is nil until a leader has answered.
+	hot atomic.Pointer[[]demand.Hot]
 	// lastTerm is nil until this node has stopped leading.
 	lastTerm atomic.Pointer[termEnd]
 

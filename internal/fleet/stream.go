@@ -11,6 +11,7 @@ import (
 
 	"golang.org/x/time/rate"
 
+	"velmora.example/roadside.git/internal/demand"
 	"velmora.example/roadside.git/internal/fleetapi"
 	"velmora.example/roadside.git/internal/holder"
 	"velmora.example/roadside.git/internal/placement"
@@ -53,6 +54,7 @@ type stream struct {
 	sentOpenness bool
 	sentAtlas    placement.Digest
 	sentPages    []uint32
+	sentHot      *[]demand.Hot
 	resendDue    time.Time
 }
 
@@ -199,6 +201,7 @@ func (s *stream) news(ctx context.Context) *fleetapi.News {
 		news.Pages, s.sentPages = pages, pages
 	}
 	news.Revocations = s.revocations()
+	news.Hot = s.hotNews()
 	if !s.sentOpenness {
 		news.OpenCatalogue = new(s.office.node.host.Guard.OpenCatalogue.Load())
 		s.sentOpenness = true

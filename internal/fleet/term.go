@@ -10,6 +10,7 @@ import (
 
 	clientv3 "go.etcd.io/etcd/client/v3"
 
+	"velmora.example/roadside.git/internal/demand"
 	"velmora.example/roadside.git/internal/fleetapi"
 	"velmora.example/roadside.git/internal/flow"
 	"velmora.example/roadside.git/internal/holder"
@@ -64,6 +65,7 @@ type term struct {
 	bulletin  flow.Bulletin
 	tariff    *tariff.Tariff
 	edition   int64
+	visits    demand.Census
 }
 
 // deskSeen is the last summary from a node.
@@ -90,6 +92,7 @@ func (n *node) lead(ctx context.Context, fence clientv3.Cmp) error {
 		desks: map[string]deskSeen{}, loads: map[int32]apLoad{}, fills: map[int32]float32{}, services: map[int32]fleetapi.Service{},
 		addresses: map[int32]string{}, strangers: strangers{}, learner: newLearner(), tariff: tariff.New(tariff.DefaultBudget),
 	}
+	t.visits.Window = n.Watch.Seconds()
 	t.leader = rollout.NewLeader(rollout.Config{
 		Era: n.host.Era, GraceSeconds: n.Grace.Seconds(), ReplanSeconds: n.Replan.Seconds(), History: n.History,
 		DeadlineSeconds: n.Deadline.Seconds(),
@@ -258,6 +261,7 @@ func (t *term) summary(s *summary) receipt {
 	for _, name := range s.Tidings.Strangers {
 		t.strangers[name] = time.Now()
 	}
+	answer.Hot = t.countVisits(s.Tidings.Visits)
 	catalogue := t.catalogue
 	t.mu.Unlock()
 	t.learner.observe(&s.Tidings, catalogue)

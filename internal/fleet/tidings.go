@@ -6,6 +6,7 @@ import (
 	"golang.org/x/time/rate"
 
 	"velmora.example/roadside.git/internal/apapi"
+	"velmora.example/roadside.git/internal/chunk"
 	"velmora.example/roadside.git/internal/fleetapi"
 	"velmora.example/roadside.git/internal/flow"
 	"velmora.example/roadside.git/internal/holder"
@@ -38,6 +39,7 @@ type tidings struct {
 	Addresses map[int32]string
 	Contacts  []tripContact
 	Views     []apapi.View
+	Visits    []siteVisit `cbor:",omitempty"`
 	// Strangers names the callers that were turned away as not registered.
 	Strangers []string `cbor:",omitempty"`
 }
@@ -48,6 +50,12 @@ type apLoad struct {
 	Load flow.Load
 	// Unused keeps the array at the length that the other nodes expect during an upgrade.
 	Unused float32
+}
+
+type siteVisit struct {
+	_     struct{} `cbor:",toarray"`
+	AP    int32
+	Track chunk.TrackID
 }
 
 type tripContact struct {
@@ -83,6 +91,9 @@ func (o *office) hear(s *stream, beat *fleetapi.Beat) {
 		if 0 <= c.Leave && c.Leave <= c.Enter && c.Enter <= longestContact {
 			box.Contacts = append(box.Contacts, tripContact{Trip: c.Trip, AP: s.ap, Enter: at - float64(c.Enter), Leave: at - float64(c.Leave)})
 		}
+	}
+	for _, track := range allowed(beat.Visits, may.visits, maxOutbox-len(box.Visits)) {
+		box.Visits = append(box.Visits, siteVisit{AP: s.ap, Track: track})
 	}
 	box.Views = append(box.Views, allowed(beat.Views, may.views, maxOutbox-len(box.Views))...)
 }
@@ -138,13 +149,17 @@ func within(v, most float32) float32 {
 }
 
 // allowance is what an access point may yet report. It outlasts a stream.
-type allowance struct{ contacts, views *rate.Limiter }
+type allowance struct{ contacts, visits, views *rate.Limiter }
 
 // allowance needs o.mu.
 func (o *office) allowance(ap int32) allowance {
 	a, known := o.allowances[ap]
 	if !known {
-		a = allowance{rate.NewLimiter(contactsPerSecond, observedBurst), rate.NewLimiter(viewsPerSecond, observedBurst)}
+		a = allowance{
+			contacts: rate.NewLimiter(contactsPerSecond, observedBurst),
+			visits:   rate.NewLimiter(contactsPerSecond, observedBurst),
+			views:    rate.NewLimiter(viewsPerSecond, observedBurst),
+		}
 		o.allowances[ap] = a
 	}
 	return a

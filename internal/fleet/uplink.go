@@ -7,6 +7,7 @@ import (
 	"sync"
 	"time"
 
+	"velmora.example/roadside.git/internal/demand"
 	"velmora.example/roadside.git/internal/flow"
 	"velmora.example/roadside.git/internal/holder"
 	"velmora.example/roadside.git/internal/pause"
@@ -40,6 +41,8 @@ type receipt struct {
 	Entries    []byte
 	EntryBytes int
 	Edition    int64
+	// Hot lists the tracks for access points to stock.
+	Hot []demand.Hot `cbor:",omitempty"`
 }
 
 // summarise asks the desk for a summary at every tick, since that is how it notices silence, and
@@ -74,6 +77,7 @@ func (n *node) deliver(ctx context.Context, s *summary) int64 {
 	if answer.Edition != s.Bulletin && answer.Edition != 0 { // A new leader has none at first.
 		n.guides.setBulletin(flow.ReadBulletin(answer.Entries, answer.EntryBytes))
 	}
+	n.hot.Store(new(append([]demand.Hot{}, answer.Hot...))) // An agent would read nil as no news.
 	n.office.mu.Lock()
 	defer n.office.mu.Unlock()
 	n.office.desk.Ack(answer.Ack)

@@ -4,6 +4,8 @@ import (
 	"fmt"
 
 	"velmora.example/roadside.git/internal/apapi"
+	"velmora.example/roadside.git/internal/chunk"
+	"velmora.example/roadside.git/internal/demand"
 	"velmora.example/roadside.git/internal/flow"
 	"velmora.example/roadside.git/internal/holder"
 	"velmora.example/roadside.git/internal/placement"
@@ -28,7 +30,7 @@ const PathOutlook = "/v1/outlook"
 // PageSize is the number of access points on one Page.
 const PageSize = 256
 
-// MaxObserved is the most contacts, and the most views, in one Beat.
+// MaxObserved is the most contacts, views or visits in one Beat.
 const MaxObserved = 256
 
 // Beat is what an agent sends, at least every holder.HeartbeatSeconds.
@@ -47,6 +49,8 @@ type Beat struct {
 	// Revocations is the version of the list whose changes it wants, or zero for the whole list. It is in a
 	// stream's first Beat, and in those after it has changed.
 	Revocations *trust.ListVersion `cbor:"12,keyasint,omitempty"`
+	// Visits has the track of each tablet that has come since the last Beat.
+	Visits []chunk.TrackID `cbor:"24,keyasint,omitempty"`
 }
 
 // Service is what an access point has lately done for passengers.
@@ -88,6 +92,8 @@ type News struct {
 	OpenCatalogue *bool `cbor:"16,keyasint,omitempty"`
 	// Atlas names the blob by which tablets turn routes into access points.
 	Atlas placement.Digest `cbor:"20,keyasint,omitzero"`
+	// Hot replaces the list of the tracks to stock. Each stream is sent it, and then its changes.
+	Hot *[]demand.Hot `cbor:"24,keyasint,omitempty"`
 }
 
 // Peer says how to reach an access point. Address is empty if it has never connected.

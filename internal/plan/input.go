@@ -45,9 +45,6 @@ type Input struct {
 	Vehicles []scenario.Vehicle
 	// Views is a sample of measured views. It says where views start and how long they last.
 	Views []View
-	// Watching gives some titles their shares of what is watched just now. One that is far above its
-	// usual share counts as that popular.
-	Watching map[uint64]float64
 	// Nodes and Roads give journeys past the access points that have few measured contacts.
 	Nodes []scenario.Node
 	Roads []scenario.Road

@@ -48,8 +48,6 @@ type ladders struct {
 	bitrate float64
 	// mean is over the whole city. It is zero unless rungs are placed by the roads that play them.
 	mean uses
-	// surging has the titles that count as they are watched just now.
-	surging map[uint64]bool
 }
 
 func (in *Input) ladders() ladders {
@@ -62,7 +60,6 @@ func (in *Input) ladders() ladders {
 		}
 	}
 	l := ladders{rungs: make([]uint8, len(in.Tracks)), plays: popularity(full)}
-	l.surging = surged(full, l.plays, in.Watching)
 	for slot, t := range full {
 		l.bitrate += l.plays[slot] * float64(t.Bytes) / max(t.Seconds, 1e-3)
 	}

@@ -18,8 +18,8 @@ const (
 	levelSlack = 4
 
 	mostLanes = 40000
-	// A value of one level more is 9% higher. topLevel is a chunk of mean size that every view plays.
-	levelsPerOctave = 8
+	// topLevel is a chunk of mean size that every view plays.
+	levelsPerOctave = placement.LevelsPerOctave
 	topLevel        = 232
 	levels          = 256
 )

@@ -66,8 +66,6 @@ type agenda struct {
 	waitingSince float64
 	// resizes is the members' count of that name, as of the last plan.
 	resizes int
-	// followAt is when to look for a surge again.
-	followAt float64
 }
 
 func newAgenda(now float64) agenda {
@@ -82,10 +80,6 @@ func newAgenda(now float64) agenda {
 var stages = map[Reason]plan.Stage{ReasonSettle: plan.Settle, ReasonApproaches: plan.Approaches, ReasonEarly: plan.Early, ReasonBulk: plan.Bulk}
 
 func (a *agenda) finished(now float64, j *Job) {
-	if j.entry.Reason == ReasonDemand && j.layout == nil {
-		a.followAt = now + inVainSeconds
-		return
-	}
 	a.resizes = max(a.resizes, j.resizes)
 	a.gaveUpEarly = j.gaveUpEarly || a.gaveUpEarly && j.Superseding()
 	a.putOff = a.putOff && j.entry.LostSince != 0 && (j.entry.Reason != ReasonBulk || j.layout != nil)
@@ -150,8 +144,6 @@ func (l *Leader) choose(now float64) *Job {
 	case l.planDue(now) && (!earlyWanted || l.plansTurn(now)):
 		l.agenda.turn.toPlans(now, l.continuing())
 		return l.planJob(now, l.dueReason(now))
-	case repair != ReasonEarly && l.followDue(now):
-		return l.repairJob(now, ReasonDemand)
 	case repair != "":
 		return l.repairJob(now, repair)
 	}

@@ -5,7 +5,6 @@ import (
 	"crypto/sha256"
 	"slices"
 
-	"velmora.example/roadside.git/internal/demand"
 	"velmora.example/roadside.git/internal/history"
 	"velmora.example/roadside.git/internal/placement"
 	"velmora.example/roadside.git/internal/plan"
@@ -36,7 +35,6 @@ type Job struct {
 	lacking              map[int]int64
 	// sharedLanes is as in plan.Input.
 	sharedLanes bool
-	watching    demand.Shares
 	// inherits says that republished tracks may take over the copies of their former versions.
 	inherits bool
 	// emptied lists the access points whose active share is of no use.
@@ -133,7 +131,6 @@ func (l *Leader) fleetJob(now float64, reason Reason) *Job {
 	}
 	j.slow = l.slowAPs()
 	j.entry.Slow, j.sharedLanes = j.slow, !l.mayPlaceRungs()
-	j.watching = l.watching
 	j.inherits = l.allRead(placement.RootsVersion)
 	return j
 }
@@ -271,12 +268,9 @@ func (j *Job) plan(input func() (*plan.Input, error), blobs Blobs) (*placement.P
 	}
 	in, fleet := j.survey(*given)
 	var result *plan.Result
-	switch {
-	case j.entry.Reason == ReasonDemand:
-		result, err = plan.Follow(in, fleet, followSeconds)
-	case j.entry.Reason.Repair():
+	if j.entry.Reason.Repair() {
 		result, err = j.repair(in, fleet)
-	default:
+	} else {
 		result, err = j.replan(in, fleet, blobs)
 	}
 	if err != nil || result.Placement == nil {
@@ -309,7 +303,7 @@ func (j *Job) plan(input func() (*plan.Input, error), blobs Blobs) (*placement.P
 // survey brings the planner's input up to date with what the access points have reported.
 func (j *Job) survey(in plan.Input) (*plan.Input, plan.Fleet) {
 	in.APs = slices.Clone(in.APs[:min(len(in.APs), len(j.down))])
-	in.SharedLanes, in.Watching = j.sharedLanes, j.watching
+	in.SharedLanes = j.sharedLanes
 	if !j.inherits {
 		in.Heirs = nil
 	}

@@ -6,7 +6,6 @@ import (
 	"fmt"
 	"slices"
 
-	"velmora.example/roadside.git/internal/demand"
 	"velmora.example/roadside.git/internal/history"
 	"velmora.example/roadside.git/internal/holder"
 	"velmora.example/roadside.git/internal/placement"
@@ -48,7 +47,6 @@ type Leader struct {
 	registered, retired int
 	catalogue           uint64
 	held                bool
-	watching            demand.Shares
 
 	// job is being run, next waits to be committed, and committing is being committed.
 	job              *Job

@@ -44,7 +44,6 @@ const (
 	ReasonPlan       Reason = "plan"    // the first, or on schedule, on command or for a changed fleet
 	ReasonRelease    Reason = "release" // the catalogue changed
 	ReasonRest       Reason = "rest"    // a step of what a deadline has put off
-	ReasonDemand     Reason = "demand"  // a title is watched far more than it was placed for
 	ReasonRollback   Reason = "rollback"
 	ReasonRestore    Reason = "restore" // the restored placement again, in the new era
 	ReasonSettle     Reason = "take back"
@@ -56,11 +55,8 @@ const (
 // Urgent reports whether such a placement's fill goes before staging on the backhaul.
 func (r Reason) Urgent() bool { return r == ReasonApproaches || r == ReasonEarly }
 
-// Repair reports whether such a placement only amends the plan of the one before it. All but one for
-// demand keep its target copy counts.
-func (r Reason) Repair() bool {
-	return r.Urgent() || r == ReasonBulk || r == ReasonSettle || r == ReasonDemand
-}
+// Repair reports whether such a placement keeps the target copy counts of the one before it.
+func (r Reason) Repair() bool { return r.Urgent() || r == ReasonBulk || r == ReasonSettle }
 
 // Entry describes a stored placement.
 type Entry struct {
@@ -110,7 +106,7 @@ type Deadline struct {
 // Urgent reports whether an access point's fill goes before staging on its backhaul.
 func (e *Entry) Urgent(ap int32) bool {
 	_, pressed := slices.BinarySearch(e.Pressed, ap)
-	return pressed || e.Reason.Urgent() || e.Reason == ReasonDemand
+	return pressed || e.Reason.Urgent()
 }
 
 // GivenUp sums up what superseding dropped so that a rollout could end.

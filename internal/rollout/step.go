@@ -82,7 +82,7 @@ func (l *Leader) stepDeadline(now float64, p *progress) float64 {
 		// A superseding placement asks nothing new, so its access points have only to answer.
 		return l.step.began + progressSeconds
 	}
-	return min(l.pacedDeadline(now, p), l.neededAt(now, p), l.staleAt(p), l.releaseDeadline(), l.followDeadline())
+	return min(l.pacedDeadline(now, p), l.neededAt(now, p), l.staleAt(p), l.releaseDeadline())
 }
 
 // pacedDeadline follows the fleet's own pace, so it never cuts a step short that is slow for everybody.

@@ -163,6 +163,7 @@ func (s *Scheduler) PullEnded(id chunk.ID, stored bool) {
 // the one that is worth most. Filling gets its floor and whatever is left.
 func (s *Scheduler) grantBackhaul(now float64) {
 	s.expireStaging(now)
+	s.pullStock()
 	s.floor.advance(now)
 	var best *pull
 	bid, end, pressed := 0.0, now, false

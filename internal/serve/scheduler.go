@@ -110,6 +110,7 @@ type Scheduler struct {
 	floor floor
 	link  link
 	spare chunk.LRU
+	stock []Stock // yet to be pulled
 	meter meter
 
 	out, next Grants

@@ -139,6 +139,3 @@ func (f *Fixed) audit(rows []score.Row, ap int32, id chunk.ID, from, to float64)
 		Kind: score.Holds, AP: ap, Title: title, Rendition: uint8(rung), Chunk: id.Index, Start: from, End: to, Bytes: f.city.RungBytes(rung),
 	})
 }
-
-// Visited implements Plane. A fixed placement follows no demand.
-func (*Fixed) Visited(int32, chunk.TrackID) {}

@@ -30,8 +30,6 @@ type Plane interface {
 	// Dark reports whether the origin has noticed that the access point is gone.
 	Dark(ap int32) bool
 
-	// Visited reports a tablet that has come to the access point while it plays a track.
-	Visited(ap int32, track chunk.TrackID)
 	// News gives the bytes of orders and the like that the access point has been sent since the last call.
 	News(ap int32) int
 

@@ -104,6 +104,7 @@ type world struct {
 	roster   roster
 	shared   sharedLinks
 	workers  []*worker
+	following
 }
 
 // A worker runs stations and lone vehicles, and collects what they produce.
@@ -112,6 +113,7 @@ type worker struct {
 	rows       *score.Shard
 	stagings   []staging
 	answers    []stagingAnswer
+	visits     []visit
 	used       linkUse
 	causes     Causes
 	admissions admissions
@@ -237,6 +239,7 @@ func (w *world) step() {
 		}
 	})
 	w.deliverStaging()
+	w.countVisits()
 	w.shared.reshare(w)
 }
 

@@ -3,6 +3,7 @@ package sim
 import (
 	"math"
 
+	"velmora.example/roadside.git/internal/demand"
 	"velmora.example/roadside.git/internal/relay"
 	"velmora.example/roadside.git/internal/scenario"
 	"velmora.example/roadside.git/internal/score"
@@ -17,6 +18,8 @@ type station struct {
 	powered   bool
 	events    []scenario.Event
 	stagings  []staging
+	stocker   demand.Stocker
+	stocked   bool // at its last choice
 
 	sends      []send
 	orphans    []orphan
@@ -57,6 +60,7 @@ func (s *station) restart(powered bool) {
 	s.backhaul.told = serve.Backhaul{Rate: s.cfg.BackhaulRate}
 	s.backhaul.noticeAt = math.Inf(1)
 	s.backhaul.mapped, s.sources = nil, relay.Sources{}
+	s.stocker = demand.NewStocker()
 	s.spareRoom, s.fillClass = 0, serve.NoFill
 	s.fillRate, s.orphans = 0, nil
 }
@@ -132,6 +136,7 @@ func (s *station) begin(k *worker) {
 		s.withdrawUnplaced(k)
 	}
 	s.answerStaging(k)
+	s.restock(k)
 }
 
 // withdrawUnplaced ends the sends of copies that are no longer offered.

@@ -239,9 +239,7 @@ func (v *vehicle) look(k *worker, s *station, now float64, looks []serve.Look) {
 	for rung, look := range looks {
 		offers[rung] = s.scheduler.Look(now, serve.Tablet(v.index), look, slices.Clone(v.placedAt(k, s, rung)))
 	}
-	if looks[0].Stay > 0 {
-		k.plane.Visited(s.ap, looks[0].Track)
-	}
+	s.noteVisit(k, now, looks[0])
 	s.tell(k, now, v, welcomeBytes+offerBytes*len(looks))
 	v.sawOffer(k, now, &offers[0])
 	s.takeManifest(k, now, v)

@@ -39,8 +39,6 @@ type accessPoint struct {
 	outdated, damaged, news bool
 	heartbeatAt             float64
 	inbox
-	// visits has the track of each tablet that has come in this step.
-	visits []chunk.TrackID
 
 	// whole is the part of active that it holds, and used the size of that, or 0 until it is needed.
 	whole *placement.Share

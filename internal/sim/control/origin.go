@@ -162,7 +162,6 @@ func (o *origin) lead(now float64) {
 		return
 	}
 	o.leader.SetCatalogue(now, o.catalogue.digest, o.held || o.skipsRest())
-	o.leader.SetWatching(o.watching)
 	if o.job != nil && o.now >= o.jobEnds {
 		o.err, o.job = errors.Join(o.err, o.leader.Finished(now, o.job)), nil
 	}

@@ -12,7 +12,6 @@ import (
 
 	"velmora.example/roadside.git/internal/check"
 	"velmora.example/roadside.git/internal/chunk"
-	"velmora.example/roadside.git/internal/demand"
 	"velmora.example/roadside.git/internal/history"
 	"velmora.example/roadside.git/internal/placement"
 	"velmora.example/roadside.git/internal/plan"
@@ -61,7 +60,7 @@ type Plane struct {
 	events    []scenario.Event
 	catalogue catalogue
 	aps       []accessPoint
-	// origin is nil until the first event or surge: before that, the control plane has nothing to do.
+	// origin is nil until the first event: before that, the control plane has nothing to do.
 	origin *origin
 	// The origin works on a step's reports while the rest of the city runs that step. Its orders go
 	// out at the start of the next. Until thinking is over, only it may use the origin, the meter, the
@@ -72,8 +71,6 @@ type Plane struct {
 	// index is that of indexed.
 	index   *placement.Index
 	indexed *placement.Placement
-	census   demand.Census
-	watching demand.Shares
 
 	diffs   diffs
 	tables  tableSizes
@@ -113,8 +110,7 @@ func (p *Plane) Advance(now float64, events []scenario.Event, rows *score.Shard)
 	if p.now = now; p.Released {
 		events = slices.DeleteFunc(slices.Clone(events), func(e scenario.Event) bool { return e.Kind == scenario.Release })
 	}
-	p.countVisits()
-	if p.origin == nil && len(events) == 0 && !p.surging() {
+	if p.origin == nil && len(events) == 0 {
 		return nil
 	}
 	first := p.origin == nil
@@ -241,7 +237,7 @@ func (p *Plane) input() (*plan.Input, error) {
 		t := &in.Tracks[i]
 		title, rung := p.Title(t.ID)
 		ladder := p.Ladder(title)
-		t.Track, t.Title = *ladder[rung], p.versionOf(ladder[0].ID)
+		t.Track, t.Title = *ladder[rung], uint64(int(ladder[0].ID-1)/len(ladder))
 		if rung > 0 {
 			t.Full = ladder[0].ID
 		}

@@ -1,0 +1,33 @@
+package fleet
+
+import (
+	"slices"
+
+	"velmora.example/roadside.git/internal/demand"
+	"velmora.example/roadside.git/internal/placement"
+)
+
+// countVisits takes a node's visits, and gives the hot tracks. It needs t.mu.
+func (t *term) countVisits(visits []siteVisit) []demand.Hot {
+	for _, v := range visits {
+		if t.catalogue.tracks[v.Track].title != nil {
+			t.visits.Visit(v.AP, v.Track)
+		}
+	}
+	var table *placement.Table
+	active := t.leader.Snapshot().Active
+	if active != nil {
+		table = active.Table
+	}
+	return t.visits.Hot(now(), table)
+}
+
+// hotNews gives the hot tracks, or nil if the agent has been sent them.
+func (s *stream) hotNews() *[]demand.Hot {
+	hot := s.office.node.hot.Load()
+	if hot == nil || s.sentHot != nil && slices.Equal(*s.sentHot, *hot) {
+		return nil
+	}
+	s.sentHot = hot
+	return hot
+}

@@ -1,0 +1,71 @@
+package fleet_test
+
+import (
+	"fmt"
+	"io"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"velmora.example/roadside.git/internal/apapi"
+	"velmora.example/roadside.git/internal/chunk"
+	"velmora.example/roadside.git/internal/fleet"
+	"velmora.example/roadside.git/internal/fleetapi"
+	"velmora.example/roadside.git/internal/origin/origintest"
+	"velmora.example/roadside.git/internal/serve"
+)
+
+func TestATitleThatAllWatchGetsSpareCopiesWithoutAPlan(t *testing.T) {
+	t.Parallel()
+	const sites = 24
+	r := newOrigin(t, 3, fleet.Config{History: checked(t), Watch: 2 * time.Second})
+	r.hold(true)
+	for i := range sites {
+		name := fmt.Sprint("site-", i)
+		require.NoError(t, r.client.Register(t.Context(), []fleetapi.Site{{Name: name, StorageGB: 1, BackhaulMbps: 20}}))
+		r.enrol(name)
+	}
+	r.publish("forecast", 1)
+	r.await(func(s *fleetapi.Status) bool { return s.Fleet.Up == sites })
+	r.hold(false)
+	before := r.settle()
+	r.hold(true)
+	draft, objects := origintest.Draft("hit", 2, chunks, chunkBytes)
+	draft.SetVersion(r.Publish(draft, objects).Version)
+	hit := draft.Tracks[0].ID
+
+	var tablets []*apapi.Client
+	for _, s := range r.sites {
+		client, err := apapi.Dial(t.Context(), apapi.Config{Address: s.config.Address, Trust: r.Authority.Bundle})
+		require.NoError(t, err)
+		defer client.Close()
+		tablets = append(tablets, client)
+	}
+	offers := make([]serve.Offer, sites)
+	r.Await(func() (lacking error) {
+		for i, client := range tablets {
+			welcome, err := client.Hello(t.Context(), apapi.Hello{Tablet: 1, Looks: []serve.Look{{Track: hit, Stay: 10}}})
+			require.NoError(t, err)
+			offers[i] = welcome.Offers[0]
+			if offers[i].Spare.Len() < chunks/4 {
+				lacking = fmt.Errorf("access point %d has %d spare chunks", i, offers[i].Spare.Len())
+			}
+		}
+		return lacking
+	})
+
+	for i, offer := range offers {
+		require.Zero(t, offer.Placed.Len())
+		for index := range offer.Spare.All() {
+			request := serve.Request{Chunk: chunk.ID{Track: hit, Index: index}, Within: 60, Stay: 60, Worth: 1}
+			delivery, err := tablets[i].Chunk(t.Context(), apapi.Ask{Tablet: 1, Request: request})
+			require.NoError(t, err)
+			got, err := io.ReadAll(delivery)
+			require.NoError(t, err)
+			require.NoError(t, delivery.Close())
+			require.Equal(t, objects[index].Data, got)
+		}
+	}
+	require.Equal(t, before.Active.Digest, r.await(func(*fleetapi.Status) bool { return true }).Active.Digest)
+}
