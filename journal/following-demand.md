@@ -14,7 +14,7 @@ A view is reported when it ends, 20 minutes too late. But every contact begins w
 One site sees a surprise title every six minutes, which says nothing. The city sees it 200 times a minute. So the leader counts, for both designs.
 
 ## Two designs
-**A small placement** (commit LOSER). The leader raises the title's levels in the active table, and ranks no lane again. The cut-offs in place then select its
+**A small placement** (commit 236a3ee). The leader raises the title's levels in the active table, and ranks no lane again. The cut-offs in place then select its
 copies, and each disk gives up as many bytes of its least valuable. The step ends after 150 s, and repair brings the rest. Guides show the copies, and peers feed them.
 
 **Stock.** The leader only names the hot tracks. Each access point draws chunks of them, bids for the backhaul by the pulls that each will save, and keeps them as spare.
