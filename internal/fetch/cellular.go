@@ -14,6 +14,8 @@ type cellular struct {
 	progress progress
 	// retry is the end of the pause after a failure.
 	retry float64
+	// failures counts the gets that have failed since the last byte came.
+	failures int
 	// rung is the last that was fetched while the view was alone.
 	rung int
 }
@@ -147,6 +149,23 @@ func (c *cellular) wouldBring(now float64, p Part) bool {
 	return idle && c.fits(now, p, c.Clock.Due(p.Index)) && c.fitting(now, p.Index).Rung <= p.Rung
 }
 
+// silent reports a link that brings nothing, as when the origin is down. No chunk is then left to it.
+func (c *cellular) silent(now float64) bool {
+	const silence = 1 // second
+	failing := c.failures > 1
+	if c.fetching == noPart {
+		return failing
+	}
+	if c.progress.received > c.progress.heardBytes {
+		c.progress.heard, c.progress.heardBytes = now, c.progress.received
+	}
+	quietFrom := c.progress.heard + silence
+	if now < quietFrom {
+		c.desk.wakeBy(now, quietFrom)
+	}
+	return now >= quietFrom || failing && c.progress.received == 0
+}
+
 // brings reports whether the link is on a chunk, and should bring it in time.
 func (c *cellular) brings(now float64, i int32) bool {
 	return c.fetching.Index == i && c.progress.end(now, c.Stock.rest(c.fetching)) < c.Clock.Due(i)
@@ -205,7 +224,7 @@ func (c *cellular) tryOrder(now float64, p Part, free float64) bool {
 
 func (c *cellular) order(now float64, p Part) {
 	c.fetching = p
-	c.progress = progress{started: now, checked: now + cellularRoundTrip, rate: c.cellularRate()}
+	c.progress = progress{started: now, heard: now, checked: now + cellularRoundTrip, rate: c.cellularRate()}
 	c.desk.order(p, overCellular, serve.Request{Within: float32(c.Clock.Due(p.Index) - now), Worth: 1})
 	c.desk.wakeBy(now, c.progress.checked+watchEvery)
 }
@@ -238,7 +257,11 @@ func (c *cellular) ended(now float64, g get, bytes int64, outcome Outcome) {
 	c.fetching = noPart
 	failed := outcome != Whole && !g.cancelled
 	if failed {
+		c.failures++
 		c.retry = now + cellularRetry
+	}
+	if bytes > 0 {
+		c.failures = 0
 	}
 	if failed && outcome == Cut && c.ridesOut(now, g.Part) { // A tunnel says nothing of the road after it.
 		return

@@ -62,7 +62,9 @@ func (m *modem) measure(bytes int64, seconds float64) {
 
 // progress follows the cellular get under way.
 type progress struct {
-	started float64
+	// heard is when it last brought bytes, or else began.
+	started, heard float64
+	heardBytes     int64
 	// received is what it has brought. It had brought checkedBytes at the time checked, at the rate before that.
 	received, checkedBytes int64
 	checked, rate          float64
