@@ -53,7 +53,7 @@ func (f *forecast) survey(now float64, s *Situation, p *Plan) {
 	f.blocks = append(f.blocks[:0], make([]block, (end-1)/guide.Block-next/guide.Block+1)...)
 	f.addSupply(now, s)
 	played := s.Clock.Played()
-	staying := max(s.Trip.audience.Staying(played), 1e-6)
+	staying := max(s.Trip.audience.Staying(played), math.SmallestNonzeroFloat64)
 	for n := range f.blocks {
 		b := &f.blocks[n]
 		b.first = (next/guide.Block + int32(n)) * guide.Block

@@ -34,7 +34,7 @@ var audienceAges = func() (ages [AudiencePoints]float64) {
 }()
 
 // Staying gives the share of views that last longer than so many seconds. It never rises. Beyond the
-// last point that enough views reached, the rest are taken to last twice as long as they have.
+// last point that enough views reached, the rest are taken to last half as long again as they have.
 func (a Audience) Staying(seconds float64) float64 {
 	const enough = 8
 	age, share := 0.0, 1.0
@@ -45,7 +45,7 @@ func (a Audience) Staying(seconds float64) float64 {
 		}
 		age, share = nextAge, nextShare
 		if point < enough {
-			return share * math.Exp(-(seconds-age)/(age/3))
+			return share * math.Pow(age/seconds, 3)
 		}
 	}
 	return share * math.Exp(-(seconds-age)/max(age, usualViewSeconds))
