@@ -36,7 +36,7 @@ The yield was kept. The 1,000-process storm has not been run again with either f
 Offered twice what they could do, three small nodes answered little over half of it. A guide that took over a second was cancelled,
 which closes an HTTP/1.1 connection, so the next one began with a handshake. One that was refused was tried at both other nodes.
 The load test had no tablets, so first it got some. With 3,000 agents and three nodes on two cores, 3,000 guides a second gave 1,161 answers
-and 1,300 new connections a second, and 9,000 gave 39 answers. Back at 750, two thirds still failed for a minute.
+and 1,300 new connections a second, and a crowd of three times that, which also outran the load tool, got 39. Back at 750, two thirds still failed for a minute.
 
 | option | verdict |
 | --- | --- |
@@ -80,7 +80,7 @@ What separate machines showed, beside [the figures](../docs/performance/control-
 | The scorer kept 8 bytes for each chunk of each view, and each change of rung, to the end | tallying a view once it is over | 3.3 kB for each view, before the changes of rung | those of the views under way |
 
 We expected the long simulation to leak. A ten-hour night of 1,000 access points had its peak in the first minute, while it planned, and three quarters of that was the samples.
-The whole city has been run for only three hours of such a night since.
+The whole city has been run for only five hours of such a night since, and its peak went from 9.4 GB in the first hour to 12.7.
 
 A limit for the collector alone would still leave a command to be killed without a word, so a watch ends it first. A leader must not end, and planning can't be
 stopped, so it goes by an estimate beforehand.
