@@ -137,7 +137,12 @@ func Run(ctx context.Context, city *scenario.City, live *scenario.Live, plane Pl
 			return nil, err
 		}
 		w.step()
-		if w.now = w.end; opt.Progress != nil && math.Mod(w.now, 60) < step {
+		w.now = w.end
+		if math.Mod(w.now, 60) >= step {
+			continue
+		}
+		w.scorer.Forget(w.now - 60) // A view's last rows come within a step of its end.
+		if opt.Progress != nil {
 			opt.Progress(w.now)
 		}
 	}
