@@ -76,3 +76,31 @@ groups:
         for: 15m
         labels: {severity: ticket}
         annotations: {summary: "Access points cannot deliver a quarter of the chunks asked of them in time"}
+
+  - name: roadside-passengers
+    rules:
+      # The leader has weighed the evidence already, so this waits no further. A new leader takes a while to learn it again.
+      - alert: RoadsideRadioFault
+        expr: max by (ap, fault) (roadside_fleet_radio_fault) == 1
+        labels: {severity: ticket}
+        annotations: {summary: "The radio of {{ $labels.ap }} is {{ $labels.fault }}, though the access point is up"}
+      - alert: RoadsideLineStalls
+        expr: max by (line) (roadside_fleet_line_stall_share) > 0.02 and max by (line) (roadside_fleet_line_stalled_seconds) > 30
+        for: 1m
+        labels: {severity: ticket}
+        annotations: {summary: "Passengers on line {{ $labels.line }} are stalled for over 2% of the time"}
+      - alert: RoadsidePassengersStall
+        expr: max(roadside_fleet_stall_share) > 0.02
+        for: 10m
+        labels: {severity: page}
+        annotations: {summary: "Passengers are stalled for over 2% of the time"}
+      - alert: RoadsidePlayersRefused
+        expr: sum(increase(roadside_fleet_player_failures_total[10m])) > 3 + 0.05 * sum(increase(roadside_fleet_starts_total[10m]))
+        for: 2m
+        labels: {severity: ticket}
+        annotations: {summary: "Tablets refuse their players a title or a chunk in over one view in twenty"}
+      - alert: RoadsideCellularCapped
+        expr: max(roadside_fleet_capped_vehicles) > 0
+        for: 10m
+        labels: {severity: ticket}
+        annotations: {summary: "Tablets have reached their monthly cap on cellular data"}

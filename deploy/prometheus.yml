@@ -1,4 +1,6 @@
 # Scrapes a roadside origin. prometheus.pem is a monitor's credential: see docs/deployment.md.
+# At the default of a minute each, an alert could come two minutes after its cause.
+global: {scrape_interval: 15s, evaluation_interval: 15s}
 rule_files: [alerts.yml]
 
 scrape_configs:

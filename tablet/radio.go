@@ -97,7 +97,14 @@ func (t *Tablet) enter(r *radio, route []int32) {
 
 func (t *Tablet) announce(r *radio) {
 	t.followTo(r.ap)
-	if r.ap != Unknown && t.cfg.Observer.Joined != nil {
+	if r.ap == Unknown {
+		return
+	}
+	t.reporter.joined(r.ap, t.trip.Route())
+	if t.cfg.Observer.Named != nil {
+		t.cfg.Observer.Named(r.client.Identity().Name)
+	}
+	if t.cfg.Observer.Joined != nil {
 		t.cfg.Observer.Joined(r.ap)
 	}
 }
@@ -130,7 +137,7 @@ func (t *Tablet) hello(s *stream, looks []serve.Look) {
 	if r == nil {
 		return
 	}
-	hello := apapi.Hello{Tablet: t.alias, Record: t.record, Proof: t.proofs.of(r.ap, t.number()), Looks: looks, Views: t.watched}
+	hello := apapi.Hello{Tablet: t.alias, Record: t.record, Proof: t.proofs.of(r.ap, t.number()), Looks: looks, Views: t.watched, Report: t.dueReport()}
 	r.hailed, t.watched = true, nil
 	t.spawn(func() {
 		ctx, cancel := context.WithTimeout(r.ctx, answerWithin)
@@ -145,8 +152,9 @@ func (t *Tablet) hello(s *stream, looks []serve.Look) {
 		t.noteRefusal(err)
 		switch {
 		case err != nil:
-			slog.Debug("an access point did not welcome the tablet", "ap", r.ap, "error", err)
+			slog.Debug("an access point did not welcome the tablet", "ap", r.client.Identity().Name, "error", err)
 			t.report(hello.Views...)
+			t.reporter.putBack(hello.Report)
 			t.lose(r) // a new connection looks again
 		case t.radio == r:
 			t.welcomed(welcome)

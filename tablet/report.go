@@ -17,6 +17,9 @@ import (
 
 // Times between reports, in seconds. A report rides on a hello that goes anyway.
 const (
+	// urgentReport is for news of a viewer or a missed access point, and idleReport for any other. A city's
+	// 240,000 tablets then send some 7,000 reports a second.
+	urgentReport, idleReport = 15, 60
 	// cellularReport is for a viewer that no access point hears of. It is most gaps between two.
 	cellularReport = 45
 	// leastMeasured is more than a TLS record. The bytes of one arrive all at once, which says nothing of a rate.
@@ -55,6 +58,21 @@ func (r *reporter) expect(route []int32) {
 	r.ahead = append(r.ahead[:0], route[:min(len(route), mostSkipped+1)]...)
 }
 
+// joined notes an access point, and those of the route that came before it.
+func (r *reporter) joined(ap int32, route []int32) {
+	if ap == r.passes[len(r.passes)-1].AP {
+		return
+	}
+	for _, missed := range r.ahead[:max(slices.Index(r.ahead, ap), 0)] {
+		r.passes = append(r.passes, experience.Pass{AP: missed, Missed: true})
+		r.count(experience.Misses, 1)
+	}
+	r.passes = append(r.passes, experience.Pass{AP: ap})
+	r.passes = r.passes[max(len(r.passes)-experience.MaxPasses, 0):]
+	r.count(experience.Joins, 1)
+	r.expect(route)
+}
+
 // measured notes how fast a chunk came from an access point.
 func (r *reporter) measured(ap int32, stretches tally.Tally) {
 	for i, pass := range slices.Backward(r.passes) {
@@ -86,6 +104,18 @@ func (r *reporter) putBack(report *experience.Report) {
 	}
 	r.passes = append(report.Passes, r.passes[1:]...)
 	r.passes = r.passes[max(len(r.passes)-experience.MaxPasses, 0):]
+}
+
+// dueReport gives a report for a hello, or nil if none is due.
+func (t *Tablet) dueReport() *experience.Report {
+	r := &t.reporter
+	since := t.now() - r.taken
+	urgent := r.hasViewer() || r.unsent[experience.Misses] > 0 || t.capped != r.toldCapped
+	anything := r.unsent != experience.Figures{} || t.capped
+	if urgent && since >= urgentReport || anything && since >= idleReport {
+		return t.takeReport()
+	}
+	return nil
 }
 
 func (t *Tablet) takeReport() *experience.Report {

@@ -52,6 +52,19 @@ func TestAStallIsReportedWhileItLastsAndAPauseIsNone(t *testing.T) {
 	r.locked(func() { require.InDelta(t, 0.4, r.claimant.meter.Open[0].Seconds, 1e-3) })
 }
 
+func TestAccessPointsOfTheRouteThatAreNotJoinedAreReported(t *testing.T) {
+	w := newWorld(t)
+	r := w.rider()
+	r.SetRoute([]int32{4, 5, 6})
+	r.goTo(w.ap(&fakeAP{index: 4})).goTo(w.ap(&fakeAP{index: 6}))
+	want := []experience.Pass{{AP: experience.NoAP}, {AP: 4}, {AP: 5, Missed: true}, {AP: 6}}
+	report := r.reported()
+	require.Equal(t, want, report.Passes)
+	r.locked(func() { r.reporter.putBack(report) })
+	require.Equal(t, report, r.reported())
+	require.Equal(t, want[3:], r.reported().Passes)
+}
+
 func TestViewingTimeOutlastsARestart(t *testing.T) {
 	w := newWorld(t)
 	film, spool := w.film(2, 0.25), t.TempDir()

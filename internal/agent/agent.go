@@ -12,6 +12,7 @@ import (
 	"time"
 
 	"velmora.example/roadside.git/internal/apapi"
+	"velmora.example/roadside.git/internal/experience"
 	"velmora.example/roadside.git/internal/fleetapi"
 	"velmora.example/roadside.git/internal/flow"
 	"velmora.example/roadside.git/internal/holder"
@@ -83,6 +84,7 @@ type Agent struct {
 	atlas    placement.Digest
 	contacts []contact
 	views    []apapi.View
+	reports  []experience.Report
 	// listVersion stands in for Config.Revocations.
 	listVersion trust.ListVersion
 }
@@ -147,6 +149,17 @@ func (a *Agent) Viewed(views ...apapi.View) {
 	a.views = append(a.views, views[:min(len(views), maxWaiting-len(a.views))]...)
 }
 
+// Reported passes on a tablet's report, unless that is nil. Without the origin, only the newest are kept.
+func (a *Agent) Reported(report *experience.Report) {
+	if report == nil {
+		return
+	}
+	report.Tidy()
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	a.reports = append(a.reports[max(len(a.reports)-fleetapi.MaxObserved+1, 0):], *report)
+}
+
 // beat takes the next message from the station and from what waits.
 func (a *Agent) beat() *fleetapi.Beat {
 	var beat fleetapi.Beat
@@ -162,6 +175,7 @@ func (a *Agent) beat() *fleetapi.Beat {
 	}
 	beat.Views, beat.Want = next(&a.views), cmp.Or(a.want, a.missed)
 	a.missed = placement.Digest{} // The origin repeats no order while a table is wanted.
+	beat.Reports = next(&a.reports)
 	return &beat
 }
 

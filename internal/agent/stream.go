@@ -15,6 +15,7 @@ import (
 	"velmora.example/roadside.git/internal/holder"
 	"velmora.example/roadside.git/internal/pause"
 	"velmora.example/roadside.git/internal/trust"
+	"velmora.example/roadside.git/internal/version"
 	"velmora.example/roadside.git/internal/wire"
 )
 
@@ -163,6 +164,9 @@ func (a *Agent) speak(ctx context.Context, stream *fleetapi.Stream) error {
 	var said *trust.ListVersion
 	for {
 		beat, wanted := a.beat(), a.wantedRevocations()
+		if said == nil {
+			beat.Version = version.Current()
+		}
 		if said == nil || *said != wanted {
 			beat.Revocations, said = &wanted, &wanted
 		}

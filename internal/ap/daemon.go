@@ -33,6 +33,7 @@ import (
 	"velmora.example/roadside.git/internal/serve"
 	"velmora.example/roadside.git/internal/store"
 	"velmora.example/roadside.git/internal/trust"
+	"velmora.example/roadside.git/internal/viewing"
 	"velmora.example/roadside.git/internal/wire"
 )
 
@@ -225,6 +226,7 @@ func (d *Daemon) handler() http.Handler {
 		"POST " + apapi.PathStage:                      wire.Endpoint(wire.CBOR, apapi.MaxRequestBytes, d.stage),
 		"POST " + apapi.PathManifest:                   d.takeManifest,
 		"POST " + apapi.PathGuide:                      d.guide,
+		"POST " + viewing.Path:                         wire.Endpoint(wire.CBOR, viewing.MaxClaimBytes, d.passClaim),
 		"GET " + apapi.PathAtlas:                       wire.Query(wire.CBOR, d.atlasDigest),
 		"GET " + apapi.PathBlobs + "{hash}":            d.serveBlob,
 		"GET " + apapi.PathLookup:                      d.lookup,

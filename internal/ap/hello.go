@@ -24,7 +24,10 @@ func (d *Daemon) hello(r *http.Request, h apapi.Hello) (apapi.Welcome, error) {
 	w := apapi.Welcome{Offers: make([]serve.Offer, len(h.Looks)), Revocations: d.revoked.NoticeVersion()}
 	h.Tablet = d.contacts.tablet(r, h.Tablet)
 	d.contacts.greet(r)
-	d.withAgent(func(a *agent.Agent) { a.Viewed(h.Views...) })
+	d.withAgent(func(a *agent.Agent) {
+		a.Viewed(h.Views...)
+		a.Reported(h.Report)
+	})
 	d.update(func() {
 		d.service.inRange.Hear(d.now(), h.Tablet)
 		var current bool

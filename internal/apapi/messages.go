@@ -4,6 +4,7 @@ package apapi
 
 import (
 	"velmora.example/roadside.git/internal/chunk"
+	"velmora.example/roadside.git/internal/experience"
 	"velmora.example/roadside.git/internal/placement"
 	"velmora.example/roadside.git/internal/serve"
 	"velmora.example/roadside.git/internal/trust"
@@ -49,6 +50,8 @@ type Hello struct {
 	Looks []serve.Look
 	// Views are those that have ended since the tablet's last Welcome. The planner learns from them.
 	Views []View
+	// Report, if one is due, is passed on to the origin.
+	Report *experience.Report `cbor:",omitempty"`
 }
 
 // View is what a passenger played of one track.

@@ -15,6 +15,7 @@ import (
 	"velmora.example/roadside.git/internal/origin"
 	"velmora.example/roadside.git/internal/originapi"
 	"velmora.example/roadside.git/internal/plan"
+	"velmora.example/roadside.git/internal/tariff"
 )
 
 // fleetFlags are the control plane's flags of the origin command.
@@ -25,6 +26,7 @@ func (f *fleetFlags) add(cmd *cobra.Command) {
 	cmd.Flags().DurationVar(&f.Grace, "grace", 15*time.Minute, "how long the bulk of a repair waits for power to return")
 	cmd.Flags().DurationVar(&f.Replan, "replan-every", 24*time.Hour, "time between plans from measured traffic")
 	cmd.Flags().DurationVar(&f.Deadline, "release-deadline", 6*time.Hour, "time in which a release or other plan is rolled out; later idle hours do what does not fit")
+	cmd.Flags().Float64Var(&f.CellularBudget, "cellular-budget", tariff.DefaultBudget, "cellular bytes that the fleet may spend for each byte watched; keeping a film playing comes first")
 }
 
 func (f *fleetFlags) mount(sink history.Sink) (origin.Mount, error) {
@@ -37,6 +39,9 @@ func (f *fleetFlags) mount(sink history.Sink) (origin.Mount, error) {
 	err := fleetapi.CheckDeadline(f.Deadline.Seconds())
 	if err != nil {
 		return nil, fmt.Errorf("--release-deadline: %w", err)
+	}
+	if !(f.CellularBudget > 0 && f.CellularBudget <= 1) {
+		return nil, fmt.Errorf("--cellular-budget is a share of the bytes watched, above 0 and up to 1, not %g", f.CellularBudget)
 	}
 	f.History = sink
 	return f.Mount, nil

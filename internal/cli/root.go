@@ -23,8 +23,8 @@ func Root() *cobra.Command {
 		}
 	}
 	group("Run", demoCommand(), initCommand(), originCommand(), apcmd.Command(), tabletcmd.Command())
-	group("Titles", publishCommand(), titlesCommand(), forecastCommand(), releaseCommand(), withdrawCommand(), purgeCommand())
-	group("Operate", statusCommand(), consoleCommand(), nodesCommand(), apsCommand(), withinMemory(loadCommand()), linesCommand(), replanCommand(), rollbackCommand(),
+	group("Titles", publishCommand(), titlesCommand(), forecastCommand(), releaseCommand(), viewingCommand(), withdrawCommand(), purgeCommand())
+	group("Operate", statusCommand(), passengersCommand(), consoleCommand(), nodesCommand(), apsCommand(), withinMemory(loadCommand()), linesCommand(), replanCommand(), rollbackCommand(),
 		credentialsCommand(), keysCommand(), auditCommand(), backupCommand(), restoreCommand(), salvageCommand())
 	group("Plan a city", withinMemory(importCommand()), withinMemory(cityCommand()), withinMemory(planCommand()), withinMemory(reportCommand()))
 	group("Measure", withinMemory(simCommand()), withinMemory(compareCommand()), withinMemory(floorCommand()), drillCommand(), checkCommand(), agentsCommand())

@@ -75,12 +75,17 @@ func printStatus(out io.Writer, s *fullStatus) error {
 		} else if !node.Up {
 			state = "down"
 		}
+		if node.Version != "" {
+			state += ", " + node.Version
+		}
 		fmt.Fprintf(w, "%s\t%s: %s\n", node.Name, node.URL, state)
 	}
 	f := s.Fleet
 	fmt.Fprintf(w, "access points\t%d up, %d reconnecting, %d down, %d new, %d retired\n", f.Up, f.Reconnecting, f.Down, f.New, f.Retired)
 	fmt.Fprintf(w, "load\t%s, radio %.0f%%, backhaul %.0f%% (%.0f%% for filling), late %.1f%%\n",
 		english.Plural(f.Load.Tablets, "tablet", ""), 100*f.Load.Radio, 100*f.Load.Backhaul, 100*f.Load.Fill, 100*f.Load.LateShare)
+	printPassengers(w, &s.Passengers)
+	printCellular(w, &s.Passengers, &s.Cellular)
 	fmt.Fprintf(w, "titles\t%d, of which %d are not yet placed and play from the origin\n", s.Titles, s.Unplaced)
 	if s.Held {
 		fmt.Fprintln(w, "\tchanges are held back until `roadside release start`")
@@ -130,12 +135,9 @@ func printGivenUp(w io.Writer, g fleetapi.GivenUp) {
 // printCopies shows the copy counts of chunks 0, 1, 3, 7 and so on.
 func printCopies(w io.Writer, copies *fleetapi.Copies) {
 	for _, track := range copies.Tracks {
-		fmt.Fprintf(w, "copies\ttrack %s, as chunk:count", track.Track)
+		fmt.Fprintf(w, "copies\t%q, as chunk:count", track.Playlist)
 		for i := 0; i < len(track.ByPosition); i = 2*i + 1 {
 			fmt.Fprintf(w, " %d:%d", i, track.ByPosition[i])
-		}
-		if len(copies.Tracks) > 1 {
-			fmt.Fprintf(w, " (%q)", track.Playlist)
 		}
 		fmt.Fprintln(w)
 	}

@@ -151,7 +151,10 @@ func (t *term) blobsInUse() (used map[title.Hash]bool, lastSerial uint64) {
 	t.mu.Lock()
 	defer t.mu.Unlock()
 	s, state := t.settings, t.leader.Snapshot().State
-	used = map[title.Hash]bool{s.Streets: true, s.Traffic: true, s.Forecasts: true, s.Model: true, s.Lines: true, s.Atlas: true}
+	used = map[title.Hash]bool{s.Streets: true, s.Traffic: true, s.Forecasts: true, s.Model: true, s.Lines: true, s.Atlas: true, s.Meters: true}
+	for _, digest := range s.Viewing {
+		used[digest] = true
+	}
 	for _, digest := range s.Notes {
 		used[digest] = true
 	}

@@ -23,7 +23,9 @@ import (
 	"velmora.example/roadside.git/internal/originapi"
 	"velmora.example/roadside.git/internal/parallel"
 	"velmora.example/roadside.git/internal/rollout"
+	"velmora.example/roadside.git/internal/tariff"
 	"velmora.example/roadside.git/internal/trust"
+	"velmora.example/roadside.git/internal/viewing"
 	"velmora.example/roadside.git/internal/wire"
 )
 
@@ -43,6 +45,8 @@ type Config struct {
 	Grace, Replan time.Duration
 	// Deadline is the time in which a release, or any other new plan, is rolled out. The default is 6 hours.
 	Deadline time.Duration
+	// CellularBudget is the cellular bytes that the fleet may spend for each byte watched. Zero means tariff.DefaultBudget.
+	CellularBudget float64
 	// Learn is the time between saves of the measured traffic, each with a new flow model. The
 	// default is an hour.
 	Learn time.Duration
@@ -77,6 +81,7 @@ type node struct {
 // Mount implements origin.Mount.
 func (c Config) Mount(ctx context.Context, host *origin.Host) (func(context.Context) error, error) {
 	c.Learn, c.Note, c.Keep = cmp.Or(c.Learn, time.Hour), cmp.Or(c.Note, 30*time.Second), cmp.Or(c.Keep, time.Minute)
+	c.CellularBudget = cmp.Or(c.CellularBudget, tariff.DefaultBudget)
 	parallel.SpareCore()
 	n := &node{Config: c, host: host, mirror: newMirror(host)}
 	if err := n.mirror.read(ctx); err != nil {
@@ -111,11 +116,15 @@ func (n *node) route() {
 	mux.Handle("GET "+fleetapi.PathHolders+"{table}", n.serveHolders())
 	mux.Handle("POST "+originapi.PathGuide, wire.Handler(n.guides.serve))
 	mux.Handle("GET "+fleetapi.PathOutlook, guard.Viewers(wire.Query(wire.CBOR, o.outlook)))
+	mux.Handle("POST "+fleetapi.PathReports, guard.Viewers(wire.Endpoint(wire.CBOR, maxReportBytes, o.takeReport)))
+	mux.Handle("POST "+viewing.Path, guard.Viewers(wire.Handler(n.serveClaim)))
 	mux.Handle("POST "+pathSummary, guard.Require(wire.Endpoint(wire.CBOR, maxSummaryBytes, n.takeSummary), trust.RoleOrigin))
 
 	mux.Handle("GET "+fleetapi.PathStatus, query(n, (*term).status))
 	mux.Handle("GET "+fleetapi.PathAPs, query(n, (*term).listAPs))
 	mux.Handle("GET "+fleetapi.PathCopies, query(n, (*term).copies, "title"))
+	mux.Handle("GET "+fleetapi.PathPassengers, query(n, (*term).listPassengers, "search"))
+	mux.Handle("GET "+fleetapi.PathViewing, query(n, (*term).listViewing, "month"))
 	mux.Handle("GET "+fleetapi.PathRoads, query(n, (*term).roads))
 	mux.Handle("PUT "+fleetapi.PathCity, query(n, (*term).loadCity, fleetapi.ReplaceTraffic))
 	mux.Handle("POST "+fleetapi.PathAPs, command(n, (*term).register))

@@ -53,13 +53,14 @@ func (n *node) Collect(out chan<- prometheus.Metric) {
 	g.set("leader", "1 on the leader.", flag(t != nil))
 	if t != nil {
 		g.status(t.describe())
+		g.board(t.passengers)
 	}
 }
 
 type gauges chan<- prometheus.Metric
 
 func (g gauges) set(name, help string, value float64) {
-	g <- prometheus.MustNewConstMetric(prometheus.NewDesc(metricPrefix+name, help, nil, nil), prometheus.GaugeValue, value)
+	g.labelled(name, help, value, nil)
 }
 
 func (g gauges) status(s fleetapi.Status) {
@@ -84,6 +85,10 @@ func (g gauges) status(s fleetapi.Status) {
 	g.set("unplaced_titles", "Live titles that the active placement lacks.", float64(s.Unplaced))
 	g.set("held", "1 while changes to the catalogue are held back.", flag(s.Held))
 	g.set("problem", "1 while the status shows a problem.", flag(s.Problem != ""))
+
+	g.passengers(&s.Passengers)
+	g.cellular(&s.Cellular)
+	g.versions(s.Fleet.Versions)
 
 	var rollout fleetapi.Rollout
 	var age time.Duration

@@ -30,7 +30,7 @@ func startPrometheus(t *testing.T, r *rig, rules []byte) prometheus {
 	shipped, err := os.ReadFile("../../deploy/prometheus.yml")
 	require.NoError(t, err)
 	targets := strings.NewReplacer("origin1:7400", r.Addresses[0], "origin2:7400", r.Addresses[1], "origin3:7400", r.Addresses[2])
-	config := "global: {scrape_interval: 1s, evaluation_interval: 1s}\n" + targets.Replace(string(shipped))
+	config := strings.ReplaceAll(targets.Replace(string(shipped)), "interval: 15s", "interval: 1s")
 	dir := t.TempDir()
 	require.NoError(t, os.WriteFile(filepath.Join(dir, "prometheus.yml"), []byte(config), 0o600))
 	require.NoError(t, os.WriteFile(filepath.Join(dir, "alerts.yml"), rules, 0o600))

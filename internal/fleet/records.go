@@ -34,6 +34,9 @@ type settings struct {
 	Lines, Atlas title.Hash `cbor:",omitzero"`
 	// Notes name the blobs that hold what was reported after Traffic was saved, each a tidings.
 	Notes []title.Hash `cbor:",omitempty"`
+	// Viewing names each month's viewing.Seconds, and Meters the viewing.Marks of all that those include.
+	Viewing map[string]title.Hash `cbor:",omitempty"`
+	Meters  title.Hash            `cbor:",omitzero"`
 }
 
 // records is what etcd holds at one revision. It never changes.

@@ -59,11 +59,14 @@ func (t *term) describe() fleetapi.Status {
 	var byDesk map[uint64]int
 	s.Fleet, byDesk = t.census()
 	s.Fleet.Switched = doing.Switched
+	s.Passengers = t.describePassengers()
+	s.Cellular = t.cellular
 	for _, peer := range t.node.host.Peers {
 		seen := t.desks[peer.Name]
 		leader := peer.Name == t.node.host.Self.Name
 		s.Origins = append(s.Origins, fleetapi.Origin{
 			Name: peer.Name, URL: peer.URL, Leader: leader, Up: leader || time.Since(seen.at) < nodeSilence, APs: byDesk[seen.id],
+			Version: seen.version,
 		})
 	}
 	s.State = s.Summarise()
@@ -173,13 +176,14 @@ func rounded(share float32) float64 { return float64(int(share*1e4+0.5)) / 1e4 }
 
 // census counts the access points by health, and those that are up by desk.
 func (t *term) census() (fleetapi.Fleet, map[uint64]int) {
-	f, byDesk := fleetapi.Fleet{Total: len(t.roster.members)}, map[uint64]int{}
+	f, byDesk := fleetapi.Fleet{Total: len(t.roster.members), Versions: map[string]int{}}, map[uint64]int{}
 	var service fleetapi.Service
 	for ap := range int32(f.Total) {
 		m := t.leader.Member(ap)
 		switch t.health(ap, m) {
 		case fleetapi.HealthUp:
 			f.Up++
+			f.Versions[cmp.Or(t.versions[ap], "unknown")]++
 			byDesk[m.Desk]++
 			f.Load.Radio += float64(t.services[ap].Radio)
 			f.Load.Backhaul += float64(t.services[ap].Backhaul) + float64(t.fills[ap])
@@ -209,6 +213,8 @@ func (t *term) census() (fleetapi.Fleet, map[uint64]int) {
 func (t *term) listAPs(*http.Request) ([]fleetapi.AP, error) {
 	t.mu.Lock()
 	defer t.mu.Unlock()
+	t.passengers.mu.Lock()
+	defer t.passengers.mu.Unlock()
 	nodes := map[uint64]string{}
 	for name, seen := range t.desks {
 		nodes[seen.id] = name
@@ -217,7 +223,9 @@ func (t *term) listAPs(*http.Request) ([]fleetapi.AP, error) {
 	for i, registered := range t.roster.members {
 		ap := int32(i)
 		m := t.leader.Member(ap)
-		aps[i] = fleetapi.AP{Index: ap, Site: registered.Site, Health: t.health(ap, m)}
+		aps[i] = fleetapi.AP{Index: ap, Site: registered.Site, Health: t.health(ap, m), Version: t.versions[ap]}
+		aps[i].RadioFault = string(t.radioFault(ap))
+		aps[i].RadioMbps = rounded(float32(t.passengers.board.Radios.Rate(ap) * 8e-6))
 		if m.Health == rollout.Up {
 			aps[i].Origin, aps[i].Load = nodes[m.Desk], t.loadOf(ap)
 		}

@@ -48,6 +48,7 @@ type stream struct {
 	// The reader's memory.
 	loadDue  float64
 	toldFill float32
+	version  string
 	// The writer's memory of what it has sent.
 	sentSeq      holder.Seq
 	sentTable    placement.Digest

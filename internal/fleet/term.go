@@ -50,6 +50,8 @@ type term struct {
 	previewing sync.Mutex
 	blobs      blobLedger
 	learner    *learner
+	passengers *passengers
+	viewing    viewingTime
 
 	mu        sync.Mutex
 	leader    *rollout.Leader
@@ -62,17 +64,20 @@ type term struct {
 	strangers strangers
 	services  map[int32]fleetapi.Service
 	addresses map[int32]string
+	versions  map[int32]string
 	bulletin  flow.Bulletin
 	tariff    *tariff.Tariff
+	cellular  fleetapi.Cellular
 	edition   int64
 	visits    demand.Census
 }
 
 // deskSeen is the last summary from a node.
 type deskSeen struct {
-	id     uint64
-	at     time.Time
-	loaded holder.Seq
+	id      uint64
+	at      time.Time
+	loaded  holder.Seq
+	version string
 }
 
 // lead serves a term, and gives the reason why it ended.
@@ -90,7 +95,9 @@ func (n *node) lead(ctx context.Context, fence clientv3.Cmp) error {
 	t := &term{
 		node: n, ctx: ctx, end: end, fence: fence, stateRevision: records.stateRevision, roster: records.roster, settings: records.settings,
 		desks: map[string]deskSeen{}, loads: map[int32]apLoad{}, fills: map[int32]float32{}, services: map[int32]fleetapi.Service{},
-		addresses: map[int32]string{}, strangers: strangers{}, learner: newLearner(), tariff: tariff.New(tariff.DefaultBudget),
+		addresses: map[int32]string{}, strangers: strangers{}, versions: map[int32]string{}, passengers: newPassengers(),
+		learner: newLearner(), tariff: tariff.New(n.CellularBudget),
+		cellular: cellularOf(n.CellularBudget, nil, nil),
 	}
 	t.visits.Window = n.Watch.Seconds()
 	t.leader = rollout.NewLeader(rollout.Config{
@@ -118,6 +125,8 @@ func (n *node) lead(ctx context.Context, fence clientv3.Cmp) error {
 	t.every(atlasEvery, t.atlasKeeper())
 	t.every(n.Learn, t.learn)
 	t.every(n.Note, t.note)
+	t.every(reviewEvery, t.reviewPassengers)
+	t.every(notesPerViewingSave*n.Note, t.saveViewing)
 	t.every(n.Keep/2, t.collect)
 	<-ctx.Done()
 	n.setTerm(nil)
@@ -249,11 +258,12 @@ func (t *term) summary(s *summary) receipt {
 	if s.Bulletin != t.edition {
 		answer.Entries, answer.EntryBytes = t.bulletin, len(flow.Entry{})
 	}
-	t.desks[s.Node] = deskSeen{id: s.Desk.Desk, at: time.Now(), loaded: s.Loaded}
+	t.desks[s.Node] = deskSeen{id: s.Desk.Desk, at: time.Now(), loaded: s.Loaded, version: s.Version}
 	for _, load := range s.Tidings.Loads {
 		t.loads[load.AP] = load
 		t.fills[load.AP] = s.Tidings.Fills[load.AP]
 		t.services[load.AP] = s.Tidings.Services[load.AP]
+		t.versions[load.AP] = s.Tidings.Versions[load.AP]
 	}
 	for ap, address := range s.Tidings.Addresses {
 		t.addresses[ap] = address
@@ -262,9 +272,10 @@ func (t *term) summary(s *summary) receipt {
 		t.strangers[name] = time.Now()
 	}
 	answer.Hot = t.countVisits(s.Tidings.Visits)
-	catalogue := t.catalogue
+	catalogue, aps := t.catalogue, len(t.roster.members)
 	t.mu.Unlock()
 	t.learner.observe(&s.Tidings, catalogue)
+	t.passengers.hear(s.Tidings.Reports, aps)
 	return answer
 }
 
@@ -286,6 +297,7 @@ func (t *term) buildBulletin() error {
 		}
 	}
 	t.tariff.Announce(now(), sites, bulletin)
+	t.cellular = cellularOf(t.node.CellularBudget, sites, bulletin)
 	t.bulletin, t.edition = bulletin, time.Now().UnixNano()
 	return nil
 }

@@ -1,12 +1,14 @@
 package fleet
 
 import (
+	"cmp"
 	"time"
 
 	"golang.org/x/time/rate"
 
 	"velmora.example/roadside.git/internal/apapi"
 	"velmora.example/roadside.git/internal/chunk"
+	"velmora.example/roadside.git/internal/experience"
 	"velmora.example/roadside.git/internal/fleetapi"
 	"velmora.example/roadside.git/internal/flow"
 	"velmora.example/roadside.git/internal/holder"
@@ -22,9 +24,10 @@ const (
 	maxOutbox = 1 << 16
 	// longestContact is in seconds. It also bounds how late a contact may be reported.
 	longestContact = 3600
-	// An access point may report this many contacts and views, which is several times what the
+	// An access point may report this many contacts, views and tablets' reports, which is several times what the
 	// busiest sees. So one that is stolen can't outweigh the city. The burst covers an outage.
 	contactsPerSecond, viewsPerSecond = 10, 1
+	reportsPerSecond                  = 30
 	observedBurst                     = 8 * fleetapi.MaxObserved
 )
 
@@ -35,11 +38,14 @@ type tidings struct {
 	// Fills has the share of the backhaul that fills use, for each of Loads.
 	Fills map[int32]float32 `cbor:",omitempty"`
 	// Services has the service, for each of Loads.
-	Services  map[int32]fleetapi.Service `cbor:",omitempty"`
+	Services map[int32]fleetapi.Service `cbor:",omitempty"`
+	// Versions has the software, for each of Loads.
+	Versions  map[int32]string `cbor:",omitempty"`
 	Addresses map[int32]string
 	Contacts  []tripContact
 	Views     []apapi.View
-	Visits    []siteVisit `cbor:",omitempty"`
+	Visits    []siteVisit         `cbor:",omitempty"`
+	Reports   []experience.Report `cbor:",omitempty"`
 	// Strangers names the callers that were turned away as not registered.
 	Strangers []string `cbor:",omitempty"`
 }
@@ -79,6 +85,7 @@ func (o *office) hear(s *stream, beat *fleetapi.Beat) {
 	}
 	at, box := now(), &o.outbox
 	o.desk.Report(at, s.ap, saneReport(beat.Report))
+	s.version = cmp.Or(s.version, experience.Name(beat.Version))
 	box.addLoad(s, beat, at)
 	if members[s.ap].Address != s.address {
 		if box.Addresses == nil {
@@ -96,6 +103,10 @@ func (o *office) hear(s *stream, beat *fleetapi.Beat) {
 		box.Visits = append(box.Visits, siteVisit{AP: s.ap, Track: track})
 	}
 	box.Views = append(box.Views, allowed(beat.Views, may.views, maxOutbox-len(box.Views))...)
+	for _, report := range allowed(beat.Reports, may.reports, maxOutbox-len(box.Reports)) {
+		report.Tidy()
+		box.Reports = append(box.Reports, report)
+	}
 }
 
 // addLoad passes a beat's load on if it is due, or if filling has begun, ended or changed much.
@@ -112,9 +123,11 @@ func (box *tidings) addLoad(s *stream, beat *fleetapi.Beat, at float64) {
 	if box.Fills == nil {
 		box.Fills = map[int32]float32{}
 		box.Services = map[int32]fleetapi.Service{}
+		box.Versions = map[int32]string{}
 	}
 	box.Fills[s.ap] = fill
 	box.Services[s.ap] = service
+	box.Versions[s.ap] = s.version
 }
 
 // saneService bounds what one access point can add to the fleet's sums, at several times a jam's.
@@ -149,7 +162,7 @@ func within(v, most float32) float32 {
 }
 
 // allowance is what an access point may yet report. It outlasts a stream.
-type allowance struct{ contacts, visits, views *rate.Limiter }
+type allowance struct{ contacts, visits, views, reports *rate.Limiter }
 
 // allowance needs o.mu.
 func (o *office) allowance(ap int32) allowance {
@@ -159,6 +172,7 @@ func (o *office) allowance(ap int32) allowance {
 			contacts: rate.NewLimiter(contactsPerSecond, observedBurst),
 			visits:   rate.NewLimiter(contactsPerSecond, observedBurst),
 			views:    rate.NewLimiter(viewsPerSecond, observedBurst),
+			reports:  rate.NewLimiter(reportsPerSecond, observedBurst),
 		}
 		o.allowances[ap] = a
 	}

@@ -12,6 +12,7 @@ import (
 	"velmora.example/roadside.git/internal/holder"
 	"velmora.example/roadside.git/internal/pause"
 	"velmora.example/roadside.git/internal/rollout"
+	"velmora.example/roadside.git/internal/version"
 	"velmora.example/roadside.git/internal/wire"
 )
 
@@ -25,6 +26,7 @@ const (
 // summary is what a node sends the leader, four times a second.
 type summary struct {
 	Node    string
+	Version string
 	Desk    rollout.Summary
 	Tidings tidings
 	// Loaded is the state that the node makes orders from.
@@ -53,7 +55,7 @@ func (n *node) summarise(ctx context.Context) {
 	idle := make(chan int64, 1) // holds the edition of the bulletin while no summary is under way
 	idle <- 0
 	for pause.For(ctx, summaryEvery) {
-		o, s := n.office, summary{Node: n.host.Self.Name}
+		o, s := n.office, summary{Node: n.host.Self.Name, Version: version.Current()}
 		o.mu.Lock()
 		s.Desk, s.Loaded = o.desk.Summary(now()), o.desk.Snapshot().State.Seq
 		select {

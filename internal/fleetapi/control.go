@@ -6,6 +6,7 @@ import (
 	"velmora.example/roadside.git/internal/apapi"
 	"velmora.example/roadside.git/internal/chunk"
 	"velmora.example/roadside.git/internal/demand"
+	"velmora.example/roadside.git/internal/experience"
 	"velmora.example/roadside.git/internal/flow"
 	"velmora.example/roadside.git/internal/holder"
 	"velmora.example/roadside.git/internal/placement"
@@ -30,7 +31,7 @@ const PathOutlook = "/v1/outlook"
 // PageSize is the number of access points on one Page.
 const PageSize = 256
 
-// MaxObserved is the most contacts, views or visits in one Beat.
+// MaxObserved is the most contacts, views, visits or reports in one Beat.
 const MaxObserved = 256
 
 // Beat is what an agent sends, at least every holder.HeartbeatSeconds.
@@ -51,6 +52,10 @@ type Beat struct {
 	Revocations *trust.ListVersion `cbor:"12,keyasint,omitempty"`
 	// Visits has the track of each tablet that has come since the last Beat.
 	Visits []chunk.TrackID `cbor:"24,keyasint,omitempty"`
+	// Reports are tablets' word on what passengers get.
+	Reports []experience.Report `cbor:"25,keyasint,omitempty"`
+	// Version is the access point's software. It is in a stream's first Beat.
+	Version string `cbor:"26,keyasint,omitempty"`
 }
 
 // Service is what an access point has lately done for passengers.

@@ -29,7 +29,14 @@ const (
 	badLateShare = 0.25
 	// fewestRequests keeps a quiet night's handful of refusals out of the headline.
 	fewestRequests = 10
+	// badStallShare is the alert's limit too: a stall of 6 s in every five minutes. It needs a minute of film.
+	badStallShare, fewestSeconds = 0.02, 60
+	// mostNamed keeps the headline to a line.
+	mostNamed = 3
 )
+
+// IsLate reports that too many requests are not met in time.
+func (l Load) IsLate() bool { return l.Requests >= fewestRequests && l.LateShare > badLateShare }
 
 // Summarise says what the leader is doing, and then what is wrong all the same.
 func (s *Status) Summarise() Headline {
@@ -80,9 +87,10 @@ func (s *Status) troubles() (found []Headline) {
 		}
 	}
 	f := s.Fleet
-	if f.Load.Requests >= fewestRequests && f.Load.LateShare > badLateShare {
+	if f.Load.IsLate() {
 		found = append(found, Headline{fmt.Sprintf("%.0f%% of requests are not met in time", 100*f.Load.LateShare), LevelBad})
 	}
+	found = append(found, s.Passengers.troubles()...)
 	if f.Down > 0 {
 		level := LevelWarn
 		if f.Down > f.Up {
@@ -92,6 +100,20 @@ func (s *Status) troubles() (found []Headline) {
 	}
 	if f.New > 0 {
 		found = append(found, Headline{accessPoints(f.New) + " never connected", LevelWarn})
+	}
+	return found
+}
+
+func (p *Passengers) troubles() (found []Headline) {
+	if p.PlayedSeconds >= fewestSeconds && p.StallShare > badStallShare {
+		found = append(found, Headline{fmt.Sprintf("passengers are stalled for %.0f%% of the time", 100*p.StallShare), LevelBad})
+	}
+	faulty := p.QuietRadios + p.SlowRadios
+	if faulty > mostNamed {
+		return append(found, Headline{fmt.Sprintf("%d radios are quiet or slow", faulty), LevelWarn})
+	}
+	for _, radio := range p.Radios {
+		found = append(found, Headline{fmt.Sprintf("the radio of %s is %s", radio.Name, radio.Fault), LevelWarn})
 	}
 	return found
 }

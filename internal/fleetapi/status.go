@@ -6,9 +6,11 @@ import "time"
 type Status struct {
 	Time time.Time `json:"time"`
 	// State is what Summarise gives for the rest.
-	State   Headline `json:"state"`
-	Origins []Origin `json:"origins"`
-	Fleet   Fleet    `json:"fleet"`
+	State      Headline   `json:"state"`
+	Origins    []Origin   `json:"origins"`
+	Fleet      Fleet      `json:"fleet"`
+	Passengers Passengers `json:"passengers"`
+	Cellular   Cellular   `json:"cellular"`
 	// Titles counts the titles in the catalogue, and Unplaced those that the active placement lacks.
 	// These play from the origin.
 	Titles   int `json:"titles"`
@@ -41,6 +43,8 @@ type Origin struct {
 	Up     bool   `json:"up"`
 	// APs counts the access points that it looks after.
 	APs int `json:"aps"`
+	// Version is its software, and is empty for a release that doesn't say.
+	Version string `json:"version"`
 }
 
 // Fleet sums up the access points.
@@ -53,6 +57,8 @@ type Fleet struct {
 	Reconnecting int `json:"reconnecting"`
 	// Switched counts the access points that are up and serve the active placement.
 	Switched int `json:"switched"`
+	// Versions counts those that are up, by their software. A release that doesn't say counts as "unknown".
+	Versions map[string]int `json:"versions"`
 	// Load holds the means over the access points that are up, except that Tablets and Requests are
 	// sums and LateShare is of all the requests.
 	Load Load `json:"load"`
@@ -107,6 +113,11 @@ type AP struct {
 	// MissingBytes is what it has yet to fill.
 	MissingBytes int64 `json:"missing_bytes"`
 	Load         Load  `json:"load"`
+	// Version is its software, as it last said.
+	Version string `json:"version,omitempty"`
+	// RadioFault is "quiet" or "slow", by what tablets say. RadioMbps is the best that one has lately had from it.
+	RadioFault string  `json:"radio_fault,omitempty"`
+	RadioMbps  float64 `json:"radio_mbps,omitzero"`
 }
 
 // Placement describes one placement.

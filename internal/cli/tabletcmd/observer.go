@@ -8,16 +8,16 @@ import (
 	"velmora.example/roadside.git/tablet"
 )
 
-func logJoin(ap int32) { slog.Info("joined an access point", "ap", ap) }
+func logJoin(name string) { slog.Info("joined an access point", "ap", name) }
 
 // observer writes what the tablet does to log, unless that is nil.
 func observer(log *activity.Writer) tablet.Observer {
 	if log == nil {
-		return tablet.Observer{Joined: logJoin}
+		return tablet.Observer{Named: logJoin}
 	}
 	return tablet.Observer{
+		Named: logJoin,
 		Joined: func(ap int32) {
-			logJoin(ap)
 			log.Add(activity.Entry{Kind: activity.Joined, End: time.Now(), AP: ap})
 		},
 		Verdict: func(took time.Duration) {

@@ -1,5 +1,25 @@
 rule_files: [../../../deploy/alerts.yml]
 tests:
+  - name: a faulty radio is named at once, and a line only once it has stalled for a while
+    interval: 15s
+    input_series:
+      - {series: 'roadside_fleet_radio_fault{ap="Quay", fault="quiet", instance="a"}', values: _x4 1x8}
+      - {series: 'roadside_fleet_line_stall_share{line="7"}', values: 0.1x12}
+      - {series: 'roadside_fleet_line_stalled_seconds{line="7"}', values: 60x12}
+      - {series: 'roadside_fleet_line_stall_share{line="night"}', values: 0.1x12}
+      - {series: 'roadside_fleet_line_stalled_seconds{line="night"}', values: 4x12}
+    alert_rule_test:
+      - {eval_time: 45s, alertname: RoadsideRadioFault}
+      - eval_time: 1m
+        alertname: RoadsideRadioFault
+        exp_alerts:
+          - exp_labels: {severity: ticket, ap: Quay, fault: quiet}
+            exp_annotations: {summary: "The radio of Quay is quiet, though the access point is up"}
+      - eval_time: 2m
+        alertname: RoadsideLineStalls
+        exp_alerts:
+          - exp_labels: {severity: ticket, line: "7"}
+            exp_annotations: {summary: "Passengers on line 7 are stalled for over 2% of the time"}
   - name: a power cut pages, and a few dead access points do not
     interval: 1m
     input_series:

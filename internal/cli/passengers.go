@@ -1,0 +1,131 @@
+package cli
+
+import (
+	"context"
+	"encoding/csv"
+	"fmt"
+	"io"
+	"maps"
+	"slices"
+	"strconv"
+	"strings"
+
+	"github.com/dustin/go-humanize/english"
+	"github.com/spf13/cobra"
+
+	"velmora.example/roadside.git/internal/fleetapi"
+)
+
+// shownGroups is how many lines, and how many vehicles, the text lists.
+const shownGroups = 20
+
+func passengersCommand() *cobra.Command {
+	var asJSON bool
+	cmd := &cobra.Command{
+		Use:   "passengers [LINE|VEHICLE]",
+		Short: "Show what passengers have had in the last five minutes, by line and by vehicle",
+		Long: `Passengers lists the lines and the vehicles that stall most, each with the access points on its way that are
+down or late, or whose radio is quiet or slow. An argument keeps the names that contain it, or a line's vehicles.`,
+		Args: cobra.MaximumNArgs(1),
+	}
+	cmd.Flags().BoolVar(&asJSON, "json", false, "print one JSON object, with up to 100 of each")
+	return withFleet(cmd, func(ctx context.Context, client *fleetapi.Client, out io.Writer, args []string) error {
+		groups, err := client.Passengers(ctx, strings.Join(args, ""))
+		if err != nil {
+			return err
+		}
+		return show(out, asJSON, groups, printGroups)
+	})
+}
+
+func printGroups(out io.Writer, groups fleetapi.Groups) error {
+	if len(groups.Lines)+len(groups.Vehicles) == 0 {
+		_, err := fmt.Fprintln(out, "No such line or vehicle has reported in the last five minutes. A tablet is given its names with --vehicle and --line.")
+		return err
+	}
+	w := newTable(out)
+	fmt.Fprintln(w, "NAME\tPLAYED\tSTALLED\tSTART WAIT\tREFUSED\tBY RUNG\tCELLULAR\tNOT JOINED\tSUSPECTS")
+	printGroupRows(w, "line ", groups.Lines)
+	printGroupRows(w, "vehicle ", groups.Vehicles)
+	return w.Flush()
+}
+
+func printGroupRows(w io.Writer, kind string, groups []fleetapi.Group) {
+	for _, g := range groups[:min(len(groups), shownGroups)] {
+		name, cellular := kind+g.Name, byteSize(g.CellularBytes)
+		if g.Line != "" {
+			name += " on " + g.Line
+		}
+		if g.Capped {
+			cellular += ", capped"
+		}
+		fmt.Fprintf(w, "%s\t%s\t%.1f%%\t%.1f s\t%d\t%s\t%s\t%d of %d\t%s\n", name, timeSpan(g.PlayedSeconds), 100*g.StallShare, g.StartWaitSeconds,
+			g.Failures, byRung(&g.Experience), cellular, g.Misses, g.Misses+g.Joins, suspectList(g.Suspects))
+	}
+}
+
+func byRung(e *fleetapi.Experience) string {
+	var shares []string
+	for _, share := range e.RungShares {
+		shares = append(shares, fmt.Sprintf("%.0f", 100*share))
+	}
+	return strings.Join(shares, "/") + "%"
+}
+
+func suspectList(suspects []fleetapi.Suspect) string {
+	var names []string
+	for _, s := range suspects {
+		names = append(names, fmt.Sprintf("%s (%s)", s.Name, s.Fault))
+	}
+	return strings.Join(names, ", ")
+}
+
+// printPassengers is the status's part.
+func printPassengers(w io.Writer, p *fleetapi.Passengers) {
+	fmt.Fprintf(w, "passengers\tin 5 minutes: %s played (by rung %s), %.2f%% stalled, %s waiting %.1f s (%d slow), %d refused, %d of %s not joined\n",
+		timeSpan(p.PlayedSeconds), byRung(&p.Experience), 100*p.StallShare, english.Plural(p.Starts, "start", ""), p.StartWaitSeconds, p.SlowStarts,
+		p.Failures, p.Misses, accessPoints(p.Misses+p.Joins))
+	if len(p.Radios) > 0 {
+		fmt.Fprintf(w, "radios\t%d quiet, %d slow: %s\n", p.QuietRadios, p.SlowRadios, suspectList(p.Radios[:min(len(p.Radios), shownGroups)]))
+	}
+}
+
+func printCellular(w io.Writer, p *fleetapi.Passengers, c *fleetapi.Cellular) {
+	fmt.Fprintf(w, "cellular\tin 5 minutes: %s, a load of %.3f. Now %.3f, for a budget of %g, at a price of %.2f\n",
+		byteSize(p.CellularBytes), p.CellularLoad, c.Load, c.Budget, c.Price)
+	for _, district := range slices.Sorted(maps.Keys(c.Surcharges)) {
+		fmt.Fprintf(w, "\tfull in district %q, where it costs %.2f more\n", district, c.Surcharges[district])
+	}
+	if p.CappedVehicles > 0 {
+		fmt.Fprintf(w, "\t%s at the monthly cap\n", english.Plural(p.CappedVehicles, "vehicle", ""))
+	}
+}
+
+func viewingCommand() *cobra.Command {
+	var asJSON bool
+	var month string
+	cmd := &cobra.Command{
+		Use:     "viewing",
+		Short:   "Export each title's viewing time, month by month, as CSV",
+		Long:    "Viewing gives the seconds of each title that players were given. Months go by UTC. A tablet sends its share every\nfive minutes and after each view, or when it is next connected.",
+		Example: "  roadside viewing --month 2030-01 > january.csv",
+		Args:    cobra.NoArgs,
+	}
+	cmd.Flags().BoolVar(&asJSON, "json", false, "print one JSON array")
+	cmd.Flags().StringVar(&month, "month", "", "only this `month`, as in 2030-01")
+	return withFleet(cmd, func(ctx context.Context, client *fleetapi.Client, out io.Writer, _ []string) error {
+		rows, err := client.Viewing(ctx, month)
+		if err != nil {
+			return err
+		}
+		return show(out, asJSON, rows, printViewing)
+	})
+}
+
+func printViewing(out io.Writer, rows []fleetapi.Viewing) error {
+	records := [][]string{{"month", "title", "seconds"}}
+	for _, row := range rows {
+		records = append(records, []string{row.Month, row.Title, strconv.FormatFloat(row.Seconds, 'f', 1, 64)})
+	}
+	return csv.NewWriter(out).WriteAll(records)
+}

@@ -1,0 +1,147 @@
+package fleet
+
+import (
+	"maps"
+	"net/http"
+	"slices"
+	"sync"
+	"time"
+
+	"velmora.example/roadside.git/internal/fleetapi"
+	"velmora.example/roadside.git/internal/title"
+	"velmora.example/roadside.git/internal/trust"
+	"velmora.example/roadside.git/internal/viewing"
+	"velmora.example/roadside.git/internal/wire"
+)
+
+// notesPerViewingSave spaces the saves of viewing time, which write some 4 MB in a city. Tablets keep
+// what is not yet saved, so a longer time loses nothing.
+const notesPerViewingSave = 8
+
+// viewingTime is the leader's ledger. Take its lock after term.writing, and before term.mu.
+type viewingTime struct {
+	mu sync.Mutex
+	// ledger is nil until it is first needed.
+	ledger *viewing.Ledger
+}
+
+// serveClaim takes a tablet's claim, from itself or from an access point.
+func (n *node) serveClaim(w http.ResponseWriter, r *http.Request) error {
+	t := n.leading()
+	if t != nil {
+		return wire.Endpoint(wire.CBOR, viewing.MaxClaimBytes, t.takeClaim)(w, r)
+	}
+	caller, _ := trust.Peer(r.TLS)
+	if caller.Role == trust.RoleOrigin { // It has been passed on once.
+		return errNoLeader
+	}
+	return n.forward(w, r)
+}
+
+func (t *term) takeClaim(_ *http.Request, claim viewing.Claim) (viewing.Receipt, error) {
+	err := claim.Check()
+	if err != nil {
+		return viewing.Receipt{}, wire.Errorf(http.StatusBadRequest, "%v", err)
+	}
+	var receipt viewing.Receipt
+	err = t.withLedger(func(l *viewing.Ledger) (err error) {
+		receipt, err = l.Take(time.Now(), &claim)
+		return err
+	})
+	if err != nil {
+		return receipt, wire.Errorf(http.StatusServiceUnavailable, "%v", err)
+	}
+	return receipt, nil
+}
+
+func (t *term) withLedger(use func(*viewing.Ledger) error) error {
+	v := &t.viewing
+	v.mu.Lock()
+	defer v.mu.Unlock()
+	if v.ledger == nil {
+		marks, err := getValue[viewing.Marks](t, t.currentSettings().Meters)
+		if err != nil {
+			return err
+		}
+		v.ledger = viewing.NewLedger(marks)
+	}
+	return use(v.ledger)
+}
+
+func (t *term) currentSettings() settings {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	return t.settings
+}
+
+// saveViewing adds what has been counted to the months' totals. One write names those and the meters' marks.
+func (t *term) saveViewing() error {
+	t.writing.Lock()
+	defer t.writing.Unlock()
+	var batch *viewing.Batch
+	err := t.withLedger(func(l *viewing.Ledger) error {
+		batch = l.Batch(time.Now())
+		return nil
+	})
+	if batch == nil {
+		return err
+	}
+	err = t.storeViewing(batch)
+	t.viewing.mu.Lock()
+	defer t.viewing.mu.Unlock()
+	if err != nil { // A write that may yet have happened has ended the term, and this ledger with it.
+		t.viewing.ledger.Unsaved(batch)
+		return err
+	}
+	t.viewing.ledger.Saved(batch)
+	return nil
+}
+
+func (t *term) storeViewing(batch *viewing.Batch) (err error) {
+	settings := t.currentSettings()
+	months := map[string]title.Hash{}
+	maps.Copy(months, settings.Viewing)
+	for month, added := range batch.Months {
+		before, err := getValue[viewing.Seconds](t, months[month])
+		if err != nil {
+			return err
+		}
+		months[month], err = putValue(t, before.Plus(added))
+		if err != nil {
+			return err
+		}
+	}
+	settings.Viewing = months
+	settings.Meters, err = putValue(t, batch.Marks)
+	if err != nil {
+		return err
+	}
+	return t.saveSettings(settings)
+}
+
+// listViewing saves first, so that no later answer has less.
+func (t *term) listViewing(r *http.Request) ([]fleetapi.Viewing, error) {
+	wanted := r.URL.Query().Get("month")
+	err := viewing.CheckMonth(wanted)
+	if wanted != "" && err != nil {
+		return nil, wire.Errorf(http.StatusBadRequest, "%v", err)
+	}
+	err = t.saveViewing()
+	if err != nil {
+		return nil, err
+	}
+	rows, months := []fleetapi.Viewing{}, t.currentSettings().Viewing
+	for _, month := range slices.Sorted(maps.Keys(months)) {
+		if wanted != "" && month != wanted {
+			continue
+		}
+		seconds, err := getValue[viewing.Seconds](t, months[month])
+		if err != nil {
+			return nil, err
+		}
+		for _, name := range slices.Sorted(maps.Keys(seconds)) {
+			rows = append(rows, fleetapi.Viewing{Month: month, Title: name, Seconds: seconds[name]})
+		}
+	}
+	return rows, nil
+}
