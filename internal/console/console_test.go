@@ -73,9 +73,13 @@ func newFakeOrigin() *fakeOrigin {
 		Repair: &fleetapi.Repair{Stage: "early", LostAPs: 720, LostBytes: 14e13, ShortfallBytes: 3e12},
 	}
 	status.State = status.Summarise()
+	aps[5000].Name, aps[5000].RadioFault = "Quay "+hostile, "quiet"
+	line := fleetapi.Group{Name: hostile, Suspects: []fleetapi.Suspect{{Name: aps[5000].Name, Fault: "quiet"}}}
+	line.StallShare = 0.08
 	o := &fakeOrigin{mux: http.NewServeMux()}
 	for path, answer := range map[string]any{
-		fleetapi.PathStatus: status, fleetapi.PathAPs: aps, fleetapi.PathRoads: roads, originapi.PathBackup: "secrets",
+		fleetapi.PathPassengers: fleetapi.Groups{Lines: []fleetapi.Group{line}, Vehicles: []fleetapi.Group{}},
+		fleetapi.PathStatus:     status, fleetapi.PathAPs: aps, fleetapi.PathRoads: roads, originapi.PathBackup: "secrets",
 		originapi.PathTitles: []originapi.Title{{Name: "bear", State: originapi.Live}, {Name: hostile, State: originapi.Live}},
 	} {
 		o.mux.HandleFunc(path, func(w http.ResponseWriter, _ *http.Request) { _ = json.NewEncoder(w).Encode(answer) })
@@ -146,6 +150,20 @@ func TestPageShowsAWholeCity(t *testing.T) {
 	b.WaitFor(`document.body.className === "stale" && byId("state").textContent.includes("does not answer")`)
 	origin.mute.Store(false)
 	b.WaitFor(`document.body.className === ""`)
+}
+
+func TestAStallingLineLeadsToItsAccessPoints(t *testing.T) {
+	b := browsertest.Start(t)
+	b.Do(chromedp.Navigate(startGateway(t, newFakeOrigin()).URL()))
+	b.WaitFor(`byId("groups").textContent.includes("8.00%") && byId("sites").textContent.includes("and 714 more")`)
+	require.Contains(t, browsertest.Eval[string](b, `byId("sites").textContent`), "Quay "+hostile+"radio quiet")
+
+	b.Do(chromedp.Click(chromedp.CSS("#groups button")))
+	b.WaitFor(`byId("groups").textContent.includes("on its way")`)
+	b.Do(chromedp.Click(chromedp.CSS("#groups table:last-of-type button")))
+	b.WaitFor(`document.querySelector(".tip").textContent.includes("none can join")`)
+	require.Equal(t, "Quay "+hostile, browsertest.Eval[string](b, `byId("site").value`))
+	require.Zero(t, browsertest.Eval[int](b, `document.querySelectorAll("img, script:not([src])").length`))
 }
 
 func TestGatewayOnlyReadsAndNeedsItsSecret(t *testing.T) {

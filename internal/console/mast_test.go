@@ -49,7 +49,8 @@ func (m *mast) Do(_ context.Context, request originapi.Request) (*http.Response,
 	m.status.State = m.status.Summarise()
 	answers := map[string]any{
 		fleetapi.PathStatus: m.status, fleetapi.PathAPs: m.aps, fleetapi.PathRoads: fleetapi.Roads{},
-		originapi.PathTitles: []originapi.Title{{Name: "bear", State: originapi.Live}},
+		fleetapi.PathPassengers: fleetapi.Groups{Lines: []fleetapi.Group{}, Vehicles: []fleetapi.Group{}},
+		originapi.PathTitles:    []originapi.Title{{Name: "bear", State: originapi.Live}},
 		fleetapi.PathCopies: fleetapi.Copies{Title: "bear", Placement: "1.1", Tracks: []fleetapi.TrackCopies{
 			{Playlist: "top.m3u8", ByPosition: []int32{1, 1}, ByAP: []int32{2, 0}},
 			{Playlist: "low.m3u8", ByPosition: []int32{1, 0, 0, 0, 0}, ByAP: []int32{1, 0}},
@@ -97,7 +98,7 @@ func TestPageTellsTheTruthOfOneMast(t *testing.T) {
 	require.NotContains(t, browsertest.Eval[string](b, `byId("repair").textContent`), "unreachable")
 
 	b.Do(chromedp.Click(chromedp.CSS("#matches button")))
-	shows("#copies", "top.m3u81low.m3u80")
+	shows("#copies", "top.m3u8111low.m3u8100")
 	shows(".legend", "50% or more (1)")
 	b.Screenshot("console-mast")
 	b.Do(chromedp.Click(chromedp.CSS("#copies tr:last-child button")))

@@ -2,12 +2,14 @@
 "use strict";
 
 const map = new CityMap(byId("map"));
-const state = { status: null, aps: [], titles: [], layer: "Health", title: null, tracks: [], playlist: null, held: [] };
+// Of the sites, aps are those that have a position.
+const state = { status: null, sites: [], aps: [], titles: [], layer: "Health", title: null, tracks: [], playlist: null, held: [] };
 
 const healthScale = {
   classes: [
     { label: "retired", colour: "#b9c0ca" }, { label: "up", colour: "#2c7fb8" }, { label: "filling", colour: "#f2c14e" },
-    { label: "reconnecting", colour: "#ec8436" }, { label: "new", colour: "#8a4fbf" }, { label: "down", colour: "#b3202c" }],
+    { label: "reconnecting", colour: "#ec8436" }, { label: "new", colour: "#8a4fbf" },
+    { label: "radio slow", colour: "#d95fb0" }, { label: "radio quiet", colour: "#1c2430" }, { label: "down", colour: "#b3202c" }],
   classOf(label) { return this.classes.findIndex((c) => c.label === label); },
 };
 const loadScale = shareScale([0.25, 0.5, 0.75, 0.9], "not up");
@@ -22,7 +24,7 @@ const shownTrack = () => state.tracks.find((track) => track.playlist === state.p
 const heldBy = (ap) => state.held[ap.index] ?? 0;
 const ifUp = (value) => (ap) => (ap.health === "up" ? value(ap) : null);
 const layers = {
-  "Health": [healthScale, (ap) => (ap.health === "up" && ap.missing_bytes > 0 ? "filling" : ap.health)],
+  "Health": [healthScale, (ap) => faultWords[faultOf(ap)] ?? (ap.health === "up" && ap.missing_bytes > 0 ? "filling" : ap.health)],
   "Late share": [shareScale([0.01, 0.05, 0.1, 0.25], "not up"), ifUp((ap) => ap.load.late_share)],
   "Radio": [loadScale, ifUp((ap) => ap.load.radio)],
   "Backhaul": [loadScale, ifUp((ap) => ap.load.backhaul)],
@@ -36,6 +38,9 @@ function describe(ap) {
       `radio ${percent(ap.load.radio)}, backhaul ${percent(ap.load.backhaul)} (${percent(ap.load.fill)} for filling)`,
       `placement ${ap.placement ?? "none"}, ${bytes(ap.missing_bytes)} to fill`);
   }
+  if (ap.radio_fault === "quiet") lines.push("radio quiet: vehicles pass, and none can join");
+  else if (ap.radio_mbps) lines.push(`${ap.radio_fault ? "radio slow: " : ""}a tablet gets up to ${ap.radio_mbps.toFixed(1)} Mbps`);
+  if (ap.version) lines.push(`version ${ap.version}`);
   if (state.title !== null) {
     const track = state.tracks.length > 1 ? ` (${shownTrack().playlist})` : "";
     lines.push(`${counted(heldBy(ap), "chunk")} of ${state.title}${track}`);
@@ -91,12 +96,13 @@ function showCopies({ title, gone, placement, tracks }) {
     line(title),
     line(`In placement ${placement}, on access points that are up:`, "faint"),
     copiesChart(curves, 410, 150),
-    table(["track on the map", "fewest copies"], tracks.map(trackRow))]);
+    table(["track on the map", "copies of first chunk", "median", "fewest"], tracks.map(trackRow))]);
 }
 
 function trackRow({ playlist, by_position: copies }) {
   const button = element("button", { onclick() { state.playlist = playlist; state.layer = heldLayer; showMap(); } }, playlist);
-  return [button, count(copies?.length ? copies.reduce((a, b) => Math.min(a, b)) : 0)];
+  const sorted = Int32Array.from(copies ?? []).sort();
+  return [button, ...[copies?.[0], sorted[sorted.length >> 1], sorted[0]].map((n) => count(n ?? 0))];
 }
 
 function showTracks(tracks, parts) {
@@ -113,11 +119,19 @@ function followStatus(status) {
   if (!before) return;
   const changed = (part) => part(status) !== part(before);
   if (changed((s) => s.titles) || changed((s) => s.unplaced_titles)) feeds.titles.refresh();
+  if (changed((s) => JSON.stringify(s.passengers.radios))) feeds.aps.refresh();
   if (changed((s) => s.fleet.total)) feeds.roads.refresh();
   if (changed((s) => s.active?.number) || changed((s) => s.fleet.up) || changed((s) => s.fleet.down)) {
     feeds.aps.refresh();
     feeds.copies.refresh();
   }
+}
+
+function followSites(sites) {
+  state.sites = sites ?? [];
+  state.aps = state.sites.filter((ap) => ap.lon || ap.lat);
+  showMap();
+  showSites();
 }
 
 // showHeadline dims the page, and says why, while any feed is failing.
@@ -132,7 +146,8 @@ function showHeadline() {
 // silent node, which the gateway passes over after 2 s. The others are megabytes in a large city.
 const feeds = {
   status: new Feed({ everyMs: 1000, patienceMs: 3000, read: () => get("status"), use: followStatus }),
-  aps: new Feed({ everyMs: 5000, read: () => get("aps"), use(aps) { state.aps = (aps ?? []).filter((ap) => ap.lon || ap.lat); showMap(); } }),
+  aps: new Feed({ everyMs: 5000, read: () => get("aps"), use: followSites }),
+  passengers: new Feed({ everyMs: 3000, read: () => get(`passengers?search=${encodeURIComponent(byId("group").value)}`), use: showGroups }),
   copies: new Feed({ everyMs: 5000, read: readCopies, use: showCopies }),
   roads: new Feed({ everyMs: 300000, read: () => get("roads"), use: (roads) => map.setRoads(roads.segments ?? []) }),
   titles: new Feed({
@@ -143,6 +158,8 @@ const feeds = {
 
 byId("layers").append(...Object.keys(layers).map((name) =>
   element("button", { onclick() { state.layer = name; showMap(); } }, name)));
+byId("group").addEventListener("input", () => feeds.passengers.refresh());
+byId("site").addEventListener("input", showSites);
 byId("title").addEventListener("input", showMatches);
 showMap();
 for (const feed of Object.values(feeds)) feed.start(showHeadline);

@@ -10,23 +10,33 @@ function showState(text, tone) {
 const capitalised = (text) => text.charAt(0).toUpperCase() + text.slice(1);
 
 function showStatus(status) {
-  const { fleet, origins } = status;
+  const { fleet, origins, passengers, cellular } = status;
   byId("updated").textContent = `Updated ${new Date(status.time).toLocaleTimeString()}`;
 
   const expected = fleet.total - fleet.retired;
   byId("figures").replaceChildren(
     figure(count(fleet.up), `of ${counted(expected, "access point")} up`, fleet.up < expected ? "bad" : ""),
     figure(count(fleet.load.tablets), `${noun(fleet.load.tablets, "tablet")} in range`),
+    figure(percent(passengers.stall_share), `of viewing stalled, ${passengers.start_wait_seconds.toFixed(1)} s to start`, passengers.stall_share > 0.02 ? "bad" : ""),
+    figure(passengers.cellular_load.toFixed(3), `cellular load, for a budget of ${cellular.budget}`),
     figure(percent(fleet.load.late_share), "of requests not met in time"),
     figure(percent(fleet.load.radio), "of radios in use"),
     figure(percent(fleet.load.backhaul), fleet.load.fill > 0 ? `of backhaul in use, ${percent(fleet.load.fill)} for filling` : "of backhaul in use"),
     figure(count(status.titles), `${noun(status.titles, "title")}, ${count(status.unplaced_titles)} not yet placed`));
   byId("rollout").replaceChildren(...activePlacement(status), ...pendingPlacement(status));
   byId("repair").replaceChildren(...repairState(status.repair));
-  byId("origins").replaceChildren(table(["node", "state", "access points"], (origins ?? []).map((origin) => [
+  byId("cellular").replaceChildren(...cellularState(passengers, cellular));
+  byId("origins").replaceChildren(table(["node", "state", "access points", "version"], (origins ?? []).map((origin) => [
     origin.name,
     element("span", { className: origin.up ? "good" : "bad" }, origin.up ? (origin.leader ? "leader" : "up") : "down"),
-    count(origin.aps)])));
+    count(origin.aps), element("span", { className: "version" }, origin.version)])));
+}
+
+function cellularState({ cellular_bytes: spent, capped_vehicles: capped }, { load, price, surcharges }) {
+  const full = Object.entries(surcharges ?? {}).map(([district, surcharge]) => [district || "no district", surcharge.toFixed(2)]);
+  return [line(`${bytes(spent)} in five minutes. The load is now ${load.toFixed(3)}, at a price of ${price.toFixed(2)}.`),
+    ...(capped ? [line(`${counted(capped, "vehicle")} at the monthly cap.`, "warn")] : []),
+    ...(full.length ? [table(["full in", "surcharge"], full)] : [])];
 }
 
 function activePlacement({ active, fleet }) {

@@ -1,0 +1,80 @@
+// The lists that lead from a line that stalls to the access points that cause it.
+"use strict";
+
+const mostRows = 6;
+const faultWords = { quiet: "radio quiet", slow: "radio slow", down: "down", late: "often late" };
+const faultOf = (ap) => ap.radio_fault ?? (ap.health === "down" ? "down" : null);
+
+// refill leaves a list alone while it says the same, so that a button isn't replaced under a finger.
+function refill(id, parts) {
+  const made = element("div", {}, ...parts);
+  if (made.innerHTML !== byId(id).innerHTML) byId(id).replaceChildren(...made.childNodes);
+}
+
+const siteButton = (name) => element("button", { onclick: () => chooseSite(name) }, name);
+const more = (all) => (all.length > mostRows ? [line(`and ${count(all.length - mostRows)} more`, "faint")] : []);
+
+function groupRow(group) {
+  const choose = () => { byId("group").value = group.name; feeds.passengers.refresh(); };
+  const trouble = [
+    ...(group.suspects.length ? [counted(group.suspects.length, "suspect")] : []),
+    ...(group.failures ? [`${count(group.failures)} refused`] : []), ...(group.capped ? ["capped"] : [])];
+  return [element("button", { onclick: choose }, group.name),
+    element("span", { className: group.stall_share > 0.02 ? "bad" : "" }, percent(group.stall_share)),
+    group.starts ? `${group.start_wait_seconds.toFixed(1)} s` : "", element("span", { className: "warn" }, trouble.join(", "))];
+}
+
+function groupTable(kind, groups) {
+  return groups.length ? [table([kind, "stalled", "to start", "trouble"], groups.slice(0, mostRows).map(groupRow))] : [];
+}
+
+function groupDetail(group) {
+  const rungs = group.rung_shares.map((share) => `${Math.round(100 * share)}%`).join(", ");
+  return [
+    line(`${group.name}: ${duration(group.played_seconds)} played, by rung ${rungs}. ${bytes(group.cellular_bytes)} of cellular. ` +
+      `${count(group.misses)} of ${counted(group.misses + group.joins, "access point")} not joined.`),
+    group.suspects.length
+      ? table(["on its way", "fault"], group.suspects.map(({ name, fault }) => [siteButton(name), faultWords[fault]]))
+      : line("No access point on its way has a fault.", "faint")];
+}
+
+function showGroups({ lines, vehicles }) {
+  const wanted = byId("group").value.toLowerCase();
+  const chosen = [...lines, ...vehicles].find((group) => group.name.toLowerCase() === wanted);
+  const none = wanted ? "No line or vehicle matches." : "No tablet that has a line or a vehicle's name has reported.";
+  const others = (groups) => groups.filter((group) => group !== chosen);
+  refill("groups", [...(chosen ? [...groupTable(lines.includes(chosen) ? "line" : "vehicle", [chosen]), ...groupDetail(chosen)] : []),
+    ...groupTable("line", others(lines)), ...groupTable("vehicle", others(vehicles).slice(0, wanted ? mostRows : 3)),
+    ...(lines.length + vehicles.length ? [] : [line(none, "faint")])]);
+}
+
+function siteTable(heading, column, aps, value) {
+  if (!aps.length) return [];
+  return [table([heading, column], aps.slice(0, mostRows).map((ap) => [siteButton(ap.name), value(ap)])), ...more(aps)];
+}
+
+function showSites() {
+  const wanted = byId("site").value.toLowerCase(), { sites } = state;
+  const condition = (ap) => faultWords[faultOf(ap)] ?? ap.health;
+  if (wanted) {
+    const matches = sites.filter((ap) => [ap.name, ap.district, condition(ap)].some((text) => text.toLowerCase().includes(wanted)));
+    matches.sort((a, b) => a.name.length - b.name.length);
+    const exact = matches.find((ap) => ap.name.toLowerCase() === wanted);
+    return refill("sites", [...(exact ? [line(describe(exact), "lines")] : []),
+      ...siteTable("match", "state", matches.filter((ap) => ap !== exact), condition),
+      ...(matches.length ? [] : [line("No access point matches.", "faint")])]);
+  }
+  const lateRequests = (ap) => ap.load.late_share * ap.load.requests;
+  const late = sites.filter((ap) => lateRequests(ap) > 0).sort((a, b) => lateRequests(b) - lateRequests(a)).slice(0, mostRows);
+  const parts = [
+    ...siteTable("up, with a faulty radio", "", sites.filter((ap) => ap.radio_fault), condition),
+    ...siteTable("down", "district", sites.filter((ap) => ap.health === "down"), (ap) => ap.district),
+    ...siteTable("most requests not met in time", "of its own", late, (ap) => percent(ap.load.late_share))];
+  refill("sites", parts.length ? parts : [line("None is down, late, quiet or slow.", "faint")]);
+}
+
+function chooseSite(name) {
+  byId("site").value = name;
+  showSites();
+  map.focus(state.aps.findIndex((ap) => ap.name === name));
+}
