@@ -28,7 +28,7 @@ func refused(err error) bool {
 
 func (d *Daemon) peerFailed(peer int32, err error) {
 	if !refused(err) {
-		d.log.Debug("a peer did not answer", "peer", peer, "error", err)
+		d.log.Debug("a peer did not answer", "peer", d.sourceNames(peer), "error", err)
 		d.metrics.failures.WithLabelValues("peer").Inc()
 		d.shun(peer, relay.Silent)
 	}
@@ -42,7 +42,7 @@ func (d *Daemon) shun(source int32, fault relay.Fault) {
 
 // blame takes the sources whose bytes together failed a chunk's hash.
 func (d *Daemon) blame(id chunk.ID, senders []int32) {
-	d.log.Warn("a source sent wrong bytes", "chunk", id, "peers", senders)
+	d.log.Warn("a source sent wrong bytes", "chunk", d.chunkName(id), "sources", d.sourceNames(senders...))
 	d.metrics.failures.WithLabelValues("wrong-bytes").Inc()
 	d.mu.Lock()
 	defer d.mu.Unlock()
