@@ -65,7 +65,7 @@ linters:
         # The daemons and the simulator run the same decisions, so these have no I/O and no clock.
         pure:
           files:
-            - "**/internal/{airtime,atlas,chunk,demand,draw,fetch,floor,flow,geo,guide,holder,minheap,parallel,placement,plan,ranking,recent,rollout,serve,tariff}/**"
+            - "**/internal/{airtime,atlas,chunk,demand,draw,experience,fetch,floor,flow,geo,guide,holder,minheap,parallel,placement,plan,ranking,recent,relay,rollout,serve,tariff}/**"
             - "!$test"
           deny:
             - {pkg: os, desc: a pure package does no I/O}
@@ -77,7 +77,7 @@ linters:
         # Decisions, and the simulators that run them, know nothing of sockets and daemons.
         below-the-network:
           files:
-            - "**/internal/{airtime,atlas,chunk,demand,draw,fetch,floor,flow,geo,guide,holder,minheap,parallel,placement,plan,ranking,recent,rollout,serve,tariff}/**"
+            - "**/internal/{airtime,atlas,chunk,demand,draw,experience,fetch,floor,flow,geo,guide,holder,minheap,parallel,placement,plan,ranking,recent,relay,rollout,serve,tariff}/**"
             - "**/internal/{audience,check,citygen,compare,disk,durable,faultsim,gtfs,history,importer,osm,pause}/**"
             - "**/internal/{report,scenario,score,sim,store,table,title,trace,traffic}/**"
             - "!$test"
