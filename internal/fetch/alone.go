@@ -1,9 +1,7 @@
 package fetch
 
-import "math"
-
 // A view that has met no access point for a while is alone with its cellular link. The radio is then
-// unlikely to bring what it waits for, so it does as a player does by itself: it fetches
+// unlikely to bring what it waits for, so it does as a player does by itself, whatever the price: it fetches
 // in order, ahead of time, in the best rung that the link keeps up with. That is its cushion against tunnels.
 
 // aloneFor gives the seconds for which the view has been alone, which are negative if it is not.
@@ -20,11 +18,6 @@ func (c *cellular) aloneFrom() float64 {
 		return c.Trip.lastMet + oneRungAloneAfter
 	}
 	return c.Trip.lastMet + aloneAfter
-}
-
-// price is what the link's bytes cost. That fades for a view that is alone, since it may meet no other link.
-func (c *cellular) price(now float64) float64 {
-	return c.CellularPrice() * math.Exp(-max(c.aloneFor(now), 0)/(2*aloneMost))
 }
 
 // stepAlone fetches a missing chunk if it is within the cushion, or if the player is to have it next.
@@ -52,11 +45,7 @@ func (c *cellular) stepAlone(now float64, i int32) {
 func (c *cellular) sustained(now float64, i int32) Part {
 	due := c.Clock.Due(i)
 	spare := max(due-now-aloneLeast, 0)
-	p := Part{i, 0}
-	for p.Rung < c.Ladder.Lowest() && c.price(now) > c.Ladder.stepPrice(p.Rung) {
-		p.Rung++
-	}
-	for ; p.Rung < c.Ladder.Lowest(); p.Rung++ {
+	for p := (Part{i, 0}); p.Rung < c.Ladder.Lowest(); p.Rung++ {
 		allowed := stepUpLoad
 		if p.Rung >= c.rung {
 			allowed = min(stayLoad+spare/spendOver, mostLoad)

@@ -7,7 +7,9 @@ import (
 
 	"velmora.example/roadside.git/internal/chunk"
 	"velmora.example/roadside.git/internal/fetch"
+	"velmora.example/roadside.git/internal/flow"
 	"velmora.example/roadside.git/internal/guide"
+	"velmora.example/roadside.git/internal/serve"
 )
 
 func TestATunnelCostsAViewThatIsAloneNothing(t *testing.T) {
@@ -127,4 +129,22 @@ func TestInAnOutageAViewLeavesMostOfCellularToTheOthers(t *testing.T) {
 	}
 	require.Zero(t, rungAfter(guide.City{}), "no access point was to come")
 	require.Positive(t, rungAfter(road(nil)))
+}
+
+func TestAViewThatIsAloneIsNotHeldToTheBudget(t *testing.T) {
+	city := guide.City{Bulletin: flow.NewBulletin(1)}
+	city.Bulletin.Set(0, serve.Load{CellularPrice: 6})
+	rungAt := func(now float64) int {
+		trip := fetch.NewTrip()
+		trip.Enter(0, 0)
+		step(fetch.NewView(config, trip, 0, ladder(), 0), 0, city)
+		trip.Leave()
+		v := fetch.NewView(config, trip, now, ladder(), 0)
+		v.Holds(fetch.Part{Rung: 3})
+		v.Hand(now+2, 0)
+		v.Playing(1, now+6)
+		return v.Step(now + 2).Gets[0].Rung
+	}
+	require.Equal(t, 3, rungAt(5))
+	require.Zero(t, rungAt(40))
 }

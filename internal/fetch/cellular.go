@@ -210,7 +210,11 @@ func (c *cellular) mended(now float64, i int32) (Part, bool) {
 	if !hasRoom || p.Rung >= whole || c.desk.asked.Has(i) {
 		return p, false
 	}
-	p, cost := c.bestBuy(p, c.price(now))
+	price := c.CellularPrice()
+	if c.aloneFor(now) >= 0 {
+		price = 0
+	}
+	p, cost := c.bestBuy(p, price)
 	return p, p.Rung < whole && cost < c.loss(Part{i, whole})
 }
 
