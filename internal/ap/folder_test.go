@@ -6,6 +6,7 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
+	"strings"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -99,6 +100,11 @@ func TestAnyFileThatIsRolledBackDamagedOrLostCostsOnlyTime(t *testing.T) {
 			paths := slices.Clone(folderFiles)
 			for _, table := range (station{l.Daemon}).Tables() {
 				paths = append(paths, "tables/"+table.String())
+			}
+			for path := range now { // The last placement's table stays until the next order.
+				if strings.HasPrefix(path, "tables/") {
+					paths = append(paths, path)
+				}
 			}
 			paths = slices.Compact(slices.Sorted(slices.Values(paths)))
 			require.Subset(t, paths, slices.Collect(maps.Keys(now)), "each kind of file is tried")
