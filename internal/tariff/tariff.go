@@ -29,8 +29,6 @@ const (
 	riseFrom      = 0.5
 	riseSeconds   = 150.0
 	mostSurcharge = 10.0
-	// A jam can't wait for that. Where rates are off that mark by jamExcess of a factor of e, it moves twice as fast.
-	jamExcess = 0.2
 )
 
 // memorySeconds is how long the busiest hour and a district's best rate are remembered: some days.
@@ -132,9 +130,7 @@ func (d *district) settle(seconds float64) {
 		d.best = max(d.best-seconds/memorySeconds, mean-2*doubt)
 		slowdown = max(d.best-mean, 0)
 	}
-	excess := slowdown + math.Log(fullAt)
-	haste := 1 + math.Pow(excess/jamExcess, 2)
-	rise := excess * haste * (riseFrom + d.surcharge) * seconds / riseSeconds
+	rise := (slowdown + math.Log(fullAt)) * (riseFrom + d.surcharge) * seconds / riseSeconds
 	d.surcharge = min(max(d.surcharge+rise, 0), mostSurcharge)
 	d.weight = 0
 	d.sum, d.squares = 0, 0
