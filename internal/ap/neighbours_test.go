@@ -2,6 +2,7 @@ package ap
 
 import (
 	"bytes"
+	"errors"
 	"io"
 	"net/http"
 	"strconv"
@@ -243,7 +244,14 @@ func TestAViewInProgressOutlivesTheOrigin(t *testing.T) {
 
 	held.stop()
 	_, _, err = v.get(request(s.film.chunk(1), true))
-	requireRefusal(t, serve.NoBackhaul, err)
+	if errors.Is(err, apapi.Refusal{Verdict: serve.NotHeld}) { // Right only if a call for a sign of life has failed first.
+		here.mu.Lock()
+		leftAlone := here.sources.Resting(here.now(), 1)
+		here.mu.Unlock()
+		require.True(t, leftAlone)
+	} else {
+		requireRefusal(t, serve.NoBackhaul, err)
+	}
 	_, err = v.ask(request(s.film.chunk(2), true))
 	require.True(t, refused(err))
 }
