@@ -114,6 +114,10 @@ Each row takes one rule out, on the whole city. Not every rule has such a figure
 
 The discount costs picture here, and stays for the views that end early. With one rendition, a least bid for relays leaves the late share at 4.1 to 4.2%, and takes the origin load from 0.605 to 0.495.
 
+## Choices that found no room
+A choice that did not fit was dropped until the next plan, 15 s on. A reader that is faster than playback, with room for three chunks, then waited for the rescue: 150 scattered reads
+took 24 to 85 s, and their test had passed that slowly until one run met its limit. The view now plans again when it reaches such a chunk, and they take 0.2 s.
+
 ## What it still gets wrong
 The constants were fitted on seed 2, whose jams are milder. On seed 1 the unseen jam stalls 1.45% for 0.5%, and the rush's worst 1% of views stall 31 s.
 On small cities the old policy loses less in a jam (0.434 against 0.499), a power cut (0.182 against 0.226) and standing (0.201 against 0.228), with twice the cellular. We have not compared those at equal cellular.

@@ -37,6 +37,8 @@ type contact struct {
 	looked, planned, askedGuide, guideBy float64
 	// refusals are the chunks not to ask for again before the next plan.
 	refusals []Part
+	// plannedFrom is the chunk that was next to be played at the last plan.
+	plannedFrom int32
 	// After a refusal for load, nothing is taken or relayed ahead of time until these times.
 	after [2]float64
 	// noRelay is the time until which the access point is taken to have no backhaul.
@@ -71,8 +73,8 @@ func (r *radio) step(now float64) {
 		r.desk.wakeBy(now, r.guideBy)
 		return
 	}
-	if now >= r.planned+planEvery {
-		r.planned, r.refusals = now, r.refusals[:0]
+	if now >= r.planned+planEvery || r.outrun(now) {
+		r.planned, r.plannedFrom, r.refusals = now, r.Clock.Next, r.refusals[:0]
 		r.plan.clearChoices()
 		r.stager.forget(now)
 		r.Policy.Plan(now, &r.Situation, &r.plan)
@@ -81,6 +83,14 @@ func (r *radio) step(now float64) {
 	r.desk.wakeBy(now, r.planned+planEvery)
 	r.keepOpen(now, &r.plan.Takes, take, openTakes)
 	r.keepOpen(now, &r.plan.Relays, relay, openRelays)
+}
+
+// outrun reports a reader that is ahead of playback, and has come to a chunk that the plan has not brought.
+// That chunk may have found no room, and it is too early for its rescue.
+func (r *radio) outrun(now float64) bool {
+	next := r.Clock.Next
+	coming := r.Stock.playable.Has(next) || r.desk.asked.Has(next)
+	return next != r.plannedFrom && !coming && r.Clock.Due(next) >= now+rescueLead
 }
 
 // look asks what the access point has of each rung. The first look also tells it of the tablet.

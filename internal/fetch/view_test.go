@@ -98,6 +98,24 @@ func TestTakesFirstWhatItWillNotMeetAgain(t *testing.T) {
 	require.False(t, first.Relay)
 }
 
+func TestAFastReaderWithLittleRoomIsNotKeptWaiting(t *testing.T) {
+	cramped, f := config, road(nil)
+	cramped.Room = 4 * size
+	placed := set()
+	for i := range track.Count {
+		placed.Add(i)
+	}
+	v, _ := joined(t, cramped, f, 0, placed)
+	asked := set()
+	for next := range int32(30) {
+		v.Playing(next, 2+4*float64(next))
+		for _, r := range drain(v, f) {
+			asked.Add(r.Chunk.Index)
+		}
+		require.True(t, asked.Has(next), "chunk %d", next)
+	}
+}
+
 func TestRelaysOnlyWhatTheRoadAheadLacks(t *testing.T) {
 	ahead := set()
 	for i := range track.Count {
