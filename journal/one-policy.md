@@ -109,6 +109,9 @@ Each row takes one rule out, on the whole city. Not every rule has such a figure
 | nothing, street evening | 0.0909 | 0.002% | 3.4 s | late 22.0%, origin load 0.452 |
 | the surcharge | 0.0966 | 0.015% | 6.9 s | |
 | rivals' answer to a price | 0.0923 | 0.003% | 3.5 s | |
+| buying cellular early | 0.0943 | 0.003% | 3.3 s | cellular load 0.025 for 0.027 |
+| mending a rung over cellular | 0.0914 | 0.002% | 3.5 s | |
+| the cushion | 0.0910 | 0.004% | 3.4 s | |
 | the margin for spread | 0.0906 | 0.002% | 3.8 s | |
 | the discount on far chunks | 0.0880 | 0.001% | 3.7 s | late 22.7%, origin load 0.472, 9% more radio bytes |
 
@@ -116,10 +119,10 @@ The discount costs picture here, and stays for the views that end early. With on
 
 ## Choices that found no room
 A choice that did not fit was dropped until the next plan, 15 s on. A reader that is faster than playback, with room for three chunks, then waited for the rescue: 150 scattered reads
-took 24 to 85 s, and their test had passed that slowly until one run met its limit. The view now plans again when it reaches such a chunk, and they take 0.2 s.
+took 24 to 85 s, and their test had passed that slowly until one run met its limit. Planning again on reaching such a chunk left a wait of 15 s in most runs. So the view plans again whenever a reader that is ahead of playback comes to a chunk that is not on its way, and they take 0.2 s.
 
 ## What it still gets wrong
-The constants were fitted on seed 2, whose jams are milder. On seed 1 the unseen jam stalls 1.45% for 0.5%, and the rush's worst 1% of views stall 31 s.
+The constants were fitted on seed 2, whose jams are milder. On seed 1 the unseen jam stalls 1.45% for 0.5%, and the rush's worst 1% of views stall 32 s.
 On small cities the old policy loses less in a jam (0.434 against 0.499), a power cut (0.182 against 0.226) and standing (0.201 against 0.228), with twice the cellular. We have not compared those at equal cellular.
 Pinning rung 1 beats us in the small jam (0.471) and with no history (0.338 against 0.371).
 
