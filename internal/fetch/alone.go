@@ -4,12 +4,8 @@ package fetch
 // unlikely to bring what it waits for, so it does as a player does by itself, whatever the price: it fetches
 // in order, ahead of time, in the best rung that the link keeps up with. That is its cushion against tunnels.
 
-// aloneFor gives the seconds for which the view has been alone, which are negative if it is not.
-func (c *cellular) aloneFor(now float64) float64 {
-	if c.Trip.inRange || c.CellularRate <= 0 {
-		return -1
-	}
-	return now - c.aloneFrom()
+func (c *cellular) alone(now float64) bool {
+	return !c.Trip.inRange && c.CellularRate > 0 && now >= c.aloneFrom()
 }
 
 // aloneFrom gives the time at which the view will be alone, if it meets no access point until then.
@@ -22,7 +18,8 @@ func (c *cellular) aloneFrom() float64 {
 
 // stepAlone fetches a missing chunk if it is within the cushion, or if the player is to have it next.
 func (c *cellular) stepAlone(now float64, i int32) {
-	start := c.Clock.Due(i) - min(aloneLeast+c.aloneFor(now), aloneMost)
+	aloneFor := now - c.aloneFrom()
+	start := c.Clock.Due(i) - min(aloneLeast+aloneFor, aloneMost)
 	if i == c.Clock.Next {
 		start = now
 	} else if len(c.Ladder) > 1 && c.playing == NoRung { // The start will set the clock.
@@ -69,5 +66,5 @@ func (c *cellular) inOutage(now float64) bool {
 
 // ridesOut reports a get that is left to run however slow it is, since the cushion may outlast a tunnel.
 func (c *cellular) ridesOut(now float64, p Part) bool {
-	return c.aloneFor(now) >= 0 && c.Clock.Due(p.Index) > now+aloneLeast/2
+	return c.alone(now) && c.Clock.Due(p.Index) > now+aloneLeast/2
 }

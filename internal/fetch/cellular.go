@@ -54,7 +54,7 @@ func (c *cellular) step(now float64) {
 	case now < c.retry:
 		c.desk.wakeBy(now, c.retry)
 	default:
-		if c.aloneFor(now) >= 0 && i < c.Clock.Count() {
+		if c.alone(now) && i < c.Clock.Count() {
 			c.stepAlone(now, i)
 		}
 		if !c.Trip.inRange && now < c.aloneFrom() {
@@ -127,7 +127,7 @@ func (c *cellular) startBy(i int32) float64 {
 // try, but a view that is alone is as bold as a player by itself.
 func (c *cellular) fits(now float64, p Part, by float64) bool {
 	seconds := c.time(p)
-	if p.Index == c.Clock.First && c.aloneFor(now) < 0 {
+	if p.Index == c.Clock.First && !c.alone(now) {
 		seconds = c.paddedTime(p)
 	}
 	return now+seconds+cellularMargin <= by
@@ -211,7 +211,7 @@ func (c *cellular) mended(now float64, i int32) (Part, bool) {
 		return p, false
 	}
 	price := c.CellularPrice()
-	if c.aloneFor(now) >= 0 {
+	if c.alone(now) {
 		price = 0
 	}
 	p, cost := c.bestBuy(p, price)
@@ -275,7 +275,7 @@ func (c *cellular) ended(now float64, g get, bytes int64, outcome Outcome) {
 	case c.progress.checkedBytes == 0:
 	case g.cancelled: // It may have been given up because the link has just slowed.
 		m.rate = min(m.rate, c.progress.rate)
-	case c.aloneFor(now) >= 0: // It may have come through a tunnel.
+	case c.alone(now): // It may have come through a tunnel.
 		m.rate = max(m.rate, c.progress.rate)
 	}
 }

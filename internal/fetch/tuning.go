@@ -11,7 +11,7 @@ const (
 	guessTrust = 0.7
 	copyDoubt  = 0.2
 	// discountSeconds weighs a chunk down with the time until it is played, beyond the chance that the
-	// passenger leaves. Without it, views buy small rungs far ahead with the bytes of a better picture now.
+	// passenger leaves. Without it the picture is a little better, but more bytes are fetched and never played.
 	discountSeconds = 1000.0
 )
 

@@ -138,4 +138,4 @@ func (v *View) Step(now float64) *Orders {
 func (v *View) Expects(index int32) bool { return v.Outlook.Expects(v.plan.Part(index)) }
 
 // Alone reports a view that counts on no access point. Nothing is gained by keeping its player waiting.
-func (v *View) Alone(now float64) bool { return v.cellular.aloneFor(now) >= 0 }
+func (v *View) Alone(now float64) bool { return v.cellular.alone(now) }
