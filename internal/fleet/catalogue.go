@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"sync"
 	"sync/atomic"
+	"time"
 
 	"velmora.example/roadside.git/internal/chunk"
 	"velmora.example/roadside.git/internal/origin"
@@ -13,14 +14,15 @@ import (
 	"velmora.example/roadside.git/internal/pause"
 )
 
-// catalogue is the live titles at one moment. It never changes.
+// catalogue is the live titles at one moment, with those whose licence is yet to begin. It never changes.
 type catalogue struct {
 	titles []origin.Listing
 	tracks map[chunk.TrackID]trackRef
 	// digest stands for the set of tracks, and is 0 for none.
 	digest uint64
-	// changed is closed once the catalogue is out of date.
+	// changed is closed at the next change. The catalogue is also out of date at expires, when a licence ends.
 	changed <-chan struct{}
+	expires time.Time
 }
 
 // trackRef gives a track's title, and its position among that title's tracks.
@@ -30,14 +32,22 @@ type trackRef struct {
 }
 
 func newCatalogue(listings []origin.Listing, changed <-chan struct{}) *catalogue {
-	c := &catalogue{tracks: make(map[chunk.TrackID]trackRef, len(listings)), changed: changed}
+	const never = 100 * 365 * 24 * time.Hour
+	now := time.Now().Round(0) // Licences go by the wall clock.
+	c := &catalogue{tracks: make(map[chunk.TrackID]trackRef, len(listings)), changed: changed, expires: now.Add(never)}
 	for i := range listings {
-		if title := &listings[i]; title.State == originapi.Live && len(title.Tracks) > 0 {
-			c.titles = append(c.titles, *title)
-			for position, track := range title.Tracks {
-				// Track IDs are hashes already, so their sum is as good as a hash of the set.
-				c.tracks[track.ID], c.digest = trackRef{title, position}, c.digest+uint64(track.ID)
-			}
+		title := &listings[i]
+		state := title.StateAt(now)
+		if state != originapi.Live && state != originapi.NotYetLicensed || len(title.Tracks) == 0 {
+			continue
+		}
+		c.titles = append(c.titles, *title)
+		if !title.Until.IsZero() && title.Until.Before(c.expires) {
+			c.expires = title.Until
+		}
+		for position, track := range title.Tracks {
+			c.tracks[track.ID] = trackRef{title, position}
+			c.digest += uint64(track.ID) // Track IDs are hashes already, so their sum is as good as a hash of the set.
 		}
 	}
 	return c
@@ -88,7 +98,7 @@ func (t *term) readCatalogue(ctx context.Context) (*catalogue, error) {
 		return nil, fmt.Errorf("read the catalogue: %w", err)
 	}
 	// Only one read at a time sets t.catalogue.
-	if t.catalogue != nil && t.catalogue.changed == changed {
+	if t.catalogue != nil && t.catalogue.changed == changed && time.Now().Before(t.catalogue.expires) {
 		return t.catalogue, nil
 	}
 	c := newCatalogue(listings, changed)
@@ -105,6 +115,7 @@ func (t *term) followCatalogue() {
 		if c, err := t.refreshCatalogue(t.ctx); err == nil {
 			select {
 			case <-c.changed:
+			case <-time.After(time.Until(c.expires)):
 			case <-t.ctx.Done():
 			}
 		}

@@ -6,12 +6,10 @@ import (
 	"net/http"
 	"runtime"
 	"sync"
-	"time"
 
 	"golang.org/x/sync/errgroup"
 
 	"velmora.example/roadside.git/internal/chunk"
-	"velmora.example/roadside.git/internal/originapi"
 	"velmora.example/roadside.git/internal/title"
 	"velmora.example/roadside.git/internal/wire"
 )
@@ -88,9 +86,6 @@ func (s *service) Catalogue(ctx context.Context) ([]Listing, <-chan struct{}, er
 			c, err := s.contents(ctx, entry.Manifest)
 			if err != nil {
 				return fmt.Errorf("title %q: %w", entry.Name, err)
-			}
-			if entry.StateAt(time.Now()) == originapi.NoLongerLicensed { // One that is yet to begin needs its copies.
-				entry.State = originapi.Withdrawn
 			}
 			listings[i] = Listing{Title: entry, Tracks: c.shapes()}
 			return nil
