@@ -105,7 +105,7 @@ func (t *Tablet) beginView(w http.ResponseWriter, r *http.Request) error {
 	}
 	// The location is relative, so that the handler can be mounted under any prefix.
 	location := url.URL{Path: "../../views/" + id + "/" + view.edition.Entry}
-	if strings.HasSuffix(r.URL.Path, "/index.m3u8") && view.edition.mixed() != nil {
+	if strings.HasSuffix(r.URL.Path, "/index.m3u8") && canFollow(r, view.edition.mixed()) {
 		location.RawQuery = mixedKey + "=" + mixedTop
 	}
 	w.Header().Set("Location", location.String())

@@ -3,6 +3,7 @@ package tablet
 import (
 	"fmt"
 	"net/http"
+	"regexp"
 	"strconv"
 	"strings"
 
@@ -13,6 +14,18 @@ import (
 // mixedKey marks the files that the tablet puts together. Each is served at the path of the published
 // file that it stands for, with the query mixed=top, mixed=VARIANT or mixed=VARIANT.CHUNK.
 const mixedKey, mixedTop = "mixed", "top"
+
+// exoPlayer matches ExoPlayer's own names, and Android's, which it sends unless its app sets another.
+var exoPlayer = regexp.MustCompile(`ExoPlayer|AndroidXMedia3|^Dalvik/`)
+
+// canFollow reports whether a player can play a title as it is mixed. With MPEG-TS, ExoPlayer sizes its decoder
+// for a variant's first chunk, and drops the samples of a larger picture.
+func canFollow(player *http.Request, mixed *mix.Title) bool {
+	if mixed == nil {
+		return false
+	}
+	return !exoPlayer.MatchString(player.UserAgent()) || !mixed.MixesTS()
+}
 
 // serveMixed answers with a file that the tablet puts together.
 func serveMixed(w http.ResponseWriter, r *http.Request, view *View, name string) error {

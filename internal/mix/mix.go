@@ -64,6 +64,14 @@ func readVariant(m *title.Manifest, ladder title.Ladder) *Variant {
 	return v
 }
 
+// MixesTS reports whether a variant has several rungs of MPEG-TS, in which no init section declares the largest picture.
+func (t *Title) MixesTS() bool {
+	return slices.ContainsFunc(t.Variants, func(v *Variant) bool {
+		lacksInit := func(s hls.Segment) bool { return s.Init == hls.Init{} }
+		return len(v.rungs) > 1 && slices.ContainsFunc(v.rungs[0].media.Segments, lacksInit)
+	})
+}
+
 // hasAngles reports an alternative picture that is no variant's own.
 func hasAngles(top *hls.Playlist) bool {
 	return slices.ContainsFunc(top.Renditions, func(r hls.Rendition) bool {

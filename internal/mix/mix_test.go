@@ -86,6 +86,7 @@ func TestMixedChunksDecodeToTheirOwnRungsPictures(t *testing.T) {
 			require.Len(t, mixed.Variants, 1)
 			variant := mixed.Variants[0]
 			require.Len(t, variant.Tracks(), 3)
+			require.Equal(t, !strings.Contains(name, "fmp4"), mixed.MixesTS())
 
 			// The queries become parts of the files' names.
 			extension := ".ts"
