@@ -21,7 +21,7 @@ import (
 func (r *rig) auditLog() (lines []string) {
 	require.NoError(r.t, r.Operator.Audit(r.t.Context(), time.Time{}, func(a originapi.Action) error {
 		require.Equal(r.t, "127.0.0.1", a.From)
-		if a.What == "renew" { // These tests' operators were issued, so each goes on record at some time after its first request.
+		if a.What == "renew" && a.Detail == "a credential that was not on record" { // These tests' operators were issued, so each goes on record at some time after its first request.
 			return nil
 		}
 		lines = append(lines, strings.Join(strings.Fields(fmt.Sprintln(a.Who, a.What, a.Objects, a.Detail, a.Problem)), " "))

@@ -263,6 +263,7 @@ func TestOpeningsHaveTheWholeLinkButCannotStarveFill(t *testing.T) {
 	}
 	require.InEpsilon(t, 0.1, filled(0.1), 0.05)
 	require.Greater(t, filled(1), 0.95*serve.LeastFloor)
+	require.Greater(t, filled(2.4), 0.95*serve.LeastFloor)
 }
 
 func TestBulkFillYieldsToViewersInNeedButNeverStops(t *testing.T) {
@@ -282,6 +283,7 @@ func TestBulkFillYieldsToViewersInNeedButNeverStops(t *testing.T) {
 		return r.filled / 100 / links.BackhaulRate
 	}
 	require.InEpsilon(t, serve.FillFloor, share(0.1, 0), 0.05)
+	require.InEpsilon(t, serve.FillFloor, share(1, 0), 0.05, "the usual price of cellular, and the most that an earlier release bids")
 	require.InEpsilon(t, serve.LeastFloor, share(2.4, 0), 0.05)
 	require.InEpsilon(t, serve.LeastFloor, share(0.1, 1), 0.05)
 }
