@@ -21,8 +21,10 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"velmora.example/roadside.git/internal/apapi"
+	"velmora.example/roadside.git/internal/chunk"
 	"velmora.example/roadside.git/internal/netns"
 	"velmora.example/roadside.git/internal/pause"
+	"velmora.example/roadside.git/internal/placement"
 	"velmora.example/roadside.git/internal/scenario"
 	"velmora.example/roadside.git/internal/serve"
 	"velmora.example/roadside.git/internal/trust"
@@ -84,33 +86,55 @@ func BenchmarkLadders(b *testing.B) {
 				b.ReportMetric(c.peakMB(), "peak-MB")
 			})
 			b.Run("overload", func(b *testing.B) { c.overload(b, 10*carried, 300) })
+			b.Run("together", func(b *testing.B) {
+				links := 0.0
+				c.measure(b, &load{viewers: 10 * carried, latest: 300, relayShare: 0.2}, func(ctx context.Context) {
+					for ctx.Err() == nil {
+						c.followChain()
+						links += 4
+					}
+				})
+				b.ReportMetric(links, "links")
+			})
 		})
 	}
 }
 
-// load is what a crowd of tablets saw.
+// load is a crowd of tablets, and what they saw. Each asks for a chunk every 4 s, due in 1 s to latest,
+// and joins anew every 5 to 40 s.
 type load struct {
-	whole, bytes, withdrawn, failed atomic.Int64
+	viewers int
+	latest  float32
+	// relayShare of the requests are for chunks that the access point lacks.
+	relayShare float64
+	record     *placement.Record
+
+	whole, bytes, relayed, withdrawn, failed atomic.Int64
 
 	mu       sync.Mutex
 	verdicts []time.Duration
 }
 
-// overload has each viewer ask for a chunk every 4 s, due in 1 s to latest, and join anew every 5 to 40 s.
 func (c *city) overload(b *testing.B, viewers int, latest float32) {
+	c.measure(b, &load{viewers: viewers, latest: latest}, func(context.Context) {})
+}
+
+// measure puts the access point under a load, and calls meanwhile with a context that ends with it.
+func (c *city) measure(b *testing.B, l *load, meanwhile func(context.Context)) {
 	c.start(nil)
 	defer shapeLoopback(b, c.address, radioBytes/scenario.Payload)()
-	var l load
+	l.record = c.record
 	for b.Loop() {
 		ctx, cancel := context.WithTimeout(b.Context(), overloadTime)
 		var crowd sync.WaitGroup
-		for id := range uint64(viewers) {
+		for id := range uint64(l.viewers) {
 			crowd.Go(func() {
 				for rng := rand.New(rand.NewPCG(id, 1)); ctx.Err() == nil; {
-					c.contact(ctx, &l, serve.Tablet(id+1), rng, latest)
+					c.contact(ctx, l, serve.Tablet(id+1), rng)
 				}
 			})
 		}
+		meanwhile(ctx)
 		crowd.Wait()
 		cancel()
 	}
@@ -120,6 +144,7 @@ func (c *city) overload(b *testing.B, viewers int, latest float32) {
 	b.ReportMetric(100*float64(l.whole.Load())/capacity, "%radio-in-time")
 	b.ReportMetric(l.verdicts[len(l.verdicts)*99/100].Seconds()*1000, "verdict-p99-ms")
 	b.ReportMetric(float64(len(l.verdicts)), "requests")
+	b.ReportMetric(float64(l.relayed.Load()), "relayed")
 	b.ReportMetric(float64(l.withdrawn.Load()), "withdrawn")
 	b.ReportMetric(float64(l.failed.Load()), "failed")
 	b.ReportMetric(cpuSeconds(b, c.process)/overloadTime.Seconds()/float64(b.N), "cores")
@@ -127,7 +152,7 @@ func (c *city) overload(b *testing.B, viewers int, latest float32) {
 	b.ReportMetric(c.peakMB(), "peak-MB")
 }
 
-func (c *city) contact(ctx context.Context, l *load, tablet serve.Tablet, rng *rand.Rand, latest float32) {
+func (c *city) contact(ctx context.Context, l *load, tablet serve.Tablet, rng *rand.Rand) {
 	client, err := c.dial()
 	if err != nil {
 		l.failed.Add(1)
@@ -138,7 +163,7 @@ func (c *city) contact(ctx context.Context, l *load, tablet serve.Tablet, rng *r
 	ctx, cancel := context.WithDeadline(ctx, leave)
 	defer cancel()
 	// A look at any track makes the access point fetch its hashes, as in a real crowd.
-	hello := apapi.Hello{Tablet: tablet, Record: c.record, Looks: []serve.Look{{Track: c.tracks[rng.IntN(len(c.tracks))], Stay: 20}}}
+	hello := apapi.Hello{Tablet: tablet, Record: l.record, Looks: []serve.Look{{Track: c.tracks[rng.IntN(len(c.tracks))], Stay: 20}}}
 	if _, err := client.Hello(ctx, hello); err != nil && ctx.Err() == nil {
 		l.failed.Add(1)
 	}
@@ -146,9 +171,12 @@ func (c *city) contact(ctx context.Context, l *load, tablet serve.Tablet, rng *r
 	defer gets.Wait()
 	for wait := seconds(4 * rng.Float64()); pause.For(ctx, wait); wait = 4 * time.Second {
 		r := serve.Request{
-			Chunk: c.full[rng.IntN(len(c.full))], Within: 1 + (latest-1)*rng.Float32(), Stay: float32(time.Until(leave).Seconds()), Worth: rng.Float32(),
+			Chunk: c.full[rng.IntN(len(c.full))], Within: 1 + (l.latest-1)*rng.Float32(), Stay: float32(time.Until(leave).Seconds()), Worth: rng.Float32(),
 		}
-		gets.Go(func() { l.get(ctx, client, apapi.Ask{Tablet: tablet, Record: c.record, Request: r}) })
+		if l.relayShare > 0 && rng.Float64() < l.relayShare {
+			r.Chunk, r.Relay = chunk.ID{Track: c.tracks[rng.IntN(fullTracks)], Index: rng.Int32N(cityBands * bandChunks)}, true
+		}
+		gets.Go(func() { l.get(ctx, client, apapi.Ask{Tablet: tablet, Record: l.record, Request: r, Size: fullChunk}) })
 	}
 }
 
@@ -170,6 +198,9 @@ func (l *load) get(ctx context.Context, client *apapi.Client, ask apapi.Ask) {
 	defer delivery.Close()
 	n, err := io.Copy(io.Discard, delivery)
 	l.bytes.Add(n)
+	if ask.Request.Relay && err == nil {
+		l.relayed.Add(1)
+	}
 	if _, withdrawn := apapi.Refused(err); withdrawn {
 		l.withdrawn.Add(1)
 	} else if err == nil && time.Since(asked) <= seconds(float64(ask.Request.Within)) {
