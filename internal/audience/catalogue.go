@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"math"
+	"math/rand/v2"
 	"slices"
 
 	"velmora.example/roadside.git/internal/draw"
@@ -45,6 +46,8 @@ func DefaultTaste(aps int) Taste {
 type Catalogue struct {
 	Titles     []scenario.Title
 	popularity []float64
+	// earlier, if not nil, is the popularity before the release.
+	earlier []float64
 }
 
 // NewCatalogue makes up a catalogue.
@@ -58,12 +61,7 @@ func NewCatalogue(taste Taste, seed draw.Seed) Catalogue {
 		if i >= taste.Titles {
 			popularity *= taste.Novelty
 		}
-		title := scenario.Title{
-			Name:     fmt.Sprint("t", i),
-			Chunks:   max(1, int32(math.Round(float64(taste.Chunks)*(0.6+0.8*r.Float64())))),
-			Forecast: math.Round(100*popularity*math.Exp(taste.ForecastError*r.NormFloat64())) / 100,
-			Status:   scenario.StatusLive,
-		}
+		title := taste.title(i, popularity, r)
 		if i < leaving {
 			title.Status = scenario.StatusRetiring
 		} else if i >= taste.Titles {
@@ -72,6 +70,45 @@ func NewCatalogue(taste Taste, seed draw.Seed) Catalogue {
 		c.Titles, c.popularity = append(c.Titles, title), append(c.popularity, popularity)
 	}
 	return c
+}
+
+func (t Taste) title(number int, popularity float64, r *rand.Rand) scenario.Title {
+	return scenario.Title{
+		Name:     fmt.Sprint("t", number),
+		Chunks:   max(1, int32(math.Round(float64(t.Chunks)*(0.6+0.8*r.Float64())))),
+		Forecast: math.Round(100*popularity*math.Exp(t.ForecastError*r.NormFloat64())) / 100,
+		Status:   scenario.StatusLive,
+	}
+}
+
+// Next gives the catalogue of the following night, which is the given one, counted from 1. The last release's
+// titles lose their novelty with the new release, and as many older ones retire. The new titles take the rows
+// of those that have left, so a title that stays keeps its row, and one night's placement fits the next.
+func (c Catalogue) Next(taste Taste, night int, seed draw.Seed) Catalogue {
+	r := seed.For("nights").Item(night).Rand()
+	next := Catalogue{Titles: slices.Clone(c.Titles), popularity: slices.Clone(c.popularity), earlier: c.popularity}
+	var older []int
+	arriving := 0
+	for i := range next.Titles {
+		title := &next.Titles[i]
+		switch title.Status {
+		case scenario.StatusRetiring:
+			next.popularity[i] *= taste.Novelty
+			*title = taste.title((night-1)*len(c.Titles)+i, next.popularity[i], r)
+			title.Status = scenario.StatusNew
+			arriving++
+		case scenario.StatusNew:
+			next.popularity[i] /= taste.Novelty
+			title.Forecast /= taste.Novelty
+			title.Status = scenario.StatusLive
+		case scenario.StatusLive:
+			older = append(older, i)
+		}
+	}
+	for _, n := range r.Perm(len(older))[:min(arriving, len(older))] {
+		next.Titles[older[n]].Status = scenario.StatusRetiring
+	}
+	return next
 }
 
 // CatalogueOf returns the catalogue in which the titles' forecasts are true.

@@ -42,6 +42,9 @@ func (c Catalogue) Watch(vehicles []traffic.Driven, viewing Viewing, seed draw.S
 	reordered := slices.Clone(c.popularity)
 	seed.For("shift").Rand().Shuffle(len(reordered), func(i, j int) { reordered[i], reordered[j] = reordered[j], reordered[i] })
 	w := watcher{Viewing: viewing, titles: c.Titles, usual: c.choices(c.popularity), shifted: c.choices(reordered)}
+	if c.earlier != nil {
+		w.usual.before = c.choices(c.earlier).before
+	}
 	if viewing.Surprise > 0 {
 		w.surprises = c.choices(c.surprises())
 	}

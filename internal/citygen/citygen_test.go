@@ -1,6 +1,7 @@
 package citygen_test
 
 import (
+	"fmt"
 	"math"
 	"path/filepath"
 	"runtime"
@@ -189,4 +190,46 @@ func TestAStreetCityKeepsItsLinksThroughItsFiles(t *testing.T) {
 	require.Equal(t, live.Vehicles[0].Contacts, loadedLive.Vehicles[0].Contacts)
 	require.Less(t, live.Vehicles[0].Contacts[0].Signal()*live.Vehicles[0].Contacts[1].Signal(), 1.0)
 	require.True(t, slices.ContainsFunc(loadedLive.Events, func(e scenario.Event) bool { return e.Kind == scenario.Backhaul }))
+}
+
+// A night's placement can start the next night only if both have the same titles in the same rows.
+func TestEachNightBeginsWithTheTitlesThatTheLastLeft(t *testing.T) {
+	night := func(n int) *scenario.City {
+		city, _ := generate(t, func(c *citygen.Config) { c.Kind, c.Night, c.APs, c.Vehicles = citygen.Release, n, 12, 24 })
+		return city
+	}
+	without := func(city *scenario.City, status scenario.Status) map[int]string {
+		rows := map[int]string{}
+		for row, title := range city.Titles {
+			if title.Status != status {
+				rows[row] = fmt.Sprint(title.Name, " of ", title.Chunks)
+			}
+		}
+		return rows
+	}
+	last := night(1)
+	for n := 2; n <= 4; n++ {
+		next := night(n)
+		before, after := without(next, scenario.StatusNew), without(next, scenario.StatusRetiring)
+		require.Equal(t, last.APs, next.APs)
+		require.Equal(t, without(last, scenario.StatusRetiring), before)
+		require.Len(t, after, 100)
+		require.NotEqual(t, before, after)
+		last = next
+	}
+}
+
+func TestADayHasATenthThenHalfThenAllOfTheVehicles(t *testing.T) {
+	city, live := generate(t, func(c *citygen.Config) { c.Kind, c.APs, c.Vehicles = citygen.Day, 12, 20 })
+	outBy := func(hour float32) (vehicles int) {
+		for _, v := range live.Vehicles {
+			if v.Contacts[0].Enter < hour*3600 {
+				vehicles++
+			}
+		}
+		return vehicles
+	}
+	require.Equal(t, []int{2, 10, 10, 20}, []int{outBy(9.5), outBy(10.5), outBy(19.5), outBy(20.5)})
+	require.Equal(t, []scenario.Event{{At: 300, Kind: scenario.Release}}, live.Events)
+	require.InDelta(t, 300+21*3600, city.ScoreFromS, 0)
 }

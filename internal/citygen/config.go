@@ -19,6 +19,8 @@ const (
 	Rush     Kind = "rush"     // 15% of the vehicles crowd onto one corridor
 	PowerCut Kind = "powercut" // 6% of the access points, in one area, lose power within a minute
 	Release  Kind = "release"  // a night with a tenth of the vehicles, on which 3 titles in 16 are replaced
+	// Day is such a night of ten hours, then ten with half of the vehicles, and then the peak, which is scored from its second hour.
+	Day Kind = "day"
 )
 
 // Config describes a scenario. Start from Default or Town.
@@ -29,6 +31,9 @@ type Config struct {
 	Layout   Layout
 	APs      int
 	Vehicles int
+	// Night, if not 0, says which of several nightly releases the run has, from 1. In a kind that has none
+	// of its own, it comes at time 0.
+	Night int
 
 	// Physics is at full scale. Its disks and its scored window are set from the fields below.
 	Physics scenario.Physics
@@ -102,6 +107,7 @@ func (c Config) validate() error {
 	}{
 		{"access points", float64(c.APs), 2, 200_000},
 		{"vehicles", float64(c.Vehicles), 1, 1_000_000},
+		{"night", float64(c.Night), 0, 1000},
 		{"titles", float64(c.Titles), 1, 1_000_000},
 		{"chunks in a title", float64(c.Chunks), 1, 100_000},
 		{"chunk bytes", float64(c.ChunkBytes), 100, 1e9},
@@ -131,12 +137,12 @@ func (c Config) validate() error {
 		}
 	}
 	const mostVehicleHours = 1e6
-	if hours := float64(c.Vehicles) * (c.HistoryS + c.WarmupS + c.ScoredS) / 3600; hours > mostVehicleHours {
+	if hours := float64(c.Vehicles) * (c.HistoryS + c.scoredFrom() + c.ScoredS) / 3600; hours > mostVehicleHours {
 		return fmt.Errorf("%.0f vehicle-hours would not fit in memory: the most is %.0f", hours, mostVehicleHours)
 	}
 	switch c.Kind {
-	case Evening, Rush, PowerCut, Release:
+	case Evening, Rush, PowerCut, Release, Day:
 		return c.Physics.Validate()
 	}
-	return fmt.Errorf("kind %q is not evening, rush, powercut or release", c.Kind)
+	return fmt.Errorf("kind %q is not evening, rush, powercut, release or day", c.Kind)
 }

@@ -16,8 +16,6 @@ import (
 const (
 	streetRangesPerAP = 2.2 // length of street for each access point, in radio ranges
 	darkShare         = 0.06
-	nightShare        = 0.1
-	turnoverShare     = 1500.0 / audience.ReferenceTitles
 	mostSitesInGap    = 40
 )
 
@@ -47,10 +45,7 @@ func Generate(c Config) (*scenario.City, *scenario.Live, error) {
 	}
 	sites = leaveGaps(sites, c.APs, seed.For("gaps").Rand())
 
-	if c.Kind == Release {
-		c.Turnover = turnoverShare
-	}
-	catalogue := audience.NewCatalogue(c.Taste, seed)
+	catalogue := c.catalogue(seed)
 	city := &scenario.City{Physics: c.physics(), Nodes: streets.nodes, Roads: streets.roads, Titles: catalogue.Titles}
 	traffic.Install(city, plane, sites)
 	covered := leaveGaps(slices.Clone(sites), int(math.Ceil((1-c.NoCellular)*float64(len(sites)))), seed.For("cellular").Rand())
@@ -65,18 +60,18 @@ func Generate(c Config) (*scenario.City, *scenario.Live, error) {
 	city.History = period(c.history())
 	live := period(c.live())
 	park(live.Vehicles[:int(c.Standing*float64(len(live.Vehicles)))], city.ScoreToS)
-	return city, &scenario.Live{Period: live, Events: c.events(sites, seed.For("events").Rand())}, nil
+	return city, &scenario.Live{Period: live, Events: c.events(sites, seed.For(c.tonight("events")).Rand())}, nil
 }
 
 func (c Config) physics() scenario.Physics {
 	p := c.Physics.Scaled(c.ChunkBytes)
 	p.StorageGB = math.Round(c.DiskShare*float64(c.Titles*c.Chunks)) * float64(c.ChunkBytes) / 1e9
-	p.ScoreFromS, p.ScoreToS = c.WarmupS, c.WarmupS+c.ScoredS
+	p.ScoreFromS, p.ScoreToS = c.scoredFrom(), c.scoredFrom()+c.ScoredS
 	return p
 }
 
 func (c Config) period(name string, seconds float64) (traffic.Day, audience.Viewing) {
-	return traffic.Day{Name: name, Vehicles: c.Vehicles, Seconds: seconds, KnownRoutes: c.KnownRoutes},
+	return traffic.Day{Name: c.tonight(name), Vehicles: c.Vehicles, Seconds: seconds, KnownRoutes: c.KnownRoutes},
 		audience.Viewing{Seconds: seconds, ChunkS: c.Physics.ChunkS, Resumed: c.Resumed, StayS: c.StayS}
 }
 
@@ -89,26 +84,28 @@ func (c Config) history() (traffic.Day, audience.Viewing) {
 }
 
 func (c Config) live() (traffic.Day, audience.Viewing) {
-	day, viewing := c.period("live", c.WarmupS+c.ScoredS)
+	day, viewing := c.period("live", c.scoredFrom()+c.ScoredS)
 	day.Changed = c.TrafficShift
 	viewing.Shifted, viewing.ShiftAt = c.PopularityShift, c.WarmupS
 	viewing.Surprise = c.Surprise
+	viewing.ReleaseAt, viewing.Release = c.release()
 	switch c.Kind {
 	case Rush:
 		day.JamShare, day.JamAt = c.JamShare, c.WarmupS
 	case Release:
 		day.Vehicles = int(math.Ceil(nightShare * float64(c.Vehicles)))
-		viewing.Release, viewing.ReleaseAt = true, c.WarmupS
+	case Day:
+		day.SetsOut = c.setsOut
 	case Evening, PowerCut:
 	}
 	return day, viewing
 }
 
 func (c Config) events(sites []geo.Point, r *rand.Rand) (events []scenario.Event) {
-	switch c.Kind {
-	case Release:
-		events = append(events, scenario.Event{At: c.WarmupS, Kind: scenario.Release})
-	case PowerCut:
+	if at, ok := c.release(); ok {
+		events = append(events, scenario.Event{At: at, Kind: scenario.Release})
+	}
+	if c.Kind == PowerCut {
 		for _, ap := range patch(sites, int(math.Ceil(darkShare*float64(len(sites)))), r) {
 			down := c.WarmupS + math.Round(600*r.Float64())/10
 			events = append(events, scenario.Event{At: down, Kind: scenario.APDown, Target: int32(ap)})
@@ -116,9 +113,8 @@ func (c Config) events(sites []geo.Point, r *rand.Rand) (events []scenario.Event
 				events = append(events, scenario.Event{At: down + c.PowerBackS, Kind: scenario.APUp, Target: int32(ap)})
 			}
 		}
-	case Evening, Rush:
 	}
-	if c.Ragged && len(events) > 0 {
+	if c.Ragged && (c.Kind == PowerCut || c.beginsAtNight()) {
 		spared := slices.DeleteFunc(r.Perm(len(sites)), func(ap int) bool {
 			return slices.ContainsFunc(events, func(e scenario.Event) bool { return e.Kind == scenario.APDown && e.Target == int32(ap) })
 		})

@@ -67,12 +67,16 @@ func fade(vehicles []scenario.Vehicle, aps int, sites, period draw.Seed) {
 // faultyShare of the sites fail in a ragged run, beside those of a power cut.
 const faultyShare = 0.01
 
-// raggedEvents has a few sites fail, each in one of four ways, within a quarter of the scored time.
+// raggedEvents has a few sites fail, each in one of four ways, within a quarter of the scored time, or of a day's night.
 // Those that lose power regain it some minutes later, and half of them with empty disks.
 func (c Config) raggedEvents(sites []int, r *rand.Rand) (events []scenario.Event) {
 	const slowed, meanOutageS = 0.1, 600
+	seconds := c.ScoredS
+	if c.Kind == Day {
+		seconds = nightS
+	}
 	for n, ap := range sites {
-		e := scenario.Event{At: math.Round(c.WarmupS + r.Float64()*c.ScoredS/4), Kind: scenario.Backhaul, Target: int32(ap)}
+		e := scenario.Event{At: math.Round(c.WarmupS + r.Float64()*seconds/4), Kind: scenario.Backhaul, Target: int32(ap)}
 		back := scenario.Event{At: e.At + math.Ceil(meanOutageS*r.ExpFloat64()), Kind: scenario.APUp, Target: e.Target}
 		switch n % 4 {
 		case 0:

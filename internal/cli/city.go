@@ -56,7 +56,8 @@ func cityCommand() *cobra.Command {
 	f := cmd.Flags()
 	f.SortFlags = false
 	f.IntVar(&c.APs, "aps", c.APs, "access points; the streets grow with them")
-	f.StringVar((*string)(&c.Kind), "kind", string(c.Kind), "evening, rush, powercut or release")
+	f.StringVar((*string)(&c.Kind), "kind", string(c.Kind), "evening, rush, powercut, release or day")
+	f.IntVar(&c.Night, "night", 0, "which of several nightly releases the run has, from 1; a kind without one of its own gets it at time 0")
 	f.StringVar((*string)(&c.Layout), "layout", string(c.Layout), "grid, radial or river")
 	f.BoolVar(&street, "street", false, "short for --fading --ladder --ragged --focus 2 --resume 0.3 --forecast-error 0.6 --surprise 0.05 --novelty 2.5")
 	f.BoolVar(&fading, "fading", false, "one shared channel whose rate varies with distance, uneven cellular, and 2 s to join")

@@ -69,7 +69,7 @@ func simCommand() *cobra.Command {
 	f.BoolVar(&r.plane.SkipRest, "skip-rest", false, "leave undone what the release's deadline puts off to later idle hours")
 	f.StringVar(&r.historyPath, "history", "", "write the control plane's history to this file, for roadside check")
 	f.StringVar(&r.from, "from", "", "start from the placement in this `file`, which plan --out or sim --out wrote")
-	f.StringVar(&r.out, "out", "", "write the placement that is active at the end to this `file`")
+	f.StringVar(&r.out, "out", "", "write the last active placement that is not in mid-chain to this `file`")
 	f.BoolVar(&r.plane.Released, "released", false, "start with the scenario's release already done")
 	f.BoolVar(&r.stop, "stop-with-viewers", false, "end with the scored window, though a repair or a rollout is under way")
 	f.BoolVar(&r.asJSON, "json", false, "print one JSON object, with all breakdowns")

@@ -73,7 +73,7 @@ type Result struct {
 	LateByCause Causes `json:"late_by_cause"`
 	// BrokenAdmissions is the share of admitted requests that were withdrawn or late, of those that ended in range.
 	BrokenAdmissions float64 `json:"broken_admissions"`
-	// Last is the product's own placement at the end of the run, and nil for a peer.
+	// Last is the product's own placement at the end of the run, or before a chain that it ends in, and nil for a peer.
 	Last *placement.Placement `json:"-"`
 }
 

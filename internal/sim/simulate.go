@@ -46,7 +46,7 @@ func Simulate(ctx context.Context, city *scenario.City, live *scenario.Live, pla
 	}
 	result, err := Run(ctx, city, live, plane, opt)
 	if ours, ok := plane.(*control.Plane); ok && err == nil {
-		result.Figures, result.Last = ours.Figures(), ours.Active()
+		result.Figures, result.Last = ours.Figures(), ours.Last()
 	}
 	return result, err
 }

@@ -30,6 +30,8 @@ type Day struct {
 	Changed float64
 	// JamShare of the vehicles crowd onto one corridor from time JamAt, and all traffic there crawls.
 	JamShare, JamAt float64
+	// SetsOut, if not nil, gives the time by which each vehicle is on the road. Otherwise all are by time 0.
+	SetsOut func(vehicle int) float64
 }
 
 // Fleet gives the vehicles of a day.
@@ -50,6 +52,9 @@ func (m *Model) vehicle(day Day, jam *corridor, i int) Vehicle {
 		d = &m.changed
 	}
 	pace, start := slowestPace+(1-slowestPace)*today.Float64(), -headStartS*today.Float64()
+	if day.SetsOut != nil {
+		start += day.SetsOut(i)
+	}
 	var route *itinerary
 	switch {
 	case self.For("jam").Share() < day.JamShare:

@@ -92,10 +92,12 @@ func TestAReleaseKeepsItsDeadlineAndItsRestFollows(t *testing.T) {
 	require.Less(t, *r.RolloutS, deadline)
 	require.Positive(t, r.DeferredBytes)
 	require.Greater(t, *r.RestS, *r.RolloutS)
+	require.Zero(t, r.BacklogBytes)
 
 	skipped := simulate(t, city, live, control.Options{DeadlineSeconds: deadline, SkipRest: true})
 	require.Equal(t, *r.RolloutS, *skipped.RolloutS)
 	require.Nil(t, skipped.RestS)
+	require.Equal(t, r.DeferredBytes, skipped.BacklogBytes)
 	require.Less(t, skipped.FillBytes, r.FillBytes)
 }
 
@@ -147,6 +149,8 @@ func TestARunCanStopWithItsViewers(t *testing.T) {
 	require.NoError(t, err)
 	require.Positive(t, r.FillBytes)
 	require.Nil(t, r.RolloutS)
+	require.NotEmpty(t, r.Placements, "a chain has begun")
+	require.Equal(t, placement.Number{Serial: 1}, r.Last.Number, "the next run can't start in mid-chain")
 }
 
 func TestSingleSwitch(t *testing.T) {

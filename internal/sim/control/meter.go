@@ -5,6 +5,7 @@ import (
 	"maps"
 	"slices"
 
+	"velmora.example/roadside.git/internal/placement"
 	"velmora.example/roadside.git/internal/rollout"
 	"velmora.example/roadside.git/internal/scenario"
 )
@@ -32,6 +33,8 @@ type Figures struct {
 	// part of fill_bytes from the first on.
 	RestS     *float64 `json:"rest_s"`
 	RestBytes int64    `json:"rest_bytes"`
+	// BacklogBytes estimates what was still put off when the last chain of the run had ended.
+	BacklogBytes int64 `json:"backlog_bytes"`
 	// Placements lists those that became active.
 	Placements []Rollout `json:"placements"`
 }
@@ -59,6 +62,8 @@ type meter struct {
 	filledAt            float64
 	// resting says that a release's rest has begun.
 	resting bool
+	// unchained is the last active placement that was not in the middle of a chain, or nil for the first.
+	unchained *placement.Placement
 }
 
 func (m *meter) lost(a *accessPoint, at float64) {
@@ -73,7 +78,11 @@ func (m *meter) activated(now float64, e *rollout.Entry) {
 	slog.Debug("activated", "placement", m.Placements[len(m.Placements)-1])
 }
 
-func (m *meter) committed(s *rollout.State) {
+func (m *meter) committed(snapshot *rollout.Snapshot) {
+	s := snapshot.State
+	if !snapshot.Active.Table.InChain() {
+		m.unchained, m.BacklogBytes = snapshot.Active.Placement, s.Active.Deferred
+	}
 	m.resting = m.resting || s.Pending != nil && s.Pending.Reason == rollout.ReasonRest
 	if s.Active.Reason == rollout.ReasonRelease && !m.resting {
 		m.DeferredBytes = s.Active.Deferred

@@ -212,7 +212,7 @@ func (o *origin) commit(s *rollout.Snapshot) {
 	if s.Active != o.state.Active {
 		o.meter.activated(o.now, o.state.State.Pending)
 	}
-	o.meter.committed(s.State)
+	o.meter.committed(s)
 	if e := s.State.Pending; e != nil && e.Basis.Catalogue == o.catalogue.digest {
 		o.held = false
 	}

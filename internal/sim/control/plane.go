@@ -6,6 +6,7 @@
 package control
 
 import (
+	"cmp"
 	"errors"
 	"slices"
 	"sync"
@@ -172,12 +173,10 @@ func (p *Plane) Version(ap int32) uint64 { return p.aps[ap].version }
 // Forecast gives the placement that the origin guides tablets by.
 func (p *Plane) Forecast() placement.Map { return p.forecast }
 
-// Active gives the placement that is active now.
-func (p *Plane) Active() *placement.Placement {
-	if p.thinking.Wait(); p.origin == nil {
-		return p.First
-	}
-	return p.origin.state.Active.Placement
+// Last gives the placement that is active now or, in the middle of a chain, the one that the chain began from.
+func (p *Plane) Last() *placement.Placement {
+	p.thinking.Wait()
+	return cmp.Or(p.meter.unchained, p.First)
 }
 
 // Dark reports whether the leader has noticed that an access point is gone.
