@@ -39,6 +39,8 @@ type feed struct {
 	mayProbe bool
 	// probedFrom is where the player would have gone on, if it had not begun to probe. Otherwise it is 0.
 	probedFrom int32
+	// probed are the chunks that it has probed. It keeps them, and won't ask for them again.
+	probed []int32
 	// timedOut has the chunks that a stock player has waited for until it gave up, and not had since.
 	timedOut map[int32]bool
 	// skipRoom is the seconds by which the clock is still to be put forward, for a passenger who seeks.
@@ -301,16 +303,17 @@ func (f *feed) approach(r *request) {
 		return
 	case f.waiting[s.next] > 0 || f.waiting[index-1] > 0 && index-1 > s.next:
 		return
-	case index > s.next && index <= s.next+nearby && !paced:
+	case index > s.next && index <= s.next+nearby && !paced, index == s.next+1 && slices.Contains(f.probed, s.next):
 		s.advance(index)
 		return
 	case index < s.next && index >= s.next-nearby && f.canRepeat(index):
 		return
 	}
-	if paced && f.isProbe(index) {
-		f.seek(index, t.now()+probeLead-t.cfg.Physics.StartupS)
+	if s != nil && paced && s.hasJustBegun() {
+		f.probe(index)
 		return
 	}
+	f.probedFrom = 0
 	if s != nil && paced && s.next > s.first+1 {
 		f.skipRoom = usualSkip
 	}

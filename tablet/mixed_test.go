@@ -180,6 +180,16 @@ func TestChunksThatAPlayerOnlyProbesComeInTheSmallestRung(t *testing.T) {
 		rungs = append(rungs, part.Rung)
 	}
 	require.Equal(t, []int{0, 2, 2, 0}, rungs)
+
+	var playing *stream
+	r.locked(func() {
+		playing = f.stream
+		require.Greater(t, playing.due, playing.moved+4, "the player has its first chunk too")
+		playing.advance(10)
+	})
+	_, _, err = f.serve(r.limit(), 11, false)
+	require.NoError(t, err)
+	r.locked(func() { require.True(t, f.stream == playing, "to pass over a chunk that it has kept is no seek") })
 }
 
 func TestSkipIntoTheChunkThatIsHeldBackIsASeek(t *testing.T) {

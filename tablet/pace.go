@@ -199,17 +199,20 @@ func (s *stream) hasJustBegun() bool {
 	return s.next == s.first+1 && s.view.tablet.now() < s.moved+probeWithin
 }
 
-// isProbe reports a seek whose chunk will hardly be shown. Shaka looks for captions in the middle and at the
+// probe follows a seek that is too quick for a passenger. Shaka may look for captions in the middle and at the
 // end of an fMP4 title before it starts, and then goes on from its first chunk.
-func (f *feed) isProbe(index int32) bool {
-	s := f.stream
-	quick := s != nil && s.hasJustBegun()
-	if !quick || index == f.probedFrom {
+func (f *feed) probe(index int32) {
+	t := f.view.tablet
+	if f.probedFrom > 0 && index == f.probedFrom {
 		f.probedFrom = 0
-		return false
+		first := f.rungs[0].Chunks[index-1].Duration().Seconds() // It begins to play that now.
+		f.seek(index, t.now()+first-t.cfg.Physics.StartupS)
+		f.stream.resumed = true
+		return
 	}
 	if f.probedFrom == 0 {
-		f.probedFrom = s.next
+		f.probedFrom, f.probed = f.stream.next, nil
 	}
-	return true
+	f.probed = append(f.probed, index)
+	f.seek(index, t.now()+probeLead-t.cfg.Physics.StartupS)
 }

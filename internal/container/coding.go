@@ -23,6 +23,8 @@ const (
 type Coding struct {
 	// Picture and Sound say what the segment holds, also where it can't be described.
 	Picture, Sound bool
+	// NoCaptions is set if it surely has no closed captions. Only fMP4 is searched for them.
+	NoCaptions bool
 
 	format Format
 	// layout has the streams' IDs, order and codecs.

@@ -3,6 +3,7 @@ package container
 import (
 	"errors"
 	"fmt"
+	"slices"
 
 	"github.com/bluenviron/mediacommon/v2/pkg/codecs/mpeg4audio"
 )
@@ -29,7 +30,25 @@ func describeFragments(b []byte, init Init) (Coding, error) {
 		}
 		c.streams = append(c.streams, s)
 	}
+	c.NoCaptions = !slices.ContainsFunc(init.order, func(id uint64) bool { return init.tracks[id].mayHaveCaptions(runs[id]) })
 	return c, nil
+}
+
+// mayHaveCaptions is false for sound, and for H.264 or HEVC with no registered data in any picture.
+func (t track) mayHaveCaptions(runs []run) bool {
+	if len(t.parameterSets) == 0 {
+		return t.handler != "soun"
+	}
+	for _, r := range runs {
+		data := fields{rest: r.data}
+		for _, x := range r.samples {
+			picture := readOpening(t.units(data.take(x.size)), t.isHEVC())
+			if readMessages(picture.messages)[seiRegistered] != "" {
+				return true
+			}
+		}
+	}
+	return false
 }
 
 // readRuns gives a segment's runs that have samples, by track. It reads them as Restate does.

@@ -92,6 +92,7 @@ func (e *Examiner) Findings() (findings []title.Finding) {
 				leads = append(leads, r)
 			}
 		}
+		f.NoCaptions = !slices.ContainsFunc(r.codings, func(c container.Coding) bool { return !c.NoCaptions })
 		findings = append(findings, f)
 	}
 	return findings

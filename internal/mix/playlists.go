@@ -38,6 +38,11 @@ func (t *Title) Top(query func(variant int) string) []byte {
 			dropped[l.tagAt], dropped[l.uriAt] = true, true
 		}
 	}
+	if t.hasNoCaptions(listings) {
+		for _, l := range listings {
+			text[l.tagAt] = strings.TrimRight(text[l.tagAt], ", \t") + "," + captionsAttribute + "=NONE"
+		}
+	}
 	var out []string
 	for at, line := range text {
 		if !dropped[at] {
@@ -45,6 +50,18 @@ func (t *Title) Top(query func(variant int) string) []byte {
 		}
 	}
 	return join(out)
+}
+
+const captionsAttribute = "CLOSED-CAPTIONS"
+
+// hasNoCaptions reports a title that has none, and whose playlist is silent on them. Unless it is told, Shaka
+// looks for them in three chunks before it starts, and later plays those in whichever rung they came.
+func (t *Title) hasNoCaptions(listings []listing) bool {
+	declares := func(l listing) bool { return strings.Contains(l.tag, captionsAttribute+"=") }
+	mayHave := func(v *Variant) bool {
+		return slices.ContainsFunc(v.rungs, func(r *rung) bool { return !r.noCaptions })
+	}
+	return !slices.ContainsFunc(listings, declares) && !slices.ContainsFunc(t.Variants, mayHave)
 }
 
 // Playlist gives the variant's media playlist. Each chunk's URI gets the query that query gives for

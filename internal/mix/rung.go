@@ -6,6 +6,7 @@ import (
 	"crypto/cipher"
 	"errors"
 	"fmt"
+	"slices"
 
 	"velmora.example/roadside.git/internal/container"
 	"velmora.example/roadside.git/internal/hls"
@@ -20,6 +21,8 @@ type rung struct {
 	inits map[hls.Init]initSection
 	// sealed says what the manifest lacks to read its chunks, if anything.
 	sealed error
+	// noCaptions is that of its finding.
+	noCaptions bool
 }
 
 type key struct {
@@ -34,6 +37,7 @@ type initSection struct {
 
 func readRung(m *title.Manifest, track int, media *hls.Playlist) *rung {
 	r := &rung{track: track, media: media, keys: map[string]key{}, inits: map[hls.Init]initSection{}}
+	r.noCaptions = slices.ContainsFunc(m.Findings, func(f title.Finding) bool { return f.Track == track && f.NoCaptions })
 	for _, s := range media.Segments {
 		r.sealed = cmp.Or(r.loadKey(m, s.Key), r.loadKey(m, s.Init.Key), r.loadInit(m, s))
 		if r.sealed != nil {

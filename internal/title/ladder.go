@@ -33,6 +33,8 @@ type Finding struct {
 	Lead  int `cbor:"2,keyasint"`
 	// Obstacle says, for an operator, why it is not mixed with the title's largest rendition, or with any.
 	Obstacle string `cbor:"3,keyasint,omitempty"`
+	// NoCaptions is set if every chunk was searched for closed captions, and none has any.
+	NoCaptions bool `cbor:"4,keyasint,omitempty"`
 }
 
 // NoPicture is the Lead of a variant that has turned out to be sound alone.
