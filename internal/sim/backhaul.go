@@ -42,8 +42,8 @@ type backhaul struct {
 	signed chunk.Set
 	// news is the control bytes, at full size, that have yet to cross.
 	news float64
-	// asking is the bytes of neighbours' handshakes and answers that are not yet logged.
-	asking float64
+	// asked counts the questions to neighbours that are not yet logged.
+	asked int
 	// mapped is the placement that its map of holders is from, since mappedAt.
 	mapped   *placement.Index
 	mappedAt float64

@@ -37,8 +37,8 @@ const (
 	// A station's news is summed into rows of at least leastNews, since a city's heartbeats would
 	// fill the log. It takes at most newsShare of the backhaul, and so comes in pieces.
 	leastNews, newsShare = 2000, 0.2
-	// leastAsking is the same for asking neighbours.
-	leastAsking = 50_000
+	// So many questions to neighbours make a row. It is a prime, so that no place in a round always gets it.
+	asksInRow = 41
 	// uplinkShare is a tablet's rate in sending, as a part of that in receiving.
 	uplinkShare = 0.7
 	// lookupRetry is the pause before a tablet asks again for a title's version.
@@ -109,10 +109,10 @@ func (s *station) hearNeighbour(k *worker, now float64, ap int32, bytes float64)
 func (s *station) askNeighbour(k *worker, now float64, ap int32) {
 	b, bytes := &s.backhaul, k.scaled(handshakeBytes+askBytes)
 	s.hearNeighbour(k, now, ap, bytes)
-	b.asking += bytes
-	if b.asking >= leastAsking*k.scale() {
-		s.logControl(k, now, ap, b.asking)
-		b.asking = 0
+	b.asked++
+	if b.asked == asksInRow {
+		s.logControl(k, now, ap, asksInRow*bytes)
+		b.asked = 0
 	}
 }
 

@@ -5,6 +5,7 @@ import (
 	"slices"
 
 	"velmora.example/roadside.git/internal/chunk"
+	"velmora.example/roadside.git/internal/draw"
 	"velmora.example/roadside.git/internal/relay"
 	"velmora.example/roadside.git/internal/score"
 	"velmora.example/roadside.git/internal/serve"
@@ -205,9 +206,14 @@ func (s *station) findSource(k *worker, now float64, p *pull) bool {
 			continue
 		}
 		s.askNeighbour(k, now, ap)
-		if !p.sourced && u.busyUntil <= answered && u.rate >= try.Least && k.neighbours.Offers(ap, p.chunk) {
+		if p.sourced || u.rate < try.Least || !k.neighbours.Offers(ap, p.chunk) {
+			continue
+		}
+		seconds := (p.size - p.moved) / u.rate
+		luck := draw.Seed(ap).Item(int(s.ap)).Item(int(now * 1000)).Share()
+		if u.serves(answered, seconds, luck) {
 			p.connect(ap, answered+trip)
-			p.bookedUntil = p.ready + (p.size-p.moved)/u.rate
+			p.bookedUntil = p.ready + seconds
 			u.take(p.bookedUntil - answered - trip/2)
 		}
 	}

@@ -23,13 +23,33 @@ type neighbourly interface {
 //
 // Stations run side by side, so none can see who else has taken it in the same step. All that find it free
 // are served, and it is then busy for the sum of their times. It so carries what it really can, and is
-// busy as often.
+// busy as often. Where that would be a crowd, they draw lots.
 type uplink struct {
 	// rate is 0 if it can't be reached, as it can't from lostAt on.
 	rate, lostAt float64
 	busyUntil    float64
 	// taken is the microseconds that have been booked in this step, less those given back.
 	taken atomic.Int64
+	// wanted is the microseconds that have been asked for in this step, and demand their recent seconds a step.
+	wanted atomic.Int64
+	demand float64
+	// chance is that of a station which finds it free being served. owed is the seconds for which the lots
+	// have kept it idle, which come off its next bookings.
+	chance, owed float64
+}
+
+const (
+	// mostAtOnce is the seconds that an uplink is expected to book in a step, at most. Those bytes all move at
+	// once, and so ahead of their time. Fewer would draw lots for a single chunk.
+	mostAtOnce = 2
+	// demandFade is the part of a peak in demand that is remembered a step later.
+	demandFade = 0.8
+)
+
+// serves reports whether a station that asks at a time, for so many seconds, gets them. luck is from 0 to 1.
+func (u *uplink) serves(at, seconds, luck float64) bool {
+	u.wanted.Add(int64(seconds * 1e6))
+	return u.busyUntil <= at && luck < u.chance
 }
 
 func (u *uplink) alive(now float64) bool { return u.rate > 0 && now < u.lostAt }
@@ -37,11 +57,23 @@ func (u *uplink) alive(now float64) bool { return u.rate > 0 && now < u.lostAt }
 // take books so many seconds, or gives them back.
 func (u *uplink) take(seconds float64) { u.taken.Add(int64(seconds * 1e6)) }
 
+// settle takes in a step of so many seconds that has just ended.
+func (u *uplink) settle(now, step float64) {
+	free := min(max(now-u.busyUntil, 0), step)
+	taken := float64(u.taken.Swap(0)) / 1e6
+	u.owed = min(u.owed+(1-u.chance)*free, 2*mostAtOnce)
+	repaid := min(u.owed, max(taken, 0))
+	u.owed -= repaid
+	u.busyUntil = max(u.busyUntil, now) + taken - repaid
+	u.demand = max(float64(u.wanted.Swap(0))/1e6, demandFade*u.demand)
+	u.chance = mostAtOnce / max(u.demand, mostAtOnce)
+}
+
 // showUplinks sets what stations see of each other in the coming step.
 func (w *world) showUplinks() {
 	for i := range w.stations {
 		s, u := &w.stations[i], &w.uplinks[i]
-		u.busyUntil = max(u.busyUntil, w.now) + float64(u.taken.Swap(0))/1e6
+		u.settle(w.now, w.end-w.now)
 		u.rate, u.lostAt = 0, math.Inf(1)
 		if s.powered {
 			u.rate = s.backhaul.rate
