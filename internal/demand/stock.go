@@ -67,7 +67,7 @@ type Stocker struct {
 
 // hotTrack is what is remembered of a track while it is hot.
 type hotTrack struct {
-	// picks has its most useful chunks, and chosen those that have ever been stock.
+	// picks has its most useful chunks once any could be worthwhile, and chosen those that have ever been stock.
 	picks  []pick
 	chosen chunk.Set
 }
@@ -97,7 +97,7 @@ func (s *Stocker) Stock(now float64, hot []Hot, shelf Shelf) (stock []serve.Stoc
 		}
 		t := known[h.Track]
 		if t == nil {
-			t = drawPicks(track, shelf.AP)
+			t = &hotTrack{chosen: chunk.NewSet(track.Count)}
 		}
 		s.tracks[h.Track] = t
 		stock = append(stock, t.worthwhile(track, visitors*float64(h.Share), &shelf)...)
@@ -114,7 +114,7 @@ func (s *Stocker) Stock(now float64, hot []Hot, shelf Shelf) (stock []serve.Stoc
 	return stock
 }
 
-func drawPicks(track *chunk.Track, ap int32) *hotTrack {
+func drawPicks(track *chunk.Track, ap int32) []pick {
 	seed := draw.Seed(track.ID).Item(int(ap))
 	picks, uses := make([]pick, track.Count), make([]float64, track.Count)
 	for i := range track.Count {
@@ -122,11 +122,17 @@ func drawPicks(track *chunk.Track, ap int32) *hotTrack {
 		picks[i], uses[i] = pick{i, float32(density)}, use(track, i, density)
 	}
 	slices.SortStableFunc(picks, func(a, b pick) int { return cmp.Compare(uses[b.index], uses[a.index]) })
-	return &hotTrack{picks: slices.Clone(picks[:min(len(picks), mostPicks)]), chosen: chunk.NewSet(track.Count)}
+	return slices.Clone(picks[:min(len(picks), mostPicks)])
 }
 
 // worthwhile gives the picks that save more pulls than they cost, if so many of the track's viewers come by.
 func (t *hotTrack) worthwhile(track *chunk.Track, viewers float64, shelf *Shelf) (stock []serve.Stock) {
+	if viewers < leastHits { // A viewer is one hit at most.
+		return nil
+	}
+	if t.picks == nil {
+		t.picks = drawPicks(track, shelf.AP)
+	}
 	// Relays leave spare copies too, and the road is taken to have as many as there are here.
 	relayed := 0.0
 	for index := range shelf.Spare(track.ID).All() {
