@@ -15,6 +15,7 @@ import (
 
 const (
 	streetRangesPerAP = 2.2 // length of street for each access point, in radio ranges
+	apsPerPlace       = 8   // With fewer places, trips leave streets unused, and the sites crowd onto the rest.
 	darkShare         = 0.06
 	mostSitesInGap    = 40
 )
@@ -33,7 +34,8 @@ func Generate(c Config) (*scenario.City, *scenario.Live, error) {
 	if err != nil {
 		return nil, nil, err
 	}
-	model, err := traffic.NewModel(traffic.NewGraph(plane, streets.nodes, streets.roads), c.Focus, seed.For("traffic"))
+	places := max(traffic.UsualPlaces, c.APs/apsPerPlace)
+	model, err := traffic.NewModel(traffic.NewGraph(plane, streets.nodes, streets.roads), places, c.Focus, seed.For("traffic"))
 	if err != nil {
 		return nil, nil, err
 	}

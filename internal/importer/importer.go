@@ -177,7 +177,7 @@ func (j *job) addTrafficAndSites() error {
 	if j.Vehicles == 0 && len(j.recordings) > 0 {
 		return j.proposeSites(j.history.moving)
 	}
-	model, err := traffic.NewModel(j.graph, 1, draw.Seed(j.Seed))
+	model, err := traffic.NewModel(j.graph, traffic.UsualPlaces, 1, draw.Seed(j.Seed))
 	if err != nil {
 		return fmt.Errorf("%s: %w", j.Map, err)
 	}

@@ -9,11 +9,13 @@ import (
 	"velmora.example/roadside.git/internal/parallel"
 )
 
+// UsualPlaces is how many places a city of 12,000 access points needs, for trips to use most of its streets.
+const UsualPlaces = 1500
+
 const (
-	mostPlaces    = 1500
-	mostSignposts = 60_000_000 // places times junctions, which bounds the model's memory
-	tripScaleM    = 4000       // a place this much further away draws 1/e as many trips
-	detourShare   = 0.35       // how much dearer than its driving time a road may seem
+	mostJunctions = 40_000 // A larger map gets fewer places, since each has a signpost at every junction.
+	tripScaleM    = 4000   // a place this much further away draws 1/e as many trips
+	detourShare   = 0.35   // how much dearer than its driving time a road may seem
 )
 
 // Model makes up traffic on a road graph. Vehicles drive from place to place, drawn to popular and
@@ -36,15 +38,15 @@ type demand struct {
 	next  []draw.Urn // for each place, where to go from there
 }
 
-// NewModel prepares the routes between places that are spread over the graph. focus is how strongly
-// trips are drawn downtown, where 1 is an ordinary city.
-func NewModel(graph *Graph, focus float64, seed draw.Seed) (*Model, error) {
+// NewModel prepares the routes between about so many places, which are spread over the graph. focus is
+// how strongly trips are drawn downtown, where 1 is an ordinary city.
+func NewModel(graph *Graph, places int, focus float64, seed draw.Seed) (*Model, error) {
 	core := graph.Core()
 	if len(core) < 2 {
 		return nil, errors.New("the map has no two junctions with a way there and back")
 	}
 	seed.For("places").Rand().Shuffle(len(core), func(i, j int) { core[i], core[j] = core[j], core[i] })
-	m := &Model{graph: graph, focus: focus, seed: seed, places: core[:min(len(core), mostPlaces, 2+mostSignposts/len(graph.Points))]}
+	m := &Model{graph: graph, focus: focus, seed: seed, places: core[:min(len(core), places, 2+places*mostJunctions/len(graph.Points))]}
 	m.signs = make([][]int32, len(m.places))
 	parallel.For(len(m.places), func(place int) {
 		taste := seed.For("routes").Item(place)

@@ -14,8 +14,9 @@ import (
 const (
 	spotSideM      = 20
 	spacingOfRange = 1.3 // least distance between sites, in radio ranges
-	surveyVehicles = 6000
 	apsPerDistrict = 240
+	// A survey follows leastSurveyed vehicles, or one for every sitesPerSurveyed. Fewer miss the quiet roads.
+	leastSurveyed, sitesPerSurveyed = 6000, 2
 )
 
 // A spot is a small square that vehicles pass through.
@@ -27,12 +28,12 @@ type spot struct {
 // Sites proposes at most the given number of sites for access points, busiest roads first, about
 // as far apart as leaves no gap. It gives fewer when every road in use has its share.
 func (f Fleet) Sites(most int, rangeM float64) []geo.Point {
-	return spread(f.survey(), most, rangeM*spacingOfRange)
+	return spread(f.survey(leastSurveyed), most, rangeM*spacingOfRange)
 }
 
 // ExactSites is Sites for exactly count access points, which stand closer together if they must.
 func (f Fleet) ExactSites(count int, rangeM float64) ([]geo.Point, error) {
-	spots := f.survey()
+	spots := f.survey(max(leastSurveyed, count/sitesPerSurveyed))
 	var sites []geo.Point
 	for spacing := rangeM * spacingOfRange; spacing >= spotSideM; spacing *= 0.9 {
 		if sites = spread(spots, count, spacing); len(sites) == count {
@@ -43,9 +44,9 @@ func (f Fleet) ExactSites(count int, rangeM float64) ([]geo.Point, error) {
 }
 
 // survey follows a sample of the fleet, and gives the spots that it passes, busiest first.
-func (f Fleet) survey() []spot {
+func (f Fleet) survey(vehicles int) []spot {
 	spots := map[geo.Cell]spot{}
-	for i := 0; i < f.Count; i += 1 + f.Count/surveyVehicles {
+	for i := 0; i < f.Count; i += 1 + f.Count/vehicles {
 		for _, path := range f.Vehicle(i).Paths {
 			path.countPasses(spots, f.Seconds)
 		}
