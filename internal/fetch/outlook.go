@@ -152,14 +152,14 @@ func (o *Outlook) question(t *Trip) *guide.Ask {
 	return a
 }
 
-// learn takes in an answer that fits.
-func (o *Outlook) learn(a *guide.Answer, inRange int32) {
+// learn takes in an answer that fits. next is the chunk that is to be played next.
+func (o *Outlook) learn(a *guide.Answer, inRange, next int32) {
 	o.told, o.number = true, a.Number
 	o.likely = append(o.likely[:0], a.Likely...)
 	o.stay, o.usualHop = float64(a.Stay), max(float64(a.UsualHop), 1)
 	copy(o.density, a.Density)
 	for i := range o.routes {
-		o.routes[i].extend(&a.Ways[i], inRange)
+		o.routes[i].extend(&a.Ways[i], inRange, chunk.Words(o.ask.Count), int(next/64))
 	}
 }
 
@@ -185,7 +185,8 @@ func plausible(seconds ...float32) bool {
 	return !slices.ContainsFunc(seconds, func(s float32) bool { return !(s >= 0 && s <= flow.LongestHop) })
 }
 
-func (r *route) extend(w *guide.Way, inRange int32) {
+// extend takes in a way. Each of its sets has so many words, of which the first played are of no more use.
+func (r *route) extend(w *guide.Way, inRange int32, words, played int) {
 	r.keep(len(w.Loads) - len(w.New))
 	for n, h := range w.New {
 		ap := inRange
@@ -193,7 +194,7 @@ func (r *route) extend(w *guide.Way, inRange int32) {
 			ap = r.hops[len(r.hops)-1].turn.To
 		}
 		for place, word := range w.Copies[n*len(r.once):][:len(r.once)] {
-			if word != 0 {
+			if word != 0 && place%words >= played {
 				r.copies, r.places = append(r.copies, word), append(r.places, uint16(place))
 			}
 		}

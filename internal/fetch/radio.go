@@ -140,7 +140,7 @@ func (r *radio) guided(a *guide.Answer) {
 	r.guideBy = math.Inf(-1)
 	if a != nil && r.Outlook.fits(a) {
 		r.Trip.learn(a)
-		r.Outlook.learn(a, r.Trip.ap)
+		r.Outlook.learn(a, r.Trip.ap, r.Clock.Next)
 		r.replan()
 	}
 }
