@@ -12,6 +12,9 @@ const (
 	// Greedy leaves a chunk within leaveWithin seconds of its deadline to cellular, unless the view has
 	// stalled for longer than is bearable.
 	leaveWithin, bearableStall = 4, 60
+	// A chunk that is due bids dueBid, and half of that halfBidSeconds before. With lower bids the shared rescue
+	// of the last seconds takes the links from chunks that could still be on time. Higher ones slow the starts.
+	dueBid, halfBidSeconds = 30, 10
 )
 
 // inOrder bids more for a chunk the sooner it is due.
@@ -65,5 +68,5 @@ func (o inOrder) listTakes(now float64, s *fetch.Situation, rung int, takes *fet
 }
 
 func bid(now float64, s *fetch.Situation, i int32) float64 {
-	return 1 / (1 + max(s.Clock.Due(i)-now, 0))
+	return dueBid / (1 + max(s.Clock.Due(i)-now, 0)/halfBidSeconds)
 }
