@@ -113,8 +113,8 @@ func addList(cmd *cobra.Command, client *fleetapi.Client, path string, usual fle
 			waiting = append(waiting, site.Name)
 		}
 	}
-	fmt.Fprintf(cmd.ErrOrStderr(), "registered %d access points, of which %d have yet to connect; %d stay retired\n",
-		len(sites), len(waiting), len(city.APs)-len(sites))
+	fmt.Fprintf(cmd.ErrOrStderr(), "registered %s: %d yet to connect, %d still retired\n",
+		accessPoints(len(sites)), len(waiting), len(city.APs)-len(sites))
 	return printTokens(ctx, client, cmd.OutOrStdout(), fleetapi.TokenRequest{Names: waiting})
 }
 

@@ -3,6 +3,7 @@ package cli
 import (
 	"fmt"
 
+	"github.com/dustin/go-humanize/english"
 	"github.com/spf13/cobra"
 
 	"velmora.example/roadside.git/internal/backup"
@@ -23,7 +24,7 @@ func backupCommand() *cobra.Command {
 	return op.operate(cmd, func(client *originapi.Client, args []string) error {
 		snapshot, err := backup.Save(cmd.Context(), client, op.bundle, args[0])
 		if err == nil {
-			fmt.Fprintf(cmd.OutOrStdout(), "backed up %d title versions to %s\n", len(snapshot.Manifests), args[0])
+			fmt.Fprintf(cmd.OutOrStdout(), "backed up %s to %s\n", english.Plural(len(snapshot.Manifests), "title version", ""), args[0])
 		}
 		return err
 	})

@@ -3,6 +3,7 @@ package publish
 import (
 	"errors"
 	"fmt"
+	"strings"
 	"time"
 
 	"velmora.example/roadside.git/internal/originapi"
@@ -23,16 +24,21 @@ func ParseLicence(from, until string) (l originapi.Licence, err error) {
 	return l, err
 }
 
+// dayLayouts are the ways in which spreadsheets save a day, but for those that can be read in two ways, as 01/02/2027 can.
+var dayLayouts = []string{"2006-1-2", "2006/1/2", "2.1.2006", "2 Jan 2006", "2-Jan-2006", "2 January 2006", "Jan 2, 2006", "January 2, 2006"}
+
 func parseLimit(text string, intoDay time.Duration) (*time.Time, error) {
-	switch text {
+	switch strings.ToLower(text) {
 	case "":
 		return nil, nil
 	case "none":
 		return &time.Time{}, nil
 	}
-	date, err := time.Parse(time.DateOnly, text)
-	if err == nil {
-		return new(date.Add(intoDay)), nil
+	for _, layout := range dayLayouts {
+		date, err := time.Parse(layout, text)
+		if err == nil {
+			return new(date.Add(intoDay)), nil
+		}
 	}
 	at, err := time.Parse(time.RFC3339, text)
 	if err != nil {

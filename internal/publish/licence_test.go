@@ -47,3 +47,15 @@ func TestATitleCanBeWatchedOnlyWithinItsLicence(t *testing.T) {
 	require.ErrorContains(t, publishWith("01/02/2027,"), "line 3")
 	require.ErrorContains(t, publishWith("2027-02-01,2027-01-01"), "ends before it begins")
 }
+
+func TestADayIsReadAsSpreadsheetsSaveItUnlessThatIsAmbiguous(t *testing.T) {
+	for _, text := range []string{"2027-03-01", "2027/03/01", "01.03.2027", "1 Mar 2027", "01-MAR-2027", "1 March 2027", "Mar 1, 2027"} {
+		licence, err := ParseLicence(text, "None")
+		require.NoError(t, err, text)
+		require.Equal(t, time.Date(2027, 3, 1, 0, 0, 0, 0, time.UTC), *licence.From, text)
+	}
+	for _, text := range []string{"01/03/2027", "01-03-2027", "01.03.27", "46447", "2027-02-30"} {
+		_, err := ParseLicence(text, "")
+		require.ErrorContains(t, err, "such as 2027-03-01", text)
+	}
+}
