@@ -95,8 +95,11 @@ func printStatus(out io.Writer, s *fullStatus) error {
 			p.Number, p.Reason, timeSpan(s.Time.Sub(p.Since).Seconds()), byteSize(p.Bytes), accessPoints(f.Switched))
 		printGivenUp(w, p.GivenUp)
 	}
-	if r := s.Rollout; r != nil {
-		printRollout(w, s.Pending, r)
+	if s.Release != nil {
+		printRelease(w, s.Release)
+	}
+	if s.Rollout != nil {
+		printRollout(w, s.Pending, s.Rollout, s.Release == nil)
 	}
 	if s.DeferredBytes > 0 {
 		fmt.Fprintf(w, "deferred\tabout %s, to keep a deadline; it is filled while viewers leave the backhaul idle\n", byteSize(s.DeferredBytes))
@@ -114,12 +117,36 @@ func printStatus(out io.Writer, s *fullStatus) error {
 	return w.Flush()
 }
 
-func printRollout(w io.Writer, p *fleetapi.Placement, r *fleetapi.Rollout) {
-	fmt.Fprintf(w, "pending\t%s (%s), link %d of %d: %s of %s left, about %s to the end\n",
-		p.Number, p.Reason, r.Link, r.Links, byteSize(r.BytesLeft), byteSize(r.Bytes), timeSpan(r.SecondsLeft))
+func printRelease(w io.Writer, r *fleetapi.Release) {
+	fmt.Fprintf(w, "%s\tlink %d of %d, about %s to the end\n", r.Reason, r.Link, r.Links, timeSpan(r.SecondsLeft))
 	if !r.Deadline.IsZero() {
 		fmt.Fprintf(w, "\tto end by %s\n", r.Deadline.Local().Format(time.DateTime))
 	}
+	printNewTitles(w, "placed", r.Placed)
+	printNewTitles(w, "filling", r.Filling)
+	printNewTitles(w, "waiting", r.Waiting)
+}
+
+func printNewTitles(w io.Writer, state string, titles fleetapi.Titles) {
+	if titles.Count == 0 {
+		return
+	}
+	fmt.Fprintf(w, "\t%s %s:", english.Plural(titles.Count, "title", ""), state)
+	for _, name := range titles.Names {
+		fmt.Fprintf(w, " %q", name)
+	}
+	if titles.Count > len(titles.Names) {
+		fmt.Fprint(w, " and more")
+	}
+	fmt.Fprintln(w)
+}
+
+func printRollout(w io.Writer, p *fleetapi.Placement, r *fleetapi.Rollout, withTime bool) {
+	fmt.Fprintf(w, "pending\t%s (%s): %s of %s left", p.Number, p.Reason, byteSize(r.BytesLeft), byteSize(r.Bytes))
+	if withTime {
+		fmt.Fprintf(w, ", about %s to the end", timeSpan(r.SecondsLeft))
+	}
+	fmt.Fprintln(w)
 	for _, s := range r.WaitingFor[:min(len(r.WaitingFor), shownStragglers)] {
 		fmt.Fprintf(w, "\twaiting for %s (%s): %s\n", s.Name, s.Reason, byteSize(s.BytesLeft))
 	}

@@ -66,6 +66,9 @@ func newFakeOrigin() *fakeOrigin {
 		Time: time.Now(), Titles: 2, Origins: []fleetapi.Origin{{Name: hostile, Up: true, Leader: true}},
 		Fleet:  fleetapi.Fleet{Total: apCount, Up: apCount - 720, Down: 720, Load: fleetapi.Load{Backhaul: 0.9, Fill: 0.6}},
 		Active: &fleetapi.Placement{Number: "1.7", Reason: "plan"}, Pending: &fleetapi.Placement{Number: "1.8", Reason: "release"},
+		Release: &fleetapi.Release{
+			Reason: "release", Link: 2, Links: 5, SecondsLeft: 7500, Waiting: fleetapi.Titles{Count: 1500, Names: []string{hostile}},
+		},
 		Rollout: &fleetapi.Rollout{
 			Link: 2, Links: 5, Ready: 9000, Required: 11_280, Bytes: 9e13, BytesLeft: 2e13, SecondsLeft: 7500,
 			WaitingFor: []fleetapi.Straggler{{Name: hostile, Reason: "slow backhaul", BytesLeft: 4e9, SecondsLeft: 1800}},
@@ -112,7 +115,10 @@ func TestPageShowsAWholeCity(t *testing.T) {
 	b.WaitFor(`document.querySelector(".legend").textContent.includes("down (720)") && byId("figures").textContent && byId("matches").textContent`)
 	require.Contains(t, text("#figures"), "11,280of 12,000 access points up")
 	require.Contains(t, text("#figures"), "90.0%of backhaul in use, 60.0% for filling")
-	for _, want := range []string{"link 2 in a chain of about 5", "9,000 of 11,280 ready", "2 h 5 min left", hostile + "slow backhaul4 GB30 min"} {
+	for _, want := range []string{
+		"link 2 in a chain of about 5", "1,500 titles waiting: " + hostile + " and 1,499 more",
+		"9,000 of 11,280 ready", "2 h 5 min left", hostile + "slow backhaul4 GB30 min",
+	} {
 		require.Contains(t, text("#rollout"), want)
 	}
 	require.Contains(t, text("#repair"), "no room for 3 TB")
@@ -143,7 +149,7 @@ func TestPageShowsAWholeCity(t *testing.T) {
 	origin.down.Store(true)
 	b.WaitFor(`document.body.className === "stale" && byId("state").textContent.includes("no origin node answers")`)
 	origin.down.Store(false)
-	b.WaitFor(`document.body.className === "" && byId("state").textContent === "Rolling out link 2 of 5: 9,000 of 11,280 access points ready; 720 access points down"`)
+	b.WaitFor(`document.body.className === "" && byId("state").textContent === "Rolling out link 2 of 5: 9,000 of 11,280 access points ready, 0 of 1,500 new titles placed; 720 access points down"`)
 
 	// An origin that is paused or cut off gives no error.
 	origin.mute.Store(true)

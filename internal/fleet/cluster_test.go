@@ -175,7 +175,7 @@ func keepingADeadline(t *testing.T) {
 func (r *rig) stall() fleetapi.Status {
 	r.starve(true)
 	r.publish("late", 99)
-	return r.await(func(s *fleetapi.Status) bool { return s.Rollout != nil && s.Rollout.BytesLeft > 0 })
+	return r.await(func(s *fleetapi.Status) bool { return s.Rollout != nil && len(s.Rollout.WaitingFor) > 0 })
 }
 
 func failover(t *testing.T) {

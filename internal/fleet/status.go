@@ -56,6 +56,7 @@ func (t *term) describe() fleetapi.Status {
 			s.Unplaced++
 		}
 	}
+	s.Release = releaseOf(doing.Release, snapshot, t.catalogue.titles)
 	var byDesk map[uint64]int
 	s.Fleet, byDesk = t.census()
 	s.Fleet.Switched = doing.Switched

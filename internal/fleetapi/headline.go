@@ -60,9 +60,10 @@ func (s *Status) activity() Headline {
 		return Headline{s.Problem, LevelBad}
 	case s.Titles == 0 && s.Fleet.Total == 0:
 		return Headline{"empty: no title is live and no access point is registered. Unless this origin is new, check its disk and --data", LevelWarn}
+	case s.Release != nil:
+		return Headline{s.releasing(), LevelWarn}
 	case s.Rollout != nil:
-		r := s.Rollout
-		return Headline{fmt.Sprintf("rolling out link %d of %d: %s ready", r.Link, r.Links, someOf(r.Ready, r.Required)), LevelWarn}
+		return Headline{fmt.Sprintf("rolling out a placement (%s): %s ready", s.Pending.Reason, someOf(s.Rollout.Ready, s.Rollout.Required)), LevelWarn}
 	case s.Planning:
 		return Headline{"planning", LevelWarn}
 	case s.Repair != nil && s.Repair.Stage == "shortfall":
@@ -78,6 +79,22 @@ func (s *Status) activity() Headline {
 	}
 	f := s.Fleet
 	return Headline{fmt.Sprintf("%s up, %d switched", someOf(f.Up, f.Total-f.Retired), f.Switched), LevelWarn}
+}
+
+func (s *Status) releasing() string {
+	r := s.Release
+	text := fmt.Sprintf("rolling out link %d of %d", r.Link, r.Links)
+	switch {
+	case s.Rollout == nil:
+	case s.Pending.Reason == r.Reason:
+		text += ": " + someOf(s.Rollout.Ready, s.Rollout.Required) + " ready"
+	default:
+		text += " after a repair"
+	}
+	if r.NewTitles() > 0 {
+		text += fmt.Sprintf(", %d of %s placed", r.Placed.Count, english.Plural(r.NewTitles(), "new title", ""))
+	}
+	return text
 }
 
 func (s *Status) troubles() (found []Headline) {

@@ -29,6 +29,7 @@ type Status struct {
 
 	Active  *Placement `json:"active"`
 	Pending *Placement `json:"pending"`
+	Release *Release   `json:"release"`
 	Rollout *Rollout   `json:"rollout"`
 	Repair  *Repair    `json:"repair"`
 	// Earlier lists the placements that a rollback can go back to, newest first.
@@ -135,6 +136,39 @@ type Placement struct {
 	Since time.Time `json:"since"`
 	// GivenUp is what superseding dropped from it.
 	GivenUp GivenUp `json:"given_up"`
+}
+
+// Release is the progress of a plan, from its first placement to its last. It lasts through any repairs in between.
+type Release struct {
+	// Reason is "release" for a change to the catalogue, or else "plan", "rest" or "rollback".
+	Reason string `json:"reason"`
+	// Link is the one that is pending or comes next, from 1, of about Links.
+	Link        int       `json:"link"`
+	Links       int       `json:"links"`
+	SecondsLeft float64   `json:"seconds_left"`
+	Deadline    time.Time `json:"deadline,omitzero"`
+	// Of its new titles, the active placement has the Placed, and the pending one brings the Filling.
+	Placed  Titles `json:"placed"`
+	Filling Titles `json:"filling"`
+	Waiting Titles `json:"waiting"`
+}
+
+// NewTitles counts the release's new titles.
+func (r *Release) NewTitles() int { return r.Placed.Count + r.Filling.Count + r.Waiting.Count }
+
+// Titles counts some titles, and names the first few.
+type Titles struct {
+	Count int      `json:"count"`
+	Names []string `json:"names,omitempty"`
+}
+
+// Add counts one more.
+func (t *Titles) Add(name string) {
+	const named = 12 // A night has 1,500, and the page asks every second.
+	t.Count++
+	if len(t.Names) < named {
+		t.Names = append(t.Names, name)
+	}
 }
 
 // Rollout is the progress of the pending placement.

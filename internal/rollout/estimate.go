@@ -1,23 +1,103 @@
 package rollout
 
-import "velmora.example/roadside.git/internal/plan"
+import (
+	"cmp"
+	"slices"
 
-// fillSeconds estimates how long a plan's first link takes to fill, and its whole chain. The later
-// links are timed by their own bytes, since the first may fetch little or nothing and only make room.
-func fillSeconds(aps []plan.AP, idle []int64, result *plan.Result) (first, all float64) {
-	var later float64
-	for ap, site := range aps {
-		rate := float64(idle[ap])
-		if rate == 0 { // It has not reported, or can't fill just now.
-			rate = site.Backhaul
-		}
-		if rate == 0 || ap >= len(result.Incoming) {
-			continue
-		}
-		first = max(first, float64(result.Incoming[ap])/rate)
-		if ap < len(result.Remaining) {
-			later = max(later, float64(result.Remaining[ap]-result.Incoming[ap])/rate)
+	"velmora.example/roadside.git/internal/holder"
+	"velmora.example/roadside.git/internal/plan"
+)
+
+// switchSeconds is what a link takes beyond its filling: one heartbeat says that all is ready, and orders follow.
+const switchSeconds = holder.HeartbeatSeconds
+
+// A fill is what one access point lacks, and the time that it needs for that.
+type fill struct {
+	bytes   int64
+	seconds float64
+}
+
+// fleetSeconds estimates how long some links take to fill. Each access point fills ahead without a break, so
+// the most burdened one sets the time, unless it is so far behind the fleet that the steps' pace lets it off.
+func fleetSeconds(fills []fill, links int) float64 {
+	if len(fills) == 0 {
+		return 0
+	}
+	slices.SortFunc(fills, func(a, b fill) int { return cmp.Compare(a.seconds, b.seconds) })
+	var all float64
+	for _, f := range fills {
+		all += float64(f.bytes)
+	}
+	var fleetDone float64
+	left := all
+	for i, f := range fills {
+		fleetDone = f.seconds
+		left -= float64(f.bytes)
+		fewAreLate := float64(len(fills)-1-i) <= planPace.late*float64(len(fills))
+		if fewAreLate && 3*left < all {
+			break
 		}
 	}
-	return first, first + later
+	patience := planPace.patience + linkPace.patience*float64(links-1)
+	return min(fills[len(fills)-1].seconds, (1+planPace.margin)*fleetDone+patience)
+}
+
+// fillSeconds estimates how long a plan's first link takes to fill, and its whole chain. No link waits for the slow.
+func fillSeconds(aps []plan.AP, idle []int64, slow []int32, result *plan.Result) (first, all float64) {
+	fillsOf := func(bytes []int64) (fills []fill) {
+		for ap, site := range aps[:min(len(aps), len(bytes))] {
+			rate := cmp.Or(float64(idle[ap]), site.Backhaul) // It may not have reported, or can't fill just now.
+			if rate > 0 && !listed(slow, int32(ap)) {
+				fills = append(fills, fill{bytes[ap], float64(bytes[ap]) / rate})
+			}
+		}
+		return fills
+	}
+	first = fleetSeconds(fillsOf(result.Incoming), 1)
+	return first, max(first, fleetSeconds(fillsOf(result.Remaining), max(result.Links, 1)))
+}
+
+// secondsToEnd estimates the time for the newest placement, and for the rest of any chain that it is in.
+func (l *Leader) secondsToEnd(now float64, entry *Entry, links int) float64 {
+	var fills []fill
+	for i := range l.members.all {
+		ap, m := int32(i), &l.members.all[i]
+		if m.Health != Up || m.retired || m.Report.Idle <= 0 || listed(entry.Slow, ap) {
+			continue
+		}
+		bytes := min(l.lacks(ap, entry), largestClaim)
+		// A desk forwards progress only now and then.
+		filledSince := min(max(now-m.progressed, 0), progressSeconds)
+		fills = append(fills, fill{bytes, max(float64(bytes)/float64(m.Report.Idle)-filledSince, 0)})
+	}
+	return fleetSeconds(fills, links) + switchSeconds*float64(links)
+}
+
+// lacks gives the bytes that an access point has yet to fill for the newest placement and its chain.
+func (l *Leader) lacks(ap int32, entry *Entry) int64 {
+	r, pending := l.members.all[ap].Report, l.snapshot.Pending
+	inChain := l.continuing() || pending.Table.InChain()
+	switch {
+	case !l.hasAnswered(ap) && l.continuing():
+		return r.AheadMissing
+	case !l.hasAnswered(ap) || inChain && r.Behind && r.AheadMissing == 0: // The second is an earlier release.
+		return (entry.Bytes + entry.Later) / int64(max(l.census.up, 1))
+	case inChain && entry.Reason.Repair():
+		return r.PendingMissing + r.AheadMissing
+	case inChain:
+		return max(r.PendingMissing, r.AheadMissing)
+	}
+	return r.PendingMissing
+}
+
+// hasAnswered reports whether an access point's figures are for its share of the pending placement.
+func (l *Leader) hasAnswered(ap int32) bool {
+	r, pending := l.members.all[ap].Report, l.snapshot.State.Pending
+	return r != nil && pending != nil && !r.Seq.Less(pending.From)
+}
+
+// listed reports whether an access point is in a list that is in rising order.
+func listed(list []int32, ap int32) bool {
+	_, found := slices.BinarySearch(list, ap)
+	return found
 }

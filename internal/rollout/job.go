@@ -295,7 +295,9 @@ func (j *Job) plan(input func() (*plan.Input, error), blobs Blobs) (*placement.P
 			j.preview.DeadlineSeconds = max(j.entry.Deadline.At-j.began, 0)
 		}
 		j.preview.Links, j.preview.Bytes = max(result.Links, 1), j.entry.Bytes+j.entry.Later
-		j.preview.FirstSeconds, j.preview.Seconds = fillSeconds(in.APs, j.idle, result)
+		first, all := fillSeconds(in.APs, j.idle, j.slow, result)
+		j.preview.FirstSeconds = first + switchSeconds
+		j.preview.Seconds = all + switchSeconds*float64(j.preview.Links)
 	}
 	return result.Placement, nil
 }

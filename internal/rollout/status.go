@@ -18,9 +18,20 @@ type Status struct {
 	Problem string
 	// Switched counts the access points that are up and serve the active placement.
 	Switched int
-	// Rollout is nil with no pending placement, and Repair with no copies lost.
+	// Release is nil with no plan under way, Rollout with no pending placement, and Repair with no copies lost.
+	Release *Release
 	Rollout *Rollout
 	Repair  *Repair
+}
+
+// Release is the progress of a plan, from its first placement to its last. It lasts through any repairs in between.
+type Release struct {
+	Basis Basis
+	// Link is the one that is pending or comes next, from 1, of about Links.
+	Link, Links int
+	SecondsLeft float64
+	// Deadline is when it is to have ended, or 0.
+	Deadline float64
 }
 
 // Rollout is the progress of the pending placement.
@@ -31,7 +42,7 @@ type Rollout struct {
 	SecondsLeft float64
 	// Deadline is when the chain is to have ended, or 0.
 	Deadline float64
-	// WaitingFor lists the access points with the most time left.
+	// WaitingFor lists the access points with the most time left. It leaves out those that have only to answer.
 	WaitingFor []Straggler
 }
 
@@ -78,8 +89,9 @@ func (l *Leader) Status(now float64) Status {
 		heard = heard && (m.Health != Unheard || m.retired)
 		s.Switched += count(m.Health == Up && !m.retired && (l.snapshot.Active == nil || m.Report.Serving == l.snapshot.Active.Number))
 	}
+	s.Release = l.releaseStatus(now)
 	if l.snapshot.Pending != nil {
-		s.Rollout = l.rolloutStatus(now)
+		s.Rollout = l.rolloutStatus(now, s.Release)
 	}
 	switch {
 	case l.census.suspect:
@@ -95,34 +107,53 @@ func (l *Leader) Status(now float64) Status {
 	return s
 }
 
-func (l *Leader) rolloutStatus(now float64) *Rollout {
+func (l *Leader) releaseStatus(now float64) *Release {
+	pending := l.snapshot.State.Pending
+	isLink := pending != nil && !pending.Reason.Repair() && pending.Reason != ReasonRestore
+	beginsChain := pending != nil && l.snapshot.Pending.Table.InChain()
+	if !isLink && !beginsChain && !l.continuing() {
+		return nil
+	}
+	entry := cmp.Or(pending, l.snapshot.State.Active)
+	r := &Release{Basis: entry.Basis, Link: entry.Link + 1}
+	if isLink {
+		r.Link = max(entry.Link, 1)
+	}
+	r.Links = max(entry.Links, r.Link)
+	r.SecondsLeft = l.secondsToEnd(now, entry, r.Links-r.Link+1)
+	if entry.Deadline != nil {
+		r.Deadline = entry.Deadline.At
+		r.SecondsLeft = min(r.SecondsLeft, max(r.Deadline-now, 0))
+	}
+	return r
+}
+
+func (l *Leader) rolloutStatus(now float64, release *Release) *Rollout {
 	p, entry := l.progress(now), l.snapshot.State.Pending
-	r := &Rollout{Required: p.required}
+	r := &Rollout{Required: p.required, Ready: p.required - len(p.moving) - len(p.stuck) - len(p.down)}
 	for i, aps := range [][]int32{p.moving, p.stuck, p.down} {
 		for _, ap := range aps {
 			s := Straggler{AP: ap, Reason: [...]string{"filling", "stuck", "down"}[i]}
-			if report := l.members.all[ap].Report; report != nil {
+			report := l.members.all[ap].Report
+			if s.Reason == "filling" && !l.hasAnswered(ap) {
+				r.BytesLeft += entry.Bytes / int64(p.required)
+				continue
+			}
+			if report != nil {
 				s.BytesLeft, s.SecondsLeft = report.PendingMissing, secondsLeft(report)
 			}
-			if r.BytesLeft += s.BytesLeft; i == 0 {
-				r.SecondsLeft = max(r.SecondsLeft, s.SecondsLeft)
+			r.BytesLeft += s.BytesLeft
+			if s.BytesLeft > 0 || s.Reason != "filling" {
+				r.WaitingFor = append(r.WaitingFor, s)
 			}
-			r.WaitingFor = append(r.WaitingFor, s)
 		}
 	}
-	r.Ready = r.Required - len(r.WaitingFor)
 	slices.SortStableFunc(r.WaitingFor, func(a, b Straggler) int { return cmp.Compare(b.SecondsLeft, a.SecondsLeft) })
 	r.WaitingFor = r.WaitingFor[:min(len(r.WaitingFor), shownStragglers)]
-	idle := int64(1)
-	for i := range l.members.all {
-		if m := &l.members.all[i]; m.Health == Up {
-			idle += m.Report.Idle
-		}
-	}
-	r.SecondsLeft += float64(entry.Later) / float64(idle)
-	if entry.Deadline != nil && (!entry.Reason.Repair() || l.snapshot.Pending.Table.InChain()) {
-		r.Deadline = entry.Deadline.At
-		r.SecondsLeft = min(r.SecondsLeft, max(r.Deadline-now, 0))
+	if release == nil {
+		r.SecondsLeft = l.secondsToEnd(now, entry, 1)
+	} else {
+		r.SecondsLeft, r.Deadline = release.SecondsLeft, release.Deadline
 	}
 	return r
 }

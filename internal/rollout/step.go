@@ -156,8 +156,5 @@ func (l *Leader) turnedSlow(p *progress) bool {
 
 // allListed reports whether every access point is in a list that is in rising order.
 func allListed(aps, list []int32) bool {
-	return !slices.ContainsFunc(aps, func(ap int32) bool {
-		_, found := slices.BinarySearch(list, ap)
-		return !found
-	})
+	return !slices.ContainsFunc(aps, func(ap int32) bool { return !listed(list, ap) })
 }

@@ -23,7 +23,7 @@ function showStatus(status) {
     figure(percent(fleet.load.radio), "of radios in use"),
     figure(percent(fleet.load.backhaul), fleet.load.fill > 0 ? `of backhaul in use, ${percent(fleet.load.fill)} for filling` : "of backhaul in use"),
     figure(count(status.titles), `${noun(status.titles, "title")}, ${count(status.unplaced_titles)} not yet placed`));
-  byId("rollout").replaceChildren(...activePlacement(status), ...pendingPlacement(status));
+  byId("rollout").replaceChildren(...releaseState(status.release), ...activePlacement(status), ...pendingPlacement(status));
   byId("repair").replaceChildren(...repairState(status.repair));
   byId("cellular").replaceChildren(...cellularState(passengers, cellular));
   byId("origins").replaceChildren(table(["node", "state", "access points", "version"], (origins ?? []).map((origin) => [
@@ -45,18 +45,28 @@ function activePlacement({ active, fleet }) {
     ...givenUp(active.given_up)];
 }
 
-function pendingPlacement({ pending, rollout }) {
+const timeLeft = (seconds) => (seconds > 0 ? ` About ${duration(seconds)} left.` : "");
+
+function releaseState(release) {
+  if (!release) return [];
+  const chain = release.links > 1 ? `: link ${release.link} in a chain of about ${release.links}` : "";
+  const rows = ["placed", "filling", "waiting"].filter((state) => release[state].count > 0).map((state) => {
+    const { count: all, names } = release[state];
+    const others = all > names.length ? ` and ${count(all - names.length)} more` : "";
+    return line(`${counted(all, "title")} ${state}: ${names.join(", ")}${others}`, "faint");
+  });
+  return [element("p", {}, element("b", {}, `${capitalised(release.reason)}${chain}.${timeLeft(release.seconds_left)}`)), ...rows];
+}
+
+function pendingPlacement({ pending, rollout, release }) {
   const shown = 5;
-  if (!pending || !rollout) return [line("Nothing is pending.", "faint")];
-  const chain = rollout.links > 1 ? `, link ${rollout.link} in a chain of about ${rollout.links}` : "";
+  if (!pending || !rollout) return [line(release ? "The next link is being planned." : "Nothing is pending.", "faint")];
   const parts = [
-    line(`Pending: ${pending.number} (${pending.reason})${chain}.`),
+    line(`Pending: ${pending.number} (${pending.reason}).`),
     element("progress", { max: Math.max(rollout.bytes, 1), value: rollout.bytes - rollout.bytes_left }),
-    line(`${count(rollout.ready)} of ${count(rollout.required)} ready, ${bytes(rollout.bytes_left)} to fill. ` +
-      (rollout.seconds_left > 0 ? `About ${duration(rollout.seconds_left)} left${chain ? " in all" : ""}.` : "")),
+    line(`${count(rollout.ready)} of ${count(rollout.required)} ready, ${bytes(rollout.bytes_left)} to fill.${release ? "" : timeLeft(rollout.seconds_left)}`),
   ];
-  // One that has yet to answer its order has no figures.
-  const waiting = (rollout.waiting_for ?? []).filter((ap) => ap.bytes_left > 0 || ap.reason !== "filling");
+  const waiting = rollout.waiting_for ?? [];
   if (waiting.length) {
     parts.push(table(["waiting for", "why", "to fill", "time"], waiting.slice(0, shown).map((ap) =>
       [ap.name, ap.reason, bytes(ap.bytes_left), ap.seconds_left > 0 ? duration(ap.seconds_left) : "unknown"])));
