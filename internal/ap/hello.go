@@ -91,7 +91,7 @@ func (d *Daemon) standing(theirs *placement.Record) (s apapi.Standing, current b
 	}
 	ours := d.holder.Record()
 	if s.Number = ours.Number; number.Less(ours.Number) {
-		s.Record = ours
+		s.Record = new(ours)
 	}
 	return s, !ours.Number.Less(number)
 }

@@ -38,7 +38,7 @@ func (t *tablet) visit() {
 		if behind := ap.holder.Record().Number.Less(carried.Number); ap.holder.Contact(&carried, proof) && behind {
 			t.note("switch on contact", ap.name, carried.Number)
 		}
-		record, offer := *ap.holder.Record(), ap.holder.Offer(track)
+		record, offer := ap.holder.Record(), ap.holder.Offer(track)
 		served := chunk.ID{Track: track, Index: t.Int32N(24)}
 		isServed := ap.holder.Offers(served) && ap.read(served)
 		t.send(&ap.host, &t.host, func() {

@@ -128,7 +128,8 @@ func (h *Holder) Contact(r *placement.Record, proof placement.Proof) bool {
 }
 
 // Record gives the record of the placement that the holder serves. Its number is zero if none.
-func (h *Holder) Record() *placement.Record { return &h.saved.record }
+// It is a copy, since a request that waits with a pointer would keep that placement's lists in memory.
+func (h *Holder) Record() placement.Record { return h.saved.record }
 
 // Table names the track table of the share that is offered. It is zero if there is none.
 func (h *Holder) Table() placement.Digest {
