@@ -115,6 +115,7 @@ func (t *Tablet) beginView(w http.ResponseWriter, r *http.Request) error {
 }
 
 func (t *Tablet) serveView(w http.ResponseWriter, r *http.Request) error {
+	defer t.letGo(r)
 	view := t.names.find(r.PathValue("id"))
 	if view == nil {
 		return wire.Errorf(http.StatusGone, "this view has ended: open the title again")

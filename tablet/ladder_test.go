@@ -19,13 +19,17 @@ import (
 // ladder publishes "film" in three rungs, each half the size of the one before. The smallest is
 // listed first, so that a track's position is not its rung.
 func (w *world) ladder(chunks int, seconds float64) *publish.Package {
+	return w.ladderOf(chunkBytes, chunks, seconds)
+}
+
+func (w *world) ladderOf(largest, chunks int, seconds float64) *publish.Package {
 	dir, top := w.TempDir(), "#EXTM3U\n"
 	noise := rand.NewChaCha8([32]byte{byte(w.current["film"].Version)})
 	for rung := 2; rung >= 0; rung-- {
 		top += fmt.Sprintf("#EXT-X-STREAM-INF:BANDWIDTH=%d,RESOLUTION=%dx%[2]d\n%d.m3u8\n", 100_000>>rung, 800>>rung, rung)
 		media := "#EXTM3U\n#EXT-X-TARGETDURATION:4\n"
 		for i := range chunks {
-			name, b := fmt.Sprintf("%d-%d.ts", rung, i), make([]byte, chunkBytes>>rung)
+			name, b := fmt.Sprintf("%d-%d.ts", rung, i), make([]byte, largest>>rung)
 			_, _ = noise.Read(b)
 			require.NoError(w, os.WriteFile(filepath.Join(dir, name), b, 0o600))
 			media += fmt.Sprintf("#EXTINF:%g,\n%s\n", seconds, name)

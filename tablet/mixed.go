@@ -27,6 +27,15 @@ func canFollow(player *http.Request, mixed *mix.Title) bool {
 	return !exoPlayer.MatchString(player.UserAgent()) || !mixed.MixesTS()
 }
 
+// shownTo gives the variants that a player is told of. ffmpeg would read the start of each, and then
+// play the largest whatever the link.
+func shownTo(player *http.Request, mixed *mix.Title) *mix.Title {
+	if isFFmpeg(player) {
+		return mixed.Largest()
+	}
+	return mixed
+}
+
 // serveMixed answers with a file that the tablet puts together.
 func serveMixed(w http.ResponseWriter, r *http.Request, view *View, name string) error {
 	mixed := view.edition.mixed()
@@ -37,7 +46,7 @@ func serveMixed(w http.ResponseWriter, r *http.Request, view *View, name string)
 	w.Header().Set("Cache-Control", "no-store")
 	switch {
 	case mixed != nil && name == mixedTop:
-		send(w, mixed.Top(func(variant int) string { return fmt.Sprintf("%s=%d", mixedKey, variant) }))
+		send(w, shownTo(r, mixed).Top(func(variant int) string { return fmt.Sprintf("%s=%d", mixedKey, variant) }))
 	case mixed == nil || badVariant != nil || int(number) >= len(mixed.Variants) || isChunk && badIndex != nil:
 		return wire.Errorf(http.StatusNotFound, "%q has no %s=%.40q", view.edition.Name, mixedKey, name)
 	case isChunk:
@@ -64,10 +73,17 @@ func serveMixedChunk(w http.ResponseWriter, r *http.Request, view *View, variant
 	if err != nil || r.Method == http.MethodHead {
 		return err
 	}
-	body := newReply(w, r, len(view.edition.mixed().Variants) > 1)
+	body := newReply(w, r, len(shownTo(r, view.edition.mixed()).Variants) > 1)
+	if r.Header.Get(begunHeader) != "" {
+		return body.end(body.finish(view, variant, index))
+	}
 	b, handed, err := body.await(f, index, true)
+	track := f.tracks[handed.Rung]
 	if err == nil {
-		b, err = variant.Fit(f.tracks[handed.Rung], index, b)
+		b, err = variant.Fit(track, index, b)
+	}
+	if err == nil && isFFmpeg(r) {
+		body.noteBegun(track, b)
 	}
 	if err == nil {
 		send(body, b)

@@ -11,6 +11,7 @@ import (
 
 	"velmora.example/roadside.git/internal/fetch"
 	"velmora.example/roadside.git/internal/pause"
+	"velmora.example/roadside.git/internal/portkeep"
 	"velmora.example/roadside.git/internal/wire"
 )
 
@@ -44,7 +45,7 @@ func newReply(w http.ResponseWriter, r *http.Request, playerChooses bool) *reply
 }
 
 // isFFmpeg reports ffmpeg, and so mpv, by a header that it always sends.
-func (w *reply) isFFmpeg() bool { return w.request.Header.Get("Icy-MetaData") != "" }
+func isFFmpeg(r *http.Request) bool { return r.Header.Get("Icy-MetaData") != "" }
 
 func (w *reply) isBrowser() bool { return strings.HasPrefix(w.request.UserAgent(), "Mozilla/") }
 
@@ -55,8 +56,8 @@ func (w *reply) await(f *feed, index int32, wholeBody bool) ([]byte, fetch.Part,
 		f.expectProbes()
 	}
 	switch {
-	case w.isFFmpeg(): // It opens the next chunk before it reads the one in hand.
-		w.sendHeader()
+	case isFFmpeg(w.request):
+		w.begin()
 	case w.isBrowser() && wholeBody && f.hasTimedOut(index):
 		stop := w.fill(filler(f.view.edition.Manifest, f.rungs[0].Track, index))
 		defer stop()
@@ -69,13 +70,22 @@ func (w *reply) await(f *feed, index int32, wholeBody bool) ([]byte, fetch.Part,
 	return b, part, err
 }
 
+// begin sends ffmpeg its header at once, since it opens the next chunk before it reads the one in hand. It
+// skips a chunk that is cut short, so the answer must then outlast a restart.
+func (w *reply) begin() {
+	if !w.sent {
+		w.sendHeader()
+		portkeep.Keep(w.request)
+	}
+}
+
 func (w *reply) serve(f *feed, index int32) ([]byte, fetch.Part, error) {
 	for waits := 1; ; waits++ {
 		ctx, cancel := context.WithTimeout(w.request.Context(), f.view.tablet.chunkTimeout)
 		b, part, err := f.serve(ctx, index, w.playerChooses)
 		timedOut := errors.Is(ctx.Err(), context.DeadlineExceeded)
 		cancel()
-		if err == nil || !timedOut || !w.isFFmpeg() || waits == ffmpegWaits {
+		if err == nil || !timedOut || !isFFmpeg(w.request) || waits == ffmpegWaits {
 			return b, part, err
 		}
 		slog.Warn("a player is still waiting", "error", err)
@@ -85,10 +95,10 @@ func (w *reply) serve(f *feed, index int32) ([]byte, fetch.Part, error) {
 // paceOf gives nil for a chunk that goes out at once.
 func (w *reply) paceOf(f *feed, part fetch.Part, asked time.Time) func() time.Duration {
 	switch {
-	case w.isFFmpeg() && w.Header().Get("Content-Type") == typeTransportStream:
-		// A crash may cut the chunk short meanwhile, and only in MPEG-TS does ffmpeg then find its place again.
+	case isFFmpeg(w.request) && w.Header().Get("Content-Type") == typeTransportStream:
+		// The chunk may be cut short meanwhile, and only in MPEG-TS does ffmpeg then find its place again.
 		return func() time.Duration { return f.untilNext(part.Index, f.paceFor(w.playerChooses)) }
-	case w.isFFmpeg(): // It never changes its variant.
+	case isFFmpeg(w.request): // It never changes its variant.
 		return nil
 	case w.playerChooses:
 		end := f.overCellular(part, asked, w.isBrowser())

@@ -72,6 +72,9 @@ func (t *Title) MixesTS() bool {
 	})
 }
 
+// Largest gives the title with only the variant that has its largest rendition.
+func (t *Title) Largest() *Title { return &Title{Variants: t.Variants[:1], top: t.top} }
+
 // hasAngles reports an alternative picture that is no variant's own.
 func hasAngles(top *hls.Playlist) bool {
 	return slices.ContainsFunc(top.Renditions, func(r hls.Rendition) bool {

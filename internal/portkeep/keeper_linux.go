@@ -2,7 +2,6 @@ package portkeep
 
 import (
 	"errors"
-	"io"
 	"net"
 	"os"
 	"os/exec"
@@ -22,6 +21,8 @@ const (
 	lastWait = 500 * time.Millisecond
 	// handOverWithin bounds the wait for a keeper that has been stopped.
 	handOverWithin = 3 * time.Second
+	// packets is the kind of Unix socket that keeps messages apart.
+	packets = "unixpacket"
 )
 
 // This makes any program that links the package its own keeper, before it does anything else.
@@ -42,17 +43,32 @@ func meetingPoint(address net.Addr) *net.UnixAddr {
 	if tcp.IP.IsUnspecified() { // 0.0.0.0, [::] and no host at all open the same socket.
 		name = (&net.TCPAddr{Port: tcp.Port}).String()
 	}
-	return &net.UnixAddr{Net: "unix", Name: "@" + keeperName + "/" + name}
+	return &net.UnixAddr{Net: packets, Name: "@" + keeperName + "/" + name}
 }
 
+// keeper is a program's line to its keeper.
+type keeper struct{ line *net.UnixConn }
+
+// hold has the keeper hold an answer's socket, in place of any with the same ID.
+func (k *keeper) hold(id uint64, socket syscall.Conn, a answer) error {
+	return send(k.line, message{id, a}, socket)
+}
+
+func (k *keeper) drop(id uint64) {
+	_ = send(k.line, message{id: id}, nil) // A keeper that has gone holds nothing.
+}
+
+// leave tells the keeper that this program has ended.
+func (k *keeper) leave() { k.line.Close() }
+
 // startKeeper opens the meeting point itself, so that it is there however soon this program ends.
-func startKeeper(listener net.Listener) (net.Conn, error) {
-	meeting, err := net.ListenUnix("unix", meetingPoint(listener.Addr()))
+func startKeeper(listener net.Listener) (*keeper, error) {
+	meeting, err := net.ListenUnix(packets, meetingPoint(listener.Addr()))
 	if err != nil {
 		return nil, err
 	}
 	defer meeting.Close()
-	ends, err := unix.Socketpair(unix.AF_UNIX, unix.SOCK_STREAM|unix.SOCK_CLOEXEC, 0)
+	ends, err := unix.Socketpair(unix.AF_UNIX, unix.SOCK_SEQPACKET|unix.SOCK_CLOEXEC, 0)
 	if err != nil {
 		return nil, err
 	}
@@ -62,16 +78,16 @@ func startKeeper(listener net.Listener) (net.Conn, error) {
 	if err != nil {
 		return nil, err
 	}
-	keeper := &exec.Cmd{Path: "/proc/self/exe", Args: []string{keeperName}, Dir: "/", Env: []string{"GOMAXPROCS=1"}, Stdin: theirs}
-	err = errors.Join(send(ours, listener), send(ours, meeting))
+	process := &exec.Cmd{Path: "/proc/self/exe", Args: []string{keeperName}, Dir: "/", Env: []string{"GOMAXPROCS=1"}, Stdin: theirs}
+	err = errors.Join(sendListener(ours, listener), sendListener(ours, meeting))
 	if err == nil {
-		err = keeper.Start()
+		err = process.Start()
 	}
 	if err != nil {
 		return nil, errors.Join(err, ours.Close())
 	}
-	go func() { _ = keeper.Wait() }() // It has nothing to report.
-	return ours, nil
+	go func() { _ = process.Wait() }() // It has nothing to report.
+	return &keeper{ours}, nil
 }
 
 // runKeeper gets the port and the meeting point from its standard input, which stays open for as long as the program runs.
@@ -80,17 +96,18 @@ func runKeeper() error {
 	if err != nil {
 		return err
 	}
-	listener, err := receive(program)
+	listener, err := receiveListener(program)
 	if err != nil {
 		return err
 	}
-	meeting, err := receive(program)
+	meeting, err := receiveListener(program)
 	if err != nil {
 		return err
 	}
+	var answers map[uint64]heldAnswer
 	ended := make(chan struct{})
 	go func() {
-		_, _ = io.Copy(io.Discard, program) // However it ends, the program has gone.
+		answers = holdAnswers(program)
 		close(ended)
 		time.AfterFunc(keepFor, func() { meeting.Close() })
 	}()
@@ -103,7 +120,7 @@ func runKeeper() error {
 		case <-ended:
 			if isOurs(next) {
 				meeting.Close() // The next keeper needs the name.
-				return send(next, listener)
+				return handOver(next, listener, answers)
 			}
 		case <-time.After(lastWait):
 		}
@@ -111,85 +128,63 @@ func runKeeper() error {
 	}
 }
 
+// holdAnswers keeps the sockets that the other side sends, by their IDs, until it has gone.
+func holdAnswers(from *net.UnixConn) map[uint64]heldAnswer {
+	held := map[uint64]heldAnswer{}
+	for {
+		m, socket, err := receive(from)
+		if err != nil {
+			return held
+		}
+		former, known := held[m.id]
+		if known {
+			former.socket.Close()
+			delete(held, m.id)
+		}
+		if socket != nil {
+			held[m.id] = heldAnswer{m, socket}
+		}
+	}
+}
+
+type heldAnswer struct {
+	message
+	socket *os.File
+}
+
+func handOver(next *net.UnixConn, listener net.Listener, answers map[uint64]heldAnswer) error {
+	err := sendListener(next, listener)
+	for _, a := range answers {
+		err = errors.Join(err, send(next, a.message, a.socket))
+	}
+	return err
+}
+
 // takeOver gives nil if no keeper has the address, or its program still runs.
-func takeOver(address string) net.Listener {
+func takeOver(address string) (net.Listener, []unfinished) {
 	wanted, err := net.ResolveTCPAddr("tcp", address)
 	if err != nil {
-		return nil
+		return nil, nil
 	}
-	keeper, err := net.DialUnix("unix", nil, meetingPoint(wanted))
+	last, err := net.DialUnix(packets, nil, meetingPoint(wanted))
 	if err != nil {
-		return nil
+		return nil, nil
 	}
-	defer keeper.Close()
-	if !isOurs(keeper) || keeper.SetDeadline(time.Now().Add(handOverWithin)) != nil {
-		return nil
+	defer last.Close()
+	if !isOurs(last) || last.SetDeadline(time.Now().Add(handOverWithin)) != nil {
+		return nil, nil
 	}
-	listener, err := receive(keeper)
+	listener, err := receiveListener(last)
 	if err != nil {
-		return nil
+		return nil, nil
 	}
-	return listener
-}
-
-// isOurs reports a peer that runs as the same user. Any user can reach an abstract name, or take it.
-func isOurs(peer *net.UnixConn) (same bool) {
-	raw, err := peer.SyscallConn()
-	if err != nil {
-		return false
+	var answers []unfinished
+	for _, a := range holdAnswers(last) {
+		conn, err := net.FileConn(a.socket)
+		a.socket.Close()
+		if err == nil {
+			answers = append(answers, unfinished{a.answer, conn})
+		}
 	}
-	err = raw.Control(func(fd uintptr) {
-		who, err := unix.GetsockoptUcred(int(fd), unix.SOL_SOCKET, unix.SO_PEERCRED)
-		same = err == nil && int(who.Uid) == os.Geteuid()
-	})
-	return same && err == nil
-}
-
-func send(to *net.UnixConn, listener net.Listener) error {
-	raw, err := listener.(syscall.Conn).SyscallConn() // All of package net's are.
-	if err != nil {
-		return err
-	}
-	var failure error
-	err = raw.Control(func(fd uintptr) {
-		_, _, failure = to.WriteMsgUnix([]byte{0}, unix.UnixRights(int(fd)), nil)
-	})
-	return errors.Join(err, failure)
-}
-
-func receive(from *net.UnixConn) (net.Listener, error) {
-	const fdBytes = 4
-	control := make([]byte, unix.CmsgSpace(fdBytes))
-	_, n, _, _, err := from.ReadMsgUnix(make([]byte, 1), control)
-	if err != nil {
-		return nil, err
-	}
-	if n < len(control) {
-		return nil, errors.New("no socket was sent")
-	}
-	header, data, _, err := unix.ParseOneSocketControlMessage(control)
-	if err != nil {
-		return nil, err
-	}
-	fds, err := unix.ParseUnixRights(&unix.SocketControlMessage{Header: header, Data: data})
-	if err != nil {
-		return nil, err
-	}
-	file := os.NewFile(uintptr(fds[0]), "port")
-	defer file.Close()
-	return net.FileListener(file)
-}
-
-// unixConn closes the file.
-func unixConn(file *os.File) (*net.UnixConn, error) {
-	defer file.Close()
-	conn, err := net.FileConn(file)
-	if err != nil {
-		return nil, err
-	}
-	pair, ok := conn.(*net.UnixConn)
-	if !ok {
-		return nil, errors.Join(errors.New("not a Unix socket"), conn.Close())
-	}
-	return pair, nil
+	return listener, answers
 }

@@ -2,23 +2,29 @@ package portkeep_test
 
 import (
 	"bufio"
+	"bytes"
 	"context"
 	"fmt"
 	"io"
+	"math/rand/v2"
 	"net"
+	"net/http"
 	"os"
 	"os/exec"
+	"slices"
+	"strconv"
 	"syscall"
 	"testing"
 
 	"github.com/stretchr/testify/require"
 
 	"velmora.example/roadside.git/internal/portkeep"
+	"velmora.example/roadside.git/internal/wire"
 )
 
-const addressVariable = "PORTKEEP_TEST_ADDRESS"
+const addressVariable, httpVariable = "PORTKEEP_TEST_ADDRESS", "PORTKEEP_TEST_HTTP"
 
-// TestMain can be a server, which prints its address and then tells each client its process ID.
+// TestMain can be a server, which prints its address and then tells each client its process ID, or answers with serveKept.
 func TestMain(m *testing.M) {
 	address := os.Getenv(addressVariable)
 	if address == "" {
@@ -29,6 +35,10 @@ func TestMain(m *testing.M) {
 		os.Exit(1)
 	}
 	fmt.Fprintln(os.Stdout, port.Addr())
+	if os.Getenv(httpVariable) != "" {
+		_ = wire.PlayerLimits().Serve(context.Background(), port, nil, http.HandlerFunc(serveKept))
+		os.Exit(1)
+	}
 	for {
 		conn, err := port.Accept()
 		if err != nil {
@@ -83,4 +93,70 @@ func TestAPortIsNotTakenFromAProgramThatRuns(t *testing.T) {
 	_, err := portkeep.Listen(t.Context(), address)
 	require.ErrorIs(t, err, syscall.EADDRINUSE)
 	requireAnswer(t, dial(t, address), server)
+}
+
+// longBody is far more than the kernel's buffers hold.
+func longBody() []byte {
+	b := make([]byte, 48<<20)
+	_, _ = rand.NewChaCha8([32]byte{}).Read(b)
+	return b
+}
+
+// serveKept sends longBody. At /once, only the process that began to will.
+func serveKept(w http.ResponseWriter, r *http.Request) {
+	defer portkeep.Release(r)
+	if r.URL.Path == "/once" && r.Header.Get("Again") != "" {
+		http.NotFound(w, r)
+		return
+	}
+	body := longBody()
+	if r.URL.Path != "/chunked" {
+		w.Header().Set("Content-Length", strconv.Itoa(len(body)))
+	}
+	_ = http.NewResponseController(w).Flush()
+	r.Header.Set("Again", "yes")
+	portkeep.Keep(r)
+	for piece := range slices.Chunk(body, 50_000) {
+		_, _ = w.Write(piece)
+	}
+}
+
+func open(t *testing.T, url string) io.Reader {
+	request, err := http.NewRequestWithContext(t.Context(), http.MethodGet, url, nil)
+	require.NoError(t, err)
+	response, err := http.DefaultClient.Do(request)
+	require.NoError(t, err)
+	t.Cleanup(func() { response.Body.Close() })
+	return response.Body
+}
+
+func TestAnAnswerGoesOnThroughEveryRestart(t *testing.T) {
+	t.Setenv(httpVariable, "yes")
+	server, address := startServer(t, "127.0.0.1:0")
+	bodies := map[string]io.Reader{}
+	got := map[string]*bytes.Buffer{}
+	for _, path := range []string{"/sized", "/chunked", "/once"} {
+		bodies[path], got[path] = open(t, "http://"+address+path), new(bytes.Buffer)
+	}
+	_, err := io.CopyN(got["/once"], bodies["/once"], 1)
+	require.NoError(t, err)
+	lasting := []string{"/sized", "/chunked"}
+	for range 3 {
+		for _, path := range lasting {
+			_, err = io.CopyN(got[path], bodies[path], 11_000_001)
+			require.NoError(t, err)
+		}
+		require.NoError(t, server.Process.Kill())
+		require.Error(t, server.Wait())
+		server, _ = startServer(t, address)
+	}
+	want := longBody()
+	for _, path := range lasting {
+		_, err = got[path].ReadFrom(bodies[path])
+		require.NoError(t, err)
+		require.True(t, bytes.Equal(want, got[path].Bytes()), path)
+	}
+	_, err = got["/once"].ReadFrom(bodies["/once"])
+	require.ErrorIs(t, err, io.ErrUnexpectedEOF)
+	require.True(t, bytes.HasPrefix(want, got["/once"].Bytes()))
 }

@@ -5,8 +5,17 @@ package portkeep
 import (
 	"errors"
 	"net"
+	"syscall"
 )
 
-func takeOver(string) net.Listener { return nil }
+var errNeedsLinux = errors.New("keeping it needs Linux")
 
-func startKeeper(net.Listener) (net.Conn, error) { return nil, errors.New("keeping it needs Linux") }
+type keeper struct{}
+
+func takeOver(string) (net.Listener, []unfinished) { return nil, nil }
+func startKeeper(net.Listener) (*keeper, error)    { return nil, errNeedsLinux }
+func written(syscall.Conn) (uint64, error)         { return 0, errNeedsLinux }
+
+func (*keeper) hold(uint64, syscall.Conn, answer) error { return errNeedsLinux }
+func (*keeper) drop(uint64)                             {}
+func (*keeper) leave()                                  {}

@@ -1,8 +1,8 @@
 // Package portkeep keeps a TCP port open while its program restarts, so that clients wait in the
-// kernel's queue and are not refused.
+// kernel's queue and are not refused. It also keeps the HTTP answers that a client would not ask for again.
 //
-// The program starts a second copy of itself, the keeper, which only holds the listening socket. When the
-// program has ended, the keeper hands the socket to the next one of the same user that asks for that
+// The program starts a second copy of itself, the keeper, which only holds sockets. When the
+// program has ended, the keeper hands them to the next one of the same user that asks for that
 // address, or ends by itself. On other systems than Linux there is no keeper.
 package portkeep
 
@@ -11,6 +11,8 @@ import (
 	"log/slog"
 	"net"
 	"sync"
+	"sync/atomic"
+	"syscall"
 
 	"velmora.example/roadside.git/internal/wire"
 )
@@ -19,32 +21,61 @@ import (
 type Port struct {
 	net.Listener
 	once sync.Once
-	// keeper is nil until there is one. Closing it tells the keeper that this program has ended.
-	keeper net.Conn
+	// keeper is nil until there is one.
+	keeper *keeper
+	// resumed are the last program's connections that are yet to be accepted.
+	resumed chan *conn
+	lastID  atomic.Uint64
+}
+
+// unfinished is an answer that the last program left, on its connection.
+type unfinished struct {
+	answer
+	conn net.Conn
 }
 
 // Listen takes a port over from its keeper, or else opens it. A new port gets a keeper with its first client.
 func Listen(ctx context.Context, address string) (*Port, error) {
-	kept := takeOver(address)
-	if kept != nil {
-		p := &Port{Listener: kept}
-		p.once.Do(p.keep)
-		return p, nil
+	kept, answers := takeOver(address)
+	if kept == nil {
+		listener, err := wire.Listen(ctx, address)
+		if err != nil {
+			return nil, err
+		}
+		return &Port{Listener: listener}, nil
 	}
-	listener, err := wire.Listen(ctx, address)
-	if err != nil {
-		return nil, err
+	p := &Port{Listener: kept, resumed: make(chan *conn, len(answers))}
+	p.once.Do(p.keep)
+	for _, left := range answers {
+		c := p.adopt(left.conn)
+		err := c.resume(left.answer)
+		if err != nil {
+			slog.Warn("an answer from before the restart can't be finished", "error", err)
+			c.Close()
+			continue
+		}
+		p.resumed <- c
 	}
-	return &Port{Listener: listener}, nil
+	return p, nil
 }
 
 // Accept implements net.Listener.
 func (p *Port) Accept() (net.Conn, error) {
-	conn, err := p.Listener.Accept()
-	if err == nil {
-		p.once.Do(p.keep)
+	select {
+	case c := <-p.resumed:
+		return c, nil
+	default:
 	}
-	return conn, err
+	accepted, err := p.Listener.Accept()
+	if err != nil {
+		return nil, err
+	}
+	p.once.Do(p.keep)
+	return p.adopt(accepted), nil
+}
+
+func (p *Port) adopt(c net.Conn) *conn {
+	return &conn{Conn: c, socket: c.(syscall.Conn), port: p, id: p.lastID.Add(1)} // All of package net's have a socket.
 }
 
 func (p *Port) keep() {
@@ -60,6 +91,6 @@ func (p *Port) Leave() {
 	p.once.Do(func() {})
 	_ = p.Close() // It may be closed already.
 	if p.keeper != nil {
-		p.keeper.Close()
+		p.keeper.leave()
 	}
 }

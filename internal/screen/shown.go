@@ -37,6 +37,8 @@ type Shown struct {
 	Start, Seeks, Stalled, Played float64
 	// Reduced is played below the largest rung. Lost is the picture lost, by low rungs and by steps between rungs.
 	Reduced, Lost float64
+	// Skipped is the part of Played that the player leapt over by itself.
+	Skipped float64
 }
 
 // Picture gives the share of the picture that was lost while playing.
@@ -50,6 +52,8 @@ func (s Shown) String() string {
 func (l Ladder) Judge(samples []Sample, legs []Leg) (s Shown) {
 	// A leg has begun once the player has moved a little, and not by a seek.
 	const moved, jumped = 0.3, 3
+	// A browser's position may lag for some frames, and then catch up.
+	const leastLeap = 1
 	var last Sample
 	for n, leg := range legs {
 		if math.IsNaN(leg.Position) {
@@ -61,6 +65,10 @@ func (l Ladder) Judge(samples []Sample, legs []Leg) (s Shown) {
 			within := now.At >= leg.From && now.At <= leg.Until && now.Height != 0
 			if !within || began == leg.Until && (ahead < moved || ahead > jumped) {
 				continue
+			}
+			leap := (now.Position - last.Position) - (now.At - last.At)
+			if began < leg.Until && leap > leastLeap {
+				s.Skipped += leap
 			}
 			began = min(began, max(now.At-ahead, leg.From))
 			s.Lost += (now.Position - reached) * (1 - l.pictureOf(now.Height))

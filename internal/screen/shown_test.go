@@ -23,3 +23,13 @@ func TestTheJudgeSeesWaitsStallsAndSteps(t *testing.T) {
 	require.Equal(t, screen.Shown{Start: 2, Seeks: 5, Stalled: 3, Played: 15, Reduced: 7, Lost: got.Lost}, got)
 	require.Equal(t, map[int32]int{0: 0, 1: 0, 2: 1, 3: 1}, ladder.Rungs(samples))
 }
+
+func TestTheJudgeTellsALeapFromASeek(t *testing.T) {
+	ladder := screen.Ladder{Heights: []int{144}, Pictures: []float64{1}, ChunkS: 4}
+	var samples []screen.Sample
+	for at, position := range []float64{0, 1, 2, 11, 12, 101, 102} {
+		samples = append(samples, screen.Sample{At: float64(at), Position: position, Height: 144})
+	}
+	got := ladder.Judge(samples, []screen.Leg{{Until: 4}, {From: 4, Until: 6, Position: 100}})
+	require.InDelta(t, 8, got.Skipped, 1e-9)
+}

@@ -83,7 +83,7 @@ func TestAPassengerFindsAFilmAndCarriesOnAfterARestart(t *testing.T) {
 		require.NoError(t, err)
 		address = listener.Addr().String()
 		stopped := make(chan error, 1)
-		go func() { stopped <- runTablet(ctx, config, listener, 0) }()
+		go func() { stopped <- runTablet(ctx, t, config, listener, 0) }()
 		switchOff = sync.OnceFunc(func() {
 			cancel()
 			require.NoError(t, <-stopped)

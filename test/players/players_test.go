@@ -152,6 +152,7 @@ func TestStockPlayersDoNoWorseThroughTheTablet(t *testing.T) {
 					t.Logf("%-14s %-6s %-7s %v  loss %.3f", r.name, player, way, seen[way][seat], loss(seen[way][seat]))
 				}
 				ours := seen[throughTablet][seat]
+				assert.Zero(t, ours.Skipped, "%s left out part of the film", player)
 				if len(r.tunnels) > 0 {
 					assert.Less(t, ours.Stalled, r.inTunnels().Seconds(), "%s did not go on after a tunnel", player)
 				}

@@ -10,6 +10,7 @@ import (
 	"net/url"
 	"os"
 	"os/exec"
+	"path"
 	"path/filepath"
 	"strings"
 	"sync/atomic"
@@ -217,12 +218,27 @@ func (town *town) direct(t *testing.T, v *vehicle, f *form) string {
 	proxy.Transport = v.overCellular(&http.Transport{DialContext: v.cellular.Dial})
 	proxy.FlushInterval = -1
 	proxy.ErrorHandler = func(w http.ResponseWriter, _ *http.Request, _ error) { w.WriteHeader(http.StatusBadGateway) }
-	server := httptest.NewServer(proxy)
+	server := httptest.NewServer(logged(t, proxy))
 	t.Cleanup(func() {
 		server.CloseClientConnections()
 		server.Close()
 	})
 	return server.URL + "/" + f.name + "/index.m3u8"
+}
+
+// logged shows a player's requests, if asked to.
+func logged(t *testing.T, next http.Handler) http.Handler {
+	if !*verbose {
+		return next
+	}
+	zero := time.Now()
+	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		asked := time.Since(zero)
+		defer func() {
+			t.Logf("%6.2f to %6.2f request %s, given up: %t", asked.Seconds(), time.Since(zero).Seconds(), path.Base(r.URL.Path), r.Context().Err() != nil)
+		}()
+		next.ServeHTTP(w, r)
+	})
 }
 
 // throughTablet starts a tablet in the vehicle, and gives its address.
@@ -251,17 +267,17 @@ func (town *town) throughTablet(t *testing.T, v *vehicle, restartAt time.Duratio
 	listener, err := portkeep.Listen(ctx, "127.0.0.1:0")
 	require.NoError(t, err)
 	address, stopped := listener.Addr().String(), make(chan error, 1)
-	go func() { stopped <- runTablet(ctx, config, listener, restartAt) }()
+	go func() { stopped <- runTablet(ctx, t, config, listener, restartAt) }()
 	t.Cleanup(func() { require.NoError(t, <-stopped) })
 	return "http://" + address
 }
 
 // runTablet serves players until ctx ends. If restartAt is above 0, the tablet is gone for 2 s then, as under its unit.
-func runTablet(ctx context.Context, config tablet.Config, listener *portkeep.Port, restartAt time.Duration) error {
+func runTablet(ctx context.Context, t *testing.T, config tablet.Config, listener *portkeep.Port, restartAt time.Duration) error {
 	if restartAt > 0 {
 		first, cancel := context.WithTimeout(ctx, restartAt)
 		defer cancel()
-		err := runTablet(first, config, listener, 0)
+		err := runTablet(first, t, config, listener, 0)
 		if err != nil {
 			return err
 		}
@@ -278,6 +294,6 @@ func runTablet(ctx context.Context, config tablet.Config, listener *portkeep.Por
 	}
 	var group errgroup.Group
 	group.Go(func() error { return device.Run(ctx) })
-	group.Go(func() error { return wire.PlayerLimits().Serve(ctx, listener, nil, device.Handler()) })
+	group.Go(func() error { return wire.PlayerLimits().Serve(ctx, listener, nil, logged(t, device.Handler())) })
 	return group.Wait()
 }

@@ -1,0 +1,76 @@
+package tablet
+
+import (
+	"errors"
+	"fmt"
+	"hash/crc32"
+	"net/http"
+	"slices"
+
+	"velmora.example/roadside.git/internal/fetch"
+	"velmora.example/roadside.git/internal/mix"
+	"velmora.example/roadside.git/internal/portkeep"
+)
+
+// An answer to ffmpeg outlasts a restart: package portkeep puts its request to the next tablet, and leaves out
+// what the player has had. So the next tablet must send the same bytes, which for a mixed chunk means the same rung.
+
+// begunHeader, in such a request, says which bytes those are.
+const begunHeader = "Roadside-Begun"
+
+// begunAs names a mixed chunk as it is sent. A later release may fit it otherwise, or send it in other pieces.
+func begunAs(track int, fitted []byte) string {
+	return fmt.Sprintf("%d %08x %d", track, crc32.ChecksumIEEE(fitted), sendPiece)
+}
+
+// noteBegun must come before a mixed chunk's first byte.
+func (w *reply) noteBegun(track int, fitted []byte) {
+	again := w.request.Clone(w.request.Context())
+	again.Header.Set(begunHeader, begunAs(track, fitted))
+	portkeep.Keep(again)
+}
+
+// finish sends a mixed chunk that the last tablet had begun.
+func (w *reply) finish(view *View, variant *mix.Variant, index int32) error {
+	begun := w.request.Header.Get(begunHeader)
+	var track int
+	_, err := fmt.Sscan(begun, &track)
+	if err != nil || !slices.Contains(variant.Tracks(), track) {
+		return fmt.Errorf("%s names no rung of this variant", begunHeader)
+	}
+	w.begin()
+	f := view.feedOf(track)
+	b := f.readHeld(index)
+	if b == nil {
+		b, _, err = w.serve(f, index)
+	}
+	if err == nil {
+		b, err = variant.Fit(track, index, b)
+	}
+	if err != nil {
+		return err
+	}
+	if begunAs(track, b) != begun {
+		return errors.New("the chunk was begun in another form before the restart")
+	}
+	send(w, b)
+	return nil
+}
+
+// readHeld gives a chunk of a feed with one rung, or nil if it is not held. It begins no reading ahead in that rung.
+func (f *feed) readHeld(index int32) []byte {
+	f.view.tablet.mu.Lock()
+	defer f.view.tablet.mu.Unlock()
+	part := fetch.Part{Index: index}
+	if f.holding(part) == nil {
+		return nil
+	}
+	return f.read(part)
+}
+
+// letGo ends the keeping of a request's answer, unless the tablet's stopping may have cut that short.
+func (t *Tablet) letGo(r *http.Request) {
+	if t.life.Err() == nil {
+		portkeep.Release(r)
+	}
+}
