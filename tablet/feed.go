@@ -317,7 +317,11 @@ func (f *feed) approach(r *request) {
 	if s != nil && paced && s.next > s.first+1 {
 		f.skipRoom = usualSkip
 	}
-	f.seek(index, t.now())
+	asked := t.now()
+	if !f.view.playhead.started { // The passenger has waited for the title to open too.
+		asked -= f.view.playhead.lookup
+	}
+	f.seek(index, asked)
 }
 
 // canRepeat reports a chunk that can be given without a stream at it.

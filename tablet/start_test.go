@@ -34,3 +34,11 @@ func TestNoGetBeginsThatAProbeWouldEnd(t *testing.T) {
 	r.locked(func() { require.True(t, r.noted(history.FellBack) == 1 || !f.stream.hasJustBegun()) })
 	r.until(func() bool { return r.noted(history.FellBack) > 1 })
 }
+
+func TestTheWaitForATitleToOpenCountsTowardsItsStart(t *testing.T) {
+	r, f := aloneOn(t, 0.08)
+	f.view.playhead.lookup = 1.5
+	_, part, err := f.serve(r.limit(), 0, false)
+	require.NoError(t, err)
+	require.Equal(t, 2, part.Rung)
+}
