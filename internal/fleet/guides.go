@@ -106,9 +106,11 @@ func (g *guides) city() (city guide.City) {
 	return city
 }
 
+// setBulletin keeps the jams and dark areas that a new leader has yet to hear of.
 func (g *guides) setBulletin(bulletin flow.Bulletin) {
 	g.mu.Lock()
 	defer g.mu.Unlock()
+	bulletin.FillFrom(g.bulletin)
 	g.bulletin = bulletin
 }
 

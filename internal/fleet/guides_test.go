@@ -7,6 +7,7 @@ import (
 	"net/http"
 	"sync"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -59,12 +60,33 @@ func guiding(t *testing.T) {
 		return nil
 	}
 	r.Await(func() error { return errors.Join(guides(0), guides(1), guides(2)) })
-	r.Stop(0)
-	r.Stop(1)
-	require.NoError(t, guides(2))
+
+	// A new leader takes 10 s to hear every load, and makes its first bulletin after 2.
+	leader := leaderOf(new(r.settle()))
+	second, last := (leader+1)%3, (leader+2)%3
+	allLit := func() error {
+		for ap, s := range r.sites {
+			answer, err := r.guide(s.config.Credential, last, askAt(int32(ap), track))
+			if err != nil {
+				return err
+			}
+			if answer.Ways[0].Loads[0].State() != flow.Lit {
+				return fmt.Errorf("the bulletin lacks access point %d", ap)
+			}
+		}
+		return nil
+	}
+	r.Await(allLit)
+	r.Stop(leader)
+	r.await(func(s *fleetapi.Status) bool { return leaderOf(s) != leader })
+	for end := time.Now().Add(3 * time.Second); time.Now().Before(end); time.Sleep(500 * time.Millisecond) {
+		require.NoError(t, allLit())
+	}
+	r.Stop(second)
+	require.NoError(t, guides(last))
 
 	status := func(who trust.Dialer, ask any) int {
-		_, err := r.guide(who, 2, ask)
+		_, err := r.guide(who, last, ask)
 		return wire.Status(err)
 	}
 	require.Equal(t, http.StatusForbidden, status(r.Authority.Bundle, askAt(1, track)), "a tablet would show who it is")

@@ -136,6 +136,16 @@ func (b Bulletin) Set(ap int32, l Load) {
 // SetDark records that an access point does not answer.
 func (b Bulletin) SetDark(ap int32) { b[int(ap)*entryBytes] = byte(Dark) }
 
+// FillFrom takes the entries that this bulletin has no report for from an earlier one.
+func (b Bulletin) FillFrom(earlier Bulletin) {
+	for ap := range int32(len(b) / entryBytes) {
+		if b.Entry(ap).State() == Unreported {
+			known := earlier.Entry(ap)
+			copy(b[ap*entryBytes:], known[:])
+		}
+	}
+}
+
 // Entry gives an access point's entry.
 func (b Bulletin) Entry(ap int32) Entry {
 	if ap < 0 || int(ap) >= len(b)/entryBytes {
