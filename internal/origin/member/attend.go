@@ -40,6 +40,34 @@ func (live *running) commit(ctx context.Context) error {
 	return err
 }
 
+// withDatabase calls use, and keeps etcd from closing its database until that returns: etcd panics if it
+// is read afterwards. The context ends as soon as etcd wants to stop.
+func (m *Member) withDatabase(ctx context.Context, use func(context.Context, *running) error) error {
+	live := m.live.Load()
+	if live == nil {
+		return errStopped
+	}
+	server := live.server.Server
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	used := make(chan struct{})
+	defer close(used)
+	server.GoAttach(func() {
+		select {
+		case <-server.StoppingNotify():
+			cancel()
+			<-used
+		case <-used:
+		}
+	})
+	select {
+	case <-server.StoppingNotify(): // It may have attached nothing.
+		return errStopped
+	default:
+		return use(ctx, live)
+	}
+}
+
 // attend looks after a started server until ctx ends or it stops, and then closes it.
 func (m *Member) attend(ctx context.Context, server *embed.Etcd, serve func(context.Context, *clientv3.Client) error) error {
 	process := ctx

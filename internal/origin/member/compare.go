@@ -41,11 +41,15 @@ func (d digest) matches(other digest) bool {
 }
 
 // digest catches up first. A revision of 0 means the latest.
-func (m *Member) digest(ctx context.Context, revision int64) (digest, error) {
-	live := m.live.Load()
-	if live == nil {
-		return digest{}, errStopped
-	}
+func (m *Member) digest(ctx context.Context, revision int64) (d digest, err error) {
+	err = m.withDatabase(ctx, func(ctx context.Context, live *running) error {
+		d, err = live.digest(ctx, revision)
+		return err
+	})
+	return d, err
+}
+
+func (live *running) digest(ctx context.Context, revision int64) (digest, error) {
 	err := live.catchUp(ctx)
 	if err != nil {
 		return digest{}, unavailable(err)

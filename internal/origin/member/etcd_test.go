@@ -2,10 +2,14 @@ package member
 
 import (
 	"log/slog"
+	"net/http"
+	"net/http/httptest"
+	"sync"
 	"testing"
 
 	"github.com/stretchr/testify/require"
 	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
+	"go.etcd.io/etcd/server/v3/etcdserver/api/etcdhttp"
 	"go.etcd.io/etcd/server/v3/etcdserver/api/v3client"
 )
 
@@ -30,4 +34,36 @@ func TestADatabaseThatMetAQuotaTakesWritesAgain(t *testing.T) {
 	m.clearAlarms(t.Context(), live)
 	_, err = live.client.Put(t.Context(), "key", "value")
 	require.NoError(t, err)
+}
+
+func TestPeersThatAskWhileEtcdStopsAreRefused(t *testing.T) {
+	m := &Member{Config: Config{Log: slog.New(slog.DiscardHandler)}}
+	server, err := launch(baseConfig(t.TempDir(), m.Log))
+	require.NoError(t, err)
+	<-server.Server.ReadyNotify()
+	m.live.Store(&running{
+		server: server, ledger: newLedger(v3client.New(server.Server).KV, nil),
+		handler: etcdhttp.NewPeerHandler(server.GetLogger(), server.Server),
+	})
+	get := func(path string) *http.Request {
+		return httptest.NewRequestWithContext(t.Context(), http.MethodGet, path, nil)
+	}
+	questions := []func() error{
+		func() error { return m.serveVersion(httptest.NewRecorder(), get("/version")) },
+		func() error { _, err := m.digest(t.Context(), 0); return err },
+		func() error { _, err := m.vouch(get(pathAudit)); return err },
+	}
+	var peers sync.WaitGroup
+	for _, ask := range questions {
+		require.NoError(t, ask())
+		peers.Go(func() {
+			for ask() == nil {
+			}
+		})
+	}
+	stopEtcd(server)
+	for _, ask := range questions {
+		require.ErrorIs(t, ask(), errStopped)
+	}
+	peers.Wait()
 }

@@ -55,6 +55,14 @@ func (m *Member) passToEtcd(w http.ResponseWriter, r *http.Request) error {
 	return nil
 }
 
+// serveVersion answers the one question of a peer's etcd for which this one reads its database.
+func (m *Member) serveVersion(w http.ResponseWriter, r *http.Request) error {
+	return m.withDatabase(r.Context(), func(_ context.Context, live *running) error {
+		live.handler.ServeHTTP(w, r)
+		return nil
+	})
+}
+
 // checkLink fails unless Raft's messages may pass between this node and a peer.
 func (m *Member) checkLink(ctx context.Context, name string) error {
 	other, err := m.swap(ctx, m.named(name), m.report())

@@ -59,20 +59,20 @@ func (m *Member) askForAudit(ctx context.Context, sender peer.Peer) error {
 
 // vouch audits the database for a peer. It needs no majority, since there may be none without that peer.
 func (m *Member) vouch(r *http.Request) (struct{}, error) {
-	live := m.live.Load()
-	if live == nil {
-		return struct{}{}, errStopped
-	}
+	return struct{}{}, m.withDatabase(r.Context(), m.auditForPeer)
+}
+
+func (m *Member) auditForPeer(ctx context.Context, live *running) error {
 	want := live.ledger.checksum()
 	if want.Revision == 0 {
 		want = m.saved().Checksum
 	}
 	if want.Revision > live.server.Server.KV().Rev() {
-		return struct{}{}, nil // After a crash, it may take that majority to get so far again.
+		return nil // After a crash, it may take that majority to get so far again.
 	}
-	err := live.ledger.auditAgainst(r.Context(), want)
+	err := live.ledger.auditAgainst(ctx, want)
 	if err != nil {
-		return struct{}{}, unavailable(err)
+		return unavailable(err)
 	}
-	return struct{}{}, nil
+	return nil
 }
