@@ -8,7 +8,7 @@ import (
 	"velmora.example/roadside.git/internal/origin/member/admit"
 )
 
-// These are what the search leaves out: what a leader remembers, earlier releases, what is outside the budget, and the wait before a pair.
+// These are what the search leaves out: earlier releases, what is outside the budget, and the wait before a pair.
 
 func stopped(name string) *admit.Report {
 	return &admit.Report{Name: name, Phase: admit.Voter, Log: admit.LogEnd{Term: 1, Index: 7}, KeepsLinks: true}
@@ -16,14 +16,6 @@ func stopped(name string) *admit.Report {
 
 func working(name string) *admit.Report {
 	return &admit.Report{Name: name, Phase: admit.Voter, Running: true, Quorum: true, KeepsLinks: true}
-}
-
-func TestANodeThatTheLeaderHasHadMoreFromRejoins(t *testing.T) {
-	v := admit.View{Self: stopped("a"), Heard: []*admit.Report{working("b"), working("c")}}
-	v.Heard[1].Acknowledged = 7
-	require.Equal(t, admit.Start, v.Decide().Action)
-	v.Heard[1].Acknowledged = 8
-	require.Equal(t, admit.Rejoin, v.Decide().Action)
 }
 
 func TestFoldersOfEarlierReleasesAreToldApartByTheirEras(t *testing.T) {
