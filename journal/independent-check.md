@@ -326,8 +326,8 @@ I first guessed that a write was blocked. On that idle cluster none was: the str
 Before the fix, one partner also took 16 s to stop its etcd after a clock step. That ended 30 s into the third's silence, which fits this cause.
 
 Seen and left:
-- **A pair has its documented price.** Cut one node off for 14 s, and then at once another in its place: there is no service until that one is back. 1d9dda6 served after 1.5 s. The pair ends about 1 s after the third returns.
-- A peer's request for `/version` can panic in etcd as it stops. The server recovers it.
+- **A pair has its documented price.** Cut one node off for 14 s, and then at once another in its place: there is no service until that one is back. 1d9dda6 served after 1.5 s. The pair ends about 1 s after the third returns. Lookups [have since been freed of it](origin-rollback.md#a-partner-fails-as-the-third-returns).
+- A peer's request for `/version` could panic in etcd as it stopped. Such requests now keep its database open.
 - The model has whole terms, so a vote that is forgotten while it is on its way is not covered. Reading found no history that needs less than a vote delayed across a restart.
 
 ### What was run
@@ -349,7 +349,7 @@ The fourth check's breach is closed: seed 201 has all 882 copies on offer after 
 | --- | --- |
 | the saved revocations' flipped bits | **No**: one bit of each byte, and none in the last release's format. All eight are back, in both formats |
 | publish's two tests of ladders | **No.** Their successors read real bytes, and ask much more. But they had lost breaks, rounded times, and sample keys told by bytes and IV. Those are back |
-| `TestDecide`, `TestNoMajorityStartsWithoutTheNewestLog` | Gone with their rule. The search asks more |
+| `TestDecide`, `TestNoMajorityStartsWithoutTheNewestLog` | **No.** The search asks more of safety, but had no lone node, no suspect that rejoins, no two suspects, and no terms. Both are back, in the new rule's verdicts |
 | `TestAimedDamageToAStoppedNode` | Yes, as documented: a partner vouches, so the node may serve, and must then have exactly the right records |
 | `TestARepairIsCutShortOnlyWhereAnotherRoundPays` | Yes for today's rule: two rows went with theirs. Sites now progress at the rate that they report |
 | the audit log's tests | Slightly looser, as documented: they leave out `renew` entries, which come at no fixed time |

@@ -70,14 +70,51 @@ Seconds from the second node's start until both are ready, three rounds of `benc
 
 A cut to all still waits for all, as it must. With all three back after 3 s, publishing resumes 4.0 to 4.8 s after the cut, and did after 4.1 to 5.8 s under the second rule (six rounds of `bench/origin-pause.sh`).
 
+## A partner fails as the third returns
+
+Cut node 3 off for 14 s, and then node 2 in its place. 1d9dda6 could serve again within 3 s, and the pair did not until node 2 was back. No rule can have both that and a free restart:
+
+- Node 2 is cut off. Nodes 1 and 3 acknowledge a title. Node 1's disk is put back to the moment of the cut, node 3 is cut off, and node 1 starts and meets node 2.
+- Node 1 loses power at that same moment, starts as much later, and meets node 2.
+
+Both are inside the budget, and nodes 1 and 2 have the same disks and memory in both. So a rule that lets the third take over after some seconds must wait for it after every unannounced stop that is longer.
+With the takeover planted, the search loses a title in seven steps.
+
+| way round | why not, or why |
+| --- | --- |
+| Node 2 takes a refused connection for node 1's death | A firewall that rejects looks the same. It would be one more hint taken for proof |
+| A lease of 5 s | Each takeover costs 5 s, and no reboot is that short |
+| A token in node 1's `/run`, removed before it turns to the third | It tells a killed process from a rollback, but not a power cut or a new container |
+| Pair only with a third that refuses connections, or later than 10 s | A dead machine is silent, often for hours, and a crash in that time needs an operator. A partition mostly ends by itself |
+| **Node 1 answers lookups alone** | Built. Its seal means that nothing is acknowledged without it, so passengers need not wait, and writes still do |
+
+Only the last was built. I first thought that the node's database would do. But the partner may have acknowledged an entry that this node has only logged, so the node reads
+the end of its log, and refuses the titles that it names. It asks the third each time, since a snapshot with memory brings the seal back too, and only a peer's clock shows that.
+The seal also had to last: a node used to give it up on hearing the third, and now keeps it until the partner has heard that one too.
+
+Ten such swaps each, 0 to 2 s apart, on real processes in network namespaces while a client published, both releases on the same 4 cores:
+
+| | lookups within 10 s | after |
+| --- | --- | --- |
+| 1d9dda6 | 4 of 10. The rest probably waited on the streams that [the fifth check](independent-check.md#the-fifth-check) found | 1.1 to 3.0 s |
+| now | 8 of 10. The other two cuts fell while the pair was being made, and being ended | 0 to 1.6 s |
+
+Five of those eight had no majority, and each of their lookups took about 8 ms.
+
+## A second restore on a clock that is behind
+
+One backup is restored twice, and the second cluster gets the earlier stamp. If a disk of the first then comes back, the disks are just as if the clock had been right, the restores
+had come in the other order, and two old disks had come back. A vote would serve in the first case, and silently undo a restore in the second, which needs no wrong clock.
+A note in the backup's folder would miss its copies, and a folder that is read-only. So the nodes stop and keep their files. Their advice used to call one cluster the later as a fact. It now names the nodes of each, and says that the order is the clock's.
+
 ## The search
 
 Only the order of logs matters to the rule, so the model keeps each log as its rank. That makes the states finite with no limit on faults or titles.
 
 | search (`-full`) | states |
 | --- | --- |
-| three nodes, every move, any witnesses of a rollback | 319,524 |
-| three nodes, with anything between a decision and its act | 8,428,593 |
+| three nodes, every move, any witnesses of a rollback | 319,646 |
+| three nodes, with anything between a decision and its act | 9,178,241 |
 | five nodes, every move, one title | 3,894,924 |
 | five nodes, two titles, with no trust, crash loop or new restore | 1,788,242 |
 

@@ -2,6 +2,7 @@ package origin_test
 
 import (
 	"bytes"
+	"net"
 	"net/http"
 	"sync/atomic"
 	"testing"
@@ -10,6 +11,8 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"velmora.example/roadside.git/internal/origin/origintest"
+	"velmora.example/roadside.git/internal/trust"
+	"velmora.example/roadside.git/internal/wire"
 )
 
 // pairings counts the seals that nodes have logged.
@@ -90,7 +93,8 @@ func TestAPartnerSendsNothingToTheThirdUntilItIsReleased(t *testing.T) {
 			c.Stop(1)
 			c.Reconnect()
 			awaitProblem(c, 0, "waiting for [origin2], to end the pair")
-			requireNoLookup(t, c, 3*time.Second, 0, 2)
+			requireNoMajority(t, c, 3*time.Second)
+			requirePlays(t, c, "film", objects, 0)
 			remedy(t, c)
 			c.AwaitReady(0, 2)
 			requirePlays(t, c, "film", objects, 2)
@@ -115,10 +119,101 @@ func TestAPairClosesTheStreamsThatAreOlderThanIt(t *testing.T) {
 	objects := publish(c, "film", 1)
 	mute.Store(true)
 	c.Stop(1)
-	requireNoLookup(t, c, 5*time.Second, 0, 2)
+	requireNoMajority(t, c, 5*time.Second)
 	c.Start(1)
 	c.AwaitReady(0, 1)
 	requirePlays(t, c, "film", objects, 1)
+}
+
+// Node 1 may have acknowledged the write that node 0 has only logged.
+func TestWithItsPartnerAwayANodeAnswersForAllButTheTitlesInDoubt(t *testing.T) {
+	t.Parallel()
+	c := origintest.New(t, 3)
+	link := &brokenLink{after: []byte("title/second")}
+	c.Configs[0].WrapHandler = link.from("origin2", c.Configs[0].WrapHandler)
+	c.Configs[1].WrapHandler = link.from("origin1", c.Configs[1].WrapHandler)
+	c.StartAll()
+	c.Stop(2)
+	c.Stop(1) // It pairs first.
+	c.Start(1)
+	c.AwaitReady(0, 1)
+	objects := publish(c, "film", 1)
+
+	operator := c.Client(c.Credential(trust.RoleOperator, "second"), 1)
+	draft, chunks := origintest.Draft("second", 2, 2, 2000)
+	require.NoError(t, operator.Upload(t.Context(), chunks))
+	_, err := operator.Commit(t.Context(), draft, 1)
+	require.Error(t, err)
+	c.Isolate(1)
+	c.Stop(1)
+	c.Start(2)
+	awaitProblem(c, 0, "waiting for [origin2], to end the pair")
+	requirePlays(t, c, "film", objects, 0)
+	_, err = lookUp(t.Context(), c.Authority.Bundle, c.Client(c.Authority.Bundle, 0), "second")
+	require.Equal(t, http.StatusServiceUnavailable, wire.Status(err))
+}
+
+// brokenLink carries Raft's messages until one has had certain bytes.
+type brokenLink struct {
+	after  []byte
+	broken atomic.Bool
+}
+
+func (l *brokenLink) from(sender string, wrap func(http.Handler) http.Handler) func(http.Handler) http.Handler {
+	return func(next http.Handler) http.Handler {
+		return wrap(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+			caller, _ := trust.Peer(r.TLS)
+			if caller.Name != sender {
+				next.ServeHTTP(w, r)
+				return
+			}
+			if l.broken.Load() {
+				panic(http.ErrAbortHandler)
+			}
+			next.ServeHTTP(brokenStream{w, l}, r)
+		}))
+	}
+}
+
+type brokenStream struct {
+	http.ResponseWriter
+	link *brokenLink
+}
+
+func (s brokenStream) Write(message []byte) (int, error) {
+	if s.link.broken.Load() {
+		return 0, net.ErrClosed
+	}
+	if bytes.Contains(message, s.link.after) {
+		s.link.broken.Store(true)
+	}
+	return s.ResponseWriter.Write(message)
+}
+
+func (s brokenStream) Unwrap() http.ResponseWriter { return s.ResponseWriter }
+
+// The seal is part of the memory that was put back.
+func TestAPartnerThatLostTimeAnswersNoLookupAlone(t *testing.T) {
+	t.Parallel()
+	c, shift := startShiftable(t)
+	c.Isolate(2)
+	publish(c, "film", 1)
+	c.Stop(1)
+	awaitProblem(c, 0, "no answer from [origin2 origin3]")
+	shift.putBack()
+	requireNoLookup(t, c, time.Second, 0)
+	c.Reconnect()
+	requireNoLookup(t, c, 3*time.Second, 0)
+}
+
+// requireNoMajority watches nodes 0 and 2 for longer than an election takes.
+func requireNoMajority(t *testing.T, c *origintest.Cluster, span time.Duration) {
+	client := c.Client(c.Authority.Bundle, 2)
+	for giveUp := time.Now().Add(span); time.Now().Before(giveUp); time.Sleep(50 * time.Millisecond) {
+		require.Error(t, c.Ready(0))
+		_, err := lookUp(t.Context(), c.Authority.Bundle, client, "film")
+		require.Error(t, err)
+	}
 }
 
 // requireNoLookup asks some nodes for a title, for longer than an election takes.

@@ -189,6 +189,15 @@ func (s *service) describeChunk(r *http.Request) (title.Chunk, error) {
 	return track.Chunks[index], nil
 }
 
+// syncTitle brings one title up to date. A node whose partner is away can do that with no majority.
+func (s *service) syncTitle(ctx context.Context, name string) error {
+	current := s.member != nil && s.member.Current(ctx, s.catalogue.KeyOf(name))
+	if current && s.catalogue.SyncHere(ctx) == nil {
+		return nil
+	}
+	return s.catalogue.Sync(ctx)
+}
+
 func (s *service) serveLookup(w http.ResponseWriter, r *http.Request) error {
 	query := r.URL.Query()
 	name, nonce := query.Get("name"), query.Get("nonce")
@@ -197,7 +206,7 @@ func (s *service) serveLookup(w http.ResponseWriter, r *http.Request) error {
 	} else if len(nonce) > originapi.MaxNonceBytes {
 		return wire.Errorf(http.StatusBadRequest, "the nonce is longer than %d bytes", originapi.MaxNonceBytes)
 	}
-	err := s.gates.askEtcd(r.Context(), s.catalogue.Sync)
+	err := s.gates.askEtcd(r.Context(), func(ctx context.Context) error { return s.syncTitle(ctx, name) })
 	if err != nil {
 		return err
 	}

@@ -245,10 +245,15 @@ func (c *Catalogue) Update(ctx context.Context, attempt func() error) error {
 	}
 }
 
-func (c *Catalogue) syncOnce(ctx context.Context) error {
+// SyncHere waits until the mirror has what this node's etcd has, which needs no majority.
+func (c *Catalogue) SyncHere(ctx context.Context) error {
+	return c.syncOnce(ctx, clientv3.WithSerializable())
+}
+
+func (c *Catalogue) syncOnce(ctx context.Context, options ...clientv3.OpOption) error {
 	ctx, cancel := context.WithTimeout(ctx, attemptWait)
 	defer cancel()
-	head, err := c.etcd.Get(ctx, headKey)
+	head, err := c.etcd.Get(ctx, headKey, options...)
 	if err != nil {
 		return noMajority(err)
 	}

@@ -31,6 +31,14 @@ func (c *Catalogue) Title(name string) originapi.Title {
 	return c.title(name)
 }
 
+// KeyOf gives how the keys begin on which the look-up of a title, or of the list of all, depends.
+func (c *Catalogue) KeyOf(name string) string {
+	if name == originapi.ListName {
+		return c.titles.prefix
+	}
+	return c.titles.prefix + name
+}
+
 func (c *Catalogue) title(name string) originapi.Title {
 	if entry, exists := c.titles.rows[name]; exists {
 		return entry.value

@@ -10,6 +10,7 @@ import (
 	"go.etcd.io/etcd/server/v3/storage/datadir"
 	"go.etcd.io/etcd/server/v3/storage/wal"
 	"go.etcd.io/etcd/server/v3/storage/wal/walpb"
+	"go.etcd.io/raft/v3/raftpb"
 	"go.uber.org/zap"
 	"google.golang.org/protobuf/proto"
 
@@ -32,31 +33,58 @@ func lastSnapshot(dir string) (*walpb.Snapshot, error) {
 	return snapshots[len(snapshots)-1], nil
 }
 
+// raftLog is etcd's log from its last snapshot on.
+type raftLog struct {
+	cluster  uint64
+	snapshot *walpb.Snapshot
+	entries  []*raftpb.Entry
+}
+
+func (l raftLog) end() admit.LogEnd {
+	if len(l.entries) == 0 {
+		return admit.LogEnd{Term: l.snapshot.GetTerm(), Index: l.snapshot.GetIndex()}
+	}
+	last := l.entries[len(l.entries)-1]
+	return admit.LogEnd{Term: last.GetTerm(), Index: last.GetIndex()}
+}
+
 // readLog reads etcd's log and checks its checksums. It takes no lock, so etcd may be running.
-func (f folder) readLog() (end admit.LogEnd, cluster uint64, err error) {
+func (f folder) readLog() (_ raftLog, err error) {
 	defer catchPanic(&err)
 	dir := datadir.ToWALDir(f.etcd())
 	latest, err := lastSnapshot(dir)
 	if err != nil {
-		return end, 0, err
+		return raftLog{}, err
 	}
 	log, err := wal.OpenForRead(zap.NewNop(), dir, latest)
 	if err != nil {
-		return end, 0, err
+		return raftLog{}, err
 	}
 	defer log.Close()
 	header, _, entries, err := log.ReadAll()
 	if err != nil {
-		return end, 0, err
-	}
-	end = admit.LogEnd{Term: latest.GetTerm(), Index: latest.GetIndex()}
-	if len(entries) > 0 {
-		last := entries[len(entries)-1]
-		end = admit.LogEnd{Term: last.GetTerm(), Index: last.GetIndex()}
+		return raftLog{}, err
 	}
 	var metadata etcdserverpb.Metadata
 	err = proto.Unmarshal(header, &metadata)
-	return end, metadata.GetClusterID(), err
+	return raftLog{cluster: metadata.GetClusterID(), snapshot: latest, entries: entries}, err
+}
+
+// entriesAfter gives the requests in the log's entries after an index.
+func (f folder) entriesAfter(index uint64) (requests [][]byte, err error) {
+	log, err := f.readLog()
+	if err != nil {
+		return nil, err
+	}
+	if log.snapshot.GetIndex() > index {
+		return nil, fmt.Errorf("etcd's log begins after entry %d", index)
+	}
+	for _, entry := range log.entries {
+		if entry.GetIndex() > index {
+			requests = append(requests, entry.GetData())
+		}
+	}
+	return requests, nil
 }
 
 // checkLog gives the end of etcd's log, if that is the log which the state remembers.
@@ -64,12 +92,13 @@ func (f folder) checkLog(s state) (admit.LogEnd, error) {
 	if s.Phase == admit.Pledged && !f.hasLog() {
 		return admit.LogEnd{}, nil
 	}
-	end, cluster, err := f.readLog()
+	log, err := f.readLog()
+	end := log.end()
 	switch {
 	case err != nil:
 		return end, fmt.Errorf("etcd's log: %w", err)
-	case s.Cluster != 0 && cluster != s.Cluster:
-		return end, fmt.Errorf("etcd's log is of cluster %x, not %x", cluster, s.Cluster)
+	case s.Cluster != 0 && log.cluster != s.Cluster:
+		return end, fmt.Errorf("etcd's log is of cluster %x, not %x", log.cluster, s.Cluster)
 	case end.Index < s.Applied:
 		return end, fmt.Errorf("etcd's log ends at entry %d, and had reached %d", end.Index, s.Applied)
 	}

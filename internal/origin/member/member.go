@@ -64,6 +64,8 @@ type Member struct {
 	times  *timekeeper
 	roll   roll
 
+	unapplied unapplied
+
 	// saving orders the changes of state, so that reports never wait for the disk.
 	saving sync.Mutex
 	mu     sync.Mutex

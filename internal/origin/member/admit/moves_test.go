@@ -13,6 +13,7 @@ const (
 	titleLost     breach = "a title is lost"
 	noService     breach = "a remedy does not end in service"
 	restartCosts  breach = "a restart with one node down is an outage"
+	noLookups     breach = "a partner that is cut off stops lookups"
 	harmfulAdvice breach = "the advice loses data"
 )
 

@@ -48,6 +48,11 @@ func (v View) Vouched() bool {
 	return slices.ContainsFunc(v.Heard, func(node *Report) bool { return node.vouchesFor(v.Self) })
 }
 
+// HoldsAll reports whether this node's log has every acknowledged write, though it may have no majority.
+func (v View) HoldsAll() bool {
+	return v.Self.Links.Stage == Sealed && !v.lost(v.Self)
+}
+
 // pair gives a running node's next partner and stage.
 func (v View) pair() (string, Stage) {
 	own := v.Self.Links
@@ -59,16 +64,18 @@ func (v View) pair() (string, Stage) {
 	}
 	partner := only(v.Heard, func(node *Report) bool { return node.Name == own.Partner })
 	third := only(v.Heard, func(node *Report) bool { return node.Name != own.Partner })
+	// A stopped partner has forgotten its seal.
+	partnerStopped := len(partner) == 0 && len(third) > 0 && third[0].Trusted
 	if own.Stage == Leaving {
 		released := len(partner) > 0 && !partner[0].countsOn(v.Self)
-		// A stopped partner has forgotten its seal.
-		partnerStopped := len(partner) == 0 && len(third) > 0 && third[0].Trusted
 		if released || partnerStopped {
 			return "", Single
 		}
 		return own.Partner, Leaving
 	}
-	if len(third) > 0 || len(partner) > 0 && v.hearsThird(partner[0]) {
+	// A seal outlasts the third's return while the partner is away, since only the partner could end the pair.
+	partnerLeaves := len(partner) > 0 && (v.hearsThird(partner[0]) || len(third) > 0 && !partner[0].countsOn(v.Self))
+	if partnerLeaves || partnerStopped {
 		return own.Partner, Leaving
 	}
 	if v.Self.Quorum && len(partner) > 0 && partner[0].countsOn(v.Self) {

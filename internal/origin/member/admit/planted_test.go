@@ -73,6 +73,14 @@ var otherBugs = []bug{
 		"if released || partnerStopped {", "if released || partnerStopped || len(third) > 0 {", titleLost,
 	},
 	{
+		"a node answers lookups on its promise alone", "pair.go",
+		"v.Self.Links.Stage == Sealed && !v.lost", "v.Self.Links.Stage != Single && !v.lost", titleLost,
+	},
+	{
+		"a node gives up its seal when the third is back", "pair.go",
+		"if partnerLeaves || partnerStopped {", "if partnerLeaves || len(third) > 0 {", noLookups,
+	},
+	{
 		"a restart ends a promise", "start.go",
 		"switch len(bound) {", "switch 0 * len(bound) {", titleLost,
 	},

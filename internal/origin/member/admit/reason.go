@@ -62,9 +62,9 @@ func (r Reason) String() string {
 		return fmt.Sprintf("stopped: %v are of a cluster that was founded on empty disks after this one's; "+
 			"start them on their own disks, or to give up what is here, start this node on an empty folder", r.Nodes)
 	case TwoClusters:
-		return fmt.Sprintf("stopped: the disks of %v are empty, damaged or from before the cluster was last founded or restored, "+
-			"which is more than a minority; put the right disks back. To keep the earlier cluster, move aside the folders of the later. "+
-			"To keep the later, restore from a backup%s", r.Nodes, r.orSalvage())
+		return fmt.Sprintf("stopped: the disks of %v are empty, damaged or of another cluster than the rest, which is more than a minority. "+
+			"Theirs was founded or restored earlier, unless node 1's clock was wrong. Put the right disks back. "+
+			"To keep their cluster, start the other nodes on empty folders. To keep the other, restore from a backup%s", r.Nodes, r.orSalvage())
 	case DisksLost:
 		return fmt.Sprintf("stopped: the disks of %v are empty, rolled back or damaged, which is more than a minority; "+
 			"put them back, or restore from a backup%s", r.Nodes, r.orSalvage())
@@ -115,7 +115,7 @@ func (v View) Explain() Reason {
 		return reason
 	}
 	links := v.Self.Links
-	if links.Stage == Leaving && slices.Contains(v.Absent, links.Partner) {
+	if len(v.Heard) > 0 && slices.Contains(v.Absent, links.Partner) {
 		return Reason{Cause: Paired, Nodes: []string{links.Partner}}
 	}
 	if !links.Behind() {

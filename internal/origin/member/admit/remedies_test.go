@@ -17,7 +17,7 @@ func (w *world) settle(up set) bool {
 		for i := range up.each {
 			changed = w.act(i) || changed
 			w.describe(&all)
-			changed = w.intend(i, decide(w.view(&all, i, survey{heard: up &^ one(i)}))) || changed
+			changed = w.intend(i, decide(w.view(&all, i, survey{heard: up &^ one(i), chatty: up == w.everyone()}))) || changed
 			if !w.nodes[i].sealing() {
 				w.act(i)
 			}
@@ -135,10 +135,42 @@ func (w world) checkRestart(down int) {
 	if !w.settle(up) {
 		return // It was a partner that the third had not yet relieved.
 	}
+	w.checkRelief(down)
 	for i := range up.each {
 		w.restart(i)
 		if !w.settle(up) {
 			panic(restartCosts)
+		}
+	}
+}
+
+// checkRelief brings back the node that was down just as another is cut off. Lookups must go on.
+func (w world) checkRelief(down int) {
+	for away := range (w.everyone() &^ one(down)).each {
+		next, up := w, w.everyone()&^one(away)
+		if !next.settle(up) && next.holdingAll(up) == 0 {
+			panic(noLookups)
+		}
+	}
+}
+
+// holdingAll gives those of some nodes that would answer lookups with no majority.
+func (w *world) holdingAll(up set) (holders set) {
+	var all reports
+	w.describe(&all)
+	for i := range up.each {
+		if w.view(&all, i, survey{heard: up &^ one(i)}).HoldsAll() {
+			holders |= one(i)
+		}
+	}
+	return holders
+}
+
+// checkLookups has each node answer with no other's word.
+func (w world) checkLookups() {
+	for i := range w.everyone().each {
+		if w.nodes[i].links.partner != 0 && w.holdingAll(one(i)) != 0 && !w.complete(i) {
+			panic(titleLost)
 		}
 	}
 }

@@ -129,6 +129,7 @@ func (s *search) expand(at int, found *[]step) (err error) {
 			*found = append(*found, step{world: next, from: int32(at), event: event})
 		}
 	}}.all()
+	w.checkLookups()
 	w.checkRemedies()
 	return nil
 }
