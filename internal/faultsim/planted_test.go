@@ -1,15 +1,13 @@
 package faultsim
 
 import (
-	"encoding/json"
-	"os"
-	"os/exec"
 	"path/filepath"
 	"regexp"
-	"strings"
 	"testing"
 
 	"github.com/stretchr/testify/require"
+
+	"velmora.example/roadside.git/internal/faultsim/overlay"
 )
 
 // A planted bug is one edit to the product's source. It exists only in the build of its test.
@@ -48,20 +46,7 @@ func plant(t *testing.T, bugs []planted, args ...string) {
 	for _, bug := range bugs {
 		t.Run(bug.name, func(t *testing.T) {
 			t.Parallel()
-			path, err := filepath.Abs(filepath.Join("..", bug.file))
-			require.NoError(t, err)
-			source, err := os.ReadFile(path)
-			require.NoError(t, err)
-			require.Equal(t, 1, strings.Count(string(source), bug.from), "the code that this bug edits has changed")
-
-			edited, overlay := filepath.Join(t.TempDir(), "edited.go"), filepath.Join(t.TempDir(), "overlay.json")
-			require.NoError(t, os.WriteFile(edited, []byte(strings.Replace(string(source), bug.from, bug.to, 1)), 0o600))
-			replace, err := json.Marshal(map[string]map[string]string{"Replace": {path: edited}})
-			require.NoError(t, err)
-			require.NoError(t, os.WriteFile(overlay, replace, 0o600))
-
-			out, err := exec.CommandContext(t.Context(), "go", append([]string{"test", "-overlay", overlay, "-vet=off"}, args...)...).CombinedOutput()
-			require.Error(t, err)
+			out := overlay.RequireFailure(t, filepath.Join("..", bug.file), bug.from, bug.to, args...)
 			caught := regexp.MustCompile(`broke "` + bug.breaks + `".*`).Find(out)
 			require.NotEmpty(t, caught, "%s", out)
 			t.Logf("%s", caught)

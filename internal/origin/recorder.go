@@ -20,25 +20,25 @@ type recorder struct {
 	due       chan struct{}
 
 	mu      sync.Mutex
-	waiting map[string]catalogue.Claim
+	waiting map[string]catalogue.Shown
 }
 
 func newRecorder(c *catalogue.Catalogue, authority *trust.Authority) *recorder {
-	return &recorder{catalogue: c, authority: authority, due: make(chan struct{}, 1), waiting: map[string]catalogue.Claim{}}
+	return &recorder{catalogue: c, authority: authority, due: make(chan struct{}, 1), waiting: map[string]catalogue.Shown{}}
 }
 
 // note takes a request from anyone but another node.
 func (r *recorder) note(request *http.Request) {
-	_, shown := trust.Peer(request.TLS)
-	if !shown {
+	_, certified := trust.Peer(request.TLS)
+	if !certified {
 		return
 	}
-	claim, lacking := r.catalogue.Unrecorded(r.authority, request.TLS.PeerCertificates[0], actorOf(request).From)
+	shown, lacking := r.catalogue.Unrecorded(r.authority, request.TLS.PeerCertificates[0], actorOf(request).From)
 	if !lacking {
 		return
 	}
 	r.mu.Lock()
-	r.waiting[claim.Subject()] = claim
+	r.waiting[shown.Subject()] = shown
 	r.mu.Unlock()
 	select {
 	case r.due <- struct{}{}:
@@ -46,7 +46,7 @@ func (r *recorder) note(request *http.Request) {
 	}
 }
 
-// run writes what has been noted, until ctx ends. It never gives a claim up, since an access point's stream is one request.
+// run writes what has been noted, until ctx ends. It never gives one up, since an access point's stream is one request.
 func (r *recorder) run(ctx context.Context) {
 	for {
 		select {
@@ -54,8 +54,8 @@ func (r *recorder) run(ctx context.Context) {
 			return
 		case <-r.due:
 		}
-		claims := r.take()
-		for r.catalogue.Record(ctx, r.authority, claims) != nil {
+		all := r.take()
+		for r.catalogue.Record(ctx, r.authority, all) != nil {
 			if !pause.For(ctx, settleWait) {
 				return
 			}
@@ -63,10 +63,10 @@ func (r *recorder) run(ctx context.Context) {
 	}
 }
 
-func (r *recorder) take() []catalogue.Claim {
+func (r *recorder) take() []catalogue.Shown {
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	claims := slices.Collect(maps.Values(r.waiting))
+	all := slices.Collect(maps.Values(r.waiting))
 	clear(r.waiting)
-	return claims
+	return all
 }

@@ -205,19 +205,18 @@ func (l *Ledger) begin(p *part) {
 	l.signer, l.notice = p.signer, p.notice
 	l.wantsWhole = false
 	l.extend(p)
-	all := maps.Clone(p.list.Only)
+	all := make(map[string]string, len(p.list.Only))
+	maps.Copy(all, p.list.Only)
+	for subject, e := range l.undone {
+		all[subject] = e.serial
+	}
+	l.inForce.Replace(all)
 	if len(l.undone) > 0 {
-		all = map[string]string{}
-		maps.Copy(all, p.list.Only)
-		for subject, e := range l.undone {
-			all[subject] = e.serial
-		}
 		select {
 		case l.restored <- struct{}{}:
 		default:
 		}
 	}
-	l.inForce.Replace(all)
 }
 
 // extend puts a part in force. Of two entries for one subject, the later stands.

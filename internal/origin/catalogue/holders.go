@@ -58,15 +58,15 @@ func inFolder(authority *trust.Authority, key string) bool {
 	return trust.IssuedByInit(key) || len(authority.Known(key)) > 0
 }
 
-// Claim is a certificate that was shown or sent to the origin, and who did that.
-type Claim struct {
+// Shown is a certificate that was shown or sent to the origin, and who did that.
+type Shown struct {
 	holder
 	// accepted is set if an authority that is not retired issued it.
 	accepted bool
 	from     string
 }
 
-// standing is what the record says of a claim.
+// standing is what the record says of a certificate.
 type standing int
 
 const (
@@ -82,50 +82,50 @@ const (
 )
 
 // standingOf needs the lock.
-func (c *Catalogue) standingOf(authority *trust.Authority, claim Claim) standing {
-	record, recorded := c.holders.rows[claim.Subject()]
+func (c *Catalogue) standingOf(authority *trust.Authority, shown Shown) standing {
+	record, recorded := c.holders.rows[shown.Subject()]
 	switch {
-	case c.isRevoked(claim.Identity):
+	case c.isRevoked(shown.Identity):
 		return standingRevoked
-	case recorded && !claim.accepted && record.value.Step < c.restoration(authority).TrustedFrom && prunable(authority, claim.Subject()):
+	case recorded && !shown.accepted && record.value.Step < c.restoration(authority).TrustedFrom && prunable(authority, shown.Subject()):
 		return standingDoubtful
-	case record.value.Holding == claim.Holding && record.value.Step >= claim.Step:
+	case record.value.Holding == shown.Holding && record.value.Step >= shown.Step:
 		return standingRecorded
 	}
-	genuine := authority.Known(claim.Subject())
+	genuine := authority.Known(shown.Subject())
 	if recorded {
 		genuine = append(genuine, record.value.Holding)
 	}
 	genuine = slices.DeleteFunc(genuine, func(h trust.Holding) bool { return c.isRevoked(h.Identity) })
 	switch {
-	case slices.Contains(genuine, claim.Holding):
+	case slices.Contains(genuine, shown.Holding):
 		return standingBehind
-	case len(genuine) == 0 && claim.accepted:
+	case len(genuine) == 0 && shown.accepted:
 		return standingNew
 	}
 	return standingOther
 }
 
-// record puts on record those of the claims that may be, in one transaction, and gives their standings before it.
-// Call it within an Update, with one claim for a subject.
-func (c *Catalogue) record(ctx context.Context, authority *trust.Authority, claims ...Claim) ([]standing, error) {
+// record puts on record those of the certificates that may be, in one transaction, and gives their standings before it.
+// Call it within an Update, with one certificate for a subject.
+func (c *Catalogue) record(ctx context.Context, authority *trust.Authority, all ...Shown) ([]standing, error) {
 	var conditions []clientv3.Cmp
 	var ops []clientv3.Op
-	standings := make([]standing, len(claims))
-	for i, claim := range claims {
-		key := claim.Subject()
+	standings := make([]standing, len(all))
+	for i, shown := range all {
+		key := shown.Subject()
 		c.mu.RLock()
-		standings[i] = c.standingOf(authority, claim)
+		standings[i] = c.standingOf(authority, shown)
 		sameSerial, sameHolder := c.serials.unchanged(key), c.holders.unchanged(key)
 		c.mu.RUnlock()
 		switch standings[i] {
 		case standingBehind:
 			conditions = append(conditions, sameSerial)
-			ops = append(ops, c.holders.put(key, claim.holder))
+			ops = append(ops, c.holders.put(key, shown.holder))
 		case standingNew:
-			adopted := c.logged(WithActor(ctx, Actor{Who: key, From: claim.from}), "renew", "a credential that was not on record", key)
+			adopted := c.logged(WithActor(ctx, Actor{Who: key, From: shown.from}), "renew", "a credential that was not on record", key)
 			conditions = append(conditions, sameSerial, sameHolder)
-			ops = append(ops, c.holders.put(key, claim.holder), adopted)
+			ops = append(ops, c.holders.put(key, shown.holder), adopted)
 		}
 	}
 	if len(ops) == 0 {
@@ -142,14 +142,14 @@ func (c *Catalogue) Renew(ctx context.Context, authority *trust.Authority, certi
 		return nil, wire.Errorf(http.StatusBadRequest, "%v", err)
 	}
 	renewed := holder{Holding: trust.Holder(cert), Step: authority.Bundle.Step()}
-	claim := Claim{holder: renewed, accepted: authority.Bundle.Accepts(cert), from: ActorOf(ctx).From}
-	key, err := subjectKey(originapi.Subject{Role: claim.Role, Name: claim.Name})
+	shown := Shown{holder: renewed, accepted: authority.Bundle.Accepts(cert), from: ActorOf(ctx).From}
+	key, err := subjectKey(originapi.Subject{Role: shown.Role, Name: shown.Name})
 	if err != nil {
 		return nil, err
 	}
 	var standings []standing
 	err = c.Update(ctx, func() (err error) {
-		standings, err = c.record(ctx, authority, claim)
+		standings, err = c.record(ctx, authority, shown)
 		return err
 	})
 	switch {
@@ -165,25 +165,25 @@ func (c *Catalogue) Renew(ctx context.Context, authority *trust.Authority, certi
 	return authority.Renew(cert)
 }
 
-// Unrecorded gives the claim of a certificate that a handshake has accepted, if the record lacks the credential
+// Unrecorded gives a certificate that a handshake has accepted, if the record lacks the credential
 // or its step. It goes by the mirror alone, so it is cheap enough for every request.
-func (c *Catalogue) Unrecorded(authority *trust.Authority, cert *x509.Certificate, from string) (claim Claim, lacking bool) {
-	shown := holder{Holding: trust.Holder(cert), Step: min(trust.StepOf(cert), authority.Bundle.Step())}
-	claim = Claim{holder: shown, accepted: true, from: from}
+func (c *Catalogue) Unrecorded(authority *trust.Authority, cert *x509.Certificate, from string) (shown Shown, lacking bool) {
+	held := holder{Holding: trust.Holder(cert), Step: min(trust.StepOf(cert), authority.Bundle.Step())}
+	shown = Shown{holder: held, accepted: true, from: from}
 	c.mu.RLock()
 	defer c.mu.RUnlock()
-	if !c.missesCredentials(claim.Role) {
-		return claim, false
+	if !c.missesCredentials(shown.Role) {
+		return shown, false
 	}
-	standing := c.standingOf(authority, claim)
+	standing := c.standingOf(authority, shown)
 	// The first step puts those of init on record, from the keys' folder.
-	return claim, standing == standingBehind || standing == standingNew && !trust.IssuedByInit(claim.Subject())
+	return shown, standing == standingBehind || standing == standingNew && !trust.IssuedByInit(shown.Subject())
 }
 
-// Record puts on record what Unrecorded gave, with one claim for a subject.
-func (c *Catalogue) Record(ctx context.Context, authority *trust.Authority, claims []Claim) error {
-	const claimsAtOnce = maxOps / 2 // Each has up to two conditions, and two writes.
-	for some := range slices.Chunk(claims, claimsAtOnce) {
+// Record puts on record what Unrecorded gave, with one certificate for a subject.
+func (c *Catalogue) Record(ctx context.Context, authority *trust.Authority, all []Shown) error {
+	const atOnce = maxOps / 2 // Each has up to two conditions, and two writes.
+	for some := range slices.Chunk(all, atOnce) {
 		err := c.Update(ctx, func() error {
 			_, err := c.record(ctx, authority, some...)
 			return err
@@ -217,7 +217,7 @@ func (c *Catalogue) Holders() []originapi.Holder {
 func (c *Catalogue) RecordEnrolled(ctx context.Context) error {
 	c.mu.RLock()
 	subjects := slices.Collect(maps.Keys(c.tokens.rows))
-	subjects = slices.DeleteFunc(subjects, func(key string) bool { return !c.unrecorded(key) })
+	subjects = slices.DeleteFunc(subjects, func(key string) bool { return !c.enrolledOffRecord(key) })
 	c.mu.RUnlock()
 	for some := range slices.Chunk(subjects, maxOps) {
 		err := c.Update(ctx, func() error {
@@ -234,8 +234,8 @@ func (c *Catalogue) RecordEnrolled(ctx context.Context) error {
 	return nil
 }
 
-// unrecorded needs the lock.
-func (c *Catalogue) unrecorded(key string) bool {
+// enrolledOffRecord needs the lock.
+func (c *Catalogue) enrolledOffRecord(key string) bool {
 	record, recorded := c.holders.rows[key]
 	return c.tokens.rows[key].value.Certificate != nil && (!recorded || c.isRevoked(record.value.Identity))
 }
@@ -244,7 +244,7 @@ func (c *Catalogue) recordings(subjects []string) (conditions []clientv3.Cmp, op
 	c.mu.RLock()
 	defer c.mu.RUnlock()
 	for _, key := range subjects {
-		if !c.unrecorded(key) {
+		if !c.enrolledOffRecord(key) {
 			continue
 		}
 		record, err := holderOf(c.tokens.rows[key].value.Certificate, 0)

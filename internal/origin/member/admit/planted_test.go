@@ -1,15 +1,12 @@
 package admit_test
 
 import (
-	"encoding/json"
-	"os"
-	"os/exec"
-	"path/filepath"
 	"slices"
-	"strings"
 	"testing"
 
 	"github.com/stretchr/testify/require"
+
+	"velmora.example/roadside.git/internal/faultsim/overlay"
 )
 
 // A bug is one edit to the rule, which exists only in the build of its search.
@@ -93,17 +90,7 @@ func TestPlantedBugsAreCaught(t *testing.T) {
 	}
 	for _, bug := range bugs {
 		t.Run(bug.name, func(t *testing.T) {
-			source, err := os.ReadFile(bug.file)
-			require.NoError(t, err)
-			require.Equal(t, 1, strings.Count(string(source), bug.from), "the code that this bug edits has changed")
-			dir := t.TempDir()
-			edited, overlay := filepath.Join(dir, bug.file), filepath.Join(dir, "overlay.json")
-			require.NoError(t, os.WriteFile(edited, []byte(strings.Replace(string(source), bug.from, bug.to, 1)), 0o600))
-			replace, err := json.Marshal(map[string]any{"Replace": map[string]string{bug.file: edited}})
-			require.NoError(t, err)
-			require.NoError(t, os.WriteFile(overlay, replace, 0o600))
-
-			out, _ := exec.CommandContext(t.Context(), "go", "test", "-overlay", overlay, "-vet=off", "-run", "TestSearch", ".").CombinedOutput()
+			out := overlay.RequireFailure(t, bug.file, bug.from, bug.to, "-run", "TestSearch", ".")
 			require.Contains(t, string(out), "breach: "+string(bug.breach))
 		})
 	}
