@@ -9,23 +9,45 @@ const (
 	displaceAt = 3.0
 )
 
-// admit decides on a job that has just been queued. For a floor it withdraws better pictures, cheapest first.
+// admit decides on a job that has just been queued. For a floor it withdraws better pictures, cheapest first,
+// but only if that gets it in.
 func (s *Scheduler) admit(now float64, j *job, held, floor bool) Verdict {
 	verdict := s.auction(now, j, held)
 	if verdict != Admitted {
 		return verdict
 	}
-	for {
-		verdict = s.fit(now, j, held, floor)
-		if verdict != RadioBusy && verdict != BackhaulBusy || !floor {
-			return verdict
-		}
+	var losers []*job
+	verdict = s.fit(now, j, held, floor)
+	for floor && (verdict == RadioBusy || verdict == BackhaulBusy) {
 		loser := s.cheapestAhead(j, verdict)
 		if loser == nil {
-			return verdict
+			break
 		}
-		s.withdraw(loser, verdict)
+		loser.displaced = verdict
+		losers = append(losers, loser)
+		verdict = s.fit(now, j, held, floor)
 	}
+	for _, loser := range losers {
+		if verdict == Admitted {
+			s.withdraw(loser, loser.displaced)
+		}
+		loser.displaced = Admitted
+	}
+	return verdict
+}
+
+// stands reports a job that admit has not picked to make way.
+func (j *job) stands() bool { return j.displaced == Admitted }
+
+// makesWay reports a pull whose jobs admit has all picked.
+func (s *Scheduler) makesWay(p *pull) (picked bool) {
+	for _, j := range s.jobs {
+		if j.pull == p && j.stands() {
+			return false
+		}
+		picked = picked || j.pull == p
+	}
+	return picked
 }
 
 func (s *Scheduler) fit(now float64, j *job, held, floor bool) Verdict {
@@ -67,7 +89,7 @@ func (s *Scheduler) auction(now float64, j *job, held bool) Verdict {
 func (s *Scheduler) cheapestAhead(j *job, link Verdict) (cheapest *job) {
 	const near = 4
 	for _, other := range s.jobs {
-		inTheWay := other.deadline < j.deadline+near && (link == RadioBusy || other.pull != nil)
+		inTheWay := other.stands() && other.deadline < j.deadline+near && (link == RadioBusy || other.pull != nil)
 		if inTheWay && other.worth*displaceAt < j.worth && (cheapest == nil || other.worth < cheapest.worth) {
 			cheapest = other
 		}

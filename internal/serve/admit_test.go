@@ -75,3 +75,14 @@ func TestALongRadioQueueTakesOnlyHigherBids(t *testing.T) {
 	}
 	require.Equal(t, serve.Outbid, s.Ask(0, 70, 70, request(70, 300, 1), size, true))
 }
+
+func TestNothingIsWithdrawnForAFloorThatWouldBeLateAllTheSame(t *testing.T) {
+	for _, held := range []bool{false, true} {
+		s := serve.New(links)
+		crowd(t, s, 1, 1, 2, 1)
+		floor := request(2, 0.02, 32)
+		floor.Opening = true
+		require.NotEqual(t, serve.Admitted, s.Ask(0, 2, 2, floor, size, held))
+		require.Empty(t, s.Step(0).Withdrawn)
+	}
+}

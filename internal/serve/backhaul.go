@@ -76,6 +76,9 @@ func (s *Scheduler) relay(now float64, j *job, opening bool) Verdict {
 		end += s.pullTime(first)
 	}
 	for i, p := range s.pulls {
+		if opening && s.makesWay(p) {
+			continue
+		}
 		latest := p.deadline
 		if !opening && i > 0 {
 			latest -= s.headroom(p)

@@ -19,6 +19,7 @@ type job struct {
 	passed          bool    // its bytes were pulled for viewers
 	pull            *pull   // the bytes that it waits for, if any
 	slack           float64 // set by timeRadio
+	displaced       Verdict // scratch of admit: why it would be withdrawn
 }
 
 func (s *Scheduler) job(ticket Ticket) *job {
@@ -77,6 +78,10 @@ func (s *Scheduler) timeRadio(now float64) {
 	}
 	others := 0.0
 	for _, j := range s.jobs {
+		if !j.stands() {
+			j.slack = math.Inf(1)
+			continue
+		}
 		own := sendTime(j)
 		j.guest.queued += own
 		j.slack = j.deadline - now - max(others/s.streams+own, j.guest.queued)
@@ -89,7 +94,7 @@ func (s *Scheduler) timeRadio(now float64) {
 // radioFits reports whether the new job, and all that it goes ahead of, can be on time.
 func (s *Scheduler) radioFits(now float64, added *job) bool {
 	s.timeRadio(now)
-	others := func(j *job) bool { return !j.guest.crawling }
+	others := func(j *job) bool { return !j.guest.crawling && j.stands() }
 	if added.guest.crawling && slices.ContainsFunc(s.jobs, others) { // Airtime that nobody else wants can't be promised.
 		return false
 	}
