@@ -159,7 +159,7 @@ func TestARefusedChunkThatIsDueSoonBecomesAFloor(t *testing.T) {
 	}
 	for rung, g := range asked {
 		require.Equal(t, rung, g.Rung)
-		require.Equal(t, rung > 0, g.Request.Opening)
+		require.Equal(t, rung == 3, g.Request.Opening, "no promise to others is broken for a picture")
 	}
 	require.Greater(t, asked[3].Request.Worth, 10*asked[0].Request.Worth)
 }

@@ -17,8 +17,8 @@ func (r *radio) rescue(now float64) {
 }
 
 // rescueChunk asks for a chunk in the best rung, from the planned one down, that the access point or cellular
-// can still bring. A start, a step down and the lowest rung are the view's floor, which goes before anybody's
-// better picture.
+// can still bring. A step down bids what a hole would cost. A start and the lowest rung are the view's floor,
+// for which an access point takes back what it has promised to others.
 func (r *radio) rescueChunk(now float64, i int32) {
 	const tieBreak = 0.01
 	opening := i == r.Clock.First
@@ -29,9 +29,9 @@ func (r *radio) rescueChunk(now float64, i int32) {
 			by = take
 		}
 		if r.canRescue(now, p, by) && r.Stock.makeUrgentRoom(p, r.Clock.Next) {
-			floor := opening || p != aim || p.Rung > 0 && p.Rung == r.Ladder.Lowest()
+			floor := opening || p.Rung > 0 && p.Rung == r.Ladder.Lowest()
 			bid := r.urgency(now, p, by)
-			if floor {
+			if floor || p != aim {
 				bid = r.Ladder.holePrice(p.Rung)
 			}
 			if opening && p.Rung == r.Ladder.Lowest() {
