@@ -52,6 +52,9 @@ func (f *forecast) chooseRungs(s *Situation, rungs []uint8) {
 					price = cellular + tooSlow*(price-cellular)
 				}
 				costs[r] = float32(1-rung.Picture) + float32(rung.Size)*price
+				if s.unsourced.bars(b, r, bits.TrailingZeros8(left)) {
+					costs[r] += float32(s.Ladder.stallPrice())
+				}
 			}
 			f.costs = append(f.costs, costs)
 		}

@@ -139,6 +139,7 @@ func (r *radio) guided(a *guide.Answer) {
 	}
 	r.guideBy = math.Inf(-1)
 	if a != nil && r.Outlook.fits(a) {
+		r.unsourced = unsourced{} // The origin is there.
 		r.Trip.learn(a)
 		r.Outlook.learn(a, r.Trip.ap, r.Clock.Next)
 		r.replan()
@@ -151,6 +152,7 @@ func (r *radio) refused(now float64, g get, verdict serve.Verdict) {
 	switch verdict {
 	case serve.NotHeld:
 		r.Site.retract(g.Part)
+		r.stepBelow(g)
 	case serve.NoBackhaul, serve.NoRoom:
 		r.noRelay = now + planEvery
 	case serve.OverQuota, serve.Outbid:

@@ -16,7 +16,8 @@ type Situation struct {
 	Site    Site
 	Outlook Outlook
 	// Awaited are the chunks that an access point ahead has been asked to pull, in their planned rungs.
-	Awaited chunk.Set
+	Awaited   chunk.Set
+	unsourced unsourced
 	// playing is the rung that was last handed to the player.
 	playing int
 }
