@@ -17,6 +17,8 @@ const (
 	// Without the origin, one chunk that nobody holds ends a view. So the first lifelines of the smallest rung
 	// reach lifelineLead levels lower, which in a city is all of it.
 	lifelines, lifelineLead = 3, 12 * levelsPerOctave
+	// A small fleet has no room for those. It still has one copy of all of that rung, if that takes at most lifelineShare of its disks.
+	lifelineShare = 0.1
 	// quietPart of the sites are quiet. A relay copy that is in place stays on the quietest stayPart.
 	quietPart, stayPart = 0.75, 0.95
 )
@@ -25,6 +27,8 @@ const (
 type relayPlan struct {
 	// level is the lowest that a lane's first one reaches.
 	level int
+	// wholeLifeline is set if the disks can afford a copy of all of the smallest rung.
+	wholeLifeline bool
 	// quiet lists those sites, and busier has for each site the part of them all that have less traffic.
 	quiet  []int32
 	busier []float64
@@ -32,6 +36,13 @@ type relayPlan struct {
 
 func newRelayPlan(lanes []lane, contacts []float64, capacity []int64) *relayPlan {
 	r := &relayPlan{level: relayLevel(lanes, sum(capacity)), busier: slices.Repeat([]float64{1}, len(capacity))}
+	var smallest int64
+	for l := range lanes {
+		if lanes[l].smallest {
+			smallest += lanes[l].bytes[1]
+		}
+	}
+	r.wholeLifeline = float64(smallest) <= lifelineShare*float64(sum(capacity))
 	var sites []int32
 	for ap, bytes := range capacity {
 		if bytes > 0 {
@@ -82,6 +93,9 @@ func (r *relayPlan) topUp(number int, l *lane, bids []bid, inPlace []holder) []b
 	var counted []int32
 	for n := range relayCopies {
 		cutOff := relayCutOff(l, r.level, n)
+		if n == 0 && l.smallest && r.wholeLifeline {
+			cutOff = l.cutOff(1)
+		}
 		if cutOff == levels {
 			break
 		}

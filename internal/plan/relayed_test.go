@@ -7,6 +7,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"velmora.example/roadside.git/internal/chunk"
+	"velmora.example/roadside.git/internal/citygen"
 	"velmora.example/roadside.git/internal/plan"
 	"velmora.example/roadside.git/internal/scenario"
 )
@@ -33,4 +34,26 @@ func TestATitleThatIsWorthNoCopyByTheRoadHasRelayCopiesOnQuietDisks(t *testing.T
 		quiet := slices.DeleteFunc(holders, func(ap int32) bool { return ap < busy })
 		require.GreaterOrEqual(t, len(quiet), 3, "chunk %d", i)
 	}
+}
+
+func TestAFleetWithNoRoomForRelayCopiesStillHoldsItsSmallestRung(t *testing.T) {
+	config := citygen.Default(60).WithLadder()
+	config.Titles, config.Chunks, config.DiskShare = 100, 100, 0.025
+	config.HistoryS, config.WarmupS, config.ScoredS = 900, 60, 60
+	city, _, err := citygen.Generate(config)
+	require.NoError(t, err)
+	in := plan.FromCity(city, false)
+	p, err := plan.First(in)
+	require.NoError(t, err)
+	index, checked := p.Index(), 0
+	for _, track := range in.Tracks {
+		if track.Bytes > city.RungBytes(city.Rungs()-1) {
+			continue
+		}
+		for i := range track.Count {
+			require.NotEmpty(t, index.Holders(chunk.ID{Track: track.ID, Index: i}, nil), "chunk %d of track %d", i, track.ID)
+		}
+		checked++
+	}
+	require.Equal(t, config.Titles, checked)
 }
