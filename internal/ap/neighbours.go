@@ -15,7 +15,7 @@ import (
 const (
 	// A connection to a neighbour that was asked is kept only for the request that follows, and a second round.
 	// Kept longer, those of a whole city would crowd the tablets out of a holder of popular chunks.
-	mostAsked, askedLife = relay.AskedAtOnce, 2 * time.Second
+	mostAsked, askedLife = relay.MostAsked, 2 * time.Second
 	// The placement is looked at each mapPoll. A fleet's requests for a new map are spread over mapSpread, and
 	// one that failed is made again after a pause that doubles up to mapRetry.
 	mapPoll, mapSpread, mapRetry = 250 * time.Millisecond, 5 * time.Second, time.Minute
@@ -55,6 +55,9 @@ func (d *Daemon) firstFree(ctx context.Context, id chunk.ID, try relay.Try) (nei
 	for _, ap := range try.Ask {
 		go func() {
 			err := d.askNeighbour(ap, func(ctx context.Context, address string) error { return d.neighbours.Free(ctx, address, id, try.Least) })
+			d.mu.Lock()
+			d.sources.Answered(err == nil)
+			d.mu.Unlock()
 			answers <- answer{ap, err == nil}
 		}()
 	}

@@ -18,7 +18,10 @@ const (
 	mostLies = 2
 )
 
-var errOriginLost = errors.New("the origin has fallen silent")
+var (
+	errOriginLost = errors.New("the origin has fallen silent")
+	errNoSource   = errors.New("the origin is down, and no neighbour can send the chunk")
+)
 
 // A pull reads one chunk for viewers, from one source after another.
 type pull struct {
@@ -57,7 +60,7 @@ func (d *Daemon) startPull(id chunk.ID) {
 			switch d.pulls[id] {
 			case p:
 				delete(d.pulls, id)
-				d.scheduler.PullEnded(id, err == nil)
+				d.endPull(id, err)
 			case nil: // It was abandoned, perhaps just as it ended.
 				if err == nil {
 					d.scheduler.PullEnded(id, true)
@@ -65,6 +68,14 @@ func (d *Daemon) startPull(id chunk.ID) {
 			}
 		})
 	}()
+}
+
+func (d *Daemon) endPull(id chunk.ID, err error) {
+	if errors.Is(err, errNoSource) {
+		d.scheduler.Unsourced(id, d.sources.WhyNot(d.now(), id))
+	} else {
+		d.scheduler.PullEnded(id, err == nil)
+	}
 }
 
 // run verifies and stores the chunk. If a neighbour may have lied, it starts again without that one.
@@ -173,7 +184,7 @@ func (p *pull) beginLeg() error {
 		if len(try.Ask) > 0 {
 			from, found = d.firstFree(p.ctx, p.chunk.ID, try)
 		} else if !found {
-			return errNoBackhaul
+			return errNoSource
 		}
 		if !found {
 			continue

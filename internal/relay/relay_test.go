@@ -148,3 +148,28 @@ func TestASlowOriginIsNoStandIn(t *testing.T) {
 	}
 	require.Equal(t, relay.Try{Origin: true}, next(s, 5, search))
 }
+
+func TestMoreHoldersAreAskedAtOnceWhileMoreAreBusyOrTimeIsShort(t *testing.T) {
+	s := &relay.Sources{Finder: fixed{1, 2, 3, 4, 5, 6, 7, 8, 9, 10, 11, 12}}
+	rounds := func(freeOneIn int) (sizes []int) {
+		for i := range 120 {
+			s.Answered(i%freeOneIn == 0)
+		}
+		search := &relay.Search{Chunk: held}
+		for try := next(s, 0, search); !try.Origin; try = next(s, 0, search) {
+			sizes = append(sizes, len(try.Ask))
+		}
+		return sizes
+	}
+	require.Equal(t, []int{9}, rounds(10))
+	require.Equal(t, []int{4, 5}, rounds(2))
+	require.Equal(t, []int{1, 8}, rounds(1))
+	require.Len(t, s.Next(0, &relay.Search{Chunk: held}, 0.5, 2.5e6, 0.03).Ask, 9, "with time for one round")
+}
+
+func TestASearchThatFailsSaysNothingAgainstTheBackhaul(t *testing.T) {
+	s := &relay.Sources{Finder: fixed{1}, Origin: relay.Down}
+	require.Equal(t, serve.BackhaulBusy, s.WhyNot(0, held))
+	s.Failed(0, 1, relay.Silent)
+	require.Equal(t, serve.NotHeld, s.WhyNot(1, held))
+}

@@ -21,9 +21,11 @@ const (
 )
 
 const (
-	// AskedAtOnce is how many holders are asked together whether their uplinks are free. At the evening's peak
-	// most are not. Each costs a handshake, but a second round would leave the backhaul idle.
-	AskedAtOnce = 9
+	// MostAsked is how many holders are asked whether their uplinks are free, before the origin is. Each costs a
+	// handshake, and a second round leaves the backhaul idle. So the first round asks as many as will all be busy only
+	// with the chance allBusy, going by the last answerMemory answers.
+	MostAsked             = 9
+	allBusy, answerMemory = 0.1, 16
 	// AskTrips is the round trips until a holder has said whether it is free: TCP, TLS and the question.
 	// The request for the chunk takes one more.
 	AskTrips = 3
@@ -55,7 +57,9 @@ type Sources struct {
 	Origin Health
 
 	// rests has the time until which each source is left alone.
-	rests   map[int32]float64
+	rests map[int32]float64
+	// free is the share of holders that have lately said yes.
+	free    float64
 	scratch []int32
 }
 
@@ -69,6 +73,23 @@ func (s *Sources) Failed(now float64, source int32, fault Fault) {
 	}
 	maps.DeleteFunc(s.rests, func(_ int32, until float64) bool { return until <= now })
 	s.rests[source] = max(s.rests[source], now+float64(fault))
+}
+
+// Answered notes whether a holder that was asked was free.
+func (s *Sources) Answered(free bool) {
+	s.free -= s.free / answerMemory
+	if free {
+		s.free += 1.0 / answerMemory
+	}
+}
+
+// firstRound gives how many holders to ask at first.
+func (s *Sources) firstRound() int {
+	count, busy := 1, 1-s.free
+	for chance := busy; chance > allBusy && count < MostAsked; chance *= busy {
+		count++
+	}
+	return count
 }
 
 // Blame takes the sources whose bytes together failed a chunk's hash. Of several, some are innocent.
@@ -134,9 +155,9 @@ func Patience(roundTrip float64) float64 {
 
 // A Search looks for a source of one chunk. A pull begins one at its start, and whenever it has lost its source.
 type Search struct {
-	Chunk  chunk.ID
-	Began  float64
-	rounds int
+	Chunk chunk.ID
+	Began float64
+	asked int
 }
 
 // A Try is the next step of a search. With neither Ask nor Origin, the chunk can't be had.
@@ -156,24 +177,40 @@ func (s *Sources) Next(now float64, search *Search, slack, rate, roundTrip float
 	holders := s.holders(now, search.Chunk)
 	standsIn := s.Origin == Up && !s.Resting(now, holder.Origin)
 	hurried := slack < Patience(roundTrip)
+	unasked := min(MostAsked, len(holders)) - search.asked
 	switch {
 	case len(holders) == 0 || now-search.Began > longestSearch:
 		return Try{Origin: s.Origin != Down}
-	case standsIn && (search.rounds > 0 || hurried):
+	case standsIn && (unasked <= 0 || hurried):
 		return Try{Origin: true, Least: wanted * rate}
 	}
 	try := Try{Least: leastWanted * rate}
 	if standsIn {
 		try.Least = wanted * rate
 	}
-	if search.rounds > 0 {
+	if search.asked >= len(holders) {
 		try.After = againSeconds
 	}
-	for i := range min(AskedAtOnce, len(holders)) {
-		try.Ask = append(try.Ask, holders[(search.rounds*AskedAtOnce+i)%len(holders)])
+	count := MostAsked
+	switch {
+	case search.asked == 0 && slack > 2*Patience(roundTrip):
+		count = s.firstRound()
+	case standsIn:
+		count = unasked
 	}
-	search.rounds++
+	for range min(count, len(holders)) {
+		try.Ask = append(try.Ask, holders[search.asked%len(holders)])
+		search.asked++
+	}
 	return try
+}
+
+// WhyNot gives what tablets are told when a search has found no source. Other chunks can still be relayed.
+func (s *Sources) WhyNot(now float64, id chunk.ID) serve.Verdict {
+	if s.HasHolder(now, id) {
+		return serve.BackhaulBusy
+	}
+	return serve.NotHeld
 }
 
 // judgedSeconds of granted transfer show a source's rate. Less would be mostly TCP's start.

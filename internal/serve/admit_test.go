@@ -5,6 +5,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"velmora.example/roadside.git/internal/chunk"
 	"velmora.example/roadside.git/internal/flow"
 	"velmora.example/roadside.git/internal/serve"
 )
@@ -85,4 +86,16 @@ func TestNothingIsWithdrawnForAFloorThatWouldBeLateAllTheSame(t *testing.T) {
 		require.NotEqual(t, serve.Admitted, s.Ask(0, 2, 2, floor, size, held))
 		require.Empty(t, s.Step(0).Withdrawn)
 	}
+}
+
+func TestAPullThatWaitsForItsSourceCrowdsOutNoStaging(t *testing.T) {
+	cramped := links
+	cramped.SpareRoom = 20 * size
+	s := serve.New(cramped)
+	crowd(t, s, 1, 1, 300, 1)
+	for now := 0.0; now < 100; now++ {
+		s.Step(now)
+	}
+	staging := serve.Staging{Track: 1, Arrive: 60, Wants: []serve.Want{{Index: 5, Worth: 1}}}
+	require.Equal(t, []int32{5}, s.Stage(100, 2, staging, &chunk.Track{ID: 1, Count: 10, Bytes: size}, nil).Accepted)
 }

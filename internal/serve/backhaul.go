@@ -137,28 +137,39 @@ func (s *Scheduler) pullTime(p *pull) float64 {
 func (s *Scheduler) Pulled(id chunk.ID, bytes float64) {
 	if p := s.pull(id); p != nil {
 		p.left = max(p.left-bytes, 0)
+		s.meter.pullRate += max(bytes, 0) / s.meter.memory()
 	}
 }
 
 // PullEnded reports that a pull failed, or that its chunk is verified and stored as spare.
 func (s *Scheduler) PullEnded(id chunk.ID, stored bool) {
 	p := s.pull(id)
+	switch {
+	case !stored:
+		s.endPull(p, NoBackhaul)
+	case p != nil:
+		s.endPull(p, Admitted)
+		s.Keep(id, int64(p.size))
+	case !s.spare.Has(id): // It was abandoned just as it ended.
+		s.next.Evicted = append(s.next.Evicted, id)
+	}
+}
+
+// endPull drops a pull, if there is one. Its jobs are withdrawn, unless the verdict is Admitted.
+func (s *Scheduler) endPull(p *pull, why Verdict) {
 	if p == nil {
-		if stored && !s.spare.Has(id) { // It was abandoned just as it ended.
-			s.next.Evicted = append(s.next.Evicted, id)
-		}
 		return
 	}
 	s.dropPull(p)
 	for i := len(s.jobs) - 1; i >= 0; i-- {
-		if j := s.jobs[i]; j.pull == p {
-			if j.pull = nil; !stored {
-				s.withdraw(j, NoBackhaul)
-			}
+		j := s.jobs[i]
+		if j.pull != p {
+			continue
 		}
-	}
-	if stored {
-		s.Keep(id, int64(p.size))
+		j.pull = nil
+		if why != Admitted {
+			s.withdraw(j, why)
+		}
 	}
 }
 

@@ -46,6 +46,14 @@ func (s *Scheduler) slack(at float64, p *pull) float64 {
 	return p.deadline - at - s.pullTime(p) - s.latency()
 }
 
+// Unsourced reports a pull that has ended for want of a source, with what its tablets are to be told if the backhaul works.
+func (s *Scheduler) Unsourced(id chunk.ID, why Verdict) {
+	if s.cfg.BackhaulRate <= 0 {
+		why = NoBackhaul
+	}
+	s.endPull(s.pull(id), why)
+}
+
 // KeepSourced ends the pulls of the chunks that have no source any more, so that their tablets hear of it now.
 func (s *Scheduler) KeepSourced(hasSource func(chunk.ID) bool) {
 	for _, p := range slices.Clone(s.pulls) {

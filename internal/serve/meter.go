@@ -20,6 +20,9 @@ type meter struct {
 	// These have the seconds for which viewers used each link.
 	radioUse, backhaulUse recent.Sum
 
+	// pullRate is the bytes a second that pulls have lately brought. Load.Backhaul also counts their waiting.
+	pullRate float64
+
 	radio, backhaul, price float64 // since the last Step
 	radios, backhauls      contest
 }
@@ -62,6 +65,7 @@ func (m *meter) advance(now float64) {
 	m.load.Radio += weight * (float32(m.radio) - m.load.Radio)
 	m.load.Backhaul += weight * (float32(m.backhaul) - m.load.Backhaul)
 	m.load.Price += weight * (float32(m.price) - m.load.Price)
+	m.pullRate -= float64(weight) * m.pullRate
 	m.load.Strain -= weight * m.load.Strain
 	kept := float32(math.Exp(-passed / spendMemory))
 	m.load.Spent *= kept

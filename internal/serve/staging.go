@@ -18,7 +18,7 @@ func (s *Scheduler) Stage(now float64, tablet Tablet, st Staging, track *chunk.T
 	}
 	load, mine := s.Load(now), 0
 	// Later pulls push a chunk out of a small spare space before the tablet comes for it.
-	if s.cfg.BackhaulRate*float64(load.Backhaul*st.Arrive) > spareLasts*float64(s.cfg.SpareRoom) {
+	if s.meter.pullRate*float64(st.Arrive) > spareLasts*float64(s.cfg.SpareRoom) {
 		return answer
 	}
 	for _, p := range s.pulls {

@@ -133,7 +133,7 @@ func (s *station) tendPulls(k *worker, now float64) {
 			p.searchFrom(now)
 		}
 		if !p.sourced && p.searchAt <= now && !s.findSource(k, now, p) {
-			s.scheduler.PullEnded(p.chunk, false)
+			s.scheduler.Unsourced(p.chunk, s.sources.WhyNot(now, p.chunk))
 			s.endPull(k, now, i)
 		} else if p.sourced && !p.flowing && p.ready <= now {
 			s.setFlowing(p, true)
@@ -206,7 +206,9 @@ func (s *station) findSource(k *worker, now float64, p *pull) bool {
 			continue
 		}
 		s.askNeighbour(k, now, ap)
-		if p.sourced || u.rate < try.Least || !k.neighbours.Offers(ap, p.chunk) {
+		able := u.rate >= try.Least && k.neighbours.Offers(ap, p.chunk)
+		s.sources.Answered(able && u.busyUntil <= answered)
+		if p.sourced || !able {
 			continue
 		}
 		seconds := (p.size - p.moved) / u.rate
