@@ -54,7 +54,7 @@ func BenchmarkCity(b *testing.B) {
 	b.Run("overload/far", func(b *testing.B) { c.overload(b, 10*carried, 300) })
 	for _, protocol := range []string{"http1", "http2"} {
 		b.Run(protocol+"/roadside", func(b *testing.B) {
-			c.start([]string{"GOMAXPROCS=1"}, "--radio-ap-mbps", "1e6", "--radio-link-mbps", "1e5")
+			c.start([]string{"GOMAXPROCS=1"}, "--radio-ap-mbps", "1e5", "--radio-link-mbps", "2000") // Far below its guess, a link counts as crawling.
 			b.ReportMetric(c.saturate(b, c.process, c.address, protocol, 1), "first-read-Gbps/core")
 			b.ReportMetric(c.saturate(b, c.process, c.address, protocol, servePasses), "Gbps/core")
 			b.ReportMetric(c.peakMB(), "peak-MB")

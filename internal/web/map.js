@@ -66,7 +66,14 @@ class CityMap {
     // A finger has no hover, so its tip comes with a tap and stays.
     box.addEventListener("click", (event) => this.#point(event.target.closest("button") ? null : this.#pointer(event)));
     box.addEventListener("pointerleave", (event) => { if (event.pointerType === "mouse") this.#point(null); });
-    new ResizeObserver(() => { this.#roadsStale = true; this.#draw(); }).observe(box);
+    let middle = centre();
+    new ResizeObserver(() => { // What was in the middle stays there, as when a tablet is turned.
+      const [x, y] = middle;
+      middle = centre();
+      if (this.#view) this.#view = { ...this.#view, x: this.#view.x + middle[0] - x, y: this.#view.y + middle[1] - y };
+      this.#roadsStale = true;
+      this.#draw();
+    }).observe(box);
   }
 
   setRoads(segments) {

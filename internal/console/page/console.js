@@ -20,7 +20,9 @@ const heldScale = {
   classOf: (value) => (value === "down" ? heldShares.classes.length : heldShares.classOf(value)),
 };
 // The map shows one of a title's tracks at a time, since a whole rung is all that a passenger needs.
-const shownTrack = () => state.tracks.find((track) => track.playlist === state.playlist) ?? state.tracks[0];
+// It begins with the first that has any copy: a title that few watch has none of its largest rung.
+const shownTrack = () => state.tracks.find((track) => track.playlist === state.playlist) ?? state.tracks.find(hasCopies);
+const hasCopies = (track) => track.by_position?.some(Boolean);
 const heldBy = (ap) => state.held[ap.index] ?? 0;
 const ifUp = (value) => (ap) => (ap.health === "up" ? value(ap) : null);
 const layers = {
@@ -88,7 +90,7 @@ async function readCopies() {
 function showCopies({ title, gone, placement, tracks }) {
   if (title === null || title !== state.title) return; // another was chosen meanwhile
   if (gone) return showTracks([], [line(`${title} is no longer in the catalogue.`, "warn")]);
-  if (!tracks?.some((track) => track.by_position?.some(Boolean))) {
+  if (!tracks?.some(hasCopies)) {
     return showTracks([], [line(`No access point that is up holds ${title}. It plays from the origin.`)]);
   }
   const curves = tracks.map((t) => ({ name: tracks.length > 1 ? t.playlist : title, copies: t.by_position ?? [] }));
