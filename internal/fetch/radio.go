@@ -35,6 +35,8 @@ type contact struct {
 	// looked and planned are when those were last done. askedGuide is when the guide was last asked for,
 	// and guideBy when planning stops waiting for it.
 	looked, planned, askedGuide, guideBy float64
+	// unguided is set if that guide did not come.
+	unguided bool
 	// refusals are the chunks not to ask for again before the next plan.
 	refusals []Part
 	// plannedFrom is the chunk that was next to be played at the last plan.
@@ -137,7 +139,7 @@ func (r *radio) guided(a *guide.Answer) {
 	if r.number != r.Trip.contacts {
 		return
 	}
-	r.guideBy = math.Inf(-1)
+	r.guideBy, r.unguided = math.Inf(-1), a == nil
 	if a != nil && r.Outlook.fits(a) {
 		r.unsourced = unsourced{} // The origin is there.
 		r.Trip.learn(a)

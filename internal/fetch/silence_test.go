@@ -36,16 +36,21 @@ func TestAChunkWithNoSourceIsAskedForInASmallerRungWellAheadAndNotAgainInItsOwn(
 	const far = 20 // chunks, which is too early for a rescue
 	cfg, trip := config, fetch.NewTrip()
 	cfg.CellularRate = 0
-	trip.Enter(0, 0)
 	v := fetch.NewView(cfg, trip, 0, ladder(), 0)
 	for i := range track.Count {
 		if i != far {
 			v.Holds(fetch.Part{Index: i})
 		}
 	}
-	asked := func(now float64) (rungs []int) {
-		v.Step(now)
-		v.Guided(nil)
+	asked := func(now float64, guided bool) (rungs []int) {
+		trip.Leave()
+		trip.Enter(now, int32(now))
+		if guided {
+			step(v, now, road(nil))
+		} else {
+			v.Step(now)
+			v.Guided(nil)
+		}
 		v.Offered([]serve.Offer{{Load: serve.Load{BackhaulRate: 2.5e6}}})
 		for gets := v.Step(now).Gets; len(gets) > 0; gets = v.Step(now).Gets {
 			rungs = append(rungs, gets[0].Rung)
@@ -53,8 +58,7 @@ func TestAChunkWithNoSourceIsAskedForInASmallerRungWellAheadAndNotAgainInItsOwn(
 		}
 		return rungs
 	}
-	require.Equal(t, []int{0, 1, 2, 3}, asked(0))
-	trip.Leave()
-	trip.Enter(1, 1)
-	require.Equal(t, []int{3}, asked(1))
+	require.Equal(t, []int{0, 1, 2, 3}, asked(0, false))
+	require.Equal(t, []int{3}, asked(1, false))
+	require.Equal(t, []int{0}, asked(2, true), "the origin is back")
 }
