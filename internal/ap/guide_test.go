@@ -16,7 +16,9 @@ var smallAsk = guide.Ask{Tracks: []chunk.TrackID{1}, Count: 100}
 
 func TestOnlyASoundQuestionReachesTheOriginAndNothingBesideIt(t *testing.T) {
 	t.Parallel()
-	s := newOrigin(t).site(0)
+	o := newOrigin(t)
+	s := o.site(0)
+	s.knows(o.publish("a", 1, 1, 1000)) // That leaves a connection open, so the guide's second is not spent on a handshake.
 	post := func(ask any) (int, []byte) {
 		body, err := wire.CBOR.Marshal(ask)
 		require.NoError(t, err)

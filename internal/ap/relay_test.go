@@ -34,10 +34,14 @@ func TestSimultaneousMissesShareOnePullAndOutliveTheFirstAsker(t *testing.T) {
 	o := newOrigin(t)
 	s, f := o.site(0), o.publish("a", 1, 2, 100_000)
 	s.knows(f)
+	var visitors []*visitor
+	for id := range serve.Tablet(8) { // They join first: an origin that holds a chunk back for long is rightly doubted.
+		visitors = append(visitors, s.visit(id+1, nil))
+	}
 	release := o.holdChunks()
 	var waiting []*apapi.Delivery
-	for id := range serve.Tablet(8) {
-		d, err := s.visit(id+1, nil).ask(request(f.chunk(1), true))
+	for _, v := range visitors {
+		d, err := v.ask(request(f.chunk(1), true))
 		require.NoError(t, err)
 		require.False(t, d.Placed)
 		waiting = append(waiting, d)
