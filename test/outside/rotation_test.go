@@ -32,6 +32,8 @@ const (
 	chunkSeconds = 4
 	// lastStep ends one rotation.
 	lastStep = 3
+	// playsPerStep keeps the load on after a quick step, since a tablet paces its players.
+	playsPerStep = 34
 )
 
 // TestRotation rotates the keys while tablets play and titles are published. At each step every origin
@@ -86,6 +88,9 @@ func (t *town) rotate(ctx context.Context, progress func(string)) error {
 	}
 	for step := trust.Step(1); step <= lastStep; step++ {
 		err = t.takeStep(ctx, t.aps[step])
+		if err == nil {
+			err = t.awaitPlays(ctx, int(step)*playsPerStep)
+		}
 		if err != nil {
 			return err
 		}
@@ -199,6 +204,15 @@ func (t *town) takeStep(ctx context.Context, unlucky *node) error {
 		}
 	}
 	return err
+}
+
+func (t *town) awaitPlays(ctx context.Context, count int) error {
+	return until(ctx, func(context.Context, int) error {
+		if len(noted(t.recorder, &t.Plays)) < count {
+			return fmt.Errorf("fewer than %d chunks have been played", count)
+		}
+		return nil
+	})
 }
 
 func (t *town) handOutKeys() error {
