@@ -100,6 +100,7 @@ Ten such swaps each, 0 to 2 s apart, on real processes in network namespaces whi
 | now | 8 of 10. The other two cuts fell while the pair was being made, and being ended | 0 to 1.6 s |
 
 Five of those eight had no majority, and each of their lookups took about 8 ms.
+The fifth check's random faults, with such swaps added and no clock steps, found no breach in two runs: 93 faults, 1,737 acknowledged titles and 8,415 answered lookups.
 
 ## A second restore on a clock that is behind
 
