@@ -243,6 +243,10 @@ func fetchInto(ctx context.Context, whole []byte, transport http.RoundTripper, u
 		return err
 	}
 	defer resp.Body.Close()
+	// A client that has waited for a core looks like a crawling link, and is refused while others are served.
+	if resp.StatusCode == http.StatusServiceUnavailable && pause.For(ctx, 10*time.Millisecond) {
+		return fetchInto(ctx, whole, transport, url)
+	}
 	if n, err := io.ReadFull(resp.Body, whole); err != nil {
 		return fmt.Errorf("%s: status %d after %d bytes: %w", url, resp.StatusCode, n, err)
 	}
