@@ -35,3 +35,19 @@ The first build took 70.5 MB for the last row. The benchmark's origin sent a tab
 were made. Both were changed together. That origin had also inflated the old figures, to 69, 204 and 426 MB, and the table above has them without it.
 
 The price is a pass over the table for each new share, where there was one for each new table. It is made without the lock. We have not timed it on a small processor.
+
+## Relays, a release and an overload together
+
+Each had been measured alone, and we expected their sum to pass 64 MB by a few. The first run of all three gave 115 MB with the fullest share, and the live heap rose with every link.
+A heap profile showed 22 MB of lists of past placements. A waiting request kept a pointer to the placement's record, which lay inside the setting, and so kept all of that setting's lists.
+The holder now gives out a copy.
+
+| | before | after |
+| --- | --- | --- |
+| 8,000 with ladders, the fullest share | 115 and 119 | 87 and 88 |
+| 80,000 with ladders | 88 and 92 | 85 |
+
+Relays and overload without a release take 63 MB at 80,000 titles with ladders. The rest is brief, at each link, and none of it has been tried:
+
+- The table comes as one frame of the stream, and decoding copies it: twice 10 MB with 80,000 titles and ladders. It could come in pieces.
+- The saved state holds the lists, so most switches write a snapshot of the index, which is built whole in memory: 4.5 to 9 MB. It could be written in pieces.

@@ -56,3 +56,13 @@ package at the start, etcd's too, and the kernel maps 64 kB around each page tha
 the access point took 47 MB, but the product was one binary. So for a time the access point told the kernel to drop its program's
 pages once it has started (d878ef1). Those that it used came back, and came to 16.5 MB. The others were clean pages,
 which a small box could have reclaimed anyway, so the gain was in the figure alone. `roadside-ap` has replaced it.
+
+## Earlier runs of the serving benchmark
+
+Gigabits for each second of processor time, over HTTP/1.1 and HTTP/2. On a quiet machine at 11cafd3, before the access point measured each tablet's link, it sent 10.4 to 11.0 and
+9.0 to 9.7 (first reads 6.0 to 6.7 and 5.8 to 6.1), and nginx 12.2 to 13.1 and 11.8 to 13.3. Measuring links took HTTP/2 from 4.9 and 5.7 to 4.1 and 5.0 on a noisier machine, in runs taken in turn.
+A client that read 8 kB at a time got 3.7 to 4.1 (33f0191) where a tablet's way of reading got 5.0 to 5.4 (571a419), since it sends many more window updates.
+
+On a shared machine the benchmark failed with `radio-busy`, at 1d9dda6 too. We take a client that has waited for a core to look like a crawling link. It now asks again.
+
+At 1b4b99c a tablet that read 20 chunks of 3 MB peaked at 31 MB as `roadside-tablet`, and at 55 MB as `roadside`.
