@@ -39,6 +39,7 @@ type Node struct {
 	guard      wire.Guard
 	gates      gates
 	metrics    *metrics
+	turnedAway atomic.Int64
 
 	stores        *stores
 	titles, blobs *replica.Shelf
@@ -83,7 +84,7 @@ func (n *Node) open(ctx context.Context) (err error) {
 	n.titles = replica.New(string(catalogue.Titles), n.stores.titles, c.S3 != nil, n.group, c.Log)
 	n.blobs = replica.New(string(catalogue.Blobs), n.stores.blobs, c.S3 != nil, n.group, c.Log)
 	n.metrics = newMetrics(n)
-	n.gates = newGates(c, n.metrics.shed)
+	n.gates = newGates(c, n.shed)
 	n.guard.OpenCatalogue.Store(c.OpenCatalogue)
 	n.recallRevocations()
 	n.guard.Refresh = func(ctx context.Context) error {

@@ -7,8 +7,6 @@ import (
 	"runtime"
 	"time"
 
-	"github.com/prometheus/client_golang/prometheus"
-
 	"velmora.example/roadside.git/internal/origin/replica"
 	"velmora.example/roadside.git/internal/title"
 	"velmora.example/roadside.git/internal/wire"
@@ -33,9 +31,9 @@ type gates struct {
 	nodeHost       string
 }
 
-func newGates(c *Config, shed *prometheus.CounterVec) gates {
+func newGates(c *Config, shed func(work string)) gates {
 	gate := func(work string, size int) *wire.Gate {
-		return wire.NewGate(size, gateWait, shed.WithLabelValues(work).Inc)
+		return wire.NewGate(size, gateWait, func() { shed(work) })
 	}
 	cores, readsPerCore := runtime.GOMAXPROCS(0), diskReadsPerCore
 	if c.S3 != nil {
@@ -52,9 +50,20 @@ func (n *Node) limits() wire.Limits {
 	limits := wire.ServerLimits()
 	limits.Memory = n.config.RequestMemory
 	limits.Handshakes = n.gates.forHandshake
-	limits.Shed = func(what string) { n.metrics.shed.WithLabelValues(what).Inc() }
+	limits.Shed = n.shed
 	return limits
 }
+
+// shed counts work that is turned away.
+func (n *Node) shed(work string) {
+	n.metrics.shed.WithLabelValues(work).Inc()
+	if work == "connection" || work == "handshake" || work == "request" {
+		n.turnedAway.Add(1)
+	}
+}
+
+// TurnedAway implements Services.
+func (n *Node) TurnedAway() int64 { return n.turnedAway.Load() }
 
 // askEtcd makes a client's call to etcd in its turn.
 func (g *gates) askEtcd(ctx context.Context, call func(context.Context) error) error {

@@ -28,6 +28,8 @@ type Summary struct {
 	Changes  []Change `cbor:"2,keyasint,omitempty"`
 	// Lags says that it can't give its access points the leader's latest orders yet.
 	Lags bool `cbor:"3,keyasint,omitempty"`
+	// Deaf says that its node has just turned callers away, or hears many of its access points late.
+	Deaf bool `cbor:"8,keyasint,omitempty"`
 }
 
 // Change is an access point's latest report, or none if it has gone silent.
@@ -53,6 +55,7 @@ type Ack struct {
 //   - Call Report with each report, and then send that access point its Order.
 //   - Send the leader a Summary every SummarySeconds, and pass its answer to Ack. Call Summary that
 //     often even when there is no leader, or while an earlier one waits for its answer.
+//   - Call TurnedAway whenever the node has refused or closed a connection for lack of room or time.
 //   - Turn access points away while it is Outdated, so that they go to another node.
 //
 // A closed connection is no event: only silence makes an access point down.
@@ -68,6 +71,7 @@ type Desk struct {
 	// leaderSeq is the last Ack's, and currentAt when the desk last had that state.
 	leaderSeq holder.Seq
 	currentAt float64
+	hearing   hearing
 }
 
 type row struct {
@@ -106,7 +110,11 @@ func (d *Desk) Report(now float64, ap int32, report holder.Report) {
 		d.rows = append(d.rows, make([]row, short)...)
 	}
 	r := &d.rows[ap]
-	if r.heard = now; r.report == nil || !sameState(r.report, &report) || !sameProgress(r.report, &report) {
+	if r.report != nil {
+		d.hearing.note(now - r.heard)
+	}
+	r.heard = now
+	if r.report == nil || !sameState(r.report, &report) || !sameProgress(r.report, &report) {
 		r.report = new(report)
 	}
 	if r.forwarded == nil || !sameState(r.forwarded, r.report) || now-r.changed >= progressSeconds && !sameProgress(r.forwarded, r.report) {
@@ -168,6 +176,9 @@ func (d *Desk) asked(ap int32) bool {
 	return found
 }
 
+// TurnedAway says that a caller, which may have been an access point, has just lost its connection to this node.
+func (d *Desk) TurnedAway(now float64) { d.hearing.failedAt = now }
+
 // Summary finds the access points that have gone silent, and gives the message for the leader.
 func (d *Desk) Summary(now float64) Summary {
 	// The silence of others proves nothing while this node was paused, or its clock stepped.
@@ -178,6 +189,7 @@ func (d *Desk) Summary(now float64) Summary {
 	if paused || !s.Lags {
 		d.currentAt = now
 	}
+	holds := 0
 	for ap := range d.rows {
 		r := &d.rows[ap]
 		if paused {
@@ -189,7 +201,9 @@ func (d *Desk) Summary(now float64) Summary {
 		if r.version > d.acked && (r.forwarded != nil || d.acked > 0) {
 			s.Changes = append(s.Changes, Change{AP: int32(ap), Report: r.forwarded})
 		}
+		holds += count(r.report != nil)
 	}
+	s.Deaf = d.hearing.deaf(now, holds)
 	s.To = d.version
 	return s
 }

@@ -103,6 +103,9 @@ func (ms *members) summary(now float64, s *Summary) (have uint64) {
 		ms.doubtDesk(now, s.Desk)
 	}
 	d.heard = now
+	if s.Deaf {
+		ms.doubtAnyDesk(now)
+	}
 	if s.From > d.have || s.To <= d.have {
 		return d.have
 	}

@@ -18,6 +18,8 @@ const (
 	// A storm is cutShare of the fleet, and at least stormAPs, coming back within SilentSeconds.
 	// Fewer can be chance, and are no load for an origin.
 	stormAPs = 10
+	// lateSeconds between two reports is a whole beat missed, which a lossy link seldom does.
+	lateSeconds = 2 * holder.HeartbeatSeconds
 )
 
 // judgeSilence sets the health of a member that no desk hears.
@@ -57,6 +59,15 @@ func (m *member) doubt(now float64) {
 func (ms *members) doubtDesk(now float64, desk uint64) {
 	for ap := range ms.all {
 		if m := &ms.all[ap]; m.lastDesk == desk && m.open(now) {
+			m.doubt(now)
+		}
+	}
+}
+
+// doubtAnyDesk is for a fault at a node to which the access points of other desks may be moving.
+func (ms *members) doubtAnyDesk(now float64) {
+	for ap := range ms.all {
+		if m := &ms.all[ap]; m.open(now) {
 			m.doubt(now)
 		}
 	}
@@ -127,6 +138,30 @@ func (ms *members) noticeBlindness(now float64, layout *Layout) {
 		ms.doubtAll(ms.blindSince, now)
 		ms.blindSince = 0
 	}
+}
+
+// hearing is a desk's evidence against itself.
+type hearing struct {
+	// uncounted is the number of late reports since the last summary, and late has those before.
+	uncounted int
+	late      recent
+	// failedAt is when the node last showed that it does not hear all that is sent to it, or 0.
+	failedAt float64
+}
+
+// note takes the time between two reports of one access point.
+func (h *hearing) note(gap float64) { h.uncounted += count(gap >= lateSeconds) }
+
+// deaf reports whether the node has failed within deskSeconds, so that one summary that gets through
+// is enough. A node that is short of processor or of link hears many late before it misses any altogether.
+func (h *hearing) deaf(now float64, holds int) bool {
+	late := h.late.add(now, h.uncounted)
+	if h.uncounted > 0 && late >= max(int(cutShare*float64(holds)), stormAPs) {
+		h.failedAt = now
+	}
+	h.uncounted = 0
+	since := now - h.failedAt
+	return h.failedAt != 0 && since >= 0 && since < deskSeconds
 }
 
 // recent holds the times of the events in the last SilentSeconds.
