@@ -28,6 +28,7 @@ func benchTown() (town, error) {
 func BenchmarkAnswer(b *testing.B) {
 	c, err := benchTown()
 	require.NoError(b, err)
+	c.Densities = new(guide.Densities)
 	var asks [][]byte
 	c.rides(2000, func(ask *guide.Ask, _ *guide.Answer) {
 		encoded, err := wire.CBOR.Marshal(ask)
@@ -37,9 +38,9 @@ func BenchmarkAnswer(b *testing.B) {
 	for _, name := range []string{"steady", "new placement"} {
 		b.Run(name, func(b *testing.B) {
 			var asked, answered int
+			var answer guide.Answer
 			for n := 0; b.Loop(); n++ {
 				var ask guide.Ask
-				var answer guide.Answer
 				body := asks[n*7919%len(asks)] // A prime stride keeps one ride's access points out of the caches.
 				require.NoError(b, wire.CBOR.Unmarshal(body, &ask))
 				c.Answer(&ask, &answer)

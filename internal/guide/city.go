@@ -17,6 +17,8 @@ type City struct {
 	Tree     *placement.Tree
 	Flow     *flow.Model
 	Bulletin flow.Bulletin
+	// Densities must be new for each Placement and Flow.
+	Densities *Densities
 }
 
 // Answer overwrites into with the answer to an Ask that has passed Check. It reuses into's memory.
@@ -45,7 +47,7 @@ func (c *City) Answer(ask *Ask, into *Answer) {
 		c.extend(ask, kept, length, dice, &into.Ways[i])
 	}
 	if afresh {
-		into.Density = c.density(ask, dice)
+		into.Density = c.Densities.of(ask, func() []uint8 { return c.density(ask, dice) })
 	}
 	if afresh && c.Flow != nil {
 		into.Audience = c.Flow.Audience

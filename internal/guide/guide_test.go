@@ -64,8 +64,10 @@ func newTown(t *testing.T) town {
 func (c *town) rides(vehicles int, visit func(*guide.Ask, *guide.Answer)) {
 	history := c.files.History.Vehicles
 	for n, vehicle := range history[:min(vehicles, len(history))] {
-		track := plan.CityTrack(c.files, int32(n*n%len(c.files.Titles)))
-		ask := guide.Ask{Tracks: []chunk.TrackID{track.ID}, Count: track.Count, From: flow.None, AP: flow.None}
+		ask := guide.Ask{From: flow.None, AP: flow.None}
+		for _, track := range plan.CityLadder(c.files, int32(n*n%len(c.files.Titles))) {
+			ask.Tracks, ask.Count = append(ask.Tracks, track.ID), track.Count
+		}
 		var ways [][]int32
 		for i, contact := range vehicle.Contacts[:min(len(vehicle.Contacts), 20)] {
 			ask.Before, ask.From = ask.From, ask.AP
