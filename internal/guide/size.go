@@ -35,18 +35,14 @@ func listBytes(aps []int32) int {
 func (a *Answer) Bytes() int {
 	bytes := answerFixedBytes + hopBytes*len(a.Likely) + len(a.Density) + len(a.Audience)
 	for i := range a.Ways {
-		bytes += a.Ways[i].bytes()
+		w := &a.Ways[i]
+		bytes += entryBytes*len(w.Loads) + hopBytes*len(w.New)
+		for _, bits := range w.Copies {
+			bytes += numberBytes(bits)
+		}
 	}
 	for _, proof := range a.Proofs {
 		bytes += apBytes + digestBytes*len(proof.Path)
-	}
-	return bytes
-}
-
-func (w *Way) bytes() int {
-	bytes := entryBytes*len(w.Loads) + hopBytes*len(w.New)
-	for _, bits := range w.Copies {
-		bytes += numberBytes(bits)
 	}
 	return bytes
 }
