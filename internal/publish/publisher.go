@@ -1,6 +1,7 @@
 package publish
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"log/slog"
@@ -35,6 +36,9 @@ type Publisher struct {
 	// top playlist. Turn it on unless the packager can make a ladder. See journal/publishing-a-night.md.
 	AddRungs bool
 	Progress Progress
+
+	// link is shared by the titles of a release, and nil outside one.
+	link *uplink
 }
 
 // sourceError is the fault of one title's files.
@@ -135,7 +139,8 @@ func (a attempt) send(ctx context.Context, pkg *Package, source title.Hash) (Res
 	for _, warning := range pkg.Warnings {
 		slog.Warn(warning, "title", a.item.Name)
 	}
-	result, err := pkg.send(ctx, a.Origin, a.Progress, func() (originapi.Title, error) {
+	link := cmp.Or(a.link, newUplink(uploadsAtOnce))
+	result, err := pkg.send(ctx, a.Origin, link, a.Progress, func() (originapi.Title, error) {
 		change := originapi.Change{Name: a.entry.Name, Changes: a.entry.Changes}
 		request := originapi.Commit{Change: change, Licence: a.item.Licence, Forecast: a.item.Forecast, Source: source, Stamp: a.stamp}
 		return a.Origin.CommitOnce(ctx, pkg.Manifest, request)

@@ -35,6 +35,7 @@ const (
 func (p Publisher) Release(ctx context.Context, items []Item, done func(Item, Result, error)) error {
 	host, _ := os.Hostname() // It only helps to read a log.
 	const randomLetters = 8
+	p.link = newUplink(uploadsAtOnce * min(len(items), titlesAtOnce))
 	r := &sharing{Publisher: p, holder: host + "/" + rand.Text()[:randomLetters], alone: len(items) == 1, done: done}
 	var pending []*turn
 	for _, item := range items {

@@ -4,14 +4,13 @@ import (
 	"context"
 	"fmt"
 
-	"golang.org/x/sync/errgroup"
-
 	"velmora.example/roadside.git/internal/blob"
 	"velmora.example/roadside.git/internal/originapi"
 	"velmora.example/roadside.git/internal/title"
 )
 
 const (
+	// uploadsAtOnce, for each title in hand, is two for each of three nodes: one is stored while the other comes.
 	uploadsAtOnce = 6
 	// batchChunks keeps a batch of tiny chunks, each a file at the origin, as quick as one of large ones.
 	batchChunks = 512
@@ -43,17 +42,18 @@ type Result struct {
 // Send uploads the chunks that the origin lacks, and commits the manifest. It keeps no state of its
 // own: to resume after an interruption, call it again. An unchanged title keeps its version.
 func Send(ctx context.Context, origin Origin, p *Package, forecast float64, progress Progress) (Result, error) {
-	return p.send(ctx, origin, progress, func() (originapi.Title, error) { return origin.Commit(ctx, p.Manifest, forecast) })
+	commit := func() (originapi.Title, error) { return origin.Commit(ctx, p.Manifest, forecast) }
+	return p.send(ctx, origin, newUplink(uploadsAtOnce), progress, commit)
 }
 
-func (p *Package) send(ctx context.Context, origin Store, progress Progress, commit func() (originapi.Title, error)) (result Result, err error) {
+func (p *Package) send(ctx context.Context, origin Store, link *uplink, progress Progress, commit func() (originapi.Title, error)) (result Result, err error) {
 	for range commitTries {
 		var missing []place
 		if missing, err = p.missing(ctx, origin); err != nil {
 			return result, err
 		}
 		var sent int64
-		if sent, err = p.upload(ctx, origin, missing, progress); err != nil {
+		if sent, err = p.upload(ctx, origin, link, missing, progress); err != nil {
 			return result, err
 		}
 		result.Sent += sent
@@ -92,32 +92,38 @@ func (p *Package) missing(ctx context.Context, origin Store) ([]place, error) {
 	return missing, err
 }
 
-func (p *Package) upload(ctx context.Context, origin Store, chunks []place, progress Progress) (total int64, err error) {
+func (p *Package) upload(ctx context.Context, origin Store, link *uplink, chunks []place, progress Progress) (total int64, err error) {
+	total = bytesOf(chunks)
+	advance := progress.begin(p.Manifest.Name, Sending, total)
+	err = link.each(ctx, inBatches(chunks), func(ctx context.Context, batch []place) error {
+		err := p.uploadBatch(ctx, origin, batch)
+		if err == nil {
+			advance(bytesOf(batch))
+		}
+		return err
+	})
+	if err != nil {
+		return 0, err
+	}
+	return total, nil
+}
+
+func bytesOf(chunks []place) (total int64) {
 	for _, c := range chunks {
 		total += int64(c.Size)
 	}
-	advance := progress.begin(p.Manifest.Name, Sending, total)
-	group, groupCtx := errgroup.WithContext(ctx)
-	group.SetLimit(uploadsAtOnce)
-	for len(chunks) > 0 && groupCtx.Err() == nil {
+	return total
+}
+
+func inBatches(chunks []place) (batches [][]place) {
+	for len(chunks) > 0 {
 		n, size := 1, int64(chunks[0].Size)
 		for ; n < len(chunks) && n < batchChunks && size+int64(chunks[n].Size) <= blob.GoodBatchBytes; n++ {
 			size += int64(chunks[n].Size)
 		}
-		batch := chunks[:n]
-		chunks = chunks[n:]
-		group.Go(func() error {
-			err := p.uploadBatch(groupCtx, origin, batch)
-			if err == nil {
-				advance(size)
-			}
-			return err
-		})
+		batches, chunks = append(batches, chunks[:n]), chunks[n:]
 	}
-	if err := group.Wait(); err != nil {
-		return 0, err
-	}
-	return total, ctx.Err()
+	return batches
 }
 
 func (p *Package) uploadBatch(ctx context.Context, origin Store, batch []place) error {

@@ -1,0 +1,43 @@
+package publish
+
+import (
+	"cmp"
+	"context"
+
+	"golang.org/x/sync/errgroup"
+	"golang.org/x/sync/semaphore"
+)
+
+// An uplink sends titles one after another, and begins the next while the last batches of one are under way.
+// Titles that shared the link would end together, and leave it idle while the next were read.
+type uplink struct {
+	// turn is held by the title whose batches are being begun.
+	turn, batches *semaphore.Weighted
+}
+
+func newUplink(batchesAtOnce int) *uplink {
+	return &uplink{turn: semaphore.NewWeighted(1), batches: semaphore.NewWeighted(int64(batchesAtOnce))}
+}
+
+// each calls send for each batch, until one fails.
+func (u *uplink) each(ctx context.Context, batches [][]place, send func(context.Context, []place) error) error {
+	if len(batches) == 0 {
+		return ctx.Err()
+	}
+	err := u.turn.Acquire(ctx, 1)
+	if err != nil {
+		return err
+	}
+	group, groupCtx := errgroup.WithContext(ctx)
+	for _, batch := range batches {
+		if u.batches.Acquire(groupCtx, 1) != nil {
+			break
+		}
+		group.Go(func() error {
+			defer u.batches.Release(1)
+			return send(groupCtx, batch)
+		})
+	}
+	u.turn.Release(1)
+	return cmp.Or(group.Wait(), ctx.Err())
+}
