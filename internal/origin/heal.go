@@ -26,7 +26,11 @@ var errNoCopy = errors.New("no node has a good copy: publish the title again, or
 func (k *keeper) heal(ctx context.Context) {
 	var missing int64
 	var cause error
-	for roots := range slices.Chunk(k.unchecked(k.catalogue.Roots(k.name)), rootsAtOnce) {
+	unchecked := k.unchecked(k.catalogue.Roots(k.name))
+	if len(unchecked) > 0 {
+		k.shelf.Arrivals.Await(ctx)
+	}
+	for roots := range slices.Chunk(unchecked, rootsAtOnce) {
 		lacking, err := k.healRoots(ctx, roots)
 		missing, cause = missing+int64(lacking), cmp.Or(cause, err)
 	}

@@ -32,6 +32,7 @@ func (s *Shelf) Routes(mux *http.ServeMux, protect func(http.Handler) http.Handl
 }
 
 func (s *Shelf) servePut(w http.ResponseWriter, r *http.Request) error {
+	defer s.Arrivals.begin()()
 	batch, err := s.intake.Read(w, r)
 	if err != nil {
 		return err

@@ -52,6 +52,7 @@ type Shelf struct {
 	Damaged chan struct{}
 	// DamagedReads counts such reads.
 	DamagedReads atomic.Int64
+	Arrivals     Arrivals
 
 	path    string
 	group   peer.Group
