@@ -6,14 +6,14 @@
 #
 # On separate machines, each with the same $KEYS (from `roadside init`). NODES is host:port,host:port,host:port.
 #   bench/publish.sh disk                         on a node: what its disk allows
-#   bench/publish.sh link                         on a node: what its link allows, once
-#   bench/publish.sh link HOST                    has been run on a publisher
+#   bench/publish.sh relay NUMBER NODES           on each node, in the background: stands in for it with plain TCP
+#   bench/publish.sh pour NODES [START]           on all publishers at once: what the links allow, through those
 #   bench/publish.sh node NUMBER NODES            on each node, in the background
 #   bench/publish.sh make NUMBER GB               on each publisher, with a number of its own
 #   bench/publish.sh send NUMBER NODES [START]    on all publishers at once, or at the Unix time START
 #   bench/publish.sh total <lines                 adds up what they printed
 #   bench/publish.sh healed NODES                 waits until the third copies are in too
-# Every node takes in and writes every byte, so the limit is the lower of one node's link and its disk.
+# Every node takes in and writes every byte, so the limit is the lower of the slowest disk and what pour reaches.
 set -euo pipefail
 roadside=${ROADSIDE:-bin/roadside} keys=${KEYS:-keys} work=${WORK:-/tmp/publish-bench}
 export ROADSIDE_CREDENTIAL=$keys/operator.pem
@@ -33,30 +33,52 @@ END
   sync
 }
 
-# link takes bytes from four connections and throws them away or, given a host, sends it those for 5 s.
-link() {
+# plain moves bytes as publishing does, with no TLS, hashes or disk. Batches of 16 MB go from a publisher to the
+# nodes, each of which passes them on to both others as they come. A batch is done once all three have it.
+plain() {
   python3 - "$@" <<'END'
-import socket, sys, time
+import socket, sys, threading, time
 from concurrent.futures import ThreadPoolExecutor
-def take(connection):
-    total, began, room = 0, time.time(), bytearray(1 << 20)
-    while size := connection.recv_into(room):
-        total += size
-    return total / (time.time() - began)
-def give(_):
-    with socket.create_connection((sys.argv[1], 17419)) as connection:
-        end = time.time() + 5
-        while time.time() < end:
-            connection.sendall(bytes(1 << 20))
-with ThreadPoolExecutor(4) as pool:
-    if len(sys.argv) > 1:
-        list(pool.map(give, range(4)))
-    else:
-        server = socket.create_server(("", 17419))
-        server.settimeout(120)
-        print(f"the link takes {sum(pool.map(take, (server.accept()[0] for _ in range(4)))) / 1e6:.0f} MB/s")
+BATCH, STEP, AT_ONCE, SECONDS = 16 << 20, 1 << 20, 18, 30
+nodes = [(host, int(port) + 9) for host, port in (node.split(":") for node in sys.argv[2].split(","))]
+def connect(node, role):
+    connection = socket.create_connection(node)
+    connection.sendall(role)
+    return connection
+def relay(connection, others):
+    onward = [connect(node, b"n") for node in others] if connection.recv(1) == b"p" else []
+    room = bytearray(STEP)
+    while True:
+        for _ in range(BATCH // STEP):
+            if connection.recv_into(room, STEP, socket.MSG_WAITALL) < STEP:
+                return
+            for peer in onward:
+                peer.sendall(room)
+        for peer in onward:
+            peer.recv(1)
+        connection.sendall(b".")
+def pour(node):
+    connection, batch, done = connect(node, b"p"), bytes(BATCH), 0
+    while (start := time.time()) < began + SECONDS:
+        connection.sendall(batch)
+        assert connection.recv(1)
+        done += BATCH * min((began + SECONDS - start) / (time.time() - start), 1)  # The last counts in part.
+    return done
+if sys.argv[1] == "relay":
+    own = nodes.pop(int(sys.argv[3]) - 1)
+    server = socket.create_server(("", own[1]))
+    while True:
+        threading.Thread(target=relay, args=(server.accept()[0], nodes), daemon=True).start()
+time.sleep(max(float(sys.argv[3]) - time.time(), 0))
+began = time.time()
+with ThreadPoolExecutor(AT_ONCE) as pool:
+    print("sent", began, began + SECONDS, round(sum(pool.map(pour, nodes * (AT_ONCE // len(nodes))))))
 END
 }
+
+relay() { plain relay "$2" "$1"; }
+
+pour() { plain pour "$1" "${2:-0}"; }
 
 # disk writes and syncs as a node does: many files of 16 MB at once.
 disk() {
@@ -115,7 +137,7 @@ all() {
 }
 
 case ${1:-} in
-all | disk | link | make | send | total | healed | node) "$@" ;;
+all | disk | relay | pour | make | send | total | healed | node) "$@" ;;
 *)
   sed -n '2,15s/^# \?//p' "$0"
   exit 2
