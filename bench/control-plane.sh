@@ -33,7 +33,7 @@ agents() {
 	seat "${3:-0}"
 	for ((first = $1; first < $1 + $2; first += per_process)); do
 		left=$(($1 + $2 - first))
-		roadside agents --first $first --count $((left < per_process ? left : per_process)) --tablets tablets --gather "${GATHER:-0}" >"agents-$first.json" &
+		roadside agents --first $first --count $((left < per_process ? left : per_process)) --tablets tablets >"agents-$first.json" &
 	done
 }
 

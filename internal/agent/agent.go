@@ -76,6 +76,7 @@ type Agent struct {
 	connected atomic.Bool
 	heardAt   atomic.Pointer[time.Time]
 	fill      fillMeter
+	guides    *guideLine
 
 	mu   sync.Mutex
 	want placement.Digest
@@ -110,7 +111,7 @@ func New(config Config) *Agent {
 	}
 	return &Agent{
 		config: config, directory: directory{origin: config.Origin, pages: map[int32]*page{}},
-		changed: make(chan struct{}, 1), fill: fillMeter{since: time.Now()},
+		changed: make(chan struct{}, 1), fill: fillMeter{since: time.Now()}, guides: newGuideLine(),
 		tables: tables{folder: config.TableFolder, inMemory: config.OpenTable, open: map[placement.Digest]*placement.TableFile{}},
 	}
 }

@@ -111,6 +111,7 @@ func (a *Agent) converse(ctx context.Context, node, home int) error {
 	})
 	if err == nil {
 		group.Go(func() error { return a.speak(ctx, stream) })
+		group.Go(func() error { return a.guides.send(ctx, stream) })
 	}
 	if a.config.Revocations != nil {
 		group.Go(func() error { a.handBack(ctx); return nil })
@@ -146,10 +147,15 @@ func (a *Agent) awaitBetter(ctx context.Context, node int) error {
 }
 
 func (a *Agent) listen(stream *fleetapi.Stream) error {
+	defer a.guides.lose()
 	for {
 		var news fleetapi.News
 		if err := stream.Receive(maxNewsBytes, &news); err != nil {
 			return err
+		}
+		a.guides.hear(&news)
+		if news.Reply != nil {
+			continue
 		}
 		a.connected.Store(true)
 		a.config.Trouble.Clear()

@@ -51,5 +51,8 @@ func (d *Daemon) askOrigin(ctx context.Context, ask *guide.Ask) ([]byte, error) 
 		return nil, err
 	}
 	defer d.guides.Leave()
+	if control := d.agent.Load(); control != nil {
+		return control.Guide(ctx, ask)
+	}
 	return d.origin.Guide(ctx, ask)
 }

@@ -21,7 +21,7 @@ import (
 
 func agentsCommand() *cobra.Command {
 	var op operatorFlags
-	var first, count, together int
+	var first, count int
 	var tabletsPath string
 	cmd := &cobra.Command{
 		Use:   "agents --first INDEX --count N",
@@ -37,7 +37,6 @@ so the load can be changed during a run.`,
 	cmd.Flags().IntVar(&first, "first", 0, "index of the first access point")
 	cmd.Flags().IntVar(&count, "count", 1000, "number of access points")
 	cmd.Flags().StringVar(&tabletsPath, "tablets", "", "`file` that holds the number of tablets at each access point; the reference city has 5")
-	cmd.Flags().IntVar(&together, "gather", 0, "have this many tablets stand at one access point and none at others, for an origin that is short of file descriptors")
 	cmd.AddCommand(agentsPublishCommand())
 	return op.operate(cmd, func(operator *originapi.Client, _ []string) error {
 		ctx, client := cmd.Context(), fleetapi.NewClient(operator)
@@ -59,7 +58,6 @@ so the load can be changed during a run.`,
 		if err != nil {
 			return err
 		}
-		crowd.Gather(together)
 		return runCrowd(ctx, crowd, client, tabletsPath, cmd.OutOrStdout())
 	})
 }

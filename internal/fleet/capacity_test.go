@@ -1,7 +1,9 @@
 package fleet_test
 
 import (
+	"net/http"
 	"sync"
+	"sync/atomic"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -10,6 +12,7 @@ import (
 	"velmora.example/roadside.git/internal/fleet"
 	"velmora.example/roadside.git/internal/fleetapi"
 	"velmora.example/roadside.git/internal/fleetload"
+	"velmora.example/roadside.git/internal/originapi"
 )
 
 func TestAPlanThatWouldNotFitInMemoryIsRefusedWithTheReason(t *testing.T) {
@@ -31,11 +34,23 @@ func TestAPlanThatWouldNotFitInMemoryIsRefusedWithTheReason(t *testing.T) {
 func TestTabletsOfTheLoadTestGetGuidesAndBeginViews(t *testing.T) {
 	t.Parallel()
 	r, town := newOrigin(t, 1, fleet.Config{}), citygen.Town().WithLadder()
+	var posted atomic.Int64
+	r.Stop(0)
+	r.Configs[0].WrapHandler = func(next http.Handler) http.Handler {
+		return http.HandlerFunc(func(w http.ResponseWriter, request *http.Request) {
+			if request.URL.Path == originapi.PathGuide {
+				posted.Add(1)
+			}
+			next.ServeHTTP(w, request)
+		})
+	}
+	r.StartAll()
 	city, _, err := citygen.Generate(town)
 	require.NoError(t, err)
 	r.load(city, false)
 	require.NoError(t, fleetload.Publish(t.Context(), r.Operator, city))
 	agents := r.runCrowd()
+	r.await(func(*fleetapi.Status) bool { sample := agents.Sample(nil); return sample.Connected == sample.Agents })
 	agents.Seat(200)
 	var guides, starts int64
 	r.await(func(s *fleetapi.Status) bool {
@@ -44,6 +59,7 @@ func TestTabletsOfTheLoadTestGetGuidesAndBeginViews(t *testing.T) {
 		starts += sample.Starts.Answered
 		return s.Active != nil && guides > 0 && starts > 0
 	})
+	require.Zero(t, posted.Load(), "guides go by the agents' streams")
 }
 
 // runCrowd runs an agent for each registered access point, until the test ends.

@@ -99,7 +99,9 @@ func (c Config) Mount(ctx context.Context, host *origin.Host) (func(context.Cont
 
 func (n *node) run(ctx context.Context) error {
 	var work sync.WaitGroup
-	for _, loop := range []func(context.Context){n.mirror.follow, n.followState, n.guides.followModel, n.summarise, n.campaign} {
+	for _, loop := range []func(context.Context){
+		n.mirror.follow, n.followState, n.guides.followModel, n.guides.answerers.run, n.summarise, n.campaign,
+	} {
 		work.Go(func() { loop(ctx) })
 	}
 	<-ctx.Done()

@@ -3,7 +3,6 @@ package fleet
 import (
 	"context"
 	"net/http"
-	"runtime"
 	"sync"
 	"time"
 
@@ -21,54 +20,68 @@ const (
 	// An access point may ask for this much guide.Ask.Work. A jam of 300 tablets asks for ten a second
 	// for each track that they play, and for all at once when the access point restarts.
 	guideWorkPerSecond, guideWorkBurst = 40, 300
-	// guideTurnWait is short, since a tablet plans without its guide after a fifth of a second.
-	guideTurnWait = 250 * time.Millisecond
 )
 
 // guides answers tablets' questions about the road ahead from this node's memory, so it needs neither
 // a leader nor a majority. It keeps and logs nothing of a question.
 type guides struct {
-	node *node
-	// turns leaves half of the cores to heartbeats and chunks.
-	turns *wire.Gate
-	// answers lends their memory. Growing it anew was most of a node's garbage, and guides are shed during collections.
-	answers sync.Pool
+	node      *node
+	answerers *answerers
 
 	mu       sync.Mutex
 	model    *flow.Model
 	bulletin flow.Bulletin
 	limits   map[int32]*rate.Limiter
+	// densities were sampled from the model and this placement.
+	densities *guide.Densities
+	sampled   placement.Number
 }
 
 func newGuides(n *node) *guides {
-	turns := wire.NewGate(max(runtime.GOMAXPROCS(0)/2, 1), guideTurnWait, n.metrics.guidesRefused.Inc)
-	return &guides{node: n, turns: turns, answers: sync.Pool{New: func() any { return new(guide.Answer) }}, limits: map[int32]*rate.Limiter{}}
+	g := &guides{node: n, limits: map[int32]*rate.Limiter{}}
+	g.answerers = newAnswerers(n.metrics, g.city)
+	return g
 }
 
+// serve is for an access point that has no stream.
 func (g *guides) serve(w http.ResponseWriter, r *http.Request) error {
 	ap, err := g.node.office.identify(r)
 	if err != nil {
 		return err
 	}
-	var ask guide.Ask
-	err = wire.CBOR.Read(r, guide.MaxAskBytes, &ask)
+	answered := make(chan []byte, 1)
+	q := &question{done: func(answer []byte) { answered <- answer }}
+	err = wire.CBOR.Read(r, guide.MaxAskBytes, &q.ask)
 	if err != nil {
 		return err
 	}
-	err = ask.Check()
+	err = g.submit(ap, q)
+	if err != nil {
+		return err
+	}
+	select {
+	case <-r.Context().Done():
+		return r.Context().Err()
+	case answer := <-answered:
+		if answer == nil {
+			return wire.ErrOverloaded
+		}
+		wire.CBOR.WriteEncoded(w, answer)
+		return nil
+	}
+}
+
+// submit passes a question to the answerers, unless it is out of bounds or the access point asks too often.
+func (g *guides) submit(ap int32, q *question) error {
+	err := q.ask.Check()
 	if err != nil {
 		return wire.Errorf(http.StatusBadRequest, "%v", err)
 	}
-	if !g.limit(ap).AllowN(time.Now(), ask.Work()) {
+	if !g.limit(ap).AllowN(time.Now(), q.ask.Work()) {
 		g.node.metrics.guidesRefused.Inc()
 		return wire.Errorf(http.StatusTooManyRequests, "an access point may ask for about %d guides a second", guideWorkPerSecond)
 	}
-	encoded, err := g.answer(r.Context(), &ask)
-	if err != nil {
-		return err
-	}
-	g.node.metrics.guides.Inc()
-	wire.CBOR.WriteEncoded(w, encoded)
+	g.answerers.submit(q)
 	return nil
 }
 
@@ -81,20 +94,6 @@ func (g *guides) limit(ap int32) *rate.Limiter {
 	return g.limits[ap]
 }
 
-// answer ends its turn before the answer is sent, so a slow backhaul holds up no other.
-func (g *guides) answer(ctx context.Context, ask *guide.Ask) ([]byte, error) {
-	city := g.city()
-	err := g.turns.Enter(ctx)
-	if err != nil {
-		return nil, err
-	}
-	defer g.turns.Leave()
-	answer, _ := g.answers.Get().(*guide.Answer)
-	defer g.answers.Put(answer)
-	city.Answer(ask, answer)
-	return wire.CBOR.Marshal(answer)
-}
-
 func (g *guides) city() (city guide.City) {
 	active := g.node.office.snapshot().Active
 	if active != nil {
@@ -102,7 +101,10 @@ func (g *guides) city() (city guide.City) {
 	}
 	g.mu.Lock()
 	defer g.mu.Unlock()
-	city.Flow, city.Bulletin = g.model, g.bulletin
+	if g.densities == nil || g.sampled != city.Number {
+		g.densities, g.sampled = new(guide.Densities), city.Number
+	}
+	city.Flow, city.Bulletin, city.Densities = g.model, g.bulletin, g.densities
 	return city
 }
 
@@ -146,6 +148,6 @@ func (g *guides) loadModel(ctx context.Context, digest title.Hash) error {
 	}
 	g.mu.Lock()
 	defer g.mu.Unlock()
-	g.model = model
+	g.model, g.densities = model, nil
 	return nil
 }

@@ -50,6 +50,7 @@ func (n *node) Collect(out chan<- prometheus.Metric) {
 	}
 	t, g := n.leading(), gauges(out)
 	g.set("streams", "Agents connected to this node.", float64(n.office.connected()))
+	g.set("guide_share", "Share of their tablets' questions that this node has its access points pass on.", float64(n.guides.answerers.share()))
 	g.set("leader", "1 on the leader.", flag(t != nil))
 	if t != nil {
 		g.status(t.describe())

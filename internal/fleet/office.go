@@ -23,8 +23,9 @@ const (
 	// orderWait is how long a stream waits for its turn to make an order, before it answers without.
 	// An agent that hears nothing for two beats leaves.
 	orderWait = time.Second
-	// Every access point wants a new plan's table at once. Each asks again at its next beat.
-	tableBytesPerSecond, tableBurst = 200e6, 32 << 20
+	// Every access point wants a new plan's table at once. Each asks again at its next beat. This is
+	// a third of a gigabit link, since a full one would delay guides, and the writes that keep the leader.
+	tableBytesPerSecond, tableBurst = 40e6, 4 << 20
 )
 
 // office is what a node keeps for the access points that it looks after: a rollout.Desk, their

@@ -34,12 +34,13 @@ const (
 
 // stream is the node's end of one agent's connection.
 type stream struct {
-	office  *office
-	ap      int32
-	caller  trust.Identity
-	address string
-	woken   chan struct{}
-	end     context.CancelFunc
+	office    *office
+	ap        int32
+	caller    trust.Identity
+	address   string
+	woken     chan struct{}
+	end       context.CancelFunc
+	questions *questions
 	// want is the table that the last beat asked for.
 	want atomic.Pointer[placement.Digest]
 	// listed is how far the agent has the revocations, and nil before its first beat.
@@ -80,7 +81,7 @@ func (o *office) serveStream(w http.ResponseWriter, r *http.Request) error {
 	}
 	ctx, end := context.WithCancel(r.Context())
 	defer end()
-	s := &stream{office: o, ap: ap, address: address, woken: make(chan struct{}, 1), end: end}
+	s := &stream{office: o, ap: ap, address: address, woken: make(chan struct{}, 1), end: end, questions: newQuestions(o.node.guides, ap)}
 	s.caller, _ = trust.Peer(r.TLS) // identify has checked it
 	if err := o.attach(s); err != nil {
 		return err
@@ -88,6 +89,8 @@ func (o *office) serveStream(w http.ResponseWriter, r *http.Request) error {
 	defer o.detach(s)
 	o.node.metrics.connections.Inc()
 	w.Header().Set("Content-Type", wire.TypeBytes)
+	// Frames carry their own lengths. As an HTTP chunk, a guide would take three writes and as many packets.
+	w.Header().Set("Transfer-Encoding", "identity")
 	if link.Flush() != nil {
 		return nil //nolint:nilerr // The agent is gone.
 	}
@@ -120,23 +123,32 @@ func peerAddress(r *http.Request) (string, error) {
 func (s *stream) read(ctx context.Context, r *http.Request, link *http.ResponseController) {
 	limit := rate.NewLimiter(beatsPerSecond, beatsPerSecond)
 	// The deadline is set before ctx is looked at, so it can't undo the one that ends the stream.
-	for link.SetReadDeadline(time.Now().Add(streamWait)) == nil && limit.Wait(ctx) == nil {
+	for link.SetReadDeadline(time.Now().Add(streamWait)) == nil && ctx.Err() == nil {
 		var beat fleetapi.Beat
 		if fleetapi.ReadFrame(r.Body, maxBeatBytes, &beat) != nil || s.office.node.host.Guard.Revocations.Revoked(s.caller) {
 			return
 		}
-		if beat.Revocations != nil {
-			s.listed.Store(&listed{version: *beat.Revocations, takesChanges: true})
-		} else if s.listed.Load() == nil {
-			s.listed.Store(new(listed))
+		if beat.Question != nil {
+			s.questions.take(ctx, beat.Question)
+		} else if limit.Wait(ctx) == nil {
+			s.take(&beat)
 		}
-		if s.office.hear(s, &beat); beat.Want == (placement.Digest{}) {
-			s.want.Store(nil)
-		} else {
-			s.want.Store(new(beat.Want))
-		}
-		s.wake()
 	}
+}
+
+func (s *stream) take(beat *fleetapi.Beat) {
+	if beat.Revocations != nil {
+		s.listed.Store(&listed{version: *beat.Revocations, takesChanges: true})
+	} else if s.listed.Load() == nil {
+		s.listed.Store(new(listed))
+	}
+	s.office.hear(s, beat)
+	if beat.Want == (placement.Digest{}) {
+		s.want.Store(nil)
+	} else {
+		s.want.Store(new(beat.Want))
+	}
+	s.wake()
 }
 
 // wake has the next News sent. It never blocks.
@@ -149,12 +161,16 @@ func (s *stream) wake() {
 
 func (s *stream) write(ctx context.Context, w http.ResponseWriter, link *http.ResponseController) {
 	for {
+		var news *fleetapi.News
 		select {
 		case <-ctx.Done():
 			return
 		case <-s.woken:
+			news = s.news(ctx)
+		case reply := <-s.questions.replies:
+			news = &fleetapi.News{Reply: reply}
 		}
-		news := s.news(ctx)
+		news.GuideShare = s.questions.shareNews()
 		wait := streamWait + time.Duration(bulkOf(news))*time.Second/slowestLink
 		if link.SetWriteDeadline(time.Now().Add(wait)) != nil || fleetapi.WriteFrame(w, news) != nil || link.Flush() != nil {
 			return

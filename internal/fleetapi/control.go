@@ -56,6 +56,33 @@ type Beat struct {
 	Reports []experience.Report `cbor:"25,keyasint,omitempty"`
 	// Version is the access point's software. It is in a stream's first Beat.
 	Version string `cbor:"26,keyasint,omitempty"`
+	// Question shows that the frame is an Asking, and no Beat at all.
+	Question *Question `cbor:"40,keyasint,omitempty"`
+}
+
+// Asking is a frame that an agent may send between its Beats, once the node has told it a GuideShare.
+type Asking struct {
+	Question Question `cbor:"40,keyasint"`
+}
+
+// Question asks for a guide.
+type Question struct {
+	_  struct{} `cbor:",toarray"`
+	ID uint32
+	// Ask is an encoded guide.Ask. Without one, this is the echo of the Reply with that ID.
+	Ask []byte
+	// Share is the GuideShare under which it was passed on.
+	Share float32
+}
+
+// Reply answers a Question.
+type Reply struct {
+	_  struct{} `cbor:",toarray"`
+	ID uint32
+	// Answer is an encoded guide.Answer, or empty for a refusal.
+	Answer []byte
+	// Echo asks for an echo at once, by which the node times its answers.
+	Echo bool
 }
 
 // Service is what an access point has lately done for passengers.
@@ -99,6 +126,10 @@ type News struct {
 	Atlas placement.Digest `cbor:"20,keyasint,omitzero"`
 	// Hot replaces the list of the tracks to stock. Each stream is sent it, and then its changes.
 	Hot *[]demand.Hot `cbor:"24,keyasint,omitempty"`
+	// Reply comes in News of its own, with at most a GuideShare beside it.
+	Reply *Reply `cbor:"40,keyasint,omitempty"`
+	// GuideShare is the share of its tablets' questions that the access point is to pass on. A stream's first News has it.
+	GuideShare float32 `cbor:"41,keyasint,omitzero"`
 }
 
 // Peer says how to reach an access point. Address is empty if it has never connected.

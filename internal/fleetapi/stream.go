@@ -1,12 +1,14 @@
 package fleetapi
 
 import (
+	"bytes"
 	"context"
 	"encoding/binary"
 	"errors"
 	"fmt"
 	"io"
 	"net/http"
+	"sync"
 	"time"
 
 	"velmora.example/roadside.git/internal/wire"
@@ -15,13 +17,22 @@ import (
 // ErrSilent ends a stream whose other end has stopped sending.
 var ErrSilent = errors.New("the other end is silent")
 
+// frames lends buffers, since copies of guides and tables would be most of a node's garbage.
+var frames = sync.Pool{New: func() any { return new(bytes.Buffer) }}
+
 // WriteFrame writes v as a four-byte length and CBOR.
 func WriteFrame(w io.Writer, v any) error {
-	body, err := wire.CBOR.Marshal(v)
+	frame, _ := frames.Get().(*bytes.Buffer)
+	defer frames.Put(frame)
+	var head [4]byte
+	frame.Reset()
+	frame.Write(head[:])
+	err := wire.CBOR.MarshalTo(v, frame)
 	if err != nil {
 		return err
 	}
-	_, err = w.Write(append(binary.BigEndian.AppendUint32(make([]byte, 0, 4+len(body)), uint32(len(body))), body...))
+	binary.BigEndian.PutUint32(frame.Bytes(), uint32(frame.Len()-len(head)))
+	_, err = w.Write(frame.Bytes())
 	return err
 }
 

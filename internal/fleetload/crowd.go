@@ -103,8 +103,7 @@ func (c *Crowd) Run(ctx context.Context) {
 	for i, s := range c.stations {
 		agents.Go(func() {
 			if pause.For(ctx, time.Duration(i)*startEvery) {
-				present := func() int64 { return c.tablets.at(i, len(c.stations)) }
-				agents.Go(func() { c.tablets.run(ctx, s, present) })
+				agents.Go(func() { c.tablets.run(ctx, s) })
 				s.agent.Run(ctx)
 			}
 		})

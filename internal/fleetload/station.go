@@ -26,6 +26,8 @@ type station struct {
 	// ways are what its tablets keep from one guide to the next, as told under waysNumber.
 	ways       [][]int32
 	waysNumber placement.Number
+	// unrenewed counts the tablets that have had no guide since the placement changed.
+	unrenewed int64
 }
 
 func (s *station) State() (holder.Report, flow.Load, fleetapi.Service) {
@@ -60,7 +62,7 @@ func (s *station) Order(order *holder.Order, tables ...*placement.TableFile) err
 		return nil
 	}
 	if r.Serving.Less(order.Record.Number) {
-		r.Serving = order.Record.Number
+		r.Serving, s.unrenewed = order.Record.Number, s.crowd.tablets.each.Load()
 		s.crowd.switched(r.Serving, time.Now())
 	}
 	r.Seq, r.Active, r.Pending, r.Ahead = order.Seq, order.Active.Digest, order.Pending.Digest, order.Ahead.Digest

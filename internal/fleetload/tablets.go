@@ -37,11 +37,9 @@ const (
 // or not their last question has been answered.
 type tablets struct {
 	// each is the number of tablets at an access point.
-	each atomic.Int64
-	// gathered, if not 0, is the number that stand together at one.
-	gathered int64
-	titles   []string
-	films    []guide.Ask
+	each   atomic.Int64
+	titles []string
+	films  []guide.Ask
 
 	guides, starts outcomes
 }
@@ -49,20 +47,6 @@ type tablets struct {
 // Seat has so many tablets at each access point ask for guides and begin views. It may be called at any
 // time after LearnTitles.
 func (c *Crowd) Seat(each int) { c.tablets.each.Store(int64(each)) }
-
-// Gather has the tablets stand at fewer access points, so many at each. The origin then has the same
-// questions on fewer connections. Call it before Run.
-func (c *Crowd) Gather(together int) { c.tablets.gathered = int64(together) }
-
-// at gives the number of tablets at one of so many access points.
-func (t *tablets) at(station, stations int) int64 {
-	each := t.each.Load()
-	if t.gathered <= each {
-		return each
-	}
-	left := each*int64(stations) - t.gathered*int64(station)
-	return min(max(left, 0), t.gathered)
-}
 
 // LearnTitles finds the titles that tablets will play. Call it before Run.
 func (c *Crowd) LearnTitles(ctx context.Context, operator *originapi.Client) error {
@@ -101,11 +85,11 @@ func questionOf(m *title.Manifest) guide.Ask {
 }
 
 // run has the tablets at one access point ask, until ctx ends.
-func (t *tablets) run(ctx context.Context, s *station, present func() int64) {
+func (t *tablets) run(ctx context.Context, s *station) {
 	var asking sync.WaitGroup
 	defer asking.Wait()
 	for {
-		each, gap := present(), lookEvery
+		each, gap := t.each.Load(), lookEvery
 		if each > 0 {
 			gap = time.Duration(rand.ExpFloat64() * float64(guideEvery) / float64(each))
 		}
@@ -115,24 +99,34 @@ func (t *tablets) run(ctx context.Context, s *station, present func() int64) {
 		if each == 0 {
 			continue
 		}
-		asking.Go(func() { t.guides.time(func() error { return t.askGuide(ctx, s) }) })
-		if rand.N(startViewEvery) < guideEvery {
+		starting := rand.N(startViewEvery) < guideEvery
+		asking.Go(func() { t.guides.time(func() error { return t.askGuide(ctx, s, each, starting) }) })
+		if starting {
 			asking.Go(func() { t.starts.time(func() error { return t.start(ctx, s) }) })
 		}
 	}
 }
 
-// askGuide asks as a tablet whose route is not known, which costs the origin most.
-func (t *tablets) askGuide(ctx context.Context, s *station) error {
+// askGuide asks as a tablet whose route is not known, which costs the origin most. One that is starting a view
+// keeps no ways. Nor does any of those present when the placement changes, until it has had an answer.
+func (t *tablets) askGuide(ctx context.Context, s *station, present int64, starting bool) error {
 	ask := t.films[rand.IntN(len(t.films))]
 	ask.AP, ask.Seed = s.index, rand.Uint64()
 	s.mu.Lock()
-	ask.Kept, ask.Number = s.ways, s.waysNumber
+	renewing := rand.Int64N(present) < s.unrenewed
+	if !starting && !renewing {
+		ask.Kept, ask.Number = s.ways, s.waysNumber
+	}
 	outdated := s.ways == nil || s.waysNumber != s.report.Serving
 	s.mu.Unlock()
 	ctx, cancel := context.WithTimeout(ctx, originapi.GuideWait)
 	defer cancel()
-	encoded, err := s.origin.Guide(ctx, &ask)
+	encoded, err := s.agent.Guide(ctx, &ask)
+	if err == nil && renewing {
+		s.mu.Lock()
+		s.unrenewed--
+		s.mu.Unlock()
+	}
 	if err != nil || !outdated { // Decoding every answer would take more processors than the origin has.
 		return err
 	}
@@ -143,7 +137,7 @@ func (t *tablets) askGuide(ctx context.Context, s *station) error {
 	}
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	if s.ways == nil || answer.Number != ask.Number {
+	if s.ways == nil || answer.Number != s.waysNumber {
 		s.ways, s.waysNumber = stillPossible(s.index, &answer), answer.Number
 	}
 	return nil

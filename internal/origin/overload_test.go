@@ -72,8 +72,9 @@ func TestAnOverloadedNodeShedsClientsAndStillHearsNodes(t *testing.T) {
 			return err
 		}},
 	} {
-		disperse := crowd(t, c.gate)
+		disperse, before := crowd(t, c.gate), n.TurnedAway()
 		err := c.ask()
+		require.Equal(t, work == "handshake", n.TurnedAway() > before, "only a lost connection can silence an access point")
 		require.Error(t, err, work)
 		require.Equal(t, c.status, wire.Status(err), work)
 		require.NoError(t, shake(n.credential), work)

@@ -27,6 +27,8 @@ type Codec struct {
 	Type      string
 	Marshal   func(any) ([]byte, error)
 	Unmarshal func([]byte, any) error
+	// MarshalTo appends to a buffer. Only CBOR has it.
+	MarshalTo func(any, *bytes.Buffer) error
 	// unmarshalRequest may be stricter than Unmarshal, since an answer can come from a newer program.
 	unmarshalRequest func([]byte, any) error
 }
@@ -40,12 +42,12 @@ var (
 // newCBOR encodes deterministically, so that equal values have equal digests. The size limit of
 // a body bounds its arrays and maps, so the library's own lower limits are lifted.
 func newCBOR() Codec {
-	enc, encErr := cbor.EncOptions{Sort: cbor.SortCoreDeterministic, Time: cbor.TimeRFC3339Nano}.EncMode()
+	enc, encErr := cbor.EncOptions{Sort: cbor.SortCoreDeterministic, Time: cbor.TimeRFC3339Nano}.UserBufferEncMode()
 	dec, decErr := cbor.DecOptions{MaxArrayElements: math.MaxInt32, MaxMapPairs: math.MaxInt32}.DecMode()
 	if err := errors.Join(encErr, decErr); err != nil {
 		panic(err) // The options are constants.
 	}
-	return Codec{Type: TypeCBOR, Marshal: enc.Marshal, Unmarshal: dec.Unmarshal, unmarshalRequest: dec.Unmarshal}
+	return Codec{Type: TypeCBOR, Marshal: enc.Marshal, MarshalTo: enc.MarshalToBuffer, Unmarshal: dec.Unmarshal, unmarshalRequest: dec.Unmarshal}
 }
 
 // Read decodes a request's body of at most limit bytes into v. Its errors are a 413 or a 400.
