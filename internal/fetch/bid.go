@@ -9,7 +9,7 @@ type bidder struct {
 	*Situation
 	plan *Plan
 	now  float64
-	// sure counts the relays of chunks that will surely not be met.
+	// sure counts the relays of chunks that will surely not be met, and can still be on time.
 	sure int
 }
 
@@ -46,7 +46,8 @@ func (b *bidder) take(p Part, block *block, missed float64) {
 func (b *bidder) relay(p Part, block *block, missed float64) {
 	due := b.Clock.Due(p.Index)
 	bid := missed * max(float64(block.prices[backhauls]+leastRelay*block.watched), b.urgency(b.now, p, relay))
-	if due-b.behind() < b.now {
+	late := b.late(b.now, p.Index)
+	if late {
 		bid *= lateBid
 	}
 	// It is needless if it is not watched, and doubly so if a placed copy would have served.
@@ -54,7 +55,7 @@ func (b *bidder) relay(p Part, block *block, missed float64) {
 	if bid > float64(leastRelay)*needless {
 		b.list(&b.plan.Relays, p, bid)
 	}
-	if missed > sureMiss {
+	if missed > sureMiss && !late {
 		b.sure++
 	}
 	if len(b.plan.Early) < mostEarly && float64(block.saved(float32(missed))) > b.CellularPrice() && due > b.now+2*rescueLead {

@@ -194,6 +194,15 @@ func TestAViewThatHasStalledBidsForWhatCanStillBeOnTime(t *testing.T) {
 	require.GreaterOrEqual(t, step(v, now, s.city).Gets[0].Request.Chunk.Index, int32(firstOnTime))
 }
 
+func TestAViewThatIsMinutesBehindStillGetsAhead(t *testing.T) {
+	s := newScene([]*chunk.Track{track}, busy(1), 4)
+	v := s.join()
+	const now, firstOnTime = 300, 75
+	v.Playing(0, now)
+	step(v, now, s.city) // It asks for the guide again.
+	require.GreaterOrEqual(t, step(v, now, s.city).Gets[0].Request.Chunk.Index, int32(firstOnTime))
+}
+
 func TestAHoleThatIsNearOutbidsTheRoadAhead(t *testing.T) {
 	bid := func(holds int32) float32 { return newScene(ladder(), idle, holds).first().Request.Worth }
 	require.Greater(t, bid(4), 5*bid(40))

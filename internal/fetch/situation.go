@@ -43,6 +43,9 @@ func (s *Situation) behind() float64 {
 	return s.Clock.Stalled
 }
 
+// late reports a chunk whose first deadline has passed.
+func (s *Situation) late(now float64, i int32) bool { return s.Clock.Due(i)-s.behind() < now }
+
 // cellularRate is the best guess at that link's rate.
 func (s *Situation) cellularRate() float64 {
 	if s.CellularRate <= 0 {
