@@ -10,7 +10,8 @@ import (
 
 // A change that the backhaul can't fill by its deadline is made smaller by a discount: a chunk that
 // would gain copies is ranked so many levels lower, though never below its level in place. Value for
-// each byte thus decides what waits, and the copies that would have made way stay.
+// each byte thus decides what waits, and the copies that would have made way stay. For that, a chunk that
+// would lose copies is ranked as much higher. Else its room would be filled with whatever is not discounted.
 
 const (
 	// A chain takes chainOverhead times as long as the median access point needs for its bytes. With

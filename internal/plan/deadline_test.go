@@ -86,3 +86,30 @@ func TestAChainThatRunsLateBringsLessAndEndsWhole(t *testing.T) {
 		require.Equal(t, track.Count, end.Table.Entry(track.ID).Count())
 	}
 }
+
+// Last night's new titles are watched less today. Dropping their copies at once left room that a hurried plan
+// filled with old titles, and no time for the new ones.
+func TestADeadlineKeepsTheCopiesOfTitlesThatHaveFaded(t *testing.T) {
+	before := testCity().input(false)
+	for i := range before.Tracks {
+		before.Tracks[i].Views = 0
+		if i%4 == 3 {
+			before.Tracks[i].Forecast *= 4
+		}
+	}
+	in, fleet := popularRelease()
+	for i := range in.Tracks {
+		in.Tracks[i].Views = 0
+	}
+	var err error
+	fleet.Active, err = plan.First(before)
+	require.NoError(t, err)
+	whole, err := plan.Replan(in, fleet, plan.Change{})
+	require.NoError(t, err)
+
+	change := plan.Change{Seconds: secondsFor(fleet, whole.Bytes) * 0.5}
+	hurried, err := plan.Replan(in, fleet, change)
+	require.NoError(t, err)
+	require.Less(t, secondsFor(fleet, hurried.Bytes), change.Seconds)
+	require.Less(t, hurried.MissAfter, hurried.MissBefore-0.03)
+}

@@ -21,7 +21,7 @@ type inertia struct {
 	// A copy in place is also taken to cover this many standard errors more than the sample says.
 	// On quiet roads the sample is thin, and chance alone would move most copies.
 	doubt float32
-	// discount is how many levels lower a chunk is ranked if its level would rise.
+	// discount is how many levels nearer to its level in place a chunk is ranked.
 	discount float64
 	// catchUp has levels rise that an earlier discount has left only a little too low.
 	catchUp bool

@@ -193,7 +193,7 @@ func (stay inertia) level(value float64, inPlace []placement.Span, band int) flo
 	case value > old+riseSlack:
 		return max(value-stay.discount, old)
 	case value < old-levelSlack:
-		return value
+		return min(value+stay.discount, old)
 	}
 	return old
 }
