@@ -2,8 +2,10 @@ package check_test
 
 import (
 	"path/filepath"
+	"runtime"
 	"slices"
 	"testing"
+	"weak"
 
 	"github.com/stretchr/testify/require"
 
@@ -205,4 +207,31 @@ func TestOnlyTheCopiesThatExemptAccessPointsAloneLackMayBeMissing(t *testing.T) 
 		events := []history.Event{{Kind: history.Proposed, Digest: 1, Placement: p}, {Kind: history.Repaired, Digest: 1, Exempt: c.exempt}}
 		require.Equal(t, c.violations, judge(t, events).Violations, name)
 	}
+}
+
+func TestAReplacedPlacementIsLetGoOnceItsActivationIsTaken(t *testing.T) {
+	c := check.New(0)
+	var shares []weak.Pointer[placement.Share]
+	taken := 0
+	for serial := range uint64(6) {
+		p := place(t, placement.Number{Serial: serial + 1}, placement.Number{Serial: serial}, 0)
+		p.Shares[0] = p.Shares[0].Without([]chunk.ID{{Track: 1, Index: int32(serial % 2 * 2)}})
+		shares = append(shares, weak.Make(p.Shares[0]))
+		for _, e := range []history.Event{
+			{Kind: history.Proposed, Digest: history.Hash(serial), Placement: p},
+			{Kind: history.Verified, Digest: history.Short(p.Shares[0].Digest())},
+			{Kind: history.Activated, Number: p.Number, Digest: history.Hash(serial)},
+		} {
+			e.At = float64(serial + 1)
+			require.NoError(t, c.Add(e))
+			taken += len(c.TakeActivations())
+		}
+	}
+	runtime.GC()
+	for _, share := range shares[:3] {
+		require.Nil(t, share.Value())
+	}
+	report := c.Report()
+	require.Zero(t, report.Violations)
+	require.Equal(t, 6, taken+len(report.Activations))
 }

@@ -43,6 +43,28 @@ func (c *Checker) activated(e *history.Event) {
 	})
 }
 
+// TakeActivations gives the activations since the last call, which Report then lacks, and lets go of the placements
+// and shares that have been replaced. A whole city's night of those would fill the memory. Call it only for a
+// history that tells of no single chunks, since those are judged against them.
+func (c *Checker) TakeActivations() []Activation {
+	taken := c.report.Activations
+	if len(taken) == 0 {
+		return nil
+	}
+	c.report.Activations = nil
+	for _, a := range c.active {
+		if a.succeeded {
+			a.placement = nil
+		}
+	}
+	for _, ap := range c.aps {
+		for _, v := range ap.verified {
+			v.share = nil
+		}
+	}
+	return taken
+}
+
 // succession checks that the activations form one line, except where a restore starts a new era.
 func (c *Checker) succession(e *history.Event, p *placement.Placement) {
 	if base := c.active[p.Base]; base != nil && p.Base.Era == p.Number.Era {

@@ -1,6 +1,7 @@
 package check
 
 import (
+	"math"
 	"slices"
 
 	"velmora.example/roadside.git/internal/placement"
@@ -12,110 +13,141 @@ import (
 // Control gives a scenario run's figures for the control plane. Start is the time of the history at
 // which the scenario's clock read 0.
 func (r *Report) Control(start float64, city *scenario.City, events []scenario.Event) score.Control {
-	c := score.Control{Violations: r.Violations}
-	if i := firstOf(events, scenario.APDown); i >= 0 {
-		if before, after := r.around(start, events[i].At); before != nil {
-			repairTimes(&c, before, after, events[i].At, city.APs, events)
-		}
-	}
-	if i := firstOf(events, scenario.Release); i >= 0 {
-		if first, after := r.around(start, 0); first != nil {
-			c.RolloutS = rolloutTime(first, after, events[i].At, arrivals(city, events[:i]))
-		}
-	}
-	if first, after := r.around(start, 0); first != nil && len(events) > 0 {
-		c.EarlyShortS = longestEarlyShort(first, after, city.APs, events)
-	}
+	watch := NewStopwatch(start, city, events)
+	watch.Add(r.Activations)
+	c := watch.Times(math.Inf(1))
+	c.Violations = r.Violations
 	return c
+}
+
+// A Stopwatch times a scenario's repair and rollout from its activations. It keeps three placements, however
+// many there are. It goes by the access points that really had no power, no backhaul or a slow one, not by what
+// the leader knew or said of them.
+type Stopwatch struct {
+	start  float64
+	city   *scenario.City
+	events []scenario.Event
+	times  score.Control
+
+	// These were active at time 0, at the first loss, and last.
+	first, beforeCut, active *placement.Placement
+	// unseen has the events that shortage has yet to see.
+	unseen   []scenario.Event
+	shortage shortage
+}
+
+// shortage follows the unbroken times for which any early chunk is below its target.
+type shortage struct {
+	ongoing        bool
+	since, longest float64
+}
+
+// NewStopwatch takes the time of the history at which the scenario's clock read 0.
+func NewStopwatch(start float64, city *scenario.City, events []scenario.Event) *Stopwatch {
+	return &Stopwatch{start: start, city: city, events: events, unseen: events}
+}
+
+// Add takes the next activations.
+func (w *Stopwatch) Add(activations []Activation) {
+	for _, a := range activations {
+		a.At -= w.start
+		w.timeRepair(a)
+		if a.At <= 0 {
+			w.first, w.active = a.Placement, a.Placement
+			continue
+		}
+		if w.first == nil || len(w.events) == 0 {
+			continue
+		}
+		w.timeRollout(a)
+		w.seeEventsBefore(a.At)
+		w.active = a.Placement
+		w.lookForShortage(a.At)
+	}
+}
+
+// Times gives the figures of a run that ends at this time on the scenario's clock.
+func (w *Stopwatch) Times(end float64) score.Control {
+	if w.first == nil || len(w.events) == 0 || w.events[0].At >= end {
+		return w.times
+	}
+	w.seeEventsBefore(end)
+	if !w.shortage.ongoing {
+		w.times.EarlyShortS = new(w.shortage.longest)
+	}
+	return w.times
 }
 
 func firstOf(events []scenario.Event, kind scenario.EventKind) int {
 	return slices.IndexFunc(events, func(e scenario.Event) bool { return e.Kind == kind })
 }
 
-// around gives the placement that was active at a time, and the later activations, on the scenario's clock.
-func (r *Report) around(start, at float64) (before *placement.Placement, after []Activation) {
-	for _, a := range r.Activations {
-		if a.At -= start; a.At <= at {
-			before = a.Placement
-		} else {
-			after = append(after, a)
-		}
-	}
-	return before, after
-}
-
 // oneCutSeconds is the longest gap between two losses of one power cut.
 const oneCutSeconds = 60
 
-// repairTimes counts no repair as done while the cut is still spreading. It goes by the access points
-// that really had no power, no backhaul or a slow one, not by what the leader knew or said of them.
-func repairTimes(c *score.Control, before *placement.Placement, after []Activation, cut float64, aps []scenario.AP, events []scenario.Event) {
-	over := cut
+// cutOver gives the last loss of the power cut that begins at this time.
+func cutOver(cut float64, events []scenario.Event) float64 {
 	for _, e := range events {
-		if e.Kind == scenario.APDown && e.At <= over+oneCutSeconds {
-			over = e.At
+		if e.Kind == scenario.APDown && e.At <= cut+oneCutSeconds {
+			cut = e.At
 		}
 	}
-	for _, a := range after {
-		if a.At < over {
-			continue
+	return cut
+}
+
+// timeRepair counts no repair as done while the cut is still spreading.
+func (w *Stopwatch) timeRepair(a Activation) {
+	loss, c := firstOf(w.events, scenario.APDown), &w.times
+	if loss < 0 || c.RepairFullS != nil {
+		return
+	}
+	cut := w.events[loss].At
+	if a.At <= cut {
+		w.beforeCut = a.Placement
+		return
+	}
+	if w.beforeCut == nil || a.At < cutOver(cut, w.events) {
+		return
+	}
+	down, exempt := condition(a.Placement, w.city.APs, w.events, a.At)
+	short, took := plan.Short(a.Placement, down, exempt...), new(a.At-cut)
+	if c.RepairFirstS == nil {
+		lost := plan.Short(w.beforeCut, down, exempt...).EarlyCopies
+		if (lost-short.EarlyCopies)*10 >= lost {
+			c.RepairFirstS = took
 		}
-		down, exempt := condition(a.Placement, aps, events, a.At)
-		short, took := plan.Short(a.Placement, down, exempt...), new(a.At-cut)
-		if c.RepairFirstS == nil {
-			if lost := plan.Short(before, down, exempt...).EarlyCopies; (lost-short.EarlyCopies)*10 >= lost {
-				c.RepairFirstS = took
-			}
-		}
-		if c.RepairEarlyS == nil && short.EarlyCopies == 0 {
-			c.RepairEarlyS = took
-		}
-		if short.Copies == 0 {
-			c.RepairFullS = took
-			return
+	}
+	if c.RepairEarlyS == nil && short.EarlyCopies == 0 {
+		c.RepairEarlyS = took
+	}
+	if short.Copies == 0 {
+		c.RepairFullS = took
+	}
+}
+
+func (w *Stopwatch) seeEventsBefore(at float64) {
+	for ; len(w.unseen) > 0 && w.unseen[0].At < at; w.unseen = w.unseen[1:] {
+		// Each look counts every chunk, so it is spared for the further losses of a cut.
+		if !w.shortage.ongoing {
+			w.lookForShortage(w.unseen[0].At)
 		}
 	}
 }
 
-// longestEarlyShort gives the longest unbroken time for which any early chunk was below its target, whether
-// through a loss or through a placement that lacked copies. It gives nil if the run ended in such a time.
-func longestEarlyShort(active *placement.Placement, after []Activation, aps []scenario.AP, events []scenario.Event) *float64 {
-	var moments []float64
-	for _, a := range after {
-		moments = append(moments, a.At)
+// lookForShortage finds one whether it is from a loss, or from a placement that lacks copies.
+func (w *Stopwatch) lookForShortage(at float64) {
+	s := &w.shortage
+	if s.ongoing {
+		s.longest = max(s.longest, at-s.since)
+	} else {
+		s.since = at
 	}
-	for _, e := range events {
-		moments = append(moments, e.At)
+	down, exempt := condition(w.active, w.city.APs, w.events, at)
+	// One that is back counts once it is confirmed. Until then it would only raise the targets that are capped.
+	for ap, unconfirmed := range w.active.Unconfirmed {
+		down[ap] = down[ap] || unconfirmed
 	}
-	slices.Sort(moments)
-	var longest, since float64
-	short := false
-	for _, at := range slices.Compact(moments) {
-		activated := false
-		for ; len(after) > 0 && after[0].At <= at; after = after[1:] {
-			active, activated = after[0].Placement, true
-		}
-		// Each look counts every chunk, so it is spared for the further losses of a cut.
-		if short && !activated {
-			continue
-		}
-		if short {
-			longest = max(longest, at-since)
-		} else {
-			since = at
-		}
-		down, exempt := condition(active, aps, events, at)
-		// One that is back counts once it is confirmed. Until then it would only raise the targets that are capped.
-		for ap, unconfirmed := range active.Unconfirmed {
-			down[ap] = down[ap] || unconfirmed
-		}
-		short = plan.Short(active, down, exempt...).EarlyCopies > 0
-	}
-	if short {
-		return nil
-	}
-	return &longest
+	s.ongoing = plan.Short(w.active, down, exempt...).EarlyCopies > 0
 }
 
 // condition marks the access points that can hold no copy of a placement at a time: those without
@@ -162,20 +194,21 @@ func arrivals(city *scenario.City, earlier []scenario.Event) int {
 	return len(titles)
 }
 
-// rolloutTime finds the first placement after a release that ends a chain, and has all the arrivals.
-func rolloutTime(first *placement.Placement, after []Activation, release float64, arrivals int) *float64 {
-	for _, a := range after {
-		// A smaller rendition of an old title may be new to the table too.
-		titles, old := map[uint64]bool{}, map[uint64]bool{}
-		for _, e := range a.Placement.Table.Entries() {
-			titles[e.Title] = true
-			if first.Table.Entry(e.Track) != nil {
-				old[e.Title] = true
-			}
-		}
-		if a.At > release && len(titles)-len(old) >= arrivals && !a.Placement.Table.InChain() {
-			return new(a.At - release)
+// timeRollout finds the first placement after a release that ends a chain, and has all the arrivals.
+func (w *Stopwatch) timeRollout(a Activation) {
+	release := firstOf(w.events, scenario.Release)
+	if release < 0 || w.times.RolloutS != nil || a.At <= w.events[release].At || a.Placement.Table.InChain() {
+		return
+	}
+	// A smaller rendition of an old title may be new to the table too.
+	titles, old := map[uint64]bool{}, map[uint64]bool{}
+	for _, e := range a.Placement.Table.Entries() {
+		titles[e.Title] = true
+		if w.first.Table.Entry(e.Track) != nil {
+			old[e.Title] = true
 		}
 	}
-	return nil
+	if len(titles)-len(old) >= arrivals(w.city, w.events[:release]) {
+		w.times.RolloutS = new(a.At - w.events[release].At)
+	}
 }

@@ -61,7 +61,7 @@ func newPlane(city *scenario.City, live *scenario.Live, name string, opt Options
 			return nil, err
 		}
 		return control.New(control.Config{
-			Options: opt.Control, City: city, First: first, Audit: opt.Log != nil,
+			Options: opt.Control, City: city, Events: live.Events, First: first, Audit: opt.Log != nil,
 			Step: stepSeconds(city), OriginNodes: len(newSharedLinks(city, live).originDown),
 		}), nil
 	}

@@ -45,6 +45,8 @@ type Options struct {
 type Config struct {
 	Options
 	City *scenario.City
+	// Events are all of the run's. Only the figures may know of one before its time.
+	Events []scenario.Event
 	// First is the placement that is stored at the start.
 	First *placement.Placement
 	// Step is the simulator's, in seconds.
@@ -65,7 +67,7 @@ type Plane struct {
 	origin *origin
 	// The origin works on a step's reports while the rest of the city runs that step. Its orders go
 	// out at the start of the next. Until thinking is over, only it may use the origin, the meter, the
-	// checker and err.
+	// checker, the watch and err.
 	thinking sync.WaitGroup
 	reports  []report
 	forecast *placement.Placement
@@ -77,6 +79,7 @@ type Plane struct {
 	tables  tableSizes
 	sources sources
 	checker *check.Checker
+	watch   *check.Stopwatch
 	meter   meter
 	err     error
 }
@@ -87,6 +90,7 @@ func New(cfg Config) *Plane {
 	cfg.First.Number = placement.Number{Serial: 1}
 	p := &Plane{Config: cfg, catalogue: newCatalogue(cfg.City, cfg.Released), aps: make([]accessPoint, len(cfg.City.APs)), checker: check.New(0)}
 	p.reports, p.forecast = make([]report, len(p.aps)), cfg.First
+	p.watch = check.NewStopwatch(epoch, cfg.City, p.effective(cfg.Events))
 	p.diffs.byTables = map[[2]placement.Digest]*diffOnce{}
 	p.sources = newSources(len(p.aps))
 	p.record(history.Event{Kind: history.Proposed, Placement: cfg.First})
@@ -103,14 +107,18 @@ func (p *Plane) record(e history.Event) {
 	e.At = epoch + p.now
 	p.History.Record(e)
 	p.err = errors.Join(p.err, p.checker.Add(e))
+	p.watch.Add(p.checker.TakeActivations())
+}
+
+// effective leaves out a release that is already done.
+func (p *Plane) effective(events []scenario.Event) []scenario.Event {
+	return slices.DeleteFunc(slices.Clone(events), func(e scenario.Event) bool { return p.Released && e.Kind == scenario.Release })
 }
 
 // Advance moves to the start of a step.
 func (p *Plane) Advance(now float64, events []scenario.Event, rows *score.Shard) error {
 	p.thinking.Wait()
-	if p.now = now; p.Released {
-		events = slices.DeleteFunc(slices.Clone(events), func(e scenario.Event) bool { return e.Kind == scenario.Release })
-	}
+	p.now, events = now, p.effective(events)
 	if p.origin == nil && len(events) == 0 {
 		return nil
 	}
@@ -224,7 +232,10 @@ func (p *Plane) Finish(now float64, rows *score.Shard) (score.Control, error) {
 		}
 	}
 	report := p.checker.Report()
-	return report.Control(epoch, p.City, p.events), p.err
+	p.watch.Add(report.Activations)
+	figures := p.watch.Times(now)
+	figures.Violations = report.Violations
+	return figures, p.err
 }
 
 // input is what the planner may know now.
