@@ -36,6 +36,15 @@ const (
 type Hot struct {
 	Track chunk.TrackID `cbor:"1,keyasint"`
 	Share float32       `cbor:"2,keyasint"`
+	// Outline is zero from an older leader.
+	Outline Outline `cbor:"3,keyasint"`
+}
+
+// An Outline says that a track has Count chunks, of Seconds each on average, and whether it has smaller rungs.
+type Outline struct {
+	Count   int32   `cbor:"1,keyasint"`
+	Seconds float32 `cbor:"2,keyasint"`
+	Ladder  bool    `cbor:"3,keyasint"`
 }
 
 // IsVisit reports whether a look is a tablet's first at this access point, for the largest rung of what it plays.
@@ -66,16 +75,16 @@ func (c *Census) Visit(ap int32, track chunk.TrackID) {
 
 // Hot gives the hot tracks of the last whole window, the most watched first. Call it every few seconds, with the
 // active table or nil. The caller must not change the result.
-func (c *Census) Hot(now float64, table *placement.Table) []Hot {
+func (c *Census) Hot(now float64, table *placement.Table, outline func(chunk.TrackID) Outline) []Hot {
 	over := now < c.began || now >= c.began+cmp.Or(c.Window, WindowSeconds)
 	if c.visits == nil || over {
-		c.hot = c.count(table)
+		c.hot = c.count(table, outline)
 		c.began, c.visits = now, map[visit]uint8{}
 	}
 	return c.hot
 }
 
-func (c *Census) count(table *placement.Table) (hot []Hot) {
+func (c *Census) count(table *placement.Table, outline func(chunk.TrackID) Outline) (hot []Hot) {
 	sites, visits := map[chunk.TrackID]int{}, map[chunk.TrackID]float64{}
 	all := 0.0
 	for v, n := range c.visits {
@@ -87,7 +96,7 @@ func (c *Census) count(table *placement.Table) (hot []Hot) {
 	for track, n := range sites {
 		share := visits[track] / all
 		if n >= leastSites && share > hotFactor*placedFor[track] {
-			hot = append(hot, Hot{track, float32(share)})
+			hot = append(hot, Hot{track, float32(share), outline(track)})
 		}
 	}
 	slices.SortFunc(hot, func(a, b Hot) int { return cmp.Or(cmp.Compare(b.Share, a.Share), cmp.Compare(a.Track, b.Track)) })

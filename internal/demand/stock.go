@@ -2,11 +2,9 @@ package demand
 
 import (
 	"cmp"
-	"math"
 	"slices"
 
 	"velmora.example/roadside.git/internal/chunk"
-	"velmora.example/roadside.git/internal/draw"
 	"velmora.example/roadside.git/internal/recent"
 	"velmora.example/roadside.git/internal/serve"
 )
@@ -25,19 +23,17 @@ const (
 	// stock cause stalls, and more only puts it off.
 	strainCost = 2
 
+	// reuseWorth is the same for a viewer's own pull, which is made at whatever site the viewer is. More lets the hot
+	// titles' viewers push all others aside.
+	reuseWorth = 0.3
+	// Guides show what the backhaul could bring within soonSeconds, as most of a tablet's way is further off than that.
+	soonSeconds = 300
+
 	// Stock takes at most stockPart of the spare space, and leaves a relayed or staged chunk passingSeconds in the rest.
 	stockPart      = 0.6
 	passingSeconds = 300
 	// mostPicks of a track bound the memory and the work. Even a jam has a use for fewer.
 	mostPicks = 512
-)
-
-// The usual tablet meets an access point every hopSeconds. A view lasts viewSeconds, and resumedShare of
-// them begin in mid-title. These only shape which chunks are drawn, so they need not be exact.
-const (
-	hopSeconds   = 30
-	viewSeconds  = 1200.0
-	resumedShare = 0.25
 )
 
 // A Shelf is what a Stocker needs to know of its access point.
@@ -62,20 +58,7 @@ func (s *Shelf) stockRoom() int64 {
 // as a placement would: the opening everywhere, and later ones ever further apart. It is not safe for concurrent use.
 type Stocker struct {
 	visits recent.Sum
-	tracks map[chunk.TrackID]*hotTrack
-}
-
-// hotTrack is what is remembered of a track while it is hot.
-type hotTrack struct {
-	// picks has its most useful chunks once any could be worthwhile, and chosen those that have ever been stock.
-	picks  []pick
-	chosen chunk.Set
-}
-
-// A pick is a chunk, and the share of the other access points that rank it higher, and so have it first.
-type pick struct {
-	index   int32
-	density float32
+	tracks hotTracks
 }
 
 // NewStocker returns a Stocker that has had no visits.
@@ -84,23 +67,38 @@ func NewStocker() Stocker { return Stocker{visits: recent.NewSum(visitSeconds)} 
 // Visit counts a tablet that has come here, whatever it plays. Times count from the access point's start.
 func (s *Stocker) Visit(now float64) { s.visits.Add(now, 1) }
 
-// Stock gives the chunks that are worth having here, the best first.
-func (s *Stocker) Stock(now float64, hot []Hot, shelf Shelf) (stock []serve.Stock) {
+// Stock says what is worth having here.
+func (s *Stocker) Stock(now float64, hot []Hot, shelf Shelf) serve.Stocking {
 	visitors := horizonSeconds * s.visits.Total(now) / min(max(now, WindowSeconds), visitSeconds)
-	visitors /= 1 + strainCost*float64(shelf.Load.Strain)
+	// Of those, so many are worth a pull now.
+	counted := visitors / (1 + strainCost*float64(shelf.Load.Strain))
+	s.follow(hot, &shelf)
+	chunks := s.choose(counted, &shelf)
+	return serve.Stocking{Chunks: chunks, Depth: s.depth(visitors, chunks, &shelf), Reuse: s.reuse(counted, &shelf)}
+}
+
+// follow forgets the tracks that are no longer hot, or not at hand.
+func (s *Stocker) follow(hot []Hot, shelf *Shelf) {
 	known := s.tracks
-	s.tracks = map[chunk.TrackID]*hotTrack{}
+	s.tracks = nil
 	for _, h := range hot {
 		track := shelf.Shape(h.Track)
 		if track == nil {
 			continue
 		}
-		t := known[h.Track]
+		t := known.find(h.Track)
 		if t == nil {
 			t = &hotTrack{chosen: chunk.NewSet(track.Count)}
 		}
-		s.tracks[h.Track] = t
-		stock = append(stock, t.worthwhile(track, visitors*float64(h.Share), &shelf)...)
+		t.Hot, t.shape = h, track
+		s.tracks = append(s.tracks, t)
+	}
+}
+
+// choose gives the chunks that pay and fit, the best first.
+func (s *Stocker) choose(visitors float64, shelf *Shelf) (stock []serve.Stock) {
+	for _, t := range s.tracks {
+		stock = append(stock, t.worthwhile(visitors, shelf)...)
 	}
 	slices.SortStableFunc(stock, func(a, b serve.Stock) int { return cmp.Compare(b.Worth, a.Worth) })
 	room := shelf.stockRoom()
@@ -109,57 +107,48 @@ func (s *Stocker) Stock(now float64, hot []Hot, shelf Shelf) (stock []serve.Stoc
 		if room < 0 {
 			return stock[:i]
 		}
-		s.tracks[st.Chunk.Track].chosen.Add(st.Chunk.Index)
+		s.tracks.find(st.Chunk.Track).chosen.Add(st.Chunk.Index)
 	}
 	return stock
 }
 
-func drawPicks(track *chunk.Track, ap int32) []pick {
-	seed := draw.Seed(track.ID).Item(int(ap))
-	picks, uses := make([]pick, track.Count), make([]float64, track.Count)
-	for i := range track.Count {
-		density := seed.Item(int(i)).Share()
-		picks[i], uses[i] = pick{i, float32(density)}, use(track, i, density)
+// depth gives the most visitors, up to so many, for whom every chunk that would save a pull is here or soon will be.
+func (s *Stocker) depth(visitors float64, stock []serve.Stock, shelf *Shelf) float32 {
+	if len(s.tracks) == 0 {
+		return 0
 	}
-	slices.SortStableFunc(picks, func(a, b pick) int { return cmp.Compare(uses[b.index], uses[a.index]) })
-	return slices.Clone(picks[:min(len(picks), mostPicks)])
-}
-
-// worthwhile gives the picks that save more pulls than they cost, if so many of the track's viewers come by.
-func (t *hotTrack) worthwhile(track *chunk.Track, viewers float64, shelf *Shelf) (stock []serve.Stock) {
-	if viewers < leastHits { // A viewer is one hit at most.
-		return nil
-	}
-	if t.picks == nil {
-		t.picks = drawPicks(track, shelf.AP)
-	}
-	// Relays leave spare copies too, and the road is taken to have as many as there are here.
-	relayed := 0.0
-	for index := range shelf.Spare(track.ID).All() {
-		if !t.chosen.Has(index) {
-			relayed += 1 / float64(track.Count)
+	coming := map[chunk.ID]bool{}
+	bytes := soonSeconds * float64(shelf.Load.BackhaulRate)
+	for _, st := range stock {
+		if bytes > 0 && !shelf.Spare(st.Chunk.Track).Has(st.Chunk.Index) {
+			coming[st.Chunk] = true
+			bytes -= float64(st.Size)
 		}
 	}
-	placed := shelf.Placed(track)
-	for _, p := range t.picks {
-		hits := viewers * use(track, p.index, float64(p.density)+relayed)
-		if hits >= leastHits && !placed.Has(p.index) {
-			id := chunk.ID{Track: track.ID, Index: p.index}
-			stock = append(stock, serve.Stock{Chunk: id, Size: track.Size(p.index), Worth: float32(hitWorth * (hits - 1))})
-		}
+	for _, t := range s.tracks {
+		visitors = min(visitors, t.depth(coming, shelf))
 	}
-	return stock
+	return float32(visitors)
 }
 
-// use gives the chance that a visitor has yet to play a chunk, will do so, and meets no other copy
-// before, if that share of the access points has one.
-func use(track *chunk.Track, index int32, density float64) float64 {
-	position, length := track.Start(index), float64(track.Count)*track.Seconds
-	// With each second of slack, a view may end, or meet a copy.
-	decay := 1/viewSeconds + density/hopSeconds
-	needed := math.Exp(-decay * position)
-	fresh := (position + hopSeconds) * needed
-	// A resumed view began anywhere before the chunk, so this is the integral of that over its slack.
-	resumed := (1 - needed*(1+decay*position)) / (decay * decay) / max(length, hopSeconds)
-	return ((1-resumedShare)*fresh + resumedShare*resumed) / viewSeconds
+// reuse gives what a viewer's pull of a chunk is worth to later visitors, who find it spare. No guide shows such
+// a copy, so a tablet with a ladder will have taken a smaller rung by then, and there it is worth nothing.
+func (s *Stocker) reuse(visitors float64, shelf *Shelf) func(chunk.ID) float64 {
+	type hitsOf func(index int32) float64
+	tracks := map[chunk.TrackID]hitsOf{}
+	for _, t := range s.tracks {
+		if t.Outline.Ladder {
+			continue
+		}
+		shape, viewers := t.shape, visitors*float64(t.Share)
+		density := float64(shelf.Spare(t.Track).Len()) / float64(max(shape.Count, 1))
+		tracks[t.Track] = func(index int32) float64 { return viewers * use(shape, index, density) }
+	}
+	return func(id chunk.ID) float64 {
+		hits := tracks[id.Track]
+		if hits == nil {
+			return 0
+		}
+		return reuseWorth * hits(id.Index)
+	}
 }

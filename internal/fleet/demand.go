@@ -3,7 +3,9 @@ package fleet
 import (
 	"slices"
 
+	"velmora.example/roadside.git/internal/chunk"
 	"velmora.example/roadside.git/internal/demand"
+	"velmora.example/roadside.git/internal/origin"
 	"velmora.example/roadside.git/internal/placement"
 )
 
@@ -19,7 +21,18 @@ func (t *term) countVisits(visits []siteVisit) []demand.Hot {
 	if active != nil {
 		table = active.Table
 	}
-	return t.visits.Hot(now(), table)
+	return t.visits.Hot(now(), table, t.catalogue.outline)
+}
+
+// outline is zero for a track that has just left the catalogue.
+func (c *catalogue) outline(id chunk.TrackID) demand.Outline {
+	ref := c.tracks[id]
+	if ref.title == nil {
+		return demand.Outline{}
+	}
+	track := ref.title.Tracks[ref.position]
+	smaller := func(other origin.Track) bool { return other.Largest == ref.position && other.ID != id }
+	return demand.Outline{Count: track.Count, Seconds: float32(track.Seconds), Ladder: slices.ContainsFunc(ref.title.Tracks, smaller)}
 }
 
 // hotNews gives the hot tracks, or nil if the agent has been sent them.

@@ -149,6 +149,7 @@ func saneLoad(l flow.Load) flow.Load {
 	}
 	l.Spent, l.Watched = within(l.Spent, mostSpent), within(l.Watched, mostWatched)
 	l.CellularSamples = within(l.CellularSamples, 1e4)
+	l.StockDepth = within(l.StockDepth, 1e6)
 	l.Radio, l.Backhaul, l.Price = within(l.Radio, 1), within(l.Backhaul, 1), within(l.Price, 1)
 	return l
 }

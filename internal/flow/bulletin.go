@@ -46,6 +46,8 @@ type Load struct {
 	// CellularPrice is what keeps the authority's budget, and Surcharge comes on top while the site's district
 	// is full. The origin sets both, so they are 0 in an access point's own word.
 	CellularPrice, Surcharge float32 `cbor:",omitempty"`
+	// StockDepth says how much of the hot tracks it has, or soon will: each pick that one in so many visitors would take.
+	StockDepth float32 `cbor:",omitempty"`
 }
 
 // State says what the origin knows of an access point.
@@ -65,7 +67,8 @@ type Entry [entryBytes]byte
 
 const (
 	priceAt    = 11 + 2*Levels
-	entryBytes = priceAt + 2
+	depthAt    = priceAt + 2
+	entryBytes = depthAt + 1
 	mostCrowd  = 256
 	mostPrice  = 16
 )
@@ -84,11 +87,15 @@ func NewEntry(l Load) Entry {
 		e[at[1]] = packTaken(l.BackhaulTaken[k])
 	}
 	e[priceAt], e[priceAt+1] = packPrice(l.CellularPrice), packPrice(l.Surcharge)
+	e[depthAt] = packRate(l.StockDepth)
 	return e
 }
 
 // State says what the origin knows of the access point.
 func (e Entry) State() State { return State(e[0]) }
+
+// StockDepth unpacks only that of the load.
+func (e Entry) StockDepth() float32 { return rates[e[depthAt]] }
 
 // Load unpacks the load, which is zero unless the state is Lit.
 func (e Entry) Load() Load {
@@ -105,6 +112,7 @@ func (e Entry) Load() Load {
 		l.BackhaulTaken[k] = unpackTaken(e[at[1]])
 	}
 	l.CellularPrice, l.Surcharge = unpackPrice(e[priceAt]), unpackPrice(e[priceAt+1])
+	l.StockDepth = e.StockDepth()
 	return l
 }
 

@@ -27,6 +27,8 @@ type pull struct {
 	stagedFor   Tablet
 	stagedWorth float64
 	stagedUntil float64
+	// reuse is its worth to later tablets.
+	reuse float64
 }
 
 func (s *Scheduler) pull(id chunk.ID) *pull {
@@ -40,6 +42,9 @@ func (s *Scheduler) pull(id chunk.ID) *pull {
 
 func (s *Scheduler) newPull(id chunk.ID, size float64) *pull {
 	p := &pull{chunk: id, size: size, left: size, deadline: math.Inf(1)}
+	if s.reuse != nil {
+		p.reuse = s.reuse(id)
+	}
 	s.pulls = append(s.pulls, p)
 	return p
 }
@@ -257,7 +262,7 @@ func (s *Scheduler) openNext(now float64, running *pull) {
 // bid is a pull's worth for each byte that is left, less the chance that its tablets will be gone.
 func (s *Scheduler) bid(now float64, p *pull) float64 {
 	there := min(max(0.5+(p.leave-leaveEarly-now-s.pullTime(p)*(1-s.link.doubt))/(2*stayDoubt), 0.02), 1)
-	bid := p.worth*there + p.stagedWorth
+	bid := p.worth*there + p.stagedWorth + p.reuse
 	if p.started {
 		bid *= stickiness * p.size / max(p.left, 1)
 	}

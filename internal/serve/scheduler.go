@@ -111,6 +111,7 @@ type Scheduler struct {
 	link  link
 	spare chunk.LRU
 	stock []Stock // yet to be pulled
+	reuse func(chunk.ID) float64
 	meter meter
 
 	out, next Grants

@@ -30,10 +30,21 @@ type Stock struct {
 	Worth float32
 }
 
-// SetStock takes over a list of chunks to have, the best first, in place of the last. Those that are spare
-// count as used now, so they stay for as long as they are listed. The others are pulled in turn.
-func (s *Scheduler) SetStock(stock []Stock) {
-	s.stock = slices.DeleteFunc(stock, func(st Stock) bool { return s.spare.Touch(st.Chunk) })
+// A Stocking is what an access point does for the hot tracks.
+type Stocking struct {
+	// Chunks are those to have, the best first.
+	Chunks []Stock
+	// Depth is for Load.StockDepth.
+	Depth float32
+	// Reuse, if not nil, gives what a viewer's pull of a chunk bids besides, for the tablets that will find it spare.
+	Reuse func(chunk.ID) float64
+}
+
+// SetStock takes over a Stocking in place of the last. Its chunks that are spare count as used now, so they
+// stay for as long as they are listed. The others are pulled in turn.
+func (s *Scheduler) SetStock(stocking Stocking) {
+	s.meter.load.StockDepth, s.reuse = stocking.Depth, stocking.Reuse
+	s.stock = slices.DeleteFunc(stocking.Chunks, func(st Stock) bool { return s.spare.Touch(st.Chunk) })
 	budget := stockShare * StockSeconds * s.cfg.BackhaulRate
 	for i := range s.stock {
 		if budget <= 0 {
@@ -70,6 +81,7 @@ func (s *Scheduler) pullStock() {
 		p := s.newPull(next.Chunk, float64(next.Size))
 		p.stagedFor, p.stagedUntil = stockist, math.Inf(1)
 		p.stagedWorth = clampWorth(next.Worth)
+		p.reuse = 0 // Its worth counts those tablets already.
 		waiting++
 	}
 }

@@ -9,9 +9,9 @@ import (
 	"velmora.example/roadside.git/internal/serve"
 )
 
-func stockOf(worth float32, indexes ...int32) (stock []serve.Stock) {
+func stockOf(worth float32, indexes ...int32) (stock serve.Stocking) {
 	for _, index := range indexes {
-		stock = append(stock, serve.Stock{Chunk: id(index), Size: size, Worth: worth})
+		stock.Chunks = append(stock.Chunks, serve.Stock{Chunk: id(index), Size: size, Worth: worth})
 	}
 	return stock
 }
@@ -25,6 +25,16 @@ func TestStockOutbidsARelayButNeverMakesItLate(t *testing.T) {
 	require.Equal(t, id(1), r.pulled[0])
 	require.Len(t, r.pulled, 13)
 	require.InDelta(t, 5, r.served[ticket], 4.99)
+}
+
+func TestARelayThatLaterTabletsWillReuseGoesFirst(t *testing.T) {
+	r := newRig(links)
+	r.SetStock(serve.Stocking{Reuse: func(c chunk.ID) float64 { return 5 * float64(c.Index%2) }})
+	for tablet, index := range []int32{0, 2, 1} {
+		r.ask(serve.Tablet(tablet), request(index, 60, 1), false)
+	}
+	r.run(10)
+	require.Equal(t, []chunk.ID{id(1), id(0), id(2)}, r.pulled)
 }
 
 func TestStockOutlastsOtherSpareChunksWhileItIsListed(t *testing.T) {

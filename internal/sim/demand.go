@@ -10,7 +10,7 @@ import (
 )
 
 // hotBytes is what the origin sends of each hot track.
-const hotBytes = 18
+const hotBytes = 32
 
 // following is the origin's part in following demand.
 type following struct {
@@ -34,8 +34,13 @@ func (w *world) countVisits() {
 	}
 	active, ours := w.known.Placement.(*placement.Placement)
 	if ours && w.shared.majority {
-		w.hot = w.census.Hot(w.now, active.Table)
+		w.hot = w.census.Hot(w.now, active.Table, w.outline)
 	}
+}
+
+func (w *world) outline(id chunk.TrackID) demand.Outline {
+	title, _ := w.plane.Title(id)
+	return demand.Outline{Count: w.city.Titles[title].Chunks, Seconds: float32(w.city.ChunkS), Ladder: w.rungs > 1}
 }
 
 func (s *station) noteVisit(k *worker, now float64, look serve.Look) {
@@ -70,6 +75,6 @@ func (s *station) restock(k *worker) {
 			return placed
 		},
 	})
-	s.stocked, s.stale = len(stock) > 0, true
+	s.stocked, s.stale = len(k.hot) > 0, true
 	s.scheduler.SetStock(stock)
 }
