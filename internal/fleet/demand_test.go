@@ -1,6 +1,7 @@
 package fleet_test
 
 import (
+	"errors"
 	"fmt"
 	"io"
 	"testing"
@@ -12,6 +13,8 @@ import (
 	"velmora.example/roadside.git/internal/chunk"
 	"velmora.example/roadside.git/internal/fleet"
 	"velmora.example/roadside.git/internal/fleetapi"
+	"velmora.example/roadside.git/internal/flow"
+	"velmora.example/roadside.git/internal/guide"
 	"velmora.example/roadside.git/internal/origin/origintest"
 	"velmora.example/roadside.git/internal/serve"
 )
@@ -52,7 +55,14 @@ func TestATitleThatAllWatchGetsSpareCopiesWithoutAPlan(t *testing.T) {
 				lacking = fmt.Errorf("access point %d has %d spare chunks", i, offers[i].Spare.Len())
 			}
 		}
-		return lacking
+		if lacking != nil {
+			return lacking
+		}
+		answer, err := tablets[0].Guide(t.Context(), &guide.Ask{Tracks: []chunk.TrackID{hit}, Count: chunks, Before: flow.None, From: flow.None})
+		if err == nil && chunk.Set(answer.Ways[0].Copies[:chunk.Words(chunks)]).Len() < chunks/4 {
+			return errors.New("the guide does not show the spare chunks")
+		}
+		return err
 	})
 
 	for i, offer := range offers {

@@ -8,6 +8,7 @@ import (
 
 	"golang.org/x/time/rate"
 
+	"velmora.example/roadside.git/internal/demand"
 	"velmora.example/roadside.git/internal/flow"
 	"velmora.example/roadside.git/internal/guide"
 	"velmora.example/roadside.git/internal/pause"
@@ -31,6 +32,7 @@ type guides struct {
 	mu       sync.Mutex
 	model    *flow.Model
 	bulletin flow.Bulletin
+	stock    *demand.Forecast
 	limits   map[int32]*rate.Limiter
 	// densities were sampled from the model and this placement.
 	densities *guide.Densities
@@ -105,6 +107,10 @@ func (g *guides) city() (city guide.City) {
 		g.densities, g.sampled = new(guide.Densities), city.Number
 	}
 	city.Flow, city.Bulletin, city.Densities = g.model, g.bulletin, g.densities
+	if hot := g.node.hot.Load(); hot != nil {
+		g.stock = g.stock.For(*hot)
+	}
+	city.Stock = g.stock
 	return city
 }
 

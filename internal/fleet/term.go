@@ -256,7 +256,7 @@ func (t *term) summary(s *summary) receipt {
 	t.mu.Lock()
 	answer := receipt{Ack: t.leader.Summary(now(), &s.Desk), Edition: t.edition}
 	if s.Bulletin != t.edition {
-		answer.Entries, answer.EntryBytes = t.bulletin, len(flow.Entry{})
+		answer.Entries, answer.EntryBytes = t.bulletin, flow.RowBytes
 	}
 	t.desks[s.Node] = deskSeen{id: s.Desk.Desk, at: time.Now(), loaded: s.Loaded, version: s.Version}
 	for _, load := range s.Tidings.Loads {

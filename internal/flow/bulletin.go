@@ -67,8 +67,7 @@ type Entry [entryBytes]byte
 
 const (
 	priceAt    = 11 + 2*Levels
-	depthAt    = priceAt + 2
-	entryBytes = depthAt + 1
+	entryBytes = priceAt + 2
 	mostCrowd  = 256
 	mostPrice  = 16
 )
@@ -87,15 +86,11 @@ func NewEntry(l Load) Entry {
 		e[at[1]] = packTaken(l.BackhaulTaken[k])
 	}
 	e[priceAt], e[priceAt+1] = packPrice(l.CellularPrice), packPrice(l.Surcharge)
-	e[depthAt] = packRate(l.StockDepth)
 	return e
 }
 
 // State says what the origin knows of the access point.
 func (e Entry) State() State { return State(e[0]) }
-
-// StockDepth unpacks only that of the load.
-func (e Entry) StockDepth() float32 { return rates[e[depthAt]] }
 
 // Load unpacks the load, which is zero unless the state is Lit.
 func (e Entry) Load() Load {
@@ -112,7 +107,6 @@ func (e Entry) Load() Load {
 		l.BackhaulTaken[k] = unpackTaken(e[at[1]])
 	}
 	l.CellularPrice, l.Surcharge = unpackPrice(e[priceAt]), unpackPrice(e[priceAt+1])
-	l.StockDepth = e.StockDepth()
 	return l
 }
 
@@ -120,8 +114,12 @@ func (e Entry) Load() Load {
 // one knows nothing, and any bytes are safe to read as one.
 type Bulletin []byte
 
+// RowBytes is what a bulletin has for each access point: its Entry, and then its StockDepth, which no tablet needs.
+// Origin nodes of other releases read these too, so an Entry that grows must take that byte in.
+const RowBytes = entryBytes + 1
+
 // NewBulletin returns a bulletin with nothing reported.
-func NewBulletin(aps int) Bulletin { return make(Bulletin, aps*entryBytes) }
+func NewBulletin(aps int) Bulletin { return make(Bulletin, aps*RowBytes) }
 
 // ReadBulletin takes the bytes of a bulletin whose entries have another size, as another release's may.
 func ReadBulletin(entries []byte, size int) Bulletin {
@@ -130,7 +128,7 @@ func ReadBulletin(entries []byte, size int) Bulletin {
 	}
 	b := NewBulletin(len(entries) / size)
 	for ap := range len(entries) / size {
-		copy(b[ap*entryBytes:][:entryBytes], entries[ap*size:][:size])
+		copy(b[ap*RowBytes:][:RowBytes], entries[ap*size:][:size])
 	}
 	return b
 }
@@ -138,29 +136,43 @@ func ReadBulletin(entries []byte, size int) Bulletin {
 // Set records an access point's load.
 func (b Bulletin) Set(ap int32, l Load) {
 	e := NewEntry(l)
-	copy(b[int(ap)*entryBytes:], e[:])
+	copy(b[int(ap)*RowBytes:], e[:])
+	b[int(ap)*RowBytes+entryBytes] = packRate(l.StockDepth)
 }
 
 // SetDark records that an access point does not answer.
-func (b Bulletin) SetDark(ap int32) { b[int(ap)*entryBytes] = byte(Dark) }
+func (b Bulletin) SetDark(ap int32) { b[int(ap)*RowBytes] = byte(Dark) }
 
 // FillFrom takes the entries that this bulletin has no report for from an earlier one.
 func (b Bulletin) FillFrom(earlier Bulletin) {
-	for ap := range int32(len(b) / entryBytes) {
+	for ap := range int32(len(b) / RowBytes) {
 		if b.Entry(ap).State() == Unreported {
-			known := earlier.Entry(ap)
-			copy(b[ap*entryBytes:], known[:])
+			copy(b.row(ap), earlier.row(ap))
 		}
 	}
 }
 
 // Entry gives an access point's entry.
-func (b Bulletin) Entry(ap int32) Entry {
-	if ap < 0 || int(ap) >= len(b)/entryBytes {
-		return Entry{}
+func (b Bulletin) Entry(ap int32) (e Entry) {
+	copy(e[:], b.row(ap))
+	return e
+}
+
+// StockDepth gives that of an access point's load.
+func (b Bulletin) StockDepth(ap int32) float32 {
+	row := b.row(ap)
+	if row == nil {
+		return 0
 	}
-	at := int(ap) * entryBytes
-	return Entry(b[at : at+entryBytes])
+	return rates[row[entryBytes]]
+}
+
+// row gives nil for an access point that the bulletin lacks.
+func (b Bulletin) row(ap int32) []byte {
+	if ap < 0 || int(ap) >= len(b)/RowBytes {
+		return nil
+	}
+	return b[int(ap)*RowBytes:][:RowBytes]
 }
 
 // packTaken keeps the root of what is left, since that is a hundredth in a jam.

@@ -5,9 +5,14 @@ import (
 	"slices"
 
 	"velmora.example/roadside.git/internal/chunk"
+	"velmora.example/roadside.git/internal/demand"
 	"velmora.example/roadside.git/internal/flow"
 	"velmora.example/roadside.git/internal/placement"
 )
+
+// Stock grows within minutes, so one in retellEvery answers for a stocked track starts the ways afresh. More often
+// gains nothing, and such an answer is many times as large. See journal/following-demand.md.
+const retellEvery = 4
 
 // City is what the origin knows. Any part may be missing. It is safe for concurrent use.
 type City struct {
@@ -17,6 +22,7 @@ type City struct {
 	Tree     *placement.Tree
 	Flow     *flow.Model
 	Bulletin flow.Bulletin
+	Stock    *demand.Forecast
 	// Densities must be new for each Placement and Flow.
 	Densities *Densities
 }
@@ -24,7 +30,8 @@ type City struct {
 // Answer overwrites into with the answer to an Ask that has passed Check. It reuses into's memory.
 func (c *City) Answer(ask *Ask, into *Answer) {
 	ways, length := ask.shape()
-	afresh := ask.Number != c.Number || len(ask.Kept) != ways
+	stocked := slices.ContainsFunc(ask.Tracks, c.Stock.Covers)
+	afresh := ask.Number != c.Number || len(ask.Kept) != ways || stocked && ask.Seed%retellEvery == 0
 	dice := rand.New(rand.NewPCG(ask.Seed, 1))
 	next := flow.None
 	if len(ask.Route) > 0 {
@@ -46,8 +53,12 @@ func (c *City) Answer(ask *Ask, into *Answer) {
 		}
 		c.extend(ask, kept, length, dice, &into.Ways[i])
 	}
+	densities := c.Densities
+	if stocked {
+		densities = nil
+	}
 	if afresh {
-		into.Density = c.Densities.of(ask, func() []uint8 { return c.density(ask, dice) })
+		into.Density = densities.of(ask, func() []uint8 { return c.density(ask, dice) })
 	}
 	if afresh && c.Flow != nil {
 		into.Audience = c.Flow.Audience
@@ -136,6 +147,7 @@ func (c *City) appendCopies(copies []uint64, ask *Ask, ap int32) []uint64 {
 		if c.Placement != nil && ap >= 0 {
 			c.Placement.Held(ap, &track, copies[len(copies)-words:])
 		}
+		c.Stock.Add(ap, c.Bulletin.StockDepth(ap), &track, copies[len(copies)-words:])
 	}
 	return copies
 }

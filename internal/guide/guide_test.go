@@ -11,6 +11,7 @@ import (
 
 	"velmora.example/roadside.git/internal/chunk"
 	"velmora.example/roadside.git/internal/citygen"
+	"velmora.example/roadside.git/internal/demand"
 	"velmora.example/roadside.git/internal/flow"
 	"velmora.example/roadside.git/internal/guide"
 	"velmora.example/roadside.git/internal/placement"
@@ -165,6 +166,27 @@ func TestANewPlacementStartsTheWaysAfresh(t *testing.T) {
 			require.Len(t, w.New, len(w.Loads))
 		}
 	})
+}
+
+func TestWaysShowStockAndAreToldAgainAsItGrows(t *testing.T) {
+	c := newTown(t)
+	track := plan.CityTrack(c.files, 0) // The first vehicle plays it.
+	for ap := range c.Flow.APs() {
+		c.Bulletin.Set(ap, flow.Load{StockDepth: 500})
+	}
+	c.Placement, c.Densities = nil, new(guide.Densities)
+	c.rides(1, func(*guide.Ask, *guide.Answer) {}) // Its density is now known to be none.
+	c.Stock = c.Stock.For([]demand.Hot{{Track: track.ID, Share: 0.02, Outline: demand.Outline{Count: track.Count, Seconds: 4}}})
+	answers, afresh := 0, 0
+	c.rides(1, func(_ *guide.Ask, answer *guide.Answer) {
+		answers++
+		if way := answer.Ways[0]; len(way.New) == len(way.Loads) {
+			afresh++
+			require.Greater(t, chunk.Set(way.Copies).Len(), 10*len(way.New))
+			require.Positive(t, answer.Density[10])
+		}
+	})
+	require.InDelta(t, answers/4, afresh, 2)
 }
 
 func TestEveryDarkNextTurnHasAProof(t *testing.T) {

@@ -35,6 +35,7 @@ func (w *world) countVisits() {
 	active, ours := w.known.Placement.(*placement.Placement)
 	if ours && w.shared.majority {
 		w.hot = w.census.Hot(w.now, active.Table, w.outline)
+		w.known.Stock = w.known.Stock.For(w.hot)
 	}
 }
 
