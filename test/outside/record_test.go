@@ -75,6 +75,8 @@ type play struct {
 	Tablet, Title, Got, Err string
 	Edition, Index          int
 	Starved                 float64
+	// Buffered is the seconds that the player could still play when it asked.
+	Buffered float64
 }
 
 // An offer is an access point's answer to a hello.

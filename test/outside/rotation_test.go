@@ -29,6 +29,7 @@ const (
 	// safe is the operator's copy of the keys. The other stays as the devices were given it.
 	safe = "safe"
 	// chunkSeconds is how long a chunk plays, so a player that is one chunk ahead stalls if the next takes longer.
+	// One that asks without a pause is further ahead, and the tablet keeps it waiting for just that long on purpose.
 	chunkSeconds = 4
 	// lastStep ends one rotation.
 	lastStep = 3
@@ -50,7 +51,7 @@ func TestRotation(t *testing.T) {
 	var waits []float64
 	for _, played := range r.Plays {
 		require.Empty(t, played.Err, "%+v", played)
-		require.Less(t, played.took()-played.Starved, float64(chunkSeconds), "a stall: %+v", played)
+		require.Less(t, played.took()-played.Starved, max(played.Buffered, chunkSeconds), "a stall: %+v", played)
 		waits = append(waits, played.took())
 	}
 	require.Greater(t, len(waits), 100)
@@ -154,7 +155,7 @@ func (t *town) startPassengers(ctx context.Context, group *sync.WaitGroup) error
 		}
 		group.Go(func() {
 			for index := 0; ctx.Err() == nil; index++ {
-				t.play(ctx, tablet, o, view, index%titleChunks)
+				t.play(ctx, tablet, o, view, index%titleChunks, new(buffer))
 				pause.For(ctx, chunkSeconds*time.Second)
 			}
 		})
@@ -299,7 +300,7 @@ func (t *town) playFrom(ctx context.Context, ap *node, group *sync.WaitGroup) er
 	}
 	o, view, err := t.openFilm(ctx, tablet)
 	if err == nil {
-		t.play(ctx, tablet, o, view, 0)
+		t.play(ctx, tablet, o, view, 0, new(buffer))
 	}
 	return err
 }

@@ -99,15 +99,36 @@ func (t *town) watch(ctx context.Context, rng *rand.Rand, tablet *node) {
 			continue
 		}
 		view := strings.TrimSuffix(resp.Request.URL.String(), "index.m3u8")
+		var had buffer
 		for _, first := range []int{0, rng.IntN(titleChunks)} {
 			for i := first; i < min(first+1+rng.IntN(8), titleChunks); i++ {
-				t.play(ctx, tablet, o, view, i)
+				t.play(ctx, tablet, o, view, i, &had)
 			}
 		}
 	}
 }
 
-func (t *town) play(ctx context.Context, tablet *node, o opening, view string, index int) {
+// A buffer has the chunks before next, and has played them by runsOut.
+type buffer struct {
+	next    int
+	runsOut float64
+}
+
+// add takes a chunk that has come, and gives the seconds that were left to play when it was asked for.
+func (b *buffer) add(p play) (left float64) {
+	const readAgain = 2 // chunks behind, which a tablet takes for no seek
+	switch {
+	case p.Index == b.next:
+		left = max(b.runsOut-p.From, 0)
+	case p.Index < b.next && p.Index >= b.next-readAgain:
+		return 0
+	}
+	b.runsOut = max(p.From+left, p.To) + chunkSeconds
+	b.next = p.Index + 1
+	return left
+}
+
+func (t *town) play(ctx context.Context, tablet *node, o opening, view string, index int, had *buffer) {
 	p, starved := play{span: span{From: t.now()}, Tablet: tablet.name, Title: o.Title, Edition: o.Edition, Index: index}, t.starvation(tablet)
 	resp, body, err := get(ctx, view+segment(index))
 	switch p.To, p.Starved = t.now(), starved(); {
@@ -119,6 +140,7 @@ func (t *town) play(ctx context.Context, tablet *node, o opening, view string, i
 		p.Err = resp.Status + ": " + string(body)
 	default:
 		p.Got = sum(body)
+		p.Buffered = had.add(p)
 	}
 	note(t.recorder, &t.Plays, p)
 }
