@@ -11,6 +11,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"velmora.example/roadside.git/internal/origin/origintest"
+	"velmora.example/roadside.git/internal/originapi"
 	"velmora.example/roadside.git/internal/trust"
 	"velmora.example/roadside.git/internal/wire"
 )
@@ -125,11 +126,33 @@ func TestAPairClosesTheStreamsThatAreOlderThanIt(t *testing.T) {
 	requirePlays(t, c, "film", objects, 1)
 }
 
-// Node 1 may have acknowledged the write that node 0 has only logged.
 func TestWithItsPartnerAwayANodeAnswersForAllButTheTitlesInDoubt(t *testing.T) {
 	t.Parallel()
+	c := leaveInDoubt(t, "title/second", func(operator *originapi.Client) error {
+		draft, chunks := origintest.Draft("second", 2, 2, 2000)
+		require.NoError(t, operator.Upload(t.Context(), chunks))
+		_, err := operator.Commit(t.Context(), draft, 1)
+		return err
+	})
+	_, err := lookUp(t.Context(), c.Authority.Bundle, c.Client(c.Authority.Bundle, 0), "second")
+	require.Equal(t, http.StatusServiceUnavailable, wire.Status(err))
+}
+
+func TestWithItsPartnerAwayANodeAnswersNoCallerWhoseRevocationIsInDoubt(t *testing.T) {
+	t.Parallel()
+	c := leaveInDoubt(t, "tablet/stolen", func(operator *originapi.Client) error {
+		return operator.Revoke(t.Context(), originapi.Subject{Role: trust.RoleTablet, Name: "stolen"})
+	})
+	thief := c.Client(c.Credential(trust.RoleTablet, "stolen"), 0)
+	_, err := lookUp(t.Context(), c.Authority.Bundle, thief, "film")
+	require.Equal(t, http.StatusServiceUnavailable, wire.Status(err))
+}
+
+// leaveInDoubt pairs nodes 0 and 1, and takes node 1 away as soon as a write that names some key has passed between
+// them. It might have acknowledged what node 0 has only logged. Node 0 must go on playing "film".
+func leaveInDoubt(t *testing.T, key string, write func(*originapi.Client) error) *origintest.Cluster {
 	c := origintest.New(t, 3)
-	link := &brokenLink{after: []byte("title/second")}
+	link := &brokenLink{after: []byte(key)}
 	c.Configs[0].WrapHandler = link.from("origin2", c.Configs[0].WrapHandler)
 	c.Configs[1].WrapHandler = link.from("origin1", c.Configs[1].WrapHandler)
 	c.StartAll()
@@ -140,17 +163,13 @@ func TestWithItsPartnerAwayANodeAnswersForAllButTheTitlesInDoubt(t *testing.T) {
 	objects := publish(c, "film", 1)
 
 	operator := c.Client(c.Credential(trust.RoleOperator, "second"), 1)
-	draft, chunks := origintest.Draft("second", 2, 2, 2000)
-	require.NoError(t, operator.Upload(t.Context(), chunks))
-	_, err := operator.Commit(t.Context(), draft, 1)
-	require.Error(t, err)
+	require.Error(t, write(operator))
 	c.Isolate(1)
 	c.Stop(1)
 	c.Start(2)
 	awaitProblem(c, 0, "waiting for [origin2], to end the pair")
 	requirePlays(t, c, "film", objects, 0)
-	_, err = lookUp(t.Context(), c.Authority.Bundle, c.Client(c.Authority.Bundle, 0), "second")
-	require.Equal(t, http.StatusServiceUnavailable, wire.Status(err))
+	return c
 }
 
 // brokenLink carries Raft's messages until one has had certain bytes.

@@ -189,9 +189,9 @@ func (s *service) describeChunk(r *http.Request) (title.Chunk, error) {
 	return track.Chunks[index], nil
 }
 
-// syncTitle brings one title up to date. A node whose partner is away can do that with no majority.
-func (s *service) syncTitle(ctx context.Context, name string) error {
-	current := s.member != nil && s.member.Current(ctx, s.catalogue.KeyOf(name))
+// syncTitle brings up to date one title, and whether the caller is revoked. A node whose partner is away can do that with no majority.
+func (s *service) syncTitle(ctx context.Context, name string, caller trust.Identity) error {
+	current := s.member != nil && s.member.Current(ctx, s.catalogue.KeyOf(name), s.catalogue.RevocationKey(caller))
 	if current && s.catalogue.SyncHere(ctx) == nil {
 		return nil
 	}
@@ -206,7 +206,8 @@ func (s *service) serveLookup(w http.ResponseWriter, r *http.Request) error {
 	} else if len(nonce) > originapi.MaxNonceBytes {
 		return wire.Errorf(http.StatusBadRequest, "the nonce is longer than %d bytes", originapi.MaxNonceBytes)
 	}
-	err := s.gates.askEtcd(r.Context(), func(ctx context.Context) error { return s.syncTitle(ctx, name) })
+	caller, _ := trust.Peer(r.TLS) // An open catalogue has callers with no name.
+	err := s.gates.askEtcd(r.Context(), func(ctx context.Context) error { return s.syncTitle(ctx, name, caller) })
 	if err != nil {
 		return err
 	}

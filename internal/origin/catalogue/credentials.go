@@ -57,6 +57,9 @@ func (c *Catalogue) Revoke(ctx context.Context, authority *trust.Authority, subj
 	return c.Sync(ctx)
 }
 
+// RevocationKey gives the key that is written when one of a subject's credentials is ended.
+func (c *Catalogue) RevocationKey(id trust.Identity) string { return c.ended.prefix + id.Subject() }
+
 // now is later than the time of every row in the mirror. The caller holds the lock.
 func (c *Catalogue) now() trust.ListVersion {
 	return trust.ListVersion{Era: c.cluster.rows[clusterName].value.Era, Revision: c.revision + 1}

@@ -26,8 +26,8 @@ type unapplied struct {
 }
 
 // Current reports whether, with no majority, the database is known to have every write to the keys
-// under a prefix that was acknowledged before the call. While there is a majority it says no at once.
-func (m *Member) Current(ctx context.Context, prefix string) bool {
+// under some prefixes that was acknowledged before the call. While there is a majority it says no at once.
+func (m *Member) Current(ctx context.Context, prefixes ...string) bool {
 	asked := time.Now()
 	if !m.lacksPartner() {
 		return false
@@ -40,7 +40,9 @@ func (m *Member) Current(ctx context.Context, prefix string) bool {
 		last.entries, last.err = m.readUnapplied(context.WithoutCancel(ctx))
 	}
 	// A request has its keys as they are, so a write that names none of these bytes changes no such key.
-	touches := func(entry []byte) bool { return bytes.Contains(entry, []byte(prefix)) }
+	touches := func(entry []byte) bool {
+		return slices.ContainsFunc(prefixes, func(prefix string) bool { return bytes.Contains(entry, []byte(prefix)) })
+	}
 	return last.err == nil && !slices.ContainsFunc(last.entries, touches)
 }
 
