@@ -2,6 +2,7 @@ package tablet
 
 import (
 	"math"
+	"time"
 
 	"velmora.example/roadside.git/internal/fetch"
 )
@@ -176,11 +177,11 @@ func (f *feed) hasTimedOut(index int32) bool {
 	return f.timedOut[index]
 }
 
-// expectProbes notes a player that may probe.
+// expectProbes notes a player that may probe, or change its variant, after the view's first chunk.
 func (f *feed) expectProbes() {
 	f.view.tablet.mu.Lock()
 	defer f.view.tablet.mu.Unlock()
-	f.mayProbe = true
+	f.mayProbe = f.mayProbe || !f.view.playhead.started
 }
 
 // awaitsProbe reports the moment around the hand-over of a first chunk in which the player may ask for quite another. To give a
@@ -192,7 +193,8 @@ func (s *stream) awaitsProbe() bool {
 	}
 	_, first := f.bestHeld(s.first)
 	goingOut := s.next == s.first && first != nil && f.waiting[s.next] > 0
-	return goingOut || s.hasJustBegun() && f.waiting[s.next] == 0
+	beingSent := s.next == s.first+1 && time.Since(f.linkFree) < seconds(probeWithin)
+	return goingOut || (s.hasJustBegun() || beingSent) && f.waiting[s.next] == 0
 }
 
 func (s *stream) hasJustBegun() bool {

@@ -38,6 +38,9 @@ type reply struct {
 	// timeLeft gives the time over which to spread the rest of the chunk in hand. It is nil without one.
 	timeLeft  func() time.Duration
 	bytesLeft int
+	// overdue is how many of those bytes would have come during the wait for it. They go first, all at once: a
+	// player that sees only a few after a long wait gives the chunk up, just as it has become whole.
+	overdue int
 }
 
 func newReply(w http.ResponseWriter, r *http.Request, playerChooses bool) *reply {
@@ -52,7 +55,7 @@ func (w *reply) isBrowser() bool { return strings.HasPrefix(w.request.UserAgent(
 // await waits for a chunk, which Write then sends at the right pace. wholeBody says that the answer is that chunk alone.
 func (w *reply) await(f *feed, index int32, wholeBody bool) ([]byte, fetch.Part, error) {
 	asked := time.Now()
-	if w.isBrowser() && w.Header().Get("Content-Type") == typeMP4 {
+	if w.isBrowser() && (w.playerChooses || w.Header().Get("Content-Type") == typeMP4) {
 		f.expectProbes()
 	}
 	switch {
@@ -102,6 +105,8 @@ func (w *reply) paceOf(f *feed, part fetch.Part, asked time.Time) func() time.Du
 		return nil
 	case w.playerChooses:
 		end := f.overCellular(part, asked, w.isBrowser())
+		waited := time.Since(asked)
+		w.overdue = int(float64(w.bytesLeft) * float64(waited) / float64(max(end.Sub(asked), waited, 1)))
 		return func() time.Duration { return time.Until(end) }
 	}
 	return nil
@@ -137,6 +142,11 @@ func (w *reply) sendHeader() {
 
 func (w *reply) Write(b []byte) (written int, err error) {
 	w.sendHeader()
+	if w.overdue > 0 {
+		written, err = w.write(b[:min(w.overdue, len(b))])
+		w.overdue -= written
+		w.bytesLeft -= written
+	}
 	for written < len(b) && err == nil {
 		n := min(len(b)-written, sendPiece)
 		var spread time.Duration

@@ -5,6 +5,7 @@ import (
 	"crypto/aes"
 	"io"
 	"net/http"
+	"net/http/httptest"
 	"os"
 	"path/filepath"
 	"slices"
@@ -15,6 +16,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"velmora.example/roadside.git/internal/fetch"
+	"velmora.example/roadside.git/internal/history"
 	"velmora.example/roadside.git/internal/hls"
 	"velmora.example/roadside.git/internal/publish"
 	"velmora.example/roadside.git/internal/wire"
@@ -243,4 +245,66 @@ func TestAVariantThatWasOnlyProbedStopsReadingAhead(t *testing.T) {
 		r.attendTo(played)
 		require.Nil(t, probed.stream)
 	})
+}
+
+// writes notes the size of each write to a player.
+type writes struct {
+	*httptest.ResponseRecorder
+	sizes []int
+}
+
+func (w *writes) Write(b []byte) (int, error) {
+	w.sizes = append(w.sizes, len(b))
+	return len(b), nil
+}
+
+func TestABrowserThatHasWaitedGetsMostOfAChunkAtOnce(t *testing.T) {
+	w := newWorld(t)
+	w.ladder(2, 4)
+	r := w.rider(withCellular(w))
+	view, err := r.open(r.limit(), "film", 0)
+	require.NoError(t, err)
+	f := view.feedOf(2)
+	_, part, err := f.serve(r.limit(), 0, true)
+	require.NoError(t, err)
+	r.locked(func() {
+		view.byteTime = 6.0 / chunkBytes
+		view.usualWait.add(0.1)
+	})
+	player := httptest.NewRequestWithContext(t.Context(), http.MethodGet, "/", nil)
+	player.Header.Set(asBrowser[0], asBrowser[1])
+	got := &writes{ResponseRecorder: httptest.NewRecorder()}
+	body := newReply(got, player, true)
+	body.bytesLeft = 100 * sendPiece
+	body.timeLeft = body.paceOf(f, part, time.Now().Add(-9*time.Second))
+	require.Less(t, body.timeLeft(), seconds(leastTail), "hls.js doesn't take so long a wait for latency")
+	send(body, make([]byte, body.bytesLeft))
+	require.Greater(t, got.sizes[0], 90*sendPiece)
+	require.Greater(t, len(got.sizes), 1)
+}
+
+func TestNothingIsReadAheadInAVariantThatThePlayerMayLeaveAtOnce(t *testing.T) {
+	r, f := aloneOn(t, 0.32)
+	f = f.view.feedOf(0)
+	f.expectProbes()
+	_, _, err := f.serve(r.limit(), 0, true)
+	require.NoError(t, err)
+	r.locked(func() {
+		f.linkFree = time.Now().Add(longEnough)
+		f.stream.moved -= probeWithin
+		require.True(t, f.stream.awaitsProbe() || r.noted(history.FellBack) > 1, "while its first chunk is being sent")
+	})
+}
+
+func TestFFmpegIsShownOnlyTheLargestVariant(t *testing.T) {
+	w := newWorld(t)
+	film := w.ladder(2, 4)
+	film.Manifest.Findings = nil
+	w.publish(film)
+	entry := w.rider(withCellular(w)).address() + TitlePath("film")
+	variants := w.call(http.MethodGet, entry, "").follow(t)
+	require.Len(t, variants, 3)
+	shown := w.call(http.MethodGet, entry, "", asFFmpeg...).follow(t)
+	require.Len(t, shown, 1)
+	require.Contains(t, shown[0], "/0.m3u8")
 }

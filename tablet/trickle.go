@@ -1,6 +1,7 @@
 package tablet
 
 import (
+	"math"
 	"slices"
 	"time"
 
@@ -10,10 +11,27 @@ import (
 // A verified chunk is whole before its first byte goes out, so it could go in an instant. Two kinds of
 // player do better if it takes its time.
 
-// leastShown is the part of a chunk's time on the link that its bytes take for a browser, however long it has
-// waited. hls.js takes that wait for latency, and a body that then comes at once for an endless link. The tablet
-// thus gets a chunk ahead within three, and no answer takes half as long again as the link.
-const leastShown = 0.4
+// However long a browser has waited for a chunk, its last bytes take a little more. hls.js takes the usual wait off
+// each answer's time as latency, and what is left must not look like an endless link.
+const (
+	// leastTail is in seconds. Shaka times only the bytes that come 0.1 s or more after others.
+	leastTail = 0.25
+	// mostTail is a part of the chunk's time on the link, so that no answer takes half as long again as that.
+	mostTail = 0.4
+)
+
+// usualWait is the mean time to an answer's first byte, as hls.js reckons it: it hardly counts a wait of
+// over 2 s, and slowly forgets.
+type usualWait struct{ sum, weight float64 }
+
+func (u *usualWait) add(wait float64) {
+	const kept = 0.9
+	weight := max(math.Exp(-wait*wait/2), 1e-9)
+	u.sum = kept*u.sum + weight*wait
+	u.weight = kept*u.weight + weight
+}
+
+func (u *usualWait) seconds() float64 { return u.sum / u.weight }
 
 // notePace takes in a get that has brought a whole chunk.
 func (v *View) notePace(g *get) {
@@ -34,7 +52,13 @@ func (f *feed) overCellular(part fetch.Part, asked time.Time, browser bool) time
 	onLink := min(f.view.byteTime*float64(held.Size), longestHold)
 	f.linkFree = later(f.linkFree, asked).Add(seconds(onLink))
 	if browser {
-		f.linkFree = later(f.linkFree, time.Now().Add(seconds(leastShown*onLink)))
+		usual := &f.view.usualWait
+		waited := time.Since(asked).Seconds()
+		usual.add(waited)
+		// This lets the tablet get a chunk ahead, after which there is no wait to mislead the player.
+		f.linkFree = f.linkFree.Add(seconds(min(waited, leastTail)))
+		tail := min(max(usual.seconds(), leastTail), mostTail*onLink)
+		f.linkFree = later(f.linkFree, time.Now().Add(seconds(tail)))
 	}
 	return f.linkFree
 }

@@ -36,8 +36,9 @@ type View struct {
 	// reopened marks a view that was only saved, whose player is in mid-film.
 	reopened bool
 	// byteTime is the seconds that each byte of its last picture took over cellular.
-	byteTime float64
-	playhead playhead
+	byteTime  float64
+	usualWait usualWait
+	playhead  playhead
 }
 
 // Open begins a view of the title's newest version, whose first chunk is due the start-up time
