@@ -47,7 +47,8 @@ The holder now gives out a copy.
 | 8,000 with ladders, the fullest share | 115 and 119 | 87 and 88 |
 | 80,000 with ladders | 88 and 92 | 85 |
 
-Relays and overload without a release take 63 MB at 80,000 titles with ladders. The rest is brief, at each link, and none of it has been tried:
+Relays and overload without a release take 63 MB at 80,000 titles with ladders. The rest is brief, at each link.
 
-- The table comes as one frame of the stream, and decoding copies it: twice 10 MB with 80,000 titles and ladders. It could come in pieces.
-- The saved state holds the lists, so most switches write a snapshot of the index, which is built whole in memory: 4.5 to 9 MB. It could be written in pieces.
+- The table comes as one frame of the stream, of 10 MB with 80,000 titles and ladders, and decoding copied it. Without that copy, a release alone takes 50 MB in place of 59,
+  but all three together only 83 in place of 85, and without ladders nothing changed. Sending it in pieces has not been tried.
+- The saved state holds the lists, so most switches write a snapshot of the index, which is built whole in memory: 4.5 to 9 MB. Writing it in pieces has not been tried.

@@ -117,7 +117,7 @@ type News struct {
 	// Pages has the version of each page of the directory.
 	Pages []uint32 `cbor:"4,keyasint,omitempty"`
 	// Table is the track table that the agent wants: its encoding, through Pack.
-	Table []byte `cbor:"5,keyasint,omitempty"`
+	Table PackedTable `cbor:"5,keyasint,omitempty"`
 	// Revocations is what the agent lacks of the list. One that has not said what it wants gets it whole at each change.
 	Revocations *trust.RevocationList `cbor:"6,keyasint,omitempty"`
 	// OpenCatalogue says whether anyone may watch. A stream's first News has it.

@@ -14,6 +14,35 @@ import (
 // tableWindow is about the memory that unpacking a table takes. The usual one is 8 MB.
 const tableWindow = 256 << 10
 
+// A PackedTable is what PackTable gives, as a field of a frame.
+type PackedTable []byte
+
+// UnmarshalCBOR keeps the frame's own bytes, which ReadFrame never uses again. A copy would be
+// a sixth of an access point's memory, with a large catalogue.
+func (t *PackedTable) UnmarshalCBOR(item []byte) error {
+	size, ok := byteStringHead(item[0])
+	if !ok {
+		return errNoTable
+	}
+	*t = item[size:]
+	return nil
+}
+
+var errNoTable = errors.New("the origin sent something else for a track table")
+
+// byteStringHead gives the size of the head of a CBOR byte string, by its first byte.
+func byteStringHead(first byte) (size int, ok bool) {
+	const byteString, lowBits, shortest, longest = 2 << 5, 0x1f, 24, 27
+	length := first & lowBits
+	switch {
+	case first&^lowBits != byteString || length > longest:
+		return 0, false
+	case length >= shortest: // From here on, the length follows in 1, 2, 4 or 8 bytes.
+		return 1 + 1<<(length-shortest), true
+	}
+	return 1, true
+}
+
 // PackTable gives a track table's encoding in the format of Pack, for UnpackTable.
 func PackTable(table *placement.Table) []byte {
 	body, _ := wire.CBOR.Marshal(table.Encode())                                                        // Bytes always encode.
@@ -23,7 +52,6 @@ func PackTable(table *placement.Table) []byte {
 
 // UnpackTable writes a packed table's encoding to w, and never has the whole of it in memory.
 func UnpackTable(packed []byte, w io.Writer) (size int64, err error) {
-	const byteString, lowBits, shortest = 2 << 5, 0x1f, 24
 	err = checkPacked(packed)
 	if err != nil {
 		return 0, err
@@ -35,11 +63,10 @@ func UnpackTable(packed []byte, w io.Writer) (size int64, err error) {
 	defer decoder.Close()
 	var head [1]byte
 	_, err = io.ReadFull(decoder, head[:])
-	if err != nil || head[0]&^lowBits != byteString {
-		return 0, errors.Join(errors.New("the origin sent something else for a track table"), err)
+	headSize, ok := byteStringHead(head[0])
+	if err != nil || !ok {
+		return 0, errors.Join(errNoTable, err)
 	}
-	if length := head[0] & lowBits; length >= shortest { // From here on, the length follows in 1, 2, 4 or 8 bytes.
-		_, _ = io.CopyN(io.Discard, decoder, 1<<(length-shortest)) // If this fails, so does the copy.
-	}
+	_, _ = io.CopyN(io.Discard, decoder, int64(headSize-1)) // If this fails, so does the copy.
 	return io.Copy(w, io.LimitReader(decoder, MaxCityBytes))
 }
