@@ -3,6 +3,8 @@ package plan
 import (
 	"cmp"
 	"slices"
+
+	"velmora.example/roadside.git/internal/draw"
 )
 
 // A chunk that few vehicles would pass is worth no copy by the road, or only a few at the busiest sites. But
@@ -19,6 +21,9 @@ const (
 	lifelines, lifelineLead = 3, 12 * levelsPerOctave
 	// A small fleet has no room for those. It still has one copy of all of that rung, if that takes at most lifelineShare of its disks.
 	lifelineShare = 0.1
+	// A few uplinks can't carry a lane that much of the city is watching, as it does the early ones. So that rung has
+	// crowdShare of the disks for more copies, which go to its lanes by their value.
+	crowdShare = 0.01
 	// quietPart of the sites are quiet. A relay copy that is in place stays on the quietest stayPart.
 	quietPart, stayPart = 0.75, 0.95
 )
@@ -29,6 +34,8 @@ type relayPlan struct {
 	level int
 	// wholeLifeline is set if the disks can afford a copy of all of the smallest rung.
 	wholeLifeline bool
+	// crowdCopies is how many more a lane of that rung then has, for each unit of its value.
+	crowdCopies float64
 	// quiet lists those sites, and busier has for each site the part of them all that have less traffic.
 	quiet  []int32
 	busier []float64
@@ -36,13 +43,7 @@ type relayPlan struct {
 
 func newRelayPlan(lanes []lane, contacts []float64, capacity []int64) *relayPlan {
 	r := &relayPlan{level: relayLevel(lanes, sum(capacity)), busier: slices.Repeat([]float64{1}, len(capacity))}
-	var smallest int64
-	for l := range lanes {
-		if lanes[l].smallest {
-			smallest += lanes[l].bytes[1]
-		}
-	}
-	r.wholeLifeline = float64(smallest) <= lifelineShare*float64(sum(capacity))
+	r.sizeLifelines(lanes, float64(sum(capacity)))
 	var sites []int32
 	for ap, bytes := range capacity {
 		if bytes > 0 {
@@ -57,6 +58,42 @@ func newRelayPlan(lanes []lane, contacts []float64, capacity []int64) *relayPlan
 		}
 	}
 	return r
+}
+
+func (r *relayPlan) sizeLifelines(lanes []lane, capacity float64) {
+	var bytes, weighted float64
+	for i := range lanes {
+		l := &lanes[i]
+		if l.smallest {
+			bytes += float64(l.bytes[1])
+			weighted += float64(l.bytes[1]) * float64(l.value[1])
+		}
+	}
+	r.wholeLifeline = bytes <= lifelineShare*capacity
+	if r.wholeLifeline && weighted > 0 {
+		r.crowdCopies = crowdShare * capacity / weighted
+	}
+}
+
+// cutOffs gives those of a lane's relay copies.
+func (r *relayPlan) cutOffs(l *lane) (cutOffs []int) {
+	for n := range relayCopies {
+		cutOffs = append(cutOffs, relayCutOff(l, r.level, n))
+	}
+	if l.smallest && r.wholeLifeline {
+		whole := 1 + min(int(r.crowdCopies*float64(l.value[1])), len(r.quiet))
+		cutOffs = append(slices.Repeat([]int{l.cutOff(1)}, whole), cutOffs[1:]...)
+	}
+	return slices.DeleteFunc(cutOffs, func(cutOff int) bool { return cutOff == levels })
+}
+
+// host gives the quiet site for a lane's n-th relay copy. The first few go round all sites in turn. Further ones
+// would so fall on those of the next lanes, which are as crowded.
+func (r *relayPlan) host(number, n int) int32 {
+	if n < relayCopies {
+		return r.quiet[(number*relayCopies+n)%len(r.quiet)]
+	}
+	return r.quiet[uint64(draw.Seed(number).Item(n))%uint64(len(r.quiet))]
 }
 
 // relayLevel gives the lowest level that relay copies can reach, within their share of the disks.
@@ -91,14 +128,7 @@ func relayCutOff(l *lane, level, n int) int {
 // topUp adds to a lane's bids the relay copies that they lack.
 func (r *relayPlan) topUp(number int, l *lane, bids []bid, inPlace []holder) []bid {
 	var counted []int32
-	for n := range relayCopies {
-		cutOff := relayCutOff(l, r.level, n)
-		if n == 0 && l.smallest && r.wholeLifeline {
-			cutOff = l.cutOff(1)
-		}
-		if cutOff == levels {
-			break
-		}
+	for n, cutOff := range r.cutOffs(l) {
 		at := slices.IndexFunc(bids, func(b bid) bool {
 			return b.cutOff(0) <= cutOff && r.busier[b.ap] < quietPart && !slices.Contains(counted, b.ap)
 		})
@@ -108,7 +138,7 @@ func (r *relayPlan) topUp(number int, l *lane, bids []bid, inPlace []holder) []b
 		}
 		host, found := r.kept(cutOff, inPlace, counted)
 		if !found {
-			host = holder{r.quiet[(number*relayCopies+n)%len(r.quiet)], int16(cutOff)}
+			host = holder{r.host(number, n), int16(cutOff)}
 		}
 		if !slices.Contains(counted, host.ap) {
 			counted, bids = append(counted, host.ap), pinned(bids, host)

@@ -57,3 +57,25 @@ func TestAFleetWithNoRoomForRelayCopiesStillHoldsItsSmallestRung(t *testing.T) {
 	}
 	require.Equal(t, config.Titles, checked)
 }
+
+func TestTheSmallestRungHasMoreHoldersWhereMoreIsWatched(t *testing.T) {
+	config := citygen.Default(1000).WithLadder()
+	config.Titles, config.Chunks, config.DiskShare = 400, 300, 0.05
+	config.Vehicles, config.HistoryS = 1000, 600
+	config.WarmupS, config.ScoredS = 10, 10
+	city, _, err := citygen.Generate(config)
+	require.NoError(t, err)
+	in := plan.FromCity(city, false)
+	p, err := plan.First(in)
+	require.NoError(t, err)
+	index := p.Index()
+	fewestEarly, fewestLast := len(in.APs), len(in.APs)
+	for _, track := range in.Tracks {
+		if track.Bytes == city.RungBytes(city.Rungs()-1) {
+			fewestEarly = min(fewestEarly, len(index.Holders(chunk.ID{Track: track.ID, Index: 10}, nil)))
+			fewestLast = min(fewestLast, len(index.Holders(chunk.ID{Track: track.ID, Index: track.Count - 1}, nil)))
+		}
+	}
+	require.GreaterOrEqual(t, fewestLast, 3)
+	require.GreaterOrEqual(t, fewestEarly, 2*fewestLast)
+}
