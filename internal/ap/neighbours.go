@@ -55,9 +55,11 @@ func (d *Daemon) firstFree(ctx context.Context, id chunk.ID, try relay.Try) (nei
 	for _, ap := range try.Ask {
 		go func() {
 			err := d.askNeighbour(ap, func(ctx context.Context, address string) error { return d.neighbours.Free(ctx, address, id, try.Least) })
-			d.mu.Lock()
-			d.sources.Answered(err == nil)
-			d.mu.Unlock()
+			if err == nil || refused(err) { // Silence may be our own overload, which asking more would feed.
+				d.mu.Lock()
+				d.sources.Answered(err == nil)
+				d.mu.Unlock()
+			}
 			answers <- answer{ap, err == nil}
 		}()
 	}
