@@ -69,8 +69,82 @@ A street city of 1,000 points and 667 titles on disks of 100 GB, with all origin
 One chunk that nobody holds ends a view, however little it is worth, and the whole catalogue's smallest rung is 17 disks. The last row was a fault in the tablet, which only an outage could show.
 I took it for missing copies at first. Popular titles stalled as often as the rest, and that gave it away.
 
-In a drill of 100 points whose disks hold the catalogue 17 times, with the origin down for the last 80 of 120 s, 22.3% were late and 4.9% stalled. The simulator gave 23.3% and 2.9%.
-Without the outage both stall under 0.1%. So a town that small does not yet outlive its origin. The cause of its stalls was not looked into.
+That was not enough: a drill of 100 points stalled 4.9%, and the whole city 1.1%. So each second of stall in the simulator was put down to a cause, and each suspect was tried by granting the wish for free.
+There were three causes, and each showed at one size only. All runs are street cities with the origin down for 300 s. None stalls over 0.01% without the outage.
+
+**At 1,000 points the tablet found out too late.** The disks hold the catalogue 7.5 times, so many chunks have no holder in their planned rung. Refused, the tablet asked for that rung again at each
+access point, and for another only in the last 10 s. By then it was out of range, where three quarters of the stall was.
+
+| 1,000 points, seed 2, each by itself | stall |
+| --- | --- |
+| before | 0.82% |
+| for free: guides still come | 1.01% |
+| for free: every uplink is free | 0.72% |
+| for free: the tablet knows that cellular is gone | 0.71% |
+| without a guide, count on half or a quarter of the supply | 0.81%, 0.78% |
+| without a guide, rescue from 40 s ahead | 0.39% |
+| a search that found nobody free is not `no-backhaul` (kept) | 0.74% |
+| **step a chunk down when it has no source, and remember it (kept)** | 0.44% |
+| the last two together | 0.39% |
+
+I had expected the missing guides to be the cause, and they are none. Beside the step down, the longer rescue gained nothing, and nor did adding 0.7 to 3 to every price, or a search of 1 or 0.5 s.
+Letting the smallest rung share a busy uplink took 0.42% to 0.36%, and 2.0% to 1.2% on 200 points. It needs a second kind of request, and was not built.
+
+**At 200 points nobody held the chunk.** Those disks hold the catalogue 1.5 times, and so had no relay copies.
+
+| copies of the whole smallest rung | 200 points: stall, and `viewing_loss` on a usual day | 100 points |
+| --- | --- | --- |
+| none | 60%, 0.311 | 65%, 0.248 |
+| one, on quiet disks | 2.1%, 0.314 | 2.9%, 0.256 |
+| two | 0.9%, 0.324 | 2.1%, 0.268 |
+| one, on the site that holds most of the lane anyway | 35%, 0.317 | 13%, 0.264 |
+
+The last row looked cheaper, but the same few sites lead every ranking. One copy is kept, where it takes at most a tenth of the disks. That leaves out the 100 points, where it takes a sixth.
+A fifth was tried, but that also puts small rungs on the quiet road of `TestSmallRungsGoToCrowdedRoadsAndNotToQuietOnes`, which forbids them.
+With one rendition a whole copy did harm: on 1,000 overloaded points the outage stalled 54% in place of 49%, and a usual day 23.7% in place of 22.6%.
+
+**In the whole city a hundred uplinks were swamped.** The step down gained nothing there (1.08% to 1.06%), and the stalls were in the less watched titles. A lane has 2% of a disk whatever its value,
+so the first minutes of all titles' smallest rung lie in a few dozen lanes, and each had three holders. With the outage 200 s after a cold start, one uplink in a hundred was asked for 18 times its rate, and the city stalled 19%.
+Those lanes now have copies by their value, in 1% of the disks. That took the outage at 600 s from 1.06% to 0.27% (seed 1). Nearly all of what is left is out of range, where only cellular could help.
+On 1,000 points it costs 0.002 of `viewing_loss` and gains nothing.
+
+## How many to ask
+
+A drill without faults once broke "a prompt no". It does so whenever its processors are full: 100 points filled four cores, and 1.2% and more of the verdicts took over 0.35 s. Handshakes were 30% of the
+access points' time, nearly all of them for asking nine holders. Overload then feeds itself, since a tablet that gives up dials again.
+
+| first round; a second asks the rest of nine | questions a pull | `viewing_loss` | egress |
+| --- | --- | --- | --- |
+| nine | 6.7 | 0.1721 | 0.099 |
+| three | 3.2 | 0.1734 | 0.098 |
+| three, and the search begins a round earlier | 3.3 | 0.1721 | 0.100 |
+| **so many that all are busy one time in ten (kept)** | 3.5 | 0.1722 | 0.098 |
+| one time in four | 3.1 | 0.1732 | 0.098 |
+
+That is a street city of 1,200 points. Beginning earlier is as good, but on a long round trip it keeps the holder waiting until the pull lets go of it. With this and the next change, that town took 2.1 cores in place of all four,
+its handshakes 14 s of 40 in place of 26, and no request was given up in place of 1,241. Those two drills shared their host with other work.
+
+## Broken admissions
+
+That town also broke 1.4 to 2% of its admissions, with or without neighbours. Over four fifths were withdrawn for a floor. Every step down counted as one.
+
+| on 1,000 points | broken | `viewing_loss` |
+| --- | --- | --- |
+| before | 0.52% | 0.350 |
+| nothing is withdrawn unless that gets the floor in (kept) | 0.49% | 0.350 |
+| and room for three or four openings | 0.39%, 0.33% | 0.351, 0.349 |
+| or only a bid of 10 withdraws anything | 0.29% | 0.348 |
+| or **only a start and the lowest rung are floors (kept)** | 0.15% | 0.343 |
+| or nothing is ever withdrawn | 0.04% | 0.344 |
+
+The last row is the simplest, but a crowded town without its origin then stalled 2.8% in place of 0.7%. `verdict_p99_ms` counts a withdrawal from its request, and so jumps from 10 ms to seconds
+once withdrawals are 1% of all refusals. Whatever spares refusals can tip it.
+
+## The simulator's uplinks
+
+Stations run side by side, so all that found an uplink free in a step were served, and it was then busy for the sum. That is right on average. But twenty could come in one second, and at the end of one of
+the referee's windows their 25 s of bytes put the link over its rate. Stations now draw lots where more than 2 s are asked for in a step. The lots leave the link idle, so that time comes off its next bookings: without that it
+was busy 79% of the time where a real one is 86%. The largest burst after a crowded city's cold start fell from 19 s to 12 with lots for 3 s, and its `viewing_loss` went from 0.397 to 0.398.
 
 ## What failed
 
@@ -82,6 +156,6 @@ Without the outage both stall under 0.1%. So a town that small does not yet outl
 
 ## Not tried
 
-- Asking fewer holders while most are free, or resuming TLS sessions. Either would spare a drill's processors. In that town, asking 3 gave an egress of 0.20 against 0.18.
+- Resuming TLS sessions. It would spare a drill's processors, but in a city few neighbours are asked twice.
 - Weighing the sample by how busy each uplink is, which the origin would have to be told.
 - Relay from spare chunks.
