@@ -161,7 +161,19 @@ func TestARefusedChunkThatIsDueSoonBecomesAFloor(t *testing.T) {
 		require.Equal(t, rung, g.Rung)
 		require.Equal(t, rung == 3, g.Request.Opening, "no promise to others is broken for a picture")
 	}
+	for _, g := range asked[1:] {
+		sameSum := asked[0].Request.Worth * float32(int(1)<<g.Rung) // Each rung has half the bytes of the last.
+		require.Greater(t, g.Request.Worth, 1.01*sameSum, "a step down bids what a hole would cost")
+	}
 	require.Greater(t, asked[3].Request.Worth, 10*asked[0].Request.Worth)
+}
+
+func TestATitleOfOneRungHasNoFloorButItsStart(t *testing.T) {
+	s := newScene([]*chunk.Track{track}, idle, 1)
+	s.cfg.CellularRate = 0
+	gets := step(s.join(), 0, s.city).Gets
+	at := slices.IndexFunc(gets, func(g fetch.Get) bool { return g.Request.Chunk.Index == 1 })
+	require.False(t, gets[at].Request.Opening)
 }
 
 func TestAViewThatIsOutbidTriesAgainShortly(t *testing.T) {
