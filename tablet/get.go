@@ -51,9 +51,8 @@ type get struct {
 	sent, heard time.Time
 	// admittedAfter is 0 until the access point has said yes.
 	admittedAfter time.Duration
-	// received is the bytes that it has brought so far, and receivedAfter how long after it was sent the last
-	// came. They are for others than its task to read.
-	received, receivedAfter atomic.Int64
+	// received is the bytes that it has brought so far, for others than its task to read.
+	received atomic.Int64
 }
 
 // start carries out an order for a get.
@@ -199,7 +198,6 @@ func (g *get) receive(body io.ReadCloser, progress func()) error {
 			g.bytes = g.bytes[:len(g.bytes)+n]
 			g.tally.Count(n)
 			g.received.Add(int64(n))
-			g.receivedAfter.Store(int64(time.Since(g.sent)))
 			progress()
 		}
 		if err != nil && len(g.bytes) < cap(g.bytes) {

@@ -20,9 +20,6 @@ const (
 	mostTail = 0.4
 )
 
-// longestShown bounds the seconds that a chunk in hand takes. It is enough to send a player two rungs down.
-const longestShown = 9.0
-
 // usualWait is the mean time to an answer's first byte, as hls.js reckons it: it hardly counts a wait of
 // over 2 s, and slowly forgets.
 type usualWait struct{ sum, weight float64 }
@@ -43,23 +40,6 @@ func (v *View) notePace(g *get) {
 	}
 }
 
-// byteTime gives the seconds that a byte takes over cellular now. A get that has just begun says too little, and
-// one in a tunnel must not drive the player from the chunks in hand.
-func (f *feed) byteTime() float64 {
-	const enough = 500 * time.Millisecond
-	if f.stream == nil {
-		return f.view.byteTime
-	}
-	for _, g := range f.stream.gets {
-		took := time.Since(g.sent)
-		silence := took - time.Duration(g.receivedAfter.Load())
-		if g.Cellular && took > enough && silence < enough {
-			return took.Seconds() / float64(g.received.Load())
-		}
-	}
-	return f.view.byteTime
-}
-
 // overCellular gives when a picture that came that way would have ended, had the player fetched it by
 // itself. One that has variants to choose from judges the link by that. The time that it has waited counts.
 func (f *feed) overCellular(part fetch.Part, asked time.Time, browser bool) time.Time {
@@ -69,7 +49,7 @@ func (f *feed) overCellular(part fetch.Part, asked time.Time, browser bool) time
 	if held == nil || held.keptAs != KeptCellular || !f.rungs[0].isPicture {
 		return asked
 	}
-	onLink := min(f.byteTime()*float64(held.Size), longestShown)
+	onLink := min(f.view.byteTime*float64(held.Size), longestHold)
 	f.linkFree = later(f.linkFree, asked).Add(seconds(onLink))
 	if browser {
 		usual := &f.view.usualWait
