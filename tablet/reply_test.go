@@ -259,11 +259,8 @@ func (w *writes) Write(b []byte) (int, error) {
 }
 
 func TestABrowserThatHasWaitedGetsMostOfAChunkAtOnce(t *testing.T) {
-	w := newWorld(t)
-	w.ladder(2, 4)
-	r := w.rider(withCellular(w))
-	view, err := r.open(r.limit(), "film", 0)
-	require.NoError(t, err)
+	r, ladder := aloneOn(t, 12)
+	view := ladder.view
 	f := view.feedOf(2)
 	_, part, err := f.serve(r.limit(), 0, true)
 	require.NoError(t, err)
