@@ -66,7 +66,7 @@ One rung got later for no less stall, so it waits 300 s. The other constants of 
 - On the bus, four of six lost a picture of over 1, worse than the lowest rung throughout: gaps between low chunks were filled with the largest. Capping a gap at its neighbours
   took the six from a mean of 0.99 to 0.86, and the evening from 0.0793 to 0.0791.
 - ffmpeg opens the next chunk before it reads the one in hand, so it gets its headers at once. With one rung that took mpv's start from 4.7 s to 2.6.
-- Shaka probes three chunks of an fMP4 title for captions. Declaring none would stop it, and hide captions that are there. Probes get the smallest rung: 4.0 s became 2.6.
+- Shaka probes three chunks of an fMP4 title for captions. Declaring none would stop it, and hide captions that are there. Probes get the smallest rung: 4.0 s became 2.6. [waiting.md](waiting.md#starts) has the later cure.
 - For rungs that can't be mixed, we first delayed each answer by the link's time. hls.js seems to have taken the delay for latency and the link for endless: it stalled 3.9 s in one run and 25.9 s
   in the next. Sending the bytes at the link's pace gave 1.6 and 0.2 s. It costs Shaka 4.7 s in place of 1.5 to 2.6, and mpv 72 s in place of 62. None matches direct.
 - Then we sent a browser its header as soon as cellular began to bring the chunk, so that the wait would count as the link's time. With the body spread over 0.4 of that time, as it is,

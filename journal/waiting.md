@@ -19,6 +19,18 @@ Shaka tries a request twice, 0.5 to 1.5 s apart, and ffmpeg skips each chunk tha
 
 The keeper first opened its own meeting point, and a program that was restarted at once missed it in 1 run of 10. Now the program opens it and passes it on.
 
+mpv's 27 s were chunks that it skipped. ffmpeg has two answers open, one in mid-body and one with only its header, and asks for neither again. The test took the leap
+for a quick start, and passed. It now fails on any leap.
+
+| option | why not, or why |
+| --- | --- |
+| Send no header until the chunk is whole, and then all of it at once | Not built. ffmpeg won't read the chunk in hand until it has the next one's header, and a paused mpv stops reading in mid-chunk |
+| Put the skipped chunks before the next one that it asks for | Not built. The next tablet doesn't know where the first was cut, each chunk may have its own key, and the last has no next |
+| **The keeper holds those connections, and the next tablet is given their requests again** | Six ffmpegs played a minute of MPEG-TS, fMP4 and byte ranges, mixed and as published, through six kills and three stops of 2 s. Each decoded all 720 frames, with the right hashes |
+
+The kernel says how much of an answer was written, since a count of our own could be a write behind at a crash. The request that is kept names the rung and a checksum, so
+a later release that would send other bytes cuts the answer short. A crash in the microseconds between a header and the word to the keeper still costs that chunk.
+
 ## One rendition is paced too
 The journal's first measurement ([playhead.md](playhead.md)) found a player's buffer cheap, in a well-stocked town. Simulated on 1,000 points, it took late chunks from 2.9% to 4.5%.
 So every picture is held back alike. A ladder's chunk used to go out 4 s before it was due, so the next was asked for 8 s ahead, which is exactly ExoPlayer's limit. Cutting only the
@@ -58,10 +70,61 @@ it reckons the link at nothing whenever its buffer is thin. In its bad run Shaka
 a late header for latency, but its source counts from the request, so the last row is most likely the same design, and we left the header late. mpv never changes its variant, so it is no longer paced, and a variant that it only probed stops reading ahead: its stall went from 71.5 to 62.5 to 59.5 s,
 against 53.8 direct. We put the rest down to its playing a chunk while it comes, which verifying rules out.
 
+### Round 2: we had been measuring a fault of the test
+A log of the players' requests showed Shaka changing variant every 2 s, though its source allows that every 8 s. The test's pictures are hidden, Chromium counts their frames as dropped, and Shaka
+bans a variant for 30 s when that happens. That was the "we don't know why", and it spoils Shaka's figures above. With the ban off, direct Shaka loses 0.08 on a steady link, not 0.22, and 0.67 on the short
+fMP4 road, not 0.76. It also stays in the largest rung until the link falls, so it stalls 8 s on `unaligned`.
+
+The logs and the players' sources then gave three causes of our own:
+- After a wait, the first piece was 32 kB. Both players judged the link by that, and gave up a chunk that had just become whole.
+- hls.js takes only its *usual* wait off an answer's time, and hardly counts waits of over 2 s. So a tail of 0.4 after a long wait was 2 s of its buffer for nothing. And we had believed that
+  such a tail gets the tablet a chunk ahead. It doesn't: wait and tail settle at the link's time, and hls.js saw 20 to 30 Mbps on 12.
+- Reading ahead in the first variant cost a new connection when the player left it. That took hls.js's second wait to 1.75 s, and it gives up at about 1.8.
+
+Each cell is *stall in seconds, loss with waits*, for each run. Each row adds to the one above.
+
+| | hls.js | Shaka |
+| --- | --- | --- |
+| direct | 0.1, 0.49 to 0.51 | 8, 0.78 to 0.81 |
+| as it was | 0.3, 0.63 | 4.3, 0.87 |
+| the bytes that would have come during the wait go at once | 0.1, 0.52 | 8.8, 0.79 |
+| the tail is no longer than hls.js's usual wait | 0.1, 0.49 three times | 6.1, 0.76; 1.1, 0.56; 6.3, 0.76 |
+| nothing is read ahead in the first variant | 7.0, 0.82 | 7.8, 0.79 |
+| **each wait adds up to 0.25 s, until the tablet is a chunk ahead** | 0.1, 0.49 three times | 6.1, 0.75; 7.3, 0.93; 8.0, 0.75 |
+
+One road is easy to fit, so we rode four others beside it. With the fourth row hls.js stalled 14.7 s on a fall to 4 Mbps at 13 s, and with the fifth 5.8 s. Only the last row cured that.
+
+| 100 s, one run each | hls.js direct | as it was | now | Shaka direct | as it was | now |
+| --- | --- | --- | --- | --- | --- | --- |
+| to 4 Mbps at 13 s | 0.1, 0.29 | 3.8, 0.62 | 0.0, 0.29 | 0.1, 0.33 | 0.1, 0.66 | 0.3, 0.41 |
+| to 2 Mbps at 25 s | 0.1, 0.39 | 0.1, 0.40 | 0.1, 0.40 | 1.2, 0.57 | 10.6, 1.02 | 10.0, 0.86 |
+| to 1.2 Mbps at 33 s | 0.1, 0.44 | 6.8, 0.79 | 0.1, 0.39 | 0.1 to 4.2, 0.66 to 0.82 | 9.9, 0.83 | 8.5, 0.83 |
+| 2.2 Mbps throughout | 1.9, 0.84 | 0.1, 0.90 | 0.1, 0.90 | 0.1, 0.70 | 0.1, 0.85 | 2.4, 0.80 |
+
+| what we tried and left out | result on `unaligned` and those roads |
+| --- | --- |
+| The link's whole time after every wait, so that the player sees its true pace | hls.js 0.6, 0.85, before the first of these cures |
+| A tail of hls.js's usual wait, however long | hls.js stalled 17.7 s in one run of three: it gave up its second chunk, and never had a buffer again |
+| A tail of up to 0.5, not 0.4 | No difference that two runs could show |
+| The header 1 or 20 ms before the body, so that the first read is larger | Nothing for hls.js, and Shaka no better |
+| The rate of the get under way, not of the last (commit 1349fd7, removed in 64ba3c6) | Shaka stalled 0.1 to 8 s and lost 0.63 to 0.98. On the fall to 4 Mbps hls.js lost 0.56 and 1.02 |
+
+What is left is Shaka's. It puts a whole wait on the first bytes that it reads, and decides at that very moment, so it steps down a rung too far. Only early bytes can cure that, and promise 1 allows those
+only with signed hashes for the parts of a chunk. We did not try refusing a variant that the link can't carry: from its source, hls.js would not go back up to it.
+
+mpv is now shown only the largest ladder, which is all that it would play. It starts in 2.1 s for 7.5, and stalls 52.7 s for 56.3, against 53.8 direct.
+
 ## Starts
 Doubling the guess of a first chunk's time began two rungs down with no Wi-Fi, and lost hls.js 0.058 against 0.031 direct on a good link. Without the doubling it is 0.032. In fMP4 that made Shaka, which probes two more chunks,
 too slow to start. A smaller first chunk for browsers mended that and cost hls.js 0.02 again. The transfers showed the real cost: each probe ended a get, and with it the connection, for 0.15 s. The tablet now
 begins none for 0.3 s after a browser's first chunk, unless it is asked, and Shaka starts in 2.1 s in place of 2.6.
+
+Shaka keeps the chunks that it probes, and plays them when it gets there. So the smallest rung showed in mid-film, and the tablet took both its return to the start and its pass over a kept chunk for seeks, with
+a first chunk's haste. On the short fMP4 road it lost 0.77 where hls.js lost 0.60. We had refused to declare no captions, since that could hide some. But `publish` reads every chunk anyway, so it now looks, and the playlist
+says so where there are none. Shaka loses 0.60, and starts in 1.7 s for 2.3. For titles with undeclared captions the clock now outlasts the probes. We did not measure that by itself.
+
+A stock player's first chunk was due 2 s after it asked, though the title had taken 0.4 s to open. On the shared link of `bus` the tablet thus tried a middle rung before the smallest. Counting the opening, as `Open`
+does, took Shaka's start from 2.6 s to 1.8.
 
 ## A full disk, and memory
 A failed write used to be a warning, after which the tablet went on as if it had saved. Now chunks are given up until the write succeeds, and what still can't be saved is not used. Each of 64 remembered views kept
