@@ -149,6 +149,9 @@ func Run(ctx context.Context, city *scenario.City, live *scenario.Live, plane Pl
 	for i := range w.stations {
 		w.stations[i].dropPulls(w.workers[0], w.now)
 	}
+	// The tablets are most of the memory, and the audit of what was held needs room for its garbage.
+	w.stations, w.vehicles = nil, nil
+	w.roster = roster{}
 	control, err := plane.Finish(w.now, rows)
 	if err != nil {
 		return nil, err
