@@ -7,6 +7,7 @@ import (
 
 	"velmora.example/roadside.git/internal/chunk"
 	"velmora.example/roadside.git/internal/placement"
+	"velmora.example/roadside.git/internal/plan/journey"
 	"velmora.example/roadside.git/internal/ranking"
 )
 
@@ -46,6 +47,8 @@ type ladders struct {
 	plays []float64
 	// bitrate is that of the mean view's full rendition, in bytes a second.
 	bitrate float64
+	// leastCrowd is assumed of every access point.
+	leastCrowd float64
 	// mean is over the whole city. It is zero unless rungs are placed by the roads that play them.
 	mean uses
 }
@@ -81,7 +84,10 @@ func (in *Input) Ranked() (ranked []*Track) {
 
 // split deals each title's plays out to the rungs of its ladder.
 func (l *ladders) split(in *Input, full []Track, slots map[chunk.TrackID]int) {
-	mean := in.meanUses(l.bitrate)
+	if !in.wellMeasured() {
+		l.leastCrowd = unmeasuredCrowd
+	}
+	mean := l.meanUses(in)
 	popular := l.plays
 	l.plays = make([]float64, len(in.Tracks))
 	steps := make([]int, len(full))
@@ -105,22 +111,32 @@ func (l *ladders) split(in *Input, full []Track, slots map[chunk.TrackID]int) {
 	}
 }
 
+func (in *Input) wellMeasured() bool {
+	contacts := 0
+	for _, v := range in.Vehicles {
+		contacts += len(v.Contacts)
+	}
+	return journey.WellMeasured(float64(contacts), len(in.APs))
+}
+
+func (l *ladders) crowdAt(ap AP) float64 { return max(ap.Crowd, l.leastCrowd) }
+
 // supplyAt gives what a tablet gets at an access point in its usual crowd. An unknown radio is plenty.
-func (in *Input) supplyAt(ap AP, bitrate float64) supply {
+func (l *ladders) supplyAt(in *Input, ap AP) supply {
 	const plenty = 4
-	demand := bitrate * (1 + ap.Crowd)
+	demand := l.bitrate * (1 + l.crowdAt(ap))
 	return supply{relay: ap.Backhaul / demand, radio: min(cmp.Or(ap.Radio, in.RadioRate, math.Inf(1))/demand, plenty)}
 }
 
 // meanUses weighs each access point's uses by its crowd.
-func (in *Input) meanUses(bitrate float64) (mean uses) {
+func (l *ladders) meanUses(in *Input) (mean uses) {
 	// A rung that is hardly played still needs levels that can be told apart.
 	const least = 0.01
 	crowds := 0.0
 	for _, ap := range in.APs {
-		crowd := ap.Crowd + least
+		crowd := l.crowdAt(ap) + least
 		crowds += crowd
-		for rung, use := range in.supplyAt(ap, bitrate).uses() {
+		for rung, use := range l.supplyAt(in, ap).uses() {
 			mean[rung] += crowd * use
 		}
 	}

@@ -134,6 +134,26 @@ func TestSmallRungsGoToCrowdedRoadsAndNotToQuietOnes(t *testing.T) {
 	require.Greater(t, smallShare(crowded), 0.25)
 }
 
+func TestACityThatIsNotYetMeasuredGetsAFloor(t *testing.T) {
+	in := ladderCity().input(false)
+	for i := range in.APs {
+		in.APs[i].Crowd = 0
+	}
+	floorCopies := func() (copies int) {
+		p, err := plan.First(in)
+		require.NoError(t, err)
+		for id := range p.Shares[0].Chunks() {
+			if p.Table.Entry(id.Track).Bytes == in.Tracks[3].Bytes {
+				copies++
+			}
+		}
+		return copies
+	}
+	quiet := floorCopies()
+	in.Vehicles = nil
+	require.Greater(t, floorCopies(), 2*quiet)
+}
+
 func TestATableListsOnlyTheSmallerTracksThatHaveCopies(t *testing.T) {
 	c := ladderCity()
 	index, in := c.first.Index(), c.input(false)

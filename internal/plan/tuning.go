@@ -32,4 +32,7 @@ const (
 	// proportion, up to mostJamWeight times.
 	jamRelay      = 0.2
 	mostJamWeight = 4.0
+	// A city whose traffic is not yet measured is planned for unmeasuredCrowd, at which the full rung just fits. If it is
+	// quiet after all, its backhauls make up for the room that the floor takes. More has it play rung 1.
+	unmeasuredCrowd = 25.0
 )

@@ -38,10 +38,10 @@ func (c *catalogue) rateLinks() links {
 	ladders := &c.demand.ladders
 	l := links{byUse: ladders.mean != uses{}}
 	for _, ap := range c.in.APs {
-		s := c.in.supplyAt(ap, ladders.bitrate)
+		s, crowd := ladders.supplyAt(c.in, ap), ladders.crowdAt(ap)
 		l.supplies = append(l.supplies, s)
 		for rung := range l.served {
-			served := easyRadio * s.radio * (1 + ap.Crowd) / max(ap.Crowd, 1e-9) * math.Exp2(float64(rung))
+			served := easyRadio * s.radio * (1 + crowd) / max(crowd, 1e-9) * math.Exp2(float64(rung))
 			l.served[rung] = append(l.served[rung], float32(min(max(served, leastServed), 1)))
 		}
 	}

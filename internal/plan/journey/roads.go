@@ -41,6 +41,9 @@ func NewRoads(sites []Site, nodes []scenario.Node, roads []scenario.Road) *Roads
 	return &Roads{sites, nodes, roads}
 }
 
+// WellMeasured reports whether so many contacts tell how a city of so many access points drives.
+func WellMeasured(contacts float64, aps int) bool { return contacts >= wellMeasured*float64(aps) }
+
 // fillIn gives the trips that stand in for missing measurements.
 func (g *Roads) fillIn(contacts []float64) []Trip {
 	var starts []int32
@@ -50,7 +53,7 @@ func (g *Roads) fillIn(contacts []float64) []Trip {
 			starts = append(starts, int32(ap))
 		}
 	}
-	if total >= wellMeasured*float64(len(contacts)) {
+	if WellMeasured(total, len(contacts)) {
 		return g.drive(starts, 600)
 	}
 	starts = starts[:0]
