@@ -11,6 +11,8 @@ type bidder struct {
 	now  float64
 	// sure counts the relays of chunks that will surely not be met, and can still be on time.
 	sure int
+	// early is the size of the plan's early chunks.
+	early float64
 }
 
 // Bids fall with distance, so after mostRelays sure misses no later relay would be chosen.
@@ -37,7 +39,7 @@ func (b *bidder) bidFor(block *block) {
 }
 
 func (b *bidder) take(p Part, block *block, missed float64) {
-	bid := max(float64(block.saved(float32(missed))+leastRelay*block.watched), b.urgency(b.now, p, take))
+	bid := max(b.capped(p, block.saved(float32(missed))+leastRelay*block.watched), b.urgency(b.now, p, take))
 	if bid > float64(leastRelay)/10 {
 		b.list(&b.plan.Takes, p, bid)
 	}
@@ -45,7 +47,7 @@ func (b *bidder) take(p Part, block *block, missed float64) {
 
 func (b *bidder) relay(p Part, block *block, missed float64) {
 	due := b.Clock.Due(p.Index)
-	bid := missed * max(float64(block.prices[backhauls]+leastRelay*block.watched), b.urgency(b.now, p, relay))
+	bid := missed * max(b.capped(p, block.prices[backhauls]+leastRelay*block.watched), b.urgency(b.now, p, relay))
 	late := b.late(b.now, p.Index)
 	if late {
 		bid *= lateBid
@@ -58,9 +60,24 @@ func (b *bidder) relay(p Part, block *block, missed float64) {
 	if missed > sureMiss && !late {
 		b.sure++
 	}
-	if len(b.plan.Early) < mostEarly && float64(block.saved(float32(missed))) > b.CellularPrice() && due > b.now+2*rescueLead {
+	if b.early < mostEarly && float64(block.saved(float32(missed))) > b.CellularPrice() && due > b.now+rescueLead {
+		b.early += b.Ladder[p.Rung].Size
 		b.plan.Early = append(b.plan.Early, p)
 	}
+}
+
+// capped leaves the bids that only a stall is worth to the views that cellular can't help.
+func (b *bidder) capped(p Part, bid float32) float64 {
+	limit := max(b.CellularPrice(), floorBid)
+	if float64(bid) < limit {
+		return float64(bid)
+	}
+	return limit + b.cellularFails(p.Rung)*(float64(bid)-limit)
+}
+
+// cellularFails gives the chance that the link doesn't keep up with a rung.
+func (s *Situation) cellularFails(rung int) float64 {
+	return float64(shortage(float32(s.Ladder.bitrate(rung)), float32(s.cellularRate())))
 }
 
 // list breaks ties in favour of the chunk that is due first.
@@ -83,6 +100,6 @@ func (s *Situation) urgency(now float64, p Part, by way) float64 {
 		return 0
 	}
 	hole := s.Ladder.holePrice(p.Rung)
-	fails := float64(shortage(float32(s.Ladder.bitrate(p.Rung)), float32(s.cellularRate())))
+	fails := s.cellularFails(p.Rung)
 	return nearness * (fails*hole + (1-fails)*min(hole, s.CellularPrice()))
 }

@@ -110,11 +110,11 @@ func (c *cellular) startBy(i int32) float64 {
 	p, _ := c.bestBuy(c.plan.Part(i), c.CellularPrice())
 	lead := c.paddedTime(p)
 	// A link that doesn't keep up with a rung brings a smaller one. In a full district, starting sooner only fills it more.
-	if p.Rung < c.Ladder.Lowest() || c.Trip.modem.surcharge > 0 {
+	if p.Rung < c.Ladder.Lowest() || c.Trip.modem.surcharge() > 0 {
 		lead = min(lead, c.Clock.track.Seconds)
 	}
 	if len(c.Ladder) > 1 {
-		lead += cushion
+		lead += cushion / (1 + min(c.Trip.modem.surcharge(), 1))
 	}
 	start := c.Clock.Due(i) - lead - cellularMargin
 	if i == c.Clock.First && c.Trip.inRange && !c.Site.offered {

@@ -21,6 +21,8 @@ type forecast struct {
 	blocks []block
 	// horizon is the mean time at which the routes end.
 	horizon float64
+	// here is what the access point in range supplies in a second.
+	here supply
 	// cellularRate is the mean on the routes.
 	cellularRate float32
 	shortages    []byLevel
@@ -39,6 +41,8 @@ type block struct {
 	// between the block before and this. Both are in chunks of the largest rung.
 	needs  [linkKinds][MaxRungs]float32
 	supply supply
+	// ahead is the seconds until its last chunk is due.
+	ahead float32
 	// watched is the chance that it is played, and prices are what its bytes are worth having now.
 	watched float32
 	prices  [linkKinds]float32
@@ -60,6 +64,7 @@ func (f *forecast) survey(now float64, s *Situation, p *Plan) {
 		b.wanted = uint8(1<<min(end-b.first, guide.Block)-1) &^ uint8(1<<max(next-b.first, 0)-1)
 		due := s.Clock.Due(max(b.first, next))
 		ahead := max(due-now, 0)
+		b.ahead = float32(max(s.Clock.Due(min(b.first+guide.Block, s.Clock.Count())-1)-now, 0))
 		stays := s.Trip.audience.Staying(played+ahead) / staying
 		b.watched = float32(max(stays*math.Exp(-ahead/discountSeconds), 1e-6))
 		for r := range s.Ladder {
@@ -71,9 +76,9 @@ func (f *forecast) survey(now float64, s *Situation, p *Plan) {
 // addSupply adds each hop's supply to the block of the first chunk that is due after it. Beyond the routes' ends, the road is
 // taken to go on as it has been.
 func (f *forecast) addSupply(now float64, s *Situation) {
-	here := s.supplyHere(now)
+	f.here = s.supplyHere(now)
 	leave := max(s.Leave(now), now)
-	f.spread(s, &here, now, leave)
+	f.spread(s, &f.here, now, leave)
 	routes := float64(s.Outlook.Routes())
 	var total supply
 	f.horizon = 0
@@ -83,7 +88,7 @@ func (f *forecast) addSupply(now float64, s *Situation) {
 			one := s.supplyAt(st.Load)
 			total.add(&one, st.Stay)
 			hops++
-			cellular += min(cmp.Or(float64(st.Load.CellularRate), s.CellularRate), s.CellularRate)
+			cellular += min(cmp.Or(meanCellularRate(st.Load), s.CellularRate), s.CellularRate)
 			n := int(st.First/guide.Block - s.Clock.Next/guide.Block)
 			if n < len(f.blocks) {
 				f.blocks[n].supply.add(&one, st.Stay/routes)
@@ -94,7 +99,7 @@ func (f *forecast) addSupply(now float64, s *Situation) {
 	f.cellularRate = float32((cellular + s.cellularRate()) / float64(hops+1))
 	if hops == 0 {
 		f.horizon = leave
-		f.spread(s, &here, leave, math.Inf(1))
+		f.spread(s, &f.here, leave, math.Inf(1))
 		return
 	}
 	var beyond supply

@@ -18,8 +18,9 @@ const (
 type modem struct {
 	// rate is in bytes a second, or 0 before there is any news. The real one may be lower by the factor pad.
 	rate, pad float64
-	// price and surcharge are what the origin last said that the link's bytes cost here.
-	price, surcharge float64
+	// price and district are what the origin last said that the link's bytes cost here. Its word takes minutes
+	// to come round, so site comes on top at once, where the access point finds the link slow.
+	price, district, site float64
 	// These are yet to be told to an access point: the last sample of the rate, the bytes that the link has
 	// brought, and those that were played, counted in the largest rung.
 	measured, spent, watched float64
@@ -27,6 +28,7 @@ type modem struct {
 
 // hear takes in what other tablets have measured at an access point that has just been joined.
 func (m *modem) hear(load *flow.Load) {
+	m.site = siteSurcharge(load)
 	theirs := float64(load.CellularRate)
 	if !(theirs > 0) || math.IsInf(theirs, 1) {
 		return
@@ -35,10 +37,30 @@ func (m *modem) hear(load *flow.Load) {
 	m.pad = math.Exp(spreadMargin * math.Min(math.Max(float64(load.CellularSpread), 0), 1))
 }
 
+// meanCellularRate gives what the link brings over time at a site. The site's own figure is a geometric mean, which
+// is lower the more that rates are spread.
+func meanCellularRate(load *flow.Load) float64 {
+	spread := float64(load.CellularSpread)
+	return float64(load.CellularRate) * (1 + spread*spread)
+}
+
+// siteSurcharge grows with the slowdown that an access point is sure of.
+func siteSurcharge(load *flow.Load) float64 {
+	samples := float64(load.CellularSamples)
+	excess := float64(load.Slowdown)*samples/(samples+slowdownDoubt) - flow.FullAt
+	if !(excess > 0) {
+		return 0
+	}
+	return slowdownPrice * min(excess, flow.MostSlowdown)
+}
+
+// surcharge is what the link's bytes cost beyond the budget's price, since it is full.
+func (m *modem) surcharge() float64 { return m.district + m.site }
+
 // learn takes in the origin's word on the access point in range.
 func (m *modem) learn(load flow.Load) {
 	if load.CellularPrice > 0 {
-		m.price, m.surcharge = float64(load.CellularPrice), float64(load.Surcharge)
+		m.price, m.district = float64(load.CellularPrice), float64(load.Surcharge)
 	}
 }
 

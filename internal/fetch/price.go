@@ -42,7 +42,7 @@ func (f *forecast) findPrices(ladder Ladder, link int) {
 }
 
 // findShortages gives, for each block and level, the chance that the block is watched and that the road has by
-// then not supplied the rungs which are worth that level's price.
+// then not supplied the rungs which are worth that level's price. A road that is forecast to get better may stay as it is here.
 func (f *forecast) findShortages(ladder Ladder, link int) {
 	f.shortages = append(f.shortages[:0], make([]byLevel, len(f.blocks))...)
 	var need, have byLevel
@@ -63,7 +63,12 @@ func (f *forecast) findShortages(ladder Ladder, link int) {
 			have[k] += b.supply[link][k]
 			need[k] += needs[best]
 			margin := lesser(marginChunks*float32(ladder[best].Size), need[k])
-			f.shortages[n][k] = b.watched * shortage(need[k]+margin, have[k])
+			chance := shortage(need[k]+margin, have[k])
+			asHere := f.here[link][k] * b.ahead
+			if asHere < have[k] {
+				chance += staysAsHere * (shortage(need[k]+margin, asHere) - chance)
+			}
+			f.shortages[n][k] = b.watched * chance
 		}
 	}
 }

@@ -16,7 +16,7 @@ const (
 	guideWait = 0.2
 	// So many takes and relays are kept open, so that no link waits for a round trip, and the backhaul has a choice.
 	openTakes, openRelays = 2, 3
-	// refusalPause is the seconds until a link that has no room for a bid is tried again.
+	// refusalPause is the seconds until a link that has no room for a bid is tried again. It doubles until the next plan.
 	refusalPause = 1
 	mostRetries  = 3
 )
@@ -41,8 +41,8 @@ type contact struct {
 	refusals []Part
 	// plannedFrom is the chunk that was next to be played at the last plan.
 	plannedFrom int32
-	// After a refusal for load, nothing is taken or relayed ahead of time until these times.
-	after [2]float64
+	// After a refusal for load, nothing is taken or relayed ahead of time until these times. pauses are how long that was.
+	after, pauses [2]float64
 	// noRelay is the time until which the access point is taken to have no backhaul.
 	noRelay float64
 	// retries counts the refusals of a chunk for which the passenger waits.
@@ -78,6 +78,7 @@ func (r *radio) step(now float64) {
 	if now >= r.planned+planEvery || r.outrun(now) {
 		r.planned, r.plannedFrom, r.refusals = now, r.Clock.Next, r.refusals[:0]
 		r.plan.clearChoices()
+		clear(r.pauses[:])
 		r.stager.forget(now)
 		r.Policy.Plan(now, &r.Situation, &r.plan)
 		r.stager.stage(now)
@@ -158,7 +159,7 @@ func (r *radio) refused(now float64, g get, verdict serve.Verdict) {
 	case serve.NoBackhaul, serve.NoRoom:
 		r.noRelay = now + planEvery
 	case serve.OverQuota, serve.Outbid:
-		r.after[g.way] = now + refusalPause
+		r.backOff(now, g.way)
 		r.choices(g.way).Add(g.Part, float64(g.bid))
 		if r.Clock.Due(g.Index) > now+rescueLead {
 			return
@@ -171,6 +172,14 @@ func (r *radio) refused(now float64, g get, verdict serve.Verdict) {
 		}
 	}
 	r.refusals = append(r.refusals, g.Part)
+}
+
+// backOff counts the refusals of requests that were sent together as one.
+func (r *radio) backOff(now float64, by way) {
+	if now >= r.after[by] {
+		r.pauses[by] = max(2*r.pauses[by], refusalPause)
+	}
+	r.after[by] = now + r.pauses[by]
 }
 
 func (r *radio) choices(by way) *Choices {

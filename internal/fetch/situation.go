@@ -59,7 +59,7 @@ func (s *Situation) cellularRate() float64 {
 func (s *Situation) CellularPrice() float64 {
 	m := &s.Trip.modem
 	if len(s.Ladder) == 1 {
-		return oneRungPrice + m.surcharge
+		return oneRungPrice + m.surcharge()
 	}
-	return m.price + m.surcharge
+	return m.price + m.surcharge()
 }

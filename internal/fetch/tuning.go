@@ -13,6 +13,11 @@ const (
 	// discountSeconds weighs a chunk down with the time until it is played, beyond the chance that the
 	// passenger leaves. Without it the picture is a little better, but more bytes are fetched and never played.
 	discountSeconds = 1000.0
+	// Traffic crawls where tablets stay crawlFrom times as long as is usual. Less takes chance for a jam.
+	crawlFrom = 1.4
+	// staysAsHere is the chance that the road goes on as it is here, where the forecast is better. Routes leave a jam
+	// sooner than its vehicles do. More has views hoard small rungs at each busy corner.
+	staysAsHere float32 = 0.3
 )
 
 // Prices and bids.
@@ -24,6 +29,8 @@ const (
 	rivalsAnswer float32 = 0.25
 	// marginChunks is what a view wants in hand beyond its need. More lowers the picture early in a view.
 	marginChunks float32 = 6
+	// floorBid is the price above which a ladder of halves plays its lowest rung.
+	floorBid = 2.67
 	// stallShare is the part of a chunk's time that the player stalls, if it comes to that.
 	stallShare = 0.5
 	// stepWeight is over 1, since most steps are taken back later.
@@ -66,14 +73,19 @@ const (
 	// since such relays are often raced or cut off.
 	leaveWithin = 4.0
 	// cushion is how much sooner than it must a fallback starts, if there is a smaller rung to turn to.
-	// More pays for chunks that the next access point would have brought.
+	// More pays for chunks that the next access point would have brought, so a full district allows half.
 	cushion = 4.0
 	// callMargin is how much sooner the last call comes, for a chunk that the radio has promised.
 	callMargin = 0.6
 	// spreadMargin times the usual spread of the link's rate is allowed for.
 	spreadMargin = 1.5
-	// mostEarly chunks of one plan come over cellular ahead of time. More fills a district faster than its price can rise.
-	mostEarly = 4
+	// The bytes of mostEarly of the largest chunks come over cellular ahead of time, for each plan. More fills a district
+	// faster than its price can rise.
+	mostEarly = 4.0
+	// Each factor of e by which a site's cellular is too slow adds slowdownPrice. It is believed by half at slowdownDoubt samples.
+	// More of the one or less of the other takes weak signals for a full district.
+	slowdownPrice = 6.0
+	slowdownDoubt = 6.0
 	// mendLead is how long before it is handed over a chunk may be fetched again in a better rung.
 	mendLead = 5.0
 )

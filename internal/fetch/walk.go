@@ -39,16 +39,28 @@ func (o *Outlook) Walk(now float64, s *Situation, route int, visit func(Stop)) (
 			continue
 		}
 		o.load = h.load.Load()
+		stay := float64(h.turn.Stay) * pace
+		delay := crawl(float64(o.load.Stay)+s.Join, float64(h.turn.Stay), stay)
+		end += delay
 		if h.load.State() == flow.Unreported {
 			o.load = s.Site.Load
 		}
 		if h.load.State() != flow.Dark {
-			stop.Stay = max(float64(h.turn.Stay)*pace-s.Join, 0)
+			stop.Stay = max(stay+delay-s.Join, 0)
 			o.meet(r, n+1, stop.First)
 		}
 		visit(stop)
 	}
 	return end
+}
+
+// crawl gives the seconds that a jam adds to a contact, from how long others have just stayed. The usual
+// times are of earlier days, which may have had no jam.
+func crawl(measured, usual, expected float64) float64 {
+	if measured < crawlFrom*usual {
+		return 0
+	}
+	return max(measured-expected, 0)
 }
 
 // meet counts the copies of a route's n-th hop, from the given chunk on.

@@ -150,6 +150,8 @@ func saneLoad(l flow.Load) flow.Load {
 	l.Spent, l.Watched = within(l.Spent, mostSpent), within(l.Watched, mostWatched)
 	l.CellularSamples = within(l.CellularSamples, 1e4)
 	l.StockDepth = within(l.StockDepth, 1e6)
+	l.Slowdown = within(l.Slowdown+flow.MostSlowdown, 2*flow.MostSlowdown) - flow.MostSlowdown
+	l.Stay = within(l.Stay, flow.LongestHop)
 	l.Radio, l.Backhaul, l.Price = within(l.Radio, 1), within(l.Backhaul, 1), within(l.Price, 1)
 	return l
 }

@@ -20,10 +20,15 @@ func Level(bid float64) (level int) {
 // UsualCellularPrice holds until the origin has named one.
 const UsualCellularPrice = 1
 
+// Cellular is full beyond a Slowdown of FullAt, which is three quarters of the rate. None counts for more than MostSlowdown.
+const FullAt, MostSlowdown = 0.27, 3.0
+
 // Load is how busy an access point has lately been.
 type Load struct {
 	// Crowd is the mean number of viewing tablets in range over the last half minute, moving or not.
 	Crowd float32
+	// Stay is the seconds for which the last of them were in range, or 0 if that is not known.
+	Stay float32 `cbor:",omitempty"`
 	// Radio and Backhaul are the shares of each link that viewers used.
 	Radio, Backhaul float32
 	// Price is the mean worth of what the backhaul carried for viewers, with idle time as 0.
@@ -38,8 +43,9 @@ type Load struct {
 	BackhaulRate, RadioRate, LinkRate, CellularRate float32
 	// CellularSpread is how far those tablets differed, as the mean distance between natural logarithms.
 	CellularSpread float32
-	// CellularSamples counts the tablets that have lately told of their rate.
-	CellularSamples float32 `cbor:",omitempty"`
+	// Slowdown is the natural logarithm of the best rate that tablets have had here, over what they have now.
+	// CellularSamples counts those that have lately told of it.
+	Slowdown, CellularSamples float32 `cbor:",omitempty"`
 	// Spent is the cellular bytes a second that tablets have lately told of, and Watched the bytes that
 	// they played, counted in the largest rendition.
 	Spent, Watched float32 `cbor:",omitempty"`
@@ -67,7 +73,9 @@ type Entry [entryBytes]byte
 
 const (
 	priceAt    = 11 + 2*Levels
-	entryBytes = priceAt + 2
+	stayAt     = priceAt + 2
+	entryBytes = stayAt + 1
+	mostStay   = 255
 	mostCrowd  = 256
 	mostPrice  = 16
 )
@@ -86,6 +94,7 @@ func NewEntry(l Load) Entry {
 		e[at[1]] = packTaken(l.BackhaulTaken[k])
 	}
 	e[priceAt], e[priceAt+1] = packPrice(l.CellularPrice), packPrice(l.Surcharge)
+	e[stayAt] = pack(l.Stay, mostStay)
 	return e
 }
 
@@ -107,6 +116,7 @@ func (e Entry) Load() Load {
 		l.BackhaulTaken[k] = unpackTaken(e[at[1]])
 	}
 	l.CellularPrice, l.Surcharge = unpackPrice(e[priceAt]), unpackPrice(e[priceAt+1])
+	l.Stay = unpack(e[stayAt], mostStay)
 	return l
 }
 

@@ -1,9 +1,15 @@
 package recent
 
-import "slices"
+import (
+	"math"
+	"slices"
+)
 
 // mostPresent bounds memory under a flood of names. It is several times what fits on one radio.
 const mostPresent = 2048
+
+// staysKept is how many visits Stay averages. Fewer would take one red light for a jam.
+const staysKept = 12
 
 // A Presence counts who is there. It is a mean over a span, and not a count of the moment, so that
 // a departure which is noticed late can be booked at the time when it happened.
@@ -11,6 +17,8 @@ type Presence[K comparable] struct {
 	patience float64
 	visits   []visit[K] // a slice, so that sums come out the same on every run
 	ended    Sum
+	// stay is the mean logarithm of the last visits' lengths, and stays is how many those are.
+	stay, stays float64
 }
 
 type visit[K comparable] struct {
@@ -41,7 +49,10 @@ func (p *Presence[K]) Leave(at float64, who K) {
 		return
 	}
 	v := p.visits[i]
-	p.ended.AddRate(v.since, min(at, v.heard+p.patience), 1)
+	left := min(at, v.heard+p.patience)
+	p.ended.AddRate(v.since, left, 1)
+	p.stays = min(p.stays+1, staysKept)
+	p.stay += (math.Log1p(max(left-v.since, 0)) - p.stay) / p.stays
 	p.visits = slices.Delete(p.visits, i, i+1)
 }
 
@@ -54,6 +65,15 @@ func (p *Presence[K]) Mean(now float64) float64 {
 		seconds += now - max(v.since, start)
 	}
 	return seconds / (now - start)
+}
+
+// Stay gives how long the last visits took, or 0 until there have been enough. It is a geometric mean, so
+// that one who parked counts little.
+func (p *Presence[K]) Stay() float64 {
+	if p.stays < staysKept {
+		return 0
+	}
+	return math.Expm1(p.stay)
 }
 
 func (p *Presence[K]) find(who K) int {

@@ -15,6 +15,7 @@ type meter struct {
 	started          bool
 	cellular, spread mean
 	cellularAt       float64 // when a tablet last spoke of cellular
+	slowdown         slowdown
 	// crowd has the tablets in range that look or ask.
 	crowd recent.Presence[Tablet]
 	// These have the seconds for which viewers used each link.
@@ -70,7 +71,6 @@ func (m *meter) advance(now float64) {
 	kept := float32(math.Exp(-passed / spendMemory))
 	m.load.Spent *= kept
 	m.load.Watched *= kept
-	m.load.CellularSamples *= kept
 	quick := float32(min(passed/min(m.memory(), contestMemory), 1))
 	m.radios.advance(quick)
 	m.backhauls.advance(quick)
@@ -96,7 +96,7 @@ func (m *meter) hear(now float64, l Look) {
 			m.spread.add(math.Abs(level-m.cellular.value), 1, 2*cellularMemory)
 		}
 		m.cellularAt = now
-		m.load.CellularSamples++
+		m.slowdown.add(now, float64(l.CellularRate))
 		m.cellular.add(level, 1, cellularMemory)
 		m.load.CellularSpread = float32(m.spread.value)
 		m.load.CellularRate = float32(math.Exp(m.cellular.value))
