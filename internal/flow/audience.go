@@ -45,7 +45,8 @@ func (a Audience) Staying(seconds float64) float64 {
 		}
 		age, share = nextAge, nextShare
 		if point < enough {
-			return share * math.Pow(age/seconds, 3)
+			past := age / seconds
+			return share * past * past * past
 		}
 	}
 	return share * math.Exp(-(seconds-age)/max(age, usualViewSeconds))

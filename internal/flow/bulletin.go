@@ -20,8 +20,12 @@ func Level(bid float64) (level int) {
 // UsualCellularPrice holds until the origin has named one.
 const UsualCellularPrice = 1
 
-// Cellular is full beyond a Slowdown of FullAt, which is three quarters of the rate. None counts for more than MostSlowdown.
-const FullAt, MostSlowdown = 0.27, 3.0
+const (
+	// FullAt is the Slowdown beyond which cellular is full: about three quarters of the rate.
+	FullAt = 0.27
+	// MostSlowdown bounds what one access point's word can do.
+	MostSlowdown = 3.0
+)
 
 // Load is how busy an access point has lately been.
 type Load struct {
