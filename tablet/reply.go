@@ -22,6 +22,8 @@ const (
 	ffmpegWaits = 4
 	// sendPiece is an eighth of a second on a poor link.
 	sendPiece = 32 << 10
+	// headerLead lets Chromium read a header by itself. Otherwise the few kB that come with it may be all that hls.js first sees.
+	headerLead = 20 * time.Millisecond
 )
 
 // A reply answers a player's request for chunks. It holds the status back until the first byte of the
@@ -141,6 +143,10 @@ func (w *reply) sendHeader() {
 }
 
 func (w *reply) Write(b []byte) (written int, err error) {
+	if !w.sent && w.overdue > sendPiece && w.isBrowser() {
+		w.sendHeader()
+		pause.For(w.request.Context(), headerLead)
+	}
 	w.sendHeader()
 	if w.overdue > 0 {
 		written, err = w.write(b[:min(w.overdue, len(b))])
