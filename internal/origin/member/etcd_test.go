@@ -1,6 +1,7 @@
 package member
 
 import (
+	"bytes"
 	"log/slog"
 	"net/http"
 	"net/http/httptest"
@@ -9,8 +10,12 @@ import (
 
 	"github.com/stretchr/testify/require"
 	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
+	"go.etcd.io/etcd/api/v3/version"
 	"go.etcd.io/etcd/server/v3/etcdserver/api/etcdhttp"
+	"go.etcd.io/etcd/server/v3/etcdserver/api/rafthttp"
 	"go.etcd.io/etcd/server/v3/etcdserver/api/v3client"
+	"go.etcd.io/raft/v3/raftpb"
+	"google.golang.org/protobuf/proto"
 )
 
 func TestADatabaseThatMetAQuotaTakesWritesAgain(t *testing.T) {
@@ -66,4 +71,18 @@ func TestPeersThatAskWhileEtcdStopsAreRefused(t *testing.T) {
 		require.ErrorIs(t, ask(), errStopped)
 	}
 	peers.Wait()
+}
+
+func TestAMessageForAStoppedEtcdIsNotTakenForABug(t *testing.T) {
+	server, err := launch(baseConfig(t.TempDir(), slog.New(slog.DiscardHandler)))
+	require.NoError(t, err)
+	<-server.Server.ReadyNotify()
+	live := &running{handler: etcdhttp.NewPeerHandler(server.GetLogger(), server.Server)}
+	message, err := proto.Marshal(&raftpb.Message{Type: raftpb.MsgHeartbeat.Enum(), To: new(uint64(server.Server.MemberID()))})
+	require.NoError(t, err)
+	request := httptest.NewRequestWithContext(t.Context(), http.MethodPost, rafthttp.RaftPrefix, bytes.NewReader(message))
+	request.Header.Set("X-Etcd-Cluster-Id", server.Server.Cluster().ID().String())
+	request.Header.Set("X-Server-Version", version.Version)
+	stopEtcd(server)
+	require.PanicsWithValue(t, http.ErrAbortHandler, func() { live.servePeer(httptest.NewRecorder(), request) })
 }

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"go.etcd.io/etcd/server/v3/etcdserver/api/rafthttp"
+	"go.etcd.io/raft/v3"
 
 	"velmora.example/roadside.git/internal/origin/member/admit"
 	"velmora.example/roadside.git/internal/pause"
@@ -51,8 +52,22 @@ func (m *Member) passToEtcd(w http.ResponseWriter, r *http.Request) error {
 		wire.GiveUpAfter(wire.ConnOf(r), streamSilence)
 		w = stream{ResponseWriter: w, shut: func() bool { return m.links().ShutsOut(sender.Name) }}
 	}
-	live.handler.ServeHTTP(w, r)
+	live.servePeer(w, r)
 	return nil
+}
+
+// servePeer keeps an orderly stop out of the log of bugs: etcd refuses a message that comes meanwhile, and then panics to hang up.
+func (live *running) servePeer(w http.ResponseWriter, r *http.Request) {
+	defer func() {
+		cause := recover()
+		if cause == any(raft.ErrStopped) {
+			cause = http.ErrAbortHandler
+		}
+		if cause != nil {
+			panic(cause)
+		}
+	}()
+	live.handler.ServeHTTP(w, r)
 }
 
 // serveVersion answers the one question of a peer's etcd for which this one reads its database.
