@@ -360,3 +360,58 @@ The fourth check's breach is closed: seed 201 has all 882 copies on offer after 
 | faultsim's node, rollout's desks, declared ladders | Yes: they follow the daemon |
 | `TestViewersAndFillingShareTheOriginsLink`, the players' runs, `TestALadderRarelyStallsWhereCellularIsAmple` | Stricter. The first has its first workload and its 10% again |
 | the rest | New assertions, or only rearranged |
+
+## The sixth check
+
+It followed the [partner that answers lookups alone](origin-rollback.md#a-partner-fails-as-the-third-returns), relays from neighbours, the step down for a chunk with no source, and the shedding of guides.
+
+| promise | source | checked by |
+| --- | --- | --- |
+| A lookup shows every acknowledged publish, withdrawal and purge, and no title's state goes back | design 1 and 5, promises | The aimed runs, below |
+| An ended credential is refused once a node has seen that | security | The same |
+| A lone partner refuses only what is in doubt; nodes heal, and none exits | origin | The same |
+| The five promises, as tablets and access points show them | design | `test/outside` |
+| A neighbour can cost a relay time, but no wrong byte and no endless wait | design 1 and 4 | Reading only |
+| An overloaded node answers or refuses, and hides no loss for good | rollout, security | Reading, and 60,000 random questions with wild numbers, since a panic in a worker now ends the node |
+
+### What it found
+
+| finding | cause | fix |
+| --- | --- | --- |
+| **A credential that enrolling again had ended went on starting playbacks** at a lone partner, five times of five | The node looked for the title in the end of its log, but not for the caller | It refuses a caller that those entries name: five times of five |
+| An orderly stop logged "a request panicked", with a stack, in three runs of four | etcd panics to hang up on a message that comes as it stops | That is no longer taken for a bug |
+
+I first blamed `credentials revoke`, and the fix's commit says so. But that reads through Raft before it answers, which tells the partner what is committed. Cut off in between, it was never acknowledged.
+
+Seen and left:
+- One client that has its own connections closed makes a node doubt its hearing, and so puts off a repair by up to 5 minutes. [promises.md](../docs/promises.md#5-nothing-lost) now says so.
+- A lone partner believes its log on disk. If the last entry is zeroed under the running node, it looks like a torn write, and the title that it names is no longer refused. This was not tried.
+- A machine that is put back with its memory can answer alone beside a third node that has just started, if its wall clock does not jump. That was already outside the budget, and is now listed there.
+- A view steps down for want of a source only while it has no guide, and an overloaded origin sheds guides. A moment's doubt of the origin may then cost picture until the next guide. This was not measured.
+
+### What was run
+
+Real processes with a network namespace each, two or three clusters to 4 cores. Three clients republished, withdrew and purged, and six looked up, each at one node. Each answer had to be at least
+as late as every change that was acknowledged, and every answer that was given, before it was asked for.
+
+Each round made a pair, took one partner away and brought the third back. In two rounds of three, a filter first cut the leader's link just after one entry had passed, so that it acknowledged what
+its partner had only logged. Then came kills, stops, pauses, cuts (one-way too), clock steps both ways, and one node's disk rolled back, mostly with its mark left as it was.
+
+**No stale answer** in four runs of 5 to 8 minutes: 72 rounds, 3,972 acknowledged changes and 59,882 answered lookups. The partner answered alone in every round, and refused the title in doubt 30 times of 30.
+A binary that ignores the end of its log failed in its first such round.
+
+`test/outside` passed with `-aps 16 -tablets 6 -for 3m -longest-fault 14s -seed 61`: 105 faults, and no breach in 265,910 checks.
+
+### The tests that changed since the fifth check
+
+| test | as strict? |
+| --- | --- |
+| `TestRotation`'s stall | The test was wrong. The tablet hands a chunk over 3.5 s before it is due, so a reader that never pauses waits 4 s with 7.5 s in hand, and 4 s was the bound. Now the bound is the buffer, and 4 s for a player that has less. That bound catches a tablet that freezes for 6 s at a change of keys. One that hands over 0.3 s after a chunk is due already fails the judge's limit |
+| its longer load | Stricter: the count of over 100 plays stands |
+| the two tests of a pair that ask for no majority, where they asked for no lookup | Yes. The one fails with streams that stay open, and both with links that are not checked. The third still may answer no lookup |
+| the search's `settle` | Yes: partners tell each other of the third only if all three are up, as real ones do. It also asks for lookups now |
+| `TestARefusedChunkThatIsDueSoonBecomesAFloor` | **No.** It follows the narrower floor, but what a step down bids was left with no test. That is back, with a test that a title of one rung has no floor |
+| `TestCluster`'s guides, the audit log's, the overloaded node's, the console's, demand's and the guide's rides | Stricter |
+| two tests of an access point that now connect first; the fleet's `stall`; a browser's wait | Yes: the same assertions, after another set-up |
+| a node that the leader has had more from; the planted bugs' helper | Moved, with their assertions |
+| the encoding of ways by hand | Gone with its code |
