@@ -47,7 +47,7 @@ func (b *bidder) take(p Part, block *block, missed float64) {
 
 func (b *bidder) relay(p Part, block *block, missed float64) {
 	due := b.Clock.Due(p.Index)
-	bid := missed * max(b.capped(p, block.prices[backhauls]+leastRelay*block.watched), b.urgency(b.now, p, relay))
+	bid := missed * max(b.capped(p, block.prices[backhauls]+block.premium+leastRelay*block.watched), b.urgency(b.now, p, relay))
 	late := b.late(b.now, p.Index)
 	if late {
 		bid *= lateBid

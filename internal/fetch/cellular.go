@@ -114,7 +114,7 @@ func (c *cellular) startBy(i int32) float64 {
 		lead = min(lead, c.Clock.track.Seconds)
 	}
 	if len(c.Ladder) > 1 {
-		lead += cushion / (1 + min(c.Trip.modem.surcharge(), 1))
+		lead += cushion / (c.thrift() + min(c.Trip.modem.surcharge(), 1))
 	}
 	start := c.Clock.Due(i) - lead - cellularMargin
 	if i == c.Clock.First && c.Trip.inRange && !c.Site.offered {

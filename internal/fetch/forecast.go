@@ -46,6 +46,9 @@ type block struct {
 	// watched is the chance that it is played, and prices are what its bytes are worth having now.
 	watched float32
 	prices  [linkKinds]float32
+	// surcharges sums cellular's over the stops that come between the block before and this. premium is what
+	// a relay is worth beyond its price, for the stall that it may spare.
+	surcharges, stops, premium float32
 }
 
 // survey covers the chunks within reach of the tablet's room.
@@ -92,6 +95,8 @@ func (f *forecast) addSupply(now float64, s *Situation) {
 			n := int(st.First/guide.Block - s.Clock.Next/guide.Block)
 			if n < len(f.blocks) {
 				f.blocks[n].supply.add(&one, st.Stay/routes)
+				f.blocks[n].surcharges += st.Load.Surcharge
+				f.blocks[n].stops++
 			}
 		})
 		f.horizon += end / routes

@@ -21,26 +21,34 @@ func (market) Plan(now float64, s *Situation, p *Plan) {
 	f, _ := forecasts.Get().(*forecast)
 	defer forecasts.Put(f)
 	f.survey(now, s, p)
-	f.findPrices(s.Ladder, backhauls)
 	f.findPrices(s.Ladder, radios)
+	f.findPrices(s.Ladder, backhauls) // Its shortages stay, for findPremiums.
 	if len(s.Ladder) > 1 {
 		f.chooseRungs(s, p.Rungs)
+	} else {
+		f.findPremiums(s)
+		f.planOneRung(s, p)
 	}
 	b := bidder{Situation: s, plan: p, now: now}
 	for n := range f.blocks {
 		b.bidFor(&f.blocks[n])
 	}
+}
+
+// planOneRung adds what only a view needs that has no smaller rung to turn to.
+func (f *forecast) planOneRung(s *Situation, p *Plan) {
 	const busy = 0.5
 	p.LeaveWithin = 0
-	if len(s.Ladder) == 1 && s.Site.Load.Backhaul > busy {
+	if s.Site.Load.Backhaul > busy {
 		p.LeaveWithin = leaveWithin
 	}
+	p.RescueBid = rescueMarkup * float64(f.blocks[0].prices[backhauls]+f.blocks[0].premium)
 }
 
 // chooseRungs plans the rungs that lose least in picture, steps and the price of their bytes.
 func (f *forecast) chooseRungs(s *Situation, rungs []uint8) {
 	cellular := float32(s.CellularPrice())
-	tooSlow := shortage(float32(s.Ladder.bitrate(0)), f.cellularRate)
+	tooSlow := float32(s.thrift()) * shortage(float32(s.Ladder.bitrate(0)), f.cellularRate)
 	f.costs = f.costs[:0]
 	for n := range f.blocks {
 		b := &f.blocks[n]

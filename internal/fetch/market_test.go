@@ -136,6 +136,25 @@ func TestCellularBuysPictureOnlyWhileItIsCheap(t *testing.T) {
 	require.Empty(t, early(0.3, 6), "a full district is left to those who would stall")
 }
 
+func TestAFallbackStartsSoonerWhileCellularIsCheap(t *testing.T) {
+	startsAt := func(price float32) (now float64) {
+		load := idle
+		load.CellularPrice = price
+		s := newScene(ladder(), load, 5)
+		v := s.join()
+		for ; now < 22; now++ {
+			for _, g := range slices.Clone(step(v, now, s.city).Gets) {
+				if g.Cellular {
+					return now
+				}
+				v.Answered(now, g.ID, serve.NoBackhaul)
+			}
+		}
+		return now
+	}
+	require.Less(t, startsAt(0.25), startsAt(0.7)-3)
+}
+
 func TestCellularBuysNothingForOneRungThatABackhaulWillBring(t *testing.T) {
 	load := busy(0.5)
 	load.CellularPrice = 0.3
@@ -168,12 +187,50 @@ func TestARefusedChunkThatIsDueSoonBecomesAFloor(t *testing.T) {
 	require.Greater(t, asked[3].Request.Worth, 10*asked[0].Request.Worth)
 }
 
-func TestATitleOfOneRungHasNoFloorButItsStart(t *testing.T) {
-	s := newScene([]*chunk.Track{track}, idle, 1)
+// dueSoon gives what a view of one rung asks for, once the first chunk that it lacks is due in 9 s.
+func dueSoon() []fetch.Get {
+	s := newScene([]*chunk.Track{track}, busy(1), 3)
 	s.cfg.CellularRate = 0
-	gets := step(s.join(), 0, s.city).Gets
-	at := slices.IndexFunc(gets, func(g fetch.Get) bool { return g.Request.Chunk.Index == 1 })
-	require.False(t, gets[at].Request.Opening)
+	v := s.join()
+	for _, g := range slices.Clone(step(v, 0, s.city).Gets) {
+		v.Ended(0, g.ID, 0, fetch.Cut)
+	}
+	v.Playing(1, 6)
+	return step(v, 5, s.city).Gets
+}
+
+func TestATitleOfOneRungHasNoFloorButItsStart(t *testing.T) {
+	s := newScene([]*chunk.Track{track}, idle, 0)
+	s.cfg.Startup, s.cfg.CellularRate = 1, 0
+	start, _ := s.gets()
+	for i, g := range start[:3] {
+		require.Equal(t, int32(i), g.Request.Chunk.Index)
+		require.True(t, g.Request.Opening)
+	}
+	require.Greater(t, start[0].Request.Worth, start[1].Request.Worth, "a passenger who waits comes first")
+
+	next := dueSoon()[0].Request
+	require.Equal(t, int32(3), next.Chunk.Index)
+	require.False(t, next.Opening)
+}
+
+func TestWithOneRungAChunkThatIsDueSoonOutbidsLaterOnes(t *testing.T) {
+	gets := dueSoon()
+	require.Greater(t, gets[0].Request.Worth, gets[1].Request.Worth)
+}
+
+func TestWithOneRungAViewLoadsUpBeforeAFullDistrict(t *testing.T) {
+	bid := func(surcharge float32) float32 {
+		s := newScene([]*chunk.Track{track}, busy(1), 30)
+		s.cfg.CellularRate = 0
+		full := busy(1)
+		full.Surcharge = surcharge
+		for ap := range int32(20) {
+			s.city.Bulletin.Set(10+ap, full)
+		}
+		return s.first().Request.Worth
+	}
+	require.Greater(t, bid(10), 1.2*bid(0))
 }
 
 func TestAViewThatIsOutbidTriesAgainShortly(t *testing.T) {

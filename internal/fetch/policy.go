@@ -19,6 +19,8 @@ type Plan struct {
 	Early []Part
 	// A chunk that is due within LeaveWithin seconds is not relayed, but left to cellular.
 	LeaveWithin float64
+	// RescueBid is the least bid for a chunk that is due soon, and not yet late.
+	RescueBid float64
 }
 
 // Part gives a chunk in its planned rung.

@@ -41,6 +41,22 @@ func (f *forecast) findPrices(ladder Ladder, link int) {
 	}
 }
 
+// findPremiums follows findPrices for the backhauls. A view that runs short in a full district stalls, where
+// elsewhere it would only be late. So it bids more for all that is due until then.
+func (f *forecast) findPremiums(s *Situation) {
+	surcharge, level := float32(s.Trip.modem.district), flow.Level(oneRungPrice)
+	for n := range f.blocks {
+		b := &f.blocks[n]
+		if b.stops > 0 {
+			surcharge = b.surcharges / b.stops
+		}
+		b.premium = premiumShare * surcharge * f.shortages[n][level]
+	}
+	for n := len(f.blocks) - 2; n >= 0; n-- {
+		f.blocks[n].premium = max(f.blocks[n].premium, f.blocks[n+1].premium)
+	}
+}
+
 // findShortages gives, for each block and level, the chance that the block is watched and that the road has by
 // then not supplied the rungs which are worth that level's price. A road that is forecast to get better may stay as it is here.
 func (f *forecast) findShortages(ladder Ladder, link int) {

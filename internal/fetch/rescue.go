@@ -29,10 +29,13 @@ func (r *radio) rescueChunk(now float64, i int32) {
 			by = take
 		}
 		if r.canRescue(now, p, by) && r.Stock.makeUrgentRoom(p, r.Clock.Next) {
-			floor := opening || p.Rung > 0 && p.Rung == r.Ladder.Lowest()
+			floor := r.starting(i) || p.Rung > 0 && p.Rung == r.Ladder.Lowest()
 			bid := r.urgency(now, p, by)
+			if !r.late(now, i) {
+				bid = max(bid, r.plan.RescueBid)
+			}
 			if floor || p != aim {
-				bid = r.Ladder.holePrice(p.Rung)
+				bid = max(bid, r.Ladder.holePrice(p.Rung))
 			}
 			if opening && p.Rung == r.Ladder.Lowest() {
 				bid *= openingBid
@@ -44,6 +47,12 @@ func (r *radio) rescueChunk(now float64, i int32) {
 			return
 		}
 	}
+}
+
+// starting reports a chunk of the view's start. With one rung, that is all which no plan had time to ask for.
+func (r *radio) starting(i int32) bool {
+	played := r.Clock.track.Start(i) - r.Clock.track.Start(r.Clock.First)
+	return i == r.Clock.First || len(r.Ladder) == 1 && played < rescueLead
 }
 
 func (r *radio) canRescue(now float64, p Part, by way) bool {

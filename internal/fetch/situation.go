@@ -63,3 +63,10 @@ func (s *Situation) CellularPrice() float64 {
 	}
 	return m.price + m.surcharge()
 }
+
+// thrift is 1 unless cellular is cheap, and then falls with its price. A fallback starts that much sooner,
+// so a link that is slow at times costs less picture.
+func (s *Situation) thrift() float64 {
+	const least = 0.25 // The price is the origin's word, and may be anything.
+	return min(max(s.CellularPrice()/cheapPrice, least), 1)
+}

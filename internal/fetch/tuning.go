@@ -48,6 +48,11 @@ const (
 	openingBid = 4.0
 	// rescueLead is when a missing chunk is asked for at once, in whichever rung can come.
 	rescueLead = 10.0
+	// With one rung such a chunk bids rescueMarkup times the view's price, since it is surely missing and surely played.
+	rescueMarkup = 1.5
+	// With one rung, premiumShare of a district's surcharge is added to the bids of a view that may run short there.
+	// More has it buy far ahead, and outbid starts.
+	premiumShare float32 = 0.3
 	// A choice that bids overtake times an open request is asked for beside it.
 	overtake float32 = 2
 )
@@ -75,6 +80,8 @@ const (
 	// cushion is how much sooner than it must a fallback starts, if there is a smaller rung to turn to.
 	// More pays for chunks that the next access point would have brought, so a full district allows half.
 	cushion = 4.0
+	// Below cheapPrice, cellular is worth buying for the largest picture of a ladder of halves.
+	cheapPrice = 0.67
 	// callMargin is how much sooner the last call comes, for a chunk that the radio has promised.
 	callMargin = 0.6
 	// spreadMargin times the usual spread of the link's rate is allowed for.
