@@ -29,6 +29,9 @@ const (
 	// countWait bounds a count of copies, and stragglerWait the wait for more than a majority's word.
 	countWait     = 15 * time.Second
 	stragglerWait = 250 * time.Millisecond
+	// holderWait takes its place for objects that were acknowledged. The last node may be one of the two that have
+	// them, and is slow on a full link. Giving it up has the publisher send them again.
+	holderWait = 2 * time.Second
 	// hedgeWait is how long one peer has to supply objects before the next is asked too.
 	hedgeWait = time.Second
 	// maxHashes is the most hashes in one request.
@@ -210,7 +213,10 @@ func (s *Shelf) count(ctx context.Context, nodes []peer.Peer, hashes []title.Has
 	})
 	sizes, copies := slices.Repeat([]int64{blob.Absent}, len(hashes)), make([]int, len(hashes))
 	var failures []error
-	heard := 0
+	heard, patience := 0, stragglerWait
+	if by == byIndex {
+		patience = holderWait
+	}
 	for range nodes {
 		answer := <-answers
 		if answer.Err != nil || len(answer.Value) != len(hashes) {
@@ -228,7 +234,7 @@ func (s *Shelf) count(ctx context.Context, nodes []peer.Peer, hashes []title.Has
 		if heard++; !slices.Contains(sizes, blob.Absent) {
 			return sizes, nil
 		} else if heard == s.group.Majority() {
-			time.AfterFunc(stragglerWait, cancel)
+			time.AfterFunc(patience, cancel)
 		}
 	}
 	if heard < s.group.Majority() {
