@@ -11,12 +11,16 @@ import (
 	"velmora.example/roadside.git/internal/wire"
 )
 
+// postAfter outlasts a whole fleet's return to its streams, which a connection for each one's guides made take
+// over a minute. Meanwhile tablets keep the ways that they were told, which reach several minutes ahead.
+const postAfter = time.Minute
+
 // Guide asks the origin about the road ahead, and gives the encoded guide.Answer. The question goes up the
 // stream, so it needs no connection of its own. The error is wire.Overloaded if the origin has no time for it.
 func (a *Agent) Guide(ctx context.Context, ask *guide.Ask) ([]byte, error) {
 	share, lostAt := a.guides.state()
 	switch {
-	case share == 0 && time.Since(lostAt) >= silence:
+	case share == 0 && time.Since(lostAt) >= postAfter:
 		// A node without a majority keeps no streams, but still guides.
 		return a.config.Origin.Guide(ctx, ask)
 	case rand.Float32() >= share:
