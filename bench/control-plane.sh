@@ -208,8 +208,8 @@ tablets() {
 	during steady sleep 10
 	for each in ${CROWDS:-20 40 80}; do
 		seat "$each"
-		sleep 5
-		during "$each tablets at each" sleep 10
+		sleep 10
+		during "$each tablets at each" sleep 20
 		verdicts
 	done
 	seat 5

@@ -4,8 +4,6 @@ import (
 	"cmp"
 	"context"
 	"fmt"
-	"sync"
-	"sync/atomic"
 	"time"
 
 	"velmora.example/roadside.git/internal/chunk"
@@ -51,33 +49,6 @@ func newCatalogue(listings []origin.Listing, changed <-chan struct{}) *catalogue
 		}
 	}
 	return c
-}
-
-// A refresher runs one read of the catalogue at a time. All who waited for the same read's end share the
-// next, so that a crowd of callers waits for two reads and not for one each.
-type refresher struct {
-	begun atomic.Uint64
-
-	mu sync.Mutex
-	// newest is from the last read that succeeded, and number counts the reads up to that one.
-	newest *catalogue
-	number uint64
-}
-
-// refresh gives the result of a read that began after the call.
-func (r *refresher) refresh(read func() (*catalogue, error)) (*catalogue, error) {
-	earlier := r.begun.Load()
-	r.mu.Lock()
-	defer r.mu.Unlock()
-	if r.number > earlier {
-		return r.newest, nil
-	}
-	number := r.begun.Add(1)
-	c, err := read()
-	if err == nil {
-		r.newest, r.number = c, number
-	}
-	return c, err
 }
 
 // refreshCatalogue shows the leader every change that was acknowledged before the call.

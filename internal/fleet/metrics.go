@@ -52,8 +52,12 @@ func (n *node) Collect(out chan<- prometheus.Metric) {
 	g.set("streams", "Agents connected to this node.", float64(n.office.connected()))
 	g.set("guide_share", "Share of their tablets' questions that this node has its access points pass on.", float64(n.guides.answerers.share()))
 	g.set("leader", "1 on the leader.", flag(t != nil))
-	if t != nil {
-		g.status(t.describe())
+	if t == nil {
+		return
+	}
+	status, err := t.describing.refresh(t.describe)
+	if err == nil {
+		g.status(status)
 		g.board(t.passengers)
 	}
 }

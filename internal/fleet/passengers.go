@@ -2,6 +2,7 @@ package fleet
 
 import (
 	"cmp"
+	"context"
 	"net/http"
 	"slices"
 	"strings"
@@ -147,9 +148,12 @@ func (t *term) describePassengers() fleetapi.Passengers {
 }
 
 // suspects gives each access point's fault, by index. It is empty for a sound one.
-func (t *term) suspects() []fleetapi.Suspect {
-	t.mu.Lock()
-	defer t.mu.Unlock()
+func (t *term) suspects(ctx context.Context) ([]fleetapi.Suspect, error) {
+	unlock, err := t.lockForSurvey(ctx)
+	if err != nil {
+		return nil, err
+	}
+	defer unlock()
 	t.passengers.mu.Lock()
 	defer t.passengers.mu.Unlock()
 	all := make([]fleetapi.Suspect, len(t.roster.members))
@@ -164,12 +168,15 @@ func (t *term) suspects() []fleetapi.Suspect {
 			all[i].Fault = "late"
 		}
 	}
-	return all
+	return all, nil
 }
 
 func (t *term) listPassengers(r *http.Request) (fleetapi.Groups, error) {
 	search := strings.ToLower(r.URL.Query().Get("search"))
-	suspects := t.suspects()
+	suspects, err := t.suspects(r.Context())
+	if err != nil {
+		return fleetapi.Groups{}, err
+	}
 	p := t.passengers
 	p.mu.Lock()
 	defer p.mu.Unlock()

@@ -25,12 +25,15 @@ func (t *term) status(r *http.Request) (fleetapi.Status, error) {
 	if _, err := t.refreshCatalogue(r.Context()); err != nil {
 		return fleetapi.Status{}, err
 	}
-	return t.describe(), nil
+	return t.describing.refresh(t.describe)
 }
 
-func (t *term) describe() fleetapi.Status {
-	t.mu.Lock()
-	defer t.mu.Unlock()
+func (t *term) describe() (fleetapi.Status, error) {
+	unlock, err := t.lockForSurvey(t.ctx)
+	if err != nil {
+		return fleetapi.Status{}, errNoLeader
+	}
+	defer unlock()
 	doing, snapshot := t.leader.Status(now()), t.leader.Snapshot()
 	state := snapshot.State
 	s := fleetapi.Status{
@@ -71,7 +74,7 @@ func (t *term) describe() fleetapi.Status {
 		})
 	}
 	s.State = s.Summarise()
-	return s
+	return s, nil
 }
 
 // problem joins all that keeps the origin from its work. It needs t.mu.
@@ -211,9 +214,12 @@ func (t *term) census() (fleetapi.Fleet, map[uint64]int) {
 	return f, byDesk
 }
 
-func (t *term) listAPs(*http.Request) ([]fleetapi.AP, error) {
-	t.mu.Lock()
-	defer t.mu.Unlock()
+func (t *term) listAPs(r *http.Request) ([]fleetapi.AP, error) {
+	unlock, err := t.lockForSurvey(r.Context())
+	if err != nil {
+		return nil, err
+	}
+	defer unlock()
 	t.passengers.mu.Lock()
 	defer t.passengers.mu.Unlock()
 	nodes := map[uint64]string{}
@@ -249,12 +255,15 @@ func (t *term) copies(r *http.Request) (fleetapi.Copies, error) {
 	if i < 0 {
 		return fleetapi.Copies{}, wire.Errorf(http.StatusNotFound, "no live title is named %.140q", name)
 	}
-	t.mu.Lock()
+	unlock, err := t.lockForSurvey(r.Context())
+	if err != nil {
+		return fleetapi.Copies{}, err
+	}
 	active, down := t.leader.Snapshot().Active, make([]bool, len(t.roster.members))
 	for ap := range down {
 		down[ap] = !t.leader.Holds(int32(ap))
 	}
-	t.mu.Unlock()
+	unlock()
 	copies := fleetapi.Copies{Title: name}
 	if active != nil {
 		copies.Placement = active.Number.String()

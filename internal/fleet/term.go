@@ -9,6 +9,7 @@ import (
 	"time"
 
 	clientv3 "go.etcd.io/etcd/client/v3"
+	"golang.org/x/sync/semaphore"
 
 	"velmora.example/roadside.git/internal/demand"
 	"velmora.example/roadside.git/internal/fleetapi"
@@ -45,7 +46,10 @@ type term struct {
 	// writing is held to change the roster or the settings.
 	writing sync.Mutex
 	// reading refreshes the catalogue.
-	reading refresher
+	reading refresher[*catalogue]
+	// describing refreshes the status, and surveying is the queue for t.mu of all such reads.
+	describing refresher[fleetapi.Status]
+	surveying  *semaphore.Weighted
 	// previewing lets one dry run at a time use the planner.
 	previewing sync.Mutex
 	blobs      blobLedger
@@ -96,7 +100,7 @@ func (n *node) lead(ctx context.Context, fence clientv3.Cmp) error {
 		node: n, ctx: ctx, end: end, fence: fence, stateRevision: records.stateRevision, roster: records.roster, settings: records.settings,
 		desks: map[string]deskSeen{}, loads: map[int32]apLoad{}, fills: map[int32]float32{}, services: map[int32]fleetapi.Service{},
 		addresses: map[int32]string{}, strangers: strangers{}, versions: map[int32]string{}, passengers: newPassengers(),
-		learner: newLearner(), tariff: tariff.New(n.CellularBudget),
+		learner: newLearner(), surveying: semaphore.NewWeighted(1), tariff: tariff.New(n.CellularBudget),
 		cellular: cellularOf(n.CellularBudget, nil, nil),
 	}
 	t.visits.Window = n.Watch.Seconds()

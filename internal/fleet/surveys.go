@@ -1,0 +1,49 @@
+package fleet
+
+import (
+	"context"
+	"sync"
+	"sync/atomic"
+)
+
+// lockForSurvey takes t.mu for a look at every access point on an operator's behalf, unless the caller gives up first.
+// That takes a tenth of a second in a large fleet. Such callers queue apart, since a summary that waited
+// behind them all would have its node turn its access points away.
+func (t *term) lockForSurvey(ctx context.Context) (unlock func(), err error) {
+	err = t.surveying.Acquire(ctx, 1)
+	if err != nil {
+		return nil, err
+	}
+	t.mu.Lock()
+	return func() {
+		t.mu.Unlock()
+		t.surveying.Release(1)
+	}, nil
+}
+
+// A refresher runs one read at a time. All who waited for the same read's end share the
+// next, so that a crowd of callers waits for two reads and not for one each.
+type refresher[T any] struct {
+	begun atomic.Uint64
+
+	mu sync.Mutex
+	// newest is from the last read that succeeded, and number counts the reads up to that one.
+	newest T
+	number uint64
+}
+
+// refresh gives the result of a read that began after the call.
+func (r *refresher[T]) refresh(read func() (T, error)) (T, error) {
+	earlier := r.begun.Load()
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	if r.number > earlier {
+		return r.newest, nil
+	}
+	number := r.begun.Add(1)
+	result, err := read()
+	if err == nil {
+		r.newest, r.number = result, number
+	}
+	return result, err
+}
