@@ -90,9 +90,12 @@ Each cell is *stall in seconds, loss with waits*, for each run. Each row adds to
 | the bytes that would have come during the wait go at once | 0.1, 0.52 | 8.8, 0.79 |
 | the tail is no longer than hls.js's usual wait | 0.1, 0.49 three times | 6.1, 0.76; 1.1, 0.56; 6.3, 0.76 |
 | nothing is read ahead in the first variant | 7.0, 0.82 | 7.8, 0.79 |
-| **each wait adds up to 0.25 s, until the tablet is a chunk ahead** | 0.1, 0.49 three times | 6.1, 0.75; 7.3, 0.93; 8.0, 0.75 |
+| each wait adds up to 0.25 s, until the tablet is a chunk ahead | 0.1, 0.49 three times; 0.1, 0.62 | 6.1, 0.75; 7.3, 0.93; 8.0, 0.75; 0.1, 0.60 |
+| **the header goes 20 ms before the body** | 0.1, 0.49 twice | 11.2, 1.05; 4.2, 0.87 |
 
-One road is easy to fit, so we rode four others beside it. With the fourth row hls.js stalled 14.7 s on a fall to 4 Mbps at 13 s, and with the fifth 5.8 s. Only the last row cured that.
+We first left that last step out, as it seemed to gain nothing. Then hls.js gave up a chunk at its first bytes again, which it did in none of 19 rides with the header 1 or 20 ms ahead. Shaka may be a little worse for it.
+
+One road is easy to fit, so we rode four others beside it. With the fourth row hls.js stalled 14.7 s on a fall to 4 Mbps at 13 s, and with the fifth 5.8 s. Getting a chunk ahead cured that. *Now* is the sixth row.
 
 | 100 s, one run each | hls.js direct | as it was | now | Shaka direct | as it was | now |
 | --- | --- | --- | --- | --- | --- | --- |
@@ -106,7 +109,6 @@ One road is easy to fit, so we rode four others beside it. With the fourth row h
 | The link's whole time after every wait, so that the player sees its true pace | hls.js 0.6, 0.85, before the first of these cures |
 | A tail of hls.js's usual wait, however long | hls.js stalled 17.7 s in one run of three: it gave up its second chunk, and never had a buffer again |
 | A tail of up to 0.5, not 0.4 | No difference that two runs could show |
-| The header 1 or 20 ms before the body, so that the first read is larger | Nothing for hls.js, and Shaka no better |
 | The rate of the get under way, not of the last (commit 1349fd7, removed in 64ba3c6) | Shaka stalled 0.1 to 8 s and lost 0.63 to 0.98. On the fall to 4 Mbps hls.js lost 0.56 and 1.02 |
 
 What is left is Shaka's. It puts a whole wait on the first bytes that it reads, and decides at that very moment, so it steps down a rung too far. Only early bytes can cure that, and promise 1 allows those
