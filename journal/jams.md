@@ -1,0 +1,71 @@
+# Why views still stalled in a jam
+
+## The problem
+With [one policy](one-policy.md) the whole rush's worst 1% of views still stalled 32 s, and a jam that the history lacks stalled 1.45%. The suite's small jams stalled 0.001%,
+so they could not show why. We traced every eighth vehicle of the whole cities: its buffer, prices, plan and what it got, at the end of each contact.
+
+| what the traces showed | why |
+| --- | --- |
+| In a crowd of 100, with cellular down to a fifth of its rate, half of its bytes still bought picture. The price took 400 s to go from 0.8 to 3 | The surcharge is an integrator behind 100 s of delay. We had made it slow on purpose, since a quick one swung |
+| Views crossed the jam with 0 to 3 chunks in hand, and stalled at the first site with a weak cellular signal | A plan bought 4 chunks early, whatever their size. A contact plays 3.3 |
+| In the middle of an unseen jam, the price four minutes on was 0.1 to 0.5 | The forecast's times are the history's, so it had the vehicle out of the jam three times too soon. Guessed routes left it at the next corner |
+| Everyone with an empty buffer bid 15, also those with 23 Mbps of cellular at a price of 1 | The forecast doesn't count cellular as supply, rightly. But the bid should |
+| A district with dead patches had a surcharge of 10 | A mean of logarithms took no signal for a full link |
+| Two fifths of all requests were refused at once | An outbid view asked again each second |
+
+The small jams had missed it because half their fleet is in the jam. The budget's price goes to its ceiling there, which does the surcharge's work, and their districts are never full.
+With a district of 250 Mbps and the price held at 1, they stall as the whole city does, in two processor minutes.
+
+## Each change by itself
+Those two cities, seed 2, one run each: loss and stall.
+
+| from the policy as it was | seen jam | unseen jam |
+| --- | --- | --- |
+| nothing | 0.440, 0.60% | 0.417, 1.88% |
+| **a surcharge at the site,** in proportion to its slowdown: 3; 8 for each factor of e | 0.424, 0.28%; 0.425, 0.22% | 0.398, 1.38%; 0.389, 1.07% |
+| **early chunks by their bytes,** and from 10 s ahead | 0.446, 0.18% | 0.402, 1.02% |
+| **bids capped where cellular helps** | 0.435, 0.55% | 0.416, 1.89% |
+| choose rungs by cellular's rate here, not the route's | 0.436, 0.46% | 0.412, 1.67% |
+| give half the weight to the leanest guessed route | 0.439, 0.61% | 0.412, 1.76% |
+| count on half as much of a busy link, not three quarters | 0.444, 0.64% | 0.415, 1.75% |
+
+A proportional term has no memory, so it can't wind up, and its delay is one contact. It doesn't replace the district's: without that, the two stalled 0.39% and 1.36% for 0.13% and 0.69%.
+It needs a rate to compare with, and only the site's own past gives one, since signals differ by a factor of 50 from one corner to the next. The district now averages those slowdowns, which cured the dead patches too.
+
+| on top of the first two | seen jam | unseen jam |
+| --- | --- | --- |
+| nothing | 0.424, 0.106% | 0.378, 0.54% |
+| **a cushion of 2 s,** not 4 | 0.433, 0.026% | 0.376, 0.45% |
+| of 10 s | 0.428, 0.32% | 0.395, 1.24% |
+| **double the pause after each `outbid`** | 0.423, 0.071% | 0.380, 0.58% |
+| the lowest rung weighs 1 on busy roads, not 0.4; 3 | 0.427, 0.066%; 0.436, 0.105% | 0.378, 0.49%; 0.382, 0.28% |
+
+We had guessed that a larger cushion would help. In a full district it only takes over cellular what the radio would have brought. More of the lowest rung costs the small evening 0.003 and 0.014, so the planner stays as it is.
+
+| on top of all so far | seen jam | unseen jam | evening |
+| --- | --- | --- | --- |
+| nothing | 0.430, 0.034% | 0.376, 0.49% | 0.102 |
+| **sites measure how long tablets stay** | 0.429, 0.037% | 0.371, 0.41% | 0.102 |
+| and the leanest guessed route has half the weight | 0.431, 0.038% | 0.372, 0.42% | 0.102 |
+| and **the road may stay as it is here:** 0.25; 0.4; 0.6 | 0.424, 0.028%; 0.425, 0.016%; 0.433, 0.016% | 0.365, 0.33%; 0.363, 0.30%; 0.373, 0.45% | 0.101; 0.100; 0.103 |
+| 0.25 without the measured stays | 0.425, 0.022% | 0.368, 0.47% | |
+
+The last rule is cruder than any we had planned, and beat them. The forecast's errors are not independent: when it is wrong about the next site, it is wrong about all of them, in the same direction.
+
+## No cellular
+On a small city with none at 70% of its sites, and gaps, we stall 0.21% and the lowest rung alone 0.07%. A margin of 30 or 60 chunks where cellular is dead gave 0.19% and 0.18%, for 0.009 and 0.024 of loss.
+Bidding for a hole 50 s sooner gave 0.18% for 0.017, and more of the lowest rung on the disks nothing. None stayed. Those stalls are gaps of a minute with no link at all, and only a view that holds minutes rides them out.
+
+## No history
+With no history every road looked empty, so the centre got no floor, and pinning rung 1 beat us (0.338 against 0.345).
+
+| the crowd is taken to be | loss |
+| --- | --- |
+| none | 0.345 |
+| 5; 10; 20 tablets for each site, spread as trips along the road graph are | 0.330; 0.303; 0.351 |
+| **25** everywhere; 40 | 0.306; 0.360 |
+
+The even crowd is as good as the best spread one, and needs no trips.
+
+## Ample cellular
+The ladder then lost to its largest rung alone at the same cellular load, 0.061 against 0.055. It judged the link by a geometric mean, which is right for one chunk and too low for a run of them. Allowing for the measured spread gave 0.051.
