@@ -45,6 +45,8 @@ type Outline struct {
 	Count   int32   `cbor:"1,keyasint"`
 	Seconds float32 `cbor:"2,keyasint"`
 	Ladder  bool    `cbor:"3,keyasint"`
+	// ViewSeconds is how long this city's views last on average, or 0 if that is not known.
+	ViewSeconds float32 `cbor:"4,keyasint"`
 }
 
 // IsVisit reports whether a look is a tablet's first at this access point, for the largest rung of what it plays.

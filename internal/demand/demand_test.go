@@ -120,6 +120,20 @@ func stocking(hot demand.Hot, room int64, backhaul float32) serve.Stocking {
 	})
 }
 
+func TestWherePassengersLeaveSoonOnlyATitlesOpeningIsStocked(t *testing.T) {
+	late := func(viewSeconds float32) (chunks int) {
+		hot := hotFilm
+		hot.Outline.ViewSeconds = viewSeconds
+		for _, st := range stocking(hot, 1e9, 1e6).Chunks {
+			if st.Chunk.Index > 150 {
+				chunks++
+			}
+		}
+		return chunks
+	}
+	require.Less(t, 2*late(150), late(1500))
+}
+
 func TestTheOriginTellsWhatIsStockedFromTheDepthAlone(t *testing.T) {
 	forecast := (*demand.Forecast)(nil).For([]demand.Hot{hotFilm})
 	for name, c := range map[string]struct {

@@ -41,7 +41,7 @@ func (h Hot) uses() []useByDensity {
 	for n := range uses {
 		middle := int32(n*stretch + stretch/2)
 		for d := range densities {
-			uses[n][d] = h.Share * float32(use(track, middle, (float64(d)+0.5)/densities))
+			uses[n][d] = h.Share * float32(h.use(track, middle, (float64(d)+0.5)/densities))
 		}
 	}
 	return uses

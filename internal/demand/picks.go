@@ -10,12 +10,12 @@ import (
 	"velmora.example/roadside.git/internal/serve"
 )
 
-// The usual tablet meets an access point every hopSeconds. A view lasts viewSeconds, and resumedShare of
+// The usual tablet meets an access point every hopSeconds. A view lasts usualViewSeconds until that is measured, and resumedShare of
 // them begin in mid-title. These only shape which chunks are drawn, so they need not be exact.
 const (
-	hopSeconds   = 30
-	viewSeconds  = 1200.0
-	resumedShare = 0.25
+	hopSeconds       = 30
+	usualViewSeconds = 1200
+	resumedShare     = 0.25
 )
 
 // hotTrack is what an access point remembers of a track while it is hot.
@@ -47,12 +47,12 @@ type pick struct {
 // pickSeed draws the density of each of an access point's picks. The origin draws the same for its guides.
 func pickSeed(track chunk.TrackID, ap int32) draw.Seed { return draw.Seed(track).Item(int(ap)) }
 
-func drawPicks(track *chunk.Track, ap int32) []pick {
+func (h Hot) drawPicks(track *chunk.Track, ap int32) []pick {
 	seed := pickSeed(track.ID, ap)
 	picks, uses := make([]pick, track.Count), make([]float64, track.Count)
 	for i := range track.Count {
 		density := seed.Item(int(i)).Share()
-		picks[i], uses[i] = pick{i, float32(density)}, use(track, i, density)
+		picks[i], uses[i] = pick{i, float32(density)}, h.use(track, i, density)
 	}
 	slices.SortStableFunc(picks, func(a, b pick) int { return cmp.Compare(uses[b.index], uses[a.index]) })
 	return slices.Clone(picks[:min(len(picks), mostPicks)])
@@ -65,7 +65,7 @@ func (t *hotTrack) worthwhile(visitors float64, shelf *Shelf) (stock []serve.Sto
 		return nil
 	}
 	if t.picks == nil {
-		t.picks = drawPicks(track, shelf.AP)
+		t.picks = t.drawPicks(track, shelf.AP)
 	}
 	// Relays leave spare copies too, and the road is taken to have as many as there are here.
 	relayed := 0.0
@@ -76,7 +76,7 @@ func (t *hotTrack) worthwhile(visitors float64, shelf *Shelf) (stock []serve.Sto
 	}
 	placed := shelf.Placed(track)
 	for _, p := range t.picks {
-		hits := viewers * use(track, p.index, float64(p.density)+relayed)
+		hits := viewers * t.use(track, p.index, float64(p.density)+relayed)
 		if hits >= leastHits && !placed.Has(p.index) {
 			id := chunk.ID{Track: track.ID, Index: p.index}
 			stock = append(stock, serve.Stock{Chunk: id, Size: track.Size(p.index), Worth: float32(hitWorth * (hits - 1))})
@@ -94,7 +94,7 @@ func (t *hotTrack) depth(coming map[chunk.ID]bool, shelf *Shelf) float64 {
 	for i, p := range t.picks {
 		here := placed.Has(p.index) || spare.Has(p.index) || coming[chunk.ID{Track: t.Track, Index: p.index}]
 		if !here || i == mostPicks-1 {
-			return 1 / (float64(t.Share) * use(t.shape, p.index, float64(p.density)))
+			return 1 / (float64(t.Share) * t.use(t.shape, p.index, float64(p.density)))
 		}
 	}
 	return math.Inf(1)
@@ -102,7 +102,8 @@ func (t *hotTrack) depth(coming map[chunk.ID]bool, shelf *Shelf) float64 {
 
 // use gives the chance that a visitor has yet to play a chunk, will do so, and meets no other copy
 // before, if that share of the access points has one.
-func use(track *chunk.Track, index int32, density float64) float64 {
+func (h Hot) use(track *chunk.Track, index int32, density float64) float64 {
+	viewSeconds := float64(max(cmp.Or(h.Outline.ViewSeconds, usualViewSeconds), hopSeconds))
 	position, length := track.Start(index), float64(track.Count)*track.Seconds
 	// With each second of slack, a view may end, or meet a copy.
 	decay := 1/viewSeconds + density/hopSeconds

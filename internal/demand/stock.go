@@ -140,9 +140,10 @@ func (s *Stocker) reuse(visitors float64, shelf *Shelf) func(chunk.ID) float64 {
 		if t.Outline.Ladder {
 			continue
 		}
-		shape, viewers := t.shape, visitors*float64(t.Share)
+		hot, shape := t.Hot, t.shape
+		viewers := visitors * float64(t.Share)
 		density := float64(shelf.Spare(t.Track).Len()) / float64(max(shape.Count, 1))
-		tracks[t.Track] = func(index int32) float64 { return viewers * use(shape, index, density) }
+		tracks[t.Track] = func(index int32) float64 { return viewers * hot.use(shape, index, density) }
 	}
 	return func(id chunk.ID) float64 {
 		hits := tracks[id.Track]

@@ -21,18 +21,21 @@ func (t *term) countVisits(visits []siteVisit) []demand.Hot {
 	if active != nil {
 		table = active.Table
 	}
-	return t.visits.Hot(now(), table, t.catalogue.outline)
+	return t.visits.Hot(now(), table, t.outline)
 }
 
-// outline is zero for a track that has just left the catalogue.
-func (c *catalogue) outline(id chunk.TrackID) demand.Outline {
-	ref := c.tracks[id]
+// outline is zero for a track that has just left the catalogue. It needs t.mu.
+func (t *term) outline(id chunk.TrackID) demand.Outline {
+	ref := t.catalogue.tracks[id]
 	if ref.title == nil {
 		return demand.Outline{}
 	}
 	track := ref.title.Tracks[ref.position]
 	smaller := func(other origin.Track) bool { return other.Largest == ref.position && other.ID != id }
-	return demand.Outline{Count: track.Count, Seconds: float32(track.Seconds), Ladder: slices.ContainsFunc(ref.title.Tracks, smaller)}
+	return demand.Outline{
+		Count: track.Count, Seconds: float32(track.Seconds), Ladder: slices.ContainsFunc(ref.title.Tracks, smaller),
+		ViewSeconds: float32(t.node.guides.viewSeconds()),
+	}
 }
 
 // hotNews gives the hot tracks, or nil if the agent has been sent them.

@@ -96,6 +96,16 @@ func (g *guides) limit(ap int32) *rate.Limiter {
 	return g.limits[ap]
 }
 
+// viewSeconds gives how long views last on average, or 0 before there is a model.
+func (g *guides) viewSeconds() float64 {
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	if g.model == nil {
+		return 0
+	}
+	return g.model.Audience.MeanSeconds()
+}
+
 func (g *guides) city() (city guide.City) {
 	active := g.node.office.snapshot().Active
 	if active != nil {

@@ -33,6 +33,16 @@ var audienceAges = func() (ages [AudiencePoints]float64) {
 	return ages
 }()
 
+// MeanSeconds gives how long a view lasts on average, unless its title ends first.
+func (a Audience) MeanSeconds() (mean float64) {
+	from := 0.0
+	for _, to := range audienceAges {
+		mean += (to - from) * a.Staying((from+to)/2)
+		from = to
+	}
+	return mean
+}
+
 // Staying gives the share of views that last longer than so many seconds. It never rises. Beyond the
 // last point that enough views reached, the rest are taken to last half as long again as they have.
 func (a Audience) Staying(seconds float64) float64 {

@@ -24,3 +24,10 @@ func TestAPassengerWhoOutlastsEveryoneIsTakenToStay(t *testing.T) {
 		require.Greater(t, a.Staying(hours+300), 0.7*a.Staying(hours))
 	}
 }
+
+func TestAnAudienceKnowsItsMeanView(t *testing.T) {
+	for _, mean := range []float64{120, 300, 1500} {
+		audience := flow.NewAudience(func(seconds float64) float64 { return math.Exp(-seconds / mean) })
+		require.InEpsilon(t, mean, audience.MeanSeconds(), 0.1)
+	}
+}

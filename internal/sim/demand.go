@@ -10,7 +10,7 @@ import (
 )
 
 // hotBytes is what the origin sends of each hot track.
-const hotBytes = 32
+const hotBytes = 38
 
 // following is the origin's part in following demand.
 type following struct {
@@ -41,7 +41,7 @@ func (w *world) countVisits() {
 
 func (w *world) outline(id chunk.TrackID) demand.Outline {
 	title, _ := w.plane.Title(id)
-	return demand.Outline{Count: w.city.Titles[title].Chunks, Seconds: float32(w.city.ChunkS), Ladder: w.rungs > 1}
+	return demand.Outline{Count: w.city.Titles[title].Chunks, Seconds: float32(w.city.ChunkS), Ladder: w.rungs > 1, ViewSeconds: float32(w.known.Flow.Audience.MeanSeconds())}
 }
 
 func (s *station) noteVisit(k *worker, now float64, look serve.Look) {
