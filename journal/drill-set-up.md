@@ -47,7 +47,7 @@ With its default settings nginx shares a backhaul among ever more pulls, and goe
 the tablet has left. On the 200-point `evening` drill that gave 78.0% late and 54% stall, against
 67.8% and 26% for the simulator's `lru`. That would have confirmed nothing but a badly set up rival.
 With `max_conns=2` on the upstream it refuses at once when busy, and came within three points
-(see [the measured drills](../docs/performance/drills.md)). The simulator's peer is the stronger,
+(see [the measured drills](earlier-drills.md#nginx-against-the-lru-peer)). The simulator's peer is the stronger,
 since it also schedules by deadline.
 
 The referee refused the first log. Pulls of a minute had been written as rows of even rate, and

@@ -8,7 +8,7 @@ made it worse again. The first step was to record each request's admission, dead
 
 Most trials below are on a small town: 60 access points, 90 vehicles, 600 kB chunks, 4 Mbps, seed 2, 50 s.
 It scores 702 chunks, so a point or two is noise. Each is one run, and tablets and planner changed a little meanwhile.
-[drills.md](../docs/performance/drills.md#behind-a-kernel-queue) has the results for 200 access points.
+[earlier-drills.md](earlier-drills.md#behind-a-kernel-queue) has the results for 200 access points.
 
 ## The causes, in the order found
 

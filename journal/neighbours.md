@@ -71,6 +71,7 @@ I took it for missing copies at first. Popular titles stalled as often as the re
 
 That was not enough: a drill of 100 points stalled 4.9%, and the whole city 1.1%. So each second of stall in the simulator was put down to a cause, and each suspect was tried by granting the wish for free.
 There were three causes, and each showed at one size only. All runs are street cities with the origin down for 300 s. None stalls over 0.01% without the outage.
+The rows of a table are one run each, and some differ in the other changes of this page too.
 
 **At 1,000 points the tablet found out too late.** The disks hold the catalogue 7.5 times, so many chunks have no holder in their planned rung. Refused, the tablet asked for that rung again at each
 access point, and for another only in the last 10 s. By then it was out of range, where three quarters of the stall was.
@@ -122,7 +123,7 @@ access points' time, nearly all of them for asking nine holders. Overload then f
 | one time in four | 3.1 | 0.1732 | 0.098 |
 
 That is a street city of 1,200 points. Beginning earlier is as good, but on a long round trip it keeps the holder waiting until the pull lets go of it. With this and the next change, that town took 2.1 cores in place of all four,
-its handshakes 14 s of 40 in place of 26, and no request was given up in place of 1,241. Those two drills shared their host with other work.
+its handshakes 0.35 of a core in place of 0.65, and no request was given up in place of 1,241. Those two drills shared their host with other work.
 
 ## Broken admissions
 

@@ -69,6 +69,6 @@ a site that is misjudged still gets such a chunk only at the next look.
 
 ## The 209 requests that a drill gave up
 
-[drills.md](../docs/performance/drills.md#the-release) has the trials. We suspected slow syncs and lost packets, and neither gave up one request. Starved processors did, and
+[earlier-drills.md](earlier-drills.md#the-release) has the trials. We suspected slow syncs and lost packets, and neither gave up one request. Starved processors did, and
 almost only while a placement was handed out. Of the 170, 150 had been admitted and were waiting their turn when their connection fell silent for 0.85 s. That also explains a
 `verdict_p99_ms` of seconds: it counts from the request. The original's cause is inferred from this likeness, and not proved. Nothing was changed: the tablet is right to give up, and a real access point has a processor of its own.
