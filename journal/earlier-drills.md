@@ -72,6 +72,9 @@ In the power cut, `repair_first_s` and `repair_early_s` were 70 and 116. In both
 A first try, with the whole rush and the power cut side by side on the same machines (5692cb1), **broke "a prompt no"** and was stopped after nine minutes.
 The machines with nodes were 80% busy, with up to 300 threads waiting. Tablets gave up 3% of their requests, in the same seconds and on the same machines in both drills.
 
+A second try at the whole rush (9669976) had only six machines. They were 60 to 96% busy, tablets gave up 10,000 requests in the first 100 s, and it was stopped.
+Two towns of 100 points side by side on one such machine went the same way, with 560 and 1,383 violations. Each has none by itself, on four faster cores.
+
 ## Nothing shared or scaled
 
 [Unscaled drills](../docs/drill.md#nothing-shared-or-scaled) of 40 `roadside-ap` processes with 3 MB chunks, on a quiet virtual machine with 8 cores (AMD EPYC) and 32 GB.
