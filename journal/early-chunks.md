@@ -27,7 +27,7 @@ went first if no access point was out, and otherwise after one round of repair, 
 | the same for any site, and a link waits for a change in the fleet to settle | 95 | 117 | 18,678 | 14,509 |
 | a site that missed the last link keeps filling it ahead | 99 | 127 | 18,697 | 14,593 |
 
-The bulk ends later than before. We did not look into why. [Today's figures](../docs/performance/release.md#faults-in-mid-release) are from a later build.
+The bulk ends later than before. We did not look into why. [These figures](earlier-rollouts.md#faults-in-mid-release) are from a later build.
 
 With 6% of the sites cut in mid-release, `repair_early_s` was 354, but `early_short_s` 1,047. The long shortage came in the bulk, after a round that was superseded. The leader
 took early chunks to be whole after any such round. It now counts whether superseding gave one up, and the longest shortage is the cut's own.

@@ -56,6 +56,72 @@ With today's tablet. *Hits* are the pulls that a chunk is expected to save in ha
 - In a town with short titles that have 8% of the views each, relays alone leave enough spare copies. Stock raised its `late_share` from 4.4% to 5.0%. Counting those copies makes that 4.8%, nearly all of the rise in its first four minutes.
   Counting them three times made it 4.5%, but left the plain evening's titles later than the city for good.
 
-## Left to try
-Guides don't show stock, so tablets still relay some chunks that they would have met, and choose smaller rungs than they need. Stock comes from the origin, though
-a neighbour often has it. A relay of a hot chunk is the best stock of all, and bids only for its own viewer.
+## Showing it, and reusing relays
+That met the aim from about minute 20 on 1,000 points, and not by minute 30 on the whole street city. These runs have `-warmup 600 -scored 1200`, so views begin over the first five minutes.
+The pairs are for minutes 10-15, 15-20 and 20-30. The last column is the whole city's figure over those 20 minutes, which shows what the others pay. Each row changes one thing.
+
+| street | 10-15 | 15-20 | 20-30 | `viewing_loss` |
+| --- | --- | --- | --- | --- |
+| no stock | 65.6 / 30.8 | 51.1 / 24.1 | 53.1 / 24.7 | 0.1111 |
+| stock as it was | 55.1 / 31.9 | 30.5 / 23.2 | 23.1 / 23.3 | 0.1195 |
+| on the whole link, not half | 54.1 / 31.8 | 30.1 / 23.0 | 22.5 / 23.3 | 0.1190 |
+| for three times as many visitors | 53.5 / 34.9 | 25.7 / 24.8 | 13.2 / 22.7 | 0.1376 |
+| a viewer's pull bids 1 for each later hit | 48.5 / 31.8 | 23.4 / 23.8 | 17.5 / 24.0 | 0.1262 |
+| guides show every spare chunk, at no cost (a bound, not a design) | 31.9 / 30.8 | 10.6 / 22.1 | 11.6 / 22.4 | 0.1150 |
+
+I had expected more stock to be the answer. The stock was there, and tablets didn't plan for it: a view chooses its rungs minutes ahead, and had the smaller chunk by the time that it met the full one.
+
+Reporting the chunks would be 20 MB a bulletin for 12 hot tracks. But the picks are seeded, and stock is all picks above one threshold, so one byte for each access point says which: the **depth**.
+
+| street, from the depth | 10-15 | 15-20 | 20-30 | `viewing_loss` |
+| --- | --- | --- | --- | --- |
+| what is here or due within 60 s; a tablet keeps the hops that it was told | 41.4 / 31.4 | 17.6 / 22.6 | 15.7 / 22.8 | 0.1174 |
+| one guide in four tells them again | 32.6 / 30.9 | 10.9 / 22.1 | 12.3 / 22.6 | 0.1157 |
+| every guide does | 33.1 / 30.9 | 11.5 / 22.2 | 12.6 / 22.6 | 0.1157 |
+| one in four, and only what is here | 38.4 / 31.1 | 12.2 / 22.2 | 12.3 / 22.5 | 0.1159 |
+| **one in four, and what is due within 300 s** (8409ca8) | 31.5 / 30.9 | 10.6 / 22.1 | 12.4 / 22.6 | 0.1157 |
+| that, and a viewer's pull bids 0.3 for each later hit | 29.5 / 30.8 | 9.7 / 22.6 | 10.7 / 23.0 | 0.1178 |
+| the last, with copies half as dense again | 23.7 / 31.4 | 7.7 / 22.9 | 7.7 / 22.4 | 0.1235 |
+
+With one rendition it is the other way round. Showing does nothing, since the tablet takes whatever it meets, and the bid for later hits does it all.
+
+| plain | 10-15 | 15-20 | 20-30 | `late_share` |
+| --- | --- | --- | --- | --- |
+| no stock | 10.7 / 5.9 | 7.3 / 3.8 | 4.6 / 3.3 | 4.09% |
+| stock as it was | 9.6 / 6.9 | 4.6 / 3.9 | 3.1 / 3.1 | 4.30% |
+| shown, as in the bound | 9.5 / 6.8 | 4.5 / 3.7 | 3.2 / 3.1 | 4.18% |
+| not shown; a viewer's pull bids 4 for each later hit | 2.4 / 7.6 | 1.1 / 4.7 | 1.4 / 3.9 | 5.05% |
+| not shown; it bids 1 | 3.6 / 7.0 | 1.3 / 4.1 | 1.7 / 3.4 | 4.49% |
+| **shown; it bids 0.3** (ef8de47) | 6.1 / 6.8 | 2.1 / 3.8 | 2.3 / 3.2 | 4.24% |
+| shown; it bids 0.15 | 7.2 / 6.8 | 2.7 / 3.8 | 2.6 / 3.1 | 4.22% |
+
+So that bid is only for titles without a ladder. On the street it would have met the aim in the first column too, but by taking from everybody else, and for good: minutes 20-30 lost 0.0850 in place of 0.0826.
+The aim can always be met in that way, which is why every table has the last column. The rejected rows were switches in a scratch build, and are in no commit.
+
+The depth was first a byte of each guide's loads. No tablet needs it, so it stays in the bulletin. That one byte had also moved a small town's `viewing_loss` by 0.002, with nothing hot, which says how much of such a figure is chance.
+
+**Stock from neighbours** was not built. It is the puller's downlink that is full, so the source can't change what is late, and all stock together adds at most 0.002 to `origin_egress_load`.
+
+## The whole city
+Porto, seed 1, with the same window. Single minutes cross at 12 on the plain city, and at 14 on the street.
+
+| | 10-15 | 15-20 | 20-30 | `stall_share` |
+| --- | --- | --- | --- | --- |
+| plain, no stock | 13.8 / 8.9 | 8.9 / 6.7 | 6.1 / 5.6 | 3.42% |
+| plain | 9.0 / 9.3 | 5.5 / 6.9 | 4.1 / 5.7 | 3.43% |
+| street, before stock was shown, and before relay from neighbours | 60.6 / 31.9 | 36.3 / 22.1 | 24.0 / 20.2 | |
+| street | 36.9 / 31.5 | 13.3 / 21.6 | 10.1 / 20.3 | 0.003% |
+
+So the plain city's stall is not from stock. It is that of 60,000 empty tablets that begin within five minutes.
+
+Stock remains an investment. On 1,000 points the street city loses 0.192 in place of 0.166 in minutes 10-15, and 0.083 in place of 0.087 from minute 20. It pays if the title stays hot for an hour or two.
+
+## On real processes
+Before stock was shown, a drill of 40 access points and 200 vehicles, with a ladder and 36% of the views on three such titles, played 14,618 chunks with none wrong and no promise broken.
+This is those titles' `late_share` in each minute. The run is too short and too small to tell the two simulations apart.
+
+| | 1 | 2 | 3 | 4 | 5 |
+| --- | --- | --- | --- | --- | --- |
+| drill | 71 | 71 | 59 | 39 | 28 |
+| `sim` | 69 | 66 | 53 | 43 | 24 |
+| `sim`, without stock | 69 | 66 | 63 | 52 | 30 |
