@@ -16,6 +16,9 @@ const (
 	// A lane is to have relayCopies on quiet disks. Each leaves out relayStep more levels of its lowest chunks than the last.
 	relayCopies = 4
 	relayStep   = levelsPerOctave
+	// A larger city watches each chunk more, and its uplinks are no faster. So a lane has a set of those copies
+	// for every setSites access points. journal/four-times.md has what that gains.
+	setSites = 12_000
 	// Without the origin, one chunk that nobody holds ends a view. So the first lifelines of the smallest rung
 	// reach lifelineLead levels lower, which in a city is all of it.
 	lifelines, lifelineLead = 3, 12 * levelsPerOctave
@@ -32,6 +35,8 @@ const (
 type relayPlan struct {
 	// level is the lowest that a lane's first one reaches.
 	level int
+	// sets is how many times a lane has each of them.
+	sets int
 	// wholeLifeline is set if the disks can afford a copy of all of the smallest rung.
 	wholeLifeline bool
 	// crowdCopies is how many more a lane of that rung then has, for each unit of its value.
@@ -42,7 +47,8 @@ type relayPlan struct {
 }
 
 func newRelayPlan(lanes []lane, contacts []float64, capacity []int64) *relayPlan {
-	r := &relayPlan{level: relayLevel(lanes, sum(capacity)), busier: slices.Repeat([]float64{1}, len(capacity))}
+	sets := max((len(capacity)+setSites/2)/setSites, 1)
+	r := &relayPlan{level: relayLevel(lanes, sum(capacity)/int64(sets)), sets: sets, busier: slices.Repeat([]float64{1}, len(capacity))}
 	r.sizeLifelines(lanes, float64(sum(capacity)))
 	var sites []int32
 	for ap, bytes := range capacity {
@@ -77,8 +83,8 @@ func (r *relayPlan) sizeLifelines(lanes []lane, capacity float64) {
 
 // cutOffs gives those of a lane's relay copies.
 func (r *relayPlan) cutOffs(l *lane) (cutOffs []int) {
-	for n := range relayCopies {
-		cutOffs = append(cutOffs, relayCutOff(l, r.level, n))
+	for n := range r.sets * relayCopies {
+		cutOffs = append(cutOffs, relayCutOff(l, r.level, n/r.sets))
 	}
 	if l.smallest && r.wholeLifeline {
 		whole := 1 + min(int(r.crowdCopies*float64(l.value[1])), len(r.quiet))
@@ -90,8 +96,9 @@ func (r *relayPlan) cutOffs(l *lane) (cutOffs []int) {
 // host gives the quiet site for a lane's n-th relay copy. The first few go round all sites in turn. Further ones
 // would so fall on those of the next lanes, which are as crowded.
 func (r *relayPlan) host(number, n int) int32 {
-	if n < relayCopies {
-		return r.quiet[(number*relayCopies+n)%len(r.quiet)]
+	usual := r.sets * relayCopies
+	if n < usual {
+		return r.quiet[(number*usual+n)%len(r.quiet)]
 	}
 	return r.quiet[uint64(draw.Seed(number).Item(n))%uint64(len(r.quiet))]
 }
