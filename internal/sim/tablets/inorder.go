@@ -15,6 +15,9 @@ const (
 	// A chunk that is due bids dueBid, and half of that halfBidSeconds before. With lower bids the shared rescue
 	// of the last seconds takes the links from chunks that could still be on time. Higher ones slow the starts.
 	dueBid, halfBidSeconds = 30, 10
+	// With one rung, lateBid is the part that is bid for a chunk that is late already, as by our tablet. A view
+	// that has stalled then gets ahead again, and stalls a little more.
+	lateBid = 0.2
 )
 
 // inOrder bids more for a chunk the sooner it is due.
@@ -68,5 +71,10 @@ func (o inOrder) listTakes(now float64, s *fetch.Situation, rung int, takes *fet
 }
 
 func bid(now float64, s *fetch.Situation, i int32) float64 {
-	return dueBid / (1 + max(s.Clock.Due(i)-now, 0)/halfBidSeconds)
+	bid := dueBid / (1 + max(s.Clock.Due(i)-now, 0)/halfBidSeconds)
+	late := s.Clock.Due(i)-s.Clock.Stalled < now
+	if late && len(s.Ladder) == 1 {
+		return bid * lateBid
+	}
+	return bid
 }
