@@ -128,7 +128,7 @@ Pinning rung 1 beats us in the small jam (0.471) and with no history (0.338 agai
 
 ## The peer
 It shares the rescue, the fallback and the budget. Planning no lower than rung 1 while cellular costs under 2.5 took its whole evening from 0.267 (under 0.9) to 0.234. On the small city it was the other way round, 0.238 against 0.283.
-With one rendition it is a little worse than it was with the old fallback, 19.0% late against 17.8% on the whole evening, and none of nine changes to the shared constants gave more than a third of that back. So the old figure is the one to beat.
+With one rendition it was at first a little worse than with the old fallback, 19.0% late against 17.8% on the whole evening, and none of nine changes to the shared constants gave more than a third of that back. [Its own bids were the cause](four-times.md#the-peer-had-been-weakened).
 
 ## Bounds that we could not restore
 `TestSchedulingByAirtimeBeatsFairShares` first asked for 0.75 of the peer's late share. We have 0.82. Bidding for copies by their deadline took it from 0.88, and no constant gave more than 0.77.
