@@ -41,12 +41,13 @@ and 1,300 new connections a second, and a crowd of three times that, which also 
 | option | verdict |
 | --- | --- |
 | HTTP/2 to the origin, where cancelling costs one frame | Not built. Pulls are paced by their connection's receive window, so it would be a second client beside the first |
-| Guides as frames of the agent's stream | Not built, and probably the best: see below |
+| Guides as frames of the agent's stream | Not built then. It proved the best: see below |
 | Shed only at the node | Not enough, by arithmetic. If a refusal costs a fifth of an answer, twice the load leaves three quarters of the answers |
 | **Await a late answer for nobody, ask one node only, and drop three guides for each that is shed** (7cd55e2) | Kept. The node then sees a quarter of the excess. A rest of some seconds in place of a count would starve the access points in a jam |
 | **Refuse at once when the queue is too long** (5286db9) | Kept, with the two corrections below |
 
-The changes were measured together, not one by one. [The figures](../docs/performance/control-plane.md#overload) are in the docs.
+The changes were measured together, not one by one. Three nodes on one core then kept 95% of their best at 2.2 times that, and in another run 81% at three times and half at four.
+Since then [guides have moved to the stream](#guides-on-the-stream), and the last two options serve only an access point that has none.
 
 Two things went wrong with refusing at once:
 
@@ -60,7 +61,19 @@ Two things went wrong with refusing at once:
 
 ## At four times the city
 
-What separate machines showed, beside [the figures](../docs/performance/control-plane.md#four-times-the-city):
+The first run on separate machines had five nodes on three machines of 8 cores. To save connections, the tablets stood 160 together at 1,500 access points.
+
+| phase | guides a second: answered, shed, failed | their p99 | starts a second: made, failed | cores: the leader, a follower | access points taken for dead |
+| --- | --- | --- | --- | --- | --- |
+| planning, for 16 minutes on 4 cores | 10,900, 1,000, 0 | 46 ms | 159, 0 | 5.9, 1.9 | 0 |
+| the plan's table goes out, for about 70 s | 5,500, 4,800, 1,000 | 740 ms | 137, 32 | 3.1, 2.5 | 0, but the leader was lost for 3 s |
+| steady | 10,800, 1,200, 0 | 38 ms | 158, 0 | 3.7, 2.1 | 0 |
+| twice the tablets | **17,300**, 6,300, 1 | 190 ms | 315, 0 | 5.2, 2.6 | 0 |
+| three times, which is twice its best | 10,200, 13,200, 3,100 | 900 ms | 297, 1 | 5.1, 2.8 | 155 |
+| four times | 1,300, 17,600, 10,300 | 1.4 s | 132, 118 | 5.4, 2.7 | 332 |
+| four nodes, after the leader is killed | 3,200, 5,100, 3,100 | 960 ms | 145, 2 | 2.1 to 3.4 | 202 |
+
+The switch took 2.1 s at p99, and a new leader 3 s. The simulator's 17,000 guides a second are from this run. It also showed:
 
 - A leader that planned on seven of eight cores, beside another node, took 609 sound access points for dead. On four, and alone on its machine, it took none in 16 minutes (1621435).
 - The status stopped answering during a plan. Each call started a goroutine for each title, under one lock. Without those it still queued, since each call
@@ -70,6 +83,71 @@ What separate machines showed, beside [the figures](../docs/performance/control-
 - **A node that is short of connections still feeds its own overload.** It closes an idle one to admit a newcomer, and the loser comes back with a handshake. A new stream
   is idle until its first request, so streams lose too, and their access points are taken for dead. Refusing newcomers would lock out streams for good, and a client can't tell a closed
   connection from one that a pull has taken. Guides on the agent's stream would need no second connection, and could be shed for the price of one frame.
+
+## Guides on the stream
+
+To see the collapse cheaply, one node on a virtual machine of 2 cores got 6,000 agents with tablets at each, from a second machine. Its profile at 12,000 guides
+a second had 30% in handshakes and 8% in choosing whose connection to close, and 9% in answering. The network's tunnel took over half a core more.
+
+| each row adds to the last | guides answered a second, of 1,500 | of 3,000 | of 6,000 | of 9,000 | failed a second | taken for dead |
+| --- | --- | --- | --- | --- | --- | --- |
+| a connection for guides | 104 | 206 | 8 | | 45 to 1,517 | 33, and 154 under more |
+| questions as frames of the stream, and a share that access points pass on | 177 | 51 | 47 | | 685 to 1,071 | 0 |
+| workers in place of the gate, and no HTTP chunks | 1,325 | 1,821 | 990 | 1,311 | 0 | 0 |
+| each question names its share; cuts of a tenth at most; reused frames | (498) | 864 | 792 | 757 | 0 to 18 | 0 |
+
+The first row followed the activation at once. In the second, and in the bracketed figure, the node was still sending every agent a list of 6,000 revocations, which came from enrolling them again.
+So only the last two rows compare well. The throttle that was kept came after them.
+
+- **The gate was the limit, and I had expected the network.** A turn begins with a yield, so under load each turn waits behind every heartbeat that is ready to run: about 150 turns a second.
+  A worker that gets the processor empties the whole queue.
+- **Refusing at the node is never cheap enough,** since the packets and the wake-ups cost more than the answer. Hence the share. Dropping three guides for each refusal did the same job,
+  but multiplied the loss from a moment's pause by four.
+- **A node can't see a full link, or sockets that it reads late,** so one answer in 32 asks for an echo.
+
+The throttle was tuned on a model of a queue that the node can't see (`throttle_test.go`), and then on the machine.
+
+| the rate that a troubled node asks for | in the model: share of the best at 1.2, 2 and 4 times capacity | on the machine |
+| --- | --- | --- |
+| what it answered, less up to a quarter by the lateness of echoes | 0.85, 0.70, 0.38 | |
+| what the echoes show to have got through, less what drains the queue in 4 s | 1.00, 1.00, 1.00 | The third row. The share swung between 0.02 and 1: demand was reckoned by the newest share, not by the one under which a question had been sent |
+| the same, but nine tenths of the last rate at least | 1.00, 1.00, 0.93 | The fourth row. Each garbage collection, every 9 s, cut the rate further than it grew back |
+| **the recent peak of what got through, less the same** (43ad6ec) | 1.00, 1.00, 1.00 | [The figures](../docs/performance/control-plane.md#overload) |
+
+Those are for the minute after the first 15 s. In those 15, the kept one gives 0.71 at twice capacity and 0.17 at four times, while the first seconds' queue drains.
+
+Three nodes on one core still fall to a third of their best for several seconds at a time, with a standing queue, mostly soon after an overload begins. I guessed that refusals keep them there,
+and cut the rate by the refused share too. At 4,500 offered that gave 3,427 in one run and 1,364 in another, beside 2,184 and 2,464 without. The busy machine hid any gain, so it was not kept.
+With a connection for guides, the same test answered 1,402 of 2,250, 1,352 of 3,375 and 1,755 of 4,500.
+
+### What a guide costs
+
+An answer for a ladder is 7.2 kB, so a gigabit link carries 17,000 a second, and one core makes about as many. Of that core, 57% finds the chunks that each access point on the way holds, and 28% encodes.
+On the 2-core machine a guide took 0.4 ms of the node, with its part of the starts, and the tunnel half as much again. So the answer is the smaller part, and nothing is signed. Two runs of each:
+
+| change | µs for a usual answer | under a new placement | verdict |
+| --- | --- | --- | --- |
+| none | 80, 73 | 391, 389 | |
+| **keep each title's density** (c19a554) | 66, 71 | 271, 291 | Kept, for the seconds after an activation |
+| and look up an access point once, if several ways pass it | 91, 103 | 254, 214 | Dropped |
+| the density, and ways encoded by hand (c19a554, removed in 4632baf) | 62, 61 | 268, 254 | Dropped: the library checks such bytes again |
+
+Sets as lists of chunks would be smaller, but tablets would have to ask for that form. It was not built.
+
+## Who is dead
+
+Silence counted against an access point even while a node was closing connections, or reading them late. A node now says when it is hard of hearing (553a5d7), and then nobody's silence counts.
+It knows from the connections that it turns away, and from the living: before a starved node or link misses anyone for 7 s, it hears many a whole beat late. A probe of its own sockets would not have seen the link.
+The price is that a power cut during such a fault is repaired up to 5 minutes later.
+
+## The status stalled the leader
+
+The second run at four times the city held its load for 19 minutes. Half a minute after the plan became pending, every follower dropped its streams, and did so again every 100 s.
+I first suspected a superseding job. The profile had the leader's lock held by `status` for 6.4 to 7.4 s of every 8. With a rollout to describe it takes about a tenth of a second,
+and the ten processes of agents each asked once a second, gave up and asked again. Summaries queued behind them all, so the followers took themselves to be cut off.
+
+Such reads now queue apart, and share their result (633ba22). Each return took over a minute, since agents without a stream posted their guides, and opened up to 11,000 connections a second.
+They now wait a minute first (da04161). Neither change has been run at that size. Nobody was taken for dead throughout, and the leader kept its majority while tables went out at 40 MB a second, in place of 200.
 
 ## Memory
 
@@ -84,3 +162,16 @@ The whole city has been run for only five hours of such a night since, and its p
 
 A limit for the collector alone would still leave a command to be killed without a word, so a watch ends it first. A leader must not end, and planning can't be
 stopped, so it goes by an estimate beforehand.
+
+## Against the first release
+
+One run each of `bench/control-plane.sh all`, with 12,000 agents.
+
+| | 33f0191 | f94269b |
+| --- | --- | --- |
+| from all 12,000 being up to an active placement | 114 s | 30 s |
+| streams opened by then | 28,804 | 12,000 |
+| switch, p99 | 0.21 to 0.26 s in four activations; the slowest agent took 3.45 s | 0.15 and 0.16 s |
+| all three nodes restarted: all are up | 12.8 s | 12.8 s |
+
+Most of that difference is in the load tool, whose agents each decoded the table, and took the origin's processors.

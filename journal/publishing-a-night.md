@@ -33,6 +33,22 @@ Sending each chunk from the publisher to every node was not built: it triples th
 
 Without a limit on the links, the processors are the limit, and the profile is flat: SHA-256 20%, writing files 15%, AES 13%, and the sockets about 20%. Hashing on each node is a promise, so I left it.
 
+## On separate machines
+The first run gave 225 MB/s, beside 115 from one publisher to one node, which said nothing of the limit. The fair ceiling is the same traffic as plain TCP: batches of 16 MB to each node in turn,
+which passes them on to both others. Three publishers sent 9.1 GB, once for each row.
+
+| change | nodes' cores | ceiling, MB/s | MB/s | share |
+| --- | --- | --- | --- | --- |
+| none | 4 | 259 | 181 | 0.70 |
+| **Titles are sent one after another,** with all 18 uploads (73a0763) | 4 | 259 | 205 | 0.79 |
+| **Healing waits for batches on their way** (92f7793) | 5 | 342 | 249 | 0.73 |
+| **A commit waits 2 s for the third node's count** (2994909) | 5 | 342 | 269 | 0.79 |
+
+- Three titles that share a link end together, and the nodes' intake fell by half every 10 s. Reading in turn had not helped, since it was the sending that kept them in step.
+- The two faster nodes took in 5% more than was published, and after the change to healing about as much as was sent. Its gain in speed is not known, since the machines changed too.
+- A publisher sent up to 6% twice. A commit counted copies on the first two nodes that answered, and on a full link the third, which held the second copy, took over 250 ms.
+- Half of a node's processor time was in writing to the page cache. Direct writes were not tried, since some file systems refuse them. Nor was passing a batch on before all of it has come, as the ceiling's relay does.
+
 ## Adding rungs
 Mixing needs the same stream IDs, tables, timescales, edit lists and timestamps as the package's own rendition.
 

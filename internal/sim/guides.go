@@ -6,7 +6,7 @@ import (
 )
 
 // guideRate is the guides a second that an origin answered at its best on three machines of
-// 8 cores, beside 48,000 agents. docs/performance/control-plane.md has the run.
+// 8 cores, beside 48,000 agents. journal/overload.md has the run.
 const guideRate = 17_000
 
 // losesGuide reports whether the origin sheds a question. As on its links, all lose alike, going by
