@@ -45,6 +45,7 @@ func TestNoCopyAheadIsCountedOnWholly(t *testing.T) {
 
 func TestAFarChunkCountsLessThoughItWillBeWatched(t *testing.T) {
 	require.Less(t, bidForOne(190, true, nil), 0.7*bidForOne(40, true, nil))
+	require.Greater(t, bidForOne(190, true, nil), 0.65*bidForOne(40, true, nil), "with one rung, it is still worth loading up")
 }
 
 func TestTakesACopyThatIsDueSoonBeforeADearerOne(t *testing.T) {

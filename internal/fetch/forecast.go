@@ -59,6 +59,10 @@ func (f *forecast) survey(now float64, s *Situation, p *Plan) {
 	end := min(s.Clock.Count(), next+int32(reach)+1)
 	f.blocks = append(f.blocks[:0], make([]block, (end-1)/guide.Block-next/guide.Block+1)...)
 	f.addSupply(now, s)
+	discount := discountSeconds
+	if len(s.Ladder) == 1 {
+		discount = oneRungDiscountSeconds
+	}
 	played := s.Clock.Played()
 	staying := max(s.Trip.audience.Staying(played), math.SmallestNonzeroFloat64)
 	for n := range f.blocks {
@@ -69,7 +73,7 @@ func (f *forecast) survey(now float64, s *Situation, p *Plan) {
 		ahead := max(due-now, 0)
 		b.ahead = float32(max(s.Clock.Due(min(b.first+guide.Block, s.Clock.Count())-1)-now, 0))
 		stays := s.Trip.audience.Staying(played+ahead) / staying
-		b.watched = float32(max(stays*math.Exp(-ahead/discountSeconds), 1e-6))
+		b.watched = float32(max(stays*math.Exp(-ahead/discount), 1e-6))
 		for r := range s.Ladder {
 			f.addNeeds(now, s, p, b, r)
 		}

@@ -48,7 +48,7 @@ func (f *forecast) planOneRung(s *Situation, p *Plan) {
 // chooseRungs plans the rungs that lose least in picture, steps and the price of their bytes.
 func (f *forecast) chooseRungs(s *Situation, rungs []uint8) {
 	cellular := float32(s.CellularPrice())
-	tooSlow := float32(s.thrift()) * shortage(float32(s.Ladder.bitrate(0)), f.cellularRate)
+	tooSlow := float32(s.thrift()*s.thrift()) * shortage(float32(s.Ladder.bitrate(0)), f.cellularRate)
 	f.costs = f.costs[:0]
 	for n := range f.blocks {
 		b := &f.blocks[n]

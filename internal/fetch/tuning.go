@@ -13,6 +13,8 @@ const (
 	// discountSeconds weighs a chunk down with the time until it is played, beyond the chance that the
 	// passenger leaves. Without it the picture is a little better, but more bytes are fetched and never played.
 	discountSeconds = 1000.0
+	// A view with one rung can't step down when it runs short, so it looks further ahead.
+	oneRungDiscountSeconds = 1400.0
 	// Traffic crawls where tablets stay crawlFrom times as long as is usual. Less takes chance for a jam.
 	crawlFrom = 1.4
 	// staysAsHere is the chance that the road goes on as it is here, where the forecast is better. Routes leave a jam
