@@ -45,8 +45,16 @@ The planner alone, on the second release, with each link taken as filled. The fi
 Simulated, that change by itself took the second evening from 0.180 to 0.131.
 
 ## The day's backhaul
-That leaves 12 TB after ten hours of night. Viewers leave the mean access point about 50% of its backhaul at half of the fleet, and 35% at the peak. So the rest now goes on from 45%, where it waited for 80%.
-What that gains, and costs the day's viewers, has not been measured: only a test in a small town shows that the rest then ends.
+That leaves 12 TB after ten hours of night. Viewers leave the mean access point about 50% of its backhaul at half of the fleet, and 35% at the peak. So c35496a also let the rest go on from 45%, where it waited for 80%.
+That was taken out again. Its run of a second day had not ended after twice the processor time of the same day at 80%, probably for the reason below. So neither its gain nor its cost to the day's viewers is known.
+Try it again once that is mended.
+
+## Steps of the rest that bring nothing
+In builds from 04650e6 on, second nights give up far more than first ones. With seed 1, four steps of the rest in a row gave up 1.2, 1.7, 2.3 and 3.0 TB, and the last was superseded 11 s after it was prepared. The leader then plans again at once.
+With seed 2, a second night and day left a backlog of 37 TB and an evening of 0.140 against 0.122. That one began from an older planner's placement, which may account for some of it.
+
+The cause is not confirmed. A plan is sized by the median access point, so a few can be asked for most of a disk, perhaps quiet ones that take relay copies. Where 5% of the fleet has a third of the bytes to fill, and a loss is waiting,
+a step gets only seconds. What those sites are let off is asked for again by the next step, with more. The next things to try are a limit on each site's bytes in every hurried plan, and leaving such steps their hour.
 
 ## Memory
 A whole-city night with failing sites went from 8.7 to 15.2 GB in its first 39 placements, and would have had some hundreds. The checker kept each one for the final figures. They are now worked out as the run goes (7b21e3c).
@@ -56,4 +64,3 @@ In a town with 87 repairs, the heap grows by 1.8 MB in place of 18.4.
 - The whole city's night was begun twice, and not finished. Each round of early repair costs the simulator half a minute on 8 cores, and there is one a minute for long stretches. After the first link of a night with no failures, rounds
   of 2 to 10 GB were still going on 28 minutes later. They probably wait for the busiest sites, and may be costing the chain time too.
 - With less time than it takes to refill the room of withdrawn titles, no discount makes a plan smaller, and the search ends at the largest. In the planner's test city, half of the bytes then bring a third of the gain.
-- The 45% is fitted to one kind of city. In one whose peak leaves more idle, the rest goes on through it, behind the viewers.

@@ -97,18 +97,6 @@ func TestAReleaseKeepsItsDeadlineWhateverSlowsDown(t *testing.T) {
 	}
 }
 
-func TestTheRestOfAReleaseGoesOnWhileViewersLeaveHalfOfTheBackhaul(t *testing.T) {
-	w, _ := hurriedTown(t, nightDeadline, true)
-	w.awaitRelease(t)
-	require.Positive(t, w.state().Active.Deferred)
-	for _, a := range w.aps {
-		a.slow = 2
-	}
-	w.runUntil(w.now + 60)
-	require.NoError(t, w.settle())
-	require.Zero(t, w.state().Active.Deferred)
-}
-
 func TestTheRestOfAReleaseWaitsForIdleHours(t *testing.T) {
 	whole, _ := hurriedTown(t, 0, true)
 	whole.awaitRelease(t)

@@ -13,9 +13,6 @@ const (
 	// restSeconds is the time of each step of what a deadline has put off. A release or a command may have
 	// to wait that long, and the morning may come meanwhile. Shorter steps spend more of it on their ends.
 	restSeconds = 3600
-	// A step of that begins while viewers leave the mean access point restIdle of its backhaul, as half of the
-	// fleet does and the whole does not. With more, only nights would count, and they are too short. See journal/nights.md.
-	restIdle = 0.45
 )
 
 // noteCatalogue keeps the time since which a change to the catalogue has waited for a plan.
@@ -100,7 +97,7 @@ func (l *Leader) restWanted(now float64) bool {
 	return active != nil && active.Deferred > 0 && l.census.quiet && l.graceLeft(now) == 0
 }
 
-// quiet reports whether viewers leave the mean access point restIdle of its backhaul.
+// quiet reports whether viewers leave the mean access point quietShare of its backhaul.
 func (l *Leader) quiet() bool {
 	var shares, measured float64
 	for ap := range l.members.all {
@@ -109,5 +106,5 @@ func (l *Leader) quiet() bool {
 			measured++
 		}
 	}
-	return shares >= restIdle*measured
+	return shares >= quietShare*measured
 }

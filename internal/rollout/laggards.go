@@ -3,7 +3,7 @@ package rollout
 import "velmora.example/roadside.git/internal/plan"
 
 const (
-	// quietShare of all backhaul must be idle before any access point is pressed.
+	// quietShare of all backhaul must be idle before any access point is pressed, or a release's rest goes on.
 	quietShare = 0.8
 	// lag is how many times as long as the fleet an access point must need to be pressed.
 	lag = 1.15
