@@ -46,7 +46,7 @@ Simulated, that change by itself took the second evening from 0.180 to 0.131.
 
 ## The day's backhaul
 That leaves 12 TB after ten hours of night. Viewers leave the mean access point about 50% of its backhaul at half of the fleet, and 35% at the peak. So c35496a also let the rest go on from 45%, where it waited for 80%.
-That was taken out again. Its run of a second day had not ended after twice the processor time of the same day at 80%, probably for the reason below. So neither its gain nor its cost to the day's viewers is known.
+That was taken out again in b4ef2f7. Its run of a second day had not ended after nearly twice the processor time of the same day at 80%, probably for the reason below. So neither its gain nor its cost to the day's viewers is known.
 Try it again once that is mended.
 
 ## Steps of the rest that bring nothing
