@@ -413,5 +413,7 @@ A binary that ignores the end of its log failed in its first such round.
 | `TestARefusedChunkThatIsDueSoonBecomesAFloor` | **No.** It follows the narrower floor, but what a step down bids was left with no test. That is back, with a test that a title of one rung has no floor |
 | `TestCluster`'s guides, the audit log's, the overloaded node's, the console's, demand's and the guide's rides | Stricter |
 | two tests of an access point that now connect first; the fleet's `stall`; a browser's wait | Yes: the same assertions, after another set-up |
+| `TestATitleOfOneRungHasNoFloorButItsStart`, once a start became three chunks | Yes: it still fails if a later chunk is a floor |
+| `TestOnlyAFullDistrictHasASurcharge` | Yes: the same bounds, on slowdowns in place of rates. Telling the one from the other is now tested at the access point |
 | a node that the leader has had more from; the planted bugs' helper | Moved, with their assertions |
 | the encoding of ways by hand | Gone with its code |
