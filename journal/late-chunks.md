@@ -53,7 +53,8 @@ These rows are the reference evening on **seed 1**, so they are no longer a clea
 | | late | stall | origin load | egress |
 | --- | --- | --- | --- | --- |
 | before this entry, and before [jams.md](jams.md) | 3.41% | 0.85% | 0.46 | 0.083 |
-| a discount over 1,400 s, and the bid for a last copy | 3.18% | 0.46% | 0.466 | 0.085 |
+| **rounds 1 to 3, and a discount over 1,400 s: kept** | 3.18% | 0.45% | 0.469 | 0.085 |
+| and the bid for a last copy | 3.18% | 0.46% | 0.466 | 0.085 |
 | and a journey weighs fully only below 0.35 of a stream of backhaul, not 0.7 | 3.16% | 0.45% | 0.467 | 0.083 |
 | and new relay copies go to the quietest 40% of sites, not 75% | 3.12% | 0.42% | 0.465 | 0.093 |
 | a discount over 2,500 s, the bid for a last copy, and half the doubt | 3.09% | 0.36% | 0.474 | 0.086 |
