@@ -169,9 +169,11 @@ func (a *accessPoint) audit(rows *score.Shard) {
 	}
 	p := a.plane
 	offers := append(a.offers, offer{p.now, a.whole.Table().Empty()})
+	var since []float64 // A new one for each track would be 0.3 GB for each disk.
 	for _, track := range p.catalogue.tracks {
 		title, rung := p.Title(track.ID)
-		was, is, since := chunk.NewSet(track.Count), chunk.NewSet(track.Count), make([]float64, track.Count)
+		was, is := chunk.NewSet(track.Count), chunk.NewSet(track.Count)
+		since = slices.Grow(since[:0], int(track.Count))[:track.Count]
 		for _, o := range offers {
 			o.share.Held(track.ID, is)
 			for index := range was.All() {
