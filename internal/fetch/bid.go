@@ -11,7 +11,7 @@ type bidder struct {
 	now  float64
 	// sure counts the relays of chunks that will surely not be met, and can still be on time.
 	sure int
-	// early is the size of the plan's early chunks.
+	// early sums the weights of the plan's early chunks.
 	early float64
 }
 
@@ -61,9 +61,18 @@ func (b *bidder) relay(p Part, block *block, missed float64) {
 		b.sure++
 	}
 	if b.early < mostEarly && float64(block.saved(float32(missed))) > b.CellularPrice() && due > b.now+rescueLead {
-		b.early += b.Ladder[p.Rung].Size
+		b.early += b.earlyWeight(p.Rung)
 		b.plan.Early = append(b.plan.Early, p)
 	}
+}
+
+// earlyWeight lets a plan buy a minute or two of the lowest rung, which is a cushion against a stall. So
+// much of a better one would spend the budget on a small saving.
+func (b *bidder) earlyWeight(rung int) float64 {
+	if rung == b.Ladder.Lowest() {
+		return b.Ladder[rung].Size
+	}
+	return 1
 }
 
 // capped leaves the bids that only a stall is worth to the views that cellular can't help.

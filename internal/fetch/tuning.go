@@ -88,8 +88,7 @@ const (
 	callMargin = 0.6
 	// spreadMargin times the usual spread of the link's rate is allowed for.
 	spreadMargin = 1.5
-	// The bytes of mostEarly of the largest chunks come over cellular ahead of time, for each plan. More fills a district
-	// faster than its price can rise.
+	// mostEarly chunks of one plan come over cellular ahead of time. More fills a district faster than its price can rise.
 	mostEarly = 4.0
 	// Each factor of e by which a site's cellular is too slow adds slowdownPrice. It is believed by half at slowdownDoubt samples.
 	// More of the one or less of the other takes weak signals for a full district.

@@ -144,13 +144,12 @@ const mostSpent, mostWatched = 3e7, 3e8
 func saneLoad(l flow.Load) flow.Load {
 	l.Crowd = within(l.Crowd, 1e4)
 	l.Strain, l.CellularSpread = within(l.Strain, 1), within(l.CellularSpread, 1)
-	for _, rate := range []*float32{&l.BackhaulRate, &l.RadioRate, &l.LinkRate, &l.CellularRate} {
+	for _, rate := range []*float32{&l.BackhaulRate, &l.RadioRate, &l.LinkRate, &l.CellularRate, &l.LiveRate} {
 		*rate = within(*rate, 1e12)
 	}
 	l.Spent, l.Watched = within(l.Spent, mostSpent), within(l.Watched, mostWatched)
 	l.CellularSamples = within(l.CellularSamples, 1e4)
 	l.StockDepth = within(l.StockDepth, 1e6)
-	l.Slowdown = within(l.Slowdown+flow.MostSlowdown, 2*flow.MostSlowdown) - flow.MostSlowdown
 	l.Stay = within(l.Stay, flow.LongestHop)
 	l.Radio, l.Backhaul, l.Price = within(l.Radio, 1), within(l.Backhaul, 1), within(l.Price, 1)
 	return l

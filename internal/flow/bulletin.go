@@ -47,9 +47,9 @@ type Load struct {
 	BackhaulRate, RadioRate, LinkRate, CellularRate float32
 	// CellularSpread is how far those tablets differed, as the mean distance between natural logarithms.
 	CellularSpread float32
-	// Slowdown is the natural logarithm of the best rate that tablets have had here, over what they have now.
-	// CellularSamples counts those that have lately told of it.
-	Slowdown, CellularSamples float32 `cbor:",omitempty"`
+	// LiveRate is the rate of the tablets that have a signal at all, and CellularSamples counts those that have lately told of it.
+	// Slowdown is the natural logarithm of the best that it has been, over what it is now.
+	LiveRate, Slowdown, CellularSamples float32 `cbor:",omitempty"`
 	// Spent is the cellular bytes a second that tablets have lately told of, and Watched the bytes that
 	// they played, counted in the largest rendition.
 	Spent, Watched float32 `cbor:",omitempty"`

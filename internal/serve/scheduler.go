@@ -197,7 +197,7 @@ func (s *Scheduler) Load(now float64) Load {
 	l.RadioTaken, l.BackhaulTaken = s.meter.radios.taken(), s.meter.backhauls.taken()
 	l.Crowd = float32(s.meter.crowd.Mean(now))
 	l.Stay = float32(s.meter.crowd.Stay())
-	l.Slowdown, l.CellularSamples = s.meter.slowdown.report(now)
+	s.meter.slowdown.report(now, &l)
 	l.BackhaulRate = float32(s.cfg.BackhaulRate)
 	l.RadioRate = float32(s.pattern.overall.value * s.streams)
 	l.LinkRate = float32(s.pattern.linkRate())

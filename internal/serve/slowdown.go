@@ -44,10 +44,14 @@ func (s *slowdown) add(now, rate float64) {
 
 func (s *slowdown) kept(now float64) float64 { return math.Exp((s.at - now) / slowdownSeconds) }
 
-// report gives flow.Load's Slowdown and CellularSamples.
-func (s *slowdown) report(now float64) (slowdown, samples float32) {
-	if s.level.weight < leastSamples {
-		return 0, 0
+func (s *slowdown) report(now float64, into *Load) {
+	if s.weight == 0 {
+		return
 	}
-	return float32(s.best - s.sum/s.weight), float32(s.weight * s.kept(now))
+	level := s.sum / s.weight
+	into.LiveRate = float32(math.Exp(level))
+	into.CellularSamples = float32(s.weight * s.kept(now))
+	if s.level.weight >= leastSamples {
+		into.Slowdown = float32(s.best - level)
+	}
 }

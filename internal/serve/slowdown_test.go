@@ -22,6 +22,7 @@ func TestASiteTellsAFullDistrictFromWeakAndDeadSignals(t *testing.T) {
 	}
 	require.Less(t, hear(600, 1e5), float32(flow.FullAt))
 	require.Less(t, hear(60, 1), float32(flow.FullAt))
+	require.InEpsilon(t, 1e5, s.Load(now).LiveRate, 0.3)
 	require.Greater(t, hear(20, 3e4), float32(flow.FullAt))
 	require.Greater(t, hear(3600, 3e4), float32(1), "a long jam does not become the usual")
 	require.Less(t, hear(90, 1e5), float32(flow.FullAt))

@@ -29,7 +29,7 @@ const (
 	mostSurcharge = 10.0
 )
 
-// memorySeconds is how long the busiest hour is remembered: some days.
+// memorySeconds is how long the busiest hour and a district's best rate are remembered: some days.
 const memorySeconds = 3 * 86400
 
 // A Site is an access point that is heard from.
@@ -83,7 +83,7 @@ func (t *Tariff) Announce(now float64, sites []Site, into flow.Bulletin) {
 
 func (t *Tariff) district(name string) *district {
 	if t.districts[name] == nil {
-		t.districts[name] = new(district)
+		t.districts[name] = &district{best: math.Inf(-1)}
 	}
 	return t.districts[name]
 }
@@ -102,25 +102,35 @@ func (t *Tariff) settle(spent, allowed, seconds float64) {
 }
 
 // A district shares one cellular capacity, which nobody states. It is full while tablets there get less than they have.
+// It keeps a best rate of its own, since its many samples give one sooner than any site's do.
 type district struct {
-	// These sum the sites' slowdowns since the last announcement. No site weighs over 1, since one may lie.
-	weight, sum float64
-	surcharge   float64
+	// These sum the logarithms of the sites' rates since the last announcement.
+	weight, sum, squares float64
+	// best is the highest that their mean has surely been.
+	best      float64
+	surcharge float64
 }
 
 func (d *district) hear(load *flow.Load) {
-	weight := min(float64(load.CellularSamples), 1)
-	d.weight += weight
-	d.sum += weight * float64(load.Slowdown)
+	if load.LiveRate > 0 {
+		weight, level := min(float64(load.CellularSamples), 1), math.Log(float64(load.LiveRate))
+		d.weight += weight
+		d.sum += weight * level
+		d.squares += weight * level * level
+	}
 }
 
 func (d *district) settle(seconds float64) {
 	const fewSites = 4
 	slowdown := 0.0
 	if d.weight >= fewSites {
-		slowdown = max(d.sum/d.weight, 0)
+		mean := d.sum / d.weight
+		doubt := math.Sqrt(max(d.squares/d.weight-mean*mean, 0) / (d.weight - 1))
+		d.best = max(d.best-seconds/memorySeconds, mean-2*doubt)
+		slowdown = max(d.best-mean, 0)
 	}
 	rise := (slowdown - flow.FullAt) * (riseFrom + d.surcharge) * seconds / riseSeconds
 	d.surcharge = min(max(d.surcharge+rise, 0), mostSurcharge)
-	d.weight, d.sum = 0, 0
+	d.weight = 0
+	d.sum, d.squares = 0, 0
 }

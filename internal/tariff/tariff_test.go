@@ -13,7 +13,7 @@ import (
 
 const period, sites = 30, 40
 
-// town has two districts whose sites differ widely in what they measure. Its tablets hear a price a period late.
+// town has two districts whose sites differ widely in their rates. Its tablets hear a price a period late.
 type town struct {
 	tariff *tariff.Tariff
 	heard  flow.Bulletin
@@ -60,11 +60,11 @@ func TestOnlyAFullDistrictHasASurcharge(t *testing.T) {
 	w := newTown(tariff.DefaultBudget)
 	centreAt := func(share float64) func(int32, flow.Load) flow.Load {
 		return func(ap int32, _ flow.Load) flow.Load {
-			slowdown := float64(ap/2%3-1) / 2
+			rate := 1e6 * math.Exp(float64(ap/2%3-1)/2)
 			if ap%2 == 0 {
-				slowdown -= math.Log(share)
+				rate *= share
 			}
-			return flow.Load{Slowdown: float32(slowdown), CellularSamples: 3}
+			return flow.Load{LiveRate: float32(rate), CellularSamples: 3}
 		}
 	}
 	surcharge := func(ap int32) float32 { return w.heard.Entry(ap).Load().Surcharge }
