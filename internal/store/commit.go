@@ -37,6 +37,7 @@ func (s *Store) Commit() (err error) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	s.watchStamp()
+	s.watchIndex()
 	if len(s.written) == 0 && len(s.deleted) == 0 && !s.headerDirty {
 		return nil
 	}
@@ -67,6 +68,20 @@ func (s *Store) Commit() (err error) {
 	}
 	s.written = slices.Delete(s.written, 0, len(batch))
 	return err
+}
+
+// watchIndex has all of the index written again if an older copy has been put over it. Copying a
+// folder takes time, so that may come after the chunk file's turn has been noticed.
+func (s *Store) watchIndex() {
+	var overwritten bool
+	_ = s.unlocked(func() error {
+		overwritten = s.index.overwritten()
+		return nil
+	})
+	if overwritten {
+		s.headerDirty = true
+		s.index.end = 0
+	}
 }
 
 // syncChunks makes the chunks durable, with the stamp of the commit that follows.

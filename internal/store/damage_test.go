@@ -169,6 +169,22 @@ func TestARollbackUnderTheOpenStoreIsNoticedAndTheIndexWrittenAgain(t *testing.T
 	requireHonest(t, after, "after a restart")
 }
 
+func TestAnIndexThatIsRolledBackAloneUnderTheOpenStoreIsWrittenAgain(t *testing.T) {
+	fs := &disk.Model{}
+	s := open(t, fs, 1e6)
+	swap(t, s, 2)
+	old := photograph(t, fs)
+	delete(old, dataName)
+	swap(t, s, 3)
+	swap(t, s, 4)
+
+	old.writeTo(t, fs)
+	commit(t, s)
+	after := open(t, fs, 1e6)
+	require.Equal(t, s.Incarnation(), after.Incarnation())
+	require.Equal(t, promise{s.Copies(), s.State()}, promise{after.Copies(), after.State()})
+}
+
 // unstamped makes a store as it was before stamps, with a chunk in the first block.
 func unstamped(t *testing.T, size int) (*disk.Model, *Store) {
 	fs := &disk.Model{}

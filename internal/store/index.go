@@ -186,6 +186,17 @@ func (x *index) write(kind byte, b []byte) error {
 	return nil
 }
 
+// overwritten reports that the current file no longer ends as it was last written. A change would then follow nothing.
+func (x *index) overwritten() bool {
+	if x.end == 0 {
+		return false
+	}
+	seal := finishFrame(newFrame(0), frameSeal, x.number)
+	found := make([]byte, len(seal))
+	_, err := x.files[x.current].ReadAt(found, x.end)
+	return err != nil || !bytes.Equal(found, seal)
+}
+
 func (x *index) close() (err error) {
 	for _, f := range x.files {
 		if f != nil {
