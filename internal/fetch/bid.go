@@ -67,9 +67,9 @@ func (b *bidder) relay(p Part, block *block, missed float64) {
 }
 
 // earlyWeight lets a plan buy a minute or two of the lowest rung, which is a cushion against a stall. So
-// much of a better one would spend the budget on a small saving.
+// much of a better one would spend the budget on a small saving, unless there is budget to spare.
 func (b *bidder) earlyWeight(rung int) float64 {
-	if rung == b.Ladder.Lowest() {
+	if rung == b.Ladder.Lowest() || b.thrift() < 1 {
 		return b.Ladder[rung].Size
 	}
 	return 1

@@ -93,7 +93,7 @@ const (
 	// Each factor of e by which a site's cellular is too slow adds slowdownPrice. It is believed by half at slowdownDoubt samples.
 	// More of the one or less of the other takes weak signals for a full district.
 	slowdownPrice = 6.0
-	slowdownDoubt = 6.0
+	slowdownDoubt = 15.0
 	// mendLead is how long before it is handed over a chunk may be fetched again in a better rung.
 	mendLead = 5.0
 )
