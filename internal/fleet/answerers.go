@@ -79,7 +79,8 @@ func (a *answerers) work(ctx context.Context) {
 		case <-ctx.Done():
 			return
 		case q := <-a.queue:
-			if time.Since(q.at) > guideTurnWait {
+			// A late answer still serves the next plan, so it is only worth refusing for the sake of others.
+			if time.Since(q.at) > guideTurnWait && len(a.queue) > 0 {
 				a.refuse(q)
 				continue
 			}
