@@ -6,11 +6,14 @@ import (
 	"sync"
 	"sync/atomic"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
 	"velmora.example/roadside.git/internal/fleetapi"
 	"velmora.example/roadside.git/internal/guide"
+	"velmora.example/roadside.git/internal/originapi"
+	"velmora.example/roadside.git/internal/trust"
 	"velmora.example/roadside.git/internal/wire"
 )
 
@@ -97,4 +100,30 @@ func TestAnAgentPassesOnOnlyTheShareThatItsNodeWants(t *testing.T) {
 		require.True(t, err == nil || wire.Overloaded(err))
 	}
 	require.InDelta(t, asks/4, n.questions.Load(), 100) // That is seven standard deviations.
+}
+
+func TestNoGuideIsPostedForAMinuteAfterAStreamIsLost(t *testing.T) {
+	t.Parallel()
+	var posts atomic.Int32
+	node := clientOf(t, http.HandlerFunc(func(http.ResponseWriter, *http.Request) { posts.Add(1) }))
+	authority, err := trust.NewAuthority()
+	require.NoError(t, err)
+	origin := originapi.New(nil, authority.Bundle, originapi.Options{})
+	origin.URLs, origin.HTTP = node.URLs, node.HTTP
+	a := New(Config{Origin: origin})
+	_, err = a.Guide(t.Context(), &guide.Ask{})
+	require.NoError(t, err)
+	require.EqualValues(t, 1, posts.Load(), "it has had no stream yet")
+
+	a.guides.hear(&fleetapi.News{GuideShare: 1})
+	a.guides.lose()
+	a.guides.lostAt = a.guides.lostAt.Add(-50 * time.Second)
+	_, err = a.Guide(t.Context(), &guide.Ask{})
+	require.True(t, wire.Overloaded(err))
+	require.EqualValues(t, 1, posts.Load())
+
+	a.guides.lostAt = a.guides.lostAt.Add(-10 * time.Second)
+	_, err = a.Guide(t.Context(), &guide.Ask{})
+	require.NoError(t, err)
+	require.EqualValues(t, 2, posts.Load(), "a node without a majority still guides")
 }

@@ -1,0 +1,69 @@
+package replica
+
+import (
+	"context"
+	"log/slog"
+	"net/http"
+	"net/http/httptest"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"velmora.example/roadside.git/internal/blob"
+	"velmora.example/roadside.git/internal/origin/peer"
+	"velmora.example/roadside.git/internal/title"
+)
+
+// sized is a store in which the one object that is asked for has a size, and which is slow to say so.
+type sized struct {
+	blob.Store
+	size  int64
+	delay time.Duration
+}
+
+func (s sized) Sizes(ctx context.Context, _ []title.Hash) ([]int64, error) {
+	select {
+	case <-time.After(s.delay):
+		return []int64{s.size}, nil
+	case <-ctx.Done():
+		return nil, ctx.Err()
+	}
+}
+
+// nodes carries requests to handlers, by their addresses.
+type nodes map[string]*http.ServeMux
+
+func (n nodes) RoundTrip(r *http.Request) (*http.Response, error) {
+	answer := httptest.NewRecorder()
+	n[r.URL.Host].ServeHTTP(answer, r)
+	return answer.Result(), nil
+}
+
+// shelvesOf makes a node of each store.
+func shelvesOf(stores ...blob.Store) (shelves []*Shelf) {
+	addresses, network := []string{"a:1", "b:1", "c:1"}, nodes{}
+	for i, address := range addresses {
+		group := peer.NewGroup(addresses, i+1, &http.Client{Transport: network})
+		shelf := New("titles", stores[i], false, group, slog.New(slog.DiscardHandler))
+		network[address] = http.NewServeMux()
+		shelf.Routes(network[address], func(next http.Handler) http.Handler { return next })
+		shelves = append(shelves, shelf)
+	}
+	return shelves
+}
+
+func TestTheNodeWithTheSecondCopyIsAwaitedButNotForLong(t *testing.T) {
+	const size = 1000
+	for delay, want := range map[time.Duration]int64{time.Second: size, time.Hour: blob.Absent} {
+		synctest.Test(t, func(t *testing.T) {
+			shelves := shelvesOf(sized{size: size}, sized{size: blob.Absent}, sized{size: size, delay: delay})
+			began := time.Now()
+			sizes, err := shelves[0].Sizes(t.Context(), []title.Hash{{1}}, nil)
+			require.NoError(t, err)
+			require.Equal(t, []int64{want}, sizes)
+			require.LessOrEqual(t, time.Since(began), 2*time.Second)
+		})
+	}
+}
