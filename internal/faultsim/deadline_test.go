@@ -109,6 +109,12 @@ func TestTheRestOfAReleaseWaitsForIdleHours(t *testing.T) {
 	require.NoError(t, w.unsettled())
 	hurried := w.missShare(t)
 
+	for _, a := range w.aps {
+		a.slow = 2
+	}
+	w.runUntil(w.now + 600)
+	require.Zero(t, w.counts["prepared: rest"], "viewers have half of it, as by day")
+
 	w.leading().crash(10) // The next leader knows of the rest too.
 	for _, a := range w.aps {
 		a.slow = 1
