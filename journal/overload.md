@@ -140,6 +140,18 @@ Silence counted against an access point even while a node was closing connection
 It knows from the connections that it turns away, and from the living: before a starved node or link misses anyone for 7 s, it hears many a whole beat late. A probe of its own sockets would not have seen the link.
 The price is that a power cut during such a fault is repaired up to 5 minutes later.
 
+At first any closed connection counted against every silence, so one client could exact that price. Now a refusal counts only for the access points that it may have hit. These were weighed, and only the last was built:
+
+| rule | verdict |
+| --- | --- |
+| a least number of refusals | One client can cause any number |
+| a least number of addresses, alone | A fleet behind one NAT, or a few sites that are refused again and again, would be taken for dead |
+| only connections with an access point's credential | A handshake is refused before it shows one |
+| **the address, unless a request has shown another credential or none; and all addresses once 10 are refused in 7 s** | Desks tell the leader where each access point calls from, since it may be another node that refuses it |
+
+In `TestSilenceProvesNothingWhileANodeIsHardOfHearing`, a loss beside one refused client, or one new one a second, is known within 8 s. A site that is itself refused still has 35 s from the last refusal.
+Two cases can't be told apart, and remain. A stranger that is refused at a dead site's own address delays that site's repair. A site that comes back at a new address, and is refused while few others are, counts as down until it gets in.
+
 ## The status stalled the leader
 
 The second run at four times the city held its load for 19 minutes. Half a minute after the plan became pending, every follower dropped its streams, and did so again every 100 s.

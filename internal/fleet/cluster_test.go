@@ -1,6 +1,7 @@
 package fleet_test
 
 import (
+	"context"
 	"errors"
 	"fmt"
 	"net/http"
@@ -13,9 +14,12 @@ import (
 
 	"velmora.example/roadside.git/internal/apapi"
 	"velmora.example/roadside.git/internal/chunk"
+	"velmora.example/roadside.git/internal/citygen"
 	"velmora.example/roadside.git/internal/fleet"
 	"velmora.example/roadside.git/internal/fleetapi"
 	"velmora.example/roadside.git/internal/flow"
+	"velmora.example/roadside.git/internal/origin"
+	"velmora.example/roadside.git/internal/origin/origintest"
 	"velmora.example/roadside.git/internal/plan"
 	"velmora.example/roadside.git/internal/rollout"
 	"velmora.example/roadside.git/internal/title"
@@ -34,6 +38,7 @@ func TestCluster(t *testing.T) {
 		"a leader that is cut off":              isolation,
 		"a rollout outlives a straggler":        straggler,
 		"a power cut and its end":               powerCut,
+		"a loss while a client is turned away":  lossBesideARefusedClient,
 		"adding, retiring and revoking":         membership,
 		"plans learn from reports":              learning,
 		"reports outlive the leader":            notes,
@@ -251,6 +256,30 @@ func powerCut(t *testing.T) {
 		require.True(t, back.Requires(int32(i)))
 		require.Equal(t, before.Share(int32(i)).Digest(), back.Share(int32(i)).Digest())
 	}
+}
+
+// refusing is a node that turns one host away all the time.
+type refusing struct{ origin.Services }
+
+func (refusing) TurnedAway() []string { return []string{"192.0.2.1"} }
+
+func lossBesideARefusedClient(t *testing.T) {
+	r := &rig{t: t, Cluster: origintest.New(t, 1)}
+	r.Configs[0].Mount = func(ctx context.Context, host *origin.Host) (func(context.Context) error, error) {
+		host.Services = refusing{host.Services}
+		return fleet.Config{}.Mount(ctx, host)
+	}
+	r.StartAll()
+	r.client = fleetapi.NewClient(r.Operator)
+	city, _, err := citygen.Generate(citygen.Town())
+	require.NoError(t, err)
+	r.load(city, false)
+	for _, place := range city.APs {
+		r.enrol(place.Name)
+	}
+	r.await(func(s *fleetapi.Status) bool { return s.Fleet.Up == len(r.sites) })
+	r.sites[0].stop()
+	r.await(func(s *fleetapi.Status) bool { return s.Fleet.Down == 1 })
 }
 
 func membership(t *testing.T) {

@@ -34,10 +34,12 @@ const (
 
 // stream is the node's end of one agent's connection.
 type stream struct {
-	office    *office
-	ap        int32
-	caller    trust.Identity
-	address   string
+	office  *office
+	ap      int32
+	caller  trust.Identity
+	address string
+	// host is where it calls from, as this node sees that.
+	host      string
 	woken     chan struct{}
 	end       context.CancelFunc
 	questions *questions
@@ -82,6 +84,7 @@ func (o *office) serveStream(w http.ResponseWriter, r *http.Request) error {
 	ctx, end := context.WithCancel(r.Context())
 	defer end()
 	s := &stream{office: o, ap: ap, address: address, woken: make(chan struct{}, 1), end: end, questions: newQuestions(o.node.guides, ap)}
+	s.host = wire.HostOf(r.RemoteAddr)
 	s.caller, _ = trust.Peer(r.TLS) // identify has checked it
 	if err := o.attach(s); err != nil {
 		return err

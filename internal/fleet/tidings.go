@@ -85,6 +85,7 @@ func (o *office) hear(s *stream, beat *fleetapi.Beat) {
 	}
 	at, box := now(), &o.outbox
 	o.desk.Report(at, s.ap, saneReport(beat.Report))
+	o.desk.CallsFrom(s.ap, s.host)
 	s.version = cmp.Or(s.version, experience.Name(beat.Version))
 	box.addLoad(s, beat, at)
 	if members[s.ap].Address != s.address {

@@ -54,15 +54,10 @@ func (n *node) summarise(ctx context.Context) {
 	defer sending.Wait()
 	idle := make(chan int64, 1) // holds the edition of the bulletin while no summary is under way
 	idle <- 0
-	turnedAway := n.host.TurnedAway()
 	for pause.For(ctx, summaryEvery) {
 		o, s := n.office, summary{Node: n.host.Self.Name, Version: version.Current()}
-		before := turnedAway
-		turnedAway = n.host.TurnedAway()
 		o.mu.Lock()
-		if turnedAway != before {
-			o.desk.TurnedAway(now())
-		}
+		o.desk.TurnedAway(now(), n.host.TurnedAway())
 		s.Desk, s.Loaded = o.desk.Summary(now()), o.desk.Snapshot().State.Seq
 		select {
 		case s.Bulletin = <-idle:

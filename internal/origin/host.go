@@ -88,8 +88,8 @@ type Services interface {
 	Nodes(ctx context.Context) []originapi.Node
 	// Outage is nil if this node can write to a majority, and otherwise a 503 with each node's reason.
 	Outage(ctx context.Context) error
-	// TurnedAway counts the connections that this node has refused or closed for lack of room or time.
-	TurnedAway() int64
+	// TurnedAway lists the hosts from which this node may have turned an access point away since the last call.
+	TurnedAway() []string
 	// Fault says what a node that has a majority still can't do, if anything.
 	Fault() error
 }

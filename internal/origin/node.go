@@ -39,7 +39,7 @@ type Node struct {
 	guard      wire.Guard
 	gates      gates
 	metrics    *metrics
-	turnedAway atomic.Int64
+	turnedAway hostList
 
 	stores        *stores
 	titles, blobs *replica.Shelf

@@ -5,6 +5,8 @@ import (
 	"crypto/tls"
 	"io"
 	"runtime"
+	"slices"
+	"sync"
 	"time"
 
 	"velmora.example/roadside.git/internal/origin/replica"
@@ -21,6 +23,8 @@ const (
 	mostLookups = 256
 	// mostRenewals keeps a whole fleet's, which come together, from taking the lookups' turns.
 	mostRenewals = 32
+	// mostHosts keeps a flood cheap. Far fewer that are turned away already make the leader doubt every silence.
+	mostHosts = 64
 )
 
 // gates bound the work that anyone can cause, so that etcd and the leader keep their share of the node.
@@ -51,19 +55,38 @@ func (n *Node) limits() wire.Limits {
 	limits.Memory = n.config.RequestMemory
 	limits.Handshakes = n.gates.forHandshake
 	limits.Shed = n.shed
+	limits.TurnedAway = n.turnedAway.add
 	return limits
 }
 
 // shed counts work that is turned away.
-func (n *Node) shed(work string) {
-	n.metrics.shed.WithLabelValues(work).Inc()
-	if work == "connection" || work == "handshake" || work == "request" {
-		n.turnedAway.Add(1)
+func (n *Node) shed(work string) { n.metrics.shed.WithLabelValues(work).Inc() }
+
+// TurnedAway implements Services.
+func (n *Node) TurnedAway() []string { return n.turnedAway.take() }
+
+// hostList holds up to mostHosts different hosts.
+type hostList struct {
+	mu    sync.Mutex
+	hosts []string
+}
+
+func (l *hostList) add(host string) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	if len(l.hosts) < mostHosts && !slices.Contains(l.hosts, host) {
+		l.hosts = append(l.hosts, host)
 	}
 }
 
-// TurnedAway implements Services.
-func (n *Node) TurnedAway() int64 { return n.turnedAway.Load() }
+// take empties the list.
+func (l *hostList) take() []string {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	hosts := l.hosts
+	l.hosts = nil
+	return hosts
+}
 
 // askEtcd makes a client's call to etcd in its turn.
 func (g *gates) askEtcd(ctx context.Context, call func(context.Context) error) error {

@@ -28,8 +28,12 @@ type Summary struct {
 	Changes  []Change `cbor:"2,keyasint,omitempty"`
 	// Lags says that it can't give its access points the leader's latest orders yet.
 	Lags bool `cbor:"3,keyasint,omitempty"`
-	// Deaf says that its node has just turned callers away, or hears many of its access points late.
+	// Deaf says that its node has just turned many hosts away, or hears many of its access points late.
 	Deaf bool `cbor:"8,keyasint,omitempty"`
+	// TurnedAway lists the hosts that it has just turned away, if they are few.
+	TurnedAway []string `cbor:"9,keyasint,omitempty"`
+	// Hosts says where the access points that are new to it call from.
+	Hosts map[int32]string `cbor:"10,keyasint,omitempty"`
 }
 
 // Change is an access point's latest report, or none if it has gone silent.
@@ -52,10 +56,10 @@ type Ack struct {
 // Desk looks after the access points that are connected to one origin node. It is not safe for
 // concurrent use. The caller's duties:
 //   - Call Set with each committed state, and then send each access point its Order.
-//   - Call Report with each report, and then send that access point its Order.
+//   - Call Report and CallsFrom with each report, and then send that access point its Order.
 //   - Send the leader a Summary every SummarySeconds, and pass its answer to Ack. Call Summary that
 //     often even when there is no leader, or while an earlier one waits for its answer.
-//   - Call TurnedAway whenever the node has refused or closed a connection for lack of room or time.
+//   - Call TurnedAway before each Summary.
 //   - Turn access points away while it is Outdated, so that they go to another node.
 //
 // A closed connection is no event: only silence makes an access point down.
@@ -79,6 +83,9 @@ type row struct {
 	report, forwarded *holder.Report
 	heard, changed    float64
 	version           uint64
+	// host is where it has called from since the desk's version hostSince. It is empty while it is silent.
+	host      string
+	hostSince uint64
 }
 
 // NewDesk returns a desk. Its id must be new for each start of each node, such as a random number.
@@ -176,8 +183,17 @@ func (d *Desk) asked(ap int32) bool {
 	return found
 }
 
-// TurnedAway says that a caller, which may have been an access point, has just lost its connection to this node.
-func (d *Desk) TurnedAway(now float64) { d.hearing.failedAt = now }
+// CallsFrom takes the host from which an access point's last Report came.
+func (d *Desk) CallsFrom(ap int32, host string) {
+	r := &d.rows[ap]
+	if r.host != host {
+		d.version++
+		r.host, r.hostSince = host, d.version
+	}
+}
+
+// TurnedAway takes the hosts from which the node may just have turned an access point away, for lack of room or time.
+func (d *Desk) TurnedAway(now float64, hosts []string) { d.hearing.turnAway(now, hosts) }
 
 // Summary finds the access points that have gone silent, and gives the message for the leader.
 func (d *Desk) Summary(now float64) Summary {
@@ -185,7 +201,7 @@ func (d *Desk) Summary(now float64) Summary {
 	gap := now - d.lastSummary
 	paused := gap > pausedSeconds || gap < 0
 	d.lastSummary = now
-	s := Summary{Desk: d.id, From: d.acked, Lags: d.lags()}
+	s := Summary{Desk: d.id, From: d.acked, Lags: d.lags(), Hosts: map[int32]string{}}
 	if paused || !s.Lags {
 		d.currentAt = now
 	}
@@ -195,15 +211,21 @@ func (d *Desk) Summary(now float64) Summary {
 		if paused {
 			r.heard, r.changed = now, min(r.changed, now)
 		} else if r.report != nil && now-r.heard >= SilentSeconds {
-			r.report = nil
+			r.report, r.host = nil, ""
 			d.forward(now, r)
 		}
 		if r.version > d.acked && (r.forwarded != nil || d.acked > 0) {
 			s.Changes = append(s.Changes, Change{AP: int32(ap), Report: r.forwarded})
 		}
+		if r.host != "" && r.hostSince > d.acked {
+			s.Hosts[int32(ap)] = r.host
+		}
 		holds += count(r.report != nil)
 	}
 	s.Deaf = d.hearing.deaf(now, holds)
+	if !s.Deaf {
+		s.TurnedAway = d.hearing.justTurnedAway(now)
+	}
 	s.To = d.version
 	return s
 }

@@ -47,6 +47,8 @@ type member struct {
 	sources []source
 	// lastDesk is the desk that last heard it.
 	lastDesk uint64
+	// host is where it last called from, or empty if no desk has said.
+	host string
 	// silentAt is when the leader last lost word of it, and downAt when it was last declared down.
 	silentAt, downAt float64
 	// doubtedAt is the last time at which the origin may have been unable to hear it.
@@ -106,6 +108,7 @@ func (ms *members) summary(now float64, s *Summary) (have uint64) {
 	if s.Deaf {
 		ms.doubtAnyDesk(now)
 	}
+	ms.doubtHosts(now, s.TurnedAway)
 	if s.From > d.have || s.To <= d.have {
 		return d.have
 	}
@@ -115,6 +118,10 @@ func (ms *members) summary(now float64, s *Summary) (have uint64) {
 		d.holds = 0
 	}
 	d.have = s.To
+	for ap, host := range s.Hosts {
+		ms.grow(int(ap) + 1)
+		ms.all[ap].host = host
+	}
 	left := 0
 	for _, c := range s.Changes {
 		ms.grow(int(c.AP) + 1) // Its registration may have yet to reach the leader.

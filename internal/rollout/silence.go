@@ -1,6 +1,7 @@
 package rollout
 
 import (
+	"maps"
 	"slices"
 
 	"velmora.example/roadside.git/internal/holder"
@@ -18,6 +19,9 @@ const (
 	// A storm is cutShare of the fleet, and at least stormAPs, coming back within SilentSeconds.
 	// Fewer can be chance, and are no load for an origin.
 	stormAPs = 10
+	// crowdHosts that a node turns away within SilentSeconds are no single client and no trickle. It would
+	// then turn anyone away, also an access point that has come back at a new address.
+	crowdHosts = 10
 	// lateSeconds between two reports is a whole beat missed, which a lossy link seldom does.
 	lateSeconds = 2 * holder.HeartbeatSeconds
 )
@@ -68,6 +72,20 @@ func (ms *members) doubtDesk(now float64, desk uint64) {
 func (ms *members) doubtAnyDesk(now float64) {
 	for ap := range ms.all {
 		if m := &ms.all[ap]; m.open(now) {
+			m.doubt(now)
+		}
+	}
+}
+
+// doubtHosts is for a node that has turned a few hosts away, which can't have silenced those who call from others.
+func (ms *members) doubtHosts(now float64, hosts []string) {
+	if len(hosts) == 0 {
+		return
+	}
+	for ap := range ms.all {
+		m := &ms.all[ap]
+		mayBeThere := m.host == "" || slices.Contains(hosts, m.host)
+		if mayBeThere && m.open(now) {
 			m.doubt(now)
 		}
 	}
@@ -147,6 +165,32 @@ type hearing struct {
 	late      recent
 	// failedAt is when the node last showed that it does not hear all that is sent to it, or 0.
 	failedAt float64
+	// turnedAway has the last time for each host that was turned away in the last SilentSeconds.
+	turnedAway map[string]float64
+}
+
+func (h *hearing) turnAway(now float64, hosts []string) {
+	if h.turnedAway == nil {
+		h.turnedAway = map[string]float64{}
+	}
+	maps.DeleteFunc(h.turnedAway, func(_ string, at float64) bool { return at > now || at < now-SilentSeconds })
+	for _, host := range hosts {
+		h.turnedAway[host] = now
+	}
+	if len(hosts) > 0 && len(h.turnedAway) >= crowdHosts {
+		h.failedAt = now
+	}
+}
+
+// justTurnedAway names each host for deskSeconds, so that one summary that gets through is enough.
+func (h *hearing) justTurnedAway(now float64) (hosts []string) {
+	for host, at := range h.turnedAway {
+		if now-at < deskSeconds {
+			hosts = append(hosts, host)
+		}
+	}
+	slices.Sort(hosts)
+	return hosts
 }
 
 // note takes the time between two reports of one access point.

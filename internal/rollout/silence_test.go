@@ -1,6 +1,7 @@
 package rollout_test
 
 import (
+	"fmt"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -8,19 +9,41 @@ import (
 	"velmora.example/roadside.git/internal/rollout"
 )
 
+func always(host string) func(int) []string {
+	return func(int) []string { return []string{host} }
+}
+
+// clients gives so many new hosts in each second.
+func clients(many int) func(int) []string {
+	return func(second int) (hosts []string) {
+		for i := range many {
+			hosts = append(hosts, fmt.Sprint("client", second*many+i))
+		}
+		return hosts
+	}
+}
+
 // Of 1,000 access points, the first is silent from 60 s on, and the node has a fault from 55 s to 100 s.
 func TestSilenceProvesNothingWhileANodeIsHardOfHearing(t *testing.T) {
 	const aps, began, faultAt, silentAt, mendedAt = 1000, 100, 55, 60, 100
 	for name, c := range map[string]struct {
-		turnsAway bool
+		// turnsAway gives the hosts that are turned away in one second of the fault.
+		turnsAway func(second int) []string
+		// unplaced is for a node that does not say where its access points call from.
+		unplaced bool
 		// late access points are heard only every 5 s during the fault.
 		late           int32
 		earliest, last int
 	}{
-		"no fault":            {earliest: silentAt + 6, last: silentAt + 8},
-		"a few lossy links":   {late: 3, earliest: silentAt + 6, last: silentAt + 8},
-		"short of room":       {turnsAway: true, earliest: mendedAt + 30, last: mendedAt + 40},
-		"short of processors": {late: 50, earliest: mendedAt + 30, last: mendedAt + 40},
+		"no fault":                    {earliest: silentAt + 6, last: silentAt + 8},
+		"a few lossy links":           {late: 3, earliest: silentAt + 6, last: silentAt + 8},
+		"one client is turned away":   {turnsAway: always("client"), earliest: silentAt + 6, last: silentAt + 8},
+		"another site is turned away": {turnsAway: always("site1"), earliest: silentAt + 6, last: silentAt + 8},
+		"a trickle is turned away":    {turnsAway: clients(1), earliest: silentAt + 6, last: silentAt + 8},
+		"its own site is turned away": {turnsAway: always("site0"), earliest: mendedAt + 30, last: mendedAt + 40},
+		"its site is not known":       {turnsAway: always("client"), unplaced: true, earliest: mendedAt + 30, last: mendedAt + 40},
+		"short of room":               {turnsAway: clients(2), earliest: mendedAt + 30, last: mendedAt + 40},
+		"short of processors":         {late: 50, earliest: mendedAt + 30, last: mendedAt + 40},
 	} {
 		t.Run(name, func(t *testing.T) {
 			s, report := prepared(t, aps)
@@ -33,12 +56,16 @@ func TestSilenceProvesNothingWhileANodeIsHardOfHearing(t *testing.T) {
 				for ap := range int32(aps) {
 					silent := ap == 0 && second >= silentAt
 					waiting := faulty && ap >= aps-c.late && second%5 != 0
-					if !silent && !waiting {
-						d.Report(now, ap, report)
+					if silent || waiting {
+						continue
+					}
+					d.Report(now, ap, report)
+					if !c.unplaced {
+						d.CallsFrom(ap, fmt.Sprint("site", ap))
 					}
 				}
-				if faulty && c.turnsAway {
-					d.TurnedAway(now)
+				if faulty && c.turnsAway != nil {
+					d.TurnedAway(now, c.turnsAway(second))
 				}
 				exchange(now, d, l)
 				l.Step(now)
@@ -47,4 +74,22 @@ func TestSilenceProvesNothingWhileANodeIsHardOfHearing(t *testing.T) {
 			require.Greater(t, second, c.earliest)
 		})
 	}
+}
+
+func TestEachLeaderIsToldOnceWhereAnAccessPointCallsFrom(t *testing.T) {
+	s, report := prepared(t, 10)
+	l, d := newLeader(s), rollout.NewDesk(1, nil)
+	told := func(now float64, host string) string {
+		d.Report(now, 0, report)
+		d.CallsFrom(0, host)
+		summary := d.Summary(now)
+		d.Ack(l.Summary(now, &summary))
+		return summary.Hosts[0]
+	}
+	require.Equal(t, "here", told(100, "here"))
+	require.Empty(t, told(101, "here"))
+	require.Equal(t, "there", told(102, "there"))
+	l = newLeader(s)
+	require.Empty(t, told(103, "there"))
+	require.Equal(t, "there", told(104, "there"))
 }

@@ -24,7 +24,7 @@ func (l seatedListener) Accept() (net.Conn, error) {
 			return nil, err
 		}
 		c := &conn{Conn: accepted, room: l.room, idleSince: time.Now()}
-		c.seat = seat{host: hostOf(accepted.RemoteAddr().String()), conn: c, waited: c.idle}
+		c.seat = seat{host: HostOf(accepted.RemoteAddr().String()), conn: c, waited: c.idle}
 		if l.room.take(&c.seat, 1) {
 			GiveUpAfter(accepted, l.stall)
 			return c, nil
@@ -40,6 +40,8 @@ type conn struct {
 	seat seat
 	// turn is the gate that its handshake has entered, until it leaves.
 	turn atomic.Pointer[Gate]
+	// noAP is set once a request has shown that the caller is no access point.
+	noAP atomic.Bool
 
 	mu        sync.Mutex
 	requests  int
@@ -79,17 +81,19 @@ func (c *conn) idle() time.Duration {
 	return time.Since(c.idleSince)
 }
 
-// gateHandshakes gives a copy of a ServerTLS config, whose handshakes pass the gate that choose picks.
-func gateHandshakes(config *tls.Config, choose func(*tls.ClientHelloInfo) *Gate) *tls.Config {
+// gateHandshakes gives a copy of a ServerTLS config, whose handshakes pass the gate that Handshakes picks.
+func (l Limits) gateHandshakes(config *tls.Config) *tls.Config {
 	renewed := config.GetConfigForClient
 	config = config.Clone()
 	config.GetConfigForClient = func(hello *tls.ClientHelloInfo) (*tls.Config, error) {
-		gate := choose(hello)
+		c := hello.Conn.(*conn) //nolint:forcetypeassert // The listener makes no other.
+		gate := l.Handshakes(hello)
 		err := gate.Queue(hello.Context())
 		if err != nil {
+			l.turnAway(c)
 			return nil, err
 		}
-		hello.Conn.(*conn).turn.Store(gate) //nolint:forcetypeassert // The listener makes no other.
+		c.turn.Store(gate)
 		return renewed(hello)
 	}
 	return config

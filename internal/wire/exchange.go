@@ -21,6 +21,7 @@ func (l Limits) seatRequests(room *room, next http.Handler) http.Handler {
 		c.count(1)
 		defer c.count(-1)
 		caller, _ := trust.Peer(r.TLS)
+		c.noAP.Store(caller.Role != trust.RoleAP)
 		if caller.Role == trust.RoleOrigin {
 			next.ServeHTTP(w, r)
 			return nil

@@ -63,15 +63,15 @@ func Client(r *http.Request) string {
 	id, ok := trust.Peer(r.TLS)
 	switch {
 	case !ok:
-		return hostOf(r.RemoteAddr)
+		return HostOf(r.RemoteAddr)
 	case id.Role == trust.RoleTablet:
-		return id.Subject() + " " + hostOf(r.RemoteAddr)
+		return id.Subject() + " " + HostOf(r.RemoteAddr)
 	}
 	return id.Subject()
 }
 
-// hostOf gives an address's host. For IPv6 that is its network, since one machine may have all of that.
-func hostOf(address string) string {
+// HostOf gives an address's host. For IPv6 that is its network, since one machine may have all of that.
+func HostOf(address string) string {
 	const networkBits = 64
 	parsed, _ := netip.ParseAddrPort(address) // Those without an IP address count as one host.
 	host := parsed.Addr().Unmap()

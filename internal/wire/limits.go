@@ -24,6 +24,9 @@ type Limits struct {
 	// Shed, if set, hears of each "connection" or "request" that is ended or refused for lack of
 	// room, and of each request that has "stalled".
 	Shed func(what string)
+	// TurnedAway, if set, hears the host of each caller that loses a handshake, a connection or a request
+	// for lack of room or time, unless one of its requests has shown that it is no access point.
+	TurnedAway func(host string)
 }
 
 const (

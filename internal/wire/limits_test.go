@@ -36,9 +36,11 @@ var testLimits = Limits{Connections: 16, Requests: 8, Memory: 8 * answerBytes, S
 type rig struct {
 	t         *testing.T
 	authority *trust.Authority
-	arrivals  chan net.Conn
-	closed    chan struct{}
-	dialled   []net.Conn
+	// config is what the next clients dial with.
+	config   *tls.Config
+	arrivals chan net.Conn
+	closed   chan struct{}
+	dialled  []net.Conn
 	// running counts the handlers that have not returned.
 	running atomic.Int32
 }
@@ -61,7 +63,7 @@ func withRig(t *testing.T, limits Limits, test func(*rig)) {
 		require.NoError(t, err)
 		credential, err := authority.Issue(trust.RoleAP, "server")
 		require.NoError(t, err)
-		r := &rig{t: t, authority: authority, arrivals: make(chan net.Conn), closed: make(chan struct{})}
+		r := &rig{t: t, authority: authority, config: authority.Bundle.APTLS(""), arrivals: make(chan net.Conn), closed: make(chan struct{})}
 		ctx, stop := context.WithCancel(t.Context())
 		ended := make(chan error)
 		go func() { ended <- limits.Serve(ctx, r, credential.ServerTLS(), http.HandlerFunc(r.answer)) }()
@@ -123,7 +125,7 @@ type client struct {
 func (r *rig) dial(host, protocol string) client {
 	ours, theirs := net.Pipe()
 	r.dialled = append(r.dialled, ours)
-	config := r.authority.Bundle.APTLS("")
+	config := r.config.Clone()
 	config.NextProtos = []string{protocol}
 	address := net.TCPAddrFromAddrPort(netip.AddrPortFrom(netip.MustParseAddr(host), 1))
 	c := client{tls.Client(ours, config), new(atomic.Bool), weak.Make(address)}
@@ -286,6 +288,29 @@ func TestOneConnectionCannotKeepAllTheRoomFromItsNeighbour(t *testing.T) {
 		r.askMany("192.0.2.1", "/body", testLimits.Requests)
 		time.Sleep(time.Millisecond)
 		require.Equal(t, http.StatusOK, status(r.ask("192.0.2.1", "/", 0)))
+	})
+}
+
+func TestOnlyACallerThatMayBeAnAccessPointIsNamedWhenTurnedAway(t *testing.T) {
+	limits, named := testLimits, make(chan string, 1)
+	limits.Requests, limits.Connections = 1, 3
+	limits.TurnedAway = func(host string) { named <- host }
+	withRig(t, limits, func(r *rig) {
+		r.ask("192.0.2.1", "/busy", 0)
+		require.Equal(t, http.StatusServiceUnavailable, status(r.ask("192.0.2.2", "/", 0)))
+		require.Empty(t, named, "its request had no access point's credential")
+
+		credential, err := r.authority.Issue(trust.RoleAP, "mast")
+		require.NoError(t, err)
+		r.config = credential.APTLS("")
+		require.Equal(t, http.StatusServiceUnavailable, status(r.ask("192.0.2.3", "/", 0)))
+		require.Len(t, named, 1)
+		require.Equal(t, "192.0.2.3", <-named)
+
+		r.dial("192.0.2.4", "h2")
+		synctest.Wait()
+		require.Len(t, named, 1)
+		require.Equal(t, "192.0.2.4", <-named, "it was refused before it could say who it is")
 	})
 }
 

@@ -1,7 +1,6 @@
 package wire
 
 import (
-	"io"
 	"sync"
 	"time"
 )
@@ -19,7 +18,7 @@ type seat struct {
 	host string
 	// conn is closed to free the seat. Ending one stream is not enough: that has to be written to a
 	// client that may not be reading.
-	conn io.Closer
+	conn *conn
 	// waited gives the time for which the server has now been waiting for the client.
 	waited func() time.Duration
 
@@ -30,28 +29,28 @@ type seat struct {
 // keeps the server waiting, or that holds far more. So filling it locks nobody else out.
 type room struct {
 	capacity int64
-	shed     func()
+	shed     func(*seat)
 
 	mu     sync.Mutex
 	used   int64
 	seats  map[*seat]struct{}
 	byHost map[string]int64
-	byConn map[io.Closer]int64
+	byConn map[*conn]int64
 }
 
-func newRoom(capacity int64, shed func()) *room {
-	return &room{capacity: capacity, shed: shed, seats: map[*seat]struct{}{}, byHost: map[string]int64{}, byConn: map[io.Closer]int64{}}
+func newRoom(capacity int64, shed func(*seat)) *room {
+	return &room{capacity: capacity, shed: shed, seats: map[*seat]struct{}{}, byHost: map[string]int64{}, byConn: map[*conn]int64{}}
 }
 
 // take gives a seat at least this size, and reports whether there was room.
 func (r *room) take(s *seat, size int64) bool {
 	losers, taken := r.makeRoom(s, min(size, r.capacity))
 	for _, loser := range losers {
-		r.shed()
+		r.shed(loser)
 		loser.conn.Close()
 	}
 	if !taken {
-		r.shed()
+		r.shed(s)
 	}
 	return taken
 }

@@ -43,11 +43,11 @@ func Serve(ctx context.Context, listener net.Listener, config *tls.Config, handl
 // Serve answers HTTP/1.1 and HTTP/2 until ctx ends, gives requests in progress a moment to
 // finish, and returns nil. A nil config serves plain HTTP, for a player on the same machine.
 func (l Limits) Serve(ctx context.Context, listener net.Listener, config *tls.Config, handler http.Handler) error {
-	connections := newRoom(int64(l.Connections), func() { l.shed("connection") })
-	requests := newRoom(l.Memory, func() { l.shed("request") })
+	connections := newRoom(int64(l.Connections), l.shedding("connection"))
+	requests := newRoom(l.Memory, l.shedding("request"))
 	listener = seatedListener{Listener: listener, room: connections, stall: l.Stall}
 	if l.Handshakes != nil {
-		config = gateHandshakes(config, l.Handshakes)
+		config = l.gateHandshakes(config)
 	}
 	// There is no IdleTimeout, since sweep closes idle connections. With one, net/http keeps each HTTP/2
 	// connection that ended in mid-request in memory for that long.
@@ -127,6 +127,20 @@ func (l Limits) sweep(ctx context.Context, connections, requests *room) {
 func (l Limits) shed(what string) {
 	if l.Shed != nil {
 		l.Shed(what)
+	}
+}
+
+// shedding gives what a room calls for each seat that it refuses or frees.
+func (l Limits) shedding(what string) func(*seat) {
+	return func(s *seat) {
+		l.shed(what)
+		l.turnAway(s.conn)
+	}
+}
+
+func (l Limits) turnAway(c *conn) {
+	if l.TurnedAway != nil && !c.noAP.Load() {
+		l.TurnedAway(c.seat.host)
 	}
 }
 
