@@ -380,11 +380,11 @@ It followed the [partner that answers lookups alone](origin-rollback.md#a-partne
 | --- | --- | --- |
 | **A credential that enrolling again had ended went on starting playbacks** at a lone partner, five times of five | The node looked for the title in the end of its log, but not for the caller | It refuses a caller that those entries name: five times of five |
 | An orderly stop logged "a request panicked", with a stack, in three runs of four | etcd panics to hang up on a message that comes as it stops | That is no longer taken for a bug |
+| One client that had its own connections closed could put off a repair by up to 5 minutes | Any refusal cast doubt on every silence | It does so [only for the access points at that address](overload.md#who-is-dead) |
 
 I first blamed `credentials revoke`, and the fix's commit says so. But that reads through Raft before it answers, which tells the partner what is committed. Cut off in between, it was never acknowledged.
 
 Seen and left:
-- One client that has its own connections closed makes a node doubt its hearing, and so puts off a repair by up to 5 minutes. [promises.md](../docs/promises.md#5-nothing-lost) now says so.
 - A lone partner believes its log on disk. If the last entry is zeroed under the running node, it looks like a torn write, and the title that it names is no longer refused. This was not tried.
 - A machine that is put back with its memory can answer alone beside a third node that has just started, if its wall clock does not jump. That was already outside the budget, and is now listed there.
 - A view steps down for want of a source only while it has no guide, and an overloaded origin sheds guides. A moment's doubt of the origin may then cost picture until the next guide. This was not measured.
@@ -414,6 +414,9 @@ A binary that ignores the end of its log failed in its first such round.
 | `TestCluster`'s guides, the audit log's, the overloaded node's, the console's, demand's and the guide's rides | Stricter |
 | two tests of an access point that now connect first; the fleet's `stall`; a browser's wait | Yes: the same assertions, after another set-up |
 | `TestATitleOfOneRungHasNoFloorButItsStart`, once a start became three chunks | Yes: it still fails if a later chunk is a floor |
-| `TestOnlyAFullDistrictHasASurcharge` | Yes: the same bounds, on slowdowns in place of rates. Telling the one from the other is now tested at the access point |
+| `TestOnlyAFullDistrictHasASurcharge` | Yes: the same bounds throughout. It went to slowdowns, and is back on rates, so the district must again find its best rate itself |
+| the players' page, with Shaka's ban for dropped frames off on both ways | Yes, by reading. The bounds are the direct player's, which now loses 0.08 for 0.22, and 0.67 for 0.76, and a ban can no longer pass for a step down. But its stall on `unaligned` is now 8 s, and that bound follows it. No ride now has a Shaka that changes variant every 2 s, as on a device that does drop frames |
+| `TestTheRestOfAReleaseGoesOnWhileViewersLeaveHalfOfTheBackhaul` | **No.** It went with its rule, but nothing took its place, so either rule passed. `TestTheRestOfAReleaseWaitsForIdleHours` now fails if the rest goes on by day |
+| a far chunk's bid, a site's slowdown, relay copies, a hot title's stock, an audience's mean, an index that is rolled back alone | Stricter: only new assertions |
 | a node that the leader has had more from; the planted bugs' helper | Moved, with their assertions |
 | the encoding of ways by hand | Gone with its code |
