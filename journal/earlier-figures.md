@@ -106,3 +106,49 @@ On an otherwise idle 32-core x86-64 machine (AMD EPYC), one run each, reading an
 
 The last two are cold starts, and show time only. Service at 48,000 access points is not shown to hold: that run was twice as late as the smaller
 one, probably because the generated city keeps the origin at 300 Gbps.
+
+## Before the jams and late chunks were mended
+
+Whole city, seed 1, at 8583680 or shortly before.
+
+### With a ladder
+
+| scenario | viewing loss | reduced | stall | worst 1% of views | start, p99 | cellular load | late | origin load | egress |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| street evening | **0.090** | 20.5% | 0.002% | 2 s | 3.0 s | 0.030 | 21.7% | 0.433 | 0.094 |
+| with `random`, `greedy` | 0.229 | 32.6% | 0.016% | 9 s | 3.0 s | 0.030 | 32.6% | 0.454 | 0.457 |
+| with `--cellular-budget 0.01` | 0.114 | 23.4% | 0.001% | 1 s | 2.8 s | 0.010 | 23.5% | 0.414 | |
+| with `--cellular-budget 0.1` | 0.083 | 17.5% | 0.003% | 2 s | 3.4 s | 0.054 | 20.9% | 0.457 | |
+| with rides of 300 s | 0.153 | 31.1% | 0.003% | 1 s | 2.9 s | 0.030 | 31.5% | 0.511 | |
+| with no cellular in a tenth of the city | 0.107 | 20.5% | 0.29% | 181 s | 6.9 s | 0.030 | 22.4% | 0.433 | |
+| street rush | 0.192 | 28.8% | 0.073% | 32 s | 3.9 s | 0.030 | 29.6% | 0.417 | |
+| a jam where the history shows none | 0.309 | 37.8% | 1.45% | 499 s | 3.8 s | 0.030 | 38.9% | 0.374 | |
+| plain evening | 0.010 | 2.1% | 0% | 0 s | 1.8 s | 0.030 | 4.9% | 0.452 | |
+
+The placement miss of the street evening is 49.3%, and the peer's 53.7%. An origin of 40 Gbps changes the loss by under 0.0001.
+Only the first row, the short rides and the rush include [spare copies by demand](following-demand.md), which move the loss by up to 0.004.
+
+### One rendition
+
+| scenario | late | placement miss | stall | start, p99 | cellular load | origin load | egress |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| plain evening | **3.41%** | 34.8% | 0.85% | 5.9 s | 0.037 | 0.462 | 0.083 |
+| with `random`, `greedy` | 12.51% | 43.2% | 5.86% | 10.1 s | 0.060 | 0.540 | 0.542 |
+| plain rush | 14.74% | | 9.41% | 15.6 s | 0.044 | 0.446 | |
+| fading evening | 9.15% | | 5.19% | 12.5 s | 0.057 | 0.507 | |
+
+On fading links the radios' floor is 0.11% (`roadside floor`): what is short is the centre's backhaul and disks.
+
+### With a ladder, at 1d9dda6
+
+| scenario | placement, tablet | viewing loss | reduced | stall | worst 1% of views | start, p99 | cellular load | late | placement miss | origin load |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| street evening | **ours** | **0.121** | 22.6% | 0.004% | 3 s | 2.9 s | 0.019 | 23.4% | 47.5% | 0.408 |
+| | `random`, `greedy` | 0.263 | 26.3% | 0.44% | | 4.1 s | 0.023 | 27.8% | 53.1% | 0.442 |
+| | `lru`, `greedy` | 0.267 | 25.4% | 0.69% | 99 s | 4.8 s | 0.032 | 27.4% | 51.8% | 0.447 |
+| | `random`, ours | 0.189 | 28.2% | 0.094% | 27 s | 4.4 s | 0.033 | 29.4% | 52.3% | 0.433 |
+
+### The simulator's speed
+
+The whole fading evening, an hour with reading and planning, takes 184 s and 4,130 processor seconds on a 32-core x86-64 machine (AMD EPYC; one run, 3eef413).
+[Larger cities, and more vehicles](scale.md), have a page of their own.

@@ -30,7 +30,7 @@ Those two cities, seed 2, one run each: loss and stall.
 | count on half as much of a busy link, not three quarters | 0.444, 0.64% | 0.415, 1.75% |
 
 A proportional term has no memory, so it can't wind up, and its delay is one contact. It doesn't replace the district's: without that, the two stalled 0.39% and 1.36% for 0.13% and 0.69%.
-It needs a rate to compare with, and only the site's own past gives one, since signals differ by a factor of 50 from one corner to the next. The district now averages those slowdowns, which cured the dead patches too.
+It needs a rate to compare with, and only the site's own past gives one, since signals differ by a factor of 50 from one corner to the next.
 
 | on top of the first two | seen jam | unseen jam |
 | --- | --- | --- |
@@ -52,6 +52,43 @@ We had guessed that a larger cushion would help. In a full district it only take
 
 The last rule is cruder than any we had planned, and beat them. The forecast's errors are not independent: when it is wrong about the next site, it is wrong about all of them, in the same direction.
 
+## Two things that we got wrong on the way
+To save code we had the district average its sites' slowdowns (d1fe33d), and checked that only on cities whose districts fill late. A site needs minutes of samples for its best rate, and a district seconds.
+Where the district is full from the first minute, no site ever sees the best, and the two small jams stalled 0.36% and 0.83%, for 0.085% and 0.55%. The district has its own best again, from live signals only.
+
+And counting early chunks by their bytes let a plan buy 16 of a middle rung. At the start of a run that left a debt, which held the price at its ceiling for the rest of it.
+
+| early chunks count by their bytes | standing vehicles: loss, cellular load | street | seen jam: stall |
+| --- | --- | --- | --- |
+| in every rung | 0.248, 0.043 | 0.178, 0.038 | 0.085% |
+| **in the lowest** | 0.243, 0.031 | 0.176, 0.030 | 0.076% |
+
+Those two mends cost Porto 0.003, as the next table shows. We kept them, since a district that is always full is the worse case.
+
+## The whole city
+Seed 1. The traces were of this seed too, so it is not a clean test, though the constants were fitted on the small cities.
+
+| | evening: loss | rush: loss, stall, worst 1% | unseen jam: stall, start p99 | no cellular in a tenth: stall |
+| --- | --- | --- | --- | --- |
+| before | 0.090 | 0.192, 0.073%, 32 s | 1.45%, 3.8 s | 0.29% |
+| with all of the above but those mends | 0.089 | 0.184, 0.016%, 9 s | | 0.018% |
+| with them | 0.091 | 0.188, 0.020%, 11 s | 1.03%, 9.9 s | 0.023% |
+
+The unseen jam is still far from 0.3%, and its starts have become slower. We did not find which change did that. A likely cause is that cushions keep the district's cellular busy, where a start had found it free at times.
+Nearly four fifths of its stall is at sites with over 150 tablets, whose radios are full, and where only 0.07 of each chunk played comes from a placed lowest rung. The next thing to try is to place that rung by the bulletin, within minutes.
+
+## Short rides
+With rides of 300 s the whole city loses 0.158, and had lost 0.153. Seed 2, scored for 600 s:
+
+| | loss |
+| --- | --- |
+| as it was then | 0.168 |
+| without this entry's surcharge, measured stays and "as it is here" | 0.167 |
+| a margin of 4, more trust in supply, and later urgency | 0.166 |
+| without [stock](following-demand.md) | 0.162 |
+
+Stock had taken every view to last 20 minutes, and now goes by the measured length. That change was not run by itself. The 0.158 has it.
+
 ## No cellular
 On a small city with none at 70% of its sites, and gaps, we stall 0.21% and the lowest rung alone 0.07%. A margin of 30 or 60 chunks where cellular is dead gave 0.19% and 0.18%, for 0.009 and 0.024 of loss.
 Bidding for a hole 50 s sooner gave 0.18% for 0.017, and more of the lowest rung on the disks nothing. None stayed. Those stalls are gaps of a minute with no link at all, and only a view that holds minutes rides them out.
@@ -69,3 +106,24 @@ The even crowd is as good as the best spread one, and needs no trips.
 
 ## Ample cellular
 The ladder then lost to its largest rung alone at the same cellular load, 0.061 against 0.055. It judged the link by a geometric mean, which is right for one chunk and too low for a run of them. Allowing for the measured spread gave 0.051.
+Then [the one-rung tablet got better](late-chunks.md), and they were level again. Chance alone was giving sites with few samples a surcharge. Believing a slowdown by half at 15 samples, not 6, gives 0.0494 against 0.0498.
+That is inside the noise: with 25 the pinned rung wins by 0.001. It cost the small seen jam 0.008. So with ample cellular, choosing rungs only buys the same loss with no stall.
+
+## The suite against 1d9dda6
+Loss and cellular load. The old policy had no budget.
+
+| | 1d9dda6 | now | now, with a larger budget |
+| --- | --- | --- | --- |
+| street | 0.175, 0.037 | 0.176, 0.031 | |
+| jam | 0.434, 0.081 | **0.508**, 0.044 | 0.414, 0.089 |
+| unseen jam | 0.410, 0.071 | **0.441**, 0.051 | 0.380, 0.091 |
+| short rides | 0.128, 0.018 | 0.098, 0.028 | |
+| standing | 0.201, 0.074 | **0.241**, 0.031 | 0.192, 0.068 |
+| no history | 0.746, 0.005 | 0.309, 0.048 | |
+| thin cellular | 0.203, 0.020 | 0.155, 0.027 | |
+| ample | 0.042, 0.020 | 0.032, 0.021 | |
+| slow joins | 0.086, 0.017 | 0.067, 0.023 | |
+| other rungs | 0.256, 0.050 | 0.265, 0.032 | 0.206, 0.057 |
+| power cut | 0.182, 0.070 | **0.215**, 0.048 | 0.165, 0.075 |
+
+The four that are worse are worse by what the budget holds back.

@@ -122,8 +122,8 @@ A choice that did not fit was dropped until the next plan, 15 s on. A reader tha
 took 24 to 85 s, and their test had passed that slowly until one run met its limit. Planning again on reaching such a chunk left a wait of 15 s in most runs. So the view plans again whenever a reader that is ahead of playback comes to a chunk that is not on its way, and they take 0.2 s.
 
 ## What it still gets wrong
-The constants were fitted on seed 2, whose jams are milder. On seed 1 the unseen jam stalls 1.45% for 0.5%, and the rush's worst 1% of views stall 32 s.
-On small cities the old policy loses less in a jam (0.434 against 0.499), a power cut (0.182 against 0.226) and standing (0.201 against 0.228), with twice the cellular. We have not compared those at equal cellular.
+The constants were fitted on seed 2, whose jams are milder. On seed 1 the unseen jam stalled 1.45% for 0.5%, and the rush's worst 1% of views 32 s. [jams.md](jams.md) goes on from there, and has the suite at equal cellular.
+On small cities the old policy loses less in a jam (0.434 against 0.499), a power cut (0.182 against 0.226) and standing (0.201 against 0.228), with twice the cellular.
 Pinning rung 1 beats us in the small jam (0.471) and with no history (0.338 against 0.371).
 
 ## The peer
@@ -132,4 +132,5 @@ With one rendition it was at first a little worse than with the old fallback, 19
 
 ## Bounds that we could not restore
 `TestSchedulingByAirtimeBeatsFairShares` first asked for 0.75 of the peer's late share. We have 0.82. Bidding for copies by their deadline took it from 0.88, and no constant gave more than 0.77.
+Against the peer with its own bids mended we have 0.88. Of twenty more changes the best was a discount over 200 s, at 0.84, and then a dearer cellular, at 0.86 with half as much stall again.
 On the first street of `TestALadderTradesStallsForPicture`, the largest rung alone loses 0.069 by spending 0.20 on cellular. We lose 0.116 on the default budget, and 0.052 when given the same.
