@@ -196,8 +196,11 @@ func (s *start) nextLink(change Change) (*Result, error) {
 		return whole, err
 	}
 	lacking := slices.Clone(whole.Remaining)
-	for ap, bytes := range lacking {
-		lacking[ap] = s.fleet.lacking(ap, bytes)
+	for ap := range lacking {
+		reported, known := s.fleet.Lacking[ap]
+		if known {
+			lacking[ap] = min(lacking[ap], reported)
+		}
 	}
 	needed := remainderOverhead * s.fillSeconds(lacking)
 	if needed <= change.Seconds {

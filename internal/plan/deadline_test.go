@@ -6,7 +6,6 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"velmora.example/roadside.git/internal/chunk"
 	"velmora.example/roadside.git/internal/placement"
 	"velmora.example/roadside.git/internal/plan"
 )
@@ -113,34 +112,4 @@ func TestADeadlineKeepsTheCopiesOfTitlesThatHaveFaded(t *testing.T) {
 	require.NoError(t, err)
 	require.Less(t, secondsFor(fleet, hurried.Bytes), change.Seconds)
 	require.Less(t, hurried.MissAfter, hurried.MissBefore-0.03)
-}
-
-// The busiest sites come out of a release some hours behind. Each link of its rest asked them for all of that, and waited.
-func TestTheRestAsksASiteThatIsFarBehindOnlyForWhatItCanFetch(t *testing.T) {
-	const behind = 7
-	in, fleet := popularRelease()
-	whole, err := plan.Replan(in, fleet, plan.Change{})
-	require.NoError(t, err)
-	fleet.Active = endOf(t, in, fleet, plan.Change{Seconds: secondsFor(fleet, whole.Bytes) * 0.6})
-	fleet.Active.Shares[behind] = fleet.Active.Shares[behind].Restrict(func(id chunk.ID) bool { return id.Index%4 != 0 })
-	fleet.Idle[behind] = idleRate / 2
-
-	change := plan.Change{Seconds: secondsFor(fleet, whole.Bytes) * 0.5, Rest: true}
-	inTime := int64(change.Seconds * idleRate / 2)
-	filledAhead := fleet
-	filledAhead.Lacking = map[int]int64{behind: 0}
-	caughtUp, err := plan.Replan(in, filledAhead, change)
-	require.NoError(t, err)
-	require.Greater(t, caughtUp.Incoming[behind], inTime, "what it has filled ahead is to be offered")
-
-	var asked int64
-	for more := true; more; {
-		link, err := plan.Replan(in, fleet, change)
-		require.NoError(t, err)
-		asked += link.Incoming[behind]
-		fleet.Active, more = link.Placement, link.More
-	}
-	require.Positive(t, asked)
-	require.LessOrEqual(t, asked, inTime)
-	require.Greater(t, fleet.Active.Planned[behind].Bytes(), in.Capacities()[behind]*95/100, "it still has its disk to fill")
 }

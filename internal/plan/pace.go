@@ -18,27 +18,6 @@ func (f Fleet) UsualSeconds(incoming []int64) (seconds float64) {
 // refilling reports whether an access point lacks most of what it is planned to hold, as after a wipe.
 func (s *start) refilling(ap int) bool { return 2*s.used[ap] < held(s.lanes, s.now.Planned[ap]) }
 
-// lacking gives how many of so many bytes an access point has yet to fill, for all that is known.
-func (f Fleet) lacking(ap int, bytes int64) int64 {
-	reported, known := f.Lacking[ap]
-	if known {
-		return min(bytes, reported)
-	}
-	return bytes
-}
-
-// slowFor adds to the slow access points those that can't make up, in so many seconds, what earlier
-// links have let them off. Asked for all of it, they would keep each link waiting and be let off again.
-func (s *start) slowFor(seconds float64) (slow []int32) {
-	for ap, idle := range s.fleet.Idle {
-		owed := s.fleet.lacking(ap, held(s.lanes, s.now.Planned[ap])-s.used[ap])
-		if listed(s.fleet.Slow, ap) || float64(owed) > seconds*float64(idle) {
-			slow = append(slow, int32(ap))
-		}
-	}
-	return slow
-}
-
 // paced gives the most that each access point is to fetch in a link of these batches. The slow get
 // what they can fetch while the others fetch theirs, and so do those that are refilling, but no less
 // than the link itself brings them. The rest have no limit.

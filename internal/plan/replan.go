@@ -30,10 +30,6 @@ func Replan(in *Input, fleet Fleet, change Change) (*Result, error) {
 	if err != nil {
 		return nil, err
 	}
-	// A release asks for it all, since its laggards are pressed.
-	if change.Rest && change.Seconds > 0 {
-		s.fleet.Slow = s.slowFor(change.Seconds)
-	}
 	if s.now.Table.InChain() {
 		if change.Back != nil {
 			return nil, errors.New("can't go back in the middle of a chain")
