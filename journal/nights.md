@@ -53,8 +53,31 @@ Try it again once that is mended.
 In builds from 04650e6 on, second nights give up far more than first ones. With seed 1, four steps of the rest in a row gave up 1.2, 1.7, 2.3 and 3.0 TB, and the last was superseded 11 s after it was prepared. The leader then plans again at once.
 With seed 2, a second night and day left a backlog of 37 TB and an evening of 0.140 against 0.122. That one began from an older planner's placement, which may account for some of it.
 
-The cause is not confirmed. A plan is sized by the median access point, so a few can be asked for most of a disk, perhaps quiet ones that take relay copies. Where 5% of the fleet has a third of the bytes to fill, and a loss is waiting,
-a step gets only seconds. What those sites are let off is asked for again by the next step, with more. The next things to try are a limit on each site's bytes in every hurried plan, and leaving such steps their hour.
+I suspected relay copies that move between quiet sites. **That was wrong.** This is the planner alone through both releases of seed 1, with each link taken as filled. Six hours bring a site 49 GB, and a step 7.6.
+
+| plan | median site | most burdened | of that, the smallest rung | beyond what backhauls bring |
+| --- | --- | --- | --- | --- |
+| release 1 | 40.5 GB | 42.2 | 0.9 | 0 |
+| release 2 | 41.4 | 45.8 | 2.0 | 0 |
+| its first step of the rest | 6.2 | 11.2 | 0.8 | 0.03 TB of 2.5 |
+| the same with two sites down, and repaired | 6.2 | 12.5 | 0.3 | 0.05 |
+
+The table keeps its 8,450 lanes, and the fullest hosts of whole copies keep their 46 GB. So I simulated the second night from the planner's first, and printed each link's bytes by site.
+The sites that are asked for too much are the **busiest**. Viewers leave them half of the usual backhaul or less, so about twenty came out of the release 7 to 14 GB short. One wiped disk was 170 GB short.
+Every link of the rest asked for all that the busy ones lacked, waited for them, and let them off again: the same 0.35 TB, nine times. A link with nothing else in it is the one that ends after 11 s.
+
+b857552 had a step of the rest treat a site as slow if it couldn't make up what it lacked in the time that was left. It was asked only for what it could fetch while the others fetched theirs.
+These are the second night's four hours of the rest, one run each. The last two columns are from the placement at the start of the fifth step, which came 24 minutes sooner with pacing.
+
+| | given up | moved | backlog | 25 busy sites lack | evening `viewing_loss` |
+| --- | --- | --- | --- | --- | --- |
+| **asked for all** | 3.18 TB | 8.4 | 11.5 | 286 GB | 0.0787 |
+| paced | 0.70 | 9.4 | 11.0 | 448 | 0.0808 |
+
+The next commit took it out again. More bytes moved, but fewer counted on the sites that most viewers pass, and the evening was no better. Asking for all is what keeps those sites filling, and bytes that are given up are a poor measure of harm.
+What is left to try is to ask them for all, but not count what they owe when deciding that a link is done (`mostIn`).
+
+Single steps that give up terabytes did not come again in either run. My first night left no site short, and a simulated one does, so more may be owed there. The third night was not run.
 
 ## Memory
 A whole-city night with failing sites went from 8.7 to 15.2 GB in its first 39 placements, and would have had some hundreds. The checker kept each one for the final figures. They are now worked out as the run goes (7b21e3c).
@@ -64,3 +87,6 @@ In a town with 87 repairs, the heap grows by 1.8 MB in place of 18.4.
 - The whole city's night was begun twice, and not finished. Each round of early repair costs the simulator half a minute on 8 cores, and there is one a minute for long stretches. After the first link of a night with no failures, rounds
   of 2 to 10 GB were still going on 28 minutes later. They probably wait for the busiest sites, and may be costing the chain time too.
 - With less time than it takes to refill the room of withdrawn titles, no discount makes a plan smaller, and the search ends at the largest. In the planner's test city, half of the bytes then bring a third of the gain.
+- Ten hours of night still leave 11 TB of the second release undone, so the backlog needs the day's backhaul too.
+- A wiped disk gained only 11 GB in the 3.5 hours of the rest, where its backhaul brings 27. Each step plans its share afresh, which may be why.
+- Whole copies of the smallest rung lie on under 100 of the 300 quiet sites, at 46 GB each. `host` steps by four from lane to lane, and four divides 300.
