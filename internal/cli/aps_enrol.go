@@ -1,6 +1,7 @@
 package cli
 
 import (
+	"cmp"
 	"context"
 	"encoding/csv"
 	"errors"
@@ -21,12 +22,13 @@ func apsAddCommand() *cobra.Command {
 	cmd := &cobra.Command{
 		Use:   "add {NAME --lon DEGREES --lat DEGREES | --list FILE}",
 		Short: "Register one access point or a list of them, and print enrolment tokens",
-		Long: `Register one access point, and print its enrolment token. A name that is known takes the new
-description, and comes back if it was retired.
+		Long: `Register one access point, and print its enrolment token. A name that is known changes in what
+the flags give, and comes back if it was retired.
 
 With --list, register all those in a CSV or GeoJSON file that has their names and positions, and print a
 token for each that has never connected, as CSV. A list leaves retired ones as they are. In a newer
-edition of a list, the registered ones are found by their names and positions, and keep their names.`,
+edition of a list, the registered ones are found by their names and positions, and keep their names
+and all else that neither the list nor the flags give.`,
 		Example: "  roadside aps add north-12 --lon -8.61 --lat 41.15\n  roadside aps add --list masts.csv > tokens.csv",
 		Args:    cobra.MaximumNArgs(1),
 	}
@@ -35,7 +37,7 @@ edition of a list, the registered ones are found by their names and positions, a
 	cmd.Flags().Float64Var(&site.Lon, "lon", 0, "longitude")
 	cmd.Flags().Float64Var(&site.Lat, "lat", 0, "latitude")
 	cmd.Flags().StringVar(&site.District, "district", "", "district")
-	cmd.Flags().Float64Var(&site.StorageGB, "storage-gb", scenario.Reference().StorageGB, "its disk, until it reports its own")
+	cmd.Flags().Float64Var(&site.StorageGB, "storage-gb", scenario.Reference().StorageGB, "the disk that it may use")
 	cmd.Flags().Float64Var(&site.BackhaulMbps, "backhaul-mbps", scenario.Reference().BackhaulMbps, "its backhaul")
 	for _, ofOne := range []string{"lon", "lat", "district"} {
 		cmd.MarkFlagsMutuallyExclusive("list", ofOne)
@@ -50,7 +52,14 @@ edition of a list, the registered ones are found by their names and positions, a
 			return errors.New("give --lon and --lat: the planner needs to know which roads pass the access point")
 		}
 		site.Name = args[0]
-		err := client.Register(ctx, []fleetapi.Site{site})
+		known, err := client.APs(ctx)
+		if err != nil {
+			return err
+		}
+		if i := slices.IndexFunc(known, func(ap fleetapi.AP) bool { return ap.Name == site.Name }); i >= 0 {
+			site = withFlags(cmd, known[i].Site, site)
+		}
+		err = client.Register(ctx, []fleetapi.Site{site})
 		if err != nil {
 			return err
 		}
@@ -63,6 +72,16 @@ edition of a list, the registered ones are found by their names and positions, a
 	})
 }
 
+// withFlags changes a registered site in what the command line gives.
+func withFlags(cmd *cobra.Command, site, flags fleetapi.Site) fleetapi.Site {
+	site.Lon = *cmp.Or(ifGiven(cmd, "lon", flags.Lon), &site.Lon)
+	site.Lat = *cmp.Or(ifGiven(cmd, "lat", flags.Lat), &site.Lat)
+	site.District = *cmp.Or(ifGiven(cmd, "district", flags.District), &site.District)
+	site.StorageGB = *cmp.Or(ifGiven(cmd, "storage-gb", flags.StorageGB), &site.StorageGB)
+	site.BackhaulMbps = *cmp.Or(ifGiven(cmd, "backhaul-mbps", flags.BackhaulMbps), &site.BackhaulMbps)
+	return site
+}
+
 func addMatchFlag(cmd *cobra.Command) *string {
 	return cmd.Flags().String("match", "", "go by `name` or by position, where a list's disagree with the registered ones (default: refuse it)")
 }
@@ -73,19 +92,24 @@ func registryOf(known []fleetapi.AP, match string) (importer.Registry, error) {
 		return registry, fmt.Errorf("--match is %q, and must be name or position", match)
 	}
 	for _, ap := range known {
-		position := geo.Position{Lon: ap.Lon, Lat: ap.Lat}
-		registry.APs = append(registry.APs, importer.Registered{Name: ap.Name, Position: position, Retired: ap.Health == fleetapi.HealthRetired})
+		registry.APs = append(registry.APs, importer.Registered{
+			Name: ap.Name, Position: geo.Position{Lon: ap.Lon, Lat: ap.Lat}, Retired: ap.Health == fleetapi.HealthRetired,
+			District: ap.District, StorageGB: ap.StorageGB, BackhaulMbps: ap.BackhaulMbps,
+		})
 	}
 	return registry, nil
 }
 
-// addList registers the access points in a file. Those for which it gives no disk or backhaul get usual's.
+// addList registers the access points in a file. New ones for which it gives no disk or backhaul get usual's.
 func addList(cmd *cobra.Command, client *fleetapi.Client, path string, usual fleetapi.Site, match string) error {
 	ctx, physics := cmd.Context(), scenario.Reference()
 	physics.StorageGB, physics.BackhaulMbps = usual.StorageGB, usual.BackhaulMbps
 	known, err := client.APs(ctx)
 	if err != nil {
 		return err
+	}
+	for i := range known {
+		known[i].Site = withFlags(cmd, known[i].Site, usual)
 	}
 	registry, err := registryOf(known, match)
 	if err != nil {

@@ -13,6 +13,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"velmora.example/roadside.git/internal/originapi"
+	"velmora.example/roadside.git/internal/title"
 )
 
 // shownObjects and shownDetail keep an entry to a line. --json has all of it.
@@ -42,7 +43,7 @@ func auditCommand() *cobra.Command {
 		}
 		err := client.Audit(cmd.Context(), from, func(action originapi.Action) (err error) {
 			switch {
-			case len(args) > 0 && action.Who != args[0] && !slices.Contains(action.Objects, args[0]):
+			case len(args) > 0 && action.Who != args[0] && !slices.ContainsFunc(action.Objects, title.IsNamed(args[0])):
 			case *asJSON:
 				err = lines.Encode(action)
 			default:

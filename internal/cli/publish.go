@@ -17,6 +17,7 @@ import (
 	"github.com/dustin/go-humanize"
 	"github.com/spf13/cobra"
 
+	"velmora.example/roadside.git/internal/originapi"
 	"velmora.example/roadside.git/internal/publish"
 	"velmora.example/roadside.git/internal/title"
 )
@@ -44,7 +45,8 @@ func publishCommand() *cobra.Command {
   a .csv list                             the columns title and path, and optionally forecast, shares, from and until
 
 A title appears only when all of it is safe at the origin. After an interruption, run the same
-command again: it sends only what is missing, and an unchanged title keeps its version.
+command again: it sends only what is missing, and an unchanged title keeps its version. A title also
+keeps its forecast, shares, dates and added rungs, unless new ones are given.
 
 To share a release between machines, run the same command on each. They take turns at its titles,
 and each ends when all are in.
@@ -56,21 +58,29 @@ The exit status is 1 if any title was not published.`,
 	f.operator.add(cmd)
 	flags := cmd.Flags()
 	flags.StringVar(&f.name, "name", "", "the title's name (default: that of the folder or video file)")
-	flags.Float64Var(&f.forecast, "forecast", 1, "expected views, in the same unit for all titles")
+	flags.Float64Var(&f.forecast, "forecast", 0, "expected views, in the same unit for all titles (default: as before, or 1)")
 	flags.StringArrayVar(&f.shares, "share", nil, "`PLAYLIST=FRACTION` of the title's views that play a track (a ladder's rungs are added up); repeatable")
 	flags.StringVar(&f.from, "from", "", "the first `day` (in UTC) or time at which the titles may be watched, or none (default: as before)")
 	flags.StringVar(&f.until, "until", "", "the last `day` (in UTC) or time at which the titles may be watched, or none (default: as before)")
 	flags.StringVar(&f.work, "work", "", "folder to cut videos in (default: roadside/cuts in the user's cache folder)")
-	flags.BoolVar(&f.addRungs, "add-rungs", false, "give a package with one size of picture three smaller ones, with ffmpeg")
+	flags.BoolVar(&f.addRungs, "add-rungs", false, "give a package with one size of picture three smaller ones, with ffmpeg (default: as before)")
 	flags.BoolVar(&f.asJSON, "json", false, "print one JSON object for each title")
 	return cmd
 }
 
-func (f *publishFlags) items(source string) ([]publish.Item, error) {
+// ifGiven gives a flag's value, or nil if the command line doesn't have the flag.
+func ifGiven[T any](cmd *cobra.Command, flag string, value T) *T {
+	if cmd.Flags().Changed(flag) {
+		return &value
+	}
+	return nil
+}
+
+func (f *publishFlags) items(cmd *cobra.Command, source string) ([]publish.Item, error) {
 	if !(f.forecast >= 0 && f.forecast <= math.MaxFloat32) {
 		return nil, fmt.Errorf("--forecast is %v, and must be 0 or more", f.forecast)
 	}
-	items, skipped, err := publish.Items(source, f.forecast)
+	items, skipped, err := publish.Items(source)
 	if err != nil {
 		return nil, err
 	}
@@ -78,9 +88,13 @@ func (f *publishFlags) items(source string) ([]publish.Item, error) {
 	if err != nil {
 		return nil, err
 	}
-	for i := range items { // A list's own dates come first.
+	for i := range items { // A list's own values come first.
+		items[i].Forecast = cmp.Or(items[i].Forecast, ifGiven(cmd, "forecast", f.forecast))
 		own := &items[i].Licence
 		own.From, own.Until = cmp.Or(own.From, licence.From), cmp.Or(own.Until, licence.Until)
+		if err := own.ApplyTo(new(originapi.Title)); err != nil {
+			return nil, fmt.Errorf("%s: %w", items[i].Name, err)
+		}
 	}
 	for _, name := range skipped {
 		slog.Warn("skipping a file that is not named like a video", "file", name)
@@ -98,7 +112,7 @@ func (f *publishFlags) items(source string) ([]publish.Item, error) {
 }
 
 func (f *publishFlags) run(cmd *cobra.Command, source string) error {
-	items, err := f.items(source)
+	items, err := f.items(cmd, source)
 	if err != nil {
 		return err
 	}
@@ -117,7 +131,7 @@ func (f *publishFlags) run(cmd *cobra.Command, source string) error {
 
 	var failures []error
 	published, out := 0, cmd.OutOrStdout()
-	publisher := publish.Publisher{Origin: client, Work: f.work, AddRungs: f.addRungs, Progress: printProgress(cmd.ErrOrStderr())}
+	publisher := publish.Publisher{Origin: client, Work: f.work, AddRungs: ifGiven(cmd, "add-rungs", f.addRungs), Progress: printProgress(cmd.ErrOrStderr())}
 	err = publisher.Release(cmd.Context(), items, func(item publish.Item, r publish.Result, err error) {
 		switch {
 		case err != nil:

@@ -11,6 +11,7 @@ import (
 	"strconv"
 
 	"velmora.example/roadside.git/internal/fleetapi"
+	"velmora.example/roadside.git/internal/origin"
 	"velmora.example/roadside.git/internal/scenario"
 	"velmora.example/roadside.git/internal/title"
 	"velmora.example/roadside.git/internal/wire"
@@ -137,12 +138,33 @@ func (t *term) setForecasts(_ context.Context, forecasts []fleetapi.Forecast) (d
 	return done{}, t.revise(func(known *knowledge, s *settings) error { return t.storeForecasts(forecasts, known, s) })
 }
 
+// bySpelling keys stored forecasts by title.Spelling, as an earlier release did not. Of two, that in the usual spelling counts.
+func bySpelling(stored map[string]float64) map[string]float64 {
+	forecasts := make(map[string]float64, len(stored))
+	for name, views := range stored {
+		spelling := title.Spelling(name)
+		if usual, both := stored[spelling]; both {
+			views = usual
+		}
+		forecasts[spelling] = views
+	}
+	return forecasts
+}
+
+// forecastOf gives the operator's forecast for a title, or else its publisher's.
+func (k *knowledge) forecastOf(t origin.Listing) float64 {
+	if views, set := k.forecasts[title.Spelling(t.Name)]; set {
+		return views
+	}
+	return t.Forecast
+}
+
 // storeForecasts is a change for revise. Other titles keep their forecasts.
 func (t *term) storeForecasts(forecasts []fleetapi.Forecast, known *knowledge, s *settings) (err error) {
 	next := map[string]float64{}
 	maps.Copy(next, known.forecasts)
 	for _, f := range forecasts {
-		next[f.Title] = f.Views
+		next[title.Spelling(f.Title)] = f.Views
 	}
 	known.forecasts = next
 	s.Forecasts, err = putValue(t, next)

@@ -49,11 +49,7 @@ func (t *term) planInput(of inputs) func() (*plan.Input, error) {
 		}
 		exposure := known.traffic.longestExposure()
 		for _, title := range of.catalogue.titles {
-			forecast, set := known.forecasts[title.Name]
-			if !set {
-				forecast = title.Forecast
-			}
-			in.Tracks = append(in.Tracks, tracksToPlace(title.Tracks, forecast, known.traffic.Titles[title.Name], exposure)...)
+			in.Tracks = append(in.Tracks, tracksToPlace(title.Tracks, known.forecastOf(title), known.traffic.Titles[title.Name], exposure)...)
 		}
 		return in, nil
 	}

@@ -7,6 +7,7 @@ import (
 
 	"velmora.example/roadside.git/internal/chunk"
 	"velmora.example/roadside.git/internal/origin"
+	"velmora.example/roadside.git/internal/originapi"
 	"velmora.example/roadside.git/internal/plan"
 )
 
@@ -27,4 +28,12 @@ func TestALaddersLargestTrackHasAllItsViewsAndSoundKeepsItsOwn(t *testing.T) {
 
 	tracks[2].Share = 1
 	require.InDelta(t, 8, tracksToPlace(tracks, 8, viewed, 10)[2].Forecast, 0, "no more than all of the title's views")
+}
+
+func TestAForecastFindsItsTitleInEitherSpelling(t *testing.T) {
+	const typed, fromMac = "Caf\u00e9", "Cafe\u0301"
+	for stored, published := range map[string]string{typed: fromMac, fromMac: typed} {
+		known := knowledge{forecasts: bySpelling(map[string]float64{stored: 5000})}
+		require.EqualValues(t, 5000, known.forecastOf(origin.Listing{Title: originapi.Title{Name: published, Forecast: 1}}))
+	}
 }

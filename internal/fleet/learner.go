@@ -193,7 +193,7 @@ func (t *term) loadKnowledge(s settings) (*knowledge, error) {
 		return nil, err
 	}
 	forecasts, err := getValue[map[string]float64](t, s.Forecasts)
-	return &knowledge{streets, &traffic, forecasts}, err
+	return &knowledge{streets, &traffic, bySpelling(forecasts)}, err
 }
 
 // revise changes what is known, and saves the traffic if it has changed, with a flow model for it.

@@ -18,7 +18,8 @@ const mostAmount = 1e9
 // listedAP is an entry of a list of access points.
 type listedAP struct {
 	geo.Position
-	storageGB, backhaulMbps float64
+	// These are unset where the list says nothing.
+	storageGB, backhaulMbps *float64
 	district                string
 	// labels has a value for each column that could name it, and where is its place in the file.
 	labels []string
@@ -37,6 +38,8 @@ type apList struct {
 	rowWord string
 	names   *labels
 	entries []listedAP
+	// installed has the entry of each of the city's access points.
+	installed []listedAP
 
 	registry Registry
 }
@@ -62,7 +65,31 @@ func (j *job) readRegisteredAPs(registry Registry) error {
 		return err
 	}
 	list.entries = without(list.entries, wild)
-	return registry.rename(j.city.APs, list.install())
+	if err := registry.rename(j.city.APs, list.install()); err != nil {
+		return err
+	}
+	list.describe()
+	return nil
+}
+
+// describe gives each access point what the list states, or else what it is registered with, or else the default.
+func (l *apList) describe() {
+	city := &l.job.city
+	registered := map[string]Registered{}
+	for _, ap := range l.registry.APs {
+		registered[ap.Name] = ap
+	}
+	districts := make([]string, len(city.APs))
+	for i, entry := range l.installed {
+		before, known := registered[city.APs[i].Name]
+		if !known {
+			before = Registered{StorageGB: city.StorageGB, BackhaulMbps: city.BackhaulMbps}
+		}
+		city.APs[i].StorageGB = *cmp.Or(entry.storageGB, &before.StorageGB)
+		city.APs[i].BackhaulMbps = *cmp.Or(entry.backhaulMbps, &before.BackhaulMbps)
+		districts[i] = cmp.Or(entry.district, before.District)
+	}
+	l.assignDistricts(districts)
 }
 
 func (l *apList) read() error {
@@ -80,8 +107,8 @@ func (l *apList) read() error {
 			return
 		}
 		if entry.Position != (geo.Position{}) { // or it will be dropped, and may be a row of units
-			entry.storageGB = l.amount(row, storage, l.job.city.StorageGB)
-			entry.backhaulMbps = l.amount(row, backhaul, l.job.city.BackhaulMbps)
+			entry.storageGB = l.amount(row, storage)
+			entry.backhaulMbps = l.amount(row, backhaul)
 		}
 		l.entries = append(l.entries, entry)
 	}
@@ -99,16 +126,16 @@ func (l *apList) read() error {
 }
 
 // amount refuses the list for a value that is there but can't be read: dropping the row would lose a real site.
-func (l *apList) amount(row *table.Row, column int, otherwise float64) float64 {
+func (l *apList) amount(row *table.Row, column int) *float64 {
 	if !row.Given(column) {
 		if row.Has(column) {
-			l.job.count(l.file, "placeholders in "+row.Heading(column)+" are read as the default", row.Text(column))
+			l.job.count(l.file, "placeholders in "+row.Heading(column)+" are read as no value", row.Text(column))
 		}
-		return otherwise
+		return nil
 	}
 	value := row.Float(column, 0, mostAmount)
 	row.StopIfFailed()
-	return value
+	return &value
 }
 
 // install makes the entries the city's access points, and gives the labels of each.
@@ -119,7 +146,6 @@ func (l *apList) install() map[int32][]string {
 	}
 	labels := map[int32][]string{}
 	index := map[string]int32{}
-	var districts []string
 	for _, entry := range l.entries {
 		name := entry.label()
 		if key >= 0 {
@@ -141,16 +167,13 @@ func (l *apList) install() map[int32][]string {
 		index[name] = ap
 		labels[ap] = entry.labels
 		j.aps.add(ap, name, entry.labels)
-		j.city.APs = append(j.city.APs, scenario.AP{
-			Name: name, Lon: entry.Lon, Lat: entry.Lat, StorageGB: entry.storageGB, BackhaulMbps: entry.backhaulMbps,
-		})
+		j.city.APs = append(j.city.APs, scenario.AP{Name: name, Lon: entry.Lon, Lat: entry.Lat})
 		j.sites = append(j.sites, j.point(entry.Position))
-		districts = append(districts, entry.district)
+		l.installed = append(l.installed, entry)
 	}
 	if key >= 0 {
 		j.aps.exact = index
 	}
-	l.assignDistricts(districts)
 	l.noteCrowds()
 	return labels
 }

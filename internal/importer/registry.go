@@ -32,6 +32,9 @@ type Registered struct {
 	Name string
 	geo.Position
 	Retired bool
+	// A list that says nothing of these leaves them as they are.
+	District                string
+	StorageGB, BackhaulMbps float64
 }
 
 // Registry finds the registered access points in a newer edition of their list. Names alone can't: one

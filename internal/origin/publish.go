@@ -60,15 +60,24 @@ func (s *service) commit(r *http.Request, request originapi.Commit) (entry origi
 		if err != nil {
 			return err
 		}
+		if edit.Name != manifest.Name {
+			return wire.Errorf(http.StatusConflict, "the title %+q is in the catalogue as %+q: publish it in that spelling", manifest.Name, edit.Name)
+		}
+		if err := request.ApplyTo(&edit.Title); err != nil {
+			return wire.Errorf(http.StatusBadRequest, "%v", err)
+		}
 		encoded, err := s.nextVersion(ctx, edit, manifest)
 		if err != nil {
 			return err
 		}
 		edit.Forecast = request.Forecast
 		edit.Source, edit.Stamp = request.Source, request.Stamp
-		request.ApplyTo(&edit.Title)
 		fence := s.catalogue.Fence(catalogue.Titles)
 		if err := s.checkChunks(ctx, fence, manifest); err != nil {
+			return err
+		}
+		// A node writes a copy that it has again only once it has found it damaged.
+		if _, err := s.titles.CheckedSizes(ctx, []title.Hash{encoded.Hash}, nil); err != nil {
 			return err
 		}
 		if err := secure(ctx, s.titles, fence, encoded); err != nil {
@@ -102,6 +111,10 @@ func (s *service) nextVersion(ctx context.Context, edit *catalogue.Edit, manifes
 		if current, err := title.Decode(encoded); err == nil && current.Content() == manifest.Content() {
 			manifest.SetVersion(edit.Version)
 			return blob.Object{Hash: edit.Manifest, Data: encoded}, nil
+		}
+		manifest.SetVersion(edit.Version)
+		if encoded, err := manifest.Encode(); err == nil && title.Sum(encoded) == edit.Manifest { // It is the lost one.
+			return blob.NewObject(encoded), nil
 		}
 	}
 	edit.Version++

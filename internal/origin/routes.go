@@ -65,7 +65,7 @@ func (s *service) operatorRoutes() map[string]wire.Handler {
 			return s.catalogue.PurgeUploads(r.Context())
 		}),
 		"GET " + originapi.PathTitle: wire.Query(wire.JSON, func(r *http.Request) (originapi.Title, error) {
-			return s.catalogue.Title(r.URL.Query().Get("name")), nil
+			return s.catalogue.Named(r.URL.Query().Get("name")), nil
 		}),
 		"GET " + originapi.PathTitles:  s.serveTitles,
 		"GET " + originapi.PathAudit:   wire.Query(wire.JSON, s.actions),

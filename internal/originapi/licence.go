@@ -1,6 +1,9 @@
 package originapi
 
-import "time"
+import (
+	"fmt"
+	"time"
+)
 
 // The states that a look-up gives for a live title outside its licence.
 const (
@@ -15,14 +18,18 @@ type Licence struct {
 	Until *time.Time `json:"until,omitempty"`
 }
 
-// ApplyTo changes an entry.
-func (l Licence) ApplyTo(entry *Title) {
+// ApplyTo changes an entry. It fails if the dates that the entry is given leave no time in which to watch it.
+func (l Licence) ApplyTo(entry *Title) error {
 	if l.From != nil {
 		entry.From = *l.From
 	}
 	if l.Until != nil {
 		entry.Until = *l.Until
 	}
+	if l != (Licence{}) && !entry.Until.IsZero() && !entry.From.Before(entry.Until) {
+		return fmt.Errorf("the licence ends before it begins: from %s until %s", entry.From.Format(time.RFC3339), entry.Until.Format(time.RFC3339))
+	}
+	return nil
 }
 
 // StateAt is the entry's State, or what its licence makes of that.

@@ -1,6 +1,7 @@
 package publish
 
 import (
+	"cmp"
 	"context"
 	"crypto/sha256"
 	"errors"
@@ -8,18 +9,14 @@ import (
 	"io"
 	"io/fs"
 	"log/slog"
-	"net/http"
 	"os"
 	"path/filepath"
-	"strings"
 
 	"github.com/gofrs/flock"
 
-	"velmora.example/roadside.git/internal/originapi"
 	"velmora.example/roadside.git/internal/pause"
 	"velmora.example/roadside.git/internal/publish/cut"
 	"velmora.example/roadside.git/internal/title"
-	"velmora.example/roadside.git/internal/wire"
 )
 
 // An encoding is work whose bytes differ from run to run. Done twice, it would turn a resumed release into a
@@ -27,24 +24,62 @@ import (
 type encoding struct {
 	// source is a digest of all that the result depends on.
 	source title.Hash
-	// make fills a folder, which appears only when it is complete, and read reads the package from that.
+	// files has seen those that source was taken of.
+	files *witness
+	// make fills a folder, and read reads the package from that.
 	make func(ctx context.Context, dir string) error
 	read func(ctx context.Context, dir string) (*Package, error)
 }
 
-// cutting gives the encoding of a video file.
-func (p Publisher) cutting(item Item) (*encoding, error) {
-	f, err := os.Open(item.Source)
-	if err != nil {
+// videoFiles names a video's files, the one that was given first, and shows each to the witness.
+func videoFiles(ctx context.Context, video string, files *witness) ([]string, error) {
+	if err := files.look(video); err != nil {
 		return nil, err
 	}
-	defer f.Close()
+	parts, err := cut.Parts(ctx, video)
+	for i := 0; err == nil && i < len(parts); i++ {
+		err = files.look(parts[i])
+	}
+	return append([]string{video}, parts...), err
+}
+
+// sumOf hashes files one after the other, and then the terms. A part that is not there counts as empty.
+func sumOf(paths []string, terms string) (title.Hash, error) {
 	sum := sha256.New()
-	if _, err := io.Copy(sum, io.MultiReader(f, strings.NewReader(fmt.Sprintf("%q %q", item.Name, cut.Recipe)))); err != nil {
+	for i, path := range paths {
+		f, err := os.Open(path)
+		if i > 0 && errors.Is(err, fs.ErrNotExist) {
+			continue
+		}
+		if err != nil {
+			return title.Hash{}, err
+		}
+		size, err := io.Copy(sum, f)
+		if err := errors.Join(err, f.Close()); err != nil {
+			return title.Hash{}, err
+		}
+		if i > 0 {
+			fmt.Fprintf(sum, "%d\n", size)
+		}
+	}
+	fmt.Fprint(sum, terms)
+	return title.Hash(sum.Sum(nil)), nil
+}
+
+// cutting gives the encoding of a video file.
+func (p Publisher) cutting(ctx context.Context, item Item) (*encoding, error) {
+	files := newWitness()
+	paths, err := videoFiles(ctx, item.Source, files)
+	if err != nil {
+		return nil, files.explain(err)
+	}
+	source, err := sumOf(paths, fmt.Sprintf("%q %q", item.Name, cut.Recipe))
+	if err := files.explain(err); err != nil {
 		return nil, err
 	}
 	return &encoding{
-		source: title.Hash(sum.Sum(nil)),
+		files:  files,
+		source: source,
 		make: func(ctx context.Context, dir string) error {
 			return cut.Video(ctx, item.Source, dir, p.Progress.begin(item.Name, Cutting, -1))
 		},
@@ -55,7 +90,7 @@ func (p Publisher) cutting(item Item) (*encoding, error) {
 }
 
 var (
-	errNotAtOrigin = errors.New("the origin lacks some of what was encoded before")
+	errNotAtOrigin = errors.New("the origin lacks some of what was published before")
 	errWorkInUse   = errors.New("another process is encoding it in the same folder")
 )
 
@@ -88,21 +123,12 @@ func (a attempt) sendEarlier(ctx context.Context, source title.Hash) (Result, er
 	if err != nil {
 		return Result{}, err
 	}
-	if entry.State == originapi.Unknown || entry.Source != source {
+	if entry.Source != source {
 		return Result{}, errNotAtOrigin
 	}
-	m, err := a.Origin.Manifest(ctx, entry.Manifest)
-	if wire.Status(err) == http.StatusNotFound {
-		return Result{}, errNotAtOrigin
-	}
-	if err != nil {
-		return Result{}, err
-	}
-	shares := defaultShares(m.Playlist(m.Entry))
-	for i, t := range m.Tracks {
-		if share, listed := shares[t.Playlist]; listed {
-			m.Tracks[i].Share = min(1, share)
-		}
+	m, err := a.manifestOf(ctx, entry)
+	if m == nil {
+		return Result{}, cmp.Or(err, errNotAtOrigin)
 	}
 	return a.send(ctx, &Package{Manifest: m, read: func(int, int, []byte) error { return errNotAtOrigin }}, source)
 }
@@ -110,7 +136,7 @@ func (a attempt) sendEarlier(ctx context.Context, source title.Hash) (Result, er
 func (a attempt) sendFresh(ctx context.Context, e *encoding, dir string) (Result, error) {
 	_, err := os.Stat(dir)
 	if errors.Is(err, fs.ErrNotExist) {
-		err = e.make(ctx, dir)
+		err = e.makeOfSource(ctx, dir)
 	}
 	if err != nil {
 		return Result{}, sourceError{err}
@@ -123,6 +149,20 @@ func (a attempt) sendFresh(ctx context.Context, e *encoding, dir string) (Result
 		return Result{}, sourceError{err}
 	}
 	return a.send(ctx, pkg, e.source)
+}
+
+// makeOfSource makes the folder, which any later run trusts. It appears only when it is complete, and known to be
+// made of the very bytes that name it.
+func (e *encoding) makeOfSource(ctx context.Context, dir string) error {
+	unchecked := dir + ".unchecked"
+	defer os.RemoveAll(unchecked)
+	if err := os.RemoveAll(unchecked); err != nil {
+		return err
+	}
+	if err := e.files.explain(e.make(ctx, unchecked)); err != nil {
+		return err
+	}
+	return os.Rename(unchecked, dir)
 }
 
 // lock takes a lock whose file is there only while it is held, or fails with errWorkInUse.

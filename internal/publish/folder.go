@@ -25,11 +25,13 @@ type folder struct {
 	path string
 	// over, if set, is a folder whose files are added to the package, or take the place of its own.
 	over string
+	// files is shown each of the folder's own files that is opened.
+	files *witness
 }
 
 func (d folder) open(name string) (*os.File, int64, error) {
 	if d.over != "" {
-		f, size, err := folder{path: d.over}.open(name)
+		f, size, err := folder{path: d.over, files: newWitness()}.open(name)
 		if !errors.Is(err, errMissing) {
 			return f, size, err
 		}
@@ -39,6 +41,7 @@ func (d folder) open(name string) (*os.File, int64, error) {
 		return nil, 0, err
 	}
 	defer root.Close()
+	changed := d.files.look(filepath.Join(d.path, filepath.FromSlash(name)))
 	info, err := root.Stat(filepath.FromSlash(name))
 	switch {
 	case errors.Is(err, fs.ErrNotExist):
@@ -47,6 +50,8 @@ func (d folder) open(name string) (*os.File, int64, error) {
 		return nil, 0, fmt.Errorf("can't read %s within the package: %w", name, err)
 	case !info.Mode().IsRegular():
 		return nil, 0, fmt.Errorf("%s is not a file", name)
+	case changed != nil:
+		return nil, 0, changed
 	}
 	f, err := root.Open(filepath.FromSlash(name))
 	return f, info.Size(), err
@@ -67,7 +72,7 @@ func (d folder) readAt(name string, offset int64, into []byte) error {
 	}
 	defer f.Close()
 	if _, err := f.ReadAt(into, offset); errors.Is(err, io.EOF) {
-		return fmt.Errorf("%s shrank while it was being published", name)
+		return fmt.Errorf("%s %w", name, errChanged)
 	} else if err != nil {
 		return err
 	}

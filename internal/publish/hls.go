@@ -16,23 +16,24 @@ import (
 // ReadHLS reads, checks and hashes the HLS package at source: its top playlist, or a folder with
 // exactly one. The playlist's folder is the package, and nothing outside it is ever read.
 func ReadHLS(ctx context.Context, name, source string, progress Progress) (*Package, error) {
-	dir, entry, err := locate(source)
+	dir, entry, err := locate(source, newWitness())
 	if err != nil {
 		return nil, err
 	}
-	return readPackage(ctx, name, dir, entry, progress)
+	p, err := readPackage(ctx, name, dir, entry, progress)
+	return p, dir.files.explain(err)
 }
 
 // locate gives the folder of the package at source, and its top playlist.
-func locate(source string) (dir folder, entry string, err error) {
+func locate(source string, files *witness) (dir folder, entry string, err error) {
 	info, err := os.Stat(source)
 	if err != nil {
 		return dir, "", err
 	}
 	if !info.IsDir() {
-		return folder{path: filepath.Dir(source)}, filepath.Base(source), nil
+		return folder{path: filepath.Dir(source), files: files}, filepath.Base(source), nil
 	}
-	dir = folder{path: source}
+	dir = folder{path: source, files: files}
 	entry, err = dir.findEntry()
 	return dir, entry, err
 }
@@ -46,7 +47,7 @@ func readPackage(ctx context.Context, name string, dir folder, entry string, pro
 	if err != nil {
 		return nil, err
 	}
-	p := &Package{Manifest: l.manifest(name, entry), read: func(track, index int, into []byte) error {
+	p := &Package{Manifest: l.manifest(name, entry), files: dir.files, read: func(track, index int, into []byte) error {
 		s := l.tracks[track].Segments[index]
 		return dir.readAt(s.Path, s.Offset, into)
 	}}

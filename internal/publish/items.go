@@ -21,9 +21,9 @@ type Item struct {
 	Name string
 	// Source is an HLS playlist, a folder with one, or a video file.
 	Source string
-	// Forecast is the expected number of views, in the same unit for all titles.
-	Forecast float64
-	// Shares overrides, by playlist, the fraction of those views that play each track.
+	// Forecast is the expected number of views, in the same unit for all titles. If it is nil, the title keeps its own.
+	Forecast *float64
+	// Shares gives, by playlist, the fraction of those views that play a track. The other tracks keep theirs.
 	Shares  map[string]float64
 	Licence originapi.Licence
 }
@@ -36,8 +36,8 @@ var videoExtensions = []string{".3gp", ".avi", ".flv", ".m2ts", ".m4v", ".mkv", 
 //   - any other folder: a title for each folder and video file in it
 //   - a .csv table with the columns title, path and, optionally, forecast, shares, from and until
 //
-// Titles get the given forecast unless the table has one. Skipped names the other files in a folder.
-func Items(source string, forecast float64) (items []Item, skipped []string, err error) {
+// Skipped names the other files in a folder.
+func Items(source string) (items []Item, skipped []string, err error) {
 	info, err := os.Stat(source)
 	if err != nil {
 		return nil, nil, err
@@ -48,11 +48,11 @@ func Items(source string, forecast float64) (items []Item, skipped []string, err
 	lower := strings.ToLower(source)
 	switch playlists, _ := (folder{path: source}).playlists(); {
 	case info.IsDir() && len(playlists) == 0:
-		items, skipped, err = folderItems(source, forecast)
+		items, skipped, err = folderItems(source)
 	case !info.IsDir() && (strings.HasSuffix(lower, ".csv") || strings.HasSuffix(lower, ".csv.gz") || strings.HasSuffix(lower, ".tsv")):
-		items, err = listItems(source, forecast)
+		items, err = listItems(source)
 	default:
-		items = []Item{{Name: defaultName(source, info.IsDir()), Source: source, Forecast: forecast}}
+		items = []Item{{Name: defaultName(source, info.IsDir()), Source: source}}
 	}
 	if err == nil && len(items) == 0 {
 		err = fmt.Errorf("%s has no playlists, videos or titles in it", source)
@@ -74,7 +74,7 @@ func defaultName(source string, isDir bool) string {
 	return strings.TrimSuffix(filepath.Base(source), filepath.Ext(source))
 }
 
-func folderItems(dir string, forecast float64) (items []Item, skipped []string, err error) {
+func folderItems(dir string) (items []Item, skipped []string, err error) {
 	entries, err := os.ReadDir(dir)
 	if err != nil {
 		return nil, nil, err
@@ -89,7 +89,7 @@ func folderItems(dir string, forecast float64) (items []Item, skipped []string, 
 			return nil, nil, err
 		}
 		if info.IsDir() || slices.Contains(videoExtensions, strings.ToLower(filepath.Ext(source))) {
-			items = append(items, Item{Name: defaultName(source, info.IsDir()), Source: source, Forecast: forecast})
+			items = append(items, Item{Name: defaultName(source, info.IsDir()), Source: source})
 		} else {
 			skipped = append(skipped, e.Name())
 		}
@@ -113,11 +113,14 @@ func listedPath(folder, path string) string {
 	return filepath.Join(folder, path)
 }
 
-func listItems(list string, forecast float64) (items []Item, err error) {
+func listItems(list string) (items []Item, err error) {
 	const name, source, views, shares, from, until = 0, 1, 2, 3, 4, 5
 	columns := table.Columns("title|name", "path|source|file", "forecast?", "shares?", "from|licence_from|license_from?", "until|licence_until|license_until?")
 	err = table.ReadFile(list, columns, func(row *table.Row) {
-		item := Item{Name: row.Text(name), Source: row.Text(source), Forecast: row.FloatOr(views, 0, math.MaxFloat32, forecast)}
+		item := Item{Name: row.Text(name), Source: row.Text(source)}
+		if row.Has(views) {
+			item.Forecast = new(row.Float(views, 0, math.MaxFloat32))
+		}
 		if err := title.CheckName(item.Name); err != nil {
 			row.Fail(name, "can't be used: %v", err)
 		}
@@ -129,13 +132,7 @@ func listItems(list string, forecast float64) (items []Item, err error) {
 		if item.Shares, err = ParseShares(strings.Fields(row.TextOr(shares, ""))); err != nil {
 			row.Fail(shares, "can't be used: %v", err)
 		}
-		if _, err := parseLimit(row.Label(from), 0); err != nil {
-			row.Fail(from, "can't be used: %v", err)
-		}
-		item.Licence, err = ParseLicence(row.Label(from), row.Label(until))
-		if err != nil {
-			row.Fail(until, "can't be used: %v", err)
-		}
+		item.Licence = readLicence(row, from, until)
 		items = append(items, item)
 	})
 	return items, err
@@ -158,10 +155,11 @@ func ParseShares(pairs []string) (map[string]float64, error) {
 func checkDistinct(items []Item) error {
 	sources := make(map[string]string, len(items))
 	for _, item := range items {
-		if other, taken := sources[item.Name]; taken {
+		name := title.Spelling(item.Name)
+		if other, taken := sources[name]; taken {
 			return fmt.Errorf("%s and %s would both be the title %q", other, item.Source, item.Name)
 		}
-		sources[item.Name] = item.Source
+		sources[name] = item.Source
 	}
 	return nil
 }

@@ -1,12 +1,13 @@
 package publish
 
 import (
-	"errors"
 	"fmt"
+	"regexp"
 	"strings"
 	"time"
 
 	"velmora.example/roadside.git/internal/originapi"
+	"velmora.example/roadside.git/internal/table"
 )
 
 // ParseLicence reads the times from and until which a title may be watched. Each is a time with its zone, or a
@@ -18,10 +19,46 @@ func ParseLicence(from, until string) (l originapi.Licence, err error) {
 		return l, err
 	}
 	l.Until, err = parseLimit(until, day)
-	if l.From != nil && l.Until != nil && !l.Until.IsZero() && !l.From.Before(*l.Until) {
-		return l, errors.New("the licence ends before it begins")
+	if err != nil {
+		return l, err
 	}
-	return l, err
+	return l, l.ApplyTo(new(originapi.Title))
+}
+
+var (
+	// aDate matches a day in any order, with a month in figures or in the words of any language.
+	aDate = regexp.MustCompile(`^\d{1,4}([-/.]\d{1,2}[-/.]|\W+(de )?\pL{3,}\W+(de )?)\d{1,4}(\D|$)|^\pL{3,}\.? \d{1,2}(st|nd|rd|th)?,? \d{4}$`)
+	// aBound matches the heading of a licence's first or last day, however its cells are written.
+	aBound = regexp.MustCompile(`(?i)(^|\PL)(from|to|till?)(date|\PL|$)|until|start|begin|(^|\PL)end(s|date|\PL|$)|expir|embargo|valid|availab|licen[cs]e(from|to|end)`)
+	// aRecord matches the heading of a day on which something was done to the files.
+	aRecord = regexp.MustCompile(`(?i)created|modified|updated|delivered|received|added`)
+	// monthFirst matches a heading that says how its days are written, as "From (MM.DD.YYYY)" does.
+	monthFirst = regexp.MustCompile(`(?i)[(\[]\W*m+\W+[dt]`)
+)
+
+// readLicence reads a list's dates. It fails a row with another cell that may be one of them, since a date that is
+// left out would let the title be watched when it must not be.
+func readLicence(row *table.Row, from, until int) originapi.Licence {
+	hasBoth := row.Heading(from) != "" && row.Heading(until) != ""
+	for heading, cell := range row.Unused() {
+		named := aBound.MatchString(heading) && strings.ContainsAny(cell, "0123456789")
+		if named || aDate.MatchString(cell) && !hasBoth && !aRecord.MatchString(heading) {
+			row.FailUnused(heading, cell, "may be a licence date: head its column from or until if it is, and take the column out if it is not")
+		}
+	}
+	for _, column := range []int{from, until} {
+		_, err := parseLimit(row.Label(column), 0)
+		if err != nil {
+			row.Fail(column, "can't be used: %v", err)
+		} else if monthFirst.MatchString(row.Heading(column)) && strings.Count(row.Label(column), ".") == 2 {
+			row.Fail(column, "would be read with the day first: write days as 2027-03-01")
+		}
+	}
+	licence, err := ParseLicence(row.Label(from), row.Label(until))
+	if err != nil {
+		row.Fail(until, "can't be used: %v", err)
+	}
+	return licence
 }
 
 // dayLayouts are the ways in which spreadsheets save a day, but for those that can be read in two ways, as 01/02/2027 can.
@@ -37,12 +74,21 @@ func parseLimit(text string, intoDay time.Duration) (*time.Time, error) {
 	for _, layout := range dayLayouts {
 		date, err := time.Parse(layout, text)
 		if err == nil {
-			return new(date.Add(intoDay)), nil
+			return writable(date.Add(intoDay)), nil
 		}
 	}
 	at, err := time.Parse(time.RFC3339, text)
 	if err != nil {
 		return nil, fmt.Errorf("%.40q is not a day such as 2027-03-01, a time such as 2027-03-01T00:00:00+01:00, or none", text)
 	}
-	return new(at.UTC()), nil
+	return writable(at.UTC()), nil
+}
+
+// writable keeps a time within the year 9999, whose last day is how rights databases say "no end".
+func writable(at time.Time) *time.Time {
+	last := time.Date(9999, time.December, 31, 23, 59, 59, 0, time.UTC)
+	if at.After(last) {
+		return &last
+	}
+	return &at
 }

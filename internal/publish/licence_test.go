@@ -17,7 +17,7 @@ func TestATitleCanBeWatchedOnlyWithinItsLicence(t *testing.T) {
 	film := filepath.Join(night(t, 1), "0")
 	publishWith := func(dates string) error {
 		list := files{"list.csv": "title,path,from,until\nother," + film + ",,\nfilm," + film + "," + dates + "\n"}.write(t)
-		items, _, err := Items(filepath.Join(list, "list.csv"), 1)
+		items, _, err := Items(filepath.Join(list, "list.csv"))
 		if err != nil {
 			return err
 		}

@@ -30,6 +30,8 @@ type newSegment struct {
 	initURI string
 }
 
+const rungPrefix = "rung-"
+
 // listing writes the playlists of a package that gains rungs.
 type listing struct {
 	// top is the package's own entry playlist, which may be that of its one rendition, lead.
@@ -39,7 +41,7 @@ type listing struct {
 }
 
 func newListing(c *contents, lead *hls.Playlist) listing {
-	l := listing{top: c.tops[0], lead: lead, prefix: "rung-"}
+	l := listing{top: c.tops[0], lead: lead, prefix: rungPrefix}
 	taken := slices.Concat(slices.Collect(maps.Keys(c.sizes)), []string{l.top.Path})
 	for slices.ContainsFunc(taken, func(name string) bool { return strings.HasPrefix(name, l.beside(l.prefix)) }) {
 		l.prefix = "x" + l.prefix

@@ -16,8 +16,9 @@ type Package struct {
 	// Warnings name what keeps some players from playing it.
 	Warnings []string
 
-	// seen is set for a package that was read from files.
-	seen *inspection
+	// seen and files are set for a package that was read from files.
+	seen  *inspection
+	files *witness
 	// read fills into, which has the chunk's size. It is safe for concurrent use.
 	read func(track, index int, into []byte) error
 }

@@ -9,8 +9,6 @@ import (
 	"os"
 	"slices"
 
-	"golang.org/x/text/unicode/norm"
-
 	"velmora.example/roadside.git/internal/originapi"
 	"velmora.example/roadside.git/internal/title"
 	"velmora.example/roadside.git/internal/wire"
@@ -20,6 +18,7 @@ import (
 type Catalogue interface {
 	Store
 	Title(ctx context.Context, name string) (originapi.Title, error)
+	Titles(ctx context.Context) ([]originapi.Title, error)
 	Manifest(ctx context.Context, digest title.Hash) (*title.Manifest, error)
 	CommitOnce(ctx context.Context, draft *title.Manifest, request originapi.Commit) (originapi.Title, error)
 	Claim(ctx context.Context, claim originapi.Claim) (originapi.Claimed, error)
@@ -34,7 +33,8 @@ type Publisher struct {
 	// AddRungs gives a package that has one size of picture three smaller ones, so that a tablet can step down
 	// where it would stall. It is off because it needs ffmpeg, nearly doubles the title's bytes, and changes the
 	// top playlist. Turn it on unless the packager can make a ladder. See journal/publishing-a-night.md.
-	AddRungs bool
+	// If it is nil, a title has added rungs if it had them before.
+	AddRungs *bool
 	Progress Progress
 
 	// link is shared by the titles of a release, and nil outside one.
@@ -52,21 +52,18 @@ func (p Publisher) Publish(ctx context.Context, item Item) (Result, error) {
 	if err != nil {
 		return Result{}, err
 	}
-	return p.publish(ctx, item, title.Hash{})
+	return p.publish(ctx, item)
 }
 
-// named spells a name's accents as keyboards do, where macOS writes two characters. Otherwise nobody
-// could type the title. One that is already in the catalogue keeps its name.
+// named gives an item the name under which the catalogue has it, or else the usual spelling.
 func (p Publisher) named(ctx context.Context, item Item) (Item, error) {
 	if err := title.CheckName(item.Name); err != nil {
 		return item, sourceError{err}
 	}
-	if norm.NFC.IsNormalString(item.Name) {
-		return item, nil
-	}
 	entry, err := p.Origin.Title(ctx, item.Name)
-	if err == nil && entry.State == originapi.Unknown {
-		item.Name = norm.NFC.String(item.Name)
+	item.Name = entry.Name
+	if entry.State == originapi.Unknown {
+		item.Name = title.Spelling(item.Name)
 	}
 	return item, err
 }
@@ -76,31 +73,34 @@ func isVideo(source string) bool {
 	return err == nil && !info.IsDir() && !isPlaylist(source)
 }
 
-func (p Publisher) publish(ctx context.Context, item Item, stamp title.Hash) (Result, error) {
-	send, err := p.prepare(ctx, item)
+func (p Publisher) publish(ctx context.Context, item Item) (Result, error) {
+	send, files, err := p.prepare(ctx, item)
 	if err != nil {
 		return Result{}, sourceError{err}
 	}
-	return p.sendUntilIn(ctx, item, stamp, send)
+	return p.sendUntilIn(ctx, item, p.stamp(item, files), send)
 }
 
 // A sender makes one attempt.
 type sender func(context.Context, attempt) (Result, error)
 
-// prepare does what no attempt has to do again.
-func (p Publisher) prepare(ctx context.Context, item Item) (sender, error) {
+// prepare does what no attempt has to do again. The witness has seen the item's files.
+func (p Publisher) prepare(ctx context.Context, item Item) (sender, *witness, error) {
 	if isVideo(item.Source) {
-		e, err := p.cutting(item)
-		return e.send, err
+		e, err := p.cutting(ctx, item)
+		if err != nil {
+			return nil, nil, err
+		}
+		return e.send, e.files, nil
 	}
 	pkg, err := ReadHLS(ctx, item.Name, item.Source, p.Progress)
 	if err != nil {
-		return nil, err
+		return nil, nil, err
 	}
-	if p.AddRungs && len(slices.Concat(pkg.Manifest.Ladders()...)) == 1 {
-		return p.withRungs(item, pkg), nil
+	if len(slices.Concat(pkg.Manifest.Ladders()...)) == 1 {
+		return p.withRungs(item, pkg), pkg.files, nil
 	}
-	return pkg.sendAsItIs, nil
+	return pkg.sendAsItIs, pkg.files, nil
 }
 
 func (p *Package) sendAsItIs(ctx context.Context, a attempt) (Result, error) {
@@ -115,7 +115,7 @@ func (p Publisher) sendUntilIn(ctx context.Context, item Item, stamp title.Hash,
 		if err != nil {
 			return Result{}, err
 		}
-		result, err := send(ctx, attempt{Publisher: p, item: item, entry: entry, stamp: stamp})
+		result, err := p.attemptOver(ctx, entry, item, stamp, send)
 		sent += result.Sent
 		result.Sent = sent
 		if wire.Status(err) != http.StatusPreconditionFailed && !errors.Is(err, errWorkInUse) {
@@ -124,16 +124,29 @@ func (p Publisher) sendUntilIn(ctx context.Context, item Item, stamp title.Hash,
 	}
 }
 
+func (p Publisher) attemptOver(ctx context.Context, entry originapi.Title, item Item, stamp title.Hash, send sender) (Result, error) {
+	if err := item.Licence.ApplyTo(new(entry)); err != nil {
+		return Result{}, sourceError{err}
+	}
+	current, err := p.manifestOf(ctx, entry)
+	if err != nil {
+		return Result{}, err
+	}
+	return send(ctx, attempt{Publisher: p, item: item, entry: entry, current: current, stamp: stamp})
+}
+
 // attempt publishes an item over one state of its entry. Its error is a 412 if that state has passed.
 type attempt struct {
 	Publisher
 	item  Item
 	entry originapi.Title
-	stamp title.Hash
+	// current is the entry's manifest, or nil.
+	current *title.Manifest
+	stamp   title.Hash
 }
 
 func (a attempt) send(ctx context.Context, pkg *Package, source title.Hash) (Result, error) {
-	if err := pkg.SetShares(a.item.Shares); err != nil {
+	if err := pkg.SetShares(a.shares(pkg)); err != nil {
 		return Result{}, sourceError{err}
 	}
 	for _, warning := range pkg.Warnings {
@@ -142,7 +155,7 @@ func (a attempt) send(ctx context.Context, pkg *Package, source title.Hash) (Res
 	link := cmp.Or(a.link, newUplink(uploadsAtOnce))
 	result, err := pkg.send(ctx, a.Origin, link, a.Progress, func() (originapi.Title, error) {
 		change := originapi.Change{Name: a.entry.Name, Changes: a.entry.Changes}
-		request := originapi.Commit{Change: change, Licence: a.item.Licence, Forecast: a.item.Forecast, Source: source, Stamp: a.stamp}
+		request := originapi.Commit{Change: change, Licence: a.item.Licence, Forecast: a.forecast(), Source: source, Stamp: a.stamp}
 		return a.Origin.CommitOnce(ctx, pkg.Manifest, request)
 	})
 	result.Ladders = laddersOf(pkg.Manifest)

@@ -25,14 +25,15 @@ type fakeOrigin struct {
 	chunks map[title.Hash][]byte
 	titles map[string]*title.Manifest
 	// sources has what each title was encoded from.
-	sources map[string]title.Hash
+	sources   map[string]title.Hash
+	forecasts map[string]float64
 	// room is the number of chunks after which the disk is full, and beforeCommit runs once.
 	room         int
 	beforeCommit func()
 }
 
 func newOrigin() *fakeOrigin {
-	return &fakeOrigin{chunks: map[title.Hash][]byte{}, titles: map[string]*title.Manifest{}, sources: map[string]title.Hash{}, room: 1 << 20}
+	return &fakeOrigin{chunks: map[title.Hash][]byte{}, titles: map[string]*title.Manifest{}, sources: map[string]title.Hash{}, forecasts: map[string]float64{}, room: 1 << 20}
 }
 
 func (o *fakeOrigin) Title(_ context.Context, name string) (originapi.Title, error) {
@@ -41,8 +42,10 @@ func (o *fakeOrigin) Title(_ context.Context, name string) (originapi.Title, err
 	if o.titles[name] == nil {
 		return originapi.Title{Name: name, State: originapi.Unknown}, nil
 	}
-	return originapi.Title{Name: name, State: originapi.Live, Source: o.sources[name], Manifest: o.titles[name].Content()}, nil
+	return originapi.Title{Name: name, State: originapi.Live, Source: o.sources[name], Forecast: o.forecasts[name], Manifest: o.titles[name].Content()}, nil
 }
+
+func (o *fakeOrigin) Titles(context.Context) ([]originapi.Title, error) { return nil, nil }
 
 func (o *fakeOrigin) Manifest(_ context.Context, digest title.Hash) (*title.Manifest, error) {
 	o.mu.Lock()
@@ -110,6 +113,7 @@ func (o *fakeOrigin) Commit(_ context.Context, draft *title.Manifest, forecast f
 		next.Version++
 	}
 	o.titles[draft.Name] = &next
+	o.forecasts[draft.Name] = forecast
 	return originapi.Title{Name: draft.Name, Version: next.Version, Forecast: forecast}, nil
 }
 
@@ -143,7 +147,7 @@ func TestPackageThatChangesIsNotPublished(t *testing.T) {
 
 func release(t *testing.T, p Publisher, source string) (results map[string]Result, failures map[string]error, err error) {
 	t.Helper()
-	items, _, err := Items(source, 1)
+	items, _, err := Items(source)
 	require.NoError(t, err)
 	results, failures = map[string]Result{}, map[string]error{}
 	err = p.Release(t.Context(), items, func(item Item, r Result, err error) {
@@ -177,9 +181,9 @@ func TestReleaseGoesOnPastABadTitle(t *testing.T) {
 	}, results)
 	require.InDelta(t, 0.5, origin.titles["Ação"].Tracks[0].Share, 0)
 
-	_, _, err = Items(filepath.Join(files{"list.csv": "title,path\nx,.\ny,gone\n"}.write(t), "list.csv"), 1)
+	_, _, err = Items(filepath.Join(files{"list.csv": "title,path\nx,.\ny,gone\n"}.write(t), "list.csv"))
 	require.ErrorContains(t, err, "line 3")
-	_, _, err = Items(files{"x.mp4": "", "x.mkv": ""}.write(t), 1)
+	_, _, err = Items(files{"x.mp4": "", "x.mkv": ""}.write(t))
 	require.ErrorContains(t, err, `would both be the title "x"`)
 }
 

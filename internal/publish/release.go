@@ -1,11 +1,13 @@
 package publish
 
 import (
+	"cmp"
 	"context"
 	"crypto/rand"
 	"errors"
 	"fmt"
 	"log/slog"
+	"net/http"
 	"os"
 	"slices"
 	"sync"
@@ -13,9 +15,11 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"velmora.example/roadside.git/internal/blob"
 	"velmora.example/roadside.git/internal/originapi"
 	"velmora.example/roadside.git/internal/pause"
 	"velmora.example/roadside.git/internal/title"
+	"velmora.example/roadside.git/internal/wire"
 )
 
 const (
@@ -31,12 +35,15 @@ const (
 // doesn't hold up the others. Trouble at the origin ends the release, since it would fail them all.
 //
 // Any number of publishers may be given the same items. Each takes those that no other has in hand, and returns
-// when all are in. A title whose files are untouched since it was published is not read, unless it is the only one.
+// when all are in. A title's files are not read if they are untouched since it was published, unless it is the only one.
 func (p Publisher) Release(ctx context.Context, items []Item, done func(Item, Result, error)) error {
 	host, _ := os.Hostname() // It only helps to read a log.
 	const randomLetters = 8
 	p.link = newUplink(uploadsAtOnce * min(len(items), titlesAtOnce))
 	r := &sharing{Publisher: p, holder: host + "/" + rand.Text()[:randomLetters], alone: len(items) == 1, done: done}
+	if err := r.noteChanges(ctx); err != nil {
+		return err
+	}
 	var pending []*turn
 	for _, item := range items {
 		pending = append(pending, &turn{Item: item})
@@ -64,15 +71,29 @@ type sharing struct {
 	Publisher
 	holder string
 	alone  bool
+	// changesBefore has each title's count of changes from when the release began.
+	changesBefore map[string]uint64
 
 	telling sync.Mutex
 	done    func(Item, Result, error)
 }
 
+func (r *sharing) noteChanges(ctx context.Context) error {
+	if r.alone {
+		return nil
+	}
+	titles, err := r.Origin.Titles(ctx)
+	r.changesBefore = make(map[string]uint64, len(titles))
+	for _, entry := range titles {
+		r.changesBefore[entry.Name] = entry.Changes
+	}
+	return err
+}
+
 // turn is an item on its way through a release.
 type turn struct {
 	Item
-	// stamp is taken once, before the files are first read.
+	// stamp is that of its files when they were first looked at.
 	stamp title.Hash
 	// holder is the other publisher that had it in hand when it was last asked for.
 	holder  string
@@ -81,16 +102,22 @@ type turn struct {
 
 var errInHand = errors.New("another publisher has it in hand")
 
+// isOfOneTitle reports whether a failure is the fault of a title's files, or the origin's refusal of that title alone.
+func isOfOneTitle(err error) bool {
+	_, ofItsFiles := errors.AsType[sourceError](err)
+	refusals := []int{http.StatusBadRequest, http.StatusConflict, http.StatusRequestEntityTooLarge, http.StatusFailedDependency}
+	return ofItsFiles || slices.Contains(refusals, wire.Status(err))
+}
+
 func (r *sharing) take(ctx context.Context, t *turn) error {
 	if ctx.Err() != nil {
 		return ctx.Err()
 	}
 	result, err := r.try(ctx, t)
-	_, atFault := errors.AsType[sourceError](err)
 	switch {
 	case errors.Is(err, errInHand):
 		return nil
-	case err != nil && (!atFault || ctx.Err() != nil):
+	case err != nil && (!isOfOneTitle(err) || ctx.Err() != nil):
 		return fmt.Errorf("%s: %w", t.Name, err)
 	}
 	t.settled = true
@@ -109,17 +136,25 @@ func (r *sharing) try(ctx context.Context, t *turn) (Result, error) {
 		return Result{}, err
 	}
 	if t.stamp == (title.Hash{}) {
-		t.stamp, err = r.stampOf(item)
+		t.stamp, err = r.stampOf(ctx, item)
 	}
 	if err != nil {
 		return Result{}, sourceError{err}
 	}
-	answer, err := r.Origin.Claim(ctx, originapi.Claim{Name: item.Name, Holder: r.holder, Stamp: t.stamp})
+	claim := originapi.Claim{Name: item.Name, Holder: r.holder, Stamp: t.stamp}
+	answer, err := r.Origin.Claim(ctx, claim)
+	if err == nil && answer.Holder == "" {
+		var result Result
+		result, err = r.unchanged(ctx, answer.Title)
+		if !errors.Is(err, errNotAtOrigin) {
+			return result, err
+		}
+		claim.Stamp = title.Hash{}
+		answer, err = r.Origin.Claim(ctx, claim)
+	}
 	switch {
 	case err != nil:
 		return Result{}, err
-	case answer.Holder == "":
-		return r.unchanged(ctx, answer.Title)
 	case answer.Holder != r.holder:
 		if answer.Holder != t.holder {
 			slog.Info(errInHand.Error(), "title", item.Name, "publisher", answer.Holder)
@@ -128,15 +163,29 @@ func (r *sharing) try(ctx context.Context, t *turn) (Result, error) {
 		return Result{}, errInHand
 	}
 	defer r.hold(ctx, originapi.Claim{Name: item.Name, Holder: r.holder})()
-	return r.publish(ctx, item, t.stamp)
+	return r.publish(ctx, item)
 }
 
+// unchanged acknowledges a title that is published as it would be now, once the origin has read its copies: for
+// whoever has published it since the release began, or else now. Its error is errNotAtOrigin if some are not whole.
 func (r *sharing) unchanged(ctx context.Context, entry originapi.Title) (Result, error) {
-	m, err := r.Origin.Manifest(ctx, entry.Manifest)
-	if err != nil {
-		return Result{}, err
+	m, err := r.manifestOf(ctx, entry)
+	if m == nil {
+		return Result{}, cmp.Or(err, errNotAtOrigin)
 	}
-	return Result{Title: entry, Ladders: laddersOf(m)}, nil
+	result := Result{Title: entry, Ladders: laddersOf(m)}
+	if entry.Changes != r.changesBefore[entry.Name] {
+		return result, nil
+	}
+	hashes := []title.Hash{entry.Manifest}
+	for _, t := range m.Tracks {
+		hashes = append(hashes, blob.Hashes(t.Chunks)...)
+	}
+	missing, err := r.Origin.Missing(ctx, hashes)
+	if len(missing) > 0 {
+		return Result{}, errNotAtOrigin
+	}
+	return result, err
 }
 
 // hold renews a claim until the function that it returns is called, which ends it. If either fails, two

@@ -100,6 +100,7 @@ func TestTwoEncodingsOfOneSourceMakeOneVersion(t *testing.T) {
 	// Each run gives other bytes, as an encoder's does.
 	encodeOn := func(origin Catalogue, bytes string) (Result, error) {
 		e := &encoding{
+			files:  newWitness(),
 			source: title.Sum([]byte("film.mp4")),
 			make: func(_ context.Context, dir string) error {
 				return os.CopyFS(dir, os.DirFS(files{"index.m3u8": media("#EXTINF:4,", "0.ts"), "0.ts": bytes}.write(t)))

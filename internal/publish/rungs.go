@@ -20,18 +20,19 @@ import (
 // unmixable says why a package, which plays, can have no smaller rungs.
 type unmixable struct{ error }
 
-// withRungs gives the sender of a package with one rendition, which adds the smaller rungs. Where the package
-// can have none, the title is published as it is.
+// withRungs gives the sender of a package with one rendition, which adds the smaller rungs if the title is to have them.
+// Where the package can have none, the title is published as it is.
 func (p Publisher) withRungs(item Item, pkg *Package) sender {
 	lead := pkg.seen.byPath[pkg.Manifest.Ladders()[0][0].Playlist]
 	l := newListing(pkg.seen.contents, lead)
 	e := &encoding{
+		files:  pkg.files,
 		source: title.Sum(fmt.Appendf(nil, "%s %q", pkg.Manifest.Content(), cut.Recipe)),
 		make: func(ctx context.Context, dir string) error {
 			return (&rungMaker{inspection: pkg.seen, listing: l}).make(ctx, dir, p.Progress.begin(item.Name, Cutting, -1))
 		},
 		read: func(ctx context.Context, dir string) (*Package, error) {
-			whole, err := readPackage(ctx, item.Name, folder{path: pkg.seen.dir.path, over: dir}, l.entry, p.Progress)
+			whole, err := readPackage(ctx, item.Name, folder{path: pkg.seen.dir.path, over: dir, files: pkg.files}, l.entry, p.Progress)
 			if err == nil && len(whole.Manifest.Ladders()) > 1 {
 				rung := whole.Manifest.Ladders()[1][0]
 				return nil, unmixable{fmt.Errorf("%s: %s", rung.Playlist, rung.Obstacle)}
@@ -40,6 +41,9 @@ func (p Publisher) withRungs(item Item, pkg *Package) sender {
 		},
 	}
 	return func(ctx context.Context, a attempt) (Result, error) {
+		if !a.addsRungs() {
+			return pkg.sendAsItIs(ctx, a)
+		}
 		result, err := e.send(ctx, a)
 		cause, refused := errors.AsType[unmixable](err)
 		if !refused || ctx.Err() != nil {

@@ -15,7 +15,7 @@ func withRungsAdded(t *testing.T, f files) (Result, files) {
 	t.Helper()
 	origin := newOrigin()
 	item := Item{Name: "film", Source: filepath.Join(f.write(t), "index.m3u8")}
-	result, err := Publisher{Origin: origin, Work: t.TempDir(), AddRungs: true}.Publish(t.Context(), item)
+	result, err := Publisher{Origin: origin, Work: t.TempDir(), AddRungs: new(true)}.Publish(t.Context(), item)
 	require.NoError(t, err)
 	m := origin.titles["film"]
 	return result, assemble(t, &Package{Manifest: m, read: func(track, index int, into []byte) error {

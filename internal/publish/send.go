@@ -57,6 +57,11 @@ func (p *Package) send(ctx context.Context, origin Store, link *uplink, progress
 			return result, err
 		}
 		result.Sent += sent
+		if p.files != nil {
+			if err := p.files.check(); err != nil {
+				return result, sourceError{err}
+			}
+		}
 		result.Title, err = commit()
 		if !originapi.IsMissing(err) {
 			break
@@ -131,13 +136,13 @@ func (p *Package) uploadBatch(ctx context.Context, origin Store, batch []place) 
 	for i, c := range batch {
 		b, err := p.Chunk(c.track, c.index)
 		if err != nil {
-			return err
+			return sourceError{err}
 		}
 		objects[i] = blob.Object{Hash: c.Hash, Data: b}
 	}
 	err := origin.Upload(ctx, objects)
 	if err != nil && blob.Verify(objects...) != nil { // the origin checks them anyway, so this only explains
-		return fmt.Errorf("the package changed while it was being published: %w", err)
+		return sourceError{fmt.Errorf("the package %w", errChanged)}
 	}
 	return err
 }

@@ -3,6 +3,7 @@ package table
 import (
 	"cmp"
 	"fmt"
+	"iter"
 	"slices"
 	"strings"
 	"unicode"
@@ -44,6 +45,24 @@ func (r *Row) Fail(column int, cause string, args ...any) {
 		subject += " " + quote(value)
 	}
 	r.failWhole(subject + " " + fmt.Sprintf(cause, args...))
+}
+
+// Unused gives the heading and the value of each cell that is in no wanted column.
+func (r *Row) Unused() iter.Seq2[string, string] {
+	return func(yield func(heading, value string) bool) {
+		for place, heading := range r.header.headings[:min(len(r.cells), len(r.header.headings))] {
+			if !slices.Contains(r.header.place, place) && !yield(strings.TrimSpace(heading), strings.TrimSpace(r.cells[place])) {
+				return
+			}
+		}
+	}
+}
+
+// FailUnused is Fail for a cell that Unused gave.
+func (r *Row) FailUnused(heading, value, cause string) {
+	if r.err == nil {
+		r.failWhole(fmt.Sprintf("%s under %s %s", quote(value), quote(heading), cause))
+	}
 }
 
 // Stop is Fail for a fault of the whole table, which dropping the row would only hide.

@@ -7,6 +7,8 @@ import (
 	"strings"
 	"unicode"
 	"unicode/utf8"
+
+	"golang.org/x/text/unicode/norm"
 )
 
 // Limits on a title.
@@ -33,6 +35,16 @@ func CheckName(name string) error {
 		return fmt.Errorf("a title can't be named %q", name)
 	}
 	return nil
+}
+
+// Spelling gives the one spelling of a name, whose accents a keyboard writes as one character and macOS as two.
+// Names with the same Spelling name the same title.
+func Spelling(name string) string { return norm.NFC.String(name) }
+
+// IsNamed gives a test of whether a name is this one, in any spelling.
+func IsNamed(name string) func(string) bool {
+	spelling := Spelling(name)
+	return func(other string) bool { return Spelling(other) == spelling }
 }
 
 // Validate checks the limits, and that every reference within the manifest leads somewhere.

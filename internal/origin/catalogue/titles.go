@@ -31,6 +31,28 @@ func (c *Catalogue) Title(name string) originapi.Title {
 	return c.title(name)
 }
 
+// Named is Title for a name that a person gave, in either spelling of its accents.
+func (c *Catalogue) Named(name string) originapi.Title {
+	c.mu.RLock()
+	defer c.mu.RUnlock()
+	return c.named(name)
+}
+
+// named prefers the very spelling, since an earlier release let a title in under each.
+func (c *Catalogue) named(name string) originapi.Title {
+	found := c.title(name)
+	if found.State != originapi.Unknown {
+		return found
+	}
+	isNamed := title.IsNamed(name)
+	for other, entry := range c.titles.rows {
+		if entry.value.State != originapi.Unknown && isNamed(other) {
+			return entry.value
+		}
+	}
+	return found
+}
+
 // KeyOf gives how the keys begin on which the look-up of a title, or of the list of all, depends.
 func (c *Catalogue) KeyOf(name string) string {
 	if name == originapi.ListName {
@@ -93,7 +115,8 @@ type Edit struct {
 func (c *Catalogue) Edit(change originapi.Change) (*Edit, error) {
 	c.mu.RLock()
 	defer c.mu.RUnlock()
-	edit := &Edit{Title: c.title(change.Name), catalogue: c, unchanged: c.titles.unchanged(change.Name)}
+	entry := c.named(change.Name)
+	edit := &Edit{Title: entry, catalogue: c, unchanged: c.titles.unchanged(entry.Name)}
 	if edit.Changes != change.Changes {
 		return nil, wire.Errorf(http.StatusPreconditionFailed, "the title %q has had %d changes, not %d", change.Name, edit.Changes, change.Changes)
 	}

@@ -34,19 +34,24 @@ func Video(ctx context.Context, video, out string, advance func(int64)) error {
 	defer os.RemoveAll(dir)
 
 	r, t, err := prepare(ctx, dir, video, advance)
-	_, failed := errors.AsType[failure](err)
-	_, damaged := errors.AsType[damage](err)
-	if failed || damaged {
-		return fmt.Errorf("%s is damaged, or not a video; %w", video, err)
-	}
 	if err != nil {
-		return err
+		return blame(video, err)
 	}
 	p := packer{dir: dir, recording: r, timeline: t, rungs: ladder(), advance: advance}
 	if err := p.pack(ctx); err != nil {
 		return fmt.Errorf("cutting %s: %w", video, err)
 	}
 	return os.Rename(filepath.Join(dir, packageFolder), out)
+}
+
+// blame names the video in an error that is its fault.
+func blame(video string, err error) error {
+	_, failed := errors.AsType[failure](err)
+	_, damaged := errors.AsType[damage](err)
+	if failed || damaged {
+		return fmt.Errorf("%s is damaged, or not a video; %w", video, err)
+	}
+	return err
 }
 
 // prepare leaves the converted streams in dir.

@@ -25,7 +25,7 @@ type job struct {
 	stdin, stdout *os.File
 }
 
-var logLine = regexp.MustCompile(`^(?:\[[^\]]* @ [^\]]*\] )*\[(panic|fatal|error|warning|info)\] (.*)`)
+var logLine = regexp.MustCompile(`^(?:\[[^\]]* @ [^\]]*\] )*\[(panic|fatal|error|warning|info|verbose|debug)\] (.*)`)
 
 func isError(level string) bool { return level == "error" || level == "fatal" || level == "panic" }
 
