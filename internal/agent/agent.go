@@ -195,16 +195,7 @@ func (a *Agent) hear(news *fleetapi.News) {
 		a.directory.announce(news.Pages)
 	}
 	a.passOnHot(news)
-	a.saveAgain()
-	if news.OpenCatalogue != nil && a.config.Openness != nil {
-		err := a.config.Openness.take(*news.OpenCatalogue)
-		if err != nil {
-			a.config.Log.Warn("a restart would forget whether the catalogue is open", "open", *news.OpenCatalogue, "error", err)
-		}
-	}
-	if news.Revocations != nil {
-		a.takeRevocations(news.Revocations)
-	}
+	a.hearAccess(news)
 	a.mu.Lock()
 	defer a.mu.Unlock()
 	a.atlas = cmp.Or(news.Atlas, a.atlas)

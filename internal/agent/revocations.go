@@ -3,9 +3,13 @@ package agent
 import (
 	"context"
 	"math/rand/v2"
+	"net/http"
+	"time"
 
+	"velmora.example/roadside.git/internal/fleetapi"
 	"velmora.example/roadside.git/internal/pause"
 	"velmora.example/roadside.git/internal/trust"
+	"velmora.example/roadside.git/internal/wire"
 )
 
 // wantedRevocations gives the version of the list whose changes the origin should send.
@@ -16,6 +20,39 @@ func (a *Agent) wantedRevocations() trust.ListVersion {
 	a.mu.Lock()
 	defer a.mu.Unlock()
 	return a.listVersion
+}
+
+// hearAccess takes the part of some news that says who may be let in.
+func (a *Agent) hearAccess(news *fleetapi.News) {
+	a.saveAgain()
+	if news.OpenCatalogue != nil && a.config.Openness != nil {
+		err := a.config.Openness.take(*news.OpenCatalogue)
+		if err != nil {
+			a.config.Log.Warn("a restart would forget whether the catalogue is open", "open", *news.OpenCatalogue, "error", err)
+		}
+	}
+	if news.Revocations != nil {
+		a.takeRevocations(news.Revocations)
+	}
+}
+
+// askAccess stands in for the stream of an access point that the origin doesn't know, as after a restore, for about the given
+// time. Such a one still serves, so it must hear of revocations, and it may be the only one that knows those which were undone.
+func (a *Agent) askAccess(ctx context.Context, wait time.Duration) {
+	for end := time.Now().Add(wait); ; {
+		var news fleetapi.News
+		err := a.config.Origin.Call(ctx, wire.CBOR, http.MethodPost, fleetapi.PathAccess, a.wantedRevocations(), &news)
+		a.hearAccess(&news)
+		if err == nil && a.config.Revocations != nil {
+			err = a.config.Revocations.HandBack(ctx, a.config.Origin.Reinstate)
+		}
+		if err != nil {
+			a.config.Log.Debug("the revocations may not be the origin's", "error", err)
+		}
+		if !pause.For(ctx, min(heartbeat, time.Until(end))) || time.Now().After(end) {
+			return
+		}
+	}
 }
 
 func (a *Agent) takeRevocations(list *trust.RevocationList) {

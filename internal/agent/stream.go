@@ -79,9 +79,13 @@ func (a *Agent) Run(ctx context.Context) {
 		if !warned || refused {
 			a.config.Log.Warn("no stream to the origin", "node", urls[node], "error", err)
 		}
-		if moving {
+		switch {
+		case moving:
 			node = to.node
-		} else {
+		case wire.Status(err) == fleetapi.StatusNotRegistered:
+			node = a.another(node)
+			a.askAccess(ctx, rand.N(backoff))
+		default:
 			node = a.another(node)
 			pause.For(ctx, rand.N(backoff))
 		}

@@ -149,6 +149,12 @@ func (o *office) connected() int {
 
 // identify gives the index of the access point that makes a request.
 func (o *office) identify(r *http.Request) (int32, error) {
+	// This node may lag behind the registration, so another is worth asking.
+	return o.identifyOr(r, http.StatusServiceUnavailable)
+}
+
+// identifyOr refuses one that is not registered with the given status.
+func (o *office) identifyOr(r *http.Request, status int) (int32, error) {
 	id, err := o.node.host.Guard.Caller(r, trust.RoleAP)
 	if err != nil {
 		return 0, err
@@ -156,8 +162,7 @@ func (o *office) identify(r *http.Request) (int32, error) {
 	ap, ok := o.node.mirror.records().roster.byName[id.Name]
 	if !ok {
 		o.turnAway(id.Name)
-		// This node may lag behind the registration, so another is worth asking.
-		return 0, wire.Errorf(http.StatusServiceUnavailable, "the access point %q is not registered: add it with `roadside aps add`", id.Name)
+		return 0, wire.Errorf(status, "the access point %q is not registered: add it with `roadside aps add`", id.Name)
 	}
 	return ap, nil
 }

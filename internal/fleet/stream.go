@@ -69,7 +69,7 @@ type listed struct {
 }
 
 func (o *office) serveStream(w http.ResponseWriter, r *http.Request) error {
-	ap, err := o.identify(r)
+	ap, err := o.identifyOr(r, fleetapi.StatusNotRegistered)
 	if err != nil {
 		return err
 	}
@@ -107,6 +107,12 @@ func (o *office) serveStream(w http.ResponseWriter, r *http.Request) error {
 	_ = link.SetReadDeadline(time.Now()) // This ends the read in progress, unless the connection has.
 	reading.Wait()
 	return nil
+}
+
+// access tells an access point that can have no stream who may be let in.
+func (o *office) access(_ *http.Request, has trust.ListVersion) (fleetapi.News, error) {
+	host := o.node.host
+	return fleetapi.News{Revocations: host.RevocationsAfter(has), OpenCatalogue: new(host.Guard.OpenCatalogue.Load())}, nil
 }
 
 // peerAddress gives the address that an access point announces, with the host that it calls from

@@ -2,6 +2,7 @@ package fleetapi
 
 import (
 	"fmt"
+	"net/http"
 
 	"velmora.example/roadside.git/internal/apapi"
 	"velmora.example/roadside.git/internal/chunk"
@@ -13,12 +14,17 @@ import (
 	"velmora.example/roadside.git/internal/trust"
 )
 
+// StatusNotRegistered refuses the stream of an access point whose credential is good. It then asks at PathAccess.
+const StatusNotRegistered = http.StatusConflict
+
 // Paths for access points. Bodies are CBOR.
 const (
 	// PathSelf answers GET with the caller's index.
 	PathSelf = "/v1/agent/self"
 	// PathStream takes a POST ?address=HOST:PORT that never ends: Beat frames up, and News frames down.
 	PathStream = "/v1/agent/stream"
+	// PathAccess answers a POST of a trust.ListVersion with the News that says who may be let in.
+	PathAccess = "/v1/agent/access"
 	// PathHolders answers GET, with the digest of the active track table after it, with an encoded relay.Sample.
 	PathHolders = "/v1/agent/holders/"
 	// PathDirectory answers GET, with a page number after it, with a Page.

@@ -18,6 +18,9 @@ import (
 // One is written after the other, so a power cut or a full disk tears at most one.
 type copies struct {
 	paths []string
+	// mark is the path of the file that says that they are behind, and marked whether it is there.
+	mark   string
+	marked bool
 	// stale is set while the files are not both what the ledger has, so that nothing may be added to them.
 	stale bool
 }
@@ -26,7 +29,7 @@ func copiesAt(path string) copies {
 	if path == "" {
 		return copies{}
 	}
-	return copies{paths: []string{path, path + ".copy"}}
+	return copies{paths: []string{path, path + ".copy"}, mark: path + ".behind"}
 }
 
 // read gives the parts in the newest copy that is sound, and the damage that it found.
@@ -54,7 +57,22 @@ func (c *copies) read(bundle *trust.Bundle) (newest []*part, damage error) {
 	return newest, damage
 }
 
-func lastVersion(parts []*part) trust.ListVersion { return parts[len(parts)-1].list.Version }
+var errBehind = errors.New("the disk refused some revocations, which the saved list lacks")
+
+// markBehind notes that the files lack revocations that are in force. The mark is an empty file, which a full disk takes too.
+func (c *copies) markBehind() {
+	c.marked = durable.WriteFile(c.mark, nil, 0o600) == nil || c.marked
+}
+
+func (c *copies) unmarkBehind() {
+	c.marked = c.marked && os.Remove(c.mark) != nil
+}
+
+func (c *copies) areBehind() bool {
+	_, err := os.Stat(c.mark)
+	c.marked = err == nil
+	return c.marked
+}
 
 // isSequence tells this format from the earlier ones, by the kind of its first CBOR item.
 func isSequence(content []byte) bool {

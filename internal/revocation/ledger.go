@@ -12,6 +12,7 @@ import (
 	"math/rand/v2"
 	"slices"
 	"sync"
+	"time"
 
 	"velmora.example/roadside.git/internal/trust"
 )
@@ -22,32 +23,14 @@ const (
 	leastParts = 500
 	// entriesPerPart lets a longer list have more parts, so that it adds at most 2 kB to the mean cost of a change.
 	entriesPerPart = 16
+	// diskWait is how long a disk that hangs may put off a revocation.
+	diskWait = time.Second
 )
 
 // ErrGap means that changes do not follow on from the list that a ledger has.
 var ErrGap = errors.New("the changes to the revocations follow a list that is not here")
 
-// part is a whole list, or changes to one.
-type part struct {
-	list *trust.RevocationList
-	// signer is the generation of the key that signed it, or 0 if none did.
-	signer int
-	// notice is the version of the list's Notice.
-	notice trust.ListVersion
-}
-
-// entry is one subject's line, and the part that brought it.
-type entry struct {
-	serial string
-	since  trust.ListVersion
-	part   *part
-}
-
-func (p *part) entry(subject string) entry {
-	return entry{serial: p.list.Only[subject], since: p.list.Since[subject], part: p}
-}
-
-// Ledger is a device's revocations: in force, and on its disk. It is safe for concurrent use, and only
+// Ledger is a device's revocations: on its disk, and then in force, so that it never forgets one that it has acted on. It is safe for concurrent use, and only
 // Load, Take and Flush wait for the disk.
 type Ledger struct {
 	bundle    *trust.Bundle
@@ -69,6 +52,9 @@ type Ledger struct {
 	signer     int
 	notice     trust.ListVersion
 	wantsWhole bool
+	// waiting has the subjects whose entries are yet to be put in force, and waitingWhole stands for all.
+	waiting      []string
+	waitingWhole bool
 }
 
 // New makes a ledger that knows nothing until Load or Take. With an empty path it has no file.
@@ -80,18 +66,22 @@ func New(path string, bundle *trust.Bundle, inForce *trust.Revocations) *Ledger 
 }
 
 // Load puts the saved list in force, if there is one. If all that it finds is damaged or another
-// cluster's, it fails, and the revocations are Unknown until a whole list comes.
+// cluster's, or lacks revocations that the disk refused, it fails, and they are Unknown until a whole list comes.
 func (l *Ledger) Load() error {
 	l.writing.Lock()
 	defer l.writing.Unlock()
 	saved, err := l.copies.read(l.bundle.WithRetired())
-	if len(saved) == 0 {
-		l.inForce.Unknown.Store(err != nil)
-		return err
+	if len(saved) > 0 {
+		l.replay(saved)
+		l.enforce()
+		_ = l.save(nil) // This mends the other copy, and Flush tries again if it fails.
+		err = nil
 	}
-	l.replay(saved)
-	_ = l.save(nil) // This mends the other copy, and Flush tries again if it fails.
-	return nil
+	if l.copies.areBehind() {
+		err = errors.Join(err, errBehind)
+	}
+	l.inForce.Unknown.Store(err != nil)
+	return err
 }
 
 func (l *Ledger) replay(saved []*part) {
@@ -104,88 +94,119 @@ func (l *Ledger) replay(saved []*part) {
 			for subject := range p.list.Only {
 				l.keepUndone(subject, p.entry(subject))
 			}
-		case p.list.Whole():
+		case p.isWhole():
 			l.begin(p)
-		case l.follows(p.list):
+		case len(l.parts) > 0 && p.follows(l.parts):
 			l.extend(p)
 		}
 	}
 }
 
-// Take puts what the origin signed in force, in order, and saves it. It passes over what is not news. If
+// Take saves what the origin signed, in order, and then puts it in force. It passes over what is not news. If
 // the disk fails, all is in force nonetheless, and Flush tries again.
 func (l *Ledger) Take(lists ...*trust.RevocationList) error {
 	l.writing.Lock()
 	defer l.writing.Unlock()
-	var added []*part
-	var refused error
-	for _, list := range lists {
-		var p *part
-		p, refused = l.take(list)
-		if refused != nil {
-			break
-		}
-		if p != nil {
-			added = append(added, p)
-		}
+	parts, forged := openAll(l.bundle, lists)
+	added, gap := l.add(parts)
+	news := slices.ContainsFunc(added, l.bringsNews)
+	hanging := time.AfterFunc(diskWait, l.enforce)
+	defer hanging.Stop()
+	err := l.save(added)
+	switch {
+	case err != nil && news:
+		l.copies.markBehind()
+	case err == nil && (!l.inForce.Unknown.Load() || slices.ContainsFunc(added, (*part).isWhole)):
+		l.copies.unmarkBehind()
 	}
-	return errors.Join(refused, l.save(added))
+	l.enforce()
+	return errors.Join(forged, gap, err)
 }
 
-func (l *Ledger) take(list *trust.RevocationList) (added *part, err error) {
-	p, err := open(l.bundle, list)
-	if err != nil {
-		return nil, err
+// bringsNews reports whether a part has an entry that is not yet in force.
+func (l *Ledger) bringsNews(p *part) bool {
+	for subject, serial := range p.list.Only {
+		if !l.inForce.Has(subject, serial) {
+			return true
+		}
 	}
+	return false
+}
+
+// add takes in those of the parts that are news. No list replaces one that is known to be newer: a whole one must
+// get as far, by itself or with the changes that follow it.
+func (l *Ledger) add(parts []*part) (added []*part, err error) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	has, list := l.version(), p.list
-	switch {
-	case list.Version.Less(has), list.Version == has && !list.Whole():
-		return nil, nil
-	case list.Whole():
-		l.carryOver(list.Version.Era)
-		l.begin(p)
-	case has != trust.ListVersion{} && l.follows(list):
-		l.extend(p)
-	default:
-		l.wantsWhole = true
-		return nil, ErrGap
+	for i, p := range parts {
+		has := l.vouched()
+		switch {
+		case p.isWhole() && reach(parts[i:]).Less(has), !p.isWhole() && !has.Less(p.list.Version):
+			continue
+		case p.isWhole():
+			l.carryOver(p.list.Version.Era)
+			l.begin(p)
+		case len(l.parts) > 0 && !l.retired(l.signer) && p.follows(l.parts):
+			l.extend(p)
+		default:
+			l.wantsWhole = true
+			return added, ErrGap
+		}
+		added = append(added, p)
 	}
-	return p, nil
+	return added, nil
 }
 
-// open checks all of a list's signatures.
-func open(bundle *trust.Bundle, list *trust.RevocationList) (*part, error) {
-	signed, signer, err := bundle.SignedPart(list)
-	if err != nil {
-		return nil, err
+// vouched is the version of the newest part whose key is not retired. What a retired key signed may be a thief's.
+func (l *Ledger) vouched() trust.ListVersion {
+	for _, p := range slices.Backward(l.parts) {
+		if !l.retired(p.signer) {
+			return p.list.Version
+		}
 	}
-	p := &part{list: signed, signer: signer}
-	if signed.Notice.Signature == nil {
-		return p, nil
-	}
-	notice, err := bundle.OpenNotice(signed.Notice)
-	if err != nil {
-		return nil, err
-	}
-	p.notice = notice.Version
-	return p, nil
+	return trust.ListVersion{}
 }
 
-func (l *Ledger) follows(changes *trust.RevocationList) bool {
-	if len(l.parts) == 0 {
-		return false
+// reach gives the version that a whole list has with the changes that follow on from it.
+func reach(parts []*part) trust.ListVersion {
+	n := 1
+	for n < len(parts) && !parts[n].isWhole() && parts[n].follows(parts[:n]) && lastVersion(parts[:n]).Less(parts[n].list.Version) {
+		n++
 	}
-	has := l.parts[len(l.parts)-1].list.Version
-	return changes.From.Era == has.Era && !has.Less(changes.From)
+	return lastVersion(parts[:n])
+}
+
+// enforce puts in force what has been taken in.
+func (l *Ledger) enforce() {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	serialOf := func(subject string) string {
+		if e, undone := l.undone[subject]; undone {
+			return e.serial
+		}
+		return l.entries[subject].serial
+	}
+	if l.waitingWhole {
+		all := make(map[string]string, len(l.entries))
+		for _, subjects := range []map[string]entry{l.entries, l.undone} {
+			for subject := range subjects {
+				all[subject] = serialOf(subject)
+			}
+		}
+		l.inForce.Replace(all)
+	} else {
+		for _, subject := range l.waiting {
+			l.inForce.Only(subject, serialOf(subject))
+		}
+	}
+	l.waiting, l.waitingWhole = nil, false
 }
 
 // carryOver keeps what a restore may have undone, ahead of the whole list of an era. What a retired key
 // signed is left behind: it may be a thief's.
 func (l *Ledger) carryOver(era uint32) {
-	if l.version().Era < era {
-		for subject, e := range l.entries {
+	for subject, e := range l.entries {
+		if e.part.list.Version.Era < era {
 			l.keepUndone(subject, e)
 		}
 	}
@@ -199,18 +220,12 @@ func (l *Ledger) keepUndone(subject string, e entry) {
 	}
 }
 
-// begin makes a whole list all that is in force, but for what is undone.
+// begin makes a whole list all that is to be in force, but for what is undone.
 func (l *Ledger) begin(p *part) {
 	l.parts, l.entries = nil, make(map[string]entry, len(p.list.Only))
 	l.signer, l.notice = p.signer, p.notice
-	l.wantsWhole = false
+	l.wantsWhole, l.waitingWhole = false, true
 	l.extend(p)
-	all := make(map[string]string, len(p.list.Only))
-	maps.Copy(all, p.list.Only)
-	for subject, e := range l.undone {
-		all[subject] = e.serial
-	}
-	l.inForce.Replace(all)
 	if len(l.undone) > 0 {
 		select {
 		case l.restored <- struct{}{}:
@@ -219,7 +234,7 @@ func (l *Ledger) begin(p *part) {
 	}
 }
 
-// extend puts a part in force. Of two entries for one subject, the later stands.
+// extend adds a part. Of two entries for one subject, the later stands.
 func (l *Ledger) extend(p *part) {
 	l.parts = append(l.parts, p)
 	l.signer = min(l.signer, p.signer)
@@ -231,15 +246,15 @@ func (l *Ledger) extend(p *part) {
 		l.entries[subject] = e
 		if !e.since.Less(l.undone[subject].since) {
 			delete(l.undone, subject)
-			l.inForce.Only(subject, e.serial)
+			l.waiting = append(l.waiting, subject)
 		}
 	}
 }
 
 func (l *Ledger) retired(signer int) bool { return signer < l.bundle.Step().OldestAccepted() }
 
-// Version gives the version of the list. It is zero if there is none, or a retired key signed some of it. Such a
-// list stays in force, and any whole one replaces it.
+// Version gives the version of the list. It is zero if there is none, or the keys have been switched since
+// some of it was signed. Such a list stays in force, and is due to be fetched whole.
 func (l *Ledger) Version() trust.ListVersion {
 	l.mu.Lock()
 	defer l.mu.Unlock()
@@ -247,19 +262,18 @@ func (l *Ledger) Version() trust.ListVersion {
 }
 
 func (l *Ledger) version() trust.ListVersion {
-	if len(l.parts) == 0 || l.retired(l.signer) {
+	if len(l.parts) == 0 || l.signer < l.bundle.Step().Generation() {
 		return trust.ListVersion{}
 	}
-	return l.parts[len(l.parts)-1].list.Version
+	return lastVersion(l.parts)
 }
 
-// Wants gives the version whose changes the origin should send, or zero for the whole list. A list is
-// signed again as soon as the keys are switched, so it is never left with a retired key's signature.
+// Wants gives the version whose changes the origin should send, or zero for the whole list.
 func (l *Ledger) Wants() trust.ListVersion {
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	overgrown := len(l.parts) > l.mostParts+len(l.entries)/entriesPerPart
-	if l.wantsWhole || overgrown || l.signer < l.bundle.Step().Generation() {
+	if l.wantsWhole || overgrown || l.inForce.Unknown.Load() {
 		return trust.ListVersion{}
 	}
 	return l.version()
@@ -348,7 +362,7 @@ func (l *Ledger) Flush() error { return l.Take() }
 
 // save adds changes to the files, and otherwise writes them anew if they need it. The caller holds writing.
 func (l *Ledger) save(added []*part) error {
-	if slices.ContainsFunc(added, func(p *part) bool { return p.list.Whole() }) {
+	if slices.ContainsFunc(added, (*part).isWhole) {
 		l.copies.stale = true
 	}
 	if !l.copies.stale && l.copies.add(added) == nil {

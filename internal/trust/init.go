@@ -1,10 +1,14 @@
 package trust
 
 import (
+	"cmp"
+	"errors"
 	"fmt"
 	"io/fs"
 	"os"
 	"path/filepath"
+
+	"velmora.example/roadside.git/internal/durable"
 )
 
 // The files that Init writes.
@@ -32,21 +36,60 @@ func IssuedByInit(subject string) bool {
 	return false
 }
 
+// initFiles are in the order in which they appear. The origin's keys come last, so that no cluster starts without the rest.
+var initFiles = []string{OperatorFile, TabletFile, BundleFile, RotationFile, AuthorityFile}
+
+// unfinishedInit is a folder with the files that Init has made, and has yet to put in their places.
+const unfinishedInit = ".unfinished"
+
 // Init sets up a new cluster's trust in dir: the origin's keys, the one that rotates them, credentials for the operator "admin"
-// and the tablet "first", and the public bundle. It never overwrites keys.
+// and the tablet "first", and the public bundle. It never overwrites a file, and finishes an Init that was interrupted.
 func Init(dir string) (*Authority, error) {
-	for _, file := range []string{AuthorityFile, RotationFile} {
-		_, err := os.Stat(filepath.Join(dir, file))
+	made := filepath.Join(dir, unfinishedInit)
+	_, err := os.Stat(filepath.Join(made, AuthorityFile))
+	if errors.Is(err, fs.ErrNotExist) {
+		err = cmp.Or(checkAbsent(dir, initFiles...), os.RemoveAll(made))
 		if err == nil {
-			return nil, fmt.Errorf("%s holds a cluster's keys already: %w", dir, fs.ErrExist)
+			err = makeKeys(made)
 		}
 	}
-	if err := os.MkdirAll(dir, 0o700); err != nil {
+	if err != nil {
 		return nil, err
+	}
+	for _, file := range initFiles {
+		if checkAbsent(made, file) == nil { // An interrupted Init has moved it.
+			continue
+		}
+		if err := checkAbsent(dir, file); err != nil {
+			return nil, err
+		}
+		if err := os.Rename(filepath.Join(made, file), filepath.Join(dir, file)); err != nil {
+			return nil, err
+		}
+	}
+	if err := errors.Join(os.Remove(made), durable.SyncDir(dir)); err != nil {
+		return nil, err
+	}
+	return LoadAuthority(filepath.Join(dir, AuthorityFile))
+}
+
+func checkAbsent(dir string, files ...string) error {
+	for _, file := range files {
+		if _, err := os.Lstat(filepath.Join(dir, file)); err == nil {
+			return fmt.Errorf("%s holds a cluster's keys already, such as %s: %w", dir, file, fs.ErrExist)
+		}
+	}
+	return nil
+}
+
+// makeKeys fills a new folder. The origin's keys go last, so they show that it is complete.
+func makeKeys(dir string) error {
+	if err := durable.MakeDir(dir); err != nil {
+		return err
 	}
 	first, err := makeGeneration(1)
 	if err != nil {
-		return nil, err
+		return err
 	}
 	authority := first.authority()
 	for file, id := range firstCredentials {
@@ -55,17 +98,14 @@ func Init(dir string) (*Authority, error) {
 			err = credential.Save(filepath.Join(dir, file))
 		}
 		if err != nil {
-			return nil, err
+			return err
 		}
 	}
-	err = authority.Bundle.Save(filepath.Join(dir, BundleFile))
-	if err != nil {
-		return nil, err
+	if err := authority.Bundle.Save(filepath.Join(dir, BundleFile)); err != nil {
+		return err
 	}
-	// The origin's keys go last, so that an interrupted Init can be run again, or finished by Folder.Finish.
-	err = (&Folder{Authority: authority, dir: dir, rotation: first.rotation}).save()
-	if err != nil {
-		return nil, err
+	if err := (&Folder{Authority: authority, dir: dir, rotation: first.rotation}).save(); err != nil {
+		return err
 	}
-	return authority, authority.Save(filepath.Join(dir, AuthorityFile))
+	return authority.Save(filepath.Join(dir, AuthorityFile))
 }

@@ -18,6 +18,12 @@ type Revocations struct {
 // Only revokes all of a subject's credentials but the one with this serial. An empty serial spares none.
 func (r *Revocations) Only(subject, serial string) { r.only.Store(subject, serial) }
 
+// Has reports whether Only has been told this of the subject.
+func (r *Revocations) Has(subject, serial string) bool {
+	only, listed := r.only.Load(subject)
+	return listed && only == serial
+}
+
 // Revoked reports whether the credential must be refused.
 func (r *Revocations) Revoked(id Identity) bool {
 	serial, listed := r.only.Load(id.Subject())

@@ -36,7 +36,7 @@ func (g *Guard) Caller(r *http.Request, roles ...trust.Role) (trust.Identity, er
 	case g.Keys != nil && g.Keys.Retired(r.TLS):
 		return id, Errorf(http.StatusUnauthorized, "the credential of %s is from a retired authority, and must be renewed", id.Subject())
 	case g.Revocations.Unknown.Load() && id.Role != trust.RoleOrigin:
-		return id, Errorf(http.StatusServiceUnavailable, "no credential can be checked: the saved revocations are damaged, and the origin's have not yet come")
+		return id, Errorf(http.StatusServiceUnavailable, "no credential can be checked: the saved revocations are damaged or incomplete, and the origin's have not yet come")
 	case g.Revocations.Revoked(id):
 		return id, Errorf(http.StatusForbidden, "the credential of %s is revoked", id.Subject())
 	case !slices.Contains(roles, id.Role):

@@ -79,8 +79,7 @@ func (t *town) steal(ctx context.Context, lost []int) error {
 		witness++
 	}
 	t.must(roles, "a revocation reaches an access point", func() error { return t.revoke(ctx, th, witness) })
-	// A list is in force before it is on the disk, and a kill could come between.
-	if err := errors.Join(signalAll(t.origins, syscall.SIGSTOP), t.aps[witness].end(syscall.SIGTERM), t.aps[witness].start()); err != nil {
+	if err := errors.Join(signalAll(t.origins, syscall.SIGSTOP), t.aps[witness].kill(), t.aps[witness].start()); err != nil {
 		return err
 	}
 	var car vehicle
