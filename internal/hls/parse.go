@@ -7,6 +7,7 @@ import (
 	"strconv"
 	"strings"
 	"time"
+	"unicode"
 	"unicode/utf8"
 )
 
@@ -55,6 +56,9 @@ func ParseUnder(top *Playlist, name string, text []byte) (*Playlist, error) {
 	for i, raw := range lines {
 		p.line = i + 1
 		line := strings.Trim(raw, " \t\r")
+		if at := strings.IndexFunc(line, endsALine); at >= 0 {
+			p.flaw("it has the control character %U, at which some players end a line", []rune(line[at:])[0])
+		}
 		var err error
 		switch {
 		case strings.HasPrefix(line, "#EXT"):
@@ -70,6 +74,11 @@ func ParseUnder(top *Playlist, name string, text []byte) (*Playlist, error) {
 		}
 	}
 	return p.Playlist, p.finish()
+}
+
+// endsALine is true of the characters that HLS forbids within a line, but for a tab, and of those that JavaScript takes for its end.
+func endsALine(r rune) bool {
+	return unicode.IsControl(r) && r != '\t' || r == '\u2028' || r == '\u2029'
 }
 
 func (p *parser) flaw(format string, args ...any) {

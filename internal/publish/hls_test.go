@@ -229,3 +229,11 @@ func FuzzPlaylist(f *testing.F) {
 		}
 	})
 }
+
+func TestAControlCharacterInAPlaylistIsRefused(t *testing.T) {
+	for _, character := range []string{"\r", "\x00", "\u0085", "\u2028"} {
+		err := readIndex(t, files{"index.m3u8": media("#EXTINF:4,Part"+character+"two", "0.ts"), "0.ts": "a"})
+		require.ErrorContains(t, err, "index.m3u8 line 2: it has the control character")
+	}
+	read(t, files{"index.m3u8": media("#EXTINF:4,Part\ttwo\r", "0.ts"), "0.ts": "a"})
+}

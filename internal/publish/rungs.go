@@ -155,6 +155,9 @@ func (m *rungMaker) addSegment(ctx context.Context, index int) error {
 	for i := 0; err == nil && i < len(m.rungs); i++ {
 		err = m.addTo(m.rungs[i], s, pictures[i])
 	}
+	if cut.Refused(err) {
+		err = unmixable{err}
+	}
 	if err != nil {
 		return fmt.Errorf("making smaller rungs of the segment %s: %w", where(s.Range), err)
 	}

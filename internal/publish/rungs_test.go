@@ -43,6 +43,8 @@ func TestAddedRungsMixWithThePackagesOwn(t *testing.T) {
 		"MPEG-TS whose clock wraps": "-output_ts_offset 95441 -colorspace bt709 -hls_segment_options mpegts_start_pid=777 index.m3u8",
 		"encrypted Baseline":        "-profile:v baseline -hls_enc 1 -hls_enc_key 0123456789abcdef index.m3u8",
 		"interlaced Main":           "-profile:v main -flags +ildct index.m3u8",
+		"PAL":                       "-color_trc gamma28 -colorspace bt470bg -color_primaries bt470bg index.m3u8",
+		"a gamma of 2.2":            "-color_trc gamma22 index.m3u8",
 		"fMP4 in ranges":            "-hls_segment_type fmp4 -hls_flags single_file index.m3u8",
 		"sound of its own":          "-map 0 -map 1 -hls_segment_type fmp4 -master_pl_name index.m3u8 -var_stream_map v:0,agroup:a\ta:0,agroup:a part%v.m3u8",
 	} {

@@ -194,3 +194,19 @@ func logged(t *testing.T, dir, name, key string) float64 {
 	require.NoError(t, err, "%s", text)
 	return value
 }
+
+func TestAHalfCopiedVideoIsRefused(t *testing.T) {
+	t.Parallel()
+	for name, coding := range map[string]string{
+		"master.mxf": "-r 25 -c:v mpeg2video -ar 48000", "tape.avi": "-c:v mjpeg -c:a pcm_s16le", "web.flv": testCoding,
+	} {
+		whole := packaged(t, testPicture+testSound+coding+" "+name)[name]
+		half := whole[:len(whole)/2&^4095]
+		for _, copied := range []string{half, half + string(make([]byte, len(whole)-len(half)))} {
+			_, _, err := cutUp(t, name, copied)
+			require.ErrorContains(t, err, name+" is damaged")
+		}
+		_, _, err := cutUp(t, name, whole)
+		require.NoError(t, err, name)
+	}
+}

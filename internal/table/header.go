@@ -37,6 +37,7 @@ type header struct {
 	repeated  string
 
 	decimalMark atomic.Uint32 // the one that numbers have used so far, or 0
+	points      points
 }
 
 // findHeader consumes the text up to the end of the first row that names every required column.
@@ -81,6 +82,7 @@ func matchRow(text []byte, columns []Column) (best *header, length int) {
 
 func matchHeadings(headings []string, columns []Column) *header {
 	head := &header{rowWord: "line", headings: headings, columns: columns}
+	head.points = points{doubt: make([]atomic.Pointer[error], len(columns)), hasWhole: make([]atomic.Bool, len(columns))}
 	keys := make([]string, len(headings))
 	for i, heading := range headings {
 		keys[i] = HeadingKey(heading)

@@ -52,7 +52,7 @@ func ReadLargeFile[B any](path string, columns []Column, parse func(*Row, *B), m
 		merge(first.block)
 		queue = queue[1:]
 	}
-	return nil
+	return head.checkPoints()
 }
 
 // A block is whole rows of a table.

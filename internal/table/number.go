@@ -10,7 +10,9 @@ import (
 // the same throughout the table, so that a thousands separator is never taken for one.
 func (r *Row) Float(column int, least, most float64) float64 {
 	text, scale := r.withoutUnit(column)
-	if at := indexMark(text); at >= 0 {
+	at := indexMark(text)
+	r.notePoint(column, text, at, most/scale)
+	if at >= 0 {
 		text = r.withDecimalPoint(column, text, at)
 	}
 	value, err := strconv.ParseFloat(text, 64)

@@ -99,5 +99,5 @@ func (r *rowReader) finish() error {
 	if r.lastLine == spreadsheetRows {
 		note("tables may be cut short: they end at line 1048576, as a spreadsheet does", r.header.table)
 	}
-	return nil
+	return r.header.checkPoints()
 }

@@ -59,7 +59,7 @@ func convert(ctx context.Context, dir string, r recording, t timeline, advance f
 	var j judge
 	decodeErr, encodeErr := job{program: "ffmpeg", arguments: arguments, log: j.hear}.into(ctx, dir, encode(r, t, advance))
 	for _, err := range []error{encodeErr, decodeErr} {
-		if _, failed := errors.AsType[failure](err); err != nil && !failed {
+		if err != nil && !Refused(err) {
 			return err
 		}
 	}

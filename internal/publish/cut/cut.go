@@ -46,9 +46,8 @@ func Video(ctx context.Context, video, out string, advance func(int64)) error {
 
 // blame names the video in an error that is its fault.
 func blame(video string, err error) error {
-	_, failed := errors.AsType[failure](err)
 	_, damaged := errors.AsType[damage](err)
-	if failed || damaged {
+	if Refused(err) || damaged {
 		return fmt.Errorf("%s is damaged, or not a video; %w", video, err)
 	}
 	return err

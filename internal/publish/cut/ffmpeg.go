@@ -34,6 +34,12 @@ type failure struct{ said string }
 
 func (f failure) Error() string { return "ffmpeg says: " + f.said }
 
+// Refused reports whether an error is ffmpeg's word on what it was given, and no fault of the machine.
+func Refused(err error) bool {
+	_, failed := errors.AsType[failure](err)
+	return failed
+}
+
 // run runs the job in the folder dir.
 func (j job) run(ctx context.Context, dir string) error {
 	command := exec.CommandContext(ctx, j.program, slices.Concat([]string{"-hide_banner", "-loglevel", "repeat+level+info"}, j.arguments)...)

@@ -21,6 +21,8 @@ type recording struct {
 	subtitles []stream
 	// capture is set if the file doesn't record its length, so it may begin and end anywhere.
 	capture bool
+	// length is the seconds that the file records for what is kept, or 0.
+	length float64
 }
 
 // stream is a stream as ffprobe describes it.
@@ -39,6 +41,8 @@ type stream struct {
 	Level      int    `json:"level"`
 	Channels   int    `json:"channels"`
 	StartTime  string `json:"start_time"`
+	Duration   string `json:"duration"`
+	Frames     string `json:"nb_frames"`
 	BaseRate   string `json:"r_frame_rate"`
 	MeanRate   string `json:"avg_frame_rate"`
 	Captions   int    `json:"closed_captions"`
@@ -109,9 +113,25 @@ type description struct {
 	Programs []program `json:"programs"`
 	Streams  []stream  `json:"streams"`
 	Format   struct {
-		Name     string `json:"format_name"`
-		Duration string `json:"duration"`
+		Name      string `json:"format_name"`
+		Duration  string `json:"duration"`
+		StartTime string `json:"start_time"`
 	} `json:"format"`
+}
+
+// seconds gives the length that a file records for the streams that are kept, or 0.
+func (d description) seconds(r recording) float64 {
+	switch {
+	case r.capture || r.picture.Disposition.Cover != 0:
+		return 0
+	case d.Format.Name == "avi" && fraction(r.picture.MeanRate) > 0: // ffprobe cuts the duration down to the file's size.
+		return fraction(r.picture.Frames) / fraction(r.picture.MeanRate)
+	case r.picture.Duration != "":
+		return fraction(r.picture.Duration)
+	case len(d.Streams) == 1+len(r.sounds): // Any other may outlast them.
+		return fraction(d.Format.Duration) - max(0, fraction(d.Format.StartTime))
+	}
+	return 0
 }
 
 // input opens a file. A broadcast describes each stream only once it begins, which may be minutes in.
@@ -195,6 +215,7 @@ func probe(ctx context.Context, dir, path string) (recording, error) {
 	r.sounds = slices.DeleteFunc(r.sounds, ofAnotherChannel)
 	r.subtitles = slices.DeleteFunc(r.subtitles, ofAnotherChannel)
 	slices.SortStableFunc(r.sounds, comparePreference)
+	r.length = d.seconds(r)
 	return r, nil
 }
 

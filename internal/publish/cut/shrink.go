@@ -1,6 +1,7 @@
 package cut
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -96,6 +97,12 @@ func (s *Shrinker) describe(ctx context.Context, segment Segment) error {
 // x264Profiles has x264's names for the profiles that lack some of its usual tools.
 var x264Profiles = map[string]string{"Constrained Baseline": "baseline", "Baseline": "baseline", "Main": "main"}
 
+// These have ffmpeg's names for the colours that ffprobe calls otherwise.
+var (
+	matrixOptions   = map[string]string{"gbr": "rgb"}
+	transferOptions = map[string]string{"bt470m": "gamma22", "bt470bg": "gamma28"}
+)
+
 func (s *Shrinker) output(r *rung, segment Segment) []string {
 	p := s.picture
 	fields := p.FieldOrder != "" && p.FieldOrder != "progressive" && p.FieldOrder != "unknown"
@@ -106,7 +113,8 @@ func (s *Shrinker) output(r *rung, segment Segment) []string {
 		arguments = append(arguments, "-flags", "+ildct")
 	}
 	for option, value := range map[string]string{
-		"-profile:v": x264Profiles[p.Profile], "-color_range": p.Range, "-colorspace": p.Matrix, "-color_primaries": p.Primaries, "-color_trc": p.Transfer,
+		"-profile:v": x264Profiles[p.Profile], "-color_range": p.Range, "-color_primaries": p.Primaries,
+		"-colorspace": cmp.Or(matrixOptions[p.Matrix], p.Matrix), "-color_trc": cmp.Or(transferOptions[p.Transfer], p.Transfer),
 	} {
 		if value != "" && value != "unknown" && value != "reserved" {
 			arguments = append(arguments, option, value)

@@ -15,6 +15,9 @@ import (
 // soundOverhang is the padding of a sound codec's last frames, which is not worth more picture.
 const soundOverhang = 0.1
 
+// lengthSlack is by how many seconds a whole file's header may overstate its length, as some recorders' do.
+const lengthSlack = 2
+
 // timeline is the part of a recording that is published, in seconds on ffmpeg's clock.
 type timeline struct {
 	start float64
@@ -71,6 +74,9 @@ func survey(ctx context.Context, dir string, r recording) (timeline, error) {
 		if soundEnd > end+soundOverhang {
 			end = soundEnd
 		}
+	}
+	if end < r.length-lengthSlack {
+		return t, damage{fmt.Errorf("it ends after %.1f s, and its header gives %.1f s: is it only half copied?", end, r.length)}
 	}
 	if end-t.start > title.MaxChunks*chunkSeconds {
 		return t, damage{fmt.Errorf("its timestamps span %.0f hours", (end-t.start)/3600)}
