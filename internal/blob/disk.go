@@ -8,10 +8,8 @@ import (
 	"io/fs"
 	"iter"
 	"log/slog"
-	"maps"
 	"os"
 	"path/filepath"
-	"slices"
 	"strconv"
 	"strings"
 	"sync"
@@ -35,15 +33,14 @@ const (
 // Disk is a Store in a folder. Each Put writes one pack, so it costs two syncs however many
 // objects it has. The index is in memory, and is built from the packs' slots: there is no second
 // structure on disk that a crash could leave out of step.
+//
+// A copy is whole only if the next OpenDisk would find it and give its bytes. So each read checks
+// the slot too, and every failure of the disk is damage.
 type Disk struct {
 	dir      string
 	keepFree uint64
 	lastPack atomic.Uint64
-
-	mu      sync.RWMutex
-	index   map[title.Hash]location
-	damaged map[title.Hash]bool
-	live    map[uint64]int // how many objects each pack still has
+	index    *index
 }
 
 // OpenDisk opens or creates a store. Put refuses to leave less than keepFree bytes on the file
@@ -60,84 +57,112 @@ func OpenDisk(dir string, keepFree uint64) (*Disk, error) {
 	if err != nil {
 		return nil, err
 	}
-	d := &Disk{dir: dir, keepFree: keepFree, index: map[title.Hash]location{}, damaged: map[title.Hash]bool{}, live: map[uint64]int{}}
-	var group errgroup.Group
-	group.SetLimit(openers)
+	d := &Disk{dir: dir, keepFree: keepFree, index: newIndex()}
+	var packs []uint64
 	for _, file := range files {
-		number, isPack := strings.CutSuffix(file.Name(), packSuffix)
-		if pack, err := strconv.ParseUint(number, 16, 64); isPack && err == nil {
+		if pack, isPack := packNamed(file.Name()); isPack {
+			packs = append(packs, pack)
 			d.lastPack.Store(max(d.lastPack.Load(), pack))
-			group.Go(func() error { return d.load(pack) })
 		} else if strings.HasSuffix(file.Name(), partialSuffix) {
-			group.Go(func() error { return os.Remove(filepath.Join(dir, file.Name())) })
+			_ = os.Remove(filepath.Join(dir, file.Name())) // One that stays only takes room.
 		}
 	}
-	return d, group.Wait()
+	return d, d.load(packs)
 }
 
 func (d *Disk) path(pack uint64) string {
 	return filepath.Join(d.dir, fmt.Sprintf("%012x%s", pack, packSuffix))
 }
 
-func (d *Disk) load(pack uint64) error {
+func packNamed(name string) (pack uint64, isPack bool) {
+	number, isPack := strings.CutSuffix(name, packSuffix)
+	pack, err := strconv.ParseUint(number, 16, 64)
+	return pack, isPack && err == nil
+}
+
+// load indexes the packs. One that can't be read costs only its own objects.
+func (d *Disk) load(packs []uint64) error {
+	var group errgroup.Group
+	group.SetLimit(openers)
+	var mu sync.Mutex
+	var surplus []entry
+	for _, pack := range packs {
+		group.Go(func() error {
+			entries, err := d.table(pack)
+			if errors.Is(err, errNewerPack) || exhausted(err) {
+				return fmt.Errorf("%s: %w", d.path(pack), err)
+			} else if err != nil {
+				slog.Error("skipping a damaged pack", "file", d.path(pack), "error", err)
+			}
+			second := d.index.add(entries)
+			mu.Lock()
+			defer mu.Unlock()
+			surplus = append(surplus, second...)
+			return nil
+		})
+	}
+	if err := group.Wait(); err != nil {
+		return err
+	}
+	return d.keepWholeCopies(surplus)
+}
+
+// keepWholeCopies erases one of each two copies that a crash has left, and never the only whole one.
+func (d *Disk) keepWholeCopies(surplus []entry) error {
+	for i, spare := range surplus {
+		reader, err := d.Open(context.Background(), spare.hash)
+		switch {
+		case err == nil:
+			_ = reader.Close() // Nothing was written.
+		case errors.Is(err, title.ErrWrongBytes):
+			surplus[i] = d.index.prefer(spare)
+		default:
+			return err
+		}
+	}
+	d.eraseSurplus(surplus)
+	return nil
+}
+
+// table reads a pack's slots.
+func (d *Disk) table(pack uint64) ([]entry, error) {
 	file, err := os.Open(d.path(pack))
 	if err != nil {
-		return err
+		return nil, err
 	}
 	defer file.Close()
 	info, err := file.Stat()
 	if err != nil {
-		return err
+		return nil, err
 	}
-	entries, err := readPack(file, info.Size(), pack)
-	if errors.Is(err, errDamagedPack) {
-		slog.Error("skipping a damaged pack", "file", file.Name(), "error", err)
-		return nil
-	} else if err != nil {
-		return fmt.Errorf("%s: %w", file.Name(), err)
-	}
-	return d.erase(d.add(entries))
+	return readPack(file, info.Size(), pack)
 }
 
-// add indexes a pack, and returns the second copies that it made. The later copy is the one
-// kept, since it may have been put to replace a damaged one.
-func (d *Disk) add(entries []entry) (surplus []location) {
-	d.mu.Lock()
-	defer d.mu.Unlock()
-	for _, e := range entries {
-		d.live[e.pack]++
-		if other, exists := d.index[e.hash]; exists && other.pack > e.pack {
-			surplus = append(surplus, e.location)
-			continue
-		} else if exists {
-			surplus = append(surplus, other)
-		}
-		d.index[e.hash] = e.location
-		delete(d.damaged, e.hash)
+// exhausted reports whether an error is the process's own, and says nothing of the disk.
+func exhausted(err error) bool {
+	return errors.Is(err, syscall.EMFILE) || errors.Is(err, syscall.ENFILE) || errors.Is(err, syscall.ENOMEM)
+}
+
+// eraseSurplus may fail, as a damaged pack makes it: the copy that counts is stored all the same.
+func (d *Disk) eraseSurplus(surplus []entry) {
+	if err := d.erase(surplus); err != nil {
+		slog.Warn("can't erase a copy that has been replaced", "error", err)
 	}
-	return surplus
 }
 
 // erase removes from disk copies that are no longer in the index.
-func (d *Disk) erase(dead []location) error {
+func (d *Disk) erase(dead []entry) error {
 	byPack := map[uint64][]location{}
-	for _, at := range dead {
-		byPack[at.pack] = append(byPack[at.pack], at)
+	for _, e := range dead {
+		byPack[e.pack] = append(byPack[e.pack], e.location)
 	}
 	var errs []error
 	for pack, slots := range byPack {
-		d.mu.Lock()
-		d.live[pack] -= len(slots)
-		empty := d.live[pack] == 0
-		if empty {
-			delete(d.live, pack)
-		}
-		d.mu.Unlock()
 		var err error
-		if empty {
-			err = os.Remove(d.path(pack))
-		} else {
+		if d.index.uses(pack) {
 			err = eraseSlots(d.path(pack), slots)
+		} else {
+			err = os.Remove(d.path(pack))
 		}
 		if !errors.Is(err, fs.ErrNotExist) {
 			errs = append(errs, err)
@@ -179,16 +204,15 @@ func (d *Disk) Put(ctx context.Context, objects []Object) error {
 		_ = os.Remove(partial) // Failing that, the next OpenDisk removes it.
 		return err
 	}
-	return d.erase(d.add(entries))
+	d.eraseSurplus(d.index.add(entries))
+	return nil
 }
 
 // fresh picks the objects that the store lacks, each once.
 func (d *Disk) fresh(objects []Object) (fresh []Object, bytes uint64) {
-	d.mu.RLock()
-	defer d.mu.RUnlock()
 	picked := make(map[title.Hash]bool, len(objects))
 	for _, object := range objects {
-		if d.size(object.Hash) == Absent && !picked[object.Hash] {
+		if d.index.size(object.Hash) == Absent && !picked[object.Hash] {
 			picked[object.Hash] = true
 			fresh, bytes = append(fresh, object), bytes+uint64(len(object.Data))
 		}
@@ -210,87 +234,54 @@ func (d *Disk) checkRoom(bytes uint64) error {
 // Open implements Store.
 func (d *Disk) Open(_ context.Context, hash title.Hash) (io.ReadSeekCloser, error) {
 	for {
-		d.mu.RLock()
-		at, exists := d.index[hash]
-		wasDamaged := d.damaged[hash]
-		d.mu.RUnlock()
+		e, wasDamaged, exists := d.index.find(hash)
 		if !exists {
 			return nil, ErrNotFound
 		}
-		reader, err := d.open(hash, at)
+		reader, err := d.open(e)
 		if err == nil && wasDamaged { // It was a read error that has passed.
-			d.setDamaged(hash, at, false)
+			d.index.setDamaged(e, false)
 		}
 		if !errors.Is(err, title.ErrWrongBytes) {
 			return reader, err
 		}
-		if d.setDamaged(hash, at, true) {
-			return nil, fmt.Errorf("object %s in %s: %w", hash, d.path(at.pack), err)
+		if d.index.setDamaged(e, true) {
+			return nil, fmt.Errorf("object %s in %s: %w", hash, d.path(e.pack), err)
 		}
 	}
 }
 
-func (d *Disk) open(hash title.Hash, at location) (io.ReadSeekCloser, error) {
-	file, err := os.Open(d.path(at.pack))
-	if errors.Is(err, fs.ErrNotExist) {
-		return nil, errors.Join(title.ErrWrongBytes, err)
-	} else if err != nil {
+func (d *Disk) open(e entry) (io.ReadSeekCloser, error) {
+	file, err := os.Open(d.path(e.pack))
+	if exhausted(err) {
 		return nil, err
+	} else if err != nil {
+		return nil, errors.Join(title.ErrWrongBytes, err)
 	}
-	return check(io.NewSectionReader(file, at.offset, int64(at.size)), file, hash)
-}
-
-// setDamaged reports false if the copy was in fact deleted or replaced while it was being read.
-func (d *Disk) setDamaged(hash title.Hash, at location, damaged bool) bool {
-	d.mu.Lock()
-	defer d.mu.Unlock()
-	if d.index[hash] != at {
-		return false
+	if err := checkSlot(file, e); err != nil {
+		return nil, errors.Join(title.ErrWrongBytes, err, file.Close())
 	}
-	d.damaged[hash] = damaged
-	return true
+	return check(io.NewSectionReader(file, e.offset, int64(e.size)), file, e.hash)
 }
 
 // Sizes implements Store.
 func (d *Disk) Sizes(_ context.Context, hashes []title.Hash) ([]int64, error) {
-	d.mu.RLock()
-	defer d.mu.RUnlock()
 	sizes := make([]int64, len(hashes))
 	for i, hash := range hashes {
-		sizes[i] = d.size(hash)
+		sizes[i] = d.index.size(hash)
 	}
 	return sizes, nil
 }
 
-func (d *Disk) size(hash title.Hash) int64 {
-	if at, exists := d.index[hash]; exists && !d.damaged[hash] {
-		return int64(at.size)
-	}
-	return Absent
-}
-
 // Delete implements Store.
 func (d *Disk) Delete(_ context.Context, hashes []title.Hash) error {
-	var dead []location
-	d.mu.Lock()
-	for _, hash := range hashes {
-		if at, exists := d.index[hash]; exists {
-			dead = append(dead, at)
-			delete(d.index, hash)
-			delete(d.damaged, hash)
-		}
-	}
-	d.mu.Unlock()
-	return d.erase(dead)
+	return d.erase(d.index.remove(hashes))
 }
 
 // List implements Store.
 func (d *Disk) List(context.Context) iter.Seq2[title.Hash, error] {
 	return func(yield func(title.Hash, error) bool) {
-		d.mu.RLock()
-		hashes := slices.AppendSeq(make([]title.Hash, 0, len(d.index)), maps.Keys(d.index))
-		d.mu.RUnlock()
-		for _, hash := range hashes {
+		for _, hash := range d.index.hashes() {
 			if !yield(hash, nil) {
 				return
 			}

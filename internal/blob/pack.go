@@ -25,12 +25,15 @@ const (
 	packFormat  = 1
 	headerBytes = 16
 	slotBytes   = 48
+	// sectorBytes is how much a disk loses to one read error.
+	sectorBytes = 4096
 )
 
 var (
 	castagnoli = crc32.MakeTable(crc32.Castagnoli)
 
-	errDamagedPack = errors.New("the pack's header or slots can't be read")
+	errNewerPack = errors.New("newer than this program's")
+	errNoSlot    = errors.New("its slot is damaged")
 )
 
 // location is where an object is.
@@ -79,31 +82,53 @@ func writePack(path string, pack uint64, objects []Object) ([]entry, error) {
 	return entries, errors.Join(out.Flush(), file.Sync(), file.Close())
 }
 
-// readPack lists the objects that a pack has whole slots and room for.
-func readPack(file io.Reader, fileBytes int64, pack uint64) ([]entry, error) {
-	in := bufio.NewReader(file)
-	header := make([]byte, headerBytes)
-	if _, err := io.ReadFull(in, header); err != nil {
-		return nil, errors.Join(errDamagedPack, err)
+func slotOffset(slot uint32) int64 { return headerBytes + slotBytes*int64(slot) }
+
+// parseSlot reports false for an empty slot.
+func parseSlot(record []byte, pack uint64, slot uint32) (entry, bool) {
+	at := location{pack: pack, offset: int64(binary.BigEndian.Uint64(record[32:])), size: binary.BigEndian.Uint32(record[40:]), slot: slot}
+	return entry{title.Hash(record), at}, intact(record)
+}
+
+// checkSlot fails unless readPack would find an entry.
+func checkSlot(file io.ReaderAt, want entry) error {
+	record := make([]byte, slotBytes)
+	_, err := file.ReadAt(record, slotOffset(want.slot))
+	got, filled := parseSlot(record, want.pack, want.slot)
+	if err != nil || !filled || got != want {
+		return errors.Join(errNoSlot, err)
 	}
+	return nil
+}
+
+// readPack lists the objects that a pack has whole slots and room for. Damage to one slot hides no other.
+func readPack(file io.ReaderAt, fileBytes int64, pack uint64) ([]entry, error) {
+	from := func(offset int64) io.Reader { return io.NewSectionReader(file, offset, fileBytes-offset) }
 	// With no header to go by, the slots end where the first object begins.
 	slotsEnd := fileBytes
-	if string(header[:4]) == packMagic && intact(header) {
+	header := make([]byte, headerBytes)
+	_, err := file.ReadAt(header, 0)
+	if err == nil && string(header[:4]) == packMagic && intact(header) {
 		if format := binary.BigEndian.Uint32(header[4:]); format > packFormat {
-			return nil, fmt.Errorf("its format %d is newer than this program's %d", format, packFormat)
+			return nil, fmt.Errorf("its format %d is %w %d", format, errNewerPack, packFormat)
 		}
-		slotsEnd = headerBytes + slotBytes*int64(binary.BigEndian.Uint32(header[8:]))
+		slotsEnd = min(slotsEnd, slotOffset(binary.BigEndian.Uint32(header[8:])))
 	}
 	var entries []entry
-	slot := make([]byte, slotBytes)
-	for i := uint32(0); headerBytes+slotBytes*int64(i+1) <= slotsEnd; i++ {
-		if _, err := io.ReadFull(in, slot); err != nil {
-			return nil, errors.Join(errDamagedPack, err)
+	in := bufio.NewReader(from(headerBytes))
+	record := make([]byte, slotBytes)
+	for slot := uint32(0); slotOffset(slot+1) <= slotsEnd; slot++ {
+		n, err := io.ReadFull(in, record)
+		if err != nil {
+			sectorEnd := (slotOffset(slot) + int64(n)) | (sectorBytes - 1)
+			slot = uint32((sectorEnd - headerBytes) / slotBytes)
+			in.Reset(from(slotOffset(slot + 1)))
+			continue
 		}
-		at := location{pack: pack, offset: int64(binary.BigEndian.Uint64(slot[32:])), size: binary.BigEndian.Uint32(slot[40:]), slot: i}
-		if intact(slot) && at.offset >= 0 && at.offset <= fileBytes-int64(at.size) {
-			entries = append(entries, entry{title.Hash(slot), at})
-			slotsEnd = min(slotsEnd, at.offset)
+		e, filled := parseSlot(record, pack, slot)
+		if filled && e.offset >= 0 && e.offset <= fileBytes-int64(e.size) {
+			entries = append(entries, e)
+			slotsEnd = min(slotsEnd, e.offset)
 		}
 	}
 	return entries, nil
@@ -117,7 +142,7 @@ func eraseSlots(path string, dead []location) error {
 	}
 	defer file.Close()
 	for _, at := range dead {
-		if _, err := file.WriteAt(make([]byte, slotBytes), headerBytes+int64(at.slot)*slotBytes); err != nil {
+		if _, err := file.WriteAt(make([]byte, slotBytes), slotOffset(at.slot)); err != nil {
 			return err
 		}
 	}

@@ -41,6 +41,7 @@ func (k *keeper) heal(ctx context.Context) {
 
 // healRoots returns how many objects are still lacking, and notes the roots that lack none.
 func (k *keeper) healRoots(ctx context.Context, roots []title.Hash) (int, error) {
+	losses := k.shelf.Losses()
 	objects := make([]title.Chunk, len(roots))
 	for i, root := range roots {
 		objects[i].Hash = root
@@ -63,11 +64,13 @@ func (k *keeper) healRoots(ctx context.Context, roots []title.Hash) (int, error)
 		leavesOf[root], objects = leaves, append(objects, leaves...)
 	}
 	lackingLeaves, err := k.fetchLacking(ctx, objects)
-	k.mu.Lock()
-	defer k.mu.Unlock()
+	var whole []title.Hash
 	for root, leaves := range leavesOf {
-		k.held[root] = !slices.ContainsFunc(leaves, func(c title.Chunk) bool { return lackingLeaves[c.Hash] })
+		if !slices.ContainsFunc(leaves, func(c title.Chunk) bool { return lackingLeaves[c.Hash] }) {
+			whole = append(whole, root)
+		}
 	}
+	k.hold(whole, losses)
 	return len(lacking) + len(lackingLeaves), cmp.Or(cause, err)
 }
 

@@ -34,8 +34,9 @@ type keeper struct {
 	grace time.Duration
 
 	mu sync.Mutex
-	// held has the roots that were found whole since the last sign of damage.
+	// held has the roots that were found whole since the shelf's count of losses became heldAt.
 	held    map[title.Hash]bool
+	heldAt  int64
 	missing atomic.Int64
 	// damageSeen is set from a sign of damage until the end of the next heal.
 	damageSeen bool
@@ -74,7 +75,6 @@ func (k *keeper) keep(ctx context.Context) {
 		select {
 		case <-advanced:
 		case <-k.shelf.Damaged:
-			k.recheck(func(title.Hash) bool { return true })
 			k.damageSeen = true
 		case <-time.After(healRetry):
 		case <-ctx.Done():
@@ -93,14 +93,33 @@ func (k *keeper) recheck(inDoubt func(title.Hash) bool) {
 func (k *keeper) unchecked(roots []title.Hash) []title.Hash {
 	k.mu.Lock()
 	defer k.mu.Unlock()
+	if losses := k.shelf.Losses(); losses != k.heldAt {
+		clear(k.held)
+		k.heldAt = losses
+	}
 	return slices.DeleteFunc(roots, func(root title.Hash) bool { return k.held[root] })
+}
+
+// hold notes roots as whole, unless a copy has been lost since the count of losses was taken, before they were looked at.
+func (k *keeper) hold(roots []title.Hash, losses int64) {
+	k.mu.Lock()
+	defer k.mu.Unlock()
+	if losses != k.heldAt {
+		return
+	}
+	for _, root := range roots {
+		k.held[root] = true
+	}
 }
 
 // whole reports whether the store has all that the catalogue names now. It gives the keeper until
 // ctx ends to get to the newest roots, or a node would never be whole during a release.
 func (k *keeper) whole(ctx context.Context) bool {
 	roots := k.catalogue.Roots(k.name)
-	for len(k.shelf.Damaged) > 0 || len(k.unchecked(slices.Clone(roots))) > 0 {
+	if k.shelf.CheckNewest(ctx) != nil {
+		return false
+	}
+	for len(k.unchecked(slices.Clone(roots))) > 0 {
 		if k.missing.Load() > 0 || !pause.For(ctx, settleWait/5) {
 			return false
 		}

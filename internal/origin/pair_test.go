@@ -136,6 +136,12 @@ func TestWithItsPartnerAwayANodeAnswersForAllButTheTitlesInDoubt(t *testing.T) {
 	})
 	_, err := lookUp(t.Context(), c.Authority.Bundle, c.Client(c.Authority.Bundle, 0), "second")
 	require.Equal(t, http.StatusServiceUnavailable, wire.Status(err))
+
+	// Zeroes in the log's file pass for its end.
+	zeroLogFrom(t, c.Configs[0].Dir, "title/second")
+	_, err = lookUp(t.Context(), c.Authority.Bundle, c.Client(c.Authority.Bundle, 0), "second")
+	require.Equal(t, http.StatusServiceUnavailable, wire.Status(err))
+	awaitProblem(c, 0, "to catch up from them")
 }
 
 func TestWithItsPartnerAwayANodeAnswersNoCallerWhoseRevocationIsInDoubt(t *testing.T) {

@@ -73,6 +73,7 @@ func (n *Node) serve(ctx context.Context, etcd *clientv3.Client) error {
 		for _, k := range s.keepers {
 			group.Go(func() error { k.keep(ctx); return nil })
 			group.Go(func() error { k.scrub(ctx); return nil })
+			group.Go(func() error { k.watchPacks(ctx); return nil })
 		}
 		group.Go(func() error { s.saveRevocations(ctx); return nil })
 		group.Go(func() error { s.examineTitles(ctx); return nil })

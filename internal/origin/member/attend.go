@@ -10,6 +10,7 @@ import (
 	"go.etcd.io/etcd/server/v3/embed"
 	"go.etcd.io/etcd/server/v3/etcdserver/api/etcdhttp"
 	"go.etcd.io/etcd/server/v3/etcdserver/api/v3client"
+	"go.etcd.io/raft/v3"
 	"golang.org/x/sync/errgroup"
 
 	"velmora.example/roadside.git/internal/pause"
@@ -21,6 +22,7 @@ type running struct {
 	// client reads through the ledger.
 	client  *clientv3.Client
 	ledger  *ledger
+	log     *raft.MemoryStorage
 	handler http.Handler
 }
 
@@ -70,11 +72,16 @@ func (m *Member) withDatabase(ctx context.Context, use func(context.Context, *ru
 
 // attend looks after a started server until ctx ends or it stops, and then closes it.
 func (m *Member) attend(ctx context.Context, server *embed.Etcd, serve func(context.Context, *clientv3.Client) error) error {
+	log, err := logInMemory(server.Server)
+	if err != nil {
+		stopEtcd(server)
+		return err
+	}
 	process := ctx
 	ctx, cancel := context.WithCancelCause(ctx)
 	client := v3client.New(server.Server)
 	live := &running{
-		server: server, client: client, ledger: newLedger(client.KV, cancel),
+		server: server, client: client, log: log, ledger: newLedger(client.KV, cancel),
 		handler: etcdhttp.NewPeerHandler(server.GetLogger(), server.Server),
 	}
 	client.KV = live.ledger
@@ -100,7 +107,7 @@ func (m *Member) attend(ctx context.Context, server *embed.Etcd, serve func(cont
 	})
 	helpers.Go(func() { m.watchRoom(ctx, cancel) })
 	helpers.Go(func() { m.watchClocks(ctx, cancel) })
-	err := m.takePlace(ctx, live)
+	err = m.takePlace(ctx, live)
 	if err == nil {
 		helpers.Go(func() { live.ledger.follow(ctx, client.Watcher) })
 		helpers.Go(func() { cancel(m.keepBeating(ctx, live)) })

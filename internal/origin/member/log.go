@@ -70,23 +70,6 @@ func (f folder) readLog() (_ raftLog, err error) {
 	return raftLog{cluster: metadata.GetClusterID(), snapshot: latest, entries: entries}, err
 }
 
-// entriesAfter gives the requests in the log's entries after an index.
-func (f folder) entriesAfter(index uint64) (requests [][]byte, err error) {
-	log, err := f.readLog()
-	if err != nil {
-		return nil, err
-	}
-	if log.snapshot.GetIndex() > index {
-		return nil, fmt.Errorf("etcd's log begins after entry %d", index)
-	}
-	for _, entry := range log.entries {
-		if entry.GetIndex() > index {
-			requests = append(requests, entry.GetData())
-		}
-	}
-	return requests, nil
-}
-
 // checkLog gives the end of etcd's log, if that is the log which the state remembers.
 func (f folder) checkLog(s state) (admit.LogEnd, error) {
 	if s.Phase == admit.Pledged && !f.hasLog() {
@@ -117,7 +100,9 @@ func (m *Member) logEnd() (admit.LogEnd, error) {
 // auditLog checks the log of a running etcd, which never reads it again by itself.
 func (m *Member) auditLog(live *running) (end admit.LogEnd, err error) {
 	for range logReads {
-		end, err = m.folder.checkLog(m.saved())
+		want := m.saved()
+		want.Applied = live.lastIndex() // The files must reach as far as the memory.
+		end, err = m.folder.checkLog(want)
 		if err == nil || shortage(err) {
 			return end, err
 		}

@@ -29,12 +29,8 @@ import (
 	"velmora.example/roadside.git/internal/wire"
 )
 
-const (
-	// retryPause is the time between two looks at the peers while etcd is stopped.
-	retryPause = 100 * time.Millisecond
-	// absenceWait is how long a starting node waits for all its peers before TrustDisk stands in for them.
-	absenceWait = 2 * time.Second
-)
+// retryPause is the time between two looks at the peers while etcd is stopped.
+const retryPause = 100 * time.Millisecond
 
 // ErrDamaged is how a caller of Run says that etcd gave it damaged data.
 var ErrDamaged = errors.New("the replicated metadata on this disk is damaged")
@@ -48,6 +44,7 @@ type Config struct {
 	Credential *trust.Credential
 	// TrustDisk is the operator's word that the disk has not been rolled back, and that the absent
 	// peers are stopped. It lasts until the node has a majority, and does not overrule a peer that answers.
+	// It is ignored if the last start had it too.
 	TrustDisk bool
 	// Succeeds is the FoundedAt of the cluster whose backup the folder holds, or 0.
 	Succeeds int64
@@ -65,6 +62,8 @@ type Member struct {
 	roll   roll
 
 	unapplied unapplied
+	// Only Run uses these two.
+	trustTaken, trustIgnored bool
 
 	// saving orders the changes of state, so that reports never wait for the disk.
 	saving sync.Mutex
@@ -105,9 +104,6 @@ func Open(config Config) (*Member, error) {
 	s.Name, s.Nodes = m.Group.Self.Name, nodes
 	m.state = s
 	m.status.suspect = s.Phase == admit.Voter && s.Starts >= crashLimit && m.folder.crashed()
-	if config.TrustDisk {
-		m.trustedFrom = time.Now().Add(absenceWait)
-	}
 	m.status.problem = "starting"
 	return m, nil
 }
@@ -191,14 +187,11 @@ func (m *Member) Run(ctx context.Context, serve func(context.Context, *clientv3.
 	return nil
 }
 
-func (m *Member) endTrust() {
-	m.mu.Lock()
-	defer m.mu.Unlock()
-	m.trustedFrom = time.Time{}
-}
-
 func (m *Member) step(ctx context.Context, serve func(context.Context, *clientv3.Client) error) error {
 	if err := m.needRoom(roomToStart); err != nil {
+		return err
+	}
+	if err := m.takeTrust(); err != nil {
 		return err
 	}
 	m.setStatus(func(s *status) { s.full = nil })
@@ -213,7 +206,11 @@ func (m *Member) step(ctx context.Context, serve func(context.Context, *clientv3
 		if len(m.Group.All) == 1 && v.Self.Phase == admit.Rejoining {
 			return errors.New(next.Reason.String())
 		}
-		m.setProblem(next.Reason.String())
+		problem := next.Reason.String()
+		if m.trustIgnored && next.Reason.Cause == admit.Unchecked {
+			problem += "; " + trustSpent
+		}
+		m.setProblem(problem)
 	case admit.Pledge:
 		return m.save(func(s *state) { s.Phase, s.Founding = admit.Pledged, next.Founding })
 	case admit.Rejoin:

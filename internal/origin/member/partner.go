@@ -69,5 +69,5 @@ func (m *Member) readUnapplied(ctx context.Context) ([][]byte, error) {
 	if !v.HoldsAll() || !m.times.inStep(answer.Name) {
 		return nil, errNotAlone
 	}
-	return m.folder.entriesAfter(live.server.Server.AppliedIndex())
+	return live.unapplied()
 }

@@ -43,6 +43,8 @@ type state struct {
 	Checksum checksum `json:"checksum"`
 	// Starts counts the starts of etcd since it last reached a majority.
 	Starts int `json:"starts"`
+	// TrustSpent means that the node's last start had TrustDisk.
+	TrustSpent bool `json:"trust_spent,omitempty"`
 }
 
 type stateFile struct {

@@ -105,8 +105,12 @@ func (m *Member) swap(ctx context.Context, node peer.Peer, own admit.Report) (ad
 	defer cancel()
 	asked := m.times.read().Uptime
 	r, err := peer.Call[admit.Report](ctx, m.Group, node, pathReport, own)
+	disagree := errors.Is(err, peer.ErrWrongNode)
 	if err == nil && (r.Name != node.Name || !slices.Equal(r.Nodes, own.Nodes)) {
 		err = fmt.Errorf("%s calls itself %s of %v, not %s of %v", node.URL, r.Name, r.Nodes, node.Name, own.Nodes)
+		disagree = true
+	}
+	if disagree {
 		m.Log.Warn("the nodes' settings disagree", "error", err)
 	}
 	if err == nil {

@@ -3,17 +3,22 @@ package peer
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"io"
 	"net"
 	"net/http"
 	"slices"
 
+	"velmora.example/roadside.git/internal/trust"
 	"velmora.example/roadside.git/internal/wire"
 )
 
 // MaxMessageBytes bounds a request or answer between nodes, other than a batch of objects.
 const MaxMessageBytes = 16 << 20
+
+// ErrWrongNode means that another node answered at a node's address.
+var ErrWrongNode = errors.New("is not this node's address")
 
 // Peer is one origin node.
 type Peer struct {
@@ -49,7 +54,8 @@ func (g Group) Others() []Peer {
 // Majority is the least number of nodes that is more than half.
 func (g Group) Majority() int { return len(g.All)/2 + 1 }
 
-// Send makes a request, and returns a 2xx answer for the caller to close.
+// Send makes a request, and returns a 2xx answer for the caller to close. An answer is a node's only if its
+// certificate says so: two addresses may lead to one node, which must not count twice toward a majority.
 func (g Group) Send(ctx context.Context, to Peer, method, path string, body net.Buffers) (*http.Response, error) {
 	req, err := http.NewRequestWithContext(ctx, method, to.URL+path, nil)
 	if err != nil {
@@ -61,12 +67,19 @@ func (g Group) Send(ctx context.Context, to Peer, method, path string, body net.
 	req.Header["Idempotency-Key"] = nil
 	resp, err := g.HTTP.Do(req)
 	if err == nil {
-		err = wire.Check(resp)
+		err = checkAnswer(resp, to)
 	}
 	if err != nil {
 		return nil, fmt.Errorf("%s: %w", to.Name, err)
 	}
 	return resp, nil
+}
+
+func checkAnswer(resp *http.Response, from Peer) error {
+	if proven := trust.Server(resp.TLS).Name; proven != from.Name {
+		return errors.Join(fmt.Errorf("%s %w: it leads to %s", from.URL, ErrWrongNode, proven), resp.Body.Close())
+	}
+	return wire.Check(resp)
 }
 
 // Call posts in as CBOR, and decodes the answer.

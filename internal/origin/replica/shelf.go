@@ -62,7 +62,9 @@ type Shelf struct {
 	shared  bool
 	backlog map[peer.Peer]*semaphore.Weighted
 	intake  *Intake
-	log     *slog.Logger
+	// checking is held during a CheckNewest.
+	checking chan struct{}
+	log      *slog.Logger
 }
 
 // New makes a shelf. A shared store is the same on every node, and keeps its own copies.
@@ -72,7 +74,7 @@ func New(name string, store blob.Store, shared bool, group peer.Group, log *slog
 	}
 	s := &Shelf{
 		Store: store, Damaged: make(chan struct{}, 1), path: "/peer/v1/" + name, group: group, shared: shared,
-		backlog: map[peer.Peer]*semaphore.Weighted{}, intake: NewIntake(), log: log,
+		backlog: map[peer.Peer]*semaphore.Weighted{}, intake: NewIntake(), checking: make(chan struct{}, 1), log: log,
 	}
 	for _, node := range group.All {
 		s.backlog[node] = semaphore.NewWeighted(backlogBytes)

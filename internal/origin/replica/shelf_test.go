@@ -2,7 +2,11 @@ package replica
 
 import (
 	"context"
+	"crypto/tls"
+	"crypto/x509"
+	"crypto/x509/pkix"
 	"log/slog"
+	"math/big"
 	"net/http"
 	"net/http/httptest"
 	"testing"
@@ -33,12 +37,20 @@ func (s sized) Sizes(ctx context.Context, _ []title.Hash) ([]int64, error) {
 }
 
 // nodes carries requests to handlers, by their addresses.
-type nodes map[string]*http.ServeMux
+type nodes map[string]node
+
+type node struct {
+	name string
+	*http.ServeMux
+}
 
 func (n nodes) RoundTrip(r *http.Request) (*http.Response, error) {
 	answer := httptest.NewRecorder()
 	n[r.URL.Host].ServeHTTP(answer, r)
-	return answer.Result(), nil
+	resp := answer.Result()
+	name := n[r.URL.Host].name
+	resp.TLS = &tls.ConnectionState{PeerCertificates: []*x509.Certificate{{Subject: pkix.Name{CommonName: name}, SerialNumber: big.NewInt(1)}}}
+	return resp, nil
 }
 
 // shelvesOf makes a node of each store.
@@ -47,8 +59,8 @@ func shelvesOf(stores ...blob.Store) (shelves []*Shelf) {
 	for i, address := range addresses {
 		group := peer.NewGroup(addresses, i+1, &http.Client{Transport: network})
 		shelf := New("titles", stores[i], false, group, slog.New(slog.DiscardHandler))
-		network[address] = http.NewServeMux()
-		shelf.Routes(network[address], func(next http.Handler) http.Handler { return next })
+		network[address] = node{group.Self.Name, http.NewServeMux()}
+		shelf.Routes(network[address].ServeMux, func(next http.Handler) http.Handler { return next })
 		shelves = append(shelves, shelf)
 	}
 	return shelves
@@ -66,4 +78,18 @@ func TestTheNodeWithTheSecondCopyIsAwaitedButNotForLong(t *testing.T) {
 			require.LessOrEqual(t, time.Since(began), 2*time.Second)
 		})
 	}
+}
+
+func TestOneNodeAtTwoAddressesCountsOnce(t *testing.T) {
+	disk, err := blob.OpenDisk(t.TempDir(), 0)
+	require.NoError(t, err)
+	shelf := shelvesOf(disk, nil, nil)[0]
+	network := shelf.group.HTTP.Transport.(nodes)
+	network["b:1"] = node{"origin2", http.NewServeMux()}
+	network["c:1"] = network["a:1"]
+	object := blob.NewObject([]byte("a chunk"))
+	require.NoError(t, disk.Put(t.Context(), []blob.Object{object}))
+	require.ErrorContains(t, shelf.Put(t.Context(), []blob.Object{object}, func() {}), "leads to origin1")
+	_, err = shelf.Sizes(t.Context(), []title.Hash{object.Hash}, nil)
+	require.ErrorContains(t, err, "leads to origin1")
 }

@@ -1,0 +1,94 @@
+package origin_test
+
+import (
+	"bytes"
+	"os"
+	"path/filepath"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"velmora.example/roadside.git/internal/origin/origintest"
+)
+
+// Nothing reads the title, and no scrub is due.
+func TestANodeIsHealedOnlyIfARestartWouldFindEverything(t *testing.T) {
+	t.Parallel()
+	for name, harm := range map[string]func(pack string) error{
+		"its slots are zeroed": func(pack string) error {
+			data, err := os.ReadFile(pack)
+			clear(data[:200])
+			require.NoError(t, err)
+			return os.WriteFile(pack, data, 0o600)
+		},
+		"it can't be opened": func(pack string) error {
+			require.NoError(t, os.Remove(pack))
+			return os.Symlink(pack, pack)
+		},
+		"the folder is put back": os.Remove,
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			c := origintest.Start(t, 3, nil)
+			objects := publish(c, "film", 1)
+			c.AwaitHealed()
+			files, err := filepath.Glob(packs(c, 0))
+			require.NoError(t, err)
+			for _, pack := range files {
+				require.NoError(t, harm(pack))
+			}
+			c.AwaitHealed()
+			c.Stop(0)
+			requireHolds(t, c.Configs[0].Dir, objects)
+		})
+	}
+}
+
+func TestTrustDiskHoldsForOneStart(t *testing.T) {
+	t.Parallel()
+	c := origintest.Start(t, 3, nil)
+	objects := publish(c, "film", 1)
+	c.AwaitHealed()
+	c.Stop(0, 1, 2)
+	restart := func(flag bool) {
+		c.Stop(0, 1)
+		c.Configs[0].TrustDisk, c.Configs[1].TrustDisk = flag, flag
+		c.Start(0, 1)
+	}
+	c.Configs[0].TrustDisk, c.Configs[1].TrustDisk = true, true
+	c.Start(0, 1)
+	c.AwaitReady(0, 1)
+
+	restart(true)
+	requireNoLookup(t, c, 5*time.Second, 0, 1)
+	awaitProblem(c, 0, "--trust-disk is ignored")
+
+	restart(false)
+	awaitProblem(c, 0, "waiting for [origin3]")
+	awaitProblem(c, 1, "waiting for [origin3]")
+	restart(true)
+	c.AwaitReady(0, 1)
+	requirePlays(t, c, "film", objects, 0)
+}
+
+// zeroLogFrom zeroes a node's log from the start of the first record that has a text.
+func zeroLogFrom(t *testing.T, dir, text string) {
+	files, err := filepath.Glob(filepath.Join(dir, logFiles))
+	require.NoError(t, err)
+	require.Len(t, files, 1)
+	data, err := os.ReadFile(files[0])
+	require.NoError(t, err)
+	target := bytes.Index(data, []byte(text))
+	require.Positive(t, target)
+	// A record's frame has its length in 7 bytes, and its padding in the eighth.
+	begin := 0
+	for next := 0; next <= target; next += 8 + int(data[next]) + int(data[next+1])<<8 + int(data[next+7]&7) {
+		begin = next
+	}
+	file, err := os.OpenFile(files[0], os.O_WRONLY, 0)
+	require.NoError(t, err)
+	defer file.Close()
+	_, err = file.WriteAt(make([]byte, len(data)-begin), int64(begin))
+	require.NoError(t, err)
+}
