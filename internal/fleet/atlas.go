@@ -36,7 +36,7 @@ func (t *term) atlasKeeper() func() error {
 		if err != nil {
 			return err
 		}
-		if err := t.saveAtlas(encoded, t.settings); err != nil {
+		if err := t.saveAtlas(t.saveSettings, encoded, t.settings); err != nil {
 			return err
 		}
 		drawn = sites
@@ -56,7 +56,7 @@ func (r *roster) sites() (sites []atlas.Site) {
 }
 
 // setLines replaces the timetable's lines.
-func (t *term) setLines(_ context.Context, lines []fleetapi.Line) (fleetapi.LinesSet, error) {
+func (t *term) setLines(ctx context.Context, lines []fleetapi.Line) (fleetapi.LinesSet, error) {
 	t.writing.Lock()
 	defer t.writing.Unlock()
 	s := t.settings
@@ -68,7 +68,7 @@ func (t *term) setLines(_ context.Context, lines []fleetapi.Line) (fleetapi.Line
 	if err != nil {
 		return summary, err
 	}
-	return summary, t.saveAtlas(drawn, s)
+	return summary, t.saveAtlas(t.endingWith(ctx, summary), drawn, s)
 }
 
 func drawAtlas(sites []atlas.Site, lines []fleetapi.Line) ([]byte, fleetapi.LinesSet, error) {
@@ -91,12 +91,12 @@ func drawAtlas(sites []atlas.Site, lines []fleetapi.Line) ([]byte, fleetapi.Line
 }
 
 // saveAtlas needs t.writing.
-func (t *term) saveAtlas(encoded []byte, s settings) (err error) {
+func (t *term) saveAtlas(save func(settings) error, encoded []byte, s settings) (err error) {
 	if title.Sum(encoded) != s.Atlas {
 		s.Atlas, err = t.putBlob(encoded)
 	}
 	if err != nil {
 		return err
 	}
-	return t.saveSettings(s)
+	return save(s)
 }

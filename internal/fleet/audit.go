@@ -7,32 +7,61 @@ import (
 	"strings"
 
 	"velmora.example/roadside.git/internal/fleetapi"
+	"velmora.example/roadside.git/internal/originapi"
+	"velmora.example/roadside.git/internal/trust"
 )
 
-// mostDetailBytes holds any command but a long list, and a thousand names of that.
-const mostDetailBytes = 16 << 10
+const (
+	// mostDetailBytes holds any command but a long list, and a thousand names of that.
+	mostDetailBytes = 16 << 10
+	// mostObjectBytes holds the names of a city's sites or titles, and leaves a transaction room for the change itself.
+	mostObjectBytes = 400 << 10
+)
 
-// audited answers an operator's request, and enters it in the audit log if it asks for a change. In is its
-// decoded body, or nil.
-func audited[Out any](t *term, r *http.Request, in any, answer func() (Out, error)) (out Out, err error) {
-	// The origin logs a credential's changes itself, name by name.
-	if r.Method == http.MethodGet || r.URL.Path == fleetapi.PathTokens || r.URL.Path == fleetapi.PathRevoke {
-		return answer()
+// entryFor gives a command's entry in the audit log, or nil if the origin logs it itself, name by name.
+func entryFor(r *http.Request, in any) (*originapi.Action, error) {
+	if r.URL.Path == fleetapi.PathTokens || r.URL.Path == fleetapi.PathRevoke {
+		return nil, nil
 	}
 	detail := r.URL.Query().Encode()
-	if in != nil {
+	if r.URL.Path != fleetapi.PathCity {
 		body, err := json.Marshal(in)
 		if err != nil {
-			return out, err
+			return nil, err
 		}
 		detail = string(body)
 	}
 	if len(detail) > mostDetailBytes {
 		detail = fmt.Sprintf("%s... (%d bytes)", strings.ToValidUTF8(detail[:mostDetailBytes], ""), len(detail))
 	}
-	err = t.node.host.Audited(r.Context(), strings.TrimPrefix(r.URL.Path, "/v1/"), detail, func() (err error) {
-		out, err = answer()
-		return err
-	})
-	return out, err
+	entry := &originapi.Action{What: strings.TrimPrefix(r.URL.Path, "/v1/"), Detail: detail}
+	room := mostObjectBytes
+	for _, object := range objectsOf(in) {
+		room -= len(object) + 2 // and the most that CBOR adds
+		if room < 0 {
+			break
+		}
+		entry.Objects = append(entry.Objects, object)
+	}
+	return entry, nil
+}
+
+// objectsOf gives the titles and the access points' subjects that a command names.
+func objectsOf(in any) (objects []string) {
+	site := func(name string) string { return trust.Identity{Role: trust.RoleAP, Name: name}.Subject() }
+	switch in := in.(type) {
+	case []fleetapi.Forecast:
+		for _, forecast := range in {
+			objects = append(objects, forecast.Title)
+		}
+	case []fleetapi.Site:
+		for _, s := range in {
+			objects = append(objects, site(s.Name))
+		}
+	case fleetapi.Names:
+		for _, name := range in.Names {
+			objects = append(objects, site(name))
+		}
+	}
+	return objects
 }

@@ -62,11 +62,11 @@ func TestTheAuditLogNamesWhoChangedWhat(t *testing.T) {
 		"operator/test publish [film] version 1",
 		"operator/ana withdraw [film] version 1",
 		"operator/ana purge [film] versions before 2",
-		`operator/ana aps [] [{"name":"corner"`,
+		`operator/ana aps [ap/corner] [{"name":"corner"`,
 		"operator/test token [ap/corner]",
 		"ap/corner enrol [ap/corner]",
 		"operator/ana revoke [ap/corner]",
-		`operator/ana aps/retire [] {"names":["nowhere"]} no access point is registered`,
+		`operator/ana aps/retire [ap/nowhere] {"names":["nowhere"]} no access point is registered`,
 		"operator/ana purge [] uploads",
 	} {
 		require.True(t, strings.HasPrefix(want[i], start), "%q is not %q", want[i], start)

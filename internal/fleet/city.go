@@ -3,6 +3,7 @@ package fleet
 import (
 	"cmp"
 	"context"
+	"encoding/json"
 	"errors"
 	"fmt"
 	"maps"
@@ -17,37 +18,69 @@ import (
 	"velmora.example/roadside.git/internal/wire"
 )
 
+func (t *term) cityHandler() http.Handler {
+	return wire.OnlyParameters(wire.Query(wire.JSON, t.serveCity), fleetapi.ReplaceTraffic)
+}
+
+func (t *term) serveCity(r *http.Request) (json.RawMessage, error) {
+	replace, err := strconv.ParseBool(cmp.Or(r.URL.Query().Get(fleetapi.ReplaceTraffic), "false"))
+	if err != nil {
+		return nil, wire.Errorf(http.StatusBadRequest, "%s must be true or false", fleetapi.ReplaceTraffic)
+	}
+	packed, err := wire.ReadAll(r.Body, r.ContentLength, fleetapi.MaxCityBytes)
+	if err != nil {
+		return nil, wire.Errorf(http.StatusBadRequest, "the city: %v", err)
+	}
+	return t.once(r, title.Sum(packed), func(ctx context.Context) (any, error) {
+		city, err := unpackCity(packed)
+		if err != nil {
+			return nil, wire.Errorf(http.StatusBadRequest, "the city: %v", err)
+		}
+		return t.loadCity(ctx, city, replace)
+	})
+}
+
+// loadSites is the first part of loadCity. It gives each site's index.
+func (t *term) loadSites(ctx context.Context, sites []fleetapi.Site, loaded *fleetapi.Loaded) ([]int32, error) {
+	command := origin.CommandOf(ctx)
+	resumed := command.Progress() > 0
+	err := command.Recall(loaded)
+	if err == nil && command.Progress() < allPages {
+		err = t.describeSites(ctx, origin.Step{Progress: allPages, Answer: loaded}, sites, func(m *member, site fleetapi.Site) {
+			if !resumed {
+				countSite(loaded, m, site)
+			}
+			m.Site = site
+		})
+	}
+	if err != nil {
+		return nil, err
+	}
+	names := make([]string, len(sites))
+	for i, site := range sites {
+		names[i] = site.Name
+	}
+	return t.currentRoster().indexes(names)
+}
+
+func countSite(loaded *fleetapi.Loaded, known *member, site fleetapi.Site) {
+	switch {
+	case known.Name == "":
+		loaded.Added++
+	case known.Site != site:
+		loaded.Changed++
+	}
+	if known.Retired {
+		loaded.Retired = append(loaded.Retired, site.Name)
+	}
+}
+
 // loadCity registers a city's access points, and takes its roads, physics, forecasts and history.
 // It undoes nothing that the origin has been told or has learned since an earlier load: retired
 // access points stay retired, other titles keep their forecasts, and measured traffic stays.
-func (t *term) loadCity(r *http.Request) (fleetapi.Loaded, error) {
+func (t *term) loadCity(ctx context.Context, city *scenario.City, replace bool) (fleetapi.Loaded, error) {
 	loaded := fleetapi.Loaded{Retired: []string{}}
-	replace, err := strconv.ParseBool(cmp.Or(r.URL.Query().Get(fleetapi.ReplaceTraffic), "false"))
-	if err != nil {
-		return loaded, wire.Errorf(http.StatusBadRequest, "%s must be true or false", fleetapi.ReplaceTraffic)
-	}
-	city, err := readCity(r)
-	if err != nil {
-		return loaded, wire.Errorf(http.StatusBadRequest, "the city: %v", err)
-	}
-	var names []string
-	err = t.describeSites(fleetapi.Sites(city), func(m *member, site fleetapi.Site) {
-		switch {
-		case m.Name == "":
-			loaded.Added++
-		case m.Site != site:
-			loaded.Changed++
-		}
-		if m.Retired {
-			loaded.Retired = append(loaded.Retired, site.Name)
-		}
-		m.Site = site
-		names = append(names, site.Name)
-	})
-	if err != nil {
-		return loaded, err
-	}
-	index, err := t.currentRoster().indexes(names)
+	index, err := t.loadSites(ctx, fleetapi.Sites(city), &loaded)
 	if err != nil {
 		return loaded, err
 	}
@@ -56,7 +89,7 @@ func (t *term) loadCity(r *http.Request) (fleetapi.Loaded, error) {
 	for i, title := range city.Titles {
 		forecasts[i] = fleetapi.Forecast{Title: title.Name, Views: title.Forecast}
 	}
-	err = t.revise(func(known *knowledge, s *settings) (err error) {
+	err = t.revise(t.endingWith(ctx, &loaded), func(known *knowledge, s *settings) (err error) {
 		loaded.KeptTraffic = !replace && !known.traffic.isEmpty() && (!known.traffic.Loaded || history.isEmpty())
 		if !loaded.KeptTraffic {
 			known.traffic = history
@@ -70,11 +103,7 @@ func (t *term) loadCity(r *http.Request) (fleetapi.Loaded, error) {
 	return loaded, err
 }
 
-func readCity(r *http.Request) (*scenario.City, error) {
-	packed, err := wire.ReadAll(r.Body, r.ContentLength, fleetapi.MaxCityBytes)
-	if err != nil {
-		return nil, err
-	}
+func unpackCity(packed []byte) (*scenario.City, error) {
 	city, err := fleetapi.UnpackCity(packed)
 	if err != nil {
 		return nil, err
@@ -129,13 +158,13 @@ func checkForecast(f fleetapi.Forecast) error {
 	return nil
 }
 
-func (t *term) setForecasts(_ context.Context, forecasts []fleetapi.Forecast) (done, error) {
+func (t *term) setForecasts(ctx context.Context, forecasts []fleetapi.Forecast) (done, error) {
 	for _, f := range forecasts {
 		if err := checkForecast(f); err != nil {
 			return done{}, wire.Errorf(http.StatusBadRequest, "%v", err)
 		}
 	}
-	return done{}, t.revise(func(known *knowledge, s *settings) error { return t.storeForecasts(forecasts, known, s) })
+	return done{}, t.revise(t.endingWith(ctx, done{}), func(known *knowledge, s *settings) error { return t.storeForecasts(forecasts, known, s) })
 }
 
 // bySpelling keys stored forecasts by title.Spelling, as an earlier release did not. Of two, that in the usual spelling counts.

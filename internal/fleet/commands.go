@@ -10,22 +10,34 @@ import (
 	clientv3 "go.etcd.io/etcd/client/v3"
 
 	"velmora.example/roadside.git/internal/fleetapi"
+	"velmora.example/roadside.git/internal/origin"
 	"velmora.example/roadside.git/internal/pause"
 	"velmora.example/roadside.git/internal/plan"
 	"velmora.example/roadside.git/internal/rollout"
 	"velmora.example/roadside.git/internal/wire"
 )
 
-// saveSettings needs t.writing.
+// saveSettings is for the leader's own upkeep. It needs t.writing.
 func (t *term) saveSettings(s settings) error {
 	if reflect.DeepEqual(s, t.settings) {
 		return nil
 	}
+	return t.putSettings(t.write, s)
+}
+
+// endingWith gives what a command has in place of saveSettings: its last step, with its answer.
+func (t *term) endingWith(ctx context.Context, answer any) func(settings) error {
+	return func(s settings) error {
+		return t.putSettings(t.stepOf(ctx, origin.Step{Last: true, Answer: answer}), s)
+	}
+}
+
+func (t *term) putSettings(write writer, s settings) error {
 	packed, err := fleetapi.Pack(s)
 	if err != nil {
 		return err
 	}
-	if _, err := t.write(nil, clientv3.OpPut(keySettings, string(packed))); err != nil {
+	if _, err := write(nil, clientv3.OpPut(keySettings, string(packed))); err != nil {
 		return err
 	}
 	t.mu.Lock()
@@ -41,8 +53,9 @@ func (t *term) hold(ctx context.Context, in fleetapi.Hold) (done, error) {
 	if in.Held && commanded {
 		return done{}, wire.Errorf(http.StatusBadRequest, "single_switch and deadline_seconds go with the end of a hold, not its start")
 	}
-	if commanded {
-		if _, err := t.carryOut(ctx, c); err != nil {
+	const planned = 1
+	if commanded && origin.CommandOf(ctx).Progress() < planned {
+		if _, err := t.carryOut(ctx, c, origin.Step{Progress: planned}); err != nil {
 			return done{}, err
 		}
 	} else if _, err := t.refreshCatalogue(ctx); err != nil {
@@ -52,11 +65,11 @@ func (t *term) hold(ctx context.Context, in fleetapi.Hold) (done, error) {
 	defer t.writing.Unlock()
 	s := t.settings
 	s.Held = in.Held
-	return done{}, t.saveSettings(s)
+	return done{}, t.endingWith(ctx, done{})(s)
 }
 
 func (t *term) replan(ctx context.Context, in fleetapi.Replan) (fleetapi.Preview, error) {
-	return t.carryOut(ctx, rollout.Command{DryRun: in.DryRun, SingleSwitch: in.SingleSwitch, DeadlineSeconds: in.DeadlineSeconds})
+	return t.carryOut(ctx, rollout.Command{DryRun: in.DryRun, SingleSwitch: in.SingleSwitch, DeadlineSeconds: in.DeadlineSeconds}, origin.Step{Last: true})
 }
 
 func (t *term) rollback(ctx context.Context, in fleetapi.Rollback) (fleetapi.Preview, error) {
@@ -66,11 +79,11 @@ func (t *term) rollback(ctx context.Context, in fleetapi.Rollback) (fleetapi.Pre
 			return fleetapi.Preview{}, wire.Errorf(http.StatusBadRequest, "%.40q is not a placement's number, such as 1.7", in.To)
 		}
 	}
-	return t.carryOut(ctx, c)
+	return t.carryOut(ctx, c, origin.Step{Last: true})
 }
 
-// carryOut returns once the command's placement is pending, or its dry run is over.
-func (t *term) carryOut(ctx context.Context, c rollout.Command) (fleetapi.Preview, error) {
+// carryOut returns once the command's placement is pending, which is the given step, or its dry run is over.
+func (t *term) carryOut(ctx context.Context, c rollout.Command, step origin.Step) (fleetapi.Preview, error) {
 	err := fleetapi.CheckDeadline(c.DeadlineSeconds)
 	if err != nil && c.DeadlineSeconds != 0 {
 		return fleetapi.Preview{}, wire.Errorf(http.StatusBadRequest, "%v", err)
@@ -87,11 +100,13 @@ func (t *term) carryOut(ctx context.Context, c rollout.Command) (fleetapi.Previe
 	if c.DryRun {
 		p, err = job.Run(t.planInput(inputs), t.placements())
 	} else {
-		p, err = t.run(job, inputs)
+		p = t.plan(job, inputs)
+		step.Answer = previewOf(p)
+		err = t.finishCommanded(job, t.stepOf(ctx, step))
 	}
 	if errors.Is(err, plan.ErrNoRoom) {
 		return fleetapi.Preview{}, wire.Errorf(http.StatusConflict, "%v: roll it out as a chain, or run the origin with --reserve %g", err, plan.SingleSwitchReserve)
-	} else if err != nil && wire.Status(err) == 0 {
+	} else if err != nil && wire.Status(err) == 0 && !errors.Is(err, origin.ErrUnwritten) {
 		return fleetapi.Preview{}, wire.Errorf(http.StatusConflict, "%v", err)
 	}
 	return previewOf(p), err

@@ -129,7 +129,7 @@ func (n *node) route() {
 	mux.Handle("GET "+fleetapi.PathPassengers, query(n, (*term).listPassengers, "search"))
 	mux.Handle("GET "+fleetapi.PathViewing, query(n, (*term).listViewing, "month"))
 	mux.Handle("GET "+fleetapi.PathRoads, query(n, (*term).roads))
-	mux.Handle("PUT "+fleetapi.PathCity, query(n, (*term).loadCity, fleetapi.ReplaceTraffic))
+	mux.Handle("PUT "+fleetapi.PathCity, n.atLeader((*term).cityHandler))
 	mux.Handle("POST "+fleetapi.PathAPs, command(n, (*term).register))
 	mux.Handle("POST "+fleetapi.PathTokens, command(n, (*term).tokens))
 	mux.Handle("POST "+fleetapi.PathRetire, command(n, (*term).retire))

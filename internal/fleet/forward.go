@@ -1,13 +1,16 @@
 package fleet
 
 import (
+	"cmp"
 	"context"
+	"encoding/json"
 	"net/http"
 	"net/http/httputil"
 	"net/url"
 	"slices"
 	"time"
 
+	"velmora.example/roadside.git/internal/fleetapi"
 	"velmora.example/roadside.git/internal/origin"
 	"velmora.example/roadside.git/internal/trust"
 	"velmora.example/roadside.git/internal/wire"
@@ -20,24 +23,63 @@ var errNoLeader = wire.Errorf(http.StatusServiceUnavailable, "the origin is elec
 // done is the answer of a command that has nothing to say.
 type done struct{}
 
-// query serves an operator's request that has no JSON body, and no query parameters but the named ones.
+// query serves an operator's request that changes nothing, and has no query parameters but the named ones.
 func query[Out any](n *node, answer func(*term, *http.Request) (Out, error), parameters ...string) http.Handler {
 	return n.atLeader(func(t *term) http.Handler {
 		handler := wire.Query(wire.JSON, func(r *http.Request) (Out, error) {
-			return audited(t, r, nil, func() (Out, error) { return answer(t, r) })
+			out, err := answer(t, r)
+			return out, t.confirmed(r.Context(), err)
 		})
 		return wire.OnlyParameters(handler, parameters...)
 	})
 }
 
 // command serves an operator's request that has a JSON body, and no query.
-func command[In, Out any](n *node, answer func(*term, context.Context, In) (Out, error)) http.Handler {
+func command[In, Out any](n *node, run func(*term, context.Context, In) (Out, error)) http.Handler {
 	return n.atLeader(func(t *term) http.Handler {
-		handler := wire.Endpoint(wire.JSON, maxCommandBytes, func(r *http.Request, in In) (Out, error) {
-			return audited(t, r, in, func() (Out, error) { return answer(t, r.Context(), in) })
+		handler := wire.Endpoint(wire.JSON, maxCommandBytes, func(r *http.Request, in In) (any, error) {
+			if isDryRun(in) {
+				out, err := run(t, r.Context(), in)
+				return out, t.confirmed(r.Context(), err)
+			}
+			return t.once(r, in, func(ctx context.Context) (any, error) { return run(t, ctx, in) })
 		})
 		return wire.OnlyParameters(handler)
 	})
+}
+
+func isDryRun(in any) bool {
+	switch in := in.(type) {
+	case fleetapi.Replan:
+		return in.DryRun
+	case fleetapi.Rollback:
+		return in.DryRun
+	}
+	return false
+}
+
+// once runs a command, unless a copy of its request has. In stands for the body.
+func (t *term) once(r *http.Request, in any, run func(context.Context) (any, error)) (json.RawMessage, error) {
+	entry, err := entryFor(r, in)
+	if err != nil {
+		return nil, err
+	}
+	return t.node.host.Once(r, in, origin.Order{Term: t.lasts, Entry: entry}, run)
+}
+
+// confirmed gives the error, if any, of an answer that has been worked out from the term's memory. That may be told
+// only if the term has outlasted the request's arrival, as one that was paused may not have.
+func (t *term) confirmed(ctx context.Context, err error) error {
+	if err != nil && wire.Status(err)/100 != 4 {
+		return err
+	}
+	confirming, cancel := context.WithTimeout(ctx, etcdWait)
+	defer cancel()
+	doubt := t.node.host.Confirm(confirming, t.lasts)
+	if doubt != nil {
+		return cmp.Or(t.node.host.Outage(ctx), doubt)
+	}
+	return err
 }
 
 // atLeader answers an operator here if this node leads, and otherwise passes the request on. A
@@ -57,6 +99,11 @@ func (n *node) atLeader(handler func(*term) http.Handler) http.Handler {
 		}
 		// Without a majority no election can end, and the leader on record may be long gone.
 		err = n.host.Outage(r.Context())
+		if err != nil {
+			return err
+		}
+		// The node has caught up now, and a leader of an earlier release takes its word for the caller.
+		_, err = n.host.Guard.Caller(r, trust.RoleOperator)
 		if err != nil {
 			return err
 		}

@@ -198,7 +198,7 @@ func (t *term) loadKnowledge(s settings) (*knowledge, error) {
 
 // revise changes what is known, and saves the traffic if it has changed, with a flow model for it.
 // change may store further blobs, and name them in the settings.
-func (t *term) revise(change func(*knowledge, *settings) error) error {
+func (t *term) revise(save func(settings) error, change func(*knowledge, *settings) error) error {
 	t.writing.Lock()
 	defer t.writing.Unlock()
 	t.mu.Lock()
@@ -221,7 +221,7 @@ func (t *term) revise(change func(*knowledge, *settings) error) error {
 		}
 	}
 	settings.Notes = nil
-	if err := t.saveSettings(settings); err != nil {
+	if err := save(settings); err != nil {
 		return err
 	}
 	l.takeUnnoted()
@@ -251,5 +251,5 @@ func (t *term) storeTraffic(measured *traffic, aps int, into *settings) (err err
 
 // learn saves what has been measured.
 func (t *term) learn() error {
-	return t.revise(func(*knowledge, *settings) error { return nil })
+	return t.revise(t.saveSettings, func(*knowledge, *settings) error { return nil })
 }

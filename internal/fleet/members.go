@@ -11,50 +11,66 @@ import (
 	clientv3 "go.etcd.io/etcd/client/v3"
 
 	"velmora.example/roadside.git/internal/fleetapi"
+	"velmora.example/roadside.git/internal/origin"
 	"velmora.example/roadside.git/internal/originapi"
 	"velmora.example/roadside.git/internal/trust"
 	"velmora.example/roadside.git/internal/wire"
 )
 
 const (
-	// pagesPerWrite keeps a transaction under etcd's limit of 1.5 MB, even with the longest names.
-	pagesPerWrite = 8
-	maxDistrict   = 128
+	// pagesPerWrite keeps a transaction under etcd's limit of 1.5 MB, even with the longest names and an entry of the audit log.
+	pagesPerWrite = 4
+	// allPages is the progress of a command that has amended the roster, and goes on.
+	allPages    = maxAPs / fleetapi.PageSize
+	maxDistrict = 128
 	// maxStorageGB keeps a disk's bytes, and a fleet's, within an int64.
 	maxStorageGB = 3e4
 )
 
-// amend changes the roster. A long change is several transactions, in order of index, so one that
-// is cut short leaves no gap and can be repeated.
-func (t *term) amend(change func(*amendment) error) error {
+// amend changes the roster, and that is the given step of the context's command, if it has one. A long change is
+// several steps, in order of index, so one that is cut short leaves no gap. Their progress is in pages.
+func (t *term) amend(ctx context.Context, last origin.Step, change func(*amendment) error) error {
 	t.writing.Lock()
 	defer t.writing.Unlock()
 	a := t.currentRoster().amend()
 	if err := change(a); err != nil {
 		return err
 	}
+	command := origin.CommandOf(ctx)
 	for page, members := range a.pages {
-		if slices.Equal(members, a.base.page(page)) {
+		if page < command.Progress() || slices.Equal(members, a.base.page(page)) {
 			delete(a.pages, page)
 		}
 	}
-	if len(a.pages) == 0 {
+	if len(a.pages) == 0 && command == nil {
 		return nil
 	}
-	for pages := range slices.Chunk(slices.Sorted(maps.Keys(a.pages)), pagesPerWrite) {
-		var puts []clientv3.Op
-		for _, page := range pages {
-			packed, err := fleetapi.Pack(a.pages[page])
-			if err != nil {
-				return err
-			}
-			puts = append(puts, clientv3.OpPut(pageKey(page), string(packed)))
-		}
-		if _, err := t.write(nil, puts...); err != nil {
+	pages := slices.Sorted(maps.Keys(a.pages))
+	for ; len(pages) > pagesPerWrite; pages = pages[pagesPerWrite:] {
+		step := origin.Step{Progress: pages[pagesPerWrite], Answer: last.Answer}
+		if err := t.putPages(t.stepOf(ctx, step), a, pages[:pagesPerWrite]); err != nil {
 			return err
 		}
 	}
-	next := a.base.with(a.pages)
+	return t.putPages(t.stepOf(ctx, last), a, pages)
+}
+
+// putPages needs t.writing.
+func (t *term) putPages(write writer, a *amendment, pages []int) error {
+	var puts []clientv3.Op
+	written := map[int][]member{}
+	for _, page := range pages {
+		packed, err := fleetapi.Pack(a.pages[page])
+		if err != nil {
+			return err
+		}
+		puts = append(puts, clientv3.OpPut(pageKey(page), string(packed)))
+		written[page] = a.pages[page]
+	}
+	if _, err := write(nil, puts...); err != nil {
+		return err
+	}
+	next := t.currentRoster().with(written)
 	t.mu.Lock()
 	defer t.mu.Unlock()
 	if next.resized(t.roster) {
@@ -80,7 +96,7 @@ func (t *term) saveAddresses() error {
 	if len(addresses) == 0 {
 		return nil
 	}
-	return t.amend(func(a *amendment) error {
+	return t.amend(t.ctx, origin.Step{}, func(a *amendment) error {
 		for ap, address := range addresses {
 			if int(ap) < len(a.base.members) {
 				a.at(ap).Address = address
@@ -91,12 +107,13 @@ func (t *term) saveAddresses() error {
 }
 
 // register takes an operator's word for each site, so one that was retired comes back.
-func (t *term) register(_ context.Context, sites []fleetapi.Site) (done, error) {
-	return done{}, t.describeSites(sites, func(m *member, site fleetapi.Site) { m.Site, m.Retired = site, false })
+func (t *term) register(ctx context.Context, sites []fleetapi.Site) (done, error) {
+	last := origin.Step{Last: true, Answer: done{}}
+	return done{}, t.describeSites(ctx, last, sites, func(m *member, site fleetapi.Site) { m.Site, m.Retired = site, false })
 }
 
 // describeSites checks the sites, and calls describe with each one's member, which is empty for a new name.
-func (t *term) describeSites(sites []fleetapi.Site, describe func(*member, fleetapi.Site)) error {
+func (t *term) describeSites(ctx context.Context, last origin.Step, sites []fleetapi.Site, describe func(*member, fleetapi.Site)) error {
 	seen := make(map[string]bool, len(sites))
 	for i, site := range sites {
 		if err := checkSite(site); err != nil {
@@ -107,7 +124,7 @@ func (t *term) describeSites(sites []fleetapi.Site, describe func(*member, fleet
 		}
 		seen[site.Name] = true
 	}
-	return t.amend(func(a *amendment) error {
+	return t.amend(ctx, last, func(a *amendment) error {
 		free := int32(len(a.base.members))
 		for _, site := range sites {
 			ap, known := a.base.byName[site.Name]
@@ -164,8 +181,8 @@ func (t *term) tokens(ctx context.Context, in fleetapi.TokenRequest) ([]fleetapi
 	return tokens, nil
 }
 
-func (t *term) retire(_ context.Context, in fleetapi.Names) (done, error) {
-	return done{}, t.amend(func(a *amendment) error {
+func (t *term) retire(ctx context.Context, in fleetapi.Names) (done, error) {
+	return done{}, t.amend(ctx, origin.Step{Last: true, Answer: done{}}, func(a *amendment) error {
 		aps, err := a.base.indexes(in.Names)
 		for _, ap := range aps {
 			a.at(ap).Retired = true
@@ -178,10 +195,9 @@ func (t *term) revoke(ctx context.Context, in fleetapi.Names) (done, error) {
 	if _, err := t.currentRoster().indexes(in.Names); err != nil {
 		return done{}, err
 	}
-	for _, name := range in.Names {
-		if err := t.node.host.Revoke(ctx, originapi.Subject{Role: trust.RoleAP, Name: name}); err != nil {
-			return done{}, err
-		}
+	subjects := make([]originapi.Subject, len(in.Names))
+	for i, name := range in.Names {
+		subjects[i] = originapi.Subject{Role: trust.RoleAP, Name: name}
 	}
-	return done{}, nil
+	return done{}, t.node.host.Revoke(ctx, subjects...)
 }

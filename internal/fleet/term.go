@@ -2,8 +2,6 @@ package fleet
 
 import (
 	"context"
-	"fmt"
-	"net/http"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -19,7 +17,6 @@ import (
 	"velmora.example/roadside.git/internal/rollout"
 	"velmora.example/roadside.git/internal/tariff"
 	"velmora.example/roadside.git/internal/trust"
-	"velmora.example/roadside.git/internal/wire"
 )
 
 const (
@@ -161,9 +158,13 @@ func (t *term) proposal() *rollout.Snapshot {
 func (t *term) advance() {
 	t.stepping.Lock()
 	defer t.stepping.Unlock()
-	if t.nodesLoading() {
-		return
+	if !t.nodesLoading() {
+		_ = t.step(t.write) // A failure has ended the term.
 	}
+}
+
+// step needs t.stepping.
+func (t *term) step(write writer) error {
 	t.mu.Lock()
 	step, inputs := t.leader.Step(now()), t.inputs()
 	t.mu.Unlock()
@@ -171,13 +172,14 @@ func (t *term) advance() {
 	case step.Job != nil:
 		// The planner can't be interrupted, so the term does not wait for it. Its result is fenced off.
 		go func() {
-			if _, err := t.run(step.Job, inputs); err != nil && t.ctx.Err() == nil {
+			if err := t.run(step.Job, inputs); err != nil && t.ctx.Err() == nil {
 				t.node.host.Log.Warn("no placement made", "reason", step.Job.Reason(), "error", err)
 			}
 		}()
 	case step.Commit != nil:
-		t.commit(step.Commit)
+		return t.commit(write, step.Commit)
 	}
+	return nil
 }
 
 // nodesLoading reports whether a node has yet to load a superseding placement. That one may be ready
@@ -198,31 +200,53 @@ func (t *term) nodesLoading() bool {
 	return false
 }
 
-// run does a job, and commits what it made.
-func (t *term) run(job *rollout.Job, inputs inputs) (rollout.Preview, error) {
-	began := time.Now()
-	preview, _ := job.Run(t.inputWithinMemory(job, inputs), t.placements()) // Finished gives the error.
-	t.node.metrics.planning.WithLabelValues(string(job.Reason())).Observe(time.Since(began).Seconds())
-	t.mu.Lock()
-	err := t.leader.Finished(now(), job)
-	t.mu.Unlock()
+// run does a job of the leader's own, and commits what it made.
+func (t *term) run(job *rollout.Job, inputs inputs) error {
+	t.plan(job, inputs)
+	err := t.finished(job)
 	if err == nil {
 		t.advance()
 	}
+	return err
+}
+
+// plan leaves the job's error to finished.
+func (t *term) plan(job *rollout.Job, inputs inputs) rollout.Preview {
+	began := time.Now()
+	preview, _ := job.Run(t.inputWithinMemory(job, inputs), t.placements())
+	t.node.metrics.planning.WithLabelValues(string(job.Reason())).Observe(time.Since(began).Seconds())
+	return preview
+}
+
+func (t *term) finished(job *rollout.Job) error {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	return t.leader.Finished(now(), job)
+}
+
+// finishCommanded commits what an operator's job has made, as a step of its command. No other step gets in between.
+func (t *term) finishCommanded(job *rollout.Job, write writer) error {
+	t.stepping.Lock()
+	defer t.stepping.Unlock()
+	err := t.finished(job)
 	if t.ctx.Err() != nil {
-		return preview, errNoLeader
+		return errNoLeader
 	}
-	return preview, err
+	if err != nil {
+		return err
+	}
+	return t.step(write)
 }
 
 // commit moves the active and pending pointers. Both are in one value, so comparing its revision
 // compares both, and a delayed attempt can't commit.
-func (t *term) commit(next *rollout.Snapshot) {
+func (t *term) commit(write writer, next *rollout.Snapshot) error {
 	t.proposed.Store(next)
 	unchanged := clientv3.Compare(clientv3.ModRevision(keyState), "=", t.stateRevision)
-	revision, err := t.write([]clientv3.Cmp{unchanged}, clientv3.OpPut(keyState, string(next.State.Encode())))
+	revision, err := write([]clientv3.Cmp{unchanged}, clientv3.OpPut(keyState, string(next.State.Encode())))
 	if err != nil {
-		return
+		t.end(err) // The leader has counted on it, even if it is sure not to have been written.
+		return err
 	}
 	t.stateRevision, t.committed = revision, time.Now()
 	t.mu.Lock()
@@ -238,21 +262,7 @@ func (t *term) commit(next *rollout.Snapshot) {
 		t.node.host.Log.Info("placement pending", "number", e.Record.Number, "reason", e.Reason, "bytes", e.Bytes,
 			"link", e.Link, "links", e.Links, "given_up_aps", e.GivenUp.APs)
 	}
-}
-
-// write is one transaction that holds only while this node leads. It gives the new revision.
-func (t *term) write(conditions []clientv3.Cmp, ops ...clientv3.Op) (int64, error) {
-	ctx, cancel := context.WithTimeout(t.ctx, etcdWait)
-	defer cancel()
-	answer, err := t.node.host.Etcd.Txn(ctx).If(append(conditions, t.fence)...).Then(ops...).Commit()
-	if err == nil && !answer.Succeeded {
-		err = errDeposed
-	}
-	if err != nil {
-		t.end(fmt.Errorf("write to etcd: %w", err))
-		return 0, wire.Errorf(http.StatusServiceUnavailable, "the leader could not write: %v", err)
-	}
-	return answer.Header.Revision, nil
+	return nil
 }
 
 // summary takes a node's summary.

@@ -122,6 +122,15 @@ func (c *Client) Replan(ctx context.Context, replan Replan) (preview Preview, er
 
 // Rollback goes back to an earlier plan. It returns once the rollout has begun.
 func (c *Client) Rollback(ctx context.Context, rollback Rollback) (preview Preview, err error) {
+	if rollback.To == "" { // Which plan is the newest may change while the request is on its way.
+		status, err := c.Status(ctx)
+		if err != nil {
+			return preview, err
+		}
+		if len(status.Earlier) > 0 {
+			rollback.To = status.Earlier[0].Number
+		}
+	}
 	err = c.command(ctx, PathRollback, rollback, &preview)
 	return preview, err
 }

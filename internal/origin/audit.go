@@ -1,7 +1,6 @@
 package origin
 
 import (
-	"context"
 	"net"
 	"net/http"
 	"net/url"
@@ -19,7 +18,7 @@ const headerActor = "Roadside-Actor"
 // PassActor makes a request that goes on to another node count as that of the caller of in.
 func PassActor(in, out *http.Request) {
 	actor := actorOf(in)
-	out.Header.Set(headerActor, url.Values{"who": {actor.Who}, "from": {actor.From}}.Encode())
+	out.Header.Set(headerActor, url.Values{"who": {actor.Who}, "from": {actor.From}, "serial": {actor.Serial}}.Encode())
 }
 
 // Acting gives a request whose changes are logged as its caller's.
@@ -31,15 +30,10 @@ func actorOf(r *http.Request) catalogue.Actor {
 	caller, _ := trust.Peer(r.TLS)
 	passed, _ := url.ParseQuery(r.Header.Get(headerActor))
 	if caller.Role == trust.RoleOrigin && passed.Has("who") {
-		return catalogue.Actor{Who: passed.Get("who"), From: passed.Get("from")}
+		return catalogue.Actor{Who: passed.Get("who"), From: passed.Get("from"), Serial: passed.Get("serial")}
 	}
 	host, _, _ := net.SplitHostPort(r.RemoteAddr) // A TCP connection has one.
-	return catalogue.Actor{Who: caller.Subject(), From: host}
-}
-
-// Audited implements Services.
-func (s *service) Audited(ctx context.Context, what, detail string, change func() error) error {
-	return s.catalogue.Audited(ctx, what, detail, change)
+	return catalogue.Actor{Who: caller.Subject(), From: host, Serial: caller.Serial}
 }
 
 func (s *service) actions(r *http.Request) ([]originapi.Action, error) {

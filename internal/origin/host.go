@@ -2,6 +2,7 @@ package origin
 
 import (
 	"context"
+	"encoding/json"
 	"log/slog"
 	"net/http"
 
@@ -11,6 +12,7 @@ import (
 	"velmora.example/roadside.git/internal/chunk"
 	"velmora.example/roadside.git/internal/history"
 	"velmora.example/roadside.git/internal/memory"
+	"velmora.example/roadside.git/internal/origin/catalogue"
 	"velmora.example/roadside.git/internal/origin/peer"
 	"velmora.example/roadside.git/internal/originapi"
 	"velmora.example/roadside.git/internal/title"
@@ -25,6 +27,21 @@ type Mount func(ctx context.Context, host *Host) (run func(context.Context) erro
 
 // Peer is one origin node.
 type Peer = peer.Peer
+
+// Order is one copy of a request for a change.
+type Order = catalogue.Order
+
+// Step says how far one transaction takes a command.
+type Step = catalogue.Step
+
+// Command is one run of an Order.
+type Command = catalogue.Command
+
+// CommandOf gives the command that Services.Once runs under a context, or nil.
+func CommandOf(ctx context.Context) *Command { return catalogue.CommandOf(ctx) }
+
+// ErrUnwritten marks a step that is sure never to be committed. Its command must return it.
+var ErrUnwritten = catalogue.ErrUnwritten
 
 // Host is what a node lends to a mounted part.
 type Host struct {
@@ -74,15 +91,17 @@ type Services interface {
 
 	// IssueTokens makes a one-time enrolment token for each name.
 	IssueTokens(ctx context.Context, request originapi.TokenRequest) ([]trust.Token, error)
-	// Revoke ends a subject's credentials and token. Every node's Guard then refuses it.
-	Revoke(ctx context.Context, subject originapi.Subject) error
+	// Revoke ends subjects' credentials and tokens. Every node's Guard then refuses them.
+	Revoke(ctx context.Context, subjects ...originapi.Subject) error
 	// RevocationsAfter gives what an access point with some version lacks of the revocations that this node has
 	// seen: the changes, or nil if there are none, or the whole list for zero. Do not change it.
 	RevocationsAfter(has trust.ListVersion) *trust.RevocationList
 
-	// Audited enters a change in the audit log, makes it, and notes its outcome. The context must be from Acting.
-	// IssueTokens and Revoke log themselves.
-	Audited(ctx context.Context, what, detail string, change func() error) error
+	// Once runs the command of a request from Acting, as catalogue.Once does. In stands for its body. IssueTokens and
+	// Revoke are called within it, and make their own steps and entries of the audit log.
+	Once(r *http.Request, in any, order Order, run func(context.Context) (any, error)) (json.RawMessage, error)
+	// Confirm returns nil if, at some moment during the call, the term lasts and the caller's credential is good.
+	Confirm(ctx context.Context, term catalogue.Term) error
 
 	// Nodes asks each origin node for its state.
 	Nodes(ctx context.Context) []originapi.Node

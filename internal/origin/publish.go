@@ -15,6 +15,7 @@ import (
 	"velmora.example/roadside.git/internal/origin/replica"
 	"velmora.example/roadside.git/internal/originapi"
 	"velmora.example/roadside.git/internal/title"
+	"velmora.example/roadside.git/internal/trust"
 	"velmora.example/roadside.git/internal/wire"
 )
 
@@ -36,6 +37,10 @@ func (s *service) serveUpload(w http.ResponseWriter, r *http.Request) error {
 		return err
 	}
 	defer batch.Done()
+	// The body may have taken long. No title comes of it without a commit, so the mirror's word is enough.
+	if _, err := s.guard.Caller(r, trust.RoleOperator); err != nil {
+		return err
+	}
 	if err := s.titles.Put(r.Context(), batch.Objects, batch.Recycle); err != nil {
 		return err
 	}

@@ -10,6 +10,7 @@ import (
 
 	"velmora.example/roadside.git/internal/blob"
 	"velmora.example/roadside.git/internal/chunk"
+	"velmora.example/roadside.git/internal/origin/catalogue"
 	"velmora.example/roadside.git/internal/origin/replica"
 	"velmora.example/roadside.git/internal/originapi"
 	"velmora.example/roadside.git/internal/title"
@@ -54,15 +55,16 @@ var operatorParameters = map[string][]string{"GET " + originapi.PathTitle: {"nam
 
 func (s *service) operatorRoutes() map[string]wire.Handler {
 	return map[string]wire.Handler{
-		"POST " + originapi.PathMissing:  wire.Endpoint(wire.JSON, listBytes, s.serveMissing),
+		"POST " + originapi.PathMissing:  question(s, listBytes, s.serveMissing),
 		"POST " + originapi.PathUpload:   s.serveUpload,
-		"POST " + originapi.PathCommit:   wire.Endpoint(wire.JSON, commitBytes, s.commit),
-		"POST " + originapi.PathClaim:    wire.Endpoint(wire.JSON, smallBytes, s.claim),
+		"POST " + originapi.PathCommit:   command(s, commitBytes, s.commit),
+		"POST " + originapi.PathClaim:    question(s, smallBytes, s.claim),
 		"POST " + originapi.PathUnclaim:  wire.Endpoint(wire.JSON, smallBytes, s.unclaim),
-		"POST " + originapi.PathWithdraw: wire.Endpoint(wire.JSON, smallBytes, s.withdraw),
-		"POST " + originapi.PathPurge:    wire.Endpoint(wire.JSON, smallBytes, s.purge),
+		"POST " + originapi.PathWithdraw: command(s, smallBytes, s.withdraw),
+		"POST " + originapi.PathPurge:    command(s, smallBytes, s.purge),
 		"POST " + originapi.PathSweep: wire.NoBody(func(_ http.ResponseWriter, r *http.Request) error {
-			return s.catalogue.PurgeUploads(r.Context())
+			_, err := s.Once(r, nil, catalogue.Order{}, func(ctx context.Context) (any, error) { return nil, s.catalogue.PurgeUploads(ctx) })
+			return err
 		}),
 		"GET " + originapi.PathTitle: wire.Query(wire.JSON, func(r *http.Request) (originapi.Title, error) {
 			return s.catalogue.Named(r.URL.Query().Get("name")), nil
@@ -70,10 +72,10 @@ func (s *service) operatorRoutes() map[string]wire.Handler {
 		"GET " + originapi.PathTitles:  s.serveTitles,
 		"GET " + originapi.PathAudit:   wire.Query(wire.JSON, s.actions),
 		"GET " + originapi.PathHolders: wire.Query(wire.JSON, s.holders),
-		"POST " + originapi.PathTokens: wire.Endpoint(wire.JSON, listBytes, func(r *http.Request, t originapi.TokenRequest) ([]trust.Token, error) {
+		"POST " + originapi.PathTokens: command(s, listBytes, func(r *http.Request, t originapi.TokenRequest) ([]trust.Token, error) {
 			return s.IssueTokens(r.Context(), t)
 		}),
-		"POST " + originapi.PathRevoke: wire.Endpoint(wire.JSON, smallBytes, func(r *http.Request, subject originapi.Subject) (originapi.Subject, error) {
+		"POST " + originapi.PathRevoke: command(s, smallBytes, func(r *http.Request, subject originapi.Subject) (originapi.Subject, error) {
 			return subject, s.Revoke(r.Context(), subject)
 		}),
 		"GET " + originapi.PathBackup: wire.Query(wire.CBOR, s.snapshot),
@@ -81,7 +83,8 @@ func (s *service) operatorRoutes() map[string]wire.Handler {
 }
 
 // operatorsOnly brings the mirror up to date between two checks of the caller. So a revocation
-// holds from the moment that it is acknowledged, and next reads a current catalogue.
+// holds from the moment that it is acknowledged, and next reads a current catalogue. A route that
+// reads a body must check again, as command and question do.
 func (s *service) operatorsOnly(next http.Handler) http.Handler {
 	next = s.guard.Require(next, trust.RoleOperator)
 	return s.guard.Require(wire.Handler(func(w http.ResponseWriter, r *http.Request) error {
@@ -211,6 +214,12 @@ func (s *service) serveLookup(w http.ResponseWriter, r *http.Request) error {
 	if err != nil {
 		return err
 	}
+	// Only now is the caller's revocation sure to be known.
+	s.guard.Viewers(wire.Handler(func(w http.ResponseWriter, r *http.Request) error { return s.answerLookup(w, r, name, nonce) })).ServeHTTP(w, r)
+	return nil
+}
+
+func (s *service) answerLookup(w http.ResponseWriter, r *http.Request, name, nonce string) error {
 	entry := s.catalogue.Title(name)
 	lookup := originapi.Lookup{Name: name, Nonce: nonce, State: entry.StateAt(time.Now()), Version: entry.Version, Manifest: entry.Manifest, Era: s.catalogue.Era()}
 	if name == originapi.ListName {

@@ -127,8 +127,8 @@ func (s *service) IssueTokens(ctx context.Context, request originapi.TokenReques
 }
 
 // Revoke implements Services.
-func (s *service) Revoke(ctx context.Context, subject originapi.Subject) error {
-	return s.catalogue.Revoke(ctx, s.config.Authority, subject)
+func (s *service) Revoke(ctx context.Context, subjects ...originapi.Subject) error {
+	return s.catalogue.Revoke(ctx, s.config.Authority, subjects...)
 }
 
 // RevocationsAfter implements Services.

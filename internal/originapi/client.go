@@ -2,6 +2,7 @@ package originapi
 
 import (
 	"context"
+	cryptorand "crypto/rand"
 	"errors"
 	"io"
 	"maps"
@@ -96,7 +97,11 @@ func (c *Client) Close() {
 	c.transport.CloseIdleConnections()
 }
 
-// Request is a call that is safe to repeat: a node that seems to have failed may have acted on it.
+// HeaderCommand has a random name that all copies of one request share. The origin carries out only one of
+// them, and gives its answer to all.
+const HeaderCommand = "Idempotency-Key"
+
+// Request is a call, which may be repeated: a node that seems to have failed may have acted on it.
 type Request struct {
 	Method string
 	Path   string // with its query
@@ -108,6 +113,17 @@ type Request struct {
 
 	// optional requests are not worth a second node's time once one has shed them.
 	optional bool
+}
+
+// named gives a request that may change something its HeaderCommand.
+func (r Request) named() Request {
+	if r.Method == http.MethodGet || r.optional {
+		return r
+	}
+	header := http.Header{HeaderCommand: {cryptorand.Text()}}
+	maps.Copy(header, r.Header)
+	r.Header = header
+	return r
 }
 
 // Do returns the first 2xx answer, whose body the caller must close. A node's refusal is a *wire.Error.
@@ -218,9 +234,9 @@ func (c *Client) send(ctx context.Context, base string, request Request, progres
 	if err != nil {
 		return nil, err
 	}
+	// Even with no value, which is not sent, it lets net/http repeat the request if a kept connection turns out to be dead.
+	req.Header[HeaderCommand] = nil
 	maps.Copy(req.Header, request.Header)
 	wire.SetBody(req, request.Body, func(parts *net.Buffers) io.Reader { return sentBody{parts, progress} })
-	// This lets net/http repeat the request if a kept connection turns out to be dead. It is not sent.
-	req.Header["Idempotency-Key"] = nil
 	return c.HTTP.Do(req)
 }

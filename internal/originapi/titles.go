@@ -42,7 +42,7 @@ func (c *Client) Commit(ctx context.Context, draft *title.Manifest, forecast flo
 }
 
 // CommitOnce is Commit for a caller that has read the entry itself. Its error is a 412 if the entry has changed
-// since, which may have been by this very request.
+// since, and this request has then changed nothing.
 func (c *Client) CommitOnce(ctx context.Context, draft *title.Manifest, request Commit) (entry Title, err error) {
 	request.Draft, err = draft.Encode()
 	if err == nil {
@@ -69,19 +69,15 @@ func (c *Client) Sweep(ctx context.Context) error {
 	return c.Call(ctx, wire.JSON, http.MethodPost, PathSweep, nil, nil)
 }
 
-// change reads an entry and asks to change it, again and again while others get there first.
-func (c *Client) change(ctx context.Context, path, name string, request func(Change) any) (Title, error) {
-	for {
-		entry, err := c.Title(ctx, name)
-		if err != nil {
-			return Title{}, err
-		}
-		var changed Title
-		err = c.Call(ctx, wire.JSON, http.MethodPost, path, request(Change{Name: name, Changes: entry.Changes}), &changed)
-		if wire.Status(err) != http.StatusPreconditionFailed {
-			return changed, err
-		}
+// change reads an entry and asks to change it. Its error is a 412 if another change gets in between, since the
+// caller may not want its own on top of that.
+func (c *Client) change(ctx context.Context, path, name string, request func(Change) any) (changed Title, err error) {
+	entry, err := c.Title(ctx, name)
+	if err != nil {
+		return Title{}, err
 	}
+	err = c.Call(ctx, wire.JSON, http.MethodPost, path, request(Change{Name: name, Changes: entry.Changes}), &changed)
+	return changed, err
 }
 
 // Title gives a title's entry, whose State is Unknown if there is no such title.

@@ -46,26 +46,28 @@ type sourceError struct{ error }
 
 func (e sourceError) Unwrap() error { return e.error }
 
+var errOvertaken = errors.New("somebody else has changed the title since this command began, and that stands: publish again to replace it")
+
 // Publish publishes one title. Nothing of it can be seen unless all of it is acknowledged.
 func (p Publisher) Publish(ctx context.Context, item Item) (Result, error) {
-	item, err := p.named(ctx, item)
+	item, entry, err := p.named(ctx, item)
 	if err != nil {
 		return Result{}, err
 	}
-	return p.publish(ctx, item)
+	return p.publish(ctx, item, entry.Changes)
 }
 
-// named gives an item the name under which the catalogue has it, or else the usual spelling.
-func (p Publisher) named(ctx context.Context, item Item) (Item, error) {
+// named gives an item the name under which the catalogue has it, or else the usual spelling. It also gives the entry.
+func (p Publisher) named(ctx context.Context, item Item) (Item, originapi.Title, error) {
 	if err := title.CheckName(item.Name); err != nil {
-		return item, sourceError{err}
+		return item, originapi.Title{}, sourceError{err}
 	}
 	entry, err := p.Origin.Title(ctx, item.Name)
-	item.Name = entry.Name
-	if entry.State == originapi.Unknown {
-		item.Name = title.Spelling(item.Name)
+	if err == nil && entry.State == originapi.Unknown && entry.Name != title.Spelling(item.Name) {
+		entry, err = p.Origin.Title(ctx, title.Spelling(item.Name))
 	}
-	return item, err
+	item.Name = entry.Name
+	return item, entry, err
 }
 
 func isVideo(source string) bool {
@@ -73,12 +75,13 @@ func isVideo(source string) bool {
 	return err == nil && !info.IsDir() && !isPlaylist(source)
 }
 
-func (p Publisher) publish(ctx context.Context, item Item) (Result, error) {
+// publish changes a title only while its count of changes is the one that was seen when the command began.
+func (p Publisher) publish(ctx context.Context, item Item, seen uint64) (Result, error) {
 	send, files, err := p.prepare(ctx, item)
 	if err != nil {
 		return Result{}, sourceError{err}
 	}
-	return p.sendUntilIn(ctx, item, p.stamp(item, files), send)
+	return p.sendUntilIn(ctx, item, seen, p.stamp(item, files), send)
 }
 
 // A sender makes one attempt.
@@ -107,15 +110,16 @@ func (p *Package) sendAsItIs(ctx context.Context, a attempt) (Result, error) {
 	return a.send(ctx, p, title.Hash{})
 }
 
-// sendUntilIn tries until no other change to the title comes first.
-func (p Publisher) sendUntilIn(ctx context.Context, item Item, stamp title.Hash, send sender) (Result, error) {
+// sendUntilIn commits over the entry that was seen. If another change comes first, the title is in only if that
+// has left it as this one would have.
+func (p Publisher) sendUntilIn(ctx context.Context, item Item, seen uint64, stamp title.Hash, send sender) (Result, error) {
 	var sent int64
 	for {
 		entry, err := p.Origin.Title(ctx, item.Name)
 		if err != nil {
 			return Result{}, err
 		}
-		result, err := p.attemptOver(ctx, entry, item, stamp, send)
+		result, err := attempt{Publisher: p, item: item, entry: entry, overtaken: entry.Changes != seen, stamp: stamp}.make(ctx, send)
 		sent += result.Sent
 		result.Sent = sent
 		if wire.Status(err) != http.StatusPreconditionFailed && !errors.Is(err, errWorkInUse) {
@@ -124,15 +128,18 @@ func (p Publisher) sendUntilIn(ctx context.Context, item Item, stamp title.Hash,
 	}
 }
 
-func (p Publisher) attemptOver(ctx context.Context, entry originapi.Title, item Item, stamp title.Hash, send sender) (Result, error) {
-	if err := item.Licence.ApplyTo(new(entry)); err != nil {
+func (a attempt) make(ctx context.Context, send sender) (_ Result, err error) {
+	if a.overtaken && a.entry.State != originapi.Live {
+		return Result{}, errOvertaken
+	}
+	if err := a.item.Licence.ApplyTo(new(a.entry)); err != nil {
 		return Result{}, sourceError{err}
 	}
-	current, err := p.manifestOf(ctx, entry)
+	a.current, err = a.manifestOf(ctx, a.entry)
 	if err != nil {
 		return Result{}, err
 	}
-	return send(ctx, attempt{Publisher: p, item: item, entry: entry, current: current, stamp: stamp})
+	return send(ctx, a)
 }
 
 // attempt publishes an item over one state of its entry. Its error is a 412 if that state has passed.
@@ -142,7 +149,9 @@ type attempt struct {
 	entry originapi.Title
 	// current is the entry's manifest, or nil.
 	current *title.Manifest
-	stamp   title.Hash
+	// overtaken is set if the entry has changed since the command began. The attempt then commits nothing.
+	overtaken bool
+	stamp     title.Hash
 }
 
 func (a attempt) send(ctx context.Context, pkg *Package, source title.Hash) (Result, error) {
@@ -152,6 +161,9 @@ func (a attempt) send(ctx context.Context, pkg *Package, source title.Hash) (Res
 	for _, warning := range pkg.Warnings {
 		slog.Warn(warning, "title", a.item.Name)
 	}
+	if a.overtaken {
+		return a.foundDone(pkg.Manifest)
+	}
 	link := cmp.Or(a.link, newUplink(uploadsAtOnce))
 	result, err := pkg.send(ctx, a.Origin, link, a.Progress, func() (originapi.Title, error) {
 		change := originapi.Change{Name: a.entry.Name, Changes: a.entry.Changes}
@@ -160,6 +172,17 @@ func (a attempt) send(ctx context.Context, pkg *Package, source title.Hash) (Res
 	})
 	result.Ladders = laddersOf(pkg.Manifest)
 	return result, err
+}
+
+// foundDone gives the entry if another publisher has made it just what the draft would have.
+func (a attempt) foundDone(draft *title.Manifest) (Result, error) {
+	wanted := a.entry
+	err := a.item.Licence.ApplyTo(&wanted)
+	sameTerms := err == nil && wanted.From.Equal(a.entry.From) && wanted.Until.Equal(a.entry.Until) && a.forecast() == a.entry.Forecast
+	if !sameTerms || a.current == nil || a.current.Content() != draft.Content() {
+		return Result{}, errOvertaken
+	}
+	return Result{Title: a.entry, Ladders: laddersOf(a.current)}, nil
 }
 
 func laddersOf(m *title.Manifest) []title.Ladder {

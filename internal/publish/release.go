@@ -25,6 +25,8 @@ import (
 const (
 	// titlesAtOnce lets one title be read while another is sent or committed.
 	titlesAtOnce = 3
+	// asksAtOnce has a night's new titles looked up within seconds, from far away too.
+	asksAtOnce = 16
 	// renewEvery lets a claim outlive a few renewals that fail.
 	renewEvery = originapi.ClaimLife / 5
 	// askEvery is how often a publisher with nothing left to do asks after the titles that others have in hand.
@@ -41,7 +43,7 @@ func (p Publisher) Release(ctx context.Context, items []Item, done func(Item, Re
 	const randomLetters = 8
 	p.link = newUplink(uploadsAtOnce * min(len(items), titlesAtOnce))
 	r := &sharing{Publisher: p, holder: host + "/" + rand.Text()[:randomLetters], alone: len(items) == 1, done: done}
-	if err := r.noteChanges(ctx); err != nil {
+	if err := r.noteChanges(ctx, items); err != nil {
 		return err
 	}
 	var pending []*turn
@@ -78,14 +80,37 @@ type sharing struct {
 	done    func(Item, Result, error)
 }
 
-func (r *sharing) noteChanges(ctx context.Context) error {
+func (r *sharing) noteChanges(ctx context.Context, items []Item) error {
 	if r.alone {
 		return nil
 	}
 	titles, err := r.Origin.Titles(ctx)
+	if err != nil {
+		return err
+	}
 	r.changesBefore = make(map[string]uint64, len(titles))
 	for _, entry := range titles {
 		r.changesBefore[entry.Name] = entry.Changes
+	}
+	// A purged title is not listed, and has a count all the same.
+	unlisted := make([]originapi.Title, len(items))
+	group, ctx := errgroup.WithContext(ctx)
+	group.SetLimit(asksAtOnce)
+	for i, item := range items {
+		name := title.Spelling(item.Name)
+		if _, listed := r.changesBefore[name]; listed || title.CheckName(name) != nil {
+			continue
+		}
+		group.Go(func() (err error) {
+			unlisted[i], err = r.Origin.Title(ctx, name)
+			return err
+		})
+	}
+	err = group.Wait()
+	for _, entry := range unlisted {
+		if entry.State == originapi.Unknown {
+			r.changesBefore[entry.Name] = entry.Changes
+		}
 	}
 	return err
 }
@@ -106,7 +131,7 @@ var errInHand = errors.New("another publisher has it in hand")
 func isOfOneTitle(err error) bool {
 	_, ofItsFiles := errors.AsType[sourceError](err)
 	refusals := []int{http.StatusBadRequest, http.StatusConflict, http.StatusRequestEntityTooLarge, http.StatusFailedDependency}
-	return ofItsFiles || slices.Contains(refusals, wire.Status(err))
+	return ofItsFiles || errors.Is(err, errOvertaken) || slices.Contains(refusals, wire.Status(err))
 }
 
 func (r *sharing) take(ctx context.Context, t *turn) error {
@@ -131,7 +156,7 @@ func (r *sharing) try(ctx context.Context, t *turn) (Result, error) {
 	if r.alone {
 		return r.Publish(ctx, t.Item)
 	}
-	item, err := r.named(ctx, t.Item)
+	item, _, err := r.named(ctx, t.Item)
 	if err != nil {
 		return Result{}, err
 	}
@@ -163,7 +188,7 @@ func (r *sharing) try(ctx context.Context, t *turn) (Result, error) {
 		return Result{}, errInHand
 	}
 	defer r.hold(ctx, originapi.Claim{Name: item.Name, Holder: r.holder})()
-	return r.publish(ctx, item)
+	return r.publish(ctx, item, r.changesBefore[item.Name])
 }
 
 // unchanged acknowledges a title that is published as it would be now, once the origin has read its copies: for

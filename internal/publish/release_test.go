@@ -107,7 +107,7 @@ func TestTwoEncodingsOfOneSourceMakeOneVersion(t *testing.T) {
 			},
 			read: func(ctx context.Context, dir string) (*Package, error) { return ReadHLS(ctx, "film", dir, nil) },
 		}
-		return Publisher{Origin: origin, Work: t.TempDir()}.sendUntilIn(t.Context(), Item{Name: "film"}, title.Hash{}, e.send)
+		return Publisher{Origin: origin, Work: t.TempDir()}.sendUntilIn(t.Context(), Item{Name: "film"}, 0, title.Hash{}, e.send)
 	}
 	var first Result
 	second, err := encodeOn(pausedOrigin{c.Operator, sync.OnceFunc(func() { first, _ = encodeOn(c.Operator, "quick") })}, "paused")

@@ -6,6 +6,7 @@ import (
 	"crypto/rand"
 	"crypto/sha256"
 	"crypto/x509"
+	"encoding/base32"
 	"encoding/hex"
 	"errors"
 	"fmt"
@@ -17,6 +18,12 @@ type Token string
 
 // NewToken draws a token of 128 random bits.
 func NewToken() Token { return Token(rand.Text()) }
+
+// TokenFrom makes a token of a secret that has at least 128 random bits.
+func TokenFrom(secret []byte) Token {
+	const letters = 26 // as many as NewToken gives
+	return Token(base32.StdEncoding.EncodeToString(secret)[:letters])
+}
 
 // Digest is what the origin stores in place of the token. Letter case and surrounding space,
 // which change when people copy a token, do not count.

@@ -42,8 +42,8 @@ const (
 	// retryWait bounds all the attempts of one operation. It outlasts an election.
 	retryWait  = 6 * time.Second
 	retryPause = 20 * time.Millisecond
-	// maxOps is the most operations in a transaction: etcd's default limit, less the head.
-	maxOps = 127
+	// maxOps is the most operations in a transaction: etcd's default limit, less a command's three guards, its receipt and the head.
+	maxOps = 123
 )
 
 // ErrRetry marks a failure that another attempt may not meet.
@@ -53,6 +53,9 @@ var ErrRetry = errors.New("try again")
 type Catalogue struct {
 	etcd *clientv3.Client
 	full atomic.Bool // whether the last write met etcd's quota
+	// lease and running serve commands.
+	lease   sharedLease
+	running turns
 
 	mu       sync.RWMutex
 	revision int64
@@ -286,13 +289,18 @@ func (c *Catalogue) write(ctx context.Context, conditions []clientv3.Cmp, ops ..
 	defer cancel()
 	ops = append(slices.Clip(ops), clientv3.OpPut(headKey, ""))
 	result, err := c.etcd.Txn(ctx).If(conditions...).Then(ops...).Else(clientv3.OpPut(headKey, refused)).Commit()
+	return c.outcome(err == nil && result.Succeeded, err)
+}
+
+// outcome gives the error of a write, from whether its conditions held and from etcd's own error.
+func (c *Catalogue) outcome(held bool, err error) error {
 	if c.noteQuota(err) {
 		return errQuota
 	}
 	if err != nil {
 		return noMajority(err)
 	}
-	if !result.Succeeded {
+	if !held {
 		return fmt.Errorf("%w: the catalogue keeps changing", ErrRetry)
 	}
 	return nil

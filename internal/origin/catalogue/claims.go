@@ -17,6 +17,10 @@ func (c *Catalogue) Claim(ctx context.Context, name, holder string) (string, err
 	ctx, cancel := context.WithTimeout(ctx, attemptWait)
 	defer cancel()
 	key := claimPrefix + name
+	standing, err := c.guards(ActorOf(ctx), nil)
+	if err != nil {
+		return "", err
+	}
 	found, err := c.etcd.Get(ctx, key)
 	if err != nil {
 		return "", noMajority(err)
@@ -32,7 +36,7 @@ func (c *Catalogue) Claim(ctx context.Context, name, holder string) (string, err
 	var result *clientv3.TxnResponse
 	if err == nil {
 		unchanged := clientv3.Compare(clientv3.ModRevision(key), "=", revision)
-		result, err = c.etcd.Txn(ctx).If(unchanged).Then(clientv3.OpPut(key, holder, clientv3.WithLease(lease.ID))).Commit()
+		result, err = c.etcd.Txn(ctx).If(append(standing, unchanged)...).Then(clientv3.OpPut(key, holder, clientv3.WithLease(lease.ID))).Commit()
 	}
 	switch {
 	case c.noteQuota(err):
@@ -50,7 +54,11 @@ func (c *Catalogue) Unclaim(ctx context.Context, name, holder string) error {
 	ctx, cancel := context.WithTimeout(ctx, attemptWait)
 	defer cancel()
 	key := claimPrefix + name
-	_, err := c.etcd.Txn(ctx).If(clientv3.Compare(clientv3.Value(key), "=", holder)).Then(clientv3.OpDelete(key)).Commit()
+	standing, err := c.guards(ActorOf(ctx), nil)
+	if err != nil {
+		return err
+	}
+	_, err = c.etcd.Txn(ctx).If(append(standing, clientv3.Compare(clientv3.Value(key), "=", holder))...).Then(clientv3.OpDelete(key)).Commit()
 	if err != nil {
 		return noMajority(err)
 	}

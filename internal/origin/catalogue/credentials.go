@@ -39,20 +39,23 @@ func (c *Catalogue) writeAll(ctx context.Context, conditions []clientv3.Cmp, ops
 	return nil
 }
 
-// Revoke ends a subject's credentials and token.
-func (c *Catalogue) Revoke(ctx context.Context, authority *trust.Authority, subject originapi.Subject) error {
-	key, err := subjectKey(subject)
-	if err != nil {
-		return err
-	}
-	err = c.Update(ctx, func() error {
-		c.mu.RLock()
-		ended, unchanged := c.end(authority, key, "", c.now()), c.serials.unchanged(key)
-		c.mu.RUnlock()
-		return c.write(ctx, []clientv3.Cmp{unchanged}, append(ended, c.tokens.remove(key), c.logged(ctx, "revoke", "", key))...)
-	})
-	if err != nil {
-		return err
+// Revoke ends the credentials and tokens of subjects, each in one step.
+func (c *Catalogue) Revoke(ctx context.Context, authority *trust.Authority, subjects ...originapi.Subject) error {
+	for i := CommandOf(ctx).Progress(); i < len(subjects); i++ {
+		key, err := subjectKey(subjects[i])
+		if err != nil {
+			return err
+		}
+		step := Step{Progress: i + 1, Last: i+1 == len(subjects)}
+		err = c.Update(ctx, func() error {
+			c.mu.RLock()
+			ended, unchanged := c.end(authority, key, "", c.now()), c.serials.unchanged(key)
+			c.mu.RUnlock()
+			return c.writeStep(ctx, step, []clientv3.Cmp{unchanged}, append(ended, c.tokens.remove(key), c.logged(ctx, "revoke", "", key))...)
+		})
+		if err != nil {
+			return err
+		}
 	}
 	return c.Sync(ctx)
 }

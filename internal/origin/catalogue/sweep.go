@@ -98,7 +98,9 @@ func (c *Catalogue) requestSweep(shelf Shelf) clientv3.Op {
 
 // PurgeUploads has every node delete what unfinished publishes have left, now or when it returns.
 func (c *Catalogue) PurgeUploads(ctx context.Context) error {
-	return c.Update(ctx, func() error { return c.write(ctx, nil, c.requestSweep(Titles), c.logged(ctx, "purge", "uploads")) })
+	return c.Update(ctx, func() error {
+		return c.writeStep(ctx, Step{Last: true, Answer: struct{}{}}, nil, c.requestSweep(Titles), c.logged(ctx, "purge", "uploads"))
+	})
 }
 
 // SweepDue reports whether a node has a sweep to begin or to finish, and the request that it is for.

@@ -118,14 +118,14 @@ func (c *Catalogue) Edit(change originapi.Change) (*Edit, error) {
 	entry := c.named(change.Name)
 	edit := &Edit{Title: entry, catalogue: c, unchanged: c.titles.unchanged(entry.Name)}
 	if edit.Changes != change.Changes {
-		return nil, wire.Errorf(http.StatusPreconditionFailed, "the title %q has had %d changes, not %d", change.Name, edit.Changes, change.Changes)
+		return nil, wire.Errorf(http.StatusPreconditionFailed, "the title %q was changed meanwhile, so nothing was done: it has had %d changes, not %d", change.Name, edit.Changes, change.Changes)
 	}
 	edit.Changes++
 	return edit, nil
 }
 
 func (e *Edit) write(ctx context.Context, conditions []clientv3.Cmp, ops ...clientv3.Op) error {
-	return e.catalogue.write(ctx, append(conditions, e.unchanged), append(ops, e.catalogue.titles.put(e.Name, e.Title))...)
+	return e.catalogue.writeStep(ctx, Step{Last: true, Answer: e.Title}, append(conditions, e.unchanged), append(ops, e.catalogue.titles.put(e.Name, e.Title))...)
 }
 
 func (e *Edit) logged(ctx context.Context, what, format string, version uint64) clientv3.Op {
@@ -153,6 +153,7 @@ func (e *Edit) Amend(ctx context.Context, fence Fence, manifest title.Hash) erro
 	amended := versions.put(name, version{Manifest: manifest, Tracks: e.catalogue.Tracks(e.Title)})
 	former := versions.put(name+"\x00former", version{Manifest: e.Manifest})
 	e.Manifest = manifest
+	e.Changes-- // No operator's change is the less right for this one, so none is to be refused for it.
 	return e.write(ctx, []clientv3.Cmp{fence.holds}, amended, former)
 }
 

@@ -51,8 +51,9 @@ func (t token) unused() map[string]time.Time {
 }
 
 // IssueTokens makes a one-time enrolment token for each name. Its unused ones stay good, unless the
-// request replaces them.
+// request replaces them. Every copy of a command gives the same tokens, though none is stored.
 func (c *Catalogue) IssueTokens(ctx context.Context, request originapi.TokenRequest) ([]trust.Token, error) {
+	command := CommandOf(ctx)
 	listed := map[string]bool{}
 	for _, name := range request.Names {
 		_, err := subjectKey(originapi.Subject{Role: request.Role, Name: name})
@@ -66,21 +67,24 @@ func (c *Catalogue) IssueTokens(ctx context.Context, request originapi.TokenRequ
 	}
 	tokens := []trust.Token{}
 	for names := range slices.Chunk(request.Names, maxOps-1) { // One more write logs them.
-		request.Names = names
-		batch := make([]trust.Token, len(names))
-		for i := range batch {
-			batch[i] = trust.NewToken()
+		batch := originapi.TokenRequest{Role: request.Role, Names: names, Replace: request.Replace}
+		first := len(tokens)
+		for _, name := range names {
+			tokens = append(tokens, command.token(name))
 		}
-		err := c.Update(ctx, func() error { return c.addTokens(ctx, request, batch) })
+		if command.Progress() >= len(tokens) {
+			continue
+		}
+		step := Step{Progress: len(tokens), Last: len(tokens) == len(request.Names)}
+		err := c.Update(ctx, func() error { return c.addTokens(ctx, step, batch, tokens[first:]) })
 		if err != nil {
 			return nil, err
 		}
-		tokens = append(tokens, batch...)
 	}
 	return tokens, nil
 }
 
-func (c *Catalogue) addTokens(ctx context.Context, request originapi.TokenRequest, tokens []trust.Token) error {
+func (c *Catalogue) addTokens(ctx context.Context, step Step, request originapi.TokenRequest, tokens []trust.Token) error {
 	var conditions []clientv3.Cmp
 	var ops []clientv3.Op
 	var keys []string
@@ -93,7 +97,7 @@ func (c *Catalogue) addTokens(ctx context.Context, request originapi.TokenReques
 		}
 		conditions = append(conditions, c.tokens.unchanged(key))
 		c.mu.RUnlock()
-		delete(next.Earlier, next.Digest) // An earlier attempt may have been committed.
+		delete(next.Earlier, next.Digest) // Outside a command, an earlier attempt may have been committed.
 		if len(next.Earlier) >= mostUnused {
 			return wire.Errorf(http.StatusConflict, "%s has %d unused tokens: use one, or void them with --replace", key, len(next.Earlier))
 		}
@@ -103,7 +107,7 @@ func (c *Catalogue) addTokens(ctx context.Context, request originapi.TokenReques
 	if request.Replace {
 		detail = "in place of unused ones"
 	}
-	return c.write(ctx, conditions, append(ops, c.logged(ctx, "token", detail, keys...))...)
+	return c.writeStep(ctx, step, conditions, append(ops, c.logged(ctx, "token", detail, keys...))...)
 }
 
 // Enrol uses up a subject's tokens, and returns a certificate that replaces its earlier ones.

@@ -1,0 +1,161 @@
+package origin_test
+
+import (
+	"context"
+	"encoding/json"
+	"fmt"
+	"net/http"
+	"sync"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+	clientv3 "go.etcd.io/etcd/client/v3"
+
+	"velmora.example/roadside.git/internal/origin"
+	"velmora.example/roadside.git/internal/origin/catalogue"
+	"velmora.example/roadside.git/internal/origin/origintest"
+	"velmora.example/roadside.git/internal/originapi"
+	"velmora.example/roadside.git/internal/trust"
+	"velmora.example/roadside.git/internal/wire"
+)
+
+// faultyWrites has a say in each transaction that is a step of a command.
+type faultyWrites struct {
+	clientv3.KV
+	fault func(commit func() (*clientv3.TxnResponse, error)) (*clientv3.TxnResponse, error)
+}
+
+type faultyTxn struct {
+	clientv3.Txn
+	kv     *faultyWrites
+	isStep bool
+}
+
+func (f *faultyWrites) Txn(ctx context.Context) clientv3.Txn {
+	return &faultyTxn{Txn: f.KV.Txn(context.WithoutCancel(ctx)), kv: f}
+}
+
+func (f *faultyTxn) If(conditions ...clientv3.Cmp) clientv3.Txn {
+	f.Txn.If(conditions...)
+	return f
+}
+
+func (f *faultyTxn) Then(ops ...clientv3.Op) clientv3.Txn {
+	f.isStep = ops[0].IsTxn()
+	f.Txn.Then(ops...)
+	return f
+}
+
+func (f *faultyTxn) Else(ops ...clientv3.Op) clientv3.Txn {
+	f.Txn.Else(ops...)
+	return f
+}
+
+func (f *faultyTxn) Commit() (*clientv3.TxnResponse, error) {
+	if f.isStep && f.kv.fault != nil {
+		return f.kv.fault(f.Txn.Commit)
+	}
+	return f.Txn.Commit()
+}
+
+// withFaultyCatalogue starts an origin, and one more catalogue on its etcd.
+func withFaultyCatalogue(t *testing.T) (*origintest.Cluster, *catalogue.Catalogue, *faultyWrites) {
+	var etcd *clientv3.Client
+	c := origintest.Start(t, 1, func(_ context.Context, host *origin.Host) (func(context.Context) error, error) {
+		etcd = host.Etcd
+		return func(context.Context) error { return nil }, nil
+	})
+	writes := &faultyWrites{KV: etcd.KV}
+	faulty := catalogue.New(&clientv3.Client{KV: writes, Lease: etcd.Lease, Watcher: etcd.Watcher}, new(trust.Revocations))
+	var following sync.WaitGroup
+	following.Go(func() { assert.NoError(t, faulty.Follow(t.Context())) })
+	t.Cleanup(following.Wait)
+	return c, faulty, writes
+}
+
+func withdrawOnce(ctx context.Context, c *catalogue.Catalogue) (json.RawMessage, error) {
+	ctx = catalogue.WithActor(ctx, catalogue.Actor{Who: "operator/ana", Serial: "1"})
+	return c.Once(ctx, catalogue.Order{}, func(ctx context.Context) (entry any, err error) {
+		err = c.Update(ctx, func() error {
+			edit, err := c.Edit(originapi.Change{Name: "film", Changes: 1})
+			if err != nil {
+				return err
+			}
+			err = edit.Withdraw(ctx)
+			entry = edit.Title
+			return err
+		})
+		return entry, err
+	})
+}
+
+func actionsIn(t *testing.T, c *origintest.Cluster) (actions []originapi.Action) {
+	require.NoError(t, c.Operator.Audit(t.Context(), time.Time{}, func(a originapi.Action) error {
+		if a.What != "renew" { // The tests' operator goes on record at some time.
+			actions = append(actions, a)
+		}
+		return nil
+	}))
+	return actions
+}
+
+func TestAChangeWhoseWriteTimedOutIsNotRefusedForItsOwnSake(t *testing.T) {
+	t.Parallel()
+	c, faulty, writes := withFaultyCatalogue(t)
+	publish(c, "film", 1)
+	writes.fault = func(commit func() (*clientv3.TxnResponse, error)) (*clientv3.TxnResponse, error) {
+		writes.fault = nil
+		_, _ = commit()
+		return nil, context.DeadlineExceeded
+	}
+	answer, err := withdrawOnce(t.Context(), faulty)
+	require.NoError(t, err)
+	require.Contains(t, string(answer), `"withdrawn"`)
+	require.Len(t, actionsIn(t, c), 2)
+}
+
+func TestAWriteThatARevocationOvertakesChangesNothing(t *testing.T) {
+	t.Parallel()
+	c, faulty, writes := withFaultyCatalogue(t)
+	film := publish(c, "film", 1)
+	writes.fault = func(commit func() (*clientv3.TxnResponse, error)) (*clientv3.TxnResponse, error) {
+		writes.fault = nil
+		require.NoError(t, c.Operator.Revoke(t.Context(), originapi.Subject{Role: trust.RoleOperator, Name: "ana"}))
+		return commit()
+	}
+	_, err := withdrawOnce(t.Context(), faulty)
+	require.Equal(t, http.StatusForbidden, wire.Status(err))
+	requirePlays(t, c, "film", film)
+}
+
+func TestEachBatchOfTokensIsIssuedOnceThoughEveryWriteTimesOut(t *testing.T) {
+	t.Parallel()
+	c, faulty, writes := withFaultyCatalogue(t)
+	writes.fault = func(commit func() (*clientv3.TxnResponse, error)) (*clientv3.TxnResponse, error) {
+		answer, err := commit()
+		if err == nil && answer.Succeeded {
+			return nil, context.DeadlineExceeded
+		}
+		return answer, err
+	}
+	request := originapi.TokenRequest{Role: trust.RoleTablet, Replace: true}
+	for i := range 300 {
+		request.Names = append(request.Names, fmt.Sprint("bus ", i))
+	}
+	answer, err := faulty.Once(t.Context(), catalogue.Order{}, func(ctx context.Context) (any, error) { return faulty.IssueTokens(ctx, request) })
+	require.NoError(t, err)
+	var logged []string
+	for _, action := range actionsIn(t, c) {
+		logged = append(logged, action.Objects...)
+	}
+	require.Len(t, logged, len(request.Names))
+	var tokens []trust.Token
+	require.NoError(t, json.Unmarshal(answer, &tokens))
+	for _, i := range []int{0, 150, 299} {
+		credential, err := c.Operator.Enrol(t.Context(), c.Authority.Bundle, tokens[i])
+		require.NoError(t, err)
+		require.Equal(t, request.Names[i], credential.Name)
+	}
+}

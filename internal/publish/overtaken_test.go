@@ -1,0 +1,75 @@
+package publish
+
+import (
+	"context"
+	"sync"
+	"testing"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+
+	"velmora.example/roadside.git/internal/origin/origintest"
+	"velmora.example/roadside.git/internal/originapi"
+)
+
+// lateOrigin does something else before its first claim.
+type lateOrigin struct {
+	*originapi.Client
+	meanwhile func()
+}
+
+func (o lateOrigin) Claim(ctx context.Context, claim originapi.Claim) (originapi.Claimed, error) {
+	o.meanwhile()
+	return o.Client.Claim(ctx, claim)
+}
+
+func TestAPausedPublisherUndoesNothing(t *testing.T) {
+	t.Parallel()
+	for when, paused := range map[string]func(*originapi.Client, func()) Catalogue{
+		"before its commits": func(c *originapi.Client, meanwhile func()) Catalogue { return pausedOrigin{c, meanwhile} },
+		"before its claims":  func(c *originapi.Client, meanwhile func()) Catalogue { return lateOrigin{c, meanwhile} },
+	} {
+		t.Run(when, func(t *testing.T) {
+			t.Parallel()
+			c, ctx := origintest.Start(t, 1, nil), t.Context()
+			items, _, err := Items(night(t, 5))
+			require.NoError(t, err)
+			var want []originapi.Title
+			meanwhile := sync.OnceFunc(func() {
+				for _, item := range items {
+					_, err := Publisher{Origin: c.Operator}.Publish(ctx, item)
+					assert.NoError(t, err)
+				}
+				c.Publish(origintest.Draft("0", 1, 2, 100))
+				_, withdrawErr := c.Operator.Withdraw(ctx, "1")
+				_, againErr := c.Operator.Withdraw(ctx, "2")
+				_, purgeErr := c.Operator.Purge(ctx, "2")
+				var err error
+				want, err = c.Operator.Titles(ctx)
+				for _, err := range []error{withdrawErr, againErr, purgeErr, err} {
+					assert.NoError(t, err)
+				}
+			})
+			outcomes := map[string]error{}
+			err = Publisher{Origin: paused(c.Operator, meanwhile)}.Release(ctx, items, func(item Item, _ Result, err error) { outcomes[item.Name] = err })
+			require.NoError(t, err)
+			require.Equal(t, map[string]error{"0": errOvertaken, "1": errOvertaken, "2": errOvertaken, "3": nil, "4": nil}, outcomes)
+			titles, err := c.Operator.Titles(ctx)
+			require.NoError(t, err)
+			require.Equal(t, want, titles)
+		})
+	}
+}
+
+func TestAReleaseTakesATitleThatWasPurgedBeforeIt(t *testing.T) {
+	t.Parallel()
+	c := origintest.Start(t, 1, nil)
+	c.Publish(origintest.Draft("0", 1, 2, 100))
+	_, err := c.Operator.Withdraw(t.Context(), "0")
+	require.NoError(t, err)
+	_, err = c.Operator.Purge(t.Context(), "0")
+	require.NoError(t, err)
+	results, _, err := release(t, Publisher{Origin: c.Operator}, night(t, 2))
+	require.NoError(t, err)
+	require.EqualValues(t, 2, results["0"].Version)
+}
