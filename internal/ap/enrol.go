@@ -1,6 +1,7 @@
 package ap
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -42,6 +43,7 @@ type Enrolment struct {
 // exchanges the token for one. Otherwise a new token is tried meanwhile, so that serving does not
 // wait for the origin, and serve is ended and called again with what that gives.
 func (e Enrolment) Run(ctx context.Context, serve func(context.Context, *trust.Credential) error) error {
+	e.Token = cmp.Or(e.Token, trust.PendingToken(e.Path))
 	credential, err := trust.LoadCredential(e.Path)
 	if err != nil {
 		credential, err = e.replace(ctx, err)
@@ -115,21 +117,21 @@ func (e Enrolment) enrol(ctx context.Context, bundle *trust.Bundle, patience tim
 		}
 	}
 	bundle = bundle.Public() // It must catch up apart from the running daemon's, whose credential may be revoked.
-	// The token works once, so find out first whether what it gives can be kept.
-	err = errors.Join(os.WriteFile(e.Path+".test", bundle.PEM(), 0o600), os.RemoveAll(e.Path+".test"))
+	application, err := trust.Apply(e.Path, e.Token)
 	if err != nil {
-		return nil, fmt.Errorf("a credential could not be saved: %w", err)
+		return nil, err
 	}
 	origin := originapi.New(e.Origins, bundle, originapi.Options{Patience: patience, Keys: bundle})
 	defer origin.Close()
-	credential, err := origin.Enrol(ctx, bundle, e.Token)
+	credential, err := origin.Apply(ctx, bundle, application)
 	if err != nil {
 		return nil, err
 	}
 	if credential.Role != trust.RoleAP {
+		application.End()
 		return nil, fmt.Errorf("%w, but that of %s", errOtherRole, credential.Subject())
 	}
-	err = credential.Save(e.Path)
+	err = application.Granted(credential)
 	if err != nil {
 		return nil, err
 	}

@@ -1,14 +1,12 @@
 package cli
 
 import (
-	"errors"
 	"fmt"
 	"os"
 	"path/filepath"
 
 	"github.com/spf13/cobra"
 
-	"velmora.example/roadside.git/internal/durable"
 	"velmora.example/roadside.git/internal/originapi"
 	"velmora.example/roadside.git/internal/trust"
 )
@@ -51,7 +49,15 @@ func enrolCommand() *cobra.Command {
 			return err
 		}
 		return saveCredential(cmd, args[1], func() (*trust.Credential, error) {
-			return originapi.New(origins, bundle, originapi.Options{Patience: operatorPatience, Keys: bundle}).Enrol(cmd.Context(), bundle, trust.Token(args[0]))
+			application, err := trust.Apply(args[1], trust.Token(args[0]))
+			if err != nil {
+				return nil, err
+			}
+			credential, err := originapi.New(origins, bundle, originapi.Options{Patience: operatorPatience, Keys: bundle}).Apply(cmd.Context(), bundle, application)
+			if err != nil {
+				return nil, err
+			}
+			return credential, application.Granted(credential)
 		})
 	}
 	return cmd
@@ -71,24 +77,24 @@ func issueCommand() *cobra.Command {
 		if err != nil {
 			return err
 		}
-		return saveCredential(cmd, args[1], func() (*trust.Credential, error) { return authority.Issue(trust.RoleOperator, args[0]) })
+		return saveCredential(cmd, args[1], func() (*trust.Credential, error) {
+			credential, err := authority.Issue(trust.RoleOperator, args[0])
+			if err != nil {
+				return nil, err
+			}
+			return credential, credential.Save(args[1])
+		})
 	}
 	return cmd
 }
 
-// saveCredential first makes sure that it can write the file, since a token works only once.
-func saveCredential(cmd *cobra.Command, path string, obtain func() (*trust.Credential, error)) error {
+// saveCredential has a credential written to a path, unless a file is there.
+func saveCredential(cmd *cobra.Command, path string, write func() (*trust.Credential, error)) error {
 	if _, err := os.Stat(path); err == nil {
 		return fmt.Errorf("%s exists already", path)
 	}
-	if err := durable.WriteFile(path, nil, 0o600); err != nil {
-		return err
-	}
-	credential, err := obtain()
+	credential, err := write()
 	if err != nil {
-		return errors.Join(err, os.Remove(path))
-	}
-	if err := credential.Save(path); err != nil {
 		return err
 	}
 	_, err = fmt.Fprintf(cmd.OutOrStdout(), "wrote the credential of %s to %s\n", credential.Subject(), path)

@@ -20,12 +20,25 @@ func (c *Client) RequestTokens(ctx context.Context, request TokenRequest) (token
 }
 
 // Enrol exchanges a token for a credential, which replaces any earlier one of the same name. The
-// client needs only the bundle. Save the result: the token will not give another.
+// client needs only the bundle. Its key is in memory alone, so if it fails the token may be spent.
 func (c *Client) Enrol(ctx context.Context, bundle *trust.Bundle, token trust.Token) (*trust.Credential, error) {
 	applicant, err := trust.NewApplicant()
 	if err != nil {
 		return nil, err
 	}
+	return c.enrol(ctx, bundle, token, applicant)
+}
+
+// Apply is Enrol for an application, which can be sent again after any failure but a refusal. The caller must end it otherwise.
+func (c *Client) Apply(ctx context.Context, bundle *trust.Bundle, application *trust.Application) (*trust.Credential, error) {
+	credential, err := c.enrol(ctx, bundle, application.Token, application.Applicant)
+	if err != nil {
+		application.Failed(err)
+	}
+	return credential, err
+}
+
+func (c *Client) enrol(ctx context.Context, bundle *trust.Bundle, token trust.Token, applicant *trust.Applicant) (*trust.Credential, error) {
 	var certificate []byte
 	enrolment := Enrolment{Token: token, PublicKey: applicant.PublicKey}
 	if err := c.Call(ctx, wire.JSON, http.MethodPost, PathEnrol, enrolment, &certificate); err != nil {

@@ -45,6 +45,10 @@ func NewApplicant() (*Applicant, error) {
 	if err != nil {
 		return nil, err
 	}
+	return applicantWith(key)
+}
+
+func applicantWith(key *ecdsa.PrivateKey) (*Applicant, error) {
 	public, err := key.PublicKey.Bytes()
 	return &Applicant{PublicKey: public, key: key}, err
 }
