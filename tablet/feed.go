@@ -86,7 +86,7 @@ func (f *feed) checkIndex(index int32) error {
 	return nil
 }
 
-// serve is play for a stock player.
+// serve is play for a stock player that shows its failures.
 func (f *feed) serve(ctx context.Context, index int32, playerChooses bool) ([]byte, fetch.Part, error) {
 	return f.play(ctx, index, f.paceFor(playerChooses))
 }
@@ -105,6 +105,10 @@ func (f *feed) play(ctx context.Context, index int32, p pace) ([]byte, fetch.Par
 	defer f.leave(ctx, r)
 
 	for !f.view.closed && t.life.Err() == nil {
+		err = f.pastGap(r)
+		if err != nil {
+			return nil, fetch.Part{}, err
+		}
 		f.approach(r)
 		part, retry, ok := f.choose(r)
 		if ok {
@@ -115,9 +119,13 @@ func (f *feed) play(ctx context.Context, index int32, p pace) ([]byte, fetch.Par
 			f.hand(r, part, b)
 			return b, part, nil
 		}
-		if f.hopeless || f.isStranded(r) {
+		if f.hopeless || f.isStranded(r) && !r.skips {
 			f.hopeless = false
-			return nil, part, f.failure(r, nil)
+			err = f.failure(r, nil)
+			if r.skips && errors.Is(err, errRefused) { // The request for the next chunk must not get in before this.
+				f.noteGap(r.index, err)
+			}
+			return nil, part, err
 		}
 		if t.capped { // Nothing wakes it when it becomes stranded.
 			retry = min(retry, t.now()+0.5)
@@ -134,7 +142,7 @@ func (f *feed) play(ctx context.Context, index int32, p pace) ([]byte, fetch.Par
 // lastWord gives a stock player a chunk that was only being held back when the tablet stopped. mpv would skip it.
 func (f *feed) lastWord(r *request) ([]byte, fetch.Part, error) {
 	part, held := f.bestHeld(r.index)
-	if held == nil || f.view.closed || !r.isStockPlayer() {
+	if held == nil || f.view.closed || !r.isStockPlayer() || f.pastGap(r) != nil {
 		return nil, part, ErrClosed
 	}
 	b := f.read(part)
@@ -213,6 +221,7 @@ func (f *feed) hand(r *request, part fetch.Part, b []byte) {
 	f.notePlayed(r, part.Rung)
 	f.handed[part.Index] = part.Rung
 	delete(f.timedOut, part.Index)
+	f.closeGap(part.Index)
 	if f.stream != nil && f.stream.next == part.Index {
 		f.following = part.Index + 1
 		f.stream.played(r)

@@ -11,6 +11,7 @@ import (
 	"time"
 
 	"velmora.example/roadside.git/internal/passenger"
+	"velmora.example/roadside.git/internal/portkeep"
 	"velmora.example/roadside.git/internal/wire"
 )
 
@@ -115,7 +116,10 @@ func (t *Tablet) beginView(w http.ResponseWriter, r *http.Request) error {
 }
 
 func (t *Tablet) serveView(w http.ResponseWriter, r *http.Request) error {
-	defer t.letGo(r)
+	if isFFmpeg(r) { // It would skip a chunk that a restart cuts short.
+		portkeep.Keep(r)
+		defer t.letGo(r)
+	}
 	view := t.names.find(r.PathValue("id"))
 	if view == nil {
 		return wire.Errorf(http.StatusGone, "this view has ended: open the title again")

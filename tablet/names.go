@@ -149,9 +149,11 @@ func (n *names) reopen(named *namedView) error {
 	return nil
 }
 
+// forgetOldest passes over a view whose player is waiting for a chunk, if it can.
 func (n *names) forgetOldest() {
-	old, spool := n.views[0], n.tablet.cfg.Spool
-	n.views = slices.Delete(n.views, 0, 1)
+	at := max(slices.IndexFunc(n.views[:len(n.views)-1], func(v *namedView) bool { return v.requests == 0 }), 0)
+	old, spool := n.views[at], n.tablet.cfg.Spool
+	n.views = slices.Delete(n.views, at, at+1)
 	if old.view != nil {
 		old.view.Close()
 	}

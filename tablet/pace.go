@@ -40,6 +40,8 @@ const (
 // which keeps the view's clock and has no time limit.
 type pace struct {
 	hold, patience float64
+	// skips marks a player that takes a failure for a chunk to leave out.
+	skips bool
 }
 
 func (p pace) isStockPlayer() bool { return p.patience > 0 }

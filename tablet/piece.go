@@ -3,6 +3,7 @@ package tablet
 import (
 	"context"
 	"errors"
+	"fmt"
 	"log/slog"
 	"net/http"
 	"slices"
@@ -100,12 +101,15 @@ func (g *get) sourceName() string {
 // lastingRefusals are the origin's answers that waiting doesn't change: a purged title or a revoked tablet.
 var lastingRefusals = []int{http.StatusNotFound, http.StatusGone, http.StatusUnauthorized, http.StatusForbidden}
 
+// errRefused marks one of those.
+var errRefused = errors.New("the origin refuses it")
+
 // cut keeps what an unfinished get brought, if it continues the piece of a chunk that is still
 // wanted, and reports whether it did.
 func (s *stream) cut(g *get, err error) bool {
 	t, part := s.view.tablet, g.part()
 	if g.Cellular && part.Index == s.next && slices.Contains(lastingRefusals, wire.Status(err)) {
-		s.giveUp(err)
+		s.giveUp(fmt.Errorf("%w: %w", errRefused, err))
 	}
 	p := s.pieces[part]
 	wanted := !s.stopped && part.Index >= s.next && s.pinned[part] == nil && !s.suspect[part]

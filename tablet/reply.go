@@ -2,7 +2,6 @@ package tablet
 
 import (
 	"context"
-	"errors"
 	"log/slog"
 	"net/http"
 	"strings"
@@ -11,15 +10,12 @@ import (
 
 	"velmora.example/roadside.git/internal/fetch"
 	"velmora.example/roadside.git/internal/pause"
-	"velmora.example/roadside.git/internal/portkeep"
 	"velmora.example/roadside.git/internal/wire"
 )
 
 const (
 	// chunkTimeout ends a wait for a chunk that nothing can satisfy.
 	chunkTimeout = 30 * time.Second
-	// ffmpegWaits is how many of those ffmpeg is kept for. It shows no error, and skips a chunk that fails.
-	ffmpegWaits = 4
 	// sendPiece is an eighth of a second on a poor link.
 	sendPiece = 32 << 10
 	// headerLead lets Chromium read a header by itself. Otherwise the few kB that come with it may be all that hls.js first sees.
@@ -34,6 +30,10 @@ type reply struct {
 	request *http.Request
 	// playerChooses is set if the player has variants to choose from.
 	playerChooses bool
+
+	// feed and index name the chunk that it is at, once there is one.
+	feed  *feed
+	index int32
 
 	status int
 	sent   bool
@@ -57,12 +57,13 @@ func (w *reply) isBrowser() bool { return strings.HasPrefix(w.request.UserAgent(
 // await waits for a chunk, which Write then sends at the right pace. wholeBody says that the answer is that chunk alone.
 func (w *reply) await(f *feed, index int32, wholeBody bool) ([]byte, fetch.Part, error) {
 	asked := time.Now()
+	w.feed, w.index = f, index
 	if w.isBrowser() && (w.playerChooses || w.Header().Get("Content-Type") == typeMP4) {
 		f.expectProbes()
 	}
 	switch {
 	case isFFmpeg(w.request):
-		w.begin()
+		w.sendHeader() // It opens the next chunk before it reads the one in hand.
 	case w.isBrowser() && wholeBody && f.hasTimedOut(index):
 		stop := w.fill(filler(f.view.edition.Manifest, f.rungs[0].Track, index))
 		defer stop()
@@ -75,26 +76,13 @@ func (w *reply) await(f *feed, index int32, wholeBody bool) ([]byte, fetch.Part,
 	return b, part, err
 }
 
-// begin sends ffmpeg its header at once, since it opens the next chunk before it reads the one in hand. It
-// skips a chunk that is cut short, so the answer must then outlast a restart.
-func (w *reply) begin() {
-	if !w.sent {
-		w.sendHeader()
-		portkeep.Keep(w.request)
-	}
-}
-
 func (w *reply) serve(f *feed, index int32) ([]byte, fetch.Part, error) {
-	for waits := 1; ; waits++ {
-		ctx, cancel := context.WithTimeout(w.request.Context(), f.view.tablet.chunkTimeout)
-		b, part, err := f.serve(ctx, index, w.playerChooses)
-		timedOut := errors.Is(ctx.Err(), context.DeadlineExceeded)
-		cancel()
-		if err == nil || !timedOut || !isFFmpeg(w.request) || waits == ffmpegWaits {
-			return b, part, err
-		}
-		slog.Warn("a player is still waiting", "error", err)
+	if isFFmpeg(w.request) {
+		return w.outwait(f, index)
 	}
+	ctx, cancel := context.WithTimeout(w.request.Context(), f.view.tablet.chunkTimeout)
+	defer cancel()
+	return f.serve(ctx, index, w.playerChooses)
 }
 
 // paceOf gives nil for a chunk that goes out at once.
@@ -185,6 +173,7 @@ func (w *reply) end(failure error) error {
 	case w.request.Context().Err() != nil:
 	case w.sent:
 		slog.Warn("cutting a player's download short", "error", failure)
+		w.noteGap(failure)
 		panic(http.ErrAbortHandler) // Ending the body could pass it off as whole.
 	default:
 		w.Header().Del("Content-Length")

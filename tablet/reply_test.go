@@ -3,7 +3,6 @@ package tablet
 import (
 	"context"
 	"crypto/aes"
-	"io"
 	"net/http"
 	"net/http/httptest"
 	"os"
@@ -44,7 +43,6 @@ func TestEveryWaitEndsWithItsCause(t *testing.T) {
 		got := w.call(http.MethodGet, address, "")
 		require.Equal(t, http.StatusServiceUnavailable, got.StatusCode, address)
 		require.Contains(t, got.body, "no access point is in range")
-		require.ErrorIs(t, w.call(http.MethodGet, address, "", asFFmpeg...).err, io.ErrUnexpectedEOF)
 	}
 }
 

@@ -27,7 +27,7 @@ func begunAs(track int, fitted []byte) string {
 func (w *reply) noteBegun(track int, fitted []byte) {
 	again := w.request.Clone(w.request.Context())
 	again.Header.Set(begunHeader, begunAs(track, fitted))
-	portkeep.Keep(again)
+	portkeep.Amend(again)
 }
 
 // finish sends a mixed chunk that the last tablet had begun.
@@ -38,8 +38,9 @@ func (w *reply) finish(view *View, variant *mix.Variant, index int32) error {
 	if err != nil || !slices.Contains(variant.Tracks(), track) {
 		return fmt.Errorf("%s names no rung of this variant", begunHeader)
 	}
-	w.begin()
+	w.sendHeader()
 	f := view.feedOf(track)
+	w.feed, w.index = f, index
 	b := f.readHeld(index)
 	if b == nil {
 		b, _, err = w.serve(f, index)

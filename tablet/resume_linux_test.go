@@ -1,7 +1,6 @@
 package tablet
 
 import (
-	"context"
 	"io"
 	"net/http"
 	"slices"
@@ -25,17 +24,6 @@ func (r *rider) serveKept(address string) (bound string, crash func()) {
 	}
 	r.w.Cleanup(crash)
 	return port.Addr().String(), crash
-}
-
-func (w *world) openAsFFmpeg(ctx context.Context, address string) io.Reader {
-	request, err := http.NewRequestWithContext(ctx, http.MethodGet, address, nil)
-	require.NoError(w, err)
-	request.Header.Set(asFFmpeg[0], asFFmpeg[1])
-	response, err := http.DefaultClient.Do(request)
-	require.NoError(w, err)
-	w.Cleanup(func() { _ = response.Body.Close() })
-	require.Equal(w, http.StatusOK, response.StatusCode)
-	return response.Body
 }
 
 func TestFFmpegLosesNoChunkToARestart(t *testing.T) {

@@ -84,8 +84,10 @@ func (f *feed) seek(index int32, asked float64) {
 			other.restart()
 		}
 	}
-	s.adoptHeld(room)
-	s.step()
+	if !s.stopped { // One of those may have needed its room.
+		s.adoptHeld(room)
+		s.step()
+	}
 }
 
 // share gives the feed's part of its view's room. The parts go by size, so that all fit whichever
@@ -108,8 +110,13 @@ func (t *Tablet) sharers(v *View) int {
 }
 
 // restart replaces the stream with one on the same clock, which has its present share of the capacity.
+// A stream begins only at a chunk, so one whose player has had the last is not replaced.
 func (s *stream) restart() {
-	if !s.stopped {
+	switch {
+	case s.stopped:
+	case int(s.next) == len(s.track.Chunks):
+		s.stop()
+	default:
 		s.feed.seek(s.next, s.due-s.view.tablet.cfg.Physics.StartupS)
 	}
 }

@@ -39,6 +39,8 @@ type View struct {
 	byteTime  float64
 	usualWait usualWait
 	playhead  playhead
+	// gap is nil unless a player that skips has been refused a chunk.
+	gap *gap
 }
 
 // Open begins a view of the title's newest version, whose first chunk is due the start-up time

@@ -4,31 +4,48 @@ import (
 	"bytes"
 	"errors"
 	"log/slog"
+	"math"
 	"net"
 	"net/http"
+	"slices"
 	"sync"
 	"syscall"
 )
 
-// An answer is one that has begun, and that the next program is to finish if this one ends.
+const headerEnd = "\r\n\r\n"
+
+// notBegun is the bodyAt of an answer of which nothing has been written.
+const notBegun = math.MaxUint64
+
+// An answer is one that the next program is to finish if this one ends.
 type answer struct {
-	// request is as it goes over the wire.
-	request []byte
-	// bodyAt is how many bytes had been written to the connection before the answer's body.
+	// request is as it goes over the wire, and so is header, which is empty if the answer has not begun.
+	request, header []byte
+	// bodyAt is how many bytes go over the connection before the answer's body.
 	bodyAt uint64
 }
 
-// Keep has the next program finish the answer to a request, if this one ends before Release. Call it when the
-// header has been flushed, and before any of the body. It does nothing for a request that didn't come to a Port.
+// Keep has the next program finish the answer to a request, if this one ends before Release. Call it before
+// anything is written. It does nothing for a request that didn't come to a Port.
 //
 // The next program is given r as a new request, and must answer with the same body in the same writes. What the
-// client has had of that is left out. So r may have headers added that say which body it is.
+// client has had of that is left out.
 func Keep(r *http.Request) {
 	c := connOf(r)
-	if c == nil {
-		return
+	if c != nil {
+		warn(c.keep(r, c.resumed == nil))
 	}
-	err := c.keep(r)
+}
+
+// Amend gives the next program r in place of the request that was kept. It may have headers added that say which body it is.
+func Amend(r *http.Request) {
+	c := connOf(r)
+	if c != nil {
+		warn(c.keep(r, false))
+	}
+}
+
+func warn(err error) {
 	if err != nil {
 		slog.Warn("a restart would cut an answer short", "error", err)
 	}
@@ -49,16 +66,21 @@ type conn struct {
 	port   *Port
 	id     uint64
 
-	mu   sync.Mutex
-	kept bool
+	mu sync.Mutex
+	// The keeper has answer while kept is set.
+	kept   bool
+	answer answer
 	// resumed is nil unless the connection came from the last program.
 	resumed *resumption
 }
 
 // A resumption is an answer that the last program began.
 type resumption struct {
-	answer
 	unread *bytes.Reader
+	// begun is set if the client has had some of a header.
+	begun bool
+	// owed is the end of that header, if the client lacks it.
+	owed []byte
 	// header is what has been written again of that, and had the bytes of the body that are still to be left out.
 	header []byte
 	had    uint64
@@ -77,10 +99,7 @@ func connOf(r *http.Request) *conn {
 	return address.conn
 }
 
-func (c *conn) keep(r *http.Request) error {
-	if c.port.keeper == nil {
-		return nil
-	}
+func (c *conn) keep(r *http.Request, isNew bool) error {
 	again := r.Clone(r.Context())
 	again.Header.Set("Connection", "close") // The last program may have read some of the client's next request.
 	var request bytes.Buffer
@@ -88,23 +107,39 @@ func (c *conn) keep(r *http.Request) error {
 	if err != nil {
 		return err
 	}
-	a := answer{request: request.Bytes()}
-	if c.resumed != nil {
-		a.bodyAt = c.resumed.bodyAt
-		return c.entrust(a)
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if isNew {
+		c.answer = answer{bodyAt: notBegun}
 	}
-	a.bodyAt, err = written(c.socket)
+	c.answer.request = request.Bytes()
+	return c.entrust()
+}
+
+// entrust needs the lock.
+func (c *conn) entrust() error {
+	if c.port.keeper == nil {
+		return nil
+	}
+	c.kept = true
+	return c.port.keeper.hold(c.id, c.socket, c.answer)
+}
+
+// noteHeader tells the keeper of a kept answer's first write before the client can see it.
+func (c *conn) noteHeader(b []byte) error {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if !c.kept || c.answer.bodyAt != notBegun {
+		return nil
+	}
+	before, err := written(c.socket)
 	if err != nil {
 		return err
 	}
-	return c.entrust(a)
-}
-
-func (c *conn) entrust(a answer) error {
-	c.mu.Lock()
-	defer c.mu.Unlock()
-	c.kept = true
-	return c.port.keeper.hold(c.id, c.socket, a)
+	header, _, _ := bytes.Cut(b, []byte(headerEnd))
+	c.answer.header = slices.Concat(header, []byte(headerEnd))
+	c.answer.bodyAt = before + uint64(len(c.answer.header))
+	return c.entrust()
 }
 
 func (c *conn) release() {
@@ -122,11 +157,20 @@ func (c *conn) resume(a answer) error {
 	if err != nil {
 		return err
 	}
-	c.resumed = &resumption{answer: a, unread: bytes.NewReader(a.request), had: total - a.bodyAt}
-	if c.port.keeper == nil {
-		return nil
+	c.resumed = &resumption{unread: bytes.NewReader(a.request), begun: a.bodyAt != notBegun}
+	switch {
+	case total >= a.bodyAt:
+		c.resumed.had = total - a.bodyAt
+	case a.bodyAt-total == uint64(len(a.header)), !c.resumed.begun:
+		c.resumed.begun = false
+		a.header, a.bodyAt = nil, notBegun
+	default:
+		c.resumed.owed = a.header[uint64(len(a.header))-min(a.bodyAt-total, uint64(len(a.header))):]
 	}
-	return c.entrust(a)
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	c.answer = a
+	return c.entrust()
 }
 
 func (c *conn) Read(b []byte) (int, error) {
@@ -137,10 +181,15 @@ func (c *conn) Read(b []byte) (int, error) {
 }
 
 func (c *conn) Write(b []byte) (int, error) {
-	if c.resumed == nil {
+	if c.resumed == nil || !c.resumed.begun {
+		warn(c.noteHeader(b))
 		return c.Conn.Write(b)
 	}
 	rest, err := c.resumed.leaveOut(b)
+	if err == nil && len(c.resumed.owed) > 0 {
+		_, err = c.Conn.Write(c.resumed.owed)
+		c.resumed.owed = nil
+	}
 	if err != nil {
 		c.release()
 		return 0, err
@@ -153,7 +202,7 @@ var errRefused = errors.New("an answer that had begun has now been refused")
 
 // leaveOut gives the part of a write that the client has not had.
 func (r *resumption) leaveOut(b []byte) ([]byte, error) {
-	for len(b) > 0 && !bytes.HasSuffix(r.header, []byte("\r\n\r\n")) {
+	for len(b) > 0 && !bytes.HasSuffix(r.header, []byte(headerEnd)) {
 		r.header = append(r.header, b[0])
 		b = b[1:]
 	}

@@ -4,6 +4,7 @@ import (
 	"bufio"
 	"bytes"
 	"context"
+	"errors"
 	"fmt"
 	"io"
 	"math/rand/v2"
@@ -13,6 +14,7 @@ import (
 	"os/exec"
 	"slices"
 	"strconv"
+	"strings"
 	"syscall"
 	"testing"
 
@@ -109,15 +111,48 @@ func serveKept(w http.ResponseWriter, r *http.Request) {
 		http.NotFound(w, r)
 		return
 	}
+	if strings.HasPrefix(r.URL.Path, "/crash/") {
+		serveCrashing(w, r)
+		return
+	}
 	body := longBody()
 	if r.URL.Path != "/chunked" {
 		w.Header().Set("Content-Length", strconv.Itoa(len(body)))
 	}
+	portkeep.Keep(r)
 	_ = http.NewResponseController(w).Flush()
 	r.Header.Set("Again", "yes")
-	portkeep.Keep(r)
+	portkeep.Amend(r)
 	for piece := range slices.Chunk(body, 50_000) {
 		_, _ = w.Write(piece)
+	}
+}
+
+// serveCrashing kills the first process that is asked, before its header or just after it.
+func serveCrashing(w http.ResponseWriter, r *http.Request) {
+	portkeep.Keep(r)
+	if r.URL.Path == "/crash/after" {
+		_ = http.NewResponseController(w).Flush()
+	}
+	if r.URL.RawQuery == strconv.Itoa(os.Getpid()) {
+		_ = syscall.Kill(os.Getpid(), syscall.SIGKILL)
+	}
+	fmt.Fprint(w, "whole")
+}
+
+func TestAnAnswerOutlastsACrashOnEitherSideOfItsHeader(t *testing.T) {
+	t.Setenv(httpVariable, "yes")
+	for _, when := range []string{"before", "after"} {
+		server, address := startServer(t, "127.0.0.1:0")
+		conn := dial(t, address)
+		fmt.Fprintf(conn, "GET /crash/%s?%d HTTP/1.1\r\nHost: %s\r\n\r\n", when, server.Process.Pid, address)
+		require.Error(t, server.Wait())
+		startServer(t, address)
+		response, err := http.ReadResponse(bufio.NewReader(conn), nil)
+		require.NoError(t, err, when)
+		body, err := io.ReadAll(response.Body)
+		require.NoError(t, errors.Join(err, response.Body.Close()), when)
+		require.Equal(t, "whole", string(body), when)
 	}
 }
 

@@ -1,10 +1,12 @@
 package portkeep
 
 import (
+	"bytes"
 	"encoding/binary"
 	"errors"
 	"net"
 	"os"
+	"slices"
 	"syscall"
 	"time"
 
@@ -12,7 +14,7 @@ import (
 )
 
 // A message goes between a program and a keeper, with a socket or without. It is an ID and an answer's bodyAt, of 8 bytes
-// each, and then its request. A program sends an answer's ID alone when it is done with it. Listeners have the ID 0.
+// each, and then its request and its header. A program sends an answer's ID alone when it is done with it. Listeners have the ID 0.
 type message struct {
 	id uint64
 	answer
@@ -29,6 +31,7 @@ func send(to *net.UnixConn, m message, socket syscall.Conn) error {
 	b := binary.BigEndian.AppendUint64(nil, m.id)
 	b = binary.BigEndian.AppendUint64(b, m.bodyAt)
 	b = append(b, m.request...)
+	b = append(b, m.header...)
 	err := to.SetWriteDeadline(time.Now().Add(handOverWithin))
 	if err != nil {
 		return err
@@ -56,15 +59,18 @@ func receive(from *net.UnixConn) (m message, socket *os.File, err error) {
 	}
 	m.id = binary.BigEndian.Uint64(b)
 	m.bodyAt = binary.BigEndian.Uint64(b[8:])
-	m.request = b[messageHead:n]
+	request, header, whole := bytes.Cut(b[messageHead:n], []byte(headerEnd))
+	if whole {
+		m.request, m.header = slices.Concat(request, []byte(headerEnd)), header
+	}
 	if rightsBytes < len(rights) {
 		return m, nil, nil
 	}
-	header, data, _, err := unix.ParseOneSocketControlMessage(rights)
+	kind, data, _, err := unix.ParseOneSocketControlMessage(rights)
 	if err != nil {
 		return m, nil, err
 	}
-	fds, err := unix.ParseUnixRights(&unix.SocketControlMessage{Header: header, Data: data})
+	fds, err := unix.ParseUnixRights(&unix.SocketControlMessage{Header: kind, Data: data})
 	if err != nil {
 		return m, nil, err
 	}

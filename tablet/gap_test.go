@@ -1,0 +1,68 @@
+package tablet
+
+import (
+	"context"
+	"io"
+	"net/http"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"velmora.example/roadside.git/internal/experience"
+)
+
+func (w *world) openAsFFmpeg(ctx context.Context, address string) io.Reader {
+	request, err := http.NewRequestWithContext(ctx, http.MethodGet, address, nil)
+	require.NoError(w, err)
+	request.Header.Set(asFFmpeg[0], asFFmpeg[1])
+	response, err := http.DefaultClient.Do(request)
+	require.NoError(w, err)
+	w.Cleanup(func() { _ = response.Body.Close() })
+	require.Equal(w, http.StatusOK, response.StatusCode)
+	return response.Body
+}
+
+func TestFFmpegWaitsForAChunkThatMayYetCome(t *testing.T) {
+	for name, c := range map[string]struct {
+		limit    int64
+		timeout  time.Duration
+		timeouts float64
+	}{
+		"in a long gap": {0, 20 * time.Millisecond, 10},
+		"at the cap":    {1, 3 * time.Second, 1},
+	} {
+		t.Run(name, func(t *testing.T) {
+			w := newWorld(t)
+			film, a := w.film(2, 4), w.ap(&fakeAP{})
+			r := w.rider(func(cfg *Config) { cfg.CellularCap = c.limit })
+			r.chunkTimeout = c.timeout
+			r.allowance.spend(1)
+			r.followAllowance()
+			top := w.call(http.MethodGet, r.goTo(a).address()+TitlePath("film"), "")
+			r.goTo(nil)
+			body := w.openAsFFmpeg(r.limit(), top.beside("chunks.ts"))
+			r.until(func() bool { return r.reporter.total[experience.Failures] >= c.timeouts })
+			r.goTo(a)
+			b, err := io.ReadAll(body)
+			require.NoError(t, err)
+			require.NoError(t, film.Manifest.Tracks[0].Chunks[0].Verify(b[:chunkBytes]))
+		})
+	}
+}
+
+func TestFFmpegIsGivenNothingPastAChunkThatCantCome(t *testing.T) {
+	w := newWorld(t)
+	film := w.ladder(4, 0.2)
+	for _, track := range film.Manifest.Tracks {
+		delete(w.blobs, track.Chunks[1].Hash)
+	}
+	urls := w.rider(withCellular(w)).chunkURLs()
+	require.NoError(t, w.call(http.MethodGet, urls[0], "", asFFmpeg...).err)
+	for _, address := range urls[1:] {
+		got := w.call(http.MethodGet, address, "", asFFmpeg...)
+		require.ErrorIs(t, got.err, io.ErrUnexpectedEOF)
+		require.Empty(t, got.body)
+	}
+	require.NoError(t, w.call(http.MethodGet, urls[0], "", asFFmpeg...).err, "it may seek back")
+}
