@@ -13,7 +13,7 @@ import (
 )
 
 const (
-	bookmarksFile = "bookmarks"
+	bookmarksFile, languagesFile = "bookmarks", "languages"
 	// mostBookmarks keeps the file, which is written every few seconds of a film, within a page or two of flash.
 	mostBookmarks    = 24
 	maxBookmarkBytes = 1 << 10
@@ -25,6 +25,14 @@ type bookmarks struct {
 	tablet *Tablet
 	mu     sync.Mutex
 	marks  []bookmark // latest first
+	// last has the last title's languages, which outlast its bookmark. It is nil until a player has told them.
+	last *languages
+}
+
+// languages are as in a place.
+type languages struct {
+	Sound     string `json:"sound" cbor:"1,keyasint"`
+	Subtitles string `json:"subtitles" cbor:"2,keyasint"`
 }
 
 type bookmark struct {
@@ -45,6 +53,10 @@ func (b *bookmarks) recall() {
 	if err != nil && !errors.Is(err, fs.ErrNotExist) {
 		slog.Warn("titles will play from their start", "error", err)
 	}
+	err = b.tablet.load(languagesFile, &b.last)
+	if err != nil && !errors.Is(err, fs.ErrNotExist) {
+		slog.Warn("the next title may begin in other languages", "error", err)
+	}
 }
 
 func (b *bookmarks) mount(mux *http.ServeMux) {
@@ -54,8 +66,38 @@ func (b *bookmarks) mount(mux *http.ServeMux) {
 		return b.change(func(marks []bookmark) []bookmark { return without(marks, r.PathValue("name")) })
 	}))
 	mux.Handle("DELETE /bookmarks", wire.Handler(func(http.ResponseWriter, *http.Request) error {
-		return b.change(func([]bookmark) []bookmark { return nil })
+		return errors.Join(b.change(func([]bookmark) []bookmark { return nil }), b.setLanguages(nil))
 	}))
+	mux.Handle("GET /languages", wire.Handler(b.getLanguages))
+	mux.Handle("PUT /languages", wire.Handler(func(_ http.ResponseWriter, r *http.Request) error {
+		var last languages
+		err := wire.JSON.Read(r, maxBookmarkBytes, &last)
+		if err != nil {
+			return err
+		}
+		return b.setLanguages(&last)
+	}))
+}
+
+func (b *bookmarks) getLanguages(w http.ResponseWriter, _ *http.Request) error {
+	var last languages
+	b.mu.Lock()
+	switch {
+	case b.last != nil:
+		last = *b.last
+	case len(b.marks) > 0:
+		last = languages{b.marks[0].Place.Sound, b.marks[0].Place.Subtitles}
+	}
+	b.mu.Unlock()
+	w.Header().Set("Cache-Control", "no-store")
+	return wire.JSON.Write(w, last)
+}
+
+func (b *bookmarks) setLanguages(last *languages) error {
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	b.last = last
+	return b.tablet.saveOverChunks(func() error { return b.tablet.save(languagesFile, last) })
 }
 
 func (b *bookmarks) get(w http.ResponseWriter, _ *http.Request) error {

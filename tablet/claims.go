@@ -2,22 +2,17 @@ package tablet
 
 import (
 	"context"
-	"errors"
-	"io/fs"
 	"log/slog"
-	"math/rand/v2"
+	"os"
 	"time"
 
 	"velmora.example/roadside.git/internal/pause"
 	"velmora.example/roadside.git/internal/viewing"
 )
 
-// viewingFile, in the spool, has the viewing time that the origin has not yet saved.
-const viewingFile = "viewing"
-
 const (
-	// meterEvery is the most viewing that a power cut loses.
-	meterEvery = 10 * time.Second
+	// claimStep is how soon a claim follows the end of a view, or a start.
+	claimStep = 10 * time.Second
 	// claimEvery is the time between claims while a film plays, or a receipt is awaited. A city's viewers
 	// then send 200 a second. One more follows the end of a view.
 	claimEvery = 5 * time.Minute
@@ -25,86 +20,80 @@ const (
 	claimRetry = 30 * time.Second
 )
 
-// claimant counts viewing time by title. The tablet's lock guards it.
-type claimant struct {
-	meter viewing.Meter
-	// changed is set while the spool lacks something.
-	changed bool
-}
-
-func (c *claimant) add(title string, seconds float64) {
-	if seconds > 0 {
-		c.meter.Add(viewing.Entry{Month: viewing.MonthOf(time.Now()), Title: title, Seconds: seconds})
-		c.changed = true
-	}
-}
-
-func (t *Tablet) recallViewing() {
-	t.claimant.meter.Claim.Meter = rand.Uint64()
-	if t.cfg.Spool == "" {
-		return
-	}
-	var saved viewing.Meter
-	err := t.load(viewingFile, &saved)
-	switch {
-	case err == nil:
-		t.claimant.meter = saved
-	case !errors.Is(err, fs.ErrNotExist):
-		slog.Warn("viewing time that the origin had not yet saved is lost", "error", err)
-	}
-}
-
-// claimViewing saves the meter and sends its claims, until the tablet stops.
+// claimViewing sends the meters' claims, until the tablet stops.
 func (t *Tablet) claimViewing() {
 	defer t.saveMeter()
 	var due, notBefore time.Time
-	for pause.For(t.life, meterEvery) {
+	for pause.For(t.life, claimStep) {
 		t.mu.Lock()
-		c := &t.claimant
-		ended := len(c.meter.Open) > 0 && len(t.streams) == 0
-		sending := (ended || time.Now().After(due)) && time.Now().After(notBefore)
-		if sending && len(c.meter.Open) > 0 {
-			c.meter.Close()
-			c.changed = true
-		}
+		ended := len(t.claimant.meter.Open) > 0 && len(t.streams) == 0
 		t.mu.Unlock()
-
-		saved := t.saveMeter()
-		if !sending || saved == nil || len(saved.Claim.Statements) == 0 {
+		t.saveMeter() // A save may have failed.
+		if !ended && time.Now().Before(due) || time.Now().Before(notBefore) {
 			continue
 		}
-		notBefore = time.Now().Add(claimRetry)
-		if t.sendClaim(&saved.Claim) == nil {
-			due = time.Now().Add(claimEvery)
-		} else {
+		sent, err := t.sendClaims()
+		if !sent {
+			continue
+		}
+		notBefore, due = time.Now().Add(claimRetry), time.Now().Add(claimEvery)
+		if err != nil {
 			due = notBefore
 		}
 	}
 }
 
-// saveMeter gives the meter as the spool has it, or nil if it can't be saved. A statement that is sent
-// unsaved could come again, after a restart, with more time under the same number.
-func (t *Tablet) saveMeter() *viewing.Meter {
+// sendClaims sends what each meter has, and reports whether any had anything.
+func (t *Tablet) sendClaims() (sent bool, err error) {
+	c := &t.claimant
+	for name, meter := range c.earlier {
+		if !meter.IsSettled() {
+			sent, err = true, t.claim(meter)
+		}
+		if err != nil {
+			return sent, err
+		}
+		if meter.IsSettled() {
+			t.retire(name)
+		}
+	}
 	t.mu.Lock()
-	meter, changed := t.claimant.meter.Clone(), t.claimant.changed
-	t.claimant.changed = false
+	settled := c.meter.IsSettled()
 	t.mu.Unlock()
-	if !changed {
-		return meter
+	if settled {
+		return sent, nil
 	}
-	err := t.saveOverChunks(func() error { return t.save(viewingFile, meter) })
-	if err == nil {
-		return meter
-	}
-	slog.Debug("can't save the viewing time", "error", err)
+	return true, t.claim(&c.meter)
+}
+
+// claim needs no save first. After a restart the same number may be given to less time, but never to more.
+func (t *Tablet) claim(meter *viewing.Meter) error {
+	t.mu.Lock()
+	meter.Close()
+	claim := meter.Clone().Claim
+	t.mu.Unlock()
+	receipt, err := t.sendClaim(&claim)
 	t.mu.Lock()
 	defer t.mu.Unlock()
-	t.claimant.changed = true
-	return nil
+	meter.Settle(receipt) // If this is not saved, the origin gives the same receipt again.
+	t.claimant.changed = t.claimant.changed || err == nil && meter == &t.claimant.meter
+	return err
+}
+
+// retire deletes an earlier run's meter that is settled, and lets the origin forget it.
+func (t *Tablet) retire(name string) {
+	meter := t.claimant.earlier[name]
+	if !t.saveMeter() || os.Remove(t.inSpool(name)) != nil { // This run's file must have the passages first.
+		return
+	}
+	delete(t.claimant.earlier, name)
+	if meter.Last > 0 {
+		_, _ = t.sendClaim(&meter.Claim) // Otherwise the origin only remembers it for longer.
+	}
 }
 
 // sendClaim tries the access point in range, and then cellular.
-func (t *Tablet) sendClaim(claim *viewing.Claim) error {
+func (t *Tablet) sendClaim(claim *viewing.Claim) (viewing.Receipt, error) {
 	t.mu.Lock()
 	r, cellular := t.radio, t.hasCellular()
 	t.mu.Unlock()
@@ -115,16 +104,13 @@ func (t *Tablet) sendClaim(claim *viewing.Claim) error {
 		receipt, err = r.client.ClaimViewing(ctx, claim)
 	}
 	if err != nil && cellular {
-		ctx, cancel := context.WithTimeout(t.life, meterEvery)
+		ctx, cancel := context.WithTimeout(t.life, claimStep)
 		defer cancel()
 		receipt, err = t.origin.ClaimViewing(ctx, claim)
 	}
 	if err != nil {
 		slog.Debug("can't send the viewing time", "error", err)
-		return err
+		return viewing.Receipt{}, err
 	}
-	t.mu.Lock()
-	defer t.mu.Unlock()
-	t.claimant.meter.Settle(receipt) // If this is not saved, the origin gives the same receipt again.
-	return nil
+	return receipt, nil
 }

@@ -36,6 +36,10 @@ type Config struct {
 	// Vehicle and Line name the tablet's reports of what passengers get. A Route's line takes the place of Line.
 	Vehicle, Line string
 
+	// AllowOrigins are the web origins, such as https://films.example, whose pages may use Handler as its own page
+	// does. Handler also answers to their host names, and otherwise only to IP addresses and localhost.
+	AllowOrigins []string
+
 	// Spool is a folder for this tablet alone. Chunks, the views of Handler and the placement number are
 	// kept there, and outlast a restart. If it is empty they are held in memory.
 	Spool string

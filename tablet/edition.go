@@ -6,6 +6,7 @@ import (
 	"sync/atomic"
 
 	"velmora.example/roadside.git/internal/fetch"
+	"velmora.example/roadside.git/internal/hls"
 	"velmora.example/roadside.git/internal/mix"
 	"velmora.example/roadside.git/internal/title"
 )
@@ -18,6 +19,8 @@ type edition struct {
 	// lookup is a signed answer that names the manifest, by which an access point can trust it. It may be nil.
 	lookup  atomic.Pointer[[]byte]
 	ladders []title.Ladder
+	// viewed says which tracks are viewing time: the pictures, or the sound of a title that has none.
+	viewed map[*title.Track]bool
 	// mixed gives nil for a title that is served as it was published.
 	mixed func() *mix.Title
 }
@@ -27,9 +30,22 @@ func decodeEdition(encoded []byte) (*edition, error) {
 	if err != nil {
 		return nil, err
 	}
-	e := &edition{Manifest: m, encoded: encoded, ladders: m.Ladders()}
+	e := &edition{Manifest: m, encoded: encoded, ladders: mix.Ladders(m)}
+	e.viewed = e.viewedTracks()
 	e.mixed = sync.OnceValue(func() *mix.Title { return mix.New(m, e.ladders) })
 	return e, nil
+}
+
+func (e *edition) viewedTracks() map[*title.Track]bool {
+	viewed, top := map[*title.Track]bool{}, e.Playlist(e.Entry)
+	for i := range e.Tracks {
+		track := &e.Tracks[i]
+		isSide := func(r hls.Rendition) bool {
+			return r.Path == track.Playlist && (r.Role == hls.Subtitles || r.Role == hls.Preview)
+		}
+		viewed[track] = e.rung(i).isPicture && (top == nil || !slices.ContainsFunc(top.Renditions, isSide))
+	}
+	return viewed
 }
 
 // hasVariants reports a title whose published playlist gives a player more than one rendition to choose from.

@@ -26,6 +26,8 @@ type feed struct {
 	// tracks are the rungs' positions in the manifest, largest first.
 	tracks []int
 	rungs  []rung
+	// starts says when in the film each chunk begins, and then when the last ends.
+	starts []time.Duration
 
 	stream  *stream       // nil while the feed is not being played
 	waiting map[int32]int // calls under way, by chunk
@@ -69,6 +71,10 @@ func (v *View) feed(tracks ...int) *feed {
 	for _, track := range tracks {
 		f.rungs = append(f.rungs, v.edition.rung(track))
 	}
+	f.starts = []time.Duration{0}
+	for i, c := range f.rungs[0].Chunks {
+		f.starts = append(f.starts, f.starts[i]+c.Duration())
+	}
 	v.feeds = append(v.feeds, f)
 	return f
 }
@@ -91,8 +97,16 @@ func (f *feed) serve(ctx context.Context, index int32, playerChooses bool) ([]by
 	return f.play(ctx, index, f.paceFor(playerChooses))
 }
 
-// play waits for a verified chunk.
+// play waits for a verified chunk, and counts it.
 func (f *feed) play(ctx context.Context, index int32, p pace) ([]byte, fetch.Part, error) {
+	b, part, err := f.take(ctx, index, p)
+	if err == nil {
+		f.view.tablet.saveMeter()
+	}
+	return b, part, err
+}
+
+func (f *feed) take(ctx context.Context, index int32, p pace) ([]byte, fetch.Part, error) {
 	err := f.checkIndex(index)
 	if err != nil {
 		return nil, fetch.Part{}, err
@@ -218,7 +232,8 @@ func (f *feed) choose(r *request) (part fetch.Part, retry float64, ok bool) {
 // hand notes that the player has been given a chunk.
 func (f *feed) hand(r *request, part fetch.Part, b []byte) {
 	t := f.view.tablet
-	f.notePlayed(r, part.Rung)
+	f.notePlayed(r)
+	f.countGiven(part)
 	f.handed[part.Index] = part.Rung
 	delete(f.timedOut, part.Index)
 	f.closeGap(part.Index)

@@ -75,7 +75,7 @@ func (f *feed) closeGap(index int32) {
 // isPastGap goes by time, since the sound must end where the picture does.
 func (f *feed) isPastGap(index int32) bool {
 	g := f.view.gap
-	return g != nil && f.rungs[0].Shape().Start(index) > g.feed.rungs[0].Shape().Start(g.index)
+	return g != nil && f.starts[index] > g.feed.starts[g.index]
 }
 
 // pastGap gives an error for a request that would make its player leave a scene out.

@@ -26,6 +26,8 @@ const (
 	causeCap        = "cap"    // the month's cellular is spent, and no access point is in range
 )
 
+var errViewEnded = wire.Errorf(http.StatusGone, "this view has ended: open the title again")
+
 // TitlePath gives the path, under Handler, at which a player opens a title.
 func TitlePath(name string) string { return "/titles/" + url.PathEscape(name) + "/index.m3u8" }
 
@@ -37,38 +39,28 @@ func TitlePath(name string) string { return "/titles/" + url.PathEscape(name) + 
 //	                                 in which the tablet chooses each chunk's rung
 //	GET /titles/NAME/published.m3u8  the same, with the playlist as it was published
 //	GET /views/ID/PATH               a file of the package, as it was published, with ranges
+//	PUT /views/ID                    what a player has shown, if it began the view with ?reports=1
 //	PUT /route                       a JSON array for SetRoute, or an object for Follow
 //	GET /bookmarks                   where each unfinished title was left, as JSON
 //	PUT /bookmarks/NAME              notes that for one title
 //	DELETE /bookmarks[/NAME]         forgets it for all, or for one
+//	GET, PUT /languages              those of the last title
 //	GET /healthz, /readyz, /metrics  for monitoring
 //
-// All of a package's URIs are relative, so the redirect keeps a player on one version.
+// All of a package's URIs are relative, so the redirect keeps a player on one version. Other sites' pages
+// are refused, and so is a Host that is a name: see Config.AllowOrigins.
 func (t *Tablet) Handler() http.Handler {
 	mux := http.NewServeMux()
 	passenger.Mount(mux)
 	t.bookmarks.mount(mux)
-	mux.Handle("GET /titles", anyPage(t.list.serve))
-	mux.Handle("GET /titles/{name}/index.m3u8", anyPage(t.beginView))
-	mux.Handle("GET /titles/{name}/published.m3u8", anyPage(t.beginView))
-	mux.Handle("GET /views/{id}/{path...}", anyPage(t.serveView))
-	mux.Handle("OPTIONS /", anyPage(func(w http.ResponseWriter, _ *http.Request) error {
-		w.Header().Set("Access-Control-Allow-Headers", "Range")
-		return nil
-	}))
+	mux.Handle("GET /titles", wire.Handler(t.list.serve))
+	mux.Handle("GET /titles/{name}/index.m3u8", wire.Handler(t.beginView))
+	mux.Handle("GET /titles/{name}/published.m3u8", wire.Handler(t.beginView))
+	mux.Handle("GET /views/{id}/{path...}", wire.Handler(t.serveView))
+	mux.Handle("PUT /views/{id}", wire.Handler(t.putProgress))
 	mux.Handle("PUT /route", wire.OnlyParameters(wire.Handler(t.putRoute)))
 	t.routeMonitoring(mux)
-	return mux
-}
-
-// anyPage lets a player in a web page from anywhere read the answer.
-func anyPage(next wire.Handler) wire.Handler {
-	return func(w http.ResponseWriter, r *http.Request) error {
-		w.Header().Set("Access-Control-Allow-Origin", "*")
-		w.Header().Set("Access-Control-Expose-Headers", causeHeader)
-		w.Header().Set("X-Content-Type-Options", "nosniff")
-		return next(w, r)
-	}
+	return t.closedToOtherSites(mux)
 }
 
 // unavailable answers a request that needed the origin.
@@ -99,6 +91,7 @@ func (t *Tablet) beginView(w http.ResponseWriter, r *http.Request) error {
 	case err != nil:
 		return unavailable(w, err)
 	}
+	view.reports = r.URL.Query().Get(reportsKey) == "1"
 	id, err := t.names.add(view)
 	if err != nil {
 		w.Header().Set(causeHeader, causeTablet)
@@ -122,7 +115,7 @@ func (t *Tablet) serveView(w http.ResponseWriter, r *http.Request) error {
 	}
 	view := t.names.find(r.PathValue("id"))
 	if view == nil {
-		return wire.Errorf(http.StatusGone, "this view has ended: open the title again")
+		return errViewEnded
 	}
 	defer t.names.release(r.PathValue("id"))
 	name := r.URL.Query().Get(mixedKey)

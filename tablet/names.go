@@ -42,7 +42,8 @@ type savedView struct {
 	Manifest []byte `cbor:"1,keyasint"`
 	Label    int32  `cbor:"2,keyasint"`
 	// Lookup is the origin's signed word on the manifest, if there is one.
-	Lookup *[]byte `cbor:"3,keyasint,omitempty"`
+	Lookup  *[]byte `cbor:"3,keyasint,omitempty"`
+	Reports bool    `cbor:"4,keyasint,omitempty"`
 }
 
 // recall lists the views in the spool.
@@ -58,7 +59,7 @@ func (n *names) recall() error {
 func (n *names) add(view *View) (string, error) {
 	t := n.tablet
 	named := &namedView{id: rand.Text(), view: view, number: view.id}
-	saved := savedView{view.edition.encoded, view.label, view.edition.lookup.Load()}
+	saved := savedView{view.edition.encoded, view.label, view.edition.lookup.Load(), view.reports}
 	if t.cfg.Spool == "" {
 		named.saved = saved
 	}
@@ -67,6 +68,7 @@ func (n *names) add(view *View) (string, error) {
 		return "", err
 	}
 
+	t.bindPassage(named.id, view)
 	n.mu.Lock()
 	defer n.mu.Unlock()
 	n.views = append(n.views, named)
@@ -141,7 +143,8 @@ func (n *names) reopen(named *namedView) error {
 	}
 	e.lookup.CompareAndSwap(nil, saved.Lookup)
 	view := t.newView(e, saved.Label)
-	view.reopened = true
+	view.reopened, view.reports = true, saved.Reports
+	t.bindPassage(named.id, view)
 	if named.number != 0 {
 		view.id = named.number
 	}
@@ -154,6 +157,7 @@ func (n *names) forgetOldest() {
 	at := max(slices.IndexFunc(n.views[:len(n.views)-1], func(v *namedView) bool { return v.requests == 0 }), 0)
 	old, spool := n.views[at], n.tablet.cfg.Spool
 	n.views = slices.Delete(n.views, at, at+1)
+	n.tablet.forgetPassage(old.id)
 	if old.view != nil {
 		old.view.Close()
 	}

@@ -17,6 +17,8 @@ type playhead struct {
 	next    int32
 	runsOut float64
 	stalled bool
+	// paused is known only of a player that reports.
+	paused bool
 }
 
 // noteAsk must come before the request counts as waiting.
@@ -44,7 +46,7 @@ func (f *feed) noteAsk(r *request) {
 func (f *feed) noteWait() {
 	t, p := f.view.tablet, &f.view.playhead
 	late := t.now() - p.runsOut
-	if !f.rungs[0].isPicture || !p.started || f.waiting[p.next] == 0 || late <= 0 || late < leastStall && !p.stalled {
+	if !f.rungs[0].isPicture || !p.started || p.paused || f.waiting[p.next] == 0 || late <= 0 || late < leastStall && !p.stalled {
 		return
 	}
 	if !p.stalled {
@@ -55,8 +57,8 @@ func (f *feed) noteWait() {
 	p.stalled = true
 }
 
-// notePlayed counts a chunk that the player is given, unless it is only reading one again.
-func (f *feed) notePlayed(r *request, rung int) {
+// notePlayed moves the playhead past a chunk that the player is given, unless it is there already.
+func (f *feed) notePlayed(r *request) {
 	t, p := f.view.tablet, &f.view.playhead
 	again := p.started && r.index < p.next && r.index >= p.next-nearby
 	if !f.rungs[0].isPicture || again {
@@ -73,18 +75,8 @@ func (f *feed) notePlayed(r *request, rung int) {
 	if !r.isStockPlayer() && f.stream != nil { // A caller of Play keeps the stream's clock.
 		p.runsOut = max(p.runsOut, f.stream.due)
 	}
-	playing := f.rungs[rung].Chunks[r.index].Duration().Seconds()
+	playing := f.rungs[0].Chunks[r.index].Duration().Seconds()
 	p.runsOut = max(p.runsOut, now) + playing
 	p.next = r.index + 1
 	p.started, p.stalled = true, false
-
-	t.reporter.count(experience.PlayedSeconds, playing)
-	t.reporter.count(experience.InRung(f.rungs[rung].number), playing)
-	t.reporter.count(experience.WatchedBytes, f.rungs[rung].largestBytes(r.index))
-	t.claimant.add(f.view.edition.Name, playing)
-}
-
-// largestBytes gives a chunk's size in the largest rung of its ladder.
-func (r rung) largestBytes(index int32) float64 {
-	return float64(r.largest.Chunks[min(int(index), len(r.largest.Chunks)-1)].Size)
 }

@@ -52,19 +52,19 @@ func newReply(w http.ResponseWriter, r *http.Request, playerChooses bool) *reply
 // isFFmpeg reports ffmpeg, and so mpv, by a header that it always sends.
 func isFFmpeg(r *http.Request) bool { return r.Header.Get("Icy-MetaData") != "" }
 
-func (w *reply) isBrowser() bool { return strings.HasPrefix(w.request.UserAgent(), "Mozilla/") }
+func isBrowser(r *http.Request) bool { return strings.HasPrefix(r.UserAgent(), "Mozilla/") }
 
 // await waits for a chunk, which Write then sends at the right pace. wholeBody says that the answer is that chunk alone.
 func (w *reply) await(f *feed, index int32, wholeBody bool) ([]byte, fetch.Part, error) {
 	asked := time.Now()
 	w.feed, w.index = f, index
-	if w.isBrowser() && (w.playerChooses || w.Header().Get("Content-Type") == typeMP4) {
+	if isBrowser(w.request) && (w.playerChooses || w.Header().Get("Content-Type") == typeMP4) {
 		f.expectProbes()
 	}
 	switch {
 	case isFFmpeg(w.request):
 		w.sendHeader() // It opens the next chunk before it reads the one in hand.
-	case w.isBrowser() && wholeBody && f.hasTimedOut(index):
+	case isBrowser(w.request) && wholeBody && f.hasTimedOut(index):
 		stop := w.fill(filler(f.view.edition.Manifest, f.rungs[0].Track, index))
 		defer stop()
 	}
@@ -94,7 +94,7 @@ func (w *reply) paceOf(f *feed, part fetch.Part, asked time.Time) func() time.Du
 	case isFFmpeg(w.request): // It never changes its variant.
 		return nil
 	case w.playerChooses:
-		end := f.overCellular(part, asked, w.isBrowser())
+		end := f.overCellular(part, asked, isBrowser(w.request))
 		waited := time.Since(asked)
 		w.overdue = int(float64(w.bytesLeft) * float64(waited) / float64(max(end.Sub(asked), waited, 1)))
 		return func() time.Duration { return time.Until(end) }
@@ -131,7 +131,7 @@ func (w *reply) sendHeader() {
 }
 
 func (w *reply) Write(b []byte) (written int, err error) {
-	if !w.sent && w.overdue > sendPiece && w.isBrowser() {
+	if !w.sent && w.overdue > sendPiece && isBrowser(w.request) {
 		w.sendHeader()
 		pause.For(w.request.Context(), headerLead)
 	}

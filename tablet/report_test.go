@@ -72,9 +72,10 @@ func TestViewingTimeOutlastsARestart(t *testing.T) {
 	r.play(r.watch(0), film, 0, 2)
 	r.halt()
 	r = w.rider(withSpool(spool))
-	r.locked(func() {
-		require.Equal(t, []viewing.Entry{{Month: viewing.MonthOf(time.Now()), Title: "film", Seconds: 0.5}}, r.claimant.meter.Open)
-	})
+	require.Len(t, r.claimant.earlier, 1)
+	for _, meter := range r.claimant.earlier {
+		require.Equal(t, []viewing.Entry{{Month: viewing.MonthOf(time.Now()), Title: "film", Seconds: 0.5}}, meter.Open)
+	}
 }
 
 func TestTheCellularCapHoldsAcrossRestartsAndSaysSo(t *testing.T) {

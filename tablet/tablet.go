@@ -40,6 +40,7 @@ type Tablet struct {
 	started time.Time
 	run     uint64 // names this tablet in a history
 	names   names
+	sites   []webOrigin // that are allowed
 	// list and bookmarks are for the passenger's page, and have their own locks.
 	list      titleList
 	bookmarks bookmarks
@@ -86,11 +87,16 @@ func New(cfg Config) (*Tablet, error) {
 	if err := cfg.check(); err != nil {
 		return nil, err
 	}
+	sites, err := parseWebOrigins(cfg.AllowOrigins)
+	if err != nil {
+		return nil, err
+	}
 	if cfg.Shared == nil {
 		cfg.Shared = NewShared()
 	}
 	t := &Tablet{cfg: cfg, started: time.Now(), run: rand.Uint64(), trip: fetch.NewTrip(), write: durable.WriteFile, chunkTimeout: chunkTimeout}
 	t.held = holdings{shelf: &cfg.Shared.chunks, capacity: t.capacity(), chunks: map[title.Hash]*holding{}}
+	t.sites = sites
 	t.names.tablet = t
 	t.list.tablet = t
 	t.bookmarks.tablet = t

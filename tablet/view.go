@@ -9,6 +9,7 @@ import (
 
 	"velmora.example/roadside.git/internal/experience"
 	"velmora.example/roadside.git/internal/history"
+	"velmora.example/roadside.git/internal/viewing"
 )
 
 // Start says what to play.
@@ -39,6 +40,10 @@ type View struct {
 	byteTime  float64
 	usualWait usualWait
 	playhead  playhead
+	passage   *viewing.Passage
+	// reports marks a view whose player says what it has shown. The chunks that it is given don't count as viewing.
+	reports bool
+	given   []given
 	// gap is nil unless a player that skips has been refused a chunk.
 	gap *gap
 }
@@ -106,7 +111,7 @@ func (t *Tablet) newView(e *edition, label int32) *View {
 	defer t.mu.Unlock()
 	t.views++
 	t.held.capacity = t.capacity() // a disk that was full may have room again
-	return &View{tablet: t, edition: e, id: t.views, label: label}
+	return &View{tablet: t, edition: e, id: t.views, label: label, passage: new(viewing.Passage)}
 }
 
 // Version gives the version of the title that the view plays.

@@ -17,6 +17,8 @@ type Playlist struct {
 	Segments   []Segment // without the gaps
 	Renditions []Rendition
 	Resources  []Resource
+	// Alternatives are all that #EXT-X-MEDIA declares, also those that are inside a variant's own segments.
+	Alternatives []Alternative
 
 	// SideTrack marks I-frames or thumbnails, which ordinary playback doesn't fetch.
 	SideTrack bool
@@ -101,6 +103,14 @@ const (
 type Group struct {
 	Role Role
 	ID   string
+}
+
+// Alternative is one member of a Group.
+type Alternative struct {
+	Group
+	Language, Name string
+	// Path is empty for one that is inside a variant's own segments.
+	Path string
 }
 
 // Rendition is a multivariant playlist's reference to a media playlist.

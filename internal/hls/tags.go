@@ -93,6 +93,12 @@ func (p *parser) beginVariant(values map[string]string) {
 func (p *parser) alternative(values map[string]string) error {
 	group := Group{Role(values["TYPE"]), values["GROUP-ID"]}
 	p.hasGroups[group] = true
+	declared := Alternative{Group: group, Language: values["LANGUAGE"], Name: values["NAME"]}
+	if values["URI"] != "" {
+		ref, _ := Resolve(p.Path, values["URI"]) // The rendition reports any error.
+		declared.Path = ref.Path
+	}
+	p.Alternatives = append(p.Alternatives, declared)
 	if values["URI"] == "" && group.Role != Subtitles { // it is inside the variant's own segments
 		return nil
 	}

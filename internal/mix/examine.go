@@ -28,7 +28,8 @@ type Examiner struct {
 
 type examined struct {
 	*rung
-	listing hls.Rendition
+	listing  hls.Rendition
+	language string
 	// codings and flaws have an entry for each chunk. One with a flaw can't be compared.
 	codings []container.Coding
 	flaws   []error
@@ -41,11 +42,12 @@ func Examine(m *title.Manifest) *Examiner {
 	if len(renditions) < 2 {
 		return e
 	}
-	e.angles = hasAngles(m.Playlist(m.Entry))
+	top := m.Playlist(m.Entry)
+	e.angles = hasAngles(top)
 	for _, r := range renditions {
-		chunks := len(r.Media.Segments)
+		chunks, read := len(r.Media.Segments), readRung(m, r.Track, r.Media)
 		e.renditions = append(e.renditions, &examined{
-			rung: readRung(m, r.Track, r.Media), listing: r.Listing, codings: make([]container.Coding, chunks), flaws: make([]error, chunks),
+			rung: read, listing: r.Listing, language: read.language(top), codings: make([]container.Coding, chunks), flaws: make([]error, chunks),
 		})
 	}
 	return e
@@ -152,6 +154,9 @@ func (r *examined) difference(lead *examined) string {
 		if difference != "" {
 			return fmt.Sprintf("%s, at chunk %d", difference, i)
 		}
+	}
+	if r.language != lead.language {
+		return "language"
 	}
 	// A frame's header doesn't tell HE-AAC from plain AAC at half the rate, so players go by CODECS.
 	own, leads := soundCodecs(r.listing), soundCodecs(lead.listing)

@@ -32,7 +32,8 @@ type key struct {
 
 type initSection struct {
 	container.Init
-	sum title.Hash
+	sum       title.Hash
+	languages string
 }
 
 func readRung(m *title.Manifest, track int, media *hls.Playlist) *rung {
@@ -84,7 +85,7 @@ func (r *rung) loadInit(m *title.Manifest, s hls.Segment) error {
 		return err
 	}
 	init, err := container.ReadInit(b)
-	r.inits[s.Init] = initSection{init, title.Sum(b)}
+	r.inits[s.Init] = initSection{init, title.Sum(b), init.Languages()}
 	return err
 }
 

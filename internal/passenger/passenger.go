@@ -10,9 +10,9 @@ import (
 )
 
 // policy lets the page load and ask only the tablet, even if a playlist names another server. hls.js
-// gives the browser its video and its worker as blobs.
+// gives the browser its video and its worker as blobs, and begins a subtitle track from a data: address.
 const policy = "default-src 'none'; script-src 'self'; style-src 'self'; connect-src 'self' data:; img-src data:; " +
-	"media-src blob:; worker-src blob:; base-uri 'none'; form-action 'none'"
+	"media-src blob: data:; worker-src blob:; base-uri 'none'; form-action 'none'"
 
 //go:embed page
 var page embed.FS

@@ -1,14 +1,19 @@
 package viewing
 
 import (
+	"cmp"
 	"errors"
 	"maps"
+	"slices"
 	"time"
 )
 
 const (
 	// mostMeters is four times the reference city's tablets, each replaced twice within keptDays.
 	mostMeters = 1 << 21
+	// mostEnded bounds the marks of meters that have ended, which only a copy of a tablet's spool can still need.
+	// Each start of a tablet makes one. More remembers them for longer, and makes each save larger.
+	mostEnded = 1 << 18
 	// mostPending bounds the titles, in all months together, that wait to be saved.
 	mostPending = 1 << 19
 	// keptDays is how long a silent meter's number is kept. One that comes back later may repeat what it last sent.
@@ -24,6 +29,7 @@ var ErrFull = errors.New("the ledger of viewing time is full")
 type Marks map[uint64]Mark
 
 // A Mark is the number of a meter's last statement, and the day since 1970 on which it was counted.
+// For a meter that has ended, Day is that on which it was last heard of, negated.
 type Mark struct {
 	_      struct{} `cbor:",toarray"`
 	Number uint64
@@ -55,9 +61,12 @@ func dayOf(at time.Time) int64 { return at.Unix() / (24 * 3600) }
 
 // Take counts the statements that are new, of a claim that has passed Check.
 func (l *Ledger) Take(now time.Time, c *Claim) (Receipt, error) {
-	_, known := l.counted[c.Meter]
+	mark, known := l.counted[c.Meter]
 	if !known && len(l.counted) >= mostMeters || l.entries >= mostPending {
 		return Receipt{}, ErrFull
+	}
+	if known && (len(c.Statements) == 0 || mark.Day < 0) {
+		l.counted[c.Meter] = Mark{Number: mark.Number, Day: -dayOf(now)}
 	}
 	for _, s := range c.Statements {
 		if s.Number <= l.counted[c.Meter].Number {
@@ -90,10 +99,27 @@ func (l *Ledger) Batch(now time.Time) *Batch {
 	if len(l.pending) == 0 {
 		return nil
 	}
-	maps.DeleteFunc(l.counted, func(_ uint64, m Mark) bool { return m.Day < dayOf(now)-keptDays })
+	l.forget(now)
 	b := &Batch{Months: l.pending, Marks: maps.Clone(l.counted)}
 	l.pending, l.entries = map[string]Seconds{}, 0
 	return b
+}
+
+// forget drops the marks that are too old, and the oldest of those that have ended if there are too many.
+func (l *Ledger) forget(now time.Time) {
+	var ended []uint64
+	for meter, m := range l.counted {
+		switch {
+		case max(m.Day, -m.Day) < dayOf(now)-keptDays:
+			delete(l.counted, meter)
+		case m.Day < 0:
+			ended = append(ended, meter)
+		}
+	}
+	slices.SortFunc(ended, func(a, b uint64) int { return cmp.Compare(l.counted[a].Day, l.counted[b].Day) })
+	for _, meter := range ended[min(len(ended), mostEnded):] {
+		delete(l.counted, meter)
+	}
 }
 
 // Saved lets receipts cover a batch.

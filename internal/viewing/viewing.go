@@ -1,7 +1,7 @@
 // Package viewing counts the time for which each title is watched, exactly once.
 //
-// A tablet's Meter closes numbered statements, saves them, and sends them until the origin answers that it
-// has saved them too. The origin's Ledger takes each number once. So a message that is lost or repeated, or a
+// A tablet's Meter closes numbered statements, and sends them until the origin answers that it
+// has saved them. The origin's Ledger takes each number once. So a message that is lost or repeated, or a
 // restart at either end, changes nothing.
 package viewing
 
@@ -20,13 +20,13 @@ const (
 	Path = "/v1/viewing/claims"
 	// MaxClaimBytes holds mostUnsaved full statements.
 	MaxClaimBytes = 64 << 10
+	// MostSeconds, a month, is the most in one Entry.
+	MostSeconds = 31 * 24 * 3600
 
 	// mostUnsaved statements wait for the origin. After that a meter goes on counting without closing any.
 	mostUnsaved = 4
 	// mostEntries is more titles than a passenger tries between statements. The rest wait for the next.
 	mostEntries = 48
-	// mostSeconds is a month.
-	mostSeconds = 31 * 24 * 3600
 
 	monthLayout = "2006-01"
 )
@@ -56,7 +56,7 @@ type Statement struct {
 	Entries []Entry `cbor:"2,keyasint"`
 }
 
-// A Claim has all of a meter's statements that the origin has not yet saved.
+// A Claim has all of a meter's statements that the origin has not yet saved. One with none says that the meter has ended.
 type Claim struct {
 	// Meter is a random number, which names no tablet.
 	Meter      uint64      `cbor:"1,keyasint"`
@@ -82,7 +82,7 @@ func (c *Claim) Check() error {
 			if err != nil {
 				return err
 			}
-			if !(e.Seconds > 0 && e.Seconds <= mostSeconds) {
+			if !(e.Seconds > 0 && e.Seconds <= MostSeconds) {
 				return fmt.Errorf("%g s is not a viewing time", e.Seconds)
 			}
 		}
@@ -90,7 +90,8 @@ func (c *Claim) Check() error {
 	return nil
 }
 
-// A Meter is a tablet's end. Save it after Close, and before its Claim is sent.
+// A Meter is a tablet's end. Only the run that drew its number may Add to it: a saved one may have been copied.
+// All copies then Close the same statements, which the origin takes once.
 type Meter struct {
 	Claim Claim `cbor:"1,keyasint"`
 	// Last is the number of the last statement, and Open is what has been watched since.
@@ -102,10 +103,11 @@ type Meter struct {
 func (m *Meter) Add(e Entry) {
 	at := slices.IndexFunc(m.Open, func(o Entry) bool { return o.Month == e.Month && o.Title == e.Title })
 	if at < 0 {
+		e.Seconds = min(e.Seconds, MostSeconds)
 		m.Open = append(m.Open, e)
 		return
 	}
-	m.Open[at].Seconds = min(m.Open[at].Seconds+e.Seconds, mostSeconds)
+	m.Open[at].Seconds = min(m.Open[at].Seconds+e.Seconds, MostSeconds)
 }
 
 // Close makes a statement of what is open, if there is room for one.
@@ -123,6 +125,9 @@ func (m *Meter) Close() {
 func (m *Meter) Settle(r Receipt) {
 	m.Claim.Statements = slices.DeleteFunc(m.Claim.Statements, func(s Statement) bool { return s.Number <= r.Saved })
 }
+
+// IsSettled reports a meter all of whose time the origin has saved.
+func (m *Meter) IsSettled() bool { return len(m.Open)+len(m.Claim.Statements) == 0 }
 
 // Clone gives a copy that later changes leave alone.
 func (m *Meter) Clone() *Meter {

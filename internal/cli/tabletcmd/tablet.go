@@ -24,7 +24,7 @@ import (
 
 type tabletFlags struct {
 	listen, bundle, gateway, spool, physics string
-	origins                                 []string
+	origins, allowOrigins                   []string
 	wifi, cellular                          string
 	vehicle, line, cellularCap              string
 	gigabytes                               float64
@@ -48,6 +48,7 @@ With --origin it falls back to cellular; without, it uses the roadside alone.`,
 	}
 	flags := cmd.Flags()
 	flags.StringVar(&f.listen, "listen", "127.0.0.1:7480", "address for players")
+	flags.StringSliceVar(&f.allowOrigins, "allow-origin", nil, "a web `origin`, such as https://films.example, whose pages may use the tablet")
 	flags.StringVar(&f.bundle, "bundle", "", `the bundle.pem that "roadside init" wrote, with tablet.pem beside it; or a tablet's own credential`)
 	flags.StringVar(&f.gateway, "gateway", "", "`HOST:PORT` that is answered by the access point that the Wi-Fi has joined")
 	flags.StringSliceVar(&f.origins, "origin", nil, "origin nodes, as reached over cellular")
@@ -71,6 +72,11 @@ func (f *tabletFlags) config(cmd *cobra.Command, listening net.Addr) (cfg tablet
 	cfg = tablet.Config{Locator: tablet.Gateway{Address: f.gateway, Link: linkOn(f.wifi)}, Origins: f.origins, Spool: f.spool, Physics: tablet.DefaultPhysics()}
 	cfg.Cellular = linkOn(f.cellular)
 	cfg.Vehicle, cfg.Line = f.vehicle, f.line
+	cfg.AllowOrigins = f.allowOrigins
+	host, _, _ := net.SplitHostPort(f.listen) // It has been listened on.
+	if host != "" && net.ParseIP(host) == nil {
+		cfg.AllowOrigins = append(cfg.AllowOrigins, "http://"+f.listen)
+	}
 	cfg.CellularCap, err = parseCap(f.cellularCap)
 	if err != nil {
 		return cfg, err

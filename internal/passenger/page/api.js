@@ -1,5 +1,7 @@
 // The tablet's HTTP API.
 
+import { flush, post } from "./outbox.js";
+
 // The tablet answers within 7.5 s. This ends a wait for one that hangs.
 const patience = 12_000;
 
@@ -21,15 +23,22 @@ async function ask(path, read, options) {
 }
 
 const json = (answer) => answer.json();
+// What the tablet has yet to be told goes first, so that an answer is no older than what the passenger did.
+const askAfterChanges = (path) => flush().then(() => ask(path, json));
 export const getTitles = () => ask("titles", json);
-export const getBookmarks = () => ask("bookmarks", json);
+export const getBookmarks = () => askAfterChanges("bookmarks");
+export const getLanguages = () => askAfterChanges("languages");
 
-// Gives the address of a playlist that stays on one version of the title.
-export const beginView = (name) => ask(`titles/${encodeURIComponent(name)}/index.m3u8`, (answer) => answer.url);
+// Gives the address of a playlist that stays on one version of the title, and the view's own for putProgress.
+export const beginView = (name) =>
+  ask(`titles/${encodeURIComponent(name)}/index.m3u8?reports=1`, ({ url }) => ({
+    playlist: url,
+    view: url.slice(new URL(".", location).href.length).split("/", 2).join("/"),
+  }));
 
-// A bookmark that is lost is made good by the next, and is no reason to disturb a passenger.
-const changeBookmarks = (path, options) => ask(path, () => {}, { keepalive: true, ...options }).catch(() => {});
 const bookmarkPath = (name) => `bookmarks/${encodeURIComponent(name)}`;
-export const putBookmark = (name, place) => changeBookmarks(bookmarkPath(name), { method: "PUT", body: JSON.stringify(place) });
-export const deleteBookmark = (name) => changeBookmarks(bookmarkPath(name), { method: "DELETE" });
-export const deleteBookmarks = () => changeBookmarks("bookmarks", { method: "DELETE" });
+export const putBookmark = (name, place) => post("PUT", bookmarkPath(name), place);
+export const deleteBookmark = (name) => post("DELETE", bookmarkPath(name));
+export const deleteBookmarks = () => post("DELETE", "bookmarks");
+export const putLanguages = (languages) => post("PUT", "languages", languages);
+export const putProgress = (view, progress) => post("PUT", view, progress);

@@ -91,7 +91,7 @@ async function keepFresh() {
   misses = current ? 0 : misses + 1;
   $("#offline").hidden = misses < missesToTell || !catalogue;
   clearTimeout(timer);
-  if (!$("#browse").inert) timer = setTimeout(keepFresh, current ? refreshEvery : retryEvery);
+  if (!$("#browse").inert) timer = setTimeout(keepFresh, current && listed !== "[]" ? refreshEvery : retryEvery);
 }
 
 export function showBrowse() {

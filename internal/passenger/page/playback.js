@@ -1,6 +1,8 @@
 // Plays one title with hls.js, keeps it going through failures, and keeps its bookmark.
 
-import { beginView, deleteBookmark, getBookmarks, putBookmark } from "./api.js";
+import { beginView, deleteBookmark, getBookmarks, getLanguages, putBookmark, putLanguages, putProgress } from "./api.js";
+import { sendAtOnce } from "./outbox.js";
+import { Stopwatch } from "./stopwatch.js";
 import { messages } from "./words.js";
 
 // These are in milliseconds. A power cut loses at most saveEvery of the passenger's place.
@@ -32,6 +34,13 @@ export class Playback {
   #waitingSince;
   #saved;
   #saving;
+  #languages;
+  // The view in hand, what it has shown, and what the tablet was last told of that.
+  #view;
+  #stopwatch;
+  #reported;
+  // Whether the passenger had paused when the last view was lost.
+  #paused = false;
 
   // tell is given a message for the passenger, or nothing once the film plays.
   constructor(name, video, tell) {
@@ -45,7 +54,13 @@ export class Playback {
     on(video, "seeking", () => (this.#waitingSince ??= performance.now()));
     on(video, "seeked", () => this.#ready());
     on(video, "pause", () => this.#save());
-    on(window, "pagehide", () => this.#save());
+    on(video, "play", () => this.#report());
+    on(video, "timeupdate", () => this.#stopwatch?.read());
+    on(video, "seeking", () => this.#stopwatch?.leap());
+    on(window, "pagehide", () => {
+      this.#save();
+      sendAtOnce();
+    });
     const timers = [setInterval(() => this.#save(), saveEvery), setInterval(() => this.#explainWait(), loadingAfter / 2)];
     this.#stopped.signal.addEventListener("abort", () => timers.forEach(clearInterval));
     tell(messages.starting);
@@ -85,14 +100,14 @@ export class Playback {
   async #findPlace() {
     const bookmarks = await getBookmarks();
     const own = bookmarks.find(({ title }) => title === this.#name);
-    return own?.place ?? { sound: "", subtitles: "", ...bookmarks[0]?.place, seconds: 0 };
+    return own?.place ?? { ...(await getLanguages()), seconds: 0 };
   }
 
   async #open() {
     try {
       this.#place ??= await this.#findPlace();
-      const playlist = await beginView(this.#name);
-      if (!this.#stopped.signal.aborted) this.#attach(playlist);
+      const begun = await beginView(this.#name);
+      if (!this.#stopped.signal.aborted) this.#attach(begun);
     } catch (failure) {
       if (this.#stopped.signal.aborted) return;
       const message = messages[failure.cause] ?? messages.unplayable;
@@ -101,7 +116,9 @@ export class Playback {
     }
   }
 
-  #attach(playlist) {
+  #attach({ playlist, view }) {
+    this.#view = view;
+    this.#stopwatch = new Stopwatch(this.#video);
     this.#tell(messages.starting);
     this.#waitingSince = performance.now();
     const hls = new Hls({ startPosition: this.#place.seconds || -1, backBufferLength: 60 });
@@ -113,20 +130,25 @@ export class Playback {
     hls.on(Hls.Events.ERROR, (_, error) => this.#recover(error));
     hls.loadSource(playlist);
     hls.attachMedia(this.#video);
-    this.#video.play().catch(() => {}); // If the browser wants a tap first, the play button is shown.
+    if (!this.#paused) this.#video.play().catch(() => {}); // If the browser wants a tap first, the play button is shown.
   }
 
   #detach() {
     this.#notePlace();
+    this.#report();
+    if (this.#started) this.#paused = this.#video.paused;
+    this.#stopwatch = undefined;
     this.#started = false;
     this.#waitingSince = undefined;
     this.#hls?.destroy();
     this.#hls = undefined;
   }
 
-  #recover({ fatal, type, details, response }) {
+  #recover({ fatal, type, details, response, frag }) {
     const viewHasEnded = response?.code === 410;
-    if (!fatal && !viewHasEnded) return;
+    // While the browser has no network, hls.js asks for ever.
+    const keyIsElsewhere = details === Hls.ErrorDetails.KEY_LOAD_ERROR && !frag?.decryptdata?.uri.startsWith(`${location.origin}/`);
+    if (!fatal && !viewHasEnded && !keyIsElsewhere) return;
     const hls = this.#hls;
     // A key that can't be had is on another server, which the page may not ask.
     const ofNetwork = type === Hls.ErrorTypes.NETWORK_ERROR && details !== Hls.ErrorDetails.KEY_LOAD_ERROR && !details.includes("Parsing");
@@ -162,9 +184,26 @@ export class Playback {
     if (this.#started) this.#place.seconds = this.#video.currentTime;
   }
 
+  // Studios are paid for what is shown, and the tablet can't tell that from what it has given the player.
+  #report() {
+    if (!this.#stopwatch) return;
+    const { currentTime: at, paused, buffered } = this.#video;
+    const shown = this.#stopwatch.read();
+    const state = `${this.#view} ${shown} ${paused}`;
+    if (state === this.#reported) return;
+    this.#reported = state;
+    const range = [...Array(buffered.length).keys()].find((i) => buffered.start(i) <= at && at <= buffered.end(i));
+    putProgress(this.#view, { shown, at, ahead: range === undefined ? 0 : buffered.end(range) - at, paused });
+  }
+
   #save() {
+    this.#report();
     if (!this.#started) return;
     this.#notePlace();
+    const { sound, subtitles } = this.#place;
+    const languages = JSON.stringify([sound, subtitles]);
+    if (languages !== this.#languages) putLanguages({ sound, subtitles });
+    this.#languages = languages;
     const state = JSON.stringify(this.#place);
     if (state === this.#saved) return;
     this.#saved = state;

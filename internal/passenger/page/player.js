@@ -17,6 +17,7 @@ let scrubbing = false;
 
 export function showPlayer(name) {
   playing = name;
+  scrubbing = false;
   $("#playing").textContent = name;
   screen.hidden = false;
   playback = new Playback(name, video, tell);
@@ -109,6 +110,12 @@ const clicks = {
 for (const [id, click] of Object.entries(clicks)) $(`#${id}`).addEventListener("click", click);
 $("#full").hidden = !document.fullscreenEnabled;
 
+function endScrubbing() {
+  scrubbing = false;
+  showState();
+  wake();
+}
+
 // The film moves only when the finger lifts, since each seek has the tablet fetch a chunk.
 $("#seek").addEventListener("input", () => {
   scrubbing = true;
@@ -118,6 +125,10 @@ $("#seek").addEventListener("change", ({ target }) => {
   scrubbing = false;
   video.currentTime = target.valueAsNumber;
 });
+// A finger that lifts where it began makes no change. One that does comes first, in the same task.
+for (const type of ["mouseup", "touchend", "touchcancel", "blur"]) {
+  $("#seek").addEventListener(type, () => setTimeout(endScrubbing));
+}
 $("#volume").addEventListener("input", ({ target }) => {
   video.volume = target.valueAsNumber;
   video.muted = false;

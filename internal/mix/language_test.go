@@ -1,0 +1,43 @@
+package mix_test
+
+import (
+	"fmt"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"velmora.example/roadside.git/internal/mix"
+	"velmora.example/roadside.git/internal/publish"
+)
+
+func TestRungsInDifferentLanguagesAreNeverMixed(t *testing.T) {
+	const top = `#EXTM3U
+#EXT-X-MEDIA:TYPE=AUDIO,GROUP-ID="large",LANGUAGE="en",NAME="Sound"
+#EXT-X-MEDIA:TYPE=AUDIO,GROUP-ID="small",%s
+#EXT-X-STREAM-INF:BANDWIDTH=2,AUDIO="large"
+r0-.m3u8
+#EXT-X-STREAM-INF:BANDWIDTH=1,AUDIO="small"
+r1-.m3u8
+`
+	const same = `LANGUAGE="en",NAME="Sound"`
+	for name, c := range map[string]struct {
+		both, small, declared string
+		ladders               int
+	}{
+		"one language":           {fragments, "", same, 1},
+		"by its init section":    {fragments, "-metadata:s:a:0 language=por", same, 2},
+		"by its group, fMP4":     {fragments, "", `LANGUAGE="pt",NAME="Sound"`, 2},
+		"by its group, MPEG-TS":  {"", "", `LANGUAGE="pt",NAME="Sound"`, 2},
+		"a commentary's by name": {"", "", `LANGUAGE="en",NAME="Commentary"`, 2},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			dir := pair(t, c.both, c.small)
+			write(t, dir, "index.m3u8", fmt.Sprintf(top, c.declared))
+			m := read(t, dir).Manifest
+			require.Len(t, m.Ladders(), c.ladders)
+			publish.DeclareLadder(m)
+			require.Len(t, mix.Ladders(m), c.ladders, "with findings that took them for one")
+		})
+	}
+}

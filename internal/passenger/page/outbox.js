@@ -1,0 +1,45 @@
+// Changes for the tablet, which are sent in their order until it has taken them. It may be stopped for a while.
+
+// In milliseconds.
+const patience = 5000;
+const retryAfter = 2000;
+
+// By path. Each says all that there is to say of its path, so a later one replaces it.
+const waiting = new Map();
+let sending = Promise.resolve();
+let next; // the try that follows that one
+let timer;
+
+// Gives the status, or nothing if the tablet did not answer.
+const send = (path, change) =>
+  fetch(path, { ...change, keepalive: true, signal: AbortSignal.timeout(patience) }).then(({ status }) => status, () => {});
+
+async function sendAll() {
+  for (const [path, change] of waiting) {
+    const status = await send(path, change);
+    if (!(status < 500)) break;
+    if (waiting.get(path) === change) waiting.delete(path);
+  }
+  clearTimeout(timer);
+  if (waiting.size > 0) timer = setTimeout(flush, retryAfter);
+}
+
+// The promise is kept after one try.
+export function flush() {
+  next ??= sending.then(() => {
+    next = undefined;
+    return (sending = sendAll());
+  });
+  return next;
+}
+
+export function post(method, path, value) {
+  waiting.delete(path);
+  waiting.set(path, { method, body: JSON.stringify(value) });
+  return flush();
+}
+
+// A page that is closing can't wait for one answer before it sends the next.
+export function sendAtOnce() {
+  for (const [path, change] of waiting) send(path, change);
+}

@@ -1,0 +1,35 @@
+package viewing
+
+import (
+	"testing"
+
+	"github.com/stretchr/testify/require"
+)
+
+func TestAStretchCountsOnceInAnyRendition(t *testing.T) {
+	var p Passage
+	for i, c := range []struct {
+		chunk Span
+		fresh float64
+	}{
+		{Span{4, 8}, 4}, {Span{0, 4}, 4}, {Span{4.01, 8.01}, 0}, {Span{6, 9}, 1}, {Span{9, 12}, 3}, {Span{8, 12}, 0},
+		{Span{40, 44}, 4}, {Span{8, 12}, 4},
+	} {
+		require.InDelta(t, c.fresh, p.Give(c.chunk), 1e-9, "chunk %d", i)
+	}
+}
+
+func TestEndedMetersMakeWayOldestFirstAndOthersStay(t *testing.T) {
+	marks := Marks{0: {Number: 1, Day: dayOf(today) - 300}, 1: {Number: 1, Day: -dayOf(today) + 9}, 2: {Number: 1, Day: dayOf(today) - 300}}
+	for meter := range uint64(mostEnded - 1) {
+		marks[10+meter] = Mark{Number: 1, Day: -dayOf(today) + 1}
+	}
+	l := NewLedger(marks)
+	for _, c := range []Claim{{Meter: 2}, {3, []Statement{{1, []Entry{{"2030-03", "a", 1}}}}}} {
+		_, err := l.Take(today, &c)
+		require.NoError(t, err)
+	}
+	kept := l.Batch(today).Marks
+	require.Len(t, kept, mostEnded+2)
+	require.Equal(t, []uint64{1, 0, 1}, []uint64{kept[0].Number, kept[1].Number, kept[2].Number})
+}

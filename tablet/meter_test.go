@@ -1,0 +1,133 @@
+package tablet
+
+import (
+	"context"
+	"fmt"
+	"math/rand/v2"
+	"net/http"
+	"net/http/httptest"
+	"os"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"velmora.example/roadside.git/internal/viewing"
+)
+
+// paidFor gives the seconds that an origin counts, once tablets on the given spools have sent all that they have.
+func (w *world) paidFor(spools ...string) (seconds float64) {
+	ledger := viewing.NewLedger(nil)
+	for _, spool := range spools {
+		for _, meter := range w.unrun(spool).claimant.earlier {
+			meter.Close()
+			_, err := ledger.Take(time.Now(), &meter.Claim)
+			require.NoError(w, err)
+		}
+	}
+	batch := ledger.Batch(time.Now())
+	if batch == nil {
+		return 0
+	}
+	for _, month := range batch.Months {
+		seconds += month["film"]
+	}
+	return seconds
+}
+
+func (w *world) unrun(spool string) *Tablet {
+	t, err := New(Config{Bundle: w.authority.Bundle, Locator: Gateway{}, Physics: DefaultPhysics(), Spool: spool})
+	require.NoError(w, err)
+	return t
+}
+
+// copied gives a spool as a kill would leave it now. The tablet must have fetched all that it will.
+func (r *rider) copied() string {
+	r.claimant.saving.Lock()
+	defer r.claimant.saving.Unlock()
+	spool := r.w.TempDir()
+	r.locked(func() { require.NoError(r.w, os.CopyFS(spool, os.DirFS(r.cfg.Spool))) })
+	return spool
+}
+
+// give asks for a chunk of w.film as a stock player does.
+func (r *rider) give(ctx context.Context, view string, index int) (whole bool) {
+	request, got := httptest.NewRequestWithContext(ctx, http.MethodGet, "http://localhost"+view, nil), httptest.NewRecorder()
+	request.Header.Set("Range", fmt.Sprintf("bytes=%d-%d", index*chunkBytes, (index+1)*chunkBytes-1))
+	r.Handler().ServeHTTP(got, request)
+	return got.Body.Len() == chunkBytes
+}
+
+func (r *rider) beginFilm() (view string) {
+	return r.w.call(http.MethodGet, r.address()+TitlePath("film"), "").Request.URL.JoinPath("../chunks.ts").Path
+}
+
+func TestEachChunkCountsOnceThroughStopsKillsRepeatsAndSwaps(t *testing.T) {
+	t.Parallel()
+	const chunks, each = 16, 0.125
+	for seed := range uint64(4) {
+		t.Run(fmt.Sprint("seed ", seed), func(t *testing.T) {
+			w, rng := newWorld(t), rand.New(rand.NewPCG(seed, 0))
+			w.film(chunks, each)
+			r := w.rider(withSpool(t.TempDir())).goTo(w.ap(&fakeAP{}))
+			r.watch(0)
+			r.until(func() bool { return len(r.held.chunks) == chunks && r.record != nil })
+			view := r.beginFilm()
+			give := func(index int) { require.True(t, r.give(r.limit(), view, index)) }
+			const passes = 2 // The passenger seeks back to the start.
+			for pair := range passes * chunks / 2 {
+				first, swapped := 2*pair%chunks, rng.IntN(2)
+				give(first + swapped)
+				give(first + 1 - swapped)
+				switch rng.IntN(4) {
+				case 0:
+					r.halt()
+					r = w.rider(withSpool(r.cfg.Spool))
+				case 1:
+					r = w.rider(withSpool(r.copied()))
+				}
+				for range rng.IntN(3) {
+					give(first + rng.IntN(2))
+				}
+			}
+			require.InDelta(t, passes*chunks*each, w.paidFor(r.copied()), 1e-6)
+		})
+	}
+}
+
+func TestAChunkThatGoesOutAsTheTabletStopsIsCounted(t *testing.T) {
+	w := newWorld(t)
+	film := w.film(40, 4)
+	r := w.rider(withRoom(6), withSpool(t.TempDir())).goTo(w.ap(&fakeAP{}))
+	view, ctx := r.beginFilm(), r.limit()
+	require.True(t, r.give(ctx, view, 0) && r.give(ctx, view, 1))
+	given := make(chan bool)
+	go func() { given <- r.give(ctx, view, 2) }()
+	r.until(func() bool {
+		return r.streams[0].feed.waiting[2] > 0 && r.held.chunks[film.Manifest.Tracks[0].Chunks[2].Hash] != nil
+	})
+	r.halt()
+	require.True(t, <-given)
+	require.InDelta(t, 12, w.paidFor(r.cfg.Spool), 1e-6)
+}
+
+func TestTabletsFromOneImageEachCountAndTheImageOnce(t *testing.T) {
+	w := newWorld(t)
+	film := w.film(2, 0.25)
+	watch := func(spool string) *rider {
+		r := w.rider(withSpool(spool), withCellular(w))
+		r.play(r.watch(0), film, 0, 2)
+		r.halt()
+		return r
+	}
+	image := watch(t.TempDir())
+	require.InDelta(t, 3*0.5, w.paidFor(watch(image.copied()).cfg.Spool, watch(image.copied()).cfg.Spool), 1e-6)
+}
+
+func TestAnEarlierReleasesMeterIsStillSent(t *testing.T) {
+	w := newWorld(t)
+	spool, entries := t.TempDir(), []viewing.Entry{{Month: "2030-01", Title: "film", Seconds: 4}}
+	old := viewing.Meter{Claim: viewing.Claim{Meter: 7, Statements: []viewing.Statement{{Number: 1, Entries: entries}}}, Last: 1, Open: entries}
+	require.NoError(t, w.unrun(spool).save(viewingFile, old))
+	require.InDelta(t, 8, w.paidFor(spool), 1e-6)
+}

@@ -1,0 +1,157 @@
+package tablet
+
+import (
+	"fmt"
+	"net/http"
+	"os"
+	"path/filepath"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/chromedp/chromedp"
+	"github.com/stretchr/testify/require"
+
+	"velmora.example/roadside.git/internal/browsertest"
+	"velmora.example/roadside.git/internal/experience"
+	"velmora.example/roadside.git/internal/publish"
+)
+
+const (
+	video   = `document.querySelector("video")`
+	cueSeen = `[...` + video + `.textTracks].some((t) => t.mode === "showing" && t.activeCues?.[0]?.text.includes("%s"))`
+)
+
+// subtitledFilms publishes five minutes under each name, with English subtitles by default, and French.
+func (w *world) subtitledFilms(names ...string) {
+	dir, top := w.TempDir(), "#EXTM3U\n"
+	ffmpeg(w.T, dir, "-f lavfi -i testsrc=size=96x54:rate=5:duration=300 -c:v libx264 -preset ultrafast -pix_fmt yuv420p -g 20 "+
+		"-hls_time 4 -hls_playlist_type vod picture.m3u8")
+	write := func(name, text string) {
+		require.NoError(w, os.WriteFile(filepath.Join(dir, name), []byte(text), 0o600))
+	}
+	for _, language := range [][2]string{{"en", "YES"}, {"fr", "NO"}} {
+		top += fmt.Sprintf(`#EXT-X-MEDIA:TYPE=SUBTITLES,GROUP-ID="s",NAME="%s",LANGUAGE="%[1]s",DEFAULT=%s,URI="%[1]s.m3u8"`+"\n", language[0], language[1])
+		write(language[0]+".m3u8", "#EXTM3U\n#EXT-X-TARGETDURATION:300\n#EXTINF:300,\n"+language[0]+".vtt\n#EXT-X-ENDLIST\n")
+		write(language[0]+".vtt", "WEBVTT\n\n00:00.000 --> 05:00.000\nin "+language[0]+"\n")
+	}
+	write("index.m3u8", top+"#EXT-X-STREAM-INF:BANDWIDTH=40000,SUBTITLES=\"s\"\npicture.m3u8\n")
+	for _, name := range names {
+		p, err := publish.ReadHLS(w.Context(), name, dir, nil)
+		require.NoError(w, err)
+		w.publish(p)
+	}
+}
+
+// seat is a passenger's page that plays "film".
+type seat struct {
+	*browsertest.Browser
+	w    *world
+	r    *rider
+	site *site
+}
+
+func takeSeat(t *testing.T, options ...func(*Config)) *seat {
+	w := newWorld(t)
+	w.subtitledFilms("film", "next")
+	s := &seat{w: w, r: w.rider(append(options, withCellular(w), withSpool(t.TempDir()))...)}
+	s.site = w.site(s.r)
+	s.Browser = openPage(t, s.site.url+"/#play=film")
+	s.WaitFor(video + `.currentTime > 0`)
+	return s
+}
+
+func (s *seat) run(script string) { browsertest.Eval[bool](s.Browser, "{"+script+"}; true") }
+
+// chooseSubtitles takes 0 for none.
+func (s *seat) chooseSubtitles(n int) {
+	s.run(fmt.Sprintf(`choose.click(); document.querySelectorAll("#subtitles input")[%d].click(); done.click()`, n))
+}
+
+func TestSubtitlesAppearWheneverTheyAreChosenAndCarryOverFromAFilmThatEnded(t *testing.T) {
+	s := takeSeat(t)
+	for range 2 {
+		s.chooseSubtitles(2)
+		s.WaitFor(fmt.Sprintf(cueSeen, "in fr"))
+		s.chooseSubtitles(0)
+		s.WaitFor("!" + fmt.Sprintf(cueSeen, "in"))
+		s.run(`window.since = ` + video + `.currentTime`)
+		s.WaitFor(video + `.currentTime > since + 0.5`)
+	}
+	s.chooseSubtitles(2)
+	s.WaitFor(fmt.Sprintf(cueSeen, "in fr"))
+	s.run(video + `.currentTime = 299.5`)
+	s.WaitFor(`document.querySelector("#player").hidden`)
+	s.run(`location.hash = "play=next"`)
+	s.WaitFor(video + `.currentTime > 0 && ` + fmt.Sprintf(cueSeen, "in fr"))
+}
+
+func TestThePageIsPaidForWhatItShowsAndNotForItsBuffer(t *testing.T) {
+	s := takeSeat(t)
+	s.WaitFor(video + `.currentTime > 2 && ` + video + `.buffered.end(0) > 20`)
+	at := browsertest.Eval[float64](s.Browser, video+`.pause(), `+video+`.currentTime`)
+	s.r.until(func() bool { return s.r.reporter.total[experience.PlayedSeconds] > at-0.5 })
+	s.run(video + `.currentTime = 200`)
+	s.WaitFor(`!` + video + `.seeking`)
+	s.run(`back.click()`)
+	s.WaitFor(`document.querySelector("#player").hidden`)
+	s.r.halt()
+	require.InDelta(t, at, s.w.paidFor(s.r.cfg.Spool), 0.5)
+}
+
+func TestAPlayerThatSaysItHasPausedIsNotStalled(t *testing.T) {
+	w := newWorld(t)
+	film := w.film(2, 0.1)
+	w.sendOnly(film.Manifest.Tracks[0].Chunks[:1])
+	r := w.rider(withCellular(w))
+	top := w.call(http.MethodGet, r.address()+TitlePath("film")+"?reports=1", "")
+	view, chunks := strings.TrimSuffix(top.beside("."), "/"), top.Request.URL.JoinPath("../chunks.ts").Path
+	require.True(t, r.give(r.limit(), chunks, 0))
+	for range 2 {
+		require.Equal(t, http.StatusOK, w.call(http.MethodPut, view, `{"shown": 0.05, "ahead": 0.05, "paused": true}`).StatusCode)
+	}
+	require.Equal(t, http.StatusBadRequest, w.call(http.MethodPut, view, `{"shown": -1}`).StatusCode)
+	ctx := r.limit()
+	go r.give(ctx, chunks, 1)
+	r.until(func() bool { return len(r.streams) > 0 && r.streams[0].feed.waiting[1] > 0 })
+	r.locked(func() {
+		f := r.streams[0].feed
+		f.view.playhead.runsOut -= 100
+		f.noteWait()
+		require.Zero(t, r.reporter.total[experience.StalledSeconds])
+		require.InDelta(t, 0.05, r.reporter.total[experience.PlayedSeconds], 1e-9)
+	})
+}
+
+func TestThePageOutlastsATabletThatIsAway(t *testing.T) {
+	s := takeSeat(t, withRoom(2)) // The player then has only its next few chunks.
+	s.run(video + `.pause(); window.there = fetch; window.fetch = () => Promise.reject(new TypeError())`)
+	s.chooseSubtitles(2)
+	s.run(`setTimeout(() => window.fetch = there, 100)`)
+	require.Eventually(t, func() bool {
+		return strings.Contains(s.w.call(http.MethodGet, s.site.url+"/bookmarks", "").body, "fr/fr")
+	}, longEnough, 50*time.Millisecond)
+
+	// A tablet that has lost the view is asked for another, which stays paused.
+	s.r.halt()
+	s.site.handler.Store(s.w.rider(withCellular(s.w)).Handler())
+	s.run(video + `.addEventListener("emptied", () => window.begunAgain = true); ` + video + `.currentTime = 290`)
+	s.WaitFor(`window.begunAgain && ` + video + `.readyState > 2 && document.querySelector("#notice").hidden`)
+	require.True(t, browsertest.Eval[bool](s.Browser, video+`.paused`))
+}
+
+func TestTheClockRunsOnAfterADragThatEndsWhereItBegan(t *testing.T) {
+	s := takeSeat(t)
+	s.run(`seek.dispatchEvent(new Event("input")); seek.dispatchEvent(new Event("touchend")); window.dragged = seek.valueAsNumber`)
+	s.WaitFor(`seek.valueAsNumber > dragged`)
+}
+
+func TestAnEmptyListShowsTheFirstTitleSoon(t *testing.T) {
+	w := newWorld(t)
+	w.list()
+	b := browsertest.Start(t)
+	b.Do(chromedp.Navigate(w.site(w.rider(withCellular(w))).url))
+	b.WaitFor(`document.querySelector("#empty").innerText.includes("no films yet")`)
+	w.list("film")
+	b.WaitFor(`document.querySelector(".grid .card")`)
+}

@@ -1,0 +1,122 @@
+package tablet
+
+import (
+	"cmp"
+	"fmt"
+	"net/http"
+	"net/netip"
+	"net/url"
+	"slices"
+	"strings"
+
+	"velmora.example/roadside.git/internal/wire"
+)
+
+// The players' port has no authentication, and a browser on the tablet sends it whatever any page asks.
+// So every request is judged here first, by the page that it comes from.
+
+// A webOrigin is a scheme, a host and a port, in lower case and without a port that is the scheme's own.
+type webOrigin struct{ scheme, host, port string }
+
+func webOriginOf(address string) webOrigin {
+	u, err := url.Parse(strings.ToLower(address))
+	if err != nil {
+		return webOrigin{}
+	}
+	s := webOrigin{u.Scheme, u.Hostname(), u.Port()}
+	if s.scheme == "http" && s.port == "80" || s.scheme == "https" && s.port == "443" {
+		s.port = ""
+	}
+	return s
+}
+
+func parseWebOrigins(origins []string) (sites []webOrigin, err error) {
+	for _, origin := range origins {
+		s := webOriginOf(origin)
+		_, rest, _ := strings.Cut(strings.TrimSuffix(origin, "/"), "://")
+		if s.scheme == "" || s.host == "" || strings.ContainsAny(rest, "/?#*@") {
+			return nil, fmt.Errorf("a web origin is a scheme, a host and any port, as in https://films.example, not %q", origin)
+		}
+		sites = append(sites, s)
+	}
+	return sites, nil
+}
+
+// isLoopback reports a host for which a browser says, in Sec-Fetch-Site, whose request it sends.
+func isLoopback(host string) bool {
+	address, err := netip.ParseAddr(host)
+	return host == "localhost" || err == nil && address.IsLoopback() && !address.Is4In6()
+}
+
+// A caller is whoever a request comes from.
+type caller int
+
+const (
+	// stranger is another site's page.
+	stranger caller = iota
+	// localPage is served from another port of the same loopback address. It may play, and read the list.
+	localPage
+	// trusted is a program that is no browser, the tablet's own page, or a site that has been allowed.
+	trusted
+)
+
+func (t *Tablet) callerOf(r *http.Request) caller {
+	own, fetched := webOriginOf("http://"+r.Host), r.Header.Get("Sec-Fetch-Site")
+	address := cmp.Or(r.Header.Get("Origin"), r.Referer())
+	page := webOriginOf(address)
+	local := isLoopback(own.host)
+	switch {
+	case slices.Contains(t.sites, page), fetched == "same-origin", fetched == "none":
+		return trusted
+	case local && (fetched == "same-site" || fetched == "" && page != own && page.host == own.host):
+		return localPage
+	case fetched != "":
+		return stranger
+	case page == own:
+		return trusted
+	case address != "":
+		return stranger
+	case !local && isBrowser(r) && r.URL.Path != "/": // At such an address, a page can hide that it is the one who asks.
+		return stranger
+	}
+	return trusted
+}
+
+// answersTo reports whether a request's Host can't be a name that another site has pointed at this machine.
+func (t *Tablet) answersTo(r *http.Request) bool {
+	host := webOriginOf("http://" + r.Host).host
+	_, err := netip.ParseAddr(host)
+	return r.Host == "" || err == nil || isLoopback(host) || slices.ContainsFunc(t.sites, func(s webOrigin) bool { return s.host == host })
+}
+
+func onlyPlays(r *http.Request) bool {
+	reads := slices.Contains([]string{http.MethodGet, http.MethodHead, http.MethodOptions}, r.Method)
+	return reads && !strings.HasPrefix(r.URL.Path, "/bookmarks") && r.URL.Path != "/languages"
+}
+
+// closedToOtherSites also answers a browser's question whether a page may ask.
+func (t *Tablet) closedToOtherSites(next http.Handler) wire.Handler {
+	return func(w http.ResponseWriter, r *http.Request) error {
+		from, origin, header := t.callerOf(r), r.Header.Get("Origin"), w.Header()
+		header.Set("X-Content-Type-Options", "nosniff")
+		header.Set("Vary", "Origin")
+		switch {
+		case !t.answersTo(r):
+			return wire.Errorf(http.StatusForbidden, "the tablet doesn't answer to the name %.100q: use its IP address, or see --allow-origin", r.Host)
+		case from == stranger, from == localPage && !onlyPlays(r):
+			return wire.Errorf(http.StatusForbidden, "another site's page may not ask this of the tablet: see --allow-origin")
+		case origin != "":
+			header.Set("Access-Control-Allow-Origin", origin)
+			header.Set("Access-Control-Expose-Headers", causeHeader)
+		}
+		if r.Method != http.MethodOptions {
+			next.ServeHTTP(w, r)
+			return nil
+		}
+		header.Set("Access-Control-Allow-Headers", "Range, Content-Type")
+		if from == trusted && origin != "" {
+			header.Set("Access-Control-Allow-Methods", "PUT, DELETE")
+		}
+		return nil
+	}
+}

@@ -1,0 +1,56 @@
+package tablet
+
+import (
+	"net/http"
+	"net/http/httptest"
+	"strings"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+)
+
+func TestOtherSitesPagesGetNothingUnlessAllowed(t *testing.T) {
+	w := newWorld(t)
+	w.film(1, 4)
+	const own, app, other = "127.0.0.1:7480", "https://films.example", "http://other.example:7480"
+	r := w.rider(withCellular(w), func(c *Config) { c.AllowOrigins = []string{"https://Films.example:443/", "http://tablet.bus:7480"} })
+	for name, c := range map[string]struct {
+		host, origin, referer, fetched string
+		plays, changes                 bool
+	}{
+		"a typed address":            {own, "", "", "none", true, true},
+		"its own page":               {own, "http://" + own, "", "same-origin", true, true},
+		"its page at a LAN address":  {"10.0.0.2:7480", "", "http://10.0.0.2:7480/", "", true, true},
+		"its page at a given name":   {"tablet.bus:7480", "", "http://tablet.bus:7480/", "", true, true},
+		"an allowed app":             {own, app, "", "cross-site", true, true},
+		"an allowed app's video":     {own, "", app + "/", "cross-site", true, true},
+		"a page on another port":     {own, "http://127.0.0.1:8000", "", "same-site", true, false},
+		"another site":               {own, other, "", "cross-site", false, false},
+		"another site, old browser":  {own, other, "", "", false, false},
+		"another site's image":       {own, "", "", "cross-site", false, false},
+		"its image at 0.0.0.0":       {"0.0.0.0:7480", "", "", "", false, false},
+		"a sandboxed frame":          {own, "null", "", "", false, false},
+		"a name that leads here":     {"other.example:7480", other, "", "same-origin", false, false},
+		"the app on another scheme":  {own, "http://films.example", "", "cross-site", false, false},
+		"a name that begins as ours": {"127.0.0.1.other.example", "", "", "none", false, false},
+	} {
+		ask := func(method, path, body string) *httptest.ResponseRecorder {
+			request, got := httptest.NewRequestWithContext(t.Context(), method, path, strings.NewReader(body)), httptest.NewRecorder()
+			request.Host = c.host
+			request.Header = http.Header{"Origin": {c.origin}, "Referer": {c.referer}, "Sec-Fetch-Site": {c.fetched}, asBrowser[0]: asBrowser[1:]}
+			r.Handler().ServeHTTP(got, request)
+			return got
+		}
+		opened := ask(http.MethodGet, TitlePath("film"), "")
+		require.Equal(t, c.plays, opened.Code == http.StatusFound, name)
+		require.Equal(t, c.plays && c.origin != "", opened.Header().Get("Access-Control-Allow-Origin") != "", name)
+		require.Equal(t, c.changes, ask(http.MethodGet, "/bookmarks", "").Code == http.StatusOK, name)
+		require.Equal(t, c.changes, ask(http.MethodDelete, "/bookmarks", "").Code == http.StatusOK, name)
+		require.Equal(t, c.changes, ask(http.MethodPut, "/route", "[1]").Code == http.StatusOK, name)
+		require.Equal(t, c.changes && c.origin != "", ask(http.MethodOptions, "/route", "").Header().Get("Access-Control-Allow-Methods") != "", name)
+	}
+	for _, bad := range []string{"*", "null", "films.example", "https://*.example", "https://films.example/app"} {
+		_, err := parseWebOrigins([]string{bad})
+		require.Error(t, err, bad)
+	}
+}
