@@ -20,7 +20,7 @@ const (
 	Path = "/v1/viewing/claims"
 	// MaxClaimBytes holds mostUnsaved full statements.
 	MaxClaimBytes = 64 << 10
-	// MostSeconds, a month, is the most in one Entry.
+	// MostSeconds is a month, and the most in one Entry.
 	MostSeconds = 31 * 24 * 3600
 
 	// mostUnsaved statements wait for the origin. After that a meter goes on counting without closing any.
