@@ -3,6 +3,8 @@ package blob
 import (
 	"encoding/binary"
 	"errors"
+	"fmt"
+	"io"
 	"iter"
 	"net"
 
@@ -46,6 +48,25 @@ func DecodeBatch(batch []byte) ([]Object, error) {
 		batch = rest[size:]
 	}
 	return objects, nil
+}
+
+// ReadObject reads and checks the next object of a batch. At the batch's end it returns io.EOF.
+func ReadObject(batch io.Reader) (Object, error) {
+	frame := make([]byte, frameBytes)
+	if _, err := io.ReadFull(batch, frame); err != nil {
+		return Object{}, err
+	}
+	size := binary.BigEndian.Uint32(frame[frameBytes-4:])
+	if uint64(size) > uint64(MaxObjectBytes) {
+		return Object{}, fmt.Errorf("the batch has an object of %d bytes", size)
+	}
+	object := Object{Hash: title.Hash(frame), Data: make([]byte, size)}
+	if _, err := io.ReadFull(batch, object.Data); errors.Is(err, io.EOF) {
+		return Object{}, io.ErrUnexpectedEOF
+	} else if err != nil {
+		return Object{}, err
+	}
+	return object, Verify(object)
 }
 
 // Batches cuts a list of chunks into runs of about GoodBatchBytes.

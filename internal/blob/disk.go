@@ -41,6 +41,7 @@ type Disk struct {
 	keepFree uint64
 	lastPack atomic.Uint64
 	index    *index
+	reads    reads
 }
 
 // OpenDisk opens or creates a store. Put refuses to leave less than keepFree bytes on the file
@@ -232,13 +233,13 @@ func (d *Disk) checkRoom(bytes uint64) error {
 }
 
 // Open implements Store.
-func (d *Disk) Open(_ context.Context, hash title.Hash) (io.ReadSeekCloser, error) {
+func (d *Disk) Open(ctx context.Context, hash title.Hash) (io.ReadSeekCloser, error) {
 	for {
 		e, wasDamaged, exists := d.index.find(hash)
 		if !exists {
 			return nil, ErrNotFound
 		}
-		reader, err := d.open(e)
+		reader, err := d.reads.open(ctx, func(moved *atomic.Bool) (io.ReadSeekCloser, error) { return d.open(e, moved) })
 		if err == nil && wasDamaged { // It was a read error that has passed.
 			d.index.setDamaged(e, false)
 		}
@@ -251,7 +252,7 @@ func (d *Disk) Open(_ context.Context, hash title.Hash) (io.ReadSeekCloser, erro
 	}
 }
 
-func (d *Disk) open(e entry) (io.ReadSeekCloser, error) {
+func (d *Disk) open(e entry, moved *atomic.Bool) (io.ReadSeekCloser, error) {
 	file, err := os.Open(d.path(e.pack))
 	if exhausted(err) {
 		return nil, err
@@ -261,7 +262,7 @@ func (d *Disk) open(e entry) (io.ReadSeekCloser, error) {
 	if err := checkSlot(file, e); err != nil {
 		return nil, errors.Join(title.ErrWrongBytes, err, file.Close())
 	}
-	return check(io.NewSectionReader(file, e.offset, int64(e.size)), file, e.hash)
+	return check(io.NewSectionReader(watchedFile{file, moved}, e.offset, int64(e.size)), file, e.hash)
 }
 
 // Sizes implements Store.

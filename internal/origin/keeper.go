@@ -40,6 +40,8 @@ type keeper struct {
 	missing atomic.Int64
 	// damageSeen is set from a sign of damage until the end of the next heal.
 	damageSeen bool
+	// swept is the last request for a sweep that was carried out on this disk.
+	swept int64
 }
 
 func (s *service) titleKeeper() *keeper {
@@ -60,12 +62,15 @@ func (s *service) blobKeeper() *keeper {
 
 // keep heals and sweeps in turn, so that the one never brings back what the other has deleted.
 func (k *keeper) keep(ctx context.Context) {
+	k.swept = k.readSwept()
 	for sweepAt := time.Now().Add(k.grace); pause.For(ctx, settleWait); {
 		advanced := k.catalogue.Advanced()
-		if request, due := k.catalogue.SweepDue(k.name, k.group.Self.Name); !due {
+		if request, due := k.sweepDue(); !due {
 			sweepAt = time.Now().Add(k.grace)
 		} else if time.Now().After(sweepAt) || k.interrupted() {
-			if err := k.sweep(ctx, request); err != nil && ctx.Err() == nil {
+			if err := k.sweep(ctx, request); err == nil {
+				k.noteSwept(request)
+			} else if ctx.Err() == nil {
 				k.config.Log.Warn("can't sweep yet", "shelf", k.name, "error", err)
 			}
 		}

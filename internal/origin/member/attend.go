@@ -5,6 +5,7 @@ import (
 	"errors"
 	"net/http"
 	"sync"
+	"sync/atomic"
 
 	clientv3 "go.etcd.io/etcd/client/v3"
 	"go.etcd.io/etcd/server/v3/embed"
@@ -13,6 +14,7 @@ import (
 	"go.etcd.io/raft/v3"
 	"golang.org/x/sync/errgroup"
 
+	"velmora.example/roadside.git/internal/durable"
 	"velmora.example/roadside.git/internal/pause"
 )
 
@@ -24,6 +26,8 @@ type running struct {
 	ledger  *ledger
 	log     *raft.MemoryStorage
 	handler http.Handler
+	// stored is an entry of the log that the database's file has been seen to reflect.
+	stored atomic.Uint64
 }
 
 // catchUp returns once the database has all that was committed before the call. That needs a majority.
@@ -66,22 +70,39 @@ func (m *Member) withDatabase(ctx context.Context, use func(context.Context, *ru
 	case <-server.StoppingNotify(): // It may have attached nothing.
 		return errStopped
 	default:
-		return use(ctx, live)
+		_, err := guard(live.ledger.fail, func() (any, error) { return nil, use(ctx, live) })
+		return err
 	}
 }
 
 // attend looks after a started server until ctx ends or it stops, and then closes it.
-func (m *Member) attend(ctx context.Context, server *embed.Etcd, serve func(context.Context, *clientv3.Client) error) error {
+func (m *Member) attend(ctx context.Context, server *embed.Etcd, failed *faults, serve func(context.Context, *clientv3.Client) error) error {
+	ended := make(chan error, 1)
+	go func() { ended <- m.attendToTheEnd(ctx, server, failed, serve) }()
+	select {
+	case err := <-ended:
+		return err
+	case <-failed.stuck:
+		return errStuck
+	}
+}
+
+func (m *Member) attendToTheEnd(ctx context.Context, server *embed.Etcd, failed *faults, serve func(context.Context, *clientv3.Client) error) error {
 	log, err := logInMemory(server.Server)
+	err = errors.Join(err, durable.SyncDir(m.folder.etcd()))
 	if err != nil {
 		stopEtcd(server)
 		return err
 	}
 	process := ctx
 	ctx, cancel := context.WithCancelCause(ctx)
+	fail := func(err error) {
+		failed.report(err)
+		cancel(err)
+	}
 	client := v3client.New(server.Server)
 	live := &running{
-		server: server, client: client, log: log, ledger: newLedger(client.KV, cancel),
+		server: server, client: client, log: log, ledger: newLedger(client.KV, fail),
 		handler: etcdhttp.NewPeerHandler(server.GetLogger(), server.Server),
 	}
 	client.KV = live.ledger
@@ -102,6 +123,8 @@ func (m *Member) attend(ctx context.Context, server *embed.Etcd, serve func(cont
 		select {
 		case <-server.Server.StoppingNotify():
 			cancel(errRemoved)
+		case <-failed.ctx.Done():
+			cancel(context.Cause(failed.ctx))
 		case <-ctx.Done():
 		}
 	})

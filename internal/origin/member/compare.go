@@ -18,8 +18,11 @@ const (
 	// compareEvery is the time between two checks of the database. Each reads all of it, so more
 	// often would take time from requests, and less often would leave damage unmended for longer.
 	compareEvery = 10 * time.Second
-	// compareWait gives a busy peer time to read its database, and ends before a node that asks to rejoin gives up.
-	compareWait = 3 * time.Second
+	// confirmedFor is how long a check vouches for the database, so that one which hangs leaves no good verdict.
+	confirmedFor = 4 * compareEvery
+	// A busy peer gets compareWait to read its database, and peerSlowness times what this node took for its own.
+	compareWait  = 3 * time.Second
+	peerSlowness = 4
 )
 
 var (
@@ -43,14 +46,17 @@ func (d digest) matches(other digest) bool {
 // digest catches up first. A revision of 0 means the latest.
 func (m *Member) digest(ctx context.Context, revision int64) (d digest, err error) {
 	err = m.withDatabase(ctx, func(ctx context.Context, live *running) error {
-		d, err = live.digest(ctx, revision)
+		d, err = m.readDigest(ctx, live, revision)
 		return err
 	})
 	return d, err
 }
 
-func (live *running) digest(ctx context.Context, revision int64) (digest, error) {
+func (m *Member) readDigest(ctx context.Context, live *running, revision int64) (digest, error) {
 	err := live.catchUp(ctx)
+	if err == nil {
+		err = m.inspectRunning(live) // On a damaged page, HashByRev panics with a lock held.
+	}
 	if err != nil {
 		return digest{}, unavailable(err)
 	}
@@ -72,12 +78,13 @@ func (m *Member) compare(ctx context.Context, live *running) error {
 }
 
 func (m *Member) compareOnce(ctx context.Context, live *running) error {
-	ctx, cancel := context.WithTimeout(ctx, compareWait)
-	defer cancel()
+	began := time.Now()
 	own, err := m.digest(ctx, 0)
 	if err != nil {
 		return fmt.Errorf("%w: %w", errUnconfirmed, err)
 	}
+	ctx, cancel := context.WithTimeout(ctx, compareWait+peerSlowness*time.Since(began))
+	defer cancel()
 	others := m.Group.Others()
 	answers := peer.Ask(others, func(node peer.Peer) (digest, error) {
 		return peer.Call[digest](ctx, m.Group, node, pathDigest, own.Latest)
@@ -152,7 +159,11 @@ func (m *Member) check(ctx context.Context, live *running) error {
 	if err == nil {
 		err = m.compare(ctx, live)
 	}
-	m.setStatus(func(s *status) { s.confirmed = err == nil })
+	var confirmed time.Time
+	if err == nil {
+		confirmed = time.Now()
+	}
+	m.setStatus(func(s *status) { s.confirmed = confirmed })
 	return err
 }
 

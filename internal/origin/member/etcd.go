@@ -30,16 +30,16 @@ func init() {
 
 // startEtcd starts a server with no listeners: clients are in this process, and peers come through
 // the node's own port. Members is etcd's list of name=URL pairs, and is used only on an empty disk.
-func (m *Member) startEtcd(members, clusterState string) (*embed.Etcd, error) {
+func (m *Member) startEtcd(members, clusterState string) (*embed.Etcd, *faults, error) {
 	self, err := url.Parse(m.peerURL(m.Group.Self))
 	if err != nil {
-		return nil, err
+		return nil, nil, err
 	}
 	pair, root := m.folder.path("node.pem"), m.folder.path("root.pem")
 	err = errors.Join(os.WriteFile(pair, m.Credential.PEM(), 0o600), os.WriteFile(root, m.Credential.Bundle.RootPEM(), 0o600),
 		durable.MakeDir(m.folder.etcd()))
 	if err != nil {
-		return nil, err
+		return nil, nil, err
 	}
 	config := baseConfig(m.folder.etcd(), m.Log)
 	config.Name = m.Group.Self.Name
@@ -56,7 +56,22 @@ func (m *Member) startEtcd(members, clusterState string) (*embed.Etcd, error) {
 	// The strict check wants every member connected for 5 s. The only change made here swaps a
 	// voter that is already of no use for a learner, which can't cost the majority.
 	config.StrictReconfigCheck = false
-	return launch(config)
+	return launchWatched(config, m.Log)
+}
+
+// launchWatched starts a server whose failures are reported, where they would end the process.
+func launchWatched(config *embed.Config, log *slog.Logger) (*embed.Etcd, *faults, error) {
+	failed := newFaults()
+	config.ZapLoggerBuilder = embed.NewZapLoggerBuilder(failed.listen(etcdLogger(log)))
+	server, err := launch(config)
+	if err != nil {
+		return nil, nil, err
+	}
+	go func() {
+		<-server.Server.StoppingNotify()
+		close(failed.stopping)
+	}()
+	return server, failed, nil
 }
 
 func baseConfig(dir string, log *slog.Logger) *embed.Config {
@@ -73,10 +88,6 @@ func launch(config *embed.Config) (server *embed.Etcd, err error) {
 	defer catchPanic(&err)
 	if server, err = embed.StartEtcd(config); err != nil {
 		return nil, fmt.Errorf("etcd: %w", err)
-	}
-	if err := durable.SyncDir(config.Dir); err != nil {
-		stopEtcd(server)
-		return nil, err
 	}
 	return server, nil
 }

@@ -46,6 +46,7 @@ func TestPeersThatAskWhileEtcdStopsAreRefused(t *testing.T) {
 	server, err := launch(baseConfig(t.TempDir(), m.Log))
 	require.NoError(t, err)
 	<-server.Server.ReadyNotify()
+	m.state.Nodes = server.Server.Cluster().Members()[0].PeerURLs
 	m.live.Store(&running{
 		server: server, ledger: newLedger(v3client.New(server.Server).KV, nil),
 		handler: etcdhttp.NewPeerHandler(server.GetLogger(), server.Server),

@@ -58,7 +58,7 @@ type ledger struct {
 }
 
 func newLedger(etcd clientv3.KV, fail context.CancelCauseFunc) *ledger {
-	return &ledger{KV: etcd, fail: fail, advanced: make(chan struct{})}
+	return &ledger{KV: guardedKV{etcd, fail}, fail: fail, advanced: make(chan struct{})}
 }
 
 // checksum has a Revision of 0 until the ledger is loaded.

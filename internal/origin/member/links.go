@@ -78,6 +78,16 @@ func (m *Member) serveVersion(w http.ResponseWriter, r *http.Request) error {
 	})
 }
 
+// serveMembers gives only a current list. A newcomer takes its own ID from the first node that answers.
+func (m *Member) serveMembers(w http.ResponseWriter, r *http.Request) error {
+	live := m.live.Load()
+	if live == nil || !m.report().Quorum || live.catchUp(r.Context()) != nil {
+		return wire.Errorf(http.StatusServiceUnavailable, "this node is not part of a majority")
+	}
+	live.servePeer(w, r)
+	return nil
+}
+
 // checkLink fails unless Raft's messages may pass between this node and a peer.
 func (m *Member) checkLink(ctx context.Context, name string) error {
 	other, err := m.swap(ctx, m.named(name), m.report())

@@ -18,8 +18,8 @@ import (
 	"velmora.example/roadside.git/internal/origin/peer"
 )
 
-// logReads is how often a log must fail to be called damaged. One read may meet a write, or the deletion of an old segment.
-const logReads = 3
+// rereads is how often a running etcd's file must fail to be called damaged. One read may meet a write, or a file's replacement.
+const rereads = 3
 
 // lastSnapshot gives the place from which etcd would read its log.
 func lastSnapshot(dir string) (*walpb.Snapshot, error) {
@@ -35,9 +35,10 @@ func lastSnapshot(dir string) (*walpb.Snapshot, error) {
 
 // raftLog is etcd's log from its last snapshot on.
 type raftLog struct {
-	cluster  uint64
-	snapshot *walpb.Snapshot
-	entries  []*raftpb.Entry
+	cluster   uint64
+	committed uint64
+	snapshot  *walpb.Snapshot
+	entries   []*raftpb.Entry
 }
 
 func (l raftLog) end() admit.LogEnd {
@@ -61,13 +62,22 @@ func (f folder) readLog() (_ raftLog, err error) {
 		return raftLog{}, err
 	}
 	defer log.Close()
-	header, _, entries, err := log.ReadAll()
+	header, hardState, entries, err := log.ReadAll()
 	if err != nil {
 		return raftLog{}, err
 	}
 	var metadata etcdserverpb.Metadata
 	err = proto.Unmarshal(header, &metadata)
-	return raftLog{cluster: metadata.GetClusterID(), snapshot: latest, entries: entries}, err
+	return raftLog{cluster: metadata.GetClusterID(), committed: hardState.GetCommit(), snapshot: latest, entries: entries}, err
+}
+
+// unbegun reports whether etcd has no log, or was stopped before the first members were committed in it.
+func (f folder) unbegun() bool {
+	if !f.hasLog() {
+		return true
+	}
+	log, err := f.readLog()
+	return err == nil && log.committed == 0 && log.snapshot.GetIndex() == 0
 }
 
 // checkLog gives the end of etcd's log, if that is the log which the state remembers.
@@ -99,7 +109,7 @@ func (m *Member) logEnd() (admit.LogEnd, error) {
 
 // auditLog checks the log of a running etcd, which never reads it again by itself.
 func (m *Member) auditLog(live *running) (end admit.LogEnd, err error) {
-	for range logReads {
+	for range rereads {
 		want := m.saved()
 		want.Applied = live.lastIndex() // The files must reach as far as the memory.
 		end, err = m.folder.checkLog(want)
@@ -131,7 +141,7 @@ func (live *running) acknowledgedBy(node peer.Peer) uint64 {
 	return 0
 }
 
-// catchPanic is deferred around etcd and bbolt, which panic on some damaged files.
+// catchPanic is deferred around etcd, which panics on some damaged files.
 func catchPanic(err *error) {
 	cause := recover()
 	if cause != nil {

@@ -62,8 +62,10 @@ type Member struct {
 	roll   roll
 
 	unapplied unapplied
-	// Only Run uses these two.
+	// Only Run uses these.
 	trustTaken, trustIgnored bool
+	rejoinSlack              time.Duration
+	reserve                  reserve
 
 	// saving orders the changes of state, so that reports never wait for the disk.
 	saving sync.Mutex
@@ -79,8 +81,8 @@ type status struct {
 	suspect, damaged bool
 	running, quorum  bool
 	links            admit.Links
-	// confirmed is whether the database passed its last check, and doubt why the node waits for that.
-	confirmed bool
+	// confirmed is when the database passed its last check, or zero if it failed. doubt is why the node waits for that.
+	confirmed time.Time
 	doubt     string
 	problem   string
 	full      error
@@ -127,12 +129,12 @@ func (m *Member) Problem() string {
 	return cmp.Or(m.status.problem, m.status.doubt)
 }
 
-// Confirmed reports whether the metadata matched a majority's when they were last compared. A node
+// Confirmed reports whether the metadata matched a majority's at a recent check. A node
 // that is still ending its pair is not confirmed, since the third could not yet take its partner's place.
 func (m *Member) Confirmed() bool {
 	m.mu.Lock()
 	defer m.mu.Unlock()
-	return m.status.confirmed && m.status.links.Stage != admit.Leaving
+	return time.Since(m.status.confirmed) < confirmedFor && m.status.links.Stage != admit.Leaving
 }
 
 func (m *Member) setProblem(problem string) { m.announce(&m.status.problem, problem) }
@@ -188,7 +190,7 @@ func (m *Member) Run(ctx context.Context, serve func(context.Context, *clientv3.
 }
 
 func (m *Member) step(ctx context.Context, serve func(context.Context, *clientv3.Client) error) error {
-	if err := m.needRoom(roomToStart); err != nil {
+	if err := m.needRoom(roomToStart, m.Full() != nil); err != nil {
 		return err
 	}
 	if err := m.takeTrust(); err != nil {
@@ -231,6 +233,10 @@ func (m *Member) start(ctx context.Context, links admit.Links, serve func(contex
 	if err != nil {
 		return err
 	}
+	err = m.foundAgain()
+	if err != nil {
+		return err
+	}
 	err = m.beginRun(links, func(s *state) { s.Starts++ })
 	if err != nil {
 		return err
@@ -240,11 +246,26 @@ func (m *Member) start(ctx context.Context, links admit.Links, serve func(contex
 	if err != nil {
 		return m.blame(err)
 	}
-	server, err := m.startEtcd(strings.Join(members, ","), embed.ClusterStateFlagNew)
+	server, failed, err := m.startEtcd(strings.Join(members, ","), embed.ClusterStateFlagNew)
 	if err != nil {
 		return m.blame(err)
 	}
-	return m.attend(ctx, server, serve)
+	return m.attend(ctx, server, failed, serve)
+}
+
+// foundAgain takes a founder that was stopped while etcd made its files back to its pledge. etcd makes its log
+// before it writes the members there, and never founds a cluster on a log that exists.
+func (m *Member) foundAgain() error {
+	s := m.saved()
+	founder := s.Phase == admit.Pledged || s.Founding.At != 0 && s.Mark == 0
+	if !founder || !m.folder.unbegun() {
+		return nil
+	}
+	err := m.save(func(s *state) { s.Phase = admit.Pledged })
+	if err != nil {
+		return err
+	}
+	return m.folder.discard()
 }
 
 // blame takes a failure to open etcd's files for damage, unless it is for lack of something.
@@ -253,7 +274,7 @@ func (m *Member) blame(err error) error {
 		return err
 	}
 	// Where etcd panics, it keeps no cause.
-	return cmp.Or(m.needRoom(roomToRun), fmt.Errorf("%w: %w", ErrDamaged, err))
+	return cmp.Or(m.needRoom(roomToStart, true), fmt.Errorf("%w: %w", ErrDamaged, err))
 }
 
 func (m *Member) beginRun(links admit.Links, change func(*state)) error {

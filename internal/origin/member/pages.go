@@ -5,7 +5,9 @@ import (
 	"encoding/binary"
 	"errors"
 	"fmt"
+	"hash/fnv"
 	"io"
+	"os"
 )
 
 // bbolt trusts its pages. On a damaged one it may loop until memory runs out, or fail in a goroutine
@@ -20,6 +22,13 @@ const (
 	// A bucket's value has its root page and a counter. If the root is 0, a leaf follows.
 	bucketBytes = 16
 
+	// The file's first two pages each have a header. After the page's own, that has a magic number and a
+	// version (4 each), the size of a page (4), flags (4), the root bucket, a page (8), the count of pages (8),
+	// a transaction's number (8), and a checksum of those (8).
+	metaBytes = 64
+	// Pages have from 1 kB to 16 MB.
+	leastPage, largestPage = 1 << 10, 16 << 20
+
 	branchPage, leafPage = 1, 2
 	// The root's values are buckets. etcd has no buckets within those.
 	plainValue, bucketValue = 0, 1
@@ -32,6 +41,69 @@ type pages struct {
 	file             io.ReaderAt
 	pageBytes, count uint64
 	reached          map[uint64]bool
+	// visit gets each value of the bucket that is being read.
+	visit func(key, value []byte) error
+}
+
+// readDatabase checks a database's structure, and visits its records.
+func readDatabase(path string, visit func(bucket, key, value []byte) error) error {
+	file, err := os.Open(path)
+	if err != nil {
+		return fmt.Errorf("etcd's database: %w", err)
+	}
+	defer file.Close()
+	meta := latestMeta(file)
+	if meta == nil {
+		return errors.New("etcd's database: both its headers are damaged")
+	}
+	all := pages{file: file, pageBytes: uint64(order.Uint32(meta[8:])), count: order.Uint64(meta[40:]), reached: map[uint64]bool{}}
+	root := all.visiting(func(name, bucket []byte) error {
+		return all.visiting(func(key, value []byte) error { return visit(name, key, value) }).checkBucket(bucket)
+	})
+	_, err = root.checkTree(order.Uint64(meta[16:]), bucketValue)
+	if err != nil {
+		return fmt.Errorf("etcd's database: %w", err)
+	}
+	return nil
+}
+
+// latestMeta gives the header that bbolt would go by, or nil.
+func latestMeta(file io.ReaderAt) []byte {
+	at := func(offset int64) []byte {
+		meta, sum := make([]byte, metaBytes), fnv.New64a()
+		_, err := file.ReadAt(meta, offset+headerBytes)
+		sum.Write(meta[:metaBytes-8])
+		if err != nil || sum.Sum64() != order.Uint64(meta[metaBytes-8:]) {
+			return nil
+		}
+		return meta
+	}
+	first := at(0)
+	if first == nil {
+		var second []byte
+		for size := int64(leastPage); second == nil && size <= largestPage; size *= 2 {
+			second = at(size)
+		}
+		return second
+	}
+	second := at(int64(order.Uint32(first[8:])))
+	if second != nil && order.Uint64(second[48:]) > order.Uint64(first[48:]) {
+		return second
+	}
+	return first
+}
+
+// visiting prepares for one bucket, whose keys must come in order.
+func (p pages) visiting(visit func(key, value []byte) error) pages {
+	var previous []byte
+	p.visit = func(key, value []byte) error {
+		if bytes.Compare(previous, key) >= 0 {
+			return errors.New("its keys are out of order")
+		}
+		previous = key
+		return visit(key, value)
+	}
+	return p
 }
 
 type element struct {
@@ -87,8 +159,8 @@ func (p pages) checkPage(page []byte, flags uint32) (first []byte, err error) {
 			err = p.checkChild(e, flags)
 		case e.flags != flags:
 			err = errors.New("a value has the wrong flags")
-		case flags == bucketValue:
-			err = p.checkBucket(e.value)
+		default:
+			err = p.visit(e.key, e.value)
 		}
 		if err != nil {
 			return nil, err

@@ -33,9 +33,12 @@ func (m *Member) rejoin(ctx context.Context, how admit.Verdict, serve func(conte
 	// The peer checks that this node wants to. A suspect's log counts until its place is gone.
 	m.setStatus(func(s *status) { s.damaged = s.damaged || !s.suspect })
 	m.setProblem("catching up from the other nodes as a learner")
-	call, cancel := context.WithTimeout(ctx, changeWait)
+	call, cancel := context.WithTimeout(ctx, changeWait+m.rejoinSlack)
 	defer cancel()
 	members, err := peer.Call[string](call, m.Group, m.named(how.Via), pathRejoin, m.Group.Self.Name)
+	if call.Err() != nil { // The peer first compares its whole database, however large.
+		m.rejoinSlack = min(m.rejoinSlack+changeWait, auditWait)
+	}
 	if err != nil {
 		m.Log.Warn("can't rejoin yet", "error", err)
 		return nil
@@ -51,13 +54,13 @@ func (m *Member) rejoin(ctx context.Context, how admit.Verdict, serve func(conte
 	if err := m.folder.setAside(); err != nil {
 		return err
 	}
-	server, err := m.startEtcd(members, embed.ClusterStateFlagExisting)
+	server, failed, err := m.startEtcd(members, embed.ClusterStateFlagExisting)
 	if err != nil {
 		m.Log.Warn("can't rejoin yet", "error", err)
 		pause.For(ctx, beatEvery)
 		return nil
 	}
-	if err := m.attend(ctx, server, serve); !errors.Is(err, errUnheard) {
+	if err := m.attend(ctx, server, failed, serve); !errors.Is(err, errUnheard) {
 		return err
 	}
 	return nil

@@ -5,6 +5,8 @@ import (
 	"errors"
 	"fmt"
 	"os"
+	"path/filepath"
+	"slices"
 	"syscall"
 	"time"
 
@@ -13,6 +15,7 @@ import (
 	"golang.org/x/sys/unix"
 
 	"velmora.example/roadside.git/internal/pause"
+	"velmora.example/roadside.git/internal/wire"
 )
 
 // etcd ends its process when a write fails, so it must never meet a full disk. Its log and its
@@ -29,6 +32,13 @@ const (
 	roomToReserve = 128 << 20
 	roomToStart   = 28 << 20
 	roomToRun     = 2 << 20
+	// roomForSegment is when the reserve is given up, so that etcd need not stop for the next segment of its log.
+	roomForSegment = 12 << 20
+
+	// reserveRetry is the time between two attempts at a reserve. Under a quota each takes all the room for a moment.
+	reserveRetry = 10 * time.Second
+	// segmentWait is many times what etcd takes to create a file.
+	segmentWait = 10 * time.Second
 )
 
 // Full returns an error while the node is out of its cluster for lack of disk.
@@ -47,20 +57,57 @@ func (f folder) free() uint64 {
 	return stat.Bavail * uint64(stat.Bsize)
 }
 
-// needRoom gives up the reserve if less than bytes are free, and fails if that is not enough.
-func (m *Member) needRoom(bytes uint64) error {
-	reserve := m.folder.path("reserve")
-	if m.folder.free() < bytes && os.Remove(reserve) == nil {
-		m.Log.Error("the disk is full, and its reserve is now in use: make room", "folder", m.Dir)
+// fits reports whether so many bytes can be written. Only a trial shows a quota.
+func (f folder) fits(bytes uint64, try bool) bool {
+	if enough := f.free() >= bytes; !enough || !try {
+		return enough
 	}
-	free := m.folder.free()
-	if free < bytes {
+	trial := f.path("trial")
+	defer os.Remove(trial)
+	return !wire.DiskFull(allocate(trial, int64(bytes)))
+}
+
+// reserve is what a node remembers of its reserve of disk.
+type reserve struct {
+	spent     bool
+	nextTrial time.Time
+}
+
+// spendReserve reports whether there was one.
+func (m *Member) spendReserve() bool {
+	if os.Remove(m.folder.path("reserve")) != nil {
+		return false
+	}
+	m.reserve = reserve{spent: true, nextTrial: time.Now().Add(reserveRetry)}
+	m.Log.Error("the disk is full, and its reserve is now in use: make room", "folder", m.Dir)
+	return true
+}
+
+func (m *Member) keepReserve() {
+	path := m.folder.path("reserve")
+	info, err := os.Stat(path)
+	if err == nil && info.Size() >= reserveBytes || time.Now().Before(m.reserve.nextTrial) {
+		return
+	}
+	m.reserve.nextTrial = time.Now().Add(reserveRetry)
+	if !m.folder.fits(roomToReserve, m.reserve.spent) {
+		return
+	}
+	if err := allocate(path, reserveBytes); err != nil {
+		m.Log.Debug("no reserve of disk", "error", errors.Join(err, os.Remove(path)))
+	}
+}
+
+// needRoom gives up the reserve if less than bytes are free, and fails if that is not enough. After
+// a write has failed, try has it take no figure's word for the room.
+func (m *Member) needRoom(bytes uint64, try bool) error {
+	if m.folder.fits(max(bytes, roomForSegment), try) {
+		m.keepReserve()
+		return nil
+	}
+	m.spendReserve()
+	if !m.folder.fits(bytes, try) {
 		return fmt.Errorf("stopped: the disk of %s is full, and the node goes on once %d MiB are free: %w", m.Dir, roomToStart>>20, syscall.ENOSPC)
-	}
-	if info, err := os.Stat(reserve); free >= roomToReserve && (err != nil || info.Size() < reserveBytes) {
-		if err := allocate(reserve, reserveBytes); err != nil {
-			m.Log.Debug("no reserve of disk", "error", err)
-		}
 	}
 	return nil
 }
@@ -86,16 +133,35 @@ func allocateAhead(path string, bytes int64) error {
 // watchRoom stops etcd before the disk would.
 func (m *Member) watchRoom(ctx context.Context, stop context.CancelCauseFunc) {
 	database, covered := datadir.ToBackendFileName(m.folder.etcd()), os.FileInfo(nil)
-	for ; ctx.Err() == nil; pause.For(ctx, lookEvery) {
+	for looksWithoutSegment := 0; ctx.Err() == nil; pause.For(ctx, lookEvery) {
 		if info, err := os.Stat(database); err == nil && (!os.SameFile(info, covered) || info.Size() != covered.Size()) {
-			if covered = info; errors.Is(allocateAhead(database, info.Size()+databaseAhead), syscall.ENOSPC) {
+			covered = info
+			err = allocateAhead(database, info.Size()+databaseAhead)
+			if shortage(err) {
 				covered = nil
 			}
+			if errors.Is(err, syscall.EDQUOT) && !m.spendReserve() {
+				stop(fmt.Errorf("stopped: etcd's database can't grow: %w", err))
+			}
 		}
-		if err := m.needRoom(roomToRun); err != nil {
+		looksWithoutSegment++
+		if m.folder.hasNextSegment() {
+			looksWithoutSegment = 0
+		} else if looksWithoutSegment > int(segmentWait/lookEvery) {
+			stop(errNoSegment)
+		}
+		if err := m.needRoom(roomToRun, false); err != nil {
 			stop(err)
 		}
 	}
+}
+
+// hasNextSegment reports whether etcd has created the next file of its log. It logs nothing if it can't.
+func (f folder) hasNextSegment() bool {
+	return slices.ContainsFunc([]string{"0.tmp", "1.tmp"}, func(name string) bool {
+		_, err := os.Stat(filepath.Join(datadir.ToWALDir(f.etcd()), name))
+		return err == nil
+	})
 }
 
 // shortage reports whether an error is for lack of disk or of file descriptors, and so may pass.

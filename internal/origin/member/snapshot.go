@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"io"
 	"net/http"
+	"time"
 
 	"velmora.example/roadside.git/internal/origin/peer"
 	"velmora.example/roadside.git/internal/trust"
@@ -18,6 +19,8 @@ import (
 const (
 	pathSnapshot = "/raft/snapshot"
 	pathAudit    = "/peer/v1/audit"
+	// auditWait is for a peer that reads its whole database. Giving up costs the whole transfer.
+	auditWait = time.Minute
 )
 
 // vetSnapshots makes a database's transfer fail at its end, unless the sender vouches for it.
@@ -48,7 +51,7 @@ func (v vetted) Read(into []byte) (int, error) {
 }
 
 func (m *Member) askForAudit(ctx context.Context, sender peer.Peer) error {
-	ctx, cancel := context.WithTimeout(ctx, compareWait)
+	ctx, cancel := context.WithTimeout(ctx, auditWait)
 	defer cancel()
 	_, err := peer.Call[struct{}](ctx, m.Group, sender, pathAudit, nil)
 	if wire.Status(err) == http.StatusNotFound {
@@ -63,6 +66,10 @@ func (m *Member) vouch(r *http.Request) (struct{}, error) {
 }
 
 func (m *Member) auditForPeer(ctx context.Context, live *running) error {
+	err := m.inspectRunning(live)
+	if err != nil {
+		return unavailable(err)
+	}
 	want := live.ledger.checksum()
 	if want.Revision == 0 {
 		want = m.saved().Checksum
@@ -70,7 +77,7 @@ func (m *Member) auditForPeer(ctx context.Context, live *running) error {
 	if want.Revision > live.server.Server.KV().Rev() {
 		return nil // After a crash, it may take that majority to get so far again.
 	}
-	err := live.ledger.auditAgainst(ctx, want)
+	err = live.ledger.auditAgainst(ctx, want)
 	if err != nil {
 		return unavailable(err)
 	}

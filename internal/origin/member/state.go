@@ -134,6 +134,16 @@ func (f folder) save(s state) error {
 	return durable.WriteFile(f.path(stateName), data, 0o600)
 }
 
+// discard removes etcd's files in one step, since a part of them would pass for a damaged whole.
+func (f folder) discard() error {
+	doomed := f.path("etcd.discarded")
+	err := errors.Join(os.RemoveAll(doomed), os.Rename(f.etcd(), doomed))
+	if err != nil && !errors.Is(err, fs.ErrNotExist) {
+		return err
+	}
+	return os.RemoveAll(doomed)
+}
+
 // setAside moves etcd's files out of the way, and keeps them until the next time.
 func (f folder) setAside() error {
 	aside := f.path("etcd.replaced")

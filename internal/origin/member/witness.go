@@ -40,9 +40,10 @@ func (m *Member) Routes(mux *http.ServeMux, protect func(http.Handler) http.Hand
 		return m.digest(r.Context(), revision)
 	})))
 	etcd := protect(wire.Handler(m.passToEtcd))
-	for _, path := range []string{"/raft", "/raft/", "/members", "/members/", "/leases", "/leases/", "/downgrade/"} {
+	for _, path := range []string{"/raft", "/raft/", "/members/", "/leases", "/leases/", "/downgrade/"} {
 		mux.Handle(path, etcd)
 	}
+	mux.Handle("/members", protect(wire.Handler(m.serveMembers)))
 	mux.Handle("/version", protect(wire.Handler(m.serveVersion)))
 	mux.Handle(pathSnapshot, m.vetSnapshots(etcd))
 	mux.Handle("POST "+pathAudit, protect(wire.Query(wire.CBOR, m.vouch)))

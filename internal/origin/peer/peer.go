@@ -56,12 +56,15 @@ func (g Group) Majority() int { return len(g.All)/2 + 1 }
 
 // Send makes a request, and returns a 2xx answer for the caller to close. An answer is a node's only if its
 // certificate says so: two addresses may lead to one node, which must not count twice toward a majority.
+// The call may take any time, but ends after a minute in which no byte has moved.
 func (g Group) Send(ctx context.Context, to Peer, method, path string, body net.Buffers) (*http.Response, error) {
+	ctx, watch := watchSilence(ctx)
 	req, err := http.NewRequestWithContext(ctx, method, to.URL+path, nil)
 	if err != nil {
+		watch.end()
 		return nil, err
 	}
-	wire.SetBody(req, body, func(parts *net.Buffers) io.Reader { return parts })
+	wire.SetBody(req, body, func(parts *net.Buffers) io.Reader { return io.TeeReader(parts, watch) })
 	// Every request between nodes may be repeated. This lets net/http do so when it finds that a
 	// kept connection died with the peer's last run; the empty header is not sent.
 	req.Header["Idempotency-Key"] = nil
@@ -70,8 +73,10 @@ func (g Group) Send(ctx context.Context, to Peer, method, path string, body net.
 		err = checkAnswer(resp, to)
 	}
 	if err != nil {
+		watch.end()
 		return nil, fmt.Errorf("%s: %w", to.Name, err)
 	}
+	resp.Body = watchedAnswer{Reader: io.TeeReader(resp.Body, watch), body: resp.Body, watch: watch}
 	return resp, nil
 }
 

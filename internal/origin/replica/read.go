@@ -3,11 +3,8 @@ package replica
 import (
 	"context"
 	"errors"
-	"fmt"
 	"io"
-	"math/rand/v2"
 	"net/http"
-	"slices"
 	"time"
 
 	"velmora.example/roadside.git/internal/blob"
@@ -28,7 +25,7 @@ func (s *Shelf) Open(ctx context.Context, hash title.Hash) (io.ReadSeekCloser, e
 
 // OpenElsewhere is the rest of Open, after OpenHere has failed with localErr.
 func (s *Shelf) OpenElsewhere(ctx context.Context, hash title.Hash, localErr error) (io.ReadSeekCloser, error) {
-	objects, err := s.Fetch(ctx, []title.Hash{hash})
+	objects, err := s.fetch(ctx, []title.Hash{hash}, urgentBytes)
 	switch {
 	case len(objects) == 1:
 		return blob.InMemory(objects[0].Data), nil
@@ -65,70 +62,29 @@ func (s *Shelf) tellDamage(err error) {
 	}
 }
 
-// Read is Open for the whole of an object.
+// Read is Open for the whole of an object. It asks the peers too if this node's store is slow, since a plan may be waiting.
 func (s *Shelf) Read(ctx context.Context, hash title.Hash) ([]byte, error) {
-	return blob.ReadAll(s.Open(ctx, hash))
-}
-
-// Fetch gets checked objects from the peers. It returns those that
-// it got, with an error if a peer that might have the rest did not answer.
-func (s *Shelf) Fetch(ctx context.Context, hashes []title.Hash) ([]blob.Object, error) {
-	ctx, cancel := context.WithTimeout(ctx, transferWait)
+	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
-	others := s.group.Others()
-	rand.Shuffle(len(others), func(i, j int) { others[i], others[j] = others[j], others[i] })
-	next := make(chan struct{}, len(others))
-	answers := peer.Ask(others, func(node peer.Peer) ([]blob.Object, error) {
-		select {
-		case <-next:
-		case <-time.After(time.Duration(slices.Index(others, node)) * hedgeWait):
-		case <-ctx.Done():
+	here := peer.Ask([]peer.Peer{s.group.Self}, func(peer.Peer) ([]byte, error) { return blob.ReadAll(s.OpenHere(ctx, hash)) })
+	elsewhere := make(chan []blob.Object, 1)
+	hedge := time.AfterFunc(hedgeWait, func() {
+		objects, _ := s.fetch(ctx, []title.Hash{hash}, urgentBytes) // Failing that, this node's own read decides.
+		if len(objects) > 0 {
+			elsewhere <- objects
 		}
-		return s.fetchFrom(ctx, node, hashes)
 	})
-	var found []blob.Object
-	var failures []error
-	wanted := map[title.Hash]bool{}
-	for _, hash := range hashes {
-		wanted[hash] = true
-	}
-	for range others {
-		answer := <-answers
-		for _, object := range answer.Value {
-			if wanted[object.Hash] {
-				delete(wanted, object.Hash)
-				found = append(found, object)
-			}
+	defer hedge.Stop()
+	select {
+	case own := <-here:
+		if own.Err == nil {
+			return own.Value, nil
 		}
-		if len(wanted) == 0 {
-			return found, nil
-		}
-		failures = append(failures, answer.Err)
-		next <- struct{}{}
+		hedge.Stop()
+		return blob.ReadAll(s.OpenElsewhere(ctx, hash, own.Err))
+	case objects := <-elsewhere:
+		return objects[0].Data, nil
+	case <-ctx.Done():
+		return nil, ctx.Err()
 	}
-	return found, errors.Join(failures...)
-}
-
-func (s *Shelf) fetchFrom(ctx context.Context, node peer.Peer, hashes []title.Hash) ([]blob.Object, error) {
-	request, err := wire.CBOR.Marshal(hashes)
-	if err != nil {
-		return nil, err
-	}
-	resp, err := s.group.Send(ctx, node, http.MethodPost, s.path+pathFetch, [][]byte{request})
-	if err != nil {
-		return nil, err
-	}
-	defer resp.Body.Close()
-	batch, err := wire.ReadAll(resp.Body, resp.ContentLength, 2*blob.MaxBatchBytes)
-	if err != nil {
-		return nil, err
-	}
-	objects, err := blob.DecodeBatch(batch)
-	if err == nil {
-		err = blob.Verify(objects...)
-	}
-	if err != nil {
-		return nil, fmt.Errorf("%s: %w", node.Name, err)
-	}
-	return objects, nil
 }

@@ -24,7 +24,7 @@ import (
 const (
 	// backlogBytes is how far a slow peer may fall behind before it is left to heal.
 	backlogBytes = 256 << 20
-	// transferWait bounds the moving of one batch between nodes.
+	// transferWait bounds the storing of one batch here, and the arrival of each MB of one.
 	transferWait = time.Minute
 	// countWait bounds a count of copies, and stragglerWait the wait for more than a majority's word.
 	countWait     = 15 * time.Second
@@ -148,9 +148,9 @@ func putFailure(failures []error) error {
 }
 
 func (s *Shelf) putOn(ctx context.Context, node peer.Peer, objects []blob.Object) error {
-	ctx, cancel := context.WithTimeout(ctx, transferWait)
-	defer cancel()
 	if node == s.group.Self {
+		ctx, cancel := context.WithTimeout(ctx, transferWait)
+		defer cancel()
 		if err := s.Store.Put(ctx, objects); err != nil {
 			return fmt.Errorf("%s: %w", node.Name, err)
 		}
