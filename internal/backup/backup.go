@@ -1,7 +1,8 @@
 // Package backup copies an origin's titles, blobs and metadata to a folder, and out of it again.
 //
-// The folder has two stores and a snapshot. The snapshot is written last, so an interrupted backup
-// leaves the previous one whole, and the next run copies only what is new or has been damaged.
+// The folder has two stores and the snapshots, and loses nothing that it has once held. A snapshot is written
+// after its objects, so an interrupted backup leaves the previous one whole, and the next run copies only what
+// is new or has been damaged.
 package backup
 
 import (
@@ -13,37 +14,30 @@ import (
 	"net/http"
 	"os"
 	"path/filepath"
-	"sync"
+	"strings"
+	"time"
 
 	"go.etcd.io/etcd/client/pkg/v3/fileutil"
-	"golang.org/x/sync/errgroup"
 
 	"velmora.example/roadside.git/internal/blob"
 	"velmora.example/roadside.git/internal/durable"
+	"velmora.example/roadside.git/internal/origin/catalogue"
 	"velmora.example/roadside.git/internal/originapi"
 	"velmora.example/roadside.git/internal/title"
 	"velmora.example/roadside.git/internal/trust"
 	"velmora.example/roadside.git/internal/wire"
 )
 
-const (
-	snapshotFile = "snapshot.cbor"
-	// copiers is how many titles are copied at once.
-	copiers = 8
-	// mostNamed keeps the list of a backup's damaged objects to a screen.
-	mostNamed = 20
-)
-
-// source reads checked objects.
-type source struct {
-	chunk          func(context.Context, title.Chunk) ([]byte, error)
-	manifest, blob func(context.Context, title.Hash) ([]byte, error)
-	// unreadable is told of an object that can't be read. If it returns nil, the copy goes on without it.
-	unreadable func(error) error
+// Snapshot is one that was saved or chosen, with what its user should be told of the backup's others.
+type Snapshot struct {
+	originapi.Snapshot
+	// Name is its file within the backup.
+	Name  string
+	Notes []string
+	// Written is the time of that file, and LastEra the highest era that the backup knows to have begun. Only Choose sets them.
+	Written time.Time
+	LastEra uint32
 }
-
-// ErrIncomplete means that all but some damaged objects were copied out of a backup.
-var ErrIncomplete = errors.New("the backup is damaged")
 
 // folder is an open backup.
 type folder struct {
@@ -64,153 +58,148 @@ func open(dir string) (f folder, err error) {
 	return f, nil
 }
 
-// Save brings the backup in dir up to date with a running origin. It reads all that the backup
-// already holds, and fetches again what is damaged.
-func Save(ctx context.Context, client *originapi.Client, bundle *trust.Bundle, dir string) (snapshot originapi.Snapshot, err error) {
-	path := filepath.Join(dir, snapshotFile)
-	if _, err := ReadSnapshot(path, bundle); errors.Is(err, errOtherCluster) {
-		return snapshot, err
-	}
-	if err := durable.MakeDir(dir); err != nil {
-		return snapshot, err
+// Save brings the backup in dir up to date with a running origin. It reads all that the backup already holds,
+// and fetches again what is damaged. With ErrIncomplete, it has saved all that the origin still has.
+func Save(ctx context.Context, client *originapi.Client, bundle *trust.Bundle, dir string) (Snapshot, error) {
+	saved := Snapshot{Name: Latest}
+	err := durable.MakeDir(dir)
+	if err != nil {
+		return saved, err
 	}
 	to, err := open(dir)
 	if err != nil {
-		return snapshot, err
+		return saved, err
 	}
 	defer to.Close()
-	if err := client.Call(ctx, wire.CBOR, http.MethodGet, originapi.PathBackup, nil, &snapshot); err != nil {
-		return snapshot, err
+	err = keepLatest(dir, bundle) // An earlier release kept none.
+	if err != nil {
+		return saved, err
 	}
-	from := source{chunk: client.Chunk, manifest: client.Blob, blob: client.Blob, unreadable: func(err error) error { return err }}
-	if err := copyAll(ctx, snapshot, from, to.titles, to.blobs); err != nil {
-		return snapshot, err
+	name, earlier, err := newest(dir, bundle)
+	if err != nil {
+		return saved, err
 	}
-	return snapshot, WriteSnapshot(path, bundle, snapshot)
+	var lost *losses
+	saved.Snapshot, lost, err = to.fill(ctx, client, func(snapshot originapi.Snapshot) error {
+		err := checkFollows(earlier, snapshot)
+		if err != nil {
+			return fmt.Errorf("%s is the backup of another origin, and is left as it was: %w. Restore from it, or back up to a new folder", dir, err)
+		}
+		return nil
+	})
+	if err != nil {
+		return saved, err
+	}
+	lacking, err := lackingTitles(saved.Snapshot, earlier)
+	if err != nil {
+		return saved, err
+	}
+	if len(lacking) > 0 {
+		saved.Notes = []string{fullerNote(name, lacking)}
+	}
+	err = WriteSnapshot(filepath.Join(dir, Latest), bundle, saved.Snapshot)
+	if err != nil {
+		return saved, err
+	}
+	err = keepLatest(dir, bundle)
+	if err != nil {
+		return saved, err
+	}
+	return saved, lost.err(saved.Snapshot)
 }
 
-// Unpack checks and copies a backup's objects into two stores, and returns its metadata. It does so
-// with ErrIncomplete too.
-func Unpack(ctx context.Context, dir string, bundle *trust.Bundle, titles, blobs blob.Store) (originapi.Snapshot, error) {
-	snapshot, err := ReadSnapshot(filepath.Join(dir, snapshotFile), bundle)
-	if errors.Is(err, fs.ErrNotExist) {
-		return snapshot, fmt.Errorf("%s holds no finished backup: it has no %s", dir, snapshotFile)
-	} else if err != nil {
-		return snapshot, err
+// fill copies the objects of an origin's snapshot. It takes a newer one if some have been purged meanwhile.
+func (f folder) fill(ctx context.Context, client *originapi.Client, accept func(originapi.Snapshot) error) (originapi.Snapshot, *losses, error) {
+	from := source{chunk: client.Chunk, manifest: client.Blob, blob: client.Blob, lacks: originLacks}
+	var copied originapi.Snapshot
+	var lost *losses
+	for {
+		var snapshot originapi.Snapshot
+		err := client.Call(ctx, wire.CBOR, http.MethodGet, originapi.PathBackup, nil, &snapshot)
+		if err == nil {
+			err = accept(snapshot)
+		}
+		if err != nil || lost != nil && lost.allIn(snapshot) {
+			return copied, lost, err
+		}
+		copied = snapshot
+		lost, err = from.copyAll(ctx, snapshot, f.titles, f.blobs)
+		if err != nil || lost.none() {
+			return copied, lost, err
+		}
 	}
+}
+
+// originLacks reports whether the origin has answered that no node has a good copy. Damage has no status of its own.
+func originLacks(err error) bool {
+	status := wire.Status(err)
+	return status == http.StatusNotFound || status == http.StatusInternalServerError && strings.Contains(err.Error(), title.ErrWrongBytes.Error())
+}
+
+// Choose reads the snapshot that a restore is to take: the named file of the backup, or with no name the latest.
+func Choose(dir, name string, bundle *trust.Bundle) (chosen Snapshot, err error) {
+	chosen.Name = cmp.Or(name, Latest)
+	chosen.Snapshot, err = ReadSnapshot(filepath.Join(dir, chosen.Name), bundle)
+	if name == "" && (errors.Is(err, fs.ErrNotExist) || errors.Is(err, errDamaged)) {
+		whole, _, _ := newest(dir, bundle) // It is only advice.
+		if whole != "" {
+			return chosen, fmt.Errorf("%w: to have the newest that is whole, restore with --snapshot %s", err, whole)
+		}
+		if errors.Is(err, fs.ErrNotExist) {
+			return chosen, fmt.Errorf("%s holds no finished backup: it has no %s", dir, Latest)
+		}
+	}
+	if err != nil {
+		return chosen, err
+	}
+	info, err := os.Stat(filepath.Join(dir, chosen.Name))
+	if err != nil {
+		return chosen, err
+	}
+	chosen.Written, chosen.LastEra = info.ModTime(), max(chosen.Era, lastRestore(dir))
+	return chosen, chosen.compareWithOthers(dir, bundle)
+}
+
+// Unpack checks and copies the objects of a backup's snapshot into two stores. It returns the snapshot, less the
+// blobs that are lost. It does so with ErrIncomplete too.
+func Unpack(ctx context.Context, dir string, snapshot originapi.Snapshot, titles, blobs blob.Store) (originapi.Snapshot, error) {
 	f, err := open(dir)
 	if err != nil {
 		return snapshot, err
 	}
 	defer f.Close()
-	var lost losses
-	err = copyAll(ctx, snapshot, source{
-		unreadable: lost.add,
+	lost, err := sourceOf(f.titles, f.blobs).copyAll(ctx, snapshot, titles, blobs)
+	if err != nil {
+		return snapshot, err
+	}
+	return catalogue.WithoutBlobs(snapshot, lost.blobs), lost.err(snapshot)
+}
+
+func sourceOf(titles, blobs blob.Store) source {
+	return source{
+		lacks: blob.Lost,
 		chunk: func(ctx context.Context, c title.Chunk) ([]byte, error) {
-			return blob.ReadAll(f.titles.Open(ctx, c.Hash))
+			return blob.ReadAll(titles.Open(ctx, c.Hash))
 		},
 		manifest: func(ctx context.Context, hash title.Hash) ([]byte, error) {
-			return blob.ReadAll(f.titles.Open(ctx, hash))
+			return blob.ReadAll(titles.Open(ctx, hash))
 		},
 		blob: func(ctx context.Context, hash title.Hash) ([]byte, error) {
-			return blob.ReadAll(f.blobs.Open(ctx, hash))
+			return blob.ReadAll(blobs.Open(ctx, hash))
 		},
-	}, titles, blobs)
-	return snapshot, cmp.Or(err, lost.err())
-}
-
-// losses gathers the objects that a backup no longer has.
-type losses struct {
-	mu   sync.Mutex
-	errs []error
-}
-
-func (l *losses) add(err error) error {
-	if !errors.Is(err, title.ErrWrongBytes) && !errors.Is(err, blob.ErrNotFound) {
-		return err
 	}
-	l.mu.Lock()
-	defer l.mu.Unlock()
-	l.errs = append(l.errs, err)
-	return nil
 }
 
-func (l *losses) err() error {
-	if len(l.errs) == 0 {
-		return nil
-	}
-	named := l.errs[:min(len(l.errs), mostNamed)]
-	return fmt.Errorf("%w: %d of its objects can't be read: %w", ErrIncomplete, len(l.errs), errors.Join(named...))
-}
-
-// copyAll takes the blobs first, since the origin soon deletes those of a replaced placement.
-func copyAll(ctx context.Context, snapshot originapi.Snapshot, from source, titles, blobs blob.Store) error {
-	group, ctx := errgroup.WithContext(ctx)
-	group.SetLimit(copiers)
+// CheckBlobs gives a snapshot less the blobs of which a store has no good copy, and those.
+func CheckBlobs(ctx context.Context, snapshot originapi.Snapshot, blobs blob.Store) (originapi.Snapshot, []title.Hash, error) {
+	var lost []title.Hash
 	for _, digest := range snapshot.Blobs {
-		group.Go(func() error {
-			_, err := from.copyOne(ctx, digest, from.blob, blobs)
-			return err
-		})
-	}
-	for _, digest := range snapshot.Manifests {
-		group.Go(func() error { return from.copyTitle(ctx, digest, titles) })
-	}
-	return group.Wait()
-}
-
-// copyOne returns no bytes and no error for an object that the copy goes on without.
-func (from source) copyOne(ctx context.Context, digest title.Hash, read func(context.Context, title.Hash) ([]byte, error), to blob.Store) ([]byte, error) {
-	if data, err := blob.ReadAll(to.Open(ctx, digest)); err == nil {
-		return data, nil
-	}
-	data, err := read(ctx, digest)
-	if err != nil {
-		return nil, from.unreadable(fmt.Errorf("object %s: %w", digest, err))
-	}
-	return data, to.Put(ctx, []blob.Object{{Hash: digest, Data: data}})
-}
-
-func (from source) copyTitle(ctx context.Context, digest title.Hash, to blob.Store) error {
-	encoded, err := from.copyOne(ctx, digest, from.manifest, to)
-	if err != nil || encoded == nil {
-		return err
-	}
-	manifest, err := title.Decode(encoded)
-	if err != nil {
-		return err
-	}
-	for i := range manifest.Tracks {
-		chunks := manifest.Tracks[i].Chunks
-		_, err := blob.Check(ctx, to, blob.Hashes(chunks))
-		if err != nil {
-			return err
-		}
-		lacking, err := blob.Lacking(ctx, to, chunks)
-		if err != nil {
-			return err
-		}
-		for batch := range blob.Batches(lacking) {
-			if err := from.copyBatch(ctx, manifest.Name, batch, to); err != nil {
-				return err
-			}
+		_, err := blob.ReadAll(blobs.Open(ctx, digest))
+		if blob.Lost(err) {
+			lost = append(lost, digest)
+		} else if err != nil {
+			return snapshot, nil, err
 		}
 	}
-	return nil
-}
-
-func (from source) copyBatch(ctx context.Context, name string, batch []title.Chunk, to blob.Store) error {
-	var objects []blob.Object
-	for _, c := range batch {
-		data, err := from.chunk(ctx, c)
-		if err == nil {
-			objects = append(objects, blob.Object{Hash: c.Hash, Data: data})
-			continue
-		}
-		err = from.unreadable(fmt.Errorf("chunk %s of %q: %w", c.Hash, name, err))
-		if err != nil {
-			return err
-		}
-	}
-	return to.Put(ctx, objects)
+	return catalogue.WithoutBlobs(snapshot, lost), lost, nil
 }

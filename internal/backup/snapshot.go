@@ -11,9 +11,16 @@ import (
 	"velmora.example/roadside.git/internal/wire"
 )
 
-const format = 1
+const (
+	format = 1
+	// mostSnapshotBytes is ample, since a snapshot lists titles and holds none of their chunks.
+	mostSnapshotBytes = 1 << 30
+)
 
-var errOtherCluster = errors.New("it is the backup of a cluster with other keys")
+var (
+	errOtherCluster = errors.New("it is the backup of a cluster with other keys")
+	errDamaged      = errors.New("is damaged")
+)
 
 // envelope is a snapshot's file.
 type envelope struct {
@@ -38,8 +45,7 @@ func WriteSnapshot(path string, bundle *trust.Bundle, snapshot originapi.Snapsho
 
 // ReadSnapshot reads a snapshot's file, and checks that it is whole and of this cluster.
 func ReadSnapshot(path string, bundle *trust.Bundle) (snapshot originapi.Snapshot, err error) {
-	const mostBytes = 1 << 30 // A snapshot lists titles, and holds none of their chunks.
-	data, err := durable.ReadFile(path, mostBytes)
+	data, err := durable.ReadFile(path, mostSnapshotBytes)
 	if err != nil {
 		return snapshot, err
 	}
@@ -49,7 +55,7 @@ func ReadSnapshot(path string, bundle *trust.Bundle) (snapshot originapi.Snapsho
 	case err == nil && e.Format > format:
 		return snapshot, fmt.Errorf("%s has format %d, which is newer than this program's %d", path, e.Format, format)
 	case err != nil || title.Sum(e.Snapshot) != e.Digest:
-		return snapshot, fmt.Errorf("%s is damaged", path)
+		return snapshot, fmt.Errorf("%s %w", path, errDamaged)
 	case e.Cluster != bundle.Fingerprint():
 		return snapshot, fmt.Errorf("%s: %w", path, errOtherCluster)
 	}

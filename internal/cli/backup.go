@@ -1,6 +1,7 @@
 package cli
 
 import (
+	"errors"
 	"fmt"
 
 	"github.com/dustin/go-humanize/english"
@@ -9,7 +10,6 @@ import (
 	"velmora.example/roadside.git/internal/backup"
 	"velmora.example/roadside.git/internal/origin"
 	"velmora.example/roadside.git/internal/originapi"
-	"velmora.example/roadside.git/internal/trust"
 )
 
 func backupCommand() *cobra.Command {
@@ -18,15 +18,22 @@ func backupCommand() *cobra.Command {
 		Use:   "backup DIR",
 		Short: "Copy a running origin's titles, placements and metadata to a folder",
 		Long: "Copy a running origin's titles, placements and metadata to DIR. A later backup to the same folder copies\n" +
-			"only what is new, and checks and mends the rest. The backup has no keys: keep a copy of origin.pem too.",
+			"only what is new, and checks and mends the rest. Every snapshot is kept.\n\n" +
+			"The backup has no keys: keep a copy of origin.pem too.",
 		Args: cobra.ExactArgs(1),
 	}
 	return op.operate(cmd, func(client *originapi.Client, args []string) error {
 		snapshot, err := backup.Save(cmd.Context(), client, op.bundle, args[0])
-		if err == nil {
-			fmt.Fprintf(cmd.OutOrStdout(), "backed up %s to %s\n", english.Plural(len(snapshot.Manifests), "title version", ""), args[0])
+		if errors.Is(err, backup.ErrIncomplete) {
+			return fmt.Errorf("at the origin, %w\nAll the rest is backed up to %s", err, args[0])
+		} else if err != nil {
+			return err
 		}
-		return err
+		fmt.Fprintf(cmd.OutOrStdout(), "backed up %s to %s\n", english.Plural(len(snapshot.Manifests), "title version", ""), args[0])
+		for _, note := range snapshot.Notes {
+			fmt.Fprintln(cmd.ErrOrStderr(), note)
+		}
+		return nil
 	})
 }
 
@@ -40,9 +47,16 @@ func restoreCommand() *cobra.Command {
 			"copy the file \"revocations\" from a surviving node's folder into the new one.",
 		Args: cobra.ExactArgs(1),
 	}
-	return refound(cmd, func(storage origin.Storage, bundle *trust.Bundle, args []string) (uint32, error) {
-		return origin.Restore(cmd.Context(), args[0], storage, bundle)
+	var snapshot string
+	cmd.Flags().StringVar(&snapshot, "snapshot", "", "the `file` within DIR of an earlier snapshot to take, such as snapshots/NAME (default: the latest)")
+	return refound(cmd, func(r origin.Refounding, args []string) (string, error) {
+		era, err := r.Restore(cmd.Context(), args[0], snapshot)
+		return readyAsFirst(r, era), err
 	})
+}
+
+func readyAsFirst(r origin.Refounding, era uint32) string {
+	return fmt.Sprintf("%s is ready for era %d: start it as node 1, and the other nodes on empty folders", r.Dir, era)
 }
 
 func salvageCommand() *cobra.Command {
@@ -50,28 +64,43 @@ func salvageCommand() *cobra.Command {
 		Use:   "salvage --data DIR",
 		Short: "Prepare a new origin from the one node that is left",
 		Long: "Take a stopped node's --data folder out of its cluster, and make it node 1 of a new one. This is for when\n" +
-			"most disks are lost for good: whatever was acknowledged without this node is lost with them.",
+			"most disks are lost for good: whatever was acknowledged without this node is lost with them.\n\n" +
+			"With --etcd, begin a new era on what an outside etcd holds, after that was put back from a snapshot.",
 		Args: cobra.NoArgs,
 	}
-	refound(cmd, func(storage origin.Storage, bundle *trust.Bundle, _ []string) (uint32, error) {
-		return origin.Salvage(cmd.Context(), storage, bundle)
+	var etcd etcdFlags
+	etcd.add(cmd)
+	refound(cmd, func(r origin.Refounding, _ []string) (string, error) {
+		config, err := etcd.load()
+		if err != nil {
+			return "", err
+		}
+		if config == nil {
+			era, err := r.Salvage(cmd.Context())
+			return readyAsFirst(r, era), err
+		}
+		era, err := r.SalvageOutside(cmd.Context(), *config)
+		return fmt.Sprintf("etcd is ready for era %d: start the nodes on their own folders", era), err
 	})
 	_ = cmd.MarkFlagRequired("data") // It fails only for a flag that doesn't exist.
 	return cmd
 }
 
-// refound makes cmd one that prepares node 1's folder for a new era.
-func refound(cmd *cobra.Command, prepare func(origin.Storage, *trust.Bundle, []string) (uint32, error)) *cobra.Command {
+// refound makes cmd one that prepares a new era. prepare says what to do next.
+func refound(cmd *cobra.Command, prepare func(origin.Refounding, []string) (string, error)) *cobra.Command {
 	var f storageFlags
 	f.add(cmd)
+	var takeBucket bool
+	cmd.Flags().BoolVar(&takeBucket, "take-bucket", false, "use an --s3 that another cluster has used: that one is gone for good, and what only it has may be deleted")
 	cmd.RunE = func(_ *cobra.Command, args []string) error {
 		storage, authority, err := f.load()
 		if err != nil {
 			return err
 		}
-		era, err := prepare(storage, authority.Bundle, args)
+		tell := func(line string) { fmt.Fprintln(cmd.OutOrStdout(), line) }
+		next, err := prepare(origin.Refounding{Storage: storage, Bundle: authority.Bundle, TakeBucket: takeBucket, Tell: tell}, args)
 		if err == nil {
-			fmt.Fprintf(cmd.OutOrStdout(), "%s is ready for era %d: start it as node 1, and the other nodes on empty folders\n", storage.Dir, era)
+			tell(next)
 		}
 		return err
 	}

@@ -47,6 +47,34 @@ func (f *storageFlags) load() (origin.Storage, *trust.Authority, error) {
 	return storage, authority, err
 }
 
+// etcdFlags name an outside etcd.
+type etcdFlags struct {
+	urls []string
+	tls  transport.TLSInfo
+}
+
+func (f *etcdFlags) add(cmd *cobra.Command) {
+	flags := cmd.Flags()
+	flags.StringSliceVar(&f.urls, "etcd", nil, "use the outside etcd at these `URLs`, in place of an embedded one")
+	flags.StringVar(&f.tls.TrustedCAFile, "etcd-ca", "", "the outside etcd's CA certificate `file`")
+	flags.StringVar(&f.tls.CertFile, "etcd-cert", "", "the client certificate `file` for the outside etcd")
+	flags.StringVar(&f.tls.KeyFile, "etcd-key", "", "the client key `file` for the outside etcd")
+}
+
+// load gives nil if there is none.
+func (f *etcdFlags) load() (config *clientv3.Config, err error) {
+	if len(f.urls) == 0 {
+		return nil, nil
+	}
+	config = &clientv3.Config{Endpoints: f.urls}
+	if !strings.HasPrefix(f.urls[0], "http://") {
+		if config.TLS, err = f.tls.ClientConfig(); err != nil {
+			return nil, fmt.Errorf("the outside etcd's TLS files: %w", err)
+		}
+	}
+	return config, nil
+}
+
 // originFlags are the settings of one node.
 type originFlags struct {
 	storageFlags
@@ -55,8 +83,7 @@ type originFlags struct {
 	scrubMB   float64
 	memoryGiB float64
 	history   string
-	etcd      []string
-	etcdTLS   transport.TLSInfo
+	etcd      etcdFlags
 }
 
 func originCommand() *cobra.Command {
@@ -93,10 +120,7 @@ func originCommand() *cobra.Command {
 	flags.Float64Var(&f.scrubMB, "scrub-rate", origin.DefaultScrubBytesPerSecond/1e6, "MB a second at which stored objects are checked")
 	flags.DurationVar(&f.config.ScrubPause, "scrub-pause", origin.DefaultScrubPause, "time between two checks of the whole store")
 	flags.StringVar(&f.history, "history", "", "append events for roadside check to this `file`")
-	flags.StringSliceVar(&f.etcd, "etcd", nil, "use the outside etcd at these `URLs`, in place of an embedded one")
-	flags.StringVar(&f.etcdTLS.TrustedCAFile, "etcd-ca", "", "the outside etcd's CA certificate `file`")
-	flags.StringVar(&f.etcdTLS.CertFile, "etcd-cert", "", "the client certificate `file` for the outside etcd")
-	flags.StringVar(&f.etcdTLS.KeyFile, "etcd-key", "", "the client key `file` for the outside etcd")
+	f.etcd.add(cmd)
 	return cmd
 }
 
@@ -107,13 +131,8 @@ func (f *originFlags) run(cmd *cobra.Command) (err error) {
 	if config.Storage, config.Authority, err = f.load(); err != nil {
 		return err
 	}
-	if len(f.etcd) > 0 {
-		config.Etcd = &clientv3.Config{Endpoints: f.etcd}
-		if !strings.HasPrefix(f.etcd[0], "http://") {
-			if config.Etcd.TLS, err = f.etcdTLS.ClientConfig(); err != nil {
-				return fmt.Errorf("the outside etcd's TLS files: %w", err)
-			}
-		}
+	if config.Etcd, err = f.etcd.load(); err != nil {
+		return err
 	}
 	if f.history != "" {
 		writer, openErr := history.Append(f.history)

@@ -1,21 +1,21 @@
 package origin
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
 	"net"
 	"net/http"
+	"path/filepath"
 	"sync/atomic"
 	"time"
 
-	clientv3 "go.etcd.io/etcd/client/v3"
-	"go.etcd.io/etcd/client/v3/namespace"
-	"go.uber.org/zap"
 	"golang.org/x/sync/errgroup"
 
 	"velmora.example/roadside.git/internal/origin/catalogue"
 	"velmora.example/roadside.git/internal/origin/member"
+	"velmora.example/roadside.git/internal/origin/outside"
 	"velmora.example/roadside.git/internal/origin/peer"
 	"velmora.example/roadside.git/internal/origin/replica"
 	"velmora.example/roadside.git/internal/originapi"
@@ -27,8 +27,6 @@ const (
 	pathState = "/peer/v1/state"
 	// stateWait is how long a node gets to show that it is ready, and then that it is healed.
 	stateWait = time.Second
-	// outsidePrefix keeps the origin's keys apart from others' in an outside etcd.
-	outsidePrefix = "roadside/"
 )
 
 // Node is one origin node.
@@ -43,7 +41,10 @@ type Node struct {
 
 	stores        *stores
 	titles, blobs *replica.Shelf
-	member        *member.Member // nil with an outside etcd
+	member        *member.Member   // nil with an outside etcd
+	witness       *outside.Witness // nil with the embedded one
+	// bucketFault is set while the last look at the bucket has failed.
+	bucketFault atomic.Pointer[error]
 
 	// service is set while the node has caught up and answers.
 	service atomic.Pointer[service]
@@ -95,6 +96,8 @@ func (n *Node) open(ctx context.Context) (err error) {
 	}
 	if c.Etcd == nil {
 		n.member, err = n.openMember()
+	} else {
+		n.witness, err = n.openWitness()
 	}
 	if err != nil {
 		return errors.Join(err, n.stores.Close())
@@ -111,6 +114,15 @@ func (n *Node) openMember() (*member.Member, error) {
 	return member.Open(member.Config{
 		Dir: c.Dir, Group: n.group, Credential: n.credential, TrustDisk: c.TrustDisk, Succeeds: staged.FoundedAt, Clocks: c.Clocks, Log: c.Log,
 	})
+}
+
+func (n *Node) openWitness() (*outside.Witness, error) {
+	c := &n.config
+	staged, err := readStaged(c.Dir, c.Authority.Bundle)
+	if err != nil {
+		return nil, err
+	}
+	return outside.OpenWitness(filepath.Join(c.Dir, "witness"), n.group.Self.Name, staged.Era, c.Log)
 }
 
 // Addr gives the address that the node listens on.
@@ -137,22 +149,8 @@ func (n *Node) Run(ctx context.Context) error {
 }
 
 func (n *Node) serveOutside(ctx context.Context) error {
-	config := *n.config.Etcd
-	config.Logger = zap.NewNop()
-	// These let the client leave an etcd node that has gone silent.
-	config.DialKeepAliveTime, config.DialKeepAliveTimeout = 10*time.Second, 3*time.Second
-	etcd, err := clientv3.New(config)
-	if err != nil {
-		return fmt.Errorf("etcd at %v: %w", config.Endpoints, err)
-	}
-	defer etcd.Close()
-	etcd.KV = namespace.NewKV(etcd.KV, outsidePrefix)
-	etcd.Watcher = namespace.NewWatcher(etcd.Watcher, outsidePrefix)
-	etcd.Lease = namespace.NewLease(etcd.Lease, outsidePrefix)
-	if err := n.serve(ctx, etcd); ctx.Err() == nil {
-		return err
-	}
-	return nil
+	defer n.witness.Close()
+	return n.witness.Run(ctx, *n.config.Etcd, n.serve)
 }
 
 // handler answers for health and for etcd at all times, and for the rest once the node has caught up.
@@ -209,7 +207,11 @@ func (n *Node) notReady() error {
 
 // problem says why there is no service.
 func (n *Node) problem() string {
-	if n.member == nil {
+	if n.member == nil && n.witness.Refusal() != nil {
+		return fmt.Sprint(n.witness.Refusal())
+	} else if fault := n.lacksBucket(); fault != nil {
+		return fault.Error()
+	} else if n.member == nil {
 		return fmt.Sprintf("waiting for etcd at %v, and for origin1 to found the cluster", n.config.Etcd.Endpoints)
 	} else if problem := n.member.Problem(); problem != "" {
 		return problem
@@ -224,7 +226,7 @@ func (n *Node) Ready(ctx context.Context) error {
 	if err != nil || s == nil {
 		return err
 	}
-	return s.catalogue.Writable()
+	return cmp.Or(s.catalogue.Writable(), n.lacksBucket())
 }
 
 // catchUp returns nil once the node has every change that was acknowledged before the call.

@@ -61,7 +61,7 @@ func describeOutage(nodes []originapi.Node) string {
 
 // Fault implements Services.
 func (s *service) Fault() error {
-	err := s.catalogue.Writable()
+	err := cmp.Or(s.catalogue.Writable(), s.lacksBucket())
 	if err != nil {
 		return err
 	}

@@ -10,7 +10,6 @@ import (
 	"github.com/stretchr/testify/require"
 	"go.etcd.io/etcd/api/v3/etcdserverpb"
 	clientv3 "go.etcd.io/etcd/client/v3"
-	"go.etcd.io/etcd/client/v3/namespace"
 	"go.etcd.io/etcd/server/v3/embed"
 	"go.uber.org/zap"
 
@@ -74,23 +73,21 @@ func TestANodeThatDiesWhileSweepingABucketHoldsUpOnlyWhatItWasDeleting(t *testin
 	doomed := blob.NewObject([]byte("left by an abandoned upload"))
 	require.NoError(t, c.Operator.Upload(ctx, []blob.Object{doomed}))
 
-	// This leaves the record of a node that died in a step of its sweep.
+	// Nobody knows of this node, so nobody relieves it of its step.
 	c.Stop(2)
-	client, err := clientv3.New(*c.Configs[0].Etcd)
-	require.NoError(t, err)
-	defer client.Close()
-	client.KV, client.Watcher = namespace.NewKV(client.KV, "roadside/"), namespace.NewWatcher(client.Watcher, "roadside/")
-	mirror := catalogue.New(client, new(trust.Revocations))
-	go func() { _ = mirror.Follow(ctx) }()
-	require.NoError(t, mirror.BeginSweep(ctx, catalogue.Titles, "origin3", []title.Hash{doomed.Hash}))
+	mirror, step := mirrorOf(t, c), []title.Hash{doomed.Hash}
+	unknown := mirror.Sweep(catalogue.Titles, "origin9")
+	require.NoError(t, unknown.Begin(ctx, step))
 
 	requirePlays(t, c, "other", publish(c, "other", 1), 0)
 	impatient := originapi.New(c.Operator.URLs[:1], c.Credential(trust.RoleOperator, "second"), originapi.Options{})
 	defer impatient.Close()
-	_, err = impatient.Missing(ctx, []title.Hash{doomed.Hash})
-	require.ErrorContains(t, err, "waiting for [origin3] to finish a purge")
+	_, err := impatient.Missing(ctx, step)
+	require.ErrorContains(t, err, "waiting for [origin9] to finish a purge")
 
-	c.Start(2)
+	// This leaves the record of a node that died in that step.
+	require.NoError(t, mirror.Sweep(catalogue.Titles, "origin3").Begin(ctx, step))
+	require.NoError(t, unknown.End(ctx, 0))
 	c.Await(func() error {
 		missing, err := impatient.Missing(ctx, []title.Hash{doomed.Hash})
 		if err == nil && len(missing) == 0 {

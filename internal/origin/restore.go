@@ -2,20 +2,24 @@ package origin
 
 import (
 	"context"
+	"crypto/rand"
 	"errors"
 	"fmt"
 	"io/fs"
 	"net/http"
 	"os"
 	"path/filepath"
+	"slices"
 	"time"
 
+	"github.com/dustin/go-humanize/english"
 	clientv3 "go.etcd.io/etcd/client/v3"
 
 	"velmora.example/roadside.git/internal/backup"
 	"velmora.example/roadside.git/internal/durable"
 	"velmora.example/roadside.git/internal/origin/catalogue"
 	"velmora.example/roadside.git/internal/origin/member"
+	"velmora.example/roadside.git/internal/origin/outside"
 	"velmora.example/roadside.git/internal/originapi"
 	"velmora.example/roadside.git/internal/trust"
 )
@@ -32,59 +36,187 @@ func (s *service) snapshot(r *http.Request) (originapi.Snapshot, error) {
 	return snapshot, err
 }
 
-// Restore fills the new folder of an origin's first node from a backup. The cluster that is then
-// started has the backup's titles and placements, in the era that Restore returns. With
-// backup.ErrIncomplete, it has all but the damaged objects.
-func Restore(ctx context.Context, from string, to Storage, bundle *trust.Bundle) (uint32, error) {
-	for _, name := range []string{"member.json", "etcd"} {
-		if _, err := os.Stat(filepath.Join(to.Dir, name)); err == nil {
-			return 0, fmt.Errorf("%s has been used by an origin node: restore into a new folder", to.Dir)
+// Refounding prepares the folder of a new era's first node.
+type Refounding struct {
+	Storage
+	Bundle *trust.Bundle
+	// TakeBucket says that the cluster which has used the bucket is gone for good. The new one deletes all that it
+	// doesn't name itself.
+	TakeBucket bool
+	// Tell, if set, is given what the operator should know, a line at a time.
+	Tell func(string)
+}
+
+func (r Refounding) tell(lines ...string) {
+	for _, line := range lines {
+		if r.Tell != nil {
+			r.Tell(line)
 		}
 	}
-	stores, err := to.open(ctx)
+}
+
+// Restore is Refounding.Restore of the latest snapshot, into stores that no cluster has used.
+func Restore(ctx context.Context, from string, to Storage, bundle *trust.Bundle) (uint32, error) {
+	return Refounding{Storage: to, Bundle: bundle}.Restore(ctx, from, "")
+}
+
+// Restore fills a new folder from a backup's snapshot, which is the latest if it has no name. The cluster that is
+// then started has its titles and placements, in the era that Restore returns. With backup.ErrIncomplete, it has
+// all but the damaged objects.
+func (r Refounding) Restore(ctx context.Context, from, snapshotName string) (uint32, error) {
+	// A staged snapshot may be all that is left of a salvaged node's metadata.
+	for _, name := range []string{"member.json", "etcd", member.StagedName} {
+		if _, err := os.Stat(filepath.Join(r.Dir, name)); err == nil {
+			return 0, fmt.Errorf("%s has been used by an origin node, or prepared for one: restore into a new folder", r.Dir)
+		}
+	}
+	chosen, err := backup.Choose(from, snapshotName, r.Bundle)
+	if err != nil {
+		return 0, err
+	}
+	if behind := time.Until(chosen.Written); behind > time.Minute {
+		return 0, fmt.Errorf("this machine's clock is %v behind the time of %s, and the new era is taken from it. Set the clock, or if it is right, touch that file",
+			behind.Round(time.Second), filepath.Join(from, chosen.Name))
+	}
+	era := eraAfter(chosen.LastEra)
+	stores, err := r.open(ctx)
 	if err != nil {
 		return 0, err
 	}
 	defer stores.Close()
-	snapshot, unpackErr := backup.Unpack(ctx, from, bundle, stores.titles, stores.blobs)
+	used, err := stores.bucketInUse(ctx)
+	if err != nil {
+		return 0, err
+	}
+	if used && !r.TakeBucket {
+		return 0, r.bucketIsTaken()
+	}
+	r.tell(fmt.Sprintf("taking %s, with %s", filepath.Join(from, chosen.Name), english.Plural(len(chosen.Manifests), "title version", "")))
+	r.tell(chosen.Notes...)
+	// The bucket changes hands first, so that a node of the old cluster that still runs deletes nothing that is copied.
+	identity := rand.Text()
+	err = stores.giveBucket(ctx, identity)
+	if err != nil {
+		return 0, err
+	}
+	snapshot, unpackErr := backup.Unpack(ctx, from, chosen.Snapshot, stores.titles, stores.blobs)
 	if unpackErr != nil && !errors.Is(unpackErr, backup.ErrIncomplete) {
 		return 0, unpackErr
 	}
-	era, err := stage(to.Dir, bundle, snapshot)
+	err = backup.NoteRestore(from, era)
+	if err != nil {
+		r.tell(fmt.Sprintf("can't note this restore in the backup, so restore it again only on a clock that is past this one: %v", err))
+	}
+	err = r.stage(snapshot, era, identity)
 	if err == nil && unpackErr != nil {
-		err = fmt.Errorf("%w\nAll the rest is restored in %s: start the origin, and publish those titles again", unpackErr, to.Dir)
+		err = fmt.Errorf("in the backup, %w\nAll the rest is restored in %s: start the origin, and then do as those lines say", unpackErr, r.Dir)
 	}
 	return era, err
+}
+
+func (r Refounding) bucketIsTaken() error {
+	return fmt.Errorf("the bucket %s has been used by another cluster, whose later titles and viewing time this one would delete. "+
+		"To try a backup out, use an empty prefix. If that cluster is gone for good, add --take-bucket", r.S3.URL)
+}
+
+// Salvage is Refounding.Salvage, with no bucket but the node's own.
+func Salvage(ctx context.Context, storage Storage, bundle *trust.Bundle) (uint32, error) {
+	return Refounding{Storage: storage, Bundle: bundle}.Salvage(ctx)
 }
 
 // Salvage turns a stopped node's folder into that of a new origin's first node, as Restore does
 // from a backup. What was acknowledged without this node is lost. It returns the new era.
-func Salvage(ctx context.Context, storage Storage, bundle *trust.Bundle) (era uint32, err error) {
-	stores, err := storage.open(ctx)
+func (r Refounding) Salvage(ctx context.Context) (era uint32, err error) {
+	stores, err := r.open(ctx)
 	if err != nil {
 		return 0, err
 	}
 	defer stores.Close()
-	err = member.Salvage(ctx, storage.Dir, func(etcd *clientv3.Client, foundedAt int64) error {
-		snapshot, err := catalogue.New(etcd, new(trust.Revocations)).Snapshot(ctx)
+	err = member.Salvage(ctx, r.Dir, func(etcd *clientv3.Client, foundedAt int64) error {
+		next, err := r.succeed(ctx, stores, catalogue.New(etcd, new(trust.Revocations)))
 		if err != nil {
 			return err
 		}
-		// The folder may hold a restore, which must not be replaced by nothing.
-		if snapshot.Era == 0 {
-			return fmt.Errorf("%s holds no catalogue to salvage: its cluster was never founded", storage.Dir)
+		snapshot, lost, err := backup.CheckBlobs(ctx, next.snapshot, stores.blobs)
+		if err != nil {
+			return err
 		}
-		snapshot.FoundedAt = foundedAt
-		era, err = stage(storage.Dir, bundle, snapshot)
-		return err
+		for _, digest := range lost {
+			r.tell(fmt.Sprintf("this node lacks the fleet's blob %s: roadside status says if it can't be made anew", digest))
+		}
+		snapshot.FoundedAt, era = foundedAt, next.era
+		return r.stage(snapshot, era, next.identity)
 	})
 	return era, err
 }
 
-func stage(dir string, bundle *trust.Bundle, snapshot originapi.Snapshot) (uint32, error) {
-	// The same backup may have been restored before, and nothing but the clock knows of that.
-	snapshot.Era = max(snapshot.Era+1, uint32(max(time.Since(eraEpoch), 0)/time.Second))
-	return snapshot.Era, backup.WriteSnapshot(filepath.Join(dir, member.StagedName), bundle, snapshot)
+// SalvageOutside begins a new era on what an outside etcd holds, as after that was put back from a snapshot.
+func (r Refounding) SalvageOutside(ctx context.Context, config clientv3.Config) (uint32, error) {
+	stores, err := r.open(ctx)
+	if err != nil {
+		return 0, err
+	}
+	defer stores.Close()
+	etcd, err := outside.Dial(config)
+	if err != nil {
+		return 0, err
+	}
+	defer etcd.Close()
+	records := catalogue.New(etcd, new(trust.Revocations))
+	_, err = records.Changes(ctx) // It has a time limit.
+	if err != nil {
+		return 0, fmt.Errorf("etcd at %v: %w", config.Endpoints, err)
+	}
+	next, err := r.succeed(ctx, stores, records)
+	if err != nil {
+		return 0, err
+	}
+	return next.era, records.Refound(ctx, next.snapshot.Era, next.era, next.identity, outside.Forgive())
+}
+
+// successor is the cluster that is to follow a salvaged one.
+type successor struct {
+	snapshot originapi.Snapshot
+	era      uint32
+	identity string
+}
+
+// succeed reads a cluster's records, and passes its bucket on to a successor.
+func (r Refounding) succeed(ctx context.Context, stores *stores, records *catalogue.Catalogue) (next successor, err error) {
+	next.snapshot, err = records.Snapshot(ctx)
+	if err != nil {
+		return next, err
+	}
+	// The folder may hold a restore, which must not be replaced by nothing.
+	if next.snapshot.Era == 0 {
+		return next, fmt.Errorf("%s holds no catalogue to salvage: its cluster was never founded", r.Dir)
+	}
+	next.era, next.identity = eraAfter(next.snapshot.Era), rand.Text()
+	if stores.bucket() == nil {
+		return next, nil
+	}
+	identity, err := records.ReadIdentity(ctx)
+	if err != nil {
+		return next, err
+	}
+	owner, err := stores.bucket().Note(ctx, noteOwner)
+	if err != nil {
+		return next, err
+	}
+	if owner != identity && owner != "" && !r.TakeBucket {
+		return next, r.bucketIsTaken()
+	}
+	return next, stores.giveBucket(ctx, next.identity)
+}
+
+// eraAfter goes by the clock, since a copy of the same metadata may have been restored before, and nothing else knows of that.
+func eraAfter(era uint32) uint32 {
+	return max(era+1, uint32(max(time.Since(eraEpoch), 0)/time.Second))
+}
+
+func (r Refounding) stage(snapshot originapi.Snapshot, era uint32, identity string) error {
+	snapshot.Era, snapshot.Records = era, append(slices.Clip(snapshot.Records), catalogue.IdentityRecord(identity))
+	return backup.WriteSnapshot(filepath.Join(r.Dir, member.StagedName), r.Bundle, snapshot)
 }
 
 // staged is what a cluster is founded on: a restored snapshot, or nothing, in era 1.
@@ -103,9 +235,13 @@ func readStaged(dir string, bundle *trust.Bundle) (staged, error) {
 }
 
 // finish removes the staged file once the cluster has been founded on it.
-func (s staged) finish(era uint32) error {
+func (s staged) finish(era uint32, outsideEtcd bool) error {
 	if s.path == "" {
 		return nil
+	}
+	if era != s.Era && outsideEtcd {
+		return fmt.Errorf("this folder was restored from a backup, but etcd holds a cluster in era %d. To replace that one, stop its nodes, "+
+			"delete etcd's keys under %s, and start this folder as node 1", era, outside.Prefix)
 	}
 	if era != s.Era {
 		return errors.New("this folder was restored from a backup, but its cluster was founded without it: " +

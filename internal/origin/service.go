@@ -24,6 +24,8 @@ import (
 type service struct {
 	*Node
 	catalogue *catalogue.Catalogue
+	// identity is the cluster's, and is set only with a bucket.
+	identity string
 	// current maps the digest of each current version to its *contents, since every access point
 	// asks for each track. That is about 50 kB for a film.
 	current  sync.Map
@@ -58,6 +60,10 @@ func (n *Node) serve(ctx context.Context, etcd *clientv3.Client) error {
 		if err != nil {
 			return err
 		}
+		err = s.awaitBucket(ctx)
+		if err != nil {
+			return err
+		}
 		err = s.reinstateSaved(ctx)
 		if err != nil {
 			return err
@@ -74,6 +80,12 @@ func (n *Node) serve(ctx context.Context, etcd *clientv3.Client) error {
 			group.Go(func() error { k.keep(ctx); return nil })
 			group.Go(func() error { k.scrub(ctx); return nil })
 			group.Go(func() error { k.watchPacks(ctx); return nil })
+			if n.config.S3 != nil {
+				group.Go(func() error { k.relieveSweepers(ctx); return nil })
+			}
+		}
+		if n.config.S3 != nil {
+			group.Go(func() error { return s.watchBucket(ctx) })
 		}
 		group.Go(func() error { s.saveRevocations(ctx); return nil })
 		group.Go(func() error { s.examineTitles(ctx); return nil })
@@ -102,9 +114,15 @@ func (s *service) awaitFounding(ctx context.Context) error {
 		if err := s.catalogue.Sync(ctx); err != nil {
 			s.config.Log.Debug("waiting for the catalogue", "error", err)
 		} else if era := s.catalogue.Era(); era != 0 {
-			return staged.finish(era)
+			return staged.finish(era, s.member == nil)
 		} else if s.config.Number == 1 {
-			if err := s.catalogue.Found(ctx, staged.Era, staged.Records); err != nil {
+			err := s.mayFound(ctx, staged)
+			if err == nil {
+				err = s.catalogue.Found(ctx, staged.Era, staged.Records)
+			}
+			if errors.Is(err, errNotOurs) {
+				return err
+			} else if err != nil {
 				s.config.Log.Warn("can't found the cluster yet", "error", err)
 			}
 		}

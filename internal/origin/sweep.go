@@ -5,13 +5,20 @@ import (
 	"errors"
 	"maps"
 	"slices"
+	"time"
 
 	"velmora.example/roadside.git/internal/blob/s3"
+	"velmora.example/roadside.git/internal/origin/catalogue"
+	"velmora.example/roadside.git/internal/pause"
 	"velmora.example/roadside.git/internal/title"
 )
 
-// bucketStep is the most objects that a node which dies in mid-sweep can hold up in a shared bucket.
-const bucketStep = 2048
+const (
+	// bucketStep is the most objects that one node holds up at a time in a shared bucket.
+	bucketStep = 2048
+	// relieveAfter is how long a step must have lasted before another node asks whether its node has failed.
+	relieveAfter = 2 * time.Second
+)
 
 // interrupted reports whether this node's record still says that it is sweeping.
 func (k *keeper) interrupted() bool {
@@ -21,8 +28,9 @@ func (k *keeper) interrupted() bool {
 // sweep deletes the objects that the catalogue does not name. If it can't read a manifest, it
 // deletes nothing more. The slow part comes first, while publishes may still count on this node.
 func (k *keeper) sweep(ctx context.Context, request int64) error {
-	if k.interrupted() {
-		err := k.endInterrupted(ctx)
+	hold := k.catalogue.Sweep(k.name, k.group.Self.Name)
+	if hold.Busy {
+		err := k.endInterrupted(ctx, hold)
 		if err != nil {
 			return err
 		}
@@ -43,56 +51,109 @@ func (k *keeper) sweep(ctx context.Context, request int64) error {
 		steps = slices.Collect(slices.Chunk(steps[0], bucketStep))
 	}
 	for _, step := range steps {
-		err := k.sweepStep(ctx, step, garbage, spared)
-		if errors.Is(err, s3.ErrUnsettled) {
+		err := k.sweepStep(ctx, hold, step, garbage, spared)
+		if errors.Is(err, s3.ErrUnsettled) || errors.Is(err, catalogue.ErrRelieved) {
 			return err // The fence stays until endInterrupted.
 		}
 		if err != nil {
-			return errors.Join(err, k.catalogue.EndSweep(ctx, k.name, k.group.Self.Name, 0))
+			return errors.Join(err, hold.End(ctx, 0))
 		}
 	}
-	return k.catalogue.EndSweep(ctx, k.name, k.group.Self.Name, request)
+	return hold.End(ctx, request)
 }
 
 // endInterrupted lifts the fence of a step that did not end. A bucket may yet carry out its deletes,
-// so their keys are retired first.
-func (k *keeper) endInterrupted(ctx context.Context) error {
+// and its process may yet send more, so their keys are retired first.
+func (k *keeper) endInterrupted(ctx context.Context, hold *catalogue.Sweep) error {
 	bucket, shared := k.shelf.Store.(*s3.Store)
-	if shared {
-		doomed := map[title.Hash]bool{}
-		for _, hash := range k.catalogue.Fence(k.name).Doomed(k.group.Self.Name) {
-			doomed[hash] = true
-		}
-		err := k.spare(ctx, doomed, map[title.Hash]bool{})
-		if err != nil {
-			return err
-		}
-		err = bucket.Retire(ctx, slices.Collect(maps.Keys(doomed)))
-		if err != nil {
-			return err
-		}
+	if !shared {
+		return hold.End(ctx, 0)
 	}
-	return k.catalogue.EndSweep(ctx, k.name, k.group.Self.Name, 0)
+	garbage := map[title.Hash]bool{}
+	for _, hash := range hold.Only {
+		garbage[hash] = true
+	}
+	doomed, err := k.doom(ctx, bucket, hold, hold.Only, garbage, map[title.Hash]bool{})
+	if err != nil {
+		return err
+	}
+	err = bucket.Retire(ctx, doomed)
+	if err != nil {
+		return err
+	}
+	return hold.End(ctx, 0)
 }
 
 // sweepStep fences publishes off some of the garbage, and deletes what is still garbage then.
-func (k *keeper) sweepStep(ctx context.Context, step []title.Hash, garbage, spared map[title.Hash]bool) error {
-	var only []title.Hash
-	if k.config.S3 != nil {
-		only = step
+func (k *keeper) sweepStep(ctx context.Context, hold *catalogue.Sweep, step []title.Hash, garbage, spared map[title.Hash]bool) error {
+	bucket, shared := k.shelf.Store.(*s3.Store)
+	if shared {
+		doomed, err := k.doom(ctx, bucket, hold, step, garbage, spared)
+		if err == nil {
+			err = bucket.Destroy(ctx, doomed)
+		}
+		if err == nil {
+			k.metrics.swept.Add(float64(len(doomed)))
+		}
+		return err
 	}
-	if err := k.catalogue.BeginSweep(ctx, k.name, k.group.Self.Name, only); err != nil {
+	if err := hold.Begin(ctx, nil); err != nil {
 		return err
 	}
 	if err := k.spare(ctx, garbage, spared); err != nil {
 		return err
 	}
-	step = slices.DeleteFunc(step, func(hash title.Hash) bool { return !garbage[hash] })
+	step = slices.Collect(maps.Keys(garbage))
 	if err := k.shelf.Store.Delete(ctx, step); err != nil {
 		return err
 	}
 	k.metrics.swept.Add(float64(len(step)))
 	return nil
+}
+
+// doom raises a fence, and names the exact copies in a bucket that are garbage behind it. Whoever takes the
+// fence over retires those before lifting it, so they may be destroyed at any later time.
+func (k *keeper) doom(
+	ctx context.Context, bucket *s3.Store, hold *catalogue.Sweep, step []title.Hash, garbage, spared map[title.Hash]bool,
+) ([]s3.Copy, error) {
+	// A node that can't finish the step must leave the record still, so that another relieves it.
+	err := k.lookAtBucket(ctx, k.lacksBucket() != nil)
+	if err != nil {
+		return nil, err
+	}
+	err = hold.Begin(ctx, step)
+	if err != nil {
+		return nil, err
+	}
+	err = k.spare(ctx, garbage, spared)
+	if err != nil {
+		return nil, err
+	}
+	doomed, err := bucket.Copies(ctx, slices.DeleteFunc(slices.Clone(step), func(hash title.Hash) bool { return !garbage[hash] }))
+	if err != nil {
+		return nil, err
+	}
+	return doomed, hold.Confirm(ctx)
+}
+
+// relieveSweepers lifts the fences of nodes that have failed in the middle of a step in the bucket,
+// until ctx ends. To take a node for failed that isn't only costs it the step.
+func (k *keeper) relieveSweepers(ctx context.Context) {
+	seen := map[string]int64{}
+	for pause.For(ctx, relieveAfter) {
+		for i, node := range k.group.All {
+			hold := k.catalogue.Sweep(k.name, node.Name)
+			stuck := hold.Busy && hold.Relievable && hold.Revision == seen[node.Name]
+			seen[node.Name] = hold.Revision
+			if !stuck || node == k.group.Self || k.Ready(ctx) != nil || k.Nodes(ctx)[i].Problem == "" {
+				continue
+			}
+			err := k.endInterrupted(ctx, hold)
+			if err != nil && ctx.Err() == nil {
+				k.config.Log.Warn("can't end another node's sweep", "shelf", k.name, "of", node.Name, "error", err)
+			}
+		}
+	}
 }
 
 // spare takes out of garbage all that the roots name, and notes the roots that it has been through.

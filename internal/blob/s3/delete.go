@@ -11,24 +11,48 @@ import (
 	"velmora.example/roadside.git/internal/title"
 )
 
-// Delete implements blob.Store. Unless its error is ErrUnsettled, nothing that it has sent can hit a later Put.
-func (s *Store) Delete(ctx context.Context, hashes []title.Hash) error {
+// Copy is an object in one generation and all before it. Destroying it never touches a later one.
+type Copy struct {
+	hash       title.Hash
+	generation int
+}
+
+// Copies names the objects' present copies.
+func (s *Store) Copies(ctx context.Context, hashes []title.Hash) ([]Copy, error) {
 	err := s.refresh(ctx)
+	if err != nil {
+		return nil, err
+	}
+	copies := make([]Copy, len(hashes))
+	for i, hash := range hashes {
+		copies[i] = Copy{hash, s.generation(hash)}
+	}
+	return copies, nil
+}
+
+// Delete implements blob.Store. A process that shares the bucket must use Copies and Destroy.
+func (s *Store) Delete(ctx context.Context, hashes []title.Hash) error {
+	copies, err := s.Copies(ctx, hashes)
 	if err != nil {
 		return err
 	}
+	return s.Destroy(ctx, copies)
+}
+
+// Destroy deletes copies. Unless its error is ErrUnsettled, nothing that it has sent can hit a later Put.
+func (s *Store) Destroy(ctx context.Context, copies []Copy) error {
 	var mu sync.Mutex
-	var unsettled []title.Hash
-	err = each(ctx, len(hashes), func(going context.Context, i int) error {
+	var unsettled []Copy
+	err := each(ctx, len(copies), func(going context.Context, i int) error {
 		if going.Err() != nil {
 			return going.Err()
 		}
 		// A failure elsewhere does not cancel a call that has begun, since that would unsettle it.
-		settled, err := s.deleteCopies(ctx, hashes[i])
+		settled, err := s.deleteCopy(ctx, copies[i])
 		if !settled {
 			mu.Lock()
 			defer mu.Unlock()
-			unsettled = append(unsettled, hashes[i])
+			unsettled = append(unsettled, copies[i])
 		}
 		return err
 	})
@@ -39,18 +63,21 @@ func (s *Store) Delete(ctx context.Context, hashes []title.Hash) error {
 	return err
 }
 
-// deleteCopies deletes every generation of an object. It reports whether the current key is fit for use again.
-func (s *Store) deleteCopies(ctx context.Context, hash title.Hash) (settled bool, err error) {
-	if s.generation(hash) == 0 {
-		return s.deleteKey(ctx, s.prefix+hash.String())
+// deleteCopy reports whether the key of the copy's own generation is fit for use again.
+func (s *Store) deleteCopy(ctx context.Context, c Copy) (settled bool, err error) {
+	if c.generation == 0 {
+		return s.deleteKey(ctx, s.prefix+c.hash.String())
 	}
-	for key, err := range s.keys(ctx, s.prefix+hash.String()) {
+	for key, err := range s.keys(ctx, s.prefix+c.hash.String()) {
 		if err != nil {
 			return true, err
 		}
+		if s.generationOf(key) > c.generation {
+			continue
+		}
 		settled, err := s.deleteKey(ctx, key)
 		if err != nil {
-			return settled || s.generationOf(key) < s.generation(hash), err
+			return settled || s.generationOf(key) < c.generation, err
 		}
 	}
 	return true, nil

@@ -18,8 +18,8 @@ import (
 // generation 0, whose key is its hash. The others are listed in records in the bucket, which are
 // named by their own hashes, and never changed or deleted.
 
-// ErrUnsettled means that a delete may yet be carried out. The caller must Retire the objects before
-// it counts on them again.
+// ErrUnsettled means that a delete may yet be carried out. The caller must Retire the copies before
+// it counts on their objects again.
 var ErrUnsettled = errors.New("a delete may still be under way")
 
 // generations is what the records that have been read say.
@@ -105,19 +105,15 @@ func (s *Store) readRecord(ctx context.Context, key string) error {
 	return nil
 }
 
-// Retire makes the objects absent, and puts their next copies beyond the reach of every delete that
-// has been sent so far.
-func (s *Store) Retire(ctx context.Context, hashes []title.Hash) error {
-	if len(hashes) == 0 {
+// Retire gives up copies, so that their objects' next ones are beyond the reach of every Destroy of these.
+// It does nothing to a copy that was retired before.
+func (s *Store) Retire(ctx context.Context, copies []Copy) error {
+	if len(copies) == 0 {
 		return nil
 	}
-	err := s.refresh(ctx)
-	if err != nil {
-		return err
-	}
-	record := make([]retirement, len(hashes))
-	for i, hash := range hashes {
-		record[i] = retirement{Hash: hash, Next: s.generation(hash) + 1}
+	record := make([]retirement, len(copies))
+	for i, c := range copies {
+		record[i] = retirement{Hash: c.hash, Next: c.generation + 1}
 	}
 	data, err := wire.CBOR.Marshal(record)
 	if err != nil {

@@ -168,6 +168,12 @@ func (s *Store) Sizes(ctx context.Context, hashes []title.Hash) ([]int64, error)
 	}
 	sizes := make([]int64, len(hashes))
 	err = each(ctx, len(hashes), func(ctx context.Context, i int) error {
+		if _, damaged := s.damaged.Load(hashes[i]); damaged { // Another node may have mended it.
+			_, err := blob.ReadAll(s.openKey(ctx, s.key(hashes[i]), hashes[i]))
+			if err != nil && !blob.Lost(err) {
+				return err
+			}
+		}
 		info, err := s.client.StatObject(ctx, s.bucket, s.key(hashes[i]), minio.StatObjectOptions{})
 		if _, damaged := s.damaged.Load(hashes[i]); damaged || absent(err) {
 			info.Size, err = blob.Absent, nil

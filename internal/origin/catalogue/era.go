@@ -2,6 +2,7 @@ package catalogue
 
 import (
 	"context"
+	"crypto/rand"
 	"strings"
 
 	"go.etcd.io/etcd/api/v3/mvccpb"
@@ -13,6 +14,10 @@ import (
 
 const (
 	clusterName = "settings"
+	// identityName is a row of its own, since a cluster that an earlier release founded gets it later.
+	identityName = "identity"
+	// WitnessPrefix begins the keys by which nodes tell that an outside etcd has gone back.
+	WitnessPrefix = "witness/"
 	// pageKeys is how many keys Snapshot reads at a time.
 	pageKeys = 2000
 )
@@ -20,6 +25,70 @@ const (
 // cluster is written last when a cluster is founded. No node serves before that.
 type cluster struct {
 	Era uint32
+	// Identity tells the cluster from every other, even one that was restored from its backup.
+	Identity string `cbor:",omitempty"`
+}
+
+func clusterTable() *table[cluster] { return newTable[cluster]("cluster", nil) }
+
+// ReadEra reads the record that EraIn takes.
+func ReadEra() clientv3.Op { return clientv3.OpGet(clusterTable().prefix + clusterName) }
+
+// InEra holds while the cluster is in an era.
+func InEra(era uint32) clientv3.Cmp {
+	key := clusterTable().prefix + clusterName
+	return clientv3.Compare(clientv3.Value(key), "=", encodeValue(key, cluster{Era: era}))
+}
+
+// IdentityRecord gives a restored cluster its identity, if it is among the records that it is founded on.
+func IdentityRecord(identity string) originapi.Record {
+	op := clusterTable().put(identityName, cluster{Identity: identity})
+	return originapi.Record{Key: op.KeyBytes(), Value: op.ValueBytes()}
+}
+
+// Identify gives a founded cluster's identity, and first draws one if it has none.
+func (c *Catalogue) Identify(ctx context.Context) (identity string, err error) {
+	err = c.Update(ctx, func() error {
+		c.mu.RLock()
+		record, unchanged := c.cluster.rows[identityName], c.cluster.unchanged(identityName)
+		c.mu.RUnlock()
+		identity = record.value.Identity
+		if identity != "" {
+			return nil
+		}
+		identity = rand.Text()
+		return c.write(ctx, []clientv3.Cmp{unchanged}, c.cluster.put(identityName, cluster{Identity: identity}))
+	})
+	return identity, err
+}
+
+// ReadIdentity needs no mirror. The identity is empty if none has been drawn.
+func (c *Catalogue) ReadIdentity(ctx context.Context) (string, error) {
+	key := c.cluster.prefix + identityName
+	found, err := c.etcd.Get(ctx, key)
+	if err != nil || len(found.Kvs) == 0 {
+		return "", err
+	}
+	var record cluster
+	err = decodeValue(key, found.Kvs[0].Value, &record)
+	return record.Identity, err
+}
+
+// Changes counts the writes to the catalogue since the cluster was founded.
+func (c *Catalogue) Changes(ctx context.Context) (int64, error) {
+	ctx, cancel := context.WithTimeout(ctx, attemptWait)
+	defer cancel()
+	head, err := c.etcd.Get(ctx, headKey)
+	if err != nil || len(head.Kvs) == 0 {
+		return 0, err
+	}
+	return head.Kvs[0].Version, nil
+}
+
+// Refound takes a cluster from one era to another where it is, as if it had been restored. It needs no mirror.
+func (c *Catalogue) Refound(ctx context.Context, from, to uint32, identity string, also clientv3.Op) error {
+	return c.write(ctx, []clientv3.Cmp{InEra(from)}, also, clientv3.OpDelete(c.tokens.prefix, clientv3.WithPrefix()),
+		c.cluster.put(identityName, cluster{Identity: identity}), c.cluster.put(clusterName, cluster{Era: to}))
 }
 
 // Era gives the cluster's era, or 0 before it is founded.
@@ -31,7 +100,7 @@ func (c *Catalogue) Era() uint32 {
 
 // EraIn gives the era if a record is the one that holds it, and is intact. Otherwise it gives 0.
 func EraIn(record *mvccpb.KeyValue) uint32 {
-	settings := newTable[cluster]("cluster", nil)
+	settings := clusterTable()
 	if settings.apply(string(record.Key), record.Value, record.ModRevision, false) != nil {
 		return 0
 	}
@@ -51,7 +120,7 @@ func (c *Catalogue) Found(ctx context.Context, era uint32, records []originapi.R
 // Snapshot reads, at one revision, all that a backup needs of etcd, mounted parts' keys included.
 func (c *Catalogue) Snapshot(ctx context.Context) (originapi.Snapshot, error) {
 	var snapshot originapi.Snapshot
-	settings := newTable("cluster", func(_ string, v cluster, _ bool) { snapshot.Era = v.Era })
+	settings := newTable("cluster", func(_ string, v cluster, _ bool) { snapshot.Era = max(snapshot.Era, v.Era) })
 	versions := newTable("version", func(_ string, v version, _ bool) { snapshot.Manifests = append(snapshot.Manifests, v.Manifest) })
 	blobs := newTable("blob", func(_ string, digest title.Hash, _ bool) { snapshot.Blobs = append(snapshot.Blobs, digest) })
 	for from, revision, more := firstKey, int64(0), true; more; {
@@ -82,7 +151,7 @@ func (c *Catalogue) Snapshot(ctx context.Context) (originapi.Snapshot, error) {
 
 // passing reports whether a key must not outlive a restore. A restored token could be used twice.
 func (c *Catalogue) passing(key string) bool {
-	for _, prefix := range []string{headKey, c.cluster.prefix, c.garbage.prefix, c.sweepers.prefix, c.tokens.prefix} {
+	for _, prefix := range []string{headKey, WitnessPrefix, c.cluster.prefix, c.garbage.prefix, c.sweepers.prefix, c.tokens.prefix} {
 		if strings.HasPrefix(key, prefix) {
 			return true
 		}

@@ -2,6 +2,7 @@ package catalogue
 
 import (
 	"context"
+	"fmt"
 	"slices"
 	"strings"
 
@@ -31,13 +32,16 @@ const (
 // So the publish either commits before a sweep reads the catalogue, or counts after it has ended.
 //
 // In a shared bucket one node's sweep leaves no other copy to count. There it goes in steps, and
-// its record names the objects of each, so that a node that dies holds up only those.
+// its record names the objects of each, so that only publishes of those wait. See Sweep for how
+// a process that has died, or only seems to have, is relieved of its record.
 type sweeper struct {
 	Busy bool
 	// Only, if set, has all that the node may be deleting.
 	Only []title.Hash
 	// Done is the revision of the last request for a sweep that the node has carried out.
 	Done int64
+	// Token is that of the Sweep that wrote the record. An earlier release wrote none.
+	Token string `cbor:",omitempty"`
 }
 
 // Fence is a moment after which no sweep may begin.
@@ -45,35 +49,82 @@ type Fence struct {
 	// Sweeping names the nodes that are deleting.
 	Sweeping []string
 	only     map[string][]title.Hash
+	shelf    Shelf
+	revision int64
 	holds    clientv3.Cmp
 }
 
 // Against names the nodes that may be deleting one of the objects, so that their copies must not be counted.
 func (f Fence) Against(hashes []title.Hash) []string {
-	return slices.DeleteFunc(slices.Clone(f.Sweeping), func(node string) bool {
-		doomed := map[title.Hash]bool{}
-		for _, hash := range f.only[node] {
-			doomed[hash] = true
-		}
-		return len(doomed) > 0 && !slices.ContainsFunc(hashes, func(hash title.Hash) bool { return doomed[hash] })
-	})
+	return slices.DeleteFunc(slices.Clone(f.Sweeping), func(node string) bool { return !covers(f.only[node], hashes) })
 }
 
-// Doomed lists all that a node may be deleting from a shared bucket.
-func (f Fence) Doomed(node string) []title.Hash { return f.only[node] }
+// covers reports whether a busy node whose record names only some objects, or none, may be deleting one of hashes.
+func covers(only, hashes []title.Hash) bool {
+	doomed := map[title.Hash]bool{}
+	for _, hash := range only {
+		doomed[hash] = true
+	}
+	return len(doomed) == 0 || slices.ContainsFunc(hashes, func(hash title.Hash) bool { return doomed[hash] })
+}
 
 // Fence raises a fence, within an Update.
 func (c *Catalogue) Fence(shelf Shelf) Fence {
 	c.mu.RLock()
 	defer c.mu.RUnlock()
 	prefix := string(shelf) + "/"
-	fence := Fence{only: map[string][]title.Hash{}, holds: clientv3.Compare(clientv3.ModRevision(c.sweepers.prefix+prefix), "<", c.revision+1).WithPrefix()}
+	fence := Fence{
+		only: map[string][]title.Hash{}, shelf: shelf, revision: c.revision,
+		holds: clientv3.Compare(clientv3.ModRevision(c.sweepers.prefix+prefix), "<", c.revision+1).WithPrefix(),
+	}
 	for name, record := range c.sweepers.rows {
 		if node, ours := strings.CutPrefix(name, prefix); ours && record.value.Busy {
 			fence.Sweeping, fence.only[node] = append(fence.Sweeping, node), record.value.Only
 		}
 	}
 	return fence
+}
+
+// Carry moves a fence up to now, within an Update, if no step that was begun since has touched the objects.
+// Otherwise a title that takes longer to count than a step takes could not be committed beside a long purge.
+func (c *Catalogue) Carry(ctx context.Context, raised Fence, hashes []title.Hash) (Fence, error) {
+	now := c.Fence(raised.shelf)
+	var changed []string
+	c.mu.RLock()
+	for name, record := range c.sweepers.rows {
+		if strings.HasPrefix(name, string(raised.shelf)+"/") && record.revision > raised.revision {
+			changed = append(changed, c.sweepers.prefix+name)
+		}
+	}
+	c.mu.RUnlock()
+	for _, key := range changed {
+		for at := now.revision; at > raised.revision; {
+			record, err := c.sweeperAt(ctx, key, at)
+			if err != nil {
+				return now, err
+			}
+			if record.revision > raised.revision && record.value.Busy && covers(record.value.Only, hashes) {
+				return now, fmt.Errorf("%w: a purge began while the copies were being counted", ErrRetry)
+			}
+			at = record.revision - 1
+		}
+	}
+	return now, nil
+}
+
+// sweeperAt reads a record from etcd's history.
+func (c *Catalogue) sweeperAt(ctx context.Context, key string, revision int64) (record row[sweeper], err error) {
+	ctx, cancel := context.WithTimeout(ctx, attemptWait)
+	defer cancel()
+	found, err := c.etcd.Get(ctx, key, clientv3.WithRev(revision))
+	if err != nil {
+		return record, noMajority(err)
+	}
+	if len(found.Kvs) == 0 {
+		return record, nil
+	}
+	record.revision = found.Kvs[0].ModRevision
+	return record, decodeValue(key, found.Kvs[0].Value, &record.value)
 }
 
 // Roots lists what a shelf must keep: the blobs, or the manifests, which lead to their chunks.
@@ -109,31 +160,6 @@ func (c *Catalogue) SweepDue(shelf Shelf, node string) (request int64, due bool)
 	defer c.mu.RUnlock()
 	request, record := c.garbage.rows[string(shelf)].revision, c.sweepers.rows[string(shelf)+"/"+node].value
 	return request, record.Busy || record.Done < request
-}
-
-// BeginSweep returns once no publish counts on the node's copies, and the mirror has all that did.
-// If only is set, that holds for just those objects. The node must have stopped deleting any others.
-func (c *Catalogue) BeginSweep(ctx context.Context, shelf Shelf, node string, only []title.Hash) error {
-	return c.recordSweep(ctx, shelf, node, sweeper{Busy: true, Only: only})
-}
-
-// EndSweep lets publishes count the node's copies again. It must have stopped deleting.
-func (c *Catalogue) EndSweep(ctx context.Context, shelf Shelf, node string, request int64) error {
-	return c.recordSweep(ctx, shelf, node, sweeper{Done: request})
-}
-
-func (c *Catalogue) recordSweep(ctx context.Context, shelf Shelf, node string, record sweeper) error {
-	name := string(shelf) + "/" + node
-	err := c.Update(ctx, func() error {
-		c.mu.RLock()
-		unchanged := c.sweepers.unchanged(name)
-		c.mu.RUnlock()
-		return c.write(ctx, []clientv3.Cmp{unchanged}, c.sweepers.put(name, record))
-	})
-	if err != nil {
-		return err
-	}
-	return c.Sync(ctx)
 }
 
 // HasBlob reports whether a blob is kept.

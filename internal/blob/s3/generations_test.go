@@ -1,0 +1,53 @@
+package s3_test
+
+import (
+	"net/http"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"velmora.example/roadside.git/internal/blob"
+	"velmora.example/roadside.git/internal/blob/blobtest"
+	"velmora.example/roadside.git/internal/blob/s3"
+	"velmora.example/roadside.git/internal/title"
+)
+
+func open(t *testing.T, door *blobtest.Door) *s3.Store {
+	store, err := s3.Open(t.Context(), *door.Config, "titles")
+	require.NoError(t, err)
+	return store
+}
+
+func TestAThawedProcessDestroysAndRetiresOnlyTheCopiesThatItNamed(t *testing.T) {
+	t.Parallel()
+	bucket, ctx, objects := blobtest.NewMemoryBucket(), t.Context(), blobtest.Objects(1, 100)
+	door := bucket.Door(t)
+	frozen, successor, hashes := open(t, door), open(t, bucket.Door(t)), []title.Hash{objects[0].Hash}
+	require.NoError(t, frozen.Put(ctx, objects))
+	for range 2 { // The first generation's key has a form of its own.
+		doomed, err := frozen.Copies(ctx, hashes)
+		require.NoError(t, err)
+		require.NoError(t, successor.Retire(ctx, doomed))
+		require.NoError(t, successor.Put(ctx, objects))
+		blobtest.RequireHolds(t, frozen, objects...)
+
+		door.Hook(func(r *http.Request) int { return map[string]int{http.MethodDelete: http.StatusBadGateway}[r.Method] })
+		require.Error(t, frozen.Destroy(ctx, doomed))
+		door.Hook(func(*http.Request) int { return 0 })
+		require.NoError(t, frozen.Destroy(ctx, doomed))
+		blobtest.RequireHolds(t, successor, objects...)
+	}
+}
+
+func TestAnObjectThatAnotherNodeHasMendedCountsAgain(t *testing.T) {
+	t.Parallel()
+	bucket, ctx, objects := blobtest.NewMemoryBucket(), t.Context(), blobtest.Objects(1, 100)
+	reader, mender := open(t, bucket.Door(t)), open(t, bucket.Door(t))
+	bucket.Set("v1/titles/"+objects[0].Hash.String(), objects[0].Data[1:])
+	_, err := reader.Open(ctx, objects[0].Hash)
+	require.True(t, blob.Lost(err))
+	require.NoError(t, mender.Put(ctx, objects))
+	sizes, err := reader.Sizes(ctx, []title.Hash{objects[0].Hash})
+	require.NoError(t, err)
+	require.Equal(t, []int64{100}, sizes)
+}

@@ -1,0 +1,213 @@
+package origin
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"time"
+
+	"velmora.example/roadside.git/internal/blob"
+	"velmora.example/roadside.git/internal/blob/s3"
+	"velmora.example/roadside.git/internal/originapi"
+	"velmora.example/roadside.git/internal/pause"
+)
+
+// A sweep deletes all that the catalogue does not name. So a node works only on a bucket whose notes say that it
+// is its own cluster's, and that it has seen no later catalogue.
+const (
+	// noteOwner is the identity of the bucket's cluster.
+	noteOwner = "owner"
+	// noteReached is that identity again, and how many changes its catalogue has had at least.
+	noteReached = "reached"
+
+	// bucketLookEvery is the time between two checks of the bucket, and bucketLookWait the limit of one.
+	bucketLookEvery = 2 * time.Second
+	bucketLookWait  = 15 * time.Second
+	// bucketWriteEvery is how soon an idle node finds that the bucket takes no writes.
+	bucketWriteEvery = 30 * time.Second
+)
+
+// errNotOurs ends a node.
+var errNotOurs = errors.New("this cluster must not use the bucket")
+
+// bucket is nil unless the stores are in one.
+func (s *stores) bucket() *s3.Store {
+	bucket, _ := s.titles.(*s3.Store)
+	return bucket
+}
+
+// holdObjects reports whether either store has any.
+func (s *stores) holdObjects(ctx context.Context) (bool, error) {
+	for _, store := range []blob.Store{s.titles, s.blobs} {
+		for _, err := range store.List(ctx) {
+			return err == nil, err
+		}
+	}
+	return false, nil
+}
+
+// bucketInUse reports whether the stores are in a bucket that some cluster has used.
+func (s *stores) bucketInUse(ctx context.Context) (bool, error) {
+	if s.bucket() == nil {
+		return false, nil
+	}
+	owner, err := s.bucket().Note(ctx, noteOwner)
+	if err != nil || owner != "" {
+		return owner != "", err
+	}
+	return s.holdObjects(ctx)
+}
+
+// giveBucket makes the bucket, if there is one, a cluster's.
+func (s *stores) giveBucket(ctx context.Context, identity string) error {
+	if s.bucket() == nil {
+		return nil
+	}
+	return s.bucket().SetNote(ctx, noteOwner, identity)
+}
+
+// mayFound refuses to found an empty cluster beside another's objects.
+func (s *service) mayFound(ctx context.Context, on staged) error {
+	if on.path != "" {
+		return nil
+	}
+	used, err := s.stores.bucketInUse(ctx)
+	if used {
+		return fmt.Errorf("%w %s: it has been used by another, and this one has no metadata. Give the nodes their disks or their etcd back, "+
+			"or restore from a backup. For a new cluster, use an empty prefix", errNotOurs, s.config.S3.URL)
+	}
+	return err
+}
+
+// checkBucket returns nil if the bucket is this cluster's, with how many changes it knows the catalogue to have had.
+func (s *service) checkBucket(ctx context.Context) (reached int64, err error) {
+	ctx, cancel := context.WithTimeout(ctx, bucketLookWait)
+	defer cancel()
+	owner, err := s.stores.bucket().Note(ctx, noteOwner)
+	if err == nil && owner == "" {
+		owner, err = s.identity, s.adoptBucket(ctx)
+	}
+	if err != nil {
+		return 0, err
+	}
+	if owner != s.identity {
+		return 0, fmt.Errorf("%w %s: it is another cluster's, such as one that was restored into it", errNotOurs, s.config.S3.URL)
+	}
+	note, err := s.stores.bucket().Note(ctx, noteReached)
+	_, _ = fmt.Sscanf(note, s.identity+" %d", &reached) // An earlier owner's says nothing.
+	return reached, err
+}
+
+// adoptBucket marks one that is new, or that an earlier release has filled.
+func (s *service) adoptBucket(ctx context.Context) error {
+	used, err := s.stores.holdObjects(ctx)
+	if err != nil {
+		return err
+	}
+	named := false
+	for _, k := range s.keepers {
+		for some := range slices.Chunk(s.catalogue.Roots(k.name), rootsAtOnce) {
+			named = true
+			sizes, err := k.shelf.Store.Sizes(ctx, some)
+			if err != nil {
+				return err
+			}
+			if !used || slices.Max(sizes) != blob.Absent {
+				return s.stores.giveBucket(ctx, s.identity)
+			}
+		}
+	}
+	if named {
+		return fmt.Errorf("%w %s: it holds objects, and none that this cluster's catalogue names", errNotOurs, s.config.S3.URL)
+	}
+	return s.stores.giveBucket(ctx, s.identity)
+}
+
+// lookAtBucket checks that the bucket is this cluster's and no later than its catalogue, and keeps its note up to date.
+// It writes that anyway if told to. It notes for Ready whether the bucket works.
+func (s *service) lookAtBucket(ctx context.Context, write bool) error {
+	reached, err := s.checkBucket(ctx)
+	if err != nil {
+		return s.noteBucket(err)
+	}
+	changes, err := s.catalogue.Changes(ctx)
+	if err != nil {
+		return err
+	}
+	if changes < reached {
+		return fmt.Errorf("%w %s: the metadata has gone back in time, to %d of its %d changes. Put the latest back. "+
+			"If that is lost, use roadside salvage, or restore from a backup", errNotOurs, s.config.S3.URL, changes, reached)
+	}
+	if write || changes > reached {
+		ctx, cancel := context.WithTimeout(ctx, bucketLookWait)
+		defer cancel()
+		err = s.stores.bucket().SetNote(ctx, noteReached, fmt.Sprintf("%s %d", s.identity, changes))
+	}
+	return s.noteBucket(err)
+}
+
+func (n *Node) noteBucket(err error) error {
+	if err == nil {
+		n.bucketFault.Store(nil)
+		return nil
+	}
+	fault := fmt.Errorf("%s can't use the bucket: %w", n.group.Self.Name, err)
+	if n.bucketFault.Swap(&fault) == nil && !errors.Is(err, context.Canceled) {
+		n.config.Log.Error("can't use the bucket", "error", err)
+	}
+	return err
+}
+
+// lacksBucket is nil unless the last look at the bucket failed.
+func (n *Node) lacksBucket() error {
+	fault := n.bucketFault.Load()
+	if fault == nil {
+		return nil
+	}
+	return *fault
+}
+
+// awaitBucket returns nil once the bucket, if there is one, has been found to be this cluster's.
+func (s *service) awaitBucket(ctx context.Context) error {
+	if s.stores.bucket() == nil {
+		return nil
+	}
+	for {
+		var err error
+		s.identity, err = s.catalogue.Identify(ctx)
+		if err == nil {
+			err = s.lookAtBucket(ctx, false)
+		}
+		if err == nil || errors.Is(err, errNotOurs) {
+			return err
+		}
+		if !pause.For(ctx, settleWait) {
+			return ctx.Err()
+		}
+	}
+}
+
+// watchBucket returns when ctx ends, or the bucket is no longer this cluster's.
+func (s *service) watchBucket(ctx context.Context) error {
+	for written := time.Now(); pause.For(ctx, bucketLookEvery); {
+		write := time.Since(written) > bucketWriteEvery || s.lacksBucket() != nil
+		err := s.lookAtBucket(ctx, write)
+		if errors.Is(err, errNotOurs) {
+			return err
+		}
+		if write {
+			written = time.Now()
+		}
+	}
+	return nil
+}
+
+// StandAside implements Services.
+func (s *service) StandAside(ctx context.Context) error {
+	fault := s.lacksBucket()
+	if fault != nil && slices.ContainsFunc(s.Nodes(ctx), func(node originapi.Node) bool { return node.Problem == "" }) {
+		return fault
+	}
+	return nil
+}

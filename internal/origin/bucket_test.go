@@ -1,0 +1,207 @@
+package origin_test
+
+import (
+	"net/http"
+	"os"
+	"strings"
+	"sync"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"velmora.example/roadside.git/internal/backup"
+	"velmora.example/roadside.git/internal/blob/blobtest"
+	"velmora.example/roadside.git/internal/origin"
+	"velmora.example/roadside.git/internal/origin/catalogue"
+	"velmora.example/roadside.git/internal/origin/origintest"
+	"velmora.example/roadside.git/internal/origin/outside"
+	"velmora.example/roadside.git/internal/title"
+	"velmora.example/roadside.git/internal/trust"
+)
+
+// onBucket makes a cluster whose nodes each have their own way to a new bucket.
+func onBucket(t *testing.T, nodes int) (c *origintest.Cluster, bucket *blobtest.MemoryBucket, doors []*blobtest.Door) {
+	bucket = blobtest.NewMemoryBucket()
+	for range nodes {
+		doors = append(doors, bucket.Door(t))
+	}
+	c = origintest.New(t, nodes)
+	for i, door := range doors {
+		c.Configs[i].S3 = door.Config
+	}
+	return c, bucket, doors
+}
+
+func awaitFailure(c *origintest.Cluster, node int, cause string) {
+	c.Await(func() error { return c.Failure(node, cause) })
+}
+
+func TestNoClusterIsFoundedBesideAnothersObjects(t *testing.T) {
+	t.Parallel()
+	for _, marked := range []bool{true, false} {
+		c, bucket, _ := onBucket(t, 1)
+		c.StartAll()
+		objects := publish(c, "film", 1)
+		c.Stop(0)
+		if !marked { // An earlier release wrote no notes.
+			bucket.Set("v1/owner", nil)
+			bucket.Set("v1/reached", nil)
+		}
+		own := c.Configs[0].Dir
+		c.Configs[0].Dir = t.TempDir()
+		c.Start(0)
+		awaitFailure(c, 0, "it has been used by another")
+		c.Configs[0].Dir = own
+		c.StartAll()
+		requirePlays(t, c, "film", objects)
+		require.Len(t, bucket.Keys("v1/owner"), 1)
+	}
+}
+
+func TestARestoreTakesAUsedBucketOnlyIfToldTo(t *testing.T) {
+	t.Parallel()
+	c, _, doors := onBucket(t, 1)
+	c.StartAll()
+	objects, saved := publish(c, "film", 1), t.TempDir()
+	_, err := backup.Save(t.Context(), c.Operator, c.Authority.Bundle, saved)
+	require.NoError(t, err)
+	trial := origin.Refounding{Storage: origin.Storage{Dir: t.TempDir(), S3: doors[0].Config}, Bundle: c.Authority.Bundle}
+	_, err = trial.Restore(t.Context(), saved, "")
+	require.ErrorContains(t, err, "--take-bucket")
+	publish(c, "later", 2)
+
+	trial.TakeBucket = true
+	_, err = trial.Restore(t.Context(), saved, "")
+	require.NoError(t, err)
+	awaitFailure(c, 0, "it is another cluster's")
+	c.Configs[0].Storage = trial.Storage
+	c.StartAll()
+	requirePlays(t, c, "film", objects)
+}
+
+func TestMetadataThatIsOlderThanItsBucketMustBeSalvaged(t *testing.T) {
+	t.Parallel()
+	c, _, _ := onBucket(t, 1)
+	c.StartAll()
+	objects, older := publish(c, "film", 1), t.TempDir()
+	c.Stop(0)
+	require.NoError(t, os.CopyFS(older, os.DirFS(c.Configs[0].Dir)))
+	c.StartAll()
+	publish(c, "later", 2)
+	c.Stop(0)
+	c.StartAll() // Its start brings the bucket's note up to date.
+	c.Stop(0)
+
+	c.Configs[0].Dir = older
+	c.Start(0)
+	awaitFailure(c, 0, "gone back in time")
+	_, err := origin.Salvage(t.Context(), c.Configs[0].Storage, c.Authority.Bundle)
+	require.NoError(t, err)
+	c.StartAll()
+	requirePlays(t, c, "film", objects)
+}
+
+func TestANodeSaysThatItLacksTheBucket(t *testing.T) {
+	t.Parallel()
+	c, _, doors := onBucket(t, 1)
+	c.StartAll()
+	doors[0].Hook(func(*http.Request) int { return http.StatusForbidden })
+	awaitProblem(c, 0, "can't use the bucket")
+	doors[0].Hook(func(*http.Request) int { return 0 })
+	c.AwaitReady(0)
+}
+
+// mirrorOf follows the catalogue in an outside etcd.
+func mirrorOf(t *testing.T, c *origintest.Cluster) *catalogue.Catalogue {
+	client, err := outside.Dial(*c.Configs[0].Etcd)
+	require.NoError(t, err)
+	t.Cleanup(func() { client.Close() })
+	mirror := catalogue.New(client, new(trust.Revocations))
+	go func() { _ = mirror.Follow(t.Context()) }()
+	require.NoError(t, mirror.Sync(t.Context()))
+	return mirror
+}
+
+func TestASweepThatWasRelievedCanNeverActAgain(t *testing.T) {
+	t.Parallel()
+	c, ctx := origintest.New(t, 1), t.Context()
+	c.Configs[0].Etcd = outsideEtcd(t)
+	mirror, step := mirrorOf(t, c), []title.Hash{{1}}
+	frozen := mirror.Sweep(catalogue.Titles, "origin1")
+	require.NoError(t, frozen.Begin(ctx, step))
+	stale, successor := mirror.Sweep(catalogue.Titles, "origin1"), mirror.Sweep(catalogue.Titles, "origin1")
+	require.NoError(t, successor.Begin(ctx, step))
+	for _, hold := range []*catalogue.Sweep{frozen, stale} {
+		require.ErrorIs(t, hold.Confirm(ctx), catalogue.ErrRelieved)
+		require.ErrorIs(t, hold.Begin(ctx, step), catalogue.ErrRelieved)
+		require.ErrorIs(t, hold.End(ctx, 0), catalogue.ErrRelieved)
+	}
+	require.Equal(t, []string{"origin1"}, mirror.Fence(catalogue.Titles).Against(step))
+}
+
+func TestAFenceIsCarriedOnlyOverStepsThatMissItsObjects(t *testing.T) {
+	t.Parallel()
+	c, ctx := origintest.New(t, 1), t.Context()
+	c.Configs[0].Etcd = outsideEtcd(t)
+	mirror := mirrorOf(t, c)
+	raised, hold := mirror.Fence(catalogue.Blobs), mirror.Sweep(catalogue.Blobs, "origin1")
+	for _, doomed := range []title.Hash{{1}, {2}} {
+		require.NoError(t, hold.Begin(ctx, []title.Hash{doomed}))
+	}
+	require.NoError(t, hold.End(ctx, 0))
+	_, err := mirror.Carry(ctx, raised, []title.Hash{{1}, {3}})
+	require.ErrorIs(t, err, catalogue.ErrRetry)
+	carried, err := mirror.Carry(ctx, raised, []title.Hash{{3}})
+	require.NoError(t, err)
+	require.NoError(t, mirror.KeepBlob(ctx, carried, title.Hash{3}))
+}
+
+func TestANodeThatIsCutOffInMidPurgeHoldsUpNobodyAndHarmsNothing(t *testing.T) {
+	t.Parallel()
+	c, bucket, doors := onBucket(t, 3)
+	c.StartAll()
+	objects := publish(c, "film", 1)
+	deleting, thawed := make(chan struct{}), make(chan struct{})
+	began, thaw := sync.OnceFunc(func() { close(deleting) }), sync.OnceFunc(func() { close(thawed) })
+	defer thaw()
+	for i, door := range doors {
+		door.Hook(func(r *http.Request) int {
+			if r.Method != http.MethodDelete {
+				return 0
+			}
+			if i < 2 { // They leave the third something to delete.
+				select {
+				case <-deleting:
+				case <-thawed:
+				}
+				return 0
+			}
+			began()
+			<-thawed
+			return http.StatusBadGateway
+		})
+	}
+	purge(t, c, "film")
+	<-deleting
+	c.Isolate(2)
+	c.Operator = c.Client(c.Credential(trust.RoleOperator, "test"), 0, 1)
+	c.Await(func() error { return publishMissing(t.Context(), c, "film", objects) })
+
+	// Its deletes now fail, so it retires their keys, and then tries again and again to end its step.
+	retired := make(chan struct{})
+	retire := sync.OnceFunc(func() { close(retired) })
+	doors[2].Hook(func(r *http.Request) int {
+		if r.Method == http.MethodPut && strings.Contains(r.URL.Path, "-retired/") {
+			retire()
+		}
+		return 0
+	})
+	thaw()
+	<-retired
+	c.Reconnect()
+	c.AwaitReady(0, 1, 2)
+	c.Stop(2)
+	c.StartAll()
+	requirePlays(t, c, "film", objects, 2)
+	require.NotEmpty(t, bucket.Keys("v1/titles-retired/"))
+}

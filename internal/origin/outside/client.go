@@ -1,0 +1,54 @@
+// Package outside connects an origin node to an etcd that somebody else runs.
+//
+// Such an etcd may be put back from a snapshot, or started on an empty disk, beneath nodes that are running. All
+// that reads it relies on one history, in which revisions only rise. So every answer passes a Witness here.
+package outside
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"time"
+
+	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
+	clientv3 "go.etcd.io/etcd/client/v3"
+	"go.etcd.io/etcd/client/v3/namespace"
+	"go.uber.org/zap"
+	"google.golang.org/grpc"
+)
+
+// Prefix keeps the origin's keys apart from others'.
+const Prefix = "roadside/"
+
+// Dial makes a client of the origin's keys. It has no witness.
+func Dial(config clientv3.Config, options ...grpc.DialOption) (*clientv3.Client, error) {
+	config.Logger = zap.NewNop()
+	// These let the client leave an etcd node that has gone silent.
+	config.DialKeepAliveTime, config.DialKeepAliveTimeout = 10*time.Second, 3*time.Second
+	config.DialOptions = slices.Concat(config.DialOptions, options, []grpc.DialOption{grpc.WithChainUnaryInterceptor(passOverLoneMembers(len(config.Endpoints)))})
+	etcd, err := clientv3.New(config)
+	if err != nil {
+		return nil, fmt.Errorf("etcd at %v: %w", config.Endpoints, err)
+	}
+	etcd.KV = namespace.NewKV(etcd.KV, Prefix)
+	etcd.Watcher = namespace.NewWatcher(etcd.Watcher, Prefix)
+	etcd.Lease = namespace.NewLease(etcd.Lease, Prefix)
+	return etcd, nil
+}
+
+// passOverLoneMembers has a member that is cut off from the others refuse a call, where it would sit on it.
+// It has then done nothing, so the call is made again, which takes it to the next member.
+func passOverLoneMembers(members int) grpc.UnaryClientInterceptor {
+	// Calls take the members in turn, so others that run beside this one may bring it to the same member again.
+	const triesEach = 8
+	return func(ctx context.Context, method string, request, reply any, conn *grpc.ClientConn, invoke grpc.UnaryInvoker, options ...grpc.CallOption) error {
+		ctx = clientv3.WithRequireLeader(ctx)
+		for tries := 1; ; tries++ {
+			err := invoke(ctx, method, request, reply, conn, options...)
+			if tries > (members-1)*triesEach || !errors.Is(rpctypes.Error(err), rpctypes.ErrNoLeader) {
+				return err
+			}
+		}
+	}
+}
