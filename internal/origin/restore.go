@@ -93,6 +93,9 @@ func (r Refounding) Restore(ctx context.Context, from, snapshotName string) (uin
 	}
 	r.tell(fmt.Sprintf("taking %s, with %s", filepath.Join(from, chosen.Name), english.Plural(len(chosen.Manifests), "title version", "")))
 	r.tell(chosen.Notes...)
+	if chosen.FoundedAt == 0 {
+		r.tell("if the origin is to use an outside etcd, delete its keys under " + outside.Prefix + " before you start any node")
+	}
 	// The bucket changes hands first, so that a node of the old cluster that still runs deletes nothing that is copied.
 	identity := rand.Text()
 	err = stores.giveBucket(ctx, identity)
@@ -191,6 +194,7 @@ func (r Refounding) succeed(ctx context.Context, stores *stores, records *catalo
 	if next.snapshot.Era == 0 {
 		return next, fmt.Errorf("%s holds no catalogue to salvage: its cluster was never founded", r.Dir)
 	}
+	r.tell("unused enrolment tokens are void, since they may have been used without this metadata: issue new ones")
 	next.era, next.identity = eraAfter(next.snapshot.Era), rand.Text()
 	if stores.bucket() == nil {
 		return next, nil

@@ -72,7 +72,8 @@ func (s *Store) refresh(ctx context.Context) error {
 		s.generations.mu.Lock()
 		known := s.generations.read[key]
 		s.generations.mu.Unlock()
-		if known {
+		_, stray := title.ParseHash(strings.TrimPrefix(key, s.recordPrefix()))
+		if known || stray != nil {
 			continue
 		}
 		err = s.readRecord(ctx, key)
@@ -88,8 +89,9 @@ func (s *Store) readRecord(ctx context.Context, key string) error {
 	if err != nil {
 		return err
 	}
+	// To go on without it, nodes would disagree about the keys of its objects.
 	if key != s.recordPrefix()+title.Sum(data).String() {
-		return errors.New("it is damaged")
+		return errors.New("it is damaged: stop every node, delete it, start them, and publish again what they then miss")
 	}
 	var record []retirement
 	err = wire.CBOR.Unmarshal(data, &record)

@@ -51,3 +51,12 @@ func TestAnObjectThatAnotherNodeHasMendedCountsAgain(t *testing.T) {
 	require.NoError(t, err)
 	require.Equal(t, []int64{100}, sizes)
 }
+
+func TestAStrayKeyAmongTheRecordsStopsNothing(t *testing.T) {
+	t.Parallel()
+	bucket, objects := blobtest.NewMemoryBucket(), blobtest.Objects(1, 100)
+	bucket.Set("v1/titles-retired/.keep", []byte{})
+	store := open(t, bucket.Door(t))
+	require.NoError(t, store.Put(t.Context(), objects))
+	blobtest.RequireHolds(t, store, objects...)
+}

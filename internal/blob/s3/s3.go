@@ -58,9 +58,13 @@ func Open(ctx context.Context, config Config, folder string) (*Store, error) {
 		return nil, fmt.Errorf("the S3 address %q is not of the form https://host/bucket[/prefix]", config.URL)
 	}
 	bucket, prefix, _ := strings.Cut(strings.Trim(address.Path, "/"), "/")
+	transport, err := newTransport(address.Scheme == "https", silenceLimit)
+	if err != nil {
+		return nil, err
+	}
 	options := minio.Options{
 		Creds:  credentials.NewStaticV4(config.AccessKey, config.SecretKey, config.SessionToken),
-		Secure: address.Scheme == "https", Region: config.Region,
+		Secure: address.Scheme == "https", Region: config.Region, Transport: transport,
 	}
 	client, err := minio.New(address.Host, &options)
 	if err != nil {

@@ -3,6 +3,7 @@ package catalogue
 import (
 	"context"
 	"crypto/rand"
+	"slices"
 	"strings"
 
 	"go.etcd.io/etcd/api/v3/mvccpb"
@@ -123,20 +124,23 @@ func (c *Catalogue) Snapshot(ctx context.Context) (originapi.Snapshot, error) {
 	settings := newTable("cluster", func(_ string, v cluster, _ bool) { snapshot.Era = max(snapshot.Era, v.Era) })
 	versions := newTable("version", func(_ string, v version, _ bool) { snapshot.Manifests = append(snapshot.Manifests, v.Manifest) })
 	blobs := newTable("blob", func(_ string, digest title.Hash, _ bool) { snapshot.Blobs = append(snapshot.Blobs, digest) })
-	for from, revision, more := firstKey, int64(0), true; more; {
-		page, err := c.etcd.Get(ctx, from, clientv3.WithFromKey(), clientv3.WithRev(revision), clientv3.WithLimit(pageKeys))
+	// etcd counts all the keys of a range for each answer, whatever its limit. So the pages' ends are found first.
+	all, err := c.etcd.Get(ctx, firstKey, clientv3.WithFromKey(), clientv3.WithKeysOnly())
+	if err != nil {
+		return snapshot, err
+	}
+	for keys := range slices.Chunk(all.Kvs, pageKeys) {
+		end := string(keys[len(keys)-1].Key) + "\x00"
+		page, err := c.etcd.Get(ctx, string(keys[0].Key), clientv3.WithRange(end), clientv3.WithRev(all.Header.Revision))
 		if err != nil {
 			return snapshot, err
 		}
 		if err := checkRecords(page.Kvs); err != nil {
 			return snapshot, err
 		}
-		if more = page.More; revision == 0 {
-			revision = page.Header.Revision
-		}
 		for _, kv := range page.Kvs {
 			key := string(kv.Key)
-			if from = key + "\x00"; kv.Lease == 0 && !c.passing(key) {
+			if kv.Lease == 0 && !c.passing(key) {
 				snapshot.Records = append(snapshot.Records, originapi.Record{Key: kv.Key, Value: kv.Value})
 			}
 			for _, apply := range []func(string, []byte, int64, bool) error{settings.apply, versions.apply, blobs.apply} {
