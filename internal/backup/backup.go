@@ -114,8 +114,7 @@ func (f folder) fill(ctx context.Context, client *originapi.Client, accept func(
 	var copied originapi.Snapshot
 	var lost *losses
 	for {
-		var snapshot originapi.Snapshot
-		err := client.Call(ctx, wire.CBOR, http.MethodGet, originapi.PathBackup, nil, &snapshot)
+		snapshot, err := fetchSnapshot(ctx, client)
 		if err == nil {
 			err = accept(snapshot)
 		}
@@ -128,6 +127,16 @@ func (f folder) fill(ctx context.Context, client *originapi.Client, accept func(
 			return copied, lost, err
 		}
 	}
+}
+
+func fetchSnapshot(ctx context.Context, client *originapi.Client) (snapshot originapi.Snapshot, err error) {
+	const wait = time.Minute // A node lists all of etcd's keys before it can show progress.
+	answer, err := client.Do(ctx, originapi.Request{Method: http.MethodGet, Path: originapi.PathBackup, Wait: wait})
+	if err != nil {
+		return snapshot, err
+	}
+	err = wire.CBOR.Decode(answer, mostSnapshotBytes, &snapshot)
+	return snapshot, err
 }
 
 // originLacks reports whether the origin has answered that no node has a good copy. Damage has no status of its own.
@@ -163,12 +172,16 @@ func Choose(dir, name string, bundle *trust.Bundle) (chosen Snapshot, err error)
 // Unpack checks and copies the objects of a backup's snapshot into two stores. It returns the snapshot, less the
 // blobs that are lost. It does so with ErrIncomplete too.
 func Unpack(ctx context.Context, dir string, snapshot originapi.Snapshot, titles, blobs blob.Store) (originapi.Snapshot, error) {
-	f, err := open(dir)
+	// Nothing is written, so the backup may be read-only. A backup that runs meanwhile only adds to it.
+	savedTitles, err := blob.ReadDisk(filepath.Join(dir, "titles"))
 	if err != nil {
 		return snapshot, err
 	}
-	defer f.Close()
-	lost, err := sourceOf(f.titles, f.blobs).copyAll(ctx, snapshot, titles, blobs)
+	savedBlobs, err := blob.ReadDisk(filepath.Join(dir, "blobs"))
+	if err != nil {
+		return snapshot, err
+	}
+	lost, err := sourceOf(savedTitles, savedBlobs).copyAll(ctx, snapshot, titles, blobs)
 	if err != nil {
 		return snapshot, err
 	}

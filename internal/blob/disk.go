@@ -39,6 +39,7 @@ const (
 type Disk struct {
 	dir      string
 	keepFree uint64
+	readOnly bool
 	lastPack atomic.Uint64
 	index    *index
 	reads    reads
@@ -59,16 +60,30 @@ func OpenDisk(dir string, keepFree uint64) (*Disk, error) {
 		return nil, err
 	}
 	d := &Disk{dir: dir, keepFree: keepFree, index: newIndex()}
+	return d, d.loadFiles(files)
+}
+
+// ReadDisk opens a store and changes nothing in it, for a caller that only reads. A folder that is absent is empty.
+func ReadDisk(dir string) (*Disk, error) {
+	files, err := os.ReadDir(dir)
+	if err != nil && !errors.Is(err, fs.ErrNotExist) {
+		return nil, err
+	}
+	d := &Disk{dir: dir, readOnly: true, index: newIndex()}
+	return d, d.loadFiles(files)
+}
+
+func (d *Disk) loadFiles(files []os.DirEntry) error {
 	var packs []uint64
 	for _, file := range files {
 		if pack, isPack := packNamed(file.Name()); isPack {
 			packs = append(packs, pack)
 			d.lastPack.Store(max(d.lastPack.Load(), pack))
-		} else if strings.HasSuffix(file.Name(), partialSuffix) {
-			_ = os.Remove(filepath.Join(dir, file.Name())) // One that stays only takes room.
+		} else if strings.HasSuffix(file.Name(), partialSuffix) && !d.readOnly {
+			_ = os.Remove(filepath.Join(d.dir, file.Name())) // One that stays only takes room.
 		}
 	}
-	return d, d.load(packs)
+	return d.load(packs)
 }
 
 func (d *Disk) path(pack uint64) string {
@@ -121,7 +136,9 @@ func (d *Disk) keepWholeCopies(surplus []entry) error {
 			return err
 		}
 	}
-	d.eraseSurplus(surplus)
+	if !d.readOnly {
+		d.eraseSurplus(surplus)
+	}
 	return nil
 }
 

@@ -4,12 +4,15 @@ import (
 	"context"
 	"crypto/rand"
 	"errors"
+	"slices"
 	"strings"
 	"sync"
 	"time"
 
 	clientv3 "go.etcd.io/etcd/client/v3"
 
+	"velmora.example/roadside.git/internal/origin"
+	"velmora.example/roadside.git/internal/originapi"
 	"velmora.example/roadside.git/internal/pause"
 )
 
@@ -76,7 +79,8 @@ func (n *node) stand(ctx context.Context, mine claim) bool {
 			return true
 		}
 		// A claim in this node's own name is left from before a restart.
-		if pulse.stillFor(r) >= takeOverAfter || r.claim == "" || r.claim.node() == mine.node() {
+		vacant := pulse.stillFor(r) >= takeOverAfter || r.claim == "" || r.claim.node() == mine.node()
+		if vacant && n.unfit(ctx) == nil {
 			n.tryWrite(ctx, clientv3.Compare(clientv3.ModRevision(keyLeader), "=", r.claimRevision), clientv3.OpPut(keyLeader, string(mine)))
 		}
 	}
@@ -102,7 +106,24 @@ func (n *node) serveTerm(ctx context.Context, mine claim) error {
 			}
 		}
 	})
+	pulsing.Go(func() {
+		for pause.For(ctx, takeOverAfter) {
+			if err := n.unfit(ctx); err != nil {
+				end(err)
+			}
+		}
+	})
 	return n.lead(ctx, mine.holds())
+}
+
+// unfit says why this node should leave the lead to another. While no node has the bucket, any may lead, and say so.
+func (n *node) unfit(ctx context.Context) error {
+	fault := n.host.Fault()
+	ready := func(node originapi.Node) bool { return node.Problem == "" }
+	if errors.Is(fault, origin.ErrNoBucket) && slices.ContainsFunc(n.host.Nodes(ctx), ready) {
+		return fault
+	}
+	return nil
 }
 
 // tryWrite leaves it to the mirror to show whether the write happened.

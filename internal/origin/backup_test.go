@@ -124,3 +124,19 @@ func TestABackupOutlastsAPurge(t *testing.T) {
 	publish(c, "purged", 2)
 	require.Len(t, save(t, c, t.TempDir()).Manifests, 1)
 }
+
+func TestARestoreNeedsToWriteNothingInTheBackup(t *testing.T) {
+	t.Parallel()
+	c, dir := origintest.Start(t, 1, nil), t.TempDir()
+	objects := publish(c, "film", 1)
+	save(t, c, dir)
+	for _, name := range []string{"lock", "restored"} { // Not even root can write a file where there is a folder.
+		require.NoError(t, os.RemoveAll(filepath.Join(dir, name)))
+		require.NoError(t, os.Mkdir(filepath.Join(dir, name), 0o700))
+	}
+	partial := filepath.Join(dir, "titles", "1.partial")
+	require.NoError(t, os.WriteFile(partial, nil, 0o600))
+	restoreLone(t, c, dir, "")
+	requirePlays(t, c, "film", objects)
+	require.FileExists(t, partial)
+}

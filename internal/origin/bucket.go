@@ -9,7 +9,6 @@ import (
 
 	"velmora.example/roadside.git/internal/blob"
 	"velmora.example/roadside.git/internal/blob/s3"
-	"velmora.example/roadside.git/internal/originapi"
 	"velmora.example/roadside.git/internal/pause"
 )
 
@@ -28,8 +27,12 @@ const (
 	bucketWriteEvery = 30 * time.Second
 )
 
-// errNotOurs ends a node.
-var errNotOurs = errors.New("this cluster must not use the bucket")
+var (
+	// ErrNoBucket is a node's Fault while the bucket fails it, which it may not do to the others.
+	ErrNoBucket = errors.New("can't use the bucket")
+	// errNotOurs ends a node.
+	errNotOurs = errors.New("this cluster must not use the bucket")
+)
 
 // bucket is nil unless the stores are in one.
 func (s *stores) bucket() *s3.Store {
@@ -152,7 +155,7 @@ func (n *Node) noteBucket(err error) error {
 		n.bucketFault.Store(nil)
 		return nil
 	}
-	fault := fmt.Errorf("%s can't use the bucket: %w", n.group.Self.Name, err)
+	fault := fmt.Errorf("%s %w: %w", n.group.Self.Name, ErrNoBucket, err)
 	if n.bucketFault.Swap(&fault) == nil && !errors.Is(err, context.Canceled) {
 		n.config.Log.Error("can't use the bucket", "error", err)
 	}
@@ -199,15 +202,6 @@ func (s *service) watchBucket(ctx context.Context) error {
 		if write {
 			written = time.Now()
 		}
-	}
-	return nil
-}
-
-// StandAside implements Services.
-func (s *service) StandAside(ctx context.Context) error {
-	fault := s.lacksBucket()
-	if fault != nil && slices.ContainsFunc(s.Nodes(ctx), func(node originapi.Node) bool { return node.Problem == "" }) {
-		return fault
 	}
 	return nil
 }

@@ -1,22 +1,28 @@
 package origin_test
 
 import (
+	"encoding/json"
+	"net"
 	"net/http"
 	"os"
 	"strings"
 	"sync"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
 	"velmora.example/roadside.git/internal/backup"
+	"velmora.example/roadside.git/internal/blob"
 	"velmora.example/roadside.git/internal/blob/blobtest"
 	"velmora.example/roadside.git/internal/origin"
 	"velmora.example/roadside.git/internal/origin/catalogue"
 	"velmora.example/roadside.git/internal/origin/origintest"
 	"velmora.example/roadside.git/internal/origin/outside"
+	"velmora.example/roadside.git/internal/originapi"
 	"velmora.example/roadside.git/internal/title"
 	"velmora.example/roadside.git/internal/trust"
+	"velmora.example/roadside.git/internal/wire"
 )
 
 // onBucket makes a cluster whose nodes each have their own way to a new bucket.
@@ -204,4 +210,44 @@ func TestANodeThatIsCutOffInMidPurgeHoldsUpNobodyAndHarmsNothing(t *testing.T) {
 	c.StartAll()
 	requirePlays(t, c, "film", objects, 2)
 	require.NotEmpty(t, bucket.Keys("v1/titles-retired/"))
+}
+
+func TestAPublishIsCommittedBesideAPurgeThatSharesNothingWithIt(t *testing.T) {
+	t.Parallel()
+	c, _, doors := onBucket(t, 1)
+	c.Configs[0].Etcd = outsideEtcd(t)
+	c.StartAll()
+	draft, objects := origintest.Draft("film", 1, 1, 100)
+	hold := mirrorOf(t, c).Sweep(catalogue.Titles, "origin9")
+	doors[0].Hook(func(r *http.Request) int {
+		if r.Method == http.MethodHead && strings.HasSuffix(r.URL.Path, objects[0].Hash.String()) {
+			_ = hold.Begin(r.Context(), []title.Hash{{1}}) // It fails only as the test ends.
+		}
+		return 0
+	})
+	c.Publish(draft, objects)
+}
+
+func TestASlowBucketIsNotTakenForASilentNode(t *testing.T) {
+	t.Parallel()
+	c, _, doors := onBucket(t, 1)
+	c.StartAll()
+	draft, objects := origintest.Draft("film", 1, 100, 100)
+	c.Publish(draft, objects)
+	doors[0].Hook(func(r *http.Request) int {
+		if r.Method == http.MethodGet && strings.Contains(r.URL.Path, "/titles/") {
+			time.Sleep(200 * time.Millisecond)
+		}
+		return 0
+	})
+	hashes, err := json.Marshal(blob.Hashes(draft.Tracks[0].Chunks))
+	require.NoError(t, err)
+	// A client of one address waits 20 s whatever it is told. The reads take 5 s.
+	answer, err := c.Client(c.Credential(trust.RoleOperator, "test"), 0, 0).Do(t.Context(), originapi.Request{
+		Method: http.MethodPost, Path: originapi.PathMissing, Body: net.Buffers{hashes}, Wait: 4 * time.Second,
+	})
+	require.NoError(t, err)
+	var missing []title.Hash
+	require.NoError(t, wire.JSON.Decode(answer, 1<<20, &missing))
+	require.Empty(t, missing)
 }

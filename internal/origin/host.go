@@ -109,8 +109,6 @@ type Services interface {
 	Outage(ctx context.Context) error
 	// TurnedAway lists the hosts from which this node may have turned an access point away since the last call.
 	TurnedAway() []string
-	// StandAside says why another node should do the work that only one does, if so. It may take seconds.
-	StandAside(ctx context.Context) error
 	// Fault says what a node that has a majority still can't do, if anything.
 	Fault() error
 }

@@ -88,6 +88,10 @@ func (s *service) commit(r *http.Request, request originapi.Commit) (entry origi
 		if err := secure(ctx, s.titles, fence, encoded); err != nil {
 			return err
 		}
+		fence, err = s.catalogue.Carry(ctx, fence, append(blob.Hashes(chunksOf(manifest.Tracks)), encoded.Hash))
+		if err != nil {
+			return err
+		}
 		s.record(history.Attempted, manifest)
 		tracks := make([]chunk.TrackID, len(manifest.Tracks))
 		for i := range tracks {

@@ -86,7 +86,7 @@ func (s *service) operatorRoutes() map[string]wire.Handler {
 // holds from the moment that it is acknowledged, and next reads a current catalogue. A route that
 // reads a body must check again, as command and question do.
 func (s *service) operatorsOnly(next http.Handler) http.Handler {
-	next = s.guard.Require(next, trust.RoleOperator)
+	next = s.guard.Require(wire.WithProgress(next), trust.RoleOperator)
 	return s.guard.Require(wire.Handler(func(w http.ResponseWriter, r *http.Request) error {
 		if err := s.catalogue.Sync(r.Context()); err != nil {
 			return err

@@ -9,6 +9,7 @@ import (
 	"math/rand/v2"
 	"net"
 	"net/http"
+	"slices"
 	"strings"
 	"sync/atomic"
 	"time"
@@ -238,5 +239,13 @@ func (c *Client) send(ctx context.Context, base string, request Request, progres
 	req.Header[HeaderCommand] = nil
 	maps.Copy(req.Header, request.Header)
 	wire.SetBody(req, request.Body, func(parts *net.Buffers) io.Reader { return sentBody{parts, progress} })
+	if request.long() {
+		req = wire.AskForProgress(req, progress)
+	}
 	return c.HTTP.Do(req)
+}
+
+// long reports whether a request's work grows with a title or the catalogue, and so may outlast any wait.
+func (r Request) long() bool {
+	return slices.Contains([]string{PathMissing, PathUpload, PathCommit, PathBackup}, r.Path)
 }

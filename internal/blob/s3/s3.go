@@ -91,7 +91,10 @@ func each(ctx context.Context, n int, do func(context.Context, int) error) error
 	group, ctx := errgroup.WithContext(ctx)
 	group.SetLimit(calls)
 	for i := range n {
-		group.Go(func() error { return do(ctx, i) })
+		group.Go(func() error {
+			defer wire.Progress(ctx)
+			return do(ctx, i)
+		})
 	}
 	if err := group.Wait(); err != nil {
 		return fmt.Errorf("S3: %w", err)
@@ -130,6 +133,7 @@ func (s *Store) get(ctx context.Context, key string) ([]byte, error) {
 		return nil, err
 	}
 	defer body.Close()
+	defer wire.Progress(ctx)
 	return wire.ReadAll(body, info.Size, blob.MaxBatchBytes)
 }
 

@@ -11,6 +11,7 @@ import (
 
 	"velmora.example/roadside.git/internal/originapi"
 	"velmora.example/roadside.git/internal/title"
+	"velmora.example/roadside.git/internal/wire"
 )
 
 const (
@@ -138,6 +139,7 @@ func (c *Catalogue) Snapshot(ctx context.Context) (originapi.Snapshot, error) {
 		if err := checkRecords(page.Kvs); err != nil {
 			return snapshot, err
 		}
+		wire.Progress(ctx)
 		for _, kv := range page.Kvs {
 			key := string(kv.Key)
 			if kv.Lease == 0 && !c.passing(key) {

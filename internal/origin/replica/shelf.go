@@ -101,6 +101,9 @@ func (s *Shelf) Put(ctx context.Context, objects []blob.Object, recycle func()) 
 			}
 		}
 		defer s.backlog[node].Release(size)
+		if s.shared { // It has no peers to go on for, and no limit but silence.
+			return struct{}{}, s.Store.Put(ctx, objects)
+		}
 		return struct{}{}, s.putOn(context.WithoutCancel(ctx), node, objects)
 	})
 	stored, pending := 0, len(s.group.All)
@@ -194,12 +197,31 @@ func (s *Shelf) sizes(ctx context.Context, batches iter.Seq[[]title.Hash], skip 
 	if len(nodes) < s.group.Majority() {
 		return nil, wire.Errorf(http.StatusServiceUnavailable, "waiting for %v to finish a purge", skip)
 	}
+	count := s.count
+	if s.shared {
+		count = s.countShared
+	}
 	for some := range batches {
-		found, err := s.count(ctx, nodes, some, by)
+		found, err := count(ctx, nodes, some, by)
 		if err != nil {
 			return nil, err
 		}
 		sizes = append(sizes, found...)
+		wire.Progress(ctx)
+	}
+	return sizes, nil
+}
+
+// countShared takes as long as it must. A bucket may be slow, and its store ends a call that goes silent.
+func (s *Shelf) countShared(ctx context.Context, _ []peer.Peer, hashes []title.Hash, by evidence) (sizes []int64, err error) {
+	if by == byReading {
+		err = s.CheckHere(ctx, hashes)
+	}
+	if err == nil {
+		sizes, err = s.Store.Sizes(ctx, hashes)
+	}
+	if err != nil {
+		return nil, wire.Errorf(http.StatusServiceUnavailable, "can't count copies in the bucket: %v", err)
 	}
 	return sizes, nil
 }
