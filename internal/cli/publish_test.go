@@ -114,7 +114,13 @@ func TestTwoSpellingsAreOneName(t *testing.T) {
 	require.ErrorContains(t, err, "publish it in that spelling")
 	d.do("purge", fromMac)
 
-	d.Publish(origintest.Draft(fromMac, 1, 1, 100)) // as a program of the authority's own may
+	// A program of the authority's own may publish in that spelling. The purge may take its first upload.
+	draft, objects := origintest.Draft(fromMac, 1, 1, 100)
+	d.Await(func() error {
+		require.NoError(t, d.Operator.Upload(t.Context(), objects))
+		_, err := d.Operator.Commit(t.Context(), draft, 1)
+		return err
+	})
 	d.do("publish", blue, "--name", typed)
 	titles, err := d.Operator.Titles(t.Context())
 	require.NoError(t, err)
