@@ -181,9 +181,9 @@ func (d *Daemon) connect() {
 	peers.MaxIdleConns = mostIdlePeers
 	neighbours := wire.NewTransport(d.cfg.Credential.APTLS(""), d.cfg.Dial)
 	neighbours.MaxIdleConns, neighbours.IdleConnTimeout = mostAsked, askedLife
-	d.peers.Transport, d.neighbours.Transport = peers, neighbours
+	d.peers.Transport, d.neighbours.Transport = shunning{peers, &d.guard.Revocations}, shunning{neighbours, &d.guard.Revocations}
 	if d.cfg.WrapTransport != nil {
-		d.peers.Transport, d.neighbours.Transport = d.cfg.WrapTransport(peers), d.cfg.WrapTransport(neighbours)
+		d.peers.Transport, d.neighbours.Transport = d.cfg.WrapTransport(d.peers.Transport), d.cfg.WrapTransport(d.neighbours.Transport)
 	}
 	d.hangUp = func() {
 		d.origin.Close()

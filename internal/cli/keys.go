@@ -123,6 +123,9 @@ It refuses until every node, and every access point that is up, has taken the la
 		}
 		err = folder.Complete() // A refusal may ask for the nodes' file.
 		if err == nil && !*force {
+			err = folder.CheckTabletKnown()
+		}
+		if err == nil && !*force {
 			err = op.call(cmd.Context(), func(client *originapi.Client) error {
 				return checkTaken(cmd.Context(), client, folder.Authority.Bundle)
 			})

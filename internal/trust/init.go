@@ -100,6 +100,9 @@ func makeKeys(dir string) error {
 		if err != nil {
 			return err
 		}
+		if id.Role == RoleTablet { // Its file goes to the tablets, which may never show it to the origin.
+			authority.remember(credential.pair.Load().Leaf)
+		}
 	}
 	if err := authority.Bundle.Save(filepath.Join(dir, BundleFile)); err != nil {
 		return err

@@ -46,3 +46,19 @@ func TestAnInterruptedInitIsFinished(t *testing.T) {
 		require.NoDirExists(t, made)
 	}
 }
+
+func TestTheTabletsOfInitOutliveARotationWithoutTheirFile(t *testing.T) {
+	dir, _ := rotated(t, 0)
+	file := filepath.Join(dir, TabletFile)
+	tablet, err := LoadCredential(file)
+	require.NoError(t, err)
+	require.NoError(t, os.Remove(file))
+	earlier, err := OpenFolder(dir)
+	require.NoError(t, err)
+	require.Len(t, advance(t, dir).Known(tablet.Subject()), 1)
+
+	earlier.Authority.known = nil // as an earlier release's Init left it
+	require.ErrorContains(t, earlier.CheckTabletKnown(), TabletFile)
+	require.NoError(t, tablet.Save(file))
+	require.NoError(t, earlier.CheckTabletKnown())
+}

@@ -2,6 +2,7 @@ package trust
 
 import (
 	"bytes"
+	"cmp"
 	"crypto/ed25519"
 	"encoding/json"
 	"errors"
@@ -97,6 +98,23 @@ func (f *Folder) Complete() error {
 		_, err = f.Finish()
 	}
 	return err
+}
+
+// CheckTabletKnown fails if a first rotation would never renew the tablets' credential from Init. An earlier release's Init
+// kept no record of it.
+func (f *Folder) CheckTabletKnown() error {
+	subject := firstCredentials[TabletFile].Subject()
+	if f.Authority.Bundle.Step() > 0 || len(f.Authority.Known(subject)) > 0 {
+		return nil
+	}
+	credentials, err := f.credentials()
+	for _, credential := range credentials {
+		if credential.Subject() == subject {
+			return nil
+		}
+	}
+	return cmp.Or(err, fmt.Errorf("%s lacks the %s that init wrote, so the rotation would shut out every tablet that has it: "+
+		"put a copy back, or give --force if none has", f.dir, TabletFile))
 }
 
 // Advance takes the next step, and rewrites the folder's files. It gives the names of the credentials among them.

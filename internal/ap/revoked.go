@@ -1,0 +1,25 @@
+package ap
+
+import (
+	"crypto/tls"
+	"net/http"
+	"net/http/httptrace"
+
+	"velmora.example/roadside.git/internal/trust"
+)
+
+// shunning is a transport to other access points that asks nothing of a revoked one, also on a connection from before.
+type shunning struct {
+	next    http.RoundTripper
+	revoked *trust.Revocations
+}
+
+func (s shunning) RoundTrip(r *http.Request) (*http.Response, error) {
+	check := &httptrace.ClientTrace{GotConn: func(got httptrace.GotConnInfo) {
+		conn, secure := got.Conn.(*tls.Conn)
+		if secure && s.revoked.Revoked(trust.Holder(conn.ConnectionState().PeerCertificates[0]).Identity) {
+			_ = conn.Close() // The request then fails before it is written, as to a peer that is down.
+		}
+	}}
+	return s.next.RoundTrip(r.WithContext(httptrace.WithClientTrace(r.Context(), check)))
+}
