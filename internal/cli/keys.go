@@ -178,6 +178,12 @@ func checkTaken(ctx context.Context, client *originapi.Client, keys *trust.Bundl
 			return fmt.Errorf("%s has other keys (%v) than this folder (%v): rotate with the latest copy", node.Name, node.KeyStep, keys.Step())
 		}
 	}
+	for _, holder := range report.Holders {
+		if holder.KeyStep > keys.Step() {
+			return fmt.Errorf("%s/%s has taken a later step (%v) than this folder (%v), and would be shut out by another: rotate with the latest copy",
+				holder.Role, holder.Name, holder.KeyStep, keys.Step())
+		}
+	}
 	if len(report.Behind) > 0 {
 		return fmt.Errorf("%d access points are up, and have yet to take the last step: %s. Wait a minute, or upgrade them; "+
 			"--force goes on without them", len(report.Behind), someNames(report.Behind))

@@ -363,9 +363,11 @@ func (w *credentialWorld) meetDevice() {
 	w.t.Log("a tablet passes access point", slices.Index(w.aps, ap))
 	w.catchUp(ap)
 	w.followKeys(tablet)
+	var lists []*trust.RevocationList
 	for _, notice := range ap.ledger.Notices(tablet.ledger.Version()) {
-		require.NoError(w.t, tablet.ledger.Take(&trust.RevocationList{Notice: notice}))
+		lists = append(lists, &trust.RevocationList{Notice: notice})
 	}
+	require.NoError(w.t, tablet.ledger.Take(lists...))
 	w.check(tablet, slices.DeleteFunc(slices.Clone(w.issued), func(h *held) bool { return h.Role != trust.RoleAP }))
 }
 

@@ -3,7 +3,6 @@ package origin
 import (
 	"context"
 	"errors"
-	"fmt"
 	"net/http"
 
 	"velmora.example/roadside.git/internal/origin/catalogue"
@@ -32,14 +31,7 @@ func (s *service) holders(*http.Request) ([]originapi.Holder, error) {
 	return s.catalogue.Holders(), nil
 }
 
-// checkKeys refuses an old copy of the key file. One step behind is a node that waits for its turn.
-func (s *service) checkKeys() error {
-	own, furthest := s.config.Authority.Bundle.Step(), s.catalogue.KeyStep()
-	if own+1 < furthest {
-		return fmt.Errorf("this node's keys are %v, but the cluster's are %v: give it the latest %s", own, furthest, trust.AuthorityFile)
-	}
-	return nil
-}
+func (s *service) checkKeys() error { return s.catalogue.CheckKeys(s.config.Authority.Bundle) }
 
 // recordKeys notes the node's step, and the credentials from an earlier release, unless ctx ends first.
 func (s *service) recordKeys(ctx context.Context) {

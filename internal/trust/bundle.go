@@ -108,7 +108,10 @@ func (b *Bundle) Fingerprint() string {
 }
 
 // KeysID names the cluster's keys together with every step that they have been through.
-func (b *Bundle) KeysID() string { return hex.EncodeToString(b.keys().checksum()[:8]) }
+func (b *Bundle) KeysID() string { return b.KeysIDAt(b.Step()) }
+
+// KeysIDAt gives the KeysID that the bundle had at a step, which must not be beyond its own.
+func (b *Bundle) KeysIDAt(step Step) string { return hex.EncodeToString(b.keys().checksumAt(step)[:8]) }
 
 // Step says how far the bundle has followed the keys' rotations.
 func (b *Bundle) Step() Step { return b.keys().step() }

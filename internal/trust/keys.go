@@ -131,9 +131,11 @@ func (k *keys) inUse() generation { return k.generations[k.step().Generation()-1
 func (k *keys) newest() generation { return k.generations[len(k.generations)-1] }
 
 // checksum guards what no signature in a file does. A damaged key would make every signed record look forged.
-func (k *keys) checksum() []byte {
+func (k *keys) checksum() []byte { return k.checksumAt(k.step()) }
+
+func (k *keys) checksumAt(at Step) []byte {
 	all := slices.Concat(k.generations[0].root.Raw, k.generations[0].verifying)
-	for _, step := range k.steps {
+	for _, step := range k.steps[:at] {
 		all = append(all, step.Payload...)
 	}
 	sum := sha256.Sum256(all)

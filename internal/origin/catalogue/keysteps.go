@@ -2,13 +2,15 @@ package catalogue
 
 import (
 	"context"
+	"fmt"
 
 	clientv3 "go.etcd.io/etcd/client/v3"
 
 	"velmora.example/roadside.git/internal/trust"
 )
 
-// The one row of keySteps, and that of restorations.
+// The row of keySteps that has the furthest step, and the one row of restorations. Each other row of keySteps is
+// named by the KeysID of its step.
 const (
 	keyStepName     = "step"
 	restorationName = "last"
@@ -26,10 +28,11 @@ type restoration struct {
 // restoration works the row out, if RecordKeyStep has yet to write this era's. It needs the lock.
 func (c *Catalogue) restoration(authority *trust.Authority) restoration {
 	last, era := c.restorations.rows[restorationName].value, c.now().Era
-	if era == last.Era || era == trust.FirstEra {
+	backedUp := c.keySteps.rows[keyStepName].value
+	// Keys that leap ahead show that the restored origin was first started with old ones.
+	if era == trust.FirstEra || era == last.Era && authority.Bundle.Step() <= backedUp+1 {
 		return last
 	}
-	backedUp := c.keySteps.rows[keyStepName].value
 	last.Era, last.Step = era, max(authority.Bundle.Step(), backedUp)
 	if backedUp.Outlived(last.Step) {
 		last.TrustedFrom = backedUp + 2 // A node may have been a step ahead of the backup.
@@ -37,14 +40,29 @@ func (c *Catalogue) restoration(authority *trust.Authority) restoration {
 	return last
 }
 
-// KeyStep gives the furthest step of the keys that a node has served with.
-func (c *Catalogue) KeyStep() trust.Step {
+// CheckKeys fails unless a node's keys are on the one line of steps that the cluster has served with, and at most one
+// step behind, as a node is that waits for its turn.
+func (c *Catalogue) CheckKeys(keys *trust.Bundle) error {
 	c.mu.RLock()
 	defer c.mu.RUnlock()
-	return c.keySteps.rows[keyStepName].value
+	return c.checkKeys(keys)
 }
 
-// RecordKeyStep raises KeyStep to the authority's, and logs that. In a new era it also notes the restoration.
+// checkKeys needs the lock.
+func (c *Catalogue) checkKeys(keys *trust.Bundle) error {
+	own, furthest := keys.Step(), c.keySteps.rows[keyStepName].value
+	if own+1 < furthest {
+		return fmt.Errorf("this node's keys are %v, but the cluster's are %v: give it the latest %s", own, furthest, trust.AuthorityFile)
+	}
+	for id, step := range c.keySteps.rows {
+		if id != keyStepName && step.value <= own && id != keys.KeysIDAt(step.value) {
+			return fmt.Errorf("this node's keys are another cluster's, or from a rotation that was begun again: give it this cluster's latest %s", trust.AuthorityFile)
+		}
+	}
+	return nil
+}
+
+// RecordKeyStep notes the authority's keys, and logs a step that is new. In a new era it also notes the restoration.
 func (c *Catalogue) RecordKeyStep(ctx context.Context, authority *trust.Authority) error {
 	step := authority.Bundle.Step()
 	return c.Update(ctx, func() error {
@@ -52,8 +70,18 @@ func (c *Catalogue) RecordKeyStep(ctx context.Context, authority *trust.Authorit
 		known, noted := c.keySteps.rows[keyStepName].value, c.restorations.rows[restorationName].value
 		restored := c.restoration(authority)
 		unchanged := []clientv3.Cmp{c.keySteps.unchanged(keyStepName), c.restorations.unchanged(restorationName)}
-		c.mu.RUnlock()
 		var ops []clientv3.Op
+		for served := max(step-1, 0); served <= step; served++ {
+			id := authority.Bundle.KeysIDAt(served)
+			if _, noted := c.keySteps.rows[id]; !noted {
+				ops = append(ops, c.keySteps.put(id, served))
+			}
+		}
+		err := c.checkKeys(authority.Bundle)
+		c.mu.RUnlock()
+		if err != nil {
+			return err
+		}
 		if restored != noted {
 			ops = append(ops, c.restorations.put(restorationName, restored))
 		}

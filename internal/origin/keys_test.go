@@ -1,0 +1,92 @@
+package origin_test
+
+import (
+	"context"
+	"errors"
+	"os"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"velmora.example/roadside.git/internal/origin"
+	"velmora.example/roadside.git/internal/origin/origintest"
+	"velmora.example/roadside.git/internal/originapi"
+	"velmora.example/roadside.git/internal/trust"
+)
+
+func advanced(t *testing.T, dir string) *trust.Authority {
+	folder, err := trust.OpenFolder(dir)
+	require.NoError(t, err)
+	_, err = folder.Advance()
+	require.NoError(t, err)
+	return folder.Authority
+}
+
+func TestANodeRefusesKeysThatAreNotOnItsClustersLine(t *testing.T) {
+	t.Parallel()
+	own, copied, foreign := t.TempDir(), t.TempDir(), t.TempDir()
+	first, err := trust.Init(own)
+	require.NoError(t, err)
+	require.NoError(t, os.CopyFS(copied, os.DirFS(own)))
+	_, err = trust.Init(foreign)
+	require.NoError(t, err)
+	announced := advanced(t, own)
+
+	c := origintest.New(t, 1)
+	serveWith := func(keys *trust.Authority) {
+		c.Authority, c.Configs[0].Authority = keys, keys
+		c.Operator = c.Client(c.Credential(trust.RoleOperator, "desk"))
+		c.StartAll()
+		c.Await(func() error { return checkLogged(t.Context(), c, "keys") })
+		c.Stop(0)
+	}
+	serveWith(announced)
+	for _, other := range []*trust.Authority{advanced(t, copied), advanced(t, foreign), advanced(t, foreign)} {
+		c.Configs[0].Authority = other
+		c.Start(0)
+		c.Await(func() error { return c.Failure(0, "another cluster's, or from a rotation that was begun again") })
+	}
+	serveWith(first)
+	serveWith(announced)
+}
+
+func checkLogged(ctx context.Context, c *origintest.Cluster, what string) error {
+	found := errors.New("the audit log has no " + what)
+	err := c.Operator.Audit(ctx, time.Time{}, func(action originapi.Action) error {
+		if action.What == what {
+			found = nil
+		}
+		return nil
+	})
+	return errors.Join(err, found)
+}
+
+func TestARestoreThatIsFirstStartedWithOldKeysRenewsNoRevokedTablet(t *testing.T) {
+	t.Parallel()
+	w := newCredentialWorld(t, 0)
+	w.rotate()
+	stolen := originapi.Subject{Role: trust.RoleTablet, Name: "stolen"}
+	w.enrol(stolen)
+	w.backUp()
+	old := w.Authority
+	w.catchUp(w.aps[0])
+	w.revoke(stolen)
+	for range 8 {
+		w.rotate()
+		w.catchUp(w.aps[0])
+	}
+	w.Stop(0)
+	w.Configs[0].Dir = t.TempDir()
+	_, err := origin.Restore(t.Context(), w.backups[0].dir, w.Configs[0].Storage, old.Bundle)
+	require.NoError(t, err)
+	latest := w.folder.Authority
+	w.folder.Authority = old
+	w.start()
+	w.enrol(originapi.Subject{Role: trust.RoleTablet, Name: "later"}) // The start has been recorded by then.
+	w.Stop(0)
+	w.folder.Authority = latest
+	w.start()
+	w.catchUp(w.aps[0])
+	w.try(w.issued[0])
+}
