@@ -71,7 +71,8 @@ type Agent struct {
 	directory directory
 	changed   chan struct{}
 	tables    tables
-	// waiting is the newest order, until its tables are here. Only the listening goroutine uses it.
+	inbox     inbox
+	// waiting is the newest order, until its tables are here. Only workOnDisk uses it.
 	waiting   *holder.Order
 	connected atomic.Bool
 	heardAt   atomic.Pointer[time.Time]
@@ -111,7 +112,7 @@ func New(config Config) *Agent {
 	}
 	return &Agent{
 		config: config, directory: directory{origin: config.Origin, pages: map[int32]*page{}},
-		changed: make(chan struct{}, 1), fill: fillMeter{since: time.Now()}, guides: newGuideLine(),
+		changed: make(chan struct{}, 1), fill: fillMeter{since: time.Now()}, guides: newGuideLine(), inbox: inbox{filled: make(chan struct{}, 1)},
 		tables: tables{folder: config.TableFolder, inMemory: config.OpenTable, open: map[placement.Digest]*placement.TableFile{}},
 	}
 }
@@ -188,14 +189,12 @@ func next[T any](waiting *[]T) []T {
 }
 
 func (a *Agent) hear(news *fleetapi.News) {
-	if err := a.take(news); err != nil {
-		a.config.Log.Warn("order not taken", "error", err)
-	}
 	if news.Pages != nil {
 		a.directory.announce(news.Pages)
 	}
 	a.passOnHot(news)
 	a.hearAccess(news)
+	a.inbox.put(news)
 	a.mu.Lock()
 	defer a.mu.Unlock()
 	a.atlas = cmp.Or(news.Atlas, a.atlas)

@@ -24,15 +24,13 @@ func (a *Agent) wantedRevocations() trust.ListVersion {
 
 // hearAccess takes the part of some news that says who may be let in.
 func (a *Agent) hearAccess(news *fleetapi.News) {
-	a.saveAgain()
 	if news.OpenCatalogue != nil && a.config.Openness != nil {
-		err := a.config.Openness.take(*news.OpenCatalogue)
-		if err != nil {
-			a.config.Log.Warn("a restart would forget whether the catalogue is open", "open", *news.OpenCatalogue, "error", err)
-		}
+		a.config.Openness.inForce.Store(*news.OpenCatalogue)
 	}
 	if news.Revocations != nil {
 		a.takeRevocations(news.Revocations)
+	} else if a.config.Revocations != nil {
+		_ = a.config.Revocations.Flush() // A failure was logged when it first came.
 	}
 }
 
@@ -43,6 +41,7 @@ func (a *Agent) askAccess(ctx context.Context, wait time.Duration) {
 		var news fleetapi.News
 		err := a.config.Origin.Call(ctx, wire.CBOR, http.MethodPost, fleetapi.PathAccess, a.wantedRevocations(), &news)
 		a.hearAccess(&news)
+		a.inbox.put(&news)
 		if err == nil && a.config.Revocations != nil {
 			err = a.config.Revocations.HandBack(ctx, a.config.Origin.Reinstate)
 		}

@@ -7,6 +7,7 @@ import (
 	"math/rand/v2"
 	"net/http"
 	"net/url"
+	"sync"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -55,6 +56,9 @@ func (a *Agent) Run(ctx context.Context) {
 		a.config.Log.Error("no origin address is set")
 		return
 	}
+	var disk sync.WaitGroup
+	defer disk.Wait()
+	disk.Go(func() { a.workOnDisk(ctx) })
 	home := int(a.config.Index) % len(urls)
 	node, backoff, warned := home, firstPause, false
 	for {

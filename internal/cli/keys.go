@@ -5,10 +5,12 @@ import (
 	"context"
 	"fmt"
 	"io"
+	"os"
 	"path/filepath"
 	"slices"
 	"strings"
 
+	"github.com/gofrs/flock"
 	"github.com/spf13/cobra"
 
 	"velmora.example/roadside.git/internal/fleetapi"
@@ -114,6 +116,11 @@ It refuses until every node, and every access point that is up, has taken the la
 	force := cmd.Flags().Bool("force", false, "don't ask the origin; nodes that end up two steps apart can't reach each other")
 	cmd.RunE = func(_ *cobra.Command, args []string) error {
 		dir := append(args, keysDir)[0]
+		alone := flock.New(dir, flock.SetFlag(os.O_RDONLY))
+		defer alone.Close()
+		if locked, err := alone.TryLock(); !locked {
+			return cmp.Or(err, fmt.Errorf("another rotate is at work in %s", dir))
+		}
 		folder, err := trust.OpenFolder(dir)
 		if err != nil {
 			return err

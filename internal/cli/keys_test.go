@@ -5,6 +5,7 @@ import (
 	"path/filepath"
 	"testing"
 
+	"github.com/gofrs/flock"
 	"github.com/stretchr/testify/require"
 
 	"velmora.example/roadside.git/internal/fleet"
@@ -39,4 +40,15 @@ func TestRotateRefusesAFolderThatTheClusterHasPassed(t *testing.T) {
 	startWith(first)
 	_, err = d.try("keys", "rotate", copied)
 	require.ErrorContains(t, err, "has taken a later step")
+}
+
+func TestOnlyOneRotateWorksInAFolder(t *testing.T) {
+	keys := t.TempDir()
+	_, err := trust.Init(keys)
+	require.NoError(t, err)
+	other := flock.New(keys, flock.SetFlag(os.O_RDONLY))
+	require.NoError(t, other.Lock())
+	defer other.Close()
+	_, err = run(t, "keys", "rotate", keys, "--force")
+	require.ErrorContains(t, err, "another rotate")
 }

@@ -159,3 +159,12 @@ func TestALicenceMustLeaveTimeToWatch(t *testing.T) {
 	d.do("publish", film, "--from", "2024-01-01", "--until", "9999-12-31")
 	require.Equal(t, 9999, d.entry("film").Until.Year())
 }
+
+func TestAListThatEndsBeforeADateIsRefused(t *testing.T) {
+	d := newDesk(t, nil)
+	d.film("film", "red")
+	require.NoError(t, os.WriteFile(d.path("list.csv"), []byte("title,path,forecast,from\nfilm,film,90"), 0o600))
+	_, err := d.try("publish", d.path("list.csv"))
+	require.ErrorContains(t, err, "is it cut short?")
+	d.do("publish", d.write("list.csv", "title,path,forecast,from", "film,film,90"))
+}

@@ -48,9 +48,12 @@ func readLicence(row *table.Row, from, until int) originapi.Licence {
 	}
 	for _, column := range []int{from, until} {
 		_, err := parseLimit(row.Label(column), 0)
-		if err != nil {
+		switch {
+		case err != nil:
 			row.Fail(column, "can't be used: %v", err)
-		} else if monthFirst.MatchString(row.Heading(column)) && strings.Count(row.Label(column), ".") == 2 {
+		case row.EndsBefore(column):
+			row.Fail(column, "is missing, and the file ends in the middle of this row: is it cut short?")
+		case monthFirst.MatchString(row.Heading(column)) && strings.Count(row.Label(column), ".") == 2:
 			row.Fail(column, "would be read with the day first: write days as 2027-03-01")
 		}
 	}

@@ -3,9 +3,9 @@
 package revocation
 
 import (
-	"io"
 	"os"
 	"path/filepath"
+	"sync"
 	"syscall"
 	"testing"
 	"time"
@@ -15,22 +15,37 @@ import (
 	"velmora.example/roadside.git/internal/trust"
 )
 
+// hang has writes to the ledger's file hang until the test ends.
+func (b *bench) hang() {
+	require.NoError(b.t, b.Take(b.sign(whole, at(1, 5), "")))
+	require.NoError(b.t, os.Remove(b.path))
+	require.NoError(b.t, syscall.Mkfifo(b.path, 0o600))
+	b.t.Cleanup(func() {
+		pipe, err := os.Open(b.path)
+		require.NoError(b.t, err)
+		defer pipe.Close()
+		require.Eventually(b.t, func() bool { return b.Take(b.sign(whole, at(1, 99), "")) == nil }, time.Minute, time.Millisecond)
+	})
+}
+
 func TestARevocationIsOnTheDiskBeforeItIsInForce(t *testing.T) {
 	b := newBench(t)
-	require.NoError(t, b.Take(b.sign(whole, at(1, 5), "")))
-	require.NoError(t, os.Remove(b.path))
-	require.NoError(t, syscall.Mkfifo(b.path, 0o600)) // Writing to it hangs until it is read.
-	began, taken := time.Now(), make(chan error)
-	go func() { taken <- b.Take(b.sign(at(1, 5), at(1, 6), "", "stolen")) }()
-	require.Eventually(t, func() bool { return b.refuses("stolen", "1") }, time.Minute, time.Millisecond, "a disk that hangs only puts it off")
-	waited := time.Since(began)
-	pipe, err := os.Open(b.path)
-	require.NoError(t, err)
-	defer pipe.Close()
-	_, err = io.Copy(io.Discard, pipe)
-	require.NoError(t, err)
-	require.NoError(t, <-taken)
-	require.GreaterOrEqual(t, waited, time.Second)
+	b.hang()
+	began := time.Now()
+	var taking sync.WaitGroup
+	defer taking.Wait()
+	taking.Go(func() { _ = b.Take(b.sign(at(1, 5), at(1, 6), "", "stolen")) })
+	require.Eventually(t, func() bool { return b.refuses("stolen", "1") }, time.Minute, time.Millisecond)
+	require.GreaterOrEqual(t, time.Since(began), time.Second, "it waited for the disk")
+}
+
+func TestRevocationsTakeEffectWhileTheDiskHangs(t *testing.T) {
+	b := newBench(t)
+	b.hang()
+	require.Error(t, b.Take(b.sign(at(1, 5), at(1, 6), "", "sold")))
+	require.NoError(t, b.Flush())
+	require.Error(t, b.Take(b.sign(at(1, 6), at(1, 7), "", "stolen")))
+	require.True(t, b.refuses("sold", "1") && b.refuses("stolen", "1"))
 }
 
 func TestAListThatTheDiskRefusedIsNotTakenForWholeAfterARestart(t *testing.T) {

@@ -12,7 +12,6 @@ import (
 	"math/rand/v2"
 	"slices"
 	"sync"
-	"time"
 
 	"velmora.example/roadside.git/internal/trust"
 )
@@ -23,8 +22,6 @@ const (
 	leastParts = 500
 	// entriesPerPart lets a longer list have more parts, so that it adds at most 2 kB to the mean cost of a change.
 	entriesPerPart = 16
-	// diskWait is how long a disk that hangs may put off a revocation.
-	diskWait = time.Second
 )
 
 // ErrGap means that changes do not follow on from the list that a ledger has.
@@ -38,9 +35,9 @@ type Ledger struct {
 	mostParts int
 	restored  chan struct{}
 
-	// writing is held from a change until it is on the disk. It comes before mu.
-	writing sync.Mutex
-	copies  copies
+	// taking is held from a change until it is in force. It comes before mu.
+	taking sync.Mutex
+	copies copies
 
 	mu sync.Mutex
 	// parts are the whole list and the changes since, and entries what they add up to.
@@ -55,6 +52,8 @@ type Ledger struct {
 	// waiting has the subjects whose entries are yet to be put in force, and waitingWhole stands for all.
 	waiting      []string
 	waitingWhole bool
+	unsaved      unsaved
+	saving       *saving
 }
 
 // New makes a ledger that knows nothing until Load or Take. With an empty path it has no file.
@@ -68,19 +67,19 @@ func New(path string, bundle *trust.Bundle, inForce *trust.Revocations) *Ledger 
 // Load puts the saved list in force, if there is one. If all that it finds is damaged or another
 // cluster's, or lacks revocations that the disk refused, it fails, and they are Unknown until a whole list comes.
 func (l *Ledger) Load() error {
-	l.writing.Lock()
-	defer l.writing.Unlock()
+	l.taking.Lock()
+	defer l.taking.Unlock()
 	saved, err := l.copies.read(l.bundle.WithRetired())
 	if len(saved) > 0 {
 		l.replay(saved)
 		l.enforce()
-		_ = l.save(nil) // This mends the other copy, and Flush tries again if it fails.
 		err = nil
 	}
 	if l.copies.areBehind() {
 		err = errors.Join(err, errBehind)
 	}
 	l.inForce.Unknown.Store(err != nil)
+	_ = l.save(nil) // This mends the other copy, and Flush tries again if it fails.
 	return err
 }
 
@@ -103,34 +102,15 @@ func (l *Ledger) replay(saved []*part) {
 }
 
 // Take saves what the origin signed, in order, and then puts it in force. It passes over what is not news. If
-// the disk fails, all is in force nonetheless, and Flush tries again.
+// the disk fails or hangs, all is in force nonetheless, and Flush tries again.
 func (l *Ledger) Take(lists ...*trust.RevocationList) error {
-	l.writing.Lock()
-	defer l.writing.Unlock()
+	l.taking.Lock()
+	defer l.taking.Unlock()
 	parts, forged := openAll(l.bundle, lists)
 	added, gap := l.add(parts)
-	news := slices.ContainsFunc(added, l.bringsNews)
-	hanging := time.AfterFunc(diskWait, l.enforce)
-	defer hanging.Stop()
 	err := l.save(added)
-	switch {
-	case err != nil && news:
-		l.copies.markBehind()
-	case err == nil && (!l.inForce.Unknown.Load() || slices.ContainsFunc(added, (*part).isWhole)):
-		l.copies.unmarkBehind()
-	}
 	l.enforce()
 	return errors.Join(forged, gap, err)
-}
-
-// bringsNews reports whether a part has an entry that is not yet in force.
-func (l *Ledger) bringsNews(p *part) bool {
-	for subject, serial := range p.list.Only {
-		if !l.inForce.Has(subject, serial) {
-			return true
-		}
-	}
-	return false
 }
 
 // add takes in those of the parts that are news. No list replaces one that is known to be newer: a whole one must
@@ -322,7 +302,9 @@ func (l *Ledger) Owed() bool {
 // HandBack gives the origin each part that has an entry which a restore undid. A whole fleet does so
 // at once, so each takes its own order, and leaves out what has come back meanwhile.
 func (l *Ledger) HandBack(ctx context.Context, reinstate func(context.Context, *trust.RevocationList) error) error {
+	l.mu.Lock()
 	owed := l.undoneParts()
+	l.mu.Unlock()
 	rand.Shuffle(len(owed), func(i, j int) { owed[i], owed[j] = owed[j], owed[i] })
 	for _, p := range owed {
 		if !l.owes(p) {
@@ -347,9 +329,8 @@ func (l *Ledger) owes(p *part) bool {
 	return false
 }
 
+// undoneParts needs the lock.
 func (l *Ledger) undoneParts() []*part {
-	l.mu.Lock()
-	defer l.mu.Unlock()
 	parts := map[*part]bool{}
 	for _, e := range l.undone {
 		parts[e.part] = true
@@ -359,14 +340,3 @@ func (l *Ledger) undoneParts() []*part {
 
 // Flush writes what the disk has refused, if anything.
 func (l *Ledger) Flush() error { return l.Take() }
-
-// save adds changes to the files, and otherwise writes them anew if they need it. The caller holds writing.
-func (l *Ledger) save(added []*part) error {
-	if slices.ContainsFunc(added, (*part).isWhole) {
-		l.copies.stale = true
-	}
-	if !l.copies.stale && l.copies.add(added) == nil {
-		return nil
-	}
-	return l.copies.replace(append(l.undoneParts(), l.parts...))
-}

@@ -19,6 +19,8 @@ type Row struct {
 	line     int
 	err      error
 	stopped  bool
+	// unended is set for a last row with no line end.
+	unended bool
 }
 
 // Err gives the row's failure so far.
@@ -86,6 +88,9 @@ func (r *Row) Given(column int) bool {
 	cell := r.cell(column)
 	return !slices.ContainsFunc(placeholders, func(word string) bool { return len(word) == len(cell) && strings.EqualFold(word, cell) })
 }
+
+// EndsBefore reports whether the file ends within this row, before a column that it has.
+func (r *Row) EndsBefore(column int) bool { return r.unended && r.header.place[column] >= len(r.cells) }
 
 // Has reports whether the table has the column and this row a value in it.
 func (r *Row) Has(column int) bool { return r.cell(column) != "" }

@@ -33,9 +33,9 @@ func (r *rowReader) readBlock(b block) error {
 	line, wasWhole := b.linesBefore+1, false
 	for text := b.text; len(text) > 0; {
 		length := cells.next(text, false)
-		*row = Row{header: r.header, cells: cells.cells, unclosed: cells.unclosed, line: line}
+		*row = Row{header: r.header, cells: cells.cells, unclosed: cells.unclosed, line: line, unended: text[length-1] != '\n'}
 		whole := len(row.cells) >= cells.width
-		if r.DropOddRows && wasWhole && !whole && text[length-1] != '\n' {
+		if r.DropOddRows && wasWhole && !whole && row.unended {
 			row.failWhole("the file ends in the middle of a row: is it cut short?")
 		}
 		if err := r.take(row); err != nil {

@@ -11,7 +11,7 @@ import (
 	"slices"
 )
 
-// Recipe names the way that videos are cut. Change it with any change to what comes out.
+// Recipe names the way that videos are cut. Changing it makes a new version of every video that is published again.
 const Recipe = "4"
 
 // chunkSeconds suits the short contacts between a vehicle and an access point.

@@ -30,6 +30,7 @@ type stream struct {
 	Index      int    `json:"index"`
 	Kind       string `json:"codec_type"`
 	Codec      string `json:"codec_name"`
+	Tag        string `json:"codec_tag_string"`
 	Width      int    `json:"width"`
 	Height     int    `json:"height"`
 	Profile    string `json:"profile"`
@@ -167,6 +168,8 @@ var (
 	// textFormats are those that ffmpeg would draw as a picture of a terminal.
 	textFormats   = []string{"tty", "bin", "xbin", "adf", "idf"}
 	textSubtitles = []string{"subrip", "ass", "ssa", "mov_text", "webvtt", "text"}
+	// unreadSubtitles are the tags of those in MP4 that ffprobe takes for data.
+	unreadSubtitles = []string{"stpp", "dfxp", "wvtt"}
 )
 
 func probe(ctx context.Context, dir, path string) (recording, error) {
@@ -185,7 +188,7 @@ func probe(ctx context.Context, dir, path string) (recording, error) {
 			r.sounds = append(r.sounds, s)
 		case s.Kind == "subtitle" && slices.Contains(textSubtitles, s.Codec):
 			r.subtitles = append(r.subtitles, s)
-		case s.Kind == "audio" || s.Kind == "subtitle":
+		case s.Kind == "audio" || s.Kind == "subtitle" || slices.Contains(unreadSubtitles, s.Tag):
 			unknownSound = unknownSound || s.Kind == "audio" && s.Codec == ""
 			slog.Warn("leaving out a stream that is empty or can't be converted", "file", path, "stream", s.Index, "kind", s.Kind, "codec", s.Codec)
 		}

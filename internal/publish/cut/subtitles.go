@@ -21,7 +21,9 @@ type cue struct {
 }
 
 var (
-	cueTimes  = regexp.MustCompile(`(?m)^([\d:.]+) --> ([\d:.]+)`)
+	cueTimes = regexp.MustCompile(`(?m)^([\d:.]+) --> ([\d:.]+)`)
+	// opening matches the tags that ffmpeg writes, and any other "<", which would hide the rest of its cue.
+	opening   = regexp.MustCompile(`</?[biu]>|<`)
 	lineBreak = regexp.MustCompile(`[\r\n]+`)
 )
 
@@ -31,6 +33,12 @@ func readCues(text string) (cues []cue) {
 	matches := cueTimes.FindAllStringSubmatch(text, -1)
 	for i, rest := range cueTimes.Split(text, -1)[1:] {
 		rest = lineBreak.ReplaceAllString(strings.TrimRight(rest, "\r\n"), "\n")
+		rest = opening.ReplaceAllStringFunc(rest, func(found string) string {
+			if found == "<" {
+				return "&lt;"
+			}
+			return found
+		})
 		cues = append(cues, cue{from: readTime(matches[i][1]), to: readTime(matches[i][2]), rest: strings.ReplaceAll(rest, "->", "-&gt;")})
 	}
 	return cues

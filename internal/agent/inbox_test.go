@@ -1,0 +1,85 @@
+package agent
+
+import (
+	"context"
+	"log/slog"
+	"net/http"
+	"os"
+	"path/filepath"
+	"sync"
+	"sync/atomic"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"velmora.example/roadside.git/internal/fleetapi"
+	"velmora.example/roadside.git/internal/holder"
+	"velmora.example/roadside.git/internal/placement"
+	"velmora.example/roadside.git/internal/revocation"
+	"velmora.example/roadside.git/internal/trust"
+)
+
+func TestWhatTheDiskRefusedIsSavedOnceItCanBe(t *testing.T) {
+	authority, err := trust.NewAuthority()
+	require.NoError(t, err)
+	dir := filepath.Join(t.TempDir(), "not there yet")
+	revocations, catalogue := filepath.Join(dir, "revocations"), filepath.Join(dir, "catalogue")
+	a := New(Config{
+		Revocations: revocation.New(revocations, authority.Bundle, new(trust.Revocations)),
+		Openness:    LoadOpenness(catalogue, authority.Bundle, new(atomic.Bool)),
+		Log:         slog.New(slog.DiscardHandler),
+	})
+	list := authority.Seal(trust.RevocationList{Version: trust.ListVersion{Era: 1, Revision: 9}, Only: map[string]string{"tablet/stolen": ""}})
+	a.hear(&fleetapi.News{Revocations: list, OpenCatalogue: new(true)})
+	a.saveOpenness()
+	require.NoError(t, os.Mkdir(dir, 0o700))
+	a.hear(&fleetapi.News{})
+	a.saveOpenness()
+
+	var revoked trust.Revocations
+	require.NoError(t, revocation.New(revocations, authority.Bundle, &revoked).Load())
+	require.True(t, revoked.Revoked(trust.Identity{Role: trust.RoleTablet, Name: "stolen", Serial: "1"}))
+	var open atomic.Bool
+	LoadOpenness(catalogue, authority.Bundle, &open)
+	require.True(t, open.Load())
+}
+
+// hungStation takes no order until its disk returns.
+type hungStation struct {
+	station
+	hung, returned chan struct{}
+}
+
+func (s *hungStation) Order(*holder.Order, ...*placement.TableFile) error {
+	close(s.hung)
+	<-s.returned
+	return nil
+}
+
+func TestAnAgentHearsRevocationsWhileAnOrderHangs(t *testing.T) {
+	authority, err := trust.NewAuthority()
+	require.NoError(t, err)
+	s := &hungStation{hung: make(chan struct{}), returned: make(chan struct{})}
+	list := authority.Seal(trust.RevocationList{Version: trust.ListVersion{Era: 1, Revision: 9}, Only: map[string]string{"tablet/stolen": ""}})
+	var first sync.Once
+	origin := clientOf(t, http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		first.Do(func() {
+			link := http.NewResponseController(w)
+			_, _, _ = link.EnableFullDuplex(), fleetapi.WriteFrame(w, fleetapi.News{Order: &holder.Order{}}), link.Flush()
+			<-s.hung
+			_, _ = fleetapi.WriteFrame(w, fleetapi.News{Revocations: list}), link.Flush()
+		})
+		node(false)(w, r)
+	}))
+	var revoked trust.Revocations
+	a := New(Config{Origin: origin, Bundle: authority.Bundle, Station: s, Revocations: revocation.New("", authority.Bundle, &revoked)})
+	ctx, stop := context.WithCancel(t.Context())
+	var running sync.WaitGroup
+	running.Go(func() { a.Run(ctx) })
+	defer running.Wait()
+	defer stop()
+	defer close(s.returned)
+	require.Eventually(t, func() bool {
+		return revoked.Revoked(trust.Identity{Role: trust.RoleTablet, Name: "stolen", Serial: "1"})
+	}, patience, poll)
+}
