@@ -12,7 +12,7 @@ A sweep deletes all that the catalogue does not name, and nothing said whose the
 
 ## Fix
 
-A cluster has an identity, which no backup carries. The bucket has a note of it, and of how many changes the catalogue has had. A node checks both before it serves, every 2 s, and before each step of a sweep. No cluster is founded beside objects, and `restore` takes a used bucket only with `--take-bucket`. A bucket with no note is adopted, unless it has objects and none that the catalogue names.
+A cluster has an identity, which no backup carries. The bucket has a note of it, and of how many changes the catalogue has had. A node checks both before it serves, every 2 s, and before each step of a sweep. No cluster is founded beside objects, and `restore` takes a used bucket only with `--take-bucket`. A bucket with no note is adopted if it holds an object that the catalogue names.
 
 ## Test
 

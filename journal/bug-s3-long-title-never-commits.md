@@ -4,7 +4,7 @@ Found by an independent test of S3 and an outside etcd, by a model.
 
 ## How it showed
 
-`s3-long-title-never-commits`: at 0.2 s for a HEAD, a title of 2,600 chunks could never be committed. `s3-slow-bucket-never-resumes`: at 0.25 s for a read, one of 300 could never be published again.
+`s3-long-title-never-commits`: at 0.2 s for a HEAD, a title of 2,600 chunks could never be committed. `s3-slow-bucket-never-resumes`: at 0.25 s for a read, one of 300 could never be published again. `s3-stalled-answer-hangs-keeper`: one answer that stopped in mid-body ended a node's healing and sweeping.
 
 ## Cause
 

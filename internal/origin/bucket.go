@@ -9,6 +9,7 @@ import (
 
 	"velmora.example/roadside.git/internal/blob"
 	"velmora.example/roadside.git/internal/blob/s3"
+	"velmora.example/roadside.git/internal/origin/catalogue"
 	"velmora.example/roadside.git/internal/pause"
 )
 
@@ -102,12 +103,9 @@ func (s *service) checkBucket(ctx context.Context) (reached int64, err error) {
 	return reached, err
 }
 
-// adoptBucket marks one that is new, or that an earlier release has filled.
+// adoptBucket marks one that holds the cluster's objects, as an earlier release left it. Only one node may mark
+// a bucket that shows nothing, and only once, since another may have been given another address.
 func (s *service) adoptBucket(ctx context.Context) error {
-	used, err := s.stores.holdObjects(ctx)
-	if err != nil {
-		return err
-	}
 	named := false
 	for _, k := range s.keepers {
 		for some := range slices.Chunk(s.catalogue.Roots(k.name), rootsAtOnce) {
@@ -116,13 +114,17 @@ func (s *service) adoptBucket(ctx context.Context) error {
 			if err != nil {
 				return err
 			}
-			if !used || slices.Max(sizes) != blob.Absent {
+			if slices.Max(sizes) != blob.Absent {
 				return s.stores.giveBucket(ctx, s.identity)
 			}
 		}
 	}
-	if named {
-		return fmt.Errorf("%w %s: it holds objects, and none that this cluster's catalogue names", errNotOurs, s.config.S3.URL)
+	layout, err := s.catalogue.Layout(ctx, func(layout catalogue.Layout) catalogue.Layout { return layout })
+	if err != nil {
+		return err
+	}
+	if named || layout.Marker != s.group.Self.Name {
+		return fmt.Errorf("%s has nothing of this cluster's: check --s3. If the bucket was lost, restore from a backup, or use roadside salvage", s.config.S3.URL)
 	}
 	return s.stores.giveBucket(ctx, s.identity)
 }
@@ -171,24 +173,21 @@ func (n *Node) lacksBucket() error {
 	return *fault
 }
 
-// awaitBucket returns nil once the bucket, if there is one, has been found to be this cluster's.
-func (s *service) awaitBucket(ctx context.Context) error {
-	if s.stores.bucket() == nil {
-		return nil
+// joinBucket returns nil if the bucket is this cluster's. After that, no node may take an empty one for it.
+func (s *service) joinBucket(ctx context.Context) (err error) {
+	s.identity, err = s.catalogue.Identify(ctx)
+	if err != nil {
+		return err
 	}
-	for {
-		var err error
-		s.identity, err = s.catalogue.Identify(ctx)
-		if err == nil {
-			err = s.lookAtBucket(ctx, false)
-		}
-		if err == nil || errors.Is(err, errNotOurs) {
-			return err
-		}
-		if !pause.For(ctx, settleWait) {
-			return ctx.Err()
-		}
+	err = s.lookAtBucket(ctx, false)
+	if err != nil {
+		return err
 	}
+	_, err = s.catalogue.Layout(ctx, func(layout catalogue.Layout) catalogue.Layout {
+		layout.Marker = ""
+		return layout
+	})
+	return err
 }
 
 // watchBucket returns when ctx ends, or the bucket is no longer this cluster's.

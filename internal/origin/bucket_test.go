@@ -1,6 +1,7 @@
 package origin_test
 
 import (
+	"context"
 	"encoding/json"
 	"net"
 	"net/http"
@@ -250,4 +251,51 @@ func TestASlowBucketIsNotTakenForASilentNode(t *testing.T) {
 	var missing []title.Hash
 	require.NoError(t, wire.JSON.Decode(answer, 1<<20, &missing))
 	require.Empty(t, missing)
+}
+
+func TestANodeWithOtherFlagsThanItsClustersDoesNotServe(t *testing.T) {
+	t.Parallel()
+	c := origintest.New(t, 3)
+	c.Configs[0].Etcd = outsideEtcd(t)
+	c.Start(0)
+	c.AwaitReady(0)
+	c.Stop(0)
+	right := c.Configs[0]
+	c.Configs[0].Peers = nil
+	c.Start(0)
+	awaitFailure(c, 0, "on the disks of 3 nodes")
+	c.Configs[0] = right
+	c.Configs[0].S3 = blobtest.NewMemoryBucket().Door(t).Config
+	c.Start(0)
+	awaitFailure(c, 0, "in a bucket")
+}
+
+func TestANodeWithAnotherPrefixDoesNotServe(t *testing.T) {
+	t.Parallel()
+	c, _, doors := onBucket(t, 1)
+	c.StartAll()
+	c.Stop(0)
+	doors[0].Config.URL += "/other"
+	c.Start(0)
+	awaitProblem(c, 0, "has nothing of this cluster's")
+}
+
+func TestASweepThatKeepsFailingWaitsAndIsNamed(t *testing.T) {
+	t.Parallel()
+	c, _, doors := onBucket(t, 1)
+	hosts := make(chan *origin.Host, 1)
+	c.Configs[0].Mount = func(_ context.Context, host *origin.Host) (func(context.Context) error, error) {
+		hosts <- host
+		return func(context.Context) error { return nil }, nil
+	}
+	c.StartAll()
+	c.Publish(origintest.Draft("film", 1, 1, 100))
+	doors[0].Hook(func(r *http.Request) int {
+		return map[string]int{http.MethodDelete: http.StatusMethodNotAllowed}[r.Method]
+	})
+	began, host := time.Now(), <-hosts
+	purge(t, c, "film")
+	require.Eventually(t, func() bool { return host.Fault() != nil }, origintest.Patience, 10*time.Millisecond)
+	require.ErrorContains(t, host.Fault(), "can't delete what has been purged")
+	require.Greater(t, time.Since(began), 1500*time.Millisecond)
 }

@@ -42,6 +42,8 @@ type keeper struct {
 	damageSeen bool
 	// swept is the last request for a sweep that was carried out on this disk.
 	swept int64
+	// sweepFailure is set while the sweep that is due has failed.
+	sweepFailure atomic.Pointer[sweepFailure]
 }
 
 func (s *service) titleKeeper() *keeper {
@@ -67,11 +69,12 @@ func (k *keeper) keep(ctx context.Context) {
 		advanced := k.catalogue.Advanced()
 		if request, due := k.sweepDue(); !due {
 			sweepAt = time.Now().Add(k.grace)
+			k.sweepFailure.Store(nil)
 		} else if time.Now().After(sweepAt) || k.interrupted() {
 			if err := k.sweep(ctx, request); err == nil {
 				k.noteSwept(request)
 			} else if ctx.Err() == nil {
-				k.config.Log.Warn("can't sweep yet", "shelf", k.name, "error", err)
+				sweepAt = time.Now().Add(k.failedToSweep(err))
 			}
 		}
 		k.forgetReplaced()

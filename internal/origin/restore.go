@@ -220,7 +220,12 @@ func eraAfter(era uint32) uint32 {
 
 func (r Refounding) stage(snapshot originapi.Snapshot, era uint32, identity string) error {
 	snapshot.Era, snapshot.Records = era, append(slices.Clip(snapshot.Records), catalogue.IdentityRecord(identity))
-	return backup.WriteSnapshot(filepath.Join(r.Dir, member.StagedName), r.Bundle, snapshot)
+	path := filepath.Join(r.Dir, member.StagedName)
+	err := backup.WriteSnapshot(path, r.Bundle, snapshot)
+	if err != nil || os.Geteuid() != 0 { // Only root can give a file away.
+		return err
+	}
+	return durable.OwnAsFolder(path)
 }
 
 // staged is what a cluster is founded on: a restored snapshot, or nothing, in era 1.

@@ -60,7 +60,7 @@ func (n *Node) serve(ctx context.Context, etcd *clientv3.Client) error {
 		if err != nil {
 			return err
 		}
-		err = s.awaitBucket(ctx)
+		err = s.awaitStores(ctx)
 		if err != nil {
 			return err
 		}

@@ -3,6 +3,7 @@ package origin
 import (
 	"context"
 	"errors"
+	"fmt"
 	"maps"
 	"slices"
 	"time"
@@ -18,11 +19,40 @@ const (
 	bucketStep = 2048
 	// relieveAfter is how long a step must have lasted before another node asks whether its node has failed.
 	relieveAfter = 2 * time.Second
+	// mostSweepDoublings keeps the wait between failed sweeps to about two minutes.
+	mostSweepDoublings   = 9
+	lastingSweepFailures = 3
 )
 
 // interrupted reports whether this node's record still says that it is sweeping.
 func (k *keeper) interrupted() bool {
 	return slices.Contains(k.catalogue.Fence(k.name).Sweeping, k.group.Self.Name)
+}
+
+// sweepFailure is the last of a run of failed sweeps.
+type sweepFailure struct {
+	err   error
+	times int
+}
+
+// failedToSweep gives the wait before the next attempt. It doubles, since each lists the whole store.
+func (k *keeper) failedToSweep(err error) time.Duration {
+	k.config.Log.Warn("can't sweep yet", "shelf", k.name, "error", err)
+	failure := &sweepFailure{err: err, times: 1}
+	if last := k.sweepFailure.Load(); last != nil {
+		failure.times += last.times
+	}
+	k.sweepFailure.Store(failure)
+	return settleWait << min(failure.times, mostSweepDoublings)
+}
+
+// sweepFault is nil unless sweeps have failed too often for a passing cause.
+func (k *keeper) sweepFault() error {
+	failure := k.sweepFailure.Load()
+	if failure == nil || failure.times < lastingSweepFailures {
+		return nil
+	}
+	return fmt.Errorf("%s can't delete what has been purged: %w", k.group.Self.Name, failure.err)
 }
 
 // sweep deletes the objects that the catalogue does not name. If it can't read a manifest, it

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"net/http"
+	"slices"
 	"sync"
 
 	"github.com/minio/minio-go/v7"
@@ -86,5 +87,6 @@ func (s *Store) deleteCopy(ctx context.Context, c Copy) (settled bool, err error
 // deleteKey is settled if the bucket did it or refused it. After a server's error it may still be done.
 func (s *Store) deleteKey(ctx context.Context, key string) (settled bool, err error) {
 	err = s.deleter.RemoveObject(ctx, s.bucket, key, minio.RemoveObjectOptions{})
-	return err == nil || minio.ToErrorResponse(err).StatusCode == http.StatusForbidden, err
+	refusals := []int{http.StatusUnauthorized, http.StatusForbidden, http.StatusMethodNotAllowed}
+	return err == nil || slices.Contains(refusals, minio.ToErrorResponse(err).StatusCode), err
 }

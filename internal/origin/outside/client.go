@@ -16,17 +16,26 @@ import (
 	"go.etcd.io/etcd/client/v3/namespace"
 	"go.uber.org/zap"
 	"google.golang.org/grpc"
+	"google.golang.org/grpc/backoff"
 )
 
 // Prefix keeps the origin's keys apart from others'.
 const Prefix = "roadside/"
+
+// reconnecting tries again within a second. By gRPC's default, an outage would outlast its cause by up to two minutes.
+var reconnecting = grpc.ConnectParams{
+	Backoff:           backoff.Config{BaseDelay: 100 * time.Millisecond, Multiplier: 1.6, Jitter: 0.2, MaxDelay: time.Second},
+	MinConnectTimeout: 5 * time.Second,
+}
 
 // Dial makes a client of the origin's keys. It has no witness.
 func Dial(config clientv3.Config, options ...grpc.DialOption) (*clientv3.Client, error) {
 	config.Logger = zap.NewNop()
 	// These let the client leave an etcd node that has gone silent.
 	config.DialKeepAliveTime, config.DialKeepAliveTimeout = 10*time.Second, 3*time.Second
-	config.DialOptions = slices.Concat(config.DialOptions, options, []grpc.DialOption{grpc.WithChainUnaryInterceptor(passOverLoneMembers(len(config.Endpoints)))})
+	config.DialOptions = slices.Concat(config.DialOptions, options, []grpc.DialOption{
+		grpc.WithChainUnaryInterceptor(passOverLoneMembers(len(config.Endpoints))), grpc.WithConnectParams(reconnecting),
+	})
 	etcd, err := clientv3.New(config)
 	if err != nil {
 		return nil, fmt.Errorf("etcd at %v: %w", config.Endpoints, err)

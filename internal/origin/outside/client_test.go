@@ -3,7 +3,9 @@ package outside_test
 import (
 	"context"
 	"net"
+	"sync/atomic"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"github.com/stretchr/testify/require"
@@ -70,4 +72,22 @@ func TestAMemberThatIsCutOffFailsNoCall(t *testing.T) {
 	for len(lone.asked) < cap(lone.asked) {
 		require.NoError(t, write())
 	}
+}
+
+func TestAClientKeepsTryingAnEtcdThatIsDown(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		var tries atomic.Int64
+		refuse := grpc.WithContextDialer(func(context.Context, string) (net.Conn, error) {
+			tries.Add(1)
+			return nil, net.ErrClosed
+		})
+		etcd, err := outside.Dial(clientv3.Config{Endpoints: []string{"127.0.0.1:1"}}, refuse)
+		require.NoError(t, err)
+		defer etcd.Close()
+		etcd.ActiveConnection().Connect()
+		time.Sleep(5 * time.Minute)
+		before := tries.Load()
+		time.Sleep(5 * time.Second)
+		require.GreaterOrEqual(t, tries.Load(), before+3)
+	})
 }
