@@ -109,10 +109,14 @@ func revokeCommand() *cobra.Command {
 		Args:  cobra.ExactArgs(2),
 	}
 	return new(operatorFlags).operate(cmd, func(client *originapi.Client, args []string) error {
-		err := client.Revoke(cmd.Context(), originapi.Subject{Role: trust.Role(args[0]), Name: args[1]})
-		if err == nil {
-			fmt.Fprintf(cmd.OutOrStdout(), "revoked %s/%s\n", args[0], args[1])
+		known, err := client.RevokeKnown(cmd.Context(), originapi.Subject{Role: trust.Role(args[0]), Name: args[1]})
+		if err != nil {
+			return err
 		}
-		return err
+		fmt.Fprintf(cmd.OutOrStdout(), "revoked %s/%s\n", args[0], args[1])
+		if !known {
+			fmt.Fprintf(cmd.ErrOrStderr(), "but the origin knows of no credential or token of %s/%s: check the role, the spelling and the capitals\n", args[0], args[1])
+		}
+		return nil
 	})
 }

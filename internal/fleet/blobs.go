@@ -4,11 +4,12 @@ import (
 	"context"
 	"crypto/rand"
 	"fmt"
+	"path"
 	"strconv"
-	"strings"
 	"sync"
 	"time"
 
+	"go.etcd.io/etcd/api/v3/mvccpb"
 	clientv3 "go.etcd.io/etcd/client/v3"
 
 	"velmora.example/roadside.git/internal/fleetapi"
@@ -53,15 +54,15 @@ func (t *term) putBlob(data []byte) (title.Hash, error) {
 	t.mu.Lock()
 	serial := t.leader.Snapshot().State.Last.Serial
 	t.mu.Unlock()
-	return t.putListed(data, serial)
+	return t.putListed(keyBlobs, data, serial)
 }
 
 // putListed first lists the blob in etcd, so that it is collected even if nothing comes to name it.
 // The entry holds the serial that a placement must pass before then.
-func (t *term) putListed(data []byte, serial uint64) (title.Hash, error) {
+func (t *term) putListed(list string, data []byte, serial uint64) (title.Hash, error) {
 	t.blobs.deleting.RLock()
 	defer t.blobs.deleting.RUnlock()
-	if _, err := t.write(nil, clientv3.OpPut(keyBlobs+title.Sum(data).String(), strconv.FormatUint(serial, 10))); err != nil {
+	if _, err := t.write(nil, clientv3.OpPut(list+title.Sum(data).String(), strconv.FormatUint(serial, 10))); err != nil {
 		return title.Hash{}, err
 	}
 	ctx, cancel := context.WithTimeout(t.ctx, blobWait)
@@ -76,12 +77,14 @@ type salted[T any] struct {
 }
 
 // putValue needs t.writing until the settings name the blob.
-func putValue[T any](t *term, value T) (title.Hash, error) {
+func putValue[T any](t *term, value T) (title.Hash, error) { return putValueIn(t, keyBlobs, value) }
+
+func putValueIn[T any](t *term, list string, value T) (title.Hash, error) {
 	packed, err := fleetapi.Pack(salted[T]{rand.Text(), value})
 	if err != nil {
 		return title.Hash{}, err
 	}
-	return t.putListed(packed, 0)
+	return t.putListed(list, packed, 0)
 }
 
 // getValue reads what putValue stored. The zero digest gives the zero value.
@@ -122,15 +125,19 @@ func (t *term) collect() error {
 	defer t.blobs.deleting.Unlock()
 	ctx, cancel := context.WithTimeout(t.ctx, etcdWait)
 	defer cancel()
-	listed, err := t.node.host.Etcd.Get(ctx, keyBlobs, clientv3.WithPrefix())
-	if err != nil {
-		return err
+	var listed []*mvccpb.KeyValue
+	for _, list := range []string{keyBlobs, keyViewingBlobs} {
+		found, err := t.node.host.Etcd.Get(ctx, list, clientv3.WithPrefix())
+		if err != nil {
+			return err
+		}
+		listed = append(listed, found.Kvs...)
 	}
 	used, last := t.blobsInUse()
 	unused := map[title.Hash]time.Time{}
 	defer func() { t.blobs.unused = unused }()
-	for _, entry := range listed.Kvs {
-		digest, err := title.ParseHash(strings.TrimPrefix(string(entry.Key), keyBlobs))
+	for _, entry := range listed {
+		digest, err := title.ParseHash(path.Base(string(entry.Key)))
 		if serial, _ := strconv.ParseUint(string(entry.Value), 10, 64); err != nil || used[digest] || serial >= last {
 			continue
 		}
@@ -174,6 +181,6 @@ func (t *term) deleteBlob(digest title.Hash) error {
 	if err := t.node.host.DeleteBlob(ctx, digest); err != nil {
 		return err
 	}
-	_, err := t.write(nil, clientv3.OpDelete(keyBlobs+digest.String()))
+	_, err := t.write(nil, clientv3.OpDelete(keyBlobs+digest.String()), clientv3.OpDelete(keyViewingBlobs+digest.String()))
 	return err
 }

@@ -37,7 +37,11 @@ func (t *term) putSettings(write writer, s settings) error {
 	if err != nil {
 		return err
 	}
-	if _, err := write(nil, clientv3.OpPut(keySettings, string(packed))); err != nil {
+	viewing, err := fleetapi.Pack(viewingRecord{Viewing: s.Viewing, Meters: s.Meters})
+	if err != nil {
+		return err
+	}
+	if _, err := write(nil, clientv3.OpPut(keySettings, string(packed)), clientv3.OpPut(keyViewing, string(viewing))); err != nil {
 		return err
 	}
 	t.mu.Lock()

@@ -91,6 +91,7 @@ func (c Config) Mount(ctx context.Context, host *origin.Host) (func(context.Cont
 	n.office = newOffice(n, rollout.NewDesk(rand.Uint64(), c.History))
 	n.guides = newGuides(n)
 	n.route()
+	host.BeforeBackup = n.saveForBackup
 	if err := host.Metrics.Register(n); err != nil {
 		return nil, err
 	}
@@ -121,6 +122,7 @@ func (n *node) route() {
 	mux.Handle("GET "+fleetapi.PathOutlook, guard.Viewers(wire.Query(wire.CBOR, o.outlook)))
 	mux.Handle("POST "+fleetapi.PathReports, guard.Viewers(wire.Endpoint(wire.CBOR, maxReportBytes, o.takeReport)))
 	mux.Handle("POST "+viewing.Path, guard.Viewers(wire.Handler(n.serveClaim)))
+	mux.Handle("POST "+pathSaveViewing, guard.Require(wire.Handler(n.serveSaveViewing), trust.RoleOrigin))
 	mux.Handle("POST "+pathSummary, guard.Require(wire.Endpoint(wire.CBOR, maxSummaryBytes, n.takeSummary), trust.RoleOrigin))
 
 	mux.Handle("GET "+fleetapi.PathStatus, query(n, (*term).status))

@@ -41,8 +41,10 @@ type office struct {
 	desk    *rollout.Desk
 	streams map[int32]*stream
 	closed  bool
-	// answered is when the leader last answered a summary.
+	// answered is when the leader last answered a summary with this node's mirror at awaited. That is then
+	// raised to the leader's revision.
 	answered   time.Time
+	awaited    int64
 	outbox     tidings
 	allowances map[int32]allowance
 	// tables caches the encodings of the tables that the desk's snapshot has.
@@ -103,7 +105,7 @@ func (o *office) order(ctx context.Context, ap int32, skip func(holder.Seq) bool
 }
 
 // cutOff reports whether the node has been out of the leader's reach for longer than an election
-// takes, or can't load its state. Its access points must then try the other nodes, or the leader would
+// takes, or has fallen as far behind in etcd, or can't load its state. Its access points must then try the other nodes, or the leader would
 // take them for dead.
 // It needs o.mu.
 func (o *office) cutOff() bool {

@@ -22,6 +22,10 @@ const (
 	keyMembers  = followed + "members/" // then a page number: []member
 	keyLeader   = followed + "leader"   // a claim
 	keyBlobs    = "fleet/blobs/"        // then a digest; see (*term).putListed
+	// A leader of a release that knew no viewing time drops it from the settings, and deletes what keyBlobs
+	// lists and they don't name. So it has a second record, and a list of its own.
+	keyViewing      = followed + "viewing"   // a viewingRecord
+	keyViewingBlobs = "fleet/viewing-blobs/" // as keyBlobs
 )
 
 // settings is what operators have set, and what the leader has learned.
@@ -39,6 +43,12 @@ type settings struct {
 	Meters  title.Hash            `cbor:",omitzero"`
 }
 
+// viewingRecord repeats two fields of the settings. Where they have those too, theirs are at least as new.
+type viewingRecord struct {
+	Viewing map[string]title.Hash
+	Meters  title.Hash
+}
+
 // records is what etcd holds at one revision. It never changes.
 type records struct {
 	revision int64
@@ -46,6 +56,7 @@ type records struct {
 	// stateRevision is the revision at which the state was written, or 0.
 	stateRevision int64
 	settings      settings
+	viewing       viewingRecord
 	roster        *roster
 	// claim is empty, and claimRevision 0, while no node claims to lead.
 	claim         claim
@@ -81,6 +92,9 @@ func (r *records) with(revision int64, writes []*mvccpb.KeyValue) (*records, err
 		case key == keySettings:
 			next.settings = settings{}
 			err = fleetapi.Unpack(kv.Value, &next.settings)
+		case key == keyViewing:
+			next.viewing = viewingRecord{}
+			err = fleetapi.Unpack(kv.Value, &next.viewing)
 		case strings.HasPrefix(key, keyMembers):
 			err = decodePage(key, kv.Value, pages)
 		case key == keyLeader && kv.Version == 0:
@@ -91,6 +105,9 @@ func (r *records) with(revision int64, writes []*mvccpb.KeyValue) (*records, err
 		if err != nil {
 			return nil, fmt.Errorf("the record %s: %w", kv.Key, err)
 		}
+	}
+	if len(next.settings.Viewing) == 0 && next.settings.Meters == (title.Hash{}) {
+		next.settings.Viewing, next.settings.Meters = next.viewing.Viewing, next.viewing.Meters
 	}
 	next.roster = r.roster.with(pages)
 	return &next, nil

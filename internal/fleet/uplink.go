@@ -45,6 +45,8 @@ type receipt struct {
 	Edition    int64
 	// Hot lists the tracks for access points to stock.
 	Hot []demand.Hot `cbor:",omitempty"`
+	// Revision is how far the leader's node has followed etcd.
+	Revision int64 `cbor:",omitempty"`
 }
 
 // summarise asks the desk for a summary at every tick, since that is how it notices silence, and
@@ -81,10 +83,14 @@ func (n *node) deliver(ctx context.Context, s *summary) int64 {
 		n.guides.setBulletin(flow.ReadBulletin(answer.Entries, answer.EntryBytes))
 	}
 	n.hot.Store(new(append([]demand.Hot{}, answer.Hot...))) // An agent would read nil as no news.
+	followed := n.mirror.records().revision
 	n.office.mu.Lock()
 	defer n.office.mu.Unlock()
 	n.office.desk.Ack(answer.Ack)
-	n.office.answered = time.Now()
+	// A node that has dropped out of etcd may still reach the leader, and would pass on no revocation.
+	if followed >= n.office.awaited {
+		n.office.answered, n.office.awaited = time.Now(), answer.Revision
+	}
 	return answer.Edition
 }
 
@@ -120,5 +126,7 @@ func (n *node) takeSummary(_ *http.Request, s summary) (receipt, error) {
 	if t == nil {
 		return receipt{}, errNoLeader
 	}
-	return t.summary(&s), nil
+	answer := t.summary(&s)
+	answer.Revision = n.mirror.records().revision
+	return answer, nil
 }

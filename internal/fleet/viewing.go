@@ -1,6 +1,7 @@
 package fleet
 
 import (
+	"context"
 	"maps"
 	"net/http"
 	"slices"
@@ -106,17 +107,50 @@ func (t *term) storeViewing(batch *viewing.Batch) (err error) {
 		if err != nil {
 			return err
 		}
-		months[month], err = putValue(t, before.Plus(added))
+		months[month], err = putValueIn(t, keyViewingBlobs, before.Plus(added))
 		if err != nil {
 			return err
 		}
 	}
 	settings.Viewing = months
-	settings.Meters, err = putValue(t, batch.Marks)
+	settings.Meters, err = putValueIn(t, keyViewingBlobs, batch.Marks)
 	if err != nil {
 		return err
 	}
 	return t.saveSettings(settings)
+}
+
+// pathSaveViewing has the leader save what it has counted.
+const pathSaveViewing = "/peer/v1/viewing/save"
+
+// saveForBackup has the leader, wherever it is, save the viewing time that tablets have sent. They let go of it
+// at the next save, so a backup that lacked it would be the end of it.
+func (n *node) saveForBackup(ctx context.Context) error {
+	if t := n.leading(); t != nil {
+		return t.saveViewing()
+	}
+	ctx, leader, stop, err := n.towardLeader(ctx)
+	if err != nil {
+		return err
+	}
+	defer stop()
+	request, err := http.NewRequestWithContext(ctx, http.MethodPost, leader+pathSaveViewing, nil)
+	if err != nil {
+		return err
+	}
+	answer, err := n.host.PeerHTTP.Do(request) //nolint:bodyclose // Decode closes it.
+	if err != nil {
+		return err
+	}
+	return wire.CBOR.Decode(answer, maxSummaryBytes, nil)
+}
+
+func (n *node) serveSaveViewing(http.ResponseWriter, *http.Request) error {
+	t := n.leading()
+	if t == nil {
+		return errNoLeader
+	}
+	return t.saveViewing()
 }
 
 // listViewing saves first, so that no later answer has less.

@@ -1,6 +1,7 @@
 package origin
 
 import (
+	"context"
 	"net"
 	"net/http"
 	"net/url"
@@ -8,6 +9,7 @@ import (
 
 	"velmora.example/roadside.git/internal/origin/catalogue"
 	"velmora.example/roadside.git/internal/originapi"
+	"velmora.example/roadside.git/internal/pause"
 	"velmora.example/roadside.git/internal/trust"
 	"velmora.example/roadside.git/internal/wire"
 )
@@ -36,6 +38,29 @@ func actorOf(r *http.Request) catalogue.Actor {
 	return catalogue.Actor{Who: caller.Subject(), From: host, Serial: caller.Serial}
 }
 
+const (
+	// recentEntries of the audit log stay in etcd, which is some nights of releases. An entry must be old enough that
+	// its command has ended.
+	recentEntries = 2 * catalogue.PartEntries
+	archiveEvery  = 2 * time.Second
+)
+
+// archiveAudit keeps the audit log from filling etcd, until ctx ends. Any node may, and one that sees another at it waits.
+func (s *service) archiveAudit(ctx context.Context) {
+	var seen string
+	for pause.For(ctx, time.Duration(s.config.Number)*archiveEvery) {
+		entries, archived := s.catalogue.Unarchived()
+		due := entries > recentEntries+catalogue.PartEntries && archived == seen
+		for seen = archived; due; {
+			moved, err := s.catalogue.ArchivePart(ctx, s, recentEntries)
+			if err != nil && ctx.Err() == nil {
+				s.config.Log.Warn("can't archive the audit log yet", "error", err)
+			}
+			due = moved && err == nil
+		}
+	}
+}
+
 func (s *service) actions(r *http.Request) ([]originapi.Action, error) {
 	query := r.URL.Query()
 	var since time.Time
@@ -45,5 +70,5 @@ func (s *service) actions(r *http.Request) ([]originapi.Action, error) {
 			return nil, wire.Errorf(http.StatusBadRequest, "since must be a time such as 2027-01-06T09:00:00Z, not %.80q", query.Get("since"))
 		}
 	}
-	return s.catalogue.Actions(r.Context(), query.Get("after"), since)
+	return s.catalogue.Actions(r.Context(), s, query.Get("after"), since)
 }

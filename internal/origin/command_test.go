@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"net/http"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -24,7 +25,9 @@ import (
 // faultyWrites has a say in each transaction that is a step of a command.
 type faultyWrites struct {
 	clientv3.KV
-	fault func(commit func() (*clientv3.TxnResponse, error)) (*clientv3.TxnResponse, error)
+	// wholeReads counts the readings of all records.
+	wholeReads atomic.Int32
+	fault      func(commit func() (*clientv3.TxnResponse, error)) (*clientv3.TxnResponse, error)
 }
 
 type faultyTxn struct {
@@ -35,6 +38,13 @@ type faultyTxn struct {
 
 func (f *faultyWrites) Txn(ctx context.Context) clientv3.Txn {
 	return &faultyTxn{Txn: f.KV.Txn(context.WithoutCancel(ctx)), kv: f}
+}
+
+func (f *faultyWrites) Get(ctx context.Context, key string, options ...clientv3.OpOption) (*clientv3.GetResponse, error) {
+	if key == "\x00" {
+		f.wholeReads.Add(1)
+	}
+	return f.KV.Get(ctx, key, options...)
 }
 
 func (f *faultyTxn) If(conditions ...clientv3.Cmp) clientv3.Txn {
@@ -128,6 +138,41 @@ func TestAWriteThatARevocationOvertakesChangesNothing(t *testing.T) {
 	_, err := withdrawOnce(t.Context(), faulty)
 	require.Equal(t, http.StatusForbidden, wire.Status(err))
 	requirePlays(t, c, "film", film)
+}
+
+func TestOnlyARefusalThatNoRaceExplainsHasAllRecordsReadAgain(t *testing.T) {
+	t.Parallel()
+	c, faulty, etcd := withFaultyCatalogue(t)
+	publish(c, "film", 1)
+	etcd.fault = func(commit func() (*clientv3.TxnResponse, error)) (*clientv3.TxnResponse, error) {
+		etcd.fault = nil
+		publish(c, "film", 2)
+		return commit()
+	}
+	_, err := withdrawOnce(t.Context(), faulty)
+	require.Equal(t, http.StatusPreconditionFailed, wire.Status(err))
+	require.EqualValues(t, 1, etcd.wholeReads.Load())
+
+	// Conditions that hold by the mirror can have failed only on a damaged record.
+	conditions, err := etcd.Get(t.Context(), "origin/head/refused")
+	require.NoError(t, err)
+	require.Len(t, conditions.Kvs, 1)
+	_, err = etcd.KV.Txn(t.Context()).Then(stored(t, "origin/head/refused", []int{}), clientv3.OpPut("origin/head", "refused")).Commit()
+	require.NoError(t, err)
+	require.NoError(t, faulty.Sync(t.Context()))
+	require.EqualValues(t, 2, etcd.wholeReads.Load())
+}
+
+func TestRevokingAnUnknownNameSaysSo(t *testing.T) {
+	t.Parallel()
+	c := origintest.Start(t, 1, nil)
+	_, err := c.Operator.Tokens(t.Context(), trust.RoleTablet, []string{"bus-17"})
+	require.NoError(t, err)
+	for name, want := range map[string]bool{"Bus-17": false, "bus-17": true} {
+		known, err := c.Operator.RevokeKnown(t.Context(), originapi.Subject{Role: trust.RoleTablet, Name: name})
+		require.NoError(t, err)
+		require.Equal(t, want, known, name)
+	}
 }
 
 func TestEachBatchOfTokensIsIssuedOnceThoughEveryWriteTimesOut(t *testing.T) {

@@ -71,6 +71,9 @@ type Host struct {
 	Metrics   *prometheus.Registry
 	History   history.Sink
 	Log       *slog.Logger
+
+	// BeforeBackup may be set by Mount, to save what the part has only in memory. A backup goes on if it fails.
+	BeforeBackup func(context.Context) error
 }
 
 // Services are the node's operations that a mounted part may call.

@@ -75,11 +75,26 @@ func (s *service) operatorRoutes() map[string]wire.Handler {
 		"POST " + originapi.PathTokens: command(s, listBytes, func(r *http.Request, t originapi.TokenRequest) ([]trust.Token, error) {
 			return s.IssueTokens(r.Context(), t)
 		}),
-		"POST " + originapi.PathRevoke: command(s, smallBytes, func(r *http.Request, subject originapi.Subject) (originapi.Subject, error) {
-			return subject, s.Revoke(r.Context(), subject)
+		"POST " + originapi.PathRevoke: command(s, smallBytes, func(r *http.Request, subject originapi.Subject) (originapi.Revoked, error) {
+			answer := originapi.Revoked{Subject: subject, Unknown: !s.catalogue.Knows(s.config.Authority, subject)}
+			return answer, s.Revoke(r.Context(), subject)
 		}),
-		"GET " + originapi.PathBackup: wire.Query(wire.CBOR, s.snapshot),
+		"GET " + originapi.PathBackup: wire.Query(wire.CBOR, s.backUp),
 	}
+}
+
+// backUp does without what the mounted part can't save, since a backup is most wanted when something is wrong.
+func (s *service) backUp(r *http.Request) (originapi.Snapshot, error) {
+	if s.lent.BeforeBackup != nil {
+		const saveWait = 10 * time.Second
+		ctx, cancel := context.WithTimeout(r.Context(), saveWait)
+		defer cancel()
+		err := s.lent.BeforeBackup(ctx)
+		if err != nil {
+			s.config.Log.Warn("the backup may lack the last minutes' viewing time", "error", err)
+		}
+	}
+	return s.snapshot(r)
 }
 
 // operatorsOnly brings the mirror up to date between two checks of the caller. So a revocation

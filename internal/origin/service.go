@@ -37,6 +37,8 @@ type service struct {
 	mux      *http.ServeMux
 	// mounted has the mounted part's metrics.
 	mounted *prometheus.Registry
+	// lent is what the mounted part was given, with what it has set there.
+	lent *Host
 }
 
 // serve answers requests and looks after the stores, until ctx ends.
@@ -69,8 +71,9 @@ func (n *Node) serve(ctx context.Context, etcd *clientv3.Client) error {
 			return err
 		}
 		s.routes()
+		s.lent = s.host(etcd)
 		if n.config.Mount != nil {
-			run, err := n.config.Mount(ctx, s.host(etcd))
+			run, err := n.config.Mount(ctx, s.lent)
 			if err != nil {
 				return err
 			}
@@ -90,6 +93,7 @@ func (n *Node) serve(ctx context.Context, etcd *clientv3.Client) error {
 		group.Go(func() error { s.saveRevocations(ctx); return nil })
 		group.Go(func() error { s.examineTitles(ctx); return nil })
 		group.Go(func() error { s.recordKeys(ctx); return nil })
+		group.Go(func() error { s.archiveAudit(ctx); return nil })
 		group.Go(func() error { s.recorder.run(ctx); return nil })
 		n.service.Store(s)
 		n.config.Log.Info("serving", "address", n.Addr(), "era", s.catalogue.Era())

@@ -95,6 +95,14 @@ type Subject struct {
 	Name string     `json:"name"`
 }
 
+// Revoked answers a revocation.
+type Revoked struct {
+	Subject
+	// Unknown is set if the origin had no record of a credential or token of that name. It is revoked all the
+	// same, since a restore or "credentials issue" leaves some off the record.
+	Unknown bool `json:"unknown,omitempty"`
+}
+
 // TokenRequest asks for one enrolment token for each name.
 type TokenRequest struct {
 	Role  trust.Role `json:"role"`

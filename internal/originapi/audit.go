@@ -13,12 +13,12 @@ import (
 // With &since=TIME, in RFC 3339, it leaves out those from before then.
 const PathAudit = "/v1/audit"
 
-// Unsettled is the problem of an action that has begun, for as long as nothing else is known.
+// Unsettled is the problem of a command of several steps, from its first until its last.
 const Unsettled = "not known to have ended"
 
 // Action is an entry of the audit log.
 type Action struct {
-	// ID sorts after that of every action which was acknowledged before this one began.
+	// ID sorts after that of every action which was committed before this one.
 	ID string `json:"id" cbor:"-"`
 	// Time is by the clock of the node that took the request.
 	Time time.Time `json:"time"`

@@ -195,7 +195,7 @@ func (c *Client) rounds(ctx context.Context, request Request, use func(*http.Res
 
 func (c *Client) wait(request Request) time.Duration {
 	switch {
-	case len(c.URLs) == 1:
+	case len(c.URLs) == 1 || request.Path == PathBackup: // A snapshot reads all of etcd.
 		return max(request.Wait, slowWait)
 	case request.Wait > 0:
 		return request.Wait

@@ -54,5 +54,13 @@ func (c *Client) Reinstate(ctx context.Context, list *trust.RevocationList) erro
 
 // Revoke ends every credential and unused token of a subject.
 func (c *Client) Revoke(ctx context.Context, subject Subject) error {
-	return c.Call(ctx, wire.JSON, http.MethodPost, PathRevoke, subject, nil)
+	_, err := c.RevokeKnown(ctx, subject)
+	return err
+}
+
+// RevokeKnown is Revoke, and reports whether the origin knew the subject.
+func (c *Client) RevokeKnown(ctx context.Context, subject Subject) (bool, error) {
+	var answer Revoked
+	err := c.Call(ctx, wire.JSON, http.MethodPost, PathRevoke, subject, &answer)
+	return !answer.Unknown, err
 }

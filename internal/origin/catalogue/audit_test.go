@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/require"
+	"go.etcd.io/etcd/api/v3/mvccpb"
 
 	"velmora.example/roadside.git/internal/originapi"
 )
@@ -22,14 +23,14 @@ func TestAPageOfTheAuditLogBeginsAtTheFirstEntryThatIsNewEnough(t *testing.T) {
 			action.Time = start.Add(time.Hour)
 		}
 		key := auditPrefix + id(i)
-		require.NoError(t, index.apply(key, []byte(encodeValue(key, action)), 0, false))
+		require.NoError(t, index.add(&mvccpb.KeyValue{Key: []byte(key), Value: []byte(encodeValue(key, action))}))
 	}
-	require.Len(t, index, entries)
+	require.Len(t, index.entries, entries)
 
 	var pages []string
 	since := start.Add((entries - 3) * time.Second)
-	for first, last, found := index.page("", since); found; first, last, found = index.page(last, since) {
-		pages = append(pages, first+" to "+last)
+	for page := index.page("", since); len(page) > 0; page = index.page(page[len(page)-1].id, since) {
+		pages = append(pages, page[0].id+" to "+page[len(page)-1].id)
 	}
 	require.Equal(t, []string{"0007 to 0256", "0997 to 0999"}, pages)
 }

@@ -9,6 +9,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"maps"
 	"net/http"
 	"slices"
 	"strings"
@@ -31,9 +32,6 @@ const (
 	root = "origin/"
 	// headKey is written by every transaction, so that its revision tells how far a mirror must be.
 	headKey = root + "head"
-	// refused is the head's value after a transaction whose conditions did not hold. A damaged record
-	// makes them fail on its own node alone, so a mirror reads all records anew before it goes on.
-	refused = "refused"
 	// firstKey sorts before every key.
 	firstKey = "\x00"
 
@@ -78,6 +76,7 @@ type Catalogue struct {
 	keySteps     *table[trust.Step]
 	restorations *table[restoration]
 	audit        auditIndex
+	auditParts   *table[auditPart]
 	// endedAt has the step of the keys at which each row of ended was written. An earlier release kept none.
 	endedAt *table[trust.Step]
 	// newlyEnded has the subjects whose rows of ended the publisher has yet to take.
@@ -124,6 +123,7 @@ func New(etcd *clientv3.Client, revocations *trust.Revocations) *Catalogue {
 	c.holders = newTable[holder]("holder", nil)
 	c.keySteps = newTable[trust.Step]("keys", nil)
 	c.restorations = newTable[restoration]("restoration", nil)
+	c.auditParts = newTable("auditpart", func(last string, _ auditPart, _ bool) { c.audit.dropThrough(last) })
 	return c
 }
 
@@ -142,10 +142,13 @@ func wake(signal *chan struct{}) {
 
 // Follow keeps the mirror up to date until ctx ends, or it meets a record that it can't read.
 func (c *Catalogue) Follow(ctx context.Context) error {
-	known := map[string]bool{}
-	for ; ctx.Err() == nil; pause.For(ctx, retryPause) {
-		load, cancel := context.WithTimeout(ctx, retryWait)
+	known := revisions{}
+	for wait := retryWait; ctx.Err() == nil; pause.For(ctx, retryPause) {
+		load, cancel := context.WithTimeout(ctx, wait)
 		all, err := c.etcd.Get(load, firstKey, clientv3.WithFromKey())
+		if load.Err() != nil && c.answers(ctx) { // It is the size that takes the time.
+			wait *= 2
+		}
 		cancel()
 		if err != nil {
 			continue
@@ -163,51 +166,67 @@ func (c *Catalogue) Follow(ctx context.Context) error {
 	return nil
 }
 
-// reloadEvents gives the events that bring a mirror of the known keys to a full reading.
-func reloadEvents(known map[string]bool, all *clientv3.GetResponse) (events []*clientv3.Event) {
-	for key := range known {
-		events = append(events, &clientv3.Event{Type: clientv3.EventTypeDelete, Kv: &mvccpb.KeyValue{Key: []byte(key)}})
-	}
+// answers reports whether etcd has a majority.
+func (c *Catalogue) answers(ctx context.Context) bool {
+	ctx, cancel := context.WithTimeout(ctx, attemptWait)
+	defer cancel()
+	_, err := c.etcd.Get(ctx, headKey)
+	return err == nil
+}
+
+// revisions has the revision of each key that a mirror has taken in.
+type revisions map[string]int64
+
+// reloadEvents gives the events that bring a mirror of the known keys to a full reading. They are few, since
+// requests wait while they are applied.
+func reloadEvents(known revisions, all *clientv3.GetResponse) []*clientv3.Event {
+	var deletes, puts []*clientv3.Event
+	gone := maps.Clone(known)
 	for _, kv := range all.Kvs {
-		if strings.HasPrefix(string(kv.Key), root) {
-			events = append(events, &clientv3.Event{Type: clientv3.EventTypePut, Kv: kv})
+		key := string(kv.Key)
+		delete(gone, key)
+		if strings.HasPrefix(key, root) && known[key] != kv.ModRevision {
+			puts = append(puts, &clientv3.Event{Type: clientv3.EventTypePut, Kv: kv})
 		}
 	}
-	return events
+	for key := range gone {
+		deletes = append(deletes, &clientv3.Event{Type: clientv3.EventTypeDelete, Kv: &mvccpb.KeyValue{Key: []byte(key)}})
+	}
+	return append(deletes, puts...)
 }
 
 // watch returns nil when the watch ends, as it does if etcd has compacted what comes next.
-func (c *Catalogue) watch(ctx context.Context, known map[string]bool, from int64) error {
+func (c *Catalogue) watch(ctx context.Context, known revisions, from int64) error {
 	// Without RequireLeader, a watch on an etcd node that is cut off stays silent for ever.
 	ctx, cancel := context.WithCancel(clientv3.WithRequireLeader(ctx))
 	defer cancel()
 	for news := range c.etcd.Watch(ctx, root, clientv3.WithPrefix(), clientv3.WithRev(from)) {
-		if slices.ContainsFunc(news.Events, isRefusal) {
-			return nil
+		if len(news.Events) == 0 {
+			continue
 		}
-		if n := len(news.Events); n > 0 {
-			if err := c.apply(known, news.Events, news.Events[n-1].Kv.ModRevision); err != nil {
-				return err
-			}
+		explained, err := c.take(known, news.Events)
+		if err != nil || !explained {
+			return err
 		}
 	}
 	return nil
 }
 
-func isRefusal(event *clientv3.Event) bool {
-	return string(event.Kv.Key) == headKey && string(event.Kv.Value) == refused
-}
-
 // apply takes in whole revisions: etcd never splits one between two watch answers.
-func (c *Catalogue) apply(known map[string]bool, events []*clientv3.Event, revision int64) error {
+func (c *Catalogue) apply(known revisions, events []*clientv3.Event, revision int64) error {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	for _, event := range events {
 		key, deleted := string(event.Kv.Key), event.Type == clientv3.EventTypeDelete
-		setOrDelete(known, key, true, !deleted)
+		setOrDelete(known, key, event.Kv.ModRevision, !deleted)
+		if !deleted {
+			if err := c.audit.add(event.Kv); err != nil {
+				return err
+			}
+		}
 		for _, apply := range []func(string, []byte, int64, bool) error{
 			c.cluster.apply, c.titles.apply, c.versions.apply, c.blobs.apply, c.garbage.apply, c.sweepers.apply, c.tokens.apply,
-			c.serials.apply, c.ended.apply, c.endedAt.apply, c.since.apply, c.holders.apply, c.keySteps.apply, c.restorations.apply, c.audit.apply,
+			c.serials.apply, c.ended.apply, c.endedAt.apply, c.since.apply, c.holders.apply, c.keySteps.apply, c.restorations.apply, c.auditParts.apply,
 		} {
 			if err := apply(key, event.Kv.Value, event.Kv.ModRevision, deleted); err != nil {
 				return err
@@ -288,7 +307,7 @@ func (c *Catalogue) write(ctx context.Context, conditions []clientv3.Cmp, ops ..
 	ctx, cancel := context.WithTimeout(ctx, attemptWait)
 	defer cancel()
 	ops = append(slices.Clip(ops), clientv3.OpPut(headKey, ""))
-	result, err := c.etcd.Txn(ctx).If(conditions...).Then(ops...).Else(clientv3.OpPut(headKey, refused)).Commit()
+	result, err := c.etcd.Txn(ctx).If(conditions...).Then(ops...).Else(refusalOf(conditions)...).Commit()
 	return c.outcome(err == nil && result.Succeeded, err)
 }
 

@@ -192,8 +192,7 @@ func (m *Command) commit(ctx context.Context, next receipt, conditions []clientv
 	ops = slices.Concat(ops, m.logged(&next))
 	ops = append(ops, clientv3.OpPut(m.key, encodeValue(m.key, next), clientv3.WithLease(lease)), clientv3.OpPut(headKey, ""))
 	guards = append(guards, clientv3.Compare(clientv3.ModRevision(m.key), "=", m.receipt.revision))
-	refusal := clientv3.OpPut(headKey, refused)
-	result, err := c.etcd.Txn(ctx).If(guards...).Then(clientv3.OpTxn(conditions, ops, []clientv3.Op{refusal})).Else(refusal).Commit()
+	result, err := c.etcd.Txn(ctx).If(guards...).Then(clientv3.OpTxn(conditions, ops, refusalOf(conditions))).Else(refusalOf(guards)...).Commit()
 	if c.lostLease(err) || err == nil && !result.Succeeded {
 		return 0, ErrUnwritten
 	}

@@ -60,6 +60,16 @@ func (c *Catalogue) Revoke(ctx context.Context, authority *trust.Authority, subj
 	return c.Sync(ctx)
 }
 
+// Knows reports whether there is any trace of a subject's credential or token.
+func (c *Catalogue) Knows(authority *trust.Authority, subject originapi.Subject) bool {
+	key := trust.Identity{Role: subject.Role, Name: subject.Name}.Subject()
+	c.mu.RLock()
+	defer c.mu.RUnlock()
+	_, recorded := c.holders.rows[key]
+	_, invited := c.tokens.rows[key]
+	return recorded || invited || c.serials.rows[key].value != "" || inFolder(authority, key)
+}
+
 // RevocationKey gives the key that is written when one of a subject's credentials is ended.
 func (c *Catalogue) RevocationKey(id trust.Identity) string { return c.ended.prefix + id.Subject() }
 

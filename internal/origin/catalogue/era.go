@@ -113,6 +113,7 @@ func EraIn(record *mvccpb.KeyValue) uint32 {
 func (c *Catalogue) Found(ctx context.Context, era uint32, records []originapi.Record) error {
 	var ops []clientv3.Op
 	for _, record := range records {
+		record = forRestore(record)
 		ops = append(ops, clientv3.OpPut(string(record.Key), string(record.Value)))
 	}
 	unfounded := clientv3.Compare(clientv3.ModRevision(c.cluster.prefix+clusterName), "=", 0)
@@ -143,7 +144,7 @@ func (c *Catalogue) Snapshot(ctx context.Context) (originapi.Snapshot, error) {
 		for _, kv := range page.Kvs {
 			key := string(kv.Key)
 			if kv.Lease == 0 && !c.passing(key) {
-				snapshot.Records = append(snapshot.Records, originapi.Record{Key: kv.Key, Value: kv.Value})
+				snapshot.Records = append(snapshot.Records, forBackup(kv))
 			}
 			for _, apply := range []func(string, []byte, int64, bool) error{settings.apply, versions.apply, blobs.apply} {
 				if err := apply(key, kv.Value, kv.ModRevision, false); err != nil {

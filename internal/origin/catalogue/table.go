@@ -5,11 +5,13 @@ import (
 	"errors"
 	"fmt"
 	"hash/crc32"
+	"slices"
 	"strings"
 
 	"go.etcd.io/etcd/api/v3/mvccpb"
 	clientv3 "go.etcd.io/etcd/client/v3"
 
+	"velmora.example/roadside.git/internal/originapi"
 	"velmora.example/roadside.git/internal/wire"
 )
 
@@ -26,6 +28,12 @@ func encodeValue(key string, v any) string {
 	}
 	value := append([]byte{valueFormat}, body...)
 	return string(binary.BigEndian.AppendUint32(value, checksum(key, value)))
+}
+
+// moved gives an intact value under another key.
+func moved(value []byte, key string) originapi.Record {
+	body := slices.Clip(value[:len(value)-crc32.Size])
+	return originapi.Record{Key: []byte(key), Value: binary.BigEndian.AppendUint32(body, checksum(key, body))}
 }
 
 func decodeValue(key string, value []byte, v any) error {

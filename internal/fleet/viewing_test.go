@@ -1,0 +1,76 @@
+package fleet_test
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+	clientv3 "go.etcd.io/etcd/client/v3"
+
+	"velmora.example/roadside.git/internal/backup"
+	"velmora.example/roadside.git/internal/fleet"
+	"velmora.example/roadside.git/internal/fleetapi"
+	"velmora.example/roadside.git/internal/origin"
+	"velmora.example/roadside.git/internal/trust"
+	"velmora.example/roadside.git/internal/viewing"
+)
+
+// claimHarbour sends one and the same statement of 24 s.
+func (r *rig) claimHarbour() {
+	statement := viewing.Statement{Number: 1, Entries: []viewing.Entry{{Month: viewing.MonthOf(time.Now()), Title: "harbour", Seconds: 24}}}
+	_, err := r.Operator.ClaimViewing(r.t.Context(), &viewing.Claim{Meter: 7, Statements: []viewing.Statement{statement}})
+	require.NoError(r.t, err)
+}
+
+func (r *rig) requireHarbourWatchedOnce() {
+	r.t.Helper()
+	rows, err := r.client.Viewing(r.t.Context(), "")
+	require.NoError(r.t, err)
+	require.Len(r.t, rows, 1)
+	require.EqualValues(r.t, 24, rows[0].Seconds)
+}
+
+func TestABackupHasTheViewingTimeThatWasSentBeforeIt(t *testing.T) {
+	t.Parallel()
+	r, dir := newOrigin(t, 3, fleet.Config{}), t.TempDir()
+	status := r.await(func(s *fleetapi.Status) bool { return leaderOf(s) >= 0 })
+	r.claimHarbour()
+	follower := r.Client(r.Credential(trust.RoleOperator, "ana"), (leaderOf(&status)+1)%3)
+	r.Await(func() error { // It knows who leads.
+		_, err := fleetapi.NewClient(follower).Status(t.Context())
+		return err
+	})
+	_, err := backup.Save(t.Context(), follower, r.Authority.Bundle, dir)
+	require.NoError(t, err)
+	r.Stop(0, 1, 2)
+	for i := range r.Configs {
+		r.Configs[i].Dir = t.TempDir()
+	}
+	_, err = origin.Restore(t.Context(), dir, r.Configs[0].Storage, r.Authority.Bundle)
+	require.NoError(t, err)
+	r.StartAll()
+	r.requireHarbourWatchedOnce()
+}
+
+func TestViewingTimeOutlastsALeaderThatKnowsNone(t *testing.T) {
+	t.Parallel()
+	var host *origin.Host
+	r, ctx := hosted(t, func(h *origin.Host) { host = h }), t.Context()
+	r.claimHarbour()
+	r.requireHarbourWatchedOnce()
+
+	// Such a leader rewrites the settings, and deletes the blobs of its list that those don't name.
+	settings, err := fleetapi.Pack(struct{ Held bool }{true})
+	require.NoError(t, err)
+	listed, err := host.Etcd.Get(ctx, "fleet/blobs/", clientv3.WithPrefix())
+	require.NoError(t, err)
+	require.Empty(t, listed.Kvs)
+	_, err = host.Etcd.Txn(ctx).Then(clientv3.OpPut("fleet/followed/settings", string(settings)), clientv3.OpDelete("fleet/followed/leader")).Commit()
+	require.NoError(t, err)
+
+	r.Stop(0)
+	r.StartAll()
+	r.requireHarbourWatchedOnce()
+	r.claimHarbour()
+	r.requireHarbourWatchedOnce()
+}

@@ -1,0 +1,151 @@
+package catalogue
+
+import (
+	"bytes"
+	"compress/gzip"
+	"context"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io"
+	"slices"
+	"strings"
+	"time"
+
+	clientv3 "go.etcd.io/etcd/client/v3"
+
+	"velmora.example/roadside.git/internal/originapi"
+	"velmora.example/roadside.git/internal/title"
+)
+
+// Every node reads all of etcd at its start, at each check of its database and for each backup. So the audit log,
+// which only grows, leaves etcd in parts. Each is a blob of gzipped lines of JSON, which one record names.
+
+const (
+	// PartEntries is traded between the records that stay in etcd, and the bytes that are read for one page.
+	PartEntries = 5000
+	// mostPartBytes keeps a part of long entries within a blob.
+	mostPartBytes = 8 << 20
+)
+
+// Archive keeps blobs for good.
+type Archive interface {
+	PutBlob(ctx context.Context, data []byte) (title.Hash, error)
+	GetBlob(ctx context.Context, digest title.Hash) ([]byte, error)
+}
+
+// auditPart is named by the ID of its last entry.
+type auditPart struct {
+	Last    string
+	Blob    title.Hash
+	Entries int
+	// Newest is the latest of their times.
+	Newest time.Time
+}
+
+// partsAfter gives, in order, those that may have an entry after an ID that is no older than since. It needs the lock.
+func (c *Catalogue) partsAfter(after string, since time.Time) (parts []auditPart) {
+	for last, part := range c.auditParts.rows {
+		if last > after && !part.value.Newest.Before(since) {
+			parts = append(parts, part.value)
+		}
+	}
+	slices.SortFunc(parts, func(a, b auditPart) int { return strings.Compare(a.Last, b.Last) })
+	return parts
+}
+
+// readPart gives one entry that says so in place of a part that a restore had to do without.
+func (c *Catalogue) readPart(ctx context.Context, archive Archive, part auditPart) (actions []originapi.Action, err error) {
+	if !c.HasBlob(part.Blob) {
+		problem := fmt.Sprintf("the %d entries up to here are lost", part.Entries)
+		return []originapi.Action{{ID: part.Last, Time: part.Newest, What: "audit", Problem: problem}}, nil
+	}
+	packed, err := archive.GetBlob(ctx, part.Blob)
+	if err != nil {
+		return nil, fmt.Errorf("the audit log up to %s: %w", part.Newest.Format(time.RFC3339), err)
+	}
+	lines, err := gzip.NewReader(bytes.NewReader(packed))
+	if err != nil {
+		return nil, err
+	}
+	for decoder := json.NewDecoder(lines); ; {
+		var action originapi.Action
+		err = decoder.Decode(&action)
+		if errors.Is(err, io.EOF) {
+			return actions, nil
+		} else if err != nil {
+			return nil, err
+		}
+		actions = append(actions, action)
+	}
+}
+
+// Unarchived counts the entries of the audit log that are in etcd, and gives the ID of the last that is not.
+func (c *Catalogue) Unarchived() (entries int, archived string) {
+	c.mu.RLock()
+	defer c.mu.RUnlock()
+	return len(c.audit.entries), c.audit.archived
+}
+
+// ArchivePart moves the oldest entries of the audit log to the archive, if more than keep would stay there.
+func (c *Catalogue) ArchivePart(ctx context.Context, archive Archive, keep int) (moved bool, err error) {
+	err = c.Update(ctx, func() error {
+		c.mu.RLock()
+		moved = len(c.audit.entries) > keep+PartEntries
+		oldest, revision := slices.Clone(c.audit.entries[:min(PartEntries, len(c.audit.entries))]), c.revision
+		c.mu.RUnlock()
+		if !moved {
+			return nil
+		}
+		part, packed, err := c.pack(ctx, oldest)
+		if err != nil {
+			return err
+		}
+		part.Blob, err = archive.PutBlob(ctx, packed)
+		if err != nil {
+			return err
+		}
+		return c.commitPart(ctx, part, revision)
+	})
+	return moved, err
+}
+
+// pack makes a part of as many of the entries as fit.
+func (c *Catalogue) pack(ctx context.Context, entries []indexed) (part auditPart, packed []byte, err error) {
+	actions, err := c.readEntries(ctx, entries)
+	if err != nil {
+		return part, nil, err
+	}
+	var buffer bytes.Buffer
+	lines := gzip.NewWriter(&buffer)
+	encoder := json.NewEncoder(lines)
+	for _, action := range actions {
+		err = encoder.Encode(action)
+		if err != nil {
+			return part, nil, err
+		}
+		part.Last = action.ID
+		part.Entries++
+		if action.Time.After(part.Newest) {
+			part.Newest = action.Time
+		}
+		if buffer.Len() > mostPartBytes {
+			break
+		}
+	}
+	err = lines.Close()
+	return part, buffer.Bytes(), err
+}
+
+// commitPart names a part that was read at a revision, and deletes the keys below all that are not in the archive.
+// Keys are not quite in the order of IDs, so a few that it has may stay until the next part.
+func (c *Catalogue) commitPart(ctx context.Context, part auditPart, revision int64) error {
+	c.mu.RLock()
+	end := slices.MinFunc(c.audit.after(part.Last), byKey).key // Every part leaves an entry.
+	c.mu.RUnlock()
+	unchanged := []clientv3.Cmp{
+		clientv3.Compare(clientv3.ModRevision(c.auditParts.prefix), "<", revision+1).WithPrefix(),
+		clientv3.Compare(clientv3.ModRevision(auditPrefix), "<", revision+1).WithRange(end),
+	}
+	return c.write(ctx, unchanged, c.auditParts.put(part.Last, part), clientv3.OpDelete(auditPrefix, clientv3.WithRange(end)))
+}
