@@ -104,6 +104,10 @@ func registryOf(known []fleetapi.AP, match string) (importer.Registry, error) {
 func addList(cmd *cobra.Command, client *fleetapi.Client, path string, usual fleetapi.Site, match string) error {
 	ctx, physics := cmd.Context(), scenario.Reference()
 	physics.StorageGB, physics.BackhaulMbps = usual.StorageGB, usual.BackhaulMbps
+	sinceReading, err := client.Marked(ctx)
+	if err != nil {
+		return err
+	}
 	known, err := client.APs(ctx)
 	if err != nil {
 		return err
@@ -127,7 +131,7 @@ func addList(cmd *cobra.Command, client *fleetapi.Client, path string, usual fle
 		health[ap.Name] = ap.Health
 	}
 	sites := slices.DeleteFunc(fleetapi.Sites(city), func(site fleetapi.Site) bool { return health[site.Name] == fleetapi.HealthRetired })
-	err = client.Register(ctx, sites)
+	err = client.Register(sinceReading, sites)
 	if err != nil {
 		return err
 	}

@@ -7,6 +7,7 @@ import (
 	"strings"
 
 	"velmora.example/roadside.git/internal/fleetapi"
+	"velmora.example/roadside.git/internal/origin"
 	"velmora.example/roadside.git/internal/originapi"
 	"velmora.example/roadside.git/internal/trust"
 )
@@ -18,23 +19,26 @@ const (
 	mostObjectBytes = 400 << 10
 )
 
-// entryFor gives a command's entry in the audit log, or nil if the origin logs it itself, name by name.
-func entryFor(r *http.Request, in any) (*originapi.Action, error) {
-	if r.URL.Path == fleetapi.PathTokens || r.URL.Path == fleetapi.PathRevoke {
-		return nil, nil
+// orderFor says what a command does. The origin logs a credential's changes itself, name by name.
+func orderFor(r *http.Request, in any) (origin.Order, error) {
+	switch r.URL.Path {
+	case fleetapi.PathTokens:
+		return origin.Order{Intent: originapi.Action{What: "token", Objects: objectsOf(in)}}, nil
+	case fleetapi.PathRevoke:
+		return origin.Order{Intent: originapi.Action{What: "revoke", Objects: objectsOf(in)}}, nil
 	}
 	detail := r.URL.Query().Encode()
 	if r.URL.Path != fleetapi.PathCity {
 		body, err := json.Marshal(in)
 		if err != nil {
-			return nil, err
+			return origin.Order{}, err
 		}
 		detail = string(body)
 	}
 	if len(detail) > mostDetailBytes {
 		detail = fmt.Sprintf("%s... (%d bytes)", strings.ToValidUTF8(detail[:mostDetailBytes], ""), len(detail))
 	}
-	entry := &originapi.Action{What: strings.TrimPrefix(r.URL.Path, "/v1/"), Detail: detail}
+	entry := originapi.Action{What: strings.TrimPrefix(r.URL.Path, "/v1/"), Detail: detail}
 	room := mostObjectBytes
 	for _, object := range objectsOf(in) {
 		room -= len(object) + 2 // and the most that CBOR adds
@@ -43,12 +47,11 @@ func entryFor(r *http.Request, in any) (*originapi.Action, error) {
 		}
 		entry.Objects = append(entry.Objects, object)
 	}
-	return entry, nil
+	return origin.Order{Intent: entry, Logged: true}, nil
 }
 
 // objectsOf gives the titles and the access points' subjects that a command names.
 func objectsOf(in any) (objects []string) {
-	site := func(name string) string { return trust.Identity{Role: trust.RoleAP, Name: name}.Subject() }
 	switch in := in.(type) {
 	case []fleetapi.Forecast:
 		for _, forecast := range in {
@@ -56,12 +59,12 @@ func objectsOf(in any) (objects []string) {
 		}
 	case []fleetapi.Site:
 		for _, s := range in {
-			objects = append(objects, site(s.Name))
+			objects = append(objects, trust.Subjects(trust.RoleAP, s.Name)...)
 		}
 	case fleetapi.Names:
-		for _, name := range in.Names {
-			objects = append(objects, site(name))
-		}
+		return trust.Subjects(trust.RoleAP, in.Names...)
+	case fleetapi.TokenRequest:
+		return trust.Subjects(trust.RoleAP, in.Names...)
 	}
 	return objects
 }

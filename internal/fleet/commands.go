@@ -67,6 +67,10 @@ func (t *term) hold(ctx context.Context, in fleetapi.Hold) (done, error) {
 	}
 	t.writing.Lock()
 	defer t.writing.Unlock()
+	// The plan may have taken minutes, in which the next hold began.
+	if err := origin.CommandOf(ctx).CheckCurrent(ctx); err != nil {
+		return done{}, err
+	}
 	s := t.settings
 	s.Held = in.Held
 	return done{}, t.endingWith(ctx, done{})(s)

@@ -15,8 +15,10 @@ import (
 
 const (
 	pollEvery = 100 * time.Millisecond
-	// planWait is how long the leader may take over a command that waits for the planner.
-	planWait       = 10 * time.Minute
+	// ProgressEvery is how often the leader says that it is still at work on a command, if it is asked to.
+	ProgressEvery = 2 * time.Second
+	// planWait is how long it may be silent over one that waits for the planner, which leaves it little processor time.
+	planWait       = 30 * time.Second
 	maxAnswerBytes = 1 << 28
 )
 
@@ -28,12 +30,15 @@ type Client struct {
 // NewClient calls the origin through a client that has an operator's credential.
 func NewClient(origin *originapi.Client) *Client { return &Client{origin: origin} }
 
+// Marked is as in originapi.
+func (c *Client) Marked(ctx context.Context) (context.Context, error) { return c.origin.Marked(ctx) }
+
 func (c *Client) get(ctx context.Context, path string, out any) error {
 	return c.origin.Call(ctx, wire.JSON, http.MethodGet, path, nil, out)
 }
 
 func (c *Client) post(ctx context.Context, path string, in, out any) error {
-	return c.origin.Call(ctx, wire.JSON, http.MethodPost, path, in, out)
+	return c.origin.Command(ctx, path, in, out)
 }
 
 // command is post for a request that waits for the planner.
@@ -46,7 +51,12 @@ func (c *Client) command(ctx context.Context, path string, in, out any) error {
 }
 
 func (c *Client) sendAndWait(ctx context.Context, method, path string, body []byte, out any) error {
-	response, err := c.origin.Do(ctx, originapi.Request{Method: method, Path: path, Body: net.Buffers{body}, Wait: planWait}) //nolint:bodyclose // Decode closes it.
+	ctx, err := c.Marked(ctx)
+	if err != nil {
+		return err
+	}
+	request := originapi.Request{Method: method, Path: path, Header: http.Header{originapi.HeaderProgress: {"1"}}, Body: net.Buffers{body}, Wait: planWait}
+	response, err := c.origin.Do(ctx, request) //nolint:bodyclose // Decode closes it.
 	if err != nil {
 		return err
 	}

@@ -44,6 +44,7 @@ func (s *service) routes() {
 	s.mux.Handle(enrolling, s.metrics.counted(enrolling, wire.Endpoint(wire.JSON, smallBytes, s.enrol)))
 	const renewing = "POST " + originapi.PathRenew
 	s.mux.Handle(renewing, s.metrics.counted(renewing, wire.Endpoint(wire.CBOR, originapi.MaxCertificateBytes, s.renew)))
+	s.mux.Handle("GET "+originapi.PathMark, s.guard.Require(wire.OnlyParameters(wire.Query(wire.JSON, s.mark)), trust.RoleOperator))
 	for pattern, handler := range s.operatorRoutes() {
 		handler = wire.OnlyParameters(handler, operatorParameters[pattern]...)
 		s.mux.Handle(pattern, s.metrics.counted(pattern, s.operatorsOnly(handler)))

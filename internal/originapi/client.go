@@ -9,6 +9,8 @@ import (
 	"math/rand/v2"
 	"net"
 	"net/http"
+	"net/http/httptrace"
+	"net/textproto"
 	"slices"
 	"strings"
 	"sync/atomic"
@@ -102,6 +104,9 @@ func (c *Client) Close() {
 // them, and gives its answer to all.
 const HeaderCommand = "Idempotency-Key"
 
+// HeaderProgress asks a node that is at work on a command to say so now and then, with a 102.
+const HeaderProgress = "Roadside-Progress"
+
 // Request is a call, which may be repeated: a node that seems to have failed may have acted on it.
 type Request struct {
 	Method string
@@ -116,12 +121,15 @@ type Request struct {
 	optional bool
 }
 
-// named gives a request that may change something its HeaderCommand.
-func (r Request) named() Request {
+// named gives a request that may change something its HeaderCommand, and any HeaderSeen.
+func (r Request) named(ctx context.Context) Request {
 	if r.Method == http.MethodGet || r.optional {
 		return r
 	}
 	header := http.Header{HeaderCommand: {cryptorand.Text()}}
+	if mark, _ := ctx.Value(markKey{}).(Mark); mark != "" {
+		header.Set(HeaderSeen, string(mark))
+	}
 	maps.Copy(header, r.Header)
 	r.Header = header
 	return r
@@ -229,8 +237,15 @@ func (c *Client) try(ctx context.Context, node int, request Request, wait time.D
 	return use(resp)
 }
 
-// send calls progress each time that some of the body has been taken, so a slow link is not taken for a silent node.
+// send calls progress each time that some of the body has been taken, or the node says that it is at work. So
+// neither a slow link nor a long plan is taken for a silent node.
 func (c *Client) send(ctx context.Context, base string, request Request, progress func()) (*http.Response, error) {
+	if request.Header.Get(HeaderProgress) != "" {
+		ctx = httptrace.WithClientTrace(ctx, &httptrace.ClientTrace{Got1xxResponse: func(int, textproto.MIMEHeader) error {
+			progress()
+			return nil
+		}})
+	}
 	req, err := http.NewRequestWithContext(ctx, request.Method, base+request.Path, nil)
 	if err != nil {
 		return nil, err

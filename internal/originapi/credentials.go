@@ -15,7 +15,7 @@ func (c *Client) Tokens(ctx context.Context, role trust.Role, names []string) ([
 
 // RequestTokens is Tokens with a say over the unused ones.
 func (c *Client) RequestTokens(ctx context.Context, request TokenRequest) (tokens []trust.Token, err error) {
-	err = c.Call(ctx, wire.JSON, http.MethodPost, PathTokens, request, &tokens)
+	err = c.Command(ctx, PathTokens, request, &tokens)
 	return tokens, err
 }
 
@@ -61,6 +61,6 @@ func (c *Client) Revoke(ctx context.Context, subject Subject) error {
 // RevokeKnown is Revoke, and reports whether the origin knew the subject.
 func (c *Client) RevokeKnown(ctx context.Context, subject Subject) (bool, error) {
 	var answer Revoked
-	err := c.Call(ctx, wire.JSON, http.MethodPost, PathRevoke, subject, &answer)
+	err := c.Command(ctx, PathRevoke, subject, &answer)
 	return !answer.Unknown, err
 }

@@ -70,7 +70,7 @@ func exchange[T any](ctx context.Context, c *Client, request Request, limit int6
 
 // each is rounds, once more if a failure has shown the client's keys to be behind.
 func (c *Client) each(ctx context.Context, request Request, use func(*http.Response) error) error {
-	request = request.named()
+	request = request.named(ctx)
 	err := c.rounds(ctx, request, use)
 	if err == nil || c.keys == nil || !c.keys.Behind() {
 		return err

@@ -54,6 +54,14 @@ type Identity struct {
 // Subject gives the role and name as one string, such as "ap/north-12".
 func (id Identity) Subject() string { return string(id.Role) + "/" + id.Name }
 
+// Subjects gives the Subject of each name in a role.
+func Subjects(role Role, names ...string) (subjects []string) {
+	for _, name := range names {
+		subjects = append(subjects, Identity{Role: role, Name: name}.Subject())
+	}
+	return subjects
+}
+
 // Peer gives a server the verified identity of its client, if that presented one.
 // A server must also check it against its Revocations.
 func Peer(state *tls.ConnectionState) (Identity, bool) {

@@ -38,8 +38,13 @@ type Order struct {
 	Request []byte
 	// Term is set if only the leader may answer.
 	Term Term
-	// Entry, if set, goes into the audit log with the command's steps, or with its refusal.
-	Entry *originapi.Action
+	// Intent says what the command does, and to which objects if not to all. With Logged, it goes into the audit log
+	// with the command's steps, or with its refusal. Otherwise they make their own entries.
+	Intent originapi.Action
+	Logged bool
+	// Seen, if set, marks the log as the command's author could have seen it. Archive has its older entries.
+	Seen    originapi.Mark
+	Archive Archive
 }
 
 // Step says how far one transaction takes a command.
@@ -102,7 +107,13 @@ func (m *Command) run(ctx context.Context, run func(context.Context) (any, error
 	case known.Ended && known.Answer != nil:
 		return known.Answer, nil
 	}
-	answer, err := run(ctx)
+	if m.Progress() == 0 {
+		err = m.CheckCurrent(ctx)
+	}
+	var answer any
+	if err == nil {
+		answer, err = run(ctx)
+	}
 	switch {
 	case errors.Is(err, ErrUnwritten):
 		return nil, err
@@ -207,10 +218,10 @@ func (m *Command) commit(ctx context.Context, next receipt, conditions []clientv
 // logged gives the write, if any, that brings the order's entry up to the next receipt, in which it notes the entry.
 func (m *Command) logged(next *receipt) []clientv3.Op {
 	begun := next.Entry != nil
-	if m.order.Entry == nil || begun && next.Status != 0 { // What has happened in part has not failed.
+	if !m.order.Logged || begun && next.Status != 0 { // What has happened in part has not failed.
 		return nil
 	}
-	entry := m.catalogue.stamped(m.actor, *m.order.Entry)
+	entry := m.catalogue.stamped(m.actor, m.order.Intent)
 	if begun {
 		entry.ID, entry.Time = next.Entry.ID, next.Entry.Time
 	}
