@@ -16,11 +16,12 @@ After every transaction that lost a race, each node read and decoded all of etcd
 
 - Old entries of the audit log move to blobs, 5,000 at a time, so etcd has at most about 15,000. Pages are read from either.
 - A refused transaction writes its conditions down, and a mirror that finds one false reads nothing. Any other reads all, but applies only what differs, and allows more time while etcd answers.
-- A snapshot has pages of 100,000 keys, and the time of a slow request.
+- A snapshot finds its pages' ends first, and its client limits silence and not the whole time.
+- A restore archives a long log before etcd sees it. Loading three million entries and archiving them afterwards was tried first, and the cluster did not get as far as its founding.
 
 ## Test
 
-`TestOldEntriesOfTheAuditLogLeaveEtcdAndAreStillRead` and `TestOnlyARefusalThatNoRaceExplainsHasAllRecordsReadAgain` in internal/origin.
+`TestOldEntriesOfTheAuditLogLeaveEtcdAndAreStillRead`, `TestALongAuditLogIsArchivedAsItIsRestored` and `TestOnlyARefusalThatNoRaceExplainsHasAllRecordsReadAgain` in internal/origin.
 
 ## Cost
 

@@ -13,7 +13,7 @@ The origin answers a used token again for the same key, but each attempt made a 
 ## Fix
 
 `trust.Application` saves the key and the token beside the credential before they are sent, and keeps them until the credential is saved or the token is refused.
-An access point takes it up at its next start, even without the token. `credentials enrol` uses it too, in place of an empty file that blocked a retry after a kill.
+An access point takes it up at its next start, even without the token. `credentials enrol` uses it too, in place of an empty file that blocked a retry after a kill (`interrupted-enrol-blocks-its-retry`).
 
 ## Test
 

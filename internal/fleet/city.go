@@ -3,6 +3,7 @@ package fleet
 import (
 	"cmp"
 	"context"
+	"encoding/json"
 	"errors"
 	"fmt"
 	"maps"
@@ -18,26 +19,26 @@ import (
 )
 
 func (t *term) cityHandler() http.Handler {
-	return wire.OnlyParameters(wire.Handler(t.serveCity), fleetapi.ReplaceTraffic)
+	return wire.WithProgress(wire.OnlyParameters(wire.Query(wire.JSON, t.serveCity), fleetapi.ReplaceTraffic))
 }
 
-func (t *term) serveCity(w http.ResponseWriter, r *http.Request) error {
+func (t *term) serveCity(r *http.Request) (json.RawMessage, error) {
 	replace, err := strconv.ParseBool(cmp.Or(r.URL.Query().Get(fleetapi.ReplaceTraffic), "false"))
 	if err != nil {
-		return wire.Errorf(http.StatusBadRequest, "%s must be true or false", fleetapi.ReplaceTraffic)
+		return nil, wire.Errorf(http.StatusBadRequest, "%s must be true or false", fleetapi.ReplaceTraffic)
 	}
 	packed, err := wire.ReadAll(r.Body, r.ContentLength, fleetapi.MaxCityBytes)
 	if err != nil {
-		return wire.Errorf(http.StatusBadRequest, "the city: %v", err)
+		return nil, wire.Errorf(http.StatusBadRequest, "the city: %v", err)
 	}
-	load := func(ctx context.Context) (any, error) {
+	defer atWork(r.Context())()
+	return t.once(r, title.Sum(packed), func(ctx context.Context) (any, error) {
 		city, err := unpackCity(packed)
 		if err != nil {
 			return nil, wire.Errorf(http.StatusBadRequest, "the city: %v", err)
 		}
 		return t.loadCity(ctx, city, replace)
-	}
-	return answerAtLength(w, r, func() (any, error) { return t.once(r, title.Sum(packed), load) })
+	})
 }
 
 // loadSites is the first part of loadCity. It gives each site's index.

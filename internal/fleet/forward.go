@@ -8,12 +8,10 @@ import (
 	"net/http/httputil"
 	"net/url"
 	"slices"
-	"sync"
 	"time"
 
 	"velmora.example/roadside.git/internal/fleetapi"
 	"velmora.example/roadside.git/internal/origin"
-	"velmora.example/roadside.git/internal/originapi"
 	"velmora.example/roadside.git/internal/pause"
 	"velmora.example/roadside.git/internal/trust"
 	"velmora.example/roadside.git/internal/wire"
@@ -40,42 +38,28 @@ func query[Out any](n *node, answer func(*term, *http.Request) (Out, error), par
 // command serves an operator's request that has a JSON body, and no query.
 func command[In, Out any](n *node, run func(*term, context.Context, In) (Out, error)) http.Handler {
 	return n.atLeader(func(t *term) http.Handler {
-		return wire.OnlyParameters(wire.Handler(func(w http.ResponseWriter, r *http.Request) error {
-			var in In
-			err := wire.JSON.Read(r, maxCommandBytes, &in)
-			if err != nil {
-				return err
+		handler := wire.Endpoint(wire.JSON, maxCommandBytes, func(r *http.Request, in In) (any, error) {
+			defer atWork(r.Context())()
+			if isDryRun(in) {
+				out, err := run(t, r.Context(), in)
+				return out, t.confirmed(r.Context(), err)
 			}
-			return answerAtLength(w, r, func() (any, error) {
-				if isDryRun(in) {
-					out, err := run(t, r.Context(), in)
-					return out, t.confirmed(r.Context(), err)
-				}
-				return t.once(r, in, func(ctx context.Context) (any, error) { return run(t, ctx, in) })
-			})
-		}))
+			return t.once(r, in, func(ctx context.Context) (any, error) { return run(t, ctx, in) })
+		})
+		return wire.WithProgress(wire.OnlyParameters(handler))
 	})
 }
 
-// answerAtLength answers a request whose body has been read. Meanwhile it tells a client that asks for it that the
-// node is at work, so that the client need not wait for a paused node for as long as a plan may take.
-func answerAtLength(w http.ResponseWriter, r *http.Request, answer func() (any, error)) error {
-	out, err := func() (any, error) {
-		var telling sync.WaitGroup
-		defer telling.Wait()
-		working, stop := context.WithCancel(r.Context())
-		defer stop()
-		telling.Go(func() {
-			for r.Header.Get(originapi.HeaderProgress) != "" && pause.For(working, fleetapi.ProgressEvery) {
-				w.WriteHeader(http.StatusProcessing)
-			}
-		})
-		return answer()
+// atWork keeps telling a request's client that the node is at work, until it is stopped. So the client need not wait
+// for a paused node for as long as a plan may take.
+func atWork(ctx context.Context) (stop func()) {
+	ctx, stop = context.WithCancel(ctx)
+	go func() {
+		for pause.For(ctx, time.Second) {
+			wire.Progress(ctx)
+		}
 	}()
-	if err != nil {
-		return err
-	}
-	return wire.JSON.Write(w, out)
+	return stop
 }
 
 func isDryRun(in any) bool {

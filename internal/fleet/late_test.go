@@ -75,7 +75,7 @@ func (s slowBlobs) PutBlob(ctx context.Context, data []byte) (title.Hash, error)
 
 func TestALeaderThatIsAtWorkIsNotTakenForSilent(t *testing.T) {
 	t.Parallel()
-	const wait = 2 * fleetapi.ProgressEvery
+	const wait = 4 * time.Second
 	r := &rig{t: t, Cluster: origintest.Start(t, 3, func(ctx context.Context, host *origin.Host) (func(context.Context) error, error) {
 		host.Services = slowBlobs{host.Services, wait + time.Second}
 		return fleet.Config{}.Mount(ctx, host)
@@ -98,7 +98,7 @@ func TestALeaderThatIsAtWorkIsNotTakenForSilent(t *testing.T) {
 	})
 	defer client.Close()
 	_, err := r.send(client, originapi.Request{
-		Method: http.MethodPost, Path: fleetapi.PathForecasts, Header: http.Header{originapi.HeaderProgress: {"1"}},
+		Method: http.MethodPost, Path: fleetapi.PathForecasts, Lengthy: true,
 		Body: net.Buffers{[]byte(`[{"title":"film","views":1}]`)}, Wait: wait,
 	})
 	require.NoError(t, err)

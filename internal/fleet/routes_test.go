@@ -89,7 +89,6 @@ func operatorRoutes(city *scenario.City) []route {
 			return fleetapi.NewClient(c).LoadCity(ctx, city, true)
 		}},
 
-		{"POST " + originapi.PathSweep, true, false, func(ctx context.Context, c client) (any, error) { return nil, c.Sweep(ctx) }},
 		{"POST " + originapi.PathUpload, false, false, func(ctx context.Context, c client) (any, error) {
 			return nil, c.Upload(ctx, objects)
 		}},
@@ -98,6 +97,7 @@ func operatorRoutes(city *scenario.City) []route {
 		}},
 		{"POST " + originapi.PathWithdraw, true, false, func(ctx context.Context, c client) (any, error) { return c.Withdraw(ctx, "short") }},
 		{"POST " + originapi.PathPurge, true, false, func(ctx context.Context, c client) (any, error) { return c.Purge(ctx, "short") }},
+		{"POST " + originapi.PathSweep, true, false, func(ctx context.Context, c client) (any, error) { return nil, c.Sweep(ctx) }},
 		command(originapi.PathTokens, originapi.TokenRequest{Role: trust.RoleTablet, Names: []string{"bus"}, Replace: true}, false),
 		command(originapi.PathRevoke, originapi.Subject{Role: trust.RoleTablet, Name: "bus"}, false),
 	}
@@ -147,7 +147,7 @@ func TestTheTableOfRoutesIsWhole(t *testing.T) {
 	}
 }
 
-// lossyLink loses the first answer to each request that is no GET, and keeps a copy of the request.
+// lossyLink loses the first good answer at each path, but to a GET, and keeps a copy of the request.
 type lossyLink struct {
 	mu     sync.Mutex
 	copies []originapi.Request
@@ -169,7 +169,7 @@ func (l *lossyLink) wrap(next http.RoundTripper) http.RoundTripper {
 		l.mu.Lock()
 		defer l.mu.Unlock()
 		path := r.URL.RequestURI()
-		if err != nil || slices.ContainsFunc(l.copies, func(c originapi.Request) bool { return c.Path == path }) {
+		if err != nil || answer.StatusCode != http.StatusOK || slices.ContainsFunc(l.copies, func(c originapi.Request) bool { return c.Path == path }) {
 			return answer, err
 		}
 		defer answer.Body.Close()
@@ -222,7 +222,6 @@ func TestEveryCommandTakesEffectOnce(t *testing.T) {
 		}
 		if !route.changes {
 			if route.pattern == "POST "+originapi.PathUpload {
-				r.AwaitHealed() // The sweep is over.
 				_, err := route.call(ctx, r.Operator)
 				require.NoError(t, err)
 			}
@@ -238,7 +237,14 @@ func TestEveryCommandTakesEffectOnce(t *testing.T) {
 	// Each is then undone, and comes again at every node.
 	require.NoError(t, r.client.Register(ctx, []fleetapi.Site{{Name: "spare", Lon: 1, Lat: 1}}))
 	r.hold(false)
-	r.publish("short", 100)
+	r.Await(func() error { // A sweep may still take the upload.
+		draft, objects := origintest.Draft("short", 100, 2, 100)
+		err := r.Operator.Upload(ctx, objects)
+		if err == nil {
+			_, err = r.Operator.Commit(ctx, draft, 1)
+		}
+		return err
+	})
 	tokens, err := r.Operator.Tokens(ctx, trust.RoleTablet, []string{"bus"})
 	require.NoError(t, err)
 	want := r.state()

@@ -15,9 +15,7 @@ import (
 
 const (
 	pollEvery = 100 * time.Millisecond
-	// ProgressEvery is how often the leader says that it is still at work on a command, if it is asked to.
-	ProgressEvery = 2 * time.Second
-	// planWait is how long it may be silent over one that waits for the planner, which leaves it little processor time.
+	// planWait is how long the leader may be silent over a command that waits for the planner, which leaves it little processor time.
 	planWait       = 30 * time.Second
 	maxAnswerBytes = 1 << 28
 )
@@ -55,7 +53,7 @@ func (c *Client) sendAndWait(ctx context.Context, method, path string, body []by
 	if err != nil {
 		return err
 	}
-	request := originapi.Request{Method: method, Path: path, Header: http.Header{originapi.HeaderProgress: {"1"}}, Body: net.Buffers{body}, Wait: planWait}
+	request := originapi.Request{Method: method, Path: path, Body: net.Buffers{body}, Wait: planWait, Lengthy: true}
 	response, err := c.origin.Do(ctx, request) //nolint:bodyclose // Decode closes it.
 	if err != nil {
 		return err

@@ -38,21 +38,16 @@ func actorOf(r *http.Request) catalogue.Actor {
 	return catalogue.Actor{Who: caller.Subject(), From: host, Serial: caller.Serial}
 }
 
-const (
-	// recentEntries of the audit log stay in etcd, which is some nights of releases. An entry must be old enough that
-	// its command has ended.
-	recentEntries = 2 * catalogue.PartEntries
-	archiveEvery  = 2 * time.Second
-)
+const archiveEvery = 2 * time.Second
 
 // archiveAudit keeps the audit log from filling etcd, until ctx ends. Any node may, and one that sees another at it waits.
 func (s *service) archiveAudit(ctx context.Context) {
 	var seen string
 	for pause.For(ctx, time.Duration(s.config.Number)*archiveEvery) {
-		entries, archived := s.catalogue.Unarchived()
-		due := entries > recentEntries+catalogue.PartEntries && archived == seen
+		due, archived := s.catalogue.ArchiveDue()
+		due = due && archived == seen
 		for seen = archived; due; {
-			moved, err := s.catalogue.ArchivePart(ctx, s, recentEntries)
+			moved, err := s.catalogue.ArchivePart(ctx, s)
 			if err != nil && ctx.Err() == nil {
 				s.config.Log.Warn("can't archive the audit log yet", "error", err)
 			}

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"hash/crc32"
 	"net/http"
+	"path/filepath"
 	"slices"
 	"testing"
 	"time"
@@ -16,6 +17,7 @@ import (
 	"velmora.example/roadside.git/internal/backup"
 	"velmora.example/roadside.git/internal/origin"
 	"velmora.example/roadside.git/internal/origin/catalogue"
+	"velmora.example/roadside.git/internal/origin/member"
 	"velmora.example/roadside.git/internal/origin/origintest"
 	"velmora.example/roadside.git/internal/originapi"
 	"velmora.example/roadside.git/internal/trust"
@@ -120,4 +122,27 @@ func TestOldEntriesOfTheAuditLogLeaveEtcdAndAreStillRead(t *testing.T) {
 	require.Equal(t, want, readFrom(0))
 	restoreFromBackup(t, c)
 	require.Equal(t, want[4321:], readFrom(4321))
+}
+
+func TestALongAuditLogIsArchivedAsItIsRestored(t *testing.T) {
+	t.Parallel()
+	const entries = 4*catalogue.PartEntries + 1
+	c, dir := origintest.New(t, 1), t.TempDir()
+	snapshot := originapi.Snapshot{Era: 1}
+	for i := range entries {
+		op := stored(t, fmt.Sprintf("origin/audit/%08x-%012x-LETTERS", 1, i), originapi.Action{Time: time.Now(), What: "publish", Detail: fmt.Sprint(i)})
+		snapshot.Records = append(snapshot.Records, originapi.Record{Key: op.KeyBytes(), Value: op.ValueBytes()})
+	}
+	require.NoError(t, backup.WriteSnapshot(filepath.Join(dir, backup.Latest), c.Authority.Bundle, snapshot))
+	_, err := origin.Restore(t.Context(), dir, c.Configs[0].Storage, c.Authority.Bundle)
+	require.NoError(t, err)
+	staged, err := backup.ReadSnapshot(filepath.Join(c.Configs[0].Dir, member.StagedName), c.Authority.Bundle)
+	require.NoError(t, err)
+	require.Less(t, len(staged.Records), 3*catalogue.PartEntries)
+	c.StartAll()
+	actions := actionsIn(t, c)
+	require.Len(t, actions, entries)
+	for i, action := range actions {
+		require.Equal(t, fmt.Sprint(i), action.Detail)
+	}
 }

@@ -9,8 +9,6 @@ import (
 	"math/rand/v2"
 	"net"
 	"net/http"
-	"net/http/httptrace"
-	"net/textproto"
 	"slices"
 	"strings"
 	"sync/atomic"
@@ -104,9 +102,6 @@ func (c *Client) Close() {
 // them, and gives its answer to all.
 const HeaderCommand = "Idempotency-Key"
 
-// HeaderProgress asks a node that is at work on a command to say so now and then, with a 102.
-const HeaderProgress = "Roadside-Progress"
-
 // Request is a call, which may be repeated: a node that seems to have failed may have acted on it.
 type Request struct {
 	Method string
@@ -116,6 +111,9 @@ type Request struct {
 	// Wait is how long a node may take to begin its answer before the next is tried. The default
 	// is 2 s for a GET and 20 s otherwise. It grows with each round, and a lone node gets 20 s or more.
 	Wait time.Duration
+
+	// Lengthy asks the node to say that it is at work, and Wait is then counted from each such word.
+	Lengthy bool
 
 	// optional requests are not worth a second node's time once one has shed them.
 	optional bool
@@ -203,7 +201,7 @@ func (c *Client) rounds(ctx context.Context, request Request, use func(*http.Res
 
 func (c *Client) wait(request Request) time.Duration {
 	switch {
-	case len(c.URLs) == 1 || request.Path == PathBackup: // A snapshot reads all of etcd.
+	case len(c.URLs) == 1:
 		return max(request.Wait, slowWait)
 	case request.Wait > 0:
 		return request.Wait
@@ -240,12 +238,6 @@ func (c *Client) try(ctx context.Context, node int, request Request, wait time.D
 // send calls progress each time that some of the body has been taken, or the node says that it is at work. So
 // neither a slow link nor a long plan is taken for a silent node.
 func (c *Client) send(ctx context.Context, base string, request Request, progress func()) (*http.Response, error) {
-	if request.Header.Get(HeaderProgress) != "" {
-		ctx = httptrace.WithClientTrace(ctx, &httptrace.ClientTrace{Got1xxResponse: func(int, textproto.MIMEHeader) error {
-			progress()
-			return nil
-		}})
-	}
 	req, err := http.NewRequestWithContext(ctx, request.Method, base+request.Path, nil)
 	if err != nil {
 		return nil, err
@@ -262,5 +254,5 @@ func (c *Client) send(ctx context.Context, base string, request Request, progres
 
 // long reports whether a request's work grows with a title or the catalogue, and so may outlast any wait.
 func (r Request) long() bool {
-	return slices.Contains([]string{PathMissing, PathUpload, PathCommit, PathBackup}, r.Path)
+	return r.Lengthy || slices.Contains([]string{PathMissing, PathUpload, PathCommit, PathBackup}, r.Path)
 }

@@ -24,6 +24,8 @@ import (
 const (
 	// PartEntries is traded between the records that stay in etcd, and the bytes that are read for one page.
 	PartEntries = 5000
+	// mostUnarchived leaves some nights of releases in etcd, since an entry is rewritten until its command has ended.
+	mostUnarchived = 3 * PartEntries
 	// mostPartBytes keeps a part of long entries within a blob.
 	mostPartBytes = 8 << 20
 )
@@ -80,28 +82,32 @@ func (c *Catalogue) readPart(ctx context.Context, archive Archive, part auditPar
 	}
 }
 
-// Unarchived counts the entries of the audit log that are in etcd, and gives the ID of the last that is not.
-func (c *Catalogue) Unarchived() (entries int, archived string) {
+// ArchiveDue reports whether a part is due, and gives the ID of the archive's last entry.
+func (c *Catalogue) ArchiveDue() (due bool, archived string) {
 	c.mu.RLock()
 	defer c.mu.RUnlock()
-	return len(c.audit.entries), c.audit.archived
+	return len(c.audit.entries) > mostUnarchived, c.audit.archived
 }
 
-// ArchivePart moves the oldest entries of the audit log to the archive, if more than keep would stay there.
-func (c *Catalogue) ArchivePart(ctx context.Context, archive Archive, keep int) (moved bool, err error) {
+// ArchivePart moves the oldest entries of the audit log to the archive, if it is due.
+func (c *Catalogue) ArchivePart(ctx context.Context, archive Archive) (moved bool, err error) {
 	err = c.Update(ctx, func() error {
 		c.mu.RLock()
-		moved = len(c.audit.entries) > keep+PartEntries
+		moved = len(c.audit.entries) > mostUnarchived
 		oldest, revision := slices.Clone(c.audit.entries[:min(PartEntries, len(c.audit.entries))]), c.revision
 		c.mu.RUnlock()
 		if !moved {
 			return nil
 		}
-		part, packed, err := c.pack(ctx, oldest)
+		actions, err := c.readEntries(ctx, oldest)
 		if err != nil {
 			return err
 		}
-		part.Blob, err = archive.PutBlob(ctx, packed)
+		part, packed, err := pack(actions)
+		if err != nil {
+			return err
+		}
+		_, err = archive.PutBlob(ctx, packed)
 		if err != nil {
 			return err
 		}
@@ -111,11 +117,7 @@ func (c *Catalogue) ArchivePart(ctx context.Context, archive Archive, keep int) 
 }
 
 // pack makes a part of as many of the entries as fit.
-func (c *Catalogue) pack(ctx context.Context, entries []indexed) (part auditPart, packed []byte, err error) {
-	actions, err := c.readEntries(ctx, entries)
-	if err != nil {
-		return part, nil, err
-	}
+func pack(actions []originapi.Action) (part auditPart, packed []byte, err error) {
 	var buffer bytes.Buffer
 	lines := gzip.NewWriter(&buffer)
 	encoder := json.NewEncoder(lines)
@@ -134,6 +136,7 @@ func (c *Catalogue) pack(ctx context.Context, entries []indexed) (part auditPart
 		}
 	}
 	err = lines.Close()
+	part.Blob = title.Sum(buffer.Bytes())
 	return part, buffer.Bytes(), err
 }
 
@@ -148,4 +151,52 @@ func (c *Catalogue) commitPart(ctx context.Context, part auditPart, revision int
 		clientv3.Compare(clientv3.ModRevision(auditPrefix), "<", revision+1).WithRange(end),
 	}
 	return c.write(ctx, unchanged, c.auditParts.put(part.Last, part), clientv3.OpDelete(auditPrefix, clientv3.WithRange(end)))
+}
+
+// Archived gives a snapshot whose audit log is no longer than etcd should hold, as that of an earlier release
+// may be. It passes the new parts to keep.
+func Archived(snapshot originapi.Snapshot, keep func(blob []byte) error) (originapi.Snapshot, error) {
+	var others, entries []originapi.Record
+	var archived string
+	parts, blobs := newTable("auditpart", func(last string, _ auditPart, _ bool) { archived = max(archived, last) }), newTable[title.Hash]("blob", nil)
+	for _, record := range snapshot.Records {
+		if bytes.HasPrefix(record.Key, []byte(auditPrefix)) {
+			entries = append(entries, forRestore(record))
+			continue
+		}
+		others = append(others, record)
+		err := parts.apply(string(record.Key), record.Value, 0, false)
+		if err != nil {
+			return snapshot, err
+		}
+	}
+	entries = slices.DeleteFunc(entries, func(r originapi.Record) bool { return string(r.Key) <= auditPrefix+archived })
+	slices.SortFunc(entries, func(a, b originapi.Record) int { return bytes.Compare(a.Key, b.Key) })
+	for len(entries) > mostUnarchived {
+		part, packed, err := packRecords(entries[:PartEntries])
+		if err == nil {
+			err = keep(packed)
+		}
+		if err != nil {
+			return snapshot, err
+		}
+		entries, snapshot.Blobs = entries[part.Entries:], append(slices.Clip(snapshot.Blobs), part.Blob)
+		for _, op := range []clientv3.Op{parts.put(part.Last, part), blobs.put(part.Blob.String(), part.Blob)} {
+			others = append(others, originapi.Record{Key: op.KeyBytes(), Value: op.ValueBytes()})
+		}
+	}
+	snapshot.Records = append(others, entries...)
+	return snapshot, nil
+}
+
+func packRecords(records []originapi.Record) (auditPart, []byte, error) {
+	actions := make([]originapi.Action, len(records))
+	for i, record := range records {
+		actions[i].ID = strings.TrimPrefix(string(record.Key), auditPrefix)
+		err := decodeValue(string(record.Key), record.Value, &actions[i])
+		if err != nil {
+			return auditPart{}, nil, err
+		}
+	}
+	return pack(actions)
 }

@@ -113,7 +113,6 @@ func EraIn(record *mvccpb.KeyValue) uint32 {
 func (c *Catalogue) Found(ctx context.Context, era uint32, records []originapi.Record) error {
 	var ops []clientv3.Op
 	for _, record := range records {
-		record = forRestore(record)
 		ops = append(ops, clientv3.OpPut(string(record.Key), string(record.Value)))
 	}
 	unfounded := clientv3.Compare(clientv3.ModRevision(c.cluster.prefix+clusterName), "=", 0)
