@@ -105,7 +105,18 @@ func (l *ledger) verify(ctx context.Context, want checksum) error {
 // audit verifies the whole database.
 func (l *ledger) audit(ctx context.Context) error { return l.auditAgainst(ctx, l.checksum()) }
 
+// auditAgainst takes the checksum of a revision that this run of etcd has reached.
 func (l *ledger) auditAgainst(ctx context.Context, want checksum) error {
+	// etcd tells its watchers of a write a moment before it can be read.
+	for {
+		_, err := l.KV.Get(ctx, firstKey, clientv3.WithRev(want.Revision), clientv3.WithSerializable())
+		if !errors.Is(err, rpctypes.ErrFutureRev) {
+			break
+		}
+		if !pause.For(ctx, retryPause) {
+			return ctx.Err()
+		}
+	}
 	err := l.verify(ctx, want)
 	if errors.Is(err, ErrDamaged) {
 		l.fail(err)
