@@ -25,4 +25,4 @@ After every transaction that lost a race, each node read and decoded all of etcd
 
 ## Cost
 
-Each transaction carries its conditions twice. A page of old entries unpacks a whole part. A node of an earlier release doesn't show archived entries.
+Each transaction carries its conditions twice. A node keeps the last part that it has unpacked. A node of an earlier release doesn't show archived entries.

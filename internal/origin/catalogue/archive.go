@@ -45,6 +45,12 @@ type auditPart struct {
 	Newest time.Time
 }
 
+// unpacked is the part that was last read, since a reader wants each for many pages. It never changes.
+type unpacked struct {
+	blob    title.Hash
+	actions []originapi.Action
+}
+
 // partsAfter gives, in order, those that may have an entry after an ID that is no older than since. It needs the lock.
 func (c *Catalogue) partsAfter(after string, since time.Time) (parts []auditPart) {
 	for last, part := range c.auditParts.rows {
@@ -62,6 +68,9 @@ func (c *Catalogue) readPart(ctx context.Context, archive Archive, part auditPar
 		problem := fmt.Sprintf("the %d entries up to here are lost", part.Entries)
 		return []originapi.Action{{ID: part.Last, Time: part.Newest, What: "audit", Problem: problem}}, nil
 	}
+	if last := c.lastPart.Load(); last != nil && last.blob == part.Blob {
+		return last.actions, nil
+	}
 	packed, err := archive.GetBlob(ctx, part.Blob)
 	if err != nil {
 		return nil, fmt.Errorf("the audit log up to %s: %w", part.Newest.Format(time.RFC3339), err)
@@ -74,6 +83,7 @@ func (c *Catalogue) readPart(ctx context.Context, archive Archive, part auditPar
 		var action originapi.Action
 		err = decoder.Decode(&action)
 		if errors.Is(err, io.EOF) {
+			c.lastPart.Store(&unpacked{blob: part.Blob, actions: actions})
 			return actions, nil
 		} else if err != nil {
 			return nil, err

@@ -52,8 +52,9 @@ type Catalogue struct {
 	etcd *clientv3.Client
 	full atomic.Bool // whether the last write met etcd's quota
 	// lease and running serve commands.
-	lease   sharedLease
-	running turns
+	lease    sharedLease
+	running  turns
+	lastPart atomic.Pointer[unpacked]
 
 	mu       sync.RWMutex
 	revision int64
