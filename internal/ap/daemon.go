@@ -162,6 +162,7 @@ func (d *Daemon) openFolder() error {
 		return err
 	}
 	d.closers = append(d.closers, d.store.Close)
+	d.store.OnDamage(d.withdrawDamaged)
 	if d.blobs, err = openBlobs(filepath.Join(d.cfg.Dir, "blobs")); err != nil {
 		return err
 	}

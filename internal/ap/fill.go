@@ -10,6 +10,7 @@ import (
 	"velmora.example/roadside.git/internal/placement"
 	"velmora.example/roadside.git/internal/serve"
 	"velmora.example/roadside.git/internal/store"
+	"velmora.example/roadside.git/internal/wire"
 )
 
 const (
@@ -92,8 +93,12 @@ func (d *Daemon) endFill(f holder.Fill, err error) {
 	d.update(func() {
 		if d.filling--; err != nil {
 			d.log.Debug("a fill failed", "chunk", f.ID, "peer", f.From, "error", err)
-			if d.holder.Failed(d.now(), f); errors.Is(err, store.ErrNoRoom) {
+			d.holder.Failed(d.now(), f)
+			switch {
+			case errors.Is(err, store.ErrNoRoom):
 				d.holder.Cramped(f)
+			case f.From == holder.Origin && wire.Status(err) != 0:
+				d.holder.Denied()
 			}
 			return
 		}

@@ -252,26 +252,3 @@ func (d *Daemon) leaveSilentOrigin() {
 		}
 	}
 }
-
-// lost withdraws a chunk that the store has dropped, or can't read.
-func (d *Daemon) lost(id chunk.ID, cause error) {
-	if errors.Is(cause, store.ErrUnreadable) {
-		d.setAside(id, cause)
-	}
-	if errors.Is(cause, store.ErrDamaged) {
-		d.log.Warn("dropped a damaged chunk", "chunk", id, "error", cause)
-		d.metrics.damaged.Inc()
-		d.scrubDue.raise()
-	}
-	d.update(func() {
-		kind := d.store.Kind(id)
-		if kind == store.Absent {
-			d.scheduler.Forget(id)
-		}
-		if kind != store.Copy && d.holder.Has(id) {
-			d.holder.Lost(id)
-			d.holderChanged()
-			d.keeperDue.raise()
-		}
-	})
-}

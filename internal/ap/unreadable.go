@@ -173,8 +173,9 @@ func (d *Daemon) retry(now time.Time, id chunk.ID) {
 		if now.Sub(since) < lasting {
 			return
 		}
-		d.store.Delete(id)
 		err = fmt.Errorf("%w: it has been unreadable for %v", store.ErrDamaged, lasting)
+		d.withdrawDamaged(id, err)
+		d.store.Delete(id)
 	}
 	if err != nil {
 		d.lost(id, err)

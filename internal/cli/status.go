@@ -127,7 +127,7 @@ func printRelease(w io.Writer, r *fleetapi.Release) {
 	printNewTitles(w, "waiting", r.Waiting)
 }
 
-func printNewTitles(w io.Writer, state string, titles fleetapi.Titles) {
+func printNewTitles(w io.Writer, state string, titles fleetapi.Named) {
 	if titles.Count == 0 {
 		return
 	}

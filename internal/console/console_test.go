@@ -67,7 +67,7 @@ func newFakeOrigin() *fakeOrigin {
 		Fleet:  fleetapi.Fleet{Total: apCount, Up: apCount - 720, Down: 720, Load: fleetapi.Load{Backhaul: 0.9, Fill: 0.6}},
 		Active: &fleetapi.Placement{Number: "1.7", Reason: "plan"}, Pending: &fleetapi.Placement{Number: "1.8", Reason: "release"},
 		Release: &fleetapi.Release{
-			Reason: "release", Link: 2, Links: 5, SecondsLeft: 7500, Waiting: fleetapi.Titles{Count: 1500, Names: []string{hostile}},
+			Reason: "release", Link: 2, Links: 5, SecondsLeft: 7500, Waiting: fleetapi.Named{Count: 1500, Names: []string{hostile}},
 		},
 		Rollout: &fleetapi.Rollout{
 			Link: 2, Links: 5, Ready: 9000, Required: 11_280, Bytes: 9e13, BytesLeft: 2e13, SecondsLeft: 7500,

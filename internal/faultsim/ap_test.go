@@ -159,6 +159,16 @@ func (a *accessPoint) fetch(fill holder.Fill) {
 		}
 		a.pump()
 	}
+	lost := a.registry.purged[fill.ID.Track] || fill.From == holder.Origin && a.registry.missing[fill.ID]
+	if reached && lost {
+		a.on(&a.host, 0.05, func() {
+			end(false)
+			if fill.From == holder.Origin {
+				a.holder.Denied()
+			}
+		})
+		return
+	}
 	if !reached || !has || fill.ID.Track <= a.registry.purgedTo || a.chance(a.weather.lose) {
 		a.on(&a.host, 0.05, func() { end(false) })
 		return

@@ -5,6 +5,7 @@ import (
 	"crypto/sha256"
 	"errors"
 
+	"velmora.example/roadside.git/internal/chunk"
 	"velmora.example/roadside.git/internal/holder"
 	"velmora.example/roadside.git/internal/placement"
 	"velmora.example/roadside.git/internal/plan"
@@ -128,6 +129,9 @@ func (n *node) tick() {
 	}
 	n.leader.SetFleet(len(n.aps), n.registry.retired)
 	n.leader.SetCatalogue(n.clock(&n.host), n.registry.catalogue, n.registry.held)
+	if purged := n.registry.purged; purged != nil {
+		n.leader.SetPurged(func(id chunk.TrackID) bool { return purged[id] })
+	}
 	switch step := n.leader.Step(n.clock(&n.host)); {
 	case step.Job != nil:
 		n.run(step.Job)

@@ -36,7 +36,10 @@ type registry struct {
 	tracks    []plan.Track
 	lastTrack chunk.TrackID
 	// purgedTo is the last of the tracks that nobody can fill, since the origin has deleted their hashes.
-	purgedTo  chunk.TrackID
+	purgedTo chunk.TrackID
+	// purged has the tracks that the leader is told are purged, and missing the chunks that the origin has lost.
+	purged    map[chunk.TrackID]bool
+	missing   map[chunk.ID]bool
 	catalogue uint64
 	held      bool
 	retired   []int32

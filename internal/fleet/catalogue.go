@@ -77,6 +77,7 @@ func (t *term) readCatalogue(ctx context.Context) (*catalogue, error) {
 	defer t.mu.Unlock()
 	t.catalogue = c
 	t.leader.SetCatalogue(now(), c.digest, t.settings.Held)
+	t.leader.SetPurged(func(id chunk.TrackID) bool { return c.tracks[id].title == nil && t.node.host.Purged(id) })
 	return c, nil
 }
 

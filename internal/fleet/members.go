@@ -73,9 +73,7 @@ func (t *term) putPages(write writer, a *amendment, pages []int) error {
 	next := t.currentRoster().with(written)
 	t.mu.Lock()
 	defer t.mu.Unlock()
-	if next.resized(t.roster) {
-		t.leader.Resized()
-	}
+	t.leader.SetDisks(next.disks())
 	t.roster = next
 	t.leader.SetFleet(len(next.members), next.retired())
 	return nil

@@ -20,7 +20,7 @@ func TestTheStatusNamesAReleasesTitlesUntilItEnds(t *testing.T) {
 	r.publish("new", 2)
 	release := r.await(func(s *fleetapi.Status) bool { return s.Release != nil && s.Release.Filling.Count > 0 }).Release
 	require.Equal(t, "release", release.Reason)
-	require.Equal(t, fleetapi.Titles{Count: 1, Names: []string{"new"}}, release.Filling)
+	require.Equal(t, fleetapi.Named{Count: 1, Names: []string{"new"}}, release.Filling)
 	require.Zero(t, release.Waiting.Count)
 	r.starve(false)
 	require.Nil(t, r.settle().Release)

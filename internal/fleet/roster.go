@@ -90,9 +90,13 @@ func (r *roster) retired() (aps []int32) {
 	return aps
 }
 
-// resized reports whether an access point of an earlier roster now has another size of disk.
-func (r *roster) resized(earlier *roster) bool {
-	return !slices.EqualFunc(earlier.members, r.members[:len(earlier.members)], func(a, b member) bool { return a.StorageGB == b.StorageGB })
+// disks gives the size that each access point is registered with.
+func (r *roster) disks() []int64 {
+	sizes := make([]int64, len(r.members))
+	for ap := range sizes {
+		sizes[ap] = int64(r.members[ap].StorageGB * 1e9)
+	}
+	return sizes
 }
 
 // amendment collects changes to a roster, as whole pages.

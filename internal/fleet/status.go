@@ -38,7 +38,8 @@ func (t *term) describe() (fleetapi.Status, error) {
 	state := snapshot.State
 	s := fleetapi.Status{
 		Time: time.Now().UTC(), Titles: len(t.catalogue.titles), Held: t.settings.Held,
-		Settled: doing.Settled, Planning: doing.Planning, Problem: t.problem(doing.Problem),
+		// Operators switch a retired access point off once the status is settled.
+		Settled: doing.Settled && len(doing.Retiring) == 0, Planning: doing.Planning, Problem: t.problem(&doing),
 		Active: t.placementOf(state.Active, snapshot.Active), Pending: t.placementOf(state.Pending, snapshot.Pending),
 		Rollout: t.rolloutOf(doing.Rollout, state.Pending), Earlier: []fleetapi.Placement{},
 	}
@@ -50,7 +51,7 @@ func (t *term) describe() (fleetapi.Status, error) {
 	}
 	if r := doing.Repair; r != nil {
 		s.Repair = &fleetapi.Repair{
-			Stage: r.Stage, Since: timeOf(r.Since), LostAPs: r.LostAPs, LostBytes: r.LostBytes, RefillingAPs: min(t.refilling(), r.LostAPs),
+			Stage: r.Stage, Since: timeOf(r.Since), LostAPs: r.LostAPs, LostBytes: r.LostBytes, RefillingAPs: min(max(t.refilling()-len(doing.Frozen), 0), r.LostAPs),
 			GraceSecondsLeft: r.GraceSecondsLeft, ShortfallBytes: r.ShortfallBytes,
 		}
 	}
@@ -63,6 +64,7 @@ func (t *term) describe() (fleetapi.Status, error) {
 	var byDesk map[uint64]int
 	s.Fleet, byDesk = t.census()
 	s.Fleet.Switched = doing.Switched
+	s.Fleet.Frozen = t.named(doing.Frozen)
 	s.Passengers = t.describePassengers()
 	s.Cellular = t.cellular
 	for _, peer := range t.node.host.Peers {
@@ -78,13 +80,41 @@ func (t *term) describe() (fleetapi.Status, error) {
 }
 
 // problem joins all that keeps the origin from its work. It needs t.mu.
-func (t *term) problem(ofRollout string) string {
-	problems := []string{t.strangers.problem(time.Now(), t.roster.byName), ofRollout}
+func (t *term) problem(doing *rollout.Status) string {
+	problems := []string{t.strangers.problem(time.Now(), t.roster.byName), doing.Problem, t.missingProblem(doing.Missing)}
+	if doing.Settled && len(doing.Retiring) > 0 {
+		retiring := t.named(doing.Retiring)
+		problems = append(problems, "keep "+retiring.String()+" running: retired, but the copies there could not all be replaced")
+	}
 	fault := t.node.host.Fault()
 	if fault != nil {
 		problems = append(problems, fault.Error())
 	}
 	return strings.Join(slices.DeleteFunc(problems, func(p string) bool { return p == "" }), "; ")
+}
+
+// missingProblem names the live titles of the tracks that can't be filled. It needs t.mu.
+func (t *term) missingProblem(tracks []chunk.TrackID) string {
+	var titles fleetapi.Named
+	seen := map[*origin.Listing]bool{nil: true}
+	for _, id := range tracks {
+		if title := t.catalogue.tracks[id].title; !seen[title] {
+			seen[title] = true
+			titles.Add(title.Name)
+		}
+	}
+	if titles.Count == 0 {
+		return ""
+	}
+	return "the origin could not give chunks of " + titles.String() + ", so those lack copies"
+}
+
+// named needs t.mu.
+func (t *term) named(aps []int32) (names fleetapi.Named) {
+	for _, ap := range aps {
+		names.Add(t.roster.members[ap].Name)
+	}
+	return names
 }
 
 // refilling counts the access points that are up and lack their share. It needs t.mu.

@@ -108,6 +108,7 @@ func (n *node) lead(ctx context.Context, fence clientv3.Cmp) error {
 	}, now(), snapshot)
 	t.leader.SignAnew()
 	t.leader.SetFleet(len(t.roster.members), t.roster.retired())
+	t.leader.SetDisks(t.roster.disks())
 	catalogue, err := t.refreshCatalogue(ctx)
 	if err != nil {
 		return err

@@ -115,6 +115,9 @@ func (s *Status) troubles() (found []Headline) {
 		}
 		found = append(found, Headline{accessPoints(f.Down) + " down", level})
 	}
+	if f.Frozen.Count > 0 {
+		found = append(found, Headline{"no orders are taken by " + f.Frozen.String(), LevelWarn})
+	}
 	if f.New > 0 {
 		found = append(found, Headline{accessPoints(f.New) + " never connected", LevelWarn})
 	}

@@ -28,7 +28,7 @@ func TestOnlyASoundClusterIsGood(t *testing.T) {
 		{func(s *status) { s.Fleet.Down = 40 }, "40 access points down", "bad"},
 		{func(s *status) {
 			s.Pending, s.Rollout = &fleetapi.Placement{Reason: "repair early"}, &fleetapi.Rollout{Link: 1, Links: 1}
-			s.Release = &fleetapi.Release{Reason: "release", Link: 2, Links: 5, Placed: fleetapi.Titles{Count: 1}, Waiting: fleetapi.Titles{Count: 8}}
+			s.Release = &fleetapi.Release{Reason: "release", Link: 2, Links: 5, Placed: fleetapi.Named{Count: 1}, Waiting: fleetapi.Named{Count: 8}}
 		}, "link 2 of 5 after a repair, 1 of 9 new titles placed", "warn"},
 		{func(s *status) { s.Fleet.New = 2 }, "2 access points never connected", "warn"},
 		{func(s *status) { s.Problem, s.Fleet.Down = "no room", 1 }, "no room; 1 access point down", "bad"},

@@ -1,6 +1,10 @@
 package fleetapi
 
-import "time"
+import (
+	"fmt"
+	"strings"
+	"time"
+)
 
 // Status is the state of the whole system, without the list of access points.
 type Status struct {
@@ -58,6 +62,8 @@ type Fleet struct {
 	Reconnecting int `json:"reconnecting"`
 	// Switched counts the access points that are up and serve the active placement.
 	Switched int `json:"switched"`
+	// Frozen has those that are up and take no orders, as with a read-only disk. Nothing waits for them.
+	Frozen Named `json:"frozen,omitzero"`
 	// Versions counts those that are up, by their software. A release that doesn't say counts as "unknown".
 	Versions map[string]int `json:"versions"`
 	// Load holds the means over the access points that are up, except that Tablets and Requests are
@@ -148,27 +154,35 @@ type Release struct {
 	SecondsLeft float64   `json:"seconds_left"`
 	Deadline    time.Time `json:"deadline,omitzero"`
 	// Of its new titles, the active placement has the Placed, and the pending one brings the Filling.
-	Placed  Titles `json:"placed"`
-	Filling Titles `json:"filling"`
-	Waiting Titles `json:"waiting"`
+	Placed  Named `json:"placed"`
+	Filling Named `json:"filling"`
+	Waiting Named `json:"waiting"`
 }
 
 // NewTitles counts the release's new titles.
 func (r *Release) NewTitles() int { return r.Placed.Count + r.Filling.Count + r.Waiting.Count }
 
-// Titles counts some titles, and names the first few.
-type Titles struct {
+// Named counts some titles or access points, and names the first few.
+type Named struct {
 	Count int      `json:"count"`
 	Names []string `json:"names,omitempty"`
 }
 
 // Add counts one more.
-func (t *Titles) Add(name string) {
+func (t *Named) Add(name string) {
 	const named = 12 // A night has 1,500, and the page asks every second.
 	t.Count++
 	if len(t.Names) < named {
 		t.Names = append(t.Names, name)
 	}
+}
+
+func (t *Named) String() string {
+	listed := strings.Join(t.Names, ", ")
+	if t.Count > len(t.Names) {
+		return fmt.Sprintf("%s and %d more", listed, t.Count-len(t.Names))
+	}
+	return listed
 }
 
 // Rollout is the progress of the pending placement.

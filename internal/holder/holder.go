@@ -5,7 +5,7 @@
 //   - Pass on each Order from the origin, with the lists of the shares that Lacks gives.
 //   - Do each Work on the disk, one at a time, and then call Done.
 //   - Fetch each Fill, a few at a time. Call Stored once the chunk is verified and synced, and
-//     Failed otherwise, and then Cramped if the disk was full.
+//     Failed otherwise, and then Cramped if the disk was full, or Denied if the origin said no.
 //   - Call Lost for a stored chunk that fails its hash.
 //   - Send the Report after each Done, when the last fill ends, and every HeartbeatSeconds.
 //
@@ -54,6 +54,7 @@ type Holder struct {
 	asked    bool
 	verified []byte
 	filled   int64
+	denied   bool
 }
 
 // New returns the holder of a disk with the given saved state (empty for none) and stored chunks.
@@ -178,6 +179,8 @@ func (h *Holder) Report(idle int64) Report {
 		TableVersion: placement.TableVersion,
 		Behind:       h.fillsAhead(),
 		AheadMissing: h.ledger.missing[ahead],
+		ActiveBytes:  h.ledger.activeBytes,
+		Denied:       h.denied,
 	}
 }
 
@@ -209,7 +212,7 @@ func (h *Holder) Done(err error) {
 		h.ledger.surplus = append(h.ledger.surplus, deleting...)
 	case saving != nil:
 		before := h.saved
-		h.saved, h.verified = saving, nil
+		h.saved, h.verified, h.denied = saving, nil, false
 		if before.record.Number != saving.record.Number {
 			h.margin = 0
 			h.recordSwitch()
@@ -246,6 +249,9 @@ func (h *Holder) Stored(f Fill) {
 
 // Failed says that a fill's source refused it or gave wrong bytes, or that the disk did not take it.
 func (h *Holder) Failed(now float64, f Fill) { h.queue.failed(now, f) }
+
+// Denied says that the origin has answered that it can't give a fill's chunk. Call it after Failed.
+func (h *Holder) Denied() { h.denied = true }
 
 // Lost says that stored chunks were found damaged, or can no longer be read. They are no
 // longer offered, and are filled again.

@@ -14,6 +14,8 @@ type ledger struct {
 	// missing has the bytes that each tier lacks, and owed those that the first two lack together.
 	missing [tiers]int64
 	owed    int64
+	// activeBytes is the size of the whole active share.
+	activeBytes int64
 	// used is the size of the stored chunks that are not surplus.
 	used    int64
 	surplus []chunk.ID
@@ -55,6 +57,9 @@ func (h *Holder) review() {
 		}
 		for c := range p.share.Copies() {
 			w := want{id: c.ID, bytes: size(c.Bytes), tier: uint8(tier)}
+			if tier == active {
+				l.activeBytes += w.bytes
+			}
 			stored := h.have.has(c.ID)
 			if !stored {
 				l.missing[tier] += w.bytes
@@ -126,6 +131,7 @@ func (h *Holder) fillsAhead() bool {
 // Cramped says that the disk had no room for a fill. Call it after Failed. Some of the copies that
 // were filled ahead, if there are any, give way.
 func (h *Holder) Cramped(f Fill) {
+	h.denied = false
 	if h.saved.parts[ahead].share != nil && h.margin < h.Capacity {
 		h.margin = max(h.margin, h.Capacity-h.ledger.used-h.ledger.owed) + max(h.Capacity/50, f.Bytes)
 		h.review()

@@ -102,6 +102,11 @@ type Report struct {
 	Behind bool `cbor:"21,keyasint,omitzero"`
 	// AheadMissing is the bytes of Ahead that are not yet verified. An earlier release sends only Behind.
 	AheadMissing int64 `cbor:"30,keyasint,omitzero"`
+	// ActiveBytes is the size of Active. It is zero from an earlier release.
+	ActiveBytes int64 `cbor:"40,keyasint,omitzero"`
+	// Denied says that the origin has answered that it can't give a chunk, and that the disk has
+	// not been found full since, nor has any order been saved.
+	Denied bool `cbor:"41,keyasint,omitzero"`
 	// TableVersion is the newest track table format that it reads. Zero means the first.
 	TableVersion uint8 `cbor:"22,keyasint,omitzero"`
 }

@@ -177,13 +177,15 @@ func (q *queue) failed(now float64, f Fill) {
 	if s == nil {
 		return
 	}
-	s.wants = append(s.wants, landed.want)
 	if f.From == Origin {
+		// It goes to the back, or a chunk that nobody has would keep the rest of its lane from being filled.
+		s.wants = slices.Insert(s.wants, 0, landed.want)
 		// Its peers get another round first, so an origin that is down is not asked in a loop.
 		q.ration.Spend(-f.Bytes)
 		s.misses, s.restUntil = 0, now+1
 		return
 	}
+	s.wants = append(s.wants, landed.want)
 	q.ration.Refused(landed.began, now)
 	if len(s.feeds) == 0 || s.feeds[s.feed] != f.From {
 		return // Another fill has already moved the stream on.

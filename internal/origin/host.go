@@ -91,6 +91,8 @@ type Services interface {
 	Catalogue(ctx context.Context) ([]Listing, <-chan struct{}, error)
 	// Track finds a track of any version that has not been purged. An unknown ID is a 404.
 	Track(ctx context.Context, id chunk.TrackID) (*title.Track, error)
+	// Purged reports, from memory, whether no version has a track. It knows at least what the last Catalogue did.
+	Purged(id chunk.TrackID) bool
 
 	// IssueTokens makes a one-time enrolment token for each name.
 	IssueTokens(ctx context.Context, request originapi.TokenRequest) ([]trust.Token, error)

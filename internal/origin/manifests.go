@@ -118,3 +118,9 @@ func (s *service) Track(ctx context.Context, id chunk.TrackID) (*title.Track, er
 	}
 	return nil, wire.Errorf(http.StatusNotFound, "there is no track %d", id)
 }
+
+// Purged implements Services.
+func (s *service) Purged(id chunk.TrackID) bool {
+	_, known := s.catalogue.ManifestOf(id)
+	return !known
+}

@@ -57,6 +57,13 @@ func (s *Share) Table() *Table { return s.table }
 // Cuts gives the cuts in rising order. The caller must not change them.
 func (s *Share) Cuts() []Cut { return s.cuts }
 
+// CutsInto reports whether the share has a cut in one of its table's layers.
+func (s *Share) CutsInto(layer int) bool {
+	first, end := s.table.FirstLane(layer, 0), s.table.FirstLane(layer, len(s.table.layers[layer]))
+	i, _ := slices.BinarySearch(s.cuts, NewCut(first, 0))
+	return i < len(s.cuts) && s.cuts[i].Lane() < end
+}
+
 // Gaps gives the gaps in rising order. The caller must not change them.
 func (s *Share) Gaps() []chunk.ID { return s.gaps }
 

@@ -60,7 +60,7 @@ func (s *start) goal(now option, change Change) (option, error) {
 	if err != nil {
 		return now, err
 	}
-	outdated := s.outdated(quick.Placement)
+	outdated := change.Grown || s.outdated(quick.Placement)
 	best := now
 	if outdated || quick.beats(now) {
 		best = quick

@@ -8,6 +8,7 @@ package plan
 import (
 	"errors"
 
+	"velmora.example/roadside.git/internal/chunk"
 	"velmora.example/roadside.git/internal/placement"
 )
 
@@ -40,6 +41,8 @@ type Fleet struct {
 	// Lacking gives the bytes that access points say they have yet to fill for the end of the active chain.
 	// That is less than the shares show, by what they have filled ahead.
 	Lacking map[int]int64
+	// Missing has the chunks that the origin can't give. A repair asks for no further copy of them.
+	Missing map[chunk.ID]bool
 	// limits, if not nil, bounds the bytes that a plan puts on each disk.
 	limits []int64
 }
@@ -80,6 +83,8 @@ type Change struct {
 	Seconds float64
 	// Rest asks only for what an earlier change has deferred.
 	Rest bool
+	// Grown says that a disk is larger than the active plan was made for. Its room is then used, however little that gains.
+	Grown bool
 }
 
 // Stage limits a repair to its more urgent parts. Each stage includes those before it.

@@ -178,7 +178,7 @@ func (r *repair) giveBack(ap int) {
 			}
 			t := &r.tallies[h.lane]
 			for at := t.chunks[level+1]; at < t.chunks[level]; at++ {
-				if !t.has(h, at) && t.sizes[at] <= limit-r.incoming[ap] {
+				if !t.has(h, at) && !listed(t.barred, int(at)) && t.sizes[at] <= limit-r.incoming[ap] {
 					gained[i], r.incoming[ap] = append(gained[i], at), r.incoming[ap]+t.sizes[at]
 					r.changed[ap].Store(true)
 				}

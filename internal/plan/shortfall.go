@@ -46,7 +46,12 @@ func targets(p *placement.Placement, reachable int) []counts {
 
 // Short counts the copies that p lacks on the confirmed access points that are not down. It leaves
 // out those that only the exempt access points could hold: see Exempt.
-func Short(p *placement.Placement, down []bool, exempt ...int32) (short Shortfall) {
+func Short(p *placement.Placement, down []bool, exempt ...int32) Shortfall {
+	return ShortBut(nil, p, down, exempt...)
+}
+
+// ShortBut is Short for all but some chunks.
+func ShortBut(but map[chunk.ID]bool, p *placement.Placement, down []bool, exempt ...int32) (short Shortfall) {
 	var ofAble, ofExempt []*placement.Share
 	reachable, able := 0, int32(0)
 	for ap, s := range p.Shares {
@@ -70,7 +75,7 @@ func Short(p *placement.Placement, down []bool, exempt ...int32) (short Shortfal
 		p.Table.Walk(&e, func(index, lane int32, level placement.Level) {
 			due := min(wanted[lane][level]-exemptHold(index, lane, level), able)
 			missing := int64(due - ableHold(index, lane, level))
-			if missing <= 0 {
+			if missing <= 0 || but[chunk.ID{Track: e.Track, Index: index}] {
 				return
 			}
 			short.Copies, short.Bytes = short.Copies+missing, short.Bytes+missing*e.Bytes

@@ -19,7 +19,9 @@ type tally struct {
 	// need is each chunk's target less its copies, so it is negative for a surplus.
 	need []int32
 	// capped marks the chunks that need fewer than that, since only exempt access points lack the rest.
-	capped   []bool
+	capped []bool
+	// barred lists, in rising order, the places of Fleet.Missing. They need no copy.
+	barred   []int32
 	targets  *counts
 	holdings []*holding
 }
@@ -47,8 +49,14 @@ func (s *start) tallies() []tally {
 		s.now.Table.Walk(&e, func(index, lane int32, level placement.Level) {
 			t, at := &all[lane], next[lane][level]
 			t.ids[at], t.sizes[at] = chunk.ID{Track: e.Track, Index: index}, track.Size(index)
+			if s.fleet.Missing[t.ids[at]] {
+				t.barred = append(t.barred, at)
+			}
 			next[lane][level]++
 		})
+	}
+	for i := range all {
+		slices.Sort(all[i].barred)
 	}
 	return all
 }
@@ -130,6 +138,9 @@ func (t *tally) count(able int) {
 			t.need[at] = min(t.targets[level], most) - all[at]
 			t.capped[at] = t.targets[level] > most
 		}
+	}
+	for _, at := range t.barred {
+		t.need[at], t.capped[at] = min(t.need[at], 0), false
 	}
 }
 

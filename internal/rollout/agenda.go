@@ -48,7 +48,8 @@ type agenda struct {
 	// repaired is the stage up to which the active placement needs no repair, as of repairedAt.
 	repaired   plan.Stage
 	repairedAt float64
-	short      plan.Shortfall
+	// short is what the last repair left, and noRoom the part of it that the origin could have given.
+	short, noRoom plan.Shortfall
 	// excused says that the last repair did not wait for a slow access point, which may have caught up since.
 	excused bool
 	// gaveUpEarly is the job's flag of that name, for the pending placement.
@@ -64,8 +65,7 @@ type agenda struct {
 	idleBasis *Basis
 	// waitingSince is the last time at which no change to the catalogue waited for a plan.
 	waitingSince float64
-	// resizes is the members' count of that name, as of the last plan.
-	resizes int
+	missing      missing
 }
 
 func newAgenda(now float64) agenda {
@@ -80,15 +80,19 @@ func newAgenda(now float64) agenda {
 var stages = map[Reason]plan.Stage{ReasonSettle: plan.Settle, ReasonApproaches: plan.Approaches, ReasonEarly: plan.Early, ReasonBulk: plan.Bulk}
 
 func (a *agenda) finished(now float64, j *Job) {
-	a.resizes = max(a.resizes, j.resizes)
+	a.missing.add(now, j.foundMissing)
+	if j.entry.Reason == ReasonBulk && j.layout == nil && j.short == j.noRoom {
+		a.missing = missing{}
+	}
 	a.gaveUpEarly = j.gaveUpEarly || a.gaveUpEarly && j.Superseding()
 	a.putOff = a.putOff && j.entry.LostSince != 0 && (j.entry.Reason != ReasonBulk || j.layout != nil)
 	if j.entry.Reason.Repair() && !j.Superseding() {
 		a.excused = len(j.slow) > 0 || slices.Contains(j.stuck, true)
 	}
 	switch {
-	case j.entry.Reason.Repair() && j.entry.GivenUp.Rounds == 0:
-		if a.short = j.short; j.layout == nil {
+	case j.entry.Reason.Repair() && !j.Superseding():
+		a.short, a.noRoom = j.short, j.noRoom
+		if j.layout == nil {
 			a.repaired, a.repairedAt = stages[j.entry.Reason], now
 		}
 	case j.layout == nil && j.active == nil:
@@ -123,6 +127,9 @@ func (l *Leader) choose(now float64) *Job {
 	}
 	if l.census.suspect || l.census.up == 0 {
 		return nil
+	}
+	if l.namesPurged {
+		return l.purgeJob()
 	}
 	if j := l.emergency(now); j != nil {
 		return j
@@ -210,9 +217,10 @@ func (l *Leader) repairDue(now float64) Reason {
 	return ""
 }
 
-// graceLeft gives the time for which the bulk of a repair has yet to wait.
+// graceLeft gives the time for which the bulk of a repair has yet to wait. A retired access point is about to
+// be switched off, so its copies don't wait for another's power to return.
 func (l *Leader) graceLeft(now float64) float64 {
-	if l.census.out == l.census.leaving {
+	if l.census.out == 0 || l.census.leaving > 0 {
 		return 0
 	}
 	if since := l.snapshot.State.Active.LostSince; since != 0 {
@@ -238,7 +246,7 @@ func (l *Leader) outOfDate(now float64) bool {
 	if b == nil || b.Catalogue != l.catalogue || now-b.At >= l.ReplanSeconds {
 		return true
 	}
-	return b.Retired != l.retired || l.census.newcomers+l.census.newlyRetired > 0 || l.members.resizes != l.agenda.resizes
+	return b.Retired != l.retired || l.census.newcomers+l.census.newlyRetired+l.census.resized > 0
 }
 
 // continuing reports whether the next plan is a link of the chain that has begun.

@@ -1,6 +1,7 @@
 package rollout
 
 import (
+	"cmp"
 	"slices"
 
 	"velmora.example/roadside.git/internal/holder"
@@ -19,6 +20,10 @@ type census struct {
 	cut int
 	// newcomers are usable, and no plan has considered them. The last plan still counts on the newlyRetired.
 	newcomers, newlyRetired int
+	// frozen counts those that are up and take no orders, and resized the usable ones whose disks the last plan was not made for.
+	frozen, resized int
+	// stale says that the fleet or the placements have changed since it was taken.
+	stale bool
 	// altered says that the active placement is not as planned.
 	altered bool
 	// suspect says that the leader can't see most of the fleet, so the fault is likely its own.
@@ -27,29 +32,53 @@ type census struct {
 	quiet bool
 }
 
-// usable reports whether new placements may count on an access point. One that has lost much of its
-// share refills that first, unconfirmed.
+// usable reports whether new placements may count on an access point. One that is unconfirmed must first
+// have saved the active placement, and have refilled its share if it had lost much of that.
 func (l *Leader) usable(ap int32) bool {
 	m, active := &l.members.all[ap], l.snapshot.Active
 	required := active != nil && active.Requires(ap)
 	switch {
 	case m.Health != Up:
 		return m.Health == Unheard && required
-	case active == nil || int(ap) >= len(active.behind) || active.behind[ap]:
+	case m.frozen:
+		return false
+	case active == nil || int(ap) >= len(active.Shares):
 		return true
 	case required:
 		return !wiped(m.Report) && !m.starved
 	}
-	return !m.Report.Seq.Less(l.snapshot.State.Active.From) && m.Report.ActiveMissing <= m.Report.Capacity/100
+	// A share on an older table is not worth refilling if the plan has another, which is filled ahead.
+	outdated := active.behind[ap] && active.inGoal(ap)
+	refilled := m.Report.ActiveMissing <= shareBytes(m.Report)/100
+	return !m.Report.Seq.Less(l.snapshot.State.Active.From) && (refilled || outdated)
 }
 
-func wiped(r *holder.Report) bool { return r.ActiveMissing > r.Capacity/10 }
+func wiped(r *holder.Report) bool { return r.ActiveMissing > shareBytes(r)/10 }
+
+// shareBytes gives the size of an access point's active share. For an earlier release, that of its disk stands in.
+func shareBytes(r *holder.Report) int64 { return cmp.Or(r.ActiveBytes, r.Capacity) }
+
+// reviewOrders notes whether an access point takes orders. One with a read-only disk goes on reporting, and takes none.
+func (l *Leader) reviewOrders(now float64, m *member) {
+	active := l.snapshot.State.Active
+	if m.Health != Up || active == nil || !m.Report.Seq.Less(l.snapshot.State.Seq) {
+		m.tookOrder, m.frozen = now, false
+		return
+	}
+	// While a fleet queues for its orders, no further one is judged.
+	waited := now - m.tookOrder
+	if !m.frozen {
+		waited = min(waited, now-l.members.takenAt)
+	}
+	m.frozen = waited >= stuckSeconds && m.Report.Serving.Less(active.Record.Number)
+}
 
 func (l *Leader) takeCensus(now float64) {
 	var c census
 	active := l.snapshot.Active
 	for i := range l.members.all[:l.registered] {
 		ap, m := int32(i), &l.members.all[i]
+		l.reviewOrders(now, m)
 		if m.retired {
 			leaving := l.leaving(ap)
 			c.leaving += count(leaving)
@@ -61,6 +90,8 @@ func (l *Leader) takeCensus(now float64) {
 		usable := l.usable(ap)
 		c.serving++
 		c.up += count(m.Health == Up)
+		c.frozen += count(m.frozen)
+		c.resized += count(usable && l.resizing(ap) != 0)
 		c.newcomers += count(usable && l.unplanned(ap))
 		if active == nil || i >= len(active.Shares) {
 			continue
@@ -84,6 +115,9 @@ func (l *Leader) takeCensus(now float64) {
 	recovered := l.reviewStalls(now, c.lost > l.census.lost)
 	if recovered && c.lost == 0 {
 		l.agenda.repaired = noStage
+	}
+	if !c.altered && c.out == 0 && l.snapshot.Pending == nil {
+		l.agenda.missing = missing{}
 	}
 	l.census = c
 }

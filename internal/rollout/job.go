@@ -5,6 +5,7 @@ import (
 	"crypto/sha256"
 	"slices"
 
+	"velmora.example/roadside.git/internal/chunk"
 	"velmora.example/roadside.git/internal/history"
 	"velmora.example/roadside.git/internal/placement"
 	"velmora.example/roadside.git/internal/plan"
@@ -41,8 +42,12 @@ type Job struct {
 	emptied []int32
 	// leaving lists the retired ones whose copies a repair replaces. They serve them until it has.
 	leaving []int32
-	// resizes is the members' count of that name, if the job makes a new plan.
-	resizes int
+	// grown says that a disk is larger than the last plan was made for.
+	grown bool
+	// missing is as in plan.Fleet.
+	missing map[chunk.ID]bool
+	// catalogue is the digest of the one that it plans with.
+	catalogue uint64
 
 	// displaced is a pending plan that a repair replaces, and carries on as a chain so that its filling is kept.
 	displaced      *Layout
@@ -54,14 +59,21 @@ type Job struct {
 	// verified is asked only for that encoded share, or is unconfirmed if there is none.
 	again    *Layout
 	verified map[int32][]byte
+	// denied lists those of them that have all but what the origin can't give.
+	denied []int32
+	// purged, if not nil, tells the tracks that are to leave it.
+	purged func(chunk.TrackID) bool
+	// carriesOn says that it takes over the time that the pending placement has had.
+	carriesOn bool
 	// intact marks the access points that have all of their active share, and can keep single chunks of it.
 	intact []bool
 
 	// The results.
-	layout  *Layout
-	preview Preview
-	short   plan.Shortfall
-	exempt  []int32
+	layout        *Layout
+	preview       Preview
+	short, noRoom plan.Shortfall
+	foundMissing  map[chunk.ID]bool
+	exempt        []int32
 	// gaveUpEarly says that superseding a round of the bulk has left early chunks short.
 	gaveUpEarly bool
 	err         error
@@ -92,6 +104,7 @@ func (l *Leader) newJob(reason Reason) *Job {
 	if active := l.snapshot.State.Active; active != nil {
 		j.entry = Entry{Basis: active.Basis, LostSince: active.LostSince, Link: active.Link, Links: active.Links, Later: active.Later}
 		j.entry.Deadline, j.entry.Deferred = active.Deadline, active.Deferred
+		j.entry.Disks = active.Disks
 	}
 	j.entry.Reason, j.entry.Record.Number = reason, l.nextNumber()
 	return j
@@ -100,13 +113,13 @@ func (l *Leader) newJob(reason Reason) *Job {
 // fleetJob gives a job that knows the state of each access point.
 func (l *Leader) fleetJob(now float64, reason Reason) *Job {
 	j := l.newJob(reason)
-	j.began = now
+	j.began, j.catalogue, j.missing = now, l.catalogue, l.agenda.missing.barred(now)
 	j.down, j.capacity, j.idle = make([]bool, l.registered), make([]int64, l.registered), make([]int64, l.registered)
 	for i := range l.registered {
 		ap, m := int32(i), &l.members.all[i]
-		j.down[i], j.capacity[i] = !l.usable(ap), -1
+		j.down[i], j.capacity[i] = !l.usable(ap), l.disk(ap)
 		if m.Report != nil {
-			j.capacity[i], j.idle[i] = m.Report.Capacity, m.Report.Idle
+			j.idle[i] = m.Report.Idle
 		}
 		if m.stalled() {
 			j.idle[i] = 0
@@ -167,6 +180,7 @@ func (l *Leader) planJob(now float64, reason Reason) *Job {
 	j := l.fleetJob(now, reason)
 	if l.continuing() {
 		j.lacking = l.lacking()
+		j.followCatalogue()
 		return j
 	}
 	j.entry.Link, j.entry.Basis = 0, Basis{Reason: reason, At: now, Catalogue: l.catalogue, APs: l.registered, Retired: l.retired}
@@ -175,13 +189,21 @@ func (l *Leader) planJob(now float64, reason Reason) *Job {
 	}
 	j.entry.Deferred = 0
 	j.setDeadline(l.timeFor(now, reason))
-	j.resizes = l.members.resizes
+	j.entry.Disks = newDisks(j.capacity)
 	for ap, down := range j.down {
+		j.grown = j.grown || !down && l.resizing(int32(ap)) > 0
 		if down || l.members.all[ap].retired {
 			j.entry.Basis.Absent = append(j.entry.Basis.Absent, int32(ap))
 		}
 	}
 	return j
+}
+
+// followCatalogue is for a job that carries an earlier plan on. Its placement leaves out the titles that are not live now.
+func (j *Job) followCatalogue() {
+	if j.entry.Basis.Catalogue != j.catalogue {
+		j.entry.Basis.Catalogue = noCatalogue
+	}
 }
 
 // restoreJob gives the restored placement a number of the new era. Access points and tablets may
@@ -190,12 +212,15 @@ func (l *Leader) restoreJob() *Job {
 	j := l.newJob(ReasonRestore)
 	if j.again = l.snapshot.Active; j.again == nil {
 		j.again, j.entry.Basis = l.snapshot.Pending, l.snapshot.State.Pending.Basis
+		j.entry.Disks = l.snapshot.State.Pending.Disks
 	}
 	return j
 }
 
-func (l *Leader) supersedeJob(now float64) *Job {
+func (l *Leader) supersedeJob(now float64, p *progress) *Job {
 	j := l.newJob("")
+	j.carriesOn = true
+	j.denied = slices.DeleteFunc(slices.Clone(p.stuck), func(ap int32) bool { return !denied(l.members.all[ap].Report) })
 	j.again, j.verified, j.entry = l.snapshot.Pending, map[int32][]byte{}, *l.snapshot.State.Pending
 	j.entry.Record = placement.Record{Number: l.nextNumber()}
 	j.intact = make([]bool, len(j.again.Shares))
@@ -225,9 +250,12 @@ func (l *Leader) supersedeJob(now float64) *Job {
 // registered access point, and changes nothing in that.
 func (j *Job) Run(input func() (*plan.Input, error), blobs Blobs) (Preview, error) {
 	var p *placement.Placement
-	if j.again != nil {
+	switch {
+	case j.purged != nil:
+		p = j.again.WithoutTracks(j.purged)
+	case j.again != nil:
 		p = j.reduce()
-	} else {
+	default:
 		p, j.err = j.plan(input, blobs)
 	}
 	if p != nil && j.err == nil && !j.dryRun {
@@ -252,6 +280,7 @@ func (j *Job) reduce() *placement.Placement {
 			p.Shares[ap] = p.Table.Empty()
 		}
 	}
+	j.findMissing(p)
 	if j.active != nil && len(j.verified) > 0 {
 		p.KeepLastCopies(j.again.index, j.active.index, func(ap int32) bool { return j.intact[ap] })
 	}
@@ -310,6 +339,7 @@ func (j *Job) survey(in plan.Input) (*plan.Input, plan.Fleet) {
 		in.Heirs = nil
 	}
 	fleet := plan.Fleet{Down: j.down[:len(in.APs)], Slow: j.slow, Stuck: j.stuck, Behind: j.behind, Plain: j.plain, Lacking: j.lacking}
+	fleet.Missing = j.missing
 	horizon, limited := horizons[j.entry.Reason]
 	for ap := range in.APs {
 		// An access point can claim less than it was registered with, but no more.
@@ -345,6 +375,10 @@ func (j *Job) repair(in *plan.Input, fleet plan.Fleet) (*plan.Result, error) {
 	}
 	j.exempt = result.Exempt
 	j.short = plan.Short(fleet.Active, fleet.Down, j.exempt...)
+	j.noRoom = j.short
+	if len(j.missing) > 0 {
+		j.noRoom = plan.ShortBut(j.missing, fleet.Active, fleet.Down, j.exempt...)
+	}
 	// Only now has every copy of the retired access points been replaced.
 	for _, ap := range j.leaving {
 		if j.short.Copies == 0 && !j.active.Shares[ap].IsEmpty() {
@@ -357,7 +391,8 @@ func (j *Job) repair(in *plan.Input, fleet plan.Fleet) (*plan.Result, error) {
 
 // repairOnTheWay gives a repair that is also the start of a chain to the displaced plan.
 func (j *Job) repairOnTheWay(in *plan.Input, fleet plan.Fleet) (*plan.Result, error) {
-	j.entry.Basis = j.displacedEntry.Basis
+	j.entry.Basis, j.entry.Disks = j.displacedEntry.Basis, j.displacedEntry.Disks
+	j.followCatalogue()
 	j.entry.Deadline, j.entry.Deferred = j.displacedEntry.Deadline, j.displacedEntry.Deferred
 	j.entry.Link, j.entry.Links = 0, j.displacedEntry.Links
 	j.entry.Later = j.displacedEntry.Bytes + j.displacedEntry.Later
@@ -365,7 +400,7 @@ func (j *Job) repairOnTheWay(in *plan.Input, fleet plan.Fleet) (*plan.Result, er
 }
 
 func (j *Job) replan(in *plan.Input, fleet plan.Fleet, blobs Blobs) (result *plan.Result, err error) {
-	change := plan.Change{SingleSwitch: j.singleSwitch, Seconds: j.secondsToFill(), Rest: j.entry.Reason == ReasonRest}
+	change := plan.Change{SingleSwitch: j.singleSwitch, Seconds: j.secondsToFill(), Rest: j.entry.Reason == ReasonRest, Grown: j.grown}
 	if j.back != nil {
 		if change.Back, err = loadPlacement(j.back, blobs); err != nil {
 			return nil, err

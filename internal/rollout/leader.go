@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"slices"
 
+	"velmora.example/roadside.git/internal/chunk"
 	"velmora.example/roadside.git/internal/history"
 	"velmora.example/roadside.git/internal/holder"
 	"velmora.example/roadside.git/internal/placement"
@@ -35,7 +36,7 @@ type Config struct {
 
 // Leader decides what the cluster does next. Make a new one on winning an election, from a state
 // read after that. It is not safe for concurrent use. The caller's duties:
-//   - Call SetFleet and SetCatalogue at the start, and on each change.
+//   - Call SetFleet, SetDisks, SetCatalogue and SetPurged at the start, and on each change.
 //   - Pass on each desk's Summary, and return the Ack.
 //   - Call Step about ten times a second, and do what it gives.
 type Leader struct {
@@ -47,6 +48,9 @@ type Leader struct {
 	registered, retired int
 	catalogue           uint64
 	held                bool
+	purged              func(chunk.TrackID) bool
+	// namesPurged says that the newest placement has a purged track.
+	namesPurged bool
 
 	// job is being run, next waits to be committed, and committing is being committed.
 	job              *Job
@@ -82,9 +86,7 @@ func NewLeader(cfg Config, now float64, s *Snapshot) *Leader {
 	for _, layout := range s.layouts() {
 		l.members.grow(len(layout.Shares))
 		for ap := range layout.Shares {
-			if layout.Requires(int32(ap)) {
-				l.members.all[ap].silentAt, l.members.all[ap].doubtedAt = now, now
-			}
+			l.members.all[ap].silentAt, l.members.all[ap].doubtedAt = now, now
 		}
 	}
 	return l
@@ -94,6 +96,7 @@ func NewLeader(cfg Config, now float64, s *Snapshot) *Leader {
 func (l *Leader) SetFleet(registered int, retired []int32) {
 	l.members.grow(registered)
 	l.registered, l.retired = registered, len(retired)
+	l.census.stale = true
 	for ap := range l.members.all {
 		l.members.all[ap].retired = false
 	}
@@ -101,9 +104,6 @@ func (l *Leader) SetFleet(registered int, retired []int32) {
 		l.members.all[ap].retired = true
 	}
 }
-
-// Resized says that an access point has been registered with another size of disk.
-func (l *Leader) Resized() { l.members.resizes++ }
 
 // SetCatalogue gives a digest of the set of tracks to place (0 for none), and whether an operator
 // holds changes back. A chain that has begun goes on during a hold, and so does repair.
@@ -189,6 +189,7 @@ func (l *Leader) activation(now float64) *Snapshot {
 	// The rest of a release is a part of it.
 	if old := l.snapshot.Active; old != nil && !old.Table.InChain() && newPlan && entry.Basis.Reason != ReasonRest {
 		state.Earlier = append([]Entry{*state.Active}, state.Earlier[:min(len(state.Earlier), keptEarlier-1)]...)
+		state.Earlier[0].Disks = nil
 	}
 	state.Seq, state.Active, state.Pending = l.nextSeq(), &entry, nil
 	return &Snapshot{State: &state, Active: l.snapshot.Pending}
@@ -213,6 +214,8 @@ func (l *Leader) SignAnew() {
 func (l *Leader) Committed(now float64) {
 	before := l.snapshot
 	l.snapshot, l.committing = l.committing, nil
+	l.census.stale = true
+	l.lookForPurged()
 	if l.snapshot.Active != before.Active {
 		recordActivation(l.History, l.snapshot)
 		l.agenda.activated(now, l.snapshot.State.Active, l.snapshot.Active.doesWithout(before.Active))
@@ -241,7 +244,8 @@ func (l *Leader) Finished(now float64, j *Job) error {
 	switch {
 	case j.layout != nil:
 		entry := j.entry
-		if state.Seq = l.nextSeq(); entry.GivenUp.Rounds == 0 {
+		state.Seq = l.nextSeq()
+		if !j.carriesOn {
 			entry.Since, entry.From = now, state.Seq
 		}
 		state.Last, state.Pending = entry.Record.Number, &entry
@@ -249,7 +253,7 @@ func (l *Leader) Finished(now float64, j *Job) error {
 	case state.Active != nil && !j.entry.Reason.Repair():
 		// The active placement is already the best for this basis.
 		entry := *state.Active
-		entry.Basis, entry.Deferred = j.entry.Basis, 0
+		entry.Basis, entry.Disks, entry.Deferred = j.entry.Basis, j.entry.Disks, 0
 		if state.Active = &entry; state.Pending != nil {
 			state.Seq, state.Pending = l.nextSeq(), nil
 		}

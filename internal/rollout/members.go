@@ -2,7 +2,6 @@ package rollout
 
 import (
 	"maps"
-	"math"
 	"slices"
 
 	"velmora.example/roadside.git/internal/holder"
@@ -15,8 +14,6 @@ const (
 	// starvedSeconds is how long an access point may lack copies of its active share and fill nothing.
 	// It is twice what the slowest backhaul is given before it counts as stuck.
 	starvedSeconds = 600
-	// resizedShare is the change in a disk's size that is worth a plan of its own.
-	resizedShare = 0.1
 )
 
 // Health is what the leader knows of an access point.
@@ -63,8 +60,12 @@ type member struct {
 	// this is so long ago that its disk or its link must be at fault.
 	refilled float64
 	starved  bool
-	// disk is its capacity, as of its first report or its last resize.
-	disk int64
+	// tookOrder is when it last had the leader's state, took a newer one, or was not up. frozen says
+	// that this is so long ago that it can't be saving its orders, and that it serves an old placement.
+	tookOrder float64
+	frozen    bool
+	// registeredDisk is as SetDisks has given it, and firstDisk its size as of its first report.
+	registeredDisk, firstDisk int64
 }
 
 type source struct {
@@ -87,8 +88,6 @@ type members struct {
 	// takenAt is when any access point last took up a new pending share. Handing a large fleet its
 	// orders and tables takes a while.
 	takenAt float64
-	// resizes counts the changes in the size of a disk.
-	resizes int
 	// ranAt is when the leader last ran. blindSince is when it stopped hearing most of the fleet, or 0.
 	ranAt, blindSince float64
 	// returned has the access points that have been heard after a silence.
@@ -175,9 +174,8 @@ func (ms *members) review(now float64) {
 			m.taken, m.filledBefore = m.Report.Pending, m.Report.Filled
 			ms.takenAt = now
 		}
-		if math.Abs(float64(m.Report.Capacity-m.disk)) > resizedShare*float64(m.disk) {
-			ms.resizes += count(m.disk != 0)
-			m.disk = m.Report.Capacity
+		if m.firstDisk == 0 {
+			m.firstDisk = m.allowed(m.Report.Capacity)
 		}
 	}
 	ms.noticeStorm(now, returned)
@@ -195,6 +193,9 @@ func (m *member) review(now float64) {
 	}
 	if m.Health != Up || is.ActiveMissing == 0 || is.Filled != was.Filled || is.Pending != (placement.Digest{}) {
 		m.refilled = now
+	}
+	if m.Health != Up || is.Seq != was.Seq {
+		m.tookOrder = now
 	}
 	m.starved = now-m.refilled >= starvedSeconds
 	m.Member, m.lastDesk = Member{Health: Up, Desk: latest.desk, Report: is}, latest.desk

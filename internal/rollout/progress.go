@@ -22,10 +22,10 @@ func (p *progress) late() float64 { return float64(len(p.moving)) / float64(max(
 // lateAreFew reports whether those are a minority. More are the fleet's pace, and no exception to it.
 func (p *progress) lateAreFew() bool { return 2*len(p.moving) <= p.required }
 
-// absent reports whether an access point is down, or has lost so much that it is as good as down.
+// absent reports whether an access point is down, or as good as down: it takes no orders, or has lost much of its share.
 func (l *Leader) absent(ap int32) bool {
 	m := &l.members.all[ap]
-	return m.Health == Down || m.Health == Up && wiped(m.Report) && !l.usable(ap)
+	return m.Health == Down || m.frozen || m.Health == Up && wiped(m.Report) && !l.usable(ap)
 }
 
 // stuckAfter gives how long an access point may show no progress. Only whole chunks show, and a slow

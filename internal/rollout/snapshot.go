@@ -147,6 +147,9 @@ func NewLayout(p *placement.Placement, digest placement.Digest) *Layout {
 	return l
 }
 
+// inGoal reports whether the plan, as it will be at the end of any chain, has a share for an access point.
+func (l *Layout) inGoal(ap int32) bool { return l.Planned[ap].CutsInto(len(l.Table.Layers()) - 1) }
+
 // doesWithout reports whether an access point that an earlier placement, if any, required is now unconfirmed.
 func (l *Layout) doesWithout(earlier *Layout) bool {
 	for ap, unconfirmed := range l.Unconfirmed {

@@ -23,14 +23,15 @@ type stall struct {
 	catalogue uint64
 }
 
-// noteStalls marks those that a step gives up as stuck, and the late ones of a link that have filled next to nothing in it.
+// noteStalls marks those that a step gives up as stuck, and the late ones of a link that have filled next to
+// nothing in it, unless the fault is the origin's.
 func (l *Leader) noteStalls(now float64, p *progress) {
 	pending, entry := l.snapshot.Pending, l.snapshot.State.Pending
 	mark := func(m *member, underWay int64) {
 		m.stall = stall{at: now, filled: m.Report.Filled, underWay: underWay, catalogue: entry.Basis.Catalogue}
 	}
 	for _, ap := range p.stuck {
-		if m := &l.members.all[ap]; m.Report != nil {
+		if m := &l.members.all[ap]; m.Report != nil && !denied(m.Report) {
 			mark(m, 0)
 		}
 	}
@@ -40,7 +41,7 @@ func (l *Leader) noteStalls(now float64, p *progress) {
 	}
 	underWay := holder.MostFills * pending.chunkBytes
 	for _, ap := range p.moving {
-		if m := &l.members.all[ap]; m.Report != nil && m.Report.Filled-m.filledBefore <= underWay {
+		if m := &l.members.all[ap]; m.Report != nil && !denied(m.Report) && m.Report.Filled-m.filledBefore <= underWay {
 			mark(m, underWay)
 		}
 	}
@@ -58,7 +59,7 @@ func (l *Leader) reviewStalls(now float64, furtherLoss bool) (recovered bool) {
 		// A restart sets the count back.
 		gain := m.Report.Filled - m.stall.filled
 		fills := gain > m.stall.underWay || gain < 0
-		// The fault may have been a title's: nobody can fill one that has been purged.
+		// The fault may have been a title's: an earlier release doesn't say that the origin has denied it one.
 		otherTitles := newest == nil || newest.Basis.Catalogue != m.stall.catalogue
 		if fills || otherTitles || furtherLoss || now-m.stall.at >= stallSeconds {
 			m.stall = stall{}

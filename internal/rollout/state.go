@@ -10,6 +10,7 @@ package rollout
 
 import (
 	"fmt"
+	"math"
 	"slices"
 
 	"github.com/fxamacker/cbor/v2"
@@ -22,6 +23,9 @@ const (
 	format = 1
 	// keptEarlier is how many earlier plans a rollback can go back to.
 	keptEarlier = 5
+	// noCatalogue is the Basis.Catalogue of a plan that has lost titles on its way. It is out of date
+	// even if the catalogue becomes what it was.
+	noCatalogue = math.MaxUint64
 )
 
 // State is all that a new leader needs to carry on. It is one small value in etcd. The zero State
@@ -46,6 +50,7 @@ const (
 	ReasonRest       Reason = "rest"    // a step of what a deadline has put off
 	ReasonRollback   Reason = "rollback"
 	ReasonRestore    Reason = "restore" // the restored placement again, in the new era
+	ReasonPurge      Reason = "purge"   // the active placement again, without the purged tracks
 	ReasonSettle     Reason = "take back"
 	ReasonApproaches Reason = "repair approaches"
 	ReasonEarly      Reason = "repair early"
@@ -56,7 +61,9 @@ const (
 func (r Reason) Urgent() bool { return r == ReasonApproaches || r == ReasonEarly }
 
 // Repair reports whether such a placement keeps the target copy counts of the one before it.
-func (r Reason) Repair() bool { return r.Urgent() || r == ReasonBulk || r == ReasonSettle }
+func (r Reason) Repair() bool {
+	return r.Urgent() || r == ReasonBulk || r == ReasonSettle || r == ReasonPurge
+}
 
 // Entry describes a stored placement.
 type Entry struct {
@@ -95,6 +102,8 @@ type Entry struct {
 	// left about Deferred bytes to later idle hours.
 	Deadline *Deadline `cbor:"30,keyasint,omitempty"`
 	Deferred int64     `cbor:"31,keyasint,omitempty"`
+	// Disks has the sizes that the last plan that was not a repair was made for. It is dropped from an earlier plan.
+	Disks Disks `cbor:"40,keyasint,omitempty"`
 }
 
 // Deadline says when a plan's last placement is to be active, and when its filling is to end for that.

@@ -3,6 +3,8 @@ package rollout
 import (
 	"cmp"
 	"slices"
+
+	"velmora.example/roadside.git/internal/chunk"
 )
 
 // shownStragglers is the most that Status lists.
@@ -10,7 +12,7 @@ const shownStragglers = 20
 
 // Status is what the leader is doing, as of its last Step. The placements are in its Snapshot.
 type Status struct {
-	// Settled is true when there is nothing to plan or roll out, and every access point that is up
+	// Settled is true when there is nothing to plan or roll out, and every access point that takes orders
 	// serves the active placement. The bulk of a repair may be waiting out its grace period.
 	Settled  bool
 	Planning bool
@@ -18,6 +20,11 @@ type Status struct {
 	Problem string
 	// Switched counts the access points that are up and serve the active placement.
 	Switched int
+	// Frozen lists those that are up and take no orders. Retiring lists the retired ones that are up, and
+	// have copies that are yet to be replaced.
+	Frozen, Retiring []int32
+	// Missing lists the tracks with chunks that the origin could not give. The caller must not change it.
+	Missing []chunk.TrackID
 	// Release is nil with no plan under way, Rollout with no pending placement, and Repair with no copies lost.
 	Release *Release
 	Rollout *Rollout
@@ -57,7 +64,7 @@ type Straggler struct {
 
 // Repair is the state of the copies that went with unusable access points.
 type Repair struct {
-	// Stage is "approaches", "early", "grace", "bulk", "shortfall" or "done".
+	// Stage is "approaches", "early", "grace", "bulk", "shortfall", "missing" or "done".
 	Stage string
 	Since float64
 	// LostBytes estimates the copies of the LostAPs.
@@ -82,11 +89,18 @@ func (l *Leader) Holds(ap int32) bool { return int(ap) < len(l.members.all) && l
 
 // Status describes what the leader is doing.
 func (l *Leader) Status(now float64) Status {
-	s := Status{Planning: l.job != nil, Repair: l.repairStatus(now)}
+	s := Status{Planning: l.job != nil, Repair: l.repairStatus(now), Missing: l.agenda.missing.tracks}
 	heard := true
 	for i := range l.members.all[:l.registered] {
-		m := &l.members.all[i]
-		heard = heard && (m.Health != Unheard || m.retired)
+		ap, m := int32(i), &l.members.all[i]
+		letGo := m.retired || l.snapshot.Active != nil && !l.snapshot.Active.Requires(ap)
+		heard = heard && (m.Health != Unheard || letGo)
+		if m.frozen && !m.retired {
+			s.Frozen = append(s.Frozen, ap)
+		}
+		if m.Health == Up && l.leaving(ap) && (l.agenda.repaired < stages[ReasonBulk] || l.agenda.short.Copies > 0) {
+			s.Retiring = append(s.Retiring, ap)
+		}
 		s.Switched += count(m.Health == Up && !m.retired && (l.snapshot.Active == nil || m.Report.Serving == l.snapshot.Active.Number))
 	}
 	s.Release = l.releaseStatus(now)
@@ -102,8 +116,9 @@ func (l *Leader) Status(now float64) Status {
 		s.Problem = "most access points make no progress"
 	}
 	busy := l.job != nil || l.next != nil || l.committing != nil || l.snapshot.Pending != nil || !l.inEra() || l.planWanted(now)
-	repaired := s.Repair == nil || s.Repair.Stage == "grace" || s.Repair.Stage == "shortfall" || s.Repair.Stage == "done"
-	s.Settled = !busy && repaired && heard && s.Switched == l.census.up && l.census.lost+l.census.back == 0
+	repaired := s.Repair == nil || slices.Contains([]string{"grace", "shortfall", "missing", "done"}, s.Repair.Stage)
+	switched := s.Switched+l.census.frozen == l.census.up
+	s.Settled = !busy && !l.namesPurged && !l.census.stale && repaired && heard && switched && l.census.lost+l.census.back == 0
 	return s
 }
 
@@ -163,7 +178,7 @@ func (l *Leader) repairStatus(now float64) *Repair {
 	if l.snapshot.Active == nil || c.out == 0 && (!c.altered || l.continuing()) {
 		return nil
 	}
-	r := &Repair{Since: l.snapshot.State.Active.LostSince, LostAPs: c.out, GraceSecondsLeft: l.graceLeft(now), ShortfallBytes: a.short.Bytes}
+	r := &Repair{Since: l.snapshot.State.Active.LostSince, LostAPs: c.out, GraceSecondsLeft: l.graceLeft(now), ShortfallBytes: a.noRoom.Bytes}
 	r.LostBytes = l.snapshot.State.Active.ShareBytes * int64(c.out)
 	pending := l.snapshot.State.Pending
 	switch {
@@ -177,8 +192,10 @@ func (l *Leader) repairStatus(now float64) *Repair {
 		r.Stage = "grace"
 	case a.repaired < stages[ReasonBulk]:
 		r.Stage = "bulk"
-	case a.short.Copies > 0:
+	case a.noRoom.Copies > 0:
 		r.Stage = "shortfall"
+	case a.short.Copies > 0:
+		r.Stage = "missing"
 	default:
 		r.Stage = "done"
 	}

@@ -3,6 +3,10 @@ package rollout
 // answerSeconds is how long an access point has to take an order and answer it: two heartbeats and a save.
 const answerSeconds = 5
 
+// outageSeconds is the longest that a step waits for an origin that gives nothing. A step whose every new chunk
+// is missing looks the same, and keeps the rest of its chain waiting for that long.
+const outageSeconds = 600
+
 // poll asks the access points that are not ready what they have verified.
 type poll struct {
 	// askedAt is 0 until they are asked.
@@ -16,11 +20,7 @@ type poll struct {
 // endStep gives a job that replaces the pending placement, once nobody is left to wait for or its deadline has come.
 func (l *Leader) endStep(now float64) *Job {
 	p := l.progress(now)
-	if l.planAtFault(&p) {
-		return l.planAgain(now)
-	}
-	// Nothing is served before the first placement, so it is no use with most of the fleet missing.
-	if l.snapshot.Active == nil && len(p.down)*2 > p.required {
+	if l.waitsForPower(now, &p) || l.waitsForOrigin(now, &p) {
 		return nil
 	}
 	l.noteFleetDone(now, &p)
@@ -36,36 +36,45 @@ func (l *Leader) endStep(now float64) *Job {
 		return nil
 	}
 	l.noteStalls(now, &p)
-	return l.supersedeJob(now)
+	return l.supersedeJob(now, &p)
 }
 
-// planAtFault reports whether so many are stuck that the cause is the plan or the origin, and a new plan may help.
-func (l *Leader) planAtFault(p *progress) bool {
-	entry, active := l.snapshot.State.Pending, l.snapshot.Active
-	// After a restore the disks may be full of a placement that the origin has forgotten, and only a switch frees them.
-	if active == nil || active.Number.Era < l.Era || entry.GivenUp.Rounds > 0 {
+// waitsForPower reports whether most of the first placement's access points are down, and may yet return.
+// Nothing is served before it, so it is no use without them, unless others have come in their place.
+func (l *Leader) waitsForPower(now float64, p *progress) bool {
+	if l.snapshot.Active != nil || now-l.step.began >= l.GraceSeconds {
 		return false
 	}
-	// A repair that is planned again keeps its titles, and nobody can fill one that has been purged.
-	if entry.Reason.Repair() && l.basis().Catalogue != l.catalogue {
+	for i := range l.members.all[:l.registered] {
+		if m := &l.members.all[i]; m.Health == Up && !m.retired && !l.snapshot.Pending.Requires(int32(i)) {
+			return false
+		}
+	}
+	away := 0
+	for _, ap := range p.down {
+		away += count(!l.members.all[ap].retired)
+	}
+	return 2*away > p.required
+}
+
+// waitsForOrigin reports whether the origin gives a plan's fleet nothing at all, and may yet recover. To go on
+// would drop old copies for new ones that nobody has. The wait ends with the plan's time, or when another plan is due.
+func (l *Leader) waitsForOrigin(now float64, p *progress) bool {
+	entry := l.snapshot.State.Pending
+	dropsCopies := l.snapshot.Active != nil && !entry.Reason.Repair() && entry.Reason != ReasonRestore
+	outdated := !l.held && entry.Basis.Catalogue != l.catalogue
+	ending := l.step.poll.askedAt != 0 || entry.GivenUp.Rounds > 0 || now >= min(entry.Since+outageSeconds, l.releaseDeadline())
+	// A link asks again for what the last was denied, and may ask for nothing else.
+	known := l.agenda.missing.barred(entry.Since) != nil
+	if !dropsCopies || outdated || ending || known {
 		return false
 	}
-	// A disk that lost a part of its share was taken for empty, and needs a switch too.
-	intact := 0
+	unfed := 0
 	for _, ap := range p.stuck {
-		r := l.members.all[ap].Report
-		intact += count(r == nil || !wiped(r))
+		m := &l.members.all[ap]
+		unfed += count(m.Report != nil && !wiped(m.Report) && m.Report.Filled == m.filledBefore)
 	}
-	return intact*2 > p.required
-}
-
-// planAgain gives a job that plans the pending placement afresh.
-func (l *Leader) planAgain(now float64) *Job {
-	l.step.began = now
-	if reason := l.snapshot.State.Pending.Reason; reason.Repair() {
-		return l.repairJob(now, reason)
-	}
-	return l.planJob(now, l.dueReason(now))
+	return 2*unfed > p.required && 3*l.bytesLeft(p.stuck) >= entry.Bytes
 }
 
 func (l *Leader) ask(now float64) {

@@ -73,7 +73,7 @@ func (l *Leader) plansTurn(now float64) bool {
 	case active.Reason == ReasonApproaches:
 		return false
 	case active.Reason.Repair():
-		// A round that brought nothing may have asked for purged titles, which only a plan takes away.
+		// After a round that brought nothing, another would only keep the plan waiting.
 		gained := active.GivenUp.Rounds == 0 || active.GivenUp.Bytes < active.Bytes
 		unfinished := a.repaired < stages[ReasonEarly] && active.Reason == ReasonEarly && gained
 		furtherLoss := l.continuing() && l.census.lost > 0

@@ -164,12 +164,24 @@ func (r *Reader) cutOff() bool {
 	return false
 }
 
+// OnDamage sets what is called before the store deletes a damaged chunk, whichever call has found it.
+// No lock of the store is held meanwhile. Set it before the store is used.
+func (s *Store) OnDamage(withdraw func(id chunk.ID, cause error)) { s.withdraw = withdraw }
+
+// condemn is the only place where the store deletes a copy unasked.
 func (r *Reader) condemn(cause error) error {
 	r.loaded = -1
-	r.store.mu.Lock()
-	defer r.store.mu.Unlock()
-	if r.entry.kind != Absent {
-		r.store.remove(r.entry)
+	s, err := r.store, fmt.Errorf("%w: %w", ErrDamaged, cause)
+	s.mu.Lock()
+	held := r.entry.kind != Absent
+	s.mu.Unlock()
+	if held && s.withdraw != nil {
+		s.withdraw(r.entry.id(), err)
 	}
-	return fmt.Errorf("%w: %w", ErrDamaged, cause)
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if r.entry.kind != Absent {
+		s.remove(r.entry)
+	}
+	return err
 }

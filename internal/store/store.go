@@ -51,6 +51,8 @@ const (
 type Store struct {
 	data  disk.File
 	quota int64
+	// withdraw is as OnDamage has set it, or nil.
+	withdraw func(id chunk.ID, cause error)
 
 	commitMu   sync.Mutex // guards the next four, and is taken before mu
 	index      *index

@@ -1,0 +1,40 @@
+package ap
+
+import (
+	"math/rand/v2"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"velmora.example/roadside.git/internal/chunk"
+	"velmora.example/roadside.git/internal/holder"
+	"velmora.example/roadside.git/internal/originapi"
+	"velmora.example/roadside.git/internal/store"
+)
+
+func TestADamagedTwinIsWithdrawnWhenALinkFindsIt(t *testing.T) {
+	t.Parallel()
+	s, model, f, _ := stocked(t)
+	defer s.origin.holdChunks()()
+	_, err := store.Corrupt(model, stockChunks, rand.New(rand.NewPCG(1, 1)))
+	require.NoError(t, err)
+	for i, c := range f.manifest.Tracks[0].Chunks {
+		s.store.Link(store.Chunk{ID: chunk.ID{Track: f.id + 1, Index: int32(i)}, Size: c.Size, Digest: c.Hash})
+	}
+	require.Less(t, len(s.store.Copies()), stockChunks)
+	held := s.store.Copies()
+	require.Subset(t, held, s.Offered())
+}
+
+func TestAChunkThatTheOriginLacksHoldsUpNoOtherAndIsReported(t *testing.T) {
+	t.Parallel()
+	o := newOrigin(t)
+	s, f := o.site(0), o.publish("a", 1, stockChunks, stockBytes)
+	o.with(func() {
+		for _, c := range f.manifest.Tracks[0].Chunks[:holder.MostFills] {
+			delete(o.objects, originapi.PathChunks+c.Hash.String())
+		}
+	})
+	o.order(0, holder.Order{Pending: o.part(holder.Origin, f)})
+	eventually(t, func() bool { return len(s.store.Copies()) == stockChunks-holder.MostFills && o.report(0).Denied })
+}

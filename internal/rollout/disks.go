@@ -1,0 +1,77 @@
+package rollout
+
+import (
+	"cmp"
+	"encoding/binary"
+	"math"
+)
+
+const (
+	// resizedShare is the change in a disk's size that is worth a plan of its own.
+	resizedShare = 0.1
+	// sizeSteps to each doubling keep any size to a thousandth, in two bytes.
+	sizeSteps = 1024
+)
+
+// Disks holds the size of each access point's disk, rounded down.
+type Disks []byte
+
+func newDisks(sizes []int64) (d Disks) {
+	for _, size := range sizes {
+		d = binary.BigEndian.AppendUint16(d, uint16(sizeSteps*math.Log2(float64(min(max(size, 1), largestClaim)))))
+	}
+	return d
+}
+
+// of gives an access point's size, or 0 if it is unknown.
+func (d Disks) of(ap int32) int64 {
+	if int(ap) >= len(d)/2 {
+		return 0
+	}
+	steps := binary.BigEndian.Uint16(d[2*ap:])
+	if steps == 0 {
+		return 0
+	}
+	return int64(math.Exp2(float64(steps) / sizeSteps))
+}
+
+// SetDisks gives the size that each access point is registered with, or 0 for none.
+func (l *Leader) SetDisks(sizes []int64) {
+	l.members.grow(len(sizes))
+	for ap, size := range sizes {
+		l.members.all[ap].registeredDisk = size
+	}
+	l.census.stale = true
+}
+
+// disk gives an access point's size, or -1 if it is unknown. One that this leader has yet to hear is as it was.
+func (l *Leader) disk(ap int32) int64 {
+	m := &l.members.all[ap]
+	if m.Report != nil {
+		return m.allowed(m.Report.Capacity)
+	}
+	if newest := cmp.Or(l.snapshot.State.Pending, l.snapshot.State.Active); newest != nil {
+		return cmp.Or(m.allowed(newest.Disks.of(ap)), -1)
+	}
+	return -1
+}
+
+// allowed gives the part of a claimed size that the registration allows.
+func (m *member) allowed(claim int64) int64 {
+	return min(claim, cmp.Or(m.registeredDisk, largestClaim))
+}
+
+// resizing compares an access point's disk with the one that the active plan was made for. It gives
+// 1 if it has grown, -1 if it has shrunk, and 0 if neither is worth a plan.
+func (l *Leader) resizing(ap int32) int {
+	m, active := &l.members.all[ap], l.snapshot.State.Active
+	if active == nil || m.Report == nil {
+		return 0
+	}
+	// An earlier release kept no sizes.
+	was, is := cmp.Or(active.Disks.of(ap), m.firstDisk), l.disk(ap)
+	if was <= 1 || math.Abs(float64(is-was)) <= max(resizedShare*float64(was), 1) {
+		return 0
+	}
+	return cmp.Compare(is, was)
+}
