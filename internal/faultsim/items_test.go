@@ -244,3 +244,24 @@ func TestANewLeaderDoubtsTheSilenceOfAnUnconfirmedSiteToo(t *testing.T) {
 	w.runUntil(w.now + 40)
 	require.Equal(t, rollout.Down, w.health(0))
 }
+
+func TestAWipedSiteGoesOnRefillingDuringAChain(t *testing.T) {
+	t.Parallel()
+	w := fullTown(t)
+	a := w.aps[3]
+	for _, site := range w.aps {
+		site.slow = 8
+	}
+	a.crash(1, a.wipe)
+	w.await(t, 120, func() bool { return !w.active().Requires(3) })
+	for range 40 {
+		w.publish()
+	}
+	for had, end := 0, w.now+settleSeconds; !w.released() && !w.active().Requires(3); w.runUntil(w.now + 1) {
+		require.Less(t, w.now, end)
+		require.GreaterOrEqual(t, len(a.disk.intact), had)
+		had = len(a.disk.intact)
+	}
+	require.Greater(t, int64(len(a.disk.intact))*chunkBytes, w.registry.diskBytes/3)
+	require.NoError(t, w.settle())
+}

@@ -47,8 +47,10 @@ func (l *Leader) usable(ap int32) bool {
 	case required:
 		return !wiped(m.Report) && !m.starved
 	}
-	// A share on an older table is not worth refilling if the plan has another, which is filled ahead.
-	outdated := active.behind[ap] && active.inGoal(ap)
+	// A share on an older table is not worth refilling if the plan has another, which is filled ahead. But a
+	// wiped disk is then taken for empty, so that is only for one with little to keep and much to fetch.
+	bare := m.Report.ActiveMissing > max(shareBytes(m.Report)/2, m.Report.Capacity/10)
+	outdated := active.behind[ap] && active.inGoal(ap) && (bare || !wiped(m.Report))
 	refilled := m.Report.ActiveMissing <= shareBytes(m.Report)/100
 	return !m.Report.Seq.Less(l.snapshot.State.Active.From) && (refilled || outdated)
 }
