@@ -91,7 +91,8 @@ func (d *Daemon) retryReadsAt(now time.Time) {
 		return
 	}
 	err := d.askWitnesses(wasGone)
-	if err != nil {
+	// If it gives back what is written now, the copies are at fault, and each is judged by itself.
+	if err != nil && d.store.Probe() != nil {
 		d.update(func() { d.diskGone(now, err) })
 		return
 	}

@@ -45,6 +45,19 @@ func roomyTown(t *testing.T) *world {
 	return w
 }
 
+// pilot gives a settled town whose every disk has room for all titles, so that a release is one placement.
+func pilot(t *testing.T) *world {
+	t.Parallel()
+	w := newWorld(1, 3, 6)
+	w.registry.diskBytes *= 1000
+	for _, a := range w.aps {
+		a.crash(1, func() {})
+	}
+	require.NoError(t, w.settle())
+	t.Cleanup(func() { require.NoError(t, w.judge()) })
+	return w
+}
+
 func (w *world) restsAt(t *testing.T, stage string) {
 	reached, err := w.rest()
 	require.NoError(t, err)
@@ -89,10 +102,9 @@ func TestAChunkThatTheOriginLacksCostsOnlyThatChunk(t *testing.T) {
 }
 
 func TestAReleaseWaitsForAnOriginThatGivesNothingButKeepsItsDeadline(t *testing.T) {
-	w := roomyTown(t)
+	w := pilot(t)
 	w.leading().leader.DeadlineSeconds = 400
 	w.publish()
-	w.registry.tracks[len(w.registry.tracks)-1].Forecast = 100
 	w.registry.missing = map[chunk.ID]bool{}
 	for _, track := range w.registry.tracks {
 		for index := range track.Count {
@@ -115,7 +127,7 @@ func TestAPurgeInAHoldLeavesTheOtherTitlesTheirRepair(t *testing.T) {
 }
 
 func TestAPurgeTakesOnlyItsTitleFromAPendingPlacement(t *testing.T) {
-	w := roomyTown(t)
+	w := pilot(t)
 	w.publish()
 	w.publish()
 	mistake, sound := w.registry.lastTrack-1, w.registry.lastTrack
@@ -168,13 +180,7 @@ func TestARetiredSiteThatCannotBeReplacedIsNamed(t *testing.T) {
 }
 
 func TestAWipedSiteIsMeasuredAgainstItsShare(t *testing.T) {
-	t.Parallel()
-	w := newWorld(1, 3, 6)
-	w.registry.diskBytes *= 1000
-	for _, a := range w.aps {
-		a.crash(1, func() {})
-	}
-	require.NoError(t, w.settle())
+	w := pilot(t)
 	w.aps[0].slow = 10
 	w.aps[0].crash(1, w.aps[0].wipe)
 	w.runUntil(w.now + 15)
@@ -264,4 +270,23 @@ func TestAWipedSiteGoesOnRefillingDuringAChain(t *testing.T) {
 	}
 	require.Greater(t, int64(len(a.disk.intact))*chunkBytes, w.registry.diskBytes/3)
 	require.NoError(t, w.settle())
+}
+
+func TestARollbackOutlastsAnOriginThatGivesNothing(t *testing.T) {
+	w := pilot(t)
+	all := w.registry.tracks
+	w.unlist(1)
+	require.NoError(t, w.repairedOrSaysSo())
+	w.registry.held = true
+	w.list(all)
+	w.registry.missing = map[chunk.ID]bool{}
+	for index := range all[0].Count {
+		w.registry.missing[chunk.ID{Track: 1, Index: index}] = true
+	}
+	w.runUntil(w.now + 1)
+	w.leading().command(rollout.Command{Rollback: true})
+	w.runUntil(w.now + 100)
+	w.registry.missing = nil
+	require.NoError(t, w.settle())
+	require.Equal(t, rollout.ReasonRollback, w.state().Active.Reason)
 }

@@ -24,6 +24,9 @@ var between = []inertia{{moveCost: 6, doubt: 3}, {moveCost: 4, doubt: 2}}
 // backhaul, unless more than mostUneven of them would be: then the change is uneven by nature.
 const evenness, mostUneven, largeChange = 1.1, 0.1, 0.05
 
+// A higher cut-off drops copies in place too, so holding an access point back takes at most this part of what it has.
+const mostHeldBack = 0.25
+
 // option is a plan that the city could move to.
 type option struct {
 	*placement.Placement
@@ -156,7 +159,7 @@ func (s *start) optionWithin(limits []int64, stay inertia, single bool) (option,
 		s.even(p, diff, bytes)
 	}
 	if single {
-		holdBack(p, s.now, diff, s.linkRoom)
+		s.holdBack(p, diff, s.linkRoom)
 	}
 	seconds := chainOverhead * s.fillSeconds(bytes)
 	return option{Placement: p, miss: s.missShare(p), moved: moved, bytes: sum(bytes), seconds: seconds}, nil
@@ -171,9 +174,9 @@ func (s *start) even(goal *placement.Placement, diff *placement.Diff, bytes []in
 		}
 	}
 	seconds := evenness * float64(sum(bytes)) / max(rates, 1e-9)
-	holdBack(goal, s.now, diff, func(ap int) int64 {
-		// One that is new, wiped or enlarged needs all that it is given.
-		if float64(s.used[ap]) < (1-2*DefaultReserve)*float64(s.capacity[ap]) {
+	s.holdBack(goal, diff, func(ap int) int64 {
+		// One that is new, wiped or enlarged, or has missed a release, needs all that it is given.
+		if s.returned[ap] || float64(s.used[ap]) < (1-2*DefaultReserve)*float64(s.capacity[ap]) {
 			return bytes[ap]
 		}
 		return int64(seconds * cmp.Or(s.in.APs[ap].Backhaul, 1))
@@ -182,9 +185,9 @@ func (s *start) even(goal *placement.Placement, diff *placement.Diff, bytes []in
 
 // holdBack raises the cut-offs of the access points that would fetch more than their limit, if they
 // are few. Their disks stay a little short of full, until a later plan.
-func holdBack(goal, now *placement.Placement, diff *placement.Diff, limit func(ap int) int64) {
-	fits := func(ap int, s *placement.Share) bool {
-		return now.Unconfirmed[ap] || diff.Bytes(now.Shares[ap], s) <= limit(ap)
+func (s *start) holdBack(goal *placement.Placement, diff *placement.Diff, limit func(ap int) int64) {
+	fits := func(ap int, share *placement.Share) bool {
+		return s.now.Unconfirmed[ap] || diff.Bytes(s.now.Shares[ap], share) <= limit(ap)
 	}
 	var over []int
 	for ap, ok := range parallel.Map(len(goal.Shares), func(ap int) bool { return fits(ap, goal.Shares[ap]) }) {
@@ -195,16 +198,16 @@ func holdBack(goal, now *placement.Placement, diff *placement.Diff, limit func(a
 	if float64(len(over)) > mostUneven*float64(len(goal.Shares)) {
 		return
 	}
+	lanes := s.model.lanes(goal.Table)
 	parallel.For(len(over), func(i int) {
 		ap := over[i]
-		for by := float32(0.25); by <= 2*levelsPerOctave && !fits(ap, goal.Shares[ap]); by += 0.25 {
-			var cuts []placement.Cut
-			for _, c := range goal.Planned[ap].Cuts() {
-				if level := int(float32(c.Level()) + by + float32(c.Lane()%16)/16); level < levels {
-					cuts = append(cuts, placement.NewCut(c.Lane(), placement.Level(level)))
-				}
+		least := (1 - mostHeldBack) * float64(min(held(lanes, goal.Planned[ap]), s.used[ap]))
+		for by := float32(raiseStep); by <= 2*levelsPerOctave && !fits(ap, goal.Shares[ap]); by += raiseStep {
+			smaller := placement.NewShare(goal.Table, raised(goal.Planned[ap].Cuts(), by), nil)
+			if float64(held(lanes, smaller)) < least {
+				break
 			}
-			goal.Shares[ap] = placement.NewShare(goal.Table, cuts, nil)
+			goal.Shares[ap] = smaller
 		}
 		goal.Planned[ap] = goal.Shares[ap]
 	})

@@ -27,38 +27,61 @@ func (m *model) startWithHeirs(fleet Fleet) (*start, error) {
 	fleet.Active = renamed
 	s := m.start(fleet)
 	s.used = stored.used // The chunks that have changed keep their room until they are collected.
-	s.renamed = true
+	s.renamed, s.returned = true, stored.returned
 	return s, nil
+}
+
+// inheritance has the heirs of one table's tracks. A nil one has none.
+type inheritance struct {
+	// table has each heir in the place of its former track.
+	table   *placement.Table
+	heirOf  map[chunk.TrackID]chunk.TrackID
+	changed []chunk.ID
+}
+
+func (c *catalogue) inheritance(table *placement.Table) (h *inheritance, err error) {
+	var heirs []Heir
+	if c.in.Heirs != nil {
+		heirs = c.in.Heirs(table)
+	}
+	if len(heirs) == 0 {
+		return h, nil
+	}
+	h = &inheritance{heirOf: map[chunk.TrackID]chunk.TrackID{}}
+	for _, heir := range heirs {
+		h.heirOf[heir.Former] = heir.Track
+		for _, index := range heir.Changed {
+			h.changed = append(h.changed, chunk.ID{Track: heir.Track, Index: index})
+		}
+	}
+	h.table, err = c.tableOfHeirs(table, h.heirOf)
+	if err != nil {
+		return nil, err
+	}
+	return h, nil
+}
+
+// share gives what an access point that holds a share has of the heirs, and of the other tracks.
+func (h *inheritance) share(s *placement.Share) *placement.Share {
+	if h == nil {
+		return s
+	}
+	return shareOfHeirs(s, h.table, h.heirOf).Without(h.changed)
 }
 
 // inherit gives a placement in which each heir stands for its former track, and the shares lack
 // the chunks that have changed. It gives p itself if there is no heir.
 func (c *catalogue) inherit(p *placement.Placement, fleet Fleet) (*placement.Placement, error) {
-	if c.in.Heirs == nil {
-		return p, nil
-	}
-	heirs := c.in.Heirs(p.Table)
-	if len(heirs) == 0 {
-		return p, nil
-	}
-	heirOf := map[chunk.TrackID]chunk.TrackID{}
-	var changed []chunk.ID
-	for _, h := range heirs {
-		heirOf[h.Former] = h.Track
-		for _, index := range h.Changed {
-			changed = append(changed, chunk.ID{Track: h.Track, Index: index})
-		}
-	}
-	table, err := c.tableOfHeirs(p.Table, heirOf)
-	if err != nil {
-		return nil, err
+	h, err := c.inheritance(p.Table)
+	if h == nil {
+		return p, err
 	}
 	renamed := p.Clone()
-	renamed.Table = table
+	renamed.Table = h.table
 	parallel.For(len(p.Shares), func(ap int) {
-		renamed.Planned[ap] = placement.NewShare(table, p.Planned[ap].Cuts(), nil)
+		renamed.Planned[ap] = placement.NewShare(h.table, p.Planned[ap].Cuts(), nil)
 		if !fleet.down(ap) && p.Shares[ap].Table().Digest() == p.Table.Digest() {
-			renamed.Shares[ap] = shareOfHeirs(p.Shares[ap], table, heirOf).Without(changed)
+			renamed.Shares[ap] = h.share(p.Shares[ap])
 		}
 	})
 	return renamed, nil

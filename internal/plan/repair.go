@@ -58,7 +58,10 @@ func Repair(in *Input, fleet Fleet, stage Stage) (*Result, error) {
 // title moves in it. While it is pending or active, that plan is filled ahead. It always gives a placement.
 func RepairToward(in *Input, fleet Fleet, stage Stage, next *placement.Placement) (*Result, error) {
 	m := newModel(in)
-	before := m.start(fleet)
+	before, err := m.startWithHeirs(fleet)
+	if err != nil {
+		return nil, err
+	}
 	opened, err := before.open(next)
 	if err != nil {
 		return nil, err

@@ -119,6 +119,7 @@ func (c *catalogue) lists(table *placement.Table) bool {
 // chainTo gives the active placement in the form of a chain's link in which no title has moved yet,
 // and the most batches that the first link is to take.
 func (s *start) chainTo(goal *placement.Placement) (chain *placement.Placement, opening int, err error) {
+	goal = s.withLeftOut(goal)
 	entries := slices.Clone(goal.Table.Entries())
 	for i := range entries {
 		e := &entries[i]
@@ -156,7 +157,12 @@ func (s *start) layered(goal *placement.Placement, entries []placement.Entry) (*
 		both := func(old *placement.Share) *placement.Share {
 			return placement.NewShare(table, slices.Concat(old.Cuts(), renumber(goal.Shares[ap].Cuts(), s.now.Table.Lanes())), nil)
 		}
-		if chain.Planned[ap] = both(chain.Planned[ap]); !chain.Unconfirmed[ap] {
+		// Else a repair in mid-chain would take what it has for surplus.
+		if chain.Planned[ap].IsEmpty() && !chain.Unconfirmed[ap] && s.capacity[ap] > 0 {
+			chain.Planned[ap] = chain.Shares[ap]
+		}
+		chain.Planned[ap] = both(chain.Planned[ap])
+		if !chain.Unconfirmed[ap] {
 			chain.Shares[ap] = both(chain.Shares[ap])
 		}
 	})

@@ -1,8 +1,6 @@
 package plan
 
 import (
-	"cmp"
-	"maps"
 	"math"
 	"slices"
 
@@ -10,9 +8,6 @@ import (
 	"velmora.example/roadside.git/internal/parallel"
 	"velmora.example/roadside.git/internal/placement"
 )
-
-// mostOldTables bounds the tables that a placement keeps for unreachable access points' sake.
-const mostOldTables = 8
 
 // start is the state that a repair or a link of a chain builds on.
 type start struct {
@@ -24,6 +19,8 @@ type start struct {
 	lanes []lane
 	// The bytes on each reachable disk, and the most that a plan may put there.
 	used, capacity []int64
+	// returned marks the access points that the active placement does without.
+	returned []bool
 	// renamed says that now has republished tracks in the places of their former versions.
 	renamed bool
 }
@@ -36,13 +33,15 @@ func (m *model) start(fleet Fleet) *start {
 	for len(p.Shares) < len(m.in.APs) {
 		p.Shares, p.Planned, p.Unconfirmed = append(p.Shares, p.Table.Empty()), append(p.Planned, p.Table.Empty()), append(p.Unconfirmed, false)
 	}
+	s.returned = slices.Clone(p.Unconfirmed)
+	home := newHomecoming(s)
 	parallel.For(len(p.Shares), func(ap int) {
 		have := p.Shares[ap]
 		p.Unconfirmed[ap] = fleet.down(ap)
 		switch {
 		case fleet.down(ap):
-		case have.Table().Digest() != p.Table.Digest():
-			s.used[ap], p.Shares[ap] = s.bytes(have, nil), placement.NewShare(p.Table, translate(have, p.Table), nil).Within(have)
+		case home.takeBack(ap):
+			s.used[ap] = s.bytes(have, nil)
 		default:
 			s.used[ap] = held(s.lanes, have)
 			for id, single := range have.Exceptions() {
@@ -133,24 +132,4 @@ func lower(a, b []placement.Cut, accept func(lane int32) bool) []placement.Cut {
 	}
 	slices.Sort(cuts)
 	return slices.CompactFunc(cuts, func(c, d placement.Cut) bool { return c.Lane() == d.Lane() })
-}
-
-// forgetOldTables empties the shares of long unreachable access points where that spares the
-// placement a table, starting with the tables that the fewest need.
-func forgetOldTables(p *placement.Placement) {
-	users := map[placement.Digest]int{}
-	for _, s := range p.Shares {
-		if d := s.Table().Digest(); d != p.Table.Digest() && !s.IsEmpty() {
-			users[d]++
-		}
-	}
-	kept := slices.SortedFunc(maps.Keys(users), func(a, b placement.Digest) int {
-		return cmp.Or(cmp.Compare(users[b], users[a]), slices.Compare(a[:], b[:]))
-	})
-	kept = append(kept[:min(len(kept), mostOldTables)], p.Table.Digest())
-	for ap, s := range p.Shares {
-		if !slices.Contains(kept, s.Table().Digest()) {
-			p.Shares[ap] = p.Table.Empty()
-		}
-	}
 }

@@ -182,3 +182,14 @@ func (l *Leader) unplanned(ap int32) bool {
 	active := l.snapshot.Active
 	return active == nil || int(ap) >= len(active.Planned) || len(active.Planned[ap].Cuts()) == 0
 }
+
+// absentFromRollback adds to a list the access points that still wait for a plan. A rollback is none.
+func (l *Leader) absentFromRollback(absent []int32) []int32 {
+	for ap := range int32(l.registered) {
+		if l.unplanned(ap) {
+			absent = append(absent, ap)
+		}
+	}
+	slices.Sort(absent)
+	return slices.Compact(absent)
+}

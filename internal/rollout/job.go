@@ -411,10 +411,12 @@ func (j *Job) replan(in *plan.Input, fleet plan.Fleet, blobs Blobs) (result *pla
 			}
 		}
 	}
-	if result, err = plan.Replan(in, fleet, change); err == nil {
-		j.preview.MissBefore, j.preview.MissAfter = result.MissBefore, result.MissAfter
+	result, err = plan.Replan(in, fleet, change)
+	if err != nil {
+		return nil, err
 	}
-	return result, err
+	j.preview.MissBefore, j.preview.MissAfter = result.MissBefore, result.MissAfter
+	return result, nil
 }
 
 func (j *Job) store(p *placement.Placement, blobs Blobs) error {

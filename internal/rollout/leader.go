@@ -303,6 +303,7 @@ func (l *Leader) Command(now float64, c Command) (*Job, error) {
 		}
 		j.back, j.entry.Reason, j.entry.Basis.Reason = &earlier[i], ReasonRollback, ReasonRollback
 		j.entry.Deadline = nil
+		j.entry.Basis.Absent = l.absentFromRollback(j.entry.Basis.Absent)
 	}
 	if !c.DryRun {
 		l.job = j

@@ -42,6 +42,9 @@ type conn struct {
 	turn atomic.Pointer[Gate]
 	// noAP is set once a request has shown that the caller is no access point.
 	noAP atomic.Bool
+	// listening is when the server first waited for a byte, and spoke is set once one has come.
+	listening atomic.Pointer[time.Time]
+	spoke     atomic.Bool
 
 	mu        sync.Mutex
 	requests  int
@@ -104,6 +107,23 @@ func (c *conn) endTurn() {
 	if gate != nil {
 		gate.Leave()
 	}
+}
+
+// mute reports whether the caller has had time for its first byte, and sent none. An access point sends its hello at once.
+func (c *conn) mute() bool {
+	since := c.listening.Load()
+	return !c.spoke.Load() && since != nil && time.Since(*since) >= briefWait
+}
+
+func (c *conn) Read(p []byte) (int, error) {
+	if c.listening.Load() == nil {
+		c.listening.Store(new(time.Now()))
+	}
+	n, err := c.Conn.Read(p)
+	if n > 0 {
+		c.spoke.Store(true)
+	}
+	return n, err
 }
 
 func (c *conn) Write(p []byte) (int, error) {

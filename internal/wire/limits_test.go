@@ -314,6 +314,18 @@ func TestOnlyACallerThatMayBeAnAccessPointIsNamedWhenTurnedAway(t *testing.T) {
 	})
 }
 
+func TestACallerThatHasSaidNothingIsNotNamedWhenItLosesItsPlace(t *testing.T) {
+	limits, named := testLimits, make(chan string, 1)
+	limits.Connections = 1
+	limits.TurnedAway = func(host string) { named <- host }
+	withRig(t, limits, func(r *rig) {
+		r.dial("192.0.2.1", "h2")
+		time.Sleep(briefWait)
+		require.Equal(t, http.StatusOK, status(r.ask("192.0.2.2", "/", 0)))
+		require.Empty(t, named)
+	})
+}
+
 func TestAConnectionHasFewStreams(t *testing.T) {
 	withRig(t, ServerLimits(), func(r *rig) {
 		r.askMany("192.0.2.1", "/busy", 100)
