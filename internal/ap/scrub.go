@@ -44,7 +44,7 @@ func (d *Daemon) scrub(ctx context.Context) {
 			next += len(todo)
 		}
 		if len(todo) > 0 {
-			if reader, err := d.open(todo[0]); err == nil {
+			if reader, err := d.open(ctx, todo[0]); err == nil {
 				reader.Close()
 			}
 			todo = todo[1:]

@@ -1,6 +1,7 @@
 package ap
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"net/http"
@@ -8,7 +9,6 @@ import (
 	"time"
 
 	"velmora.example/roadside.git/internal/apapi"
-	"velmora.example/roadside.git/internal/chunk"
 	"velmora.example/roadside.git/internal/relay"
 	"velmora.example/roadside.git/internal/serve"
 	"velmora.example/roadside.git/internal/store"
@@ -55,8 +55,9 @@ func (d *Daemon) serveChunk(w http.ResponseWriter, r *http.Request) error {
 		d.contacts.whenGone(ctx, r, func() { cancel(errGone) })
 		// If the chunk can go at once, damage is still in time for a plain refusal.
 		if !s.unchecked && s.valve.open() {
-			if reader, err = d.open(s.Request.Chunk); err != nil {
-				verdict = serve.NotHeld
+			reader, err = d.open(ctx, s.Request.Chunk)
+			if err != nil {
+				verdict = whyNotOpened(err)
 			}
 		}
 	}
@@ -79,6 +80,18 @@ func (d *Daemon) serveChunk(w http.ResponseWriter, r *http.Request) error {
 		apapi.Withdraw(w, verdict)
 	}
 	return nil
+}
+
+// whyNotOpened gives the verdict on a request whose chunk failed, or that was withdrawn while it was read.
+func whyNotOpened(err error) serve.Verdict {
+	if errors.Is(err, errGone) {
+		return serve.RadioBusy
+	}
+	verdict, withdrawn := apapi.Refused(err)
+	if !withdrawn {
+		return serve.NotHeld
+	}
+	return verdict
 }
 
 func (d *Daemon) admit(ctx context.Context, s *send, began time.Time) serve.Verdict {
@@ -183,8 +196,9 @@ func (d *Daemon) deliver(ctx context.Context, w http.ResponseWriter, s *send, re
 		if err := s.valve.wait(ctx); err != nil {
 			return err
 		}
-		if reader, err = d.open(s.Request.Chunk); err != nil {
-			return apapi.Refusal{Verdict: serve.NotHeld}
+		reader, err = d.open(ctx, s.Request.Chunk)
+		if err != nil {
+			return cmp.Or(context.Cause(ctx), error(apapi.Refusal{Verdict: serve.NotHeld}))
 		}
 	}
 	defer reader.Close()
@@ -202,15 +216,6 @@ func (d *Daemon) slice(reader *store.Reader, from, size int64) ([]byte, error) {
 		return nil, apapi.Refusal{Verdict: serve.NotHeld}
 	}
 	return piece, nil
-}
-
-// open verifies a stored chunk, and withdraws it if it fails.
-func (d *Daemon) open(id chunk.ID) (*store.Reader, error) {
-	reader, err := d.store.Open(id)
-	if err != nil {
-		d.lost(id, err)
-	}
-	return reader, err
 }
 
 // A stream is an answer's body that is given up if the receiver stops taking it.

@@ -37,6 +37,8 @@ type doubts struct {
 	wholeSince time.Time
 	// reported is set once that has lasted, and the holder tells the origin that every copy is missing.
 	reported bool
+	// openings has a lock of its own.
+	openings openings
 }
 
 func (u *doubts) covers(id chunk.ID) bool {
@@ -83,6 +85,11 @@ func (d *Daemon) retryReads(ctx context.Context) {
 func (d *Daemon) retryReadsAt(now time.Time) {
 	d.retrying.Lock()
 	defer d.retrying.Unlock()
+	waited := d.doubts.openings.longest()
+	if waited >= hangLimit {
+		d.update(func() { d.diskGone(now.Add(-waited), now, errHung) })
+		return
+	}
 	d.mu.Lock()
 	aside := slices.Collect(maps.Keys(d.doubts.aside))
 	wasGone := d.doubts.whole != nil
@@ -93,7 +100,7 @@ func (d *Daemon) retryReadsAt(now time.Time) {
 	err := d.askWitnesses(wasGone)
 	// If it gives back what is written now, the copies are at fault, and each is judged by itself.
 	if err != nil && d.store.Probe() != nil {
-		d.update(func() { d.diskGone(now, err) })
+		d.update(func() { d.diskGone(now, now, err) })
 		return
 	}
 	if wasGone {
@@ -135,11 +142,11 @@ func (d *Daemon) askWitnesses(wasGone bool) (err error) {
 }
 
 // diskGone deletes nothing however long it lasts, since a new copy could not be read either.
-func (d *Daemon) diskGone(now time.Time, cause error) {
+func (d *Daemon) diskGone(since, now time.Time, cause error) {
 	u := &d.doubts
 	if u.whole == nil {
 		d.log.Error("no copy is offered", "error", cause)
-		u.wholeSince = now
+		u.wholeSince = since
 		d.offersChanged()
 	}
 	u.whole = cause

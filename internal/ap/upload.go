@@ -93,7 +93,7 @@ type turn func(ctx context.Context, bytes int) error
 
 // sendUp verifies a chunk, and answers a peer's request for it.
 func (d *Daemon) sendUp(w http.ResponseWriter, r *http.Request, request *apapi.ChunkRequest, stall time.Duration, await turn) {
-	reader, err := d.open(request.Request.Chunk)
+	reader, err := d.open(r.Context(), request.Request.Chunk)
 	if err != nil {
 		apapi.Refuse(w, serve.NotHeld)
 		return
