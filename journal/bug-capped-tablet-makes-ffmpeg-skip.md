@@ -5,6 +5,7 @@ Found by an independent test of the tablet, by a model.
 ## How it showed
 
 `capped-tablet-makes-ffmpeg-skip`: at the cap, 30 s out of range made ffmpeg drop 44 s of a film of 60, and exit 0.
+`full-disk-makes-ffmpeg-skip`: on a full disk it ran through the rest of the film.
 
 ## Cause
 

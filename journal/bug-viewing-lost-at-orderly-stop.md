@@ -9,6 +9,7 @@ Found by an independent test of the tablet, by a model.
 - `restart-repeats-viewing-time`: 76 s for 60, across restarts in mid-chunk.
 - `viewing-misses-chunks-of-mpv`: a chunk that was given just after its successor was not counted.
 - `viewing-lost-with-copied-spool`: of three tablets from one disk image, only one was counted.
+- `sound-title-counts-subtitles-as-viewing`: a talk of 40 s with a transcript counted as 80.
 - In a browser, 10 s of a small title counted as all its 5 minutes, and a pause during an outage as a stall.
 
 ## Cause

@@ -10,6 +10,7 @@ import (
 	"net"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/dustin/go-humanize"
@@ -33,8 +34,8 @@ const (
 	bookAhead = 4 << 20
 	// settleEvery is how soon the file has the true figure again.
 	settleEvery = 10 * time.Second
-	// firstMonth is before any tablet ran. An earlier date is from a clock that has not been set.
-	firstMonth = "2025-01"
+	// noMonth has the bytes that were spent before the clock was set.
+	noMonth = "0000-00"
 	// capPatience is the seconds for which a capped tablet waits for an access point, before it tells its player.
 	capPatience = 2
 )
@@ -43,6 +44,8 @@ const (
 type allowance struct {
 	limit int64 // 0 for none
 	save  func(months map[string]int64) error
+	// reads counts those that have brought bytes.
+	reads atomic.Int64
 
 	mu     sync.Mutex
 	months map[string]int64
@@ -62,9 +65,8 @@ func (t *Tablet) recallAllowance() {
 	if t.cfg.Spool != "" {
 		err = t.load(cellularFile, &a.months)
 	}
-	a.month = slices.Max(append(slices.Collect(maps.Keys(a.months)), firstMonth))
-	a.booked = a.months[a.month]
-	a.turnMonth()
+	a.month, a.booked = noMonth, a.months[noMonth]
+	a.turnMonth(time.Now())
 	if err != nil && !errors.Is(err, fs.ErrNotExist) {
 		slog.Warn("the count of cellular bytes is lost, so any cap counts as reached for this month: delete the file to start from 0", "error", err)
 		a.months[a.month] = a.limit
@@ -73,11 +75,27 @@ func (t *Tablet) recallAllowance() {
 }
 
 // turnMonth needs a.mu. Months keep their own counts, so a clock that leaps and returns gives nothing back.
-func (a *allowance) turnMonth() {
-	month := viewing.MonthOf(time.Now())
-	if month >= firstMonth && month != a.month {
-		a.month, a.booked = month, a.months[month]
+// What was spent before the clock was set goes to the month that it is set to.
+func (a *allowance) turnMonth(now time.Time) {
+	month := viewing.MonthOf(now)
+	if !viewing.IsSet(now) || month == a.month {
+		return
 	}
+	a.month, a.booked = month, a.months[month]
+	a.months[month] += a.months[noMonth]
+	delete(a.months, noMonth)
+}
+
+// spent needs a.mu. Until the clock is set, it may still be the latest month that has a count.
+func (a *allowance) spent() int64 {
+	if a.month != noMonth {
+		return a.months[a.month]
+	}
+	latest := slices.Max(append(slices.Collect(maps.Keys(a.months)), noMonth))
+	if latest == noMonth {
+		return a.months[noMonth]
+	}
+	return a.months[latest] + a.months[noMonth]
 }
 
 // refusal says why cellular may not be used, if so.
@@ -87,7 +105,7 @@ func (a *allowance) refusal() error {
 	switch {
 	case a.limit == 0:
 		return nil
-	case a.months[a.month] >= a.limit:
+	case a.spent() >= a.limit:
 		return fmt.Errorf("%w (%s in %s)", ErrCellularCap, humanize.Bytes(uint64(a.limit)), a.month)
 	case a.unsaved != nil:
 		return fmt.Errorf("%w, for all it knows, since it can't save the count: %w", ErrCellularCap, a.unsaved)
@@ -120,7 +138,7 @@ func (a *allowance) book(bytes int64) {
 func (a *allowance) settle(after time.Duration) error {
 	a.mu.Lock()
 	defer a.mu.Unlock()
-	a.turnMonth()
+	a.turnMonth(time.Now())
 	stale := a.booked != a.months[a.month] || a.unsaved != nil
 	if !stale || time.Since(a.settled) < after {
 		return nil
@@ -135,7 +153,7 @@ func (a *allowance) read() (month, fresh int64) {
 	a.mu.Lock()
 	defer a.mu.Unlock()
 	fresh, a.untold = a.untold, 0
-	return a.months[a.month], fresh
+	return a.spent(), fresh
 }
 
 // around meters all connections that dial opens. A nil dial uses the network as it is.
@@ -161,7 +179,12 @@ type meteredConn struct {
 	allowance *allowance
 }
 
-func (c meteredConn) Read(b []byte) (int, error)  { return c.meter(c.Conn.Read, b) }
+func (c meteredConn) Read(b []byte) (int, error) {
+	n, err := c.meter(c.Conn.Read, b)
+	c.allowance.reads.Add(int64(min(n, 1)))
+	return n, err
+}
+
 func (c meteredConn) Write(b []byte) (int, error) { return c.meter(c.Conn.Write, b) }
 
 func (c meteredConn) meter(move func([]byte) (int, error), b []byte) (int, error) {

@@ -53,7 +53,7 @@ func (t *Tablet) giveUpChunk() bool {
 		return false
 	}
 	t.held.remove(spare)
-	t.held.capacity = t.held.stored
+	t.held.shrink(spare.Size)
 	t.restartStreamsOn(spare)
 	return true
 }

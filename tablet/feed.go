@@ -291,8 +291,8 @@ func (f *feed) rest() {
 
 func (f *feed) obstacle() error {
 	t := f.view.tablet
-	if t.revoked.refusal != nil {
-		return errors.Join(t.revoked.refusal, f.trouble)
+	if t.refusal() != nil {
+		return errors.Join(t.refusal(), f.trouble)
 	}
 	switch {
 	case t.capped:

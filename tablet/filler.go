@@ -5,8 +5,10 @@ import (
 	"crypto/aes"
 	"encoding/binary"
 	"slices"
+	"strings"
 	"time"
 
+	"velmora.example/roadside.git/internal/container"
 	"velmora.example/roadside.git/internal/hls"
 	"velmora.example/roadside.git/internal/title"
 )
@@ -23,6 +25,26 @@ const (
 	fillerBytes = 88 * packetBytes
 )
 
+// formatOf goes by the init section where that can be read, since MPEG-TS and WebVTT may have one too.
+func formatOf(m *title.Manifest, segment hls.Segment) container.Format {
+	hasInit := segment.Init.Path != ""
+	if hasInit {
+		init, _ := m.Inline(segment.Init.Range)
+		format := container.Sniff(init)
+		if format != container.Unknown {
+			return format
+		}
+	}
+	kind := contentTypeOf(segment.Path)
+	switch {
+	case kind == typeTransportStream:
+		return container.TS
+	case hasInit && strings.HasSuffix(kind, "/mp4"):
+		return container.MP4
+	}
+	return container.Unknown
+}
+
 // filler gives what may go before a chunk, any number of times, or nil if nothing may.
 func filler(m *title.Manifest, track *title.Track, index int32) []byte {
 	media := m.Playlist(track.Playlist)
@@ -31,14 +53,15 @@ func filler(m *title.Manifest, track *title.Track, index int32) []byte {
 	}
 	segment := media.Segments[index]
 	var b []byte
-	switch {
-	case segment.Init.Path != "":
+	switch formatOf(m, segment) {
+	case container.MP4:
 		b = binary.BigEndian.AppendUint32(nil, fillerBytes)
 		b = append(b, "free"...)
 		b = append(b, make([]byte, fillerBytes-len(b))...)
-	case contentTypeOf(segment.Path) == typeTransportStream:
+	case container.TS:
 		packet := slices.Concat([]byte(nullHeader), bytes.Repeat([]byte{0xff}, packetBytes-len(nullHeader)))
 		b = bytes.Repeat(packet, fillerBytes/packetBytes)
+	default:
 	}
 	if b == nil || !segment.Key.IsWhole() {
 		return b

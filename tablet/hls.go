@@ -66,8 +66,7 @@ func (t *Tablet) Handler() http.Handler {
 // unavailable answers a request that needed the origin.
 func unavailable(w http.ResponseWriter, err error) error {
 	cause := causeConnection
-	status := wire.Status(err)
-	if status == http.StatusUnauthorized || status == http.StatusForbidden {
+	if isRefusal(err) {
 		cause = causeTablet
 	}
 	if errors.Is(err, ErrCellularCap) {
@@ -93,6 +92,7 @@ func (t *Tablet) beginView(w http.ResponseWriter, r *http.Request) error {
 	}
 	view.reports = r.URL.Query().Get(reportsKey) == "1"
 	id, err := t.names.add(view)
+	t.noteViewSaved(err)
 	if err != nil {
 		w.Header().Set(causeHeader, causeTablet)
 		return wire.Errorf(http.StatusServiceUnavailable, "the tablet can't save a new view: %v", err)

@@ -17,6 +17,10 @@ type holdings struct {
 	capacity int64
 	// stored counts whole chunks, and reserved the pieces and the transfers under way.
 	stored, reserved int64
+	// manifests is what the saved views take of the chunks' room.
+	manifests int64
+	// lacked is the size of the chunk for which the disk had no room, while the capacity is lowered for that.
+	lacked int32
 
 	chunks map[title.Hash]*holding
 	loose  list.List // of *holding, longest unpinned first
@@ -58,6 +62,9 @@ func (h *holdings) count(c title.Chunk) *holding {
 	h.stored += int64(c.Size)
 	return held
 }
+
+// shrink takes what is stored for all that the disk has room for.
+func (h *holdings) shrink(lacked int32) { h.capacity, h.lacked = h.stored, max(lacked, 1) }
 
 // reserve takes or, with a negative count, gives back room for bytes that are not yet a chunk.
 func (h *holdings) reserve(bytes int64) {

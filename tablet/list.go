@@ -7,10 +7,9 @@ import (
 	"io/fs"
 	"log/slog"
 	"net/http"
+	"sync"
 	"sync/atomic"
 	"time"
-
-	"golang.org/x/sync/singleflight"
 
 	"velmora.example/roadside.git/internal/originapi"
 	"velmora.example/roadside.git/internal/title"
@@ -25,9 +24,11 @@ const (
 
 // titleList keeps the origin's list of what may be watched. It is fetched only when somebody asks for it.
 type titleList struct {
-	tablet     *Tablet
-	held       atomic.Pointer[heldList]
-	refreshing singleflight.Group
+	tablet *Tablet
+	held   atomic.Pointer[heldList]
+	// keeping guards the file, and asked, which is when the look-up for the held list began.
+	keeping sync.Mutex
+	asked   time.Time
 }
 
 type heldList struct {
@@ -74,10 +75,12 @@ func (l *titleList) serve(w http.ResponseWriter, r *http.Request) error {
 	if l.held.Load() != nil {
 		impatient = time.After(listPatience)
 	}
+	// Each request has its own look-up: one that is under way may have been answered before a change.
+	refreshed := make(chan error, 1)
+	go func() { refreshed <- l.refresh() }()
 	var err error
 	select {
-	case refreshed := <-l.refreshing.DoChan("", func() (any, error) { return nil, l.refresh() }):
-		err = refreshed.Err
+	case err = <-refreshed:
 	case <-impatient:
 		err = errors.New("the origin has not answered")
 	case <-r.Context().Done():
@@ -100,9 +103,33 @@ func (l *titleList) refresh() error {
 	t := l.tablet
 	ctx, cancel := context.WithTimeout(t.life, openTimeout)
 	defer cancel()
-	encoded, err := race(ctx, t, manifestHeadStart, l.fetchIfChanged)
-	if err != nil || encoded == nil {
+	asked := time.Now()
+	current, err := t.lookUp(ctx, originapi.ListName, manifestHeadStart)
+	if err != nil || l.keep(asked, current.Manifest, nil) == nil {
 		return err
+	}
+	encoded, err := t.blob(ctx, current.Manifest)
+	if err != nil {
+		return err
+	}
+	return l.keep(asked, current.Manifest, encoded)
+}
+
+var errListChanged = errors.New("the list has changed")
+
+// keep takes the list that a look-up has named, unless a later one has been taken. Without its bytes, it can only confirm the one in hand.
+func (l *titleList) keep(asked time.Time, digest title.Hash, encoded []byte) error {
+	l.keeping.Lock()
+	defer l.keeping.Unlock()
+	t, held := l.tablet, l.held.Load()
+	switch {
+	case asked.Before(l.asked):
+		return nil
+	case held != nil && held.digest == digest:
+		l.asked = asked
+		return nil
+	case encoded == nil:
+		return errListChanged
 	}
 	list, err := decodeList(encoded)
 	if err != nil {
@@ -112,24 +139,7 @@ func (l *titleList) refresh() error {
 	if err != nil {
 		slog.Warn("the list of titles won't outlast a restart", "error", err)
 	}
+	l.asked = asked
 	l.held.Store(list)
 	return nil
-}
-
-// fetchIfChanged gives nil if the list in hand is the current one.
-func (l *titleList) fetchIfChanged(ctx context.Context, w way) ([]byte, error) {
-	nonce := originapi.NewNonce()
-	answer, err := w.Lookup(ctx, originapi.ListName, nonce)
-	if err != nil {
-		return nil, err
-	}
-	current, err := originapi.OpenLookup(l.tablet.cfg.Bundle, answer, originapi.ListName, nonce)
-	if err != nil {
-		return nil, err
-	}
-	held := l.held.Load()
-	if held != nil && held.digest == current.Manifest {
-		return nil, nil
-	}
-	return w.Blob(ctx, current.Manifest)
 }

@@ -24,7 +24,6 @@ const (
 // A way leads to the origin: directly, or through an access point. Neither needs to be trusted.
 type way interface {
 	Lookup(ctx context.Context, name, nonce string) ([]byte, error)
-	Blob(ctx context.Context, digest title.Hash) ([]byte, error)
 }
 
 // resolve finds the current version of a title. It always asks the origin, which signs a fresh
@@ -33,18 +32,7 @@ func (t *Tablet) resolve(ctx context.Context, name string) (*edition, error) {
 	if err := title.CheckName(name); err != nil {
 		return nil, fmt.Errorf("%w: %w", ErrNoTitle, err)
 	}
-	nonce := originapi.NewNonce()
-	type answer struct {
-		originapi.Lookup
-		signed []byte
-	}
-	current, err := race(ctx, t, 0, func(ctx context.Context, w way) (a answer, err error) {
-		a.signed, err = w.Lookup(ctx, name, nonce)
-		if err == nil {
-			a.Lookup, err = originapi.OpenLookup(t.cfg.Bundle, a.signed, name, nonce)
-		}
-		return a, err
-	})
+	current, err := t.lookUp(ctx, name, 0)
 	t.keys.HearEra(current.Era)
 	switch {
 	case err != nil:
@@ -60,14 +48,29 @@ func (t *Tablet) resolve(ctx context.Context, name string) (*edition, error) {
 	return e, err
 }
 
+type signedLookup struct {
+	originapi.Lookup
+	signed []byte
+}
+
+// lookUp gives an answer that the origin has signed since the call began.
+func (t *Tablet) lookUp(ctx context.Context, name string, headStart time.Duration) (signedLookup, error) {
+	nonce := originapi.NewNonce()
+	return race(ctx, t, headStart, func(ctx context.Context, w way) (a signedLookup, err error) {
+		a.signed, err = w.Lookup(ctx, name, nonce)
+		if err == nil {
+			a.Lookup, err = originapi.OpenLookup(t.cfg.Bundle, a.signed, name, nonce)
+		}
+		return a, err
+	})
+}
+
 func (t *Tablet) fetchEdition(ctx context.Context, name string, manifest title.Hash) (*edition, error) {
 	cache := &t.cfg.Shared.editions
 	if m := cache.get(manifest); m != nil {
 		return m, nil
 	}
-	encoded, err := race(ctx, t, manifestHeadStart, func(ctx context.Context, w way) ([]byte, error) {
-		return w.Blob(ctx, manifest)
-	})
+	encoded, err := t.blob(ctx, manifest)
 	if err != nil {
 		return nil, fmt.Errorf("can't fetch the manifest of %q: %w", name, err)
 	}
@@ -114,7 +117,9 @@ func race[T any](ctx context.Context, t *Tablet, headStart time.Duration, call f
 		}
 		pause.For(ctx, headStart)
 		headStart = 0
-		if answer, err = call(ctx, t.origin); err != nil {
+		answer, err = call(ctx, t.origin)
+		t.noteOriginsWord(err)
+		if err != nil {
 			err = fmt.Errorf("over cellular: %w", err)
 		}
 		return answer, err
@@ -146,7 +151,7 @@ func byRadio[T any](ctx context.Context, t *Tablet, call func(context.Context, w
 	defer t.mu.Unlock()
 	for t.radio == nil {
 		if err := t.await(ctx, &t.joined); err != nil {
-			return answer, cmp.Or(t.revoked.refusal, errors.New("no access point is in range"))
+			return answer, cmp.Or(t.refusalByAP(), errors.New("no access point is in range"))
 		}
 	}
 	r := t.radio
@@ -156,7 +161,7 @@ func byRadio[T any](ctx context.Context, t *Tablet, call func(context.Context, w
 	if err != nil {
 		t.check(r)
 		// A refused hello ends the connection, and with it this call, which then knows no reason.
-		err = fmt.Errorf("through the access point: %w", cmp.Or(t.revoked.refusal, err))
+		return answer, fmt.Errorf("through the access point: %w", cmp.Or(t.refusalByAP(), err))
 	}
 	return answer, err
 }

@@ -26,11 +26,14 @@ func (t *Tablet) routeMonitoring(mux *http.ServeMux) {
 
 // ready gives the reason why no film could start now, as far as the tablet knows without trying.
 func (t *Tablet) ready(context.Context) error {
+	err := t.checkSpoolWrites()
 	t.mu.Lock()
 	defer t.mu.Unlock()
 	switch {
-	case t.revoked.refusal != nil:
-		return t.revoked.refusal
+	case err != nil:
+		return err
+	case t.refusal() != nil:
+		return t.refusal()
 	case t.radio == nil && t.origin == nil:
 		return errors.New("no access point is in range, and there is no cellular")
 	}

@@ -2,13 +2,11 @@ package tablet
 
 import (
 	"crypto/rand"
-	"errors"
-	"io/fs"
 	"log/slog"
-	"os"
-	"path/filepath"
 	"slices"
 	"sync"
+
+	"velmora.example/roadside.git/internal/title"
 )
 
 const (
@@ -25,6 +23,8 @@ type names struct {
 	tablet *Tablet
 	mu     sync.Mutex
 	views  []*namedView // least recently used first
+	// orphans are the manifests that were in the spool at the start. A crash may have left one without a view.
+	orphans []spooledFile
 }
 
 type namedView struct {
@@ -35,46 +35,72 @@ type namedView struct {
 	// number is the view's in the history, or 0 for one from before a restart.
 	number   uint64
 	requests int
+	// manifest names the file that has its manifest, which takes so many bytes.
+	manifest string
+	bytes    int64
 }
 
 // savedView is all that a view needs to stay on its version. Its player's next request says where it is.
 type savedView struct {
-	Manifest []byte `cbor:"1,keyasint"`
+	// Manifest is left out of the spool if Digest names it.
+	Manifest []byte `cbor:"1,keyasint,omitempty"`
 	Label    int32  `cbor:"2,keyasint"`
 	// Lookup is the origin's signed word on the manifest, if there is one.
-	Lookup  *[]byte `cbor:"3,keyasint,omitempty"`
-	Reports bool    `cbor:"4,keyasint,omitempty"`
+	Lookup  *[]byte     `cbor:"3,keyasint,omitempty"`
+	Reports bool        `cbor:"4,keyasint,omitempty"`
+	Digest  *title.Hash `cbor:"5,keyasint,omitempty"`
 }
 
 // recall lists the views in the spool.
 func (n *names) recall() error {
-	files, err := spooled(n.tablet.cfg.Spool, viewSuffix)
-	for _, file := range files {
-		n.views = append(n.views, &namedView{id: file.stem})
+	t := n.tablet
+	views, err := spooled(t.cfg.Spool, viewSuffix)
+	manifests, _ := spooled(t.cfg.Spool, manifestSuffix) // It fails as the first does.
+	sizes := map[string]int64{}
+	for _, file := range manifests {
+		sizes[file.Name()] = file.Size()
 	}
+	for _, file := range views {
+		named := &namedView{id: file.stem, manifest: file.Name(), bytes: file.Size()}
+		var saved savedView
+		if t.load(file.Name(), &saved) == nil && saved.Digest != nil {
+			named.manifest = manifestFile(*saved.Digest)
+			named.bytes = sizes[named.manifest]
+		}
+		n.views = append(n.views, named)
+	}
+	n.orphans = manifests
+	n.trim()
 	return err
 }
 
 // add saves a new view and gives its ID. It ends the view that has gone unused for longest if there are too many.
 func (n *names) add(view *View) (string, error) {
-	t := n.tablet
-	named := &namedView{id: rand.Text(), view: view, number: view.id}
-	saved := savedView{view.edition.encoded, view.label, view.edition.lookup.Load(), view.reports}
+	t, encoded := n.tablet, view.edition.encoded
+	digest := title.Sum(encoded)
+	named := &namedView{id: rand.Text(), view: view, number: view.id, manifest: manifestFile(digest), bytes: int64(len(encoded))}
+	saved := savedView{Label: view.label, Lookup: view.edition.lookup.Load(), Reports: view.reports, Digest: &digest}
 	if t.cfg.Spool == "" {
 		named.saved = saved
+		named.saved.Manifest = encoded
 	}
-	err := t.saveOverChunks(func() error { return t.save(named.id+viewSuffix, saved) })
-	if err != nil {
-		return "", err
-	}
-
-	t.bindPassage(named.id, view)
 	n.mu.Lock()
 	defer n.mu.Unlock()
-	n.views = append(n.views, named)
-	for len(n.views) > rememberedViews {
-		n.forgetOldest()
+	err := n.saveManifest(named.manifest, encoded)
+	if err == nil {
+		err = t.saveOverChunks(func() error { return t.save(named.id+viewSuffix, saved) })
 	}
+	if err != nil {
+		n.dropManifest(named.manifest)
+		return "", err
+	}
+	t.bindPassage(named.id, view)
+	n.views = append(n.views, named)
+	for _, file := range n.orphans {
+		n.dropManifest(file.Name())
+	}
+	n.orphans = nil
+	n.trim()
 	n.putAway()
 	return named.id, nil
 }
@@ -133,6 +159,9 @@ func (n *names) reopen(named *namedView) error {
 	t, saved := n.tablet, named.saved
 	if t.cfg.Spool != "" {
 		err := t.load(named.id+viewSuffix, &saved)
+		if err == nil && saved.Digest != nil {
+			err = t.load(manifestFile(*saved.Digest), &saved.Manifest)
+		}
 		if err != nil {
 			return err
 		}
@@ -155,17 +184,12 @@ func (n *names) reopen(named *namedView) error {
 // forgetOldest passes over a view whose player is waiting for a chunk, if it can.
 func (n *names) forgetOldest() {
 	at := max(slices.IndexFunc(n.views[:len(n.views)-1], func(v *namedView) bool { return v.requests == 0 }), 0)
-	old, spool := n.views[at], n.tablet.cfg.Spool
+	old := n.views[at]
 	n.views = slices.Delete(n.views, at, at+1)
 	n.tablet.forgetPassage(old.id)
 	if old.view != nil {
 		old.view.Close()
 	}
-	if spool == "" {
-		return
-	}
-	err := os.Remove(filepath.Join(spool, old.id+viewSuffix))
-	if err != nil && !errors.Is(err, fs.ErrNotExist) {
-		slog.Warn("can't delete a view from the spool", "error", err)
-	}
+	n.tablet.discard(old.id + viewSuffix)
+	n.dropManifest(old.manifest)
 }

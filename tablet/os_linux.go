@@ -80,3 +80,9 @@ func deleteNeighbour(entry []byte) error {
 	}
 	return failure
 }
+
+// lacksRoom reports a folder whose disk is known to have fewer bytes free.
+func lacksRoom(dir string, bytes int64) bool {
+	var disk unix.Statfs_t
+	return unix.Statfs(dir, &disk) == nil && float64(disk.Bfree)*float64(disk.Bsize) < float64(bytes)
+}

@@ -13,3 +13,5 @@ var errNeedsLinux = errors.New("this needs Linux")
 func bindToInterface(syscall.RawConn, string) error { return errNeedsLinux }
 
 func forgetNeighbour(netip.Addr) error { return errNeedsLinux }
+
+func lacksRoom(string, int64) bool { return false }

@@ -108,6 +108,9 @@ var errRefused = errors.New("the origin refuses it")
 // wanted, and reports whether it did.
 func (s *stream) cut(g *get, err error) bool {
 	t, part := s.view.tablet, g.part()
+	if g.Cellular && isRefusal(err) {
+		t.takeOriginsWord(err)
+	}
 	if g.Cellular && part.Index == s.next && slices.Contains(lastingRefusals, wire.Status(err)) {
 		s.giveUp(fmt.Errorf("%w: %w", errRefused, err))
 	}
@@ -134,7 +137,7 @@ func (s *stream) keep(g *get) {
 		if t.held.stored == 0 {
 			s.giveUp(err)
 		}
-		t.held.capacity = t.held.stored
+		t.held.shrink(g.want.Size)
 		t.stopStreams()
 		return
 	}

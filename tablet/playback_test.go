@@ -22,7 +22,7 @@ const (
 	cueSeen = `[...` + video + `.textTracks].some((t) => t.mode === "showing" && t.activeCues?.[0]?.text.includes("%s"))`
 )
 
-// subtitledFilms publishes five minutes under each name, with English subtitles by default, and French.
+// subtitledFilms publishes five minutes under each name, with English subtitles by default, French and Portuguese.
 func (w *world) subtitledFilms(names ...string) {
 	dir, top := w.TempDir(), "#EXTM3U\n"
 	ffmpeg(w.T, dir, "-f lavfi -i testsrc=size=96x54:rate=5:duration=300 -c:v libx264 -preset ultrafast -pix_fmt yuv420p -g 20 "+
@@ -30,7 +30,7 @@ func (w *world) subtitledFilms(names ...string) {
 	write := func(name, text string) {
 		require.NoError(w, os.WriteFile(filepath.Join(dir, name), []byte(text), 0o600))
 	}
-	for _, language := range [][2]string{{"en", "YES"}, {"fr", "NO"}} {
+	for _, language := range [][2]string{{"en", "YES"}, {"fr", "NO"}, {"pt", "NO"}} {
 		top += fmt.Sprintf(`#EXT-X-MEDIA:TYPE=SUBTITLES,GROUP-ID="s",NAME="%s",LANGUAGE="%[1]s",DEFAULT=%s,URI="%[1]s.m3u8"`+"\n", language[0], language[1])
 		write(language[0]+".m3u8", "#EXTM3U\n#EXT-X-TARGETDURATION:300\n#EXTINF:300,\n"+language[0]+".vtt\n#EXT-X-ENDLIST\n")
 		write(language[0]+".vtt", "WEBVTT\n\n00:00.000 --> 05:00.000\nin "+language[0]+"\n")
@@ -51,10 +51,10 @@ type seat struct {
 	site *site
 }
 
-func takeSeat(t *testing.T, options ...func(*Config)) *seat {
+func takeSeat(t *testing.T) *seat {
 	w := newWorld(t)
 	w.subtitledFilms("film", "next")
-	s := &seat{w: w, r: w.rider(append(options, withCellular(w), withSpool(t.TempDir()))...)}
+	s := &seat{w: w, r: w.rider(withCellular(w), withSpool(t.TempDir()))}
 	s.site = w.site(s.r)
 	s.Browser = openPage(t, s.site.url+"/#play=film")
 	s.WaitFor(video + `.currentTime > 0`)
@@ -124,7 +124,7 @@ func TestAPlayerThatSaysItHasPausedIsNotStalled(t *testing.T) {
 }
 
 func TestThePageOutlastsATabletThatIsAway(t *testing.T) {
-	s := takeSeat(t, withRoom(2)) // The player then has only its next few chunks.
+	s := takeSeat(t)
 	s.run(video + `.pause(); window.there = fetch; window.fetch = () => Promise.reject(new TypeError())`)
 	s.chooseSubtitles(2)
 	s.run(`setTimeout(() => window.fetch = there, 100)`)
@@ -135,7 +135,8 @@ func TestThePageOutlastsATabletThatIsAway(t *testing.T) {
 	// A tablet that has lost the view is asked for another, which stays paused.
 	s.r.halt()
 	s.site.handler.Store(s.w.rider(withCellular(s.w)).Handler())
-	s.run(video + `.addEventListener("emptied", () => window.begunAgain = true); ` + video + `.currentTime = 290`)
+	s.run(video + `.addEventListener("emptied", () => window.begunAgain = true)`)
+	s.chooseSubtitles(3) // The player may have all of the picture, but has yet to ask for these.
 	s.WaitFor(`window.begunAgain && ` + video + `.readyState > 2 && document.querySelector("#notice").hidden`)
 	require.True(t, browsertest.Eval[bool](s.Browser, video+`.paused`))
 }
@@ -144,6 +145,28 @@ func TestTheClockRunsOnAfterADragThatEndsWhereItBegan(t *testing.T) {
 	s := takeSeat(t)
 	s.run(`seek.dispatchEvent(new Event("input")); seek.dispatchEvent(new Event("touchend")); window.dragged = seek.valueAsNumber`)
 	s.WaitFor(`seek.valueAsNumber > dragged`)
+}
+
+func TestATitleWithAPreRollCarriesOnFromItsBookmark(t *testing.T) {
+	w, dir := newWorld(t), t.TempDir()
+	const source = "-f lavfi -i testsrc=size=96x54:rate=5 -c:v libx264 -preset ultrafast -pix_fmt yuv420p -g 20 -hls_time 4 -hls_playlist_type vod "
+	ffmpeg(t, dir, source+"-t 60 index.m3u8")
+	ffmpeg(t, dir, source+"-t 4 ad.m3u8")
+	const preRoll = `#EXT-X-PROGRAM-DATE-TIME:2027-01-01T00:00:00.000Z
+#EXT-X-DATERANGE:ID="ad",CLASS="com.apple.hls.interstitial",START-DATE="2027-01-01T00:00:00.000Z",DURATION=4,X-ASSET-URI="ad.m3u8",CUE="PRE",X-RESUME-OFFSET=0
+#EXTINF`
+	entry := filepath.Join(dir, "index.m3u8")
+	text, err := os.ReadFile(entry)
+	require.NoError(t, err)
+	require.NoError(t, os.WriteFile(entry, []byte(strings.Replace(string(text), "#EXTINF", preRoll, 1)), 0o600))
+	p, err := publish.ReadHLS(t.Context(), "film", entry, nil)
+	require.NoError(t, err)
+	w.publish(p)
+	address := w.site(w.rider(withCellular(w))).url
+	w.call(http.MethodPut, address+"/bookmarks/film", `{"seconds": 40}`)
+	b := openPage(t, address+"/#play=film")
+	b.WaitFor(video + `.played.length > 0`)
+	require.InDelta(t, 40, browsertest.Eval[float64](b, video+`.played.start(0)`), 1)
 }
 
 func TestAnEmptyListShowsTheFirstTitleSoon(t *testing.T) {

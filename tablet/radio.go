@@ -150,6 +150,7 @@ func (t *Tablet) hello(s *stream, looks []serve.Look) {
 		t.mu.Lock()
 		defer t.mu.Unlock()
 		t.noteRefusal(err)
+		t.standing.overruled = t.standing.overruled && err != nil
 		switch {
 		case err != nil:
 			slog.Debug("an access point did not welcome the tablet", "ap", r.client.Identity().Name, "error", err)

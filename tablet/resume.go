@@ -1,6 +1,7 @@
 package tablet
 
 import (
+	"context"
 	"errors"
 	"fmt"
 	"hash/crc32"
@@ -69,8 +70,12 @@ func (f *feed) readHeld(index int32) []byte {
 	return f.read(part)
 }
 
-// letGo ends the keeping of a request's answer, unless the tablet's stopping may have cut that short.
+// letGo ends the keeping of a request's answer once the player has it, unless the tablet's stopping may have cut that short.
 func (t *Tablet) letGo(r *http.Request) {
+	ctx, cancel := context.WithCancel(r.Context())
+	defer cancel()
+	defer context.AfterFunc(t.life, cancel)()
+	portkeep.Drain(ctx, r)
 	if t.life.Err() == nil {
 		portkeep.Release(r)
 	}

@@ -56,13 +56,18 @@ func (t *Tablet) insist(err error, write func() error) error {
 
 // leaveRoom frees the disk for the keys or the revocations, which their own packages write.
 func (t *Tablet) leaveRoom() {
+	_ = t.tryRoom() // The write that follows reports its own failure.
+}
+
+func (t *Tablet) tryRoom() error {
 	const name, enough = "room", 1 << 20 // some ten thousand revocations, twice
 	if t.cfg.Spool == "" {
-		return
+		return nil
 	}
 	try := func() error { return t.save(name, make([]byte, enough)) }
-	_ = t.saveOverChunks(try) // The write that follows reports its own failure.
+	err := t.saveOverChunks(try)
 	_ = os.Remove(t.inSpool(name))
+	return err
 }
 
 // saveOverChunks is insist for a caller that doesn't hold the lock. Playing goes on during the first try.

@@ -45,6 +45,7 @@ type Tablet struct {
 	list      titleList
 	bookmarks bookmarks
 	allowance allowance
+	downloads downloads
 	// unchecked are the chunks that were in the spool at the start.
 	unchecked []*holding
 	// write replaces a file in the spool.
@@ -72,6 +73,7 @@ type Tablet struct {
 	unsaved  placement.Number // the last that could not be saved, so that the log says so once
 	proofs   proofs
 	revoked  revocations
+	standing standing
 	follower follower
 	reporter reporter
 	claimant claimant
@@ -97,6 +99,7 @@ func New(cfg Config) (*Tablet, error) {
 	t := &Tablet{cfg: cfg, started: time.Now(), run: rand.Uint64(), trip: fetch.NewTrip(), write: durable.WriteFile, chunkTimeout: chunkTimeout}
 	t.held = holdings{shelf: &cfg.Shared.chunks, capacity: t.capacity(), chunks: map[title.Hash]*holding{}}
 	t.sites = sites
+	t.downloads.byDigest = map[title.Hash]*download{}
 	t.names.tablet = t
 	t.list.tablet = t
 	t.bookmarks.tablet = t
@@ -113,11 +116,10 @@ func New(cfg Config) (*Tablet, error) {
 	t.recallViewing()
 	t.recallAllowance()
 	if len(cfg.Origins) > 0 && cfg.Physics.CellularLinkMbps > 0 {
-		t.origin = originapi.New(cfg.Origins, cfg.Bundle, originapi.Options{Dial: t.allowance.around(cfg.Cellular.Dial)})
-		plain := *t.origin.HTTP
-		t.hangUp = plain.CloseIdleConnections
+		t.origin = originapi.New(cfg.Origins, cfg.Bundle, originapi.Options{Dial: t.allowance.around(cfg.Cellular.Dial), WrapTransport: t.redialIfDead})
+		t.hangUp = t.origin.Close
 		if cfg.Cellular.Wrap != nil {
-			t.origin.HTTP.Transport = cfg.Cellular.Wrap(plain.Transport)
+			t.origin.HTTP.Transport = cfg.Cellular.Wrap(t.origin.HTTP.Transport)
 		}
 	}
 	t.life, t.stop = context.WithCancel(context.Background())
@@ -131,6 +133,7 @@ func (t *Tablet) Run(ctx context.Context) error {
 	t.tasks.Go(t.followKeysOverCellular)
 	t.tasks.Go(t.keepAccounts)
 	t.tasks.Go(t.claimViewing)
+	t.tasks.Go(t.watchForRoom)
 	t.cfg.Locator.Locate(ctx, t.visit)
 	<-ctx.Done()
 
@@ -161,7 +164,9 @@ func (t *Tablet) SetRoute(ahead []int32) {
 	t.trip.SetRoute(slices.Clone(ahead))
 }
 
-func (t *Tablet) capacity() int64 { return int64(t.cfg.Physics.TabletGB * 1e9) }
+// allowed is the most that the tablet holds, and capacity what the saved views leave of that for chunks.
+func (t *Tablet) allowed() int64  { return int64(t.cfg.Physics.TabletGB * 1e9) }
+func (t *Tablet) capacity() int64 { return max(t.allowed()-t.held.manifests, t.allowed()/2) }
 
 func (t *Tablet) fetchConfig(room int64) fetch.Config {
 	c := fetch.ConfigFor(t.cfg.Policy, &t.cfg.Physics)

@@ -86,6 +86,7 @@ func (t *Tablet) open(ctx context.Context, name string, label int32) (*View, err
 	v := t.newView(e, label)
 	t.mu.Lock()
 	defer t.mu.Unlock()
+	t.standing.refusal = nil // Whatever the origin has said, a film can start.
 	v.playhead.lookup = time.Since(began).Seconds()
 	t.note(history.Event{Kind: history.Began, View: v.id, Title: e.Name, Version: e.Version, Took: time.Since(began).Seconds()})
 	return v, nil
@@ -110,7 +111,9 @@ func (t *Tablet) newView(e *edition, label int32) *View {
 	t.mu.Lock()
 	defer t.mu.Unlock()
 	t.views++
-	t.held.capacity = t.capacity() // a disk that was full may have room again
+	if t.held.lacked > 0 { // A disk that was full may have room again.
+		t.held.capacity = t.capacity()
+	}
 	return &View{tablet: t, edition: e, id: t.views, label: label, passage: new(viewing.Passage)}
 }
 

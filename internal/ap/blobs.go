@@ -217,9 +217,14 @@ func writeBytes(w http.ResponseWriter, b []byte) error {
 	return nil
 }
 
-// passedOn keeps the origin's own refusal, and makes any other failure a 503.
+// passedOn keeps the origin's own refusal, and makes any other failure a 503. So it does a refusal of this
+// access point's credential, which a tablet would take for one of its own.
 func passedOn(err error) error {
-	if wire.Status(err) != 0 {
+	status := wire.Status(err)
+	if status == http.StatusUnauthorized || status == http.StatusForbidden {
+		return wire.Errorf(http.StatusServiceUnavailable, "the origin refuses this access point: %v", err)
+	}
+	if status != 0 {
 		return err
 	}
 	return wire.Errorf(http.StatusServiceUnavailable, "%v", err)

@@ -19,6 +19,10 @@ const (
 	// refusalPause is the seconds until a link that has no room for a bid is tried again. It doubles until the next plan.
 	refusalPause = 1
 	mostRetries  = 3
+	// mostNoRelay is the longest pause, in seconds, before an access point that has no backhaul is asked to relay again.
+	mostNoRelay = 4
+	// mostPleas bounds the doubling of a deadline from half a second, for a chunk that has no other way.
+	mostPleas = 6
 )
 
 // radio deals with the access point in range: it looks, has the policy plan, and asks for the plan's choices.
@@ -43,10 +47,13 @@ type contact struct {
 	plannedFrom int32
 	// After a refusal for load, nothing is taken or relayed ahead of time until these times. pauses are how long that was.
 	after, pauses [2]float64
-	// noRelay is the time until which the access point is taken to have no backhaul.
-	noRelay float64
+	// noRelay is the time until which the access point is taken to be unable to relay, and noRelayPause how long that was.
+	noRelay, noRelayPause float64
 	// retries counts the refusals of a chunk for which the passenger waits.
 	retries int
+	// pleas counts the further refusals of the chunk pleadFor, which has no other way.
+	pleas    int
+	pleadFor int32
 	// distrusted is set once the access point has sent a whole chunk that failed its hash.
 	distrusted bool
 }
@@ -70,6 +77,9 @@ func (r *radio) step(now float64) {
 	if !r.Site.offered {
 		return
 	}
+	if now < r.noRelay {
+		r.desk.wakeBy(now, r.noRelay)
+	}
 	r.rescue(now)
 	if now < r.guideBy {
 		r.desk.wakeBy(now, r.guideBy)
@@ -84,6 +94,9 @@ func (r *radio) step(now float64) {
 		r.stager.stage(now)
 	}
 	r.desk.wakeBy(now, r.planned+planEvery)
+	if r.pleading() && !r.Stock.playable.Has(r.pleadFor) { // Later chunks would only fill the link.
+		return
+	}
 	r.keepOpen(now, &r.plan.Takes, take, openTakes)
 	r.keepOpen(now, &r.plan.Relays, relay, openRelays)
 }
@@ -156,7 +169,16 @@ func (r *radio) refused(now float64, g get, verdict serve.Verdict) {
 	case serve.NotHeld:
 		r.Site.retract(g.Part)
 		r.stepBelow(g)
-	case serve.NoBackhaul, serve.NoRoom:
+	case serve.NoBackhaul: // It may be back in a moment.
+		if now >= r.noRelay {
+			r.noRelayPause = min(max(2*r.noRelayPause, refusalPause), mostNoRelay)
+			r.noRelay = now + r.noRelayPause
+		}
+		if g.way == relay {
+			r.plan.Relays.Add(g.Part, float64(g.bid))
+			return
+		}
+	case serve.NoRoom:
 		r.noRelay = now + planEvery
 	case serve.OverQuota, serve.Outbid:
 		r.backOff(now, g.way)
@@ -170,9 +192,30 @@ func (r *radio) refused(now float64, g get, verdict serve.Verdict) {
 			r.retries++
 			return
 		}
+		if awaited && r.plead(now) {
+			return
+		}
 	}
 	r.refusals = append(r.refusals, g.Part)
 }
+
+// plead reports whether to ask for the next chunk again, with twice the time. This tablet's link may be far
+// slower than the access point's usual one, and without cellular a late chunk is better than none.
+func (r *radio) plead(now float64) bool {
+	if r.CellularRate > 0 && !r.cellular.silent(now) {
+		return false
+	}
+	if !r.pleading() {
+		r.pleadFor, r.pleas = r.Clock.Next, 0
+	}
+	r.pleas++
+	if r.pleas > mostPleas {
+		r.pleas = 0
+	}
+	return r.pleas > 0
+}
+
+func (r *radio) pleading() bool { return r.pleas > 0 && r.pleadFor == r.Clock.Next }
 
 // backOff counts the refusals of requests that were sent together as one.
 func (r *radio) backOff(now float64, by way) {
@@ -199,6 +242,9 @@ func (r *radio) cheated(g get) {
 func (r *radio) keepOpen(now float64, from *Choices, by way, open int) {
 	if now < r.after[by] {
 		r.desk.wakeBy(now, r.after[by])
+		return
+	}
+	if by == relay && now < r.noRelay {
 		return
 	}
 	for len(*from) > 0 {
@@ -260,6 +306,8 @@ func (r *radio) within(now float64, p Part, by way) float64 {
 	due := r.Clock.Due(p.Index) - now
 	call := r.cellular.lastCall(p.Index) - now
 	switch {
+	case r.pleading() && p.Index == r.pleadFor:
+		return math.Ldexp(max(due, soonest, 0.5), r.pleas)
 	case p.Index == r.Clock.First:
 		return max(due, soonest)
 	case due-r.behind() > least && due-r.behind() < call:

@@ -172,7 +172,7 @@ func (t *term) suspects(ctx context.Context) ([]fleetapi.Suspect, error) {
 }
 
 func (t *term) listPassengers(r *http.Request) (fleetapi.Groups, error) {
-	search := strings.ToLower(r.URL.Query().Get("search"))
+	search := folded(r.URL.Query().Get("search"))
 	suspects, err := t.suspects(r.Context())
 	if err != nil {
 		return fleetapi.Groups{}, err
@@ -181,13 +181,13 @@ func (t *term) listPassengers(r *http.Request) (fleetapi.Groups, error) {
 	p.mu.Lock()
 	defer p.mu.Unlock()
 	byName := func(name string, _ *experience.Group) bool {
-		return search == "" || strings.Contains(strings.ToLower(name), search)
+		return search == "" || strings.Contains(folded(name), search)
 	}
 	groups := fleetapi.Groups{Lines: worstGroups(p.board.Lines(), byName, suspects)}
 	wanted := byName
-	if slices.ContainsFunc(groups.Lines, func(line fleetapi.Group) bool { return strings.EqualFold(line.Name, search) }) {
+	if slices.ContainsFunc(groups.Lines, func(line fleetapi.Group) bool { return folded(line.Name) == search }) {
 		wanted = func(name string, vehicle *experience.Group) bool {
-			return strings.EqualFold(vehicle.Line, search) || strings.EqualFold(name, search)
+			return folded(vehicle.Line) == search || folded(name) == search
 		}
 	}
 	groups.Vehicles = worstGroups(p.board.Vehicles(), wanted, suspects)

@@ -2,6 +2,7 @@ package portkeep
 
 import (
 	"bytes"
+	"context"
 	"errors"
 	"log/slog"
 	"math"
@@ -10,9 +11,15 @@ import (
 	"slices"
 	"sync"
 	"syscall"
+	"time"
+
+	"velmora.example/roadside.git/internal/pause"
 )
 
 const headerEnd = "\r\n\r\n"
+
+// mostDrainPause is how late the end of an answer can come to a client that has paused.
+const mostDrainPause = 50 * time.Millisecond
 
 // notBegun is the bodyAt of an answer of which nothing has been written.
 const notBegun = math.MaxUint64
@@ -48,6 +55,15 @@ func Amend(r *http.Request) {
 func warn(err error) {
 	if err != nil {
 		slog.Warn("a restart would cut an answer short", "error", err)
+	}
+}
+
+// Drain waits until a kept answer has left its socket, or ctx ends. Call it before Release: once no process has a
+// socket, the kernel drops what a client that has paused doesn't read within minutes.
+func Drain(ctx context.Context, r *http.Request) {
+	c := connOf(r)
+	for wait := time.Millisecond; c != nil && hasUnsent(c.socket) && pause.For(ctx, wait); {
+		wait = min(2*wait, mostDrainPause)
 	}
 }
 

@@ -17,6 +17,7 @@ import (
 	"strings"
 	"syscall"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -154,6 +155,29 @@ func TestAnAnswerOutlastsACrashOnEitherSideOfItsHeader(t *testing.T) {
 		require.NoError(t, errors.Join(err, response.Body.Close()), when)
 		require.Equal(t, "whole", string(body), when)
 	}
+}
+
+func TestAnAnswerIsNotDrainedWhileItsClientHasPaused(t *testing.T) {
+	port, err := portkeep.Listen(t.Context(), "127.0.0.1:0")
+	require.NoError(t, err)
+	defer port.Leave()
+	waited := make(chan error)
+	server := &http.Server{ReadHeaderTimeout: time.Minute, Handler: http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		conn, _, _ := http.NewResponseController(w).Hijack() // The server would close it after a failed write.
+		defer conn.Close()
+		_ = conn.SetWriteDeadline(time.Now().Add(time.Second / 2))
+		_, _ = conn.Write(append([]byte("HTTP/1.1 200 OK\r\n\r\n"), make([]byte, 48<<20)...)) // This fills the socket.
+		soon, cancel := context.WithTimeout(t.Context(), time.Second/10)
+		defer cancel()
+		portkeep.Drain(soon, r)
+		waited <- soon.Err()
+		portkeep.Drain(t.Context(), r)
+	})}
+	go func() { _ = server.Serve(port) }() // It ends with Leave.
+	body := open(t, "http://"+port.Addr().String())
+	require.ErrorIs(t, <-waited, context.DeadlineExceeded)
+	_, err = io.Copy(io.Discard, body)
+	require.NoError(t, err)
 }
 
 func open(t *testing.T, url string) io.Reader {

@@ -114,6 +114,16 @@ func written(socket syscall.Conn) (total uint64, err error) {
 	return total, err
 }
 
+// hasUnsent reports a TCP socket with bytes for which its peer has had no room.
+func hasUnsent(socket syscall.Conn) bool {
+	var unsent int
+	err := control(socket, func(fd int) (err error) {
+		unsent, err = unix.IoctlGetInt(fd, unix.SIOCOUTQNSD)
+		return err
+	})
+	return err == nil && unsent > 0
+}
+
 // isOurs reports a peer that runs as the same user. Any user can reach an abstract name, or take it.
 func isOurs(peer *net.UnixConn) (same bool) {
 	err := control(peer, func(fd int) error {

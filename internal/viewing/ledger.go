@@ -12,11 +12,12 @@ const (
 	// mostMeters is four times the reference city's tablets, each replaced twice within keptDays.
 	mostMeters = 1 << 21
 	// mostEnded bounds the marks of meters that have ended, which only a copy of a tablet's spool can still need.
+	// No mark goes by its age alone, since the origin's clock may be wrong.
 	// Each start of a tablet makes one. More remembers them for longer, and makes each save larger.
 	mostEnded = 1 << 18
 	// mostPending bounds the titles, in all months together, that wait to be saved.
 	mostPending = 1 << 19
-	// keptDays is how long a silent meter's number is kept. One that comes back later may repeat what it last sent.
+	// keptDays is the silence after which a meter counts as ended. Once it is forgotten, it may repeat what it last sent.
 	keptDays = 400
 	// oldestDays is how old viewing may be. A tablet that names an earlier month, or a later one, has a wrong clock.
 	oldestDays = 366
@@ -24,6 +25,8 @@ const (
 
 // ErrFull means that a claim should be sent again later.
 var ErrFull = errors.New("the ledger of viewing time is full")
+
+var errNoClock = errors.New("neither the origin's clock nor the tablet's has been set")
 
 // Marks says, for each meter, how far its statements have been counted.
 type Marks map[uint64]Mark
@@ -61,11 +64,17 @@ func dayOf(at time.Time) int64 { return at.Unix() / (24 * 3600) }
 
 // Take counts the statements that are new, of a claim that has passed Check.
 func (l *Ledger) Take(now time.Time, c *Claim) (Receipt, error) {
+	if !IsSet(now) {
+		now = c.latestMonth()
+	}
+	if !IsSet(now) && len(c.Statements) > 0 {
+		return Receipt{}, errNoClock
+	}
 	mark, known := l.counted[c.Meter]
 	if !known && len(l.counted) >= mostMeters || l.entries >= mostPending {
 		return Receipt{}, ErrFull
 	}
-	if known && (len(c.Statements) == 0 || mark.Day < 0) {
+	if known && IsSet(now) && (len(c.Statements) == 0 || mark.Day < 0) {
 		l.counted[c.Meter] = Mark{Number: mark.Number, Day: -dayOf(now)}
 	}
 	for _, s := range c.Statements {
@@ -78,6 +87,18 @@ func (l *Ledger) Take(now time.Time, c *Claim) (Receipt, error) {
 		}
 	}
 	return Receipt{Saved: l.saved[c.Meter].Number}, nil
+}
+
+// latestMonth gives the start of the latest month that a claim names.
+func (c *Claim) latestMonth() time.Time {
+	var latest string
+	for _, s := range c.Statements {
+		for _, e := range s.Entries {
+			latest = max(latest, e.Month)
+		}
+	}
+	start, _ := time.Parse(monthLayout, latest) // Check has passed all but "", which gives the zero time.
+	return start
 }
 
 func (l *Ledger) count(now time.Time, e Entry) {
@@ -105,18 +126,16 @@ func (l *Ledger) Batch(now time.Time) *Batch {
 	return b
 }
 
-// forget drops the marks that are too old, and the oldest of those that have ended if there are too many.
+// forget drops the oldest marks of meters that have ended, if there are too many.
 func (l *Ledger) forget(now time.Time) {
 	var ended []uint64
 	for meter, m := range l.counted {
-		switch {
-		case max(m.Day, -m.Day) < dayOf(now)-keptDays:
-			delete(l.counted, meter)
-		case m.Day < 0:
+		if m.Day < 0 || m.Day < dayOf(now)-keptDays {
 			ended = append(ended, meter)
 		}
 	}
-	slices.SortFunc(ended, func(a, b uint64) int { return cmp.Compare(l.counted[a].Day, l.counted[b].Day) })
+	heard := func(meter uint64) int64 { return max(l.counted[meter].Day, -l.counted[meter].Day) }
+	slices.SortFunc(ended, func(a, b uint64) int { return cmp.Compare(heard(b), heard(a)) })
 	for _, meter := range ended[min(len(ended), mostEnded):] {
 		delete(l.counted, meter)
 	}

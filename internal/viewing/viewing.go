@@ -20,6 +20,8 @@ const (
 	Path = "/v1/viewing/claims"
 	// MaxClaimBytes holds mostUnsaved full statements.
 	MaxClaimBytes = 64 << 10
+	// FirstMonth is before any tablet ran.
+	FirstMonth = "2025-01"
 	// MostSeconds is a month, and the most in one Entry.
 	MostSeconds = 31 * 24 * 3600
 
@@ -33,6 +35,9 @@ const (
 
 // MonthOf names the month of a time, in UTC, as in 2030-01.
 func MonthOf(at time.Time) string { return at.UTC().Format(monthLayout) }
+
+// IsSet reports a time that is not from before any tablet ran, as that of a clock which has not been set is.
+func IsSet(at time.Time) bool { return MonthOf(at) >= FirstMonth }
 
 // CheckMonth refuses what MonthOf would not give.
 func CheckMonth(month string) error {

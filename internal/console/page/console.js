@@ -59,8 +59,8 @@ function showMap() {
 }
 
 function showMatches() {
-  const shown = 6, wanted = byId("title").value.toLowerCase();
-  const matches = state.titles.filter((title) => title.name.toLowerCase().includes(wanted));
+  const shown = 6, wanted = fold(byId("title").value);
+  const matches = state.titles.filter((title) => fold(title.name).includes(wanted));
   matches.sort((a, b) => a.name.length - b.name.length);
   byId("matches").replaceChildren(...matches.slice(0, shown).map(({ name }) =>
     element("button", { onclick: () => chooseTitle(name) }, name)));

@@ -3,6 +3,8 @@
 
 const mostRows = 6;
 const faultWords = { quiet: "radio quiet", slow: "radio slow", down: "down", late: "often late" };
+// fold leaves out of a name or a search what nobody types exactly: case, accents and spare spaces.
+const fold = (text) => text.normalize("NFKD").replace(/[\u0300-\u036f]/g, "").toLowerCase().replace(/\s+/g, " ").trim();
 const faultOf = (ap) => ap.radio_fault ?? (ap.health === "down" ? "down" : null);
 
 // refill leaves a list alone while it says the same, so that a button isn't replaced under a finger.
@@ -39,8 +41,8 @@ function groupDetail(group) {
 }
 
 function showGroups({ lines, vehicles }) {
-  const wanted = byId("group").value.toLowerCase();
-  const chosen = [...lines, ...vehicles].find((group) => group.name.toLowerCase() === wanted);
+  const wanted = fold(byId("group").value);
+  const chosen = [...lines, ...vehicles].find((group) => fold(group.name) === wanted);
   const none = wanted ? "No line or vehicle matches." : "No tablet that has a line or a vehicle's name has reported.";
   const others = (groups) => groups.filter((group) => group !== chosen);
   refill("groups", [...(chosen ? [...groupTable(lines.includes(chosen) ? "line" : "vehicle", [chosen]), ...groupDetail(chosen)] : []),
@@ -54,12 +56,12 @@ function siteTable(heading, column, aps, value) {
 }
 
 function showSites() {
-  const wanted = byId("site").value.toLowerCase(), { sites } = state;
+  const wanted = fold(byId("site").value), { sites } = state;
   const condition = (ap) => faultWords[faultOf(ap)] ?? ap.health;
   if (wanted) {
-    const matches = sites.filter((ap) => [ap.name, ap.district, condition(ap)].some((text) => text.toLowerCase().includes(wanted)));
+    const matches = sites.filter((ap) => [ap.name, ap.district, condition(ap)].some((text) => fold(text).includes(wanted)));
     matches.sort((a, b) => a.name.length - b.name.length);
-    const exact = matches.find((ap) => ap.name.toLowerCase() === wanted);
+    const exact = matches.find((ap) => ap.name === byId("site").value) ?? matches.find((ap) => fold(ap.name) === wanted);
     return refill("sites", [...(exact ? [line(describe(exact), "lines")] : []),
       ...siteTable("match", "state", matches.filter((ap) => ap !== exact), condition),
       ...(matches.length ? [] : [line("No access point matches.", "faint")])]);

@@ -3,12 +3,10 @@ package member
 import (
 	"bytes"
 	"encoding/binary"
-	"encoding/json"
 	"errors"
 	"fmt"
 
 	"go.etcd.io/etcd/api/v3/mvccpb"
-	"go.etcd.io/etcd/server/v3/etcdserver/api/membership"
 	"go.etcd.io/etcd/server/v3/storage/datadir"
 	"go.etcd.io/etcd/server/v3/storage/schema"
 	"google.golang.org/protobuf/proto"
@@ -18,26 +16,20 @@ import (
 )
 
 // inspect looks, while etcd is stopped, for damage that would end the process once it ran, and for
-// files that are older than the rest of the folder, or are not those of the node whose URL is self.
-func (f folder) inspect(s state, self string) error {
+// files that are older than the rest of the folder.
+func (f folder) inspect(s state) error {
 	if s.Phase != admit.Voter {
 		return nil
 	}
-	log, err := f.checkLog(s)
+	end, err := f.checkLog(s)
 	if err != nil {
 		return err
 	}
-	found, err := inspectDatabase(datadir.ToBackendFileName(f.etcd()), s.Nodes)
-	owner, listed := found.members[log.node]
-	switch {
-	case err != nil:
-		return err
-	case found.applied > log.end().Index:
+	applied, err := inspectDatabase(datadir.ToBackendFileName(f.etcd()), s.Nodes)
+	if err == nil && applied > end.Index {
 		return errors.New("etcd's database is ahead of its log")
-	case listed && owner != self:
-		return fmt.Errorf("etcd's files are those of the node at %s", owner)
 	}
-	return nil
+	return err
 }
 
 // inspectRunning reads a running etcd's database as a start would, with no help from etcd.
@@ -59,42 +51,29 @@ func (live *running) inspect(nodes []string) error {
 	reader := server.Backend().ConcurrentReadTx()
 	defer reader.RUnlock()
 	before := live.stored.Load()
-	found, err := inspectDatabase(server.Cfg.BackendPath(), nodes)
+	applied, err := inspectDatabase(server.Cfg.BackendPath(), nodes)
 	if err != nil {
 		return err
 	}
-	if found.applied < before {
-		return fmt.Errorf("etcd's database has gone back from entry %d to %d", before, found.applied)
+	if applied < before {
+		return fmt.Errorf("etcd's database has gone back from entry %d to %d", before, applied)
 	}
-	live.stored.CompareAndSwap(before, found.applied)
+	live.stored.CompareAndSwap(before, applied)
 	return nil
 }
 
-// findings is what a sound database says of itself.
-type findings struct {
-	// applied is the last entry of the log that it reflects.
-	applied uint64
-	// members has each member's URL by its ID.
-	members map[uint64]string
-}
-
-// inspectDatabase checks every page and record.
-func inspectDatabase(path string, nodes []string) (found findings, err error) {
-	found.members = map[uint64]string{}
+// inspectDatabase checks every page and record, and gives the last entry of the log that they reflect.
+func inspectDatabase(path string, nodes []string) (applied uint64, err error) {
 	err = readDatabase(path, func(bucket, key, value []byte) error {
 		if !soundRecord(bucket, key, value, nodes) {
 			return fmt.Errorf("the record %.60q of %q is damaged: %.200q", key, bucket, value)
 		}
 		if bytes.Equal(key, schema.MetaConsistentIndexKeyName) {
-			found.applied = binary.BigEndian.Uint64(value)
-		}
-		var member membership.Member
-		if bytes.Equal(bucket, schema.Members.Name()) && json.Unmarshal(value, &member) == nil {
-			found.members[uint64(member.ID)] = member.PeerURLs[0]
+			applied = binary.BigEndian.Uint64(value)
 		}
 		return nil
 	})
-	return found, err
+	return applied, err
 }
 
 // storedEra gives the era of the catalogue in a stopped etcd's database, or 0 if that can't be told.

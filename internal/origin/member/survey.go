@@ -5,7 +5,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"net/http"
 	"slices"
 	"sync"
 	"syscall"
@@ -13,7 +12,6 @@ import (
 
 	"velmora.example/roadside.git/internal/origin/member/admit"
 	"velmora.example/roadside.git/internal/origin/peer"
-	"velmora.example/roadside.git/internal/wire"
 )
 
 const (
@@ -93,8 +91,8 @@ func (m *Member) surveyLogs(ctx context.Context) (admit.View, error) {
 	if !v.Self.HasLog() {
 		return v, nil
 	}
-	log, err := m.ownLog()
-	v.Self.Log = log.end()
+	var err error
+	v.Self.Log, err = m.logEnd()
 	return v, err
 }
 
@@ -107,7 +105,7 @@ func (m *Member) swap(ctx context.Context, node peer.Peer, own admit.Report) (ad
 	defer cancel()
 	asked := m.times.read().Uptime
 	r, err := peer.Call[admit.Report](ctx, m.Group, node, pathReport, own)
-	disagree := errors.Is(err, peer.ErrWrongNode) || wire.Status(err) == http.StatusMisdirectedRequest
+	disagree := errors.Is(err, peer.ErrWrongNode)
 	if err == nil && (r.Name != node.Name || !slices.Equal(r.Nodes, own.Nodes)) {
 		err = fmt.Errorf("%s calls itself %s of %v, not %s of %v", node.URL, r.Name, r.Nodes, node.Name, own.Nodes)
 		disagree = true

@@ -9,16 +9,21 @@ const waiting = new Map();
 let sending = Promise.resolve();
 let next; // the try that follows that one
 let timer;
+let missed = false;
 
 // Gives the status, or nothing if the tablet did not answer.
 const send = (path, change) =>
   fetch(path, { ...change, keepalive: true, signal: AbortSignal.timeout(patience) }).then(({ status }) => status, () => {});
 
 async function sendAll() {
+  // A tablet that has just come back also finds the tries that were given up, and may take one of those last.
+  const sendTwice = missed;
+  missed = false;
   for (const [path, change] of waiting) {
     const status = await send(path, change);
-    if (!(status < 500)) break;
-    if (waiting.get(path) === change) waiting.delete(path);
+    missed = !status;
+    if (missed) break;
+    if (!sendTwice && status !== 503 && waiting.get(path) === change) waiting.delete(path);
   }
   clearTimeout(timer);
   if (waiting.size > 0) timer = setTimeout(flush, retryAfter);

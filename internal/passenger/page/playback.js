@@ -54,7 +54,10 @@ export class Playback {
     on(video, "seeking", () => (this.#waitingSince ??= performance.now()));
     on(video, "seeked", () => this.#ready());
     on(video, "pause", () => this.#save());
-    on(video, "play", () => this.#report());
+    on(video, "play", () => {
+      this.#paused = false;
+      this.#report();
+    });
     on(video, "timeupdate", () => this.#stopwatch?.read());
     on(video, "seeking", () => this.#stopwatch?.leap());
     on(window, "pagehide", () => {
@@ -121,7 +124,8 @@ export class Playback {
     this.#stopwatch = new Stopwatch(this.#video);
     this.#tell(messages.starting);
     this.#waitingSince = performance.now();
-    const hls = new Hls({ startPosition: this.#place.seconds || -1, backBufferLength: 60 });
+    // hls.js looks for an interstitial beside the page, and begins the film from its start when that fails.
+    const hls = new Hls({ startPosition: this.#place.seconds || -1, backBufferLength: 60, enableInterstitialPlayback: false });
     this.#hls = hls;
     hls.on(Hls.Events.AUDIO_TRACKS_UPDATED, () => {
       const index = indexOf(this.#place.sound, hls.audioTracks);

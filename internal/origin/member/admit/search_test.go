@@ -130,7 +130,6 @@ func (s *search) expand(at int, found *[]step) (err error) {
 		}
 	}}.all()
 	w.checkLookups()
-	w.checkSwap()
 	w.checkRemedies()
 	return nil
 }

@@ -1,0 +1,49 @@
+package fetch_test
+
+import (
+	"slices"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"velmora.example/roadside.git/internal/serve"
+)
+
+// firstAdmitted gives the time at which a view without cellular has a request for its first chunk admitted.
+func firstAdmitted(t *testing.T, verdict func(now float64, r serve.Request) serve.Verdict) (now float64) {
+	cfg, f := config, road(nil)
+	cfg.CellularRate = 0
+	v, _ := joined(t, cfg, f, 0, nil)
+	for now < 30 {
+		orders := step(v, now, f)
+		gets, wake := slices.Clone(orders.Gets), orders.Wake
+		for _, g := range gets {
+			answer := verdict(now, g.Request)
+			if answer == serve.Admitted && g.Request.Chunk.Index == 0 {
+				return now
+			}
+			v.Answered(now, g.ID, answer)
+			wake = now + 0.01
+		}
+		now = wake
+	}
+	return now
+}
+
+func TestABackhaulThatIsBackIsAskedAgainSoon(t *testing.T) {
+	require.Less(t, firstAdmitted(t, func(now float64, _ serve.Request) serve.Verdict {
+		if now < 1.5 {
+			return serve.NoBackhaul
+		}
+		return serve.Admitted
+	}), 4.0)
+}
+
+func TestAChunkWithNoOtherWayIsGivenTheTimeThatAWeakLinkNeeds(t *testing.T) {
+	require.Less(t, firstAdmitted(t, func(_ float64, r serve.Request) serve.Verdict {
+		if r.Within < 12 {
+			return serve.RadioBusy
+		}
+		return serve.Admitted
+	}), 1.0)
+}

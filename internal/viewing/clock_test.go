@@ -1,0 +1,26 @@
+package viewing
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+)
+
+func TestAnOriginsWrongClockRepeatsNothing(t *testing.T) {
+	unset, l := time.Unix(600, 0), NewLedger(nil)
+	take := func(now time.Time, meter uint64) {
+		_, err := l.Take(now, &Claim{meter, []Statement{{1, []Entry{{"2030-03", "a", 4}}}}})
+		require.NoError(t, err)
+	}
+	take(unset, 1)
+	require.Equal(t, map[string]Seconds{"2030-03": {"a": 4}}, l.Batch(unset).Months)
+	take(today, 2)
+	l.Batch(today.AddDate(2, 0, 0))
+	take(today, 1)
+	take(today, 2)
+	require.Nil(t, l.Batch(today))
+
+	_, err := l.Take(unset, &Claim{3, []Statement{{1, []Entry{{"1970-01", "a", 4}}}}})
+	require.ErrorIs(t, err, errNoClock)
+}

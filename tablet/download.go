@@ -1,0 +1,151 @@
+package tablet
+
+import (
+	"bytes"
+	"context"
+	"fmt"
+	"io"
+	"net/http"
+	"sync"
+	"time"
+
+	"velmora.example/roadside.git/internal/apapi"
+	"velmora.example/roadside.git/internal/originapi"
+	"velmora.example/roadside.git/internal/title"
+	"velmora.example/roadside.git/internal/wire"
+)
+
+const (
+	// downloadOutlasts is how long a download goes on, or its result is kept, after its last caller has left. It
+	// covers the pause before a player's next try, and is the most that a passenger who has gone wastes.
+	downloadOutlasts = 10 * time.Second
+	// blobSilence ends a transfer that brings nothing. The next goes on from the same byte.
+	blobSilence = 6 * time.Second
+)
+
+// downloads fetches manifests and lists. On a slow link one takes longer than a player waits, so it outlives its caller.
+type downloads struct {
+	mu       sync.Mutex
+	byDigest map[title.Hash]*download
+}
+
+type download struct {
+	// The lock of downloads guards these.
+	callers int
+	left    time.Time
+
+	cancel context.CancelFunc
+	// done is closed once bytes or err is set.
+	done  chan struct{}
+	bytes []byte
+	err   error
+}
+
+// blob waits for the bytes that have a digest.
+func (t *Tablet) blob(ctx context.Context, digest title.Hash) ([]byte, error) {
+	d := t.joinDownload(digest)
+	defer t.leaveDownload(digest, d)
+	select {
+	case <-d.done:
+		return d.bytes, d.err
+	case <-ctx.Done():
+		return nil, fmt.Errorf("it has not all come yet: %w", ctx.Err())
+	}
+}
+
+func (t *Tablet) joinDownload(digest title.Hash) *download {
+	all := &t.downloads
+	all.mu.Lock()
+	defer all.mu.Unlock()
+	d := all.byDigest[digest]
+	if d == nil {
+		ctx, cancel := context.WithCancel(t.life)
+		d = &download{cancel: cancel, done: make(chan struct{})}
+		all.byDigest[digest] = d
+		go func() {
+			defer close(d.done)
+			d.bytes, d.err = t.fetchBlob(ctx, digest)
+		}()
+	}
+	d.callers++
+	return d
+}
+
+func (t *Tablet) leaveDownload(digest title.Hash, d *download) {
+	all := &t.downloads
+	all.mu.Lock()
+	defer all.mu.Unlock()
+	d.callers--
+	d.left = time.Now()
+	time.AfterFunc(downloadOutlasts, func() {
+		all.mu.Lock()
+		defer all.mu.Unlock()
+		if d.callers == 0 && time.Since(d.left) >= downloadOutlasts && all.byDigest[digest] == d {
+			d.cancel()
+			delete(all.byDigest, digest)
+		}
+	})
+}
+
+// fetchBlob keeps apart what the radio and cellular have brought, so that neither can spoil the other's.
+func (t *Tablet) fetchBlob(ctx context.Context, digest title.Hash) ([]byte, error) {
+	overRadio, overCellular := partialBlob{digest: digest}, partialBlob{digest: digest}
+	return race(ctx, t, manifestHeadStart, func(ctx context.Context, w way) ([]byte, error) {
+		accessPoint, isRadio := w.(*apapi.Client)
+		if isRadio {
+			return overRadio.finish(ctx, accessPoint.OpenBlob)
+		}
+		return overCellular.finish(ctx, t.openAtOrigin)
+	})
+}
+
+func (t *Tablet) openAtOrigin(ctx context.Context, digest title.Hash, from int64) (io.ReadCloser, error) {
+	request := originapi.Request{Method: http.MethodGet, Path: originapi.PathBlobs + digest.String()}
+	if from > 0 {
+		request.Header = http.Header{"Range": {fmt.Sprintf("bytes=%d-", from)}}
+	}
+	answer, err := t.origin.Do(ctx, request)
+	if err != nil {
+		return nil, err
+	}
+	return answer.Body, nil
+}
+
+// partialBlob is the start of a blob, not yet verified.
+type partialBlob struct {
+	digest title.Hash
+	bytes  bytes.Buffer
+	// silence is the watchdog of the transfer under way.
+	silence *time.Timer
+}
+
+// finish fetches the rest, and keeps what it gets of that if it fails.
+func (p *partialBlob) finish(ctx context.Context, open func(context.Context, title.Hash, int64) (io.ReadCloser, error)) ([]byte, error) {
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	had := int64(p.bytes.Len())
+	body, err := open(ctx, p.digest, had)
+	if wire.Status(err) == http.StatusRequestedRangeNotSatisfiable {
+		p.bytes.Reset()
+	}
+	if err != nil {
+		return nil, err
+	}
+	defer body.Close()
+	p.silence = time.AfterFunc(blobSilence, cancel)
+	defer p.silence.Stop()
+	_, err = io.Copy(p, io.LimitReader(body, apapi.MaxBlobBytes-had))
+	switch {
+	case title.Sum(p.bytes.Bytes()) == p.digest:
+		return p.bytes.Bytes(), nil
+	case err != nil:
+		return nil, err
+	}
+	p.bytes.Reset()
+	return nil, fmt.Errorf("blob %s: %w", p.digest, title.ErrWrongBytes)
+}
+
+func (p *partialBlob) Write(b []byte) (int, error) {
+	p.silence.Reset(blobSilence)
+	return p.bytes.Write(b)
+}

@@ -1,0 +1,73 @@
+package tablet
+
+import (
+	"errors"
+	"io/fs"
+	"log/slog"
+	"os"
+	"slices"
+
+	"velmora.example/roadside.git/internal/title"
+)
+
+// The views of one version share a file in the spool, with its manifest. The lock of names guards those files.
+const (
+	manifestSuffix = ".manifest"
+	// smallFiles is the bytes of manifests that don't count against the capacity, as the spool's other files don't.
+	smallFiles = 1 << 20
+)
+
+// saveManifest leaves a sound file as it is.
+func (n *names) saveManifest(name string, encoded []byte) error {
+	t := n.tablet
+	if t.cfg.Spool == "" || t.load(name, new([]byte)) == nil {
+		return nil
+	}
+	return t.saveOverChunks(func() error { return t.save(name, encoded) })
+}
+
+func manifestFile(digest title.Hash) string { return digest.String() + manifestSuffix }
+
+// manifestBytes gives what the views' manifests take beyond smallFiles.
+func (n *names) manifestBytes() (sum int64) {
+	counted := map[string]bool{}
+	for _, named := range n.views {
+		if !counted[named.manifest] {
+			counted[named.manifest] = true
+			sum += named.bytes
+		}
+	}
+	return max(sum-smallFiles, 0)
+}
+
+// trim ends the oldest views until the rest are few enough, and leave the chunks half of the capacity.
+func (n *names) trim() {
+	t := n.tablet
+	for len(n.views) > rememberedViews || len(n.views) > idleViews && n.manifestBytes() > t.allowed()/2 {
+		n.forgetOldest()
+	}
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	t.held.manifests = n.manifestBytes()
+	if t.held.lacked == 0 {
+		t.held.capacity = t.capacity()
+	}
+	t.held.makeRoom(0)
+}
+
+// dropManifest deletes a manifest's file, unless a view has it.
+func (n *names) dropManifest(name string) {
+	if !slices.ContainsFunc(n.views, func(v *namedView) bool { return v.manifest == name }) {
+		n.tablet.discard(name)
+	}
+}
+
+func (t *Tablet) discard(name string) {
+	if t.cfg.Spool == "" {
+		return
+	}
+	err := os.Remove(t.inSpool(name))
+	if err != nil && !errors.Is(err, fs.ErrNotExist) {
+		slog.Warn("can't delete a view from the spool", "error", err)
+	}
+}

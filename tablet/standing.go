@@ -1,0 +1,73 @@
+package tablet
+
+import (
+	"cmp"
+	"fmt"
+	"net/http"
+
+	"velmora.example/roadside.git/internal/wire"
+)
+
+// standing is what the tablet has last learned of its own fitness. The tablet's lock guards it.
+type standing struct {
+	// refusal is the origin's, of the tablet's credential.
+	refusal error
+	// overruled is set if the origin has accepted the credential since access points began to refuse it.
+	overruled bool
+	// unwritable is set if the last view could not be saved.
+	unwritable bool
+}
+
+func isRefusal(err error) bool {
+	status := wire.Status(err)
+	return status == http.StatusUnauthorized || status == http.StatusForbidden
+}
+
+// noteOriginsWord takes the outcome of a call over cellular.
+func (t *Tablet) noteOriginsWord(err error) {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	t.takeOriginsWord(err)
+}
+
+// takeOriginsWord is the same for a caller that holds the lock.
+func (t *Tablet) takeOriginsWord(err error) {
+	switch {
+	case err == nil:
+		t.standing.refusal, t.standing.overruled = nil, t.revoked.refusal != nil
+	case isRefusal(err):
+		t.standing.refusal, t.standing.overruled = fmt.Errorf("the origin refused this tablet: %w", err), false
+	}
+}
+
+// refusalByAP gives nil if the origin knows better: an access point may not have heard that a tablet was enrolled again.
+func (t *Tablet) refusalByAP() error {
+	if t.standing.overruled {
+		return nil
+	}
+	return t.revoked.refusal
+}
+
+func (t *Tablet) refusal() error { return cmp.Or(t.standing.refusal, t.refusalByAP()) }
+
+// checkSpoolWrites tries again to write, if that has failed. The caller doesn't hold the lock.
+func (t *Tablet) checkSpoolWrites() error {
+	t.mu.Lock()
+	failed := t.standing.unwritable
+	t.mu.Unlock()
+	if !failed {
+		return nil
+	}
+	err := t.tryRoom()
+	t.noteViewSaved(err)
+	if err != nil {
+		return fmt.Errorf("the tablet can't save a new view: %w", err)
+	}
+	return nil
+}
+
+func (t *Tablet) noteViewSaved(err error) {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	t.standing.unwritable = err != nil
+}
