@@ -8,7 +8,7 @@ Found by an independent test of the pages in a browser, by a model.
 - `page-forgets-language-after-a-film`: after a film had ended, the next began in its own default languages.
 - A drag of the seek bar that ended where it began froze the clock.
 - A change while the tablet was stopped was never saved. A paused film played when its view was begun again.
-- An empty list stayed empty for 15 minutes. With no network, a title with a key elsewhere waited for ever.
+- An empty list stayed empty for 15 minutes.
 
 ## Cause
 

@@ -6,6 +6,7 @@ import (
 	"os"
 	"path/filepath"
 	"strings"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -167,6 +168,24 @@ func TestATitleWithAPreRollCarriesOnFromItsBookmark(t *testing.T) {
 	b := openPage(t, address+"/#play=film")
 	b.WaitFor(video + `.played.length > 0`)
 	require.InDelta(t, 40, browsertest.Eval[float64](b, video+`.played.start(0)`), 1)
+}
+
+func TestThePageAsksAgainOnADeviceWithNoNetwork(t *testing.T) {
+	w := newWorld(t)
+	w.subtitledFilms("film")
+	tablet := w.rider(withCellular(w)).Handler()
+	var asked atomic.Int32
+	address := w.serve(nil, http.HandlerFunc(func(rw http.ResponseWriter, r *http.Request) {
+		if strings.HasSuffix(r.URL.Path, ".ts") && asked.Add(1) == 1 {
+			rw.WriteHeader(http.StatusOK)
+			_ = http.NewResponseController(rw).Flush()
+			panic(http.ErrAbortHandler)
+		}
+		tablet.ServeHTTP(rw, r)
+	}))
+	b := openPage(t, "http://"+address)
+	browsertest.Eval[string](b, `Object.defineProperty(Navigator.prototype, "onLine", {get: () => false}); location.hash = "play=film"`)
+	b.WaitFor(video + `.currentTime > 0`)
 }
 
 func TestAnEmptyListShowsTheFirstTitleSoon(t *testing.T) {

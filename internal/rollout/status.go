@@ -192,6 +192,8 @@ func (l *Leader) repairStatus(now float64) *Repair {
 		r.Stage = "grace"
 	case a.repaired < stages[ReasonBulk]:
 		r.Stage = "bulk"
+	case a.noRoom.Copies > 0 && c.back > 0: // The room was counted without those that have returned.
+		r.Stage, r.ShortfallBytes = "early", 0
 	case a.noRoom.Copies > 0:
 		r.Stage = "shortfall"
 	case a.short.Copies > 0:

@@ -150,12 +150,13 @@ export class Playback {
 
   #recover({ fatal, type, details, response, frag }) {
     const viewHasEnded = response?.code === 410;
-    // While the browser has no network, hls.js asks for ever.
-    const keyIsElsewhere = details === Hls.ErrorDetails.KEY_LOAD_ERROR && !frag?.decryptdata?.uri.startsWith(`${location.origin}/`);
-    if (!fatal && !viewHasEnded && !keyIsElsewhere) return;
+    // After such a failure hls.js waits for the browser to get a network, and the tablet needs none.
+    const awaitsNetwork = response?.code === 0 && !navigator.onLine;
+    if (!fatal && !viewHasEnded && !awaitsNetwork) return;
     const hls = this.#hls;
-    // A key that can't be had is on another server, which the page may not ask.
-    const ofNetwork = type === Hls.ErrorTypes.NETWORK_ERROR && details !== Hls.ErrorDetails.KEY_LOAD_ERROR && !details.includes("Parsing");
+    // The page may not ask another server for a key.
+    const keyIsElsewhere = details === Hls.ErrorDetails.KEY_LOAD_ERROR && !frag?.decryptdata?.uri.startsWith(`${location.origin}/`);
+    const ofNetwork = type === Hls.ErrorTypes.NETWORK_ERROR && !keyIsElsewhere && !details.includes("Parsing");
     if (ofNetwork && this.#started && !response?.code) {
       // The same view needs only an access point, where a new one needs the origin.
       setTimeout(() => hls === this.#hls && hls.startLoad(this.#video.currentTime), retryAfter);
