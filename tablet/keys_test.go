@@ -34,7 +34,7 @@ func TestWhatARetiredKeySignedBlocksNothingNewer(t *testing.T) {
 
 	folder, err := trust.OpenFolder(keys)
 	require.NoError(t, err)
-	for _, retired := range []bool{false, false, true} {
+	for _, step := range []struct{ switched, retired bool }{{false, false}, {true, false}, {true, true}} {
 		_, err = folder.Advance()
 		require.NoError(t, err)
 		learned, err := json.Marshal(map[string][]trust.Signed{"Steps": folder.Authority.Bundle.Steps()})
@@ -43,8 +43,8 @@ func TestWhatARetiredKeySignedBlocksNothingNewer(t *testing.T) {
 		trust.NewKeeper(running.cfg.Bundle, filepath.Join(spool, keysFile), nil)
 		running.keysChanged()
 		for _, device := range []*Tablet{running, start()} {
-			require.Equal(t, retired, device.number().IsZero())
-			require.Equal(t, retired, device.revoked.ledger.Version() == trust.ListVersion{})
+			require.Equal(t, step.retired, device.number().IsZero())
+			require.Equal(t, step.switched, device.revoked.ledger.Version() == trust.ListVersion{}, "the list is then fetched whole")
 			require.True(t, device.revoked.Revoked(stolen))
 		}
 	}
