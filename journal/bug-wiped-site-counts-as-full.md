@@ -10,10 +10,10 @@ Found by an independent test of the fleet on real processes, by a model.
 What a site lacked was measured against its disk, not its share. And a refilling site on an older table was taken back as empty, although the plan had no share for it.
 
 ## Fix
-A site reports the size of its share, and is measured against that. One that the plan has no share for keeps its old share, and goes on refilling it.
+A site reports the size of its share, and is measured against that. One that the plan has no share for keeps its old share, and goes on refilling it. It is taken back without the chunks that the origin denies it.
 
 ## Test
-`TestAWipedSiteIsMeasuredAgainstItsShare` and `TestAWipedSiteGoesOnRefillingDuringAChain` in `internal/faultsim`.
+`TestAWipedSiteIsMeasuredAgainstItsShare`, `TestAWipedSiteIsTakenBackWithoutAChunkThatNobodyHas` and `TestAWipedSiteGoesOnRefillingDuringAChain` in `internal/faultsim`.
 
 ## Wrong turns
 Having every wiped site refill its old share first put a round of early repair after each link. `TestNoRolloutWaitsForWipedDisks` showed it.

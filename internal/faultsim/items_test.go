@@ -290,3 +290,16 @@ func TestARollbackOutlastsAnOriginThatGivesNothing(t *testing.T) {
 	require.NoError(t, w.settle())
 	require.Equal(t, rollout.ReasonRollback, w.state().Active.Reason)
 }
+
+func TestAWipedSiteIsTakenBackWithoutAChunkThatNobodyHas(t *testing.T) {
+	w := pilot(t)
+	lost := chunk.ID{Track: 1}
+	w.registry.missing = map[chunk.ID]bool{lost: true}
+	for _, a := range w.aps {
+		a.disk.intact[lost] = false
+	}
+	w.aps[0].crash(30, w.aps[0].wipe)
+	w.runUntil(w.now + 40)
+	require.False(t, w.active().Requires(0))
+	w.await(t, 300, func() bool { return w.active().Requires(0) })
+}

@@ -4,12 +4,14 @@ import (
 	"bytes"
 	"context"
 	"net/http"
+	"slices"
 	"sync"
 	"time"
 
 	"velmora.example/roadside.git/internal/demand"
 	"velmora.example/roadside.git/internal/flow"
 	"velmora.example/roadside.git/internal/holder"
+	"velmora.example/roadside.git/internal/origin"
 	"velmora.example/roadside.git/internal/pause"
 	"velmora.example/roadside.git/internal/rollout"
 	"velmora.example/roadside.git/internal/version"
@@ -59,7 +61,11 @@ func (n *node) summarise(ctx context.Context) {
 	for pause.For(ctx, summaryEvery) {
 		o, s := n.office, summary{Node: n.host.Self.Name, Version: version.Current()}
 		o.mu.Lock()
-		o.desk.TurnedAway(now(), n.host.TurnedAway())
+		turnedAway := n.host.TurnedAway()
+		o.desk.TurnedAway(now(), turnedAway)
+		if slices.Contains(turnedAway, origin.AnyHost) {
+			o.desk.Full(now())
+		}
 		s.Desk, s.Loaded = o.desk.Summary(now()), o.desk.Snapshot().State.Seq
 		select {
 		case s.Bulletin = <-idle:

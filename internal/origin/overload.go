@@ -56,11 +56,15 @@ func (n *Node) limits() wire.Limits {
 	limits.Handshakes = n.gates.forHandshake
 	limits.Shed = n.shed
 	limits.TurnedAway = n.turnedAway.add
+	limits.Full = func() { n.turnedAway.add(AnyHost) }
 	return limits
 }
 
 // shed counts work that is turned away.
 func (n *Node) shed(work string) { n.metrics.shed.WithLabelValues(work).Inc() }
+
+// AnyHost is among the hosts that were turned away if the node had no room for anybody.
+const AnyHost = "*"
 
 // TurnedAway implements Services.
 func (n *Node) TurnedAway() []string { return n.turnedAway.take() }

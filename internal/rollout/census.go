@@ -51,7 +51,8 @@ func (l *Leader) usable(ap int32) bool {
 	// wiped disk is then taken for empty, so that is only for one with little to keep and much to fetch.
 	bare := m.Report.ActiveMissing > max(shareBytes(m.Report)/2, m.Report.Capacity/10)
 	outdated := active.behind[ap] && active.inGoal(ap) && (bare || !wiped(m.Report))
-	refilled := m.Report.ActiveMissing <= shareBytes(m.Report)/100
+	// What the origin can't give will not come by waiting.
+	refilled := m.Report.ActiveMissing <= shareBytes(m.Report)/100 || m.Report.Denied && !wiped(m.Report)
 	return !m.Report.Seq.Less(l.snapshot.State.Active.From) && (refilled || outdated)
 }
 

@@ -59,7 +59,7 @@ type Ack struct {
 //   - Call Report and CallsFrom with each report, and then send that access point its Order.
 //   - Send the leader a Summary every SummarySeconds, and pass its answer to Ack. Call Summary that
 //     often even when there is no leader, or while an earlier one waits for its answer.
-//   - Call TurnedAway before each Summary.
+//   - Call TurnedAway, and Full if need be, before each Summary.
 //   - Turn access points away while it is Outdated, so that they go to another node.
 //
 // A closed connection is no event: only silence makes an access point down.
@@ -194,6 +194,9 @@ func (d *Desk) CallsFrom(ap int32, host string) {
 
 // TurnedAway takes the hosts from which the node may just have turned an access point away, for lack of room or time.
 func (d *Desk) TurnedAway(now float64, hosts []string) { d.hearing.turnAway(now, hosts) }
+
+// Full says that the node has just had no room for anybody, so not for an access point at a new address either.
+func (d *Desk) Full(now float64) { d.hearing.failedAt = now }
 
 // Summary finds the access points that have gone silent, and gives the message for the leader.
 func (d *Desk) Summary(now float64) Summary {

@@ -93,3 +93,24 @@ func TestEachLeaderIsToldOnceWhereAnAccessPointCallsFrom(t *testing.T) {
 	require.Empty(t, told(103, "there"))
 	require.Equal(t, "there", told(104, "there"))
 }
+
+func TestSilenceProvesNothingWhileANodeHasNoRoomForAnybody(t *testing.T) {
+	s, report := prepared(t, 10)
+	report.PendingMissing = 1
+	l, d := newLeader(s), rollout.NewDesk(1, nil)
+	for now := 100.0; now < 200; now++ {
+		for ap := range int32(10) {
+			if ap > 0 || now < 150 {
+				d.Report(now, ap, report)
+				d.CallsFrom(ap, fmt.Sprint("site", ap))
+			}
+		}
+		if now >= 152 {
+			d.TurnedAway(now, []string{"its new address"})
+			d.Full(now)
+		}
+		exchange(now, d, l)
+		l.Step(now)
+		require.NotEqual(t, rollout.Down, l.Member(0).Health)
+	}
+}

@@ -15,6 +15,8 @@ type seatedListener struct {
 	net.Listener
 	room  *room
 	stall time.Duration
+	// full is Limits.Full.
+	full func()
 }
 
 func (l seatedListener) Accept() (net.Conn, error) {
@@ -28,6 +30,9 @@ func (l seatedListener) Accept() (net.Conn, error) {
 		if l.room.take(&c.seat, 1) {
 			GiveUpAfter(accepted, l.stall)
 			return c, nil
+		}
+		if l.full != nil && !l.room.hasSeatOf(c.seat.host) {
+			l.full()
 		}
 		accepted.Close()
 	}

@@ -27,6 +27,8 @@ type Limits struct {
 	// TurnedAway, if set, hears the host of each caller that loses a handshake, a connection or a request
 	// for lack of room or time, unless one of its requests has shown that it is no access point.
 	TurnedAway func(host string)
+	// Full, if set, hears when a host that has no connection is refused one. Any other host would have been too.
+	Full func()
 }
 
 const (

@@ -326,6 +326,21 @@ func TestACallerThatHasSaidNothingIsNotNamedWhenItLosesItsPlace(t *testing.T) {
 	})
 }
 
+func TestAServerIsFullOnlyWhenItRefusesAHostThatHasNoConnection(t *testing.T) {
+	var refusals atomic.Int32
+	limits := testLimits
+	limits.Connections = 1
+	limits.Full = func() { refusals.Add(1) }
+	withRig(t, limits, func(r *rig) {
+		r.ask("192.0.2.1", "/busy", 0)
+		for refused, host := range []string{"192.0.2.1", "192.0.2.2"} {
+			r.dial(host, "h2")
+			synctest.Wait()
+			require.EqualValues(t, refused, refusals.Load())
+		}
+	})
+}
+
 func TestAConnectionHasFewStreams(t *testing.T) {
 	withRig(t, ServerLimits(), func(r *rig) {
 		r.askMany("192.0.2.1", "/busy", 100)

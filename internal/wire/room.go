@@ -98,6 +98,12 @@ func (r *room) worst(newcomer *seat, more int64) (worst *seat) {
 	return worst
 }
 
+func (r *room) hasSeatOf(host string) bool {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	return r.byHost[host] > 0
+}
+
 // leave frees a seat, unless it is free already.
 func (r *room) leave(s *seat) {
 	r.mu.Lock()

@@ -45,7 +45,7 @@ func Serve(ctx context.Context, listener net.Listener, config *tls.Config, handl
 func (l Limits) Serve(ctx context.Context, listener net.Listener, config *tls.Config, handler http.Handler) error {
 	connections := newRoom(int64(l.Connections), l.shedding("connection"))
 	requests := newRoom(l.Memory, l.shedding("request"))
-	listener = seatedListener{Listener: listener, room: connections, stall: l.Stall}
+	listener = seatedListener{Listener: listener, room: connections, stall: l.Stall, full: l.Full}
 	if l.Handshakes != nil {
 		config = l.gateHandshakes(config)
 	}
