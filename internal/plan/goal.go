@@ -221,5 +221,13 @@ func (s *start) outdated(next *placement.Placement) bool {
 			return true
 		}
 	}
-	return s.renamed || !s.lists(s.now.Table) || next.Table.HasRungs() && !s.now.Table.HasRungs()
+	return s.renamed || s.regrouped(next.Table) || !s.lists(s.now.Table) || next.Table.HasRungs() && !s.now.Table.HasRungs()
+}
+
+// regrouped reports whether a track is on another rung than in the active plan, as it is once its title has been examined.
+func (s *start) regrouped(next *placement.Table) bool {
+	return slices.ContainsFunc(next.Entries(), func(e placement.Entry) bool {
+		inPlace := s.spansInPlace(&e)
+		return len(inPlace) > 0 && len(e.Spans) > 0 && inPlace[0].Rung != e.Spans[0].Rung
+	})
 }

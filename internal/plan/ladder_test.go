@@ -173,3 +173,22 @@ func TestALadderIsRankedAsOneTitle(t *testing.T) {
 	}}
 	require.Equal(t, []*plan.Track{&in.Tracks[2], &in.Tracks[0]}, in.Ranked())
 }
+
+func TestATitleThatTurnsOutToBeALadderIsPlannedAsOneHoweverLittleThatGains(t *testing.T) {
+	in := ladderCity().input(false)
+	unexamined := *in
+	unexamined.Tracks = slices.Clone(in.Tracks)
+	last := in.Tracks[len(in.Tracks)-1]
+	for i := range unexamined.Tracks {
+		if in.Tracks[i].Title == last.Title {
+			in.Tracks[i].Forecast, in.Tracks[i].Views = 0, 0
+			unexamined.Tracks[i] = in.Tracks[i]
+			unexamined.Tracks[i].Full = 0
+		}
+	}
+	first, err := plan.First(&unexamined)
+	require.NoError(t, err)
+	r, err := plan.Replan(in, plan.Fleet{Active: first}, plan.Change{})
+	require.NoError(t, err)
+	require.NotNil(t, r.Placement)
+}
