@@ -13,11 +13,12 @@ Calls between nodes accepted any origin node's certificate. Only the reports com
 ## Fix
 
 `peer.Group.Send`, through which every put, count and comparison goes, takes an answer only from the node that the certificate names.
+A node also refuses a call that was meant for another address, since a second cluster on the same keys has the same names.
 
 ## Test
 
-`TestOneNodeAtTwoAddressesCountsOnce` in internal/origin/replica.
+`TestOneNodeAtTwoAddressesCountsOnce` in internal/origin/replica, and `TestANodeOfAnotherClusterCountsNoCopy` in internal/origin.
 
 ## Cost
 
-None.
+Calls between nodes have the header `Roadside-Addressee`, which older nodes ignore.

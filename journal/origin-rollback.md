@@ -80,6 +80,9 @@ Cut node 3 off for 14 s, and then node 2 in its place. 1d9dda6 could serve again
 Both are inside the budget, and nodes 1 and 2 have the same disks and memory in both. So a rule that lets the third take over after some seconds must wait for it after every unannounced stop that is longer.
 With the takeover planted, the search loses a title in seven steps.
 
+A second reader, a model that wrote none of this, checked the argument and found that it stands. It needs only that a stop and a cut-off look alike, and that nothing outside the disk survives a power cut.
+`TestKnownIssueTheThirdCannotReplaceAPartner` shows what remains.
+
 | way round | why not, or why |
 | --- | --- |
 | Node 2 takes a refused connection for node 1's death | A firewall that rejects looks the same. It would be one more hint taken for proof |
@@ -147,6 +150,9 @@ had the peer cut the link with etcd's `CutPeer`, and mend it, many times a secon
 
 The tests move a node's clocks. No real machine was snapshotted. If every clock is moved forward, a restored machine and a paused one give their peer the same
 messages, and only the first option is safe.
+
+No rule can close that gap and still carry on without a minority. Node 3 is cut off, nodes 1 and 2 acknowledge a title, node 1 is put back with its memory and its clocks moved forward, and node 2 is cut off in place of node 3.
+Or node 1 is only paused for that time. Nodes 1 and 3 have the same disks, memory and clocks in both. In the second they must serve, and in the first that loses the title.
 
 ## The pause of 9 s after a power loss
 

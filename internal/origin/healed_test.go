@@ -2,7 +2,10 @@ package origin_test
 
 import (
 	"bytes"
+	"context"
 	"errors"
+	"net"
+	"net/http"
 	"os"
 	"path/filepath"
 	"testing"
@@ -11,6 +14,10 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"velmora.example/roadside.git/internal/origin/origintest"
+	"velmora.example/roadside.git/internal/origin/peer"
+	"velmora.example/roadside.git/internal/title"
+	"velmora.example/roadside.git/internal/trust"
+	"velmora.example/roadside.git/internal/wire"
 )
 
 // Nothing reads the title, and no scrub is due.
@@ -123,4 +130,17 @@ func TestAPurgeOutlastsARollback(t *testing.T) {
 			awaitGone(t.Context(), c, objects[0])
 		})
 	}
+}
+
+// The stranger is another cluster's node 1, with the same keys, at an address that was given out again.
+func TestANodeOfAnotherClusterCountsNoCopy(t *testing.T) {
+	t.Parallel()
+	stranger := origintest.Start(t, 1, nil)
+	transport := wire.NewTransport(stranger.Credential(trust.RoleOrigin, "origin2").OriginTLS(), func(ctx context.Context, network, _ string) (net.Conn, error) {
+		return new(net.Dialer).DialContext(ctx, network, stranger.Addresses[0])
+	})
+	defer transport.CloseIdleConnections()
+	group := peer.NewGroup([]string{"127.0.0.1:1", "127.0.0.1:2", "127.0.0.1:3"}, 2, &http.Client{Transport: transport})
+	_, err := peer.Call[[]int64](t.Context(), group, group.All[0], "/peer/v1/titles/sizes", []title.Hash{{1}})
+	require.Equal(t, http.StatusMisdirectedRequest, wire.Status(err))
 }

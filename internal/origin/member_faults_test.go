@@ -12,6 +12,7 @@ import (
 	"testing"
 
 	"github.com/stretchr/testify/require"
+	clientv3 "go.etcd.io/etcd/client/v3"
 	"go.etcd.io/etcd/server/v3/etcdserver"
 	"golang.org/x/sync/errgroup"
 
@@ -179,4 +180,29 @@ func TestAWriteOfEtcdsThatFindsNoRoomEndsNoNode(t *testing.T) {
 			requirePlays(t, s.Cluster, "film", s.film)
 		})
 	}
+}
+
+// etcd remembers a hash from each compaction, and gives that one for its revision.
+func TestACompactionWithNoLaterWriteIsNoDamage(t *testing.T) {
+	t.Parallel()
+	s := startStocked(t, 3)
+	etcd := s.hosts[0].Load().Etcd
+	latest, err := etcd.Get(t.Context(), mountedKey)
+	require.NoError(t, err)
+	_, err = etcd.Compact(t.Context(), latest.Header.Revision, clientv3.WithCompactPhysical())
+	require.NoError(t, err)
+	s.Stop(2)
+	s.StartAll()
+	require.NoDirExists(t, filepath.Join(s.Configs[2].Dir, "etcd.replaced"))
+}
+
+func TestANodeDoesNotRunOnAnothersMetadata(t *testing.T) {
+	t.Parallel()
+	s := startStocked(t, 3)
+	want := s.records(t, 1)
+	s.Stop(0, 1, 2)
+	own := filepath.Join(s.Configs[0].Dir, "etcd")
+	require.NoError(t, os.RemoveAll(own))
+	require.NoError(t, os.Rename(filepath.Join(copyOf(t, s.Cluster, 1), "etcd"), own))
+	s.requireMended(t, want)
 }

@@ -42,7 +42,7 @@ func newMetrics(n *Node) *metrics {
 		}
 	}
 	gauge("ready", "1 if the node has caught up and reaches a majority.", func() float64 { return one(n.Ready(context.Background()) == nil) })
-	gauge("healed", "1 if the node holds all that the catalogue names.", serving(func(s *service) float64 { return one(s.healed(context.Background())) }))
+	gauge("healed", "1 if `roadside nodes` would show the node as healed.", serving(func(*service) float64 { return one(n.state(context.Background()).Healed) }))
 	gauge("missing_objects", "Objects that the node lacks and could not heal.", serving(func(s *service) float64 { return float64(s.missing()) }))
 	gauge("titles", "Live and withdrawn titles.", serving(func(s *service) float64 {
 		titles, _ := s.catalogue.Titles()

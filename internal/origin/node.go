@@ -198,6 +198,9 @@ func (n *Node) handler() http.Handler {
 }
 
 func (n *Node) peersOnly(next http.Handler) http.Handler {
+	if n.config.Etcd == nil { // With an outside etcd, the nodes' addresses may change one at a time.
+		next = n.group.OwnOnly(next)
+	}
 	return n.guard.Require(next, trust.RoleOrigin)
 }
 

@@ -170,6 +170,7 @@ func leaveInDoubt(t *testing.T, key string, write func(*originapi.Client) error)
 
 	operator := c.Client(c.Credential(trust.RoleOperator, "second"), 1)
 	require.Error(t, write(operator))
+	awaitStored(c, 0, aim{files: logFiles, text: key})
 	c.Isolate(1)
 	c.Stop(1)
 	c.Start(2)
@@ -195,7 +196,7 @@ func (l *brokenLink) from(sender string, wrap func(http.Handler) http.Handler) f
 			if l.broken.Load() {
 				panic(http.ErrAbortHandler)
 			}
-			next.ServeHTTP(brokenStream{w, l}, r)
+			next.ServeHTTP(&brokenStream{ResponseWriter: w, link: l}, r)
 		}))
 	}
 }
@@ -203,19 +204,27 @@ func (l *brokenLink) from(sender string, wrap func(http.Handler) http.Handler) f
 type brokenStream struct {
 	http.ResponseWriter
 	link *brokenLink
+	// last is set while the last message is written, which takes etcd several writes.
+	last bool
 }
 
-func (s brokenStream) Write(message []byte) (int, error) {
-	if s.link.broken.Load() {
+func (s *brokenStream) Write(message []byte) (int, error) {
+	if s.link.broken.Load() && !s.last {
 		return 0, net.ErrClosed
 	}
 	if bytes.Contains(message, s.link.after) {
+		s.last = true
 		s.link.broken.Store(true)
 	}
 	return s.ResponseWriter.Write(message)
 }
 
-func (s brokenStream) Unwrap() http.ResponseWriter { return s.ResponseWriter }
+func (s *brokenStream) FlushError() error {
+	s.last = false
+	return http.NewResponseController(s.ResponseWriter).Flush()
+}
+
+func (s *brokenStream) Unwrap() http.ResponseWriter { return s.ResponseWriter }
 
 // The seal is part of the memory that was put back.
 func TestAPartnerThatLostTimeAnswersNoLookupAlone(t *testing.T) {

@@ -60,11 +60,22 @@ func (m *Member) readDigest(ctx context.Context, live *running, revision int64) 
 	if err != nil {
 		return digest{}, unavailable(err)
 	}
-	hash, latest, err := live.server.Server.KV().HashStorage().HashByRev(revision)
+	hash, latest, err := hashAt(live.server.Server.KV(), revision)
 	if err != nil && !errors.Is(err, mvcc.ErrFutureRev) && !errors.Is(err, mvcc.ErrCompacted) {
 		return digest{}, unavailable(err)
 	}
 	return digest{Hash: hash.Hash, Compacted: hash.CompactRevision, Latest: latest}, nil
+}
+
+// hashAt reads the latest revision afresh. For that of a compaction, etcd would give the hash from before it.
+func hashAt(store mvcc.KV, revision int64) (hash mvcc.KeyValueHash, latest int64, err error) {
+	if revision == store.Rev() {
+		hash, latest, err = store.HashStorage().HashByRev(0)
+		if err != nil || latest == revision {
+			return hash, latest, err
+		}
+	}
+	return store.HashStorage().HashByRev(revision)
 }
 
 // compare returns nil only if a majority of nodes have the same database as this one. It compares

@@ -3,10 +3,12 @@ package member
 import (
 	"bytes"
 	"encoding/binary"
+	"encoding/json"
 	"errors"
 	"fmt"
 
 	"go.etcd.io/etcd/api/v3/mvccpb"
+	"go.etcd.io/etcd/server/v3/etcdserver/api/membership"
 	"go.etcd.io/etcd/server/v3/storage/datadir"
 	"go.etcd.io/etcd/server/v3/storage/schema"
 	"google.golang.org/protobuf/proto"
@@ -16,20 +18,26 @@ import (
 )
 
 // inspect looks, while etcd is stopped, for damage that would end the process once it ran, and for
-// files that are older than the rest of the folder.
-func (f folder) inspect(s state) error {
+// files that are older than the rest of the folder, or are not those of the node whose URL is self.
+func (f folder) inspect(s state, self string) error {
 	if s.Phase != admit.Voter {
 		return nil
 	}
-	end, err := f.checkLog(s)
+	log, err := f.checkLog(s)
 	if err != nil {
 		return err
 	}
-	applied, err := inspectDatabase(datadir.ToBackendFileName(f.etcd()), s.Nodes)
-	if err == nil && applied > end.Index {
+	found, err := inspectDatabase(datadir.ToBackendFileName(f.etcd()), s.Nodes)
+	owner, listed := found.members[log.node]
+	switch {
+	case err != nil:
+		return err
+	case found.applied > log.end().Index:
 		return errors.New("etcd's database is ahead of its log")
+	case listed && owner != self:
+		return fmt.Errorf("etcd's files are those of the node at %s", owner)
 	}
-	return err
+	return nil
 }
 
 // inspectRunning reads a running etcd's database as a start would, with no help from etcd.
@@ -51,29 +59,42 @@ func (live *running) inspect(nodes []string) error {
 	reader := server.Backend().ConcurrentReadTx()
 	defer reader.RUnlock()
 	before := live.stored.Load()
-	applied, err := inspectDatabase(server.Cfg.BackendPath(), nodes)
+	found, err := inspectDatabase(server.Cfg.BackendPath(), nodes)
 	if err != nil {
 		return err
 	}
-	if applied < before {
-		return fmt.Errorf("etcd's database has gone back from entry %d to %d", before, applied)
+	if found.applied < before {
+		return fmt.Errorf("etcd's database has gone back from entry %d to %d", before, found.applied)
 	}
-	live.stored.CompareAndSwap(before, applied)
+	live.stored.CompareAndSwap(before, found.applied)
 	return nil
 }
 
-// inspectDatabase checks every page and record, and gives the last entry of the log that they reflect.
-func inspectDatabase(path string, nodes []string) (applied uint64, err error) {
+// findings is what a sound database says of itself.
+type findings struct {
+	// applied is the last entry of the log that it reflects.
+	applied uint64
+	// members has each member's URL by its ID.
+	members map[uint64]string
+}
+
+// inspectDatabase checks every page and record.
+func inspectDatabase(path string, nodes []string) (found findings, err error) {
+	found.members = map[uint64]string{}
 	err = readDatabase(path, func(bucket, key, value []byte) error {
 		if !soundRecord(bucket, key, value, nodes) {
 			return fmt.Errorf("the record %.60q of %q is damaged: %.200q", key, bucket, value)
 		}
 		if bytes.Equal(key, schema.MetaConsistentIndexKeyName) {
-			applied = binary.BigEndian.Uint64(value)
+			found.applied = binary.BigEndian.Uint64(value)
+		}
+		var member membership.Member
+		if bytes.Equal(bucket, schema.Members.Name()) && json.Unmarshal(value, &member) == nil {
+			found.members[uint64(member.ID)] = member.PeerURLs[0]
 		}
 		return nil
 	})
-	return applied, err
+	return found, err
 }
 
 // storedEra gives the era of the catalogue in a stopped etcd's database, or 0 if that can't be told.

@@ -56,11 +56,11 @@ func (m *Member) passToEtcd(w http.ResponseWriter, r *http.Request) error {
 	return nil
 }
 
-// servePeer keeps an orderly stop out of the log of bugs: etcd refuses a message that comes meanwhile, and then panics to hang up.
+// servePeer keeps an orderly stop or an election out of the log of bugs: etcd refuses a message that comes meanwhile, and then panics to hang up.
 func (live *running) servePeer(w http.ResponseWriter, r *http.Request) {
 	defer func() {
 		cause := recover()
-		if cause == any(raft.ErrStopped) {
+		if cause == any(raft.ErrStopped) || cause == any(raft.ErrProposalDropped) {
 			cause = http.ErrAbortHandler
 		}
 		if cause != nil {
@@ -153,7 +153,11 @@ func (m *Member) relink(ctx context.Context, live *running, v admit.View) {
 	if next.Stage == admit.Sealed && before.Stage != admit.Sealed && live.commit(ctx) != nil {
 		next.Stage = before.Stage
 	}
-	m.setStatus(func(s *status) { s.links = next })
+	apartFrom := ""
+	if other, apart := v.KeptApart(); apart {
+		apartFrom = other.Name
+	}
+	m.setStatus(func(s *status) { s.links, s.apartFrom = next, apartFrom })
 	switch next.Stage {
 	case before.Stage:
 	case admit.Sealed:

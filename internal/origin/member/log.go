@@ -35,10 +35,10 @@ func lastSnapshot(dir string) (*walpb.Snapshot, error) {
 
 // raftLog is etcd's log from its last snapshot on.
 type raftLog struct {
-	cluster   uint64
-	committed uint64
-	snapshot  *walpb.Snapshot
-	entries   []*raftpb.Entry
+	cluster, node uint64
+	state         *raftpb.HardState
+	snapshot      *walpb.Snapshot
+	entries       []*raftpb.Entry
 }
 
 func (l raftLog) end() admit.LogEnd {
@@ -68,7 +68,7 @@ func (f folder) readLog() (_ raftLog, err error) {
 	}
 	var metadata etcdserverpb.Metadata
 	err = proto.Unmarshal(header, &metadata)
-	return raftLog{cluster: metadata.GetClusterID(), committed: hardState.GetCommit(), snapshot: latest, entries: entries}, err
+	return raftLog{cluster: metadata.GetClusterID(), node: metadata.GetNodeID(), state: hardState, snapshot: latest, entries: entries}, err
 }
 
 // unbegun reports whether etcd has no log, or was stopped before the first members were committed in it.
@@ -77,29 +77,30 @@ func (f folder) unbegun() bool {
 		return true
 	}
 	log, err := f.readLog()
-	return err == nil && log.committed == 0 && log.snapshot.GetIndex() == 0
+	return err == nil && log.state.GetCommit() == 0 && log.snapshot.GetIndex() == 0
 }
 
-// checkLog gives the end of etcd's log, if that is the log which the state remembers.
-func (f folder) checkLog(s state) (admit.LogEnd, error) {
+// checkLog gives etcd's log, if that is the log which the state remembers.
+func (f folder) checkLog(s state) (raftLog, error) {
 	if s.Phase == admit.Pledged && !f.hasLog() {
-		return admit.LogEnd{}, nil
+		return raftLog{}, nil
 	}
 	log, err := f.readLog()
 	end := log.end()
 	switch {
 	case err != nil:
-		return end, fmt.Errorf("etcd's log: %w", err)
+		return log, fmt.Errorf("etcd's log: %w", err)
 	case s.Cluster != 0 && log.cluster != s.Cluster:
-		return end, fmt.Errorf("etcd's log is of cluster %x, not %x", log.cluster, s.Cluster)
+		return log, fmt.Errorf("etcd's log is of cluster %x, not %x", log.cluster, s.Cluster)
 	case end.Index < s.Applied:
-		return end, fmt.Errorf("etcd's log ends at entry %d, and had reached %d", end.Index, s.Applied)
+		return log, fmt.Errorf("etcd's log ends at entry %d, and had reached %d", end.Index, s.Applied)
 	}
-	return end, nil
+	return log, nil
 }
 
-// logEnd reads this node's log, whether or not etcd runs.
-func (m *Member) logEnd() (admit.LogEnd, error) {
+// ownLog reads this node's log, whether or not etcd runs.
+func (m *Member) ownLog() (raftLog, error) {
+	defer m.disk.begin()()
 	live := m.live.Load()
 	if live == nil {
 		return m.folder.checkLog(m.saved())
@@ -108,18 +109,18 @@ func (m *Member) logEnd() (admit.LogEnd, error) {
 }
 
 // auditLog checks the log of a running etcd, which never reads it again by itself.
-func (m *Member) auditLog(live *running) (end admit.LogEnd, err error) {
+func (m *Member) auditLog(live *running) (log raftLog, err error) {
 	for range rereads {
 		want := m.saved()
 		want.Applied = live.lastIndex() // The files must reach as far as the memory.
-		end, err = m.folder.checkLog(want)
+		log, err = m.folder.checkLog(want)
 		if err == nil || shortage(err) {
-			return end, err
+			return log, err
 		}
 	}
 	err = fmt.Errorf("%w: %w", ErrDamaged, err)
 	live.ledger.fail(err)
-	return end, err
+	return log, err
 }
 
 // acknowledgedBy gives the last entry that a node has told this one it has, or 0 if this one does not

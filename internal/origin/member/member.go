@@ -60,6 +60,7 @@ type Member struct {
 	live   atomic.Pointer[running]
 	times  *timekeeper
 	roll   roll
+	disk   diskCalls
 
 	unapplied unapplied
 	// Only Run uses these.
@@ -81,6 +82,8 @@ type status struct {
 	suspect, damaged bool
 	running, quorum  bool
 	links            admit.Links
+	// apartFrom is the one other node that answered the last survey, if a pair keeps the two from working together.
+	apartFrom string
 	// confirmed is when the database passed its last check, or zero if it failed. doubt is why the node waits for that.
 	confirmed time.Time
 	doubt     string
@@ -218,13 +221,13 @@ func (m *Member) step(ctx context.Context, serve func(context.Context, *clientv3
 	case admit.Rejoin:
 		return m.rejoin(ctx, next, serve)
 	case admit.Start:
-		return m.start(ctx, next.Links, serve)
+		return m.start(ctx, next, serve)
 	}
 	return nil
 }
 
 // start runs etcd on the data that is there, or founds a cluster.
-func (m *Member) start(ctx context.Context, links admit.Links, serve func(context.Context, *clientv3.Client) error) error {
+func (m *Member) start(ctx context.Context, how admit.Verdict, serve func(context.Context, *clientv3.Client) error) error {
 	var members []string
 	for _, node := range m.Group.All {
 		members = append(members, node.Name+"="+m.peerURL(node))
@@ -237,12 +240,15 @@ func (m *Member) start(ctx context.Context, links admit.Links, serve func(contex
 	if err != nil {
 		return err
 	}
-	err = m.beginRun(links, func(s *state) { s.Starts++ })
+	err = m.beginRun(how.Links, func(s *state) { s.Starts++ })
 	if err != nil {
 		return err
 	}
 	defer m.endRun()
-	err = m.folder.inspect(m.saved())
+	err = m.folder.inspect(m.saved(), m.peerURL(m.Group.Self))
+	if err == nil && m.folder.hasLog() {
+		err = m.folder.abstain(how.Abstain)
+	}
 	if err != nil {
 		return m.blame(err)
 	}

@@ -7,6 +7,8 @@ import (
 
 	"go.etcd.io/etcd/server/v3/etcdserver"
 	"go.etcd.io/raft/v3"
+
+	"velmora.example/roadside.git/internal/origin/member/admit"
 )
 
 // logInMemory gives the log that a running etcd goes by. An entry is there after it is synced, and before the
@@ -30,6 +32,12 @@ func logInMemory(server *etcdserver.EtcdServer) (*raft.MemoryStorage, error) {
 func (live *running) lastIndex() uint64 {
 	last, _ := live.log.LastIndex() // It never fails.
 	return last
+}
+
+func (live *running) logEnd() (admit.LogEnd, error) {
+	last := live.lastIndex()
+	term, err := live.log.Term(last)
+	return admit.LogEnd{Term: term, Index: last}, err
 }
 
 // unapplied gives the requests that are logged, and may not be in the database yet.

@@ -9,11 +9,10 @@ import (
 	"time"
 
 	"velmora.example/roadside.git/internal/origin/member/admit"
-	"velmora.example/roadside.git/internal/origin/peer"
 )
 
-// A node whose partner is away can't go on with the third, so nothing is written. But its log has every
-// acknowledged write. So its database is current for each key that no unapplied entry touches.
+// A node whose partner is away can't go on with the third, so nothing is written. But its log, or the third's, has
+// every acknowledged write. So that node's database is current for each key that no unapplied entry touches.
 
 var errNotAlone = errors.New("this node can't show that it has every acknowledged write")
 
@@ -29,7 +28,7 @@ type unapplied struct {
 // under some prefixes that was acknowledged before the call. While there is a majority it says no at once.
 func (m *Member) Current(ctx context.Context, prefixes ...string) bool {
 	asked := time.Now()
-	if !m.lacksPartner() {
+	if !m.keptApart() {
 		return false
 	}
 	last := &m.unapplied
@@ -46,27 +45,50 @@ func (m *Member) Current(ctx context.Context, prefixes ...string) bool {
 	return last.err == nil && !slices.ContainsFunc(last.entries, touches)
 }
 
-func (m *Member) lacksPartner() bool {
+// keptApart reports whether a pair may be why this node has no majority.
+func (m *Member) keptApart() bool {
 	m.mu.Lock()
 	defer m.mu.Unlock()
-	return m.status.links.Stage == admit.Sealed && !m.status.quorum
+	return !m.status.quorum && (m.status.links.Stage == admit.Sealed || m.status.apartFrom != "")
 }
 
-// readUnapplied asks the third node first, whose clock would show a machine that was put back with its seal.
+// beside names the node that is left, unless it is a partner.
+func (m *Member) beside() string {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	for _, node := range m.Group.Others() {
+		if m.status.links.ShutsOut(node.Name) {
+			return node.Name
+		}
+	}
+	return m.status.apartFrom
+}
+
+// readUnapplied asks the other node first, whose clock would show a machine that was put back with its seal.
 func (m *Member) readUnapplied(ctx context.Context) ([][]byte, error) {
 	own := m.report()
 	live := m.live.Load()
-	others := m.Group.Others()
-	third := slices.IndexFunc(others, func(node peer.Peer) bool { return own.Links.ShutsOut(node.Name) })
-	if live == nil || third < 0 {
+	other := m.beside()
+	if live == nil || other == "" {
 		return nil, errNotAlone
 	}
-	answer, err := m.swap(ctx, others[third], own)
+	question := own
+	question.Running = own.Links.Stage == admit.Sealed // Without a seal, this node needs the other's log.
+	answer, err := m.swap(ctx, m.named(other), question)
 	if err != nil {
 		return nil, err
 	}
-	v := admit.View{Self: &own, Heard: []*admit.Report{&answer}, Absent: []string{own.Links.Partner}}
-	if !v.HoldsAll() || !m.times.inStep(answer.Name) {
+	own.Log, err = live.logEnd()
+	if err != nil {
+		return nil, err
+	}
+	v := admit.View{Self: &own, Heard: []*admit.Report{&answer}}
+	for _, node := range m.Group.Others() {
+		if node.Name != other {
+			v.Absent = append(v.Absent, node.Name)
+		}
+	}
+	if !v.HoldsAll() || !m.times.inStep(other) {
 		return nil, errNotAlone
 	}
 	return live.unapplied()

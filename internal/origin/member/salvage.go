@@ -10,8 +10,7 @@ import (
 	clientv3 "go.etcd.io/etcd/client/v3"
 	"go.etcd.io/etcd/server/v3/etcdserver/api/v3client"
 	"go.etcd.io/etcd/server/v3/storage/datadir"
-	"go.etcd.io/etcd/server/v3/storage/wal"
-	"go.uber.org/zap"
+	"go.etcd.io/raft/v3/raftpb"
 )
 
 // Salvage lets read see the metadata that a stopped node has, without the word of any peer. If
@@ -56,23 +55,10 @@ func Salvage(ctx context.Context, dir string, read func(etcd *clientv3.Client, f
 
 // commitWholeLog keeps etcd from dropping the last entries of a log. A follower learns that an entry
 // is committed only after the write has been acknowledged, and does not sync that news.
-func commitWholeLog(dir string) (err error) {
-	defer catchPanic(&err)
-	// A power cut may have torn the last record. Whatever else is wrong shows below.
-	wal.Repair(zap.NewNop(), dir)
-	latest, err := lastSnapshot(dir)
-	if err != nil {
-		return err
-	}
-	log, err := wal.Open(zap.NewNop(), dir, latest)
-	if err != nil {
-		return err
-	}
-	defer func() { err = errors.Join(err, log.Close()) }()
-	_, hardState, entries, err := log.ReadAll()
-	if err != nil || len(entries) == 0 {
-		return err
-	}
-	hardState.Commit = entries[len(entries)-1].Index
-	return log.Save(hardState, nil)
+func commitWholeLog(dir string) error {
+	return rewriteState(dir, func(state *raftpb.HardState, entries []*raftpb.Entry) {
+		if len(entries) > 0 {
+			state.Commit = entries[len(entries)-1].Index
+		}
+	})
 }

@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"net/http"
 	"slices"
 	"sync"
 	"syscall"
@@ -12,6 +13,7 @@ import (
 
 	"velmora.example/roadside.git/internal/origin/member/admit"
 	"velmora.example/roadside.git/internal/origin/peer"
+	"velmora.example/roadside.git/internal/wire"
 )
 
 const (
@@ -91,8 +93,8 @@ func (m *Member) surveyLogs(ctx context.Context) (admit.View, error) {
 	if !v.Self.HasLog() {
 		return v, nil
 	}
-	var err error
-	v.Self.Log, err = m.logEnd()
+	log, err := m.ownLog()
+	v.Self.Log = log.end()
 	return v, err
 }
 
@@ -105,7 +107,7 @@ func (m *Member) swap(ctx context.Context, node peer.Peer, own admit.Report) (ad
 	defer cancel()
 	asked := m.times.read().Uptime
 	r, err := peer.Call[admit.Report](ctx, m.Group, node, pathReport, own)
-	disagree := errors.Is(err, peer.ErrWrongNode)
+	disagree := errors.Is(err, peer.ErrWrongNode) || wire.Status(err) == http.StatusMisdirectedRequest
 	if err == nil && (r.Name != node.Name || !slices.Equal(r.Nodes, own.Nodes)) {
 		err = fmt.Errorf("%s calls itself %s of %v, not %s of %v", node.URL, r.Name, r.Nodes, node.Name, own.Nodes)
 		disagree = true

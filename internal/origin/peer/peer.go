@@ -17,6 +17,9 @@ import (
 // MaxMessageBytes bounds a request or answer between nodes, other than a batch of objects.
 const MaxMessageBytes = 16 << 20
 
+// headerAddressee has the URL of the node that a request is meant for.
+const headerAddressee = "Roadside-Addressee"
+
 // ErrWrongNode means that another node answered at a node's address.
 var ErrWrongNode = errors.New("is not this node's address")
 
@@ -68,6 +71,7 @@ func (g Group) Send(ctx context.Context, to Peer, method, path string, body net.
 	// Every request between nodes may be repeated. This lets net/http do so when it finds that a
 	// kept connection died with the peer's last run; the empty header is not sent.
 	req.Header["Idempotency-Key"] = nil
+	req.Header.Set(headerAddressee, to.URL)
 	resp, err := g.HTTP.Do(req)
 	if err == nil {
 		err = checkAnswer(resp, to)
@@ -85,6 +89,18 @@ func checkAnswer(resp *http.Response, from Peer) error {
 		return errors.Join(fmt.Errorf("%s %w: it leads to %s", from.URL, ErrWrongNode, proven), resp.Body.Close())
 	}
 	return wire.Check(resp)
+}
+
+// OwnOnly refuses what was sent to another address than this node's. Two clusters may have the same keys, as
+// after a trial restore, and then their nodes have the same names.
+func (g Group) OwnOnly(next http.Handler) http.Handler {
+	return wire.Handler(func(w http.ResponseWriter, r *http.Request) error {
+		if meant := r.Header.Get(headerAddressee); meant != "" && meant != g.Self.URL {
+			return wire.Errorf(http.StatusMisdirectedRequest, "%s leads to the node at %s", meant, g.Self.URL)
+		}
+		next.ServeHTTP(w, r)
+		return nil
+	})
 }
 
 // Call posts in as CBOR, and decodes the answer.

@@ -49,8 +49,29 @@ func (v View) Vouched() bool {
 }
 
 // HoldsAll reports whether this node's log has every acknowledged write, though it may have no majority.
+//
+// A seal shows that. So do the logs of two nodes of three that have forgotten nothing, and that a pair keeps
+// apart: each write is in one of them, and so in the newer. This node's must have been read after the other's.
 func (v View) HoldsAll() bool {
-	return v.Self.Links.Stage == Sealed && !v.lost(v.Self)
+	if v.Self.Links.Stage == Sealed {
+		return !v.lost(v.Self)
+	}
+	other, apart := v.KeptApart()
+	return apart && !other.Quorum && v.remembersAll(v.Self) && v.remembersAll(other) && v.Self.Log.compare(other.Log) >= 0
+}
+
+// KeptApart gives the one other node that is left of three, if a pair keeps it from working with this one.
+func (v View) KeptApart() (*Report, bool) {
+	if len(v.Heard) != 1 || len(v.Absent) != 1 {
+		return nil, false
+	}
+	other := v.Heard[0]
+	return other, other.Links.ShutsOut(v.Self.Name) || v.Self.Links.ShutsOut(other.Name)
+}
+
+// remembersAll reports whether a node's log has every write that it has acknowledged.
+func (v View) remembersAll(node *Report) bool {
+	return node.Running && !node.Links.Behind() && !v.lost(node)
 }
 
 // pair gives a running node's next partner and stage.

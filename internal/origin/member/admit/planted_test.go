@@ -71,7 +71,19 @@ var otherBugs = []bug{
 	},
 	{
 		"a node answers lookups on its promise alone", "pair.go",
-		"v.Self.Links.Stage == Sealed && !v.lost", "v.Self.Links.Stage != Single && !v.lost", titleLost,
+		"if v.Self.Links.Stage == Sealed {", "if v.Self.Links.Stage != Single {", titleLost,
+	},
+	{
+		"the older of two logs answers lookups", "pair.go",
+		" && v.Self.Log.compare(other.Log) >= 0", "", titleLost,
+	},
+	{
+		"a log that may have been rolled back is compared for a lookup", "pair.go",
+		"node.Running && !node.Links.Behind() && !v.lost(node)", "!v.lost(node)", titleLost,
+	},
+	{
+		"only a seal lets a node answer lookups", "pair.go",
+		"return apart && ", "return false && apart && ", noLookups,
 	},
 	{
 		"a node gives up its seal when the third is back", "pair.go",

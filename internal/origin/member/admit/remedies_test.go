@@ -166,11 +166,37 @@ func (w *world) holdingAll(up set) (holders set) {
 	return holders
 }
 
-// checkLookups has each node answer with no other's word.
+// checkLookups has each node answer with no other's word, and with that of any one other.
 func (w world) checkLookups() {
+	var all reports
+	w.describe(&all)
 	for i := range w.everyone().each {
-		if w.nodes[i].links.partner != 0 && w.holdingAll(one(i)) != 0 && !w.complete(i) {
-			panic(titleLost)
+		if w.complete(i) {
+			continue
+		}
+		for j := range w.everyone().each {
+			if w.view(&all, i, survey{heard: one(j) &^ one(i), unsure: true, logs: true}).HoldsAll() {
+				panic(titleLost)
+			}
+		}
+	}
+}
+
+// checkSwap cuts off one of three sound nodes, at any stage of a pair. One of the other two must answer lookups.
+func (w world) checkSwap() {
+	steady := w.those(func(n *node) bool {
+		return n.running && n.phase == voter && !n.unhealed && n.links.sources == 0 && n.intent.action == nothing
+	})
+	if w.size != 3 || steady != w.everyone() {
+		return
+	}
+	for away := range w.everyone().each {
+		next, up := w, w.everyone()&^one(away)
+		for i := range next.nodes {
+			next.nodes[i].quorum = false
+		}
+		if !next.settle(up) && next.holdingAll(up) == 0 {
+			panic(noLookups)
 		}
 	}
 }

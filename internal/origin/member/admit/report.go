@@ -84,6 +84,8 @@ type Report struct {
 	// Log is given only to a node that asks as a stopped one, and only in place of Quorum. To such a
 	// node, Quorum means that this one has caught up since it was asked.
 	Log LogEnd
+	// Term comes with Log, and is the last term of Raft in which the node may have stood or voted.
+	Term uint64
 	// Acknowledged is how far the leader knows the asking node's log to have come.
 	Acknowledged uint64
 	Links        Links

@@ -130,6 +130,7 @@ func (s *search) expand(at int, found *[]step) (err error) {
 		}
 	}}.all()
 	w.checkLookups()
+	w.checkSwap()
 	w.checkRemedies()
 	return nil
 }

@@ -22,7 +22,9 @@ type Verdict struct {
 	Reason   Reason   // for Wait
 	Founding Founding // for Pledge and Rejoin
 	Links    Links    // for Start
-	Via      string   // for Rejoin: a node that has a majority
+	// Abstain, for Start, is the last term in which the node may have cast a vote that its disk has lost.
+	Abstain uint64
+	Via     string // for Rejoin: a node that has a majority
 }
 
 func waitFor(cause Cause, nodes []string) Verdict {
@@ -60,7 +62,18 @@ func (v View) Decide() Verdict {
 	default:
 		return waitFor(Paired, names(bound))
 	}
-	return Verdict{Action: Start, Links: links}
+	return Verdict{Action: Start, Links: links, Abstain: v.lastTerm()}
+}
+
+// lastTerm gives the latest term that another node is known to have reached. A candidate syncs its term before
+// it asks for a vote, and so does a voter before it answers.
+func (v View) lastTerm() (term uint64) {
+	for _, node := range v.Heard {
+		if node.Founding.Same(v.Self.Founding) {
+			term = max(term, node.Term)
+		}
+	}
+	return term
 }
 
 // rejoin gives up a log to a working majority, unless their cluster knows nothing of the one that the log is from.

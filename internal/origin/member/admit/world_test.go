@@ -236,6 +236,8 @@ type survey struct {
 	heard set
 	// unsure means that no other node shows its majority in time, and chatty that each has heard all.
 	unsure, chatty bool
+	// logs means that the node asks as a stopped one, though it may think that it has a majority.
+	logs bool
 }
 
 func (w *world) view(all *reports, i int, s survey) admit.View {
@@ -247,7 +249,7 @@ func (w *world) view(all *reports, i int, s survey) admit.View {
 		r := &all.answers[j]
 		*r = all.own[j]
 		r.Quorum = r.Quorum && !s.unsure
-		if r.Quorum || v.Self.Quorum {
+		if r.Quorum || v.Self.Quorum && !s.logs {
 			r.Log = admit.LogEnd{}
 		}
 		if s.chatty {

@@ -1,0 +1,87 @@
+package origin_test
+
+import (
+	"log/slog"
+	"net/http"
+	"net/http/httptest"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"velmora.example/roadside.git/internal/origin/member/admit"
+	"velmora.example/roadside.git/internal/origin/origintest"
+	"velmora.example/roadside.git/internal/trust"
+	"velmora.example/roadside.git/internal/wire"
+)
+
+// Node 1 goes away at the moment at which node 0 has given up its seal, and before it has released that node.
+func TestLookupsGoOnIfAPartnerFailsWhileThePairIsEnded(t *testing.T) {
+	t.Parallel()
+	c := origintest.New(t, 3)
+	var gone, armed atomic.Bool
+	for node := range c.Configs {
+		wrap := c.Configs[node].WrapHandler
+		c.Configs[node].WrapHandler = func(next http.Handler) http.Handler {
+			return wrap(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+				caller, _ := trust.Peer(r.TLS)
+				if gone.Load() && (node == 1 || caller.Name == "origin2") {
+					panic(http.ErrAbortHandler)
+				}
+				if node != 1 || !armed.Load() || r.URL.Path != "/peer/v1/report" {
+					next.ServeHTTP(w, r)
+					return
+				}
+				// Node 0 hears that its partner has heard the third, and never that it has been released.
+				answer := httptest.NewRecorder()
+				next.ServeHTTP(answer, r)
+				var report admit.Report
+				if wire.CBOR.Decode(answer.Result(), 1<<20, &report) != nil {
+					panic(http.ErrAbortHandler)
+				}
+				if caller.Name == "origin1" {
+					report.Links = admit.Links{Partner: "origin1", Stage: admit.Sealed}
+					gone.Store(len(report.Hears) == 2)
+				}
+				encoded, _ := wire.CBOR.Marshal(report)
+				wire.CBOR.WriteEncoded(w, encoded)
+			}))
+		}
+	}
+	c.StartAll()
+	c.Isolate(2)
+	c.Stop(1) // It pairs first.
+	c.Start(1)
+	c.AwaitReady(0, 1)
+	objects := publish(c, "film", 1)
+	armed.Store(true)
+	c.Reconnect()
+	require.Eventually(t, gone.Load, origintest.Patience, 10*time.Millisecond)
+	c.Isolate(1)
+	awaitProblem(c, 0, "waiting for [origin2], to end the pair")
+	c.Await(func() error {
+		_, err := lookUp(t.Context(), c.Authority.Bundle, c.Client(c.Authority.Bundle, 0, 2), "film")
+		return err
+	})
+	requirePlays(t, c, "film", objects, 0, 2)
+}
+
+// A known issue, so this test expects the failure: two sound nodes of three should take a title.
+// journal/origin-rollback.md shows that no rule allows both that and a restart beside a node that is down.
+func TestKnownIssueTheThirdCannotReplaceAPartner(t *testing.T) {
+	t.Parallel()
+	c := origintest.New(t, 3)
+	var paired pairings
+	for node := range 2 {
+		c.Configs[node].Log = slog.New(slog.NewTextHandler(&paired, nil))
+	}
+	c.StartAll()
+	c.Isolate(2)
+	paired.await(t, 2)
+	c.Isolate(1)
+	c.Stop(1)
+	c.Reconnect()
+	awaitProblem(c, 0, "waiting for [origin2], to end the pair")
+	requireNoMajority(t, c, 3*time.Second)
+}
