@@ -27,7 +27,7 @@ func (f folder) inspect(s state, self string) error {
 	if err != nil {
 		return err
 	}
-	found, err := inspectDatabase(datadir.ToBackendFileName(f.etcd()), s.Nodes)
+	found, err := inspectDatabase(datadir.ToBackendFileName(f.etcd()), atRest, s.Nodes)
 	owner, listed := found.members[log.node]
 	switch {
 	case err != nil:
@@ -55,11 +55,9 @@ func (m *Member) inspectRunning(live *running) (err error) {
 
 func (live *running) inspect(nodes []string) error {
 	server := live.server.Server
-	// While a reader is open, bbolt reuses no page of its transaction, or of a later one.
-	reader := server.Backend().ConcurrentReadTx()
-	defer reader.RUnlock()
+	hold := func() func() { return server.Backend().ConcurrentReadTx().RUnlock }
 	before := live.stored.Load()
-	found, err := inspectDatabase(server.Cfg.BackendPath(), nodes)
+	found, err := inspectDatabase(server.Cfg.BackendPath(), hold, nodes)
 	if err != nil {
 		return err
 	}
@@ -79,9 +77,9 @@ type findings struct {
 }
 
 // inspectDatabase checks every page and record.
-func inspectDatabase(path string, nodes []string) (found findings, err error) {
+func inspectDatabase(path string, hold pin, nodes []string) (found findings, err error) {
 	found.members = map[uint64]string{}
-	err = readDatabase(path, func(bucket, key, value []byte) error {
+	err = readDatabase(path, hold, func(bucket, key, value []byte) error {
 		if !soundRecord(bucket, key, value, nodes) {
 			return fmt.Errorf("the record %.60q of %q is damaged: %.200q", key, bucket, value)
 		}
@@ -100,7 +98,7 @@ func inspectDatabase(path string, nodes []string) (found findings, err error) {
 // storedEra gives the era of the catalogue in a stopped etcd's database, or 0 if that can't be told.
 func (f folder) storedEra() (era uint32) {
 	// Damage is for inspect to report.
-	_ = readDatabase(datadir.ToBackendFileName(f.etcd()), func(bucket, _, value []byte) error {
+	_ = readDatabase(datadir.ToBackendFileName(f.etcd()), atRest, func(bucket, _, value []byte) error {
 		var record mvccpb.KeyValue
 		if bytes.Equal(bucket, schema.Key.Name()) && proto.Unmarshal(value, &record) == nil {
 			era = max(era, catalogue.EraIn(&record))

@@ -45,14 +45,21 @@ type pages struct {
 	visit func(key, value []byte) error
 }
 
+// A pin keeps bbolt from reusing the pages of its latest transaction, until it is released. Those of later ones are not kept.
+type pin func() (release func())
+
+// atRest is the pin of a database that nothing writes.
+func atRest() (release func()) { return func() {} }
+
 // readDatabase checks a database's structure, and visits its records.
-func readDatabase(path string, visit func(bucket, key, value []byte) error) error {
+func readDatabase(path string, hold pin, visit func(bucket, key, value []byte) error) error {
 	file, err := os.Open(path)
 	if err != nil {
 		return fmt.Errorf("etcd's database: %w", err)
 	}
 	defer file.Close()
-	meta := latestMeta(file)
+	meta, release := pinnedMeta(file, hold)
+	defer release()
 	if meta == nil {
 		return errors.New("etcd's database: both its headers are damaged")
 	}
@@ -65,6 +72,18 @@ func readDatabase(path string, visit func(bucket, key, value []byte) error) erro
 		return fmt.Errorf("etcd's database: %w", err)
 	}
 	return nil
+}
+
+// pinnedMeta gives the header of the transaction that is pinned, which is the latest both before and after.
+func pinnedMeta(file io.ReaderAt, hold pin) (meta []byte, release func()) {
+	for {
+		meta = latestMeta(file)
+		release = hold()
+		if bytes.Equal(meta, latestMeta(file)) {
+			return meta, release
+		}
+		release()
+	}
 }
 
 // latestMeta gives the header that bbolt would go by, or nil.

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
+	"sync"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -44,7 +45,7 @@ func TestADatabaseThatPassesWithAFlippedBitIsSafeForBbolt(t *testing.T) {
 	}
 	use()
 	pass := func(_, _, _ []byte) error { return nil }
-	require.NoError(t, readDatabase(path, pass))
+	require.NoError(t, readDatabase(path, atRest, pass))
 	whole, err := os.ReadFile(path)
 	require.NoError(t, err)
 	refused := 0
@@ -57,7 +58,7 @@ func TestADatabaseThatPassesWithAFlippedBitIsSafeForBbolt(t *testing.T) {
 			damaged := bytes.Clone(whole)
 			damaged[offset] ^= 1 << bit
 			require.NoError(t, os.WriteFile(path, damaged, 0o600))
-			if readDatabase(path, pass) == nil {
+			if readDatabase(path, atRest, pass) == nil {
 				use()
 			} else {
 				refused++
@@ -65,4 +66,45 @@ func TestADatabaseThatPassesWithAFlippedBitIsSafeForBbolt(t *testing.T) {
 		}
 	}
 	require.Greater(t, refused, 500)
+}
+
+func TestADatabaseThatIsWrittenMeanwhileIsNotTakenForDamaged(t *testing.T) {
+	path, options := filepath.Join(t.TempDir(), "db"), smallPages
+	options.InitialMmapSize = 1 << 20 // Growing the mapping would wait for the reader.
+	db, err := bbolt.Open(path, 0o600, &options)
+	require.NoError(t, err)
+	defer db.Close()
+	var round byte
+	write := func() {
+		round++
+		require.NoError(t, db.Update(func(tx *bbolt.Tx) error {
+			bucket, err := tx.CreateBucketIfNotExists([]byte("tree"))
+			for key := byte(0); key < 20 && err == nil; key++ {
+				err = bucket.Put([]byte{key}, bytes.Repeat([]byte{round}, 300))
+			}
+			return err
+		}))
+	}
+	// Only pages that come from the free list are reused early, and an open reader fills that.
+	early, err := db.Begin(false)
+	require.NoError(t, err)
+	for range 5 {
+		write()
+	}
+	require.NoError(t, early.Rollback())
+	write()
+	overtake := sync.OnceFunc(write)
+	hold := func() func() {
+		reader, err := db.Begin(false)
+		require.NoError(t, err)
+		overtake()
+		return func() { require.NoError(t, reader.Rollback()) }
+	}
+	rounds := map[byte]bool{}
+	require.NoError(t, readDatabase(path, hold, func(_, _, value []byte) error {
+		rounds[value[0]] = true
+		write()
+		return nil
+	}))
+	require.Len(t, rounds, 1)
 }
