@@ -83,16 +83,20 @@ func (t *Tablet) fetchRevocations(ctx context.Context, client *apapi.Client) {
 	if r := t.radio; r != nil && t.revoked.Revoked(r.client.Identity()) {
 		t.lose(r)
 	}
-	if t.origin != nil && ledger.Owed() {
-		t.spawn(t.handBack)
+	switch r := t.radio; {
+	case !ledger.Owed():
+	case t.origin != nil:
+		t.spawn(func() { t.handBack(t.origin.Reinstate) })
+	case r != nil:
+		t.spawn(func() { t.handBack(r.client.Reinstate) })
 	}
 }
 
 // handBack gives a restored origin the revocations that it lacks.
-func (t *Tablet) handBack() {
+func (t *Tablet) handBack(reinstate func(context.Context, *trust.RevocationList) error) {
 	ctx, cancel := context.WithTimeout(t.life, answerWithin)
 	defer cancel()
-	_ = t.revoked.ledger.HandBack(ctx, t.origin.Reinstate) // It is tried again at the next access point.
+	_ = t.revoked.ledger.HandBack(ctx, reinstate) // It is tried again at the next access point.
 }
 
 // revocationsFile, in the spool, keeps a revoked access point from fooling a tablet that has restarted.

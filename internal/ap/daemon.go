@@ -228,6 +228,7 @@ func (d *Daemon) handler() http.Handler {
 		"POST " + apapi.PathManifest:                   d.takeManifest,
 		"POST " + apapi.PathGuide:                      d.guide,
 		"POST " + viewing.Path:                         wire.Endpoint(wire.CBOR, viewing.MaxClaimBytes, d.passClaim),
+		"POST " + originapi.PathReinstate:              wire.Endpoint(wire.CBOR, apapi.MaxNoticeBytes, d.passNoticeBack),
 		"GET " + apapi.PathAtlas:                       wire.Query(wire.CBOR, d.atlasDigest),
 		"GET " + apapi.PathBlobs + "{hash}":            d.serveBlob,
 		"GET " + apapi.PathLookup:                      d.lookup,

@@ -1,11 +1,13 @@
 package ap
 
 import (
+	"context"
 	"crypto/tls"
 	"net/http"
 	"net/http/httptrace"
 
 	"velmora.example/roadside.git/internal/trust"
+	"velmora.example/roadside.git/internal/wire"
 )
 
 // shunning is a transport to other access points that asks nothing of a revoked one, also on a connection from before.
@@ -22,4 +24,21 @@ func (s shunning) RoundTrip(r *http.Request) (*http.Response, error) {
 		}
 	}}
 	return s.next.RoundTrip(r.WithContext(httptrace.WithClientTrace(r.Context(), check)))
+}
+
+// passNoticeBack gives the origin what a tablet knows and a restore has undone, since a tablet may have no other way to it.
+func (d *Daemon) passNoticeBack(r *http.Request, notice trust.Signed) (done struct{}, err error) {
+	if _, err := d.cfg.Credential.Bundle.OpenNotice(notice); err != nil {
+		return done, wire.Errorf(http.StatusBadRequest, "%v", err)
+	}
+	c, open := d.contacts.of(r)
+	if !open || !c.guides.Allow() { // Questions to the origin share one allowance.
+		return done, wire.Errorf(http.StatusTooManyRequests, "a tablet may hand back about one list a second")
+	}
+	ctx, cancel := context.WithTimeout(r.Context(), claimWait)
+	defer cancel()
+	if err := d.origin.Reinstate(ctx, &trust.RevocationList{Notice: notice}); err != nil {
+		return done, passedOn(err)
+	}
+	return done, nil
 }

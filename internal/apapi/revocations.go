@@ -5,12 +5,16 @@ import (
 	"fmt"
 	"net/http"
 
+	"velmora.example/roadside.git/internal/originapi"
 	"velmora.example/roadside.git/internal/trust"
 	"velmora.example/roadside.git/internal/wire"
 )
 
 // afterFormat spells a version in the parameter "after" of PathRevocations.
 const afterFormat = "%d.%d"
+
+// MaxNoticeBytes has room for the revocation of every access point in a city.
+const MaxNoticeBytes = 2 << 20
 
 // Notices is an access point's store of what the origin has signed about revoked ones.
 type Notices interface {
@@ -64,4 +68,9 @@ func (c *Client) Revocations(ctx context.Context, has trust.ListVersion) (lists 
 		lists = append(lists, &trust.RevocationList{Notice: notice})
 	}
 	return lists, err
+}
+
+// Reinstate has the access point hand the origin a notice from before it was restored.
+func (c *Client) Reinstate(ctx context.Context, list *trust.RevocationList) error {
+	return c.post(ctx, originapi.PathReinstate, list.Notice, &struct{}{}, MaxRequestBytes)
 }

@@ -7,8 +7,10 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"velmora.example/roadside.git/internal/apapi"
 	"velmora.example/roadside.git/internal/origin/origintest"
 	"velmora.example/roadside.git/internal/title"
+	"velmora.example/roadside.git/internal/trust"
 	"velmora.example/roadside.git/internal/wire"
 )
 
@@ -29,4 +31,26 @@ func TestASiteThatARestoreForgotHandsBackRevocationsAndHearsNewOnes(t *testing.T
 	}, origintest.Patience, 50*time.Millisecond)
 	require.ErrorContains(t, c.refusal(c.revokeTablet("later")), "revoked")
 	c.awaitReadiness("is not registered")
+}
+
+func TestAnAccessPointPassesOnWhatATabletHandsBack(t *testing.T) {
+	t.Parallel()
+	c := newCabinet(t)
+	c.add("north")
+	c.restore(c.backUp())
+	c.start(c.token("north"))
+	c.awaitReadiness(ready)
+	stolen := c.Credential(trust.RoleAP, "stolen")
+	version := trust.ListVersion{Era: trust.FirstEra, Revision: 99}
+	undone := trust.RevocationList{Version: version, Only: map[string]string{stolen.Subject(): ""}, Since: map[string]trust.ListVersion{stolen.Subject(): version}}
+	tablet, err := c.Authority.TabletBundle("bus")
+	require.NoError(t, err)
+	address, _ := c.address.Load().(string)
+	client, err := apapi.Dial(t.Context(), apapi.Config{Address: address, Trust: tablet})
+	require.NoError(t, err)
+	defer client.Close()
+
+	require.NoError(t, client.Reinstate(t.Context(), &trust.RevocationList{Notice: c.Authority.Notice(undone)}))
+	_, err = c.Client(stolen, 0).Blob(t.Context(), title.Hash{})
+	require.Equal(t, http.StatusForbidden, wire.Status(err))
 }
