@@ -72,7 +72,7 @@ func (l *losses) err(snapshot originapi.Snapshot) error {
 	}
 	slices.Sort(lines)
 	for _, digest := range l.blobs {
-		lines = append(lines, fmt.Sprintf("the fleet's blob %s: roadside status says if it can't be made anew", digest))
+		lines = append(lines, fmt.Sprintf("the fleet's blob %s: roadside status and roadside viewing say if it can't be made anew", digest))
 	}
 	return fmt.Errorf("%w:\n  %s", ErrIncomplete, strings.Join(lines, "\n  "))
 }

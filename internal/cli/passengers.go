@@ -3,6 +3,7 @@ package cli
 import (
 	"context"
 	"encoding/csv"
+	"errors"
 	"fmt"
 	"io"
 	"maps"
@@ -118,8 +119,22 @@ func viewingCommand() *cobra.Command {
 		if err != nil {
 			return err
 		}
-		return show(out, asJSON, rows, printViewing)
+		return errors.Join(show(out, asJSON, rows, printViewing), checkComplete(rows))
 	})
+}
+
+// checkComplete keeps totals that are too low from passing for right.
+func checkComplete(rows []fleetapi.Viewing) error {
+	var months []string
+	for _, row := range rows {
+		if row.Incomplete {
+			months = append(months, row.Month)
+		}
+	}
+	if len(months) == 0 {
+		return nil
+	}
+	return fmt.Errorf("the totals of %s were lost, and have only what has come since. An earlier backup may have them", strings.Join(slices.Compact(months), ", "))
 }
 
 func printViewing(out io.Writer, rows []fleetapi.Viewing) error {

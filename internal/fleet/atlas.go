@@ -28,7 +28,7 @@ func (t *term) atlasKeeper() func() error {
 		}
 		t.writing.Lock()
 		defer t.writing.Unlock()
-		lines, err := getValue[[]fleetapi.Line](t, t.settings.Lines)
+		lines, err := getOrDoWithout[[]fleetapi.Line](t, t.settings.Lines)
 		if err != nil {
 			return err
 		}

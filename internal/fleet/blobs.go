@@ -109,6 +109,8 @@ type blobLedger struct {
 	deleting sync.RWMutex
 	// unused gives the time since which nothing has named a blob.
 	unused map[title.Hash]time.Time
+	// lost has the digests of those that the term does without.
+	lost sync.Map
 }
 
 // collect deletes the blobs that nothing has named for a while. It spares one until a later

@@ -16,6 +16,8 @@ import (
 type catalogue struct {
 	titles []origin.Listing
 	tracks map[chunk.TrackID]trackRef
+	// unreadable names the titles whose manifests are lost.
+	unreadable []string
 	// digest stands for the set of tracks, and is 0 for none.
 	digest uint64
 	// changed is closed at the next change. The catalogue is also out of date at expires, when a licence ends.
@@ -35,6 +37,9 @@ func newCatalogue(listings []origin.Listing, changed <-chan struct{}) *catalogue
 	c := &catalogue{tracks: make(map[chunk.TrackID]trackRef, len(listings)), changed: changed, expires: now.Add(never)}
 	for i := range listings {
 		title := &listings[i]
+		if len(title.Unreadable) > 0 {
+			c.unreadable = append(c.unreadable, title.Name)
+		}
 		state := title.StateAt(now)
 		if state != originapi.Live && state != originapi.NotYetLicensed || len(title.Tracks) == 0 {
 			continue
@@ -72,6 +77,7 @@ func (t *term) readCatalogue(ctx context.Context) (*catalogue, error) {
 	if t.catalogue != nil && t.catalogue.changed == changed && time.Now().Before(t.catalogue.expires) {
 		return t.catalogue, nil
 	}
+	t.describeUnreadable(listings)
 	c := newCatalogue(listings, changed)
 	t.mu.Lock()
 	defer t.mu.Unlock()

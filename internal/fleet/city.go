@@ -205,6 +205,6 @@ func (t *term) roads(*http.Request) (fleetapi.Roads, error) {
 	t.mu.Lock()
 	digest := t.settings.Streets
 	t.mu.Unlock()
-	city, err := getValue[streets](t, digest)
+	city, err := getOrDoWithout[streets](t, digest)
 	return fleetapi.Roads{Segments: scenario.Segments(city.Nodes, city.Roads)}, err
 }

@@ -11,6 +11,7 @@ import (
 
 	clientv3 "go.etcd.io/etcd/client/v3"
 
+	"velmora.example/roadside.git/internal/blob"
 	"velmora.example/roadside.git/internal/origin"
 	"velmora.example/roadside.git/internal/originapi"
 	"velmora.example/roadside.git/internal/pause"
@@ -113,7 +114,11 @@ func (n *node) serveTerm(ctx context.Context, mine claim) error {
 			}
 		}
 	})
-	return n.lead(ctx, mine.holds())
+	err := n.lead(ctx, mine.holds())
+	if blob.Lost(err) {
+		return errors.Join(err, n.dropLostPlacements(ctx, mine.holds()))
+	}
+	return err
 }
 
 // unfit says why this node should leave the lead to another. While no node has the bucket, any may lead, and say so.

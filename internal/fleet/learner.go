@@ -184,15 +184,15 @@ func (l *learner) add(m *measurements, seconds float64, onOffer *catalogue, aps 
 }
 
 func (t *term) loadKnowledge(s settings) (*knowledge, error) {
-	streets, err := getValue[streets](t, s.Streets)
+	streets, err := getOrDoWithout[streets](t, s.Streets)
 	if err != nil {
 		return nil, err
 	}
-	traffic, err := getValue[traffic](t, s.Traffic)
+	traffic, err := getOrDoWithout[traffic](t, s.Traffic)
 	if err != nil {
 		return nil, err
 	}
-	forecasts, err := getValue[map[string]float64](t, s.Forecasts)
+	forecasts, err := getOrDoWithout[map[string]float64](t, s.Forecasts)
 	return &knowledge{streets, &traffic, bySpelling(forecasts)}, err
 }
 

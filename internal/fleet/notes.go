@@ -55,7 +55,7 @@ func (l *learner) takeUnnoted() tidings {
 func (t *term) loadNotes(s settings, onOffer *catalogue, aps int) (*measurements, error) {
 	replay := newLearner()
 	for _, digest := range s.Notes {
-		news, err := getValue[tidings](t, digest)
+		news, err := getOrDoWithout[tidings](t, digest)
 		if err != nil {
 			return nil, err
 		}

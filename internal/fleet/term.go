@@ -125,6 +125,7 @@ func (n *node) lead(ctx context.Context, fence clientv3.Cmp) error {
 	t.every(summaryEvery, t.saveAddresses)
 	t.every(bulletinBuildEvery, t.buildBulletin)
 	t.every(atlasEvery, t.atlasKeeper())
+	t.every(atlasEvery, t.remaker())
 	t.every(n.Learn, t.learn)
 	t.every(n.Note, t.note)
 	t.every(reviewEvery, t.reviewPassengers)

@@ -5,9 +5,11 @@ import (
 	"maps"
 	"net/http"
 	"slices"
+	"strings"
 	"sync"
 	"time"
 
+	"velmora.example/roadside.git/internal/blob"
 	"velmora.example/roadside.git/internal/fleetapi"
 	"velmora.example/roadside.git/internal/title"
 	"velmora.example/roadside.git/internal/trust"
@@ -60,7 +62,7 @@ func (t *term) withLedger(use func(*viewing.Ledger) error) error {
 	v.mu.Lock()
 	defer v.mu.Unlock()
 	if v.ledger == nil {
-		marks, err := getValue[viewing.Marks](t, t.currentSettings().Meters)
+		marks, err := getOrDoWithout[viewing.Marks](t, t.currentSettings().Meters)
 		if err != nil {
 			return err
 		}
@@ -103,7 +105,7 @@ func (t *term) storeViewing(batch *viewing.Batch) (err error) {
 	months := map[string]title.Hash{}
 	maps.Copy(months, settings.Viewing)
 	for month, added := range batch.Months {
-		before, err := getValue[viewing.Seconds](t, months[month])
+		before, err := t.totalsOf(months, month)
 		if err != nil {
 			return err
 		}
@@ -164,18 +166,43 @@ func (t *term) listViewing(r *http.Request) ([]fleetapi.Viewing, error) {
 	if err != nil {
 		return nil, err
 	}
-	rows, months := []fleetapi.Viewing{}, t.currentSettings().Viewing
+	t.writing.Lock()
+	defer t.writing.Unlock()
+	rows, settings := []fleetapi.Viewing{}, t.currentSettings()
+	months := maps.Clone(settings.Viewing)
 	for _, month := range slices.Sorted(maps.Keys(months)) {
-		if wanted != "" && month != wanted {
+		if wanted != "" && month != wanted || strings.HasSuffix(month, lostSuffix) {
 			continue
 		}
-		seconds, err := getValue[viewing.Seconds](t, months[month])
+		seconds, err := t.totalsOf(months, month)
 		if err != nil {
 			return nil, err
 		}
+		_, incomplete := months[month+lostSuffix]
+		if incomplete && len(seconds) == 0 {
+			rows = append(rows, fleetapi.Viewing{Month: month, Incomplete: true})
+		}
 		for _, name := range slices.Sorted(maps.Keys(seconds)) {
-			rows = append(rows, fleetapi.Viewing{Month: month, Title: name, Seconds: seconds[name]})
+			rows = append(rows, fleetapi.Viewing{Month: month, Title: name, Seconds: seconds[name], Incomplete: incomplete})
 		}
 	}
-	return rows, nil
+	if maps.Equal(months, settings.Viewing) {
+		return rows, nil
+	}
+	settings.Viewing = months
+	return rows, t.saveSettings(settings)
+}
+
+// lostSuffix makes the key that says, for good, that a month's totals were lost and begun again. It names no blob.
+const lostSuffix = " lost"
+
+// totalsOf reads a month's totals. If they are lost, it notes that in months, and gives none.
+func (t *term) totalsOf(months map[string]title.Hash, month string) (viewing.Seconds, error) {
+	seconds, err := getValue[viewing.Seconds](t, months[month])
+	if !blob.Lost(err) {
+		return seconds, err
+	}
+	t.node.host.Log.Error("no node has a good copy of a month's viewing time", "month", month, "error", err)
+	months[month], months[month+lostSuffix] = title.Hash{}, title.Hash{}
+	return nil, nil
 }

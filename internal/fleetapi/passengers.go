@@ -92,6 +92,8 @@ type Viewing struct {
 	Month   string  `json:"month"`
 	Title   string  `json:"title"`
 	Seconds float64 `json:"seconds"`
+	// Incomplete says that the month's totals were lost, so it has only what came since. If nothing has, its one row has no title.
+	Incomplete bool `json:"incomplete,omitempty"`
 }
 
 // Passengers lists the lines and vehicles whose names contain search. A line's whole name gives that line's vehicles.

@@ -122,6 +122,8 @@ type Services interface {
 type Listing struct {
 	originapi.Title
 	Tracks []Track
+	// Unreadable has the IDs of its tracks in place of those, if no node has a good copy of its manifest.
+	Unreadable []chunk.TrackID
 }
 
 // Track is what planning needs to know of a track.

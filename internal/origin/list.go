@@ -89,7 +89,7 @@ func (s *service) findList(ctx context.Context, digest title.Hash) ([]byte, erro
 func watchable(listings []Listing, now time.Time) (list []originapi.Listed) {
 	slices.SortStableFunc(listings, func(a, b Listing) int { return cmp.Compare(b.Forecast, a.Forecast) })
 	for _, l := range listings {
-		if l.StateAt(now) != originapi.Live {
+		if l.StateAt(now) != originapi.Live || len(l.Tracks) == 0 {
 			continue
 		}
 		first := l.Tracks[0]

@@ -9,6 +9,7 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"velmora.example/roadside.git/internal/blob"
 	"velmora.example/roadside.git/internal/chunk"
 	"velmora.example/roadside.git/internal/title"
 	"velmora.example/roadside.git/internal/wire"
@@ -84,7 +85,10 @@ func (s *service) Catalogue(ctx context.Context) ([]Listing, <-chan struct{}, er
 		}
 		group.Go(func() error {
 			c, err := s.contents(ctx, entry.Manifest)
-			if err != nil {
+			if blob.Lost(err) {
+				listings[i] = Listing{Title: entry, Unreadable: s.catalogue.Tracks(entry)}
+				return nil
+			} else if err != nil {
 				return fmt.Errorf("title %q: %w", entry.Name, err)
 			}
 			listings[i] = Listing{Title: entry, Tracks: c.shapes()}
@@ -109,7 +113,9 @@ func (s *service) Track(ctx context.Context, id chunk.TrackID) (*title.Track, er
 	}
 	if known {
 		c, err := s.contents(ctx, digest)
-		if err != nil {
+		if blob.Lost(err) { // As for a lost chunk, so that a rollout goes on without it.
+			return nil, wire.Errorf(http.StatusNotFound, "track %d is lost: %v", id, err)
+		} else if err != nil {
 			return nil, err
 		}
 		if track := (&title.Manifest{Tracks: c.tracks}).Track(id); track != nil {

@@ -146,7 +146,7 @@ func (r Refounding) Salvage(ctx context.Context) (era uint32, err error) {
 			return err
 		}
 		for _, digest := range lost {
-			r.tell(fmt.Sprintf("this node lacks the fleet's blob %s: roadside status says if it can't be made anew", digest))
+			r.tell(fmt.Sprintf("this node lacks the fleet's blob %s: roadside status and roadside viewing say if it can't be made anew", digest))
 		}
 		snapshot.FoundedAt, era = foundedAt, next.era
 		return r.stage(ctx, stores, snapshot, era, next.identity)
