@@ -16,6 +16,7 @@ import (
 	"velmora.example/roadside.git/internal/origin"
 	"velmora.example/roadside.git/internal/origin/origintest"
 	"velmora.example/roadside.git/internal/originapi"
+	"velmora.example/roadside.git/internal/trust"
 )
 
 func save(t *testing.T, c *origintest.Cluster, dir string) backup.Snapshot {
@@ -139,4 +140,21 @@ func TestARestoreNeedsToWriteNothingInTheBackup(t *testing.T) {
 	restoreLone(t, c, dir, "")
 	requirePlays(t, c, "film", objects)
 	require.FileExists(t, partial)
+}
+
+func TestABackupWaitsForASlowSnapshot(t *testing.T) {
+	t.Parallel()
+	c := origintest.New(t, 1)
+	c.Configs[0].WrapHandler = func(next http.Handler) http.Handler {
+		return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+			if r.URL.Path == originapi.PathBackup {
+				time.Sleep(3 * time.Second)
+			}
+			next.ServeHTTP(w, r)
+		})
+	}
+	c.StartAll()
+	// With two addresses, an ordinary read gets 2 s.
+	_, err := backup.Save(t.Context(), c.Client(c.Credential(trust.RoleOperator, "test"), 0, 0), c.Authority.Bundle, t.TempDir())
+	require.NoError(t, err)
 }
