@@ -71,13 +71,13 @@ func (d *Daemon) takeIndex(index int32) {
 	})
 }
 
-// awaitOtherIndex asks for the index again in each new era. An access point that was added after
+// awaitOtherIndex asks for the index again at the first order of each era. An access point that was added after
 // the backup has to be added again, and its old index may then be another's.
 func (d *Daemon) awaitOtherIndex(ctx context.Context) (index int32, changed bool) {
 	known := d.era()
 	for pause.For(ctx, eraPoll) {
 		era := d.era()
-		if known != 0 && era != known {
+		if era != known {
 			index, ok := d.identify(ctx)
 			if ok && index != d.index() {
 				return index, true

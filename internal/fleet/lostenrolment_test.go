@@ -55,3 +55,17 @@ func TestAnEnrolmentWhoseAnswerIsLostShutsNobodyOut(t *testing.T) {
 	c.awaitReadiness(ready)
 	require.NoFileExists(t, filepath.Join(c.dir, "ap.pem.pending"))
 }
+
+func TestASiteThatHadNoOrderBeforeARestoreLearnsItsNewIndex(t *testing.T) {
+	t.Parallel()
+	c := newCabinet(t)
+	saved := c.backUp()
+	c.start(c.add("north"))
+	c.awaitReadiness(ready)
+
+	c.restore(saved)
+	c.add("first")
+	c.add("north")
+	c.publish("film", 1)
+	c.awaitIndex(1)
+}

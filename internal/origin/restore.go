@@ -107,11 +107,15 @@ func (r Refounding) Restore(ctx context.Context, from, snapshotName string) (uin
 	if unpackErr != nil && !errors.Is(unpackErr, backup.ErrIncomplete) {
 		return 0, unpackErr
 	}
+	snapshot, err = catalogue.Archived(snapshot, func(part []byte) error { return stores.blobs.Put(ctx, []blob.Object{blob.NewObject(part)}) })
+	if err != nil {
+		return 0, err
+	}
 	err = backup.NoteRestore(from, era)
 	if err != nil {
 		r.tell(fmt.Sprintf("can't note this restore in the backup, so restore it again only on a clock that is past this one: %v", err))
 	}
-	err = r.stage(ctx, stores, snapshot, era, identity)
+	err = r.stage(snapshot, era, identity)
 	if err == nil && unpackErr != nil {
 		err = fmt.Errorf("in the backup, %w\nAll the rest is restored in %s: start the origin, and then do as those lines say", unpackErr, r.Dir)
 	}
@@ -149,7 +153,7 @@ func (r Refounding) Salvage(ctx context.Context) (era uint32, err error) {
 			r.tell(fmt.Sprintf("this node lacks the fleet's blob %s: roadside status and roadside viewing say if it can't be made anew", digest))
 		}
 		snapshot.FoundedAt, era = foundedAt, next.era
-		return r.stage(ctx, stores, snapshot, era, next.identity)
+		return r.stage(snapshot, era, next.identity)
 	})
 	return era, err
 }
@@ -219,14 +223,10 @@ func eraAfter(era uint32) uint32 {
 	return max(era+1, uint32(max(time.Since(eraEpoch), 0)/time.Second))
 }
 
-func (r Refounding) stage(ctx context.Context, stores *stores, snapshot originapi.Snapshot, era uint32, identity string) error {
-	snapshot, err := catalogue.Archived(snapshot, func(part []byte) error { return stores.blobs.Put(ctx, []blob.Object{blob.NewObject(part)}) })
-	if err != nil {
-		return err
-	}
+func (r Refounding) stage(snapshot originapi.Snapshot, era uint32, identity string) error {
 	snapshot.Era, snapshot.Records = era, append(slices.Clip(snapshot.Records), catalogue.IdentityRecord(identity))
 	path := filepath.Join(r.Dir, member.StagedName)
-	err = backup.WriteSnapshot(path, r.Bundle, snapshot)
+	err := backup.WriteSnapshot(path, r.Bundle, snapshot)
 	if err != nil || os.Geteuid() != 0 { // Only root can give a file away.
 		return err
 	}

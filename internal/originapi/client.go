@@ -223,15 +223,18 @@ func (c *Client) try(ctx context.Context, node int, request Request, wait time.D
 	if err == nil {
 		err = wire.Check(resp)
 	}
-	if err != nil {
-		// A node that keeps a caller waiting until it gives up should not get the next call too.
+	// A node that keeps a caller waiting until it gives up, for the answer or within it, should not get the next call too.
+	failed := func() {
 		if ctx.Err() != nil && !errors.Is(context.Cause(ctx), context.Canceled) {
 			c.passOver(node)
 		}
+	}
+	if err != nil {
+		failed()
 		cancel(nil)
 		return err
 	}
-	resp.Body = &watchedBody{ReadCloser: resp.Body, watchdog: watchdog, cancel: cancel}
+	resp.Body = &watchedBody{ReadCloser: resp.Body, watchdog: watchdog, cancel: cancel, failed: failed}
 	return use(resp)
 }
 

@@ -2,6 +2,8 @@ package originapi
 
 import (
 	"bytes"
+	"context"
+	"errors"
 	"io"
 	"net/http"
 	"net/http/httptest"
@@ -142,4 +144,23 @@ func TestUploadsAreSpreadOverTheNodesThatAnswer(t *testing.T) {
 	require.EqualValues(t, 5, uploads[1].Load()-before)
 	require.Zero(t, uploads[2].Load())
 	require.EqualValues(t, 1, uploads[3].Load())
+}
+
+func TestANodeWhoseChunkStallsIsPassedOver(t *testing.T) {
+	client := clientOf(t, func(w http.ResponseWriter, r *http.Request) {
+		w.Header().Set("Content-Length", strconv.Itoa(len(content)))
+		_ = http.NewResponseController(w).Flush()
+		<-r.Context().Done()
+	}, good)
+	for _, cause := range []error{context.Canceled, errors.New("the source fell silent")} {
+		require.Zero(t, client.preferred.Load(), "a caller that merely leaves blames nobody")
+		ctx, giveUp := context.WithCancelCause(t.Context())
+		body, err := client.OpenChunk(ctx, wanted, 0)
+		require.NoError(t, err)
+		giveUp(cause)
+		_, err = io.ReadAll(body)
+		require.Error(t, err)
+		require.NoError(t, body.Close())
+	}
+	require.EqualValues(t, 1, client.preferred.Load())
 }

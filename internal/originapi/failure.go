@@ -42,12 +42,17 @@ type watchedBody struct {
 	io.ReadCloser
 	watchdog *time.Timer
 	cancel   context.CancelCauseFunc
+	failed   func()
 }
 
 func (b *watchedBody) Read(p []byte) (int, error) {
 	b.watchdog.Reset(stallWait)
 	defer b.watchdog.Stop()
-	return b.ReadCloser.Read(p)
+	n, err := b.ReadCloser.Read(p)
+	if err != nil && !errors.Is(err, io.EOF) {
+		b.failed()
+	}
+	return n, err
 }
 
 func (b *watchedBody) Close() error {
