@@ -29,7 +29,7 @@ func printTitles(out io.Writer, titles []originapi.Title) error {
 	fmt.Fprintln(table, "TITLE\tSTATE\tVERSION\tCHUNKS\tSIZE\tFORECAST\tPUBLISHED\tFROM\tUNTIL")
 	for _, t := range titles {
 		fmt.Fprintf(table, "%s\t%s\t%d\t%d\t%s\t%.4g\t%s\t%s\t%s\n",
-			t.Name, t.StateAt(time.Now()), t.Version, t.Chunks, humanize.Bytes(uint64(t.Bytes)), t.Forecast, t.Published.Format(time.RFC3339),
+			t.Name, t.StateAt(time.Now()), t.Version, t.Chunks, humanize.Bytes(uint64(t.Bytes)), t.ForecastInUse(), t.Published.Format(time.RFC3339),
 			limitText(t.From), limitText(t.Until))
 	}
 	return table.Flush()

@@ -74,6 +74,8 @@ type Host struct {
 
 	// BeforeBackup may be set by Mount, to save what the part has only in memory. A backup goes on if it fails.
 	BeforeBackup func(context.Context) error
+	// Forecasts may be replaced by Mount.
+	Forecasts ForecastSource
 }
 
 // Services are the node's operations that a mounted part may call.

@@ -19,25 +19,29 @@ const keptLists = 8
 // passengerLists has the latest lists of what may be watched. They are in memory only: each node
 // makes the same one from the catalogue.
 type passengerLists struct {
-	mu     sync.Mutex
-	recent []blob.Object // oldest first
-	stale  <-chan struct{}
+	mu        sync.Mutex
+	recent    []blob.Object // oldest first
+	stale     <-chan struct{}
+	forecasts *Forecasts
 	// until is when the next licence begins or ends, or zero.
 	until time.Time
 }
 
-// currentList makes the list anew if a title has changed, or a licence has begun or ended.
+// currentList makes the list anew if a title or a forecast has changed, or a licence has begun or ended.
 func (s *service) currentList(ctx context.Context) (blob.Object, error) {
-	l := &s.lists
+	l, forecasts := &s.lists, s.lent.Forecasts.Recent(ctx)
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	now := time.Now()
-	if l.isCurrent(now) {
+	if l.isCurrent(now) && l.forecasts == forecasts {
 		return l.recent[len(l.recent)-1], nil
 	}
 	listings, changed, err := s.Catalogue(ctx)
 	if err != nil {
 		return blob.Object{}, err
+	}
+	for i := range listings {
+		listings[i].ForecastOverride = forecasts.Of(listings[i].Name)
 	}
 	encoded, err := originapi.EncodeList(watchable(listings, now))
 	if err != nil {
@@ -46,6 +50,7 @@ func (s *service) currentList(ctx context.Context) (blob.Object, error) {
 	list := blob.NewObject(encoded)
 	l.recent = append(l.recent[max(0, len(l.recent)-keptLists+1):], list)
 	l.stale, l.until = changed, nextLicenceDate(listings, now)
+	l.forecasts = forecasts
 	return list, nil
 }
 
@@ -87,7 +92,7 @@ func (s *service) findList(ctx context.Context, digest title.Hash) ([]byte, erro
 
 // watchable sorts the listings, which come by name, by falling forecast.
 func watchable(listings []Listing, now time.Time) (list []originapi.Listed) {
-	slices.SortStableFunc(listings, func(a, b Listing) int { return cmp.Compare(b.Forecast, a.Forecast) })
+	slices.SortStableFunc(listings, func(a, b Listing) int { return cmp.Compare(b.ForecastInUse(), a.ForecastInUse()) })
 	for _, l := range listings {
 		if l.StateAt(now) != originapi.Live || len(l.Tracks) == 0 {
 			continue

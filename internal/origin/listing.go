@@ -7,23 +7,28 @@ import (
 	"velmora.example/roadside.git/internal/wire"
 )
 
-// listing is the catalogue as JSON, kept until a title changes. Sorting and encoding the city's
+// listing is the catalogue as JSON, kept until a title or a forecast changes. Sorting and encoding the city's
 // 8,000 titles costs the node far more than sending them.
 type listing struct {
-	mu    sync.Mutex
-	body  []byte
-	stale <-chan struct{}
+	mu        sync.Mutex
+	body      []byte
+	stale     <-chan struct{}
+	forecasts *Forecasts
 }
 
-func (s *service) serveTitles(w http.ResponseWriter, _ *http.Request) error {
-	body, err := s.listTitles()
+func (s *service) serveTitles(w http.ResponseWriter, r *http.Request) error {
+	forecasts, err := s.lent.Forecasts.Current(r.Context())
+	if err != nil {
+		return err
+	}
+	body, err := s.listTitles(forecasts)
 	if err == nil {
 		wire.JSON.WriteEncoded(w, body)
 	}
 	return err
 }
 
-func (s *service) listTitles() (_ []byte, err error) {
+func (s *service) listTitles(forecasts *Forecasts) (_ []byte, err error) {
 	l := &s.listing
 	l.mu.Lock()
 	defer l.mu.Unlock()
@@ -32,9 +37,12 @@ func (s *service) listTitles() (_ []byte, err error) {
 		l.body = nil
 	default:
 	}
-	if l.body == nil {
+	if l.body == nil || l.forecasts != forecasts {
 		titles, changed := s.catalogue.Titles()
-		l.stale = changed
+		l.stale, l.forecasts = changed, forecasts
+		for i := range titles {
+			titles[i].ForecastOverride = forecasts.Of(titles[i].Name)
+		}
 		l.body, err = wire.JSON.Marshal(titles)
 	}
 	return l.body, err

@@ -56,10 +56,12 @@ type Title struct {
 	Version  uint64     `json:"version"`
 	Manifest title.Hash `json:"manifest,omitzero"`
 	// Forecast is the publisher's forecast of the title's popularity, relative to the others'.
-	Forecast  float64   `json:"forecast"`
-	Chunks    int       `json:"chunks"`
-	Bytes     int64     `json:"bytes"`
-	Published time.Time `json:"published,omitzero"`
+	Forecast float64 `json:"forecast"`
+	// ForecastOverride is what an operator has set in its place, if anything. Only the list of all titles has it.
+	ForecastOverride *float64  `json:"forecast_override,omitempty" cbor:"-"`
+	Chunks           int       `json:"chunks"`
+	Bytes            int64     `json:"bytes"`
+	Published        time.Time `json:"published,omitzero"`
 	// From and Until bound the times at which a view may begin, unless they are zero.
 	From  time.Time `json:"from,omitzero"`
 	Until time.Time `json:"until,omitzero"`
@@ -70,6 +72,14 @@ type Title struct {
 	// Changes counts the entry's changes. A change names the count that it expects, so that a
 	// request which was delayed or repeated can't undo a later one.
 	Changes uint64 `json:"changes"`
+}
+
+// ForecastInUse gives the operator's forecast, or else the publisher's.
+func (t Title) ForecastInUse() float64 {
+	if t.ForecastOverride != nil {
+		return *t.ForecastOverride
+	}
+	return t.Forecast
 }
 
 // Change names the entry that a request changes.

@@ -1,0 +1,49 @@
+package fleet_test
+
+import (
+	"errors"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"velmora.example/roadside.git/internal/fleet"
+	"velmora.example/roadside.git/internal/fleetapi"
+	"velmora.example/roadside.git/internal/originapi"
+)
+
+func TestListsOfTitlesGoByTheOperatorsForecast(t *testing.T) {
+	t.Parallel()
+	r, ctx := newOrigin(t, 3, fleet.Config{}), t.Context()
+	r.publish("another", 1)
+	r.publish("hit", 2)
+	for _, views := range []float64{0, 5000} {
+		require.NoError(t, r.client.SetForecasts(ctx, []fleetapi.Forecast{{Title: "hit", Views: views}}))
+		titles, err := r.Operator.Titles(ctx)
+		require.NoError(t, err)
+		require.Equal(t, []float64{1, views, 1}, []float64{titles[0].ForecastInUse(), titles[1].ForecastInUse(), titles[1].Forecast})
+		r.Await(func() error {
+			list, err := r.passengersList()
+			if err == nil && (list[0].Name == "hit") != (views > 1) {
+				err = errors.New("the passengers' list has the old order")
+			}
+			return err
+		})
+	}
+}
+
+func (r *rig) passengersList() ([]originapi.Listed, error) {
+	ctx, nonce := r.t.Context(), originapi.NewNonce()
+	signed, err := r.Operator.Lookup(ctx, originapi.ListName, nonce)
+	if err != nil {
+		return nil, err
+	}
+	lookup, err := originapi.OpenLookup(r.Authority.Bundle, signed, originapi.ListName, nonce)
+	if err != nil {
+		return nil, err
+	}
+	encoded, err := r.Operator.Blob(ctx, lookup.Manifest)
+	if err != nil {
+		return nil, err
+	}
+	return originapi.DecodeList(encoded)
+}
