@@ -68,9 +68,15 @@ func describeAction(action originapi.Action) string {
 	}
 	cells := []string{action.Time.Format(time.RFC3339), action.Who, action.From, action.What, outcome, about}
 	for i, cell := range cells {
-		if strings.ContainsFunc(cell, func(r rune) bool { return !unicode.IsPrint(r) }) {
-			cells[i] = strconv.Quote(cell) // Nobody's text may pass for a line of the log.
-		}
+		cells[i] = printable(cell)
 	}
 	return strings.Join(cells, "\t")
+}
+
+// printable quotes a text that could pass for another cell or line, or steer the terminal.
+func printable(text string) string {
+	if strings.ContainsFunc(text, func(r rune) bool { return !unicode.IsPrint(r) }) {
+		return strconv.Quote(text)
+	}
+	return text
 }
