@@ -303,3 +303,11 @@ func TestAWipedSiteIsTakenBackWithoutAChunkThatNobodyHas(t *testing.T) {
 	require.False(t, w.active().Requires(0))
 	w.await(t, 300, func() bool { return w.active().Requires(0) })
 }
+
+func TestASiteThatIsRetiredAfterItsRepairLosesItsShare(t *testing.T) {
+	w := roomyTown(t)
+	w.cut(1, forever)
+	w.restsAt(t, "done")
+	w.registry.held, w.registry.retired = true, []int32{0}
+	w.await(t, 60, func() bool { return w.active().Shares[0].IsEmpty() })
+}

@@ -114,7 +114,11 @@ func (l *Leader) takeCensus(now float64) {
 	if c.newcomers > l.census.newcomers {
 		l.agenda.repaired = min(l.agenda.repaired, plan.Early)
 	}
-	// So may one that fills again, and early chunks may be among those.
+	// Only the end of the bulk takes its share from one that is retired while it is unconfirmed.
+	if c.leaving > l.census.leaving {
+		l.agenda.repaired = min(l.agenda.repaired, plan.Early)
+	}
+	// One that fills again may have room too, and early chunks may be among those.
 	recovered := l.reviewStalls(now, c.lost > l.census.lost)
 	if recovered && c.lost == 0 {
 		l.agenda.repaired = noStage
