@@ -12,11 +12,11 @@ Deletes and retirements chose their keys when they ran, and a node believed its 
 
 ## Fix
 
-A step wins the record by a write, names each copy with its generation, and then confirms that the record is still its own. Deletes and retirements take only those names. Whoever takes the record over retires them before lifting it, so a late call hits only dead keys. A sweep never writes over another's record. So a node may now relieve one that has failed.
+A step wins the record by a write, names each copy with its generation, and then confirms that the record is still its own. Deletes and retirements take only those names. Whoever takes the record over retires them before lifting it, so a late call hits only dead keys. A sweep never writes over another's record. So a node may now relieve one that has failed. By reading, a deposed leader could likewise drop a blob that its successor had stored again: that write now compares its claim.
 
 ## Test
 
-`TestAThawedProcessDestroysAndRetiresOnlyTheCopiesThatItNamed` in internal/blob/s3. `TestASweepThatWasRelievedCanNeverActAgain` and `TestANodeThatIsCutOffInMidPurgeHoldsUpNobodyAndHarmsNothing` in internal/origin.
+`TestAThawedProcessDestroysAndRetiresOnlyTheCopiesThatItNamed` in internal/blob/s3. `TestASweepThatWasRelievedCanNeverActAgain`, `TestABlobIsDroppedOnlyWhileItsConditionHolds` and `TestANodeThatIsCutOffInMidPurgeHoldsUpNobodyAndHarmsNothing` in internal/origin.
 
 ## Cost
 

@@ -174,13 +174,13 @@ func (t *term) blobsInUse() (used map[title.Hash]bool, lastSerial uint64) {
 }
 
 func (t *term) deleteBlob(digest title.Hash) error {
-	// An empty transaction shows that this node still leads, and so that its state is the newest.
+	// A deposed term ends here at once. The fence is for one that is deposed later, whose successor may store the same bytes.
 	if _, err := t.write(nil); err != nil {
 		return err
 	}
 	ctx, cancel := context.WithTimeout(t.ctx, etcdWait)
 	defer cancel()
-	if err := t.node.host.DeleteBlob(ctx, digest); err != nil {
+	if err := t.node.host.DeleteBlob(ctx, digest, t.fence); err != nil {
 		return err
 	}
 	_, err := t.write(nil, clientv3.OpDelete(keyBlobs+digest.String()), clientv3.OpDelete(keyViewingBlobs+digest.String()))

@@ -4,6 +4,8 @@ import (
 	"context"
 	"fmt"
 
+	clientv3 "go.etcd.io/etcd/client/v3"
+
 	"velmora.example/roadside.git/internal/blob"
 	"velmora.example/roadside.git/internal/origin/catalogue"
 	"velmora.example/roadside.git/internal/title"
@@ -30,6 +32,6 @@ func (s *service) GetBlob(ctx context.Context, digest title.Hash) ([]byte, error
 }
 
 // DeleteBlob implements Services.
-func (s *service) DeleteBlob(ctx context.Context, digest title.Hash) error {
-	return s.catalogue.DropBlob(ctx, digest)
+func (s *service) DeleteBlob(ctx context.Context, digest title.Hash, while clientv3.Cmp) error {
+	return s.catalogue.DropBlob(ctx, digest, while)
 }

@@ -12,6 +12,7 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/require"
+	clientv3 "go.etcd.io/etcd/client/v3"
 
 	"velmora.example/roadside.git/internal/backup"
 	"velmora.example/roadside.git/internal/blob"
@@ -298,4 +299,17 @@ func TestASweepThatKeepsFailingWaitsAndIsNamed(t *testing.T) {
 	require.Eventually(t, func() bool { return host.Fault() != nil }, origintest.Patience, 10*time.Millisecond)
 	require.ErrorContains(t, host.Fault(), "can't delete what has been purged")
 	require.Greater(t, time.Since(began), 1500*time.Millisecond)
+}
+
+func TestABlobIsDroppedOnlyWhileItsConditionHolds(t *testing.T) {
+	t.Parallel()
+	c, ctx, digest := origintest.New(t, 1), t.Context(), title.Hash{1}
+	c.Configs[0].Etcd = outsideEtcd(t)
+	mirror := mirrorOf(t, c)
+	require.NoError(t, mirror.KeepBlob(ctx, mirror.Fence(catalogue.Blobs), digest))
+	brief, cancel := context.WithTimeout(ctx, time.Second)
+	defer cancel()
+	require.Error(t, mirror.DropBlob(brief, digest, clientv3.Compare(clientv3.Value("leader"), "=", "deposed")))
+	require.NoError(t, mirror.Sync(ctx))
+	require.True(t, mirror.HasBlob(digest))
 }

@@ -85,8 +85,8 @@ type Services interface {
 	PutBlob(ctx context.Context, data []byte) (title.Hash, error)
 	// GetBlob reads a blob, from a peer if need be. Its errors include blob.ErrNotFound.
 	GetBlob(ctx context.Context, digest title.Hash) ([]byte, error)
-	// DeleteBlob lets go of a blob. Blobs are not counted: one call undoes every PutBlob of those bytes.
-	DeleteBlob(ctx context.Context, digest title.Hash) error
+	// DeleteBlob lets go of a blob, while a condition holds. Blobs are not counted: one call undoes every PutBlob of those bytes.
+	DeleteBlob(ctx context.Context, digest title.Hash, while clientv3.Cmp) error
 
 	// Catalogue lists the live and withdrawn titles by name, with every change that was
 	// acknowledged before the call. The channel is closed at the next change.

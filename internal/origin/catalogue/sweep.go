@@ -175,12 +175,12 @@ func (c *Catalogue) KeepBlob(ctx context.Context, fence Fence, digest title.Hash
 	return c.write(ctx, []clientv3.Cmp{fence.holds}, c.blobs.put(digest.String(), digest))
 }
 
-// DropBlob forgets a blob, and has the nodes sweep.
-func (c *Catalogue) DropBlob(ctx context.Context, digest title.Hash) error {
+// DropBlob forgets a blob while a condition holds, and has the nodes sweep.
+func (c *Catalogue) DropBlob(ctx context.Context, digest title.Hash, while clientv3.Cmp) error {
 	return c.Update(ctx, func() error {
 		c.mu.RLock()
 		unchanged := c.blobs.unchanged(digest.String())
 		c.mu.RUnlock()
-		return c.write(ctx, []clientv3.Cmp{unchanged}, c.blobs.remove(digest.String()), c.requestSweep(Blobs))
+		return c.write(ctx, []clientv3.Cmp{unchanged, while}, c.blobs.remove(digest.String()), c.requestSweep(Blobs))
 	})
 }
