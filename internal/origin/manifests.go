@@ -11,6 +11,7 @@ import (
 
 	"velmora.example/roadside.git/internal/blob"
 	"velmora.example/roadside.git/internal/chunk"
+	"velmora.example/roadside.git/internal/originapi"
 	"velmora.example/roadside.git/internal/title"
 	"velmora.example/roadside.git/internal/wire"
 )
@@ -70,8 +71,10 @@ func (s *service) forgetReplaced() {
 
 // Catalogue implements Services.
 func (s *service) Catalogue(ctx context.Context) ([]Listing, <-chan struct{}, error) {
-	if err := s.catalogue.Sync(ctx); err != nil {
-		return nil, nil, err
+	if !s.syncAlone(ctx, s.catalogue.KeyOf(originapi.ListName)) {
+		if err := s.catalogue.Sync(ctx); err != nil {
+			return nil, nil, err
+		}
 	}
 	titles, changed := s.catalogue.Titles()
 	listings := make([]Listing, len(titles))

@@ -120,6 +120,11 @@ func (s *service) serveChunk(w http.ResponseWriter, r *http.Request) error {
 // since an access point passes blobs on with no admission.
 func (s *service) serveBlob(w http.ResponseWriter, r *http.Request) error {
 	return serveObject(w, r, func(ctx context.Context, hash title.Hash) (io.ReadSeekCloser, error) {
+		if s.shelfOfBlob(hash) == nil && s.syncAlone(ctx, s.catalogue.KeyOf(originapi.ListName)) {
+			if list, err := s.findList(ctx, hash); err == nil {
+				return blob.InMemory(list), nil
+			}
+		}
 		if s.shelfOfBlob(hash) == nil { // The mirror may be a moment behind.
 			err := s.gates.askEtcd(ctx, s.catalogue.Sync)
 			if err != nil {
@@ -210,11 +215,15 @@ func (s *service) describeChunk(r *http.Request) (title.Chunk, error) {
 
 // syncTitle brings up to date one title, and whether the caller is revoked. A node whose partner is away can do that with no majority.
 func (s *service) syncTitle(ctx context.Context, name string, caller trust.Identity) error {
-	current := s.member != nil && s.member.Current(ctx, s.catalogue.KeyOf(name), s.catalogue.RevocationKey(caller))
-	if current && s.catalogue.SyncHere(ctx) == nil {
+	if s.syncAlone(ctx, s.catalogue.KeyOf(name), s.catalogue.RevocationKey(caller)) {
 		return nil
 	}
 	return s.catalogue.Sync(ctx)
+}
+
+// syncAlone reports whether a node with no majority has brought the keys under some prefixes up to date.
+func (s *service) syncAlone(ctx context.Context, prefixes ...string) bool {
+	return s.member != nil && s.member.Current(ctx, prefixes...) && s.catalogue.SyncHere(ctx) == nil
 }
 
 func (s *service) serveLookup(w http.ResponseWriter, r *http.Request) error {

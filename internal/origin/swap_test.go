@@ -12,6 +12,8 @@ import (
 
 	"velmora.example/roadside.git/internal/origin/member/admit"
 	"velmora.example/roadside.git/internal/origin/origintest"
+	"velmora.example/roadside.git/internal/originapi"
+	"velmora.example/roadside.git/internal/title"
 	"velmora.example/roadside.git/internal/trust"
 	"velmora.example/roadside.git/internal/wire"
 )
@@ -84,4 +86,17 @@ func TestKnownIssueTheThirdCannotReplaceAPartner(t *testing.T) {
 	c.Reconnect()
 	awaitProblem(c, 0, "waiting for [origin2], to end the pair")
 	requireNoMajority(t, c, 3*time.Second)
+}
+
+func TestWithItsPartnerAwayANodeGivesTheList(t *testing.T) {
+	t.Parallel()
+	c := leaveInDoubt(t, "tablet/stolen", func(operator *originapi.Client) error {
+		return operator.Revoke(t.Context(), originapi.Subject{Role: trust.RoleTablet, Name: "stolen"})
+	})
+	tablet := c.Client(c.Authority.Bundle, 0)
+	found, err := lookUp(t.Context(), c.Authority.Bundle, tablet, originapi.ListName)
+	require.NoError(t, err)
+	list, err := tablet.Blob(t.Context(), found.Manifest)
+	require.NoError(t, err)
+	require.Equal(t, found.Manifest, title.Sum(list))
 }
