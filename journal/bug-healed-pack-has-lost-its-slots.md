@@ -31,7 +31,7 @@ So a sector that goes bad in an older pack is found by a read or by the scrubber
 
 ## Test
 
-`TestANodeIsHealedOnlyIfARestartWouldFindEverything` in internal/origin. In internal/blob, `TestOnceCheckedAStoreCountsWhatARestartWouldFind`,
+`TestANodeIsHealedOnlyIfARestartWouldFindEverything` and `TestAScrubFindsAnObjectThatHasLeftTheBucket` in internal/origin. In internal/blob, `TestOnceCheckedAStoreCountsWhatARestartWouldFind`,
 `TestAStartFindsEverySlotThatAReadFinds` and `TestOfTwoCopiesAStartKeepsTheWholeOne`.
 
 ## Cost

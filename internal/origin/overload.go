@@ -109,7 +109,7 @@ func (g *gates) forHandshake(hello *tls.ClientHelloInfo) *wire.Gate {
 	return g.handshakes
 }
 
-// read is Shelf.Open for a client. Hashing this node's copy takes a turn, and waiting for a peer's does not.
+// read opens an object for a client. Hashing this node's copy takes a turn, and waiting for a peer's does not.
 func (g *gates) read(ctx context.Context, shelf *replica.Shelf, hash title.Hash) (io.ReadSeekCloser, error) {
 	if err := g.reads.Enter(ctx); err != nil {
 		return nil, err

@@ -13,17 +13,8 @@ import (
 	"velmora.example/roadside.git/internal/wire"
 )
 
-// Open gives an object's checked bytes, from a peer if this node has no good copy. Its error is
+// OpenElsewhere gives an object's checked bytes from a peer, after OpenHere has failed with localErr. Its error is
 // blob.ErrNotFound only if every node said so.
-func (s *Shelf) Open(ctx context.Context, hash title.Hash) (io.ReadSeekCloser, error) {
-	reader, localErr := s.OpenHere(ctx, hash)
-	if localErr == nil {
-		return reader, nil
-	}
-	return s.OpenElsewhere(ctx, hash, localErr)
-}
-
-// OpenElsewhere is the rest of Open, after OpenHere has failed with localErr.
 func (s *Shelf) OpenElsewhere(ctx context.Context, hash title.Hash, localErr error) (io.ReadSeekCloser, error) {
 	objects, err := s.fetch(ctx, []title.Hash{hash}, urgentBytes)
 	switch {
@@ -62,7 +53,7 @@ func (s *Shelf) tellDamage(err error) {
 	}
 }
 
-// Read is Open for the whole of an object. It asks the peers too if this node's store is slow, since a plan may be waiting.
+// Read gives the whole of an object, from a peer if this node has no good copy. It also asks them if this node's store is slow, since a plan may be waiting.
 func (s *Shelf) Read(ctx context.Context, hash title.Hash) ([]byte, error) {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
