@@ -20,12 +20,11 @@ The count was saved by a timer. What had been counted was guessed from the playh
 
 A view's `Passage` says which stretch has been counted. It is saved in one write with the count, before the player has the chunk.
 Each start draws a new meter, in a file of its own. An earlier meter is only closed and sent, which every copy does alike. A file that can't be read is left for the next start, and a meter that can't be saved is still sent.
-The passenger's page reports what it has shown, and whether it is paused. Subtitles of a title without a picture no longer count.
+The passenger's page reports what it has shown, and whether it is paused. Receipts are signed, since a stolen access point could make a tablet drop its statements (`TestOnlyTheOriginsReceiptSettlesAMeter`). Subtitles of a title without a picture no longer count.
 
 ## Considered, and left
 
 A new meter at each start and nothing more would have filled the origin's ledger within weeks, so ended meters make way.
-An access point's receipt is still not signed, so a stolen one can make a tablet drop what it has not yet sent.
 
 ## Test
 
@@ -35,3 +34,4 @@ In tablet: the seeded `TestEachChunkCountsOnceThroughStopsKillsRepeatsAndSwaps`,
 
 One synced write before each chunk of picture, or every 5 s under the page. The spool has `.meter` files, and the earlier `viewing` is sent and deleted.
 The origin keeps up to 262,144 more marks, some 4 MB in each save. A claim with no statements says that a meter has ended, and that mark's day is stored negated.
+An earlier release's access point or leader gives no signature, so the claim then goes over cellular too, or waits in the spool.

@@ -79,3 +79,8 @@ A view needs only its manifest to stay on its version, since the player's next r
 URL and saving nothing, but then a view could not go on without a link, and any page could name an old version.
 
 Flicking through titles stalled a start for 21 s, because each abandoned view read ahead for 20 s more on the tablet's quota. A new view now rests the earlier ones, and the slowest of 12 starts took 0.1 s.
+
+## Roads that shared a town
+`patchy` failed whenever other roads with Wi-Fi had gone before it, since their spending raised the price of cellular that its access points passed on. That is the budget at work, and the direct player has none.
+Each such road now has its own town, with the same links, film and limits. In one run on a busy machine all five passed. `unaligned` failed in it: Shaka stalled 6.2 s, and 0.1 s directly.
+It sees no byte until a chunk is whole and verified, so it learns of a fall late. Earlier bytes would need hashes for parts of a chunk.

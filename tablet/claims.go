@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"velmora.example/roadside.git/internal/pause"
+	"velmora.example/roadside.git/internal/trust"
 	"velmora.example/roadside.git/internal/viewing"
 )
 
@@ -92,7 +93,7 @@ func (t *Tablet) retire(name string) {
 	}
 }
 
-// sendClaim tries the access point in range, and then cellular.
+// sendClaim tries the access point in range, and then cellular. It lets go of nothing on an access point's own word.
 func (t *Tablet) sendClaim(claim *viewing.Claim) (viewing.Receipt, error) {
 	t.mu.Lock()
 	r, cellular := t.radio, t.hasCellular()
@@ -102,6 +103,9 @@ func (t *Tablet) sendClaim(claim *viewing.Claim) (viewing.Receipt, error) {
 		ctx, cancel := context.WithTimeout(r.ctx, answerWithin)
 		defer cancel()
 		receipt, err = r.client.ClaimViewing(ctx, claim)
+	}
+	if err == nil && len(claim.Statements) > 0 && receipt.Saved >= claim.Statements[0].Number {
+		_, err = t.cfg.Bundle.Verify(trust.DomainViewing, trust.Signed{Payload: receipt.Message(claim.Meter), Signature: receipt.Signature})
 	}
 	if err != nil && cellular {
 		ctx, cancel := context.WithTimeout(t.life, claimStep)

@@ -25,6 +25,7 @@ import (
 	"velmora.example/roadside.git/internal/serve"
 	"velmora.example/roadside.git/internal/title"
 	"velmora.example/roadside.git/internal/trust"
+	"velmora.example/roadside.git/internal/viewing"
 	"velmora.example/roadside.git/internal/wire"
 )
 
@@ -165,6 +166,9 @@ type fakeAP struct {
 	// manifest, if set, takes the signed manifest that each welcome then asks for.
 	manifest func(*http.Request, apapi.SignedManifest) (bool, error)
 
+	// claim, if set, answers claims of viewing time.
+	claim func(*http.Request, viewing.Claim) (viewing.Receipt, error)
+
 	address string
 	// frozen stops it from answering anything, as a paused process does.
 	frozen  atomic.Bool
@@ -195,6 +199,9 @@ func (w *world) ap(a *fakeAP) *fakeAP {
 	mux.HandleFunc(apapi.PathBlobs+"{hash}", a.blob)
 	if a.manifest != nil {
 		mux.Handle(apapi.PathManifest, wire.Endpoint(wire.CBOR, apapi.MaxManifestBytes, a.manifest))
+	}
+	if a.claim != nil {
+		mux.Handle(viewing.Path, wire.Endpoint(wire.CBOR, viewing.MaxClaimBytes, a.claim))
 	}
 	if a.guide != nil {
 		mux.Handle(apapi.PathGuide, wire.Endpoint(wire.CBOR, guide.MaxAskBytes, a.guide))

@@ -12,6 +12,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"velmora.example/roadside.git/internal/trust"
 	"velmora.example/roadside.git/internal/viewing"
 )
 
@@ -122,6 +123,21 @@ func TestTabletsFromOneImageEachCountAndTheImageOnce(t *testing.T) {
 	}
 	image := watch(t.TempDir())
 	require.InDelta(t, 3*0.5, w.paidFor(watch(image.copied()).cfg.Spool, watch(image.copied()).cfg.Spool), 1e-6)
+}
+
+func TestOnlyTheOriginsReceiptSettlesAMeter(t *testing.T) {
+	w := newWorld(t)
+	r, meter := w.rider(), viewing.Meter{Claim: viewing.Claim{Meter: 7}}
+	meter.Add(viewing.Entry{Month: "2030-01", Title: "film", Seconds: 4})
+	for _, signedFor := range []uint64{8, 7} {
+		r.goTo(w.ap(&fakeAP{index: int32(signedFor), claim: func(*http.Request, viewing.Claim) (viewing.Receipt, error) {
+			receipt := viewing.Receipt{Saved: 1}
+			receipt.Signature = w.authority.Sign(trust.DomainViewing, receipt.Message(signedFor)).Signature
+			return receipt, nil
+		}}))
+		err := r.claim(&meter)
+		require.Equal(t, signedFor == 7, meter.IsSettled(), err)
+	}
 }
 
 func TestAnEarlierReleasesMeterIsStillSent(t *testing.T) {

@@ -23,3 +23,14 @@ func TestSearchesPassOverAccentsAndSpareSpaces(t *testing.T) {
 			["sites", "matches"].map((id) => byId(id).textContent.includes("Bolhão"))`, typed)), typed)
 	}
 }
+
+func TestTheSearchFollowsATitleThatTakesAnothersPlace(t *testing.T) {
+	b := browsertest.Start(t)
+	b.Do(chromedp.Navigate(startGateway(t, newFakeOrigin()).URL()))
+	b.WaitFor(`state.status`)
+	require.True(t, browsertest.Eval[bool](b, `
+		let asked = false;
+		feeds.titles.refresh = () => (asked = true);
+		followStatus({...state.status, catalogue: "another"});
+		asked`))
+}

@@ -12,6 +12,7 @@ import (
 	"velmora.example/roadside.git/internal/experience"
 	"velmora.example/roadside.git/internal/fleet"
 	"velmora.example/roadside.git/internal/fleetapi"
+	"velmora.example/roadside.git/internal/trust"
 	"velmora.example/roadside.git/internal/version"
 	"velmora.example/roadside.git/internal/viewing"
 	"velmora.example/roadside.git/internal/wire"
@@ -77,6 +78,8 @@ func TestViewingTimeIsCountedOnceAcrossLeaders(t *testing.T) {
 			receipt, err = client.ClaimViewing(ctx, &meter.Claim)
 			return err
 		})
+		_, err := r.Authority.Bundle.Verify(trust.DomainViewing, trust.Signed{Payload: receipt.Message(0), Signature: receipt.Signature})
+		require.NoError(t, err)
 		return receipt
 	}
 	requireTotal := func(seconds float64) {

@@ -2,6 +2,7 @@ package fleet
 
 import (
 	"cmp"
+	"fmt"
 	"net/http"
 	"slices"
 	"strconv"
@@ -43,6 +44,7 @@ func (t *term) describe() (fleetapi.Status, error) {
 		Active: t.placementOf(state.Active, snapshot.Active), Pending: t.placementOf(state.Pending, snapshot.Pending),
 		Rollout: t.rolloutOf(doing.Rollout, state.Pending), Earlier: []fleetapi.Placement{},
 	}
+	s.Catalogue = fmt.Sprintf("%016x", t.catalogue.digest)
 	if newest := cmp.Or(state.Pending, state.Active); newest != nil {
 		s.DeferredBytes = newest.Deferred
 	}

@@ -54,6 +54,7 @@ func (t *term) takeClaim(_ *http.Request, claim viewing.Claim) (viewing.Receipt,
 	if err != nil {
 		return receipt, wire.Errorf(http.StatusServiceUnavailable, "%v", err)
 	}
+	receipt.Signature = t.node.host.Authority.Sign(trust.DomainViewing, receipt.Message(claim.Meter)).Signature
 	return receipt, nil
 }
 

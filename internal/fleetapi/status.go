@@ -19,6 +19,8 @@ type Status struct {
 	// These play from the origin.
 	Titles   int `json:"titles"`
 	Unplaced int `json:"unplaced_titles"`
+	// Catalogue changes whenever the set of those titles' versions does.
+	Catalogue string `json:"catalogue"`
 	// Held is true while an operator holds new titles back from planning.
 	Held bool `json:"held"`
 	// Settled is true when there is nothing to plan or roll out, and every reachable access point

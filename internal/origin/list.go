@@ -97,8 +97,9 @@ func watchable(listings []Listing, now time.Time) (list []originapi.Listed) {
 		if l.StateAt(now) != originapi.Live || len(l.Tracks) == 0 {
 			continue
 		}
-		first := l.Tracks[0]
-		seconds := math.Round(float64(first.Count) * first.Seconds)
+		// Subtitles may end with their last cue, so the length is that of the largest track.
+		largest := slices.MaxFunc(l.Tracks, func(a, b Track) int { return cmp.Compare(int64(a.Count)*a.Bytes, int64(b.Count)*b.Bytes) })
+		seconds := math.Round(float64(largest.Count) * largest.Seconds)
 		list = append(list, originapi.Listed{Name: l.Name, Seconds: int(seconds), Published: l.Published.UTC()})
 	}
 	return list

@@ -71,7 +71,12 @@ type Claim struct {
 // A Receipt says up to which number the origin has saved a meter's statements.
 type Receipt struct {
 	Saved uint64 `cbor:"1,keyasint"`
+	// Signature is the origin's, of Message. An access point could otherwise make a tablet drop its statements.
+	Signature []byte `cbor:"2,keyasint,omitempty"`
 }
+
+// Message is what the origin signs of a meter's receipt.
+func (r Receipt) Message(meter uint64) []byte { return fmt.Appendf(nil, "%d %d", meter, r.Saved) }
 
 // Check refuses a claim that no Meter makes.
 func (c *Claim) Check() error {

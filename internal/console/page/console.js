@@ -120,7 +120,7 @@ function followStatus(status) {
   showStatus(status);
   if (!before) return;
   const changed = (part) => part(status) !== part(before);
-  if (changed((s) => s.titles) || changed((s) => s.unplaced_titles)) feeds.titles.refresh();
+  if (changed((s) => `${s.titles} ${s.unplaced_titles} ${s.catalogue}`)) feeds.titles.refresh();
   if (changed((s) => JSON.stringify(s.passengers.radios))) feeds.aps.refresh();
   if (changed((s) => s.fleet.total)) feeds.roads.refresh();
   if (changed((s) => s.active?.number) || changed((s) => s.fleet.up) || changed((s) => s.fleet.down)) {
