@@ -4,10 +4,13 @@ import (
 	"cmp"
 	"hash/maphash"
 	"slices"
+	"sort"
 	"sync"
+	"time"
 
 	"velmora.example/roadside.git/internal/chunk"
 	"velmora.example/roadside.git/internal/flow"
+	"velmora.example/roadside.git/internal/originapi"
 	"velmora.example/roadside.git/internal/plan"
 	"velmora.example/roadside.git/internal/plan/journey"
 )
@@ -27,6 +30,32 @@ type measurements struct {
 	views    []plan.View
 	byTrack  map[chunk.TrackID]float64
 	total    float64
+	// seconds has each second in which views were reported, in order.
+	seconds []viewSecond
+}
+
+// viewSecond is a second of Unix time, and the total of the views before it.
+type viewSecond struct {
+	at     int64
+	before float64
+}
+
+func (m *measurements) count(track chunk.TrackID, at time.Time) {
+	if n := len(m.seconds); n == 0 || m.seconds[n-1].at < at.Unix() {
+		m.seconds = append(m.seconds, viewSecond{at: at.Unix(), before: m.total})
+	}
+	m.byTrack[track]++
+	m.total++
+}
+
+// exposure counts the views of all titles since this version could first be watched. Nobody passed it over before then.
+func (m *measurements) exposure(title originapi.Title) float64 {
+	since := max(title.Published.Unix(), title.From.Unix())
+	first := sort.Search(len(m.seconds), func(i int) bool { return m.seconds[i].at >= since })
+	if first == len(m.seconds) {
+		return 0
+	}
+	return m.total - m.seconds[first].before
 }
 
 // learner joins reported contacts into journeys, and counts views. A trip's number goes no further
@@ -85,8 +114,7 @@ func (l *learner) observe(news *tidings, c *catalogue) {
 		}
 		from, end := track.Start(view.First), view.First+min(view.Chunks, track.Count-view.First)
 		m.views = sample(m.views, plan.View{From: float32(from), Played: float32(track.Start(end) - from), Length: float32(track.Start(track.Count))}, len(m.views) < maxHeld/16)
-		m.byTrack[view.Track]++
-		m.total++
+		m.count(view.Track, time.Now())
 		l.unnoted.Views = append(l.unnoted.Views, view)
 	}
 }

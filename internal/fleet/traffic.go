@@ -156,11 +156,13 @@ func (t *traffic) with(m *measurements, seconds float64, onOffer *catalogue, aps
 	}
 	for _, title := range onOffer.titles {
 		p := next.Titles[title.Name]
-		p.Exposure += m.total
+		own := 0.0
 		p.Tracks = append(p.Tracks, make([]float64, max(len(title.Tracks)-len(p.Tracks), 0))...)
 		for position, track := range title.Tracks {
 			p.Tracks[position] += m.byTrack[track.ID]
+			own += m.byTrack[track.ID]
 		}
+		p.Exposure += max(m.exposure(title.Title), own) // The nodes' clocks may differ.
 		next.Titles[title.Name] = p
 	}
 	return next
