@@ -3,6 +3,7 @@ package fleet_test
 import (
 	"bytes"
 	"context"
+	"encoding/json"
 	"errors"
 	"fmt"
 	"io"
@@ -203,7 +204,9 @@ func (r *rig) state() string {
 			retired = append(retired, ap.Name)
 		}
 	}
-	return fmt.Sprintln(titles, len(aps), retired, status.Held) + strings.Join(r.auditLog(), "\n")
+	listed, err := json.Marshal(titles)
+	require.NoError(r.t, err)
+	return fmt.Sprintln(string(listed), len(aps), retired, status.Held) + strings.Join(r.auditLog(), "\n")
 }
 
 func TestEveryCommandTakesEffectOnce(t *testing.T) {
