@@ -18,7 +18,7 @@ type catalogue struct {
 	tracks map[chunk.TrackID]trackRef
 	// unreadable names the titles whose manifests are lost.
 	unreadable []string
-	// digest stands for the set of tracks, and is 0 for none.
+	// digest stands for the set of tracks and their ladders, and is 0 for none.
 	digest uint64
 	// changed is closed at the next change. The catalogue is also out of date at expires, when a licence ends.
 	changed <-chan struct{}
@@ -51,6 +51,10 @@ func newCatalogue(listings []origin.Listing, changed <-chan struct{}) *catalogue
 		for position, track := range title.Tracks {
 			c.tracks[track.ID] = trackRef{title, position}
 			c.digest += uint64(track.ID) // Track IDs are hashes already, so their sum is as good as a hash of the set.
+			// Examining a title keeps its track IDs, and groups them into ladders.
+			if track.Largest != position {
+				c.digest += uint64(title.Tracks[track.Largest].ID)
+			}
 		}
 	}
 	return c

@@ -1,0 +1,19 @@
+package fleet
+
+import (
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"velmora.example/roadside.git/internal/chunk"
+	"velmora.example/roadside.git/internal/origin"
+	"velmora.example/roadside.git/internal/originapi"
+)
+
+func TestExaminingATitleChangesTheCatalogue(t *testing.T) {
+	digest := func(largestOfSecond int) uint64 {
+		tracks := []origin.Track{{Track: &chunk.Track{ID: 1}}, {Track: &chunk.Track{ID: 2}, Largest: largestOfSecond}}
+		return newCatalogue([]origin.Listing{{Title: originapi.Title{State: originapi.Live}, Tracks: tracks}}, nil).digest
+	}
+	require.NotEqual(t, digest(1), digest(0))
+}
