@@ -12,11 +12,11 @@ The download ran under the request's time limit, and what had come was thrown aw
 
 ## Fix
 
-Manifests and the list are downloaded apart from their callers, under a limit on silence. A download goes on by range, also at the next access point.
+Manifests and the list are downloaded apart from their callers, under a limit on silence. A download goes on by range, also at the next access point, and so does that of the atlas.
 
 ## Test
 
-`TestAManifestGoesOnFromWhereItsLastCallerAndAccessPointLeftIt` in tablet.
+`TestAManifestGoesOnFromWhereItsLastCallerAndAccessPointLeftIt` and `TestAnAtlasGoesOnFromWhereItWasCutOff`, in tablet.
 
 ## Cost
 

@@ -18,7 +18,7 @@ const (
 	// atlasLife is how long a tablet on a route goes without asking whether the atlas has changed. Asking
 	// costs one small request, and a new access point or timetable is in no hurry.
 	atlasLife = 10 * time.Minute
-	// atlasWithin bounds a wait on an access point that never sends the atlas. A weak link needs a few seconds.
+	// atlasWithin bounds a wait on an access point that never sends the atlas. The next try goes on from the same byte.
 	atlasWithin = 20 * time.Second
 	// mostSkipped is how many access points a vehicle may drive past unjoined. It is kept small, or
 	// on a route that comes back the tablet would take one behind it for the same one on the way back.
@@ -47,6 +47,8 @@ type follower struct {
 	asking bool
 	asked  signal
 	askDue time.Time
+	// coming is what has come of the next atlas. It belongs to the task that is asking.
+	coming partialBlob
 }
 
 // Follow tells the tablet its route, in place of any other, and gives the access points ahead. The
@@ -135,7 +137,7 @@ func (t *Tablet) refreshAtlas() {
 	f.asking = true
 	have := f.digest
 	t.spawn(func() {
-		digest, newer, err := r.downloadAtlas(have)
+		digest, newer, err := r.downloadAtlas(have, &f.coming)
 
 		t.mu.Lock()
 		defer t.mu.Unlock()
@@ -169,17 +171,21 @@ func (t *Tablet) retryAtlas() {
 }
 
 // downloadAtlas gives no atlas if the access point has the one that the tablet has.
-func (r *radio) downloadAtlas(have title.Hash) (title.Hash, *atlas.Atlas, error) {
+func (r *radio) downloadAtlas(have title.Hash, coming *partialBlob) (title.Hash, *atlas.Atlas, error) {
 	ctx, cancel := context.WithTimeout(r.ctx, atlasWithin)
 	defer cancel()
 	digest, err := r.client.AtlasDigest(ctx)
 	if err != nil || digest == have {
 		return digest, nil, err
 	}
-	encoded, err := r.client.Blob(ctx, digest)
+	if coming.digest != digest {
+		*coming = partialBlob{digest: digest}
+	}
+	encoded, err := coming.finish(ctx, r.client.OpenBlob)
 	if err != nil {
 		return digest, nil, fmt.Errorf("atlas %s: %w", digest, err)
 	}
+	*coming = partialBlob{}
 	newer, err := atlas.Decode(encoded)
 	return digest, newer, err
 }

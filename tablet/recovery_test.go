@@ -47,6 +47,27 @@ func TestAManifestGoesOnFromWhereItsLastCallerAndAccessPointLeftIt(t *testing.T)
 	require.Equal(t, "bytes=700-", asked.Load())
 }
 
+func TestAnAtlasGoesOnFromWhereItWasCutOff(t *testing.T) {
+	w := newWorld(t)
+	digest := w.street()
+	encoded := w.bytesOf(*digest)
+	a := w.ap(&fakeAP{blob: func(rw http.ResponseWriter, r *http.Request) {
+		if r.Header.Get("Range") != "" {
+			w.blob(rw, r)
+			return
+		}
+		rw.Header().Set("Content-Length", strconv.Itoa(len(encoded)))
+		_, _ = rw.Write(encoded[:len(encoded)/2])
+	}})
+	a.atlas.Store(digest)
+	r := w.rider().goTo(a)
+	_, _ = r.Follow(r.limit(), Route{Course: []Position{onStreet(0), onStreet(3)}}) // It is kept until the atlas has come.
+	r.until(func() bool {
+		r.refreshAtlas()
+		return r.follower.atlas != nil
+	})
+}
+
 func TestAListIsCurrentOnlyByALookUpOfItsOwn(t *testing.T) {
 	w := newWorld(t)
 	w.list("withdrawn")
