@@ -45,10 +45,27 @@ func (s *service) routes() {
 	const renewing = "POST " + originapi.PathRenew
 	s.mux.Handle(renewing, s.metrics.counted(renewing, wire.Endpoint(wire.CBOR, originapi.MaxCertificateBytes, s.renew)))
 	s.mux.Handle("GET "+originapi.PathMark, s.guard.Require(wire.OnlyParameters(wire.Query(wire.JSON, s.mark)), trust.RoleOperator))
+	s.mux.Handle(anyRoute, wire.Handler(s.serveUnknown))
 	for pattern, handler := range s.operatorRoutes() {
 		handler = wire.OnlyParameters(handler, operatorParameters[pattern]...)
 		s.mux.Handle(pattern, s.metrics.counted(pattern, s.operatorsOnly(handler)))
 	}
+}
+
+const anyRoute = "/"
+
+// serveUnknown fails in JSON, where the mux would in plain text.
+func (s *service) serveUnknown(w http.ResponseWriter, r *http.Request) error {
+	other := *r
+	for _, other.Method = range []string{http.MethodGet, http.MethodPost, http.MethodPut} {
+		if _, pattern := s.mux.Handler(&other); pattern != anyRoute {
+			w.Header().Add("Allow", other.Method)
+		}
+	}
+	if allowed := w.Header().Values("Allow"); allowed != nil {
+		return wire.Errorf(http.StatusMethodNotAllowed, "%.100q takes only %v", r.URL.Path, allowed)
+	}
+	return wire.Errorf(http.StatusNotFound, "the origin has no route %.100q", r.URL.Path)
 }
 
 // operatorParameters has the query parameters of the operator's routes that take any.
