@@ -16,6 +16,10 @@ The ledger saves first, and puts entries in force in one place, `enforce`. A dis
 When the disk refuses a new entry, an empty file marks the saved list as behind, and an access point that starts with the mark lets nobody in until it has the origin's list. The outside check kills the access point again.
 A read-only disk takes no mark. Such an access point, restarted and cut off, knows only what it had saved.
 
+## Tried and left
+
+The first fix still passed a list on to tablets before it was saved, and the outside check, which goes by that, failed now and then. Only what is in force is passed on.
+
 ## Test
 
 `TestARevocationIsOnTheDiskBeforeItIsInForce` and `TestAListThatTheDiskRefusedIsNotTakenForWholeAfterARestart` in internal/revocation.

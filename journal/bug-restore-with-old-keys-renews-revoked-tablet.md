@@ -12,7 +12,11 @@ Whether the backup is too old to vouch for tablets was worked out once in an era
 
 ## Fix
 
-It is worked out again whenever a restored origin's keys leap by more than a step.
+It is worked out again whenever a restored origin's keys leap by more than a step, from the backup's own step, which is now kept.
+
+## Tried and left
+
+The first fix judged each leap from the step before it. A second test, `restore-with-keys-one-rotation-old-renews-revoked-tablet`, got there in two short leaps.
 
 ## Test
 
@@ -20,4 +24,4 @@ It is worked out again whenever a restored origin's keys leap by more than a ste
 
 ## Cost
 
-None, unless two whole rotations are forced at once on a restored origin: its tablets then need new tokens.
+A new field in the record of a restore. If steps are forced two at a time on a restored origin, its tablets that have not been renewed since the backup may need new tokens.

@@ -69,23 +69,26 @@ func TestARestoreThatIsFirstStartedWithOldKeysRenewsNoRevokedTablet(t *testing.T
 	stolen := originapi.Subject{Role: trust.RoleTablet, Name: "stolen"}
 	w.enrol(stolen)
 	w.backUp()
-	old := w.Authority
+	old := []*trust.Authority{w.Authority}
 	w.catchUp(w.aps[0])
 	w.revoke(stolen)
-	for range 8 {
+	for step := range 8 {
 		w.rotate()
 		w.catchUp(w.aps[0])
+		if step%2 == 1 {
+			old = append(old, w.Authority)
+		}
 	}
 	w.Stop(0)
 	w.Configs[0].Dir = t.TempDir()
-	_, err := origin.Restore(t.Context(), w.backups[0].dir, w.Configs[0].Storage, old.Bundle)
+	_, err := origin.Restore(t.Context(), w.backups[0].dir, w.Configs[0].Storage, old[0].Bundle)
 	require.NoError(t, err)
-	latest := w.folder.Authority
-	w.folder.Authority = old
-	w.start()
-	w.enrol(originapi.Subject{Role: trust.RoleTablet, Name: "later"}) // The start has been recorded by then.
-	w.Stop(0)
-	w.folder.Authority = latest
+	for _, keys := range old { // The last are the latest.
+		w.folder.Authority = keys
+		w.start()
+		w.enrol(originapi.Subject{Role: trust.RoleTablet, Name: "later"}) // The start has been recorded by then.
+		w.Stop(0)
+	}
 	w.start()
 	w.catchUp(w.aps[0])
 	w.try(w.issued[0])

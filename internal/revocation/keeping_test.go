@@ -35,7 +35,7 @@ func TestARevocationIsOnTheDiskBeforeItIsInForce(t *testing.T) {
 	var taking sync.WaitGroup
 	defer taking.Wait()
 	taking.Go(func() { _ = b.Take(b.sign(at(1, 5), at(1, 6), "", "stolen")) })
-	require.Eventually(t, func() bool { return b.refuses("stolen", "1") }, time.Minute, time.Millisecond)
+	require.Eventually(t, func() bool { return b.refuses("stolen", "1") || len(b.Notices(at(1, 5))) > 0 }, time.Minute, time.Millisecond)
 	require.GreaterOrEqual(t, time.Since(began), time.Second, "it waited for the disk")
 }
 

@@ -52,8 +52,11 @@ type Ledger struct {
 	// waiting has the subjects whose entries are yet to be put in force, and waitingWhole stands for all.
 	waiting      []string
 	waitingWhole bool
-	unsaved      unsaved
-	saving       *saving
+	// told has the parts that are in force, and toldNotice their version. No others are passed on.
+	told       []*part
+	toldNotice trust.ListVersion
+	unsaved    unsaved
+	saving     *saving
 }
 
 // New makes a ledger that knows nothing until Load or Take. With an empty path it has no file.
@@ -180,6 +183,7 @@ func (l *Ledger) enforce() {
 		}
 	}
 	l.waiting, l.waitingWhole = nil, false
+	l.told, l.toldNotice = l.parts, l.notice
 }
 
 // carryOver keeps what a restore may have undone, ahead of the whole list of an era. What a retired key
@@ -263,14 +267,14 @@ func (l *Ledger) Wants() trust.ListVersion {
 func (l *Ledger) NoticeVersion() trust.ListVersion {
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	return l.notice
+	return l.toldNotice
 }
 
 // Notices gives what a tablet with some version lacks, in order.
 func (l *Ledger) Notices(has trust.ListVersion) (notices []trust.Signed) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	for _, p := range l.parts {
+	for _, p := range l.told {
 		if has.Less(p.notice) {
 			notices = append(notices, p.list.Notice)
 		}
@@ -282,11 +286,11 @@ func (l *Ledger) Notices(has trust.ListVersion) (notices []trust.Signed) {
 func (l *Ledger) WholeNotice() trust.Signed {
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	if len(l.parts) == 0 {
+	if len(l.told) == 0 {
 		return trust.Signed{}
 	}
 	l.wantsWhole = l.wantsWhole || l.parts[0].notice != l.notice
-	return l.parts[0].list.Notice
+	return l.told[0].list.Notice
 }
 
 // Restored gets a value when the origin's list turns out to lack some of an earlier era's.

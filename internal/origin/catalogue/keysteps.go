@@ -20,6 +20,8 @@ const (
 type restoration struct {
 	Era  uint32
 	Step trust.Step
+	// BackedUp is the step that the backup had.
+	BackedUp trust.Step `cbor:",omitempty"`
 	// TrustedFrom is the step before which a tablet's record is not enough to renew it. It is 0 unless a
 	// backup was so old that revocations from after it may have been pruned.
 	TrustedFrom trust.Step
@@ -28,14 +30,18 @@ type restoration struct {
 // restoration works the row out, if RecordKeyStep has yet to write this era's. It needs the lock.
 func (c *Catalogue) restoration(authority *trust.Authority) restoration {
 	last, era := c.restorations.rows[restorationName].value, c.now().Era
-	backedUp := c.keySteps.rows[keyStepName].value
-	// Keys that leap ahead show that the restored origin was first started with old ones.
-	if era == trust.FirstEra || era == last.Era && authority.Bundle.Step() <= backedUp+1 {
+	furthest := c.keySteps.rows[keyStepName].value
+	switch {
+	case era == trust.FirstEra:
+		return last
+	case era != last.Era:
+		last.Era, last.BackedUp = era, furthest
+	case authority.Bundle.Step() <= furthest+1: // Keys that leap further show that it was first started with old ones.
 		return last
 	}
-	last.Era, last.Step = era, max(authority.Bundle.Step(), backedUp)
-	if backedUp.Outlived(last.Step) {
-		last.TrustedFrom = backedUp + 2 // A node may have been a step ahead of the backup.
+	last.Step = max(authority.Bundle.Step(), furthest)
+	if last.BackedUp.Outlived(last.Step) {
+		last.TrustedFrom = max(last.TrustedFrom, last.BackedUp+2) // A node may have been a step ahead of the backup.
 	}
 	return last
 }
