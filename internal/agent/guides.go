@@ -6,6 +6,8 @@ import (
 	"sync"
 	"time"
 
+	"golang.org/x/time/rate"
+
 	"velmora.example/roadside.git/internal/fleetapi"
 	"velmora.example/roadside.git/internal/guide"
 	"velmora.example/roadside.git/internal/wire"
@@ -26,6 +28,9 @@ func (a *Agent) Guide(ctx context.Context, ask *guide.Ask) ([]byte, error) {
 	case rand.Float32() >= share:
 		// That is all of them just after a stream is lost, when the nodes need their time for new streams.
 		return nil, wire.ErrOverloaded
+	case !a.guides.allowed.AllowN(time.Now(), ask.Work()):
+		// The node would refuse it, after it had taken the uplink ahead of a heartbeat.
+		return nil, wire.ErrOverloaded
 	}
 	encoded, err := wire.CBOR.Marshal(ask)
 	if err != nil {
@@ -36,7 +41,8 @@ func (a *Agent) Guide(ctx context.Context, ask *guide.Ask) ([]byte, error) {
 
 // guideLine carries questions on whichever stream is open, and pairs them with their replies.
 type guideLine struct {
-	outbox chan fleetapi.Question
+	outbox  chan fleetapi.Question
+	allowed *rate.Limiter
 
 	mu sync.Mutex
 	// share is the last that the open stream's node has told, or 0.
@@ -49,7 +55,9 @@ type guideLine struct {
 
 func newGuideLine() *guideLine {
 	// The one place is for an echo, which never waits.
-	return &guideLine{outbox: make(chan fleetapi.Question, 1), awaited: map[uint32]chan []byte{}}
+	return &guideLine{
+		outbox: make(chan fleetapi.Question, 1), allowed: rate.NewLimiter(guide.WorkPerSecond, guide.WorkBurst), awaited: map[uint32]chan []byte{},
+	}
 }
 
 func (l *guideLine) state() (share float32, lostAt time.Time) {

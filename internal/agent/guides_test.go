@@ -19,8 +19,8 @@ import (
 
 // guidingNode answers a question with itself. It refuses one with a seed of 0, and lets one of 1 go unanswered.
 type guidingNode struct {
-	share                       float32
-	requests, questions, echoes atomic.Int32
+	share                              float32
+	requests, beats, questions, echoes atomic.Int32
 }
 
 func (n *guidingNode) ServeHTTP(w http.ResponseWriter, r *http.Request) {
@@ -36,6 +36,7 @@ func (n *guidingNode) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 
 func (n *guidingNode) news(question *fleetapi.Question) fleetapi.News {
 	if question == nil {
+		n.beats.Add(1)
 		return fleetapi.News{GuideShare: n.share}
 	}
 	var ask guide.Ask

@@ -11,6 +11,7 @@ import (
 	"time"
 
 	"golang.org/x/sync/errgroup"
+	"golang.org/x/time/rate"
 
 	"velmora.example/roadside.git/internal/fleetapi"
 	"velmora.example/roadside.git/internal/holder"
@@ -176,7 +177,12 @@ func (a *Agent) speak(ctx context.Context, stream *fleetapi.Stream) error {
 	timer := time.NewTimer(rand.N(heartbeat))
 	defer timer.Stop()
 	var said *trust.ListVersion
+	// Half of the node's burst is left for beats that the network bunches together.
+	pace := rate.NewLimiter(fleetapi.BeatsPerSecond, fleetapi.BeatsPerSecond/2)
 	for {
+		if err := pace.Wait(ctx); err != nil {
+			return err
+		}
 		beat, wanted := a.beat(), a.wantedRevocations()
 		if said == nil {
 			beat.Version = version.Current()

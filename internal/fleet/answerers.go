@@ -2,7 +2,9 @@ package fleet
 
 import (
 	"context"
+	"log/slog"
 	"runtime"
+	"runtime/debug"
 	"sync"
 	"time"
 
@@ -31,6 +33,7 @@ type question struct {
 // chunks. A gate would do that too, but each of its turns waits behind all else that is ready to run.
 type answerers struct {
 	metrics *metrics
+	log     *slog.Logger
 	city    func() guide.City
 	workers int
 	queue   chan *question
@@ -39,11 +42,11 @@ type answerers struct {
 	throttle *guide.Throttle
 }
 
-func newAnswerers(m *metrics, city func() guide.City) *answerers {
+func newAnswerers(m *metrics, log *slog.Logger, city func() guide.City) *answerers {
 	cores := runtime.GOMAXPROCS(0)
 	workers := max(cores/2, 1)
 	return &answerers{
-		metrics: m, city: city, workers: workers, queue: make(chan *question, workers*queuedPerWorker),
+		metrics: m, log: log, city: city, workers: workers, queue: make(chan *question, workers*queuedPerWorker),
 		throttle: guide.NewThrottle(now(), float64(easyGuidesPerCore*cores)),
 	}
 }
@@ -84,13 +87,30 @@ func (a *answerers) work(ctx context.Context) {
 				a.refuse(q)
 				continue
 			}
-			city := a.city()
-			city.Answer(&q.ask, &answer)
-			encoded, _ := wire.CBOR.Marshal(&answer) // Numbers always encode.
+			encoded := a.answer(&q.ask, &answer)
+			if encoded == nil {
+				a.refuse(q)
+				continue
+			}
 			a.metrics.guides.Inc()
 			q.done(encoded)
 		}
 	}
+}
+
+// answer gives nil for a question that panics. Answering changes nothing that is shared, so it is safe to go on, and
+// a question that ended its node would be put to the next.
+func (a *answerers) answer(ask *guide.Ask, scratch *guide.Answer) (encoded []byte) {
+	defer func() {
+		if cause := recover(); cause != nil {
+			a.log.Error("a guide failed", "panic", cause, "stack", string(debug.Stack()))
+			*scratch = guide.Answer{}
+		}
+	}()
+	city := a.city()
+	city.Answer(ask, scratch)
+	encoded, _ = wire.CBOR.Marshal(scratch) // Numbers always encode.
+	return encoded
 }
 
 // count tells the throttle how a stream's question ended, and reports whether to ask for an echo.

@@ -4,7 +4,6 @@ import (
 	"testing"
 	"time"
 
-	"github.com/prometheus/client_golang/prometheus"
 	"github.com/stretchr/testify/require"
 
 	"velmora.example/roadside.git/internal/chunk"
@@ -13,8 +12,7 @@ import (
 )
 
 func TestALateQuestionIsRefusedOnlyWhileOthersWait(t *testing.T) {
-	counter := prometheus.NewCounter(prometheus.CounterOpts{Name: "guides"})
-	a := newAnswerers(&metrics{guides: counter, guidesRefused: counter}, func() guide.City { return guide.City{} })
+	a := quietAnswerers(func() guide.City { return guide.City{} })
 	answers := make(chan []byte, 2)
 	for range 2 {
 		a.queue <- &question{

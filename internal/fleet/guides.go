@@ -17,12 +17,6 @@ import (
 	"velmora.example/roadside.git/internal/wire"
 )
 
-const (
-	// An access point may ask for this much guide.Ask.Work. A jam of 300 tablets asks for ten a second
-	// for each track that they play, and for all at once when the access point restarts.
-	guideWorkPerSecond, guideWorkBurst = 40, 300
-)
-
 // guides answers tablets' questions about the road ahead from this node's memory, so it needs neither
 // a leader nor a majority. It keeps and logs nothing of a question.
 type guides struct {
@@ -41,7 +35,7 @@ type guides struct {
 
 func newGuides(n *node) *guides {
 	g := &guides{node: n, limits: map[int32]*rate.Limiter{}}
-	g.answerers = newAnswerers(n.metrics, g.city)
+	g.answerers = newAnswerers(n.metrics, n.host.Log, g.city)
 	return g
 }
 
@@ -81,7 +75,7 @@ func (g *guides) submit(ap int32, q *question) error {
 	}
 	if !g.limit(ap).AllowN(time.Now(), q.ask.Work()) {
 		g.node.metrics.guidesRefused.Inc()
-		return wire.Errorf(http.StatusTooManyRequests, "an access point may ask for about %d guides a second", guideWorkPerSecond)
+		return wire.Errorf(http.StatusTooManyRequests, "an access point may ask for about %d guides a second", guide.WorkPerSecond)
 	}
 	g.answerers.submit(q)
 	return nil
@@ -91,7 +85,7 @@ func (g *guides) limit(ap int32) *rate.Limiter {
 	g.mu.Lock()
 	defer g.mu.Unlock()
 	if g.limits[ap] == nil {
-		g.limits[ap] = rate.NewLimiter(guideWorkPerSecond, guideWorkBurst)
+		g.limits[ap] = rate.NewLimiter(guide.WorkPerSecond, guide.WorkBurst)
 	}
 	return g.limits[ap]
 }

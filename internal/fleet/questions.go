@@ -1,7 +1,6 @@
 package fleet
 
 import (
-	"context"
 	"sync"
 	"time"
 
@@ -21,8 +20,8 @@ type questions struct {
 	guides  *guides
 	ap      int32
 	replies chan *fleetapi.Reply
-	// reading bounds the frames, whether or not they are answered.
-	reading *rate.Limiter
+	// decoding bounds the questions that are looked into. The rest are refused unread.
+	decoding *rate.Limiter
 
 	// toldShare is the writer's memory.
 	toldShare float32
@@ -36,21 +35,24 @@ type questions struct {
 func newQuestions(g *guides, ap int32) *questions {
 	return &questions{
 		guides: g, ap: ap, replies: make(chan *fleetapi.Reply, mostReplies),
-		reading: rate.NewLimiter(2*guideWorkPerSecond, guideWorkBurst),
+		decoding: rate.NewLimiter(2*guide.WorkPerSecond, 2*guide.WorkBurst),
 	}
 }
 
-// take takes a question or an echo.
-func (q *questions) take(ctx context.Context, asked *fleetapi.Question) {
+// take takes a question or an echo. It never waits, since the beats behind it would too.
+func (q *questions) take(asked *fleetapi.Question) {
 	if len(asked.Ask) == 0 {
 		q.takeEcho(asked.ID)
 	} else if q.submit(asked) != nil {
 		q.send(&fleetapi.Reply{ID: asked.ID})
 	}
-	_ = q.reading.Wait(ctx) // It fails only once the stream has ended.
 }
 
 func (q *questions) submit(asked *fleetapi.Question) error {
+	if !q.decoding.Allow() {
+		q.guides.node.metrics.guidesRefused.Inc()
+		return wire.ErrOverloaded
+	}
 	if len(asked.Ask) > guide.MaxAskBytes {
 		return wire.ErrTooLarge
 	}

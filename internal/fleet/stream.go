@@ -23,7 +23,7 @@ const (
 	// maxBeatBytes leaves room for a straggler's list of what it has verified.
 	maxBeatBytes   = 1 << 20
 	maxAddress     = 255
-	beatsPerSecond = 20
+	beatsPerSecond = fleetapi.BeatsPerSecond
 	// streamWait is how long a stream may stand still. The desk has long since noticed by then.
 	streamWait = 30 * time.Second
 	// slowestLink is in bytes a second.
@@ -138,7 +138,7 @@ func (s *stream) read(ctx context.Context, r *http.Request, link *http.ResponseC
 			return
 		}
 		if beat.Question != nil {
-			s.questions.take(ctx, beat.Question)
+			s.questions.take(beat.Question)
 		} else if limit.Wait(ctx) == nil {
 			s.take(&beat)
 		}
