@@ -41,12 +41,32 @@ type guest struct {
 func (s *Scheduler) guest(now float64, tablet Tablet) *guest {
 	g := s.guests[tablet]
 	if g == nil {
+		if s.pattern.unfounded(now) {
+			s.forgetPattern(now)
+		}
 		g = new(guest)
 		g.arrive(now, tablet, flow.UsualStay)
 		s.guests[tablet] = g
 	}
 	g.heard = now
 	return g
+}
+
+// forgetPattern has the site learn its radio afresh, from newcomers. The guests keep their own rates.
+func (s *Scheduler) forgetPattern(now float64) {
+	for _, g := range s.guests {
+		if g.samples == 0 {
+			continue
+		}
+		usual, _ := s.pattern.at(g.phase(now))
+		g.recent *= usual / s.pattern.guess
+		g.level *= usual / s.pattern.guess
+		g.estimated = math.Inf(-1)
+		for i := range g.taught {
+			g.taught[i] = mostTaught
+		}
+	}
+	s.pattern.forget()
 }
 
 // arrive begins a contact. The tablet's jobs, if it has any left from the last one, stay.
@@ -106,7 +126,7 @@ func (s *Scheduler) Carried(now float64, ticket Ticket, bytes, seconds float64) 
 	}
 	s.estimate(now, g)
 	rate := max(g.carried/g.airtime, slowestLink*s.cfg.LinkRate)
-	s.teach(g, g.phase(now), rate)
+	s.teach(now, g, rate)
 	usual, _ := s.pattern.at(g.phase(now))
 	weight := min(g.airtime/levelSeconds, 1)
 	g.samples = min(g.samples+weight, levelMemory)
@@ -118,7 +138,8 @@ func (s *Scheduler) Carried(now float64, ticket Ticket, bytes, seconds float64) 
 
 // teach passes a guest's sample on to the site's pattern. A tablet can read as slowly as it likes,
 // so no one of them counts for much.
-func (s *Scheduler) teach(g *guest, phase, rate float64) {
+func (s *Scheduler) teach(now float64, g *guest, rate float64) {
+	phase, first := g.phase(now), g.taught == [phases]float64{}
 	taught := &g.taught[phaseIndex(phase)]
 	seconds := min(g.airtime, mostTaught-*taught)
 	if seconds <= 0 {
@@ -131,6 +152,7 @@ func (s *Scheduler) teach(g *guest, phase, rate float64) {
 		*taught = mostTaught
 	}
 	s.pattern.learn(phase, min(max(rate, usual/wildFactor), usual*wildFactor), g.rate, seconds)
+	s.pattern.witness(now, first)
 }
 
 func sq(x float64) float64 { return x * x }

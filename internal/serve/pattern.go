@@ -19,6 +19,10 @@ type pattern struct {
 	error mean
 	// usual is the rate in each phase, and best the highest from there on.
 	usual, best [phases]float64
+
+	// guess is the configured rate. witnesses counts the tablets that have found the radio far below it since it was
+	// last found near it, the last of them at witnessed.
+	guess, witnesses, witnessed float64
 }
 
 // A mean follows a value. It forgets once it has seen memory's worth of weight.
@@ -31,9 +35,35 @@ func (m *mean) add(value, weight, memory float64) {
 
 // newPattern starts from a guess, which the first sample replaces.
 func newPattern(guess float64) pattern {
-	p := pattern{overall: mean{value: guess}}
+	p := pattern{overall: mean{value: guess}, guess: guess}
 	p.smooth()
 	return p
+}
+
+func (p *pattern) poor() bool { return p.overall.value < p.guess/poorFactor }
+
+// witness notes that a tablet has just taught the pattern, and whether for the first time.
+func (p *pattern) witness(now float64, first bool) {
+	p.witnessed = now
+	switch {
+	case !p.poor():
+		p.witnesses = 0
+	case first || p.witnesses == 0:
+		p.witnesses++
+	}
+}
+
+// unfounded reports a poor pattern that too few tablets have borne out lately. It would have newcomers refused, and
+// a refusal measures nothing, so nothing else would correct it.
+func (p *pattern) unfounded(now float64) bool {
+	return p.poor() && now >= p.witnessed+min((p.witnesses-1)*witnessSeconds, longestPoor)
+}
+
+// forget goes back to the guess. The witnesses still count, so a radio that really is poor is believed for ever longer.
+func (p *pattern) forget() {
+	witnesses := p.witnesses
+	*p = newPattern(p.guess)
+	p.witnesses = witnesses
 }
 
 func phaseIndex(phase float64) int { return int(min(max(phase/longestPhase*phases, 0), phases-1)) }
