@@ -98,13 +98,14 @@ func (s *Store) syncChunks() error {
 // record writes one frame: the header, the deletions, and what is left of the synced batch.
 func (s *Store) record(batch []*entry) error {
 	deleted := len(s.deleted)
-	kind, frame := byte(frameChange), s.change
+	var p payload
 	if s.index.end == 0 || !s.index.fits(s.index.end, s.changeBytes(batch)) {
-		kind, frame = frameSnapshot, s.snapshot
+		p = s.snapshot(batch)
+	} else {
+		p = s.change(batch)
 	}
-	b := frame(batch)
 	s.headerDirty = false
-	if err := s.unlocked(func() error { return s.index.write(kind, b) }); err != nil {
+	if err := s.unlocked(func() error { return s.index.write(p) }); err != nil {
 		s.headerDirty = true
 		return err
 	}
@@ -132,26 +133,25 @@ func (s *Store) changeBytes(batch []*entry) int {
 	return n
 }
 
-func (s *Store) change(batch []*entry) []byte {
-	b := newFrame(s.changeBytes(batch))
+func (s *Store) change(batch []*entry) payload {
+	p := payload{kind: frameChange, size: s.changeBytes(batch), deleted: slices.Clone(s.deleted)}
 	if s.headerDirty {
-		b = appendHeader(b, s.header)
-	}
-	for _, e := range s.deleted {
-		b = appendID(b, tagDelete, e.id())
+		p.header = new(s.header)
 	}
 	for _, e := range batch {
 		if e.kind == Written {
-			b = appendPut(b, e)
+			p.put = append(p.put, e)
 		}
 	}
-	return b
+	return p
 }
 
-func (s *Store) snapshot(batch []*entry) []byte {
-	b := appendHeader(newFrame(s.snapshotBytes(batch)), s.header)
-	s.eachIndexed(batch, func(e *entry) { b = appendPut(b, e) })
-	return b
+func (s *Store) snapshot(batch []*entry) payload {
+	count := 0
+	s.eachIndexed(batch, func(*entry) { count++ })
+	p := payload{kind: frameSnapshot, size: s.snapshotBytes(batch), header: new(s.header), put: make([]*entry, 0, count)}
+	s.eachIndexed(batch, func(e *entry) { p.put = append(p.put, e) })
+	return p
 }
 
 func (s *Store) snapshotBytes(batch []*entry) int {

@@ -1,10 +1,12 @@
 package store
 
 import (
+	"bufio"
 	"bytes"
 	"errors"
 	"fmt"
 	"hash/crc32"
+	"io"
 
 	"velmora.example/roadside.git/internal/disk"
 )
@@ -49,13 +51,26 @@ type frame struct {
 	payload       []byte
 }
 
-// newFrame returns a buffer to append a payload to, for index.write.
-func newFrame(payloadBytes int) []byte { return make([]byte, frameHead, frameOverhead+payloadBytes) }
+// writeFrame writes a frame through a small buffer. One that fits takes one call of w.
+func writeFrame(w io.Writer, p payload, number uint64) error {
+	size := min(frameOverhead+p.size, pieceBytes)
+	out, sum := bufio.NewWriterSize(w, size), crc32.New(castagnoli)
+	summed := bufio.NewWriterSize(io.MultiWriter(sum, out), size)
+	head := le.AppendUint64(append([]byte(indexMagic), indexVersion, p.kind), number)
+	_, _ = summed.Write(le.AppendUint32(head, uint32(p.size)))
+	p.encode(summed)
+	err := summed.Flush()
+	if err != nil {
+		return err
+	}
+	_, _ = out.Write(le.AppendUint32(nil, sum.Sum32()))
+	return out.Flush()
+}
 
-func finishFrame(b []byte, kind byte, number uint64) []byte {
-	head := append(append(b[:0], indexMagic...), indexVersion, kind)
-	le.AppendUint32(le.AppendUint64(head, number), uint32(len(b)-frameHead))
-	return le.AppendUint32(b, crc32.Checksum(b, castagnoli))
+func sealOf(number uint64) []byte {
+	var seal bytes.Buffer
+	_ = writeFrame(&seal, payload{kind: frameSeal}, number) // Memory takes every write.
+	return seal.Bytes()
 }
 
 func parseFrame(b []byte) (frame, bool) {
@@ -164,23 +179,22 @@ func (x *index) reserve(snapshotBytes int) error {
 }
 
 // write makes a frame durable. After a failure the frame may or may not be.
-func (x *index) write(kind byte, b []byte) error {
+func (x *index) write(p payload) error {
 	target, off := x.current, x.end
-	if kind == frameSnapshot {
+	if p.kind == frameSnapshot {
 		target, off = 1-x.current, 0
 	}
 	x.number++
 	x.end = 0
-	b = finishFrame(b, kind, x.number)
 	f := x.files[target]
-	if _, err := f.WriteAt(b, off); err != nil {
+	if err := writeFrame(io.NewOffsetWriter(f, off), p, x.number); err != nil {
 		return fmt.Errorf("writing the index: %w", err)
 	}
 	if err := f.Sync(); err != nil {
 		return fmt.Errorf("syncing the index: %w", err)
 	}
-	x.current, x.end = target, off+int64(len(b))
-	_, _ = f.WriteAt(finishFrame(newFrame(0), frameSeal, x.number), x.end) // The frame counts without it.
+	x.current, x.end = target, off+int64(frameOverhead+p.size)
+	_, _ = f.WriteAt(sealOf(x.number), x.end) // The frame counts without it.
 	// If the file could not be grown ahead, growing it later must not overwrite the frame.
 	x.sizes[target] = max(x.sizes[target], x.end)
 	return nil
@@ -191,7 +205,7 @@ func (x *index) overwritten() bool {
 	if x.end == 0 {
 		return false
 	}
-	seal := finishFrame(newFrame(0), frameSeal, x.number)
+	seal := sealOf(x.number)
 	found := make([]byte, len(seal))
 	_, err := x.files[x.current].ReadAt(found, x.end)
 	return err != nil || !bytes.Equal(found, seal)

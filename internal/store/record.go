@@ -1,6 +1,7 @@
 package store
 
 import (
+	"bufio"
 	"encoding/binary"
 	"errors"
 
@@ -31,9 +32,32 @@ func (h header) recordBytes() int { return 1 + 8 + 4 + len(h.state) }
 
 func (e *entry) recordBytes() int { return idRecordBytes + 4 + len(e.digest) + 4 + 8*len(e.extents()) }
 
-func appendHeader(b []byte, h header) []byte {
-	b = le.AppendUint64(append(b, tagHeader), h.incarnation)
-	return append(le.AppendUint32(b, uint32(len(h.state))), h.state...)
+// A payload lists a frame's records. It is encoded as it is written, since a snapshot's bytes would
+// take nearly as much memory again as the entries. That needs no lock: what is recorded of an entry never changes.
+type payload struct {
+	kind         byte
+	size         int
+	header       *header // nil if it has not changed
+	deleted, put []*entry
+}
+
+// encode leaves any error in w.
+func (p *payload) encode(w *bufio.Writer) {
+	if p.header != nil {
+		_, _ = w.Write(appendHeaderStart(w.AvailableBuffer(), *p.header))
+		_, _ = w.Write(p.header.state)
+	}
+	for _, e := range p.deleted {
+		_, _ = w.Write(appendID(w.AvailableBuffer(), tagDelete, e.id()))
+	}
+	for _, e := range p.put {
+		_, _ = w.Write(appendPut(w.AvailableBuffer(), e))
+	}
+}
+
+// appendHeaderStart appends all but the state's bytes.
+func appendHeaderStart(b []byte, h header) []byte {
+	return le.AppendUint32(le.AppendUint64(append(b, tagHeader), h.incarnation), uint32(len(h.state)))
 }
 
 func appendID(b []byte, tag byte, id chunk.ID) []byte {
