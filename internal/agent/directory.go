@@ -102,6 +102,36 @@ func (a *Agent) FetchDirectory(ctx context.Context) error {
 	return nil
 }
 
+// Directory gives the peers of each page that is at hand, for RecallDirectory. The caller must not change them.
+func (a *Agent) Directory() [][]fleetapi.Peer {
+	d := &a.directory
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	pages := make([][]fleetapi.Peer, len(d.versions))
+	for number := range pages {
+		if p := d.pages[int32(number)]; p != nil {
+			pages[number] = p.Peers
+		}
+	}
+	return pages
+}
+
+// RecallDirectory takes what an earlier run knew. Those pages have no version, so they are fetched again as soon as
+// the origin announces one.
+func (a *Agent) RecallDirectory(pages [][]fleetapi.Peer) {
+	d := &a.directory
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	if d.versions == nil {
+		d.versions = make([]uint32, len(pages))
+	}
+	for number, peers := range pages {
+		if d.pages[int32(number)] == nil {
+			d.pages[int32(number)] = &page{Page: fleetapi.Page{Peers: peers}}
+		}
+	}
+}
+
 // look gives what the cache has, and begins a download if the page is out of date.
 func (d *directory) look(ctx context.Context, ap int32) (peer fleetapi.Peer, fetching chan struct{}) {
 	d.mu.Lock()

@@ -61,6 +61,9 @@ func (a *Agent) advance(news *fleetapi.News) (want placement.Digest, err error) 
 	return want, err
 }
 
+// KeptTable gives a track table, or nil if it is not at hand.
+func (a *Agent) KeptTable(digest placement.Digest) *placement.TableFile { return a.tables.find(digest) }
+
 // Table gives a track table. One that is lost, or came before the tables were kept, is asked for: call again later.
 func (a *Agent) Table(digest placement.Digest) (*placement.TableFile, error) {
 	table := a.tables.find(digest)

@@ -3,13 +3,10 @@ package ap
 import (
 	"context"
 	"errors"
-	"net/http"
 	"sync"
 	"time"
 
 	"velmora.example/roadside.git/internal/chunk"
-	"velmora.example/roadside.git/internal/originapi"
-	"velmora.example/roadside.git/internal/pause"
 	"velmora.example/roadside.git/internal/relay"
 	"velmora.example/roadside.git/internal/serve"
 	"velmora.example/roadside.git/internal/wire"
@@ -30,21 +27,23 @@ const (
 
 // backhaul is what the access point knows of its link, and of the origin behind it.
 type backhaul struct {
-	// alarm asks for a test of the origin, doubted says that one has not passed promptly, and measured
-	// that the outlook may have changed.
-	alarm, doubted, measured signal
+	// alarm asks for a test of the origin, doubted says that one has not passed promptly, measured
+	// that the outlook may have changed, and reliedOn that a relay has been promised.
+	alarm, doubted, measured, reliedOn signal
 
 	mu     sync.Mutex
 	gauge  serve.Gauge
 	origin relay.Health
 	heard  time.Time // from the origin
+	// shutOut is set while the origin refuses the credential. So will the neighbours.
+	shutOut bool
 	// neighbour is the last that answered, at neighbourAt.
 	neighbour   int32
 	neighbourAt time.Time
 }
 
 func newBackhaul(rate float64) *backhaul {
-	return &backhaul{alarm: newSignal(), doubted: newSignal(), measured: newSignal(), gauge: serve.NewGauge(rate)}
+	return &backhaul{alarm: newSignal(), doubted: newSignal(), measured: newSignal(), reliedOn: newSignal(), gauge: serve.NewGauge(rate)}
 }
 
 // An outlook is the backhaul at one moment.
@@ -64,6 +63,8 @@ func (b *backhaul) outlook() outlook {
 	defer b.mu.Unlock()
 	o := outlook{b.gauge.Backhaul(), b.gauge, b.origin}
 	switch {
+	case b.shutOut:
+		o.Rate = 0
 	case time.Since(b.neighbourAt) < neighbourVouches:
 	case b.origin == relay.Down:
 		o.Rate = 0
@@ -117,7 +118,7 @@ func (b *backhaul) expect() (answered func(error)) {
 			defer b.mu.Unlock()
 			b.gauge.Answered(time.Since(asked).Seconds())
 			b.heard = time.Now()
-		} else if wire.Status(err)/100 != 4 && !errors.Is(err, context.Canceled) {
+		} else if (wire.Status(err)/100 != 4 || refusesCredential(err)) && !errors.Is(err, context.Canceled) {
 			b.alarm.raise()
 		}
 	}
@@ -138,8 +139,10 @@ func (d *Daemon) followBackhaul() {
 	lost := d.sources.Origin != relay.Down && d.outlook.origin == relay.Down
 	d.sources.Origin = d.outlook.origin
 	if lost {
-		d.scheduler.KeepSourced(func(id chunk.ID) bool { return d.sources.Has(d.now(), id) })
 		d.tracks.giveUp()
+	}
+	if d.sources.Origin == relay.Down { // A pull that has begun since then finds out by itself.
+		d.scheduler.KeepSourced(func(id chunk.ID) bool { return d.sources.Has(d.now(), id) || !lost && d.pulls[id] != nil })
 	}
 	d.outlook.Search = d.sources.Lead(d.roundTrip())
 	d.scheduler.Measured(d.outlook.Backhaul)
@@ -155,64 +158,4 @@ func (d *Daemon) meterBackhaul(ctx context.Context) {
 		b.mu.Unlock()
 		d.update(d.followBackhaul)
 	}
-}
-
-// outOfTouch reports a link that may have failed unseen, since it was idle: the heartbeats have
-// stopped, and nothing else has been answered lately. It has the link tested.
-func (d *Daemon) outOfTouch() bool {
-	if a := d.agent.Load(); a != nil && a.Connected() {
-		return false
-	}
-	b := d.backhaul
-	b.mu.Lock()
-	defer b.mu.Unlock()
-	if b.origin != relay.Up || time.Since(b.heard) < touchTime {
-		return false
-	}
-	b.alarm.raise()
-	return true
-}
-
-// testBackhaul asks the origin for a sign of life after each alarm, and until it gets one.
-// Meanwhile nothing new is relayed from it, so tablets get a no at once for what no neighbour holds.
-func (d *Daemon) testBackhaul(ctx context.Context) {
-	b := d.backhaul
-	for b.alarm.wait(ctx) {
-		slow := make(chan struct{})
-		timer := time.AfterFunc(promptTest, func() {
-			b.change(func() { b.origin = max(b.origin, relay.Suspect) })
-			b.doubted.raise()
-			close(slow)
-		})
-		err := d.reachOrigin(ctx)
-		if !timer.Stop() {
-			<-slow
-		}
-		if ctx.Err() != nil {
-			return
-		}
-		health := relay.Up
-		if err != nil {
-			health = relay.Down
-			b.doubted.raise()
-		}
-		if (health == relay.Up) != b.up() {
-			d.log.Info("the backhaul changed", "up", err == nil, "error", err)
-		}
-		b.change(func() { b.origin = health })
-		if pause.For(ctx, meterTick/2); err != nil {
-			b.alarm.raise()
-		}
-	}
-}
-
-func (d *Daemon) reachOrigin(ctx context.Context) error {
-	ctx, cancel := context.WithTimeout(ctx, testWait)
-	defer cancel()
-	resp, err := d.origin.Do(ctx, originapi.Request{Method: http.MethodGet, Path: wire.PathHealth, Wait: testWait / 3})
-	if err != nil {
-		return err
-	}
-	d.backhaul.change(func() { d.backhaul.heard = time.Now() })
-	return wire.JSON.Decode(resp, originapi.MaxLookupBytes, nil)
 }

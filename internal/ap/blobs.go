@@ -148,14 +148,23 @@ func (d *Daemon) openBlob(ctx context.Context, hash title.Hash) (*store.Reader, 
 	}
 }
 
-func (d *Daemon) fetchBlob(hash title.Hash) error {
-	b := d.blobs
+// beginFetch takes one of the places for a download.
+func (b *blobs) beginFetch() (leave func(), err error) {
 	select {
 	case b.fetches <- struct{}{}:
-		defer func() { <-b.fetches }()
+		return func() { <-b.fetches }, nil
 	default:
-		return errTooManyFetches
+		return nil, errTooManyFetches
 	}
+}
+
+func (d *Daemon) fetchBlob(hash title.Hash) error {
+	b := d.blobs
+	leave, err := b.beginFetch()
+	if err != nil {
+		return err
+	}
+	defer leave()
 	if !d.backhaul.up() {
 		return errNoBackhaul
 	}
@@ -220,11 +229,10 @@ func writeBytes(w http.ResponseWriter, b []byte) error {
 // passedOn keeps the origin's own refusal, and makes any other failure a 503. So it does a refusal of this
 // access point's credential, which a tablet would take for one of its own.
 func passedOn(err error) error {
-	status := wire.Status(err)
-	if status == http.StatusUnauthorized || status == http.StatusForbidden {
+	if refusesCredential(err) {
 		return wire.Errorf(http.StatusServiceUnavailable, "the origin refuses this access point: %v", err)
 	}
-	if status != 0 {
+	if wire.Status(err) != 0 {
 		return err
 	}
 	return wire.Errorf(http.StatusServiceUnavailable, "%v", err)

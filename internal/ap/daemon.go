@@ -74,6 +74,7 @@ type Daemon struct {
 	metrics  *metrics
 	// These bound the errands that are being passed on.
 	lookups, stagings, guides, manifests *wire.Gate
+	arrivals                             arrivals
 
 	fillValve                    valve
 	uplink                       uplink
@@ -82,6 +83,7 @@ type Daemon struct {
 	keeperDue, fillDue, scrubDue signal
 	stockDue                     signal
 	retrying                     sync.Mutex // held for a whole round of retried reads
+	saving                       sync.Mutex // held by saveForRestart
 
 	// mu guards the rest. It is never held across a call to the disk or the network.
 	mu        sync.Mutex
@@ -200,7 +202,7 @@ func (d *Daemon) connect() {
 // Run serves until ctx ends, then syncs what it has filled and releases the folder.
 func (d *Daemon) Run(ctx context.Context) error {
 	var loops sync.WaitGroup
-	for _, loop := range []func(context.Context){d.control, d.followKeys, d.keep, d.fill, d.stock, d.scrub, d.retryReads, d.stepWhenDue, d.meterBackhaul, d.testBackhaul, d.watchNeighbours, d.followMap, d.followDirectory} {
+	for _, loop := range []func(context.Context){d.control, d.followKeys, d.keep, d.fill, d.stock, d.scrub, d.retryReads, d.stepWhenDue, d.meterBackhaul, d.testBackhaul, d.watchQueue, d.watchNeighbours, d.followMap, d.followDirectory} {
 		loops.Go(func() { loop(d.life) })
 	}
 	d.log.Info("access point started", "name", d.cfg.Credential.Name, "listen", d.cfg.Listener.Addr(), "placement", d.Number())

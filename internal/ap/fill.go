@@ -91,6 +91,7 @@ func (d *Daemon) claimBackhaul(class serve.FillClass, room int64) (release func(
 
 func (d *Daemon) endFill(f holder.Fill, err error) {
 	d.update(func() {
+		d.recount(f.ID)
 		if d.filling--; err != nil {
 			d.log.Debug("a fill failed", "chunk", f.ID, "peer", f.From, "error", err)
 			d.holder.Failed(d.now(), f)
@@ -102,7 +103,6 @@ func (d *Daemon) endFill(f holder.Fill, err error) {
 			}
 			return
 		}
-		d.scheduler.Forget(f.ID)
 		d.unsynced = append(d.unsynced, f)
 	})
 	d.fillDue.raise()

@@ -28,6 +28,9 @@ func (d *Daemon) hello(r *http.Request, h apapi.Hello) (apapi.Welcome, error) {
 		a.Viewed(h.Views...)
 		a.Reported(h.Report)
 	})
+	if len(h.Looks) > 0 {
+		d.outOfTouch() // The test then has a start on the first request to relay.
+	}
 	d.update(func() {
 		d.service.inRange.Hear(d.now(), h.Tablet)
 		var current bool

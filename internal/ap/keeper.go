@@ -123,7 +123,7 @@ func (d *Daemon) commit() error {
 		d.unsynced = slices.DeleteFunc(d.unsynced, d.settleFill)
 		if working {
 			for _, id := range work.Delete {
-				d.scheduler.Forget(id) // It may have been relayed too.
+				d.recount(id) // It may have been relayed too.
 			}
 			h.Done(err)
 			close(d.saved)
@@ -144,6 +144,7 @@ func (d *Daemon) settleFill(f holder.Fill) bool {
 		d.holder.Stored(f)
 	case store.Absent, store.Spare:
 		d.holder.Failed(d.now(), f)
+		d.recount(f.ID)
 	}
 	return true
 }

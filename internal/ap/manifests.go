@@ -3,8 +3,11 @@ package ap
 import (
 	"bytes"
 	"context"
+	"fmt"
+	"io"
 	"net/http"
 	"slices"
+	"time"
 
 	"velmora.example/roadside.git/internal/apapi"
 	"velmora.example/roadside.git/internal/chunk"
@@ -22,28 +25,33 @@ import (
 const (
 	// signedTracks is how many tracks are remembered to be in a signed manifest among the blobs.
 	signedTracks = 2048
-	// manifestsAtOnce bounds the memory of those that are being read.
+	// manifestsAtOnce bounds the memory of those that are being decoded. A client that is still sending holds no such place.
 	manifestsAtOnce = 2
 )
 
-// wantsManifest reports whether a tablet should send the manifest of the tracks that it looks at.
-// The caller holds the lock.
+// wantsManifest reports whether a tablet should send the manifest of the tracks that it looks at. It should at the
+// first doubt of the origin, since its next look may be half a minute away. The caller holds the lock.
 func (d *Daemon) wantsManifest(looks []serve.Look) bool {
-	relies := d.sources.Origin != relay.Up && d.sources.Finder != nil && d.outlook.Rate > 0
-	return relies && slices.ContainsFunc(looks, func(l serve.Look) bool { return !d.signed.Contains(l.Track) })
+	doubted := d.sources.Origin != relay.Up || !d.connected()
+	return doubted && d.sources.Finder != nil && slices.ContainsFunc(looks, func(l serve.Look) bool { return !d.signed.Contains(l.Track) })
 }
 
 func (d *Daemon) takeManifest(w http.ResponseWriter, r *http.Request) error {
-	err := d.manifests.Enter(r.Context())
+	ctx, cancel := context.WithCancel(r.Context())
+	defer cancel()
+	body := d.arrivals.begin(r.Body, func() {
+		cancel()
+		_ = http.NewResponseController(w).SetReadDeadline(time.Now()) // The connection's own limit ends the read otherwise.
+	})
+	defer body.end()
+	encoded, err := wire.ReadAll(body, r.ContentLength, apapi.MaxManifestBytes)
+	if ctx.Err() != nil {
+		return wire.ErrOverloaded
+	}
 	if err != nil {
 		return err
 	}
-	defer d.manifests.Leave()
-	encoded, err := wire.ReadAll(r.Body, r.ContentLength, apapi.MaxManifestBytes)
-	if err != nil {
-		return err
-	}
-	err = d.keepManifest(encoded)
+	err = d.keepManifest(ctx, encoded)
 	if err != nil {
 		return err
 	}
@@ -52,9 +60,14 @@ func (d *Daemon) takeManifest(w http.ResponseWriter, r *http.Request) error {
 }
 
 // keepManifest checks and stores an encoded apapi.SignedManifest.
-func (d *Daemon) keepManifest(encoded []byte) error {
+func (d *Daemon) keepManifest(ctx context.Context, encoded []byte) error {
+	err := d.manifests.Enter(ctx)
+	if err != nil {
+		return err
+	}
+	defer d.manifests.Leave()
 	var signed apapi.SignedManifest
-	err := wire.CBOR.Unmarshal(encoded, &signed)
+	err = wire.CBOR.Unmarshal(encoded, &signed)
 	if err != nil {
 		return wire.Errorf(http.StatusBadRequest, "the signed manifest: %v", err)
 	}
@@ -78,17 +91,17 @@ func (d *Daemon) keepManifest(encoded []byte) error {
 	return nil
 }
 
-// signedManifest gives the encoded apapi.SignedManifest that has a track.
-func (d *Daemon) signedManifest(id chunk.TrackID) ([]byte, error) {
+// openSigned opens the encoded apapi.SignedManifest that has a track.
+func (d *Daemon) openSigned(id chunk.TrackID) (*store.Reader, error) {
 	blob, ok := d.signed.Get(id)
 	if !ok {
 		return nil, errNoBackhaul
 	}
-	encoded, err := d.readBlob(blob)
+	reader, err := d.blobs.open(blob)
 	if err != nil { // Other blobs have pushed it out.
 		d.signed.Remove(id)
 	}
-	return encoded, err
+	return reader, err
 }
 
 // signedTrack gives a track from a manifest that keepManifest has checked.
@@ -98,7 +111,11 @@ func (d *Daemon) signedTrack(id chunk.TrackID) (*title.Track, error) {
 		return nil, err
 	}
 	defer d.manifests.Leave()
-	encoded, err := d.signedManifest(id)
+	reader, err := d.openSigned(id)
+	if err != nil {
+		return nil, err
+	}
+	encoded, err := readWhole(reader)
 	if err != nil {
 		return nil, err
 	}
@@ -125,21 +142,21 @@ func (d *Daemon) lendManifest(w http.ResponseWriter, r *http.Request) error {
 	if err != nil {
 		return err
 	}
-	err = d.manifests.Enter(r.Context())
-	if err != nil {
-		return err
-	}
-	defer d.manifests.Leave()
-	encoded, err := d.signedManifest(id.Track)
+	reader, err := d.openSigned(id.Track)
 	if err != nil {
 		apapi.Refuse(w, serve.NotHeld)
 		return nil //nolint:nilerr // The refusal is the answer.
 	}
-	d.uplink.pay(len(encoded))
-	return writeBytes(w, encoded)
+	defer reader.Close()
+	size := int(reader.Chunk().Size)
+	d.uplink.pay(size)
+	wire.SetType(w, wire.TypeBytes)
+	http.ServeContent(w, r, "", time.Time{}, io.NewSectionReader(reader, 0, int64(size)))
+	return nil
 }
 
-// borrowManifest takes a track's manifest from the neighbour that passed a staging on, if it is needed.
+// borrowManifest takes a track's manifest from the neighbour that passed a staging on, if it is needed. A long one
+// outlasts the staging, and serves the next.
 func (d *Daemon) borrowManifest(ctx context.Context, via int32, id chunk.TrackID) {
 	d.mu.Lock()
 	wanted := d.wantsManifest([]serve.Look{{Track: id}})
@@ -147,16 +164,37 @@ func (d *Daemon) borrowManifest(ctx context.Context, via int32, id chunk.TrackID
 	if !wanted || d.blobs.store.Kind(chunk.ID{Track: id}) != store.Absent {
 		return
 	}
-	address, ok := d.peerAddress(ctx, via)
-	if !ok || d.manifests.Enter(ctx) != nil {
-		return
+	select {
+	case <-ctx.Done():
+	case borrowed := <-d.blobs.merged.DoChan(fmt.Sprint("track ", id), func() (any, error) { return nil, d.fetchManifest(via, id) }):
+		if borrowed.Err != nil {
+			d.log.Debug("a neighbour gave no manifest", "peer", via, "error", borrowed.Err)
+		}
 	}
-	defer d.manifests.Leave()
-	encoded, err := d.peers.Manifest(ctx, address, id)
-	if err == nil {
-		err = d.keepManifest(encoded)
-	}
+}
+
+func (d *Daemon) fetchManifest(from int32, id chunk.TrackID) error {
+	ctx, cancel := context.WithTimeout(d.life, trackWait)
+	defer cancel()
+	leave, err := d.blobs.beginFetch()
 	if err != nil {
-		d.log.Debug("a neighbour gave no manifest", "peer", via, "error", err)
+		return err
 	}
+	defer leave()
+	address, ok := d.peerAddress(ctx, from)
+	if !ok {
+		return errSilentSource
+	}
+	lent, err := d.peers.Manifest(ctx, address, id)
+	if err != nil {
+		return err
+	}
+	defer lent.Close()
+	body := d.arrivals.begin(lent, cancel)
+	defer body.end()
+	encoded, err := wire.ReadAll(body, -1, apapi.MaxManifestBytes)
+	if err != nil {
+		return err
+	}
+	return d.keepManifest(ctx, encoded)
 }

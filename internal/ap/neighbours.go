@@ -2,13 +2,10 @@ package ap
 
 import (
 	"context"
-	"math/rand/v2"
 	"time"
 
-	"velmora.example/roadside.git/internal/agent"
 	"velmora.example/roadside.git/internal/chunk"
 	"velmora.example/roadside.git/internal/pause"
-	"velmora.example/roadside.git/internal/placement"
 	"velmora.example/roadside.git/internal/relay"
 )
 
@@ -16,11 +13,6 @@ const (
 	// A connection to a neighbour that was asked is kept only for the request that follows, and a second round.
 	// Kept longer, those of a whole city would crowd the tablets out of a holder of popular chunks.
 	mostAsked, askedLife = relay.MostAsked, 2 * time.Second
-	// The placement is looked at each mapPoll. A fleet's requests for a new map are spread over mapSpread, and
-	// one that failed is made again after a pause that doubles up to mapRetry.
-	mapPoll, mapSpread, mapRetry = 250 * time.Millisecond, 5 * time.Second, time.Minute
-	// directoryPoll bounds what a fleet with changing addresses costs: at worst 28 bytes a site, each time.
-	directoryPoll = 5 * time.Minute
 	// signOfLife is how often a neighbour is asked for one while the origin is silent.
 	signOfLife = 400 * time.Millisecond
 )
@@ -124,85 +116,4 @@ func (d *Daemon) witness() (ap int32, ok bool) {
 		return ap, true
 	}
 	return a.AnyPeer(self)
-}
-
-// followDirectory learns of neighbours that are new or have moved, though no new placement comes.
-func (d *Daemon) followDirectory(ctx context.Context) {
-	for pause.For(ctx, directoryPoll/2+rand.N(directoryPoll)) {
-		d.withAgent(func(a *agent.Agent) {
-			if a.Connected() {
-				_ = a.FetchDirectory(ctx) // The old addresses serve until the next time.
-			}
-		})
-	}
-}
-
-// followMap keeps the map of holders up with the placement, and the neighbours' addresses at hand.
-func (d *Daemon) followMap(ctx context.Context) {
-	var held struct {
-		number placement.Number
-		table  placement.Digest
-		at     time.Time
-	}
-	for wait := mapPoll; pause.For(ctx, wait); {
-		d.mu.Lock()
-		number, table := d.holder.Record().Number, d.holder.Table()
-		d.mu.Unlock()
-		a := d.agent.Load()
-		due := table != (placement.Digest{}) && number != held.number && relay.Outdated(table == held.table, time.Since(held.at).Seconds())
-		if !due || a == nil || !a.Connected() {
-			wait = mapPoll
-			continue
-		}
-		if !held.at.IsZero() { // The old one serves meanwhile.
-			pause.For(ctx, rand.N(mapSpread))
-		}
-		err := d.takeMap(ctx, a, table)
-		if err != nil {
-			d.log.Debug("no map of holders came", "error", err)
-			wait = min(2*wait, mapRetry)
-			continue
-		}
-		held.number, held.table = number, table
-		held.at, wait = time.Now(), mapPoll
-	}
-}
-
-func (d *Daemon) takeMap(ctx context.Context, a *agent.Agent, table placement.Digest) error {
-	file, err := a.Table(table)
-	if err != nil {
-		return err
-	}
-	locator := placement.NewLocator(file)
-	holders, err := a.Holders(ctx, locator)
-	if err != nil {
-		return err
-	}
-	err = a.FetchDirectory(ctx)
-	if err != nil {
-		return err
-	}
-	before := d.tracks.locator.Swap(locator)
-	if before != nil { // Pulls that were admitted must go on finding their holders.
-		for _, track := range before.Loaded() {
-			d.locate(track)
-		}
-	}
-	d.update(func() {
-		d.sources.Finder = holders
-		d.followBackhaul()
-	})
-	return nil
-}
-
-// locate reads a track's lanes from the disk, so that its holders can be named under the lock.
-func (d *Daemon) locate(track chunk.TrackID) {
-	locator := d.tracks.locator.Load()
-	if locator == nil {
-		return
-	}
-	err := locator.Load(track)
-	if err != nil {
-		d.log.Debug("a track is left to the origin", "track", track, "error", err)
-	}
 }

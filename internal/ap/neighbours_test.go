@@ -52,12 +52,14 @@ func (s *street) open(index int, options ...func(*Config)) *site {
 
 func (s *street) stock(index int, site *site) *site {
 	s.place(index, 1, s.partOf(s.shares[index], holder.Origin))
-	eventually(s.t, func() bool {
-		site.mu.Lock()
-		defer site.mu.Unlock()
-		return site.sources.Finder != nil
-	})
+	eventually(s.t, site.mapped)
 	return site
+}
+
+func (s *site) mapped() bool {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	return s.sources.Finder != nil
 }
 
 // fake puts a handler in a holder's place. It says that it is free, and counts the requests for chunks.

@@ -40,6 +40,8 @@ type testOrigin struct {
 	// chunkGets counts requests for chunks, and silent leaves all requests unanswered.
 	chunkGets atomic.Int64
 	silent    atomic.Bool
+	// refusal, unless it is 0, is the status of all answers but that for health.
+	refusal atomic.Int32
 
 	mu       sync.Mutex
 	objects  map[string][]byte       // by path
@@ -91,6 +93,10 @@ func newOrigin(t testing.TB) *testOrigin {
 		if o.silent.Load() {
 			<-r.Context().Done()
 			panic(http.ErrAbortHandler)
+		}
+		if status := int(o.refusal.Load()); status != 0 && r.URL.Path != wire.PathHealth {
+			http.Error(w, "refused", status)
+			return
 		}
 		mux.ServeHTTP(w, r)
 	}))
@@ -163,7 +169,7 @@ func (o *testOrigin) stream(w http.ResponseWriter, r *http.Request) {
 	}()
 	unsent := o.authority.Seal(trust.RevocationList{Version: trust.ListVersion{Era: 1}})
 	var sentTable placement.Digest
-	for pause.For(r.Context(), 20*time.Millisecond) && !o.silent.Load() {
+	for pause.For(r.Context(), 20*time.Millisecond) && !o.silent.Load() && o.refusal.Load() == 0 {
 		news := fleetapi.News{Revocations: unsent}
 		unsent = nil
 		o.with(func() {

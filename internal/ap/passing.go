@@ -20,7 +20,7 @@ func (d *Daemon) putPulled(c store.Chunk, body io.Reader) error {
 		needed := func(id chunk.ID) bool { return len(d.askers(id)) > 0 }
 		for _, id := range d.store.InTheWay(c.Size, needed) {
 			d.store.Evict(id)
-			d.scheduler.Forget(id)
+			d.recount(id)
 		}
 	})
 	if passes {

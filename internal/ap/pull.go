@@ -66,6 +66,10 @@ func (d *Daemon) startPull(id chunk.ID) {
 					d.scheduler.PullEnded(id, true)
 				}
 			}
+			// A copy that is not on offer stays listed, for the next who ask to relay it, until it is deleted.
+			if d.store.Kind(id) <= store.Spare {
+				d.recount(id)
+			}
 		})
 	}()
 }

@@ -126,6 +126,9 @@ func (d *Daemon) admit(ctx context.Context, s *send, began time.Time) serve.Verd
 	verdict := d.scheduler.Ask(d.now(), s.ticket, s.Tablet, s.Request, s.size, s.answer.Placed)
 	if verdict == serve.Admitted {
 		d.sends[s.ticket] = s
+		if !stored {
+			d.backhaul.reliedOn.raise()
+		}
 	}
 	d.step()
 	return verdict

@@ -89,25 +89,34 @@ func (d *Daemon) fetchTrack(id chunk.TrackID) (*trackFetch, error) {
 	return f, nil
 }
 
-// readBlob gives a whole blob that is in the cache.
-func (d *Daemon) readBlob(key chunk.ID) ([]byte, error) {
-	reader, err := d.blobs.open(key)
-	if err != nil {
-		return nil, err
-	}
+// readWhole reads a blob, and closes it.
+func readWhole(reader *store.Reader) ([]byte, error) {
 	defer reader.Close()
 	content := make([]byte, reader.Chunk().Size)
-	_, err = reader.ReadAt(content, 0)
+	_, err := reader.ReadAt(content, 0)
 	return content, err
 }
 
-// loadTrack takes a track from the disk, or else from the origin.
+// loadTrack takes a track from the disk, or else learns it and keeps it there.
 func (d *Daemon) loadTrack(ctx context.Context, id chunk.TrackID) (*title.Track, error) {
 	key := chunk.ID{Track: id}
-	stored, err := d.readBlob(key)
-	if err == nil {
-		return title.DecodeTrack(id, stored)
+	if reader, err := d.blobs.open(key); err == nil {
+		stored, err := readWhole(reader)
+		if err == nil {
+			return title.DecodeTrack(id, stored)
+		}
 	}
+	track, err := d.learnTrack(ctx, id)
+	if err != nil {
+		return nil, err
+	}
+	encoded := track.Encode()
+	_ = d.blobs.keep(store.Chunk{ID: key, Size: int32(len(encoded)), Digest: title.Sum(encoded)}, bytes.NewReader(encoded)) // It is only a cache.
+	return track, nil
+}
+
+// learnTrack takes a track from a signed manifest, or else from the origin.
+func (d *Daemon) learnTrack(ctx context.Context, id chunk.TrackID) (*title.Track, error) {
 	if d.signed.Contains(id) {
 		return d.signedTrack(id)
 	}
@@ -116,12 +125,11 @@ func (d *Daemon) loadTrack(ctx context.Context, id chunk.TrackID) (*title.Track,
 	}
 	answered := d.backhaul.expect()
 	track, err := d.origin.Track(ctx, id)
-	if answered(err); err != nil {
-		return nil, err
+	answered(err)
+	if err != nil && d.signed.Contains(id) { // It came meanwhile.
+		return d.signedTrack(id)
 	}
-	encoded := track.Encode()
-	_ = d.blobs.keep(store.Chunk{ID: key, Size: int32(len(encoded)), Digest: title.Sum(encoded)}, bytes.NewReader(encoded)) // It is only a cache.
-	return track, nil
+	return track, err
 }
 
 // giveUp ends the fetches that wait for an origin which is down.

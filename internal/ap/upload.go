@@ -18,8 +18,8 @@ const (
 	fillStall = 20 * time.Second
 	// relayStall is beyond the pause after which a neighbour lets go by itself.
 	relayStall = time.Duration(4 * relay.PauseSeconds * float64(time.Second))
-	// A neighbour may keep the uplink for slowReader times as long as its chunk needs. One whose own
-	// link is slower still would keep many others' viewers waiting.
+	// A neighbour may keep the uplink for slowReader times as long as its chunk needs, or for as long as it takes
+	// at the rate that the neighbour asked for. One that reads more slowly would keep others' viewers waiting.
 	slowReader = 8
 )
 
@@ -62,14 +62,18 @@ func (d *Daemon) uploadRelay(w http.ResponseWriter, r *http.Request) error {
 		apapi.Refuse(w, serve.BackhaulBusy)
 	default:
 		defer d.relaying.Store(false)
-		d.relayUp(w, r, &request, rate)
+		slowest := rate / slowReader
+		if least > 0 {
+			slowest = min(slowest, least)
+		}
+		d.relayUp(w, r, &request, slowest)
 	}
 	return nil
 }
 
-func (d *Daemon) relayUp(w http.ResponseWriter, r *http.Request, request *apapi.ChunkRequest, rate float64) {
-	alone := float64(d.store.Size(request.Request.Chunk)) / rate
-	ctx, cancel := context.WithTimeout(r.Context(), relayStall+seconds(slowReader*alone))
+func (d *Daemon) relayUp(w http.ResponseWriter, r *http.Request, request *apapi.ChunkRequest, slowest float64) {
+	size := float64(d.store.Size(request.Request.Chunk))
+	ctx, cancel := context.WithTimeout(r.Context(), relayStall+seconds(size/slowest))
 	defer cancel()
 	var own valve
 	d.sendUp(w, r.WithContext(ctx), request, relayStall, func(ctx context.Context, bytes int) error {

@@ -24,11 +24,8 @@ func (d *Daemon) lost(id chunk.ID, cause error) {
 		d.setAside(id, cause)
 	}
 	d.update(func() {
-		kind := d.store.Kind(id)
-		if kind == store.Absent {
-			d.scheduler.Forget(id)
-		}
-		if kind != store.Copy {
+		d.recount(id)
+		if d.store.Kind(id) != store.Copy {
 			d.withdraw(id)
 		}
 	})

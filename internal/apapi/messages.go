@@ -32,8 +32,8 @@ const (
 const (
 	MaxLooks        = 16
 	MaxRequestBytes = 8 << 10
-	// MaxManifestBytes holds the hashes of three hours in nine renditions.
-	MaxManifestBytes = 1 << 20
+	// MaxManifestBytes holds the hashes of a day in nine renditions, which is more than a title can have files.
+	MaxManifestBytes = 8 << 20
 	MaxBlobBytes     = 512 << 20
 	maxAnswerBytes   = 8 << 20
 )
@@ -80,8 +80,8 @@ type Welcome struct {
 	Offers []serve.Offer
 	// Revocations is the version of the list at PathRevocations. It is zero if there is none.
 	Revocations trust.ListVersion `cbor:",omitzero"`
-	// WantsManifest asks for the SignedManifest of the tracks looked at. The origin is silent, and
-	// nothing of them can be relayed without it.
+	// WantsManifest asks for the SignedManifest of the tracks looked at. The origin may be gone, and
+	// then nothing of them can be relayed without it.
 	WantsManifest bool `cbor:",omitzero"`
 }
 

@@ -88,18 +88,18 @@ func (p Peers) Alive(ctx context.Context, address string) error {
 	return resp.Body.Close()
 }
 
-// Manifest gives the encoded SignedManifest that has a track, which the caller must check.
-func (p Peers) Manifest(ctx context.Context, address string, track chunk.TrackID) ([]byte, error) {
+// Manifest opens the encoded SignedManifest that has a track, which the caller must check.
+func (p Peers) Manifest(ctx context.Context, address string, track chunk.TrackID) (io.ReadCloser, error) {
 	resp, err := p.do(ctx, http.MethodGet, address, chunkPath(PathPeerManifest, chunk.ID{Track: track}), nil)
 	if err != nil {
 		return nil, err
 	}
-	defer resp.Body.Close()
 	err = cmp.Or(refusalIn(resp.Header), wire.Check(resp))
 	if err != nil {
+		_ = resp.Body.Close()
 		return nil, err
 	}
-	return wire.ReadAll(resp.Body, resp.ContentLength, MaxManifestBytes)
+	return resp.Body, nil
 }
 
 // Stage forwards a tablet's staging request.

@@ -96,7 +96,8 @@ type Map struct {
 	table   Table
 	encoded []byte
 	// starts has the offset of each lane's count.
-	starts []int32
+	starts  []int32
+	singles Singles
 }
 
 // Errors of Decode.
@@ -105,7 +106,13 @@ var (
 	errMalformed  = errors.New("the map of holders is malformed")
 )
 
-// Decode checks and takes over the encoding of a Sample on the given table.
+// TableOf names the table that an encoded map is for.
+func TableOf(encoded []byte) (digest placement.Digest) {
+	copy(digest[:], encoded)
+	return digest
+}
+
+// Decode checks and takes over the encoding of a Sample on the given table, which Singles may follow.
 func Decode(table Table, encoded []byte) (*Map, error) {
 	digest := table.Digest()
 	at := len(digest)
@@ -130,6 +137,10 @@ func Decode(table Table, encoded []byte) (*Map, error) {
 			}
 			at += size
 		}
+	}
+	m.singles = encoded[at:]
+	if len(m.singles)%singleBytes != 0 {
+		return nil, errMalformed
 	}
 	return m, nil
 }
@@ -160,7 +171,7 @@ func (m *Map) Holders(id chunk.ID, into []int32) []int32 {
 		}
 		into, rest = append(into, ap), rest[size:]
 	}
-	return into
+	return m.singles.holders(id, into)
 }
 
 // refreshSeconds is how long a map is kept though the placement has changed. A repair makes a new one

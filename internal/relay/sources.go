@@ -37,6 +37,9 @@ const (
 	// A source must give wanted of the backhaul's rate while the origin can stand in, and leastWanted
 	// otherwise. A pull has the backhaul to itself, so a slower one holds up all that wait.
 	wanted, leastWanted = 0.5, 0.125
+	// worthHaving is that last share of a usual backhaul, in bytes a second. A site on fibre that asked for
+	// more would have no source at all.
+	worthHaving = leastWanted * 2.5e6
 )
 
 // Health is what is known of the origin, or of the backhaul.
@@ -184,7 +187,7 @@ func (s *Sources) Next(now float64, search *Search, slack, rate, roundTrip float
 	case standsIn && (unasked <= 0 || hurried):
 		return Try{Origin: true, Least: wanted * rate}
 	}
-	try := Try{Least: leastWanted * rate}
+	try := Try{Least: min(leastWanted*rate, worthHaving)}
 	if standsIn {
 		try.Least = wanted * rate
 	}

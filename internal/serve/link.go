@@ -67,6 +67,11 @@ func (s *Scheduler) KeepSourced(hasSource func(chunk.ID) bool) {
 	}
 }
 
+// Queues reports whether a tablet waits for a pull that has yet to get a source, of a chunk that matches.
+func (s *Scheduler) Queues(matches func(chunk.ID) bool) bool {
+	return slices.ContainsFunc(s.pulls, func(p *pull) bool { return p.worth > 0 && !p.ready && matches(p.chunk) })
+}
+
 // withdrawUnpullable refuses the relays that a slower link has no time for, even at best. Their tablets
 // hear of it now, and not at their deadlines, and the relays behind them can still be on time.
 func (s *Scheduler) withdrawUnpullable(now float64) {
