@@ -165,6 +165,8 @@ type fakeAP struct {
 	atlas atomic.Pointer[title.Hash]
 	// manifest, if set, takes the signed manifest that each welcome then asks for.
 	manifest func(*http.Request, apapi.SignedManifest) (bool, error)
+	// unasked, if set, has no welcome ask for it, and all chunks refused for as long as it is true.
+	unasked *atomic.Bool
 
 	// claim, if set, answers claims of viewing time.
 	claim func(*http.Request, viewing.Claim) (viewing.Receipt, error)
@@ -209,7 +211,7 @@ func (w *world) ap(a *fakeAP) *fakeAP {
 	mux.Handle(apapi.PathHello, wire.Endpoint(wire.CBOR, apapi.MaxRequestBytes, func(_ *http.Request, h apapi.Hello) (apapi.Welcome, error) {
 		a.carried.Store(h.Record)
 		a.proof.Store(&h.Proof)
-		welcome := apapi.Welcome{AP: a.index, Standing: standing, WantsManifest: a.manifest != nil}
+		welcome := apapi.Welcome{AP: a.index, Standing: standing, WantsManifest: a.manifest != nil && a.unasked == nil}
 		for _, look := range h.Looks {
 			n := int32(len(trackOf(look.Track).Chunks))
 			all := chunk.NewSet(n)
@@ -224,6 +226,10 @@ func (w *world) ap(a *fakeAP) *fakeAP {
 		c, err := apapi.ReadChunkRequest(r)
 		if err != nil {
 			return err
+		}
+		if a.unasked != nil && a.unasked.Load() {
+			apapi.Refuse(rw, serve.NoBackhaul)
+			return nil
 		}
 		b := w.bytesOf(trackOf(c.Request.Chunk.Track).Chunks[c.Request.Chunk.Index].Hash)
 		c.Admit(rw, apapi.Answer{Standing: standing, Placed: true}, int64(len(b)))

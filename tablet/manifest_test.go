@@ -2,6 +2,7 @@ package tablet
 
 import (
 	"net/http"
+	"sync/atomic"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -30,4 +31,17 @@ func TestAnAccessPointThatHasLostTheOriginIsGivenTheSignedManifestEvenAfterARest
 	lookup, err := originapi.VerifyLookup(w.authority.Bundle, signed.Lookup)
 	require.NoError(t, err)
 	require.Equal(t, lookup.Manifest, title.Sum(signed.Manifest))
+}
+
+func TestAnAccessPointThatLosesTheOriginAfterTheLookIsGivenTheManifestAtItsFirstRefusal(t *testing.T) {
+	w := newWorld(t)
+	film := w.film(3, 4)
+	var lacking atomic.Bool
+	lacking.Store(true)
+	r := w.rider().goTo(w.ap(&fakeAP{unasked: &lacking, manifest: func(*http.Request, apapi.SignedManifest) (bool, error) {
+		lacking.Store(false)
+		return true, nil
+	}}))
+	r.play(r.watch(0), film, 0, 1)
+	require.False(t, lacking.Load())
 }

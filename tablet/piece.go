@@ -12,6 +12,7 @@ import (
 	"velmora.example/roadside.git/internal/apapi"
 	"velmora.example/roadside.git/internal/fetch"
 	"velmora.example/roadside.git/internal/history"
+	"velmora.example/roadside.git/internal/serve"
 	"velmora.example/roadside.git/internal/title"
 	"velmora.example/roadside.git/internal/wire"
 )
@@ -81,6 +82,9 @@ func (s *stream) ended(g *get, err error) {
 		return
 	} else if refused && g.received.Load() == 0 {
 		s.fetch.Answered(t.now(), g.ID, verdict)
+		if verdict == serve.NoBackhaul && g.radio != nil { // The origin may have gone since the last look.
+			t.sendManifest(g.radio, s.view.edition)
+		}
 	} else {
 		s.fetch.Ended(t.now(), g.ID, brought, outcome)
 	}

@@ -33,6 +33,8 @@ type radio struct {
 	leave  context.CancelFunc
 	ap     int32
 	hailed bool
+	// manifests has the editions that have been sent, or are on their way. Each channel is closed at the end.
+	manifests map[*edition]chan struct{}
 }
 
 // visit stays connected to the access point for as long as the contact lasts.
@@ -144,7 +146,7 @@ func (t *Tablet) hello(s *stream, looks []serve.Look) {
 		defer cancel()
 		welcome, err := r.client.Hello(ctx, hello)
 		if err == nil && welcome.WantsManifest && s != nil {
-			r.sendManifest(ctx, s.view.edition) // before the offer, and so before any request to relay
+			t.awaitManifest(ctx, r, s.view.edition) // before the offer, and so before any request to relay
 		}
 
 		t.mu.Lock()
@@ -164,18 +166,6 @@ func (t *Tablet) hello(s *stream, looks []serve.Look) {
 			}
 		}
 	})
-}
-
-// sendManifest lets an access point that has lost the origin relay a title from its neighbours.
-func (r *radio) sendManifest(ctx context.Context, e *edition) {
-	lookup := e.lookup.Load()
-	if lookup == nil {
-		return
-	}
-	err := r.client.Manifest(ctx, apapi.SignedManifest{Lookup: *lookup, Manifest: e.encoded})
-	if err != nil {
-		slog.Debug("an access point did not take the manifest", "error", err)
-	}
 }
 
 func (t *Tablet) welcomed(w apapi.Welcome) {

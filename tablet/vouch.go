@@ -1,0 +1,55 @@
+package tablet
+
+import (
+	"context"
+	"log/slog"
+
+	"velmora.example/roadside.git/internal/apapi"
+	"velmora.example/roadside.git/internal/wire"
+)
+
+// sendManifest lets an access point that has lost the origin relay a title from its neighbours. It sends an edition once
+// in a contact, unless the access point had no room for it. The caller holds the lock.
+func (t *Tablet) sendManifest(r *radio, e *edition) (ended <-chan struct{}) {
+	if r.manifests[e] != nil {
+		return r.manifests[e]
+	}
+	if r.manifests == nil {
+		r.manifests = map[*edition]chan struct{}{}
+	}
+	done := make(chan struct{})
+	r.manifests[e] = done
+	t.spawn(func() {
+		defer close(done)
+		lookup := e.lookup.Load()
+		if lookup == nil {
+			return
+		}
+		err := r.client.Manifest(r.ctx, apapi.SignedManifest{Lookup: *lookup, Manifest: e.encoded})
+		if err != nil {
+			slog.Debug("an access point did not take the manifest", "error", err)
+		}
+		if wire.Overloaded(err) {
+			t.mu.Lock()
+			defer t.mu.Unlock()
+			delete(r.manifests, e)
+		}
+	})
+	return done
+}
+
+// awaitManifest answers a welcome that asks for the manifest. A long one goes on after ctx has ended.
+func (t *Tablet) awaitManifest(ctx context.Context, r *radio, e *edition) {
+	t.mu.Lock()
+	select {
+	case <-r.manifests[e]: // The access point has lost it again.
+		delete(r.manifests, e)
+	default:
+	}
+	ended := t.sendManifest(r, e)
+	t.mu.Unlock()
+	select {
+	case <-ended:
+	case <-ctx.Done():
+	}
+}
