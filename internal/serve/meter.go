@@ -38,6 +38,9 @@ const (
 	cellularLife = 300
 	// spendMemory is the seconds over which the use of cellular is averaged: two reports to the origin.
 	spendMemory = 60
+	// mostTold bounds the bytes that one look may tell of, to over twenty minutes of a film. A wild figure would set the
+	// whole city's price for as long as it took to fade.
+	mostTold = 1e9
 )
 
 func newMeter() meter {
@@ -86,8 +89,8 @@ func (m *meter) memory() float64 { return max(m.age, loadMemory/6) }
 func (m *meter) hear(now float64, l Look) {
 	m.advance(now)
 	if l.Spent >= 0 && l.Watched >= 0 && finite(l.Spent+l.Watched) {
-		m.load.Spent += l.Spent / spendMemory
-		m.load.Watched += l.Watched / spendMemory
+		m.load.Spent += min(l.Spent, mostTold) / spendMemory
+		m.load.Watched += min(l.Watched, mostTold) / spendMemory
 	}
 	if l.CellularRate > 0 && finite(l.CellularRate) && finite(l.Strain) {
 		// Rates are spread by factors, so their logarithms are averaged.

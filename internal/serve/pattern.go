@@ -20,8 +20,7 @@ type pattern struct {
 	// usual is the rate in each phase, and best the highest from there on.
 	usual, best [phases]float64
 
-	// guess is the configured rate. witnesses counts the tablets that have found the radio far below it since it was
-	// last found near it, the last of them at witnessed.
+	// guess is the configured rate. witnesses counts the tablets that have been measured, the last of them at witnessed.
 	guess, witnesses, witnessed float64
 }
 
@@ -40,26 +39,24 @@ func newPattern(guess float64) pattern {
 	return p
 }
 
-func (p *pattern) poor() bool { return p.overall.value < p.guess/poorFactor }
+// poor reports a mean that is further below the configured rate than the edge of range explains.
+func (p *pattern) poor() bool { return p.overall.value < p.guess/wildFactor }
 
 // witness notes that a tablet has just taught the pattern, and whether for the first time.
 func (p *pattern) witness(now float64, first bool) {
 	p.witnessed = now
-	switch {
-	case !p.poor():
-		p.witnesses = 0
-	case first || p.witnesses == 0:
-		p.witnesses++
+	if first {
+		p.witnesses = min(p.witnesses+1, manyWitnesses)
 	}
 }
 
 // unfounded reports a poor pattern that too few tablets have borne out lately. It would have newcomers refused, and
 // a refusal measures nothing, so nothing else would correct it.
 func (p *pattern) unfounded(now float64) bool {
-	return p.poor() && now >= p.witnessed+min((p.witnesses-1)*witnessSeconds, longestPoor)
+	return p.poor() && now >= p.witnessed+(p.witnesses-1)*witnessSeconds
 }
 
-// forget goes back to the guess. The witnesses still count, so a radio that really is poor is believed for ever longer.
+// forget goes back to the guess. The witnesses still count, so a radio that really is poor is believed for longer.
 func (p *pattern) forget() {
 	witnesses := p.witnesses
 	*p = newPattern(p.guess)

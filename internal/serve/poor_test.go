@@ -16,7 +16,7 @@ func (r measuredRig) crawl(t *testing.T, tablet serve.Tablet, share float64) {
 }
 
 func TestOneWeakTabletDoesNotShutAFreshSite(t *testing.T) {
-	for _, share := range []float64{0, 0.005, 0.03} {
+	for _, share := range []float64{0, 0.005, 0.03, 0.07, 0.1} {
 		r := measuredRig{newRig(oneStream), map[serve.Ticket]float64{}}
 		r.crawl(t, slowReader, share)
 		for tablet := range serve.Tablet(5) {

@@ -52,9 +52,9 @@ const (
 	// A rate that is off the site's usual one by wildFactor is not the radio's doing. A poor signal at
 	// the edge of range, taken for the middle, is off by about 13.
 	wildFactor = 16
-	// A site whose mean is below the configured rate by poorFactor refuses most requests. One tablet can't show that
-	// the radio is so poor. Each further one that does is believed for witnessSeconds, and all for longestPoor.
-	poorFactor, witnessSeconds, longestPoor = 6, 10, 40
+	// A site whose mean is below the configured rate by wildFactor refuses most requests. One tablet can't show that
+	// the radio is so poor. Each further one that does is believed for witnessSeconds, up to manyWitnesses.
+	witnessSeconds, manyWitnesses = 10, 5
 	// A tablet is promised no more than it last carried, down to its estimate over mostShortfall. Without
 	// that floor one silent moment would get it refused, and so never measured again, and its jobs' long
 	// times would get the others refused too.
