@@ -19,7 +19,7 @@ const (
 func (d *Daemon) transmit(ctx context.Context, out *stream, reader *store.Reader, s *send) error {
 	sent := d.metrics.sent(s.answer.Placed)
 	for from, to := s.Request.From, s.End(s.size); from < to; {
-		if err := d.awaitRoom(ctx, s); err != nil {
+		if err := d.awaitRoom(ctx, s, reader); err != nil {
 			return err
 		}
 		_, rate := s.valve.usage()
@@ -39,8 +39,11 @@ func (d *Daemon) transmit(ctx context.Context, out *stream, reader *store.Reader
 }
 
 // awaitRoom returns when a send has a grant, and few enough bytes are on their way to its tablet.
-func (d *Daemon) awaitRoom(ctx context.Context, s *send) error {
+func (d *Daemon) awaitRoom(ctx context.Context, s *send, reader *store.Reader) error {
 	for {
+		if !s.valve.open() { // In a crowd, most sends that have begun are waiting for their next turn.
+			reader.Rest()
+		}
 		if err := s.valve.wait(ctx); err != nil {
 			return err
 		}

@@ -67,6 +67,9 @@ func (r *Reader) Chunk() Chunk { return r.entry.chunk() }
 // Slice returns between 1 and n of the bytes at offset off, which must lie within the chunk.
 // They are valid until the next call.
 func (r *Reader) Slice(off, n int64) ([]byte, error) {
+	if r.buf == nil {
+		r.buf = buffers.Get().(*buffer)
+	}
 	index := off / pieceBytes
 	piece := r.piece(index)
 	if index != r.loaded {
@@ -96,9 +99,17 @@ func (r *Reader) ReadAt(p []byte, off int64) (n int, err error) {
 	return n, nil
 }
 
+// Rest gives the reader's memory back until the next read, which reads its piece again. It ends the life of a Slice.
+func (r *Reader) Rest() {
+	if r.buf != nil {
+		buffers.Put(r.buf)
+	}
+	r.buf, r.loaded = nil, -1
+}
+
 // Close ends the reading. It must be called once.
 func (r *Reader) Close() {
-	buffers.Put(r.buf)
+	r.Rest()
 	r.store.mu.Lock()
 	defer r.store.mu.Unlock()
 	r.store.release(r.entry)
