@@ -172,6 +172,7 @@ func (d *Daemon) openFolder() error {
 	d.recallKeys()
 	d.openness = agent.LoadOpenness(filepath.Join(d.cfg.Dir, "catalogue"), d.cfg.Credential.Bundle, &d.guard.OpenCatalogue)
 	d.revoked = revocation.New(filepath.Join(d.cfg.Dir, "revocations"), d.cfg.Credential.Bundle, &d.guard.Revocations)
+	d.closers = append(d.closers, d.revoked.Settle)
 	if err := d.revoked.Load(); err != nil {
 		d.log.Warn("nobody is let in until the origin is reached", "error", err)
 	}

@@ -6,8 +6,8 @@ import (
 	"time"
 )
 
-// diskWait is how long a disk that hangs may put off a revocation.
-const diskWait = time.Second
+// diskWait is how long a disk that hangs may put off a revocation, and lastWait a stop.
+const diskWait, lastWait = time.Second, 10 * time.Second
 
 var errHanging = errors.New("the disk has not finished writing the revocations")
 
@@ -44,6 +44,22 @@ func (l *Ledger) save(added []*part) error {
 	case <-s.done:
 		return s.err
 	case <-time.After(diskWait):
+		return errHanging
+	}
+}
+
+// Settle waits for a write that a slow disk has yet to end. Call it before the folder is released.
+func (l *Ledger) Settle() error {
+	l.mu.Lock()
+	s := l.saving
+	l.mu.Unlock()
+	if s == nil {
+		return nil
+	}
+	select {
+	case <-s.done:
+		return nil
+	case <-time.After(lastWait):
 		return errHanging
 	}
 }
