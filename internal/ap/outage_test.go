@@ -159,27 +159,27 @@ func TestArrivalsMakeWayForEachOtherWithinOneManifestsMemory(t *testing.T) {
 
 func TestAQueuedRelayThatOnlyASilentOriginHasIsWithdrawnBeforeItsTurn(t *testing.T) {
 	t.Parallel()
-	const size, queued = 1_000_000, 6
-	s := newStreet(t, queued, size, 1)
+	const size = 4_000_000 // That takes 20 s.
+	s := newStreet(t, 1, size, 1)
 	unplaced := s.publish("b", 1, 1, size)
 	s.open(1)
 	here := s.open(0, farApart, func(c *Config) { c.Links.BackhaulRate = 200e3 })
 	here.knows(s.film)
 	here.knows(unplaced)
 	v := here.visit(1, nil)
-	var last *apapi.Delivery
-	for i := range int32(queued) {
-		var err error
-		last, err = v.ask(serve.Request{Chunk: s.film.chunk(i), Within: 300, Stay: 300, Worth: 1, Relay: true})
-		require.NoError(t, err)
-		go func(d io.Reader) { _, _ = io.Copy(io.Discard, d) }(last)
-	}
+	ahead, err := v.ask(serve.Request{Chunk: s.film.chunk(0), Within: 300, Stay: 300, Worth: 1, Relay: true})
+	require.NoError(t, err)
+	defer ahead.Close()
 	waiting, err := v.ask(serve.Request{Chunk: unplaced.chunk(0), Within: 400, Stay: 400, Worth: 1, Relay: true})
 	require.NoError(t, err)
 	s.silent.Store(true)
+	began := time.Now()
 	_, err = io.ReadAll(waiting)
 	requireRefusal(t, serve.NoBackhaul, err)
-	require.Less(t, here.received(1), int64(queued/2*size))
+	here.mu.Lock()
+	defer here.mu.Unlock()
+	require.Contains(t, here.pulls, s.film.chunk(0))
+	require.Less(t, time.Since(began), 10*time.Second)
 }
 
 func TestAFastNeighbourKeepsSendingAtTheRateThatWasAskedFor(t *testing.T) {
