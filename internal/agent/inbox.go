@@ -39,6 +39,7 @@ func (b *inbox) empty() (news fleetapi.News) {
 
 // workOnDisk takes what comes into the inbox, until ctx ends.
 func (a *Agent) workOnDisk(ctx context.Context) {
+	defer a.saveOpenness() // A slow write must end before the folder is released.
 	for {
 		select {
 		case <-ctx.Done():

@@ -83,3 +83,18 @@ func TestAnAgentHearsRevocationsWhileAnOrderHangs(t *testing.T) {
 		return revoked.Revoked(trust.Identity{Role: trust.RoleTablet, Name: "stolen", Serial: "1"})
 	}, patience, poll)
 }
+
+func TestADiskThatTakesNoFileStillClosesTheCatalogue(t *testing.T) {
+	authority, err := trust.NewAuthority()
+	require.NoError(t, err)
+	path := filepath.Join(t.TempDir(), "catalogue")
+	var open atomic.Bool
+	a := New(Config{Openness: LoadOpenness(path, authority.Bundle, &open)})
+	a.hear(&fleetapi.News{OpenCatalogue: new(true)})
+	a.saveOpenness()
+	require.NoError(t, os.MkdirAll(filepath.Join(path+".new", "no file can be written"), 0o700))
+	a.hear(&fleetapi.News{OpenCatalogue: new(false)})
+	a.saveOpenness()
+	LoadOpenness(path, authority.Bundle, &open)
+	require.False(t, open.Load())
+}

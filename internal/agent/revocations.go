@@ -24,8 +24,8 @@ func (a *Agent) wantedRevocations() trust.ListVersion {
 
 // hearAccess takes the part of some news that says who may be let in.
 func (a *Agent) hearAccess(news *fleetapi.News) {
-	if news.OpenCatalogue != nil && a.config.Openness != nil {
-		a.config.Openness.inForce.Store(*news.OpenCatalogue)
+	if news.OpenCatalogue != nil {
+		a.takeOpenness(*news.OpenCatalogue)
 	}
 	if news.Revocations != nil {
 		a.takeRevocations(news.Revocations)

@@ -43,14 +43,11 @@ func videoFiles(ctx context.Context, video string, files *witness) ([]string, er
 	return append([]string{video}, parts...), err
 }
 
-// sumOf hashes files one after the other, and then the terms. A part that is not there counts as empty.
+// sumOf hashes files one after the other, and then the terms.
 func sumOf(paths []string, terms string) (title.Hash, error) {
 	sum := sha256.New()
 	for i, path := range paths {
 		f, err := os.Open(path)
-		if i > 0 && errors.Is(err, fs.ErrNotExist) {
-			continue
-		}
 		if err != nil {
 			return title.Hash{}, err
 		}

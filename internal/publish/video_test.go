@@ -210,3 +210,32 @@ func TestAHalfCopiedVideoIsRefused(t *testing.T) {
 		require.NoError(t, err, name)
 	}
 }
+
+func TestAWholeVideoIsNotTakenForHalfOfOne(t *testing.T) {
+	t.Parallel()
+	for name, arguments := range map[string]string{
+		"late.wmv":   testPicture + testSound + "-t 4 -output_ts_offset 10 ",
+		"slides.wmv": "-f lavfi -i testsrc2=s=96x54:r=1/5:d=20 ",
+	} {
+		_, _, err := cutUp(t, name, packaged(t, arguments+name)[name])
+		require.NoError(t, err, name)
+	}
+}
+
+func TestAVideoThatLacksAPartIsRefused(t *testing.T) {
+	t.Parallel()
+	const film = testPicture + testSound + "-t 6 -g 20 "
+	f := packaged(t, film+testCoding+"-movflags faststart a.mp4", film+testCoding+"-f dash -seg_duration 2 film.mpd", film+"film.wmv")
+	reel := f["a.mp4"]
+	f = f.with(files{
+		"missing.ffconcat": "ffconcat version 1.0\nfile a.mp4\nfile b.mp4\n",
+		"half.ffconcat":    "ffconcat version 1.0\nfile c.mp4\nfile a.mp4\n",
+		"c.mp4":            reel[:len(reel)/2] + string(make([]byte, len(reel)-len(reel)/2)),
+	}).cutShort("film.wmv", len(f["film.wmv"])/2)
+	delete(f, "chunk-stream0-00002.m4s")
+	dir := f.write(t)
+	for _, name := range []string{"missing.ffconcat", "half.ffconcat", "film.mpd", "film.wmv"} {
+		_, err := Publisher{Origin: newOrigin(), Work: t.TempDir()}.Publish(t.Context(), Item{Name: "film", Source: filepath.Join(dir, name)})
+		require.ErrorContains(t, err, name+" is damaged")
+	}
+}

@@ -1,8 +1,10 @@
 package cut
 
 import (
+	"cmp"
 	"context"
 	"errors"
+	"fmt"
 	"io"
 	"net/http"
 	"os"
@@ -16,7 +18,7 @@ import (
 var opened = regexp.MustCompile(`^(?:Opening|DASH request for url) '(?:file:)?(.*)'(?: for reading|, offset \d+)$`)
 
 // Parts names the other files that ffmpeg reads for a video, in the order of their names. Only a video that is text
-// has any: a DASH manifest, say, or a list of reels. Some may not exist.
+// has any: a DASH manifest, say, or a list of reels. It fails if one is missing.
 func Parts(ctx context.Context, video string) ([]string, error) {
 	video, err := filepath.Abs(video)
 	if err != nil {
@@ -27,20 +29,43 @@ func Parts(ctx context.Context, video string) ([]string, error) {
 		return nil, err
 	}
 	var parts []string
+	var isDASH bool
 	err = job{
 		program:   "ffprobe",
 		arguments: slices.Concat(words("-loglevel repeat+level+debug -count_packets"), input(video)),
 		log: func(_, message string) {
 			if found := opened.FindStringSubmatch(message); found != nil && found[1] != video {
-				parts = append(parts, found[1])
+				parts, isDASH = append(parts, found[1]), strings.HasPrefix(message, "DASH")
 			}
 		},
 	}.run(ctx, filepath.Dir(video))
 	if err == nil && len(parts) == 0 {
 		err = damage{errors.New("it is text that names no file of picture")}
 	}
+	if err == nil {
+		parts, err = present(parts, isDASH)
+	}
 	slices.Sort(parts)
 	return slices.Compact(parts), blame(video, err)
+}
+
+var lastNumber = regexp.MustCompile(`\d+(\.\w+)?$`)
+
+// present gives the parts, which are in the order of reading, without those that ffmpeg only tried. For DASH it
+// may try one segment beyond the end of each stream.
+func present(parts []string, isDASH bool) (found []string, err error) {
+	readLater := map[string]string{}
+	for _, part := range slices.Backward(parts) {
+		stream := lastNumber.ReplaceAllString(part, "")
+		_, err := os.Stat(part)
+		if err == nil {
+			found = append(found, part)
+		} else if last := readLater[stream]; !isDASH || last != "" && last != part {
+			return nil, damage{fmt.Errorf("a part of it can't be read: %w", err)}
+		}
+		readLater[stream] = cmp.Or(readLater[stream], part)
+	}
+	return found, nil
 }
 
 func isText(path string) (bool, error) {

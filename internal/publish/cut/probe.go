@@ -128,7 +128,7 @@ func (d description) seconds(r recording) float64 {
 	case d.Format.Name == "avi" && fraction(r.picture.MeanRate) > 0: // ffprobe cuts the duration down to the file's size.
 		return fraction(r.picture.Frames) / fraction(r.picture.MeanRate)
 	case r.picture.Duration != "":
-		return fraction(r.picture.Duration)
+		return fraction(r.picture.Duration) - max(0, fraction(r.picture.StartTime)) // Some formats give the time of the end.
 	case len(d.Streams) == 1+len(r.sounds): // Any other may outlast them.
 		return fraction(d.Format.Duration) - max(0, fraction(d.Format.StartTime))
 	}
@@ -177,7 +177,12 @@ func probe(ctx context.Context, dir, path string) (recording, error) {
 	if err != nil {
 		return recording{}, err
 	}
-	r := recording{path: path, capture: d.Format.Duration == "" || slices.Contains(captureFormats, d.Format.Name)}
+	r := recording{path: path, capture: d.Format.Duration == "" && d.Format.Name != "concat" || slices.Contains(captureFormats, d.Format.Name)}
+	if d.Format.Name == "asf" {
+		if err := checkASFSize(path); err != nil {
+			return r, err
+		}
+	}
 	var pictures []stream
 	var unknownSound bool
 	for _, s := range d.Streams {

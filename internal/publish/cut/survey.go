@@ -75,7 +75,7 @@ func survey(ctx context.Context, dir string, r recording) (timeline, error) {
 			end = soundEnd
 		}
 	}
-	if end < r.length-lengthSlack {
+	if end+longestHold(t.source) < r.length-lengthSlack {
 		return t, damage{fmt.Errorf("it ends after %.1f s, and its header gives %.1f s: is it only half copied?", end, r.length)}
 	}
 	if end-t.start > title.MaxChunks*chunkSeconds {
@@ -83,6 +83,14 @@ func survey(ctx context.Context, dir string, r recording) (timeline, error) {
 	}
 	t.frames = max(1, int(math.Round((end-t.start)*t.perSecond())))
 	return t, nil
+}
+
+// longestHold gives the most seconds for which a frame is shown. A file may not say how long its last one is.
+func longestHold(frames []frame) (seconds float64) {
+	for i := 1; i < len(frames); i++ {
+		seconds = max(seconds, frames[i].at-frames[i-1].at)
+	}
+	return seconds
 }
 
 func (p *packets) add(line string) {
