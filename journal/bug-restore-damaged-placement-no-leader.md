@@ -12,7 +12,7 @@ The records went on naming the blob, and each reader failed until it could read 
 
 ## Fix
 
-`restore` and `salvage` stop keeping a blob that they lack. A blob counts as lost only if every node says so. A leader then drops a lost placement from the state and plans anew, makes the atlas and the model again, and does without the rest, which the status names. A month whose totals are lost is marked for good, and is never given as complete.
+`restore` and `salvage` stop keeping a blob that they lack. A blob counts as lost only if every node says so. A leader then drops a lost placement from the state and plans anew, makes the atlas and the model again, and does without the rest, which the status names. A month whose totals are lost is never given as complete; bug-stalled-disk-wipes-the-months-viewing.md has what the first way of doing that broke.
 
 ## Test
 

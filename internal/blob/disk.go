@@ -43,6 +43,8 @@ type Disk struct {
 	lastPack atomic.Uint64
 	index    *index
 	reads    reads
+	// absent is the error for an object that the index lacks. It also has the cause, if a pack could not be read.
+	absent error
 }
 
 // OpenDisk opens or creates a store. Put refuses to leave less than keepFree bytes on the file
@@ -102,6 +104,7 @@ func (d *Disk) load(packs []uint64) error {
 	group.SetLimit(openers)
 	var mu sync.Mutex
 	var surplus []entry
+	d.absent = ErrNotFound
 	for _, pack := range packs {
 		group.Go(func() error {
 			entries, err := d.table(pack)
@@ -114,6 +117,9 @@ func (d *Disk) load(packs []uint64) error {
 			mu.Lock()
 			defer mu.Unlock()
 			surplus = append(surplus, second...)
+			if MayPass(err) {
+				d.absent = fmt.Errorf("%w, unless it is in a pack that could not be read: %w", ErrNotFound, err)
+			}
 			return nil
 		})
 	}
@@ -254,7 +260,7 @@ func (d *Disk) Open(ctx context.Context, hash title.Hash) (io.ReadSeekCloser, er
 	for {
 		e, wasDamaged, exists := d.index.find(hash)
 		if !exists {
-			return nil, ErrNotFound
+			return nil, d.absent
 		}
 		reader, err := d.reads.open(ctx, func(moved *atomic.Bool) (io.ReadSeekCloser, error) { return d.open(e, moved) })
 		if err == nil && wasDamaged { // It was a read error that has passed.

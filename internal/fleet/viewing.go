@@ -106,8 +106,10 @@ func (t *term) storeViewing(batch *viewing.Batch) (err error) {
 	months := map[string]title.Hash{}
 	maps.Copy(months, settings.Viewing)
 	for month, added := range batch.Months {
-		before, err := t.totalsOf(months, month)
-		if err != nil {
+		before, err := getValue[viewing.Seconds](t, months[month])
+		if blob.Lost(err) { // It is set aside, and not forgotten: its disk may yet be put back.
+			months[month+" "+months[month].String()] = months[month]
+		} else if err != nil {
 			return err
 		}
 		months[month], err = putValueIn(t, keyViewingBlobs, before.Plus(added))
@@ -169,17 +171,19 @@ func (t *term) listViewing(r *http.Request) ([]fleetapi.Viewing, error) {
 	}
 	t.writing.Lock()
 	defer t.writing.Unlock()
-	rows, settings := []fleetapi.Viewing{}, t.currentSettings()
-	months := maps.Clone(settings.Viewing)
-	for _, month := range slices.Sorted(maps.Keys(months)) {
-		if wanted != "" && month != wanted || strings.HasSuffix(month, lostSuffix) {
-			continue
+	parts := map[string][]title.Hash{}
+	for key, digest := range t.currentSettings().Viewing {
+		month, _, _ := strings.Cut(key, " ")
+		if wanted == "" || month == wanted {
+			parts[month] = append(parts[month], digest)
 		}
-		seconds, err := t.totalsOf(months, month)
+	}
+	rows := []fleetapi.Viewing{}
+	for _, month := range slices.Sorted(maps.Keys(parts)) {
+		seconds, incomplete, err := t.totalsOf(parts[month])
 		if err != nil {
 			return nil, err
 		}
-		_, incomplete := months[month+lostSuffix]
 		if incomplete && len(seconds) == 0 {
 			rows = append(rows, fleetapi.Viewing{Month: month, Incomplete: true})
 		}
@@ -187,23 +191,17 @@ func (t *term) listViewing(r *http.Request) ([]fleetapi.Viewing, error) {
 			rows = append(rows, fleetapi.Viewing{Month: month, Title: name, Seconds: seconds[name], Incomplete: incomplete})
 		}
 	}
-	if maps.Equal(months, settings.Viewing) {
-		return rows, nil
-	}
-	settings.Viewing = months
-	return rows, t.saveSettings(settings)
+	return rows, nil
 }
 
-// lostSuffix makes the key that says, for good, that a month's totals were lost and begun again. It names no blob.
-const lostSuffix = " lost"
-
-// totalsOf reads a month's totals. If they are lost, it notes that in months, and gives none.
-func (t *term) totalsOf(months map[string]title.Hash, month string) (viewing.Seconds, error) {
-	seconds, err := getValue[viewing.Seconds](t, months[month])
-	if !blob.Lost(err) {
-		return seconds, err
+// totalsOf adds up a month's parts, and says whether any is lost. It has several only if one was, at a save.
+func (t *term) totalsOf(parts []title.Hash) (totals viewing.Seconds, incomplete bool, err error) {
+	for _, digest := range parts {
+		seconds, err := getValue[viewing.Seconds](t, digest)
+		if err != nil && !blob.Lost(err) {
+			return nil, false, err
+		}
+		totals, incomplete = totals.Plus(seconds), incomplete || err != nil
 	}
-	t.node.host.Log.Error("no node has a good copy of a month's viewing time", "month", month, "error", err)
-	months[month], months[month+lostSuffix] = title.Hash{}, title.Hash{}
-	return nil, nil
+	return totals, incomplete, nil
 }

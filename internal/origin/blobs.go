@@ -1,6 +1,7 @@
 package origin
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 
@@ -28,7 +29,11 @@ func (s *service) PutBlob(ctx context.Context, data []byte) (title.Hash, error) 
 
 // GetBlob implements Services.
 func (s *service) GetBlob(ctx context.Context, digest title.Hash) ([]byte, error) {
-	return s.blobs.Read(ctx, digest)
+	data, err := s.blobs.Read(ctx, digest)
+	if blob.Lost(err) { // The leader then goes on without it, for good.
+		err = cmp.Or(s.blobs.ConfirmLost(ctx, digest), err)
+	}
+	return data, err
 }
 
 // DeleteBlob implements Services.

@@ -14,6 +14,7 @@ const (
 	pathPut   = "/put"
 	pathSizes = "/sizes"
 	pathFetch = "/fetch"
+	pathLost  = "/lost"
 
 	queryEvidence = "evidence"
 
@@ -25,6 +26,8 @@ const (
 func (s *Shelf) Routes(mux *http.ServeMux, protect func(http.Handler) http.Handler) {
 	mux.Handle("POST "+s.path+pathPut, protect(wire.Handler(s.servePut)))
 	mux.Handle("POST "+s.path+pathFetch, protect(wire.Handler(s.serveFetch)))
+	mux.Handle("POST "+s.path+pathLost, protect(wire.Endpoint(wire.CBOR, peer.MaxMessageBytes,
+		func(r *http.Request, hash title.Hash) (struct{}, error) { return s.lostHere(r.Context(), hash) })))
 	mux.Handle("POST "+s.path+pathSizes, protect(wire.Endpoint(wire.CBOR, peer.MaxMessageBytes,
 		func(r *http.Request, hashes []title.Hash) ([]int64, error) {
 			return s.sizesHere(r.Context(), hashes, evidence(r.URL.Query().Get(queryEvidence)))
