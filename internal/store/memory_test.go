@@ -33,3 +33,16 @@ func TestASnapshotIsNeverWholeInMemory(t *testing.T) {
 	require.Equal(t, copies, s.Copies())
 	require.Equal(t, "placement 2", string(s.State()))
 }
+
+func TestAReaderThatRestsHoldsNoBufferAndGoesOn(t *testing.T) {
+	s := open(t, &disk.Model{}, 1e6)
+	r, err := s.Open(put(t, s, 1, 1000, Spare))
+	require.NoError(t, err)
+	defer r.Close()
+	r.Rest()
+	require.Nil(t, r.buf)
+	got, err := readAll(r)
+	require.NoError(t, err)
+	_, want := content(1, 1000)
+	require.Equal(t, want, got)
+}
