@@ -6,6 +6,7 @@ import (
 	"slices"
 	"sync"
 
+	"velmora.example/roadside.git/internal/history"
 	"velmora.example/roadside.git/internal/title"
 )
 
@@ -95,6 +96,7 @@ func (n *names) add(view *View) (string, error) {
 		return "", err
 	}
 	t.bindPassage(named.id, view)
+	n.noteAddress(named)
 	n.views = append(n.views, named)
 	for _, file := range n.orphans {
 		n.dropManifest(file.Name())
@@ -178,7 +180,14 @@ func (n *names) reopen(named *namedView) error {
 		view.id = named.number
 	}
 	named.view, named.number = view, view.id
+	n.noteAddress(named)
 	return nil
+}
+
+// noteAddress lets a history follow a view through a restart, after which only its ID is the same.
+func (n *names) noteAddress(named *namedView) {
+	e, address := named.view.edition, history.Short(title.Sum([]byte(named.id)))
+	n.tablet.note(history.Event{Kind: history.Addressed, View: named.number, Title: e.Name, Version: e.Version, Digest: address})
 }
 
 // forgetOldest passes over a view whose player is waiting for a chunk, if it can.

@@ -83,8 +83,14 @@ type Checker struct {
 	proposed map[history.Hash]*placement.Placement
 	active   map[placement.Number]*activation
 	aps      map[int32]*accessPoint
-	tablets  map[uint64]*tablet
-	verdicts verdicts
+	// proposedAt has when a successor of each number was first prepared. One that supersedes it carries that preparation on.
+	proposedAt map[placement.Number]float64
+	// usedAt has when a number was first served, if that was ahead of its activation's record.
+	usedAt map[placement.Number]float64
+	// addresses has the first event of each playback's address. It outlasts a tablet's restart.
+	addresses map[history.Hash]*history.Event
+	tablets   map[uint64]*tablet
+	verdicts  verdicts
 }
 
 type deferred struct {
@@ -98,6 +104,7 @@ func New(slack float64) *Checker {
 	c := &Checker{
 		slack: slack, tracks: map[chunk.TrackID]*track{}, titles: map[string]*title{}, proposed: map[history.Hash]*placement.Placement{},
 		active: map[placement.Number]*activation{}, aps: map[int32]*accessPoint{}, tablets: map[uint64]*tablet{},
+		proposedAt: map[placement.Number]float64{}, usedAt: map[placement.Number]float64{}, addresses: map[history.Hash]*history.Event{},
 	}
 	for i := range c.report.Promises {
 		c.report.Promises[i].Promise = Promise(i + 1).String()
@@ -114,7 +121,7 @@ var judges = map[history.Kind]func(*Checker, *history.Event){
 	history.Damaged: (*Checker).damaged, history.Audited: (*Checker).audited,
 	history.Began: (*Checker).began, history.Offered: (*Checker).offered, history.Served: (*Checker).served,
 	history.Played: (*Checker).played, history.Refused: (*Checker).unserved, history.GaveUp: (*Checker).unserved,
-	history.FellBack: (*Checker).waited,
+	history.FellBack: (*Checker).waited, history.Addressed: (*Checker).addressed,
 }
 
 // Add takes the next event. Its only error is for an event that is malformed.

@@ -17,7 +17,9 @@ type accessPoint struct {
 	have     map[chunk.TrackID]chunk.Set
 	gone     map[chunk.TrackID][]removal
 	serving  placement.Number
-	// verified has each share that it said it held.
+	// removedAt is when it last lost or deleted a copy, or started.
+	removedAt float64
+	// verified has the latest verification of each share that it said it held.
 	verified map[history.Hash]*verification
 	damaged  int
 }
@@ -32,6 +34,23 @@ type verification struct {
 	// collected is when the access point deleted a part of it, if it has.
 	collected   float64
 	isCollected bool
+	// first and last are when it said so, with nothing collected between. earlier is the one before that.
+	first, last float64
+	earlier     *verification
+}
+
+// holdsSince reports whether the access point held each copy of a share at some time since the given one.
+func (ap *accessPoint) holdsSince(share *placement.Share, since float64) bool {
+	held := map[chunk.TrackID]chunk.Set{}
+	for id := range share.Chunks() {
+		if _, known := held[id.Track]; !known {
+			held[id.Track] = ap.heldSince(id.Track, since)
+		}
+		if !held[id.Track].Has(id.Index) {
+			return false
+		}
+	}
+	return true
 }
 
 func union(a, b chunk.Set) chunk.Set {
@@ -57,6 +76,7 @@ func (ap *accessPoint) remove(at float64, track chunk.TrackID, chunks chunk.Set)
 	if ap.gone == nil {
 		ap.gone = map[chunk.TrackID][]removal{}
 	}
+	ap.removedAt = at
 	recent := slices.DeleteFunc(ap.gone[track], func(r removal) bool { return r.at < at-goneSeconds })
 	ap.gone[track] = append(recent, removal{at, slices.Clone(chunks)})
 	for index := range chunks.All() {
@@ -109,10 +129,15 @@ func overlaps(share *placement.Share, e *history.Event) bool {
 }
 
 func (c *Checker) verified(e *history.Event) {
-	ap, v := entry(c.aps, e.AP), &verification{}
+	ap := entry(c.aps, e.AP)
 	if ap.verified == nil {
 		ap.verified = map[history.Hash]*verification{}
 	}
+	v := ap.verified[e.Digest]
+	if v == nil || v.isCollected {
+		v = &verification{first: e.At, earlier: v}
+	}
+	v.last, v.share = e.At, nil
 	ap.verified[e.Digest] = v
 	for _, p := range c.proposed {
 		if share := p.Share(e.AP); history.Short(share.Digest()) == e.Digest {
@@ -135,7 +160,7 @@ func (c *Checker) switched(e *history.Event) {
 	ap := entry(c.aps, e.AP)
 	c.expect(OnePlacement, !e.Number.Less(ap.serving), e, "access point %d went back from placement %s to %s", e.AP, ap.serving, e.Number)
 	ap.serving = e.Number
-	c.once(e, c.active[e.Number] != nil, func() {
+	c.onceActive(e, func() {
 		c.expect(OnePlacement, c.active[e.Number] != nil, e, "access point %d switched to %s, which was not active", e.AP, e.Number)
 	})
 }

@@ -19,7 +19,21 @@ type activation struct {
 	succeeded bool
 }
 
-func (c *Checker) propose(e *history.Event) { c.proposed[e.Digest] = e.Placement }
+func (c *Checker) propose(e *history.Event) {
+	if _, begun := c.proposedAt[e.Placement.Base]; !begun {
+		c.proposedAt[e.Placement.Base] = e.At
+	}
+	c.proposed[e.Digest] = e.Placement
+}
+
+// onceActive judges an event that takes its number for active. The activation may be recorded later, but counts from here.
+func (c *Checker) onceActive(e *history.Event, judge func()) {
+	known := c.active[e.Number] != nil
+	if _, used := c.usedAt[e.Number]; !known && !used {
+		c.usedAt[e.Number] = e.At
+	}
+	c.once(e, known, judge)
+}
 
 func (c *Checker) activated(e *history.Event) {
 	if a := c.active[e.Number]; a != nil {
@@ -59,7 +73,7 @@ func (c *Checker) TakeActivations() []Activation {
 	}
 	for _, ap := range c.aps {
 		for _, v := range ap.verified {
-			v.share = nil
+			v.share, v.earlier = nil, nil
 		}
 	}
 	return taken
@@ -73,20 +87,37 @@ func (c *Checker) succession(e *history.Event, p *placement.Placement) {
 	}
 }
 
-// complete checks that every required share was verified before the activation, and then kept.
+// complete checks that every required share was verified before the activation or its first effect, and then kept.
 func (c *Checker) complete(e *history.Event, p *placement.Placement) {
+	at, used := c.usedAt[e.Number]
+	if !used {
+		at = e.At
+	}
 	unready, example := 0, 0
 	for ap, share := range p.Shares {
 		if p.Unconfirmed[ap] {
 			continue
 		}
-		v := entry(c.aps, int32(ap)).verified[history.Short(share.Digest())]
-		if v == nil || v.isCollected && v.collected < e.At-c.slack {
+		if !c.wasReady(entry(c.aps, int32(ap)), share, c.proposedAt[p.Base], at) {
 			unready, example = unready+1, ap
 		}
 	}
 	c.expect(OnePlacement, unready == 0, e,
 		"placement %s was activated while %d access points, such as %d, had not verified their shares", p.Number, unready, example)
+}
+
+// wasReady reports whether an access point had verified its share of a placement by the time that this became active.
+func (c *Checker) wasReady(ap *accessPoint, share *placement.Share, proposed, active float64) bool {
+	v := ap.verified[history.Short(share.Digest())]
+	for v != nil && v.first > active+c.slack {
+		v = v.earlier
+	}
+	if v == nil || v.isCollected && v.collected < active-c.slack {
+		return false
+	}
+	// Its word from before the proposal stands only if the copies outlasted whatever befell the disk since.
+	outdated := ap.itemised && v.last < proposed-c.slack && ap.removedAt > v.last
+	return !outdated || ap.holdsSince(share, proposed-c.slack)
 }
 
 // repaired counts each chunk's required copies, and compares them with their targets.

@@ -6,19 +6,39 @@ import (
 	"velmora.example/roadside.git/internal/placement"
 )
 
-// keptViews is how many of a tablet's playbacks are remembered.
-const keptViews = 64
-
 type tablet struct {
 	// number is the highest that it has worked under, since the given time on its own clock.
 	number placement.Number
 	since  float64
-	views  []*history.Event
+	views  map[uint64]playback
+}
+
+type playback struct {
+	title   string
+	version uint64
+}
+
+func (t *tablet) open(e *history.Event) {
+	if t.views == nil {
+		t.views = map[uint64]playback{}
+	}
+	t.views[e.View] = playback{e.Title, e.Version}
+}
+
+// addressed holds a playback to the version that its address first had, through any restart.
+func (c *Checker) addressed(e *history.Event) {
+	entry(c.tablets, e.Tablet).open(e)
+	first := c.addresses[e.Digest]
+	if first == nil {
+		c.addresses[e.Digest] = e
+		return
+	}
+	c.expect(RightBytes, first.Title == e.Title && first.Version == e.Version, e,
+		"a playback of %q version %d went on with %q version %d", first.Title, first.Version, e.Title, e.Version)
 }
 
 func (c *Checker) began(e *history.Event) {
-	t := entry(c.tablets, e.Tablet)
-	t.views = append(t.views[max(len(t.views)-keptViews, 0):], e)
+	entry(c.tablets, e.Tablet).open(e)
 	for _, track := range entry(c.titles, e.Title).tracks {
 		if c.ackedBefore(track, e) && !track.purged {
 			c.expect(RightBytes, track.version <= e.Version, e,
@@ -29,16 +49,14 @@ func (c *Checker) began(e *history.Event) {
 
 func (c *Checker) played(e *history.Event) {
 	c.rightBytes(e)
-	var view *history.Event
-	for _, v := range entry(c.tablets, e.Tablet).views {
-		if v.View == e.View {
-			view = v
-		}
+	view, began := entry(c.tablets, e.Tablet).views[e.View]
+	if !c.expect(RightBytes, began, e, "tablet %d played a chunk in a playback that never began", e.Tablet) {
+		return
 	}
 	c.once(e, c.tracks[e.Track] != nil, func() {
-		if t := c.tracks[e.Track]; t != nil && view != nil {
-			c.expect(RightBytes, t.title == view.Title && t.version == view.Version, e,
-				"a playback of %q version %d got a chunk of %q version %d", view.Title, view.Version, t.title, t.version)
+		if t := c.tracks[e.Track]; t != nil {
+			c.expect(RightBytes, t.title == view.title && t.version == view.version, e,
+				"a playback of %q version %d got a chunk of %q version %d", view.title, view.version, t.title, t.version)
 		}
 	})
 }
@@ -72,7 +90,7 @@ func (c *Checker) offered(e *history.Event) {
 		index, found := firstOutside(e.Chunks, ap.heldSince(e.Track, e.At-e.Took-c.slack))
 		c.expect(HonestOffers, !found, e, "access point %d %s chunk %d of track %d, which it did not hold", e.AP, e.Kind, index, e.Track)
 	})
-	c.once(e, c.active[e.Number] != nil, func() {
+	c.onceActive(e, func() {
 		a := c.active[e.Number]
 		if !c.expect(OnePlacement, a != nil, e, "access point %d %s copies under %s, which was not active", e.AP, e.Kind, e.Number) || a.placement == nil {
 			return

@@ -69,6 +69,24 @@ func TestARushKeepsThePromises(t *testing.T) {
 	options.Live.Events = append(options.Live.Events, tomorrow)
 	result := play(t, options)
 	require.Less(t, result.PlacementMissShare, 1.0)
+	t.Run("only whole records of the same scenario are judged", func(t *testing.T) { judgeAgain(t, options, result) })
+}
+
+func judgeAgain(t *testing.T, options drill.Options, first *drill.Result) {
+	gathered, records := t.TempDir(), filepath.Join(options.Dir, "records")
+	require.NoError(t, os.Symlink(records, filepath.Join(gathered, "part")))
+	again, err := drill.Judge(options.City, options.Live, gathered, "")
+	require.NoError(t, err)
+	require.Equal(t, first.PlayedChunks, again.PlayedChunks)
+
+	other := *options.Live
+	other.Views = other.Views[1:]
+	_, err = drill.Judge(options.City, &other, gathered, "")
+	require.ErrorContains(t, err, "another scenario")
+
+	require.NoError(t, os.Remove(filepath.Join(records, "drill0.1.history")))
+	_, err = drill.Judge(options.City, options.Live, gathered, "")
+	require.ErrorContains(t, err, "missing, such as drill0.1.history")
 }
 
 func TestAReleaseIsRolledOut(t *testing.T) {

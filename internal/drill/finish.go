@@ -37,7 +37,14 @@ func (d *Drill) finish(ctx context.Context) error {
 	// Access points trace the transfers that losing power breaks off.
 	d.Cluster.PowerOffAPs()
 	if d.leads() {
-		d.trace.Add(trace.Entry{Run: &trace.Run{Zero: trace.At(d.Zero), End: trace.At(time.Now()), Renditions: d.Renditions()}})
+		files, err := d.recordFiles()
+		if err != nil {
+			return err
+		}
+		d.trace.Add(trace.Entry{Run: &trace.Run{
+			Zero: trace.At(d.Zero), End: trace.At(time.Now()), Renditions: d.Renditions(),
+			Scenario: digestOf(d.options.City, d.options.Live), Files: files,
+		}})
 	}
 	return d.auditAPs()
 }

@@ -4,8 +4,6 @@ import (
 	"cmp"
 	"errors"
 	"fmt"
-	"io/fs"
-	"path/filepath"
 	"slices"
 
 	"velmora.example/roadside.git/internal/check"
@@ -52,15 +50,19 @@ type Result struct {
 // writes the transfer log to logPath, unless that is empty.
 func Judge(city *scenario.City, live *scenario.Live, dir, logPath string) (_ *Result, err error) {
 	j := &judge{city: city, live: live, titles: map[chunk.TrackID]*trace.Title{}, offerings: map[int32][]*trace.Offering{}}
-	traces, err := find(dir, trace.Extension)
+	found, err := gather(dir)
 	if err != nil {
 		return nil, err
 	}
+	traces := found.with(trace.Extension)
 	if err := readAll(traces, j.learn); err != nil {
 		return nil, err
 	}
 	if j.run == nil {
 		return nil, fmt.Errorf("%s has no records of a drill that ran to its end", dir)
+	}
+	if err := errors.Join(j.checkScenario(), found.checkWhole(j.run)); err != nil {
+		return nil, fmt.Errorf("%s: %w", dir, err)
 	}
 	var log *score.Log
 	if logPath != "" {
@@ -82,7 +84,7 @@ func Judge(city *scenario.City, live *scenario.Live, dir, logPath string) (_ *Re
 	j.result.Seeks, j.result.SeekP50S, j.result.SeekP99S = len(j.seeks), score.Quantile(j.seeks, 0.5), score.Quantile(j.seeks, 0.99)
 	j.result.Finds = len(j.finds)
 	j.result.FindP50S, j.result.FindP99S = score.Quantile(j.finds, 0.5), score.Quantile(j.finds, 0.99)
-	return &j.result, j.checkPromises(dir)
+	return &j.result, j.checkPromises(found.with(cluster.HistoryExtension))
 }
 
 type judge struct {
@@ -91,6 +93,9 @@ type judge struct {
 	run       *trace.Run
 	titles    map[chunk.TrackID]*trace.Title
 	offerings map[int32][]*trace.Offering
+
+	// views is how many the scenario must have, by the entries.
+	views int32
 
 	finds []float64
 
@@ -104,11 +109,7 @@ type judge struct {
 	result   Result
 }
 
-func (j *judge) checkPromises(dir string) error {
-	histories, err := find(dir, cluster.HistoryExtension)
-	if err != nil {
-		return err
-	}
+func (j *judge) checkPromises(histories []string) error {
 	report, err := check.Files(check.DefaultSlack, histories...)
 	if err != nil {
 		return err
@@ -125,16 +126,6 @@ func (j *judge) checkPromises(dir string) error {
 	return j.judgeAdmissions(histories, zero)
 }
 
-func find(dir, extension string) (paths []string, err error) {
-	err = filepath.WalkDir(dir, func(path string, _ fs.DirEntry, err error) error {
-		if filepath.Ext(path) == extension {
-			paths = append(paths, path)
-		}
-		return err
-	})
-	return paths, err
-}
-
 func readAll(paths []string, each func(*trace.Entry)) error {
 	for _, path := range paths {
 		if err := trace.Read(path, each); err != nil {
@@ -149,11 +140,21 @@ func (j *judge) learn(e *trace.Entry) {
 	switch {
 	case e.Run != nil:
 		j.run = e.Run
+	case e.Arrival != nil:
+		j.views = max(j.views, e.Arrival.View+1)
 	case e.Title != nil:
 		j.titles[e.Title.Track] = e.Title
 	case e.Offering != nil:
 		j.offerings[e.Offering.AP] = append(j.offerings[e.Offering.AP], e.Offering)
 	}
+}
+
+func (j *judge) checkScenario() error {
+	otherDigest := j.run.Scenario != "" && j.run.Scenario != digestOf(j.city, j.live)
+	if otherDigest || int(j.views) > len(j.live.Views) {
+		return errors.New("the records are of another scenario")
+	}
+	return nil
 }
 
 func (j *judge) feed(e *trace.Entry) {

@@ -119,7 +119,7 @@ func (d *cacheDrill) run(ctx context.Context) error {
 		}
 	}
 	all.Wait()
-	d.trace.Add(trace.Entry{Run: &trace.Run{Zero: trace.At(d.Zero), End: trace.At(time.Now()), Renditions: d.renditions()}})
+	d.trace.Add(trace.Entry{Run: &trace.Run{Zero: trace.At(d.Zero), End: trace.At(time.Now()), Renditions: d.renditions(), Scenario: digestOf(d.City, d.Live)}})
 	return ctx.Err()
 }
 

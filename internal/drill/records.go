@@ -23,12 +23,8 @@ type records struct {
 
 // openRecords opens a set for the drill itself, and the sets of its vehicles.
 func (d *Drill) openRecords() error {
-	count := 1
-	if d.drives() {
-		count += len(d.options.Live.Vehicles)/d.options.drivers()/vehiclesForEachRecord + 1
-	}
-	for i := range count {
-		dir, name := d.Cluster.Records(), fmt.Sprintf("drill%d.%d", d.options.Machines.This, i)
+	dir := d.Cluster.Records()
+	for _, name := range d.recordNames(d.options.Machines.This) {
 		t, err := trace.Create(dir, name)
 		if err != nil {
 			return err
@@ -41,6 +37,18 @@ func (d *Drill) openRecords() error {
 	}
 	d.records = d.allRecords[0]
 	return nil
+}
+
+// recordNames names the sets of one part of the drill.
+func (d *Drill) recordNames(part int) (names []string) {
+	count := 1
+	if part < d.options.drivers() {
+		count += len(d.options.Live.Vehicles)/d.options.drivers()/vehiclesForEachRecord + 1
+	}
+	for i := range count {
+		names = append(names, fmt.Sprintf("drill%d.%d", part, i))
+	}
+	return names
 }
 
 func (d *Drill) recordsOf(vehicle int) records {

@@ -61,6 +61,8 @@ const (
 const (
 	// Began: a playback began on a version. View, Title, Version, Took.
 	Began Kind = "began"
+	// Addressed: a playback was given its address, or was taken up again there. Digest is the address's. View, Title, Version, Digest.
+	Addressed Kind = "addressed"
 	// Offered: the tablet accepted an offer of placed copies. AP, Number, Track, Chunks, Took.
 	Offered Kind = "offered"
 	// Served: the tablet accepted a whole chunk from one access point, before verifying it. Number

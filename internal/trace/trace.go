@@ -54,6 +54,10 @@ type Run struct {
 	Zero, End Time
 	// Renditions are those that were published.
 	Renditions Renditions
+	// Scenario is a digest of what the entries' indexes stand for, and Files has a pattern for the name of each
+	// record that the run's processes wrote. Earlier releases wrote neither.
+	Scenario string
+	Files    []string
 }
 
 // Renditions is a run of a ladder's rungs: all of them, or one. Elsewhere in a trace, a Rung counts from First.
