@@ -47,6 +47,9 @@ func Polyline(text string, precision int) (Route, error) {
 	if pairs > 1 && 2*pairs == strings.Count(text, `\`) {
 		return Route{}, errors.New("every backslash in the polyline is doubled: it was escaped once too often")
 	}
+	if atlas.HasHeights(text, precision) {
+		return Route{}, errors.New("the polyline seems to have heights: ask the route planner for one without, or send GeoJSON")
+	}
 	course, err := atlas.DecodePolyline(text, precision)
 	return Route{Course: course}, err
 }

@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 	"math"
+	"slices"
 
 	"velmora.example/roadside.git/internal/geo"
 )
@@ -26,7 +27,44 @@ func DecodePolyline(text string, precision int) ([]geo.Position, error) {
 	if precision < UsualPrecision || precision > mostPrecision {
 		return nil, fmt.Errorf("a polyline's precision is from %d to %d, not %d", UsualPrecision, mostPrecision, precision)
 	}
-	var numbers []int64
+	numbers, err := numbersIn(text)
+	if err != nil {
+		return nil, err
+	}
+	course := courseOf(numbers, 2, precision)
+	if err := CheckCourse(course); err != nil {
+		return nil, fmt.Errorf("the polyline, read with a precision of %d: %w", precision, err)
+	}
+	return course, nil
+}
+
+// HasHeights reports whether a polyline looks like one with a third number to each position. Nothing in the code says so. But roads
+// mostly go on as they went, while the wrong reading mixes the axes up, and turns sharply at every position.
+func HasHeights(text string, precision int) bool {
+	const (
+		fewestPositions = 4
+		sharp           = math.Pi / 4
+	)
+	numbers, err := numbersIn(text)
+	if err != nil || len(numbers)%3 != 0 || len(numbers) < 3*fewestPositions {
+		return false
+	}
+	flat, withHeights := meanTurn(courseOf(numbers, 2, precision)), meanTurn(courseOf(numbers, 3, precision))
+	return flat > sharp && withHeights < flat/2
+}
+
+// meanTurn gives the mean change of direction from one step to the next, in radians.
+func meanTurn(course []geo.Position) float64 {
+	course = slices.Compact(course)
+	heading := func(i int) float64 { return math.Atan2(course[i].Lat-course[i-1].Lat, course[i].Lon-course[i-1].Lon) }
+	var sum float64
+	for i := 2; i < len(course); i++ {
+		sum += math.Abs(math.Remainder(heading(i)-heading(i-1), 2*math.Pi))
+	}
+	return sum / float64(max(len(course)-2, 1))
+}
+
+func numbersIn(text string) (numbers []int64, err error) {
 	var bits, shift int64
 	for i := range len(text) {
 		group := int64(text[i]) - firstCharacter
@@ -43,18 +81,20 @@ func DecodePolyline(text string, precision int) ([]geo.Position, error) {
 	if shift > 0 || len(numbers)%2 != 0 {
 		return nil, errors.New("the polyline is cut short")
 	}
-	course := make([]geo.Position, len(numbers)/2)
+	return numbers, nil
+}
+
+// courseOf adds up the steps, each of which has width numbers.
+func courseOf(numbers []int64, width, precision int) []geo.Position {
+	course := make([]geo.Position, len(numbers)/width)
 	scale := math.Pow10(precision)
 	var lon, lat int64
 	for i := range course {
-		lat += numbers[2*i]
-		lon += numbers[2*i+1]
+		lat += numbers[width*i]
+		lon += numbers[width*i+1]
 		course[i] = geo.Position{Lon: float64(lon) / scale, Lat: float64(lat) / scale}
 	}
-	if err := CheckCourse(course); err != nil {
-		return nil, fmt.Errorf("the polyline, read with a precision of %d: %w", precision, err)
-	}
-	return course, nil
+	return course
 }
 
 // EncodePolyline is the reverse of DecodePolyline, at the usual precision.
@@ -65,13 +105,17 @@ func EncodePolyline(course []geo.Position) string {
 		for i, degrees := range []float64{at.Lat, at.Lon} {
 			number := int64(math.Round(degrees * math.Pow10(UsualPrecision)))
 			difference := number - last[i]
-			bits := difference<<1 ^ difference>>63
-			for ; bits >= more; bits >>= bitsEach {
-				text = append(text, byte(firstCharacter+more+bits%more))
-			}
-			text = append(text, byte(firstCharacter+bits))
+			text = appendNumber(text, difference)
 			last[i] = number
 		}
 	}
 	return string(text)
+}
+
+func appendNumber(text []byte, number int64) []byte {
+	bits := number<<1 ^ number>>63
+	for ; bits >= more; bits >>= bitsEach {
+		text = append(text, byte(firstCharacter+more+bits%more))
+	}
+	return append(text, byte(firstCharacter+bits))
 }

@@ -7,6 +7,7 @@ import (
 	"io"
 	"maps"
 	"slices"
+	"time"
 
 	"github.com/spf13/cobra"
 
@@ -14,6 +15,7 @@ import (
 	"velmora.example/roadside.git/internal/fleetapi"
 	"velmora.example/roadside.git/internal/geo"
 	"velmora.example/roadside.git/internal/gtfs"
+	"velmora.example/roadside.git/internal/importer"
 )
 
 func linesCommand() *cobra.Command {
@@ -43,15 +45,16 @@ the origin has. A tablet then takes a route such as {"line": "500", "direction":
 func readLines(paths []string, notes io.Writer) (lines []fleetapi.Line, err error) {
 	examples := map[string][]string{}
 	note := func(what, example string) { examples[what] = append(examples[what], example) }
+	var all []*gtfs.Feed
 	for _, path := range paths {
 		feeds, err := gtfs.Load(path, note)
 		if err != nil {
 			return nil, err
 		}
-		for _, feed := range feeds {
-			lines = append(lines, linesOf(feed, note)...)
-		}
+		all = append(all, feeds...)
 	}
+	year, month, day := time.Now().Date()
+	lines = linesOf(all, time.Date(year, month, day, 0, 0, 0, 0, time.UTC), note)
 	for _, what := range slices.Sorted(maps.Keys(examples)) {
 		fmt.Fprintf(notes, "note: %d %s, such as %q\n", len(examples[what]), what, examples[what][0])
 	}
@@ -61,23 +64,64 @@ func readLines(paths []string, notes io.Writer) (lines []fleetapi.Line, err erro
 	return lines, nil
 }
 
-func linesOf(feed *gtfs.Feed, note gtfs.Noter) (lines []fleetapi.Line) {
-	for _, way := range feed.Ways() {
-		course := withoutWild(way.Course)
-		if err := atlas.CheckCourse(course); err != nil {
-			note("ways dropped: the course can't be followed", way.Line+": "+err.Error())
-			continue
+// linesOf leaves out what has ended before today, unless all has.
+func linesOf(feeds []*gtfs.Feed, today time.Time, note gtfs.Noter) (lines []fleetapi.Line) {
+	if !slices.ContainsFunc(feeds, func(feed *gtfs.Feed) bool { return !feed.EndedBefore(today) }) {
+		note("timetables have ended, and their courses may be out of date", feeds[0].Name)
+		today = time.Time{}
+	}
+	ways := make([][]gtfs.Way, len(feeds))
+	firstFeed, shared := map[string]int{}, map[string]bool{}
+	for i, feed := range feeds {
+		ways[i] = feed.Ways(today)
+		if len(ways[i]) == 0 {
+			note("timetables dropped: they have ended", feed.Name)
 		}
-		if len(course) < len(way.Course) {
-			note("ways mended: positions far from the rest are left out", way.Line)
+		for _, way := range ways[i] {
+			if first, known := firstFeed[way.Route]; known {
+				shared[way.Route] = first != i
+			} else {
+				firstFeed[way.Route] = i
+			}
 		}
-		if !way.HasShape {
-			note("ways have no shape, and go straight from stop to stop", way.Line)
+	}
+	for i := range feeds {
+		for _, way := range ways[i] {
+			course := courseOf(way, note)
+			if err := atlas.CheckCourse(course); err != nil {
+				note("ways dropped: the course can't be followed", way.Line+": "+err.Error())
+				continue
+			}
+			line := atlas.Line{Name: way.Line, ID: way.Route, Direction: way.Direction, Towards: way.Towards}
+			if shared[way.Route] {
+				line.ID = fmt.Sprintf("%d/%s", i+1, way.Route)
+				note("ways have their timetable's number before their ID, which is another timetable's too", line.ID)
+			}
+			lines = append(lines, fleetapi.Line{Line: line, Polyline: atlas.EncodePolyline(course)})
 		}
-		line := atlas.Line{Name: way.Line, ID: way.Route, Direction: way.Direction, Towards: way.Towards}
-		lines = append(lines, fleetapi.Line{Line: line, Polyline: atlas.EncodePolyline(course)})
 	}
 	return lines
+}
+
+// courseOf gives a way's shape if that passes its stops, and else the stops.
+func courseOf(way gtfs.Way, note gtfs.Noter) []geo.Position {
+	shape, stops := withoutWild(way.Shape), withoutWild(way.Stops)
+	if len(shape) < len(way.Shape) || len(stops) < len(way.Stops) {
+		note("ways mended: positions far from the rest are left out", way.Line)
+	}
+	if len(shape) < 2 {
+		note("ways have no shape, and go straight from stop to stop", way.Line)
+		return stops
+	}
+	course, fits := importer.Orient(shape, stops)
+	if !fits {
+		note("ways go straight from stop to stop: their shape misses their stops", way.Line)
+		return stops
+	}
+	if !slices.Equal(course, shape) {
+		note("ways mended: their shape is drawn the other way", way.Line)
+	}
+	return course
 }
 
 func withoutWild(course []geo.Position) []geo.Position {

@@ -1,16 +1,19 @@
 package cli
 
 import (
+	"io"
 	"os"
 	"path/filepath"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
 	"velmora.example/roadside.git/internal/atlas"
 	"velmora.example/roadside.git/internal/fleetapi"
 	"velmora.example/roadside.git/internal/geo"
+	"velmora.example/roadside.git/internal/gtfs"
 )
 
 func TestLinesTakeTheirUsualCourse(t *testing.T) {
@@ -41,4 +44,64 @@ func TestLinesTakeTheirUsualCourse(t *testing.T) {
 	}, lines)
 	require.Contains(t, notes.String(), "1 ways mended")
 	require.Contains(t, notes.String(), "1 ways have no shape")
+}
+
+// feedOf writes a timetable of line 7, whose trips are "service,direction,shape". Direction 0 goes north from a to b.
+func feedOf(t *testing.T, trips ...string) string {
+	t.Helper()
+	dir := t.TempDir()
+	files := map[string]string{
+		"stops.txt":      "stop_id,stop_lon,stop_lat\na,10,50\nb,10,50.02\n",
+		"routes.txt":     "route_id,route_short_name,route_type\nr,7,3\n",
+		"trips.txt":      "route_id,trip_id,service_id,direction_id,shape_id\n",
+		"stop_times.txt": "trip_id,arrival_time,stop_id,stop_sequence\n",
+		"calendar.txt": "service_id,monday,tuesday,wednesday,thursday,friday,saturday,sunday,start_date,end_date\n" +
+			"old,1,1,1,1,1,1,1,20200101,20201231\nnow,1,1,1,1,1,1,1,20210101,22001231\nnext,1,1,1,1,1,1,1,22010101,22011231\n",
+		"calendar_dates.txt": "service_id,date,exception_type\n",
+		"shapes.txt": "shape_id,shape_pt_lon,shape_pt_lat,shape_pt_sequence\nstraight,10,50,1\nstraight,10,50.02,2\n" +
+			"bent,10,50,1\nbent,10.01,50.01,2\nbent,10,50.02,3\naway,10.05,50,1\naway,10.05,50.02,2\n",
+	}
+	for day := range 17 {
+		files["calendar_dates.txt"] += time.Date(2021, 1, 1+day, 0, 0, 0, 0, time.UTC).Format("now,20060102,") + "2\n"
+	}
+	for i, trip := range trips {
+		id, from, to := string(rune('A'+i)), "a", "b"
+		if strings.Contains(trip, ",1,") {
+			from, to = to, from
+		}
+		files["trips.txt"] += "r," + id + "," + trip + "\n"
+		files["stop_times.txt"] += id + ",08:00:00," + from + ",1\n" + id + ",08:10:00," + to + ",2\n"
+	}
+	for name, text := range files {
+		require.NoError(t, os.WriteFile(filepath.Join(dir, name), []byte(text), 0o600))
+	}
+	return dir
+}
+
+func TestALineFollowsTheCourseThatItsBusesTakeNow(t *testing.T) {
+	a, bend, b := geo.Position{Lon: 10, Lat: 50}, geo.Position{Lon: 10.01, Lat: 50.01}, geo.Position{Lon: 10, Lat: 50.02}
+	for trips, want := range map[string][]geo.Position{
+		"now,1,bent": {b, bend, a}, "now,1,straight": {b, a}, "now,0,away": {a, b},
+		"old,0,straight old,0,straight now,0,bent":   {a, bend, b},
+		"next,0,straight next,0,straight now,0,bent": {a, bend, b},
+	} {
+		lines, err := readLines([]string{feedOf(t, strings.Fields(trips)...)}, io.Discard)
+		require.NoError(t, err)
+		require.Len(t, lines, 1)
+		require.Equal(t, atlas.EncodePolyline(want), lines[0].Polyline, trips)
+	}
+}
+
+func TestTwoTimetablesKeepTheirLinesApart(t *testing.T) {
+	lines, err := readLines([]string{feedOf(t, "now,0,bent"), feedOf(t, "now,0,straight"), feedOf(t, "old,0,bent")}, io.Discard)
+	require.NoError(t, err)
+	require.Len(t, lines, 2)
+	require.Equal(t, []string{"1/r", "2/r"}, []string{lines[0].ID, lines[1].ID})
+}
+
+func TestTheBusiestDayMayFollowALongHoliday(t *testing.T) {
+	feeds, err := gtfs.Load(feedOf(t, "now,0,bent"), func(_, _ string) {})
+	require.NoError(t, err)
+	day, _ := feeds[0].BusiestDay()
+	require.Equal(t, "2021-01-18", day.Format(time.DateOnly))
 }

@@ -83,7 +83,7 @@ func (r planRun) plan(out io.Writer, dir string) error {
 		s.MissShareBound, err = plan.Bound(in)
 	}
 	if err == nil && r.out != "" {
-		err = os.WriteFile(r.out, encoded, 0o644)
+		err = writePlacement(r.out, city, encoded)
 	}
 	if err == nil && r.picture != "" {
 		err = os.WriteFile(r.picture, picture.SVG(in, p), 0o644)

@@ -38,6 +38,7 @@ func TestPlanWritesItsPlacementAndPicture(t *testing.T) {
 
 	encoded, err := os.ReadFile(file)
 	require.NoError(t, err)
+	_, encoded, _ = bytes.Cut(encoded, []byte("\n")) // the line that names the sites
 	require.Len(t, encoded, summary.Bytes)
 	p, err := placement.Decode(encoded)
 	require.NoError(t, err)

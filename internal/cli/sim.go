@@ -4,19 +4,15 @@ import (
 	"context"
 	"encoding/json"
 	"errors"
-	"fmt"
 	"io"
 	"log/slog"
-	"os"
 	"slices"
 	"time"
 
 	"github.com/spf13/cobra"
 
-	"velmora.example/roadside.git/internal/durable"
 	"velmora.example/roadside.git/internal/fleetapi"
 	"velmora.example/roadside.git/internal/history"
-	"velmora.example/roadside.git/internal/placement"
 	"velmora.example/roadside.git/internal/plan"
 	"velmora.example/roadside.git/internal/rollout"
 	"velmora.example/roadside.git/internal/scenario"
@@ -102,7 +98,7 @@ func (r *simRun) simulate(ctx context.Context, w io.Writer, dir string) error {
 	}
 	city, live, err := scenario.Load(dir)
 	if err == nil && r.from != "" {
-		opt.First, err = readPlacement(r.from)
+		opt.First, err = readPlacement(r.from, city)
 	}
 	if err != nil {
 		return err
@@ -134,7 +130,7 @@ func (r *simRun) simulate(ctx context.Context, w io.Writer, dir string) error {
 		err = errors.Join(err, opt.Log.Close())
 	}
 	if err == nil && r.out != "" {
-		err = os.WriteFile(r.out, result.Last.Encode(), 0o644)
+		err = writePlacement(r.out, city, result.Last.Encode())
 	}
 	if err != nil {
 		return err
@@ -143,17 +139,4 @@ func (r *simRun) simulate(ctx context.Context, w io.Writer, dir string) error {
 		return json.NewEncoder(w).Encode(result)
 	}
 	return result.WriteSummary(w)
-}
-
-func readPlacement(path string) (*placement.Placement, error) {
-	const mostBytes = 256 << 20 // as much as a history's line, which holds one too
-	encoded, err := durable.ReadFile(path, mostBytes)
-	if err != nil {
-		return nil, err
-	}
-	p, err := placement.Decode(encoded)
-	if err != nil {
-		return nil, fmt.Errorf("%s: %w", path, err)
-	}
-	return p, nil
 }

@@ -25,6 +25,8 @@ const (
 	maxDistrict = 128
 	// maxStorageGB keeps a disk's bytes, and a fleet's, within an int64.
 	maxStorageGB = 3e4
+	// maxBackhaulMbps is a list's limit too. It keeps the planner's sums finite.
+	maxBackhaulMbps = 1e9
 )
 
 // amend changes the roster, and that is the given step of the context's command, if it has one. A long change is
@@ -143,8 +145,8 @@ func checkSite(s fleetapi.Site) error {
 		return trust.CheckName(s.Name)
 	case !(math.Abs(s.Lon) <= 180 && math.Abs(s.Lat) <= 90):
 		return fmt.Errorf("%q is at longitude %g and latitude %g, which is not on the globe", s.Name, s.Lon, s.Lat)
-	case s.StorageGB < 0 || s.StorageGB > maxStorageGB || s.BackhaulMbps < 0:
-		return fmt.Errorf("%q must have from 0 to %g GB of storage, and a backhaul that is not negative", s.Name, maxStorageGB)
+	case s.StorageGB < 0 || s.StorageGB > maxStorageGB || s.BackhaulMbps < 0 || s.BackhaulMbps > maxBackhaulMbps:
+		return fmt.Errorf("%q must have from 0 to %g GB of storage, and a backhaul from 0 to %g Mbps", s.Name, maxStorageGB, maxBackhaulMbps)
 	case len(s.District) > maxDistrict:
 		return fmt.Errorf("the district of %q is longer than %d bytes", s.Name, maxDistrict)
 	}

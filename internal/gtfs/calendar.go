@@ -37,7 +37,34 @@ func (c Calendar) Runs(service string, day time.Time) bool {
 	})
 }
 
-// BusiestDay gives the earliest day with the most departures, among the two weeks after each day on which a service begins.
+// lastDays gives the day after which each service surely runs no more.
+func (c Calendar) lastDays() map[string]time.Time {
+	last := map[string]time.Time{}
+	reach := func(service string, day time.Time) {
+		if day.After(last[service]) {
+			last[service] = day
+		}
+	}
+	for service, weeks := range c.weekly {
+		for _, w := range weeks {
+			reach(service, w.last)
+		}
+	}
+	for exception, runs := range c.exceptions {
+		if runs {
+			reach(exception.service, time.Unix(exception.day, 0))
+		}
+	}
+	return last
+}
+
+// EndedBefore reports whether no trip runs on a day or later.
+func (f *Feed) EndedBefore(day time.Time) bool {
+	last := f.lastDays()
+	return !slices.ContainsFunc(f.Trips, func(trip *Trip) bool { return !last[trip.Service].Before(day) })
+}
+
+// BusiestDay gives the earliest day with the most departures, among the two weeks after each day on which a service begins or comes back.
 func (f *Feed) BusiestDay() (busiest time.Time, found bool) {
 	departures := map[string]int{}
 	for _, trip := range f.Trips {
@@ -45,7 +72,13 @@ func (f *Feed) BusiestDay() (busiest time.Time, found bool) {
 	}
 	var most int
 	var day time.Time
-	for _, landmark := range slices.SortedFunc(slices.Values(f.landmarks), time.Time.Compare) {
+	landmarks := slices.Clone(f.landmarks)
+	for exception, runs := range f.exceptions {
+		if !runs {
+			landmarks = append(landmarks, time.Unix(exception.day, 0).UTC().AddDate(0, 0, 1))
+		}
+	}
+	for _, landmark := range slices.SortedFunc(slices.Values(landmarks), time.Time.Compare) {
 		if day.Before(landmark) {
 			day = landmark
 		}

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"maps"
 	"slices"
+	"time"
 
 	"velmora.example/roadside.git/internal/geo"
 )
@@ -22,39 +23,52 @@ type Heading struct {
 // Way is the usual course of the trips with one heading.
 type Way struct {
 	Heading
-	// Course is the shape, or else the stops. Its positions may be wild.
-	Course   []geo.Position
-	HasShape bool
-	// Departures counts the heading's trips, on whichever days they run.
-	Departures int
+	// Shape may be empty. Its positions and the stops' may be wild.
+	Shape, Stops []geo.Position
+	departures   frequency
 }
 
-// Ways gives one way for each heading, the most frequent first.
-func (f *Feed) Ways() []Way {
+// frequency counts departures: those of the coming week, and those that are listed for any day.
+type frequency struct{ thisWeek, listed int }
+
+func (f frequency) plus(other frequency) frequency {
+	return frequency{f.thisWeek + other.thisWeek, f.listed + other.listed}
+}
+
+func (f frequency) compare(other frequency) int {
+	return cmp.Or(cmp.Compare(f.thisWeek, other.thisWeek), cmp.Compare(f.listed, other.listed))
+}
+
+// Ways gives one way for each heading, the most frequent in the week from a day first. Trips that have ended by then don't count.
+func (f *Feed) Ways(from time.Time) []Way {
 	type pattern struct {
 		Heading
 		course string
 	}
 	ways := map[Heading]*Way{}
-	departures, most := map[pattern]int{}, map[Heading]int{}
+	departures, most := map[pattern]frequency{}, map[Heading]frequency{}
+	lastDays := f.lastDays()
 	for _, trip := range f.Trips {
+		if lastDays[trip.Service].Before(from) {
+			continue
+		}
 		heading := trip.Heading
 		last := f.Stops[trip.Calls[len(trip.Calls)-1].Stop]
 		heading.Towards = cmp.Or(heading.Towards, last.Name, last.ID)
 		way := cmp.Or(ways[heading], &Way{Heading: heading})
 		ways[heading] = way
 
-		course, hasShape := f.courseOf(trip)
+		shape, stops := f.Shapes[trip.Shape], f.stopsOf(trip)
 		p := pattern{heading, trip.Shape}
-		if !hasShape {
-			p.course = fmt.Sprint(course)
+		if len(shape) < 2 {
+			p.course = fmt.Sprint(stops)
 		}
-		n := max(len(trip.Departures), 1)
-		way.Departures += n
-		departures[p] += n
-		if departures[p] > most[heading] {
+		n := f.frequencyOf(trip, from)
+		way.departures = way.departures.plus(n)
+		departures[p] = departures[p].plus(n)
+		if departures[p].compare(most[heading]) > 0 {
 			most[heading] = departures[p]
-			way.Course, way.HasShape = course, hasShape
+			way.Shape, way.Stops = shape, stops
 		}
 	}
 	var list []Way
@@ -64,17 +78,24 @@ func (f *Feed) Ways() []Way {
 	return list
 }
 
+func (f *Feed) frequencyOf(trip *Trip, from time.Time) frequency {
+	n := frequency{listed: max(len(trip.Departures), 1)}
+	for day := range 7 {
+		if f.Runs(trip.Service, from.AddDate(0, 0, day)) {
+			n.thisWeek += n.listed
+		}
+	}
+	return n
+}
+
 func byFrequency(a, b *Way) int {
-	return cmp.Or(cmp.Compare(b.Departures, a.Departures),
+	return cmp.Or(b.departures.compare(a.departures),
 		cmp.Compare(a.Route, b.Route), cmp.Compare(a.Direction, b.Direction), cmp.Compare(a.Towards, b.Towards))
 }
 
-func (f *Feed) courseOf(trip *Trip) (course []geo.Position, hasShape bool) {
-	if shape := f.Shapes[trip.Shape]; len(shape) >= 2 {
-		return shape, true
-	}
+func (f *Feed) stopsOf(trip *Trip) (stops []geo.Position) {
 	for _, call := range trip.Calls {
-		course = append(course, f.Stops[call.Stop].Position)
+		stops = append(stops, f.Stops[call.Stop].Position)
 	}
-	return course, false
+	return stops
 }

@@ -65,6 +65,9 @@ func (j *job) readRegisteredAPs(registry Registry) error {
 		return err
 	}
 	list.entries = without(list.entries, wild)
+	if err := registry.checkRegion(list.entries); err != nil {
+		return fmt.Errorf("%s %w", j.APs, err)
+	}
 	if err := registry.rename(j.city.APs, list.install()); err != nil {
 		return err
 	}

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"maps"
 	"math"
+	"regexp"
 	"slices"
 	"strings"
 
@@ -66,10 +67,34 @@ func eventOf(heading, word string) event {
 	}
 	for _, kind := range eventStems {
 		if slices.ContainsFunc(kind.stems, func(stem string) bool { return strings.Contains(key, stem) }) {
-			return kind.event
+			return kind.event.unlessUndone(word)
 		}
 	}
 	return otherEvent
+}
+
+var (
+	// wordPart splits "ConnectionLost" and "CONNECTION_LOST" alike.
+	wordPart   = regexp.MustCompile(`[A-Z]?[a-z]+|[A-Z]+`)
+	joinedWord = regexp.MustCompile(`(?i)^(connected|associated|joined|roamed|authenticated)$`)
+	undoing    = regexp.MustCompile(`(?i)^(not?|non|lost|loss|closed?|drop(ped)?|down|end(s|ing)?|reset|broken|expired?|aborted|terminat.*|(un|not|non)(assoc|connect|join|auth).*)$`)
+)
+
+// unlessUndone reads "Connection lost" and "not associated" as the leavings that they are.
+// In "Connected to West End" the joining is complete, and the rest is a name.
+func (e event) unlessUndone(text string) event {
+	if e != joining && e != authenticating {
+		return e
+	}
+	for _, word := range wordPart.FindAllString(text, -1) {
+		if undoing.MatchString(word) {
+			return leaving
+		}
+		if joinedWord.MatchString(word) {
+			break
+		}
+	}
+	return e
 }
 
 // logRow is a row of a log. Each time is NaN if the row doesn't give it.
@@ -131,7 +156,7 @@ func (j *job) readAssociations(path string) ([]*recording, error) {
 	if err = cmp.Or(err, clock.check(path)); err != nil {
 		return nil, err
 	}
-	r := &recording{file: path}
+	r := &recording{file: path, shifts: clock.shifts}
 	if len(rows) == 0 {
 		return []*recording{r}, nil
 	}

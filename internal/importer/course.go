@@ -16,6 +16,8 @@ type course struct {
 	points []geo.Point
 	metres []float64 // along the line, up to each point
 	calls  []int     // the point of each call
+	// astrayM sums how far the stops lie from a shape, and how far they go back along it.
+	astrayM float64
 }
 
 func (c *course) extend(points ...geo.Point) {
@@ -65,10 +67,13 @@ func courseAlong(shape, stops []geo.Point) (c *course, fits bool) {
 		limit = choice[i][limit]
 		on[i] = limit
 	}
-	c = &course{}
+	c = &course{astrayM: least[segments-1]}
 	for i, stop := range stops {
 		if i > 0 {
 			c.extend(shape[on[i-1]+1 : on[i]+1]...)
+		}
+		if i > 0 && on[i] == on[i-1] {
+			c.astrayM += max(shape[on[i]].Distance(stops[i-1])-shape[on[i]].Distance(stop), 0)
 		}
 		c.call(stop.NearestOn(shape[on[i]], shape[on[i]+1]))
 	}
@@ -82,6 +87,26 @@ func courseAlong(shape, stops []geo.Point) (c *course, fits bool) {
 		worst = 0
 	}
 	return c, least[segments-1]-worst <= stopReachM*float64(len(stops))
+}
+
+// Orient gives a shape in the direction of a trip's stops, and reports whether it then passes them.
+// Some feeds have one shape for both directions.
+func Orient(shape, stops []geo.Position) (oriented []geo.Position, fits bool) {
+	plane := geo.PlaneAt(shape[0].Lon, shape[0].Lat)
+	points := func(positions []geo.Position) (all []geo.Point) {
+		for _, at := range positions {
+			all = append(all, plane.Point(at.Lon, at.Lat))
+		}
+		return all
+	}
+	reversed := slices.Clone(shape)
+	slices.Reverse(reversed)
+	along, fits := courseAlong(points(shape), points(stops))
+	against, fitsAgainst := courseAlong(points(reversed), points(stops))
+	if fitsAgainst && 2*against.astrayM+stopReachM < along.astrayM {
+		return reversed, true
+	}
+	return shape, fits
 }
 
 // timed puts times to the course. Between two calls with times the speed is even. A call at which no

@@ -15,7 +15,12 @@ type recording struct {
 	vehicles []recorded
 	// day is the midnight of the only day on which the run may begin, or nil for any.
 	day *float64
+	// shifts is empty if its times name no zone.
+	shifts shifts
 }
+
+// local gives what a clock on the wall showed at one of the recording's times.
+func (r *recording) local(at float64) float64 { return at + r.shifts.near(at) }
 
 type recorded struct {
 	name       string
@@ -52,7 +57,7 @@ func (j *job) cutPeriods() error {
 		}
 		before, during := j.history.add(r, start-j.HistoryS, prefix), j.run.add(r, start, prefix)
 		j.tell(r.file, "the run begins at %s, with %d vehicles; history is the %.0f s before, with %d; other times are dropped",
-			wallClock(start), during, j.HistoryS, before)
+			wallClock(r.local(start)), during, j.HistoryS, before)
 	}
 	return nil
 }

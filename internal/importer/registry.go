@@ -66,9 +66,9 @@ type likeness int
 
 const (
 	sameNameAndPlace likeness = iota
-	samePlaceUnnamed          // one of the two has no name of its own
-	samePlaceOtherName
 	sameNameNearby
+	samePlaceUnnamed // one of the two has no name of its own
+	samePlaceOtherName
 	nearbyUnnamed
 	sameNameElsewhere
 )
@@ -115,8 +115,7 @@ func (r Registry) rename(listed []scenario.AP, labels map[int32][]string) error 
 func (r Registry) settle(p pairing) (same, inDoubt bool) {
 	switch p.likeness {
 	case samePlaceOtherName, nearbyUnnamed:
-		replaced := r.APs[p.registered].Retired
-		return r.Match == ByPosition && !replaced, r.Match == Refuse && !replaced
+		return r.Match == ByPosition, r.Match == Refuse
 	case sameNameElsewhere:
 		return r.Match == ByName, r.Match == Refuse
 	}
@@ -149,9 +148,18 @@ func (r Registry) pairings(listed []scenario.AP, labels map[int32][]string) (all
 				all = append(all, pairing{i, int(other), how, metres})
 			}
 		}
-		for _, other := range byName[nameKey(ap.Name)] {
-			all = append(all, pairing{i, other, sameNameElsewhere, at.Distance(r.APs[other].Position)})
+		for _, name := range own {
+			for _, other := range byName[name] {
+				all = append(all, pairing{i, other, sameNameElsewhere, at.Distance(r.APs[other].Position)})
+			}
 		}
+	}
+	// A mast may have a retired access point and the one that replaced it.
+	retired := func(p pairing) int {
+		if r.APs[p.registered].Retired {
+			return 1
+		}
+		return 0
 	}
 	otherName := func(p pairing) int {
 		if listed[p.listed].Name == r.APs[p.registered].Name {
@@ -160,7 +168,7 @@ func (r Registry) pairings(listed []scenario.AP, labels map[int32][]string) (all
 		return 1
 	}
 	slices.SortStableFunc(all, func(a, b pairing) int {
-		return cmp.Or(cmp.Compare(a.likeness, b.likeness), cmp.Compare(a.metres, b.metres), otherName(a)-otherName(b))
+		return cmp.Or(cmp.Compare(a.likeness, b.likeness), retired(a)-retired(b), cmp.Compare(a.metres, b.metres), otherName(a)-otherName(b))
 	})
 	return all
 }
@@ -188,7 +196,7 @@ func (r Registry) disagreement(listed []scenario.AP, doubtful []pairing) error {
 	name := listed[p.listed].Name
 	example := fmt.Sprintf("%.60q is listed %.0f m from where %.60q is registered", name, p.metres, r.APs[p.registered].Name)
 	if p.likeness == sameNameElsewhere {
-		example = fmt.Sprintf("%.60q is listed %.0f m from where it is registered", name, p.metres)
+		example = fmt.Sprintf("%.60q is listed %.0f m from where it is registered", r.APs[p.registered].Name, p.metres)
 	}
 	return fmt.Errorf("the names and positions disagree with the registered ones for %d of %d access points, so nothing was changed: %s. "+
 		"Give --match name if the names are right (a known one moves, and another is new), or --match position if they have changed",
@@ -211,6 +219,28 @@ func (r Registry) nameTheNew(listed []scenario.AP, names []string) {
 		}
 		taken[names[i]] = true
 	}
+}
+
+// checkRegion fails for an entry that can't be in the city of the registered access points. Each keeps its index for good.
+func (r Registry) checkRegion(entries []listedAP) error {
+	if len(r.APs) == 0 {
+		return nil
+	}
+	nodes := make([]scenario.Node, len(r.APs))
+	for i, ap := range r.APs {
+		nodes[i] = scenario.Node{Lon: ap.Lon, Lat: ap.Lat}
+	}
+	extent := scenario.ExtentOf(nodes)
+	for _, entry := range entries {
+		if err := extent.CheckAxes(entry.Lon, entry.Lat); err != nil {
+			return fmt.Errorf("%s (%.60s): %w", entry.where, entry.label(), err)
+		}
+		if !slices.ContainsFunc(r.APs, func(ap Registered) bool { return ap.Distance(entry.Position) <= geo.RegionM }) {
+			return fmt.Errorf("%s (%.60s): lon %v, lat %v is far from every registered access point: are the two swapped? "+
+				"If it is right, register one there by itself first", entry.where, entry.label(), entry.Lon, entry.Lat)
+		}
+	}
+	return nil
 }
 
 // column gives the one of a list's labels under which most of its entries are registered nearby, or -1.

@@ -42,7 +42,27 @@ type clock struct {
 	order  string
 	layout string // the last that fitted
 	offset *int
+	shifts shifts
 	small  smallNumbers
+}
+
+// Clocks change on a quarter of an hour.
+const quarterHourS = 900
+
+// shifts says how far local time is ahead of a file's clock, in each quarter of an hour that the file has a time in.
+type shifts map[float64]float64
+
+// near gives the shift at the file's nearest time within a day.
+func (s shifts) near(at float64) float64 {
+	quarter := math.Floor(at / quarterHourS)
+	for away := 0.0; away <= daySeconds/quarterHourS && len(s) > 0; away++ {
+		for _, other := range [...]float64{quarter + away, quarter - away} {
+			if shift, known := s[other]; known {
+				return shift
+			}
+		}
+	}
+	return 0
 }
 
 // given reports whether a row has a time. Databases write zeros for none.
@@ -79,11 +99,16 @@ func (c *clock) read(row *table.Row, column int) float64 {
 		row.Fail(column, "is not a time such as 2027-01-31 17:05:09, with a date and seconds, nor seconds since 1970")
 		return 0
 	}
-	if c.offset == nil {
-		_, offset := at.Zone()
-		c.offset = &offset
+	zone, offset := at.Zone()
+	if strings.HasPrefix(zone, "GMT") && !strings.Contains(c.layout, "Z07") {
+		at = at.Add(-time.Duration(offset) * time.Second) // Go reads GMT+1 as the zone, but leaves the time as if in UTC.
 	}
-	return float64(at.UnixMilli())/1000 + float64(*c.offset)
+	if c.offset == nil {
+		c.offset, c.shifts = &offset, shifts{}
+	}
+	seconds := float64(at.UnixMilli())/1000 + float64(*c.offset)
+	c.shifts[math.Floor(seconds/quarterHourS)] = float64(offset - *c.offset)
+	return seconds
 }
 
 // rewrite drops commas, and puts the year first.

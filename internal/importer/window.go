@@ -33,7 +33,7 @@ func (j *job) fitToRecordings() {
 	for _, r := range j.recordings {
 		times := r.activity().times
 		if day := j.dayOf(r); day != nil {
-			times = slices.DeleteFunc(times, func(at float64) bool { return at < *day || at > *day+daySeconds })
+			times = slices.DeleteFunc(times, func(at float64) bool { return r.local(at) < *day || r.local(at) > *day+daySeconds })
 		}
 		longest = max(longest, longestStretch(times))
 	}
@@ -68,8 +68,8 @@ func (j *job) dayOf(r *recording) *float64 {
 func (j *job) chooseStart(r *recording) (float64, error) {
 	a, day := r.activity(), j.dayOf(r)
 	var best, most float64
-	for _, start := range j.startsToTry(a) {
-		if day != nil && (start < *day || start >= *day+daySeconds) {
+	for _, start := range j.startsToTry(r, a) {
+		if day != nil && (r.local(start) < *day || r.local(start) >= *day+daySeconds) {
 			continue
 		}
 		if busy := min(a.mean(start-j.HistoryS, start), a.mean(start+j.WarmupS, start+j.WarmupS+j.ScoredS)); busy > most*1.001+1e-6 {
@@ -78,19 +78,20 @@ func (j *job) chooseStart(r *recording) (float64, error) {
 	}
 	if most == 0 {
 		return 0, fmt.Errorf("%s: no start fits the date and time asked for: its traffic, from %s to %s, must fall in both history and the scored window",
-			r.file, wallClock(a.times[0]), wallClock(a.times[len(a.times)-1]))
+			r.file, wallClock(r.local(a.times[0])), wallClock(r.local(a.times[len(a.times)-1])))
 	}
 	return best, nil
 }
 
 // startsToTry lists, in order, the starts at which history or the run lines up with some leg's beginning or end.
-func (j *job) startsToTry(a activity) (starts []float64) {
+func (j *job) startsToTry(r *recording, a activity) (starts []float64) {
 	for i, at := range a.times {
 		if i > 0 && at-a.times[i-1] < 1 {
 			continue
 		}
 		if j.timeOfDay != nil {
-			starts = append(starts, math.Floor(at/daySeconds)*daySeconds+*j.timeOfDay)
+			wall := math.Floor(r.local(at)/daySeconds)*daySeconds + *j.timeOfDay
+			starts = append(starts, wall-r.shifts.near(wall-r.shifts.near(at)))
 		} else {
 			starts = append(starts, math.Floor(at), math.Floor(at+j.HistoryS), math.Floor(at-j.WarmupS-j.ScoredS))
 		}

@@ -157,3 +157,24 @@ func FuzzRead(f *testing.F) {
 		}
 	})
 }
+
+func TestAlleysAndTagsForOneDirection(t *testing.T) {
+	for tags, want := range map[string][2]bool{
+		"highway=service service=alley":                                       {true, true},
+		"highway=service service=busway":                                      {true, true},
+		"highway=service service=driveway":                                    {false, false},
+		"highway=primary oneway=yes bus:lanes:backward=designated|designated": {true, true},
+		"highway=primary motor_vehicle:backward=no":                           {true, false},
+		"highway=primary access:forward=no":                                   {false, true},
+		"highway=primary motor_vehicle:backward=no bus=yes":                   {true, true},
+		"highway=primary motor_vehicle:backward=no lanes:bus:backward=1":      {true, true},
+	} {
+		way := osm.Way{Tags: map[string]string{}}
+		for tag := range strings.FieldsSeq(tags) {
+			key, value, _ := strings.Cut(tag, "=")
+			way.Tags[key] = value
+		}
+		forward, backward := way.Directions()
+		require.Equal(t, want, [2]bool{forward, backward}, tags)
+	}
+}

@@ -22,6 +22,9 @@ var (
 	}
 	paths = []string{"pedestrian", "track", "path", "cycleway", "footway"}
 
+	// yards are the kinds of service road that lead nowhere.
+	yards = []string{"driveway", "parking_aisle", "parking", "drive-through", "emergency_access", "slipway", "yard"}
+
 	opening = []string{"yes", "designated", "permissive", "official"}
 	closing = []string{"no", "private", "agricultural", "forestry", "agricultural;forestry", "emergency", "military", "delivery", "permit"}
 )
@@ -36,8 +39,8 @@ func (w Way) Directions() (forward, backward bool) {
 	for _, m := range []mode{car, bus} {
 		if w.opensTo(m) {
 			along, against := w.directionsOf(m)
-			forward = forward || along
-			backward = backward || against
+			forward = forward || along && !w.bans(m, "forward")
+			backward = backward || against && !w.bans(m, "backward")
 		}
 	}
 	return forward, backward
@@ -69,8 +72,23 @@ func (w Way) opensTo(m mode) bool {
 	if rule == "" {
 		rule = w.Tags["access"]
 	}
-	isYard := w.Tags["service"] != "" && w.Tags["service"] != "bus"
-	return !isYard && !slices.Contains(closing, rule)
+	return !slices.Contains(yards, w.Tags["service"]) && !slices.Contains(closing, rule)
+}
+
+// bans reports whether a tag closes one direction to a mode, and none that is more specific opens it.
+func (w Way) bans(m mode, direction string) bool {
+	if m[0] == "bus" && w.hasLaneTag(direction) {
+		return false
+	}
+	for _, key := range slices.Concat(m, mode{"access"}) {
+		if value := w.Tags[key+":"+direction]; value != "" {
+			return slices.Contains(closing, value)
+		}
+		if slices.Contains(opening, w.Tags[key]) {
+			return false
+		}
+	}
+	return false
 }
 
 func (w Way) directionsOf(m mode) (forward, backward bool) {
@@ -96,9 +114,15 @@ func (w Way) hasBusLane(direction string) bool {
 			return true
 		}
 	}
+	return w.hasLaneTag(direction)
+}
+
+// hasLaneTag reports whether a tag that names a direction gives buses a lane in it.
+func (w Way) hasLaneTag(direction string) bool {
 	for _, key := range bus[:2] {
 		lanes := w.Tags["lanes:"+key+":"+direction]
-		if lanes != "" && lanes != "0" || slices.Contains(opening, w.Tags[key+":"+direction]) || w.Tags[key+":lanes:"+direction] == "designated" {
+		designated := slices.Contains(strings.Split(w.Tags[key+":lanes:"+direction], "|"), "designated")
+		if lanes != "" && lanes != "0" || slices.Contains(opening, w.Tags[key+":"+direction]) || designated {
 			return true
 		}
 	}

@@ -24,7 +24,7 @@ var upgrades = []struct {
 	apply upgrade
 }{
 	{"twice the disk", forEachAP(func(ap *scenario.AP) { ap.StorageGB *= 2 })},
-	{"twice the backhaul", forEachAP(func(ap *scenario.AP) { ap.BackhaulMbps *= 2 })},
+	{"twice the backhaul", doubleBackhaul},
 	{"a quarter more access points", addAPs},
 }
 
@@ -36,6 +36,17 @@ func forEachAP(change func(*scenario.AP)) upgrade {
 		}
 		return city, live
 	}
+}
+
+// doubleBackhaul also doubles the rates that events set, which would otherwise undo it.
+func doubleBackhaul(city scenario.City, live scenario.Live, scores []score.Shares) (scenario.City, scenario.Live) {
+	live.Events = slices.Clone(live.Events)
+	for i, event := range live.Events {
+		if event.Kind == scenario.Backhaul {
+			live.Events[i].Value *= 2
+		}
+	}
+	return forEachAP(func(ap *scenario.AP) { ap.BackhaulMbps *= 2 })(city, live, scores)
 }
 
 // addAPs puts a twin beside each of the quarter of access points with the most late chunks. A scenario
@@ -50,12 +61,30 @@ func addAPs(city scenario.City, live scenario.Live, scores []score.Shares) (scen
 		t.of[int32(ap)], city.APs = int32(len(city.APs)), append(city.APs, twin)
 	}
 	city.History.Vehicles, live.Vehicles = t.share(city.History.Vehicles), t.share(live.Vehicles)
+	live.Events = t.suffer(live.Events)
 	return city, live
 }
 
 type twins struct {
 	city *scenario.City
 	of   map[int32]int32
+}
+
+// suffer gives a twin what befalls its site's power and backhaul. A damaged disk is the original's alone.
+func (t twins) suffer(events []scenario.Event) (all []scenario.Event) {
+	for _, event := range events {
+		all = append(all, event)
+		twin, has := t.of[event.Target]
+		if !has || !slices.Contains([]scenario.EventKind{scenario.APDown, scenario.APUp, scenario.APWiped, scenario.Backhaul}, event.Kind) {
+			continue
+		}
+		event.Target = twin
+		if event.Kind == scenario.APWiped {
+			event.Kind = scenario.APUp
+		}
+		all = append(all, event)
+	}
+	return all
 }
 
 // share gives a twin half of each contact with its access point. It stands to the north-east, so
@@ -72,12 +101,14 @@ func (t twins) share(vehicles []scenario.Vehicle) []scenario.Vehicle {
 				contacts = append(contacts, c)
 				continue
 			}
-			first, second := c.AP, twin
+			first, second := c, c
+			second.AP = twin
 			if from, to := t.city.APs[old[max(i-1, 0)].AP], t.city.APs[old[min(i+1, len(old)-1)].AP]; to.Lon+to.Lat < from.Lon+from.Lat {
 				first, second = second, first
 			}
 			half := (c.Enter + c.Leave) / 2
-			contacts = append(contacts, scenario.Contact{AP: first, Enter: c.Enter, Leave: half}, scenario.Contact{AP: second, Enter: half, Leave: c.Leave})
+			first.Leave, second.Enter = half, half
+			contacts = append(contacts, first, second)
 		}
 		vehicles[v].Contacts = contacts
 	}

@@ -110,7 +110,25 @@ func (p *periodReader) readViews() error {
 		p.Views = append(p.Views, view)
 	})
 	SortViews(p.Views)
-	return err
+	if err != nil || filepath.Base(p.dir) == historyDir {
+		return err
+	}
+	return p.checkViewsApart()
+}
+
+// checkViewsApart holds a vehicle to its one tablet. A view's last chunk may have been played only in part.
+func (p *periodReader) checkViewsApart() error {
+	latest := make([]*View, len(p.Vehicles))
+	for i := range p.Views {
+		view := &p.Views[i]
+		before := latest[view.Vehicle]
+		latest[view.Vehicle] = view
+		if before != nil && view.Start < before.Start+float64(before.Chunks-1)*p.city.ChunkS {
+			return fmt.Errorf("%s: view %q starts at %v s, while vehicle %q still plays view %q: views must not overlap, so give each tablet a vehicle of its own",
+				filepath.Join(p.dir, viewsTable.name), view.Name, view.Start, p.Vehicles[view.Vehicle].Name, before.Name)
+		}
+	}
+	return nil
 }
 
 // SortViews puts views in order of their start, and those that start together in order of their names.

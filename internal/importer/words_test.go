@@ -1,0 +1,44 @@
+package importer
+
+import (
+	"fmt"
+	"os"
+	"path/filepath"
+	"strings"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+)
+
+func TestAJoiningThatIsUndoneIsALeaving(t *testing.T) {
+	for _, word := range []string{"Connection lost", "CONNECTION_CLOSED", "ConnectionDropped", "Not connected", "unassociated", "Connection to Quay lost"} {
+		require.Equal(t, leaving, eventOf("event", word), word)
+	}
+	for _, word := range []string{"Connection established", "Connected to West End", "Reassociation"} {
+		require.Equal(t, joining, eventOf("event", word), word)
+	}
+}
+
+func TestTheStartIsInTheLocalTimeOfItsOwnDay(t *testing.T) {
+	for _, zone := range []string{"+01:00", " GMT+1", " GMT-5"} {
+		var rows strings.Builder
+		rows.WriteString("vehicle,timestamp,lon,lat\n")
+		drive := func(name, hour, zone string) {
+			for s := 0; s < 1500; s += 10 {
+				fmt.Fprintf(&rows, "%s,%s:%02d:%02d%s,%f,50\n", name, hour, s/60, s%60, zone, 10+float64(s)/1e4)
+			}
+		}
+		drive("summer", "2026-10-20 17", "+02:00")
+		for hour := range 24 {
+			drive(fmt.Sprint("bus", hour), fmt.Sprintf("2026-11-03 %02d", hour), zone)
+		}
+		c := Default()
+		c.GPS, c.Date, c.Start = []string{filepath.Join(t.TempDir(), "gps.csv")}, "2026-11-03", "17:10"
+		c.HistoryS, c.WarmupS, c.ScoredS = 600, 0, 600
+		require.NoError(t, os.WriteFile(c.GPS[0], []byte(rows.String()), 0o600))
+		_, live, notes, err := Import(c)
+		require.NoError(t, err)
+		require.Equal(t, "bus17", live.Vehicles[0].Name, zone)
+		require.Contains(t, fmt.Sprint(notes), "begins at 2026-11-03 17:10:00")
+	}
+}

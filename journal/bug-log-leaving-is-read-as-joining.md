@@ -1,0 +1,23 @@
+# "Connection lost" was a joining
+
+Found by an independent test of the planning tools and their inputs, by a model.
+
+## How it showed
+
+`log-leaving-is-read-as-joining`: a client that was in range for 40% of the time was imported with 100%.
+
+## Cause
+
+The stems `connect` and `assoc` were found, whatever stood beside them.
+
+## Fix
+
+A word that negates or ends a joining makes it a leaving.
+
+## Test
+
+`TestAJoiningThatIsUndoneIsALeaving` in internal/importer.
+
+## Cost
+
+None. The words are English, and a list.
