@@ -29,3 +29,7 @@ Letting the logger's panic return was not built: etcd would go on to release the
 ## Cost
 
 A tie to the text of two of etcd's messages, which that test holds.
+
+## A later failure
+
+On a busy machine the test of the next file of the log ended its process once: writes filled the present file while the node was still stopping in order. etcd is now stopped at once when it has no next file.

@@ -12,7 +12,7 @@ A write that takes over a second goes on by itself, and the stop did not wait fo
 The stop waits for it, for up to 10 s.
 
 ## Test
-`TestSettleOutlastsAWriteThatTakeHasGivenUpOn` in `internal/revocation`.
+`TestSettleOutlastsAWriteThatHearHasGivenUpOn` in `internal/revocation`.
 
 ## Cost
 A stop on a disk that hangs takes 10 s longer, and then fails with that cause.

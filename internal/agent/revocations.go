@@ -61,7 +61,7 @@ func (a *Agent) takeRevocations(list *trust.RevocationList) {
 		a.listVersion = list.Version
 		return
 	}
-	err := a.config.Revocations.Take(list)
+	err := a.config.Revocations.Hear(list)
 	if err != nil {
 		a.config.Log.Warn("the revocations were not taken, or a restart would forget them", "error", err)
 	}

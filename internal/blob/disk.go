@@ -288,6 +288,15 @@ func (d *Disk) open(e entry, moved *atomic.Bool) (io.ReadSeekCloser, error) {
 	return check(io.NewSectionReader(watchedFile{file, moved}, e.offset, int64(e.size)), file, e.hash)
 }
 
+// ReadsAgain reports whether a copy that was taken for damaged is whole after all, and then counts it again.
+func (d *Disk) ReadsAgain(ctx context.Context, hash title.Hash) bool {
+	reader, err := d.Open(ctx, hash)
+	return err == nil && reader.Close() == nil
+}
+
+// SkippedPacks reports whether a pack could not be read at the start. The next start may find objects that List lacks.
+func (d *Disk) SkippedPacks() bool { return MayPass(d.absent) }
+
 // Sizes implements Store.
 func (d *Disk) Sizes(_ context.Context, hashes []title.Hash) ([]int64, error) {
 	sizes := make([]int64, len(hashes))

@@ -23,6 +23,7 @@ func TestAHungReadIsDamageAndASlowOneIsNot(t *testing.T) {
 		for range mostHung {
 			_, err := disk.open(t.Context(), hung)
 			require.ErrorIs(t, err, title.ErrWrongBytes)
+			require.False(t, Lost(err), "a restore must not go on without it")
 			synctest.Wait()
 		}
 		_, err := disk.open(t.Context(), hung)

@@ -7,11 +7,14 @@ import (
 	"velmora.example/roadside.git/internal/title"
 )
 
-// Lost reports whether a read failed because it found no good copy. See also MayPass.
-func Lost(err error) bool { return errors.Is(err, ErrNotFound) || errors.Is(err, title.ErrWrongBytes) }
+// Lost reports whether a read failed because there is no good copy. A disk that hangs, or a file's mode, shows no such thing.
+func Lost(err error) bool {
+	none := errors.Is(err, ErrNotFound) || errors.Is(err, title.ErrWrongBytes)
+	return none && !errors.Is(err, errHung) && !errors.Is(err, fs.ErrPermission)
+}
 
-// MayPass reports whether a copy counts as Lost only because its disk hangs, or refuses to be read.
+// MayPass reports whether a copy is Lost only by an error of its disk, which need not last.
 func MayPass(err error) bool {
 	_, refused := errors.AsType[*fs.PathError](err)
-	return errors.Is(err, errHung) || refused && !errors.Is(err, fs.ErrNotExist)
+	return refused && !errors.Is(err, fs.ErrNotExist)
 }

@@ -87,6 +87,9 @@ func (k *keeper) readIfDamaged(ctx context.Context, chunks []title.Chunk) error 
 // fetchLacking stores those of the objects that this node lacks, and returns the ones that it could not.
 func (k *keeper) fetchLacking(ctx context.Context, objects []title.Chunk) (map[title.Hash]bool, error) {
 	absent, err := blob.Lacking(ctx, k.shelf.Store, objects)
+	if disk, local := k.shelf.Store.(*blob.Disk); local {
+		absent = slices.DeleteFunc(absent, func(object title.Chunk) bool { return disk.ReadsAgain(ctx, object.Hash) })
+	}
 	if err != nil {
 		absent = objects
 	}

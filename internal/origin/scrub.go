@@ -81,7 +81,7 @@ func (k *keeper) holds(ctx context.Context, root title.Hash) bool {
 func (k *keeper) watchPacks(ctx context.Context) {
 	for rest := listEvery; pause.For(ctx, rest); {
 		began := time.Now()
-		if err := k.shelf.CheckPresent(); err != nil {
+		if err := k.shelf.CheckPresent(ctx); err != nil && ctx.Err() == nil {
 			k.config.Log.Warn("can't list the packs", "shelf", k.name, "error", err)
 		}
 		rest = max(listEvery, listShare*time.Since(began))

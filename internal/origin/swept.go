@@ -5,6 +5,7 @@ import (
 	"path/filepath"
 	"strconv"
 
+	"velmora.example/roadside.git/internal/blob"
 	"velmora.example/roadside.git/internal/durable"
 )
 
@@ -27,10 +28,10 @@ func (k *keeper) sweepDue() (request int64, due bool) {
 	return request, due || k.config.S3 == nil && request != 0 && request != k.swept
 }
 
-// noteSwept may fail, as on a full disk. The next start then sweeps again.
+// noteSwept may fail, as on a full disk, and notes no sweep that has missed a pack. The next start then sweeps again.
 func (k *keeper) noteSwept(request int64) {
 	k.swept = request
-	if k.config.S3 != nil {
+	if disk, local := k.shelf.Store.(*blob.Disk); k.config.S3 != nil || local && disk.SkippedPacks() {
 		return
 	}
 	if err := durable.WriteFile(k.sweptPath(), strconv.AppendInt(nil, request, 10), 0o600); err != nil {

@@ -34,7 +34,7 @@ func TestARevocationIsOnTheDiskBeforeItIsInForce(t *testing.T) {
 	began := time.Now()
 	var taking sync.WaitGroup
 	defer taking.Wait()
-	taking.Go(func() { _ = b.Take(b.sign(at(1, 5), at(1, 6), "", "stolen")) })
+	taking.Go(func() { _ = b.Hear(b.sign(at(1, 5), at(1, 6), "", "stolen")) })
 	require.Eventually(t, func() bool { return b.refuses("stolen", "1") || len(b.Notices(at(1, 5))) > 0 }, time.Minute, time.Millisecond)
 	require.GreaterOrEqual(t, time.Since(began), time.Second, "it waited for the disk")
 }
@@ -42,9 +42,9 @@ func TestARevocationIsOnTheDiskBeforeItIsInForce(t *testing.T) {
 func TestRevocationsTakeEffectWhileTheDiskHangs(t *testing.T) {
 	b := newBench(t)
 	b.hang()
-	require.Error(t, b.Take(b.sign(at(1, 5), at(1, 6), "", "sold")))
+	require.Error(t, b.Hear(b.sign(at(1, 5), at(1, 6), "", "sold")))
 	require.NoError(t, b.Flush())
-	require.Error(t, b.Take(b.sign(at(1, 6), at(1, 7), "", "stolen")))
+	require.Error(t, b.Hear(b.sign(at(1, 6), at(1, 7), "", "stolen")))
 	require.True(t, b.refuses("sold", "1") && b.refuses("stolen", "1"))
 }
 

@@ -82,7 +82,7 @@ func (l *Ledger) Load() error {
 		err = errors.Join(err, errBehind)
 	}
 	l.inForce.Unknown.Store(err != nil)
-	_ = l.save(nil) // This mends the other copy, and Flush tries again if it fails.
+	_, _ = l.save(nil), l.Settle() // This mends the other copy, and Flush tries again if it fails.
 	return err
 }
 
@@ -107,13 +107,24 @@ func (l *Ledger) replay(saved []*part) {
 // Take saves what the origin signed, in order, and then puts it in force. It passes over what is not news. If
 // the disk fails or hangs, all is in force nonetheless, and Flush tries again.
 func (l *Ledger) Take(lists ...*trust.RevocationList) error {
+	refused, unsaved := l.take(lists)
+	if errors.Is(unsaved, errHanging) {
+		unsaved = l.Settle()
+	}
+	return errors.Join(refused, unsaved)
+}
+
+// Hear is Take for a caller that must go on. It leaves a slow write to end by itself.
+func (l *Ledger) Hear(lists ...*trust.RevocationList) error { return errors.Join(l.take(lists)) }
+
+func (l *Ledger) take(lists []*trust.RevocationList) (refused, unsaved error) {
 	l.taking.Lock()
 	defer l.taking.Unlock()
 	parts, forged := openAll(l.bundle, lists)
 	added, gap := l.add(parts)
-	err := l.save(added)
+	unsaved = l.save(added)
 	l.enforce()
-	return errors.Join(forged, gap, err)
+	return errors.Join(forged, gap), unsaved
 }
 
 // add takes in those of the parts that are news. No list replaces one that is known to be newer: a whole one must
@@ -343,4 +354,4 @@ func (l *Ledger) undoneParts() []*part {
 }
 
 // Flush writes what the disk has refused, if anything.
-func (l *Ledger) Flush() error { return l.Take() }
+func (l *Ledger) Flush() error { return l.Hear() }

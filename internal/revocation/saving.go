@@ -58,7 +58,7 @@ func (l *Ledger) Settle() error {
 	}
 	select {
 	case <-s.done:
-		return nil
+		return s.err
 	case <-time.After(lastWait):
 		return errHanging
 	}

@@ -71,6 +71,12 @@ func launchWatched(config *embed.Config, log *slog.Logger) (*embed.Etcd, *faults
 		<-server.Server.StoppingNotify()
 		close(failed.stopping)
 	}()
+	context.AfterFunc(failed.ctx, func() {
+		// It ends the process when the log's present file is full, which an orderly stop may be too slow for.
+		if errors.Is(context.Cause(failed.ctx), errNoSegment) {
+			server.Server.HardStop()
+		}
+	})
 	return server, failed, nil
 }
 

@@ -22,11 +22,21 @@ func (s *Shelf) CheckNewest(ctx context.Context) error {
 	case <-ctx.Done():
 		return ctx.Err()
 	}
+	return await(ctx, func() error {
+		defer func() { <-s.checking }()
+		return s.checkPacks((*blob.Disk).CheckNewest)
+	})
+}
+
+// CheckPresent looks for all of this node's packs, and tells of damage. It gives up likewise.
+func (s *Shelf) CheckPresent(ctx context.Context) error {
+	return await(ctx, func() error { return s.checkPacks((*blob.Disk).CheckPresent) })
+}
+
+// await leaves a call that outlasts ctx to end by itself.
+func await(ctx context.Context, call func() error) error {
 	done := make(chan error, 1)
-	go func() {
-		done <- s.checkPacks((*blob.Disk).CheckNewest)
-		<-s.checking
-	}()
+	go func() { done <- call() }()
 	select {
 	case err := <-done:
 		return err
@@ -34,9 +44,6 @@ func (s *Shelf) CheckNewest(ctx context.Context) error {
 		return ctx.Err()
 	}
 }
-
-// CheckPresent looks for all of this node's packs, and tells of damage.
-func (s *Shelf) CheckPresent() error { return s.checkPacks((*blob.Disk).CheckPresent) }
 
 func (s *Shelf) checkPacks(check func(*blob.Disk) ([]error, error)) error {
 	disk, local := s.Store.(*blob.Disk)
