@@ -7,23 +7,32 @@ DAEMONS      := ./internal/ap ./internal/fleet ./internal/origin ./tablet
 TOWNS        := ./internal/demo ./internal/drill ./internal/field ./test/outside ./test/players
 # What the daemons are made of, and share between goroutines. These and DAEMONS run under the race detector, which needs gcc.
 DAEMON_PARTS := $(addprefix ./internal/,agent apapi backup blob console fleetapi originapi origin/*/ store trust wire)
+# The tests that show open bugs run last, by themselves. See internal/known.
+KNOWN         = $(sort $(dir $(shell find ./cmd ./internal ./tablet ./test -name 'known*_test.go')))
+GO_TEST      := go test -timeout 20m -skip '^TestKnownIssue'
 PLATFORMS    := amd64 arm64 armv7 mipsle android
 VERSION      ?= $(shell git describe --tags --always --dirty)
 
 export PATH := $(PATH):/usr/sbin:/sbin:$(TOOLS)/bin:$(TOOLS)/seaweedfs/bin
 
-.PHONY: build test tools debian-packages lint dist $(PLATFORMS:%=dist-%) clean
+.PHONY: build test known tools debian-packages lint dist $(PLATFORMS:%=dist-%) clean
 
 build:
 	CGO_ENABLED=0 go build -trimpath -o bin/ ./cmd/...
 
 test: tools
 	@others=$$(go list ./... | grep -vxF "$$(go list $(DAEMONS) $(TOWNS) $(DAEMON_PARTS))") || exit; status=0; \
-		go test -timeout 20m $(TESTFLAGS) $$others || status=1; \
-		go test -timeout 20m -race $(TESTFLAGS) $(DAEMON_PARTS) || status=1; \
-		go test -timeout 20m -race -p 1 $(TESTFLAGS) $(DAEMONS) || status=1; \
-		go test -timeout 20m -p 1 $(TESTFLAGS) $(TOWNS) || status=1; \
+		$(GO_TEST) $(TESTFLAGS) $$others || status=1; \
+		$(GO_TEST) -race $(TESTFLAGS) $(DAEMON_PARTS) || status=1; \
+		$(GO_TEST) -race -p 1 $(TESTFLAGS) $(DAEMONS) || status=1; \
+		$(GO_TEST) -p 1 $(TESTFLAGS) $(TOWNS) || status=1; \
+		$(MAKE) -s known || status=1; \
 		exit $$status
+
+# Prints each open bug. It fails if one no longer shows, or if a test's set-up fails.
+known: tools
+	@said=$$(go test -timeout 10m -v -run '^TestKnownIssue' $(TESTFLAGS) $(KNOWN) 2>&1) || { printf '%s\n' "$$said"; exit 1; }; \
+		printf '%s\n' "$$said" | grep -o 'KNOWN ISSUE .*'
 
 tools:
 	@missing=$$($(MAKE) -s debian-packages); test -z "$$missing" || \

@@ -1,7 +1,6 @@
 package origin_test
 
 import (
-	"log/slog"
 	"net/http"
 	"net/http/httptest"
 	"sync/atomic"
@@ -67,25 +66,6 @@ func TestLookupsGoOnIfAPartnerFailsWhileThePairIsEnded(t *testing.T) {
 		return err
 	})
 	requirePlays(t, c, "film", objects, 0, 2)
-}
-
-// A known issue, so this test expects the failure: two sound nodes of three should take a title.
-// journal/origin-rollback.md shows that no rule allows both that and a restart beside a node that is down.
-func TestKnownIssueTheThirdCannotReplaceAPartner(t *testing.T) {
-	t.Parallel()
-	c := origintest.New(t, 3)
-	var paired pairings
-	for node := range 2 {
-		c.Configs[node].Log = slog.New(slog.NewTextHandler(&paired, nil))
-	}
-	c.StartAll()
-	c.Isolate(2)
-	paired.await(t, 2)
-	c.Isolate(1)
-	c.Stop(1)
-	c.Reconnect()
-	awaitProblem(c, 0, "waiting for [origin2], to end the pair")
-	requireNoMajority(t, c, 3*time.Second)
 }
 
 func TestWithItsPartnerAwayANodeGivesTheList(t *testing.T) {

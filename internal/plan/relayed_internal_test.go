@@ -21,14 +21,3 @@ func TestRelayCopiesGrowWithTheFleet(t *testing.T) {
 	require.Equal(t, 4, hosts(12_000))
 	require.Equal(t, 16, hosts(48_000))
 }
-
-// A known issue, so this test expects the failure: first copies should go round all quiet sites. journal/neighbours.md has what was tried.
-func TestKnownIssueFirstRelayCopiesMissMostQuietSites(t *testing.T) {
-	const sites = 32
-	relays := newRelayPlan(nil, make([]float64, sites), slices.Repeat([]int64{200e9}, sites))
-	hosts := map[int32]bool{}
-	for number := range relays.quiet {
-		hosts[relays.host(number, 0)] = true
-	}
-	require.Len(t, hosts, len(relays.quiet)/relayCopies)
-}

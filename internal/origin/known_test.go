@@ -1,0 +1,108 @@
+package origin_test
+
+import (
+	"log/slog"
+	"os"
+	"regexp"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"velmora.example/roadside.git/internal/backup"
+	"velmora.example/roadside.git/internal/known"
+	"velmora.example/roadside.git/internal/origin"
+	"velmora.example/roadside.git/internal/origin/origintest"
+	"velmora.example/roadside.git/internal/originapi"
+	"velmora.example/roadside.git/internal/trust"
+)
+
+// happens reports whether something comes true within a span that is longer than an election.
+func happens(condition func() bool) bool {
+	for giveUp := time.Now().Add(3 * time.Second); time.Now().Before(giveUp); time.Sleep(50 * time.Millisecond) {
+		if condition() {
+			return true
+		}
+	}
+	return false
+}
+
+// journal/origin-rollback.md shows that no rule allows both this and a restart beside a node that is down.
+func TestKnownIssueTheThirdCannotReplaceAPartner(t *testing.T) {
+	t.Parallel()
+	c := origintest.New(t, 3)
+	var paired pairings
+	for node := range 2 {
+		c.Configs[node].Log = slog.New(slog.NewTextHandler(&paired, nil))
+	}
+	c.StartAll()
+	c.Isolate(2)
+	paired.await(t, 2)
+	c.Isolate(1)
+	c.Stop(1)
+	c.Reconnect()
+	awaitProblem(c, 0, "waiting for [origin2], to end the pair")
+	ready := happens(func() bool { return c.Ready(0) == nil })
+	known.Bug(t, ready, "two sound nodes of three take no writes: %v", c.Ready(0))
+}
+
+func TestKnownIssueANodeWithOldKeysBlamesItsPeers(t *testing.T) {
+	t.Parallel()
+	dir := t.TempDir()
+	old, err := trust.Init(dir)
+	require.NoError(t, err)
+	advanced(t, dir)
+	c := origintest.New(t, 3)
+	c.Authority = advanced(t, dir)
+	for node := range c.Configs {
+		c.Configs[node].Authority = c.Authority
+	}
+	c.StartAll()
+	c.Stop(2)
+	c.Configs[2].Authority = old
+	c.Start(2)
+	awaitProblem(c, 2, "waiting for")
+	keys := regexp.MustCompile(`\bkeys?\b|origin\.pem`)
+	named := happens(func() bool {
+		err := c.Ready(2)
+		require.Error(t, err)
+		return keys.MatchString(err.Error())
+	})
+	known.Bug(t, named, "a node whose keys are two steps old says: %v", c.Ready(2))
+}
+
+func TestKnownIssueARestoreOntoAUsedOutsideEtcdServesTheOldCatalogue(t *testing.T) {
+	t.Parallel()
+	c, dir := origintest.New(t, 3), t.TempDir()
+	etcd := outsideEtcd(t)
+	for node := range c.Configs {
+		c.Configs[node].Etcd = etcd
+	}
+	c.StartAll()
+	publish(c, "film", 1)
+	save(t, c, dir)
+	purge(t, c, "film")
+	c.Stop(0, 1, 2)
+	for node := range c.Configs {
+		wipe(t, c, node)
+	}
+	_, err := origin.Restore(t.Context(), dir, c.Configs[0].Storage, c.Authority.Bundle)
+	require.NoError(t, err)
+	c.Start(0, 1, 2)
+	c.Await(func() error { return c.Failure(0, "") })
+	entry, err := c.Operator.Title(t.Context(), "film")
+	require.NoError(t, err)
+	known.Bug(t, entry.State == originapi.Live, "the restored node has ended, and the others say that the backup's title is %s", entry.State)
+}
+
+func TestKnownIssueACopyOfABackupRestoresToALowerEra(t *testing.T) {
+	t.Parallel()
+	c, dir, copied := origintest.Start(t, 1, nil), t.TempDir(), t.TempDir()
+	save(t, c, dir)
+	require.NoError(t, os.CopyFS(copied, os.DirFS(dir)))
+	const byAFastClock = 4_000_000_000
+	require.NoError(t, backup.NoteRestore(dir, byAFastClock))
+	era, err := origin.Restore(t.Context(), copied, origin.Storage{Dir: t.TempDir()}, c.Authority.Bundle)
+	require.NoError(t, err)
+	known.Bug(t, era > byAFastClock, "the second restore has era %d, after %d", era, uint32(byAFastClock))
+}

@@ -1,0 +1,28 @@
+package sim_test
+
+import (
+	"testing"
+
+	"velmora.example/roadside.git/internal/citygen"
+	"velmora.example/roadside.git/internal/known"
+	"velmora.example/roadside.git/internal/sim"
+	"velmora.example/roadside.git/internal/sim/tablets"
+)
+
+// These are the first bounds of two tests that now ask less. journal/one-policy.md has what was tried.
+
+func TestKnownIssueAirtimeGainsUnderAQuarter(t *testing.T) {
+	t.Parallel()
+	city, live := street(t, func(*citygen.Config) {})
+	ours := simulate(t, city, live, sim.Scatter, ourTablet)
+	greedy := simulate(t, city, live, "random", sim.Options{Tablet: tablets.Greedy})
+	known.Bug(t, ours.LateShare < 0.75*greedy.LateShare, "the late share is %.2f of the peer's, and should be under 0.75", ours.LateShare/greedy.LateShare)
+}
+
+func TestKnownIssueALadderLosesWhereCellularIsAmple(t *testing.T) {
+	t.Parallel()
+	city, live := street(t, func(c *citygen.Config) { *c = c.WithLadder() })
+	ours := simulate(t, city, live, sim.Scatter, ourTablet)
+	pinned := simulate(t, city, live, sim.Scatter, sim.Options{Tablet: tablets.Full, Rendition: new(0)})
+	known.Bug(t, ours.ViewingLoss < pinned.ViewingLoss, "viewing loss is %.3f with the ladder, and %.3f with the largest rung alone", ours.ViewingLoss, pinned.ViewingLoss)
+}
