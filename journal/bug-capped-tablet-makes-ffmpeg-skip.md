@@ -22,8 +22,8 @@ A 503 in place of the cut: ffmpeg skips that too.
 
 ## Test
 
-`TestFFmpegWaitsForAChunkThatMayYetCome` and `TestFFmpegIsGivenNothingPastAChunkThatCantCome`, in tablet. `TestEveryWaitEndsWithItsCause` required the cut after 2 minutes, and no longer asks as ffmpeg.
+`TestFFmpegWaitsForAChunkThatMayYetCome` and `TestFFmpegIsGivenNothingPastAChunkThatCantCome`, in tablet. `TestEveryWaitEndsWithItsCause` required the cut after 2 minutes, and for a while did not ask as ffmpeg.
 
 ## Cost
 
-mpv and ffmpeg wait without limit, with the cause only in the log. A film that ends early at a purge or a revocation may still leave ffmpeg with the status 0.
+mpv and ffmpeg waited without limit, [until that was mended](bug-ffmpeg-hangs-for-good-after-revocation.md), with the cause only in the log. A film that ends early at a purge or a revocation may still leave ffmpeg with the status 0.

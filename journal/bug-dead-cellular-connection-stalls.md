@@ -12,7 +12,7 @@ A lone origin address is given 20 s to begin its answer, also on a connection th
 
 ## Fix
 
-If a GET on a kept connection has no answer in 1.8 s, and the whole link has brought nothing meanwhile, all kept connections are closed and it goes on a new one.
+If a GET on a kept connection has no answer in 1.8 s, and the whole link has brought nothing meanwhile, all kept connections are closed and it goes on a new one. That harmed slow links, and [was replaced](bug-slow-cellular-is-taken-for-dead.md).
 
 ## Test
 

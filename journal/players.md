@@ -82,5 +82,5 @@ Flicking through titles stalled a start for 21 s, because each abandoned view re
 
 ## Roads that shared a town
 `patchy` failed whenever other roads with Wi-Fi had gone before it, since their spending raised the price of cellular that its access points passed on. That is the budget at work, and the direct player has none.
-Each such road now has its own town, with the same links, film and limits. In one run on a busy machine all five passed. `unaligned` failed in it: Shaka stalled 6.2 s, and 0.1 s directly.
+With a town for each such road, all five passed in one run on a busy machine. That is an easier setting, so the shared town is back, and `patchy` can fail. `unaligned` failed in that run too: Shaka stalled 6.2 s, and 0.1 s directly.
 It sees no byte until a chunk is whole and verified, so it learns of a fall late. Earlier bytes would need hashes for parts of a chunk.

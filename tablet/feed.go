@@ -31,6 +31,8 @@ type feed struct {
 
 	stream  *stream       // nil while the feed is not being played
 	waiting map[int32]int // calls under way, by chunk
+	// outwaited counts the answers to a player that skips, by chunk, also between their calls.
+	outwaited map[int32]int
 	// handed has the rung of each chunk that the player has had, so that a second read gives the same.
 	handed map[int32]int
 	// following is the chunk after the last that the player has had.
@@ -71,6 +73,7 @@ func (v *View) feed(tracks ...int) *feed {
 	for _, track := range tracks {
 		f.rungs = append(f.rungs, v.edition.rung(track))
 	}
+	f.outwaited = map[int32]int{}
 	f.starts = []time.Duration{0}
 	for i, c := range f.rungs[0].Chunks {
 		f.starts = append(f.starts, f.starts[i]+c.Duration())
@@ -123,8 +126,11 @@ func (f *feed) take(ctx context.Context, index int32, p pace) ([]byte, fetch.Par
 		if err != nil {
 			return nil, fetch.Part{}, err
 		}
-		f.approach(r)
-		part, retry, ok := f.choose(r)
+		part, retry, ok := fetch.Part{Index: index}, math.Inf(1), false
+		if !r.skips || f.outwaited[index-1] == 0 || f.waiting[index-1] > 0 {
+			f.approach(r)
+			part, retry, ok = f.choose(r)
+		}
 		if ok {
 			b := f.read(part)
 			if b == nil {
@@ -135,11 +141,7 @@ func (f *feed) take(ctx context.Context, index int32, p pace) ([]byte, fetch.Par
 		}
 		if f.hopeless || f.isStranded(r) && !r.skips {
 			f.hopeless = false
-			err = f.failure(r, nil)
-			if r.skips && errors.Is(err, errRefused) { // The request for the next chunk must not get in before this.
-				f.noteGap(r.index, err)
-			}
-			return nil, part, err
+			return nil, part, f.failure(r, nil)
 		}
 		if t.capped { // Nothing wakes it when it becomes stranded.
 			retry = min(retry, t.now()+0.5)

@@ -34,7 +34,8 @@ func serveFile(w http.ResponseWriter, r *http.Request, view *View, file *title.F
 		if err != nil {
 			return nil, err
 		}
-		wholeBody := len(file.Parts) == 1 && body.status == http.StatusOK
+		fromStart := isFFmpeg(r) && r.Header.Get("Range") == "bytes=0-" // That is how it asks for a whole file.
+		wholeBody := len(file.Parts) == 1 && (body.status == http.StatusOK || fromStart)
 		b, _, err := body.await(view.feedOf(int(p.Track)), p.Index, wholeBody)
 		return b, err
 	}}

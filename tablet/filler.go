@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"crypto/aes"
 	"encoding/binary"
+	"path"
 	"slices"
 	"strings"
 	"time"
@@ -25,6 +26,8 @@ const (
 	fillerBytes = 88 * packetBytes
 )
 
+var cmafEndings = []string{".cmfv", ".cmfa"}
+
 // formatOf goes by the init section where that can be read, since MPEG-TS and WebVTT may have one too.
 func formatOf(m *title.Manifest, segment hls.Segment) container.Format {
 	hasInit := segment.Init.Path != ""
@@ -39,7 +42,7 @@ func formatOf(m *title.Manifest, segment hls.Segment) container.Format {
 	switch {
 	case kind == typeTransportStream:
 		return container.TS
-	case hasInit && strings.HasSuffix(kind, "/mp4"):
+	case hasInit && (strings.HasSuffix(kind, "/mp4") || slices.Contains(cmafEndings, strings.ToLower(path.Ext(segment.Path)))):
 		return container.MP4
 	}
 	return container.Unknown

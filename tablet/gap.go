@@ -12,7 +12,7 @@ import (
 )
 
 // ffmpeg, and so mpv, leaves out a chunk that fails and goes on with the next, whatever the failure. So it waits
-// for as long as its chunk may yet come. If that can't, it is given nothing later, and the film ends there.
+// for up to ffmpegTimeout. If its chunk can't come, or hasn't by then, it is given nothing later, and the film ends there.
 
 // firstRetry is the pause after a chunk has failed for a while, as on a full disk. It doubles, since each try fetches the chunk.
 const firstRetry = 250 * time.Millisecond
@@ -26,25 +26,65 @@ type gap struct {
 	cause error
 }
 
-// outwait gives a chunk to a player that skips. It fails only if waiting can't help.
-func (w *reply) outwait(f *feed, index int32) ([]byte, fetch.Part, error) {
-	p, timeout := f.paceFor(w.playerChooses), f.view.tablet.chunkTimeout
+// outwait gives a chunk to a player that skips. It fails only if waiting can't help, or has not.
+func (w *reply) outwait(f *feed, index int32) (b []byte, part fetch.Part, err error) {
+	t, p, asked := f.view.tablet, f.paceFor(w.playerChooses), time.Now()
 	p.skips = true
+	whole, cancel := context.WithTimeout(w.request.Context(), t.ffmpegTimeout)
+	defer cancel()
+	release := f.holdPlace(index)
+	defer func() {
+		// A player that hangs up soon is seeking. One that has waited long has run out of patience, and would skip.
+		seeks := w.request.Context().Err() != nil && time.Since(asked) < t.chunkTimeout
+		if seeks || errors.Is(err, ErrClosed) {
+			release(nil)
+		} else {
+			release(err)
+		}
+	}()
 	for retry := firstRetry; ; {
-		ctx, cancel := context.WithTimeout(w.request.Context(), timeout)
-		b, part, err := f.play(ctx, index, p)
+		ctx, cancel := context.WithTimeout(whole, t.chunkTimeout)
+		b, part, err = f.play(ctx, index, p)
 		timedOut := errors.Is(ctx.Err(), context.DeadlineExceeded)
 		cancel()
 		lasting := errors.Is(err, ErrClosed) || errors.Is(err, errPastGap) || errors.Is(err, errRefused) && !timedOut
-		if err == nil || lasting || w.request.Context().Err() != nil {
+		if err == nil || lasting || whole.Err() != nil || f.isShutOut() {
 			return b, part, err
 		}
 		slog.Warn("a player is still waiting", "error", err)
 		if !timedOut {
-			pause.For(w.request.Context(), retry)
-			retry = min(2*retry, timeout)
+			pause.For(whole, retry)
+			retry = min(2*retry, t.chunkTimeout)
 		}
 	}
+}
+
+// holdPlace keeps the request for the next chunk from getting in between two tries, or before a failure is a gap.
+func (f *feed) holdPlace(index int32) (release func(failure error)) {
+	t := f.view.tablet
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	f.outwaited[index]++
+	return func(failure error) {
+		t.mu.Lock()
+		defer t.mu.Unlock()
+		if failure != nil {
+			f.noteGap(index, failure)
+		}
+		f.outwaited[index]--
+		if f.outwaited[index] == 0 {
+			delete(f.outwaited, index)
+		}
+		f.view.changed.raise()
+	}
+}
+
+// isShutOut reports a tablet whose credential is refused, with no cellular by which the origin could say otherwise.
+func (f *feed) isShutOut() bool {
+	t := f.view.tablet
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	return t.refusal() != nil && !t.hasCellular()
 }
 
 // noteGap takes in the failure of an answer that had begun.
@@ -59,7 +99,7 @@ func (w *reply) noteGap(cause error) {
 }
 
 func (f *feed) noteGap(index int32, cause error) {
-	if !f.isPastGap(index) {
+	if f.checkIndex(index) == nil && !f.isPastGap(index) {
 		f.view.gap = &gap{f, index, cause}
 	}
 }

@@ -10,16 +10,18 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"velmora.example/roadside.git/internal/experience"
+	"velmora.example/roadside.git/internal/wire"
 )
 
 func (w *world) openAsFFmpeg(ctx context.Context, address string) io.Reader {
 	request, err := http.NewRequestWithContext(ctx, http.MethodGet, address, nil)
 	require.NoError(w, err)
 	request.Header.Set(asFFmpeg[0], asFFmpeg[1])
+	request.Header.Set("Range", "bytes=0-")
 	response, err := http.DefaultClient.Do(request)
 	require.NoError(w, err)
 	w.Cleanup(func() { _ = response.Body.Close() })
-	require.Equal(w, http.StatusOK, response.StatusCode)
+	require.Contains(w, []int{http.StatusOK, http.StatusPartialContent}, response.StatusCode)
 	return response.Body
 }
 
@@ -65,4 +67,33 @@ func TestFFmpegIsGivenNothingPastAChunkThatCantCome(t *testing.T) {
 		require.Empty(t, got.body)
 	}
 	require.NoError(t, w.call(http.MethodGet, urls[0], "", asFFmpeg...).err, "it may seek back")
+}
+
+func TestFFmpegsFilmEndsWhenOnlyAnAccessPointRefusesTheTablet(t *testing.T) {
+	w := newWorld(t)
+	w.ladder(2, 4)
+	r := w.rider().goTo(w.ap(&fakeAP{}))
+	r.chunkTimeout = 50 * time.Millisecond
+	urls := r.chunkURLs()
+	r.goTo(nil)
+	r.locked(func() { r.noteRefusal(wire.Errorf(http.StatusForbidden, "it was revoked")) })
+	_, err := io.ReadAll(w.openAsFFmpeg(r.limit(), urls[0]))
+	require.ErrorIs(t, err, io.ErrUnexpectedEOF)
+}
+
+func TestAPlayerThatRunsOutOfPatienceIsGivenNothingLater(t *testing.T) {
+	w := newWorld(t)
+	w.ladder(2, 4)
+	a := w.ap(&fakeAP{})
+	r := w.rider().goTo(a)
+	r.chunkTimeout = 50 * time.Millisecond
+	urls := r.chunkURLs()
+	r.goTo(nil)
+	patience, giveUp := context.WithCancel(r.limit())
+	w.openAsFFmpeg(patience, urls[0])
+	next := w.openAsFFmpeg(r.limit(), urls[1])
+	r.until(func() bool { return r.reporter.total[experience.Failures] >= 4 })
+	giveUp()
+	_, err := io.ReadAll(next)
+	require.ErrorIs(t, err, io.ErrUnexpectedEOF)
 }

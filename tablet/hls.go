@@ -51,7 +51,7 @@ func TitlePath(name string) string { return "/titles/" + url.PathEscape(name) + 
 // are refused, and so is a Host that is a name: see Config.AllowOrigins.
 func (t *Tablet) Handler() http.Handler {
 	mux := http.NewServeMux()
-	passenger.Mount(mux)
+	passenger.Mount(mux, t.framers()...)
 	t.bookmarks.mount(mux)
 	mux.Handle("GET /titles", wire.Handler(t.list.serve))
 	mux.Handle("GET /titles/{name}/index.m3u8", wire.Handler(t.beginView))

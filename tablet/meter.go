@@ -7,6 +7,7 @@ import (
 	"io/fs"
 	"log/slog"
 	"math/rand/v2"
+	"slices"
 	"sync"
 	"time"
 
@@ -21,19 +22,22 @@ const (
 	viewingFile = "viewing"
 )
 
-// savedMeter has the keys of viewing.Meter, and two more.
+// savedMeter has the keys of viewing.Meter, and three more.
 type savedMeter struct {
 	viewing.Meter
 	// Run counts the starts with this spool. The highest has the passages that hold.
 	Run uint64 `cbor:"4,keyasint"`
 	// Passages are by the IDs of views.
 	Passages map[string]viewing.Passage `cbor:"5,keyasint"`
+	// Unread names the meters' files that this run could not read. Its passages allow for those.
+	Unread []string `cbor:"6,keyasint,omitempty"`
 }
 
 // claimant counts viewing time by title. The tablet's lock guards all but saving, which is taken before that.
 type claimant struct {
 	meter    viewing.Meter
 	run      uint64
+	unread   []string
 	passages map[string]*viewing.Passage
 	// earlier has the meters of earlier runs, by their files. Only claimViewing uses it.
 	earlier map[string]*viewing.Meter
@@ -68,6 +72,7 @@ func (t *Tablet) recallViewing() {
 		case errors.Is(err, fs.ErrNotExist):
 		case err != nil:
 			slog.Warn("viewing time that the origin had not yet saved can't be read", "error", err)
+			c.unread = append(c.unread, name)
 		default:
 			c.earlier[name] = &saved.Meter
 		}
@@ -75,10 +80,13 @@ func (t *Tablet) recallViewing() {
 			latest = saved
 		}
 	}
-	c.run = latest.Run + 1
-	for id, passage := range latest.Passages {
-		if t.names.index(id) >= 0 {
-			c.passages[id] = &passage
+	c.run = latest.Run + 1 + uint64(len(c.unread)) // Each of those may be a later run's, and readable next time.
+	lost := slices.ContainsFunc(c.unread, func(name string) bool { return !slices.Contains(latest.Unread, name) })
+	for _, view := range t.names.views {
+		passage, known := latest.Passages[view.id]
+		passage.Unsure = passage.Unsure || lost
+		if known || lost {
+			c.passages[view.id] = &passage
 		}
 	}
 	c.changed = len(c.passages) > 0
@@ -130,7 +138,7 @@ func (t *Tablet) takeChanges() *savedMeter {
 		return nil
 	}
 	c.changed = false
-	file := &savedMeter{Meter: *c.meter.Clone(), Run: c.run, Passages: map[string]viewing.Passage{}}
+	file := &savedMeter{Meter: *c.meter.Clone(), Run: c.run, Unread: c.unread, Passages: map[string]viewing.Passage{}}
 	for id, passage := range c.passages {
 		file.Passages[id] = *passage
 	}

@@ -7,11 +7,13 @@ import (
 	"net/http"
 	"net/http/httptest"
 	"os"
+	"path"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
 
+	"velmora.example/roadside.git/internal/experience"
 	"velmora.example/roadside.git/internal/trust"
 	"velmora.example/roadside.git/internal/viewing"
 )
@@ -146,4 +148,29 @@ func TestAnEarlierReleasesMeterIsStillSent(t *testing.T) {
 	old := viewing.Meter{Claim: viewing.Claim{Meter: 7, Statements: []viewing.Statement{{Number: 1, Entries: entries}}}, Last: 1, Open: entries}
 	require.NoError(t, w.unrun(spool).save(viewingFile, old))
 	require.InDelta(t, 8, w.paidFor(spool), 1e-6)
+}
+
+func TestADamagedMeterRepeatsNoReportedTime(t *testing.T) {
+	w := newWorld(t)
+	w.film(2, 4)
+	spool := t.TempDir()
+	r := w.rider(withSpool(spool)).goTo(w.ap(&fakeAP{}))
+	view := path.Dir(w.call(http.MethodGet, r.address()+TitlePath("film")+"?reports=1", "").Request.URL.Path)
+	// run reports some totals, restarts, and gives the time that was counted.
+	run := func(damage bool, totals ...int) float64 {
+		for _, shown := range totals {
+			require.Equal(t, http.StatusOK, w.call(http.MethodPut, r.address()+view, fmt.Sprintf(`{"shown":%d}`, shown)).StatusCode)
+		}
+		r.halt()
+		counted := r.reporter.total[experience.PlayedSeconds]
+		if damage {
+			require.NoError(t, os.WriteFile(r.inSpool(fmt.Sprintf("%016x%s", r.claimant.meter.Claim.Meter, meterSuffix)), []byte("damaged"), 0o600))
+		}
+		r = w.rider(withSpool(spool))
+		return counted
+	}
+	require.InDelta(t, 600, run(true, 600), 1e-6)
+	require.InDelta(t, 5, run(false, 605, 610), 1e-6, "with no other meter")
+	require.InDelta(t, 90, run(true, 700), 1e-6, "the same damage costs nothing more")
+	require.InDelta(t, 5, run(false, 705, 710), 1e-6, "with an older meter")
 }

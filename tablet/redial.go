@@ -2,7 +2,6 @@ package tablet
 
 import (
 	"context"
-	"errors"
 	"io"
 	"net/http"
 	"net/http/httptrace"
@@ -10,54 +9,111 @@ import (
 	"time"
 )
 
-// deadAfter is the silence of the whole cellular link after which its kept connections are taken for dead, as
-// they are when the modem gets a new address. It is under the 2 s after which the next origin node is tried.
-const deadAfter = 1800 * time.Millisecond
+// Kept connections die without a word when the modem gets a new address. Silence can't tell that from a slow
+// link, so none is given up until a new connection has answered sooner.
+const (
+	// doubtAfter is the silence of the whole link after which a request also goes on a new connection. It leaves
+	// time for a handshake before the next origin node is tried.
+	doubtAfter = time.Second
+	// busyDoubts is how many of those a request waits while the link brings others' bytes, and may only be full.
+	busyDoubts = 3
+)
 
-var errDeadConnection = errors.New("a kept connection has died")
-
-// redialler is a transport that repeats a GET on a new connection, if a kept one gives no answer.
+// redialler is a transport that repeats a GET on a new connection, while a kept one gives no answer.
 type redialler struct {
-	next   http.RoundTripper
-	tablet *Tablet
+	kept, fresh http.RoundTripper
+	tablet      *Tablet
 }
 
-func (t *Tablet) redialIfDead(next http.RoundTripper) http.RoundTripper { return redialler{next, t} }
+func (t *Tablet) redialIfDead(kept http.RoundTripper) http.RoundTripper {
+	fresh := kept.(*http.Transport).Clone()
+	fresh.DisableKeepAlives = true
+	return redialler{kept, fresh, t}
+}
+
+// An attempt is one sending of a request. Its answer or error is set once done is closed.
+type attempt struct {
+	done   chan struct{}
+	cancel context.CancelFunc
+	answer *http.Response
+	err    error
+}
+
+func beginAttempt(ctx context.Context, by http.RoundTripper, r *http.Request) *attempt {
+	ctx, cancel := context.WithCancel(ctx)
+	a := &attempt{done: make(chan struct{}), cancel: cancel}
+	go func() {
+		defer close(a.done)
+		a.answer, a.err = by.RoundTrip(r.WithContext(ctx)) //nolint:bodyclose // take passes it on, or drop closes it.
+	}()
+	return a
+}
+
+func (a *attempt) take() (*http.Response, error) {
+	<-a.done
+	if a.err != nil {
+		a.cancel()
+		return nil, a.err
+	}
+	a.answer.Body = cancellingBody{a.answer.Body, a.cancel}
+	return a.answer, nil
+}
+
+func (a *attempt) drop() {
+	a.cancel()
+	<-a.done
+	if a.err == nil {
+		_ = a.answer.Body.Close()
+	}
+}
 
 // RoundTrip implements http.RoundTripper.
 func (d redialler) RoundTrip(r *http.Request) (*http.Response, error) {
 	if r.Method != http.MethodGet {
-		return d.next.RoundTrip(r)
+		return d.kept.RoundTrip(r)
 	}
-	ctx, cancel := context.WithCancelCause(r.Context())
 	var reused atomic.Bool
 	trace := &httptrace.ClientTrace{GotConn: func(c httptrace.GotConnInfo) { reused.Store(c.Reused) }}
-	heard := d.tablet.allowance.reads.Load()
-	watchdog := time.AfterFunc(deadAfter, func() {
-		if reused.Load() && d.tablet.allowance.reads.Load() == heard { // A link that is only full still brings bytes.
-			cancel(errDeadConnection)
+	first := beginAttempt(httptrace.WithClientTrace(r.Context(), trace), d.kept, r)
+	if !d.doubts(first, &reused) {
+		return first.take()
+	}
+	second := beginAttempt(r.Context(), d.fresh, r)
+	select {
+	case <-first.done:
+	case <-second.done:
+		if second.err == nil {
+			first.drop()
+			d.tablet.hangUp()
+			return second.take()
 		}
-	})
-	answer, err := d.next.RoundTrip(r.WithContext(httptrace.WithClientTrace(ctx, trace)))
-	watchdog.Stop()
-	if err == nil {
-		answer.Body = cancellingBody{answer.Body, cancel}
-		return answer, nil
 	}
-	cancel(nil)
-	if !errors.Is(context.Cause(ctx), errDeadConnection) {
-		return nil, err
+	second.drop()
+	return first.take()
+}
+
+// doubts waits until an attempt has ended, or has been on a kept connection for too long, and reports the latter.
+func (d redialler) doubts(a *attempt, reused *atomic.Bool) bool {
+	reads := &d.tablet.allowance.reads
+	for waits := 1; ; waits++ {
+		heard := reads.Load()
+		select {
+		case <-a.done:
+			return false
+		case <-time.After(doubtAfter):
+		}
+		if reused.Load() && (reads.Load() == heard || waits >= busyDoubts) {
+			return true
+		}
 	}
-	d.tablet.hangUp()
-	return d.next.RoundTrip(r)
 }
 
 type cancellingBody struct {
 	io.ReadCloser
-	cancel context.CancelCauseFunc
+	cancel context.CancelFunc
 }
 
 func (b cancellingBody) Close() error {
-	defer b.cancel(nil)
+	defer b.cancel()
 	return b.ReadCloser.Close()
 }

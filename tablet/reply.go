@@ -16,6 +16,8 @@ import (
 const (
 	// chunkTimeout ends a wait for a chunk that nothing can satisfy.
 	chunkTimeout = 30 * time.Second
+	// ffmpegTimeout is the same for ffmpeg, whose film then ends.
+	ffmpegTimeout = 2 * time.Minute
 	// sendPiece is an eighth of a second on a poor link.
 	sendPiece = 32 << 10
 	// headerLead lets Chromium read a header by itself. Otherwise the few kB that come with it may be all that hls.js first sees.
@@ -28,6 +30,8 @@ const (
 type reply struct {
 	http.ResponseWriter
 	request *http.Request
+	// kept is the request as the next tablet would be given it, once that differs.
+	kept *http.Request
 	// playerChooses is set if the player has variants to choose from.
 	playerChooses bool
 
@@ -63,9 +67,10 @@ func (w *reply) await(f *feed, index int32, wholeBody bool) ([]byte, fetch.Part,
 	}
 	switch {
 	case isFFmpeg(w.request):
-		w.sendHeader() // It opens the next chunk before it reads the one in hand.
+		stop := w.keepFFmpeg(f, index, wholeBody) // It opens the next chunk before it reads the one in hand.
+		defer stop()
 	case isBrowser(w.request) && wholeBody && f.hasTimedOut(index):
-		stop := w.fill(filler(f.view.edition.Manifest, f.rungs[0].Track, index))
+		stop := w.fill(f.filler(index))
 		defer stop()
 	}
 	b, part, err := w.serve(f, index)
@@ -104,13 +109,23 @@ func (w *reply) paceOf(f *feed, part fetch.Part, asked time.Time) func() time.Du
 
 // fill keeps a request alive that would otherwise end the film. Nothing else may write until stop has returned.
 func (w *reply) fill(filler []byte) (stop func()) {
+	if filler == nil {
+		return func() {}
+	}
+	return w.repeat(fillAfter, fillEvery, func() {
+		w.Header().Del("Content-Length")
+		w.sendHeader()
+		_, _ = w.write(filler) // It fails only if the player has gone, which ends the wait too.
+	})
+}
+
+// repeat calls do until the player has gone, or stop has returned.
+func (w *reply) repeat(after, every time.Duration, do func()) (stop func()) {
 	ctx, cancel := context.WithCancel(w.request.Context())
 	var filling sync.WaitGroup
 	filling.Go(func() {
-		for wait := fillAfter; filler != nil && pause.For(ctx, wait); wait = fillEvery {
-			w.Header().Del("Content-Length")
-			w.sendHeader()
-			_, _ = w.write(filler) // It fails only if the player has gone, which ends the wait too.
+		for wait := after; pause.For(ctx, wait); wait = every {
+			do()
 		}
 	})
 	return func() {

@@ -3,6 +3,7 @@ package tablet
 import (
 	"context"
 	"crypto/aes"
+	"io"
 	"net/http"
 	"net/http/httptest"
 	"os"
@@ -36,13 +37,14 @@ func TestEveryWaitEndsWithItsCause(t *testing.T) {
 	w := newWorld(t)
 	w.ladder(2, 4)
 	r := w.rider().goTo(w.ap(&fakeAP{}))
-	r.chunkTimeout = 50 * time.Millisecond
+	r.chunkTimeout, r.ffmpegTimeout = 50*time.Millisecond, 200*time.Millisecond
 	urls := r.firstChunks()
 	r.goTo(nil)
 	for _, address := range urls {
 		got := w.call(http.MethodGet, address, "")
 		require.Equal(t, http.StatusServiceUnavailable, got.StatusCode, address)
 		require.Contains(t, got.body, "no access point is in range")
+		require.ErrorIs(t, w.call(http.MethodGet, address, "", asFFmpeg...).err, io.ErrUnexpectedEOF)
 	}
 }
 

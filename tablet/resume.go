@@ -25,10 +25,15 @@ func begunAs(track int, fitted []byte) string {
 }
 
 // noteBegun must come before a mixed chunk's first byte.
-func (w *reply) noteBegun(track int, fitted []byte) {
-	again := w.request.Clone(w.request.Context())
-	again.Header.Set(begunHeader, begunAs(track, fitted))
-	portkeep.Amend(again)
+func (w *reply) noteBegun(track int, fitted []byte) { w.amend(begunHeader, begunAs(track, fitted)) }
+
+// amend sets a header of the request that the next tablet would be given.
+func (w *reply) amend(name, value string) {
+	if w.kept == nil {
+		w.kept = w.request.Clone(w.request.Context())
+	}
+	w.kept.Header.Set(name, value)
+	portkeep.Amend(w.kept)
 }
 
 // finish sends a mixed chunk that the last tablet had begun.
@@ -39,7 +44,7 @@ func (w *reply) finish(view *View, variant *mix.Variant, index int32) error {
 	if err != nil || !slices.Contains(variant.Tracks(), track) {
 		return fmt.Errorf("%s names no rung of this variant", begunHeader)
 	}
-	w.sendHeader()
+	w.sendHeaderAsBefore(view.feedOf(thinned(variant.Tracks())...), index)
 	f := view.feedOf(track)
 	w.feed, w.index = f, index
 	b := f.readHeld(index)

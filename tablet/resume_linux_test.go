@@ -1,14 +1,17 @@
 package tablet
 
 import (
+	"bytes"
 	"io"
 	"net/http"
 	"slices"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
 	"velmora.example/roadside.git/internal/portkeep"
+	"velmora.example/roadside.git/internal/title"
 )
 
 // serveKept serves a tablet on a port that outlasts it. crash cuts its connections, and then stops it.
@@ -59,4 +62,33 @@ func TestFFmpegLosesNoChunkToARestart(t *testing.T) {
 
 	other := w.call(http.MethodGet, urls[1], "", begunHeader, begunAs(0, b))
 	require.True(t, other.err != nil && other.body == "", "no other bytes go on from those that were begun")
+}
+
+func TestFFmpegIsKeptWaitingWithFillerThatOutlastsARestart(t *testing.T) {
+	t.Parallel()
+	for _, entry := range []string{"index", "published"} {
+		t.Run(entry, func(t *testing.T) {
+			w := newWorld(t)
+			film, spool, a := w.ladder(2, 4), t.TempDir(), w.ap(&fakeAP{})
+			r := w.rider(withSpool(spool)).goTo(a)
+			r.chunkTimeout = 50 * time.Millisecond
+			address, crash := r.serveKept("127.0.0.1:0")
+			variants := w.call(http.MethodGet, "http://"+address+"/titles/film/"+entry+".m3u8", "").follow(t)
+			urls := w.call(http.MethodGet, variants[0], "").follow(t)
+			r.goTo(nil)
+			body, start := w.openAsFFmpeg(r.limit(), urls[0]), make([]byte, fillerBytes+1)
+			_, err := io.ReadFull(body, start)
+			require.NoError(t, err)
+			crash()
+
+			w.rider(withSpool(spool)).goTo(a).serveKept(address)
+			rest, err := io.ReadAll(body)
+			require.NoError(t, err)
+			b := slices.Concat(start, rest)
+			for bytes.HasPrefix(b, start[:fillerBytes]) {
+				b = b[fillerBytes:]
+			}
+			require.True(t, slices.ContainsFunc(film.Manifest.Tracks, func(track title.Track) bool { return track.Chunks[0].Verify(b) == nil }))
+		})
+	}
 }

@@ -3,6 +3,7 @@ package tablet
 import (
 	"cmp"
 	"fmt"
+	"net"
 	"net/http"
 	"net/netip"
 	"net/url"
@@ -42,6 +43,14 @@ func parseWebOrigins(origins []string) (sites []webOrigin, err error) {
 	return sites, nil
 }
 
+// framers gives the allowed sites as a page's policy names them.
+func (t *Tablet) framers() (origins []string) {
+	for _, s := range t.sites {
+		origins = append(origins, s.scheme+"://"+strings.TrimSuffix(net.JoinHostPort(s.host, s.port), ":"))
+	}
+	return origins
+}
+
 // isLoopback reports a host for which a browser says, in Sec-Fetch-Site, whose request it sends.
 func isLoopback(host string) bool {
 	address, err := netip.ParseAddr(host)
@@ -66,6 +75,8 @@ func (t *Tablet) callerOf(r *http.Request) caller {
 	page := webOriginOf(address)
 	local := isLoopback(own.host)
 	switch {
+	case r.Header.Get("Sec-Purpose") != "": // Any page can have an address prefetched, which is sent as if it had been typed.
+		return stranger
 	case slices.Contains(t.sites, page), fetched == "same-origin", fetched == "none":
 		return trusted
 	case local && (fetched == "same-site" || fetched == "" && page != own && page.host == own.host):

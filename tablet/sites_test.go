@@ -54,3 +54,12 @@ func TestOtherSitesPagesGetNothingUnlessAllowed(t *testing.T) {
 		require.Error(t, err, bad)
 	}
 }
+
+func TestOtherSitesCanNeitherFrameThePageNorPrefetchAView(t *testing.T) {
+	w := newWorld(t)
+	w.film(1, 4)
+	r := w.rider(withCellular(w), func(c *Config) { c.AllowOrigins = []string{"https://Films.example:443/", "http://tablet.bus:7480"} })
+	policy := w.call(http.MethodGet, r.address()+"/", "").Header.Get("Content-Security-Policy")
+	require.True(t, strings.HasSuffix(policy, "; frame-ancestors 'self' https://films.example http://tablet.bus:7480"), policy)
+	require.Equal(t, http.StatusForbidden, w.call(http.MethodGet, r.address()+TitlePath("film"), "", "Sec-Purpose", "prefetch").StatusCode)
+}

@@ -50,8 +50,8 @@ type Tablet struct {
 	unchecked []*holding
 	// write replaces a file in the spool.
 	write func(path string, b []byte, mode fs.FileMode) error
-	// chunkTimeout ends a player's wait for a chunk.
-	chunkTimeout time.Duration
+	// chunkTimeout ends a player's wait for a chunk, and ffmpegTimeout that of one that skips.
+	chunkTimeout, ffmpegTimeout time.Duration
 
 	// life ends when Run returns, which waits for the tasks.
 	life  context.Context //nolint:containedctx // views outlive the calls that open them
@@ -96,7 +96,8 @@ func New(cfg Config) (*Tablet, error) {
 	if cfg.Shared == nil {
 		cfg.Shared = NewShared()
 	}
-	t := &Tablet{cfg: cfg, started: time.Now(), run: rand.Uint64(), trip: fetch.NewTrip(), write: durable.WriteFile, chunkTimeout: chunkTimeout}
+	t := &Tablet{cfg: cfg, started: time.Now(), run: rand.Uint64(), trip: fetch.NewTrip(), write: durable.WriteFile}
+	t.chunkTimeout, t.ffmpegTimeout = chunkTimeout, ffmpegTimeout
 	t.held = holdings{shelf: &cfg.Shared.chunks, capacity: t.capacity(), chunks: map[title.Hash]*holding{}}
 	t.sites = sites
 	t.downloads.byDigest = map[title.Hash]*download{}
@@ -116,7 +117,8 @@ func New(cfg Config) (*Tablet, error) {
 	t.recallViewing()
 	t.recallAllowance()
 	if len(cfg.Origins) > 0 && cfg.Physics.CellularLinkMbps > 0 {
-		t.origin = originapi.New(cfg.Origins, cfg.Bundle, originapi.Options{Dial: t.allowance.around(cfg.Cellular.Dial), WrapTransport: t.redialIfDead})
+		options := originapi.Options{Dial: t.allowance.around(cfg.Cellular.Dial), WrapTransport: t.redialIfDead, Cellular: true}
+		t.origin = originapi.New(cfg.Origins, cfg.Bundle, options)
 		t.hangUp = t.origin.Close
 		if cfg.Cellular.Wrap != nil {
 			t.origin.HTTP.Transport = cfg.Cellular.Wrap(t.origin.HTTP.Transport)

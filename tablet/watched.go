@@ -102,6 +102,7 @@ func (v *View) takeProgress(p progress) {
 			break
 		}
 	}
+	t.claimant.changed = t.claimant.changed || v.passage.Unsure
 	v.countWatched(v.passage.Show(p.Shown), showing)
 	for _, f := range v.feeds {
 		f.noteWait()

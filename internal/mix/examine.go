@@ -28,8 +28,8 @@ type Examiner struct {
 
 type examined struct {
 	*rung
-	listing  hls.Rendition
-	language string
+	listing hls.Rendition
+	speech  speech
 	// codings and flaws have an entry for each chunk. One with a flaw can't be compared.
 	codings []container.Coding
 	flaws   []error
@@ -47,7 +47,7 @@ func Examine(m *title.Manifest) *Examiner {
 	for _, r := range renditions {
 		chunks, read := len(r.Media.Segments), readRung(m, r.Track, r.Media)
 		e.renditions = append(e.renditions, &examined{
-			rung: read, listing: r.Listing, language: read.language(top), codings: make([]container.Coding, chunks), flaws: make([]error, chunks),
+			rung: read, listing: r.Listing, speech: read.speech(top), codings: make([]container.Coding, chunks), flaws: make([]error, chunks),
 		})
 	}
 	return e
@@ -155,8 +155,11 @@ func (r *examined) difference(lead *examined) string {
 			return fmt.Sprintf("%s, at chunk %d", difference, i)
 		}
 	}
-	if r.language != lead.language {
+	if r.speech.languages != lead.speech.languages {
 		return "language"
+	}
+	if r.speech.names != lead.speech.names {
+		return fmt.Sprintf("the NAME of its sound, %q and not %q: if it is the same sound, give both one NAME", r.speech.names, lead.speech.names)
 	}
 	// A frame's header doesn't tell HE-AAC from plain AAC at half the rate, so players go by CODECS.
 	own, leads := soundCodecs(r.listing), soundCodecs(lead.listing)

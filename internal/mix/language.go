@@ -12,16 +12,16 @@ import (
 func Ladders(m *title.Manifest) (ladders []title.Ladder) {
 	top := m.Playlist(m.Entry)
 	for _, found := range m.Ladders() {
-		positions := map[string]int{}
+		positions := map[speech]int{}
 		for _, r := range found {
-			var language string
+			var spoken speech
 			media := m.Playlist(r.Playlist)
 			if media != nil && len(found) > 1 {
-				language = readRung(m, r.Track, media).language(top)
+				spoken = readRung(m, r.Track, media).speech(top)
 			}
-			at, known := positions[language]
+			at, known := positions[spoken]
 			if !known {
-				at, positions[language] = len(ladders), len(ladders)
+				at, positions[spoken] = len(ladders), len(ladders)
 				ladders = append(ladders, nil)
 			}
 			ladders[at] = append(ladders[at], r)
@@ -30,10 +30,16 @@ func Ladders(m *title.Manifest) (ladders []title.Ladder) {
 	return ladders
 }
 
-// language is all that the manifest says of the languages in a rendition's own chunks. It is only for comparing.
-// MPEG-TS may also name one in each chunk, which is part of the chunk's coding.
-func (r *rung) language(top *hls.Playlist) string {
-	var said []string
+// speech is all that the manifest says of what is spoken in a rendition's own chunks. It is only for comparing.
+// MPEG-TS may also name a language in each chunk, which is part of the chunk's coding.
+type speech struct {
+	languages string
+	// names are those of its sound. A commentary differs from the film's own sound only by that.
+	names string
+}
+
+func (r *rung) speech(top *hls.Playlist) speech {
+	var said, names []string
 	for _, a := range top.Alternatives {
 		inChunks := a.Path == "" || a.Path == r.media.Path
 		isListed := func(v hls.Rendition) bool {
@@ -41,15 +47,16 @@ func (r *rung) language(top *hls.Playlist) string {
 		}
 		switch {
 		case !inChunks || !slices.ContainsFunc(top.Renditions, isListed):
-		case a.Role == hls.Audio: // A commentary differs from the film's own sound only by its name.
-			said = append(said, strings.ToLower(a.Language)+"/"+a.Name)
+		case a.Role == hls.Audio:
+			said, names = append(said, strings.ToLower(a.Language)), append(names, a.Name)
 		case a.Language != "":
 			said = append(said, strings.ToLower(a.Language))
 		}
 	}
 	slices.Sort(said)
+	slices.Sort(names)
 	for _, s := range r.media.Segments {
 		said = append(said, r.inits[s.Init].languages)
 	}
-	return strings.Join(slices.Compact(said), "\n")
+	return speech{strings.Join(slices.Compact(said), "\n"), strings.Join(slices.Compact(names), ", ")}
 }

@@ -2,6 +2,7 @@ package mix_test
 
 import (
 	"fmt"
+	"strings"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -36,6 +37,8 @@ r1-.m3u8
 			write(t, dir, "index.m3u8", fmt.Sprintf(top, c.declared))
 			m := read(t, dir).Manifest
 			require.Len(t, m.Ladders(), c.ladders)
+			obstacles := m.Findings[0].Obstacle + m.Findings[1].Obstacle
+			require.Equal(t, strings.Contains(c.declared, "Commentary"), strings.Contains(obstacles, "NAME"), obstacles)
 			publish.DeclareLadder(m)
 			require.Len(t, mix.Ladders(m), c.ladders, "with findings that took them for one")
 		})

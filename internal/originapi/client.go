@@ -44,6 +44,8 @@ type Options struct {
 	WrapTransport func(http.RoundTripper) http.RoundTripper
 	// Patience is how long a call keeps going round the nodes. With none, it tries each once.
 	Patience time.Duration
+	// Cellular makes the wait for a GET's answer follow the link's round trip.
+	Cellular bool
 	// Keys, if set, is the client's own bundle, and catches up when a call fails because of a rotation.
 	// A daemon has a trust.Keeper instead.
 	Keys *trust.Bundle
@@ -59,6 +61,7 @@ type Client struct {
 
 	transport *http.Transport
 	late      *lateAnswers
+	lag       *lag
 	restraint restraint
 	patience  time.Duration
 	keys      *trust.Bundle
@@ -71,6 +74,9 @@ type Client struct {
 func New(addresses []string, who trust.Dialer, options Options) *Client {
 	transport := wire.NewTransport(who.OriginTLS(), options.Dial)
 	c := &Client{HTTP: &http.Client{Transport: transport}, transport: transport, patience: options.Patience, keys: options.Keys}
+	if options.Cellular {
+		c.lag = new(lag)
+	}
 	if options.WrapTransport != nil {
 		c.HTTP.Transport = options.WrapTransport(transport)
 	}
@@ -179,16 +185,21 @@ func (c *Client) rounds(ctx context.Context, request Request, use func(*http.Res
 	giveUp := time.Now().Add(c.patience)
 	for round := 1; ; round++ {
 		var failures []error
-		first, hopeless := int(c.preferred.Load()), true
+		first, hopeless, silent := int(c.preferred.Load()), true, false
+		wait := c.wait(request) * time.Duration(min(round, 4))
 		for i := range c.URLs {
 			node := (first + i) % len(c.URLs)
-			err := c.try(ctx, node, request, c.wait(request)*time.Duration(min(round, 4)), use)
+			err := c.try(ctx, node, request, wait, use)
 			shed := request.optional && wire.Overloaded(err)
 			if err == nil || final(err) || shed || ctx.Err() != nil {
 				return err
 			}
 			c.passOver(node)
 			failures, hopeless = append(failures, err), hopeless && lasting(err)
+			silent = silent || errors.Is(err, errSilent)
+		}
+		if silent && request.quick() {
+			c.lag.unanswered(wait)
 		}
 		if hopeless || time.Now().After(giveUp) {
 			return summarise(failures)
@@ -205,8 +216,8 @@ func (c *Client) wait(request Request) time.Duration {
 		return max(request.Wait, slowWait)
 	case request.Wait > 0:
 		return request.Wait
-	case request.Method == http.MethodGet:
-		return quickWait
+	case request.quick():
+		return c.lag.quickWait()
 	}
 	return slowWait
 }
@@ -218,8 +229,12 @@ func (c *Client) passOver(node int) {
 func (c *Client) try(ctx context.Context, node int, request Request, wait time.Duration, use func(*http.Response) error) error {
 	ctx, cancel := context.WithCancelCause(ctx)
 	watchdog := time.AfterFunc(wait, func() { cancel(errSilent) })
+	began := time.Now()
 	resp, err := c.send(ctx, c.URLs[node], request, func() { watchdog.Reset(wait) })
 	watchdog.Stop()
+	if err == nil && request.quick() {
+		c.lag.answered(time.Since(began))
+	}
 	if err == nil {
 		err = wire.Check(resp)
 	}
@@ -254,6 +269,9 @@ func (c *Client) send(ctx context.Context, base string, request Request, progres
 	}
 	return c.HTTP.Do(req)
 }
+
+// quick reports whether a request's answer needs no work.
+func (r Request) quick() bool { return r.Method == http.MethodGet && r.Wait <= 0 }
 
 // long reports whether a request's work grows with a title or the catalogue, and so may outlast any wait.
 func (r Request) long() bool {

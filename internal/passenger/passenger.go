@@ -5,6 +5,7 @@ package passenger
 import (
 	"embed"
 	"net/http"
+	"strings"
 
 	"velmora.example/roadside.git/internal/hlsjs"
 )
@@ -17,8 +18,9 @@ const policy = "default-src 'none'; script-src 'self'; style-src 'self'; connect
 //go:embed page
 var page embed.FS
 
-// Mount serves the page at / and its files under /page/.
-func Mount(mux *http.ServeMux) {
+// Mount serves the page at / and its files under /page/. Only the given web origins may put it in a frame.
+func Mount(mux *http.ServeMux, framers ...string) {
+	protected := protectedBy(strings.Join(append([]string{policy + "; frame-ancestors 'self'"}, framers...), " "))
 	mux.Handle("GET /{$}", protected(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		http.ServeFileFS(w, r, page, "page/index.html")
 	})))
@@ -26,10 +28,12 @@ func Mount(mux *http.ServeMux) {
 	mux.Handle("GET /page/hls.js/", protected(http.StripPrefix("/page/hls.js", http.FileServerFS(hlsjs.Files))))
 }
 
-func protected(next http.Handler) http.Handler {
-	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
-		w.Header().Set("Content-Security-Policy", policy)
-		w.Header().Set("X-Content-Type-Options", "nosniff")
-		next.ServeHTTP(w, r)
-	})
+func protectedBy(policy string) func(http.Handler) http.Handler {
+	return func(next http.Handler) http.Handler {
+		return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+			w.Header().Set("Content-Security-Policy", policy)
+			w.Header().Set("X-Content-Type-Options", "nosniff")
+			next.ServeHTTP(w, r)
+		})
+	}
 }

@@ -52,6 +52,12 @@ func Amend(r *http.Request) {
 	}
 }
 
+// IsResumed reports a request that the last program had kept.
+func IsResumed(r *http.Request) bool {
+	c := connOf(r)
+	return c != nil && c.resumed != nil
+}
+
 func warn(err error) {
 	if err != nil {
 		slog.Warn("a restart would cut an answer short", "error", err)

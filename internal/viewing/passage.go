@@ -23,6 +23,8 @@ type Passage struct {
 	Recent []Span `cbor:"1,keyasint,omitempty"`
 	// Shown is the seconds that a player which reports for itself has shown.
 	Shown float64 `cbor:"2,keyasint,omitempty"`
+	// Unsure is set if more than Shown may have been counted. The next report then only says where to count from.
+	Unsure bool `cbor:"3,keyasint,omitempty"`
 }
 
 // Give takes in a chunk that the player is given, and returns how many of its seconds are new.
@@ -57,7 +59,9 @@ func (p *Passage) uncovered(rest Span) (seconds float64) {
 
 // Show takes the seconds that a player has shown in all, and returns how many of them are new.
 func (p *Passage) Show(total float64) (fresh float64) {
-	fresh = max(total-p.Shown, 0)
-	p.Shown = max(total, p.Shown)
+	if !p.Unsure {
+		fresh = max(total-p.Shown, 0)
+	}
+	p.Shown, p.Unsure = max(total, p.Shown), false
 	return fresh
 }

@@ -109,13 +109,19 @@ func TestStockPlayersDoNoWorseThroughTheTablet(t *testing.T) {
 		roads, filmSeconds = slices.Clone(longRoads), 200
 		roads = slices.DeleteFunc(roads, func(r road) bool { return *only != "" && !slices.Contains(strings.Split(*only, ","), r.name) })
 	}
-	withoutWiFi := townFor(t, filmSeconds, slices.DeleteFunc(slices.Clone(roads), func(r road) bool { return r.wifi })...)
+	titles, aps := map[*form]int{}, 2
+	for _, r := range roads {
+		titles[r.form] = max(titles[r.form], 1)
+		if r.bus {
+			titles[r.form] = len(r.seats())
+		}
+		if r.wifi {
+			aps += apsPerRide * len(stockPlayers)
+		}
+	}
+	town := startTown(t, aps, filmSeconds, titles)
 	var turns sync.Mutex
 	for _, r := range roads {
-		town := withoutWiFi
-		if r.wifi { // Access points pass on the price of cellular, which each road's spending would raise for those after it.
-			town = townFor(t, filmSeconds, r)
-		}
 		t.Run(r.name, func(t *testing.T) {
 			t.Parallel()
 			turns.Lock()
@@ -156,21 +162,6 @@ func TestStockPlayersDoNoWorseThroughTheTablet(t *testing.T) {
 			}
 		})
 	}
-}
-
-// townFor starts a town with the titles and the access points that some roads need.
-func townFor(t *testing.T, filmSeconds int, roads ...road) *town {
-	titles, aps := map[*form]int{}, 2
-	for _, r := range roads {
-		titles[r.form] = max(titles[r.form], 1)
-		if r.bus {
-			titles[r.form] = len(r.seats())
-		}
-		if r.wifi {
-			aps += apsPerRide * len(stockPlayers)
-		}
-	}
-	return startTown(t, aps, filmSeconds, titles)
 }
 
 func (town *town) url(t *testing.T, r *road, v *vehicle, way string, seat int) string {
