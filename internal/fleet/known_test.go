@@ -1,14 +1,24 @@
 package fleet_test
 
 import (
+	"net/http"
+	"os"
+	"path/filepath"
+	"sync/atomic"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
 
+	"velmora.example/roadside.git/internal/backup"
 	"velmora.example/roadside.git/internal/fleet"
 	"velmora.example/roadside.git/internal/known"
+	"velmora.example/roadside.git/internal/origin/origintest"
+	"velmora.example/roadside.git/internal/originapi"
+	"velmora.example/roadside.git/internal/title"
+	"velmora.example/roadside.git/internal/trust"
 	"velmora.example/roadside.git/internal/viewing"
+	"velmora.example/roadside.git/internal/wire"
 )
 
 func TestKnownIssueATabletMayClaimAMonthOfViewing(t *testing.T) {
@@ -25,4 +35,67 @@ func TestKnownIssueATabletMayClaimAMonthOfViewing(t *testing.T) {
 		days += float64(row.Seconds) / day
 	}
 	known.Bug(t, refusal != nil || days < 1, "one claim added %.0f days of viewing to an origin that is seconds old", days)
+}
+
+func TestKnownIssueABackupIsSilentAboutUnsavedViewingTime(t *testing.T) {
+	t.Parallel()
+	r := &rig{t: t, Cluster: origintest.New(t, 3)}
+	var refused atomic.Bool
+	for i := range r.Configs {
+		r.Configs[i].Mount = fleet.Config{}.Mount
+		r.Configs[i].WrapHandler = func(next http.Handler) http.Handler {
+			return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+				if r.URL.Path == "/peer/v1/viewing/save" {
+					refused.Store(true)
+					panic(http.ErrAbortHandler)
+				}
+				next.ServeHTTP(w, r)
+			})
+		}
+	}
+	r.StartAll()
+	r.claimHarbour()
+	patient := func(node int) *originapi.Client {
+		client := originapi.New(r.Addresses[node:node+1], r.Credential(trust.RoleOperator, "ana"), originapi.Options{Patience: origintest.Patience})
+		t.Cleanup(client.Close)
+		return client
+	}
+	var saved backup.Snapshot
+	for node := 0; !refused.Load(); node++ { // The leader asks nobody.
+		require.Less(t, node, 100)
+		var err error
+		saved, err = backup.Save(t.Context(), patient(node%3), r.Authority.Bundle, t.TempDir())
+		require.NoError(t, err)
+	}
+	known.Bug(t, len(saved.Notes) > 0, "the leader saved no viewing time for a backup, which ended with no word of that")
+}
+
+func TestKnownIssueARefusedAccessPointHandsNoRevocationBack(t *testing.T) {
+	t.Parallel()
+	c := newCabinet(t)
+	c.start(c.add("north"))
+	c.awaitReadiness(ready)
+	saved := c.backUp()
+	c.stop()
+	later := c.token("north")
+	c.start(later)
+	c.Await(func() error {
+		used, err := os.ReadFile(filepath.Join(c.dir, "ap.pem.token"))
+		if err == nil && string(used) != later.Digest() {
+			err = os.ErrNotExist
+		}
+		return err
+	})
+	c.stop()
+	c.start(later)
+	c.awaitReadiness(ready)
+	stolen := c.revokeTablet("stolen")
+
+	c.restore(saved)
+	c.awaitReadiness("needs a new --token")
+	time.Sleep(5 * time.Second) // That is over two heartbeats.
+	require.ErrorContains(t, c.refusal(stolen), "revoked")
+	_, err := c.Client(stolen, 0).Blob(t.Context(), title.Hash{})
+	require.Contains(t, []int{http.StatusForbidden, http.StatusNotFound}, wire.Status(err))
+	known.Bug(t, wire.Status(err) == http.StatusForbidden, "the restored origin lets in a tablet that this access point knows to be revoked")
 }

@@ -2,7 +2,9 @@ package origin_test
 
 import (
 	"log/slog"
+	"net/http"
 	"os"
+	"path/filepath"
 	"regexp"
 	"testing"
 	"time"
@@ -10,11 +12,14 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"velmora.example/roadside.git/internal/backup"
+	"velmora.example/roadside.git/internal/blob"
 	"velmora.example/roadside.git/internal/known"
 	"velmora.example/roadside.git/internal/origin"
 	"velmora.example/roadside.git/internal/origin/origintest"
 	"velmora.example/roadside.git/internal/originapi"
+	"velmora.example/roadside.git/internal/title"
 	"velmora.example/roadside.git/internal/trust"
+	"velmora.example/roadside.git/internal/wire"
 )
 
 // happens reports whether something comes true within a span that is longer than an election.
@@ -105,4 +110,26 @@ func TestKnownIssueACopyOfABackupRestoresToALowerEra(t *testing.T) {
 	era, err := origin.Restore(t.Context(), copied, origin.Storage{Dir: t.TempDir()}, c.Authority.Bundle)
 	require.NoError(t, err)
 	known.Bug(t, era > byAFastClock, "the second restore has era %d, after %d", era, uint32(byAFastClock))
+}
+
+func TestKnownIssueALostManifestHoldsUpPurges(t *testing.T) {
+	t.Parallel()
+	c, ctx := origintest.Start(t, 1, nil), t.Context()
+	publish(c, "lost", 1)
+	purged := publish(c, "purged", 2)
+	entry, err := c.Operator.Title(ctx, "lost")
+	require.NoError(t, err)
+	c.Stop(0)
+	store, err := blob.OpenDisk(filepath.Join(c.Configs[0].Dir, "titles"), 0)
+	require.NoError(t, err)
+	require.NoError(t, store.Delete(ctx, []title.Hash{entry.Manifest}))
+	c.StartAll()
+	purge(t, c, "purged")
+	freed := happens(func() bool {
+		_, err := c.Operator.Chunk(ctx, chunkOf(purged[0]))
+		return wire.Status(err) == http.StatusNotFound
+	})
+	publish(c, "lost", 1)
+	awaitGone(ctx, c, purged[0])
+	known.Bug(t, freed, "a purge frees nothing until another title's lost manifest is published again")
 }
