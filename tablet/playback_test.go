@@ -134,10 +134,12 @@ func TestThePageOutlastsATabletThatIsAway(t *testing.T) {
 	}, longEnough, 50*time.Millisecond)
 
 	// A tablet that has lost the view is asked for another, which stays paused.
+	s.run(video + `.addEventListener("emptied", () => window.begunAgain = true)`)
 	s.r.halt()
 	s.site.handler.Store(s.w.rider(withCellular(s.w)).Handler())
-	s.run(video + `.addEventListener("emptied", () => window.begunAgain = true)`)
-	s.chooseSubtitles(3) // The player may have all of the picture, but has yet to ask for these.
+	// The player may have all of the picture, but has yet to ask for these. If it was still reading, it has found the
+	// view gone by itself, and lists none until it has another.
+	s.run(`choose.click(); document.querySelectorAll("#subtitles input")[3]?.click(); done.click()`)
 	s.WaitFor(`window.begunAgain && ` + video + `.readyState > 2 && document.querySelector("#notice").hidden`)
 	require.True(t, browsertest.Eval[bool](s.Browser, video+`.paused`))
 }
