@@ -47,8 +47,12 @@ type claimant struct {
 }
 
 func (c *claimant) add(title string, seconds float64) {
-	c.meter.Add(viewing.Entry{Month: viewing.MonthOf(time.Now()), Title: title, Seconds: seconds})
+	c.meter.Add(entryNow(title, seconds))
 	c.changed = true
+}
+
+func entryNow(title string, seconds float64) viewing.Entry {
+	return viewing.Entry{Month: viewing.MonthOf(time.Now()), Title: title, Seconds: seconds}
 }
 
 // recallViewing leaves a file that it can't read, for the next start.
@@ -108,14 +112,51 @@ func (t *Tablet) forgetPassage(id string) {
 
 // saveMeter returns once the spool has all that was counted before the call. If it can't have, the film goes on.
 func (t *Tablet) saveMeter() (saved bool) {
-	c := &t.claimant
 	if t.cfg.Spool == "" {
 		return true
 	}
+	t.claimant.saving.Lock()
+	defer t.claimant.saving.Unlock()
+	t.mu.Lock()
+	file := t.claimant.takeChanges()
+	t.mu.Unlock()
+	return t.writeMeter(file)
+}
+
+// countShown counts a player's total only once the spool has it. Otherwise the time could be claimed now, and
+// again when the player reports it to the next run.
+func (t *Tablet) countShown(id string, v *View, p progress) (saved bool) {
+	c := &t.claimant
 	c.saving.Lock()
 	defer c.saving.Unlock()
-	file := t.takeChanges()
+	t.mu.Lock()
+	passage := *v.passage
+	fresh := passage.Show(p.Shown)
+	c.changed = c.changed || fresh > 0 || v.passage.Unsure
+	file := c.takeChanges()
+	t.mu.Unlock()
 	if file == nil {
+		return true
+	}
+	file.Passages[id] = passage
+	if fresh > 0 {
+		file.Add(entryNow(v.edition.Name, fresh))
+	}
+	if !t.writeMeter(file) {
+		return false
+	}
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	stale := c.changed || c.meter.Last != file.Last
+	v.countWatched(v.passage.Show(p.Shown), v.showing(p.At))
+	c.changed = stale
+	return true
+}
+
+// writeMeter needs the lock for saving.
+func (t *Tablet) writeMeter(file *savedMeter) (saved bool) {
+	c := &t.claimant
+	if file == nil || t.cfg.Spool == "" {
 		return true
 	}
 	name := fmt.Sprintf("%016x%s", file.Claim.Meter, meterSuffix)
@@ -129,11 +170,8 @@ func (t *Tablet) saveMeter() (saved bool) {
 	return err == nil
 }
 
-// takeChanges gives what to save, or nil if the spool has it.
-func (t *Tablet) takeChanges() *savedMeter {
-	t.mu.Lock()
-	defer t.mu.Unlock()
-	c := &t.claimant
+// takeChanges gives what to save, or nil if the spool has it. It needs the tablet's lock.
+func (c *claimant) takeChanges() *savedMeter {
 	if !c.changed {
 		return nil
 	}

@@ -3,16 +3,20 @@ package tablet
 import (
 	"context"
 	"fmt"
+	"io/fs"
 	"math/rand/v2"
 	"net/http"
 	"net/http/httptest"
 	"os"
 	"path"
+	"sync/atomic"
+	"syscall"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
 
+	"velmora.example/roadside.git/internal/durable"
 	"velmora.example/roadside.git/internal/experience"
 	"velmora.example/roadside.git/internal/trust"
 	"velmora.example/roadside.git/internal/viewing"
@@ -173,4 +177,33 @@ func TestADamagedMeterRepeatsNoReportedTime(t *testing.T) {
 	require.InDelta(t, 5, run(false, 605, 610), 1e-6, "with no other meter")
 	require.InDelta(t, 90, run(true, 700), 1e-6, "the same damage costs nothing more")
 	require.InDelta(t, 5, run(false, 705, 710), 1e-6, "with an older meter")
+}
+
+func TestAReportThatCantBeSavedIsNotRepeatedAfterARestart(t *testing.T) {
+	w := newWorld(t)
+	w.film(2, 4)
+	spool := t.TempDir()
+	r := w.rider(withSpool(spool), withCellular(w))
+	var unwritable atomic.Bool
+	r.locked(func() {
+		r.write = func(path string, b []byte, mode fs.FileMode) error {
+			if unwritable.Load() {
+				return syscall.EROFS
+			}
+			return durable.WriteFile(path, b, mode)
+		}
+	})
+	view := path.Dir(w.call(http.MethodGet, r.address()+TitlePath("film")+"?reports=1", "").Request.URL.Path)
+	report := func(body string) int { return w.call(http.MethodPut, r.address()+view, body).StatusCode }
+	require.Equal(t, http.StatusOK, report(`{"shown":100}`))
+	unwritable.Store(true)
+	require.Equal(t, http.StatusServiceUnavailable, report(`{"shown":600}`))
+	r.halt()
+	claimable := r.reporter.total[experience.PlayedSeconds]
+
+	r = w.rider(withSpool(spool))
+	require.Equal(t, http.StatusOK, report(`{"shown":605}`))
+	require.InDelta(t, 605, w.paidFor(r.copied()), 1e-6)
+	r.halt()
+	require.InDelta(t, 605, claimable+r.reporter.total[experience.PlayedSeconds], 1e-6)
 }

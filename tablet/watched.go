@@ -85,25 +85,27 @@ func (t *Tablet) putProgress(_ http.ResponseWriter, r *http.Request) error {
 		return wire.Errorf(http.StatusBadRequest, "a view's times are from 0 to %d seconds", viewing.MostSeconds)
 	}
 	view.takeProgress(p)
-	if !t.saveMeter() {
+	if !t.countShown(r.PathValue("id"), view, p) || !t.saveMeter() {
 		return wire.Errorf(http.StatusServiceUnavailable, "the tablet can't save the viewing time")
 	}
 	return nil
+}
+
+// showing gives the chunk that the player has for a place in the film.
+func (v *View) showing(at float64) (showing given) {
+	for _, chunk := range slices.Backward(v.given) {
+		showing = chunk
+		if chunk.From <= at && at <= chunk.To {
+			break
+		}
+	}
+	return showing
 }
 
 func (v *View) takeProgress(p progress) {
 	t := v.tablet
 	t.mu.Lock()
 	defer t.mu.Unlock()
-	var showing given
-	for _, chunk := range slices.Backward(v.given) {
-		showing = chunk
-		if chunk.From <= p.At && p.At <= chunk.To {
-			break
-		}
-	}
-	t.claimant.changed = t.claimant.changed || v.passage.Unsure
-	v.countWatched(v.passage.Show(p.Shown), showing)
 	for _, f := range v.feeds {
 		f.noteWait()
 	}
