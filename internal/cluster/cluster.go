@@ -73,6 +73,7 @@ type Cluster struct {
 	authority *trust.Authority
 	network   *netns.Network
 	reserved  []Port
+	lock      *os.File
 
 	mu      sync.Mutex // guards these, and the nodes' states
 	shaped  bool
@@ -90,7 +91,11 @@ func Start(ctx context.Context, config Config) (*Cluster, error) {
 			return nil, fmt.Errorf("the cluster's folder %s is not empty", dir)
 		}
 	}
-	c := &Cluster{config: config}
+	lock, err := claim(ctx, config.Dir)
+	if err != nil {
+		return nil, err
+	}
+	c := &Cluster{config: config, lock: lock}
 	if err := c.start(ctx); err != nil {
 		return nil, errors.Join(err, c.Close())
 	}
@@ -221,7 +226,10 @@ func (c *Cluster) Close() error {
 	for _, port := range c.reserved {
 		err = errors.Join(err, port.Release())
 	}
-	c.reserved = nil
+	if c.lock != nil {
+		err = errors.Join(err, c.lock.Close())
+	}
+	c.reserved, c.lock = nil, nil
 	if c.Operator != nil {
 		c.Operator.Close()
 	}

@@ -79,7 +79,7 @@ func (n *Node) start(wanted func() bool) error {
 	if !wanted() {
 		return nil
 	}
-	n.process, err = startProcess(argv, n.Log(), n.spec(), n.conditions(c.unreachable()))
+	n.process, err = startProcess(argv, n.Log(), c.lock, n.spec(), n.conditions(c.unreachable()))
 	return err
 }
 

@@ -18,15 +18,15 @@ type process struct {
 }
 
 // startProcess runs argv with its output appended to a log file, and gives it its spec and first
-// conditions on standard input. The process ends when that input does.
-func startProcess(argv []string, logPath string, s *spec, c conditions) (*process, error) {
+// conditions on standard input. The process ends when that input does, and holds the lock until then.
+func startProcess(argv []string, logPath string, lock *os.File, s *spec, c conditions) (*process, error) {
 	log, err := os.OpenFile(logPath, os.O_WRONLY|os.O_CREATE|os.O_APPEND, 0o600)
 	if err != nil {
 		return nil, err
 	}
 	defer log.Close()
 	cmd := exec.Command(argv[0], argv[1:]...)
-	cmd.Stdout, cmd.Stderr = log, log
+	cmd.Stdout, cmd.Stderr, cmd.ExtraFiles = log, log, []*os.File{lock}
 	cmd.Env = append(os.Environ(), s.environment()...)
 	input, err := cmd.StdinPipe()
 	if err != nil {

@@ -88,8 +88,8 @@ func TestAMachineRejoinsADrill(t *testing.T) {
 		time.Sleep(time.Until(zero.Add(5 * time.Second)))
 		require.NoError(t, parts[1].Process.Kill())
 		require.ErrorContains(t, parts[1].Wait(), "killed")
-		parts[1] = start(1, "--rejoin")
-		for _, part := range parts {
+		// It is waited for first, since the others would long wait for one that has failed.
+		for _, part := range []*exec.Cmd{start(1, "--rejoin"), parts[0], parts[2]} {
 			require.NoError(t, part.Wait())
 		}
 		require.Positive(t, judge(t, options).Placements)
