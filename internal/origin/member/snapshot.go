@@ -27,8 +27,11 @@ const (
 func (m *Member) vetSnapshots(etcd http.Handler) http.Handler {
 	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		sender, _ := trust.Peer(r.TLS)
-		r.Body = vetted{ReadCloser: r.Body, vet: func() error { return m.askForAudit(r.Context(), m.named(sender.Name)) }}
+		body := r.Body
+		r.Body = vetted{ReadCloser: body, vet: func() error { return m.askForAudit(r.Context(), m.named(sender.Name)) }}
 		etcd.ServeHTTP(w, r)
+		// A refusal leaves when this returns. etcd's sender has a data race if one comes while it still sends.
+		_, _ = io.Copy(io.Discard, body)
 	})
 }
 

@@ -45,7 +45,7 @@ func (m *Member) Routes(mux *http.ServeMux, protect func(http.Handler) http.Hand
 	}
 	mux.Handle("/members", protect(wire.Handler(m.serveMembers)))
 	mux.Handle("/version", protect(wire.Handler(m.serveVersion)))
-	mux.Handle(pathSnapshot, m.vetSnapshots(etcd))
+	mux.Handle(pathSnapshot, protect(m.vetSnapshots(wire.Handler(m.passToEtcd))))
 	mux.Handle("POST "+pathAudit, protect(wire.Query(wire.CBOR, m.vouch)))
 }
 
