@@ -43,7 +43,7 @@ func TestUnattendedRunIsScored(t *testing.T) {
 	result, err := d.Run(t.Context(), listener)
 	require.NoError(t, err)
 	require.Positive(t, result.PlayedChunks)
-	require.Zero(t, result.Violations)
+	require.Zero(t, result.Violations, "%+v", result.Promises)
 }
 
 // run drives a town until the test ends, and gives its page's address.
