@@ -14,11 +14,11 @@ Only a step's number was on record, so other keys at the same or a later step pa
 ## Fix
 
 The catalogue records the ID of the keys at each step that a node serves with, which covers all steps before it. A node whose keys are not on that line refuses to start, before it answers or records anything. `rotate` refuses while any credential is on record at a later step than its folder.
-A cluster of an earlier release has no ID on record until its first start with this one, which is taken on trust.
+A cluster of an earlier release has no ID on record until its first start with this one. The first fix took that start on trust, so a slip there locked the right keys out for good, as a second test showed in `wrong-keys-at-the-upgrade-lock-origin-out`. Such a node now refuses keys that did not seal its saved revocations.
 
 ## Test
 
-`TestANodeRefusesKeysThatAreNotOnItsClustersLine` in internal/origin, and `TestRotateRefusesAFolderThatTheClusterHasPassed` in internal/cli.
+`TestANodeRefusesKeysThatAreNotOnItsClustersLine` and `TestANodeWithNoKeysOnRecordRefusesThoseThatDidNotSealItsRevocations` in internal/origin, and `TestRotateRefusesAFolderThatTheClusterHasPassed` in internal/cli.
 
 ## Cost
 

@@ -19,6 +19,8 @@ A row is refused if a cell that is not read may be a licence date, by its headin
 
 ## Tried and left
 
+A second test broke the first pattern for days both ways: it missed long and compact forms (`licence-days-in-other-forms-still-ignored`), and took "2 Fast 2 Furious" for one (`release-list-refused-for-a-cell-that-is-no-date`). A month in words now needs a year.
+
 Reading more headings as dates was left: `end` and `expires` may mean the last day or the first day after it.
 
 ## Test

@@ -30,18 +30,21 @@ func TestWhatTheDiskRefusedIsSavedOnceItCanBe(t *testing.T) {
 		Log:         slog.New(slog.DiscardHandler),
 	})
 	list := authority.Seal(trust.RevocationList{Version: trust.ListVersion{Era: 1, Revision: 9}, Only: map[string]string{"tablet/stolen": ""}})
+	var disk sync.WaitGroup
+	defer disk.Wait()
+	ctx, stop := context.WithCancel(t.Context())
+	defer stop()
 	a.hear(&fleetapi.News{Revocations: list, OpenCatalogue: new(true)})
-	a.saveOpenness()
+	<-a.inbox.filled
 	require.NoError(t, os.Mkdir(dir, 0o700))
+	disk.Go(func() { a.workOnDisk(ctx) })
 	a.hear(&fleetapi.News{})
-	a.saveOpenness()
+	require.NoError(t, a.config.Revocations.Settle())
 
 	var revoked trust.Revocations
 	require.NoError(t, revocation.New(revocations, authority.Bundle, &revoked).Load())
 	require.True(t, revoked.Revoked(trust.Identity{Role: trust.RoleTablet, Name: "stolen", Serial: "1"}))
-	var open atomic.Bool
-	LoadOpenness(catalogue, authority.Bundle, &open)
-	require.True(t, open.Load())
+	require.Eventually(t, func() bool { return LoadOpenness(catalogue, authority.Bundle, new(atomic.Bool)).savedOpen }, patience, poll)
 }
 
 // hungStation takes no order until its disk returns.

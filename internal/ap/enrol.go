@@ -43,7 +43,9 @@ type Enrolment struct {
 // exchanges the token for one. Otherwise a new token is tried meanwhile, so that serving does not
 // wait for the origin, and serve is ended and called again with what that gives.
 func (e Enrolment) Run(ctx context.Context, serve func(context.Context, *trust.Credential) error) error {
-	e.Token = cmp.Or(e.Token, trust.PendingToken(e.Path))
+	if !e.tokenIsNew() {
+		e.Token = cmp.Or(trust.PendingToken(e.Path), e.Token)
+	}
 	credential, err := trust.LoadCredential(e.Path)
 	if err != nil {
 		credential, err = e.replace(ctx, err)

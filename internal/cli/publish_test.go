@@ -138,6 +138,7 @@ func TestAListWithADateThatIsNotReadIsRefused(t *testing.T) {
 	for headings, cells := range map[string]string{
 		"From date": "2999-01-01", "Available from": "46447", "Licence start": "March 2999", "from,to": "2020-01-01,2021-01-01",
 		"Gültig ab": "1. März 2999", "Estreia": "01/03/2999", "Release": `"Mar 1, 2999"`, "from,until,Licence until": ",,2021-01-01",
+		"Last day": `"Sunday, March 1, 2020"`, "Takedown": "1st March 2020", "Gone": "20200301", "Fim": "01MAR2020",
 		"From (MM.DD.YYYY)": "03.01.2999",
 	} {
 		_, err := d.try("publish", list(headings, cells))
@@ -145,6 +146,7 @@ func TestAListWithADateThatIsNotReadIsRefused(t *testing.T) {
 		require.Equal(t, originapi.Unknown, d.entry("film").State, headings)
 	}
 	d.do("publish", list("year,genre,length,licensor,friends,Delivered on,notes", "1999,drama,01:30:00,Studio 4,3,2026-01-01,from 2 reels"))
+	d.do("publish", list("Original title,Runtime,Version,Delivered from", "2 Fast 2 Furious,1 hour 45 minutes,1.0.2,Studio 4"))
 	d.do("publish", list("from,until,Premiere", ",,1999-01-01"))
 }
 

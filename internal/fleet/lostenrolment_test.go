@@ -54,6 +54,16 @@ func TestAnEnrolmentWhoseAnswerIsLostShutsNobodyOut(t *testing.T) {
 	c.start("")
 	c.awaitReadiness(ready)
 	require.NoFileExists(t, filepath.Join(c.dir, "ap.pem.pending"))
+	c.stop()
+
+	inSettings := c.token("north")
+	loseAnswer(inSettings)
+	c.start(inSettings)
+	c.awaitReadiness(ready)
+	c.stop()
+	loseAnswer(c.token("north"))
+	c.start(inSettings)
+	c.awaitReadiness(ready)
 }
 
 func TestASiteThatHadNoOrderBeforeARestoreLearnsItsNewIndex(t *testing.T) {

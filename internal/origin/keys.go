@@ -3,6 +3,7 @@ package origin
 import (
 	"context"
 	"errors"
+	"fmt"
 	"net/http"
 
 	"velmora.example/roadside.git/internal/origin/catalogue"
@@ -31,7 +32,15 @@ func (s *service) holders(*http.Request) ([]originapi.Holder, error) {
 	return s.catalogue.Holders(), nil
 }
 
-func (s *service) checkKeys() error { return s.catalogue.CheckKeys(s.config.Authority.Bundle) }
+// checkKeys refuses keys that are not the cluster's. An earlier release put none on record, but its keys sealed the saved revocations.
+func (s *service) checkKeys() error {
+	list, err := s.readRevocations()
+	if !s.catalogue.KnowsKeys() && errors.Is(err, trust.ErrBadSignature) && list.Seal != nil {
+		return fmt.Errorf("this node's keys did not sign %s: give it this cluster's latest %s, or delete that file if the keys are right",
+			s.revocationsPath(), trust.AuthorityFile)
+	}
+	return s.catalogue.CheckKeys(s.config.Authority.Bundle)
+}
 
 // recordKeys notes the node's step, and the credentials from an earlier release, unless ctx ends first.
 func (s *service) recordKeys(ctx context.Context) {

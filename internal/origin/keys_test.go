@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"os"
+	"path/filepath"
 	"testing"
 	"time"
 
@@ -13,6 +14,7 @@ import (
 	"velmora.example/roadside.git/internal/origin/origintest"
 	"velmora.example/roadside.git/internal/originapi"
 	"velmora.example/roadside.git/internal/trust"
+	"velmora.example/roadside.git/internal/wire"
 )
 
 func advanced(t *testing.T, dir string) *trust.Authority {
@@ -92,4 +94,21 @@ func TestARestoreThatIsFirstStartedWithOldKeysRenewsNoRevokedTablet(t *testing.T
 	w.start()
 	w.catchUp(w.aps[0])
 	w.try(w.issued[0])
+}
+
+func TestANodeWithNoKeysOnRecordRefusesThoseThatDidNotSealItsRevocations(t *testing.T) {
+	t.Parallel()
+	c := origintest.New(t, 1)
+	own, err := trust.NewAuthority()
+	require.NoError(t, err)
+	saved, err := wire.CBOR.Marshal(own.Seal(trust.RevocationList{Version: trust.ListVersion{Era: trust.FirstEra}}))
+	require.NoError(t, err)
+	require.NoError(t, os.MkdirAll(c.Configs[0].Dir, 0o700))
+	require.NoError(t, os.WriteFile(filepath.Join(c.Configs[0].Dir, "revocations"), saved, 0o600))
+	c.Start(0)
+	c.Await(func() error { return c.Failure(0, "keys did not sign") })
+
+	c.Authority, c.Configs[0].Authority = own, own
+	c.Start(0)
+	c.AwaitReady(0)
 }

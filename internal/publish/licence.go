@@ -27,7 +27,10 @@ func ParseLicence(from, until string) (l originapi.Licence, err error) {
 
 var (
 	// aDate matches a day in any order, with a month in figures or in the words of any language.
-	aDate = regexp.MustCompile(`^\d{1,4}([-/.]\d{1,2}[-/.]|\W+(de )?\pL{3,}\W+(de )?)\d{1,4}(\D|$)|^\pL{3,}\.? \d{1,2}(st|nd|rd|th)?,? \d{4}$`)
+	aDate = regexp.MustCompile(`(?i)\b(\d{4}[-/.]\d\d?[-/.]\d|\d\d?[-/.]\d\d?[-/.]\d\d|\d\d?-\pL{3}-\d\d\b|(19|2\d)\d\d[01]\d[0-3]\d\b)|` +
+		`\b\d\d?(st|nd|rd|th)?\W*(de )?\pL{3,}\W*(de )?(19|2\d)\d\d\b|\pL{3,}\.? \d\d?(st|nd|rd|th)?,? (19|2\d)\d\d\b`)
+	// aYear also matches a spreadsheet's count of days.
+	aYear = regexp.MustCompile(`\d{4}`)
 	// aBound matches the heading of a licence's first or last day, however its cells are written.
 	aBound = regexp.MustCompile(`(?i)(^|\PL)(from|to|till?)(date|\PL|$)|until|start|begin|(^|\PL)end(s|date|\PL|$)|expir|embargo|valid|availab|licen[cs]e(from|to|end)`)
 	// aRecord matches the heading of a day on which something was done to the files.
@@ -41,7 +44,7 @@ var (
 func readLicence(row *table.Row, from, until int) originapi.Licence {
 	hasBoth := row.Heading(from) != "" && row.Heading(until) != ""
 	for heading, cell := range row.Unused() {
-		named := aBound.MatchString(heading) && strings.ContainsAny(cell, "0123456789")
+		named := aBound.MatchString(heading) && (aDate.MatchString(cell) || aYear.MatchString(cell))
 		if named || aDate.MatchString(cell) && !hasBoth && !aRecord.MatchString(heading) {
 			row.FailUnused(heading, cell, "may be a licence date: head its column from or until if it is, and take the column out if it is not")
 		}

@@ -54,6 +54,18 @@ func (c *Catalogue) CheckKeys(keys *trust.Bundle) error {
 	return c.checkKeys(keys)
 }
 
+// KnowsKeys reports whether any keys are on record for CheckKeys to go by.
+func (c *Catalogue) KnowsKeys() bool {
+	c.mu.RLock()
+	defer c.mu.RUnlock()
+	for id := range c.keySteps.rows {
+		if id != keyStepName {
+			return true
+		}
+	}
+	return false
+}
+
 // checkKeys needs the lock.
 func (c *Catalogue) checkKeys(keys *trust.Bundle) error {
 	own, furthest := keys.Step(), c.keySteps.rows[keyStepName].value
