@@ -182,8 +182,8 @@ func TestAQueuedRelayThatOnlyASilentOriginHasIsWithdrawnBeforeItsTurn(t *testing
 	require.Less(t, time.Since(began), 10*time.Second)
 }
 
+// It runs alone: under the race detector, one copy of so large a chunk can halt the whole process for a second.
 func TestAFastNeighbourKeepsSendingAtTheRateThatWasAskedFor(t *testing.T) {
-	t.Parallel()
 	const size, pieces, piece = 20_000_000, 20, 1_000_000
 	s := newStreet(t, 1, size, 1)
 	fibre := s.open(1, func(c *Config) { c.Quota, c.Links.BackhaulRate = 2*size, 10e9 })
@@ -192,11 +192,11 @@ func TestAFastNeighbourKeepsSendingAtTheRateThatWasAskedFor(t *testing.T) {
 	body, err := apapi.Peers{Transport: transport}.Relay(t.Context(), fibre.config.Address, s.film.chunk(0), 100e3, 0, size)
 	require.NoError(t, err)
 	defer body.Close()
-	var got bytes.Buffer
+	got := make([]byte, piece)
 	for i := range pieces {
 		pause.For(t.Context(), 2*relayStall/pieces)
-		_, err = io.CopyN(&got, body, piece)
+		_, err = io.ReadFull(body, got)
 		require.NoError(t, err, fmt.Sprint("piece ", i))
+		require.Equal(t, title.Sum(s.film.chunks[0][i*piece:][:piece]), title.Sum(got), "piece %d", i)
 	}
-	require.Equal(t, title.Sum(s.film.chunks[0]), title.Sum(got.Bytes()))
 }

@@ -10,8 +10,8 @@ import (
 	"velmora.example/roadside.git/internal/store"
 )
 
+// It runs alone: under the race detector, its copies of megabytes and other tests' collections hold each other up.
 func TestOneViewersRelaysSpareTheDiskAndASecondViewersAreKept(t *testing.T) {
-	t.Parallel()
 	const chunks, size = 8, store.PassingBytes / 3
 	o := newOrigin(t)
 	s, f := o.site(0, func(c *Config) { c.Quota = 100e6 }), o.publish("a", 1, chunks, size)
