@@ -1,0 +1,19 @@
+# What the fixes since ad3c5b3 cost in speed
+
+Each `bug-*.md` gives its fix's cost in requests, formats and availability. This has the timings. They are of all fixes together, and not of each by itself.
+
+ad3c5b3 and the fixed code ran in turn, three times each, on an otherwise idle 32-core AMD EPYC. The origin's and the planner's rows are of d1eebad, and the access point's of 715f486.
+Each cell is the median, and the range.
+
+| what | command | ad3c5b3 | fixed |
+| --- | --- | --- | --- |
+| `publish`, 1.5 GB to three nodes, MB/s | `bench/origin.sh` | 585 (524 to 599) | 652 (566 to 725) |
+| 120 titles of 12 kB chunks, MB/s | `go test ./internal/origin -run '^$' -bench Publish/12kB -benchtime 1x` | 330 (323 to 377) | 316 (294 to 324) |
+| the origin serving on one core, Gbps | `bench/origin.sh` | 4.0 (3.1 to 4.0) | 4.1 (4.1 to 4.3) |
+| an access point serving over HTTP/2, Gbps a core | `go test ./internal/ap -run '^$' -bench City/http2/roadside -benchtime 1x` | 4.82 (4.73 to 4.86) | 4.70 (4.50 to 5.18) |
+| planning a release of the test city, ms | `go test ./internal/plan -run '^$' -bench 'Release$' -benchtime 1x` | 725 (723 to 787) | 778 (753 to 846) |
+| planning its bulk repair, ms | the same with `-bench Repair` | 14 (14 to 22) | 17 (15 to 18) |
+
+Publishing many small titles is about 4% slower, and planning a release about 7%. Every pair of ranges overlaps, so three runs don't prove either.
+
+Not timed: the tablet's synced write before each picture chunk, the rerun of a finished release, commands, and anything with `--s3` or `--etcd`.
