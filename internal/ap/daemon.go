@@ -79,7 +79,7 @@ type Daemon struct {
 	fillValve                    valve
 	uplink                       uplink
 	uploads                      atomic.Int32
-	relaying                     atomic.Bool // set while the uplink serves a neighbour's viewers
+	relaying                     relayRoom
 	keeperDue, fillDue, scrubDue signal
 	stockDue                     signal
 	retrying                     sync.Mutex // held for a whole round of retried reads

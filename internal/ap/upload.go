@@ -43,8 +43,8 @@ func (d *Daemon) upload(w http.ResponseWriter, r *http.Request) error {
 	return nil
 }
 
-// uploadRelay gives a neighbour an offered copy for its viewers or, for a HEAD, says whether it would. One
-// at a time has the whole uplink, ahead of filling, and the rest are told at once to ask elsewhere.
+// uploadRelay gives a neighbour an offered copy for its viewers or, for a HEAD, says whether it would. Relays
+// have the uplink ahead of filling, and those for which it has no room are told at once to ask elsewhere.
 func (d *Daemon) uploadRelay(w http.ResponseWriter, r *http.Request) error {
 	request, least, err := apapi.ReadRelayRequest(r)
 	if err != nil {
@@ -54,31 +54,34 @@ func (d *Daemon) uploadRelay(w http.ResponseWriter, r *http.Request) error {
 	switch {
 	case !d.offers(request.Request.Chunk):
 		apapi.Refuse(w, serve.NotHeld)
-	case rate < least || d.relaying.Load():
+	case !d.relaying.has(least, rate):
 		apapi.Refuse(w, serve.BackhaulBusy)
 	case r.Method == http.MethodHead:
 		w.WriteHeader(http.StatusNoContent)
-	case d.relaying.Swap(true):
-		apapi.Refuse(w, serve.BackhaulBusy)
 	default:
-		defer d.relaying.Store(false)
+		parts := d.relaying.take(least, rate)
+		if parts == 0 {
+			apapi.Refuse(w, serve.BackhaulBusy)
+			return nil
+		}
+		defer d.relaying.release(parts)
 		slowest := rate / slowReader
 		if least > 0 {
 			slowest = min(slowest, least)
 		}
-		d.relayUp(w, r, &request, slowest)
+		d.relayUp(w, r, &request, parts, slowest)
 	}
 	return nil
 }
 
-func (d *Daemon) relayUp(w http.ResponseWriter, r *http.Request, request *apapi.ChunkRequest, slowest float64) {
+func (d *Daemon) relayUp(w http.ResponseWriter, r *http.Request, request *apapi.ChunkRequest, parts int, slowest float64) {
 	size := float64(d.store.Size(request.Request.Chunk))
 	ctx, cancel := context.WithTimeout(r.Context(), relayStall+seconds(size/slowest))
 	defer cancel()
 	var own valve
 	d.sendUp(w, r.WithContext(ctx), request, relayStall, func(ctx context.Context, bytes int) error {
 		_, rate := d.uplink.usage()
-		own.set(rate)
+		own.set(rate * d.relaying.share(parts))
 		err := own.wait(ctx)
 		own.pay(bytes)
 		d.uplink.pay(bytes) // Fills wait that off.

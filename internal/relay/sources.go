@@ -42,6 +42,10 @@ const (
 	worthHaving = leastWanted * 2.5e6
 )
 
+// Intake gives the most that a site takes in, going by the Least that it asks for. Only one that is faster than a
+// usual backhaul, and has lost the origin, can take more.
+func Intake(least float64) float64 { return least / leastWanted }
+
 // Health is what is known of the origin, or of the backhaul.
 type Health uint8
 
