@@ -6,6 +6,7 @@ Found by an independent test of the fixes to the origin's disks, by a model.
 
 - `stalled-disk-wipes-the-months-viewing`: a lone origin's disk answered nothing for 14 s, and came back whole. The month's totals were then "lost" for good.
 - `unreadable-pack-at-one-start-wipes-the-months-viewing`: one start with packs that could not be opened did the same.
+- `etcd-nodes-on-empty-folders-wipe-viewing`: so did one start of all nodes on empty folders, with an outside etcd. Another test found this, in a build from before the fix.
 
 No release has this. Two fixes made it together.
 

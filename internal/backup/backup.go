@@ -14,6 +14,7 @@ import (
 	"net/http"
 	"os"
 	"path/filepath"
+	"slices"
 	"strings"
 	"time"
 
@@ -123,10 +124,25 @@ func (f folder) fill(ctx context.Context, client *originapi.Client, accept func(
 		}
 		copied = snapshot
 		lost, err = from.copyAll(ctx, snapshot, f.titles, f.blobs)
+		if droppedSince(ctx, client, err) {
+			lost = nil
+			continue
+		}
 		if err != nil || lost.none() {
 			return copied, lost, err
 		}
 	}
+}
+
+// droppedSince reports whether a copy failed at something that the origin no longer keeps. While a node is away,
+// the others can't say that a purged object is gone.
+func droppedSince(ctx context.Context, client *originapi.Client, copyErr error) bool {
+	failed, ok := errors.AsType[rootError](copyErr)
+	if !ok || wire.Status(copyErr) != http.StatusServiceUnavailable {
+		return false
+	}
+	now, err := fetchSnapshot(ctx, client)
+	return err == nil && !slices.Contains(now.Manifests, failed.root) && !slices.Contains(now.Blobs, failed.root)
 }
 
 func fetchSnapshot(ctx context.Context, client *originapi.Client) (snapshot originapi.Snapshot, err error) {

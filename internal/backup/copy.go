@@ -22,6 +22,21 @@ type source struct {
 	lacks func(error) bool
 }
 
+// rootError is a failure to copy a blob, or a manifest with its chunks.
+type rootError struct {
+	error
+	root title.Hash
+}
+
+func (e rootError) Unwrap() error { return e.error }
+
+func failedAt(root title.Hash, err error) error {
+	if err == nil {
+		return nil
+	}
+	return rootError{err, root}
+}
+
 // copyAll takes the blobs first, since the origin soon deletes those of a replaced placement.
 func (from source) copyAll(ctx context.Context, snapshot originapi.Snapshot, titles, blobs blob.Store) (*losses, error) {
 	lost := &losses{chunks: map[title.Hash]int{}}
@@ -33,11 +48,11 @@ func (from source) copyAll(ctx context.Context, snapshot originapi.Snapshot, tit
 			if err == nil && !found {
 				lost.addBlob(digest)
 			}
-			return err
+			return failedAt(digest, err)
 		})
 	}
 	for _, digest := range snapshot.Manifests {
-		group.Go(func() error { return from.copyTitle(ctx, digest, titles, lost) })
+		group.Go(func() error { return failedAt(digest, from.copyTitle(ctx, digest, titles, lost)) })
 	}
 	return lost, group.Wait()
 }

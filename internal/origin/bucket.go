@@ -31,6 +31,8 @@ const (
 var (
 	// ErrNoBucket is a node's Fault while the bucket fails it, which it may not do to the others.
 	ErrNoBucket = errors.New("can't use the bucket")
+	// errNoWrites is that of a bucket which has passed every check, but took no note, as at its quota. It may be read and freed.
+	errNoWrites = errors.New("it takes no writes")
 	// errNotOurs ends a node.
 	errNotOurs = errors.New("this cluster must not use the bucket")
 )
@@ -124,7 +126,8 @@ func (s *service) adoptBucket(ctx context.Context) error {
 		return err
 	}
 	if named || layout.Marker != s.group.Self.Name {
-		return fmt.Errorf("%s has nothing of this cluster's: check --s3. If the bucket was lost, restore from a backup, or use roadside salvage", s.config.S3.URL)
+		return fmt.Errorf("%s has nothing of this cluster's: check --s3. If the bucket was lost, restore from a backup, or use roadside salvage --take-bucket",
+			s.config.S3.URL)
 	}
 	return s.stores.giveBucket(ctx, s.identity)
 }
@@ -148,6 +151,9 @@ func (s *service) lookAtBucket(ctx context.Context, write bool) error {
 		ctx, cancel := context.WithTimeout(ctx, bucketLookWait)
 		defer cancel()
 		err = s.stores.bucket().SetNote(ctx, noteReached, fmt.Sprintf("%s %d", s.identity, changes))
+		if err != nil {
+			err = fmt.Errorf("%w: %w", errNoWrites, err)
+		}
 	}
 	return s.noteBucket(err)
 }
@@ -180,7 +186,7 @@ func (s *service) joinBucket(ctx context.Context) (err error) {
 		return err
 	}
 	err = s.lookAtBucket(ctx, false)
-	if err != nil {
+	if err != nil && !errors.Is(err, errNoWrites) {
 		return err
 	}
 	_, err = s.catalogue.Layout(ctx, func(layout catalogue.Layout) catalogue.Layout {

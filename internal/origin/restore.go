@@ -21,6 +21,7 @@ import (
 	"velmora.example/roadside.git/internal/origin/catalogue"
 	"velmora.example/roadside.git/internal/origin/member"
 	"velmora.example/roadside.git/internal/origin/outside"
+	"velmora.example/roadside.git/internal/origin/peer"
 	"velmora.example/roadside.git/internal/originapi"
 	"velmora.example/roadside.git/internal/trust"
 )
@@ -141,10 +142,16 @@ func (r Refounding) Salvage(ctx context.Context) (era uint32, err error) {
 	}
 	defer stores.Close()
 	err = member.Salvage(ctx, r.Dir, func(etcd *clientv3.Client, foundedAt int64) error {
-		next, err := r.succeed(ctx, stores, catalogue.New(etcd, new(trust.Revocations)))
+		records := catalogue.New(etcd, new(trust.Revocations))
+		next, err := r.succeed(ctx, stores, records)
 		if err != nil {
 			return err
 		}
+		steps, err := records.HandOverSteps(ctx, peer.Name(1))
+		if err != nil {
+			return err
+		}
+		next.snapshot.Records = append(next.snapshot.Records, steps...)
 		snapshot, lost, err := backup.CheckBlobs(ctx, next.snapshot, stores.blobs)
 		if err != nil {
 			return err
@@ -179,7 +186,7 @@ func (r Refounding) SalvageOutside(ctx context.Context, config clientv3.Config) 
 	if err != nil {
 		return 0, err
 	}
-	return next.era, records.Refound(ctx, next.snapshot.Era, next.era, next.identity, outside.Forgive())
+	return next.era, records.Refound(ctx, next.snapshot.Era, r.layout(next.era), next.identity, outside.Forgive())
 }
 
 // successor is the cluster that is to follow a salvaged one.
@@ -198,6 +205,10 @@ func (r Refounding) succeed(ctx context.Context, stores *stores, records *catalo
 	// The folder may hold a restore, which must not be replaced by nothing.
 	if next.snapshot.Era == 0 {
 		return next, fmt.Errorf("%s holds no catalogue to salvage: its cluster was never founded", r.Dir)
+	}
+	err = r.checkStores(ctx, stores, records, next.snapshot)
+	if err != nil {
+		return next, err
 	}
 	r.tell("unused enrolment tokens are void, since they may have been used without this metadata: issue new ones")
 	next.era, next.identity = eraAfter(next.snapshot.Era), rand.Text()
@@ -224,7 +235,7 @@ func eraAfter(era uint32) uint32 {
 }
 
 func (r Refounding) stage(snapshot originapi.Snapshot, era uint32, identity string) error {
-	snapshot.Era, snapshot.Records = era, append(slices.Clip(snapshot.Records), catalogue.IdentityRecord(identity))
+	snapshot.Era, snapshot.Records = era, append(slices.Clip(snapshot.Records), catalogue.IdentityRecord(identity), r.layout(era).Record())
 	path := filepath.Join(r.Dir, member.StagedName)
 	err := backup.WriteSnapshot(path, r.Bundle, snapshot)
 	if err != nil || os.Geteuid() != 0 { // Only root can give a file away.

@@ -99,6 +99,11 @@ func (k *keeper) endInterrupted(ctx context.Context, hold *catalogue.Sweep) erro
 	if !shared {
 		return hold.End(ctx, 0)
 	}
+	// A node that can't finish the step must leave the record still, so that another relieves it.
+	err := k.lookAtBucket(ctx, k.lacksBucket() != nil)
+	if err != nil {
+		return err
+	}
 	garbage := map[title.Hash]bool{}
 	for _, hash := range hold.Only {
 		garbage[hash] = true
@@ -118,6 +123,10 @@ func (k *keeper) endInterrupted(ctx context.Context, hold *catalogue.Sweep) erro
 func (k *keeper) sweepStep(ctx context.Context, hold *catalogue.Sweep, step []title.Hash, garbage, spared map[title.Hash]bool) error {
 	bucket, shared := k.shelf.Store.(*s3.Store)
 	if shared {
+		err := k.lookAtBucket(ctx, k.lacksBucket() != nil)
+		if err != nil && !errors.Is(err, errNoWrites) {
+			return err
+		}
 		doomed, err := k.doom(ctx, bucket, hold, step, garbage, spared)
 		if err == nil {
 			err = bucket.Destroy(ctx, doomed)
@@ -142,16 +151,11 @@ func (k *keeper) sweepStep(ctx context.Context, hold *catalogue.Sweep, step []ti
 }
 
 // doom raises a fence, and names the exact copies in a bucket that are garbage behind it. Whoever takes the
-// fence over retires those before lifting it, so they may be destroyed at any later time.
+// fence over retires those before lifting it, so they may be destroyed at any later time. The caller has just looked at the bucket.
 func (k *keeper) doom(
 	ctx context.Context, bucket *s3.Store, hold *catalogue.Sweep, step []title.Hash, garbage, spared map[title.Hash]bool,
 ) ([]s3.Copy, error) {
-	// A node that can't finish the step must leave the record still, so that another relieves it.
-	err := k.lookAtBucket(ctx, k.lacksBucket() != nil)
-	if err != nil {
-		return nil, err
-	}
-	err = hold.Begin(ctx, step)
+	err := hold.Begin(ctx, step)
 	if err != nil {
 		return nil, err
 	}

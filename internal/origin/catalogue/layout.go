@@ -4,10 +4,15 @@ import (
 	"context"
 
 	clientv3 "go.etcd.io/etcd/client/v3"
+
+	"velmora.example/roadside.git/internal/originapi"
 )
 
 // layoutKey is outside the root, since no mirror needs it.
 const layoutKey = WitnessPrefix + "layout"
+
+// SomeNodes stands for Nodes in a cluster that was prepared on disks, until its first node starts.
+const SomeNodes = -1
 
 // Layout is where a cluster keeps its objects. A node that went by flags of its own would acknowledge titles
 // with too few copies, or where no other node looks.
@@ -25,20 +30,9 @@ func (c *Catalogue) Layout(ctx context.Context, next func(Layout) Layout) (layou
 	err = c.Update(ctx, func() error {
 		ctx, cancel := context.WithTimeout(ctx, attemptWait)
 		defer cancel()
-		found, err := c.etcd.Get(ctx, layoutKey)
+		recorded, err := c.readLayout(ctx, c.Era())
 		if err != nil {
-			return noMajority(err)
-		}
-		var recorded row[Layout]
-		for _, kv := range found.Kvs {
-			recorded.revision = kv.ModRevision
-			err := decodeValue(layoutKey, kv.Value, &recorded.value)
-			if err != nil {
-				return err
-			}
-		}
-		if recorded.value.Era != c.Era() {
-			recorded.value = Layout{}
+			return err
 		}
 		layout = next(recorded.value)
 		if layout == recorded.value {
@@ -49,4 +43,30 @@ func (c *Catalogue) Layout(ctx context.Context, next func(Layout) Layout) (layou
 		return c.outcome(err == nil && result.Succeeded, err)
 	})
 	return layout, err
+}
+
+// ReadLayout needs no mirror. The layout is zero if none is recorded for the era.
+func (c *Catalogue) ReadLayout(ctx context.Context, era uint32) (Layout, error) {
+	recorded, err := c.readLayout(ctx, era)
+	return recorded.value, err
+}
+
+func (c *Catalogue) readLayout(ctx context.Context, era uint32) (recorded row[Layout], err error) {
+	found, err := c.etcd.Get(ctx, layoutKey)
+	if err != nil {
+		return recorded, noMajority(err)
+	}
+	for _, kv := range found.Kvs {
+		recorded.revision = kv.ModRevision
+		err = decodeValue(layoutKey, kv.Value, &recorded.value)
+	}
+	if recorded.value.Era != era {
+		recorded.value = Layout{}
+	}
+	return recorded, err
+}
+
+// Record gives a restored cluster its layout, if it is among the records that it is founded on.
+func (l Layout) Record() originapi.Record {
+	return originapi.Record{Key: []byte(layoutKey), Value: []byte(encodeValue(layoutKey, l))}
 }

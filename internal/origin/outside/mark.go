@@ -14,6 +14,8 @@ type mark struct {
 	Era    uint32
 	// Folder tells this node's folder from any other that has had its name.
 	Folder uint64
+	// Node is a checksum of the name under which Beats were counted.
+	Node uint32
 	// Beats counts the writes of the node's own key. Unlike Revision, nobody else's writes can make up for it.
 	Beats    int64
 	Revision int64
@@ -22,6 +24,15 @@ type mark struct {
 const markFormat = 1
 
 func newMark(era uint32) mark { return mark{Format: markFormat, Era: era, Folder: rand.Uint64()} }
+
+// under gives the mark for a node's present name. Beats under another say nothing of that name's key.
+func (m mark) under(node string) mark {
+	sum := crc32.ChecksumIEEE([]byte(node))
+	if m.Node != sum {
+		m.Node, m.Beats = sum, 0
+	}
+	return m
+}
 
 // readMark gives a new mark for a file that is empty or damaged. The other nodes still have theirs.
 func readMark(file *os.File) mark {

@@ -50,7 +50,7 @@ func OpenWitness(path, node string, founds uint32, log *slog.Logger) (*Witness, 
 	if err != nil {
 		return nil, err
 	}
-	w := &Witness{node: node, file: file, log: log, seen: readMark(file)}
+	w := &Witness{node: node, file: file, log: log, seen: readMark(file).under(node)}
 	if founds > w.seen.Era {
 		w.seen = newMark(0)
 	}
@@ -134,7 +134,7 @@ func (w *Witness) raise(era uint32, beats, revision int64) {
 	defer w.mu.Unlock()
 	next := w.seen
 	if era > next.Era {
-		next = newMark(era)
+		next = newMark(era).under(w.node)
 	}
 	next.Beats, next.Revision = max(next.Beats, beats), max(next.Revision, revision)
 	if era == 0 || era < w.seen.Era || next == w.seen {
