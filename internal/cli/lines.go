@@ -71,12 +71,13 @@ func linesOf(feeds []*gtfs.Feed, today time.Time, note gtfs.Noter) (lines []flee
 		today = time.Time{}
 	}
 	ways := make([][]gtfs.Way, len(feeds))
-	firstFeed, shared := map[string]int{}, map[string]bool{}
 	for i, feed := range feeds {
 		ways[i] = feed.Ways(today)
-		if len(ways[i]) == 0 {
-			note("timetables dropped: they have ended", feed.Name)
-		}
+		noteEnded(feed, ways[i], note)
+	}
+	ways = withoutLaterEditions(feeds, ways, note)
+	firstFeed, shared := map[string]int{}, map[string]bool{}
+	for i := range feeds {
 		for _, way := range ways[i] {
 			if first, known := firstFeed[way.Route]; known {
 				shared[way.Route] = first != i
@@ -101,6 +102,56 @@ func linesOf(feeds []*gtfs.Feed, today time.Time, note gtfs.Noter) (lines []flee
 		}
 	}
 	return lines
+}
+
+// noteEnded tells of a feed that has no way left, or else of each line that has none.
+func noteEnded(feed *gtfs.Feed, left []gtfs.Way, note gtfs.Noter) {
+	if len(left) == 0 {
+		note("timetables dropped: they have ended", feed.Name)
+		return
+	}
+	seen := map[string]bool{}
+	for _, way := range left {
+		seen[way.Route] = true
+	}
+	for _, trip := range feed.Trips {
+		if !seen[trip.Heading.Route] {
+			seen[trip.Heading.Route] = true
+			note("lines dropped: all their trips have ended", trip.Heading.Line)
+		}
+	}
+}
+
+// withoutLaterEditions drops each feed's ways of the lines that an earlier edition still has.
+func withoutLaterEditions(feeds []*gtfs.Feed, ways [][]gtfs.Way, note gtfs.Noter) [][]gtfs.Way {
+	kept := make([][]gtfs.Way, len(feeds))
+	for i, feed := range feeds {
+		inForce := map[string]bool{}
+		for j, other := range feeds {
+			if i == j || !feed.Follows(other) {
+				continue
+			}
+			for _, way := range ways[i] {
+				inForce[way.Route] = inForce[way.Route] || slices.ContainsFunc(ways[j], func(earlier gtfs.Way) bool { return sameLine(way, earlier) })
+			}
+		}
+		for _, way := range ways[i] {
+			if inForce[way.Route] {
+				note("ways of a later edition dropped: run this again when it begins", way.Line)
+			} else {
+				kept[i] = append(kept[i], way)
+			}
+		}
+	}
+	return kept
+}
+
+// sameLine reports whether two timetables' ways have one ID, one name and a stop in common.
+func sameLine(a, b gtfs.Way) bool {
+	const sameStopM = 50
+	return a.Route == b.Route && a.Line == b.Line && slices.ContainsFunc(a.Stops, func(stop geo.Position) bool {
+		return slices.ContainsFunc(b.Stops, func(other geo.Position) bool { return stop.Distance(other) <= sameStopM })
+	})
 }
 
 // courseOf gives a way's shape if that passes its stops, and else the stops.

@@ -105,3 +105,33 @@ func TestTheBusiestDayMayFollowALongHoliday(t *testing.T) {
 	day, _ := feeds[0].BusiestDay()
 	require.Equal(t, "2021-01-18", day.Format(time.DateOnly))
 }
+
+// amend replaces a text in one of a timetable's files.
+func amend(t *testing.T, dir, name, before, after string) {
+	t.Helper()
+	text, err := os.ReadFile(filepath.Join(dir, name))
+	require.NoError(t, err)
+	require.NoError(t, os.WriteFile(filepath.Join(dir, name), []byte(strings.ReplaceAll(string(text), before, after)), 0o600))
+}
+
+func TestTheEditionInForceKeepsItsLines(t *testing.T) {
+	now, next := feedOf(t, "now,0,bent"), feedOf(t, "next,0,straight")
+	amend(t, next, "calendar.txt", "old,1,1,1,1,1,1,1,20200101,20201231\nnow,1,1,1,1,1,1,1,20210101,22001231\n", "")
+	want, err := readLines([]string{now}, io.Discard)
+	require.NoError(t, err)
+	for _, paths := range [][]string{{now, next}, {next, now}} {
+		lines, err := readLines(paths, io.Discard)
+		require.NoError(t, err)
+		require.Equal(t, want, lines)
+	}
+}
+
+func TestALineThatHasEndedIsNamed(t *testing.T) {
+	dir := feedOf(t, "now,0,bent", "old,0,bent")
+	amend(t, dir, "routes.txt", "r,7,3\n", "r,7,3\nq,8,3\n")
+	amend(t, dir, "trips.txt", "r,B,", "q,B,")
+	var notes strings.Builder
+	_, err := readLines([]string{dir}, &notes)
+	require.NoError(t, err)
+	require.Contains(t, notes.String(), `1 lines dropped: all their trips have ended, such as "8"`)
+}

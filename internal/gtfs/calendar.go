@@ -146,3 +146,8 @@ func date(row *table.Row, column int) time.Time {
 	row.Fail(column, "is not a date such as 20270131")
 	return time.Time{}
 }
+
+// Follows reports whether a feed's first day of service comes after another's last.
+func (f *Feed) Follows(other *Feed) bool {
+	return other.EndedBefore(slices.MinFunc(f.landmarks, time.Time.Compare))
+}

@@ -156,7 +156,7 @@ func (j *job) readAssociations(path string) ([]*recording, error) {
 	if err = cmp.Or(err, clock.check(path)); err != nil {
 		return nil, err
 	}
-	r := &recording{file: path, shifts: clock.shifts}
+	r := &recording{file: path, shifts: clock.shifts()}
 	if len(rows) == 0 {
 		return []*recording{r}, nil
 	}

@@ -148,8 +148,8 @@ func (r Registry) pairings(listed []scenario.AP, labels map[int32][]string) (all
 				all = append(all, pairing{i, int(other), how, metres})
 			}
 		}
-		for _, name := range own {
-			for _, other := range byName[name] {
+		for _, name := range namesAtADistance(ap.Name, labels[int32(i)]) {
+			for _, other := range byName[nameKey(name)] {
 				all = append(all, pairing{i, other, sameNameElsewhere, at.Distance(r.APs[other].Position)})
 			}
 		}
@@ -171,6 +171,12 @@ func (r Registry) pairings(listed []scenario.AP, labels map[int32][]string) (all
 		return cmp.Or(cmp.Compare(a.likeness, b.likeness), retired(a)-retired(b), cmp.Compare(a.metres, b.metres), otherName(a)-otherName(b))
 	})
 	return all
+}
+
+// namesAtADistance gives the names that tie a row to an access point somewhere else. With no position to bear it out, a name
+// must be whole, and a number counts only if the row goes by it: in another column it may be an export's count of its rows.
+func namesAtADistance(name string, labels []string) []string {
+	return append([]string{name}, slices.DeleteFunc(slices.Clone(labels), onlyNumber.MatchString)...)
 }
 
 // resemble compares two access points that are within surveyM of each other.

@@ -67,6 +67,7 @@ func TestANewerListMovesAndDoublesNothing(t *testing.T) {
 		"surveyed onto a neighbour":  {"name West,10 East,10.0004", "name West,10.00035 East,10.00075", Refuse, `["West" "East"]`},
 		"moved, with an id":          {"name Quay,10.01", "id,name 41,Quay,10.015", Refuse, `"Quay" is listed 357 m`},
 		"moved, with an id, settled": {"name Quay,10.01", "id,name 41,Quay,10.015", ByName, `["Quay"]`},
+		"new, with row numbers":      {"ap 1,10.01 2,10.02", "fid,ap 1,4,10.06 2,5,10.07", ByName, `["4" "5"]`},
 		"in another region":          {named, "id 14,20", Refuse, "far from every registered"},
 		"moved, settled":             {named, "id 11,10.02 12,10.01 14,10.03", ByName, `["11" "12" "14"]`},
 	} {
@@ -103,4 +104,10 @@ func TestAnotherNameOnARetiredMastIsNewOnlyIfTheOperatorSaysSo(t *testing.T) {
 func TestAListWithSwappedAxesIsRefusedBesideTheRegistered(t *testing.T) {
 	_, err := edition(t, "id 14,10.01", Registry{APs: []Registered{{Name: "11", Position: geo.Position{Lon: 50, Lat: 10}}}})
 	require.ErrorContains(t, err, "latitude and longitude are swapped")
+}
+
+func TestANumberedNameElsewhereIsANewSite(t *testing.T) {
+	city := &scenario.City{APs: []scenario.AP{{Name: "Quay (2)", Lon: 10.02, Lat: 50}}}
+	require.NoError(t, registryOf(t, "name Quay,10.01", ByName).Rename(city))
+	require.Equal(t, `["Quay (2)"]`, namesIn(city))
 }

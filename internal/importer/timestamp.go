@@ -2,8 +2,10 @@ package importer
 
 import (
 	"fmt"
+	"maps"
 	"math"
 	"regexp"
+	"slices"
 	"strconv"
 	"strings"
 	"time"
@@ -42,8 +44,9 @@ type clock struct {
 	order  string
 	layout string // the last that fitted
 	offset *int
-	shifts shifts
-	small  smallNumbers
+	// offsets counts the times that name each offset, in each quarter of an hour.
+	offsets map[float64]map[int]int
+	small   smallNumbers
 }
 
 // Clocks change on a quarter of an hour.
@@ -51,6 +54,27 @@ const quarterHourS = 900
 
 // shifts says how far local time is ahead of a file's clock, in each quarter of an hour that the file has a time in.
 type shifts map[float64]float64
+
+// shifts takes the offset that most times name for local time. UTC has no say within a day of
+// where it stands beside another offset, since devices write it wherever they are.
+func (c *clock) shifts() shifts {
+	foreign := map[float64]bool{}
+	for quarter, counts := range c.offsets {
+		for away := 0.0; counts[0] > 0 && len(counts) > 1 && away <= daySeconds/quarterHourS; away++ {
+			foreign[quarter-away], foreign[quarter+away] = true, true
+		}
+	}
+	all := shifts{}
+	for quarter, counts := range c.offsets {
+		var most int
+		for _, offset := range slices.Sorted(maps.Keys(counts)) {
+			if counts[offset] > most && (offset != 0 || !foreign[quarter]) {
+				most, all[quarter] = counts[offset], float64(offset-*c.offset)
+			}
+		}
+	}
+	return all
+}
 
 // near gives the shift at the file's nearest time within a day.
 func (s shifts) near(at float64) float64 {
@@ -104,10 +128,14 @@ func (c *clock) read(row *table.Row, column int) float64 {
 		at = at.Add(-time.Duration(offset) * time.Second) // Go reads GMT+1 as the zone, but leaves the time as if in UTC.
 	}
 	if c.offset == nil {
-		c.offset, c.shifts = &offset, shifts{}
+		c.offset, c.offsets = &offset, map[float64]map[int]int{}
 	}
 	seconds := float64(at.UnixMilli())/1000 + float64(*c.offset)
-	c.shifts[math.Floor(seconds/quarterHourS)] = float64(offset - *c.offset)
+	quarter := math.Floor(seconds / quarterHourS)
+	if c.offsets[quarter] == nil {
+		c.offsets[quarter] = map[int]int{}
+	}
+	c.offsets[quarter][offset]++
 	return seconds
 }
 

@@ -42,3 +42,24 @@ func TestTheStartIsInTheLocalTimeOfItsOwnDay(t *testing.T) {
 		require.Contains(t, fmt.Sprint(notes), "begins at 2026-11-03 17:10:00")
 	}
 }
+
+func TestOneVehicleInUTCLeavesLocalTimeAlone(t *testing.T) {
+	var rows strings.Builder
+	rows.WriteString("vehicle,timestamp,lon,lat\n")
+	drive := func(name string, hour int, zone string) {
+		for s := 0; s < 1500; s += 10 {
+			fmt.Fprintf(&rows, "%s,2026-11-03 %d:%02d:%02d%s,%f,50\n", name, hour, s/60, s%60, zone, 10+float64(s)/1e4)
+		}
+	}
+	for hour := 15; hour < 20; hour++ {
+		drive(fmt.Sprint("bus", hour), hour, "+01:00")
+		drive(fmt.Sprint("van", hour), hour-1, "Z")
+	}
+	c := Default()
+	c.GPS, c.Date, c.Start = []string{filepath.Join(t.TempDir(), "gps.csv")}, "2026-11-03", "17:10"
+	c.HistoryS, c.WarmupS, c.ScoredS = 600, 0, 600
+	require.NoError(t, os.WriteFile(c.GPS[0], []byte(rows.String()), 0o600))
+	_, live, _, err := Import(c)
+	require.NoError(t, err)
+	require.Equal(t, "bus17", live.Vehicles[0].Name)
+}
