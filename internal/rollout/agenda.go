@@ -145,6 +145,10 @@ func (l *Leader) choose(now float64) *Job {
 	if l.snapshot.Pending != nil {
 		return l.endStep(now)
 	}
+	// A share that is too large goes at once, or it would fill the disk and leave no room for the next.
+	if l.census.cramped > 0 && !l.continuing() {
+		return l.repairJob(now, ReasonSettle)
+	}
 	// A link also waits out the few seconds before a change in the fleet is repaired, or the repair would wait for the link.
 	earlyWanted := repair == ReasonEarly || l.continuing() && l.census.lost+l.census.back > 0
 	switch {
@@ -211,6 +215,9 @@ func (l *Leader) repairDue(now float64) Reason {
 		return ReasonBulk
 	case a.repaired < plan.Early && (rested || a.repaired == plan.Approaches), changed && rested:
 		return ReasonEarly
+	// An early chunk that the origin could not give does not wait for the bulk. Links ask again by themselves.
+	case a.repaired == plan.Early && l.snapshot.Pending == nil && !l.continuing() && a.missing.freedSince(a.repairedAt, now):
+		return ReasonEarly
 	case a.repaired == plan.Bulk && (a.short.Copies > 0 || a.excused || c.out == 0) && now-a.repairedAt >= recheckSeconds:
 		return ReasonBulk
 	}
@@ -220,7 +227,7 @@ func (l *Leader) repairDue(now float64) Reason {
 // graceLeft gives the time for which the bulk of a repair has yet to wait. A retired access point is about to
 // be switched off, so its copies don't wait for another's power to return.
 func (l *Leader) graceLeft(now float64) float64 {
-	if l.census.out == 0 || l.census.leaving > 0 {
+	if l.census.out == l.census.leaving || l.census.draining > 0 {
 		return 0
 	}
 	if since := l.snapshot.State.Active.LostSince; since != 0 {

@@ -15,7 +15,10 @@ type census struct {
 	// lost are required but unusable, back the reverse, and out are unusable with copies to replace.
 	lost, back, out int
 	// leaving counts those of out that are retired, so that no grace period brings them back.
-	leaving int
+	// Of those, draining still have a share.
+	leaving, draining int
+	// cramped counts those of back that are refilling a share which is too large.
+	cramped int
 	// cut counts the lost ones that went down just now.
 	cut int
 	// newcomers are usable, and no plan has considered them. The last plan still counts on the newlyRetired.
@@ -47,16 +50,21 @@ func (l *Leader) usable(ap int32) bool {
 	case required:
 		return !wiped(m.Report) && !m.starved
 	}
-	// A share on an older table is not worth refilling if the plan has another, which is filled ahead. But a
+	// A share on an older table is not worth refilling if another is to come. But a
 	// wiped disk is then taken for empty, so that is only for one with little to keep and much to fetch.
 	bare := m.Report.ActiveMissing > max(shareBytes(m.Report)/2, m.Report.Capacity/10)
-	outdated := active.behind[ap] && active.inGoal(ap) && (bare || !wiped(m.Report))
+	outdated := active.behind[ap] && (bare || !wiped(m.Report))
+	// The plan has another, or else its return brings a plan, unless a chain or a hold keeps that off.
+	anotherComes := active.inGoal(ap) || !l.continuing() && !l.held
 	// What the origin can't give will not come by waiting.
 	refilled := m.Report.ActiveMissing <= shareBytes(m.Report)/100 || m.Report.Denied && !wiped(m.Report)
-	return !m.Report.Seq.Less(l.snapshot.State.Active.From) && (refilled || outdated)
+	return !m.Report.Seq.Less(l.snapshot.State.Active.From) && (refilled || anotherComes && (outdated || tooLarge(m.Report)))
 }
 
 func wiped(r *holder.Report) bool { return r.ActiveMissing > shareBytes(r)/10 }
+
+// tooLarge reports whether the active share is larger than the disk, so that its refilling would never end.
+func tooLarge(r *holder.Report) bool { return r.ActiveBytes > r.Capacity }
 
 // shareBytes gives the size of an access point's active share. For an earlier release, that of its disk stands in.
 func shareBytes(r *holder.Report) int64 { return cmp.Or(r.ActiveBytes, r.Capacity) }
@@ -85,6 +93,7 @@ func (l *Leader) takeCensus(now float64) {
 		if m.retired {
 			leaving := l.leaving(ap)
 			c.leaving += count(leaving)
+			c.draining += count(l.draining(ap))
 			c.out += count(leaving)
 			c.lost += count(leaving && active.Requires(ap))
 			c.newlyRetired += count(l.newlyRetired(ap))
@@ -102,6 +111,7 @@ func (l *Leader) takeCensus(now float64) {
 		c.lost += count(!usable && active.Requires(ap))
 		c.cut += count(m.Health == Down && active.Requires(ap) && now-m.downAt < cutSeconds)
 		c.back += count(usable && !active.Requires(ap))
+		c.cramped += count(usable && !active.Requires(ap) && tooLarge(m.Report) && wiped(m.Report))
 		c.out += count(!usable && active.holds[i])
 	}
 	c.altered = active != nil && active.altered
@@ -138,6 +148,11 @@ func (l *Leader) leaving(ap int32) bool {
 	}
 	planComes := l.continuing() || !l.held && l.newlyRetired(ap)
 	return !planComes || !active.Requires(ap) || !l.usable(ap)
+}
+
+// draining reports whether an access point is leaving, and still has its share. It loses that once all is replaced.
+func (l *Leader) draining(ap int32) bool {
+	return l.leaving(ap) && !l.snapshot.Active.Shares[ap].IsEmpty()
 }
 
 // countsOnRetired reports whether the active placement still requires copies of a retired access point.

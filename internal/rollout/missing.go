@@ -27,6 +27,11 @@ func (m *missing) barred(now float64) map[chunk.ID]bool {
 	return m.chunks
 }
 
+// freedSince reports whether there are chunks that were barred until after a given time, and are no longer.
+func (m *missing) freedSince(then, now float64) bool {
+	return len(m.chunks) > 0 && then-m.at < stallSeconds && m.barred(now) == nil
+}
+
 func (m *missing) add(now float64, ids map[chunk.ID]bool) {
 	if len(ids) == 0 {
 		return

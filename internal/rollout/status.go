@@ -98,7 +98,7 @@ func (l *Leader) Status(now float64) Status {
 		if m.frozen && !m.retired {
 			s.Frozen = append(s.Frozen, ap)
 		}
-		if m.Health == Up && l.leaving(ap) && (l.agenda.repaired < stages[ReasonBulk] || l.agenda.short.Copies > 0) {
+		if m.Health == Up && l.draining(ap) && (l.agenda.repaired < stages[ReasonBulk] || l.agenda.short.Copies > 0) {
 			s.Retiring = append(s.Retiring, ap)
 		}
 		s.Switched += count(m.Health == Up && !m.retired && (l.snapshot.Active == nil || m.Report.Serving == l.snapshot.Active.Number))
