@@ -44,3 +44,21 @@ func TestHeightsAreToldByHowARouteTurns(t *testing.T) {
 		require.LessOrEqual(t, mistaken, want.mistaken)
 	}
 }
+
+func TestARouteOfCornersHasNoHeights(t *testing.T) {
+	const routes, positions, block = 1000, 6, 135
+	r := rand.New(rand.NewPCG(1, positions))
+	refused := 0
+	for range routes {
+		text := appendNumber(appendNumber(nil, 41_15000), -8_61000)
+		for corner := range positions - 1 {
+			var step [2]int64
+			step[corner%2] = block * (1 + r.Int64N(4)) * (2*r.Int64N(2) - 1)
+			text = appendNumber(appendNumber(text, step[0]), step[1])
+		}
+		if HasHeights(string(text), UsualPrecision) {
+			refused++
+		}
+	}
+	require.Zero(t, refused)
+}

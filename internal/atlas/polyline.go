@@ -49,13 +49,30 @@ func HasHeights(text string, precision int) bool {
 	if err != nil || len(numbers)%3 != 0 || len(numbers) < 3*fewestPositions {
 		return false
 	}
-	flat, withHeights := meanTurn(courseOf(numbers, 2, precision)), meanTurn(courseOf(numbers, 3, precision))
-	return flat > sharp && withHeights < flat/2
+	pairs := courseOf(numbers, 2, precision)
+	flat, withHeights := meanTurn(pairs), meanTurn(courseOf(numbers, 3, precision))
+	return flat > sharp && withHeights < flat/2 && !allCorners(pairs)
+}
+
+// allCorners reports whether a course turns by about a right angle at every position, as in a street grid.
+// The wrong reading of a road doesn't: its heading comes round every three steps, which right angles can't do.
+func allCorners(course []geo.Position) bool {
+	const slack = math.Pi / 9
+	east := math.Cos(course[0].Lat * math.Pi / 180)
+	heading := func(i int) float64 {
+		return math.Atan2(course[i].Lat-course[i-1].Lat, east*(course[i].Lon-course[i-1].Lon))
+	}
+	for i := 2; i < len(course); i++ {
+		if math.Abs(math.Remainder(heading(i)-heading(i-1), math.Pi)) < math.Pi/2-slack {
+			return false
+		}
+	}
+	return true
 }
 
 // meanTurn gives the mean change of direction from one step to the next, in radians.
 func meanTurn(course []geo.Position) float64 {
-	course = slices.Compact(course)
+	course = slices.Compact(slices.Clone(course))
 	heading := func(i int) float64 { return math.Atan2(course[i].Lat-course[i-1].Lat, course[i].Lon-course[i-1].Lon) }
 	var sum float64
 	for i := 2; i < len(course); i++ {

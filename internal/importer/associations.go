@@ -77,7 +77,11 @@ var (
 	// wordPart splits "ConnectionLost" and "CONNECTION_LOST" alike.
 	wordPart   = regexp.MustCompile(`[A-Z]?[a-z]+|[A-Z]+`)
 	joinedWord = regexp.MustCompile(`(?i)^(connected|associated|joined|roamed|authenticated)$`)
-	undoing    = regexp.MustCompile(`(?i)^(not?|non|lost|loss|closed?|drop(ped)?|down|end(s|ing)?|reset|broken|expired?|aborted|terminat.*|(un|not|non)(assoc|connect|join|auth).*)$`)
+	// remarked splits a joining from the name or remark that follows it.
+	remarked = regexp.MustCompile(`(?i)^(.*?(?:assoc|connect|join|roam|start|log|online|auth|accept).*?)(?:[ _](?:to|at|from|via|on|with)[ _]|[(\[:,;]| - )(.*)$`)
+	// undoingRemark leaves out the words that are common in names and details, unless they are all that it says.
+	undoingRemark = regexp.MustCompile(`(?i:\b(lost|loss|closed|dropped|reset|broken|expired|aborted|terminat\w*|(un|not )(assoc|connect|join|auth)\w*)\b)|\bdown$|^(?i:no|down|end|close|drop)$`)
+	undoing       = regexp.MustCompile(`(?i)^(not?|non|lost|loss|closed?|drop(ped)?|down|end(s|ing)?|reset|broken|expired?|aborted|terminat.*|(un|not|non)(assoc|connect|join|auth).*)$`)
 )
 
 // unlessUndone reads "Connection lost" and "not associated" as the leavings that they are.
@@ -86,13 +90,20 @@ func (e event) unlessUndone(text string) event {
 	if e != joining && e != authenticating {
 		return e
 	}
+	var remark string
+	if parts := remarked.FindStringSubmatch(text); parts != nil {
+		text, remark = parts[1], strings.Join(wordPart.FindAllString(parts[2], -1), " ")
+	}
 	for _, word := range wordPart.FindAllString(text, -1) {
 		if undoing.MatchString(word) {
 			return leaving
 		}
 		if joinedWord.MatchString(word) {
-			break
+			return e
 		}
+	}
+	if undoingRemark.MatchString(remark) {
+		return leaving
 	}
 	return e
 }

@@ -11,10 +11,10 @@ import (
 )
 
 func TestAJoiningThatIsUndoneIsALeaving(t *testing.T) {
-	for _, word := range []string{"Connection lost", "CONNECTION_CLOSED", "ConnectionDropped", "Not connected", "unassociated", "Connection to Quay lost"} {
+	for _, word := range []string{"Connection lost", "CONNECTION_CLOSED", "ConnectionDropped", "Not connected", "unassociated", "Connection to Quay lost", "Connection: down"} {
 		require.Equal(t, leaving, eventOf("event", word), word)
 	}
-	for _, word := range []string{"Connection established", "Connected to West End", "Reassociation"} {
+	for _, word := range []string{"Connection established", "Connected to West End", "Reassociation", "Roam to West End", "Association (non-FT)", "Join: no PMK cache"} {
 		require.Equal(t, joining, eventOf("event", word), word)
 	}
 }

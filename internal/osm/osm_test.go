@@ -165,6 +165,8 @@ func TestAlleysAndTagsForOneDirection(t *testing.T) {
 		"highway=service service=driveway":                                    {false, false},
 		"highway=primary oneway=yes bus:lanes:backward=designated|designated": {true, true},
 		"highway=primary motor_vehicle:backward=no":                           {true, false},
+		"highway=primary motor_vehicle:backward=no oneway:bus=no":             {true, true},
+		"highway=primary motor_vehicle:backward=no busway:left=opposite_lane": {true, true},
 		"highway=primary access:forward=no":                                   {false, true},
 		"highway=primary motor_vehicle:backward=no bus=yes":                   {true, true},
 		"highway=primary motor_vehicle:backward=no lanes:bus:backward=1":      {true, true},

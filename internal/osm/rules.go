@@ -80,7 +80,11 @@ func (w Way) bans(m mode, direction string) bool {
 	if m[0] == "bus" && w.hasLaneTag(direction) {
 		return false
 	}
-	for _, key := range slices.Concat(m, mode{"access"}) {
+	keys := slices.Concat(m, mode{"access"})
+	if m[0] == "bus" && (w.hasBusLane(direction) || w.rule("oneway:", bus[:2]) == "no") {
+		keys = bus[:2] // Buses are excepted from the others' bans.
+	}
+	for _, key := range keys {
 		if value := w.Tags[key+":"+direction]; value != "" {
 			return slices.Contains(closing, value)
 		}
