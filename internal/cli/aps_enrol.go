@@ -52,14 +52,14 @@ and all else that neither the list nor the flags give.`,
 			return errors.New("give --lon and --lat: the planner needs to know which roads pass the access point")
 		}
 		site.Name = args[0]
-		known, err := client.APs(ctx)
+		sinceReading, known, err := client.APsToChange(ctx)
 		if err != nil {
 			return err
 		}
 		if i := slices.IndexFunc(known, func(ap fleetapi.AP) bool { return ap.Name == site.Name }); i >= 0 {
 			site = withFlags(cmd, known[i].Site, site)
 		}
-		err = client.Register(ctx, []fleetapi.Site{site})
+		err = client.Register(sinceReading, []fleetapi.Site{site})
 		if err != nil {
 			return err
 		}
@@ -104,11 +104,7 @@ func registryOf(known []fleetapi.AP, match string) (importer.Registry, error) {
 func addList(cmd *cobra.Command, client *fleetapi.Client, path string, usual fleetapi.Site, match string) error {
 	ctx, physics := cmd.Context(), scenario.Reference()
 	physics.StorageGB, physics.BackhaulMbps = usual.StorageGB, usual.BackhaulMbps
-	sinceReading, err := client.Marked(ctx)
-	if err != nil {
-		return err
-	}
-	known, err := client.APs(ctx)
+	sinceReading, known, err := client.APsToChange(ctx)
 	if err != nil {
 		return err
 	}
@@ -156,7 +152,7 @@ each that has never connected. Tokens that were printed earlier stay good until 
 	replace := addReplaceFlag(cmd)
 	return withFleet(cmd, func(ctx context.Context, client *fleetapi.Client, out io.Writer, names []string) (err error) {
 		if len(names) == 0 {
-			names, err = neverConnected(ctx, client)
+			ctx, names, err = neverConnected(ctx, client)
 		}
 		if err != nil {
 			return err
@@ -177,13 +173,13 @@ func printTokens(ctx context.Context, client *fleetapi.Client, out io.Writer, re
 	return csv.NewWriter(out).WriteAll(rows)
 }
 
-func neverConnected(ctx context.Context, client *fleetapi.Client) ([]string, error) {
-	aps, err := client.APs(ctx)
+func neverConnected(ctx context.Context, client *fleetapi.Client) (context.Context, []string, error) {
+	sinceReading, aps, err := client.APsToChange(ctx)
 	names := []string{}
 	for _, ap := range aps {
 		if ap.Health == fleetapi.HealthNew {
 			names = append(names, ap.Name)
 		}
 	}
-	return names, err
+	return sinceReading, names, err
 }

@@ -31,7 +31,7 @@ this; to plan now, run roadside replan.`,
 		if err != nil {
 			return err
 		}
-		known, err := client.APs(ctx)
+		sinceReading, known, err := client.APsToChange(ctx)
 		if err != nil {
 			return err
 		}
@@ -42,7 +42,7 @@ this; to plan now, run roadside replan.`,
 		if err := registry.Rename(city); err != nil {
 			return err
 		}
-		loaded, err := client.LoadCity(ctx, city, *replace)
+		loaded, err := client.LoadCity(sinceReading, city, *replace)
 		if err != nil {
 			return err
 		}

@@ -51,13 +51,9 @@ func withdrawCommand() *cobra.Command {
 		Args: cobra.MinimumNArgs(1),
 	}
 	return new(operatorFlags).operate(cmd, func(client *originapi.Client, names []string) error {
-		for _, name := range names {
-			if _, err := client.Withdraw(cmd.Context(), name); err != nil {
-				return err
-			}
+		return client.WithdrawEach(cmd.Context(), names, func(name string, _ originapi.Title) {
 			fmt.Fprintf(cmd.OutOrStdout(), "%s: withdrawn\n", name)
-		}
-		return nil
+		})
 	})
 }
 
@@ -76,17 +72,12 @@ func purgeCommand() *cobra.Command {
 		} else if *uploads {
 			return client.Sweep(cmd.Context())
 		}
-		for _, name := range names {
-			entry, err := client.Purge(cmd.Context(), name)
-			if err != nil {
-				return err
-			}
+		return client.PurgeEach(cmd.Context(), names, func(name string, entry originapi.Title) {
 			if entry.State == originapi.Live {
 				fmt.Fprintf(cmd.OutOrStdout(), "%s: kept the live version %d, and purged any before it\n", name, entry.Version)
 			} else {
 				fmt.Fprintf(cmd.OutOrStdout(), "%s: purged\n", name)
 			}
-		}
-		return nil
+		})
 	})
 }

@@ -67,12 +67,15 @@ func (t *term) hold(ctx context.Context, in fleetapi.Hold) (done, error) {
 	}
 	t.writing.Lock()
 	defer t.writing.Unlock()
-	// The plan may have taken minutes, in which the next hold began.
-	if err := origin.CommandOf(ctx).CheckCurrent(ctx); err != nil {
+	s, command := t.settings, origin.CommandOf(ctx)
+	switch err := command.CheckCurrent(ctx); {
+	case err == nil:
+		s.Held = in.Held
+	case wire.Status(err) == http.StatusPreconditionFailed && command.Progress() >= planned:
+		// The next hold began while the plan was made. The placement is pending, so this command came first, and that hold stands.
+	default:
 		return done{}, err
 	}
-	s := t.settings
-	s.Held = in.Held
 	return done{}, t.endingWith(ctx, done{})(s)
 }
 

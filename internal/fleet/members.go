@@ -125,6 +125,12 @@ func (t *term) describeSites(ctx context.Context, last origin.Step, sites []flee
 		seen[site.Name] = true
 	}
 	return t.amend(ctx, last, func(a *amendment) error {
+		// Another change may have got in while this one waited for its turn.
+		if command := origin.CommandOf(ctx); command != nil && command.Progress() == 0 {
+			if err := command.CheckCurrent(ctx); err != nil {
+				return err
+			}
+		}
 		free := int32(len(a.base.members))
 		for _, site := range sites {
 			ap, known := a.base.byName[site.Name]

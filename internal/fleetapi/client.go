@@ -73,6 +73,16 @@ func (c *Client) APs(ctx context.Context) (aps []AP, err error) {
 	return aps, err
 }
 
+// APsToChange is APs for a caller that makes a change by what it reads, which it must do under the context given back.
+func (c *Client) APsToChange(ctx context.Context) (context.Context, []AP, error) {
+	ctx, err := c.Marked(ctx)
+	if err != nil {
+		return ctx, nil, err
+	}
+	aps, err := c.APs(ctx)
+	return ctx, aps, err
+}
+
 // Copies says where the active placement puts a title.
 func (c *Client) Copies(ctx context.Context, title string) (copies Copies, err error) {
 	err = c.get(ctx, PathCopies+"?title="+url.QueryEscape(title), &copies)
@@ -130,6 +140,10 @@ func (c *Client) Replan(ctx context.Context, replan Replan) (preview Preview, er
 
 // Rollback goes back to an earlier plan. It returns once the rollout has begun.
 func (c *Client) Rollback(ctx context.Context, rollback Rollback) (preview Preview, err error) {
+	ctx, err = c.Marked(ctx)
+	if err != nil {
+		return preview, err
+	}
 	if rollback.To == "" { // Which plan is the newest may change while the request is on its way.
 		status, err := c.Status(ctx)
 		if err != nil {

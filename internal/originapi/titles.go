@@ -64,6 +64,49 @@ func (c *Client) Purge(ctx context.Context, name string) (Title, error) {
 	return c.change(ctx, PathPurge, name, func(change Change) any { return change })
 }
 
+// WithdrawEach is Withdraw for titles as they are now. It calls done for each, and stops at one that fails.
+func (c *Client) WithdrawEach(ctx context.Context, names []string, done func(name string, entry Title)) error {
+	return c.changeEach(ctx, PathWithdraw, names, done)
+}
+
+// PurgeEach is to Purge what WithdrawEach is to Withdraw.
+func (c *Client) PurgeEach(ctx context.Context, names []string, done func(name string, entry Title)) error {
+	return c.changeEach(ctx, PathPurge, names, done)
+}
+
+// changeEach changes a title only over the count of changes that it had before the first was changed, however late
+// its turn comes.
+func (c *Client) changeEach(ctx context.Context, path string, names []string, done func(string, Title)) error {
+	seen := map[string]uint64{}
+	if len(names) > 1 {
+		titles, err := c.Titles(ctx)
+		if err != nil {
+			return err
+		}
+		for _, entry := range titles {
+			seen[entry.Name] = entry.Changes
+		}
+	}
+	for _, name := range names {
+		entry, err := c.Title(ctx, name)
+		if err != nil {
+			return err
+		}
+		change := Change{Name: name, Changes: entry.Changes}
+		// An unknown title has nothing to lose. One that is new since the list gets 0, and so a 412.
+		if len(names) > 1 && entry.State != Unknown {
+			change.Changes = seen[entry.Name]
+		}
+		var changed Title
+		if err := c.Call(ctx, wire.JSON, http.MethodPost, path, change, &changed); err != nil {
+			return err
+		}
+		seen[entry.Name] = changed.Changes
+		done(name, changed)
+	}
+	return nil
+}
+
 // Sweep has every node delete the chunks that no title names: what abandoned uploads left behind.
 func (c *Client) Sweep(ctx context.Context) error {
 	return c.Call(ctx, wire.JSON, http.MethodPost, PathSweep, nil, nil)

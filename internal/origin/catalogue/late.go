@@ -19,6 +19,10 @@ import (
 // whoever kept getting tokens for a name could fend off its revocation.
 const lateAfter = 2 * time.Second
 
+// writesBack is the kind of command that gets no such time. It writes whole sites, with all that its author read and
+// did not mean to change, so it can't count as coming after a change that it did not see.
+const writesBack = "aps"
+
 // undoes gives, for each kind of command, the kinds of entry that it could undo. Both are named as in the log.
 var undoes = map[string][]string{
 	"hold":       {"hold"},
@@ -55,7 +59,7 @@ func (m *Command) CheckCurrent(ctx context.Context) error {
 	if err != nil {
 		return wire.Errorf(http.StatusBadRequest, "%s is not a mark from %s", originapi.HeaderSeen, originapi.PathMark)
 	}
-	if time.Since(at).Abs() < lateAfter {
+	if intent.What != writesBack && time.Since(at).Abs() < lateAfter {
 		return nil
 	}
 	objects := map[string]bool{}
