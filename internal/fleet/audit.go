@@ -9,6 +9,7 @@ import (
 	"velmora.example/roadside.git/internal/fleetapi"
 	"velmora.example/roadside.git/internal/origin"
 	"velmora.example/roadside.git/internal/originapi"
+	"velmora.example/roadside.git/internal/title"
 	"velmora.example/roadside.git/internal/trust"
 )
 
@@ -55,7 +56,7 @@ func objectsOf(in any) (objects []string) {
 	switch in := in.(type) {
 	case []fleetapi.Forecast:
 		for _, forecast := range in {
-			objects = append(objects, forecast.Title)
+			objects = append(objects, title.Spelling(forecast.Title))
 		}
 	case []fleetapi.Site:
 		for _, s := range in {

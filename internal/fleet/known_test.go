@@ -12,7 +12,6 @@ import (
 
 	"velmora.example/roadside.git/internal/backup"
 	"velmora.example/roadside.git/internal/fleet"
-	"velmora.example/roadside.git/internal/fleetapi"
 	"velmora.example/roadside.git/internal/known"
 	"velmora.example/roadside.git/internal/origin/origintest"
 	"velmora.example/roadside.git/internal/originapi"
@@ -99,23 +98,4 @@ func TestKnownIssueARefusedAccessPointHandsNoRevocationBack(t *testing.T) {
 	_, err := c.Client(stolen, 0).Blob(t.Context(), title.Hash{})
 	require.Contains(t, []int{http.StatusForbidden, http.StatusNotFound}, wire.Status(err))
 	known.Bug(t, wire.Status(err) == http.StatusForbidden, "the restored origin lets in a tablet that this access point knows to be revoked")
-}
-
-func TestKnownIssueALateForecastInAnotherSpellingUndoesALaterOne(t *testing.T) {
-	t.Parallel()
-	const typed, fromMac = "caf\u00e9", "cafe\u0301"
-	r := newOrigin(t, 1, fleet.Config{})
-	earlier, err := r.Operator.Marked(t.Context())
-	require.NoError(t, err)
-	require.NoError(t, r.client.SetForecasts(t.Context(), []fleetapi.Forecast{{Title: typed, Views: 9}}))
-	time.Sleep(2100 * time.Millisecond)
-	late := func(name string) error {
-		return r.client.SetForecasts(earlier, []fleetapi.Forecast{{Title: name, Views: 2}})
-	}
-	require.Equal(t, http.StatusPreconditionFailed, wire.Status(late(typed)))
-	err = late(fromMac)
-	if err != nil {
-		require.Equal(t, http.StatusPreconditionFailed, wire.Status(err))
-	}
-	known.Bug(t, err != nil, "a late forecast is carried out if it spells the title's accent otherwise")
 }

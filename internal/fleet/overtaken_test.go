@@ -31,6 +31,17 @@ func TestSitesThatWereReadAreNotWrittenOverAChangeSince(t *testing.T) {
 	require.Equal(t, http.StatusPreconditionFailed, wire.Status(err))
 }
 
+func TestALateForecastInAnotherSpellingUndoesNothing(t *testing.T) {
+	t.Parallel()
+	r, ctx := newOrigin(t, 1, fleet.Config{}), t.Context()
+	earlier, err := r.client.Marked(ctx)
+	require.NoError(t, err)
+	require.NoError(t, r.client.SetForecasts(ctx, []fleetapi.Forecast{{Title: "Caf\u00e9", Views: 9}}))
+	time.Sleep(pastLeeway)
+	err = r.client.SetForecasts(earlier, []fleetapi.Forecast{{Title: "Cafe\u0301", Views: 2}})
+	require.Equal(t, http.StatusPreconditionFailed, wire.Status(err))
+}
+
 // watchedBlobs calls a function before it stores a blob.
 type watchedBlobs struct {
 	origin.Services
