@@ -130,6 +130,9 @@ func (s *service) operatorsOnly(next http.Handler) http.Handler {
 }
 
 func (s *service) serveChunk(w http.ResponseWriter, r *http.Request) error {
+	if err := s.refuseProbe(r); err != nil {
+		return err
+	}
 	return serveObject(w, r, s.openChunk)
 }
 
