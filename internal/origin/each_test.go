@@ -22,16 +22,17 @@ func TestACommandForSeveralTitlesUndoesNoChangeSinceItBegan(t *testing.T) {
 	publish(c, "quay", 1)
 	publish(c, "harbour", 2)
 
-	err := c.Operator.PurgeEach(ctx, []string{"quay", "harbour"}, func(string, originapi.Title) {
+	// This comes first, since a purge may delete an upload that is not yet committed.
+	err := c.Operator.WithdrawEach(ctx, []string{"quay", "market"}, func(string, originapi.Title) { publish(c, "market", 3) })
+	require.Equal(t, http.StatusPreconditionFailed, wire.Status(err))
+	require.EqualValues(t, originapi.Live, stateOf("market"))
+
+	err = c.Operator.PurgeEach(ctx, []string{"quay", "harbour"}, func(string, originapi.Title) {
 		_, err := c.Operator.Withdraw(ctx, "harbour")
 		require.NoError(t, err)
 	})
 	require.Equal(t, http.StatusPreconditionFailed, wire.Status(err))
 	require.EqualValues(t, originapi.Withdrawn, stateOf("harbour"))
-
-	err = c.Operator.WithdrawEach(ctx, []string{"quay", "market"}, func(string, originapi.Title) { publish(c, "market", 3) })
-	require.Equal(t, http.StatusPreconditionFailed, wire.Status(err))
-	require.EqualValues(t, originapi.Live, stateOf("market"))
 
 	require.NoError(t, c.Operator.PurgeEach(ctx, []string{"market", "harbour", "market"}, func(string, originapi.Title) {}), "its own changes don't count")
 	require.EqualValues(t, originapi.Unknown, stateOf("harbour"))
