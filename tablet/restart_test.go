@@ -75,15 +75,15 @@ func TestDamagedSavedFilesAreNeverBelieved(t *testing.T) {
 	r.until(func() bool { return r.number().Serial == 2 })
 	r.halt()
 
-	for _, name := range []string{placementFile, id + viewSuffix} {
+	for _, name := range []string{placementFile, placementTwin, id + viewSuffix} {
 		path := filepath.Join(spool, name)
 		good, err := os.ReadFile(path)
 		require.NoError(t, err)
 		for _, damaged := range damages(good) {
 			require.NoError(t, os.WriteFile(path, damaged, 0o600))
 			r := w.rider(withSpool(spool))
-			require.Equal(t, name == placementFile, r.number().IsZero())
-			require.Equal(t, name == placementFile, r.names.find(id) != nil)
+			require.Equal(t, w.record(2).Number, r.number())
+			require.Equal(t, name != id+viewSuffix, r.names.find(id) != nil)
 			r.halt()
 		}
 		// A power cut in mid-write leaves the old file, and some of the new one beside it.
@@ -95,6 +95,19 @@ func TestDamagedSavedFilesAreNeverBelieved(t *testing.T) {
 	require.Equal(t, int32(7), r.names.find(id).label)
 	r.goTo(w.ap(&fakeAP{record: w.record(3)})).until(func() bool { return r.number().Serial == 3 })
 	require.Equal(t, w.record(3).Number, w.rider(withSpool(spool)).number())
+}
+
+func TestPlacementNumberOutlastsTheLossOfEitherFileInTurn(t *testing.T) {
+	w := newWorld(t)
+	spool := t.TempDir()
+	r := w.rider(withSpool(spool))
+	require.NoError(t, r.save(placementTwin, w.record(1))) // as after a power cut between the two writes
+	require.NoError(t, r.save(placementFile, w.record(2)))
+	require.Equal(t, w.record(2).Number, w.rider(withSpool(spool)).number())
+	for _, lost := range []string{placementFile, placementTwin} {
+		require.NoError(t, os.Remove(filepath.Join(spool, lost)))
+		require.Equal(t, w.record(2).Number, w.rider(withSpool(spool)).number(), lost)
+	}
 }
 
 func TestAnotherClustersPlacementIsForgotten(t *testing.T) {

@@ -24,7 +24,8 @@ const (
 	savedHeader = "RSTB\x00\x01"
 	// mostSavedBytes is more than any manifest takes.
 	mostSavedBytes = 256 << 20
-	placementFile  = "placement"
+	// The placement's record is kept twice, since nothing else can tell the tablet how far it had come.
+	placementFile, placementTwin = "placement", "placement.twin"
 )
 
 // savedSum covers the name too, so that one view's file can't pass for another's.
@@ -97,7 +98,7 @@ func (t *Tablet) load(name string, value any) error {
 // savePlacement syncs with the lock held, and reports whether the tablet may work under the record: a
 // restart must not take its number back. A city has a new placement only every few minutes.
 func (t *Tablet) savePlacement(record *placement.Record) bool {
-	save := func() error { return t.save(placementFile, record) }
+	save := func() error { return errors.Join(t.save(placementFile, record), t.save(placementTwin, record)) }
 	err := t.insist(save(), save)
 	if err != nil && t.unsaved != record.Number {
 		t.unsaved = record.Number
@@ -106,16 +107,27 @@ func (t *Tablet) savePlacement(record *placement.Record) bool {
 	return err == nil
 }
 
+// recallPlacement takes the newer of the sound records, and mends the other file.
 func (t *Tablet) recallPlacement() {
-	record := new(placement.Record)
-	err := t.load(placementFile, record)
-	if err == nil {
-		err = fleetapi.VerifyRecord(t.cfg.Bundle, record)
+	var numbers []placement.Number
+	for _, name := range []string{placementFile, placementTwin} {
+		record := new(placement.Record)
+		err := t.load(name, record)
+		if err == nil {
+			err = fleetapi.VerifyRecord(t.cfg.Bundle, record)
+		}
+		if err != nil {
+			if !errors.Is(err, fs.ErrNotExist) {
+				slog.Warn("a saved placement number is of no use", "error", err)
+			}
+			continue
+		}
+		numbers = append(numbers, record.Number)
+		if t.number().Less(record.Number) {
+			t.record = record
+		}
 	}
-	switch {
-	case err == nil:
-		t.record = record
-	case !errors.Is(err, fs.ErrNotExist):
-		slog.Warn("the tablet will take the first signed placement that it meets", "error", err)
+	if len(numbers) == 1 || len(numbers) == 2 && numbers[0] != numbers[1] {
+		t.savePlacement(t.record)
 	}
 }

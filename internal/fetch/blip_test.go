@@ -47,3 +47,20 @@ func TestAChunkWithNoOtherWayIsGivenTheTimeThatAWeakLinkNeeds(t *testing.T) {
 		return serve.Admitted
 	}), 1.0)
 }
+
+func TestAChunkWithNoOtherWayIsAskedForAgainSoonAfterAnyRefusal(t *testing.T) {
+	for _, refusal := range []serve.Verdict{serve.BackhaulBusy, serve.RadioBusy, serve.NotHeld} {
+		asked := 0
+		admitted := firstAdmitted(t, func(now float64, r serve.Request) serve.Verdict {
+			if now >= 3 {
+				return serve.Admitted
+			}
+			if r.Chunk.Index == 0 {
+				asked++
+			}
+			return refusal
+		})
+		require.Less(t, admitted, 5.5, refusal)
+		require.Less(t, asked, 25, refusal)
+	}
+}

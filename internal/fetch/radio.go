@@ -21,6 +21,8 @@ const (
 	mostRetries  = 3
 	// mostNoRelay is the longest pause, in seconds, before an access point that has no backhaul is asked to relay again.
 	mostNoRelay = 4
+	// awaitedPause is the seconds after which a refused chunk that is awaited, and has no other way, is asked for again.
+	awaitedPause = 2
 	// mostPleas bounds the doubling of a deadline from half a second, for a chunk that has no other way.
 	mostPleas = 6
 )
@@ -41,8 +43,8 @@ type contact struct {
 	looked, planned, askedGuide, guideBy float64
 	// unguided is set if that guide did not come.
 	unguided bool
-	// refusals are the chunks not to ask for again before the next plan.
-	refusals []Part
+	// refusals are the chunks not to ask for again before the next plan, unless they are pardoned.
+	refusals []refusal
 	// plannedFrom is the chunk that was next to be played at the last plan.
 	plannedFrom int32
 	// After a refusal for load, nothing is taken or relayed ahead of time until these times. pauses are how long that was.
@@ -56,6 +58,11 @@ type contact struct {
 	pleadFor int32
 	// distrusted is set once the access point has sent a whole chunk that failed its hash.
 	distrusted bool
+}
+
+type refusal struct {
+	Part
+	at float64
 }
 
 func (r *radio) replan() { r.planned = math.Inf(-1) }
@@ -80,6 +87,7 @@ func (r *radio) step(now float64) {
 	if now < r.noRelay {
 		r.desk.wakeBy(now, r.noRelay)
 	}
+	r.pardon(now)
 	r.rescue(now)
 	if now < r.guideBy {
 		r.desk.wakeBy(now, r.guideBy)
@@ -196,13 +204,34 @@ func (r *radio) refused(now float64, g get, verdict serve.Verdict) {
 			return
 		}
 	}
-	r.refusals = append(r.refusals, g.Part)
+	r.refusals = append(r.refusals, refusal{g.Part, now})
 }
+
+// pardon forgets the refusals of the next chunk after a pause, if it has no other way. Whatever the access point
+// lacked may be back, and the passenger would otherwise wait for the next plan.
+func (r *radio) pardon(now float64) {
+	next := r.Clock.Next
+	if r.Stock.playable.Has(next) || r.desk.asked.Has(next) {
+		return
+	}
+	r.refusals = slices.DeleteFunc(r.refusals, func(no refusal) bool {
+		if no.Index != next {
+			return false
+		}
+		if now < no.at+awaitedPause {
+			r.desk.wakeBy(now, no.at+awaitedPause)
+			return false
+		}
+		return !r.cellularWorks(now)
+	})
+}
+
+func (r *radio) cellularWorks(now float64) bool { return r.CellularRate > 0 && !r.cellular.silent(now) }
 
 // plead reports whether to ask for the next chunk again, with twice the time. This tablet's link may be far
 // slower than the access point's usual one, and without cellular a late chunk is better than none.
 func (r *radio) plead(now float64) bool {
-	if r.CellularRate > 0 && !r.cellular.silent(now) {
+	if r.cellularWorks(now) {
 		return false
 	}
 	if !r.pleading() {
@@ -275,7 +304,8 @@ func (r *radio) wants(now float64, p Part, by way) bool {
 }
 
 func (r *radio) possible(now float64, p Part, by way) bool {
-	return !slices.Contains(r.refusals, p) && (by == take || now >= r.noRelay)
+	refused := slices.ContainsFunc(r.refusals, func(no refusal) bool { return no.Part == p })
+	return !refused && (by == take || now >= r.noRelay)
 }
 
 func (r *radio) ask(now float64, p Part, by way, request serve.Request) {

@@ -61,6 +61,6 @@ func (r *radio) canRescue(now float64, p Part, by way) bool {
 }
 
 func (r *radio) leftToCellular(now float64, i int32, by way) bool {
-	works := r.CellularRate > 0 && !r.cellular.silent(now)
+	works := r.cellularWorks(now)
 	return by == relay && i != r.Clock.First && works && r.Clock.Due(i) < now+r.plan.LeaveWithin
 }
