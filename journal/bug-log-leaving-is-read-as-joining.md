@@ -13,10 +13,11 @@ The stems `connect` and `assoc` were found, whatever stood beside them.
 ## Fix
 
 A word that negates or ends a joining makes it a leaving.
+That took "Roam to Lost Lane" for a leaving, as "Connected to Bus Stop" always had been. So a name that the list of access points has is taken out of the text first.
 
 ## Test
 
-`TestAJoiningThatIsUndoneIsALeaving` in internal/importer.
+`TestAJoiningThatIsUndoneIsALeaving` and `TestAnAccessPointsNameSaysNothingOfTheEvent` in internal/importer.
 
 ## Cost
 

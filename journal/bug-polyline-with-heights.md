@@ -15,6 +15,8 @@ The code doesn't say how many numbers a position has. Both readings give a cours
 Turns can: the wrong reading mixes the axes up. A polyline is refused if it turns sharply as pairs, and under half as much as triples. This is a judgement, and no proof:
 the test has its rates on made-up routes. It misses about one route in six at 6 positions, one in 25 at 12, and hardly any from 30. It can't judge fewer than 4.
 
+No rule can be exact: the code of a route with heights and an even number of positions is also the code of a flat route, so some pair of the two is always confused.
+
 ## Test
 
 `TestHeightsAreToldByHowARouteTurns` in internal/atlas.

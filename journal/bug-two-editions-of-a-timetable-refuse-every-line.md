@@ -12,12 +12,13 @@ A `route_id` in two timetables always meant two lines. Only a whole timetable th
 
 ## Fix
 
-A line with the same ID, the same name and a common stop, in a timetable that begins after the other ends, is a later edition. It is dropped with a note, as is a line that has ended.
+A line with the same ID, the same name and a common stop, which has not begun and begins after the other, is a later edition. It is dropped with a note, as is a line or direction that has ended.
+The first fix compared whole calendars, so editions that overlapped by a day were still two operators, and it noted only whole lines.
 
 ## Test
 
-`TestTheEditionInForceKeepsItsLines` and `TestALineThatHasEndedIsNamed` in internal/cli.
+`TestTheEditionInForceKeepsItsLines`, `TestAnEditionThatHasNotBegunYieldsThoughTheCalendarsOverlap`, `TestALineThatHasEndedIsNamed` and `TestADirectionThatHasEndedIsNamed` in internal/cli.
 
 ## Cost
 
-`lines` must be run again when the later edition begins. Editions whose calendars overlap still count as two operators.
+`lines` must be run again when the later edition begins. Two that both run today can't be told from two operators: their IDs are numbered, with a note, and the bare name is refused as unclear.

@@ -75,7 +75,7 @@ func linesOf(feeds []*gtfs.Feed, today time.Time, note gtfs.Noter) (lines []flee
 		ways[i] = feed.Ways(today)
 		noteEnded(feed, ways[i], note)
 	}
-	ways = withoutLaterEditions(feeds, ways, note)
+	ways = withoutLaterEditions(ways, today, note)
 	firstFeed, shared := map[string]int{}, map[string]bool{}
 	for i := range feeds {
 		for _, way := range ways[i] {
@@ -104,35 +104,45 @@ func linesOf(feeds []*gtfs.Feed, today time.Time, note gtfs.Noter) (lines []flee
 	return lines
 }
 
-// noteEnded tells of a feed that has no way left, or else of each line that has none.
+// noteEnded tells of a feed that has no way left, or else of each line, or direction of one, that has none.
 func noteEnded(feed *gtfs.Feed, left []gtfs.Way, note gtfs.Noter) {
 	if len(left) == 0 {
 		note("timetables dropped: they have ended", feed.Name)
 		return
 	}
-	seen := map[string]bool{}
+	running := map[string][]string{}
 	for _, way := range left {
-		seen[way.Route] = true
+		running[way.Route] = append(running[way.Route], way.Direction)
 	}
+	told := map[[2]string]bool{}
 	for _, trip := range feed.Trips {
-		if !seen[trip.Heading.Route] {
-			seen[trip.Heading.Route] = true
-			note("lines dropped: all their trips have ended", trip.Heading.Line)
+		h := trip.Heading
+		what, example := "lines dropped: all their trips have ended", h.Line
+		if len(running[h.Route]) > 0 {
+			what, example = "directions dropped: all their trips have ended", h.Line+", direction "+h.Direction
+		}
+		if key := [2]string{h.Route, example}; !told[key] && !slices.Contains(running[h.Route], h.Direction) {
+			told[key] = true
+			note(what, example)
 		}
 	}
 }
 
-// withoutLaterEditions drops each feed's ways of the lines that an earlier edition still has.
-func withoutLaterEditions(feeds []*gtfs.Feed, ways [][]gtfs.Way, note gtfs.Noter) [][]gtfs.Way {
-	kept := make([][]gtfs.Way, len(feeds))
-	for i, feed := range feeds {
-		inForce := map[string]bool{}
-		for j, other := range feeds {
-			if i == j || !feed.Follows(other) {
-				continue
+// withoutLaterEditions drops each feed's ways of the lines that begin there after today, and sooner in another feed.
+func withoutLaterEditions(ways [][]gtfs.Way, today time.Time, note gtfs.Noter) [][]gtfs.Way {
+	kept := make([][]gtfs.Way, len(ways))
+	for i := range ways {
+		begins := map[string]time.Time{}
+		for _, way := range ways[i] {
+			if day, known := begins[way.Route]; !known || way.Begins.Before(day) {
+				begins[way.Route] = way.Begins
 			}
-			for _, way := range ways[i] {
-				inForce[way.Route] = inForce[way.Route] || slices.ContainsFunc(ways[j], func(earlier gtfs.Way) bool { return sameLine(way, earlier) })
+		}
+		inForce := map[string]bool{}
+		for _, way := range ways[i] {
+			isEarlier := func(other gtfs.Way) bool { return other.Begins.Before(begins[way.Route]) && sameLine(way, other) }
+			if begins[way.Route].After(today) && slices.ContainsFunc(ways, func(feed []gtfs.Way) bool { return slices.ContainsFunc(feed, isEarlier) }) {
+				inForce[way.Route] = true
 			}
 		}
 		for _, way := range ways[i] {

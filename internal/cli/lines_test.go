@@ -135,3 +135,22 @@ func TestALineThatHasEndedIsNamed(t *testing.T) {
 	require.NoError(t, err)
 	require.Contains(t, notes.String(), `1 lines dropped: all their trips have ended, such as "8"`)
 }
+
+func TestAnEditionThatHasNotBegunYieldsThoughTheCalendarsOverlap(t *testing.T) {
+	now, next := feedOf(t, "now,0,bent"), feedOf(t, "next,0,straight")
+	amend(t, next, "calendar.txt", "22010101", "21990101")
+	want, err := readLines([]string{now}, io.Discard)
+	require.NoError(t, err)
+	for _, paths := range [][]string{{now, next}, {next, now}} {
+		lines, err := readLines(paths, io.Discard)
+		require.NoError(t, err)
+		require.Equal(t, want, lines)
+	}
+}
+
+func TestADirectionThatHasEndedIsNamed(t *testing.T) {
+	var notes strings.Builder
+	_, err := readLines([]string{feedOf(t, "old,0,straight", "old,0,bent", "now,1,straight")}, &notes)
+	require.NoError(t, err)
+	require.Contains(t, notes.String(), `1 directions dropped: all their trips have ended, such as "7, direction 0"`)
+}

@@ -39,15 +39,24 @@ func (c Calendar) Runs(service string, day time.Time) bool {
 
 // lastDays gives the day after which each service surely runs no more.
 func (c Calendar) lastDays() map[string]time.Time {
-	last := map[string]time.Time{}
+	return c.utmostDays(time.Time.After, func(w week) time.Time { return w.last })
+}
+
+// firstDays gives the day before which each service surely doesn't run.
+func (c Calendar) firstDays() map[string]time.Time {
+	return c.utmostDays(time.Time.Before, func(w week) time.Time { return w.first })
+}
+
+func (c Calendar) utmostDays(beyond func(a, b time.Time) bool, end func(week) time.Time) map[string]time.Time {
+	utmost := map[string]time.Time{}
 	reach := func(service string, day time.Time) {
-		if day.After(last[service]) {
-			last[service] = day
+		if known, has := utmost[service]; !has || beyond(day, known) {
+			utmost[service] = day
 		}
 	}
 	for service, weeks := range c.weekly {
 		for _, w := range weeks {
-			reach(service, w.last)
+			reach(service, end(w))
 		}
 	}
 	for exception, runs := range c.exceptions {
@@ -55,7 +64,7 @@ func (c Calendar) lastDays() map[string]time.Time {
 			reach(exception.service, time.Unix(exception.day, 0))
 		}
 	}
-	return last
+	return utmost
 }
 
 // EndedBefore reports whether no trip runs on a day or later.
@@ -145,9 +154,4 @@ func date(row *table.Row, column int) time.Time {
 	}
 	row.Fail(column, "is not a date such as 20270131")
 	return time.Time{}
-}
-
-// Follows reports whether a feed's first day of service comes after another's last.
-func (f *Feed) Follows(other *Feed) bool {
-	return other.EndedBefore(slices.MinFunc(f.landmarks, time.Time.Compare))
 }

@@ -25,7 +25,9 @@ type Way struct {
 	Heading
 	// Shape may be empty. Its positions and the stops' may be wild.
 	Shape, Stops []geo.Position
-	departures   frequency
+	// Begins is the first day of the earliest of its trips that have not ended.
+	Begins     time.Time
+	departures frequency
 }
 
 // frequency counts departures: those of the coming week, and those that are listed for any day.
@@ -47,7 +49,7 @@ func (f *Feed) Ways(from time.Time) []Way {
 	}
 	ways := map[Heading]*Way{}
 	departures, most := map[pattern]frequency{}, map[Heading]frequency{}
-	lastDays := f.lastDays()
+	firstDays, lastDays := f.firstDays(), f.lastDays()
 	for _, trip := range f.Trips {
 		if lastDays[trip.Service].Before(from) {
 			continue
@@ -55,8 +57,11 @@ func (f *Feed) Ways(from time.Time) []Way {
 		heading := trip.Heading
 		last := f.Stops[trip.Calls[len(trip.Calls)-1].Stop]
 		heading.Towards = cmp.Or(heading.Towards, last.Name, last.ID)
-		way := cmp.Or(ways[heading], &Way{Heading: heading})
+		way := cmp.Or(ways[heading], &Way{Heading: heading, Begins: firstDays[trip.Service]})
 		ways[heading] = way
+		if firstDays[trip.Service].Before(way.Begins) {
+			way.Begins = firstDays[trip.Service]
+		}
 
 		shape, stops := f.Shapes[trip.Shape], f.stopsOf(trip)
 		p := pattern{heading, trip.Shape}

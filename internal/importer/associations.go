@@ -73,16 +73,34 @@ func eventOf(heading, word string) event {
 	return otherEvent
 }
 
+const mostNameWords = 16
+
 var (
 	// wordPart splits "ConnectionLost" and "CONNECTION_LOST" alike.
 	wordPart   = regexp.MustCompile(`[A-Z]?[a-z]+|[A-Z]+`)
 	joinedWord = regexp.MustCompile(`(?i)^(connected|associated|joined|roamed|authenticated)$`)
 	// remarked splits a joining from the name or remark that follows it.
-	remarked = regexp.MustCompile(`(?i)^(.*?(?:assoc|connect|join|roam|start|log|online|auth|accept).*?)(?:[ _](?:to|at|from|via|on|with)[ _]|[(\[:,;]| - )(.*)$`)
+	remarked   = regexp.MustCompile(`(?i)^(.*?(?:assoc|connect|join|roam|start|log|online|auth|accept).*?)(?:[ _](?:to|at|from|via|on|with)[ _]|[(\[:,;]| - )(.*)$`)
+	beforeName = regexp.MustCompile(`(?i)[ _](?:to|at|from|via|on|with)[ _](?:AP )?["']?`)
+	afterName  = regexp.MustCompile(`[ _,;:.()"']|$`)
 	// undoingRemark leaves out the words that are common in names and details, unless they are all that it says.
 	undoingRemark = regexp.MustCompile(`(?i:\b(lost|loss|closed|dropped|reset|broken|expired|aborted|terminat\w*|(un|not )(assoc|connect|join|auth)\w*)\b)|\bdown$|^(?i:no|down|end|close|drop)$`)
 	undoing       = regexp.MustCompile(`(?i)^(not?|non|lost|loss|closed?|drop(ped)?|down|end(s|ing)?|reset|broken|expired?|aborted|terminat.*|(un|not|non)(assoc|connect|join|auth).*)$`)
 )
+
+// withoutName puts "it" for the access point that a text names, since the words of "Roam to Lost Lane" or
+// "Connected to Bus Stop 4" would otherwise be read as the event's. The name is the longest that the list has.
+func (d *directory) withoutName(text string) string {
+	for _, lead := range beforeName.FindAllStringIndex(text, -1) {
+		rest := text[lead[1]:]
+		for _, end := range slices.Backward(afterName.FindAllStringIndex(rest, mostNameWords)) {
+			if _, listed := d.find([]string{rest[:end[0]]}); listed {
+				return text[:lead[1]] + "it" + rest[end[0]:]
+			}
+		}
+	}
+	return text
+}
 
 // unlessUndone reads "Connection lost" and "not associated" as the leavings that they are.
 // In "Connected to West End" the joining is complete, and the rest is a name.
@@ -205,7 +223,7 @@ func (j *job) events(file string, words *labels, rows int) []event {
 		known := map[string]event{}
 		for i, word := range words.columns[column] {
 			if _, seen := known[word]; !seen {
-				known[word] = eventOf(heading, word)
+				known[word] = eventOf(heading, j.aps.withoutName(word))
 			}
 			events[i] = known[word]
 		}

@@ -19,6 +19,19 @@ func TestAJoiningThatIsUndoneIsALeaving(t *testing.T) {
 	}
 }
 
+func TestAnAccessPointsNameSaysNothingOfTheEvent(t *testing.T) {
+	var j job
+	for i, name := range []string{"Lost Lane", "Bus Stop", "Bus Stop (closed side)", "Left Bank"} {
+		j.aps.add(int32(i), name, nil)
+	}
+	texts := []string{
+		"Roam to Lost Lane", "Connected to Bus Stop", "Connected to Bus Stop (closed side), 5 GHz", `Association with AP "Left Bank"`,
+		"Connection to Lost Lane lost", "Disconnected from Left Bank", "Association with Bus Stop failed",
+	}
+	words := &labels{headings: []string{"event"}, columns: [][]string{texts}}
+	require.Equal(t, []event{joining, joining, joining, joining, leaving, leaving, otherEvent}, j.events("log.csv", words, len(texts)))
+}
+
 func TestTheStartIsInTheLocalTimeOfItsOwnDay(t *testing.T) {
 	for _, zone := range []string{"+01:00", " GMT+1", " GMT-5"} {
 		var rows strings.Builder
