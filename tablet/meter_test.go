@@ -28,7 +28,7 @@ func (w *world) paidFor(spools ...string) (seconds float64) {
 	for _, spool := range spools {
 		for _, meter := range w.unrun(spool).claimant.earlier {
 			meter.Close()
-			_, err := ledger.Take(time.Now(), &meter.Claim)
+			_, err := ledger.Take(time.Now(), "tablet/bus", &meter.Claim)
 			require.NoError(w, err)
 		}
 	}

@@ -11,6 +11,8 @@ import (
 
 	"velmora.example/roadside.git/internal/blob"
 	"velmora.example/roadside.git/internal/fleetapi"
+	"velmora.example/roadside.git/internal/origin"
+	origincatalogue "velmora.example/roadside.git/internal/origin/catalogue"
 	"velmora.example/roadside.git/internal/title"
 	"velmora.example/roadside.git/internal/trust"
 	"velmora.example/roadside.git/internal/viewing"
@@ -41,14 +43,15 @@ func (n *node) serveClaim(w http.ResponseWriter, r *http.Request) error {
 	return n.forward(w, r)
 }
 
-func (t *term) takeClaim(_ *http.Request, claim viewing.Claim) (viewing.Receipt, error) {
+func (t *term) takeClaim(r *http.Request, claim viewing.Claim) (viewing.Receipt, error) {
 	err := claim.Check()
 	if err != nil {
 		return viewing.Receipt{}, wire.Errorf(http.StatusBadRequest, "%v", err)
 	}
+	sender := origincatalogue.ActorOf(origin.Acting(r).Context()).Who
 	var receipt viewing.Receipt
 	err = t.withLedger(func(l *viewing.Ledger) (err error) {
-		receipt, err = l.Take(time.Now(), &claim)
+		receipt, err = l.Take(time.Now(), sender, &claim)
 		return err
 	})
 	if err != nil {

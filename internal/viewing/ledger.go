@@ -31,12 +31,18 @@ var errNoClock = errors.New("neither the origin's clock nor the tablet's has bee
 // Marks says, for each meter, how far its statements have been counted.
 type Marks map[uint64]Mark
 
-// A Mark is the number of a meter's last statement, and the day since 1970 on which it was counted.
+// A Mark is the number of a meter's last statement, and the day since 1970 on which it was counted, or the meter first heard of.
 // For a meter that has ended, Day is that on which it was last heard of, negated.
 type Mark struct {
 	_      struct{} `cbor:",toarray"`
 	Number uint64
 	Day    int64
+}
+
+// idle gives the time that has surely passed since the mark's day.
+func (m Mark) idle(now time.Time) time.Duration {
+	nextDay := time.Unix(0, 0).UTC().AddDate(0, 0, int(max(m.Day, -m.Day))+1)
+	return max(now.Sub(nextDay), 0)
 }
 
 // A Ledger is the origin's end. It is not safe for concurrent use.
@@ -45,6 +51,7 @@ type Ledger struct {
 	// pending has, by month, what has been counted and not saved.
 	pending map[string]Seconds
 	entries int
+	allowed allowances
 }
 
 // A Batch is what to save, all or nothing: time to add to each month, and marks to replace the old.
@@ -56,14 +63,17 @@ type Batch struct {
 // NewLedger continues from the marks that were last saved.
 func NewLedger(saved Marks) *Ledger {
 	l := &Ledger{saved: saved, counted: Marks{}, pending: map[string]Seconds{}}
+	l.allowed = allowances{meters: map[uint64]time.Time{}, senders: map[string]time.Time{}}
 	maps.Copy(l.counted, saved)
 	return l
 }
 
 func dayOf(at time.Time) int64 { return at.Unix() / (24 * 3600) }
 
-// Take counts the statements that are new, of a claim that has passed Check.
-func (l *Ledger) Take(now time.Time, c *Claim) (Receipt, error) {
+// Take counts the statements that are new, of a claim that has passed Check, as far as they could have been watched
+// by now. The rest are counted when they come again later. Sender names the credential that the claim came under.
+func (l *Ledger) Take(clock time.Time, sender string, c *Claim) (Receipt, error) {
+	now := clock
 	if !IsSet(now) {
 		now = c.latestMonth()
 	}
@@ -77,9 +87,17 @@ func (l *Ledger) Take(now time.Time, c *Claim) (Receipt, error) {
 	if known && IsSet(now) && (len(c.Statements) == 0 || mark.Day < 0) {
 		l.counted[c.Meter] = Mark{Number: mark.Number, Day: -dayOf(now)}
 	}
+	if !known && len(c.Statements) > 0 { // Its wait, if it has one, then outlasts this leader.
+		mark.Day = dayOf(now)
+		l.counted[c.Meter] = mark
+	}
 	for _, s := range c.Statements {
 		if s.Number <= l.counted[c.Meter].Number {
 			continue
+		}
+		l.allowed.meet(clock, c.Meter, mark.idle(clock))
+		if !l.allowed.spend(clock, sender, c.Meter, s) {
+			break
 		}
 		l.counted[c.Meter] = Mark{Number: s.Number, Day: dayOf(now)}
 		for _, e := range s.Entries {
@@ -138,6 +156,7 @@ func (l *Ledger) forget(now time.Time) {
 	slices.SortFunc(ended, func(a, b uint64) int { return cmp.Compare(heard(b), heard(a)) })
 	for _, meter := range ended[min(len(ended), mostEnded):] {
 		delete(l.counted, meter)
+		delete(l.allowed.meters, meter)
 	}
 }
 

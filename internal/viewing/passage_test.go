@@ -26,7 +26,7 @@ func TestEndedMetersMakeWayOldestFirstAndOthersStay(t *testing.T) {
 	}
 	l := NewLedger(marks)
 	for _, c := range []Claim{{Meter: 2}, {3, []Statement{{1, []Entry{{"2030-03", "a", 1}}}}}} {
-		_, err := l.Take(today, &c)
+		_, err := l.Take(today, "tablet/bus", &c)
 		require.NoError(t, err)
 	}
 	kept := l.Batch(today).Marks

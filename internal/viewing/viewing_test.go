@@ -24,7 +24,7 @@ func (p *pair) send(t *testing.T) Receipt {
 	p.meter.Close()
 	p.savedMeter = p.meter.Clone()
 	require.NoError(t, p.meter.Claim.Check())
-	receipt, err := p.ledger.Take(today, &p.meter.Claim)
+	receipt, err := p.ledger.Take(today, "tablet/bus", &p.meter.Claim)
 	require.NoError(t, err)
 	return receipt
 }
@@ -74,7 +74,7 @@ func TestTimeIsCountedOnceThroughLossesAndRestarts(t *testing.T) {
 
 func TestAWrongClocksViewingCountsInThePresentMonth(t *testing.T) {
 	l := NewLedger(nil)
-	_, err := l.Take(today, &Claim{Statements: []Statement{{1, []Entry{{"1970-01", "a", 1}, {"2099-01", "a", 2}, {"2030-02", "a", 4}}}}})
+	_, err := l.Take(today, "tablet/bus", &Claim{Statements: []Statement{{1, []Entry{{"1970-01", "a", 1}, {"2099-01", "a", 2}, {"2030-02", "a", 4}}}}})
 	require.NoError(t, err)
 	require.Equal(t, map[string]Seconds{"2030-03": {"a": 3}, "2030-02": {"a": 4}}, l.Batch(today).Months)
 }
