@@ -13,10 +13,13 @@ import (
 	"os/exec"
 	"path/filepath"
 	"slices"
+	"strings"
 	"sync"
 	"syscall"
 	"testing"
 	"time"
+
+	"github.com/stretchr/testify/require"
 
 	"velmora.example/roadside.git/internal/fleetapi"
 	"velmora.example/roadside.git/internal/placement"
@@ -26,7 +29,7 @@ import (
 
 var (
 	older   = flag.String("older", "", "an earlier release's roadside, from which TestUpgrade upgrades node by node")
-	folders = flag.String("folders", "testdata/first-release.tar.gz", "the stopped town that TestUpgrade starts from")
+	folders = flag.String("folders", "testdata/*.tar.gz", "the stopped towns that TestUpgrade starts from")
 	anew    = flag.Bool("write-folders", false, "first write -folders with -older")
 	// The test is told, since the access points' own word on this is what it judges.
 	predatesRungs = flag.Bool("older-predates-rungs", false, "-older is from before tables had rungs")
@@ -35,21 +38,30 @@ var (
 // darkAP is the access point whose loss the saved town was repairing.
 const darkAP = 0
 
-// openCatalogue lets the saved town's tablets, which have no credential, go on playing.
+// openCatalogue lets a saved town's tablets, if they have no credential, go on playing.
 const openCatalogue = "--open-catalogue"
 
 // TestUpgrade starts a town on the folders that a release left in mid-repair, and judges all that has
 // happened to it, before and since. Without -older, every node starts as today's binary.
 func TestUpgrade(t *testing.T) {
 	p := built(t, given)
-	today, archive := p.binary, *folders
+	today := p.binary
 	if p.binary = cmp.Or(*older, today); *anew {
 		old := p
 		old.dir = ""
-		recordRun(t, old, func(town *town, ctx context.Context, _ func(string)) error { return town.leave(ctx, archive) })
+		recordRun(t, old, func(town *town, ctx context.Context, _ func(string)) error { return town.leave(ctx, *folders) })
 	}
+	archives, err := filepath.Glob(*folders)
+	require.NoError(t, err)
+	require.NotEmpty(t, archives)
+	for _, archive := range archives {
+		t.Run(filepath.Base(archive), func(t *testing.T) { testUpgrade(t, p, archive, today) })
+	}
+}
+
+func testUpgrade(t *testing.T, p plan, archive, today string) {
 	if p.dir != "" {
-		p.dir = filepath.Join(p.dir, "upgrade")
+		p.dir = filepath.Join(p.dir, "upgrade-"+strings.TrimSuffix(filepath.Base(archive), ".tar.gz"))
 	}
 	path := recordRun(t, p, func(town *town, ctx context.Context, progress func(string)) error {
 		if err := town.reopen(ctx, archive); err != nil {
@@ -124,7 +136,7 @@ func (t *town) reopen(ctx context.Context, archive string) (err error) {
 	defer t.during(t.origins[0], killed)()
 	note(t.recorder, &t.Faults, fault{span{0, t.now()}, t.aps[darkAP].name, killed})
 	var flags []string
-	if *older == "" {
+	if *older == "" && t.lacksTabletCredential() {
 		flags = append(flags, openCatalogue)
 	}
 	return errors.Join(t.aps[darkAP].kill(), t.startOriginWith(ctx, flags...))
@@ -146,7 +158,7 @@ func (t *town) upgrade(ctx context.Context, today string, progress func(string))
 			if i := slices.Index(n.argv, old); old != today && i >= 0 && n.running() {
 				ended := t.during(n, killed)
 				n.argv[i] = today
-				if slices.Contains(t.origins, n) {
+				if slices.Contains(t.origins, n) && t.lacksTabletCredential() {
 					n.argv = append(n.argv, openCatalogue)
 				}
 				err = errors.Join(err, n.end(syscall.SIGTERM), n.start(), t.awaitHealed(ctx))
@@ -230,8 +242,21 @@ func (t *town) readPlacement(ctx context.Context, digest string) (*placement.Pla
 	return placement.Decode(encoded)
 }
 
-// closeCatalogue gives the tablets a credential, and then has the origin require one.
-func (t *town) closeCatalogue(ctx context.Context) error {
+// closeCatalogue gives the tablets a credential if they have none, and then has the origin require one.
+func (t *town) closeCatalogue(ctx context.Context) (err error) {
+	if t.lacksTabletCredential() {
+		err = t.giveTabletsACredential(ctx)
+	}
+	t.must(upgrades, "a closed catalogue keeps a stranger out", func() error { return t.awaitStranger(ctx, http.StatusUnauthorized) })
+	return err
+}
+
+func (t *town) lacksTabletCredential() bool {
+	_, err := os.Stat(t.path("keys", trust.TabletFile))
+	return err != nil
+}
+
+func (t *town) giveTabletsACredential(ctx context.Context) error {
 	t.must(upgrades, "an open catalogue lets a stranger in", func() error { return t.awaitStranger(ctx, 0) })
 	token, err := t.roadside(ctx, "credentials", "token", "tablet", "fleet")
 	if err != nil {
@@ -245,7 +270,6 @@ func (t *town) closeCatalogue(ctx context.Context) error {
 		time.Sleep(time.Second)
 		ended()
 	}
-	t.must(upgrades, "a closed catalogue keeps a stranger out", func() error { return t.awaitStranger(ctx, http.StatusUnauthorized) })
 	return err
 }
 
