@@ -4,7 +4,6 @@ The README lists all open bugs. These were shown on real processes by independen
 
 | bug | steps | cause |
 | --- | --- | --- |
-| `salvage --etcd` loses the month's viewing time | Take a snapshot of an outside etcd, watch some more, put the snapshot back, and salvage | Each save replaces the month's blob, and the old one is swept within minutes. So the snapshot names totals that are gone, and the later ones don't say which month they are of |
 | A rollback empties an added site | Add a site, release more titles than the catalogue had, and roll back to the first plan | `withLeftOut` in internal/plan drops every cut of a band that the earlier table lacks. `absentFromRollback` in internal/rollout does not list the site, so no plan follows |
 | A long plan is run three times in mid-upgrade | Give a new `replan` to an earlier leader that needs over 30 s | The client takes 30 s of silence for a dead node. An earlier leader sends no progress, and ignores `Idempotency-Key` |
 | The audit log is empty on an earlier node | Upgrade one node of a cluster with over 15,000 entries | The first upgraded node archives at once. An earlier node's index keeps the deleted keys, so its first page is empty |

@@ -53,6 +53,7 @@ type term struct {
 	learner    *learner
 	passengers *passengers
 	viewing    viewingTime
+	search     viewingSearch
 
 	mu        sync.Mutex
 	leader    *rollout.Leader
@@ -129,6 +130,7 @@ func (n *node) lead(ctx context.Context, fence clientv3.Cmp) error {
 	t.every(n.Learn, t.learn)
 	t.every(n.Note, t.note)
 	t.every(reviewEvery, t.reviewPassengers)
+	t.every(time.Second, t.findViewing)
 	t.every(notesPerViewingSave*n.Note, t.saveViewing)
 	t.every(n.Keep/2, t.collect)
 	<-ctx.Done()

@@ -49,6 +49,10 @@ func (t *term) takeClaim(r *http.Request, claim viewing.Claim) (viewing.Receipt,
 		return viewing.Receipt{}, wire.Errorf(http.StatusBadRequest, "%v", err)
 	}
 	sender := origincatalogue.ActorOf(origin.Acting(r).Context()).Who
+	err = t.findViewing()
+	if err != nil {
+		return viewing.Receipt{}, err
+	}
 	var receipt viewing.Receipt
 	err = t.withLedger(func(l *viewing.Ledger) (err error) {
 		receipt, err = l.Take(time.Now(), sender, &claim)
@@ -83,10 +87,14 @@ func (t *term) currentSettings() settings {
 
 // saveViewing adds what has been counted to the months' totals. One write names those and the meters' marks.
 func (t *term) saveViewing() error {
+	err := t.findViewing()
+	if err != nil {
+		return err
+	}
 	t.writing.Lock()
 	defer t.writing.Unlock()
 	var batch *viewing.Batch
-	err := t.withLedger(func(l *viewing.Ledger) error {
+	err = t.withLedger(func(l *viewing.Ledger) error {
 		batch = l.Batch(time.Now())
 		return nil
 	})
@@ -121,7 +129,7 @@ func (t *term) storeViewing(batch *viewing.Batch) (err error) {
 		}
 	}
 	settings.Viewing = months
-	settings.Meters, err = putValueIn(t, keyViewingBlobs, batch.Marks)
+	settings.Meters, err = t.putMarks(batch.Marks, months)
 	if err != nil {
 		return err
 	}

@@ -40,3 +40,16 @@ func (s *service) GetBlob(ctx context.Context, digest title.Hash) ([]byte, error
 func (s *service) DeleteBlob(ctx context.Context, digest title.Hash, while clientv3.Cmp) error {
 	return s.catalogue.DropBlob(ctx, digest, while)
 }
+
+// Salvaged implements Services.
+func (s *service) Salvaged() bool { return s.catalogue.KeepsStrays(catalogue.Blobs) }
+
+// StoredBlobs implements Services.
+func (s *service) StoredBlobs(ctx context.Context) (map[title.Hash]bool, error) {
+	return s.blobs.ListAll(ctx)
+}
+
+// EndSalvage implements Services.
+func (s *service) EndSalvage(ctx context.Context, while clientv3.Cmp) error {
+	return s.catalogue.ReleaseStrays(ctx, while)
+}

@@ -152,6 +152,7 @@ func (r Refounding) Salvage(ctx context.Context) (era uint32, err error) {
 			return err
 		}
 		next.snapshot.Records = append(next.snapshot.Records, steps...)
+		next.snapshot.Records = append(next.snapshot.Records, catalogue.StraysRecord())
 		snapshot, lost, err := backup.CheckBlobs(ctx, next.snapshot, stores.blobs)
 		if err != nil {
 			return err

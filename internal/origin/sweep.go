@@ -65,6 +65,9 @@ func (k *keeper) sweep(ctx context.Context, request int64) error {
 			return err
 		}
 	}
+	if k.catalogue.KeepsStrays(k.name) {
+		return nil
+	}
 	garbage, spared := map[title.Hash]bool{}, map[title.Hash]bool{}
 	for hash, err := range k.shelf.Store.List(ctx) {
 		if err != nil {

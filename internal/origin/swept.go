@@ -24,6 +24,9 @@ func (k *keeper) readSwept() int64 {
 
 // sweepDue reports whether the catalogue, or this disk, lacks the latest request for a sweep.
 func (k *keeper) sweepDue() (request int64, due bool) {
+	if k.catalogue.KeepsStrays(k.name) {
+		return 0, k.interrupted()
+	}
 	request, due = k.catalogue.SweepDue(k.name, k.group.Self.Name)
 	return request, due || k.config.S3 == nil && request != 0 && request != k.swept
 }

@@ -87,11 +87,11 @@ func (c *Catalogue) Changes(ctx context.Context) (int64, error) {
 	return head.Kvs[0].Version, nil
 }
 
-// Refound takes a cluster from one era to another where it is, as if it had been restored. It needs no mirror.
+// Refound takes a cluster from one era to another where it is, as a salvage does. It needs no mirror.
 func (c *Catalogue) Refound(ctx context.Context, from uint32, to Layout, identity string, also clientv3.Op) error {
 	return c.write(ctx, []clientv3.Cmp{InEra(from)}, also, clientv3.OpDelete(c.tokens.prefix, clientv3.WithPrefix()),
 		c.cluster.put(identityName, cluster{Identity: identity}), c.cluster.put(clusterName, cluster{Era: to.Era}),
-		clientv3.OpPut(layoutKey, encodeValue(layoutKey, to)))
+		clientv3.OpPut(layoutKey, encodeValue(layoutKey, to)), c.garbage.put(straysName, struct{}{}))
 }
 
 // Era gives the cluster's era, or 0 before it is founded.

@@ -1,0 +1,130 @@
+package fleet
+
+import (
+	"cmp"
+	"context"
+	"crypto/rand"
+	"maps"
+	"net/http"
+	"slices"
+	"sync"
+	"sync/atomic"
+
+	"velmora.example/roadside.git/internal/blob"
+	"velmora.example/roadside.git/internal/fleetapi"
+	"velmora.example/roadside.git/internal/placement"
+	"velmora.example/roadside.git/internal/title"
+	"velmora.example/roadside.git/internal/viewing"
+	"velmora.example/roadside.git/internal/wire"
+)
+
+// Each save of viewing time replaces the one before, so salvaged metadata may name a save that is long gone.
+// The last blob of a save therefore says all that the settings say of it. After a salvage, the leader goes on
+// from the latest save in the stores.
+
+// A viewingSave is stored with its meters' marks.
+type viewingSave struct {
+	// Era and Revision put saves in order.
+	Era      uint32
+	Revision int64
+	Months   map[string]title.Hash
+}
+
+func (s viewingSave) after(other viewingSave) bool {
+	return cmp.Or(cmp.Compare(s.Era, other.Era), cmp.Compare(s.Revision, other.Revision)) > 0
+}
+
+// savedMarks can also be read as a salted[viewing.Marks].
+type savedMarks struct {
+	salted[viewing.Marks]
+	Save viewingSave
+}
+
+// putMarks stores the last blob of a save. It needs t.writing, as putValue does.
+func (t *term) putMarks(marks viewing.Marks, months map[string]title.Hash) (title.Hash, error) {
+	revision, err := t.write(nil)
+	if err != nil {
+		return title.Hash{}, err
+	}
+	packed, err := fleetapi.Pack(savedMarks{salted[viewing.Marks]{rand.Text(), marks}, viewingSave{t.node.host.Era, revision, months}})
+	if err != nil {
+		return title.Hash{}, err
+	}
+	return t.putListed(keyViewingBlobs, packed, 0)
+}
+
+// viewingSearch is a term's search for the latest save.
+type viewingSearch struct {
+	running sync.Mutex
+	done    atomic.Bool
+}
+
+// findViewing returns nil once the settings name the latest save. The ledger must not be used before.
+func (t *term) findViewing() error {
+	if t.search.done.Load() || !t.node.host.Salvaged() {
+		return nil
+	}
+	const waiting = "after a salvage, the latest viewing time is looked for on every node"
+	if !t.search.running.TryLock() {
+		return wire.Errorf(http.StatusServiceUnavailable, waiting)
+	}
+	defer t.search.running.Unlock()
+	if t.search.done.Load() {
+		return nil
+	}
+	ctx, cancel := context.WithTimeout(t.ctx, blobWait)
+	defer cancel()
+	marks, save, err := t.latestSave(ctx)
+	if err == nil && save.Months != nil {
+		err = t.adoptSave(marks, save)
+	}
+	if err == nil {
+		err = t.node.host.EndSalvage(ctx, t.fence)
+	}
+	if err != nil {
+		return wire.Errorf(http.StatusServiceUnavailable, "%s: %v", waiting, err)
+	}
+	t.search.done.Store(true)
+	return nil
+}
+
+// latestSave gives a zero save if the stores have none.
+func (t *term) latestSave(ctx context.Context) (marks title.Hash, latest viewingSave, err error) {
+	stored, err := t.node.host.StoredBlobs(ctx)
+	if err != nil {
+		return marks, latest, err
+	}
+	for digest := range stored {
+		packed, err := t.placements().Get(placement.Digest(digest))
+		if err != nil && !blob.Lost(err) {
+			return marks, latest, err
+		}
+		var found struct{ Save viewingSave }
+		isSave := err == nil && fleetapi.Unpack(packed, &found) == nil
+		if isSave && found.Save.after(latest) {
+			marks, latest = digest, found.Save
+		}
+	}
+	return marks, latest, nil
+}
+
+// adoptSave has the origin keep a save's blobs, and the settings name them.
+func (t *term) adoptSave(marks title.Hash, save viewingSave) error {
+	t.writing.Lock()
+	defer t.writing.Unlock()
+	for _, digest := range append(slices.Collect(maps.Values(save.Months)), marks) {
+		packed, err := t.placements().Get(placement.Digest(digest))
+		if blob.Lost(err) { // Its month is given as incomplete.
+			continue
+		}
+		if err == nil {
+			_, err = t.putListed(keyViewingBlobs, packed, 0)
+		}
+		if err != nil {
+			return err
+		}
+	}
+	settings := t.currentSettings()
+	settings.Viewing, settings.Meters = save.Months, marks
+	return t.saveSettings(settings)
+}

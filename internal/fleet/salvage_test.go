@@ -1,0 +1,87 @@
+package fleet_test
+
+import (
+	"os"
+	"path/filepath"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"velmora.example/roadside.git/internal/backup"
+	"velmora.example/roadside.git/internal/blob"
+	"velmora.example/roadside.git/internal/fleet"
+	"velmora.example/roadside.git/internal/fleetapi"
+	"velmora.example/roadside.git/internal/origin"
+	"velmora.example/roadside.git/internal/origin/origintest"
+	"velmora.example/roadside.git/internal/viewing"
+)
+
+// watchFilm sends a statement of 4 s, and gives the totals.
+func (r *rig) watchFilm(number uint64) []fleetapi.Viewing {
+	entry := viewing.Entry{Month: viewing.MonthOf(time.Now()), Title: "film", Seconds: 4}
+	claim := &viewing.Claim{Meter: 7, Statements: []viewing.Statement{{Number: number, Entries: []viewing.Entry{entry}}}}
+	_, err := r.Operator.ClaimViewing(r.t.Context(), claim)
+	require.NoError(r.t, err)
+	rows, err := r.client.Viewing(r.t.Context(), "")
+	require.NoError(r.t, err)
+	return rows
+}
+
+func filmWatched(seconds float64) []fleetapi.Viewing {
+	return []fleetapi.Viewing{{Month: viewing.MonthOf(time.Now()), Title: "film", Seconds: seconds}}
+}
+
+func TestASalvageOfAnOlderSnapshotGoesOnFromTheLatestViewingTimeOnAnyDisk(t *testing.T) {
+	t.Parallel()
+	whole, older, ctx := t.TempDir(), t.TempDir(), t.Context()
+	etcd := origintest.NewMovableEtcd(t, whole)
+	r := &rig{t: t, Cluster: origintest.New(t, 3)}
+	for i := range r.Configs {
+		r.Configs[i].Mount, r.Configs[i].Etcd = fleet.Config{}.Mount, &etcd.Config
+	}
+	r.StartAll()
+	r.client = fleetapi.NewClient(r.Operator)
+	r.watchFilm(1)
+	first, err := backup.Save(ctx, r.Operator, r.Authority.Bundle, t.TempDir())
+	require.NoError(t, err)
+	r.Stop(0, 1, 2)
+	etcd.Stop()
+	require.NoError(t, os.CopyFS(older, os.DirFS(whole)))
+	etcd.Start(whole)
+	r.Start(1, 2) // The node that is salvaged misses the rest.
+	r.watchFilm(2)
+	r.watchFilm(3)
+	r.Stop(1, 2)
+	for _, config := range r.Configs { // So does a sweep, two minutes later.
+		store, err := blob.OpenDisk(filepath.Join(config.Dir, "blobs"), 0)
+		require.NoError(t, err)
+		require.NoError(t, store.Delete(ctx, first.Blobs))
+	}
+
+	etcd.Stop()
+	etcd.Start(older)
+	_, err = origin.Refounding{Storage: r.Configs[0].Storage, Bundle: r.Authority.Bundle}.SalvageOutside(ctx, etcd.Config)
+	require.NoError(t, err)
+	r.StartAll()
+	require.Equal(t, filmWatched(12), r.watchFilm(3))
+	require.Equal(t, filmWatched(16), r.watchFilm(4))
+}
+
+func TestASalvageOfAnOlderFolderGoesOnFromTheBucketsViewingTime(t *testing.T) {
+	t.Parallel()
+	r, _, _ := newOriginOnBucket(t, 1, fleet.Config{})
+	older := t.TempDir()
+	r.watchFilm(1)
+	r.Stop(0)
+	require.NoError(t, os.CopyFS(older, os.DirFS(r.Configs[0].Dir)))
+	r.StartAll()
+	r.watchFilm(2)
+	r.Stop(0)
+
+	r.Configs[0].Dir = older
+	_, err := origin.Salvage(t.Context(), r.Configs[0].Storage, r.Authority.Bundle)
+	require.NoError(t, err)
+	r.StartAll()
+	require.Equal(t, filmWatched(12), r.watchFilm(3))
+}
