@@ -20,4 +20,4 @@ Both need only the checks, which are reads. A node that can't write the note sti
 
 ## Cost
 
-While the bucket takes no writes, the note falls behind, so it does not show that metadata has gone back within that time. A lone node that is killed in mid-step on a full bucket purges no more until there is room for one small record.
+While the bucket takes no writes, the note falls behind, so it does not show that metadata has gone back within that time.

@@ -12,9 +12,7 @@ A snapshot leaves out the sweepers' records, so nobody in the new era retired th
 
 ## Fix
 
-A salvage hands all such steps to the new node 1, which ends them as it does its own after a restart.
-
-A restore with `--take-bucket` has no such records, and is still open to this. To retire every key there would lose objects that are whole in the bucket and damaged in the backup.
+A salvage first handed all such steps to the new node 1. That missed the steps of which its metadata knew nothing, so it now [retires every key](bug-late-delete-outlives-a-restore.md).
 
 ## Test
 

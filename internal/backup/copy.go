@@ -60,7 +60,11 @@ func (from source) copyAll(ctx context.Context, snapshot originapi.Snapshot, tit
 func (from source) copyOne(
 	ctx context.Context, digest title.Hash, read func(context.Context, title.Hash) ([]byte, error), to blob.Store,
 ) (data []byte, found bool, err error) {
-	if data, err := blob.ReadAll(to.Open(ctx, digest)); err == nil {
+	sizes, err := to.Sizes(ctx, []title.Hash{digest}) // A bucket that has changed hands can read more than it can count on.
+	if err != nil {
+		return nil, false, err
+	}
+	if data, err := blob.ReadAll(to.Open(ctx, digest)); err == nil && sizes[0] != blob.Absent {
 		return data, true, nil
 	}
 	data, err = read(ctx, digest)

@@ -73,6 +73,19 @@ func (s *stores) giveBucket(ctx context.Context, identity string) error {
 	return s.bucket().SetNote(ctx, noteOwner, identity)
 }
 
+// takeBucket passes the bucket, if there is one, on to a new era. No record shows which deletes of the earlier ones
+// are under way, so all keys are retired. The owner changes first: a sweep looks at that after it has named its copies.
+func (s *stores) takeBucket(ctx context.Context, identity string) error {
+	used, err := s.bucketInUse(ctx)
+	if err == nil {
+		err = s.giveBucket(ctx, identity)
+	}
+	if err != nil || !used {
+		return err
+	}
+	return errors.Join(s.bucket().RetireAll(ctx), s.blobs.(*s3.Store).RetireAll(ctx))
+}
+
 // mayFound refuses to found an empty cluster beside another's objects.
 func (s *service) mayFound(ctx context.Context, on staged) error {
 	if on.path != "" {

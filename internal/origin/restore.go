@@ -21,7 +21,6 @@ import (
 	"velmora.example/roadside.git/internal/origin/catalogue"
 	"velmora.example/roadside.git/internal/origin/member"
 	"velmora.example/roadside.git/internal/origin/outside"
-	"velmora.example/roadside.git/internal/origin/peer"
 	"velmora.example/roadside.git/internal/originapi"
 	"velmora.example/roadside.git/internal/trust"
 )
@@ -100,7 +99,7 @@ func (r Refounding) Restore(ctx context.Context, from, snapshotName string) (uin
 	}
 	// The bucket changes hands first, so that a node of the old cluster that still runs deletes nothing that is copied.
 	identity := rand.Text()
-	err = stores.giveBucket(ctx, identity)
+	err = stores.takeBucket(ctx, identity)
 	if err != nil {
 		return 0, err
 	}
@@ -147,11 +146,6 @@ func (r Refounding) Salvage(ctx context.Context) (era uint32, err error) {
 		if err != nil {
 			return err
 		}
-		steps, err := records.HandOverSteps(ctx, peer.Name(1))
-		if err != nil {
-			return err
-		}
-		next.snapshot.Records = append(next.snapshot.Records, steps...)
 		next.snapshot.Records = append(next.snapshot.Records, catalogue.StraysRecord())
 		snapshot, lost, err := backup.CheckBlobs(ctx, next.snapshot, stores.blobs)
 		if err != nil {
@@ -227,7 +221,7 @@ func (r Refounding) succeed(ctx context.Context, stores *stores, records *catalo
 	if owner != identity && owner != "" && !r.TakeBucket {
 		return next, r.bucketIsTaken()
 	}
-	return next, stores.giveBucket(ctx, next.identity)
+	return next, stores.takeBucket(ctx, next.identity)
 }
 
 // eraAfter goes by the clock, since a copy of the same metadata may have been restored before, and nothing else knows of that.

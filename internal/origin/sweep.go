@@ -59,14 +59,14 @@ func (k *keeper) sweepFault() error {
 // deletes nothing more. The slow part comes first, while publishes may still count on this node.
 func (k *keeper) sweep(ctx context.Context, request int64) error {
 	hold := k.catalogue.Sweep(k.name, k.group.Self.Name)
+	var unended error
 	if hold.Busy {
-		err := k.endInterrupted(ctx, hold)
-		if err != nil {
-			return err
-		}
+		unended = k.endInterrupted(ctx, hold)
 	}
-	if k.catalogue.KeepsStrays(k.name) {
-		return nil
+	// A full bucket takes no record of retired keys until something has been deleted. Their fence stays meanwhile.
+	stuck := unended != nil && (!errors.Is(unended, errNoWrites) || len(hold.Only) == 0)
+	if stuck || k.catalogue.KeepsStrays(k.name) {
+		return unended
 	}
 	garbage, spared := map[title.Hash]bool{}, map[title.Hash]bool{}
 	for hash, err := range k.shelf.Store.List(ctx) {
@@ -84,13 +84,22 @@ func (k *keeper) sweep(ctx context.Context, request int64) error {
 		steps = slices.Collect(slices.Chunk(steps[0], bucketStep))
 	}
 	for _, step := range steps {
+		if unended != nil {
+			step = slices.Concat(hold.Only, step)
+		}
 		err := k.sweepStep(ctx, hold, step, garbage, spared)
 		if errors.Is(err, s3.ErrUnsettled) || errors.Is(err, catalogue.ErrRelieved) {
 			return err // The fence stays until endInterrupted.
 		}
+		if err != nil && unended != nil {
+			return errors.Join(err, hold.Begin(ctx, hold.Only))
+		}
 		if err != nil {
 			return errors.Join(err, hold.End(ctx, 0))
 		}
+	}
+	if unended != nil {
+		return errors.Join(unended, hold.Begin(ctx, hold.Only)) // The next attempt has the room.
 	}
 	return hold.End(ctx, request)
 }
@@ -167,6 +176,10 @@ func (k *keeper) doom(
 		return nil, err
 	}
 	doomed, err := bucket.Copies(ctx, slices.DeleteFunc(slices.Clone(step), func(hash title.Hash) bool { return !garbage[hash] }))
+	if err != nil {
+		return nil, err
+	}
+	_, err = k.checkBucket(ctx) // They may be a successor's.
 	if err != nil {
 		return nil, err
 	}

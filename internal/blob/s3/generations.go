@@ -24,21 +24,44 @@ var ErrUnsettled = errors.New("a delete may still be under way")
 
 // generations is what the records that have been read say.
 type generations struct {
-	mu   sync.Mutex
-	read map[string]bool
-	of   map[title.Hash]int
+	mu sync.Mutex
+	// read has the records that need no more reading, and listed counts all that there are.
+	read   map[title.Hash]bool
+	listed int
+	of     map[title.Hash]int
+	floor  int
 }
 
-// retirement is one entry of a record.
+// retirement is one entry of a record. With All, Next is a floor, and Hash is that of a record which it stands in for.
 type retirement struct {
 	Hash title.Hash
 	Next int
+	All  bool `cbor:",omitempty"`
+}
+
+func (g *generations) knows(record title.Hash) bool {
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	return g.read[record]
+}
+
+func (g *generations) add(name title.Hash, record []retirement) {
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	for _, entry := range record {
+		if entry.All {
+			g.floor, g.read[entry.Hash] = max(g.floor, entry.Next), true
+		} else {
+			g.of[entry.Hash] = max(g.of[entry.Hash], entry.Next)
+		}
+	}
+	g.read[name] = true
 }
 
 func (s *Store) generation(hash title.Hash) int {
 	s.generations.mu.Lock()
 	defer s.generations.mu.Unlock()
-	return s.generations.of[hash]
+	return max(s.generations.of[hash], s.generations.floor)
 }
 
 func (s *Store) key(hash title.Hash) string {
@@ -65,46 +88,56 @@ func (s *Store) recordPrefix() string { return strings.TrimSuffix(s.prefix, "/")
 
 // refresh reads the records that other nodes have added.
 func (s *Store) refresh(ctx context.Context) error {
+	var damaged []title.Hash
+	listed := 0
 	for key, err := range s.keys(ctx, s.recordPrefix()) {
 		if err != nil {
 			return err
 		}
-		s.generations.mu.Lock()
-		known := s.generations.read[key]
-		s.generations.mu.Unlock()
-		_, stray := title.ParseHash(strings.TrimPrefix(key, s.recordPrefix()))
-		if known || stray != nil {
+		name, stray := title.ParseHash(strings.TrimPrefix(key, s.recordPrefix()))
+		if stray != nil {
 			continue
 		}
-		err = s.readRecord(ctx, key)
-		if err != nil {
+		listed++
+		err = s.readRecord(ctx, name)
+		if errors.Is(err, title.ErrWrongBytes) {
+			damaged = append(damaged, name)
+		} else if err != nil {
 			return fmt.Errorf("S3: the record %s: %w", key, err)
+		}
+	}
+	s.generations.mu.Lock()
+	s.generations.listed = max(s.generations.listed, listed)
+	s.generations.mu.Unlock()
+	for _, name := range damaged { // To go on without it, nodes would disagree about the keys of its objects.
+		if s.generations.knows(name) {
+			continue
+		}
+		err := s.raiseFloor(ctx, name)
+		if err != nil {
+			return fmt.Errorf("replace the damaged record %s%s: %w", s.recordPrefix(), name, err)
 		}
 	}
 	return nil
 }
 
-func (s *Store) readRecord(ctx context.Context, key string) error {
-	data, err := s.get(ctx, key)
+func (s *Store) readRecord(ctx context.Context, name title.Hash) error {
+	if s.generations.knows(name) {
+		return nil
+	}
+	data, err := s.get(ctx, s.recordPrefix()+name.String())
 	if err != nil {
 		return err
 	}
-	// To go on without it, nodes would disagree about the keys of its objects.
-	if key != s.recordPrefix()+title.Sum(data).String() {
-		return errors.New("it is damaged: stop every node, delete it, start them, and publish again what they then miss")
+	if title.Sum(data) != name {
+		return title.ErrWrongBytes
 	}
 	var record []retirement
 	err = wire.CBOR.Unmarshal(data, &record)
-	if err != nil {
-		return err
+	if err == nil {
+		s.generations.add(name, record)
 	}
-	s.generations.mu.Lock()
-	defer s.generations.mu.Unlock()
-	for _, entry := range record {
-		s.generations.of[entry.Hash] = max(s.generations.of[entry.Hash], entry.Next)
-	}
-	s.generations.read[key] = true
-	return nil
+	return err
 }
 
 // Retire gives up copies, so that their objects' next ones are beyond the reach of every Destroy of these.
@@ -117,6 +150,10 @@ func (s *Store) Retire(ctx context.Context, copies []Copy) error {
 	for i, c := range copies {
 		record[i] = retirement{Hash: c.hash, Next: c.generation + 1}
 	}
+	return s.writeRecord(ctx, record)
+}
+
+func (s *Store) writeRecord(ctx context.Context, record []retirement) error {
 	data, err := wire.CBOR.Marshal(record)
 	if err != nil {
 		return err
@@ -126,5 +163,6 @@ func (s *Store) Retire(ctx context.Context, copies []Copy) error {
 	if err != nil {
 		return fmt.Errorf("S3: %w", err)
 	}
+	s.generations.add(object.Hash, record)
 	return nil
 }

@@ -60,3 +60,50 @@ func TestAStrayKeyAmongTheRecordsStopsNothing(t *testing.T) {
 	require.NoError(t, store.Put(t.Context(), objects))
 	blobtest.RequireHolds(t, store, objects...)
 }
+
+func TestADamagedRecordStopsNothingAndRevivesNoKey(t *testing.T) {
+	t.Parallel()
+	bucket, ctx, objects := blobtest.NewMemoryBucket(), t.Context(), blobtest.Objects(1, 100, 200, 300)
+	running, hashes := open(t, bucket.Door(t)), []title.Hash{objects[0].Hash, objects[1].Hash}
+	var doomed []s3.Copy
+	for range 3 {
+		copies, err := running.Copies(ctx, hashes)
+		require.NoError(t, err)
+		require.NoError(t, running.Retire(ctx, copies))
+		doomed = append(doomed, copies...)
+	}
+	require.NoError(t, running.Put(ctx, objects[:1]))
+	for _, key := range bucket.Keys("v1/titles-retired/") {
+		bucket.Set(key, []byte("damaged"))
+	}
+
+	restarted := open(t, bucket.Door(t))
+	require.NoError(t, restarted.Put(ctx, objects[1:]))
+	require.NoError(t, running.Destroy(ctx, doomed))
+	records := bucket.Keys("v1/titles-retired/")
+	for _, store := range []*s3.Store{running, restarted, open(t, bucket.Door(t))} {
+		blobtest.RequireHolds(t, store, objects...)
+	}
+	require.Equal(t, records, bucket.Keys("v1/titles-retired/"))
+	require.Len(t, bucket.Keys("v1/titles/"), len(objects))
+}
+
+func TestWhatCountsAfterAllKeysWereRetiredIsBeyondEveryEarlierDelete(t *testing.T) {
+	t.Parallel()
+	bucket, ctx, objects := blobtest.NewMemoryBucket(), t.Context(), blobtest.Objects(1, 100, 200)
+	hashes := []title.Hash{objects[0].Hash, objects[1].Hash}
+	earlier := open(t, bucket.Door(t))
+	require.NoError(t, earlier.Put(ctx, objects[:1]))
+	for range 2 {
+		doomed, err := earlier.Copies(ctx, hashes)
+		require.NoError(t, err)
+		later := open(t, bucket.Door(t))
+		require.NoError(t, later.RetireAll(ctx))
+		require.NoError(t, later.Put(ctx, objects[1:]))
+		blobtest.RequireHolds(t, later, objects...)
+		require.NoError(t, earlier.Destroy(ctx, doomed))
+		blobtest.RequireHolds(t, later, objects...)
+	}
+	require.NoError(t, earlier.Delete(ctx, hashes))
+	require.Empty(t, bucket.Keys("v1/titles/"))
+}

@@ -4,9 +4,7 @@ package s3
 
 import (
 	"bytes"
-	"cmp"
 	"context"
-	"errors"
 	"fmt"
 	"io"
 	"iter"
@@ -82,7 +80,7 @@ func Open(ctx context.Context, config Config, folder string) (*Store, error) {
 	}
 	return &Store{
 		client: client, deleter: deleter, bucket: bucket, prefix: path.Join(prefix, layout, folder) + "/",
-		generations: generations{read: map[string]bool{}, of: map[title.Hash]int{}},
+		generations: generations{read: map[title.Hash]bool{}, of: map[title.Hash]int{}},
 	}, nil
 }
 
@@ -139,19 +137,34 @@ func (s *Store) get(ctx context.Context, key string) ([]byte, error) {
 
 // Open implements blob.Store. It holds the whole object in memory.
 func (s *Store) Open(ctx context.Context, hash title.Hash) (io.ReadSeekCloser, error) {
-	key := s.key(hash)
-	reader, err := s.openKey(ctx, key, hash)
-	if !errors.Is(err, blob.ErrNotFound) && !errors.Is(err, title.ErrWrongBytes) {
-		return reader, err
+	data, err := s.read(ctx, hash)
+	if err != nil {
+		return nil, err
 	}
-	refreshErr := s.refresh(ctx)
-	if refreshErr != nil || s.key(hash) == key {
-		return nil, cmp.Or(refreshErr, err)
-	}
-	return s.openKey(ctx, s.key(hash), hash)
+	return blob.InMemory(data), nil
 }
 
-func (s *Store) openKey(ctx context.Context, key string, hash title.Hash) (io.ReadSeekCloser, error) {
+func (s *Store) read(ctx context.Context, hash title.Hash) ([]byte, error) {
+	key := s.key(hash)
+	data, err := s.readKey(ctx, key, hash)
+	if !blob.Lost(err) {
+		return data, err
+	}
+	refreshErr := s.refresh(ctx)
+	if refreshErr != nil {
+		return nil, refreshErr
+	}
+	if s.key(hash) != key {
+		data, err = s.readKey(ctx, s.key(hash), hash)
+	}
+	if blob.Lost(err) {
+		data, _, err = s.readBelow(ctx, hash, err)
+	}
+	return data, err
+}
+
+// readKey notes damage, until the object's present key has been read whole.
+func (s *Store) readKey(ctx context.Context, key string, hash title.Hash) ([]byte, error) {
 	data, err := s.get(ctx, key)
 	if absent(err) {
 		return nil, blob.ErrNotFound
@@ -162,13 +175,15 @@ func (s *Store) openKey(ctx context.Context, key string, hash title.Hash) (io.Re
 		s.damaged.Store(hash, true)
 		return nil, fmt.Errorf("S3: %w", err)
 	}
-	s.damaged.Delete(hash)
-	return blob.InMemory(data), nil
+	if key == s.key(hash) {
+		s.damaged.Delete(hash)
+	}
+	return data, nil
 }
 
 func absent(err error) bool { return minio.ToErrorResponse(err).Code == minio.NoSuchKey }
 
-// Sizes implements blob.Store.
+// Sizes implements blob.Store. It moves up what is below the floor.
 func (s *Store) Sizes(ctx context.Context, hashes []title.Hash) ([]int64, error) {
 	err := s.refresh(ctx)
 	if err != nil {
@@ -177,14 +192,14 @@ func (s *Store) Sizes(ctx context.Context, hashes []title.Hash) ([]int64, error)
 	sizes := make([]int64, len(hashes))
 	err = each(ctx, len(hashes), func(ctx context.Context, i int) error {
 		if _, damaged := s.damaged.Load(hashes[i]); damaged { // Another node may have mended it.
-			_, err := blob.ReadAll(s.openKey(ctx, s.key(hashes[i]), hashes[i]))
+			_, err := s.readKey(ctx, s.key(hashes[i]), hashes[i])
 			if err != nil && !blob.Lost(err) {
 				return err
 			}
 		}
 		info, err := s.client.StatObject(ctx, s.bucket, s.key(hashes[i]), minio.StatObjectOptions{})
 		if _, damaged := s.damaged.Load(hashes[i]); damaged || absent(err) {
-			info.Size, err = blob.Absent, nil
+			info.Size, err = s.moveUp(ctx, hashes[i])
 		}
 		sizes[i] = info.Size
 		return err

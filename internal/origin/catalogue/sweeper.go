@@ -7,7 +7,6 @@ import (
 
 	clientv3 "go.etcd.io/etcd/client/v3"
 
-	"velmora.example/roadside.git/internal/originapi"
 	"velmora.example/roadside.git/internal/title"
 )
 
@@ -84,30 +83,4 @@ func (s *Sweep) record(ctx context.Context, record sweeper) error {
 		return err
 	}
 	return s.Confirm(ctx)
-}
-
-// HandOverSteps gives the records by which a node of the next era ends every step that is under way in a bucket,
-// whose deletes may yet be carried out. It needs no mirror.
-func (c *Catalogue) HandOverSteps(ctx context.Context, heir string) (records []originapi.Record, err error) {
-	for _, shelf := range []Shelf{Titles, Blobs} {
-		name := string(shelf) + "/"
-		found, err := c.etcd.Get(ctx, c.sweepers.prefix+name, clientv3.WithPrefix())
-		if err != nil {
-			return nil, err
-		}
-		all := sweeper{Busy: true, Token: rand.Text()}
-		for _, kv := range found.Kvs {
-			var record sweeper
-			err := decodeValue(string(kv.Key), kv.Value, &record)
-			if err != nil {
-				return nil, err
-			}
-			all.Only = append(all.Only, record.Only...)
-		}
-		if len(all.Only) > 0 {
-			op := c.sweepers.put(name+heir, all)
-			records = append(records, originapi.Record{Key: op.KeyBytes(), Value: op.ValueBytes()})
-		}
-	}
-	return records, nil
 }
