@@ -14,7 +14,7 @@ for n in 1 2 3; do
   GOMAXPROCS=1 roadside origin --open-catalogue --peers $ROADSIDE_ORIGIN --node $n --data "origin$n" >>log 2>&1 &
 done
 mkdir film
-head -c 3000000 /dev/urandom >film/0.ts
+head -c 3000000 /dev/urandom >film/0.bin
 printf '#EXTM3U\n#EXT-X-TARGETDURATION:4\n#EXTINF:4,\n0.ts\n#EXT-X-ENDLIST\n' >film/index.m3u8
 roadside publish film >/dev/null
 until [ "$(roadside nodes | grep -c 'true .*serving')" = 3 ]; do sleep 0.3; done
@@ -26,7 +26,7 @@ for port in "${ports[@]}"; do
 done
 sleep 1
 for port in "${ports[@]}"; do
-  wrk -t1 -c1000 -d20s -H 'Connection: close' "https://127.0.0.1:$port/v1/chunks/$(sha256sum <film/0.ts | cut -d ' ' -f 1)" >"flood$port" &
+  wrk -t1 -c1000 -d20s -H 'Connection: close' "https://127.0.0.1:$port/v1/chunks/$(sha256sum <film/0.bin | cut -d ' ' -f 1)" >"flood$port" &
   floods+=($!)
 done
 wait "${floods[@]}"

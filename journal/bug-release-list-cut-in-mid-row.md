@@ -14,12 +14,15 @@ A short row was read as one with empty cells.
 
 ## Fix
 
-A row that has no line end, and stops before `from` or `until`, refuses the list. A list that is cut just after a comma or a line end can't be told from a whole one.
+A row that has no line end refuses the list if it stops before a column that is read. A later test found that `2027-12-31` cut to `2027-12-3` was still taken, as was a cut just before a date.
+So the row is also refused if it ends in a date that is empty, or whose day could have another digit.
+
+A list that is cut at a line end, within a last column of forecasts, or between a day and its time, can't be told from a whole one.
 
 ## Test
 
-`TestAListThatEndsBeforeADateIsRefused` in internal/cli.
+`TestAListThatEndsBeforeADateIsRefused` in internal/cli, and `TestAListCutAnywhereInItsLastRowGivesNoOtherTerms` in internal/publish.
 
 ## Cost
 
-A typed list whose last row leaves out its dates needs a line end.
+A list whose last row leaves out its dates needs a line end.

@@ -11,7 +11,7 @@ The README lists all open bugs. These were shown on real processes by independen
 | Titles are listed without the operator's forecasts | Set a forecast while one node is paused, and then pause another | After 1 s without the blob, internal/fleet/forecasts.go takes "not read" for "none are set", for 5 s |
 | A repeated `revoke` says that the name is unknown | Lose its first answer | The receipt of its last step keeps no answer |
 | A restore onto a used outside etcd | Restore without deleting `roadside/` | Replacing the keys by itself was left, since a trial restore would then destroy a live cluster |
-| Mending a video makes a new version | Damage a chunk on a lone node, and publish the video again | x264 under `-maxrate` gives other bytes at each run. One thread should make it repeatable, at several times the time. That was not measured |
+| Mending a video that another encoder cut makes a new version | Cut a video with an earlier release or another build of ffmpeg, damage a chunk on a lone node, and publish the video again | The lost bytes can't be made again. See bug-video-mend-makes-new-version.md |
 
 ## Leads that nobody has followed
 
@@ -20,5 +20,3 @@ The README lists all open bugs. These were shown on real processes by independen
 - An outside etcd's nodes that start once on empty folders drop the active placement.
 - Progress answers may keep a client waiting for ever on a hung leader. A long list of sites that resumes after a change of leader is not checked for later changes.
 - A rollback after a retirement may drop copies that were never replaced. Steady purges may keep resetting the detection of stuck sites.
-- Acknowledged once each: a DASH package without half its sound, half an OGV, and a half-zeroed uncompressed MOV. A release list that is cut within its last date gives an earlier day.
-- An MPEG-TS file whose PIDs change midway seems to lose its second half's picture. A title named `/` is listed, and can't be opened.

@@ -4,9 +4,12 @@ package container
 
 import (
 	"bytes"
+	"encoding/base64"
 	"errors"
+	"io"
 	"regexp"
 	"slices"
+	"strings"
 )
 
 // Format names a container, in words for a message.
@@ -75,6 +78,35 @@ func Sniff(b []byte) Format {
 	}
 	return Unknown
 }
+
+// OfExtension gives the format that a file's extension, such as ".ts", stands for.
+func OfExtension(extension string) Format {
+	switch strings.ToLower(extension) {
+	case ".ts", ".tsv", ".tsa", ".mts", ".m2ts", ".mpegts":
+		return TS
+	case ".mp4", ".m4s", ".m4v", ".m4a", ".m4f", ".mp4v", ".mp4a", ".fmp4", ".cmfv", ".cmfa", ".cmft":
+		return MP4
+	case ".aac", ".mp3", ".ac3", ".ec3", ".eac3":
+		return PackedAudio
+	}
+	return Unknown
+}
+
+// Wrapping names what a transfer has left a segment packed in, or gives "".
+func Wrapping(b []byte) string {
+	const decoded = 4 * tsPacket // enough for Sniff
+	if bytes.HasPrefix(b, []byte("\x1f\x8b\x08")) {
+		return "gzip"
+	}
+	inner, _ := io.ReadAll(io.LimitReader(base64.NewDecoder(base64.StdEncoding, bytes.NewReader(b)), decoded))
+	if Sniff(b) == Unknown && Sniff(inner) != Unknown {
+		return "base64"
+	}
+	return ""
+}
+
+// CouldBeTS reports whether a size is that of whole MPEG-TS packets.
+func CouldBeTS(size int64) bool { return size%tsPacket == 0 }
 
 // HeadBytes is as much of a file as a signature in text needs.
 const HeadBytes = 256

@@ -19,8 +19,8 @@ import (
 	"velmora.example/roadside.git/internal/title"
 )
 
-// An encoding is work whose bytes differ from run to run. Done twice, it would turn a resumed release into a
-// republish of every title in it. So the catalogue remembers its source, and no machine does it again.
+// An encoding is slow work whose bytes differ from one build of ffmpeg to another. So the catalogue remembers its
+// source, and no machine does it again unless the origin has lost a chunk.
 type encoding struct {
 	// source is a digest of all that the result depends on.
 	source title.Hash

@@ -27,7 +27,7 @@ func checkPlaylist(p *hls.Playlist, facts []container.Facts) error {
 		return err
 	}
 	if !slices.ContainsFunc(facts, known) {
-		return checkKeyIsGiven(p)
+		return checkUnknown(p)
 	}
 	if !p.HasTargetDuration {
 		return errors.New("it has no #EXT-X-TARGETDURATION, which players require")
@@ -61,22 +61,6 @@ func checkFormats(p *hls.Playlist, facts []container.Facts) error {
 		}
 	}
 	return nil
-}
-
-// checkKeyIsGiven tells encrypted MPEG-TS from a container that we don't know, by its sizes. One
-// size in 47 fits by chance, so it takes three different ones.
-func checkKeyIsGiven(p *hls.Playlist) error {
-	sizes := map[int64]bool{}
-	for _, s := range p.Segments {
-		if s.Key.Method != "" || !container.CouldBeEncryptedTS(s.Size) {
-			return nil
-		}
-		sizes[s.Size] = true
-	}
-	if len(sizes) < 3 {
-		return nil
-	}
-	return fmt.Errorf("its segments, from %s on, are encrypted, and it has no #EXT-X-KEY", p.Segments[0].Path)
 }
 
 // streamsOf says whether any of the segments has picture, and whether any has sound.

@@ -63,9 +63,9 @@ func read(t *testing.T, f files) *Package {
 
 func TestByteRangeWithoutOffsetFollowsThePreviousOne(t *testing.T) {
 	p := read(t, files{
-		"index.m3u8": media(`#EXT-X-MAP:URI="all.mp4",BYTERANGE="4@0"`,
-			"#EXTINF:4,", "#EXT-X-BYTERANGE:5@6", "all.mp4", "#EXT-X-BYTERANGE:6", "#EXTINF:1.5,", "./all.mp4"),
-		"all.mp4": "init--firstsecond-tail",
+		"index.m3u8": media(`#EXT-X-MAP:URI="all.bin",BYTERANGE="4@0"`,
+			"#EXTINF:4,", "#EXT-X-BYTERANGE:5@6", "all.bin", "#EXT-X-BYTERANGE:6", "#EXTINF:1.5,", "./all.bin"),
+		"all.bin": "init--firstsecond-tail",
 	})
 	require.Equal(t, []title.Chunk{
 		{Hash: title.Sum([]byte("first")), Size: 5, Micros: 4e6},
@@ -75,9 +75,9 @@ func TestByteRangeWithoutOffsetFollowsThePreviousOne(t *testing.T) {
 
 func TestByteRangeWithoutOffsetFollowsAGap(t *testing.T) {
 	p := read(t, files{
-		"index.m3u8": media("#EXTINF:4,", "#EXT-X-BYTERANGE:5@0", "all.ts",
-			"#EXT-X-GAP", "#EXTINF:4,", "#EXT-X-BYTERANGE:3", "all.ts", "#EXTINF:4,", "#EXT-X-BYTERANGE:5", "all.ts"),
-		"all.ts": "first---third",
+		"index.m3u8": media("#EXTINF:4,", "#EXT-X-BYTERANGE:5@0", "all.bin",
+			"#EXT-X-GAP", "#EXTINF:4,", "#EXT-X-BYTERANGE:3", "all.bin", "#EXTINF:4,", "#EXT-X-BYTERANGE:5", "all.bin"),
+		"all.bin": "first---third",
 	})
 	require.Equal(t, title.Sum([]byte("third")), p.Manifest.Tracks[0].Chunks[1].Hash)
 }
@@ -94,15 +94,15 @@ func TestEveryURIIsFollowed(t *testing.T) {
 			`#EXT-X-STREAM-INF:BANDWIDTH=2,CODECS="x,y",AUDIO="a"`, "high.m3u8",
 			`#EXT-X-STREAM-INF:BANDWIDTH=1,AUDIO="a"`, "low.m3u8?token=1",
 		}, "\r\n"),
-		"high.m3u8": media(`#EXT-X-KEY:METHOD=SAMPLE-AES,URI="keys/one"`, "#EXTINF:4,", "a%20b.ts",
+		"high.m3u8": media(`#EXT-X-KEY:METHOD=SAMPLE-AES,URI="keys/one"`, "#EXTINF:4,", "a%20b.bin",
 			`#EXT-X-KEY:METHOD=SAMPLE-AES,URI="skd://elsewhere"`, "#EXTINF:4,", "#EXT-X-GAP", "absent.ts"),
-		"low.m3u8":        media(`#EXT-X-MAP:URI="one.mp4"`, "#EXTINF:4,", "low.m4s", `#EXT-X-MAP:URI="two.mp4"`, "#EXTINF:4,", "low.m4s"),
-		"frames.m3u8":     media("#EXT-X-I-FRAMES-ONLY", "#EXTINF:4,", "#EXT-X-BYTERANGE:3@2", "a%20b.ts"),
+		"low.m3u8":        media(`#EXT-X-MAP:URI="one.mp4"`, "#EXTINF:4,", "low.bin", `#EXT-X-MAP:URI="two.mp4"`, "#EXTINF:4,", "low.bin"),
+		"frames.m3u8":     media("#EXT-X-I-FRAMES-ONLY", "#EXTINF:4,", "#EXT-X-BYTERANGE:3@2", "a%20b.bin"),
 		"own-frames.m3u8": media("#EXT-X-I-FRAMES-ONLY", "#EXTINF:4,", "frame.ts"),
-		"audio/pt.m3u8":   media("#EXTINF:8,", "../pt.aac"),
-		"audio/en.m3u8":   media("#EXTINF:8,", "en.aac"),
-		"a b.ts":          "sixteen bytes...", "keys/one": "sixteen byte key", "one.mp4": "1", "two.mp4": "2", "low.m4s": "low",
-		"frame.ts": "frame", "pt.aac": "olá", "audio/en.aac": "hello", "about.json": "{}",
+		"audio/pt.m3u8":   media("#EXTINF:8,", "../pt.bin"),
+		"audio/en.m3u8":   media("#EXTINF:8,", "en.bin"),
+		"a b.bin":         "sixteen bytes...", "keys/one": "sixteen byte key", "one.mp4": "1", "two.mp4": "2", "low.bin": "low",
+		"frame.ts": "frame", "pt.bin": "olá", "audio/en.bin": "hello", "about.json": "{}",
 	})
 	require.NoError(t, p.SetShares(map[string]float64{"high.m3u8": 0.9}))
 	shares := map[string]float64{}
@@ -132,8 +132,8 @@ func TestInterstitialsAndSteeringArePartOfThePackage(t *testing.T) {
 
 func TestLargeUnplayedBytesStayOutOfTheManifest(t *testing.T) {
 	p := read(t, files{
-		"index.m3u8": media("#EXTINF:4,", "#EXT-X-BYTERANGE:5@0", "all.ts", "#EXTINF:4,", "#EXT-X-BYTERANGE:5@3", "all.ts"),
-		"all.ts":     strings.Repeat("unplayed", spareChunk/4),
+		"index.m3u8": media("#EXTINF:4,", "#EXT-X-BYTERANGE:5@0", "all.bin", "#EXTINF:4,", "#EXT-X-BYTERANGE:5@3", "all.bin"),
+		"all.bin":    strings.Repeat("unplayed", spareChunk/4),
 	})
 	require.Len(t, p.Manifest.Tracks, 2)
 	require.Zero(t, p.Manifest.Tracks[1].Share)
@@ -232,8 +232,8 @@ func FuzzPlaylist(f *testing.F) {
 
 func TestAControlCharacterInAPlaylistIsRefused(t *testing.T) {
 	for _, character := range []string{"\r", "\x00", "\u0085", "\u2028"} {
-		err := readIndex(t, files{"index.m3u8": media("#EXTINF:4,Part"+character+"two", "0.ts"), "0.ts": "a"})
+		err := readIndex(t, files{"index.m3u8": media("#EXTINF:4,Part"+character+"two", "0.bin"), "0.bin": "a"})
 		require.ErrorContains(t, err, "index.m3u8 line 2: it has the control character")
 	}
-	read(t, files{"index.m3u8": media("#EXTINF:4,Part\ttwo\r", "0.ts"), "0.ts": "a"})
+	read(t, files{"index.m3u8": media("#EXTINF:4,Part\ttwo\r", "0.bin"), "0.bin": "a"})
 }

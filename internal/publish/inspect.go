@@ -6,6 +6,7 @@ import (
 	"crypto/cipher"
 	"errors"
 	"fmt"
+	"slices"
 
 	"velmora.example/roadside.git/internal/container"
 	"velmora.example/roadside.git/internal/hls"
@@ -127,6 +128,9 @@ func (n *inspection) segment(p *hls.Playlist, index int, b []byte) error {
 	if err != nil {
 		return fmt.Errorf("the segment %s is damaged: %w", where(s.Range), err)
 	}
+	if wrapping := container.Wrapping(plain); wrapping != "" {
+		return fmt.Errorf("the segment %s is still in %s, which no player undoes: unpack it", where(s.Range), wrapping)
+	}
 	if other := container.OtherContainer(plain); other != "" {
 		return fmt.Errorf("the segment %s is %s, which browsers can't play: HLS has MPEG-TS and fragmented MP4. Publish the video file itself", where(s.Range), other)
 	}
@@ -144,6 +148,9 @@ func (n *inspection) finish(ctx context.Context) error {
 			err = n.previews(ctx, p, formats)
 		} else {
 			err = checkPlaylist(p, n.facts[p])
+		}
+		if !p.SideTrack && slices.ContainsFunc(n.facts[p], isUnknown) {
+			n.warnings = append(n.warnings, p.Path+" is published unchecked: its segments are in no known container, so no browser plays it")
 		}
 		if err != nil {
 			return fmt.Errorf("%s: %w", p.Path, err)

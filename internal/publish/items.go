@@ -119,9 +119,9 @@ func listItems(list string) (items []Item, err error) {
 	err = table.ReadFile(list, columns, func(row *table.Row) {
 		item := Item{Name: row.Text(name), Source: row.Text(source)}
 		if row.Has(views) {
-			item.Forecast = new(row.Float(views, 0, math.MaxFloat32))
+			item.Forecast = new(row.Amount(views, 0, math.MaxFloat32))
 		}
-		if err := title.CheckName(item.Name); err != nil {
+		if err := checkName(item.Name); err != nil {
 			row.Fail(name, "can't be used: %v", err)
 		}
 		item.Source = listedPath(filepath.Dir(list), item.Source)
@@ -132,10 +132,22 @@ func listItems(list string) (items []Item, err error) {
 		if item.Shares, err = ParseShares(strings.Fields(row.TextOr(shares, ""))); err != nil {
 			row.Fail(shares, "can't be used: %v", err)
 		}
+		checkEnded(row, views, shares, from, until)
 		item.Licence = readLicence(row, from, until)
 		items = append(items, item)
 	})
 	return items, err
+}
+
+const cutShort = "the file ends in the middle of this row: is it cut short? If it is whole, end the row with a line break"
+
+// checkEnded fails a last row that may have lost one of these columns.
+func checkEnded(row *table.Row, columns ...int) {
+	for _, column := range columns {
+		if row.EndsBefore(column) {
+			row.Fail(column, "is missing, and %s", cutShort)
+		}
+	}
 }
 
 // ParseShares reads pairs such as "720p.m3u8=0.8".

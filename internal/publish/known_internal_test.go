@@ -1,10 +1,8 @@
 package publish
 
 import (
-	"encoding/base64"
 	"os"
 	"path/filepath"
-	"strings"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -12,20 +10,7 @@ import (
 	knownissue "velmora.example/roadside.git/internal/known"
 )
 
-func TestKnownIssueAnUnknownContainerIsAcknowledged(t *testing.T) {
-	t.Parallel()
-	f := packaged(t, testPicture+asPackage+"index.m3u8")
-	require.NoError(t, readIndex(t, f))
-	for name, content := range f {
-		if strings.HasSuffix(name, ".ts") {
-			f[name] = base64.StdEncoding.EncodeToString([]byte(content))
-		}
-	}
-	_, err := Publisher{Origin: newOrigin()}.Publish(t.Context(), Item{Name: "film", Source: f.write(t)})
-	knownissue.Bug(t, err != nil, "a package whose segments are all in base64 is published")
-}
-
-func TestKnownIssueAVideoDoesNotMendItsLostChunk(t *testing.T) {
+func TestKnownIssueAnotherEncoderDoesNotMendALostChunk(t *testing.T) {
 	origin := newOrigin()
 	p, item := Publisher{Origin: origin, Work: t.TempDir()}, Item{Name: "film", Source: video(t, "film.mp4")}
 	_, err := p.Publish(t.Context(), item)
@@ -33,7 +18,7 @@ func TestKnownIssueAVideoDoesNotMendItsLostChunk(t *testing.T) {
 	lost := origin.titles["film"].Tracks[0].Chunks[1].Hash
 	delete(origin.chunks, lost)
 
-	// The encoder's threads give other bytes in most runs. Another preset does so in all.
+	// Another preset stands for another version of x264.
 	wrapper := files{"ffmpeg": "#!/bin/bash\nPATH=${PATH#*:}\nexec ffmpeg \"${@/#veryfast/faster}\"\n"}.write(t)
 	require.NoError(t, os.Chmod(filepath.Join(wrapper, "ffmpeg"), 0o700))
 	t.Setenv("PATH", wrapper+":"+os.Getenv("PATH"))

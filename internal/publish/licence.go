@@ -35,6 +35,8 @@ var (
 	aBound = regexp.MustCompile(`(?i)(^|\PL)(from|to|till?)(date|\PL|$)|until|start|begin|(^|\PL)end(s|date|\PL|$)|expir|embargo|valid|availab|licen[cs]e(from|to|end)`)
 	// aRecord matches the heading of a day on which something was done to the files.
 	aRecord = regexp.MustCompile(`(?i)created|modified|updated|delivered|received|added`)
+	// mayGoOn matches the beginnings of a date that can be read as they are: nothing, and a day with one digit of two.
+	mayGoOn = regexp.MustCompile(`^$|[-/][1-3]$`)
 	// monthFirst matches a heading that says how its days are written, as "From (MM.DD.YYYY)" does.
 	monthFirst = regexp.MustCompile(`(?i)[(\[]\W*m+\W+[dt]`)
 )
@@ -54,8 +56,8 @@ func readLicence(row *table.Row, from, until int) originapi.Licence {
 		switch {
 		case err != nil:
 			row.Fail(column, "can't be used: %v", err)
-		case row.EndsBefore(column):
-			row.Fail(column, "is missing, and the file ends in the middle of this row: is it cut short?")
+		case row.EndsWithin(column) && mayGoOn.MatchString(row.Label(column)):
+			row.Fail(column, "may lack its end, since %s", cutShort)
 		case monthFirst.MatchString(row.Heading(column)) && strings.Count(row.Label(column), ".") == 2:
 			row.Fail(column, "would be read with the day first: write days as 2027-03-01")
 		}
@@ -83,7 +85,7 @@ func parseLimit(text string, intoDay time.Duration) (*time.Time, error) {
 			return writable(date.Add(intoDay)), nil
 		}
 	}
-	at, err := time.Parse(time.RFC3339, text)
+	at, err := time.Parse(time.RFC3339, strings.Replace(text, " ", "T", 1)) // Databases write a space.
 	if err != nil {
 		return nil, fmt.Errorf("%.40q is not a day such as 2027-03-01, a time such as 2027-03-01T00:00:00+01:00, or none", text)
 	}

@@ -3,6 +3,7 @@ package publish
 import (
 	"context"
 	"sync"
+	"sync/atomic"
 	"testing"
 
 	"github.com/stretchr/testify/assert"
@@ -23,11 +24,27 @@ func (o lateOrigin) Claim(ctx context.Context, claim originapi.Claim) (originapi
 	return o.Client.Claim(ctx, claim)
 }
 
+// onceAllAreInHand waits for the first three titles to get that far. One that lagged could be settled in between the
+// other's changes, and rightly be found done.
+func onceAllAreInHand(meanwhile func()) func() {
+	var arrived atomic.Int32
+	all := make(chan struct{})
+	return func() {
+		if arrived.Add(1) == 3 {
+			close(all)
+		}
+		<-all
+		meanwhile()
+	}
+}
+
 func TestAPausedPublisherUndoesNothing(t *testing.T) {
 	t.Parallel()
 	for when, paused := range map[string]func(*originapi.Client, func()) Catalogue{
-		"before its commits": func(c *originapi.Client, meanwhile func()) Catalogue { return pausedOrigin{c, meanwhile} },
-		"before its claims":  func(c *originapi.Client, meanwhile func()) Catalogue { return lateOrigin{c, meanwhile} },
+		"before its commits": func(c *originapi.Client, meanwhile func()) Catalogue {
+			return pausedOrigin{c, onceAllAreInHand(meanwhile)}
+		},
+		"before its claims": func(c *originapi.Client, meanwhile func()) Catalogue { return lateOrigin{c, meanwhile} },
 	} {
 		t.Run(when, func(t *testing.T) {
 			t.Parallel()

@@ -59,7 +59,7 @@ func (p Publisher) Publish(ctx context.Context, item Item) (Result, error) {
 
 // named gives an item the name under which the catalogue has it, or else the usual spelling. It also gives the entry.
 func (p Publisher) named(ctx context.Context, item Item) (Item, originapi.Title, error) {
-	if err := title.CheckName(item.Name); err != nil {
+	if err := checkName(item.Name); err != nil {
 		return item, originapi.Title{}, sourceError{err}
 	}
 	entry, err := p.Origin.Title(ctx, item.Name)
@@ -68,6 +68,14 @@ func (p Publisher) named(ctx context.Context, item Item) (Item, originapi.Title,
 	}
 	item.Name = entry.Name
 	return item, entry, err
+}
+
+// checkName is stricter than the catalogue, which must go on reading the titles that it has.
+func checkName(name string) error {
+	if name == "/" {
+		return errors.New(`a title can't be named "/", since no player's address could name it`)
+	}
+	return title.CheckName(name)
 }
 
 func isVideo(source string) bool {

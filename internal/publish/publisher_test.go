@@ -135,10 +135,10 @@ func TestSendResumesAfterAFullDisk(t *testing.T) {
 }
 
 func TestPackageThatChangesIsNotPublished(t *testing.T) {
-	dir := files{"index.m3u8": media("#EXTINF:4,", "0.ts"), "0.ts": "old"}.write(t)
+	dir := files{"index.m3u8": media("#EXTINF:4,", "0.bin"), "0.bin": "old"}.write(t)
 	p, err := ReadHLS(t.Context(), "film", dir, nil)
 	require.NoError(t, err)
-	require.NoError(t, os.WriteFile(filepath.Join(dir, "0.ts"), []byte("new"), 0o600))
+	require.NoError(t, os.WriteFile(filepath.Join(dir, "0.bin"), []byte("new"), 0o600))
 	origin := newOrigin()
 	_, err = Send(t.Context(), origin, p, 1, nil)
 	require.ErrorContains(t, err, "changed while it was being published")
@@ -161,16 +161,16 @@ func release(t *testing.T, p Publisher, source string) (results map[string]Resul
 }
 
 func TestReleaseGoesOnPastABadTitle(t *testing.T) {
-	playlist := media("#EXTINF:4,", "0.ts")
+	playlist := media("#EXTINF:4,", "0.bin")
 	dir := files{
-		"a/index.m3u8": playlist, "a/0.ts": "a", "b/index.m3u8": playlist, "c/index.m3u8": playlist, "c/0.ts": "c", "notes.txt": "x",
+		"a/index.m3u8": playlist, "a/0.bin": "a", "b/index.m3u8": playlist, "c/index.m3u8": playlist, "c/0.bin": "c", "notes.txt": "x",
 		"list.csv": "\ufeffTitle;Path;Forecast;Shares\r\nAção;a;2,5;index.m3u8=0.5\r\n\r\nc;c/index.m3u8;;\r\n",
 	}.write(t)
 	origin := newOrigin()
 	results, failures, err := release(t, Publisher{Origin: origin}, dir)
 	require.NoError(t, err)
 	require.Len(t, results, 2)
-	require.ErrorContains(t, failures["b"], "0.ts is missing")
+	require.ErrorContains(t, failures["b"], "0.bin is missing")
 	require.NotContains(t, origin.titles, "b")
 
 	results, _, err = release(t, Publisher{Origin: origin}, filepath.Join(dir, "list.csv"))
@@ -253,7 +253,7 @@ func TestAccentsMayBeSpeltEitherWay(t *testing.T) {
 	const typed, fromMac = "caf\u00e9", "cafe\u0301"
 	for onDisk, listed := range map[string]string{typed: fromMac, fromMac: typed} {
 		dir := files{
-			onDisk + "/index.m3u8": media("#EXTINF:4,", "0.ts"), onDisk + "/0.ts": "a", "list.csv": "title,path\n" + listed + "," + listed + "\n",
+			onDisk + "/index.m3u8": media("#EXTINF:4,", "0.bin"), onDisk + "/0.bin": "a", "list.csv": "title,path\n" + listed + "," + listed + "\n",
 		}.write(t)
 		origin := newOrigin()
 		_, _, err := release(t, Publisher{Origin: origin}, filepath.Join(dir, "list.csv"))

@@ -99,11 +99,11 @@ func TestEveryMethodThatBrowsersDecryptIsChecked(t *testing.T) {
 func TestVariablesAreFilledIn(t *testing.T) {
 	f := files{
 		"index.m3u8": multivariant(`#EXT-X-DEFINE:NAME="size",VALUE="low"`, "#EXT-X-STREAM-INF:BANDWIDTH=1", "{$size}.m3u8"),
-		"low.m3u8":   vod(`#EXT-X-DEFINE:IMPORT="size"`, `#EXT-X-DEFINE:NAME="end",VALUE=".ts?token=1"`, "#EXTINF:4,", "{$size}/0{$end}"),
-		"low/0.ts":   "first",
+		"low.m3u8":   vod(`#EXT-X-DEFINE:IMPORT="size"`, `#EXT-X-DEFINE:NAME="end",VALUE=".bin?token=1"`, "#EXTINF:4,", "{$size}/0{$end}"),
+		"low/0.bin":  "first",
 	}
 	media := read(t, f).Manifest.Playlist("low.m3u8")
-	require.Equal(t, "low/0.ts", media.Segments[0].Path, "for a tablet too")
+	require.Equal(t, "low/0.bin", media.Segments[0].Path, "for a tablet too")
 	requireCauses(t, f, map[string]files{
 		"no #EXT-X-DEFINE before it gives {$ending}": f.edit("low.m3u8", "{$end}", "{$ending}"),
 		"no top playlist defines it":                 f.edit("low.m3u8", `IMPORT="size"`, `IMPORT="other"`),

@@ -22,8 +22,8 @@ func night(t *testing.T, titles int) string {
 	t.Helper()
 	all := files{}
 	for i := range titles {
-		all[fmt.Sprint(i, "/index.m3u8")] = media("#EXTINF:4,", "0.ts")
-		all[fmt.Sprint(i, "/0.ts")] = fmt.Sprint("film ", i)
+		all[fmt.Sprint(i, "/index.m3u8")] = media("#EXTINF:4,", "0.bin")
+		all[fmt.Sprint(i, "/0.bin")] = fmt.Sprint("film ", i)
 	}
 	return all.write(t)
 }
@@ -55,7 +55,7 @@ func TestPublishersShareAListAndEachTitleIsReadOnce(t *testing.T) {
 	machines.Wait()
 	require.EqualValues(t, titles, readings.Load())
 
-	edited := filepath.Join(dir, "7", "0.ts")
+	edited := filepath.Join(dir, "7", "0.bin")
 	before, err := os.Stat(edited)
 	require.NoError(t, err)
 	require.NoError(t, os.WriteFile(edited, []byte("FILM 7"), 0o600))
@@ -103,7 +103,7 @@ func TestTwoEncodingsOfOneSourceMakeOneVersion(t *testing.T) {
 			files:  newWitness(),
 			source: title.Sum([]byte("film.mp4")),
 			make: func(_ context.Context, dir string) error {
-				return os.CopyFS(dir, os.DirFS(files{"index.m3u8": media("#EXTINF:4,", "0.ts"), "0.ts": bytes}.write(t)))
+				return os.CopyFS(dir, os.DirFS(files{"index.m3u8": media("#EXTINF:4,", "0.bin"), "0.bin": bytes}.write(t)))
 			},
 			read: func(ctx context.Context, dir string) (*Package, error) { return ReadHLS(ctx, "film", dir, nil) },
 		}

@@ -34,7 +34,7 @@ func TestAPackageThatIsReplacedMeanwhileIsRefusedAndHoldsUpNoOther(t *testing.T)
 		cause  string
 	}{{Reading, replace, asPublished}, {Sending, replace, asPublished}, {Sending, os.Remove, "is missing"}} {
 		dir, origin := night(t, 5), newOrigin()
-		progress := when("0", c.step, func() { require.NoError(t, c.change(filepath.Join(dir, "0", "0.ts"))) })
+		progress := when("0", c.step, func() { require.NoError(t, c.change(filepath.Join(dir, "0", "0.bin"))) })
 		results, failures, err := release(t, Publisher{Origin: origin, Progress: progress}, dir)
 		require.NoError(t, err)
 		require.ErrorContains(t, failures["0"], c.cause)

@@ -82,7 +82,7 @@ func matchRow(text []byte, columns []Column) (best *header, length int) {
 
 func matchHeadings(headings []string, columns []Column) *header {
 	head := &header{rowWord: "line", headings: headings, columns: columns}
-	head.points = points{doubt: make([]atomic.Pointer[error], len(columns)), hasWhole: make([]atomic.Bool, len(columns))}
+	head.points = newPoints(len(columns))
 	keys := make([]string, len(headings))
 	for i, heading := range headings {
 		keys[i] = HeadingKey(heading)

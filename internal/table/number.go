@@ -36,6 +36,9 @@ func (r *Row) Float(column int, least, most float64) float64 {
 // withoutUnit gives a cell's number and the size of its unit, which is the heading's unless the cell names one, as "2 TB" does.
 func (r *Row) withoutUnit(column int) (number string, scale float64) {
 	text := r.Text(column)
+	if strings.HasSuffix(r.header.columns[column].Names[0], "_mbps") && strings.Contains(r.Heading(column)+text, "Bps") {
+		r.Stop(column, "may be in bytes a second, or in bits: give bits, and write the unit with a small b, as in Mbps")
+	}
 	if digits, negative := strings.CutPrefix(text, "−"); negative { // as some locales and web pages write it
 		text = "-" + digits
 	}
@@ -47,6 +50,15 @@ func (r *Row) withoutUnit(column int) (number string, scale float64) {
 		}
 	}
 	return text, r.header.scale[column]
+}
+
+// Amount is Float for what people count in whole thousands, such as views. A column of those may have a
+// separator in every number.
+func (r *Row) Amount(column int, least, most float64) float64 {
+	if r.header.separator != ',' {
+		r.header.points.hasWhole[column].Store(true)
+	}
+	return r.Float(column, least, most)
 }
 
 // Number is Float without bounds.

@@ -11,14 +11,22 @@ import (
 // since one number such as 0.5 settles it for all. It is safe for concurrent use.
 type points struct {
 	areDecimal atomic.Bool
-	// By column: the failure of a number that reads both ways, and whether any has no point.
+	// By column: the failure of a number that reads both ways, whether any may be whole, and whether any ends in a digit but 0.
 	doubt    []atomic.Pointer[error]
 	hasWhole []atomic.Bool
+	hasFine  []atomic.Bool
+}
+
+func newPoints(columns int) points {
+	return points{doubt: make([]atomic.Pointer[error], columns), hasWhole: make([]atomic.Bool, columns), hasFine: make([]atomic.Bool, columns)}
 }
 
 // notePoint takes note of a number that may be up to most. The place of its mark is below 0 if it has none.
 func (r *Row) notePoint(column int, text string, at int, most float64) {
 	p := &r.header.points
+	if at >= 0 && !p.areDecimal.Load() && !strings.HasSuffix(text, "0") {
+		p.hasFine[column].Store(true)
+	}
 	switch {
 	case p.areDecimal.Load():
 	case at < 0:
@@ -43,7 +51,9 @@ func isAbove(number string, most float64) bool {
 func (h *header) checkPoints() error {
 	for column := range h.points.doubt {
 		doubt := h.points.doubt[column].Load()
-		settled := h.points.areDecimal.Load() || h.separator == 0 || h.separator == ',' && !h.points.hasWhole[column].Load()
+		// A program that writes three decimals writes them in every row. Round thousands, as in 1.000 and 2.000, look the same.
+		isFixed := !h.points.hasWhole[column].Load() && (h.separator == ',' || h.points.hasFine[column].Load())
+		settled := h.points.areDecimal.Load() || h.separator == 0 || isFixed
 		if doubt != nil && !settled {
 			return *doubt
 		}

@@ -30,3 +30,28 @@ func TestAPointThatMaySeparateThousandsIsRefused(t *testing.T) {
 		}
 	}
 }
+
+func TestThreeDecimalsInEveryRowAreDecimals(t *testing.T) {
+	read := func(text string, cell func(*table.Row) float64) (values []float64, err error) {
+		err = table.Read("log", strings.NewReader(text), table.Columns("seconds"), func(row *table.Row) { values = append(values, cell(row)) })
+		return values, err
+	}
+	number := func(row *table.Row) float64 { return row.Number(0) }
+	for _, separator := range []string{"\t", ";"} {
+		text := strings.ReplaceAll("ap seconds\nquay 12.347\ndock 31.090\nquay 5.500\n", " ", separator)
+		values, err := read(text, number)
+		require.NoError(t, err)
+		require.Equal(t, []float64{12.347, 31.09, 5.5}, values)
+		_, err = read(text, func(row *table.Row) float64 { return row.Amount(0, 0, 1e9) })
+		require.ErrorContains(t, err, "ambiguous")
+		_, err = read(strings.ReplaceAll(text, ".347", ".000"), number)
+		require.ErrorContains(t, err, "ambiguous")
+	}
+}
+
+func TestARateThatMayBeInBytesIsRefused(t *testing.T) {
+	for text, ambiguous := range map[string]bool{"Backhaul (MBps)\n2\n": true, "backhaul_mbps\n2 MBps\n": true, "BACKHAUL (MBPS)\n2\n": false} {
+		err := table.Read("list", strings.NewReader(text), table.Columns("backhaul_mbps"), func(row *table.Row) { row.Number(0) })
+		require.Equal(t, ambiguous, err != nil, text)
+	}
+}

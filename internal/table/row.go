@@ -92,6 +92,11 @@ func (r *Row) Given(column int) bool {
 // EndsBefore reports whether the file ends within this row, before a column that it has.
 func (r *Row) EndsBefore(column int) bool { return r.unended && r.header.place[column] >= len(r.cells) }
 
+// EndsWithin reports whether the file ends in this row's cell of a column, so that the cell may have been cut short.
+func (r *Row) EndsWithin(column int) bool {
+	return r.unended && r.header.place[column] == len(r.cells)-1
+}
+
 // Has reports whether the table has the column and this row a value in it.
 func (r *Row) Has(column int) bool { return r.cell(column) != "" }
 

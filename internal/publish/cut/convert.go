@@ -24,10 +24,16 @@ const (
 	stereo = "aresample=48000:async=1,aformat=sample_fmts=dbl:channel_layouts=stereo,alimiter=attack=1:level=0"
 )
 
+// x264 gives the same bytes at each run, on any processor, so that publishing again mends a lost chunk. With several
+// threads, its cap on the bit rate goes by how far each of them has got.
+func x264(params ...string) []string {
+	return words("-c:v libx264 -preset veryfast -threads 1 -x264-params %s", strings.Join(append(params, "cpu-independent=1"), ":"))
+}
+
 // h264 is the coding that every HLS player has, with a key frame at each cut and nowhere else.
 func h264(quality, maxBitRate, bufferBits float64) []string {
-	return words("-c:v libx264 -preset veryfast -pix_fmt yuv420p -crf %.1f -maxrate %.0f -bufsize %.0f "+
-		"-force_key_frames expr:gte(t,n_forced*%d) -g 1000 -sc_threshold 0 %s", quality, maxBitRate, bufferBits, chunkSeconds, bt709Tags)
+	return append(x264(), words("-pix_fmt yuv420p -crf %.1f -maxrate %.0f -bufsize %.0f "+
+		"-force_key_frames expr:gte(t,n_forced*%d) -g 1000 -sc_threshold 0 %s", quality, maxBitRate, bufferBits, chunkSeconds, bt709Tags)...)
 }
 
 func subtitlesFile(s stream) string { return fmt.Sprintf("subtitles-%d.vtt", s.Index) }
@@ -45,7 +51,7 @@ func convert(ctx context.Context, dir string, r recording, t timeline, advance f
 		coding = "libx264 -preset ultrafast -qp 0"
 	}
 	arguments := slices.Concat(
-		words("-nostdin -nostats -threads %d", decoderThreads), r.input(),
+		words("-nostdin -nostats -progress pipe:2 -stats_period 30 -threads %d", decoderThreads), r.input(),
 		words("-map 0:%d %s -disposition 0 -vf %s", r.picture.Index, bare, pictureFilters(r, t)),
 		words("-fps_mode passthrough -enc_time_base %s -c:v %s -f nut pipe:1", fineClock, coding))
 	for _, s := range r.sounds {

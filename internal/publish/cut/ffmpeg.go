@@ -13,6 +13,8 @@ import (
 	"strconv"
 	"strings"
 	"sync"
+
+	"golang.org/x/sync/errgroup"
 )
 
 // job is one run of ffmpeg or ffprobe. Its listeners, which may be nil, are called concurrently.
@@ -42,6 +44,12 @@ func Refused(err error) bool {
 
 // run runs the job in the folder dir.
 func (j job) run(ctx context.Context, dir string) error {
+	ctx, quiet, stop := watchSilence(ctx, mostSilence)
+	defer stop()
+	return j.runWatched(ctx, dir, quiet)
+}
+
+func (j job) runWatched(ctx context.Context, dir string, quiet *silence) error {
 	command := exec.CommandContext(ctx, j.program, slices.Concat([]string{"-hide_banner", "-loglevel", "repeat+level+info"}, j.arguments)...)
 	command.Dir = dir
 	stdout, outErr := command.StdoutPipe()
@@ -61,11 +69,11 @@ func (j job) run(ctx context.Context, dir string) error {
 	outputRead := make(chan struct{})
 	go func() {
 		defer close(outputRead)
-		eachLine(stdout, j.output)
+		eachLine(stdout, quiet, j.output)
 	}()
 	var lastError string
 	var diskFull bool
-	eachLine(stderr, func(line string) {
+	eachLine(stderr, quiet, func(line string) {
 		parts := logLine.FindStringSubmatch(line)
 		if parts == nil {
 			return
@@ -83,7 +91,7 @@ func (j job) run(ctx context.Context, dir string) error {
 	err := command.Wait()
 	switch {
 	case ctx.Err() != nil:
-		return ctx.Err()
+		return context.Cause(ctx)
 	case diskFull: // it may exit with 0 all the same
 		return fmt.Errorf("the disk under %s is full", dir)
 	case err != nil && lastError != "":
@@ -101,12 +109,14 @@ func (j job) into(ctx context.Context, dir string, next job) (own, nexts error) 
 		return err, nil
 	}
 	j.stdout, next.stdin = writer, reader
+	ctx, quiet, stop := watchSilence(ctx, mostSilence) // Either may wait long for the other.
+	defer stop()
 	var both sync.WaitGroup
 	both.Go(func() {
 		defer writer.Close()
-		own = j.run(ctx, dir)
+		own = j.runWatched(ctx, dir, quiet)
 	})
-	nexts = next.run(ctx, dir)
+	nexts = next.runWatched(ctx, dir, quiet)
 	if nexts == nil {
 		_, nexts = io.Copy(io.Discard, reader)
 	}
@@ -115,10 +125,20 @@ func (j job) into(ctx context.Context, dir string, next job) (own, nexts error) 
 	return own, nexts
 }
 
-func eachLine(r io.Reader, use func(string)) {
+// together runs jobs at once, and ends all if one fails.
+func together(ctx context.Context, dir string, jobs []job) error {
+	group, ctx := errgroup.WithContext(ctx)
+	for _, j := range jobs {
+		group.Go(func() error { return j.run(ctx, dir) })
+	}
+	return group.Wait()
+}
+
+func eachLine(r io.Reader, quiet *silence, use func(string)) {
 	lines := bufio.NewReader(r)
 	for {
 		line, err := lines.ReadString('\n')
+		quiet.heard()
 		if line != "" && use != nil {
 			use(strings.TrimRight(line, "\r\n"))
 		}

@@ -94,7 +94,7 @@ func (p packer) pack(ctx context.Context) error {
 			arguments = slices.Concat(arguments, p.aac(i, soundBitRate), chunks(soundName(i)))
 		}
 	}
-	if err := p.run(ctx, arguments); err != nil {
+	if err := p.job(p.advance, arguments).run(ctx, p.dir); err != nil {
 		return err
 	}
 	if err := p.packLowerRungs(ctx); err != nil {
@@ -103,12 +103,12 @@ func (p packer) pack(ctx context.Context) error {
 	return p.writeTopPlaylist(ctx)
 }
 
-func (p packer) run(ctx context.Context, outputs []string) error {
+func (p packer) job(advance func(int64), outputs []string) job {
 	inputs := words("-y -copyts -i %s", pictureFile)
 	for _, s := range p.sounds {
 		inputs = append(inputs, "-i", soundFile(s))
 	}
-	return ffmpeg(p.advance, inputs, outputs).run(ctx, p.dir)
+	return ffmpeg(advance, inputs, outputs)
 }
 
 // packLowerRungs encodes from the top rung's own frames, so key frames and timestamps are the same.
@@ -126,11 +126,13 @@ func (p packer) packLowerRungs(ctx context.Context) error {
 		r.soundBitRate = min(soundBitRate, max(soundBitRate*r.bytes, quarterOfRung, leastSoundBitRate))
 	}
 	for try := 0; try < maxTries && len(pending) > 0; try++ {
-		var arguments []string
+		var jobs []job
+		advance := p.advance
 		for _, r := range pending {
-			arguments = slices.Concat(arguments, pictureOf(r, top), p.soundOf(r), chunks(r.name))
+			jobs = append(jobs, p.job(advance, slices.Concat(pictureOf(r, top), p.soundOf(r), chunks(r.name))))
+			advance = func(int64) {} // The largest takes longest.
 		}
-		if err := p.run(ctx, arguments); err != nil {
+		if err := together(ctx, p.dir, jobs); err != nil {
 			return err
 		}
 		pending, err = p.correct(pending, top.meanBitRate)

@@ -28,11 +28,14 @@ func Parts(ctx context.Context, video string) ([]string, error) {
 	if err != nil || !text {
 		return nil, err
 	}
+	if err := checkDASH(video); err != nil {
+		return nil, err
+	}
 	var parts []string
 	var isDASH bool
 	err = job{
 		program:   "ffprobe",
-		arguments: slices.Concat(words("-loglevel repeat+level+debug -count_packets"), input(video)),
+		arguments: slices.Concat(words("-loglevel repeat+level+debug -of csv -show_entries packet=size"), input(video)),
 		log: func(_, message string) {
 			if found := opened.FindStringSubmatch(message); found != nil && found[1] != video {
 				parts, isDASH = append(parts, found[1]), strings.HasPrefix(message, "DASH")

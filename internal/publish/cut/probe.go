@@ -23,31 +23,36 @@ type recording struct {
 	capture bool
 	// length is the seconds that the file records for what is kept, or 0.
 	length float64
+	format string
 }
+
+// timed gives the picture, and then the sounds.
+func (r recording) timed() []stream { return append([]stream{r.picture}, r.sounds...) }
 
 // stream is a stream as ffprobe describes it.
 type stream struct {
-	Index      int    `json:"index"`
-	Kind       string `json:"codec_type"`
-	Codec      string `json:"codec_name"`
-	Tag        string `json:"codec_tag_string"`
-	Width      int    `json:"width"`
-	Height     int    `json:"height"`
-	Profile    string `json:"profile"`
-	FieldOrder string `json:"field_order"`
-	Range      string `json:"color_range"`
-	Matrix     string `json:"color_space"`
-	Primaries  string `json:"color_primaries"`
-	Transfer   string `json:"color_transfer"`
-	Level      int    `json:"level"`
-	Channels   int    `json:"channels"`
-	StartTime  string `json:"start_time"`
-	Duration   string `json:"duration"`
-	Frames     string `json:"nb_frames"`
-	BaseRate   string `json:"r_frame_rate"`
-	MeanRate   string `json:"avg_frame_rate"`
-	Captions   int    `json:"closed_captions"`
-	SideData   []struct {
+	Index       int    `json:"index"`
+	Kind        string `json:"codec_type"`
+	Codec       string `json:"codec_name"`
+	Tag         string `json:"codec_tag_string"`
+	Width       int    `json:"width"`
+	Height      int    `json:"height"`
+	PixelFormat string `json:"pix_fmt"`
+	Profile     string `json:"profile"`
+	FieldOrder  string `json:"field_order"`
+	Range       string `json:"color_range"`
+	Matrix      string `json:"color_space"`
+	Primaries   string `json:"color_primaries"`
+	Transfer    string `json:"color_transfer"`
+	Level       int    `json:"level"`
+	Channels    int    `json:"channels"`
+	StartTime   string `json:"start_time"`
+	Duration    string `json:"duration"`
+	Frames      string `json:"nb_frames"`
+	BaseRate    string `json:"r_frame_rate"`
+	MeanRate    string `json:"avg_frame_rate"`
+	Captions    int    `json:"closed_captions"`
+	SideData    []struct {
 		Matrix             string `json:"displaymatrix"`
 		DolbyVisionProfile int    `json:"dv_profile"`
 		// Cropped is set by an ffmpeg that crops as the container says.
@@ -127,6 +132,8 @@ func (d description) seconds(r recording) float64 {
 		return 0
 	case d.Format.Name == "avi" && fraction(r.picture.MeanRate) > 0: // ffprobe cuts the duration down to the file's size.
 		return fraction(r.picture.Frames) / fraction(r.picture.MeanRate)
+	case d.Format.Name == "dash": // Its other pictures are the same film.
+		return fraction(d.Format.Duration)
 	case r.picture.Duration != "":
 		return fraction(r.picture.Duration) - max(0, fraction(r.picture.StartTime)) // Some formats give the time of the end.
 	case len(d.Streams) == 1+len(r.sounds): // Any other may outlast them.
@@ -173,16 +180,28 @@ var (
 )
 
 func probe(ctx context.Context, dir, path string) (recording, error) {
+	r, err := chooseStreams(ctx, dir, path)
+	if err != nil {
+		return r, err
+	}
+	switch r.format {
+	case "mpegts":
+		return r, checkNoHandover(ctx, dir, r)
+	case "asf":
+		return r, checkASFSize(path)
+	case "ogg":
+		return r, checkOggEnds(path)
+	}
+	return r, nil
+}
+
+func chooseStreams(ctx context.Context, dir, path string) (recording, error) {
 	d, err := describe(ctx, dir, input(path))
 	if err != nil {
 		return recording{}, err
 	}
 	r := recording{path: path, capture: d.Format.Duration == "" && d.Format.Name != "concat" || slices.Contains(captureFormats, d.Format.Name)}
-	if d.Format.Name == "asf" {
-		if err := checkASFSize(path); err != nil {
-			return r, err
-		}
-	}
+	r.format = d.Format.Name
 	var pictures []stream
 	var unknownSound bool
 	for _, s := range d.Streams {
@@ -229,9 +248,8 @@ func probe(ctx context.Context, dir, path string) (recording, error) {
 
 // maps selects the picture and the sounds. ffmpeg's clock starts with the earliest stream in use,
 // so every run on a recording uses them all.
-func (r recording) maps() []string {
-	arguments := words("-map 0:%d", r.picture.Index)
-	for _, s := range r.sounds {
+func (r recording) maps() (arguments []string) {
+	for _, s := range r.timed() {
 		arguments = append(arguments, words("-map 0:%d", s.Index)...)
 	}
 	return arguments

@@ -64,11 +64,11 @@ func (s *Shrinker) Shrink(ctx context.Context, segment Segment) (pictures [][]by
 			return nil, err
 		}
 	}
-	arguments := append(words("-nostdin -nostats -y -noautorotate"), segment.input()...)
+	var jobs []job
 	for _, r := range ladder()[1:] {
-		arguments = slices.Concat(arguments, s.output(r, segment), words("-f h264 %s", r.name))
+		jobs = append(jobs, ffmpeg(func(int64) {}, words("-y -noautorotate"), segment.input(), s.output(r, segment), words("-f h264 %s", r.name)))
 	}
-	if err := (job{program: "ffmpeg", arguments: arguments}).run(ctx, s.Dir); err != nil {
+	if err := together(ctx, s.Dir, jobs); err != nil {
 		return nil, err
 	}
 	for _, name := range SmallerRungs() {
@@ -107,7 +107,7 @@ func (s *Shrinker) output(r *rung, segment Segment) []string {
 	p := s.picture
 	fields := p.FieldOrder != "" && p.FieldOrder != "progressive" && p.FieldOrder != "unknown"
 	scale := r.scale(2)
-	arguments := words("-map 0:v:0 -fps_mode passthrough -c:v libx264 -preset veryfast -bf 0 -g 100000 -sc_threshold 0 -x264-params aud=1")
+	arguments := append(x264("aud=1"), words("-map 0:v:0 -fps_mode passthrough -bf 0 -g 100000 -sc_threshold 0")...)
 	if fields {
 		scale = r.scale(4) + ":interl=1"
 		arguments = append(arguments, "-flags", "+ildct")

@@ -15,9 +15,6 @@ import (
 // soundOverhang is the padding of a sound codec's last frames, which is not worth more picture.
 const soundOverhang = 0.1
 
-// lengthSlack is by how many seconds a whole file's header may overstate its length, as some recorders' do.
-const lengthSlack = 2
-
 // timeline is the part of a recording that is published, in seconds on ffmpeg's clock.
 type timeline struct {
 	start float64
@@ -41,7 +38,13 @@ type packets struct {
 	firstKey float64
 	// beforeKey and leading are set by frames stored before the first key frame, or shown before it.
 	beforeKey, leading bool
+	// hasBlank is set by a frame whose bytes are all zeros, and filledUntil is when the last other one is shown.
+	hasBlank    bool
+	filledUntil float64
 }
+
+// leastBlankBytes is more than any coded frame has that may be all zeros.
+const leastBlankBytes = 256
 
 // survey reads the packets' times and decodes the picture, since the lengths, rates and sizes in a file's
 // header are often missing or wrong.
@@ -75,22 +78,14 @@ func survey(ctx context.Context, dir string, r recording) (timeline, error) {
 			end = soundEnd
 		}
 	}
-	if end+longestHold(t.source) < r.length-lengthSlack {
-		return t, damage{fmt.Errorf("it ends after %.1f s, and its header gives %.1f s: is it only half copied?", end, r.length)}
+	if err := checkWhole(r, p, t.source, end); err != nil {
+		return t, err
 	}
 	if end-t.start > title.MaxChunks*chunkSeconds {
 		return t, damage{fmt.Errorf("its timestamps span %.0f hours", (end-t.start)/3600)}
 	}
 	t.frames = max(1, int(math.Round((end-t.start)*t.perSecond())))
 	return t, nil
-}
-
-// longestHold gives the most seconds for which a frame is shown. A file may not say how long its last one is.
-func longestHold(frames []frame) (seconds float64) {
-	for i := 1; i < len(frames); i++ {
-		seconds = max(seconds, frames[i].at-frames[i-1].at)
-	}
-	return seconds
 }
 
 func (p *packets) add(line string) {
@@ -100,8 +95,8 @@ func (p *packets) add(line string) {
 	if _, err := fmt.Sscanf(line, "#tb %d: %s", &index, &unit); err == nil {
 		p.ticks[index] = fraction(unit)
 	}
-	var decoded, shown, duration int64
-	if _, err := fmt.Sscanf(line, "%d, %d, %d, %d", &index, &decoded, &shown, &duration); err != nil {
+	var decoded, shown, duration, size, checksum int64
+	if _, err := fmt.Sscanf(line, "%d, %d, %d, %d, %d, 0x%x", &index, &decoded, &shown, &duration, &size, &checksum); err != nil {
 		return
 	}
 	flags := uint64(key) // which goes without saying
@@ -115,6 +110,11 @@ func (p *packets) add(line string) {
 	}
 	if index != 0 {
 		return
+	}
+	if size >= leastBlankBytes && checksum == 0 { // Adler-32, begun at 0
+		p.hasBlank = true
+	} else {
+		p.filledUntil = max(p.filledUntil, at)
 	}
 	switch {
 	case p.keyFound:

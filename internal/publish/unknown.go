@@ -1,0 +1,53 @@
+package publish
+
+import (
+	"fmt"
+	"path"
+	"slices"
+
+	"velmora.example/roadside.git/internal/container"
+	"velmora.example/roadside.git/internal/hls"
+)
+
+// checkUnknown judges a playlist none of whose segments can be read. Their bytes can't tell another container from a
+// film that was spoilt, so it must be plain that they were not meant as one of ours: by their name, or by being blocks
+// of one size, as a test load is and no packager's output.
+func checkUnknown(p *hls.Playlist) error {
+	if err := checkKeyIsGiven(p); err != nil || isBlocks(p.Segments) {
+		return err
+	}
+	for _, s := range p.Segments {
+		if format := container.OfExtension(path.Ext(s.Path)); format != container.Unknown && !isSealed(s) {
+			return fmt.Errorf("the segment %s is damaged: it is named as %s, and is in no known format. "+
+				"If the segments are in a container that only your own player reads, name them .bin", where(s.Range), format)
+		}
+	}
+	return nil
+}
+
+// isBlocks is false for whole MPEG-TS packets, of which a constant rate can give as many in each segment.
+func isBlocks(segments []hls.Segment) bool {
+	differs := func(s hls.Segment) bool { return s.Size != segments[0].Size }
+	return len(segments) > 1 && !container.CouldBeTS(segments[0].Size) && !slices.ContainsFunc(segments, differs)
+}
+
+// checkKeyIsGiven tells encrypted MPEG-TS from a container that we don't know, by its sizes. One
+// size in 47 fits by chance, so it takes three different ones.
+func checkKeyIsGiven(p *hls.Playlist) error {
+	sizes := map[int64]bool{}
+	for _, s := range p.Segments {
+		if s.Key.Method != "" || !container.CouldBeEncryptedTS(s.Size) {
+			return nil
+		}
+		sizes[s.Size] = true
+	}
+	if len(sizes) < 3 {
+		return nil
+	}
+	return fmt.Errorf("its segments, from %s on, are encrypted, and it has no #EXT-X-KEY", p.Segments[0].Path)
+}
+
+// isSealed reports whether a segment's key is on another server, so that nothing of it can be read.
+func isSealed(s hls.Segment) bool { return s.Key.IsWhole() && s.Key.Path == "" }
+
+func isUnknown(f container.Facts) bool { return f.Format == container.Unknown }

@@ -1,0 +1,96 @@
+package publish
+
+import (
+	"context"
+	"fmt"
+	"path/filepath"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+)
+
+func publishFile(t *testing.T, f files, name string) error {
+	t.Helper()
+	ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
+	defer cancel()
+	_, err := Publisher{Origin: newOrigin(), Work: t.TempDir()}.Publish(ctx, Item{Name: "film", Source: filepath.Join(f.write(t), name)})
+	return err
+}
+
+const asDASH = testCoding + "-f dash -seg_duration 2 "
+
+func TestADASHPackageWithPartOfAStreamIsRefused(t *testing.T) {
+	t.Parallel()
+	f := packaged(t, testPicture+testSound+"-map 0 -map 0 -map 1 -s:v:1 48x28 "+asDASH+"film.mpd")
+	for _, stream := range []int{0, 2} {
+		segment := fmt.Sprintf("chunk-stream%d-00005.m4s", stream)
+		require.ErrorContains(t, publishFile(t, f.with(files{segment: ""}), "film.mpd"), " ends after 8.")
+	}
+	_, period, _ := strings.Cut(strings.TrimSuffix(strings.TrimSpace(f["film.mpd"]), "</MPD>"), "<Period")
+	require.ErrorContains(t, publishFile(t, f.edit("film.mpd", "</MPD>", "<Period"+period+"</MPD>"), "film.mpd"), "several periods")
+	require.NoError(t, publishFile(t, f, "film.mpd"))
+}
+
+func TestADASHPackageInRangesIsRefusedAtOnce(t *testing.T) {
+	t.Parallel()
+	f := packaged(t, testPicture+testSound+asDASH+"-single_file 1 film.mpd")
+	require.ErrorContains(t, publishFile(t, f, "film.mpd"), "ranges of one file")
+}
+
+func TestHalfOfAnOggOrUncompressedVideoIsRefused(t *testing.T) {
+	t.Parallel()
+	const raw = "-c:a pcm_s16le -movflags faststart -c:v rawvideo -pix_fmt "
+	for name, coding := range map[string]string{"a.ogv": "-c:v libtheora -c:a libvorbis", "yuv.mov": raw + "uyvy422", "rgb.mov": raw + "rgb24"} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			f := packaged(t, testPicture+testSound+"-t 8 "+coding+" "+name)
+			require.ErrorContains(t, publishFile(t, f.zeroTail(name), name), name+" is damaged")
+			require.ErrorContains(t, publishFile(t, f.cutShort(name, len(f[name])/2), name), name+" is damaged")
+			require.NoError(t, publishFile(t, f, name))
+		})
+	}
+	black := packaged(t, "-f lavfi -i color=black:s=96x54:r=10:d=4 -c:v rawvideo -pix_fmt rgb24 a.mov")
+	require.NoError(t, publishFile(t, black, "a.mov"))
+}
+
+func TestABroadcastThatChangesItsPIDsIsRefused(t *testing.T) {
+	t.Parallel()
+	const part, moved = testPicture + testSound + testCoding + "-t 8 -mpegts_flags initial_discontinuity ", "-output_ts_offset 8 -mpegts_start_pid 0x200 "
+	f := packaged(t, part+"a.ts", part+moved+"b.ts", part+moved+"-mpegts_pmt_start_pid 0x1100 -mpegts_service_id 5 c.ts")
+	for _, second := range []string{"b.ts", "c.ts"} {
+		_, _, err := cutUp(t, "show.ts", f["a.ts"]+f[second])
+		require.ErrorContains(t, err, "changes the PID of its video")
+	}
+	list := f.with(files{"show.ffconcat": "ffconcat version 1.0\nfile a.ts\nfile c.ts\n"})
+	origin := newOrigin()
+	_, err := Publisher{Origin: origin, Work: t.TempDir()}.Publish(t.Context(), Item{Name: "film", Source: filepath.Join(list.write(t), "show.ffconcat")})
+	require.NoError(t, err)
+	require.GreaterOrEqual(t, len(origin.titles["film"].Tracks[0].Chunks), 4)
+}
+
+func TestAnEncodingMendsItsLostChunks(t *testing.T) {
+	t.Parallel()
+	const grainy = "-f lavfi -i testsrc2=s=640x360:r=25:d=3,noise=alls=40:allf=t " + testSound + "-t 3 -pix_fmt yuv420p "
+	dir := packaged(t, grainy+testCoding+"film.mp4", grainy+asPackage+"index.m3u8").write(t)
+	for _, source := range []string{"film.mp4", "index.m3u8"} {
+		t.Run(source, func(t *testing.T) {
+			t.Parallel()
+			origin := newOrigin()
+			p, item := Publisher{Origin: origin, Work: t.TempDir(), AddRungs: new(true)}, Item{Name: "film", Source: filepath.Join(dir, source)}
+			_, err := p.Publish(t.Context(), item)
+			require.NoError(t, err)
+			tracks := origin.titles["film"].Tracks
+			require.Len(t, tracks, 4)
+			require.True(t, strings.Contains(string(origin.chunks[tracks[3].Chunks[0].Hash]), "threads=1 "), "several threads may agree by chance")
+			clear(origin.chunks)
+			result, err := p.Publish(t.Context(), item)
+			require.NoError(t, err)
+			require.EqualValues(t, 1, result.Version)
+			for _, track := range tracks {
+				require.NotNil(t, origin.chunks[track.Chunks[0].Hash], track.Playlist)
+			}
+		})
+	}
+}
