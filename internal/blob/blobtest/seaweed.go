@@ -77,7 +77,9 @@ func startSeaweed(t *testing.T) (s3.Config, *minio.Client) {
 	require.Eventually(t, func() bool {
 		_ = client.MakeBucket(t.Context(), Bucket, minio.MakeBucketOptions{}) // It may exist from the last try.
 		_, err := client.PutObject(t.Context(), Bucket, "probe", strings.NewReader("x"), 1, minio.PutObjectOptions{})
-		return err == nil || running.Err() != nil
+		// For its first 15 s it makes one volume only, and fails uploads in bursts. Then it makes the rest.
+		_, warming := os.Stat(filepath.Join(dir, Bucket+"_2.dat"))
+		return err == nil && warming == nil || running.Err() != nil
 	}, 90*time.Second, 100*time.Millisecond, "SeaweedFS did not start")
 	if running.Err() != nil {
 		return s3.Config{}, nil
