@@ -38,19 +38,49 @@ func (s viewingSave) after(other viewingSave) bool {
 type savedMarks struct {
 	salted[viewing.Marks]
 	Save viewingSave
+	// Spares repeats the blobs of the months that the save has changed.
+	Spares map[title.Hash][]byte
 }
 
 // putMarks stores the last blob of a save. It needs t.writing, as putValue does.
-func (t *term) putMarks(marks viewing.Marks, months map[string]title.Hash) (title.Hash, error) {
+func (t *term) putMarks(batch *viewing.Batch, months map[string]title.Hash) (title.Hash, error) {
 	revision, err := t.write(nil)
 	if err != nil {
 		return title.Hash{}, err
 	}
-	packed, err := fleetapi.Pack(savedMarks{salted[viewing.Marks]{rand.Text(), marks}, viewingSave{t.node.host.Era, revision, months}})
+	marks := savedMarks{salted[viewing.Marks]{rand.Text(), batch.Marks}, viewingSave{t.node.host.Era, revision, months}, map[title.Hash][]byte{}}
+	for month := range batch.Months {
+		marks.Spares[months[month]], err = t.placements().Get(placement.Digest(months[month]))
+		if err != nil {
+			return title.Hash{}, err
+		}
+	}
+	packed, err := fleetapi.Pack(marks)
 	if err != nil {
 		return title.Hash{}, err
 	}
 	return t.putListed(keyViewingBlobs, packed, 0)
+}
+
+// getMonth reads a month's totals. If they are lost and the last save has a spare, it stores that. It needs t.writing.
+func (t *term) getMonth(digest title.Hash) (viewing.Seconds, error) {
+	seconds, failure := getValue[viewing.Seconds](t, digest)
+	if !blob.Lost(failure) {
+		return seconds, failure
+	}
+	var marks struct{ Spares map[title.Hash][]byte }
+	packed, err := t.placements().Get(placement.Digest(t.currentSettings().Meters))
+	if err == nil {
+		err = fleetapi.Unpack(packed, &marks)
+	}
+	if err != nil || marks.Spares[digest] == nil {
+		return nil, cmp.Or(err, failure)
+	}
+	_, err = t.putListed(keyViewingBlobs, marks.Spares[digest], 0)
+	if err != nil {
+		return nil, err
+	}
+	return getValue[viewing.Seconds](t, digest)
 }
 
 // viewingSearch is a term's search for the latest save.
@@ -114,7 +144,7 @@ func (t *term) adoptSave(marks title.Hash, save viewingSave) error {
 	defer t.writing.Unlock()
 	for _, digest := range append(slices.Collect(maps.Values(save.Months)), marks) {
 		packed, err := t.placements().Get(placement.Digest(digest))
-		if blob.Lost(err) { // Its month is given as incomplete.
+		if blob.Lost(err) { // That is left to getMonth.
 			continue
 		}
 		if err == nil {

@@ -3,17 +3,22 @@ package fleet_test
 import (
 	"os"
 	"path/filepath"
+	"slices"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
 
+	"velmora.example/roadside.git/internal/atlas"
 	"velmora.example/roadside.git/internal/backup"
 	"velmora.example/roadside.git/internal/blob"
 	"velmora.example/roadside.git/internal/fleet"
 	"velmora.example/roadside.git/internal/fleetapi"
 	"velmora.example/roadside.git/internal/origin"
+	"velmora.example/roadside.git/internal/origin/catalogue"
 	"velmora.example/roadside.git/internal/origin/origintest"
+	"velmora.example/roadside.git/internal/originapi"
+	"velmora.example/roadside.git/internal/title"
 	"velmora.example/roadside.git/internal/viewing"
 )
 
@@ -84,4 +89,45 @@ func TestASalvageOfAnOlderFolderGoesOnFromTheBucketsViewingTime(t *testing.T) {
 	require.NoError(t, err)
 	r.StartAll()
 	require.Equal(t, filmWatched(12), r.watchFilm(3))
+}
+
+func TestTheLatestTotalsOutlastTheLossOfAnyOneBlob(t *testing.T) {
+	t.Parallel()
+	for lost := range 2 {
+		r := newOrigin(t, 1, fleet.Config{})
+		r.watchFilm(1)
+		saved, err := backup.Save(t.Context(), r.Operator, r.Authority.Bundle, t.TempDir())
+		require.NoError(t, err)
+		require.Len(t, saved.Blobs, 2)
+		r.lose(catalogue.Blobs, saved.Blobs[lost])
+		require.Equal(t, filmWatched(8), r.watchFilm(2))
+	}
+}
+
+func TestForecastsAndLinesComeBackFromABackup(t *testing.T) {
+	t.Parallel()
+	r, ctx, dir := newOrigin(t, 1, fleet.Config{}), t.Context(), t.TempDir()
+	r.publish("hit", 1)
+	require.NoError(t, r.client.SetForecasts(ctx, []fleetapi.Forecast{{Title: "hit", Views: 5000}}))
+	_, err := r.client.SetLines(ctx, []fleetapi.Line{{Line: atlas.Line{Name: "7"}, Polyline: "??_ibE_ibE"}})
+	require.NoError(t, err)
+	before, err := backup.Save(ctx, r.Operator, r.Authority.Bundle, dir)
+	require.NoError(t, err)
+	r.Stop(0)
+	r.Configs[0].Dir = t.TempDir()
+	_, err = origin.Restore(ctx, dir, r.Configs[0].Storage, r.Authority.Bundle)
+	require.NoError(t, err)
+	r.StartAll()
+
+	titles, err := r.Operator.Titles(ctx)
+	require.NoError(t, err)
+	require.EqualValues(t, 5000, titles[0].ForecastInUse())
+	at := slices.IndexFunc(before.Records, func(record originapi.Record) bool { return string(record.Key) == "fleet/followed/settings" })
+	var settings struct{ Lines title.Hash }
+	require.NoError(t, fleetapi.Unpack(before.Records[at].Value, &settings))
+	lines, err := r.Operator.Blob(ctx, settings.Lines)
+	require.NoError(t, err)
+	var stored struct{ Value []fleetapi.Line }
+	require.NoError(t, fleetapi.Unpack(lines, &stored))
+	require.Equal(t, "7", stored.Value[0].Name)
 }

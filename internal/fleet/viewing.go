@@ -117,7 +117,7 @@ func (t *term) storeViewing(batch *viewing.Batch) (err error) {
 	months := map[string]title.Hash{}
 	maps.Copy(months, settings.Viewing)
 	for month, added := range batch.Months {
-		before, err := getValue[viewing.Seconds](t, months[month])
+		before, err := t.getMonth(months[month])
 		if blob.Lost(err) { // It is set aside, and not forgotten: its disk may yet be put back.
 			months[month+" "+months[month].String()] = months[month]
 		} else if err != nil {
@@ -129,7 +129,7 @@ func (t *term) storeViewing(batch *viewing.Batch) (err error) {
 		}
 	}
 	settings.Viewing = months
-	settings.Meters, err = t.putMarks(batch.Marks, months)
+	settings.Meters, err = t.putMarks(batch, months)
 	if err != nil {
 		return err
 	}
@@ -208,7 +208,7 @@ func (t *term) listViewing(r *http.Request) ([]fleetapi.Viewing, error) {
 // totalsOf adds up a month's parts, and says whether any is lost. It has several only if one was, at a save.
 func (t *term) totalsOf(parts []title.Hash) (totals viewing.Seconds, incomplete bool, err error) {
 	for _, digest := range parts {
-		seconds, err := getValue[viewing.Seconds](t, digest)
+		seconds, err := t.getMonth(digest)
 		if err != nil && !blob.Lost(err) {
 			return nil, false, err
 		}
