@@ -19,8 +19,6 @@ const (
 	mostPending = 1 << 19
 	// keptDays is the silence after which a meter counts as ended. Once it is forgotten, it may repeat what it last sent.
 	keptDays = 400
-	// oldestDays is how old viewing may be. A tablet that names an earlier month, or a later one, has a wrong clock.
-	oldestDays = 366
 )
 
 // ErrFull means that a claim should be sent again later.
@@ -52,6 +50,7 @@ type Ledger struct {
 	pending map[string]Seconds
 	entries int
 	allowed allowances
+	shown   shownMonths
 }
 
 // A Batch is what to save, all or nothing: time to add to each month, and marks to replace the old.
@@ -62,7 +61,7 @@ type Batch struct {
 
 // NewLedger continues from the marks that were last saved.
 func NewLedger(saved Marks) *Ledger {
-	l := &Ledger{saved: saved, counted: Marks{}, pending: map[string]Seconds{}}
+	l := &Ledger{saved: saved, counted: Marks{}, pending: map[string]Seconds{}, shown: monthsOf(saved)}
 	l.allowed = allowances{meters: map[uint64]time.Time{}, senders: map[string]time.Time{}}
 	maps.Copy(l.counted, saved)
 	return l
@@ -120,9 +119,8 @@ func (c *Claim) latestMonth() time.Time {
 }
 
 func (l *Ledger) count(now time.Time, e Entry) {
-	if e.Month > MonthOf(now) || e.Month < MonthOf(now.AddDate(0, 0, -oldestDays)) {
-		e.Month = MonthOf(now)
-	}
+	l.shown.note(now)
+	e.Month = l.shown.file(now, e.Month)
 	if l.pending[e.Month] == nil {
 		l.pending[e.Month] = Seconds{}
 	}
