@@ -181,7 +181,7 @@ func Choose(dir, name string, bundle *trust.Bundle) (chosen Snapshot, err error)
 	if err != nil {
 		return chosen, err
 	}
-	chosen.Written, chosen.LastEra = info.ModTime(), max(chosen.Era, lastRestore(dir))
+	chosen.Written, chosen.LastEra = info.ModTime(), max(chosen.Era, restoredNote(dir).Read())
 	return chosen, chosen.compareWithOthers(dir, bundle)
 }
 

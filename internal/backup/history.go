@@ -182,18 +182,3 @@ func (s *Snapshot) compareWithOthers(dir string, bundle *trust.Bundle) error {
 func fullerNote(name string, lacking []string) string {
 	return fmt.Sprintf("another snapshot holds %s, which this one lacks: to have that one, restore with --snapshot %s", nameTitles(lacking), name)
 }
-
-// restoredFile has the era of the last restore from a backup, so that the next is later whatever its clock says.
-const restoredFile = "restored"
-
-// NoteRestore records that a backup has been restored into an era.
-func NoteRestore(dir string, era uint32) error {
-	return durable.WriteFile(filepath.Join(dir, restoredFile), fmt.Appendln(nil, era), 0o600)
-}
-
-// lastRestore gives 0 without a readable record. The clock is then all there is to go by.
-func lastRestore(dir string) (era uint32) {
-	text, _ := os.ReadFile(filepath.Join(dir, restoredFile))
-	_, _ = fmt.Sscan(string(text), &era)
-	return era
-}

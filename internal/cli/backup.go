@@ -98,7 +98,8 @@ func refound(cmd *cobra.Command, prepare func(origin.Refounding, []string) (stri
 			return err
 		}
 		tell := func(line string) { fmt.Fprintln(cmd.OutOrStdout(), line) }
-		next, err := prepare(origin.Refounding{Storage: storage, Bundle: authority.Bundle, TakeBucket: takeBucket, Tell: tell}, args)
+		r := origin.Refounding{Storage: storage, Bundle: authority.Bundle, TakeBucket: takeBucket, LastEra: backup.EraNote(f.keys + ".era"), Tell: tell}
+		next, err := prepare(r, args)
 		if err == nil {
 			tell(next)
 		}

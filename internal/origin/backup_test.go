@@ -108,6 +108,27 @@ func TestARestoreIsLaterThanTheLastOrNamesTheClock(t *testing.T) {
 	require.ErrorContains(t, err, "clock")
 }
 
+func TestEveryNewEraIsLaterThanTheLastThatWasBegunWithTheSameKeys(t *testing.T) {
+	t.Parallel()
+	c, dir, copied := origintest.Start(t, 1, nil), t.TempDir(), t.TempDir()
+	save(t, c, dir)
+	c.Stop(0)
+	require.NoError(t, os.CopyFS(copied, os.DirFS(dir)))
+	const byAFastClock = 4_000_000_000
+	require.NoError(t, backup.NoteRestore(dir, byAFastClock))
+	r := origin.Refounding{Bundle: c.Authority.Bundle, LastEra: backup.EraNote(filepath.Join(t.TempDir(), "era"))}
+	for later, from := range []string{dir, copied} {
+		r.Dir = t.TempDir()
+		era, err := r.Restore(t.Context(), from, "")
+		require.NoError(t, err)
+		require.EqualValues(t, byAFastClock+1+later, era)
+	}
+	r.Storage = c.Configs[0].Storage
+	era, err := r.Salvage(t.Context())
+	require.NoError(t, err)
+	require.EqualValues(t, byAFastClock+3, era)
+}
+
 func TestABackupOutlastsAPurge(t *testing.T) {
 	t.Parallel()
 	c := origintest.New(t, 1)

@@ -44,6 +44,8 @@ type Refounding struct {
 	// TakeBucket says that the cluster which has used the bucket is gone for good. The new one deletes all that it
 	// doesn't name itself.
 	TakeBucket bool
+	// LastEra, if set, is kept beside the keys. A backup may be read-only or a copy, but every new era needs those.
+	LastEra backup.EraNote
 	// Tell, if set, is given what the operator should know, a line at a time.
 	Tell func(string)
 }
@@ -79,7 +81,7 @@ func (r Refounding) Restore(ctx context.Context, from, snapshotName string) (uin
 		return 0, fmt.Errorf("this machine's clock is %v behind the time of %s, and the new era is taken from it. Set the clock, or if it is right, touch that file",
 			behind.Round(time.Second), filepath.Join(from, chosen.Name))
 	}
-	era := eraAfter(chosen.LastEra)
+	era := r.eraAfter(chosen.LastEra)
 	stores, err := r.open(ctx)
 	if err != nil {
 		return 0, err
@@ -206,7 +208,7 @@ func (r Refounding) succeed(ctx context.Context, stores *stores, records *catalo
 		return next, err
 	}
 	r.tell("unused enrolment tokens are void, since they may have been used without this metadata: issue new ones")
-	next.era, next.identity = eraAfter(next.snapshot.Era), rand.Text()
+	next.era, next.identity = r.eraAfter(next.snapshot.Era), rand.Text()
 	if stores.bucket() == nil {
 		return next, nil
 	}
@@ -224,9 +226,17 @@ func (r Refounding) succeed(ctx context.Context, stores *stores, records *catalo
 	return next, stores.takeBucket(ctx, next.identity)
 }
 
-// eraAfter goes by the clock, since a copy of the same metadata may have been restored before, and nothing else knows of that.
-func eraAfter(era uint32) uint32 {
-	return max(era+1, uint32(max(time.Since(eraEpoch), 0)/time.Second))
+// eraAfter goes by the clock too, since a copy of the same metadata may have been restored on another machine.
+func (r Refounding) eraAfter(last uint32) uint32 {
+	era := max(last+1, r.LastEra.Read()+1, uint32(max(time.Since(eraEpoch), 0)/time.Second))
+	if r.LastEra == "" {
+		return era
+	}
+	err := r.LastEra.Write(era)
+	if err != nil {
+		r.tell(fmt.Sprintf("can't note the new era beside the keys: %v", err))
+	}
+	return era
 }
 
 func (r Refounding) stage(snapshot originapi.Snapshot, era uint32, identity string) error {
