@@ -44,7 +44,11 @@ func TestWhatTheDiskRefusedIsSavedOnceItCanBe(t *testing.T) {
 	var revoked trust.Revocations
 	require.NoError(t, revocation.New(revocations, authority.Bundle, &revoked).Load())
 	require.True(t, revoked.Revoked(trust.Identity{Role: trust.RoleTablet, Name: "stolen", Serial: "1"}))
-	require.Eventually(t, func() bool { return LoadOpenness(catalogue, authority.Bundle, new(atomic.Bool)).savedOpen }, patience, poll)
+	require.Eventually(t, func() bool {
+		var open atomic.Bool
+		LoadOpenness(catalogue, authority.Bundle, &open)
+		return open.Load()
+	}, patience, poll)
 }
 
 // hungStation takes no order until its disk returns.
