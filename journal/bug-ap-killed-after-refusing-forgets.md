@@ -14,7 +14,7 @@ The ledger put a list in force, and then wrote it. A full disk had the same effe
 
 The ledger saves first, and puts entries in force in one place, `enforce`. A disk that hangs puts that off by a second, and one that fails not at all.
 When the disk refuses a new entry, an empty file marks the saved list as behind, and an access point that starts with the mark lets nobody in until it has the origin's list. The outside check kills the access point again.
-A read-only disk takes no mark. Such an access point, restarted and cut off, knows only what it had saved.
+A read-only disk takes no mark. For that, see [the spare copy](bug-revocation-that-no-file-could-note.md).
 
 ## Tried and left
 

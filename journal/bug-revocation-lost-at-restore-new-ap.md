@@ -14,7 +14,7 @@ Revocations came only down the stream, which is refused to an access point that 
 ## Fix
 
 That refusal has its own status, 409. The agent then asks `POST /v1/agent/access` each heartbeat for the same news, and hands back what the restore undid.
-An access point whose credential the restored origin refuses still does neither, since it can't be told from a stolen one. The origin gives it nothing to relay.
+That left out an access point whose credential the restored origin refuses, which [was mended later](bug-refused-ap-hands-no-revocation-back.md).
 
 ## Test
 

@@ -13,7 +13,7 @@ What a retired key signed may be a thief's, so any whole list replaced a list wi
 ## Fix
 
 No list replaces one that is known to be newer: it must get as far as the newest part whose key is not retired, by itself or with the changes that come with it. Tablets also fetch the whole list at the switch, as access points do.
-One window is left. A revocation that a node signs with the old key, after another has signed with the new, is forgotten by a tablet that then meets no sound access point until after the third step. The tablet can't tell that entry from a thief's.
+That left a revocation that a node signs with the old key, after another has signed with the new. It [was mended later](bug-old-keys-revocation-at-the-switch.md).
 
 ## Tried and left
 

@@ -168,6 +168,10 @@ type fakeAP struct {
 	// unasked, if set, has no welcome ask for it, and all chunks refused for as long as it is true.
 	unasked *atomic.Bool
 
+	// listed is the version of the revocations that each welcome names, and routes may serve them.
+	listed trust.ListVersion
+	routes map[string]http.Handler
+
 	// claim, if set, answers claims of viewing time.
 	claim func(*http.Request, viewing.Claim) (viewing.Receipt, error)
 
@@ -202,6 +206,9 @@ func (w *world) ap(a *fakeAP) *fakeAP {
 	if a.manifest != nil {
 		mux.Handle(apapi.PathManifest, wire.Endpoint(wire.CBOR, apapi.MaxManifestBytes, a.manifest))
 	}
+	for route, handler := range a.routes {
+		mux.Handle(route, handler)
+	}
 	if a.claim != nil {
 		mux.Handle(viewing.Path, wire.Endpoint(wire.CBOR, viewing.MaxClaimBytes, a.claim))
 	}
@@ -211,7 +218,7 @@ func (w *world) ap(a *fakeAP) *fakeAP {
 	mux.Handle(apapi.PathHello, wire.Endpoint(wire.CBOR, apapi.MaxRequestBytes, func(_ *http.Request, h apapi.Hello) (apapi.Welcome, error) {
 		a.carried.Store(h.Record)
 		a.proof.Store(&h.Proof)
-		welcome := apapi.Welcome{AP: a.index, Standing: standing, WantsManifest: a.manifest != nil && a.unasked == nil}
+		welcome := apapi.Welcome{AP: a.index, Standing: standing, Revocations: a.listed, WantsManifest: a.manifest != nil && a.unasked == nil}
 		for _, look := range h.Looks {
 			n := int32(len(trackOf(look.Track).Chunks))
 			all := chunk.NewSet(n)

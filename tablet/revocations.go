@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"log/slog"
 	"net/http"
+	"sync"
 
 	"velmora.example/roadside.git/internal/apapi"
 	"velmora.example/roadside.git/internal/pause"
@@ -20,6 +21,9 @@ type revocations struct {
 	ledger *revocation.Ledger
 	// asked lets each connection be asked once for each version.
 	asked asking
+	// fetching is the connection whose download is under way, and handing is held while lists go back to the origin.
+	fetching *radio
+	handing  sync.Mutex
 	// refusal says why the last access point did not accept the tablet's credential, if it didn't.
 	refusal error
 }
@@ -58,20 +62,28 @@ func (t *Tablet) refreshRevocations(theirs trust.ListVersion) {
 	r, ledger := t.radio, t.revoked.ledger
 	ask := asking{radio: r, version: theirs}
 	due := ledger.Version().Less(theirs) || ledger.Owed()
-	if due && t.revoked.asked != ask {
-		t.revoked.asked = ask
-		t.spawn(func() { t.fetchRevocations(r.ctx, r.client) })
+	if !due || t.revoked.asked == ask || t.revoked.fetching == r {
+		return
 	}
+	t.revoked.asked, t.revoked.fetching = ask, r
+	t.spawn(func() {
+		for !t.fetchRevocations(r.ctx, r.client) && pause.For(r.ctx, downloadRetry) {
+		}
+		t.mu.Lock()
+		defer t.mu.Unlock()
+		if t.revoked.fetching == r {
+			t.revoked.fetching = nil
+		}
+	})
 }
 
-func (t *Tablet) fetchRevocations(ctx context.Context, client *apapi.Client) {
-	ctx, cancel := context.WithTimeout(ctx, answerWithin)
-	defer cancel()
+// fetchRevocations reports whether the access point answered. A long list may take any time: the client gives up on silence.
+func (t *Tablet) fetchRevocations(ctx context.Context, client *apapi.Client) (answered bool) {
 	ledger := t.revoked.ledger
 	lists, err := client.Revocations(ctx, ledger.Version())
 	if err != nil {
 		slog.Debug("no list of revoked access points", "ap", client.Identity().Name, "error", err)
-		return
+		return false
 	}
 	t.leaveRoom()
 	err = ledger.Take(lists...)
@@ -83,20 +95,24 @@ func (t *Tablet) fetchRevocations(ctx context.Context, client *apapi.Client) {
 	if r := t.radio; r != nil && t.revoked.Revoked(r.client.Identity()) {
 		t.lose(r)
 	}
-	switch r := t.radio; {
-	case !ledger.Owed():
-	case t.origin != nil:
-		t.spawn(func() { t.handBack(t.origin.Reinstate) })
-	case r != nil:
-		t.spawn(func() { t.handBack(r.client.Reinstate) })
+	if r := t.radio; ledger.Owed() {
+		t.spawn(func() { t.handBack(r) })
 	}
+	return true
 }
 
-// handBack gives a restored origin the revocations that it lacks.
-func (t *Tablet) handBack(reinstate func(context.Context, *trust.RevocationList) error) {
-	ctx, cancel := context.WithTimeout(t.life, answerWithin)
-	defer cancel()
-	_ = t.revoked.ledger.HandBack(ctx, reinstate) // It is tried again at the next access point.
+// handBack gives a restored origin the revocations that it lacks, over cellular or else through the access point, which
+// may only say that it has passed them on. It is tried again at the next access point.
+func (t *Tablet) handBack(r *radio) {
+	if !t.revoked.handing.TryLock() {
+		return
+	}
+	defer t.revoked.handing.Unlock()
+	ledger := t.revoked.ledger
+	handed := t.origin != nil && ledger.HandBack(t.life, t.origin.Reinstate) == nil
+	if !handed && r != nil {
+		_ = ledger.HandBack(r.ctx, r.client.Reinstate)
+	}
 }
 
 // revocationsFile, in the spool, keeps a revoked access point from fooling a tablet that has restarted.

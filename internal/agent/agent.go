@@ -75,9 +75,11 @@ type Agent struct {
 	// waiting is the newest order, until its tables are here. Only workOnDisk uses it.
 	waiting   *holder.Order
 	connected atomic.Bool
-	heardAt   atomic.Pointer[time.Time]
-	fill      fillMeter
-	guides    *guideLine
+	// askAgain has the next beat say which revocations are wanted, though an earlier one has said the same.
+	askAgain atomic.Bool
+	heardAt  atomic.Pointer[time.Time]
+	fill     fillMeter
+	guides   *guideLine
 
 	mu   sync.Mutex
 	want placement.Digest

@@ -7,9 +7,9 @@ import (
 	"path/filepath"
 	"sync"
 	"sync/atomic"
-	"time"
 
 	"velmora.example/roadside.git/internal/durable"
+	"velmora.example/roadside.git/internal/revocation"
 	"velmora.example/roadside.git/internal/trust"
 )
 
@@ -44,15 +44,7 @@ func (a *Agent) takeOpenness(open bool) {
 	if o == nil || o.heardOpen.Swap(open) == open {
 		return
 	}
-	saved := make(chan struct{})
-	go func() {
-		defer close(saved)
-		a.saveOpenness()
-	}()
-	select {
-	case <-saved:
-	case <-time.After(time.Second):
-	}
+	revocation.AwaitDisk(a.saveOpenness)
 	o.inForce.Store(open)
 }
 

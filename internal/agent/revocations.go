@@ -34,7 +34,17 @@ func (a *Agent) hearAccess(news *fleetapi.News) {
 	}
 }
 
-// askAccess stands in for the stream of an access point that the origin doesn't know, as after a restore, for about the given
+// FollowAccess keeps only a Config's Revocations and Openness up with the origin, until ctx ends. It is for an access
+// point that has yet to learn its index, as most do before the first heartbeat.
+func FollowAccess(ctx context.Context, config Config) {
+	a := New(config)
+	defer a.saveOpenness()
+	for pause.For(ctx, heartbeat) {
+		a.askAccess(ctx, 0)
+	}
+}
+
+// askAccess stands in for the stream of an access point that the origin doesn't know or refuses, as after a restore, for about the given
 // time. Such a one still serves, so it must hear of revocations, and it may be the only one that knows those which were undone.
 func (a *Agent) askAccess(ctx context.Context, wait time.Duration) {
 	for end := time.Now().Add(wait); ; {
@@ -64,6 +74,10 @@ func (a *Agent) takeRevocations(list *trust.RevocationList) {
 	err := a.config.Revocations.Hear(list)
 	if err != nil {
 		a.config.Log.Warn("the revocations were not taken, or a restart would forget them", "error", err)
+	}
+	// A node sends the whole list once, and one that lagged had none that would do. Its changes show that it is catching up.
+	if !list.Whole() && a.wantedRevocations() == (trust.ListVersion{}) {
+		a.askAgain.Store(true)
 	}
 }
 

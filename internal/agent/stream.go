@@ -87,7 +87,7 @@ func (a *Agent) Run(ctx context.Context) {
 		switch {
 		case moving:
 			node = to.node
-		case wire.Status(err) == fleetapi.StatusNotRegistered:
+		case wire.Status(err) == fleetapi.StatusNotRegistered, wire.Status(err) == http.StatusForbidden:
 			node = a.another(node)
 			a.askAccess(ctx, rand.N(backoff))
 		default:
@@ -177,6 +177,10 @@ func (a *Agent) speak(ctx context.Context, stream *fleetapi.Stream) error {
 	timer := time.NewTimer(rand.N(heartbeat))
 	defer timer.Stop()
 	var said *trust.ListVersion
+	var wanting <-chan struct{}
+	if a.config.Revocations != nil {
+		wanting = a.config.Revocations.Wanting()
+	}
 	// Half of the node's burst is left for beats that the network bunches together.
 	pace := rate.NewLimiter(fleetapi.BeatsPerSecond, fleetapi.BeatsPerSecond/2)
 	for {
@@ -187,7 +191,7 @@ func (a *Agent) speak(ctx context.Context, stream *fleetapi.Stream) error {
 		if said == nil {
 			beat.Version = version.Current()
 		}
-		if said == nil || *said != wanted {
+		if a.askAgain.Swap(false) || said == nil || *said != wanted {
 			beat.Revocations, said = &wanted, &wanted
 		}
 		if err := stream.Send(beat); err != nil {
@@ -198,6 +202,7 @@ func (a *Agent) speak(ctx context.Context, stream *fleetapi.Stream) error {
 			return ctx.Err()
 		case <-a.changed:
 			pause.For(ctx, leastGap)
+		case <-wanting:
 		case <-timer.C:
 			timer.Reset(heartbeat)
 		}

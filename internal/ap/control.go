@@ -24,7 +24,7 @@ const eraPoll = time.Second
 // control learns the access point's index if its disk does not have it, and then runs its agent.
 func (d *Daemon) control(ctx context.Context) {
 	if d.index() == noIndex {
-		index, ok := d.identify(ctx)
+		index, ok := d.identifyFirst(ctx)
 		if !ok {
 			return
 		}
@@ -42,6 +42,18 @@ func (d *Daemon) control(ctx context.Context) {
 			d.takeIndex(index)
 		}
 	}
+}
+
+// identifyFirst is identify before there is an agent. Tablets are let in meanwhile, so it follows the revocations.
+func (d *Daemon) identifyFirst(ctx context.Context) (index int32, ok bool) {
+	var following sync.WaitGroup
+	defer following.Wait()
+	ctx, stop := context.WithCancel(ctx)
+	defer stop()
+	following.Go(func() {
+		agent.FollowAccess(ctx, agent.Config{Origin: d.origin, Revocations: d.revoked, Openness: d.openness, Log: d.log})
+	})
+	return d.identify(ctx)
 }
 
 // identify asks the origin for the index until it answers, or ctx ends.

@@ -31,14 +31,5 @@ func (d *Daemon) passNoticeBack(r *http.Request, notice trust.Signed) (done stru
 	if _, err := d.cfg.Credential.Bundle.OpenNotice(notice); err != nil {
 		return done, wire.Errorf(http.StatusBadRequest, "%v", err)
 	}
-	c, open := d.contacts.of(r)
-	if !open || !c.guides.Allow() { // Questions to the origin share one allowance.
-		return done, wire.Errorf(http.StatusTooManyRequests, "a tablet may hand back about one list a second")
-	}
-	ctx, cancel := context.WithTimeout(r.Context(), claimWait)
-	defer cancel()
-	if err := d.origin.Reinstate(ctx, &trust.RevocationList{Notice: notice}); err != nil {
-		return done, passedOn(err)
-	}
-	return done, nil
+	return done, d.handOver(r, func(ctx context.Context) error { return d.origin.Reinstate(ctx, &trust.RevocationList{Notice: notice}) })
 }

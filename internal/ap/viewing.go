@@ -9,8 +9,25 @@ import (
 	"velmora.example/roadside.git/internal/wire"
 )
 
-// claimWait is under the time for which a tablet waits. It sends the claim again later.
-const claimWait = 2 * time.Second
+// handOverWait is under the time for which a tablet waits. It tries again later.
+const handOverWait = 2 * time.Second
+
+// handOver gives the origin something from a tablet, within that tablet's allowance.
+func (d *Daemon) handOver(r *http.Request, give func(context.Context) error) error {
+	c, open := d.contacts.of(r)
+	if !open || !c.guides.Allow() { // Questions to the origin share one allowance.
+		return wire.Errorf(http.StatusTooManyRequests, "a tablet may send the origin about one request a second")
+	}
+	if !d.backhaul.up() {
+		return passedOn(errNoBackhaul)
+	}
+	ctx, cancel := context.WithTimeout(r.Context(), handOverWait)
+	defer cancel()
+	if err := give(ctx); err != nil {
+		return passedOn(err)
+	}
+	return nil
+}
 
 // passClaim passes a tablet's viewing time to the origin.
 func (d *Daemon) passClaim(r *http.Request, claim viewing.Claim) (receipt viewing.Receipt, err error) {
@@ -18,18 +35,9 @@ func (d *Daemon) passClaim(r *http.Request, claim viewing.Claim) (receipt viewin
 	if err != nil {
 		return receipt, wire.Errorf(http.StatusBadRequest, "%v", err)
 	}
-	c, open := d.contacts.of(r)
-	if !open || !c.guides.Allow() { // Questions to the origin share one allowance.
-		return receipt, wire.Errorf(http.StatusTooManyRequests, "a tablet may send about one claim a second")
-	}
-	if !d.backhaul.up() {
-		return receipt, passedOn(errNoBackhaul)
-	}
-	ctx, cancel := context.WithTimeout(r.Context(), claimWait)
-	defer cancel()
-	receipt, err = d.origin.ClaimViewing(ctx, &claim)
-	if err != nil {
-		return receipt, passedOn(err)
-	}
-	return receipt, nil
+	err = d.handOver(r, func(ctx context.Context) (err error) {
+		receipt, err = d.origin.ClaimViewing(ctx, &claim)
+		return err
+	})
+	return receipt, err
 }

@@ -137,6 +137,9 @@ func TestAfterARestoreTheCauseIsNamedAndANewTokenIsUsed(t *testing.T) {
 		return err
 	})
 	c.stop()
+	for _, list := range []string{"revocations", "revocations.copy"} { // With its own entry, it would clear itself.
+		require.NoError(t, os.RemoveAll(filepath.Join(c.dir, list)))
+	}
 
 	c.restore(saved)
 	c.start(later)

@@ -115,7 +115,8 @@ func (n *node) route() {
 	mux, guard, o := n.host.Mux, n.host.Guard, n.office
 	mux.Handle("GET "+fleetapi.PathSelf, wire.Query(wire.CBOR, o.identify))
 	mux.Handle("POST "+fleetapi.PathStream, wire.Handler(o.serveStream))
-	mux.Handle("POST "+fleetapi.PathAccess, guard.Require(wire.Endpoint(wire.CBOR, maxBeatBytes, o.access), trust.RoleAP))
+	access := wire.Endpoint(wire.CBOR, maxBeatBytes, o.access)
+	mux.Handle("POST "+fleetapi.PathAccess, wire.EvenRevoked(access, guard.Require(access, trust.RoleAP), trust.RoleAP))
 	mux.Handle("GET "+fleetapi.PathDirectory+"{page}", guard.Require(wire.Query(wire.CBOR, o.page), trust.RoleAP))
 	mux.Handle("GET "+fleetapi.PathHolders+"{table}", n.serveHolders())
 	mux.Handle("POST "+originapi.PathGuide, wire.Handler(n.guides.serve))

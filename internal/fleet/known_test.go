@@ -2,11 +2,8 @@ package fleet_test
 
 import (
 	"net/http"
-	"os"
-	"path/filepath"
 	"sync/atomic"
 	"testing"
-	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -15,9 +12,7 @@ import (
 	"velmora.example/roadside.git/internal/known"
 	"velmora.example/roadside.git/internal/origin/origintest"
 	"velmora.example/roadside.git/internal/originapi"
-	"velmora.example/roadside.git/internal/title"
 	"velmora.example/roadside.git/internal/trust"
-	"velmora.example/roadside.git/internal/wire"
 )
 
 func TestKnownIssueABackupIsSilentAboutUnsavedViewingTime(t *testing.T) {
@@ -51,34 +46,4 @@ func TestKnownIssueABackupIsSilentAboutUnsavedViewingTime(t *testing.T) {
 		require.NoError(t, err)
 	}
 	known.Bug(t, len(saved.Notes) > 0, "the leader saved no viewing time for a backup, which ended with no word of that")
-}
-
-func TestKnownIssueARefusedAccessPointHandsNoRevocationBack(t *testing.T) {
-	t.Parallel()
-	c := newCabinet(t)
-	c.start(c.add("north"))
-	c.awaitReadiness(ready)
-	saved := c.backUp()
-	c.stop()
-	later := c.token("north")
-	c.start(later)
-	c.Await(func() error {
-		used, err := os.ReadFile(filepath.Join(c.dir, "ap.pem.token"))
-		if err == nil && string(used) != later.Digest() {
-			err = os.ErrNotExist
-		}
-		return err
-	})
-	c.stop()
-	c.start(later)
-	c.awaitReadiness(ready)
-	stolen := c.revokeTablet("stolen")
-
-	c.restore(saved)
-	c.awaitReadiness("needs a new --token")
-	time.Sleep(5 * time.Second) // That is over two heartbeats.
-	require.ErrorContains(t, c.refusal(stolen), "revoked")
-	_, err := c.Client(stolen, 0).Blob(t.Context(), title.Hash{})
-	require.Contains(t, []int{http.StatusForbidden, http.StatusNotFound}, wire.Status(err))
-	known.Bug(t, wire.Status(err) == http.StatusForbidden, "the restored origin lets in a tablet that this access point knows to be revoked")
 }

@@ -2,6 +2,8 @@ package fleet_test
 
 import (
 	"net/http"
+	"os"
+	"path/filepath"
 	"testing"
 	"time"
 
@@ -9,6 +11,7 @@ import (
 
 	"velmora.example/roadside.git/internal/apapi"
 	"velmora.example/roadside.git/internal/origin/origintest"
+	"velmora.example/roadside.git/internal/originapi"
 	"velmora.example/roadside.git/internal/title"
 	"velmora.example/roadside.git/internal/trust"
 	"velmora.example/roadside.git/internal/wire"
@@ -53,4 +56,56 @@ func TestAnAccessPointPassesOnWhatATabletHandsBack(t *testing.T) {
 	require.NoError(t, client.Reinstate(t.Context(), &trust.RevocationList{Notice: c.Authority.Notice(undone)}))
 	_, err = c.Client(stolen, 0).Blob(t.Context(), title.Hash{})
 	require.Equal(t, http.StatusForbidden, wire.Status(err))
+}
+
+func TestASiteThatARestoredOriginRefusesHandsBackRevocationsAndHearsNewOnes(t *testing.T) {
+	t.Parallel()
+	c := newCabinet(t)
+	c.start(c.add("north"))
+	c.awaitReadiness(ready)
+	saved := c.backUp()
+	c.stop()
+	later := c.token("north")
+	c.start(later)
+	c.Await(func() error {
+		used, err := os.ReadFile(filepath.Join(c.dir, "ap.pem.token"))
+		if err == nil && string(used) != later.Digest() {
+			err = os.ErrNotExist
+		}
+		return err
+	})
+	c.stop()
+	c.start(later)
+	c.awaitReadiness(ready)
+	stolen := c.revokeTablet("stolen")
+
+	c.restore(saved)
+	origin := c.Client(stolen, 0)
+	require.Eventually(t, func() bool {
+		_, err := origin.Blob(t.Context(), title.Hash{})
+		return wire.Status(err) == http.StatusForbidden
+	}, origintest.Patience, 50*time.Millisecond)
+	require.ErrorContains(t, c.refusal(c.revokeTablet("later")), "revoked")
+	c.awaitReadiness(ready)
+}
+
+func TestASiteThatIsRevokedStillHearsOfRevocations(t *testing.T) {
+	t.Parallel()
+	c := newCabinet(t)
+	c.start(c.add("north"))
+	c.awaitReadiness(ready)
+	require.NoError(t, c.Operator.Revoke(t.Context(), originapi.Subject{Role: trust.RoleAP, Name: "north"}))
+	c.awaitReadiness("needs a new --token")
+	require.ErrorContains(t, c.refusal(c.revokeTablet("later")), "revoked")
+	c.awaitReadiness("needs a new --token")
+}
+
+func TestASiteThatWasNeverRegisteredHearsOfRevocations(t *testing.T) {
+	t.Parallel()
+	c := newCabinet(t)
+	tokens, err := c.Operator.Tokens(t.Context(), trust.RoleAP, []string{"north"})
+	require.NoError(t, err)
+	c.start(tokens[0])
+	c.awaitReadiness("is not registered")
+	require.ErrorContains(t, c.refusal(c.revokeTablet("stolen")), "revoked")
 }

@@ -36,18 +36,23 @@ var credentialSeeds = flag.Int("credential-seeds", 4, "the number of histories t
 //   - A credential that was replaced or revoked is refused by the origin, and by each device that has caught up.
 //   - The latest of a name is let in, if it is on record or its authority is still accepted. Using it puts it on record.
 //   - A device that is up to date is sent only what has changed, and spent entries leave the list.
+//   - No mishap changes any of that, or makes a device forget a revocation.
 func TestCredentialsFollowTheirModel(t *testing.T) {
 	t.Parallel()
 	for seed := range uint64(*credentialSeeds) {
 		t.Run(fmt.Sprint("seed=", seed), func(t *testing.T) {
 			t.Parallel()
-			w := newCredentialWorld(t, seed)
+			w, timing := newCredentialWorld(t, seed), rand.New(rand.NewPCG(seed, 1))
 			moves := slices.Concat(
 				slices.Repeat([]func(){w.enrolAny, w.enrolAny, w.revokeAny, w.use, w.use, w.meetDevice, w.restartDevice}, 18),
 				slices.Repeat([]func(){w.rotate}, 9),
 				slices.Repeat([]func(){w.issue, w.backUp, w.restore}, 4),
 			)
 			w.random.Shuffle(len(moves), func(i, j int) { moves[i], moves[j] = moves[j], moves[i] })
+			for _, mishap := range w.mishaps() { // These leave the order of the others alone.
+				moves = slices.Insert(moves, timing.IntN(len(moves)), mishap)
+			}
+			first := w.giveAwayFirstTablet()
 			w.backUp()
 			for _, move := range moves {
 				move()
@@ -56,6 +61,7 @@ func TestCredentialsFollowTheirModel(t *testing.T) {
 			for _, h := range w.issued {
 				w.try(h)
 			}
+			require.NoError(t, w.request(first), "the tablets' first credential")
 		})
 	}
 }
@@ -126,6 +132,14 @@ func (d *device) start(t *testing.T) {
 	require.NoError(t, d.ledger.Load())
 }
 
+func (d *device) take(notices []trust.Signed) error {
+	var lists []*trust.RevocationList
+	for _, notice := range notices {
+		lists = append(lists, &trust.RevocationList{Notice: notice})
+	}
+	return d.ledger.Take(lists...)
+}
+
 func (d *device) letsIn(h *held) bool {
 	return d.bundle.Accepts(h.certificate()) && !d.inForce.Revoked(h.Identity)
 }
@@ -134,6 +148,7 @@ type credentialWorld struct {
 	*origintest.Cluster
 	t      *testing.T
 	random *rand.Rand
+	keys   string
 	folder *trust.Folder
 	host   atomic.Pointer[origin.Host]
 
@@ -145,10 +160,10 @@ type credentialWorld struct {
 
 func newCredentialWorld(t *testing.T, seed uint64) *credentialWorld {
 	w := &credentialWorld{Cluster: origintest.New(t, 1), t: t, random: rand.New(rand.NewPCG(seed, 0)), onRecord: map[*held]bool{}}
-	keys := t.TempDir()
-	_, err := trust.Init(keys)
+	w.keys = t.TempDir()
+	_, err := trust.Init(w.keys)
 	require.NoError(t, err)
-	w.folder, err = trust.OpenFolder(keys)
+	w.folder, err = trust.OpenFolder(w.keys)
 	require.NoError(t, err)
 	w.Configs[0].Log = slog.New(slog.DiscardHandler)
 	w.Configs[0].Mount = func(_ context.Context, host *origin.Host) (func(context.Context) error, error) {
@@ -166,8 +181,10 @@ func newCredentialWorld(t *testing.T, seed uint64) *credentialWorld {
 	return w
 }
 
-func (w *credentialWorld) start() {
-	w.Authority = new(*w.folder.Authority) // The folder's changes at each step.
+func (w *credentialWorld) start() { w.startWith(w.folder.Authority) }
+
+func (w *credentialWorld) startWith(keys *trust.Authority) {
+	w.Authority = new(*keys) // The folder's changes at each step.
 	w.Configs[0].Authority = w.Authority
 	w.Operator = w.Client(w.Credential(trust.RoleOperator, "desk"))
 	w.StartAll()
@@ -301,13 +318,23 @@ func (w *credentialWorld) backUp() {
 func (w *credentialWorld) restore() {
 	which := w.random.IntN(len(w.backups))
 	w.t.Log("restore", which)
-	saved := w.backups[which]
+	w.restoreFrom(w.backups[which], w.Authority)
+}
+
+// restoreFrom starts the origin once with the first keys, if they are steps behind the latest.
+func (w *credentialWorld) restoreFrom(saved modelBackup, first *trust.Authority) {
 	w.Stop(0)
 	for era := uint32(0); era <= w.host.Load().Era; time.Sleep(100 * time.Millisecond) { // Eras are counted in seconds.
 		var err error
 		w.Configs[0].Dir = w.t.TempDir()
 		era, err = origin.Restore(w.t.Context(), saved.dir, w.Configs[0].Storage, w.Authority.Bundle)
 		require.NoError(w.t, err)
+	}
+	if first.Bundle.Step() < w.step() {
+		w.startWith(first)
+		w.enrol(originapi.Subject{Role: trust.RoleMonitor, Name: "under old keys"}) // The start has been recorded by then.
+		w.issued = w.issued[:len(w.issued)-1]
+		w.Stop(0)
 	}
 	w.start()
 	w.onRecord = maps.Clone(saved.onRecord)
@@ -360,14 +387,14 @@ func (w *credentialWorld) check(d *device, credentials []*held) {
 // meetDevice brings an access point back, and has a tablet pass it.
 func (w *credentialWorld) meetDevice() {
 	ap, tablet := pick(w, w.aps...), pick(w, w.tablets...)
+	w.pass(tablet, ap)
+}
+
+func (w *credentialWorld) pass(tablet, ap *device) {
 	w.t.Log("a tablet passes access point", slices.Index(w.aps, ap))
 	w.catchUp(ap)
 	w.followKeys(tablet)
-	var lists []*trust.RevocationList
-	for _, notice := range ap.ledger.Notices(tablet.ledger.Version()) {
-		lists = append(lists, &trust.RevocationList{Notice: notice})
-	}
-	require.NoError(w.t, tablet.ledger.Take(lists...))
+	require.NoError(w.t, tablet.take(ap.ledger.Notices(tablet.ledger.Version())))
 	w.check(tablet, slices.DeleteFunc(slices.Clone(w.issued), func(h *held) bool { return h.Role != trust.RoleAP }))
 }
 

@@ -49,7 +49,7 @@ func (n *Node) readRevocations() (*trust.RevocationList, error) {
 // It returns once the catalogue's revocations are complete, or ctx has ended.
 func (s *service) reinstateSaved(ctx context.Context) error {
 	list, unreadable := s.readRevocations()
-	for unreadable == nil && s.catalogue.Reinstate(ctx, s.config.Authority, list) != nil {
+	for unreadable == nil && s.catalogue.Inherit(ctx, s.config.Authority, list) != nil {
 		if !pause.For(ctx, settleWait) {
 			return ctx.Err()
 		}

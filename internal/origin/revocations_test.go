@@ -109,3 +109,36 @@ func TestANodeWithDamagedRevocationsLetsNobodyInUntilItHasCaughtUp(t *testing.T)
 	_, err = gone.Nodes(ctx)
 	require.ErrorContains(t, err, "is revoked")
 }
+
+// The operator copies a surviving node's list into a new folder, and starts the node before the restore.
+func TestAClusterThatIsFoundedBesideASavedListKeepsIt(t *testing.T) {
+	t.Parallel()
+	w := newCredentialWorld(t, 0)
+	stolen := originapi.Subject{Role: trust.RoleOperator, Name: "stolen"}
+	w.enrol(stolen)
+	w.backUp()
+	w.catchUp(w.aps[0])
+	w.revoke(stolen)
+	carryList := func(prepare func(origin.Storage)) {
+		var saved []byte
+		w.Await(func() (err error) {
+			saved, err = os.ReadFile(filepath.Join(w.Configs[0].Dir, "revocations"))
+			var list trust.RevocationList
+			if err == nil && (wire.CBOR.Unmarshal(saved, &list) != nil || list.Version != w.host.Load().RevocationsAfter(trust.ListVersion{}).Version) {
+				err = os.ErrNotExist
+			}
+			return err
+		})
+		w.Stop(0)
+		w.Configs[0].Dir = t.TempDir()
+		prepare(w.Configs[0].Storage)
+		require.NoError(t, os.WriteFile(filepath.Join(w.Configs[0].Dir, "revocations"), saved, 0o600))
+		w.start()
+	}
+	carryList(func(origin.Storage) {})
+	carryList(func(to origin.Storage) {
+		_, err := origin.Restore(t.Context(), w.backups[0].dir, to, w.Authority.Bundle)
+		require.NoError(t, err)
+	})
+	w.try(w.issued[0])
+}

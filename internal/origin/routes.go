@@ -36,10 +36,12 @@ func (s *service) routes() {
 		"GET " + originapi.PathTracks + "{id}":         s.serveTrack,
 		"GET " + originapi.PathTracks + "{id}/{index}": wire.Query(wire.CBOR, s.describeChunk),
 		"GET " + originapi.PathLookup:                  s.serveLookup,
-		"POST " + originapi.PathReinstate:              wire.Endpoint(wire.CBOR, revocationsBytes, s.reinstate),
 	} {
 		s.mux.Handle(pattern, s.metrics.counted(pattern, s.guard.Viewers(handler)))
 	}
+	const reinstating = "POST " + originapi.PathReinstate
+	reinstate := wire.Endpoint(wire.CBOR, revocationsBytes, s.reinstate)
+	s.mux.Handle(reinstating, s.metrics.counted(reinstating, wire.EvenRevoked(reinstate, s.guard.Viewers(reinstate), trust.RoleAP, trust.RoleTablet)))
 	const enrolling = "POST " + originapi.PathEnrol
 	s.mux.Handle(enrolling, s.metrics.counted(enrolling, wire.Endpoint(wire.JSON, smallBytes, s.enrol)))
 	const renewing = "POST " + originapi.PathRenew

@@ -11,8 +11,6 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/require"
-
-	"velmora.example/roadside.git/internal/trust"
 )
 
 // hang has writes to the ledger's file hang until the test ends.
@@ -48,6 +46,14 @@ func TestRevocationsTakeEffectWhileTheDiskHangs(t *testing.T) {
 	require.True(t, b.refuses("sold", "1") && b.refuses("stolen", "1"))
 }
 
+func TestWhatIsEnforcedWhileTheDiskHangsIsInTheSpareCopy(t *testing.T) {
+	b := newBench(t)
+	b.hang()
+	require.Error(t, b.Hear(b.sign(at(1, 5), at(1, 6), "", "sold")))
+	require.Error(t, b.Hear(b.sign(at(1, 6), at(1, 7), "", "stolen")))
+	require.Eventually(t, func() bool { return len(b.spare.read(b.bundle)) == 3 }, time.Minute, time.Millisecond)
+}
+
 func TestAListThatTheDiskRefusedIsNotTakenForWholeAfterARestart(t *testing.T) {
 	b := newBench(t)
 	require.NoError(t, b.Take(b.sign(whole, at(1, 5), "", "earlier")))
@@ -73,19 +79,7 @@ func TestAListThatTheDiskRefusedIsNotTakenForWholeAfterARestart(t *testing.T) {
 }
 
 func TestNoOlderListReplacesARevocationAtTheThirdStep(t *testing.T) {
-	dir := t.TempDir()
-	first, err := trust.Init(dir)
-	require.NoError(t, err)
-	b := &bench{t: t, authority: first, path: filepath.Join(t.TempDir(), "revocations")}
-	require.NoError(t, b.restart())
-	step := func() {
-		folder, err := trust.OpenFolder(dir)
-		require.NoError(t, err)
-		_, err = folder.Advance()
-		require.NoError(t, err)
-		b.authority = folder.Authority
-		require.NoError(t, b.restart())
-	}
+	b, step := newRotatingBench(t)
 	require.NoError(t, b.Take(b.sign(whole, at(1, 5), "")))
 	step()
 	step()

@@ -6,6 +6,7 @@
 package revocation
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"maps"
@@ -33,11 +34,13 @@ type Ledger struct {
 	bundle    *trust.Bundle
 	inForce   *trust.Revocations
 	mostParts int
-	restored  chan struct{}
+	// restored and wanting each hold at most one value.
+	restored, wanting chan struct{}
 
 	// taking is held from a change until it is in force. It comes before mu.
 	taking sync.Mutex
 	copies copies
+	spare  spare
 
 	mu sync.Mutex
 	// parts are the whole list and the changes since, and entries what they add up to.
@@ -46,7 +49,9 @@ type Ledger struct {
 	// undone has the entries of earlier eras that the present one lacks. They stay in force.
 	undone map[string]entry
 	// signer is the oldest among the parts', and notice the newest of their notices' versions.
-	signer     int
+	signer int
+	// signedAt is the latest step that the parts name.
+	signedAt   trust.Step
 	notice     trust.ListVersion
 	wantsWhole bool
 	// waiting has the subjects whose entries are yet to be put in force, and waitingWhole stands for all.
@@ -55,15 +60,20 @@ type Ledger struct {
 	// told has the parts that are in force, and toldNotice their version. No others are passed on.
 	told       []*part
 	toldNotice trust.ListVersion
-	unsaved    unsaved
-	saving     *saving
+	// enforced is closed and replaced when told is.
+	enforced chan struct{}
+	unsaved  unsaved
+	saving   *saving
+	// lacking is set while the copies are not known to have all the parts, and spared while there may be a spare one.
+	lacking, spared bool
 }
 
 // New makes a ledger that knows nothing until Load or Take. With an empty path it has no file.
 func New(path string, bundle *trust.Bundle, inForce *trust.Revocations) *Ledger {
 	return &Ledger{
-		bundle: bundle, inForce: inForce, mostParts: leastParts + rand.N(leastParts), restored: make(chan struct{}, 1),
-		copies: copiesAt(path), entries: map[string]entry{}, undone: map[string]entry{},
+		bundle: bundle, inForce: inForce, mostParts: leastParts + rand.N(leastParts),
+		restored: make(chan struct{}, 1), wanting: make(chan struct{}, 1), enforced: make(chan struct{}),
+		copies: copiesAt(path), spare: spare{path: sparePath(path)}, entries: map[string]entry{}, undone: map[string]entry{},
 	}
 }
 
@@ -74,9 +84,15 @@ func (l *Ledger) Load() error {
 	defer l.taking.Unlock()
 	saved, err := l.copies.read(l.bundle.WithRetired())
 	if len(saved) > 0 {
+		err = nil
+	}
+	spared := l.spare.read(l.bundle.WithRetired())
+	if len(spared) > 0 && (len(saved) == 0 || lastVersion(saved).Less(lastVersion(spared))) {
+		saved, l.copies.stale, l.spared = spared, true, true
+	}
+	if len(saved) > 0 {
 		l.replay(saved)
 		l.enforce()
-		err = nil
 	}
 	if l.copies.areBehind() {
 		err = errors.Join(err, errBehind)
@@ -133,9 +149,10 @@ func (l *Ledger) add(parts []*part) (added []*part, err error) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	for i, p := range parts {
-		has := l.vouched()
+		offered := chain(parts[i:])
+		has := l.vouched(offered)
 		switch {
-		case p.isWhole() && reach(parts[i:]).Less(has), !p.isWhole() && !has.Less(p.list.Version):
+		case p.isWhole() && lastVersion(offered).Less(has), !p.isWhole() && !has.Less(p.list.Version):
 			continue
 		case p.isWhole():
 			l.carryOver(p.list.Version.Era)
@@ -151,23 +168,29 @@ func (l *Ledger) add(parts []*part) (added []*part, err error) {
 	return added, nil
 }
 
-// vouched is the version of the newest part whose key is not retired. What a retired key signed may be a thief's.
-func (l *Ledger) vouched() trust.ListVersion {
+// vouched is the version that some parts must reach: that of the newest one here which they can't overrule. What a retired
+// key signed may be a thief's, but only a list from after its retirement is sure to have all of that which was not.
+func (l *Ledger) vouched(offered []*part) trust.ListVersion {
+	var step trust.Step
+	for _, p := range offered {
+		step = max(step, p.signedAt)
+	}
+	step = min(cmp.Or(step, l.bundle.Step()), l.bundle.Step()) // An earlier release names none.
 	for _, p := range slices.Backward(l.parts) {
-		if !l.retired(p.signer) {
+		if p.signer >= step.OldestAccepted() {
 			return p.list.Version
 		}
 	}
 	return trust.ListVersion{}
 }
 
-// reach gives the version that a whole list has with the changes that follow on from it.
-func reach(parts []*part) trust.ListVersion {
+// chain gives the first part, and if that is a whole list, the changes that follow on from it.
+func chain(parts []*part) []*part {
 	n := 1
-	for n < len(parts) && !parts[n].isWhole() && parts[n].follows(parts[:n]) && lastVersion(parts[:n]).Less(parts[n].list.Version) {
+	for parts[0].isWhole() && n < len(parts) && !parts[n].isWhole() && parts[n].follows(parts[:n]) && lastVersion(parts[:n]).Less(parts[n].list.Version) {
 		n++
 	}
-	return lastVersion(parts[:n])
+	return parts[:n]
 }
 
 // enforce puts in force what has been taken in.
@@ -195,6 +218,8 @@ func (l *Ledger) enforce() {
 	}
 	l.waiting, l.waitingWhole = nil, false
 	l.told, l.toldNotice = l.parts, l.notice
+	close(l.enforced)
+	l.enforced = make(chan struct{})
 }
 
 // carryOver keeps what a restore may have undone, ahead of the whole list of an era. What a retired key
@@ -218,21 +243,25 @@ func (l *Ledger) keepUndone(subject string, e entry) {
 // begin makes a whole list all that is to be in force, but for what is undone.
 func (l *Ledger) begin(p *part) {
 	l.parts, l.entries = nil, make(map[string]entry, len(p.list.Only))
-	l.signer, l.notice = p.signer, p.notice
+	l.signer, l.signedAt, l.notice = p.signer, p.signedAt, p.notice
 	l.wantsWhole, l.waitingWhole = false, true
 	l.extend(p)
 	if len(l.undone) > 0 {
-		select {
-		case l.restored <- struct{}{}:
-		default:
-		}
+		signal(l.restored)
+	}
+}
+
+func signal(to chan<- struct{}) {
+	select {
+	case to <- struct{}{}:
+	default:
 	}
 }
 
 // extend adds a part. Of two entries for one subject, the later stands.
 func (l *Ledger) extend(p *part) {
 	l.parts = append(l.parts, p)
-	l.signer = min(l.signer, p.signer)
+	l.signer, l.signedAt = min(l.signer, p.signer), max(l.signedAt, p.signedAt)
 	if l.notice.Less(p.notice) {
 		l.notice = p.notice
 	}
@@ -249,7 +278,7 @@ func (l *Ledger) extend(p *part) {
 func (l *Ledger) retired(signer int) bool { return signer < l.bundle.Step().OldestAccepted() }
 
 // Version gives the version of the list. It is zero if there is none, or the keys have been switched since
-// some of it was signed. Such a list stays in force, and is due to be fetched whole.
+// some of it was signed, or retired since all of it was. Such a list stays in force, and is due to be fetched whole.
 func (l *Ledger) Version() trust.ListVersion {
 	l.mu.Lock()
 	defer l.mu.Unlock()
@@ -257,7 +286,9 @@ func (l *Ledger) Version() trust.ListVersion {
 }
 
 func (l *Ledger) version() trust.ListVersion {
-	if len(l.parts) == 0 || l.signer < l.bundle.Step().Generation() {
+	step := l.bundle.Step()
+	retiredSince := l.signedAt > 0 && l.signedAt.OldestAccepted() < step.OldestAccepted()
+	if len(l.parts) == 0 || l.signer < step.Generation() || retiredSince {
 		return trust.ListVersion{}
 	}
 	return lastVersion(l.parts)
@@ -272,36 +303,6 @@ func (l *Ledger) Wants() trust.ListVersion {
 		return trust.ListVersion{}
 	}
 	return l.version()
-}
-
-// NoticeVersion gives the version that Notices lead to.
-func (l *Ledger) NoticeVersion() trust.ListVersion {
-	l.mu.Lock()
-	defer l.mu.Unlock()
-	return l.toldNotice
-}
-
-// Notices gives what a tablet with some version lacks, in order.
-func (l *Ledger) Notices(has trust.ListVersion) (notices []trust.Signed) {
-	l.mu.Lock()
-	defer l.mu.Unlock()
-	for _, p := range l.told {
-		if has.Less(p.notice) {
-			notices = append(notices, p.list.Notice)
-		}
-	}
-	return notices
-}
-
-// WholeNotice gives the last whole notice. If there have been changes since, the ledger then wants a newer one.
-func (l *Ledger) WholeNotice() trust.Signed {
-	l.mu.Lock()
-	defer l.mu.Unlock()
-	if len(l.told) == 0 {
-		return trust.Signed{}
-	}
-	l.wantsWhole = l.wantsWhole || l.parts[0].notice != l.notice
-	return l.told[0].list.Notice
 }
 
 // Restored gets a value when the origin's list turns out to lack some of an earlier era's.

@@ -7,8 +7,9 @@ type part struct {
 	list *trust.RevocationList
 	// signer is the generation of the key that signed it, or 0 if none did.
 	signer int
-	// notice is the version of the list's Notice.
-	notice trust.ListVersion
+	// notice is the version of the list's Notice, and signedAt its SignedAt.
+	notice   trust.ListVersion
+	signedAt trust.Step
 }
 
 // entry is one subject's line, and the part that brought it.
@@ -46,7 +47,7 @@ func open(bundle *trust.Bundle, list *trust.RevocationList) (*part, error) {
 	if err != nil {
 		return nil, err
 	}
-	p.notice = notice.Version
+	p.notice, p.signedAt = notice.Version, notice.SignedAt
 	return p, nil
 }
 

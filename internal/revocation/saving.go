@@ -11,10 +11,37 @@ const diskWait, lastWait = time.Second, 10 * time.Second
 
 var errHanging = errors.New("the disk has not finished writing the revocations")
 
+// AwaitDisk runs a write that must come before a change in who is let in, and reports whether it ended. One that
+// hangs is left to end by itself, and the change must then be made all the same.
+func AwaitDisk(write func()) bool {
+	ended := make(chan struct{})
+	go func() {
+		defer close(ended)
+		write()
+	}()
+	return closesWithin(ended, diskWait)
+}
+
+func closesWithin(done <-chan struct{}, wait time.Duration) bool {
+	select {
+	case <-done:
+		return true
+	case <-time.After(wait):
+		return false
+	}
+}
+
 // saving is a run of writes. It has the ledger's copies to itself until done is closed, by when err is set.
 type saving struct {
 	done chan struct{}
 	err  error
+}
+
+func (s *saving) await(wait time.Duration) error {
+	if !closesWithin(s.done, wait) {
+		return errHanging
+	}
+	return s.err
 }
 
 // unsaved is what a ledger has taken in, and has yet to write.
@@ -24,7 +51,7 @@ type unsaved struct {
 	news, complete bool
 }
 
-// save has the parts written, and whatever the disk has refused before. It waits for that no longer than diskWait.
+// save has the parts written, and whatever the disk has refused before. If that fails or hangs, they go into the spare copy.
 func (l *Ledger) save(added []*part) error {
 	l.mu.Lock()
 	l.unsaved.parts = append(l.unsaved.parts, added...)
@@ -34,18 +61,18 @@ func (l *Ledger) save(added []*part) error {
 		l.mu.Unlock()
 		return nil
 	}
+	l.lacking = true
 	if l.saving == nil {
 		l.saving = &saving{done: make(chan struct{})}
 		go l.write(l.saving)
 	}
 	s := l.saving
 	l.mu.Unlock()
-	select {
-	case <-s.done:
-		return s.err
-	case <-time.After(diskWait):
-		return errHanging
+	err := s.await(diskWait)
+	if err != nil && len(added) > 0 {
+		l.updateSpare()
 	}
+	return err
 }
 
 // Settle waits for a write that a slow disk has yet to end. Call it before the folder is released.
@@ -56,12 +83,7 @@ func (l *Ledger) Settle() error {
 	if s == nil {
 		return nil
 	}
-	select {
-	case <-s.done:
-		return s.err
-	case <-time.After(lastWait):
-		return errHanging
-	}
+	return s.await(lastWait)
 }
 
 // bringsNews reports whether a part has an entry that is not yet in force.
@@ -78,16 +100,23 @@ func (l *Ledger) bringsNews(p *part) bool {
 func (l *Ledger) write(s *saving) {
 	defer close(s.done)
 	l.mu.Lock()
-	defer l.mu.Unlock()
 	for more := true; more; more = len(l.unsaved.parts) > 0 {
-		next, all := l.unsaved, append(l.undoneParts(), l.parts...)
+		next, all := l.unsaved, l.allParts()
 		l.unsaved = unsaved{}
 		l.mu.Unlock()
 		s.err = l.copies.save(next, all)
 		l.mu.Lock()
 	}
-	l.saving = nil
+	l.saving, l.lacking = nil, s.err != nil
+	needless := l.spared && !l.lacking
+	l.mu.Unlock()
+	if needless {
+		l.updateSpare()
+	}
 }
+
+// allParts gives what a file has. It needs the lock.
+func (l *Ledger) allParts() []*part { return append(l.undoneParts(), l.parts...) }
 
 // save adds changes to the files, or else writes all the parts anew.
 func (c *copies) save(next unsaved, all []*part) error {

@@ -43,31 +43,33 @@ type RevocationList struct {
 	// Notice is the same for access points' credentials alone, with versions of its own, for passing on to
 	// tablets. It is empty if none of those has changed.
 	Notice Signed `json:",omitzero"`
-	// Seal signs all but the Notice.
+	// SignedAt is the step of the keys that signed a notice. Only the list in one has it.
+	SignedAt Step `json:",omitempty"`
+	// Seal signs all but the Notice and SignedAt.
 	Seal []byte `json:",omitempty"`
 }
 
 // Whole reports whether the list stands by itself.
 func (l *RevocationList) Whole() bool { return l.From == ListVersion{} }
 
-func (l *RevocationList) payload() []byte {
-	unsigned := RevocationList{Version: l.Version, From: l.From, Only: l.Only, Since: l.Since}
+func (l *RevocationList) payload(signedAt Step) []byte {
+	unsigned := RevocationList{Version: l.Version, From: l.From, Only: l.Only, Since: l.Since, SignedAt: signedAt}
 	payload, _ := json.Marshal(unsigned) //nolint:errchkjson // It has only text and integers.
 	return payload
 }
 
 // Seal gives a copy of the list that has its Seal.
 func (a *Authority) Seal(list RevocationList) *RevocationList {
-	list.Seal = a.Sign(DomainAllRevocations, list.payload()).Signature
+	list.Seal = a.Sign(DomainAllRevocations, list.payload(0)).Signature
 	return &list
 }
 
 // Notice signs a list for tablets.
 func (a *Authority) Notice(list RevocationList) Signed {
 	if list.Whole() {
-		return a.Sign(DomainRevocations, list.payload())
+		return a.Sign(DomainRevocations, list.payload(a.Bundle.Step()))
 	}
-	return a.Sign(DomainRevocationChanges, list.payload())
+	return a.Sign(DomainRevocationChanges, list.payload(a.Bundle.Step()))
 }
 
 // CheckSeal fails unless the origin sealed the list.
@@ -77,7 +79,7 @@ func (b *Bundle) CheckSeal(list *RevocationList) error {
 }
 
 func (b *Bundle) sealer(list *RevocationList) (generation int, err error) {
-	return b.signer(DomainAllRevocations, Signed{Payload: list.payload(), Signature: list.Seal})
+	return b.signer(DomainAllRevocations, Signed{Payload: list.payload(0), Signature: list.Seal})
 }
 
 // SignedPart gives as much of a list as the origin has signed: all of it, or what its Notice has. It also gives

@@ -56,6 +56,18 @@ func (g *Guard) Require(next http.Handler, roles ...trust.Role) http.Handler {
 	})
 }
 
+// EvenRevoked lets through callers that were ever given one of the roles, and passes the others to others. It is for
+// the list of revocations itself: a restored origin takes credentials for ended that only that list can clear.
+func EvenRevoked(next, others http.Handler, roles ...trust.Role) http.Handler {
+	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		if id, _ := trust.Peer(r.TLS); slices.Contains(roles, id.Role) {
+			next.ServeHTTP(w, r)
+		} else {
+			others.ServeHTTP(w, r)
+		}
+	})
+}
+
 // Viewers lets through only callers that may read titles and placements.
 func (g *Guard) Viewers(next http.Handler) http.Handler {
 	guarded := g.Require(next, trust.RoleTablet, trust.RoleAP, trust.RoleOperator, trust.RoleOrigin)

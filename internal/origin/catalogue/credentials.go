@@ -93,6 +93,12 @@ func (c *Catalogue) Reinstate(ctx context.Context, authority *trust.Authority, l
 	if list.Version.Era >= c.Era() {
 		return nil
 	}
+	return c.Inherit(ctx, authority, list)
+}
+
+// Inherit is Reinstate for the list in a node's own folder. That may be of this era or a later one and yet unknown, if
+// the cluster was founded anew beside it. Its times then mean nothing here, so it speaks only of subjects that have no entry.
+func (c *Catalogue) Inherit(ctx context.Context, authority *trust.Authority, list *trust.RevocationList) error {
 	c.reinstating.Lock()
 	defer c.reinstating.Unlock()
 	for subjects := range slices.Chunk(slices.Sorted(maps.Keys(list.Only)), maxOps/writesToEnd) {
@@ -123,6 +129,10 @@ func (c *Catalogue) reinstatements(authority *trust.Authority, list *trust.Revoc
 	for _, subject := range subjects {
 		_, listed := c.ended.rows[subject]
 		ours, theirs := c.since.rows[subject].value, list.Since[subject]
+		_, known := c.serials.rows[subject]
+		if known && list.Version.Era >= c.now().Era {
+			continue
+		}
 		switch {
 		case ours.Less(theirs) || ours == theirs && !listed:
 			ops = append(ops, c.end(authority, subject, list.Only[subject], theirs)...)

@@ -1,0 +1,81 @@
+package agent
+
+import (
+	"context"
+	"net/http"
+	"sync"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"velmora.example/roadside.git/internal/fleetapi"
+	"velmora.example/roadside.git/internal/revocation"
+	"velmora.example/roadside.git/internal/trust"
+)
+
+// signer makes lists in which the access point "stolen" is revoked at revision 6.
+type signer struct{ *trust.Authority }
+
+func revision(n int64) trust.ListVersion { return trust.ListVersion{Era: 1, Revision: n} }
+
+func (s signer) list(from trust.ListVersion, to int64) *trust.RevocationList {
+	list := trust.RevocationList{From: from, Version: revision(to), Only: map[string]string{}}
+	if to >= 6 {
+		list.Only["ap/stolen"] = ""
+	}
+	list.Notice = s.Notice(list)
+	return s.Seal(list)
+}
+
+// follow runs an agent that has revisions 5 and 6, against a node that sends what answer gives for each request of the whole list.
+func follow(t *testing.T, answer func(s signer, asked int) []*trust.RevocationList) *revocation.Ledger {
+	authority, err := trust.NewAuthority()
+	require.NoError(t, err)
+	s := signer{authority}
+	ledger := revocation.New("", authority.Bundle, new(trust.Revocations))
+	require.NoError(t, ledger.Take(s.list(trust.ListVersion{}, 5), s.list(revision(5), 6)))
+	origin := clientOf(t, http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		link, asked := http.NewResponseController(w), 0
+		for link.EnableFullDuplex() == nil && link.Flush() == nil {
+			var beat fleetapi.Beat
+			if fleetapi.ReadFrame(r.Body, 1<<20, &beat) != nil || fleetapi.WriteFrame(w, fleetapi.News{}) != nil {
+				return
+			}
+			if beat.Revocations != nil && *beat.Revocations == (trust.ListVersion{}) {
+				asked++
+				for _, list := range answer(s, asked) {
+					_ = fleetapi.WriteFrame(w, fleetapi.News{Revocations: list})
+				}
+			}
+		}
+	}))
+	a := New(Config{Origin: origin, Bundle: authority.Bundle, Station: &station{}, Revocations: ledger})
+	var running sync.WaitGroup
+	t.Cleanup(running.Wait)
+	running.Go(func() { a.Run(t.Context()) })
+	require.Eventually(t, a.Connected, patience, poll)
+	return ledger
+}
+
+func requireWholeNoticeRevokes(t *testing.T, ledger *revocation.Ledger) {
+	ctx, cancel := context.WithTimeout(t.Context(), patience/4)
+	defer cancel()
+	require.Contains(t, string(ledger.WholeNotice(ctx).Payload), "ap/stolen")
+}
+
+func TestATabletThatTakesNoChangesIsGivenAListThatHasThem(t *testing.T) {
+	t.Parallel()
+	requireWholeNoticeRevokes(t, follow(t, func(s signer, _ int) []*trust.RevocationList {
+		return []*trust.RevocationList{s.list(trust.ListVersion{}, 6)}
+	}))
+}
+
+func TestTheWholeListIsAskedForAgainOfANodeThatLagged(t *testing.T) {
+	t.Parallel()
+	requireWholeNoticeRevokes(t, follow(t, func(s signer, asked int) []*trust.RevocationList {
+		if asked == 1 {
+			return []*trust.RevocationList{s.list(trust.ListVersion{}, 5), s.list(revision(5), 6)}
+		}
+		return []*trust.RevocationList{s.list(trust.ListVersion{}, 6)}
+	}))
+}
