@@ -67,7 +67,7 @@ func (m *Member) answer(request *http.Request, from admit.Report) (admit.Report,
 	if live != nil {
 		own.Acknowledged = live.acknowledgedBy(m.named(from.Name))
 	}
-	own.Quorum = own.Quorum && live != nil && live.catchUp(request.Context()) == nil
+	own.Quorum = own.Quorum && live != nil && m.showMajority(request.Context(), live) == nil
 	if own.Quorum {
 		return own, nil
 	}
@@ -77,6 +77,14 @@ func (m *Member) answer(request *http.Request, from admit.Report) (admit.Report,
 	}
 	own.Log, own.Term = log.end(), log.state.GetTerm()
 	return own, nil
+}
+
+// showMajority returns nil if this node has caught up with a majority since the call, in a way on which another may start.
+func (m *Member) showMajority(ctx context.Context, live *running) error {
+	if admit.NeedsWrite(len(m.Group.All)) {
+		return live.commit(ctx)
+	}
+	return live.catchUp(ctx)
 }
 
 // saved gives the state, whose Seen the caller must not use.

@@ -29,6 +29,10 @@ func (m moves) all() {
 	var all reports
 	m.describe(&all)
 	m.rounds(&all)
+	if m.ballots {
+		m.canvass(&all)
+		m.reads(&all)
+	}
 	for i := range (m.everyone() &^ m.off).each {
 		m.decisions(&all, i)
 		next := m.world
@@ -37,12 +41,25 @@ func (m moves) all() {
 		}
 		next = m.world
 		next.restart(i)
-		m.emit("a node restarts, or its clock is stepped", next)
-		m.faults(i)
+		m.emitRestart("a node restarts, or its clock is stepped", next)
+		if m.ballots {
+			m.forgetVote(i)
+		} else {
+			m.faults(i)
+		}
 		m.operate(i)
 	}
 	if m.restores {
 		m.emit("the cluster is restored or salvaged", restored(int(m.size)))
+	}
+}
+
+func (m moves) emitRestart(event string, next world) {
+	if m.maxRestarts > 0 {
+		next.restarts++
+	}
+	if next.restarts <= m.maxRestarts {
+		m.emit(event, next)
 	}
 }
 
@@ -104,6 +121,9 @@ func (w *world) act(i int) bool {
 	case toStart:
 		n.phase, n.links = voter, decided.links
 		n.running, n.suspect = true, false
+		if decided.abstains {
+			w.ballot.bound |= one(i)
+		}
 	case toRelink:
 		stage := n.links.stage
 		n.links = decided.links
@@ -127,6 +147,9 @@ func (w *world) act(i int) bool {
 // stopEtcd also ends what the others could show of a majority that was at work since this node asked.
 func (w *world) stopEtcd(i int) {
 	w.nodes[i].memory = memory{trusted: w.nodes[i].trusted}
+	if w.ballot.candidate.has(i) { // Raft starts as a follower, which counts no votes.
+		w.ballot = ballot{}
+	}
 	for j := range w.nodes {
 		w.nodes[j].quorum = false
 	}
@@ -157,6 +180,7 @@ func (w *world) swapDisk(i int, d disk) {
 	for j := range w.nodes {
 		w.nodes[j].witnesses &^= one(i)
 	}
+	w.ballot.bound &^= one(i)
 	w.nodes[i].disk, w.nodes[i].unhealed = d, true
 }
 
@@ -262,6 +286,7 @@ func (m moves) rounds(all *reports) {
 func (w *world) round(leader int, receivers set) {
 	voters := w.those(func(n *node) bool { return !n.learner })
 	committed := 2*(receivers&voters).size() > voters.size()
+	w.overtake(receivers)
 	log := w.acknowledged + 1
 	for _, n := range w.nodes {
 		log = max(log, n.log+1)

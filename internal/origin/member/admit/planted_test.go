@@ -45,6 +45,10 @@ var pastBugs = []bug{
 		"any node that is left will do for a salvage", "reason.go",
 		"best := newest(", "best := slices.Clip(", harmfulAdvice,
 	},
+	{
+		"a read shows that a majority of five is at work", "start.go",
+		"return nodes > 3", "return false", titleLost,
+	},
 }
 
 // otherBugs each take out one more of its parts. They are planted only with -full.
@@ -88,6 +92,10 @@ var otherBugs = []bug{
 	{
 		"a node gives up its seal when the third is back", "pair.go",
 		"if partnerLeaves || partnerStopped {", "if partnerLeaves || len(third) > 0 {", noLookups,
+	},
+	{
+		"a node that starts may vote in a term that it has forgotten", "start.go",
+		"Abstain: v.lastTerm()", "Abstain: 0", titleLost,
 	},
 	{
 		"a restart ends a promise", "start.go",

@@ -82,7 +82,7 @@ type Report struct {
 	// Running means that the node's etcd is started, and Quorum that it has just reached a majority.
 	Running, Quorum bool
 	// Log is given only to a node that asks as a stopped one, and only in place of Quorum. To such a
-	// node, Quorum means that this one has caught up since it was asked.
+	// node, Quorum means that this one has caught up since it was asked, by a write if NeedsWrite says so.
 	Log LogEnd
 	// Term comes with Log, and is the last term of Raft in which the node may have stood or voted.
 	Term uint64

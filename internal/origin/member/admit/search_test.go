@@ -15,7 +15,7 @@ import (
 var full = flag.Bool("full", false, "make the long searches")
 
 // scope says which of the costlier moves a search makes. Crashes, partitions, wipes, damage and
-// rollbacks, also to before a restore, are always among them, any number of times.
+// rollbacks, also to before a restore, are otherwise among them, any number of times.
 type scope struct {
 	name    string
 	cluster int // nodes
@@ -24,9 +24,11 @@ type scope struct {
 	// loneWitnesses lets any nodes notice a rollback, and not just all or none.
 	loneWitnesses               bool
 	trust, crashLoops, restores bool
-	// maxTitles, if set, limits the rounds of Raft, and maxStates the search to the nearest states.
-	maxTitles uint8
-	maxStates int
+	// ballots keeps an election open over other moves. Rollbacks that nobody notices are then the only faults of disks.
+	ballots bool
+	// maxTitles, if set, limits the rounds of Raft, maxRestarts the restarts and lost votes, and maxStates the search to the nearest states.
+	maxTitles, maxRestarts uint8
+	maxStates              int
 }
 
 var (
@@ -34,12 +36,17 @@ var (
 		{name: "three", cluster: 3, trust: true, crashLoops: true, restores: true, maxTitles: 1},
 		{name: "three that pair", cluster: 3, maxTitles: 3},
 		{name: "five", cluster: 5, maxTitles: 1, maxStates: 20_000},
+		{name: "three that vote late", cluster: 3, ballots: true, maxTitles: 2, maxRestarts: 1},
+		{name: "five that vote late", cluster: 5, ballots: true, maxTitles: 1, maxRestarts: 1},
 	}
 	fullScopes = []scope{
 		{name: "three", cluster: 3, trust: true, crashLoops: true, restores: true, loneWitnesses: true},
 		{name: "three that are slow", cluster: 3, trust: true, crashLoops: true, restores: true, slow: true},
 		{name: "five", cluster: 5, trust: true, crashLoops: true, restores: true, maxTitles: 1},
 		{name: "five with two titles", cluster: 5, maxTitles: 2},
+		{name: "three that vote late", cluster: 3, ballots: true, maxTitles: 3},
+		{name: "five that vote late", cluster: 5, ballots: true, maxTitles: 2, maxRestarts: 2},
+		{name: "five that vote late, with three titles", cluster: 5, ballots: true, maxTitles: 3, maxRestarts: 1},
 	}
 )
 
@@ -129,6 +136,10 @@ func (s *search) expand(at int, found *[]step) (err error) {
 			*found = append(*found, step{world: next, from: int32(at), event: event})
 		}
 	}}.all()
+	if s.ballots { // An open election changes no remedy, and trying those takes most of the time.
+		w.checkBallot()
+		return nil
+	}
 	w.checkLookups()
 	w.checkSwap()
 	w.checkRemedies()

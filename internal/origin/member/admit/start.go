@@ -65,6 +65,12 @@ func (v View) Decide() Verdict {
 	return Verdict{Action: Start, Links: links, Abstain: v.lastTerm()}
 }
 
+// NeedsWrite reports whether a majority shows a stopped node that it is at work only by committing a write.
+//
+// The node may have lost a vote that an absent candidate still counts. That one also needs a vote from the
+// majority, which refuses it once it has an entry that the candidate lacks. Of three nodes, the majority has the candidate.
+func NeedsWrite(nodes int) bool { return nodes > 3 }
+
 // lastTerm gives the latest term that another node is known to have reached. A candidate syncs its term before
 // it asks for a vote, and so does a voter before it answers.
 func (v View) lastTerm() (term uint64) {

@@ -119,6 +119,8 @@ const (
 type intent struct {
 	action, founding uint8
 	links            links
+	// abstains means that the node will start in the open ballot's term.
+	abstains bool
 }
 
 type disk struct {
@@ -148,8 +150,9 @@ type world struct {
 	acknowledged, founding uint8
 	// off has the nodes that the operator keeps stopped while --trust-disk holds.
 	off set
-	// titles counts the rounds, in a search that limits them.
-	titles uint8
+	// titles counts the rounds, in a search that limits them, and restarts counts those likewise.
+	titles, restarts uint8
+	ballot           ballot
 }
 
 // restored is a cluster just after a restore or a salvage. Nothing of the one before is left but old copies of its disks.
@@ -224,6 +227,9 @@ func (w *world) describe(all *reports) {
 			r.Mark, r.Seen = markEarlier, marksSeen[pastLife]
 			r.Log.Term = markEarlier
 		}
+		if w.ballot.bound.has(i) {
+			r.Term = ballotTerm
+		}
 		if n.damaged {
 			r.Phase = admit.Rejoining
 		}
@@ -250,7 +256,7 @@ func (w *world) view(all *reports, i int, s survey) admit.View {
 		*r = all.own[j]
 		r.Quorum = r.Quorum && !s.unsure
 		if r.Quorum || v.Self.Quorum && !s.logs {
-			r.Log = admit.LogEnd{}
+			r.Log, r.Term = admit.LogEnd{}, 0
 		}
 		if s.chatty {
 			r.Hears = (w.everyone() &^ one(j)).names()
@@ -273,7 +279,7 @@ func decide(v admit.View) intent {
 	}
 	verdict := v.Decide()
 	action := [...]uint8{admit.Wait: nothing, admit.Pledge: toPledge, admit.Start: toStart, admit.Rejoin: toRejoin}[verdict.Action]
-	return intent{action: action, founding: uint8(verdict.Founding.At), links: linksOf(verdict.Links)}
+	return intent{action: action, founding: uint8(verdict.Founding.At), links: linksOf(verdict.Links), abstains: verdict.Abstain == ballotTerm}
 }
 
 // compact closes the gaps between logs. It leaves them at even ranks, so that a disk can be rolled back to between two.
@@ -295,7 +301,7 @@ func (w world) canonical() world {
 	var keys [maxNodes][sortKeyBytes]byte
 	order := []int{0, 1, 2, 3, 4}[:w.size]
 	for i := range order {
-		keys[i] = w.nodes[i].sortKey(w.off.has(i))
+		keys[i] = w.nodes[i].sortKey(w.off.has(i), w.ballot.part(i))
 	}
 	slices.SortStableFunc(order, func(a, b int) int { return bytes.Compare(keys[a][:], keys[b][:]) })
 	rename := func(s *set) {
@@ -308,7 +314,9 @@ func (w world) canonical() world {
 		*s = renamed
 	}
 	sorted := w
-	rename(&sorted.off)
+	for _, s := range []*set{&sorted.off, &sorted.ballot.candidate, &sorted.ballot.votes, &sorted.ballot.bound} {
+		rename(s)
+	}
 	for to, from := range order {
 		n := w.nodes[from]
 		for _, s := range []*set{&n.witnesses, &n.links.sources, &n.links.partner, &n.intent.links.sources, &n.intent.links.partner} {
@@ -319,7 +327,7 @@ func (w world) canonical() world {
 	return sorted
 }
 
-const sortKeyBytes = 10
+const sortKeyBytes = 11
 
 var flagNames = []string{"restored", "suspect", "running", "quorum", "damaged", "trusted", "learner", "unhealed"}
 
@@ -333,20 +341,23 @@ func (n *node) flags() (flags byte) {
 }
 
 // sortKey has only what does not depend on names.
-func (n *node) sortKey(off bool) [sortKeyBytes]byte {
+func (n *node) sortKey(off bool, inBallot byte) [sortKeyBytes]byte {
 	witnesses := byte(n.witnesses.size())
 	if off {
 		witnesses += maxNodes
 	}
 	return [...]byte{
 		n.phase, n.founding, n.log, n.flags(), witnesses, n.links.stage, byte(n.links.sources.size()),
-		n.intent.action, n.intent.links.stage, byte(n.intent.links.sources.size()),
+		n.intent.action, n.intent.links.stage, byte(n.intent.links.sources.size()), inBallot,
 	}
 }
 
 func (w world) String() string {
 	var text strings.Builder
 	fmt.Fprintf(&text, "\ttitles need log %d; off: %v\n", w.acknowledged, w.off.names())
+	if b := w.ballot; b.candidate != 0 {
+		fmt.Fprintf(&text, "\t%v stands, with the votes of %v; %v have its term\n", b.candidate.names(), b.votes.names(), b.bound.names())
+	}
 	for i := range w.everyone().each {
 		n := w.nodes[i]
 		fmt.Fprintf(&text, "\t%s: %q, founding %d, log %d, %v", nodeNames[i], phases[n.phase], n.founding, n.log, n.links.real())
