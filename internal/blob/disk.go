@@ -43,9 +43,19 @@ type Disk struct {
 	lastPack atomic.Uint64
 	index    *index
 	reads    reads
+	openPack func(path string) (packFile, error)
 	// absent is the error for an object that the index lacks. It also has the cause, if a pack could not be read.
 	absent error
 }
+
+// packFile is a pack that is open for reading.
+type packFile interface {
+	io.ReaderAt
+	io.Closer
+	Stat() (fs.FileInfo, error)
+}
+
+func openFile(path string) (packFile, error) { return os.Open(path) }
 
 // OpenDisk opens or creates a store. Put refuses to leave less than keepFree bytes on the file
 // system. Only one Disk may use a folder at a time.
@@ -61,7 +71,7 @@ func OpenDisk(dir string, keepFree uint64) (*Disk, error) {
 	if err != nil {
 		return nil, err
 	}
-	d := &Disk{dir: dir, keepFree: keepFree, index: newIndex()}
+	d := &Disk{dir: dir, keepFree: keepFree, index: newIndex(), openPack: openFile}
 	return d, d.loadFiles(files)
 }
 
@@ -71,7 +81,7 @@ func ReadDisk(dir string) (*Disk, error) {
 	if err != nil && !errors.Is(err, fs.ErrNotExist) {
 		return nil, err
 	}
-	d := &Disk{dir: dir, readOnly: true, index: newIndex()}
+	d := &Disk{dir: dir, readOnly: true, index: newIndex(), openPack: openFile}
 	return d, d.loadFiles(files)
 }
 
@@ -111,7 +121,8 @@ func (d *Disk) load(packs []uint64) error {
 			if errors.Is(err, errNewerPack) || exhausted(err) {
 				return fmt.Errorf("%s: %w", d.path(pack), err)
 			} else if err != nil {
-				slog.Error("skipping a damaged pack", "file", d.path(pack), "error", err)
+				slog.Error("skipping what can't be read of a pack", "file", d.path(pack), "error", err)
+				d.index.doubt(pack)
 			}
 			second := d.index.add(entries)
 			mu.Lock()
@@ -129,15 +140,26 @@ func (d *Disk) load(packs []uint64) error {
 	return d.keepWholeCopies(surplus)
 }
 
-// keepWholeCopies erases one of each two copies that a crash has left, and never the only whole one.
-func (d *Disk) keepWholeCopies(surplus []entry) error {
-	for i, spare := range surplus {
-		reader, err := d.Open(context.Background(), spare.hash)
+// keepWholeCopies erases one of each two copies that a crash has left, if it has just read the other whole.
+func (d *Disk) keepWholeCopies(spares []entry) error {
+	var surplus []entry
+	for _, spare := range spares {
+		err := d.readWhole(spare.hash)
+		if errors.Is(err, title.ErrWrongBytes) {
+			firstMayPass := MayPass(err)
+			spare = d.index.prefer(spare)
+			err = d.readWhole(spare.hash)
+			if err != nil && firstMayPass { // That is the one to try again.
+				first := spare
+				spare = d.index.prefer(first)
+				d.index.setDamaged(first, true)
+			}
+		}
 		switch {
 		case err == nil:
-			_ = reader.Close() // Nothing was written.
+			surplus = append(surplus, spare)
 		case errors.Is(err, title.ErrWrongBytes):
-			surplus[i] = d.index.prefer(spare)
+			d.index.doubt(spare.pack)
 		default:
 			return err
 		}
@@ -148,9 +170,17 @@ func (d *Disk) keepWholeCopies(surplus []entry) error {
 	return nil
 }
 
+func (d *Disk) readWhole(hash title.Hash) error {
+	reader, err := d.Open(context.Background(), hash)
+	if err != nil {
+		return err
+	}
+	return reader.Close()
+}
+
 // table reads a pack's slots.
 func (d *Disk) table(pack uint64) ([]entry, error) {
-	file, err := os.Open(d.path(pack))
+	file, err := d.openPack(d.path(pack))
 	if err != nil {
 		return nil, err
 	}
@@ -174,7 +204,7 @@ func (d *Disk) eraseSurplus(surplus []entry) {
 	}
 }
 
-// erase removes from disk copies that are no longer in the index.
+// erase removes from disk copies that are no longer in the index. It takes nothing else with them.
 func (d *Disk) erase(dead []entry) error {
 	byPack := map[uint64][]location{}
 	for _, e := range dead {
@@ -183,7 +213,7 @@ func (d *Disk) erase(dead []entry) error {
 	var errs []error
 	for pack, slots := range byPack {
 		var err error
-		if d.index.uses(pack) {
+		if d.index.needs(pack) {
 			err = eraseSlots(d.path(pack), slots)
 		} else {
 			err = os.Remove(d.path(pack))
@@ -276,7 +306,7 @@ func (d *Disk) Open(ctx context.Context, hash title.Hash) (io.ReadSeekCloser, er
 }
 
 func (d *Disk) open(e entry, moved *atomic.Bool) (io.ReadSeekCloser, error) {
-	file, err := os.Open(d.path(e.pack))
+	file, err := d.openPack(d.path(e.pack))
 	if exhausted(err) {
 		return nil, err
 	} else if err != nil {
@@ -294,8 +324,8 @@ func (d *Disk) ReadsAgain(ctx context.Context, hash title.Hash) bool {
 	return err == nil && reader.Close() == nil
 }
 
-// SkippedPacks reports whether a pack could not be read at the start. The next start may find objects that List lacks.
-func (d *Disk) SkippedPacks() bool { return MayPass(d.absent) }
+// SkippedPacks reports whether some of a pack could not be read at the start. The next start may find objects that List lacks.
+func (d *Disk) SkippedPacks() bool { return d.index.doubtsAny() }
 
 // Sizes implements Store.
 func (d *Disk) Sizes(_ context.Context, hashes []title.Hash) ([]int64, error) {

@@ -18,13 +18,15 @@ type index struct {
 	copies  map[title.Hash]location
 	damaged map[title.Hash]bool
 	packs   map[uint64]tally
+	// unsure has the packs that may hold a good copy which is not indexed.
+	unsure map[uint64]bool
 }
 
 // tally counts the indexed copies in one pack.
 type tally struct{ copies, damaged int32 }
 
 func newIndex() *index {
-	return &index{copies: map[title.Hash]location{}, damaged: map[title.Hash]bool{}, packs: map[uint64]tally{}}
+	return &index{copies: map[title.Hash]location{}, damaged: map[title.Hash]bool{}, packs: map[uint64]tally{}, unsure: map[uint64]bool{}}
 }
 
 // add indexes a pack, and returns the second copies that it made. The later copy is the one
@@ -134,10 +136,24 @@ func (x *index) hashes() []title.Hash {
 	return slices.AppendSeq(make([]title.Hash, 0, len(x.copies)), maps.Keys(x.copies))
 }
 
-func (x *index) uses(pack uint64) bool {
+// doubt keeps a pack's file for the next start, which may read more of it.
+func (x *index) doubt(pack uint64) {
+	x.mu.Lock()
+	defer x.mu.Unlock()
+	x.unsure[pack] = true
+}
+
+func (x *index) doubtsAny() bool {
 	x.mu.RLock()
 	defer x.mu.RUnlock()
-	return x.packs[pack].copies > 0
+	return len(x.unsure) > 0
+}
+
+// needs reports whether a pack may hold a copy that has not been given up.
+func (x *index) needs(pack uint64) bool {
+	x.mu.RLock()
+	defer x.mu.RUnlock()
+	return x.packs[pack].copies > 0 || x.unsure[pack]
 }
 
 // packsFrom gives the packs in use whose number is at least first.

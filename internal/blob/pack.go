@@ -102,6 +102,7 @@ func checkSlot(file io.ReaderAt, want entry) error {
 }
 
 // readPack lists the objects that a pack has whole slots and room for. Damage to one slot hides no other.
+// If some slots could not be read, it gives the rest with the error.
 func readPack(file io.ReaderAt, fileBytes int64, pack uint64) ([]entry, error) {
 	from := func(offset int64) io.Reader { return io.NewSectionReader(file, offset, fileBytes-offset) }
 	// With no header to go by, the slots end where the first object begins.
@@ -115,11 +116,13 @@ func readPack(file io.ReaderAt, fileBytes int64, pack uint64) ([]entry, error) {
 		slotsEnd = min(slotsEnd, slotOffset(binary.BigEndian.Uint32(header[8:])))
 	}
 	var entries []entry
+	var unread error
 	in := bufio.NewReader(from(headerBytes))
 	record := make([]byte, slotBytes)
 	for slot := uint32(0); slotOffset(slot+1) <= slotsEnd; slot++ {
 		n, err := io.ReadFull(in, record)
 		if err != nil {
+			unread = err
 			sectorEnd := (slotOffset(slot) + int64(n)) | (sectorBytes - 1)
 			slot = uint32((sectorEnd - headerBytes) / slotBytes)
 			in.Reset(from(slotOffset(slot + 1)))
@@ -131,7 +134,7 @@ func readPack(file io.ReaderAt, fileBytes int64, pack uint64) ([]entry, error) {
 			slotsEnd = min(slotsEnd, e.offset)
 		}
 	}
-	return entries, nil
+	return entries, unread
 }
 
 // eraseSlots empties some slots of a pack, and then frees their objects' space. It needs no free space.

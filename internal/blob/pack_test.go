@@ -40,6 +40,6 @@ func TestAStartFindsEverySlotThatAReadFinds(t *testing.T) {
 	}
 	require.Len(t, readable, 250-86)
 	found, err := readPack(file, int64(len(data)), 1)
-	require.NoError(t, err)
+	require.ErrorIs(t, err, syscall.EIO)
 	require.Equal(t, readable, found)
 }
