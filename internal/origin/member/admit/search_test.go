@@ -45,8 +45,7 @@ var (
 		{name: "five", cluster: 5, trust: true, crashLoops: true, restores: true, maxTitles: 1},
 		{name: "five with two titles", cluster: 5, maxTitles: 2},
 		{name: "three that vote late", cluster: 3, ballots: true, maxTitles: 3},
-		{name: "five that vote late", cluster: 5, ballots: true, maxTitles: 2, maxRestarts: 2},
-		{name: "five that vote late, with three titles", cluster: 5, ballots: true, maxTitles: 3, maxRestarts: 1},
+		{name: "five that vote late", cluster: 5, ballots: true, maxTitles: 3, maxRestarts: 2},
 	}
 )
 
