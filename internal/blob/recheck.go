@@ -9,9 +9,9 @@ import (
 	"velmora.example/roadside.git/internal/title"
 )
 
-// A scrub of a large store takes days. These two checks read no object, and find at little cost the
-// packs that have changed under the index: Sizes then calls their lost objects Absent. Both return
-// the damage that they find, and fail only if they can't tell.
+// A scrub of a large store takes days. These checks read no object, and find at little cost the
+// packs that have changed under the index: Sizes then calls their lost objects Absent. Each returns
+// the damage that it finds, and fails only if it can't tell.
 
 // newestPacks is how many packs CheckNewest reads. That is 32 GB of uploads, in about 30 ms if their tables are cached.
 const newestPacks = 2048
@@ -19,7 +19,10 @@ const newestPacks = 2048
 // Losses rises whenever an object that Sizes has counted turns out to be damaged.
 func (d *Disk) Losses() int64 { return d.index.losses.Load() }
 
-// CheckNewest reads the tables of the latest packs, as OpenDisk would. A folder that is put back loses those first.
+// CheckAll reads the table of every pack, as OpenDisk would.
+func (d *Disk) CheckAll() (damage []error, err error) { return d.checkTables(d.index.packsFrom(0)) }
+
+// CheckNewest reads only those of the latest packs. A folder that is put back loses those first.
 func (d *Disk) CheckNewest() (damage []error, err error) {
 	last := d.lastPack.Load()
 	packs := d.index.packsFrom(last - min(last, newestPacks))

@@ -38,7 +38,8 @@ func TestOnceCheckedAStoreCountsWhatARestartWouldFind(t *testing.T) {
 		},
 	}
 	checks := map[string]func(*blob.Disk, []blob.Object) ([]error, error){
-		"its table": func(store *blob.Disk, _ []blob.Object) ([]error, error) { return store.CheckNewest() },
+		"its table":  func(store *blob.Disk, _ []blob.Object) ([]error, error) { return store.CheckNewest() },
+		"all tables": func(store *blob.Disk, _ []blob.Object) ([]error, error) { return store.CheckAll() },
 		"each read": func(store *blob.Disk, objects []blob.Object) (damage []error, _ error) {
 			for _, object := range objects {
 				if _, err := blob.ReadAll(store.Open(t.Context(), object.Hash)); err != nil {

@@ -26,7 +26,11 @@ func printNodes(out io.Writer, nodes []originapi.Node) error {
 	table := newTable(out)
 	fmt.Fprintln(table, "NODE\tADDRESS\tHEALED\tMISSING\tSTATE")
 	for _, n := range nodes {
-		fmt.Fprintf(table, "%s\t%s\t%t\t%d\t%s\n", n.Name, n.Address, n.Healed, n.Missing, cmp.Or(n.Problem, "serving"))
+		state := "serving"
+		if n.Checking {
+			state = "serving, and checking its packs: ask again"
+		}
+		fmt.Fprintf(table, "%s\t%s\t%t\t%d\t%s\n", n.Name, n.Address, n.Healed, n.Missing, cmp.Or(n.Problem, state))
 	}
 	return table.Flush()
 }

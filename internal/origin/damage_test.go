@@ -81,6 +81,9 @@ func startStocked(t *testing.T, nodes int) *stocked {
 	require.NoError(t, host.Revoke(ctx, originapi.Subject{Role: trust.RoleOperator, Name: "gone"}))
 	s.Await(func() error {
 		swept, err := host.Etcd.Get(ctx, "origin/sweeper/", clientv3.WithPrefix())
+		if err == nil {
+			swept.Kvs = slices.DeleteFunc(swept.Kvs, isWrittenAtEachStart)
+		}
 		if err != nil || len(swept.Kvs) < nodes || slices.ContainsFunc(swept.Kvs, func(kv *mvccpb.KeyValue) bool { return kv.Version < 2 }) {
 			return errors.Join(errors.New("the sweep is not over"), err)
 		}
@@ -91,6 +94,10 @@ func startStocked(t *testing.T, nodes int) *stocked {
 	return s
 }
 
+func isWrittenAtEachStart(kv *mvccpb.KeyValue) bool {
+	return bytes.HasPrefix(kv.Key, []byte("origin/sweeper/")) && bytes.HasSuffix(kv.Key, []byte("/disk"))
+}
+
 // records lists all that a node's etcd holds.
 func (s *stocked) records(t *testing.T, node int) (records []string) {
 	s.Await(func() error {
@@ -99,7 +106,7 @@ func (s *stocked) records(t *testing.T, node int) (records []string) {
 			return err
 		}
 		for _, kv := range all.Kvs {
-			if string(kv.Key) != "origin/head" {
+			if string(kv.Key) != "origin/head" && !isWrittenAtEachStart(kv) {
 				records = append(records, fmt.Sprintf("%q %q %d %d", kv.Key, kv.Value, kv.CreateRevision, kv.ModRevision))
 			}
 		}

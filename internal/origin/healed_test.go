@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"context"
 	"errors"
+	"fmt"
 	"net"
 	"net/http"
 	"os"
@@ -12,7 +13,9 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/require"
+	"golang.org/x/sync/errgroup"
 
+	"velmora.example/roadside.git/internal/blob"
 	"velmora.example/roadside.git/internal/origin/origintest"
 	"velmora.example/roadside.git/internal/origin/peer"
 	"velmora.example/roadside.git/internal/title"
@@ -51,6 +54,32 @@ func TestANodeIsHealedOnlyIfARestartWouldFindEverything(t *testing.T) {
 			requireHolds(t, c.Configs[0].Dir, objects)
 		})
 	}
+}
+
+func TestANodeIsNotHealedWithoutItsOldestPack(t *testing.T) {
+	t.Parallel()
+	c := origintest.New(t, 1)
+	c.Configs[0].ScrubBytesPerSecond = 1e-3 // as in a store that takes days to scrub
+	c.StartAll()
+	publish(c, "film", 1)
+	c.Stop(0)
+	files, err := filepath.Glob(packs(c, 0))
+	require.NoError(t, err)
+	store, err := blob.OpenDisk(filepath.Dir(files[0]), 0)
+	require.NoError(t, err)
+	var puts errgroup.Group
+	puts.SetLimit(32)
+	for i := range 2049 {
+		puts.Go(func() error { return store.Put(t.Context(), []blob.Object{blob.NewObject(fmt.Append(nil, i))}) })
+	}
+	require.NoError(t, puts.Wait())
+	c.StartAll()
+	c.AwaitHealed()
+
+	require.NoError(t, os.Truncate(files[0], 0))
+	nodes, err := c.Operator.Nodes(t.Context())
+	require.NoError(t, err)
+	require.False(t, nodes[0].Healed)
 }
 
 func TestTrustDiskHoldsForOneStart(t *testing.T) {
@@ -121,7 +150,14 @@ func TestAPurgeOutlastsARollback(t *testing.T) {
 			c.StartAll()
 			require.NoError(t, c.Operator.Sweep(t.Context()))
 			awaitGone(t.Context(), c, objects[0])
-			c.Publish(origintest.Draft("later", 2, 1, 2000)) // By the time that this is healed, the sweep is recorded.
+			// A node notes a sweep once it has recorded its end. No further one can then take this upload for garbage.
+			for _, config := range c.Configs {
+				c.Await(func() error {
+					_, err := os.Stat(filepath.Join(config.Dir, "titles", "swept"))
+					return err
+				})
+			}
+			c.Publish(origintest.Draft("later", 2, 1, 2000))
 			c.AwaitHealed()
 			c.Stop(2)
 			require.NoError(t, os.RemoveAll(filepath.Join(c.Configs[2].Dir, path)))

@@ -38,6 +38,8 @@ type keeper struct {
 	held    map[title.Hash]bool
 	heldAt  int64
 	missing atomic.Int64
+	// voidedAt is the disk's count of losses when earlier counts of its copies were last voided, or nil.
+	voidedAt atomic.Pointer[int64]
 	// damageSeen is set from a sign of damage until the end of the next heal.
 	damageSeen bool
 	// swept is the last request for a sweep that was carried out on this disk.
@@ -120,13 +122,27 @@ func (k *keeper) hold(roots []title.Hash, losses int64) {
 	}
 }
 
-// whole reports whether the store has all that the catalogue names now. It gives the keeper until
-// ctx ends to get to the newest roots, or a node would never be whole during a release.
+// voidCounts keeps publishes from resting on copies that this disk had before the node's start, or has lost since.
+func (k *keeper) voidCounts(ctx context.Context) error {
+	losses := k.shelf.DiskLosses()
+	voided := k.voidedAt.Load()
+	if k.config.S3 != nil || voided != nil && *voided == losses {
+		return nil
+	}
+	err := k.catalogue.VoidCounts(ctx, k.name, k.group.Self.Name)
+	if err == nil {
+		k.voidedAt.Store(&losses)
+	}
+	return err
+}
+
+// whole reports whether the store has all that the catalogue names now, as far as its index knows. It gives the
+// keeper until ctx ends to get to the newest roots, or a node would never be whole during a release.
 func (k *keeper) whole(ctx context.Context) bool {
-	roots := k.catalogue.Roots(k.name)
-	if k.shelf.CheckNewest(ctx) != nil {
+	if k.voidCounts(ctx) != nil {
 		return false
 	}
+	roots := k.catalogue.Roots(k.name)
 	for len(k.unchecked(slices.Clone(roots))) > 0 {
 		if k.missing.Load() > 0 || !pause.For(ctx, settleWait/5) {
 			return false

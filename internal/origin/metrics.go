@@ -11,6 +11,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus/promhttp"
 	"golang.org/x/sys/unix"
 
+	"velmora.example/roadside.git/internal/origin/replica"
 	"velmora.example/roadside.git/internal/trust"
 )
 
@@ -42,7 +43,9 @@ func newMetrics(n *Node) *metrics {
 		}
 	}
 	gauge("ready", "1 if the node has caught up and reaches a majority.", func() float64 { return one(n.Ready(context.Background()) == nil) })
-	gauge("healed", "1 if `roadside nodes` would show the node as healed.", serving(func(*service) float64 { return one(n.state(context.Background()).Healed) }))
+	gauge("healed", "1 if the node is healed. With a large store, `roadside nodes` goes by a later check.", serving(func(*service) float64 {
+		return one(n.state(context.Background(), replica.Monitor).Healed)
+	}))
 	gauge("missing_objects", "Objects that the node lacks and could not heal.", serving(func(s *service) float64 { return float64(s.missing()) }))
 	gauge("titles", "Live and withdrawn titles.", serving(func(s *service) float64 {
 		titles, _ := s.catalogue.Titles()

@@ -162,7 +162,7 @@ func (n *Node) handler() http.Handler {
 	if n.member != nil {
 		n.member.Routes(mux, n.peersOnly)
 	}
-	mux.Handle("POST "+pathState, n.peersOnly(wire.Query(wire.CBOR, func(r *http.Request) (originapi.Node, error) { return n.state(r.Context()), nil })))
+	mux.Handle("POST "+pathState, n.peersOnly(wire.Query(wire.CBOR, func(r *http.Request) (originapi.Node, error) { return n.state(r.Context(), replica.Operator), nil })))
 	mux.Handle("GET "+originapi.PathNodes, n.guard.Require(wire.OnlyParameters(wire.Query(wire.JSON, func(r *http.Request) ([]originapi.Node, error) {
 		return n.Nodes(r.Context()), nil
 	})), trust.RoleOperator, trust.RoleMonitor))
@@ -247,7 +247,7 @@ func (n *Node) catchUp(ctx context.Context) error {
 	return err
 }
 
-func (n *Node) state(ctx context.Context) originapi.Node {
+func (n *Node) state(ctx context.Context, asker replica.Asker) originapi.Node {
 	state := originapi.Node{Name: n.group.Self.Name, Address: originapi.HostPort(n.group.Self.URL)}
 	state.Keys, state.KeyStep = n.config.Authority.Bundle.KeysID(), n.config.Authority.Bundle.Step()
 	if err := n.Ready(ctx); err != nil {
@@ -255,7 +255,9 @@ func (n *Node) state(ctx context.Context) originapi.Node {
 	}
 	if s := n.service.Load(); s != nil {
 		confirmed := n.member == nil || n.member.Confirmed()
-		state.Healed = state.Problem == "" && confirmed && s.healed(ctx)
+		if state.Problem == "" && confirmed {
+			state.Healed, state.Checking = s.healed(ctx, asker)
+		}
 		state.Missing = s.missing()
 	}
 	return state
@@ -270,7 +272,7 @@ func (n *Node) Nodes(ctx context.Context) []originapi.Node {
 	for i, node := range n.group.All {
 		group.Go(func() (err error) {
 			if node == n.group.Self {
-				states[i] = n.state(ctx)
+				states[i] = n.state(ctx, replica.Operator)
 			} else if states[i], err = peer.Call[originapi.Node](ctx, n.group, node, pathState, nil); err != nil {
 				states[i] = originapi.Node{Name: node.Name, Address: originapi.HostPort(node.URL), Problem: "no answer"}
 			}

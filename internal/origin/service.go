@@ -70,6 +70,9 @@ func (n *Node) serve(ctx context.Context, etcd *clientv3.Client) error {
 		if err != nil {
 			return err
 		}
+		for _, k := range s.keepers {
+			_ = k.voidCounts(ctx) // Until that succeeds, the node is not healed.
+		}
 		s.routes()
 		s.lent = s.host(etcd)
 		if n.config.Mount != nil {
@@ -159,15 +162,24 @@ func (s *service) RevocationsAfter(has trust.ListVersion) *trust.RevocationList 
 	return s.catalogue.RevocationsAfter(s.config.Authority, has)
 }
 
-func (s *service) healed(ctx context.Context) bool {
+// healed reports whether this disk would give all that the catalogue names, or else whether it is too early to say.
+func (s *service) healed(ctx context.Context, asker replica.Asker) (healed, checking bool) {
 	ctx, cancel := context.WithTimeout(ctx, stateWait)
 	defer cancel()
+	var checks errgroup.Group
+	for _, k := range s.keepers {
+		checks.Go(func() error { return k.shelf.CheckTables(ctx, asker) })
+	}
+	err := checks.Wait()
+	if err != nil {
+		return false, errors.Is(err, replica.ErrChecking)
+	}
 	for _, k := range s.keepers {
 		if !k.whole(ctx) {
-			return false
+			return false, false
 		}
 	}
-	return true
+	return true, false
 }
 
 func (s *service) missing() (objects int) {

@@ -135,6 +135,8 @@ type Node struct {
 	Problem string `json:"problem,omitempty"`
 	// Healed is whether the node holds all that the catalogue names, as far as it has checked.
 	Healed bool `json:"healed"`
+	// Checking means that it can't say so yet, since it is still reading its packs' tables.
+	Checking bool `json:"checking,omitempty"`
 	// Missing counts the objects that it lacks and could not get from a peer.
 	Missing int `json:"missing"`
 	// Keys is the trust.Bundle.KeysID of its key file, and KeyStep how far that has been rotated.

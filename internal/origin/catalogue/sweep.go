@@ -44,7 +44,7 @@ type sweeper struct {
 	Token string `cbor:",omitempty"`
 }
 
-// Fence is a moment after which no sweep may begin.
+// Fence is a moment after which no sweep may begin, and no node may void the counts of its copies.
 type Fence struct {
 	// Sweeping names the nodes that are deleting.
 	Sweeping []string
@@ -97,6 +97,9 @@ func (c *Catalogue) Carry(ctx context.Context, raised Fence, hashes []title.Hash
 		}
 	}
 	c.mu.RUnlock()
+	if slices.ContainsFunc(changed, voidsCounts) {
+		return now, fmt.Errorf("%w: a node has started or lost copies while they were being counted", ErrRetry)
+	}
 	for _, key := range changed {
 		for at := now.revision; at > raised.revision; {
 			record, err := c.sweeperAt(ctx, key, at)

@@ -7,16 +7,26 @@ import (
 )
 
 // Losses rises whenever a copy here may have stopped counting, whoever found that out.
-func (s *Shelf) Losses() int64 {
-	losses := s.DamagedReads.Load()
+func (s *Shelf) Losses() int64 { return s.DamagedReads.Load() + s.DiskLosses() }
+
+// DiskLosses rises only when a copy that counted on this node's own disk has stopped counting.
+func (s *Shelf) DiskLosses() int64 {
 	if disk, local := s.Store.(*blob.Disk); local {
-		losses += disk.Losses()
+		return disk.Losses()
 	}
-	return losses
+	return 0
 }
 
-// CheckNewest looks at this node's latest packs, and tells of damage. It gives up on a disk that hangs.
-func (s *Shelf) CheckNewest(ctx context.Context) error {
+// CheckTables returns nil once the table of each pack here has been read, and tells of damage. It gives up when ctx ends.
+func (s *Shelf) CheckTables(ctx context.Context, asker Asker) error {
+	fresh, err := s.passes.await(ctx, asker)
+	if fresh || err != nil {
+		return err
+	}
+	return s.checkNewest(ctx)
+}
+
+func (s *Shelf) checkNewest(ctx context.Context) error {
 	select {
 	case s.checking <- struct{}{}:
 	case <-ctx.Done():

@@ -62,7 +62,8 @@ type Shelf struct {
 	shared  bool
 	backlog map[peer.Peer]*semaphore.Weighted
 	intake  *Intake
-	// checking is held during a CheckNewest.
+	passes  passes
+	// checking is held during a checkNewest.
 	checking chan struct{}
 	log      *slog.Logger
 }
@@ -76,6 +77,7 @@ func New(name string, store blob.Store, shared bool, group peer.Group, log *slog
 		Store: store, Damaged: make(chan struct{}, 1), path: "/peer/v1/" + name, group: group, shared: shared,
 		backlog: map[peer.Peer]*semaphore.Weighted{}, intake: NewIntake(), checking: make(chan struct{}, 1), log: log,
 	}
+	s.passes.read = func() error { return s.checkPacks((*blob.Disk).CheckAll) }
 	for _, node := range group.All {
 		s.backlog[node] = semaphore.NewWeighted(backlogBytes)
 	}
