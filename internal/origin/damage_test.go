@@ -333,5 +333,4 @@ func (s *stocked) outrunLog(t *testing.T) {
 	require.NoError(t, err)
 	_, err = etcd.Compact(t.Context(), latest.Header.Revision-1, clientv3.WithCompactPhysical())
 	require.NoError(t, err)
-	s.keepWriting(t)
 }

@@ -1,15 +1,12 @@
 package origin_test
 
 import (
-	"context"
-	"sync"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
 
 	"velmora.example/roadside.git/internal/origin/origintest"
-	"velmora.example/roadside.git/internal/pause"
 )
 
 // leader gives the node whose etcd leads.
@@ -24,20 +21,6 @@ func (s *stocked) leader(t *testing.T, running ...int) (leader int) {
 		return false
 	}, origintest.Patience, 10*time.Millisecond)
 	return leader
-}
-
-// keepWriting adds to the log as a control plane's leader does, but changes no record. An etcd that
-// has just been sent a database counts itself as overloaded until the next entry comes.
-func (s *stocked) keepWriting(t *testing.T) {
-	var writer sync.WaitGroup
-	t.Cleanup(writer.Wait)
-	writer.Go(func() {
-		for turn := 0; pause.For(t.Context(), time.Second/2); turn++ {
-			ctx, cancel := context.WithTimeout(t.Context(), time.Second)
-			_, _ = s.hosts[turn%2].Load().Etcd.Delete(ctx, "no such key") // The node may be down.
-			cancel()
-		}
-	})
 }
 
 // A node that is far behind is sent the leader's database file, so one flipped bit could reach a majority.

@@ -24,6 +24,7 @@ import (
 	"go.uber.org/zap"
 	"google.golang.org/protobuf/proto"
 
+	"velmora.example/roadside.git/internal/origin/member/admit"
 	"velmora.example/roadside.git/internal/origin/origintest"
 	"velmora.example/roadside.git/internal/origin/peer"
 	"velmora.example/roadside.git/internal/trust"
@@ -100,6 +101,34 @@ func TestANodeThatMayHaveForgottenAVoteCastsNoSecond(t *testing.T) {
 		return errors.Join(errors.New("no answer yet"), err)
 	})
 	require.True(t, answer.Load().GetReject())
+}
+
+// A candidate that is cut off may still count a vote that the starting node has lost. Only an entry that it lacks
+// keeps the others from adding theirs. Nothing else writes here.
+func TestAMajorityOfFiveWritesBeforeANodeStartsOnItsWord(t *testing.T) {
+	t.Parallel()
+	s := startStocked(t, 5)
+	s.Stop(4)
+	s.AwaitReady(0)
+	transport := wire.NewTransport(s.Credential(trust.RoleOrigin, peer.Name(5)).OriginTLS(), nil)
+	defer transport.CloseIdleConnections()
+	group := peer.NewGroup(s.Addresses, 5, &http.Client{Transport: transport})
+	committed := func() uint64 {
+		status, err := s.hosts[0].Load().Etcd.Status(t.Context(), "")
+		require.NoError(t, err)
+		return status.RaftIndex
+	}
+	for range 3 { // An election may add an entry once.
+		s.Await(func() error {
+			before := committed()
+			answer, err := peer.Call[admit.Report](t.Context(), group, group.All[0], "/peer/v1/report", admit.Report{Name: peer.Name(5)})
+			if err != nil || !answer.Quorum {
+				return errors.Join(errors.New("no majority"), err)
+			}
+			require.Greater(t, committed(), before)
+			return nil
+		})
+	}
 }
 
 // Opening a pipe that nobody writes hangs, as a call to a dead disk does.

@@ -7,6 +7,7 @@ import (
 	"net/http/httptest"
 	"sync"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
@@ -72,6 +73,21 @@ func TestPeersThatAskWhileEtcdStopsAreRefused(t *testing.T) {
 		require.ErrorIs(t, ask(), errStopped)
 	}
 	peers.Wait()
+}
+
+func TestADatabaseThatIsSentIsFollowedByAnEntry(t *testing.T) {
+	m := &Member{Config: Config{Log: slog.New(slog.DiscardHandler)}}
+	server, err := launch(baseConfig(t.TempDir(), m.Log))
+	require.NoError(t, err)
+	defer stopEtcd(server)
+	<-server.Server.ReadyNotify()
+	require.Eventually(t, func() bool { return server.Server.ClusterVersion() != nil }, time.Minute, retryPause) // That is etcd's last own entry.
+	m.state.Nodes = server.Server.Cluster().Members()[0].PeerURLs
+	m.live.Store(&running{server: server, ledger: newLedger(v3client.New(server.Server).KV, nil)})
+	sent := server.Server.CommittedIndex()
+	_, err = m.vouch(httptest.NewRequestWithContext(t.Context(), http.MethodPost, pathAudit, nil))
+	require.NoError(t, err)
+	require.Eventually(t, func() bool { return server.Server.CommittedIndex() > sent }, changeWait, retryPause)
 }
 
 func TestAMessageForAStoppedEtcdIsNotTakenForABug(t *testing.T) {

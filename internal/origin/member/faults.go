@@ -58,7 +58,8 @@ func (f *faults) report(err error) {
 
 // listen has a logger of etcd's report to f.
 func (f *faults) listen(log *zap.Logger) *zap.Logger {
-	return log.WithOptions(zap.WithPanicHook(f), zap.Hooks(func(entry zapcore.Entry) error {
+	held := zap.WrapCore(func(core zapcore.Core) zapcore.Core { return zapcore.NewTee(core, senderHold{f.stopping}) })
+	return log.WithOptions(held, zap.WithPanicHook(f), zap.Hooks(func(entry zapcore.Entry) error {
 		// etcd tries only once, and ends the process when it needs the file, hours later.
 		if entry.Message == noSegment {
 			f.report(errNoSegment)

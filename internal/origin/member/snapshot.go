@@ -65,7 +65,14 @@ func (m *Member) askForAudit(ctx context.Context, sender peer.Peer) error {
 
 // vouch audits the database for a peer. It needs no majority, since there may be none without that peer.
 func (m *Member) vouch(r *http.Request) (struct{}, error) {
-	return struct{}{}, m.withDatabase(r.Context(), m.auditForPeer)
+	return struct{}{}, m.withDatabase(r.Context(), func(ctx context.Context, live *running) error {
+		err := m.auditForPeer(ctx, live)
+		if err == nil {
+			// An etcd that has taken a database counts itself as overloaded, and proposes nothing, until it applies an entry.
+			_ = live.commit(ctx) // It may be committed only once the peer has it.
+		}
+		return err
+	})
 }
 
 func (m *Member) auditForPeer(ctx context.Context, live *running) error {
