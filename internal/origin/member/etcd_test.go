@@ -90,16 +90,21 @@ func TestADatabaseThatIsSentIsFollowedByAnEntry(t *testing.T) {
 	require.Eventually(t, func() bool { return server.Server.CommittedIndex() > sent }, changeWait, retryPause)
 }
 
-func TestAMessageForAStoppedEtcdIsNotTakenForABug(t *testing.T) {
+func TestAMessageThatEtcdRefusesIsNotTakenForABug(t *testing.T) {
 	server, err := launch(baseConfig(t.TempDir(), slog.New(slog.DiscardHandler)))
 	require.NoError(t, err)
 	<-server.Server.ReadyNotify()
 	live := &running{handler: etcdhttp.NewPeerHandler(server.GetLogger(), server.Server)}
-	message, err := proto.Marshal(&raftpb.Message{Type: raftpb.MsgHeartbeat.Enum(), To: new(uint64(server.Server.MemberID()))})
-	require.NoError(t, err)
-	request := httptest.NewRequestWithContext(t.Context(), http.MethodPost, rafthttp.RaftPrefix, bytes.NewReader(message))
-	request.Header.Set("X-Etcd-Cluster-Id", server.Server.Cluster().ID().String())
-	request.Header.Set("X-Server-Version", version.Version)
+	requireRefused := func(to uint64) {
+		message, err := proto.Marshal(&raftpb.Message{Type: raftpb.MsgHeartbeat.Enum(), To: &to})
+		require.NoError(t, err)
+		request := httptest.NewRequestWithContext(t.Context(), http.MethodPost, rafthttp.RaftPrefix, bytes.NewReader(message))
+		request.Header.Set("X-Etcd-Cluster-Id", server.Server.Cluster().ID().String())
+		request.Header.Set("X-Server-Version", version.Version)
+		require.PanicsWithValue(t, http.ErrAbortHandler, func() { live.servePeer(httptest.NewRecorder(), request) })
+	}
+	self := uint64(server.Server.MemberID())
+	requireRefused(self + 1) // as for the ID that a node had before it rejoined
 	stopEtcd(server)
-	require.PanicsWithValue(t, http.ErrAbortHandler, func() { live.servePeer(httptest.NewRecorder(), request) })
+	requireRefused(self)
 }

@@ -7,6 +7,7 @@ import (
 	"strings"
 	"time"
 
+	httptypes "go.etcd.io/etcd/server/v3/etcdserver/api/etcdhttp/types"
 	"go.etcd.io/etcd/server/v3/etcdserver/api/rafthttp"
 	"go.etcd.io/raft/v3"
 
@@ -56,11 +57,12 @@ func (m *Member) passToEtcd(w http.ResponseWriter, r *http.Request) error {
 	return nil
 }
 
-// servePeer keeps an orderly stop or an election out of the log of bugs: etcd refuses a message that comes meanwhile, and then panics to hang up.
+// servePeer keeps an orderly stop, an election or a rejoin out of the log of bugs: etcd refuses a message that comes meanwhile, and then panics to hang up.
 func (live *running) servePeer(w http.ResponseWriter, r *http.Request) {
 	defer func() {
 		cause := recover()
-		if cause == any(raft.ErrStopped) || cause == any(raft.ErrProposalDropped) {
+		_, misaddressed := cause.(*httptypes.HTTPError)
+		if misaddressed || cause == any(raft.ErrStopped) || cause == any(raft.ErrProposalDropped) {
 			cause = http.ErrAbortHandler
 		}
 		if cause != nil {
