@@ -12,12 +12,15 @@ etcd 3.7.4 closes the database's reader when the transfer ends, without waiting 
 
 ## Fix
 
-A node reads a peer's database to its end before it refuses it. A stop in mid-transfer can still show the race, which only a change in etcd can end.
+A node reads a peer's database to its end before it refuses it.
+
+A stop in mid-transfer still showed the race, and etcd 3.7.5 has the same code. The sender logs its failure just before it closes the database, so after a stop the logger keeps it there for good.
+The HTTP transport closes the database once it has stopped reading. Waiting for the transfer before a stop was not built: it would keep a damaged or rolled-back node voting.
 
 ## Test
 
-`TestADatabaseIsReadToItsEndBeforeItIsRefused` in internal/origin/member.
+`TestADatabaseIsReadToItsEndBeforeItIsRefused` and `TestAStopClosesNoDatabaseThatIsBeingRead` in internal/origin/member.
 
 ## Cost
 
-A refused database crosses the network whole.
+A refused database crosses the network whole. A stop in mid-transfer leaves one goroutine, and the memory of that run of etcd, until the process ends.

@@ -17,7 +17,7 @@ A node that shows its log also gives its term. A candidate syncs its term before
 Before it starts etcd, a node that has no vote in that term records one for itself. It then neither votes nor stands before the next.
 
 With three nodes that covers a start on all nodes' word and on a partner's. On a working majority's word both others already follow a leader.
-With five nodes, a candidate that stays cut off is not heard, so a vote that reaches it after the voter's restart and rollback is still not covered. Only waiting for every node would.
+With five nodes, a candidate that stays cut off is not heard, which needed [another fix](bug-forgotten-vote-with-five-nodes.md).
 
 ## Test
 

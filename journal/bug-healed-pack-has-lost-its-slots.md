@@ -26,8 +26,7 @@ A copy counts only if the next start would find it and give its bytes.
 - The keeper's list of whole titles holds only for one value of the store's count of losses, so it no longer matters who found the damage.
 - After each scrub the catalogue is checked against the store, which finds an object that has left a bucket.
 
-Reading every table at each question was not built: 51 TB are 3 million packs, and the answer is due in a second.
-So a sector that goes bad in an older pack is found by a read or by the scrubber, as one in a chunk is.
+Reading every table at each question [came later](bug-old-pack-is-not-checked-for-healed.md).
 
 ## Test
 

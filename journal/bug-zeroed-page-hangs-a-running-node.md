@@ -22,6 +22,7 @@ and in a peer's request the panic was recovered with a lock still held.
 - A passed check counts toward HEALED for 40 s, and peers get time in proportion to the database's size.
 
 If one of etcd's own goroutines meets the damage first, as a write to that page does, the process still ends with a panic. Nothing in the process can recover that.
+etcd's logger sees a panic of the goroutine that applies entries, but that leaves the database locked, so etcd could not be stopped. The goroutine that commits has no such hook. `TestKnownIssueEtcdEndsTheProcessOnADamagedPage` shows it.
 It rejoins at its next start. On real processes, 54 rounds of three flipped bits or zeroed pages under a running node all ended in a rejoin, 3 of them after such a panic.
 
 ## Test

@@ -15,7 +15,7 @@ The README lists all open bugs. These were shown on real processes by independen
 
 ## Leads that nobody has followed
 
-- `keepWholeCopies` and `erase` in internal/blob, and `store.Probe` at an access point, may delete good copies after a read error that passes.
+- `store.Probe` at an access point may delete good copies after a read error that passes.
 - An outside etcd's nodes that start once on empty folders drop the active placement.
 - Progress answers may keep a client waiting for ever on a hung leader. A long list of sites that resumes after a change of leader is not checked for later changes.
 - A rollback after a retirement may drop copies that were never replaced. Steady purges may keep resetting the detection of stuck sites.

@@ -153,6 +153,7 @@ messages, and only the first option is safe.
 
 No rule can close that gap and still carry on without a minority. Node 3 is cut off, nodes 1 and 2 acknowledge a title, node 1 is put back with its memory and its clocks moved forward, and node 2 is cut off in place of node 3.
 Or node 1 is only paused for that time. Nodes 1 and 3 have the same disks, memory and clocks in both. In the second they must serve, and in the first that loses the title.
+`TestKnownIssueAMachinePutBackWithItsMemoryLosesATitle` shows it in the search's model.
 
 ## The pause of 9 s after a power loss
 
