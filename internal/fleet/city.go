@@ -31,7 +31,7 @@ func (t *term) serveCity(r *http.Request) (json.RawMessage, error) {
 	if err != nil {
 		return nil, wire.Errorf(http.StatusBadRequest, "the city: %v", err)
 	}
-	defer atWork(r.Context())()
+	defer t.atWork(r.Context())()
 	return t.once(r, title.Sum(packed), func(ctx context.Context) (any, error) {
 		city, err := unpackCity(packed)
 		if err != nil {
@@ -46,7 +46,9 @@ func (t *term) loadSites(ctx context.Context, sites []fleetapi.Site, loaded *fle
 	command := origin.CommandOf(ctx)
 	resumed := command.Progress() > 0
 	err := command.Recall(loaded)
-	if err == nil && command.Progress() < allPages {
+	if err == nil && command.Progress() >= allPages { // Its forecasts are still to come.
+		err = command.CheckCurrent(ctx)
+	} else if err == nil {
 		err = t.describeSites(ctx, origin.Step{Progress: allPages, Answer: loaded}, sites, func(m *member, site fleetapi.Site) {
 			if !resumed {
 				countSite(loaded, m, site)

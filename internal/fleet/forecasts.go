@@ -6,6 +6,7 @@ import (
 	"sync"
 	"time"
 
+	"velmora.example/roadside.git/internal/blob"
 	"velmora.example/roadside.git/internal/fleetapi"
 	"velmora.example/roadside.git/internal/origin"
 	"velmora.example/roadside.git/internal/title"
@@ -15,7 +16,7 @@ import (
 const (
 	// forecastsWait keeps a list of titles within a client's wait, if their blob is out of reach.
 	forecastsWait = time.Second
-	// forecastsAgain is the time for which lists then do without.
+	// forecastsAgain is the time for which it is then not asked for.
 	forecastsAgain = 5 * time.Second
 )
 
@@ -25,9 +26,10 @@ type forecasts struct {
 
 	mu     sync.Mutex
 	digest title.Hash
-	// read is nil if there is no blob, or it could not be read when it was tried.
-	read  *origin.Forecasts
-	tried time.Time
+	// read is nil if the blob is lost. With a failure, it is of an earlier one.
+	read    *origin.Forecasts
+	failure error
+	tried   time.Time
 }
 
 // Current implements origin.ForecastSource.
@@ -42,24 +44,31 @@ func (f *forecasts) Current(ctx context.Context) (*origin.Forecasts, error) {
 	if err != nil {
 		return nil, err
 	}
-	return f.in(ctx, r.settings.Forecasts), nil
+	read, err := f.in(ctx, r.settings.Forecasts)
+	if err != nil {
+		return nil, wire.Errorf(http.StatusServiceUnavailable, "this node can't read the operators' forecasts for now: %v", err)
+	}
+	return read, nil
 }
 
 // Recent implements origin.ForecastSource.
 func (f *forecasts) Recent(ctx context.Context) *origin.Forecasts {
-	return f.in(ctx, f.node.mirror.records().settings.Forecasts)
+	read, _ := f.in(ctx, f.node.mirror.records().settings.Forecasts) // The last that were read order a list well enough.
+	return read
 }
 
-func (f *forecasts) in(ctx context.Context, digest title.Hash) *origin.Forecasts {
+// in gives those in a blob, or with an error, the last that were read. Only a blob that is lost has none, as for the planner.
+func (f *forecasts) in(ctx context.Context, digest title.Hash) (*origin.Forecasts, error) {
 	if digest == (title.Hash{}) {
-		return nil
+		return nil, nil
 	}
 	f.mu.Lock()
 	defer f.mu.Unlock()
-	if digest == f.digest && (f.read != nil || time.Since(f.tried) < forecastsAgain) {
-		return f.read
+	isRead := f.read != nil && f.failure == nil
+	if digest == f.digest && (isRead || time.Since(f.tried) < forecastsAgain) {
+		return f.read, f.failure
 	}
-	f.digest, f.read, f.tried = digest, nil, time.Now()
+	f.digest, f.tried = digest, time.Now()
 	ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), forecastsWait)
 	defer cancel()
 	var stored salted[map[string]float64]
@@ -67,10 +76,14 @@ func (f *forecasts) in(ctx context.Context, digest title.Hash) *origin.Forecasts
 	if err == nil {
 		err = fleetapi.Unpack(packed, &stored)
 	}
-	if err != nil {
-		f.node.host.Log.Warn("lists of titles have the publishers' forecasts for now", "error", err)
-		return nil
+	switch {
+	case err == nil:
+		f.read, f.failure = &origin.Forecasts{BySpelling: bySpelling(stored.Value)}, nil
+	case blob.Lost(err):
+		f.read, f.failure = nil, nil
+	default:
+		f.failure = err
+		f.node.host.Log.Warn("can't read the operators' forecasts", "error", err)
 	}
-	f.read = &origin.Forecasts{BySpelling: bySpelling(stored.Value)}
-	return f.read
+	return f.read, f.failure
 }

@@ -12,7 +12,6 @@ import (
 
 	"velmora.example/roadside.git/internal/fleetapi"
 	"velmora.example/roadside.git/internal/origin"
-	"velmora.example/roadside.git/internal/pause"
 	"velmora.example/roadside.git/internal/trust"
 	"velmora.example/roadside.git/internal/wire"
 )
@@ -39,7 +38,7 @@ func query[Out any](n *node, answer func(*term, *http.Request) (Out, error), par
 func command[In, Out any](n *node, run func(*term, context.Context, In) (Out, error)) http.Handler {
 	return n.atLeader(func(t *term) http.Handler {
 		handler := wire.Endpoint(wire.JSON, maxCommandBytes, func(r *http.Request, in In) (any, error) {
-			defer atWork(r.Context())()
+			defer t.atWork(r.Context())()
 			if isDryRun(in) {
 				out, err := run(t, r.Context(), in)
 				return out, t.confirmed(r.Context(), err)
@@ -48,18 +47,6 @@ func command[In, Out any](n *node, run func(*term, context.Context, In) (Out, er
 		})
 		return wire.WithProgress(wire.OnlyParameters(handler))
 	})
-}
-
-// atWork keeps telling a request's client that the node is at work, until it is stopped. So the client need not wait
-// for a paused node for as long as a plan may take.
-func atWork(ctx context.Context) (stop func()) {
-	ctx, stop = context.WithCancel(ctx)
-	go func() {
-		for pause.For(ctx, time.Second) {
-			wire.Progress(ctx)
-		}
-	}()
-	return stop
 }
 
 func isDryRun(in any) bool {
@@ -157,7 +144,11 @@ func (n *node) forward(w http.ResponseWriter, r *http.Request) error {
 			wire.WriteError(w, r, wire.Errorf(http.StatusServiceUnavailable, "the leader at %s does not answer: %v", target.Host, err))
 		},
 	}
-	proxy.ServeHTTP(w, r.WithContext(ctx))
+	var handler http.Handler = &proxy
+	if wire.AsksForProgress(r) && n.isEarlier(ctx, leader) {
+		handler = speakingFor(handler)
+	}
+	handler.ServeHTTP(w, r.WithContext(ctx))
 	return nil
 }
 

@@ -56,6 +56,14 @@ func TestAnEnrolmentWhoseAnswerIsLostShutsNobodyOut(t *testing.T) {
 	require.NoFileExists(t, filepath.Join(c.dir, "ap.pem.pending"))
 	c.stop()
 
+	beforeTheList := c.token("north")
+	loseAnswer(beforeTheList)
+	c.token("north")
+	c.token("north")
+	c.start(beforeTheList)
+	c.awaitReadiness(ready)
+	c.stop()
+
 	inSettings := c.token("north")
 	loseAnswer(inSettings)
 	c.start(inSettings)

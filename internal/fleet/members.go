@@ -34,11 +34,16 @@ const (
 func (t *term) amend(ctx context.Context, last origin.Step, change func(*amendment) error) error {
 	t.writing.Lock()
 	defer t.writing.Unlock()
+	command := origin.CommandOf(ctx)
+	if command != nil { // Another change may have got in while this one waited for its turn, or since it was cut short.
+		if err := command.CheckCurrent(ctx); err != nil {
+			return err
+		}
+	}
 	a := t.currentRoster().amend()
 	if err := change(a); err != nil {
 		return err
 	}
-	command := origin.CommandOf(ctx)
 	for page, members := range a.pages {
 		if page < command.Progress() || slices.Equal(members, a.base.page(page)) {
 			delete(a.pages, page)
@@ -125,12 +130,6 @@ func (t *term) describeSites(ctx context.Context, last origin.Step, sites []flee
 		seen[site.Name] = true
 	}
 	return t.amend(ctx, last, func(a *amendment) error {
-		// Another change may have got in while this one waited for its turn.
-		if command := origin.CommandOf(ctx); command != nil && command.Progress() == 0 {
-			if err := command.CheckCurrent(ctx); err != nil {
-				return err
-			}
-		}
 		free := int32(len(a.base.members))
 		for _, site := range sites {
 			ap, known := a.base.byName[site.Name]

@@ -24,11 +24,11 @@ func (f *Forecasts) Of(name string) *float64 {
 	return &views
 }
 
-// ForecastSource gives the same Forecasts for as long as they stand, and nil if they can't be read.
+// ForecastSource gives the same Forecasts for as long as they stand, and nil if they are lost.
 type ForecastSource interface {
-	// Current has every change that was acknowledged before the call.
+	// Current has every change that was acknowledged before the call, or fails.
 	Current(ctx context.Context) (*Forecasts, error)
-	// Recent may be a moment behind, and needs no majority.
+	// Recent may be behind, and needs no majority.
 	Recent(ctx context.Context) *Forecasts
 }
 

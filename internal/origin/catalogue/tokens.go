@@ -31,12 +31,25 @@ type token struct {
 	Earlier map[string]time.Time `cbor:",omitempty"`
 	// A used token keeps its answer, in case that was lost on the way. It is of no use without the key.
 	PublicKey, Certificate []byte
+	// Used is the last token to be used, while later ones wait. Its answer may still be asked for.
+	Used *token `cbor:",omitempty"`
+}
+
+// lastUsed gives nil if none is known.
+func (t token) lastUsed() *token {
+	if t.Certificate != nil {
+		return &t
+	}
+	return t.Used
 }
 
 // expiries says when each of the subject's tokens expires, by its digest.
 func (t token) expiries() map[string]time.Time {
 	all := map[string]time.Time{t.Digest: t.Expires}
 	maps.Copy(all, t.Earlier)
+	if t.Used != nil {
+		all[t.Used.Digest] = time.Time{}
+	}
 	return all
 }
 
@@ -92,6 +105,7 @@ func (c *Catalogue) addTokens(ctx context.Context, step Step, request originapi.
 		key := trust.Identity{Role: request.Role, Name: name}.Subject()
 		next := token{Subject: originapi.Subject{Role: request.Role, Name: name}, Digest: tokens[i].Digest(), Expires: time.Now().Add(tokenLife)}
 		c.mu.RLock()
+		next.Used = c.tokens.rows[key].value.lastUsed()
 		if !request.Replace {
 			next.Earlier = c.tokens.rows[key].value.unused()
 		}
@@ -119,6 +133,9 @@ func (c *Catalogue) Enrol(ctx context.Context, authority *trust.Authority, enrol
 		record, unchanged := c.tokens.rows[key].value, c.tokens.unchanged(key)
 		now, sameSerial := c.now(), c.serials.unchanged(key)
 		c.mu.RUnlock()
+		if record.Used != nil && record.Used.Digest == digest {
+			record = *record.Used
+		}
 		switch {
 		case !known:
 			return wire.Errorf(http.StatusForbidden, "the enrolment token is unknown: it is mistyped, revoked or replaced, or its name has enrolled with another")
