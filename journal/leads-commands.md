@@ -11,3 +11,4 @@
 | A killed `credentials enrol` blocks its retry | [Already fixed](bug-lost-enrolment-answer-shuts-out-ap.md) |
 | A cross-site POST; control characters in `aps` | [Already fixed](bug-text-and-pages-reach-the-operator.md) |
 | Unknown routes' errors are not JSON | [Already fixed](bug-unknown-route-is-not-json.md) |
+| `TestAUselessTokenKeepsTheCredentialAndANewOneReplacesADamagedOne` failed once | A useless token was still pending when the credential was damaged, and its refusal didn't say that a new one is needed. It does now, and the test forces that order too |

@@ -81,7 +81,9 @@ func (e Enrolment) replace(ctx context.Context, cause error) (*trust.Credential,
 		return nil, fmt.Errorf("%w: enrolling needs a new --token, and the cluster's trust file in --trust", cause)
 	}
 	credential, err := e.enrol(ctx, nil, enrolPatience)
-	if err != nil {
+	if wire.Status(err) == http.StatusForbidden {
+		return nil, fmt.Errorf("%w, and enrolling failed, so it needs a new --token: %w", cause, err)
+	} else if err != nil {
 		return nil, fmt.Errorf("%w, and enrolling failed: %w", cause, err)
 	}
 	return credential, nil

@@ -205,6 +205,9 @@ func TestAUselessTokenKeepsTheCredentialAndANewOneReplacesADamagedOne(t *testing
 	err = c.enrolment(first).Run(t.Context(), c.serve)
 	require.ErrorContains(t, err, path)
 	require.ErrorContains(t, err, "needs a new --token")
+	_, err = trust.Apply(path, trust.NewToken()) // as is left by a stop before the origin has refused it
+	require.NoError(t, err)
+	require.ErrorContains(t, c.enrolment(first).Run(t.Context(), c.serve), "needs a new --token")
 	c.start(c.token("north"))
 	c.awaitReadiness(ready)
 }
