@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"io/fs"
+	"maps"
 	"net/http"
 	"os"
 	"path/filepath"
@@ -20,9 +21,18 @@ import (
 
 func (n *Node) revocationsPath() string { return filepath.Join(n.config.Dir, "revocations") }
 
+// outdatedPath names an empty file, for which a full disk has room. It is there while the saved list lacks a change.
+func (n *Node) outdatedPath() string { return n.revocationsPath() + ".outdated" }
+
+var errOutdated = errors.New("a later list could not be saved")
+
 // recallRevocations puts the saved list in force. The catalogue's word then replaces it.
 func (n *Node) recallRevocations() {
 	list, err := n.readRevocations()
+	_, unmarked := os.Stat(n.outdatedPath())
+	if unmarked == nil {
+		err = errOutdated
+	}
 	switch {
 	case err == nil:
 		n.guard.Revocations.Replace(list.Only)
@@ -99,5 +109,13 @@ func (n *Node) writeRevocations(list *trust.RevocationList) error {
 	if err != nil {
 		return err
 	}
-	return durable.WriteFile(n.revocationsPath(), encoded, 0o600)
+	err = durable.WriteFile(n.revocationsPath(), encoded, 0o600)
+	if err == nil {
+		return os.RemoveAll(n.outdatedPath())
+	}
+	saved, unreadable := n.readRevocations()
+	if unreadable == nil && maps.Equal(saved.Only, list.Only) {
+		return err
+	}
+	return errors.Join(err, os.WriteFile(n.outdatedPath(), nil, 0o600), durable.SyncDir(n.config.Dir))
 }

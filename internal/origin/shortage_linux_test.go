@@ -4,6 +4,7 @@ import (
 	"errors"
 	"net/http"
 	"os"
+	"path/filepath"
 	"syscall"
 	"testing"
 	"time"
@@ -131,12 +132,52 @@ func TestNodesOutlastALackOfDescriptors(t *testing.T) {
 	})
 }
 
+func TestARevocationThatCouldNotBeSavedOpensNoDoor(t *testing.T) {
+	netnstest.Run(t, func() {
+		c, disk := onOwnDisk(t, 1)
+		draft, objects := origintest.Draft("film", 1, 3, 2000)
+		c.Publish(draft, objects)
+		require.NoError(t, c.Operator.Revoke(t.Context(), originapi.Subject{Role: trust.RoleTablet, Name: "earlier"}))
+		awaitStored(c, 0, aim{files: "revocations", text: "earlier"})
+		obstacle := filepath.Join(string(disk), "revocations.new")
+		require.NoError(t, os.MkdirAll(filepath.Join(obstacle, "in the way"), 0o700))
+		require.NoError(t, c.Operator.Revoke(t.Context(), originapi.Subject{Role: trust.RoleTablet, Name: "stolen"}))
+		awaitOutdated := func(want bool) {
+			require.Eventually(t, func() bool {
+				_, err := os.Stat(filepath.Join(string(disk), "revocations.outdated"))
+				return want == (err == nil)
+			}, origintest.Patience, 10*time.Millisecond)
+		}
+		awaitOutdated(true)
+		restartFull := func() {
+			overrun(t, c, disk)
+			c.Stop(0)
+			c.Start(0)
+			overrun(t, c, disk)
+		}
+		read := func(who trust.Dialer) error {
+			_, err := c.Client(who, 0).Chunk(t.Context(), chunkOf(objects[0]))
+			return err
+		}
+		restartFull()
+		require.ErrorContains(t, read(c.Credential(trust.RoleTablet, "stolen")), "no credential can be checked")
+
+		require.NoError(t, os.RemoveAll(obstacle))
+		require.NoError(t, disk.SetFull(t.Context(), false))
+		c.AwaitReady(0)
+		awaitOutdated(false)
+		restartFull()
+		require.NoError(t, read(c.Authority.Bundle))
+	})
+}
+
 func TestAFullDiskOpensNoDoor(t *testing.T) {
 	netnstest.Run(t, func() {
 		c, disk := onOwnDisk(t, 1)
 		draft, objects := origintest.Draft("film", 1, 3, 2000)
 		c.Publish(draft, objects)
 		require.NoError(t, c.Operator.Revoke(t.Context(), originapi.Subject{Role: trust.RoleTablet, Name: "stolen"}))
+		awaitStored(c, 0, aim{files: "revocations", text: "stolen"})
 		overrun(t, c, disk)
 		c.Stop(0)
 		c.Start(0)
