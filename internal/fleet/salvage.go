@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"crypto/rand"
+	"errors"
 	"maps"
 	"net/http"
 	"slices"
@@ -155,6 +156,17 @@ func (t *term) adoptSave(marks title.Hash, save viewingSave) error {
 		}
 	}
 	settings := t.currentSettings()
+	replaced := append(slices.Collect(maps.Values(settings.Viewing)), settings.Meters)
 	settings.Viewing, settings.Meters = save.Months, marks
-	return t.saveSettings(settings)
+	err := t.saveSettings(settings)
+	if err != nil {
+		return err
+	}
+	used, _ := t.blobsInUse()
+	for _, digest := range replaced { // Those that are gone would fail backups until they were collected.
+		if !used[digest] && digest != (title.Hash{}) {
+			err = errors.Join(err, t.deleteBlob(digest))
+		}
+	}
+	return err
 }

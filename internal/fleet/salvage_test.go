@@ -71,6 +71,8 @@ func TestASalvageOfAnOlderSnapshotGoesOnFromTheLatestViewingTimeOnAnyDisk(t *tes
 	r.StartAll()
 	require.Equal(t, filmWatched(12), r.watchFilm(3))
 	require.Equal(t, filmWatched(16), r.watchFilm(4))
+	_, err = backup.Save(ctx, r.Operator, r.Authority.Bundle, t.TempDir())
+	require.NoError(t, err)
 }
 
 func TestASalvageOfAnOlderFolderGoesOnFromTheBucketsViewingTime(t *testing.T) {
