@@ -12,11 +12,11 @@ The leader keeps counts in memory for up to four minutes. It saved them after th
 
 ## Fix
 
-The node that makes a snapshot first has the leader save. If there is none, or it can't, the node logs that and goes on, since a backup is most wanted then.
+The node that makes a snapshot first has the leader save. If there is none, or it can't, the node goes on, since a backup is most wanted then. At first only its log said so. Now its answer does, and `backup` prints the cause. It still exits 0: no tablet has been told that this time is saved, so they all keep it.
 
 ## Test
 
-`TestABackupHasTheViewingTimeThatWasSentBeforeIt` in internal/fleet.
+`TestABackupHasTheViewingTimeThatWasSentBeforeIt` and `TestABackupSaysThatViewingTimeCouldNotBeSaved` in internal/fleet.
 
 ## Cost
 

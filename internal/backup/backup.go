@@ -40,6 +40,13 @@ type Snapshot struct {
 	LastEra uint32
 }
 
+// Answer is what an origin gives a backup.
+type Answer struct {
+	originapi.Snapshot
+	// Unsaved says why the snapshot may lack the latest viewing time, if it may.
+	Unsaved string `cbor:",omitempty"`
+}
+
 // folder is an open backup.
 type folder struct {
 	*fileutil.LockedFile
@@ -80,8 +87,7 @@ func Save(ctx context.Context, client *originapi.Client, bundle *trust.Bundle, d
 	if err != nil {
 		return saved, err
 	}
-	var lost *losses
-	saved.Snapshot, lost, err = to.fill(ctx, client, func(snapshot originapi.Snapshot) error {
+	answer, lost, err := to.fill(ctx, client, func(snapshot originapi.Snapshot) error {
 		err := checkFollows(earlier, snapshot)
 		if err != nil {
 			return fmt.Errorf("%s is the backup of another origin, and is left as it was: %w. Restore from it, or back up to a new folder", dir, err)
@@ -91,12 +97,16 @@ func Save(ctx context.Context, client *originapi.Client, bundle *trust.Bundle, d
 	if err != nil {
 		return saved, err
 	}
+	saved.Snapshot = answer.Snapshot
+	if answer.Unsaved != "" {
+		saved.Notes = []string{"this backup may lack the last minutes' viewing time, which no leader could save: " + answer.Unsaved}
+	}
 	lacking, err := lackingTitles(saved.Snapshot, earlier)
 	if err != nil {
 		return saved, err
 	}
 	if len(lacking) > 0 {
-		saved.Notes = []string{fullerNote(name, lacking)}
+		saved.Notes = append(saved.Notes, fullerNote(name, lacking))
 	}
 	err = WriteSnapshot(filepath.Join(dir, Latest), bundle, saved.Snapshot)
 	if err != nil {
@@ -110,20 +120,20 @@ func Save(ctx context.Context, client *originapi.Client, bundle *trust.Bundle, d
 }
 
 // fill copies the objects of an origin's snapshot. It takes a newer one if some have been purged meanwhile.
-func (f folder) fill(ctx context.Context, client *originapi.Client, accept func(originapi.Snapshot) error) (originapi.Snapshot, *losses, error) {
+func (f folder) fill(ctx context.Context, client *originapi.Client, accept func(originapi.Snapshot) error) (Answer, *losses, error) {
 	from := source{chunk: client.Chunk, manifest: client.Blob, blob: client.Blob, lacks: originLacks}
-	var copied originapi.Snapshot
+	var copied Answer
 	var lost *losses
 	for {
-		snapshot, err := fetchSnapshot(ctx, client)
+		answer, err := fetchSnapshot(ctx, client)
 		if err == nil {
-			err = accept(snapshot)
+			err = accept(answer.Snapshot)
 		}
-		if err != nil || lost != nil && lost.allIn(snapshot) {
+		if err != nil || lost != nil && lost.allIn(answer.Snapshot) {
 			return copied, lost, err
 		}
-		copied = snapshot
-		lost, err = from.copyAll(ctx, snapshot, f.titles, f.blobs)
+		copied = answer
+		lost, err = from.copyAll(ctx, answer.Snapshot, f.titles, f.blobs)
 		if droppedSince(ctx, client, err) {
 			lost = nil
 			continue
@@ -145,7 +155,7 @@ func droppedSince(ctx context.Context, client *originapi.Client, copyErr error) 
 	return err == nil && !slices.Contains(now.Manifests, failed.root) && !slices.Contains(now.Blobs, failed.root)
 }
 
-func fetchSnapshot(ctx context.Context, client *originapi.Client) (snapshot originapi.Snapshot, err error) {
+func fetchSnapshot(ctx context.Context, client *originapi.Client) (snapshot Answer, err error) {
 	const wait = time.Minute // A node lists all of etcd's keys before it can show progress.
 	answer, err := client.Do(ctx, originapi.Request{Method: http.MethodGet, Path: originapi.PathBackup, Wait: wait})
 	if err != nil {

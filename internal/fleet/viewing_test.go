@@ -1,6 +1,8 @@
 package fleet_test
 
 import (
+	"net/http"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -11,6 +13,8 @@ import (
 	"velmora.example/roadside.git/internal/fleet"
 	"velmora.example/roadside.git/internal/fleetapi"
 	"velmora.example/roadside.git/internal/origin"
+	"velmora.example/roadside.git/internal/origin/origintest"
+	"velmora.example/roadside.git/internal/originapi"
 	"velmora.example/roadside.git/internal/trust"
 	"velmora.example/roadside.git/internal/viewing"
 )
@@ -73,4 +77,38 @@ func TestViewingTimeOutlastsALeaderThatKnowsNone(t *testing.T) {
 	r.requireHarbourWatchedOnce()
 	r.claimHarbour()
 	r.requireHarbourWatchedOnce()
+}
+
+func TestABackupSaysThatViewingTimeCouldNotBeSaved(t *testing.T) {
+	t.Parallel()
+	r := &rig{t: t, Cluster: origintest.New(t, 3)}
+	var refused atomic.Bool
+	for i := range r.Configs {
+		r.Configs[i].Mount = fleet.Config{}.Mount
+		r.Configs[i].WrapHandler = func(next http.Handler) http.Handler {
+			return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+				if r.URL.Path == "/peer/v1/viewing/save" {
+					refused.Store(true)
+					panic(http.ErrAbortHandler)
+				}
+				next.ServeHTTP(w, r)
+			})
+		}
+	}
+	r.StartAll()
+	r.claimHarbour()
+	patient := func(node int) *originapi.Client {
+		client := originapi.New(r.Addresses[node:node+1], r.Credential(trust.RoleOperator, "ana"), originapi.Options{Patience: origintest.Patience})
+		t.Cleanup(client.Close)
+		return client
+	}
+	var saved backup.Snapshot
+	for node := 0; !refused.Load(); node++ { // The leader asks nobody.
+		require.Less(t, node, 100)
+		var err error
+		saved, err = backup.Save(t.Context(), patient(node%3), r.Authority.Bundle, t.TempDir())
+		require.NoError(t, err)
+	}
+	require.Len(t, saved.Notes, 1)
+	require.Contains(t, saved.Notes[0], "viewing time")
 }

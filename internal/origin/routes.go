@@ -8,6 +8,7 @@ import (
 	"strconv"
 	"time"
 
+	"velmora.example/roadside.git/internal/backup"
 	"velmora.example/roadside.git/internal/blob"
 	"velmora.example/roadside.git/internal/chunk"
 	"velmora.example/roadside.git/internal/origin/catalogue"
@@ -103,18 +104,19 @@ func (s *service) operatorRoutes() map[string]wire.Handler {
 	}
 }
 
-// backUp does without what the mounted part can't save, since a backup is most wanted when something is wrong.
-func (s *service) backUp(r *http.Request) (originapi.Snapshot, error) {
+// backUp does without what the mounted part can't save, and says so, since a backup is most wanted when something is wrong.
+func (s *service) backUp(r *http.Request) (answer backup.Answer, err error) {
 	if s.lent.BeforeBackup != nil {
 		const saveWait = 10 * time.Second
 		ctx, cancel := context.WithTimeout(r.Context(), saveWait)
 		defer cancel()
 		err := s.lent.BeforeBackup(ctx)
 		if err != nil {
-			s.config.Log.Warn("the backup may lack the last minutes' viewing time", "error", err)
+			answer.Unsaved = err.Error()
 		}
 	}
-	return s.snapshot(r)
+	answer.Snapshot, err = s.snapshot(r)
+	return answer, err
 }
 
 // operatorsOnly brings the mirror up to date between two checks of the caller. So a revocation
