@@ -33,6 +33,9 @@ type feed struct {
 	waiting map[int32]int // calls under way, by chunk
 	// outwaited counts the answers to a player that skips, by chunk, also between their calls.
 	outwaited map[int32]int
+	// outwaitedAt is when such a player last got a chunk, and inTurn is the one after the last that it asked for.
+	outwaitedAt time.Time
+	inTurn      int32
 	// handed has the rung of each chunk that the player has had, so that a second read gives the same.
 	handed map[int32]int
 	// following is the chunk after the last that the player has had.

@@ -13,6 +13,7 @@ import (
 
 // ffmpeg, and so mpv, leaves out a chunk that fails and goes on with the next, whatever the failure. So it waits
 // for up to ffmpegTimeout. If its chunk can't come, or hasn't by then, it is given nothing later, and the film ends there.
+// It asks for each chunk in turn as it goes, so only a passenger's seek passes one over.
 
 // firstRetry is the pause after a chunk has failed for a while, as on a full disk. It doubles, since each try fetches the chunk.
 const firstRetry = 250 * time.Millisecond
@@ -28,20 +29,12 @@ type gap struct {
 
 // outwait gives a chunk to a player that skips. It fails only if waiting can't help, or has not.
 func (w *reply) outwait(f *feed, index int32) (b []byte, part fetch.Part, err error) {
-	t, p, asked := f.view.tablet, f.paceFor(w.playerChooses), time.Now()
+	t, p := f.view.tablet, f.paceFor(w.playerChooses)
 	p.skips = true
 	whole, cancel := context.WithTimeout(w.request.Context(), t.ffmpegTimeout)
 	defer cancel()
 	release := f.holdPlace(index)
-	defer func() {
-		// A player that hangs up soon is seeking. One that has waited long has run out of patience, and would skip.
-		seeks := w.request.Context().Err() != nil && time.Since(asked) < t.chunkTimeout
-		if seeks || errors.Is(err, ErrClosed) {
-			release(nil)
-		} else {
-			release(err)
-		}
-	}()
+	defer func() { release(err, w.request.Context().Err() != nil) }()
 	for retry := firstRetry; ; {
 		ctx, cancel := context.WithTimeout(whole, t.chunkTimeout)
 		b, part, err = f.play(ctx, index, p)
@@ -60,15 +53,21 @@ func (w *reply) outwait(f *feed, index int32) (b []byte, part fetch.Part, err er
 }
 
 // holdPlace keeps the request for the next chunk from getting in between two tries, or before a failure is a gap.
-func (f *feed) holdPlace(index int32) (release func(failure error)) {
-	t := f.view.tablet
+func (f *feed) holdPlace(index int32) (release func(failure error, hungUp bool)) {
+	t, asked := f.view.tablet, time.Now()
 	t.mu.Lock()
 	defer t.mu.Unlock()
 	f.outwaited[index]++
-	return func(failure error) {
+	return func(failure error, hungUp bool) {
 		t.mu.Lock()
 		defer t.mu.Unlock()
-		if failure != nil {
+		// A player that hangs up soon is seeking. One that has waited long has run out of patience, and would skip.
+		// It waits for one chunk at a time, and carries a seek out only between two.
+		seeks := hungUp && min(time.Since(asked), time.Since(f.outwaitedAt)) < t.chunkTimeout
+		switch {
+		case failure == nil:
+			f.outwaitedAt = time.Now()
+		case !seeks && !errors.Is(failure, ErrClosed):
 			f.noteGap(index, failure)
 		}
 		f.outwaited[index]--
@@ -77,6 +76,18 @@ func (f *feed) holdPlace(index int32) (release func(failure error)) {
 		}
 		f.view.changed.raise()
 	}
+}
+
+// noteAsked forgets the gap if the player has sought forward. It comes before the answer's header, which the player
+// awaits before it asks for more.
+func (f *feed) noteAsked(index int32) {
+	t := f.view.tablet
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	if f.inTurn > 0 && index > f.inTurn {
+		f.view.gap = nil
+	}
+	f.inTurn = index + 1
 }
 
 // isShutOut reports a tablet whose credential is refused, with no cellular by which the origin could say otherwise.

@@ -9,6 +9,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"velmora.example/roadside.git/internal/apapi"
 	"velmora.example/roadside.git/internal/experience"
 	"velmora.example/roadside.git/internal/wire"
 )
@@ -96,4 +97,45 @@ func TestAPlayerThatRunsOutOfPatienceIsGivenNothingLater(t *testing.T) {
 	giveUp()
 	_, err := io.ReadAll(next)
 	require.ErrorIs(t, err, io.ErrUnexpectedEOF)
+}
+
+// mpv asks for two chunks at once, and hangs up on the second for a seek only once the first has come.
+func TestASeekThatHadToWaitForTheChunkBeforeIsNoGap(t *testing.T) {
+	w := newWorld(t)
+	w.ladder(3, 0.2)
+	a := w.ap(&fakeAP{send: func(rw http.ResponseWriter, r *http.Request, ask apapi.Ask, rest []byte) {
+		if ask.Request.Chunk.Index == 1 {
+			<-r.Context().Done()
+			return
+		}
+		_, _ = rw.Write(rest)
+	}})
+	r := w.rider().goTo(a)
+	r.chunkTimeout = time.Second
+	urls := r.chunkURLs()
+	r.goTo(nil)
+	first := w.openAsFFmpeg(r.limit(), urls[0])
+	wanted, seek := context.WithCancel(r.limit())
+	w.openAsFFmpeg(wanted, urls[1])
+	r.until(func() bool { return r.reporter.total[experience.Failures] >= 2 })
+	var f *feed
+	r.locked(func() { f = r.streams[0].feed })
+	r.goTo(a).until(func() bool { return f.outwaited[0] == 0 })
+	seek()
+	r.until(func() bool { return f.outwaited[1] == 0 })
+	_, err := io.ReadAll(first)
+	require.NoError(t, err)
+	require.NoError(t, w.call(http.MethodGet, urls[2], "", asFFmpeg...).err)
+}
+
+func TestAPlayerMaySeekOverAGap(t *testing.T) {
+	w := newWorld(t)
+	film := w.ladder(6, 0.2)
+	for _, track := range film.Manifest.Tracks {
+		delete(w.blobs, track.Chunks[1].Hash)
+	}
+	urls := w.rider(withCellular(w)).chunkURLs()
+	for _, index := range []int{0, 1, 2, 4, 5} {
+		require.Equal(t, index == 1 || index == 2, w.call(http.MethodGet, urls[index], "", asFFmpeg...).err != nil, index)
+	}
 }

@@ -69,7 +69,7 @@ func unavailable(w http.ResponseWriter, err error) error {
 	if isRefusal(err) {
 		cause = causeTablet
 	}
-	if errors.Is(err, ErrCellularCap) {
+	if errors.Is(err, ErrCellularCap) && errors.Is(err, errNoAccessPoint) {
 		cause = causeCap
 	}
 	w.Header().Set(causeHeader, cause)

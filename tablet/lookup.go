@@ -151,7 +151,7 @@ func byRadio[T any](ctx context.Context, t *Tablet, call func(context.Context, w
 	defer t.mu.Unlock()
 	for t.radio == nil {
 		if err := t.await(ctx, &t.joined); err != nil {
-			return answer, cmp.Or(t.refusalByAP(), errors.New("no access point is in range"))
+			return answer, cmp.Or(t.refusalByAP(), errNoAccessPoint)
 		}
 	}
 	r := t.radio

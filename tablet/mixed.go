@@ -31,7 +31,7 @@ func canFollow(player *http.Request, mixed *mix.Title) bool {
 // play the largest whatever the link.
 func shownTo(player *http.Request, mixed *mix.Title) *mix.Title {
 	if isFFmpeg(player) {
-		return mixed.Largest()
+		return mixed.LargestOfEachLanguage()
 	}
 	return mixed
 }

@@ -16,6 +16,7 @@ import (
 	"velmora.example/roadside.git/internal/browsertest"
 	"velmora.example/roadside.git/internal/experience"
 	"velmora.example/roadside.git/internal/publish"
+	"velmora.example/roadside.git/internal/wire"
 )
 
 const (
@@ -85,6 +86,46 @@ func TestSubtitlesAppearWheneverTheyAreChosenAndCarryOverFromAFilmThatEnded(t *t
 	s.WaitFor(`document.querySelector("#player").hidden`)
 	s.run(`location.hash = "play=next"`)
 	s.WaitFor(video + `.currentTime > 0 && ` + fmt.Sprintf(cueSeen, "in fr"))
+}
+
+func TestFullSubtitlesCarryOverToFullOnes(t *testing.T) {
+	s := takeSeat(t)
+	s.run(`import("/page/playback.js").then(({ indexOf }) => {
+		const tracks = [{ lang: "en", name: "en", forced: true }, { lang: "en", name: "en 2" }];
+		window.found = [indexOf("en/en", tracks), indexOf("en/en/forced", tracks.toReversed()), indexOf("en/en", tracks.slice(0, 1))].join();
+	})`)
+	s.WaitFor(`window.found !== undefined`)
+	require.Equal(t, "1,1,0", browsertest.Eval[string](s.Browser, `found`))
+}
+
+func TestThePageKeepsItsViewWhileAChunkCantBeHad(t *testing.T) {
+	s := takeSeat(t)
+	tablet := s.r.Handler()
+	var refusing atomic.Bool
+	var begun atomic.Int32
+	gate := wire.Handler(func(w http.ResponseWriter, r *http.Request) error {
+		if strings.HasPrefix(r.URL.Path, "/titles/") {
+			begun.Add(1)
+		}
+		if refusing.Load() && strings.HasSuffix(r.URL.Path, ".ts") {
+			return newReply(w, r, false).end(fmt.Errorf("%w, and %w", ErrCellularCap, errNoAccessPoint))
+		}
+		tablet.ServeHTTP(w, r)
+		return nil
+	})
+	s.site.handler.Store(s.r.closedToOtherSites(gate))
+	// The next film's player gives up at its first failure, and not after half a minute.
+	s.run(`Hls.DefaultConfig = { ...Hls.DefaultConfig, fragLoadPolicy: { default: { ...Hls.DefaultConfig.fragLoadPolicy.default, errorRetry: null } } };
+		const trigger = Hls.prototype.trigger;
+		Hls.prototype.trigger = function (event, data) { const done = trigger.call(this, event, data); window.gaveUp ||= data?.fatal; return done; };
+		` + video + `.addEventListener("emptied", () => window.emptied = true); location.hash = "play=next"`)
+	s.WaitFor(`window.emptied && ` + video + `.currentTime > 0`)
+	refusing.Store(true)
+	s.run(video + `.currentTime = 280`)
+	s.WaitFor(`window.gaveUp === true`)
+	refusing.Store(false)
+	s.WaitFor(video + `.currentTime > 280.5`)
+	require.EqualValues(t, 1, begun.Load())
 }
 
 func TestThePageIsPaidForWhatItShowsAndNotForItsBuffer(t *testing.T) {

@@ -2,6 +2,7 @@ package tablet
 
 import (
 	"context"
+	"errors"
 	"log/slog"
 	"net/http"
 	"strings"
@@ -67,6 +68,7 @@ func (w *reply) await(f *feed, index int32, wholeBody bool) ([]byte, fetch.Part,
 	}
 	switch {
 	case isFFmpeg(w.request):
+		f.noteAsked(index)
 		stop := w.keepFFmpeg(f, index, wholeBody) // It opens the next chunk before it reads the one in hand.
 		defer stop()
 	case isBrowser(w.request) && wholeBody && f.hasTimedOut(index):
@@ -193,7 +195,10 @@ func (w *reply) end(failure error) error {
 	default:
 		w.Header().Del("Content-Length")
 		w.Header().Del("Content-Range")
-		return wire.Errorf(http.StatusServiceUnavailable, "%v", failure)
+		if errors.Is(failure, errRefused) { // No cause fits a title that is gone.
+			return wire.Errorf(http.StatusServiceUnavailable, "%v", failure)
+		}
+		return unavailable(w, failure)
 	}
 	return nil
 }

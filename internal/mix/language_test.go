@@ -39,6 +39,7 @@ r1-.m3u8
 			require.Len(t, m.Ladders(), c.ladders)
 			obstacles := m.Findings[0].Obstacle + m.Findings[1].Obstacle
 			require.Equal(t, strings.Contains(c.declared, "Commentary"), strings.Contains(obstacles, "NAME"), obstacles)
+			require.Len(t, mix.New(m, m.Ladders()).LargestOfEachLanguage().Variants, c.ladders)
 			publish.DeclareLadder(m)
 			require.Len(t, mix.Ladders(m), c.ladders, "with findings that took them for one")
 		})

@@ -21,6 +21,9 @@ type Title struct {
 // Variant is a ladder's rungs under one playlist, largest first.
 type Variant struct {
 	rungs []*rung
+	// position is that among all of the title's variants.
+	position int
+	speech   speech
 	// restate says that the rungs differ in their init sections.
 	restate bool
 }
@@ -37,6 +40,7 @@ func New(m *title.Manifest, ladders []title.Ladder) *Title {
 		if v == nil {
 			return nil
 		}
+		v.position, v.speech = len(t.Variants), v.rungs[0].speech(t.top)
 		t.Variants = append(t.Variants, v)
 	}
 	return t
@@ -72,8 +76,17 @@ func (t *Title) MixesTS() bool {
 	})
 }
 
-// Largest gives the title with only the variant that has its largest rendition.
-func (t *Title) Largest() *Title { return &Title{Variants: t.Variants[:1], top: t.top} }
+// LargestOfEachLanguage gives the title without the variants that are only a smaller picture of another.
+func (t *Title) LargestOfEachLanguage() *Title {
+	largest, heard := &Title{top: t.top}, map[speech]bool{}
+	for _, v := range t.Variants {
+		if !heard[v.speech] {
+			heard[v.speech] = true
+			largest.Variants = append(largest.Variants, v)
+		}
+	}
+	return largest
+}
 
 // hasAngles reports an alternative picture that is no variant's own.
 func hasAngles(top *hls.Playlist) bool {

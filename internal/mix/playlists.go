@@ -31,9 +31,9 @@ func (t *Title) Top(query func(variant int) string) []byte {
 		lead, hasLead := leads[l.variant]
 		switch {
 		case l.isLead:
-			text[l.uriAt] = withQuery(l.uri, query(l.variant))
+			text[l.uriAt] = withQuery(l.uri, query(t.Variants[l.variant].position))
 		case hasLead && t.offer(offered, l):
-			text[l.tagAt], text[l.uriAt] = lead.withGroupsOf(l), withQuery(lead.uri, query(l.variant))
+			text[l.tagAt], text[l.uriAt] = lead.withGroupsOf(l), withQuery(lead.uri, query(t.Variants[l.variant].position))
 		default:
 			dropped[l.tagAt], dropped[l.uriAt] = true, true
 		}

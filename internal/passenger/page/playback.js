@@ -15,11 +15,15 @@ const stalledAfter = 6000;
 const seenAt = 0.97;
 
 // A choice is kept as "language/name", so that it carries over to a title with other names for its tracks.
-const keyOf = (track) => (track ? `${track.lang ?? ""}/${track.name}` : "");
+// Forced subtitles have only signs and foreign speech, so they and full ones stand in for each other last.
+const forcedMark = "/forced";
+const keyOf = (track) => (track ? `${track.lang ?? ""}/${track.name}${track.forced ? forcedMark : ""}` : "");
 
-function indexOf(key, tracks) {
-  const same = tracks.findIndex((track) => keyOf(track) === key);
-  return same >= 0 ? same : tracks.findIndex((track) => track.lang && key.startsWith(`${track.lang}/`));
+export function indexOf(key, tracks) {
+  const inLanguage = (track) => track.lang && key.startsWith(`${track.lang}/`);
+  const ofKind = (track) => inLanguage(track) && Boolean(track.forced) === key.endsWith(forcedMark);
+  const found = [(track) => keyOf(track) === key, ofKind, inLanguage].map((fits) => tracks.findIndex(fits));
+  return found.find((index) => index >= 0) ?? -1;
 }
 
 export class Playback {
@@ -148,7 +152,7 @@ export class Playback {
     this.#hls = undefined;
   }
 
-  #recover({ fatal, type, details, response, frag }) {
+  #recover({ fatal, type, details, response, frag, networkDetails }) {
     const viewHasEnded = response?.code === 410;
     // After such a failure hls.js waits for the browser to get a network, and the tablet needs none.
     const awaitsNetwork = response?.code === 0 && !navigator.onLine;
@@ -157,7 +161,8 @@ export class Playback {
     // The page may not ask another server for a key.
     const keyIsElsewhere = details === Hls.ErrorDetails.KEY_LOAD_ERROR && !frag?.decryptdata?.uri.startsWith(`${location.origin}/`);
     const ofNetwork = type === Hls.ErrorTypes.NETWORK_ERROR && !keyIsElsewhere && !details.includes("Parsing");
-    if (ofNetwork && this.#started && !response?.code) {
+    const mayPass = !response?.code || ["connection", "cap"].includes(networkDetails?.getResponseHeader?.("Roadside-Cause"));
+    if (ofNetwork && this.#started && mayPass) {
       // The same view needs only an access point, where a new one needs the origin.
       setTimeout(() => hls === this.#hls && hls.startLoad(this.#video.currentTime), retryAfter);
       return;

@@ -49,7 +49,9 @@ function ownName(language) {
 }
 
 // A track goes by its language. Its publisher's name for it is added where that alone is not clear.
-export function trackName(track, tracks) {
+export const trackName = (track, tracks) => plainName(track, tracks) + (track.forced ? ", signs only" : "");
+
+function plainName(track, tracks) {
   const language = ownName(track.lang);
   if (!language) return track.name;
   const shared = tracks.some((other) => other !== track && other.lang === track.lang);
