@@ -5,7 +5,6 @@ The README lists all open bugs. These were shown on real processes by independen
 | bug | steps | cause |
 | --- | --- | --- |
 | A rollback empties an added site | Add a site, release more titles than the catalogue had, and roll back to the first plan | `withLeftOut` in internal/plan drops every cut of a band that the earlier table lacks. `absentFromRollback` in internal/rollout does not list the site, so no plan follows |
-| A repeated `revoke` says that the name is unknown | Lose its first answer | The receipt of its last step keeps no answer |
 | A restore onto a used outside etcd | Restore without deleting `roadside/` | Replacing the keys by itself was left, since a trial restore would then destroy a live cluster |
 | Mending a video that another encoder cut makes a new version | Cut a video with an earlier release or another build of ffmpeg, damage a chunk on a lone node, and publish the video again | The lost bytes can't be made again. See bug-video-mend-makes-new-version.md |
 

@@ -116,8 +116,9 @@ func TestALongListThatResumesUndoesNoChangeSince(t *testing.T) {
 	require.Equal(t, fleetapi.HealthRetired, aps[last].Health)
 }
 
-func TestALongPlanOfAnEarlierLeaderIsAskedForOnce(t *testing.T) {
-	t.Parallel()
+// withEarlierLeader gives the leader, which says nothing while it plans, and a follower. Replan gets its mark at one
+// node and asks another, and counts the plans that are made.
+func withEarlierLeader(t *testing.T) (leader, follower int, replan func(markedAt, asked int) int32) {
 	const wait = 3 * time.Second
 	r := &rig{t: t, Cluster: origintest.New(t, 3)}
 	var earlier, plans atomic.Int32
@@ -143,14 +144,25 @@ func TestALongPlanOfAnEarlierLeaderIsAskedForOnce(t *testing.T) {
 	r.client = fleetapi.NewClient(r.Operator)
 	status := r.await(func(s *fleetapi.Status) bool { return leaderOf(s) >= 0 })
 	earlier.Store(int32(leaderOf(&status)))
-	for _, node := range []int{leaderOf(&status), (leaderOf(&status) + 1) % 3} {
-		client := originapi.New([]string{r.Addresses[node], r.Addresses[node]}, r.Credential(trust.RoleOperator, fmt.Sprint("ana", node)), originapi.Options{Patience: origintest.Patience})
-		defer client.Close()
-		ctx, err := client.Marked(t.Context())
+	ana := r.Credential(trust.RoleOperator, "ana")
+	clientOf := func(node int) *originapi.Client {
+		client := originapi.New([]string{r.Addresses[node], r.Addresses[node]}, ana, originapi.Options{Patience: origintest.Patience})
+		t.Cleanup(client.Close)
+		return client
+	}
+	return leaderOf(&status), (leaderOf(&status) + 1) % 3, func(markedAt, asked int) int32 {
+		ctx, err := clientOf(markedAt).Marked(t.Context())
 		require.NoError(t, err)
-		answer, err := client.Do(ctx, originapi.Request{Method: http.MethodPost, Path: fleetapi.PathReplan, Lengthy: true, Wait: wait, Body: net.Buffers{[]byte("{}")}})
+		answer, err := clientOf(asked).Do(ctx, originapi.Request{Method: http.MethodPost, Path: fleetapi.PathReplan, Lengthy: true, Wait: wait, Body: net.Buffers{[]byte("{}")}})
 		require.NoError(t, err)
 		require.NoError(t, answer.Body.Close())
-		require.EqualValues(t, 1, plans.Swap(0))
+		return plans.Swap(0)
 	}
+}
+
+func TestALongPlanOfAnEarlierLeaderIsAskedForOnce(t *testing.T) {
+	t.Parallel()
+	leader, follower, replan := withEarlierLeader(t)
+	require.EqualValues(t, 1, replan(leader, leader))
+	require.EqualValues(t, 1, replan(follower, follower))
 }

@@ -4,6 +4,7 @@ import (
 	"context"
 	"encoding/json"
 	"fmt"
+	"net"
 	"net/http"
 	"sync"
 	"sync/atomic"
@@ -172,6 +173,23 @@ func TestRevokingAnUnknownNameSaysSo(t *testing.T) {
 		known, err := c.Operator.RevokeKnown(t.Context(), originapi.Subject{Role: trust.RoleTablet, Name: name})
 		require.NoError(t, err)
 		require.Equal(t, want, known, name)
+	}
+}
+
+func TestARepeatedRevocationGetsTheFirstAnswer(t *testing.T) {
+	t.Parallel()
+	c := origintest.Start(t, 1, nil)
+	_, err := c.Operator.Tokens(t.Context(), trust.RoleTablet, []string{"bus-17"})
+	require.NoError(t, err)
+	for range 2 {
+		answer, err := c.Operator.Do(t.Context(), originapi.Request{ //nolint:bodyclose // Decode closes it.
+			Method: http.MethodPost, Path: originapi.PathRevoke, Header: http.Header{originapi.HeaderCommand: {"once"}},
+			Body: net.Buffers{[]byte(`{"role":"tablet","name":"bus-17"}`)},
+		})
+		require.NoError(t, err)
+		var revoked originapi.Revoked
+		require.NoError(t, wire.JSON.Decode(answer, 1000, &revoked))
+		require.False(t, revoked.Unknown)
 	}
 }
 

@@ -97,8 +97,7 @@ func (s *service) operatorRoutes() map[string]wire.Handler {
 			return s.IssueTokens(r.Context(), t)
 		}),
 		"POST " + originapi.PathRevoke: command(s, smallBytes, func(r *http.Request, subject originapi.Subject) (originapi.Revoked, error) {
-			answer := originapi.Revoked{Subject: subject, Unknown: !s.catalogue.Knows(s.config.Authority, subject)}
-			return answer, s.Revoke(r.Context(), subject)
+			return s.catalogue.RevokeOne(r.Context(), s.config.Authority, subject)
 		}),
 		"GET " + originapi.PathBackup: wire.Query(wire.CBOR, s.backUp),
 	}

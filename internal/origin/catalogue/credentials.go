@@ -41,12 +41,22 @@ func (c *Catalogue) writeAll(ctx context.Context, conditions []clientv3.Cmp, ops
 
 // Revoke ends the credentials and tokens of subjects, each in one step.
 func (c *Catalogue) Revoke(ctx context.Context, authority *trust.Authority, subjects ...originapi.Subject) error {
+	return c.revoke(ctx, authority, subjects, nil)
+}
+
+// RevokeOne also says whether the subject was known. That is kept for repeats, since revoking removes its token.
+func (c *Catalogue) RevokeOne(ctx context.Context, authority *trust.Authority, subject originapi.Subject) (originapi.Revoked, error) {
+	answer := originapi.Revoked{Subject: subject, Unknown: !c.knows(authority, subject)}
+	return answer, c.revoke(ctx, authority, []originapi.Subject{subject}, answer)
+}
+
+func (c *Catalogue) revoke(ctx context.Context, authority *trust.Authority, subjects []originapi.Subject, answer any) error {
 	for i := CommandOf(ctx).Progress(); i < len(subjects); i++ {
 		key, err := subjectKey(subjects[i])
 		if err != nil {
 			return err
 		}
-		step := Step{Progress: i + 1, Last: i+1 == len(subjects)}
+		step := Step{Progress: i + 1, Last: i+1 == len(subjects), Answer: answer}
 		err = c.Update(ctx, func() error {
 			c.mu.RLock()
 			ended, unchanged := c.end(authority, key, "", c.now()), c.serials.unchanged(key)
@@ -60,8 +70,8 @@ func (c *Catalogue) Revoke(ctx context.Context, authority *trust.Authority, subj
 	return c.Sync(ctx)
 }
 
-// Knows reports whether there is any trace of a subject's credential or token.
-func (c *Catalogue) Knows(authority *trust.Authority, subject originapi.Subject) bool {
+// knows reports whether there is any trace of a subject's credential or token.
+func (c *Catalogue) knows(authority *trust.Authority, subject originapi.Subject) bool {
 	key := trust.Identity{Role: subject.Role, Name: subject.Name}.Subject()
 	c.mu.RLock()
 	defer c.mu.RUnlock()
