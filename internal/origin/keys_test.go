@@ -112,3 +112,35 @@ func TestANodeWithNoKeysOnRecordRefusesThoseThatDidNotSealItsRevocations(t *test
 	c.Start(0)
 	c.AwaitReady(0)
 }
+
+func TestANodeWithOldOrForeignKeysNamesThem(t *testing.T) {
+	t.Parallel()
+	dir := t.TempDir()
+	first, err := trust.Init(dir)
+	require.NoError(t, err)
+	foreign, err := trust.NewAuthority()
+	require.NoError(t, err)
+	wrong := []*trust.Authority{first, advanced(t, dir), foreign} // The second accepts the others, which don't accept it.
+	advanced(t, dir)
+	c := origintest.New(t, 3)
+	c.Authority = advanced(t, dir)
+	for node := range c.Configs {
+		c.Configs[node].Authority = c.Authority
+	}
+	c.StartAll()
+	operator := c.Client(c.Credential(trust.RoleOperator, "desk"), 0)
+	for _, keys := range wrong {
+		c.Stop(2)
+		c.Configs[2].Authority = keys
+		c.Start(2)
+		awaitProblem(c, 2, "don't match those of [origin1 origin2]: give every node this cluster's latest origin.pem")
+		require.NotContains(t, c.Ready(2).Error(), "waiting for")
+		nodes, err := operator.Nodes(t.Context())
+		require.NoError(t, err)
+		require.Contains(t, nodes[2].Problem, "its keys don't match")
+	}
+	c.Stop(2)
+	c.Configs[2].Authority = c.Authority
+	c.Start(2)
+	c.AwaitReady(2)
+}

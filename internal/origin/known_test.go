@@ -5,7 +5,6 @@ import (
 	"net/http"
 	"os"
 	"path/filepath"
-	"regexp"
 	"testing"
 	"time"
 
@@ -18,7 +17,6 @@ import (
 	"velmora.example/roadside.git/internal/origin/origintest"
 	"velmora.example/roadside.git/internal/originapi"
 	"velmora.example/roadside.git/internal/title"
-	"velmora.example/roadside.git/internal/trust"
 	"velmora.example/roadside.git/internal/wire"
 )
 
@@ -49,31 +47,6 @@ func TestKnownIssueTheThirdCannotReplaceAPartner(t *testing.T) {
 	awaitProblem(c, 0, "waiting for [origin2], to end the pair")
 	ready := happens(func() bool { return c.Ready(0) == nil })
 	known.Bug(t, ready, "two sound nodes of three take no writes: %v", c.Ready(0))
-}
-
-func TestKnownIssueANodeWithOldKeysBlamesItsPeers(t *testing.T) {
-	t.Parallel()
-	dir := t.TempDir()
-	old, err := trust.Init(dir)
-	require.NoError(t, err)
-	advanced(t, dir)
-	c := origintest.New(t, 3)
-	c.Authority = advanced(t, dir)
-	for node := range c.Configs {
-		c.Configs[node].Authority = c.Authority
-	}
-	c.StartAll()
-	c.Stop(2)
-	c.Configs[2].Authority = old
-	c.Start(2)
-	awaitProblem(c, 2, "waiting for")
-	keys := regexp.MustCompile(`\bkeys?\b|origin\.pem`)
-	named := happens(func() bool {
-		err := c.Ready(2)
-		require.Error(t, err)
-		return keys.MatchString(err.Error())
-	})
-	known.Bug(t, named, "a node whose keys are two steps old says: %v", c.Ready(2))
 }
 
 func TestKnownIssueARestoreOntoAUsedOutsideEtcdServesTheOldCatalogue(t *testing.T) {

@@ -34,6 +34,7 @@ type Node struct {
 	config     Config
 	credential *trust.Credential
 	group      peer.Group
+	keyMatch   keyMatch
 	guard      wire.Guard
 	gates      gates
 	metrics    *metrics
@@ -78,7 +79,8 @@ func (n *Node) open(ctx context.Context) (err error) {
 		return err
 	}
 	c.Log = c.Log.With("node", name)
-	n.group = peer.NewGroup(c.Peers, c.Number, &http.Client{Transport: wire.NewTransport(n.credential.OriginTLS(), wire.DialProbing)})
+	n.keyMatch.Transport = wire.NewTransport(n.credential.OriginTLS(), wire.DialProbing)
+	n.group = peer.NewGroup(c.Peers, c.Number, &http.Client{Transport: &n.keyMatch})
 	if n.stores, err = c.open(ctx); err != nil {
 		return err
 	}
@@ -217,7 +219,7 @@ func (n *Node) problem() string {
 	} else if n.member == nil {
 		return fmt.Sprintf("waiting for etcd at %v, and for origin1 to found the cluster", n.config.Etcd.Endpoints)
 	} else if problem := n.member.Problem(); problem != "" {
-		return problem
+		return n.withKeys(problem)
 	}
 	return "loading the catalogue"
 }
@@ -274,7 +276,7 @@ func (n *Node) Nodes(ctx context.Context) []originapi.Node {
 			if node == n.group.Self {
 				states[i] = n.state(ctx, replica.Operator)
 			} else if states[i], err = peer.Call[originapi.Node](ctx, n.group, node, pathState, nil); err != nil {
-				states[i] = originapi.Node{Name: node.Name, Address: originapi.HostPort(node.URL), Problem: "no answer"}
+				states[i] = originapi.Node{Name: node.Name, Address: originapi.HostPort(node.URL), Problem: n.silenceOf(node)}
 			}
 			return nil
 		})
