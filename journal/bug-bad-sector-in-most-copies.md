@@ -15,4 +15,4 @@ Before it says so, the site writes a free block, syncs it and reads it back. If 
 `TestADiskWithABadSectorInEveryCopyIsFilledAgain` in `internal/ap`.
 
 ## Cost
-One block and one sync a second while random copies fail. A disk that syncs writes and fails all reads for over a minute is filled again, since the page cache answers for that block.
+One block and one sync a second while random copies fail. The first form of this [read the block from memory](bug-probe-is-answered-from-memory.md).

@@ -31,6 +31,8 @@ type File interface {
 	// Sync makes every write that has returned durable. If it fails, those writes may be lost
 	// for good, even if a later Sync succeeds.
 	Sync() error
+	// Uncache has what is synced be read from the disk again, and not from memory.
+	Uncache()
 }
 
 // maxCalls bounds the reads and writes in progress, since each may tie up a thread.

@@ -40,6 +40,8 @@ func (f *memoryFile) Size() (int64, error) {
 
 func (f *memoryFile) Sync() error { return nil }
 
+func (f *memoryFile) Uncache() {}
+
 func (f *memoryFile) Close() error { return nil }
 
 func readFrom(data, p []byte, off int64) (int, error) {

@@ -195,6 +195,9 @@ func (f *modelFile) Sync() error {
 	return nil
 }
 
+// Uncache has nothing to do, since FailReads goes before any cache.
+func (f *modelFile) Uncache() {}
+
 func (f *modelFile) Size() (int64, error) {
 	f.model.mu.Lock()
 	defer f.model.mu.Unlock()

@@ -45,6 +45,8 @@ func (f *readOnlyFile) ReadAt(p []byte, off int64) (int, error) { return f.curre
 
 func (f *readOnlyFile) Size() (int64, error) { return f.current().Size() }
 
+func (f *readOnlyFile) Uncache() { f.current().Uncache() }
+
 func (f *readOnlyFile) WriteAt(p []byte, off int64) (int, error) {
 	err := f.reopen()
 	if err != nil {

@@ -7,7 +7,8 @@ import (
 )
 
 // Probe writes a free block, syncs it and reads it back. A disk that passes is there, however many of
-// its copies have a bad sector. The page cache may answer the read, but not the sync.
+// its copies have a bad sector. The read must not come from memory, or a disk that writes and for a
+// while reads nothing would pass, and lose its copies one by one.
 func (s *Store) Probe() error {
 	s.commitMu.Lock()
 	defer s.commitMu.Unlock()
@@ -26,7 +27,10 @@ func (s *Store) Probe() error {
 		s.failedSyncs++ // The failure is reported only once, and may have cost a written chunk.
 		return err
 	}
-	err = s.unlocked(func() error { return transfer(s.data.ReadAt, block, read, 0) })
+	err = s.unlocked(func() error {
+		s.data.Uncache()
+		return transfer(s.data.ReadAt, block, read, 0)
+	})
 	if err == nil && !bytes.Equal(read, written) {
 		return fmt.Errorf("%w: a block came back changed", ErrUnreadable)
 	}
