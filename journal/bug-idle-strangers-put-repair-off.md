@@ -9,10 +9,11 @@ Found by an independent test of the fleet on real processes, by a model.
 Each idle connection that a newcomer displaced counted as a host turned away, and ten hosts cast doubt on every silent site.
 
 ## Fix
-A connection that has sent no byte in a quarter of a second of listening is no access point's, and does not count.
+A connection that dawdles is no access point's, and does not count: one with no whole hello after a quarter of a second of listening, or no request 3 s after the answer to it.
+The first fix asked only for a byte, so an unfinished handshake still counted.
 
 ## Test
-`TestACallerThatHasSaidNothingIsNotNamedWhenItLosesItsPlace` in `internal/wire`.
+`TestACallerThatDawdlesBeforeItsRequestIsNotNamedWhenItLosesItsPlace` in `internal/wire`.
 
 ## Cost
-Two atomic operations for each read. Strangers who begin a handshake can't be told from an access point, and still put repair off by up to 5 minutes.
+An atomic operation for each read, write and request. Strangers who displace each other's handshakes within 3 s would displace a slow access point's too, so that still counts as the origin's fault, for up to 5 minutes.

@@ -47,9 +47,10 @@ type conn struct {
 	turn atomic.Pointer[Gate]
 	// noAP is set once a request has shown that the caller is no access point.
 	noAP atomic.Bool
-	// listening is when the server first waited for a byte, and spoke is set once one has come.
-	listening atomic.Pointer[time.Time]
-	spoke     atomic.Bool
+	// listening is when the server first waited for a byte, and answered when it first wrote one.
+	listening, answered atomic.Pointer[time.Time]
+	// greeted is set once its whole hello waits at a gate, and asked once a request has.
+	greeted, asked atomic.Bool
 
 	mu        sync.Mutex
 	requests  int
@@ -95,6 +96,7 @@ func (l Limits) gateHandshakes(config *tls.Config) *tls.Config {
 	config = config.Clone()
 	config.GetConfigForClient = func(hello *tls.ClientHelloInfo) (*tls.Config, error) {
 		c := hello.Conn.(*conn) //nolint:forcetypeassert // The listener makes no other.
+		c.greeted.Store(true)
 		gate := l.Handshakes(hello)
 		err := gate.Queue(hello.Context())
 		if err != nil {
@@ -114,25 +116,31 @@ func (c *conn) endTurn() {
 	}
 }
 
-// mute reports whether the caller has had time for its first byte, and sent none. An access point sends its hello at once.
-func (c *conn) mute() bool {
-	since := c.listening.Load()
-	return !c.spoke.Load() && since != nil && time.Since(*since) >= briefWait
+// dawdles reports whether the caller has had time for its next step toward a request, and not taken it.
+// An access point sends its whole hello at once, and its request as soon as that is answered.
+func (c *conn) dawdles() bool {
+	over := func(since *time.Time, limit time.Duration) bool { return since != nil && time.Since(*since) >= limit }
+	switch {
+	case c.asked.Load():
+		return false
+	case c.greeted.Load() || c.answered.Load() != nil:
+		return over(c.answered.Load(), slowRoundTrip)
+	}
+	return over(c.listening.Load(), briefWait)
 }
 
 func (c *conn) Read(p []byte) (int, error) {
 	if c.listening.Load() == nil {
 		c.listening.Store(new(time.Now()))
 	}
-	n, err := c.Conn.Read(p)
-	if n > 0 {
-		c.spoke.Store(true)
-	}
-	return n, err
+	return c.Conn.Read(p)
 }
 
 func (c *conn) Write(p []byte) (int, error) {
 	c.endTurn()
+	if c.answered.Load() == nil {
+		c.answered.Store(new(time.Now()))
+	}
 	return c.Conn.Write(p)
 }
 

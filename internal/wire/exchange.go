@@ -18,6 +18,7 @@ func (l Limits) seatRequests(room *room, next http.Handler) http.Handler {
 	least := l.Memory / int64(l.Requests)
 	return Handler(func(w http.ResponseWriter, r *http.Request) error {
 		c := r.Context().Value(connKey{}).(*conn) //nolint:forcetypeassert // The listener makes no other.
+		c.asked.Store(true)
 		c.count(1)
 		defer c.count(-1)
 		caller, _ := trust.Peer(r.TLS)

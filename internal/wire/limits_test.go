@@ -314,16 +314,30 @@ func TestOnlyACallerThatMayBeAnAccessPointIsNamedWhenTurnedAway(t *testing.T) {
 	})
 }
 
-func TestACallerThatHasSaidNothingIsNotNamedWhenItLosesItsPlace(t *testing.T) {
-	limits, named := testLimits, make(chan string, 1)
-	limits.Connections = 1
-	limits.TurnedAway = func(host string) { named <- host }
-	withRig(t, limits, func(r *rig) {
-		r.dial("192.0.2.1", "h2")
-		time.Sleep(briefWait)
-		require.Equal(t, http.StatusOK, status(r.ask("192.0.2.2", "/", 0)))
-		require.Empty(t, named)
-	})
+func TestACallerThatDawdlesBeforeItsRequestIsNotNamedWhenItLosesItsPlace(t *testing.T) {
+	const handshakeRecord = 22
+	oneByte := func(c client) { _, _ = c.NetConn().Write([]byte{handshakeRecord}) }
+	handshake := func(c client) { _ = c.Handshake() }
+	for name, c := range map[string]struct {
+		say   func(client)
+		wait  time.Duration
+		named bool
+	}{
+		"it says nothing":          {say: func(client) {}, wait: briefWait},
+		"it sends part of a hello": {say: oneByte, wait: briefWait},
+		"it asks for nothing":      {say: handshake, wait: slowRoundTrip},
+		"it may be on a poor link": {say: handshake, wait: slowRoundTrip / 2, named: true},
+	} {
+		limits, named := testLimits, make(chan string, 1)
+		limits.Connections = 1
+		limits.TurnedAway = func(host string) { named <- host }
+		withRig(t, limits, func(r *rig) {
+			c.say(r.dial("192.0.2.1", "http/1.1"))
+			time.Sleep(c.wait)
+			require.Equal(t, http.StatusOK, status(r.ask("192.0.2.2", "/", 0)))
+			require.Equal(t, c.named, len(named) > 0, name)
+		})
+	}
 }
 
 func TestAServerIsFullOnlyWhenItRefusesAHostThatHasNoConnection(t *testing.T) {

@@ -11,6 +11,8 @@ const (
 	sampleSeats = 64
 	// briefWait is how long a client that is doing its best may keep the server waiting.
 	briefWait = 250 * time.Millisecond
+	// slowRoundTrip is how long one on a poor link may take to finish its handshake.
+	slowRoundTrip = 3 * time.Second
 )
 
 // A seat is one connection's or one request's part of a room.

@@ -139,7 +139,7 @@ func (l Limits) shedding(what string) func(*seat) {
 }
 
 func (l Limits) turnAway(c *conn) {
-	if l.TurnedAway != nil && !c.noAP.Load() && !c.mute() {
+	if l.TurnedAway != nil && !c.noAP.Load() && !c.dawdles() {
 		l.TurnedAway(c.seat.host)
 	}
 }
