@@ -12,12 +12,12 @@ Only the language in an MPEG-TS table was compared. That of an fMP4 init section
 
 ## Fix
 
-One function says what the manifest knows of the languages in a rendition's chunks. `publish` compares it, and the tablet splits each stored ladder by it, so published titles need nothing done.
+One function says what the manifest knows of the languages in a rendition's chunks. `publish` compares it, and the tablet and the planner split each stored ladder by it, so published titles need nothing done.
 
 ## Test
 
-`TestRungsInDifferentLanguagesAreNeverMixed` in internal/mix.
+`TestRungsInDifferentLanguagesAreNeverMixed` in internal/mix, and `TestRungsInTwoLanguagesThatWereFoundToBeALadderArePlannedApart` in internal/origin.
 
 ## Cost
 
-A tablet reads a title's playlists once more when it opens it. Rungs whose own sound is only named differently are no longer mixed. The planner places a ladder that was found earlier as one, until the title gets a new version.
+A tablet reads the openings of a title's playlists once more when it opens it, and so does an origin node when it first reads the manifest: 0.7 ms for four rungs in place of 0.14, on a busy machine. Whole playlists took 8 ms each. Rungs whose own sound is only named differently are no longer mixed.

@@ -1,6 +1,8 @@
 package mix
 
 import (
+	"bytes"
+	"regexp"
 	"slices"
 	"strings"
 
@@ -15,7 +17,7 @@ func Ladders(m *title.Manifest) (ladders []title.Ladder) {
 		positions := map[speech]int{}
 		for _, r := range found {
 			var spoken speech
-			media := m.Playlist(r.Playlist)
+			media := opening(m, top, r.Playlist)
 			if media != nil && len(found) > 1 {
 				spoken = readRung(m, r.Track, media).speech(top)
 			}
@@ -29,6 +31,24 @@ func Ladders(m *title.Manifest) (ladders []title.Ladder) {
 	}
 	return ladders
 }
+
+// opening gives a media playlist up to the first segment of its last init section, or nil. The rest says no
+// more of its languages, and would take an origin node minutes to parse for a whole catalogue.
+func opening(m *title.Manifest, top *hls.Playlist, name string) *hls.Playlist {
+	text, _ := m.Inline(hls.Range{Ref: hls.Ref{Path: name}, Size: hls.WholeFile})
+	end := max(bytes.LastIndex(text, []byte("#EXT-X-MAP")), 0)
+	uri := segmentLine.FindIndex(text[end:])
+	if uri == nil {
+		return m.Playlist(name)
+	}
+	p, err := hls.ParseUnder(top, name, slices.Concat(text[:end+uri[1]], []byte("\n#EXT-X-ENDLIST\n")))
+	if err != nil {
+		return m.Playlist(name)
+	}
+	return p
+}
+
+var segmentLine = regexp.MustCompile(`\n[ \t]*[^#\s][^\r\n]*`)
 
 // speech is all that the manifest says of what is spoken in a rendition's own chunks. It is only for comparing.
 // MPEG-TS may also name a language in each chunk, which is part of the chunk's coding.

@@ -11,6 +11,7 @@ import (
 
 	"velmora.example/roadside.git/internal/blob"
 	"velmora.example/roadside.git/internal/chunk"
+	"velmora.example/roadside.git/internal/mix"
 	"velmora.example/roadside.git/internal/originapi"
 	"velmora.example/roadside.git/internal/title"
 	"velmora.example/roadside.git/internal/wire"
@@ -51,7 +52,7 @@ func shapesOf(m *title.Manifest) (shapes []Track) {
 	if len(shapes) == 1 { // Its playlist need not be parsed.
 		return shapes
 	}
-	for _, ladder := range m.Ladders() {
+	for _, ladder := range mix.Ladders(m) {
 		for _, rung := range ladder {
 			shapes[rung.Track].Largest = ladder[0].Track
 		}

@@ -1,6 +1,7 @@
 package origin
 
 import (
+	"fmt"
 	"slices"
 	"testing"
 
@@ -23,6 +24,20 @@ func TestEachTrackNamesTheLargestOfItsLadder(t *testing.T) {
 
 	m.Findings[2].Lead = m.Findings[2].Track
 	require.Equal(t, 0, shapesOf(m)[0].Largest, "a tablet doesn't mix it, so it is planned by itself")
+}
+
+func TestRungsInTwoLanguagesThatWereFoundToBeALadderArePlannedApart(t *testing.T) {
+	p, err := publish.SyntheticLadder("film", 0, 3, []int{40, 20}, 4)
+	require.NoError(t, err)
+	m := p.Manifest
+	top := "#EXTM3U\n"
+	for i, language := range []string{"en", "pt"} {
+		top += fmt.Sprintf("#EXT-X-MEDIA:TYPE=AUDIO,GROUP-ID=%q,LANGUAGE=%[1]q,NAME=\"Sound\"\n", language)
+		top += fmt.Sprintf("#EXT-X-STREAM-INF:BANDWIDTH=1,AUDIO=%q\n%s\n", language, m.Tracks[i].Playlist)
+	}
+	m.File(m.Entry).Parts[0].Inline = []byte(top)
+	require.Len(t, m.Ladders(), 1)
+	require.Equal(t, 1, shapesOf(m)[1].Largest)
 }
 
 // BenchmarkShapesOfALadder is what a leader does for each title of its catalogue.
