@@ -160,15 +160,3 @@ was busy 79% of the time where a real one is 86%. The largest burst after a crow
 - Resuming TLS sessions. It would spare a drill's processors, but in a city few neighbours are asked twice.
 - Weighing the sample by how busy each uplink is, which the origin would have to be told.
 - Relay from spare chunks.
-
-## First copies on a quarter of the quiet sites
-`host` steps by four from lane to lane, so where four divides the number of quiet sites, the only whole copies of the smallest rung lie on a quarter of them. That is still so.
-
-| tried | spreads them | but |
-| --- | --- | --- |
-| a stride of one | yes | `TestFillingByLanesAgreesWithRealHolders` failed: the simulator took 7% longer than real holders, where 6% is allowed |
-| each round one site further on | yes | the last comparison of `TestALadderRarelyStallsWhereCellularIsAmple` failed: a loss of 0.0508 against 0.0476 |
-| the same, for the smallest rung alone | yes | it failed too: 0.0514 against 0.0498 |
-
-That comparison passes today by 0.0494 against 0.0498, and fails on two of the seeds 1 to 6. Their mean is 0.055 against 0.064 today, and 0.057 against 0.061 with the second change.
-The default tablet's mean loss is 0.150 and 0.151. So the change seems harmless, but the test would have to be replaced first.

@@ -98,9 +98,19 @@ func (r *relayPlan) cutOffs(l *lane) (cutOffs []int) {
 func (r *relayPlan) host(number, n int) int32 {
 	usual := r.sets * relayCopies
 	if n < usual {
-		return r.quiet[(number*usual+n)%len(r.quiet)]
+		// Where the stride shares a factor with the number of sites, each round begins one site further on.
+		rounds := gcd(usual, len(r.quiet))
+		shift := number / (len(r.quiet) / rounds) % rounds
+		return r.quiet[(number*usual+shift+n)%len(r.quiet)]
 	}
 	return r.quiet[uint64(draw.Seed(number).Item(n))%uint64(len(r.quiet))]
+}
+
+func gcd(a, b int) int {
+	for b != 0 {
+		a, b = b, a%b
+	}
+	return a
 }
 
 // relayLevel gives the lowest level that relay copies can reach, within their share of the disks.

@@ -21,3 +21,14 @@ func TestRelayCopiesGrowWithTheFleet(t *testing.T) {
 	require.Equal(t, 4, hosts(12_000))
 	require.Equal(t, 16, hosts(48_000))
 }
+
+func TestFirstRelayCopiesGoRoundAllQuietSites(t *testing.T) {
+	for sites := 1; sites <= 64; sites++ {
+		relays := newRelayPlan(nil, make([]float64, sites), slices.Repeat([]int64{200e9}, sites))
+		var hosts []int32
+		for lane := range relays.quiet {
+			hosts = append(hosts, relays.host(lane, 0))
+		}
+		require.ElementsMatch(t, relays.quiet, hosts)
+	}
+}

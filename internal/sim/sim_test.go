@@ -181,10 +181,30 @@ func TestALadderRarelyStallsWhereCellularIsAmple(t *testing.T) {
 	require.Less(t, ours.StallShare, 0.001)
 	require.Less(t, ours.ViewingLoss, 0.75*peer.ViewingLoss)
 
-	pinned := simulate(t, city, live, sim.Scatter, sim.Options{Tablet: tablets.Full, Rendition: new(0)})
-	alike := simulate(t, city, live, sim.Scatter, sim.Options{Tablet: tablets.Full, CellularBudget: pinned.CellularLoad})
-	require.Less(t, alike.CellularLoad, pinned.CellularLoad)
-	require.Less(t, alike.ViewingLoss, pinned.ViewingLoss)
+}
+
+// One city's two losses differ by less than any change of its plan moves them, so this adds up several.
+func TestALadderLosesLessThanItsLargestRungOnAsMuchCellular(t *testing.T) {
+	const cities = 6
+	var pinned, alike [cities]*sim.Result
+	ran := t.Run("cities", func(t *testing.T) {
+		for i := range uint64(cities) {
+			t.Run(strconv.FormatUint(i+1, 10), func(t *testing.T) {
+				t.Parallel()
+				city, live := street(t, func(c *citygen.Config) { *c = c.WithLadder(); c.Seed = i + 1 })
+				pinned[i] = simulate(t, city, live, sim.Scatter, sim.Options{Tablet: tablets.Full, Rendition: new(0)})
+				alike[i] = simulate(t, city, live, sim.Scatter, sim.Options{Tablet: tablets.Full, CellularBudget: pinned[i].CellularLoad})
+			})
+		}
+	})
+	require.True(t, ran)
+	var moreCellular, moreLoss float64
+	for i := range cities {
+		moreCellular += alike[i].CellularLoad - pinned[i].CellularLoad
+		moreLoss += alike[i].ViewingLoss - pinned[i].ViewingLoss
+	}
+	require.Negative(t, moreCellular)
+	require.Negative(t, moreLoss)
 }
 
 func TestNoViewBeginsWhileTheOriginIsDown(t *testing.T) {
