@@ -14,10 +14,7 @@ The checker took a verification from any earlier time.
 
 A verification from before the preparation stands only if the disk still had the copies afterwards.
 
-The first attempt counted from each placement's own proposal, and 3 of the fault simulation's 200 schedules (seeds 35, 100 and 115) then failed. A placement that supersedes a pending one
-takes over its reports of readiness, and in these a disk lost copies between its report and the second proposal. Having the leader wait for new reports cured the three, but under
-steady failures a release then never ended (`TestARolloutEndsUnderSteadyFailures`). So the leader is as it was, and the preparation counts from the first of such placements.
-That is less than the promise says, so the leader's part is an open bug, which the README lists. The lost copies are not offered, and are filled again.
+It counts from each placement's own proposal. With that, 3 of the fault simulation's 200 schedules failed, which was [the leader's fault](bug-superseding-activates-on-old-reports.md).
 
 ## Test
 

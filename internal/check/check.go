@@ -83,8 +83,8 @@ type Checker struct {
 	proposed map[history.Hash]*placement.Placement
 	active   map[placement.Number]*activation
 	aps      map[int32]*accessPoint
-	// proposedAt has when a successor of each number was first prepared. One that supersedes it carries that preparation on.
-	proposedAt map[placement.Number]float64
+	// proposedAt has when each placement was first prepared.
+	proposedAt map[history.Hash]float64
 	// usedAt has when a number was first served, if that was ahead of its activation's record.
 	usedAt map[placement.Number]float64
 	// addresses has the first event of each playback's address. It outlasts a tablet's restart.
@@ -104,7 +104,7 @@ func New(slack float64) *Checker {
 	c := &Checker{
 		slack: slack, tracks: map[chunk.TrackID]*track{}, titles: map[string]*title{}, proposed: map[history.Hash]*placement.Placement{},
 		active: map[placement.Number]*activation{}, aps: map[int32]*accessPoint{}, tablets: map[uint64]*tablet{},
-		proposedAt: map[placement.Number]float64{}, usedAt: map[placement.Number]float64{}, addresses: map[history.Hash]*history.Event{},
+		proposedAt: map[history.Hash]float64{}, usedAt: map[placement.Number]float64{}, addresses: map[history.Hash]*history.Event{},
 	}
 	for i := range c.report.Promises {
 		c.report.Promises[i].Promise = Promise(i + 1).String()

@@ -20,8 +20,8 @@ type activation struct {
 }
 
 func (c *Checker) propose(e *history.Event) {
-	if _, begun := c.proposedAt[e.Placement.Base]; !begun {
-		c.proposedAt[e.Placement.Base] = e.At
+	if _, begun := c.proposedAt[e.Digest]; !begun {
+		c.proposedAt[e.Digest] = e.At
 	}
 	c.proposed[e.Digest] = e.Placement
 }
@@ -98,7 +98,7 @@ func (c *Checker) complete(e *history.Event, p *placement.Placement) {
 		if p.Unconfirmed[ap] {
 			continue
 		}
-		if !c.wasReady(entry(c.aps, int32(ap)), share, c.proposedAt[p.Base], at) {
+		if !c.wasReady(entry(c.aps, int32(ap)), share, c.proposedAt[e.Digest], at) {
 			unready, example = unready+1, ap
 		}
 	}

@@ -65,7 +65,7 @@ type homecoming struct {
 	*start
 	// heirs has, for each older table, the republished tracks that it lacks.
 	heirs map[placement.Digest]func() *inheritance
-	// end gives the table that the active chain ends with, and its lanes.
+	// end gives the active table as it will be at the end of any chain, and its lanes.
 	end func() (*placement.Table, []lane)
 }
 
@@ -82,6 +82,9 @@ func newHomecoming(s *start) *homecoming {
 		}
 	}
 	h.end = sync.OnceValues(func() (*placement.Table, []lane) {
+		if !s.now.Table.InChain() {
+			return s.now.Table, s.lanes
+		}
 		table, _ := s.moved(s.now.Table, nil, true)
 		return table, s.model.lanes(table)
 	})
@@ -92,12 +95,16 @@ func newHomecoming(s *start) *homecoming {
 // reports whether that has changed its share. Calls for different access points may run side by side.
 func (h *homecoming) takeBack(ap int) bool {
 	p, have := h.now, h.now.Shares[ap]
+	lanesOf, isNew := h.fleet.Former[ap]
+	if !isNew {
+		lanesOf = have
+	}
 	behind := have.Table().Digest() != p.Table.Digest()
-	leftOut := p.Table.InChain() && h.leftOut(ap, p.Planned[ap]) && len(have.Cuts()) > 0
+	leftOut := (p.Table.InChain() || isNew) && h.leftOut(ap, p.Planned[ap]) && len(lanesOf.Cuts()) > 0
 	if !behind && !leftOut {
 		return false
 	}
-	want := placement.NewShare(p.Table, translate(have, p.Table), nil)
+	want := placement.NewShare(p.Table, translate(lanesOf, p.Table), nil)
 	if leftOut {
 		end, lanes := h.end()
 		shift := p.Table.Lanes() - end.Lanes()

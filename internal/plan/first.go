@@ -48,9 +48,7 @@ func (m *model) plan(fleet Fleet, stay inertia) (*placement.Placement, error) {
 		if fleet.down(int(ap)) {
 			capacity[ap] = 0
 		} else if fleet.Active != nil {
-			for _, c := range translate(fleet.Active.Share(ap), table) {
-				holders[c.Lane()] = append(holders[c.Lane()], holder{ap, int16(c.Level())})
-			}
+			addHolder(holders, int(ap), translate(fleet.Active.Share(ap), table))
 		}
 	}
 	k := m.market(table, capacity, holders, stay)
@@ -64,6 +62,13 @@ func (m *model) plan(fleet Fleet, stay inertia) (*placement.Placement, error) {
 	}))
 	p.Extra = m.extra(k.lanes, p.Shares)
 	return p, nil
+}
+
+// addHolder lists an access point in each lane that it has a cut in.
+func addHolder(byLane [][]holder, ap int, cuts []placement.Cut) {
+	for _, c := range cuts {
+		byLane[c.Lane()] = append(byLane[c.Lane()], holder{int32(ap), int16(c.Level())})
+	}
 }
 
 // extra gives the thousandths of the late copies that must go to leave the reserve free.

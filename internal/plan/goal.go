@@ -53,10 +53,7 @@ func (s *start) goal(now option, change Change) (option, error) {
 		if err != nil {
 			return now, err
 		}
-		shares := slices.Repeat([]*placement.Share{back.Table.Empty()}, len(s.in.APs))
-		copy(shares, back.Planned)
-		p := placement.New(back.Table, shares)
-		p.Extra = back.Extra
+		p := s.refitted(back)
 		return option{Placement: p, miss: s.missShare(p)}, nil
 	}
 	quick, err := s.option(change.inertia(), change.SingleSwitch)
@@ -214,10 +211,12 @@ func (s *start) holdBack(goal *placement.Placement, diff *placement.Diff, limit 
 }
 
 // outdated reports whether the active plan is for other tracks or other disks than the input's: it
-// overfills a disk, leaves one empty that the next plan would use, or has no lanes for its rungs.
+// overfills a disk, puts on one under half of what the next plan would, or has no lanes for its rungs.
 func (s *start) outdated(next *placement.Placement) bool {
+	nextLanes := s.model.lanes(next.Table)
 	for ap, planned := range s.now.Planned {
-		if bytes := held(s.lanes, planned); bytes > s.capacity[ap] || bytes == 0 && len(next.Shares[ap].Cuts()) > 0 {
+		bytes := held(s.lanes, planned)
+		if bytes > s.capacity[ap] || 2*bytes < held(nextLanes, next.Shares[ap]) {
 			return true
 		}
 	}

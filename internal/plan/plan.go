@@ -43,6 +43,9 @@ type Fleet struct {
 	Lacking map[int]int64
 	// Missing has the chunks that the origin can't give. A repair asks for no further copy of them.
 	Missing map[chunk.ID]bool
+	// Former has the last shares of access points that are back with new disks. One that the plan has
+	// left out is to fill the same lanes.
+	Former map[int]*placement.Share
 	// limits, if not nil, bounds the bytes that a plan puts on each disk.
 	limits []int64
 }

@@ -8,6 +8,7 @@ import (
 
 	"velmora.example/roadside.git/internal/chunk"
 	"velmora.example/roadside.git/internal/citygen"
+	"velmora.example/roadside.git/internal/placement"
 	"velmora.example/roadside.git/internal/plan"
 	"velmora.example/roadside.git/internal/scenario"
 )
@@ -36,26 +37,54 @@ func TestATitleThatIsWorthNoCopyByTheRoadHasRelayCopiesOnQuietDisks(t *testing.T
 	}
 }
 
-func TestAFleetWithNoRoomForRelayCopiesStillHoldsItsSmallestRung(t *testing.T) {
+// crampedLadders gives a fleet that has no room for relay copies, and a check that a placement has all of the smallest rung.
+func crampedLadders(t *testing.T) (in *plan.Input, requireWhole func(*placement.Placement)) {
 	config := citygen.Default(60).WithLadder()
 	config.Titles, config.Chunks, config.DiskShare = 100, 100, 0.025
 	config.HistoryS, config.WarmupS, config.ScoredS = 900, 60, 60
 	city, _, err := citygen.Generate(config)
 	require.NoError(t, err)
-	in := plan.FromCity(city, false)
+	in = plan.FromCity(city, false)
+	return in, func(p *placement.Placement) {
+		index, checked := p.Index(), 0
+		for _, track := range in.Tracks {
+			if track.Bytes > city.RungBytes(city.Rungs()-1) {
+				continue
+			}
+			for i := range track.Count {
+				require.NotEmpty(t, index.Holders(chunk.ID{Track: track.ID, Index: i}, nil), "chunk %d of track %d", i, track.ID)
+			}
+			checked++
+		}
+		require.Equal(t, config.Titles, checked)
+	}
+}
+
+func TestAFleetWithNoRoomForRelayCopiesStillHoldsItsSmallestRung(t *testing.T) {
+	in, requireWhole := crampedLadders(t)
 	p, err := plan.First(in)
 	require.NoError(t, err)
-	index, checked := p.Index(), 0
+	requireWhole(p)
+}
+
+func TestARollbackAfterARetirementReplacesTheOnlyCopies(t *testing.T) {
+	t.Parallel()
+	in, requireWhole := crampedLadders(t)
+	first, err := plan.First(in)
+	require.NoError(t, err)
+	smallest := slices.MinFunc(in.Tracks, func(a, b plan.Track) int { return int(a.Bytes - b.Bytes) }).Bytes
+	index, retired := first.Index(), 0
 	for _, track := range in.Tracks {
-		if track.Bytes > city.RungBytes(city.Rungs()-1) {
-			continue
+		holders := index.Holders(chunk.ID{Track: track.ID, Index: track.Count - 1}, nil)
+		if track.Bytes == smallest && len(holders) == 1 && retired < 3 {
+			in.APs[holders[0]].Disk = 0
+			retired++
 		}
-		for i := range track.Count {
-			require.NotEmpty(t, index.Holders(chunk.ID{Track: track.ID, Index: i}, nil), "chunk %d of track %d", i, track.ID)
-		}
-		checked++
 	}
-	require.Equal(t, config.Titles, checked)
+	require.Positive(t, retired)
+	later := ended(t, in, plan.Fleet{Active: first}, plan.Change{})
+	requireWhole(later)
+	requireWhole(ended(t, in, plan.Fleet{Active: later}, plan.Change{Back: first}))
 }
 
 func TestTheSmallestRungHasMoreHoldersWhereMoreIsWatched(t *testing.T) {

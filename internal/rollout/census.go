@@ -50,18 +50,30 @@ func (l *Leader) usable(ap int32) bool {
 	case required:
 		return !wiped(m.Report) && !m.starved
 	}
-	// A share on an older table is not worth refilling if another is to come. But a
-	// wiped disk is then taken for empty, so that is only for one with little to keep and much to fetch.
-	bare := m.Report.ActiveMissing > max(shareBytes(m.Report)/2, m.Report.Capacity/10)
-	outdated := active.behind[ap] && (bare || !wiped(m.Report))
+	// A share on an older table is not worth refilling if another is to come.
+	outdated := active.behind[ap] && (bare(m.Report) || !wiped(m.Report))
 	// The plan has another, or else its return brings a plan, unless a chain or a hold keeps that off.
 	anotherComes := active.inGoal(ap) || !l.continuing() && !l.held
 	// What the origin can't give will not come by waiting.
 	refilled := m.Report.ActiveMissing <= shareBytes(m.Report)/100 || m.Report.Denied && !wiped(m.Report)
-	return !m.Report.Seq.Less(l.snapshot.State.Active.From) && (refilled || anotherComes && (outdated || tooLarge(m.Report)))
+	return !m.Report.Seq.Less(l.snapshot.State.Active.From) && (refilled || m.blank || anotherComes && (outdated || tooLarge(m.Report)))
+}
+
+// reviewDisk notes whether an access point has come back with a new disk, after a release has outdated its share.
+// That is judged when it first shows, since it begins to refill that share at once.
+func (l *Leader) reviewDisk(ap int32, m *member) {
+	const nearlyAll = 0.9
+	active := l.snapshot.Active
+	refilling := m.Health == Up && wiped(m.Report)
+	outdated := refilling && bare(m.Report) && active != nil && int(ap) < len(active.Shares) && active.behind[ap]
+	isNew := outdated && !m.refilling && float64(m.Report.ActiveMissing) > nearlyAll*float64(shareBytes(m.Report))
+	m.refilling, m.blank = refilling, isNew || outdated && m.blank
 }
 
 func wiped(r *holder.Report) bool { return r.ActiveMissing > shareBytes(r)/10 }
+
+// bare reports whether a wiped disk may be taken for empty, since it has little to keep and much to fetch.
+func bare(r *holder.Report) bool { return r.ActiveMissing > max(shareBytes(r)/2, r.Capacity/10) }
 
 // tooLarge reports whether the active share is larger than the disk, so that its refilling would never end.
 func tooLarge(r *holder.Report) bool { return r.ActiveBytes > r.Capacity }
@@ -90,6 +102,7 @@ func (l *Leader) takeCensus(now float64) {
 	for i := range l.members.all[:l.registered] {
 		ap, m := int32(i), &l.members.all[i]
 		l.reviewOrders(now, m)
+		l.reviewDisk(ap, m)
 		if m.retired {
 			leaving := l.leaving(ap)
 			c.leaving += count(leaving)
@@ -191,25 +204,9 @@ func (l *Leader) basis() *Basis {
 	return l.agenda.idleBasis
 }
 
+// unplanned reports whether the last plan was made without an access point. The lanes that it may have
+// kept since are no plan: after a large release they are next to nothing.
 func (l *Leader) unplanned(ap int32) bool {
 	b := l.basis()
-	if b == nil || int(ap) >= b.APs {
-		return true
-	}
-	if _, absent := slices.BinarySearch(b.Absent, ap); !absent {
-		return false
-	}
-	active := l.snapshot.Active
-	return active == nil || int(ap) >= len(active.Planned) || len(active.Planned[ap].Cuts()) == 0
-}
-
-// absentFromRollback adds to a list the access points that still wait for a plan. A rollback is none.
-func (l *Leader) absentFromRollback(absent []int32) []int32 {
-	for ap := range int32(l.registered) {
-		if l.unplanned(ap) {
-			absent = append(absent, ap)
-		}
-	}
-	slices.Sort(absent)
-	return slices.Compact(absent)
+	return b == nil || int(ap) >= b.APs || listed(b.Absent, ap)
 }

@@ -90,10 +90,11 @@ func (l *Leader) lacks(ap int32, entry *Entry) int64 {
 	return r.PendingMissing
 }
 
-// hasAnswered reports whether an access point's figures are for its share of the pending placement.
+// hasAnswered reports whether an access point's figures are for its share of the pending placement,
+// or of one that it supersedes.
 func (l *Leader) hasAnswered(ap int32) bool {
 	r, pending := l.members.all[ap].Report, l.snapshot.State.Pending
-	return r != nil && pending != nil && !r.Seq.Less(pending.From)
+	return r != nil && pending != nil && (!r.Seq.Less(pending.From) || pending.GivenUp.Rounds > 0)
 }
 
 // listed reports whether an access point is in a list that is in rising order.

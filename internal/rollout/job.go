@@ -40,6 +40,8 @@ type Job struct {
 	inherits bool
 	// emptied lists the access points whose active share is of no use.
 	emptied []int32
+	// former is as in plan.Fleet.
+	former map[int]*placement.Share
 	// leaving lists the retired ones whose copies a repair replaces. They serve them until it has.
 	leaving []int32
 	// grown says that a disk is larger than the last plan was made for.
@@ -115,6 +117,7 @@ func (l *Leader) fleetJob(now float64, reason Reason) *Job {
 	j := l.newJob(reason)
 	j.began, j.catalogue, j.missing = now, l.catalogue, l.agenda.missing.barred(now)
 	j.down, j.capacity, j.idle = make([]bool, l.registered), make([]int64, l.registered), make([]int64, l.registered)
+	j.former = map[int]*placement.Share{}
 	for i := range l.registered {
 		ap, m := int32(i), &l.members.all[i]
 		j.down[i], j.capacity[i] = !l.usable(ap), l.disk(ap)
@@ -134,6 +137,9 @@ func (l *Leader) fleetJob(now float64, reason Reason) *Job {
 			j.down[i], j.leaving = true, append(j.leaving, ap)
 		} else if m.retired && j.down[i] || !j.down[i] && m.Report != nil && wiped(m.Report) {
 			j.emptied = append(j.emptied, ap)
+		}
+		if m.blank && !j.down[i] && (l.held || l.continuing()) {
+			j.former[i] = j.active.Shares[ap]
 		}
 	}
 	switch {
@@ -339,7 +345,7 @@ func (j *Job) survey(in plan.Input) (*plan.Input, plan.Fleet) {
 		in.Heirs = nil
 	}
 	fleet := plan.Fleet{Down: j.down[:len(in.APs)], Slow: j.slow, Stuck: j.stuck, Behind: j.behind, Plain: j.plain, Lacking: j.lacking}
-	fleet.Missing = j.missing
+	fleet.Missing, fleet.Former = j.missing, j.former
 	horizon, limited := horizons[j.entry.Reason]
 	for ap := range in.APs {
 		// An access point can claim less than it was registered with, but no more.
@@ -405,11 +411,10 @@ func (j *Job) replan(in *plan.Input, fleet plan.Fleet, blobs Blobs) (result *pla
 		if change.Back, err = loadPlacement(j.back, blobs); err != nil {
 			return nil, err
 		}
-		for ap := range change.Back.Planned {
-			if ap < len(in.APs) && in.APs[ap].Disk == 0 { // retired since
-				change.Back.Planned[ap] = change.Back.Table.Empty()
-			}
-		}
+		// The earlier plan has its share for one that is only down, so its return needs no other.
+		j.entry.Basis.Absent = slices.DeleteFunc(j.entry.Basis.Absent, func(ap int32) bool {
+			return int(ap) < len(change.Back.Planned) && !change.Back.Planned[ap].IsEmpty() && int(ap) < len(in.APs) && in.APs[ap].Disk > 0
+		})
 	}
 	result, err = plan.Replan(in, fleet, change)
 	if err != nil {

@@ -79,7 +79,7 @@ func NewLeader(cfg Config, now float64, s *Snapshot) *Leader {
 	cfg.GraceSeconds, cfg.ReplanSeconds = cmp.Or(cfg.GraceSeconds, DefaultGraceSeconds), cmp.Or(cfg.ReplanSeconds, DefaultReplanSeconds)
 	cfg.DeadlineSeconds = cmp.Or(cfg.DeadlineSeconds, DefaultDeadlineSeconds)
 	l := &Leader{Config: cfg, snapshot: s, members: members{desks: map[uint64]*deskView{}, ranAt: now}, agenda: newAgenda(now)}
-	l.step.began = now
+	l.step = step{began: now, firstBegan: now}
 	if s.Active != nil {
 		recordActivation(l.History, s)
 	}
@@ -221,8 +221,18 @@ func (l *Leader) Committed(now float64) {
 		l.agenda.activated(now, l.snapshot.State.Active, l.snapshot.Active.doesWithout(before.Active))
 	}
 	if l.snapshot.Pending != before.Pending {
-		l.step = step{began: now}
+		l.beginStep(now, before.State.Pending)
 	}
+}
+
+// beginStep takes the entry that was pending until now, if any.
+func (l *Leader) beginStep(now float64, last *Entry) {
+	first, entry := now, l.snapshot.State.Pending
+	onlyPurged := last != nil && entry != nil && entry.Since == last.Since && entry.GivenUp.Rounds == last.GivenUp.Rounds
+	if onlyPurged {
+		first = l.step.firstBegan
+	}
+	l.step = step{began: now, firstBegan: first}
 }
 
 // Finished takes a job that has been run. It gives the job's error, or an error if a command has
@@ -245,8 +255,9 @@ func (l *Leader) Finished(now float64, j *Job) error {
 	case j.layout != nil:
 		entry := j.entry
 		state.Seq = l.nextSeq()
+		entry.From = state.Seq
 		if !j.carriesOn {
-			entry.Since, entry.From = now, state.Seq
+			entry.Since = now
 		}
 		state.Last, state.Pending = entry.Record.Number, &entry
 		l.next = &Snapshot{State: &state, Active: l.snapshot.Active, Pending: j.layout}
@@ -303,7 +314,6 @@ func (l *Leader) Command(now float64, c Command) (*Job, error) {
 		}
 		j.back, j.entry.Reason, j.entry.Basis.Reason = &earlier[i], ReasonRollback, ReasonRollback
 		j.entry.Deadline = nil
-		j.entry.Basis.Absent = l.absentFromRollback(j.entry.Basis.Absent)
 	}
 	if !c.DryRun {
 		l.job = j

@@ -60,6 +60,10 @@ type member struct {
 	// this is so long ago that its disk or its link must be at fault.
 	refilled float64
 	starved  bool
+	// refilling says that it lacks much of its share, and blank that it came back with next to nothing of an outdated one.
+	refilling, blank bool
+	// filledAt is when it last filled any chunk, came up, or was seen to be ready for the pending placement.
+	filledAt float64
 	// tookOrder is when it last had the leader's state, took a newer one, or was not up. frozen says
 	// that this is so long ago that it can't be saving its orders, and that it serves an old placement.
 	tookOrder float64
@@ -193,6 +197,9 @@ func (m *member) review(now float64) {
 	}
 	if m.Health != Up || is.ActiveMissing == 0 || is.Filled != was.Filled || is.Pending != (placement.Digest{}) {
 		m.refilled = now
+	}
+	if m.Health != Up || is.Filled != was.Filled {
+		m.filledAt = now
 	}
 	if m.Health != Up || is.Seq != was.Seq {
 		m.tookOrder = now

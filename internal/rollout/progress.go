@@ -38,6 +38,17 @@ func (l *Leader) stuckAfter(r *holder.Report) float64 {
 	return min(max(chunks*float64(l.snapshot.Pending.chunkBytes)/float64(r.Idle), stuckSeconds), most)
 }
 
+// stuck reports whether an access point that is not ready has shown no progress for too long. A purge gives
+// everybody a new share, and a moment to take it, but no new time to one that has filled nothing all along.
+func (l *Leader) stuck(now float64, m *member) bool {
+	handedOut := max(l.step.began, l.members.takenAt)
+	since := max(m.progressed, handedOut)
+	if l.step.firstBegan != l.step.began && now-handedOut >= answerSeconds {
+		since = min(since, max(m.filledAt, l.step.firstBegan))
+	}
+	return now-max(since, m.doubtedAt) >= l.stuckAfter(m.Report)
+}
+
 func (l *Leader) progress(now float64) (p progress) {
 	for i := range l.snapshot.Pending.Shares {
 		ap, m := int32(i), &l.members.all[i]
@@ -47,9 +58,10 @@ func (l *Leader) progress(now float64) (p progress) {
 		p.required++
 		switch {
 		case l.ready(ap):
+			m.filledAt = now
 		case l.absent(ap):
 			p.down = append(p.down, ap)
-		case now-max(m.progressed, m.doubtedAt, l.step.began, l.members.takenAt) >= l.stuckAfter(m.Report):
+		case l.stuck(now, m):
 			p.stuck = append(p.stuck, ap)
 		default:
 			p.moving = append(p.moving, ap)

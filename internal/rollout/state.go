@@ -72,8 +72,8 @@ type Entry struct {
 	Reason Reason           `cbor:"2,keyasint"`
 	// Since is when it became active, or when it or the placement that it supersedes became pending.
 	Since float64 `cbor:"3,keyasint"`
-	// From is the state in which that happened. Only reports from then on show readiness: before, an
-	// access point may have been told to collect the same share.
+	// From is the state in which it became pending. Only reports from then on show readiness: before, an
+	// access point may have been told to collect the same share, or its disk may since have been wiped.
 	From holder.Seq `cbor:"4,keyasint"`
 	// Bytes is what the access points had to fill for it, and Later what the rest of its chain needs.
 	Bytes int64 `cbor:"5,keyasint"`

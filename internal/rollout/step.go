@@ -41,6 +41,8 @@ var (
 // step is the leader's memory of the pending placement's rollout.
 type step struct {
 	began float64
+	// firstBegan is when it began, or when the first of the placements did that it carries on without some purged tracks.
+	firstBegan float64
 	// fleetDoneAt is when the fleet had done its part, or 0 until then.
 	fleetDoneAt float64
 	poll        poll
@@ -79,7 +81,7 @@ func (l *Leader) noteFleetDone(now float64, p *progress) {
 // stepDeadline gives the time at which the pending placement is to be superseded, as far as is known yet.
 func (l *Leader) stepDeadline(now float64, p *progress) float64 {
 	if l.snapshot.State.Pending.GivenUp.Rounds > 0 {
-		// A superseding placement asks nothing new, so its access points have only to answer.
+		// A superseding placement asks nothing new, so its access points have only to answer afresh.
 		return l.step.began + progressSeconds
 	}
 	return min(l.pacedDeadline(now, p), l.neededAt(now, p), l.staleAt(p), l.releaseDeadline())
@@ -112,10 +114,13 @@ func (l *Leader) neededAt(now float64, p *progress) float64 {
 	}
 	// The expected time says nothing if it is that of a handful with all the work, such as new disks.
 	handful := p.late() <= handfulShare || len(p.moving) == 1
-	if handful && !l.mostIn(p) {
+	expected := cmp.Or(entry.UsualSeconds, entry.Seconds)
+	// A step of a chunk or two is all on a handful too. Cut short, it would have brought nothing.
+	brief := expected <= soonest-entry.Since
+	if handful && !l.mostIn(p) && !brief {
 		return soonest
 	}
-	return soonest + lateness*cmp.Or(entry.UsualSeconds, entry.Seconds)
+	return soonest + lateness*expected
 }
 
 // staleAt gives the deadline of a round of repair that was planned for a fleet which has since changed.

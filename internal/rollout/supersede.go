@@ -1,5 +1,11 @@
 package rollout
 
+import "slices"
+
+// lastAnswerSeconds is how much later than the rest an access point may answer in a step that has been superseded twice.
+// More makes it likelier that another fails meanwhile, and less that a sound one is left unconfirmed until the next repair.
+const lastAnswerSeconds = 1
+
 // answerSeconds is how long an access point has to take an order and answer it: two heartbeats and a save.
 const answerSeconds = 5
 
@@ -17,11 +23,20 @@ type poll struct {
 	answeredAt float64
 }
 
+func (p *poll) noteSilent(now float64, silent int) {
+	if silent != p.silent {
+		p.silent, p.answeredAt = silent, now
+	}
+}
+
 // endStep gives a job that replaces the pending placement, once nobody is left to wait for or its deadline has come.
 func (l *Leader) endStep(now float64) *Job {
 	p := l.progress(now)
 	if l.waitsForPower(now, &p) || l.waitsForOrigin(now, &p) {
 		return nil
+	}
+	if l.lastAnswerIsIn(now, &p) {
+		return l.supersedeJob(now, &p)
 	}
 	l.noteFleetDone(now, &p)
 	handingOut := now-l.members.takenAt < answerSeconds
@@ -37,6 +52,20 @@ func (l *Leader) endStep(now float64) *Job {
 	}
 	l.noteStalls(now, &p)
 	return l.supersedeJob(now, &p)
+}
+
+// lastAnswerIsIn reports whether a step that has been superseded twice waits only for a few that have
+// fallen silent. Each placement needs a new answer from everybody, so the longer this one waits, the likelier
+// it is that the next has a further failure to wait for.
+func (l *Leader) lastAnswerIsIn(now float64, p *progress) bool {
+	if l.snapshot.State.Pending.GivenUp.Rounds < 2 {
+		return false
+	}
+	unready := slices.Concat(p.moving, p.stuck, p.down)
+	l.step.poll.noteSilent(now, len(unready))
+	unheard := slices.ContainsFunc(unready, func(ap int32) bool { return l.members.all[ap].Health == Unheard })
+	few := len(p.moving) <= l.cutSize() && p.lateAreFew()
+	return few && !unheard && now-l.step.poll.answeredAt >= lastAnswerSeconds
 }
 
 // waitsForPower reports whether most of the first placement's access points are down, and may yet return.
@@ -95,8 +124,6 @@ func (l *Leader) answersDue(now float64) bool {
 		m := &l.members.all[ap]
 		silent += count(m.Health == Up && !l.ready(ap) && len(m.Report.Verified) == 0)
 	}
-	if silent != s.silent {
-		s.silent, s.answeredAt = silent, now
-	}
+	s.noteSilent(now, silent)
 	return silent > 0 && now-s.answeredAt < answerSeconds && now-s.askedAt < patienceSeconds
 }

@@ -1,0 +1,99 @@
+package faultsim
+
+import (
+	"slices"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"velmora.example/roadside.git/internal/chunk"
+	"velmora.example/roadside.git/internal/rollout"
+)
+
+// These tests follow sites that a plan has left out, or that hold one up, through later changes.
+
+// multiply releases so many titles that the lanes of most bands more than double.
+func (w *world) multiply() {
+	for range 3 * len(w.registry.tracks) {
+		w.publish()
+	}
+}
+
+func (w *world) rollBack(t *testing.T) {
+	w.leading().command(rollout.Command{Rollback: true})
+	w.restsAt(t, "")
+	require.Equal(t, rollout.ReasonRollback, w.state().Active.Basis.Reason, "no plan undoes it")
+}
+
+func (w *world) requireAsFullAsOthers(t *testing.T, a *accessPoint) {
+	require.Greater(t, float64(len(a.disk.intact)), 0.8*float64(len(w.aps[10].disk.intact)))
+}
+
+func TestARollbackOverALargeReleaseFillsASiteThatWasAddedWithIt(t *testing.T) {
+	w := roomyTown(t)
+	w.addAP()
+	w.multiply()
+	require.NoError(t, w.settle())
+	w.rollBack(t)
+	w.requireAsFullAsOthers(t, w.aps[40])
+}
+
+func TestASiteThatReturnsInTheChainOfALargeReleaseEndsFull(t *testing.T) {
+	w := roomyTown(t)
+	w.aps[0].up = false
+	w.restsAt(t, "done")
+	w.multiply()
+	w.await(t, 120, func() bool { return w.active().Table.InChain() })
+	w.aps[0].start()
+	require.NoError(t, w.settle())
+	w.requireAsFullAsOthers(t, w.aps[0])
+}
+
+func TestANewDiskThatMissedAReleaseFetchesTheLiveTitlesInAHold(t *testing.T) {
+	w := roomyTown(t)
+	a := w.aps[0]
+	a.up = false
+	w.restsAt(t, "done")
+	withdrawn := w.registry.tracks[:len(w.registry.tracks)/2]
+	w.registry.tracks = w.registry.tracks[len(withdrawn):]
+	for range withdrawn {
+		w.publish()
+	}
+	w.restsAt(t, "done")
+	w.registry.held = true
+	a.slow = 20
+	a.wipe()
+	a.start()
+	isWithdrawn := func(id chunk.ID) bool { return w.active().Table.Entry(id.Track) == nil }
+	w.runUntil(w.now + 90)
+	for end := w.now + settleSeconds; w.now < end; w.runUntil(w.now + 5) {
+		require.False(t, slices.ContainsFunc(a.disk.chunks(), isWithdrawn))
+	}
+	require.True(t, w.active().Requires(0))
+	require.Greater(t, len(a.disk.intact), len(w.aps[10].disk.intact)/2)
+}
+
+func TestSteadyPurgesDoNotHideAStuckSite(t *testing.T) {
+	for name, fault := range map[string]func(*accessPoint){
+		"takes no chunk": func(a *accessPoint) { a.refusesChunks = true },
+		"takes no order": func(a *accessPoint) { a.full = true },
+	} {
+		t.Run(name, func(t *testing.T) {
+			w := pilot(t)
+			fault(w.aps[0])
+			for range 12 {
+				w.publish()
+			}
+			w.await(t, 30, w.pendingFor(rollout.ReasonRelease))
+			w.runUntil(w.now + 1)
+			w.registry.held = true
+			tracks := w.registry.tracks
+			for !w.released() {
+				require.Greater(t, len(tracks), 1, "the release waits for as long as titles are purged")
+				w.purge(tracks[0].ID)
+				tracks = tracks[1:]
+				w.runUntil(w.now + 25)
+			}
+		})
+	}
+}

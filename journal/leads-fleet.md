@@ -1,0 +1,8 @@
+# Leads about the fleet that were no new bug
+
+| lead | finding |
+| --- | --- |
+| Planning again loses `--single-switch`, or a pending rollback | [Planning again is gone](bug-stalled-rollback-is-silently-dropped.md) |
+| `repair: done` stays with nothing lost | It shows in the fault simulation while others stand in for a site that takes no chunks. The stage says that every chunk is at its target, which is true then |
+| A discount in mid-chain drops old copies for new ones that are then deferred | By reading, it does: earlier links have made the room by the time that the fleet turns out slow, and the discount only lowers what is to come. The room is filled with the rest, so this is a part of [the backlog](nights.md) |
+| With five nodes, a sound site was `down` for 4 s | Not seen again. Five real nodes and ten sites went through eight rounds of pausing or killing two nodes, the leader among them in four. The likely cause, [a new leader's](bug-new-leader-calls-a-sound-site-down.md), is fixed |
