@@ -199,8 +199,9 @@ func TestSchedules(t *testing.T) {
 // In 960 and 4260, half-wiped disks had no room for a plan that took them for empty. In 6656, a
 // retired access point kept its share, and in 2301 and 7901 a repair that counted on one was called complete.
 // In 2210, a repair that began a chain counted on the room of titles that were still on the disks.
+// In 1472, a refilling disk waited for a chunk that its only feed lacked, and was never asked for its share.
 func TestSchedulesThatOnceDidNotSettle(t *testing.T) {
-	for _, seed := range []uint64{960, 4260, 6656, 2301, 7901, 2210} {
+	for _, seed := range []uint64{960, 4260, 6656, 2301, 7901, 2210, 1472} {
 		_, err := runSchedule(seed, nil)
 		require.NoError(t, err, "-seed %d", seed)
 	}

@@ -128,7 +128,8 @@ func (l *Leader) fleetJob(now float64, reason Reason) *Job {
 			j.idle[i] = 0
 		}
 		j.stuck = append(j.stuck, m.stalled())
-		j.behind = append(j.behind, m.Report != nil && m.Report.Behind)
+		// Filling ahead never turns to the origin by itself, so it can wait for good for a chunk that its feeds lack.
+		j.behind = append(j.behind, m.Report != nil && m.Report.Behind && now-m.filledAt < stallSeconds)
 		j.plain = append(j.plain, m.Report == nil || m.Report.ShareVersion < placement.ShareVersion)
 		if m.retired {
 			j.capacity[i], j.idle[i] = 0, 0
