@@ -24,4 +24,4 @@ Reloading the mirrors and serving on would bring withdrawn titles back, and give
 
 ## Cost
 
-For each node, a read, a write and a file sync a second, and a small unsynced write for each new revision. After etcd is restored, the origin is down until an operator acts. If every node's folder is lost too, only a bucket can tell.
+For each node, a read, a write and a file sync a second, and a small unsynced write for each new revision. After etcd is restored, the origin is down until an operator acts. If every node's folder is lost too, a bucket tells, or [the nodes wait](bug-empty-folders-serve-an-outside-etcd.md).

@@ -15,7 +15,6 @@ import (
 	"velmora.example/roadside.git/internal/known"
 	"velmora.example/roadside.git/internal/origin"
 	"velmora.example/roadside.git/internal/origin/origintest"
-	"velmora.example/roadside.git/internal/originapi"
 	"velmora.example/roadside.git/internal/title"
 	"velmora.example/roadside.git/internal/wire"
 )
@@ -47,30 +46,6 @@ func TestKnownIssueTheThirdCannotReplaceAPartner(t *testing.T) {
 	awaitProblem(c, 0, "waiting for [origin2], to end the pair")
 	ready := happens(func() bool { return c.Ready(0) == nil })
 	known.Bug(t, ready, "two sound nodes of three take no writes: %v", c.Ready(0))
-}
-
-func TestKnownIssueARestoreOntoAUsedOutsideEtcdServesTheOldCatalogue(t *testing.T) {
-	t.Parallel()
-	c, dir := origintest.New(t, 3), t.TempDir()
-	etcd := outsideEtcd(t)
-	for node := range c.Configs {
-		c.Configs[node].Etcd = etcd
-	}
-	c.StartAll()
-	publish(c, "film", 1)
-	save(t, c, dir)
-	purge(t, c, "film")
-	c.Stop(0, 1, 2)
-	for node := range c.Configs {
-		wipe(t, c, node)
-	}
-	_, err := origin.Restore(t.Context(), dir, c.Configs[0].Storage, c.Authority.Bundle)
-	require.NoError(t, err)
-	c.Start(0, 1, 2)
-	c.Await(func() error { return c.Failure(0, "") })
-	entry, err := c.Operator.Title(t.Context(), "film")
-	require.NoError(t, err)
-	known.Bug(t, entry.State == originapi.Live, "the restored node has ended, and the others say that the backup's title is %s", entry.State)
 }
 
 func TestKnownIssueACopyOfABackupRestoresToALowerEra(t *testing.T) {

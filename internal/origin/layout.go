@@ -17,7 +17,10 @@ var errOtherLayout = errors.New("this node's --peers or --s3 are not its cluster
 // awaitStores returns nil once the node is known to keep objects where its cluster does.
 func (s *service) awaitStores(ctx context.Context) error {
 	for {
-		err := s.checkLayout(ctx)
+		err := s.checkFolder(ctx)
+		if err == nil {
+			err = s.checkLayout(ctx)
+		}
 		if err == nil && s.stores.bucket() != nil {
 			err = s.joinBucket(ctx)
 		}

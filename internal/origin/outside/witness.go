@@ -67,7 +67,8 @@ func (w *Witness) Refusal() error {
 	return w.refusal
 }
 
-func (w *Witness) setRefusal(err error) {
+// SetRefusal sets or clears what Refusal says.
+func (w *Witness) SetRefusal(err error) {
 	w.mu.Lock()
 	defer w.mu.Unlock()
 	if err != nil && w.refusal == nil {
@@ -82,7 +83,7 @@ func (w *Witness) Run(ctx context.Context, config clientv3.Config, serve func(co
 	for {
 		err := w.runOnce(ctx, config, serve)
 		if errors.Is(err, errWentBack) {
-			w.setRefusal(fmt.Errorf("%w. %s", err, remedy))
+			w.SetRefusal(fmt.Errorf("%w. %s", err, remedy))
 		} else if !errors.Is(err, errNewEra) && ctx.Err() == nil {
 			return err
 		}
@@ -107,7 +108,7 @@ func (w *Witness) runOnce(ctx context.Context, config clientv3.Config, serve fun
 			return context.Cause(ctx)
 		}
 	}
-	w.setRefusal(nil)
+	w.SetRefusal(nil)
 	var beating sync.WaitGroup
 	beating.Go(func() {
 		for pause.For(ctx, beatEvery) {
