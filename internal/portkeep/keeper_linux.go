@@ -182,7 +182,11 @@ func takeOver(address string) (net.Listener, []unfinished) {
 	for _, a := range holdAnswers(last) {
 		conn, err := net.FileConn(a.socket)
 		a.socket.Close()
-		if err == nil {
+		switch {
+		case err != nil:
+		case conn.RemoteAddr() == nil: // Its client has reset it, and a server takes every connection to have an address.
+			conn.Close()
+		default:
 			answers = append(answers, unfinished{a.answer, conn})
 		}
 	}

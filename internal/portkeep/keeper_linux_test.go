@@ -157,6 +157,23 @@ func TestAnAnswerOutlastsACrashOnEitherSideOfItsHeader(t *testing.T) {
 	}
 }
 
+func TestAClientThatLeavesDuringARestartIsForgotten(t *testing.T) {
+	t.Setenv(httpVariable, "yes")
+	server, address := startServer(t, "127.0.0.1:0")
+	conn := dial(t, address)
+	fmt.Fprintf(conn, "GET /crash/after?%d HTTP/1.1\r\nHost: %s\r\n\r\n", server.Process.Pid, address)
+	require.Error(t, server.Wait())
+	require.NoError(t, conn.Close()) // Its unread header makes that a reset.
+	startServer(t, address)
+
+	next := dial(t, address)
+	require.NoError(t, next.SetDeadline(time.Now().Add(15*time.Second)))
+	fmt.Fprintf(next, "GET /crash/after HTTP/1.0\r\nHost: %s\r\n\r\n", address)
+	answer, err := io.ReadAll(next)
+	require.NoError(t, err)
+	require.Contains(t, string(answer), "whole")
+}
+
 func TestAnAnswerIsNotDrainedWhileItsClientHasPaused(t *testing.T) {
 	port, err := portkeep.Listen(t.Context(), "127.0.0.1:0")
 	require.NoError(t, err)
