@@ -1,6 +1,6 @@
 # More ways for part of a film to be acknowledged
 
-Seen once each by an independent test of publishing, by a model, and then reproduced.
+Seen once each by an independent test of publishing, by a model, and then reproduced. A test of the clients found the same with several periods of DASH, as `dash-with-periods-loses-all-but-one`.
 
 ## How it showed, and why
 

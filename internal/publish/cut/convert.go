@@ -69,7 +69,11 @@ func convert(ctx context.Context, dir string, r recording, t timeline, advance f
 			return err
 		}
 	}
-	return cmp.Or(j.verdict(r.capture || t.ragged, r.capture), decodeErr, encodeErr)
+	err := cmp.Or(j.verdict(r.capture || t.ragged, r.capture), decodeErr, encodeErr)
+	if err == nil && j.frames != len(t.source) {
+		return errReadingsDiffer
+	}
+	return err
 }
 
 // pictureFilters make each frame as a player shows it, on one canvas. They keep no state, since they start

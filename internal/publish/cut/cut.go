@@ -46,6 +46,9 @@ func Video(ctx context.Context, video, out string, advance func(int64)) error {
 
 // blame names the video in an error that is its fault.
 func blame(video string, err error) error {
+	if _, failed := errors.AsType[unread](err); failed {
+		return fmt.Errorf("%s is damaged, or could not be read to its end; %w", video, err)
+	}
 	_, damaged := errors.AsType[damage](err)
 	if Refused(err) || damaged {
 		return fmt.Errorf("%s is damaged, or not a video; %w", video, err)

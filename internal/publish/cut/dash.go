@@ -2,7 +2,9 @@ package cut
 
 import (
 	"encoding/xml"
+	"errors"
 	"fmt"
+	"io/fs"
 	"os"
 	"slices"
 
@@ -30,7 +32,10 @@ func checkDASH(path string) error {
 	var manifest dashManifest
 	decoder := xml.NewDecoder(f)
 	decoder.CharsetReader = charset.NewReaderLabel
-	_ = decoder.Decode(&manifest)
+	err = decoder.Decode(&manifest)
+	if _, failed := errors.AsType[*fs.PathError](err); failed {
+		return err
+	}
 	isRange := func(s dashSegment) bool { return s.Range != "" }
 	switch periods := manifest.Periods; {
 	case len(periods) > 1:

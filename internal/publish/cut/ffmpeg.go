@@ -2,6 +2,7 @@ package cut
 
 import (
 	"bufio"
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -73,6 +74,7 @@ func (j job) runWatched(ctx context.Context, dir string, quiet *silence) error {
 	}()
 	var lastError string
 	var diskFull bool
+	var readErr error
 	eachLine(stderr, quiet, func(line string) {
 		parts := logLine.FindStringSubmatch(line)
 		if parts == nil {
@@ -81,6 +83,7 @@ func (j job) runWatched(ctx context.Context, dir string, quiet *silence) error {
 		level, message := parts[1], parts[2]
 		if isError(level) {
 			lastError = message
+			readErr = cmp.Or(readErr, readError(message))
 			diskFull = diskFull || strings.Contains(message, "No space left on device")
 		}
 		if j.log != nil {
@@ -94,6 +97,8 @@ func (j job) runWatched(ctx context.Context, dir string, quiet *silence) error {
 		return context.Cause(ctx)
 	case diskFull: // it may exit with 0 all the same
 		return fmt.Errorf("the disk under %s is full", dir)
+	case err == nil && readErr != nil:
+		return readErr
 	case err != nil && lastError != "":
 		return failure{lastError}
 	case err != nil:

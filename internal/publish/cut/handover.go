@@ -39,7 +39,7 @@ func readSpans(ctx context.Context, dir string, r recording) (map[int]span, erro
 // checkNoHandover refuses a broadcast whose picture or default sound goes on under other PIDs. ffmpeg takes those for
 // other streams. It can be told to follow them, but then gives a stale packet at the end, which can add a false stretch.
 func checkNoHandover(ctx context.Context, dir string, r recording) error {
-	spans, err := readSpans(ctx, dir, r)
+	spans, err := twice(func() (map[int]span, error) { return readSpans(ctx, dir, r) })
 	if err != nil {
 		return err
 	}

@@ -4,6 +4,7 @@ import (
 	"bufio"
 	"encoding/binary"
 	"errors"
+	"io"
 	"os"
 )
 
@@ -20,6 +21,9 @@ func checkOggEnds(path string) error {
 	open := map[uint32]bool{}
 	for {
 		head, err := pages.Peek(headBytes)
+		if err != nil && !errors.Is(err, io.EOF) {
+			return err
+		}
 		if err != nil || string(head[:4]) != "OggS" {
 			break
 		}

@@ -31,9 +31,14 @@ func Parts(ctx context.Context, video string) ([]string, error) {
 	if err := checkDASH(video); err != nil {
 		return nil, err
 	}
+	parts, err := twice(func() ([]string, error) { return readParts(ctx, video) })
+	return parts, blame(video, err)
+}
+
+func readParts(ctx context.Context, video string) ([]string, error) {
 	var parts []string
 	var isDASH bool
-	err = job{
+	err := job{
 		program:   "ffprobe",
 		arguments: slices.Concat(words("-loglevel repeat+level+debug -of csv -show_entries packet=size"), input(video)),
 		log: func(_, message string) {
@@ -49,7 +54,7 @@ func Parts(ctx context.Context, video string) ([]string, error) {
 		parts, err = present(parts, isDASH)
 	}
 	slices.Sort(parts)
-	return slices.Compact(parts), blame(video, err)
+	return slices.Compact(parts), err
 }
 
 var lastNumber = regexp.MustCompile(`\d+(\.\w+)?$`)

@@ -196,7 +196,7 @@ func probe(ctx context.Context, dir, path string) (recording, error) {
 }
 
 func chooseStreams(ctx context.Context, dir, path string) (recording, error) {
-	d, err := describe(ctx, dir, input(path))
+	d, err := twice(func() (description, error) { return describe(ctx, dir, input(path)) })
 	if err != nil {
 		return recording{}, err
 	}
@@ -232,7 +232,8 @@ func chooseStreams(ctx context.Context, dir, path string) (recording, error) {
 			slog.Warn("leaving out a second picture", "file", path, "stream", s.Index, "kept", r.picture.Index)
 		}
 	}
-	a, err := readAperture(path, d.Format.Name, r.picture, slices.IndexFunc(pictures, func(s stream) bool { return s.Index == r.picture.Index }))
+	place := slices.IndexFunc(pictures, func(s stream) bool { return s.Index == r.picture.Index })
+	a, err := twice(func() (aperture, error) { return readAperture(path, d.Format.Name, r.picture, place) })
 	if err != nil {
 		return r, err
 	}
