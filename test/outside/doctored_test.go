@@ -90,6 +90,11 @@ var doctors = map[string]func(*testing.T, *record){
 		a := find(t, r.Asks, anyOf)
 		a.VerdictAt += a.Starved + 1.1
 	},
+	"a tablet leaves a silent access point within 1 s": func(_ *testing.T, r *record) {
+		for i := range r.HangUps {
+			r.HangUps[i].To = r.HangUps[i].From + 4
+		}
+	},
 	"with a majority of the origin up, the fallback comes in time": func(t *testing.T, r *record) {
 		p := find(t, r.Plays, func(p play) bool { return p.Title != "film0" && p.Tablet == "tablet0" })
 		p.span, p.Starved = span{forever, forever + playerLimit + 1}, 0

@@ -47,6 +47,7 @@ func (j *judge) times() {
 		}
 	}
 	j.admissions(taken)
+	j.hangUps()
 	j.check(promptNo, "99% of a running access point's verdicts take at most 100 ms", quantile(net, 0.99) <= verdictP99, quantile(net, 0.99))
 	j.remarks = append(j.remarks, "verdicts as measured: "+spread(raw), "those with under 10 ms of starvation: "+spread(unstarved))
 	for _, o := range j.Openings {
@@ -95,6 +96,18 @@ func (j *judge) admissions(asks []ask) {
 	}
 	j.check(promptNo, "away from faults, 95% of admitted relays are kept", relays-kept <= max(relays/20, 1), kept, relays)
 	j.remarks = append(j.remarks, fmt.Sprintf("relays admitted away from faults: %d, of which %d were kept", relays, kept))
+}
+
+// hangUps makes no allowance for starvation.
+func (j *judge) hangUps() {
+	var took []float64
+	for _, h := range j.HangUps {
+		took = append(took, h.took())
+	}
+	if len(took) > 0 {
+		j.check(promptNo, "a tablet leaves a silent access point within 1 s", slices.Min(took) <= silence, took)
+		j.remarks = append(j.remarks, "waits for a silent access point: "+spread(took))
+	}
 }
 
 func (j *judge) originsTroubled(during span) (n int) {

@@ -148,6 +148,9 @@ type duty struct {
 	What, Err string
 }
 
+// A hangUp lasts from when an access point is paused, and a player asks for a title, until the tablet drops the connection.
+type hangUp struct{ span }
+
 // A record is all that the clients sent and got back, and all that was done to the nodes.
 type record struct {
 	Changes     []change
@@ -162,6 +165,7 @@ type record struct {
 	Reports     []report
 	Faults      []fault
 	Duties      []duty
+	HangUps     []hangUp
 }
 
 // A recorder adds to a record from many goroutines.

@@ -52,6 +52,9 @@ func (t *town) run(ctx context.Context, progress func(string)) error {
 	if err := t.takeStock(ctx, lost); err != nil {
 		return err
 	}
+	if err := t.fallSilent(ctx); err != nil {
+		return err
+	}
 	if err := t.stealTablet(ctx); err != nil {
 		return err
 	}

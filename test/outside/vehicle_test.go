@@ -24,6 +24,9 @@ type contact struct {
 	ctx     context.Context
 	leave   context.CancelFunc
 	address string
+	// dropped is closed when the first of its connections ends.
+	dropped chan struct{}
+	once    sync.Once
 }
 
 // A vehicle is in one contact after another.
@@ -31,7 +34,7 @@ type vehicle struct{ atomic.Pointer[contact] }
 
 func (v *vehicle) enter(ctx context.Context, address string) {
 	inRange, leave := context.WithCancel(ctx)
-	if last := v.Swap(&contact{inRange, leave, address}); last != nil {
+	if last := v.Swap(&contact{ctx: inRange, leave: leave, address: address, dropped: make(chan struct{})}); last != nil {
 		last.leave()
 	}
 }
@@ -65,6 +68,7 @@ func (t *town) addTablet(ctx context.Context, car *vehicle, cellular bool, group
 }
 
 func (c *contact) carry(near net.Conn) {
+	defer c.once.Do(func() { close(c.dropped) })
 	defer near.Close()
 	far, err := new(net.Dialer).DialContext(c.ctx, "tcp", c.address)
 	if err != nil {
