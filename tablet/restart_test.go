@@ -75,6 +75,18 @@ func TestDamagedSavedFilesAreNeverBelieved(t *testing.T) {
 	r.until(func() bool { return r.number().Serial == 2 })
 	r.halt()
 
+	// A sound twin could hide that a damaged file is believed, so each is first tried alone.
+	whole, err := os.ReadFile(filepath.Join(spool, placementFile))
+	require.NoError(t, err)
+	for _, name := range []string{placementFile, placementTwin} {
+		for _, damaged := range damages(whole) {
+			alone := t.TempDir()
+			require.NoError(t, os.WriteFile(filepath.Join(alone, name), damaged, 0o600))
+			r := w.rider(withSpool(alone))
+			require.Zero(t, r.number())
+			r.halt()
+		}
+	}
 	for _, name := range []string{placementFile, placementTwin, id + viewSuffix} {
 		path := filepath.Join(spool, name)
 		good, err := os.ReadFile(path)

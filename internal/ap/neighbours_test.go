@@ -246,7 +246,7 @@ func TestAViewInProgressOutlivesTheOrigin(t *testing.T) {
 
 	held.stop()
 	_, _, err = v.get(request(s.film.chunk(1), true))
-	if errors.Is(err, apapi.Refusal{Verdict: serve.NotHeld}) { // Right only if a call for a sign of life has failed first.
+	if errors.Is(err, apapi.Refusal{Verdict: serve.NotHeld}) { // Right only if no source is left.
 		here.mu.Lock()
 		leftAlone := here.sources.Resting(here.now(), 1)
 		here.mu.Unlock()

@@ -42,27 +42,42 @@ func TestCredentialsFollowTheirModel(t *testing.T) {
 	for seed := range uint64(*credentialSeeds) {
 		t.Run(fmt.Sprint("seed=", seed), func(t *testing.T) {
 			t.Parallel()
+			w := newCredentialWorld(t, seed)
+			w.follow(w.history())
+		})
+		// Mishaps draw from the seed too, so this is another history.
+		t.Run(fmt.Sprint("seed=", seed, " with mishaps"), func(t *testing.T) {
+			t.Parallel()
 			w, timing := newCredentialWorld(t, seed), rand.New(rand.NewPCG(seed, 1))
-			moves := slices.Concat(
-				slices.Repeat([]func(){w.enrolAny, w.enrolAny, w.revokeAny, w.use, w.use, w.meetDevice, w.restartDevice}, 18),
-				slices.Repeat([]func(){w.rotate}, 9),
-				slices.Repeat([]func(){w.issue, w.backUp, w.restore}, 4),
-			)
-			w.random.Shuffle(len(moves), func(i, j int) { moves[i], moves[j] = moves[j], moves[i] })
-			for _, mishap := range w.mishaps() { // These leave the order of the others alone.
+			moves := w.history()
+			for _, mishap := range w.mishaps() {
 				moves = slices.Insert(moves, timing.IntN(len(moves)), mishap)
 			}
 			first := w.giveAwayFirstTablet()
-			w.backUp()
-			for _, move := range moves {
-				move()
-				w.catchUp(w.aps[0]) // One access point is always up, so that no revocation is lost.
-			}
-			for _, h := range w.issued {
-				w.try(h)
-			}
+			w.follow(moves)
 			require.NoError(t, w.request(first), "the tablets' first credential")
 		})
+	}
+}
+
+func (w *credentialWorld) history() []func() {
+	moves := slices.Concat(
+		slices.Repeat([]func(){w.enrolAny, w.enrolAny, w.revokeAny, w.use, w.use, w.meetDevice, w.restartDevice}, 18),
+		slices.Repeat([]func(){w.rotate}, 9),
+		slices.Repeat([]func(){w.issue, w.backUp, w.restore}, 4),
+	)
+	w.random.Shuffle(len(moves), func(i, j int) { moves[i], moves[j] = moves[j], moves[i] })
+	return moves
+}
+
+func (w *credentialWorld) follow(moves []func()) {
+	w.backUp()
+	for _, move := range moves {
+		move()
+		w.catchUp(w.aps[0]) // One access point is always up, so that no revocation is lost.
+	}
+	for _, h := range w.issued {
+		w.try(h)
 	}
 }
 

@@ -106,7 +106,10 @@ func (s *stocked) records(t *testing.T, node int) (records []string) {
 			return err
 		}
 		for _, kv := range all.Kvs {
-			if string(kv.Key) != "origin/head" && !isWrittenAtEachStart(kv) {
+			if isWrittenAtEachStart(kv) {
+				kv.ModRevision = 0
+			}
+			if string(kv.Key) != "origin/head" {
 				records = append(records, fmt.Sprintf("%q %q %d %d", kv.Key, kv.Value, kv.CreateRevision, kv.ModRevision))
 			}
 		}

@@ -1,6 +1,9 @@
+//go:build linux
+
 package origin_test
 
 import (
+	"errors"
 	"log/slog"
 	"net/http"
 	"os"
@@ -13,9 +16,12 @@ import (
 	"velmora.example/roadside.git/internal/backup"
 	"velmora.example/roadside.git/internal/blob"
 	"velmora.example/roadside.git/internal/known"
+	"velmora.example/roadside.git/internal/netns/netnstest"
 	"velmora.example/roadside.git/internal/origin"
 	"velmora.example/roadside.git/internal/origin/origintest"
+	"velmora.example/roadside.git/internal/originapi"
 	"velmora.example/roadside.git/internal/title"
+	"velmora.example/roadside.git/internal/trust"
 	"velmora.example/roadside.git/internal/wire"
 )
 
@@ -80,4 +86,29 @@ func TestKnownIssueALostManifestHoldsUpPurges(t *testing.T) {
 	publish(c, "lost", 1)
 	awaitGone(ctx, c, purged[0])
 	known.Bug(t, freed, "a purge frees nothing until another title's lost manifest is published again")
+}
+
+func TestKnownIssueANodeKilledAtARevocationServesByItsOlderListOnAFullDisk(t *testing.T) {
+	netnstest.Run(t, func() {
+		c, disk := onOwnDisk(t, 1)
+		objects, list := publish(c, "film", 1), filepath.Join(string(disk), "revocations")
+		revoke := func(name string) {
+			require.NoError(t, c.Operator.Revoke(t.Context(), originapi.Subject{Role: trust.RoleTablet, Name: name}))
+			awaitStored(c, 0, aim{files: "revocations", text: name})
+		}
+		revoke("earlier")
+		older, err := os.ReadFile(list)
+		require.NoError(t, err)
+		revoke("stolen")
+		overrun(t, c, disk)
+		c.Stop(0)
+		file, err := os.OpenFile(list, os.O_WRONLY, 0) // It is left as by a kill between the answer and the save.
+		require.NoError(t, err)
+		_, err = file.Write(older)
+		require.NoError(t, errors.Join(err, file.Truncate(int64(len(older))), file.Close()))
+		c.Start(0)
+		overrun(t, c, disk)
+		_, err = c.Client(c.Credential(trust.RoleTablet, "stolen"), 0).Chunk(t.Context(), chunkOf(objects[0]))
+		known.Bug(t, err != nil, "a tablet whose revocation this node acknowledged is given a chunk")
+	})
 }

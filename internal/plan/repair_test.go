@@ -99,15 +99,7 @@ func TestEachMissingEarlyCopyIsFetchedOnce(t *testing.T) {
 	fleet := plan.Fleet{Active: c.first, Down: down}
 	repaired(t, in, &fleet, plan.Approaches)
 	missing := plan.Short(fleet.Active, down).EarlyCopies * c.ChunkBytes
-	r := repaired(t, in, &fleet, plan.Early)
-	require.Greater(t, r.Bytes, missing*95/100)
-	// A copy that only full disks lack needs room first, and so a further placement, which More announces.
-	for placements := 1; r.More; placements++ {
-		require.Less(t, placements, 3)
-		missing -= r.Bytes
-		r = repaired(t, in, &fleet, plan.Early)
-	}
-	require.Equal(t, missing, r.Bytes, "each missing copy is fetched once")
+	require.Equal(t, missing, repaired(t, in, &fleet, plan.Early).Bytes, "each missing copy is fetched once")
 	require.Zero(t, plan.Short(fleet.Active, down).EarlyCopies)
 }
 

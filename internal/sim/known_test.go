@@ -9,7 +9,7 @@ import (
 	"velmora.example/roadside.git/internal/sim/tablets"
 )
 
-// These are the first bounds of two tests that now ask less. journal/one-policy.md has what was tried.
+// These are the first bounds of tests that now ask less. journal/one-policy.md has what was tried.
 
 func TestKnownIssueAirtimeGainsUnderAQuarter(t *testing.T) {
 	t.Parallel()
@@ -25,4 +25,11 @@ func TestKnownIssueALadderLosesWhereCellularIsAmple(t *testing.T) {
 	ours := simulate(t, city, live, sim.Scatter, ourTablet)
 	pinned := simulate(t, city, live, sim.Scatter, sim.Options{Tablet: tablets.Full, Rendition: new(0)})
 	known.Bug(t, ours.ViewingLoss < pinned.ViewingLoss, "viewing loss is %.3f with the ladder, and %.3f with the largest rung alone", ours.ViewingLoss, pinned.ViewingLoss)
+}
+
+func TestKnownIssueALadderLosesOnAsMuchCellular(t *testing.T) {
+	t.Parallel()
+	city, live := street(t, func(c *citygen.Config) { *c = c.WithLadder() })
+	pinned, alike := onAsMuchCellular(t, city, live)
+	known.Bug(t, alike.ViewingLoss < pinned.ViewingLoss, "viewing loss is %.4f with the ladder, and %.4f with the largest rung alone", alike.ViewingLoss, pinned.ViewingLoss)
 }

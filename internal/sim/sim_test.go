@@ -181,9 +181,17 @@ func TestALadderRarelyStallsWhereCellularIsAmple(t *testing.T) {
 	require.Less(t, ours.StallShare, 0.001)
 	require.Less(t, ours.ViewingLoss, 0.75*peer.ViewingLoss)
 
+	pinned, alike := onAsMuchCellular(t, city, live)
+	require.Less(t, alike.CellularLoad, pinned.CellularLoad)
 }
 
-// One city's two losses differ by less than any change of its plan moves them, so this adds up several.
+// onAsMuchCellular runs the largest rung alone, and then the ladder with that run's load as its budget.
+func onAsMuchCellular(t *testing.T, city *scenario.City, live *scenario.Live) (pinned, alike *sim.Result) {
+	pinned = simulate(t, city, live, sim.Scatter, sim.Options{Tablet: tablets.Full, Rendition: new(0)})
+	return pinned, simulate(t, city, live, sim.Scatter, sim.Options{Tablet: tablets.Full, CellularBudget: pinned.CellularLoad})
+}
+
+// This holds only for the sum, and most of the lead is the fifth city's. In half of them the ladder loses more.
 func TestALadderLosesLessThanItsLargestRungOnAsMuchCellular(t *testing.T) {
 	const cities = 6
 	var pinned, alike [cities]*sim.Result
@@ -192,8 +200,7 @@ func TestALadderLosesLessThanItsLargestRungOnAsMuchCellular(t *testing.T) {
 			t.Run(strconv.FormatUint(i+1, 10), func(t *testing.T) {
 				t.Parallel()
 				city, live := street(t, func(c *citygen.Config) { *c = c.WithLadder(); c.Seed = i + 1 })
-				pinned[i] = simulate(t, city, live, sim.Scatter, sim.Options{Tablet: tablets.Full, Rendition: new(0)})
-				alike[i] = simulate(t, city, live, sim.Scatter, sim.Options{Tablet: tablets.Full, CellularBudget: pinned[i].CellularLoad})
+				pinned[i], alike[i] = onAsMuchCellular(t, city, live)
 			})
 		}
 	})

@@ -60,8 +60,10 @@ func belowTargets(t *testing.T, city *scenario.City, live *scenario.Live) plan.S
 	return plan.Short(first, down)
 }
 
+func powerReturns(c *citygen.Config) { c.Kind, c.PowerBackS, c.ScoredS = "powercut", 600, 720 }
+
 func TestPowerReturns(t *testing.T) {
-	city, live := generate(t, func(c *citygen.Config) { c.Kind, c.PowerBackS, c.ScoredS = "powercut", 600, 720 })
+	city, live := generate(t, powerReturns)
 	r := simulate(t, city, live, control.Options{})
 	var urgent int64
 	for _, p := range r.Placements {
@@ -70,7 +72,7 @@ func TestPowerReturns(t *testing.T) {
 		}
 	}
 	require.LessOrEqual(t, r.FillBytes, urgent, "only urgent and early copies have moved")
-	require.InEpsilon(t, belowTargets(t, city, live).EarlyCopies*city.ChunkBytes, r.FillBytes, 0.1, "and all of those, once")
+	require.InEpsilon(t, belowTargets(t, city, live).EarlyCopies*city.ChunkBytes, r.FillBytes, 0.01, "and all of those, once")
 	require.Zero(t, r.Placements[len(r.Placements)-1].Bytes, "intact disks are taken back without refilling")
 }
 
