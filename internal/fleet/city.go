@@ -93,6 +93,10 @@ func (t *term) loadCity(ctx context.Context, city *scenario.City, replace bool) 
 		forecasts[i] = fleetapi.Forecast{Title: title.Name, Views: title.Forecast}
 	}
 	err = t.revise(t.endingWith(ctx, &loaded), func(known *knowledge, s *settings) (err error) {
+		err = origin.CommandOf(ctx).CheckUnchanged(ctx, "forecasts")
+		if err != nil {
+			return err
+		}
 		loaded.KeptTraffic = !replace && !known.traffic.isEmpty() && (!known.traffic.Loaded || history.isEmpty())
 		if !loaded.KeptTraffic {
 			known.traffic = history

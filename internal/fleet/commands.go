@@ -2,15 +2,18 @@ package fleet
 
 import (
 	"context"
+	"encoding/json"
 	"errors"
 	"fmt"
 	"net/http"
 	"reflect"
+	"slices"
 
 	clientv3 "go.etcd.io/etcd/client/v3"
 
 	"velmora.example/roadside.git/internal/fleetapi"
 	"velmora.example/roadside.git/internal/origin"
+	"velmora.example/roadside.git/internal/originapi"
 	"velmora.example/roadside.git/internal/pause"
 	"velmora.example/roadside.git/internal/plan"
 	"velmora.example/roadside.git/internal/rollout"
@@ -57,9 +60,9 @@ func (t *term) hold(ctx context.Context, in fleetapi.Hold) (done, error) {
 	if in.Held && commanded {
 		return done{}, wire.Errorf(http.StatusBadRequest, "single_switch and deadline_seconds go with the end of a hold, not its start")
 	}
-	const planned = 1
-	if commanded && origin.CommandOf(ctx).Progress() < planned {
-		if _, err := t.carryOut(ctx, c, origin.Step{Progress: planned}); err != nil {
+	if commanded {
+		err := t.planRelease(ctx, c)
+		if err != nil || origin.CommandOf(ctx).Ended() {
 			return done{}, err
 		}
 	} else if _, err := t.refreshCatalogue(ctx); err != nil {
@@ -67,20 +70,57 @@ func (t *term) hold(ctx context.Context, in fleetapi.Hold) (done, error) {
 	}
 	t.writing.Lock()
 	defer t.writing.Unlock()
-	s, command := t.settings, origin.CommandOf(ctx)
-	switch err := command.CheckCurrent(ctx); {
-	case err == nil:
-		s.Held = in.Held
-	case wire.Status(err) == http.StatusPreconditionFailed && command.Progress() >= planned:
-		// The next hold began while the plan was made. The placement is pending, so this command came first, and that hold stands.
-	default:
+	err := origin.CommandOf(ctx).CheckCurrent(ctx)
+	if err != nil {
 		return done{}, err
+	}
+	s := t.settings
+	s.Held = in.Held
+	if in.Held {
+		t.holdsBegun.Add(1)
 	}
 	return done{}, t.endingWith(ctx, done{})(s)
 }
 
+// planRelease ends a hold in the transaction that makes its placement pending, so nothing comes between the two.
+// A hold that has begun during the planning stands. The command has then only re-planned, and is logged as that.
+func (t *term) planRelease(ctx context.Context, c rollout.Command) error {
+	begun := t.holdsBegun.Load()
+	err := origin.CommandOf(ctx).CheckCurrent(ctx) // for a hold from just before that count
+	if err != nil {
+		return err
+	}
+	asked, err := json.Marshal(fleetapi.Replan{SingleSwitch: c.SingleSwitch, DeadlineSeconds: c.DeadlineSeconds})
+	if err != nil {
+		return err
+	}
+	release := func(conditions []clientv3.Cmp, ops ...clientv3.Op) (revision int64, err error) {
+		t.writing.Lock()
+		defer t.writing.Unlock()
+		step := origin.Step{Last: true, Answer: done{}}
+		if t.holdsBegun.Load() != begun {
+			step.Instead = &originapi.Action{What: "replan", Detail: string(asked)}
+			return t.stepOf(ctx, step)(conditions, ops...)
+		}
+		s := t.settings
+		s.Held = false
+		err = t.putSettings(func(_ []clientv3.Cmp, puts ...clientv3.Op) (int64, error) {
+			revision, err = t.stepOf(ctx, step)(conditions, slices.Concat(ops, puts)...)
+			return revision, err
+		}, s)
+		return revision, err
+	}
+	_, err = t.carryOut(ctx, c, func(fleetapi.Preview) writer { return release })
+	return err
+}
+
+// answering gives the last step of a command whose answer is its plan's preview.
+func (t *term) answering(ctx context.Context) func(fleetapi.Preview) writer {
+	return func(p fleetapi.Preview) writer { return t.stepOf(ctx, origin.Step{Last: true, Answer: p}) }
+}
+
 func (t *term) replan(ctx context.Context, in fleetapi.Replan) (fleetapi.Preview, error) {
-	return t.carryOut(ctx, rollout.Command{DryRun: in.DryRun, SingleSwitch: in.SingleSwitch, DeadlineSeconds: in.DeadlineSeconds}, origin.Step{Last: true})
+	return t.carryOut(ctx, rollout.Command{DryRun: in.DryRun, SingleSwitch: in.SingleSwitch, DeadlineSeconds: in.DeadlineSeconds}, t.answering(ctx))
 }
 
 func (t *term) rollback(ctx context.Context, in fleetapi.Rollback) (fleetapi.Preview, error) {
@@ -90,11 +130,11 @@ func (t *term) rollback(ctx context.Context, in fleetapi.Rollback) (fleetapi.Pre
 			return fleetapi.Preview{}, wire.Errorf(http.StatusBadRequest, "%.40q is not a placement's number, such as 1.7", in.To)
 		}
 	}
-	return t.carryOut(ctx, c, origin.Step{Last: true})
+	return t.carryOut(ctx, c, t.answering(ctx))
 }
 
-// carryOut returns once the command's placement is pending, which is the given step, or its dry run is over.
-func (t *term) carryOut(ctx context.Context, c rollout.Command, step origin.Step) (fleetapi.Preview, error) {
+// carryOut returns once the command's placement is pending, by the writer that step gives, or its dry run is over.
+func (t *term) carryOut(ctx context.Context, c rollout.Command, step func(fleetapi.Preview) writer) (fleetapi.Preview, error) {
 	err := fleetapi.CheckDeadline(c.DeadlineSeconds)
 	if err != nil && c.DeadlineSeconds != 0 {
 		return fleetapi.Preview{}, wire.Errorf(http.StatusBadRequest, "%v", err)
@@ -112,8 +152,7 @@ func (t *term) carryOut(ctx context.Context, c rollout.Command, step origin.Step
 		p, err = job.Run(t.planInput(inputs), t.placements())
 	} else {
 		p = t.plan(job, inputs)
-		step.Answer = previewOf(p)
-		err = t.finishCommanded(job, t.stepOf(ctx, step))
+		err = t.finishCommanded(job, step(previewOf(p)))
 	}
 	if errors.Is(err, plan.ErrNoRoom) {
 		return fleetapi.Preview{}, wire.Errorf(http.StatusConflict, "%v: roll it out as a chain, or run the origin with --reserve %g", err, plan.SingleSwitchReserve)

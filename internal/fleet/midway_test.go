@@ -60,6 +60,8 @@ func TestTitlesAreNotListedWithoutTheForecastsThatAreSet(t *testing.T) {
 	require.Equal(t, http.StatusServiceUnavailable, wire.Status(err))
 	_, err = r.passengersList()
 	require.NoError(t, err)
+	_, err = hasty.Withdraw(t.Context(), "hit")
+	require.NoError(t, err)
 
 	outOfReach.Store(false)
 	titles, err := r.Operator.Titles(t.Context())
@@ -114,6 +116,22 @@ func TestALongListThatResumesUndoesNoChangeSince(t *testing.T) {
 	require.NoError(t, err)
 	require.InDelta(t, 2, aps[0].Lon, 0)
 	require.Equal(t, fleetapi.HealthRetired, aps[last].Health)
+}
+
+func TestALoadUndoesNoForecastThatIsSetInItsMidst(t *testing.T) {
+	t.Parallel()
+	var meanwhile atomic.Pointer[func()]
+	r, ctx := withServices(t, func(s origin.Services) origin.Services { return cutShort{s, &meanwhile} }), t.Context()
+	city := townPlan(t)
+	r.publish(city.Titles[0].Name, 1)
+	meanwhile.Store(new(func() {
+		assert.NoError(t, r.client.SetForecasts(ctx, []fleetapi.Forecast{{Title: city.Titles[0].Name, Views: 4321}}))
+	}))
+	_, err := r.client.LoadCity(ctx, city, false)
+	require.Equal(t, http.StatusPreconditionFailed, wire.Status(err))
+	titles, err := r.Operator.Titles(ctx)
+	require.NoError(t, err)
+	require.InDelta(t, 4321, titles[0].ForecastInUse(), 0)
 }
 
 // withEarlierLeader gives the leader, which says nothing while it plans, and a follower. Replan gets its mark at one

@@ -2,6 +2,7 @@ package fleet_test
 
 import (
 	"context"
+	"encoding/json"
 	"net/http"
 	"sync/atomic"
 	"testing"
@@ -13,6 +14,7 @@ import (
 	"velmora.example/roadside.git/internal/fleet"
 	"velmora.example/roadside.git/internal/fleetapi"
 	"velmora.example/roadside.git/internal/origin"
+	"velmora.example/roadside.git/internal/originapi"
 	"velmora.example/roadside.git/internal/title"
 	"velmora.example/roadside.git/internal/wire"
 )
@@ -55,13 +57,22 @@ func (w watchedBlobs) PutBlob(ctx context.Context, data []byte) (title.Hash, err
 
 func TestAReleaseThatIsRolledOutIsAcknowledgedAndLeavesTheNextHold(t *testing.T) {
 	t.Parallel()
+	for _, planning := range []time.Duration{0, pastLeeway} {
+		t.Run(planning.String(), func(t *testing.T) {
+			t.Parallel()
+			holdWhileAReleaseIsPlanned(t, planning)
+		})
+	}
+}
+
+func holdWhileAReleaseIsPlanned(t *testing.T, planning time.Duration) {
 	r, ctx := newTown(t, 1, fleet.Config{}), t.Context()
 	r.hold(true)
 	var armed atomic.Bool
 	holdAgain := func() {
 		if armed.Swap(false) {
 			assert.NoError(t, r.client.Hold(ctx, fleetapi.Hold{Held: true}))
-			time.Sleep(pastLeeway)
+			time.Sleep(planning)
 		}
 	}
 	r.Stop(0)
@@ -79,4 +90,20 @@ func TestAReleaseThatIsRolledOutIsAcknowledgedAndLeavesTheNextHold(t *testing.T)
 	status := r.settle()
 	require.Zero(t, status.Unplaced)
 	require.True(t, status.Held)
+	lastLogged := func() (hold fleetapi.Hold) {
+		require.NoError(t, r.Operator.Audit(ctx, time.Time{}, func(entry originapi.Action) error {
+			if entry.What != "hold" {
+				return nil
+			}
+			require.Empty(t, entry.Problem)
+			hold = fleetapi.Hold{}
+			return json.Unmarshal([]byte(entry.Detail), &hold)
+		}))
+		return hold
+	}
+	require.True(t, lastLogged().Held)
+
+	require.NoError(t, r.client.Hold(ctx, fleetapi.Hold{DeadlineSeconds: 600}))
+	require.False(t, r.settle().Held)
+	require.False(t, lastLogged().Held)
 }

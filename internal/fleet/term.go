@@ -40,8 +40,10 @@ type term struct {
 	committed     time.Time
 	// proposed is the snapshot that was last put to etcd.
 	proposed atomic.Pointer[rollout.Snapshot]
-	// writing is held to change the roster or the settings.
+	// writing is held to change the roster or the settings. Whoever needs stepping too takes that first.
 	writing sync.Mutex
+	// holdsBegun rises, under writing, with each command that begins a hold.
+	holdsBegun atomic.Int64
 	// reading refreshes the catalogue.
 	reading refresher[*catalogue]
 	// describing refreshes the status, and surveying is the queue for t.mu of all such reads.

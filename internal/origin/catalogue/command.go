@@ -1,6 +1,7 @@
 package catalogue
 
 import (
+	"cmp"
 	"context"
 	"crypto/hmac"
 	"crypto/rand"
@@ -54,6 +55,8 @@ type Step struct {
 	Last     bool
 	// Answer is kept for later copies. If the last step has none, they run with every step behind them.
 	Answer any
+	// Instead is logged in place of the order's intent, if the command has come to do something else.
+	Instead *originapi.Action
 }
 
 // Command is one run of an Order. It is not safe for concurrent use.
@@ -137,7 +140,7 @@ func (m *Command) refuse(ctx context.Context, refusal error) error {
 	err := m.catalogue.Update(ctx, func() error {
 		ctx, cancel := context.WithTimeout(ctx, attemptWait)
 		defer cancel()
-		_, err := m.commit(ctx, next, nil, nil)
+		_, err := m.commit(ctx, next, m.order.Intent, nil, nil)
 		return err
 	})
 	if err != nil {
@@ -156,6 +159,9 @@ func (m *Command) Progress() int {
 	}
 	return m.receipt.value.Progress
 }
+
+// Ended reports whether any copy has committed the last step, or a refusal.
+func (m *Command) Ended() bool { return m.receipt.value.Ended }
 
 // Recall reads the answer of that step, if it had one.
 func (m *Command) Recall(answer any) error {
@@ -187,10 +193,10 @@ func (m *Command) Write(ctx context.Context, step Step, conditions []clientv3.Cm
 	if err != nil {
 		return 0, err
 	}
-	return m.commit(ctx, next, conditions, ops)
+	return m.commit(ctx, next, *cmp.Or(step.Instead, &m.order.Intent), conditions, ops)
 }
 
-func (m *Command) commit(ctx context.Context, next receipt, conditions []clientv3.Cmp, ops []clientv3.Op) (int64, error) {
+func (m *Command) commit(ctx context.Context, next receipt, action originapi.Action, conditions []clientv3.Cmp, ops []clientv3.Op) (int64, error) {
 	c := m.catalogue
 	guards, err := c.guards(m.actor, m.order.Term)
 	if err != nil {
@@ -200,7 +206,7 @@ func (m *Command) commit(ctx context.Context, next receipt, conditions []clientv
 	if err != nil {
 		return 0, err
 	}
-	ops = slices.Concat(ops, m.logged(&next))
+	ops = slices.Concat(ops, m.logged(&next, action))
 	ops = append(ops, clientv3.OpPut(m.key, encodeValue(m.key, next), clientv3.WithLease(lease)), clientv3.OpPut(headKey, ""))
 	guards = append(guards, clientv3.Compare(clientv3.ModRevision(m.key), "=", m.receipt.revision))
 	result, err := c.etcd.Txn(ctx).If(guards...).Then(clientv3.OpTxn(conditions, ops, refusalOf(conditions))).Else(refusalOf(guards)...).Commit()
@@ -216,12 +222,12 @@ func (m *Command) commit(ctx context.Context, next receipt, conditions []clientv
 }
 
 // logged gives the write, if any, that brings the order's entry up to the next receipt, in which it notes the entry.
-func (m *Command) logged(next *receipt) []clientv3.Op {
+func (m *Command) logged(next *receipt, action originapi.Action) []clientv3.Op {
 	begun := next.Entry != nil
 	if !m.order.Logged || begun && next.Status != 0 { // What has happened in part has not failed.
 		return nil
 	}
-	entry := m.catalogue.stamped(m.actor, m.order.Intent)
+	entry := m.catalogue.stamped(m.actor, action)
 	if begun {
 		entry.ID, entry.Time = next.Entry.ID, next.Entry.Time
 	}

@@ -62,8 +62,28 @@ func (m *Command) CheckCurrent(ctx context.Context) error {
 	if intent.What != writesBack && time.Since(at).Abs() < lateAfter {
 		return nil
 	}
+	return m.checkAfter(ctx, after, func(originapi.Action) bool { return true })
+}
+
+// CheckUnchanged gives a 412 if a command of some kind has come since this one's first step. The log has that one
+// after this, so however close the two are, a further step must not undo it.
+func (m *Command) CheckUnchanged(ctx context.Context, kind string) error {
+	own := m.receipt.value.Entry
+	if own == nil {
+		return nil
+	}
+	begun := false
+	// The receipt has the entry's key, which sorts no later than its ID, but for the letters.
+	return m.checkAfter(ctx, own.ID[:strings.LastIndex(own.ID, "-")], func(later originapi.Action) bool {
+		begun = begun || lettersOf(later.ID) == lettersOf(own.ID)
+		return begun && later.What == kind
+	})
+}
+
+// checkAfter gives a 412 if the command could undo one of the entries after an ID that count. It asks about each in order.
+func (m *Command) checkAfter(ctx context.Context, after string, counts func(originapi.Action) bool) error {
 	objects := map[string]bool{}
-	for _, object := range intent.Objects {
+	for _, object := range m.order.Intent.Objects {
 		objects[object] = true
 	}
 	for {
@@ -72,7 +92,7 @@ func (m *Command) CheckCurrent(ctx context.Context) error {
 			return err
 		}
 		for _, later := range page {
-			if m.couldUndo(later, objects) {
+			if counts(later) && m.couldUndo(later, objects) {
 				return wire.Errorf(http.StatusPreconditionFailed, "this command came late, and would undo the %q of %s at %s: give it again if it is still wanted",
 					later.What, later.Who, later.Time.Format(time.RFC3339))
 			}
