@@ -1,6 +1,7 @@
 package blob
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -10,6 +11,7 @@ import (
 	"log/slog"
 	"os"
 	"path/filepath"
+	"slices"
 	"strconv"
 	"strings"
 	"sync"
@@ -42,6 +44,7 @@ type Disk struct {
 	readOnly bool
 	lastPack atomic.Uint64
 	index    *index
+	unerased backlog
 	reads    reads
 	openPack func(path string) (packFile, error)
 	// absent is the error for an object that the index lacks. It also has the cause, if a pack could not be read.
@@ -199,30 +202,41 @@ func exhausted(err error) bool {
 
 // eraseSurplus may fail, as a damaged pack makes it: the copy that counts is stored all the same.
 func (d *Disk) eraseSurplus(surplus []entry) {
-	if err := d.erase(surplus); err != nil {
+	if err := errors.Join(d.erase(surplus)); err != nil {
 		slog.Warn("can't erase a copy that has been replaced", "error", err)
 	}
 }
 
-// erase removes from disk copies that are no longer in the index. It takes nothing else with them.
-func (d *Disk) erase(dead []entry) error {
-	byPack := map[uint64][]location{}
+// erase removes from disk copies that are no longer in the index. It takes nothing else with them. One that stays
+// is kept in the backlog, and is an error once its object is deleted, since the next start would bring that back.
+func (d *Disk) erase(dead []entry) (replaced, deleted error) {
+	d.unerased.add(dead)
+	byPack := map[uint64][]entry{}
 	for _, e := range dead {
-		byPack[e.pack] = append(byPack[e.pack], e.location)
+		byPack[e.pack] = append(byPack[e.pack], e)
 	}
-	var errs []error
-	for pack, slots := range byPack {
+	for pack, copies := range byPack {
 		var err error
 		if d.index.needs(pack) {
-			err = eraseSlots(d.path(pack), slots)
+			err = eraseSlots(d.path(pack), copies)
 		} else {
 			err = os.Remove(d.path(pack))
 		}
-		if !errors.Is(err, fs.ErrNotExist) {
-			errs = append(errs, err)
+		switch {
+		case err == nil || errors.Is(err, fs.ErrNotExist):
+			d.unerased.remove(copies)
+		case slices.ContainsFunc(copies, d.isDeleted):
+			deleted = cmp.Or(deleted, err)
+		default:
+			replaced = cmp.Or(replaced, err)
 		}
 	}
-	return errors.Join(errs...)
+	return replaced, deleted
+}
+
+func (d *Disk) isDeleted(e entry) bool {
+	_, _, exists := d.index.find(e.hash)
+	return !exists
 }
 
 // Put implements Store.
@@ -336,9 +350,10 @@ func (d *Disk) Sizes(_ context.Context, hashes []title.Hash) ([]int64, error) {
 	return sizes, nil
 }
 
-// Delete implements Store.
+// Delete implements Store. It fails for as long as a copy of any deleted object is left, be it of an earlier call's.
 func (d *Disk) Delete(_ context.Context, hashes []title.Hash) error {
-	return d.erase(d.index.remove(hashes))
+	_, err := d.erase(append(d.unerased.all(), d.index.remove(hashes)...))
+	return err
 }
 
 // List implements Store.

@@ -175,3 +175,42 @@ func BenchmarkPut(b *testing.B) {
 		})
 	}
 }
+
+// obstruct makes a store's one pack impossible to write or remove, until it is put back.
+func obstruct(t *testing.T, dir string) (putBack func()) {
+	path, data := onlyPack(t, dir)
+	require.NoError(t, os.Remove(path))
+	require.NoError(t, os.MkdirAll(filepath.Join(path, "in the way"), 0o700))
+	return func() {
+		require.NoError(t, os.RemoveAll(path))
+		require.NoError(t, os.WriteFile(path, data, 0o600))
+	}
+}
+
+func TestDeleteFailsUntilEveryCopyIsOffTheDisk(t *testing.T) {
+	for name, test := range map[string]struct {
+		objects  byte
+		replaced bool
+	}{"a whole pack": {1, false}, "one slot": {2, false}, "a copy that was replaced": {2, true}} {
+		t.Run(name, func(t *testing.T) {
+			ctx, dir, objects := t.Context(), t.TempDir(), blobtest.Objects(test.objects, 1000)
+			store, doomed := open(t, dir), []title.Hash{objects[0].Hash}
+			require.NoError(t, store.Put(ctx, objects))
+			putBack := obstruct(t, dir)
+			if test.replaced {
+				require.NoError(t, store.Put(ctx, objects[:1]))
+				require.NoError(t, store.Delete(ctx, nil), "nothing has been deleted")
+			}
+			require.Error(t, store.Delete(ctx, doomed))
+			require.Error(t, store.Delete(ctx, nil))
+			putBack()
+			require.NoError(t, store.Delete(ctx, nil))
+
+			reopened := open(t, dir)
+			require.False(t, reopened.ReadsAgain(ctx, doomed[0]))
+			for _, kept := range objects[1:] {
+				require.True(t, reopened.ReadsAgain(ctx, kept.Hash))
+			}
+		})
+	}
+}

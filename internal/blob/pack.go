@@ -138,7 +138,7 @@ func readPack(file io.ReaderAt, fileBytes int64, pack uint64) ([]entry, error) {
 }
 
 // eraseSlots empties some slots of a pack, and then frees their objects' space. It needs no free space.
-func eraseSlots(path string, dead []location) error {
+func eraseSlots(path string, dead []entry) error {
 	file, err := os.OpenFile(path, os.O_WRONLY, 0)
 	if err != nil {
 		return err
