@@ -12,7 +12,7 @@ groups:
         expr: roadside_origin_missing_objects > 0
         for: 10m
         labels: {severity: page}
-        annotations: {summary: "An origin node lacks objects that no peer could give it"}
+        annotations: {summary: "An origin node lacks objects that no peer could give it, or that it could not store"}
       - alert: RoadsideOriginDamagedCopies
         expr: increase(roadside_origin_damaged_reads_total[1h]) > 0
         labels: {severity: ticket}

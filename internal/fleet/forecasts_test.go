@@ -2,6 +2,7 @@ package fleet_test
 
 import (
 	"errors"
+	"net/http"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -9,6 +10,7 @@ import (
 	"velmora.example/roadside.git/internal/fleet"
 	"velmora.example/roadside.git/internal/fleetapi"
 	"velmora.example/roadside.git/internal/originapi"
+	"velmora.example/roadside.git/internal/wire"
 )
 
 func TestListsOfTitlesGoByTheOperatorsForecast(t *testing.T) {
@@ -21,6 +23,9 @@ func TestListsOfTitlesGoByTheOperatorsForecast(t *testing.T) {
 		titles, err := r.Operator.Titles(ctx)
 		require.NoError(t, err)
 		require.Equal(t, []float64{1, views, 1}, []float64{titles[0].ForecastInUse(), titles[1].ForecastInUse(), titles[1].Forecast})
+		var one originapi.Title
+		require.NoError(t, r.Operator.Call(ctx, wire.JSON, http.MethodGet, originapi.PathTitle+"?name=hit", nil, &one))
+		require.Equal(t, titles[1], one)
 		r.Await(func() error {
 			list, err := r.passengersList()
 			if err == nil && (list[0].Name == "hit") != (views > 1) {

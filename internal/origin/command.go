@@ -26,7 +26,11 @@ func (s *service) Once(r *http.Request, in any, order catalogue.Order, run func(
 	order.Key = r.Header.Get(originapi.HeaderCommand)
 	order.Seen, order.Archive = originapi.Mark(r.Header.Get(originapi.HeaderSeen)), s
 	order.Request = fmt.Appendf(nil, "%s %s", r.URL.RequestURI(), body)
-	return s.catalogue.Once(r.Context(), order, run)
+	answer, err := s.catalogue.Once(r.Context(), order, run)
+	if err != nil {
+		return nil, err
+	}
+	return answer, s.saveBeforeAnswer(r.Context(), order.Intent)
 }
 
 // Confirm implements Services.

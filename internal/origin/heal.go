@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"fmt"
 	"slices"
 	"sync"
 
@@ -20,11 +21,24 @@ const (
 	fetchesAtOnce = 4
 )
 
-var errNoCopy = errors.New("no node has a good copy: publish the title again, or restore from a backup")
+var (
+	errNoCopy = errors.New("no node has a good copy: publish the title again, or restore from a backup")
+	// errUnstored marks a failure of this node's own store. It says nothing of the other nodes' copies.
+	errUnstored = errors.New("can't store its copies")
+)
+
+// shortfall is what a heal has left lacking.
+type shortfall struct {
+	// missing objects could be had from no node.
+	missing int
+	// unstored ones were given up for storeErr.
+	unstored int
+	storeErr error
+}
 
 // heal copies from the peers whatever this node lacks.
 func (k *keeper) heal(ctx context.Context) {
-	var missing int64
+	var short shortfall
 	var cause error
 	unchecked := k.unchecked(k.catalogue.Roots(k.name))
 	if len(unchecked) > 0 {
@@ -32,12 +46,26 @@ func (k *keeper) heal(ctx context.Context) {
 	}
 	for roots := range slices.Chunk(unchecked, rootsAtOnce) {
 		lacking, err := k.healRoots(ctx, roots)
-		missing, cause = missing+int64(lacking), cmp.Or(cause, err)
+		if errors.Is(err, errUnstored) {
+			short.unstored, short.storeErr = short.unstored+lacking, err
+		} else {
+			short.missing, cause = short.missing+lacking, cmp.Or(cause, err)
+		}
 	}
-	if before := k.missing.Swap(missing); missing > 0 && missing != before && ctx.Err() == nil {
-		k.config.Log.Error("objects are missing here", "shelf", k.name, "objects", missing, "error", cmp.Or(cause, errNoCopy))
+	before := k.lacks()
+	k.shortfall.Store(&short)
+	if short.missing > 0 && short.missing != before.missing && ctx.Err() == nil {
+		k.config.Log.Error("objects are missing here", "shelf", k.name, "objects", short.missing, "error", cmp.Or(cause, errNoCopy))
+	}
+	if short.unstored > 0 && short.unstored != before.unstored && ctx.Err() == nil {
+		k.config.Log.Error("can't heal", "shelf", k.name, "objects", short.unstored, "error", short.storeErr)
 	}
 }
+
+// lacks gives what the last heal left.
+func (k *keeper) lacks() shortfall { return *cmp.Or(k.shortfall.Load(), &shortfall{}) }
+
+func (s shortfall) objects() int { return s.missing + s.unstored }
 
 // healRoots returns how many objects are still lacking, and notes the roots that lack none.
 func (k *keeper) healRoots(ctx context.Context, roots []title.Hash) (int, error) {
@@ -58,7 +86,7 @@ func (k *keeper) healRoots(ctx context.Context, roots []title.Hash) (int, error)
 			err = k.readIfDamaged(ctx, leaves)
 		}
 		if err != nil {
-			lacking[root], cause = true, err
+			lacking[root], cause = true, cmp.Or(cause, err)
 			continue
 		}
 		leavesOf[root], objects = leaves, append(objects, leaves...)
@@ -71,7 +99,7 @@ func (k *keeper) healRoots(ctx context.Context, roots []title.Hash) (int, error)
 		}
 	}
 	k.hold(whole, losses)
-	return len(lacking) + len(lackingLeaves), cmp.Or(cause, err)
+	return len(lacking) + len(lackingLeaves), errors.Join(cause, err)
 }
 
 // readIfDamaged reads all of a title's chunks if one is lacking. They were written side by side, so
@@ -108,8 +136,11 @@ func (k *keeper) fetchLacking(ctx context.Context, objects []title.Chunk) (map[t
 	for batch := range blob.Batches(absent) {
 		group.Go(func() error {
 			found, err := k.shelf.Fetch(ctx, blob.Hashes(batch))
-			if err := cmp.Or(ctx.Err(), k.shelf.Store.Put(ctx, found)); err != nil {
-				return err
+			if ctx.Err() != nil {
+				return ctx.Err()
+			}
+			if err := k.shelf.Store.Put(ctx, found); err != nil {
+				return fmt.Errorf("%s %w: %w", k.group.Self.Name, errUnstored, err)
 			}
 			k.metrics.healed.Add(float64(len(found)))
 			mu.Lock()

@@ -35,9 +35,9 @@ type keeper struct {
 
 	mu sync.Mutex
 	// held has the roots that were found whole since the shelf's count of losses became heldAt.
-	held    map[title.Hash]bool
-	heldAt  int64
-	missing atomic.Int64
+	held      map[title.Hash]bool
+	heldAt    int64
+	shortfall atomic.Pointer[shortfall]
 	// voidedAt is the disk's count of losses when earlier counts of its copies were last voided, or nil.
 	voidedAt atomic.Pointer[int64]
 	// damageSeen is set from a sign of damage until the end of the next heal.
@@ -144,7 +144,7 @@ func (k *keeper) whole(ctx context.Context) bool {
 	}
 	roots := k.catalogue.Roots(k.name)
 	for len(k.unchecked(slices.Clone(roots))) > 0 {
-		if k.missing.Load() > 0 || !pause.For(ctx, settleWait/5) {
+		if k.lacks().objects() > 0 || !pause.For(ctx, settleWait/5) {
 			return false
 		}
 	}

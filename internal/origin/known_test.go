@@ -3,15 +3,19 @@
 package origin_test
 
 import (
-	"errors"
+	"bytes"
 	"log/slog"
 	"net/http"
 	"os"
 	"path/filepath"
+	"slices"
+	"strings"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
+	"go.etcd.io/etcd/api/v3/mvccpb"
+	clientv3 "go.etcd.io/etcd/client/v3"
 
 	"velmora.example/roadside.git/internal/backup"
 	"velmora.example/roadside.git/internal/blob"
@@ -88,27 +92,43 @@ func TestKnownIssueALostManifestHoldsUpPurges(t *testing.T) {
 	known.Bug(t, freed, "a purge frees nothing until another title's lost manifest is published again")
 }
 
-func TestKnownIssueANodeKilledAtARevocationServesByItsOlderListOnAFullDisk(t *testing.T) {
+func TestKnownIssueAnEarlierNodesAuditIDRepeatsEntries(t *testing.T) {
+	t.Parallel()
+	c, faulty, writes := withFaultyCatalogue(t)
+	publish(c, "film", 1)
+	writes.fault = func(commit func() (*clientv3.TxnResponse, error)) (*clientv3.TxnResponse, error) {
+		writes.fault = nil
+		publish(c, "second", 2)
+		return commit()
+	}
+	_, err := withdrawOnce(t.Context(), faulty)
+	require.NoError(t, err)
+	const prefix = "origin/audit/"
+	stored, err := writes.Get(t.Context(), prefix, clientv3.WithPrefix())
+	require.NoError(t, err)
+	at := slices.IndexFunc(stored.Kvs, func(record *mvccpb.KeyValue) bool { return bytes.Contains(record.Value, []byte("withdraw")) })
+	require.GreaterOrEqual(t, at, 0)
+	// A node of an earlier release ends its page with this entry, and gives the key as its ID.
+	lastID := strings.TrimPrefix(string(stored.Kvs[at].Key), prefix)
+
+	var further []originapi.Action
+	require.NoError(t, c.Operator.Call(t.Context(), wire.JSON, http.MethodGet, originapi.PathAudit+"?after="+lastID, nil, &further))
+	again := slices.ContainsFunc(further, func(a originapi.Action) bool { return a.What == "withdraw" })
+	known.Bug(t, !again, "a reader that has got to %s at an earlier node is given the withdrawal again", lastID)
+}
+
+func TestKnownIssueAFullNodeThatMissedARevocationServesChunks(t *testing.T) {
 	netnstest.Run(t, func() {
-		c, disk := onOwnDisk(t, 1)
-		objects, list := publish(c, "film", 1), filepath.Join(string(disk), "revocations")
-		revoke := func(name string) {
-			require.NoError(t, c.Operator.Revoke(t.Context(), originapi.Subject{Role: trust.RoleTablet, Name: name}))
-			awaitStored(c, 0, aim{files: "revocations", text: name})
-		}
-		revoke("earlier")
-		older, err := os.ReadFile(list)
-		require.NoError(t, err)
-		revoke("stolen")
+		c, disk := onOwnDisk(t, 3)
+		draft, objects := origintest.Draft("film", 1, 3, 2000)
+		c.Publish(draft, objects)
+		c.AwaitHealed()
 		overrun(t, c, disk)
 		c.Stop(0)
-		file, err := os.OpenFile(list, os.O_WRONLY, 0) // It is left as by a kill between the answer and the save.
-		require.NoError(t, err)
-		_, err = file.Write(older)
-		require.NoError(t, errors.Join(err, file.Truncate(int64(len(older))), file.Close()))
+		require.NoError(t, c.Operator.Revoke(t.Context(), originapi.Subject{Role: trust.RoleTablet, Name: "stolen"}))
 		c.Start(0)
 		overrun(t, c, disk)
-		_, err = c.Client(c.Credential(trust.RoleTablet, "stolen"), 0).Chunk(t.Context(), chunkOf(objects[0]))
-		known.Bug(t, err != nil, "a tablet whose revocation this node acknowledged is given a chunk")
+		_, err := c.Client(c.Credential(trust.RoleTablet, "stolen"), 0).Chunk(t.Context(), chunkOf(objects[0]))
+		known.Bug(t, err != nil, "a revoked tablet got a chunk")
 	})
 }

@@ -4,6 +4,7 @@ import (
 	"net/http"
 	"sync"
 
+	"velmora.example/roadside.git/internal/originapi"
 	"velmora.example/roadside.git/internal/wire"
 )
 
@@ -26,6 +27,17 @@ func (s *service) serveTitles(w http.ResponseWriter, r *http.Request) error {
 		wire.JSON.WriteEncoded(w, body)
 	}
 	return err
+}
+
+// oneTitle gives a title's entry as the listing has it.
+func (s *service) oneTitle(r *http.Request) (originapi.Title, error) {
+	entry := s.catalogue.Named(r.URL.Query().Get("name"))
+	if entry.State == originapi.Unknown || r.Header.Get("Prefer") == originapi.PreferMinimal {
+		return entry, nil
+	}
+	forecasts, err := s.lent.Forecasts.Current(r.Context())
+	entry.ForecastOverride = forecasts.Of(entry.Name)
+	return entry, err
 }
 
 func (s *service) listTitles(forecasts *Forecasts) (_ []byte, err error) {

@@ -46,7 +46,7 @@ func newMetrics(n *Node) *metrics {
 	gauge("healed", "1 if the node is healed. With a large store, `roadside nodes` goes by a later check.", serving(func(*service) float64 {
 		return one(n.state(context.Background(), replica.Monitor).Healed)
 	}))
-	gauge("missing_objects", "Objects that the node lacks and could not heal.", serving(func(s *service) float64 { return float64(s.missing()) }))
+	gauge("missing_objects", "Objects that the node lacks and could not heal.", serving(func(s *service) float64 { return float64(s.unhealed()) }))
 	gauge("titles", "Live and withdrawn titles.", serving(func(s *service) float64 {
 		titles, _ := s.catalogue.Titles()
 		return float64(len(titles))

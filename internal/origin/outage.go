@@ -70,7 +70,7 @@ func (s *service) Fault() error {
 		return fmt.Errorf("%s can get %d of its objects from no node: start those that are down, or else publish the titles again", s.group.Self.Name, missing)
 	}
 	for _, k := range s.keepers {
-		if fault := k.sweepFault(); fault != nil {
+		if fault := cmp.Or(k.lacks().storeErr, k.sweepFault()); fault != nil {
 			return fault
 		}
 	}

@@ -8,9 +8,11 @@ import (
 	"net/http"
 	"os"
 	"path/filepath"
+	"sync"
 	"time"
 
 	"velmora.example/roadside.git/internal/durable"
+	"velmora.example/roadside.git/internal/originapi"
 	"velmora.example/roadside.git/internal/pause"
 	"velmora.example/roadside.git/internal/trust"
 	"velmora.example/roadside.git/internal/wire"
@@ -82,19 +84,17 @@ func (s *service) reinstate(r *http.Request, list trust.RevocationList) (struct{
 // restPerWork keeps the file to a tenth of a core in a run of revocations, however long the list is.
 const restPerWork = 9
 
+// savedList is the version of the list that the file has.
+type savedList struct {
+	mu      sync.Mutex
+	version trust.ListVersion
+}
+
 // saveRevocations keeps the file up with the catalogue, until ctx ends.
 func (s *service) saveRevocations(ctx context.Context) {
-	var saved trust.ListVersion
 	for ctx.Err() == nil {
 		advanced, began := s.catalogue.Advanced(), time.Now()
-		list := s.RevocationsAfter(trust.ListVersion{})
-		if list.Version != saved {
-			err := s.writeRevocations(list)
-			if err == nil {
-				saved = list.Version
-			} else {
-				s.config.Log.Warn("can't save the revocations", "error", err)
-			}
+		if s.saveChanged() {
 			pause.For(ctx, restPerWork*time.Since(began))
 		}
 		select {
@@ -102,6 +102,37 @@ func (s *service) saveRevocations(ctx context.Context) {
 		case <-ctx.Done():
 		}
 	}
+}
+
+// saveChanged brings the file up to the catalogue's list, or marks it as outdated. It reports whether there was a change.
+func (s *service) saveChanged() bool {
+	s.saved.mu.Lock()
+	defer s.saved.mu.Unlock()
+	list := s.RevocationsAfter(trust.ListVersion{})
+	if list.Version == s.saved.version {
+		return false
+	}
+	err := s.writeRevocations(list)
+	if err == nil {
+		s.saved.version = list.Version
+	} else {
+		s.config.Log.Warn("can't save the revocations", "error", err)
+	}
+	return true
+}
+
+// saveBeforeAnswer keeps a lone node from acknowledging a revocation that its next start would not know. Of several
+// nodes any may be down at the time, so that no wait would give them as much.
+func (s *service) saveBeforeAnswer(ctx context.Context, intent originapi.Action) error {
+	mayRevoke := intent.What == "revoke" || intent.What == "token"
+	if !mayRevoke || len(s.group.All) > 1 {
+		return nil
+	}
+	err := s.catalogue.Sync(ctx)
+	if err == nil {
+		s.saveChanged()
+	}
+	return err
 }
 
 func (n *Node) writeRevocations(list *trust.RevocationList) error {

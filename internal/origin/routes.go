@@ -87,9 +87,7 @@ func (s *service) operatorRoutes() map[string]wire.Handler {
 			_, err := s.Once(r, nil, catalogue.Order{}, func(ctx context.Context) (any, error) { return nil, s.catalogue.PurgeUploads(ctx) })
 			return err
 		}),
-		"GET " + originapi.PathTitle: wire.Query(wire.JSON, func(r *http.Request) (originapi.Title, error) {
-			return s.catalogue.Named(r.URL.Query().Get("name")), nil
-		}),
+		"GET " + originapi.PathTitle:   wire.Query(wire.JSON, s.oneTitle),
 		"GET " + originapi.PathTitles:  s.serveTitles,
 		"GET " + originapi.PathAudit:   wire.Query(wire.JSON, s.actions),
 		"GET " + originapi.PathHolders: wire.Query(wire.JSON, s.holders),

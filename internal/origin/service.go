@@ -31,6 +31,7 @@ type service struct {
 	current  sync.Map
 	listing  listing
 	lists    passengerLists
+	saved    savedList
 	uploads  *replica.Intake
 	keepers  []*keeper
 	recorder *recorder
@@ -184,7 +185,15 @@ func (s *service) healed(ctx context.Context, asker replica.Asker) (healed, chec
 
 func (s *service) missing() (objects int) {
 	for _, k := range s.keepers {
-		objects += int(k.missing.Load())
+		objects += k.lacks().missing
+	}
+	return objects
+}
+
+// unhealed also counts the objects that this node could not store.
+func (s *service) unhealed() (objects int) {
+	for _, k := range s.keepers {
+		objects += k.lacks().objects()
 	}
 	return objects
 }

@@ -1,10 +1,13 @@
 package origin_test
 
 import (
+	"context"
 	"errors"
+	"fmt"
 	"net/http"
 	"os"
 	"path/filepath"
+	"sync/atomic"
 	"syscall"
 	"testing"
 	"time"
@@ -13,6 +16,7 @@ import (
 
 	"velmora.example/roadside.git/internal/netns"
 	"velmora.example/roadside.git/internal/netns/netnstest"
+	"velmora.example/roadside.git/internal/origin"
 	"velmora.example/roadside.git/internal/origin/origintest"
 	"velmora.example/roadside.git/internal/originapi"
 	"velmora.example/roadside.git/internal/trust"
@@ -113,6 +117,36 @@ func TestANodeCatchesUpOnceItsDiskHasRoom(t *testing.T) {
 	})
 }
 
+func TestANodeWithNoRoomNamesItsDiskAndCallsNothingMissing(t *testing.T) {
+	netnstest.Run(t, func() {
+		var host atomic.Pointer[origin.Host]
+		c, disk := onOwnDisk(t, 3)
+		c.Stop(0)
+		c.Configs[0].Mount = func(_ context.Context, lent *origin.Host) (func(context.Context) error, error) {
+			host.Store(lent)
+			return func(ctx context.Context) error { <-ctx.Done(); return nil }, nil
+		}
+		c.Start(0)
+		c.AwaitHealed()
+		require.NoError(t, disk.SetFull(t.Context(), true))
+		c.Publish(origintest.Draft("film", 1, 3, 2000))
+		var fault error
+		require.Eventually(t, func() bool {
+			fault = host.Load().Fault()
+			return fault != nil
+		}, origintest.Patience, 10*time.Millisecond)
+		require.ErrorIs(t, fault, syscall.ENOSPC)
+		nodes, err := c.Operator.Nodes(t.Context())
+		require.NoError(t, err)
+		require.Zero(t, nodes[0].Missing)
+		require.False(t, nodes[0].Healed)
+
+		require.NoError(t, disk.SetFull(t.Context(), false))
+		c.AwaitHealed()
+		c.Await(host.Load().Fault)
+	})
+}
+
 func TestNodesOutlastALackOfDescriptors(t *testing.T) {
 	netnstest.Run(t, func() {
 		c, _ := onOwnDisk(t, 3)
@@ -169,6 +203,18 @@ func TestARevocationThatCouldNotBeSavedOpensNoDoor(t *testing.T) {
 		restartFull()
 		require.NoError(t, read(c.Authority.Bundle))
 	})
+}
+
+func TestALoneNodeSavesARevocationBeforeItAnswers(t *testing.T) {
+	t.Parallel()
+	c := origintest.Start(t, 1, nil)
+	for i := range 30 {
+		name := fmt.Sprint("stolen-", i)
+		require.NoError(t, c.Operator.Revoke(t.Context(), originapi.Subject{Role: trust.RoleTablet, Name: name}))
+		saved, err := os.ReadFile(filepath.Join(c.Configs[0].Dir, "revocations"))
+		require.NoError(t, err)
+		require.Contains(t, string(saved), name)
+	}
 }
 
 func TestAFullDiskOpensNoDoor(t *testing.T) {

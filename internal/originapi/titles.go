@@ -123,9 +123,14 @@ func (c *Client) change(ctx context.Context, path, name string, request func(Cha
 	return changed, err
 }
 
-// Title gives a title's entry, whose State is Unknown if there is no such title.
+// PreferMinimal is a value of the header Prefer. It asks for a title's entry without its ForecastOverride.
+const PreferMinimal = "return=minimal"
+
+// Title gives a title's entry, whose State is Unknown if there is no such title. It has no ForecastOverride, so that
+// no publish or withdrawal waits for the forecasts.
 func (c *Client) Title(ctx context.Context, name string) (entry Title, err error) {
-	err = c.Call(ctx, wire.JSON, http.MethodGet, PathTitle+"?name="+url.QueryEscape(name), nil, &entry)
+	request := Request{Method: http.MethodGet, Path: PathTitle + "?name=" + url.QueryEscape(name), Header: http.Header{"Prefer": {PreferMinimal}}}
+	err = c.each(ctx, request, func(resp *http.Response) error { return wire.JSON.Decode(resp, maxAnswerBytes, &entry) })
 	return entry, err
 }
 
