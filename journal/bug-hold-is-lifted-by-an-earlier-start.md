@@ -20,6 +20,7 @@ One transaction makes the placement pending and ends the hold. The leader counts
 ## Test
 
 `TestAReleaseThatIsRolledOutIsAcknowledgedAndLeavesTheNextHold` and `TestALoadUndoesNoForecastThatIsSetInItsMidst` in internal/fleet.
+The find's script takes every entry of the log for a `hold`, and stops at the `replan`. With that filtered out it fails before the fix, in 7 of 150 rounds and 5 of 10, and passes after.
 
 ## Cost
 
