@@ -7,7 +7,7 @@ This covers e6fbeac to 799998a, and what [earlier checks](independent-check.md) 
 | test | what was lost | now |
 | --- | --- | --- |
 | `TestALadderRarelyStallsWhereCellularIsAmple` | Its last two comparisons became sums over six seeds, after one failed. The ladder loses more on seeds 1, 2 and 6, and seed 5 gives nearly all of the lead | The comparison of cellular is back. That of loss is `TestKnownIssueALadderLosesOnAsMuchCellular` (0.0504 against 0.0486). The sum stays beside them |
-| `TestAFullDiskOpensNoDoor` | It waits for the save, so no longer meets the gap before it. A new test covers a save that fails, but not a kill in that gap | That bug is open, and is `TestKnownIssueANodeKilledAtARevocationServesByItsOlderListOnAFullDisk`. The test puts the older list back, and does not race for the kill |
+| `TestAFullDiskOpensNoDoor` | It waits for the save, so no longer meets the gap before it. A new test covers a save that fails, but not a kill in that gap | A lone node now has no such gap (`TestALoneNodeSavesARevocationBeforeItAnswers`). Of several nodes the bug is open, and is `TestKnownIssueAFullNodeThatMissedARevocationServesChunks` |
 | The tests of damage to etcd | They ignored the record that each start writes | Only its last revision is left out |
 | `TestDamagedSavedFilesAreNeverBelieved` | A sound twin gave the right number, even if the damaged file was believed | Each damaged file is also tried alone, and must give none |
 | `TestCredentialsFollowTheirModel` | Mishaps draw from the seed, so its four histories were gone | It runs each seed with and without them |
