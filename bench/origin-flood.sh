@@ -15,7 +15,7 @@ for n in 1 2 3; do
 done
 mkdir film
 head -c 3000000 /dev/urandom >film/0.bin
-printf '#EXTM3U\n#EXT-X-TARGETDURATION:4\n#EXTINF:4,\n0.ts\n#EXT-X-ENDLIST\n' >film/index.m3u8
+printf '#EXTM3U\n#EXT-X-TARGETDURATION:4\n#EXTINF:4,\n0.bin\n#EXT-X-ENDLIST\n' >film/index.m3u8
 roadside publish film >/dev/null
 until [ "$(roadside nodes | grep -c 'true .*serving')" = 3 ]; do sleep 0.3; done
 

@@ -47,8 +47,8 @@ for round in $(seq "${ROUNDS:-9}"); do
   for t in $(seq 60); do
     dir=release/$round-$t
     mkdir -p "$dir"
-    head -c 200000 /dev/urandom | split -b 100000 -d -a 1 --additional-suffix=.ts - "$dir/"
-    printf '#EXTM3U\n#EXT-X-TARGETDURATION:4\n#EXTINF:4,\n0.ts\n#EXTINF:4,\n1.ts\n#EXT-X-ENDLIST\n' >"$dir/index.m3u8"
+    head -c 200000 /dev/urandom | split -b 100000 -d -a 1 --additional-suffix=.bin - "$dir/"
+    printf '#EXTM3U\n#EXT-X-TARGETDURATION:4\n#EXTINF:4,\n0.bin\n#EXTINF:4,\n1.bin\n#EXT-X-ENDLIST\n' >"$dir/index.m3u8"
   done
   ./roadside publish release --json >"answers$round" 2>/dev/null &
   pids+=($!)

@@ -12,10 +12,10 @@ cd "$work"
 
 for t in 1 2 3 4; do
   mkdir -p "release/$t"
-  head -c 375000000 /dev/urandom | split -b 3000000 -d -a 3 --additional-suffix=.ts - "release/$t/"
+  head -c 375000000 /dev/urandom | split -b 3000000 -d -a 3 --additional-suffix=.bin - "release/$t/"
   {
     printf '#EXTM3U\n#EXT-X-TARGETDURATION:4\n'
-    for f in "release/$t"/*.ts; do printf '#EXTINF:4,\n%s\n' "${f##*/}"; done
+    for f in "release/$t"/*.bin; do printf '#EXTINF:4,\n%s\n' "${f##*/}"; done
     echo '#EXT-X-ENDLIST'
   } >"release/$t/index.m3u8"
 done
@@ -50,7 +50,7 @@ for signal in KILL STOP KILL STOP; do
 done
 
 mkdir -p www/v1/chunks
-sha256sum release/1/*.ts | while read -r hash file; do ln "$file" "www/v1/chunks/$hash"; done
+sha256sum release/1/*.bin | while read -r hash file; do ln "$file" "www/v1/chunks/$hash"; done
 cat >chunks.lua <<END
 local hashes, i = {$(find www -type f -printf '"%f",')}, 0
 request = function() i = i + 1; return wrk.format("GET", "/v1/chunks/" .. hashes[i % #hashes + 1]) end

@@ -14,8 +14,7 @@ Any container was allowed, so a playlist with no readable segment had no check a
 
 Segments in gzip or base64 are refused under any name. Other unreadable ones are refused if their name says that they are MPEG-TS, MP4 or packed audio. Naming them `.bin` is the way to publish another container, and gives a warning.
 
-One exception is for compatibility alone. Load tests, such as `bench/origin.sh` and many of the independent tests, split random bytes into `.ts` files of one size. A spoilt film keeps its segments' different sizes, or at a constant rate is whole packets.
-So two or more segments of one size that is no multiple of 188 pass, with the warning. Such a package is no more playable than before.
+The first fix let two or more segments of one size pass under any name, so that load tests which split random bytes into `.ts` files went on working. That acknowledged unplayable titles for the sake of tests, and was taken out. The benchmarks now name theirs `.bin`.
 
 A flag was considered. It would have broken every script that publishes `.bin`, and would cover a whole release for the sake of one title.
 
@@ -25,4 +24,4 @@ A flag was considered. It would have broken every script that publishes `.bin`, 
 
 ## Cost
 
-A package in a private container that is named `.ts` must be renamed.
+A package in a private container, or a test load, that is named `.ts` must be renamed.

@@ -105,9 +105,6 @@ func Wrapping(b []byte) string {
 	return ""
 }
 
-// CouldBeTS reports whether a size is that of whole MPEG-TS packets.
-func CouldBeTS(size int64) bool { return size%tsPacket == 0 }
-
 // HeadBytes is as much of a file as a signature in text needs.
 const HeadBytes = 256
 

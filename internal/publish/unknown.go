@@ -3,17 +3,15 @@ package publish
 import (
 	"fmt"
 	"path"
-	"slices"
 
 	"velmora.example/roadside.git/internal/container"
 	"velmora.example/roadside.git/internal/hls"
 )
 
 // checkUnknown judges a playlist none of whose segments can be read. Their bytes can't tell another container from a
-// film that was spoilt, so it must be plain that they were not meant as one of ours: by their name, or by being blocks
-// of one size, as a test load is and no packager's output.
+// film that was spoilt, so their name must say that they were not meant as one of ours.
 func checkUnknown(p *hls.Playlist) error {
-	if err := checkKeyIsGiven(p); err != nil || isBlocks(p.Segments) {
+	if err := checkKeyIsGiven(p); err != nil {
 		return err
 	}
 	for _, s := range p.Segments {
@@ -23,12 +21,6 @@ func checkUnknown(p *hls.Playlist) error {
 		}
 	}
 	return nil
-}
-
-// isBlocks is false for whole MPEG-TS packets, of which a constant rate can give as many in each segment.
-func isBlocks(segments []hls.Segment) bool {
-	differs := func(s hls.Segment) bool { return s.Size != segments[0].Size }
-	return len(segments) > 1 && !container.CouldBeTS(segments[0].Size) && !slices.ContainsFunc(segments, differs)
 }
 
 // checkKeyIsGiven tells encrypted MPEG-TS from a container that we don't know, by its sizes. One

@@ -54,8 +54,10 @@ func TestSegmentsThatAreNoMediaAreRefused(t *testing.T) {
 	require.ErrorContains(t, readIndex(t, inBase64.asBin()), "base64")
 	require.ErrorContains(t, readIndex(t, overwritten), "named as MPEG-TS")
 	require.ErrorContains(t, readIndex(t, f.eachSegment(func([]byte) []byte { return noise(100 * tsPacket) })), "named as MPEG-TS")
+	ofOneSize := f.eachSegment(func([]byte) []byte { return noise(5000) })
+	require.ErrorContains(t, readIndex(t, ofOneSize), "named as MPEG-TS")
 
-	for _, meant := range []files{overwritten.asBin(), f.eachSegment(func([]byte) []byte { return noise(5000) })} {
+	for _, meant := range []files{overwritten.asBin(), ofOneSize.asBin()} {
 		require.Contains(t, strings.Join(read(t, meant).Warnings, "\n"), "unchecked")
 	}
 }
