@@ -94,3 +94,30 @@ func TestAnEncodingMendsItsLostChunks(t *testing.T) {
 		})
 	}
 }
+
+func TestVideosThatAreJoinedEndToEndAreRefused(t *testing.T) {
+	t.Parallel()
+	for name, coding := range map[string]string{
+		"a.webm": "-c:v libvpx", "live.webm": "-c:v libvpx -live 1", "a.mkv": testCoding, "a.mp4": testCoding, "a.flv": testCoding, "a.wmv": "",
+		"fragments.mp4": testCoding + "-movflags frag_keyframe+empty_moov",
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			part := packaged(t, testPicture+testSound+"-t 4 "+coding+" "+name)[name]
+			_, _, err := cutUp(t, name, part+part)
+			require.ErrorContains(t, err, "joined end to end")
+		})
+	}
+}
+
+func TestFragmentsThatRepeatTheirHeaderAreOneVideo(t *testing.T) {
+	t.Parallel()
+	f := packaged(t, testPicture+"-t 8 "+asDASH+"film.mpd")
+	var joined strings.Builder
+	for i := range 4 {
+		joined.WriteString(f["init-stream0.m4s"] + f[fmt.Sprintf("chunk-stream0-%05d.m4s", i+1)])
+	}
+	p, _, err := cutUp(t, "film.mp4", joined.String())
+	require.NoError(t, err)
+	require.Len(t, p.Manifest.Tracks[0].Chunks, 2)
+}

@@ -59,7 +59,7 @@ func (read header) find(in *io.SectionReader, path ...string) (found []*io.Secti
 		return []*io.SectionReader{in}
 	}
 	for at := int64(0); at >= 0; {
-		const longestHead = 16
+		const longestHead = 24
 		b := make([]byte, longestHead)
 		n, _ := in.ReadAt(b, at)
 		name, head, body := read(b)

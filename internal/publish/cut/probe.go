@@ -184,6 +184,9 @@ func probe(ctx context.Context, dir, path string) (recording, error) {
 	if err != nil {
 		return r, err
 	}
+	if err := checkOneHeader(r); err != nil {
+		return r, err
+	}
 	switch r.format {
 	case "mpegts":
 		return r, checkNoHandover(ctx, dir, r)

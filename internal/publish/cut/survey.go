@@ -41,6 +41,8 @@ type packets struct {
 	// hasBlank is set by a frame whose bytes are all zeros, and filledUntil is when the last other one is shown.
 	hasBlank    bool
 	filledUntil float64
+	// clock is the picture's.
+	clock clock
 }
 
 // leastBlankBytes is more than any coded frame has that may be all zeros.
@@ -110,6 +112,9 @@ func (p *packets) add(line string) {
 	}
 	if index != 0 {
 		return
+	}
+	if decoded != math.MinInt64 {
+		p.clock.add(float64(decoded) * p.ticks[index])
 	}
 	if size >= leastBlankBytes && checksum == 0 { // Adler-32, begun at 0
 		p.hasBlank = true
