@@ -80,21 +80,38 @@ func folderItems(dir string) (items []Item, skipped []string, err error) {
 		return nil, nil, err
 	}
 	for _, e := range entries {
+		source := filepath.Join(dir, e.Name())
 		if strings.HasPrefix(e.Name(), ".") {
+			if err := checkHidden(source); err != nil {
+				return nil, nil, err
+			}
 			continue
 		}
-		source := filepath.Join(dir, e.Name())
 		info, err := os.Stat(source)
 		if err != nil {
 			return nil, nil, err
 		}
-		if info.IsDir() || slices.Contains(videoExtensions, strings.ToLower(filepath.Ext(source))) {
+		if info.IsDir() || isNamedAsVideo(source) {
 			items = append(items, Item{Name: defaultName(source, info.IsDir()), Source: source})
 		} else {
 			skipped = append(skipped, e.Name())
 		}
 	}
 	return items, skipped, nil
+}
+
+func isNamedAsVideo(path string) bool {
+	return slices.Contains(videoExtensions, strings.ToLower(filepath.Ext(path)))
+}
+
+// checkHidden refuses a package or video whose name begins with a dot, which may be its title's, or be meant to hide it.
+func checkHidden(source string) error {
+	isMacMetadata := strings.HasPrefix(filepath.Base(source), "._")
+	playlists, _ := (folder{path: source}).playlists() // What can't be listed is no package.
+	if isMacMetadata || len(playlists) == 0 && !isNamedAsVideo(source) {
+		return nil
+	}
+	return fmt.Errorf("%s may be a title, or be meant to stay hidden: publish a .csv list of the titles, or move it out of the folder", source)
 }
 
 // listedPath finds a file that a list names. An accent may be one character in the list and two on the

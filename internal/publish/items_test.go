@@ -3,6 +3,7 @@ package publish
 import (
 	"path/filepath"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 )
@@ -37,4 +38,46 @@ func TestNoTitleIsNamedWithALoneSlash(t *testing.T) {
 	require.ErrorContains(t, err, "can't be named")
 	_, err = Publisher{Origin: newOrigin()}.Publish(t.Context(), Item{Name: "/", Source: files{"a.bin": "a", "index.m3u8": media("#EXTINF:4,", "a.bin")}.write(t)})
 	require.ErrorContains(t, err, "can't be named")
+}
+
+func TestAListWithADateInAShortFormIsRefused(t *testing.T) {
+	t.Parallel()
+	for heading, cells := range map[string][]string{
+		"Expiry": {"1 Mar 20", "Mar-20", "1 March 20", "3/20", "03.20", "1 Mar", "Q1 20", "01MAR20"},
+		"Ablauf": {"1 Mar 20", "Mar-20", "1. März 20", "1st March 20", `"Mar 1, 20"`},
+	} {
+		for _, cell := range cells {
+			_, err := listed(t, "title,path,"+heading+"\na,film,"+cell+"\n")
+			require.ErrorContains(t, err, "may be a licence date", heading+": "+cell)
+		}
+	}
+	_, err := listed(t, "title,path,Start,Valid,Available,From studio,Original title,Episode\na,film,00:01:30,1,yes,Studio 4,Apollo 13,Part-12\n")
+	require.NoError(t, err)
+}
+
+func TestADayIsNotReadAgainstItsHeading(t *testing.T) {
+	t.Parallel()
+	withUntil := func(note string) ([]Item, error) { return listed(t, "title,path,Until "+note+"\na,film,03.01.2027\n") }
+	for _, note := range []string{"(month.day.year)", "(MM.DD.YYYY)", "(MDY)", "[mmddyyyy]", "(format: m.d.y)", "(Monat.Tag.Jahr)", "(month first)", "(US)"} {
+		_, err := withUntil(note)
+		require.ErrorContains(t, err, "day first", note)
+	}
+	for _, note := range []string{"(day.month.year)", "(DD.MM.YYYY)", "(TT.MM.JJJJ)", "(DMY)", "(UTC)"} {
+		items, err := withUntil(note)
+		require.NoError(t, err, note)
+		require.Equal(t, time.January, items[0].Licence.Until.Month(), note)
+	}
+}
+
+func TestATitleWhoseNameBeginsWithADotIsNotPassedOver(t *testing.T) {
+	t.Parallel()
+	release := files{"Harbour/index.m3u8": "", ".DS_Store": "", "._talk.mp4": "", ".git/config": "", ".talk.mp4.Xa3f": ""}
+	items, skipped, err := Items(release.write(t))
+	require.NoError(t, err)
+	require.Len(t, items, 1)
+	require.Empty(t, skipped)
+	for path, name := range map[string]string{".45/index.m3u8": ".45", "...And Justice for All.mkv": "...And Justice for All.mkv"} {
+		_, _, err := Items(release.with(files{path: "film"}).write(t))
+		require.ErrorContains(t, err, name+" may be a title")
+	}
 }

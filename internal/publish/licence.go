@@ -25,20 +25,28 @@ func ParseLicence(from, until string) (l originapi.Licence, err error) {
 	return l, l.ApplyTo(new(originapi.Title))
 }
 
+// months matches their names, short or long, in English and the languages nearest to it.
+const months = `(jan|ene|gen|f[eé][bv]|m[aä]r|mrz|a[pbv]r|ma[yig]|mei|ju[nli]|giu|lug|aug|ago|ao[uû]|se[pt]|o[ckut]t|nov|d[eéi][czs])\pL*`
+
 var (
 	// aDate matches a day in any order, with a month in figures or in the words of any language.
 	aDate = regexp.MustCompile(`(?i)\b(\d{4}[-/.]\d\d?[-/.]\d|\d\d?[-/.]\d\d?[-/.]\d\d|\d\d?-\pL{3}-\d\d\b|(19|2\d)\d\d[01]\d[0-3]\d\b)|` +
 		`\b\d\d?(st|nd|rd|th)?\W*(de )?\pL{3,}\W*(de )?(19|2\d)\d\d\b|\pL{3,}\.? \d\d?(st|nd|rd|th)?,? (19|2\d)\d\d\b`)
-	// aYear also matches a spreadsheet's count of days.
-	aYear = regexp.MustCompile(`\d{4}`)
+	// aShortDate matches a whole cell that has a month in words and a year in two figures.
+	aShortDate = regexp.MustCompile(`(?i)^(\d\d?(st|nd|rd|th)?\W*(de )?\pL{3,}\W*(de )?|\pL{3,}\.? \d\d?(st|nd|rd|th)?, |` + months + `[-/])\d\d$`)
+	// partOfADate matches what is a date only by its heading: a year or a spreadsheet's count of days, two numbers
+	// such as 3/20, or a number beside a month or a quarter.
+	partOfADate = regexp.MustCompile(`(?i)\d{4}|\d[-/.]\d|\d\W*` + months + `|\b(` + months + `|q[1-4])\W*\d`)
 	// aBound matches the heading of a licence's first or last day, however its cells are written.
 	aBound = regexp.MustCompile(`(?i)(^|\PL)(from|to|till?)(date|\PL|$)|until|start|begin|(^|\PL)end(s|date|\PL|$)|expir|embargo|valid|availab|licen[cs]e(from|to|end)`)
 	// aRecord matches the heading of a day on which something was done to the files.
 	aRecord = regexp.MustCompile(`(?i)created|modified|updated|delivered|received|added`)
 	// mayGoOn matches the beginnings of a date that can be read as they are: nothing, and a day with one digit of two.
 	mayGoOn = regexp.MustCompile(`^$|[-/][1-3]$`)
-	// monthFirst matches a heading that says how its days are written, as "From (MM.DD.YYYY)" does.
-	monthFirst = regexp.MustCompile(`(?i)[(\[]\W*m+\W+[dt]`)
+	// placesMonth matches a heading that says where its month is written, as "From (MM.DD.YYYY)" does, and
+	// dayFirst one that puts it after the day.
+	placesMonth = regexp.MustCompile(`(?i)[(\[](.*\PL)?(m+(d+y*)?|mo[ni]\pL*|m[eê]s|u\.?s\.?a?|american?)\PL`)
+	dayFirst    = regexp.MustCompile(`(?i)\PL(d+|t+|j+|day|tag|jour|d[ií]a)\W+m`)
 )
 
 // readLicence reads a list's dates. It fails a row with another cell that may be one of them, since a date that is
@@ -46,8 +54,9 @@ var (
 func readLicence(row *table.Row, from, until int) originapi.Licence {
 	hasBoth := row.Heading(from) != "" && row.Heading(until) != ""
 	for heading, cell := range row.Unused() {
-		named := aBound.MatchString(heading) && (aDate.MatchString(cell) || aYear.MatchString(cell))
-		if named || aDate.MatchString(cell) && !hasBoth && !aRecord.MatchString(heading) {
+		isDate := aDate.MatchString(cell) || aShortDate.MatchString(cell)
+		named := aBound.MatchString(heading) && (isDate || partOfADate.MatchString(cell))
+		if named || isDate && !hasBoth && !aRecord.MatchString(heading) {
 			row.FailUnused(heading, cell, "may be a licence date: head its column from or until if it is, and take the column out if it is not")
 		}
 	}
@@ -58,7 +67,7 @@ func readLicence(row *table.Row, from, until int) originapi.Licence {
 			row.Fail(column, "can't be used: %v", err)
 		case row.EndsWithin(column) && mayGoOn.MatchString(row.Label(column)):
 			row.Fail(column, "may lack its end, since %s", cutShort)
-		case monthFirst.MatchString(row.Heading(column)) && strings.Count(row.Label(column), ".") == 2:
+		case isMonthFirst(row.Heading(column)) && strings.Count(row.Label(column), ".") == 2:
 			row.Fail(column, "would be read with the day first: write days as 2027-03-01")
 		}
 	}
@@ -67,6 +76,10 @@ func readLicence(row *table.Row, from, until int) originapi.Licence {
 		row.Fail(until, "can't be used: %v", err)
 	}
 	return licence
+}
+
+func isMonthFirst(heading string) bool {
+	return placesMonth.MatchString(heading) && !dayFirst.MatchString(heading)
 }
 
 // dayLayouts are the ways in which spreadsheets save a day, but for those that can be read in two ways, as 01/02/2027 can.
