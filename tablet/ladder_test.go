@@ -1,12 +1,14 @@
 package tablet
 
 import (
+	"bytes"
 	"fmt"
 	"math/rand/v2"
 	"net/http"
 	"os"
 	"path/filepath"
 	"slices"
+	"strings"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -29,7 +31,7 @@ func (w *world) ladderOf(largest, chunks int, seconds float64) *publish.Package 
 		top += fmt.Sprintf("#EXT-X-STREAM-INF:BANDWIDTH=%d,RESOLUTION=%dx%[2]d\n%d.m3u8\n", 100_000>>rung, 800>>rung, rung)
 		media := "#EXTM3U\n#EXT-X-TARGETDURATION:4\n"
 		for i := range chunks {
-			name, b := fmt.Sprintf("%d-%d.ts", rung, i), make([]byte, largest>>rung)
+			name, b := fmt.Sprintf("%d-%d.bin", rung, i), make([]byte, largest>>rung)
 			_, _ = noise.Read(b)
 			require.NoError(w, os.WriteFile(filepath.Join(dir, name), b, 0o600))
 			media += fmt.Sprintf("#EXTINF:%g,\n%s\n", seconds, name)
@@ -40,7 +42,18 @@ func (w *world) ladderOf(largest, chunks int, seconds float64) *publish.Package 
 	p, err := publish.ReadHLS(w.Context(), "film", dir, nil)
 	require.NoError(w, err)
 	publish.DeclareLadder(p.Manifest)
+	nameAsTS(p.Manifest)
 	return w.publish(p)
+}
+
+// nameAsTS renames made-up segments, which can be published only as .bin. A tablet knows MPEG-TS by its name.
+func nameAsTS(m *title.Manifest) {
+	for i, f := range m.Files {
+		m.Files[i].Path = strings.ReplaceAll(f.Path, ".bin", ".ts")
+		for j, p := range f.Parts {
+			f.Parts[j].Inline = bytes.ReplaceAll(p.Inline, []byte(".bin"), []byte(".ts"))
+		}
+	}
 }
 
 // sendOnly makes the origin leave requests for all other chunks unanswered.

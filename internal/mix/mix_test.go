@@ -152,8 +152,8 @@ func TestPlaylistsKeepAllButTheOtherRungs(t *testing.T) {
 	for name, text := range map[string]string{
 		"index.m3u8": "#EXTM3U\n" + alternatives + `#EXT-X-STREAM-INF:BANDWIDTH=5,RESOLUTION=1x1,AUDIO="a"` + "\nsmall.m3u8\n" + large + "large.m3u8\n" +
 			`#EXT-X-STREAM-INF:BANDWIDTH=1,CODECS="mp4a.40.2"` + "\nsound.m3u8\n",
-		"large.m3u8": media("large.ts"), "small.m3u8": media("small.ts"), "sound.m3u8": media("sound.ts"), "words.m3u8": media("words.vtt"),
-		"large.ts": strings.Repeat("\x01\x02", 900), "small.ts": strings.Repeat("\x01\x03", 400), "sound.ts": strings.Repeat("\x01\x04", 300), "words.vtt": "WEBVTT\n",
+		"large.m3u8": media("large.bin"), "small.m3u8": media("small.bin"), "sound.m3u8": media("sound.bin"), "words.m3u8": media("words.vtt"),
+		"large.bin": strings.Repeat("\x01\x02", 900), "small.bin": strings.Repeat("\x01\x03", 400), "sound.bin": strings.Repeat("\x01\x04", 300), "words.vtt": "WEBVTT\n",
 	} {
 		require.NoError(t, os.WriteFile(filepath.Join(dir, name), []byte(text), 0o600))
 	}
@@ -161,7 +161,7 @@ func TestPlaylistsKeepAllButTheOtherRungs(t *testing.T) {
 	publish.DeclareLadder(p.Manifest)
 	mixed := mixOf(p)
 	require.Equal(t, "#EXTM3U\n"+alternatives+large+"large.m3u8?v=0\n", string(mixed.Top(func(v int) string { return fmt.Sprint("v=", v) })))
-	require.Equal(t, "#EXTM3U\n#EXT-X-TARGETDURATION:4\n#EXTINF:4,\nlarge.ts?c=0\n#EXT-X-GAP\n#EXTINF:4,\nlost\n#EXTINF:4,\nlarge.ts?c=1\n#EXT-X-ENDLIST\n",
+	require.Equal(t, "#EXTM3U\n#EXT-X-TARGETDURATION:4\n#EXTINF:4,\nlarge.bin?c=0\n#EXT-X-GAP\n#EXTINF:4,\nlost\n#EXTINF:4,\nlarge.bin?c=1\n#EXT-X-ENDLIST\n",
 		string(mixed.Variants[0].Playlist(func(i int32) string { return fmt.Sprint("c=", i) })))
 
 	single, err := publish.Synthetic("film", 1, 2, 100, 4)
