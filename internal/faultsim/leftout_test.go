@@ -97,3 +97,22 @@ func TestSteadyPurgesDoNotHideAStuckSite(t *testing.T) {
 		})
 	}
 }
+
+func TestTheEndOfAHoldPlacesWhatItHeldBackThoughThereWasARollback(t *testing.T) {
+	w := pilot(t)
+	w.publish()
+	w.restsAt(t, "")
+	w.registry.held = true
+	w.rollBack(t)
+	w.registry.held = false
+	w.restsAt(t, "")
+	require.False(t, w.released(), "with nothing held back, a rollback stands")
+
+	w.registry.held = true
+	w.publish()
+	w.runUntil(w.now + 5)
+	w.rollBack(t)
+	w.registry.held = false
+	w.restsAt(t, "")
+	require.True(t, w.released())
+}

@@ -98,3 +98,20 @@ func TestARepairThatDisplacesARepublishKeepsTheUnchangedChunks(t *testing.T) {
 	require.NoError(t, err)
 	require.Greater(t, kept(c.first.Shares[0], r.Placement.Shares[0]), 0.9)
 }
+
+func TestARollbacksEstimateIsOfWhatItLeaves(t *testing.T) {
+	t.Parallel()
+	first, in := crowdedTown(t, 1)
+	for name, c := range map[string]struct{ downThen, downNow []bool }{
+		"sites have come": {downThen: without(8)},
+		"sites are down":  {downNow: without(8)},
+	} {
+		earlier := ended(t, in, plan.Fleet{Active: first, Down: c.downThen}, plan.Change{})
+		fleet := plan.Fleet{Active: ended(t, in, plan.Fleet{Active: first}, plan.Change{}), Down: c.downNow}
+		r, err := plan.Replan(in, fleet, plan.Change{Back: earlier})
+		require.NoError(t, err)
+		miss, err := plan.MissShare(in, ended(t, in, fleet, plan.Change{Back: earlier}))
+		require.NoError(t, err)
+		require.InDelta(t, miss, r.MissAfter, 0.002, name)
+	}
+}

@@ -54,7 +54,10 @@ func (s *start) goal(now option, change Change) (option, error) {
 			return now, err
 		}
 		p := s.refitted(back)
-		return option{Placement: p, miss: s.missShare(p)}, nil
+		// The estimate is of what the chain will end in, to which sites that are down add nothing.
+		end := s.withLeftOut(p)
+		copy(end.Unconfirmed, s.now.Unconfirmed)
+		return option{Placement: p, miss: s.missShare(end)}, nil
 	}
 	quick, err := s.option(change.inertia(), change.SingleSwitch)
 	if err != nil {

@@ -118,11 +118,14 @@ func (l *Leader) fleetJob(now float64, reason Reason) *Job {
 	j.began, j.catalogue, j.missing = now, l.catalogue, l.agenda.missing.barred(now)
 	j.down, j.capacity, j.idle = make([]bool, l.registered), make([]int64, l.registered), make([]int64, l.registered)
 	j.former = map[int]*placement.Share{}
+	usualIdle := l.usualIdle()
 	for i := range l.registered {
 		ap, m := int32(i), &l.members.all[i]
 		j.down[i], j.capacity[i] = !l.usable(ap), l.disk(ap)
 		if m.Report != nil {
 			j.idle[i] = m.Report.Idle
+		} else if !j.down[i] {
+			j.idle[i] = usualIdle
 		}
 		if m.stalled() {
 			j.idle[i] = 0
@@ -130,7 +133,7 @@ func (l *Leader) fleetJob(now float64, reason Reason) *Job {
 		j.stuck = append(j.stuck, m.stalled())
 		// Filling ahead never turns to the origin by itself, so it can wait for good for a chunk that its feeds lack.
 		j.behind = append(j.behind, m.Report != nil && m.Report.Behind && now-m.filledAt < stallSeconds)
-		j.plain = append(j.plain, m.Report == nil || m.Report.ShareVersion < placement.ShareVersion)
+		j.plain = append(j.plain, !m.readsSingles())
 		if m.retired {
 			j.capacity[i], j.idle[i] = 0, 0
 		}
@@ -233,7 +236,7 @@ func (l *Leader) supersedeJob(now float64, p *progress) *Job {
 	j.intact = make([]bool, len(j.again.Shares))
 	for i, share := range j.again.Shares {
 		ap, m := int32(i), &l.members.all[i]
-		j.intact[ap] = m.Health == Up && m.Report.ActiveMissing == 0 && m.Report.ShareVersion >= placement.ShareVersion
+		j.intact[ap] = m.intact() && m.readsSingles()
 		if !j.again.Requires(ap) || l.ready(ap) && m.Health != Down {
 			continue
 		}

@@ -314,6 +314,10 @@ func (l *Leader) Command(now float64, c Command) (*Job, error) {
 		}
 		j.back, j.entry.Reason, j.entry.Basis.Reason = &earlier[i], ReasonRollback, ReasonRollback
 		j.entry.Deadline = nil
+		// It undoes what has been planned. What a hold keeps back is still to be planned when that ends.
+		if l.held {
+			j.entry.Basis.Catalogue = cmp.Or(l.snapshot.State.Pending, l.snapshot.State.Active).Basis.Catalogue
+		}
 	}
 	if !c.DryRun {
 		l.job = j

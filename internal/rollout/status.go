@@ -20,8 +20,8 @@ type Status struct {
 	Problem string
 	// Switched counts the access points that are up and serve the active placement.
 	Switched int
-	// Frozen lists those that are up and take no orders. Retiring lists the retired ones that are up, and
-	// have copies that are yet to be replaced.
+	// Frozen lists those that are up and take no orders. Retiring lists the retired ones that are not known
+	// to be down, and have copies that are yet to be replaced.
 	Frozen, Retiring []int32
 	// Missing lists the tracks with chunks that the origin could not give. The caller must not change it.
 	Missing []chunk.TrackID
@@ -98,7 +98,7 @@ func (l *Leader) Status(now float64) Status {
 		if m.frozen && !m.retired {
 			s.Frozen = append(s.Frozen, ap)
 		}
-		if m.Health == Up && l.draining(ap) && (l.agenda.repaired < stages[ReasonBulk] || l.agenda.short.Copies > 0) {
+		if m.Health != Down && l.draining(ap) && (l.agenda.repaired < stages[ReasonBulk] || l.agenda.short.Copies > 0) {
 			s.Retiring = append(s.Retiring, ap)
 		}
 		s.Switched += count(m.Health == Up && !m.retired && (l.snapshot.Active == nil || m.Report.Serving == l.snapshot.Active.Number))

@@ -2,6 +2,7 @@ package rollout_test
 
 import (
 	"slices"
+	"strings"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -14,7 +15,7 @@ import (
 
 func TestALastCopyStaysWhenItsNewHolderIsLetOff(t *testing.T) {
 	const aps, oldHolder, newHolder = 20, 3, 4
-	for _, newHolderIs := range []string{"stuck", "down"} {
+	for _, newHolderIs := range []string{"stuck", "down", "stuck, while the old one reconnects"} {
 		// The pending placement moves the only copy of a chunk.
 		s, _ := prepared(t, aps)
 		only, table := s.Pending.Shares[0], s.Pending.Table
@@ -27,6 +28,10 @@ func TestALastCopyStaysWhenItsNewHolderIsLetOff(t *testing.T) {
 		s.State.Active = &rollout.Entry{}
 		l, d := newLeader(s), newDesk(s)
 
+		reconnects := strings.HasSuffix(newHolderIs, "reconnects")
+		if reconnects {
+			s.State.Pending.Since = 100 // The step lasts until its silence shows.
+		}
 		var job *rollout.Job
 		now := 100.0
 		for ; job == nil; now++ {
@@ -36,9 +41,13 @@ func TestALastCopyStaysWhenItsNewHolderIsLetOff(t *testing.T) {
 				if ap == newHolder {
 					r.PendingMissing, r.Verified = 1, table.Empty().Encode()
 				}
-				if ap != newHolder || newHolderIs != "down" {
+				silent := ap == newHolder && newHolderIs == "down" || ap == oldHolder && reconnects && now > 100
+				if !silent {
 					d.Report(now, ap, r)
 				}
+			}
+			if reconnects {
+				d.Full(now)
 			}
 			exchange(now, d, l)
 			job = l.Step(now).Job

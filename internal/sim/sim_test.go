@@ -78,10 +78,16 @@ func TestWithoutCellularViewsStallLessThanThePeers(t *testing.T) {
 // logOf reads a run's log back as text, so that a test does not lean on the simulator's own accounting.
 func logOf(t *testing.T, city *scenario.City, live *scenario.Live, placement string) [][]string {
 	t.Helper()
+	return logWith(t, city, live, placement, ourTablet)
+}
+
+func logWith(t *testing.T, city *scenario.City, live *scenario.Live, placement string, opt sim.Options) [][]string {
+	t.Helper()
 	path := filepath.Join(t.TempDir(), "log.csv")
 	log, err := score.CreateLog(path, city, live)
 	require.NoError(t, err)
-	simulate(t, city, live, placement, sim.Options{Tablet: tablets.Full, Log: log})
+	opt.Log = log
+	simulate(t, city, live, placement, opt)
 	require.NoError(t, log.Close())
 	file, err := os.Open(path)
 	require.NoError(t, err)
