@@ -14,6 +14,7 @@ The stems `connect` and `assoc` were found, whatever stood beside them.
 
 A word that negates or ends a joining makes it a leaving.
 That took "Roam to Lost Lane" for a leaving, as "Connected to Bus Stop" always had been. So a name that the list of access points has is taken out of the text first.
+That first used the look-up for a log's names, which passes over all after a colon, so "Connection to Quay: lost" became a joining (`log-failure-after-a-colon-is-a-joining`, found by a test of the fix). Only a whole name is taken out now.
 
 ## Test
 

@@ -94,7 +94,7 @@ func (d *directory) withoutName(text string) string {
 	for _, lead := range beforeName.FindAllStringIndex(text, -1) {
 		rest := text[lead[1]:]
 		for _, end := range slices.Backward(afterName.FindAllStringIndex(rest, mostNameWords)) {
-			if _, listed := d.find([]string{rest[:end[0]]}); listed {
+			if _, listed := d.aliases[nameKey(rest[:end[0]])]; listed {
 				return text[:lead[1]] + "it" + rest[end[0]:]
 			}
 		}

@@ -27,9 +27,10 @@ func TestAnAccessPointsNameSaysNothingOfTheEvent(t *testing.T) {
 	texts := []string{
 		"Roam to Lost Lane", "Connected to Bus Stop", "Connected to Bus Stop (closed side), 5 GHz", `Association with AP "Left Bank"`,
 		"Connection to Lost Lane lost", "Disconnected from Left Bank", "Association with Bus Stop failed",
+		"Connection to Left Bank: lost", "Association to Left Bank: rejected",
 	}
 	words := &labels{headings: []string{"event"}, columns: [][]string{texts}}
-	require.Equal(t, []event{joining, joining, joining, joining, leaving, leaving, otherEvent}, j.events("log.csv", words, len(texts)))
+	require.Equal(t, []event{joining, joining, joining, joining, leaving, leaving, otherEvent, leaving, otherEvent}, j.events("log.csv", words, len(texts)))
 }
 
 func TestTheStartIsInTheLocalTimeOfItsOwnDay(t *testing.T) {
