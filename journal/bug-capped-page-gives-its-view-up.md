@@ -10,9 +10,10 @@ The page kept its view only after a failure with no status. A chunk's 503 made i
 
 ## Fix
 A chunk's 503 has the cause too, and the page keeps its view for `connection` and `cap`. The cause is `cap` only out of range.
+At first a chunk that the spool couldn't take had the cause `connection` too, so the page waited for ever (`page-hides-a-spool-that-cant-be-written`, found by a test of the fix). It now has `tablet`.
 
 ## Test
-`TestThePageKeepsItsViewWhileAChunkCantBeHad` in `tablet`, in Chromium. It fails without the fix.
+`TestThePageKeepsItsViewWhileAChunkCantBeHad` in `tablet`, in Chromium, and `TestAChunkThatTheSpoolCantTakeBlamesTheTablet`. Each fails without the fix.
 
 ## Cost
 None.

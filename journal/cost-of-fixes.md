@@ -16,4 +16,17 @@ Each cell is the median, and the range.
 
 Publishing many small titles is about 4% slower, and planning a release about 7%. Every pair of ranges overlaps, so three runs don't prove either.
 
-Not timed: the tablet's synced write before each picture chunk, the rerun of a finished release, commands, and anything with `--s3` or `--etcd`.
+## With the later fixes
+
+The same way, at 0a66de7, with the benchmark's segments named `.bin`.
+
+| what | ad3c5b3 | fixed |
+| --- | --- | --- |
+| `publish`, 1.5 GB to three nodes, MB/s | 670 (537 to 744) | 695 (689 to 862) |
+| the origin serving on one core, Gbps | 4.2 (3.6 to 4.2) | 4.2 (4.1 to 4.3) |
+| planning a release of the test city, ms | 738 (733 to 779) | 762 (758 to 830) |
+| publishing one video of 40 s, ffmpeg's `testsrc2` at 1080p, s | 31.7 (31.2 to 33.1) | **61.3** (56.6 to 62.1) |
+
+Cutting one video takes nearly twice as long, since each encoder has one thread so that it gives the same bytes again. The whole run's processor time rose by 3%.
+
+Not timed: the second probe and read of a video, which came after, the tablet's synced write before each picture chunk, the rerun of a finished release, commands, and anything with `--s3` or `--etcd`.

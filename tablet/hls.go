@@ -66,7 +66,7 @@ func (t *Tablet) Handler() http.Handler {
 // unavailable answers a request that needed the origin.
 func unavailable(w http.ResponseWriter, err error) error {
 	cause := causeConnection
-	if isRefusal(err) {
+	if isRefusal(err) || errors.Is(err, errSpool) {
 		cause = causeTablet
 	}
 	if errors.Is(err, ErrCellularCap) && errors.Is(err, errNoAccessPoint) {

@@ -108,6 +108,8 @@ var lastingRefusals = []int{http.StatusNotFound, http.StatusGone, http.StatusUna
 // errRefused marks one of those.
 var errRefused = errors.New("the origin refuses it")
 
+var errSpool = errors.New("the spool can't take it")
+
 // cut keeps what an unfinished get brought, if it continues the piece of a chunk that is still
 // wanted, and reports whether it did.
 func (s *stream) cut(g *get, err error) bool {
@@ -138,8 +140,9 @@ func (s *stream) keep(g *get) {
 	held, err := t.held.add(g.want, g.bytes)
 	if err != nil {
 		slog.Warn("can't hold a chunk; reading less far ahead", "error", err)
+		s.feed.trouble = fmt.Errorf("%w: %w", errSpool, err)
 		if t.held.stored == 0 {
-			s.giveUp(err)
+			s.giveUp(s.feed.trouble)
 		}
 		t.held.shrink(g.want.Size)
 		t.stopStreams()

@@ -206,3 +206,15 @@ func TestReadinessFollowsWhatTheTabletLastLearned(t *testing.T) {
 	require.Equal(t, http.StatusOK, open())
 	require.NoError(t, r.ready(t.Context()))
 }
+
+func TestAChunkThatTheSpoolCantTakeBlamesTheTablet(t *testing.T) {
+	w := newWorld(t)
+	w.ladder(2, 4)
+	spool := t.TempDir()
+	r := w.rider(withCellular(w), withSpool(spool))
+	urls := r.chunkURLs()
+	r.locked(func() { r.held.shelf = diskShelf(spool + "/missing") })
+	got := w.call(http.MethodGet, urls[0], "")
+	require.Equal(t, http.StatusServiceUnavailable, got.StatusCode)
+	require.Equal(t, causeTablet, got.Header.Get(causeHeader))
+}
