@@ -238,7 +238,9 @@ func (f *feed) choose(r *request) (part fetch.Part, retry float64, ok bool) {
 func (f *feed) hand(r *request, part fetch.Part, b []byte) {
 	t := f.view.tablet
 	f.notePlayed(r)
-	f.countGiven(part)
+	if !r.counted {
+		f.countGiven(part)
+	}
 	f.handed[part.Index] = part.Rung
 	delete(f.timedOut, part.Index)
 	f.closeGap(part.Index)

@@ -31,6 +31,7 @@ type gap struct {
 func (w *reply) outwait(f *feed, index int32) (b []byte, part fetch.Part, err error) {
 	t, p := f.view.tablet, f.paceFor(w.playerChooses)
 	p.skips = true
+	p.counted = w.wasCounted()
 	whole, cancel := context.WithTimeout(w.request.Context(), t.ffmpegTimeout)
 	defer cancel()
 	release := f.holdPlace(index)

@@ -42,6 +42,8 @@ type pace struct {
 	hold, patience float64
 	// skips marks a player that takes a failure for a chunk to leave out.
 	skips bool
+	// counted marks a chunk that the last tablet counted, for this same answer.
+	counted bool
 }
 
 func (p pace) isStockPlayer() bool { return p.patience > 0 }

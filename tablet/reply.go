@@ -39,6 +39,8 @@ type reply struct {
 	// feed and index name the chunk that it is at, once there is one.
 	feed  *feed
 	index int32
+	// chunks is how many the answer has had for ffmpeg.
+	chunks int
 
 	status int
 	sent   bool
@@ -85,7 +87,11 @@ func (w *reply) await(f *feed, index int32, wholeBody bool) ([]byte, fetch.Part,
 
 func (w *reply) serve(f *feed, index int32) ([]byte, fetch.Part, error) {
 	if isFFmpeg(w.request) {
-		return w.outwait(f, index)
+		b, part, err := w.outwait(f, index)
+		if err == nil {
+			w.noteCounted(f.view.tablet)
+		}
+		return b, part, err
 	}
 	ctx, cancel := context.WithTimeout(w.request.Context(), f.view.tablet.chunkTimeout)
 	defer cancel()

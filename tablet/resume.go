@@ -7,6 +7,7 @@ import (
 	"hash/crc32"
 	"net/http"
 	"slices"
+	"strconv"
 
 	"velmora.example/roadside.git/internal/fetch"
 	"velmora.example/roadside.git/internal/mix"
@@ -26,6 +27,26 @@ func begunAs(track int, fitted []byte) string {
 
 // noteBegun must come before a mixed chunk's first byte.
 func (w *reply) noteBegun(track int, fitted []byte) { w.amend(begunHeader, begunAs(track, fitted)) }
+
+// countedHeader, in such a request, says how many of the answer's chunks are in the saved viewing time. The player may
+// have asked for later ones by the time it is resumed, so the view's passage can't tell it from a seek back.
+const countedHeader = "Roadside-Counted"
+
+// wasCounted reports whether an earlier tablet has counted the answer's next chunk.
+func (w *reply) wasCounted() bool {
+	counted, err := strconv.Atoi(w.request.Header.Get(countedHeader))
+	return err == nil && w.chunks < counted && portkeep.IsResumed(w.request)
+}
+
+// noteCounted must come before a chunk's first byte. After a crash before it, the player is still at that chunk,
+// and the passage knows it.
+func (w *reply) noteCounted(t *Tablet) {
+	isNew := !w.wasCounted()
+	w.chunks++
+	if isNew && t.saveMeter() {
+		w.amend(countedHeader, strconv.Itoa(w.chunks))
+	}
+}
 
 // amend sets a header of the request that the next tablet would be given.
 func (w *reply) amend(name, value string) {

@@ -5,6 +5,8 @@ import (
 	"io"
 	"net/http"
 	"slices"
+	"strings"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -16,9 +18,13 @@ import (
 
 // serveKept serves a tablet on a port that outlasts it. crash cuts its connections, and then stops it.
 func (r *rider) serveKept(address string) (bound string, crash func()) {
+	return r.serveKeptBy(r.Handler(), address)
+}
+
+func (r *rider) serveKeptBy(handler http.Handler, address string) (bound string, crash func()) {
 	port, err := portkeep.Listen(r.w.Context(), address)
 	require.NoError(r.w, err)
-	server := &http.Server{Handler: r.Handler(), ReadHeaderTimeout: longEnough}
+	server := &http.Server{Handler: handler, ReadHeaderTimeout: longEnough}
 	go func() { _ = server.Serve(port) }() // It ends with Close.
 	crash = func() {
 		port.Leave()
@@ -91,4 +97,83 @@ func TestFFmpegIsKeptWaitingWithFillerThatOutlastsARestart(t *testing.T) {
 			require.True(t, slices.ContainsFunc(film.Manifest.Tracks, func(track title.Track) bool { return track.Chunks[0].Verify(b) == nil }))
 		})
 	}
+}
+
+// stuckWriter sends one write of a body, and then waits until the player's connection is cut.
+type stuckWriter struct {
+	http.ResponseWriter
+	cut <-chan struct{}
+}
+
+func (w stuckWriter) Unwrap() http.ResponseWriter { return w.ResponseWriter }
+
+func (w stuckWriter) Write(b []byte) (int, error) {
+	n, err := w.ResponseWriter.Write(b)
+	_ = http.NewResponseController(w.ResponseWriter).Flush()
+	<-w.cut
+	return n, err
+}
+
+func TestAResumedAnswerIsNoSeekBack(t *testing.T) {
+	t.Parallel()
+	const each = 0.25
+	for _, entry := range []string{"index", "published"} {
+		t.Run(entry, func(t *testing.T) {
+			w := newWorld(t)
+			w.ladderOf(4*sendPiece, 8, each)
+			spool, a := t.TempDir(), w.ap(&fakeAP{})
+			first := w.rider(withSpool(spool)).goTo(a)
+			var stuck atomic.Bool
+			address, crash := first.serveKeptBy(http.HandlerFunc(func(rw http.ResponseWriter, r *http.Request) {
+				if stuck.Load() {
+					rw = stuckWriter{rw, r.Context().Done()}
+				}
+				first.Handler().ServeHTTP(rw, r)
+			}), "127.0.0.1:0")
+			variants := w.call(http.MethodGet, "http://"+address+"/titles/film/"+entry+".m3u8", "").follow(t)
+			urls := w.call(http.MethodGet, variants[0], "").follow(t)
+			stuck.Store(true)
+			begun := w.openAsFFmpeg(first.limit(), urls[0])
+			_, err := io.ReadFull(begun, make([]byte, 1))
+			require.NoError(t, err)
+			crash()
+
+			// The answer is resumed only after the next two.
+			r := w.rider(withSpool(spool)).goTo(a)
+			direct := r.address()
+			give := func(index int) {
+				got := w.call(http.MethodGet, strings.Replace(urls[index], "http://"+address, direct, 1), "", asFFmpeg...)
+				require.NoError(t, got.err)
+			}
+			give(1)
+			give(2)
+			r.serveKept(address)
+			_, err = io.ReadAll(begun)
+			require.NoError(t, err)
+			r.halt()
+			require.InDelta(t, 3*each, w.paidFor(spool), 1e-6)
+		})
+	}
+}
+
+func TestASeekBackThatWaitsThroughARestartCounts(t *testing.T) {
+	const each = 0.25
+	w := newWorld(t)
+	w.ladder(8, each)
+	spool, a := t.TempDir(), w.ap(&fakeAP{})
+	r := w.rider(withSpool(spool)).goTo(a)
+	address, crash := r.serveKept("127.0.0.1:0")
+	variants := w.call(http.MethodGet, "http://"+address+"/titles/film/published.m3u8", "").follow(t)
+	urls := w.call(http.MethodGet, variants[0], "").follow(t)
+	w.call(http.MethodGet, urls[6], "", asFFmpeg...)
+	r.goTo(nil)
+	waiting := w.openAsFFmpeg(r.limit(), urls[0])
+	crash()
+
+	r = w.rider(withSpool(spool)).goTo(a)
+	r.serveKept(address)
+	_, err := io.ReadAll(waiting)
+	require.NoError(t, err)
+	r.halt()
+	require.InDelta(t, 2*each, w.paidFor(spool), 1e-6)
 }
