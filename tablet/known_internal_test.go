@@ -1,7 +1,12 @@
 package tablet
 
 import (
+	"errors"
+	"io"
 	"net/http"
+	"os"
+	"os/exec"
+	"path/filepath"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -9,6 +14,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"velmora.example/roadside.git/internal/known"
+	"velmora.example/roadside.git/internal/viewing"
 )
 
 // trickle sends a byte at a time, too few for a manifest, until it is let go.
@@ -39,4 +45,48 @@ func TestKnownIssueASlowManifestOpensOnlyOnARetry(t *testing.T) {
 	letGo.Store(true)
 	require.Equal(t, http.StatusOK, open())
 	known.Bug(t, first == http.StatusOK, "a title whose manifest is still coming gets a %d", first)
+}
+
+func TestKnownIssueADamagedMeterLosesItsViewing(t *testing.T) {
+	w := newWorld(t)
+	w.film(2, 4)
+	spool := t.TempDir()
+	r := w.rider(withSpool(spool)).goTo(w.ap(&fakeAP{claim: func(*http.Request, viewing.Claim) (viewing.Receipt, error) {
+		return viewing.Receipt{}, errors.New("the origin is away")
+	}}))
+	require.True(t, r.give(r.limit(), r.beginFilm(), 0))
+	r.halt()
+	meters, err := filepath.Glob(filepath.Join(spool, "*"+meterSuffix))
+	require.NoError(t, err)
+	require.Len(t, meters, 1)
+	require.InDelta(t, 4, w.paidFor(spool), 0.01)
+	require.NoError(t, os.Truncate(meters[0], 10))
+	paid := w.paidFor(spool)
+	known.Bug(t, paid > 0, "of 4 s, %v are paid for", paid)
+}
+
+func TestKnownIssueFFmpegTakesAPurgedFilmForWhole(t *testing.T) {
+	w := newWorld(t)
+	w.subtitledFilms("film")
+	for _, track := range w.tracks {
+		for _, c := range track.Chunks[1:] {
+			delete(w.blobs, c.Hash)
+		}
+	}
+	r := w.rider(withCellular(w))
+	out, err := exec.CommandContext(r.limit(), "ffmpeg", "-nostdin", "-i", r.address()+TitlePath("film"), "-map", "0:v", "-f", "null", "-").CombinedOutput()
+	require.Contains(t, string(out), "frame=")
+	known.Bug(t, err != nil, "ffmpeg exits 0 after 4 s of 300")
+}
+
+func TestKnownIssueAByteRangeKeepsMpvWaitingWithNoBytes(t *testing.T) {
+	w := newWorld(t)
+	w.film(2, 4)
+	r := w.rider().goTo(w.ap(&fakeAP{}))
+	r.chunkTimeout, r.ffmpegTimeout = 20*time.Millisecond, 300*time.Millisecond
+	top := w.call(http.MethodGet, r.address()+TitlePath("film"), "")
+	r.goTo(nil)
+	got, err := io.ReadAll(w.openAsFFmpeg(r.limit(), top.beside("chunks.ts")))
+	require.ErrorIs(t, err, io.ErrUnexpectedEOF)
+	known.Bug(t, len(got) > 0, "no filler comes in a long wait, and mpv gives up after 60 s without bytes")
 }
