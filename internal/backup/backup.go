@@ -88,7 +88,7 @@ func Save(ctx context.Context, client *originapi.Client, bundle *trust.Bundle, d
 		return saved, err
 	}
 	answer, lost, err := to.fill(ctx, client, func(snapshot originapi.Snapshot) error {
-		err := checkFollows(earlier, snapshot)
+		err := CheckFollows(earlier, snapshot)
 		if err != nil {
 			return fmt.Errorf("%s is the backup of another origin, and is left as it was: %w. Restore from it, or back up to a new folder", dir, err)
 		}

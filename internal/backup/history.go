@@ -98,8 +98,8 @@ func newest(dir string, bundle *trust.Bundle) (string, originapi.Snapshot, error
 	return "", originapi.Snapshot{}, nil
 }
 
-// checkFollows refuses the snapshot of an origin that neither went on from an earlier snapshot nor was restored since.
-func checkFollows(earlier, snapshot originapi.Snapshot) error {
+// CheckFollows refuses the snapshot of an origin that neither went on from an earlier snapshot nor was restored since.
+func CheckFollows(earlier, snapshot originapi.Snapshot) error {
 	if snapshot.Era > earlier.Era {
 		return nil
 	}

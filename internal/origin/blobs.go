@@ -51,5 +51,12 @@ func (s *service) StoredBlobs(ctx context.Context) (map[title.Hash]bool, error) 
 
 // EndSalvage implements Services.
 func (s *service) EndSalvage(ctx context.Context, while clientv3.Cmp) error {
+	err := s.catalogue.DropLostBlobs(ctx, while, func(digest title.Hash) error {
+		_, err := s.GetBlob(ctx, digest)
+		return err
+	})
+	if err != nil {
+		return err
+	}
 	return s.catalogue.ReleaseStrays(ctx, while)
 }

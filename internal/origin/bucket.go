@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"strings"
 	"time"
 
 	"velmora.example/roadside.git/internal/blob"
@@ -20,6 +21,8 @@ const (
 	noteOwner = "owner"
 	// noteReached is that identity again, and how many changes its catalogue has had at least.
 	noteReached = "reached"
+	// noteQuestion, at the end of that, asks whether the cluster is at work. A node answers by writing the note anew.
+	noteQuestion = " ?"
 
 	// bucketLookEvery is the time between two checks of the bucket, and bucketLookWait the limit of one.
 	bucketLookEvery = 2 * time.Second
@@ -99,8 +102,8 @@ func (s *service) mayFound(ctx context.Context, on staged) error {
 	return err
 }
 
-// checkBucket returns nil if the bucket is this cluster's, with how many changes it knows the catalogue to have had.
-func (s *service) checkBucket(ctx context.Context) (reached int64, err error) {
+// checkBucket returns nil if the bucket is this cluster's, with its noteReached.
+func (s *service) checkBucket(ctx context.Context) (note string, err error) {
 	ctx, cancel := context.WithTimeout(ctx, bucketLookWait)
 	defer cancel()
 	owner, err := s.stores.bucket().Note(ctx, noteOwner)
@@ -108,14 +111,12 @@ func (s *service) checkBucket(ctx context.Context) (reached int64, err error) {
 		owner, err = s.identity, s.adoptBucket(ctx)
 	}
 	if err != nil {
-		return 0, err
+		return "", err
 	}
 	if owner != s.identity {
-		return 0, fmt.Errorf("%w %s: it is another cluster's, such as one that was restored into it", errNotOurs, s.config.S3.URL)
+		return "", fmt.Errorf("%w %s: it is another cluster's, such as one that was restored into it", errNotOurs, s.config.S3.URL)
 	}
-	note, err := s.stores.bucket().Note(ctx, noteReached)
-	_, _ = fmt.Sscanf(note, s.identity+" %d", &reached) // An earlier owner's says nothing.
-	return reached, err
+	return s.stores.bucket().Note(ctx, noteReached)
 }
 
 // adoptBucket marks one that holds the cluster's objects, as an earlier release left it. Only one node may mark
@@ -148,10 +149,12 @@ func (s *service) adoptBucket(ctx context.Context) error {
 // lookAtBucket checks that the bucket is this cluster's and no later than its catalogue, and keeps its note up to date.
 // It writes that anyway if told to. It notes for Ready whether the bucket works.
 func (s *service) lookAtBucket(ctx context.Context, write bool) error {
-	reached, err := s.checkBucket(ctx)
+	note, err := s.checkBucket(ctx)
 	if err != nil {
 		return s.noteBucket(err)
 	}
+	var reached int64
+	_, _ = fmt.Sscanf(note, s.identity+" %d", &reached) // An earlier owner's says nothing.
 	changes, err := s.catalogue.Changes(ctx)
 	if err != nil {
 		return err
@@ -160,7 +163,7 @@ func (s *service) lookAtBucket(ctx context.Context, write bool) error {
 		return fmt.Errorf("%w %s: the metadata has gone back in time, to %d of its %d changes. Put the latest back. "+
 			"If that is lost, use roadside salvage, or restore from a backup", errNotOurs, s.config.S3.URL, changes, reached)
 	}
-	if write || changes > reached {
+	if write || changes > reached || strings.HasSuffix(note, noteQuestion) {
 		ctx, cancel := context.WithTimeout(ctx, bucketLookWait)
 		defer cancel()
 		err = s.stores.bucket().SetNote(ctx, noteReached, fmt.Sprintf("%s %d", s.identity, changes))

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"net/http"
+	"path/filepath"
 
 	"velmora.example/roadside.git/internal/origin/catalogue"
 	"velmora.example/roadside.git/internal/originapi"
@@ -33,13 +34,14 @@ func (s *service) holders(*http.Request) ([]originapi.Holder, error) {
 }
 
 // checkKeys refuses keys that are not the cluster's. An earlier release put none on record, but its keys sealed the saved revocations.
-func (s *service) checkKeys() error {
-	list, err := s.readRevocations()
-	if !s.catalogue.KnowsKeys() && errors.Is(err, trust.ErrBadSignature) && list.Seal != nil {
+func checkKeys(dir string, bundle *trust.Bundle, records *catalogue.Catalogue) error {
+	path := filepath.Join(dir, revocationsName)
+	list, err := readRevocations(path, bundle)
+	if !records.KnowsKeys() && errors.Is(err, trust.ErrBadSignature) && list.Seal != nil {
 		return fmt.Errorf("this node's keys did not sign %s: give it this cluster's latest %s, or delete that file if the keys are right",
-			s.revocationsPath(), trust.AuthorityFile)
+			path, trust.AuthorityFile)
 	}
-	return s.catalogue.CheckKeys(s.config.Authority.Bundle)
+	return records.CheckKeys(bundle)
 }
 
 // recordKeys notes the node's step, and the credentials from an earlier release, unless ctx ends first.

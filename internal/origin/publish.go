@@ -214,7 +214,10 @@ func (s *service) purge(r *http.Request, change originapi.Change) (originapi.Tit
 		for version := uint64(1); version < edit.Purgeable(); version++ {
 			s.config.History.Record(history.Event{Kind: history.Purged, Title: edit.Name, Version: version})
 		}
-		return edit.Purge(r.Context())
+		return edit.Purge(r.Context(), func(manifest title.Hash) bool {
+			_, err := s.titles.Read(r.Context(), manifest)
+			return blob.Lost(err) && s.titles.ConfirmLost(r.Context(), manifest) == nil
+		})
 	})
 }
 

@@ -1,8 +1,8 @@
 package origin
 
 import (
+	"cmp"
 	"context"
-	"crypto/rand"
 	"errors"
 	"fmt"
 	"io/fs"
@@ -87,12 +87,9 @@ func (r Refounding) Restore(ctx context.Context, from, snapshotName string) (uin
 		return 0, err
 	}
 	defer stores.Close()
-	used, err := stores.bucketInUse(ctx)
+	err = r.mayRestore(ctx, stores)
 	if err != nil {
 		return 0, err
-	}
-	if used && !r.TakeBucket {
-		return 0, r.bucketIsTaken()
 	}
 	r.tell(fmt.Sprintf("taking %s, with %s", filepath.Join(from, chosen.Name), english.Plural(len(chosen.Manifests), "title version", "")))
 	r.tell(chosen.Notes...)
@@ -100,8 +97,7 @@ func (r Refounding) Restore(ctx context.Context, from, snapshotName string) (uin
 		r.tell("if the origin is to use an outside etcd, delete its keys under " + outside.Prefix + " before you start any node")
 	}
 	// The bucket changes hands first, so that a node of the old cluster that still runs deletes nothing that is copied.
-	identity := rand.Text()
-	err = stores.takeBucket(ctx, identity)
+	identity, err := r.takeBucket(ctx, stores)
 	if err != nil {
 		return 0, err
 	}
@@ -109,7 +105,7 @@ func (r Refounding) Restore(ctx context.Context, from, snapshotName string) (uin
 	if unpackErr != nil && !errors.Is(unpackErr, backup.ErrIncomplete) {
 		return 0, unpackErr
 	}
-	snapshot, err = catalogue.Archived(snapshot, func(part []byte) error { return stores.blobs.Put(ctx, []blob.Object{blob.NewObject(part)}) })
+	snapshot, err = catalogue.Archived(catalogue.Lasting(snapshot), func(part []byte) error { return stores.blobs.Put(ctx, []blob.Object{blob.NewObject(part)}) })
 	if err != nil {
 		return 0, err
 	}
@@ -118,15 +114,13 @@ func (r Refounding) Restore(ctx context.Context, from, snapshotName string) (uin
 		r.tell(fmt.Sprintf("can't note this restore in the backup, so restore it again only on a clock that is past this one: %v", err))
 	}
 	err = r.stage(snapshot, era, identity)
+	if err == nil {
+		err = forgetAttempts(r.Dir)
+	}
 	if err == nil && unpackErr != nil {
 		err = fmt.Errorf("in the backup, %w\nAll the rest is restored in %s: start the origin, and then do as those lines say", unpackErr, r.Dir)
 	}
 	return era, err
-}
-
-func (r Refounding) bucketIsTaken() error {
-	return fmt.Errorf("the bucket %s has been used by another cluster, whose later titles and viewing time this one would delete. "+
-		"To try a backup out, use an empty prefix. If that cluster is gone for good, add --take-bucket", r.S3.URL)
 }
 
 // Salvage is Refounding.Salvage, with no bucket but the node's own.
@@ -144,7 +138,7 @@ func (r Refounding) Salvage(ctx context.Context) (era uint32, err error) {
 	defer stores.Close()
 	err = member.Salvage(ctx, r.Dir, func(etcd *clientv3.Client, foundedAt int64) error {
 		records := catalogue.New(etcd, new(trust.Revocations))
-		next, err := r.succeed(ctx, stores, records)
+		next, err := r.succeed(ctx, stores, records, foundedAt)
 		if err != nil {
 			return err
 		}
@@ -156,10 +150,13 @@ func (r Refounding) Salvage(ctx context.Context) (era uint32, err error) {
 		for _, digest := range lost {
 			r.tell(fmt.Sprintf("this node lacks the fleet's blob %s: roadside status and roadside viewing say if it can't be made anew", digest))
 		}
-		snapshot.FoundedAt, era = foundedAt, next.era
+		era = next.era
 		return r.stage(snapshot, era, next.identity)
 	})
-	return era, err
+	if err != nil {
+		return 0, err
+	}
+	return era, forgetAttempts(r.Dir)
 }
 
 // SalvageOutside begins a new era on what an outside etcd holds, as after that was put back from a snapshot.
@@ -179,11 +176,15 @@ func (r Refounding) SalvageOutside(ctx context.Context, config clientv3.Config) 
 	if err != nil {
 		return 0, fmt.Errorf("etcd at %v: %w", config.Endpoints, err)
 	}
-	next, err := r.succeed(ctx, stores, records)
+	next, err := r.succeed(ctx, stores, records, 0)
 	if err != nil {
 		return 0, err
 	}
-	return next.era, records.Refound(ctx, next.snapshot.Era, r.layout(next.era), next.identity, outside.Forgive())
+	err = records.Refound(ctx, next.snapshot.Era, r.layout(next.era), next.identity, outside.Forgive())
+	if err != nil {
+		return 0, err
+	}
+	return next.era, forgetAttempts(r.Dir)
 }
 
 // successor is the cluster that is to follow a salvaged one.
@@ -193,37 +194,50 @@ type successor struct {
 	identity string
 }
 
-// succeed reads a cluster's records, and passes its bucket on to a successor.
-func (r Refounding) succeed(ctx context.Context, stores *stores, records *catalogue.Catalogue) (next successor, err error) {
+// succeed reads a cluster's records, and passes its bucket on to a successor. It changes nothing before all is checked.
+func (r Refounding) succeed(ctx context.Context, stores *stores, records *catalogue.Catalogue, foundedAt int64) (next successor, err error) {
 	next.snapshot, err = records.Snapshot(ctx)
 	if err != nil {
 		return next, err
 	}
-	// The folder may hold a restore, which must not be replaced by nothing.
 	if next.snapshot.Era == 0 {
 		return next, fmt.Errorf("%s holds no catalogue to salvage: its cluster was never founded", r.Dir)
 	}
-	err = r.checkStores(ctx, stores, records, next.snapshot)
+	next.snapshot.FoundedAt = foundedAt
+	err = records.LoadKeys(next.snapshot.Records)
 	if err != nil {
 		return next, err
 	}
-	r.tell("unused enrolment tokens are void, since they may have been used without this metadata: issue new ones")
-	next.era, next.identity = r.eraAfter(next.snapshot.Era), rand.Text()
-	if stores.bucket() == nil {
-		return next, nil
+	err = cmp.Or(checkKeys(r.Dir, r.Bundle, records), r.checkStaged(next.snapshot), r.checkStores(ctx, stores, records, next.snapshot))
+	if err != nil {
+		return next, err
 	}
 	identity, err := records.ReadIdentity(ctx)
 	if err != nil {
 		return next, err
 	}
-	owner, err := stores.bucket().Note(ctx, noteOwner)
+	err = r.maySucceed(ctx, stores, identity)
 	if err != nil {
 		return next, err
 	}
-	if owner != identity && owner != "" && !r.TakeBucket {
-		return next, r.bucketIsTaken()
+	r.tell("unused enrolment tokens are void, since they may have been used without this metadata: issue new ones")
+	next.era = r.eraAfter(next.snapshot.Era)
+	next.identity, err = r.takeBucket(ctx, stores)
+	return next, err
+}
+
+// checkStaged returns nil if a salvaged snapshot may replace what the folder has staged, which may be the only copy of
+// a catalogue. It may if its cluster was founded on that, or if that is from an unfinished salvage of the same cluster.
+func (r Refounding) checkStaged(salvaged originapi.Snapshot) error {
+	staged, err := readStaged(r.Dir, r.Bundle)
+	if err != nil || staged.path == "" || staged.Era == salvaged.Era {
+		return err
 	}
-	return next, stores.takeBucket(ctx, next.identity)
+	staged.Era = salvaged.Era // It was staged with its successor's.
+	if backup.CheckFollows(staged.Snapshot, salvaged) != nil {
+		return staged.unused()
+	}
+	return nil
 }
 
 // eraAfter goes by the clock too, since a copy of the same metadata may have been restored on another machine.
@@ -274,8 +288,13 @@ func (s staged) finish(era uint32, outsideEtcd bool) error {
 			"delete etcd's keys under %s, and start this folder as node 1", era, outside.Prefix)
 	}
 	if era != s.Era {
-		return errors.New("this folder was restored from a backup, but its cluster was founded without it: " +
-			"restore into node 1's folder, and start the other nodes on empty ones")
+		return s.unused()
 	}
-	return errors.Join(os.Remove(s.path), durable.SyncDir(filepath.Dir(s.path)))
+	dir := filepath.Dir(s.path)
+	return errors.Join(forgetAttempts(dir), os.Remove(s.path), durable.SyncDir(dir))
+}
+
+func (s staged) unused() error {
+	return fmt.Errorf("%s holds a restored or salvaged catalogue, but the cluster was founded without it. To go on with that catalogue, "+
+		"move etcd/ and member.json out of its folder, and start that as node 1 and the other nodes on empty folders. To give it up, move that file away", s.path)
 }

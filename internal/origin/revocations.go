@@ -21,7 +21,9 @@ import (
 // A node answers some requests before it has caught up, and serves chunks while a full disk keeps it
 // from doing so. It keeps the revocations in a file, so that they hold then too.
 
-func (n *Node) revocationsPath() string { return filepath.Join(n.config.Dir, "revocations") }
+const revocationsName = "revocations"
+
+func (n *Node) revocationsPath() string { return filepath.Join(n.config.Dir, revocationsName) }
 
 // outdatedPath names an empty file, for which a full disk has room. It is there while the saved list lacks a change.
 func (n *Node) outdatedPath() string { return n.revocationsPath() + ".outdated" }
@@ -45,7 +47,11 @@ func (n *Node) recallRevocations() {
 }
 
 func (n *Node) readRevocations() (*trust.RevocationList, error) {
-	saved, err := os.ReadFile(n.revocationsPath())
+	return readRevocations(n.revocationsPath(), n.config.Authority.Bundle)
+}
+
+func readRevocations(path string, bundle *trust.Bundle) (*trust.RevocationList, error) {
+	saved, err := os.ReadFile(path)
 	if err != nil {
 		return nil, err
 	}
@@ -54,7 +60,7 @@ func (n *Node) readRevocations() (*trust.RevocationList, error) {
 	if err != nil {
 		return nil, err
 	}
-	return &list, n.config.Authority.Bundle.WithRetired().CheckSeal(&list)
+	return &list, bundle.WithRetired().CheckSeal(&list)
 }
 
 // reinstateSaved gives the catalogue the saved list, which may have survived from before a restore.

@@ -59,7 +59,7 @@ func (n *Node) serve(ctx context.Context, etcd *clientv3.Client) error {
 		if err := s.awaitFounding(ctx); err != nil {
 			return err
 		}
-		err := s.checkKeys()
+		err := checkKeys(s.config.Dir, s.config.Authority.Bundle, s.catalogue)
 		if err != nil {
 			return err
 		}

@@ -21,6 +21,27 @@ func TitlesIn(records []originapi.Record) (map[string]originapi.Title, error) {
 	return entries, nil
 }
 
+// LoadKeys lets CheckKeys go by a snapshot's records, in a catalogue that does not follow etcd.
+func (c *Catalogue) LoadKeys(records []originapi.Record) error {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	for _, record := range records {
+		err := c.keySteps.apply(string(record.Key), record.Value, 0, false)
+		if err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// Lasting gives a snapshot less the records that must not outlive a restore. In mid-upgrade, a node of an earlier
+// release backs up those that it doesn't know.
+func Lasting(snapshot originapi.Snapshot) originapi.Snapshot {
+	c := New(nil, nil)
+	snapshot.Records = slices.DeleteFunc(slices.Clone(snapshot.Records), func(r originapi.Record) bool { return c.passing(string(r.Key)) })
+	return snapshot
+}
+
 // WithoutBlobs gives a snapshot that no longer keeps some blobs.
 func WithoutBlobs(snapshot originapi.Snapshot, lost []title.Hash) originapi.Snapshot {
 	prefix := newTable[title.Hash]("blob", nil).prefix

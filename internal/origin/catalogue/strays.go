@@ -5,7 +5,9 @@ import (
 
 	clientv3 "go.etcd.io/etcd/client/v3"
 
+	"velmora.example/roadside.git/internal/blob"
 	"velmora.example/roadside.git/internal/originapi"
+	"velmora.example/roadside.git/internal/title"
 )
 
 // A salvaged catalogue may be older than the stores, and name blobs that later ones have replaced. Those later
@@ -24,6 +26,27 @@ func (c *Catalogue) KeepsStrays(shelf Shelf) bool {
 	defer c.mu.RUnlock()
 	_, kept := c.garbage.rows[straysName]
 	return kept && shelf == Blobs
+}
+
+// DropLostBlobs forgets the blobs that read finds lost, while a condition holds. A salvaged catalogue may name some
+// that were swept long ago, and no node would ever be healed.
+func (c *Catalogue) DropLostBlobs(ctx context.Context, while clientv3.Cmp, read func(title.Hash) error) error {
+	for _, digest := range c.Roots(Blobs) {
+		err := c.Update(ctx, func() error {
+			c.mu.RLock()
+			unchanged := c.blobs.unchanged(digest.String()) // It may be put again after the read.
+			c.mu.RUnlock()
+			err := read(digest)
+			if !blob.Lost(err) {
+				return err
+			}
+			return c.write(ctx, []clientv3.Cmp{unchanged, while}, c.blobs.remove(digest.String()))
+		})
+		if err != nil {
+			return err
+		}
+	}
+	return nil
 }
 
 // ReleaseStrays lets blobs be swept again, while a condition holds.

@@ -24,6 +24,9 @@ type version struct {
 // versionName sorts a title's versions together and in order. No title's name has a zero byte.
 func versionName(name string, number uint64) string { return fmt.Sprintf("%s\x00%016x", name, number) }
 
+// formerName is that of the row which keeps the manifest that a version had before Amend.
+func formerName(name string, number uint64) string { return versionName(name, number) + "\x00former" }
+
 // Title gives a title's entry. A purged title keeps one, so that its version numbers go on rising.
 func (c *Catalogue) Title(name string) originapi.Title {
 	c.mu.RLock()
@@ -151,7 +154,7 @@ func (e *Edit) Publish(ctx context.Context, fence Fence, tracks []chunk.TrackID)
 func (e *Edit) Amend(ctx context.Context, fence Fence, manifest title.Hash) error {
 	versions, name := e.catalogue.versions, versionName(e.Name, e.Version)
 	amended := versions.put(name, version{Manifest: manifest, Tracks: e.catalogue.Tracks(e.Title)})
-	former := versions.put(name+"\x00former", version{Manifest: e.Manifest})
+	former := versions.put(formerName(e.Name, e.Version), version{Manifest: e.Manifest})
 	e.Manifest = manifest
 	e.Changes-- // No operator's change is the less right for this one, so none is to be refused for it.
 	return e.write(ctx, []clientv3.Cmp{fence.holds}, amended, former)
@@ -174,17 +177,24 @@ func (e *Edit) Purgeable() (below uint64) {
 	return e.Version + 1
 }
 
-// Purge forgets every version but a live one, and has the nodes sweep.
-func (e *Edit) Purge(ctx context.Context) error {
+// Purge forgets every version but a live one, and has the nodes sweep. It also forgets a live one's former manifest
+// if that is lost, since no publish brings it back.
+func (e *Edit) Purge(ctx context.Context, isLost func(manifest title.Hash) bool) error {
 	if e.Version == 0 {
 		return e.notFound()
 	}
 	prefix := e.catalogue.versions.prefix
-	forget := clientv3.OpDelete(prefix+versionName(e.Name, 0), clientv3.WithRange(prefix+versionName(e.Name, e.Purgeable())))
+	forget := []clientv3.Op{clientv3.OpDelete(prefix+versionName(e.Name, 0), clientv3.WithRange(prefix+versionName(e.Name, e.Purgeable())))}
+	e.catalogue.mu.RLock()
+	former, amended := e.catalogue.versions.rows[formerName(e.Name, e.Version)]
+	e.catalogue.mu.RUnlock()
+	if e.State == originapi.Live && amended && isLost(former.value.Manifest) {
+		forget = append(forget, e.catalogue.versions.remove(formerName(e.Name, e.Version)))
+	}
 	if e.State != originapi.Live {
 		e.Title = originapi.Title{Name: e.Name, State: originapi.Unknown, Version: e.Version, Changes: e.Changes}
 	}
-	return e.write(ctx, nil, forget, e.catalogue.requestSweep(Titles), e.logged(ctx, "purge", "versions before %d", e.Purgeable()))
+	return e.write(ctx, nil, append(forget, e.catalogue.requestSweep(Titles), e.logged(ctx, "purge", "versions before %d", e.Purgeable()))...)
 }
 
 func (e *Edit) notFound() error {

@@ -6,17 +6,23 @@ import (
 	"fmt"
 	"log/slog"
 	"os"
+	"time"
 
 	clientv3 "go.etcd.io/etcd/client/v3"
 	"go.etcd.io/etcd/server/v3/etcdserver/api/v3client"
 	"go.etcd.io/etcd/server/v3/storage/datadir"
 	"go.etcd.io/raft/v3/raftpb"
+
+	"velmora.example/roadside.git/internal/durable"
 )
 
 // Salvage lets read see the metadata that a stopped node has, without the word of any peer. If
 // read succeeds, the folder leaves its cluster, and is as an empty one to etcd.
 func Salvage(ctx context.Context, dir string, read func(etcd *clientv3.Client, foundedAt int64) error) error {
 	f := folder(dir)
+	if !f.hasLog() && f.restored() {
+		return fmt.Errorf("%s is already prepared: start it as node 1, and the other nodes on empty folders", dir)
+	}
 	if !f.hasLog() {
 		return fmt.Errorf("%s holds no metadata to salvage", dir)
 	}
@@ -50,7 +56,12 @@ func Salvage(ctx context.Context, dir string, read func(etcd *clientv3.Client, f
 	if err := read(client, s.Founding.At); err != nil {
 		return err
 	}
-	return errors.Join(f.setAside(), os.RemoveAll(f.path(stateName)))
+	// The name is new each time: what was set aside before may hold more than this log does.
+	err = os.Rename(f.etcd(), f.path("etcd.salvaged-"+time.Now().UTC().Format("20060102T150405.000Z")))
+	if err != nil {
+		return err
+	}
+	return errors.Join(os.RemoveAll(f.path(stateName)), durable.SyncDir(dir))
 }
 
 // commitWholeLog keeps etcd from dropping the last entries of a log. A follower learns that an entry

@@ -53,11 +53,11 @@ func (r Reason) String() string {
 	case Paired:
 		return fmt.Sprintf("waiting for %v, to end the pair that was made while a node was away; %s", r.Nodes, absenceRemedy)
 	case Unrestored:
-		return fmt.Sprintf("stopped: a restore is waiting, but %v still have folders from before it; "+
+		return fmt.Sprintf("stopped: a restore is waiting, but %v have folders of another cluster; "+
 			"to go on with it, move those aside and start them on empty ones", r.Nodes)
 	case Misplaced:
 		return fmt.Sprintf("stopped: a restored or salvaged folder must be node 1's, and is at %v; "+
-			"stop both nodes, and move it here", r.Nodes)
+			"stop both nodes, and move it to node 1", r.Nodes)
 	case Refounded:
 		return fmt.Sprintf("stopped: %v are of a cluster that was founded on empty disks after this one's; "+
 			"start them on their own disks, or to give up what is here, start this node on an empty folder", r.Nodes)

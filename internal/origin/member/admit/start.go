@@ -85,6 +85,10 @@ func (v View) lastTerm() (term uint64) {
 // rejoin gives up a log to a working majority, unless their cluster knows nothing of the one that the log is from.
 func (v View) rejoin(atWork []*Report) Verdict {
 	founding := atWork[0].Founding
+	// What is staged may be the only copy of a catalogue, and a cluster that began without it never takes it in.
+	if v.Self.Restored && !founding.Same(v.Self.Founding) {
+		return waitFor(Unrestored, names(only(v.Heard, founded)))
+	}
 	// Without its state a disk has no mark, and its founding is not known.
 	served := v.Self.Phase == Voter && v.Self.Mark > 0
 	if founding.Blank && served && v.superseded(v.Self) {
@@ -126,6 +130,9 @@ func (v View) found() Verdict {
 	founding, stamped := v.nextFounding()
 	if !stamped {
 		return waitFor(Unpledged, names(v.Heard))
+	}
+	if v.Self.Restored && !v.First && founding.Blank { // The others pledged before this folder came.
+		return waitFor(Misplaced, []string{v.Self.Name})
 	}
 	pledged := func(node *Report) bool { return node.Phase == Pledged && node.Founding.Same(founding) }
 	if !pledged(v.Self) {

@@ -1,0 +1,110 @@
+package origin
+
+import (
+	"cmp"
+	"context"
+	"crypto/rand"
+	"errors"
+	"fmt"
+	"io/fs"
+	"os"
+	"path/filepath"
+	"slices"
+	"strings"
+
+	"velmora.example/roadside.git/internal/durable"
+	"velmora.example/roadside.git/internal/pause"
+)
+
+const (
+	// attemptsName is a file with the identities under which unfinished restores and salvages of a folder have
+	// taken a bucket. No cluster has served under them, so the next attempt may take it again.
+	attemptsName = "restore.attempts"
+	// inUseWait gives each node of a working cluster two looks at the bucket.
+	inUseWait = bucketLookEvery * 5 / 2
+)
+
+func readAttempts(dir string) ([]string, error) {
+	text, err := os.ReadFile(filepath.Join(dir, attemptsName))
+	if errors.Is(err, fs.ErrNotExist) {
+		return nil, nil
+	}
+	return strings.Fields(string(text)), err
+}
+
+func forgetAttempts(dir string) error { return os.RemoveAll(filepath.Join(dir, attemptsName)) }
+
+// takeBucket draws the new era's identity, and passes the bucket, if there is one, on to that.
+func (r Refounding) takeBucket(ctx context.Context, stores *stores) (string, error) {
+	identity := rand.Text()
+	if stores.bucket() == nil {
+		return identity, nil
+	}
+	attempts, err := readAttempts(r.Dir)
+	if err != nil {
+		return "", err
+	}
+	err = durable.WriteFile(filepath.Join(r.Dir, attemptsName), []byte(strings.Join(append(attempts, identity), "\n")), 0o644)
+	if err != nil {
+		return "", err
+	}
+	return identity, stores.takeBucket(ctx, identity)
+}
+
+// mayRestore returns nil if a restore may take the bucket.
+func (r Refounding) mayRestore(ctx context.Context, stores *stores) error {
+	used, err := stores.bucketInUse(ctx)
+	if err != nil || !used || r.TakeBucket {
+		return err
+	}
+	owner, err := stores.bucket().Note(ctx, noteOwner)
+	if err != nil {
+		return err
+	}
+	return r.checkAttempted(owner)
+}
+
+// maySucceed returns nil if a salvage of the cluster with an identity may take the bucket.
+func (r Refounding) maySucceed(ctx context.Context, stores *stores, identity string) error {
+	if stores.bucket() == nil || r.TakeBucket {
+		return nil
+	}
+	owner, err := stores.bucket().Note(ctx, noteOwner)
+	if err != nil || owner == "" {
+		return err
+	}
+	if owner != identity {
+		return r.checkAttempted(owner)
+	}
+	return r.checkIdle(ctx, stores)
+}
+
+func (r Refounding) checkAttempted(owner string) error {
+	attempts, err := readAttempts(r.Dir)
+	if err != nil || slices.Contains(attempts, owner) {
+		return err
+	}
+	return fmt.Errorf("the bucket %s has been used by another cluster, whose later titles and viewing time this one would delete. "+
+		"To try a backup out, use an empty prefix. If that cluster is gone for good, add --take-bucket", r.S3.URL)
+}
+
+// checkIdle returns nil unless the bucket's cluster is at work, as it may be if the folder is a copy. It adds a
+// question to the cluster's note, which any node that has a majority then writes anew.
+func (r Refounding) checkIdle(ctx context.Context, stores *stores) error {
+	note, err := stores.bucket().Note(ctx, noteReached)
+	if err != nil {
+		return err
+	}
+	asked := strings.TrimSuffix(note, noteQuestion) + noteQuestion
+	err = stores.bucket().SetNote(ctx, noteReached, asked)
+	if err != nil {
+		return err
+	}
+	pause.For(ctx, inUseWait)
+	note, err = stores.bucket().Note(ctx, noteReached)
+	if err != nil || note == asked {
+		return cmp.Or(err, ctx.Err())
+	}
+	return fmt.Errorf("the cluster is still at work on the bucket %s, and a salvage would end it. "+
+		"A node that has lost its disk needs only an empty folder. To salvage all the same, stop every node first", r.S3.URL)
+}
