@@ -1,0 +1,23 @@
+# A salvaged outside etcd never healed
+
+Found by an independent test of the operator's tools, by a model.
+
+## How it showed
+
+`salvaged-etcd-never-heals`: no node was healed again, and every backup failed. With viewing time, the search for the latest save had already ended that. It still showed with forecasts that were changed after the snapshot.
+
+## Cause
+
+The catalogue named blobs that had been swept since its snapshot.
+
+## Fix
+
+At the end of any salvage, the leader drops the blobs that every node confirms to be lost. The forecasts themselves are still lost, and no fix was tried: the later blob may be among the strays, but nothing there says that it is the latest.
+
+## Test
+
+`TestASalvagedEtcdLetsGoOfBlobsThatWereSweptSinceItsSnapshot` in internal/fleet, and `TestKnownIssueASalvageLosesForecastsThatWereChangedSinceItsSnapshot` for what is open.
+
+## Cost
+
+The leader reads each blob once more after a salvage.
