@@ -46,6 +46,11 @@ func looksLikePackedAudio(b []byte) bool {
 	return id3Size(b) > 0 || second > 0
 }
 
+// hasSoundSync reports whether b begins with the sync word of AC-3, E-AC-3 or MPEG audio. That is too little for Sniff.
+func hasSoundSync(b []byte) bool {
+	return bytes.HasPrefix(b, []byte("\x0b\x77")) || len(b) > 1 && b[0] == 0xff && b[1]&0xe0 == 0xe0
+}
+
 // inspectPackedAudio follows the frames of AAC. Of MP3 and AC-3 it checks only the tags before them.
 func inspectPackedAudio(b []byte) (Facts, error) {
 	facts := Facts{Format: PackedAudio, Sound: true}

@@ -29,6 +29,8 @@ const (
 type Facts struct {
 	Format         Format
 	Picture, Sound bool
+	// MayBeSound is set if it is in no known format, and begins as MP3 or AC-3 does without a tag.
+	MayBeSound bool
 
 	// Start is the first timestamp in seconds, if HasStart.
 	Start    float64
@@ -59,7 +61,7 @@ func Inspect(b []byte, init Init) (Facts, error) {
 	case format == WebVTT || init.Format == WebVTT:
 		return Facts{Format: WebVTT}, checkCues(b)
 	}
-	return Facts{Format: format}, nil
+	return Facts{Format: format, MayBeSound: format == Unknown && hasSoundSync(b)}, nil
 }
 
 // Sniff tells the container from the first bytes.

@@ -27,7 +27,7 @@ func checkPlaylist(p *hls.Playlist, facts []container.Facts) error {
 		return err
 	}
 	if !slices.ContainsFunc(facts, known) {
-		return checkUnknown(p)
+		return checkUnknown(p, facts)
 	}
 	if !p.HasTargetDuration {
 		return errors.New("it has no #EXT-X-TARGETDURATION, which players require")

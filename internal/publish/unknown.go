@@ -10,12 +10,14 @@ import (
 
 // checkUnknown judges a playlist none of whose segments can be read. Their bytes can't tell another container from a
 // film that was spoilt, so their name must say that they were not meant as one of ours.
-func checkUnknown(p *hls.Playlist) error {
+func checkUnknown(p *hls.Playlist, facts []container.Facts) error {
 	if err := checkKeyIsGiven(p); err != nil {
 		return err
 	}
-	for _, s := range p.Segments {
-		if format := container.OfExtension(path.Ext(s.Path)); format != container.Unknown && !isSealed(s) {
+	for i, s := range p.Segments {
+		format := container.OfExtension(path.Ext(s.Path))
+		fitsItsName := format == container.Unknown || format == container.PackedAudio && facts[i].MayBeSound
+		if !fitsItsName && !isSealed(s) {
 			return fmt.Errorf("the segment %s is damaged: it is named as %s, and is in no known format. "+
 				"If the segments are in a container that only your own player reads, name them .bin", where(s.Range), format)
 		}

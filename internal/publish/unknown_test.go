@@ -61,3 +61,15 @@ func TestSegmentsThatAreNoMediaAreRefused(t *testing.T) {
 		require.Contains(t, strings.Join(read(t, meant).Warnings, "\n"), "unchecked")
 	}
 }
+
+func TestSoundSegmentsNeedNoTag(t *testing.T) {
+	t.Parallel()
+	for extension, options := range map[string]string{"ac3": "", "eac3": "", "mp3": "-segment_format_options id3v2_version=0:write_xing=0 "} {
+		t.Run(extension, func(t *testing.T) {
+			t.Parallel()
+			f := packaged(t, "-f lavfi -i sine=d=5:r=48000 -f segment -segment_time 2 "+options+"-segment_list index.m3u8 %d."+extension)
+			require.NoError(t, readIndex(t, f))
+			require.ErrorContains(t, readIndex(t, f.with(files{"1." + extension: string(noise(5000))})), "1."+extension+" is damaged")
+		})
+	}
+}

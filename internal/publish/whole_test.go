@@ -121,3 +121,16 @@ func TestFragmentsThatRepeatTheirHeaderAreOneVideo(t *testing.T) {
 	require.NoError(t, err)
 	require.Len(t, p.Manifest.Tracks[0].Chunks, 2)
 }
+
+func TestAFilmMayOpenOnBlackThatIsAllZeros(t *testing.T) {
+	t.Parallel()
+	for name, coding := range map[string]string{
+		"yuv2.mov": "rawvideo -pix_fmt yuyv422 -tag:v yuv2", "yuv4.mov": "yuv4", "xyz.nut": "rawvideo -pix_fmt xyz12le",
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			f := packaged(t, "-f lavfi -i testsrc2=s=96x54:r=10:d=2 -vf fade=in:d=1,scale=out_range=pc -c:v "+coding+" "+name)
+			require.NoError(t, publishFile(t, f, name))
+		})
+	}
+}

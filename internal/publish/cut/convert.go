@@ -14,6 +14,8 @@ const (
 	pictureFile = "picture.mp4"
 	// decoderThreads bounds how far the decoder is ahead of the frames that have come out of it.
 	decoderThreads = 8
+	// filterThreads is the same on every machine, since the colour filters' output depends on how a frame is sliced.
+	filterThreads = 8
 	// edgeFrames is how near its ends a recording may be ragged: the decoder's lead, and as many
 	// frames as may be out of order.
 	edgeFrames = decoderThreads + 16
@@ -51,7 +53,7 @@ func convert(ctx context.Context, dir string, r recording, t timeline, advance f
 		coding = "libx264 -preset ultrafast -qp 0"
 	}
 	arguments := slices.Concat(
-		words("-nostdin -nostats -progress pipe:2 -stats_period 30 -threads %d", decoderThreads), r.input(),
+		words("-nostdin -nostats -progress pipe:2 -stats_period 30 -threads %d -filter_threads %d", decoderThreads, filterThreads), r.input(),
 		words("-map 0:%d %s -disposition 0 -vf %s", r.picture.Index, bare, pictureFilters(r, t)),
 		words("-fps_mode passthrough -enc_time_base %s -c:v %s -f nut pipe:1", fineClock, coding))
 	for _, s := range r.sounds {

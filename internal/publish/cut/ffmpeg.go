@@ -158,7 +158,7 @@ func ffmpeg(advance func(int64), arguments ...[]string) job {
 	var done int64
 	return job{
 		program:   "ffmpeg",
-		arguments: slices.Concat(words("-nostdin -nostats -progress pipe:1"), slices.Concat(arguments...)),
+		arguments: slices.Concat(words("-nostdin -nostats -progress pipe:1 -filter_threads %d", filterThreads), slices.Concat(arguments...)),
 		output: func(line string) {
 			micros, err := strconv.ParseInt(strings.TrimPrefix(line, "out_time_us="), 10, 64)
 			if err == nil && micros/1e6 > done {

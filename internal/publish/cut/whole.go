@@ -6,7 +6,7 @@ import (
 	"fmt"
 	"io"
 	"os"
-	"strings"
+	"regexp"
 )
 
 // lengthSlack is by how many seconds a whole file's header may overstate its length, as some recorders' do.
@@ -28,19 +28,25 @@ func checkWhole(r recording, p packets, frames []frame, end float64) error {
 	return checkBlanks(r, p)
 }
 
-// checkBlanks refuses uncompressed frames that are all zeros, as an unfinished copy leaves them. In YUV no picture is.
+// checkBlanks refuses uncompressed frames that are all zeros, as an unfinished copy leaves them. In most YUV no picture is.
 // Otherwise that is black, so they must be a good part of the film, and the file must end in them.
 func checkBlanks(r recording, p packets) error {
 	const longestFadeOut = 0.1 // of the film
 	if !p.hasBlank {
 		return nil
 	}
-	isYUV := strings.Contains(r.picture.PixelFormat, "y") && !strings.HasPrefix(r.picture.PixelFormat, "gray") && !strings.HasPrefix(r.picture.PixelFormat, "ya")
 	blankEnd := p.ends[0] - p.filledUntil
-	if isYUV || blankEnd > max(lengthSlack, longestFadeOut*p.ends[0]) && endsInZeros(r.path) {
+	if r.picture.zerosAreGreen() || blankEnd > max(lengthSlack, longestFadeOut*p.ends[0]) && endsInZeros(r.path) {
 		return damage{errors.New("frames of it are nothing but zeros: is it only half copied?")}
 	}
 	return nil
+}
+
+var yuvFormat = regexp.MustCompile(`^(a?yuv|yuyv|yvyu|uyvy|uyyvyy|y21)`)
+
+// zerosAreGreen reports whether a picture is YUV with unsigned chroma. QuickTime's yuv2 and yuv4 store it signed.
+func (s stream) zerosAreGreen() bool {
+	return yuvFormat.MatchString(s.PixelFormat) && s.Tag != "yuv2" && s.Codec != "yuv4"
 }
 
 func endsInZeros(path string) bool {
