@@ -49,6 +49,36 @@ func TestASiteThatReturnsInTheChainOfALargeReleaseEndsFull(t *testing.T) {
 	w.requireAsFullAsOthers(t, w.aps[0])
 }
 
+// The late bands of a long title keep their lanes in a release of short ones, so the chain's end has a sliver for the site.
+func TestARollbackToAChainsEndFillsASiteThatReturnedInIt(t *testing.T) {
+	for name, downInRollback := range map[string]bool{"up": false, "down again": true} {
+		t.Run(name, func(t *testing.T) {
+			w := roomyTown(t)
+			a := w.aps[0]
+			w.publishOf(60)
+			require.NoError(t, w.settle())
+			a.up = false
+			w.restsAt(t, "done")
+			w.multiply()
+			w.await(t, 120, func() bool { return w.active().Table.InChain() })
+			a.start()
+			require.NoError(t, w.settle())
+			require.Contains(t, w.state().Earlier[0].Basis.Absent, int32(0))
+			if downInRollback {
+				a.up = false
+				w.restsAt(t, "done")
+				w.leading().command(rollout.Command{Rollback: true})
+				w.restsAt(t, "done")
+				a.start()
+				require.NoError(t, w.settle())
+			} else {
+				w.rollBack(t)
+			}
+			w.requireAsFullAsOthers(t, a)
+		})
+	}
+}
+
 func TestANewDiskThatMissedAReleaseFetchesTheLiveTitlesInAHold(t *testing.T) {
 	w := roomyTown(t)
 	a := w.aps[0]

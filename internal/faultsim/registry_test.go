@@ -66,11 +66,13 @@ func (r *registry) Put(encoded []byte) error {
 
 func hashOf(id chunk.ID) history.Hash { return history.Hash(id.Track)<<32 | history.Hash(id.Index) }
 
-func (w *world) publish() {
+func (w *world) publish() { w.publishOf(4 + w.Int32N(20)) }
+
+func (w *world) publishOf(chunks int32) {
 	r := &w.registry
 	r.lastTrack++
 	r.catalogue++
-	track := chunk.Track{ID: r.lastTrack, Count: 4 + w.Int32N(20), Bytes: chunkBytes, Seconds: 4}
+	track := chunk.Track{ID: r.lastTrack, Count: chunks, Bytes: chunkBytes, Seconds: 4}
 	r.tracks = append(slices.Clone(r.tracks), plan.Track{Track: track, Title: uint64(track.ID), Forecast: w.between(1, 20)})
 	e := history.Event{Kind: history.Published, Title: fmt.Sprint("title", track.ID), Version: 1, Track: track.ID}
 	for i := range track.Count {

@@ -206,7 +206,9 @@ func (l *Leader) basis() *Basis {
 
 // unplanned reports whether the last plan was made without an access point. The lanes that it may have
 // kept since are no plan: after a large release they are next to nothing.
-func (l *Leader) unplanned(ap int32) bool {
-	b := l.basis()
+func (l *Leader) unplanned(ap int32) bool { return l.basis().without(ap) }
+
+// without reports whether a plan was made without an access point. No basis stands for no plan.
+func (b *Basis) without(ap int32) bool {
 	return b == nil || int(ap) >= b.APs || listed(b.Absent, ap)
 }

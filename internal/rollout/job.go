@@ -415,6 +415,12 @@ func (j *Job) replan(in *plan.Input, fleet plan.Fleet, blobs Blobs) (result *pla
 		if change.Back, err = loadPlacement(j.back, blobs); err != nil {
 			return nil, err
 		}
+		// Kept lanes are no share of the earlier plan. A retired one's stay, so that others take its copies over.
+		for ap := range min(len(change.Back.Planned), len(in.APs)) {
+			if j.back.Basis.without(int32(ap)) && in.APs[ap].Disk > 0 {
+				change.Back.Planned[ap] = change.Back.Table.Empty()
+			}
+		}
 		// The earlier plan has its share for one that is only down, so its return needs no other.
 		j.entry.Basis.Absent = slices.DeleteFunc(j.entry.Basis.Absent, func(ap int32) bool {
 			return int(ap) < len(change.Back.Planned) && !change.Back.Planned[ap].IsEmpty() && int(ap) < len(in.APs) && in.APs[ap].Disk > 0
