@@ -125,7 +125,9 @@ func mirrorOf(t *testing.T, c *origintest.Cluster) *catalogue.Catalogue {
 	require.NoError(t, err)
 	t.Cleanup(func() { client.Close() })
 	mirror := catalogue.New(client, new(trust.Revocations))
-	go func() { _ = mirror.Follow(t.Context()) }()
+	var following sync.WaitGroup
+	following.Go(func() { _ = mirror.Follow(t.Context()) })
+	t.Cleanup(following.Wait) // A client must not be closed while a watch begins.
 	require.NoError(t, mirror.Sync(t.Context()))
 	return mirror
 }
