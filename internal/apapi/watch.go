@@ -26,6 +26,7 @@ type watch struct {
 	open  int
 	heard time.Time // or when the first open call began, if that is later
 	timer *time.Timer
+	due   time.Time // when the timer should fire
 }
 
 func (w *watch) begin() {
@@ -34,10 +35,15 @@ func (w *watch) begin() {
 	if w.open++; w.open > 1 {
 		return
 	}
-	if w.heard = time.Now(); w.timer == nil {
-		w.timer = time.AfterFunc(probeAfter, w.check)
+	w.heard = time.Now()
+	w.checkAfter(probeAfter)
+}
+
+func (w *watch) checkAfter(wait time.Duration) {
+	if w.due = time.Now().Add(wait); w.timer == nil {
+		w.timer = time.AfterFunc(wait, w.check)
 	} else {
-		w.timer.Reset(probeAfter)
+		w.timer.Reset(wait)
 	}
 }
 
@@ -59,15 +65,19 @@ func (c *Client) Quiet() time.Duration {
 func (w *watch) check() {
 	w.mu.Lock()
 	defer w.mu.Unlock()
+	// Silence counts only while this process listens. If it stood still, an answer may be lying unread.
+	if stood := time.Since(w.due); stood > probeAfter && w.heard.Before(w.due) {
+		w.heard = w.heard.Add(stood)
+	}
 	switch quiet := time.Since(w.heard); {
 	case w.open == 0:
 	case quiet >= Patience:
 		go w.giveUp()
 	case quiet >= probeAfter:
 		go w.probe()
-		w.timer.Reset(min(probeAfter, Patience-quiet))
+		w.checkAfter(min(probeAfter, Patience-quiet))
 	default:
-		w.timer.Reset(probeAfter - quiet)
+		w.checkAfter(probeAfter - quiet)
 	}
 }
 
