@@ -17,10 +17,7 @@ It now leaves an empty file, `revocations.outdated`. A node that starts beside t
 
 The list was also saved only just after a revocation was acknowledged, so a node that was killed in between started on the older one. A lone node now saves it before it answers a `revoke` or a `token`.
 
-Of several nodes, one may be killed before its save, or be down or full at the time, and no wait of the others covers that. On a full disk it still serves chunks by its older list
-(`TestKnownIssueAFullNodeThatMissedARevocationServesChunks`). So does one with no room for an empty file, and a lone one that is killed just after an enrolment has ended an earlier credential.
-That test takes the place of one which put the older file back on a lone node, as a kill can no longer do.
-Two fixes were not tried: to have a full node of several serve nothing, which gives up a documented service, and to have it take the list from its peers.
+That left [several nodes, and enrolments](bug-full-node-serves-by-an-older-list.md).
 
 ## Test
 

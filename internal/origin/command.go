@@ -30,7 +30,14 @@ func (s *service) Once(r *http.Request, in any, order catalogue.Order, run func(
 	if err != nil {
 		return nil, err
 	}
-	return answer, s.saveBeforeAnswer(r.Context(), order.Intent)
+	if order.Intent.What != "revoke" {
+		return answer, nil
+	}
+	err = s.catalogue.Sync(r.Context()) // The answer may be a receipt's, and ahead of the mirror.
+	if err != nil {
+		return nil, err
+	}
+	return answer, s.saveBeforeAnswer()
 }
 
 // Confirm implements Services.

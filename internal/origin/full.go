@@ -27,8 +27,8 @@ func (n *Node) fullDiskHandler() http.Handler {
 		}
 	}
 	mux := http.NewServeMux()
-	mux.Handle("GET "+originapi.PathChunks+"{hash}", n.guard.Viewers(from(n.openChunk)))
-	mux.Handle("GET "+originapi.PathBlobs+"{hash}", n.guard.Viewers(from(n.openUnlistedBlob)))
+	mux.Handle("GET "+originapi.PathChunks+"{hash}", n.confirmedViewers(from(n.openChunk)))
+	mux.Handle("GET "+originapi.PathBlobs+"{hash}", n.confirmedViewers(from(n.openUnlistedBlob)))
 	mux.Handle("/", wire.Handler(func(_ http.ResponseWriter, r *http.Request) error {
 		if r.Method == http.MethodGet {
 			return n.notReady()

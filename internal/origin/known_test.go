@@ -20,12 +20,10 @@ import (
 	"velmora.example/roadside.git/internal/backup"
 	"velmora.example/roadside.git/internal/blob"
 	"velmora.example/roadside.git/internal/known"
-	"velmora.example/roadside.git/internal/netns/netnstest"
 	"velmora.example/roadside.git/internal/origin"
 	"velmora.example/roadside.git/internal/origin/origintest"
 	"velmora.example/roadside.git/internal/originapi"
 	"velmora.example/roadside.git/internal/title"
-	"velmora.example/roadside.git/internal/trust"
 	"velmora.example/roadside.git/internal/wire"
 )
 
@@ -115,20 +113,4 @@ func TestKnownIssueAnEarlierNodesAuditIDRepeatsEntries(t *testing.T) {
 	require.NoError(t, c.Operator.Call(t.Context(), wire.JSON, http.MethodGet, originapi.PathAudit+"?after="+lastID, nil, &further))
 	again := slices.ContainsFunc(further, func(a originapi.Action) bool { return a.What == "withdraw" })
 	known.Bug(t, !again, "a reader that has got to %s at an earlier node is given the withdrawal again", lastID)
-}
-
-func TestKnownIssueAFullNodeThatMissedARevocationServesChunks(t *testing.T) {
-	netnstest.Run(t, func() {
-		c, disk := onOwnDisk(t, 3)
-		draft, objects := origintest.Draft("film", 1, 3, 2000)
-		c.Publish(draft, objects)
-		c.AwaitHealed()
-		overrun(t, c, disk)
-		c.Stop(0)
-		require.NoError(t, c.Operator.Revoke(t.Context(), originapi.Subject{Role: trust.RoleTablet, Name: "stolen"}))
-		c.Start(0)
-		overrun(t, c, disk)
-		_, err := c.Client(c.Credential(trust.RoleTablet, "stolen"), 0).Chunk(t.Context(), chunkOf(objects[0]))
-		known.Bug(t, err != nil, "a revoked tablet got a chunk")
-	})
 }

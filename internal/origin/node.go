@@ -47,6 +47,9 @@ type Node struct {
 	// bucketFault is set while the last look at the bucket has failed.
 	bucketFault atomic.Pointer[error]
 
+	// hasOwnRevocations is set once the guard has every revocation that this node has ever acknowledged.
+	hasOwnRevocations atomic.Bool
+
 	// service is set while the node has caught up and answers.
 	service atomic.Pointer[service]
 }
@@ -165,6 +168,7 @@ func (n *Node) handler() http.Handler {
 		n.member.Routes(mux, n.peersOnly)
 	}
 	mux.Handle("POST "+pathState, n.peersOnly(wire.Query(wire.CBOR, func(r *http.Request) (originapi.Node, error) { return n.state(r.Context(), replica.Operator), nil })))
+	mux.Handle("POST "+pathStanding, n.peersOnly(wire.Endpoint(wire.CBOR, smallBytes, n.serveStanding)))
 	mux.Handle("GET "+originapi.PathNodes, n.guard.Require(wire.OnlyParameters(wire.Query(wire.JSON, func(r *http.Request) ([]originapi.Node, error) {
 		return n.Nodes(r.Context()), nil
 	})), trust.RoleOperator, trust.RoleMonitor))

@@ -3,6 +3,7 @@ package origin
 import (
 	"context"
 	"errors"
+	"fmt"
 	"io/fs"
 	"maps"
 	"net/http"
@@ -12,7 +13,6 @@ import (
 	"time"
 
 	"velmora.example/roadside.git/internal/durable"
-	"velmora.example/roadside.git/internal/originapi"
 	"velmora.example/roadside.git/internal/pause"
 	"velmora.example/roadside.git/internal/trust"
 	"velmora.example/roadside.git/internal/wire"
@@ -40,6 +40,7 @@ func (n *Node) recallRevocations() {
 	switch {
 	case err == nil:
 		n.guard.Revocations.Replace(list.Only)
+		n.hasOwnRevocations.Store(n.savesBeforeAnswering())
 	case !errors.Is(err, fs.ErrNotExist):
 		n.config.Log.Warn("no client is let in until the node has caught up", "file", n.revocationsPath(), "error", err)
 		n.guard.Revocations.Unknown.Store(true)
@@ -73,6 +74,7 @@ func (s *service) reinstateSaved(ctx context.Context) error {
 		}
 	}
 	s.guard.Revocations.Unknown.Store(false)
+	s.hasOwnRevocations.Store(true)
 	return nil
 }
 
@@ -82,9 +84,13 @@ func (s *service) reinstate(r *http.Request, list trust.RevocationList) (struct{
 	if err != nil {
 		return struct{}{}, wire.Errorf(http.StatusBadRequest, "%v", err)
 	}
-	return struct{}{}, s.gates.askEtcd(r.Context(), func(ctx context.Context) error {
+	err = s.gates.askEtcd(r.Context(), func(ctx context.Context) error {
 		return s.catalogue.Reinstate(ctx, s.config.Authority, signed)
 	})
+	if err != nil {
+		return struct{}{}, err
+	}
+	return struct{}{}, s.saveBeforeAnswer()
 }
 
 // restPerWork keeps the file to a tenth of a core in a run of revocations, however long the list is.
@@ -100,9 +106,8 @@ type savedList struct {
 func (s *service) saveRevocations(ctx context.Context) {
 	for ctx.Err() == nil {
 		advanced, began := s.catalogue.Advanced(), time.Now()
-		if s.saveChanged() {
-			pause.For(ctx, restPerWork*time.Since(began))
-		}
+		_ = s.saveChanged() // It has been logged, and is tried again at the next change.
+		pause.For(ctx, restPerWork*time.Since(began))
 		select {
 		case <-advanced:
 		case <-ctx.Done():
@@ -110,35 +115,40 @@ func (s *service) saveRevocations(ctx context.Context) {
 	}
 }
 
-// saveChanged brings the file up to the catalogue's list, or marks it as outdated. It reports whether there was a change.
-func (s *service) saveChanged() bool {
+// saveChanged brings the file up to the catalogue's list, or marks it as outdated. It fails if it can do neither.
+func (s *service) saveChanged() error {
 	s.saved.mu.Lock()
 	defer s.saved.mu.Unlock()
 	list := s.RevocationsAfter(trust.ListVersion{})
 	if list.Version == s.saved.version {
-		return false
+		return nil
 	}
 	err := s.writeRevocations(list)
 	if err == nil {
 		s.saved.version = list.Version
-	} else {
-		s.config.Log.Warn("can't save the revocations", "error", err)
-	}
-	return true
-}
-
-// saveBeforeAnswer keeps a lone node from acknowledging a revocation that its next start would not know. Of several
-// nodes any may be down at the time, so that no wait would give them as much.
-func (s *service) saveBeforeAnswer(ctx context.Context, intent originapi.Action) error {
-	mayRevoke := intent.What == "revoke" || intent.What == "token"
-	if !mayRevoke || len(s.group.All) > 1 {
 		return nil
 	}
-	err := s.catalogue.Sync(ctx)
-	if err == nil {
-		s.saveChanged()
+	s.config.Log.Warn("can't save the revocations", "error", err)
+	saved, unreadable := s.readRevocations()
+	if unreadable == nil && maps.Equal(saved.Only, list.Only) {
+		return nil
 	}
-	return err
+	return errors.Join(os.WriteFile(s.outdatedPath(), nil, 0o600), durable.SyncDir(s.config.Dir))
+}
+
+// savesBeforeAnswering is true of a lone node, which has nobody to ask at its next start.
+func (n *Node) savesBeforeAnswering() bool { return len(n.group.All) == 1 }
+
+// saveBeforeAnswer comes before each answer that may have ended a credential, once the mirror has that change.
+func (s *service) saveBeforeAnswer() error {
+	if !s.savesBeforeAnswering() {
+		return nil
+	}
+	err := s.saveChanged()
+	if err != nil {
+		return fmt.Errorf("the change is in force, but a start on a full disk would not know of it: %w", err)
+	}
+	return nil
 }
 
 func (n *Node) writeRevocations(list *trust.RevocationList) error {
@@ -147,12 +157,8 @@ func (n *Node) writeRevocations(list *trust.RevocationList) error {
 		return err
 	}
 	err = durable.WriteFile(n.revocationsPath(), encoded, 0o600)
-	if err == nil {
-		return os.RemoveAll(n.outdatedPath())
-	}
-	saved, unreadable := n.readRevocations()
-	if unreadable == nil && maps.Equal(saved.Only, list.Only) {
+	if err != nil {
 		return err
 	}
-	return errors.Join(err, os.WriteFile(n.outdatedPath(), nil, 0o600), durable.SyncDir(n.config.Dir))
+	return os.RemoveAll(n.outdatedPath())
 }

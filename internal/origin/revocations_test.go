@@ -142,3 +142,31 @@ func TestAClusterThatIsFoundedBesideASavedListKeepsIt(t *testing.T) {
 	})
 	w.try(w.issued[0])
 }
+
+func TestALoneNodeSavesAnEnrolmentBeforeItAnswers(t *testing.T) {
+	t.Parallel()
+	c, ctx := origintest.Start(t, 1, nil), t.Context()
+	for range 30 {
+		tokens, err := c.Operator.Tokens(ctx, trust.RoleOperator, []string{"ana"})
+		require.NoError(t, err)
+		credential, err := c.Operator.Enrol(ctx, c.Authority.Bundle.Public(), tokens[0])
+		require.NoError(t, err)
+		saved, err := os.ReadFile(filepath.Join(c.Configs[0].Dir, "revocations"))
+		require.NoError(t, err)
+		require.Contains(t, string(saved), credential.Serial)
+	}
+}
+
+func TestALoneNodeAcknowledgesNoRevocationThatItCanNeitherSaveNorNote(t *testing.T) {
+	t.Parallel()
+	c := origintest.Start(t, 1, nil)
+	revoke := func(name string) error {
+		hasty := c.Client(c.Credential(trust.RoleOperator, "test"), 0)
+		return hasty.Revoke(t.Context(), originapi.Subject{Role: trust.RoleTablet, Name: name})
+	}
+	require.NoError(t, revoke("earlier"))
+	for _, name := range []string{"revocations.new", "revocations.outdated"} {
+		require.NoError(t, os.MkdirAll(filepath.Join(c.Configs[0].Dir, name, "in the way"), 0o700))
+	}
+	require.ErrorContains(t, revoke("stolen"), "a start on a full disk would not know")
+}

@@ -176,7 +176,10 @@ func (s *service) enrol(r *http.Request, enrolment originapi.Enrolment) (certifi
 		certificate, err = s.catalogue.Enrol(ctx, s.config.Authority, enrolment)
 		return err
 	})
-	return certificate, err
+	if err != nil {
+		return nil, err
+	}
+	return certificate, s.saveBeforeAnswer()
 }
 
 func serveObject(w http.ResponseWriter, r *http.Request, open func(context.Context, title.Hash) (io.ReadSeekCloser, error)) error {

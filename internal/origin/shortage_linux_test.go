@@ -7,6 +7,7 @@ import (
 	"net/http"
 	"os"
 	"path/filepath"
+	"slices"
 	"sync/atomic"
 	"syscall"
 	"testing"
@@ -25,25 +26,38 @@ import (
 
 // onOwnDisk starts an origin whose first node has a disk that can fill up.
 func onOwnDisk(t *testing.T, nodes int) (*origintest.Cluster, netns.Disk) {
-	network, err := netns.New(t.Context())
-	require.NoError(t, err)
-	disk, err := network.AddDisk(t.Context(), t.TempDir())
-	require.NoError(t, err)
-	t.Cleanup(func() { require.NoError(t, syscall.Unmount(string(disk), syscall.MNT_DETACH)) })
-	c := origintest.New(t, nodes)
-	c.Configs[0].Dir = string(disk)
-	c.StartAll()
-	return c, disk
+	c, disks := onOwnDisks(t, nodes, 1)
+	return c, disks[0]
 }
 
-// overrun is another program that takes each block of the first node's disk as it comes free, until
+// onOwnDisks gives such a disk to each of the first few nodes.
+func onOwnDisks(t *testing.T, nodes, few int) (*origintest.Cluster, []netns.Disk) {
+	network, err := netns.New(t.Context())
+	require.NoError(t, err)
+	var disks []netns.Disk
+	for range few {
+		disk, err := network.AddDisk(t.Context(), t.TempDir())
+		require.NoError(t, err)
+		t.Cleanup(func() { require.NoError(t, syscall.Unmount(string(disk), syscall.MNT_DETACH)) })
+		disks = append(disks, disk)
+	}
+	c := origintest.New(t, nodes)
+	for i, disk := range disks {
+		c.Configs[i].Dir = string(disk)
+	}
+	c.StartAll()
+	return c, disks
+}
+
+// overrun is another program that takes each block of a node's disk as it comes free, until
 // the node has stopped its etcd.
 func overrun(t *testing.T, c *origintest.Cluster, disk netns.Disk) {
+	node := slices.IndexFunc(c.Configs, func(config origin.Config) bool { return config.Dir == string(disk) })
 	require.NoError(t, disk.SetFull(t.Context(), true))
 	file, err := os.CreateTemp(string(disk), "another program's")
 	require.NoError(t, err)
 	defer file.Close()
-	operator := c.Client(c.Credential(trust.RoleOperator, "test"), 0)
+	operator := c.Client(c.Credential(trust.RoleOperator, "test"), node)
 	c.Await(func() error {
 		for err = nil; err == nil; {
 			_, err = file.Write(make([]byte, 64<<10))

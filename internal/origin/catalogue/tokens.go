@@ -124,7 +124,7 @@ func (c *Catalogue) addTokens(ctx context.Context, step Step, request originapi.
 	return c.writeStep(ctx, step, conditions, append(ops, c.logged(ctx, "token", detail, keys...))...)
 }
 
-// Enrol uses up a subject's tokens, and returns a certificate that replaces its earlier ones.
+// Enrol uses up a subject's tokens, and returns a certificate that replaces its earlier ones. The mirror then has that.
 func (c *Catalogue) Enrol(ctx context.Context, authority *trust.Authority, enrolment originapi.Enrolment) (certificate []byte, err error) {
 	digest := enrolment.Token.Digest()
 	err = c.Update(ctx, func() error {
@@ -168,5 +168,8 @@ func (c *Catalogue) Enrol(ctx context.Context, authority *trust.Authority, enrol
 		c.mu.RUnlock()
 		return c.write(ctx, []clientv3.Cmp{unchanged, sameSerial}, ops...)
 	})
-	return certificate, err
+	if err != nil {
+		return nil, err
+	}
+	return certificate, c.Sync(ctx)
 }
