@@ -120,14 +120,10 @@ func (c *cabinet) restore(from string) {
 	c.StartAll()
 }
 
-func TestAfterARestoreTheCauseIsNamedAndANewTokenIsUsed(t *testing.T) {
-	t.Parallel()
-	c := newCabinet(t)
-	c.start(c.add("north"))
-	c.awaitReadiness(ready)
-	saved := c.backUp()
+// enrolAnew has the running access point use a new token, and leaves it stopped.
+func (c *cabinet) enrolAnew(name string) trust.Token {
 	c.stop()
-	later := c.token("north")
+	later := c.token(name)
 	c.start(later)
 	c.Await(func() error {
 		used, err := os.ReadFile(filepath.Join(c.dir, "ap.pem.token"))
@@ -137,6 +133,16 @@ func TestAfterARestoreTheCauseIsNamedAndANewTokenIsUsed(t *testing.T) {
 		return err
 	})
 	c.stop()
+	return later
+}
+
+func TestAfterARestoreTheCauseIsNamedAndANewTokenIsUsed(t *testing.T) {
+	t.Parallel()
+	c := newCabinet(t)
+	c.start(c.add("north"))
+	c.awaitReadiness(ready)
+	saved := c.backUp()
+	later := c.enrolAnew("north")
 	for _, list := range []string{"revocations", "revocations.copy"} { // With its own entry, it would clear itself.
 		require.NoError(t, os.RemoveAll(filepath.Join(c.dir, list)))
 	}

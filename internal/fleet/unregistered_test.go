@@ -2,8 +2,6 @@ package fleet_test
 
 import (
 	"net/http"
-	"os"
-	"path/filepath"
 	"testing"
 	"time"
 
@@ -17,6 +15,15 @@ import (
 	"velmora.example/roadside.git/internal/wire"
 )
 
+// awaitShutOut returns once the origin refuses a credential.
+func (c *cabinet) awaitShutOut(stolen *trust.Bundle) {
+	origin := c.Client(stolen, 0)
+	require.Eventually(c.t, func() bool {
+		_, err := origin.Blob(c.t.Context(), title.Hash{})
+		return wire.Status(err) == http.StatusForbidden
+	}, origintest.Patience, 50*time.Millisecond)
+}
+
 func TestASiteThatARestoreForgotHandsBackRevocationsAndHearsNewOnes(t *testing.T) {
 	t.Parallel()
 	c := newCabinet(t)
@@ -27,11 +34,7 @@ func TestASiteThatARestoreForgotHandsBackRevocationsAndHearsNewOnes(t *testing.T
 	stolen := c.revokeTablet("stolen")
 
 	c.restore(saved)
-	origin := c.Client(stolen, 0)
-	require.Eventually(t, func() bool {
-		_, err := origin.Blob(t.Context(), title.Hash{})
-		return wire.Status(err) == http.StatusForbidden
-	}, origintest.Patience, 50*time.Millisecond)
+	c.awaitShutOut(stolen)
 	require.ErrorContains(t, c.refusal(c.revokeTablet("later")), "revoked")
 	c.awaitReadiness("is not registered")
 }
@@ -64,27 +67,13 @@ func TestASiteThatARestoredOriginRefusesHandsBackRevocationsAndHearsNewOnes(t *t
 	c.start(c.add("north"))
 	c.awaitReadiness(ready)
 	saved := c.backUp()
-	c.stop()
-	later := c.token("north")
-	c.start(later)
-	c.Await(func() error {
-		used, err := os.ReadFile(filepath.Join(c.dir, "ap.pem.token"))
-		if err == nil && string(used) != later.Digest() {
-			err = os.ErrNotExist
-		}
-		return err
-	})
-	c.stop()
+	later := c.enrolAnew("north")
 	c.start(later)
 	c.awaitReadiness(ready)
 	stolen := c.revokeTablet("stolen")
 
 	c.restore(saved)
-	origin := c.Client(stolen, 0)
-	require.Eventually(t, func() bool {
-		_, err := origin.Blob(t.Context(), title.Hash{})
-		return wire.Status(err) == http.StatusForbidden
-	}, origintest.Patience, 50*time.Millisecond)
+	c.awaitShutOut(stolen)
 	require.ErrorContains(t, c.refusal(c.revokeTablet("later")), "revoked")
 	c.awaitReadiness(ready)
 }
