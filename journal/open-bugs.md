@@ -15,7 +15,6 @@ Each was seen once or twice, or only read, by an independent test, by a model.
 - **Origin.** A node with a hung disk gave no blob within 8 s. With two of five nodes frozen, a sound site was `down` for 0.5 s. A node that has just restarted answers `/v1/titles` with 503 while a peer is paused.
 - **Stores.** A bucket's answer that stalls in mid-body held a chunk for 60 s, and failed a lone node's backup. On a new bucket, two of three nodes log an error that advises a restore, and then serve.
   A node may not be replaceable while an outside etcd is at its quota. With unregistered access points calling, a restored origin took 80 to 105 s to settle.
-- **Keys.** A spare list of revocations in `$TMPDIR` may outlive a wiped folder and a cluster that is founded anew.
 - **Fleet.** One repair ended `done` with 11 chunks below target, beside a tiny disk. A disk that was enlarged, or a site that returned, during a rollback stayed under-used.
   `TestCluster/a_crowd_outlives_the_origin` once lost etcd's majority on a busy machine, cause not found.
 - **Tablet.** A bookmark past the end of a shorter, republished title sends the passenger back to the list. At the cap, the page waits on a purged film and never says that it is gone.

@@ -51,7 +51,7 @@ func TestWhatIsEnforcedWhileTheDiskHangsIsInTheSpareCopy(t *testing.T) {
 	b.hang()
 	require.Error(t, b.Hear(b.sign(at(1, 5), at(1, 6), "", "sold")))
 	require.Error(t, b.Hear(b.sign(at(1, 6), at(1, 7), "", "stolen")))
-	require.Eventually(t, func() bool { return len(b.spare.read(b.bundle)) == 3 }, time.Minute, time.Millisecond)
+	require.Eventually(t, func() bool { return len(b.spare.read(b.bundle, true)) == 3 }, time.Minute, time.Millisecond)
 }
 
 func TestAListThatTheDiskRefusedIsNotTakenForWholeAfterARestart(t *testing.T) {

@@ -66,6 +66,8 @@ type Ledger struct {
 	saving   *saving
 	// lacking is set while the copies are not known to have all the parts, and spared while there may be a spare one.
 	lacking, spared bool
+	// filed is set once the folder has a list, sound or not.
+	filed bool
 }
 
 // New makes a ledger that knows nothing until Load or Take. With an empty path it has no file.
@@ -83,10 +85,11 @@ func (l *Ledger) Load() error {
 	l.taking.Lock()
 	defer l.taking.Unlock()
 	saved, err := l.copies.read(l.bundle.WithRetired())
+	l.filed = len(saved) > 0 || err != nil
 	if len(saved) > 0 {
 		err = nil
 	}
-	spared := l.spare.read(l.bundle.WithRetired())
+	spared := l.spare.read(l.bundle.WithRetired(), l.filed)
 	if len(spared) > 0 && (len(saved) == 0 || lastVersion(saved).Less(lastVersion(spared))) {
 		saved, l.copies.stale, l.spared = spared, true, true
 	}

@@ -106,6 +106,7 @@ func (l *Ledger) write(s *saving) {
 		l.mu.Unlock()
 		s.err = l.copies.save(next, all)
 		l.mu.Lock()
+		l.filed = l.filed || s.err == nil
 	}
 	l.saving, l.lacking = nil, s.err != nil
 	needless := l.spared && !l.lacking

@@ -42,3 +42,28 @@ func TestASpareCopyThatIsOldOrDamagedIsPassedOver(t *testing.T) {
 		require.Equal(t, at(1, 7), b.Version())
 	}
 }
+
+// The versions of a cluster that is founded anew begin again, so a list from before would hide its revocations.
+func TestASpareCopyIsWipedWithItsFolder(t *testing.T) {
+	b := newBench(t)
+	b.revokeOnADeadDisk()
+	require.NoError(t, os.RemoveAll(filepath.Dir(b.path)))
+	require.NoError(t, os.Mkdir(filepath.Dir(b.path), 0o700))
+	require.NoError(t, b.restart())
+	require.NoError(t, b.Take(b.sign(whole, at(1, 2), "", "next")))
+	for range 2 {
+		require.True(t, b.refuses("next", "1"))
+		require.False(t, b.refuses("stolen", "1"))
+		require.NoError(t, b.restart())
+	}
+}
+
+func TestASpareCopyStandsInForAListThatTheDiskNeverTook(t *testing.T) {
+	b := newBench(t)
+	t.Cleanup(func() { _ = os.Remove(b.spare.path) })
+	require.NoError(t, os.Remove(filepath.Dir(b.path)))
+	require.Error(t, b.Take(b.sign(whole, at(1, 5), "", "stolen")))
+	require.NoError(t, os.Mkdir(filepath.Dir(b.path), 0o700))
+	require.NoError(t, b.restart())
+	require.True(t, b.refuses("stolen", "1"))
+}
