@@ -27,6 +27,10 @@ const (
 	urgentBytes = math.MaxInt64
 )
 
+// silentWait takes the place of hedgeWait for a caller who waits, while not one byte has come. A peer that is
+// paused must not use up a wait of a second or two.
+const silentWait = 200 * time.Millisecond
+
 // Fetch gets checked objects from the peers, for as long as bytes keep coming. It returns those that
 // it got, with an error if a peer that might have the rest did not answer.
 func (s *Shelf) Fetch(ctx context.Context, hashes []title.Hash) ([]blob.Object, error) {
@@ -42,6 +46,8 @@ func (s *Shelf) fetch(ctx context.Context, hashes []title.Hash, enoughBytes int6
 	ended := make(chan error, len(unasked))
 	hedge := time.NewTicker(hedgeWait)
 	defer hedge.Stop()
+	silence := time.NewTicker(silentWait)
+	defer silence.Stop()
 	var failures []error
 	for asking, askNext := 0, true; ; {
 		found, wanted := h.progress()
@@ -64,6 +70,8 @@ func (s *Shelf) fetch(ctx context.Context, hashes []title.Hash, enoughBytes int6
 			askNext = true
 		case <-hedge.C:
 			askNext = h.moved.Swap(0) < enoughBytes
+		case <-silence.C:
+			askNext = enoughBytes == urgentBytes && !h.begun.Load()
 		}
 	}
 }
@@ -96,6 +104,7 @@ func (s *Shelf) fetchFrom(ctx context.Context, node peer.Peer, hashes []title.Ha
 type haul struct {
 	hashes []title.Hash
 	moved  atomic.Int64
+	begun  atomic.Bool
 
 	mu    sync.Mutex
 	got   map[title.Hash]bool
@@ -105,6 +114,9 @@ type haul struct {
 // Write counts the bytes that have come.
 func (h *haul) Write(p []byte) (int, error) {
 	h.moved.Add(int64(len(p)))
+	if len(p) > 0 {
+		h.begun.Store(true)
+	}
 	return len(p), nil
 }
 

@@ -5,6 +5,7 @@ import (
 	"io"
 	"net/http"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -111,6 +112,34 @@ func TestAReadGoesRoundAStoreThatHangs(t *testing.T) {
 		defer close(hung.released)
 		shelf.Store = hung
 		ctx, cancel := context.WithTimeout(t.Context(), 2*time.Second)
+		defer cancel()
+		data, err := shelf.Read(ctx, objects[0].Hash)
+		require.NoError(t, err)
+		require.Equal(t, objects[0].Data, data)
+	})
+}
+
+// firstIsPaused never answers the first call.
+type firstIsPaused struct {
+	http.RoundTripper
+	calls atomic.Int32
+}
+
+func (p *firstIsPaused) RoundTrip(r *http.Request) (*http.Response, error) {
+	if p.calls.Add(1) == 1 {
+		<-r.Context().Done()
+		return nil, r.Context().Err()
+	}
+	return p.RoundTripper.RoundTrip(r)
+}
+
+func TestAReadGoesRoundAPausedPeerWellWithinASecond(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		objects := blobtest.Objects(1, 1000)
+		shelf := behindThinLink(t, 1e9, objects)
+		require.NoError(t, shelf.Store.Delete(t.Context(), hashesOf(objects)))
+		shelf.group.HTTP.Transport = &firstIsPaused{RoundTripper: shelf.group.HTTP.Transport}
+		ctx, cancel := context.WithTimeout(t.Context(), time.Second/2)
 		defer cancel()
 		data, err := shelf.Read(ctx, objects[0].Hash)
 		require.NoError(t, err)

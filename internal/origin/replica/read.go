@@ -13,6 +13,10 @@ import (
 	"velmora.example/roadside.git/internal/wire"
 )
 
+// slowWait is how long this node's store has before the peers are asked too. With silentWait, it is under the second
+// for which the most hurried caller waits.
+const slowWait = 500 * time.Millisecond
+
 // OpenElsewhere gives an object's checked bytes from a peer, after OpenHere has failed with localErr. Its error is
 // blob.ErrNotFound only if every node said so.
 func (s *Shelf) OpenElsewhere(ctx context.Context, hash title.Hash, localErr error) (io.ReadSeekCloser, error) {
@@ -53,29 +57,52 @@ func (s *Shelf) tellDamage(err error) {
 	}
 }
 
-// Read gives the whole of an object, from a peer if this node has no good copy. It also asks them if this node's store is slow, since a plan may be waiting.
+// OpenSoon is OpenHere for a caller who waits. If this node's store is slow, it also asks the peers, and gives the first copy that comes.
+func (s *Shelf) OpenSoon(ctx context.Context, hash title.Hash) (io.ReadSeekCloser, error) {
+	return s.hedge(ctx, hash, s.OpenHere)
+}
+
+// Read gives the whole of an object, from a peer if this node has no good copy or is slow.
 func (s *Shelf) Read(ctx context.Context, hash title.Hash) ([]byte, error) {
+	reader, err := s.hedge(ctx, hash, func(ctx context.Context, hash title.Hash) (io.ReadSeekCloser, error) {
+		data, err := blob.ReadAll(s.OpenHere(ctx, hash))
+		return blob.InMemory(data), err
+	})
+	if err != nil && ctx.Err() == nil {
+		reader, err = s.OpenElsewhere(ctx, hash, err)
+	}
+	return blob.ReadAll(reader, err)
+}
+
+// hedge gives what open does, unless that is slow and a peer's copy comes first.
+func (s *Shelf) hedge(ctx context.Context, hash title.Hash, open func(context.Context, title.Hash) (io.ReadSeekCloser, error)) (io.ReadSeekCloser, error) {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
-	here := peer.Ask([]peer.Peer{s.group.Self}, func(peer.Peer) ([]byte, error) { return blob.ReadAll(s.OpenHere(ctx, hash)) })
+	here := peer.Ask([]peer.Peer{s.group.Self}, func(peer.Peer) (io.ReadSeekCloser, error) { return open(ctx, hash) })
 	elsewhere := make(chan []blob.Object, 1)
-	hedge := time.AfterFunc(hedgeWait, func() {
+	slow := time.AfterFunc(slowWait, func() {
 		objects, _ := s.fetch(ctx, []title.Hash{hash}, urgentBytes) // Failing that, this node's own read decides.
 		if len(objects) > 0 {
 			elsewhere <- objects
 		}
 	})
-	defer hedge.Stop()
+	defer slow.Stop()
 	select {
 	case own := <-here:
-		if own.Err == nil {
-			return own.Value, nil
-		}
-		hedge.Stop()
-		return blob.ReadAll(s.OpenElsewhere(ctx, hash, own.Err))
+		return own.Value, own.Err
 	case objects := <-elsewhere:
-		return objects[0].Data, nil
+		go discard(here)
+		return blob.InMemory(objects[0].Data), nil
 	case <-ctx.Done():
+		go discard(here)
 		return nil, ctx.Err()
+	}
+}
+
+// discard closes what a read that was left may yet give.
+func discard(read <-chan peer.Answer[io.ReadSeekCloser]) {
+	late := <-read
+	if late.Err == nil {
+		_ = late.Value.Close() // Nothing was written.
 	}
 }

@@ -1,0 +1,28 @@
+# A read waited for a hung disk, or for a paused peer, though another node had the object
+
+Two leads from independent tests of the origin, by a model.
+
+## How it showed
+
+- A node with a hung disk gave a client no blob within 8 s. The test below shows it with a store that hangs.
+- A forecast was set while a node was down. Just after its restart one peer was paused, and it answered `/v1/titles` with 503 for 4 s. On real processes that showed in one round of six.
+
+## Cause
+
+Only the node's own reads, as for a plan, [asked the peers beside a slow disk](bug-leader-with-hung-titles-stops-repair.md). A client's waited out the 10 s after which a read counts as hung.
+
+A node that lacks an object asked one peer, and the next after a second. That was just how long the list of titles waited for the forecasts.
+
+## Fix
+
+Clients' reads of chunks, manifests and placements go round a slow disk in the same way, and all do so after half a second. For a caller who waits, the next peer is asked after 200 ms in which no byte has come at all. Twelve rounds on real processes then had no 503.
+
+A node that restarts while a peer is already paused also answers 503, and names that peer. That is no bug: it [waits to check that its disk has not been rolled back](origin-rollback.md).
+
+## Test
+
+`TestAClientsReadGoesRoundADiskThatHangs` in internal/origin, and `TestAReadGoesRoundAPausedPeerWellWithinASecond` in internal/origin/replica.
+
+## Cost
+
+A goroutine and a timer for each chunk that the origin serves. A read that takes over half a second also loads a peer. An object that a node lacks may be sent twice, if the first peer takes over 200 ms to begin.
