@@ -12,11 +12,11 @@ The catalogue named blobs that had been swept since its snapshot.
 
 ## Fix
 
-At the end of any salvage, the leader drops the blobs that every node confirms to be lost. The forecasts themselves are still lost, and no fix was tried: the later blob may be among the strays, but nothing there says that it is the latest.
+At the end of any salvage, the leader drops the blobs that every node confirms to be lost. The forecasts themselves were [another bug](bug-salvage-loses-changed-settings.md).
 
 ## Test
 
-`TestASalvagedEtcdLetsGoOfBlobsThatWereSweptSinceItsSnapshot` in internal/fleet, and `TestKnownIssueASalvageLosesForecastsThatWereChangedSinceItsSnapshot` for what is open.
+`TestASalvagedEtcdLetsGoOfBlobsThatWereSweptSinceItsSnapshot` in internal/fleet.
 
 ## Cost
 

@@ -4,8 +4,6 @@ The README lists all open bugs. These were shown on real processes by independen
 
 | bug | steps | cause |
 | --- | --- | --- |
-| A salvage goes back to an earlier save of viewing time | Save twice, flip a bit in the last save's marks, and salvage | `findViewing` in internal/fleet adopts the latest save that it can read, though the settings name a later one, and `adoptSave` then drops the later totals. A fix was begun: the settings keep their save's era and revision, and only a later save is adopted. Where an earlier release wrote them, a save must have at least their totals and marks |
-| Viewing stops after a salvage beside an unreadable pack | Make a pack of `blobs/` unreadable, let the node heal, and run `salvage --etcd` | `listHere` fails while `SkippedPacks` is true, and the search needs every node's list |
 | Mending a video that another encoder cut makes a new version | Cut a video with an earlier release or another build of ffmpeg, damage a chunk on a lone node, and publish the video again | The lost bytes can't be made again. See bug-video-mend-makes-new-version.md |
 
 ## Leads that nobody has followed

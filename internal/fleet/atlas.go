@@ -64,7 +64,7 @@ func (t *term) setLines(ctx context.Context, lines []fleetapi.Line) (fleetapi.Li
 	if err != nil {
 		return summary, wire.Errorf(http.StatusBadRequest, "%v", err)
 	}
-	s.Lines, err = putValue(t, lines)
+	err = putSetting(t, &s, settingLines, lines)
 	if err != nil {
 		return summary, err
 	}

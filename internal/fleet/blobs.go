@@ -77,9 +77,7 @@ type salted[T any] struct {
 }
 
 // putValue needs t.writing until the settings name the blob.
-func putValue[T any](t *term, value T) (title.Hash, error) { return putValueIn(t, keyBlobs, value) }
-
-func putValueIn[T any](t *term, list string, value T) (title.Hash, error) {
+func putValue[T any](t *term, list string, value T) (title.Hash, error) {
 	packed, err := fleetapi.Pack(salted[T]{rand.Text(), value})
 	if err != nil {
 		return title.Hash{}, err
@@ -159,12 +157,9 @@ func (t *term) collect() error {
 func (t *term) blobsInUse() (used map[title.Hash]bool, lastSerial uint64) {
 	t.mu.Lock()
 	defer t.mu.Unlock()
-	s, state := t.settings, t.leader.Snapshot().State
-	used = map[title.Hash]bool{s.Streets: true, s.Traffic: true, s.Forecasts: true, s.Model: true, s.Lines: true, s.Atlas: true, s.Meters: true}
-	for _, digest := range s.Viewing {
-		used[digest] = true
-	}
-	for _, digest := range s.Notes {
+	state := t.leader.Snapshot().State
+	used = map[title.Hash]bool{}
+	for _, digest := range t.settings.blobs() {
 		used[digest] = true
 	}
 	for _, digest := range state.Blobs() {

@@ -102,7 +102,7 @@ func (t *term) loadCity(ctx context.Context, city *scenario.City, replace bool) 
 			known.traffic = history
 		}
 		known.streets = streets{city.Physics, city.Nodes, city.Roads}
-		if s.Streets, err = putValue(t, known.streets); err != nil {
+		if err = putSetting(t, s, settingStreets, known.streets); err != nil {
 			return err
 		}
 		return t.storeForecasts(forecasts, known, s)
@@ -196,15 +196,14 @@ func (k *knowledge) forecastOf(t origin.Listing) float64 {
 }
 
 // storeForecasts is a change for revise. Other titles keep their forecasts.
-func (t *term) storeForecasts(forecasts []fleetapi.Forecast, known *knowledge, s *settings) (err error) {
+func (t *term) storeForecasts(forecasts []fleetapi.Forecast, known *knowledge, s *settings) error {
 	next := map[string]float64{}
 	maps.Copy(next, known.forecasts)
 	for _, f := range forecasts {
 		next[title.Spelling(f.Title)] = f.Views
 	}
 	known.forecasts = next
-	s.Forecasts, err = putValue(t, next)
-	return err
+	return putSetting(t, s, settingForecasts, next)
 }
 
 func (t *term) roads(*http.Request) (fleetapi.Roads, error) {

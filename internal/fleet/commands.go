@@ -36,11 +36,14 @@ func (t *term) endingWith(ctx context.Context, answer any) func(settings) error 
 }
 
 func (t *term) putSettings(write writer, s settings) error {
+	if t.searching() == nil {
+		s.Written, s.Unordered = t.stamped, false
+	}
 	packed, err := fleetapi.Pack(s)
 	if err != nil {
 		return err
 	}
-	viewing, err := fleetapi.Pack(viewingRecord{Viewing: s.Viewing, Meters: s.Meters})
+	viewing, err := fleetapi.Pack(viewingRecord{Viewing: s.Viewing, Meters: s.Meters, Written: s.Written})
 	if err != nil {
 		return err
 	}

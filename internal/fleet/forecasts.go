@@ -79,7 +79,7 @@ func (f *forecasts) in(ctx context.Context, digest title.Hash) (*origin.Forecast
 	switch {
 	case err == nil:
 		f.read, f.failure = &origin.Forecasts{BySpelling: bySpelling(stored.Value)}, nil
-	case blob.Lost(err):
+	case blob.Lost(err) && !f.node.host.Salvaged(): // Until then, the leader may find later ones.
 		f.read, f.failure = nil, nil
 	default:
 		f.failure = err

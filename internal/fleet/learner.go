@@ -264,7 +264,7 @@ func (t *term) revise(save func(settings) error, change func(*knowledge, *settin
 }
 
 func (t *term) storeTraffic(measured *traffic, aps int, into *settings) (err error) {
-	if into.Traffic, err = putValue(t, measured); err != nil {
+	if err = putSetting(t, into, settingTraffic, measured); err != nil {
 		return err
 	}
 	built := flow.Build(aps, measured.vehicles(aps))

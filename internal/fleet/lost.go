@@ -59,6 +59,10 @@ func getOrDoWithout[T any](t *term, digest title.Hash) (T, error) {
 	if !blob.Lost(err) {
 		return value, err
 	}
+	err = t.searching()
+	if err != nil { // A later one may yet be found.
+		return value, err
+	}
 	if _, known := t.blobs.lost.Swap(digest, true); !known {
 		t.node.host.Log.Error("going on without a blob of which no node has a good copy", "digest", digest)
 	}

@@ -35,7 +35,7 @@ func (t *term) note() error {
 		c := &news.Contacts[i]
 		c.Trip = maphash.Comparable(t.learner.disguise, c.Trip)
 	}
-	digest, err := putValue(t, news)
+	digest, err := putValue(t, keyBlobs, news)
 	if err != nil {
 		return err
 	}

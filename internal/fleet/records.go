@@ -4,6 +4,8 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"maps"
+	"slices"
 	"strings"
 
 	"go.etcd.io/etcd/api/v3/mvccpb"
@@ -41,12 +43,23 @@ type settings struct {
 	// Viewing names each month's viewing.Seconds, and Meters the viewing.Marks of all that those include.
 	Viewing map[string]title.Hash `cbor:",omitempty"`
 	Meters  title.Hash            `cbor:",omitzero"`
+	// Written is at or after the stamp of every save that these settings name or have replaced.
+	Written stamp `cbor:",omitzero"`
+	// Unordered says that an earlier release, which stamps nothing, may have saved since then.
+	Unordered bool `cbor:",omitempty"`
 }
 
-// viewingRecord repeats two fields of the settings. Where they have those too, theirs are at least as new.
+// blobs lists all that the settings name, and perhaps the zero digest.
+func (s settings) blobs() []title.Hash {
+	single := []title.Hash{s.Streets, s.Traffic, s.Forecasts, s.Model, s.Lines, s.Atlas, s.Meters}
+	return slices.Concat(single, s.Notes, slices.Collect(maps.Values(s.Viewing)))
+}
+
+// viewingRecord repeats three fields of the settings. Where they have those too, theirs are at least as new.
 type viewingRecord struct {
 	Viewing map[string]title.Hash
 	Meters  title.Hash
+	Written stamp
 }
 
 // records is what etcd holds at one revision. It never changes.
@@ -108,6 +121,9 @@ func (r *records) with(revision int64, writes []*mvccpb.KeyValue) (*records, err
 	}
 	if len(next.settings.Viewing) == 0 && next.settings.Meters == (title.Hash{}) {
 		next.settings.Viewing, next.settings.Meters = next.viewing.Viewing, next.viewing.Meters
+	}
+	if next.settings.Written == (stamp{}) {
+		next.settings.Written, next.settings.Unordered = next.viewing.Written, true
 	}
 	next.roster = r.roster.with(pages)
 	return &next, nil

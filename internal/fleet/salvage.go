@@ -1,13 +1,12 @@
 package fleet
 
 import (
-	"cmp"
 	"context"
-	"crypto/rand"
 	"errors"
 	"maps"
 	"net/http"
 	"slices"
+	"strings"
 	"sync"
 	"sync/atomic"
 
@@ -19,154 +18,215 @@ import (
 	"velmora.example/roadside.git/internal/wire"
 )
 
-// Each save of viewing time replaces the one before, so salvaged metadata may name a save that is long gone.
-// The last blob of a save therefore says all that the settings say of it. After a salvage, the leader goes on
-// from the latest save in the stores.
+// After a salvage, the stores may hold later saves than the metadata names, and the leader searches them. It only
+// ever goes forward: it takes no save that is not after the stamp of the salvaged settings. Until the search has
+// ended that stamp stands still, no viewing time is counted, and no blob is given up for lost.
 
-// A viewingSave is stored with its meters' marks.
-type viewingSave struct {
-	// Era and Revision put saves in order.
-	Era      uint32
-	Revision int64
-	Months   map[string]title.Hash
-}
-
-func (s viewingSave) after(other viewingSave) bool {
-	return cmp.Or(cmp.Compare(s.Era, other.Era), cmp.Compare(s.Revision, other.Revision)) > 0
-}
-
-// savedMarks can also be read as a salted[viewing.Marks].
-type savedMarks struct {
-	salted[viewing.Marks]
-	Save viewingSave
-	// Spares repeats the blobs of the months that the save has changed.
-	Spares map[title.Hash][]byte
-}
-
-// putMarks stores the last blob of a save. It needs t.writing, as putValue does.
-func (t *term) putMarks(batch *viewing.Batch, months map[string]title.Hash) (title.Hash, error) {
-	revision, err := t.write(nil)
-	if err != nil {
-		return title.Hash{}, err
-	}
-	marks := savedMarks{salted[viewing.Marks]{rand.Text(), batch.Marks}, viewingSave{t.node.host.Era, revision, months}, map[title.Hash][]byte{}}
-	for month := range batch.Months {
-		marks.Spares[months[month]], err = t.placements().Get(placement.Digest(months[month]))
-		if err != nil {
-			return title.Hash{}, err
-		}
-	}
-	packed, err := fleetapi.Pack(marks)
-	if err != nil {
-		return title.Hash{}, err
-	}
-	return t.putListed(keyViewingBlobs, packed, 0)
-}
-
-// getMonth reads a month's totals. If they are lost and the last save has a spare, it stores that. It needs t.writing.
-func (t *term) getMonth(digest title.Hash) (viewing.Seconds, error) {
-	seconds, failure := getValue[viewing.Seconds](t, digest)
-	if !blob.Lost(failure) {
-		return seconds, failure
-	}
-	var marks struct{ Spares map[title.Hash][]byte }
-	packed, err := t.placements().Get(placement.Digest(t.currentSettings().Meters))
-	if err == nil {
-		err = fleetapi.Unpack(packed, &marks)
-	}
-	if err != nil || marks.Spares[digest] == nil {
-		return nil, cmp.Or(err, failure)
-	}
-	_, err = t.putListed(keyViewingBlobs, marks.Spares[digest], 0)
-	if err != nil {
-		return nil, err
-	}
-	return getValue[viewing.Seconds](t, digest)
-}
-
-// viewingSearch is a term's search for the latest save.
-type viewingSearch struct {
+// saveSearch is a term's search for later saves.
+type saveSearch struct {
 	running sync.Mutex
 	done    atomic.Bool
+	// failure is that of the last attempt.
+	failure atomic.Pointer[error]
 }
 
-// findViewing returns nil once the settings name the latest save. The ledger must not be used before.
-func (t *term) findViewing() error {
+// searching is a 503 from a salvage until the settings name the latest saves, and otherwise nil.
+func (t *term) searching() error {
 	if t.search.done.Load() || !t.node.host.Salvaged() {
 		return nil
 	}
-	const waiting = "after a salvage, the latest viewing time is looked for on every node"
-	if !t.search.running.TryLock() {
-		return wire.Errorf(http.StatusServiceUnavailable, waiting)
+	const waiting = "after a salvage, the latest viewing time and settings are looked for on every node"
+	if failure := t.search.failure.Load(); failure != nil {
+		return wire.Errorf(http.StatusServiceUnavailable, "%s: %v", waiting, *failure)
+	}
+	return wire.Errorf(http.StatusServiceUnavailable, waiting)
+}
+
+// findSaves is searching, after an attempt to end that. The ledger must not be used before it has returned nil.
+func (t *term) findSaves() error {
+	if t.searching() == nil || !t.search.running.TryLock() {
+		return t.searching()
 	}
 	defer t.search.running.Unlock()
 	if t.search.done.Load() {
 		return nil
 	}
-	ctx, cancel := context.WithTimeout(t.ctx, blobWait)
-	defer cancel()
-	marks, save, err := t.latestSave(ctx)
-	if err == nil && save.Months != nil {
-		err = t.adoptSave(marks, save)
-	}
+	found, err := t.readStores()
 	if err == nil {
-		err = t.node.host.EndSalvage(ctx, t.fence)
+		err = t.adopt(found)
 	}
 	if err != nil {
-		return wire.Errorf(http.StatusServiceUnavailable, "%s: %v", waiting, err)
+		t.search.failure.Store(&err)
+		return t.searching()
 	}
+	_ = t.endSalvage() // It may have to wait for a disk, and finishSalvage tries again.
 	t.search.done.Store(true)
 	return nil
 }
 
-// latestSave gives a zero save if the stores have none.
-func (t *term) latestSave(ctx context.Context) (marks title.Hash, latest viewingSave, err error) {
+// finishSalvage is the chore that does all that a salvage leaves to the leader.
+func (t *term) finishSalvage() error {
+	err := t.findSaves()
+	if err != nil {
+		return err
+	}
+	return t.endSalvage()
+}
+
+// endSalvage lets blobs be swept again. The settings must name all that was found.
+func (t *term) endSalvage() error {
+	if !t.node.host.Salvaged() {
+		return nil
+	}
+	ctx, cancel := context.WithTimeout(t.ctx, blobWait)
+	defer cancel()
+	return t.node.host.EndSalvage(ctx, t.fence)
+}
+
+// foundSave is what a blob says of itself. Both parts are zero unless it is a save.
+type foundSave struct {
+	digest  title.Hash
+	Save    viewingSave
+	Setting settingSave
+}
+
+// foundSaves has the latest save of each kind in the stores, or a zero one.
+type foundSaves struct {
+	viewing  foundSave
+	settings map[settingName]foundSave
+	// readable has every blob of which there is a good copy.
+	readable map[title.Hash]bool
+}
+
+func (t *term) readStores() (foundSaves, error) {
+	found := foundSaves{settings: map[settingName]foundSave{}, readable: map[title.Hash]bool{}}
+	ctx, cancel := context.WithTimeout(t.ctx, blobWait)
+	defer cancel()
 	stored, err := t.node.host.StoredBlobs(ctx)
 	if err != nil {
-		return marks, latest, err
+		return found, err
 	}
 	for digest := range stored {
 		packed, err := t.placements().Get(placement.Digest(digest))
-		if err != nil && !blob.Lost(err) {
-			return marks, latest, err
+		if blob.Lost(err) {
+			continue
+		} else if err != nil {
+			return found, err
 		}
-		var found struct{ Save viewingSave }
-		isSave := err == nil && fleetapi.Unpack(packed, &found) == nil
-		if isSave && found.Save.after(latest) {
-			marks, latest = digest, found.Save
-		}
-	}
-	return marks, latest, nil
-}
-
-// adoptSave has the origin keep a save's blobs, and the settings name them.
-func (t *term) adoptSave(marks title.Hash, save viewingSave) error {
-	t.writing.Lock()
-	defer t.writing.Unlock()
-	for _, digest := range append(slices.Collect(maps.Values(save.Months)), marks) {
-		packed, err := t.placements().Get(placement.Digest(digest))
-		if blob.Lost(err) { // That is left to getMonth.
+		found.readable[digest] = true
+		one := foundSave{digest: digest}
+		if fleetapi.Unpack(packed, &one) != nil { // It is of another format, as a placement is.
 			continue
 		}
-		if err == nil {
-			_, err = t.putListed(keyViewingBlobs, packed, 0)
+		if one.Save.after(found.viewing.Save.stamp) {
+			found.viewing = one
 		}
-		if err != nil {
-			return err
+		if one.Setting.after(found.settings[one.Setting.Name].Setting.stamp) {
+			found.settings[one.Setting.Name] = one
 		}
 	}
-	settings := t.currentSettings()
-	replaced := append(slices.Collect(maps.Values(settings.Viewing)), settings.Meters)
-	settings.Viewing, settings.Meters = save.Months, marks
-	err := t.saveSettings(settings)
+	return found, nil
+}
+
+// adopt has the origin keep the blobs of later saves, and the settings name them.
+func (t *term) adopt(found foundSaves) error {
+	t.writing.Lock()
+	defer t.writing.Unlock()
+	t.learner.knowing.Lock() // Nothing is loaded meanwhile by the settings that are replaced.
+	defer t.learner.knowing.Unlock()
+	before := t.currentSettings()
+	next, err := t.withLaterSaves(before, found)
+	if err != nil {
+		return err
+	}
+	next.Written, next.Unordered = t.stamped, false
+	err = t.putSettings(t.write, next)
 	if err != nil {
 		return err
 	}
 	used, _ := t.blobsInUse()
-	for _, digest := range replaced { // Those that are gone would fail backups until they were collected.
+	for _, digest := range before.blobs() { // Those that are gone would fail backups until they were collected.
 		if !used[digest] && digest != (title.Hash{}) {
 			err = errors.Join(err, t.deleteBlob(digest))
 		}
 	}
 	return err
+}
+
+// withLaterSaves replaces a setting only if its own blob is gone, since a later one may be of a command that was refused.
+// Later viewing time is right whether or not its save was completed.
+func (t *term) withLaterSaves(s settings, found foundSaves) (settings, error) {
+	for name, digest := range s.byName() {
+		latest, gone := found.settings[name], *digest != title.Hash{} && !found.readable[*digest]
+		if !gone || !latest.Setting.after(s.Written) {
+			continue
+		}
+		*digest = latest.digest
+		if name == settingTraffic { // It includes them.
+			s.Notes = nil
+		}
+		err := t.keepFound(found, keyBlobs, latest.digest)
+		if err != nil {
+			return s, err
+		}
+	}
+	if !found.viewing.Save.after(s.Written) {
+		return s, nil
+	}
+	next := s
+	next.Viewing, next.Meters = found.viewing.Save.Months, found.viewing.digest
+	if s.Unordered {
+		covers, err := t.covers(next, s, found)
+		if err != nil || !covers {
+			return s, err
+		}
+	}
+	return next, t.keepFound(found, keyViewingBlobs, append(slices.Collect(maps.Values(next.Viewing)), next.Meters)...)
+}
+
+// keepFound stores blobs again, so that the catalogue names them. It leaves a lost month to getMonth.
+func (t *term) keepFound(found foundSaves, list string, digests ...title.Hash) error {
+	for _, digest := range digests {
+		if !found.readable[digest] {
+			continue
+		}
+		packed, err := t.placements().Get(placement.Digest(digest))
+		if err == nil {
+			_, err = t.putListed(list, packed, 0)
+		}
+		if err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// covers reports whether one save of viewing time has all that can be read of another.
+func (t *term) covers(later, earlier settings, found foundSaves) (bool, error) {
+	has, err := t.readViewing(later, found)
+	if err != nil {
+		return false, err
+	}
+	had, err := t.readViewing(earlier, found)
+	return has.Covers(had), err
+}
+
+// readViewing leaves out what is lost.
+func (t *term) readViewing(s settings, found foundSaves) (all viewing.Batch, err error) {
+	all.Months = map[string]viewing.Seconds{}
+	for _, key := range slices.Sorted(maps.Keys(s.Viewing)) {
+		if !found.readable[s.Viewing[key]] {
+			continue
+		}
+		seconds, err := getValue[viewing.Seconds](t, s.Viewing[key])
+		if err != nil {
+			return all, err
+		}
+		month, _, _ := strings.Cut(key, " ")
+		all.Months[month] = all.Months[month].Plus(seconds)
+	}
+	if found.readable[s.Meters] {
+		all.Marks, err = getValue[viewing.Marks](t, s.Meters)
+	}
+	return all, err
 }

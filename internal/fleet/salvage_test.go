@@ -124,7 +124,7 @@ func TestForecastsAndLinesComeBackFromABackup(t *testing.T) {
 	titles, err := r.Operator.Titles(ctx)
 	require.NoError(t, err)
 	require.EqualValues(t, 5000, titles[0].ForecastInUse())
-	at := slices.IndexFunc(before.Records, func(record originapi.Record) bool { return string(record.Key) == "fleet/followed/settings" })
+	at := slices.IndexFunc(before.Records, func(record originapi.Record) bool { return string(record.Key) == settingsKey })
 	var settings struct{ Lines title.Hash }
 	require.NoError(t, fleetapi.Unpack(before.Records[at].Value, &settings))
 	lines, err := r.Operator.Blob(ctx, settings.Lines)
@@ -136,34 +136,25 @@ func TestForecastsAndLinesComeBackFromABackup(t *testing.T) {
 
 // salvageWithReplacedForecasts salvages an outside etcd from a time when the film's forecast was 5000. It has been 6000 since.
 func salvageWithReplacedForecasts(t *testing.T) *rig {
-	whole, older, ctx := t.TempDir(), t.TempDir(), t.Context()
-	etcd := origintest.NewMovableEtcd(t, whole)
-	r := &rig{t: t, Cluster: origintest.New(t, 1)}
-	r.Configs[0].Mount, r.Configs[0].Etcd = fleet.Config{}.Mount, &etcd.Config
-	r.StartAll()
-	r.client = fleetapi.NewClient(r.Operator)
+	r := newSalvageRig(t, 1)
 	r.publish("film", 1)
-	require.NoError(t, r.client.SetForecasts(ctx, []fleetapi.Forecast{{Title: "film", Views: 5000}}))
-	first, err := backup.Save(ctx, r.Operator, r.Authority.Bundle, t.TempDir())
+	r.setForecast("film", 5000)
+	first, err := backup.Save(t.Context(), r.Operator, r.Authority.Bundle, t.TempDir())
 	require.NoError(t, err)
-	r.Stop(0)
-	etcd.Stop()
-	require.NoError(t, os.CopyFS(older, os.DirFS(whole)))
-	etcd.Start(whole)
+	snapshot := r.snapshot()
 	r.StartAll()
-	require.NoError(t, r.client.SetForecasts(ctx, []fleetapi.Forecast{{Title: "film", Views: 6000}}))
-	r.Stop(0)
-	store, err := blob.OpenDisk(filepath.Join(r.Configs[0].Dir, "blobs"), 0)
-	require.NoError(t, err)
-	require.NoError(t, store.Delete(ctx, first.Blobs)) // As a sweep does, two minutes later.
-
-	etcd.Stop()
-	etcd.Start(older)
-	_, err = origin.Refounding{Storage: r.Configs[0].Storage, Bundle: r.Authority.Bundle}.SalvageOutside(ctx, etcd.Config)
-	require.NoError(t, err)
+	r.setForecast("film", 6000)
+	r.stopAll()
+	r.sweep(first.Blobs...)
+	r.salvage(snapshot)
 	r.StartAll()
 	r.watchFilm(1) // That waits for the salvage's end.
-	return r
+	return r.rig
+}
+
+func TestASalvageGoesOnFromForecastsThatWereChangedSinceItsSnapshot(t *testing.T) {
+	t.Parallel()
+	require.EqualValues(t, 6000, salvageWithReplacedForecasts(t).forecastOf("film"))
 }
 
 func TestASalvagedEtcdLetsGoOfBlobsThatWereSweptSinceItsSnapshot(t *testing.T) {

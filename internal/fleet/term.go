@@ -42,6 +42,8 @@ type term struct {
 	proposed atomic.Pointer[rollout.Snapshot]
 	// writing is held to change the roster or the settings. Whoever needs stepping too takes that first.
 	writing sync.Mutex
+	// stamped is that of the term's last save, or of its start. It needs writing.
+	stamped stamp
 	// holdsBegun rises, under writing, with each command that begins a hold.
 	holdsBegun atomic.Int64
 	// reading refreshes the catalogue.
@@ -55,7 +57,7 @@ type term struct {
 	learner    *learner
 	passengers *passengers
 	viewing    viewingTime
-	search     viewingSearch
+	search     saveSearch
 
 	mu        sync.Mutex
 	leader    *rollout.Leader
@@ -101,7 +103,7 @@ func (n *node) lead(ctx context.Context, fence clientv3.Cmp) error {
 		desks: map[string]deskSeen{}, loads: map[int32]apLoad{}, fills: map[int32]float32{}, services: map[int32]fleetapi.Service{},
 		addresses: map[int32]string{}, strangers: strangers{}, versions: map[int32]string{}, passengers: newPassengers(),
 		learner: newLearner(), surveying: semaphore.NewWeighted(1), tariff: tariff.New(n.CellularBudget),
-		cellular: cellularOf(n.CellularBudget, nil, nil),
+		cellular: cellularOf(n.CellularBudget, nil, nil), stamped: stamp{n.host.Era, records.revision},
 	}
 	t.visits.Window = n.Watch.Seconds()
 	t.leader = rollout.NewLeader(rollout.Config{
@@ -124,6 +126,7 @@ func (n *node) lead(ctx context.Context, fence clientv3.Cmp) error {
 	t.work.Go(t.followCatalogue)
 	// A repair should not have to wait for the traffic to be read. A failure shows when a job needs it.
 	t.work.Go(func() { _, _ = t.knowledge(catalogue) })
+	t.work.Go(func() { _ = t.finishSalvage() }) // Its chore tries again.
 	t.every(stepEvery, func() error { t.advance(); return nil })
 	t.every(summaryEvery, t.saveAddresses)
 	t.every(bulletinBuildEvery, t.buildBulletin)
@@ -132,7 +135,7 @@ func (n *node) lead(ctx context.Context, fence clientv3.Cmp) error {
 	t.every(n.Learn, t.learn)
 	t.every(n.Note, t.note)
 	t.every(reviewEvery, t.reviewPassengers)
-	t.every(time.Second, t.findViewing)
+	t.every(time.Second, t.finishSalvage)
 	t.every(notesPerViewingSave*n.Note, t.saveViewing)
 	t.every(n.Keep/2, t.collect)
 	<-ctx.Done()

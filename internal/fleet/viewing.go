@@ -49,7 +49,7 @@ func (t *term) takeClaim(r *http.Request, claim viewing.Claim) (viewing.Receipt,
 		return viewing.Receipt{}, wire.Errorf(http.StatusBadRequest, "%v", err)
 	}
 	sender := origincatalogue.ActorOf(origin.Acting(r).Context()).Who
-	err = t.findViewing()
+	err = t.findSaves()
 	if err != nil {
 		return viewing.Receipt{}, err
 	}
@@ -87,7 +87,7 @@ func (t *term) currentSettings() settings {
 
 // saveViewing adds what has been counted to the months' totals. One write names those and the meters' marks.
 func (t *term) saveViewing() error {
-	err := t.findViewing()
+	err := t.findSaves()
 	if err != nil {
 		return err
 	}
@@ -123,7 +123,7 @@ func (t *term) storeViewing(batch *viewing.Batch) (err error) {
 		} else if err != nil {
 			return err
 		}
-		months[month], err = putValueIn(t, keyViewingBlobs, before.Plus(added))
+		months[month], err = putValue(t, keyViewingBlobs, before.Plus(added))
 		if err != nil {
 			return err
 		}

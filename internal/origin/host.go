@@ -88,7 +88,7 @@ type Services interface {
 	// DeleteBlob lets go of a blob, while a condition holds. Blobs are not counted: one call undoes every PutBlob of those bytes.
 	DeleteBlob(ctx context.Context, digest title.Hash, while clientv3.Cmp) error
 	// Salvaged is true from a salvage until EndSalvage. The stores may then have later blobs than the metadata
-	// names, and none is swept. StoredBlobs lists what any node has, and needs them all. EndSalvage lets go of
+	// names, and none is swept. StoredBlobs lists what any node has, and needs them all to answer. EndSalvage lets go of
 	// the blobs that no node has.
 	Salvaged() bool
 	StoredBlobs(ctx context.Context) (map[title.Hash]bool, error)
