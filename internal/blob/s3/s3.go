@@ -125,16 +125,6 @@ func (s *Store) put(ctx context.Context, key string, data []byte) error {
 	return err
 }
 
-func (s *Store) get(ctx context.Context, key string) ([]byte, error) {
-	body, info, _, err := minio.Core{Client: s.client}.GetObject(ctx, s.bucket, key, minio.GetObjectOptions{})
-	if err != nil {
-		return nil, err
-	}
-	defer body.Close()
-	defer wire.Progress(ctx)
-	return wire.ReadAll(body, info.Size, blob.MaxBatchBytes)
-}
-
 // Open implements blob.Store. It holds the whole object in memory.
 func (s *Store) Open(ctx context.Context, hash title.Hash) (io.ReadSeekCloser, error) {
 	data, err := s.read(ctx, hash)

@@ -1,0 +1,41 @@
+package s3
+
+import (
+	"context"
+	"io"
+	"net/http"
+	"net/http/httptest"
+	"sync/atomic"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+)
+
+func TestAnAnswerThatStopsInMidBodyIsAskedForAgain(t *testing.T) {
+	t.Parallel()
+	for fault, stalls := range map[string]bool{"it stalls": true, "it breaks": false} {
+		var answers atomic.Int32
+		bucket := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+			if r.Method == http.MethodHead {
+				return
+			}
+			w.Header().Set("Last-Modified", "Thu, 01 Jan 2026 00:00:00 GMT")
+			w.Header().Set("Content-Length", "8")
+			_, _ = io.WriteString(w, "half")
+			_ = http.NewResponseController(w).Flush()
+			if answers.Add(1) > 1 {
+				_, _ = io.WriteString(w, "rest")
+			} else if stalls {
+				<-r.Context().Done()
+			}
+		}))
+		t.Cleanup(bucket.Close)
+		ctx, cancel := context.WithTimeout(t.Context(), silenceLimit/2)
+		t.Cleanup(cancel)
+		store, err := Open(ctx, Config{URL: bucket.URL + "/bucket", Region: "local", AccessKey: "key", SecretKey: "secret"}, "titles")
+		require.NoError(t, err)
+		note, err := store.Note(ctx, "note")
+		require.NoError(t, err, fault)
+		require.Equal(t, "halfrest", note, fault)
+	}
+}
