@@ -141,3 +141,19 @@ func TestNoMajorityFormsWithoutTheNewestLog(t *testing.T) {
 		}
 	}
 }
+
+// Node 1 looks for a staged folder only until it has pledged. So the folder's own node must refuse too.
+func TestAStagedFolderHelpsToFoundNoEmptyCluster(t *testing.T) {
+	empty := admit.Founding{At: 1, Blank: true}
+	pledged := func(name string) *admit.Report {
+		report := blank(name, admit.Pledged)
+		report.Founding = empty
+		return &report
+	}
+	for _, self := range []*admit.Report{new(blank("c", admit.Empty)), pledged("c")} {
+		v := admit.View{Self: self, Heard: []*admit.Report{pledged("a"), pledged("b")}}
+		require.NotEqual(t, admit.Wait, v.Decide().Action)
+		self.Restored = true
+		require.Equal(t, admit.Verdict{Reason: admit.Reason{Cause: admit.Misplaced, Nodes: []string{"c"}}}, v.Decide())
+	}
+}
