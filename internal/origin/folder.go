@@ -22,7 +22,7 @@ var errNewFolder = errors.New("this node's folder is empty, etcd holds a cluster
 
 // checkFolder returns nil unless the node is on an empty folder, and nothing shows that an outside etcd is still its
 // cluster's. That etcd may have gone back, or be one that a restore was to replace. And if every folder is empty, all
-// objects seem lost. So an empty folder joins only a new era, or a node that is ready.
+// objects seem lost. So an empty folder joins only a new era, or a node that is ready, or would be but for the quota.
 func (s *service) checkFolder(ctx context.Context) error {
 	if s.witness == nil || s.config.S3 != nil {
 		return nil
@@ -40,7 +40,9 @@ func (s *service) checkFolder(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	ready := func(node originapi.Node) bool { return node.Problem == "" }
+	ready := func(node originapi.Node) bool {
+		return node.Problem == "" || node.Problem == catalogue.ErrQuota.Error()
+	}
 	if served && !holds && !slices.ContainsFunc(s.Nodes(ctx), ready) {
 		s.witness.SetRefusal(errNewFolder)
 		return errNewFolder

@@ -97,21 +97,44 @@ func TestANodeThatDiesWhileSweepingABucketHoldsUpOnlyWhatItWasDeleting(t *testin
 	})
 }
 
+// fillQuota raises the alarm of a cluster's outside etcd, and returns a client of that.
+func fillQuota(t *testing.T, c *origintest.Cluster) *clientv3.Client {
+	etcd, err := clientv3.New(*c.Configs[0].Etcd)
+	require.NoError(t, err)
+	t.Cleanup(func() { _ = etcd.Close() })
+	alarm := &etcdserverpb.AlarmRequest{Action: etcdserverpb.AlarmRequest_ACTIVATE, Alarm: etcdserverpb.AlarmType_NOSPACE, MemberID: 1}
+	_, err = etcdserverpb.NewMaintenanceClient(etcd.ActiveConnection()).Alarm(t.Context(), alarm)
+	require.NoError(t, err)
+	for node := range c.Configs {
+		awaitProblem(c, node, "quota")
+	}
+	return etcd
+}
+
+func TestANodeIsReplacedWhileEtcdIsAtItsQuota(t *testing.T) {
+	t.Parallel()
+	c, etcd := origintest.New(t, 3), outsideEtcd(t)
+	for i := range c.Configs {
+		c.Configs[i].Etcd = etcd
+	}
+	c.StartAll()
+	objects := publish(c, "film", 1)
+	fillQuota(t, c)
+	c.Stop(2)
+	wipe(t, c, 2)
+	c.Start(2)
+	awaitProblem(c, 2, "quota")
+	requirePlays(t, c, "film", objects, 2)
+}
+
 func TestAFullQuotaIsNamed(t *testing.T) {
 	t.Parallel()
 	c, ctx := origintest.New(t, 1), t.Context()
 	c.Configs[0].Etcd = outsideEtcd(t)
 	c.StartAll()
 	objects := publish(c, "film", 1)
-	etcd, err := clientv3.New(*c.Configs[0].Etcd)
-	require.NoError(t, err)
-	defer etcd.Close()
-	alarm := &etcdserverpb.AlarmRequest{Action: etcdserverpb.AlarmRequest_ACTIVATE, Alarm: etcdserverpb.AlarmType_NOSPACE, MemberID: 1}
-	_, err = etcdserverpb.NewMaintenanceClient(etcd.ActiveConnection()).Alarm(ctx, alarm)
-	require.NoError(t, err)
-
-	awaitProblem(c, 0, "quota")
-	_, err = c.Operator.Withdraw(ctx, "film")
+	etcd := fillQuota(t, c)
+	_, err := c.Operator.Withdraw(ctx, "film")
 	require.ErrorContains(t, err, "quota")
 	require.Equal(t, http.StatusInsufficientStorage, wire.Status(err))
 	requirePlays(t, c, "film", objects)

@@ -315,7 +315,7 @@ func (c *Catalogue) write(ctx context.Context, conditions []clientv3.Cmp, ops ..
 // outcome gives the error of a write, from whether its conditions held and from etcd's own error.
 func (c *Catalogue) outcome(held bool, err error) error {
 	if c.noteQuota(err) {
-		return errQuota
+		return ErrQuota
 	}
 	if err != nil {
 		return noMajority(err)

@@ -40,7 +40,7 @@ func (c *Catalogue) Claim(ctx context.Context, name, holder string) (string, err
 	}
 	switch {
 	case c.noteQuota(err):
-		return "", errQuota
+		return "", ErrQuota
 	case err != nil:
 		return "", noMajority(err)
 	case !result.Succeeded:

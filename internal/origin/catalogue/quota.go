@@ -16,7 +16,8 @@ import (
 // probeEvery is the time between two probes of the quota. Each is an entry in etcd's log.
 const probeEvery = time.Second
 
-var errQuota = wire.Errorf(http.StatusInsufficientStorage,
+// ErrQuota is the Problem of a node that serves, and has nothing wrong with it but a full etcd.
+var ErrQuota = wire.Errorf(http.StatusInsufficientStorage,
 	"etcd's database has reached its quota, and takes no writes: compact and defragment it or raise the quota, then run etcdctl alarm disarm")
 
 // WatchQuota keeps Writable up to date until ctx ends. Its probe is a write whose condition never
@@ -43,7 +44,7 @@ func (c *Catalogue) noteQuota(err error) bool {
 // Writable returns an error while etcd refuses writes for lack of quota.
 func (c *Catalogue) Writable() error {
 	if c.full.Load() {
-		return errQuota
+		return ErrQuota
 	}
 	return nil
 }
