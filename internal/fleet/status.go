@@ -88,7 +88,7 @@ func (t *term) problem(doing *rollout.Status) string {
 		retiring := t.named(doing.Retiring)
 		problems = append(problems, "keep "+retiring.String()+" running: retired, but the copies there could not all be replaced")
 	}
-	problems = append(problems, t.lostProblem(), t.catalogue.unreadableProblem())
+	problems = append(problems, t.laterEraProblem(), t.lostProblem(), t.catalogue.unreadableProblem())
 	fault := t.node.host.Fault()
 	if fault != nil {
 		problems = append(problems, fault.Error())

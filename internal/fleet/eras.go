@@ -1,0 +1,20 @@
+package fleet
+
+import "fmt"
+
+// laterEraProblem names an access point that has taken orders of a later era, and so takes none of this one's. The
+// leader must not outbid that: it can't tell whether it has replaced that origin, or been replaced by it. It needs t.mu.
+func (t *term) laterEraProblem() string {
+	latest, name := t.node.host.Era, ""
+	for ap := range t.roster.members {
+		report := t.leader.Member(int32(ap)).Report
+		if report != nil && report.Seq.Era > latest {
+			latest, name = report.Seq.Era, t.roster.members[ap].Name
+		}
+	}
+	if name == "" {
+		return ""
+	}
+	return fmt.Sprintf("access points such as %q have followed an origin of era %d, and take no orders from this one, of era %d. "+
+		"If this one is to replace that, back it up, write %[2]d into origin.pem.era beside the keys, and restore", name, latest, t.node.host.Era)
+}
