@@ -14,16 +14,23 @@ Only the clock knew of the first restore.
 
 A restore notes its era in the backup, and the next is above that and above every kept snapshot. A clock that is behind the snapshot's file is refused.
 
-A read-only backup or another copy has no such note. So each restore and salvage also notes its era beside the keys, which they all need.
+A read-only backup or another copy has no such note. So each restore and salvage also notes its era beside the keys, which they all need, and in the bucket, if there is one.
 
 ## Test
 
-`TestARestoreIsLaterThanTheLastOrNamesTheClock` and `TestEveryNewEraIsLaterThanTheLastThatWasBegunWithTheSameKeys` in internal/origin.
+`TestARestoreIsLaterThanTheLastOrNamesTheClock`, `TestEveryNewEraIsLaterThanTheLastThatWasBegunWithTheSameKeys` and `TestASecondRestoreIntoABucketIsLaterThanTheFirst` in internal/origin, and `TestAnOriginWhoseEraIsTooLowNamesARemedyThatWorks` in internal/fleet.
 
 ## Cost
 
-A file `restored` in the backup, and `origin.pem.era` beside the keys.
+A file `restored` in the backup, `origin.pem.era` beside the keys, and `v1/era` in a bucket.
 
 ## What is left
 
-With other copies of both, nothing that `restore` can read knows of the first, so a clock between the backup and the first restore still passes. Only devices know. To raise the era on their word was not tried: one access point could then use up all eras, so it would need a signed proof in the protocol.
+With other copies of both and other stores, a clock between the backup and the first restore still passes. No rule can mend that. Take two restores of one backup that share no file: A, whose clock shows the earlier time, and B. The devices have followed B, and now reach A.
+
+- B came first, on a fast clock, and is lost. A should take the fleet.
+- A came first, as a trial or an origin that was given up for lost, and B has replaced it. A must not take the fleet, or it undoes all that B has published and withdrawn.
+
+In both, `restore` reads the same bytes and the same clock at A, and the devices tell A the same, signed or not. So to raise the era on their word would mend the first case by breaking the second, which is what eras are for. Only the operator knows which it is.
+
+The status therefore names the devices' era, and the steps by which the operator puts this origin above it. Those need no change of the clock. Until then devices serve what they have. `TestKnownIssueACopyOfABackupRestoresToALowerEra` shows it.

@@ -11,8 +11,7 @@ The README lists all open bugs. These were shown on real processes by independen
 Each was seen once or twice, or only read, by an independent test, by a model.
 
 - **Origin.** With two of five nodes frozen, a sound site was `down` for 0.5 s.
-- **Stores.** A bucket's answer that stalls in mid-body held a chunk for 60 s, and failed a lone node's backup. On a new bucket, two of three nodes log an error that advises a restore, and then serve.
-  A node may not be replaceable while an outside etcd is at its quota. With unregistered access points calling, a restored origin took 80 to 105 s to settle.
+- **Stores.** With unregistered access points calling, a restored origin took 80 to 105 s to settle.
 - **Fleet.** One repair ended `done` with 11 chunks below target, beside a tiny disk. A disk that was enlarged, or a site that returned, during a rollback stayed under-used.
   `TestCluster/a_crowd_outlives_the_origin` once lost etcd's majority on a busy machine, cause not found.
 - **Tablet.** A bookmark past the end of a shorter, republished title sends the passenger back to the list. At the cap, the page waits on a purged film and never says that it is gone.

@@ -23,6 +23,8 @@ const (
 	noteReached = "reached"
 	// noteQuestion, at the end of that, asks whether the cluster is at work. A node answers by writing the note anew.
 	noteQuestion = " ?"
+	// noteEra is the last era that a restore or a salvage has begun there.
+	noteEra = "era"
 
 	// bucketLookEvery is the time between two checks of the bucket, and bucketLookWait the limit of one.
 	bucketLookEvery = 2 * time.Second
@@ -36,6 +38,8 @@ var (
 	ErrNoBucket = errors.New("can't use the bucket")
 	// errNoWrites is that of a bucket which has passed every check, but took no note, as at its quota. It may be read and freed.
 	errNoWrites = errors.New("it takes no writes")
+	// errUnmarked is that of a new bucket, until the cluster's first node has marked it.
+	errUnmarked = errors.New("the bucket is not yet marked as this cluster's")
 	// errNotOurs ends a node.
 	errNotOurs = errors.New("this cluster must not use the bucket")
 )
@@ -76,6 +80,21 @@ func (s *stores) giveBucket(ctx context.Context, identity string) error {
 	return s.bucket().SetNote(ctx, noteOwner, identity)
 }
 
+// beginEra raises an era above the last that was begun in the bucket, if there is one, and notes it there.
+func (s *stores) beginEra(ctx context.Context, era uint32) (uint32, error) {
+	if s.bucket() == nil {
+		return era, nil
+	}
+	note, err := s.bucket().Note(ctx, noteEra)
+	if err != nil {
+		return 0, err
+	}
+	var last uint32
+	_, _ = fmt.Sscan(note, &last) // It may be absent.
+	era = max(era, last+1)
+	return era, s.bucket().SetNote(ctx, noteEra, fmt.Sprint(era))
+}
+
 // takeBucket passes the bucket, if there is one, on to a new era. No record shows which deletes of the earlier ones
 // are under way, so all keys are retired. The owner changes first: a sweep looks at that after it has named its copies.
 func (s *stores) takeBucket(ctx context.Context, identity string) error {
@@ -108,7 +127,7 @@ func (s *service) checkBucket(ctx context.Context) (note string, err error) {
 	defer cancel()
 	owner, err := s.stores.bucket().Note(ctx, noteOwner)
 	if err == nil && owner == "" {
-		owner, err = s.identity, s.adoptBucket(ctx)
+		owner, err = s.adoptBucket(ctx)
 	}
 	if err != nil {
 		return "", err
@@ -120,30 +139,37 @@ func (s *service) checkBucket(ctx context.Context) (note string, err error) {
 }
 
 // adoptBucket marks one that holds the cluster's objects, as an earlier release left it. Only one node may mark
-// a bucket that shows nothing, and only once, since another may have been given another address.
-func (s *service) adoptBucket(ctx context.Context) error {
+// a bucket that shows nothing, and only once, since another may have been given another address. It returns the owner.
+func (s *service) adoptBucket(ctx context.Context) (string, error) {
 	named := false
 	for _, k := range s.keepers {
 		for some := range slices.Chunk(s.catalogue.Roots(k.name), rootsAtOnce) {
 			named = true
 			sizes, err := k.shelf.Store.Sizes(ctx, some)
 			if err != nil {
-				return err
+				return "", err
 			}
 			if slices.Max(sizes) != blob.Absent {
-				return s.stores.giveBucket(ctx, s.identity)
+				return s.identity, s.stores.giveBucket(ctx, s.identity)
 			}
 		}
 	}
 	layout, err := s.catalogue.Layout(ctx, func(layout catalogue.Layout) catalogue.Layout { return layout })
 	if err != nil {
-		return err
+		return "", err
 	}
-	if named || layout.Marker != s.group.Self.Name {
-		return fmt.Errorf("%s has nothing of this cluster's: check --s3. If the bucket was lost, restore from a backup, or use roadside salvage --take-bucket",
-			s.config.S3.URL)
+	if !named && layout.Marker == s.group.Self.Name {
+		return s.identity, s.stores.giveBucket(ctx, s.identity)
 	}
-	return s.stores.giveBucket(ctx, s.identity)
+	if !named && layout.Marker != "" {
+		return "", fmt.Errorf("%w: waiting for %s", errUnmarked, layout.Marker)
+	}
+	owner, err := s.stores.bucket().Note(ctx, noteOwner) // It may have been marked since the caller looked.
+	if err != nil || owner != "" {
+		return owner, err
+	}
+	return "", fmt.Errorf("%s has nothing of this cluster's: check --s3. If the bucket was lost, restore from a backup, or use roadside salvage --take-bucket",
+		s.config.S3.URL)
 }
 
 // lookAtBucket checks that the bucket is this cluster's and no later than its catalogue, and keeps its note up to date.
@@ -161,7 +187,7 @@ func (s *service) lookAtBucket(ctx context.Context, write bool) error {
 	}
 	if changes < reached {
 		return fmt.Errorf("%w %s: the metadata has gone back in time, to %d of its %d changes. Put the latest back. "+
-			"If that is lost, use roadside salvage, or restore from a backup", errNotOurs, s.config.S3.URL, changes, reached)
+			"If that is lost, use roadside salvage --take-bucket, or restore from a backup", errNotOurs, s.config.S3.URL, changes, reached)
 	}
 	if write || changes > reached || strings.HasSuffix(note, noteQuestion) {
 		ctx, cancel := context.WithTimeout(ctx, bucketLookWait)
@@ -180,7 +206,9 @@ func (n *Node) noteBucket(err error) error {
 		return nil
 	}
 	fault := fmt.Errorf("%s %w: %w", n.group.Self.Name, ErrNoBucket, err)
-	if n.bucketFault.Swap(&fault) == nil && !errors.Is(err, context.Canceled) {
+	last := n.bucketFault.Swap(&fault)
+	logged := last != nil && !errors.Is(*last, errUnmarked)
+	if !logged && !errors.Is(err, errUnmarked) && !errors.Is(err, context.Canceled) {
 		n.config.Log.Error("can't use the bucket", "error", err)
 	}
 	return err

@@ -103,7 +103,7 @@ func TestMetadataThatIsOlderThanItsBucketMustBeSalvaged(t *testing.T) {
 	c.Configs[0].Dir = older
 	c.Start(0)
 	awaitFailure(c, 0, "gone back in time")
-	_, err := origin.Salvage(t.Context(), c.Configs[0].Storage, c.Authority.Bundle)
+	_, err := origin.Refounding{Storage: c.Configs[0].Storage, Bundle: c.Authority.Bundle, TakeBucket: true}.Salvage(t.Context())
 	require.NoError(t, err)
 	c.StartAll()
 	requirePlays(t, c, "film", objects)

@@ -105,8 +105,10 @@ func TestASalvageOfACopyLeavesAWorkingClusterItsBucket(t *testing.T) {
 	c.Stop(0)
 	copied := origin.Storage{Dir: copyOf(t, c, 0), S3: bucket.Door(t).Config}
 	c.StartAll()
-	_, err := origin.Salvage(t.Context(), copied, c.Authority.Bundle)
-	require.ErrorContains(t, err, "still at work")
+	for _, take := range []bool{false, true} {
+		_, err := origin.Refounding{Storage: copied, Bundle: c.Authority.Bundle, TakeBucket: take}.Salvage(t.Context())
+		require.ErrorContains(t, err, "still at work")
+	}
 	c.Stop(0)
 	c.StartAll()
 	requirePlays(t, c, "film", objects)

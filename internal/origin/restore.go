@@ -81,13 +81,16 @@ func (r Refounding) Restore(ctx context.Context, from, snapshotName string) (uin
 		return 0, fmt.Errorf("this machine's clock is %v behind the time of %s, and the new era is taken from it. Set the clock, or if it is right, touch that file",
 			behind.Round(time.Second), filepath.Join(from, chosen.Name))
 	}
-	era := r.eraAfter(chosen.LastEra)
 	stores, err := r.open(ctx)
 	if err != nil {
 		return 0, err
 	}
 	defer stores.Close()
 	err = r.mayRestore(ctx, stores)
+	if err != nil {
+		return 0, err
+	}
+	era, err := r.eraAfter(ctx, stores, chosen.LastEra)
 	if err != nil {
 		return 0, err
 	}
@@ -216,12 +219,15 @@ func (r Refounding) succeed(ctx context.Context, stores *stores, records *catalo
 	if err != nil {
 		return next, err
 	}
-	err = r.maySucceed(ctx, stores, identity)
+	err = r.maySucceed(ctx, stores, identity, next.snapshot)
 	if err != nil {
 		return next, err
 	}
 	r.tell("unused enrolment tokens are void, since they may have been used without this metadata: issue new ones")
-	next.era = r.eraAfter(next.snapshot.Era)
+	next.era, err = r.eraAfter(ctx, stores, next.snapshot.Era)
+	if err != nil {
+		return next, err
+	}
 	next.identity, err = r.takeBucket(ctx, stores)
 	return next, err
 }
@@ -240,17 +246,19 @@ func (r Refounding) checkStaged(salvaged originapi.Snapshot) error {
 	return nil
 }
 
-// eraAfter goes by the clock too, since a copy of the same metadata may have been restored on another machine.
-func (r Refounding) eraAfter(last uint32) uint32 {
+// eraAfter begins an era. A copy of the same metadata may have been restored on another machine, so it also goes by
+// the clock, and by the notes that such a restore has left beside the keys and in the bucket.
+func (r Refounding) eraAfter(ctx context.Context, stores *stores, last uint32) (uint32, error) {
 	era := max(last+1, r.LastEra.Read()+1, uint32(max(time.Since(eraEpoch), 0)/time.Second))
-	if r.LastEra == "" {
-		return era
+	era, err := stores.beginEra(ctx, era)
+	if err != nil || r.LastEra == "" {
+		return era, err
 	}
-	err := r.LastEra.Write(era)
+	err = r.LastEra.Write(era)
 	if err != nil {
 		r.tell(fmt.Sprintf("can't note the new era beside the keys: %v", err))
 	}
-	return era
+	return era, nil
 }
 
 func (r Refounding) stage(snapshot originapi.Snapshot, era uint32, identity string) error {

@@ -97,7 +97,7 @@ func TestALateDeleteFromBeforeASalvageMissesAChunkThatWasPublishedAgain(t *testi
 	key := <-late
 	c.Stop(0)
 	doors[0].Hook(func(*http.Request) int { return 0 })
-	_, err := origin.Salvage(t.Context(), c.Configs[0].Storage, c.Authority.Bundle)
+	_, err := origin.Refounding{Storage: c.Configs[0].Storage, Bundle: c.Authority.Bundle, TakeBucket: true}.Salvage(t.Context())
 	require.NoError(t, err)
 	c.StartAll()
 	c.Await(func() error { return publishMissing(t.Context(), c, "film", objects) })

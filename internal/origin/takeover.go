@@ -12,8 +12,13 @@ import (
 	"slices"
 	"strings"
 
+	"github.com/dustin/go-humanize/english"
+
+	"velmora.example/roadside.git/internal/blob"
 	"velmora.example/roadside.git/internal/durable"
+	"velmora.example/roadside.git/internal/originapi"
 	"velmora.example/roadside.git/internal/pause"
+	"velmora.example/roadside.git/internal/title"
 )
 
 const (
@@ -64,19 +69,64 @@ func (r Refounding) mayRestore(ctx context.Context, stores *stores) error {
 	return r.checkAttempted(owner)
 }
 
-// maySucceed returns nil if a salvage of the cluster with an identity may take the bucket.
-func (r Refounding) maySucceed(ctx context.Context, stores *stores, identity string) error {
-	if stores.bucket() == nil || r.TakeBucket {
-		return nil
-	}
-	owner, err := stores.bucket().Note(ctx, noteOwner)
-	if err != nil || owner == "" {
+// maySucceed returns nil if a salvage of the cluster with an identity may take the bucket. Nothing shows whether a
+// cluster that doesn't answer is gone or only stopped. So unless the operator has said which, the salvage must cost no title.
+func (r Refounding) maySucceed(ctx context.Context, stores *stores, identity string, snapshot originapi.Snapshot) error {
+	used, err := stores.bucketInUse(ctx)
+	if err != nil || !used {
 		return err
 	}
-	if owner != identity {
-		return r.checkAttempted(owner)
+	owner, err := stores.bucket().Note(ctx, noteOwner)
+	if err != nil {
+		return err
 	}
-	return r.checkIdle(ctx, stores)
+	own := owner != "" && owner == identity
+	if own {
+		err = r.checkIdle(ctx, stores)
+	}
+	switch {
+	case err != nil || r.TakeBucket:
+		return err
+	case own:
+		return r.checkNamed(ctx, stores, snapshot)
+	case owner == "":
+		return fmt.Errorf("the bucket %s is of an earlier release, whose nodes can't be asked whether they are still at work. "+
+			"If every one is stopped, and none has later metadata than this, add --take-bucket", r.S3.URL)
+	}
+	return r.checkAttempted(owner)
+}
+
+// checkNamed returns nil if a snapshot names every object among the bucket's titles. A purge would delete any other.
+func (r Refounding) checkNamed(ctx context.Context, stores *stores, snapshot originapi.Snapshot) error {
+	unnamed := map[title.Hash]bool{}
+	for hash, err := range stores.titles.List(ctx) {
+		if err != nil {
+			return err
+		}
+		unnamed[hash] = true
+	}
+	for _, digest := range snapshot.Manifests {
+		delete(unnamed, digest)
+		encoded, err := blob.ReadAll(stores.titles.Open(ctx, digest))
+		if blob.Lost(err) {
+			continue
+		} else if err != nil {
+			return err
+		}
+		manifest, err := title.Decode(encoded)
+		if err != nil {
+			return err
+		}
+		for _, c := range chunksOf(manifest.Tracks) {
+			delete(unnamed, c.Hash)
+		}
+	}
+	if len(unnamed) == 0 {
+		return nil
+	}
+	return fmt.Errorf("the bucket %s has %s that this metadata doesn't name: later titles, or what an unfinished publish or purge has left. "+
+		"If the cluster is only stopped, start it. If no later metadata is left, add --take-bucket, and the next purge deletes them",
+		r.S3.URL, english.Plural(len(unnamed), "object", ""))
 }
 
 func (r Refounding) checkAttempted(owner string) error {

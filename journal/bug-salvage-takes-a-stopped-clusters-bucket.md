@@ -1,0 +1,25 @@
+# A salvage of an old copy took the bucket of a cluster that was only stopped
+
+Found by a model that read the check for a working cluster.
+
+## How it showed
+
+A node's folder was copied, a title was published, and the cluster was stopped. A salvage of the copy passed. That locks the whole cluster out of its bucket, and the salvaged one's next purge deletes the later title. A bucket of an earlier release was taken with no check at all.
+
+## Cause
+
+The check asked the cluster whether it was at work. One that is stopped, has no majority, or is of an earlier release gives no answer, just as one that is lost.
+
+## Fix
+
+Silence proves nothing, so `salvage` also asks what it would cost. It refuses a bucket that has an object among the titles which its metadata doesn't name, and one of an earlier release, unless it has `--take-bucket`. A cluster that answers is now refused with that flag too.
+
+The note of the catalogue's changes would have been quicker than a listing, but it lags by up to 2 s, and so misses a title that was published just before the stop.
+
+## Test
+
+`TestASalvageOfAnOlderCopyLeavesAStoppedClusterItsLaterTitles`, `TestASalvageTakesAnEarlierReleasesBucketOnlyIfToldTo` and `TestASalvageOfACopyLeavesAWorkingClusterItsBucket` in internal/origin.
+
+## Cost
+
+A salvage lists the bucket's titles and reads their manifests. What an unfinished publish or purge has left needs the flag as well, as does a salvage of an etcd snapshot that lacks titles. Two tests of such salvages were given the flag.
