@@ -15,9 +15,7 @@ Such a tablet takes only a whole list, and asks once. The access point gave its 
 
 The access point asks the origin at once, and holds the tablet's request for up to 2.5 s. It asks again whenever changes come while it still wants the whole list.
 
-## Tried and left
-
-An access point that was cut off after it heard still has only the older whole list, since it can't sign one. Sending a whole notice with each change would close that. It was not built: after a restore that can be a megabyte to 12,000 access points for each enrolment.
+That left [one that is cut off after it has heard](bug-cut-off-site-gives-an-old-list.md).
 
 ## Test
 

@@ -170,3 +170,40 @@ func TestALoneNodeAcknowledgesNoRevocationThatItCanNeitherSaveNorNote(t *testing
 	}
 	require.ErrorContains(t, revoke("stolen"), "a start on a full disk would not know")
 }
+
+// A tablet of release 1d9dda6 takes only a whole notice, which only the origin can sign.
+func TestACutOffSiteGivesAnOldTabletAWholeListWithEveryChange(t *testing.T) {
+	t.Parallel()
+	var host atomic.Pointer[origin.Host]
+	c := origintest.Start(t, 1, func(_ context.Context, mounted *origin.Host) (func(context.Context) error, error) {
+		host.Store(mounted)
+		return func(context.Context) error { return nil }, nil
+	})
+	ctx, path := t.Context(), filepath.Join(t.TempDir(), "revocations")
+	cutOff, giveUp := context.WithCancel(ctx)
+	giveUp()
+	site := revocation.New(path, c.Authority.Bundle, new(trust.Revocations))
+	require.NoError(t, site.Take(host.Load().RevocationsAfter(site.Wants())))
+	hear := func() {
+		changes := host.Load().RevocationsAfter(site.Wants())
+		require.False(t, changes.Whole())
+		require.NoError(t, site.Take(changes))
+		want := host.Load().RevocationsAfter(trust.ListVersion{}).Notice
+		require.Equal(t, want, site.WholeNotice(cutOff))
+		site = revocation.New(path, c.Authority.Bundle, new(trust.Revocations))
+		require.NoError(t, site.Load())
+		require.Equal(t, want, site.WholeNotice(cutOff), "after a restart")
+	}
+	for _, subject := range []originapi.Subject{{Role: trust.RoleAP, Name: "stolen"}, {Role: trust.RoleTablet, Name: "lost"}, {Role: trust.RoleAP, Name: "next"}} {
+		require.NoError(t, c.Operator.Revoke(ctx, subject))
+		hear()
+	}
+	tokens, err := c.Operator.Tokens(ctx, trust.RoleAP, []string{"stolen"})
+	require.NoError(t, err)
+	replacement, err := c.Operator.Enrol(ctx, c.Authority.Bundle.Public(), tokens[0])
+	require.NoError(t, err)
+	hear()
+	given, err := c.Authority.Bundle.OpenNotice(site.WholeNotice(cutOff))
+	require.NoError(t, err)
+	require.Equal(t, map[string]string{"ap/stolen": replacement.Serial, "ap/next": ""}, given.Only)
+}

@@ -60,6 +60,8 @@ type Ledger struct {
 	// told has the parts that are in force, and toldNotice their version. No others are passed on.
 	told       []*part
 	toldNotice trust.ListVersion
+	// rebuilt gives the whole notice that the parts add up to, if the origin has signed it, and toldRebuilt does so for told.
+	rebuilt, toldRebuilt func() (trust.Signed, error)
 	// enforced is closed and replaced when told is.
 	enforced chan struct{}
 	unsaved  unsaved
@@ -221,6 +223,7 @@ func (l *Ledger) enforce() {
 	}
 	l.waiting, l.waitingWhole = nil, false
 	l.told, l.toldNotice = l.parts, l.notice
+	l.toldRebuilt = l.rebuilt
 	close(l.enforced)
 	l.enforced = make(chan struct{})
 }
@@ -248,6 +251,7 @@ func (l *Ledger) begin(p *part) {
 	l.parts, l.entries = nil, make(map[string]entry, len(p.list.Only))
 	l.signer, l.signedAt, l.notice = p.signer, p.signedAt, p.notice
 	l.wantsWhole, l.waitingWhole = false, true
+	l.rebuilt = nil
 	l.extend(p)
 	if len(l.undone) > 0 {
 		signal(l.restored)
@@ -266,7 +270,7 @@ func (l *Ledger) extend(p *part) {
 	l.parts = append(l.parts, p)
 	l.signer, l.signedAt = min(l.signer, p.signer), max(l.signedAt, p.signedAt)
 	if l.notice.Less(p.notice) {
-		l.notice = p.notice
+		l.notice, l.rebuilt = p.notice, rebuilder(l.bundle, l.parts)
 	}
 	for subject := range p.list.Only {
 		e := p.entry(subject)

@@ -2,6 +2,7 @@ package revocation
 
 import (
 	"context"
+	"sync"
 
 	"velmora.example/roadside.git/internal/trust"
 )
@@ -25,9 +26,18 @@ func (l *Ledger) Notices(has trust.ListVersion) (notices []trust.Signed) {
 	return notices
 }
 
-// WholeNotice gives one notice that has all, for a tablet that takes no changes. If there have been any since the last,
-// the ledger wants a newer one, and waits for it until ctx ends.
+// WholeNotice gives one notice that has all, for a tablet that takes no changes. If the latest of those came with no signature
+// for one, as from an earlier release, the ledger wants the whole list, and waits for it until ctx ends.
 func (l *Ledger) WholeNotice(ctx context.Context) trust.Signed {
+	l.mu.Lock()
+	rebuilt := l.toldRebuilt
+	l.mu.Unlock()
+	if rebuilt != nil {
+		notice, err := rebuilt()
+		if err == nil {
+			return notice
+		}
+	}
 	for {
 		notice, newer := l.lastWholeNotice()
 		if newer == nil {
@@ -39,6 +49,22 @@ func (l *Ledger) WholeNotice(ctx context.Context) trust.Signed {
 			return notice
 		}
 	}
+}
+
+// rebuilder gives a function that adds up some parts, the last of which has a notice. It does so once, and only if it is called.
+func rebuilder(bundle *trust.Bundle, parts []*part) func() (trust.Signed, error) {
+	return sync.OnceValues(func() (trust.Signed, error) {
+		last := parts[len(parts)-1]
+		list := trust.RevocationList{Version: last.notice, Only: map[string]string{}, Since: map[string]trust.ListVersion{}}
+		for _, p := range parts {
+			for subject, serial := range p.list.Only {
+				if trust.HasRole(subject, trust.RoleAP) {
+					list.Only[subject], list.Since[subject] = serial, p.list.Since[subject]
+				}
+			}
+		}
+		return bundle.WholeNotice(list, last.signedAt, last.list.WholeSignature)
+	})
 }
 
 // lastWholeNotice also gives, if that lacks something, a channel that is closed when there may be a newer one.

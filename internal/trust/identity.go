@@ -54,6 +54,11 @@ type Identity struct {
 // Subject gives the role and name as one string, such as "ap/north-12".
 func (id Identity) Subject() string { return string(id.Role) + "/" + id.Name }
 
+// HasRole reports whether a Subject is of a role.
+func HasRole(subject string, role Role) bool {
+	return strings.HasPrefix(subject, Identity{Role: role}.Subject())
+}
+
 // Subjects gives the Subject of each name in a role.
 func Subjects(role Role, names ...string) (subjects []string) {
 	for _, name := range names {

@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"slices"
 	"sort"
-	"strings"
 	"sync"
 
 	"velmora.example/roadside.git/internal/trust"
@@ -56,6 +55,8 @@ type publisher struct {
 	all, ofAPs endings
 	// signed has the answers so far, by the version that they follow. A fleet has only a few.
 	signed map[trust.ListVersion]func() *trust.RevocationList
+	// wholeNotice signs all of ofAPs, once.
+	wholeNotice func() trust.Signed
 }
 
 // add needs the lock. It passes over changes that it has had, as come when the mirror is read anew.
@@ -67,14 +68,10 @@ func (p *publisher) add(changes []ending) {
 			continue
 		}
 		p.all, p.signed = append(p.all, change), nil
-		if hasRole(change.subject, trust.RoleAP) {
-			p.ofAPs = append(p.ofAPs, change)
+		if trust.HasRole(change.subject, trust.RoleAP) {
+			p.ofAPs, p.wholeNotice = append(p.ofAPs, change), nil
 		}
 	}
-}
-
-func hasRole(subject string, role trust.Role) bool {
-	return strings.HasPrefix(subject, trust.Identity{Role: role}.Subject())
 }
 
 // after needs the lock, and the function that it gives does not.
@@ -88,12 +85,19 @@ func (p *publisher) after(authority *trust.Authority, era uint32, has trust.List
 	if p.signed == nil || len(p.signed) > mostSigned {
 		p.signed = map[trust.ListVersion]func() *trust.RevocationList{}
 	}
+	all, ofAPs := p.all, p.ofAPs
+	if p.wholeNotice == nil {
+		p.wholeNotice = sync.OnceValue(func() trust.Signed { return authority.Notice(ofAPs.list(era, trust.ListVersion{})) })
+	}
 	if p.signed[has] == nil {
-		all, ofAPs := p.all, p.ofAPs
+		wholeNotice := p.wholeNotice
 		p.signed[has] = sync.OnceValue(func() *trust.RevocationList {
 			list, public := all.list(era, has), ofAPs.list(era, has)
-			if public.Whole() || len(public.Only) > 0 {
-				list.Notice = authority.Notice(public)
+			switch {
+			case public.Whole():
+				list.Notice = wholeNotice()
+			case len(public.Only) > 0:
+				list.Notice, list.WholeSignature = authority.Notice(public), wholeNotice().Signature
 			}
 			return authority.Seal(list)
 		})
@@ -129,7 +133,7 @@ func (c *Catalogue) takeEndings(authority *trust.Authority) (changes []ending) {
 // prunable reports whether a subject's entry may ever leave the list. Only tablets are numerous enough to need
 // it, and a rotation renews a credential in the keys' folder even if it is revoked.
 func prunable(authority *trust.Authority, subject string) bool {
-	return hasRole(subject, trust.RoleTablet) && !inFolder(authority, subject)
+	return trust.HasRole(subject, trust.RoleTablet) && !inFolder(authority, subject)
 }
 
 // spent reports whether access points refuse a subject's ended credentials without being told. The origin
