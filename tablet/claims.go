@@ -3,7 +3,6 @@ package tablet
 import (
 	"context"
 	"log/slog"
-	"os"
 	"time"
 
 	"velmora.example/roadside.git/internal/pause"
@@ -23,13 +22,13 @@ const (
 
 // claimViewing sends the meters' claims, until the tablet stops.
 func (t *Tablet) claimViewing() {
-	defer t.saveMeter()
+	defer func() { _ = t.saveMeter() }() // The spool has all the time already.
 	var due, notBefore time.Time
 	for pause.For(t.life, claimStep) {
 		t.mu.Lock()
 		ended := len(t.claimant.meter.Open) > 0 && len(t.streams) == 0
 		t.mu.Unlock()
-		t.saveMeter() // A save may have failed.
+		_ = t.saveMeter() // The next step tries again.
 		if !ended && time.Now().Before(due) || time.Now().Before(notBefore) {
 			continue
 		}
@@ -67,7 +66,7 @@ func (t *Tablet) sendClaims() (sent bool, err error) {
 	return true, t.claim(&c.meter)
 }
 
-// claim needs no save first. After a restart the same number may be given to less time, but never to more.
+// claim needs no save first. If a restart ends the statement at another reading, the origin takes the overlap once.
 func (t *Tablet) claim(meter *viewing.Meter) error {
 	t.mu.Lock()
 	meter.Close()
@@ -84,11 +83,11 @@ func (t *Tablet) claim(meter *viewing.Meter) error {
 // retire deletes an earlier run's meter that is settled, and lets the origin forget it.
 func (t *Tablet) retire(name string) {
 	meter := t.claimant.earlier[name]
-	if !t.saveMeter() || os.Remove(t.inSpool(name)) != nil { // This run's file must have the passages first.
+	if t.saveMeter() != nil || t.removeMeter(name) != nil { // This run's file must have the passages first.
 		return
 	}
 	delete(t.claimant.earlier, name)
-	if meter.Last > 0 {
+	if meter.HasClosed() {
 		_, _ = t.sendClaim(&meter.Claim) // Otherwise the origin only remembers it for longer.
 	}
 }

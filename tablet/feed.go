@@ -103,13 +103,16 @@ func (f *feed) serve(ctx context.Context, index int32, playerChooses bool) ([]by
 	return f.play(ctx, index, f.paceFor(playerChooses))
 }
 
-// play waits for a verified chunk, and counts it.
+// play waits for a verified chunk, and counts it. One that can't be counted is not given.
 func (f *feed) play(ctx context.Context, index int32, p pace) ([]byte, fetch.Part, error) {
 	b, part, err := f.take(ctx, index, p)
-	if err == nil {
-		f.view.tablet.saveMeter()
+	if err == nil && !p.counted {
+		err = f.countGiven(part)
 	}
-	return b, part, err
+	if err != nil {
+		return nil, part, err
+	}
+	return b, part, nil
 }
 
 func (f *feed) take(ctx context.Context, index int32, p pace) ([]byte, fetch.Part, error) {
@@ -238,9 +241,6 @@ func (f *feed) choose(r *request) (part fetch.Part, retry float64, ok bool) {
 func (f *feed) hand(r *request, part fetch.Part, b []byte) {
 	t := f.view.tablet
 	f.notePlayed(r)
-	if !r.counted {
-		f.countGiven(part)
-	}
 	f.handed[part.Index] = part.Rung
 	delete(f.timedOut, part.Index)
 	f.closeGap(part.Index)

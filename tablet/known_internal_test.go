@@ -1,12 +1,9 @@
 package tablet
 
 import (
-	"errors"
 	"io"
 	"net/http"
-	"os"
 	"os/exec"
-	"path/filepath"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -14,7 +11,6 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"velmora.example/roadside.git/internal/known"
-	"velmora.example/roadside.git/internal/viewing"
 )
 
 // trickle sends a byte at a time, too few for a manifest, until it is let go.
@@ -45,24 +41,6 @@ func TestKnownIssueASlowManifestOpensOnlyOnARetry(t *testing.T) {
 	letGo.Store(true)
 	require.Equal(t, http.StatusOK, open())
 	known.Bug(t, first == http.StatusOK, "a title whose manifest is still coming gets a %d", first)
-}
-
-func TestKnownIssueADamagedMeterLosesItsViewing(t *testing.T) {
-	w := newWorld(t)
-	w.film(2, 4)
-	spool := t.TempDir()
-	r := w.rider(withSpool(spool)).goTo(w.ap(&fakeAP{claim: func(*http.Request, viewing.Claim) (viewing.Receipt, error) {
-		return viewing.Receipt{}, errors.New("the origin is away")
-	}}))
-	require.True(t, r.give(r.limit(), r.beginFilm(), 0))
-	r.halt()
-	meters, err := filepath.Glob(filepath.Join(spool, "*"+meterSuffix))
-	require.NoError(t, err)
-	require.Len(t, meters, 1)
-	require.InDelta(t, 4, w.paidFor(spool), 0.01)
-	require.NoError(t, os.Truncate(meters[0], 10))
-	paid := w.paidFor(spool)
-	known.Bug(t, paid > 0, "of 4 s, %v are paid for", paid)
 }
 
 func TestKnownIssueFFmpegTakesAPurgedFilmForWhole(t *testing.T) {

@@ -7,6 +7,7 @@ import (
 	"io/fs"
 	"log/slog"
 	"math/rand/v2"
+	"os"
 	"slices"
 	"sync"
 	"time"
@@ -18,11 +19,13 @@ import (
 // Each run of the tablet has a meter and a file of its own, so tablets that are made from one disk share none.
 const (
 	meterSuffix = ".meter"
+	// A meter is kept twice, since nothing else has its time. twinSuffix follows the name of the first file.
+	twinSuffix = ".twin"
 	// viewingFile has the one meter of an earlier release.
 	viewingFile = "viewing"
 )
 
-// savedMeter has the keys of viewing.Meter, and three more.
+// savedMeter has the keys of viewing.Meter, and four more.
 type savedMeter struct {
 	viewing.Meter
 	// Run counts the starts with this spool. The highest has the passages that hold.
@@ -31,13 +34,17 @@ type savedMeter struct {
 	Passages map[string]viewing.Passage `cbor:"5,keyasint"`
 	// Unread names the meters' files that this run could not read. Its passages allow for those.
 	Unread []string `cbor:"6,keyasint,omitempty"`
+	// Ended are the IDs of the views whose players have reported after their end, oldest first.
+	Ended []string `cbor:"7,keyasint,omitempty"`
 }
 
 // claimant counts viewing time by title. The tablet's lock guards all but saving, which is taken before that.
+// A passage changes only under both.
 type claimant struct {
 	meter    viewing.Meter
 	run      uint64
 	unread   []string
+	ended    []string
 	passages map[string]*viewing.Passage
 	// earlier has the meters of earlier runs, by their files. Only claimViewing uses it.
 	earlier map[string]*viewing.Meter
@@ -46,32 +53,17 @@ type claimant struct {
 	saving  sync.Mutex
 }
 
-func (c *claimant) add(title string, seconds float64) {
-	c.meter.Add(entryNow(title, seconds))
-	c.changed = true
-}
-
-func entryNow(title string, seconds float64) viewing.Entry {
-	return viewing.Entry{Month: viewing.MonthOf(time.Now()), Title: title, Seconds: seconds}
-}
-
 // recallViewing leaves a file that it can't read, for the next start.
 func (t *Tablet) recallViewing() {
 	c := &t.claimant
-	c.meter.Claim.Meter = rand.Uint64()
+	c.meter = viewing.NewMeter(rand.Uint64())
 	c.passages, c.earlier = map[string]*viewing.Passage{}, map[string]*viewing.Meter{}
 	if t.cfg.Spool == "" {
 		return
 	}
-	names := []string{viewingFile}
-	files, _ := spooled(t.cfg.Spool, meterSuffix) // The spool has just been listed.
-	for _, file := range files {
-		names = append(names, file.stem+meterSuffix)
-	}
 	var latest savedMeter
-	for _, name := range names {
-		var saved savedMeter
-		err := t.load(name, &saved)
+	for _, name := range t.meterFiles() {
+		saved, err := t.loadMeter(name)
 		switch {
 		case errors.Is(err, fs.ErrNotExist):
 		case err != nil:
@@ -86,14 +78,57 @@ func (t *Tablet) recallViewing() {
 	}
 	c.run = latest.Run + 1 + uint64(len(c.unread)) // Each of those may be a later run's, and readable next time.
 	lost := slices.ContainsFunc(c.unread, func(name string) bool { return !slices.Contains(latest.Unread, name) })
+	c.ended = latest.Ended
+	ids := slices.Clone(c.ended)
 	for _, view := range t.names.views {
-		passage, known := latest.Passages[view.id]
+		ids = append(ids, view.id)
+	}
+	for _, id := range ids {
+		passage, known := latest.Passages[id]
 		passage.Unsure = passage.Unsure || lost
 		if known || lost {
-			c.passages[view.id] = &passage
+			c.passages[id] = &passage
 		}
 	}
 	c.changed = len(c.passages) > 0
+}
+
+// meterFiles names the first file of each meter that has either.
+func (t *Tablet) meterFiles() []string {
+	names := []string{viewingFile}
+	for _, suffix := range []string{meterSuffix, meterSuffix + twinSuffix} {
+		files, _ := spooled(t.cfg.Spool, suffix) // The spool has just been listed.
+		for _, file := range files {
+			names = append(names, file.stem+meterSuffix)
+		}
+	}
+	slices.Sort(names)
+	return slices.Compact(names)
+}
+
+// loadMeter may take either file. They differ only by a write that was not finished, and so by nothing that a player has had.
+func (t *Tablet) loadMeter(name string) (savedMeter, error) {
+	var first, twin savedMeter
+	err := t.load(name, &first)
+	if err == nil {
+		return first, nil
+	}
+	twinErr := t.load(name+twinSuffix, &twin)
+	if errors.Is(twinErr, fs.ErrNotExist) {
+		return twin, err
+	}
+	return twin, twinErr
+}
+
+// removeMeter deletes the twin first, since that may be the older.
+func (t *Tablet) removeMeter(name string) error {
+	for _, file := range []string{name + twinSuffix, name} {
+		err := os.Remove(t.inSpool(file))
+		if err != nil && !errors.Is(err, fs.ErrNotExist) {
+			return err
+		}
+	}
+	return nil
 }
 
 // bindPassage makes a view's passage outlast it in memory, and a restart.
@@ -110,73 +145,100 @@ func (t *Tablet) forgetPassage(id string) {
 	delete(t.claimant.passages, id)
 }
 
-// saveMeter returns once the spool has all that was counted before the call. If it can't have, the film goes on.
-func (t *Tablet) saveMeter() (saved bool) {
-	if t.cfg.Spool == "" {
-		return true
-	}
-	t.claimant.saving.Lock()
-	defer t.claimant.saving.Unlock()
+// endedPassage gives the passage of a view that has ended. The latest few outlast a restart, as those of other views do.
+func (t *Tablet) endedPassage(id string) *viewing.Passage {
 	t.mu.Lock()
-	file := t.claimant.takeChanges()
-	t.mu.Unlock()
-	return t.writeMeter(file)
+	defer t.mu.Unlock()
+	c := &t.claimant
+	if !slices.Contains(c.ended, id) {
+		c.ended = append(c.ended, id)
+	}
+	if len(c.ended) > rememberedViews {
+		delete(c.passages, c.ended[0])
+		c.ended = c.ended[1:]
+	}
+	c.passages[id] = cmp.Or(c.passages[id], new(viewing.Passage))
+	return c.passages[id]
 }
 
-// countShown counts a player's total only once the spool has it. Otherwise the time could be claimed now, and
-// again when the player reports it to the next run.
-func (t *Tablet) countShown(id string, v *View, p progress) (saved bool) {
+// saveMeter returns once the spool has the meter as it was before the call.
+func (t *Tablet) saveMeter() error {
 	c := &t.claimant
 	c.saving.Lock()
 	defer c.saving.Unlock()
 	t.mu.Lock()
-	passage := *v.passage
-	fresh := passage.Show(p.Shown)
-	c.changed = c.changed || fresh > 0 || v.passage.Unsure
-	file := c.takeChanges()
+	var file *savedMeter
+	if c.changed {
+		file = c.takeChanges()
+	}
 	t.mu.Unlock()
 	if file == nil {
-		return true
+		return nil
 	}
-	file.Passages[id] = passage
-	if fresh > 0 {
-		file.Add(entryNow(v.edition.Name, fresh))
-	}
-	if !t.writeMeter(file) {
-		return false
-	}
+	return t.writeMeter(file)
+}
+
+// count is the only place where viewing is counted. advance moves a passage on, and gives the seconds that are new.
+// They count only once the spool has them. Otherwise they could be claimed now, and again after a restart.
+func (t *Tablet) count(name string, of given, passage *viewing.Passage, advance func(*viewing.Passage) float64) error {
+	c := &t.claimant
+	c.saving.Lock()
+	defer c.saving.Unlock()
 	t.mu.Lock()
 	defer t.mu.Unlock()
-	stale := c.changed || c.meter.Last != file.Last
-	v.countWatched(v.passage.Show(p.Shown), v.showing(p.At))
-	c.changed = stale
-	return true
+	next := *passage
+	fresh := viewing.Entry{Month: viewing.MonthOf(time.Now()), Title: name, Seconds: advance(&next)}
+	if t.cfg.Spool != "" && (fresh.Seconds > 0 || passage.Unsure != next.Unsure) {
+		err := t.saveAhead(fresh, passage, next)
+		if err != nil {
+			return fmt.Errorf("the viewing time can't be saved: %w: %w", errSpool, err)
+		}
+	}
+	*passage = next
+	if fresh.Seconds > 0 {
+		c.meter.Add(fresh)
+		t.reporter.countWatched(fresh.Seconds, of)
+	}
+	return nil
+}
+
+// saveAhead saves the meter as it will be with one more entry. It needs both locks, and gives up the tablet's meanwhile.
+func (t *Tablet) saveAhead(fresh viewing.Entry, passage *viewing.Passage, next viewing.Passage) error {
+	c := &t.claimant
+	file := c.takeChanges()
+	for id, p := range c.passages {
+		if p == passage {
+			file.Passages[id] = next
+		}
+	}
+	if fresh.Seconds > 0 {
+		file.Add(fresh)
+	}
+	t.mu.Unlock()
+	defer t.mu.Lock()
+	return t.writeMeter(file)
 }
 
 // writeMeter needs the lock for saving.
-func (t *Tablet) writeMeter(file *savedMeter) (saved bool) {
-	c := &t.claimant
-	if file == nil || t.cfg.Spool == "" {
-		return true
-	}
+func (t *Tablet) writeMeter(file *savedMeter) error {
 	name := fmt.Sprintf("%016x%s", file.Claim.Meter, meterSuffix)
 	err := t.saveOverChunks(func() error { return t.save(name, file) })
+	if err == nil {
+		err = t.saveOverChunks(func() error { return t.save(name+twinSuffix, file) })
+	}
 	if err != nil {
 		slog.Debug("can't save the viewing time", "error", err)
 		t.mu.Lock()
 		defer t.mu.Unlock()
-		c.changed = true
+		t.claimant.changed = true
 	}
-	return err == nil
+	return err
 }
 
-// takeChanges gives what to save, or nil if the spool has it. It needs the tablet's lock.
+// takeChanges gives what to save. It needs the tablet's lock.
 func (c *claimant) takeChanges() *savedMeter {
-	if !c.changed {
-		return nil
-	}
 	c.changed = false
-	file := &savedMeter{Meter: *c.meter.Clone(), Run: c.run, Unread: c.unread, Passages: map[string]viewing.Passage{}}
+	file := &savedMeter{Meter: *c.meter.Clone(), Run: c.run, Unread: c.unread, Ended: slices.Clone(c.ended), Passages: map[string]viewing.Passage{}}
 	for id, passage := range c.passages {
 		file.Passages[id] = *passage
 	}

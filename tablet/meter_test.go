@@ -168,7 +168,9 @@ func TestADamagedMeterRepeatsNoReportedTime(t *testing.T) {
 		r.halt()
 		counted := r.reporter.total[experience.PlayedSeconds]
 		if damage {
-			require.NoError(t, os.WriteFile(r.inSpool(fmt.Sprintf("%016x%s", r.claimant.meter.Claim.Meter, meterSuffix)), []byte("damaged"), 0o600))
+			file := r.inSpool(fmt.Sprintf("%016x%s", r.claimant.meter.Claim.Meter, meterSuffix))
+			require.NoError(t, os.WriteFile(file, []byte("damaged"), 0o600))
+			require.NoError(t, os.WriteFile(file+twinSuffix, []byte("damaged"), 0o600))
 		}
 		r = w.rider(withSpool(spool))
 		return counted

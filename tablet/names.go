@@ -3,6 +3,7 @@ package tablet
 import (
 	"crypto/rand"
 	"log/slog"
+	"regexp"
 	"slices"
 	"sync"
 
@@ -17,6 +18,9 @@ const (
 	// request is using stays in memory only if it is among the latest few: more of them while it reads ahead.
 	idleViews, readingViews = 2, 8
 )
+
+// viewID matches the IDs that add draws.
+var viewID = regexp.MustCompile(`^[A-Z2-7]{26,64}$`)
 
 // names has the views that players know by their URLs. With a spool, they outlast a restart.
 // Its lock comes before the tablet's.

@@ -89,7 +89,7 @@ func (w *reply) serve(f *feed, index int32) ([]byte, fetch.Part, error) {
 	if isFFmpeg(w.request) {
 		b, part, err := w.outwait(f, index)
 		if err == nil {
-			w.noteCounted(f.view.tablet)
+			w.noteCounted()
 		}
 		return b, part, err
 	}

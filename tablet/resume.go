@@ -40,10 +40,10 @@ func (w *reply) wasCounted() bool {
 
 // noteCounted must come before a chunk's first byte. After a crash before it, the player is still at that chunk,
 // and the passage knows it.
-func (w *reply) noteCounted(t *Tablet) {
+func (w *reply) noteCounted() {
 	isNew := !w.wasCounted()
 	w.chunks++
-	if isNew && t.saveMeter() {
+	if isNew {
 		w.amend(countedHeader, strconv.Itoa(w.chunks))
 	}
 }

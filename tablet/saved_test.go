@@ -3,6 +3,7 @@ package tablet
 import (
 	"io/fs"
 	"net/http"
+	"strings"
 	"sync/atomic"
 	"syscall"
 	"testing"
@@ -63,7 +64,7 @@ func TestWhatCannotBeSavedIsNotUsed(t *testing.T) {
 	var mended atomic.Bool
 	r.locked(func() {
 		r.write = func(path string, b []byte, mode fs.FileMode) error {
-			if !mended.Load() {
+			if !mended.Load() && !strings.Contains(path, meterSuffix) { // Without its meter, a tablet plays nothing.
 				return syscall.EIO
 			}
 			return durable.WriteFile(path, b, mode)

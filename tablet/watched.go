@@ -1,11 +1,14 @@
 package tablet
 
 import (
+	"errors"
+	"fmt"
 	"net/http"
 	"slices"
 
 	"velmora.example/roadside.git/internal/experience"
 	"velmora.example/roadside.git/internal/fetch"
+	"velmora.example/roadside.git/internal/title"
 	"velmora.example/roadside.git/internal/viewing"
 	"velmora.example/roadside.git/internal/wire"
 )
@@ -27,33 +30,29 @@ type given struct {
 	byteRate float64
 }
 
-// countGiven takes in a chunk that the player is given.
-func (f *feed) countGiven(part fetch.Part) {
+// countGiven takes in a chunk that the player is about to be given. The caller doesn't hold the lock.
+func (f *feed) countGiven(part fetch.Part) error {
 	v, r := f.view, f.rungs[part.Rung]
 	playing := r.Chunks[part.Index].Duration().Seconds()
 	if !v.edition.viewed[r.Track] || playing == 0 {
-		return
+		return nil
 	}
 	start := f.starts[part.Index]
 	largest := r.largest.Chunks[min(int(part.Index), len(r.largest.Chunks)-1)]
 	chunk := given{viewing.Span{From: start.Seconds(), To: f.starts[part.Index+1].Seconds()}, r.number, float64(largest.Size) / playing}
-	if v.reports {
-		v.given = append(v.given[max(len(v.given)-mostGiven, 0):], chunk)
-		return
+	if !v.reports {
+		return v.tablet.count(v.edition.Name, chunk, v.passage, func(p *viewing.Passage) float64 { return p.Give(chunk.Span) })
 	}
-	v.countWatched(v.passage.Give(chunk.Span), chunk)
+	v.tablet.mu.Lock()
+	defer v.tablet.mu.Unlock()
+	v.given = append(v.given[max(len(v.given)-mostGiven, 0):], chunk)
+	return nil
 }
 
-// countWatched is the only place where viewing is counted.
-func (v *View) countWatched(seconds float64, of given) {
-	if seconds == 0 {
-		return
-	}
-	t := v.tablet
-	t.reporter.count(experience.PlayedSeconds, seconds)
-	t.reporter.count(experience.InRung(of.rung), seconds)
-	t.reporter.count(experience.WatchedBytes, seconds*of.byteRate)
-	t.claimant.add(v.edition.Name, seconds)
+func (r *reporter) countWatched(seconds float64, of given) {
+	r.count(experience.PlayedSeconds, seconds)
+	r.count(experience.InRung(of.rung), seconds)
+	r.count(experience.WatchedBytes, seconds*of.byteRate)
 }
 
 // progress is the body of PUT /views/ID, in seconds. To send one again changes nothing.
@@ -64,6 +63,27 @@ type progress struct {
 	At     float64 `json:"at"`
 	Ahead  float64 `json:"ahead"`
 	Paused bool    `json:"paused"`
+	// Title and Counted let the time count after the view has ended. Counted is the last Shown that the player knows was taken.
+	Title   string  `json:"title"`
+	Counted float64 `json:"counted"`
+}
+
+func (p *progress) check() error {
+	switch {
+	case min(p.Shown, p.At, p.Ahead) < 0 || max(p.Shown, p.At, p.Ahead) > viewing.MostSeconds:
+		return fmt.Errorf("a view's times are from 0 to %d seconds", viewing.MostSeconds)
+	case p.Counted < 0 || p.Counted > p.Shown:
+		return errors.New(`"counted" is from 0 to "shown"`)
+	case p.Title != "":
+		return title.CheckName(p.Title)
+	}
+	return nil
+}
+
+// advance gives the seconds that are new to a passage.
+func (p *progress) advance(passage *viewing.Passage) float64 {
+	passage.Shown = max(passage.Shown, p.Counted)
+	return passage.Show(p.Shown)
 }
 
 // putProgress answers once the time is in the spool.
@@ -73,20 +93,27 @@ func (t *Tablet) putProgress(_ http.ResponseWriter, r *http.Request) error {
 	if err != nil {
 		return err
 	}
-	view := t.names.find(r.PathValue("id"))
-	if view == nil {
-		return errViewEnded
+	err = p.check()
+	if err != nil {
+		return wire.Errorf(http.StatusBadRequest, "%v", err)
 	}
-	defer t.names.release(r.PathValue("id"))
+	id := r.PathValue("id")
+	view := t.names.find(id)
+	if view != nil {
+		defer t.names.release(id)
+	}
 	switch {
-	case !view.reports:
+	case view == nil && (p.Title == "" || !viewID.MatchString(id)):
+		return errViewEnded
+	case view == nil: // Its player goes on showing what it has in hand.
+		err = t.count(p.Title, given{}, t.endedPassage(id), p.advance)
+	case view.reports:
+		err = t.count(view.edition.Name, view.takeProgress(p), view.passage, p.advance)
+	default:
 		return wire.Errorf(http.StatusConflict, "this view was not begun with ?%s=1", reportsKey)
-	case min(p.Shown, p.At, p.Ahead) < 0 || max(p.Shown, p.At, p.Ahead) > viewing.MostSeconds:
-		return wire.Errorf(http.StatusBadRequest, "a view's times are from 0 to %d seconds", viewing.MostSeconds)
 	}
-	view.takeProgress(p)
-	if !t.countShown(r.PathValue("id"), view, p) || !t.saveMeter() {
-		return wire.Errorf(http.StatusServiceUnavailable, "the tablet can't save the viewing time")
+	if err != nil {
+		return wire.Errorf(http.StatusServiceUnavailable, "%v", err)
 	}
 	return nil
 }
@@ -102,7 +129,8 @@ func (v *View) showing(at float64) (showing given) {
 	return showing
 }
 
-func (v *View) takeProgress(p progress) {
+// takeProgress gives the chunk that is being shown.
+func (v *View) takeProgress(p progress) given {
 	t := v.tablet
 	t.mu.Lock()
 	defer t.mu.Unlock()
@@ -113,4 +141,5 @@ func (v *View) takeProgress(p progress) {
 		v.playhead.runsOut = t.now() + p.Ahead
 	}
 	v.playhead.paused = p.Paused
+	return v.showing(p.At)
 }

@@ -69,7 +69,7 @@ func NewLedger(saved Marks) *Ledger {
 
 func dayOf(at time.Time) int64 { return at.Unix() / (24 * 3600) }
 
-// Take counts the statements that are new, of a claim that has passed Check, as far as they could have been watched
+// Take counts what is new in a claim that has passed Check, as far as they could have been watched
 // by now. The rest are counted when they come again later. Sender names the credential that the claim came under.
 func (l *Ledger) Take(clock time.Time, sender string, c *Claim) (Receipt, error) {
 	now := clock
@@ -94,6 +94,7 @@ func (l *Ledger) Take(clock time.Time, sender string, c *Claim) (Receipt, error)
 		if s.Number <= l.counted[c.Meter].Number {
 			continue
 		}
+		s = s.after(l.counted[c.Meter].Number)
 		l.allowed.meet(clock, c.Meter, mark.idle(clock))
 		if !l.allowed.spend(clock, sender, c.Meter, s) {
 			break

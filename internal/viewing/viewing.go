@@ -1,14 +1,15 @@
 // Package viewing counts the time for which each title is watched, exactly once.
 //
 // A tablet's Meter closes numbered statements, and sends them until the origin answers that it
-// has saved them. The origin's Ledger takes each number once. So a message that is lost or repeated, or a
-// restart at either end, changes nothing.
+// has saved them. The origin's Ledger takes each moment of a meter once. So a message that is lost or repeated, a
+// restart at either end, or a copy of the meter, changes nothing.
 package viewing
 
 import (
 	"errors"
 	"fmt"
 	"maps"
+	"math"
 	"slices"
 	"time"
 
@@ -29,6 +30,11 @@ const (
 	mostUnsaved = 4
 	// mostEntries is more titles than a passenger tries between statements. The rest wait for the next.
 	mostEntries = 48
+
+	// firstReading is what a new meter reads. An earlier release's meter numbers its statements from 1, and never gets so far.
+	firstReading = 1 << 24
+	// tick is the seconds in one step of a reading.
+	tick = 0.001
 
 	monthLayout = "2006-01"
 )
@@ -55,10 +61,39 @@ type Entry struct {
 	Seconds float64 `cbor:"3,keyasint"`
 }
 
-// A Statement never changes once it has its Number, which counts from 1.
+// A Statement never changes once it has its Number, which is the meter's reading at the end of its last entry.
+// Copies of a meter may end their statements at different readings, so two can overlap.
 type Statement struct {
-	Number  uint64  `cbor:"1,keyasint"`
+	Number uint64 `cbor:"1,keyasint"`
+	// Entries are in the order in which they were watched.
 	Entries []Entry `cbor:"2,keyasint"`
+}
+
+// ticks gives how far entries move a reading.
+func ticks(entries []Entry) uint64 {
+	var seconds float64
+	for _, e := range entries {
+		seconds += e.Seconds
+	}
+	return max(uint64(math.Round(seconds/tick)), 1)
+}
+
+// after gives the part of the statement that comes after a lower number than its own.
+func (s Statement) after(number uint64) Statement {
+	length, unseen := ticks(s.Entries), s.Number-number
+	if number < firstReading || unseen >= length {
+		return s
+	}
+	rest, seen := Statement{Number: s.Number}, float64(length-unseen)*tick
+	for _, e := range s.Entries {
+		overlap := min(seen, e.Seconds)
+		seen -= overlap
+		e.Seconds -= overlap
+		if e.Seconds >= tick/2 {
+			rest.Entries = append(rest.Entries, e)
+		}
+	}
+	return rest
 }
 
 // A Claim has all of a meter's statements that the origin has not yet saved. One with none says that the meter has ended.
@@ -101,7 +136,7 @@ func (c *Claim) Check() error {
 }
 
 // A Meter is a tablet's end. Only the run that drew its number may Add to it: a saved one may have been copied.
-// All copies then Close the same statements, which the origin takes once.
+// A copy then has only the start of what that run counts, which the origin takes once.
 type Meter struct {
 	Claim Claim `cbor:"1,keyasint"`
 	// Last is the number of the last statement, and Open is what has been watched since.
@@ -109,9 +144,21 @@ type Meter struct {
 	Open []Entry `cbor:"3,keyasint"`
 }
 
-// Add counts time watched.
+// NewMeter takes a number that no other meter has.
+func NewMeter(number uint64) Meter { return Meter{Claim: Claim{Meter: number}, Last: firstReading} }
+
+// HasClosed reports a meter that has made a statement.
+func (m *Meter) HasClosed() bool { return m.Last != 0 && m.Last != firstReading }
+
+// Add counts time watched. It keeps the order for as many entries as a statement takes.
 func (m *Meter) Add(e Entry) {
-	at := slices.IndexFunc(m.Open, func(o Entry) bool { return o.Month == e.Month && o.Title == e.Title })
+	at := -1
+	for i, o := range m.Open {
+		mayGrow := i == len(m.Open)-1 || len(m.Open) >= mostEntries
+		if mayGrow && o.Month == e.Month && o.Title == e.Title {
+			at = i
+		}
+	}
 	if at < 0 {
 		e.Seconds = min(e.Seconds, MostSeconds)
 		m.Open = append(m.Open, e)
@@ -126,7 +173,11 @@ func (m *Meter) Close() {
 	if n == 0 || len(m.Claim.Statements) == mostUnsaved {
 		return
 	}
-	m.Last++
+	if m.Last < firstReading { // An earlier release's meter: its copies may be closed by that release.
+		m.Last++
+	} else {
+		m.Last += ticks(m.Open[:n])
+	}
 	m.Claim.Statements = append(m.Claim.Statements, Statement{m.Last, slices.Clone(m.Open[:n])})
 	m.Open = m.Open[n:]
 }

@@ -42,9 +42,10 @@ func (p *pair) saveLedger(fails bool) {
 }
 
 func TestTimeIsCountedOnceThroughLossesAndRestarts(t *testing.T) {
-	for seed := range uint64(50) {
+	for seed := range uint64(100) {
 		rng, watched := rand.New(rand.NewPCG(seed, 0)), Seconds{}
-		p := &pair{meter: &Meter{}, savedMeter: &Meter{}, ledger: NewLedger(nil)}
+		first := []Meter{{}, NewMeter(0)}[seed%2] // An earlier release's, and this one's.
+		p := &pair{meter: &first, savedMeter: first.Clone(), ledger: NewLedger(nil)}
 		for range 500 {
 			switch rng.IntN(7) {
 			case 0, 1:
@@ -69,6 +70,29 @@ func TestTimeIsCountedOnceThroughLossesAndRestarts(t *testing.T) {
 			p.saveLedger(false)
 		}
 		require.Equal(t, watched, p.savedSeconds, "seed %d", seed)
+	}
+}
+
+func TestCopiesOfARunningMeterChangeNoTitlesTime(t *testing.T) {
+	for seed := range uint64(100) {
+		rng, watched, meter := rand.New(rand.NewPCG(seed, 0)), Seconds{}, NewMeter(7)
+		p, copies := &pair{meter: &meter, ledger: NewLedger(nil)}, []*Meter{&meter}
+		for range 100 {
+			e := Entry{MonthOf(today), fmt.Sprint("film ", rng.IntN(3)), 5 * rng.Float64()}
+			watched[e.Title] += e.Seconds
+			meter.Add(e)
+			copies = append(copies, meter.Clone())
+			p.meter = []*Meter{&meter, copies[rng.IntN(len(copies))], meter.Clone(), meter.Clone()}[rng.IntN(4)]
+			p.meter.Settle(p.send(t))
+			p.saveLedger(false)
+		}
+		for _, p.meter = range copies {
+			for !p.meter.IsSettled() {
+				p.meter.Settle(p.send(t))
+				p.saveLedger(false)
+			}
+		}
+		require.InDeltaMapValues(t, watched, p.savedSeconds, 0.02, "seed %d", seed)
 	}
 }
 

@@ -29,16 +29,21 @@ export const getTitles = () => ask("titles", json);
 export const getBookmarks = () => askAfterChanges("bookmarks");
 export const getLanguages = () => askAfterChanges("languages");
 
-// Gives the address of a playlist that stays on one version of the title, and the view's own for putProgress.
+// Gives the address of a playlist that stays on one version of the title, and the view for putProgress.
 export const beginView = (name) =>
   ask(`titles/${encodeURIComponent(name)}/index.m3u8?reports=1`, ({ url }) => ({
     playlist: url,
-    view: url.slice(new URL(".", location).href.length).split("/", 2).join("/"),
+    view: { path: url.slice(new URL(".", location).href.length).split("/", 2).join("/"), title: name, counted: 0 },
   }));
 
 const bookmarkPath = (name) => `bookmarks/${encodeURIComponent(name)}`;
-export const putBookmark = (name, place) => post("PUT", bookmarkPath(name), place);
+export const putBookmark = (name, { ...place }) => post("PUT", bookmarkPath(name), () => place);
 export const deleteBookmark = (name) => post("DELETE", bookmarkPath(name));
 export const deleteBookmarks = () => post("DELETE", "bookmarks");
-export const putLanguages = (languages) => post("PUT", "languages", languages);
-export const putProgress = (view, progress) => post("PUT", view, progress);
+export const putLanguages = (languages) => post("PUT", "languages", () => languages);
+
+// With the title and what has been counted, the time counts even if the tablet has lost the view.
+export function putProgress(view, progress) {
+  const value = () => ({ ...progress, title: view.title, counted: view.counted });
+  return post("PUT", view.path, value, () => (view.counted = progress.shown));
+}

@@ -12,8 +12,10 @@ let timer;
 let missed = false;
 
 // Gives the status, or nothing if the tablet did not answer.
-const send = (path, change) =>
-  fetch(path, { ...change, keepalive: true, signal: AbortSignal.timeout(patience) }).then(({ status }) => status, () => {});
+function send(path, { method, value }) {
+  const request = { method, body: JSON.stringify(value()), keepalive: true, signal: AbortSignal.timeout(patience) };
+  return fetch(path, request).then(({ status }) => status, () => {});
+}
 
 async function sendAll() {
   // A tablet that has just come back also finds the tries that were given up, and may take one of those last.
@@ -23,6 +25,7 @@ async function sendAll() {
     const status = await send(path, change);
     missed = !status;
     if (missed) break;
+    if (status === 200) change.taken?.();
     if (!sendTwice && status !== 503 && waiting.get(path) === change) waiting.delete(path);
   }
   clearTimeout(timer);
@@ -38,9 +41,10 @@ export function flush() {
   return next;
 }
 
-export function post(method, path, value) {
+// value gives the body at each try, and taken is called once the tablet has it.
+export function post(method, path, value = () => {}, taken) {
   waiting.delete(path);
-  waiting.set(path, { method, body: JSON.stringify(value) });
+  waiting.set(path, { method, value, taken });
   return flush();
 }
 

@@ -199,7 +199,7 @@ export class Playback {
     if (!this.#stopwatch) return;
     const { currentTime: at, paused, buffered } = this.#video;
     const shown = this.#stopwatch.read();
-    const state = `${this.#view} ${shown} ${paused}`;
+    const state = `${this.#view.path} ${shown} ${paused}`;
     if (state === this.#reported) return;
     this.#reported = state;
     const range = [...Array(buffered.length).keys()].find((i) => buffered.start(i) <= at && at <= buffered.end(i));
