@@ -3,18 +3,15 @@
 package origin_test
 
 import (
-	"bytes"
 	"log/slog"
 	"net/http"
 	"os"
 	"path/filepath"
 	"slices"
-	"strings"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
-	"go.etcd.io/etcd/api/v3/mvccpb"
 	clientv3 "go.etcd.io/etcd/client/v3"
 
 	"velmora.example/roadside.git/internal/backup"
@@ -22,7 +19,6 @@ import (
 	"velmora.example/roadside.git/internal/known"
 	"velmora.example/roadside.git/internal/origin"
 	"velmora.example/roadside.git/internal/origin/origintest"
-	"velmora.example/roadside.git/internal/originapi"
 	"velmora.example/roadside.git/internal/title"
 	"velmora.example/roadside.git/internal/wire"
 )
@@ -90,27 +86,22 @@ func TestKnownIssueALostManifestHoldsUpPurges(t *testing.T) {
 	known.Bug(t, freed, "a purge frees nothing until another title's lost manifest is published again")
 }
 
+// Two changes overlap, so their keys are not in the order of their commits.
 func TestKnownIssueAnEarlierNodesAuditIDRepeatsEntries(t *testing.T) {
 	t.Parallel()
 	c, faulty, writes := withFaultyCatalogue(t)
+	awaitOperatorOnRecord(t, c)
 	publish(c, "film", 1)
 	writes.fault = func(commit func() (*clientv3.TxnResponse, error)) (*clientv3.TxnResponse, error) {
 		writes.fault = nil
 		publish(c, "second", 2)
+		publish(c, "third", 3)
 		return commit()
 	}
 	_, err := withdrawOnce(t.Context(), faulty)
 	require.NoError(t, err)
-	const prefix = "origin/audit/"
-	stored, err := writes.Get(t.Context(), prefix, clientv3.WithPrefix())
-	require.NoError(t, err)
-	at := slices.IndexFunc(stored.Kvs, func(record *mvccpb.KeyValue) bool { return bytes.Contains(record.Value, []byte("withdraw")) })
-	require.GreaterOrEqual(t, at, 0)
-	// A node of an earlier release ends its page with this entry, and gives the key as its ID.
-	lastID := strings.TrimPrefix(string(stored.Kvs[at].Key), prefix)
-
-	var further []originapi.Action
-	require.NoError(t, c.Operator.Call(t.Context(), wire.JSON, http.MethodGet, originapi.PathAudit+"?after="+lastID, nil, &further))
-	again := slices.ContainsFunc(further, func(a originapi.Action) bool { return a.What == "withdraw" })
-	known.Bug(t, !again, "a reader that has got to %s at an earlier node is given the withdrawal again", lastID)
+	reader := auditReader{t: t, c: c, etcd: writes}
+	reader.askEarlierNode()
+	reader.askUpgradedNode()
+	known.Bug(t, len(reader.got) == len(slices.Compact(slices.Sorted(slices.Values(reader.got)))), "a reader is given an entry twice: %q", reader.got)
 }

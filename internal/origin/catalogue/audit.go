@@ -19,7 +19,10 @@ import (
 //
 // An entry's ID is the era, the revision that committed it, and some random letters. So the IDs are in the order of
 // the commits, and a reader that has got to one has missed nothing. That revision is not known when the key is
-// chosen, so the key has an earlier one, and a mark that says so. A key without the mark is the ID.
+// chosen, so the key has the last one that its node had seen, and a mark that says so. A key without the mark is the ID.
+//
+// A node of an earlier release goes by the keys, and gives them as IDs. So a key sorts after the ID of each entry
+// that its node had seen, for which it has a dot, and before its own.
 const (
 	auditPrefix = root + "audit/"
 	unplaced    = "~"
@@ -33,7 +36,7 @@ func (c *Catalogue) stamped(actor Actor, action originapi.Action) originapi.Acti
 	now := c.now()
 	c.mu.RUnlock()
 	const randomLetters = 8 // They tell apart the actions that begin at one revision.
-	action.ID = fmt.Sprintf("%08x-%012x-%s%s", now.Era, now.Revision, rand.Text()[:randomLetters], unplaced)
+	action.ID = fmt.Sprintf("%08x-%012x.-%s%s", now.Era, now.Revision-1, rand.Text()[:randomLetters], unplaced)
 	action.Time, action.Who = time.Now().UTC(), actor.Who
 	action.From = actor.From
 	return action
@@ -160,11 +163,12 @@ func (c *Catalogue) Actions(ctx context.Context, archive Archive, after string, 
 	return actions, err
 }
 
-// wanted gives at most a page, which is never nil.
+// wanted gives at most a page, which is never nil. A reader that names an entry by its key has had it, though its ID is later.
 func wanted(actions []originapi.Action, after string, since time.Time) []originapi.Action {
 	page := []originapi.Action{}
 	for _, action := range actions {
-		if action.ID > after && !action.Time.Before(since) && len(page) < auditPage {
+		had := action.ID <= after || strings.HasSuffix(after, "-"+lettersOf(action.ID)+unplaced)
+		if !had && !action.Time.Before(since) && len(page) < auditPage {
 			page = append(page, action)
 		}
 	}
