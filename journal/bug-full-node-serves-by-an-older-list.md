@@ -4,7 +4,7 @@ Found by a model that read the code after [an earlier fix](bug-unsaved-revocatio
 
 ## How it showed
 
-One node of three was down or full at a revocation, or killed before it had saved it. With its disk full, it gave chunks and manifests to the revoked tablet.
+One node of three was down or full at a revocation, or killed before it had saved it. With its disk full, it gave chunks and manifests to the revoked tablet. That repeats on real processes.
 A lone node answered an enrolment before it had saved it. Killed then, and started on a full disk, it would have refused the new credential and served the ended one. With room it reads both from etcd, and nobody is shut out.
 A lone node with no file at all took that for a list with no entries.
 

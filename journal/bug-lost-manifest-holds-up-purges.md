@@ -1,0 +1,29 @@
+# A lost manifest holds up all purges
+
+A lead from an independent test of the origin, by a model, shown by the test below. It is open, and no fix was built.
+
+## How it showed
+
+One title's manifest was lost on every node. A purge of another title then freed nothing, until the first was published again or purged. The status names that title.
+
+## Cause
+
+A sweep deletes what no manifest names, and stops at one that it can't read.
+
+## Why it is open
+
+With what is stored today, no chunk can be freed safely. Titles share chunks by their hashes, and only the manifest says which are a title's. So for any stored chunk there is a lost manifest that
+fits all else that the node knows, and names it. And the title may still need it: a tablet that has the manifest plays on, and a pack may come back.
+
+| way | why not |
+| --- | --- |
+| Delete only what the purged manifests name | The lost title may be the same film under another name, or a later version of the purged one |
+| Sweep once every node is sure that it has no copy | Views in progress lose their chunks, and a manifest that is put back finds none |
+| Keep a Bloom filter of each version's chunks in etcd | Safe. But at a byte a chunk it adds about 9 MB to every city's metadata, and more with ladders. It leaves some purged chunks behind, and does nothing for titles that are already stored |
+| Keep a second list of each version's chunks on each node | Safe. But it is only one more copy of the manifest, with a full disk, a restore and a salvage to allow for, and the wait returns when both are lost |
+
+The wait costs only room, and one command ends it.
+
+## Test
+
+`TestKnownIssueALostManifestHoldsUpPurges` in internal/origin.
