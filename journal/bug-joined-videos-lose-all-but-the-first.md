@@ -20,4 +20,4 @@ A video is refused if its picture's clock goes back by over 2 s, in any containe
 
 ## Cost
 
-The heads of a file's top boxes or tags are read twice. A second part of under 2 s passes as a recorder's slip.
+The heads of a file's top boxes or tags are read twice. A second part of under 2 s passed as a recorder's slip, until [a later fix](bug-short-or-foreign-second-video-is-dropped.md).

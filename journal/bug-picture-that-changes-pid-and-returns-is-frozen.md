@@ -18,4 +18,4 @@ A stream all of whose packets stand alone, as slides do, counts as one run.
 
 ## Cost
 
-None in time. By the code, a move of under 1 s still passes, as does one during which both PIDs are on the air for a moment.
+None in time. A move of under 1 s, or with an overlap, passed until [a later fix](bug-brief-or-overlapping-move-of-pid.md).

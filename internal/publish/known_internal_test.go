@@ -26,20 +26,3 @@ func TestKnownIssueAnotherEncoderDoesNotMendALostChunk(t *testing.T) {
 	require.NoError(t, err)
 	knownissue.Bug(t, origin.chunks[lost] != nil, "the same video has become version %d, and the lost chunk is still missing", result.Version)
 }
-
-func TestKnownIssueAShortSecondPartIsDropped(t *testing.T) {
-	const part = testPicture + testSound + testCoding
-	f := packaged(t, part+"-t 4 a.mkv", part+"-t 1.5 b.mkv")
-	origin := newOrigin()
-	source := filepath.Join(files{"film.mkv": f["a.mkv"] + f["b.mkv"]}.write(t), "film.mkv")
-	_, err := Publisher{Origin: origin, Work: t.TempDir()}.Publish(t.Context(), Item{Name: "film", Source: source})
-	var seconds float64
-	if err != nil {
-		require.ErrorContains(t, err, "joined end to end")
-	} else {
-		for _, chunk := range origin.titles["film"].Tracks[0].Chunks {
-			seconds += chunk.Duration().Seconds()
-		}
-	}
-	knownissue.Bug(t, err != nil || seconds > 5, "%.1f s of 5.5 are published, and nothing is refused", seconds)
-}

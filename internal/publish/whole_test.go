@@ -99,14 +99,32 @@ func TestVideosThatAreJoinedEndToEndAreRefused(t *testing.T) {
 	t.Parallel()
 	for name, coding := range map[string]string{
 		"a.webm": "-c:v libvpx", "live.webm": "-c:v libvpx -live 1", "a.mkv": testCoding, "a.mp4": testCoding, "a.flv": testCoding, "a.wmv": "",
+		"a.ogv": "-c:v libtheora -c:a libvorbis",
 		"fragments.mp4": testCoding + "-movflags frag_keyframe+empty_moov",
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
 			part := packaged(t, testPicture+testSound+"-t 4 "+coding+" "+name)[name]
-			_, _, err := cutUp(t, name, part+part)
-			require.ErrorContains(t, err, "joined end to end")
+			short := packaged(t, testPicture+testSound+"-t 0.5 "+coding+" "+name)[name]
+			for _, joined := range []string{part + part, part + short} {
+				_, _, err := cutUp(t, name, joined)
+				require.ErrorContains(t, err, "joined end to end")
+			}
+			_, _, err := cutUp(t, name, short+part)
+			require.Error(t, err)
 		})
+	}
+}
+
+func TestVideosOfTwoFormatsThatAreJoinedAreRefused(t *testing.T) {
+	t.Parallel()
+	const part = testPicture + testSound + testCoding + "-t 2 "
+	f := packaged(t, part+"a.mp4", part+"a.mkv", part+"a.ts", part+"-movflags frag_keyframe+empty_moov fragments.mp4")
+	for _, names := range [][2]string{
+		{"a.mp4", "a.mkv"}, {"a.mkv", "a.mp4"}, {"a.mp4", "a.ts"}, {"a.ts", "a.mp4"}, {"fragments.mp4", "a.mp4"},
+	} {
+		_, _, err := cutUp(t, names[0], f[names[0]]+f[names[1]])
+		require.ErrorContains(t, err, "joined end to end", names)
 	}
 }
 

@@ -65,7 +65,7 @@ func convert(ctx context.Context, dir string, r recording, t timeline, advance f
 		arguments = append(arguments, words("-map 0:%d %s -c:s webvtt %s", s.Index, bare, subtitlesFile(s))...)
 	}
 	var j judge
-	decodeErr, encodeErr := job{program: "ffmpeg", arguments: arguments, log: j.hear}.into(ctx, dir, encode(r, t, advance))
+	decodeErr, encodeErr := job{program: "ffmpeg", arguments: arguments, log: j.hear, overruns: r.overruns}.into(ctx, dir, encode(r, t, advance))
 	for _, err := range []error{encodeErr, decodeErr} {
 		if err != nil && !Refused(err) {
 			return err

@@ -1,21 +1,44 @@
 package cut
 
 import (
+	"cmp"
 	"encoding/xml"
 	"errors"
 	"fmt"
 	"io/fs"
+	"math"
 	"os"
+	"regexp"
 	"slices"
+	"strings"
 
 	"golang.org/x/net/html/charset"
 )
 
 // dashManifest is what ffprobe doesn't tell of an MPD (ISO 23009-1).
 type dashManifest struct {
-	Periods []struct {
-		Segments []dashSegment `xml:"AdaptationSet>Representation>SegmentList>SegmentURL"`
+	Duration string `xml:"mediaPresentationDuration,attr"`
+	Periods  []struct {
+		Sets []struct {
+			Template        dashTemplate         `xml:"SegmentTemplate"`
+			Representations []dashRepresentation `xml:"Representation"`
+		} `xml:"AdaptationSet"`
 	} `xml:"Period"`
+}
+
+type dashRepresentation struct {
+	ID        string        `xml:"id,attr"`
+	Bandwidth string        `xml:"bandwidth,attr"`
+	Template  dashTemplate  `xml:"SegmentTemplate"`
+	Segments  []dashSegment `xml:"SegmentList>SegmentURL"`
+}
+
+// dashTemplate has a Duration if it numbers segments of one length, and doesn't list them.
+type dashTemplate struct {
+	Media     string `xml:"media,attr"`
+	Start     string `xml:"startNumber,attr"`
+	Duration  string `xml:"duration,attr"`
+	Timescale string `xml:"timescale,attr"`
 }
 
 type dashSegment struct {
@@ -23,10 +46,11 @@ type dashSegment struct {
 }
 
 // checkDASH refuses the packages that ffmpeg can't read whole. It passes any other text, since ffmpeg judges that.
-func checkDASH(path string) error {
+// It names the segments that ffmpeg will ask for although they lie beyond the end, and so need not be there.
+func checkDASH(path string) (beyond []string, err error) {
 	f, err := os.Open(path)
 	if err != nil {
-		return err
+		return nil, err
 	}
 	defer f.Close()
 	var manifest dashManifest
@@ -34,15 +58,53 @@ func checkDASH(path string) error {
 	decoder.CharsetReader = charset.NewReaderLabel
 	err = decoder.Decode(&manifest)
 	if _, failed := errors.AsType[*fs.PathError](err); failed {
-		return err
+		return nil, err
 	}
-	isRange := func(s dashSegment) bool { return s.Range != "" }
-	switch periods := manifest.Periods; {
-	case len(periods) > 1:
-		return fmt.Errorf("%s has several periods, and ffmpeg reads only one: publish the film as one video file", path)
-	case len(periods) == 1 && slices.ContainsFunc(periods[0].Segments, isRange):
-		return fmt.Errorf("%s has its segments as ranges of one file, which ffmpeg can't read from a disk: "+
-			"join its files with ffmpeg -i PICTURE -i SOUND -c copy film.mp4, and publish that", path)
+	if len(manifest.Periods) > 1 {
+		return nil, fmt.Errorf("%s has several periods, and ffmpeg reads only one: publish the film as one video file", path)
 	}
-	return nil
+	for _, period := range manifest.Periods {
+		for _, set := range period.Sets {
+			for _, r := range set.Representations {
+				if slices.ContainsFunc(r.Segments, func(s dashSegment) bool { return s.Range != "" }) {
+					return nil, fmt.Errorf("%s has its segments as ranges of one file, which ffmpeg can't read from a disk: "+
+						"join its files with ffmpeg -i PICTURE -i SOUND -c copy film.mp4, and publish that", path)
+				}
+				beyond = append(beyond, r.beyond(set.Template, manifest.seconds())...)
+			}
+		}
+	}
+	return beyond, nil
+}
+
+var (
+	isoDuration = regexp.MustCompile(`^P(?:0Y)?(?:0M)?(?:(\d+)D)?T(?:(\d+)H)?(?:(\d+)M)?(?:([\d.]+)S)?$`)
+	dashNumber  = regexp.MustCompile(`\$Number(%0\d\d?d)?\$`)
+)
+
+// seconds gives the film's length, or 0.
+func (m dashManifest) seconds() float64 {
+	parts := isoDuration.FindStringSubmatch(m.Duration)
+	if parts == nil {
+		return 0
+	}
+	return ((fraction(parts[1])*24+fraction(parts[2]))*60+fraction(parts[3]))*60 + fraction(parts[4])
+}
+
+// beyond names the segment after the last, if the segments are numbered and not listed. Its set's template fills in its own.
+func (r dashRepresentation) beyond(set dashTemplate, seconds float64) []string {
+	const rounding = 0.1 // ffmpeg writes a film's length in tenths of a second.
+	own := r.Template
+	each := fraction(cmp.Or(own.Duration, set.Duration) + "/" + cmp.Or(own.Timescale, set.Timescale, "1"))
+	name := strings.NewReplacer("$RepresentationID$", r.ID, "$Bandwidth$", r.Bandwidth).Replace(cmp.Or(own.Media, set.Media))
+	field := dashNumber.FindStringSubmatch(name)
+	if each <= 0 || seconds == 0 || field == nil {
+		return nil
+	}
+	var names []string
+	for _, length := range []float64{seconds - rounding, seconds + rounding} {
+		number := fraction(cmp.Or(own.Start, set.Start, "1")) + math.Ceil(length/each)
+		names = append(names, strings.ReplaceAll(name, field[0], fmt.Sprintf(cmp.Or(field[1], "%d"), int64(number))))
+	}
+	return names
 }

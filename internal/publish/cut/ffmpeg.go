@@ -26,6 +26,8 @@ type job struct {
 	log       func(level, message string)
 	// stdin and stdout, if set, are the ends of a pipe between two jobs.
 	stdin, stdout *os.File
+	// overruns is set if the input ends at a segment that isn't there, which is then no error.
+	overruns bool
 }
 
 var logLine = regexp.MustCompile(`^(?:\[[^\]]* @ [^\]]*\] )*\[(panic|fatal|error|warning|info|verbose|debug)\] (.*)`)
@@ -73,7 +75,7 @@ func (j job) runWatched(ctx context.Context, dir string, quiet *silence) error {
 		eachLine(stdout, quiet, j.output)
 	}()
 	var lastError string
-	var diskFull bool
+	var diskFull, hasOverrun bool
 	var readErr error
 	eachLine(stderr, quiet, func(line string) {
 		parts := logLine.FindStringSubmatch(line)
@@ -81,6 +83,10 @@ func (j job) runWatched(ctx context.Context, dir string, quiet *silence) error {
 			return
 		}
 		level, message := parts[1], parts[2]
+		hasOverrun = hasOverrun || j.overruns && strings.HasPrefix(message, "Failed to open fragment")
+		if hasOverrun && overrun.MatchString(message) {
+			return
+		}
 		if isError(level) {
 			lastError = message
 			readErr = cmp.Or(readErr, readError(message))

@@ -1,20 +1,24 @@
 package cut
 
 import (
-	"encoding/binary"
+	"bytes"
+	"errors"
 	"fmt"
 	"io"
-	"math"
 	"os"
 	"slices"
 )
 
 // Of videos that are joined end to end, ffmpeg gives the later ones on the first one's clock, or not at all.
-// Only in a broadcast's formats does it move their times on.
+// Only in a broadcast's formats does it move their times on. So each picture that it gives must have a time of its
+// own, and what it leaves unread must be no video.
 
-func joinedError(path string) error {
+func joinedError(r recording) error {
+	if r.format == "concat" {
+		return fmt.Errorf("the clock of %s goes back, and only a part would be published: copy each of its files with ffmpeg -c copy first", r.path)
+	}
 	return fmt.Errorf("%s is several videos joined end to end, or its clock goes back, and only one part would be published: "+
-		"publish the parts as an .ffconcat list", path)
+		"publish the parts as an .ffconcat list", r.path)
 }
 
 // clock follows the times at which a stream's packets are decoded, which ffmpeg holds still while they lie in the past.
@@ -22,7 +26,12 @@ type clock struct {
 	first, last float64
 	// moved counts the packets that are later than all before. held counts the others since, and longestHeld is its most.
 	moved, held, longestHeld int
+	// restarted is set once the clock has gone back by most of the way that it had come.
+	restarted bool
 }
+
+// jitter is how many packets in a row may be stamped too early with no break in the recording.
+const jitter = 2
 
 func (c *clock) add(at float64) {
 	if c.moved == 0 {
@@ -30,62 +39,64 @@ func (c *clock) add(at float64) {
 	} else if at <= c.last {
 		c.held++
 		c.longestHeld = max(c.longestHeld, c.held)
+		c.restarted = c.restarted || min(c.held, c.moved) > jitter && 2*c.held > c.moved
 		return
 	}
 	c.last, c.held = at, 0
 	c.moved++
 }
 
-// goesBack reports whether more is lost than a recorder's slip explains.
+// goesBack reports whether more is lost than a recorder's slip explains. A slip is a short step back within the
+// recording, which then goes on past where it was.
 func (c *clock) goesBack() bool {
 	step := (c.last - c.first) / float64(max(1, c.moved-1))
-	return float64(c.longestHeld)*step > lengthSlack
+	return c.restarted || c.held > jitter || float64(c.longestHeld)*step > lengthSlack
 }
 
-// checkOneHeader refuses a file with a second video that ffmpeg wouldn't read.
-func checkOneHeader(r recording) error {
-	joined, err := twice(func() (bool, error) { return hasSecondHeader(r) })
-	if err == nil && joined {
-		return joinedError(r.path)
+// checkTail refuses a file in which another video begins after the last packet that ffmpeg reads.
+func checkTail(r recording, airings map[int]airing) error {
+	var last int64
+	for _, a := range airings {
+		for _, p := range a.packets {
+			last = max(last, p.at)
+		}
 	}
-	return err
-}
-
-func hasSecondHeader(r recording) (bool, error) {
+	if last == 0 { // Its packets don't say where they are.
+		return nil
+	}
 	f, err := os.Open(r.path)
 	if err != nil {
-		return false, err
+		return err
 	}
 	defer f.Close()
-	whole := io.NewSectionReader(f, 0, math.MaxInt64)
-	switch r.format {
-	case "mov,mp4,m4a,3gp,3g2,mj2":
-		// Fragments may repeat their header, and an editor may leave an old one behind.
-		headers := boxes.find(whole, "moov")
-		isUnfragmented := func(moov *io.SectionReader) bool { return len(boxes.find(moov, "mvex")) == 0 }
-		return len(headers) > 1 && slices.ContainsFunc(headers, isUnfragmented) && len(boxes.find(whole, "ftyp")) > 1, nil
-	case "flv":
-		return len(flvTags.find(whole, "FLV")) > 1, nil
-	case "asf":
-		return len(asfObjects.find(whole, asfHeader)) > 1, nil
+	const window, overlap = 1 << 20, 16
+	b, marks := make([]byte, window+overlap), openings(r)
+	for at := last; ; at += window {
+		n, err := f.ReadAt(b, at)
+		switch {
+		case slices.ContainsFunc(marks, func(mark string) bool { return bytes.Contains(b[:n], []byte(mark)) }):
+			return joinedError(r)
+		case errors.Is(err, io.EOF):
+			return nil
+		case err != nil:
+			return err
+		}
 	}
-	return false, nil
 }
 
-// flvTags reads FLV's header, and its tags, each with the size that follows it.
-var flvTags header = func(b []byte) (name string, head, body int64) {
-	if string(b[:3]) == "FLV" {
-		return "FLV", 13, 0
+// openings gives bytes with which videos begin, each too long to be met by chance.
+func openings(r recording) []string {
+	marks := []string{
+		"\x42\x82\x88matroska", "\x42\x82\x84webm", "AVI LIST", "OggS\x00\x02\x00\x00",
+		"FLV\x01\x01\x00\x00\x00\x09", "FLV\x01\x05\x00\x00\x00\x09",
+		"\x30\x26\xb2\x75\x8e\x66\xcf\x11", // WMV
+		"\xb7\xd8\x00\x20\x37\x49\xda\x11", // WTV
 	}
-	const kindBits, sound, picture, script = 0x1f, 8, 9, 18
-	if kind := b[0] & kindBits; kind != sound && kind != picture && kind != script {
-		return "", 0, 0
+	for i := range byte(16) {
+		marks = append(marks, "\x00\x00\x00"+string([]byte{16 + 4*i})+"ftyp") // MP4, with so many brands
+		if r.format != "mpegts" {
+			marks = append(marks, "\x47\x40\x00"+string([]byte{0x10 + i})+"\x00\x00\xb0") // a broadcast's table of channels, with this count
+		}
 	}
-	return "tag", 11, int64(number(b[1:4])) + 4
-}
-
-const asfHeader = "\x30\x26\xb2\x75\x8e\x66\xcf\x11\xa6\xd9\x00\xaa\x00\x62\xce\x6c"
-
-var asfObjects header = func(b []byte) (name string, head, body int64) {
-	return string(b[:16]), 24, int64(binary.LittleEndian.Uint64(b[16:])) - 24
+	return marks
 }

@@ -28,16 +28,18 @@ func Parts(ctx context.Context, video string) ([]string, error) {
 	if err != nil || !text {
 		return nil, err
 	}
-	if err := checkDASH(video); err != nil {
+	beyond, err := checkDASH(video)
+	if err != nil {
 		return nil, err
 	}
-	parts, err := twice(func() ([]string, error) { return readParts(ctx, video) })
+	parts, err := twice(func() ([]string, error) { return readParts(ctx, video, beyond) })
 	return parts, blame(video, err)
 }
 
-func readParts(ctx context.Context, video string) ([]string, error) {
+func readParts(ctx context.Context, video string, beyond []string) ([]string, error) {
 	var parts []string
 	var isDASH bool
+	var unsafe string
 	err := job{
 		program:   "ffprobe",
 		arguments: slices.Concat(words("-loglevel repeat+level+debug -of csv -show_entries packet=size"), input(video)),
@@ -45,13 +47,20 @@ func readParts(ctx context.Context, video string) ([]string, error) {
 			if found := opened.FindStringSubmatch(message); found != nil && found[1] != video {
 				parts, isDASH = append(parts, found[1]), strings.HasPrefix(message, "DASH")
 			}
+			if name, found := strings.CutPrefix(message, "Unsafe file name "); found {
+				unsafe = name
+			}
 		},
 	}.run(ctx, filepath.Dir(video))
+	if unsafe != "" {
+		return nil, fmt.Errorf("%s names %s, and ffmpeg takes only names of the letters A to Z, digits and ._- in or below the list's folder: "+
+			"rename the file, or link to it", video, unsafe)
+	}
 	if err == nil && len(parts) == 0 {
 		err = damage{errors.New("it is text that names no file of picture")}
 	}
 	if err == nil {
-		parts, err = present(parts, isDASH)
+		parts, err = present(parts, isDASH, beyond)
 	}
 	slices.Sort(parts)
 	return slices.Compact(parts), err
@@ -60,15 +69,22 @@ func readParts(ctx context.Context, video string) ([]string, error) {
 var lastNumber = regexp.MustCompile(`\d+(\.\w+)?$`)
 
 // present gives the parts, which are in the order of reading, without those that ffmpeg only tried. For DASH it
-// may try one segment beyond the end of each stream.
-func present(parts []string, isDASH bool) (found []string, err error) {
+// may try one segment beyond the end of each stream. Where those are named, no other may be missing.
+func present(parts []string, isDASH bool, beyond []string) (found []string, err error) {
 	readLater := map[string]string{}
 	for _, part := range slices.Backward(parts) {
 		stream := lastNumber.ReplaceAllString(part, "")
-		_, err := os.Stat(part)
+		info, err := os.Stat(part)
+		if err == nil && len(beyond) > 0 && info.Size() == 0 { // It would pass for the end.
+			return nil, damage{fmt.Errorf("its part %s is empty", part)}
+		}
+		isLast := cmp.Or(readLater[stream], part) == part
+		if len(beyond) > 0 {
+			isLast = slices.ContainsFunc(beyond, func(name string) bool { return strings.HasSuffix(part, name) })
+		}
 		if err == nil {
 			found = append(found, part)
-		} else if last := readLater[stream]; !isDASH || last != "" && last != part {
+		} else if !isDASH || !isLast {
 			return nil, damage{fmt.Errorf("a part of it can't be read: %w", err)}
 		}
 		readLater[stream] = cmp.Or(readLater[stream], part)

@@ -24,7 +24,18 @@ type recording struct {
 	// length is the seconds that the file records for what is kept, or 0.
 	length float64
 	format string
+	// keepsTime is set for a broadcast with pauses that ffmpeg would take for jumps of its clock.
+	keepsTime bool
+	// measuredReels is set for a list whose files record their lengths. Its clock goes back only for the frames that
+	// lead up to the start of a trimmed one.
+	measuredReels bool
+	// leadIn is how many seconds of those frames the first file has.
+	leadIn float64
+	// overruns is set for DASH that ffmpeg reads until it meets a segment that isn't there.
+	overruns bool
 }
+
+func (r recording) isBroadcast() bool { return r.format == "mpegts" || r.format == "mpeg" }
 
 // timed gives the picture, and then the sounds.
 func (r recording) timed() []stream { return append([]stream{r.picture}, r.sounds...) }
@@ -46,6 +57,8 @@ type stream struct {
 	Transfer    string `json:"color_transfer"`
 	Level       int    `json:"level"`
 	Channels    int    `json:"channels"`
+	SampleRate  string `json:"sample_rate"`
+	TimeBase    string `json:"time_base"`
 	StartTime   string `json:"start_time"`
 	Duration    string `json:"duration"`
 	Frames      string `json:"nb_frames"`
@@ -148,12 +161,15 @@ func input(path string) []string {
 	return append(words("-protocol_whitelist file -analyzeduration 300M -probesize 200M -i"), "file:"+path)
 }
 
-// input opens the recording, and keeps ffmpeg from turning a picture that we turn ourselves.
-func (r recording) input() []string {
+// input opens the recording, and keeps ffmpeg from turning a picture that we turn ourselves, or mending a clock that is right.
+func (r recording) input() (arguments []string) {
 	if r.aperture.turn != (orientation{}) {
-		return append(words("-noautorotate"), input(r.path)...)
+		arguments = words("-noautorotate")
 	}
-	return input(r.path)
+	if r.keepsTime {
+		arguments = append(arguments, words("-copyts -start_at_zero")...)
+	}
+	return append(arguments, input(r.path)...)
 }
 
 func describe(ctx context.Context, dir string, input []string) (d description, err error) {
@@ -184,16 +200,28 @@ func probe(ctx context.Context, dir, path string) (recording, error) {
 	if err != nil {
 		return r, err
 	}
-	if err := checkOneHeader(r); err != nil {
+	airings, err := twice(func() (map[int]airing, error) { return readAirings(ctx, dir, r) })
+	if err != nil {
 		return r, err
 	}
-	switch r.format {
-	case "mpegts":
-		return r, checkNoHandover(ctx, dir, r)
-	case "asf":
+	if err := checkTail(r, airings); err != nil {
+		return r, err
+	}
+	switch {
+	case r.isBroadcast():
+		r.keepsTime = keepsTime(r, airings)
+		return r, checkNoHandover(r, airings)
+	case r.format == "concat":
+		r.measuredReels, err = checkReels(ctx, dir, r)
+		return r, err
+	case r.format == "dash":
+		beyond, err := checkDASH(path)
+		r.overruns = len(beyond) > 0
+		return r, err
+	case r.format == "asf":
 		return r, checkASFSize(path)
-	case "ogg":
-		return r, checkOggEnds(path)
+	case r.format == "ogg":
+		return r, checkOggPages(r)
 	}
 	return r, nil
 }
@@ -247,6 +275,9 @@ func chooseStreams(ctx context.Context, dir, path string) (recording, error) {
 	r.subtitles = slices.DeleteFunc(r.subtitles, ofAnotherChannel)
 	slices.SortStableFunc(r.sounds, comparePreference)
 	r.length = d.seconds(r)
+	if start := fraction(d.Format.StartTime); r.format == "concat" && start < -soundOverhang {
+		r.leadIn = -start
+	}
 	return r, nil
 }
 

@@ -19,6 +19,9 @@ var (
 	inputError = regexp.MustCompile(`^(?:file:.*|Error during demuxing|Error retrieving a packet from demuxer): ([^:]+)$`)
 	// badBytes are the causes which say that the bytes were read.
 	badBytes = regexp.MustCompile(`^(Invalid data found|End of file|Invalid argument|Not yet implemented)`)
+	// overrun is what ffmpeg goes on to say once it has met a DASH segment that isn't there.
+	overrun = regexp.MustCompile(`^Error when loading first fragment|` +
+		`^(file:.*|Error during demuxing|Error retrieving a packet from demuxer): (No such file|Invalid data found)`)
 
 	errReadingsDiffer = unread{errors.New("two readings of it differ")}
 )

@@ -57,7 +57,7 @@ func survey(ctx context.Context, dir string, r recording) (timeline, error) {
 	arguments := slices.Concat(words("-nostdin -nostats -threads %d", decoderThreads), r.input(),
 		r.maps(), words("-c copy -copyinkf -f framecrc pipe:1"),
 		words("-map 0:%d -vf %s -autoscale 0 -fps_mode passthrough -enc_time_base %s -f null -", r.picture.Index, filters, fineClock))
-	err := job{program: "ffmpeg", arguments: arguments, output: p.add, log: decoded.hear}.run(ctx, dir)
+	err := job{program: "ffmpeg", arguments: arguments, output: p.add, log: decoded.hear, overruns: r.overruns}.run(ctx, dir)
 	if err != nil {
 		return timeline{}, err
 	}
@@ -72,6 +72,7 @@ func survey(ctx context.Context, dir string, r recording) (timeline, error) {
 	if p.beforeKey && p.keyFound {
 		t.start = max(0, p.firstKey)
 	}
+	t.start = max(t.start, r.leadIn)
 	end := max(p.ends[0], t.source[len(t.source)-1].at+1/t.perSecond()) // A packet may not say when it is shown.
 	for i, s := range r.sounds {
 		soundEnd := p.ends[i+1]

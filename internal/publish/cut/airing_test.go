@@ -1,0 +1,91 @@
+package cut
+
+import (
+	"fmt"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+)
+
+// broadcast joins parts of 4 s on one clock. Each part's arguments say which streams it has, and under which PIDs.
+func broadcast(t *testing.T, parts ...string) string {
+	t.Helper()
+	var whole []byte
+	for i, part := range parts {
+		whole = append(whole, contentOf(t, made(t, fmt.Sprintf("-f lavfi -i testsrc2=s=96x54:r=10 -f lavfi -i sine %s%s -t 4 "+
+			"-mpegts_flags initial_discontinuity -output_ts_offset %d part.ts", fineH264, part, 10+4*i)))...)
+	}
+	return saved(t, "show.ts", whole)
+}
+
+func TestAPictureThatMovesBrieflyOrOverlapsIsRefused(t *testing.T) {
+	t.Parallel()
+	for name, c := range map[string]struct {
+		first, second string
+		refused       bool
+	}{
+		"half a second":       {"not(between(t,4,4.5))", "between(t,4,4.5)", true},
+		"one frame":           {"not(eq(n,40))", "eq(n,40)", true},
+		"an overlap":          {"lt(t,6.5)", "gte(t,6)", true},
+		"a long overlap":      {"lt(t,9)", "gte(t,5)", true},
+		"two overlaps":        {"not(between(t,4,5))", "between(t,3.5,5.5)", true},
+		"the last moment":     {"lt(t,11.5)", "gte(t,11.3)", true},
+		"ragged ends":         {"lt(t,11.6)", "gte(t,0.4)", false},
+		"a second to the end": {"lt(t,11.7)", "gte(t,6)", false},
+		"dropouts in both":    {"not(between(t,2,4))", "not(between(t,8,8.5))", false},
+		"slides beside it":    {"1", "not(mod(n,30))", false},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			_, err := probe(t.Context(), t.TempDir(), made(t, fmt.Sprintf("-f lavfi -i testsrc2=s=96x54:r=10:d=12 -f lavfi -i sine=d=12 -map 0 -map 0 -map 1 "+
+				"-filter:v:0 select='%s' -filter:v:1 select='%s' -fps_mode passthrough %s show.ts", c.first, c.second, fineH264)))
+			if c.refused {
+				require.ErrorContains(t, err, "changes the PID of its video")
+			} else {
+				require.NoError(t, err)
+			}
+		})
+	}
+}
+
+func TestSlidesInABroadcastKeepTheirTimes(t *testing.T) {
+	t.Parallel()
+	for _, every := range []int{4, 12} {
+		talk := made(t, fmt.Sprintf("-f lavfi -i testsrc2=s=96x54:r=25:d=60 -f lavfi -i sine=d=60 -vf select='not(mod(n,%d))' -fps_mode vfr "+
+			"-c:v libx264 -c:a aac -output_ts_offset 100 talk.ts", 25*every))
+		r, err := probe(t.Context(), t.TempDir(), talk)
+		require.NoError(t, err)
+		line, err := survey(t.Context(), t.TempDir(), r)
+		require.NoError(t, err)
+		require.InDelta(t, 60, line.seconds(), 0.3)
+		for i, slide := range line.source {
+			require.InDelta(t, i*every, slide.at, 0.1)
+		}
+	}
+}
+
+func TestAStreamThatLeavesItsPIDAndReturnsIsRefused(t *testing.T) {
+	t.Parallel()
+	const home, picture = "-map 0 -map 1", "-map 0 -map 1 -streamid 0:288"
+	const twoPictures, secondOnly = "-map 0 -map 1 -map 0", "-map 0 -map 1 -streamid 0:258"
+	for name, c := range map[string]struct {
+		parts   []string
+		refusal string
+	}{
+		"picture":              {[]string{home, picture, home}, "changes the PID of its video"},
+		"twice":                {[]string{home, picture, home, picture}, "changes the PID of its video"},
+		"a passing second":     {[]string{home, twoPictures, home}, ""},
+		"a gap in one of two":  {[]string{twoPictures, secondOnly, twoPictures}, ""},
+		"two pictures, sparse": {[]string{twoPictures + " -r 0.5", twoPictures + " -r 0.5"}, ""},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			_, err := probe(t.Context(), t.TempDir(), broadcast(t, c.parts...))
+			if c.refusal == "" {
+				require.NoError(t, err)
+			} else {
+				require.ErrorContains(t, err, c.refusal)
+			}
+		})
+	}
+}
