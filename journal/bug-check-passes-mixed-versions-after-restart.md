@@ -21,4 +21,4 @@ A second `began` would not do: a view may go on with a version that has been rep
 
 ## Cost
 
-A new kind of event, which an earlier `check` refuses. The history of an earlier tablet that restarted in mid-film has violations. The checker remembers every playback.
+A new kind of event, which an earlier `check` refuses. The history of an earlier tablet that restarted in mid-film had violations, until [a later fix](bug-check-alarms-at-an-earlier-tablets-restart.md). The checker remembers every playback.

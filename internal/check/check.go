@@ -90,7 +90,10 @@ type Checker struct {
 	// addresses has the first event of each playback's address. It outlasts a tablet's restart.
 	addresses map[history.Hash]*history.Event
 	tablets   map[uint64]*tablet
+	resumed   []resumed
 	verdicts  verdicts
+	// file is the one that the latest event came from, if any.
+	file string
 }
 
 type deferred struct {
@@ -143,6 +146,7 @@ func (c *Checker) Add(e history.Event) error {
 // Report judges what is still open, and ends the history.
 func (c *Checker) Report() Report {
 	c.advance(math.Inf(1))
+	c.judgeResumed()
 	c.judgeVerdicts()
 	return c.report
 }

@@ -112,6 +112,7 @@ func TestEachBreachIsCaught(t *testing.T) {
 		{check.PromptNo, "verdict on chunk 2", func(h []history.Event) { h[11].Request = history.Request{Admitted: 3, Deadline: 9, Ended: 4} }},
 		{check.PromptNo, "after its deadline", func(h []history.Event) { h[13].Request = history.Request{Admitted: 0.01, Deadline: 2, Ended: 4} }},
 		{check.NothingLost, "has lost 1 chunks", func(h []history.Event) { h[24].Chunks = chunk.Set{0b1101} }},
+		{check.NothingLost, "never prepared", func(h []history.Event) { h[25].Digest = 9 }},
 		{check.NothingLost, "called repaired", func(h []history.Event) { p := h[8].Placement; p.Planned[0] = h[2].Placement.Shares[0] }},
 	} {
 		h := honest(t)

@@ -35,6 +35,7 @@ func Files(slack float64, paths ...string) (Report, error) {
 	c := New(slack)
 	for open.Len() > 0 {
 		_, s := open.Pop()
+		c.file = s.path
 		if err := c.Add(s.next); err != nil {
 			return Report{}, fmt.Errorf("%s: %w", s.path, err)
 		}

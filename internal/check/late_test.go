@@ -1,6 +1,7 @@
 package check_test
 
 import (
+	"path/filepath"
 	"slices"
 	"testing"
 
@@ -46,5 +47,47 @@ func TestAPlaybackKeepsItsVersionThroughARestart(t *testing.T) {
 		examples := judge(t, append(append(honest(t), addressed(0, 1)), restarted...)).Promises[check.RightBytes-1].Examples
 		require.Len(t, examples, 1, says)
 		require.Contains(t, examples[0], says)
+	}
+}
+
+func TestAnEarlierTabletTakesUpOnlyAPlaybackThatItBegan(t *testing.T) {
+	played := func(run, view uint64, version int) history.Event {
+		return history.Event{Kind: history.Played, Tablet: run, View: view, Track: chunk.TrackID(version), Hash: history.Hash(10 * version)}
+	}
+	// Run 1 begins version 1, and run 0, of another tablet, begins both.
+	for name, c := range map[string]struct {
+		after []history.Event
+		says  string
+	}{
+		"it goes on":               {[]history.Event{played(2, 1, 1), played(2, 1, 1)}, ""},
+		"through two restarts":     {[]history.Event{played(2, 1, 1), played(3, 1, 1)}, ""},
+		"on another version":       {[]history.Event{played(2, 1, 2)}, "version 2 in a playback that never began"},
+		"and changes version then": {[]history.Event{played(2, 1, 1), played(2, 1, 2)}, "got a chunk of"},
+		"as two playbacks":         {[]history.Event{played(2, 1, 1), played(2, 2, 1)}, "never began"},
+	} {
+		other := honest(t)
+		began := history.Event{At: other[7].At, Kind: history.Began, Tablet: 1, Title: "film", Version: 1}
+		for i := range c.after {
+			c.after[i].At = 1030 + float64(i)
+		}
+		var paths []string
+		for _, events := range [][]history.Event{other, append([]history.Event{began}, c.after...)} {
+			path := filepath.Join(t.TempDir(), "history")
+			w, err := history.Create(path)
+			require.NoError(t, err)
+			for _, e := range events {
+				w.Record(e)
+			}
+			require.NoError(t, w.Close())
+			paths = append(paths, path)
+		}
+		report, err := check.Files(check.DefaultSlack, paths...)
+		require.NoError(t, err)
+		if c.says == "" {
+			require.Zero(t, report.Violations, name)
+		} else {
+			require.Equal(t, 1, report.Violations, name)
+			require.Contains(t, report.Promises[check.RightBytes-1].Examples[0], c.says, name)
+		}
 	}
 }

@@ -120,12 +120,19 @@ func (c *Checker) wasReady(ap *accessPoint, share *placement.Share, proposed, ac
 	return !outdated || ap.holdsSince(share, proposed-c.slack)
 }
 
-// repaired counts each chunk's required copies, and compares them with their targets.
 func (c *Checker) repaired(e *history.Event) {
-	p := c.proposed[e.Digest]
-	if p == nil {
-		return
-	}
+	c.once(e, c.proposed[e.Digest] != nil, func() {
+		if p := c.proposed[e.Digest]; p != nil {
+			c.countCopies(e, p)
+			return
+		}
+		_, replaced := c.proposedAt[e.Digest] // A leader that was paused may speak of one that is long gone.
+		c.expect(NothingLost, replaced, e, "a placement that was never prepared was called repaired")
+	})
+}
+
+// countCopies compares each chunk's required copies with their targets.
+func (c *Checker) countCopies(e *history.Event, p *placement.Placement) {
 	excused, able := excusedFrom(p, e.Exempt)
 	short := 0
 	entries, kept := p.Table.Entries(), 1-mostExtra(p)

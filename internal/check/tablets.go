@@ -11,6 +11,12 @@ type tablet struct {
 	number placement.Number
 	since  float64
 	views  map[uint64]playback
+	// begun counts the playbacks that it began, and addresses says that it records their addresses.
+	begun     map[playback]int
+	addresses bool
+	// file holds its events. first and last are the times of those that are about playbacks.
+	file        string
+	first, last float64
 }
 
 type playback struct {
@@ -18,16 +24,10 @@ type playback struct {
 	version uint64
 }
 
-func (t *tablet) open(e *history.Event) {
-	if t.views == nil {
-		t.views = map[uint64]playback{}
-	}
-	t.views[e.View] = playback{e.Title, e.Version}
-}
-
 // addressed holds a playback to the version that its address first had, through any restart.
 func (c *Checker) addressed(e *history.Event) {
-	entry(c.tablets, e.Tablet).open(e)
+	run := c.run(e)
+	run.views[e.View], run.addresses = playback{e.Title, e.Version}, true
 	first := c.addresses[e.Digest]
 	if first == nil {
 		c.addresses[e.Digest] = e
@@ -38,7 +38,9 @@ func (c *Checker) addressed(e *history.Event) {
 }
 
 func (c *Checker) began(e *history.Event) {
-	entry(c.tablets, e.Tablet).open(e)
+	run := c.run(e)
+	run.views[e.View] = playback{e.Title, e.Version}
+	run.begun[run.views[e.View]]++
 	for _, track := range entry(c.titles, e.Title).tracks {
 		if c.ackedBefore(track, e) && !track.purged {
 			c.expect(RightBytes, track.version <= e.Version, e,
@@ -49,15 +51,18 @@ func (c *Checker) began(e *history.Event) {
 
 func (c *Checker) played(e *history.Event) {
 	c.rightBytes(e)
-	view, began := entry(c.tablets, e.Tablet).views[e.View]
-	if !c.expect(RightBytes, began, e, "tablet %d played a chunk in a playback that never began", e.Tablet) {
-		return
-	}
+	run := c.run(e)
+	view, known := run.views[e.View]
 	c.once(e, c.tracks[e.Track] != nil, func() {
-		if t := c.tracks[e.Track]; t != nil {
-			c.expect(RightBytes, t.title == view.title && t.version == view.version, e,
-				"a playback of %q version %d got a chunk of %q version %d", view.title, view.version, t.title, t.version)
+		t := c.tracks[e.Track]
+		if t == nil {
+			return
 		}
+		if !known {
+			view = c.resume(run, e, playback{t.title, t.version})
+		}
+		c.expect(RightBytes, t.title == view.title && t.version == view.version, e,
+			"a playback of %q version %d got a chunk of %q version %d", view.title, view.version, t.title, t.version)
 	})
 }
 
