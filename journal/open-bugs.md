@@ -15,4 +15,9 @@ Each was seen once or twice, or only read, by an independent test, by a model.
 - **Fleet.** One repair ended `done` with 11 chunks below target, beside a tiny disk. A disk that was enlarged, or a site that returned, during a rollback stayed under-used.
   `TestCluster/a_crowd_outlives_the_origin` once lost etcd's majority on a busy machine, cause not found.
 - **Tablet.** A bookmark past the end of a shorter, republished title sends the passenger back to the list. At the cap, the page waits on a purged film and never says that it is gone.
-- **Publishing.** An `.ffconcat` list passes the check of PIDs by. DASH from `ffmpeg -use_timeline 0` is refused. A list with no final line end and an empty last date is refused, though a spreadsheet may save it so.
+
+## Leads that came to nothing
+
+- **A list with no final line end and an empty last date is refused.** Its bytes are those of a list that was [cut just before that date](bug-release-list-cut-in-mid-row.md), which would publish an embargoed title. It stays refused, and the message says to write `none`.
+- **`check` forgets a site's number at each boot.** The third promise lets a disk that was rolled back serve its old number, and a history can't tell that from a restart.
+- **Spare offers, and waits that end by leaving range, reach no history.** True, by the code, and now among the check's limits. No wrong verdict on a record follows. Judging spare offers would take a new event for each chunk that is pulled or evicted.

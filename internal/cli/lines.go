@@ -156,12 +156,19 @@ func withoutLaterEditions(ways [][]gtfs.Way, today time.Time, note gtfs.Noter) [
 	return kept
 }
 
-// sameLine reports whether two timetables' ways have one ID, one name and a stop in common.
+// sameLine reports whether two timetables' ways have one name, and either one ID and a stop in common, or most of their stops.
 func sameLine(a, b gtfs.Way) bool {
 	const sameStopM = 50
-	return a.Route == b.Route && a.Line == b.Line && slices.ContainsFunc(a.Stops, func(stop geo.Position) bool {
-		return slices.ContainsFunc(b.Stops, func(other geo.Position) bool { return stop.Distance(other) <= sameStopM })
-	})
+	if a.Line != b.Line {
+		return false
+	}
+	common := 0
+	for _, stop := range a.Stops {
+		if slices.ContainsFunc(b.Stops, func(other geo.Position) bool { return stop.Distance(other) <= sameStopM }) {
+			common++
+		}
+	}
+	return a.Route == b.Route && common > 0 || 2*common > max(len(a.Stops), len(b.Stops))
 }
 
 // courseOf gives a way's shape if that passes its stops, and else the stops.

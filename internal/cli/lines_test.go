@@ -148,6 +148,19 @@ func TestAnEditionThatHasNotBegunYieldsThoughTheCalendarsOverlap(t *testing.T) {
 	}
 }
 
+func TestAnEditionThatHasNotBegunYieldsThoughItsIDsAreNew(t *testing.T) {
+	now, next := feedOf(t, "now,0,bent"), feedOf(t, "next,0,straight")
+	amend(t, next, "routes.txt", "r,7,3\n", "r2,7,3\n")
+	amend(t, next, "trips.txt", "r,A,", "r2,A,")
+	want, err := readLines([]string{now}, io.Discard)
+	require.NoError(t, err)
+	var notes strings.Builder
+	lines, err := readLines([]string{now, next}, &notes)
+	require.NoError(t, err)
+	require.Equal(t, want, lines)
+	require.Contains(t, notes.String(), "ways of a later edition dropped")
+}
+
 func TestADirectionThatHasEndedIsNamed(t *testing.T) {
 	var notes strings.Builder
 	_, err := readLines([]string{feedOf(t, "old,0,straight", "old,0,bent", "now,1,straight")}, &notes)

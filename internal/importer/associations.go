@@ -81,25 +81,49 @@ var (
 	joinedWord = regexp.MustCompile(`(?i)^(connected|associated|joined|roamed|authenticated)$`)
 	// remarked splits a joining from the name or remark that follows it.
 	remarked   = regexp.MustCompile(`(?i)^(.*?(?:assoc|connect|join|roam|start|log|online|auth|accept).*?)(?:[ _](?:to|at|from|via|on|with)[ _]|[(\[:,;]| - )(.*)$`)
-	beforeName = regexp.MustCompile(`(?i)[ _](?:to|at|from|via|on|with)[ _](?:AP )?["']?`)
-	afterName  = regexp.MustCompile(`[ _,;:.()"']|$`)
+	beforeName = regexp.MustCompile(`(?i)[ _](?:to|at|from|via|on|with)[ _](?:AP )?["']?$`)
+	wordEnd    = regexp.MustCompile(`[ _,;:.=>()\[\]"']|$`)
 	// undoingRemark leaves out the words that are common in names and details, unless they are all that it says.
 	undoingRemark = regexp.MustCompile(`(?i:\b(lost|loss|closed|dropped|reset|broken|expired|aborted|terminat\w*|(un|not )(assoc|connect|join|auth)\w*)\b)|\bdown$|^(?i:no|down|end|close|drop)$`)
 	undoing       = regexp.MustCompile(`(?i)^(not?|non|lost|loss|closed?|drop(ped)?|down|end(s|ing)?|reset|broken|expired?|aborted|terminat.*|(un|not|non)(assoc|connect|join|auth).*)$`)
 )
 
-// withoutName puts "it" for the access point that a text names, since the words of "Roam to Lost Lane" or
-// "Connected to Bus Stop 4" would otherwise be read as the event's. The name is the longest that the list has.
-func (d *directory) withoutName(text string) string {
-	for _, lead := range beforeName.FindAllStringIndex(text, -1) {
-		rest := text[lead[1]:]
-		for _, end := range slices.Backward(afterName.FindAllStringIndex(rest, mostNameWords)) {
-			if _, listed := d.aliases[nameKey(rest[:end[0]])]; listed {
-				return text[:lead[1]] + "it" + rest[end[0]:]
-			}
+// withoutNames puts "it" for each access point that a text names, since the words of "Roam to Lost Lane" or
+// "Joined Bus Stop 4" would otherwise be read as the event's.
+func (d *directory) withoutNames(text string) string {
+	var kept string
+	for rest := text; rest != ""; {
+		name := d.firstName(rest)
+		mayBeTheEvent := name == text || isEventWord(name) && !beforeName.MatchString(kept)
+		if name != "" && !mayBeTheEvent {
+			kept, rest = kept+"it", rest[len(name):]
+			continue
+		}
+		next := wordEnd.FindStringIndex(rest)[1]
+		kept, rest = kept+rest[:next], rest[next:]
+	}
+	return kept
+}
+
+// firstName gives the longest listed name that a text begins with, if any.
+func (d *directory) firstName(text string) string {
+	for _, end := range slices.Backward(wordEnd.FindAllStringIndex(text, mostNameWords)) {
+		if _, listed := d.aliases[nameKey(text[:end[0]])]; listed {
+			return text[:end[0]]
 		}
 	}
-	return text
+	return ""
+}
+
+// isEventWord reports whether a name is one word such as "Stop" or "Lost".
+func isEventWord(name string) bool {
+	word := strings.ToLower(name)
+	for _, kind := range eventStems {
+		if slices.ContainsFunc(kind.stems, func(stem string) bool { return strings.HasPrefix(word, stem) }) {
+			return !strings.ContainsAny(word, " _-")
+		}
+	}
+	return undoing.MatchString(word)
 }
 
 // unlessUndone reads "Connection lost" and "not associated" as the leavings that they are.
@@ -223,7 +247,7 @@ func (j *job) events(file string, words *labels, rows int) []event {
 		known := map[string]event{}
 		for i, word := range words.columns[column] {
 			if _, seen := known[word]; !seen {
-				known[word] = eventOf(heading, j.aps.withoutName(word))
+				known[word] = eventOf(heading, j.aps.withoutNames(word))
 			}
 			events[i] = known[word]
 		}

@@ -213,3 +213,18 @@ func TestMisnamedTableIsNamed(t *testing.T) {
 	_, _, notes := run(t, c)
 	require.Contains(t, notes, `name one shapes.txt if it holds that (such as "shapes (1).txt")`)
 }
+
+func TestAPairThatMayHaveItsLongitudeFirstIsRefused(t *testing.T) {
+	load := func(heading, first, second string) error {
+		c := importer.Default()
+		c.APs = write(t, "aps.csv", fmt.Sprintf("ap,%s\na,%q\nb,%q\n", heading, first, second))
+		c.Associations = []string{write(t, "log.csv", "client,ap,start,end\nc,a,0,20\nc,b,30,50\nc,a,700,720\nc,b,1300,1320\n")}
+		c.HistoryS, c.WarmupS, c.ScoredS = 600, 0, 600
+		_, _, _, err := importer.Import(c)
+		return err
+	}
+	require.ErrorContains(t, load("geometry", "[10.1, 50.1]", "[10.11, 50.1]"), "may have its longitude first")
+	require.ErrorContains(t, load("wkt", "10.1 50.1", "10.11 50.1"), "may have its longitude first")
+	require.NoError(t, load("geo_point_2d", "[50.1, 10.1]", "[50.1, 10.11]"))
+	require.NoError(t, load("the_geom", "(50.1, 10.1)", "POINT (10.11 50.1)"))
+}

@@ -131,6 +131,9 @@ func without[T any](items []T, marked []bool) (kept []T) {
 // pair matches "POINT (lon lat)" and "(lat, lon)".
 var pair = regexp.MustCompile(`^(?i)(?:SRID=4326;)?((?:MULTI)?POINT *Z?)?[ (\[]*(-?\d+(?:\.\d+)?)[ ,;]+(-?\d+(?:\.\d+)?)(?: [-\d.]+)?[ )\]]*$`)
 
+// latitudeFirst matches the headings that say in which order a pair is.
+var latitudeFirst = regexp.MustCompile(`^(lat|geopoint2d)`)
+
 // readPosition reads two columns, or one that holds both numbers. It gives 0, 0 if the row has no position.
 func readPosition(row *table.Row, lon, lat int) geo.Position {
 	if !row.Given(lon) || !row.Given(lat) || strings.HasSuffix(row.Text(lon), "EMPTY") {
@@ -142,6 +145,11 @@ func readPosition(row *table.Row, lon, lat int) geo.Position {
 	parts := pair.FindStringSubmatch(row.Text(lon))
 	if parts == nil {
 		row.Fail(lon, "is neither POINT (lon lat) nor lat, lon")
+		return geo.Position{}
+	}
+	isLikeGeoJSON := strings.Contains(row.Text(lon), "[") || !strings.ContainsAny(row.Text(lon), ",;")
+	if parts[1] == "" && isLikeGeoJSON && !latitudeFirst.MatchString(table.HeadingKey(row.Heading(lon))) {
+		row.Fail(lon, "may have its longitude first, as GeoJSON and WKT do: write POINT (lon lat), or use the columns lon and lat")
 		return geo.Position{}
 	}
 	first, _ := strconv.ParseFloat(parts[2], 64) // Both match as numbers.

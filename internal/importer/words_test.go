@@ -33,6 +33,20 @@ func TestAnAccessPointsNameSaysNothingOfTheEvent(t *testing.T) {
 	require.Equal(t, []event{joining, joining, joining, joining, leaving, leaving, otherEvent, leaving, otherEvent}, j.events("log.csv", words, len(texts)))
 }
 
+func TestANameMayStandAnywhereInAnEvent(t *testing.T) {
+	var j job
+	for i, name := range []string{"Mill Lane", "Christopher Street", "Bus Stop 4", "Stop", "Lost", "1"} {
+		j.aps.add(int32(i), name, nil)
+	}
+	for text, want := range map[string]event{
+		"Roamed from Mill Lane to Christopher Street": joining, "Connected to access point Bus Stop 4": joining, "Joined Bus Stop 4": joining,
+		"Connected: Christopher Street": joining, "Bus Stop 4: client associated": joining, "[Bus Stop 4] connected": joining, "Roam to Stop": joining,
+		"Bus Stop 4: client left": leaving, "Stop": leaving, "Session stop": leaving, "Connection lost": leaving, "1": joining,
+	} {
+		require.Equal(t, want, eventOf("Acct-Status-Type", j.aps.withoutNames(text)), text)
+	}
+}
+
 func TestTheStartIsInTheLocalTimeOfItsOwnDay(t *testing.T) {
 	for _, zone := range []string{"+01:00", " GMT+1", " GMT-5"} {
 		var rows strings.Builder

@@ -44,7 +44,7 @@ func TestAListWithADateInAShortFormIsRefused(t *testing.T) {
 	t.Parallel()
 	for heading, cells := range map[string][]string{
 		"Expiry": {"1 Mar 20", "Mar-20", "1 March 20", "3/20", "03.20", "1 Mar", "Q1 20", "01MAR20"},
-		"Ablauf": {"1 Mar 20", "Mar-20", "1. März 20", "1st March 20", `"Mar 1, 20"`},
+		"Ablauf": {"1 Mar 20", "Mar-20", "September-27", "Dezember/27", "juillet-27", "1 lipca 27", "1. März 20", "1st March 20", `"Mar 1, 20"`},
 	} {
 		for _, cell := range cells {
 			_, err := listed(t, "title,path,"+heading+"\na,film,"+cell+"\n")
@@ -52,6 +52,8 @@ func TestAListWithADateInAShortFormIsRefused(t *testing.T) {
 		}
 	}
 	_, err := listed(t, "title,path,Start,Valid,Available,From studio,Original title,Episode\na,film,00:01:30,1,yes,Studio 4,Apollo 13,Part-12\n")
+	require.NoError(t, err)
+	_, err = listed(t, "title,path,Asset,Studio,Rating,Runtime,Available audio\na,film,marvel-01,disney-01,General-12,1 hour 32,5.1\n")
 	require.NoError(t, err)
 }
 

@@ -26,7 +26,9 @@ func ParseLicence(from, until string) (l originapi.Licence, err error) {
 }
 
 // months matches their names, short or long, in English and the languages nearest to it.
-const months = `(jan|ene|gen|f[eé][bv]|m[aä]r|mrz|a[pbv]r|ma[yig]|mei|ju[nli]|giu|lug|aug|ago|ao[uû]|se[pt]|o[ckut]t|nov|d[eéi][czs])\pL*`
+const months = `(jan(uary?|uari|v|vier|eiro)?|jän(ner)?|ene(ro)?|gen(naio)?|f[eé][bv](ruary?|ruari|r|rier|rero|ereiro|braio)?|` +
+	`m[aä]r(ch|s|z|zo|ço)?|mrz|maart|mrt|a[pbv]r(il|ile)?|ma[yi]o?|mag(gio)?|mei|ju[nl](e|y|i|io|ho)?|jui(n|l|ll|llet)|giu(gno)?|lug(lio)?|` +
+	`aug(ust|ustus)?|ago(sto)?|ao[uû]t?|se[pt]t?(i?emb(er|re|ro))?|o[ckut]t(o|u|ob(er|re)|ubr[eo])?|nov(i?emb(er|re|ro))?|d[eéi][czs](i?emb(er|re|ro))?)`
 
 var (
 	// aDate matches a day in any order, with a month in figures or in the words of any language.
@@ -36,7 +38,10 @@ var (
 	aShortDate = regexp.MustCompile(`(?i)^(\d\d?(st|nd|rd|th)?\W*(de )?\pL{3,}\W*(de )?|\pL{3,}\.? \d\d?(st|nd|rd|th)?, |` + months + `[-/])\d\d$`)
 	// partOfADate matches what is a date only by its heading: a year or a spreadsheet's count of days, two numbers
 	// such as 3/20, or a number beside a month or a quarter.
-	partOfADate = regexp.MustCompile(`(?i)\d{4}|\d[-/.]\d|\d\W*` + months + `|\b(` + months + `|q[1-4])\W*\d`)
+	partOfADate = regexp.MustCompile(`(?i)\d{4}|\d[-/.]\d|\d\W*` + months + `(\PL|$)|\b(` + months + `|q[1-4])\W*\d`)
+	// aLength and aSoundHeading match what has the form of a date and is none: "1 hour 32", and "5.1" under "Available audio".
+	aLength       = regexp.MustCompile(`(?i)^\d+ ?(hours?|hrs?|heures?|horas?|ore|uur|std|stunden?|min\pL*)\W*\d\d$`)
+	aSoundHeading = regexp.MustCompile(`(?i)(audio|sound|channels)\W*$`)
 	// aBound matches the heading of a licence's first or last day, however its cells are written.
 	aBound = regexp.MustCompile(`(?i)(^|\PL)(from|to|till?)(date|\PL|$)|until|start|begin|(^|\PL)end(s|date|\PL|$)|expir|embargo|valid|availab|licen[cs]e(from|to|end)`)
 	// aRecord matches the heading of a day on which something was done to the files.
@@ -54,8 +59,8 @@ var (
 func readLicence(row *table.Row, from, until int) originapi.Licence {
 	hasBoth := row.Heading(from) != "" && row.Heading(until) != ""
 	for heading, cell := range row.Unused() {
-		isDate := aDate.MatchString(cell) || aShortDate.MatchString(cell)
-		named := aBound.MatchString(heading) && (isDate || partOfADate.MatchString(cell))
+		isDate := aDate.MatchString(cell) || aShortDate.MatchString(cell) && !aLength.MatchString(cell)
+		named := aBound.MatchString(heading) && (isDate || partOfADate.MatchString(cell) && !aSoundHeading.MatchString(heading))
 		if named || isDate && !hasBoth && !aRecord.MatchString(heading) {
 			row.FailUnused(heading, cell, "may be a licence date: head its column from or until if it is, and take the column out if it is not")
 		}
@@ -66,7 +71,7 @@ func readLicence(row *table.Row, from, until int) originapi.Licence {
 		case err != nil:
 			row.Fail(column, "can't be used: %v", err)
 		case row.EndsWithin(column) && mayGoOn.MatchString(row.Label(column)):
-			row.Fail(column, "may lack its end, since %s", cutShort)
+			row.Fail(column, "may lack its end, since %s, or write the day in full, or none for no limit", cutShort)
 		case isMonthFirst(row.Heading(column)) && strings.Count(row.Label(column), ".") == 2:
 			row.Fail(column, "would be read with the day first: write days as 2027-03-01")
 		}

@@ -72,6 +72,9 @@ func (p Physics) Validate() error {
 			return fmt.Errorf("%s is %v, and must not be negative", key.name, key.value)
 		}
 	}
+	if p.ScoreToS > MaxSeconds {
+		return fmt.Errorf("score_to_s is %.0f, and must be at most %d: it counts seconds from the start of the run", p.ScoreToS, MaxSeconds)
+	}
 	if float64(p.ChunkBytes) > p.TabletGB*1e9 {
 		return fmt.Errorf("tablet_gb is %v, which is too small for one chunk of %d bytes", p.TabletGB, p.ChunkBytes)
 	}

@@ -120,3 +120,10 @@ func TestMalformedScenarios(t *testing.T) {
 		require.ErrorContains(t, err, c.want)
 	}
 }
+
+func TestAScoredWindowInClockTimeIsRefused(t *testing.T) {
+	path := filepath.Join(t.TempDir(), "city.json")
+	require.NoError(t, os.WriteFile(path, []byte(`{"score_from_s": 1.8e9, "score_to_s": 1.8000036e9}`), 0o600))
+	_, err := scenario.LoadPhysics(path)
+	require.ErrorContains(t, err, "from the start of the run")
+}
