@@ -99,7 +99,7 @@ func TestVideosThatAreJoinedEndToEndAreRefused(t *testing.T) {
 	t.Parallel()
 	for name, coding := range map[string]string{
 		"a.webm": "-c:v libvpx", "live.webm": "-c:v libvpx -live 1", "a.mkv": testCoding, "a.mp4": testCoding, "a.flv": testCoding, "a.wmv": "",
-		"a.ogv": "-c:v libtheora -c:a libvorbis",
+		"a.ogv":         "-c:v libtheora -c:a libvorbis",
 		"fragments.mp4": testCoding + "-movflags frag_keyframe+empty_moov",
 	} {
 		t.Run(name, func(t *testing.T) {
