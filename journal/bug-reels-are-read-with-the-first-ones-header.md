@@ -12,11 +12,11 @@ ffmpeg's concat reader joins streams by their places, and keeps the first file's
 
 ## Fix
 
-Each file is probed and surveyed as a video of its own, and each stream of it must be like the list's at that place. The list's own clock is then judged only if a file is a capture, since it goes back for the frames that lead up to a trimmed start. The title begins after the first file's. A name that ffmpeg refuses is given as the cause.
+Each file is probed and surveyed as a video of its own, and each stream of it must be like the list's at that place. The list's own clock is then judged only if a file is a capture, since it goes back for the frames that lead up to a trimmed start. The title begins after the first file's. Unless a file is a capture, each frame that the list shows must also be one that a file gives alone: HEVC of another size passed the comparison of headers, and came out as garbage with no complaint. A name that ffmpeg refuses is given as the cause.
 
 ## Test
 
-`TestReelsThatWouldBeMisreadAreRefused` and `TestReelsMayBeTrimmedOrEndInASilentLogo` in internal/publish.
+`TestReelsThatWouldBeMisreadAreRefused`, `TestReelsMustDecodeInTheirListAsTheyDoAlone` and `TestReelsMayBeTrimmedOrEndInASilentLogo` in internal/publish.
 
 ## Cost
 

@@ -51,6 +51,18 @@ func TestReelsThatWouldBeMisreadAreRefused(t *testing.T) {
 	}
 }
 
+func TestReelsMustDecodeInTheirListAsTheyDoAlone(t *testing.T) {
+	t.Parallel()
+	const hevc = testPicture + "-t 2 -pix_fmt yuv420p -c:v libx265 -x265-params log-level=0:pools=1 "
+	f := packaged(t, hevc+"-s 160x96 a.mp4", hevc+"-s 160x96 -crf 20 fine.mp4", hevc+"-s 320x192 large.mp4", aReel+"h.mp4", aReel+"-s 320x192 large-h.mp4")
+	_, err := publishReels(t, f, "file a.mp4", "file large.mp4")
+	require.ErrorContains(t, err, "not alike")
+	for _, names := range [][2]string{{"a.mp4", "fine.mp4"}, {"h.mp4", "large-h.mp4"}} {
+		_, err := publishReels(t, f, "file "+names[0], "file "+names[1])
+		require.NoError(t, err, names)
+	}
+}
+
 func TestReelsMayBeTrimmedOrEndInASilentLogo(t *testing.T) {
 	t.Parallel()
 	f := packaged(t, aReel+"-g 100 a.mp4", aReel+"-an logo.mp4", "-ss 3 -i a.mp4 -c copy end.mp4")

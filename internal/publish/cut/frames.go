@@ -13,6 +13,8 @@ type frame struct {
 	order  fieldOrder
 	shape  shape
 	colour *colour
+	// sum is the checksum of its pixels, if that was asked for.
+	sum string
 }
 
 // frameLog gathers what ffmpeg's showinfo filter logs.
@@ -24,12 +26,14 @@ type frameLog struct {
 	colours map[colour]*colour
 }
 
-// showFrames is the filter that a frameLog listens to.
-const showFrames = "settb=AVTB,showinfo=checksum=0"
+// showFrames gives the filter that a frameLog listens to.
+func showFrames(withSums bool) string {
+	return "settb=AVTB,showinfo=checksum=" + strconv.FormatBool(withSums)
+}
 
 var (
 	fieldOrders = map[string]fieldOrder{"T": topFirst, "B": bottomFirst}
-	frameLine   = regexp.MustCompile(`^n: *\d+ pts: *(\S+) .* fmt:(\S+) .*sar:(\S+) s:(\d+)x(\d+) i:(\w)`)
+	frameLine   = regexp.MustCompile(`^n: *\d+ pts: *(\S+) .* fmt:(\S+) .*sar:(\S+) s:(\d+)x(\d+) i:(\w)(?:.* checksum:(\w+))?`)
 	colourLine  = regexp.MustCompile(`^color_range:(\S+) color_space:(\S+) color_primaries:(\S+) color_trc:(\S+)`)
 )
 
@@ -39,7 +43,7 @@ func (l *frameLog) hear(_, message string) {
 		width, _ := strconv.Atoi(parts[4])
 		height, _ := strconv.Atoi(parts[5])
 		l.format = parts[2]
-		l.frames = append(l.frames, frame{at: micros / 1e6, order: fieldOrders[parts[6]], shape: shape{width, height, fraction(parts[3])}})
+		l.frames = append(l.frames, frame{at: micros / 1e6, order: fieldOrders[parts[6]], shape: shape{width, height, fraction(parts[3])}, sum: strings.Clone(parts[7])})
 		l.setColour(colour{})
 	}
 	if parts := colourLine.FindStringSubmatch(message); parts != nil && len(l.frames) > 0 {

@@ -26,9 +26,11 @@ type recording struct {
 	format string
 	// keepsTime is set for a broadcast with pauses that ffmpeg would take for jumps of its clock.
 	keepsTime bool
-	// measuredReels is set for a list whose files record their lengths. Its clock goes back only for the frames that
-	// lead up to the start of a trimmed one.
-	measuredReels bool
+	// isReel is set for a file of a list.
+	isReel bool
+	// reelFrames has the checksums of the frames of a list's files, if they all record their lengths. Its clock then
+	// goes back only for the frames that lead up to the start of a trimmed one.
+	reelFrames map[string]bool
 	// leadIn is how many seconds of those frames the first file has.
 	leadIn float64
 	// overruns is set for DASH that ffmpeg reads until it meets a segment that isn't there.
@@ -212,7 +214,7 @@ func probe(ctx context.Context, dir, path string) (recording, error) {
 		r.keepsTime = keepsTime(r, airings)
 		return r, checkNoHandover(r, airings)
 	case r.format == "concat":
-		r.measuredReels, err = checkReels(ctx, dir, r)
+		r.reelFrames, err = checkReels(ctx, dir, r)
 		return r, err
 	case r.format == "dash":
 		beyond, err := checkDASH(path)

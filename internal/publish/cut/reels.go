@@ -10,32 +10,57 @@ import (
 
 // checkReels refuses an .ffconcat list unless each of its files would be published by itself, and has each of its
 // streams where the list has one of the same kind. ffmpeg reads every file as if it had the first one's header.
-// It reports whether all the files record their lengths, and so are joined at the right times.
-func checkReels(ctx context.Context, dir string, list recording) (measured bool, err error) {
+// It gives the checksums of their frames, or nil if one is a capture, whose ragged start comes out otherwise in a list.
+func checkReels(ctx context.Context, dir string, list recording) (frames map[string]bool, err error) {
 	paths, err := Parts(ctx, list.path)
 	if err != nil {
-		return false, err
+		return nil, err
 	}
 	known := map[int]stream{}
 	for _, s := range list.kept() {
 		known[s.Index] = s
 	}
-	var reels []recording
+	frames = map[string]bool{}
+	var hasCapture bool
 	for _, path := range paths {
 		reel, err := probe(ctx, dir, path)
+		var alone timeline
 		if err == nil {
-			_, err = survey(ctx, dir, reel)
+			reel.isReel = true
+			alone, err = survey(ctx, dir, reel)
 		}
 		if err != nil {
-			return false, fmt.Errorf("its part %s: %w", filepath.Base(path), err)
+			return nil, fmt.Errorf("its part %s: %w", filepath.Base(path), err)
 		}
-		reels = append(reels, reel)
+		hasCapture = hasCapture || reel.capture
+		for _, f := range alone.source {
+			frames[f.sum] = true
+		}
 		if difference := reel.differenceFrom(list, known); difference != "" {
-			return false, fmt.Errorf("the parts of %s are not alike: %s has %s. Convert them alike, or join them into one file with ffmpeg's concat filter",
-				list.path, filepath.Base(path), difference)
+			return nil, unlikeError(list, filepath.Base(path)+" has "+difference)
 		}
 	}
-	return !slices.ContainsFunc(reels, func(r recording) bool { return r.capture }), nil
+	if hasCapture {
+		return nil, nil
+	}
+	return frames, nil
+}
+
+func unlikeError(list recording, how string) error {
+	return fmt.Errorf("the parts of %s are not alike: %s. Convert them alike, or join them into one file with ffmpeg's concat filter", list.path, how)
+}
+
+// checkReelFrames refuses a list that shows a frame which none of its files has. Headers can differ in more ways
+// than ffprobe tells, and a decoder with the wrong one need not complain.
+func checkReelFrames(list recording, t timeline) error {
+	shownUntil := t.start
+	for _, f := range t.source {
+		if list.reelFrames != nil && f.at > shownUntil && !list.reelFrames[f.sum] {
+			return unlikeError(list, fmt.Sprintf("the picture at %.1f s can't be decoded with the first part's header", f.at-t.start))
+		}
+		shownUntil = max(shownUntil, f.at)
+	}
+	return nil
 }
 
 // kept gives all the streams that are published.

@@ -53,7 +53,7 @@ const leastBlankBytes = 256
 func survey(ctx context.Context, dir string, r recording) (timeline, error) {
 	p := packets{ticks: map[int]float64{}, ends: map[int]float64{}}
 	decoded := frameLog{colours: map[colour]*colour{}}
-	filters := strings.Join(append(r.aperture.filters(), showFrames), ",")
+	filters := strings.Join(append(r.aperture.filters(), showFrames(r.isReel || r.reelFrames != nil)), ",")
 	arguments := slices.Concat(words("-nostdin -nostats -threads %d", decoderThreads), r.input(),
 		r.maps(), words("-c copy -copyinkf -f framecrc pipe:1"),
 		words("-map 0:%d -vf %s -autoscale 0 -fps_mode passthrough -enc_time_base %s -f null -", r.picture.Index, filters, fineClock))
@@ -82,6 +82,9 @@ func survey(ctx context.Context, dir string, r recording) (timeline, error) {
 		}
 	}
 	if err := checkWhole(r, p, t.source, end); err != nil {
+		return t, err
+	}
+	if err := checkReelFrames(r, t); err != nil {
 		return t, err
 	}
 	if end-t.start > title.MaxChunks*chunkSeconds {

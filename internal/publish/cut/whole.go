@@ -14,7 +14,7 @@ const lengthSlack = 2
 
 // checkWhole refuses a recording of which ffmpeg has found only a part, without complaint. The last stream ends at end.
 func checkWhole(r recording, p packets, frames []frame, end float64) error {
-	if p.clock.goesBack() && !r.measuredReels {
+	if p.clock.goesBack() && r.reelFrames == nil {
 		return joinedError(r)
 	}
 	if r.format == "dash" { // ffmpeg ends a stream without a word at a segment that is empty or missing.
