@@ -20,9 +20,10 @@ type catalogue struct {
 	unreadable []string
 	// digest stands for the set of tracks and their ladders, and is 0 for none.
 	digest uint64
-	// changed is closed at the next change. The catalogue is also out of date at expires, when a licence ends.
+	// changed is closed at the next change.
 	changed <-chan struct{}
-	expires time.Time
+	// It is right only between the ends of two licences: the last that had ended, and the next. Either may be zero.
+	lastEnd, nextEnd time.Time
 }
 
 // trackRef gives a track's title, and its position among that title's tracks.
@@ -31,22 +32,23 @@ type trackRef struct {
 	position int
 }
 
-func newCatalogue(listings []origin.Listing, changed <-chan struct{}) *catalogue {
-	const never = 100 * 365 * 24 * time.Hour
-	now := time.Now().Round(0) // Licences go by the wall clock.
-	c := &catalogue{tracks: make(map[chunk.TrackID]trackRef, len(listings)), changed: changed, expires: now.Add(never)}
+func newCatalogue(listings []origin.Listing, changed <-chan struct{}, now time.Time) *catalogue {
+	c := &catalogue{tracks: make(map[chunk.TrackID]trackRef, len(listings)), changed: changed}
 	for i := range listings {
 		title := &listings[i]
 		if len(title.Unreadable) > 0 {
 			c.unreadable = append(c.unreadable, title.Name)
 		}
 		state := title.StateAt(now)
+		if state == originapi.NoLongerLicensed && title.Until.After(c.lastEnd) {
+			c.lastEnd = title.Until
+		}
 		if state != originapi.Live && state != originapi.NotYetLicensed || len(title.Tracks) == 0 {
 			continue
 		}
 		c.titles = append(c.titles, *title)
-		if !title.Until.IsZero() && title.Until.Before(c.expires) {
-			c.expires = title.Until
+		if !title.Until.IsZero() && (c.nextEnd.IsZero() || title.Until.Before(c.nextEnd)) {
+			c.nextEnd = title.Until
 		}
 		for position, track := range title.Tracks {
 			c.tracks[track.ID] = trackRef{title, position}
@@ -58,6 +60,11 @@ func newCatalogue(listings []origin.Listing, changed <-chan struct{}) *catalogue
 		}
 	}
 	return c
+}
+
+// rightAt reports whether the licences are as they were. They go by the wall clock, which may be set either way.
+func (c *catalogue) rightAt(now time.Time) bool {
+	return !now.Before(c.lastEnd) && (c.nextEnd.IsZero() || now.Before(c.nextEnd))
 }
 
 // refreshCatalogue shows the leader every change that was acknowledged before the call.
@@ -78,11 +85,11 @@ func (t *term) readCatalogue(ctx context.Context) (*catalogue, error) {
 		return nil, fmt.Errorf("read the catalogue: %w", err)
 	}
 	// Only one read at a time sets t.catalogue.
-	if t.catalogue != nil && t.catalogue.changed == changed && time.Now().Before(t.catalogue.expires) {
+	if t.catalogue != nil && t.catalogue.changed == changed && t.catalogue.rightAt(t.node.Clock()) {
 		return t.catalogue, nil
 	}
 	t.describeUnreadable(listings)
-	c := newCatalogue(listings, changed)
+	c := newCatalogue(listings, changed, t.node.Clock())
 	t.mu.Lock()
 	defer t.mu.Unlock()
 	t.catalogue = c
@@ -95,11 +102,20 @@ func (t *term) followCatalogue() {
 	// The pause takes a run of publishes together.
 	for pause.For(t.ctx, retryPause) {
 		if c, err := t.refreshCatalogue(t.ctx); err == nil {
-			select {
-			case <-c.changed:
-			case <-time.After(time.Until(c.expires)):
-			case <-t.ctx.Done():
-			}
+			t.awaitChange(c)
+		}
+	}
+}
+
+// awaitChange looks at the wall clock each second, since a timer would not notice it being set.
+func (t *term) awaitChange(c *catalogue) {
+	for c.rightAt(t.node.Clock()) {
+		select {
+		case <-c.changed:
+			return
+		case <-t.ctx.Done():
+			return
+		case <-time.After(time.Second):
 		}
 	}
 }

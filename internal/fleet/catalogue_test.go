@@ -2,6 +2,7 @@ package fleet
 
 import (
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -13,7 +14,7 @@ import (
 func TestExaminingATitleChangesTheCatalogue(t *testing.T) {
 	digest := func(largestOfSecond int) uint64 {
 		tracks := []origin.Track{{Track: &chunk.Track{ID: 1}}, {Track: &chunk.Track{ID: 2}, Largest: largestOfSecond}}
-		return newCatalogue([]origin.Listing{{Title: originapi.Title{State: originapi.Live}, Tracks: tracks}}, nil).digest
+		return newCatalogue([]origin.Listing{{Title: originapi.Title{State: originapi.Live}, Tracks: tracks}}, nil, time.Now()).digest
 	}
 	require.NotEqual(t, digest(1), digest(0))
 }

@@ -56,7 +56,9 @@ type Config struct {
 	// Watch is the time over which tablets' visits are counted to find the hot tracks. The default is a minute.
 	Watch time.Duration
 	// Keep is how long a blob outlives its use, for downloads in progress. The default is a minute.
-	Keep    time.Duration
+	Keep time.Duration
+	// Clock is the wall clock by which the leader judges licences, and saves and shows times. The default is time.Now.
+	Clock   func() time.Time
 	History history.Sink
 }
 
@@ -82,6 +84,9 @@ type node struct {
 func (c Config) Mount(ctx context.Context, host *origin.Host) (func(context.Context) error, error) {
 	c.Learn, c.Note, c.Keep = cmp.Or(c.Learn, time.Hour), cmp.Or(c.Note, 30*time.Second), cmp.Or(c.Keep, time.Minute)
 	c.CellularBudget = cmp.Or(c.CellularBudget, tariff.DefaultBudget)
+	if c.Clock == nil {
+		c.Clock = time.Now
+	}
 	parallel.SpareCore()
 	n := &node{Config: c, host: host, mirror: newMirror(host)}
 	if err := n.mirror.read(ctx); err != nil {
@@ -157,6 +162,3 @@ func (n *node) setTerm(t *term) {
 	defer n.mu.Unlock()
 	n.term = t
 }
-
-// now is the time as package rollout takes it.
-func now() float64 { return float64(time.Now().UnixMicro()) / 1e6 }

@@ -120,11 +120,11 @@ func (l *learner) observe(news *tidings, c *catalogue) {
 }
 
 // harvest takes what has been measured, and gives the seconds that it covers. A trip that goes on
-// is cut there, and continues as another journey from its last contact.
+// is cut at the given time of the wall clock, and continues as another journey from its last contact.
 func (l *learner) harvest(at float64, aps int) (*measurements, float64) {
 	l.mu.Lock()
-	m, trips, seconds := l.measured, l.trips, max(at-l.since, 0)
-	l.measured, l.since, l.trips = measurements{byTrack: map[chunk.TrackID]float64{}}, at, map[uint64][]tripContact{}
+	m, trips, seconds := l.measured, l.trips, now()-l.since
+	l.measured, l.since, l.trips = measurements{byTrack: map[chunk.TrackID]float64{}}, now(), map[uint64][]tripContact{}
 	for trip, contacts := range trips {
 		if last := slices.MaxFunc(contacts, byEntry); at-last.Leave < tripGapSeconds {
 			l.trips[trip] = []tripContact{last}
@@ -173,7 +173,7 @@ func (t *term) knowledge(onOffer *catalogue) (*knowledge, error) {
 	t.mu.Lock()
 	aps := len(t.roster.members)
 	t.mu.Unlock()
-	m, seconds := l.harvest(now(), aps)
+	m, seconds := l.harvest(secondsOf(time.Now()), aps)
 	l.add(m, seconds, onOffer, aps)
 	return l.known, nil
 }

@@ -10,13 +10,13 @@ import (
 )
 
 // releaseOf describes a plan that is under way, with the new titles that it brings.
-func releaseOf(r *rollout.Release, snapshot *rollout.Snapshot, titles []origin.Listing) *fleetapi.Release {
+func releaseOf(r *rollout.Release, snapshot *rollout.Snapshot, titles []origin.Listing, offset wallOffset) *fleetapi.Release {
 	if r == nil {
 		return nil
 	}
-	out := &fleetapi.Release{Reason: string(r.Basis.Reason), Link: r.Link, Links: r.Links, SecondsLeft: r.SecondsLeft, Deadline: timeOf(r.Deadline)}
+	out := &fleetapi.Release{Reason: string(r.Basis.Reason), Link: r.Link, Links: r.Links, SecondsLeft: r.SecondsLeft, Deadline: offset.timeOf(r.Deadline)}
 	table := cmp.Or(snapshot.Pending, snapshot.Active).Table
-	since := plannedBefore(r.Basis, snapshot.State)
+	since := plannedBefore(r.Basis, snapshot.State, offset)
 	for i := range titles {
 		title := &titles[i]
 		track := title.Tracks[title.Tracks[0].Largest].ID
@@ -36,10 +36,10 @@ func releaseOf(r *rollout.Release, snapshot *rollout.Snapshot, titles []origin.L
 }
 
 // plannedBefore gives the time of the plan before a chain's. Only what was published since can be new in the chain.
-func plannedBefore(basis rollout.Basis, state *rollout.State) time.Time {
+func plannedBefore(basis rollout.Basis, state *rollout.State, offset wallOffset) time.Time {
 	begun := state.Active != nil && state.Active.Basis.At == basis.At
 	if basis.Reason == rollout.ReasonRest || !begun || len(state.Earlier) == 0 {
 		return time.Now().Add(time.Second) // None is placed yet.
 	}
-	return timeOf(state.Earlier[0].Basis.At).Truncate(time.Second)
+	return offset.timeOf(state.Earlier[0].Basis.At).Truncate(time.Second)
 }

@@ -38,7 +38,7 @@ func (t *term) describe() (fleetapi.Status, error) {
 	doing, snapshot := t.leader.Status(now()), t.leader.Snapshot()
 	state := snapshot.State
 	s := fleetapi.Status{
-		Time: time.Now().UTC(), Titles: len(t.catalogue.titles), Held: t.settings.Held,
+		Time: t.node.Clock().UTC(), Titles: len(t.catalogue.titles), Held: t.settings.Held,
 		// Operators switch a retired access point off once the status is settled.
 		Settled: doing.Settled && len(doing.Retiring) == 0, Planning: doing.Planning, Problem: t.problem(&doing),
 		Active: t.placementOf(state.Active, snapshot.Active), Pending: t.placementOf(state.Pending, snapshot.Pending),
@@ -53,7 +53,7 @@ func (t *term) describe() (fleetapi.Status, error) {
 	}
 	if r := doing.Repair; r != nil {
 		s.Repair = &fleetapi.Repair{
-			Stage: r.Stage, Since: timeOf(r.Since), LostAPs: r.LostAPs, LostBytes: r.LostBytes, RefillingAPs: min(max(t.refilling()-len(doing.Frozen), 0), r.LostAPs),
+			Stage: r.Stage, Since: t.offset.timeOf(r.Since), LostAPs: r.LostAPs, LostBytes: r.LostBytes, RefillingAPs: min(max(t.refilling()-len(doing.Frozen), 0), r.LostAPs),
 			GraceSecondsLeft: r.GraceSecondsLeft, ShortfallBytes: r.ShortfallBytes,
 		}
 	}
@@ -62,7 +62,7 @@ func (t *term) describe() (fleetapi.Status, error) {
 			s.Unplaced++
 		}
 	}
-	s.Release = releaseOf(doing.Release, snapshot, t.catalogue.titles)
+	s.Release = releaseOf(doing.Release, snapshot, t.catalogue.titles, t.offset)
 	var byDesk map[uint64]int
 	s.Fleet, byDesk = t.census()
 	s.Fleet.Switched = doing.Switched
@@ -138,20 +138,13 @@ func places(layout *rollout.Layout, track chunk.TrackID) bool {
 	return entry != nil && entry.Count() > 0
 }
 
-func timeOf(seconds float64) time.Time {
-	if seconds == 0 {
-		return time.Time{}
-	}
-	return time.UnixMilli(int64(seconds * 1e3)).UTC()
-}
-
 func (t *term) placementOf(e *rollout.Entry, layout *rollout.Layout) *fleetapi.Placement {
 	if e == nil {
 		return nil
 	}
 	p := &fleetapi.Placement{
 		Number: e.Record.Number.String(), Reason: string(e.Reason), Digest: title.Hash(e.Record.Placement).String(),
-		Bytes: e.ShareBytes * int64(e.Basis.APs), Since: timeOf(e.Since), GivenUp: givenUp(e),
+		Bytes: e.ShareBytes * int64(e.Basis.APs), Since: t.offset.timeOf(e.Since), GivenUp: givenUp(e),
 	}
 	if layout != nil {
 		p.Tracks = len(layout.Table.Entries())
@@ -169,7 +162,7 @@ func (t *term) rolloutOf(r *rollout.Rollout, pending *rollout.Entry) *fleetapi.R
 	}
 	out := &fleetapi.Rollout{
 		Link: 1, Links: 1, Ready: r.Ready, Required: r.Required, Bytes: max(pending.Bytes, r.BytesLeft), BytesLeft: r.BytesLeft,
-		SecondsLeft: r.SecondsLeft, Deadline: timeOf(r.Deadline), WaitingFor: []fleetapi.Straggler{}, GivenUp: givenUp(pending),
+		SecondsLeft: r.SecondsLeft, Deadline: t.offset.timeOf(r.Deadline), WaitingFor: []fleetapi.Straggler{}, GivenUp: givenUp(pending),
 	}
 	if !pending.Reason.Repair() {
 		out.Link, out.Links = max(pending.Link, 1), max(pending.Links, 1)

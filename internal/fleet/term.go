@@ -38,6 +38,8 @@ type term struct {
 	stepping      sync.Mutex
 	stateRevision int64
 	committed     time.Time
+	// offset is as of the last time that the wall clock was set. It changes under both stepping and mu.
+	offset wallOffset
 	// proposed is the snapshot that was last put to etcd.
 	proposed atomic.Pointer[rollout.Snapshot]
 	// writing is held to change the roster or the settings. Whoever needs stepping too takes that first.
@@ -94,7 +96,8 @@ func (n *node) lead(ctx context.Context, fence clientv3.Cmp) error {
 	if err != nil {
 		return err
 	}
-	snapshot, err := rollout.Load(records.state, blobReader{ctx, n.host}, n.office.snapshot())
+	offset := n.wallOffset()
+	snapshot, err := rollout.Load(records.state.Shifted(-float64(offset)), blobReader{ctx, n.host}, n.office.snapshot())
 	if err != nil {
 		return err
 	}
@@ -103,7 +106,7 @@ func (n *node) lead(ctx context.Context, fence clientv3.Cmp) error {
 		desks: map[string]deskSeen{}, loads: map[int32]apLoad{}, fills: map[int32]float32{}, services: map[int32]fleetapi.Service{},
 		addresses: map[int32]string{}, strangers: strangers{}, versions: map[int32]string{}, passengers: newPassengers(),
 		learner: newLearner(), surveying: semaphore.NewWeighted(1), tariff: tariff.New(n.CellularBudget),
-		cellular: cellularOf(n.CellularBudget, nil, nil), stamped: stamp{n.host.Era, records.revision},
+		cellular: cellularOf(n.CellularBudget, nil, nil), stamped: stamp{n.host.Era, records.revision}, offset: offset,
 	}
 	t.visits.Window = n.Watch.Seconds()
 	t.leader = rollout.NewLeader(rollout.Config{
@@ -128,6 +131,7 @@ func (n *node) lead(ctx context.Context, fence clientv3.Cmp) error {
 	t.work.Go(func() { _, _ = t.knowledge(catalogue) })
 	t.work.Go(func() { _ = t.finishSalvage() }) // Its chore tries again.
 	t.every(stepEvery, func() error { t.advance(); return nil })
+	t.every(time.Second, t.followWallClock)
 	t.every(summaryEvery, t.saveAddresses)
 	t.every(bulletinBuildEvery, t.buildBulletin)
 	t.every(atlasEvery, t.atlasKeeper())
@@ -247,17 +251,26 @@ func (t *term) finishCommanded(job *rollout.Job, write writer) error {
 	return t.step(write)
 }
 
-// commit moves the active and pending pointers. Both are in one value, so comparing its revision
+// saveState needs t.stepping. The active and pending pointers are in one value, so comparing its revision
 // compares both, and a delayed attempt can't commit.
+func (t *term) saveState(write writer, state *rollout.State, offset wallOffset) error {
+	unchanged := clientv3.Compare(clientv3.ModRevision(keyState), "=", t.stateRevision)
+	revision, err := write([]clientv3.Cmp{unchanged}, clientv3.OpPut(keyState, string(state.Shifted(float64(offset)).Encode())))
+	if err == nil {
+		t.stateRevision = revision
+	}
+	return err
+}
+
+// commit moves the active and pending pointers.
 func (t *term) commit(write writer, next *rollout.Snapshot) error {
 	t.proposed.Store(next)
-	unchanged := clientv3.Compare(clientv3.ModRevision(keyState), "=", t.stateRevision)
-	revision, err := write([]clientv3.Cmp{unchanged}, clientv3.OpPut(keyState, string(next.State.Encode())))
+	err := t.saveState(write, next.State, t.offset)
 	if err != nil {
 		t.end(err) // The leader has counted on it, even if it is sure not to have been written.
 		return err
 	}
-	t.stateRevision, t.committed = revision, time.Now()
+	t.committed = time.Now()
 	t.mu.Lock()
 	before := t.leader.Snapshot()
 	t.leader.Committed(now())

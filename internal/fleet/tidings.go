@@ -95,9 +95,10 @@ func (o *office) hear(s *stream, beat *fleetapi.Beat) {
 		box.Addresses[s.ap] = s.address
 	}
 	may := o.allowance(s.ap)
+	wall := secondsOf(time.Now()) // A trip is joined from the contacts that several nodes have heard.
 	for _, c := range allowed(beat.Contacts, may.contacts, maxOutbox-len(box.Contacts)) {
 		if 0 <= c.Leave && c.Leave <= c.Enter && c.Enter <= longestContact {
-			box.Contacts = append(box.Contacts, tripContact{Trip: c.Trip, AP: s.ap, Enter: at - float64(c.Enter), Leave: at - float64(c.Leave)})
+			box.Contacts = append(box.Contacts, tripContact{Trip: c.Trip, AP: s.ap, Enter: wall - float64(c.Enter), Leave: wall - float64(c.Leave)})
 		}
 	}
 	for _, track := range allowed(beat.Visits, may.visits, maxOutbox-len(box.Visits)) {

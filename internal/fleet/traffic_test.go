@@ -2,6 +2,7 @@ package fleet
 
 import (
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -21,7 +22,7 @@ func catalogueOf(names ...string) *catalogue {
 		listings[i].Title = originapi.Title{Name: name, State: originapi.Live}
 		listings[i].Tracks = []origin.Track{{Track: &chunk.Track{ID: chunk.TrackID(i + 1), Count: 10, Seconds: 4}, Share: 1}}
 	}
-	return newCatalogue(listings, nil)
+	return newCatalogue(listings, nil, time.Now())
 }
 
 func TestContactsBecomeJourneysWithoutTripOrClock(t *testing.T) {

@@ -78,6 +78,7 @@ type Step struct {
 func NewLeader(cfg Config, now float64, s *Snapshot) *Leader {
 	cfg.GraceSeconds, cfg.ReplanSeconds = cmp.Or(cfg.GraceSeconds, DefaultGraceSeconds), cmp.Or(cfg.ReplanSeconds, DefaultReplanSeconds)
 	cfg.DeadlineSeconds = cmp.Or(cfg.DeadlineSeconds, DefaultDeadlineSeconds)
+	s = s.takenOverAt(now)
 	l := &Leader{Config: cfg, snapshot: s, members: members{desks: map[uint64]*deskView{}, ranAt: now}, agenda: newAgenda(now)}
 	l.step = step{began: now, firstBegan: now}
 	if s.Active != nil {

@@ -5,7 +5,8 @@
 // elected node also runs a Leader. They share only the committed State, and Summary and Ack
 // messages. Each message is a state, so it may be lost, late or repeated.
 //
-// Times are seconds since 1970 on the node's own clock. No promise depends on the clocks.
+// Times are seconds on a steady clock of the node's own, which is never set. The caller converts a State's to
+// the wall clock as it saves them, and back as it loads them, with Shifted. No promise depends on the clocks.
 package rollout
 
 import (
