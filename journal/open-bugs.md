@@ -14,10 +14,12 @@ Each was seen once or twice, or only read, by an independent test, by a model.
 - **Stores.** With unregistered access points calling, a restored origin took 80 to 105 s to settle.
 - **Fleet.** One repair ended `done` with 11 chunks below target, beside a tiny disk. A disk that was enlarged, or a site that returned, during a rollback stayed under-used.
   `TestCluster/a_crowd_outlives_the_origin` once lost etcd's majority on a busy machine, cause not found.
-- **Tablet.** A bookmark past the end of a shorter, republished title sends the passenger back to the list. At the cap, the page waits on a purged film and never says that it is gone.
 
 ## Leads that came to nothing
 
 - **A list with no final line end and an empty last date is refused.** Its bytes are those of a list that was [cut just before that date](bug-release-list-cut-in-mid-row.md), which would publish an embargoed title. It stays refused, and the message says to write `none`.
 - **`check` forgets a site's number at each boot.** The third promise lets a disk that was rolled back serve its old number, and a history can't tell that from a restart.
 - **Spare offers, and waits that end by leaving range, reach no history.** True, by the code, and now among the check's limits. No wrong verdict on a record follows. Judging spare offers would take a new event for each chunk that is pulled or evicted.
+- **A full disk makes ffmpeg skip chunks.** [Fixed before](bug-capped-tablet-makes-ffmpeg-skip.md). With the disk full for 25 s, it decoded all 720 frames, and 60 s were counted.
+- **Filler spoils MPEG-TS or WebVTT with `#EXT-X-MAP`.** Filler goes by the init section's format. ffmpeg decoded all 480 frames of such MPEG-TS across a gap of 95 s, and `TestSubtitlesGetNoFillerAndAreNoViewing` has the WebVTT.
+- **A paused mpv skips after a restart, 5 minutes on.** [Fixed before](bug-paused-player-skips-after-restart.md). Paused for 400 s after a kill of the tablet, it left nothing out.

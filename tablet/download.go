@@ -3,10 +3,12 @@ package tablet
 import (
 	"bytes"
 	"context"
+	"errors"
 	"fmt"
 	"io"
 	"net/http"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"velmora.example/roadside.git/internal/apapi"
@@ -21,7 +23,11 @@ const (
 	downloadOutlasts = 10 * time.Second
 	// blobSilence ends a transfer that brings nothing. The next goes on from the same byte.
 	blobSilence = 6 * time.Second
+	// comingWithin is how lately a download must have had bytes to be worth a longer wait. Less than a roam takes would end it there.
+	comingWithin = 3 * time.Second
 )
+
+var errStillComing = errors.New("it is coming slowly")
 
 // downloads fetches manifests and lists. On a slow link one takes longer than a player waits, so it outlives its caller.
 type downloads struct {
@@ -33,6 +39,9 @@ type download struct {
 	// The lock of downloads guards these.
 	callers int
 	left    time.Time
+
+	// What the radio and cellular have brought is kept apart, so that neither can spoil the other's.
+	overRadio, overCellular partialBlob
 
 	cancel context.CancelFunc
 	// done is closed once bytes or err is set.
@@ -49,8 +58,11 @@ func (t *Tablet) blob(ctx context.Context, digest title.Hash) ([]byte, error) {
 	case <-d.done:
 		return d.bytes, d.err
 	case <-ctx.Done():
-		return nil, fmt.Errorf("it has not all come yet: %w", ctx.Err())
 	}
+	if d.overRadio.isComing() || d.overCellular.isComing() {
+		return nil, fmt.Errorf("%w: %w", errStillComing, ctx.Err())
+	}
+	return nil, fmt.Errorf("it has not all come yet: %w", ctx.Err())
 }
 
 func (t *Tablet) joinDownload(digest title.Hash) *download {
@@ -61,10 +73,11 @@ func (t *Tablet) joinDownload(digest title.Hash) *download {
 	if d == nil {
 		ctx, cancel := context.WithCancel(t.life)
 		d = &download{cancel: cancel, done: make(chan struct{})}
+		d.overRadio.digest, d.overCellular.digest = digest, digest
 		all.byDigest[digest] = d
 		go func() {
 			defer close(d.done)
-			d.bytes, d.err = t.fetchBlob(ctx, digest)
+			d.bytes, d.err = t.fetchBlob(ctx, d)
 		}()
 	}
 	d.callers++
@@ -87,15 +100,13 @@ func (t *Tablet) leaveDownload(digest title.Hash, d *download) {
 	})
 }
 
-// fetchBlob keeps apart what the radio and cellular have brought, so that neither can spoil the other's.
-func (t *Tablet) fetchBlob(ctx context.Context, digest title.Hash) ([]byte, error) {
-	overRadio, overCellular := partialBlob{digest: digest}, partialBlob{digest: digest}
+func (t *Tablet) fetchBlob(ctx context.Context, d *download) ([]byte, error) {
 	return race(ctx, t, manifestHeadStart, func(ctx context.Context, w way) ([]byte, error) {
 		accessPoint, isRadio := w.(*apapi.Client)
 		if isRadio {
-			return overRadio.finish(ctx, accessPoint.OpenBlob)
+			return d.overRadio.finish(ctx, accessPoint.OpenBlob)
 		}
-		return overCellular.finish(ctx, t.openAtOrigin)
+		return d.overCellular.finish(ctx, t.openAtOrigin)
 	})
 }
 
@@ -115,6 +126,8 @@ func (t *Tablet) openAtOrigin(ctx context.Context, digest title.Hash, from int64
 type partialBlob struct {
 	digest title.Hash
 	bytes  bytes.Buffer
+	// heard is when bytes last came, or nil.
+	heard atomic.Pointer[time.Time]
 	// silence is the watchdog of the transfer under way.
 	silence *time.Timer
 }
@@ -147,5 +160,11 @@ func (p *partialBlob) finish(ctx context.Context, open func(context.Context, tit
 
 func (p *partialBlob) Write(b []byte) (int, error) {
 	p.silence.Reset(blobSilence)
+	p.heard.Store(new(time.Now()))
 	return p.bytes.Write(b)
+}
+
+func (p *partialBlob) isComing() bool {
+	heard := p.heard.Load()
+	return heard != nil && time.Since(*heard) < comingWithin
 }

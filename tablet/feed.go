@@ -57,6 +57,8 @@ type feed struct {
 	// trouble is the last failure, for an error's text. A hopeless one is passed on at once.
 	trouble  error
 	hopeless bool
+	// doubt is nil unless a chunk has been overdue without cellular, and none has been given since.
+	doubt *doubt
 }
 
 // feedOf is feed for a caller that doesn't hold the lock.
@@ -149,7 +151,11 @@ func (f *feed) take(ctx context.Context, index int32, p pace) ([]byte, fetch.Par
 			f.hopeless = false
 			return nil, part, f.failure(r, nil)
 		}
-		if t.capped { // Nothing wakes it when it becomes stranded.
+		err = f.gone(r)
+		if err != nil {
+			return nil, part, f.failure(r, err)
+		}
+		if t.capped || t.origin == nil && r.isStockPlayer() { // Nothing wakes it when its chunk becomes overdue.
 			retry = min(retry, t.now()+0.5)
 		}
 		r.waited = true
@@ -175,11 +181,13 @@ func (f *feed) lastWord(r *request) ([]byte, fetch.Part, error) {
 	return b, part, nil
 }
 
-// isStranded reports a missing chunk that is due, on a tablet that may not use cellular and has no access point.
-func (f *feed) isStranded(r *request) bool {
-	t := f.view.tablet
+// isStranded reports an overdue chunk, on a tablet that may not use cellular and has no access point.
+func (f *feed) isStranded(r *request) bool { return f.view.tablet.stranded() != nil && f.isOverdue(r) }
+
+// isOverdue reports a missing chunk that is due, and has been waited for.
+func (f *feed) isOverdue(r *request) bool {
 	_, held := f.bestHeld(r.index)
-	return t.stranded() != nil && held == nil && f.stream != nil && t.now() >= max(f.stream.due, r.asked+capPatience)
+	return held == nil && f.stream != nil && f.view.tablet.now() >= max(f.stream.due, r.asked+capPatience)
 }
 
 func (f *feed) failure(r *request, cause error) error {
@@ -242,6 +250,7 @@ func (f *feed) hand(r *request, part fetch.Part, b []byte) {
 	t := f.view.tablet
 	f.notePlayed(r)
 	f.handed[part.Index] = part.Rung
+	f.doubt = nil
 	delete(f.timedOut, part.Index)
 	f.closeGap(part.Index)
 	if f.stream != nil && f.stream.next == part.Index {

@@ -2,7 +2,6 @@ package tablet
 
 import (
 	"cmp"
-	"context"
 	"errors"
 	"net/http"
 	"net/url"
@@ -15,8 +14,12 @@ import (
 	"velmora.example/roadside.git/internal/wire"
 )
 
-// openTimeout is under the 8 s after which the first player times out, so that each is told the cause.
-const openTimeout = 7500 * time.Millisecond
+const (
+	// openTimeout is under the 8 s after which the first player times out, so that each is told the cause.
+	openTimeout = 7500 * time.Millisecond
+	// openTries is how many of those a manifest gets while it keeps coming. They end before the 60 s for which mpv waits.
+	openTries = 7
+)
 
 // causeHeader comes with a 503, so that an app can tell a passenger whether waiting will help.
 const (
@@ -77,13 +80,11 @@ func unavailable(w http.ResponseWriter, err error) error {
 }
 
 func (t *Tablet) beginView(w http.ResponseWriter, r *http.Request) error {
-	ctx, cancel := context.WithTimeout(r.Context(), openTimeout)
-	defer cancel()
 	label, err := strconv.ParseInt(cmp.Or(r.URL.Query().Get("label"), "0"), 10, 32)
 	if err != nil {
 		return wire.Errorf(http.StatusBadRequest, "a label is a whole number of 32 bits")
 	}
-	view, err := t.open(ctx, r.PathValue("name"), int32(label))
+	view, err := t.openBy(r.Context(), t.resolveForPlayer, r.PathValue("name"), int32(label))
 	switch {
 	case errors.Is(err, ErrNoTitle):
 		return wire.Errorf(http.StatusNotFound, "%v", err)

@@ -4,7 +4,6 @@ import (
 	"io"
 	"net/http"
 	"os/exec"
-	"sync/atomic"
 	"testing"
 	"time"
 
@@ -12,36 +11,6 @@ import (
 
 	"velmora.example/roadside.git/internal/known"
 )
-
-// trickle sends a byte at a time, too few for a manifest, until it is let go.
-type trickle struct {
-	http.ResponseWriter
-	letGo *atomic.Bool
-}
-
-func (w trickle) Write(b []byte) (int, error) {
-	sent := 0
-	for ; sent < len(b) && !w.letGo.Load(); sent++ {
-		_, _ = w.ResponseWriter.Write(b[sent : sent+1])
-		_ = http.NewResponseController(w.ResponseWriter).Flush()
-		time.Sleep(50 * time.Millisecond)
-	}
-	n, err := w.ResponseWriter.Write(b[sent:])
-	return sent + n, err
-}
-
-func TestKnownIssueASlowManifestOpensOnlyOnARetry(t *testing.T) {
-	w := newWorld(t)
-	w.film(50, 4)
-	var letGo atomic.Bool
-	r := w.rider().goTo(w.ap(&fakeAP{blob: func(rw http.ResponseWriter, r *http.Request) { w.blob(trickle{rw, &letGo}, r) }}))
-	defer time.AfterFunc(30*time.Second, func() { letGo.Store(true) }).Stop()
-	open := func() int { return w.call(http.MethodGet, r.address()+TitlePath("film"), "").StatusCode }
-	first := open()
-	letGo.Store(true)
-	require.Equal(t, http.StatusOK, open())
-	known.Bug(t, first == http.StatusOK, "a title whose manifest is still coming gets a %d", first)
-}
 
 func TestKnownIssueFFmpegTakesAPurgedFilmForWhole(t *testing.T) {
 	w := newWorld(t)

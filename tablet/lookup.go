@@ -48,6 +48,18 @@ func (t *Tablet) resolve(ctx context.Context, name string) (*edition, error) {
 	return e, err
 }
 
+// resolveForPlayer is resolve for a caller that must be told the cause in time. A manifest that is still coming has none.
+func (t *Tablet) resolveForPlayer(ctx context.Context, name string) (*edition, error) {
+	for try := 1; ; try++ {
+		inTime, cancel := context.WithTimeout(ctx, openTimeout)
+		e, err := t.resolve(inTime, name)
+		cancel()
+		if !errors.Is(err, errStillComing) || try == openTries || ctx.Err() != nil {
+			return e, err
+		}
+	}
+}
+
 type signedLookup struct {
 	originapi.Lookup
 	signed []byte
@@ -56,13 +68,15 @@ type signedLookup struct {
 // lookUp gives an answer that the origin has signed since the call began.
 func (t *Tablet) lookUp(ctx context.Context, name string, headStart time.Duration) (signedLookup, error) {
 	nonce := originapi.NewNonce()
-	return race(ctx, t, headStart, func(ctx context.Context, w way) (a signedLookup, err error) {
-		a.signed, err = w.Lookup(ctx, name, nonce)
-		if err == nil {
-			a.Lookup, err = originapi.OpenLookup(t.cfg.Bundle, a.signed, name, nonce)
-		}
-		return a, err
-	})
+	return race(ctx, t, headStart, func(ctx context.Context, w way) (signedLookup, error) { return t.lookUpBy(ctx, w, name, nonce) })
+}
+
+func (t *Tablet) lookUpBy(ctx context.Context, w way, name, nonce string) (a signedLookup, err error) {
+	a.signed, err = w.Lookup(ctx, name, nonce)
+	if err == nil {
+		a.Lookup, err = originapi.OpenLookup(t.cfg.Bundle, a.signed, name, nonce)
+	}
+	return a, err
 }
 
 func (t *Tablet) fetchEdition(ctx context.Context, name string, manifest title.Hash) (*edition, error) {

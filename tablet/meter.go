@@ -230,7 +230,7 @@ func (t *Tablet) writeMeter(file *savedMeter) error {
 		slog.Debug("can't save the viewing time", "error", err)
 		t.mu.Lock()
 		defer t.mu.Unlock()
-		t.claimant.changed = true
+		t.claimant.changed, t.standing.unwritable = true, true
 	}
 	return err
 }

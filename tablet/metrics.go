@@ -32,6 +32,8 @@ func (t *Tablet) ready(context.Context) error {
 	switch {
 	case err != nil:
 		return err
+	case t.held.lacked > 0 && t.held.capacity == 0:
+		return errors.New("the spool has no room for a chunk")
 	case t.refusal() != nil:
 		return t.refusal()
 	case t.radio == nil && t.origin == nil:

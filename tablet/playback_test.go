@@ -7,6 +7,7 @@ import (
 	"path/filepath"
 	"strings"
 	"sync/atomic"
+	"syscall"
 	"testing"
 	"time"
 
@@ -16,6 +17,7 @@ import (
 	"velmora.example/roadside.git/internal/browsertest"
 	"velmora.example/roadside.git/internal/experience"
 	"velmora.example/roadside.git/internal/publish"
+	"velmora.example/roadside.git/internal/title"
 	"velmora.example/roadside.git/internal/wire"
 )
 
@@ -239,4 +241,45 @@ func TestAnEmptyListShowsTheFirstTitleSoon(t *testing.T) {
 	b.WaitFor(`document.querySelector("#empty").innerText.includes("no films yet")`)
 	w.list("film")
 	b.WaitFor(`document.querySelector(".grid .card")`)
+}
+
+func TestABookmarkPastTheEndBeginsTheTitleAgain(t *testing.T) {
+	w := newWorld(t)
+	w.subtitledFilms("film")
+	address := w.site(w.rider(withCellular(w))).url
+	w.call(http.MethodPut, address+"/bookmarks/film", `{"seconds": 4000, "subtitles": "fr/fr"}`)
+	b := openPage(t, address+"/#play=film")
+	b.WaitFor(video + `.played.length > 0 || !location.hash.includes("play")`)
+	require.Less(t, browsertest.Eval[float64](b, video+`.played.length > 0 ? `+video+`.played.start(0) : 4000`), 1.0)
+	b.WaitFor(fmt.Sprintf(cueSeen, "in fr"))
+}
+
+// fullShelf has no room while it is told so.
+type fullShelf struct {
+	shelf
+	full *atomic.Bool
+}
+
+func (s fullShelf) put(hash title.Hash, b []byte) error {
+	if s.full.Load() {
+		return syscall.ENOSPC
+	}
+	return s.shelf.put(hash, b)
+}
+
+func TestADiskWithNoRoomForAChunkIsNotBlamedOnTheConnection(t *testing.T) {
+	w := newWorld(t)
+	w.subtitledFilms("film")
+	r := w.rider(withCellular(w), withSpool(t.TempDir()))
+	var full atomic.Bool
+	full.Store(true)
+	r.locked(func() { r.held.shelf = fullShelf{r.held.shelf, &full} })
+	address := w.site(r).url
+	ready := func() bool { return w.call(http.MethodGet, address+"/readyz", "").StatusCode == http.StatusOK }
+	b := openPage(t, address+"/#play=film")
+	b.WaitFor(`document.querySelector("#notice").innerText.includes("Please tell a member of staff")`)
+	require.Eventually(t, func() bool { return !ready() }, longEnough, 10*time.Millisecond)
+	full.Store(false)
+	b.WaitFor(video + `.currentTime > 0 && document.querySelector("#notice").hidden`)
+	require.Eventually(t, ready, longEnough, 10*time.Millisecond)
 }

@@ -19,6 +19,7 @@ import (
 	"velmora.example/roadside.git/internal/history"
 	"velmora.example/roadside.git/internal/hls"
 	"velmora.example/roadside.git/internal/publish"
+	"velmora.example/roadside.git/internal/title"
 	"velmora.example/roadside.git/internal/wire"
 )
 
@@ -296,7 +297,9 @@ func TestNothingIsReadAheadInAVariantThatThePlayerMayLeaveAtOnce(t *testing.T) {
 func TestFFmpegIsShownOnlyTheLargestVariant(t *testing.T) {
 	w := newWorld(t)
 	film := w.ladder(2, 4)
-	film.Manifest.Findings = nil
+	for i, f := range film.Manifest.Findings {
+		film.Manifest.Findings[i] = title.Finding{Track: f.Track, Lead: f.Track, Languages: "one"}
+	}
 	w.publish(film)
 	entry := w.rider(withCellular(w)).address() + TitlePath("film")
 	variants := w.call(http.MethodGet, entry, "").follow(t)

@@ -14,7 +14,7 @@ type standing struct {
 	refusal error
 	// overruled is set if the origin has accepted the credential since access points began to refuse it.
 	overruled bool
-	// unwritable is set if the last view could not be saved.
+	// unwritable is set if the last view, or the meter, could not be saved.
 	unwritable bool
 }
 

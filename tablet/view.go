@@ -76,10 +76,14 @@ func (t *Tablet) Open(ctx context.Context, start Start) (*View, error) {
 
 // open begins a view that fetches nothing until it is asked for a chunk.
 func (t *Tablet) open(ctx context.Context, name string, label int32) (*View, error) {
+	return t.openBy(ctx, t.resolve, name, label)
+}
+
+func (t *Tablet) openBy(ctx context.Context, resolve func(context.Context, string) (*edition, error), name string, label int32) (*View, error) {
 	began := time.Now()
 	ctx, stop := t.unlessStranded(ctx)
 	defer stop()
-	e, err := t.resolve(ctx, name)
+	e, err := resolve(ctx, name)
 	if err != nil {
 		return nil, t.failedToOpen(ctx, name, err)
 	}

@@ -25,6 +25,8 @@ type Coding struct {
 	Picture, Sound bool
 	// NoCaptions is set if it surely has no closed captions. Only fMP4 is searched for them.
 	NoCaptions bool
+	// Languages is what a segment of MPEG-TS says of its streams' languages, and is only for comparing. It is empty for any other.
+	Languages string
 
 	format Format
 	// layout has the streams' IDs, order and codecs.

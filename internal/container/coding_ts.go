@@ -154,6 +154,9 @@ func (streams packetStreams) program() (p program, sole bool) {
 
 func (c *Coding) readProgram(streams packetStreams) error {
 	p, sole := streams.program()
+	if sole {
+		c.Languages = p.languages()
+	}
 	c.layout = fmt.Sprintln(p.number, p.tableAt, p.clockAt)
 	for _, row := range p.rows {
 		c.layout += fmt.Sprintln(row.kind, row.pid, lastingDescriptors(row.descriptors))

@@ -1,6 +1,9 @@
 package container
 
-import "fmt"
+import (
+	"fmt"
+	"strings"
+)
 
 // Languages names the languages of the sound and text tracks, in their order. It is only for comparing.
 func (i Init) Languages() (languages string) {
@@ -17,4 +20,20 @@ func (i Init) Languages() (languages string) {
 		languages += fmt.Sprintf("%x %q ", f.next(2), find(t.trak, "mdia", "elng"))
 	}
 	return languages
+}
+
+// languages has each stream's ISO 639 descriptor (ISO 13818-1, 2.6.18), whose last byte can mark a commentary. It is never empty.
+func (p program) languages() string {
+	const languageTag, undetermined = 0x0a, "und\x00"
+	named := []string{}
+	for _, row := range p.rows {
+		for f := (fields{rest: row.descriptors}); len(f.rest) > 0; {
+			tag := f.next(1)
+			body := strings.ToLower(string(f.take(f.next(1))))
+			if tag == languageTag && body != undetermined {
+				named = append(named, body)
+			}
+		}
+	}
+	return fmt.Sprintf("%+q", named)
 }

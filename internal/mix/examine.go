@@ -17,6 +17,8 @@ const (
 	alignSlack = 45 * time.Millisecond
 	// endSlack lets the last chunk end a few frames sooner in one rendition.
 	endSlack = 10 * alignSlack
+	// mostLanguageChanges is more than a film with its logos and advertisements has. It bounds the manifest.
+	mostLanguageChanges = 8
 )
 
 // Examiner finds out from their chunks which of a title's renditions can be mixed. This is the only
@@ -97,7 +99,24 @@ func (e *Examiner) Findings() (findings []title.Finding) {
 		f.NoCaptions = !slices.ContainsFunc(r.codings, func(c container.Coding) bool { return !c.NoCaptions })
 		findings = append(findings, f)
 	}
+	isOtherLadder := func(f title.Finding) bool { return f.Lead != findings[0].Lead && f.Lead != title.NoPicture }
+	if slices.ContainsFunc(findings, isOtherLadder) {
+		for i, r := range e.renditions {
+			findings[i].Languages = r.chunkLanguages()
+		}
+	}
 	return findings
+}
+
+// chunkLanguages gives "" unless some chunk has a table that names them, or names none.
+func (r *examined) chunkLanguages() string {
+	var named []string
+	for _, c := range r.codings {
+		if c.Languages != "" && !slices.Contains(named, c.Languages) && len(named) < mostLanguageChanges {
+			named = append(named, c.Languages)
+		}
+	}
+	return strings.Join(named, "")
 }
 
 func (r *examined) isSoundAlone() bool {

@@ -9,6 +9,7 @@ import (
 
 	"velmora.example/roadside.git/internal/mix"
 	"velmora.example/roadside.git/internal/publish"
+	"velmora.example/roadside.git/internal/title"
 )
 
 func TestRungsInDifferentLanguagesAreNeverMixed(t *testing.T) {
@@ -42,6 +43,30 @@ r1-.m3u8
 			require.Len(t, mix.New(m, m.Ladders()).LargestOfEachLanguage().Variants, c.ladders)
 			publish.DeclareLadder(m)
 			require.Len(t, mix.Ladders(m), c.ladders, "with findings that took them for one")
+		})
+	}
+}
+
+func TestMpvIsShownEachLanguageThatOnlyTheChunksName(t *testing.T) {
+	for name, c := range map[string]struct {
+		both, small string
+		shown       int
+	}{
+		"two languages":              {"", "-metadata:s:a:0 language=por", 2},
+		"and other chunk times":      {"-metadata:s:a:0 language=eng", "-metadata:s:a:0 language=por -hls_time 2", 2},
+		"one language":               {"-metadata:s:a:0 language=eng", "-hls_time 2", 1},
+		"none":                       {"", "-hls_time 2", 1},
+		"none, which one calls that": {"", "-metadata:s:a:0 language=und -hls_time 2", 1},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			m := read(t, pair(t, c.both, c.small)).Manifest
+			require.Len(t, m.Ladders(), 2)
+			require.Len(t, mix.New(m, m.Ladders()).LargestOfEachLanguage().Variants, c.shown)
+			for i, f := range m.Findings {
+				m.Findings[i] = title.Finding{Track: f.Track, Lead: f.Lead, Obstacle: f.Obstacle}
+			}
+			require.Len(t, mix.New(m, m.Ladders()).LargestOfEachLanguage().Variants, 2, "with an earlier release's findings")
 		})
 	}
 }

@@ -8,6 +8,7 @@ package mix
 import (
 	"slices"
 
+	"velmora.example/roadside.git/internal/container"
 	"velmora.example/roadside.git/internal/hls"
 	"velmora.example/roadside.git/internal/title"
 )
@@ -76,16 +77,29 @@ func (t *Title) MixesTS() bool {
 	})
 }
 
-// LargestOfEachLanguage gives the title without the variants that are only a smaller picture of another.
+// LargestOfEachLanguage gives the title without the variants that are known to be only a smaller picture of another.
 func (t *Title) LargestOfEachLanguage() *Title {
-	largest, heard := &Title{top: t.top}, map[speech]bool{}
+	largest := &Title{top: t.top}
 	for _, v := range t.Variants {
-		if !heard[v.speech] {
-			heard[v.speech] = true
+		if !slices.ContainsFunc(largest.Variants, v.speaksAs) {
 			largest.Variants = append(largest.Variants, v)
 		}
 	}
 	return largest
+}
+
+// speaksAs is false where the manifest doesn't tell.
+func (v *Variant) speaksAs(other *Variant) bool {
+	own, others := v.rungs[0], other.rungs[0]
+	if v.speech != other.speech || own.finding.Languages != others.finding.Languages {
+		return false
+	}
+	return own.finding.Languages != "" || own.isFragmented() && others.isFragmented()
+}
+
+// isFragmented reports fMP4, whose languages are in its init sections.
+func (r *rung) isFragmented() bool {
+	return !slices.ContainsFunc(r.media.Segments, func(s hls.Segment) bool { return r.inits[s.Init].Format != container.MP4 })
 }
 
 // hasAngles reports an alternative picture that is no variant's own.

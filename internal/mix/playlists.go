@@ -59,7 +59,7 @@ const captionsAttribute = "CLOSED-CAPTIONS"
 func (t *Title) hasNoCaptions(listings []listing) bool {
 	declares := func(l listing) bool { return strings.Contains(l.tag, captionsAttribute+"=") }
 	mayHave := func(v *Variant) bool {
-		return slices.ContainsFunc(v.rungs, func(r *rung) bool { return !r.noCaptions })
+		return slices.ContainsFunc(v.rungs, func(r *rung) bool { return !r.finding.NoCaptions })
 	}
 	return !slices.ContainsFunc(listings, declares) && !slices.ContainsFunc(t.Variants, mayHave)
 }

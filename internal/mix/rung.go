@@ -21,8 +21,8 @@ type rung struct {
 	inits map[hls.Init]initSection
 	// sealed says what the manifest lacks to read its chunks, if anything.
 	sealed error
-	// noCaptions is that of its finding.
-	noCaptions bool
+	// finding is empty for a title that has not been examined.
+	finding title.Finding
 }
 
 type key struct {
@@ -38,7 +38,10 @@ type initSection struct {
 
 func readRung(m *title.Manifest, track int, media *hls.Playlist) *rung {
 	r := &rung{track: track, media: media, keys: map[string]key{}, inits: map[hls.Init]initSection{}}
-	r.noCaptions = slices.ContainsFunc(m.Findings, func(f title.Finding) bool { return f.Track == track && f.NoCaptions })
+	at := slices.IndexFunc(m.Findings, func(f title.Finding) bool { return f.Track == track })
+	if at >= 0 {
+		r.finding = m.Findings[at]
+	}
 	for _, s := range media.Segments {
 		r.sealed = cmp.Or(r.loadKey(m, s.Key), r.loadKey(m, s.Init.Key), r.loadInit(m, s))
 		if r.sealed != nil {

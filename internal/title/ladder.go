@@ -35,6 +35,9 @@ type Finding struct {
 	Obstacle string `cbor:"3,keyasint,omitempty"`
 	// NoCaptions is set if every chunk was searched for closed captions, and none has any.
 	NoCaptions bool `cbor:"4,keyasint,omitempty"`
+	// Languages are those that its chunks of MPEG-TS name, and are only for comparing. They are left out where they
+	// can't be read, in a title with one ladder, and by earlier releases.
+	Languages string `cbor:"5,keyasint,omitempty"`
 }
 
 // NoPicture is the Lead of a variant that has turned out to be sound alone.

@@ -45,6 +45,8 @@ export class Playback {
   #reported;
   // Whether the passenger had paused when the last view was lost.
   #paused = false;
+  // Whether the tablet has blamed itself for the last chunk that it refused.
+  #tabletFails = false;
 
   // tell is given a message for the passenger, or nothing once the film plays.
   constructor(name, video, tell) {
@@ -126,7 +128,7 @@ export class Playback {
   #attach({ playlist, view }) {
     this.#view = view;
     this.#stopwatch = new Stopwatch(this.#video);
-    this.#tell(messages.starting);
+    this.#tell(this.#unlessTabletFails(messages.starting));
     this.#waitingSince = performance.now();
     // hls.js looks for an interstitial beside the page, and begins the film from its start when that fails.
     const hls = new Hls({ startPosition: this.#place.seconds || -1, backBufferLength: 60, enableInterstitialPlayback: false });
@@ -135,6 +137,14 @@ export class Playback {
       const index = indexOf(this.#place.sound, hls.audioTracks);
       if (index >= 0) hls.audioTrack = index;
     });
+    // The title may have been published again, and be shorter than the place.
+    hls.on(Hls.Events.LEVEL_LOADED, (_, { details }) => {
+      if (this.#started || this.#place.seconds === 0 || this.#place.seconds < details.totalduration) return;
+      this.#detach();
+      this.#place.seconds = 0;
+      this.#attach({ playlist, view });
+    });
+    hls.on(Hls.Events.FRAG_LOADED, () => (this.#tabletFails = false));
     hls.on(Hls.Events.ERROR, (_, error) => this.#recover(error));
     hls.loadSource(playlist);
     hls.attachMedia(this.#video);
@@ -153,6 +163,8 @@ export class Playback {
   }
 
   #recover({ fatal, type, details, response, frag, networkDetails }) {
+    const cause = networkDetails?.getResponseHeader?.("Roadside-Cause");
+    if (response?.code) this.#tabletFails = cause === "tablet";
     const viewHasEnded = response?.code === 410;
     // After such a failure hls.js waits for the browser to get a network, and the tablet needs none.
     const awaitsNetwork = response?.code === 0 && !navigator.onLine;
@@ -161,7 +173,7 @@ export class Playback {
     // The page may not ask another server for a key.
     const keyIsElsewhere = details === Hls.ErrorDetails.KEY_LOAD_ERROR && !frag?.decryptdata?.uri.startsWith(`${location.origin}/`);
     const ofNetwork = type === Hls.ErrorTypes.NETWORK_ERROR && !keyIsElsewhere && !details.includes("Parsing");
-    const mayPass = !response?.code || ["connection", "cap"].includes(networkDetails?.getResponseHeader?.("Roadside-Cause"));
+    const mayPass = !response?.code || ["connection", "cap"].includes(cause);
     if (ofNetwork && this.#started && mayPass) {
       // The same view needs only an access point, where a new one needs the origin.
       setTimeout(() => hls === this.#hls && hls.startLoad(this.#video.currentTime), retryAfter);
@@ -170,7 +182,7 @@ export class Playback {
     const mayWork = ofNetwork || viewHasEnded || (this.#started && !this.#mended);
     this.#mended ||= !ofNetwork;
     this.#detach();
-    this.#tell(mayWork ? messages.stalled : messages.unplayable);
+    this.#tell(mayWork ? this.#unlessTabletFails(messages.stalled) : messages.unplayable);
     if (mayWork) setTimeout(() => this.#stopped.signal.aborted || this.#open(), retryAfter);
   }
 
@@ -184,9 +196,14 @@ export class Playback {
     this.#tell();
   }
 
+  // The page goes on trying either way, since a disk may get room again.
+  #unlessTabletFails(message) {
+    return this.#tabletFails ? messages.tablet : message;
+  }
+
   #explainWait() {
     const waited = performance.now() - (this.#waitingSince ?? Infinity);
-    if (waited > stalledAfter) this.#tell(this.#started ? messages.stalled : messages.slowStart);
+    if (waited > stalledAfter) this.#tell(this.#unlessTabletFails(this.#started ? messages.stalled : messages.slowStart));
     else if (waited > loadingAfter && this.#started) this.#tell(messages.loading);
   }
 

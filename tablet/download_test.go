@@ -1,0 +1,53 @@
+package tablet
+
+import (
+	"net/http"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+)
+
+// trickle sends a byte at a time, too few for a manifest, until it is let go.
+type trickle struct {
+	http.ResponseWriter
+	letGo *atomic.Bool
+}
+
+func (w trickle) Write(b []byte) (int, error) {
+	sent := 0
+	for ; sent < len(b) && !w.letGo.Load(); sent++ {
+		_, _ = w.ResponseWriter.Write(b[sent : sent+1])
+		_ = http.NewResponseController(w.ResponseWriter).Flush()
+		time.Sleep(50 * time.Millisecond)
+	}
+	n, err := w.ResponseWriter.Write(b[sent:])
+	return sent + n, err
+}
+
+func TestATitleOpensAtTheFirstTryWhileItsManifestKeepsComing(t *testing.T) {
+	w := newWorld(t)
+	w.film(50, 4)
+	var letGo atomic.Bool
+	r := w.rider().goTo(w.ap(&fakeAP{blob: func(rw http.ResponseWriter, r *http.Request) {
+		defer time.AfterFunc(openTimeout+time.Second, func() { letGo.Store(true) }).Stop()
+		w.blob(trickle{rw, &letGo}, r)
+	}}))
+	require.Equal(t, http.StatusOK, w.call(http.MethodGet, r.address()+TitlePath("film"), "").StatusCode)
+}
+
+func TestAManifestThatHasStoppedComingIsNotWaitedFor(t *testing.T) {
+	w := newWorld(t)
+	w.film(50, 4)
+	var lookups atomic.Int32
+	r := w.rider().goTo(w.ap(&fakeAP{
+		blob: func(_ http.ResponseWriter, r *http.Request) { <-r.Context().Done() },
+		lookup: func(rw http.ResponseWriter, r *http.Request) {
+			lookups.Add(1)
+			w.lookup(rw, r)
+		},
+	}))
+	require.Equal(t, causeConnection, w.call(http.MethodGet, r.address()+TitlePath("film"), "").Header.Get(causeHeader))
+	require.EqualValues(t, 1, lookups.Load())
+}

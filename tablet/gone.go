@@ -1,0 +1,62 @@
+package tablet
+
+import (
+	"context"
+	"fmt"
+
+	"velmora.example/roadside.git/internal/originapi"
+)
+
+// Over cellular, the origin refuses a chunk that has been purged. An access point only says that it can't get it, and
+// that much is not signed. So a tablet without cellular looks the title up while a stock player's chunk is overdue.
+
+// doubtEvery is the seconds between those look-ups. Each is a small request on a backhaul that may be full.
+const doubtEvery = 10.0
+
+// doubt is what a feed has learned since it last gave a chunk.
+type doubt struct {
+	since, asked float64
+	// word is nil until the origin has answered.
+	word *originapi.Lookup
+}
+
+// gone gives an error for an overdue chunk that is not worth waiting for.
+func (f *feed) gone(r *request) error {
+	t, e := f.view.tablet, f.view.edition
+	if t.hasCellular() || t.radio == nil || !r.isStockPlayer() || !f.isOverdue(r) {
+		return nil
+	}
+	now := t.now()
+	if f.doubt == nil {
+		f.doubt = &doubt{since: now, asked: now - doubtEvery}
+	}
+	d, through := f.doubt, t.radio
+	if now >= d.asked+doubtEvery {
+		d.asked = now
+		t.spawn(func() { f.settleDoubt(d, through) })
+	}
+	// A look-up doesn't say whether a replaced version has been purged. A player that skips has its own limit.
+	waitedLong := !r.skips && seconds(now-d.since) >= t.chunkTimeout
+	switch {
+	case d.word == nil:
+	case d.word.State == originapi.Unknown:
+		return fmt.Errorf("%w: the title has been purged", errRefused)
+	case d.word.Version != e.Version && waitedLong:
+		return fmt.Errorf("%w: version %d has replaced this one", errRefused, d.word.Version)
+	}
+	return nil
+}
+
+func (f *feed) settleDoubt(d *doubt, through *radio) {
+	t := f.view.tablet
+	ctx, cancel := context.WithTimeout(through.ctx, seconds(doubtEvery))
+	defer cancel()
+	answer, err := t.lookUpBy(ctx, through.client, f.view.edition.Name, originapi.NewNonce())
+	if err != nil {
+		return
+	}
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	d.word = &answer.Lookup
+	f.view.changed.raise()
+}

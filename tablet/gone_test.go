@@ -1,0 +1,50 @@
+package tablet
+
+import (
+	"net/http"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"velmora.example/roadside.git/internal/originapi"
+)
+
+func TestWithoutCellularAWaitEndsOnceItsVersionIsGone(t *testing.T) {
+	purged, withdrawn := originapi.Lookup{State: originapi.Unknown}, originapi.Lookup{State: originapi.Withdrawn, Version: 1}
+	replaced := originapi.Lookup{State: originapi.Live, Version: 2}
+	for name, c := range map[string]struct {
+		now  originapi.Lookup
+		ends bool
+	}{"purged": {purged, true}, "replaced": {replaced, true}, "only withdrawn": {withdrawn, false}} {
+		t.Run(name, func(t *testing.T) {
+			w := newWorld(t)
+			w.ladder(2, 4)
+			var refusing atomic.Bool
+			var lookups atomic.Int32
+			r := w.rider(withCellular(w), func(cfg *Config) { cfg.CellularCap = 1 })
+			r.chunkTimeout = 3 * time.Second
+			r.allowance.spend(1)
+			r.followAllowance()
+			urls := r.goTo(w.ap(&fakeAP{unasked: &refusing, lookup: func(rw http.ResponseWriter, r *http.Request) {
+				w.lookup(rw, r)
+				lookups.Add(1)
+			}})).chunkURLs()
+			refusing.Store(true)
+			w.mu.Lock()
+			w.current["film"] = c.now
+			w.mu.Unlock()
+			// The page waits on for as long as a failure has a cause that may pass.
+			mayPass := func() bool { return w.call(http.MethodGet, urls[0], "").Header.Get(causeHeader) != "" }
+			if c.ends {
+				require.Eventually(t, func() bool { return !mayPass() }, longEnough, 10*time.Millisecond)
+				return
+			}
+			require.Eventually(t, func() bool { return mayPass() && lookups.Load() > 1 }, longEnough, 10*time.Millisecond)
+			require.True(t, mayPass())
+			refusing.Store(false)
+			require.Eventually(t, func() bool { return w.call(http.MethodGet, urls[0], "").StatusCode == http.StatusOK }, longEnough, 10*time.Millisecond)
+		})
+	}
+}
