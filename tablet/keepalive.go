@@ -8,55 +8,90 @@ import (
 	"velmora.example/roadside.git/internal/portkeep"
 )
 
-// mpv gives a chunk up after 60 s without a byte, so it is sent filler at each chunkTimeout. Its header goes at
-// once, so an answer that may get filler must have no length from the start.
+// mpv gives a chunk up after 60 s without a byte, so it is sent a beat at each chunkTimeout. Its header goes at
+// once, so an answer that may get beats must have no length from the start.
 
-// filledHeader, in a request that is kept for the next tablet, marks such an answer and counts the fillers in it.
-const filledHeader = "Roadside-Filled"
+const (
+	// filledHeader, in a request that is kept for the next tablet, marks such an answer and counts the beats in it.
+	filledHeader = "Roadside-Filled"
+	// mostZeros keeps a size within the 16 digits that clients read.
+	mostZeros = 10
+)
 
-// keepFFmpeg sends the header, and then filler. Nothing else may write until stop has returned.
+// keepFFmpeg sends the header, and then beats. Nothing else may write until stop has returned.
 func (w *reply) keepFFmpeg(f *feed, index int32, wholeBody bool) (stop func()) {
-	var b []byte
-	// The player of a resumed answer may have had some of the chunk itself.
-	if wholeBody && !portkeep.IsResumed(w.request) && (w.Header().Get("Content-Length") == "" || !f.holds(index)) {
-		b = f.filler(index)
-	}
-	if b == nil {
-		w.sendHeaderAsBefore(f, index)
+	if w.sent {
 		return func() {}
 	}
-	w.noteFilled(0)
-	w.sendOpenHeader()
-	fills, every := 0, f.view.tablet.chunkTimeout
+	beat := w.beatFor(f, index, wholeBody)
+	mayWait := w.Header().Get("Content-Length") == "" || !f.holds(index)
+	if beat != nil && mayWait && !portkeep.IsResumed(w.request) {
+		w.noteFilled(0)
+		w.sendOpenHeader(wholeBody)
+		return w.goOnBeating(f, beat, 0)
+	}
+	beats, isOpen := w.sendHeaderAsBefore(beat, wholeBody)
+	if !isOpen || w.wasCounted() { // Its player may have had some of the chunk itself.
+		return func() {}
+	}
+	return w.goOnBeating(f, beat, beats)
+}
+
+// beatFor gives what sends an answer's nth beat, or nil if it can have none. A write fails only if the player has
+// gone, which ends the wait too.
+func (w *reply) beatFor(f *feed, index int32, wholeBody bool) func(n int) {
+	b, socket := f.filler(index), portkeep.Socket(w.request)
+	isChunked := w.request.Proto == "HTTP/1.1" && w.request.Method == http.MethodGet
+	switch {
+	case wholeBody && b != nil:
+		return func(int) { _, _ = w.write(b) }
+	case socket == nil || !isChunked:
+		return nil
+	}
+	// Where the body can take nothing more, a beat is a leading zero of the size of its first piece (RFC 9112, 7.1).
+	return func(n int) {
+		if n <= mostZeros {
+			_, _ = socket.Write([]byte("0"))
+		}
+	}
+}
+
+func (w *reply) goOnBeating(f *feed, beat func(int), beats int) (stop func()) {
+	every := f.view.tablet.chunkTimeout
 	return w.repeat(every, every, func() {
-		fills++
-		w.noteFilled(fills)
-		_, _ = w.write(b) // It fails only if the player has gone, which ends the wait too.
+		beats++
+		w.noteFilled(beats)
+		beat(beats)
 	})
 }
 
-// sendHeaderAsBefore also sends any filler that the last tablet put in this answer.
-func (w *reply) sendHeaderAsBefore(f *feed, index int32) {
-	fills, err := strconv.Atoi(w.request.Header.Get(filledHeader))
-	if err != nil || !portkeep.IsResumed(w.request) {
+// sendHeaderAsBefore also sends any beats that the last tablet put in this answer, and reports whether it may have more.
+func (w *reply) sendHeaderAsBefore(beat func(int), wholeBody bool) (beats int, isOpen bool) {
+	beats, err := strconv.Atoi(w.request.Header.Get(filledHeader))
+	if err != nil || beat == nil || !portkeep.IsResumed(w.request) {
 		w.sendHeader()
-		return
+		return 0, false
 	}
-	w.sendOpenHeader()
-	for range fills {
-		_, _ = w.write(f.filler(index))
+	w.sendOpenHeader(wholeBody)
+	for n := range beats {
+		beat(n + 1)
 	}
+	return beats, true
 }
 
-func (w *reply) sendOpenHeader() {
-	w.status = http.StatusOK
-	for _, name := range []string{"Content-Length", "Content-Range", "Accept-Ranges"} {
-		w.Header().Del(name)
+func (w *reply) sendOpenHeader(wholeBody bool) {
+	w.Header().Del("Content-Length")
+	if wholeBody {
+		w.status = http.StatusOK
+		w.Header().Del("Content-Range")
+		w.Header().Del("Accept-Ranges")
+	} else { // ffmpeg reads no further than its range, and would take the body's end for the next answer.
+		w.Header().Set("Connection", "close")
 	}
 	w.sendHeader()
 }
 
-func (w *reply) noteFilled(fills int) { w.amend(filledHeader, strconv.Itoa(fills)) }
+func (w *reply) noteFilled(beats int) { w.amend(filledHeader, strconv.Itoa(beats)) }
 
 func (f *feed) filler(index int32) []byte {
 	return filler(f.view.edition.Manifest, f.rungs[0].Track, index)

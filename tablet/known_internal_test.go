@@ -2,14 +2,18 @@ package tablet
 
 import (
 	"io"
+	"maps"
 	"net/http"
+	"net/http/httptrace"
 	"os/exec"
+	"slices"
+	"sync/atomic"
 	"testing"
-	"time"
 
 	"github.com/stretchr/testify/require"
 
 	"velmora.example/roadside.git/internal/known"
+	"velmora.example/roadside.git/internal/title"
 )
 
 func TestKnownIssueFFmpegTakesAPurgedFilmForWhole(t *testing.T) {
@@ -26,14 +30,59 @@ func TestKnownIssueFFmpegTakesAPurgedFilmForWhole(t *testing.T) {
 	known.Bug(t, err != nil, "ffmpeg exits 0 after 4 s of 300")
 }
 
-func TestKnownIssueAByteRangeKeepsMpvWaitingWithNoBytes(t *testing.T) {
+// Shaka judges the link by the first bytes that it reads, and so takes the whole wait for them as a slow link.
+func TestKnownIssueAPlayerThatChoosesSeesNothingOfAChunkThatIsComing(t *testing.T) {
 	w := newWorld(t)
-	w.film(2, 4)
-	r := w.rider().goTo(w.ap(&fakeAP{}))
-	r.chunkTimeout, r.ffmpegTimeout = 20*time.Millisecond, 300*time.Millisecond
-	top := w.call(http.MethodGet, r.address()+TitlePath("film"), "")
-	r.goTo(nil)
-	got, err := io.ReadAll(w.openAsFFmpeg(r.limit(), top.beside("chunks.ts")))
-	require.ErrorIs(t, err, io.ErrUnexpectedEOF)
-	known.Bug(t, len(got) > 0, "no filler comes in a long wait, and mpv gives up after 60 s without bytes")
+	film := w.ladder(2, 4)
+	film.Manifest.Findings = nil
+	w.publish(film)
+	rest := make(chan struct{})
+	w.tamper = func(rw http.ResponseWriter, r *http.Request) bool {
+		hash, _ := title.ParseHash(r.PathValue("hash"))
+		b := w.bytesOf(hash)
+		_, _ = rw.Write(b[:len(b)-1])
+		_ = http.NewResponseController(rw).Flush()
+		<-rest
+		_, _ = rw.Write(b[len(b)-1:])
+		return true
+	}
+	r := w.rider(withCellular(w))
+	variants := w.call(http.MethodGet, r.address()+TitlePath("film"), "").follow(t)
+	first := w.call(http.MethodGet, variants[0], "").follow(t)[0]
+	var begun atomic.Bool
+	whole := make(chan error)
+	go func() {
+		trace := &httptrace.ClientTrace{GotFirstResponseByte: func() { begun.Store(true) }}
+		request, _ := http.NewRequestWithContext(httptrace.WithClientTrace(t.Context(), trace), http.MethodGet, first, nil)
+		request.Header.Set(asBrowser[0], asBrowser[1])
+		response, err := http.DefaultClient.Do(request)
+		if err == nil {
+			_, err = io.Copy(io.Discard, response.Body)
+			response.Body.Close()
+		}
+		whole <- err
+	}()
+	r.until(func() bool {
+		nearlyWhole := func(g *get) bool { return g.part().Index == 0 && g.received.Load() == int64(g.want.Size)-1 }
+		return len(r.streams) > 0 && slices.ContainsFunc(slices.Collect(maps.Values(r.streams[0].gets)), nearlyWhole)
+	})
+	early := begun.Load()
+	close(rest)
+	require.NoError(t, <-whole)
+	known.Bug(t, early, "the tablet has all of a chunk but its last byte, and the player none")
+}
+
+func TestKnownIssueMpvsChangeOfLanguageCountsItsBufferAgain(t *testing.T) {
+	const chunks, each = 8, 0.25
+	w := newWorld(t)
+	w.ladder(chunks, each)
+	r := w.rider(withSpool(t.TempDir())).goTo(w.ap(&fakeAP{}))
+	urls := r.chunkURLs()
+	// It has read to the end while it shows the second chunk, and reads again from there for the other sound.
+	for _, address := range slices.Concat(urls, urls[1:]) {
+		require.NoError(t, w.call(http.MethodGet, address, "", asFFmpeg...).err)
+	}
+	r.halt()
+	paid := w.paidFor(r.cfg.Spool)
+	known.Bug(t, paid <= (chunks+1)*each, "of %v s, %v are paid for", chunks*each, paid)
 }

@@ -65,7 +65,7 @@ func (w *reply) finish(view *View, variant *mix.Variant, index int32) error {
 	if err != nil || !slices.Contains(variant.Tracks(), track) {
 		return fmt.Errorf("%s names no rung of this variant", begunHeader)
 	}
-	w.sendHeaderAsBefore(view.feedOf(thinned(variant.Tracks())...), index)
+	w.sendHeaderAsBefore(w.beatFor(view.feedOf(thinned(variant.Tracks())...), index, true), true)
 	f := view.feedOf(track)
 	w.feed, w.index = f, index
 	b := f.readHeld(index)

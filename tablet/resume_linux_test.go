@@ -2,7 +2,10 @@ package tablet
 
 import (
 	"bytes"
+	"context"
+	"fmt"
 	"io"
+	"net"
 	"net/http"
 	"slices"
 	"strings"
@@ -97,6 +100,62 @@ func TestFFmpegIsKeptWaitingWithFillerThatOutlastsARestart(t *testing.T) {
 			require.True(t, slices.ContainsFunc(film.Manifest.Tracks, func(track title.Track) bool { return track.Chunks[0].Verify(b) == nil }))
 		})
 	}
+}
+
+// heardConn counts the bytes that come over a connection.
+type heardConn struct {
+	net.Conn
+	bytes *atomic.Int64
+}
+
+func (c heardConn) Read(b []byte) (int, error) {
+	n, err := c.Conn.Read(b)
+	c.bytes.Add(int64(n))
+	return n, err
+}
+
+func TestFFmpegHearsFromTheTabletWhileAByteRangeWaitsAlsoAfterARestart(t *testing.T) {
+	w := newWorld(t)
+	film, spool, a := w.film(3, 4), t.TempDir(), w.ap(&fakeAP{})
+	r := w.rider(withSpool(spool)).goTo(a)
+	r.chunkTimeout = 500 * time.Millisecond
+	address, crash := r.serveKept("127.0.0.1:0")
+	file := w.call(http.MethodGet, "http://"+address+TitlePath("film"), "").beside("chunks.ts")
+	r.goTo(nil)
+
+	var heard atomic.Int64
+	client := http.Client{Transport: &http.Transport{DialContext: func(ctx context.Context, network, address string) (net.Conn, error) {
+		conn, err := new(net.Dialer).DialContext(ctx, network, address)
+		return heardConn{conn, &heard}, err
+	}}}
+	request, err := http.NewRequestWithContext(t.Context(), http.MethodGet, file, nil)
+	require.NoError(t, err)
+	request.Header.Set(asFFmpeg[0], asFFmpeg[1])
+	request.Header.Set("Range", fmt.Sprintf("bytes=%d-", chunkBytes))
+	response, err := client.Do(request)
+	require.NoError(t, err)
+	defer response.Body.Close()
+	require.Equal(t, http.StatusPartialContent, response.StatusCode)
+	var body bytes.Buffer
+	ended := make(chan error)
+	header := heard.Load()
+	go func() {
+		_, err := body.ReadFrom(response.Body)
+		ended <- err
+	}()
+	require.Eventually(t, func() bool { return heard.Load() > header }, longEnough, 5*time.Millisecond)
+	crash()
+
+	r = w.rider(withSpool(spool))
+	r.chunkTimeout = 50 * time.Millisecond
+	r.serveKept(address)
+	require.Eventually(t, func() bool { return heard.Load() >= header+4 }, longEnough, 5*time.Millisecond)
+	r.goTo(a)
+	require.NoError(t, <-ended)
+	for _, c := range film.Manifest.Tracks[0].Chunks[1:] {
+		require.NoError(t, c.Verify(body.Next(chunkBytes)))
+	}
+	require.Zero(t, body.Len())
 }
 
 // stuckWriter sends one write of a body, and then waits until the player's connection is cut.

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"context"
 	"errors"
+	"io"
 	"log/slog"
 	"math"
 	"net"
@@ -50,6 +51,16 @@ func Amend(r *http.Request) {
 	if c != nil {
 		warn(c.keep(r, false))
 	}
+}
+
+// Socket writes to a request's connection past the server, and is nil for one that didn't come to a Port. Those bytes are
+// part of a kept answer's body.
+func Socket(r *http.Request) io.Writer {
+	c := connOf(r)
+	if c == nil {
+		return nil
+	}
+	return c
 }
 
 // IsResumed reports a request that the last program had kept.
