@@ -18,6 +18,7 @@ Both kinds go on after a restart, unless the kept request says that the chunk ma
 ## Test
 
 `TestFFmpegHearsFromTheTabletWhileAByteRangeWaitsAlsoAfterARestart` in tablet.
+Under `-race` it also showed an older fault: filler and the note of a counted chunk could write one map at once, which can end the process. The filler now stops first.
 
 ## Cost
 

@@ -4,6 +4,7 @@ import (
 	"io"
 	"maps"
 	"net/http"
+	"net/http/httptest"
 	"net/http/httptrace"
 	"os/exec"
 	"slices"
@@ -13,7 +14,6 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"velmora.example/roadside.git/internal/known"
-	"velmora.example/roadside.git/internal/title"
 )
 
 func TestKnownIssueFFmpegTakesAPurgedFilmForWhole(t *testing.T) {
@@ -38,11 +38,17 @@ func TestKnownIssueAPlayerThatChoosesSeesNothingOfAChunkThatIsComing(t *testing.
 	w.publish(film)
 	rest := make(chan struct{})
 	w.tamper = func(rw http.ResponseWriter, r *http.Request) bool {
-		hash, _ := title.ParseHash(r.PathValue("hash"))
-		b := w.bytesOf(hash)
+		answer := httptest.NewRecorder()
+		w.blob(answer, r)
+		maps.Copy(rw.Header(), answer.Header())
+		rw.WriteHeader(answer.Code)
+		b := answer.Body.Bytes()
 		_, _ = rw.Write(b[:len(b)-1])
 		_ = http.NewResponseController(rw).Flush()
-		<-rest
+		select {
+		case <-rest:
+		case <-r.Context().Done():
+		}
 		_, _ = rw.Write(b[len(b)-1:])
 		return true
 	}

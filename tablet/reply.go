@@ -68,16 +68,15 @@ func (w *reply) await(f *feed, index int32, wholeBody bool) ([]byte, fetch.Part,
 	if isBrowser(w.request) && (w.playerChooses || w.Header().Get("Content-Type") == typeMP4) {
 		f.expectProbes()
 	}
+	stop := func() {}
 	switch {
 	case isFFmpeg(w.request):
 		f.noteAsked(index)
-		stop := w.keepFFmpeg(f, index, wholeBody) // It opens the next chunk before it reads the one in hand.
-		defer stop()
+		stop = w.keepFFmpeg(f, index, wholeBody) // It opens the next chunk before it reads the one in hand.
 	case isBrowser(w.request) && wholeBody && f.hasTimedOut(index):
-		stop := w.fill(f.filler(index))
-		defer stop()
+		stop = w.fill(f.filler(index))
 	}
-	b, part, err := w.serve(f, index)
+	b, part, err := w.serve(f, index, stop)
 	if err == nil {
 		w.bytesLeft = len(b)
 		w.timeLeft = w.paceOf(f, part, asked)
@@ -85,9 +84,12 @@ func (w *reply) await(f *feed, index int32, wholeBody bool) ([]byte, fetch.Part,
 	return b, part, err
 }
 
-func (w *reply) serve(f *feed, index int32) ([]byte, fetch.Part, error) {
+// serve waits for a chunk, and then ends what kept the player waiting.
+func (w *reply) serve(f *feed, index int32, stop func()) ([]byte, fetch.Part, error) {
+	defer stop()
 	if isFFmpeg(w.request) {
 		b, part, err := w.outwait(f, index)
+		stop() // A beat amends the kept request too.
 		if err == nil {
 			w.noteCounted()
 		}

@@ -70,7 +70,7 @@ func (w *reply) finish(view *View, variant *mix.Variant, index int32) error {
 	w.feed, w.index = f, index
 	b := f.readHeld(index)
 	if b == nil {
-		b, _, err = w.serve(f, index)
+		b, _, err = w.serve(f, index, func() {})
 	}
 	if err == nil {
 		b, err = variant.Fit(track, index, b)
