@@ -15,4 +15,4 @@ A chunk is verified beside its request, which can be withdrawn meanwhile. A veri
 `TestADiskThatHangsIsNotWaitedForOrOffered` in `internal/ap`.
 
 ## Cost
-One goroutine for each chunk that is opened. A disk that hangs in the middle of a send still stalls that one send.
+One goroutine for each chunk that is opened. A disk that hangs in the middle of a send [was dealt with later](bug-disk-hangs-in-mid-send.md).

@@ -203,7 +203,7 @@ func (d *Daemon) connect() {
 // Run serves until ctx ends, then syncs what it has filled and releases the folder.
 func (d *Daemon) Run(ctx context.Context) error {
 	var loops sync.WaitGroup
-	for _, loop := range []func(context.Context){d.control, d.followKeys, d.keep, d.fill, d.stock, d.scrub, d.retryReads, d.stepWhenDue, d.meterBackhaul, d.testBackhaul, d.watchQueue, d.watchNeighbours, d.followMap, d.followDirectory} {
+	for _, loop := range []func(context.Context){d.control, d.followKeys, d.keep, d.fill, d.stock, d.scrub, d.retryReads, d.watchDisk, d.stepWhenDue, d.meterBackhaul, d.testBackhaul, d.watchQueue, d.watchNeighbours, d.followMap, d.followDirectory} {
 		loops.Go(func() { loop(d.life) })
 	}
 	d.log.Info("access point started", "name", d.cfg.Credential.Name, "listen", d.cfg.Listener.Addr(), "placement", d.Number())

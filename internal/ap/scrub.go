@@ -45,7 +45,7 @@ func (d *Daemon) scrub(ctx context.Context) {
 		}
 		if len(todo) > 0 {
 			if reader, err := d.open(ctx, todo[0]); err == nil {
-				reader.Close()
+				reader.close()
 			}
 			todo = todo[1:]
 		}

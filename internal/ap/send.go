@@ -1,7 +1,6 @@
 package ap
 
 import (
-	"cmp"
 	"context"
 	"errors"
 	"net/http"
@@ -11,7 +10,6 @@ import (
 	"velmora.example/roadside.git/internal/apapi"
 	"velmora.example/roadside.git/internal/relay"
 	"velmora.example/roadside.git/internal/serve"
-	"velmora.example/roadside.git/internal/store"
 )
 
 const (
@@ -49,7 +47,7 @@ func (d *Daemon) serveChunk(w http.ResponseWriter, r *http.Request) error {
 		return err
 	}
 	verdict := d.admit(ctx, s, began)
-	var reader *store.Reader
+	var reader *reading
 	if verdict == serve.Admitted {
 		defer d.finish(s)
 		d.contacts.whenGone(ctx, r, func() { cancel(errGone) })
@@ -184,7 +182,7 @@ func (d *Daemon) finish(s *send) {
 }
 
 // deliver sends an admitted chunk, and closes reader. Without one, it opens the chunk when its turn comes.
-func (d *Daemon) deliver(ctx context.Context, w http.ResponseWriter, s *send, reader *store.Reader) (err error) {
+func (d *Daemon) deliver(ctx context.Context, w http.ResponseWriter, s *send, reader *reading) (err error) {
 	out := newStream(w, stallLimit, func() { d.finish(s) })
 	defer out.close()
 	// The verdict goes first: even a send that has its turn can lose it before its first piece.
@@ -201,24 +199,14 @@ func (d *Daemon) deliver(ctx context.Context, w http.ResponseWriter, s *send, re
 		}
 		reader, err = d.open(ctx, s.Request.Chunk)
 		if err != nil {
-			return cmp.Or(context.Cause(ctx), error(apapi.Refusal{Verdict: serve.NotHeld}))
+			return err
 		}
 	}
-	defer reader.Close()
+	defer reader.close()
 	if told != nil {
 		return told
 	}
 	return d.transmit(ctx, out, reader, s)
-}
-
-// slice reads a part of an open chunk, and withdraws the chunk if that fails.
-func (d *Daemon) slice(reader *store.Reader, from, size int64) ([]byte, error) {
-	piece, err := reader.Slice(from, size)
-	if err != nil {
-		d.lost(reader.Chunk().ID, err)
-		return nil, apapi.Refusal{Verdict: serve.NotHeld}
-	}
-	return piece, nil
 }
 
 // A stream is an answer's body that is given up if the receiver stops taking it.

@@ -6,7 +6,6 @@ import (
 	"velmora.example/roadside.git/internal/apapi"
 	"velmora.example/roadside.git/internal/pause"
 	"velmora.example/roadside.git/internal/serve"
-	"velmora.example/roadside.git/internal/store"
 )
 
 const (
@@ -16,7 +15,7 @@ const (
 )
 
 // transmit writes a send's bytes while it has a grant, as fast as its link takes them.
-func (d *Daemon) transmit(ctx context.Context, out *stream, reader *store.Reader, s *send) error {
+func (d *Daemon) transmit(ctx context.Context, out *stream, reader *reading, s *send) error {
 	sent := d.metrics.sent(s.answer.Placed)
 	for from, to := s.Request.From, s.End(s.size); from < to; {
 		if err := d.awaitRoom(ctx, s, reader); err != nil {
@@ -24,7 +23,7 @@ func (d *Daemon) transmit(ctx context.Context, out *stream, reader *store.Reader
 		}
 		_, rate := s.valve.usage()
 		most := min(pieceFor(d.cfg.Links.LinkRate), int64(max(rate*radioPieceTime, leastRadioPiece)))
-		piece, err := d.slice(reader, from, min(most, to-from))
+		piece, err := reader.slice(ctx, from, min(most, to-from))
 		if err != nil {
 			return err
 		}
@@ -39,10 +38,10 @@ func (d *Daemon) transmit(ctx context.Context, out *stream, reader *store.Reader
 }
 
 // awaitRoom returns when a send has a grant, and few enough bytes are on their way to its tablet.
-func (d *Daemon) awaitRoom(ctx context.Context, s *send, reader *store.Reader) error {
+func (d *Daemon) awaitRoom(ctx context.Context, s *send, reader *reading) error {
 	for {
 		if !s.valve.open() { // In a crowd, most sends that have begun are waiting for their next turn.
-			reader.Rest()
+			reader.rest()
 		}
 		if err := s.valve.wait(ctx); err != nil {
 			return err

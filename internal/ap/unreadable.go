@@ -37,8 +37,8 @@ type doubts struct {
 	wholeSince time.Time
 	// reported is set once that has lasted, and the holder tells the origin that every copy is missing.
 	reported bool
-	// openings has a lock of its own.
-	openings openings
+	// calls has a lock of its own.
+	calls diskCalls
 }
 
 func (u *doubts) covers(id chunk.ID) bool {
@@ -85,9 +85,7 @@ func (d *Daemon) retryReads(ctx context.Context) {
 func (d *Daemon) retryReadsAt(now time.Time) {
 	d.retrying.Lock()
 	defer d.retrying.Unlock()
-	waited := d.doubts.openings.longest()
-	if waited >= hangLimit {
-		d.update(func() { d.diskGone(now.Add(-waited), now, errHung) })
+	if d.doubts.calls.longest() >= hangLimit { // Other reads that work don't bring the disk back.
 		return
 	}
 	d.mu.Lock()
@@ -99,7 +97,7 @@ func (d *Daemon) retryReadsAt(now time.Time) {
 	}
 	err := d.askWitnesses(wasGone)
 	// If it gives back what is written now, the copies are at fault, and each is judged by itself.
-	if err != nil && d.store.Probe() != nil {
+	if err != nil && d.doubts.calls.time(d.store.Probe) != nil {
 		d.update(func() { d.diskGone(now, now, err) })
 		return
 	}
@@ -109,6 +107,10 @@ func (d *Daemon) retryReadsAt(now time.Time) {
 	for _, id := range aside {
 		d.retry(now, id)
 	}
+}
+
+func (d *Daemon) verify(id chunk.ID) error {
+	return d.doubts.calls.time(func() error { return d.store.Verify(id) })
 }
 
 // askWitnesses fails if the disk as a whole can't be read. One that was gone must read half of
@@ -125,7 +127,7 @@ func (d *Daemon) askWitnesses(wasGone bool) (err error) {
 	}
 	rand.Shuffle(len(copies), func(i, j int) { copies[i], copies[j] = copies[j], copies[i] })
 	for _, id := range copies[:witnesses] {
-		failure := d.store.Verify(id)
+		failure := d.verify(id)
 		if errors.Is(failure, store.ErrUnreadable) {
 			err = failure
 			continue
@@ -173,7 +175,7 @@ func (d *Daemon) diskBack(now time.Time) {
 }
 
 func (d *Daemon) retry(now time.Time, id chunk.ID) {
-	err := d.store.Verify(id)
+	err := d.verify(id)
 	if errors.Is(err, store.ErrUnreadable) {
 		d.mu.Lock()
 		since := d.doubts.aside[id]

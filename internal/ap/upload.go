@@ -10,7 +10,6 @@ import (
 	"velmora.example/roadside.git/internal/holder"
 	"velmora.example/roadside.git/internal/relay"
 	"velmora.example/roadside.git/internal/serve"
-	"velmora.example/roadside.git/internal/store"
 )
 
 const (
@@ -105,8 +104,8 @@ func (d *Daemon) sendUp(w http.ResponseWriter, r *http.Request, request *apapi.C
 		apapi.Refuse(w, serve.NotHeld)
 		return
 	}
-	defer reader.Close()
-	size := int64(reader.Chunk().Size)
+	defer reader.close()
+	size := reader.size()
 	if request.Request.From >= size {
 		apapi.Refuse(w, serve.Malformed)
 		return
@@ -118,10 +117,10 @@ func (d *Daemon) sendUp(w http.ResponseWriter, r *http.Request, request *apapi.C
 }
 
 // pour writes a range of a chunk, a piece at each turn.
-func (d *Daemon) pour(r *http.Request, out *stream, reader *store.Reader, from, to int64, await turn) error {
+func (d *Daemon) pour(r *http.Request, out *stream, reader *reading, from, to int64, await turn) error {
 	sent, most := d.metrics.sentBytes.WithLabelValues("peer"), pieceFor(d.backhaul.rate())
 	for from < to {
-		piece, err := d.slice(reader, from, min(most, to-from))
+		piece, err := reader.slice(r.Context(), from, min(most, to-from))
 		if err != nil {
 			return err
 		}

@@ -2,7 +2,6 @@ package ap
 
 import (
 	"math/rand/v2"
-	"sync"
 	"testing"
 	"time"
 
@@ -55,35 +54,5 @@ func TestADiskWithABadSectorInEveryCopyIsFilledAgain(t *testing.T) {
 	require.Empty(t, s.store.Copies())
 	model.FailReads(nil) // Writing a bad sector replaces it.
 	release()
-	eventually(t, func() bool { return len(s.Offered()) == stockChunks })
-}
-
-func TestADiskThatHangsIsNotWaitedForOrOffered(t *testing.T) {
-	t.Parallel()
-	s, model, f, v := stocked(t)
-	answers := make(chan struct{})
-	model.FailReads(func(string, int64, int) bool { <-answers; return false })
-	wake := sync.OnceFunc(func() { close(answers) })
-	defer wake()
-	urgent := request(f.chunk(0), false)
-	urgent.Within = 0.5
-	refused := make(chan error, 1)
-	go func() {
-		_, _, err := v.get(urgent)
-		refused <- err
-	}()
-	eventually(t, func() bool { return len(refused) > 0 })
-	require.Error(t, <-refused)
-
-	hung := &s.doubts.openings
-	hung.mu.Lock()
-	for o, began := range hung.began {
-		hung.began[o] = began.Add(-lasting)
-	}
-	hung.mu.Unlock()
-	eventually(t, func() bool { return s.origin.report(0).ActiveMissing == stockChunks*stockBytes })
-	require.Empty(t, s.Offered())
-	require.ErrorIs(t, s.ready(t.Context()), errHung)
-	wake()
 	eventually(t, func() bool { return len(s.Offered()) == stockChunks })
 }

@@ -84,6 +84,9 @@ func (r *Reader) Slice(off, n int64) ([]byte, error) {
 	return piece[:min(n, int64(len(piece)))], nil
 }
 
+// Holds reports whether a Slice at an offset needs no read, and so can't fail.
+func (r *Reader) Holds(off int64) bool { return off/pieceBytes == r.loaded }
+
 // ReadAt implements io.ReaderAt.
 func (r *Reader) ReadAt(p []byte, off int64) (n int, err error) {
 	for n < len(p) {
