@@ -12,8 +12,7 @@ Each was seen once or twice, or only read, by an independent test, by a model.
 
 - **Origin.** With two of five nodes frozen, a sound site was `down` for 0.5 s.
 - **Stores.** With unregistered access points calling, a restored origin took 80 to 105 s to settle.
-- **Fleet.** One repair ended `done` with 11 chunks below target, beside a tiny disk. A disk that was enlarged, or a site that returned, during a rollback stayed under-used.
-  `TestCluster/a_crowd_outlives_the_origin` once lost etcd's majority on a busy machine, cause not found.
+- **Fleet.** `TestCluster/a_crowd_outlives_the_origin` once lost etcd's majority on a busy machine, cause not found.
 
 ## Leads that came to nothing
 
@@ -23,3 +22,4 @@ Each was seen once or twice, or only read, by an independent test, by a model.
 - **A full disk makes ffmpeg skip chunks.** [Fixed before](bug-capped-tablet-makes-ffmpeg-skip.md). With the disk full for 25 s, it decoded all 720 frames, and 60 s were counted.
 - **Filler spoils MPEG-TS or WebVTT with `#EXT-X-MAP`.** Filler goes by the init section's format. ffmpeg decoded all 480 frames of such MPEG-TS across a gap of 95 s, and `TestSubtitlesGetNoFillerAndAreNoViewing` has the WebVTT.
 - **A paused mpv skips after a restart, 5 minutes on.** [Fixed before](bug-paused-player-skips-after-restart.md). Paused for 400 s after a kill of the tablet, it left nothing out.
+- **A repair that ended `done` beside a tiny disk, and a site that returned during a rollback.** The first is the documented exemption, and the second did not repeat. [Both are with the fleet's leads](leads-fleet.md).

@@ -7,13 +7,13 @@ import (
 )
 
 // refitted gives an earlier plan for today's fleet. Its table stays, and so do its titles and their values. Each
-// access point that it left out is given a share. The others keep theirs, unless one has been retired whose
-// copies they must take over: they then change as little as in a re-plan.
-func (s *start) refitted(back *placement.Placement) *placement.Placement {
+// access point that it left out is given a share. The others keep theirs, unless a disk has grown, or one
+// has been retired whose copies they must take over: they then change as little as in a re-plan.
+func (s *start) refitted(back *placement.Placement, grown bool) *placement.Placement {
 	shares := slices.Repeat([]*placement.Share{back.Table.Empty()}, len(s.in.APs))
 	copy(shares, back.Planned)
 	capacity, holders := slices.Clone(s.capacity), make([][]holder, back.Table.Lanes())
-	leftOut, retired := make([]bool, len(shares)), false
+	leftOut, refitAll := make([]bool, len(shares)), grown
 	for ap, share := range shares {
 		leftOut[ap] = s.leftOut(ap, share)
 		switch {
@@ -22,14 +22,14 @@ func (s *start) refitted(back *placement.Placement) *placement.Placement {
 		case share.IsEmpty():
 			capacity[ap] = 0
 		case s.in.APs[ap].Disk == 0:
-			retired = true
+			refitAll = true
 		default:
 			addHolder(holders, ap, share.Cuts())
 		}
 	}
-	if retired || slices.Contains(leftOut, true) {
+	if refitAll || slices.Contains(leftOut, true) {
 		for ap, cuts := range s.market(back.Table, capacity, holders, firm).fit() {
-			if retired || leftOut[ap] {
+			if refitAll || leftOut[ap] {
 				shares[ap] = placement.NewShare(back.Table, cuts, nil)
 			}
 		}

@@ -86,7 +86,7 @@ type Change struct {
 	Seconds float64
 	// Rest asks only for what an earlier change has deferred.
 	Rest bool
-	// Grown says that a disk is larger than the active plan was made for. Its room is then used, however little that gains.
+	// Grown says that a disk is larger than the active plan, or Back, was made for. Its room is then used, however little that gains.
 	Grown bool
 }
 

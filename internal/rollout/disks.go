@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"encoding/binary"
 	"math"
+	"slices"
 )
 
 const (
@@ -33,6 +34,26 @@ func (d Disks) of(ap int32) int64 {
 		return 0
 	}
 	return int64(math.Exp2(float64(steps) / sizeSteps))
+}
+
+// grownSince reports whether any disk has grown by enough for a plan.
+func (d Disks) grownSince(before Disks) bool {
+	for ap := range int32(len(d) / 2) {
+		if resized(before.of(ap), d.of(ap)) > 0 {
+			return true
+		}
+	}
+	return false
+}
+
+// earlierDisks gives the disks that a plan of Earlier was made for. One that names none had those of the next.
+func (s *State) earlierDisks(i int) Disks {
+	for _, e := range slices.Backward(s.Earlier[:i+1]) {
+		if len(e.Disks) > 0 {
+			return e.Disks
+		}
+	}
+	return s.Active.Disks
 }
 
 // SetDisks gives the size that each access point is registered with, or 0 for none.
@@ -69,7 +90,10 @@ func (l *Leader) resizing(ap int32) int {
 		return 0
 	}
 	// An earlier release kept no sizes.
-	was, is := cmp.Or(active.Disks.of(ap), m.firstDisk), l.disk(ap)
+	return resized(cmp.Or(active.Disks.of(ap), m.firstDisk), l.disk(ap))
+}
+
+func resized(was, is int64) int {
 	if was <= 1 || math.Abs(float64(is-was)) <= max(resizedShare*float64(was), 1) {
 		return 0
 	}

@@ -44,7 +44,7 @@ type Job struct {
 	former map[int]*placement.Share
 	// leaving lists the retired ones whose copies a repair replaces. They serve them until it has.
 	leaving []int32
-	// grown says that a disk is larger than the last plan was made for.
+	// grown says that a disk is larger than the last plan was made for, or the one to go back to.
 	grown bool
 	// missing is as in plan.Fleet.
 	missing map[chunk.ID]bool

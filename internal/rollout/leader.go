@@ -190,7 +190,9 @@ func (l *Leader) activation(now float64) *Snapshot {
 	// The rest of a release is a part of it.
 	if old := l.snapshot.Active; old != nil && !old.Table.InChain() && newPlan && entry.Basis.Reason != ReasonRest {
 		state.Earlier = append([]Entry{*state.Active}, state.Earlier[:min(len(state.Earlier), keptEarlier-1)]...)
-		state.Earlier[0].Disks = nil
+		if slices.Equal(state.Earlier[0].Disks, entry.Disks) {
+			state.Earlier[0].Disks = nil
+		}
 	}
 	state.Seq, state.Active, state.Pending = l.nextSeq(), &entry, nil
 	return &Snapshot{State: &state, Active: l.snapshot.Pending}
@@ -314,7 +316,7 @@ func (l *Leader) Command(now float64, c Command) (*Job, error) {
 			return nil, fmt.Errorf("no such earlier placement: only the last %d plans are kept", keptEarlier)
 		}
 		j.back, j.entry.Reason, j.entry.Basis.Reason = &earlier[i], ReasonRollback, ReasonRollback
-		j.entry.Deadline = nil
+		j.entry.Deadline, j.grown = nil, j.entry.Disks.grownSince(l.snapshot.State.earlierDisks(i))
 		// It undoes what has been planned. What a hold keeps back is still to be planned when that ends.
 		if l.held {
 			j.entry.Basis.Catalogue = cmp.Or(l.snapshot.State.Pending, l.snapshot.State.Active).Basis.Catalogue

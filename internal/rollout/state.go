@@ -103,7 +103,8 @@ type Entry struct {
 	// left about Deferred bytes to later idle hours.
 	Deadline *Deadline `cbor:"30,keyasint,omitempty"`
 	Deferred int64     `cbor:"31,keyasint,omitempty"`
-	// Disks has the sizes that the last plan that was not a repair was made for. It is dropped from an earlier plan.
+	// Disks has the sizes that the last plan that was not a repair was made for. An earlier plan leaves
+	// them out if they are those of the next.
 	Disks Disks `cbor:"40,keyasint,omitempty"`
 }
 
