@@ -200,3 +200,24 @@ func TestAFastNeighbourKeepsSendingAtTheRateThatWasAskedFor(t *testing.T) {
 		require.Equal(t, title.Sum(s.film.chunks[0][i*piece:][:piece]), title.Sum(got), "piece %d", i)
 	}
 }
+
+func TestANeighbourWaitsForASlowSiteToTakeWhatTheKernelHolds(t *testing.T) {
+	t.Parallel()
+	const size, least = 2_000_000, 5e3
+	s := newStreet(t, 1, size, 1)
+	neighbour := s.open(1)
+	transport := wire.NewTransport(s.issue(trust.RoleAP, "2").APTLS(""), nil)
+	defer transport.CloseIdleConnections()
+	body, err := apapi.Peers{Transport: transport}.Relay(t.Context(), neighbour.config.Address, s.film.chunk(0), least, 0, size)
+	require.NoError(t, err)
+	defer body.Close()
+	var got bytes.Buffer
+	for range 4 {
+		_, err = io.CopyN(&got, body, 2*least)
+		require.NoError(t, err)
+		pause.For(t.Context(), time.Second)
+	}
+	_, err = got.ReadFrom(body)
+	require.NoError(t, err)
+	require.Equal(t, title.Sum(s.film.chunks[0]), title.Sum(got.Bytes()))
+}

@@ -10,6 +10,7 @@ import (
 	"velmora.example/roadside.git/internal/holder"
 	"velmora.example/roadside.git/internal/relay"
 	"velmora.example/roadside.git/internal/serve"
+	"velmora.example/roadside.git/internal/wire"
 )
 
 const (
@@ -64,21 +65,23 @@ func (d *Daemon) uploadRelay(w http.ResponseWriter, r *http.Request) error {
 			return nil
 		}
 		defer d.relaying.release(parts)
-		slowest := rate / slowReader
-		if least > 0 {
-			slowest = min(slowest, least)
-		}
-		d.relayUp(w, r, &request, parts, slowest)
+		d.relayUp(w, r, &request, parts, least)
 	}
 	return nil
 }
 
-func (d *Daemon) relayUp(w http.ResponseWriter, r *http.Request, request *apapi.ChunkRequest, parts int, slowest float64) {
+func (d *Daemon) relayUp(w http.ResponseWriter, r *http.Request, request *apapi.ChunkRequest, parts int, least float64) {
+	_, rate := d.uplink.carries()
+	slowest, stall := rate/slowReader, relayStall
+	if least > 0 {
+		slowest = min(slowest, least)
+		stall += seconds(wire.UnsentBytes / least) // A write waits for the kernel's queue, however steadily that is taken.
+	}
 	size := float64(d.store.Size(request.Request.Chunk))
 	ctx, cancel := context.WithTimeout(r.Context(), relayStall+seconds(size/slowest))
 	defer cancel()
 	var own valve
-	d.sendUp(w, r.WithContext(ctx), request, relayStall, func(ctx context.Context, bytes int) error {
+	d.sendUp(w, r.WithContext(ctx), request, stall, func(ctx context.Context, bytes int) error {
 		_, rate := d.uplink.usage()
 		own.set(rate * d.relaying.share(parts))
 		err := own.wait(ctx)

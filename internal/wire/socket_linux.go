@@ -7,15 +7,11 @@ import (
 	"golang.org/x/sys/unix"
 )
 
-// unsentBytes bounds what the kernel holds for a client beyond the bytes in flight. Its own
-// megabytes would hide a slow reader's progress for minutes, and a stalled reader would keep them.
-const unsentBytes = 128 << 10
-
 // GiveUpAfter has the kernel end a connection whose other end takes nothing for this long. By itself
 // it tries for a quarter of an hour, and keep-alive probes don't run while bytes are on their way.
 func GiveUpAfter(conn net.Conn, silence time.Duration) {
 	OnSocket(conn, func(fd int) { // These fail only for a connection that is already gone.
 		_ = unix.SetsockoptInt(fd, unix.IPPROTO_TCP, unix.TCP_USER_TIMEOUT, int(silence.Milliseconds()))
-		_ = unix.SetsockoptInt(fd, unix.IPPROTO_TCP, unix.TCP_NOTSENT_LOWAT, unsentBytes)
+		_ = unix.SetsockoptInt(fd, unix.IPPROTO_TCP, unix.TCP_NOTSENT_LOWAT, UnsentBytes)
 	})
 }
