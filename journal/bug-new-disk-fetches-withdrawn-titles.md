@@ -17,6 +17,7 @@ One that comes back lacking nine tenths of an outdated share is taken back as em
 ## Wrong turns
 Judging by what it lacks at any time also took back a site that was wiped just before a chain, and `TestAWipedSiteGoesOnRefillingDuringAChain` failed. It is judged when the empty disk first shows.
 Keeping that verdict until it had nearly refilled overfilled a disk in `TestARolloutEndsUnderSteadyFailures`. It ends at half.
+Ordering it no share meanwhile was not tried: the leader tells a new disk by what it lacks of that very share.
 
 ## Cost
 It still fetches from its old share until the placement that takes it back is active: some seconds in a hold, and up to the end of the pending link in a chain. A share of under a tenth of the disk is still refilled as it was. After a very large release few of its lanes are left, until the next plan.

@@ -79,6 +79,13 @@ What is left to try is to ask them for all, but not count what they owe when dec
 
 Single steps that give up terabytes did not come again in either run. My first night left no site short, and a simulated one does, so more may be owed there. The third night was not run.
 
+### Looked at again
+In the fault simulation's town, three of 24 sites were left a third of the others' backhaul through a release and its rest. Steps let them off 1 to 7 chunks each, and the rest came to an end:
+the site that was watched gained from step to step, but for the copies that a link dropped, and ended as full as the others. That town is too small to rule the terabytes out, and the 400 points were not run again.
+
+The backlog needs no such fault. With every link taken as filled, the planner alone leaves 3.4 hours of backhaul after one night and 7.9 after two: `TestKnownIssueCopiesThatArePutOffPileUp`.
+A release that wants twelve hours has ten, since the day's backhaul is not used.
+
 ## Memory
 A whole-city night with failing sites went from 8.7 to 15.2 GB in its first 39 placements, and would have had some hundreds. The checker kept each one for the final figures. They are now worked out as the run goes (7b21e3c).
 In a town with 87 repairs, the heap grows by 1.8 MB in place of 18.4.
