@@ -31,6 +31,7 @@ const (
 func (s *service) routes() {
 	s.titles.Routes(s.mux, s.peersOnly)
 	s.blobs.Routes(s.mux, s.peersOnly)
+	s.mux.Handle("POST "+pathRevocations, s.peersOnly(wire.Endpoint(wire.CBOR, smallBytes, s.serveRevocations)))
 	for pattern, handler := range map[string]wire.Handler{
 		"GET " + originapi.PathChunks + "{hash}":       s.serveChunk,
 		"GET " + originapi.PathBlobs + "{hash}":        s.serveBlob,

@@ -94,6 +94,9 @@ func (n *Node) serve(ctx context.Context, etcd *clientv3.Client) error {
 		if n.config.S3 != nil {
 			group.Go(func() error { return s.watchBucket(ctx) })
 		}
+		ahead := &revocationsAhead{mirrored: s.catalogue.Reached}
+		n.guard.Revocations.Also.Store(new(ahead.revoked))
+		group.Go(func() error { s.followPeers(ctx, ahead); return nil })
 		group.Go(func() error { s.saveRevocations(ctx); return nil })
 		group.Go(func() error { s.examineTitles(ctx); return nil })
 		group.Go(func() error { s.recordKeys(ctx); return nil })

@@ -13,6 +13,8 @@ type Revocations struct {
 	only sync.Map // Identity.Subject to Identity.Serial
 	// Unknown is set while a list that was saved can't be read. Any credential may then be revoked.
 	Unknown atomic.Bool
+	// Also, if set, may know of more revocations. It can refuse a credential, and never admits one.
+	Also atomic.Pointer[func(Identity) bool]
 }
 
 // Only revokes all of a subject's credentials but the one with this serial. An empty serial spares none.
@@ -27,7 +29,8 @@ func (r *Revocations) Has(subject, serial string) bool {
 // Revoked reports whether the credential must be refused.
 func (r *Revocations) Revoked(id Identity) bool {
 	serial, listed := r.only.Load(id.Subject())
-	return listed && serial != id.Serial
+	also := r.Also.Load()
+	return listed && serial != id.Serial || also != nil && (*also)(id)
 }
 
 // RevocationList is the part of the origin's Revocations that access points need: the subjects that may

@@ -116,6 +116,14 @@ func (c *Catalogue) RevocationsAfter(authority *trust.Authority, has trust.ListV
 	return signed()
 }
 
+// Reached gives a version up to which the mirror has every change of the list.
+func (c *Catalogue) Reached() trust.ListVersion {
+	era := c.Era()
+	c.mu.RLock()
+	defer c.mu.RUnlock()
+	return trust.ListVersion{Era: era, Revision: c.revision}
+}
+
 // takeEndings gives the rows of ended that have changed since the last call. The caller holds the publisher's lock.
 func (c *Catalogue) takeEndings(authority *trust.Authority) (changes []ending) {
 	c.mu.RLock()

@@ -1,0 +1,60 @@
+package origin_test
+
+import (
+	"errors"
+	"net/http"
+	"strings"
+	"sync/atomic"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"velmora.example/roadside.git/internal/origin/origintest"
+	"velmora.example/roadside.git/internal/trust"
+)
+
+// With no messages of Raft's, the first node's mirror stands still as it does on a disk that hangs.
+func TestANodeWhoseMirrorStandsStillRefusesWhomItsPeersRevoke(t *testing.T) {
+	t.Parallel()
+	c := origintest.New(t, 3)
+	var still atomic.Bool
+	for node := range c.Configs {
+		wrap := c.Configs[node].WrapHandler
+		c.Configs[node].WrapHandler = func(next http.Handler) http.Handler {
+			return wrap(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+				caller, _ := trust.Peer(r.TLS)
+				ofFirst := node == 0 || caller.Name == "origin1"
+				if still.Load() && ofFirst && strings.HasPrefix(r.URL.Path, "/raft") {
+					panic(http.ErrAbortHandler)
+				}
+				next.ServeHTTP(w, r)
+			}))
+		}
+	}
+	c.StartAll()
+	door := newFirstNodesDoor(t, c)
+	require.NoError(t, door.reads[0](door.stolen))
+	still.Store(true)
+	c.Isolate(0) // This ends the streams that are open.
+	door.revoke()
+	c.Reconnect()
+	c.Await(func() error {
+		if door.reads[0](door.stolen) == nil {
+			return errors.New("a revoked tablet is served")
+		}
+		return nil
+	})
+	door.requireOpenOnlyToTheSound()
+
+	c.Isolate(0)
+	door.requireOpenOnlyToTheSound()
+
+	// What the peers told counts for nothing once the mirror has passed it.
+	tokens, err := c.Operator.Tokens(t.Context(), trust.RoleTablet, []string{"stolen"})
+	require.NoError(t, err)
+	found, err := c.Operator.Enrol(t.Context(), c.Authority.Bundle, tokens[0])
+	require.NoError(t, err)
+	still.Store(false)
+	c.Reconnect()
+	c.Await(func() error { return door.reads[0](c.Client(found, 0)) })
+}
