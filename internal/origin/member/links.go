@@ -171,11 +171,18 @@ func (m *Member) relink(ctx context.Context, live *running, v admit.View) {
 
 // pairBeforeStop sees to it that a node which is told to stop, just after another has gone, can start again.
 func (m *Member) pairBeforeStop(ctx context.Context, live *running) {
+	// Only a node that has caught up in this run has loaded its ledger.
+	if live.ledger.checksum().Revision == 0 || len(m.Group.All) != 3 {
+		return
+	}
+	v := m.survey(ctx, false)
+	if len(v.Absent) == 0 {
+		m.awaitDisks(ctx)
+		v = m.survey(ctx, false)
+	}
 	ctx, cancel := context.WithTimeout(ctx, pairWait)
 	defer cancel()
-	// Only a node that has caught up in this run has loaded its ledger.
-	for live.ledger.checksum().Revision != 0 && len(m.Group.All) == 3 {
-		v := m.survey(ctx, false)
+	for ; ; v = m.survey(ctx, false) {
 		_, possible := v.Companion()
 		if !possible || v.Vouched() || v.RolledBack() {
 			return
