@@ -14,12 +14,16 @@ The check asked the cluster whether it was at work. One that is stopped, has no 
 
 Silence proves nothing, so `salvage` also asks what it would cost. It refuses a bucket that has an object among the titles which its metadata doesn't name, and one of an earlier release, unless it has `--take-bucket`. A cluster that answers is now refused with that flag too.
 
-The note of the catalogue's changes would have been quicker than a listing, but it lags by up to 2 s, and so misses a title that was published just before the stop.
+At first only the objects were compared. An independent test, by a model, then had a withdrawn title published again, which adds no object, and the salvage undid that. So the bucket's count of the catalogue's changes is compared too. That alone would not do either: it lags by up to 2 s, and so misses a title that was published just before the stop.
 
 ## Test
 
-`TestASalvageOfAnOlderCopyLeavesAStoppedClusterItsLaterTitles`, `TestASalvageTakesAnEarlierReleasesBucketOnlyIfToldTo` and `TestASalvageOfACopyLeavesAWorkingClusterItsBucket` in internal/origin.
+`TestASalvageOfAnOlderCopyLeavesAStoppedClusterItsLaterTitles`, `TestASalvageOfAnOlderCopyUndoesNoChangeThatAddedNoObject`, `TestASalvageTakesAnEarlierReleasesBucketOnlyIfToldTo` and `TestASalvageOfACopyLeavesAWorkingClusterItsBucket` in internal/origin.
 
 ## Cost
 
-A salvage lists the bucket's titles and reads their manifests. What an unfinished publish or purge has left needs the flag as well, as does a salvage of an etcd snapshot that lacks titles. Two tests of such salvages were given the flag.
+A salvage lists the bucket's titles and reads their manifests. What an unfinished publish or purge has left needs the flag as well, as does any salvage of older metadata. Three tests of such salvages were given the flag.
+
+## What is left
+
+A change that adds no object escapes both checks if the cluster stops within 2 s of it, and the bucket has seen no other change since the copy. The salvage then undoes it. `TestKnownIssueASalvageMissesAChangeThatTheBucketHadNotSeen` shows that. To close it, each change would have to wait for a write to the bucket, and none could be made while that takes no writes. That was not tried.

@@ -87,7 +87,7 @@ func TestASalvageOfAnOlderFolderGoesOnFromTheBucketsViewingTime(t *testing.T) {
 	r.Stop(0)
 
 	r.Configs[0].Dir = older
-	_, err := origin.Salvage(t.Context(), r.Configs[0].Storage, r.Authority.Bundle)
+	_, err := origin.Refounding{Storage: r.Configs[0].Storage, Bundle: r.Authority.Bundle, TakeBucket: true}.Salvage(t.Context())
 	require.NoError(t, err)
 	r.StartAll()
 	require.Equal(t, filmWatched(12), r.watchFilm(3))

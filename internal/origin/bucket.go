@@ -172,6 +172,12 @@ func (s *service) adoptBucket(ctx context.Context) (string, error) {
 		s.config.S3.URL)
 }
 
+// reachedIn gives the changes that a noteReached has seen of a cluster. An earlier owner's says nothing.
+func reachedIn(note, identity string) (reached int64) {
+	_, _ = fmt.Sscanf(note, identity+" %d", &reached)
+	return reached
+}
+
 // lookAtBucket checks that the bucket is this cluster's and no later than its catalogue, and keeps its note up to date.
 // It writes that anyway if told to. It notes for Ready whether the bucket works.
 func (s *service) lookAtBucket(ctx context.Context, write bool) error {
@@ -179,8 +185,7 @@ func (s *service) lookAtBucket(ctx context.Context, write bool) error {
 	if err != nil {
 		return s.noteBucket(err)
 	}
-	var reached int64
-	_, _ = fmt.Sscanf(note, s.identity+" %d", &reached) // An earlier owner's says nothing.
+	reached := reachedIn(note, s.identity)
 	changes, err := s.catalogue.Changes(ctx)
 	if err != nil {
 		return err

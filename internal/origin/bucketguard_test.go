@@ -10,7 +10,10 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"velmora.example/roadside.git/internal/backup"
+	"velmora.example/roadside.git/internal/blob"
+	"velmora.example/roadside.git/internal/blob/s3"
 	"velmora.example/roadside.git/internal/origin"
+	"velmora.example/roadside.git/internal/origin/origintest"
 )
 
 func TestASalvageOfAnOlderCopyLeavesAStoppedClusterItsLaterTitles(t *testing.T) {
@@ -27,6 +30,40 @@ func TestASalvageOfAnOlderCopyLeavesAStoppedClusterItsLaterTitles(t *testing.T) 
 	require.ErrorContains(t, err, "that this metadata doesn't name")
 	c.StartAll()
 	requirePlays(t, c, "later", later)
+}
+
+// publishedAgainSinceACopy stops a cluster whose film is live, and gives a copy of its folder in which that is withdrawn.
+// Unless it is noted, the cluster has stopped before it wrote of that in the bucket.
+func publishedAgainSinceACopy(t *testing.T, noted bool) (c *origintest.Cluster, copied origin.Storage, film []blob.Object) {
+	c, bucket, _ := onBucket(t, 1)
+	c.StartAll()
+	publish(c, "film", 1)
+	_, err := c.Operator.Withdraw(t.Context(), "film")
+	require.NoError(t, err)
+	c.Stop(0)
+	copied = origin.Storage{Dir: copyOf(t, c, 0), S3: bucket.Door(t).Config}
+	notes, err := s3.Open(t.Context(), *copied.S3, "titles")
+	require.NoError(t, err)
+	before, err := notes.Note(t.Context(), "reached")
+	require.NoError(t, err)
+	c.StartAll()
+	film = publish(c, "film", 1)
+	c.Stop(0)
+	c.StartAll() // Its start brings the bucket's note up to date.
+	c.Stop(0)
+	if !noted {
+		require.NoError(t, notes.SetNote(t.Context(), "reached", before))
+	}
+	return c, copied, film
+}
+
+func TestASalvageOfAnOlderCopyUndoesNoChangeThatAddedNoObject(t *testing.T) {
+	t.Parallel()
+	c, copied, film := publishedAgainSinceACopy(t, true)
+	_, err := origin.Salvage(t.Context(), copied, c.Authority.Bundle)
+	require.ErrorContains(t, err, "has seen later metadata")
+	c.StartAll()
+	requirePlays(t, c, "film", film)
 }
 
 func TestASalvageTakesAnEarlierReleasesBucketOnlyIfToldTo(t *testing.T) {

@@ -64,6 +64,13 @@ func TestKnownIssueACopyOfABackupRestoresToALowerEra(t *testing.T) {
 	known.Bug(t, era > byAFastClock, "the second restore has era %d, after %d", era, uint32(byAFastClock))
 }
 
+func TestKnownIssueASalvageMissesAChangeThatTheBucketHadNotSeen(t *testing.T) {
+	t.Parallel()
+	c, copied, _ := publishedAgainSinceACopy(t, false)
+	_, err := origin.Salvage(t.Context(), copied, c.Authority.Bundle)
+	known.Bug(t, err != nil, "a salvage of an older copy undoes a change without --take-bucket")
+}
+
 func TestKnownIssueALostManifestHoldsUpPurges(t *testing.T) {
 	t.Parallel()
 	c, ctx := origintest.Start(t, 1, nil), t.Context()

@@ -215,11 +215,7 @@ func (r Refounding) succeed(ctx context.Context, stores *stores, records *catalo
 	if err != nil {
 		return next, err
 	}
-	identity, err := records.ReadIdentity(ctx)
-	if err != nil {
-		return next, err
-	}
-	err = r.maySucceed(ctx, stores, identity, next.snapshot)
+	err = r.maySucceed(ctx, stores, records, next.snapshot)
 	if err != nil {
 		return next, err
 	}

@@ -16,6 +16,7 @@ import (
 
 	"velmora.example/roadside.git/internal/blob"
 	"velmora.example/roadside.git/internal/durable"
+	"velmora.example/roadside.git/internal/origin/catalogue"
 	"velmora.example/roadside.git/internal/originapi"
 	"velmora.example/roadside.git/internal/pause"
 	"velmora.example/roadside.git/internal/title"
@@ -69,11 +70,15 @@ func (r Refounding) mayRestore(ctx context.Context, stores *stores) error {
 	return r.checkAttempted(owner)
 }
 
-// maySucceed returns nil if a salvage of the cluster with an identity may take the bucket. Nothing shows whether a
-// cluster that doesn't answer is gone or only stopped. So unless the operator has said which, the salvage must cost no title.
-func (r Refounding) maySucceed(ctx context.Context, stores *stores, identity string, snapshot originapi.Snapshot) error {
+// maySucceed returns nil if a salvage of a cluster's records may take the bucket. Nothing shows whether a
+// cluster that doesn't answer is gone or only stopped. So unless the operator has said which, the bucket must show nothing later than those.
+func (r Refounding) maySucceed(ctx context.Context, stores *stores, records *catalogue.Catalogue, snapshot originapi.Snapshot) error {
 	used, err := stores.bucketInUse(ctx)
 	if err != nil || !used {
+		return err
+	}
+	identity, err := records.ReadIdentity(ctx)
+	if err != nil {
 		return err
 	}
 	owner, err := stores.bucket().Note(ctx, noteOwner)
@@ -88,12 +93,27 @@ func (r Refounding) maySucceed(ctx context.Context, stores *stores, identity str
 	case err != nil || r.TakeBucket:
 		return err
 	case own:
-		return r.checkNamed(ctx, stores, snapshot)
+		return cmp.Or(r.checkNamed(ctx, stores, snapshot), r.checkLatest(ctx, stores, records, identity))
 	case owner == "":
 		return fmt.Errorf("the bucket %s is of an earlier release, whose nodes can't be asked whether they are still at work. "+
 			"If every one is stopped, and none has later metadata than this, add --take-bucket", r.S3.URL)
 	}
 	return r.checkAttempted(owner)
+}
+
+// checkLatest returns nil unless the bucket has seen a later catalogue. Some changes add no object, as a withdrawal.
+func (r Refounding) checkLatest(ctx context.Context, stores *stores, records *catalogue.Catalogue, identity string) error {
+	note, err := stores.bucket().Note(ctx, noteReached)
+	if err != nil {
+		return err
+	}
+	changes, err := records.Changes(ctx)
+	reached := reachedIn(note, identity)
+	if err != nil || changes >= reached {
+		return err
+	}
+	return fmt.Errorf("the bucket %s has seen later metadata: this has %d of its %d changes, and a salvage would undo the rest. "+
+		"If the cluster is only stopped, start it. If no later metadata is left, add --take-bucket", r.S3.URL, changes, reached)
 }
 
 // checkNamed returns nil if a snapshot names every object among the bucket's titles. A purge would delete any other.
