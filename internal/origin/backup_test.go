@@ -136,7 +136,10 @@ func TestABackupOutlastsAPurge(t *testing.T) {
 	c.Configs[0].WrapHandler = func(next http.Handler) http.Handler {
 		return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 			if strings.HasPrefix(r.URL.Path, originapi.PathBlobs) {
-				once.Do(func() { purge(t, c, "purged") })
+				once.Do(func() {
+					purge(t, c, "purged")
+					c.AwaitReady(0) // Until its mirror has caught up, the node still gives the manifest.
+				})
 			}
 			next.ServeHTTP(w, r)
 		})
