@@ -146,3 +146,20 @@ func TestTheEndOfAHoldPlacesWhatItHeldBackThoughThereWasARollback(t *testing.T) 
 	w.restsAt(t, "")
 	require.True(t, w.released())
 }
+
+func TestTheEndOfAHoldPlacesATitleThatARollbackFoundWithdrawn(t *testing.T) {
+	w := pilot(t)
+	w.publish()
+	all := w.registry.tracks
+	w.list(all)
+	w.restsAt(t, "")
+	w.registry.held = true
+	w.unlist(all[0].ID)
+	w.runUntil(w.now + 5)
+	w.rollBack(t)
+	require.Nil(t, w.active().Table.Entry(all[0].ID))
+	w.list(all)
+	w.registry.held = false
+	w.restsAt(t, "")
+	require.NotNil(t, w.active().Table.Entry(all[0].ID))
+}

@@ -190,7 +190,6 @@ func (l *Leader) planJob(now float64, reason Reason) *Job {
 	j := l.fleetJob(now, reason)
 	if l.continuing() {
 		j.lacking = l.lacking()
-		j.followCatalogue()
 		return j
 	}
 	j.entry.Link, j.entry.Basis = 0, Basis{Reason: reason, At: now, Catalogue: l.catalogue, APs: l.registered, Retired: l.retired}
@@ -209,9 +208,12 @@ func (l *Leader) planJob(now float64, reason Reason) *Job {
 	return j
 }
 
-// followCatalogue is for a job that carries an earlier plan on. Its placement leaves out the titles that are not live now.
+// followCatalogue keeps a basis from naming a catalogue that its placement may lack titles of. Every placement
+// that the planner gives, but for a mere repair, leaves out the titles that are not live now. So if the job has
+// taken its basis from an earlier plan, and the catalogue has changed since, a further plan is owed whatever it becomes.
 func (j *Job) followCatalogue() {
-	if j.entry.Basis.Catalogue != j.catalogue {
+	keepsTitles := j.entry.Reason.Repair() && j.displaced == nil
+	if !keepsTitles && j.entry.Basis.Catalogue != j.catalogue {
 		j.entry.Basis.Catalogue = noCatalogue
 	}
 }
@@ -312,6 +314,7 @@ func (j *Job) plan(input func() (*plan.Input, error), blobs Blobs) (*placement.P
 	} else {
 		result, err = j.replan(in, fleet, blobs)
 	}
+	j.followCatalogue()
 	if err != nil || result.Placement == nil {
 		return nil, err
 	}
@@ -402,7 +405,6 @@ func (j *Job) repair(in *plan.Input, fleet plan.Fleet) (*plan.Result, error) {
 // repairOnTheWay gives a repair that is also the start of a chain to the displaced plan.
 func (j *Job) repairOnTheWay(in *plan.Input, fleet plan.Fleet) (*plan.Result, error) {
 	j.entry.Basis, j.entry.Disks = j.displacedEntry.Basis, j.displacedEntry.Disks
-	j.followCatalogue()
 	j.entry.Deadline, j.entry.Deferred = j.displacedEntry.Deadline, j.displacedEntry.Deferred
 	j.entry.Link, j.entry.Links = 0, j.displacedEntry.Links
 	j.entry.Later = j.displacedEntry.Bytes + j.displacedEntry.Later
