@@ -86,13 +86,15 @@ type Daemon struct {
 	saving                       sync.Mutex // held by saveForRestart
 
 	// mu guards the rest. It is never held across a call to the disk or the network.
-	mu        sync.Mutex
-	holder    *holder.Holder
-	saved     chan struct{} // closed and replaced after each of the holder's works
-	diskErr   error         // of the last commit
-	doubts    doubts
-	fullAt    int64 // the chunk bytes that the disk held when it was last found full
-	fullUntil time.Time
+	mu         sync.Mutex
+	holder     *holder.Holder
+	saved      chan struct{} // closed and replaced after each of the holder's works
+	diskErr    error         // of the last commit
+	doubts     doubts
+	writes     diskCalls // It has a lock of its own.
+	writesHang bool
+	fullAt     int64 // the chunk bytes that the disk held when it was last found full
+	fullUntil  time.Time
 
 	scheduler *serve.Scheduler
 	outlook   outlook // of the backhaul, as the scheduler has it
@@ -159,7 +161,7 @@ func (d *Daemon) openFolder() error {
 		return cmp.Or(err, errors.New("another access point is using it"))
 	}
 	d.closers = append(d.closers, lock.Close)
-	d.store, err = openStore(cmp.Or[disk.FS](d.cfg.Disk, dir), d.cfg.Quota, lasting, d.log)
+	d.store, err = openStore(timedWrites{cmp.Or[disk.FS](d.cfg.Disk, dir), &d.writes}, d.cfg.Quota, lasting, d.log)
 	if err != nil {
 		return err
 	}

@@ -70,6 +70,7 @@ func (d *Daemon) watchDisk(ctx context.Context) {
 			}
 			d.step()
 		}
+		d.watchWrites()
 		d.mu.Unlock()
 	}
 }

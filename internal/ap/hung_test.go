@@ -6,6 +6,7 @@ import (
 	"sync"
 	"sync/atomic"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -29,15 +30,19 @@ func hangWhen(t *testing.T, model *disk.Model, hangs func() bool) (wake func()) 
 	return wake
 }
 
+// age makes the calls that are under way seem to have lasted longer.
+func (all *diskCalls) age(by time.Duration) {
+	all.mu.Lock()
+	defer all.mu.Unlock()
+	for call, began := range all.began {
+		all.began[call] = began.Add(-by)
+	}
+}
+
 // awaitHang waits for a call to the disk, and makes it seem to have lasted.
 func (s *site) awaitHang() {
 	eventually(s.t, func() bool {
-		hung := &s.doubts.calls
-		hung.mu.Lock()
-		for call, began := range hung.began {
-			hung.began[call] = began.Add(-lasting)
-		}
-		hung.mu.Unlock()
+		s.doubts.calls.age(lasting)
 		return s.origin.report(0).ActiveMissing > 0
 	})
 	require.Empty(s.t, s.Offered())

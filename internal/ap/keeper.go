@@ -87,6 +87,8 @@ func (d *Daemon) diskFault() error {
 	switch {
 	case d.doubts.whole != nil:
 		return d.doubts.whole
+	case d.writesHang:
+		return errWritesHang
 	case wire.DiskFull(d.diskErr):
 		return nil
 	}

@@ -35,13 +35,16 @@ type File interface {
 	Uncache()
 }
 
-// maxCalls bounds the reads and writes in progress, since each may tie up a thread.
+// maxCalls bounds the reads in progress, and the writes, since each may tie up a thread.
 const maxCalls = 4
+
+// turns are apart for each kind of call, so that writes that hang hold up no read.
+type turns struct{ reads, writes chan struct{} }
 
 // Dir is a folder of the real file system.
 type Dir struct {
 	path  string
-	calls chan struct{}
+	turns turns
 }
 
 // OpenDir returns the folder at path, which it creates, durably, if it is missing. On a file
@@ -52,7 +55,7 @@ func OpenDir(path string) (*Dir, error) {
 	if err != nil {
 		return nil, err
 	}
-	return &Dir{path: path, calls: make(chan struct{}, maxCalls)}, nil
+	return &Dir{path: path, turns: turns{make(chan struct{}, maxCalls), make(chan struct{}, maxCalls)}}, nil
 }
 
 // ReadOnly reports whether err comes from a file system that is mounted read-only.
@@ -80,7 +83,7 @@ func (d *Dir) openToWrite(name string) (File, error) {
 	if err != nil {
 		return nil, err
 	}
-	return &realFile{File: f, calls: d.calls}, nil
+	return &realFile{File: f, turns: d.turns}, nil
 }
 
 // Sync implements FS.
@@ -94,18 +97,18 @@ func (d *Dir) Sync() error {
 
 type realFile struct {
 	*os.File
-	calls chan struct{}
+	turns
 }
 
 func (f *realFile) ReadAt(p []byte, off int64) (int, error) {
-	f.calls <- struct{}{}
-	defer func() { <-f.calls }()
+	f.reads <- struct{}{}
+	defer func() { <-f.reads }()
 	return f.File.ReadAt(p, off)
 }
 
 func (f *realFile) WriteAt(p []byte, off int64) (int, error) {
-	f.calls <- struct{}{}
-	defer func() { <-f.calls }()
+	f.writes <- struct{}{}
+	defer func() { <-f.writes }()
 	return f.File.WriteAt(p, off)
 }
 

@@ -29,7 +29,7 @@ func openReadOnly(dir *Dir, name string) (File, error) {
 	if err != nil {
 		return nil, err
 	}
-	return &readOnlyFile{dir: dir, name: name, reader: &realFile{File: f, calls: dir.calls}}, nil
+	return &readOnlyFile{dir: dir, name: name, reader: &realFile{File: f, turns: dir.turns}}, nil
 }
 
 func (f *readOnlyFile) current() File {
