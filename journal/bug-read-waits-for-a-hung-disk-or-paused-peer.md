@@ -25,4 +25,4 @@ A node that restarts while a peer is already paused also answers 503, and names 
 
 ## Cost
 
-A goroutine and a timer for each chunk that the origin serves. A read that takes over half a second also loads a peer. An object that a node lacks may be sent twice, if the first peer takes over 200 ms to begin.
+A goroutine and a timer for each chunk that the origin serves. A read that takes over half a second also loads a peer, which [made three more bugs](bug-going-round-a-slow-disk.md). An object that a node lacks may be sent twice, if the first peer takes over 200 ms to begin.

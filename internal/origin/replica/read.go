@@ -5,17 +5,11 @@ import (
 	"errors"
 	"io"
 	"net/http"
-	"time"
 
 	"velmora.example/roadside.git/internal/blob"
-	"velmora.example/roadside.git/internal/origin/peer"
 	"velmora.example/roadside.git/internal/title"
 	"velmora.example/roadside.git/internal/wire"
 )
-
-// slowWait is how long this node's store has before the peers are asked too. With silentWait, it is under the second
-// for which the most hurried caller waits.
-const slowWait = 500 * time.Millisecond
 
 // OpenElsewhere gives an object's checked bytes from a peer, after OpenHere has failed with localErr. Its error is
 // blob.ErrNotFound only if every node said so.
@@ -57,7 +51,7 @@ func (s *Shelf) tellDamage(err error) {
 	}
 }
 
-// OpenSoon is OpenHere for a caller who waits. If this node's store is slow, it also asks the peers, and gives the first copy that comes.
+// OpenSoon is OpenHere for a caller who waits. If this node's store seems to hang, it also asks the peers, and gives the first copy that comes.
 func (s *Shelf) OpenSoon(ctx context.Context, hash title.Hash) (io.ReadSeekCloser, error) {
 	return s.hedge(ctx, hash, s.OpenHere)
 }
@@ -72,37 +66,4 @@ func (s *Shelf) Read(ctx context.Context, hash title.Hash) ([]byte, error) {
 		reader, err = s.OpenElsewhere(ctx, hash, err)
 	}
 	return blob.ReadAll(reader, err)
-}
-
-// hedge gives what open does, unless that is slow and a peer's copy comes first.
-func (s *Shelf) hedge(ctx context.Context, hash title.Hash, open func(context.Context, title.Hash) (io.ReadSeekCloser, error)) (io.ReadSeekCloser, error) {
-	ctx, cancel := context.WithCancel(ctx)
-	defer cancel()
-	here := peer.Ask([]peer.Peer{s.group.Self}, func(peer.Peer) (io.ReadSeekCloser, error) { return open(ctx, hash) })
-	elsewhere := make(chan []blob.Object, 1)
-	slow := time.AfterFunc(slowWait, func() {
-		objects, _ := s.fetch(ctx, []title.Hash{hash}, urgentBytes) // Failing that, this node's own read decides.
-		if len(objects) > 0 {
-			elsewhere <- objects
-		}
-	})
-	defer slow.Stop()
-	select {
-	case own := <-here:
-		return own.Value, own.Err
-	case objects := <-elsewhere:
-		go discard(here)
-		return blob.InMemory(objects[0].Data), nil
-	case <-ctx.Done():
-		go discard(here)
-		return nil, ctx.Err()
-	}
-}
-
-// discard closes what a read that was left may yet give.
-func discard(read <-chan peer.Answer[io.ReadSeekCloser]) {
-	late := <-read
-	if late.Err == nil {
-		_ = late.Value.Close() // Nothing was written.
-	}
 }
