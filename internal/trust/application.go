@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"os"
+	"path/filepath"
 	"slices"
 
 	"velmora.example/roadside.git/internal/durable"
@@ -81,7 +82,8 @@ func (a *Application) Failed(cause error) {
 	}
 }
 
-// End forgets the application.
+// End forgets the application for good: the next for this file would take up its key, though it be another name's.
 func (a *Application) End() {
 	_ = os.Remove(applicationPath(a.credentialPath)) // One that stays gets the same answer again.
+	_ = durable.SyncDir(filepath.Dir(a.credentialPath))
 }
