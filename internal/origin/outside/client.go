@@ -17,6 +17,9 @@ import (
 	"go.uber.org/zap"
 	"google.golang.org/grpc"
 	"google.golang.org/grpc/backoff"
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/connectivity"
+	"google.golang.org/grpc/status"
 )
 
 // Prefix keeps the origin's keys apart from others'.
@@ -34,7 +37,7 @@ func Dial(config clientv3.Config, options ...grpc.DialOption) (*clientv3.Client,
 	// These let the client leave an etcd node that has gone silent.
 	config.DialKeepAliveTime, config.DialKeepAliveTimeout = 10*time.Second, 3*time.Second
 	config.DialOptions = slices.Concat(config.DialOptions, options, []grpc.DialOption{
-		grpc.WithChainUnaryInterceptor(passOverLoneMembers(len(config.Endpoints))), grpc.WithConnectParams(reconnecting),
+		grpc.WithChainUnaryInterceptor(tellWhyUnreached, passOverLoneMembers(len(config.Endpoints))), grpc.WithConnectParams(reconnecting),
 	})
 	etcd, err := clientv3.New(config)
 	if err != nil {
@@ -44,6 +47,15 @@ func Dial(config clientv3.Config, options ...grpc.DialOption) (*clientv3.Client,
 	etcd.Watcher = namespace.NewWatcher(etcd.Watcher, Prefix)
 	etcd.Lease = namespace.NewLease(etcd.Lease, Prefix)
 	return etcd, nil
+}
+
+// tellWhyUnreached keeps the reason why a call found no connection in its time. etcd's client would give only the context's error.
+func tellWhyUnreached(ctx context.Context, method string, request, reply any, conn *grpc.ClientConn, invoke grpc.UnaryInvoker, options ...grpc.CallOption) error {
+	err := invoke(ctx, method, request, reply, conn, options...)
+	if status.Code(err) == codes.DeadlineExceeded && conn.GetState() == connectivity.TransientFailure {
+		return fmt.Errorf("%w: %s", context.DeadlineExceeded, status.Convert(err).Message())
+	}
+	return err
 }
 
 // passOverLoneMembers has a member that is cut off from the others refuse a call, where it would sit on it.
