@@ -14,7 +14,7 @@ The check asked the cluster whether it was at work. One that is stopped, has no 
 
 Silence proves nothing, so `salvage` also asks what it would cost. It refuses a bucket that has an object among the titles which its metadata doesn't name, and one of an earlier release, unless it has `--take-bucket`. A cluster that answers is now refused with that flag too.
 
-At first only the objects were compared. An independent test, by a model, then had a withdrawn title published again, which adds no object, and the salvage undid that. So the bucket's count of the catalogue's changes is compared too. That alone would not do either: it lags by up to 2 s, and so misses a title that was published just before the stop.
+At first only the objects were compared. An independent test, by a model, then had a withdrawn title published again, which adds no object, and the salvage undid that. So the bucket's count of the catalogue's changes is compared too. That count lagged by up to 2 s, so a node now writes it before it answers an operator's command.
 
 ## Test
 
@@ -24,6 +24,10 @@ At first only the objects were compared. An independent test, by a model, then h
 
 A salvage lists the bucket's titles and reads their manifests. What an unfinished publish or purge has left needs the flag as well, as does any salvage of older metadata. Three tests of such salvages were given the flag.
 
+With a bucket, each command waits for two small reads and a write, and for 2 s at most.
+
 ## What is left
 
-A change that adds no object escapes both checks if the cluster stops within 2 s of it, and the bucket has seen no other change since the copy. The salvage then undoes it. `TestKnownIssueASalvageMissesAChangeThatTheBucketHadNotSeen` shows that. To close it, each change would have to wait for a write to the bucket, and none could be made while that takes no writes. That was not tried.
+A command is answered even if the bucket doesn't take the count, since a full bucket is freed by a purge, and a revocation can't wait for one. Two nodes' writes may also cross, and leave the lower count for up to 2 s.
+If the cluster stops in that state, and the change added no object, a salvage of a copy from just before it undoes it unasked. `TestKnownIssueASalvageMissesAChangeThatTheBucketHadNotSeen` shows that.
+The salvage then sees the same folder and the same bucket as if the change had never been made, so only refusing such commands could close it.

@@ -197,12 +197,35 @@ func (s *service) lookAtBucket(ctx context.Context, write bool) error {
 	if write || changes > reached || strings.HasSuffix(note, noteQuestion) {
 		ctx, cancel := context.WithTimeout(ctx, bucketLookWait)
 		defer cancel()
-		err = s.stores.bucket().SetNote(ctx, noteReached, fmt.Sprintf("%s %d", s.identity, changes))
-		if err != nil {
-			err = fmt.Errorf("%w: %w", errNoWrites, err)
-		}
+		err = s.setReached(ctx, changes)
 	}
 	return s.noteBucket(err)
+}
+
+func (s *service) setReached(ctx context.Context, changes int64) error {
+	err := s.stores.bucket().SetNote(ctx, noteReached, fmt.Sprintf("%s %d", s.identity, changes))
+	if err != nil {
+		return fmt.Errorf("%w: %w", errNoWrites, err)
+	}
+	return nil
+}
+
+// tellBucket brings the bucket's note up to date, if there is one, before a command is answered. A revocation or a purge
+// must work without the bucket, so a failure is left to the next look.
+func (s *service) tellBucket(ctx context.Context) {
+	if s.stores.bucket() == nil || s.lacksBucket() != nil {
+		return
+	}
+	ctx, cancel := context.WithTimeout(ctx, bucketLookEvery)
+	defer cancel()
+	note, err := s.checkBucket(ctx)
+	if err != nil {
+		return
+	}
+	changes, err := s.catalogue.Changes(ctx)
+	if err == nil && changes > reachedIn(note, s.identity) {
+		_ = s.setReached(ctx, changes)
+	}
 }
 
 func (n *Node) noteBucket(err error) error {

@@ -11,7 +11,6 @@ import (
 
 	"velmora.example/roadside.git/internal/backup"
 	"velmora.example/roadside.git/internal/blob"
-	"velmora.example/roadside.git/internal/blob/s3"
 	"velmora.example/roadside.git/internal/origin"
 	"velmora.example/roadside.git/internal/origin/origintest"
 )
@@ -33,27 +32,24 @@ func TestASalvageOfAnOlderCopyLeavesAStoppedClusterItsLaterTitles(t *testing.T) 
 }
 
 // publishedAgainSinceACopy stops a cluster whose film is live, and gives a copy of its folder in which that is withdrawn.
-// Unless it is noted, the cluster has stopped before it wrote of that in the bucket.
+// Unless it is noted, the bucket has refused the note of that.
 func publishedAgainSinceACopy(t *testing.T, noted bool) (c *origintest.Cluster, copied origin.Storage, film []blob.Object) {
-	c, bucket, _ := onBucket(t, 1)
+	c, bucket, doors := onBucket(t, 1)
 	c.StartAll()
 	publish(c, "film", 1)
 	_, err := c.Operator.Withdraw(t.Context(), "film")
 	require.NoError(t, err)
 	c.Stop(0)
 	copied = origin.Storage{Dir: copyOf(t, c, 0), S3: bucket.Door(t).Config}
-	notes, err := s3.Open(t.Context(), *copied.S3, "titles")
-	require.NoError(t, err)
-	before, err := notes.Note(t.Context(), "reached")
-	require.NoError(t, err)
 	c.StartAll()
+	doors[0].Hook(func(r *http.Request) int {
+		if !noted && r.Method == http.MethodPut && strings.HasSuffix(r.URL.Path, "/reached") {
+			return http.StatusForbidden
+		}
+		return 0
+	})
 	film = publish(c, "film", 1)
 	c.Stop(0)
-	c.StartAll() // Its start brings the bucket's note up to date.
-	c.Stop(0)
-	if !noted {
-		require.NoError(t, notes.SetNote(t.Context(), "reached", before))
-	}
 	return c, copied, film
 }
 
