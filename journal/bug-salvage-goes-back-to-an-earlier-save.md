@@ -26,4 +26,6 @@ Two fields in the settings, and one write of them after a salvage.
 
 ## What is left
 
-If the metadata is older than two saves, and no copy of the later one's marks is whole, viewing time goes on from the other. That is still no less than the metadata had.
+If the metadata is older than two saves, and no copy of the later one's marks is whole, viewing time goes on from the other. That is still no less than the metadata had, but nothing says that it is short. `TestKnownIssueASalvageGoesOnFromAnEarlierSaveIfTheLatestIsDamaged` shows that.
+
+No fix was tried. The months' blobs could be stamped too, but a month with no marks after it is also what a save leaves that was cut short. Tablets send that save's statements again, so taking the month would count them twice. A damaged blob doesn't say what it was, and a second copy of the marks would only take one more damaged blob.

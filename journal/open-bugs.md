@@ -11,11 +11,12 @@ The README lists all open bugs. These were shown on real processes by independen
 Each was seen once or twice, or only read, by an independent test, by a model.
 
 - **Origin.** With two of five nodes frozen, a sound site was `down` for 0.5 s.
-- **Stores.** With unregistered access points calling, a restored origin took 80 to 105 s to settle.
 - **Fleet.** `TestCluster/a_crowd_outlives_the_origin` once lost etcd's majority on a busy machine, cause not found.
 
 ## Leads that came to nothing
 
+- **A restored origin took 80 to 105 s to settle, with unregistered access points calling.** With four registered sites and six such callers, it settled in 8 s. It took 65 s, and 85 s with a new title, only when a registered site was off, and as long with no callers: that site was [`reconnecting` for 35 s](../docs/rollout.md#who-is-down), and each placement then took 20 s to settle. The first test's script is lost, so that may not have been its cause.
+- **A salvage doesn't adopt a setting that was first made after its metadata.** True, by the code, and within what a salvage loses. A later blob may be of a command that was refused, and here no swept blob shows that any was accepted. The manual now says so.
 - **A list with no final line end and an empty last date is refused.** Its bytes are those of a list that was [cut just before that date](bug-release-list-cut-in-mid-row.md), which would publish an embargoed title. It stays refused, and the message says to write `none`.
 - **`check` forgets a site's number at each boot.** The third promise lets a disk that was rolled back serve its old number, and a history can't tell that from a restart.
 - **Spare offers, and waits that end by leaving range, reach no history.** True, by the code, and now among the check's limits. No wrong verdict on a record follows. Judging spare offers would take a new event for each chunk that is pulled or evicted.

@@ -229,12 +229,15 @@ func sourceOf(titles, blobs blob.Store) source {
 	}
 }
 
-// CheckBlobs gives a snapshot less the blobs of which a store has no good copy, and those.
+// CheckBlobs gives a snapshot less the blobs of which a store has no good copy, and those. It fails if a file that
+// can't be read may have one: a cluster that didn't name that would sweep it, once it could.
 func CheckBlobs(ctx context.Context, snapshot originapi.Snapshot, blobs blob.Store) (originapi.Snapshot, []title.Hash, error) {
 	var lost []title.Hash
 	for _, digest := range snapshot.Blobs {
 		_, err := blob.ReadAll(blobs.Open(ctx, digest))
-		if blob.Lost(err) {
+		if blob.MayPass(err) {
+			return snapshot, nil, fmt.Errorf("the fleet's blob %s: %w. Make that file readable, or to give up what is in it, move it away", digest, err)
+		} else if blob.Lost(err) {
 			lost = append(lost, digest)
 		} else if err != nil {
 			return snapshot, nil, err

@@ -115,7 +115,7 @@ func (n *node) serveTerm(ctx context.Context, mine claim) error {
 		}
 	})
 	err := n.lead(ctx, mine.holds())
-	if blob.Lost(err) {
+	if blob.Lost(err) || n.host.Salvaged() && ctx.Err() == nil {
 		return errors.Join(err, n.dropLostPlacements(ctx, mine.holds()))
 	}
 	return err

@@ -264,7 +264,11 @@ func (t *term) revise(save func(settings) error, change func(*knowledge, *settin
 }
 
 func (t *term) storeTraffic(measured *traffic, aps int, into *settings) (err error) {
-	if err = putSetting(t, into, settingTraffic, measured); err != nil {
+	saved := savedTraffic{traffic: *measured}
+	for _, m := range t.currentRoster().members {
+		saved.Sites = append(saved.Sites, m.Name)
+	}
+	if err = putSetting(t, into, settingTraffic, saved); err != nil {
 		return err
 	}
 	built := flow.Build(aps, measured.vehicles(aps))

@@ -18,13 +18,29 @@ import (
 // A blob of which no node has a good copy, as after a restore or a salvage, costs only what depends on it.
 // What can be made anew is. What can't is done without, and is named until it has been given again.
 
-// isLost is false for a blob that can't be read for now, as while a node that may have it is away.
-func (n *node) isLost(ctx context.Context, digest title.Hash) bool {
+// tryRead returns nil if a blob can be read, or the digest is zero.
+func (n *node) tryRead(ctx context.Context, digest title.Hash) error {
 	if digest == (title.Hash{}) {
-		return false
+		return nil
 	}
 	_, err := blobReader{ctx, n.host}.Get(placement.Digest(digest))
-	return blob.Lost(err)
+	return err
+}
+
+// tryReplaceable is tryRead for a blob that can be made anew, or that nothing needs. Salvaged metadata names many that
+// were swept, and one unreadable pack leaves each in doubt for good. So there, it is lost if no node lists it.
+func (n *node) tryReplaceable(ctx context.Context, digest title.Hash) error {
+	failure := n.tryRead(ctx, digest)
+	if failure == nil || blob.Lost(failure) || !n.host.Salvaged() {
+		return failure
+	}
+	ctx, cancel := context.WithTimeout(ctx, blobWait)
+	defer cancel()
+	stored, err := n.host.StoredBlobs(ctx)
+	if err != nil || stored[digest] {
+		return failure
+	}
+	return blob.ErrNotFound
 }
 
 // dropLostPlacements takes them out of the state, so that the next term plans anew. Access points go on
@@ -34,7 +50,9 @@ func (n *node) dropLostPlacements(ctx context.Context, fence clientv3.Cmp) error
 	if err != nil {
 		return err
 	}
-	lost := func(e *rollout.Entry) bool { return e != nil && n.isLost(ctx, title.Hash(e.Record.Placement)) }
+	lost := func(e *rollout.Entry) bool {
+		return e != nil && blob.Lost(n.tryReplaceable(ctx, title.Hash(e.Record.Placement)))
+	}
 	next := *r.state
 	switch {
 	case lost(next.Active): // The others were made to follow it, or would be rolled back from it.
@@ -87,7 +105,8 @@ func (t *term) lostProblem() string {
 	return strings.Join(problems, "; ")
 }
 
-// remaker returns the chore that makes the atlas and the flow model anew, if they are lost when the term begins.
+// remaker returns the chore that makes the atlas and the flow model anew, if they can't be read when the term begins.
+// It doesn't wait to learn whether they are lost, since making them again does no harm.
 func (t *term) remaker() func() error {
 	checked := false
 	return func() error {
@@ -95,7 +114,7 @@ func (t *term) remaker() func() error {
 			return nil
 		}
 		err := t.remakeAtlas()
-		if err == nil && t.node.isLost(t.ctx, t.currentSettings().Model) {
+		if err == nil && t.node.tryRead(t.ctx, t.currentSettings().Model) != nil {
 			err = t.revise(t.saveSettings, func(known *knowledge, s *settings) error {
 				return t.storeTraffic(known.traffic, len(t.currentRoster().members), s)
 			})
@@ -109,7 +128,7 @@ func (t *term) remakeAtlas() error {
 	t.writing.Lock()
 	defer t.writing.Unlock()
 	s := t.currentSettings()
-	if !t.node.isLost(t.ctx, s.Atlas) {
+	if t.node.tryRead(t.ctx, s.Atlas) == nil {
 		return nil
 	}
 	lines, err := getOrDoWithout[[]fleetapi.Line](t, s.Lines)

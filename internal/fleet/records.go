@@ -51,7 +51,12 @@ type settings struct {
 
 // blobs lists all that the settings name, and perhaps the zero digest.
 func (s settings) blobs() []title.Hash {
-	single := []title.Hash{s.Streets, s.Traffic, s.Forecasts, s.Model, s.Lines, s.Atlas, s.Meters}
+	return append(s.irreplaceable(), s.Model, s.Atlas)
+}
+
+// irreplaceable lists those that can't be made anew.
+func (s settings) irreplaceable() []title.Hash {
+	single := []title.Hash{s.Streets, s.Traffic, s.Forecasts, s.Lines, s.Meters}
 	return slices.Concat(single, s.Notes, slices.Collect(maps.Values(s.Viewing)))
 }
 

@@ -2,7 +2,6 @@ package fleet
 
 import (
 	"context"
-	"errors"
 	"maps"
 	"net/http"
 	"slices"
@@ -80,7 +79,12 @@ func (t *term) endSalvage() error {
 	}
 	ctx, cancel := context.WithTimeout(t.ctx, blobWait)
 	defer cancel()
-	return t.node.host.EndSalvage(ctx, t.fence)
+	return t.node.host.EndSalvage(ctx, t.fence, func(digest title.Hash) error {
+		if slices.Contains(t.currentSettings().irreplaceable(), digest) {
+			return t.node.tryRead(ctx, digest)
+		}
+		return t.node.tryReplaceable(ctx, digest)
+	})
 }
 
 // foundSave is what a blob says of itself. Both parts are zero unless it is a save.
@@ -96,10 +100,17 @@ type foundSaves struct {
 	settings map[settingName]foundSave
 	// readable has every blob of which there is a good copy.
 	readable map[title.Hash]bool
+	// named has those that the settings named before the stores were listed. Others may have been stored since.
+	named []title.Hash
+}
+
+// gone reports whether a blob of the settings was looked for in vain.
+func (f foundSaves) gone(digest title.Hash) bool {
+	return digest != title.Hash{} && !f.readable[digest] && slices.Contains(f.named, digest)
 }
 
 func (t *term) readStores() (foundSaves, error) {
-	found := foundSaves{settings: map[settingName]foundSave{}, readable: map[title.Hash]bool{}}
+	found := foundSaves{settings: map[settingName]foundSave{}, readable: map[title.Hash]bool{}, named: t.currentSettings().blobs()}
 	ctx, cancel := context.WithTimeout(t.ctx, blobWait)
 	defer cancel()
 	stored, err := t.node.host.StoredBlobs(ctx)
@@ -134,38 +145,30 @@ func (t *term) adopt(found foundSaves) error {
 	defer t.writing.Unlock()
 	t.learner.knowing.Lock() // Nothing is loaded meanwhile by the settings that are replaced.
 	defer t.learner.knowing.Unlock()
-	before := t.currentSettings()
-	next, err := t.withLaterSaves(before, found)
+	next, err := t.withLaterSaves(t.currentSettings(), found)
 	if err != nil {
 		return err
 	}
 	next.Written, next.Unordered = t.stamped, false
-	err = t.putSettings(t.write, next)
-	if err != nil {
-		return err
-	}
-	used, _ := t.blobsInUse()
-	for _, digest := range before.blobs() { // Those that are gone would fail backups until they were collected.
-		if !used[digest] && digest != (title.Hash{}) {
-			err = errors.Join(err, t.deleteBlob(digest))
-		}
-	}
-	return err
+	return t.putSettings(t.write, next)
 }
 
 // withLaterSaves replaces a setting only if its own blob is gone, since a later one may be of a command that was refused.
 // Later viewing time is right whether or not its save was completed.
 func (t *term) withLaterSaves(s settings, found foundSaves) (settings, error) {
+	s.Notes = slices.DeleteFunc(slices.Clone(s.Notes), found.gone) // Each is swept once the traffic includes it.
 	for name, digest := range s.byName() {
-		latest, gone := found.settings[name], *digest != title.Hash{} && !found.readable[*digest]
-		if !gone || !latest.Setting.after(s.Written) {
+		latest := found.settings[name]
+		if !found.gone(*digest) || !latest.Setting.after(s.Written) {
 			continue
 		}
-		*digest = latest.digest
-		if name == settingTraffic { // It includes them.
-			s.Notes = nil
+		var err error
+		if name == settingTraffic {
+			err = t.adoptTraffic(latest.digest, &s)
+		} else {
+			*digest = latest.digest
+			err = t.keepFound(found, keyBlobs, latest.digest)
 		}
-		err := t.keepFound(found, keyBlobs, latest.digest)
 		if err != nil {
 			return s, err
 		}
@@ -182,6 +185,17 @@ func (t *term) withLaterSaves(s settings, found foundSaves) (settings, error) {
 		}
 	}
 	return next, t.keepFound(found, keyViewingBlobs, append(slices.Collect(maps.Values(next.Viewing)), next.Meters)...)
+}
+
+// adoptTraffic saves later traffic anew, by the salvaged roster's indexes. That may lack sites, and give their indexes to others.
+func (t *term) adoptTraffic(digest title.Hash, into *settings) error {
+	saved, err := getValue[savedTraffic](t, digest)
+	if err != nil {
+		return err
+	}
+	into.Notes = nil // It includes them.
+	roster := t.currentRoster()
+	return t.storeTraffic(saved.by(roster.byName), len(roster.members), into)
 }
 
 // keepFound stores blobs again, so that the catalogue names them. It leaves a lost month to getMonth.

@@ -40,6 +40,40 @@ type traffic struct {
 
 func (t *traffic) isEmpty() bool { return len(t.Journeys) == 0 && len(t.Views) == 0 }
 
+// savedTraffic can also be read as a traffic.
+type savedTraffic struct {
+	traffic
+	// Sites names the access point of each index.
+	Sites []string
+}
+
+// by gives the traffic with other indexes, and without the access points that have none.
+func (s *savedTraffic) by(indexes map[string]int32) *traffic {
+	next := &traffic{Views: s.Views, Titles: s.Titles, Crowds: make([]journey.Crowd, len(indexes)), Radios: map[int32]radio{}, Loaded: s.Loaded}
+	moved := map[int32]int32{}
+	for from, name := range s.Sites {
+		to, registered := indexes[name]
+		if registered {
+			moved[int32(from)] = to
+			next.Crowds[to] = crowdAt(s.Crowds, from)
+			next.Radios[to] = s.Radios[int32(from)]
+		}
+	}
+	for _, trip := range s.Journeys {
+		var kept []contact
+		for _, c := range trip {
+			to, registered := moved[c.AP]
+			if registered {
+				c.AP = to
+				kept = append(kept, c)
+			}
+		}
+		next.Journeys = append(next.Journeys, kept)
+	}
+	next.Journeys = slices.DeleteFunc(next.Journeys, func(trip []contact) bool { return trip == nil })
+	return next
+}
+
 // contact is a scenario.Contact in its stored form.
 type contact struct {
 	_            struct{} `cbor:",toarray"`

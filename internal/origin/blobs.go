@@ -50,11 +50,8 @@ func (s *service) StoredBlobs(ctx context.Context) (map[title.Hash]bool, error) 
 }
 
 // EndSalvage implements Services.
-func (s *service) EndSalvage(ctx context.Context, while clientv3.Cmp) error {
-	err := s.catalogue.DropLostBlobs(ctx, while, func(digest title.Hash) error {
-		_, err := s.GetBlob(ctx, digest)
-		return err
-	})
+func (s *service) EndSalvage(ctx context.Context, while clientv3.Cmp, read func(title.Hash) error) error {
+	err := s.catalogue.DropLostBlobs(ctx, while, read)
 	if err != nil {
 		return err
 	}

@@ -89,10 +89,10 @@ type Services interface {
 	DeleteBlob(ctx context.Context, digest title.Hash, while clientv3.Cmp) error
 	// Salvaged is true from a salvage until EndSalvage. The stores may then have later blobs than the metadata
 	// names, and none is swept. StoredBlobs lists what any node has, and needs them all to answer. EndSalvage lets go of
-	// the blobs that no node has.
+	// the blobs that read finds lost.
 	Salvaged() bool
 	StoredBlobs(ctx context.Context) (map[title.Hash]bool, error)
-	EndSalvage(ctx context.Context, while clientv3.Cmp) error
+	EndSalvage(ctx context.Context, while clientv3.Cmp, read func(title.Hash) error) error
 
 	// Catalogue lists the live and withdrawn titles by name, with every change that was
 	// acknowledged before the call. The channel is closed at the next change.

@@ -176,3 +176,18 @@ func TestAPurgeForgetsAFormerManifestThatIsLost(t *testing.T) {
 	require.Len(t, save(t, c, t.TempDir()).Manifests, 1)
 	c.AwaitHealed()
 }
+
+func TestASalvageOfAnEarlierErasCopyLeavesItsWorkingSuccessorTheBucket(t *testing.T) {
+	t.Parallel()
+	c, bucket, _ := onBucket(t, 1)
+	c.StartAll()
+	objects := publish(c, "film", 1)
+	c.Stop(0)
+	copied := origin.Storage{Dir: copyOf(t, c, 0), S3: bucket.Door(t).Config}
+	_, err := origin.Refounding{Storage: c.Configs[0].Storage, Bundle: c.Authority.Bundle, TakeBucket: true}.Salvage(t.Context())
+	require.NoError(t, err)
+	c.StartAll()
+	_, err = origin.Refounding{Storage: copied, Bundle: c.Authority.Bundle, TakeBucket: true}.Salvage(t.Context())
+	require.ErrorContains(t, err, "still at work")
+	requirePlays(t, c, "film", objects)
+}

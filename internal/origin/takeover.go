@@ -86,7 +86,7 @@ func (r Refounding) maySucceed(ctx context.Context, stores *stores, records *cat
 		return err
 	}
 	own := owner != "" && owner == identity
-	if own {
+	if own || owner != "" && r.TakeBucket { // The owner may be this cluster's successor.
 		err = r.checkIdle(ctx, stores)
 	}
 	switch {
