@@ -56,7 +56,7 @@ func TestTheFlowModelAndAtlasAreMadeAnewWhileANodeThatMayHaveThemIsAway(t *testi
 	r.Start(0, 1)
 	r.AwaitReady(0, 1)
 	r.Await(func() error {
-		if r.named().Model == lost.Model && r.named().Traffic == lost.Traffic {
+		if r.named().Traffic == lost.Traffic { // The model is saved with it, and may have the same bytes as before.
 			return errors.New("the model has not been made anew")
 		}
 		return nil

@@ -87,7 +87,9 @@ func (r *salvageRig) dial() *clientv3.Client {
 }
 
 func (r *salvageRig) named() (named namedBlobs) {
-	found, err := r.dial().Get(r.t.Context(), settingsKey)
+	etcd := r.dial()
+	defer etcd.Close()
+	found, err := etcd.Get(r.t.Context(), settingsKey)
 	require.NoError(r.t, err)
 	require.NoError(r.t, fleetapi.Unpack(found.Kvs[0].Value, &named))
 	return named
