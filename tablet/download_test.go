@@ -30,10 +30,8 @@ func TestATitleOpensAtTheFirstTryWhileItsManifestKeepsComing(t *testing.T) {
 	w := newWorld(t)
 	w.film(50, 4)
 	var letGo atomic.Bool
-	r := w.rider().goTo(w.ap(&fakeAP{blob: func(rw http.ResponseWriter, r *http.Request) {
-		defer time.AfterFunc(openTimeout+time.Second, func() { letGo.Store(true) }).Stop()
-		w.blob(trickle{rw, &letGo}, r)
-	}}))
+	r := w.rider().goTo(w.ap(&fakeAP{blob: func(rw http.ResponseWriter, r *http.Request) { w.blob(trickle{rw, &letGo}, r) }}))
+	defer time.AfterFunc(30*time.Second, func() { letGo.Store(true) }).Stop()
 	require.Equal(t, http.StatusOK, w.call(http.MethodGet, r.address()+TitlePath("film"), "").StatusCode)
 }
 

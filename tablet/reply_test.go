@@ -308,3 +308,12 @@ func TestFFmpegIsShownOnlyTheLargestVariant(t *testing.T) {
 	require.Len(t, shown, 1)
 	require.Contains(t, shown[0], "/0.m3u8")
 }
+
+func TestFFmpegIsShownEveryVariantWhoseLanguageIsUnknown(t *testing.T) {
+	w := newWorld(t)
+	film := w.ladder(2, 4)
+	film.Manifest.Findings = nil
+	w.publish(film)
+	shown := w.call(http.MethodGet, w.rider(withCellular(w)).address()+TitlePath("film"), "", asFFmpeg...).follow(t)
+	require.Len(t, shown, 3)
+}

@@ -30,12 +30,12 @@ func hangWhen(t *testing.T, model *disk.Model, hangs func() bool) (wake func()) 
 	return wake
 }
 
-// age makes the calls that are under way seem to have lasted longer.
-func (all *diskCalls) age(by time.Duration) {
+// age makes the calls that are under way seem to have lasted that long. To repeat it adds nothing.
+func (all *diskCalls) age(to time.Duration) {
 	all.mu.Lock()
 	defer all.mu.Unlock()
 	for call, began := range all.began {
-		all.began[call] = began.Add(-by)
+		all.began[call] = began.Add(-max(to-time.Since(began), 0))
 	}
 }
 

@@ -16,8 +16,8 @@ import (
 // freezer is a disk whose writes wait for the thaw once it is frozen.
 type freezer struct {
 	disk.FS
-	frozen atomic.Bool
-	thawed chan struct{}
+	frozen, stuck atomic.Bool
+	thawed        chan struct{}
 }
 
 func (z *freezer) Open(name string) (disk.File, error) {
@@ -32,6 +32,7 @@ type freezingFile struct {
 
 func (f freezingFile) WriteAt(p []byte, off int64) (int, error) {
 	if f.disk.frozen.Load() {
+		f.disk.stuck.Store(true)
 		<-f.disk.thawed
 	}
 	return f.File.WriteAt(p, off)
@@ -49,10 +50,9 @@ func TestADiskWhoseWritesHangServesRefusesRelaysAndRecovers(t *testing.T) {
 
 	card.frozen.Store(true)
 	o.order(0, holder.Order{Record: *v.record, Active: o.part(holder.Origin, f), Pending: o.part(holder.Origin, f, other)})
-	eventually(t, func() bool {
-		s.writes.age(hangLimit)
-		return errors.Is(s.ready(t.Context()), errWritesHang)
-	})
+	eventually(t, card.stuck.Load)
+	s.writes.age(hangLimit)
+	eventually(t, func() bool { return errors.Is(s.ready(t.Context()), errWritesHang) })
 	_, err := v.ask(request(other.chunk(1), true))
 	requireRefusal(t, serve.NoRoom, err)
 	require.True(t, v.mustGet(f, 0))

@@ -13,6 +13,7 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/require"
+	"go.etcd.io/etcd/api/v3/mvccpb"
 	clientv3 "go.etcd.io/etcd/client/v3"
 	"golang.org/x/sync/errgroup"
 
@@ -126,6 +127,30 @@ func TestAReaderInMidUpgradeGetsChangesThatDoNotOverlapOnceEach(t *testing.T) {
 	}
 	whole.askUpgradedNode()
 	require.Equal(t, whole.got, reader.got)
+}
+
+func TestAnUpgradedNodeLeavesOutTheOvertakenEntryWhoseKeyItIsGiven(t *testing.T) {
+	t.Parallel()
+	c, faulty, writes := withFaultyCatalogue(t)
+	publish(c, "film", 1)
+	writes.fault = func(commit func() (*clientv3.TxnResponse, error)) (*clientv3.TxnResponse, error) {
+		writes.fault = nil
+		publish(c, "second", 2)
+		return commit()
+	}
+	_, err := withdrawOnce(t.Context(), faulty)
+	require.NoError(t, err)
+	const prefix = "origin/audit/"
+	found, err := writes.Get(t.Context(), prefix, clientv3.WithPrefix())
+	require.NoError(t, err)
+	at := slices.IndexFunc(found.Kvs, func(record *mvccpb.KeyValue) bool { return strings.Contains(string(record.Value), "withdraw") })
+	require.GreaterOrEqual(t, at, 0)
+	// A node of an earlier release ends its page with this entry, and gives the key as its ID.
+	lastID := strings.TrimPrefix(string(found.Kvs[at].Key), prefix)
+
+	var further []originapi.Action
+	require.NoError(t, c.Operator.Call(t.Context(), wire.JSON, http.MethodGet, originapi.PathAudit+"?after="+lastID, nil, &further))
+	require.False(t, slices.ContainsFunc(further, func(a originapi.Action) bool { return a.What == "withdraw" }))
 }
 
 func TestTheOrderOfTheAuditLogOutlivesARestore(t *testing.T) {

@@ -72,6 +72,20 @@ func TestAFullNodeThatMissedARevocationAsksItsPeers(t *testing.T) {
 	})
 }
 
+func TestAFullNodeThatWasDownAtARevocationAsksItsPeers(t *testing.T) {
+	netnstest.Run(t, func() {
+		c, disk := onOwnDisk(t, 3)
+		door := newFirstNodesDoor(t, c)
+		overrun(t, c, disk)
+		c.Stop(0)
+		door.revoke()
+		c.Start(0)
+		overrun(t, c, disk)
+		door.requireShutTo(door.stolen)
+		door.requireOpenOnlyToTheSound()
+	})
+}
+
 func TestNodesThatAreAllFullServeOnlyOnTheWordOfAll(t *testing.T) {
 	netnstest.Run(t, func() {
 		c, disks := onOwnDisks(t, 3, 3)

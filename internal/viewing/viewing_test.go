@@ -42,9 +42,9 @@ func (p *pair) saveLedger(fails bool) {
 }
 
 func TestTimeIsCountedOnceThroughLossesAndRestarts(t *testing.T) {
-	for seed := range uint64(100) {
+	for run := range uint64(200) {
+		seed, first := run/2, []Meter{{}, NewMeter(0)}[run%2] // An earlier release's meter, and this one's.
 		rng, watched := rand.New(rand.NewPCG(seed, 0)), Seconds{}
-		first := []Meter{{}, NewMeter(0)}[seed%2] // An earlier release's, and this one's.
 		p := &pair{meter: &first, savedMeter: first.Clone(), ledger: NewLedger(nil)}
 		for range 500 {
 			switch rng.IntN(7) {
@@ -69,7 +69,7 @@ func TestTimeIsCountedOnceThroughLossesAndRestarts(t *testing.T) {
 			p.meter.Settle(p.send(t))
 			p.saveLedger(false)
 		}
-		require.Equal(t, watched, p.savedSeconds, "seed %d", seed)
+		require.Equal(t, watched, p.savedSeconds, "run %d", run)
 	}
 }
 
