@@ -1,13 +1,13 @@
 # Changed tests, read by someone who changed none of them
 
-This covers e6fbeac to 799998a, and what [earlier checks](independent-check.md) had left eased or unread.
+The first three sections cover e6fbeac to 799998a, and what [earlier checks](independent-check.md) had left eased or unread. The last covers the rest, to 3630518. Models made both checks.
 
 ## Not as strict
 
 | test | what was lost | now |
 | --- | --- | --- |
 | `TestALadderRarelyStallsWhereCellularIsAmple` | Its last two comparisons became sums over six seeds, after one failed. The ladder loses more on seeds 1, 2 and 6, and seed 5 gives nearly all of the lead | The comparison of cellular is back. That of loss is `TestKnownIssueALadderLosesOnAsMuchCellular` (0.0504 against 0.0486). The sum stays beside them |
-| `TestAFullDiskOpensNoDoor` | It waits for the save, so no longer meets the gap before it. A new test covers a save that fails, but not a kill in that gap | A lone node now has no such gap (`TestALoneNodeSavesARevocationBeforeItAnswers`). Of several nodes the bug is open, and is `TestKnownIssueAFullNodeThatMissedARevocationServesChunks` |
+| `TestAFullDiskOpensNoDoor` | It waits for the save, so no longer meets the gap before it. A new test covers a save that fails, but not a kill in that gap | A lone node now has no such gap (`TestALoneNodeSavesARevocationBeforeItAnswers`). One of several asks its peers (`TestAFullNodeThatMissedARevocationAsksItsPeers`) |
 | The tests of damage to etcd | They ignored the record that each start writes | Only its last revision is left out |
 | `TestDamagedSavedFilesAreNeverBelieved` | A sound twin gave the right number, even if the damaged file was believed | Each damaged file is also tried alone, and must give none |
 | `TestCredentialsFollowTheirModel` | Mishaps draw from the seed, so its four histories were gone | It runs each seed with and without them |
@@ -47,3 +47,45 @@ quickest of up to 12 tries must be within 1 s. A wait that is long only now and 
 The product took 0.85 s. A binary with the wait planted took 3.1 to 3.3 s in all 12 tries, and broke this clause and no other. A doctored record shows the same in each run.
 
 Since 8651b43 the check again kills an access point as soon as it shows a revocation.
+
+## From 0a66de7 to 3630518
+
+Five changes had given something up with no need. Each is back, and the product passes.
+
+| test | what was lost | now |
+| --- | --- | --- |
+| `TestADiskThatHangsIsNotWaitedForOrOffered` | Its helper aged the hung call by a minute at every poll, so a limit of an hour passed | A minute in all. A planted hour fails |
+| `TestATitleOpensAtTheFirstTryWhileItsManifestKeepsComing` | The manifest trickled for 8.5 s, and for 30 s in the known issue | 30 s. A planted limit of two tries fails |
+| `TestTimeIsCountedOnceThroughLossesAndRestarts` | The odd seeds went to the new meter | Every seed runs with both |
+| `TestKnownIssueAFullNodeThatMissedARevocationServesChunks` | In its successor the node is up at the revocation | `TestAFullNodeThatWasDownAtARevocationAsksItsPeers` has the first order |
+| `TestKnownIssueAnEarlierNodesAuditIDRepeatsEntries` | It was narrowed, and the case that was fixed had no test | `TestAnUpgradedNodeLeavesOutTheOvertakenEntryWhoseKeyItIsGiven` |
+
+These ask something else, for a good cause.
+
+| test | why |
+| --- | --- |
+| `TestWhatCannotBeSavedIsNotUsed` | The meter's writes now work. Its old play with none [lost viewing time](bug-chunk-given-before-its-time-is-saved.md), and the refusal has its own test |
+| `TestFFmpegIsShownOnlyTheLargestVariant` | Its title now names one language, since hiding unknown ones [was a bug](bug-language-named-only-in-chunks.md). The old title is in `TestFFmpegIsShownEveryVariantWhoseLanguageIsUnknown` |
+| Three salvages that pass `TakeBucket` | The product now asks for it there, and the refusals have tests. Their assertions are the same |
+| `check`, on a playback that never began | It passes one between runs that record no addresses, if an earlier run began that version. Earlier releases [record no more](bug-check-alarms-at-an-earlier-tablets-restart.md) |
+
+These are as strict, or stricter.
+
+| test | why |
+| --- | --- |
+| `TestABackupOutlastsAPurge`, `mirrorOf` | They wait only in set-up or clean-up |
+| `TestADamagedMeterRepeatsNoReportedTime` | It damages both of the meter's files, to reach the same state |
+| `publishedAgainSinceACopy` | No restart brings the bucket's note up to date any more |
+| Known issues of a salvage's forecasts, a damaged meter, a byte range, a short second part, mpv's languages, an old tablet's list and a lone node's revocation | Each has an ordinary test that asks as much |
+| The rest | The first check's own changes, new cases, new arguments, or only moved |
+
+### On a starved machine
+
+The tests that were added since 373bd39 passed four times with 22 test programs on four cores, but for one slow known issue of the planner, which was run alone. Those of the daemons then ran six times more, in 12 programs of 32 threads each on four cores. Four failed there.
+
+| test | failed | cause | now |
+| --- | --- | --- | --- |
+| `TestOldBackups` | 2 | It asked each node once, and met an election | It asks again after a 503, and judges the first other answer. This change and the next are the checker's own |
+| `TestThePageIsPaidForWhatItShowsOfALostView` | 2 | The page counts from its first `timeupdate`, so a late one loses the film's start: up to 1.2 s | The film waits for that event. `TestThePageIsPaidForWhatItShowsAndNotForItsBuffer` still covers the start, and can fail in the same way |
+| `TestANodeThatStopsJustAfterADiskHangsCanStartAgain` | 3 | The stopping node's partner never paired. Most likely the product's own limits ran out: 1 s for a report, and 6 s to pair | Unchanged. 24 runs at once on 32 cores passed |
+| `TestADiskThatHangsInMidSendCountsAsGone` | 1 | The client gave up on a silent access point, as it does after 850 ms | Unchanged |

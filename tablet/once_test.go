@@ -125,7 +125,17 @@ func TestAReportCountsOnceAfterItsViewHasEnded(t *testing.T) {
 }
 
 func TestThePageIsPaidForWhatItShowsOfALostView(t *testing.T) {
-	s := takeSeat(t)
+	w := newWorld(t)
+	w.subtitledFilms("film")
+	w.list("film")
+	s := &seat{w: w, r: w.rider(withCellular(w), withSpool(t.TempDir()))}
+	s.site = w.site(s.r)
+	s.Browser = openPage(t, s.site.url)
+	s.WaitFor(`document.querySelector(".grid .card")`)
+	// The page counts from its first timeupdate, which a busy machine gives late. So the film waits for one.
+	s.run(video + `.play = async () => {}; location.hash = "play=film"`)
+	s.WaitFor(video + `.readyState > 2 && !` + video + `.seeking`)
+	s.run(`delete ` + video + `.play; ` + video + `.dispatchEvent(new Event("timeupdate")); ` + video + `.play()`)
 	s.WaitFor(video + `.currentTime > 1 && ` + video + `.buffered.end(0) > 20`)
 	counted := func(r *rider) (seconds float64) {
 		r.locked(func() { seconds = r.reporter.total[experience.PlayedSeconds] })

@@ -104,7 +104,14 @@ func (r *rig) requireOldTitles() {
 
 func (r *rig) requireOldCredentials(dir string) {
 	for node := range r.Configs {
-		_, err := r.Client(loadCredential(r.t, dir, "revoked.pem"), node).Titles(r.t.Context())
+		revoked := r.Client(loadCredential(r.t, dir, "revoked.pem"), node)
+		var err error
+		r.Await(func() error { // A node gives no verdict during an election.
+			if _, err = revoked.Titles(r.t.Context()); wire.Status(err) == http.StatusServiceUnavailable {
+				return err
+			}
+			return nil
+		})
 		require.ErrorContains(r.t, err, "revoked")
 		require.Equal(r.t, http.StatusForbidden, wire.Status(err))
 	}
