@@ -39,8 +39,12 @@ func newPattern(guess float64) pattern {
 	return p
 }
 
-// poor reports a mean that is further below the configured rate than the edge of range explains.
-func (p *pattern) poor() bool { return p.overall.value < p.guess/wildFactor }
+// poor reports a mean that is further below the configured rate than the edge of range explains. That includes
+// the least that a first sample can teach, as when its send stood still.
+func (p *pattern) poor() bool {
+	const rounding = 1e-9
+	return p.overall.value <= (1+rounding)*p.guess/wildFactor
+}
 
 // witness notes that a tablet has just taught the pattern, and whether for the first time.
 func (p *pattern) witness(now float64, first bool) {

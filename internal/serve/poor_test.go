@@ -27,6 +27,18 @@ func TestOneWeakTabletDoesNotShutAFreshSite(t *testing.T) {
 	}
 }
 
+func TestOneSendThatStoodStillDoesNotShutAFreshSite(t *testing.T) {
+	r := measuredRig{newRig(oneStream), map[serve.Ticket]float64{}}
+	stuck := r.admit(t, slowReader, 3000, 0)
+	r.run(0.5)
+	r.Finish(stuck)
+	for tablet := range serve.Tablet(5) {
+		ticket := r.admit(t, tablet, 3, 1)
+		r.run(1)
+		require.Contains(t, r.served, ticket)
+	}
+}
+
 func TestAPoorRadioIsBelievedWhileTabletsBearItOutAndThenTriedAgain(t *testing.T) {
 	r := measuredRig{newRig(oneStream), map[serve.Ticket]float64{}}
 	for tablet := range serve.Tablet(6) {
