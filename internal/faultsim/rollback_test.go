@@ -46,6 +46,18 @@ func TestARollbackFillsADiskThatWasEnlargedSinceItsPlan(t *testing.T) {
 	}
 }
 
+func TestARollbackFillsADiskThatHasShrunkSinceItsPlan(t *testing.T) {
+	w := roomyTown(t)
+	a, large := w.aps[0], w.state().Active.Record.Number
+	a.quota = w.registry.diskBytes / 4
+	a.crash(1, func() {})
+	w.restsAt(t, "")
+	w.leading().command(rollout.Command{Rollback: true, To: large})
+	w.restsAt(t, "")
+	require.Equal(t, rollout.ReasonRollback, w.state().Active.Basis.Reason)
+	require.InEpsilon(t, a.quota, w.active().Planned[0].Bytes(), 0.15)
+}
+
 func TestASiteThatReturnsDuringARollbackEndsFull(t *testing.T) {
 	for name, missedRelease := range map[string]bool{"it missed the release": true, "it went after the release": false} {
 		t.Run(name, func(t *testing.T) {

@@ -7,13 +7,13 @@ import (
 )
 
 // refitted gives an earlier plan for today's fleet. Its table stays, and so do its titles and their values. Each
-// access point that it left out is given a share. The others keep theirs, unless a disk has grown, or one
+// access point that it left out is given a share. The others keep theirs, unless a disk was resized, or one
 // has been retired whose copies they must take over: they then change as little as in a re-plan.
-func (s *start) refitted(back *placement.Placement, grown bool) *placement.Placement {
+func (s *start) refitted(back *placement.Placement, resized bool) *placement.Placement {
 	shares := slices.Repeat([]*placement.Share{back.Table.Empty()}, len(s.in.APs))
 	copy(shares, back.Planned)
 	capacity, holders := slices.Clone(s.capacity), make([][]holder, back.Table.Lanes())
-	leftOut, refitAll := make([]bool, len(shares)), grown
+	leftOut, refitAll := make([]bool, len(shares)), resized
 	for ap, share := range shares {
 		leftOut[ap] = s.leftOut(ap, share)
 		switch {

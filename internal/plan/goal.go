@@ -53,7 +53,7 @@ func (s *start) goal(now option, change Change) (option, error) {
 		if err != nil {
 			return now, err
 		}
-		p := s.refitted(back, change.Grown)
+		p := s.refitted(back, change.Resized)
 		// The estimate is of what the chain will end in, to which sites that are down add nothing.
 		end := s.withLeftOut(p)
 		copy(end.Unconfirmed, s.now.Unconfirmed)
@@ -63,7 +63,7 @@ func (s *start) goal(now option, change Change) (option, error) {
 	if err != nil {
 		return now, err
 	}
-	outdated := change.Grown || s.outdated(quick.Placement)
+	outdated := change.Resized || s.outdated(quick.Placement)
 	best := now
 	if outdated || quick.beats(now) {
 		best = quick

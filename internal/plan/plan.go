@@ -86,8 +86,9 @@ type Change struct {
 	Seconds float64
 	// Rest asks only for what an earlier change has deferred.
 	Rest bool
-	// Grown says that a disk is larger than the active plan, or Back, was made for. Its room is then used, however little that gains.
-	Grown bool
+	// Resized says that a disk is larger than the active plan was made for, or of another size than Back was.
+	// The shares are then fitted to it, however little that gains.
+	Resized bool
 }
 
 // Stage limits a repair to its more urgent parts. Each stage includes those before it.

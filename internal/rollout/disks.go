@@ -36,10 +36,10 @@ func (d Disks) of(ap int32) int64 {
 	return int64(math.Exp2(float64(steps) / sizeSteps))
 }
 
-// grownSince reports whether any disk has grown by enough for a plan.
-func (d Disks) grownSince(before Disks) bool {
+// resizedSince reports whether any disk has grown or shrunk by enough for a plan.
+func (d Disks) resizedSince(before Disks) bool {
 	for ap := range int32(len(d) / 2) {
-		if resized(before.of(ap), d.of(ap)) > 0 {
+		if resized(before.of(ap), d.of(ap)) != 0 {
 			return true
 		}
 	}

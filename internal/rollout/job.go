@@ -44,8 +44,8 @@ type Job struct {
 	former map[int]*placement.Share
 	// leaving lists the retired ones whose copies a repair replaces. They serve them until it has.
 	leaving []int32
-	// grown says that a disk is larger than the last plan was made for, or the one to go back to.
-	grown bool
+	// resized is as in plan.Change.
+	resized bool
 	// missing is as in plan.Fleet.
 	missing map[chunk.ID]bool
 	// catalogue is the digest of the one that it plans with.
@@ -200,7 +200,7 @@ func (l *Leader) planJob(now float64, reason Reason) *Job {
 	j.setDeadline(l.timeFor(now, reason))
 	j.entry.Disks = newDisks(j.capacity)
 	for ap, down := range j.down {
-		j.grown = j.grown || !down && l.resizing(int32(ap)) > 0
+		j.resized = j.resized || !down && l.resizing(int32(ap)) > 0
 		if down || l.members.all[ap].retired {
 			j.entry.Basis.Absent = append(j.entry.Basis.Absent, int32(ap))
 		}
@@ -412,7 +412,7 @@ func (j *Job) repairOnTheWay(in *plan.Input, fleet plan.Fleet) (*plan.Result, er
 }
 
 func (j *Job) replan(in *plan.Input, fleet plan.Fleet, blobs Blobs) (result *plan.Result, err error) {
-	change := plan.Change{SingleSwitch: j.singleSwitch, Seconds: j.secondsToFill(), Rest: j.entry.Reason == ReasonRest, Grown: j.grown}
+	change := plan.Change{SingleSwitch: j.singleSwitch, Seconds: j.secondsToFill(), Rest: j.entry.Reason == ReasonRest, Resized: j.resized}
 	if j.back != nil {
 		if change.Back, err = loadPlacement(j.back, blobs); err != nil {
 			return nil, err

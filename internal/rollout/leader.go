@@ -316,7 +316,7 @@ func (l *Leader) Command(now float64, c Command) (*Job, error) {
 			return nil, fmt.Errorf("no such earlier placement: only the last %d plans are kept", keptEarlier)
 		}
 		j.back, j.entry.Reason, j.entry.Basis.Reason = &earlier[i], ReasonRollback, ReasonRollback
-		j.entry.Deadline, j.grown = nil, j.entry.Disks.grownSince(l.snapshot.State.earlierDisks(i))
+		j.entry.Deadline, j.resized = nil, j.entry.Disks.resizedSince(l.snapshot.State.earlierDisks(i))
 		// It undoes what has been planned. What a hold keeps back is still to be planned when that ends.
 		if l.held {
 			j.entry.Basis.Catalogue = cmp.Or(l.snapshot.State.Pending, l.snapshot.State.Active).Basis.Catalogue
