@@ -3,6 +3,7 @@ package ap
 import (
 	"context"
 	"errors"
+	"fmt"
 	"sync"
 	"time"
 
@@ -15,7 +16,11 @@ import (
 // with writes takes a few seconds. If the read ends after all, the copies are only off offer meanwhile.
 const hangLimit = 15 * time.Second
 
-var errHung = errors.New("the disk does not answer; its copies are kept, and offered again once it does")
+var (
+	errHung = errors.New("the disk does not answer; its copies are kept, and offered again once it does")
+	// errAfterHang marks the failure of a call for which the disk has counted as gone.
+	errAfterHang = errors.New("it had hung")
+)
 
 // diskCalls has the time at which each that is under way began.
 type diskCalls struct {
@@ -26,8 +31,13 @@ type diskCalls struct {
 
 // time makes a call to the disk.
 func (all *diskCalls) time(call func() error) error {
-	defer all.end(all.begin())
-	return call()
+	number := all.begin()
+	err := call()
+	took := all.end(number)
+	if err != nil && took >= hangLimit {
+		return fmt.Errorf("%w: %w", err, errAfterHang)
+	}
+	return err
 }
 
 func (all *diskCalls) begin() (number uint64) {
@@ -41,10 +51,12 @@ func (all *diskCalls) begin() (number uint64) {
 	return all.count
 }
 
-func (all *diskCalls) end(number uint64) {
+func (all *diskCalls) end(number uint64) (took time.Duration) {
 	all.mu.Lock()
 	defer all.mu.Unlock()
+	took = time.Since(all.began[number])
 	delete(all.began, number)
+	return took
 }
 
 // longest gives the time for which the first of them has been under way.

@@ -133,6 +133,29 @@ func TestADiskThatFailsAReadAndThenHangsCountsAsGone(t *testing.T) {
 	eventually(t, func() bool { return len(s.Offered()) == stockChunks })
 }
 
+func TestABadSectorThatHangsBeforeItFailsCostsOneCopy(t *testing.T) {
+	t.Parallel()
+	s, model, f, v := stocked(t)
+	gets := s.origin.chunkGets.Load()
+	release := s.origin.holdChunks()
+	model.FailReads(func(_ string, off int64, _ int) bool {
+		if off != 7*stockBytes {
+			return false
+		}
+		s.doubts.calls.age(hangLimit)
+		s.update(func() { s.diskGone(time.Now(), time.Now(), errHung) }) // as watchDisk does meanwhile
+		return true
+	})
+	for i := range int32(stockChunks) {
+		_, _, _ = v.get(request(f.chunk(i), false)) // One meets the sector, unless the scrub is sooner.
+	}
+	eventually(t, func() bool { return s.origin.report(0).ActiveMissing == stockBytes })
+	model.FailReads(nil) // Writing a bad sector replaces it.
+	release()
+	eventually(t, func() bool { return s.origin.settled(0) && len(s.Offered()) == stockChunks })
+	require.Equal(t, gets+1, s.origin.chunkGets.Load())
+}
+
 // onFirstByte has a site call then before it writes the first byte of a chunk.
 func onFirstByte(then func()) func(*Config) {
 	return func(c *Config) {

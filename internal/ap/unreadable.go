@@ -64,7 +64,9 @@ func (d *Daemon) setAside(id chunk.ID, cause error) {
 	d.metrics.failures.WithLabelValues("read").Inc()
 	d.mu.Lock()
 	defer d.mu.Unlock()
-	if d.doubts.covers(id) || d.store.Kind(id) == store.Absent {
+	_, aside := d.doubts.aside[id]
+	blamesDisk := d.doubts.whole != nil && !errors.Is(cause, errAfterHang) // One bad sector is enough for a hang.
+	if aside || blamesDisk || d.store.Kind(id) == store.Absent {
 		return
 	}
 	if len(d.doubts.aside) == 0 {
@@ -180,10 +182,11 @@ func (d *Daemon) retry(now time.Time, id chunk.ID) {
 		d.mu.Lock()
 		since := d.doubts.aside[id]
 		d.mu.Unlock()
-		if now.Sub(since) < lasting {
+		// Each try that hangs takes all copies off offer, so there is only one.
+		if now.Sub(since) < lasting && !errors.Is(err, errAfterHang) {
 			return
 		}
-		err = fmt.Errorf("%w: it has been unreadable for %v", store.ErrDamaged, lasting)
+		err = fmt.Errorf("%w: it stays unreadable, while the rest of the disk can be read", store.ErrDamaged)
 		d.withdrawDamaged(id, err)
 		d.store.Delete(id)
 	}
