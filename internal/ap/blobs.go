@@ -41,6 +41,7 @@ const (
 // chunks of a store of their own, so they are verified, take no memory, and go in a restart.
 type blobs struct {
 	store   *store.Store
+	writes  diskCalls
 	memory  *blobs // nil in that cache itself
 	recent  *lru.Cache[chunk.ID, struct{}]
 	merged  singleflight.Group
@@ -64,7 +65,7 @@ func openBlobs(path string) (*blobs, error) {
 
 func newBlobs(fs disk.FS, quota int64) (b *blobs, err error) {
 	b = &blobs{fetches: make(chan struct{}, mostBlobFetches)}
-	b.store, err = openStore(fs, quota, 0, slog.Default()) // Its index lists nothing that is worth waiting for.
+	b.store, err = openStore(timedWrites{fs, &b.writes}, quota, 0, slog.Default()) // Its index lists nothing that is worth waiting for.
 	if err != nil {
 		return nil, err
 	}

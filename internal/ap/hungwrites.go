@@ -38,7 +38,7 @@ func (f timedFile) Sync() error { return f.calls.time(f.File.Sync) }
 
 // watchWrites gives the disk no new chunks while a write hangs. The caller holds the lock.
 func (d *Daemon) watchWrites() {
-	hang := d.writes.longest() >= hangLimit
+	hang := max(d.writes.longest(), d.blobs.writes.longest()) >= hangLimit
 	if hang == d.writesHang {
 		return
 	}

@@ -2,6 +2,7 @@ package ap
 
 import (
 	"errors"
+	"strings"
 	"sync"
 	"sync/atomic"
 	"testing"
@@ -11,6 +12,8 @@ import (
 	"velmora.example/roadside.git/internal/disk"
 	"velmora.example/roadside.git/internal/holder"
 	"velmora.example/roadside.git/internal/serve"
+	"velmora.example/roadside.git/internal/store"
+	"velmora.example/roadside.git/internal/title"
 )
 
 // freezer is a disk whose writes wait for the thaw once it is frozen.
@@ -59,4 +62,38 @@ func TestADiskWhoseWritesHangServesRefusesRelaysAndRecovers(t *testing.T) {
 
 	thaw()
 	eventually(t, func() bool { return o.settled(0) && s.ready(t.Context()) == nil })
+}
+
+func TestABlobIsKeptThoughWritesHang(t *testing.T) {
+	t.Parallel()
+	card := &freezer{FS: &disk.Model{}, thawed: make(chan struct{})}
+	b, err := newBlobs(card, blobQuota)
+	require.NoError(t, err)
+	b.memory, err = openMemoryBlobs()
+	require.NoError(t, err)
+	defer b.close()
+	defer close(card.thawed)
+	card.frozen.Store(true)
+	for _, content := range []string{"the first, whose write hangs", "a later one"} {
+		hash := title.Sum([]byte(content))
+		kept := make(chan error, 1)
+		go func() {
+			kept <- b.keep(store.Chunk{ID: blobID(hash), Size: int32(len(content)), Digest: hash}, strings.NewReader(content))
+		}()
+		eventually(t, func() bool { return len(kept) > 0 })
+		require.NoError(t, <-kept)
+		reader, err := b.open(blobID(hash))
+		require.NoError(t, err)
+		reader.Close()
+	}
+}
+
+func TestAWriteOfABlobThatHangsIsNoticed(t *testing.T) {
+	t.Parallel()
+	s := newOrigin(t).site(0)
+	write := s.blobs.writes.begin()
+	s.blobs.writes.age(hangLimit)
+	eventually(t, func() bool { return errors.Is(s.ready(t.Context()), errWritesHang) })
+	s.blobs.writes.end(write)
+	eventually(t, func() bool { return s.ready(t.Context()) == nil })
 }
