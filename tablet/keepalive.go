@@ -3,6 +3,7 @@ package tablet
 import (
 	"net/http"
 	"strconv"
+	"time"
 
 	"velmora.example/roadside.git/internal/fetch"
 	"velmora.example/roadside.git/internal/portkeep"
@@ -14,6 +15,8 @@ import (
 const (
 	// filledHeader, in a request that is kept for the next tablet, marks such an answer and counts the beats in it.
 	filledHeader = "Roadside-Filled"
+	// heardHeader has the time of the last of those, or of the header, since the player's patience runs on through a restart.
+	heardHeader = "Roadside-Heard"
 	// mostZeros keeps a size within the 16 digits that clients read.
 	mostZeros = 10
 )
@@ -28,13 +31,15 @@ func (w *reply) keepFFmpeg(f *feed, index int32, wholeBody bool) (stop func()) {
 	if beat != nil && mayWait && !portkeep.IsResumed(w.request) {
 		w.noteFilled(0)
 		w.sendOpenHeader(wholeBody)
-		return w.goOnBeating(f, beat, 0)
+		return w.goOnBeating(f, beat, 0, 0)
 	}
 	beats, isOpen := w.sendHeaderAsBefore(beat, wholeBody)
 	if !isOpen || w.wasCounted() { // Its player may have had some of the chunk itself.
 		return func() {}
 	}
-	return w.goOnBeating(f, beat, beats)
+	heard, _ := time.Parse(time.RFC3339Nano, w.request.Header.Get(heardHeader)) // Without it, a beat is due at once.
+	silence := max(time.Since(heard), 0)
+	return w.goOnBeating(f, beat, beats, silence)
 }
 
 // beatFor gives what sends an answer's nth beat, or nil if it can have none. A write fails only if the player has
@@ -56,9 +61,10 @@ func (w *reply) beatFor(f *feed, index int32, wholeBody bool) func(n int) {
 	}
 }
 
-func (w *reply) goOnBeating(f *feed, beat func(int), beats int) (stop func()) {
+// goOnBeating takes the beats that the player has had, and the time since it last heard anything.
+func (w *reply) goOnBeating(f *feed, beat func(int), beats int, silence time.Duration) (stop func()) {
 	every := f.view.tablet.chunkTimeout
-	return w.repeat(every, every, func() {
+	return w.repeat(every-silence, every, func() {
 		beats++
 		w.noteFilled(beats)
 		beat(beats)
@@ -91,7 +97,10 @@ func (w *reply) sendOpenHeader(wholeBody bool) {
 	w.sendHeader()
 }
 
-func (w *reply) noteFilled(beats int) { w.amend(filledHeader, strconv.Itoa(beats)) }
+func (w *reply) noteFilled(beats int) {
+	w.amend(filledHeader, strconv.Itoa(beats))
+	w.amend(heardHeader, time.Now().Format(time.RFC3339Nano))
+}
 
 func (f *feed) filler(index int32) []byte {
 	return filler(f.view.edition.Manifest, f.rungs[0].Track, index)

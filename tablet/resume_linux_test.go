@@ -13,6 +13,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
 	"velmora.example/roadside.git/internal/portkeep"
@@ -100,6 +101,31 @@ func TestFFmpegIsKeptWaitingWithFillerThatOutlastsARestart(t *testing.T) {
 			require.True(t, slices.ContainsFunc(film.Manifest.Tracks, func(track title.Track) bool { return track.Chunks[0].Verify(b) == nil }))
 		})
 	}
+}
+
+func TestTheTimeBeforeARestartCountsTowardFFmpegsNextFiller(t *testing.T) {
+	w := newWorld(t)
+	w.ladder(2, 4)
+	r := w.rider(withSpool(t.TempDir())).goTo(w.ap(&fakeAP{}))
+	r.chunkTimeout = time.Hour
+	address, crash := r.serveKept("127.0.0.1:0")
+	variants := w.call(http.MethodGet, "http://"+address+TitlePath("film"), "").follow(t)
+	urls := w.call(http.MethodGet, variants[0], "").follow(t)
+	r.goTo(nil)
+	body := w.openAsFFmpeg(r.limit(), urls[0])
+	crash()
+
+	r = w.rider(withSpool(r.cfg.Spool))
+	r.chunkTimeout = time.Hour
+	handler := r.Handler()
+	r.serveKeptBy(http.HandlerFunc(func(rw http.ResponseWriter, resumed *http.Request) { // The restart has taken an hour.
+		heard, err := time.Parse(time.RFC3339Nano, resumed.Header.Get(heardHeader))
+		assert.NoError(t, err)
+		resumed.Header.Set(heardHeader, heard.Add(-time.Hour).Format(time.RFC3339Nano))
+		handler.ServeHTTP(rw, resumed)
+	}), address)
+	_, err := io.ReadFull(body, make([]byte, fillerBytes))
+	require.NoError(t, err)
 }
 
 // heardConn counts the bytes that come over a connection.
