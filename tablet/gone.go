@@ -16,6 +16,9 @@ const doubtEvery = 10.0
 // doubt is what a feed has learned since it last gave a chunk.
 type doubt struct {
 	since, asked float64
+	// It has waited at this radio since joined.
+	radio  *radio
+	joined float64
 	// word is nil until the origin has answered.
 	word *originapi.Lookup
 }
@@ -31,12 +34,17 @@ func (f *feed) gone(r *request) error {
 		f.doubt = &doubt{since: now, asked: now - doubtEvery}
 	}
 	d, through := f.doubt, t.radio
+	if d.radio != through {
+		d.radio, d.joined = through, now
+	}
 	if now >= d.asked+doubtEvery {
 		d.asked = now
 		t.spawn(func() { f.settleDoubt(d, through) })
 	}
-	// A look-up doesn't say whether a replaced version has been purged. A player that skips has its own limit.
-	waitedLong := !r.skips && seconds(now-d.since) >= t.chunkTimeout
+	// A look-up doesn't say whether a replaced version has been purged, so each access point gets time to bring the chunk.
+	// A player that skips has its own limit.
+	triedHere := seconds(now-d.joined) >= t.chunkTimeout/3
+	waitedLong := !r.skips && triedHere && seconds(now-d.since) >= t.chunkTimeout
 	switch {
 	case d.word == nil:
 	case d.word.State == originapi.Unknown:

@@ -48,3 +48,33 @@ func TestWithoutCellularAWaitEndsOnceItsVersionIsGone(t *testing.T) {
 		})
 	}
 }
+
+func TestAReplacedVersionIsTriedAtTheNextAccessPoint(t *testing.T) {
+	w := newWorld(t)
+	w.ladder(2, 4)
+	var refusing atomic.Bool
+	r := w.rider()
+	urls := r.goTo(w.ap(&fakeAP{unasked: &refusing})).chunkURLs()
+	refusing.Store(true)
+	w.mu.Lock()
+	w.current["film"] = originapi.Lookup{State: originapi.Live, Version: 2}
+	w.mu.Unlock()
+	status := make(chan int, 1)
+	go func() { status <- w.call(http.MethodGet, urls[0], "").StatusCode }()
+	r.until(func() bool {
+		return len(r.streams) > 0 && r.streams[0].feed.doubt != nil && r.streams[0].feed.doubt.word != nil
+	})
+	r.goTo(nil)
+	r.until(func() bool { return r.radio == nil })
+	var d *doubt
+	r.locked(func() { // It is out of range for that long.
+		d = r.streams[0].feed.doubt
+		d.since -= r.chunkTimeout.Seconds()
+		d.asked, d.word = d.since, nil
+	})
+	r.goTo(w.ap(&fakeAP{index: 1, unasked: &refusing}))
+	r.until(func() bool { return d.word != nil })
+	r.locked(func() { require.NoError(t, r.streams[0].feed.gone(&request{pace: pace{patience: 1}})) })
+	refusing.Store(false)
+	require.Equal(t, http.StatusOK, <-status)
+}
