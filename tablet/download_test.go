@@ -35,6 +35,26 @@ func TestATitleOpensAtTheFirstTryWhileItsManifestKeepsComing(t *testing.T) {
 	require.Equal(t, http.StatusOK, w.call(http.MethodGet, r.address()+TitlePath("film"), "").StatusCode)
 }
 
+func TestAManifestThatFillsTheLinkNeedsNoSecondLookUp(t *testing.T) {
+	w := newWorld(t)
+	w.film(50, 4)
+	var letGo, full atomic.Bool
+	r := w.rider().goTo(w.ap(&fakeAP{
+		blob: func(rw http.ResponseWriter, r *http.Request) {
+			full.Store(true)
+			w.blob(trickle{rw, &letGo}, r)
+		},
+		lookup: func(rw http.ResponseWriter, r *http.Request) {
+			if full.Load() {
+				<-r.Context().Done()
+			}
+			w.lookup(rw, r)
+		},
+	}))
+	defer time.AfterFunc(openTimeout+time.Second, func() { letGo.Store(true) }).Stop()
+	require.Equal(t, http.StatusOK, w.call(http.MethodGet, r.address()+TitlePath("film"), "").StatusCode)
+}
+
 func TestAManifestThatHasStoppedComingIsNotWaitedFor(t *testing.T) {
 	w := newWorld(t)
 	w.film(50, 4)

@@ -26,38 +26,57 @@ type way interface {
 	Lookup(ctx context.Context, name, nonce string) ([]byte, error)
 }
 
-// resolve finds the current version of a title. It always asks the origin, which signs a fresh
-// nonce into its answer, so no access point or cache can pass off an older version.
+// resolve gives the current version of a title.
 func (t *Tablet) resolve(ctx context.Context, name string) (*edition, error) {
-	if err := title.CheckName(name); err != nil {
-		return nil, fmt.Errorf("%w: %w", ErrNoTitle, err)
+	current, err := t.lookUpLive(ctx, name)
+	if err != nil {
+		return nil, err
 	}
-	current, err := t.lookUp(ctx, name, 0)
+	return t.editionOf(ctx, name, current)
+}
+
+// resolveForPlayer is resolve for a caller that must be told the cause in time. A manifest that is still coming has none.
+// The title is looked up only once, since that manifest may fill the link.
+func (t *Tablet) resolveForPlayer(ctx context.Context, name string) (*edition, error) {
+	first, cancel := context.WithTimeout(ctx, openTimeout)
+	defer cancel()
+	current, err := t.lookUpLive(first, name)
+	if err != nil {
+		return nil, err
+	}
+	e, err := t.editionOf(first, name, current)
+	for try := 1; errors.Is(err, errStillComing) && try < openTries && ctx.Err() == nil; try++ {
+		inTime, cancel := context.WithTimeout(ctx, openTimeout)
+		e, err = t.editionOf(inTime, name, current)
+		cancel()
+	}
+	return e, err
+}
+
+// lookUpLive always asks the origin, which signs a fresh nonce into its answer, so no access point or cache can pass
+// off an older version.
+func (t *Tablet) lookUpLive(ctx context.Context, name string) (current signedLookup, err error) {
+	err = title.CheckName(name)
+	if err != nil {
+		return current, fmt.Errorf("%w: %w", ErrNoTitle, err)
+	}
+	current, err = t.lookUp(ctx, name, 0)
 	t.keys.HearEra(current.Era)
 	switch {
 	case err != nil:
-		return nil, fmt.Errorf("can't ask the origin for the current version of %q: %w", name, err)
+		return current, fmt.Errorf("can't ask the origin for the current version of %q: %w", name, err)
 	case current.State != originapi.Live:
-		return nil, fmt.Errorf("%w: %q is %s", ErrNoTitle, name, current.State)
+		return current, fmt.Errorf("%w: %q is %s", ErrNoTitle, name, current.State)
 	}
+	return current, nil
+}
 
+func (t *Tablet) editionOf(ctx context.Context, name string, current signedLookup) (*edition, error) {
 	e, err := t.fetchEdition(ctx, name, current.Manifest)
 	if err == nil {
 		e.lookup.Store(&current.signed)
 	}
 	return e, err
-}
-
-// resolveForPlayer is resolve for a caller that must be told the cause in time. A manifest that is still coming has none.
-func (t *Tablet) resolveForPlayer(ctx context.Context, name string) (*edition, error) {
-	for try := 1; ; try++ {
-		inTime, cancel := context.WithTimeout(ctx, openTimeout)
-		e, err := t.resolve(inTime, name)
-		cancel()
-		if !errors.Is(err, errStillComing) || try == openTries || ctx.Err() != nil {
-			return e, err
-		}
-	}
 }
 
 type signedLookup struct {
