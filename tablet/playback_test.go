@@ -56,12 +56,18 @@ type seat struct {
 }
 
 func takeSeat(t *testing.T) *seat {
+	s := enter(t, "#play=film")
+	s.WaitFor(video + `.currentTime > 0`)
+	return s
+}
+
+// enter opens the page at a fragment.
+func enter(t *testing.T, fragment string) *seat {
 	w := newWorld(t)
 	w.subtitledFilms("film", "next")
 	s := &seat{w: w, r: w.rider(withCellular(w), withSpool(t.TempDir()))}
 	s.site = w.site(s.r)
-	s.Browser = openPage(t, s.site.url+"/#play=film")
-	s.WaitFor(video + `.currentTime > 0`)
+	s.Browser = openPage(t, s.site.url+"/"+fragment)
 	return s
 }
 
@@ -252,6 +258,17 @@ func TestABookmarkPastTheEndBeginsTheTitleAgain(t *testing.T) {
 	b.WaitFor(video + `.played.length > 0 || !location.hash.includes("play")`)
 	require.Less(t, browsertest.Eval[float64](b, video+`.played.length > 0 ? `+video+`.played.start(0) : 4000`), 1.0)
 	b.WaitFor(fmt.Sprintf(cueSeen, "in fr"))
+}
+
+func TestABookmarkInTheLastFramesPlaysTheLastChunk(t *testing.T) {
+	w := newWorld(t)
+	w.subtitledFilms("film")
+	address := w.site(w.rider(withCellular(w))).url
+	w.call(http.MethodPut, address+"/bookmarks/film", `{"seconds": 299.99}`)
+	s := &seat{Browser: openPage(t, address)}
+	s.run(`addEventListener("ended", ({target}) => window.from = target.played.length && target.played.start(0), true); location.hash = "play=film"`)
+	s.WaitFor(`window.from !== undefined`)
+	require.InDelta(t, 296, browsertest.Eval[float64](s.Browser, `window.from`), 0.5)
 }
 
 // fullShelf has no room while it is told so.

@@ -137,11 +137,12 @@ export class Playback {
       const index = indexOf(this.#place.sound, hls.audioTracks);
       if (index >= 0) hls.audioTrack = index;
     });
-    // The title may have been published again, and be shorter than the place.
+    // The title may have been published again, and be shorter than the place. A start in its last frames never plays.
     hls.on(Hls.Events.LEVEL_LOADED, (_, { details }) => {
-      if (this.#started || this.#place.seconds === 0 || this.#place.seconds < details.totalduration) return;
+      const lastChunk = details.fragments.at(-1)?.start ?? 0;
+      if (this.#started || this.#place.seconds <= lastChunk) return;
       this.#detach();
-      this.#place.seconds = 0;
+      this.#place.seconds = this.#place.seconds < details.totalduration ? lastChunk : 0;
       this.#attach({ playlist, view });
     });
     hls.on(Hls.Events.FRAG_LOADED, () => (this.#tabletFails = false));
