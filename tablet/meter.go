@@ -34,7 +34,7 @@ type savedMeter struct {
 	Passages map[string]viewing.Passage `cbor:"5,keyasint"`
 	// Unread names the meters' files that this run could not read. Its passages allow for those.
 	Unread []string `cbor:"6,keyasint,omitempty"`
-	// Ended are the IDs of the views whose players have reported after their end, oldest first.
+	// Ended are the IDs of the views that have ended and whose players have reported, oldest first.
 	Ended []string `cbor:"7,keyasint,omitempty"`
 }
 
@@ -82,6 +82,12 @@ func (t *Tablet) recallViewing() {
 	ids := slices.Clone(c.ended)
 	for _, view := range t.names.views {
 		ids = append(ids, view.id)
+	}
+	for id, passage := range latest.Passages {
+		if passage.Shown > 0 && !slices.Contains(ids, id) { // It has ended since that save.
+			c.ended = append(c.ended, id)
+			ids = append(ids, id)
+		}
 	}
 	for _, id := range ids {
 		passage, known := latest.Passages[id]
@@ -139,26 +145,36 @@ func (t *Tablet) bindPassage(id string, v *View) {
 	t.claimant.passages[id] = v.passage
 }
 
-func (t *Tablet) forgetPassage(id string) {
+// endPassage keeps the passage of a view that ends if its player has reported, since it may do so again.
+func (t *Tablet) endPassage(id string) {
 	t.mu.Lock()
 	defer t.mu.Unlock()
-	delete(t.claimant.passages, id)
+	c := &t.claimant
+	passage := c.passages[id]
+	if passage == nil || passage.Shown == 0 {
+		delete(c.passages, id)
+		return
+	}
+	c.noteEnded(id)
 }
 
-// endedPassage gives the passage of a view that has ended. The latest few outlast a restart, as those of other views do.
+// endedPassage gives the passage of a view that has ended.
 func (t *Tablet) endedPassage(id string) *viewing.Passage {
 	t.mu.Lock()
 	defer t.mu.Unlock()
 	c := &t.claimant
-	if !slices.Contains(c.ended, id) {
-		c.ended = append(c.ended, id)
-	}
-	if len(c.ended) > rememberedViews {
+	c.noteEnded(id)
+	c.passages[id] = cmp.Or(c.passages[id], new(viewing.Passage))
+	return c.passages[id]
+}
+
+// noteEnded makes a view the latest of the ended ones. Their passages outlast a restart, as those of other views do.
+func (c *claimant) noteEnded(id string) {
+	c.ended = append(slices.DeleteFunc(c.ended, func(other string) bool { return other == id }), id)
+	for len(c.ended) > rememberedViews {
 		delete(c.passages, c.ended[0])
 		c.ended = c.ended[1:]
 	}
-	c.passages[id] = cmp.Or(c.passages[id], new(viewing.Passage))
-	return c.passages[id]
 }
 
 // saveMeter returns once the spool has the meter as it was before the call.

@@ -199,7 +199,7 @@ func (n *names) forgetOldest() {
 	at := max(slices.IndexFunc(n.views[:len(n.views)-1], func(v *namedView) bool { return v.requests == 0 }), 0)
 	old := n.views[at]
 	n.views = slices.Delete(n.views, at, at+1)
-	n.tablet.forgetPassage(old.id)
+	n.tablet.endPassage(old.id)
 	if old.view != nil {
 		old.view.Close()
 	}

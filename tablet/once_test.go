@@ -124,18 +124,42 @@ func TestAReportCountsOnceAfterItsViewHasEnded(t *testing.T) {
 	}
 }
 
+func TestARepeatedReportChangesNothingThoughItsViewHasEnded(t *testing.T) {
+	for name, restarts := range map[string]bool{"at once": false, "after a restart": true} {
+		t.Run(name, func(t *testing.T) {
+			w := newWorld(t)
+			r := w.holdingFilm(2)
+			view := path.Dir(w.call(http.MethodGet, r.address()+TitlePath("film")+"?reports=1", "").Request.URL.Path)
+			report := func() {
+				require.Equal(t, http.StatusOK, w.call(http.MethodPut, r.address()+view, `{"shown":30,"title":"film"}`).StatusCode)
+			}
+			report()
+			for range rememberedViews {
+				r.beginFilm()
+			}
+			if restarts {
+				r.halt()
+				r = w.rider(withSpool(r.cfg.Spool))
+			}
+			report()
+			r.halt()
+			require.InDelta(t, 30, w.paidFor(r.cfg.Spool), 1e-6)
+		})
+	}
+}
+
+func TestThePageIsPaidForWhatItShowsBeforeItsFirstTimeupdate(t *testing.T) {
+	s := enter(t, "")
+	s.run(`addEventListener("timeupdate", (event) => event.stopPropagation(), true); location.hash = "play=film"`)
+	s.WaitFor(video + `.currentTime > 1.5`)
+	at := browsertest.Eval[float64](s.Browser, video+`.pause(), `+video+`.currentTime`)
+	s.r.until(func() bool { return s.r.reporter.total[experience.PlayedSeconds] > at-0.5 })
+	s.r.halt()
+	require.InDelta(t, at, s.w.paidFor(s.r.cfg.Spool), 0.5)
+}
+
 func TestThePageIsPaidForWhatItShowsOfALostView(t *testing.T) {
-	w := newWorld(t)
-	w.subtitledFilms("film")
-	w.list("film")
-	s := &seat{w: w, r: w.rider(withCellular(w), withSpool(t.TempDir()))}
-	s.site = w.site(s.r)
-	s.Browser = openPage(t, s.site.url)
-	s.WaitFor(`document.querySelector(".grid .card")`)
-	// The page counts from its first timeupdate, which a busy machine gives late. So the film waits for one.
-	s.run(video + `.play = async () => {}; location.hash = "play=film"`)
-	s.WaitFor(video + `.readyState > 2 && !` + video + `.seeking`)
-	s.run(`delete ` + video + `.play; ` + video + `.dispatchEvent(new Event("timeupdate")); ` + video + `.play()`)
+	s := takeSeat(t)
 	s.WaitFor(video + `.currentTime > 1 && ` + video + `.buffered.end(0) > 20`)
 	counted := func(r *rider) (seconds float64) {
 		r.locked(func() { seconds = r.reporter.total[experience.PlayedSeconds] })
