@@ -2,8 +2,10 @@ package origin_test
 
 import (
 	"bytes"
+	"log/slog"
 	"net"
 	"net/http"
+	"strings"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -257,4 +259,34 @@ func requireNoLookup(t *testing.T, c *origintest.Cluster, span time.Duration, no
 		_, err := lookUp(t.Context(), c.Authority.Bundle, client, "film")
 		require.Error(t, err)
 	}
+}
+
+// The two that are left can't elect a leader for 7 s. That is as long as a silent leader and the surveys that wait for it may take.
+func TestAStopBesideASilentNodePairsAfterASlowElection(t *testing.T) {
+	t.Parallel()
+	c := origintest.New(t, 3)
+	var electing atomic.Bool
+	var paired pairings
+	c.Configs[0].Log = slog.New(slog.NewTextHandler(&paired, nil))
+	for node := range 2 {
+		cut := c.Configs[node].WrapHandler
+		c.Configs[node].WrapHandler = func(next http.Handler) http.Handler {
+			return cut(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+				if electing.Load() && strings.HasPrefix(r.URL.Path, "/raft") {
+					panic(http.ErrAbortHandler)
+				}
+				next.ServeHTTP(w, r)
+			}))
+		}
+	}
+	c.StartAll()
+	objects := publish(c, "film", 1)
+	electing.Store(true)
+	c.Isolate(2)
+	defer time.AfterFunc(7*time.Second, func() { electing.Store(false) }).Stop()
+	c.Stop(1)
+	paired.await(t, 1)
+	c.Start(1)
+	c.AwaitReady(0, 1)
+	requirePlays(t, c, "film", objects, 1)
 }

@@ -20,9 +20,9 @@ import (
 // etcd sends a Raft message in a request of its own, or on a stream that the receiver has asked for.
 // Either way, one of the two nodes gets a request, and checks both nodes' links before etcd sees it.
 
-// pairWait bounds the time that a stopping node spends on pairing. That may take an election, and
-// then three surveys that each wait for a silent node.
-const pairWait = 6 * time.Second
+// pairWait ends the attempt at a pair that can't be made, and is twice what one that can may take: an election,
+// and then two rounds of each node's, in which a read and a survey each wait a second for a silent node.
+const pairWait = 20 * time.Second
 
 // streamSilence is how long a stream's bytes may go untaken. A partition that outlasts it and one
 // heartbeat is followed by a comparison of clocks. etcd has the same limit, and fails to apply it.
@@ -191,6 +191,7 @@ func (m *Member) pairBeforeStop(ctx context.Context, live *running) {
 		v.Self.Quorum = live.catchUp(ctx) == nil
 		m.relink(ctx, live, v)
 		if !pause.For(ctx, retryPause) {
+			m.Log.Warn("stopping without a partner, so this node may have to wait for the absent one when it starts", "absent", v.Absent)
 			return
 		}
 	}
