@@ -12,16 +12,20 @@ Found by an independent test of the origin, by a model, just after [the change t
 
 When a peer's copy came first, the node cancelled its own read, and so lost its verdict. Each request for the chunk left one more hung read. And a busy disk was taken for a hung one, so each chunk was read on all three.
 
+## A fix that failed
+
+A read that nobody waited for went on to its end, requests for that object tried the peers first, and the peers were not asked while slow reads kept ending well. That passed the three cases.
+
+The next independent test found slow-bucket-reads-pile-up. Such reads held no turn, so beside a slow bucket each node had 482 of them, against a limit of 64, and 2.9 GB. Nothing was served in the 55 s after the bucket was fast again. It also found that [a crowd at one hung sector](bug-crowd-at-hung-sector-healed-but-reads-nothing.md) still stopped all reads.
+
 ## Fix
 
-A read that nobody waits for goes on to its end. Meanwhile requests for that object try the peers first. The peers are not asked while slow reads keep ending well: quick ones don't count, since they may come from memory.
-
-On real processes the first sector is healed, the second leaves the other chunks readable and the node not `HEALED`, and the busy disks give 100%.
+The change is undone: a client's read waits for the node's own store. The bug that it mended only cost time. With the slow bucket, nodes now have at most 31 reads and 250 MB, and serve every chunk from 5 s after it is fast again.
 
 ## Test
 
-internal/origin/replica/slow_test.go.
+The tests of going round went with the code. `TestAReadKeepsItsTurnWhenItsClientLeavesTheDiskAtWork` in internal/origin shows that no read goes on without a turn.
 
 ## Cost
 
-On a disk that is both busy and has a sector that hangs, a read of that sector waits up to 10 s, or until the client tries another node. A read from a bucket goes on for up to 30 s after its client has left.
+[A client's read waits up to 10 s for a hung disk](bug-read-waits-for-a-hung-disk-or-paused-peer.md#what-is-left).

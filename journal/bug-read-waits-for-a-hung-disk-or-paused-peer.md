@@ -15,14 +15,18 @@ A node that lacks an object asked one peer, and the next after a second. That wa
 
 ## Fix
 
-Clients' reads of chunks, manifests and placements go round a slow disk in the same way, and all do so after half a second. For a caller who waits, the next peer is asked after 200 ms in which no byte has come at all. Twelve rounds on real processes then had no 503.
+For a caller who waits, the next peer is asked after 200 ms in which no byte has come at all. Twelve rounds on real processes then had no 503.
 
 A node that restarts while a peer is already paused also answers 503, and names that peer. That is no bug: it [waits to check that its disk has not been rolled back](origin-rollback.md).
 
+## What is left
+
+A client's read still waits for a hung disk. For a while it went round it after half a second, as the node's own do. [That made worse bugs, twice, and was undone](bug-going-round-a-slow-disk.md). The product's clients go on to the next node after 2 s.
+
 ## Test
 
-`TestAClientsReadGoesRoundADiskThatHangs` in internal/origin, and `TestAReadGoesRoundAPausedPeerWellWithinASecond` in internal/origin/replica.
+`TestAReadGoesRoundAPausedPeerWellWithinASecond` in internal/origin/replica. `TestKnownIssueAClientsReadWaitsForADiskThatHangs` in internal/origin shows what is left.
 
 ## Cost
 
-A goroutine and a timer for each chunk that the origin serves. A read that takes over half a second also loads a peer, which [made three more bugs](bug-going-round-a-slow-disk.md). An object that a node lacks may be sent twice, if the first peer takes over 200 ms to begin.
+An object that a node lacks may be sent twice, if the first peer takes over 200 ms to begin.

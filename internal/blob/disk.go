@@ -306,7 +306,7 @@ func (d *Disk) Open(ctx context.Context, hash title.Hash) (io.ReadSeekCloser, er
 		if !exists {
 			return nil, d.absent
 		}
-		reader, err := d.reads.open(ctx, func(moved *atomic.Bool) (io.ReadSeekCloser, error) { return d.open(e, moved) })
+		reader, err := d.reads.open(ctx, e.location, func(moved *atomic.Bool) (io.ReadSeekCloser, error) { return d.open(e, moved) })
 		if err == nil && wasDamaged { // It was a read error that has passed.
 			d.index.setDamaged(e, false)
 		}

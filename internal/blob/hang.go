@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"io"
+	"sync"
 	"sync/atomic"
 	"time"
 
@@ -14,7 +15,7 @@ const (
 	// A read has hung once no byte has come in hangLooks looks. Looks are counted, and not time, since the process may have been paused.
 	hangLooks = 10
 	lookEvery = time.Second
-	// mostHung bounds the threads that a disk which answers nothing can take.
+	// mostHung copies whose reads hang show a disk that answers nothing. It is then given no more threads.
 	mostHung = 16
 )
 
@@ -24,7 +25,43 @@ var (
 )
 
 // reads lets callers leave a call that the kernel never ends.
-type reads struct{ hung atomic.Int32 }
+type reads struct {
+	mu sync.Mutex
+	// hung counts those that have hung, by copy, since a crowd may have asked for one bad sector.
+	hung map[location]int
+}
+
+// refusal is nil if a read of a copy may begin.
+func (r *reads) refusal(at location) error {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	switch {
+	case len(r.hung) >= mostHung:
+		return errHung
+	case r.hung[at] > 0:
+		return errHungRead
+	}
+	return nil
+}
+
+func (r *reads) countHung(at location, more int) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	if r.hung == nil {
+		r.hung = map[location]int{}
+	}
+	r.hung[at] += more
+	if r.hung[at] == 0 {
+		delete(r.hung, at)
+	}
+}
+
+// Hangs reports whether so many reads have hung that no more are begun.
+func (d *Disk) Hangs() bool {
+	d.reads.mu.Lock()
+	defer d.reads.mu.Unlock()
+	return len(d.reads.hung) >= mostHung
+}
 
 type opened struct {
 	reader io.ReadSeekCloser
@@ -32,9 +69,10 @@ type opened struct {
 }
 
 // open calls read, which sets moved whenever bytes come. It gives up when ctx ends, or the read has hung.
-func (r *reads) open(ctx context.Context, read func(moved *atomic.Bool) (io.ReadSeekCloser, error)) (io.ReadSeekCloser, error) {
-	if r.hung.Load() >= mostHung {
-		return nil, errHung
+func (r *reads) open(ctx context.Context, at location, read func(moved *atomic.Bool) (io.ReadSeekCloser, error)) (io.ReadSeekCloser, error) {
+	err := r.refusal(at)
+	if err != nil {
+		return nil, err
 	}
 	var moved atomic.Bool
 	done := make(chan opened, 1)
@@ -49,7 +87,7 @@ func (r *reads) open(ctx context.Context, read func(moved *atomic.Bool) (io.Read
 		case result := <-done:
 			return result.reader, result.err
 		case <-ctx.Done():
-			go r.abandon(done, hangLooks*lookEvery)
+			go r.abandon(at, done, hangLooks*lookEvery)
 			return nil, ctx.Err()
 		case <-looks.C:
 			if silent++; moved.Swap(false) {
@@ -57,19 +95,19 @@ func (r *reads) open(ctx context.Context, read func(moved *atomic.Bool) (io.Read
 			}
 		}
 	}
-	go r.abandon(done, 0)
+	go r.abandon(at, done, 0)
 	return nil, errHungRead
 }
 
 // abandon closes what a read may yet give, and counts it as hung from some time on.
-func (r *reads) abandon(done <-chan opened, grace time.Duration) {
+func (r *reads) abandon(at location, done <-chan opened, grace time.Duration) {
 	var result opened
 	select {
 	case result = <-done:
 	case <-time.After(grace):
-		r.hung.Add(1)
+		r.countHung(at, 1)
 		result = <-done
-		r.hung.Add(-1)
+		r.countHung(at, -1)
 	}
 	if result.err == nil {
 		_ = result.reader.Close() // Nothing was written.

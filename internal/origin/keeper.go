@@ -139,7 +139,7 @@ func (k *keeper) voidCounts(ctx context.Context) error {
 // whole reports whether the store has all that the catalogue names now, as far as its index knows. It gives the
 // keeper until ctx ends to get to the newest roots, or a node would never be whole during a release.
 func (k *keeper) whole(ctx context.Context) bool {
-	if k.voidCounts(ctx) != nil {
+	if k.shelf.Hangs() || k.voidCounts(ctx) != nil {
 		return false
 	}
 	roots := k.catalogue.Roots(k.name)

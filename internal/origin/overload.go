@@ -109,12 +109,12 @@ func (g *gates) forHandshake(hello *tls.ClientHelloInfo) *wire.Gate {
 	return g.handshakes
 }
 
-// read opens an object for a client. Reading this node's copy takes a turn. Waiting for a peer's, where there is none here, does not.
+// read opens an object for a client. Hashing this node's copy takes a turn, and waiting for a peer's does not.
 func (g *gates) read(ctx context.Context, shelf *replica.Shelf, hash title.Hash) (io.ReadSeekCloser, error) {
 	if err := g.reads.Enter(ctx); err != nil {
 		return nil, err
 	}
-	reader, err := shelf.OpenSoon(ctx, hash)
+	reader, err := shelf.OpenToTheEnd(ctx, hash)
 	if g.reads.Leave(); err != nil {
 		return shelf.OpenElsewhere(ctx, hash, err)
 	}

@@ -3,15 +3,19 @@ package origin
 import (
 	"context"
 	"crypto/tls"
+	"io"
 	"log/slog"
 	"net/http"
 	"sync"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"github.com/stretchr/testify/require"
 
 	"velmora.example/roadside.git/internal/blob"
+	"velmora.example/roadside.git/internal/origin/peer"
+	"velmora.example/roadside.git/internal/origin/replica"
 	"velmora.example/roadside.git/internal/originapi"
 	"velmora.example/roadside.git/internal/title"
 	"velmora.example/roadside.git/internal/trust"
@@ -85,4 +89,35 @@ func TestAnOverloadedNodeShedsClientsAndStillHearsNodes(t *testing.T) {
 			require.NoError(t, c.ask(), work)
 		}
 	}
+}
+
+// hungDisk opens nothing until it is back, or its caller has gone.
+type hungDisk struct {
+	blob.Store
+	back <-chan struct{}
+}
+
+func (d hungDisk) Open(ctx context.Context, _ title.Hash) (io.ReadSeekCloser, error) {
+	select {
+	case <-d.back:
+		return nil, blob.ErrNotFound
+	case <-ctx.Done():
+		return nil, ctx.Err()
+	}
+}
+
+func TestAReadKeepsItsTurnWhenItsClientLeavesTheDiskAtWork(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		back := make(chan struct{})
+		group := peer.NewGroup([]string{"127.0.0.1:0"}, 1, nil)
+		shelf := replica.New("titles", hungDisk{back: back}, false, group, slog.New(slog.DiscardHandler))
+		gates := gates{reads: wire.NewGate(1, gateWait, func() {})}
+		ctx, leave := context.WithCancel(t.Context())
+		go func() { _, _ = gates.read(ctx, shelf, title.Hash{}) }()
+		synctest.Wait()
+		leave()
+		require.ErrorIs(t, gates.reads.Enter(t.Context()), wire.ErrOverloaded)
+		close(back)
+		require.NoError(t, gates.reads.Enter(t.Context()))
+	})
 }

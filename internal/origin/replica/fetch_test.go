@@ -2,6 +2,7 @@ package replica
 
 import (
 	"context"
+	"errors"
 	"io"
 	"net/http"
 	"sync"
@@ -16,6 +17,7 @@ import (
 	"velmora.example/roadside.git/internal/blob/blobtest"
 	"velmora.example/roadside.git/internal/pause"
 	"velmora.example/roadside.git/internal/title"
+	"velmora.example/roadside.git/internal/wire"
 )
 
 // thinLink carries 100 kB a second on each call, and breaks once it has carried a number of bytes.
@@ -145,4 +147,21 @@ func TestAReadGoesRoundAPausedPeerWellWithinASecond(t *testing.T) {
 		require.NoError(t, err)
 		require.Equal(t, objects[0].Data, data)
 	})
+}
+
+// failing is a store that fails every read.
+type failing struct {
+	blob.Store
+	err error
+}
+
+func (s failing) Open(context.Context, title.Hash) (io.ReadSeekCloser, error) { return nil, s.err }
+
+func TestAPeerThatCannotReadIsNotTakenToHaveNoCopy(t *testing.T) {
+	none := failing{err: blob.ErrNotFound}
+	_, err := shelvesOf(none, none, none)[0].Read(t.Context(), title.Hash{})
+	require.ErrorIs(t, err, blob.ErrNotFound)
+	_, err = shelvesOf(none, none, failing{err: errors.New("the disk does not answer")})[0].Read(t.Context(), title.Hash{})
+	require.Equal(t, http.StatusServiceUnavailable, wire.Status(err))
+	require.ErrorContains(t, err, "the disk does not answer")
 }

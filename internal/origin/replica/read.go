@@ -5,8 +5,10 @@ import (
 	"errors"
 	"io"
 	"net/http"
+	"time"
 
 	"velmora.example/roadside.git/internal/blob"
+	"velmora.example/roadside.git/internal/origin/peer"
 	"velmora.example/roadside.git/internal/title"
 	"velmora.example/roadside.git/internal/wire"
 )
@@ -33,6 +35,21 @@ func (s *Shelf) OpenHere(ctx context.Context, hash title.Hash) (io.ReadSeekClose
 	return reader, err
 }
 
+// OpenToTheEnd is OpenHere for a caller who counts the store's reads. A disk's can't be called off, so it returns
+// only when that has ended or has hung.
+func (s *Shelf) OpenToTheEnd(ctx context.Context, hash title.Hash) (io.ReadSeekCloser, error) {
+	if !s.shared {
+		ctx = context.WithoutCancel(ctx)
+	}
+	return s.OpenHere(ctx, hash)
+}
+
+// Hangs reports whether this node's store has stopped reading, whatever it holds.
+func (s *Shelf) Hangs() bool {
+	disk, local := s.Store.(*blob.Disk)
+	return local && disk.Hangs()
+}
+
 // CheckHere reads this node's own copies, and tells of damage.
 func (s *Shelf) CheckHere(ctx context.Context, hashes []title.Hash) error {
 	damage, err := blob.Check(ctx, s.Store, hashes)
@@ -51,19 +68,29 @@ func (s *Shelf) tellDamage(err error) {
 	}
 }
 
-// OpenSoon is OpenHere for a caller who waits. If this node's store seems to hang, it also asks the peers, and gives the first copy that comes.
-func (s *Shelf) OpenSoon(ctx context.Context, hash title.Hash) (io.ReadSeekCloser, error) {
-	return s.hedge(ctx, hash, s.OpenHere)
-}
-
-// Read gives the whole of an object, from a peer if this node has no good copy or is slow.
+// Read gives the whole of an object, from a peer if this node has no good copy. It also asks them if this node's store is slow, since a plan may be waiting.
 func (s *Shelf) Read(ctx context.Context, hash title.Hash) ([]byte, error) {
-	reader, err := s.hedge(ctx, hash, func(ctx context.Context, hash title.Hash) (io.ReadSeekCloser, error) {
-		data, err := blob.ReadAll(s.OpenHere(ctx, hash))
-		return blob.InMemory(data), err
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	here := peer.Ask([]peer.Peer{s.group.Self}, func(peer.Peer) ([]byte, error) { return blob.ReadAll(s.OpenHere(ctx, hash)) })
+	elsewhere := make(chan []blob.Object, 1)
+	hedge := time.AfterFunc(hedgeWait, func() {
+		objects, _ := s.fetch(ctx, []title.Hash{hash}, urgentBytes) // Failing that, this node's own read decides.
+		if len(objects) > 0 {
+			elsewhere <- objects
+		}
 	})
-	if err != nil && ctx.Err() == nil {
-		reader, err = s.OpenElsewhere(ctx, hash, err)
+	defer hedge.Stop()
+	select {
+	case own := <-here:
+		if own.Err == nil {
+			return own.Value, nil
+		}
+		hedge.Stop()
+		return blob.ReadAll(s.OpenElsewhere(ctx, hash, own.Err))
+	case objects := <-elsewhere:
+		return objects[0].Data, nil
+	case <-ctx.Done():
+		return nil, ctx.Err()
 	}
-	return blob.ReadAll(reader, err)
 }

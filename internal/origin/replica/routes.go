@@ -52,7 +52,8 @@ func (s *Shelf) servePut(w http.ResponseWriter, r *http.Request) error {
 	return err
 }
 
-// serveFetch sends those of the objects that this node has a good copy of.
+// serveFetch sends those of the objects that this node has a good copy of. An empty answer says that it has none, so
+// it fails if it sends nothing and could not read one.
 func (s *Shelf) serveFetch(w http.ResponseWriter, r *http.Request) error {
 	var hashes []title.Hash
 	if err := wire.CBOR.Read(r, peer.MaxMessageBytes, &hashes); err != nil {
@@ -60,18 +61,25 @@ func (s *Shelf) serveFetch(w http.ResponseWriter, r *http.Request) error {
 	}
 	w.Header().Set("Content-Type", wire.TypeBytes)
 	sent := 0
+	var unread error
 	for _, hash := range hashes {
 		data, err := blob.ReadAll(s.OpenHere(r.Context(), hash))
+		if err != nil && !blob.Lost(err) {
+			unread = err
+		}
 		if err != nil {
 			continue
 		}
 		parts := blob.EncodeBatch([]blob.Object{{Hash: hash, Data: data}})
 		if _, err := parts.WriteTo(w); err != nil {
-			break
+			return nil //nolint:nilerr // The asker has gone.
 		}
 		if sent += len(data); sent > maxFetchBytes {
 			break
 		}
+	}
+	if sent == 0 && unread != nil {
+		return wire.Errorf(http.StatusServiceUnavailable, "its copy can't be read: %v", unread)
 	}
 	return nil
 }

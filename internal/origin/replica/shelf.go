@@ -63,7 +63,6 @@ type Shelf struct {
 	backlog map[peer.Peer]*semaphore.Weighted
 	intake  *Intake
 	passes  passes
-	slow    slowReads
 	// checking is held during a checkNewest.
 	checking chan struct{}
 	log      *slog.Logger
