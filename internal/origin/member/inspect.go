@@ -18,8 +18,8 @@ import (
 )
 
 // inspect looks, while etcd is stopped, for damage that would end the process once it ran, and for
-// files that are older than the rest of the folder, or are not those of the node whose URL is self.
-func (f folder) inspect(s state, self string) error {
+// files that are older than the rest of the folder, or are not those of the state's node.
+func (f folder) inspect(s state) error {
 	if s.Phase != admit.Voter {
 		return nil
 	}
@@ -29,12 +29,13 @@ func (f folder) inspect(s state, self string) error {
 	}
 	found, err := inspectDatabase(datadir.ToBackendFileName(f.etcd()), atRest, s.Nodes)
 	owner, listed := found.members[log.node]
+	self, known := s.url()
 	switch {
 	case err != nil:
 		return err
 	case found.applied > log.end().Index:
 		return errors.New("etcd's database is ahead of its log")
-	case listed && owner != self:
+	case listed && known && owner != self:
 		return fmt.Errorf("etcd's files are those of the node at %s", owner)
 	}
 	return nil

@@ -245,7 +245,7 @@ func (m *Member) start(ctx context.Context, how admit.Verdict, serve func(contex
 		return err
 	}
 	defer m.endRun()
-	err = m.folder.inspect(m.saved(), m.peerURL(m.Group.Self))
+	err = m.folder.inspect(m.saved())
 	if err == nil && m.folder.hasLog() {
 		err = m.folder.abstain(how.Abstain)
 	}

@@ -86,5 +86,9 @@ func soundMember(key, value []byte, nodes []string) bool {
 	decoder := json.NewDecoder(bytes.NewReader(value))
 	decoder.DisallowUnknownFields()
 	err := decoder.Decode(&member)
-	return err == nil && member.ID.String() == string(key) && len(member.PeerURLs) == 1 && slices.Contains(nodes, member.PeerURLs[0])
+	if err != nil || member.ID.String() != string(key) || len(member.PeerURLs) != 1 {
+		return false
+	}
+	// A salvage knows no nodes if the folder's state is lost, and keeps no member.
+	return len(nodes) == 0 || slices.Contains(nodes, member.PeerURLs[0])
 }

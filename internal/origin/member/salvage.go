@@ -14,10 +14,11 @@ import (
 	"go.etcd.io/raft/v3/raftpb"
 
 	"velmora.example/roadside.git/internal/durable"
+	"velmora.example/roadside.git/internal/origin/member/admit"
 )
 
-// Salvage lets read see the metadata that a stopped node has, without the word of any peer. If
-// read succeeds, the folder leaves its cluster, and is as an empty one to etcd.
+// Salvage lets read see the metadata that a stopped node has, if that passes every check which a start
+// makes without a peer. If read succeeds, the folder leaves its cluster, and is as an empty one to etcd.
 func Salvage(ctx context.Context, dir string, read func(etcd *clientv3.Client, foundedAt int64) error) error {
 	f := folder(dir)
 	if !f.hasLog() && f.restored() {
@@ -26,9 +27,16 @@ func Salvage(ctx context.Context, dir string, read func(etcd *clientv3.Client, f
 	if !f.hasLog() {
 		return fmt.Errorf("%s holds no metadata to salvage", dir)
 	}
-	s, err := f.read()
+	s, err := f.load()
 	if err != nil {
 		return err
+	}
+	if s.Phase == admit.Rejoining {
+		return f.unfit(errors.New("it had given up its own, and had not yet caught up from its peers"))
+	}
+	err = f.inspect(s)
+	if err != nil {
+		return f.unfit(err)
 	}
 	// Forcing a cluster of one rewrites the log, so it is done to a copy.
 	config := baseConfig(f.path("etcd.salvage"), slog.Default())
@@ -53,6 +61,12 @@ func Salvage(ctx context.Context, dir string, read func(etcd *clientv3.Client, f
 	}
 	client := v3client.New(server.Server)
 	defer client.Close()
+	records := newLedger(client.KV, func(error) {}) // There is no cluster to leave.
+	err = records.verify(ctx, s.Checksum)
+	if err != nil {
+		return f.unfit(err)
+	}
+	client.KV = records.KV
 	if err := read(client, s.Founding.At); err != nil {
 		return err
 	}
@@ -62,6 +76,12 @@ func Salvage(ctx context.Context, dir string, read func(etcd *clientv3.Client, f
 		return err
 	}
 	return errors.Join(os.RemoveAll(f.path(stateName)), durable.SyncDir(dir))
+}
+
+// unfit refuses a salvage for a check that has failed.
+func (f folder) unfit(cause error) error {
+	return fmt.Errorf("the metadata in %s fails its checks, and is left as it is: %w\n"+
+		"Unless that can be put right, salvage another node's folder, or restore from a backup", f, cause)
 }
 
 // commitWholeLog keeps etcd from dropping the last entries of a log. A follower learns that an entry

@@ -15,6 +15,7 @@ import (
 
 	"velmora.example/roadside.git/internal/durable"
 	"velmora.example/roadside.git/internal/origin/member/admit"
+	"velmora.example/roadside.git/internal/origin/peer"
 )
 
 const (
@@ -45,6 +46,16 @@ type state struct {
 	Starts int `json:"starts"`
 	// TrustSpent means that the node's last start had TrustDisk.
 	TrustSpent bool `json:"trust_spent,omitempty"`
+}
+
+// url gives the node's own among Nodes. A state that was lost has none until Open has filled it in.
+func (s state) url() (url string, known bool) {
+	for i, url := range s.Nodes {
+		if peer.Name(i+1) == s.Name {
+			return url, true
+		}
+	}
+	return "", false
 }
 
 type stateFile struct {
