@@ -29,5 +29,5 @@ With a bucket, each command waits for two small reads and a write, and for 2 s a
 ## What is left
 
 A command is answered even if the bucket doesn't take the count, since a full bucket is freed by a purge, and a revocation can't wait for one. Two nodes' writes may also cross, and leave the lower count for up to 2 s.
-If the cluster stops in that state, and the change added no object, a salvage of a copy from just before it undoes it unasked. `TestKnownIssueASalvageMissesAChangeThatTheBucketHadNotSeen` shows that.
+If the cluster stops in that state, and the change added no object, a salvage of a copy from just before it undoes it unasked. `TestKnownIssueASalvageMissesAChangeThatTheBucketHadNotSeen` shows that, as did `salvage-undoes-changes-made-at-bucket-quota` on real processes.
 The salvage then sees the same folder and the same bucket as if the change had never been made, so only refusing such commands could close it.

@@ -265,6 +265,21 @@ func (s *service) joinBucket(ctx context.Context) (err error) {
 		layout.Marker = ""
 		return layout
 	})
+	if err != nil {
+		return err
+	}
+	return s.noteJoined(ctx)
+}
+
+// noteJoined records that this node keeps the bucket's notes, and answers their question.
+func (s *service) noteJoined(ctx context.Context) error {
+	_, err := s.catalogue.Layout(ctx, func(layout catalogue.Layout) catalogue.Layout {
+		layout.Unjoined = slices.DeleteFunc(slices.Clone(layout.Unjoined), func(name string) bool { return name == s.group.Self.Name })
+		return layout
+	})
+	if errors.Is(err, catalogue.ErrQuota) { // Lookups must go on. Until its next start, a salvage doubts this node.
+		return nil
+	}
 	return err
 }
 

@@ -82,6 +82,46 @@ func TestASalvageTakesAnEarlierReleasesBucketOnlyIfToldTo(t *testing.T) {
 	requirePlays(t, c, "film", objects)
 }
 
+// The third node has never run this release, so nothing in the bucket would show that it is at work.
+func TestASalvageTakesABucketUnaskedOnlyOnceEveryNodeKeepsItsNotes(t *testing.T) {
+	t.Parallel()
+	c, _, _ := onBucket(t, 3)
+	etcd := outsideEtcd(t)
+	for i := range c.Configs {
+		c.Configs[i].Etcd = etcd
+	}
+	c.Start(0, 1)
+	c.AwaitReady(0, 1)
+	objects := publish(c, "film", 1)
+	c.Stop(0, 1)
+	r := origin.Refounding{Storage: c.Configs[0].Storage, Bundle: c.Authority.Bundle}
+	_, err := r.SalvageOutside(t.Context(), *etcd)
+	require.ErrorContains(t, err, "[origin3] may use the bucket")
+
+	c.StartAll()
+	c.Stop(0, 1, 2)
+	_, err = r.SalvageOutside(t.Context(), *etcd)
+	require.NoError(t, err)
+	c.StartAll()
+	requirePlays(t, c, "film", objects)
+}
+
+func TestANodeFirstJoinsItsBucketWhileEtcdIsAtItsQuota(t *testing.T) {
+	t.Parallel()
+	c, _, _ := onBucket(t, 3)
+	etcd := outsideEtcd(t)
+	for i := range c.Configs {
+		c.Configs[i].Etcd = etcd
+	}
+	c.Start(0, 1)
+	c.AwaitReady(0, 1)
+	objects := publish(c, "film", 1)
+	raiseQuotaAlarm(t, c)
+	c.Start(2)
+	awaitProblem(c, 2, "quota")
+	requirePlays(t, c, "film", objects, 2)
+}
+
 func TestASecondRestoreIntoABucketIsLaterThanTheFirst(t *testing.T) {
 	t.Parallel()
 	c, _, _ := onBucket(t, 1)

@@ -97,14 +97,20 @@ func TestANodeThatDiesWhileSweepingABucketHoldsUpOnlyWhatItWasDeleting(t *testin
 	})
 }
 
-// fillQuota raises the alarm of a cluster's outside etcd, and returns a client of that.
-func fillQuota(t *testing.T, c *origintest.Cluster) *clientv3.Client {
+// raiseQuotaAlarm fills a cluster's outside etcd, and returns a client of that.
+func raiseQuotaAlarm(t *testing.T, c *origintest.Cluster) *clientv3.Client {
 	etcd, err := clientv3.New(*c.Configs[0].Etcd)
 	require.NoError(t, err)
 	t.Cleanup(func() { _ = etcd.Close() })
 	alarm := &etcdserverpb.AlarmRequest{Action: etcdserverpb.AlarmRequest_ACTIVATE, Alarm: etcdserverpb.AlarmType_NOSPACE, MemberID: 1}
 	_, err = etcdserverpb.NewMaintenanceClient(etcd.ActiveConnection()).Alarm(t.Context(), alarm)
 	require.NoError(t, err)
+	return etcd
+}
+
+// fillQuota is raiseQuotaAlarm, and waits until every node has noticed.
+func fillQuota(t *testing.T, c *origintest.Cluster) *clientv3.Client {
+	etcd := raiseQuotaAlarm(t, c)
 	for node := range c.Configs {
 		awaitProblem(c, node, "quota")
 	}

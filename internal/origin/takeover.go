@@ -93,12 +93,22 @@ func (r Refounding) maySucceed(ctx context.Context, stores *stores, records *cat
 	case err != nil || r.TakeBucket:
 		return err
 	case own:
-		return cmp.Or(r.checkNamed(ctx, stores, snapshot), r.checkLatest(ctx, stores, records, identity))
+		return cmp.Or(r.checkJoined(ctx, records, snapshot.Era), r.checkNamed(ctx, stores, snapshot), r.checkLatest(ctx, stores, records, identity))
 	case owner == "":
 		return fmt.Errorf("the bucket %s is of an earlier release, whose nodes can't be asked whether they are still at work. "+
 			"If every one is stopped, and none has later metadata than this, add --take-bucket", r.S3.URL)
 	}
 	return r.checkAttempted(owner)
+}
+
+// checkJoined returns nil if the bucket's notes speak for every node. In mid-upgrade they speak only for some.
+func (r Refounding) checkJoined(ctx context.Context, records *catalogue.Catalogue, era uint32) error {
+	layout, err := records.ReadLayout(ctx, era)
+	if err != nil || len(layout.Unjoined) == 0 {
+		return err
+	}
+	return fmt.Errorf("%v may use the bucket %s under an earlier release, whose nodes can't be asked whether they are still at work. "+
+		"If every node is stopped, and none has later metadata than this, add --take-bucket", layout.Unjoined, r.S3.URL)
 }
 
 // checkLatest returns nil unless the bucket has seen a later catalogue. Some changes add no object, as a withdrawal.
