@@ -221,11 +221,20 @@ func (n *Node) problem() string {
 	} else if fault := n.lacksBucket(); fault != nil {
 		return fault.Error()
 	} else if n.member == nil {
-		return fmt.Sprintf("waiting for etcd at %v, and for origin1 to found the cluster", n.config.Etcd.Endpoints)
+		return n.outsideProblem()
 	} else if problem := n.member.Problem(); problem != "" {
 		return n.withKeys(problem)
 	}
 	return "loading the catalogue"
+}
+
+// outsideProblem says what a node with an outside etcd waits for.
+func (n *Node) outsideProblem() string {
+	failure := n.witness.Failure()
+	if failure != nil {
+		return fmt.Sprintf("waiting for etcd at %v: %v", n.config.Etcd.Endpoints, failure)
+	}
+	return fmt.Sprintf("waiting for etcd at %v, and for origin1 to found the cluster", n.config.Etcd.Endpoints)
 }
 
 // Ready returns nil if the node has caught up and can write to a majority, and otherwise the reason.

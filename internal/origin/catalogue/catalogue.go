@@ -47,6 +47,9 @@ const (
 // ErrRetry marks a failure that another attempt may not meet.
 var ErrRetry = errors.New("try again")
 
+// ErrUnreached marks a call that found no connection to an outside etcd, which says nothing of the origin's nodes.
+var ErrUnreached = errors.New("can't reach etcd")
+
 // Catalogue is one node's view of the metadata. It is safe for concurrent use.
 type Catalogue struct {
 	etcd *clientv3.Client
@@ -300,6 +303,9 @@ func (c *Catalogue) syncOnce(ctx context.Context, options ...clientv3.OpOption) 
 }
 
 func noMajority(err error) error {
+	if errors.Is(err, ErrUnreached) {
+		return fmt.Errorf("%w: %w", ErrRetry, err)
+	}
 	return fmt.Errorf("%w: no majority of origin nodes answers (%w)", ErrRetry, err)
 }
 

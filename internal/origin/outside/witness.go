@@ -42,6 +42,7 @@ type Witness struct {
 	mu      sync.Mutex
 	seen    mark
 	refusal error
+	failure error
 }
 
 // OpenWitness opens or makes a node's file. A folder that is about to found a later era is not bound by it.
@@ -75,6 +76,23 @@ func (w *Witness) SetRefusal(err error) {
 		w.log.Error("refusing to serve", "cause", err)
 	}
 	w.refusal = err
+}
+
+// Failure says why the last look at etcd got no answer, if it got none.
+func (w *Witness) Failure() error {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	return w.failure
+}
+
+// setFailure logs the first of a run of failures.
+func (w *Witness) setFailure(err error) {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	if err != nil && w.failure == nil {
+		w.log.Warn("waiting for etcd", "cause", err)
+	}
+	w.failure = err
 }
 
 // Run calls serve with a client, until ctx ends or serve fails. If etcd's history changes, that client gives no
@@ -152,6 +170,9 @@ func (w *Witness) raise(era uint32, beats, revision int64) {
 func (w *Witness) compare(ctx context.Context, etcd *clientv3.Client) error {
 	seen := w.mark()
 	answer, err := etcd.Txn(ctx).Then(catalogue.ReadEra(), clientv3.OpGet(keyBeats+w.node), clientv3.OpGet(keyWentBack)).Commit()
+	if !errors.Is(ctx.Err(), context.Canceled) { // A caller that has left says nothing of etcd.
+		w.setFailure(err)
+	}
 	if err != nil {
 		return err
 	}
