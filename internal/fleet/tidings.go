@@ -82,6 +82,7 @@ func (o *office) hear(s *stream, beat *fleetapi.Beat) {
 	}
 	if o.cutOff() {
 		s.end()
+		o.desk.TurnedAway(now(), []string{s.host}) // It may pause for longer than the leader waits.
 	}
 	at, box := now(), &o.outbox
 	o.desk.Report(at, s.ap, saneReport(beat.Report))

@@ -192,7 +192,7 @@ func (d *Desk) CallsFrom(ap int32, host string) {
 	}
 }
 
-// TurnedAway takes the hosts from which the node may just have turned an access point away, for lack of room or time.
+// TurnedAway takes the hosts from which the node may just have turned an access point away, for lack of room or time, or since it is behind.
 func (d *Desk) TurnedAway(now float64, hosts []string) { d.hearing.turnAway(now, hosts) }
 
 // Full says that the node has just had no room for anybody, so not for an access point at a new address either.
