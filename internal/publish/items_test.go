@@ -57,6 +57,18 @@ func TestAListWithADateInAShortFormIsRefused(t *testing.T) {
 	require.NoError(t, err)
 }
 
+func TestAHeadingMayRunItsWordsTogether(t *testing.T) {
+	t.Parallel()
+	for _, heading := range []string{"RightsEnd", "WindowEnd", "VODEnd", "EndDt", "showFrom", "RIGHTSEND", "windowenddate"} {
+		for _, cell := range []string{"46418", "31 Dec"} {
+			_, err := listed(t, "title,path,"+heading+"\na,film,"+cell+"\n")
+			require.ErrorContains(t, err, "may be a licence date", heading+": "+cell)
+		}
+	}
+	_, err := listed(t, "title,path,WeekendGross,RightsTotal,VendorId,PhotoId\na,film,46418,46418,46418,46418\n")
+	require.NoError(t, err)
+}
+
 func TestADayIsNotReadAgainstItsHeading(t *testing.T) {
 	t.Parallel()
 	withUntil := func(note string) ([]Item, error) { return listed(t, "title,path,Until "+note+"\na,film,03.01.2027\n") }

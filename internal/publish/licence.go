@@ -43,7 +43,10 @@ var (
 	aLength       = regexp.MustCompile(`(?i)^\d+ ?(hours?|hrs?|heures?|horas?|ore|uur|std|stunden?|min\pL*)\W*\d\d$`)
 	aSoundHeading = regexp.MustCompile(`(?i)(audio|sound|channels)\W*$`)
 	// aBound matches the heading of a licence's first or last day, however its cells are written.
-	aBound = regexp.MustCompile(`(?i)(^|\PL)(from|to|till?)(date|\PL|$)|until|start|begin|(^|\PL)end(s|date|\PL|$)|expir|embargo|valid|availab|licen[cs]e(from|to|end)`)
+	aBound = regexp.MustCompile(`(?i)(^|\PL)(from|to|till?)(date|\PL|$)|until|start|begin|(^|\PL)end(s|date|\PL|$)|expir|embargo|valid|availab|` +
+		`licen[cs]e(from|to|end)|(rights|window)(from|to|end)(s|date|\PL|$)`)
+	// wordStart matches where a word begins within a heading such as "RightsEnd" or "VODEnd".
+	wordStart = regexp.MustCompile(`(\p{Ll})(\p{Lu})|(\p{Lu})(\p{Lu}\p{Ll})`)
 	// aRecord matches the heading of a day on which something was done to the files.
 	aRecord = regexp.MustCompile(`(?i)created|modified|updated|delivered|received|added`)
 	// mayGoOn matches the beginnings of a date that can be read as they are: nothing, and a day with one digit of two.
@@ -60,7 +63,8 @@ func readLicence(row *table.Row, from, until int) originapi.Licence {
 	hasBoth := row.Heading(from) != "" && row.Heading(until) != ""
 	for heading, cell := range row.Unused() {
 		isDate := aDate.MatchString(cell) || aShortDate.MatchString(cell) && !aLength.MatchString(cell)
-		named := aBound.MatchString(heading) && (isDate || partOfADate.MatchString(cell) && !aSoundHeading.MatchString(heading))
+		isBound := aBound.MatchString(heading) || aBound.MatchString(wordStart.ReplaceAllString(heading, "$1$3 $2$4"))
+		named := isBound && (isDate || partOfADate.MatchString(cell) && !aSoundHeading.MatchString(heading))
 		if named || isDate && !hasBoth && !aRecord.MatchString(heading) {
 			row.FailUnused(heading, cell, "may be a licence date: head its column from or until if it is, and take the column out if it is not")
 		}
