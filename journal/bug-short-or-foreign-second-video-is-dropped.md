@@ -27,4 +27,4 @@ A rule for a second AVI header: ffmpeg plays both parts, so none is needed. Ogg 
 
 ## Cost
 
-Every video's packets are listed twice more, which reads the file twice. A slip in a recording's first or last seconds is refused. A part of one or two frames still passes for jitter, and MPEG-PS after another format is not seen, since its opening is too short to search for.
+Every video's packets are listed twice more, which reads the file twice. A slip in a recording's first or last seconds is refused. [A part of one or two frames](bug-joined-part-of-a-frame-or-two.md) and [MPEG-PS after another format](bug-joined-mpeg-ps-loses-a-part.md) passed until later fixes.

@@ -24,4 +24,4 @@ A larger `-dts_delta_threshold`: ffmpeg still moved the clock, by its rule for s
 
 ## Cost
 
-None in time. Slides with no sound can't be told from jumps, and are left to ffmpeg.
+None in time. Slides with no sound were left to ffmpeg, until [a later fix](bug-silent-slides-lose-their-times.md).

@@ -1,6 +1,7 @@
 package publish
 
 import (
+	"math"
 	"os"
 	"path/filepath"
 	"testing"
@@ -25,4 +26,41 @@ func TestKnownIssueAnotherEncoderDoesNotMendALostChunk(t *testing.T) {
 	result, err := p.Publish(t.Context(), item)
 	require.NoError(t, err)
 	knownissue.Bug(t, origin.chunks[lost] != nil, "the same video has become version %d, and the lost chunk is still missing", result.Version)
+}
+
+func TestKnownIssueDASHMayLackALastSegmentOfAFrameOrTwo(t *testing.T) {
+	const last = "chunk-stream0-00005.m4s"
+	f := numberedDASH(t, "8.04")
+	require.Contains(t, f, last)
+	delete(f, last)
+	knownissue.Bug(t, publishFile(t, f, "film.mpd") != nil, "it was published without %s", last)
+}
+
+// knownLength takes a video that is refused, or is cut to its length, for right.
+func knownLength(t *testing.T, name, content string, seconds float64) {
+	t.Helper()
+	p, _, err := cutUp(t, name, content)
+	var got float64
+	if err == nil {
+		for _, c := range p.Manifest.Tracks[0].Chunks {
+			got += c.Duration().Seconds()
+		}
+	}
+	knownissue.Bug(t, err != nil || math.Abs(got-seconds) < 0.03, "%.2f s were cut as %.2f s", seconds, got)
+}
+
+func TestKnownIssueSilentSlidesThatFadeLoseTheirPauses(t *testing.T) {
+	f := packaged(t, "-f lavfi -i testsrc2=s=96x54:r=25:d=30 -vf select='lt(mod(n,300),10)' -fps_mode vfr a.ts")
+	knownLength(t, "a.ts", f["a.ts"], 24.4)
+}
+
+func TestKnownIssueAJoinedBroadcastLosesAFrameOrTwo(t *testing.T) {
+	const part = "-f lavfi -i testsrc2=s=160x96:r=25 -f lavfi -i sine=r=48000 "
+	f := packaged(t, part+"-t 0.08 short.mpg", part+"-t 3 film.mpg")
+	knownLength(t, "a.mpg", f["short.mpg"]+f["film.mpg"], 3.08)
+}
+
+func TestKnownIssueAVideoOfARareFormatIsLostAfterAnother(t *testing.T) {
+	f := packaged(t, testPicture+"-t 2 -r 25 a.mpg", testPicture+"-t 2 a.y4m")
+	knownLength(t, "a.mpg", f["a.mpg"]+f["a.y4m"], 4)
 }

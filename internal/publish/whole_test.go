@@ -152,3 +152,86 @@ func TestAFilmMayOpenOnBlackThatIsAllZeros(t *testing.T) {
 		})
 	}
 }
+
+func TestAJoinedPartOfAFrameOrTwoIsRefused(t *testing.T) {
+	t.Parallel()
+	for name, coding := range map[string]string{"a.webm": "-c:v libvpx", "a.mkv": "-c:v libx264"} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			film := packaged(t, testPicture+testSound+"-t 2 "+coding+" "+name)[name]
+			for _, seconds := range []string{"0.1", "0.2"} {
+				short := packaged(t, testPicture+testSound+"-t "+seconds+" "+coding+" "+name)[name]
+				for _, joined := range []string{film + short, short + film} {
+					_, _, err := cutUp(t, name, joined)
+					require.ErrorContains(t, err, "joined end to end", seconds)
+				}
+			}
+		})
+	}
+}
+
+func TestAVideoThatIsJoinedToMPEGPSOrAGIFIsRefused(t *testing.T) {
+	t.Parallel()
+	const part = testPicture + testSound + "-t 2 -r 25 "
+	f := packaged(t, part+"a.mpg", part+"a.vob", part+"a.mp4", part+"a.mkv", part+"a.ts", "-f lavfi -i testsrc2=s=160x96:d=3 a.gif")
+	for _, names := range [][2]string{{"a.mp4", "a.mpg"}, {"a.mkv", "a.vob"}, {"a.ts", "a.mpg"}, {"a.mpg", "a.ts"}, {"a.gif", "a.gif"}} {
+		t.Run(names[0]+"+"+names[1], func(t *testing.T) {
+			t.Parallel()
+			_, _, err := cutUp(t, names[0], f[names[0]]+f[names[1]])
+			require.ErrorContains(t, err, "joined end to end")
+		})
+	}
+}
+
+func TestJoinedMPEGPSIsRefusedIfItsSoundMoves(t *testing.T) {
+	t.Parallel()
+	const part = testPicture + testSound + "-t 4 -r 25 "
+	f := packaged(t, part+"-c:a mp2 mp2.vob", part+"-c:a ac3 ac3.vob", part+"-map 0 -map 1 -map 1 -c:a:0 mp2 -c:a:1 ac3 both.vob")
+	for _, joined := range []string{f["mp2.vob"] + f["ac3.vob"], f["ac3.vob"] + f["mp2.vob"]} {
+		_, _, err := cutUp(t, "show.vob", joined)
+		require.ErrorContains(t, err, "changes the PID of its audio")
+	}
+	for _, second := range []string{"mp2.vob", "both.vob"} {
+		p, _, err := cutUp(t, "show.vob", f["mp2.vob"]+f[second])
+		require.NoError(t, err)
+		require.GreaterOrEqual(t, len(p.Manifest.Tracks[0].Chunks), 2)
+	}
+}
+
+func TestAJoinedBroadcastGetsNoFrozenStretch(t *testing.T) {
+	t.Parallel()
+	const part = "-f lavfi -i testsrc2=s=160x96:r=25 -f lavfi -i sine=r=48000 "
+	f := packaged(t, part+"-t 6 film.ts", part+"-t 0.04 frame.ts", part+"-t 6 film.mpg", part+"-t 0.04 frame.mpg")
+	for name, joined := range map[string]string{"a.ts": f["film.ts"] + f["frame.ts"], "a.mpg": f["film.mpg"] + f["frame.mpg"] + f["film.mpg"]} {
+		_, _, err := cutUp(t, name, joined)
+		require.ErrorContains(t, err, "frozen stretch", name)
+	}
+	slides := packaged(t, "-f lavfi -i testsrc2=s=160x96:r=1/4:d=12 -c:v libx264 -bf 0 -mpegts_flags initial_discontinuity a.ts")["a.ts"]
+	_, _, err := cutUp(t, "a.ts", slides+slides)
+	require.NoError(t, err)
+}
+
+// numberedDASH gives a silent package with segments of 2 s, which its manifest numbers and doesn't list.
+func numberedDASH(t *testing.T, seconds string) files {
+	t.Helper()
+	return packaged(t, "-f lavfi -i testsrc2=s=96x54:r=25:d="+seconds+" "+asDASH+"-use_timeline 0 film.mpd")
+}
+
+func TestDASHThatLacksATenthOfASecondIsRefused(t *testing.T) {
+	t.Parallel()
+	const last = "chunk-stream0-00005.m4s"
+	f := numberedDASH(t, "8.12")
+	require.NoError(t, publishFile(t, f, "film.mpd"))
+	delete(f, last)
+	require.ErrorContains(t, publishFile(t, f, "film.mpd"), last)
+}
+
+func TestAListOfDASHSegmentsIsReadWholeOrRefused(t *testing.T) {
+	t.Parallel()
+	f := packaged(t, "-f lavfi -i testsrc2=s=160x96:r=25:d=8.4 -c:v libx264 -g 25 -f dash -seg_duration 1 -use_template 0 film.mpd")
+	require.ErrorContains(t, publishFile(t, f, "film.mpd"), "would skip the segment chunk-stream0-00001.m4s")
+	origin, source := newOrigin(), filepath.Join(f.edit("film.mpd", ` startNumber="1"`, "").write(t), "film.mpd")
+	_, err := Publisher{Origin: origin, Work: t.TempDir()}.Publish(t.Context(), Item{Name: "film", Source: source})
+	require.NoError(t, err)
+	require.Len(t, origin.titles["film"].Tracks[0].Chunks, 3)
+}

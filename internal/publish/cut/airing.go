@@ -66,11 +66,14 @@ func (a airing) steps() (steps []float64) {
 // longestBurst is for how many seconds a multiplex may send one stream while another waits.
 const longestBurst = 1
 
+// areSlides reports whether a stream with these steps pauses after most of its packets.
+func areSlides(steps []float64) bool { return steps[len(steps)/2] > longestBurst }
+
 // longestStep gives the most seconds between two packets while the stream is on the air.
 func (a airing) longestStep() float64 {
 	const uneven = 1.75 // above telecine's three fields after two, and below a missing frame
 	steps := a.steps()
-	if len(steps) == 0 || steps[len(steps)/2] > longestBurst { // The pauses of slides say nothing.
+	if len(steps) == 0 || areSlides(steps) { // The pauses of slides say nothing.
 		return math.Inf(1)
 	}
 	return uneven * steps[len(steps)/2]
@@ -99,10 +102,12 @@ func (a airing) without(other airing) (alone []airedPacket) {
 	return append(alone, rest...)
 }
 
+// nearlyAll is the share of a stream's packets that leaves room for ragged ends and dropouts.
+const nearlyAll = 0.9
+
 // standsIn gives the packets with which a stream takes the place of the kept one. It does so whenever that is off the
 // air, unless it is a stream of its own: one that runs beside nearly all of the kept one, or that only has ragged ends.
 func (a airing) standsIn(kept airing) []airedPacket {
-	const nearlyAll = 0.9
 	alone := a.without(kept)
 	beside := len(a.packets) - len(alone)
 	accompanies := beside > len(alone) && float64(len(kept.without(a))) <= max(1, (1-nearlyAll)*float64(len(kept.packets)))
@@ -113,6 +118,11 @@ func (a airing) standsIn(kept airing) []airedPacket {
 	return alone
 }
 
+// shuns reports whether a stream is more than a ragged end, and nearly all of it comes while the other is off the air.
+func (a airing) shuns(other airing) bool {
+	return len(a.packets) > edgeFrames && float64(len(a.without(other))) >= nearlyAll*float64(len(a.packets))
+}
+
 // checkNoHandover refuses a broadcast whose picture or default sound goes on under other PIDs. ffmpeg takes those for
 // other streams. It can be told to follow them, but then gives a stale packet at the end, which can add a false stretch.
 func checkNoHandover(r recording, airings map[int]airing) error {
@@ -120,7 +130,11 @@ func checkNoHandover(r recording, airings map[int]airing) error {
 		own := airings[kept.Index]
 		for index, other := range airings {
 			isKept := slices.ContainsFunc(r.timed(), func(s stream) bool { return s.Index == index })
-			if isKept || other.kind != own.kind {
+			if index == kept.Index || other.kind != own.kind {
+				continue
+			}
+			takesTurns := other.shuns(own) && own.shuns(other) // It would pass for another language.
+			if isKept && !takesTurns {
 				continue
 			}
 			if lost := other.standsIn(own); len(lost) > 0 {
@@ -135,11 +149,12 @@ func checkNoHandover(r recording, airings map[int]airing) error {
 // jumpSeconds is the step that ffmpeg takes for a jump of a broadcast's clock, and closes.
 const jumpSeconds = 10
 
-// keepsTime reports whether a broadcast has pauses, as slides do, that are known not to be jumps of its clock:
-// no stream goes back, and a sound runs on through all of the picture.
+// keepsTime reports whether a broadcast has pauses, as slides do, that are not to be taken for jumps of its clock.
+// No stream goes back, and either a sound runs on through all of the picture, or the streams are on one clock and
+// none but slides has a step as long as a jump.
 func keepsTime(r recording, airings map[int]airing) bool {
 	picture := airings[r.picture.Index].packets
-	var pauses, runsThrough bool
+	var pauses, runsThrough, mayJump bool
 	for _, s := range r.timed() {
 		a := airings[s.Index]
 		steps := a.steps()
@@ -149,10 +164,13 @@ func keepsTime(r recording, airings map[int]airing) bool {
 		if steps[0] < 0 {
 			return false
 		}
-		pauses = pauses || steps[len(steps)-1] >= longestBurst
+		longest := steps[len(steps)-1]
+		pauses = pauses || longest >= longestBurst
 		from, to := a.packets[0].shown-jumpSeconds, a.packets[len(a.packets)-1].shown+jumpSeconds
-		isOutside := func(p airedPacket) bool { return p.shown < from || p.shown > to }
-		runsThrough = runsThrough || s.Kind == "audio" && steps[len(steps)-1] < jumpSeconds && !slices.ContainsFunc(picture, isOutside)
+		isBeside := func(p airedPacket) bool { return p.shown >= from && p.shown <= to }
+		isOutside := func(p airedPacket) bool { return !isBeside(p) }
+		runsThrough = runsThrough || s.Kind == "audio" && longest < jumpSeconds && !slices.ContainsFunc(picture, isOutside)
+		mayJump = mayJump || longest >= jumpSeconds && !areSlides(steps) || !slices.ContainsFunc(picture, isBeside)
 	}
-	return pauses && runsThrough
+	return pauses && (runsThrough || !mayJump)
 }

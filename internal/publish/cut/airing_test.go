@@ -89,3 +89,22 @@ func TestAStreamThatLeavesItsPIDAndReturnsIsRefused(t *testing.T) {
 		})
 	}
 }
+
+func TestSlidesWithNoSoundKeepTheirTimes(t *testing.T) {
+	t.Parallel()
+	for _, c := range []struct {
+		slides, every int
+		coding        string
+	}{{2, 15, "libx264"}, {5, 4, "libx264"}, {3, 20, "libx264 -bf 0"}, {5, 12, "mpeg2video"}} {
+		show := made(t, fmt.Sprintf("-f lavfi -i testsrc2=s=96x54:r=25:d=%d -vf select='not(mod(n,%d))' -fps_mode vfr -c:v %s show.ts",
+			c.slides*c.every, 25*c.every, c.coding))
+		r, err := probe(t.Context(), t.TempDir(), show)
+		require.NoError(t, err)
+		line, err := survey(t.Context(), t.TempDir(), r)
+		require.NoError(t, err)
+		require.Len(t, line.source, c.slides)
+		for i, slide := range line.source {
+			require.InDelta(t, i*c.every, slide.at, 0.1, c)
+		}
+	}
+}

@@ -8,6 +8,7 @@ import (
 	"io/fs"
 	"math"
 	"os"
+	"path/filepath"
 	"regexp"
 	"slices"
 	"strings"
@@ -42,15 +43,40 @@ type dashTemplate struct {
 }
 
 type dashSegment struct {
+	Media string `xml:"media,attr"`
 	Range string `xml:"mediaRange,attr"`
 }
 
+// dashNames is what a manifest says of its segments.
+type dashNames struct {
+	// beyond has those that ffmpeg will ask for although they lie beyond the end, and so need not be there.
+	beyond []string
+	// lists has those of each stream that names them one by one.
+	lists [][]dashSegment
+}
+
+// checkAllRead refuses a stream of whose list ffmpeg has opened only a part. It skips as many segments as the list's
+// startNumber, and may stop early.
+func (n dashNames) checkAllRead(path string, opened []string) error {
+	isRead := map[string]bool{}
+	for _, part := range opened {
+		isRead[filepath.Clean(part)] = true
+	}
+	for _, list := range n.lists {
+		skipped := slices.DeleteFunc(slices.Clone(list), func(s dashSegment) bool { return isRead[filepath.Join(filepath.Dir(path), s.Media)] })
+		if len(skipped) > 0 && len(skipped) < len(list) {
+			return fmt.Errorf("ffmpeg would skip the segment %s of %s: join each stream's files with cat, "+
+				"then the streams with ffmpeg -i PICTURE -i SOUND -c copy film.mp4, and publish that", skipped[0].Media, path)
+		}
+	}
+	return nil
+}
+
 // checkDASH refuses the packages that ffmpeg can't read whole. It passes any other text, since ffmpeg judges that.
-// It names the segments that ffmpeg will ask for although they lie beyond the end, and so need not be there.
-func checkDASH(path string) (beyond []string, err error) {
+func checkDASH(path string) (names dashNames, err error) {
 	f, err := os.Open(path)
 	if err != nil {
-		return nil, err
+		return names, err
 	}
 	defer f.Close()
 	var manifest dashManifest
@@ -58,23 +84,24 @@ func checkDASH(path string) (beyond []string, err error) {
 	decoder.CharsetReader = charset.NewReaderLabel
 	err = decoder.Decode(&manifest)
 	if _, failed := errors.AsType[*fs.PathError](err); failed {
-		return nil, err
+		return names, err
 	}
 	if len(manifest.Periods) > 1 {
-		return nil, fmt.Errorf("%s has several periods, and ffmpeg reads only one: publish the film as one video file", path)
+		return names, fmt.Errorf("%s has several periods, and ffmpeg reads only one: publish the film as one video file", path)
 	}
 	for _, period := range manifest.Periods {
 		for _, set := range period.Sets {
 			for _, r := range set.Representations {
 				if slices.ContainsFunc(r.Segments, func(s dashSegment) bool { return s.Range != "" }) {
-					return nil, fmt.Errorf("%s has its segments as ranges of one file, which ffmpeg can't read from a disk: "+
+					return names, fmt.Errorf("%s has its segments as ranges of one file, which ffmpeg can't read from a disk: "+
 						"join its files with ffmpeg -i PICTURE -i SOUND -c copy film.mp4, and publish that", path)
 				}
-				beyond = append(beyond, r.beyond(set.Template, manifest.seconds())...)
+				names.beyond = append(names.beyond, r.beyond(set.Template, manifest.seconds())...)
+				names.lists = append(names.lists, r.Segments)
 			}
 		}
 	}
-	return beyond, nil
+	return names, nil
 }
 
 var (
@@ -93,7 +120,7 @@ func (m dashManifest) seconds() float64 {
 
 // beyond names the segment after the last, if the segments are numbered and not listed. Its set's template fills in its own.
 func (r dashRepresentation) beyond(set dashTemplate, seconds float64) []string {
-	const rounding = 0.1 // ffmpeg writes a film's length in tenths of a second.
+	const rounding = 0.0999 // A film's length is written in tenths of a second, so it is off by less than one.
 	own := r.Template
 	each := fraction(cmp.Or(own.Duration, set.Duration) + "/" + cmp.Or(own.Timescale, set.Timescale, "1"))
 	name := strings.NewReplacer("$RepresentationID$", r.ID, "$Bandwidth$", r.Bandwidth).Replace(cmp.Or(own.Media, set.Media))

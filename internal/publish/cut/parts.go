@@ -28,12 +28,15 @@ func Parts(ctx context.Context, video string) ([]string, error) {
 	if err != nil || !text {
 		return nil, err
 	}
-	beyond, err := checkDASH(video)
+	names, err := checkDASH(video)
 	if err != nil {
 		return nil, err
 	}
-	parts, err := twice(func() ([]string, error) { return readParts(ctx, video, beyond) })
-	return parts, blame(video, err)
+	parts, err := twice(func() ([]string, error) { return readParts(ctx, video, names.beyond) })
+	if err != nil {
+		return parts, blame(video, err)
+	}
+	return parts, names.checkAllRead(video, parts)
 }
 
 func readParts(ctx context.Context, video string, beyond []string) ([]string, error) {

@@ -26,6 +26,8 @@ type recording struct {
 	format string
 	// keepsTime is set for a broadcast with pauses that ffmpeg would take for jumps of its clock.
 	keepsTime bool
+	// longest is the most seconds that a broadcast of several parts can last, or 0.
+	longest float64
 	// isReel is set for a file of a list.
 	isReel bool
 	// reelFrames has the checksums of the frames of a list's files, if they all record their lengths. Its clock then
@@ -206,19 +208,20 @@ func probe(ctx context.Context, dir, path string) (recording, error) {
 	if err != nil {
 		return r, err
 	}
-	if err := checkTail(r, airings); err != nil {
+	if err := checkSeams(r, airings); err != nil {
 		return r, err
 	}
 	switch {
 	case r.isBroadcast():
 		r.keepsTime = keepsTime(r, airings)
+		r.longest = longestInTurn(r, airings)
 		return r, checkNoHandover(r, airings)
 	case r.format == "concat":
 		r.reelFrames, err = checkReels(ctx, dir, r)
 		return r, err
 	case r.format == "dash":
-		beyond, err := checkDASH(path)
-		r.overruns = len(beyond) > 0
+		names, err := checkDASH(path)
+		r.overruns = len(names.beyond) > 0
 		return r, err
 	case r.format == "asf":
 		return r, checkASFSize(path)

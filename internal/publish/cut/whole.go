@@ -17,6 +17,10 @@ func checkWhole(r recording, p packets, frames []frame, end float64) error {
 	if p.clock.goesBack() && r.reelFrames == nil {
 		return joinedError(r)
 	}
+	if r.longest > 0 && end > r.longest {
+		return fmt.Errorf("%s is several videos joined end to end, and ffmpeg would add a frozen stretch to them: "+
+			"publish the parts as an .ffconcat list", r.path)
+	}
 	if r.format == "dash" { // ffmpeg ends a stream without a word at a segment that is empty or missing.
 		for i := range r.timed() {
 			end = min(end, p.ends[i])

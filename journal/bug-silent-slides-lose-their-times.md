@@ -1,0 +1,24 @@
+# Silent slides in MPEG-TS lost their times
+
+Found by an independent test of publishing, by a model.
+
+## How it showed
+
+Five slides, 12 s apart, were acknowledged as 0.2 s. With B-frames they came out too long, or some were left out.
+
+## Cause
+
+ffmpeg takes a step of over 10 s for a jump of the clock. A broadcast [kept its own times](bug-slides-in-a-broadcast-lose-their-times.md) only if a sound ran through it.
+
+## Fix
+
+It also keeps them if no stream goes back, all are on one clock, and the only long steps are in a stream that pauses after most of its packets.
+
+## Test
+
+`TestSlidesWithNoSoundKeepTheirTimes` in internal/publish/cut.
+
+## Cost
+
+A real jump forward among silent slides is now shown as a pause.
+Silent slides that mostly come less than 1 s apart, as with fades, still lose their pauses of over 10 s: their times are those of a film whose clock jumps. `TestKnownIssueSilentSlidesThatFadeLoseTheirPauses` shows that.
