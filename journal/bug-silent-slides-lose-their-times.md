@@ -22,3 +22,4 @@ It also keeps them if no stream goes back, all are on one clock, and the only lo
 
 A real jump forward among silent slides is now shown as a pause.
 Silent slides that mostly come less than 1 s apart, as with fades, still lose their pauses of over 10 s: their times are those of a film whose clock jumps. `TestKnownIssueSilentSlidesThatFadeLoseTheirPauses` shows that.
+`TestKnownIssueATinyBroadcastIsCalledDamaged` shows the refusal of a file of under 2 kB, which ffmpeg takes for MPEG-PS. No fix was tried for it.

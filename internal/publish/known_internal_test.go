@@ -64,3 +64,9 @@ func TestKnownIssueAVideoOfARareFormatIsLostAfterAnother(t *testing.T) {
 	f := packaged(t, testPicture+"-t 2 -r 25 a.mpg", testPicture+"-t 2 a.y4m")
 	knownLength(t, "a.mpg", f["a.mpg"]+f["a.y4m"], 4)
 }
+
+func TestKnownIssueATinyBroadcastIsCalledDamaged(t *testing.T) {
+	f := packaged(t, "-f lavfi -i color=s=160x96:r=25:d=30 -vf select='not(mod(n,375))' -fps_mode vfr -c:v mpeg2video a.ts")
+	_, _, err := cutUp(t, "a.ts", f["a.ts"])
+	knownissue.Bug(t, err == nil, "two slides in %d bytes were refused: %v", len(f["a.ts"]), err)
+}
