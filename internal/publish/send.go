@@ -3,9 +3,11 @@ package publish
 import (
 	"context"
 	"fmt"
+	"time"
 
 	"velmora.example/roadside.git/internal/blob"
 	"velmora.example/roadside.git/internal/originapi"
+	"velmora.example/roadside.git/internal/pause"
 	"velmora.example/roadside.git/internal/title"
 )
 
@@ -15,7 +17,9 @@ const (
 	// batchChunks keeps a batch of tiny chunks, each a file at the origin, as quick as one of large ones.
 	batchChunks = 512
 	// commitTries bounds the rounds of a publish whose chunks keep going missing before its commit.
-	commitTries = 5
+	// A purge of many titles sweeps uploads away until its end, so the pauses between them double, and add up to four minutes.
+	commitTries                          = 16
+	firstCommitPause, longestCommitPause = 125 * time.Millisecond, 30 * time.Second
 )
 
 // Store is the part of *originapi.Client that takes chunks.
@@ -47,7 +51,10 @@ func Send(ctx context.Context, origin Origin, p *Package, forecast float64, prog
 }
 
 func (p *Package) send(ctx context.Context, origin Store, link *uplink, progress Progress, commit func() (originapi.Title, error)) (result Result, err error) {
-	for range commitTries {
+	for try := range commitTries {
+		if try > 0 && !pause.For(ctx, min(firstCommitPause<<(try-1), longestCommitPause)) {
+			return result, ctx.Err()
+		}
 		var missing []place
 		if missing, err = p.missing(ctx, origin); err != nil {
 			return result, err
