@@ -64,6 +64,16 @@ func (a *Agent) askAccess(ctx context.Context, wait time.Duration) {
 	}
 }
 
+// askAccessOnce fills the pause after a node has answered that it takes no streams. It or another may still
+// answer lookups. Asking only once spares an origin that has the whole fleet waiting for it.
+func (a *Agent) askAccessOnce(ctx context.Context, wait time.Duration) {
+	end := time.Now().Add(wait)
+	asking, cancel := context.WithTimeout(ctx, silence)
+	defer cancel()
+	a.askAccess(asking, 0)
+	pause.For(ctx, time.Until(end))
+}
+
 func (a *Agent) takeRevocations(list *trust.RevocationList) {
 	if a.config.Revocations == nil {
 		a.mu.Lock()

@@ -1,6 +1,7 @@
 package agent
 
 import (
+	"cmp"
 	"context"
 	"net/http"
 	"sync"
@@ -11,6 +12,7 @@ import (
 	"velmora.example/roadside.git/internal/fleetapi"
 	"velmora.example/roadside.git/internal/revocation"
 	"velmora.example/roadside.git/internal/trust"
+	"velmora.example/roadside.git/internal/wire"
 )
 
 // signer makes lists in which the access point "stolen" is revoked at revision 6.
@@ -78,4 +80,25 @@ func TestTheWholeListIsAskedForAgainOfANodeThatLagged(t *testing.T) {
 		}
 		return []*trust.RevocationList{s.list(trust.ListVersion{}, 6)}
 	}))
+}
+
+// With no majority, a node takes no stream. It may still answer lookups, so playbacks begin.
+func TestRevocationsAreHeardFromANodeThatTakesNoStream(t *testing.T) {
+	t.Parallel()
+	authority, err := trust.NewAuthority()
+	require.NoError(t, err)
+	ledger := revocation.New("", authority.Bundle, new(trust.Revocations))
+	mux := http.NewServeMux()
+	mux.Handle(fleetapi.PathStream, wire.Handler(func(w http.ResponseWriter, _ *http.Request) error {
+		return cmp.Or(http.NewResponseController(w).EnableFullDuplex(), wire.Errorf(http.StatusServiceUnavailable, "no leader"))
+	}))
+	mux.Handle(fleetapi.PathAccess, wire.Endpoint(wire.CBOR, 1<<20, func(*http.Request, trust.ListVersion) (fleetapi.News, error) {
+		return fleetapi.News{Revocations: signer{authority}.list(trust.ListVersion{}, 6)}, nil
+	}))
+	a := New(Config{Origin: clientOf(t, mux), Bundle: authority.Bundle, Station: &station{}, Revocations: ledger})
+	var running sync.WaitGroup
+	t.Cleanup(running.Wait)
+	running.Go(func() { a.Run(t.Context()) })
+	require.Eventually(t, func() bool { return ledger.Wants() == revision(6) }, patience, poll)
+	require.False(t, a.Connected())
 }

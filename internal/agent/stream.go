@@ -90,6 +90,9 @@ func (a *Agent) Run(ctx context.Context) {
 		case wire.Status(err) == fleetapi.StatusNotRegistered, wire.Status(err) == http.StatusForbidden:
 			node = a.another(node)
 			a.askAccess(ctx, rand.N(backoff))
+		case wire.Status(err) == http.StatusServiceUnavailable && !wire.Overloaded(err):
+			node = a.another(node)
+			a.askAccessOnce(ctx, rand.N(backoff))
 		default:
 			node = a.another(node)
 			pause.For(ctx, rand.N(backoff))
