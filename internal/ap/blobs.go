@@ -42,8 +42,9 @@ const (
 type blobs struct {
 	store   *store.Store
 	writes  diskCalls
-	memory  *blobs // nil in that cache itself
-	recent  *lru.Cache[chunk.ID, struct{}]
+	reads   diskCalls
+	memory  *blobs                      // nil in that cache itself
+	recent  *lru.Cache[chunk.ID, int32] // has the sizes
 	merged  singleflight.Group
 	fetches chan struct{}
 	// radio paces the blobs of all tablets together.
@@ -65,11 +66,11 @@ func openBlobs(path string) (*blobs, error) {
 
 func newBlobs(fs disk.FS, quota int64) (b *blobs, err error) {
 	b = &blobs{fetches: make(chan struct{}, mostBlobFetches)}
-	b.store, err = openStore(timedWrites{fs, &b.writes}, quota, 0, slog.Default()) // Its index lists nothing that is worth waiting for.
+	b.store, err = openStore(timedWrites{timedReads{fs, &b.reads}, &b.writes}, quota, 0, slog.Default()) // Its index lists nothing that is worth waiting for.
 	if err != nil {
 		return nil, err
 	}
-	b.recent, _ = lru.NewWithEvict(mostBlobs, func(id chunk.ID, _ struct{}) { b.store.Evict(id) }) // The size is valid.
+	b.recent, _ = lru.NewWithEvict(mostBlobs, func(id chunk.ID, _ int32) { b.store.Evict(id) }) // The size is valid.
 	return b, nil
 }
 
@@ -77,7 +78,10 @@ func (b *blobs) open(id chunk.ID) (*store.Reader, error) {
 	if b.memory != nil && b.memory.store.Kind(id) != store.Absent {
 		return b.memory.open(id)
 	}
-	b.recent.Get(id)
+	size, held := b.recent.Get(id)
+	if held && b.memory != nil && size <= memoryQuota { // Only such a one can be kept anywhere else.
+		return b.openPromptly(id)
+	}
 	return b.store.Open(id)
 }
 
@@ -86,7 +90,7 @@ func (b *blobs) put(c store.Chunk, body io.Reader) error {
 	for {
 		err := b.store.Put(c, store.Spare, body)
 		if err == nil {
-			b.recent.Add(c.ID, struct{}{})
+			b.recent.Add(c.ID, c.Size)
 		}
 		if !errors.Is(err, store.ErrNoRoom) || b.recent.Len() == 0 {
 			return err

@@ -37,9 +37,9 @@ func (b *blobs) keep(c store.Chunk, body io.Reader) error {
 }
 
 // putPromptly reports whether the disk has taken a blob within writeWait. A write can't be interrupted, so a slower
-// one is left behind, and no more are begun until it ends.
+// one is left behind, and no more are begun until it ends. Nor is one that could not be read back.
 func (b *blobs) putPromptly(c store.Chunk, content []byte) bool {
-	if b.writes.longest() >= writeWait {
+	if b.writes.longest() >= writeWait || b.readHangs() {
 		return false
 	}
 	ended := make(chan error, 1)

@@ -1,0 +1,25 @@
+# A hung read of a manifest let no view begin
+
+Found by an independent test of access points, by a model. ad3c5b3 has it too.
+
+## How it showed
+
+The blocks of a cached manifest hung. None of nine tablets without cellular could open that title, though the origin was up and the site held all of it. `/readyz` stayed 200.
+
+## Cause
+
+Reads of chunks were timed, and by then so were writes of blobs. Reads of blobs were not.
+
+## Fix
+
+Once one piece of a blob has taken 2 s, its caller goes on as if the cache lacked it, and what is fetched goes to memory. Single reads are timed, and not the whole blob, so a slow card is not taken for a hung one.
+
+A blob of over 4 MB has no room in memory, and is still waited for.
+
+## Test
+
+`TestABlobWhoseReadHangsIsKeptAgainInMemory` in internal/ap.
+
+## Cost
+
+A goroutine for each blob that is opened. While one read hangs, the site's manifests share 4 MB of memory.
