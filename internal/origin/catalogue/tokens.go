@@ -18,6 +18,8 @@ import (
 const (
 	// tokenLife is how long a token may wait for its installer.
 	tokenLife = 30 * 24 * time.Hour
+	// clockSlack lets the node that issued a token be ahead of the one that takes it, even by a time zone.
+	clockSlack = 24 * time.Hour
 	// mostUnused lets a list be printed every day of a token's life, and keeps a transaction under etcd's 1.5 MB.
 	mostUnused = 64
 )
@@ -61,6 +63,21 @@ func (t token) unused() map[string]time.Time {
 	unused := t.expiries()
 	maps.DeleteFunc(unused, func(_ string, expires time.Time) bool { return time.Now().After(expires) })
 	return unused
+}
+
+// checkAge takes a token only within its life. Before that, this clock or the issuer's is wrong, and the token may be
+// of any age. That is a 503, since another node's clock may be right.
+func checkAge(subject string, expires, now time.Time) error {
+	issued := expires.Add(-tokenLife)
+	switch {
+	case now.After(expires):
+		return wire.Errorf(http.StatusForbidden, "the enrolment token of %s has expired", subject)
+	case now.Add(clockSlack).Before(issued):
+		return wire.Errorf(http.StatusServiceUnavailable,
+			"the enrolment token of %s was issued on %s, and this origin node's clock says %s: set the clock if it is wrong, or else use a new token",
+			subject, issued.UTC().Format(time.DateOnly), now.UTC().Format(time.DateOnly))
+	}
+	return nil
 }
 
 // IssueTokens makes a one-time enrolment token for each name. Its unused ones stay good, unless the
@@ -144,8 +161,10 @@ func (c *Catalogue) Enrol(ctx context.Context, authority *trust.Authority, enrol
 			return nil
 		case record.Certificate != nil:
 			return wire.Errorf(http.StatusForbidden, "the enrolment token of %s has been used", key)
-		case time.Now().After(record.expiries()[digest]):
-			return wire.Errorf(http.StatusForbidden, "the enrolment token of %s has expired", key)
+		}
+		err := checkAge(key, record.expiries()[digest], time.Now())
+		if err != nil {
+			return err
 		}
 		issued, id, err := authority.Certify(record.Role, record.Name, enrolment.PublicKey)
 		if err != nil {
