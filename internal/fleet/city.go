@@ -166,10 +166,17 @@ func checkForecast(f fleetapi.Forecast) error {
 }
 
 func (t *term) setForecasts(ctx context.Context, forecasts []fleetapi.Forecast) (done, error) {
+	given := make(map[string]float64, len(forecasts))
 	for _, f := range forecasts {
 		if err := checkForecast(f); err != nil {
 			return done{}, wire.Errorf(http.StatusBadRequest, "%v", err)
 		}
+		spelling := title.Spelling(f.Title)
+		earlier, twice := given[spelling]
+		if twice && earlier != f.Views {
+			return done{}, wire.Errorf(http.StatusBadRequest, "the title %q is listed twice, with %g and %g views", f.Title, earlier, f.Views)
+		}
+		given[spelling] = f.Views
 	}
 	return done{}, t.revise(t.endingWith(ctx, done{}), func(known *knowledge, s *settings) error { return t.storeForecasts(forecasts, known, s) })
 }

@@ -52,3 +52,17 @@ func (r *rig) passengersList() ([]originapi.Listed, error) {
 	}
 	return originapi.DecodeList(encoded)
 }
+
+func TestTwoForecastsOfOneTitleChangeNothing(t *testing.T) {
+	t.Parallel()
+	const name, respelt = "Caf\u00e9", "Cafe\u0301"
+	r, ctx := newOrigin(t, 1, fleet.Config{}), t.Context()
+	r.publish(name, 1)
+	require.NoError(t, r.client.SetForecasts(ctx, []fleetapi.Forecast{{Title: name, Views: 7}, {Title: name, Views: 7}}))
+	for _, second := range []string{name, respelt} {
+		err := r.client.SetForecasts(ctx, []fleetapi.Forecast{{Title: name, Views: 5}, {Title: second, Views: 900}})
+		require.ErrorContains(t, err, "listed twice")
+		require.Equal(t, http.StatusBadRequest, wire.Status(err))
+		require.InDelta(t, 7, r.forecastOf(name), 0)
+	}
+}
