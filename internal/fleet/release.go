@@ -16,14 +16,14 @@ func releaseOf(r *rollout.Release, snapshot *rollout.Snapshot, titles []origin.L
 	}
 	out := &fleetapi.Release{Reason: string(r.Basis.Reason), Link: r.Link, Links: r.Links, SecondsLeft: r.SecondsLeft, Deadline: offset.timeOf(r.Deadline)}
 	table := cmp.Or(snapshot.Pending, snapshot.Active).Table
-	since := plannedBefore(r.Basis, snapshot.State, offset)
+	since, begun := plannedBefore(r.Basis, snapshot.State, offset)
 	for i := range titles {
 		title := &titles[i]
 		track := title.Tracks[title.Tracks[0].Largest].ID
 		switch {
 		case table.Entry(track) == nil: // It came too late for this plan.
 		case places(snapshot.Active, track):
-			if !title.Published.Before(since) {
+			if begun && !title.Published.Before(since) {
 				out.Placed.Add(title.Name)
 			}
 		case places(snapshot.Pending, track):
@@ -36,10 +36,11 @@ func releaseOf(r *rollout.Release, snapshot *rollout.Snapshot, titles []origin.L
 }
 
 // plannedBefore gives the time of the plan before a chain's. Only what was published since can be new in the chain.
-func plannedBefore(basis rollout.Basis, state *rollout.State, offset wallOffset) time.Time {
-	begun := state.Active != nil && state.Active.Basis.At == basis.At
+// Until the chain has begun to place titles, none that is placed is new, whatever its time.
+func plannedBefore(basis rollout.Basis, state *rollout.State, offset wallOffset) (at time.Time, begun bool) {
+	begun = state.Active != nil && state.Active.Basis.At == basis.At
 	if basis.Reason == rollout.ReasonRest || !begun || len(state.Earlier) == 0 {
-		return time.Now().Add(time.Second) // None is placed yet.
+		return time.Time{}, false
 	}
-	return offset.timeOf(state.Earlier[0].Basis.At).Truncate(time.Second)
+	return offset.timeOf(state.Earlier[0].Basis.At).Truncate(time.Second), true
 }
