@@ -5,12 +5,12 @@ import (
 	"strconv"
 	"time"
 
-	"velmora.example/roadside.git/internal/fetch"
 	"velmora.example/roadside.git/internal/portkeep"
 )
 
 // mpv gives a chunk up after 60 s without a byte, so it is sent a beat at each chunkTimeout. Its header goes at
-// once, so an answer that may get beats must have no length from the start.
+// once, so an answer that may get beats must have no length from the start. Any may: even a chunk that is held can
+// turn out to be damaged, or wait for a spool that can't save its viewing time.
 
 const (
 	// filledHeader, in a request that is kept for the next tablet, marks such an answer and counts the beats in it.
@@ -27,8 +27,7 @@ func (w *reply) keepFFmpeg(f *feed, index int32, wholeBody bool) (stop func()) {
 		return func() {}
 	}
 	beat := w.beatFor(f, index, wholeBody)
-	mayWait := w.Header().Get("Content-Length") == "" || !f.holds(index)
-	if beat != nil && mayWait && !portkeep.IsResumed(w.request) {
+	if beat != nil && !portkeep.IsResumed(w.request) {
 		w.noteFilled(0)
 		w.sendOpenHeader(wholeBody)
 		return w.goOnBeating(f, beat, 0, 0)
@@ -104,11 +103,4 @@ func (w *reply) noteFilled(beats int) {
 
 func (f *feed) filler(index int32) []byte {
 	return filler(f.view.edition.Manifest, f.rungs[0].Track, index)
-}
-
-// holds reports whether a chunk is held in the feed's largest rung.
-func (f *feed) holds(index int32) bool {
-	f.view.tablet.mu.Lock()
-	defer f.view.tablet.mu.Unlock()
-	return f.holding(fetch.Part{Index: index}) != nil
 }
