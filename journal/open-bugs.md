@@ -24,3 +24,10 @@ Each was seen once or twice, or only read, by an independent test, by a model.
 - **Filler spoils MPEG-TS or WebVTT with `#EXT-X-MAP`.** Filler goes by the init section's format. ffmpeg decoded all 480 frames of such MPEG-TS across a gap of 95 s, and `TestSubtitlesGetNoFillerAndAreNoViewing` has the WebVTT.
 - **A paused mpv skips after a restart, 5 minutes on.** [Fixed before](bug-paused-player-skips-after-restart.md). Paused for 400 s after a kill of the tablet, it left nothing out.
 - **A repair that ended `done` beside a tiny disk, and a site that returned during a rollback.** The first is the documented exemption, and the second did not repeat. [Both are with the fleet's leads](leads-fleet.md).
+- **`PUT /views/ID` with a made-up ID puts an unpublished title into `roadside viewing`.** True: 30 s were counted. The request must name that title itself, and the manual lets an app report for a view that the tablet has forgotten. The origin [takes tablets at their word](../docs/passengers.md#viewing-time), within bounds, and made-up viewing is a known issue.
+- **`/v1/lines` takes the direction "2".** True, and no wrong route follows. A tablet refuses that direction with 400, names both ways in a 422 if it is given 0 or none, and takes the way by `towards`. `roadside lines` passes a timetable's `direction_id` on, so a refusal would lose a whole timetable for one such trip.
+- **A leader in 1970 saves a deadline by that clock.** True. The next leader, with a right clock, ended a release of one hour at once, and had caught up and settled 96 s later. That is [as documented](../docs/rollout.md#clocks): it looks like an outage, and costs time only.
+- **`release start --deadline` was refused after a restart of the origin.** It repeats while no access point has called: "most access points are out of reach". The hold stays, and the command worked once one had.
+- **`aps add` exits 1 over sites with unused tokens.** Only at the 65th run, which is the documented limit. The sites are registered, the message names `--replace`, and after `aps tokens --replace` it works again.
+- **A full node gives 503 to a device that has enrolled again.** True, if that was after the disk filled, and a node with room served it. The full node's [own list may refuse a caller](bug-full-node-serves-by-an-older-list.md), and it counts as down. Letting a peer overrule that list was not tried, since it may have revocations from before a restore. The manual now says so.
+- **A newer `publish` gets `"stamp" is unknown` from an origin of 1d9dda6.** True. It exits 1, and nothing is published. The changelog's first step is to upgrade the origin nodes before anything else. The message is the older node's, and names no remedy.
