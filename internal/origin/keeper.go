@@ -49,6 +49,10 @@ type keeper struct {
 }
 
 func (s *service) titleKeeper() *keeper {
+	s.titles.Purges.Follow(func() int64 {
+		request, _ := s.catalogue.SweepDue(catalogue.Titles, s.group.Self.Name)
+		return request
+	})
 	return &keeper{service: s, name: catalogue.Titles, shelf: s.titles, held: map[title.Hash]bool{},
 		leaves: func(ctx context.Context, manifest title.Hash) ([]title.Chunk, error) {
 			c, err := s.contents(ctx, manifest)
@@ -69,6 +73,9 @@ func (k *keeper) keep(ctx context.Context) {
 	k.swept = k.readSwept()
 	for sweepAt := time.Now().Add(k.grace); pause.For(ctx, settleWait); {
 		advanced := k.catalogue.Advanced()
+		if k.shelf.Purges.Overtook(k.swept) {
+			k.noteSwept(0)
+		}
 		if request, due := k.sweepDue(); !due {
 			sweepAt = time.Now().Add(k.grace)
 			k.sweepFailure.Store(nil)

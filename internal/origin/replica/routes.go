@@ -38,6 +38,7 @@ func (s *Shelf) Routes(mux *http.ServeMux, protect func(http.Handler) http.Handl
 
 func (s *Shelf) servePut(w http.ResponseWriter, r *http.Request) error {
 	defer s.Arrivals.begin()()
+	defer s.Purges.ended(s.Purges.named(r.URL.Query().Get(queryPurge)))
 	batch, err := s.intake.Read(w, r)
 	if err != nil {
 		return err

@@ -56,6 +56,7 @@ type Shelf struct {
 	// DamagedReads counts such reads.
 	DamagedReads atomic.Int64
 	Arrivals     Arrivals
+	Purges       Purges
 
 	path    string
 	group   peer.Group
@@ -93,6 +94,7 @@ func (s *Shelf) Put(ctx context.Context, objects []blob.Object, recycle func()) 
 		size += int64(len(object.Data))
 	}
 	size = min(size, backlogBytes)
+	purge := s.Purges.now()
 	needed, enough := context.WithCancel(ctx)
 	defer enough()
 	answers := peer.Ask(s.group.All, func(node peer.Peer) (struct{}, error) {
@@ -106,7 +108,7 @@ func (s *Shelf) Put(ctx context.Context, objects []blob.Object, recycle func()) 
 		if s.shared { // It has no peers to go on for, and no limit but silence.
 			return struct{}{}, s.Store.Put(ctx, objects)
 		}
-		return struct{}{}, s.putOn(context.WithoutCancel(ctx), node, objects)
+		return struct{}{}, s.putOn(context.WithoutCancel(ctx), node, objects, purge)
 	})
 	stored, pending := 0, len(s.group.All)
 	var failures []error
@@ -152,8 +154,9 @@ func putFailure(failures []error) error {
 	return wire.Errorf(status, "can't store on a majority of origin nodes: %v", all)
 }
 
-func (s *Shelf) putOn(ctx context.Context, node peer.Peer, objects []blob.Object) error {
+func (s *Shelf) putOn(ctx context.Context, node peer.Peer, objects []blob.Object, purge int64) error {
 	if node == s.group.Self {
+		defer s.Purges.ended(purge)
 		ctx, cancel := context.WithTimeout(ctx, transferWait)
 		defer cancel()
 		if err := s.Store.Put(ctx, objects); err != nil {
@@ -161,7 +164,7 @@ func (s *Shelf) putOn(ctx context.Context, node peer.Peer, objects []blob.Object
 		}
 		return nil
 	}
-	resp, err := s.group.Send(ctx, node, http.MethodPost, s.path+pathPut, blob.EncodeBatch(objects))
+	resp, err := s.group.Send(ctx, node, http.MethodPost, fmt.Sprintf("%s?%s=%d", s.path+pathPut, queryPurge, purge), blob.EncodeBatch(objects))
 	if err != nil {
 		return err
 	}
