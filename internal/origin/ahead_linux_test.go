@@ -13,11 +13,8 @@ import (
 	"velmora.example/roadside.git/internal/trust"
 )
 
-// With no messages of Raft's, the first node's mirror stands still as it does on a disk that hangs.
-func TestANodeWhoseMirrorStandsStillRefusesWhomItsPeersRevoke(t *testing.T) {
-	t.Parallel()
-	c := origintest.New(t, 3)
-	var still atomic.Bool
+// revokeBesideAStillMirror returns once the first node refuses the tablet. With no messages of Raft's, its mirror stands still as it does on a disk that hangs.
+func revokeBesideAStillMirror(t *testing.T, c *origintest.Cluster, still *atomic.Bool) firstNodesDoor {
 	for node := range c.Configs {
 		wrap := c.Configs[node].WrapHandler
 		c.Configs[node].WrapHandler = func(next http.Handler) http.Handler {
@@ -44,6 +41,14 @@ func TestANodeWhoseMirrorStandsStillRefusesWhomItsPeersRevoke(t *testing.T) {
 		}
 		return nil
 	})
+	return door
+}
+
+func TestANodeWhoseMirrorStandsStillRefusesWhomItsPeersRevoke(t *testing.T) {
+	t.Parallel()
+	c := origintest.New(t, 3)
+	var still atomic.Bool
+	door := revokeBesideAStillMirror(t, c, &still)
 	door.requireOpenOnlyToTheSound()
 
 	c.Isolate(0)
