@@ -10,14 +10,18 @@ One node of three went silent, and within 2 s another was stopped and started. I
 
 A stopping node gave up on pairing after 6 s, and said nothing. An election, and two rounds of each node's that wait for the silent one, take up to 10 s.
 
+It also gave up at the first survey that heard nobody, which one dropped connection can cause. `TestLookupsGoOnIfAPartnerFailsWhileThePairIsEnded` failed once in that way, after we had mended only the limit. Of 640 stops just after every connection was dropped, 87 made no pair. With the fix all did.
+
 ## Fix
 
-The limit is 20 s, so it ends only an attempt that can't succeed. A node that gives up logs it. On real processes all eight trials came back, after stops of up to 10 s.
+The limit is 20 s, so it ends only an attempt that can't succeed. A node that reaches it logs that. It takes four surveys in a row to show that nobody is there. On real processes all eight trials came back, after stops of up to 10 s.
 
 ## Test
 
-`TestAStopBesideASilentNodePairsAfterASlowElection` in internal/origin.
+`TestAStopBesideASilentNodePairsAfterASlowElection` and `TestAStopPairsThoughItsFirstReportsAreLost` in internal/origin.
+
+Two earlier forms of the second test passed without the fix: each lost a count of reports, which other calls could use up. The present one failed three runs of four without it.
 
 ## Cost
 
-A stop beside two nodes of which one is away and the other can't form a majority with it takes 20 s, where it took 6.
+A stop beside two nodes of which one is away and the other can't form a majority with it takes 20 s, where it took 6. One beside two silent nodes takes 3 s longer.

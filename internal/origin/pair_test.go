@@ -290,3 +290,30 @@ func TestAStopBesideASilentNodePairsAfterASlowElection(t *testing.T) {
 	c.AwaitReady(0, 1)
 	requirePlays(t, c, "film", objects, 1)
 }
+
+// The stopping node's reports are lost for a moment, as on connections that have just been dropped.
+func TestAStopPairsThoughItsFirstReportsAreLost(t *testing.T) {
+	t.Parallel()
+	c := origintest.New(t, 3)
+	var lostUntil atomic.Pointer[time.Time]
+	lostUntil.Store(new(time.Time))
+	var paired pairings
+	c.Configs[0].Log = slog.New(slog.NewTextHandler(&paired, nil))
+	cut := c.Configs[0].WrapHandler
+	c.Configs[0].WrapHandler = func(next http.Handler) http.Handler {
+		return cut(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+			if r.URL.Path == "/peer/v1/report" && time.Now().Before(*lostUntil.Load()) {
+				panic(http.ErrAbortHandler)
+			}
+			next.ServeHTTP(w, r)
+		}))
+	}
+	c.StartAll()
+	c.Isolate(2)
+	c.AwaitReady(0, 1)
+	lostUntil.Store(new(time.Now().Add(250 * time.Millisecond)))
+	c.Stop(1)
+	paired.await(t, 1)
+	c.Start(1)
+	c.AwaitReady(0, 1)
+}

@@ -24,6 +24,9 @@ import (
 // and then two rounds of each node's, in which a read and a survey each wait a second for a silent node.
 const pairWait = 20 * time.Second
 
+// pairMisses surveys in a row that hear nobody show that there is nobody to pair with. One may have met a dropped connection.
+const pairMisses = 4
+
 // streamSilence is how long a stream's bytes may go untaken. A partition that outlasts it and one
 // heartbeat is followed by a comparison of clocks. etcd has the same limit, and fails to apply it.
 const streamSilence = 5 * time.Second
@@ -182,14 +185,20 @@ func (m *Member) pairBeforeStop(ctx context.Context, live *running) {
 	}
 	ctx, cancel := context.WithTimeout(ctx, pairWait)
 	defer cancel()
-	for ; ; v = m.survey(ctx, false) {
+	for misses := 0; ; v = m.survey(ctx, false) {
+		misses++
+		if len(v.Heard) > 0 {
+			misses = 0
+		}
 		_, possible := v.Companion()
-		if !possible || v.Vouched() || v.RolledBack() {
+		if !possible && misses == 0 || misses == pairMisses || v.Vouched() || v.RolledBack() {
 			return
 		}
-		v.Gone = true
-		v.Self.Quorum = live.catchUp(ctx) == nil
-		m.relink(ctx, live, v)
+		if possible {
+			v.Gone = true
+			v.Self.Quorum = live.catchUp(ctx) == nil
+			m.relink(ctx, live, v)
+		}
 		if !pause.For(ctx, retryPause) {
 			m.Log.Warn("stopping without a partner, so this node may have to wait for the absent one when it starts", "absent", v.Absent)
 			return
