@@ -12,11 +12,13 @@ The witness dropped the error of each look at etcd, and the node's reason was a 
 
 ## Fix
 
-The witness keeps the failure of its last look, and logs the first of a run. A node with no service gives that as its reason. A call that found no connection says "can't reach etcd".
+The witness keeps the failure of its last look, and logs the first of a run. A node with no service gives that as its reason. With an outside etcd, every failed call says "etcd does not answer".
+
+The first fix said so only of a call that found no connection. Another independent test then found `etcd-without-quorum-blames-origin-nodes`: two of etcd's three members were down, and the origin's nodes were blamed again.
 
 ## Test
 
-`TestANodeSaysWhyItCannotReachEtcd` in internal/origin.
+`TestANodeSaysWhyItCannotReachEtcd` and `TestASilentEtcdIsNotBlamedOnTheOriginsNodes` in internal/origin.
 
 ## Cost
 

@@ -48,6 +48,7 @@ func (n *Node) serve(ctx context.Context, etcd *clientv3.Client) error {
 		Node: n, catalogue: catalogue.New(etcd, &n.guard.Revocations),
 		uploads: replica.NewIntake(), mux: http.NewServeMux(), mounted: prometheus.NewRegistry(),
 	}
+	s.catalogue.Outside = n.member == nil
 	s.keepers = []*keeper{s.titleKeeper(), s.blobKeeper()}
 	s.recorder = newRecorder(s.catalogue, n.config.Authority)
 	group, ctx := errgroup.WithContext(ctx)

@@ -1,12 +1,15 @@
 package origin_test
 
 import (
+	"context"
 	"log/slog"
 	"os"
 	"path/filepath"
+	"sync/atomic"
 	"testing"
 
 	"github.com/stretchr/testify/require"
+	"google.golang.org/grpc"
 
 	"velmora.example/roadside.git/internal/origin/origintest"
 )
@@ -35,4 +38,26 @@ func TestANodeSaysWhyItCannotReachEtcd(t *testing.T) {
 
 	etcd.Start(dir)
 	c.AwaitReady(0)
+}
+
+// The connection stays good and no call is answered, as when most of etcd's members are down.
+func TestASilentEtcdIsNotBlamedOnTheOriginsNodes(t *testing.T) {
+	t.Parallel()
+	c, etcd := origintest.New(t, 1), origintest.NewMovableEtcd(t, t.TempDir())
+	var silent atomic.Bool
+	config := etcd.Config
+	config.DialOptions = append(config.DialOptions, grpc.WithChainUnaryInterceptor(
+		func(ctx context.Context, method string, request, reply any, conn *grpc.ClientConn, invoke grpc.UnaryInvoker, options ...grpc.CallOption) error {
+			if silent.Load() {
+				<-ctx.Done()
+			}
+			return invoke(ctx, method, request, reply, conn, options...)
+		}))
+	c.Configs[0].Etcd = &config
+	c.StartAll()
+	silent.Store(true)
+	defer silent.Store(false)
+	err := c.Ready(0)
+	require.ErrorContains(t, err, "etcd")
+	require.NotContains(t, err.Error(), "origin nodes")
 }

@@ -83,7 +83,7 @@ func (c *Catalogue) guardedReadOnce(ctx context.Context, term Term, key string) 
 	// It is the read that makes etcd ask a majority. It would judge mere conditions by its own copy.
 	result, err := c.etcd.Txn(ctx).If(guards...).Then(clientv3.OpGet(key)).Else(clientv3.OpGet(key)).Commit()
 	if err != nil {
-		return nil, noMajority(err)
+		return nil, c.noMajority(err)
 	}
 	if !result.Succeeded {
 		return nil, errGuardFailed

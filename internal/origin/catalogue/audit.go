@@ -185,7 +185,7 @@ func (c *Catalogue) readEntries(ctx context.Context, entries []indexed) ([]origi
 	first, last := slices.MinFunc(entries, byKey).key, slices.MaxFunc(entries, byKey).key
 	found, err := c.etcd.Get(ctx, first, clientv3.WithRange(last+firstKey))
 	if err != nil {
-		return nil, noMajority(err)
+		return nil, c.noMajority(err)
 	}
 	values := make(map[string][]byte, len(found.Kvs))
 	for _, record := range found.Kvs {

@@ -47,11 +47,11 @@ const (
 // ErrRetry marks a failure that another attempt may not meet.
 var ErrRetry = errors.New("try again")
 
-// ErrUnreached marks a call that found no connection to an outside etcd, which says nothing of the origin's nodes.
-var ErrUnreached = errors.New("can't reach etcd")
-
 // Catalogue is one node's view of the metadata. It is safe for concurrent use.
 type Catalogue struct {
+	// Outside says that etcd does not run in the origin's nodes. Set it before any use.
+	Outside bool
+
 	etcd *clientv3.Client
 	full atomic.Bool // whether the last write met etcd's quota
 	// lease and running serve commands.
@@ -281,7 +281,7 @@ func (c *Catalogue) syncOnce(ctx context.Context, options ...clientv3.OpOption) 
 	defer cancel()
 	head, err := c.etcd.Get(ctx, headKey, options...)
 	if err != nil {
-		return noMajority(err)
+		return c.noMajority(err)
 	}
 	need := int64(1)
 	if len(head.Kvs) > 0 {
@@ -302,9 +302,9 @@ func (c *Catalogue) syncOnce(ctx context.Context, options ...clientv3.OpOption) 
 	}
 }
 
-func noMajority(err error) error {
-	if errors.Is(err, ErrUnreached) {
-		return fmt.Errorf("%w: %w", ErrRetry, err)
+func (c *Catalogue) noMajority(err error) error {
+	if c.Outside {
+		return fmt.Errorf("%w: etcd does not answer (%w)", ErrRetry, err)
 	}
 	return fmt.Errorf("%w: no majority of origin nodes answers (%w)", ErrRetry, err)
 }
@@ -324,7 +324,7 @@ func (c *Catalogue) outcome(held bool, err error) error {
 		return ErrQuota
 	}
 	if err != nil {
-		return noMajority(err)
+		return c.noMajority(err)
 	}
 	if !held {
 		return fmt.Errorf("%w: the catalogue keeps changing", ErrRetry)

@@ -23,7 +23,7 @@ func (c *Catalogue) Claim(ctx context.Context, name, holder string) (string, err
 	}
 	found, err := c.etcd.Get(ctx, key)
 	if err != nil {
-		return "", noMajority(err)
+		return "", c.noMajority(err)
 	}
 	var revision int64
 	for _, claim := range found.Kvs {
@@ -42,7 +42,7 @@ func (c *Catalogue) Claim(ctx context.Context, name, holder string) (string, err
 	case c.noteQuota(err):
 		return "", ErrQuota
 	case err != nil:
-		return "", noMajority(err)
+		return "", c.noMajority(err)
 	case !result.Succeeded:
 		return "", ErrRetry
 	}
@@ -60,7 +60,7 @@ func (c *Catalogue) Unclaim(ctx context.Context, name, holder string) error {
 	}
 	_, err = c.etcd.Txn(ctx).If(append(standing, clientv3.Compare(clientv3.Value(key), "=", holder))...).Then(clientv3.OpDelete(key)).Commit()
 	if err != nil {
-		return noMajority(err)
+		return c.noMajority(err)
 	}
 	return nil
 }

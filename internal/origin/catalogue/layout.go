@@ -57,7 +57,7 @@ func (c *Catalogue) ReadLayout(ctx context.Context, era uint32) (Layout, error) 
 func (c *Catalogue) readLayout(ctx context.Context, era uint32) (recorded row[Layout], err error) {
 	found, err := c.etcd.Get(ctx, layoutKey)
 	if err != nil {
-		return recorded, noMajority(err)
+		return recorded, c.noMajority(err)
 	}
 	for _, kv := range found.Kvs {
 		recorded.revision = kv.ModRevision

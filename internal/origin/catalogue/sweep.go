@@ -121,7 +121,7 @@ func (c *Catalogue) sweeperAt(ctx context.Context, key string, revision int64) (
 	defer cancel()
 	found, err := c.etcd.Get(ctx, key, clientv3.WithRev(revision))
 	if err != nil {
-		return record, noMajority(err)
+		return record, c.noMajority(err)
 	}
 	if len(found.Kvs) == 0 {
 		return record, nil

@@ -20,8 +20,6 @@ import (
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/connectivity"
 	"google.golang.org/grpc/status"
-
-	"velmora.example/roadside.git/internal/origin/catalogue"
 )
 
 // Prefix keeps the origin's keys apart from others'.
@@ -55,7 +53,7 @@ func Dial(config clientv3.Config, options ...grpc.DialOption) (*clientv3.Client,
 func tellWhyUnreached(ctx context.Context, method string, request, reply any, conn *grpc.ClientConn, invoke grpc.UnaryInvoker, options ...grpc.CallOption) error {
 	err := invoke(ctx, method, request, reply, conn, options...)
 	if status.Code(err) == codes.DeadlineExceeded && conn.GetState() == connectivity.TransientFailure {
-		return fmt.Errorf("%w (%w): %s", catalogue.ErrUnreached, context.DeadlineExceeded, status.Convert(err).Message())
+		return fmt.Errorf("%w: %s", context.DeadlineExceeded, status.Convert(err).Message())
 	}
 	return err
 }
