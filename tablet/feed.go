@@ -147,7 +147,8 @@ func (f *feed) take(ctx context.Context, index int32, p pace) ([]byte, fetch.Par
 			f.hand(r, part, b)
 			return b, part, nil
 		}
-		if f.hopeless || f.isStranded(r) && !r.skips {
+		noWayIn := f.isStranded(r) || t.isShutOut() && f.isMissed(r)
+		if f.hopeless || noWayIn && !r.skips {
 			f.hopeless = false
 			return nil, part, f.failure(r, nil)
 		}

@@ -91,12 +91,12 @@ func (f *feed) noteAsked(index int32) {
 	f.inTurn = index + 1
 }
 
-// isShutOut reports a tablet whose credential is refused, with no cellular by which the origin could say otherwise.
+// isShutOut is the tablet's, for a caller that doesn't hold the lock.
 func (f *feed) isShutOut() bool {
 	t := f.view.tablet
 	t.mu.Lock()
 	defer t.mu.Unlock()
-	return t.refusal() != nil && !t.hasCellular()
+	return t.isShutOut()
 }
 
 // noteGap takes in the failure of an answer that had begun.

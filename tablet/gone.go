@@ -16,17 +16,24 @@ const doubtEvery = 10.0
 // doubt is what a feed has learned since it last gave a chunk.
 type doubt struct {
 	since, asked float64
-	// It has waited at this radio since joined.
-	radio  *radio
-	joined float64
+	// It has waited at this radio from joined until seen, and for earlier seconds at those before.
+	radio                 *radio
+	joined, seen, earlier float64
 	// word is nil until the origin has answered.
 	word *originapi.Lookup
 }
 
-// gone gives an error for an overdue chunk that is not worth waiting for.
+// isMissed reports a chunk that a stock player has waited for long enough to be refused. A request that is to get
+// filler is so from its start, since the header that goes with filler leaves no way to give a refusal's cause.
+func (f *feed) isMissed(r *request) bool {
+	_, held := f.bestHeld(r.index)
+	return r.isStockPlayer() && (f.isOverdue(r) || held == nil && f.timedOut[r.index])
+}
+
+// gone gives an error for a missed chunk that is not worth waiting for.
 func (f *feed) gone(r *request) error {
 	t, e := f.view.tablet, f.view.edition
-	if t.hasCellular() || t.radio == nil || !r.isStockPlayer() || !f.isOverdue(r) {
+	if t.hasCellular() || t.radio == nil || !f.isMissed(r) {
 		return nil
 	}
 	now := t.now()
@@ -35,16 +42,19 @@ func (f *feed) gone(r *request) error {
 	}
 	d, through := f.doubt, t.radio
 	if d.radio != through {
+		d.earlier += d.seen - d.joined
 		d.radio, d.joined = through, now
 	}
+	d.seen = now
 	if now >= d.asked+doubtEvery {
 		d.asked = now
 		t.spawn(func() { f.settleDoubt(d, through) })
 	}
-	// A look-up doesn't say whether a replaced version has been purged, so each access point gets time to bring the chunk.
-	// A player that skips has its own limit.
-	triedHere := seconds(now-d.joined) >= t.chunkTimeout/3
-	waitedLong := !r.skips && triedHere && seconds(now-d.since) >= t.chunkTimeout
+	// A look-up doesn't say whether a replaced version has been purged, so access points get time to bring the chunk:
+	// the one in range, or many short contacts together. A player that skips has its own limit.
+	here := now - d.joined
+	tried := seconds(here) >= t.chunkTimeout/3 || seconds(d.earlier+here) >= t.chunkTimeout
+	waitedLong := !r.skips && tried && seconds(now-d.since) >= t.chunkTimeout
 	switch {
 	case d.word == nil:
 	case d.word.State == originapi.Unknown:

@@ -2,6 +2,7 @@ package tablet
 
 import (
 	"net/http"
+	"strings"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -9,6 +10,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"velmora.example/roadside.git/internal/originapi"
+	"velmora.example/roadside.git/internal/wire"
 )
 
 func TestWithoutCellularAWaitEndsOnceItsVersionIsGone(t *testing.T) {
@@ -77,4 +79,62 @@ func TestAReplacedVersionIsTriedAtTheNextAccessPoint(t *testing.T) {
 	r.locked(func() { require.NoError(t, r.streams[0].feed.gone(&request{pace: pace{patience: 1}})) })
 	refusing.Store(false)
 	require.Equal(t, http.StatusOK, <-status)
+}
+
+// retrying gives a browser's view at an access point that brings nothing. The browser has timed out on the first chunk.
+func retrying(w *world) (r *rider, f *feed, address string) {
+	w.ladder(2, 4)
+	var refusing atomic.Bool
+	refusing.Store(true)
+	r = w.rider().goTo(w.ap(&fakeAP{unasked: &refusing}))
+	address = r.chunkURLs()[0]
+	view := r.names.find(strings.Split(address, "/")[4])
+	f = view.feedOf(view.edition.mainLadder()...)
+	r.locked(func() { // After a pause, the chunk is due only when filler has begun.
+		f.timedOut[0] = true
+		f.seek(0, r.now()+fillAfter.Seconds())
+	})
+	return r, f, address
+}
+
+func TestABrowsersRetryIsToldOfAPurgeBeforeAnyFiller(t *testing.T) {
+	w := newWorld(t)
+	_, _, address := retrying(w)
+	w.mu.Lock()
+	delete(w.current, "film")
+	w.mu.Unlock()
+	got := w.call(http.MethodGet, address, "", asBrowser...)
+	require.Equal(t, http.StatusServiceUnavailable, got.StatusCode)
+	require.Contains(t, got.body, "purged")
+	require.Empty(t, got.Header.Get(causeHeader))
+}
+
+func TestABrowsersRetryIsToldOfARevocationBeforeAnyFiller(t *testing.T) {
+	w := newWorld(t)
+	r, _, address := retrying(w)
+	r.goTo(nil)
+	r.locked(func() { r.revoked.refusal = wire.Errorf(http.StatusForbidden, "it is revoked") })
+	got := w.call(http.MethodGet, address, "", asBrowser...)
+	require.Equal(t, http.StatusServiceUnavailable, got.StatusCode)
+	require.Equal(t, causeTablet, got.Header.Get(causeHeader))
+}
+
+func TestShortContactsAddUpToRefuseAReplacedVersion(t *testing.T) {
+	w := newWorld(t)
+	r, f, _ := retrying(w)
+	var verdicts []bool
+	r.locked(func() {
+		const contact = 9
+		waiting := &request{pace: f.paceFor(false), asked: r.now() - time.Minute.Seconds()}
+		f.stream.due = waiting.asked
+		d := &doubt{since: waiting.asked, asked: r.now(), word: &originapi.Lookup{State: originapi.Live, Version: 2}}
+		f.doubt = d
+		for range 4 {
+			d.radio = nil
+			_ = f.gone(waiting) // It joins.
+			d.joined -= contact
+			verdicts = append(verdicts, f.gone(waiting) != nil)
+		}
+	})
+	require.Equal(t, []bool{false, false, false, true}, verdicts)
 }

@@ -50,6 +50,9 @@ func (t *Tablet) refusalByAP() error {
 
 func (t *Tablet) refusal() error { return cmp.Or(t.standing.refusal, t.refusalByAP()) }
 
+// isShutOut reports a tablet whose credential is refused, with no cellular by which the origin could say otherwise.
+func (t *Tablet) isShutOut() bool { return t.refusal() != nil && !t.hasCellular() }
+
 // checkSpoolWrites tries again to write, if that has failed. The caller doesn't hold the lock.
 func (t *Tablet) checkSpoolWrites() error {
 	t.mu.Lock()
