@@ -271,6 +271,21 @@ func TestABookmarkInTheLastFramesPlaysTheLastChunk(t *testing.T) {
 	require.InDelta(t, 296, browsertest.Eval[float64](s.Browser, `window.from`), 0.5)
 }
 
+func TestABookmarkInAShortLastChunkPlaysTheChunkBefore(t *testing.T) {
+	w, dir := newWorld(t), t.TempDir()
+	ffmpeg(t, dir, "-f lavfi -i testsrc=size=96x54:rate=5:duration=8.4 -c:v libx264 -preset ultrafast -pix_fmt yuv420p -g 20 "+
+		"-hls_time 4 -hls_playlist_type vod index.m3u8")
+	film, err := publish.ReadHLS(t.Context(), "film", dir, nil)
+	require.NoError(t, err)
+	w.publish(film)
+	address := w.site(w.rider(withCellular(w))).url
+	w.call(http.MethodPut, address+"/bookmarks/film", `{"seconds": 8.1}`)
+	s := &seat{Browser: openPage(t, address)}
+	s.run(`addEventListener("ended", ({target}) => window.from = target.played.length && target.played.start(0), true); location.hash = "play=film"`)
+	s.WaitFor(`window.from !== undefined`)
+	require.InDelta(t, 4, browsertest.Eval[float64](s.Browser, `window.from`), 0.5)
+}
+
 // fullShelf has no room while it is told so.
 type fullShelf struct {
 	shelf

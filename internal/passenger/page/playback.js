@@ -13,6 +13,8 @@ const loadingAfter = 500;
 const stalledAfter = 6000;
 // A film counts as seen once only its credits can be left.
 const seenAt = 0.97;
+// A start in a film's last frames never plays, so one leaves at least this many seconds.
+const leastLeft = 2;
 
 // A choice is kept as "language/name", so that it carries over to a title with other names for its tracks.
 // Forced subtitles have only signs and foreign speech, so they and full ones stand in for each other last.
@@ -137,12 +139,12 @@ export class Playback {
       const index = indexOf(this.#place.sound, hls.audioTracks);
       if (index >= 0) hls.audioTrack = index;
     });
-    // The title may have been published again, and be shorter than the place. A start in its last frames never plays.
+    // The title may have been published again, and be shorter than the place.
     hls.on(Hls.Events.LEVEL_LOADED, (_, { details }) => {
-      const lastChunk = details.fragments.at(-1)?.start ?? 0;
-      if (this.#started || this.#place.seconds <= lastChunk) return;
+      const latestStart = details.fragments.filter(({ start }) => start <= details.totalduration - leastLeft).at(-1)?.start ?? 0;
+      if (this.#started || this.#place.seconds <= latestStart) return;
       this.#detach();
-      this.#place.seconds = this.#place.seconds < details.totalduration ? lastChunk : 0;
+      this.#place.seconds = this.#place.seconds < details.totalduration ? latestStart : 0;
       this.#attach({ playlist, view });
     });
     hls.on(Hls.Events.FRAG_LOADED, () => (this.#tabletFails = false));
