@@ -10,10 +10,13 @@ import (
 	"slices"
 	"sync/atomic"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
+	"velmora.example/roadside.git/internal/apapi"
 	"velmora.example/roadside.git/internal/known"
+	"velmora.example/roadside.git/internal/pause"
 )
 
 func TestKnownIssueFFmpegTakesAPurgedFilmForWhole(t *testing.T) {
@@ -91,4 +94,58 @@ func TestKnownIssueMpvsChangeOfLanguageCountsItsBufferAgain(t *testing.T) {
 	r.halt()
 	paid := w.paidFor(r.cfg.Spool)
 	known.Bug(t, paid <= (chunks+1)*each, "of %v s, %v are paid for", chunks*each, paid)
+}
+
+func TestKnownIssueWeakWiFiIsSharedWithLaterChunks(t *testing.T) {
+	w := newWorld(t)
+	w.ladder(40, 4)
+	r := w.rider().goTo(w.ap(&fakeAP{send: func(rw http.ResponseWriter, r *http.Request, _ apapi.Ask, rest []byte) {
+		for i := 0; i < len(rest) && pause.For(r.Context(), 50*time.Millisecond); i++ {
+			_, _ = rw.Write(rest[i : i+1])
+			_ = http.NewResponseController(rw).Flush()
+		}
+	}}))
+	request, err := http.NewRequestWithContext(t.Context(), http.MethodGet, r.chunkURLs()[0], nil)
+	require.NoError(t, err)
+	go func() {
+		response, err := http.DefaultClient.Do(request)
+		if err == nil {
+			response.Body.Close()
+		}
+	}()
+	r.until(func() bool { return len(r.streams) > 0 && r.now() > r.streams[0].due })
+	var readsAhead bool
+	for end := time.Now().Add(10 * time.Second); !readsAhead && time.Now().Before(end); time.Sleep(10 * time.Millisecond) {
+		r.locked(func() {
+			isLater := func(g *get) bool { return g.part().Index > 0 && g.received.Load() > 0 }
+			readsAhead = slices.ContainsFunc(slices.Collect(maps.Values(r.streams[0].gets)), isLater)
+		})
+	}
+	known.Bug(t, !readsAhead, "later chunks take the link while the awaited one is overdue")
+}
+
+func TestKnownIssueARequestGivesUpAManifestThatPauses(t *testing.T) {
+	w := newWorld(t)
+	w.film(50, 4)
+	r := w.rider().goTo(w.ap(&fakeAP{blob: func(rw http.ResponseWriter, r *http.Request) {
+		// As when a full link is taken for lost, and joined again.
+		if r.Header.Get("Range") == "" {
+			w.blob(pausing{rw, r}, r)
+		} else if pause.For(r.Context(), comingWithin) {
+			w.blob(rw, r)
+		}
+	}}))
+	status := w.call(http.MethodGet, r.address()+TitlePath("film"), "").StatusCode
+	known.Bug(t, status == http.StatusOK, "the request gets %d, though the manifest goes on", status)
+}
+
+// pausing sends one byte, and no more.
+type pausing struct {
+	http.ResponseWriter
+	request *http.Request
+}
+
+func (w pausing) Write(b []byte) (int, error) {
+	sendThenHang(1, false)(w.ResponseWriter, w.request, apapi.Ask{}, b)
+	return 1, w.request.Context().Err()
 }
