@@ -57,6 +57,34 @@ func TestAListWithADateInAShortFormIsRefused(t *testing.T) {
 	require.NoError(t, err)
 }
 
+func TestADayWithoutItsYearIsRefusedUnderALicencesHeading(t *testing.T) {
+	t.Parallel()
+	for heading, cells := range map[string][]string{
+		"Expiry (video and audio)":    {"03/2026", "46000", "5.1"},
+		`"Valid until, all channels"`: {"Dec 2026"},
+		"Available (audio)":           {"03/2026", "46000", "1 Mar"},
+		"Available from":              {"1 marca", "3 marts", "1st March", "1st of March", "1 de marzo", "1er mars"},
+		"Expiry":                      {"1 marca", "1st March", "1 de marzo", "1 lipca", "3. maaliskuuta", "marts 27"},
+	} {
+		for _, cell := range cells {
+			_, err := listed(t, "title,path,"+heading+"\na,film,"+cell+"\n")
+			require.ErrorContains(t, err, "may be a licence date", heading+": "+cell)
+		}
+	}
+	for heading, cells := range map[string][]string{
+		"Available audio": {"2.0 / 5.1", "AC-3 5.1", "7.1.4", "2 channels", "48000 Hz", "44.1 kHz"},
+		"Available":       {"3 seasons", "12 episodes"},
+		"Credits start":   {"88 min"},
+		"From studio":     {"20th Century", "Marvel 2"},
+		"Expiry":          {"never", "0", "see clause 4"},
+	} {
+		for _, cell := range cells {
+			_, err := listed(t, "title,path,"+heading+"\na,film,"+cell+"\n")
+			require.NoError(t, err, heading+": "+cell)
+		}
+	}
+}
+
 func TestAHeadingMayRunItsWordsTogether(t *testing.T) {
 	t.Parallel()
 	for _, heading := range []string{"RightsEnd", "WindowEnd", "VODEnd", "EndDt", "showFrom", "RIGHTSEND", "windowenddate"} {

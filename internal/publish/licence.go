@@ -30,6 +30,9 @@ const months = `(jan(uary?|uari|v|vier|eiro)?|jän(ner)?|ene(ro)?|gen(naio)?|f[e
 	`m[aä]r(ch|s|z|zo|ço)?|mrz|maart|mrt|a[pbv]r(il|ile)?|ma[yi]o?|mag(gio)?|mei|ju[nl](e|y|i|io|ho)?|jui(n|l|ll|llet)|giu(gno)?|lug(lio)?|` +
 	`aug(ust|ustus)?|ago(sto)?|ao[uû]t?|se[pt]t?(i?emb(er|re|ro))?|o[ckut]t(o|u|ob(er|re)|ubr[eo])?|nov(i?emb(er|re|ro))?|d[eéi][czs](i?emb(er|re|ro))?)`
 
+// afterDay matches what stands between a day and its month, as in "1st of March" and "1 de marzo".
+const afterDay = `(st|nd|rd|th|er|º)?\W*(de |of )?`
+
 var (
 	// aDate matches a day in any order, with a month in figures or in the words of any language.
 	aDate = regexp.MustCompile(`(?i)\b(\d{4}[-/.]\d\d?[-/.]\d|\d\d?[-/.]\d\d?[-/.]\d\d|\d\d?-\pL{3}-\d\d\b|(19|2\d)\d\d[01]\d[0-3]\d\b)|` +
@@ -38,10 +41,14 @@ var (
 	aShortDate = regexp.MustCompile(`(?i)^(\d\d?(st|nd|rd|th)?\W*(de )?\pL{3,}\W*(de )?|\pL{3,}\.? \d\d?(st|nd|rd|th)?, |` + months + `[-/])\d\d$`)
 	// partOfADate matches what is a date only by its heading: a year or a spreadsheet's count of days, two numbers
 	// such as 3/20, or a number beside a month or a quarter.
-	partOfADate = regexp.MustCompile(`(?i)\d{4}|\d[-/.]\d|\d\W*` + months + `(\PL|$)|\b(` + months + `|q[1-4])\W*\d`)
-	// aLength and aSoundHeading match what has the form of a date and is none: "1 hour 32", and "5.1" under "Available audio".
+	partOfADate = regexp.MustCompile(`(?i)\d{4}|\d[-/.]\d|\d` + afterDay + months + `|\b(` + months + `|q[1-4])\W*\d`)
+	// aDeadline matches a heading that is surely of a time. There, aNumberAndWord is a date in some language.
+	aDeadline      = regexp.MustCompile(`(?i)expir|until|embargo|date\W*$`)
+	aNumberAndWord = regexp.MustCompile(`(?i)^(\d\d?` + afterDay + `\pL{3,}\.?|\pL{3,}\W*\d\d?)$`)
+	// aLength and aSound match what has the form of a date and is none: "1 hour 32", and "5.1" under "Available audio".
 	aLength       = regexp.MustCompile(`(?i)^\d+ ?(hours?|hrs?|heures?|horas?|ore|uur|std|stunden?|min\pL*)\W*\d\d$`)
-	aSoundHeading = regexp.MustCompile(`(?i)(audio|sound|channels)\W*$`)
+	aSound        = regexp.MustCompile(`(?i)\b(\d\.[012](\.[246])?|[\d.]+ ?k?(hz|bps))\b`)
+	aSoundHeading = regexp.MustCompile(`(?i)availab.*(audio|sound|channels)\W*$`)
 	// aBound matches the heading of a licence's first or last day, however its cells are written.
 	aBound = regexp.MustCompile(`(?i)(^|\PL)(from|to|till?)(date|\PL|$)|until|start|begin|(^|\PL)end(s|date|\PL|$)|expir|embargo|valid|availab|` +
 		`licen[cs]e(from|to|end)|(rights|window)(from|to|end)(s|date|\PL|$)`)
@@ -64,7 +71,7 @@ func readLicence(row *table.Row, from, until int) originapi.Licence {
 	for heading, cell := range row.Unused() {
 		isDate := aDate.MatchString(cell) || aShortDate.MatchString(cell) && !aLength.MatchString(cell)
 		isBound := aBound.MatchString(heading) || aBound.MatchString(wordStart.ReplaceAllString(heading, "$1$3 $2$4"))
-		named := isBound && (isDate || partOfADate.MatchString(cell) && !aSoundHeading.MatchString(heading))
+		named := isBound && (isDate || isPartOfADate(heading, cell))
 		if named || isDate && !hasBoth && !aRecord.MatchString(heading) {
 			row.FailUnused(heading, cell, "may be a licence date: head its column from or until if it is, and take the column out if it is not")
 		}
@@ -85,6 +92,14 @@ func readLicence(row *table.Row, from, until int) originapi.Licence {
 		row.Fail(until, "can't be used: %v", err)
 	}
 	return licence
+}
+
+// isPartOfADate judges a cell under the heading of a licence's first or last day.
+func isPartOfADate(heading, cell string) bool {
+	if aSoundHeading.MatchString(heading) {
+		cell = aSound.ReplaceAllString(cell, "")
+	}
+	return partOfADate.MatchString(cell) || aDeadline.MatchString(heading) && aNumberAndWord.MatchString(cell)
 }
 
 func isMonthFirst(heading string) bool {
