@@ -183,6 +183,18 @@ func TestAVideoThatIsJoinedToMPEGPSOrAGIFIsRefused(t *testing.T) {
 	}
 }
 
+func TestMXFThatIsJoinedToAVideoIsRefused(t *testing.T) {
+	t.Parallel()
+	const part = testPicture + "-f lavfi -i sine=r=48000 -t 2 -r 25 "
+	f := packaged(t, part+"a.mxf", part+"a.mp4", part+"a.ts")
+	for name, first := range f {
+		_, _, err := cutUp(t, name, first+f["a.mxf"])
+		require.ErrorContains(t, err, "joined end to end", name)
+	}
+	_, _, err := cutUp(t, "a.mxf", f["a.mxf"])
+	require.NoError(t, err)
+}
+
 func TestJoinedMPEGPSIsRefusedIfItsSoundMoves(t *testing.T) {
 	t.Parallel()
 	const part = testPicture + testSound + "-t 4 -r 25 "
