@@ -128,7 +128,7 @@ func noteEnded(feed *gtfs.Feed, left []gtfs.Way, note gtfs.Noter) {
 	}
 }
 
-// withoutLaterEditions drops each feed's ways of the lines that begin there after today, and sooner in another feed.
+// withoutLaterEditions drops each feed's ways of the lines that begin there after today, and sooner in an earlier edition.
 func withoutLaterEditions(ways [][]gtfs.Way, today time.Time, note gtfs.Noter) [][]gtfs.Way {
 	kept := make([][]gtfs.Way, len(ways))
 	for i := range ways {
@@ -141,8 +141,14 @@ func withoutLaterEditions(ways [][]gtfs.Way, today time.Time, note gtfs.Noter) [
 		inForce := map[string]bool{}
 		for _, way := range ways[i] {
 			isEarlier := func(other gtfs.Way) bool { return other.Begins.Before(begins[way.Route]) && sameLine(way, other) }
-			if begins[way.Route].After(today) && slices.ContainsFunc(ways, func(feed []gtfs.Way) bool { return slices.ContainsFunc(feed, isEarlier) }) {
-				inForce[way.Route] = true
+			if !begins[way.Route].After(today) {
+				continue
+			}
+			for k, feed := range ways {
+				isReplaced := func(other gtfs.Way) bool {
+					return isEarlier(other) && (k != i || !isBranch(feed, way.Route, other.Route))
+				}
+				inForce[way.Route] = inForce[way.Route] || slices.ContainsFunc(feed, isReplaced)
 			}
 		}
 		for _, way := range ways[i] {
@@ -154,6 +160,24 @@ func withoutLaterEditions(ways [][]gtfs.Way, today time.Time, note gtfs.Noter) [
 		}
 	}
 	return kept
+}
+
+// isBranch reports whether a route of a feed goes where another doesn't, and that one runs for as long as it does.
+func isBranch(feed []gtfs.Way, route, trunk string) bool {
+	var trunkEnds time.Time
+	served := map[string]bool{}
+	for _, way := range feed {
+		if way.Route != trunk {
+			continue
+		}
+		served[way.Towards] = true
+		if way.Ends.After(trunkEnds) {
+			trunkEnds = way.Ends
+		}
+	}
+	goesElsewhere := slices.ContainsFunc(feed, func(way gtfs.Way) bool { return way.Route == route && !served[way.Towards] })
+	outlasts := slices.ContainsFunc(feed, func(way gtfs.Way) bool { return way.Route == route && way.Ends.After(trunkEnds) })
+	return goesElsewhere && !outlasts
 }
 
 // sameLine reports whether two timetables' ways have one name, and either one ID and a stop in common, or most of their stops.

@@ -4,6 +4,7 @@ import (
 	"io"
 	"os"
 	"path/filepath"
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -159,6 +160,23 @@ func TestAnEditionThatHasNotBegunYieldsThoughItsIDsAreNew(t *testing.T) {
 	require.NoError(t, err)
 	require.Equal(t, want, lines)
 	require.Contains(t, notes.String(), "ways of a later edition dropped")
+}
+
+func TestABranchThatHasNotBegunIsNoLaterEdition(t *testing.T) {
+	day := func(n int) time.Time { return time.Date(2027, 1, n, 0, 0, 0, 0, time.UTC) }
+	way := func(route, towards string, begins, ends int) gtfs.Way {
+		heading := gtfs.Heading{Route: route, Line: "1", Towards: towards}
+		return gtfs.Way{Heading: heading, Stops: []geo.Position{{Lon: 10, Lat: 50}}, Begins: day(begins), Ends: day(ends)}
+	}
+	kept := func(feeds ...[]gtfs.Way) []gtfs.Way {
+		return slices.Concat(withoutLaterEditions(feeds, day(5), func(string, string) {})...)
+	}
+	trunk := []gtfs.Way{way("r1", "Harbour", 1, 20), way("r1", "Market", 1, 20)}
+	branch := []gtfs.Way{way("r2", "Stadium", 6, 20), way("r2", "Market", 6, 20)}
+	require.Equal(t, slices.Concat(trunk, branch), kept(slices.Concat(trunk, branch)))
+	require.Equal(t, trunk, kept(trunk, branch), "another timetable")
+	require.Equal(t, trunk, kept(append(trunk, way("r2", "Stadium", 21, 30))), "a successor")
+	require.Equal(t, trunk, kept(append(trunk, way("r2", "Harbour", 10, 12))), "a diversion")
 }
 
 func TestADirectionThatHasEndedIsNamed(t *testing.T) {

@@ -25,9 +25,9 @@ type Way struct {
 	Heading
 	// Shape may be empty. Its positions and the stops' may be wild.
 	Shape, Stops []geo.Position
-	// Begins is the first day of the earliest of its trips that have not ended.
-	Begins     time.Time
-	departures frequency
+	// Begins is the first day of the earliest of its trips that have not ended, and Ends the last day of any.
+	Begins, Ends time.Time
+	departures   frequency
 }
 
 // frequency counts departures: those of the coming week, and those that are listed for any day.
@@ -61,6 +61,9 @@ func (f *Feed) Ways(from time.Time) []Way {
 		ways[heading] = way
 		if firstDays[trip.Service].Before(way.Begins) {
 			way.Begins = firstDays[trip.Service]
+		}
+		if lastDays[trip.Service].After(way.Ends) {
+			way.Ends = lastDays[trip.Service]
 		}
 
 		shape, stops := f.Shapes[trip.Shape], f.stopsOf(trip)

@@ -1,0 +1,23 @@
+# A branch that had not begun was dropped as a later edition
+
+Found by an independent test of the fleet and its inputs, by a model.
+
+## How it showed
+
+One timetable had a line, and under another `route_id` a branch of it that shared five of seven stops and began the next day. `roadside lines` dropped the branch, with a note.
+
+## Cause
+
+Since [editions are matched by their stops](bug-next-edition-with-new-route-ids.md), two routes of one timetable could be taken for two editions.
+
+## Fix
+
+Within one timetable, a route is a branch if it has a headsign that the earlier one lacks, and ends no later. Successors and diversions still give way, since they would make the line ambiguous before they begin.
+
+## Test
+
+`TestABranchThatHasNotBegunIsNoLaterEdition` in internal/cli.
+
+## Cost
+
+A branch that outlasts its line, or is in another timetable, is still taken for an edition until it begins.
