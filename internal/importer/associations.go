@@ -83,6 +83,8 @@ var (
 	remarked   = regexp.MustCompile(`(?i)^(.*?(?:assoc|connect|join|roam|start|log|online|auth|accept).*?)(?:[ _](?:to|at|from|via|on|with)[ _]|[(\[:,;]| - )(.*)$`)
 	beforeName = regexp.MustCompile(`(?i)[ _](?:to|at|from|via|on|with)[ _](?:AP )?["']?$`)
 	wordEnd    = regexp.MustCompile(`[ _,;:.=>()\[\]"']|$`)
+	// stemEnding matches what makes a word of one of the eventStems.
+	stemEnding = regexp.MustCompile(`^(soc)?(iat|ect|enticat|ori[sz]|p)?(e|e?d|s|ing|(at)?ion|ure|ance)?$`)
 	// undoingRemark leaves out the words that are common in names and details, unless they are all that it says.
 	undoingRemark = regexp.MustCompile(`(?i:\b(lost|loss|closed|dropped|reset|broken|expired|aborted|terminat\w*|(un|not )(assoc|connect|join|auth)\w*)\b)|\bdown$|^(?i:no|down|end|close|drop)$`)
 	undoing       = regexp.MustCompile(`(?i)^(not?|non|lost|loss|closed?|drop(ped)?|down|end(s|ing)?|reset|broken|expired?|aborted|terminat.*|(un|not|non)(assoc|connect|join|auth).*)$`)
@@ -115,12 +117,15 @@ func (d *directory) firstName(text string) string {
 	return ""
 }
 
-// isEventWord reports whether a name is one word such as "Stop" or "Lost".
+// isEventWord reports whether a name is one word such as "Stop", "Stopped" or "Lost", and not "Stopford".
 func isEventWord(name string) bool {
 	word := strings.ToLower(name)
+	isFormOf := func(stem string) bool {
+		return strings.HasPrefix(word, stem) && stemEnding.MatchString(word[len(stem):])
+	}
 	for _, kind := range eventStems {
-		if slices.ContainsFunc(kind.stems, func(stem string) bool { return strings.HasPrefix(word, stem) }) {
-			return !strings.ContainsAny(word, " _-")
+		if slices.ContainsFunc(kind.stems, isFormOf) {
+			return true
 		}
 	}
 	return undoing.MatchString(word)

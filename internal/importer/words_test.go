@@ -47,6 +47,19 @@ func TestANameMayStandAnywhereInAnEvent(t *testing.T) {
 	}
 }
 
+func TestANameMayBeginAsAnEventDoes(t *testing.T) {
+	var j job
+	for i, name := range []string{"Failsworth", "Stopford", "Leftwich", "Stopped", "Connection", "Disassociated", "Failure"} {
+		j.aps.add(int32(i), name, nil)
+	}
+	for text, want := range map[string]event{
+		"Joined Failsworth": joining, "Joined Stopford": joining, "Leftwich: connected": joining, "Left Failsworth": leaving, "Stopford: noise": otherEvent,
+		"Session stopped": leaving, "Connection lost": leaving, "Client disassociated": leaving, "Login failure": otherEvent,
+	} {
+		require.Equal(t, want, eventOf("event", j.aps.withoutNames(text)), text)
+	}
+}
+
 func TestTheStartIsInTheLocalTimeOfItsOwnDay(t *testing.T) {
 	for _, zone := range []string{"+01:00", " GMT+1", " GMT-5"} {
 		var rows strings.Builder
