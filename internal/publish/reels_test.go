@@ -54,13 +54,53 @@ func TestReelsThatWouldBeMisreadAreRefused(t *testing.T) {
 func TestReelsMustDecodeInTheirListAsTheyDoAlone(t *testing.T) {
 	t.Parallel()
 	const hevc = testPicture + "-t 2 -pix_fmt yuv420p -c:v libx265 -x265-params log-level=0:pools=1 "
-	f := packaged(t, hevc+"-s 160x96 a.mp4", hevc+"-s 160x96 -crf 20 fine.mp4", hevc+"-s 320x192 large.mp4", aReel+"h.mp4", aReel+"-s 320x192 large-h.mp4")
+	f := packaged(t, hevc+"-s 160x96 a.mp4", hevc+"-s 160x96 -crf 20 fine.mp4", hevc+"-s 320x192 large.mp4", aReel+"h.mp4", aReel+"-s 320x180 large-h.mp4")
 	_, err := publishReels(t, f, "file a.mp4", "file large.mp4")
 	require.ErrorContains(t, err, "not alike")
 	for _, names := range [][2]string{{"a.mp4", "fine.mp4"}, {"h.mp4", "large-h.mp4"}} {
 		_, err := publishReels(t, f, "file "+names[0], "file "+names[1])
 		require.NoError(t, err, names)
 	}
+}
+
+func TestReelsMustKeepTheirColoursAndShape(t *testing.T) {
+	t.Parallel()
+	const first, second = "-f lavfi -i color=red:s=160x96:d=1 ", "-f lavfi -i color=0x40a060:s=160x96:d=1 "
+	const vp9 = "-c:v libvpx-vp9 -deadline realtime -pix_fmt yuv420p10le -colorspace bt2020nc -color_primaries bt2020 "
+	for name, c := range map[string]struct {
+		first, second, extension string
+		alike                    bool
+	}{
+		"range":                {"-c:v ffv1 -color_range tv", "-c:v ffv1 -color_range pc", "mkv", false},
+		"HDR":                  {vp9 + "-color_trc bt709", vp9 + "-color_trc smpte2084", "webm", false},
+		"shape":                {"-c:v prores", "-c:v prores -vf setsar=3/4", "mov", false},
+		"shape in H.264":       {"", "-s 320x180", "mp4", false},
+		"nearly one shape":     {"-c:v prores", "-c:v prores -vf setsar=404/405:max=1000", "mov", true},
+		"an unsaid shape":      {"-c:v ffv1", "-c:v ffv1 -vf setsar=0", "mkv", true},
+		"two names of BT.601":  {"-c:v ffv1 -colorspace bt470bg", "-c:v ffv1", "mkv", true},
+		"colours in the codec": {"-colorspace bt709", "-colorspace smpte170m -color_range pc", "mp4", true},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			a, b := "a."+c.extension, "b."+c.extension
+			_, err := publishReels(t, packaged(t, first+c.first+" "+a, second+c.second+" "+b), "file "+a, "file "+b)
+			if c.alike {
+				require.NoError(t, err)
+			} else {
+				require.ErrorContains(t, err, "not alike")
+			}
+		})
+	}
+}
+
+func TestReelsMustShareTheirVorbisCodebooks(t *testing.T) {
+	t.Parallel()
+	const reel = "-f lavfi -i color=s=160x96 -f lavfi -i sine=%d:r=48000 -t 4 -c:v libvpx -c:a libvorbis -q:a %s"
+	f := packaged(t, fmt.Sprintf(reel, 400, "0 a.webm"), fmt.Sprintf(reel, 800, "9 fine.webm"), fmt.Sprintf(reel, 800, "0 -flags:a +bitexact b.webm"))
+	_, err := publishReels(t, f, "file a.webm", "file fine.webm")
+	require.ErrorContains(t, err, "fine.webm has the Vorbis codebooks")
+	_, err = publishReels(t, f, "file a.webm", "file b.webm")
+	require.NoError(t, err, "only the encoder's name differs")
 }
 
 func TestReelsMayBeTrimmedOrEndInASilentLogo(t *testing.T) {

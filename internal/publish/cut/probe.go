@@ -30,9 +30,9 @@ type recording struct {
 	longest float64
 	// isReel is set for a file of a list.
 	isReel bool
-	// reelFrames has the checksums of the frames of a list's files, if they all record their lengths. Its clock then
+	// reelFrames has the frames of a list's files, if they all record their lengths. Its clock then
 	// goes back only for the frames that lead up to the start of a trimmed one.
-	reelFrames map[string]bool
+	reelFrames frameSet
 	// leadIn is how many seconds of those frames the first file has.
 	leadIn float64
 	// overruns is set for DASH that ffmpeg reads until it meets a segment that isn't there.
@@ -88,6 +88,8 @@ type stream struct {
 		Title    string `json:"title"`
 		Name     string `json:"name"`
 	} `json:"tags"`
+	// codebooks is a checksum of those of a Vorbis sound in a list.
+	codebooks string
 }
 
 // completed gives a container's aperture without what ffmpeg does by itself, and with the turn that it has read.

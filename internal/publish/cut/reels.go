@@ -4,26 +4,33 @@ import (
 	"cmp"
 	"context"
 	"fmt"
+	"math"
 	"path/filepath"
 	"slices"
 )
 
 // checkReels refuses an .ffconcat list unless each of its files would be published by itself, and has each of its
 // streams where the list has one of the same kind. ffmpeg reads every file as if it had the first one's header.
-// It gives the checksums of their frames, or nil if one is a capture, whose ragged start comes out otherwise in a list.
-func checkReels(ctx context.Context, dir string, list recording) (frames map[string]bool, err error) {
+// It gives their frames, or nil if one is a capture, whose ragged start comes out otherwise in a list.
+func checkReels(ctx context.Context, dir string, list recording) (frames frameSet, err error) {
 	paths, err := Parts(ctx, list.path)
 	if err != nil {
+		return nil, err
+	}
+	if err := readCodebooks(ctx, dir, list.path, list.sounds); err != nil {
 		return nil, err
 	}
 	known := map[int]stream{}
 	for _, s := range list.kept() {
 		known[s.Index] = s
 	}
-	frames = map[string]bool{}
+	frames = frameSet{}
 	var hasCapture bool
 	for _, path := range paths {
 		reel, err := probe(ctx, dir, path)
+		if err == nil {
+			err = readCodebooks(ctx, dir, path, reel.sounds)
+		}
 		var alone timeline
 		if err == nil {
 			reel.isReel = true
@@ -34,7 +41,7 @@ func checkReels(ctx context.Context, dir string, list recording) (frames map[str
 		}
 		hasCapture = hasCapture || reel.capture
 		for _, f := range alone.source {
-			frames[f.sum] = true
+			frames.add(f)
 		}
 		if difference := reel.differenceFrom(list, known); difference != "" {
 			return nil, unlikeError(list, filepath.Base(path)+" has "+difference)
@@ -55,12 +62,38 @@ func unlikeError(list recording, how string) error {
 func checkReelFrames(list recording, t timeline) error {
 	shownUntil := t.start
 	for _, f := range t.source {
-		if list.reelFrames != nil && f.at > shownUntil && !list.reelFrames[f.sum] {
-			return unlikeError(list, fmt.Sprintf("the picture at %.1f s can't be decoded with the first part's header", f.at-t.start))
+		if list.reelFrames != nil && f.at > shownUntil && !list.reelFrames.has(f) {
+			return unlikeError(list, fmt.Sprintf("the picture at %.1f s gets other pixels, colours or shape from the first part's header", f.at-t.start))
 		}
 		shownUntil = max(shownUntil, f.at)
 	}
 	return nil
+}
+
+// frameSet tells frames apart by all that decides how they are shown. It has the shapes of the pixels for each look.
+type frameSet map[look][]float64
+
+// look is a frame's pixels, and what they mean.
+type look struct {
+	sum    string
+	colour colour
+}
+
+func (f frame) look() look {
+	c := *f.colour
+	c.matrix = cmp.Or(scaleMatrices[c.matrix], c.matrix) // BT.601 has two names.
+	return look{f.sum, c}
+}
+
+func (s frameSet) add(f frame) {
+	pixel := cmp.Or(f.shape.pixel, 1)
+	if !slices.Contains(s[f.look()], pixel) {
+		s[f.look()] = append(s[f.look()], pixel)
+	}
+}
+
+func (s frameSet) has(f frame) bool {
+	return slices.ContainsFunc(s[f.look()], func(pixel float64) bool { return math.Abs(cmp.Or(f.shape.pixel, 1)/pixel-1) <= stretchSlack })
 }
 
 // kept gives all the streams that are published.
@@ -81,6 +114,7 @@ func (r recording) differenceFrom(list recording, known map[int]stream) string {
 		known[s.Index] = first
 		traits := [][3]string{
 			{"coding", s.Codec, first.Codec},
+			{"Vorbis codebooks", s.codebooks, first.codebooks},
 			{"unit of time", s.TimeBase, first.TimeBase},
 			{"language", cmp.Or(s.language(), first.language()), first.language()},
 		}
