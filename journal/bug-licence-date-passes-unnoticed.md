@@ -20,4 +20,4 @@ Only the figures of a sound format are excused, and only under a heading of what
 
 ## Cost
 
-`30 days` under `Expires after` is refused too. Under a heading such as `Available from`, which may also hold `Studio 4`, a day with no year is still known only by its month: `1 lipca` passes there.
+`30 days` under `Expires after` is refused too. Under a heading such as `Available from`, which may also hold `Studio 4`, a day with no year is still known only by its month: `1 lipca` passes there: `TestKnownIssueADayInAnUnknownLanguageMayPassWithoutItsYear`.

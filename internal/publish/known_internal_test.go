@@ -70,3 +70,8 @@ func TestKnownIssueATinyBroadcastIsCalledDamaged(t *testing.T) {
 	_, _, err := cutUp(t, "a.ts", f["a.ts"])
 	knownissue.Bug(t, err == nil, "two slides in %d bytes were refused: %v", len(f["a.ts"]), err)
 }
+
+func TestKnownIssueADayInAnUnknownLanguageMayPassWithoutItsYear(t *testing.T) {
+	_, err := listed(t, "title,path,Available from\na,film,1 lipca\n")
+	knownissue.Bug(t, err != nil, "the list was taken without its date")
+}
