@@ -3,11 +3,13 @@
 package origin_test
 
 import (
+	"context"
 	"log/slog"
 	"net/http"
 	"os"
 	"path/filepath"
 	"slices"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -20,6 +22,7 @@ import (
 	"velmora.example/roadside.git/internal/origin"
 	"velmora.example/roadside.git/internal/origin/origintest"
 	"velmora.example/roadside.git/internal/title"
+	"velmora.example/roadside.git/internal/trust"
 	"velmora.example/roadside.git/internal/wire"
 )
 
@@ -111,4 +114,17 @@ func TestKnownIssueAnEarlierNodesAuditIDRepeatsEntries(t *testing.T) {
 	reader.askEarlierNode()
 	reader.askUpgradedNode()
 	known.Bug(t, len(reader.got) == len(slices.Compact(slices.Sorted(slices.Values(reader.got)))), "a reader is given an entry twice: %q", reader.got)
+}
+
+func TestKnownIssueANodeWhoseMirrorStandsStillPassesNoRevocationOn(t *testing.T) {
+	t.Parallel()
+	c := origintest.New(t, 3)
+	var first atomic.Pointer[origin.Host]
+	c.Configs[0].Mount = func(_ context.Context, host *origin.Host) (func(context.Context) error, error) {
+		first.Store(host)
+		return func(ctx context.Context) error { <-ctx.Done(); return nil }, nil
+	}
+	revokeBesideAStillMirror(t, c, new(atomic.Bool))
+	_, listed := first.Load().RevocationsAfter(trust.ListVersion{}).Only["tablet/stolen"]
+	known.Bug(t, listed, "the list for its access points lacks a tablet that it refuses itself")
 }
