@@ -43,7 +43,7 @@ func adtsFrame(b []byte) (size int, seconds float64) {
 func looksLikePackedAudio(b []byte) bool {
 	first, _ := adtsFrame(b)
 	second, _ := adtsFrame(from(b, first))
-	return id3Size(b) > 0 || second > 0
+	return id3Size(b) > 0 || second > 0 || first > 0 && first == len(b)
 }
 
 // hasSoundSync reports whether b begins with the sync word of AC-3, E-AC-3 or MPEG audio. That is too little for Sniff.
