@@ -14,7 +14,7 @@ Reads of chunks were timed, and by then so were writes of blobs. Reads of blobs 
 
 Once one piece of a blob has taken 2 s, its caller goes on as if the cache lacked it, and what is fetched goes to memory. Single reads are timed, and not the whole blob, so a slow card is not taken for a hung one.
 
-A blob of over 4 MB has no room in memory, and is still waited for.
+A blob that never goes to memory is still waited for: a manifest of over 4 MB, or an atlas of over 512 kB. The first fix went by size alone, and another independent test found `hung-manifest-read-blocks-a-large-atlas`: such an atlas got a 500 for as long as any read hung. Each blob is now marked as it is stored.
 
 ## Test
 

@@ -43,8 +43,8 @@ type blobs struct {
 	store   *store.Store
 	writes  diskCalls
 	reads   diskCalls
-	memory  *blobs                      // nil in that cache itself
-	recent  *lru.Cache[chunk.ID, int32] // has the sizes
+	memory  *blobs                     // nil in that cache itself
+	recent  *lru.Cache[chunk.ID, bool] // says of each whether memory would take it
 	merged  singleflight.Group
 	fetches chan struct{}
 	// radio paces the blobs of all tablets together.
@@ -70,7 +70,7 @@ func newBlobs(fs disk.FS, quota int64) (b *blobs, err error) {
 	if err != nil {
 		return nil, err
 	}
-	b.recent, _ = lru.NewWithEvict(mostBlobs, func(id chunk.ID, _ int32) { b.store.Evict(id) }) // The size is valid.
+	b.recent, _ = lru.NewWithEvict(mostBlobs, func(id chunk.ID, _ bool) { b.store.Evict(id) }) // The size is valid.
 	return b, nil
 }
 
@@ -78,19 +78,21 @@ func (b *blobs) open(id chunk.ID) (*store.Reader, error) {
 	if b.memory != nil && b.memory.store.Kind(id) != store.Absent {
 		return b.memory.open(id)
 	}
-	size, held := b.recent.Get(id)
-	if held && b.memory != nil && size <= memoryQuota { // Only such a one can be kept anywhere else.
+	if fitsMemory, _ := b.recent.Get(id); fitsMemory {
 		return b.openPromptly(id)
 	}
 	return b.store.Open(id)
 }
 
-// put makes room for a blob, and stores it.
-func (b *blobs) put(c store.Chunk, body io.Reader) error {
+// put stores a blob that has nowhere else to go.
+func (b *blobs) put(c store.Chunk, body io.Reader) error { return b.add(c, body, false) }
+
+// add makes room for a blob, and stores it.
+func (b *blobs) add(c store.Chunk, body io.Reader, fitsMemory bool) error {
 	for {
 		err := b.store.Put(c, store.Spare, body)
 		if err == nil {
-			b.recent.Add(c.ID, c.Size)
+			b.recent.Add(c.ID, fitsMemory)
 		}
 		if !errors.Is(err, store.ErrNoRoom) || b.recent.Len() == 0 {
 			return err

@@ -43,7 +43,7 @@ func (b *blobs) putPromptly(c store.Chunk, content []byte) bool {
 		return false
 	}
 	ended := make(chan error, 1)
-	go func() { ended <- b.put(c, bytes.NewReader(content)) }()
+	go func() { ended <- b.add(c, bytes.NewReader(content), true) }()
 	select {
 	case err := <-ended:
 		return err == nil

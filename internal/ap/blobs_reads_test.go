@@ -52,6 +52,10 @@ func TestABlobWhoseReadHangsIsKeptAgainInMemory(t *testing.T) {
 	blob := store.Chunk{ID: blobID(hash), Size: int32(len(content)), Digest: hash}
 	require.NoError(t, b.keep(blob, strings.NewReader(content)))
 
+	const streets = "an atlas, which is never kept in memory"
+	atlas := store.Chunk{ID: blobID(title.Sum([]byte(streets))), Size: int32(len(streets)), Digest: title.Sum([]byte(streets))}
+	require.NoError(t, b.put(atlas, strings.NewReader(streets)))
+
 	card.stuck.Store(true)
 	for range 2 {
 		opened := make(chan error, 1)
@@ -69,4 +73,9 @@ func TestABlobWhoseReadHangsIsKeptAgainInMemory(t *testing.T) {
 	require.NoError(t, err)
 	require.Equal(t, content, string(read))
 	require.EqualValues(t, 1, card.waiting.Load(), "no further read is left behind")
+
+	card.stuck.Store(false) // The other sectors are sound.
+	reader, err = b.open(atlas.ID)
+	require.NoError(t, err)
+	reader.Close()
 }
