@@ -30,3 +30,16 @@ The same way, at 0a66de7, with the benchmark's segments named `.bin`.
 Cutting one video takes nearly twice as long, since each encoder has one thread so that it gives the same bytes again. The whole run's processor time rose by 3%.
 
 Not timed: the second probe and read of a video, which came after, the tablet's synced write before each picture chunk, the rerun of a finished release, commands, and anything with `--s3` or `--etcd`.
+
+## With the last fixes
+
+The same way, at 55ea124. One of its runs waited 150 s for the host's processors, and gave the lowest figure of the first three rows.
+
+| what | ad3c5b3 | fixed |
+| --- | --- | --- |
+| `publish`, 1.5 GB to three nodes, MB/s | 579 (572 to 732) | 693 (271 to 742) |
+| the origin serving on one core, Gbps | 3.7 (3.3 to 4.2) | 3.9 (3.2 to 4.1) |
+| an access point serving over HTTP/2, Gbps a core | 4.68 (3.88 to 5.07) | 3.70 (3.59 to 4.68) |
+| planning a release of the test city, ms | 715 (663 to 798) | 744 (721 to 802) |
+
+Every pair of ranges overlaps. The access point's median is a fifth lower, which runs this noisy neither prove nor rule out.
