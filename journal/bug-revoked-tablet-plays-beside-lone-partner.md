@@ -14,9 +14,11 @@ Revocations came by the stream, which a node with no leader refuses with 503. Th
 
 It also asks once after each 503, unless that says that the node is overloaded.
 
+That was not enough. Another independent test found `ap-keeps-asking-a-stale-node-for-revocations`: the third node had been paused, and gave its old list with a 200, so four sites of six never asked the partner. A node that has heard of later revocations from a peer now answers 503 there, and the asker goes on to the next.
+
 ## Test
 
-`TestRevocationsAreHeardFromANodeThatTakesNoStream` in internal/agent.
+`TestRevocationsAreHeardFromANodeThatTakesNoStream` in internal/agent, and `TestANodeThatLacksARevocationSendsAnAskerOn` in internal/fleet.
 
 ## Cost
 
