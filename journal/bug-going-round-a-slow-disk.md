@@ -24,7 +24,7 @@ The change is undone: a client's read waits for the node's own store. The bug th
 
 ## Test
 
-The tests of going round went with the code. `TestAReadKeepsItsTurnWhenItsClientLeavesTheDiskAtWork` in internal/origin shows that no read goes on without a turn.
+The tests of going round went with the code. `TestAReadKeepsItsTurnWhenItsClientLeavesTheDiskAtWork` in internal/origin shows that no read goes on without a turn, and `TestASectorThatFailsSlowlyIsToldOfThoughItsClientHasLeft` in internal/origin/replica that its verdict is kept.
 
 ## Cost
 

@@ -1,6 +1,6 @@
 # Changed tests, read by someone who changed none of them
 
-The first three sections cover e6fbeac to 799998a, and what [earlier checks](independent-check.md) had left eased or unread. The last covers the rest, to 3630518. Models made both checks.
+The first three sections cover e6fbeac to 799998a, and what [earlier checks](independent-check.md) had left eased or unread. The last two cover the rest, to 59ae007. Models made all three checks.
 
 ## Not as strict
 
@@ -86,6 +86,22 @@ The tests that were added since 373bd39 passed four times with 22 test programs 
 | test | failed | cause | now |
 | --- | --- | --- | --- |
 | `TestOldBackups` | 2 | It asked each node once, and met an election | It asks again after a 503, and judges the first other answer. This change and the next are the checker's own |
-| `TestThePageIsPaidForWhatItShowsOfALostView` | 2 | The page counts from its first `timeupdate`, so a late one loses the film's start: up to 1.2 s | The film waits for that event. `TestThePageIsPaidForWhatItShowsAndNotForItsBuffer` still covers the start, and can fail in the same way |
+| `TestThePageIsPaidForWhatItShowsOfALostView` | 2 | The page counts from its first `timeupdate`, so a late one loses the film's start: up to 1.2 s | The film waited for that event, until 1323daf fixed the page and took the wait out |
 | `TestANodeThatStopsJustAfterADiskHangsCanStartAgain` | 3 | The stopping node's partner never paired. Most likely the product's own limits ran out: 1 s for a report, and 6 s to pair | Unchanged. 24 runs at once on 32 cores passed |
 | `TestADiskThatHangsInMidSendCountsAsGone` | 1 | The client gave up on a silent access point, as it does after 850 ms | Unchanged |
+
+## From 3630518 to 59ae007
+
+One check was lost with no need, and is back. Nothing in `test/` or `origintest` changed.
+
+| test | verdict |
+| --- | --- |
+| replica's `slow_test.go`, removed | It tested going round a slow disk, [which was undone](bug-going-round-a-slow-disk.md). But it alone asked that a sector which fails slowly is told of after its client has left. `TestASectorThatFailsSlowlyIsToldOfThoughItsClientHasLeft` asks that again, and fails if the read ends with its client |
+| `TestAClientsReadGoesRoundADiskThatHangs`, now a known issue | Its bug is open again, and in the README. It asks for the same bytes within 5 s, where it gave 30 |
+| `TestReelsMustDecodeInTheirListAsTheyDoAlone` | Its large H.264 file is 320x180. The old one has pixels of 16:15, so [taking it was a bug](bug-reel-gets-the-first-ones-colours-and-shape.md). A change of size must still be taken, and one of shape has its own test |
+| `TestAHungReadIsDamageAndASlowOneIsNot` | Its 16 hung reads are of 16 copies, [as the product now counts](bug-crowd-at-hung-sector-healed-but-reads-nothing.md). The assertions are the same, and a crowd at one copy has its own test |
+| `TestOldBackups` (4ded5bf) | It waits out a 503, which is no verdict. The first other answer must still be the 403, so one acceptance fails it |
+| `TestThePageIsPaidForWhatItShowsOfALostView` | 4ded5bf eased it, and so hid a bug of the page. Since 1323daf it is as it was, and the page's first moments have their own test |
+| `TestTheFlowModelAndAtlasAreMadeAnewWhileANodeThatMayHaveThemIsAway` (d0d08fa) | Stricter: it waits for new traffic, where a new model would also do |
+| `TestATitleOpensAtTheFirstTryWhileItsManifestKeepsComing`, `TestTimeIsCountedOnceThroughLossesAndRestarts`, ap's `age` and its callers | Stricter: they are the last check's own changes, above |
+| `raiseQuotaAlarm`, `revokeBesideAStillMirror`, `takeSeat`, `named` | The same steps in the same order. Three were split in two, and `named` closes its client |
