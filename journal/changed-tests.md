@@ -79,6 +79,10 @@ These are as strict, or stricter.
 | Known issues of a salvage's forecasts, a damaged meter, a byte range, a short second part, mpv's languages, an old tablet's list and a lone node's revocation | Each has an ordinary test that asks as much |
 | The rest | The first check's own changes, new cases, new arguments, or only moved |
 
+### A failure in a full run
+
+`TestCluster/tablets_and_restarts_keep_revocations` failed once: its tablet greeted a revoked access point for 4.5 s. The log showed that a ledger with no files had waited over a second for its "save", and then tried to write a spare copy with no name. All that such a save does is pack the list, so that was most likely starved. A ledger with no files now saves nothing. The test is unchanged, and it passed 30 more runs before that change too.
+
 ### On a starved machine
 
 The tests that were added since 373bd39 passed four times with 22 test programs on four cores, but for one slow known issue of the planner, which was run alone. Those of the daemons then ran six times more, in 12 programs of 32 threads each on four cores. Four failed there.

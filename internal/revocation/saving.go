@@ -53,6 +53,9 @@ type unsaved struct {
 
 // save has the parts written, and whatever the disk has refused before. If that fails or hangs, they go into the spare copy.
 func (l *Ledger) save(added []*part) error {
+	if len(l.copies.paths) == 0 { // With nowhere to write, nothing may put a revocation off.
+		return nil
+	}
 	l.mu.Lock()
 	l.unsaved.parts = append(l.unsaved.parts, added...)
 	l.unsaved.news = l.unsaved.news || slices.ContainsFunc(added, l.bringsNews)
