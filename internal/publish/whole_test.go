@@ -247,3 +247,22 @@ func TestAListOfDASHSegmentsIsReadWholeOrRefused(t *testing.T) {
 	require.NoError(t, err)
 	require.Len(t, origin.titles["film"].Tracks[0].Chunks, 3)
 }
+
+func TestDASHWhoseListWouldLoseItsFirstSegmentIsRefusedUnderABaseURL(t *testing.T) {
+	t.Parallel()
+	moved := files{}
+	for name, content := range packaged(t, "-f lavfi -i testsrc2=s=160x96:r=25:d=8.4 -c:v libx264 -g 25 -f dash -seg_duration 1 -use_template 0 film.mpd") {
+		if name == "film.mpd" {
+			moved[name] = strings.Replace(content, "<SegmentList", "<BaseURL>v/</BaseURL><SegmentList", 1)
+		} else {
+			moved["v/"+name] = content
+		}
+	}
+	publish := func() error {
+		_, err := Publisher{Origin: newOrigin(), Work: t.TempDir()}.Publish(t.Context(), Item{Name: "film", Source: filepath.Join(moved.write(t), "film.mpd")})
+		return err
+	}
+	require.ErrorContains(t, publish(), "would skip the segment")
+	moved["film.mpd"] = strings.Replace(moved["film.mpd"], ` startNumber="1"`, "", 1)
+	require.NoError(t, publish())
+}

@@ -56,14 +56,18 @@ type dashNames struct {
 }
 
 // checkAllRead refuses a stream of whose list ffmpeg has opened only a part. It skips as many segments as the list's
-// startNumber, and may stop early.
+// startNumber, and may stop early. A BaseURL may put any folder before a segment's name.
 func (n dashNames) checkAllRead(path string, opened []string) error {
 	isRead := map[string]bool{}
 	for _, part := range opened {
-		isRead[filepath.Clean(part)] = true
+		for tail, more := filepath.Clean(part), true; more; _, tail, more = strings.Cut(tail, string(filepath.Separator)) {
+			isRead[tail] = true
+		}
 	}
 	for _, list := range n.lists {
-		skipped := slices.DeleteFunc(slices.Clone(list), func(s dashSegment) bool { return isRead[filepath.Join(filepath.Dir(path), s.Media)] })
+		skipped := slices.DeleteFunc(slices.Clone(list), func(s dashSegment) bool {
+			return isRead[filepath.Join(filepath.Dir(path), s.Media)] || isRead[filepath.Clean(s.Media)]
+		})
 		if len(skipped) > 0 && len(skipped) < len(list) {
 			return fmt.Errorf("ffmpeg would skip the segment %s of %s: join each stream's files with cat, "+
 				"then the streams with ffmpeg -i PICTURE -i SOUND -c copy film.mp4, and publish that", skipped[0].Media, path)
