@@ -229,19 +229,19 @@ func sourceOf(titles, blobs blob.Store) source {
 	}
 }
 
-// CheckBlobs gives a snapshot less the blobs of which a store has no good copy, and those. It fails if a file that
+// CheckBlobs gives a snapshot's blobs of which a store has no good copy. It fails if a file that
 // can't be read may have one: a cluster that didn't name that would sweep it, once it could.
-func CheckBlobs(ctx context.Context, snapshot originapi.Snapshot, blobs blob.Store) (originapi.Snapshot, []title.Hash, error) {
+func CheckBlobs(ctx context.Context, snapshot originapi.Snapshot, blobs blob.Store) ([]title.Hash, error) {
 	var lost []title.Hash
 	for _, digest := range snapshot.Blobs {
 		_, err := blob.ReadAll(blobs.Open(ctx, digest))
 		if blob.MayPass(err) {
-			return snapshot, nil, fmt.Errorf("the fleet's blob %s: %w. Make that file readable, or to give up what is in it, move it away", digest, err)
+			return nil, fmt.Errorf("the fleet's blob %s: %w. Make that file readable, or to give up what is in it, move it away", digest, err)
 		} else if blob.Lost(err) {
 			lost = append(lost, digest)
 		} else if err != nil {
-			return snapshot, nil, err
+			return nil, err
 		}
 	}
-	return catalogue.WithoutBlobs(snapshot, lost), lost, nil
+	return lost, nil
 }

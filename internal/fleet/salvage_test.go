@@ -1,6 +1,7 @@
 package fleet_test
 
 import (
+	"errors"
 	"os"
 	"path/filepath"
 	"slices"
@@ -163,4 +164,29 @@ func TestASalvagedEtcdLetsGoOfBlobsThatWereSweptSinceItsSnapshot(t *testing.T) {
 	_, err := backup.Save(t.Context(), r.Operator, r.Authority.Bundle, t.TempDir())
 	require.NoError(t, err)
 	r.AwaitHealed()
+}
+
+func TestASalvageKeepsTheBlobsThatOnlyOtherNodesHave(t *testing.T) {
+	t.Parallel()
+	r, ctx := newOrigin(t, 3, fleet.Config{}), t.Context()
+	r.publish("film", 1)
+	r.setForecast("film", 777)
+	r.AwaitHealed()
+	before, err := backup.Save(ctx, r.Operator, r.Authority.Bundle, t.TempDir())
+	require.NoError(t, err)
+	at := slices.IndexFunc(before.Records, func(record originapi.Record) bool { return string(record.Key) == settingsKey })
+	var named namedBlobs
+	require.NoError(t, fleetapi.Unpack(before.Records[at].Value, &named))
+	r.Stop(0, 1, 2)
+	require.NoError(t, r.blobsOf(0).Delete(ctx, []title.Hash{named.Forecasts}))
+	for _, config := range r.Configs[1:] {
+		require.NoError(t, errors.Join(os.RemoveAll(filepath.Join(config.Dir, "etcd")), os.Remove(filepath.Join(config.Dir, "member.json"))))
+	}
+	_, err = origin.Salvage(ctx, r.Configs[0].Storage, r.Authority.Bundle)
+	require.NoError(t, err)
+	r.StartAll()
+	r.watchFilm(1) // That waits for the salvage's end.
+	after, err := backup.Save(ctx, r.Operator, r.Authority.Bundle, t.TempDir())
+	require.NoError(t, err)
+	require.Contains(t, after.Blobs, named.Forecasts)
 }

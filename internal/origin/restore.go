@@ -146,7 +146,8 @@ func (r Refounding) Salvage(ctx context.Context) (era uint32, err error) {
 			return err
 		}
 		next.snapshot.Records = append(next.snapshot.Records, catalogue.StraysRecord())
-		snapshot, lost, err := backup.CheckBlobs(ctx, next.snapshot, stores.blobs)
+		// Another node may have what this one lacks, so only the leader strikes a blob off.
+		lost, err := backup.CheckBlobs(ctx, next.snapshot, stores.blobs)
 		if err != nil {
 			return err
 		}
@@ -154,7 +155,7 @@ func (r Refounding) Salvage(ctx context.Context) (era uint32, err error) {
 			r.tell(fmt.Sprintf("this node lacks the fleet's blob %s: roadside status and roadside viewing say if it can't be made anew", digest))
 		}
 		era = next.era
-		return r.stage(snapshot, era, next.identity)
+		return r.stage(next.snapshot, era, next.identity)
 	})
 	if err != nil {
 		return 0, err
