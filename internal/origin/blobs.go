@@ -51,7 +51,13 @@ func (s *service) StoredBlobs(ctx context.Context) (map[title.Hash]bool, error) 
 
 // EndSalvage implements Services.
 func (s *service) EndSalvage(ctx context.Context, while clientv3.Cmp, read func(title.Hash) error) error {
-	err := s.catalogue.DropLostBlobs(ctx, while, read)
+	err := s.catalogue.DropLostBlobs(ctx, while, func(digest title.Hash) error {
+		if !s.catalogue.IsAuditPart(digest) {
+			return read(digest)
+		}
+		_, err := s.GetBlob(ctx, digest)
+		return err
+	})
 	if err != nil {
 		return err
 	}

@@ -51,6 +51,13 @@ type unpacked struct {
 	actions []originapi.Action
 }
 
+// IsAuditPart reports whether a blob has entries of the audit log.
+func (c *Catalogue) IsAuditPart(digest title.Hash) bool {
+	c.mu.RLock()
+	defer c.mu.RUnlock()
+	return slices.ContainsFunc(c.partsAfter("", time.Time{}), func(part auditPart) bool { return part.Blob == digest })
+}
+
 // partsAfter gives, in order, those that may have an entry after an ID that is no older than since. It needs the lock.
 func (c *Catalogue) partsAfter(after string, since time.Time) (parts []auditPart) {
 	for last, part := range c.auditParts.rows {
