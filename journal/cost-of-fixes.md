@@ -42,4 +42,4 @@ The same way, at 55ea124. One of its runs waited 150 s for the host's processors
 | an access point serving over HTTP/2, Gbps a core | 4.68 (3.88 to 5.07) | 3.70 (3.59 to 4.68) |
 | planning a release of the test city, ms | 715 (663 to 798) | 744 (721 to 802) |
 
-Every pair of ranges overlaps. The access point's median is a fifth lower, which runs this noisy neither prove nor rule out.
+Every pair of ranges overlaps. The access point's median is a fifth lower, so it was timed again at 59ae007, five times each, on a quiet host: 4.84 (4.35 to 5.27) against 4.57 (4.19 to 4.86), or 6% lower.

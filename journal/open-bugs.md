@@ -11,6 +11,13 @@ The README lists all open bugs. These were shown on real processes by independen
 Each was seen once or twice, or only read, by an independent test, by a model.
 
 - **Origin.** With two of five nodes frozen, a sound site was `down` for 0.5 s.
+- **Origin.** A node's own reads, as for a plan, are called off when a peer's copy comes first, so they don't report a sector that takes over a second to fail. Clients' reads and the scrubber do.
+  A lone node whose disk only hangs logs that no node has a good copy. A first start on an outside etcd can log a passing error that advises a salvage.
+  A republish must read 256 chunks in 15 s, which a disk of under 50 MB/s may never do. The check that a `token` or `revoke` is not late is not in its write's transaction.
+- **Revocations.** After an outage of its backhaul, an access point may pass lookups on for up to 12 s before it calls the origin. A tablet whose disk hangs may stay 10 s with an access point that it has just learned is revoked.
+- **Access points.** With writes that take 10 s each, 11 of 20 relays were admitted and then withdrawn. After every disk was halved and a release rolled back, 94 of 840 chunks had no copy; that was not compared with a fresh plan.
+  After a restore to one node, sites that still list three took 10 to 58 s to settle.
+- **Tablet.** With cellular, the page takes 60 to 80 s to act on a purge or a revocation.
 - **Fleet.** `TestCluster/a_crowd_outlives_the_origin` once lost etcd's majority on a busy machine, cause not found.
 
 ## Leads that came to nothing
