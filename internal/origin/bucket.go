@@ -210,8 +210,8 @@ func (s *service) setReached(ctx context.Context, changes int64) error {
 	return nil
 }
 
-// tellBucket brings the bucket's note up to date, if there is one, before a command is answered. A revocation or a purge
-// must work without the bucket, so a failure is left to the next look.
+// tellBucket brings the bucket's note up to date, if there is one, before a command or an enrolment is answered.
+// A revocation or a purge must work without the bucket, so a failure is left to the next look.
 func (s *service) tellBucket(ctx context.Context) {
 	if s.stores.bucket() == nil || s.lacksBucket() != nil {
 		return

@@ -216,6 +216,20 @@ func TestANodeThatIsCutOffInMidPurgeHoldsUpNobodyAndHarmsNothing(t *testing.T) {
 	require.NotEmpty(t, bucket.Keys("v1/titles-retired/"))
 }
 
+func TestTheFenceOfANodeThatHasLeftTheClusterIsLifted(t *testing.T) {
+	t.Parallel()
+	c, bucket, _ := onBucket(t, 1)
+	c.Configs[0].Etcd = outsideEtcd(t)
+	c.StartAll()
+	draft, objects := origintest.Draft("film", 1, 2, 1000)
+	mirror, step := mirrorOf(t, c), []title.Hash{objects[0].Hash}
+	require.NoError(t, mirror.Sweep(catalogue.Titles, "origin3").Begin(t.Context(), step))
+	require.Eventually(t, func() bool { return len(mirror.Fence(catalogue.Titles).Against(step)) == 0 }, origintest.Patience, 50*time.Millisecond)
+	c.Publish(draft, objects)
+	requirePlays(t, c, "film", objects)
+	require.NotEmpty(t, bucket.Keys("v1/titles-retired/"))
+}
+
 func TestAPublishIsCommittedBesideAPurgeThatSharesNothingWithIt(t *testing.T) {
 	t.Parallel()
 	c, _, doors := onBucket(t, 1)

@@ -67,6 +67,30 @@ func TestKnownIssueACopyOfABackupRestoresToALowerEra(t *testing.T) {
 	known.Bug(t, era > byAFastClock, "the second restore has era %d, after %d", era, uint32(byAFastClock))
 }
 
+func TestKnownIssueASalvageMissesANodeWhoseOwnWayToTheBucketIsSlow(t *testing.T) {
+	t.Parallel()
+	c, bucket, doors := onBucket(t, 1)
+	c.StartAll()
+	c.Stop(0)
+	copied := origin.Storage{Dir: copyOf(t, c, 0), S3: bucket.Door(t).Config}
+	c.StartAll()
+	salvaged := make(chan struct{})
+	doors[0].Hook(func(r *http.Request) int {
+		if r.Method == http.MethodPut {
+			<-salvaged
+		}
+		return 0
+	})
+	_, err := origin.Refounding{Storage: copied, Bundle: c.Authority.Bundle, TakeBucket: true}.Salvage(t.Context())
+	close(salvaged)
+	if err == nil {
+		awaitFailure(c, 0, "it is another cluster's")
+	} else {
+		require.ErrorContains(t, err, "still at work")
+	}
+	known.Bug(t, err != nil, "the salvage ended a working cluster")
+}
+
 func TestKnownIssueASalvageMissesAChangeThatTheBucketHadNotSeen(t *testing.T) {
 	t.Parallel()
 	c, copied, _ := publishedAgainSinceACopy(t, false)

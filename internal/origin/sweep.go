@@ -191,19 +191,29 @@ func (k *keeper) doom(
 func (k *keeper) relieveSweepers(ctx context.Context) {
 	seen := map[string]int64{}
 	for pause.For(ctx, relieveAfter) {
-		for i, node := range k.group.All {
-			hold := k.catalogue.Sweep(k.name, node.Name)
-			stuck := hold.Busy && hold.Relievable && hold.Revision == seen[node.Name]
-			seen[node.Name] = hold.Revision
-			if !stuck || node == k.group.Self || k.Ready(ctx) != nil || k.Nodes(ctx)[i].Problem == "" {
+		for _, node := range k.catalogue.Fence(k.name).Sweeping {
+			hold := k.catalogue.Sweep(k.name, node)
+			stuck := hold.Busy && hold.Relievable && hold.Revision == seen[node]
+			seen[node] = hold.Revision
+			if !stuck || node == k.group.Self.Name || k.Ready(ctx) != nil || k.works(ctx, node) {
 				continue
 			}
 			err := k.endInterrupted(ctx, hold)
 			if err != nil && ctx.Err() == nil {
-				k.config.Log.Warn("can't end another node's sweep", "shelf", k.name, "of", node.Name, "error", err)
+				k.config.Log.Warn("can't end another node's sweep", "shelf", k.name, "of", node, "error", err)
 			}
 		}
 	}
+}
+
+// works reports whether a node is one of the cluster's, and has no problem.
+func (k *keeper) works(ctx context.Context, name string) bool {
+	for i, node := range k.group.All {
+		if node.Name == name {
+			return k.Nodes(ctx)[i].Problem == ""
+		}
+	}
+	return false
 }
 
 // spare takes out of garbage all that the roots name, and notes the roots that it has been through.

@@ -11,6 +11,7 @@ import (
 	"path/filepath"
 	"slices"
 	"strings"
+	"time"
 
 	"github.com/dustin/go-humanize/english"
 
@@ -26,8 +27,10 @@ const (
 	// attemptsName is a file with the identities under which unfinished restores and salvages of a folder have
 	// taken a bucket. No cluster has served under them, so the next attempt may take it again.
 	attemptsName = "restore.attempts"
-	// inUseWait gives each node of a working cluster two looks at the bucket.
+	// inUseWait gives each node of a working cluster two looks at a bucket that takes no time.
 	inUseWait = bucketLookEvery * 5 / 2
+	// answerPerQuestion is how much longer than the question an answer may take. It needs up to twice the calls, and they vary.
+	answerPerQuestion = 3
 )
 
 func readAttempts(dir string) ([]string, error) {
@@ -171,6 +174,7 @@ func (r Refounding) checkAttempted(owner string) error {
 // checkIdle returns nil unless the bucket's cluster is at work, as it may be if the folder is a copy. It adds a
 // question to the cluster's note, which any node that has a majority then writes anew.
 func (r Refounding) checkIdle(ctx context.Context, stores *stores) error {
+	began := time.Now()
 	note, err := stores.bucket().Note(ctx, noteReached)
 	if err != nil {
 		return err
@@ -180,7 +184,7 @@ func (r Refounding) checkIdle(ctx context.Context, stores *stores) error {
 	if err != nil {
 		return err
 	}
-	pause.For(ctx, inUseWait)
+	pause.For(ctx, inUseWait+answerPerQuestion*time.Since(began))
 	note, err = stores.bucket().Note(ctx, noteReached)
 	if err != nil || note == asked {
 		return cmp.Or(err, ctx.Err())
