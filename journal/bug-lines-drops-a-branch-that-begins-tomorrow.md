@@ -14,6 +14,8 @@ Since [editions are matched by their stops](bug-next-edition-with-new-route-ids.
 
 Within one timetable, a route is a branch if it has a headsign that the earlier one lacks, and ends no later. Successors and diversions still give way, since they would make the line ambiguous before they begin.
 
+That caused `future-diversion-makes-todays-line-unclear`, which an independent test of the inputs found, by a model: a diversion with another headsign that began in 20 days was loaded as a branch, and today's line got a 422. A branch must now begin within the coming week. One that does still makes its line need `towards`.
+
 ## Test
 
 `TestABranchThatHasNotBegunIsNoLaterEdition` in internal/cli.

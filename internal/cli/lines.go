@@ -144,9 +144,10 @@ func withoutLaterEditions(ways [][]gtfs.Way, today time.Time, note gtfs.Noter) [
 			if !begins[way.Route].After(today) {
 				continue
 			}
+			runsThisWeek := begins[way.Route].Before(today.AddDate(0, 0, 7))
 			for k, feed := range ways {
 				isReplaced := func(other gtfs.Way) bool {
-					return isEarlier(other) && (k != i || !isBranch(feed, way.Route, other.Route))
+					return isEarlier(other) && (k != i || !runsThisWeek || !isBranch(feed, way.Route, other.Route))
 				}
 				inForce[way.Route] = inForce[way.Route] || slices.ContainsFunc(feed, isReplaced)
 			}

@@ -177,6 +177,7 @@ func TestABranchThatHasNotBegunIsNoLaterEdition(t *testing.T) {
 	require.Equal(t, trunk, kept(trunk, branch), "another timetable")
 	require.Equal(t, trunk, kept(append(trunk, way("r2", "Stadium", 21, 30))), "a successor")
 	require.Equal(t, trunk, kept(append(trunk, way("r2", "Harbour", 10, 12))), "a diversion")
+	require.Equal(t, trunk, kept(append(trunk, way("r2", "Stadium", 15, 18))), "it has no trip in the coming week")
 }
 
 func TestADirectionThatHasEndedIsNamed(t *testing.T) {
