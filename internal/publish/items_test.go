@@ -123,3 +123,24 @@ func TestATitleWhoseNameBeginsWithADotIsNotPassedOver(t *testing.T) {
 		require.ErrorContains(t, err, name+" may be a title")
 	}
 }
+
+func TestACellThatOnlyResemblesADateIsLeftOut(t *testing.T) {
+	t.Parallel()
+	for heading, cells := range map[string][]string{
+		"Available audio": {"DD5.1", "AAC2.0", "5.1ch", "EN_5.1", "5.1/2.0", "5.1 (1536 kbit/s)"},
+		"Available in":    {"12 markets"},
+		"Available to":    {"18 junior schools"},
+		"ConvertedFrom":   {"1080p", "2160p"},
+		"IntroEnd":        {"00:01:32.500"},
+		"BelongsTo":       {"Series 1001"},
+	} {
+		for _, cell := range cells {
+			_, err := listed(t, "title,path,"+heading+"\na,film,"+cell+"\n")
+			require.NoError(t, err, heading+": "+cell)
+		}
+	}
+	for _, cell := range []string{"0326", "end of 2026", "46000 10:00", "3/20 10:00"} {
+		_, err := listed(t, "title,path,RightsEnd\na,film,"+cell+"\n")
+		require.ErrorContains(t, err, "may be a licence date", cell)
+	}
+}

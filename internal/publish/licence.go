@@ -41,13 +41,18 @@ var (
 	aShortDate = regexp.MustCompile(`(?i)^(\d\d?(st|nd|rd|th)?\W*(de )?\pL{3,}\W*(de )?|\pL{3,}\.? \d\d?(st|nd|rd|th)?, |` + months + `[-/])\d\d$`)
 	// partOfADate matches what is a date only by its heading: a year or a spreadsheet's count of days, two numbers
 	// such as 3/20, or a number beside a month or a quarter.
-	partOfADate = regexp.MustCompile(`(?i)\d{4}|\d[-/.]\d|\d` + afterDay + months + `|\b(` + months + `|q[1-4])\W*\d`)
+	partOfADate = regexp.MustCompile(`(?i)(19|2\d)\d\d|\d{5}|^\PL*\d{4}\PL*$|\d[-/.]\d|\d` + afterDay + months + `(\PL|$)|\b(` + months + `|q[1-4])\W*\d`)
+	// aLimit matches a heading that says which end of something it gives. There, a word that begins as a month does is one.
+	aLimit       = regexp.MustCompile(`(?i)from|to|till|start|begin|end|valid`)
+	aDayAndMonth = regexp.MustCompile(`(?i)^\d\d?` + afterDay + months + `\pL*\.?$`)
+	// aPictureOrClock matches a size such as 2160p, and a time of day or within a film.
+	aPictureOrClock = regexp.MustCompile(`(?i)\b\d+[pi]\b|\b\d\d?(:\d\d)+(\.\d+)?`)
 	// aDeadline matches a heading that is surely of a time. There, aNumberAndWord is a date in some language.
 	aDeadline      = regexp.MustCompile(`(?i)expir|until|embargo|date\W*$`)
 	aNumberAndWord = regexp.MustCompile(`(?i)^(\d\d?` + afterDay + `\pL{3,}\.?|\pL{3,}\W*\d\d?)$`)
 	// aLength and aSound match what has the form of a date and is none: "1 hour 32", and "5.1" under "Available audio".
 	aLength       = regexp.MustCompile(`(?i)^\d+ ?(hours?|hrs?|heures?|horas?|ore|uur|std|stunden?|min\pL*)\W*\d\d$`)
-	aSound        = regexp.MustCompile(`(?i)\b(\d\.[012](\.[246])?|[\d.]+ ?k?(hz|bps))\b`)
+	aSound        = regexp.MustCompile(`(?i)[\d.]+ ?k?(hz|bps|bit)|\d\.[012](\.[246])?(\D|$)`)
 	aSoundHeading = regexp.MustCompile(`(?i)availab.*(audio|sound|channels)\W*$`)
 	// aBound matches the heading of a licence's first or last day, however its cells are written.
 	aBound = regexp.MustCompile(`(?i)(^|\PL)(from|to|till?)(date|\PL|$)|until|start|begin|(^|\PL)end(s|date|\PL|$)|expir|embargo|valid|availab|` +
@@ -99,7 +104,9 @@ func isPartOfADate(heading, cell string) bool {
 	if aSoundHeading.MatchString(heading) {
 		cell = aSound.ReplaceAllString(cell, "")
 	}
-	return partOfADate.MatchString(cell) || aDeadline.MatchString(heading) && aNumberAndWord.MatchString(cell)
+	cell = aPictureOrClock.ReplaceAllString(cell, "")
+	return partOfADate.MatchString(cell) || aLimit.MatchString(heading) && aDayAndMonth.MatchString(cell) ||
+		aDeadline.MatchString(heading) && aNumberAndWord.MatchString(cell)
 }
 
 func isMonthFirst(heading string) bool {
