@@ -266,3 +266,16 @@ func TestDASHWhoseListWouldLoseItsFirstSegmentIsRefusedUnderABaseURL(t *testing.
 	moved["film.mpd"] = strings.Replace(moved["film.mpd"], ` startNumber="1"`, "", 1)
 	require.NoError(t, publish())
 }
+
+func TestAJumpOfASlowCapturesClockIsNoPause(t *testing.T) {
+	t.Parallel()
+	const part = "-f lavfi -i testsrc2=s=160x96:r=1/2:d=20 -c:v libx264 -mpegts_flags initial_discontinuity "
+	f := packaged(t, part+"first.ts", part+"-output_ts_offset 600 second.ts")
+	p, _, err := cutUp(t, "a.ts", f["first.ts"]+f["second.ts"])
+	require.NoError(t, err)
+	var seconds float64
+	for _, c := range p.Manifest.Tracks[0].Chunks {
+		seconds += c.Duration().Seconds()
+	}
+	require.InDelta(t, 40, seconds, 4)
+}
