@@ -23,3 +23,7 @@ A blob that never goes to memory is still waited for: a manifest of over 4 MB, o
 ## Cost
 
 A goroutine for each blob that is opened. While one read hangs, the site's manifests share 4 MB of memory.
+
+## What is left
+
+`hung-atlas-read-blocks-manifests`, from a third independent test: each of a tablet's requests for a large atlas on a hung sector keeps one of its eight places for blobs, and it then opens no new title there. ad3c5b3 fails sooner, and for every tablet. Giving such a read up was not tried again: with no room in memory, each request would fetch the atlas over the backhaul in vain. `TestKnownIssueALargeAtlasIsWaitedForOnAHungSector` shows it.

@@ -10,18 +10,12 @@ Found by an independent test of the clients, by a model.
 
 The page gives a request up after 12 s, and the next begins with a look-up, which often fails on the full link. Nobody then joined the download, so it was discarded after 10 s, and begun again from its first byte.
 
-## Fix
+## A fix that was undone
 
-A download is kept for as long as the radio alone brings it bytes. In two runs of the same case, the page had its view after 59 and 62 s.
-
-## Test
-
-`TestAManifestThatKeepsComingOverWiFiOutlastsItsCallers` in tablet.
-
-## Cost
-
-A manifest whose passenger has gone goes on to its end over Wi-Fi, and is kept for up to 20 s more.
+A download was kept for as long as the radio alone brought it bytes, and the page had its view after about a minute. Another independent test then found `abandoned-manifest-blocks-the-next-title`: on the same link, a short title took 40 s to open after a player had given up a long one. ad3c5b3 opens that at once, so the fix was undone.
 
 ## What is left
+
+All of it. `TestKnownIssueAManifestThatNoLookUpCouldJoinBeginsAgain` in tablet shows the discarded download.
 
 The tablet takes the full link for lost about every 6 s, and joins again. A single request, as mpv makes, ends if the manifest has had no byte for 3 s at one of its checks. No fix was tried: the same signs of life tell a tablet that it has left an access point. `TestKnownIssueARequestGivesUpAManifestThatPauses` shows it.

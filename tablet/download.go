@@ -19,7 +19,7 @@ import (
 
 const (
 	// downloadOutlasts is how long a download goes on, or its result is kept, after its last caller has left. It
-	// covers the pause before a player's next try, and is the most that a passenger who has gone wastes of cellular.
+	// covers the pause before a player's next try, and is the most that a passenger who has gone wastes.
 	downloadOutlasts = 10 * time.Second
 	// blobSilence ends a transfer that brings nothing. The next goes on from the same byte.
 	blobSilence = 6 * time.Second
@@ -90,22 +90,14 @@ func (t *Tablet) leaveDownload(digest title.Hash, d *download) {
 	defer all.mu.Unlock()
 	d.callers--
 	d.left = time.Now()
-	time.AfterFunc(downloadOutlasts, func() { all.dropIfIdle(digest, d) })
-}
-
-// dropIfIdle spares a download that only the radio still brings: it may fill the link, so that no look-up gets through.
-func (all *downloads) dropIfIdle(digest title.Hash, d *download) {
-	all.mu.Lock()
-	defer all.mu.Unlock()
-	if d.callers > 0 || time.Since(d.left) < downloadOutlasts || all.byDigest[digest] != d {
-		return
-	}
-	if d.overRadio.heardWithin(downloadOutlasts) && !d.overCellular.heardWithin(downloadOutlasts) {
-		time.AfterFunc(downloadOutlasts, func() { all.dropIfIdle(digest, d) })
-		return
-	}
-	d.cancel()
-	delete(all.byDigest, digest)
+	time.AfterFunc(downloadOutlasts, func() {
+		all.mu.Lock()
+		defer all.mu.Unlock()
+		if d.callers == 0 && time.Since(d.left) >= downloadOutlasts && all.byDigest[digest] == d {
+			d.cancel()
+			delete(all.byDigest, digest)
+		}
+	})
 }
 
 func (t *Tablet) fetchBlob(ctx context.Context, d *download) ([]byte, error) {
@@ -172,9 +164,7 @@ func (p *partialBlob) Write(b []byte) (int, error) {
 	return p.bytes.Write(b)
 }
 
-func (p *partialBlob) isComing() bool { return p.heardWithin(comingWithin) }
-
-func (p *partialBlob) heardWithin(limit time.Duration) bool {
+func (p *partialBlob) isComing() bool {
 	heard := p.heard.Load()
-	return heard != nil && time.Since(*heard) < limit
+	return heard != nil && time.Since(*heard) < comingWithin
 }

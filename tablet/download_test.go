@@ -69,25 +69,3 @@ func TestAManifestThatHasStoppedComingIsNotWaitedFor(t *testing.T) {
 	require.Equal(t, causeConnection, w.call(http.MethodGet, r.address()+TitlePath("film"), "").Header.Get(causeHeader))
 	require.EqualValues(t, 1, lookups.Load())
 }
-
-func TestAManifestThatKeepsComingOverWiFiOutlastsItsCallers(t *testing.T) {
-	w := newWorld(t)
-	w.film(50, 4)
-	digest := w.current["film"].Manifest
-	var letGo atomic.Bool
-	var transfers atomic.Int32
-	r := w.rider().goTo(w.ap(&fakeAP{blob: func(rw http.ResponseWriter, r *http.Request) {
-		if r.Header.Get("Range") == "" {
-			transfers.Add(1)
-		}
-		w.blob(trickle{rw, &letGo}, r)
-	}}))
-	d := r.joinDownload(digest)
-	r.until(d.overRadio.isComing)
-	r.leaveDownload(digest, d)
-	time.Sleep(downloadOutlasts + time.Second)
-	letGo.Store(true)
-	_, err := r.blob(r.limit(), digest)
-	require.NoError(t, err)
-	require.EqualValues(t, 1, transfers.Load())
-}
