@@ -16,6 +16,8 @@ The short contacts came with [the 10 s that each access point gets](bug-replaced
 
 A request that is to get filler needn't be overdue to be refused, so a settled refusal comes before the header. Contacts also add up: 30 s of them stand for the 10 s at one.
 
+That caused `replaced-film-is-refused-on-arrival-at-a-sound-ap`, which another independent test found: after 40 s at a site with no backhaul, a sound one got no time at all. Each now gets at least 5 s, so shorter contacts than that never refuse a replaced version. `TestAnAccessPointGetsTimeForAReplacedVersionAfterAnyOthers` shows it.
+
 ## Test
 
 `TestABrowsersRetryIsToldOfAPurgeBeforeAnyFiller` and `TestShortContactsAddUpToRefuseAReplacedVersion` in tablet.

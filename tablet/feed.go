@@ -147,7 +147,7 @@ func (f *feed) take(ctx context.Context, index int32, p pace) ([]byte, fetch.Par
 			f.hand(r, part, b)
 			return b, part, nil
 		}
-		noWayIn := f.isStranded(r) || t.isShutOut() && f.isMissed(r)
+		noWayIn := f.isStranded(r) || f.isTurnedAway(r)
 		if f.hopeless || noWayIn && !r.skips {
 			f.hopeless = false
 			return nil, part, f.failure(r, nil)

@@ -1,6 +1,8 @@
 package tablet
 
 import (
+	"time"
+
 	"context"
 	"fmt"
 
@@ -30,6 +32,16 @@ func (f *feed) isMissed(r *request) bool {
 	return r.isStockPlayer() && (f.isOverdue(r) || held == nil && f.timedOut[r.index])
 }
 
+// refusalLasts is how long an access point's refusal ends waits. The tablet asks one in range again far sooner.
+const refusalLasts = 2 * time.Second
+
+// isTurnedAway reports a missed chunk at a tablet that is being refused. An access point that it has left may only have been out of date.
+func (f *feed) isTurnedAway(r *request) bool {
+	t := f.view.tablet
+	left := t.standing.refusal == nil && !t.revoked.refusedAt.IsZero() && time.Since(t.revoked.refusedAt) >= refusalLasts
+	return !left && t.isShutOut() && f.isMissed(r)
+}
+
 // gone gives an error for a missed chunk that is not worth waiting for.
 func (f *feed) gone(r *request) error {
 	t, e := f.view.tablet, f.view.edition
@@ -51,9 +63,9 @@ func (f *feed) gone(r *request) error {
 		t.spawn(func() { f.settleDoubt(d, through) })
 	}
 	// A look-up doesn't say whether a replaced version has been purged, so access points get time to bring the chunk:
-	// the one in range, or many short contacts together. A player that skips has its own limit.
+	// the one in range, or half as long after many short contacts. A player that skips has its own limit.
 	here := now - d.joined
-	tried := seconds(here) >= t.chunkTimeout/3 || seconds(d.earlier+here) >= t.chunkTimeout
+	tried := seconds(here) >= t.chunkTimeout/3 || seconds(here) >= t.chunkTimeout/6 && seconds(d.earlier+here) >= t.chunkTimeout
 	waitedLong := !r.skips && tried && seconds(now-d.since) >= t.chunkTimeout
 	switch {
 	case d.word == nil:

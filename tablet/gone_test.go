@@ -138,3 +138,29 @@ func TestShortContactsAddUpToRefuseAReplacedVersion(t *testing.T) {
 	})
 	require.Equal(t, []bool{false, false, false, true}, verdicts)
 }
+
+func TestAnAccessPointsRefusalEndsNoWaitLongAfterItWasLeft(t *testing.T) {
+	w := newWorld(t)
+	r, f, _ := retrying(w)
+	r.goTo(nil)
+	r.locked(func() {
+		waiting := &request{pace: f.paceFor(false), asked: r.now()}
+		r.noteRefusal(wire.Errorf(http.StatusForbidden, "it is revoked"))
+		require.True(t, f.isTurnedAway(waiting))
+		r.revoked.refusedAt = time.Now().Add(-refusalLasts)
+		require.False(t, f.isTurnedAway(waiting))
+	})
+}
+
+func TestAnAccessPointGetsTimeForAReplacedVersionAfterAnyOthers(t *testing.T) {
+	w := newWorld(t)
+	r, f, _ := retrying(w)
+	r.locked(func() {
+		waiting := &request{pace: f.paceFor(false), asked: r.now() - time.Minute.Seconds()}
+		f.stream.due = waiting.asked
+		f.doubt = &doubt{since: waiting.asked, asked: r.now(), earlier: 40, word: &originapi.Lookup{State: originapi.Live, Version: 2}}
+		require.NoError(t, f.gone(waiting), "it has just joined")
+		f.doubt.joined -= 5
+		require.Error(t, f.gone(waiting))
+	})
+}

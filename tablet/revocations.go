@@ -7,6 +7,7 @@ import (
 	"log/slog"
 	"net/http"
 	"sync"
+	"time"
 
 	"velmora.example/roadside.git/internal/apapi"
 	"velmora.example/roadside.git/internal/pause"
@@ -25,7 +26,8 @@ type revocations struct {
 	fetching *radio
 	handing  sync.Mutex
 	// refusal says why the last access point did not accept the tablet's credential, if it didn't.
-	refusal error
+	refusal   error
+	refusedAt time.Time
 }
 
 type asking struct {
@@ -54,6 +56,7 @@ func (t *Tablet) noteRefusal(err error) {
 			slog.Warn("an access point refuses this tablet", "error", err)
 		}
 		t.revoked.refusal = fmt.Errorf("an access point refused this tablet: %w", err)
+		t.revoked.refusedAt = time.Now()
 	}
 }
 
