@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"velmora.example/roadside.git/internal/fleetapi"
+	"velmora.example/roadside.git/internal/originapi"
 	"velmora.example/roadside.git/internal/pause"
 	"velmora.example/roadside.git/internal/trust"
 	"velmora.example/roadside.git/internal/wire"
@@ -65,12 +66,28 @@ func (a *Agent) askAccess(ctx context.Context, wait time.Duration) {
 }
 
 // askAccessOnce fills the pause after a node has answered that it takes no streams. It or another may still
-// answer lookups. Asking only once spares an origin that has the whole fleet waiting for it.
+// answer lookups. With no majority none can tell whether its list is the latest, so each is asked. Asking only once
+// spares an origin that has the whole fleet waiting for it.
 func (a *Agent) askAccessOnce(ctx context.Context, wait time.Duration) {
 	end := time.Now().Add(wait)
 	asking, cancel := context.WithTimeout(ctx, silence)
 	defer cancel()
-	a.askAccess(asking, 0)
+	urls, wanted := a.config.Origin.URLs, a.wantedRevocations()
+	answers := make(chan *fleetapi.News, len(urls))
+	for _, url := range urls {
+		go func() {
+			news, node := new(fleetapi.News), &originapi.Client{URLs: []string{url}, HTTP: a.config.Origin.HTTP}
+			if node.Call(asking, wire.CBOR, http.MethodPost, fleetapi.PathAccess, wanted, news) != nil {
+				news = new(fleetapi.News)
+			}
+			answers <- news
+		}()
+	}
+	for range urls {
+		news := <-answers
+		a.hearAccess(news)
+		a.inbox.put(news)
+	}
 	pause.For(ctx, time.Until(end))
 }
 

@@ -82,23 +82,50 @@ func TestTheWholeListIsAskedForAgainOfANodeThatLagged(t *testing.T) {
 	}))
 }
 
+// withNoLeader is a node that takes no stream, and has some list.
+func withNoLeader(list *trust.RevocationList) http.Handler {
+	mux := http.NewServeMux()
+	mux.Handle(fleetapi.PathStream, wire.Handler(func(w http.ResponseWriter, _ *http.Request) error {
+		return cmp.Or(http.NewResponseController(w).EnableFullDuplex(), wire.Errorf(http.StatusServiceUnavailable, "no leader"))
+	}))
+	mux.Handle(fleetapi.PathAccess, wire.Endpoint(wire.CBOR, 1<<20, func(*http.Request, trust.ListVersion) (fleetapi.News, error) {
+		return fleetapi.News{Revocations: list}, nil
+	}))
+	return mux
+}
+
 // With no majority, a node takes no stream. It may still answer lookups, so playbacks begin.
 func TestRevocationsAreHeardFromANodeThatTakesNoStream(t *testing.T) {
 	t.Parallel()
 	authority, err := trust.NewAuthority()
 	require.NoError(t, err)
 	ledger := revocation.New("", authority.Bundle, new(trust.Revocations))
-	mux := http.NewServeMux()
-	mux.Handle(fleetapi.PathStream, wire.Handler(func(w http.ResponseWriter, _ *http.Request) error {
-		return cmp.Or(http.NewResponseController(w).EnableFullDuplex(), wire.Errorf(http.StatusServiceUnavailable, "no leader"))
-	}))
-	mux.Handle(fleetapi.PathAccess, wire.Endpoint(wire.CBOR, 1<<20, func(*http.Request, trust.ListVersion) (fleetapi.News, error) {
-		return fleetapi.News{Revocations: signer{authority}.list(trust.ListVersion{}, 6)}, nil
-	}))
+	mux := withNoLeader(signer{authority}.list(trust.ListVersion{}, 6))
 	a := New(Config{Origin: clientOf(t, mux), Bundle: authority.Bundle, Station: &station{}, Revocations: ledger})
 	var running sync.WaitGroup
 	t.Cleanup(running.Wait)
 	running.Go(func() { a.Run(t.Context()) })
 	require.Eventually(t, func() bool { return ledger.Wants() == revision(6) }, patience, poll)
 	require.False(t, a.Connected())
+}
+
+// Two nodes are behind and can't know it, and any of them may be the one that the client keeps to.
+func TestWithNoLeaderEveryNodeIsAskedForRevocations(t *testing.T) {
+	t.Parallel()
+	authority, err := trust.NewAuthority()
+	require.NoError(t, err)
+	for current := range 3 {
+		var nodes []http.Handler
+		for node := range 3 {
+			reached := int64(5)
+			if node == current {
+				reached = 6
+			}
+			nodes = append(nodes, withNoLeader(signer{authority}.list(trust.ListVersion{}, reached)))
+		}
+		ledger := revocation.New("", authority.Bundle, new(trust.Revocations))
+		a := New(Config{Origin: clientOf(t, nodes...), Bundle: authority.Bundle, Station: &station{}, Revocations: ledger})
+		a.askAccessOnce(t.Context(), 0)
+		require.Equal(t, revision(6), ledger.Version())
+	}
 }

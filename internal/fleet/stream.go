@@ -112,9 +112,6 @@ func (o *office) serveStream(w http.ResponseWriter, r *http.Request) error {
 // access tells an access point that can have no stream who may be let in.
 func (o *office) access(_ *http.Request, has trust.ListVersion) (fleetapi.News, error) {
 	host := o.node.host
-	if host.LacksRevocations() {
-		return fleetapi.News{}, wire.Errorf(http.StatusServiceUnavailable, "another node has later revocations")
-	}
 	return fleetapi.News{Revocations: host.RevocationsAfter(has), OpenCatalogue: new(host.Guard.OpenCatalogue.Load())}, nil
 }
 

@@ -65,12 +65,6 @@ func (a *revocationsAhead) revoked(id trust.Identity) bool {
 	return listed && serial != id.Serial && a.mirrored().Less(a.version)
 }
 
-// LacksRevocations implements Services.
-func (s *service) LacksRevocations() bool {
-	known := s.ahead.known()
-	return s.catalogue.Reached().Less(known)
-}
-
 // followPeers takes the revocations of every node that answers, until ctx ends.
 func (s *service) followPeers(ctx context.Context, ahead *revocationsAhead) {
 	var all sync.WaitGroup

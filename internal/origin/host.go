@@ -109,8 +109,6 @@ type Services interface {
 	// RevocationsAfter gives what an access point with some version lacks of the revocations that this node has
 	// seen: the changes, or nil if there are none, or the whole list for zero. Do not change it.
 	RevocationsAfter(has trust.ListVersion) *trust.RevocationList
-	// LacksRevocations reports whether another node has told of some that RevocationsAfter can't give yet.
-	LacksRevocations() bool
 
 	// Once runs the command of a request from Acting, as catalogue.Once does. In stands for its body. IssueTokens and
 	// Revoke are called within it, and make their own steps and entries of the audit log.

@@ -32,7 +32,6 @@ type service struct {
 	listing  listing
 	lists    passengerLists
 	saved    savedList
-	ahead    revocationsAhead
 	uploads  *replica.Intake
 	keepers  []*keeper
 	recorder *recorder
@@ -50,7 +49,6 @@ func (n *Node) serve(ctx context.Context, etcd *clientv3.Client) error {
 		uploads: replica.NewIntake(), mux: http.NewServeMux(), mounted: prometheus.NewRegistry(),
 	}
 	s.catalogue.Outside = n.member == nil
-	s.ahead.mirrored = s.catalogue.Reached
 	s.keepers = []*keeper{s.titleKeeper(), s.blobKeeper()}
 	s.recorder = newRecorder(s.catalogue, n.config.Authority)
 	group, ctx := errgroup.WithContext(ctx)
@@ -97,8 +95,9 @@ func (n *Node) serve(ctx context.Context, etcd *clientv3.Client) error {
 		if n.config.S3 != nil {
 			group.Go(func() error { return s.watchBucket(ctx) })
 		}
-		n.guard.Revocations.Also.Store(new(s.ahead.revoked))
-		group.Go(func() error { s.followPeers(ctx, &s.ahead); return nil })
+		ahead := &revocationsAhead{mirrored: s.catalogue.Reached}
+		n.guard.Revocations.Also.Store(new(ahead.revoked))
+		group.Go(func() error { s.followPeers(ctx, ahead); return nil })
 		group.Go(func() error { s.saveRevocations(ctx); return nil })
 		group.Go(func() error { s.examineTitles(ctx); return nil })
 		group.Go(func() error { s.recordKeys(ctx); return nil })
