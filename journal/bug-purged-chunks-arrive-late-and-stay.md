@@ -16,8 +16,6 @@ A write that began before a purge doesn't outlive it on any node. Each names the
 
 Cancelling such writes at the sender was not tried, since bytes that are already on the link would still arrive.
 
-A node that is killed within the 3 s before it notices keeps the copies until the next purge.
-
 ## Test
 
 `TestAPurgeDeletesCopiesThatWereStillOnTheirWay` in internal/origin.
@@ -25,3 +23,7 @@ A node that is killed within the 3 s before it notices keeps the copies until th
 ## Cost
 
 One parameter on each write between nodes. A purge beside a publish may take a second sweep, and that publish then sends its chunks once more.
+
+## What is left
+
+`restart-after-a-late-copy-keeps-purged-chunks`, from another independent test: a node that is stopped or killed within the 3 s before it notices keeps the copies until the next purge. To close that, the note of a sweep would have to be taken off the disk before each late write, and kept off by any sweep that ends meanwhile. There was no time to try it. `TestKnownIssueARestartForgetsAWriteThatAPurgeOvertook` in internal/origin/replica shows it.

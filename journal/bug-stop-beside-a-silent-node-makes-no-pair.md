@@ -25,3 +25,7 @@ Two earlier forms of the second test passed without the fix: each lost a count o
 ## Cost
 
 A stop beside two nodes of which one is away and the other can't form a majority with it takes 20 s, where it took 6. One beside two silent nodes takes 3 s longer.
+
+## What is left
+
+`two-orderly-stops-at-once-make-no-pair`, from another independent test, in 4 of 10 trials and 3 of 12 with ad3c5b3. Each of two stopping nodes still hears the other, so neither pairs. No fix was tried: only one of them can pair with the third, and the other would wait for it all the same. `TestKnownIssueANodeThatStopsBesideAStoppingOneMakesNoPair` shows it.

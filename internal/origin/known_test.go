@@ -152,3 +152,17 @@ func TestKnownIssueANodeWhoseMirrorStandsStillPassesNoRevocationOn(t *testing.T)
 	_, listed := first.Load().RevocationsAfter(trust.ListVersion{}).Only["tablet/stolen"]
 	known.Bug(t, listed, "the list for its access points lacks a tablet that it refuses itself")
 }
+
+// Node 0 stops while it still hears both others, as it does when node 1 is told to stop at the same time.
+func TestKnownIssueANodeThatStopsBesideAStoppingOneMakesNoPair(t *testing.T) {
+	t.Parallel()
+	c := origintest.Start(t, 3, nil)
+	c.Stop(0)
+	c.Stop(1)
+	c.Start(0)
+	ready := false
+	for until := time.Now().Add(15 * time.Second); !ready && time.Now().Before(until); time.Sleep(100 * time.Millisecond) {
+		ready = c.Ready(0) == nil
+	}
+	known.Bug(t, ready, "two sound nodes are up, and have no majority")
+}
