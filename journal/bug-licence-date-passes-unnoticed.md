@@ -14,7 +14,7 @@ That change excused every cell under a heading that ends in a word for sound, an
 
 Only the figures of a sound format are excused, and only under a heading of what is available. After a number, a word need only begin as a month does. Under a heading that is surely of a time, a number with any one word is refused, so no list of months decides there.
 
-That fix, and the one for headings such as `RightsEnd`, caused `list-with-no-date-is-refused`, which an independent test of publishing found, by a model: `DD5.1`, `12 markets`, `1080p` and `00:01:32.500` were taken for dates. A month must again be a whole word, unless the cell is just a day and that word under a heading of a beginning or an end. Picture sizes and clock times are left out. `TestACellThatOnlyResemblesADateIsLeftOut` shows it.
+That fix, and the one for headings such as `RightsEnd`, caused `list-with-no-date-is-refused`, which an independent test of publishing found, by a model: `DD5.1`, `12 markets`, `1080p` and `00:01:32.500` were taken for dates. A month must again be a whole word, unless the cell is just a day, that word and figures, under another heading than `Available in`. A narrower rule let `1 marca 00:00` and `1 Ramadan 1448` through, which the next test found as `licence-day-with-a-time-passes`. Picture sizes and clock times are left out. `TestACellThatOnlyResemblesADateIsLeftOut` shows it.
 
 ## Test
 

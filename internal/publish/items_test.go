@@ -139,8 +139,10 @@ func TestACellThatOnlyResemblesADateIsLeftOut(t *testing.T) {
 			require.NoError(t, err, heading+": "+cell)
 		}
 	}
-	for _, cell := range []string{"0326", "end of 2026", "46000 10:00", "3/20 10:00"} {
-		_, err := listed(t, "title,path,RightsEnd\na,film,"+cell+"\n")
-		require.ErrorContains(t, err, "may be a licence date", cell)
+	for _, cell := range []string{"0326", "end of 2026", "46000 10:00", "3/20 10:00", "1 marca 00:00", "1 marca 27 00:00", "01:03:2099", "1 Ramadan 1448", "1 septembrie"} {
+		for _, heading := range []string{"RightsEnd", "Available", "Expiry"} {
+			_, err := listed(t, "title,path,"+heading+"\na,film,"+cell+"\n")
+			require.ErrorContains(t, err, "may be a licence date", heading+": "+cell)
+		}
 	}
 }

@@ -41,12 +41,12 @@ var (
 	aShortDate = regexp.MustCompile(`(?i)^(\d\d?(st|nd|rd|th)?\W*(de )?\pL{3,}\W*(de )?|\pL{3,}\.? \d\d?(st|nd|rd|th)?, |` + months + `[-/])\d\d$`)
 	// partOfADate matches what is a date only by its heading: a year or a spreadsheet's count of days, two numbers
 	// such as 3/20, or a number beside a month or a quarter.
-	partOfADate = regexp.MustCompile(`(?i)(19|2\d)\d\d|\d{5}|^\PL*\d{4}\PL*$|\d[-/.]\d|\d` + afterDay + months + `(\PL|$)|\b(` + months + `|q[1-4])\W*\d`)
-	// aLimit matches a heading that says which end of something it gives. There, a word that begins as a month does is one.
-	aLimit       = regexp.MustCompile(`(?i)from|to|till|start|begin|end|valid`)
-	aDayAndMonth = regexp.MustCompile(`(?i)^\d\d?` + afterDay + months + `\pL*\.?$`)
+	partOfADate = regexp.MustCompile(`(?i)(19|2\d)\d\d|\d{5}|^\PL*\d{4}\PL*$|\d\W+\pL{3,}\W+\d{4}|\d[-/.]\d|\d` + afterDay + months + `(\PL|$)|\b(` + months + `|q[1-4])\W*\d`)
+	// aDayAndMonth takes any word that begins as a month does for one, but not under aPlace, as in "Available in".
+	aPlace       = regexp.MustCompile(`(?i)\Win\W*$`)
+	aDayAndMonth = regexp.MustCompile(`(?i)^\d\d?` + afterDay + months + `\pL*\PL*$`)
 	// aPictureOrClock matches a size such as 2160p, and a time of day or within a film.
-	aPictureOrClock = regexp.MustCompile(`(?i)\b\d+[pi]\b|\b\d\d?(:\d\d)+(\.\d+)?`)
+	aPictureOrClock = regexp.MustCompile(`(?i)\b\d+[pi]\b|\b\d\d?(:\d\d)+(\.\d+)?\b`)
 	// aDeadline matches a heading that is surely of a time. There, aNumberAndWord is a date in some language.
 	aDeadline      = regexp.MustCompile(`(?i)expir|until|embargo|date\W*$`)
 	aNumberAndWord = regexp.MustCompile(`(?i)^(\d\d?` + afterDay + `\pL{3,}\.?|\pL{3,}\W*\d\d?)$`)
@@ -104,8 +104,8 @@ func isPartOfADate(heading, cell string) bool {
 	if aSoundHeading.MatchString(heading) {
 		cell = aSound.ReplaceAllString(cell, "")
 	}
-	cell = aPictureOrClock.ReplaceAllString(cell, "")
-	return partOfADate.MatchString(cell) || aLimit.MatchString(heading) && aDayAndMonth.MatchString(cell) ||
+	cell = strings.TrimSpace(aPictureOrClock.ReplaceAllString(cell, ""))
+	return partOfADate.MatchString(cell) || !aPlace.MatchString(heading) && aDayAndMonth.MatchString(cell) ||
 		aDeadline.MatchString(heading) && aNumberAndWord.MatchString(cell)
 }
 
