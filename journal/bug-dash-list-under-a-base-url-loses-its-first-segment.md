@@ -12,7 +12,7 @@ ffmpeg skips as many segments as that number. The check looked for the list's na
 
 ## Fix
 
-A name counts as opened in any folder.
+A name, with its stream's `BaseURL`, counts as opened in any folder. The first fix left that out, and an independent test of publishing found `dash-sound-loses-a-segment-beside-like-names`: the picture's segment stood in for the sound's. `TestOneStreamsSegmentDoesNotStandInForAnothersOfTheSameName` shows it.
 
 ## Test
 

@@ -21,6 +21,7 @@ type dashManifest struct {
 	Duration string `xml:"mediaPresentationDuration,attr"`
 	Periods  []struct {
 		Sets []struct {
+			Base            string               `xml:"BaseURL"`
 			Template        dashTemplate         `xml:"SegmentTemplate"`
 			Representations []dashRepresentation `xml:"Representation"`
 		} `xml:"AdaptationSet"`
@@ -28,6 +29,7 @@ type dashManifest struct {
 }
 
 type dashRepresentation struct {
+	Base      string        `xml:"BaseURL"`
 	ID        string        `xml:"id,attr"`
 	Bandwidth string        `xml:"bandwidth,attr"`
 	Template  dashTemplate  `xml:"SegmentTemplate"`
@@ -56,7 +58,7 @@ type dashNames struct {
 }
 
 // checkAllRead refuses a stream of whose list ffmpeg has opened only a part. It skips as many segments as the list's
-// startNumber, and may stop early. A BaseURL may put any folder before a segment's name.
+// startNumber, and may stop early. The manifest's or the period's BaseURL may put any folder before a segment's name.
 func (n dashNames) checkAllRead(path string, opened []string) error {
 	isRead := map[string]bool{}
 	for _, part := range opened {
@@ -101,6 +103,9 @@ func checkDASH(path string) (names dashNames, err error) {
 						"join its files with ffmpeg -i PICTURE -i SOUND -c copy film.mp4, and publish that", path)
 				}
 				names.beyond = append(names.beyond, r.beyond(set.Template, manifest.seconds())...)
+				for i, s := range r.Segments {
+					r.Segments[i].Media = strings.TrimSpace(set.Base) + strings.TrimSpace(r.Base) + s.Media
+				}
 				names.lists = append(names.lists, r.Segments)
 			}
 		}
