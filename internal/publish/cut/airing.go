@@ -69,11 +69,12 @@ const longestBurst = 1
 // areSlides reports whether a stream with these steps pauses after most of its packets.
 func areSlides(steps []float64) bool { return steps[len(steps)/2] > longestBurst }
 
-// mayHoldAJump reports whether the longest of a stream's steps is no pause of slides, being unlike the rest.
-func mayHoldAJump(steps []float64) bool {
+// mayHoldAJump reports whether the longest of a stream's steps is no pause of slides. With no sound whose clock would
+// jump too, that includes one which is unlike the rest.
+func mayHoldAJump(steps []float64, silent bool) bool {
 	const unlike = 20
 	longest := steps[len(steps)-1]
-	return longest >= jumpSeconds && (!areSlides(steps) || longest > unlike*steps[len(steps)/2])
+	return longest >= jumpSeconds && (!areSlides(steps) || silent && longest > unlike*steps[len(steps)/2])
 }
 
 // longestStep gives the most seconds between two packets while the stream is on the air.
@@ -177,7 +178,7 @@ func keepsTime(r recording, airings map[int]airing) bool {
 		isBeside := func(p airedPacket) bool { return p.shown >= from && p.shown <= to }
 		isOutside := func(p airedPacket) bool { return !isBeside(p) }
 		runsThrough = runsThrough || s.Kind == "audio" && longest < jumpSeconds && !slices.ContainsFunc(picture, isOutside)
-		mayJump = mayJump || mayHoldAJump(steps) || !slices.ContainsFunc(picture, isBeside)
+		mayJump = mayJump || mayHoldAJump(steps, len(r.timed()) == 1) || !slices.ContainsFunc(picture, isBeside)
 	}
 	return pauses && (runsThrough || !mayJump)
 }

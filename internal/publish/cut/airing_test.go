@@ -108,3 +108,14 @@ func TestSlidesWithNoSoundKeepTheirTimes(t *testing.T) {
 		}
 	}
 }
+
+func TestNarratedSlidesKeepALongPause(t *testing.T) {
+	t.Parallel()
+	show := made(t, "-f lavfi -i testsrc2=s=96x54:r=1:d=74 -f lavfi -i sine=r=48000:d=58 "+
+		"-vf select='lte(t,8)*not(mod(t,2))+gte(t,53)*mod(t,2)' -fps_mode vfr -c:v libx264 -bf 0 show.ts")
+	r, err := probe(t.Context(), t.TempDir(), show)
+	require.NoError(t, err)
+	line, err := survey(t.Context(), t.TempDir(), r)
+	require.NoError(t, err)
+	require.InDelta(t, 45, line.source[5].at-line.source[4].at, 0.1)
+}
