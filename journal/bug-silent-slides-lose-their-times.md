@@ -14,7 +14,7 @@ ffmpeg takes a step of over 10 s for a jump of the clock. A broadcast [kept its 
 
 It also keeps them if no stream goes back, all are on one clock, and the only long steps are in a stream that pauses after most of its packets.
 
-That fix caused `slow-capture-freezes-at-a-clock-jump`, which an independent test of publishing found, by a model: a capture with a frame every 2 s, whose clock jumped 10 minutes, was acknowledged as 616 s for 40. A step of over 20 times the usual is a jump again, as in ad3c5b3. `TestAJumpOfASlowCapturesClockIsNoPause` shows it. A shorter jump among slides still shows as a pause.
+That fix caused `slow-capture-freezes-at-a-clock-jump`, which an independent test of publishing found, by a model: a capture with a frame every 2 s, whose clock jumped 10 minutes, was acknowledged as 616 s for 40. A step of over 20 times the usual is a jump again, as in ad3c5b3. `TestAJumpOfASlowCapturesClockIsNoPause` shows it. A shorter jump among slides still shows as a pause, where ad3c5b3 closed it: see `TestKnownIssueAShortJumpOfASlowCapturesClockIsAPause`.
 That in turn caused `narrated-slides-lose-their-times`, so it now holds only with no sound. `TestNarratedSlidesKeepALongPause` shows it.
 
 ## Test

@@ -14,9 +14,11 @@ Each was seen once or twice, or only read, by an independent test, by a model.
 - **Origin.** A node's own reads, as for a plan, are called off when a peer's copy comes first, so they don't report a sector that takes over a second to fail. Clients' reads and the scrubber do.
   A lone node whose disk only hangs logs that no node has a good copy. A first start on an outside etcd can log a passing error that advises a salvage.
   A republish must read 256 chunks in 15 s, which a disk of under 50 MB/s may never do. The check that a `token` or `revoke` is not late is not in its write's transaction.
+  A lone partner answers no lookups while both other nodes are away, and the manual can be read as if it did.
 - **Revocations.** After an outage of its backhaul, an access point may pass lookups on for up to 12 s before it calls the origin. A tablet whose disk hangs may stay 10 s with an access point that it has just learned is revoked.
 - **Access points.** With writes that take 10 s each, 11 of 20 relays were admitted and then withdrawn. After every disk was halved and a release rolled back, 94 of 840 chunks had no copy; that was not compared with a fresh plan.
   After a restore to one node, sites that still list three took 10 to 58 s to settle.
+  Just after a switch of placement, a site once refused a relay as `not-held` 25 ms after it had admitted the same chunk. That was one request of 18,199.
 - **Tablet.** With cellular, the page takes 60 to 80 s to act on a purge or a revocation.
 - **Fleet.** `TestCluster/a_crowd_outlives_the_origin` once lost etcd's majority on a busy machine, cause not found.
 

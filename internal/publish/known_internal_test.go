@@ -42,9 +42,7 @@ func knownLength(t *testing.T, name, content string, seconds float64) {
 	p, _, err := cutUp(t, name, content)
 	var got float64
 	if err == nil {
-		for _, c := range p.Manifest.Tracks[0].Chunks {
-			got += c.Duration().Seconds()
-		}
+		got = secondsOf(p)
 	}
 	knownissue.Bug(t, err != nil || math.Abs(got-seconds) < 0.03, "%.2f s were cut as %.2f s", seconds, got)
 }
@@ -80,4 +78,13 @@ func TestKnownIssueDASHWhoseSoundEndsASegmentEarlyIsRefused(t *testing.T) {
 	f := packaged(t, "-f lavfi -i testsrc2=s=96x54:r=25:d=8.4 -f lavfi -i sine=r=48000:d=7.9 "+asDASH+"-use_timeline 0 film.mpd")
 	err := publishFile(t, f, "film.mpd")
 	knownissue.Bug(t, err == nil, "a whole package is refused: %v", err)
+}
+
+func TestKnownIssueAShortJumpOfASlowCapturesClockIsAPause(t *testing.T) {
+	const part = "-f lavfi -i testsrc2=s=160x96:r=1/2:d=20 -c:v libx264 -mpegts_flags initial_discontinuity "
+	f := packaged(t, part+"first.ts", part+"-output_ts_offset 55 second.ts")
+	p, _, err := cutUp(t, "a.ts", f["first.ts"]+f["second.ts"])
+	require.NoError(t, err)
+	seconds := secondsOf(p)
+	knownissue.Bug(t, seconds < 45, "40 s were cut as %.0f s", seconds)
 }

@@ -273,9 +273,13 @@ func TestAJumpOfASlowCapturesClockIsNoPause(t *testing.T) {
 	f := packaged(t, part+"first.ts", part+"-output_ts_offset 600 second.ts")
 	p, _, err := cutUp(t, "a.ts", f["first.ts"]+f["second.ts"])
 	require.NoError(t, err)
-	var seconds float64
+	require.InDelta(t, 40, secondsOf(p), 4)
+}
+
+// secondsOf gives the length of the first track.
+func secondsOf(p *Package) (seconds float64) {
 	for _, c := range p.Manifest.Tracks[0].Chunks {
 		seconds += c.Duration().Seconds()
 	}
-	require.InDelta(t, 40, seconds, 4)
+	return seconds
 }
