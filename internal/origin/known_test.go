@@ -4,11 +4,13 @@ package origin_test
 
 import (
 	"context"
+	"fmt"
 	"log/slog"
 	"net/http"
 	"os"
 	"path/filepath"
 	"slices"
+	"strings"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -165,4 +167,30 @@ func TestKnownIssueANodeThatStopsBesideAStoppingOneMakesNoPair(t *testing.T) {
 		ready = c.Ready(0) == nil
 	}
 	known.Bug(t, ready, "two sound nodes are up, and have no majority")
+}
+
+// Some stores take one write a second to a key, and a node whose own write is refused is not ready.
+func TestKnownIssueEachEnrolmentWritesTheBucketsNote(t *testing.T) {
+	t.Parallel()
+	const enrolments = 20
+	c, _, doors := onBucket(t, 1)
+	c.StartAll()
+	var names []string
+	for i := range enrolments {
+		names = append(names, fmt.Sprint("bus-", i))
+	}
+	tokens, err := c.Operator.Tokens(t.Context(), trust.RoleTablet, names)
+	require.NoError(t, err)
+	var writes atomic.Int32
+	doors[0].Hook(func(r *http.Request) int {
+		if r.Method == http.MethodPut && strings.HasSuffix(r.URL.Path, "/reached") {
+			writes.Add(1)
+		}
+		return 0
+	})
+	for _, token := range tokens {
+		_, err = c.Client(c.Authority.Bundle).Enrol(t.Context(), c.Authority.Bundle, token)
+		require.NoError(t, err)
+	}
+	known.Bug(t, writes.Load() <= enrolments/2, "%d enrolments in a row wrote one key %d times", enrolments, writes.Load())
 }
