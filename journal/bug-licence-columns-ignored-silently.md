@@ -30,3 +30,5 @@ Reading more headings as dates was left: `end` and `expires` may mean the last d
 ## Cost
 
 A list with a column of other days, such as a premiere, is refused until the column is taken out, or the list has both `from` and `until`.
+
+The patterns, and their tests, [have since given way to one rule](release-list-columns.md).

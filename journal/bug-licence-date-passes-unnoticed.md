@@ -22,4 +22,4 @@ That fix, and the one for headings such as `RightsEnd`, caused `list-with-no-dat
 
 ## Cost
 
-`30 days` under `Expires after` is refused too. Under a heading such as `Available from`, which may also hold `Studio 4`, a day with no year is still known only by its month: `1 lipca` passes there: `TestKnownIssueADayInAnUnknownLanguageMayPassWithoutItsYear`.
+`30 days` under `Expires after` is refused too. Under a heading such as `Available from`, which may also hold `Studio 4`, a day with no year is still known only by its month: `1 lipca` passed there. [All these rules have since been deleted](release-list-columns.md).

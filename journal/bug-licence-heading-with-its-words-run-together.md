@@ -21,3 +21,5 @@ A heading is also read with a break before each capital that begins a word. Afte
 ## Cost
 
 A column such as `ShipTo` with a number of four figures refuses a list, as `Ship to` does.
+
+The patterns, and their tests, [have since given way to one rule](release-list-columns.md).

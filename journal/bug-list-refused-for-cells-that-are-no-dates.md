@@ -21,3 +21,5 @@ Months are matched by their whole names. A length in hours, and a number under a
 ## Cost
 
 None.
+
+The patterns, and their tests, [have since given way to one rule](release-list-columns.md).

@@ -28,6 +28,7 @@ type publishFlags struct {
 	from, until string
 	forecast    float64
 	shares      []string
+	ignored     []string
 	asJSON      bool
 	addRungs    bool
 }
@@ -62,6 +63,7 @@ The exit status is 1 if any title was not published.`,
 	flags.StringArrayVar(&f.shares, "share", nil, "`PLAYLIST=FRACTION` of the title's views that play a track (a ladder's rungs are added up); repeatable")
 	flags.StringVar(&f.from, "from", "", "the first `day` (in UTC) or time at which the titles may be watched, or none (default: as before)")
 	flags.StringVar(&f.until, "until", "", "the last `day` (in UTC) or time at which the titles may be watched, or none (default: as before)")
+	flags.StringArrayVar(&f.ignored, "ignore-column", nil, "the `heading` of another column in a list, which holds no licence date and is left out; repeatable")
 	flags.StringVar(&f.work, "work", "", "folder to cut videos in (default: roadside/cuts in the user's cache folder)")
 	flags.BoolVar(&f.addRungs, "add-rungs", false, "give a package with one size of picture three smaller ones, with ffmpeg (default: as before)")
 	flags.BoolVar(&f.asJSON, "json", false, "print one JSON object for each title")
@@ -80,7 +82,7 @@ func (f *publishFlags) items(cmd *cobra.Command, source string) ([]publish.Item,
 	if !(f.forecast >= 0 && f.forecast <= math.MaxFloat32) {
 		return nil, fmt.Errorf("--forecast is %v, and must be 0 or more", f.forecast)
 	}
-	items, skipped, err := publish.Items(source)
+	items, skipped, err := publish.Items(source, f.ignored...)
 	if err != nil {
 		return nil, err
 	}

@@ -145,9 +145,7 @@ func TestAListWithADateThatIsNotReadIsRefused(t *testing.T) {
 		require.ErrorContains(t, err, "line 2", headings)
 		require.Equal(t, originapi.Unknown, d.entry("film").State, headings)
 	}
-	d.do("publish", list("year,genre,length,licensor,friends,Delivered on,notes", "1999,drama,01:30:00,Studio 4,3,2026-01-01,from 2 reels"))
-	d.do("publish", list("Original title,Runtime,Version,Delivered from", "2 Fast 2 Furious,1 hour 45 minutes,1.0.2,Studio 4"))
-	d.do("publish", list("from,until,Premiere", ",,1999-01-01"))
+	d.do("publish", list("year,Delivered on,notes", "1999,2026-01-01,"), "--ignore-column", "year", "--ignore-column", "delivered on")
 }
 
 func TestALicenceMustLeaveTimeToWatch(t *testing.T) {

@@ -8,6 +8,7 @@ import (
 	"slices"
 	"strconv"
 	"strings"
+	"unicode"
 
 	"golang.org/x/text/unicode/norm"
 
@@ -36,8 +37,8 @@ var videoExtensions = []string{".3gp", ".avi", ".flv", ".m2ts", ".m4v", ".mkv", 
 //   - any other folder: a title for each folder and video file in it
 //   - a .csv table with the columns title, path and, optionally, forecast, shares, from and until
 //
-// Skipped names the other files in a folder.
-func Items(source string) (items []Item, skipped []string, err error) {
+// Skipped names the other files in a folder. A table is refused if it has a value in any other column but the ignored ones.
+func Items(source string, ignoredColumns ...string) (items []Item, skipped []string, err error) {
 	info, err := os.Stat(source)
 	if err != nil {
 		return nil, nil, err
@@ -50,7 +51,7 @@ func Items(source string) (items []Item, skipped []string, err error) {
 	case info.IsDir() && len(playlists) == 0:
 		items, skipped, err = folderItems(source)
 	case !info.IsDir() && (strings.HasSuffix(lower, ".csv") || strings.HasSuffix(lower, ".csv.gz") || strings.HasSuffix(lower, ".tsv")):
-		items, err = listItems(source)
+		items, err = listItems(source, ignoredColumns)
 	default:
 		items = []Item{{Name: defaultName(source, info.IsDir()), Source: source}}
 	}
@@ -130,10 +131,11 @@ func listedPath(folder, path string) string {
 	return filepath.Join(folder, path)
 }
 
-func listItems(list string) (items []Item, err error) {
+func listItems(list string, ignored []string) (items []Item, err error) {
 	const name, source, views, shares, from, until = 0, 1, 2, 3, 4, 5
 	columns := table.Columns("title|name", "path|source|file", "forecast?", "shares?", "from|licence_from|license_from?", "until|licence_until|license_until?")
 	err = table.ReadFile(list, columns, func(row *table.Row) {
+		checkAllRead(row, ignored)
 		item := Item{Name: row.Text(name), Source: row.Text(source)}
 		if row.Has(views) {
 			item.Forecast = new(row.Amount(views, 0, math.MaxFloat32))
@@ -154,6 +156,32 @@ func listItems(list string) (items []Item, err error) {
 		items = append(items, item)
 	})
 	return items, err
+}
+
+// checkAllRead fails a row with a value that would be dropped unasked. Nothing in a cell or its heading shows that it is
+// no embargo, and a title whose embargo is dropped opens at once.
+func checkAllRead(row *table.Row, ignored []string) {
+	var cells, flags []string
+	for heading, cell := range row.Unused() {
+		isIgnored := slices.ContainsFunc(ignored, func(name string) bool { return table.HeadingKey(name) == table.HeadingKey(heading) })
+		if cell != "" && !isIgnored {
+			heading = strings.Join(strings.Fields(heading), " ")
+			cells = append(cells, fmt.Sprintf("%.40q under %.80q", cell, heading))
+			flags = append(flags, "--ignore-column '"+strings.Map(plainInShell, heading)+"'")
+		}
+	}
+	if len(cells) > 0 {
+		row.FailWhole(fmt.Sprintf("%s would be left out: head a column of licence dates from or until, and if there is none among these, give %s",
+			strings.Join(cells, ", "), strings.Join(flags, " ")))
+	}
+}
+
+// plainInShell drops what would end a quoted word or act on a terminal. Headings match without it.
+func plainInShell(r rune) rune {
+	if r == '\'' || !unicode.IsPrint(r) {
+		return -1
+	}
+	return r
 }
 
 const cutShort = "the file ends in the middle of this row: is it cut short? If it is whole, end the row with a line break"

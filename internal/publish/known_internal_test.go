@@ -69,11 +69,6 @@ func TestKnownIssueATinyBroadcastIsCalledDamaged(t *testing.T) {
 	knownissue.Bug(t, err == nil, "two slides in %d bytes were refused: %v", len(f["a.ts"]), err)
 }
 
-func TestKnownIssueADayInAnUnknownLanguageMayPassWithoutItsYear(t *testing.T) {
-	_, err := listed(t, "title,path,Available from\na,film,1 lipca\n")
-	knownissue.Bug(t, err != nil, "the list was taken without its date")
-}
-
 func TestKnownIssueDASHWhoseSoundEndsASegmentEarlyIsRefused(t *testing.T) {
 	f := packaged(t, "-f lavfi -i testsrc2=s=96x54:r=25:d=8.4 -f lavfi -i sine=r=48000:d=7.9 "+asDASH+"-use_timeline 0 film.mpd")
 	err := publishFile(t, f, "film.mpd")

@@ -46,7 +46,7 @@ func (r *Row) Fail(column int, cause string, args ...any) {
 	if value := r.cell(column); value != "" {
 		subject += " " + quote(value)
 	}
-	r.failWhole(subject + " " + fmt.Sprintf(cause, args...))
+	r.FailWhole(subject + " " + fmt.Sprintf(cause, args...))
 }
 
 // Unused gives the heading and the value of each cell that is in no wanted column.
@@ -60,13 +60,6 @@ func (r *Row) Unused() iter.Seq2[string, string] {
 	}
 }
 
-// FailUnused is Fail for a cell that Unused gave.
-func (r *Row) FailUnused(heading, value, cause string) {
-	if r.err == nil {
-		r.failWhole(fmt.Sprintf("%s under %s %s", quote(value), quote(heading), cause))
-	}
-}
-
 // Stop is Fail for a fault of the whole table, which dropping the row would only hide.
 func (r *Row) Stop(column int, cause string, args ...any) {
 	r.stopped = r.stopped || r.err == nil
@@ -76,8 +69,11 @@ func (r *Row) Stop(column int, cause string, args ...any) {
 // StopIfFailed makes the row's failure, if it has one, a fault of the whole table.
 func (r *Row) StopIfFailed() { r.stopped = r.err != nil }
 
-func (r *Row) failWhole(cause string) {
-	r.err = fmt.Errorf("%s %s %d: %s", r.header.table, r.header.rowWord, r.line, cause)
+// FailWhole is Fail for a fault that is of no one column.
+func (r *Row) FailWhole(cause string) {
+	if r.err == nil {
+		r.err = fmt.Errorf("%s %s %d: %s", r.header.table, r.header.rowWord, r.line, cause)
+	}
 }
 
 // placeholders are what databases, spreadsheets and scripts write for a value that is missing.
@@ -157,7 +153,7 @@ func (r *Row) cell(column int) string {
 func (r *Row) checkWidth() {
 	width := len(r.header.headings)
 	if len(r.cells) > width && !allBlank(r.cells[width:]) {
-		r.failWhole(fmt.Sprintf("%d values under %d headings in %s: put quotes around a value that contains %q",
+		r.FailWhole(fmt.Sprintf("%d values under %d headings in %s: put quotes around a value that contains %q",
 			len(r.cells), width, quote(strings.Join(r.cells, string(r.header.separator))), r.header.separator))
 	}
 }

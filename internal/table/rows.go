@@ -36,7 +36,7 @@ func (r *rowReader) readBlock(b block) error {
 		*row = Row{header: r.header, cells: cells.cells, unclosed: cells.unclosed, line: line, unended: text[length-1] != '\n'}
 		whole := len(row.cells) >= cells.width
 		if r.DropOddRows && wasWhole && !whole && row.unended {
-			row.failWhole("the file ends in the middle of a row: is it cut short?")
+			row.FailWhole("the file ends in the middle of a row: is it cut short?")
 		}
 		if err := r.take(row); err != nil {
 			return err
