@@ -77,7 +77,7 @@ func (d *Daemon) setValves(g *serve.Grants) {
 	}
 	for _, p := range g.Pulls {
 		if d.pulls[p.Chunk] == nil {
-			d.startPull(p.Chunk)
+			d.startPull(p.Chunk, p.Passes)
 		}
 		pull := d.pulls[p.Chunk]
 		newly := pull.granted != d.steps-1

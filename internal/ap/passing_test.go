@@ -7,12 +7,12 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"velmora.example/roadside.git/internal/store"
+	"velmora.example/roadside.git/internal/chunk"
 )
 
 // It runs alone: under the race detector, its copies of megabytes and other tests' collections hold each other up.
 func TestOneViewersRelaysSpareTheDiskAndASecondViewersAreKept(t *testing.T) {
-	const chunks, size = 8, store.PassingBytes / 3
+	const chunks, size = 8, chunk.PassingBytes / 3
 	o := newOrigin(t)
 	s, f := o.site(0, func(c *Config) { c.Quota = 100e6 }), o.publish("a", 1, chunks, size)
 	s.knows(f)

@@ -29,6 +29,7 @@ type pull struct {
 	daemon *Daemon
 	ctx    context.Context //nolint:containedctx // Read takes none.
 	chunk  store.Chunk
+	passes bool // through memory
 
 	// The daemon's lock guards these. latest is the last moment to go on and be on time, and
 	// leaveOrigin is set while the origin is the source.
@@ -45,9 +46,9 @@ type pull struct {
 }
 
 // startPull fetches a chunk into spare space, once for all who wait for it.
-func (d *Daemon) startPull(id chunk.ID) {
+func (d *Daemon) startPull(id chunk.ID, passes bool) {
 	ctx, cancel := context.WithCancelCause(d.life)
-	p := &pull{transfer: transfer{cancel: cancel}, daemon: d, ctx: ctx, listed: newSignal()}
+	p := &pull{transfer: transfer{cancel: cancel}, daemon: d, ctx: ctx, passes: passes, listed: newSignal()}
 	d.pulls[id] = p
 	go func() {
 		defer cancel(nil)
@@ -90,7 +91,7 @@ func (p *pull) run(id chunk.ID) (err error) {
 		return err
 	}
 	for lies := 0; ; lies++ {
-		err = d.put(p.ctx, func() error { return d.putPulled(p.chunk, p) })
+		err = d.put(p.ctx, p.put)
 		p.endLeg()
 		if !errors.Is(err, store.ErrMismatch) {
 			return err
@@ -103,6 +104,13 @@ func (p *pull) run(id chunk.ID) (err error) {
 		p.advance(-p.offset)
 		p.senders = nil
 	}
+}
+
+func (p *pull) put() error {
+	if p.passes {
+		return p.daemon.store.Pass(p.chunk, p)
+	}
+	return p.daemon.store.Put(p.chunk, store.Spare, p)
 }
 
 func (p *pull) Read(b []byte) (int, error) {

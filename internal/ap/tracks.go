@@ -45,7 +45,6 @@ type tracks struct {
 	recent   *simplelru.LRU[chunk.TrackID, *trackFetch]
 	hashes   int
 	fetching map[chunk.TrackID]*trackFetch
-	relayers serve.Relayers
 }
 
 type trackFetch struct {
@@ -139,13 +138,6 @@ func (t *tracks) giveUp() {
 	for _, f := range t.fetching {
 		f.cancel()
 	}
-}
-
-// relayedAlone is serve.Relayers.Alone.
-func (t *tracks) relayedAlone(id chunk.TrackID, waiting []serve.Tablet) bool {
-	t.mu.Lock()
-	defer t.mu.Unlock()
-	return t.relayers.Alone(id, waiting)
 }
 
 func (t *tracks) end(id chunk.TrackID, f *trackFetch) {

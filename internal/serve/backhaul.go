@@ -17,6 +17,7 @@ type pull struct {
 	chunk      chunk.ID
 	size, left float64
 	started    bool
+	passes     bool // through memory, and not to the disk
 	ready      bool // its source is waiting to send
 	opening    bool // of a view, for which a passenger is waiting
 
@@ -207,8 +208,8 @@ func (s *Scheduler) grantBackhaul(now float64) {
 	rate := 0.0
 	if best != nil && s.cfg.BackhaulRate > 0 && (s.fill != UrgentFill || bid >= repairWorth) {
 		best = s.standIn(now, best)
-		rate, best.started = s.pullRate(now, best), true
-		s.next.Pulls = append(s.next.Pulls, Pull{best.chunk, rate, s.slack(now, best)})
+		rate = s.pullRate(now, best)
+		s.grantPull(now, best, rate)
 		s.meter.backhaul, s.meter.price = 1, min(best.worth+best.stagedWorth, 1)
 		s.meter.backhauls.now.served[flow.Level(best.worth+best.stagedWorth)] = 1
 		s.openNext(now, best)
@@ -217,6 +218,12 @@ func (s *Scheduler) grantBackhaul(now float64) {
 		s.next.FillRate = s.cfg.BackhaulRate - rate
 	}
 	s.floor.grant(s.fill != NoFill && s.cfg.BackhaulRate > 0, s.next.FillRate/s.cfg.BackhaulRate, s.Floor())
+}
+
+// grantPull lists a pull, which has the link from the given time on.
+func (s *Scheduler) grantPull(from float64, p *pull, rate float64) {
+	s.start(p)
+	s.next.Pulls = append(s.next.Pulls, Pull{Chunk: p.chunk, Rate: rate, Slack: s.slack(from, p), Passes: p.passes})
 }
 
 // Ready reports that a pull has a source whose bytes can come at once, or that it has lost it.
@@ -233,8 +240,7 @@ func (s *Scheduler) standIn(now float64, best *pull) *pull {
 	if best.ready || at < 0 {
 		return best
 	}
-	best.started = true
-	s.next.Pulls = append(s.next.Pulls, Pull{best.chunk, 0, s.slack(now, best)})
+	s.grantPull(now, best, 0)
 	return s.pulls[at]
 }
 
@@ -254,8 +260,7 @@ func (s *Scheduler) openNext(now float64, running *pull) {
 		}
 	}
 	if s.roomFor(next) == next {
-		next.started = true
-		s.next.Pulls = append(s.next.Pulls, Pull{next.chunk, 0, s.slack(now+s.pullTime(running), next)})
+		s.grantPull(now+s.pullTime(running), next, 0)
 	}
 }
 

@@ -55,6 +55,8 @@ type Pull struct {
 	Rate  float64
 	// Slack is the seconds that it may lose in finding a source, and yet be on time.
 	Slack float64
+	// Passes says to hold it in memory alone. It will be evicted to keep those within chunk.PassingBytes.
+	Passes bool
 }
 
 // A Withdrawal ends an admitted request that can no longer be served in time.
@@ -113,6 +115,9 @@ type Scheduler struct {
 	stock []Stock // yet to be pulled
 	reuse func(chunk.ID) float64
 	meter meter
+
+	passing  []passingChunk // the oldest first
+	relayers relayers
 
 	out, next Grants
 }

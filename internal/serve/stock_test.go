@@ -44,6 +44,7 @@ func TestStockOutlastsOtherSpareChunksWhileItIsListed(t *testing.T) {
 	for index := range int32(6) {
 		r.SetStock(stockOf(1, 100))
 		r.ask(1, request(index, 10, 1), false)
+		r.ask(2, request(index, 10, 1), false) // One viewer's would not go to the disk.
 		r.run(4)
 	}
 	require.Equal(t, []chunk.ID{id(0), id(1), id(2)}, r.evicted)

@@ -11,7 +11,7 @@ import (
 )
 
 func TestChunksPassThroughMemoryForAsLongAsItHasRoom(t *testing.T) {
-	const size = PassingBytes/2 - 1
+	const size = chunk.PassingBytes/2 - 1
 	fs := &disk.Model{}
 	s := open(t, fs, 100e6)
 	var ids []chunk.ID
@@ -24,13 +24,8 @@ func TestChunksPassThroughMemoryForAsLongAsItHasRoom(t *testing.T) {
 		ids = append(ids, c.ID)
 	}
 
-	unneeded := func(chunk.ID) bool { return false }
-	require.Equal(t, ids[:1], s.InTheWay(size, unneeded))
-	require.Equal(t, ids[1:2], s.InTheWay(size, func(id chunk.ID) bool { return id == ids[0] }))
 	r, err := s.Open(ids[0])
 	require.NoError(t, err)
-	require.Empty(t, s.InTheWay(PassingBytes, unneeded), "one is being read")
-
 	s.Evict(ids[0])
 	got, err := readAll(r)
 	require.NoError(t, err)

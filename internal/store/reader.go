@@ -11,7 +11,7 @@ import (
 )
 
 // pieceBytes is the most of a chunk that a reader or writer holds in memory.
-const pieceBytes = 64 << 10
+const pieceBytes = chunk.PieceBytes
 
 type buffer [pieceBytes]byte
 
