@@ -23,7 +23,7 @@ func compareCommand() *cobra.Command {
 			if err != nil {
 				return err
 			}
-			city, live, err := scenario.Load(args[0])
+			city, live, err := scenario.Load(args[0], scenario.ByName)
 			if err != nil {
 				return err
 			}

@@ -15,6 +15,8 @@ import (
 // A placement gives shares by index, so its file begins with a line that says whose indexes they are.
 const sitesHeading = "roadside sites 1 "
 
+const mostPlacementBytes = 256 << 20 // as much as a history's line, which holds one too
+
 func sitesLine(city *scenario.City) []byte {
 	sum := sha256.New()
 	for _, ap := range city.APs {
@@ -27,9 +29,21 @@ func writePlacement(path string, city *scenario.City, encoded []byte) error {
 	return os.WriteFile(path, append(sitesLine(city), encoded...), 0o644)
 }
 
+// loadFor loads a scenario for a run from the placement at path, if any. Earlier releases stored theirs by row, not by name.
+func loadFor(dir, path string) (*scenario.City, *scenario.Live, error) {
+	city, live, err := scenario.Load(dir, scenario.ByName)
+	if err != nil || path == "" {
+		return city, live, err
+	}
+	content, err := durable.ReadFile(path, mostPlacementBytes)
+	if err != nil || bytes.HasPrefix(content, sitesLine(city)) {
+		return city, live, err
+	}
+	return scenario.Load(dir)
+}
+
 func readPlacement(path string, city *scenario.City) (*placement.Placement, error) {
-	const mostBytes = 256 << 20 // as much as a history's line, which holds one too
-	content, err := durable.ReadFile(path, mostBytes)
+	content, err := durable.ReadFile(path, mostPlacementBytes)
 	if err != nil {
 		return nil, err
 	}

@@ -59,7 +59,7 @@ func (r planRun) plan(out io.Writer, dir string) error {
 	if !(r.reserve > 0) {
 		return fmt.Errorf("--reserve must be above 0, not %v", r.reserve)
 	}
-	city, err := scenario.LoadCity(dir)
+	city, err := scenario.LoadCity(dir, scenario.ByName)
 	if err != nil {
 		return err
 	}

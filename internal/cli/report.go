@@ -25,7 +25,7 @@ func reportCommand() *cobra.Command {
 			if _, err := os.Stat(filepath.Dir(path)); err != nil {
 				return fmt.Errorf("the report can't be written: %w", err)
 			}
-			city, live, err := scenario.Load(args[0])
+			city, live, err := scenario.Load(args[0], scenario.ByName)
 			if err != nil {
 				return err
 			}

@@ -96,7 +96,7 @@ func (r *simRun) simulate(ctx context.Context, w io.Writer, dir string) error {
 	if r.out != "" && r.method != sim.Scatter {
 		return errors.New("--out needs --placement scatter: a peer has no stored form")
 	}
-	city, live, err := scenario.Load(dir)
+	city, live, err := loadFor(dir, r.from)
 	if err == nil && r.from != "" {
 		opt.First, err = readPlacement(r.from, city)
 	}

@@ -117,6 +117,7 @@ func TestReportSaysWhatWasSimulatedAndFitsAPhone(t *testing.T) {
 	live.Events = []scenario.Event{{At: 5, Kind: scenario.APDown}, {At: 6, Kind: scenario.APDown, Target: 1}, {At: 9, Kind: scenario.APUp}}
 	r, err := report.Build(t.Context(), city, live, report.Options{Progress: func(string) {}})
 	require.NoError(t, err)
+	r.Result.Uncovered.ScoredChunks = 1200
 	for i := range r.Sites {
 		r.Sites[i].Shares = score.Shares{ScoredChunks: 100}
 	}
@@ -124,6 +125,7 @@ func TestReportSaysWhatWasSimulatedAndFitsAPhone(t *testing.T) {
 
 	b := open(t, r)
 	require.Equal(t, "The run includes a power cut at 2 access points (from 5 s) and the return of 1 access point (from 9 s).", text(b, "events"))
+	require.Contains(t, text(b, "uncovered"), "Uncovered: 1,200 chunks")
 	require.Contains(t, text(b, "flattery"), "One disk holds all of this catalogue")
 	require.Equal(t, 1, browsertest.Eval[int](b, `document.querySelectorAll("#weakest button").length`))
 

@@ -13,8 +13,8 @@ import (
 
 // Load reads a whole scenario. It reads history/ and live/ side by side, so it takes about as long
 // as LoadCity alone.
-func Load(dir string) (*City, *Live, error) {
-	city, err := LoadMap(dir)
+func Load(dir string, options ...Option) (*City, *Live, error) {
+	city, err := LoadMap(dir, options...)
 	if err != nil {
 		return nil, nil, err
 	}
@@ -32,8 +32,8 @@ func Load(dir string) (*City, *Live, error) {
 }
 
 // LoadCity reads all of a scenario but live/.
-func LoadCity(dir string) (*City, error) {
-	city, err := LoadMap(dir)
+func LoadCity(dir string, options ...Option) (*City, error) {
+	city, err := LoadMap(dir, options...)
 	if err != nil {
 		return nil, err
 	}
@@ -44,7 +44,7 @@ func LoadCity(dir string) (*City, error) {
 }
 
 // LoadMap reads all of a scenario but history/ and live/.
-func LoadMap(dir string) (*City, error) {
+func LoadMap(dir string, options ...Option) (*City, error) {
 	physics, err := LoadPhysics(filepath.Join(dir, physicsFile))
 	if err != nil {
 		return nil, err
@@ -66,6 +66,9 @@ func LoadMap(dir string) (*City, error) {
 		return nil, fmt.Errorf("%s: %w", filepath.Join(dir, apsTable.name), err)
 	}
 	warnOfStrays(city.APs)
+	for _, apply := range options {
+		apply(city)
+	}
 	return city, nil
 }
 

@@ -1,7 +1,7 @@
 // Package scenario reads and writes a scenario: one city and one stretch of time, as plain files.
 //
 // Things refer to each other by their index in the slice that holds them. An access point's index
-// is its row in aps.csv.
+// is its row in aps.csv, unless it is loaded ByName.
 package scenario
 
 // Physics is city.json.
@@ -132,6 +132,8 @@ type City struct {
 	Districts []string
 	Titles    []Title
 	History   Period
+
+	rows []int32 // see Row
 }
 
 // Live is the run that is scored. Events are in order of time.

@@ -53,6 +53,8 @@ type breakdown struct {
 	views, minutes, districts []tally
 	tiers, aps                []tally
 	routeKnown, resumed, dark [2]tally
+	// uncovered has the vehicles that meet no access point, and so are in none of aps or districts.
+	uncovered tally
 	// surprises marks the titles that nobody forecast.
 	surprises       []bool
 	surpriseMinutes []tally
@@ -119,8 +121,12 @@ func (b *breakdown) tallyView(view int) (sum tally) {
 			}
 		}
 		here.seen = player.seenIn(span{max(stay.from, window.from), stay.to})
-		b.aps[ap].add(here)
-		b.districts[b.city.APs[ap].District].add(here)
+		if ap == noAP {
+			b.uncovered.add(here)
+		} else {
+			b.aps[ap].add(here)
+			b.districts[b.city.APs[ap].District].add(here)
+		}
 		sum.add(here)
 	}
 	for m := int(max(v.Start, window.from, 0) / 60); m < len(b.minutes) && float64(m)*60 < player.End(); m++ {
@@ -134,10 +140,12 @@ func (b *breakdown) tallyView(view int) (sum tally) {
 	return sum
 }
 
-// stays yields the access points that a vehicle last entered, in order, with spans that cover all time.
+const noAP = -1
+
+// stays yields the access points that a vehicle last entered, in order, with spans that cover all time. It yields noAP if there is none.
 func (s *Scorer) stays(v *scenario.Vehicle) iter.Seq2[int32, span] {
 	return func(yield func(int32, span) bool) {
-		ap, from := int32(0), math.Inf(-1)
+		ap, from := int32(noAP), math.Inf(-1)
 		for i, c := range v.Contacts {
 			if i > 0 && c.AP != ap {
 				if !yield(ap, span{from, float64(c.Enter)}) {
@@ -195,6 +203,8 @@ func (b *breakdown) report(r *Result) {
 	r.ByMinute = groups(b.minutes, strconv.Itoa)
 	r.SurprisesByMinute = groups(b.surpriseMinutes, strconv.Itoa)
 	r.ByDistrict = groups(b.districts, func(i int) string { return b.city.Districts[i] })
+	slices.SortFunc(r.ByDistrict, func(a, b Group) int { return cmp.Compare(a.Name, b.Name) })
+	r.Uncovered = b.uncovered.shares()
 	for i := range b.aps {
 		r.ByAP = append(r.ByAP, b.aps[i].shares())
 	}

@@ -39,6 +39,9 @@ type Result struct {
 	ByResumed    []Group `json:"by_resumed"`     // "from_start", "resumed"
 	ByDarkArea   []Group `json:"by_dark_area"`   // "outside", "crossing"
 
+	// Uncovered has the vehicles that meet no access point in the whole run. They are in no district.
+	Uncovered Shares `json:"uncovered"`
+
 	// SurprisesByMinute is ByMinute for the much watched titles that nobody forecast.
 	SurprisesByMinute []Group `json:"surprises_by_minute"`
 

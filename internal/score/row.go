@@ -36,8 +36,8 @@ const None int32 = -1
 // MaxRowSeconds is the longest transfer that one row may describe.
 const MaxRowSeconds = 10
 
-// Audited reports whether the log must carry Holds rows for an access point.
-func Audited(ap int32) bool { return ap%100 == 0 }
+// Audited reports whether the log must carry Holds rows for the access point in a row of aps.csv.
+func Audited(row int32) bool { return row%100 == 0 }
 
 // Row is one line of the transfer log. AP, View, Title and From are indexes into the scenario.
 // Fields that the row's kind leaves empty are ignored, so only a row that crossed a backhaul has to set From.

@@ -13,6 +13,9 @@ func (r *Result) WriteSummary(out io.Writer) error {
 		fmt.Fprintf(&text, "%-21s %s\n", key, fmt.Sprintf(format, values...))
 	}
 	line("late_share", "%.2f%% of %d chunks", 100*r.LateShare, r.ScoredChunks)
+	if r.Uncovered.ScoredChunks > 0 {
+		line("uncovered", "%d of those chunks, in vehicles that meet no access point", r.Uncovered.ScoredChunks)
+	}
 	line("placement_miss_share", "%.2f%%", 100*r.PlacementMissShare)
 	line("stall_share", "%.3f%%", 100*r.StallShare)
 	line("viewing_loss", "%.4f", r.ViewingLoss)

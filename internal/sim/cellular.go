@@ -24,7 +24,7 @@ func (v *vehicle) cellularAround(k *worker, now float64) (district int32, share 
 	contacts := k.live.Vehicles[v.index].Contacts
 	v.cellularUntil = math.Inf(1)
 	if len(contacts) == 0 {
-		return k.city.APs[0].District, 1
+		return k.city.FirstDistrict(), 1
 	}
 	for ; v.cellularContact+1 < len(contacts); v.cellularContact++ {
 		next := float64(contacts[v.cellularContact+1].Enter)

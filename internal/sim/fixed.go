@@ -116,7 +116,7 @@ func (f *Fixed) Settled() bool { return true }
 func (f *Fixed) Finish(now float64, rows *score.Shard) (score.Control, error) {
 	var held []score.Row
 	for ap := range int32(len(f.city.APs)) {
-		for slot := 0; score.Audited(ap) && slot < len(f.tracks); slot++ {
+		for slot := 0; score.Audited(f.city.Row(ap)) && slot < len(f.tracks); slot++ {
 			track, until := f.tracks[slot], min(now, f.wipedAt[ap])
 			set := chunk.NewSet(track.Count)
 			f.first.Held(ap, track, set)
@@ -131,7 +131,7 @@ func (f *Fixed) Finish(now float64, rows *score.Shard) (score.Control, error) {
 
 // audit appends the row for a copy that was held, if the log must account for that disk.
 func (f *Fixed) audit(rows []score.Row, ap int32, id chunk.ID, from, to float64) []score.Row {
-	if !score.Audited(ap) {
+	if !score.Audited(f.city.Row(ap)) {
 		return rows
 	}
 	title, rung := f.Title(id.Track)

@@ -39,7 +39,8 @@ func newPullThrough(city *scenario.City, warm placement.Map) *pullThrough {
 		p.order, p.place[slot] = append(p.order, int32(slot)), int32(at)
 	}
 	for ap := range p.caches {
-		if p.caches[ap].warmBytes = -1; score.Audited(int32(ap)) {
+		p.caches[ap].warmBytes = -1
+		if score.Audited(city.Row(int32(ap))) {
 			p.caches[ap].since = map[chunk.ID]float64{}
 		}
 	}
@@ -155,7 +156,7 @@ func (p *pullThrough) endWarm(ap, slot int32, now float64) (bytes int64) {
 
 // endAll closes the record of all that an audited access point holds.
 func (p *pullThrough) endAll(ap int32, now float64) {
-	if !score.Audited(ap) {
+	if !score.Audited(p.city.Row(ap)) {
 		return
 	}
 	c := &p.caches[ap]

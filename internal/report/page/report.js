@@ -91,6 +91,10 @@ const groupTable = (heading, groups) => table([heading, "chunks", "late", "stall
   [group.name, count(group.scored_chunks), percent(group.late_share), percent(group.stall_share)]));
 const renamed = (groups, name) => groups.map((group) => ({ ...group, name: name(group.name) }));
 byId("districts").append(groupTable("district", highest(result.by_district, (district) => district.late_share)));
+if (result.uncovered.scored_chunks) {
+  byId("uncovered").textContent = `Uncovered: ${count(result.uncovered.scored_chunks)} chunks, or ${percent(result.uncovered.scored_chunks / result.scored_chunks)} of all, ` +
+    "were due in vehicles that meet no access point. They are in these figures, but in no stretch or district.";
+}
 byId("groups").append(groupTable("views", [
   ...renamed(result.by_resumed, (name) => (name === "resumed" ? "resumed" : "from the start")),
   ...renamed(result.by_route_known, (name) => (name === "1" ? "route known" : "route unknown")),

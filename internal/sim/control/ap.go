@@ -79,7 +79,8 @@ func (a *accessPoint) offer(at float64, share *placement.Share) {
 		return
 	}
 	a.offered = share
-	if a.version++; score.Audited(a.index) {
+	a.version++
+	if score.Audited(a.plane.City.Row(a.index)) {
 		a.offers = append(a.offers, offer{at, share})
 	}
 }
