@@ -17,10 +17,12 @@ the test has its rates on made-up routes. It misses about one route in six at 6 
 
 No rule can be exact: the code of a route with heights and an even number of positions is also the code of a flat route, so some pair of the two is always confused.
 
+So the caller can now say: `"heights": true` or `false` is taken at its word, and the refusal names it. That ends the false refusals, and lets a route with heights be followed at all. To demand it of every code that reads both ways would refuse a third of ordinary routes, and a misread route only misleads the forecast.
+
 ## Test
 
-`TestHeightsAreToldByHowARouteTurns` in internal/atlas.
+`TestHeightsAreToldByHowARouteTurns` in internal/atlas, and `TestTheCallerSettlesWhetherAPolylineHasHeights` in tablet.
 
 ## Cost
 
-Under 1% of made-up flat routes of 6 positions are refused too. GeoJSON has no such doubt.
+Under 1% of made-up flat routes of 6 positions are refused too, until the caller says `"heights": false`. GeoJSON has no such doubt.

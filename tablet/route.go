@@ -2,6 +2,7 @@ package tablet
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"encoding/json"
 	"errors"
@@ -41,16 +42,26 @@ type Route struct {
 }
 
 // Polyline reads an encoded polyline. Its precision is usually 5 decimal places, and sometimes 6.
+// It refuses one that seems to have heights, which on a short route it can't always tell: see PolylineOf.
 func Polyline(text string, precision int) (Route, error) {
+	if atlas.HasHeights(text, precision) {
+		return Route{}, errors.New(`the polyline seems to have heights, unless it is cut short: give "heights": true if it has, or false if not`)
+	}
+	return PolylineOf(text, precision, false)
+}
+
+// PolylineOf is Polyline for a caller who knows whether each position has a height.
+func PolylineOf(text string, precision int, heights bool) (Route, error) {
 	// A backslash is one of the code's characters. Doubled, it puts latitudes in the place of longitudes.
 	pairs := strings.Count(text, `\\`)
 	if pairs > 1 && 2*pairs == strings.Count(text, `\`) {
 		return Route{}, errors.New("every backslash in the polyline is doubled: it was escaped once too often")
 	}
-	if atlas.HasHeights(text, precision) {
-		return Route{}, errors.New("the polyline seems to have heights: ask the route planner for one without, or send GeoJSON")
+	decode := atlas.DecodePolyline
+	if heights {
+		decode = atlas.DecodePolylineWithHeights
 	}
-	course, err := atlas.DecodePolyline(text, precision)
+	course, err := decode(text, precision)
 	return Route{Course: course}, err
 }
 
@@ -99,6 +110,7 @@ func (r *Route) passes(a *atlas.Atlas) ([]int32, error) {
 type routeRequest struct {
 	Polyline  string      `json:"polyline"`
 	Precision *int        `json:"precision"`
+	Heights   *bool       `json:"heights"`
 	Line      word        `json:"line"`
 	Direction json.Number `json:"direction"`
 	Towards   string      `json:"towards"`
@@ -130,19 +142,23 @@ func readRoute(body []byte) (Route, error) {
 		return Route{}, errors.New(`give a "polyline", a "line", GeoJSON, or a list of access points`)
 	}
 	route := Route{Line: string(request.Line), Direction: request.Direction.String(), Towards: request.Towards}
-	if request.Line != "" && request.Precision != nil {
-		return Route{}, errors.New("a precision needs a polyline")
+	if request.Line != "" && (request.Precision != nil || request.Heights != nil) {
+		return Route{}, errors.New(`"precision" or "heights" needs a polyline`)
 	}
 	if request.Line != "" {
 		return route, nil
 	}
-	precision := atlas.UsualPrecision
-	if request.Precision != nil {
-		precision = *request.Precision
-	}
-	decoded, err := Polyline(request.Polyline, precision)
+	decoded, err := request.decode()
 	route.Course = decoded.Course
 	return route, err
+}
+
+func (r *routeRequest) decode() (Route, error) {
+	precision := *cmp.Or(r.Precision, new(atlas.UsualPrecision))
+	if r.Heights == nil {
+		return Polyline(r.Polyline, precision)
+	}
+	return PolylineOf(r.Polyline, precision, *r.Heights)
 }
 
 // putRoute answers with the access points ahead.

@@ -24,6 +24,15 @@ const (
 
 // DecodePolyline reads an encoded polyline, as route planners give them.
 func DecodePolyline(text string, precision int) ([]geo.Position, error) {
+	return decodePolyline(text, precision, 2)
+}
+
+// DecodePolylineWithHeights reads one that has a third number to each position, and drops that.
+func DecodePolylineWithHeights(text string, precision int) ([]geo.Position, error) {
+	return decodePolyline(text, precision, 3)
+}
+
+func decodePolyline(text string, precision, width int) ([]geo.Position, error) {
 	if precision < UsualPrecision || precision > mostPrecision {
 		return nil, fmt.Errorf("a polyline's precision is from %d to %d, not %d", UsualPrecision, mostPrecision, precision)
 	}
@@ -31,7 +40,10 @@ func DecodePolyline(text string, precision int) ([]geo.Position, error) {
 	if err != nil {
 		return nil, err
 	}
-	course := courseOf(numbers, 2, precision)
+	if len(numbers)%width != 0 {
+		return nil, fmt.Errorf("the polyline is cut short, or doesn't have %d numbers to each position", width)
+	}
+	course := courseOf(numbers, width, precision)
 	if err := CheckCourse(course); err != nil {
 		return nil, fmt.Errorf("the polyline, read with a precision of %d: %w", precision, err)
 	}
@@ -46,8 +58,11 @@ func HasHeights(text string, precision int) bool {
 		sharp           = math.Pi / 4
 	)
 	numbers, err := numbersIn(text)
-	if err != nil || len(numbers)%3 != 0 || len(numbers) < 3*fewestPositions {
+	if err != nil || len(numbers)%3 != 0 {
 		return false
+	}
+	if len(numbers)%2 != 0 || len(numbers) < 3*fewestPositions {
+		return len(numbers)%2 != 0
 	}
 	pairs := courseOf(numbers, 2, precision)
 	flat, withHeights := meanTurn(pairs), meanTurn(courseOf(numbers, 3, precision))
@@ -95,7 +110,7 @@ func numbersIn(text string) (numbers []int64, err error) {
 			bits, shift = 0, 0
 		}
 	}
-	if shift > 0 || len(numbers)%2 != 0 {
+	if shift > 0 {
 		return nil, errors.New("the polyline is cut short")
 	}
 	return numbers, nil
