@@ -66,6 +66,10 @@ type Command struct {
 	actor     Actor
 	key       string
 	receipt   row[receipt]
+	// checkedThrough is the ID up to which the log has nothing that the command could undo.
+	checkedThrough string
+	// places has the place of each of the intent's objects, once it is needed.
+	places map[string]int
 }
 
 type commandKey struct{}

@@ -51,17 +51,29 @@ func (c *Catalogue) RevokeOne(ctx context.Context, authority *trust.Authority, s
 }
 
 func (c *Catalogue) revoke(ctx context.Context, authority *trust.Authority, subjects []originapi.Subject, answer any) error {
-	for i := CommandOf(ctx).Progress(); i < len(subjects); i++ {
+	command := CommandOf(ctx)
+	for i := command.Progress(); i < len(subjects); i++ {
 		key, err := subjectKey(subjects[i])
 		if err != nil {
 			return err
 		}
 		step := Step{Progress: i + 1, Last: i+1 == len(subjects), Answer: answer}
+		tried := false
 		err = c.Update(ctx, func() error {
 			c.mu.RLock()
-			ended, unchanged := c.end(authority, key, "", c.now()), c.serials.unchanged(key)
+			ended, sameToken := c.end(authority, key, "", c.now()), c.tokens.unchanged(key)
+			conditions := []clientv3.Cmp{c.serials.unchanged(key)}
 			c.mu.RUnlock()
-			return c.writeStep(ctx, step, []clientv3.Cmp{unchanged}, append(ended, c.tokens.remove(key), c.logged(ctx, "revoke", "", key))...)
+			// One that has lost a race in time yields to no more tokens, so that a run of them can't fend it off.
+			if !tried || command.isLate() {
+				conditions = append(conditions, sameToken)
+			}
+			tried = true
+			err := command.checkRest(ctx, i)
+			if err != nil {
+				return err
+			}
+			return c.writeStep(ctx, step, conditions, append(ended, c.tokens.remove(key), c.logged(ctx, "revoke", "", key))...)
 		})
 		if err != nil {
 			return err

@@ -96,7 +96,7 @@ func (c *Catalogue) IssueTokens(ctx context.Context, request originapi.TokenRequ
 		listed[name] = true
 	}
 	tokens := []trust.Token{}
-	for names := range slices.Chunk(request.Names, maxOps-1) { // One more write logs them.
+	for names := range slices.Chunk(request.Names, maxOps/2) { // Each has two conditions.
 		batch := originapi.TokenRequest{Role: request.Role, Names: names, Replace: request.Replace}
 		first := len(tokens)
 		for _, name := range names {
@@ -126,13 +126,17 @@ func (c *Catalogue) addTokens(ctx context.Context, step Step, request originapi.
 		if !request.Replace {
 			next.Earlier = c.tokens.rows[key].value.unused()
 		}
-		conditions = append(conditions, c.tokens.unchanged(key))
+		conditions = append(conditions, c.tokens.unchanged(key), c.serials.unchanged(key))
 		c.mu.RUnlock()
 		delete(next.Earlier, next.Digest) // Outside a command, an earlier attempt may have been committed.
 		if len(next.Earlier) >= mostUnused {
 			return wire.Errorf(http.StatusConflict, "%s has %d unused tokens: use one, or void them with --replace", key, len(next.Earlier))
 		}
 		ops, keys = append(ops, c.tokens.put(key, next)), append(keys, key)
+	}
+	err := CommandOf(ctx).checkRest(ctx, step.Progress-len(tokens))
+	if err != nil {
+		return err
 	}
 	detail := ""
 	if request.Replace {
