@@ -48,11 +48,6 @@ func TestAStreamCarriesOnlyTheRevocationsThatAreNew(t *testing.T) {
 	require.Equal(t, map[string]string{"tablet/c": ""}, next(nil).Only)
 	require.Len(t, next(new(trust.ListVersion)).Only, 3, "it asked for the whole list")
 	require.Equal(t, map[string]string{"tablet/c": ""}, connect()(&first.Version).Only)
-
-	next = connect()
-	require.Len(t, next(nil).Only, 3)
-	r.revoke(trust.RoleTablet, "d")
-	require.Len(t, next(nil).Only, 4, "one that never says what it has would take changes for the whole list")
 }
 
 func TestATabletIsSentOnlyTheAccessPointsThatAreNewlyRevoked(t *testing.T) {

@@ -45,8 +45,8 @@ type stream struct {
 	questions *questions
 	// want is the table that the last beat asked for.
 	want atomic.Pointer[placement.Digest]
-	// listed is how far the agent has the revocations, and nil before its first beat.
-	listed atomic.Pointer[listed]
+	// listed is the version of the revocations that the agent has or was sent, and nil before its first beat.
+	listed atomic.Pointer[trust.ListVersion]
 
 	// The reader's memory.
 	loadDue  float64
@@ -60,12 +60,6 @@ type stream struct {
 	sentPages    []uint32
 	sentHot      *[]demand.Hot
 	resendDue    time.Time
-}
-
-// listed is the version of the revocations that an agent has or was sent.
-type listed struct {
-	version      trust.ListVersion
-	takesChanges bool
 }
 
 func (o *office) serveStream(w http.ResponseWriter, r *http.Request) error {
@@ -147,9 +141,7 @@ func (s *stream) read(ctx context.Context, r *http.Request, link *http.ResponseC
 
 func (s *stream) take(beat *fleetapi.Beat) {
 	if beat.Revocations != nil {
-		s.listed.Store(&listed{version: *beat.Revocations, takesChanges: true})
-	} else if s.listed.Load() == nil {
-		s.listed.Store(new(listed))
+		s.listed.Store(beat.Revocations)
 	}
 	s.office.hear(s, beat)
 	if beat.Want == (placement.Digest{}) {
@@ -241,13 +233,14 @@ func (s *stream) revocations() *trust.RevocationList {
 	if has == nil {
 		return nil
 	}
-	list := host.RevocationsAfter(has.version)
+	list := host.RevocationsAfter(*has)
 	if list == nil {
 		return nil
 	}
-	if !has.takesChanges {
-		list = host.RevocationsAfter(trust.ListVersion{})
+	s.listed.CompareAndSwap(has, new(list.Version)) // A beat's word stands.
+	// What peers have told follows the mirror's list.
+	if host.RevocationsAfter(list.Version) != nil {
+		s.wake()
 	}
-	s.listed.CompareAndSwap(has, &listed{version: list.Version, takesChanges: has.takesChanges}) // A beat's word stands.
 	return list
 }

@@ -1,6 +1,7 @@
 package origin_test
 
 import (
+	"context"
 	"errors"
 	"net/http"
 	"strings"
@@ -9,7 +10,10 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"velmora.example/roadside.git/internal/origin"
 	"velmora.example/roadside.git/internal/origin/origintest"
+	"velmora.example/roadside.git/internal/originapi"
+	"velmora.example/roadside.git/internal/revocation"
 	"velmora.example/roadside.git/internal/trust"
 )
 
@@ -62,4 +66,41 @@ func TestANodeWhoseMirrorStandsStillRefusesWhomItsPeersRevoke(t *testing.T) {
 	still.Store(false)
 	c.Reconnect()
 	c.Await(func() error { return door.reads[0](c.Client(found, 0)) })
+}
+
+func TestANodeWhoseMirrorStandsStillPassesOnWhatItsPeersRevoke(t *testing.T) {
+	t.Parallel()
+	c := origintest.New(t, 3)
+	var first atomic.Pointer[origin.Host]
+	c.Configs[0].Mount = func(_ context.Context, host *origin.Host) (func(context.Context) error, error) {
+		first.Store(host)
+		return func(ctx context.Context) error { <-ctx.Done(); return nil }, nil
+	}
+	revokeBesideAStillMirror(t, c, new(atomic.Bool))
+	var inForce trust.Revocations
+	site := revocation.New("", c.Authority.Bundle, &inForce)
+	follow := func() {
+		for list := first.Load().RevocationsAfter(site.Wants()); list != nil; list = first.Load().RevocationsAfter(site.Wants()) {
+			require.NoError(t, site.Take(list))
+		}
+	}
+	follow()
+	require.True(t, inForce.Has("tablet/stolen", ""), "the list for its access points lacks a tablet that it refuses itself")
+
+	// A second change follows on, for the access point and for its tablets.
+	operator := c.Client(c.Credential(trust.RoleOperator, "second"), 1, 2)
+	c.Await(func() error {
+		return operator.Revoke(t.Context(), originapi.Subject{Role: trust.RoleAP, Name: "corner"})
+	})
+	c.Await(func() error {
+		follow()
+		if !inForce.Has("ap/corner", "") {
+			return errors.New("the second revocation is not passed on")
+		}
+		return nil
+	})
+	notices := site.Notices(trust.ListVersion{})
+	notice, err := c.Authority.Bundle.OpenNotice(notices[len(notices)-1])
+	require.NoError(t, err)
+	require.Contains(t, notice.Only, "ap/corner")
 }

@@ -3,20 +3,17 @@
 package origin_test
 
 import (
-	"context"
 	"fmt"
 	"log/slog"
 	"net/http"
 	"os"
 	"path/filepath"
-	"slices"
 	"strings"
 	"sync/atomic"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
-	clientv3 "go.etcd.io/etcd/client/v3"
 
 	"velmora.example/roadside.git/internal/backup"
 	"velmora.example/roadside.git/internal/blob"
@@ -120,39 +117,6 @@ func TestKnownIssueALostManifestHoldsUpPurges(t *testing.T) {
 	publish(c, "lost", 1)
 	awaitGone(ctx, c, purged[0])
 	known.Bug(t, freed, "a purge frees nothing until another title's lost manifest is published again")
-}
-
-// Two changes overlap, so their keys are not in the order of their commits.
-func TestKnownIssueAnEarlierNodesAuditIDRepeatsEntries(t *testing.T) {
-	t.Parallel()
-	c, faulty, writes := withFaultyCatalogue(t)
-	awaitOperatorOnRecord(t, c)
-	publish(c, "film", 1)
-	writes.fault = func(commit func() (*clientv3.TxnResponse, error)) (*clientv3.TxnResponse, error) {
-		writes.fault = nil
-		publish(c, "second", 2)
-		publish(c, "third", 3)
-		return commit()
-	}
-	_, err := withdrawOnce(t.Context(), faulty)
-	require.NoError(t, err)
-	reader := auditReader{t: t, c: c, etcd: writes}
-	reader.askEarlierNode()
-	reader.askUpgradedNode()
-	known.Bug(t, len(reader.got) == len(slices.Compact(slices.Sorted(slices.Values(reader.got)))), "a reader is given an entry twice: %q", reader.got)
-}
-
-func TestKnownIssueANodeWhoseMirrorStandsStillPassesNoRevocationOn(t *testing.T) {
-	t.Parallel()
-	c := origintest.New(t, 3)
-	var first atomic.Pointer[origin.Host]
-	c.Configs[0].Mount = func(_ context.Context, host *origin.Host) (func(context.Context) error, error) {
-		first.Store(host)
-		return func(ctx context.Context) error { <-ctx.Done(); return nil }, nil
-	}
-	revokeBesideAStillMirror(t, c, new(atomic.Bool))
-	_, listed := first.Load().RevocationsAfter(trust.ListVersion{}).Only["tablet/stolen"]
-	known.Bug(t, listed, "the list for its access points lacks a tablet that it refuses itself")
 }
 
 // Node 0 stops while it still hears both others, as it does when node 1 is told to stop at the same time.

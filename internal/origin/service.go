@@ -32,6 +32,7 @@ type service struct {
 	listing  listing
 	lists    passengerLists
 	saved    savedList
+	ahead    revocationsAhead
 	uploads  *replica.Intake
 	keepers  []*keeper
 	recorder *recorder
@@ -49,6 +50,7 @@ func (n *Node) serve(ctx context.Context, etcd *clientv3.Client) error {
 		uploads: replica.NewIntake(), mux: http.NewServeMux(), mounted: prometheus.NewRegistry(),
 	}
 	s.catalogue.Outside = n.member == nil
+	s.ahead.mirrored = s.catalogue.Reached
 	s.keepers = []*keeper{s.titleKeeper(), s.blobKeeper()}
 	s.recorder = newRecorder(s.catalogue, n.config.Authority)
 	group, ctx := errgroup.WithContext(ctx)
@@ -95,9 +97,8 @@ func (n *Node) serve(ctx context.Context, etcd *clientv3.Client) error {
 		if n.config.S3 != nil {
 			group.Go(func() error { return s.watchBucket(ctx) })
 		}
-		ahead := &revocationsAhead{mirrored: s.catalogue.Reached}
-		n.guard.Revocations.Also.Store(new(ahead.revoked))
-		group.Go(func() error { s.followPeers(ctx, ahead); return nil })
+		n.guard.Revocations.Also.Store(new(s.ahead.revoked))
+		group.Go(func() error { s.followPeers(ctx); return nil })
 		group.Go(func() error { s.saveRevocations(ctx); return nil })
 		group.Go(func() error { s.examineTitles(ctx); return nil })
 		group.Go(func() error { s.recordKeys(ctx); return nil })
@@ -160,11 +161,6 @@ func (s *service) IssueTokens(ctx context.Context, request originapi.TokenReques
 // Revoke implements Services.
 func (s *service) Revoke(ctx context.Context, subjects ...originapi.Subject) error {
 	return s.catalogue.Revoke(ctx, s.config.Authority, subjects...)
-}
-
-// RevocationsAfter implements Services.
-func (s *service) RevocationsAfter(has trust.ListVersion) *trust.RevocationList {
-	return s.catalogue.RevocationsAfter(s.config.Authority, has)
 }
 
 // healed reports whether this disk would give all that the catalogue names, or else whether it is too early to say.
