@@ -144,11 +144,7 @@ func (n *node) forward(w http.ResponseWriter, r *http.Request) error {
 			wire.WriteError(w, r, wire.Errorf(http.StatusServiceUnavailable, "the leader at %s does not answer: %v", target.Host, err))
 		},
 	}
-	var handler http.Handler = &proxy
-	if wire.AsksForProgress(r) && n.isEarlier(ctx, leader) {
-		handler = speakingFor(handler)
-	}
-	handler.ServeHTTP(w, r.WithContext(ctx))
+	proxy.ServeHTTP(w, r.WithContext(ctx))
 	return nil
 }
 

@@ -6,13 +6,6 @@ import (
 	"velmora.example/roadside.git/internal/known"
 )
 
-func TestKnownIssueAnEarlierNodeThatIsAskedSecondPlansAgain(t *testing.T) {
-	t.Parallel()
-	leader, follower, replan := withEarlierLeader(t)
-	plans := replan(follower, leader)
-	known.Bug(t, plans == 1, "one command made %d plans", plans)
-}
-
 func TestKnownIssueASalvageGoesOnFromAnEarlierSaveIfTheLatestIsDamaged(t *testing.T) {
 	t.Parallel()
 	r := newSalvageRig(t, 1)

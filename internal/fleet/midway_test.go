@@ -4,11 +4,9 @@ import (
 	"context"
 	"encoding/json"
 	"fmt"
-	"net"
 	"net/http"
 	"sync/atomic"
 	"testing"
-	"time"
 
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
@@ -132,55 +130,4 @@ func TestALoadUndoesNoForecastThatIsSetInItsMidst(t *testing.T) {
 	titles, err := r.Operator.Titles(ctx)
 	require.NoError(t, err)
 	require.InDelta(t, 4321, titles[0].ForecastInUse(), 0)
-}
-
-// withEarlierLeader gives the leader, which says nothing while it plans, and a follower. Replan gets its mark at one
-// node and asks another, and counts the plans that are made.
-func withEarlierLeader(t *testing.T) (leader, follower int, replan func(markedAt, asked int) int32) {
-	const wait = 3 * time.Second
-	r := &rig{t: t, Cluster: origintest.New(t, 3)}
-	var earlier, plans atomic.Int32
-	earlier.Store(-1)
-	for i := range r.Configs {
-		r.Configs[i].Mount = fleet.Config{}.Mount
-		r.Configs[i].WrapHandler = func(next http.Handler) http.Handler {
-			return http.HandlerFunc(func(w http.ResponseWriter, request *http.Request) {
-				switch isEarlier := int(earlier.Load()) == i; {
-				case isEarlier && request.URL.Path == originapi.PathMark:
-					http.NotFound(w, request)
-				case isEarlier && request.URL.Path == fleetapi.PathReplan:
-					plans.Add(1)
-					time.Sleep(wait + time.Second)
-					_, _ = w.Write([]byte("planned"))
-				default:
-					next.ServeHTTP(w, request)
-				}
-			})
-		}
-	}
-	r.StartAll()
-	r.client = fleetapi.NewClient(r.Operator)
-	status := r.await(func(s *fleetapi.Status) bool { return leaderOf(s) >= 0 })
-	earlier.Store(int32(leaderOf(&status)))
-	ana := r.Credential(trust.RoleOperator, "ana")
-	clientOf := func(node int) *originapi.Client {
-		client := originapi.New([]string{r.Addresses[node], r.Addresses[node]}, ana, originapi.Options{Patience: origintest.Patience})
-		t.Cleanup(client.Close)
-		return client
-	}
-	return leaderOf(&status), (leaderOf(&status) + 1) % 3, func(markedAt, asked int) int32 {
-		ctx, err := clientOf(markedAt).Marked(t.Context())
-		require.NoError(t, err)
-		answer, err := clientOf(asked).Do(ctx, originapi.Request{Method: http.MethodPost, Path: fleetapi.PathReplan, Lengthy: true, Wait: wait, Body: net.Buffers{[]byte("{}")}})
-		require.NoError(t, err)
-		require.NoError(t, answer.Body.Close())
-		return plans.Swap(0)
-	}
-}
-
-func TestALongPlanOfAnEarlierLeaderIsAskedForOnce(t *testing.T) {
-	t.Parallel()
-	leader, follower, replan := withEarlierLeader(t)
-	require.EqualValues(t, 1, replan(leader, leader))
-	require.EqualValues(t, 1, replan(follower, follower))
 }

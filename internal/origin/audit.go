@@ -7,8 +7,6 @@ import (
 	"net/url"
 	"time"
 
-	"golang.org/x/time/rate"
-
 	"velmora.example/roadside.git/internal/origin/catalogue"
 	"velmora.example/roadside.git/internal/originapi"
 	"velmora.example/roadside.git/internal/pause"
@@ -45,18 +43,9 @@ const archiveEvery = 2 * time.Second
 // archiveAudit keeps the audit log from filling etcd, until ctx ends. Any node may, and one that sees another at it waits.
 func (s *service) archiveAudit(ctx context.Context) {
 	var seen string
-	upgraded := map[string]bool{}
-	warn := rate.Sometimes{Interval: time.Hour}
 	for pause.For(ctx, time.Duration(s.config.Number)*archiveEvery) {
 		due, archived := s.catalogue.ArchiveDue()
 		due = due && archived == seen
-		if due && archived == "" { // A node of an earlier release would show an empty log once a part has left etcd.
-			err := s.allUpgraded(ctx, upgraded)
-			if err != nil {
-				warn.Do(func() { s.config.Log.Warn("the audit log is not archived yet", "cause", err) })
-				continue
-			}
-		}
 		for seen = archived; due; {
 			moved, err := s.catalogue.ArchivePart(ctx, s)
 			if err != nil && ctx.Err() == nil {

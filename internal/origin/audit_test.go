@@ -2,18 +2,15 @@ package origin_test
 
 import (
 	"encoding/binary"
-	"errors"
 	"fmt"
 	"hash/crc32"
 	"net/http"
 	"path/filepath"
 	"slices"
-	"strings"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
-	"go.etcd.io/etcd/api/v3/mvccpb"
 	clientv3 "go.etcd.io/etcd/client/v3"
 	"golang.org/x/sync/errgroup"
 
@@ -60,97 +57,6 @@ func TestAChangeThatCommitsLateIsLastInTheAuditLog(t *testing.T) {
 	require.Len(t, further, 1, "a reader that follows the log")
 	require.Equal(t, "withdraw", further[0].What)
 	require.Equal(t, append(read, further...), actionsIn(t, c))
-}
-
-// auditReader follows the log in mid-upgrade. It keeps the letters of each ID, which are the same at any node.
-type auditReader struct {
-	t     *testing.T
-	c     *origintest.Cluster
-	etcd  clientv3.KV
-	after string
-	got   []string
-}
-
-func (r *auditReader) take(id string) {
-	r.after = id
-	r.got = append(r.got, strings.TrimSuffix(id[strings.LastIndex(id, "-")+1:], "~"))
-}
-
-// askEarlierNode does as a node of an earlier release, which goes by the keys, and gives them as IDs.
-func (r *auditReader) askEarlierNode() {
-	const prefix = "origin/audit/"
-	found, err := r.etcd.Get(r.t.Context(), prefix+r.after+"\x00", clientv3.WithRange(clientv3.GetPrefixRangeEnd(prefix)))
-	require.NoError(r.t, err)
-	for _, record := range found.Kvs {
-		r.take(strings.TrimPrefix(string(record.Key), prefix))
-	}
-}
-
-func (r *auditReader) askUpgradedNode() {
-	var page []originapi.Action
-	require.NoError(r.t, r.c.Operator.Call(r.t.Context(), wire.JSON, http.MethodGet, originapi.PathAudit+"?after="+r.after, nil, &page))
-	for _, action := range page {
-		r.take(action.ID)
-	}
-}
-
-// awaitOperatorOnRecord waits for the entry that is made behind the operator's first request.
-func awaitOperatorOnRecord(t *testing.T, c *origintest.Cluster) {
-	c.Await(func() error {
-		recorded := false
-		err := c.Operator.Audit(t.Context(), time.Time{}, func(a originapi.Action) error {
-			recorded = recorded || a.What == "renew"
-			return nil
-		})
-		if !recorded {
-			return errors.Join(errors.New("not on record"), err)
-		}
-		return nil
-	})
-}
-
-func TestAReaderInMidUpgradeGetsChangesThatDoNotOverlapOnceEach(t *testing.T) {
-	t.Parallel()
-	c, _, etcd := withFaultyCatalogue(t)
-	awaitOperatorOnRecord(t, c)
-	reader, whole := auditReader{t: t, c: c, etcd: etcd}, auditReader{t: t, c: c}
-	reader.askUpgradedNode()
-	nodes := []func(){reader.askEarlierNode, reader.askUpgradedNode}
-	for i := range 16 {
-		if i/4%2 == 1 { // No mirror sees this revision.
-			_, err := etcd.Put(t.Context(), "elsewhere", "")
-			require.NoError(t, err)
-		}
-		require.NoError(t, c.Operator.Revoke(t.Context(), originapi.Subject{Role: trust.RoleTablet, Name: fmt.Sprint(i)}))
-		nodes[i%2]()
-		nodes[i/2%2]()
-	}
-	whole.askUpgradedNode()
-	require.Equal(t, whole.got, reader.got)
-}
-
-func TestAnUpgradedNodeLeavesOutTheOvertakenEntryWhoseKeyItIsGiven(t *testing.T) {
-	t.Parallel()
-	c, faulty, writes := withFaultyCatalogue(t)
-	publish(c, "film", 1)
-	writes.fault = func(commit func() (*clientv3.TxnResponse, error)) (*clientv3.TxnResponse, error) {
-		writes.fault = nil
-		publish(c, "second", 2)
-		return commit()
-	}
-	_, err := withdrawOnce(t.Context(), faulty)
-	require.NoError(t, err)
-	const prefix = "origin/audit/"
-	found, err := writes.Get(t.Context(), prefix, clientv3.WithPrefix())
-	require.NoError(t, err)
-	at := slices.IndexFunc(found.Kvs, func(record *mvccpb.KeyValue) bool { return strings.Contains(string(record.Value), "withdraw") })
-	require.GreaterOrEqual(t, at, 0)
-	// A node of an earlier release ends its page with this entry, and gives the key as its ID.
-	lastID := strings.TrimPrefix(string(found.Kvs[at].Key), prefix)
-
-	var further []originapi.Action
-	require.NoError(t, c.Operator.Call(t.Context(), wire.JSON, http.MethodGet, originapi.PathAudit+"?after="+lastID, nil, &further))
-	require.False(t, slices.ContainsFunc(further, func(a originapi.Action) bool { return a.What == "withdraw" }))
 }
 
 func TestTheOrderOfTheAuditLogOutlivesARestore(t *testing.T) {

@@ -125,17 +125,15 @@ type Request struct {
 	optional bool
 }
 
-// named gives a request that may change something its HeaderCommand, and any HeaderSeen. Without a mark, the origin is of an earlier release.
+// named gives a request that may change something its HeaderCommand, and any HeaderSeen.
 func (r Request) named(ctx context.Context) Request {
 	if r.Method == http.MethodGet || r.optional {
 		return r
 	}
 	header := http.Header{HeaderCommand: {cryptorand.Text()}}
-	mark, asked := ctx.Value(markKey{}).(Mark)
+	mark, _ := ctx.Value(markKey{}).(Mark)
 	if mark != "" {
 		header.Set(HeaderSeen, string(mark))
-	} else if asked && r.Lengthy {
-		r.Wait = EarlierWait
 	}
 	maps.Copy(header, r.Header)
 	r.Header = header

@@ -15,9 +15,6 @@ const (
 	// HeaderSeen has the Mark from before a command was first sent. If the command comes late, and somebody has
 	// changed the same thing since, it gets a 412. A title's changes need none, since they name its count.
 	HeaderSeen = "Roadside-Seen"
-	// EarlierWait is how long a node of an earlier release, which has no marks, may take over a Lengthy request. It doesn't
-	// say that it is at work, and would carry out a repeat.
-	EarlierWait = 10 * time.Minute
 	// markWait lets a node that has no majority find out why.
 	markWait = 2 * quickWait
 )
@@ -48,9 +45,6 @@ func (c *Client) Marked(ctx context.Context) (context.Context, error) {
 	var mark Mark
 	request := Request{Method: http.MethodGet, Path: PathMark, Wait: markWait}
 	err := c.each(ctx, request, func(resp *http.Response) error { return wire.JSON.Decode(resp, maxAnswerBytes, &mark) })
-	if wire.Status(err) == http.StatusNotFound { // An earlier release has none.
-		err = nil
-	}
 	return context.WithValue(ctx, markKey{}, mark), err
 }
 

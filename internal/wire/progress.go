@@ -30,9 +30,6 @@ func AskForProgress(r *http.Request, heard func()) *http.Request {
 	}))
 }
 
-// AsksForProgress reports whether a request is from AskForProgress.
-func AsksForProgress(r *http.Request) bool { return r.Header.Get(headerProgress) != "" }
-
 type progressKey struct{}
 
 // Progress says that a part of the work of the context's request is done. It does nothing outside WithProgress.
@@ -51,7 +48,7 @@ func Progress(ctx context.Context) {
 // WithProgress lets a handler call Progress, from any goroutine.
 func WithProgress(next http.Handler) http.Handler {
 	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
-		if !AsksForProgress(r) {
+		if r.Header.Get(headerProgress) == "" {
 			next.ServeHTTP(w, r)
 			return
 		}

@@ -20,9 +20,7 @@ import (
 // An entry's ID is the era, the revision that committed it, and some random letters. So the IDs are in the order of
 // the commits, and a reader that has got to one has missed nothing. That revision is not known when the key is
 // chosen, so the key has the last one that its node had seen, and a mark that says so. A key without the mark is the ID.
-//
-// A node of an earlier release goes by the keys, and gives them as IDs. So a key sorts after the ID of each entry
-// that its node had seen, for which it has a dot, and before its own.
+// A key sorts after the ID of each entry that its node had seen, for which it has a dot, and before its own.
 const (
 	auditPrefix = root + "audit/"
 	unplaced    = "~"
@@ -75,7 +73,7 @@ func forBackup(record *mvccpb.KeyValue) originapi.Record {
 	return moved(record.Value, auditPrefix+idOf(record))
 }
 
-// forRestore gives any record of a backup as it is to be stored. A node of an earlier release backs up the marks.
+// forRestore gives any record of a backup as it is to be stored. An earlier release's backup may have the marks.
 func forRestore(record originapi.Record) originapi.Record {
 	if !isUnplaced(record.Key) || !intact(string(record.Key), record.Value) {
 		return record
@@ -163,12 +161,11 @@ func (c *Catalogue) Actions(ctx context.Context, archive Archive, after string, 
 	return actions, err
 }
 
-// wanted gives at most a page, which is never nil. A reader that names an entry by its key has had it, though its ID is later.
+// wanted gives at most a page, which is never nil.
 func wanted(actions []originapi.Action, after string, since time.Time) []originapi.Action {
 	page := []originapi.Action{}
 	for _, action := range actions {
-		had := action.ID <= after || strings.HasSuffix(after, "-"+lettersOf(action.ID)+unplaced)
-		if !had && !action.Time.Before(since) && len(page) < auditPage {
+		if action.ID > after && !action.Time.Before(since) && len(page) < auditPage {
 			page = append(page, action)
 		}
 	}
