@@ -1,6 +1,6 @@
 # In mid-upgrade, a reader of the audit log gets entries twice
 
-Found by an independent test of upgrades, by a model. It is fixed, but for changes that overlap.
+Found by an independent test of upgrades, by a model. It concerned only nodes from before 04da27c, and the code for those is gone.
 
 ## How it showed
 
@@ -38,9 +38,9 @@ The repeats alone could be removed, each time at a higher price. None of these w
 
 A reader that keeps to upgraded nodes gets each of their entries once. The changelog has that as a step of the upgrade.
 
-## Test
+## Since then
 
-`TestAReaderInMidUpgradeGetsChangesThatDoNotOverlapOnceEach` in internal/origin, and for what is left, `TestKnownIssueAnEarlierNodesAuditIDRepeatsEntries`. Both read the keys as an earlier node does.
+Every supported node goes by the IDs, so none takes a key for one. The rule that left out an entry by its key was deleted, with its two tests and the known issue. Keys have the same form, and all stored ones are read.
 
 ## Cost
 

@@ -1,6 +1,6 @@
 # In mid-upgrade a plan ran three times, and the audit log was empty
 
-Found by an independent test of upgrades, by a model.
+Found by an independent test of upgrades, by a model. It concerned only nodes from before 04da27c, and the fix below was deleted with the support for those.
 
 ## How it showed
 
@@ -16,11 +16,7 @@ An earlier node is known by its 404 for `/v1/audit/mark`. A client that gets tha
 
 The first part is archived only once every other node has been seen to be upgraded. On real processes with 15,360 entries, the earlier nodes' first pages had 0 entries before, and have 250 now.
 
-A client that gets its mark from an upgraded node, and then has to turn to an earlier one, still gives that 30 s (`TestKnownIssueAnEarlierNodeThatIsAskedSecondPlansAgain`). Asking a silent node whether it is alive was left: a client whose answer was lost would then wait 10 minutes too.
-
-## Test
-
-`TestALongPlanOfAnEarlierLeaderIsAskedForOnce` in internal/fleet, and `TestTheAuditLogStaysInEtcdWhileANodeIsOfAnEarlierRelease` in internal/origin.
+A client that gets its mark from an upgraded node, and then has to turn to an earlier one, still gave that 30 s. Asking a silent node whether it is alive was left: a client whose answer was lost would then wait 10 minutes too.
 
 ## Cost
 
