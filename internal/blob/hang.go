@@ -1,6 +1,7 @@
 package blob
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"io"
@@ -69,8 +70,9 @@ type opened struct {
 }
 
 // open calls read, which sets moved whenever bytes come. It gives up when ctx ends, or the read has hung.
+// A read can't be called off, so none begins after ctx has ended.
 func (r *reads) open(ctx context.Context, at location, read func(moved *atomic.Bool) (io.ReadSeekCloser, error)) (io.ReadSeekCloser, error) {
-	err := r.refusal(at)
+	err := cmp.Or(ctx.Err(), r.refusal(at))
 	if err != nil {
 		return nil, err
 	}

@@ -1,6 +1,7 @@
 package origin
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"io"
@@ -31,8 +32,8 @@ func (k *keeper) scrub(ctx context.Context) {
 func (k *keeper) scrubOnce(ctx context.Context) (failure error) {
 	var owed time.Duration
 	for hash, err := range k.shelf.Store.List(ctx) {
-		if err != nil {
-			return err
+		if err != nil || ctx.Err() != nil {
+			return cmp.Or(err, ctx.Err())
 		}
 		reader, err := k.shelf.OpenHere(ctx, hash)
 		if errors.Is(err, title.ErrWrongBytes) || errors.Is(err, blob.ErrNotFound) {
