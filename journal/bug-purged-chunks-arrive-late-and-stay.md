@@ -24,6 +24,19 @@ Cancelling such writes at the sender was not tried, since bytes that are already
 
 One parameter on each write between nodes. A purge beside a publish may take a second sweep, and that publish then sends its chunks once more.
 
-## What is left
+## A restart forgot such a write
 
-`restart-after-a-late-copy-keeps-purged-chunks`, from another independent test: a node that is stopped or killed within the 3 s before it notices keeps the copies until the next purge. To close that, the note of a sweep would have to be taken off the disk before each late write, and kept off by any sweep that ends meanwhile. There was no time to try it. `TestKnownIssueARestartForgetsAWriteThatAPurgeOvertook` in internal/origin/replica shows it.
+A node that was stopped within the 3 s before it noticed kept the copies until the next purge, since its file `swept` said that the purge was done.
+
+| option | why not, or why |
+| --- | --- |
+| Take the file off the disk before each late write, and keep it off through any sweep that ends meanwhile | A sync on the path of writes, and one more order to get right |
+| **Sweep at every start, and have no file** | The file only ever saved that sweep. It also had special cases for a full disk and for a pack that one start could not read, which go with it |
+
+The sweep runs beside the node's serving. If it finds nothing, it writes nothing to etcd and raises no fence. It costs a listing from memory, and the manifests, which the first heal reads anyway.
+It also takes this node's copies of an unfinished publish, so after a restart of a lone node, or of a majority, that sends its chunks again.
+
+Two cases get no such sweep. A bucket has no late writes, since an upload is answered only once the bucket has it, and a listing of the real catalogue is 53,000 requests for each node.
+An era that has had no purge has nothing to make good, and its packs may be all that is left of a cluster whose metadata was lost.
+
+`TestAStartDeletesAWriteThatAPurgeOvertook` failed before, and `TestAStartDeletesNothingBeforeTheFirstPurge` holds the second case. Two tests that waited for the file now wait for its effect.

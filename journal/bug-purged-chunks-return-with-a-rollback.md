@@ -12,8 +12,8 @@ Only the catalogue recorded that a node had swept.
 
 ## Fix
 
-Each store's folder has a file `swept`, with the last request that was carried out on it. A node sweeps if that is not the catalogue's.
-The note goes back with the packs, so this also covers `titles/` alone, which a sweep at each rejoin would miss.
+A node [sweeps at every start](bug-purged-chunks-arrive-late-and-stay.md#a-restart-forgot-such-a-write). That also covers `titles/` alone, which a sweep at each rejoin would miss.
+At first a file `swept` in each store named the last purge, and went back with the packs.
 
 ## Test
 
@@ -21,4 +21,4 @@ The note goes back with the packs, so this also covers `titles/` alone, which a 
 
 ## Cost
 
-A new file. Where there has ever been a purge, a node sweeps once after the upgrade and after a replacement, so a publish that is under way may send its chunks again.
+A publish that is under way may send its chunks again.

@@ -150,14 +150,8 @@ func TestAPurgeOutlastsARollback(t *testing.T) {
 			c.StartAll()
 			require.NoError(t, c.Operator.Sweep(t.Context()))
 			awaitGone(t.Context(), c, objects[0])
-			// A node notes a sweep once it has recorded its end. No further one can then take this upload for garbage.
-			for _, config := range c.Configs {
-				c.Await(func() error {
-					_, err := os.Stat(filepath.Join(config.Dir, "titles", "swept"))
-					return err
-				})
-			}
-			c.Publish(origintest.Draft("later", 2, 1, 2000))
+			_, later := origintest.Draft("later", 2, 1, 2000)
+			c.Await(func() error { return publishMissing(t.Context(), c, "later", later) }) // A sweep may still take the upload.
 			c.AwaitHealed()
 			c.Stop(2)
 			require.NoError(t, os.RemoveAll(filepath.Join(c.Configs[2].Dir, path)))

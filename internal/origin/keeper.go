@@ -42,7 +42,7 @@ type keeper struct {
 	voidedAt atomic.Pointer[int64]
 	// damageSeen is set from a sign of damage until the end of the next heal.
 	damageSeen bool
-	// swept is the last request for a sweep that was carried out on this disk.
+	// swept is the last request for a sweep that this keeper has carried out.
 	swept int64
 	// sweepFailure is set while the sweep that is due has failed.
 	sweepFailure atomic.Pointer[sweepFailure]
@@ -70,18 +70,19 @@ func (s *service) blobKeeper() *keeper {
 
 // keep heals and sweeps in turn, so that the one never brings back what the other has deleted.
 func (k *keeper) keep(ctx context.Context) {
-	k.swept = k.readSwept()
-	for sweepAt := time.Now().Add(k.grace); pause.For(ctx, settleWait); {
+	// The first listing comes at once, so that it seldom has an upload that began after the start.
+	sweepAt := time.Now().Add(k.grace)
+	for running := true; running; running = pause.For(ctx, settleWait) {
 		advanced := k.catalogue.Advanced()
 		if k.shelf.Purges.Overtook(k.swept) {
-			k.noteSwept(0)
+			k.swept = 0
 		}
 		if request, due := k.sweepDue(); !due {
 			sweepAt = time.Now().Add(k.grace)
 			k.sweepFailure.Store(nil)
-		} else if time.Now().After(sweepAt) || k.interrupted() {
+		} else if time.Until(sweepAt) <= 0 || k.interrupted() {
 			if err := k.sweep(ctx, request); err == nil {
-				k.noteSwept(request)
+				k.swept = request
 			} else if ctx.Err() == nil {
 				sweepAt = time.Now().Add(k.failedToSweep(err))
 			}

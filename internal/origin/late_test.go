@@ -2,13 +2,13 @@ package origin_test
 
 import (
 	"net/http"
-	"os"
 	"path/filepath"
 	"sync"
 	"testing"
 
 	"github.com/stretchr/testify/require"
 
+	"velmora.example/roadside.git/internal/blob"
 	"velmora.example/roadside.git/internal/origin/origintest"
 	"velmora.example/roadside.git/internal/trust"
 )
@@ -30,20 +30,21 @@ func TestAPurgeDeletesCopiesThatWereStillOnTheirWay(t *testing.T) {
 			next.ServeHTTP(w, r)
 		})
 	}
+	third, err := blob.OpenDisk(filepath.Join(c.Configs[2].Dir, "titles"), 0)
+	require.NoError(t, err)
+	unnamed := blob.NewObject([]byte("the third node's sweep deletes this"))
+	require.NoError(t, third.Put(t.Context(), []blob.Object{unnamed}))
 	c.StartAll()
 	operator := c.Client(c.Credential(trust.RoleOperator, "second"), 0)
 	draft, objects := origintest.Draft("film", 1, 4, 5000)
 	require.NoError(t, operator.Upload(t.Context(), objects))
-	_, err := operator.Commit(t.Context(), draft, 1)
+	_, err = operator.Commit(t.Context(), draft, 1)
 	require.NoError(t, err)
 	_, err = operator.Withdraw(t.Context(), "film")
 	require.NoError(t, err)
 	_, err = operator.Purge(t.Context(), "film")
 	require.NoError(t, err)
-	c.Await(func() error {
-		_, err := os.Stat(filepath.Join(c.Configs[2].Dir, "titles", "swept"))
-		return err
-	})
+	awaitGone(t.Context(), c, unnamed)
 
 	release()
 	<-stored // the chunks, and the manifest

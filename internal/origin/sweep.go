@@ -1,6 +1,7 @@
 package origin
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -27,6 +28,16 @@ const (
 // interrupted reports whether this node's record still says that it is sweeping.
 func (k *keeper) interrupted() bool {
 	return slices.Contains(k.catalogue.Fence(k.name).Sweeping, k.group.Self.Name)
+}
+
+// sweepDue reports whether the latest request for a sweep is still to be carried out. A disk does that again after each
+// start, whatever the catalogue records: it may have been put back, or have taken a write that the purge had overtaken.
+func (k *keeper) sweepDue() (request int64, due bool) {
+	if k.catalogue.KeepsStrays(k.name) {
+		return 0, k.interrupted()
+	}
+	request, due = k.catalogue.SweepDue(k.name, k.group.Self.Name)
+	return request, due || k.config.S3 == nil && request != k.swept
 }
 
 // sweepFailure is the last of a run of failed sweeps.
@@ -79,10 +90,15 @@ func (k *keeper) sweep(ctx context.Context, request int64) error {
 		return err
 	}
 	k.recheck(func(root title.Hash) bool { return !spared[root] })
+	_, unrecorded := k.catalogue.SweepDue(k.name, k.group.Self.Name)
+	if len(garbage) == 0 && !unrecorded { // Most starts find nothing, and hold up no publish.
+		return nil
+	}
 	steps := [][]title.Hash{slices.Collect(maps.Keys(garbage))}
 	if k.config.S3 != nil {
 		steps = slices.Collect(slices.Chunk(steps[0], bucketStep))
 	}
+	var failure error
 	for _, step := range steps {
 		if unended != nil {
 			step = slices.Concat(hold.Only, step)
@@ -91,15 +107,19 @@ func (k *keeper) sweep(ctx context.Context, request int64) error {
 		if errors.Is(err, s3.ErrUnsettled) || errors.Is(err, catalogue.ErrRelieved) {
 			return err // The fence stays until endInterrupted.
 		}
-		if err != nil && unended != nil {
-			return errors.Join(err, hold.Begin(ctx, hold.Only))
+		failure = cmp.Or(err, failure)
+		if err != nil && !errors.Is(err, s3.ErrSomeLeft) {
+			break
 		}
-		if err != nil {
-			return errors.Join(err, hold.End(ctx, 0))
+		if unended == nil { // Only attempts that free nothing are spaced out.
+			k.sweepFailure.Store(nil)
 		}
 	}
 	if unended != nil {
-		return errors.Join(unended, hold.Begin(ctx, hold.Only)) // The next attempt has the room.
+		return errors.Join(cmp.Or(failure, unended), hold.Begin(ctx, hold.Only)) // The next attempt has the room.
+	}
+	if failure != nil {
+		return errors.Join(failure, hold.End(ctx, 0))
 	}
 	return hold.End(ctx, request)
 }

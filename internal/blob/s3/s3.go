@@ -42,7 +42,7 @@ type Config struct {
 // Store is one folder of a bucket, with one key for each object.
 type Store struct {
 	client *minio.Client
-	// deleter never sends a request twice, since the first could be carried out after the second.
+	// deleter never sends a request twice unseen, since the first could be carried out after the second.
 	deleter        *minio.Client
 	generations    generations
 	bucket, prefix string
