@@ -8,11 +8,13 @@ import (
 	"log/slog"
 	"math"
 	"slices"
+	"sync"
 	"time"
 
 	"velmora.example/roadside.git/internal/experience"
 	"velmora.example/roadside.git/internal/fetch"
 	"velmora.example/roadside.git/internal/history"
+	"velmora.example/roadside.git/internal/hls"
 	"velmora.example/roadside.git/internal/title"
 )
 
@@ -26,6 +28,8 @@ type feed struct {
 	// tracks are the rungs' positions in the manifest, largest first.
 	tracks []int
 	rungs  []rung
+	// playlist gives that of the largest rung, or nil.
+	playlist func() *hls.Playlist
 	// starts says when in the film each chunk begins, and then when the last ends.
 	starts []time.Duration
 
@@ -78,6 +82,7 @@ func (v *View) feed(tracks ...int) *feed {
 	for _, track := range tracks {
 		f.rungs = append(f.rungs, v.edition.rung(track))
 	}
+	f.playlist = sync.OnceValue(func() *hls.Playlist { return v.edition.Playlist(f.rungs[0].Playlist) })
 	f.outwaited = map[int32]int{}
 	f.starts = []time.Duration{0}
 	for i, c := range f.rungs[0].Chunks {
@@ -92,17 +97,19 @@ func (f *feed) chunk(p fetch.Part) title.Chunk { return f.rungs[p.Rung].Chunks[p
 // holding gives nil for a chunk that the tablet doesn't hold.
 func (f *feed) holding(p fetch.Part) *holding { return f.view.tablet.held.chunks[f.chunk(p).Hash] }
 
+// holds is for a caller that doesn't hold the lock.
+func (f *feed) holds(p fetch.Part) bool {
+	f.view.tablet.mu.Lock()
+	defer f.view.tablet.mu.Unlock()
+	return f.holding(p) != nil
+}
+
 func (f *feed) checkIndex(index int32) error {
 	n := len(f.rungs[0].Chunks)
 	if index < 0 || int(index) >= n {
 		return fmt.Errorf("%q has %d chunks, and none is number %d", f.view.edition.Name, n, index)
 	}
 	return nil
-}
-
-// serve is play for a stock player that shows its failures.
-func (f *feed) serve(ctx context.Context, index int32, playerChooses bool) ([]byte, fetch.Part, error) {
-	return f.play(ctx, index, f.paceFor(playerChooses))
 }
 
 // play waits for a verified chunk, and counts it. One that can't be counted is not given.
@@ -133,6 +140,9 @@ func (f *feed) take(ctx context.Context, index int32, p pace) ([]byte, fetch.Par
 		err = f.pastGap(r)
 		if err != nil {
 			return nil, fetch.Part{}, err
+		}
+		if r.only != nil && f.holding(*r.only) == nil { // The stream would fetch a rung of its own choice.
+			return nil, *r.only, errOtherRung
 		}
 		part, retry, ok := fetch.Part{Index: index}, math.Inf(1), false
 		if !r.skips || f.outwaited[index-1] == 0 || f.waiting[index-1] > 0 {
@@ -171,6 +181,9 @@ func (f *feed) take(ctx context.Context, index int32, p pace) ([]byte, fetch.Par
 // lastWord gives a stock player a chunk that was only being held back when the tablet stopped. mpv would skip it.
 func (f *feed) lastWord(r *request) ([]byte, fetch.Part, error) {
 	part, held := f.bestHeld(r.index)
+	if r.only != nil {
+		part, held = *r.only, f.holding(*r.only)
+	}
 	if held == nil || f.view.closed || !r.isStockPlayer() || f.pastGap(r) != nil {
 		return nil, part, ErrClosed
 	}
@@ -220,6 +233,9 @@ func seconds(s float64) time.Duration { return time.Duration(s * float64(time.Se
 func (f *feed) choose(r *request) (part fetch.Part, retry float64, ok bool) {
 	s, now, never := f.stream, f.view.tablet.now(), math.Inf(1)
 	part = fetch.Part{Index: r.index, Rung: f.handed[r.index]}
+	if r.only != nil {
+		part = *r.only
+	}
 	comingUp := s != nil && r.hold > 0 && r.index >= s.next && r.index <= s.next+nearby
 	if f.canRepeat(r.index) && !comingUp {
 		return part, never, true
@@ -236,7 +252,7 @@ func (f *feed) choose(r *request) (part fetch.Part, retry float64, ok bool) {
 	if now < at {
 		return part, at, false
 	}
-	if len(f.rungs) == 1 {
+	if len(f.rungs) == 1 || r.only != nil {
 		return part, never, held != nil
 	}
 	part.Rung, ok = s.fetch.Hand(now, r.index)

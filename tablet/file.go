@@ -5,6 +5,7 @@ import (
 	"io"
 	"net/http"
 	"path"
+	"slices"
 	"sort"
 	"strings"
 	"time"
@@ -26,31 +27,61 @@ func contentTypeOf(name string) string {
 	return cmp.Or(contentTypes[strings.ToLower(path.Ext(name))], wire.TypeBytes)
 }
 
+// isForWhole reports a request without a range, or with the one by which ffmpeg asks for a whole file.
+func isForWhole(r *http.Request) bool {
+	asked := r.Header.Get("Range")
+	return asked == "" || isFFmpeg(r) && asked == "bytes=0-"
+}
+
 // serveFile answers with a file of the view's package, or the range of it that was asked for.
 func serveFile(w http.ResponseWriter, r *http.Request, view *View, file *title.File) error {
-	body := newReply(w, r, view.edition.hasVariants())
+	if strings.Contains(r.Header.Get("Range"), ",") { // no player asks for several ranges at once
+		r.Header.Del("Range")
+	}
+	answer := newReply(w, r, view.edition.hasVariants())
+	answer.body = view.bodyOf(file)
+	wholeBody := len(file.Parts) == 1 && isForWhole(r)
 	content := &fileReader{parts: file.Parts, loaded: -1, chunk: func(p title.Part) ([]byte, error) {
 		err := wire.Hold(r.Context(), view.edition.PartSize(p))
 		if err != nil {
 			return nil, err
 		}
-		fromStart := isFFmpeg(r) && r.Header.Get("Range") == "bytes=0-" // That is how it asks for a whole file.
-		wholeBody := len(file.Parts) == 1 && (body.status == http.StatusOK || fromStart)
-		b, _, err := body.await(view.feedOf(int(p.Track)), p.Index, wholeBody)
+		b, _, err := answer.await(view.feedOf(int(p.Track)), p.Index, wholeBody)
 		return b, err
 	}}
+	switch {
+	case answer.body == nil || r.Method == http.MethodHead:
+	case wholeBody:
+		answer.body.reconsider()
+	default:
+		content.parts = slices.Concat(answer.body.fillerParts(), file.Parts)
+	}
 	var size int64
-	for _, part := range file.Parts {
+	for _, part := range content.parts {
 		size += view.edition.PartSize(part)
 		content.ends = append(content.ends, size)
 	}
 	w.Header().Set("Content-Type", contentTypeOf(file.Path))
-	if strings.Contains(r.Header.Get("Range"), ",") { // no player asks for several ranges at once
-		r.Header.Del("Range")
-	}
+	http.ServeContent(answer, r, "", time.Time{}, io.NewSectionReader(content, 0, size))
+	return answer.end(content.err)
+}
 
-	http.ServeContent(body, r, "", time.Time{}, io.NewSectionReader(content, 0, size))
-	return body.end(content.err)
+// bodyOf gives nil unless the file is one chunk that may get filler.
+func (v *View) bodyOf(file *title.File) *body {
+	if len(file.Parts) != 1 || len(file.Parts[0].Inline) > 0 {
+		return nil
+	}
+	f, index := v.feedOf(int(file.Parts[0].Track)), file.Parts[0].Index
+	if f.filler(index) == nil {
+		return nil
+	}
+	return f.body(index)
+}
+
+// fillerParts ends the filler of a published chunk and gives it, since an answer to a range states the whole's length.
+func (b *body) fillerParts() []title.Part {
+	_ = b.settle(0) // It has no other rung.
+	return slices.Repeat([]title.Part{{Inline: b.feed.filler(b.index)}}, b.fillers())
 }
 
 // fileReader reads a file's parts, and waits for each chunk when it gets to it.

@@ -49,8 +49,7 @@ func formatOf(m *title.Manifest, segment hls.Segment) container.Format {
 }
 
 // filler gives what may go before a chunk, any number of times, or nil if nothing may.
-func filler(m *title.Manifest, track *title.Track, index int32) []byte {
-	media := m.Playlist(track.Playlist)
+func filler(m *title.Manifest, media *hls.Playlist, index int32) []byte {
 	if media == nil || int(index) >= len(media.Segments) {
 		return nil
 	}

@@ -37,7 +37,7 @@ func TestSubtitlesGetNoFillerAndAreNoViewing(t *testing.T) {
 		if track.Playlist != "text.m3u8" {
 			continue
 		}
-		require.Empty(t, filler(m, &track, 0))
+		require.Empty(t, filler(m, m.Playlist(track.Playlist), 0))
 		_, _, err = view.feedOf(i).serve(r.limit(), 0, false)
 		require.NoError(t, err)
 	}

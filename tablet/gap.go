@@ -38,7 +38,7 @@ func (w *reply) outwait(f *feed, index int32) (b []byte, part fetch.Part, err er
 	defer func() { release(err, w.request.Context().Err() != nil) }()
 	for retry := firstRetry; ; {
 		ctx, cancel := context.WithTimeout(whole, t.chunkTimeout)
-		b, part, err = f.play(ctx, index, p)
+		b, part, err = w.play(ctx, f, index, p)
 		timedOut := errors.Is(ctx.Err(), context.DeadlineExceeded)
 		cancel()
 		lasting := errors.Is(err, ErrClosed) || errors.Is(err, errPastGap) || errors.Is(err, errRefused) && !timedOut

@@ -1,6 +1,7 @@
 package tablet
 
 import (
+	"io"
 	"net/http"
 	"strconv"
 	"time"
@@ -15,6 +16,8 @@ import (
 const (
 	// filledHeader, in a request that is kept for the next tablet, marks such an answer and counts the beats in it.
 	filledHeader = "Roadside-Filled"
+	// zerosHeader says how many of those, at their end, were no filler.
+	zerosHeader = "Roadside-Zeros"
 	// heardHeader has the time of the last of those, or of the header, since the player's patience runs on through a restart.
 	heardHeader = "Roadside-Heard"
 	// mostZeros keeps a size within the 16 digits that clients read.
@@ -26,62 +29,73 @@ func (w *reply) keepFFmpeg(f *feed, index int32, wholeBody bool) (stop func()) {
 	if w.sent {
 		return func() {}
 	}
-	beat := w.beatFor(f, index, wholeBody)
-	if beat != nil && !portkeep.IsResumed(w.request) {
-		w.noteFilled(0)
-		w.sendOpenHeader(wholeBody)
-		return w.goOnBeating(f, beat, 0, 0)
+	var filler []byte
+	if wholeBody {
+		filler = f.filler(index)
 	}
-	beats, isOpen := w.sendHeaderAsBefore(beat, wholeBody)
+	if w.canBeat(filler) && !portkeep.IsResumed(w.request) {
+		w.noteBeats(0, 0)
+		w.sendOpenHeader(wholeBody)
+		return w.goOnBeating(f, filler, 0)
+	}
+	isOpen := w.sendHeaderAsBefore(filler, wholeBody)
 	if !isOpen || w.wasCounted() { // Its player may have had some of the chunk itself.
 		return func() {}
 	}
 	heard, _ := time.Parse(time.RFC3339Nano, w.request.Header.Get(heardHeader)) // Without it, a beat is due at once.
-	silence := max(time.Since(heard), 0)
-	return w.goOnBeating(f, beat, beats, silence)
+	return w.goOnBeating(f, filler, max(time.Since(heard), 0))
 }
 
-// beatFor gives what sends an answer's nth beat, or nil if it can have none. A write fails only if the player has
-// gone, which ends the wait too.
-func (w *reply) beatFor(f *feed, index int32, wholeBody bool) func(n int) {
-	b, socket := f.filler(index), portkeep.Socket(w.request)
+func (w *reply) canBeat(filler []byte) bool { return filler != nil || w.framing() != nil }
+
+// framing gives what takes bytes between the pieces of the body, or nil.
+func (w *reply) framing() io.Writer {
 	isChunked := w.request.Proto == "HTTP/1.1" && w.request.Method == http.MethodGet
-	switch {
-	case wholeBody && b != nil:
-		return func(int) { _, _ = w.write(b) }
-	case socket == nil || !isChunked:
+	if !isChunked {
 		return nil
 	}
-	// Where the body can take nothing more, a beat is a leading zero of the size of its first piece (RFC 9112, 7.1).
-	return func(n int) {
-		if n <= mostZeros {
-			_, _ = socket.Write([]byte("0"))
-		}
+	return portkeep.Socket(w.request)
+}
+
+// sendZero is the beat of a body that can take nothing more: a leading zero of the size of its next piece (RFC 9112, 7.1).
+func (w *reply) sendZero() {
+	w.zeros++
+	socket := w.framing()
+	if socket != nil && w.zeros <= mostZeros {
+		_, _ = socket.Write([]byte("0")) // It fails only if the player has gone, which ends the wait too.
 	}
 }
 
-// goOnBeating takes the beats that the player has had, and the time since it last heard anything.
-func (w *reply) goOnBeating(f *feed, beat func(int), beats int, silence time.Duration) (stop func()) {
+// goOnBeating takes the time since the player last heard anything.
+func (w *reply) goOnBeating(f *feed, filler []byte, silence time.Duration) (stop func()) {
 	every := f.view.tablet.chunkTimeout
 	return w.repeat(every-silence, every, func() {
-		beats++
-		w.noteFilled(beats)
-		beat(beats)
+		if filler != nil && w.zeros == 0 && w.body.hasFiller(w.fillers+1) {
+			w.noteBeats(w.fillers+1, 0)
+			w.sendFiller(filler)
+			return
+		}
+		w.noteBeats(w.fillers, w.zeros+1)
+		w.sendZero()
 	})
 }
 
 // sendHeaderAsBefore also sends any beats that the last tablet put in this answer, and reports whether it may have more.
-func (w *reply) sendHeaderAsBefore(beat func(int), wholeBody bool) (beats int, isOpen bool) {
+func (w *reply) sendHeaderAsBefore(filler []byte, wholeBody bool) (isOpen bool) {
 	beats, err := strconv.Atoi(w.request.Header.Get(filledHeader))
-	if err != nil || beat == nil || !portkeep.IsResumed(w.request) {
+	if err != nil || !w.canBeat(filler) || !portkeep.IsResumed(w.request) {
 		w.sendHeader()
-		return 0, false
+		return false
 	}
+	zeros, _ := strconv.Atoi(w.request.Header.Get(zerosHeader))
 	w.sendOpenHeader(wholeBody)
-	for n := range beats {
-		beat(n + 1)
+	for filler != nil && w.fillers < beats-zeros {
+		w.sendFiller(filler)
 	}
-	return beats, true
+	for w.fillers+w.zeros < beats {
+		w.sendZero()
+	}
+	return true
 }
 
 func (w *reply) sendOpenHeader(wholeBody bool) {
@@ -96,11 +110,11 @@ func (w *reply) sendOpenHeader(wholeBody bool) {
 	w.sendHeader()
 }
 
-func (w *reply) noteFilled(beats int) {
-	w.amend(filledHeader, strconv.Itoa(beats))
-	w.amend(heardHeader, time.Now().Format(time.RFC3339Nano))
+// noteBeats must come before the last of them.
+func (w *reply) noteBeats(fillers, zeros int) {
+	w.amend(filledHeader, strconv.Itoa(fillers+zeros), zerosHeader, strconv.Itoa(zeros), heardHeader, time.Now().Format(time.RFC3339Nano))
 }
 
 func (f *feed) filler(index int32) []byte {
-	return filler(f.view.edition.Manifest, f.rungs[0].Track, index)
+	return filler(f.view.edition.Manifest, f.playlist(), index)
 }

@@ -62,7 +62,7 @@ func send(w http.ResponseWriter, b []byte) {
 	_, _ = w.Write(b) // It fails only if the player has gone.
 }
 
-// serveMixedChunk always answers with the whole chunk: a range of it could come from another rung.
+// serveMixedChunk always answers with the whole body, whose length is not known until its rung is.
 func serveMixedChunk(w http.ResponseWriter, r *http.Request, view *View, variant *mix.Variant, index int32) error {
 	f := view.feedOf(thinned(variant.Tracks())...)
 	err := f.checkIndex(index)
@@ -73,20 +73,24 @@ func serveMixedChunk(w http.ResponseWriter, r *http.Request, view *View, variant
 	if err != nil || r.Method == http.MethodHead {
 		return err
 	}
-	body := newReply(w, r, len(shownTo(r, view.edition.mixed()).Variants) > 1)
+	answer := newReply(w, r, len(shownTo(r, view.edition.mixed()).Variants) > 1)
+	answer.body = f.body(index)
 	if r.Header.Get(begunHeader) != "" {
-		return body.end(body.finish(view, variant, index))
+		return answer.end(answer.finish(variant))
 	}
-	b, handed, err := body.await(f, index, true)
+	if isForWhole(r) {
+		answer.body.reconsider()
+	}
+	b, handed, err := answer.await(f, index, true)
 	track := f.tracks[handed.Rung]
 	if err == nil {
 		b, err = variant.Fit(track, index, b)
 	}
 	if err == nil && isFFmpeg(r) {
-		body.noteBegun(track, b)
+		answer.noteBegun(track, b)
 	}
 	if err == nil {
-		send(body, b)
+		send(answer, b)
 	}
-	return body.end(err)
+	return answer.end(err)
 }

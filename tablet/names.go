@@ -37,6 +37,8 @@ type namedView struct {
 	// view is nil while it is only saved: in the spool, or else in saved.
 	view  *View
 	saved savedView
+	// bodies is nil until the view has been in memory.
+	bodies *bodies
 	// number is the view's in the history, or 0 for one from before a restart.
 	number   uint64
 	requests int
@@ -51,9 +53,10 @@ type savedView struct {
 	Manifest []byte `cbor:"1,keyasint,omitempty"`
 	Label    int32  `cbor:"2,keyasint"`
 	// Lookup is the origin's signed word on the manifest, if there is one.
-	Lookup  *[]byte     `cbor:"3,keyasint,omitempty"`
-	Reports bool        `cbor:"4,keyasint,omitempty"`
-	Digest  *title.Hash `cbor:"5,keyasint,omitempty"`
+	Lookup  *[]byte       `cbor:"3,keyasint,omitempty"`
+	Reports bool          `cbor:"4,keyasint,omitempty"`
+	Digest  *title.Hash   `cbor:"5,keyasint,omitempty"`
+	Bodies  []savedBodies `cbor:"6,keyasint,omitempty"`
 }
 
 // recall lists the views in the spool.
@@ -100,6 +103,7 @@ func (n *names) add(view *View) (string, error) {
 		return "", err
 	}
 	t.bindPassage(named.id, view)
+	n.bindBodies(named, saved)
 	n.noteAddress(named)
 	n.views = append(n.views, named)
 	for _, file := range n.orphans {
@@ -184,8 +188,28 @@ func (n *names) reopen(named *namedView) error {
 		view.id = named.number
 	}
 	named.view, named.number = view, view.id
+	n.bindBodies(named, saved)
 	n.noteAddress(named)
 	return nil
+}
+
+// bindBodies keeps a view's bodies in its file, so that it has all of them or has ended.
+func (n *names) bindBodies(named *namedView, saved savedView) {
+	t := n.tablet
+	if saved.Digest != nil {
+		saved.Manifest = nil
+	}
+	if named.bodies == nil {
+		named.bodies = &bodies{feeds: saved.Bodies, save: func(feeds []savedBodies) error {
+			saved.Bodies = feeds
+			err := t.saveOverChunks(func() error { return t.save(named.id+viewSuffix, saved) })
+			if err != nil {
+				t.noteViewSaved(err)
+			}
+			return err
+		}}
+	}
+	named.view.bodies = named.bodies
 }
 
 // noteAddress lets a history follow a view through a restart, after which only its ID is the same.

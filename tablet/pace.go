@@ -44,6 +44,8 @@ type pace struct {
 	skips bool
 	// counted marks a chunk that the last tablet counted, for this same answer.
 	counted bool
+	// only is the rung that the chunk must be in, or nil.
+	only *fetch.Part
 }
 
 func (p pace) isStockPlayer() bool { return p.patience > 0 }

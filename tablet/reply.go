@@ -39,6 +39,10 @@ type reply struct {
 	// feed and index name the chunk that it is at, once there is one.
 	feed  *feed
 	index int32
+	// body is nil for a file that is always the same: one of several chunks, or a chunk that can have no filler.
+	body *body
+	// fillers is how many of the body's are behind it, and zeros how many beats of HTTP's framing have followed them.
+	fillers, zeros int
 	// chunks is how many the answer has had for ffmpeg.
 	chunks int
 
@@ -59,6 +63,7 @@ func newReply(w http.ResponseWriter, r *http.Request, playerChooses bool) *reply
 // isFFmpeg reports ffmpeg, and so mpv, by a header that it always sends.
 func isFFmpeg(r *http.Request) bool { return r.Header.Get("Icy-MetaData") != "" }
 
+// isBrowser only decides what may help a player. No player gets wrong bytes by passing for one.
 func isBrowser(r *http.Request) bool { return strings.HasPrefix(r.UserAgent(), "Mozilla/") }
 
 // await waits for a chunk, which Write then sends at the right pace. wholeBody says that the answer is that chunk alone.
@@ -77,6 +82,9 @@ func (w *reply) await(f *feed, index int32, wholeBody bool) ([]byte, fetch.Part,
 		stop = w.fill(f.filler(index))
 	}
 	b, part, err := w.serve(f, index, stop)
+	if err == nil && wholeBody {
+		w.finishFiller()
+	}
 	if err == nil {
 		w.bytesLeft = len(b)
 		w.timeLeft = w.paceOf(f, part, asked)
@@ -97,7 +105,24 @@ func (w *reply) serve(f *feed, index int32, stop func()) ([]byte, fetch.Part, er
 	}
 	ctx, cancel := context.WithTimeout(w.request.Context(), f.view.tablet.chunkTimeout)
 	defer cancel()
-	return f.serve(ctx, index, w.playerChooses)
+	return w.play(ctx, f, index, f.paceFor(w.playerChooses))
+}
+
+// play is the feed's, for the one rung that the body may have.
+func (w *reply) play(ctx context.Context, f *feed, index int32, p pace) ([]byte, fetch.Part, error) {
+	if w.body == nil {
+		return f.play(ctx, index, p)
+	}
+	for {
+		b, part, err := w.body.take(ctx, p)
+		if errors.Is(err, errOtherRung) { // Another request has chosen meanwhile, or the chunk is no longer held.
+			continue
+		}
+		if err == nil && !p.counted {
+			err = f.countGiven(part)
+		}
+		return b, part, err
+	}
 }
 
 // paceOf gives nil for a chunk that goes out at once.
@@ -123,10 +148,26 @@ func (w *reply) fill(filler []byte) (stop func()) {
 		return func() {}
 	}
 	return w.repeat(fillAfter, fillEvery, func() {
-		w.Header().Del("Content-Length")
-		w.sendHeader()
-		_, _ = w.write(filler) // It fails only if the player has gone, which ends the wait too.
+		if w.body.hasFiller(w.fillers + 1) {
+			w.sendFiller(filler)
+		}
 	})
+}
+
+// sendFiller sends the next of the body's.
+func (w *reply) sendFiller(filler []byte) {
+	if !w.sent {
+		w.sendOpenHeader(true)
+	}
+	w.fillers++
+	_, _ = w.write(filler) // It fails only if the player has gone, which ends the answer too.
+}
+
+// finishFiller sends what earlier answers had beyond this one, once the chunk is begun.
+func (w *reply) finishFiller() {
+	for w.body != nil && w.fillers < w.body.fillers() {
+		w.sendFiller(w.body.feed.filler(w.body.index))
+	}
 }
 
 // repeat calls do until the player has gone, or stop has returned.

@@ -28,6 +28,11 @@ var (
 	asBrowser = []string{"User-Agent", "Mozilla/5.0"}
 )
 
+// serve waits for a chunk at a stock player's pace.
+func (f *feed) serve(ctx context.Context, index int32, playerChooses bool) ([]byte, fetch.Part, error) {
+	return f.play(ctx, index, f.paceFor(playerChooses))
+}
+
 // firstChunks opens "film" both ways, and gives the URLs of its first chunk as mixed and as published.
 func (r *rider) firstChunks() []string {
 	published := r.w.call(http.MethodGet, r.address()+"/titles/film/published.m3u8", "")
@@ -155,7 +160,7 @@ func TestFillerChangesNoFrame(t *testing.T) {
 			const decode = "-allowed_extensions ALL -i index.m3u8 -f framemd5 -"
 			want := ffmpeg(t, dir, decode)
 
-			b := filler(p.Manifest, &p.Manifest.Tracks[0], 1)
+			b := filler(p.Manifest, p.Manifest.Playlist("index.m3u8"), 1)
 			require.Len(t, b, fillerBytes)
 			chunk, err := p.Chunk(0, 1)
 			require.NoError(t, err)

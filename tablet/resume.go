@@ -48,27 +48,33 @@ func (w *reply) noteCounted() {
 	}
 }
 
-// amend sets a header of the request that the next tablet would be given.
-func (w *reply) amend(name, value string) {
+// amend sets headers of the request that the next tablet would be given, all at once. It takes each name before its value.
+func (w *reply) amend(pairs ...string) {
 	if w.kept == nil {
 		w.kept = w.request.Clone(w.request.Context())
 	}
-	w.kept.Header.Set(name, value)
+	for pair := range slices.Chunk(pairs, 2) {
+		w.kept.Header.Set(pair[0], pair[1])
+	}
 	portkeep.Amend(w.kept)
 }
 
 // finish sends a mixed chunk that the last tablet had begun.
-func (w *reply) finish(view *View, variant *mix.Variant, index int32) error {
-	begun := w.request.Header.Get(begunHeader)
+func (w *reply) finish(variant *mix.Variant) error {
+	f, index, begun := w.body.feed, w.body.index, w.request.Header.Get(begunHeader)
 	var track int
 	_, err := fmt.Sscan(begun, &track)
-	if err != nil || !slices.Contains(variant.Tracks(), track) {
+	part := fetch.Part{Index: index, Rung: slices.Index(f.tracks, track)}
+	if err != nil || part.Rung < 0 {
 		return fmt.Errorf("%s names no rung of this variant", begunHeader)
 	}
-	w.sendHeaderAsBefore(w.beatFor(view.feedOf(thinned(variant.Tracks())...), index, true), true)
-	f := view.feedOf(track)
+	w.sendHeaderAsBefore(f.filler(index), true)
 	w.feed, w.index = f, index
-	b := f.readHeld(index)
+	err = w.body.begin(part.Rung)
+	if err != nil {
+		return err
+	}
+	b := f.readHeld(part)
 	if b == nil {
 		b, _, err = w.serve(f, index, func() {})
 	}
@@ -81,15 +87,15 @@ func (w *reply) finish(view *View, variant *mix.Variant, index int32) error {
 	if begunAs(track, b) != begun {
 		return errors.New("the chunk was begun in another form before the restart")
 	}
+	w.finishFiller()
 	send(w, b)
 	return nil
 }
 
-// readHeld gives a chunk of a feed with one rung, or nil if it is not held. It begins no reading ahead in that rung.
-func (f *feed) readHeld(index int32) []byte {
+// readHeld gives nil for a chunk that is not held. It begins no reading ahead.
+func (f *feed) readHeld(part fetch.Part) []byte {
 	f.view.tablet.mu.Lock()
 	defer f.view.tablet.mu.Unlock()
-	part := fetch.Part{Index: index}
 	if f.holding(part) == nil {
 		return nil
 	}

@@ -44,6 +44,8 @@ type View struct {
 	// reports marks a view whose player says what it has shown. The chunks that it is given don't count as viewing.
 	reports bool
 	given   []given
+	// bodies is nil unless the view is served as HLS.
+	bodies *bodies
 	// gap is nil unless a player that skips has been refused a chunk.
 	gap *gap
 }

@@ -1,0 +1,163 @@
+package tablet
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"sync"
+
+	"velmora.example/roadside.git/internal/fetch"
+)
+
+// A player whose answer is cut short asks again and joins the two, by a range or by skipping what it has. Its request
+// need not show which. So a chunk's URL has one body: some filler, and then the chunk in one rung. Filler is added only
+// until the chunk is begun, and both are saved before a byte of them goes out. journal/one-body.md has the reasons.
+
+var errOtherRung = errors.New("the chunk was begun in another rung")
+
+// bodies has what a view's URLs have been answered with. Its lock comes before the tablet's.
+type bodies struct {
+	mu    sync.Mutex
+	feeds []savedBodies
+	// unsaved is set while the spool lacks some of that.
+	unsaved bool
+	save    func([]savedBodies) error
+}
+
+// savedBodies are those of one feed's chunks.
+type savedBodies struct {
+	Tracks []int `cbor:"1,keyasint"`
+	// Begun has a byte for each chunk: 0 if none of it has gone out, and otherwise 1 more than its rung.
+	Begun []byte `cbor:"2,keyasint"`
+	// Fillers counts those before each chunk that has any.
+	Fillers map[int32]int `cbor:"3,keyasint,omitempty"`
+	// Latest is the chunk that was begun last.
+	Latest int32 `cbor:"4,keyasint"`
+}
+
+// of needs the lock, which the result must not outlive.
+func (b *bodies) of(f *feed) *savedBodies {
+	at := slices.IndexFunc(b.feeds, func(s savedBodies) bool { return slices.Equal(s.Tracks, f.tracks) })
+	if at < 0 {
+		at = len(b.feeds)
+		b.feeds = append(b.feeds, savedBodies{Tracks: f.tracks, Begun: make([]byte, len(f.rungs[0].Chunks))})
+	}
+	return &b.feeds[at]
+}
+
+// A body is that of one chunk's URL.
+type body struct {
+	*bodies
+	feed  *feed
+	index int32
+}
+
+func (f *feed) body(index int32) *body { return &body{f.view.bodies, f, index} }
+
+// part gives the chunk in the rung that it was begun in, if it was.
+func (b *body) part() (part fetch.Part, begun bool) {
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	mark := int(b.of(b.feed).Begun[b.index])
+	return fetch.Part{Index: b.index, Rung: max(mark-1, 0)}, mark > 0
+}
+
+func (b *body) fillers() int {
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	return b.of(b.feed).Fillers[b.index]
+}
+
+// hasFiller reports whether the body has so many fillers. It adds what is missing, if it still may.
+func (b *body) hasFiller(count int) bool {
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	s := b.of(b.feed)
+	had := s.Fillers[b.index]
+	if count <= had || s.Begun[b.index] > 0 {
+		return count <= had
+	}
+	if s.Fillers == nil {
+		s.Fillers = map[int32]int{}
+	}
+	s.Fillers[b.index] = count
+	b.unsaved = true
+	if b.flush() != nil {
+		s.Fillers[b.index] = had
+		return false
+	}
+	return true
+}
+
+// settle ends the filler, and chooses the rung. It fails if another has been chosen.
+func (b *body) settle(rung int) error {
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	s, mark := b.of(b.feed), byte(rung+1)
+	if s.Begun[b.index] != 0 && s.Begun[b.index] != mark {
+		return errOtherRung
+	}
+	b.unsaved = b.unsaved || s.Begun[b.index] == 0
+	s.Begun[b.index], s.Latest = mark, b.index
+	return nil
+}
+
+// begin must have succeeded before the chunk's first byte goes out.
+func (b *body) begin(rung int) error {
+	err := b.settle(rung)
+	if err != nil {
+		return err
+	}
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	return b.flush()
+}
+
+func (b *bodies) flush() error {
+	if !b.unsaved {
+		return nil
+	}
+	err := b.save(b.feeds)
+	if err != nil {
+		return fmt.Errorf("the view can't be saved: %w: %w", errSpool, err)
+	}
+	b.unsaved = false
+	return nil
+}
+
+// take waits for the chunk, and begins it. One that is no longer held in the rung that it was begun in is fetched in that rung.
+func (b *body) take(ctx context.Context, p pace) ([]byte, fetch.Part, error) {
+	from := b.feed
+	only, begun := b.part()
+	switch {
+	case !begun || len(from.rungs) == 1:
+	case from.holds(only):
+		p.only = &only
+	default:
+		from = from.view.feedOf(from.tracks[only.Rung])
+	}
+	chunk, part, err := from.take(ctx, b.index, p)
+	if begun {
+		part = only
+	}
+	if err == nil {
+		err = b.begin(part.Rung)
+	}
+	return chunk, part, err
+}
+
+// reconsider takes in a request for the whole body. If the player has gone on since it had the chunk, and the tablet has
+// given that up, this is a rewind and no second try. Today's link may not carry the rung of then.
+func (b *body) reconsider() {
+	part, begun := b.part()
+	if !begun || b.feed.holds(part) {
+		return
+	}
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	s := b.of(b.feed)
+	if b.index < s.Latest-nearby || b.index > s.Latest+nearby {
+		s.Begun[b.index] = 0
+	}
+}
