@@ -4,10 +4,13 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"maps"
 	"slices"
 	"sync"
 
+	"velmora.example/roadside.git/internal/container"
 	"velmora.example/roadside.git/internal/fetch"
+	"velmora.example/roadside.git/internal/mix"
 )
 
 // A player whose answer is cut short asks again and joins the two, by a range or by skipping what it has. Its request
@@ -34,6 +37,37 @@ type savedBodies struct {
 	Fillers map[int32]int `cbor:"3,keyasint,omitempty"`
 	// Latest is the chunk that was begun last.
 	Latest int32 `cbor:"4,keyasint"`
+	// Edges has the counters of MPEG-TS where a chunk meets the one before it, from when the first of the two is begun until the other is.
+	Edges map[int32]container.Counters `cbor:"5,keyasint,omitempty"`
+	// Splices has the ends of each chunk that was fitted to a neighbour in another rung.
+	Splices map[int32]container.Ends `cbor:"6,keyasint,omitempty"`
+}
+
+// join fits a chunk that has just been begun to its neighbours.
+func (s *savedBodies) join(index int32, own container.Ends) {
+	if s.Edges == nil {
+		s.Edges = map[int32]container.Counters{}
+	}
+	if s.Splices == nil {
+		s.Splices = map[int32]container.Ends{}
+	}
+	meet := func(edge, neighbour int32, own container.Counters) container.Counters {
+		theirs := s.Edges[edge]
+		if theirs == nil || neighbour < 0 || int(neighbour) == len(s.Begun) || s.Begun[neighbour] == 0 {
+			s.Edges[edge] = own
+			return nil
+		}
+		delete(s.Edges, edge)
+		if s.Begun[neighbour] == s.Begun[index] || maps.Equal(theirs, own) {
+			return nil
+		}
+		return theirs
+	}
+	splice := container.Ends{First: meet(index, index-1, own.First), Next: meet(index+1, index+1, own.Next)}
+	delete(s.Splices, index)
+	if splice.First != nil || splice.Next != nil {
+		s.Splices[index] = splice
+	}
 }
 
 // of needs the lock, which the result must not outlive.
@@ -51,9 +85,21 @@ type body struct {
 	*bodies
 	feed  *feed
 	index int32
+	// variant is nil for a published file.
+	variant *mix.Variant
 }
 
-func (f *feed) body(index int32) *body { return &body{f.view.bodies, f, index} }
+func (f *feed) body(index int32, variant *mix.Variant) *body {
+	return &body{f.view.bodies, f, index, variant}
+}
+
+// fit gives a mixed chunk, which has been begun, as it goes out.
+func (b *body) fit(rung int, chunk []byte) ([]byte, error) {
+	b.mu.Lock()
+	splice := b.of(b.feed).Splices[b.index]
+	b.mu.Unlock()
+	return b.variant.Fit(b.feed.tracks[rung], b.index, chunk, splice)
+}
 
 // part gives the chunk in the rung that it was begun in, if it was.
 func (b *body) part() (part fetch.Part, begun bool) {
@@ -91,21 +137,29 @@ func (b *body) hasFiller(count int) bool {
 }
 
 // settle ends the filler, and chooses the rung. It fails if another has been chosen.
-func (b *body) settle(rung int) error {
+func (b *body) settle(rung int, ends container.Ends) error {
 	b.mu.Lock()
 	defer b.mu.Unlock()
 	s, mark := b.of(b.feed), byte(rung+1)
 	if s.Begun[b.index] != 0 && s.Begun[b.index] != mark {
 		return errOtherRung
 	}
-	b.unsaved = b.unsaved || s.Begun[b.index] == 0
+	isNew := s.Begun[b.index] == 0
+	b.unsaved = b.unsaved || isNew
 	s.Begun[b.index], s.Latest = mark, b.index
+	if isNew && len(ends.First) > 0 {
+		s.join(b.index, ends)
+	}
 	return nil
 }
 
 // begin must have succeeded before the chunk's first byte goes out.
-func (b *body) begin(rung int) error {
-	err := b.settle(rung)
+func (b *body) begin(rung int, chunk []byte) error {
+	var ends container.Ends
+	if b.variant != nil {
+		ends = b.variant.Ends(b.feed.tracks[rung], b.index, chunk)
+	}
+	err := b.settle(rung, ends)
 	if err != nil {
 		return err
 	}
@@ -142,7 +196,7 @@ func (b *body) take(ctx context.Context, p pace) ([]byte, fetch.Part, error) {
 		part = only
 	}
 	if err == nil {
-		err = b.begin(part.Rung)
+		err = b.begin(part.Rung, chunk)
 	}
 	return chunk, part, err
 }

@@ -10,6 +10,7 @@ import (
 	"strings"
 	"time"
 
+	"velmora.example/roadside.git/internal/container"
 	"velmora.example/roadside.git/internal/title"
 	"velmora.example/roadside.git/internal/wire"
 )
@@ -75,12 +76,12 @@ func (v *View) bodyOf(file *title.File) *body {
 	if f.filler(index) == nil {
 		return nil
 	}
-	return f.body(index)
+	return f.body(index, nil)
 }
 
 // fillerParts ends the filler of a published chunk and gives it, since an answer to a range states the whole's length.
 func (b *body) fillerParts() []title.Part {
-	_ = b.settle(0) // It has no other rung.
+	_ = b.settle(0, container.Ends{}) // It has no other rung.
 	return slices.Repeat([]title.Part{{Inline: b.feed.filler(b.index)}}, b.fillers())
 }
 

@@ -74,20 +74,19 @@ func serveMixedChunk(w http.ResponseWriter, r *http.Request, view *View, variant
 		return err
 	}
 	answer := newReply(w, r, len(shownTo(r, view.edition.mixed()).Variants) > 1)
-	answer.body = f.body(index)
+	answer.body = f.body(index, variant)
 	if r.Header.Get(begunHeader) != "" {
-		return answer.end(answer.finish(variant))
+		return answer.end(answer.finish())
 	}
 	if isForWhole(r) {
 		answer.body.reconsider()
 	}
 	b, handed, err := answer.await(f, index, true)
-	track := f.tracks[handed.Rung]
 	if err == nil {
-		b, err = variant.Fit(track, index, b)
+		b, err = answer.body.fit(handed.Rung, b)
 	}
 	if err == nil && isFFmpeg(r) {
-		answer.noteBegun(track, b)
+		answer.noteBegun(f.tracks[handed.Rung], b)
 	}
 	if err == nil {
 		send(answer, b)

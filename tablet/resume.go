@@ -10,7 +10,6 @@ import (
 	"strconv"
 
 	"velmora.example/roadside.git/internal/fetch"
-	"velmora.example/roadside.git/internal/mix"
 	"velmora.example/roadside.git/internal/portkeep"
 )
 
@@ -60,7 +59,7 @@ func (w *reply) amend(pairs ...string) {
 }
 
 // finish sends a mixed chunk that the last tablet had begun.
-func (w *reply) finish(variant *mix.Variant) error {
+func (w *reply) finish() error {
 	f, index, begun := w.body.feed, w.body.index, w.request.Header.Get(begunHeader)
 	var track int
 	_, err := fmt.Sscan(begun, &track)
@@ -70,7 +69,7 @@ func (w *reply) finish(variant *mix.Variant) error {
 	}
 	w.sendHeaderAsBefore(f.filler(index), true)
 	w.feed, w.index = f, index
-	err = w.body.begin(part.Rung)
+	err = w.body.begin(part.Rung, nil) // Only an earlier release has not, and that spliced nothing.
 	if err != nil {
 		return err
 	}
@@ -79,7 +78,7 @@ func (w *reply) finish(variant *mix.Variant) error {
 		b, _, err = w.serve(f, index, func() {})
 	}
 	if err == nil {
-		b, err = variant.Fit(track, index, b)
+		b, err = w.body.fit(part.Rung, b)
 	}
 	if err != nil {
 		return err

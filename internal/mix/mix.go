@@ -1,8 +1,8 @@
 // Package mix finds out which renditions of a title make a ladder, and puts a ladder's rungs together
 // into one HLS variant, so that whoever serves it can choose each chunk's rung. It does no I/O.
 //
-// A variant has the playlist of its largest rung. Where another rung has its own key or init
-// section, Variant.Fit turns its chunks into ones that play under that playlist.
+// A variant has the playlist of its largest rung. Where a rung has its own key, init
+// section or continuity counters, Variant.Fit turns its chunks into ones that play under that playlist.
 package mix
 
 import (
@@ -125,15 +125,34 @@ func (v *Variant) Tracks() (tracks []int) {
 	return tracks
 }
 
-// Fit gives what the player gets for a verified chunk of one of the variant's tracks. It leaves b as it is.
-func (v *Variant) Fit(track int, index int32, b []byte) ([]byte, error) {
-	r, lead := v.rungs[slices.Index(v.Tracks(), track)], v.rungs[0]
+func (v *Variant) rungOf(track int) *rung { return v.rungs[slices.Index(v.Tracks(), track)] }
+
+// Ends gives those of a verified chunk of one of the variant's tracks, or none if no counters can break there.
+func (v *Variant) Ends(track int, index int32, b []byte) container.Ends {
+	r := v.rungOf(track)
+	s := r.media.Segments[index]
+	if len(v.rungs) == 1 || s.Init.Path != "" {
+		return container.Ends{}
+	}
+	b, _ = r.decrypt(b, s.Key, s.Sequence) // Fit reports that.
+	return container.ReadEnds(b)
+}
+
+// Fit gives what the player gets for such a chunk. It leaves b as it is. Counters must run on from one chunk to the
+// next (RFC 8216, 3), so splice has those of any neighbour that the player has had in another rung.
+func (v *Variant) Fit(track int, index int32, b []byte, splice container.Ends) ([]byte, error) {
+	r, lead := v.rungOf(track), v.rungs[0]
 	own, leads := r.media.Segments[index], lead.media.Segments[index]
-	if !v.restate && r.sealOf(own) == lead.sealOf(leads) {
+	isSpliced := len(splice.First)+len(splice.Next) > 0
+	if !v.restate && !isSpliced && r.sealOf(own) == lead.sealOf(leads) {
 		return b, nil
 	}
 	b, err := r.decrypt(b, own.Key, own.Sequence)
-	if err == nil && v.restate && own.Init.Path != "" {
+	switch {
+	case err != nil:
+	case isSpliced:
+		b = container.Splice(b, splice)
+	case v.restate && own.Init.Path != "":
 		b, err = r.inits[own.Init].Restate(b)
 	}
 	if err != nil || !leads.Key.IsChained() {

@@ -12,6 +12,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"velmora.example/roadside.git/internal/container"
 	"velmora.example/roadside.git/internal/hls"
 	"velmora.example/roadside.git/internal/mix"
 	"velmora.example/roadside.git/internal/publish"
@@ -33,7 +34,7 @@ func ffmpeg(t testing.TB, dir, arguments string) string {
 
 // frames gives the hash of each picture that a playlist decodes to.
 func frames(t *testing.T, dir, playlist string) (hashes []string) {
-	for line := range strings.Lines(ffmpeg(t, dir, "-allowed_extensions ALL -i "+playlist+" -map 0:v -autoscale 0 -fps_mode passthrough -f framemd5 - -map 0:a -f null -")) {
+	for line := range strings.Lines(ffmpeg(t, dir, "-fflags discardcorrupt -allowed_extensions ALL -i "+playlist+" -map 0:v -autoscale 0 -fps_mode passthrough -f framemd5 - -map 0:a -f null -")) {
 		if !strings.HasPrefix(line, "#") {
 			hashes = append(hashes, line[strings.LastIndex(line, " "):])
 		}
@@ -103,10 +104,13 @@ func TestMixedChunksDecodeToTheirOwnRungsPictures(t *testing.T) {
 				own = append(own, frames(t, dir, fmt.Sprintf("r%d-.m3u8", rung)))
 			}
 			var want []string
+			var next container.Counters
 			for index, rung := range []int{2, 0, 1, 1, 2, 0} {
 				b, err := p.Chunk(variant.Tracks()[rung], index)
 				require.NoError(t, err)
-				b, err = variant.Fit(variant.Tracks()[rung], int32(index), b)
+				splice := container.Ends{First: next}
+				next = variant.Ends(variant.Tracks()[rung], int32(index), b).Next
+				b, err = variant.Fit(variant.Tracks()[rung], int32(index), b, splice)
 				require.NoError(t, err)
 				require.NoError(t, os.WriteFile(filepath.Join(dir, playlist.Segments[index].Path), b, 0o600))
 				want = append(want, own[rung][index*framesInChunk:][:framesInChunk]...)
@@ -182,7 +186,7 @@ func TestFitSurvivesMalformedFragments(t *testing.T) {
 		for range 3 {
 			b[dice.IntN(900)] = byte(dice.Uint32())
 		}
-		_, err := variant.Fit(variant.Tracks()[2], 1, b)
+		_, err := variant.Fit(variant.Tracks()[2], 1, b, container.Ends{})
 		if err != nil {
 			refused++
 		}
