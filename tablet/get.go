@@ -11,6 +11,7 @@ import (
 	"velmora.example/roadside.git/internal/apapi"
 	"velmora.example/roadside.git/internal/fetch"
 	"velmora.example/roadside.git/internal/history"
+	"velmora.example/roadside.git/internal/originapi"
 	"velmora.example/roadside.git/internal/serve"
 	"velmora.example/roadside.git/internal/tally"
 	"velmora.example/roadside.git/internal/title"
@@ -137,7 +138,9 @@ func (g *get) run(ctx context.Context) error {
 func (g *get) overCellular(ctx context.Context) error {
 	ctx, cancel := context.WithCancelCause(ctx)
 	defer cancel(nil)
-	body, err := g.stream.view.tablet.origin.OpenChunk(ctx, g.want, int64(len(g.bytes)))
+	view := g.stream.view
+	grounds := originapi.Grounds{Track: g.Request.Chunk.Track, Pass: view.edition.pass()}
+	body, err := view.tablet.origin.OpenChunk(ctx, g.want, int64(len(g.bytes)), grounds)
 	if err != nil {
 		return err
 	}

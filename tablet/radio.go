@@ -140,6 +140,9 @@ func (t *Tablet) hello(s *stream, looks []serve.Look) {
 		return
 	}
 	hello := apapi.Hello{Tablet: t.alias, Record: t.record, Proof: t.proofs.of(r.ap, t.number()), Looks: looks, Views: t.watched, Report: t.dueReport()}
+	if s != nil {
+		hello.Pass = s.view.edition.pass()
+	}
 	r.hailed, t.watched = true, nil
 	t.spawn(func() {
 		ctx, cancel := context.WithTimeout(r.ctx, answerWithin)

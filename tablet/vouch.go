@@ -5,8 +5,18 @@ import (
 	"log/slog"
 
 	"velmora.example/roadside.git/internal/apapi"
+	"velmora.example/roadside.git/internal/originapi"
 	"velmora.example/roadside.git/internal/wire"
 )
+
+// pass shows servers that a view of an edition began while its title was open. It may be nil.
+func (e *edition) pass() originapi.Pass {
+	lookup := e.lookup.Load()
+	if lookup == nil {
+		return nil
+	}
+	return *lookup
+}
 
 // sendManifest lets an access point that has lost the origin relay a title from its neighbours. It sends an edition once
 // in a contact, unless the access point had no room for it. The caller holds the lock.

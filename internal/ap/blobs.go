@@ -116,7 +116,7 @@ func (d *Daemon) serveBlob(w http.ResponseWriter, r *http.Request) error {
 		return wire.Errorf(http.StatusTooManyRequests, "a tablet may ask for %d blobs at once", blobsPerTablet)
 	}
 	defer allowance.open.Release(1)
-	reader, err := d.openBlob(r.Context(), hash)
+	reader, cached, err := d.openBlob(r.Context(), hash)
 	if err != nil {
 		return err
 	}
@@ -124,9 +124,16 @@ func (d *Daemon) serveBlob(w http.ResponseWriter, r *http.Request) error {
 	if reader.Chunk().Digest != hash {
 		return wire.Errorf(http.StatusNotFound, "there is no blob %s", hash)
 	}
+	head := make([]byte, title.MagicBytes)
+	_, err = reader.ReadAt(head, 0)
+	mayBeManifest := title.IsManifest(head) || err != nil && !errors.Is(err, io.EOF)
+	if cached && mayBeManifest {
+		err := d.checkManifest(r, hash)
+		if err != nil {
+			return passedOn(err)
+		}
+	}
 	if !d.cfg.PromptBlobs {
-		head := make([]byte, title.MagicBytes)
-		_, _ = reader.ReadAt(head, 0) // If this fails, so does the answer.
 		w = d.paceBlob(r.Context(), w, allowance, isBulk(head, int64(reader.Chunk().Size)))
 	}
 	wire.SetType(w, wire.TypeBytes)
@@ -139,19 +146,21 @@ func (d *Daemon) serveBlob(w http.ResponseWriter, r *http.Request) error {
 func isBulk(head []byte, size int64) bool { return size > promptBytes && !title.IsManifest(head) }
 
 // openBlob fetches a blob if need be. The fetch outlives the request, for the next tablet's sake.
-func (d *Daemon) openBlob(ctx context.Context, hash title.Hash) (*store.Reader, error) {
+func (d *Daemon) openBlob(ctx context.Context, hash title.Hash) (reader *store.Reader, cached bool, err error) {
 	b, id := d.blobs, blobID(hash)
-	if reader, err := b.open(id); err == nil {
-		return reader, nil
+	reader, err = b.open(id)
+	if err == nil {
+		return reader, true, nil
 	}
 	select {
 	case <-ctx.Done():
-		return nil, ctx.Err()
+		return nil, false, ctx.Err()
 	case fetched := <-b.merged.DoChan(hash.String(), func() (any, error) { return nil, d.fetchBlob(hash) }):
 		if fetched.Err != nil {
-			return nil, passedOn(fetched.Err)
+			return nil, false, passedOn(fetched.Err)
 		}
-		return b.open(id)
+		reader, err = b.open(id)
+		return reader, false, err
 	}
 }
 
@@ -200,10 +209,24 @@ func (d *Daemon) fetchBlob(hash title.Hash) error {
 
 // lookup passes a title look-up to the origin. The answer is signed, and is never cached.
 func (d *Daemon) lookup(w http.ResponseWriter, r *http.Request) error {
-	if !d.backhaul.up() {
-		return passedOn(errNoBackhaul)
+	var answer []byte
+	err := d.askAsViewer(r.Context(), func(ctx context.Context) (err error) {
+		answer, err = d.origin.Lookup(ctx, r.URL.Query().Get("name"), r.URL.Query().Get("nonce"))
+		return err
+	})
+	if err != nil {
+		return passedOn(err)
 	}
-	ctx, cancel := context.WithTimeout(r.Context(), lookupWait)
+	d.noteLookup(r, answer)
+	return writeBytes(w, answer)
+}
+
+// askAsViewer puts a tablet's question about a title to the origin, in its turn.
+func (d *Daemon) askAsViewer(ctx context.Context, ask func(context.Context) error) error {
+	if !d.backhaul.up() {
+		return errNoBackhaul
+	}
+	ctx, cancel := context.WithTimeout(ctx, lookupWait)
 	defer cancel()
 	err := d.lookups.Enter(ctx)
 	if err != nil {
@@ -211,11 +234,9 @@ func (d *Daemon) lookup(w http.ResponseWriter, r *http.Request) error {
 	}
 	defer d.lookups.Leave()
 	answered := d.backhaul.expect()
-	answer, err := d.origin.Lookup(ctx, r.URL.Query().Get("name"), r.URL.Query().Get("nonce"))
-	if answered(err); err != nil {
-		return passedOn(err)
-	}
-	return writeBytes(w, answer)
+	err = ask(ctx)
+	answered(err)
+	return err
 }
 
 func (d *Daemon) atlasDigest(*http.Request) (digest title.Hash, err error) {

@@ -194,7 +194,7 @@ func (c *city) start(env []string, flags ...string) {
 			return false
 		}
 		defer client.Close()
-		_, offer := (&visitor{client, c.b, 1, c.record}).look(film{id: c.full[0].Track})
+		_, offer := (&visitor{Client: client, t: c.b, id: 1, record: c.record}).lookWith(film{id: c.full[0].Track}, nil)
 		return !filled || offer.Placed.Has(c.full[0].Index)
 	})
 }

@@ -53,6 +53,8 @@ type contact struct {
 	nameless serve.Tablet
 	link     *airlink
 	enter    time.Time
+	// clearance has the tracks that it may be given.
+	clearance *clearance
 	// greeted is set by a hello. Such a client asks for signs of life while it waits, and so gives them too.
 	greeted atomic.Bool
 
@@ -72,6 +74,7 @@ func (cs *contacts) Accept() (net.Conn, error) {
 	}
 	wire.GiveUpAfter(conn, wire.DefaultStall)
 	c := &contact{Conn: newBatcher(conn), socket: conn, owner: cs, limiter: rate.NewLimiter(requestsPerSecond, requestBurst), enter: time.Now()}
+	c.clearance = newClearance()
 	c.blobs = newBlobAllowance(cs.linkRate)
 	c.guides = rate.NewLimiter(guideWorkPerSecond, guideWorkBurst)
 	c.nameless = serve.Tablet(rand.Uint64())

@@ -46,7 +46,7 @@ func TestATabletThatLeavesWithoutAWordLosesItsRequestsAndOneThatWaitsDoesNot(t *
 	require.NoError(t, err)
 
 	var waiting []*apapi.Delivery
-	for _, v := range []*visitor{s.visit(1, nil), {client, t, 2, nil}} {
+	for _, v := range []*visitor{s.visit(1, nil), {client, t, 2, nil, s.origin}} {
 		v.look(f)
 		delivery, err := v.ask(request(f.chunk(0), true))
 		require.NoError(t, err)

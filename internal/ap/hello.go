@@ -2,6 +2,7 @@ package ap
 
 import (
 	"context"
+	"errors"
 	"net/http"
 	"time"
 
@@ -31,10 +32,15 @@ func (d *Daemon) hello(r *http.Request, h apapi.Hello) (apapi.Welcome, error) {
 	if len(h.Looks) > 0 {
 		d.outOfTouch() // The test then has a start on the first request to relay.
 	}
+	tracks := make([]chunk.TrackID, len(h.Looks))
+	for i, look := range h.Looks {
+		tracks[i] = look.Track
+	}
+	uncleared := d.clearLooks(r, h.Pass, tracks)
 	d.update(func() {
 		d.service.inRange.Hear(d.now(), h.Tablet)
 		var current bool
-		w.AP, w.WantsManifest = d.holder.AP, d.wantsManifest(h.Looks)
+		w.AP, w.WantsManifest = d.holder.AP, d.wantsManifest(h.Looks) || errors.Join(uncleared...) != nil
 		w.Standing, current = d.standing(h.Record)
 		for i, look := range h.Looks {
 			d.following.noteLook(d.now(), look)
@@ -43,6 +49,10 @@ func (d *Daemon) hello(r *http.Request, h apapi.Hello) (apapi.Welcome, error) {
 				placed = d.doubts.without(look.Track, d.holder.Offer(look.Track))
 			}
 			w.Offers[i] = d.scheduler.Look(d.now(), h.Tablet, look, placed)
+			// While the origin can't say, the offer is made: a tablet sends its pass with the manifest, and doesn't look again.
+			if errors.Is(uncleared[i], errNotInCatalogue) {
+				w.Offers[i].Placed, w.Offers[i].Spare = nil, nil
+			}
 		}
 	})
 	if len(h.Looks) == 1 && !w.WantsManifest { // Of a ladder, most rungs are never relayed.

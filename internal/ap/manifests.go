@@ -51,7 +51,7 @@ func (d *Daemon) takeManifest(w http.ResponseWriter, r *http.Request) error {
 	if err != nil {
 		return err
 	}
-	err = d.keepManifest(ctx, encoded)
+	err = d.keepManifest(ctx, encoded, d.contacts.clearance(r))
 	if err != nil {
 		return err
 	}
@@ -59,8 +59,8 @@ func (d *Daemon) takeManifest(w http.ResponseWriter, r *http.Request) error {
 	return nil
 }
 
-// keepManifest checks and stores an encoded apapi.SignedManifest.
-func (d *Daemon) keepManifest(ctx context.Context, encoded []byte) error {
+// keepManifest checks and stores an encoded apapi.SignedManifest, and takes its look-up as the sender's pass.
+func (d *Daemon) keepManifest(ctx context.Context, encoded []byte, sender *clearance) error {
 	err := d.manifests.Enter(ctx)
 	if err != nil {
 		return err
@@ -71,13 +71,18 @@ func (d *Daemon) keepManifest(ctx context.Context, encoded []byte) error {
 	if err != nil {
 		return wire.Errorf(http.StatusBadRequest, "the signed manifest: %v", err)
 	}
-	lookup, err := originapi.VerifyLookup(d.cfg.Credential.Bundle, signed.Lookup)
+	lookup, err := originapi.Pass(signed.Lookup).Verify(d.cfg.Credential.Bundle)
 	if err != nil || lookup.Manifest != title.Sum(signed.Manifest) {
 		return wire.Errorf(http.StatusBadRequest, "the origin has not signed this manifest")
 	}
-	m, err := title.Decode(signed.Manifest)
+	tracks, err := tracksOf(lookup, signed.Manifest)
 	if err != nil {
 		return err
+	}
+	d.takePass(sender, signed.Lookup, lookup, tracks)
+	lacked := func(id chunk.TrackID) bool { return !d.hasSigned(id) }
+	if !slices.ContainsFunc(tracks, lacked) {
+		return nil
 	}
 	hash := title.Sum(encoded)
 	blob := store.Chunk{ID: blobID(hash), Size: int32(len(encoded)), Digest: hash}
@@ -85,10 +90,34 @@ func (d *Daemon) keepManifest(ctx context.Context, encoded []byte) error {
 	if err != nil {
 		return err
 	}
-	for _, track := range m.Tracks {
-		d.signed.Add(track.ID, blob.ID)
+	for _, id := range tracks {
+		d.signed.Add(id, blob.ID)
 	}
 	return nil
+}
+
+// tracksOf decodes a manifest only if its look-up doesn't list the tracks.
+func tracksOf(lookup originapi.Lookup, manifest []byte) (tracks []chunk.TrackID, err error) {
+	if len(lookup.Tracks) > 0 {
+		return lookup.Tracks, nil
+	}
+	m, err := title.Decode(manifest)
+	if err != nil {
+		return nil, err
+	}
+	for _, track := range m.Tracks {
+		tracks = append(tracks, track.ID)
+	}
+	return tracks, nil
+}
+
+// hasSigned reports whether a track's signed manifest is still among the blobs.
+func (d *Daemon) hasSigned(id chunk.TrackID) bool {
+	reader, err := d.openSigned(id)
+	if err == nil {
+		reader.Close()
+	}
+	return err == nil
 }
 
 // openSigned opens the encoded apapi.SignedManifest that has a track.
@@ -196,5 +225,5 @@ func (d *Daemon) fetchManifest(from int32, id chunk.TrackID) error {
 	if err != nil {
 		return err
 	}
-	return d.keepManifest(ctx, encoded)
+	return d.keepManifest(ctx, encoded, newClearance())
 }

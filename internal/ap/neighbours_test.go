@@ -105,7 +105,7 @@ func (s *street) silenceOrigin(sites ...*site) {
 func (s *street) signed(by *trust.Authority) apapi.SignedManifest {
 	encoded, err := s.film.manifest.Encode()
 	require.NoError(s.t, err)
-	lookup, err := originapi.Lookup{Name: "a", State: originapi.Live, Version: 1, Manifest: title.Sum(encoded)}.Sign(by)
+	lookup, err := originapi.Lookup{Name: "a", State: originapi.Live, Version: 1, Manifest: title.Sum(encoded), At: time.Now().Unix()}.Sign(by)
 	require.NoError(s.t, err)
 	return apapi.SignedManifest{Lookup: lookup, Manifest: encoded}
 }
@@ -219,8 +219,10 @@ func TestAViewInProgressOutlivesTheOrigin(t *testing.T) {
 	here.knows(unplaced)
 	s.silenceOrigin(here, ahead)
 	v := here.visit(1, nil)
+	v.look(unplaced)
 	_, err := v.ask(request(unplaced.chunk(0), true))
 	requireRefusal(t, serve.NotHeld, err)
+	v.look(s.film)
 	_, err = v.Chunk(t.Context(), apapi.Ask{Tablet: 1, Request: request(s.film.chunk(0), true), Size: 100_000})
 	requireRefusal(t, serve.NoBackhaul, err)
 

@@ -42,6 +42,8 @@ type testOrigin struct {
 	silent    atomic.Bool
 	// refusal, unless it is 0, is the status of all answers but that for health.
 	refusal atomic.Int32
+	// closed has the IDs of the tracks that are not open.
+	closed sync.Map
 
 	mu       sync.Mutex
 	objects  map[string][]byte       // by path
@@ -71,6 +73,7 @@ func newOrigin(t testing.TB) *testOrigin {
 	mux := http.NewServeMux()
 	mux.HandleFunc("/", o.object)
 	mux.Handle(originapi.PathTracks+"{id}/{index}", wire.Query(wire.CBOR, o.describe))
+	mux.Handle(originapi.PathOpen+"{id}", wire.Query(wire.CBOR, o.open))
 	mux.HandleFunc(fleetapi.PathStream, o.stream)
 	mux.Handle(fleetapi.PathSelf, wire.Query(wire.CBOR, func(r *http.Request) (int, error) { return caller(r), nil }))
 	mux.Handle(fleetapi.PathDirectory, wire.Query(wire.CBOR, func(*http.Request) (page fleetapi.Page, _ error) {
@@ -232,6 +235,23 @@ func (o *testOrigin) describe(r *http.Request) (title.Chunk, error) {
 		return title.Chunk{}, wire.Errorf(http.StatusNotFound, "no such chunk")
 	}
 	return track.Chunks[index], nil
+}
+
+// open takes every track for a title of its own, and for open unless it has been closed.
+func (o *testOrigin) open(r *http.Request) ([]chunk.TrackID, error) {
+	id, err := strconv.ParseUint(r.PathValue("id"), 10, 64)
+	_, closed := o.closed.Load(chunk.TrackID(id))
+	if closed {
+		return nil, wire.Errorf(http.StatusNotFound, "closed")
+	}
+	return []chunk.TrackID{chunk.TrackID(id)}, err
+}
+
+// pass signs that a view of some tracks began at a time.
+func (o *testOrigin) pass(at time.Time, tracks ...chunk.TrackID) originapi.Pass {
+	pass, err := originapi.Lookup{State: originapi.Live, At: at.Unix(), Tracks: tracks}.Sign(o.authority)
+	require.NoError(o.t, err)
+	return pass
 }
 
 func (o *testOrigin) store(path string, content []byte) title.Hash {

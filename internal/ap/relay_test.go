@@ -193,6 +193,7 @@ func TestSilentOriginWithdrawsARelayAndThenRefusesAtOnce(t *testing.T) {
 	o.silent.Store(true)
 	v, patient := s.visit(1, nil), request(f.chunk(0), true)
 	patient.Within = 600
+	v.look(f)
 	_, _, err := v.get(patient)
 	requireRefusal(t, serve.NoBackhaul, err)
 	_, err = v.ask(patient)

@@ -46,7 +46,13 @@ func (d *Daemon) serveChunk(w http.ResponseWriter, r *http.Request) error {
 	if err := d.meet(ctx, s.Record, nil); err != nil {
 		return err
 	}
-	verdict := d.admit(ctx, s, began)
+	var verdict serve.Verdict
+	err = d.checkCleared(r, s.Request.Chunk.Track, wordWait)
+	if err == nil {
+		verdict = d.admit(ctx, s, began)
+	} else {
+		verdict = whyNotDescribed(err)
+	}
 	var reader *reading
 	if verdict == serve.Admitted {
 		defer d.finish(s)

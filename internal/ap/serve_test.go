@@ -54,6 +54,7 @@ func TestFillsOffersAndServesThenDoesSoWithoutTheOrigin(t *testing.T) {
 	for i := range offer.Placed.All() {
 		require.True(t, v.mustGet(f, i))
 	}
+	v.look(other)
 	_, _, err := v.get(request(other.chunk(0), false))
 	requireRefusal(t, serve.NotHeld, err)
 	require.Error(t, s.ready(t.Context()))

@@ -8,6 +8,7 @@ import (
 	"strconv"
 	"sync"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -104,17 +105,23 @@ type visitor struct {
 	t      testing.TB
 	id     serve.Tablet
 	record *placement.Record
+	origin *testOrigin
 }
 
 func (s *site) visit(id serve.Tablet, record *placement.Record) *visitor {
 	client, err := apapi.Dial(s.t.Context(), apapi.Config{Address: s.config.Address, Trust: s.config.Credential.Bundle})
 	require.NoError(s.t, err)
 	s.t.Cleanup(client.Close)
-	return &visitor{client, s.t, id, record}
+	return &visitor{client, s.t, id, record, s.origin}
 }
 
+// look is that of a view which has just begun.
 func (v *visitor) look(f film) (apapi.Welcome, serve.Offer) {
-	w, err := v.Hello(v.t.Context(), apapi.Hello{Tablet: v.id, Record: v.record, Looks: []serve.Look{{Track: f.id}}})
+	return v.lookWith(f, v.origin.pass(time.Now(), f.id))
+}
+
+func (v *visitor) lookWith(f film, pass []byte) (apapi.Welcome, serve.Offer) {
+	w, err := v.Hello(v.t.Context(), apapi.Hello{Tablet: v.id, Record: v.record, Looks: []serve.Look{{Track: f.id}}, Pass: pass})
 	require.NoError(v.t, err)
 	return w, w.Offers[0]
 }

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"velmora.example/roadside.git/internal/holder"
+	"velmora.example/roadside.git/internal/originapi"
 	"velmora.example/roadside.git/internal/relay"
 	"velmora.example/roadside.git/internal/store"
 	"velmora.example/roadside.git/internal/title"
@@ -67,8 +68,9 @@ func (s *source) try() (err error) {
 		if s.kind == store.Spare && len(d.origin.URLs) > 1 {
 			s.watchdog.Reset((answerWait + seconds(3*d.backhaul.outlook().Latency)) * time.Duration(s.attempts))
 		}
+		grounds := originapi.Grounds{Track: s.chunk.ID.Track, Keeper: true}
 		answered := d.backhaul.expect()
-		s.body, err = d.origin.OpenChunk(ctx, title.Chunk{Hash: s.chunk.Digest, Size: s.chunk.Size}, s.offset)
+		s.body, err = d.origin.OpenChunk(ctx, title.Chunk{Hash: s.chunk.Digest, Size: s.chunk.Size}, s.offset, grounds)
 		answered(err)
 		return err
 	}

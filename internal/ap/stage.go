@@ -15,11 +15,15 @@ const stagingWait = 2 * time.Second
 // stage takes a tablet's staging, and forwards it unless it is for this access point. If the one
 // ahead can't be reached, the answer is that it accepted nothing.
 func (d *Daemon) stage(r *http.Request, s apapi.Stage) (serve.Staged, error) {
-	if s.Tablet = d.contacts.tablet(r, s.Tablet); s.Staging.AP == d.index() {
+	staged := serve.Staged{AP: s.Staging.AP}
+	s.Tablet = d.contacts.tablet(r, s.Tablet)
+	if d.checkCleared(r, s.Staging.Track, wordWait) != nil {
+		return staged, nil //nolint:nilerr // Nothing is accepted.
+	}
+	if s.Staging.AP == d.index() {
 		s.Via = nil
 		return d.stageHere(r, s)
 	}
-	staged := serve.Staged{AP: s.Staging.AP}
 	ctx, cancel := context.WithTimeout(r.Context(), stagingWait)
 	defer cancel()
 	if d.stagings.Enter(ctx) != nil {

@@ -48,6 +48,8 @@ type Hello struct {
 	// can switch even if it never prepared that placement. It is optional.
 	Proof placement.Proof
 	Looks []serve.Look
+	// Pass is the originapi.Pass of the view that looks. Without one, the access point has to ask the origin.
+	Pass []byte `cbor:",omitempty"`
 	// Views are those that have ended since the tablet's last Welcome. The planner learns from them.
 	Views []View
 	// Report, if one is due, is passed on to the origin.
@@ -80,8 +82,8 @@ type Welcome struct {
 	Offers []serve.Offer
 	// Revocations is the version of the list at PathRevocations. It is zero if there is none.
 	Revocations trust.ListVersion `cbor:",omitzero"`
-	// WantsManifest asks for the SignedManifest of the tracks looked at. The origin may be gone, and
-	// then nothing of them can be relayed without it.
+	// WantsManifest asks for the SignedManifest of the tracks looked at. The origin may be gone, and then nothing of
+	// them can be relayed without it. Its look-up is also a pass, for a connection that has shown none.
 	WantsManifest bool `cbor:",omitzero"`
 }
 

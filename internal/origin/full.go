@@ -12,13 +12,13 @@ import (
 )
 
 // fullDiskHandler answers while a full disk keeps etcd stopped. Bytes that match their hash are
-// right with no catalogue, so it serves those. It never says that it lacks something, since the
-// node may be behind.
+// right with no catalogue, so it serves those to callers who need no word that their title is open. It never
+// says that it lacks something, since the node may be behind.
 func (n *Node) fullDiskHandler() http.Handler {
-	from := func(open func(context.Context, title.Hash) (io.ReadSeekCloser, error)) wire.Handler {
+	from := func(open func(*http.Request, title.Hash) (io.ReadSeekCloser, error)) wire.Handler {
 		return func(w http.ResponseWriter, r *http.Request) error {
-			return serveObject(w, r, func(ctx context.Context, hash title.Hash) (io.ReadSeekCloser, error) {
-				reader, err := open(ctx, hash)
+			return serveObject(w, r, func(_ context.Context, hash title.Hash) (io.ReadSeekCloser, error) {
+				reader, err := open(r, hash)
 				if err != nil {
 					return nil, n.notReady()
 				}
@@ -27,7 +27,7 @@ func (n *Node) fullDiskHandler() http.Handler {
 		}
 	}
 	mux := http.NewServeMux()
-	mux.Handle("GET "+originapi.PathChunks+"{hash}", n.confirmedViewers(from(n.openChunk)))
+	mux.Handle("GET "+originapi.PathChunks+"{hash}", n.confirmedViewers(from(n.openUnlistedChunk)))
 	mux.Handle("GET "+originapi.PathBlobs+"{hash}", n.confirmedViewers(from(n.openUnlistedBlob)))
 	mux.Handle("/", wire.Handler(func(_ http.ResponseWriter, r *http.Request) error {
 		if r.Method == http.MethodGet {
@@ -42,8 +42,27 @@ func (n *Node) openChunk(ctx context.Context, hash title.Hash) (io.ReadSeekClose
 	return n.gates.read(ctx, n.titles, hash)
 }
 
-// openUnlistedBlob has no catalogue to tell a manifest from a chunk, so it goes by the bytes.
-func (n *Node) openUnlistedBlob(ctx context.Context, hash title.Hash) (io.ReadSeekCloser, error) {
+func (n *Node) openUnlistedChunk(r *http.Request, hash title.Hash) (io.ReadSeekCloser, error) {
+	err := n.checkChunkAlone(r, hash)
+	if err != nil {
+		return nil, err
+	}
+	return n.openChunk(r.Context(), hash)
+}
+
+// openUnlistedBlob has no catalogue to tell a manifest from a chunk, so it goes by the bytes. Nor can it tell whether
+// a manifest is open, so a viewer needs its pass.
+func (n *Node) openUnlistedBlob(r *http.Request, hash title.Hash) (io.ReadSeekCloser, error) {
+	ctx := r.Context()
+	who, err := readerOf(r, &n.guard)
+	if err != nil {
+		return nil, err
+	}
+	passed, hasPass := n.passedManifest(who)
+	mayHave := who.isStaff || hasPass && passed == hash
+	if !mayHave {
+		return n.gates.read(ctx, n.blobs, hash)
+	}
 	encoded, err := blob.ReadAll(n.openChunk(ctx, hash))
 	if err != nil {
 		return n.gates.read(ctx, n.blobs, hash)

@@ -22,14 +22,27 @@ type contents struct {
 	title  string
 	tracks []title.Track
 	shapes func() []Track
+	// cached is set if the service keeps it, as it does a current version's.
+	cached bool
 }
 
-// contents reads a manifest, and remembers it if it is its title's current version.
-func (s *service) contents(ctx context.Context, digest title.Hash) (*contents, error) {
-	if cached, ok := s.current.Load(digest); ok {
-		return cached.(*contents), nil
+// uncachedManifests bounds the others that are kept for the views in progress, whose every chunk would cost a decoding.
+const uncachedManifests = 512
+
+func (c *contents) has(hash title.Hash) bool {
+	for i := range c.tracks {
+		chunks := c.tracks[i].Chunks
+		for j := range chunks {
+			if chunks[j].Hash[0] == hash[0] && chunks[j].Hash == hash { // The first byte spares nearly all calls to compare.
+				return true
+			}
+		}
 	}
-	encoded, err := s.titles.Read(ctx, digest)
+	return false
+}
+
+func (n *Node) readContents(ctx context.Context, digest title.Hash) (*contents, error) {
+	encoded, err := n.titles.Read(ctx, digest)
 	if err != nil {
 		return nil, fmt.Errorf("manifest %s: %w", digest, err)
 	}
@@ -37,9 +50,21 @@ func (s *service) contents(ctx context.Context, digest title.Hash) (*contents, e
 	if err != nil {
 		return nil, fmt.Errorf("manifest %s: %w", digest, err)
 	}
-	c := &contents{title: manifest.Name, tracks: manifest.Tracks, shapes: sync.OnceValue(func() []Track { return shapesOf(manifest) })}
+	return &contents{title: manifest.Name, tracks: manifest.Tracks, shapes: sync.OnceValue(func() []Track { return shapesOf(manifest) })}, nil
+}
+
+// contents reads a manifest, and remembers it if it is its title's current version.
+func (s *service) contents(ctx context.Context, digest title.Hash) (*contents, error) {
+	if cached, ok := s.current.Load(digest); ok {
+		return cached.(*contents), nil
+	}
+	c, err := s.readContents(ctx, digest)
+	if err != nil {
+		return nil, err
+	}
 	if s.catalogue.Title(c.title).Manifest == digest {
 		c.shapes() // Every node has them ready, so that a new leader need not parse the catalogue's playlists.
+		c.cached = true
 		s.current.Store(digest, c)
 	}
 	return c, nil

@@ -11,6 +11,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	lru "github.com/hashicorp/golang-lru/v2"
 	"golang.org/x/sync/errgroup"
 
 	"velmora.example/roadside.git/internal/origin/catalogue"
@@ -19,6 +20,7 @@ import (
 	"velmora.example/roadside.git/internal/origin/peer"
 	"velmora.example/roadside.git/internal/origin/replica"
 	"velmora.example/roadside.git/internal/originapi"
+	"velmora.example/roadside.git/internal/title"
 	"velmora.example/roadside.git/internal/trust"
 	"velmora.example/roadside.git/internal/wire"
 )
@@ -39,6 +41,10 @@ type Node struct {
 	gates      gates
 	metrics    *metrics
 	turnedAway hostList
+	finder     *finder
+	// confirmed is a time at which the mirror of the titles was current, or nil.
+	confirmed atomic.Pointer[time.Time]
+	uncached  *lru.Cache[title.Hash, *contents]
 
 	stores        *stores
 	titles, blobs *replica.Shelf
@@ -91,6 +97,8 @@ func (n *Node) open(ctx context.Context) (err error) {
 	n.blobs = replica.New(string(catalogue.Blobs), n.stores.blobs, c.S3 != nil, n.group, c.Log)
 	n.metrics = newMetrics(n)
 	n.gates = newGates(c, n.shed)
+	n.finder = newFinder(n.shed)
+	n.uncached, _ = lru.New[title.Hash, *contents](uncachedManifests) // The size is valid.
 	n.guard.OpenCatalogue.Store(c.OpenCatalogue)
 	n.recallRevocations()
 	n.guard.Refresh = func(ctx context.Context) error {

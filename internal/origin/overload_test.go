@@ -54,6 +54,10 @@ func TestAnOverloadedNodeShedsClientsAndStillHearsNodes(t *testing.T) {
 	require.NoError(t, err)
 	tablet := originapi.New([]string{n.Addr()}, viewer, originapi.Options{})
 	defer tablet.Close()
+	staff, err := authority.Issue(trust.RoleOperator, "backup") // The object is in no title.
+	require.NoError(t, err)
+	operator := originapi.New([]string{n.Addr()}, staff, originapi.Options{})
+	defer operator.Close()
 	shake := func(who trust.Dialer) error {
 		conn, err := (&tls.Dialer{Config: who.OriginTLS()}).DialContext(ctx, "tcp", n.Addr())
 		if err != nil {
@@ -69,7 +73,7 @@ func TestAnOverloadedNodeShedsClientsAndStillHearsNodes(t *testing.T) {
 	}{
 		"handshake": {n.gates.handshakes, 0, func() error { return shake(authority.Bundle) }, []string{"127.0.0.1"}},
 		"read": {n.gates.reads, http.StatusServiceUnavailable, func() error {
-			_, err := tablet.Chunk(ctx, title.Chunk{Hash: object.Hash, Size: int32(len(object.Data))})
+			_, err := operator.Chunk(ctx, title.Chunk{Hash: object.Hash, Size: int32(len(object.Data))})
 			return err
 		}, nil},
 		"lookup": {n.gates.lookups, http.StatusServiceUnavailable, func() error {

@@ -37,6 +37,7 @@ func (s *service) routes() {
 		"GET " + originapi.PathBlobs + "{hash}":        s.serveBlob,
 		"GET " + originapi.PathTracks + "{id}":         s.serveTrack,
 		"GET " + originapi.PathTracks + "{id}/{index}": wire.Query(wire.CBOR, s.describeChunk),
+		"GET " + originapi.PathOpen + "{id}":           wire.Query(wire.CBOR, s.serveOpen),
 		"GET " + originapi.PathLookup:                  s.serveLookup,
 	} {
 		s.mux.Handle(pattern, s.metrics.counted(pattern, s.guard.Viewers(handler)))
@@ -135,7 +136,13 @@ func (s *service) serveChunk(w http.ResponseWriter, r *http.Request) error {
 	if err := s.refuseProbe(r); err != nil {
 		return err
 	}
-	return serveObject(w, r, s.openChunk)
+	return serveObject(w, r, func(ctx context.Context, hash title.Hash) (io.ReadSeekCloser, error) {
+		err := s.checkChunk(r, hash)
+		if err != nil {
+			return nil, err
+		}
+		return s.openChunk(ctx, hash)
+	})
 }
 
 // serveBlob looks on both shelves, since manifests are kept with their chunks. It serves no chunk,
@@ -157,6 +164,9 @@ func (s *service) serveBlob(w http.ResponseWriter, r *http.Request) error {
 		if shelf == nil {
 			list, err := s.findList(ctx, hash)
 			return blob.InMemory(list), err
+		}
+		if shelf == s.titles {
+			return s.openManifest(r, hash)
 		}
 		return s.gates.read(ctx, shelf, hash)
 	})
@@ -211,12 +221,12 @@ func serveImmutable(w http.ResponseWriter, r *http.Request, content io.ReadSeeke
 	return nil
 }
 
-func (s *service) trackIn(r *http.Request) (*title.Track, error) {
+func trackIDIn(r *http.Request) (chunk.TrackID, error) {
 	id, err := strconv.ParseUint(r.PathValue("id"), 10, 64)
 	if err != nil {
-		return nil, wire.Errorf(http.StatusBadRequest, "%.40q is not a track ID", r.PathValue("id"))
+		return 0, wire.Errorf(http.StatusBadRequest, "%.40q is not a track ID", r.PathValue("id"))
 	}
-	return s.Track(r.Context(), chunk.TrackID(id))
+	return chunk.TrackID(id), nil
 }
 
 func (s *service) serveTrack(w http.ResponseWriter, r *http.Request) error {
@@ -271,8 +281,16 @@ func (s *service) serveLookup(w http.ResponseWriter, r *http.Request) error {
 }
 
 func (s *service) answerLookup(w http.ResponseWriter, r *http.Request, name, nonce string) error {
-	entry := s.catalogue.Title(name)
-	lookup := originapi.Lookup{Name: name, Nonce: nonce, State: entry.StateAt(time.Now()), Version: entry.Version, Manifest: entry.Manifest, Era: s.catalogue.Era()}
+	entry, now := s.catalogue.Title(name), time.Now()
+	lookup := originapi.Lookup{Name: name, Nonce: nonce, State: entry.StateAt(now), Version: entry.Version, At: now.Unix(), Era: s.catalogue.Era()}
+	if lookup.State == originapi.Live {
+		lookup.Manifest = entry.Manifest
+		tracks := s.catalogue.Tracks(entry)
+		if len(tracks) <= originapi.MaxPassTracks {
+			lookup.Tracks = tracks
+		}
+		s.finder.expect(r.RemoteAddr, entry.Manifest)
+	}
 	if name == originapi.ListName {
 		list, err := s.currentList(r.Context())
 		if err != nil {

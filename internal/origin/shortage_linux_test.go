@@ -87,12 +87,11 @@ func TestALoneNodeOutlastsAFullDisk(t *testing.T) {
 		require.NoError(t, err)
 		require.Equal(t, entry.Manifest, found.Manifest)
 
+		view := beginView(t, c, "film")
 		overrun(t, c, disk)
 		for range 2 {
-			_, err = tablet.Chunk(ctx, chunkOf(objects[0]))
-			require.NoError(t, err)
-			_, err = tablet.Blob(ctx, entry.Manifest)
-			require.NoError(t, err)
+			require.NoError(t, readChunk(t, tablet, objects[0], view))
+			require.NoError(t, readManifest(t, tablet, entry.Manifest, view))
 			_, err = tablet.Chunk(ctx, chunkOf(laterObjects[0]))
 			require.Equal(t, http.StatusServiceUnavailable, wire.Status(err))
 			require.ErrorContains(t, c.Operator.Upload(ctx, laterObjects), "is full")
@@ -185,6 +184,7 @@ func TestARevocationThatCouldNotBeSavedOpensNoDoor(t *testing.T) {
 		c, disk := onOwnDisk(t, 1)
 		draft, objects := origintest.Draft("film", 1, 3, 2000)
 		c.Publish(draft, objects)
+		view := beginView(t, c, "film")
 		require.NoError(t, c.Operator.Revoke(t.Context(), originapi.Subject{Role: trust.RoleTablet, Name: "earlier"}))
 		awaitStored(c, 0, aim{files: "revocations", text: "earlier"})
 		obstacle := filepath.Join(string(disk), "revocations.new")
@@ -203,10 +203,7 @@ func TestARevocationThatCouldNotBeSavedOpensNoDoor(t *testing.T) {
 			c.Start(0)
 			overrun(t, c, disk)
 		}
-		read := func(who trust.Dialer) error {
-			_, err := c.Client(who, 0).Chunk(t.Context(), chunkOf(objects[0]))
-			return err
-		}
+		read := func(who trust.Dialer) error { return readChunk(t, c.Client(who, 0), objects[0], view) }
 		restartFull()
 		require.ErrorContains(t, read(c.Credential(trust.RoleTablet, "stolen")), "no credential can be checked")
 
@@ -236,6 +233,7 @@ func TestAFullDiskOpensNoDoor(t *testing.T) {
 		c, disk := onOwnDisk(t, 1)
 		draft, objects := origintest.Draft("film", 1, 3, 2000)
 		c.Publish(draft, objects)
+		view := beginView(t, c, "film")
 		require.NoError(t, c.Operator.Revoke(t.Context(), originapi.Subject{Role: trust.RoleTablet, Name: "stolen"}))
 		awaitStored(c, 0, aim{files: "revocations", text: "stolen"})
 		overrun(t, c, disk)
@@ -243,11 +241,10 @@ func TestAFullDiskOpensNoDoor(t *testing.T) {
 		c.Start(0)
 		overrun(t, c, disk)
 
-		read := func(who trust.Dialer) error {
-			_, err := c.Client(who, 0).Chunk(t.Context(), chunkOf(objects[0]))
-			return err
-		}
+		read := func(who trust.Dialer) error { return readChunk(t, c.Client(who, 0), objects[0], view) }
 		require.NoError(t, read(c.Authority.Bundle))
+		unknowable := readChunk(t, c.Client(c.Authority.Bundle, 0), objects[0], originapi.Grounds{})
+		require.Equal(t, http.StatusServiceUnavailable, wire.Status(unknowable), "it can't know that the title is still open")
 		require.ErrorContains(t, read(c.Authority.Bundle.Public()), "needs a tablet's credential")
 		require.ErrorContains(t, read(c.Credential(trust.RoleTablet, "stolen")), "can't check the credential")
 		_, err := c.Client(c.Authority.Bundle, 0).Blob(t.Context(), objects[0].Hash)

@@ -27,11 +27,12 @@ func newFirstNodesDoor(t *testing.T, c *origintest.Cluster) firstNodesDoor {
 	draft, objects := origintest.Draft("film", 1, 3, 2000)
 	entry := c.Publish(draft, objects)
 	c.AwaitHealed()
+	view := beginView(t, c, "film")
 	return firstNodesDoor{
 		t: t, c: c, sound: c.Client(c.Authority.Bundle, 0), stolen: c.Client(c.Credential(trust.RoleTablet, "stolen"), 0),
 		reads: []func(*originapi.Client) error{
-			func(who *originapi.Client) error { _, err := who.Chunk(t.Context(), chunkOf(objects[0])); return err },
-			func(who *originapi.Client) error { _, err := who.Blob(t.Context(), entry.Manifest); return err },
+			func(who *originapi.Client) error { return readChunk(t, who, objects[0], view) },
+			func(who *originapi.Client) error { return readManifest(t, who, entry.Manifest, view) },
 		},
 	}
 }

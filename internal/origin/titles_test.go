@@ -92,7 +92,7 @@ func TestATitlesLife(t *testing.T) {
 	require.NoError(t, err)
 	require.Equal(t, []originapi.Title{entry}, listed)
 
-	rest, err := c.Operator.OpenChunk(ctx, chunkOf(first[1]), 140_000)
+	rest, err := c.Operator.OpenChunk(ctx, chunkOf(first[1]), 140_000, originapi.Grounds{})
 	require.NoError(t, err)
 	tail, err := io.ReadAll(rest)
 	require.NoError(t, errors.Join(err, rest.Close()))

@@ -20,11 +20,11 @@ func (c *Client) Chunk(ctx context.Context, want title.Chunk) ([]byte, error) {
 
 // OpenChunk streams a chunk from the given offset to its end. The reader gives exactly that many
 // bytes or an error, and the caller must check the hash of the whole.
-func (c *Client) OpenChunk(ctx context.Context, want title.Chunk, offset int64) (io.ReadCloser, error) {
-	request := Request{Method: http.MethodGet, Path: PathChunks + want.Hash.String()}
+func (c *Client) OpenChunk(ctx context.Context, want title.Chunk, offset int64, grounds Grounds) (io.ReadCloser, error) {
+	request := grounds.Request(PathChunks + want.Hash.String())
 	var wantRange string
 	if offset > 0 {
-		request.Header = http.Header{"Range": {fmt.Sprintf("bytes=%d-", offset)}}
+		request.Header.Set("Range", fmt.Sprintf("bytes=%d-", offset))
 		wantRange = fmt.Sprintf("bytes %d-%d/%d", offset, want.Size-1, want.Size)
 	}
 	var body io.ReadCloser
@@ -55,9 +55,9 @@ func (c *Client) Manifest(ctx context.Context, digest title.Hash) (*title.Manife
 	return title.Decode(encoded)
 }
 
-// Track fetches and checks a track of any version that has not been purged. An unknown ID is a 404.
+// Track fetches and checks a track of any version that has not been purged. An unknown ID is a 404, and so for a tablet is one that is not open.
 func (c *Client) Track(ctx context.Context, id chunk.TrackID) (track *title.Track, err error) {
-	request := Request{Method: http.MethodGet, Path: PathTracks + strconv.FormatUint(uint64(id), 10)}
+	request := Grounds{Keeper: true}.Request(PathTracks + strconv.FormatUint(uint64(id), 10))
 	_, err = c.read(ctx, request, title.MaxManifestBytes, func(encoded []byte) (err error) {
 		track, err = title.DecodeTrack(id, encoded)
 		return err
@@ -67,6 +67,7 @@ func (c *Client) Track(ctx context.Context, id chunk.TrackID) (track *title.Trac
 
 // Describe gives one chunk's hash and size, without the rest of its track. An unknown chunk is a 404.
 func (c *Client) Describe(ctx context.Context, id chunk.ID) (described title.Chunk, err error) {
-	err = c.Call(ctx, wire.CBOR, http.MethodGet, fmt.Sprintf("%s%d/%d", PathTracks, id.Track, id.Index), nil, &described)
+	request := Grounds{Keeper: true}.Request(fmt.Sprintf("%s%d/%d", PathTracks, id.Track, id.Index))
+	err = c.each(ctx, request, func(resp *http.Response) error { return wire.CBOR.Decode(resp, maxAnswerBytes, &described) })
 	return described, err
 }

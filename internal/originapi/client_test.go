@@ -78,7 +78,7 @@ func TestARangeMustBeTheOneAskedFor(t *testing.T) {
 			good(w, r)
 		}
 	}
-	body, err := clientOf(t, answering(""), answering("bytes=4-9"), answering("bytes=0-15"), good).OpenChunk(t.Context(), wanted, 4)
+	body, err := clientOf(t, answering(""), answering("bytes=4-9"), answering("bytes=0-15"), good).OpenChunk(t.Context(), wanted, 4, Grounds{})
 	require.NoError(t, err)
 	defer body.Close()
 	rest, err := io.ReadAll(body)
@@ -155,7 +155,7 @@ func TestANodeWhoseChunkStallsIsPassedOver(t *testing.T) {
 	for _, cause := range []error{context.Canceled, errors.New("the source fell silent")} {
 		require.Zero(t, client.preferred.Load(), "a caller that merely leaves blames nobody")
 		ctx, giveUp := context.WithCancelCause(t.Context())
-		body, err := client.OpenChunk(ctx, wanted, 0)
+		body, err := client.OpenChunk(ctx, wanted, 0, Grounds{})
 		require.NoError(t, err)
 		giveUp(cause)
 		_, err = io.ReadAll(body)

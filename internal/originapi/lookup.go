@@ -7,6 +7,7 @@ import (
 	"net/http"
 	"net/url"
 
+	"velmora.example/roadside.git/internal/chunk"
 	"velmora.example/roadside.git/internal/title"
 	"velmora.example/roadside.git/internal/trust"
 	"velmora.example/roadside.git/internal/wire"
@@ -22,11 +23,16 @@ const (
 // digest, so it is the manifest's signature too, and it repeats the asker's nonce, so an access
 // point that relays it can't answer with an older one.
 type Lookup struct {
-	Name     string
-	Nonce    string
-	State    State
-	Version  uint64
+	Name    string
+	Nonce   string
+	State   State
+	Version uint64
+	// Manifest is zero unless the State is Live.
 	Manifest title.Hash
+	// At is the origin's time, in Unix seconds.
+	At int64 `cbor:",omitempty"`
+	// Tracks are the manifest's, unless it has more than MaxPassTracks.
+	Tracks []chunk.TrackID `cbor:",omitempty"`
 	// Era rises with each restore of the origin.
 	Era uint32 `cbor:",omitempty"`
 }

@@ -58,8 +58,9 @@ type visit struct {
 	hello  apapi.Hello
 }
 
+// visit comes as the operator, who needs no pass, so that it is given any version, and by a site that is cut off too.
 func (t *town) visit(ctx context.Context, ap int) (*visit, error) {
-	client, err := apapi.Dial(ctx, apapi.Config{Address: t.aps[ap].address, Trust: t.bundle})
+	client, err := apapi.Dial(ctx, apapi.Config{Address: t.aps[ap].address, Trust: t.operator})
 	return &visit{t, client, ap, apapi.Hello{Tablet: serve.Tablet(rand.Uint64())}}, err
 }
 

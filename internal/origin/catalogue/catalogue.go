@@ -90,7 +90,7 @@ type Catalogue struct {
 	reinstating sync.Mutex
 
 	manifestOfTrack map[chunk.TrackID]title.Hash
-	manifests       map[title.Hash]bool
+	manifests       map[title.Hash]string // to its row of versions
 	subjectOfToken  map[string]string
 }
 
@@ -98,12 +98,12 @@ type Catalogue struct {
 func New(etcd *clientv3.Client, revocations *trust.Revocations) *Catalogue {
 	c := &Catalogue{
 		etcd: etcd, advanced: make(chan struct{}), retitled: make(chan struct{}), newlyEnded: map[string]bool{},
-		manifestOfTrack: map[chunk.TrackID]title.Hash{}, manifests: map[title.Hash]bool{}, subjectOfToken: map[string]string{},
+		manifestOfTrack: map[chunk.TrackID]title.Hash{}, manifests: map[title.Hash]string{}, subjectOfToken: map[string]string{},
 	}
 	c.cluster = newTable[cluster]("cluster", nil)
 	c.titles = newTable("title", func(string, originapi.Title, bool) { wake(&c.retitled) })
-	c.versions = newTable("version", func(_ string, v version, present bool) {
-		setOrDelete(c.manifests, v.Manifest, true, present)
+	c.versions = newTable("version", func(name string, v version, present bool) {
+		setOrDelete(c.manifests, v.Manifest, name, present)
 		for _, id := range v.Tracks {
 			setOrDelete(c.manifestOfTrack, id, v.Manifest, present)
 		}

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"net/http"
 	"slices"
+	"time"
 
 	clientv3 "go.etcd.io/etcd/client/v3"
 
@@ -19,6 +20,8 @@ import (
 type version struct {
 	Manifest title.Hash
 	Tracks   []chunk.TrackID
+	// ReplacedOpen is when a later version took its place, in Unix seconds, if it was open then.
+	ReplacedOpen int64 `cbor:",omitempty"`
 }
 
 // versionName sorts a title's versions together and in order. No title's name has a zero byte.
@@ -104,7 +107,7 @@ func (c *Catalogue) ManifestOf(id chunk.TrackID) (title.Hash, bool) {
 func (c *Catalogue) HasManifest(digest title.Hash) bool {
 	c.mu.RLock()
 	defer c.mu.RUnlock()
-	return c.manifests[digest]
+	return c.manifests[digest] != ""
 }
 
 // Edit is a title's entry as it was read, on the way to being changed.
@@ -145,7 +148,8 @@ func (e *Edit) Publish(ctx context.Context, fence Fence, tracks []chunk.TrackID)
 	}
 	e.State = originapi.Live
 	record := e.catalogue.versions.put(versionName(e.Name, e.Version), version{Manifest: e.Manifest, Tracks: tracks})
-	return e.write(ctx, []clientv3.Cmp{fence.holds}, record, e.logged(ctx, "publish", "version %d", e.Version))
+	writes := append(e.noteReplaced(time.Now()), record, e.logged(ctx, "publish", "version %d", e.Version))
+	return e.write(ctx, []clientv3.Cmp{fence.holds}, writes...)
 }
 
 // Amend commits the entry with another manifest for its version, which must have the same tracks. The

@@ -1,0 +1,212 @@
+package ap
+
+import (
+	"context"
+	"net/http"
+	"sync"
+	"time"
+
+	"velmora.example/roadside.git/internal/chunk"
+	"velmora.example/roadside.git/internal/originapi"
+	"velmora.example/roadside.git/internal/title"
+	"velmora.example/roadside.git/internal/trust"
+	"velmora.example/roadside.git/internal/wire"
+)
+
+// An access point holds titles before their first day and after their last, and knows no dates. A connection is given a
+// track only once it is cleared for it: by a pass that it has shown, or else by the origin's word, which is asked for it alone.
+// Nothing of this outlasts the connection, so a restart or an outage leaves no stale yes behind.
+
+const (
+	// clearanceLife is how long a connection goes before its pass is checked, or the origin asked, again. A hello
+	// does that in the second half, so a tablet's requests never wait for it.
+	clearanceLife = 10 * time.Minute
+	// wordWait is how long a request with no pass waits for the origin. Its verdict is due within a second.
+	wordWait = 750 * time.Millisecond
+	// mostCleared bounds a connection's tracks. It is room for four titles of the largest kind.
+	mostCleared = 4 * title.MaxTracks
+	// clockSlack is how far the clock may be behind a pass, and still tell its age.
+	clockSlack = time.Hour
+)
+
+// clearance is what one connection may be given.
+type clearance struct {
+	mu    sync.Mutex
+	until map[chunk.TrackID]time.Time
+	// asking has the questions that the origin has yet to answer.
+	asking map[chunk.TrackID]*inquiry
+	// doubted is the last pass whose age only the origin can judge.
+	doubted originapi.Pass
+	// lookedUp is the manifest that the origin named in the connection's last look-up, at lookedUpAt.
+	lookedUp   title.Hash
+	lookedUpAt time.Time
+}
+
+// An inquiry asks the origin about one track. Its err is set before done is closed.
+type inquiry struct {
+	done chan struct{}
+	err  error
+}
+
+func newClearance() *clearance {
+	return &clearance{until: map[chunk.TrackID]time.Time{}, asking: map[chunk.TrackID]*inquiry{}}
+}
+
+// lasts reports whether a track is cleared for longer than some time.
+func (c *clearance) lasts(id chunk.TrackID, least time.Duration) bool {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	return time.Until(c.until[id]) > least
+}
+
+func (c *clearance) add(tracks []chunk.TrackID) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if len(c.until)+len(tracks) > mostCleared {
+		clear(c.until)
+	}
+	until := time.Now().Add(clearanceLife)
+	for _, id := range tracks {
+		c.until[id] = until
+	}
+}
+
+func (cs *contacts) clearance(r *http.Request) *clearance {
+	c, open := cs.of(r)
+	if !open {
+		return newClearance()
+	}
+	return c.clearance
+}
+
+// isTrusted reports a caller who may have anything that is here.
+func (d *Daemon) isTrusted(r *http.Request) bool {
+	_, err := d.guard.Caller(r, trust.RoleOperator, trust.RoleOrigin, trust.RoleAP)
+	return err == nil
+}
+
+// takePass clears a connection for the tracks of a verified pass, unless the origin has to judge its age. A cabinet may
+// boot with its clock at 1970, and views must outlive the origin there too.
+func (d *Daemon) takePass(c *clearance, pass originapi.Pass, lookup originapi.Lookup, tracks []chunk.TrackID) {
+	age := lookup.Age(time.Now())
+	clockIsBehind := age < -clockSlack
+	canAsk := d.connected() && d.backhaul.up()
+	isDoubted := age >= originapi.PassLife || clockIsBehind && canAsk
+	if !isDoubted {
+		c.add(tracks)
+		return
+	}
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	c.doubted = pass
+}
+
+// checkCleared returns nil if a request's connection may have a track. It gives errNotInCatalogue if the origin says no, and
+// otherwise the reason why that can't be known within wait.
+func (d *Daemon) checkCleared(r *http.Request, id chunk.TrackID, wait time.Duration) error {
+	c := d.contacts.clearance(r)
+	if c.lasts(id, 0) || d.isTrusted(r) {
+		return nil
+	}
+	ctx, cancel := context.WithTimeout(r.Context(), wait)
+	defer cancel()
+	return d.inquire(c, id).await(ctx)
+}
+
+// clearLooks takes a hello's pass, which may be nil, and gives for each track what checkCleared would.
+func (d *Daemon) clearLooks(r *http.Request, pass originapi.Pass, tracks []chunk.TrackID) []error {
+	c, outcomes := d.contacts.clearance(r), make([]error, len(tracks))
+	inquiries := map[int]*inquiry{}
+	isFresh := func(id chunk.TrackID) bool { return c.lasts(id, clearanceLife/2) }
+	for i, id := range tracks {
+		if isFresh(id) {
+			continue
+		}
+		if len(pass) > 0 {
+			lookup, err := pass.Verify(d.cfg.Credential.Bundle)
+			if err == nil {
+				d.takePass(c, pass, lookup, lookup.Tracks)
+			}
+			pass = nil
+		}
+		if !isFresh(id) && !d.isTrusted(r) {
+			inquiries[i] = d.inquire(c, id)
+		}
+	}
+	ctx, cancel := context.WithTimeout(r.Context(), 2*verdictWait)
+	defer cancel()
+	for i, q := range inquiries {
+		outcomes[i] = q.await(ctx)
+	}
+	return outcomes
+}
+
+// inquire has the origin asked about a track. The question outlives its request, so that a slow answer serves the next.
+func (d *Daemon) inquire(c *clearance, id chunk.TrackID) *inquiry {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if c.asking[id] != nil {
+		return c.asking[id]
+	}
+	q, pass := &inquiry{done: make(chan struct{})}, c.doubted
+	c.asking[id] = q
+	go func() {
+		defer close(q.done)
+		q.err = d.askAsViewer(d.life, func(ctx context.Context) error {
+			tracks, err := d.origin.OpenTracks(ctx, id, pass)
+			if err == nil {
+				c.add(tracks)
+			}
+			return err
+		})
+		c.mu.Lock()
+		defer c.mu.Unlock()
+		delete(c.asking, id)
+	}()
+	return q
+}
+
+func (q *inquiry) await(ctx context.Context) error {
+	select {
+	case <-q.done:
+	case <-ctx.Done():
+		return ctx.Err()
+	}
+	switch {
+	case wire.Status(q.err) == http.StatusNotFound:
+		return errNotInCatalogue
+	case wire.Overloaded(q.err):
+		return errTooManyFetches
+	}
+	return q.err
+}
+
+// noteLookup remembers which manifest the origin has just named to a connection.
+func (d *Daemon) noteLookup(r *http.Request, answer originapi.Pass) {
+	lookup, err := answer.Verify(d.cfg.Credential.Bundle)
+	if err != nil {
+		return
+	}
+	c := d.contacts.clearance(r)
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	c.lookedUp, c.lookedUpAt = lookup.Manifest, time.Now()
+}
+
+// checkManifest returns nil if a request may have a manifest from the cache, whose title may have closed since it came.
+func (d *Daemon) checkManifest(r *http.Request, manifest title.Hash) error {
+	c := d.contacts.clearance(r)
+	c.mu.Lock()
+	justNamed := c.lookedUp == manifest && time.Since(c.lookedUpAt) < clearanceLife
+	c.mu.Unlock()
+	if justNamed || d.isTrusted(r) {
+		return nil
+	}
+	return d.askAsViewer(r.Context(), func(ctx context.Context) error {
+		resp, err := d.origin.Do(ctx, originapi.Request{Method: http.MethodHead, Path: originapi.PathBlobs + manifest.String(), Wait: lookupWait / 3})
+		if err != nil {
+			return err
+		}
+		return resp.Body.Close()
+	})
+}
