@@ -47,9 +47,8 @@ func (t *Tablet) claimViewing() {
 func (t *Tablet) sendClaims() (sent bool, err error) {
 	c := &t.claimant
 	for name, meter := range c.earlier {
-		if !meter.IsSettled() {
-			sent, err = true, t.claim(meter)
-		}
+		sent = sent || !meter.IsSettled()
+		err = t.claim(meter)
 		if err != nil {
 			return sent, err
 		}
@@ -60,24 +59,33 @@ func (t *Tablet) sendClaims() (sent bool, err error) {
 	t.mu.Lock()
 	settled := c.meter.IsSettled()
 	t.mu.Unlock()
-	if settled {
-		return sent, nil
-	}
-	return true, t.claim(&c.meter)
+	return sent || !settled, t.claim(&c.meter)
 }
 
-// claim needs no save first. If a restart ends the statement at another reading, the origin takes the overlap once.
+// claim needs no save first. If a restart ends a statement at another reading, the origin takes the overlap once.
 func (t *Tablet) claim(meter *viewing.Meter) error {
-	t.mu.Lock()
-	meter.Close()
-	claim := meter.Clone().Claim
-	t.mu.Unlock()
-	receipt, err := t.sendClaim(&claim)
+	c := &t.claimant
 	t.mu.Lock()
 	defer t.mu.Unlock()
-	meter.Settle(receipt) // If this is not saved, the origin gives the same receipt again.
-	t.claimant.changed = t.claimant.changed || err == nil && meter == &t.claimant.meter
-	return err
+	for _, part := range meter.Unsettled() {
+		part.Close()
+		claim := part.Clone().Claim
+		claim.Clock = c.clockOfEntries().Unix()
+		t.mu.Unlock()
+		receipt, err := t.sendClaim(&claim)
+		t.mu.Lock()
+		if err != nil {
+			return err
+		}
+		part.Settle(receipt) // If this is not saved, the origin gives the same receipt again.
+		c.changed = c.changed || meter == &c.meter
+	}
+	return nil
+}
+
+// clockOfEntries gives the time as it would be if the clock had not been set since the oldest time that may be unsent.
+func (c *claimant) clockOfEntries() time.Time {
+	return c.since.Add(time.Since(c.since))
 }
 
 // retire deletes an earlier run's meter that is settled, and lets the origin forget it.
@@ -87,8 +95,10 @@ func (t *Tablet) retire(name string) {
 		return
 	}
 	delete(t.claimant.earlier, name)
-	if meter.HasClosed() {
-		_, _ = t.sendClaim(&meter.Claim) // Otherwise the origin only remembers it for longer.
+	for _, part := range meter.Parts() {
+		if part.HasClosed() {
+			_, _ = t.sendClaim(&part.Claim) // Otherwise the origin only remembers it for longer.
+		}
 	}
 }
 

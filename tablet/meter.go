@@ -23,9 +23,11 @@ const (
 	twinSuffix = ".twin"
 	// viewingFile has the one meter of an earlier release.
 	viewingFile = "viewing"
+	// rememberedEnds is weeks of a seat's views. Each adds some 70 bytes to every save of the meter.
+	rememberedEnds = 1024
 )
 
-// savedMeter has the keys of viewing.Meter, and four more.
+// savedMeter has the keys of viewing.Meter, and some more.
 type savedMeter struct {
 	viewing.Meter
 	// Run counts the starts with this spool. The highest has the passages that hold.
@@ -36,6 +38,8 @@ type savedMeter struct {
 	Unread []string `cbor:"6,keyasint,omitempty"`
 	// Ended are the IDs of the views that have ended and whose players have reported, oldest first.
 	Ended []string `cbor:"7,keyasint,omitempty"`
+	// Forgets is set once Ended has had to let go of a view.
+	Forgets bool `cbor:"8,keyasint,omitempty"`
 }
 
 // claimant counts viewing time by title. The tablet's lock guards all but saving, which is taken before that.
@@ -45,9 +49,12 @@ type claimant struct {
 	run      uint64
 	unread   []string
 	ended    []string
+	forgets  bool
 	passages map[string]*viewing.Passage
 	// earlier has the meters of earlier runs, by their files. Only claimViewing uses it.
 	earlier map[string]*viewing.Meter
+	// since is when the meter last began to have time that the origin lacks, or else when the run began.
+	since time.Time
 	// changed is set while the spool lacks something.
 	changed bool
 	saving  sync.Mutex
@@ -56,7 +63,7 @@ type claimant struct {
 // recallViewing leaves a file that it can't read, for the next start.
 func (t *Tablet) recallViewing() {
 	c := &t.claimant
-	c.meter = viewing.NewMeter(rand.Uint64())
+	c.meter, c.since = viewing.NewMeter(rand.Uint64()), time.Now()
 	c.passages, c.earlier = map[string]*viewing.Passage{}, map[string]*viewing.Meter{}
 	if t.cfg.Spool == "" {
 		return
@@ -78,7 +85,7 @@ func (t *Tablet) recallViewing() {
 	}
 	c.run = latest.Run + 1 + uint64(len(c.unread)) // Each of those may be a later run's, and readable next time.
 	lost := slices.ContainsFunc(c.unread, func(name string) bool { return !slices.Contains(latest.Unread, name) })
-	c.ended = latest.Ended
+	c.ended, c.forgets = latest.Ended, latest.Forgets
 	ids := slices.Clone(c.ended)
 	for _, view := range t.names.views {
 		ids = append(ids, view.id)
@@ -158,22 +165,22 @@ func (t *Tablet) endPassage(id string) {
 	c.noteEnded(id)
 }
 
-// endedPassage gives the passage of a view that has ended.
+// endedPassage gives the passage of a view that has ended. One that may have been forgotten must not count again.
 func (t *Tablet) endedPassage(id string) *viewing.Passage {
 	t.mu.Lock()
 	defer t.mu.Unlock()
 	c := &t.claimant
+	c.passages[id] = cmp.Or(c.passages[id], &viewing.Passage{Unsure: c.forgets})
 	c.noteEnded(id)
-	c.passages[id] = cmp.Or(c.passages[id], new(viewing.Passage))
 	return c.passages[id]
 }
 
 // noteEnded makes a view the latest of the ended ones. Their passages outlast a restart, as those of other views do.
 func (c *claimant) noteEnded(id string) {
 	c.ended = append(slices.DeleteFunc(c.ended, func(other string) bool { return other == id }), id)
-	for len(c.ended) > rememberedViews {
+	for len(c.ended) > rememberedEnds {
 		delete(c.passages, c.ended[0])
-		c.ended = c.ended[1:]
+		c.ended, c.forgets = c.ended[1:], true
 	}
 }
 
@@ -211,6 +218,9 @@ func (t *Tablet) count(name string, of given, passage *viewing.Passage, advance 
 		}
 	}
 	*passage = next
+	if c.meter.IsSettled() {
+		c.since = time.Now()
+	}
 	if fresh.Seconds > 0 {
 		c.meter.Add(fresh)
 		t.reporter.countWatched(fresh.Seconds, of)
@@ -254,7 +264,8 @@ func (t *Tablet) writeMeter(file *savedMeter) error {
 // takeChanges gives what to save. It needs the tablet's lock.
 func (c *claimant) takeChanges() *savedMeter {
 	c.changed = false
-	file := &savedMeter{Meter: *c.meter.Clone(), Run: c.run, Unread: c.unread, Ended: slices.Clone(c.ended), Passages: map[string]viewing.Passage{}}
+	file := &savedMeter{Meter: *c.meter.Clone(), Run: c.run, Unread: c.unread, Ended: slices.Clone(c.ended), Forgets: c.forgets}
+	file.Passages = map[string]viewing.Passage{}
 	for id, passage := range c.passages {
 		file.Passages[id] = *passage
 	}

@@ -27,9 +27,11 @@ func (w *world) paidFor(spools ...string) (seconds float64) {
 	ledger := viewing.NewLedger(nil)
 	for _, spool := range spools {
 		for _, meter := range w.unrun(spool).claimant.earlier {
-			meter.Close()
-			_, err := ledger.Take(time.Now(), "tablet/bus", &meter.Claim)
-			require.NoError(w, err)
+			for _, part := range meter.Parts() {
+				part.Close()
+				_, err := ledger.Take(time.Now(), "tablet/bus", &part.Claim, viewing.Unpublished{})
+				require.NoError(w, err)
+			}
 		}
 	}
 	batch := ledger.Batch(time.Now())

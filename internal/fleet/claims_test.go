@@ -17,6 +17,8 @@ func TestATabletAddsNoMoreViewingThanCouldHaveBeenWatched(t *testing.T) {
 	r := newOrigin(t, 3, fleet.Config{})
 	status := r.await(func(s *fleetapi.Status) bool { return leaderOf(s) >= 0 })
 	follower := (leaderOf(&status) + 1) % 3
+	r.publish("stolen", 1)
+	r.publish("sound", 2)
 	claim := func(tablet string, meter uint64, watched time.Duration) {
 		entry := viewing.Entry{Month: viewing.MonthOf(time.Now()), Title: tablet, Seconds: watched.Seconds()}
 		client := r.Client(r.Credential(trust.RoleTablet, tablet), follower)

@@ -60,7 +60,7 @@ func TestTheFleetGoesOnWithoutItsBlobsAndNamesWhatIsLost(t *testing.T) {
 		for _, month := range months {
 			statement.Entries = append(statement.Entries, viewing.Entry{Month: month, Title: "film 0", Seconds: 4})
 		}
-		_, err := r.Operator.ClaimViewing(ctx, &viewing.Claim{Meter: 7, Statements: []viewing.Statement{statement}})
+		_, err := r.Operator.ClaimViewing(ctx, &viewing.Claim{Meter: 7, Statements: []viewing.Statement{statement}, Clock: time.Now().Unix()})
 		require.NoError(t, err)
 		rows, err := r.client.Viewing(ctx, "")
 		require.NoError(t, err)
@@ -124,6 +124,7 @@ func TestViewingTimeOutlastsADiskThatIsAwayForOneStart(t *testing.T) {
 	for fault, unreadable := range map[string]bool{"its packs can't be read": true, "it is not mounted": false} {
 		r, ctx := newOrigin(t, 1, fleet.Config{}), t.Context()
 		month, dir := viewing.MonthOf(time.Now()), filepath.Join(r.Configs[0].Dir, string(catalogue.Blobs))
+		r.publish("film", 1)
 		watch := func(meter uint64) ([]fleetapi.Viewing, error) {
 			statement := viewing.Statement{Number: 1, Entries: []viewing.Entry{{Month: month, Title: "film", Seconds: 4}}}
 			if _, err := r.Operator.ClaimViewing(ctx, &viewing.Claim{Meter: meter, Statements: []viewing.Statement{statement}}); err != nil {

@@ -69,6 +69,7 @@ func TestViewingTimeIsCountedOnceAcrossLeaders(t *testing.T) {
 	r, ctx := newOrigin(t, 3, fleet.Config{}), t.Context()
 	require.NoError(t, r.client.Register(ctx, []fleetapi.Site{{Name: "a"}}))
 	r.enrol("a")
+	r.publish("film", 1)
 	client, month := r.join(0), viewing.MonthOf(time.Now())
 	var meter viewing.Meter
 	claim := func(seconds float64) (receipt viewing.Receipt) {

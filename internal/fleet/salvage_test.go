@@ -25,6 +25,7 @@ import (
 
 // watchFilm sends a statement of 4 s, and gives the totals.
 func (r *rig) watchFilm(number uint64) []fleetapi.Viewing {
+	r.havePublished("film")
 	entry := viewing.Entry{Month: viewing.MonthOf(time.Now()), Title: "film", Seconds: 4}
 	claim := &viewing.Claim{Meter: 7, Statements: []viewing.Statement{{Number: number, Entries: []viewing.Entry{entry}}}}
 	_, err := r.Operator.ClaimViewing(r.t.Context(), claim)

@@ -4,13 +4,10 @@ import (
 	"context"
 	"maps"
 	"net/http"
-	"slices"
-	"strings"
 	"sync"
 	"time"
 
 	"velmora.example/roadside.git/internal/blob"
-	"velmora.example/roadside.git/internal/fleetapi"
 	"velmora.example/roadside.git/internal/origin"
 	origincatalogue "velmora.example/roadside.git/internal/origin/catalogue"
 	"velmora.example/roadside.git/internal/title"
@@ -53,9 +50,14 @@ func (t *term) takeClaim(r *http.Request, claim viewing.Claim) (viewing.Receipt,
 	if err != nil {
 		return viewing.Receipt{}, err
 	}
+	unpublished := viewing.Unpublished{MayBeLost: t.node.host.Era > 1}
+	unpublished.Titles, err = t.node.host.NeverPublished(r.Context(), claim.Titles())
+	if err != nil {
+		return viewing.Receipt{}, err
+	}
 	var receipt viewing.Receipt
 	err = t.withLedger(func(l *viewing.Ledger) (err error) {
-		receipt, err = l.Take(time.Now(), sender, &claim)
+		receipt, err = l.Take(time.Now(), sender, &claim, unpublished)
 		return err
 	})
 	if err != nil {
@@ -167,52 +169,4 @@ func (n *node) serveSaveViewing(http.ResponseWriter, *http.Request) error {
 		return errNoLeader
 	}
 	return t.saveViewing()
-}
-
-// listViewing saves first, so that no later answer has less.
-func (t *term) listViewing(r *http.Request) ([]fleetapi.Viewing, error) {
-	wanted := r.URL.Query().Get("month")
-	err := viewing.CheckMonth(wanted)
-	if wanted != "" && err != nil {
-		return nil, wire.Errorf(http.StatusBadRequest, "%v", err)
-	}
-	err = t.saveViewing()
-	if err != nil {
-		return nil, err
-	}
-	t.writing.Lock()
-	defer t.writing.Unlock()
-	parts := map[string][]title.Hash{}
-	for key, digest := range t.currentSettings().Viewing {
-		month, _, _ := strings.Cut(key, " ")
-		if wanted == "" || month == wanted {
-			parts[month] = append(parts[month], digest)
-		}
-	}
-	rows := []fleetapi.Viewing{}
-	for _, month := range slices.Sorted(maps.Keys(parts)) {
-		seconds, incomplete, err := t.totalsOf(parts[month])
-		if err != nil {
-			return nil, err
-		}
-		if incomplete && len(seconds) == 0 {
-			rows = append(rows, fleetapi.Viewing{Month: month, Incomplete: true})
-		}
-		for _, name := range slices.Sorted(maps.Keys(seconds)) {
-			rows = append(rows, fleetapi.Viewing{Month: month, Title: name, Seconds: seconds[name], Incomplete: incomplete})
-		}
-	}
-	return rows, nil
-}
-
-// totalsOf adds up a month's parts, and says whether any is lost. It has several only if one was, at a save.
-func (t *term) totalsOf(parts []title.Hash) (totals viewing.Seconds, incomplete bool, err error) {
-	for _, digest := range parts {
-		seconds, err := t.getMonth(digest)
-		if err != nil && !blob.Lost(err) {
-			return nil, false, err
-		}
-		totals, incomplete = totals.Plus(seconds), incomplete || err != nil
-	}
-	return totals, incomplete, nil
 }

@@ -21,6 +21,7 @@ import (
 
 // claimHarbour sends one and the same statement of 24 s.
 func (r *rig) claimHarbour() {
+	r.havePublished("harbour")
 	statement := viewing.Statement{Number: 1, Entries: []viewing.Entry{{Month: viewing.MonthOf(time.Now()), Title: "harbour", Seconds: 24}}}
 	_, err := r.Operator.ClaimViewing(r.t.Context(), &viewing.Claim{Meter: 7, Statements: []viewing.Statement{statement}})
 	require.NoError(r.t, err)

@@ -46,22 +46,30 @@ func (m Mark) idle(now time.Time) time.Duration {
 // A Ledger is the origin's end. It is not safe for concurrent use.
 type Ledger struct {
 	saved, counted Marks
-	// pending has, by month, what has been counted and not saved.
+	// pending has, by book, what has been counted and not saved.
 	pending map[string]Seconds
 	entries int
+	// unsaved is set if a statement has been taken since the last batch, even one of which nothing counts.
+	unsaved bool
 	allowed allowances
-	shown   shownMonths
 }
 
-// A Batch is what to save, all or nothing: time to add to each month, and marks to replace the old.
+// A Batch is what to save, all or nothing: time to add to each book, and marks to replace the old.
 type Batch struct {
 	Months map[string]Seconds
 	Marks  Marks
 }
 
+// Unpublished says which of a claim's titles the catalogue has never had. Their time is dropped.
+type Unpublished struct {
+	Titles []string
+	// MayBeLost is set if the catalogue has gone back to a backup. Their time is then kept apart, in case they return.
+	MayBeLost bool
+}
+
 // NewLedger continues from the marks that were last saved.
 func NewLedger(saved Marks) *Ledger {
-	l := &Ledger{saved: saved, counted: Marks{}, pending: map[string]Seconds{}, shown: monthsOf(saved)}
+	l := &Ledger{saved: saved, counted: Marks{}, pending: map[string]Seconds{}}
 	l.allowed = allowances{meters: map[uint64]time.Time{}, senders: map[string]time.Time{}}
 	maps.Copy(l.counted, saved)
 	return l
@@ -71,7 +79,7 @@ func dayOf(at time.Time) int64 { return at.Unix() / (24 * 3600) }
 
 // Take counts what is new in a claim that has passed Check, as far as they could have been watched
 // by now. The rest are counted when they come again later. Sender names the credential that the claim came under.
-func (l *Ledger) Take(clock time.Time, sender string, c *Claim) (Receipt, error) {
+func (l *Ledger) Take(clock time.Time, sender string, c *Claim, unpublished Unpublished) (Receipt, error) {
 	now := clock
 	if !IsSet(now) {
 		now = c.latestMonth()
@@ -100,8 +108,9 @@ func (l *Ledger) Take(clock time.Time, sender string, c *Claim) (Receipt, error)
 			break
 		}
 		l.counted[c.Meter] = Mark{Number: s.Number, Day: dayOf(now)}
+		l.unsaved = true
 		for _, e := range s.Entries {
-			l.count(now, e)
+			l.file(now, periodOf(e.Month, c.Clock, now), e, unpublished)
 		}
 	}
 	return Receipt{Saved: l.saved[c.Meter].Number}, nil
@@ -119,27 +128,32 @@ func (c *Claim) latestMonth() time.Time {
 	return start
 }
 
-func (l *Ledger) count(now time.Time, e Entry) {
-	l.shown.note(now)
-	e.Month = l.shown.file(now, e.Month)
-	if l.pending[e.Month] == nil {
-		l.pending[e.Month] = Seconds{}
+func (l *Ledger) file(now time.Time, period string, e Entry, unpublished Unpublished) {
+	isUnpublished := slices.Contains(unpublished.Titles, e.Title)
+	if isUnpublished && !unpublished.MayBeLost {
+		return
 	}
-	month := l.pending[e.Month]
-	if month[e.Title] == 0 {
+	book, name := period, e.Title
+	if isUnpublished || CheckMonth(period) != nil {
+		book, name = apartIn(now, period, e.Title)
+	}
+	if l.pending[book] == nil {
+		l.pending[book] = Seconds{}
+	}
+	if l.pending[book][name] == 0 {
 		l.entries++
 	}
-	month[e.Title] += e.Seconds
+	l.pending[book][name] += e.Seconds
 }
 
 // Batch takes out what is to be saved, or gives nil if there is nothing. Call Saved or Unsaved before the next.
 func (l *Ledger) Batch(now time.Time) *Batch {
-	if len(l.pending) == 0 {
+	if !l.unsaved {
 		return nil
 	}
 	l.forget(now)
 	b := &Batch{Months: l.pending, Marks: maps.Clone(l.counted)}
-	l.pending, l.entries = map[string]Seconds{}, 0
+	l.pending, l.entries, l.unsaved = map[string]Seconds{}, 0, false
 	return b
 }
 
@@ -164,6 +178,7 @@ func (l *Ledger) Saved(b *Batch) { l.saved = b.Marks }
 
 // Unsaved puts back a batch that surely was not saved.
 func (l *Ledger) Unsaved(b *Batch) {
+	l.unsaved = true
 	for month, seconds := range b.Months {
 		l.pending[month] = seconds.Plus(l.pending[month])
 		l.entries += len(seconds)

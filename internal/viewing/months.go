@@ -1,44 +1,53 @@
 package viewing
 
-import "time"
+import (
+	"slices"
+	"strings"
+	"time"
+)
 
-// oldestDays is how old viewing may be.
-const oldestDays = 366
+// Where two clocks disagree, nothing says which is right. So time counts in a month only if the tablet and the origin
+// agree on it. Other time is kept apart under a period that names both, the tablet's first, as in 2030-01/2030-03.
 
-// shownMonths has the months that the origin's clock has shown while it counted.
-type shownMonths map[string]bool
+const (
+	// clockSlack is how far apart two clocks may be, and agree. So much may be filed across the end of a month.
+	clockSlack = 5 * time.Minute
+	// apartPrefix, and the origin's month, name a book of time that is kept apart.
+	apartPrefix = "?/"
+)
 
-func monthsOf(marks Marks) shownMonths {
-	days, shown := map[int64]bool{}, shownMonths{}
-	for _, m := range marks {
-		days[max(m.Day, -m.Day)] = true
-	}
-	for day := range days {
-		shown.note(time.Unix(0, 0).AddDate(0, 0, int(day)))
-	}
-	return shown
-}
-
-func (s shownMonths) note(at time.Time) {
-	if IsSet(at) {
-		s[MonthOf(at)] = true
-	}
-}
-
-// file gives the month for time that a tablet says was watched in one. A tablet that names a later month than
-// the origin's, or a very old one, has a wrong clock, unless the origin's showed that month before it leapt.
-func (s shownMonths) file(now time.Time, named string) string {
-	present, oldest := MonthOf(now), MonthOf(now.AddDate(0, 0, -oldestDays))
-	if named >= oldest && named <= present || named > present && s[named] {
+// periodOf gives the period for time that a tablet says was watched in a month. The tablet's clock is as in a Claim.
+func periodOf(named string, tabletsClock int64, now time.Time) string {
+	present, sent := MonthOf(now), time.Unix(tabletsClock, 0)
+	clocksAgree := sent.Sub(now).Abs() <= clockSlack
+	switch {
+	case named < FirstMonth: // The tablet's clock had not been set.
+		return present
+	case named == present, clocksAgree && named <= MonthOf(sent):
 		return named
 	}
-	for month := range s {
-		if month > named && month < present { // It came here by steps.
-			return present
-		}
+	return named + "/" + present
+}
+
+// Touches reports whether a period is a month, or names it as one of two.
+func Touches(period, month string) bool { return slices.Contains(strings.Split(period, "/"), month) }
+
+// Totals are stored in books, each of which is a Seconds. A month's own book is by title. Each of the origin's months
+// has one more for what it kept apart, by period and title, so that tablets can't make books at will.
+
+// apartIn gives the book, and the name in it, of time that is kept apart.
+func apartIn(now time.Time, period, title string) (book, name string) {
+	return apartPrefix + MonthOf(now), period + " " + title
+}
+
+// IsApart reports a book of time that was kept apart. Its titles may be none that the catalogue has had.
+func IsApart(book string) bool { return strings.HasPrefix(book, apartPrefix) }
+
+// ReadName gives the period and the title that a name in a book stands for.
+func ReadName(book, name string) (period, title string) {
+	if !IsApart(book) {
+		return book, name
 	}
-	if s[named] {
-		return named
-	}
-	return present
+	period, title, _ = strings.Cut(name, " ")
+	return period, title
 }

@@ -1,44 +1,56 @@
 package viewing
 
 import (
-	"maps"
-	"slices"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
 )
 
-// filedUnder has a ledger count a new meter's 4 s, and gives the month that it chose, and its marks.
-func filedUnder(t *testing.T, l *Ledger, now time.Time, named string) (string, Marks) {
-	meter := uint64(len(l.counted))
-	_, err := l.Take(now, "tablet/"+now.String(), &Claim{meter, []Statement{{1, []Entry{{named, "a", 4}}}}})
+// filed gives the books in which a ledger puts 4 s of the title "a".
+func filed(t *testing.T, origin, tablet time.Time, named string, unpublished Unpublished) map[string]Seconds {
+	l := NewLedger(nil)
+	claim := &Claim{Meter: 7, Statements: []Statement{{1, []Entry{{named, "a", 4}}}}, Clock: tablet.Unix()}
+	_, err := l.Take(origin, "tablet/bus", claim, unpublished)
 	require.NoError(t, err)
-	batch := l.Batch(now)
-	require.Len(t, batch.Months, 1)
-	return slices.Collect(maps.Keys(batch.Months))[0], batch.Marks
+	batch := l.Batch(origin)
+	require.EqualValues(t, 1, batch.Marks[7].Number)
+	return batch.Months
 }
 
-func TestAnOriginsClockThatLeapsMovesNoViewingToAnotherMonth(t *testing.T) {
-	for _, wrong := range []time.Time{today.AddDate(0, -2, 0), today.AddDate(3, 0, 0)} {
-		running := NewLedger(nil)
-		_, marks := filedUnder(t, running, today, "2030-03")
-		for _, l := range []*Ledger{running, NewLedger(marks)} {
-			for range 2 {
-				month, _ := filedUnder(t, l, wrong, "2030-03")
-				require.Equal(t, "2030-03", month)
+func TestTimeCountsInAMonthOnlyIfBothClocksAgreeOnIt(t *testing.T) {
+	unset, midnight := time.Unix(0, 0), time.Date(2030, 4, 1, 0, 0, 0, 0, time.UTC)
+	months := func(n int) time.Time { return today.AddDate(0, n, 0) }
+	for name, c := range map[string]struct {
+		origin, tablet time.Time
+		named, want    string
+	}{
+		"both are right":                    {today, today, "2030-03", "2030-03"},
+		"it comes late":                     {today, today, "2028-02", "2028-02"},
+		"the month ends between the clocks": {midnight.Add(-time.Second), midnight, "2030-04", "2030-04"},
+		"they differ within the month":      {today, today.AddDate(0, 0, 9), "2030-03", "2030-03"},
+		"the tablet's is unset":             {today, unset, "1970-01", "2030-03"},
+		"the origin's is unset":             {unset, today, "2030-03", "2030-03"},
+		"the tablet is behind":              {today, months(-6), "2029-09", "2029-09/2030-03"},
+		"the tablet is ahead":               {today, months(1), "2030-04", "2030-04/2030-03"},
+		"the tablet was ahead":              {today, today, "2099-01", "2099-01/2030-03"},
+		"the origin is behind":              {months(-1), today, "2030-03", "2030-03/2030-02"},
+		"the origin is ahead":               {months(36), today, "2030-03", "2030-03/2033-03"},
+		"the claim has no clock":            {today, unset, "2030-02", "2030-02/2030-03"},
+	} {
+		got := map[[2]string]float64{}
+		for book, names := range filed(t, c.origin, c.tablet, c.named, Unpublished{}) {
+			for inBook, seconds := range names {
+				period, title := ReadName(book, inBook)
+				got[[2]string{period, title}] += seconds
 			}
 		}
+		require.Equal(t, map[[2]string]float64{{c.want, "a"}: 4}, got, name)
 	}
 }
 
-func TestATabletsWrongClockMovesNoViewingToAnotherMonth(t *testing.T) {
-	l := NewLedger(nil)
-	for before := 20; before > 0; before-- {
-		filedUnder(t, l, today.AddDate(0, -before, 0), MonthOf(today.AddDate(0, -before, 0)))
-	}
-	for _, wrong := range []string{"1970-01", "2028-09", "2030-04"} {
-		month, _ := filedUnder(t, l, today, wrong)
-		require.Equal(t, "2030-03", month)
-	}
+func TestAnUnpublishedTitlesTimeIsKeptOnlyIfTheTitleMayBeLost(t *testing.T) {
+	require.Empty(t, filed(t, today, today, "2030-03", Unpublished{Titles: []string{"a"}}))
+	kept := filed(t, today, today, "2030-03", Unpublished{Titles: []string{"a"}, MayBeLost: true})
+	require.Equal(t, map[string]Seconds{"?/2030-03": {"2030-03 a": 4}}, kept)
 }

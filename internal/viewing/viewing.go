@@ -10,7 +10,6 @@ import (
 	"fmt"
 	"maps"
 	"math"
-	"slices"
 	"time"
 
 	"velmora.example/roadside.git/internal/title"
@@ -101,6 +100,19 @@ type Claim struct {
 	// Meter is a random number, which names no tablet.
 	Meter      uint64      `cbor:"1,keyasint"`
 	Statements []Statement `cbor:"2,keyasint"`
+	// Clock is the time of sending, in seconds since 1970, by the clock that named the entries' months. It tells time
+	// that comes late from that of a clock which is behind.
+	Clock int64 `cbor:"3,keyasint,omitempty"`
+}
+
+// Titles names all that a claim has time of.
+func (c *Claim) Titles() (names []string) {
+	for _, s := range c.Statements {
+		for _, e := range s.Entries {
+			names = append(names, e.Title)
+		}
+	}
+	return names
 }
 
 // A Receipt says up to which number the origin has saved a meter's statements.
@@ -133,66 +145,6 @@ func (c *Claim) Check() error {
 		}
 	}
 	return nil
-}
-
-// A Meter is a tablet's end. Only the run that drew its number may Add to it: a saved one may have been copied.
-// A copy then has only the start of what that run counts, which the origin takes once.
-type Meter struct {
-	Claim Claim `cbor:"1,keyasint"`
-	// Last is the number of the last statement, and Open is what has been watched since.
-	Last uint64  `cbor:"2,keyasint"`
-	Open []Entry `cbor:"3,keyasint"`
-}
-
-// NewMeter takes a number that no other meter has.
-func NewMeter(number uint64) Meter { return Meter{Claim: Claim{Meter: number}, Last: firstReading} }
-
-// HasClosed reports a meter that has made a statement.
-func (m *Meter) HasClosed() bool { return m.Last != 0 && m.Last != firstReading }
-
-// Add counts time watched. It keeps the order for as many entries as a statement takes.
-func (m *Meter) Add(e Entry) {
-	at := -1
-	for i, o := range m.Open {
-		mayGrow := i == len(m.Open)-1 || len(m.Open) >= mostEntries
-		if mayGrow && o.Month == e.Month && o.Title == e.Title {
-			at = i
-		}
-	}
-	if at < 0 {
-		e.Seconds = min(e.Seconds, MostSeconds)
-		m.Open = append(m.Open, e)
-		return
-	}
-	m.Open[at].Seconds = min(m.Open[at].Seconds+e.Seconds, MostSeconds)
-}
-
-// Close makes a statement of what is open, if there is room for one.
-func (m *Meter) Close() {
-	n := min(len(m.Open), mostEntries)
-	if n == 0 || len(m.Claim.Statements) == mostUnsaved {
-		return
-	}
-	if m.Last < firstReading { // An earlier release's meter: its copies may be closed by that release.
-		m.Last++
-	} else {
-		m.Last += ticks(m.Open[:n])
-	}
-	m.Claim.Statements = append(m.Claim.Statements, Statement{m.Last, slices.Clone(m.Open[:n])})
-	m.Open = m.Open[n:]
-}
-
-// Settle forgets the statements that the origin has saved.
-func (m *Meter) Settle(r Receipt) {
-	m.Claim.Statements = slices.DeleteFunc(m.Claim.Statements, func(s Statement) bool { return s.Number <= r.Saved })
-}
-
-// IsSettled reports a meter all of whose time the origin has saved.
-func (m *Meter) IsSettled() bool { return len(m.Open)+len(m.Claim.Statements) == 0 }
-
-// Clone gives a copy that later changes leave alone.
-func (m *Meter) Clone() *Meter {
-	return &Meter{Claim: Claim{m.Claim.Meter, slices.Clone(m.Claim.Statements)}, Last: m.Last, Open: slices.Clone(m.Open)}
 }
 
 // Seconds has the time watched, by title.

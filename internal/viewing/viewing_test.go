@@ -20,13 +20,21 @@ type pair struct {
 	savedSeconds      Seconds
 }
 
-func (p *pair) send(t *testing.T) Receipt {
-	p.meter.Close()
+// send claims for each part of the meter. Receipts arrive only if answered is set.
+func (p *pair) send(t *testing.T, answered bool) {
+	parts := p.meter.Parts()
+	for _, part := range parts {
+		part.Close()
+	}
 	p.savedMeter = p.meter.Clone()
-	require.NoError(t, p.meter.Claim.Check())
-	receipt, err := p.ledger.Take(today, "tablet/bus", &p.meter.Claim)
-	require.NoError(t, err)
-	return receipt
+	for _, part := range parts {
+		require.NoError(t, part.Claim.Check())
+		receipt, err := p.ledger.Take(today, "tablet/bus", &part.Claim, Unpublished{})
+		require.NoError(t, err)
+		if answered {
+			part.Settle(receipt)
+		}
+	}
 }
 
 func (p *pair) saveLedger(fails bool) {
@@ -54,9 +62,9 @@ func TestTimeIsCountedOnceThroughLossesAndRestarts(t *testing.T) {
 				p.meter.Add(Entry{MonthOf(today), name, 4})
 				p.savedMeter = p.meter.Clone()
 			case 2:
-				p.meter.Settle(p.send(t))
+				p.send(t, true)
 			case 3:
-				p.send(t)
+				p.send(t, false)
 			case 4:
 				p.meter = p.savedMeter.Clone()
 			case 5:
@@ -65,8 +73,8 @@ func TestTimeIsCountedOnceThroughLossesAndRestarts(t *testing.T) {
 				p.saveLedger(rng.IntN(2) == 0)
 			}
 		}
-		for len(p.meter.Open)+len(p.meter.Claim.Statements) > 0 {
-			p.meter.Settle(p.send(t))
+		for !p.meter.IsSettled() {
+			p.send(t, true)
 			p.saveLedger(false)
 		}
 		require.Equal(t, watched, p.savedSeconds, "run %d", run)
@@ -83,12 +91,12 @@ func TestCopiesOfARunningMeterChangeNoTitlesTime(t *testing.T) {
 			meter.Add(e)
 			copies = append(copies, meter.Clone())
 			p.meter = []*Meter{&meter, copies[rng.IntN(len(copies))], meter.Clone(), meter.Clone()}[rng.IntN(4)]
-			p.meter.Settle(p.send(t))
+			p.send(t, true)
 			p.saveLedger(false)
 		}
 		for _, p.meter = range copies {
 			for !p.meter.IsSettled() {
-				p.meter.Settle(p.send(t))
+				p.send(t, true)
 				p.saveLedger(false)
 			}
 		}
@@ -96,11 +104,23 @@ func TestCopiesOfARunningMeterChangeNoTitlesTime(t *testing.T) {
 	}
 }
 
-func TestAWrongClocksViewingCountsInThePresentMonth(t *testing.T) {
-	l := NewLedger(nil)
-	_, err := l.Take(today, "tablet/bus", &Claim{Statements: []Statement{{1, []Entry{{"1970-01", "a", 1}, {"2099-01", "a", 2}, {"2030-02", "a", 4}}}}})
-	require.NoError(t, err)
-	require.Equal(t, map[string]Seconds{"2030-03": {"a": 3}, "2030-02": {"a": 4}}, l.Batch(today).Months)
+func TestACopyChangesNoTitlesTimeAfterManyChangesOfTitle(t *testing.T) {
+	meter, watched := NewMeter(7), Seconds{}
+	p := &pair{ledger: NewLedger(nil)}
+	for i := range 20 * mostEntries {
+		e := Entry{MonthOf(today), fmt.Sprint("film ", i%3), float64(1 + i%5)}
+		watched[e.Title] += e.Seconds
+		meter.Add(e)
+		if i == 2*mostEntries {
+			p.meter = meter.Clone()
+		}
+	}
+	require.Len(t, meter.Open, mostEntries, "what waits to be sent stays small")
+	for _, p.meter = range []*Meter{p.meter, &meter} {
+		p.send(t, true)
+		p.saveLedger(false)
+	}
+	require.InDeltaMapValues(t, watched, p.savedSeconds, 0.01)
 }
 
 func TestWildClaimsAreRefused(t *testing.T) {

@@ -1,0 +1,55 @@
+package tablet
+
+import (
+	"crypto/rand"
+	"net/http"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"velmora.example/roadside.git/internal/viewing"
+)
+
+func TestAReportNeverCountsTwiceHoweverManyViewsHaveEnded(t *testing.T) {
+	for later, want := range map[int]float64{rememberedViews + 1: 40, rememberedEnds + 1: 35} {
+		w, view := newWorld(t), "/views/"+rand.Text()
+		r := w.rider(withSpool(t.TempDir()))
+		report := func(body string) {
+			require.Equal(t, http.StatusOK, w.call(http.MethodPut, r.address()+view, body).StatusCode)
+		}
+		report(`{"shown":30,"title":"film"}`) // The answer is lost.
+		for range later {
+			r.endedPassage(rand.Text())
+		}
+		r.locked(func() { r.claimant.changed = true })
+		r.halt()
+		r = w.rider(withSpool(r.cfg.Spool))
+		report(`{"shown":35,"title":"film"}`)
+		report(`{"shown":40,"title":"film","counted":35}`)
+		r.halt()
+		require.InDelta(t, want, w.paidFor(r.cfg.Spool), 1e-6, "after %d", later)
+	}
+}
+
+func TestEachPartOfAMeterIsClaimedWithTheTabletsClock(t *testing.T) {
+	w, claims := newWorld(t), make(chan viewing.Claim, 8)
+	r := w.rider().goTo(w.ap(&fakeAP{claim: func(_ *http.Request, claim viewing.Claim) (viewing.Receipt, error) {
+		claims <- claim
+		return viewing.Receipt{}, nil
+	}}))
+	meter := viewing.NewMeter(7)
+	for i := range 100 {
+		meter.Add(viewing.Entry{Month: "2030-01", Title: []string{"a", "b"}[i%2], Seconds: 1})
+	}
+	require.NoError(t, r.claim(&meter))
+	var seconds float64
+	for range len(claims) {
+		claim := <-claims
+		require.WithinDuration(t, time.Now(), time.Unix(claim.Clock, 0), time.Minute)
+		for _, e := range claim.Statements[0].Entries {
+			seconds += e.Seconds
+		}
+	}
+	require.InDelta(t, 100, seconds, 1e-6)
+}
