@@ -12,8 +12,9 @@ import (
 )
 
 func TestAReportNeverCountsTwiceHoweverManyViewsHaveEnded(t *testing.T) {
+	w := newWorld(t)
 	for later, want := range map[int]float64{rememberedViews + 1: 40, rememberedEnds + 1: 35} {
-		w, view := newWorld(t), "/views/"+rand.Text()
+		view := "/views/" + rand.Text()
 		r := w.rider(withSpool(t.TempDir()))
 		report := func(body string) {
 			require.Equal(t, http.StatusOK, w.call(http.MethodPut, r.address()+view, body).StatusCode)

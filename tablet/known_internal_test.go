@@ -81,21 +81,6 @@ func TestKnownIssueAPlayerThatChoosesSeesNothingOfAChunkThatIsComing(t *testing.
 	known.Bug(t, early, "the tablet has all of a chunk but its last byte, and the player none")
 }
 
-func TestKnownIssueMpvsChangeOfLanguageCountsItsBufferAgain(t *testing.T) {
-	const chunks, each = 8, 0.25
-	w := newWorld(t)
-	w.ladder(chunks, each)
-	r := w.rider(withSpool(t.TempDir())).goTo(w.ap(&fakeAP{}))
-	urls := r.chunkURLs()
-	// It has read to the end while it shows the second chunk, and reads again from there for the other sound.
-	for _, address := range slices.Concat(urls, urls[1:]) {
-		require.NoError(t, w.call(http.MethodGet, address, "", asFFmpeg...).err)
-	}
-	r.halt()
-	paid := w.paidFor(r.cfg.Spool)
-	known.Bug(t, paid <= (chunks+1)*each, "of %v s, %v are paid for", chunks*each, paid)
-}
-
 func TestKnownIssueWeakWiFiIsSharedWithLaterChunks(t *testing.T) {
 	w := newWorld(t)
 	w.ladder(40, 4)

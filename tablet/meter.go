@@ -211,7 +211,7 @@ func (t *Tablet) count(name string, of given, passage *viewing.Passage, advance 
 	defer t.mu.Unlock()
 	next := *passage
 	fresh := viewing.Entry{Month: viewing.MonthOf(time.Now()), Title: name, Seconds: advance(&next)}
-	if t.cfg.Spool != "" && (fresh.Seconds > 0 || passage.Unsure != next.Unsure) {
+	if t.cfg.Spool != "" && (fresh.Seconds > 0 || passage.Unsure != next.Unsure || passage.Back != next.Back) {
 		err := t.saveAhead(fresh, passage, next)
 		if err != nil {
 			return fmt.Errorf("the viewing time can't be saved: %w: %w", errSpool, err)

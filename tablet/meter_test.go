@@ -38,8 +38,12 @@ func (w *world) paidFor(spools ...string) (seconds float64) {
 	if batch == nil {
 		return 0
 	}
-	for _, month := range batch.Months {
-		seconds += month["film"]
+	for book, names := range batch.Months {
+		for name, counted := range names {
+			if _, title := viewing.ReadName(book, name); title == "film" {
+				seconds += counted
+			}
+		}
 	}
 	return seconds
 }

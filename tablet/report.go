@@ -3,6 +3,7 @@ package tablet
 import (
 	"cmp"
 	"context"
+	"math/rand/v2"
 	"net/http"
 	"slices"
 	"time"
@@ -34,9 +35,14 @@ type reporter struct {
 	passes []experience.Pass
 	// ahead is the start of the route, as it was before the next join.
 	ahead []int32
+	// unconfirmed go before any new report, so they are no more than were under way at once.
+	unconfirmed []*experience.Report
+	lastID      uint64
 	// taken is when the last report was, and toldCapped what it said.
 	taken      float64
 	toldCapped bool
+	// dialled is when one last went over cellular.
+	dialled float64
 }
 
 func newReporter() reporter { return reporter{passes: []experience.Pass{{AP: experience.NoAP}}} }
@@ -91,19 +97,20 @@ func (r *reporter) measured(ap int32, stretches tally.Tally) {
 
 // hasViewer reports news of a passenger.
 func (r *reporter) hasViewer() bool {
-	return r.unsent[experience.PlayedSeconds]+r.unsent[experience.StalledSeconds]+r.unsent[experience.Failures] > 0
+	for _, figure := range []experience.Figure{experience.PlayedSeconds, experience.StalledSeconds, experience.Failures} {
+		has := func(report *experience.Report) bool { return report.Figures[figure] > 0 }
+		if r.unsent[figure] > 0 || slices.ContainsFunc(r.unconfirmed, has) {
+			return true
+		}
+	}
+	return false
 }
 
-// putBack takes in a report that may not have arrived. If it did, its figures count twice.
+// putBack keeps a report that may not have arrived, to be sent again as it is.
 func (r *reporter) putBack(report *experience.Report) {
-	if report == nil {
-		return
+	if report != nil {
+		r.unconfirmed = append(r.unconfirmed, report)
 	}
-	for figure, value := range report.Figures {
-		r.unsent[figure] += float64(value)
-	}
-	r.passes = append(report.Passes, r.passes[1:]...)
-	r.passes = r.passes[max(len(r.passes)-experience.MaxPasses, 0):]
 }
 
 // dueReport gives a report for a hello, or nil if none is due.
@@ -112,7 +119,7 @@ func (t *Tablet) dueReport() *experience.Report {
 	since := t.now() - r.taken
 	urgent := r.hasViewer() || r.unsent[experience.Misses] > 0 || t.capped != r.toldCapped
 	anything := r.unsent != experience.Figures{} || t.capped
-	if urgent && since >= urgentReport || anything && since >= idleReport {
+	if len(r.unconfirmed) > 0 || urgent && since >= urgentReport || anything && since >= idleReport {
 		return t.takeReport()
 	}
 	return nil
@@ -120,9 +127,15 @@ func (t *Tablet) dueReport() *experience.Report {
 
 func (t *Tablet) takeReport() *experience.Report {
 	r := &t.reporter
+	if len(r.unconfirmed) > 0 {
+		report := r.unconfirmed[0]
+		r.unconfirmed = r.unconfirmed[1:]
+		return report
+	}
+	r.lastID = experience.NextID(r.lastID, rand.Uint64())
 	report := &experience.Report{
 		Vehicle: t.cfg.Vehicle, Line: t.cfg.Line, Version: version.Current(), Figures: map[experience.Figure]float32{},
-		Passes: r.passes, Routed: len(t.trip.Route()) > 0, Capped: t.capped,
+		Passes: r.passes, Routed: len(t.trip.Route()) > 0, Capped: t.capped, ID: r.lastID,
 	}
 	if t.follower.route != nil {
 		report.Line = cmp.Or(experience.Name(t.follower.route.Line), report.Line)
@@ -147,9 +160,10 @@ func (t *Tablet) keepAccounts() {
 		for _, s := range t.streams {
 			s.feed.noteWait()
 		}
-		overdue := t.reporter.hasViewer() && t.now() >= t.reporter.taken+cellularReport
+		overdue := t.reporter.hasViewer() && t.now() >= max(t.reporter.taken, t.reporter.dialled)+cellularReport
 		if overdue && t.hasCellular() {
 			report := t.takeReport()
+			t.reporter.dialled = t.now()
 			t.spawn(func() { t.reportOverCellular(report) })
 		}
 		t.mu.Unlock()

@@ -8,6 +8,7 @@ import (
 
 	"velmora.example/roadside.git/internal/experience"
 	"velmora.example/roadside.git/internal/fetch"
+	"velmora.example/roadside.git/internal/hls"
 	"velmora.example/roadside.git/internal/title"
 	"velmora.example/roadside.git/internal/viewing"
 	"velmora.example/roadside.git/internal/wire"
@@ -34,7 +35,10 @@ type given struct {
 func (f *feed) countGiven(part fetch.Part) error {
 	v, r := f.view, f.rungs[part.Rung]
 	playing := r.Chunks[part.Index].Duration().Seconds()
-	if !v.edition.viewed[r.Track] || playing == 0 {
+	if !v.edition.viewed[r.Track] {
+		return v.noteSound(r.Track)
+	}
+	if playing == 0 {
 		return nil
 	}
 	start := f.starts[part.Index]
@@ -47,6 +51,32 @@ func (f *feed) countGiven(part fetch.Part) error {
 	defer v.tablet.mu.Unlock()
 	v.given = append(v.given[max(len(v.given)-mostGiven, 0):], chunk)
 	return nil
+}
+
+// noteSound tells the passage of a chunk of a track, if that is one of several sounds. A language has one name at every rate.
+func (v *View) noteSound(track *title.Track) error {
+	top := v.edition.Playlist(v.edition.Entry)
+	if v.reports || top == nil {
+		return nil
+	}
+	var sound string
+	sounds := map[string]bool{}
+	for _, a := range top.Alternatives {
+		if a.Role != hls.Audio {
+			continue
+		}
+		sounds[a.Name] = true
+		if a.Path == track.Playlist {
+			sound = a.Name
+		}
+	}
+	if sound == "" || len(sounds) < 2 {
+		return nil
+	}
+	return v.tablet.count(v.edition.Name, given{}, v.passage, func(p *viewing.Passage) float64 {
+		p.Hear(sound)
+		return 0
+	})
 }
 
 func (r *reporter) countWatched(seconds float64, of given) {

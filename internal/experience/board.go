@@ -18,6 +18,7 @@ type Board struct {
 	Total  Figures
 	Radios Radios
 
+	heard           heardIDs
 	fleet           window
 	lines, vehicles map[string]*Group
 }
@@ -39,8 +40,11 @@ type visit struct{ ap, minute int32 }
 // NewBoard returns a board with nothing reported.
 func NewBoard() *Board { return &Board{lines: map[string]*Group{}, vehicles: map[string]*Group{}} }
 
-// Hear takes a report that is Tidy.
+// Hear takes a report that is Tidy, unless it has had that one.
 func (b *Board) Hear(now float64, r *Report) {
+	if r.ID != 0 && !b.heard.add(r.ID) {
+		return
+	}
 	var figures Figures
 	for figure, value := range r.Figures {
 		figures[figure] = float64(value)

@@ -85,6 +85,8 @@ type Report struct {
 	Routed bool `cbor:"6,keyasint,omitempty"`
 	// Capped says that it has spent its month's cellular.
 	Capped bool `cbor:"7,keyasint,omitempty"`
+	// ID lets a report be sent again, and count once. NextID gives it. An earlier release's reports have 0.
+	ID uint64 `cbor:"8,keyasint,omitempty"`
 }
 
 // A Pass is one access point on a tablet's way.

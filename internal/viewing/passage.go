@@ -5,8 +5,13 @@ import (
 	"slices"
 )
 
-// slack is more than the seconds by which two renditions round the same moment differently.
-const slack = 0.05
+const (
+	// slack is more than the seconds by which two renditions round the same moment differently.
+	slack = 0.05
+	// inStep is one more than the chunks of picture or of sound that a player asks for ahead of the other kind.
+	// A step back leaves at least so many to the film's end.
+	inStep = 3
+)
 
 // A Span is a stretch of a film, in seconds from its start.
 type Span struct {
@@ -17,7 +22,8 @@ type Span struct {
 // A Passage knows what of one view has been counted. Save it in the same write as the Meter.
 //
 // A player may ask for two chunks in either order, for one again after a timeout or a restart, or for the same
-// stretch in another rendition. None of that is more viewing. To go back further is, and begins the passage anew.
+// stretch in another rendition. None of that is more viewing. To go back further is, and begins the passage anew,
+// unless it comes with another sound: mpv then drops all that it has in hand, and reads it again.
 type Passage struct {
 	// Recent is the furthest chunk that the player has been given, and those that touch it.
 	Recent []Span `cbor:"1,keyasint,omitempty"`
@@ -25,10 +31,36 @@ type Passage struct {
 	Shown float64 `cbor:"2,keyasint,omitempty"`
 	// Unsure is set if more than Shown may have been counted. The next report then only says where to count from.
 	Unsure bool `cbor:"3,keyasint,omitempty"`
+	// Sound names the last that the player has been given. It is new for NewSound more of its chunks.
+	Sound    string   `cbor:"4,keyasint,omitempty"`
+	NewSound int      `cbor:"5,keyasint,omitempty"`
+	Back     StepBack `cbor:"6,keyasint,omitzero"`
 }
 
-// Give takes in a chunk that the player is given, and returns how many of its seconds are new.
-func (p *Passage) Give(chunk Span) (fresh float64) {
+// A StepBack is one that has come with another sound, or still may.
+type StepBack struct {
+	// Until is how far the player had come.
+	Until float64 `cbor:"1,keyasint"`
+	// Held is what has been given again. It counts if Wait more chunks of picture go by with no other sound.
+	Held float64 `cbor:"2,keyasint"`
+	Wait int     `cbor:"3,keyasint"`
+}
+
+// Hear takes in a chunk of sound that the player is given.
+func (p *Passage) Hear(sound string) {
+	switch {
+	case p.Sound == "" || p.Sound == sound:
+		p.NewSound = max(p.NewSound-1, 0)
+	case p.Back.Wait > 0:
+		p.Back = StepBack{Until: p.Back.Until}
+	default:
+		p.NewSound = inStep
+	}
+	p.Sound = sound
+}
+
+// Give takes in a chunk of picture that the player is given, and returns the seconds that count now.
+func (p *Passage) Give(chunk Span) float64 {
 	furthest := chunk
 	for _, s := range p.Recent {
 		if s.To > furthest.To {
@@ -38,15 +70,47 @@ func (p *Passage) Give(chunk Span) (fresh float64) {
 	isBehind := func(s Span) bool { return s.To < furthest.From-min(slack, (furthest.To-furthest.From)/2) }
 	if isBehind(chunk) {
 		p.Recent = []Span{chunk}
-		return chunk.To - chunk.From
+		held := p.stepBack(furthest.To)
+		return held + p.lessRepeated(chunk, chunk.To-chunk.From)
 	}
-	fresh = p.uncovered(chunk)
+	fresh := p.uncovered(chunk)
 	if fresh < min(slack, (chunk.To-chunk.From)/2) {
 		return 0
 	}
 	p.Recent = slices.DeleteFunc(append(slices.Clone(p.Recent), chunk), isBehind)
 	slices.SortFunc(p.Recent, func(a, b Span) int { return cmp.Compare(a.From, b.From) })
-	return fresh
+	return p.lessRepeated(chunk, fresh)
+}
+
+// stepBack gives what the step before it still held.
+func (p *Passage) stepBack(from float64) (held float64) {
+	held = p.Back.Held
+	p.Back = StepBack{Until: max(from, p.Back.Until)}
+	switch {
+	case p.NewSound > 0:
+		p.NewSound = 0
+	case p.Sound != "":
+		p.Back.Wait = inStep
+	default:
+		p.Back = StepBack{}
+	}
+	return held
+}
+
+// lessRepeated gives the seconds that count, for some of a chunk that are new since the last step back.
+func (p *Passage) lessRepeated(chunk Span, fresh float64) float64 {
+	beyond := min(fresh, max(chunk.To-p.Back.Until, 0))
+	if p.Back.Wait == 0 {
+		return beyond
+	}
+	p.Back.Held += fresh - beyond
+	p.Back.Wait--
+	if p.Back.Wait > 0 {
+		return beyond
+	}
+	held := p.Back.Held
+	p.Back = StepBack{}
+	return held + beyond
 }
 
 func (p *Passage) uncovered(rest Span) (seconds float64) {
