@@ -26,4 +26,10 @@ A key that marks the new numbers: an earlier access point would drop it as it pa
 ## Cost
 
 A mark takes 4 more bytes before packing. An earlier leader counts an overlap twice, where it lost the rest.
-After 48 changes of title within one statement, entries are merged. An overlap may then be taken off the wrong one of those titles, though the sum is right.
+
+## Many changes of title
+
+After 48 changes within one statement, entries were merged out of their order, so an overlap was taken off the wrong title.
+Never to merge was no way out: players of two titles at once make an entry for each chunk, and a meter can send only 192 between two of the origin's saves.
+A meter for every title would multiply the origin's marks. So only time that would have been merged goes to a side meter of its own title, where order doesn't matter.
+A tablet with one passenger and a way to the origin has none. The test is `TestACopyChangesNoTitlesTimeAfterManyChangesOfTitle`.

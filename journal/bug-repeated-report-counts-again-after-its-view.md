@@ -20,4 +20,8 @@ A view whose player has reported joins the ended ones with its count, also if it
 
 ## Cost
 
-Up to 64 more counts in the meter's file. No memory is endless: after 64 more such views have ended, the tablet again has only `counted` to go by.
+At first 64 counts were kept, and the tablet then had only `counted` to go by, so time could still count twice. No memory is endless, and a forgotten view looks like one that the spool never had.
+It now keeps 1,024, and notes when it first forgets one. From then on, the first report of an unknown view only says where to count from. That can lose one report's time, and never repeats any.
+
+A full list adds about 70 kB to each of the meter's two files, beside the 3 MB of the chunk for which they are written. A file of its own would have needed an order of writes.
+The test is `TestAReportNeverCountsTwiceHoweverManyViewsHaveEnded`.

@@ -1,27 +1,39 @@
-# Viewing was filed under the month of an origin's wrong clock
+# Viewing was filed under a wrong clock's month
 
 Known from reading, by a model.
 
 ## How it showed
 
-With the leader's clock in an earlier month, or over a year ahead, all time went to that clock's month for good.
+With the leader's clock in an earlier month, or over a year ahead, all time went to that clock's month for good. A tablet whose clock was up to a year behind was believed,
+since its claim had the very bytes of one that comes late.
 
-## Cause
+## Tried
 
-Where a tablet's month and the origin's clock disagreed, the tablet was always taken to be wrong.
+| rule | result |
+| --- | --- |
+| The origin's clock is right | The first form of this bug |
+| The tablet is believed if the origin's clock has shown that month before, by its marks' days | Shipped for a while. It was a guess: an origin that had always been behind, and a tablet that was behind, were still filed wrongly without a word |
+| Hold a statement back until the clocks agree | A wrong tablet's time stays out of the totals for as long, and is then filed wrongly too |
+| Show apart all time that arrives in another month | Right, but each month's last minutes, and every tablet that was offline, would be in doubt |
+| **The claim carries the tablet's clock. Time is shown apart unless the months or the clocks agree** | Chosen |
+| The look-up carries the origin's time | Would also catch a clock that is put right between two runs, but not for a view that outlasts a restart. Not built |
 
-## Fix
+The wrong belief was that one of the two clocks had to be picked. Neither has: the operator sees both months, and knows which machine was wrong.
 
-The ledger knows, from its marks' days, which months the origin's clock has shown. If that clock has leapt away from the month that a tablet names, the tablet is believed.
+The claim's clock is that of its oldest unsent time, moved on by the monotonic clock. So a clock that is put right in mid-run still shows as wrong for what it named.
+
+## The form of a row
+
+A fourth column would have had scripts that sum by month take doubtful time for sure, and a row under each month would count it twice. So the month's cell has both, and no column changes.
+
+## Storage
+
+Months' blobs are as they were. Doubtful time has one more blob for each of the origin's months. One for each pair would let a tablet make 120,000 of them, each with a key in etcd's one value of settings.
 
 ## What is left
 
-An origin whose clock has never shown the right month gets the very same input as a right one with a tablet that is ahead. No rule can file both rightly. To hold such statements back would keep a wrong tablet's time out of the totals for as long as its clock is ahead, and then file it wrongly too.
+A clock that is put right while its tablet is stopped passes for right. A tablet or access point of the release before sends no clock, so its late time is shown apart.
 
 ## Test
 
-`TestAnOriginsClockThatLeapsMovesNoViewingToAnotherMonth` and `TestATabletsWrongClockMovesNoViewingToAnotherMonth` in internal/viewing.
-
-## Cost
-
-One pass over the marks when a term first takes a claim.
+`TestTimeCountsInAMonthOnlyIfBothClocksAgreeOnIt` in internal/viewing, and `TestTimeOnWhoseMonthTheClocksDisagreeIsShownApartUnderBoth` in internal/fleet. They replace three tests of the guesses.
