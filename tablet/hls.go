@@ -92,6 +92,7 @@ func (t *Tablet) beginView(w http.ResponseWriter, r *http.Request) error {
 		return unavailable(w, err)
 	}
 	view.reports = r.URL.Query().Get(reportsKey) == "1"
+	view.verbatim = strings.HasSuffix(r.URL.Path, "/published.m3u8") && !exoPlayer.MatchString(r.UserAgent())
 	id, err := t.names.add(view)
 	t.noteViewSaved(err)
 	if err != nil {
@@ -126,6 +127,9 @@ func (t *Tablet) serveView(w http.ResponseWriter, r *http.Request) error {
 	file := view.edition.File(r.PathValue("path"))
 	if file == nil {
 		return wire.Errorf(http.StatusNotFound, "%q has no file %q", view.edition.Name, r.PathValue("path"))
+	}
+	if !view.verbatim {
+		file = respelled(view.edition.Manifest, file)
 	}
 	return serveFile(w, r, view, file)
 }

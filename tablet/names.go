@@ -53,10 +53,11 @@ type savedView struct {
 	Manifest []byte `cbor:"1,keyasint,omitempty"`
 	Label    int32  `cbor:"2,keyasint"`
 	// Lookup is the origin's signed word on the manifest, if there is one.
-	Lookup  *[]byte       `cbor:"3,keyasint,omitempty"`
-	Reports bool          `cbor:"4,keyasint,omitempty"`
-	Digest  *title.Hash   `cbor:"5,keyasint,omitempty"`
-	Bodies  []savedBodies `cbor:"6,keyasint,omitempty"`
+	Lookup   *[]byte       `cbor:"3,keyasint,omitempty"`
+	Reports  bool          `cbor:"4,keyasint,omitempty"`
+	Digest   *title.Hash   `cbor:"5,keyasint,omitempty"`
+	Bodies   []savedBodies `cbor:"6,keyasint,omitempty"`
+	Verbatim bool          `cbor:"7,keyasint,omitempty"`
 }
 
 // recall lists the views in the spool.
@@ -87,7 +88,7 @@ func (n *names) add(view *View) (string, error) {
 	t, encoded := n.tablet, view.edition.encoded
 	digest := title.Sum(encoded)
 	named := &namedView{id: rand.Text(), view: view, number: view.id, manifest: manifestFile(digest), bytes: int64(len(encoded))}
-	saved := savedView{Label: view.label, Lookup: view.edition.lookup.Load(), Reports: view.reports, Digest: &digest}
+	saved := savedView{Label: view.label, Lookup: view.edition.lookup.Load(), Reports: view.reports, Verbatim: view.verbatim, Digest: &digest}
 	if t.cfg.Spool == "" {
 		named.saved = saved
 		named.saved.Manifest = encoded
@@ -182,7 +183,7 @@ func (n *names) reopen(named *namedView) error {
 	}
 	e.lookup.CompareAndSwap(nil, saved.Lookup)
 	view := t.newView(e, saved.Label)
-	view.reopened, view.reports = true, saved.Reports
+	view.reopened, view.reports, view.verbatim = true, saved.Reports, saved.Verbatim
 	t.bindPassage(named.id, view)
 	if named.number != 0 {
 		view.id = named.number

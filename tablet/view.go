@@ -43,7 +43,9 @@ type View struct {
 	passage   *viewing.Passage
 	// reports marks a view whose player says what it has shown. The chunks that it is given don't count as viewing.
 	reports bool
-	given   []given
+	// verbatim marks a view whose playlists are not respelled.
+	verbatim bool
+	given    []given
 	// bodies is nil unless the view is served as HLS.
 	bodies *bodies
 	// gap is nil unless a player that skips has been refused a chunk.

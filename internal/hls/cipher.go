@@ -33,6 +33,9 @@ func (k Key) IsWhole() bool { return methods[k.Method].mode != bySample }
 // others must never use a key and an IV for two different ones.
 func (k Key) IsChained() bool { return methods[k.Method].mode == chained }
 
+// IsBrowsersOnly reports a method beyond RFC 8216 and SAMPLE-AES-CTR, for which ExoPlayer refuses the playlist.
+func (k Key) IsBrowsersOnly() bool { return k.Bytes() > 16 || k.Method == "ISO-23001-7" }
+
 // Bytes gives the size of the key itself.
 func (k Key) Bytes() int { return methods[k.Method].keyBytes }
 

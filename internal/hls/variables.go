@@ -27,14 +27,6 @@ func (p *Playlist) Expand(line string) string {
 	})
 }
 
-// Lines gives the playlist's lines, trimmed and expanded, for one who writes another like it.
-func (p *Playlist) Lines() (lines []string) {
-	for line := range strings.Lines(string(p.Text)) {
-		lines = append(lines, p.Expand(strings.TrimSpace(line)))
-	}
-	return lines
-}
-
 // IsURI reports whether one of Lines names a segment or a variant.
 func IsURI(line string) bool { return line != "" && line[0] != '#' }
 

@@ -1,6 +1,7 @@
 package publish
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"io"
@@ -108,7 +109,7 @@ func (d folder) playlist(top *hls.Playlist, name string) (*hls.Playlist, error) 
 	if err != nil {
 		return nil, err
 	}
-	return p, p.Flaw
+	return p, cmp.Or(p.Flaw, p.StrictFault())
 }
 
 func (d folder) has(name string) bool {

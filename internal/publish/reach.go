@@ -73,9 +73,6 @@ func (n *inspection) variantLimit(top *hls.Playlist, variant hls.Rendition) (l l
 			}
 		}
 	}
-	if variant.Bandwidth == "" {
-		l = narrower(l, limit{container.SomeBrowsers, variant.Path + " is listed with no BANDWIDTH, so Shaka Player refuses the whole package", false})
-	}
 	if variant.Codecs == "" || len(held) == 0 {
 		return l
 	}
@@ -126,6 +123,10 @@ func kindOf(c container.Codec) string {
 
 // playlistLimit finds the segment that the fewest browsers play. Of its several sounds, one is enough.
 func (n *inspection) playlistLimit(p *hls.Playlist) (l limit) {
+	at := slices.IndexFunc(p.Segments, func(s hls.Segment) bool { return s.Key.IsBrowsersOnly() })
+	if at >= 0 {
+		l = limit{reach: container.SomeBrowsers, cause: fmt.Sprintf("%s is encrypted with %s, which ExoPlayer doesn't play: use AES-128", p.Path, p.Segments[at].Key.Method)}
+	}
 	for i, codecs := range n.codecs[p] {
 		for _, c := range codecs {
 			hasBetter := slices.ContainsFunc(codecs, func(other container.Codec) bool { return other.Picture == c.Picture && other.Reach < c.Reach })

@@ -66,7 +66,7 @@ func TestAPlayerMustBeAbleToAvoidWhatItCannotPlay(t *testing.T) {
 		good + "\n" + variant("dolby", ""):                    "^warned.*AC-3",
 		good + "\n" + variant("bad", "mp4v.20.9,mp4a.40.2"):   "^warned.*MPEG-4",
 		good + "\n" + variant("bad", "avc1.42c00a,mp4a.40.2"): "^refused.*MPEG-4",
-		"#EXT-X-STREAM-INF:RESOLUTION=96x54\ngood.m3u8":       "^warned.*no BANDWIDTH",
+		"#EXT-X-STREAM-INF:RESOLUTION=96x54\ngood.m3u8":       "^refused.*no valid BANDWIDTH",
 		variant("good", "h264,aac"):                           `^refused.*"h264"`,
 		variant("good", "hvc1.1.6.L93.B0,mp4a.40.2"):          "^refused.*HEVC, and doesn't hold it",
 		variant("good", "avc1.42c00a"):                        "^warned.*leave out its sound",
@@ -87,6 +87,7 @@ func TestEveryMethodThatBrowsersDecryptIsChecked(t *testing.T) {
 	require.NoError(t, err)
 	for method, b := range map[string][]byte{"AES-256": hls.Encrypt(plain, block, iv), "AES-256-CTR": counted, "AES-256-GCM": gcm.Seal(iv, iv, plain, nil)} {
 		f := files{"index.m3u8": vod("#EXT-X-KEY:METHOD="+method+`,URI="key"`, "#EXTINF:1,", "0.ts"), "key": key, "0.ts": string(b)}
+		require.Regexp(t, "^warned.*"+method+", which ExoPlayer", verdictOn(t, f))
 		requireCauses(t, f, map[string]files{
 			"key is not its key":              f.with(files{"key": strings.Repeat("x", 32)}),
 			"must have 32 for " + method:      f.with(files{"key": key[:16]}),
