@@ -7,6 +7,7 @@ import (
 	"io"
 	"maps"
 	"slices"
+	"strings"
 	"time"
 
 	"github.com/spf13/cobra"
@@ -75,7 +76,7 @@ func linesOf(feeds []*gtfs.Feed, today time.Time, note gtfs.Noter) (lines []flee
 		ways[i] = feed.Ways(today)
 		noteEnded(feed, ways[i], note)
 	}
-	ways = withoutLaterEditions(ways, today, note)
+	ways = foldLaterEditions(ways, today, note)
 	firstFeed, shared := map[string]int{}, map[string]bool{}
 	for i := range feeds {
 		for _, way := range ways[i] {
@@ -128,57 +129,78 @@ func noteEnded(feed *gtfs.Feed, left []gtfs.Way, note gtfs.Noter) {
 	}
 }
 
-// withoutLaterEditions drops each feed's ways of the lines that begin there after today, and sooner in an earlier edition.
-func withoutLaterEditions(ways [][]gtfs.Way, today time.Time, note gtfs.Noter) [][]gtfs.Way {
+// foldLaterEditions makes each route that begins after today a part of the same line that begins sooner, if there is one.
+// It may be a branch, a diversion or the next edition, and nothing says which. So its ways to new places are added, after
+// the line's own: a bus that names one gets it, and any other gets today's course.
+func foldLaterEditions(ways [][]gtfs.Way, today time.Time, note gtfs.Noter) [][]gtfs.Way {
 	kept := make([][]gtfs.Way, len(ways))
-	for i := range ways {
-		begins := map[string]time.Time{}
-		for _, way := range ways[i] {
-			if day, known := begins[way.Route]; !known || way.Begins.Before(day) {
-				begins[way.Route] = way.Begins
+	var later []route
+	for feed := range ways {
+		for _, r := range routesOf(feed, ways[feed]) {
+			if r.begins.After(today) {
+				later = append(later, r)
+			} else {
+				kept[feed] = append(kept[feed], r.ways...)
 			}
 		}
-		inForce := map[string]bool{}
-		for _, way := range ways[i] {
-			isEarlier := func(other gtfs.Way) bool { return other.Begins.Before(begins[way.Route]) && sameLine(way, other) }
-			if !begins[way.Route].After(today) {
-				continue
-			}
-			runsThisWeek := begins[way.Route].Before(today.AddDate(0, 0, 7))
-			for k, feed := range ways {
-				isReplaced := func(other gtfs.Way) bool {
-					return isEarlier(other) && (k != i || !runsThisWeek || !isBranch(feed, way.Route, other.Route))
-				}
-				inForce[way.Route] = inForce[way.Route] || slices.ContainsFunc(feed, isReplaced)
-			}
+	}
+	slices.SortStableFunc(later, func(a, b route) int { return a.begins.Compare(b.begins) })
+	for _, r := range later {
+		feed, id := r.earlierIn(kept)
+		if feed < 0 {
+			kept[r.feed] = append(kept[r.feed], r.ways...)
+			continue
 		}
-		for _, way := range ways[i] {
-			if inForce[way.Route] {
+		for _, way := range r.ways {
+			folded := way
+			folded.Route = id
+			if slices.ContainsFunc(kept[feed], func(other gtfs.Way) bool { return other.Heading == folded.Heading }) {
 				note("ways of a later edition dropped: run this again when it begins", way.Line)
 			} else {
-				kept[i] = append(kept[i], way)
+				kept[feed] = append(kept[feed], folded)
+			}
+			if feed == r.feed && !strings.EqualFold(way.Route, way.Line) { // Its own ID means nothing else there.
+				way.Line = way.Route
+				kept[feed] = append(kept[feed], way)
 			}
 		}
 	}
 	return kept
 }
 
-// isBranch reports whether a route of a feed goes where another doesn't, and that one runs for as long as it does.
-func isBranch(feed []gtfs.Way, route, trunk string) bool {
-	var trunkEnds time.Time
-	served := map[string]bool{}
-	for _, way := range feed {
-		if way.Route != trunk {
-			continue
+// route has the ways with one route_id in one feed, the most frequent first.
+type route struct {
+	feed   int
+	ways   []gtfs.Way
+	begins time.Time
+}
+
+func routesOf(feed int, ways []gtfs.Way) (routes []route) {
+	index := map[string]int{}
+	for _, way := range ways {
+		if _, known := index[way.Route]; !known {
+			index[way.Route] = len(routes)
+			routes = append(routes, route{feed: feed, begins: way.Begins})
 		}
-		served[way.Towards] = true
-		if way.Ends.After(trunkEnds) {
-			trunkEnds = way.Ends
+		r := &routes[index[way.Route]]
+		r.ways = append(r.ways, way)
+		if way.Begins.Before(r.begins) {
+			r.begins = way.Begins
 		}
 	}
-	goesElsewhere := slices.ContainsFunc(feed, func(way gtfs.Way) bool { return way.Route == route && !served[way.Towards] })
-	outlasts := slices.ContainsFunc(feed, func(way gtfs.Way) bool { return way.Route == route && way.Ends.After(trunkEnds) })
-	return goesElsewhere && !outlasts
+	return routes
+}
+
+// earlierIn finds the same line with an earlier first day. The feed is -1 if there is none.
+func (r route) earlierIn(feeds [][]gtfs.Way) (feed int, id string) {
+	for feed, ways := range feeds {
+		for _, other := range ways {
+			if other.Begins.Before(r.begins) && slices.ContainsFunc(r.ways, func(way gtfs.Way) bool { return sameLine(way, other) }) {
+				return feed, other.Route
+			}
+		}
+	}
+	return -1, ""
 }
 
 // sameLine reports whether two timetables' ways have one name, and either one ID and a stop in common, or most of their stops.

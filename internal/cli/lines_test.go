@@ -164,20 +164,30 @@ func TestAnEditionThatHasNotBegunYieldsThoughItsIDsAreNew(t *testing.T) {
 
 func TestABranchThatHasNotBegunIsNoLaterEdition(t *testing.T) {
 	day := func(n int) time.Time { return time.Date(2027, 1, n, 0, 0, 0, 0, time.UTC) }
-	way := func(route, towards string, begins, ends int) gtfs.Way {
-		heading := gtfs.Heading{Route: route, Line: "1", Towards: towards}
+	way := func(route, direction, towards string, begins, ends int) gtfs.Way {
+		heading := gtfs.Heading{Route: route, Line: "1", Direction: direction, Towards: towards}
 		return gtfs.Way{Heading: heading, Stops: []geo.Position{{Lon: 10, Lat: 50}}, Begins: day(begins), Ends: day(ends)}
 	}
-	kept := func(feeds ...[]gtfs.Way) []gtfs.Way {
-		return slices.Concat(withoutLaterEditions(feeds, day(5), func(string, string) {})...)
+	// offered gives the headsigns that the line's name leads to, in order. They must have one ID, or the name is unclear.
+	offered := func(name string, feeds ...[]gtfs.Way) (signs []string) {
+		ids := map[string]bool{}
+		for _, way := range slices.Concat(foldLaterEditions(feeds, day(5), func(string, string) {})...) {
+			if way.Line == name || way.Route == name {
+				signs, ids[way.Route] = append(signs, way.Towards), true
+			}
+		}
+		require.Len(t, ids, 1)
+		return signs
 	}
-	trunk := []gtfs.Way{way("r1", "Harbour", 1, 20), way("r1", "Market", 1, 20)}
-	branch := []gtfs.Way{way("r2", "Stadium", 6, 20), way("r2", "Market", 6, 20)}
-	require.Equal(t, slices.Concat(trunk, branch), kept(slices.Concat(trunk, branch)))
-	require.Equal(t, trunk, kept(trunk, branch), "another timetable")
-	require.Equal(t, trunk, kept(append(trunk, way("r2", "Stadium", 21, 30))), "a successor")
-	require.Equal(t, trunk, kept(append(trunk, way("r2", "Harbour", 10, 12))), "a diversion")
-	require.Equal(t, trunk, kept(append(trunk, way("r2", "Stadium", 15, 18))), "it has no trip in the coming week")
+	trunk := []gtfs.Way{way("r1", "0", "Harbour", 1, 20), way("r1", "1", "Market", 1, 20)}
+	for _, days := range [][2]int{{6, 20}, {6, 30}, {15, 18}, {21, 30}} {
+		branch := []gtfs.Way{way("r2", "0", "Stadium", days[0], days[1]), way("r2", "1", "Market", days[0], days[1])}
+		want := []string{"Harbour", "Market", "Stadium"}
+		require.Equal(t, want, offered("1", slices.Concat(branch, trunk)), days)
+		require.Equal(t, want, offered("1", branch, trunk), "another timetable")
+		require.Equal(t, []string{"Stadium", "Market"}, offered("r2", slices.Concat(trunk, branch)))
+	}
+	require.Equal(t, []string{"Harbour", "Market"}, offered("1", append(trunk, way("r2", "0", "Harbour", 10, 12))), "a diversion")
 }
 
 func TestADirectionThatHasEndedIsNamed(t *testing.T) {
