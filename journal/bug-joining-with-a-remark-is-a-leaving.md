@@ -14,10 +14,12 @@ A negating word counted anywhere in the cell.
 
 What follows a preposition or a mark is a remark. There only a plain ending such as "lost" counts, or a word such as "down" by itself.
 
+Names in the list of access points [are taken out first](bug-log-leaving-is-read-as-joining.md). With a list that has only numbers, "Roam to Lost Lane" still lost half of a log's contacts. No rule of grammar tells it from "Connection to Quay Lost". So where capitalised words after a preposition, or after "Joined", change the event, the log is refused, and `--place` gives the name. One flag settles both readings.
+
 ## Test
 
-`TestAJoiningThatIsUndoneIsALeaving` in internal/importer.
+`TestAJoiningThatIsUndoneIsALeaving` and `TestAnUnlistedNameThatSoundsLikeAnEventIsRefusedUntilItIsGiven` in internal/importer.
 
 ## Cost
 
-A name such as "Lost Lane" after "Roam to" still reads as a leaving.
+An unlisted name is still read as words if it is in lower case, begins the cell, or is itself one word for an event.

@@ -14,10 +14,12 @@ Every label of a row, with or without its suffix, matched a registered name at a
 
 At a distance a name must be whole, and a bare number counts only in the column that names the rows.
 
+When all three sites of a list had moved, and their registered numbers stood in a lesser column than new names, that registered six. Such a list looks just like one of new sites with a count of its rows, so it is now refused until `--name-column` says which column names them. `--match name` still takes `fid`, `gid` and `objectid` for counts.
+
 ## Test
 
-`TestANewerListMovesAndDoublesNothing` and `TestANumberedNameElsewhereIsANewSite` in internal/importer.
+`TestANewerListMovesAndDoublesNothing`, `TestANumberedNameElsewhereIsANewSite` and `TestSitesThatAllMovedAreNotRegisteredTwice` in internal/importer.
 
 ## Cost
 
-If every site of a list has moved, and their registered numbers stand in a lesser column than new names, they are registered anew.
+A list of only new sites needs the flag if another of its columns has a registered number.

@@ -14,10 +14,12 @@ The last row that was read set the offset of its quarter of an hour.
 
 The offset that most rows name counts. UTC has no say within a day of where it stands beside another offset.
 
+That was wrong where local time is UTC: one foreign vehicle in four made `--start 17:10` take the traffic of 16:10. The same file could be a city at +01:00 whose devices mostly write UTC. So a file that is mostly in UTC, beside another offset, is refused if a date or start is asked for, and `--utc-offset` settles it.
+
 ## Test
 
-`TestOneVehicleInUTCLeavesLocalTimeAlone` in internal/importer.
+`TestOneVehicleInUTCLeavesLocalTimeAlone` and `TestAFileThatIsMostlyInUTCBesideAnotherZoneNeedsItsOffset` in internal/importer.
 
 ## Cost
 
-Where local time is UTC, a vehicle that writes another offset sets the clock.
+Where half of a file's times or more name other zones than the city's own, it needs the flag and doesn't say so.

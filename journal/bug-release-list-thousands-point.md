@@ -14,12 +14,14 @@ Only a comma was ever suspected of separating thousands.
 
 A table is refused if a number reads both ways, and no other number in it shows that its points are decimal. Programs write tables with commas and three decimals, so there the number must also end in 0, beside numbers with no point.
 
-That refused logs with tabs or semicolons whose seconds had three decimals, such as 12.347. A column in which every number has a point, and not all end in 0, is now read as decimals. Forecasts are not, since 12.347 and 1.250 are likelier views than fractions.
+That refused logs with tabs or semicolons whose seconds had three decimals, such as 12.347, so for a time a column with a point in every number was read as decimals. That was a guess: a log whose stays were all 1.201 to 1.230 seconds, meaning twenty minutes, was imported as stays of a second. It is deleted. A real log of fractions nearly always has a number under 1 or over 999, which settles it, and `--decimal-point` settles a short one. A coordinate's point is always decimal.
+
+A release list's forecasts get no benefit of the doubt from commas either, since some spreadsheets save every locale with those.
 
 ## Test
 
-`TestAPointThatMaySeparateThousandsIsRefused` and `TestThreeDecimalsInEveryRowAreDecimals` in internal/table.
+`TestAPointThatMaySeparateThousandsIsRefused` and `TestThreeDecimalsInEveryRowMayBeThousands` in internal/table.
 
 ## Cost
 
-A table with semicolons whose only fractions have three decimals, such as 1.125 beside 900, is refused until one is written otherwise. A column of whole numbers that are all above 999 and all grouped with points is read as decimals, unless it has forecasts or the table has a decimal comma.
+A table with semicolons whose only fractions have three decimals, such as 1.125, is refused until one is written otherwise. Between commas, 1.234 in any other column is a decimal, as the scenario's format says.

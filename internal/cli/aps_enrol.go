@@ -34,6 +34,7 @@ and all else that neither the list nor the flags give.`,
 	}
 	list := cmd.Flags().String("list", "", "a `file` of access points, as roadside import --aps takes")
 	match := addMatchFlag(cmd)
+	column := cmd.Flags().String("name-column", "", "the `heading` of the list's column that names its rows (default: the one with the registered names)")
 	cmd.Flags().Float64Var(&site.Lon, "lon", 0, "longitude")
 	cmd.Flags().Float64Var(&site.Lat, "lat", 0, "latitude")
 	cmd.Flags().StringVar(&site.District, "district", "", "district")
@@ -47,7 +48,7 @@ and all else that neither the list nor the flags give.`,
 		case (*list == "") == (len(args) == 0):
 			return errors.New("give either one access point's NAME, or --list")
 		case *list != "":
-			return addList(cmd, client, *list, site, *match)
+			return addList(cmd, client, *list, site, *match, *column)
 		case !cmd.Flags().Changed("lon") || !cmd.Flags().Changed("lat"):
 			return errors.New("give --lon and --lat: the planner needs to know which roads pass the access point")
 		}
@@ -101,7 +102,7 @@ func registryOf(known []fleetapi.AP, match string) (importer.Registry, error) {
 }
 
 // addList registers the access points in a file. New ones for which it gives no disk or backhaul get usual's.
-func addList(cmd *cobra.Command, client *fleetapi.Client, path string, usual fleetapi.Site, match string) error {
+func addList(cmd *cobra.Command, client *fleetapi.Client, path string, usual fleetapi.Site, match, column string) error {
 	ctx, physics := cmd.Context(), scenario.Reference()
 	physics.StorageGB, physics.BackhaulMbps = usual.StorageGB, usual.BackhaulMbps
 	sinceReading, known, err := client.APsToChange(ctx)
@@ -115,6 +116,7 @@ func addList(cmd *cobra.Command, client *fleetapi.Client, path string, usual fle
 	if err != nil {
 		return err
 	}
+	registry.Column = column
 	city, notes, err := importer.ReadAPs(path, physics, registry)
 	for _, note := range notes {
 		fmt.Fprintln(cmd.ErrOrStderr(), note)

@@ -118,7 +118,7 @@ func (r *reader) readStops() error {
 }
 
 func position(row *table.Row, lonColumn, latColumn int) geo.Position {
-	return geo.Position{Lon: row.Number(lonColumn), Lat: row.Number(latColumn)}
+	return geo.Position{Lon: row.Degrees(lonColumn), Lat: row.Degrees(latColumn)}
 }
 
 func (r *reader) readShapes() error {

@@ -68,7 +68,11 @@ func (j *job) readRegisteredAPs(registry Registry) error {
 	if err := registry.checkRegion(list.entries); err != nil {
 		return fmt.Errorf("%s %w", j.APs, err)
 	}
-	if err := registry.rename(j.city.APs, list.install()); err != nil {
+	key, err := list.nameColumn()
+	if err != nil {
+		return err
+	}
+	if err := registry.rename(j.city.APs, list.install(key)); err != nil {
 		return err
 	}
 	list.describe()
@@ -141,12 +145,47 @@ func (l *apList) amount(row *table.Row, column int) *float64 {
 	return &value
 }
 
-// install makes the entries the city's access points, and gives the labels of each.
-func (l *apList) install() map[int32][]string {
-	j, key := l.job, l.registry.column(l.entries)
-	if key < 0 {
-		key = l.keyColumn()
+// nameColumn gives the label that names the entries, or -1 if no one does.
+func (l *apList) nameColumn() (int, error) {
+	if l.registry.Column != "" {
+		key := slices.IndexFunc(l.names.headings, func(heading string) bool { return table.HeadingKey(heading) == table.HeadingKey(l.registry.Column) })
+		if key < 0 {
+			return 0, fmt.Errorf("%s: --name-column is %q, and the columns that can name access points are %q", l.file, l.registry.Column, l.names.headings)
+		}
+		return key, nil
 	}
+	key := l.registry.column(l.entries)
+	if key >= 0 {
+		return key, nil
+	}
+	key = l.keyColumn()
+	return key, l.checkOtherNumbers(key)
+}
+
+// checkOtherNumbers fails a list that no position ties to the registry, if another column than its key has a registered number.
+// That site may have moved, or the column may be an export's count of its rows, which --match name takes it for if its heading says so.
+func (l *apList) checkOtherNumbers(key int) error {
+	registered := map[string]bool{}
+	for _, ap := range l.registry.APs {
+		registered[nameKey(ap.Name)] = true
+	}
+	for column, heading := range l.names.headings {
+		countsRows := slices.Contains([]string{"fid", "gid", "objectid"}, table.HeadingKey(heading))
+		isSettled := column == key || l.registry.Match == ByPosition || l.registry.Match == ByName && countsRows
+		at := slices.IndexFunc(l.entries, func(entry listedAP) bool {
+			return onlyNumber.MatchString(entry.labels[column]) && registered[nameKey(entry.labels[column])]
+		})
+		if at >= 0 && !isSettled {
+			return fmt.Errorf("%s %s: %s under %q is the name of an access point that is registered elsewhere, so nothing was changed. "+
+				"Give --name-column with the heading of the names to go by, which is one of %q", l.file, l.entries[at].where, l.entries[at].labels[column], heading, l.names.headings)
+		}
+	}
+	return nil
+}
+
+// install makes the entries the city's access points, and gives the labels of each.
+func (l *apList) install(key int) map[int32][]string {
+	j := l.job
 	labels := map[int32][]string{}
 	index := map[string]int32{}
 	for _, entry := range l.entries {

@@ -2,6 +2,7 @@ package importer
 
 import (
 	"cmp"
+	"errors"
 	"fmt"
 	"maps"
 	"math"
@@ -105,6 +106,23 @@ func (d *directory) withoutNames(text string) string {
 		kept, rest = kept+rest[:next], rest[next:]
 	}
 	return kept
+}
+
+// capitalised matches words that may be a name, after a preposition or a word such as "Joined".
+var capitalised = regexp.MustCompile(`(?i:\b(?:to|at|from|via|on|with) (?:AP )?|\b(?:joined|connected|associated|roamed)[ :(\[-]+)["']?(\p{Lu}[\pL\pN-]*(?: [\p{Lu}\pN][\pL\pN-]*)*)`)
+
+// checkUnlisted fails a text that is another event if some of its words are a name that the list lacks.
+// "Roam to Lost Lane" and "Connection to Quay Lost" have one form.
+func checkUnlisted(heading, text string) error {
+	for _, match := range capitalised.FindAllStringSubmatchIndex(text, -1) {
+		from, to := match[2], match[3]
+		name := text[from:to]
+		ifNamed := eventOf(heading, text[:from]+"it"+text[to:])
+		if ifNamed <= joining && ifNamed != eventOf(heading, text) && !isEventWord(name) {
+			return fmt.Errorf("%q may be a name, or say what happened: give the part that is a name with --place, or in the list of access points", name)
+		}
+	}
+	return nil
 }
 
 // firstName gives the longest listed name that a text begins with, if any.
@@ -211,15 +229,26 @@ func (j *job) readAssociations(path string) ([]*recording, error) {
 			rows = append(rows, r)
 		}
 	})
+	if errors.Is(err, table.ErrPoint) {
+		return nil, fmt.Errorf("%w. If its points are decimal, give --decimal-point", err)
+	}
 	if err = cmp.Or(err, clock.check(path)); err != nil {
 		return nil, err
 	}
-	r := &recording{file: path, shifts: clock.shifts()}
+	shifts, err := j.localTime(path, &clock)
+	if err != nil {
+		return nil, err
+	}
+	r := &recording{file: path, shifts: shifts}
 	if len(rows) == 0 {
 		return []*recording{r}, nil
 	}
 	names := clients.choose(j, path, "clients", func(names []string) bool { return mostlyFilled(names) && !namesTheAP(names, rows) })
-	entries := j.entriesByClient(path, rows, names, words)
+	events, err := j.events(path, words, len(rows))
+	if err != nil {
+		return nil, err
+	}
+	entries := j.entriesByClient(path, rows, names, events, words.columns)
 	for _, name := range slices.Sorted(maps.Keys(entries)) {
 		if stays := j.stays(path, entries[name]); len(stays) > 0 {
 			r.vehicles = append(r.vehicles, recorded{name: fmt.Sprint("client", len(r.vehicles)+1), legs: stays})
@@ -246,23 +275,30 @@ func namesTheAP(names []string, rows []logRow) bool {
 }
 
 // events reads the first column that has a known word, or says that it holds events. Others, such as a "type" that holds "tablet", are no events.
-func (j *job) events(file string, words *labels, rows int) []event {
+func (j *job) events(file string, words *labels, rows int) ([]event, error) {
+	for _, name := range j.Places {
+		j.aps.addPlace(name)
+	}
 	events := make([]event, rows)
 	for column, heading := range words.headings {
 		known := map[string]event{}
 		for i, word := range words.columns[column] {
 			if _, seen := known[word]; !seen {
-				known[word] = eventOf(heading, j.aps.withoutNames(word))
+				text := j.aps.withoutNames(word)
+				if err := checkUnlisted(heading, text); err != nil {
+					return nil, fmt.Errorf("%s: in %.120q, %w", file, word, err)
+				}
+				known[word] = eventOf(heading, text)
 			}
 			events[i] = known[word]
 		}
 		if slices.Min(events) < unsaid || strings.HasPrefix(table.HeadingKey(heading), "event") {
 			words.columns[0] = words.columns[column]
-			return settleAuthentications(events)
+			return settleAuthentications(events), nil
 		}
 		j.tell(file, "the column %q is not used: it has no word for joining or leaving", heading)
 	}
-	return slices.Repeat([]event{unsaid}, rows)
+	return slices.Repeat([]event{unsaid}, rows), nil
 }
 
 func settleAuthentications(events []event) []event {
@@ -304,9 +340,8 @@ func stampsEvents(rows []logRow, names []string, events []event) bool {
 	return back > forward
 }
 
-func (j *job) entriesByClient(file string, rows []logRow, names []string, words *labels) map[string][]entry {
+func (j *job) entriesByClient(file string, rows []logRow, names []string, events []event, words [][]string) map[string][]entry {
 	entries := map[string][]entry{}
-	events := j.events(file, words, len(rows))
 	if stampsEvents(rows, names, events) {
 		for i := range rows {
 			rows[i].at, rows[i].start = rows[i].start, math.NaN()
@@ -318,7 +353,7 @@ func (j *job) entriesByClient(file string, rows []logRow, names []string, words 
 		case names[i] == "":
 			j.count(file, "rows dropped: they name no client", lineName(rows[i].line))
 		case !usable:
-			j.count(file, "rows dropped: the event is neither joining nor leaving", words.columns[0][i])
+			j.count(file, "rows dropped: the event is neither joining nor leaving", words[0][i])
 		case e.at-e.since > longestStayS:
 			j.count(file, "rows dropped: the stay lasts over a day", lineName(rows[i].line))
 		default:

@@ -33,6 +33,13 @@ func (d *directory) add(ap int32, name string, labels []string) {
 	}
 }
 
+// addPlace lists a name that is no one access point's, unless one has it.
+func (d *directory) addPlace(name string) {
+	if _, listed := d.aliases[nameKey(name)]; !listed {
+		d.add(shared, name, nil)
+	}
+}
+
 // find takes the first of the names that is known. RADIUS writes the network after a colon: "00-10-A4-23-19-C0:CityWiFi".
 func (d *directory) find(names []string) (ap int32, listed bool) {
 	for _, name := range names {

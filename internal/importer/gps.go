@@ -66,7 +66,11 @@ func (j *job) readTraces(path string) ([]*recording, error) {
 			known[vehicle] = known[vehicle] || rows[i].routeKnown
 		}
 	}
-	r := &recording{file: path, shifts: clock.shifts()}
+	shifts, err := j.localTime(path, &clock)
+	if err != nil {
+		return nil, err
+	}
+	r := &recording{file: path, shifts: shifts}
 	for _, name := range slices.Sorted(maps.Keys(fixes)) {
 		cleaner := traceCleaner{job: j, file: path, vehicle: name}
 		if legs := cleaner.clean(fixes[name]); legs != nil {

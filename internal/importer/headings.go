@@ -33,8 +33,9 @@ const (
 // tableReader reads an operator's table: it drops a few odd rows, and names the columns that it leaves out.
 func (j *job) tableReader(file string) table.Reader {
 	return table.Reader{
-		DropOddRows: true,
-		Note:        func(what, example string) { j.count(file, what, example) },
+		DropOddRows:   true,
+		DecimalPoints: j.DecimalPoints,
+		Note:          func(what, example string) { j.count(file, what, example) },
 		Unused: func(headings []string) {
 			const mostNamed = 30 // An open-data table may have a hundred.
 			if len(headings) > mostNamed {

@@ -42,7 +42,14 @@ type Config struct {
 	// Date (2006-01-02) and Start (15:04) say when the run begins. The busiest is chosen for one that is empty.
 	Date, Start string
 	// DateOrder is "dmy" or "mdy", for files with dates such as 01/02/2027.
-	DateOrder                  string
+	DateOrder string
+	// DecimalPoints says that 1.200 is 1.2, in a log that doesn't show it.
+	DecimalPoints bool
+	// UTCOffset, such as +01:00, is that of local time, for files whose times name their own.
+	UTCOffset string
+	// Places are names in a log's events that the list of access points lacks.
+	Places []string
+
 	HistoryS, WarmupS, ScoredS float64
 	RangeM                     float64
 	Seed                       uint64
@@ -85,6 +92,8 @@ type job struct {
 	// date and timeOfDay are nil where the busiest is to be chosen.
 	date      *time.Time
 	timeOfDay *float64
+	// localOffset is UTCOffset in seconds, or nil.
+	localOffset *int
 
 	plane   *geo.Plane // centred on the first file that has positions
 	extent  scenario.Extent

@@ -42,6 +42,8 @@ type Registered struct {
 type Registry struct {
 	APs   []Registered
 	Match Match
+	// Column, if set, is the heading of the list's column that names its rows.
+	Column string
 }
 
 var (

@@ -140,7 +140,7 @@ func readPosition(row *table.Row, lon, lat int) geo.Position {
 		return geo.Position{}
 	}
 	if row.Heading(lon) != row.Heading(lat) {
-		return geo.Position{Lon: row.Number(lon), Lat: row.Number(lat)}
+		return geo.Position{Lon: row.Degrees(lon), Lat: row.Degrees(lat)}
 	}
 	parts := pair.FindStringSubmatch(row.Text(lon))
 	if parts == nil {

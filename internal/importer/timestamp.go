@@ -46,7 +46,9 @@ type clock struct {
 	offset *int
 	// offsets counts the times that name each offset, in each quarter of an hour.
 	offsets map[float64]map[int]int
-	small   smallNumbers
+	// zoned is set once a time has named its zone.
+	zoned bool
+	small smallNumbers
 }
 
 // Clocks change on a quarter of an hour.
@@ -54,6 +56,35 @@ const quarterHourS = 900
 
 // shifts says how far local time is ahead of a file's clock, in each quarter of an hour that the file has a time in.
 type shifts map[float64]float64
+
+// localTime gives a file's shifts. Devices write UTC wherever they are, so a file that is mostly in UTC, beside another
+// offset, may be from either zone.
+func (j *job) localTime(file string, c *clock) (shifts, error) {
+	if j.localOffset != nil && c.zoned {
+		all := shifts{}
+		for quarter := range c.offsets {
+			all[quarter] = float64(*j.localOffset - *c.offset)
+		}
+		return all, nil
+	}
+	var inUTC, elsewhere int
+	overlap := false
+	for _, counts := range c.offsets {
+		overlap = overlap || counts[0] > 0 && len(counts) > 1
+		inUTC += counts[0]
+		for offset, count := range counts {
+			if offset != 0 {
+				elsewhere += count
+			}
+		}
+	}
+	usesLocalTime := j.date != nil || j.timeOfDay != nil
+	if overlap && inUTC > elsewhere && usesLocalTime {
+		return nil, fmt.Errorf("%s has %d times in UTC, beside %d in another zone, and either may be local time: say which, as in --utc-offset +01:00",
+			file, inUTC, elsewhere)
+	}
+	return c.shifts(), nil
+}
 
 // shifts takes the offset that most times name for local time. UTC has no say within a day of
 // where it stands beside another offset, since devices write it wherever they are.
@@ -123,6 +154,7 @@ func (c *clock) read(row *table.Row, column int) float64 {
 		row.Fail(column, "is not a time such as 2027-01-31 17:05:09, with a date and seconds, nor seconds since 1970")
 		return 0
 	}
+	c.zoned = c.zoned || strings.Contains(c.layout, "Z07") || strings.Contains(c.layout, "MST")
 	zone, offset := at.Zone()
 	if strings.HasPrefix(zone, "GMT") && !strings.Contains(c.layout, "Z07") {
 		at = at.Add(-time.Duration(offset) * time.Second) // Go reads GMT+1 as the zone, but leaves the time as if in UTC.

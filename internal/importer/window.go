@@ -24,6 +24,14 @@ func (j *job) readStart() error {
 		}
 		j.timeOfDay = new(float64(start.Hour()*3600 + start.Minute()*60))
 	}
+	if j.UTCOffset != "" {
+		zoned, err := time.Parse("Z07:00", j.UTCOffset)
+		if err != nil {
+			return fmt.Errorf("the offset %q is not one such as +01:00", j.UTCOffset)
+		}
+		_, offset := zoned.Zone()
+		j.localOffset = &offset
+	}
 	return nil
 }
 

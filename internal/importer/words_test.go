@@ -30,7 +30,9 @@ func TestAnAccessPointsNameSaysNothingOfTheEvent(t *testing.T) {
 		"Connection to Left Bank: lost", "Association to Left Bank: rejected",
 	}
 	words := &labels{headings: []string{"event"}, columns: [][]string{texts}}
-	require.Equal(t, []event{joining, joining, joining, joining, leaving, leaving, otherEvent, leaving, otherEvent}, j.events("log.csv", words, len(texts)))
+	events, err := j.events("log.csv", words, len(texts))
+	require.NoError(t, err)
+	require.Equal(t, []event{joining, joining, joining, joining, leaving, leaving, otherEvent, leaving, otherEvent}, events)
 }
 
 func TestANameMayStandAnywhereInAnEvent(t *testing.T) {

@@ -134,11 +134,12 @@ func listedPath(folder, path string) string {
 func listItems(list string, ignored []string) (items []Item, err error) {
 	const name, source, views, shares, from, until = 0, 1, 2, 3, 4, 5
 	columns := table.Columns("title|name", "path|source|file", "forecast?", "shares?", "from|licence_from|license_from?", "until|licence_until|license_until?")
+	columns[views].Thousands = true
 	err = table.ReadFile(list, columns, func(row *table.Row) {
 		checkAllRead(row, ignored)
 		item := Item{Name: row.Text(name), Source: row.Text(source)}
 		if row.Has(views) {
-			item.Forecast = new(row.Amount(views, 0, math.MaxFloat32))
+			item.Forecast = new(row.Float(views, 0, math.MaxFloat32))
 		}
 		if err := checkName(item.Name); err != nil {
 			row.Fail(name, "can't be used: %v", err)

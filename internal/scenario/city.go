@@ -108,7 +108,7 @@ func titleReader(titles *[]Title) func(*table.Row) {
 		*titles = append(*titles, Title{
 			Name:     index.declare(row),
 			Chunks:   row.Int(1, 1, maxChunks),
-			Forecast: row.Amount(2, 0, maxAmount),
+			Forecast: row.Float(2, 0, maxAmount),
 			Status:   choose(row, 3, StatusLive, StatusNew, StatusRetiring),
 		})
 	}

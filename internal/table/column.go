@@ -17,6 +17,8 @@ type Column struct {
 	// MayRepeat marks one of several candidates for the same thing. The table may have it twice,
 	// and then the first counts.
 	MayRepeat bool
+	// Thousands marks what people type in whole thousands, such as views, in tables of any form.
+	Thousands bool
 }
 
 // Columns builds columns from a short form: "lon|longitude" has two names, and "storage_gb?" is

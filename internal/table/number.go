@@ -52,13 +52,12 @@ func (r *Row) withoutUnit(column int) (number string, scale float64) {
 	return text, r.header.scale[column]
 }
 
-// Amount is Float for what people count in whole thousands, such as views. A column of those may have a
-// separator in every number.
-func (r *Row) Amount(column int, least, most float64) float64 {
-	if r.header.separator != ',' {
-		r.header.points.hasWhole[column].Store(true)
+// Degrees is Number for a coordinate, whose point is always decimal.
+func (r *Row) Degrees(column int) float64 {
+	if strings.Contains(r.cell(column), ".") && !r.header.points.areDecimal.Load() {
+		r.header.points.areDecimal.Store(true)
 	}
-	return r.Float(column, least, most)
+	return r.Number(column)
 }
 
 // Number is Float without bounds.

@@ -1,32 +1,32 @@
 package table
 
 import (
+	"errors"
 	"fmt"
 	"strconv"
 	"strings"
 	"sync/atomic"
 )
 
+// ErrPoint is the cause when nothing in a table shows whether a number's point is decimal.
+var ErrPoint = errors.New("is ambiguous: write it with no thousands separator, or with more or fewer decimals")
+
 // points finds the tables whose points may as well separate thousands, as in 1.200. Only the whole table can tell,
 // since one number such as 0.5 settles it for all. It is safe for concurrent use.
 type points struct {
 	areDecimal atomic.Bool
-	// By column: the failure of a number that reads both ways, whether any may be whole, and whether any ends in a digit but 0.
+	// By column: the failure of a number that reads both ways, and whether any may be whole.
 	doubt    []atomic.Pointer[error]
 	hasWhole []atomic.Bool
-	hasFine  []atomic.Bool
 }
 
 func newPoints(columns int) points {
-	return points{doubt: make([]atomic.Pointer[error], columns), hasWhole: make([]atomic.Bool, columns), hasFine: make([]atomic.Bool, columns)}
+	return points{doubt: make([]atomic.Pointer[error], columns), hasWhole: make([]atomic.Bool, columns)}
 }
 
 // notePoint takes note of a number that may be up to most. The place of its mark is below 0 if it has none.
 func (r *Row) notePoint(column int, text string, at int, most float64) {
 	p := &r.header.points
-	if at >= 0 && !p.areDecimal.Load() && !strings.HasSuffix(text, "0") {
-		p.hasFine[column].Store(true)
-	}
 	switch {
 	case p.areDecimal.Load():
 	case at < 0:
@@ -34,12 +34,16 @@ func (r *Row) notePoint(column int, text string, at int, most float64) {
 	case text[at] != '.':
 	case !looksGrouped(text, at) || isAbove(text[:at]+text[at+1:], most):
 		p.areDecimal.Store(true)
-	// Commas between the values suggest decimal points. But a program that writes 1.200 for 1.2 would not write 900.
-	case p.doubt[column].Load() == nil && (r.header.separator != ',' || strings.HasSuffix(text, "0")):
-		err := fmt.Errorf("%s %s %d: %s %s is ambiguous: write it with no thousands separator, or with more or fewer decimals",
-			r.header.table, r.header.rowWord, r.line, r.Heading(column), quote(text))
+	case p.doubt[column].Load() == nil && (!r.header.impliesPoints(column) || strings.HasSuffix(text, "0")):
+		err := fmt.Errorf("%s %s %d: %s %s %w", r.header.table, r.header.rowWord, r.line, r.Heading(column), quote(text), ErrPoint)
 		p.doubt[column].Store(&err)
 	}
+}
+
+// impliesPoints reports a column whose points are decimal by the table's form, which has commas between its values.
+// That holds unless 1.200 stands beside 900: a program that wrote the one for 1.2 would have written 900.000.
+func (h *header) impliesPoints(column int) bool {
+	return h.separator == ',' && !h.columns[column].Thousands
 }
 
 func isAbove(number string, most float64) bool {
@@ -51,8 +55,7 @@ func isAbove(number string, most float64) bool {
 func (h *header) checkPoints() error {
 	for column := range h.points.doubt {
 		doubt := h.points.doubt[column].Load()
-		// A program that writes three decimals writes them in every row. Round thousands, as in 1.000 and 2.000, look the same.
-		isFixed := !h.points.hasWhole[column].Load() && (h.separator == ',' || h.points.hasFine[column].Load())
+		isFixed := h.impliesPoints(column) && !h.points.hasWhole[column].Load()
 		settled := h.points.areDecimal.Load() || h.separator == 0 || isFixed
 		if doubt != nil && !settled {
 			return *doubt

@@ -31,22 +31,26 @@ func TestAPointThatMaySeparateThousandsIsRefused(t *testing.T) {
 	}
 }
 
-func TestThreeDecimalsInEveryRowAreDecimals(t *testing.T) {
-	read := func(text string, cell func(*table.Row) float64) (values []float64, err error) {
-		err = table.Read("log", strings.NewReader(text), table.Columns("seconds"), func(row *table.Row) { values = append(values, cell(row)) })
+func TestThreeDecimalsInEveryRowMayBeThousands(t *testing.T) {
+	read := func(reader table.Reader, column table.Column, separator string, cell func(*table.Row, int) float64) (values []float64, err error) {
+		text := strings.ReplaceAll("ap n\nquay 12.347\ndock 31.091\n", " ", separator)
+		err = reader.Read("log", strings.NewReader(text), []table.Column{column}, func(row *table.Row) { values = append(values, cell(row, 0)) })
 		return values, err
 	}
-	number := func(row *table.Row) float64 { return row.Number(0) }
+	plain, views := table.Column{Names: []string{"n"}}, table.Column{Names: []string{"n"}, Thousands: true}
 	for _, separator := range []string{"\t", ";"} {
-		text := strings.ReplaceAll("ap seconds\nquay 12.347\ndock 31.090\nquay 5.500\n", " ", separator)
-		values, err := read(text, number)
+		_, err := read(table.Reader{}, plain, separator, (*table.Row).Number)
+		require.ErrorIs(t, err, table.ErrPoint)
+		values, err := read(table.Reader{DecimalPoints: true}, plain, separator, (*table.Row).Number)
 		require.NoError(t, err)
-		require.Equal(t, []float64{12.347, 31.09, 5.5}, values)
-		_, err = read(text, func(row *table.Row) float64 { return row.Amount(0, 0, 1e9) })
-		require.ErrorContains(t, err, "ambiguous")
-		_, err = read(strings.ReplaceAll(text, ".347", ".000"), number)
-		require.ErrorContains(t, err, "ambiguous")
+		require.Equal(t, []float64{12.347, 31.091}, values)
+		_, err = read(table.Reader{}, plain, separator, (*table.Row).Degrees)
+		require.NoError(t, err)
 	}
+	_, err := read(table.Reader{}, plain, ",", (*table.Row).Number)
+	require.NoError(t, err)
+	_, err = read(table.Reader{}, views, ",", (*table.Row).Number)
+	require.ErrorIs(t, err, table.ErrPoint)
 }
 
 func TestARateThatMayBeInBytesIsRefused(t *testing.T) {

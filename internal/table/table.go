@@ -54,6 +54,8 @@ type Reader struct {
 	// DropOddRows drops the rows that fail, if they are Few. The caller must then keep nothing of
 	// a row whose Err is set.
 	DropOddRows bool
+	// DecimalPoints takes the user's word that 1.200 is 1.2, where the table doesn't show it.
+	DecimalPoints bool
 }
 
 // ReadFile reads a file with the zero Reader.
@@ -128,6 +130,7 @@ func (t Reader) readHeader(name string, r io.Reader, columns []Column) (*header,
 		return nil, nil, fmt.Errorf("%s: %w", name, err)
 	}
 	head.table = name
+	head.points.areDecimal.Store(t.DecimalPoints)
 	t.noteUnused(head)
 	rows := splitter{separator: head.separator, width: len(head.headings)}
 	return head, &blockCutter{r: text, rows: rows, lines: head.lastLine}, nil
