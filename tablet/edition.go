@@ -19,6 +19,8 @@ type edition struct {
 	// lookup is a signed answer that names the manifest, by which an access point can trust it. It may be nil.
 	lookup  atomic.Pointer[[]byte]
 	ladders []title.Ladder
+	// ranks has each picture's rung by its track, also where the rungs can't be mixed.
+	ranks map[int]int
 	// viewed says which tracks are viewing time: the pictures, or the sound of a title that has none.
 	viewed map[*title.Track]bool
 	// mixed gives nil for a title that is served as it was published.
@@ -31,6 +33,7 @@ func decodeEdition(encoded []byte) (*edition, error) {
 		return nil, err
 	}
 	e := &edition{Manifest: m, encoded: encoded, ladders: mix.Ladders(m)}
+	e.ranks = mix.Ranks(m, e.ladders)
 	e.viewed = e.viewedTracks()
 	e.mixed = sync.OnceValue(func() *mix.Title { return mix.New(m, e.ladders) })
 	return e, nil
@@ -60,8 +63,9 @@ func (e *edition) hasVariants() bool {
 // sound track, is a ladder of its own.
 type rung struct {
 	*title.Track
-	// number counts from 0 for the largest, which is the track that views are reported under.
-	number  int
+	// number counts from 0 for the title's largest picture.
+	number int
+	// largest is that of its ladder, which is the track that views are reported under.
 	largest *title.Track
 	// isPicture is false for the sound and subtitles that go with a picture.
 	isPicture bool
@@ -70,9 +74,8 @@ type rung struct {
 // rung gives the track at a position in the manifest.
 func (e *edition) rung(track int) rung {
 	for _, ladder := range e.ladders {
-		number := slices.IndexFunc(ladder, func(r title.Rung) bool { return r.Track == track })
-		if number >= 0 {
-			return rung{&e.Tracks[track], number, &e.Tracks[ladder[0].Track], true}
+		if slices.ContainsFunc(ladder, func(r title.Rung) bool { return r.Track == track }) {
+			return rung{&e.Tracks[track], e.ranks[track], &e.Tracks[ladder[0].Track], true}
 		}
 	}
 	return rung{&e.Tracks[track], 0, &e.Tracks[track], len(e.ladders) == 0}

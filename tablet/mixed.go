@@ -47,12 +47,12 @@ func serveMixed(w http.ResponseWriter, r *http.Request, view *View, name string)
 	switch {
 	case mixed != nil && name == mixedTop:
 		send(w, shownTo(r, mixed).Top(func(variant int) string { return fmt.Sprintf("%s=%d", mixedKey, variant) }))
-	case mixed == nil || badVariant != nil || int(number) >= len(mixed.Variants) || isChunk && badIndex != nil:
+	case mixed == nil || badVariant != nil || mixed.Variant(int(number)) == nil || isChunk && badIndex != nil:
 		return wire.Errorf(http.StatusNotFound, "%q has no %s=%.40q", view.edition.Name, mixedKey, name)
 	case isChunk:
-		return serveMixedChunk(w, r, view, mixed.Variants[number], int32(index))
+		return serveMixedChunk(w, r, view, mixed.Variant(int(number)), int32(index))
 	default:
-		send(w, mixed.Variants[number].Playlist(func(index int32) string { return fmt.Sprintf("%s=%d.%d", mixedKey, number, index) }))
+		send(w, mixed.Variant(int(number)).Playlist(func(index int32) string { return fmt.Sprintf("%s=%d.%d", mixedKey, number, index) }))
 	}
 	return nil
 }

@@ -66,12 +66,16 @@ func (f *feed) seek(index int32, asked float64) {
 		first: index, next: index, due: asked + t.cfg.Physics.StartupS, idle: t.now() + idleAfter, lastGet: t.now(),
 		pinned: map[fetch.Part]*holding{}, pieces: map[fetch.Part]piece{}, suspect: map[fetch.Part]bool{}, gets: map[fetch.GetID]*get{},
 	}
-	var shapes []*chunk.Track
-	for _, r := range f.rungs {
-		shapes = append(shapes, r.Shape())
-	}
 	room := int64(float64(t.held.capacity) / float64(s.sharers) * f.share())
-	s.fetch = fetch.NewView(t.fetchConfig(room), t.trip, asked, shapes, index)
+	config := t.fetchConfig(room)
+	var shapes []*chunk.Track
+	for i, r := range f.rungs {
+		shapes = append(shapes, r.Shape())
+		if !r.isPicture && len(f.rungs) > 1 {
+			config.Beside[i] = v.edition.mixed().Beside(f.tracks[i])
+		}
+	}
+	s.fetch = fetch.NewView(config, t.trip, asked, shapes, index)
 	s.timer = time.AfterFunc(math.MaxInt64, func() {
 		t.mu.Lock()
 		defer t.mu.Unlock()

@@ -24,6 +24,8 @@ type Config struct {
 	// The rates are first guesses, which measuring replaces. LinkRate is the radio's to one tablet, and
 	// RadioRate to all. CellularRate is 0 for a tablet without cellular.
 	LinkRate, RadioRate, CellularRate float64
+	// Beside is the rate that the link must also carry for each rung to be worth fetching, as the picture is for a ladder of sound.
+	Beside [MaxRungs]float64
 	// Join is the time to join an access point.
 	Join float64
 	// Seed makes the route guesses repeatable.

@@ -39,7 +39,14 @@ func (c *cellular) strain() float64 {
 }
 
 // load gives the share of the link that a rung needs.
-func (c *cellular) load(rung int) float64 { return c.Ladder.bitrate(rung) / c.cellularRate() }
+func (c *cellular) load(rung int) float64 {
+	return (c.Ladder.bitrate(rung) + c.Beside[rung]) / c.cellularRate()
+}
+
+// crowdsOut reports a rung that would leave too little of the link for what goes beside it.
+func (c *cellular) crowdsOut(rung int) bool {
+	return c.Beside[rung] > 0 && rung < c.Ladder.Lowest() && c.load(rung) > stepUpLoad
+}
 
 // time is the likely time for the rest of a chunk, and paddedTime allows for a slower link.
 func (c *cellular) time(p Part) float64       { return c.Stock.rest(p)/c.cellularRate() + cellularRoundTrip }
@@ -136,7 +143,7 @@ func (c *cellular) fits(now float64, p Part, by float64) bool {
 // fitting gives a missing chunk in the rung that is the best buy of those that should come in time.
 func (c *cellular) fitting(now float64, i int32) Part {
 	p := c.plan.Part(i)
-	for p.Rung < c.Ladder.Lowest() && !c.fits(now, p, c.Clock.Due(i)) {
+	for c.crowdsOut(p.Rung) || p.Rung < c.Ladder.Lowest() && !c.fits(now, p, c.Clock.Due(i)) {
 		p.Rung++
 	}
 	p, _ = c.bestBuy(p, c.CellularPrice())
@@ -191,7 +198,7 @@ func (c *cellular) improve(now, free float64) {
 	for len(*early) > 0 {
 		p := (*early)[0]
 		wanted := p.Index >= c.Clock.Next && !c.Stock.Has(p) && !c.desk.asked.Has(p.Index) && !c.Awaited.Has(p.Index)
-		if wanted && c.fits(now, p, c.HandBy(p.Index)) {
+		if wanted && !c.crowdsOut(p.Rung) && c.fits(now, p, c.HandBy(p.Index)) {
 			c.tryOrder(now, p, free)
 			return
 		}

@@ -24,14 +24,17 @@ const (
 // Examiner finds out from their chunks which of a title's renditions can be mixed. This is the only
 // place where that is decided: the planner and the tablets go by its findings, in the manifest.
 type Examiner struct {
-	renditions []*examined
-	angles     bool
+	top                *hls.Playlist
+	renditions, sounds []*examined
+	angles             bool
 }
 
 type examined struct {
 	*rung
 	listing hls.Rendition
-	speech  speech
+	// alternative is empty for a picture.
+	alternative hls.Alternative
+	speech      speech
 	// codings and flaws have an entry for each chunk. One with a flaw can't be compared.
 	codings []container.Coding
 	flaws   []error
@@ -44,20 +47,25 @@ func Examine(m *title.Manifest) *Examiner {
 	if len(renditions) < 2 {
 		return e
 	}
-	top := m.Playlist(m.Entry)
-	e.angles = hasAngles(top)
-	for _, r := range renditions {
-		chunks, read := len(r.Media.Segments), readRung(m, r.Track, r.Media)
-		e.renditions = append(e.renditions, &examined{
-			rung: read, listing: r.Listing, speech: read.speech(top), codings: make([]container.Coding, chunks), flaws: make([]error, chunks),
-		})
+	e.top = m.Playlist(m.Entry)
+	e.angles = hasAngles(e.top)
+	for _, of := range renditions {
+		r := examine(m, of.Track, of.Media)
+		r.listing, r.speech = of.Listing, r.rung.speech(e.top)
+		e.renditions = append(e.renditions, r)
 	}
+	e.sounds = examineSounds(m, e.top)
 	return e
+}
+
+func examine(m *title.Manifest, track int, media *hls.Playlist) *examined {
+	chunks := len(media.Segments)
+	return &examined{rung: readRung(m, track, media), codings: make([]container.Coding, chunks), flaws: make([]error, chunks)}
 }
 
 // Tracks gives the positions in the manifest of the tracks whose every chunk must be given to Read.
 func (e *Examiner) Tracks() (tracks []int) {
-	for _, r := range e.renditions {
+	for _, r := range slices.Concat(e.renditions, e.sounds) {
 		tracks = append(tracks, r.track)
 	}
 	return tracks
@@ -65,7 +73,7 @@ func (e *Examiner) Tracks() (tracks []int) {
 
 // Read looks into a chunk, and ignores one of any other track. It keeps none of b, and is safe for concurrent use.
 func (e *Examiner) Read(track, index int, b []byte) {
-	for _, r := range e.renditions {
+	for _, r := range slices.Concat(e.renditions, e.sounds) {
 		if r.track == track && r.sealed == nil {
 			r.codings[index], r.flaws[index] = r.describe(r.media.Segments[index], b)
 		}
@@ -98,6 +106,9 @@ func (e *Examiner) Findings() (findings []title.Finding) {
 		}
 		f.NoCaptions = !slices.ContainsFunc(r.codings, func(c container.Coding) bool { return !c.NoCaptions })
 		findings = append(findings, f)
+	}
+	if len(findings) > 0 {
+		findings[0].Sounds = e.soundLadders()
 	}
 	isOtherLadder := func(f title.Finding) bool { return f.Lead != findings[0].Lead && f.Lead != title.NoPicture }
 	if slices.ContainsFunc(findings, isOtherLadder) {

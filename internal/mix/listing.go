@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"regexp"
 	"slices"
+	"strconv"
 	"strings"
 
 	"velmora.example/roadside.git/internal/hls"
@@ -46,15 +47,29 @@ type offer struct {
 	playlist string
 }
 
-// offer notes a listing's sound and subtitles, and reports whether any is new with its variant.
-func (t *Title) offer(offered map[offer]bool, l listing) (isNew bool) {
+// offers gives the playlists of a listing's sound and subtitles.
+func (t *Title) offers(l listing) (playlists []string) {
 	for _, r := range t.top.Renditions {
 		if (r.Role == hls.Audio || r.Role == hls.Subtitles) && slices.Contains(l.Groups, r.Groups[0]) {
-			isNew = isNew || !offered[offer{l.variant, r.Path}]
-			offered[offer{l.variant, r.Path}] = true
+			playlists = append(playlists, r.Path)
 		}
 	}
+	return playlists
+}
+
+// offer notes those, and reports whether any is new with the listing's variant.
+func (t *Title) offer(offered map[offer]bool, l listing) (isNew bool) {
+	for _, playlist := range t.offers(l) {
+		own := offer{l.variant, t.servedAs(playlist)}
+		isNew = isNew || !offered[own]
+		offered[own] = true
+	}
 	return isNew
+}
+
+func (l listing) bandwidth() int {
+	n, _ := strconv.Atoi(l.Bandwidth) // One that can't be read comes last.
+	return n
 }
 
 var attribute = regexp.MustCompile(`([A-Z0-9-]+)=(?:"[^"]*"|[^,]*)`)

@@ -16,7 +16,18 @@ import (
 // Title is a title with a variant for each of its ladders.
 type Title struct {
 	Variants []*Variant
-	top      *hls.Playlist
+	// sounds are the variants of separate sound. Their positions follow the others'.
+	sounds []*Variant
+	top    *hls.Playlist
+}
+
+// Variant gives nil for a position that none has.
+func (t *Title) Variant(position int) *Variant {
+	all := slices.Concat(t.Variants, t.sounds)
+	if position >= len(all) {
+		return nil
+	}
+	return all[position]
 }
 
 // Variant is a ladder's rungs under one playlist, largest first.
@@ -44,6 +55,7 @@ func New(m *title.Manifest, ladders []title.Ladder) *Title {
 		v.position, v.speech = len(t.Variants), v.rungs[0].speech(t.top)
 		t.Variants = append(t.Variants, v)
 	}
+	t.readSounds(m)
 	return t
 }
 
@@ -79,7 +91,7 @@ func (t *Title) MixesTS() bool {
 
 // LargestOfEachLanguage gives the title without the variants that are known to be only a smaller picture of another.
 func (t *Title) LargestOfEachLanguage() *Title {
-	largest := &Title{top: t.top}
+	largest := &Title{top: t.top, sounds: t.sounds}
 	for _, v := range t.Variants {
 		if !slices.ContainsFunc(largest.Variants, v.speaksAs) {
 			largest.Variants = append(largest.Variants, v)
@@ -112,9 +124,11 @@ func hasAngles(top *hls.Playlist) bool {
 
 // variantWith gives the position of the variant that has a playlist among its rungs, or -1.
 func (t *Title) variantWith(playlist string) int {
-	return slices.IndexFunc(t.Variants, func(v *Variant) bool {
-		return slices.ContainsFunc(v.rungs, func(r *rung) bool { return r.media.Path == playlist })
-	})
+	return slices.IndexFunc(t.Variants, func(v *Variant) bool { return v.has(playlist) })
+}
+
+func (v *Variant) has(playlist string) bool {
+	return slices.ContainsFunc(v.rungs, func(r *rung) bool { return r.media.Path == playlist })
 }
 
 // Tracks gives the rungs' positions in the manifest.

@@ -1,6 +1,7 @@
 package mix
 
 import (
+	"cmp"
 	"slices"
 	"strings"
 
@@ -14,30 +15,34 @@ import (
 // queries that query gives for their positions. A variant that is sound alone is left out, since a
 // player would flee to it whenever it is kept waiting.
 //
-// Sound or subtitles that are listed only with a smaller rung are offered with its whole ladder.
+// Sound or subtitles that are listed only with a smaller rung are offered with its whole ladder, unless they
+// are mixed with what that has.
 func (t *Title) Top(query func(variant int) string) []byte {
 	text := t.top.Lines()
 	listings := t.listings(text)
-	offered := map[offer]bool{}
-	leads := map[int]listing{}
-	for _, l := range slices.Backward(listings) {
-		if l.isLead {
-			leads[l.variant] = l
-			t.offer(offered, l)
-		}
-	}
-	dropped := map[int]bool{}
-	for _, l := range listings {
+	offered, leads := map[offer]bool{}, map[int]listing{}
+	dropped, used := map[int]bool{}, map[hls.Group]bool{}
+	for _, l := range leadsFirst(listings) {
 		lead, hasLead := leads[l.variant]
+		isNew := l.variant >= 0 && t.offer(offered, l)
+		hasMixedSound := slices.ContainsFunc(t.offers(l), func(playlist string) bool { return t.soundWith(playlist) != nil })
 		switch {
-		case l.isLead:
+		case l.isLead && (!hasLead || isNew || !hasMixedSound):
 			text[l.uriAt] = withQuery(l.uri, query(t.Variants[l.variant].position))
-		case hasLead && t.offer(offered, l):
+			if !hasLead {
+				leads[l.variant] = l
+			}
+		case hasLead && isNew:
 			text[l.tagAt], text[l.uriAt] = lead.withGroupsOf(l), withQuery(lead.uri, query(t.Variants[l.variant].position))
 		default:
 			dropped[l.tagAt], dropped[l.uriAt] = true, true
+			continue
+		}
+		for _, group := range l.Groups {
+			used[group] = true
 		}
 	}
+	t.pointAtSounds(text, dropped, used, query)
 	if t.hasNoCaptions(listings) {
 		for _, l := range listings {
 			text[l.tagAt] = strings.TrimRight(text[l.tagAt], ", \t") + "," + captionsAttribute + "=NONE"
@@ -50,6 +55,13 @@ func (t *Title) Top(query func(variant int) string) []byte {
 		}
 	}
 	return join(out)
+}
+
+// leadsFirst sorts listings so that the one which first offers a sound has the best of it.
+func leadsFirst(listings []listing) []listing {
+	bestFirst := slices.SortedStableFunc(slices.Values(listings), func(a, b listing) int { return cmp.Compare(b.bandwidth(), a.bandwidth()) })
+	others := slices.DeleteFunc(slices.Clone(bestFirst), func(l listing) bool { return l.isLead })
+	return append(slices.DeleteFunc(bestFirst, func(l listing) bool { return !l.isLead }), others...)
 }
 
 const captionsAttribute = "CLOSED-CAPTIONS"

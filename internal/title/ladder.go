@@ -38,6 +38,9 @@ type Finding struct {
 	// Languages are those that its chunks of MPEG-TS name, and are only for comparing. They are left out where they
 	// can't be read, in a title with one ladder, and by earlier releases.
 	Languages string `cbor:"5,keyasint,omitempty"`
+	// Sounds has the tracks of each separate sound that is alike in several groups, largest first. Only the
+	// first finding has any, and none of an earlier release.
+	Sounds [][]int `cbor:"6,keyasint,omitempty"`
 }
 
 // NoPicture is the Lead of a variant that has turned out to be sound alone.

@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 	"io/fs"
+	"slices"
 	"strings"
 	"unicode"
 	"unicode/utf8"
@@ -90,6 +91,9 @@ func (m *Manifest) validateFindings() error {
 		if f.Track < 0 || f.Track >= len(m.Tracks) || repeated {
 			return fmt.Errorf("a finding is of track %d, which doesn't exist or has another", f.Track)
 		}
+		if slices.ContainsFunc(f.Sounds, m.isNoLadder) {
+			return errors.New("a finding has a ladder of sound whose tracks don't exist or differ in their chunks")
+		}
 		leads[f.Track] = f.Lead
 		if f.Lead == NoPicture {
 			continue
@@ -100,6 +104,12 @@ func (m *Manifest) validateFindings() error {
 		}
 	}
 	return nil
+}
+
+func (m *Manifest) isNoLadder(tracks []int) bool {
+	return len(tracks) == 0 || slices.ContainsFunc(tracks, func(track int) bool {
+		return track < 0 || track >= len(m.Tracks) || len(m.Tracks[track].Chunks) != len(m.Tracks[tracks[0]].Chunks)
+	})
 }
 
 func (m *Manifest) validateFile(f File) error {
