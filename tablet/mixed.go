@@ -27,11 +27,18 @@ func canFollow(player *http.Request, mixed *mix.Title) bool {
 	return !exoPlayer.MatchString(player.UserAgent()) || !mixed.MixesTS()
 }
 
-// shownTo gives the variants that a player is told of. ffmpeg would read the start of each, and then
-// play the largest whatever the link.
-func shownTo(player *http.Request, mixed *mix.Title) *mix.Title {
-	if isFFmpeg(player) {
-		return mixed.LargestOfEachLanguage()
+// shownTo gives the variants that a player is told of. ffmpeg would read the start of each, and then play the largest whatever
+// the link. Without cellular, a change of sound would wait for the next access point.
+func (v *View) shownTo(player *http.Request) *mix.Title {
+	v.tablet.mu.Lock()
+	hasCellular := v.tablet.hasCellular()
+	v.tablet.mu.Unlock()
+	mixed := v.edition.mixed()
+	switch {
+	case isFFmpeg(player):
+		return mixed.LargestOfEachLanguage().WithBestSound()
+	case !hasCellular:
+		return mixed.WithBestSound()
 	}
 	return mixed
 }
@@ -46,7 +53,7 @@ func serveMixed(w http.ResponseWriter, r *http.Request, view *View, name string)
 	w.Header().Set("Cache-Control", "no-store")
 	switch {
 	case mixed != nil && name == mixedTop:
-		send(w, shownTo(r, mixed).Top(func(variant int) string { return fmt.Sprintf("%s=%d", mixedKey, variant) }))
+		send(w, view.shownTo(r).Top(func(variant int) string { return fmt.Sprintf("%s=%d", mixedKey, variant) }))
 	case mixed == nil || badVariant != nil || mixed.Variant(int(number)) == nil || isChunk && badIndex != nil:
 		return wire.Errorf(http.StatusNotFound, "%q has no %s=%.40q", view.edition.Name, mixedKey, name)
 	case isChunk:
@@ -73,7 +80,7 @@ func serveMixedChunk(w http.ResponseWriter, r *http.Request, view *View, variant
 	if err != nil || r.Method == http.MethodHead {
 		return err
 	}
-	answer := newReply(w, r, len(shownTo(r, view.edition.mixed()).Variants) > 1)
+	answer := newReply(w, r, len(view.shownTo(r).Variants) > 1)
 	answer.body = f.body(index, variant)
 	if r.Header.Get(begunHeader) != "" {
 		return answer.end(answer.finish())

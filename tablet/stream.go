@@ -72,7 +72,7 @@ func (f *feed) seek(index int32, asked float64) {
 	for i, r := range f.rungs {
 		shapes = append(shapes, r.Shape())
 		if !r.isPicture && len(f.rungs) > 1 {
-			config.Beside[i] = v.edition.mixed().Beside(f.tracks[i])
+			config.Beside[i] = v.edition.mixed().Beside(r.Playlist)
 		}
 	}
 	s.fetch = fetch.NewView(config, t.trip, asked, shapes, index)

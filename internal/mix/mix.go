@@ -19,6 +19,9 @@ type Title struct {
 	// sounds are the variants of separate sound. Their positions follow the others'.
 	sounds []*Variant
 	top    *hls.Playlist
+	// rates has each track's bytes a second, by its playlist.
+	rates         map[string]float64
+	onlyBestSound bool
 }
 
 // Variant gives nil for a position that none has.
@@ -43,7 +46,7 @@ type Variant struct {
 // New gives nil for a title that has nothing to choose from, or whose picture has alternatives of
 // another kind, such as camera angles.
 func New(m *title.Manifest, ladders []title.Ladder) *Title {
-	t := &Title{top: m.Playlist(m.Entry)}
+	t := &Title{top: m.Playlist(m.Entry), rates: map[string]float64{}}
 	if len(slices.Concat(ladders...)) < 2 || hasAngles(t.top) {
 		return nil
 	}
@@ -54,6 +57,10 @@ func New(m *title.Manifest, ladders []title.Ladder) *Title {
 		}
 		v.position, v.speech = len(t.Variants), v.rungs[0].speech(t.top)
 		t.Variants = append(t.Variants, v)
+	}
+	for i := range m.Tracks {
+		shape := m.Tracks[i].Shape()
+		t.rates[m.Tracks[i].Playlist] = float64(shape.Bytes) / max(shape.Seconds, 1)
 	}
 	t.readSounds(m)
 	return t
@@ -91,13 +98,14 @@ func (t *Title) MixesTS() bool {
 
 // LargestOfEachLanguage gives the title without the variants that are known to be only a smaller picture of another.
 func (t *Title) LargestOfEachLanguage() *Title {
-	largest := &Title{top: t.top, sounds: t.sounds}
+	largest := *t
+	largest.Variants = nil
 	for _, v := range t.Variants {
 		if !slices.ContainsFunc(largest.Variants, v.speaksAs) {
 			largest.Variants = append(largest.Variants, v)
 		}
 	}
-	return largest
+	return &largest
 }
 
 // speaksAs is false where the manifest doesn't tell.

@@ -21,7 +21,8 @@ func (t *Title) Top(query func(variant int) string) []byte {
 	text := t.top.Lines()
 	listings := t.listings(text)
 	offered, leads := map[offer]bool{}, map[int]listing{}
-	dropped, used := map[int]bool{}, map[hls.Group]bool{}
+	dropped := map[int]bool{}
+	var kept []listing
 	for _, l := range leadsFirst(listings) {
 		lead, hasLead := leads[l.variant]
 		isNew := l.variant >= 0 && t.offer(offered, l)
@@ -38,11 +39,10 @@ func (t *Title) Top(query func(variant int) string) []byte {
 			dropped[l.tagAt], dropped[l.uriAt] = true, true
 			continue
 		}
-		for _, group := range l.Groups {
-			used[group] = true
-		}
+		kept = append(kept, l)
 	}
-	t.pointAtSounds(text, dropped, used, query)
+	t.settleRivals(text, dropped, kept)
+	t.pointAtSounds(text, dropped, kept, query)
 	if t.hasNoCaptions(listings) {
 		for _, l := range listings {
 			text[l.tagAt] = strings.TrimRight(text[l.tagAt], ", \t") + "," + captionsAttribute + "=NONE"

@@ -23,8 +23,6 @@ type rung struct {
 	sealed error
 	// finding is empty for a title that has not been examined.
 	finding title.Finding
-	// beside is what Title.Beside gives.
-	beside float64
 }
 
 type key struct {

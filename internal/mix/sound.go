@@ -93,39 +93,20 @@ func (t *Title) readSounds(m *title.Manifest) {
 				continue
 			}
 			v.position = len(t.Variants) + len(t.sounds)
-			for _, r := range v.rungs {
-				r.beside = t.leastPictureWith(m, r.media.Path)
-			}
 			t.sounds = append(t.sounds, v)
 		}
 	}
 }
 
-// leastPictureWith gives the bytes a second of the smallest picture that is listed with a sound.
-func (t *Title) leastPictureWith(m *title.Manifest, sound string) (least float64) {
+// Beside gives the bytes a second of the smallest picture that is listed with a sound. A link that can't carry both needs a cheaper sound.
+func (t *Title) Beside(sound string) (least float64) {
 	for _, l := range t.listings(t.top.Lines()) {
-		if l.variant < 0 || !slices.Contains(t.offers(l), sound) {
-			continue
-		}
-		for _, r := range t.Variants[l.variant].rungs {
-			rate := float64(m.Tracks[r.track].Bytes()) / max(r.media.Duration.Seconds(), 1)
-			if r.media.Path == l.Path && (least == 0 || rate < least) {
-				least = rate
-			}
+		isSmaller := least == 0 || t.rates[l.Path] < least
+		if l.variant >= 0 && isSmaller && slices.Contains(t.offers(l), sound) {
+			least = t.rates[l.Path]
 		}
 	}
 	return least
-}
-
-// Beside gives the bytes a second of picture that a link must also carry, for a track of mixed sound to be worth its
-// bytes. It is 0 for any other track.
-func (t *Title) Beside(track int) float64 {
-	for _, v := range t.sounds {
-		if slices.Contains(v.Tracks(), track) {
-			return v.rungOf(track).beside
-		}
-	}
-	return 0
 }
 
 // soundWith gives the variant that has a playlist of sound among its rungs, or nil.
@@ -149,7 +130,7 @@ func (t *Title) servedAs(playlist string) string {
 var uriAttribute = regexp.MustCompile(`[:,]\s*URI="([^"]*)"`)
 
 // pointAtSounds makes each mixed sound's line name its variant, and drops the line if no variant that is kept uses its group.
-func (t *Title) pointAtSounds(text []string, dropped map[int]bool, used map[hls.Group]bool, query func(variant int) string) {
+func (t *Title) pointAtSounds(text []string, dropped map[int]bool, kept []listing, query func(variant int) string) {
 	var lines []int
 	for at, line := range text {
 		tag, _, _ := strings.Cut(line, ":")
@@ -169,7 +150,7 @@ func (t *Title) pointAtSounds(text []string, dropped map[int]bool, used map[hls.
 		if v != nil {
 			uri := withQuery(uris[t.servedAs(a.Path)], query(v.position))
 			text[at] = strings.Replace(text[at], `URI="`+uris[a.Path]+`"`, `URI="`+uri+`"`, 1)
-			dropped[at] = !used[a.Group]
+			dropped[at] = !slices.ContainsFunc(kept, func(l listing) bool { return slices.Contains(l.Groups, a.Group) })
 		}
 	}
 }
