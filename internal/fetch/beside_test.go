@@ -12,9 +12,13 @@ func TestARungLeavesRoomForWhatGoesBesideIt(t *testing.T) {
 	for name, trip := range map[string]func() *fetch.Trip{"alone": fetch.NewTrip, "between access points": justLeft} {
 		rungBeside := func(share float64) int {
 			cfg := config
-			cfg.CellularRate, cfg.Startup = 10*size, 1
+			cfg.CellularRate = 10 * size
 			cfg.Beside[0] = share * cfg.CellularRate
-			return fetch.NewView(cfg, trip(), 0, ladder(), 0).Step(0.5).Gets[0].Rung
+			v := fetch.NewView(cfg, trip(), 0, ladder(), 0)
+			v.Holds(fetch.Part{})
+			v.Hand(0, 0)
+			v.Playing(1, 4)
+			return v.Step(3).Gets[0].Rung
 		}
 		require.Zero(t, rungBeside(0.5), name)
 		require.Equal(t, 1, rungBeside(0.9), name)

@@ -48,7 +48,8 @@ func TestASoundInTwoGroupsIsMixedUnderTheGoodOnesPlaylist(t *testing.T) {
 			require.Greater(t, mixed.Beside("good.m3u8"), mixed.Beside("cheap.m3u8"))
 
 			sound := mixed.Variant(1)
-			text := strings.ReplaceAll(string(sound.Playlist(func(index int32) string { return fmt.Sprint(index, map[string]string{"": ".ts", fragments: ".mp4"}[arguments]) })), "?", "-")
+			extension := map[string]string{"": ".ts", fragments: ".mp4"}[arguments]
+			text := strings.ReplaceAll(string(sound.Playlist(func(index int32) string { return fmt.Sprint(index, extension) })), "?", "-")
 			write(t, dir, "mixed.m3u8", text)
 			playlist, err := hls.Parse("mixed.m3u8", []byte(text))
 			require.NoError(t, err)
