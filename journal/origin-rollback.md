@@ -142,7 +142,7 @@ snapshot would form a majority with it.
 | --- | --- |
 | Treat every loss of a majority as a restart | A pause or partition of one node while another is down becomes a lasting outage |
 | Watch for the wall clock to jump | Kept, but not enough: the jump comes only when a time service has noticed, and the vote may come first |
-| The kernel's notice of a new VM generation | Not built. It would also cover a hypervisor that moves the steady clock forward, but needs a recent kernel and the hypervisor's help, and I had no way to raise one in a test |
+| The kernel's notice of a new VM generation | It also covers a hypervisor that moves the steady clock forward. But Linux's driver has no file for the ID, and its event was added and then reverted. So `--vm-generation` names a file, which a guest agent or the like must change. It is read before each of Raft's streams. Tested only with a file that the test changes |
 | **Compare steady clocks with a peer before taking Raft's messages from it** | The dangerous peer is one that stayed running, so its clock has the time that the other lost. A stopped process loses none |
 
 A comparison can't be kept for later, since a restored node also remembers having just made one. So each new stream has its own. My first version
@@ -154,6 +154,17 @@ messages, and only the first option is safe.
 No rule can close that gap and still carry on without a minority. Node 3 is cut off, nodes 1 and 2 acknowledge a title, node 1 is put back with its memory and its clocks moved forward, and node 2 is cut off in place of node 3.
 Or node 1 is only paused for that time. Nodes 1 and 3 have the same disks, memory and clocks in both. In the second they must serve, and in the first that loses the title.
 `TestKnownIssueAMachinePutBackWithItsMemoryLosesATitle` shows it in the search's model.
+
+### Why the node that has the title does not commit it again
+
+Node 2 still has the title when it returns. It could hold purges, and commit it again before it rejoins. That is not built, since it would turn a rare loss into wrong answers:
+
+- Node 2 can't tell this case from its own damage or rollback. All it sees is a database that differs from a working majority's, and every rule above rests on the majority being right then. A flipped bit would be written into the sound nodes.
+- The other two have gone on, and acknowledged changes of their own. They may have given the same version number to other bytes, or withdrawn the title, or set an embargo. The two histories have no order, so to commit node 2's entry can undo a later acknowledged change, and put a withdrawn film back on offer.
+- That leaves names of which the majority has no entry at all. It is safe for those only while the catalogue keeps every purged name for good, which it can't do for years. After that, any old disk would bring purged films back.
+- A hold on purges has no safe end. It keeps films that must be deleted, on the word of the node whose database has just failed its check.
+
+So the title must be published again. The node keeps its old database in `etcd.replaced/`, but the sweep at its next start takes the title's chunks, as the next purge did before.
 
 ## The pause of 9 s after a power loss
 

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
+	"strconv"
 	"strings"
 
 	"github.com/spf13/cobra"
@@ -15,6 +16,7 @@ import (
 	"velmora.example/roadside.git/internal/history"
 	"velmora.example/roadside.git/internal/memory"
 	"velmora.example/roadside.git/internal/origin"
+	"velmora.example/roadside.git/internal/origin/member"
 	"velmora.example/roadside.git/internal/trust"
 	"velmora.example/roadside.git/internal/wire"
 )
@@ -77,6 +79,7 @@ func (f *etcdFlags) load() (config *clientv3.Config, err error) {
 
 // originFlags are the settings of one node.
 type originFlags struct {
+	generation string
 	storageFlags
 	config    origin.Config
 	fleet     fleetFlags
@@ -113,7 +116,10 @@ func originCommand() *cobra.Command {
 	flags.IntVar(&f.config.Number, "node", 0, "this node's place in --peers, from 1")
 	flags.IntVar(&trial, "trial", 0, "start this many nodes on this machine, each a process with a folder under --data")
 	flags.StringSliceVar(&f.config.Hosts, "host", nil, "further `names` for the node's certificate, for browsers and Prometheus")
-	flags.BoolVar(&f.config.TrustDisk, "trust-disk", false, "start without absent peers: you know that they are stopped, and that this disk has not been rolled back")
+	flags.Func("trust-disk", "start without absent peers: you know that they are stopped, and that this disk has not been rolled back. "+
+		"It holds once, and again with each new `date`", f.trustDisk)
+	flags.Lookup("trust-disk").NoOptDefVal = "true"
+	flags.StringVar(&f.generation, "vm-generation", "", "a `file` that changes when this machine is put back to a snapshot")
 	flags.BoolVar(&f.config.OpenCatalogue, "open-catalogue", false, "let anyone watch, with no tablet's credential, here and at the access points")
 	flags.Float64Var(&f.config.RequestsPerSecond, "request-rate", origin.DefaultRequestsPerSecond, "requests a second allowed to each client")
 	flags.Float64Var(&f.memoryGiB, "request-memory", wire.DefaultMemory>>30, "GiB that open requests may hold")
@@ -122,6 +128,20 @@ func originCommand() *cobra.Command {
 	flags.StringVar(&f.history, "history", "", "append events for roadside check to this `file`")
 	f.etcd.add(cmd)
 	return cmd
+}
+
+// trustDisk takes a date, or true or false. A word such as "no" must not pass for a date.
+func (f *originFlags) trustDisk(value string) error {
+	given, err := strconv.ParseBool(value)
+	if err == nil {
+		f.config.TrustDisk, f.config.TrustWord = given, ""
+		return nil
+	}
+	if !strings.ContainsAny(value, "0123456789") {
+		return errors.New("give it alone, or with the date or time, as in --trust-disk=2027-01-08T12:30")
+	}
+	f.config.TrustDisk, f.config.TrustWord = true, value
+	return nil
 }
 
 func (f *originFlags) run(cmd *cobra.Command) (err error) {
@@ -133,6 +153,12 @@ func (f *originFlags) run(cmd *cobra.Command) (err error) {
 	}
 	if config.Etcd, err = f.etcd.load(); err != nil {
 		return err
+	}
+	if f.generation != "" {
+		config.Clocks, err = member.WithGeneration(member.MachineClocks(), f.generation)
+		if err != nil {
+			return fmt.Errorf("--vm-generation: %w", err)
+		}
 	}
 	if f.history != "" {
 		writer, openErr := history.Append(f.history)

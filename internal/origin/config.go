@@ -53,7 +53,9 @@ type Config struct {
 	// Etcd, if set, reaches an outside etcd, and the node embeds none.
 	Etcd *clientv3.Config
 	// TrustDisk starts the node without hearing from peers that might know its disk to be rolled back.
+	// A TrustWord that is new renews it.
 	TrustDisk bool
+	TrustWord string
 	// Clocks, if set, stands in for the machine's clocks where they show that it was put back in time.
 	Clocks func() member.Clocks
 

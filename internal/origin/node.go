@@ -125,7 +125,8 @@ func (n *Node) openMember() (*member.Member, error) {
 		return nil, err
 	}
 	return member.Open(member.Config{
-		Dir: c.Dir, Group: n.group, Credential: n.credential, TrustDisk: c.TrustDisk, Succeeds: staged.FoundedAt, Clocks: c.Clocks, Log: c.Log,
+		Dir: c.Dir, Group: n.group, Credential: n.credential, TrustDisk: c.TrustDisk, TrustWord: c.TrustWord,
+		Succeeds: staged.FoundedAt, Clocks: c.Clocks, Log: c.Log,
 	})
 }
 

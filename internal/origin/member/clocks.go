@@ -4,6 +4,7 @@ import (
 	"context"
 	"crypto/rand"
 	"errors"
+	"os"
 	"slices"
 	"sync"
 	"time"
@@ -30,6 +31,8 @@ var errLostTime = errors.New("a machine's clock has lost time, so it may have be
 type Clocks struct {
 	Wall   time.Time
 	Uptime time.Duration
+	// Generation, where the hypervisor gives one, changes when the machine is put back.
+	Generation string
 }
 
 // MachineClocks gives a reader of this machine's clocks.
@@ -39,6 +42,28 @@ func MachineClocks() func() Clocks {
 		now := time.Now()
 		return Clocks{Wall: now.Round(0), Uptime: now.Sub(began)}
 	}
+}
+
+// WithGeneration adds the contents of a file to each reading. A read that fails changes nothing, since a new
+// generation stops the node. That narrows the time in which a restored machine votes, where no clock shows it. It is off
+// by default, since hypervisors have no common file: see journal/origin-rollback.md.
+func WithGeneration(read func() Clocks, path string) (func() Clocks, error) {
+	last, err := os.ReadFile(path)
+	if err != nil {
+		return nil, err
+	}
+	var mu sync.Mutex
+	return func() Clocks {
+		mu.Lock()
+		defer mu.Unlock()
+		text, err := os.ReadFile(path)
+		if err == nil {
+			last = text
+		}
+		now := read()
+		now.Generation = string(last)
+		return now
+	}, nil
 }
 
 // timekeeper compares this node's steady clock with its wall clock, and with the other nodes' steady clocks.
@@ -80,12 +105,12 @@ func (t *timekeeper) startAfresh() {
 	clear(t.peers) // They would show the same loss again.
 }
 
-// lostTime reports whether a peer has said so, or the wall clock has been set forward to make up for it.
+// lostTime reports whether a peer or the hypervisor has said so, or the wall clock has been set forward to make up for it.
 func (t *timekeeper) lostTime() bool {
 	t.mu.Lock()
 	defer t.mu.Unlock()
 	now := t.read()
-	if fellBehind(now.Uptime-t.last.Uptime, now.Wall.Sub(t.last.Wall)) {
+	if now.Generation != t.last.Generation || fellBehind(now.Uptime-t.last.Uptime, now.Wall.Sub(t.last.Wall)) {
 		t.lost = true
 	}
 	t.last = now
@@ -126,10 +151,11 @@ func (t *timekeeper) hear(answer admit.Report, asked time.Duration) {
 
 // inStep reports whether neither this node nor a peer had lost time when they last compared clocks.
 func (t *timekeeper) inStep(name string) bool {
+	lost := t.lostTime()
 	t.mu.Lock()
 	defer t.mu.Unlock()
 	other, met := t.peers[name]
-	return met && !other.lagging && !t.lost
+	return met && !other.lagging && !lost
 }
 
 // watchClocks stops etcd once this node has lost time.

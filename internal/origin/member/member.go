@@ -44,8 +44,9 @@ type Config struct {
 	Credential *trust.Credential
 	// TrustDisk is the operator's word that the disk has not been rolled back, and that the absent
 	// peers are stopped. It lasts until the node has a majority, and does not overrule a peer that answers.
-	// It is ignored if the last start had it too.
+	// It is ignored if an earlier start has used it, unless it comes with a new TrustWord.
 	TrustDisk bool
+	TrustWord string
 	// Succeeds is the FoundedAt of the cluster whose backup the folder holds, or 0.
 	Succeeds int64
 	// Clocks, if set, stands in for the machine's.

@@ -45,7 +45,10 @@ func (m *Member) rejoin(ctx context.Context, how admit.Verdict, serve func(conte
 	}
 	m.Log.Warn("this node's disk is empty, rolled back or damaged: it catches up from its peers")
 	err = m.beginRun(admit.Links{}, func(s *state) {
-		*s = state{Name: s.Name, Nodes: s.Nodes, Phase: admit.Rejoining, Founding: how.Founding, Mark: s.Mark, Seen: s.Seen, TrustSpent: s.TrustSpent}
+		*s = state{
+			Name: s.Name, Nodes: s.Nodes, Phase: admit.Rejoining, Founding: how.Founding, Mark: s.Mark, Seen: s.Seen,
+			TrustSpent: s.TrustSpent, TrustWords: s.TrustWords,
+		}
 	})
 	if err != nil {
 		return err

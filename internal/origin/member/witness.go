@@ -173,6 +173,7 @@ func (m *Member) recordProgress(live *running) {
 		}
 		s.Mark++
 		s.Starts = 0
+		m.spendTrust(s)
 		s.Applied = live.server.Server.AppliedIndex()
 		s.Checksum = live.ledger.checksum()
 	})
