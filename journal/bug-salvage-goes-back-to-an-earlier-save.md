@@ -24,8 +24,13 @@ An earlier release's leader drops the stamp and makes saves without one. The las
 
 Two fields in the settings, and one write of them after a salvage.
 
-## What is left
+## A later save that is damaged
 
-If the metadata is older than two saves, and no copy of the later one's marks is whole, viewing time goes on from the other. That is still no less than the metadata had, but nothing says that it is short. `TestKnownIssueASalvageGoesOnFromAnEarlierSaveIfTheLatestIsDamaged` shows that.
+If the metadata was older than two saves, and no copy of the later one's marks was whole, viewing time went on from the other, and nothing said that it was short.
 
-No fix was tried. The months' blobs could be stamped too, but a month with no marks after it is also what a save leaves that was cut short. Tablets send that save's statements again, so taking the month would count them twice. A damaged blob doesn't say what it was, and a second copy of the marks would only take one more damaged blob.
+The months' blobs could be stamped too, but a month with no marks after it is also what a save leaves that was cut short. Tablets send that save's statements again, so taking the month would count them twice. A second copy of the marks would only take one more damaged blob.
+
+A damaged blob doesn't say what it was. So if the search meets one that neither the metadata nor any readable save names, the months that a later save may have changed are called incomplete: from the one before the last that has totals, up to the salvage's.
+The mark is a part of the month with no blob, so it goes wherever the totals go, and an earlier release keeps it. The blob may have been something else, such as a replaced placement. We would rather call whole totals incomplete than the reverse.
+
+`TestASalvageCallsViewingTimeIncompleteIfALaterSaveMayBeDamaged` was the known issue. A save that has left no trace on any disk can't be seen. It is among what a salvage is documented to lose.

@@ -23,3 +23,11 @@ Until the search has ended, no blob counts as lost. Otherwise one forecast that 
 ## Cost
 
 A read of etcd for each such blob. After a salvage, a plan or a list of titles that needs a blob which is gone waits for the search. A blob of an earlier release can't be found this way, and the status then says that the setting is lost.
+
+## A setting that was first made after the metadata
+
+That had no blob to be gone, so it was dropped. `TestASalvageTakesSettingsThatWereFirstMadeAfterItsMetadata` showed it. A setting with no blob now takes the latest too. Three things had to follow:
+
+- The leader had already read the absent settings as empty, and the next forecast would have been added to none. It reads them again.
+- A first save during the search would hide the one to be found, so it waits. Making every reader wait was simpler, but most cities lack some setting, and repair would have stopped while any node was away.
+- The atlas is drawn again when the lines change.

@@ -8,6 +8,7 @@ import (
 	"strings"
 	"sync"
 	"sync/atomic"
+	"time"
 
 	"velmora.example/roadside.git/internal/blob"
 	"velmora.example/roadside.git/internal/fleetapi"
@@ -20,6 +21,8 @@ import (
 // After a salvage, the stores may hold later saves than the metadata names, and the leader searches them. It only
 // ever goes forward: it takes no save that is not after the stamp of the salvaged settings. Until the search has
 // ended that stamp stands still, no viewing time is counted, and no blob is given up for lost.
+
+const monthLayout = "2006-01"
 
 // saveSearch is a term's search for later saves.
 type saveSearch struct {
@@ -100,6 +103,8 @@ type foundSaves struct {
 	settings map[settingName]foundSave
 	// readable has every blob of which there is a good copy.
 	readable map[title.Hash]bool
+	// unknownDamaged says that a blob which nothing names has no good copy. It may have been a later save.
+	unknownDamaged bool
 	// named has those that the settings named before the stores were listed. Others may have been stored since.
 	named []title.Hash
 }
@@ -111,6 +116,7 @@ func (f foundSaves) gone(digest title.Hash) bool {
 
 func (t *term) readStores() (foundSaves, error) {
 	found := foundSaves{settings: map[settingName]foundSave{}, readable: map[title.Hash]bool{}, named: t.currentSettings().blobs()}
+	known, _ := t.blobsInUse()
 	ctx, cancel := context.WithTimeout(t.ctx, blobWait)
 	defer cancel()
 	stored, err := t.node.host.StoredBlobs(ctx)
@@ -129,12 +135,18 @@ func (t *term) readStores() (foundSaves, error) {
 		if fleetapi.Unpack(packed, &one) != nil { // It is of another format, as a placement is.
 			continue
 		}
+		for _, month := range one.Save.Months {
+			known[month] = true
+		}
 		if one.Save.after(found.viewing.Save.stamp) {
 			found.viewing = one
 		}
 		if one.Setting.after(found.settings[one.Setting.Name].Setting.stamp) {
 			found.settings[one.Setting.Name] = one
 		}
+	}
+	for digest := range stored {
+		found.unknownDamaged = found.unknownDamaged || !found.readable[digest] && !known[digest]
 	}
 	return found, nil
 }
@@ -145,28 +157,100 @@ func (t *term) adopt(found foundSaves) error {
 	defer t.writing.Unlock()
 	t.learner.knowing.Lock() // Nothing is loaded meanwhile by the settings that are replaced.
 	defer t.learner.knowing.Unlock()
-	next, err := t.withLaterSaves(t.currentSettings(), found)
+	before := t.currentSettings()
+	next, err := t.withLaterSaves(before, found)
+	if err != nil {
+		return err
+	}
+	if found.unknownDamaged {
+		next.Viewing = markCutShort(next.Viewing, time.Now())
+	}
+	if next.Lines != before.Lines {
+		next.Atlas, err = t.atlasWith(next.Lines)
+		if err != nil {
+			return err
+		}
+	}
+	known, err := t.knownAfter(before, next)
 	if err != nil {
 		return err
 	}
 	next.Written, next.Unordered = t.stamped, false
-	return t.putSettings(t.write, next)
+	err = t.putSettings(t.write, next)
+	if err == nil {
+		t.learner.known = known
+	}
+	return err
 }
 
-// withLaterSaves replaces a setting only if its own blob is gone, since a later one may be of a command that was refused.
-// Later viewing time is right whether or not its save was completed.
+// markCutShort marks the months that a save after these may have changed: from the one before their last, if that has
+// totals, up to now. The mark is a part with no blob.
+func markCutShort(months map[string]title.Hash, now time.Time) map[string]title.Hash {
+	marked := map[string]title.Hash{}
+	maps.Copy(marked, months)
+	mark := func(month string) { marked[month+" cut short"] = title.Hash{} }
+	var last time.Time
+	for key := range months {
+		month, err := time.Parse(monthLayout, key)
+		if err == nil && month.After(last) {
+			last = month
+		}
+	}
+	mark(viewing.MonthOf(now))
+	if last.IsZero() {
+		return marked
+	}
+	previous := last.AddDate(0, -1, 0).Format(monthLayout)
+	if _, counted := months[previous]; counted {
+		mark(previous)
+	}
+	for month := last; month.Equal(last) || month.Before(now); month = month.AddDate(0, 1, 0) {
+		mark(month.Format(monthLayout))
+	}
+	return marked
+}
+
+// atlasWith stores the atlas of the roster and some lines.
+func (t *term) atlasWith(digest title.Hash) (title.Hash, error) {
+	lines, err := getValue[[]fleetapi.Line](t, digest)
+	if err != nil {
+		return title.Hash{}, err
+	}
+	encoded, _, err := drawAtlas(t.currentRoster().sites(), lines)
+	if err != nil {
+		return title.Hash{}, err
+	}
+	return t.putBlob(encoded)
+}
+
+// knownAfter gives what the learner is to know under new settings. It may have read settings that were not yet made as empty.
+func (t *term) knownAfter(before, next settings) (*knowledge, error) {
+	unchanged := next.Streets == before.Streets && next.Traffic == before.Traffic && next.Forecasts == before.Forecasts
+	if t.learner.known == nil || unchanged {
+		return t.learner.known, nil
+	}
+	known, err := t.loadKnowledge(next)
+	if err == nil && next.Traffic == before.Traffic {
+		known.traffic = t.learner.known.traffic // It has what was measured since.
+	}
+	return known, err
+}
+
+// withLaterSaves takes a later setting only if its own blob is gone, or it has none, since the later one may be of a
+// command that was refused. Later viewing time is right whether or not its save was completed.
 func (t *term) withLaterSaves(s settings, found foundSaves) (settings, error) {
 	s.Notes = slices.DeleteFunc(slices.Clone(s.Notes), found.gone) // Each is swept once the traffic includes it.
 	for name, digest := range s.byName() {
 		latest := found.settings[name]
-		if !found.gone(*digest) || !latest.Setting.after(s.Written) {
+		absent := *digest == title.Hash{} || found.gone(*digest)
+		if !absent || !latest.Setting.after(s.Written) {
 			continue
 		}
+		*digest = latest.digest
 		var err error
 		if name == settingTraffic {
 			err = t.adoptTraffic(latest.digest, &s)
 		} else {
-			*digest = latest.digest
 			err = t.keepFound(found, keyBlobs, latest.digest)
 		}
 		if err != nil {

@@ -61,6 +61,10 @@ type savedSetting[T any] struct {
 
 // putSetting stores a value, and names it in s. It needs t.writing until s has been saved.
 func putSetting[T any](t *term, s *settings, name settingName, value T) error {
+	waiting := t.searching()
+	if waiting != nil && *s.byName()[name] == (title.Hash{}) { // The search may yet find one, which this would hide.
+		return waiting
+	}
 	at, err := t.nextStamp()
 	if err != nil {
 		return err

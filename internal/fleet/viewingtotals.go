@@ -10,6 +10,7 @@ import (
 
 	"velmora.example/roadside.git/internal/blob"
 	"velmora.example/roadside.git/internal/fleetapi"
+	"velmora.example/roadside.git/internal/title"
 	"velmora.example/roadside.git/internal/viewing"
 	"velmora.example/roadside.git/internal/wire"
 )
@@ -50,7 +51,7 @@ func (t *term) listViewing(r *http.Request) ([]fleetapi.Viewing, error) {
 }
 
 // readTotals adds up, by period, the books that may have time of a month, or all for "". A book has several parts only
-// if one was lost at a save, and is incomplete while any is. It needs t.writing.
+// if one was lost at a save, and is incomplete while any is, or if a salvage has marked it. It needs t.writing.
 func (t *term) readTotals(ctx context.Context, month string) (totals map[string]viewing.Seconds, incomplete map[string]bool, err error) {
 	totals, incomplete = map[string]viewing.Seconds{}, map[string]bool{}
 	parts := t.currentSettings().Viewing
@@ -60,7 +61,8 @@ func (t *term) readTotals(ctx context.Context, month string) (totals map[string]
 			continue
 		}
 		part, err := t.getMonth(parts[key])
-		if blob.Lost(err) {
+		cutShort := parts[key] == title.Hash{}
+		if blob.Lost(err) || cutShort {
 			incomplete[book] = true
 			continue
 		}
