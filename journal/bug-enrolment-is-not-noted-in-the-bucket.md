@@ -20,8 +20,9 @@ An enrolment is noted in the same way. Renewals and lists of revocations that de
 
 ## Cost
 
-With a bucket, each enrolment waits for two small reads and a write, and for 2 s at most. It is answered even if the bucket doesn't take the note, [as a command is](bug-salvage-takes-a-stopped-clusters-bucket.md#what-is-left).
+With a bucket, each enrolment waits for two small reads and a write, and for 2 s at most. It is answered even if the bucket doesn't take the note, [as a command is](bug-salvage-takes-a-stopped-clusters-bucket.md).
 
-## What is left
+## Taken out again
 
-`enrolments-make-nodes-unready-on-a-rate-limited-bucket`, from another independent test: with one write a second allowed to each key, five enrolments a second left as few as none of three nodes ready. Before this fix two always were. The notes are not gathered, so a node's periodic write is refused, which counts as a bucket that takes no writes. We kept the fix, since a credential that comes back is worse. Gathering the notes was not tried. `TestKnownIssueEachEnrolmentWritesTheBucketsNote` shows the writes.
+With one write a second allowed to each key, five enrolments a second left as few as none of three nodes ready. Before this fix two always were.
+A salvage now [takes the operator's word](bug-salvage-takes-a-stopped-clusters-bucket.md#fix), so nothing is noted before an answer, and the test above expects `--take-bucket` to be named.

@@ -22,7 +22,17 @@ The salvage times the two calls of its question, and waits three times as long o
 
 A salvage takes the time of six more calls to the bucket.
 
-## What is left
+## Nodes whose own way to the bucket is slow
 
-The salvage knows only how long its own calls took. If every node's calls are seconds slower than those, or its writes fail, no answer comes in time, and the cluster is taken for stopped. The checks for later metadata and titles still apply.
-`TestKnownIssueASalvageMissesANodeWhoseOwnWayToTheBucketIsSlow` shows it. A ready node may take 15 s for a look and 15 s for a write, so a wait that covers every such node would add about 45 s to each salvage. That was not tried.
+The salvage knows only how long its own calls took. If every node's calls were seconds slower than those, or its writes failed, the cluster was taken for stopped.
+
+| option | why not, or why |
+| --- | --- |
+| Wait for the slowest ready node | About 45 s more for each salvage, and a node whose writes fail never answers |
+| Ask the nodes at the addresses in `member.json` | A lone node has none there, an outside etcd has no such file, and the bucket's owner may be a successor at other addresses |
+| **Ask them at the addresses in the bucket's note** | The owner writes that note anyway. Earlier releases read it as before |
+
+The salvage asks each for a lookup. A node that serves answers, or refuses the stranger. One that waits on an empty folder gives 503, and doesn't stand in the way.
+The question in the bucket stays, for nodes that this machine can't reach. Both only ever refuse. What neither finds rests on the operator's `--take-bucket`, without which [no salvage passes](bug-salvage-takes-a-stopped-clusters-bucket.md#fix).
+
+`TestASalvageFindsANodeWhoseOwnWayToTheBucketIsSlow` was the known issue. `TestASalvageGoesOnBesideNodesThatWaitOnEmptyFolders` holds the other side.

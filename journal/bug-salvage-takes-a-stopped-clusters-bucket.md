@@ -10,24 +10,31 @@ A node's folder was copied, a title was published, and the cluster was stopped. 
 
 The check asked the cluster whether it was at work. One that is stopped, has no majority, or is of an earlier release gives no answer, just as one that is lost.
 
+## What failed: judging by the bucket
+
+Silence proves nothing, so `salvage` was made to ask what it would cost. Each rule was followed by a case that it missed.
+
+| rule | what it missed, or cost |
+| --- | --- |
+| Refuse if the bucket has objects that the metadata doesn't name | A withdrawn title that is published again adds no object. It also listed the bucket and read every manifest |
+| Also compare the bucket's count of changes | The count lagged by 2 s |
+| Write the count before answering a command, and [an enrolment](bug-enrolment-is-not-noted-in-the-bucket.md) | A full bucket takes no count, and a purge or revocation can't wait for one. On a bucket that takes one write a second to a key, five enrolments a second left no node ready |
+| [List the nodes that keep no count](bug-salvage-takes-bucket-in-mid-upgrade.md) | A node that is put back to an earlier release was not listed again |
+
+With a change that the bucket never took, a salvage sees the same folder and the same bucket as if the change had never been made. No rule could close that.
+
 ## Fix
 
-Silence proves nothing, so `salvage` also asks what it would cost. It refuses a bucket that has an object among the titles which its metadata doesn't name, and one of an earlier release, unless it has `--take-bucket`. A cluster that answers is now refused with that flag too.
-
-At first only the objects were compared. An independent test, by a model, then had a withdrawn title published again, which adds no object, and the salvage undid that. So the bucket's count of the catalogue's changes is compared too. That count lagged by up to 2 s, so a node now writes it before it answers an operator's command.
+Only the operator knows whether the cluster is gone. A salvage into any used bucket needs `--take-bucket`, by the same function as a restore. The four rules are deleted.
+A cluster that [shows itself at work](bug-salvage-ends-a-cluster-on-a-slow-bucket.md) is refused with the flag too.
 
 ## Test
 
-`TestASalvageOfAnOlderCopyLeavesAStoppedClusterItsLaterTitles`, `TestASalvageOfAnOlderCopyUndoesNoChangeThatAddedNoObject`, `TestASalvageTakesAnEarlierReleasesBucketOnlyIfToldTo` and `TestASalvageOfACopyLeavesAWorkingClusterItsBucket` in internal/origin.
+`TestASalvageOfAnOlderCopyUndoesNoChangeThatTheBucketHasNotSeen` and `TestEnrolmentsDoNotEachWriteTheBucketsNote` in internal/origin were known issues.
 
 ## Cost
 
-A salvage lists the bucket's titles and reads their manifests. What an unfinished publish or purge has left needs the flag as well, as does any salvage of older metadata. Three tests of such salvages were given the flag.
+A salvage of the latest metadata needs the flag as well.
 
-With a bucket, each command waits for two small reads and a write, and for 2 s at most.
-
-## What is left
-
-A command is answered even if the bucket doesn't take the count, since a full bucket is freed by a purge, and a revocation can't wait for one. Two nodes' writes may also cross, and leave the lower count for up to 2 s.
-If the cluster stops in that state, and the change added no object, a salvage of a copy from just before it undoes it unasked. `TestKnownIssueASalvageMissesAChangeThatTheBucketHadNotSeen` shows that, as did `salvage-undoes-changes-made-at-bucket-quota` on real processes.
-The salvage then sees the same folder and the same bucket as if the change had never been made, so only refusing such commands could close it.
+The count still keeps a node from starting on metadata that has gone back, and lags by up to 2 s again. Three nodes have their marks for that, and an outside etcd has the file `witness`.
+A lone node with its own etcd has neither, so a copy of its folder from its last 2 s starts unnoticed. A lone node's disk that is put back is outside the fault budget.

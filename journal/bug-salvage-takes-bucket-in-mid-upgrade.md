@@ -23,3 +23,7 @@ Asking the nodes themselves would not do: one that is cut off is as silent as on
 ## Cost
 
 The layout has a new field, and a node writes it once. A salvage also needs the flag if a node in `--peers` never served, or first did so while etcd was at its quota and has not started since. A node that is put back to an earlier release is not listed again.
+
+## Taken out again
+
+Every salvage into a used bucket now [needs the flag](bug-salvage-takes-a-stopped-clusters-bucket.md#fix), so the list is gone. The first test became `TestASalvageOfAnOutsideEtcdTakesItsBucketOnlyIfToldTo`.

@@ -86,19 +86,26 @@ func salvageCommand() *cobra.Command {
 	return cmd
 }
 
+// highestEra is the clock's in 2158. Eras have 32 bits, and never go back.
+const highestEra = 4_200_000_000
+
 // refound makes cmd one that prepares a new era. prepare says what to do next.
 func refound(cmd *cobra.Command, prepare func(origin.Refounding, []string) (string, error)) *cobra.Command {
 	var f storageFlags
 	f.add(cmd)
-	var takeBucket bool
-	cmd.Flags().BoolVar(&takeBucket, "take-bucket", false, "use an --s3 that another cluster has used: that one is gone for good, and what only it has may be deleted")
+	var r origin.Refounding
+	cmd.Flags().BoolVar(&r.TakeBucket, "take-bucket", false, "use an --s3 that a cluster has used: that one is gone for good, and what only it has may be deleted")
+	cmd.Flags().Uint32Var(&r.Era, "era", 0, "begin this `era` or a later one, to replace an origin that the status names")
 	cmd.RunE = func(_ *cobra.Command, args []string) error {
+		if r.Era > highestEra {
+			return fmt.Errorf("--era is %d, and one above %d would leave too few for later restores", r.Era, uint32(highestEra))
+		}
 		storage, authority, err := f.load()
 		if err != nil {
 			return err
 		}
 		tell := func(line string) { fmt.Fprintln(cmd.OutOrStdout(), line) }
-		r := origin.Refounding{Storage: storage, Bundle: authority.Bundle, TakeBucket: takeBucket, LastEra: backup.EraNote(f.keys + ".era"), Tell: tell}
+		r.Storage, r.Bundle, r.LastEra, r.Tell = storage, authority.Bundle, backup.EraNote(f.keys+".era"), tell
 		next, err := prepare(r, args)
 		if err == nil {
 			tell(next)

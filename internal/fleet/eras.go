@@ -16,5 +16,5 @@ func (t *term) laterEraProblem() string {
 		return ""
 	}
 	return fmt.Sprintf("access points such as %q have followed an origin of era %d, and take no orders from this one, of era %d. "+
-		"If this one is to replace that, back it up, write %[2]d into origin.pem.era beside the keys, and restore", name, latest, t.node.host.Era)
+		"If this one is to replace that, back it up, and restore with --era %d", name, latest, t.node.host.Era, latest+1)
 }

@@ -1,8 +1,6 @@
 package fleet_test
 
 import (
-	"os"
-	"path/filepath"
 	"strings"
 	"testing"
 
@@ -22,12 +20,10 @@ func TestAnOriginWhoseEraIsTooLowNamesARemedyThatWorks(t *testing.T) {
 		require.NoError(t, err)
 		return dir
 	}
-	restore := func(from, noted string) {
+	restore := func(from string, era uint32) {
 		r.Stop(0)
 		r.Configs[0].Dir = t.TempDir()
-		note := filepath.Join(t.TempDir(), "origin.pem.era")
-		require.NoError(t, os.WriteFile(note, []byte(noted), 0o600))
-		refounding := origin.Refounding{Storage: r.Configs[0].Storage, Bundle: r.Authority.Bundle, LastEra: backup.EraNote(note)}
+		refounding := origin.Refounding{Storage: r.Configs[0].Storage, Bundle: r.Authority.Bundle, Era: era}
 		_, err := refounding.Restore(t.Context(), from, "")
 		require.NoError(t, err)
 		r.StartAll()
@@ -38,12 +34,12 @@ func TestAnOriginWhoseEraIsTooLowNamesARemedyThatWorks(t *testing.T) {
 		})
 	}
 	first, second := save(), save()
-	restore(first, "4000000000") // As a fast clock would have it.
+	restore(first, 4000000001) // As a fast clock would have it.
 	awaitSwitch("4000000001")
-	restore(second, "")
+	restore(second, 0)
 	r.await(func(s *fleetapi.Status) bool {
-		return strings.Contains(s.Problem, "write 4000000001 into origin.pem.era")
+		return strings.Contains(s.Problem, "--era 4000000002")
 	})
-	restore(save(), "4000000001")
+	restore(save(), 4000000002)
 	awaitSwitch("4000000002")
 }

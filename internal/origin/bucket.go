@@ -19,7 +19,7 @@ import (
 const (
 	// noteOwner is the identity of the bucket's cluster.
 	noteOwner = "owner"
-	// noteReached is that identity again, and how many changes its catalogue has had at least.
+	// noteReached is that identity again, how many changes its catalogue has had at least, and its nodes' addresses.
 	noteReached = "reached"
 	// noteQuestion, at the end of that, asks whether the cluster is at work. A node answers by writing the note anew.
 	noteQuestion = " ?"
@@ -178,6 +178,12 @@ func reachedIn(note, identity string) (reached int64) {
 	return reached
 }
 
+// addressesIn gives the nodes' addresses in a noteReached. An earlier release wrote none.
+func addressesIn(note string) []string {
+	words := strings.Fields(note)
+	return words[min(2, len(words)):]
+}
+
 // lookAtBucket checks that the bucket is this cluster's and no later than its catalogue, and keeps its note up to date.
 // It writes that anyway if told to. It notes for Ready whether the bucket works.
 func (s *service) lookAtBucket(ctx context.Context, write bool) error {
@@ -203,29 +209,11 @@ func (s *service) lookAtBucket(ctx context.Context, write bool) error {
 }
 
 func (s *service) setReached(ctx context.Context, changes int64) error {
-	err := s.stores.bucket().SetNote(ctx, noteReached, fmt.Sprintf("%s %d", s.identity, changes))
+	err := s.stores.bucket().SetNote(ctx, noteReached, fmt.Sprintf("%s %d %s", s.identity, changes, strings.Join(s.config.Peers, " ")))
 	if err != nil {
 		return fmt.Errorf("%w: %w", errNoWrites, err)
 	}
 	return nil
-}
-
-// tellBucket brings the bucket's note up to date, if there is one, before a command or an enrolment is answered.
-// A revocation or a purge must work without the bucket, so a failure is left to the next look.
-func (s *service) tellBucket(ctx context.Context) {
-	if s.stores.bucket() == nil || s.lacksBucket() != nil {
-		return
-	}
-	ctx, cancel := context.WithTimeout(ctx, bucketLookEvery)
-	defer cancel()
-	note, err := s.checkBucket(ctx)
-	if err != nil {
-		return
-	}
-	changes, err := s.catalogue.Changes(ctx)
-	if err == nil && changes > reachedIn(note, s.identity) {
-		_ = s.setReached(ctx, changes)
-	}
 }
 
 func (n *Node) noteBucket(err error) error {
@@ -265,21 +253,6 @@ func (s *service) joinBucket(ctx context.Context) (err error) {
 		layout.Marker = ""
 		return layout
 	})
-	if err != nil {
-		return err
-	}
-	return s.noteJoined(ctx)
-}
-
-// noteJoined records that this node keeps the bucket's notes, and answers their question.
-func (s *service) noteJoined(ctx context.Context) error {
-	_, err := s.catalogue.Layout(ctx, func(layout catalogue.Layout) catalogue.Layout {
-		layout.Unjoined = slices.DeleteFunc(slices.Clone(layout.Unjoined), func(name string) bool { return name == s.group.Self.Name })
-		return layout
-	})
-	if errors.Is(err, catalogue.ErrQuota) { // Lookups must go on. Until its next start, a salvage doubts this node.
-		return nil
-	}
 	return err
 }
 

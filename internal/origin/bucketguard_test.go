@@ -10,9 +10,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"velmora.example/roadside.git/internal/backup"
-	"velmora.example/roadside.git/internal/blob"
 	"velmora.example/roadside.git/internal/origin"
-	"velmora.example/roadside.git/internal/origin/origintest"
 )
 
 func TestASalvageOfAnOlderCopyLeavesAStoppedClusterItsLaterTitles(t *testing.T) {
@@ -26,38 +24,33 @@ func TestASalvageOfAnOlderCopyLeavesAStoppedClusterItsLaterTitles(t *testing.T) 
 	later := publish(c, "later", 2)
 	c.Stop(0)
 	_, err := origin.Salvage(t.Context(), copied, c.Authority.Bundle)
-	require.ErrorContains(t, err, "that this metadata doesn't name")
+	require.ErrorContains(t, err, "--take-bucket")
 	c.StartAll()
 	requirePlays(t, c, "later", later)
 }
 
-// publishedAgainSinceACopy stops a cluster whose film is live, and gives a copy of its folder in which that is withdrawn.
-// Unless it is noted, the bucket has refused the note of that.
-func publishedAgainSinceACopy(t *testing.T, noted bool) (c *origintest.Cluster, copied origin.Storage, film []blob.Object) {
+// Neither an object nor the bucket's note shows that the film was published again.
+func TestASalvageOfAnOlderCopyUndoesNoChangeThatTheBucketHasNotSeen(t *testing.T) {
+	t.Parallel()
 	c, bucket, doors := onBucket(t, 1)
 	c.StartAll()
 	publish(c, "film", 1)
 	_, err := c.Operator.Withdraw(t.Context(), "film")
 	require.NoError(t, err)
 	c.Stop(0)
-	copied = origin.Storage{Dir: copyOf(t, c, 0), S3: bucket.Door(t).Config}
+	copied := origin.Storage{Dir: copyOf(t, c, 0), S3: bucket.Door(t).Config}
 	c.StartAll()
 	doors[0].Hook(func(r *http.Request) int {
-		if !noted && r.Method == http.MethodPut && strings.HasSuffix(r.URL.Path, "/reached") {
+		if r.Method == http.MethodPut && strings.HasSuffix(r.URL.Path, "/reached") {
 			return http.StatusForbidden
 		}
 		return 0
 	})
-	film = publish(c, "film", 1)
+	film := publish(c, "film", 1)
 	c.Stop(0)
-	return c, copied, film
-}
-
-func TestASalvageOfAnOlderCopyUndoesNoChangeThatAddedNoObject(t *testing.T) {
-	t.Parallel()
-	c, copied, film := publishedAgainSinceACopy(t, true)
-	_, err := origin.Salvage(t.Context(), copied, c.Authority.Bundle)
-	require.ErrorContains(t, err, "has seen later metadata")
+	_, err = origin.Salvage(t.Context(), copied, c.Authority.Bundle)
+	require.ErrorContains(t, err, "--take-bucket")
+	doors[0].Hook(func(*http.Request) int { return 0 })
 	c.StartAll()
 	requirePlays(t, c, "film", film)
 }
@@ -72,7 +65,7 @@ func TestASalvageTakesAnEarlierReleasesBucketOnlyIfToldTo(t *testing.T) {
 	bucket.Set("v1/reached", nil)
 	r := origin.Refounding{Storage: c.Configs[0].Storage, Bundle: c.Authority.Bundle}
 	_, err := r.Salvage(t.Context())
-	require.ErrorContains(t, err, "an earlier release")
+	require.ErrorContains(t, err, "--take-bucket")
 	require.Empty(t, bucket.Keys("v1/owner"))
 
 	r.TakeBucket = true
@@ -82,8 +75,7 @@ func TestASalvageTakesAnEarlierReleasesBucketOnlyIfToldTo(t *testing.T) {
 	requirePlays(t, c, "film", objects)
 }
 
-// The third node has never run this release, so nothing in the bucket would show that it is at work.
-func TestASalvageTakesABucketUnaskedOnlyOnceEveryNodeKeepsItsNotes(t *testing.T) {
+func TestASalvageOfAnOutsideEtcdTakesItsBucketOnlyIfToldTo(t *testing.T) {
 	t.Parallel()
 	c, _, _ := onBucket(t, 3)
 	etcd := outsideEtcd(t)
@@ -96,10 +88,9 @@ func TestASalvageTakesABucketUnaskedOnlyOnceEveryNodeKeepsItsNotes(t *testing.T)
 	c.Stop(0, 1)
 	r := origin.Refounding{Storage: c.Configs[0].Storage, Bundle: c.Authority.Bundle}
 	_, err := r.SalvageOutside(t.Context(), *etcd)
-	require.ErrorContains(t, err, "[origin3] may use the bucket")
+	require.ErrorContains(t, err, "--take-bucket")
 
-	c.StartAll()
-	c.Stop(0, 1, 2)
+	r.TakeBucket = true
 	_, err = r.SalvageOutside(t.Context(), *etcd)
 	require.NoError(t, err)
 	c.StartAll()

@@ -30,7 +30,6 @@ func (s *service) Once(r *http.Request, in any, order catalogue.Order, run func(
 	if err != nil {
 		return nil, err
 	}
-	s.tellBucket(r.Context())
 	if order.Intent.What != "revoke" {
 		return answer, nil
 	}

@@ -3,13 +3,10 @@
 package origin_test
 
 import (
-	"fmt"
 	"log/slog"
 	"net/http"
 	"os"
 	"path/filepath"
-	"strings"
-	"sync/atomic"
 	"testing"
 	"time"
 
@@ -21,7 +18,6 @@ import (
 	"velmora.example/roadside.git/internal/origin"
 	"velmora.example/roadside.git/internal/origin/origintest"
 	"velmora.example/roadside.git/internal/title"
-	"velmora.example/roadside.git/internal/trust"
 	"velmora.example/roadside.git/internal/wire"
 )
 
@@ -66,37 +62,6 @@ func TestKnownIssueACopyOfABackupRestoresToALowerEra(t *testing.T) {
 	known.Bug(t, era > byAFastClock, "the second restore has era %d, after %d", era, uint32(byAFastClock))
 }
 
-func TestKnownIssueASalvageMissesANodeWhoseOwnWayToTheBucketIsSlow(t *testing.T) {
-	t.Parallel()
-	c, bucket, doors := onBucket(t, 1)
-	c.StartAll()
-	c.Stop(0)
-	copied := origin.Storage{Dir: copyOf(t, c, 0), S3: bucket.Door(t).Config}
-	c.StartAll()
-	salvaged := make(chan struct{})
-	doors[0].Hook(func(r *http.Request) int {
-		if r.Method == http.MethodPut {
-			<-salvaged
-		}
-		return 0
-	})
-	_, err := origin.Refounding{Storage: copied, Bundle: c.Authority.Bundle, TakeBucket: true}.Salvage(t.Context())
-	close(salvaged)
-	if err == nil {
-		awaitFailure(c, 0, "it is another cluster's")
-	} else {
-		require.ErrorContains(t, err, "still at work")
-	}
-	known.Bug(t, err != nil, "the salvage ended a working cluster")
-}
-
-func TestKnownIssueASalvageMissesAChangeThatTheBucketHadNotSeen(t *testing.T) {
-	t.Parallel()
-	c, copied, _ := publishedAgainSinceACopy(t, false)
-	_, err := origin.Salvage(t.Context(), copied, c.Authority.Bundle)
-	known.Bug(t, err != nil, "a salvage of an older copy undoes a change without --take-bucket")
-}
-
 func TestKnownIssueALostManifestHoldsUpPurges(t *testing.T) {
 	t.Parallel()
 	c, ctx := origintest.Start(t, 1, nil), t.Context()
@@ -131,30 +96,4 @@ func TestKnownIssueANodeThatStopsBesideAStoppingOneMakesNoPair(t *testing.T) {
 		ready = c.Ready(0) == nil
 	}
 	known.Bug(t, ready, "two sound nodes are up, and have no majority")
-}
-
-// Some stores take one write a second to a key, and a node whose own write is refused is not ready.
-func TestKnownIssueEachEnrolmentWritesTheBucketsNote(t *testing.T) {
-	t.Parallel()
-	const enrolments = 20
-	c, _, doors := onBucket(t, 1)
-	c.StartAll()
-	var names []string
-	for i := range enrolments {
-		names = append(names, fmt.Sprint("bus-", i))
-	}
-	tokens, err := c.Operator.Tokens(t.Context(), trust.RoleTablet, names)
-	require.NoError(t, err)
-	var writes atomic.Int32
-	doors[0].Hook(func(r *http.Request) int {
-		if r.Method == http.MethodPut && strings.HasSuffix(r.URL.Path, "/reached") {
-			writes.Add(1)
-		}
-		return 0
-	})
-	for _, token := range tokens {
-		_, err = c.Client(c.Authority.Bundle).Enrol(t.Context(), c.Authority.Bundle, token)
-		require.NoError(t, err)
-	}
-	known.Bug(t, writes.Load() <= enrolments/2, "%d enrolments in a row wrote one key %d times", enrolments, writes.Load())
 }

@@ -38,9 +38,6 @@ func (s *service) checkLayout(ctx context.Context) error {
 	own := catalogue.Layout{Era: s.catalogue.Era(), Nodes: len(s.group.All)}
 	if s.config.S3 != nil {
 		own.Nodes, own.Marker = 0, s.group.Self.Name
-		for _, other := range s.group.Others() {
-			own.Unjoined = append(own.Unjoined, other.Name)
-		}
 	}
 	layout, err := s.catalogue.Layout(ctx, func(recorded catalogue.Layout) catalogue.Layout {
 		if recorded.Era == 0 || recorded.Nodes == catalogue.SomeNodes && own.Nodes > 0 {

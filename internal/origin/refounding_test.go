@@ -105,9 +105,9 @@ func TestASalvageOfACopyLeavesAWorkingClusterItsBucket(t *testing.T) {
 	c.Stop(0)
 	copied := origin.Storage{Dir: copyOf(t, c, 0), S3: bucket.Door(t).Config}
 	c.StartAll()
-	for _, take := range []bool{false, true} {
+	for take, cause := range map[bool]string{false: "--take-bucket", true: "still at work"} {
 		_, err := origin.Refounding{Storage: copied, Bundle: c.Authority.Bundle, TakeBucket: take}.Salvage(t.Context())
-		require.ErrorContains(t, err, "still at work")
+		require.ErrorContains(t, err, cause)
 	}
 	c.Stop(0)
 	c.StartAll()

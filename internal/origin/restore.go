@@ -44,6 +44,8 @@ type Refounding struct {
 	// TakeBucket says that the cluster which has used the bucket is gone for good. The new one deletes all that it
 	// doesn't name itself.
 	TakeBucket bool
+	// Era is the least that the new era may be. It is the operator's word that this origin replaces one that nothing here has noted.
+	Era uint32
 	// LastEra, if set, is kept beside the keys. A backup may be read-only or a copy, but every new era needs those.
 	LastEra backup.EraNote
 	// Tell, if set, is given what the operator should know, a line at a time.
@@ -86,7 +88,7 @@ func (r Refounding) Restore(ctx context.Context, from, snapshotName string) (uin
 		return 0, err
 	}
 	defer stores.Close()
-	err = r.mayRestore(ctx, stores)
+	_, err = r.mayTakeBucket(ctx, stores)
 	if err != nil {
 		return 0, err
 	}
@@ -126,7 +128,7 @@ func (r Refounding) Restore(ctx context.Context, from, snapshotName string) (uin
 	return era, err
 }
 
-// Salvage is Refounding.Salvage, with no bucket but the node's own.
+// Salvage is Refounding.Salvage, into stores that need no TakeBucket.
 func Salvage(ctx context.Context, storage Storage, bundle *trust.Bundle) (uint32, error) {
 	return Refounding{Storage: storage, Bundle: bundle}.Salvage(ctx)
 }
@@ -216,7 +218,10 @@ func (r Refounding) succeed(ctx context.Context, stores *stores, records *catalo
 	if err != nil {
 		return next, err
 	}
-	err = r.maySucceed(ctx, stores, records, next.snapshot)
+	used, err := r.mayTakeBucket(ctx, stores)
+	if err == nil && used {
+		err = r.checkIdle(ctx, stores)
+	}
 	if err != nil {
 		return next, err
 	}
@@ -246,7 +251,7 @@ func (r Refounding) checkStaged(salvaged originapi.Snapshot) error {
 // eraAfter begins an era. A copy of the same metadata may have been restored on another machine, so it also goes by
 // the clock, and by the notes that such a restore has left beside the keys and in the bucket.
 func (r Refounding) eraAfter(ctx context.Context, stores *stores, last uint32) (uint32, error) {
-	era := max(last+1, r.LastEra.Read()+1, uint32(max(time.Since(eraEpoch), 0)/time.Second))
+	era := max(r.Era, last+1, r.LastEra.Read()+1, uint32(max(time.Since(eraEpoch), 0)/time.Second))
 	era, err := stores.beginEra(ctx, era)
 	if err != nil || r.LastEra == "" {
 		return era, err

@@ -190,7 +190,6 @@ func (s *service) enrol(r *http.Request, enrolment originapi.Enrolment) (certifi
 	if err != nil {
 		return nil, err
 	}
-	s.tellBucket(r.Context())
 	return certificate, s.saveBeforeAnswer()
 }
 

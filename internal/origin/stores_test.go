@@ -32,7 +32,7 @@ func TestASalvageRefusesOtherStoresThanItsClusters(t *testing.T) {
 		_, err := origin.Salvage(t.Context(), origin.Storage{Dir: c.Configs[0].Dir, S3: bucket}, c.Authority.Bundle)
 		require.ErrorContains(t, err, cause)
 	}
-	_, err := origin.Salvage(t.Context(), c.Configs[0].Storage, c.Authority.Bundle)
+	_, err := origin.Refounding{Storage: c.Configs[0].Storage, Bundle: c.Authority.Bundle, TakeBucket: true}.Salvage(t.Context())
 	require.NoError(t, err)
 	c.StartAll()
 	requirePlays(t, c, "film", objects)

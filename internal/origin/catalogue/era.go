@@ -64,18 +64,6 @@ func (c *Catalogue) Identify(ctx context.Context) (identity string, err error) {
 	return identity, err
 }
 
-// ReadIdentity needs no mirror. The identity is empty if none has been drawn.
-func (c *Catalogue) ReadIdentity(ctx context.Context) (string, error) {
-	key := c.cluster.prefix + identityName
-	found, err := c.etcd.Get(ctx, key)
-	if err != nil || len(found.Kvs) == 0 {
-		return "", err
-	}
-	var record cluster
-	err = decodeValue(key, found.Kvs[0].Value, &record)
-	return record.Identity, err
-}
-
 // Changes counts the writes to the catalogue since the cluster was founded.
 func (c *Catalogue) Changes(ctx context.Context) (int64, error) {
 	ctx, cancel := context.WithTimeout(ctx, attemptWait)

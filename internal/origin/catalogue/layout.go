@@ -2,7 +2,6 @@ package catalogue
 
 import (
 	"context"
-	"reflect"
 
 	clientv3 "go.etcd.io/etcd/client/v3"
 
@@ -24,8 +23,6 @@ type Layout struct {
 	Nodes int
 	// Marker is the node that is to mark the bucket as the cluster's, until it has.
 	Marker string `cbor:",omitempty"`
-	// Unjoined is the nodes that have never checked the bucket's notes. They may be at work under an earlier release, which keeps none.
-	Unjoined []string `cbor:",omitempty"`
 }
 
 // Layout gives the cluster's layout, which is zero if none is recorded. If next gives another for it, that is recorded and returned.
@@ -38,7 +35,7 @@ func (c *Catalogue) Layout(ctx context.Context, next func(Layout) Layout) (layou
 			return err
 		}
 		layout = next(recorded.value)
-		if reflect.DeepEqual(layout, recorded.value) {
+		if layout == recorded.value {
 			return nil
 		}
 		unchanged := clientv3.Compare(clientv3.ModRevision(layoutKey), "=", recorded.revision)
