@@ -243,7 +243,7 @@ func (d *Daemon) handler() http.Handler {
 	// A tablet shows no credential to an access point that looks revoked, which may clear itself by these.
 	mux.Handle("GET "+apapi.PathAlive, d.contacts.limit(d.alive))
 	mux.Handle("GET "+apapi.PathRevocations, d.contacts.limit(apapi.ServeRevocations(d.revoked)))
-	mux.Handle("GET "+apapi.PathPeerChunks+apapi.ChunkPattern, guard.Require(wire.Handler(d.upload), trust.RoleAP))
+	mux.Handle("GET "+apapi.PathPeerChunks+apapi.ChunkPattern, guard.Require(wire.Handler(d.upload), trust.RoleAP, trust.RoleOrigin))
 	mux.Handle("GET "+apapi.PathPeerRelay+apapi.ChunkPattern, guard.Require(wire.Handler(d.uploadRelay), trust.RoleAP))
 	mux.Handle("GET "+apapi.PathPeerManifest+apapi.ChunkPattern, guard.Require(d.contacts.limit(d.lendManifest), trust.RoleAP))
 	mux.Handle("POST "+apapi.PathPeerStage, guard.Require(d.contacts.limit(wire.Endpoint(wire.CBOR, apapi.MaxRequestBytes, d.stageHere)), trust.RoleAP))

@@ -37,6 +37,22 @@ func backupCommand() *cobra.Command {
 	})
 }
 
+func mendCommand() *cobra.Command {
+	var op operatorFlags
+	cmd := &cobra.Command{
+		Use:   "mend DIR",
+		Short: "Give a running origin the chunks that it has lost, from a backup",
+		Long: "Send the origin each chunk and manifest that roadside nodes counts as MISSING, from the backup in DIR.\n" +
+			"Any backup that has the bytes will do, and no title changes. The origin asks access points by itself.",
+		Args: cobra.ExactArgs(1),
+	}
+	return op.operate(cmd, func(client *originapi.Client, args []string) error {
+		mended, err := backup.Mend(cmd.Context(), client, args[0])
+		fmt.Fprintf(cmd.OutOrStdout(), "mended %s from %s\n", english.Plural(mended, "object", ""), args[0])
+		return err
+	})
+}
+
 func restoreCommand() *cobra.Command {
 	cmd := &cobra.Command{
 		Use:   "restore DIR",

@@ -96,6 +96,7 @@ func (c Config) Mount(ctx context.Context, host *origin.Host) (func(context.Cont
 	n.office = newOffice(n, rollout.NewDesk(rand.Uint64(), c.History))
 	n.guides = newGuides(n)
 	n.route()
+	host.FromCity = n.fromCity
 	host.BeforeBackup, host.Forecasts = n.saveForBackup, &forecasts{node: n}
 	if err := host.Metrics.Register(n); err != nil {
 		return nil, err

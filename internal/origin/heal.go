@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"maps"
 	"slices"
 	"sync"
 
@@ -22,15 +23,15 @@ const (
 )
 
 var (
-	errNoCopy = errors.New("no node has a good copy: publish the title again, or restore from a backup")
+	errNoCopy = errors.New("no node has a good copy: use roadside mend with a backup, or publish the title again")
 	// errUnstored marks a failure of this node's own store. It says nothing of the other nodes' copies.
 	errUnstored = errors.New("can't store its copies")
 )
 
 // shortfall is what a heal has left lacking.
 type shortfall struct {
-	// missing objects could be had from no node.
-	missing int
+	// lost objects could be had from no node.
+	lost map[title.Hash]bool
 	// unstored ones were given up for storeErr.
 	unstored int
 	storeErr error
@@ -38,7 +39,7 @@ type shortfall struct {
 
 // heal copies from the peers whatever this node lacks.
 func (k *keeper) heal(ctx context.Context) {
-	var short shortfall
+	short := shortfall{lost: map[title.Hash]bool{}}
 	var cause error
 	unchecked := k.unchecked(k.catalogue.Roots(k.name))
 	if len(unchecked) > 0 {
@@ -47,15 +48,16 @@ func (k *keeper) heal(ctx context.Context) {
 	for roots := range slices.Chunk(unchecked, rootsAtOnce) {
 		lacking, err := k.healRoots(ctx, roots)
 		if errors.Is(err, errUnstored) {
-			short.unstored, short.storeErr = short.unstored+lacking, err
+			short.unstored, short.storeErr = short.unstored+len(lacking), err
 		} else {
-			short.missing, cause = short.missing+lacking, cmp.Or(cause, err)
+			maps.Copy(short.lost, lacking)
+			cause = cmp.Or(cause, err)
 		}
 	}
 	before := k.lacks()
 	k.shortfall.Store(&short)
-	if short.missing > 0 && short.missing != before.missing && ctx.Err() == nil {
-		k.config.Log.Error("objects are missing here", "shelf", k.name, "objects", short.missing, "error", cmp.Or(cause, errNoCopy))
+	if len(short.lost) > 0 && len(short.lost) != len(before.lost) && ctx.Err() == nil {
+		k.config.Log.Error("objects are missing here", "shelf", k.name, "objects", len(short.lost), "error", cmp.Or(cause, errNoCopy))
 	}
 	if short.unstored > 0 && short.unstored != before.unstored && ctx.Err() == nil {
 		k.config.Log.Error("can't heal", "shelf", k.name, "objects", short.unstored, "error", short.storeErr)
@@ -65,10 +67,10 @@ func (k *keeper) heal(ctx context.Context) {
 // lacks gives what the last heal left.
 func (k *keeper) lacks() shortfall { return *cmp.Or(k.shortfall.Load(), &shortfall{}) }
 
-func (s shortfall) objects() int { return s.missing + s.unstored }
+func (s shortfall) objects() int { return len(s.lost) + s.unstored }
 
-// healRoots returns how many objects are still lacking, and notes the roots that lack none.
-func (k *keeper) healRoots(ctx context.Context, roots []title.Hash) (int, error) {
+// healRoots returns the objects that are still lacking, and notes the roots that lack none.
+func (k *keeper) healRoots(ctx context.Context, roots []title.Hash) (map[title.Hash]bool, error) {
 	losses := k.shelf.Losses()
 	objects := make([]title.Chunk, len(roots))
 	for i, root := range roots {
@@ -99,7 +101,8 @@ func (k *keeper) healRoots(ctx context.Context, roots []title.Hash) (int, error)
 		}
 	}
 	k.hold(whole, losses)
-	return len(lacking) + len(lackingLeaves), errors.Join(cause, err)
+	maps.Copy(lacking, lackingLeaves)
+	return lacking, errors.Join(cause, err)
 }
 
 // readIfDamaged reads all of a title's chunks if one is lacking. They were written side by side, so

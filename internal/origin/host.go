@@ -74,6 +74,8 @@ type Host struct {
 
 	// BeforeBackup may be set by Mount, to save what the part has only in memory. A backup goes on if it fails.
 	BeforeBackup func(context.Context) error
+	// FromCity may be set by Mount, to fetch from access points a chunk that no node has. It checks the bytes.
+	FromCity func(ctx context.Context, id chunk.ID, want title.Chunk) (data []byte, found bool)
 	// Forecasts may be replaced by Mount.
 	Forecasts ForecastSource
 }

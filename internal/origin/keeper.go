@@ -44,6 +44,8 @@ type keeper struct {
 	damageSeen bool
 	// swept is the last request for a sweep that this keeper has carried out.
 	swept int64
+	// cityFailedAt is when access points last gave none of what is lost.
+	cityFailedAt time.Time
 	// sweepFailure is set while the sweep that is due has failed.
 	sweepFailure atomic.Pointer[sweepFailure]
 }
@@ -90,6 +92,7 @@ func (k *keeper) keep(ctx context.Context) {
 		k.forgetReplaced()
 		k.heal(ctx)
 		k.damageSeen = false
+		k.mendFromCity(ctx)
 		select {
 		case <-advanced:
 		case <-k.shelf.Damaged:

@@ -67,7 +67,7 @@ func (s *service) Fault() error {
 	}
 	missing := s.missing()
 	if missing > 0 {
-		return fmt.Errorf("%s can get %d of its objects from no node: start those that are down, or else publish the titles again", s.group.Self.Name, missing)
+		return fmt.Errorf("%s can get %d of its objects from no node: start those that are down, or else use roadside mend, or publish the titles again", s.group.Self.Name, missing)
 	}
 	for _, k := range s.keepers {
 		if fault := cmp.Or(k.lacks().storeErr, k.sweepFault()); fault != nil {

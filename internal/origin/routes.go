@@ -90,6 +90,7 @@ func (s *service) operatorRoutes() map[string]wire.Handler {
 			return err
 		}),
 		"GET " + originapi.PathTitle:   wire.Query(wire.JSON, s.oneTitle),
+		"GET " + originapi.PathLost:    wire.Query(wire.JSON, s.serveLost),
 		"GET " + originapi.PathTitles:  s.serveTitles,
 		"GET " + originapi.PathAudit:   wire.Query(wire.JSON, s.actions),
 		"GET " + originapi.PathHolders: wire.Query(wire.JSON, s.holders),

@@ -185,7 +185,7 @@ func (s *service) healed(ctx context.Context, asker replica.Asker) (healed, chec
 
 func (s *service) missing() (objects int) {
 	for _, k := range s.keepers {
-		objects += k.lacks().missing
+		objects += len(k.lacks().lost)
 	}
 	return objects
 }
