@@ -88,11 +88,7 @@ func (t *Tablet) fetchRevocations(ctx context.Context, client *apapi.Client) (an
 		slog.Debug("no list of revoked access points", "ap", client.Identity().Name, "error", err)
 		return false
 	}
-	t.leaveRoom()
-	err = ledger.Take(lists...)
-	if err != nil && !errors.Is(err, trust.ErrBadSignature) { // That is usual from one that is behind with the keys.
-		slog.Warn("the revoked access points were not taken, or a restart would forget them", "error", err)
-	}
+	t.takeRevocations(lists)
 	t.mu.Lock()
 	defer t.mu.Unlock()
 	if r := t.radio; r != nil && t.revoked.Revoked(r.client.Identity()) {
@@ -102,6 +98,21 @@ func (t *Tablet) fetchRevocations(ctx context.Context, client *apapi.Client) (an
 		t.spawn(func() { t.handBack(r) })
 	}
 	return true
+}
+
+// takeRevocations puts lists in force, for which a disk that hangs holds it up only briefly. The tablet's stop waits for the writes.
+func (t *Tablet) takeRevocations(lists []*trust.RevocationList) {
+	var room sync.WaitGroup
+	room.Go(t.leaveRoom)
+	revocation.AwaitDisk(room.Wait)
+	err := t.revoked.ledger.Hear(lists...)
+	if err != nil && !errors.Is(err, trust.ErrBadSignature) { // That is usual from one that is behind with the keys.
+		slog.Warn("the revoked access points were not taken, or a restart would forget them", "error", err)
+	}
+	t.tasks.Go(func() {
+		room.Wait()
+		_ = t.revoked.ledger.Settle() // A write that is slow has been logged.
+	})
 }
 
 // handBack gives a restored origin the revocations that it lacks, over cellular or else through the access point, which
