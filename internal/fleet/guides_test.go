@@ -1,21 +1,26 @@
 package fleet_test
 
 import (
+	"bytes"
 	"context"
 	"errors"
 	"fmt"
+	"io"
 	"net/http"
+	"slices"
 	"sync"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
 
+	"velmora.example/roadside.git/internal/apapi"
 	"velmora.example/roadside.git/internal/chunk"
 	"velmora.example/roadside.git/internal/fleet"
 	"velmora.example/roadside.git/internal/fleetapi"
 	"velmora.example/roadside.git/internal/flow"
 	"velmora.example/roadside.git/internal/guide"
+	"velmora.example/roadside.git/internal/origin/origintest"
 	"velmora.example/roadside.git/internal/originapi"
 	"velmora.example/roadside.git/internal/placement"
 	"velmora.example/roadside.git/internal/trust"
@@ -147,20 +152,71 @@ func bringingNews(t *testing.T) {
 	stopped := make(chan error)
 	go func() { stopped <- device.Run(ctx) }()
 	t.Cleanup(func() { require.NoError(t, <-stopped) })
-	goTo := func(ap int32, ahead ...int32) {
-		moves <- tablet.Contact{Address: r.sites[ap].config.Address, AP: ap, Route: ahead}
+	// A tablet that leaves a site calls off its questions, so it stays at each until it has had its answer.
+	goTo := func(ap int32, path string, ahead ...int32) (answer func() []byte) {
+		link, answer := overhear(t, path)
+		moves <- tablet.Contact{Address: r.sites[ap].config.Address, AP: ap, Route: ahead, Link: link}
+		return answer
 	}
+	tries := 0
 	r.Await(func() error {
-		goTo(lit, cut)
-		view, err := device.Open(ctx, tablet.Start{Title: "film 0"})
+		awaitGuide := goTo(lit, apapi.PathGuide, cut)
+		view, err := device.Open(ctx, tablet.Start{Title: fmt.Sprint("film ", tries%titles)}) // It asks about none that it holds.
 		require.NoError(t, err)
 		defer view.Close()
+		tries++
 		_, err = view.Chunk(ctx, 0)
 		require.NoError(t, err)
-		goTo(cut)
+		var answer guide.Answer
+		err = wire.CBOR.Unmarshal(awaitGuide(), &answer)
+		if !slices.ContainsFunc(answer.Proofs, func(p guide.Proof) bool { return p.AP == cut }) {
+			return errors.Join(errors.New("the guide has no proof"), err)
+		}
+		return nil
+	})
+	require.True(t, r.sites[cut].daemon.Number().Less(active))
+	r.Await(func() error {
+		awaitWelcome := goTo(cut, apapi.PathHello)
+		awaitWelcome()
 		if r.sites[cut].daemon.Number().Less(active) {
 			return errors.New("it has not switched")
 		}
 		return nil
 	})
+}
+
+// overhear gives a tablet's link, and a wait for the body of its first answer at a path. That is nil if the call failed.
+func overhear(t *testing.T, path string) (link tablet.Link, await func() []byte) {
+	first := make(chan []byte, 1)
+	link.Wrap = func(next http.RoundTripper) http.RoundTripper {
+		return roundTripper(func(request *http.Request) (*http.Response, error) {
+			response, err := next.RoundTrip(request)
+			if request.URL.Path != path {
+				return response, err
+			}
+			var body []byte
+			if err == nil {
+				body, err = io.ReadAll(response.Body)
+				_ = response.Body.Close()
+			}
+			select {
+			case first <- body:
+			default:
+			}
+			if err != nil {
+				return nil, err
+			}
+			response.Body = io.NopCloser(bytes.NewReader(body))
+			return response, nil
+		})
+	}
+	return link, func() []byte {
+		select {
+		case body := <-first:
+			return body
+		case <-time.After(origintest.Patience):
+			require.FailNow(t, "the tablet has not asked", path)
+			return nil
+		}
+	}
 }
