@@ -8,7 +8,9 @@ import (
 	"time"
 
 	"velmora.example/roadside.git/internal/durable"
+	"velmora.example/roadside.git/internal/origin/member/admit"
 	"velmora.example/roadside.git/internal/origin/peer"
+	"velmora.example/roadside.git/internal/pause"
 	"velmora.example/roadside.git/internal/wire"
 )
 
@@ -16,6 +18,9 @@ const pathDisk = "/peer/v1/disk"
 
 // hangWait is far longer than a loaded disk takes over one small file.
 const hangWait = 5 * time.Second
+
+// diskWait lets another node find out that its disk hangs, and say so.
+const diskWait = hangWait + answerWait
 
 // A node whose disk hangs can't show its log to one that starts. If it went on reporting from memory, the
 // other two would never pair, and neither could restart. So it counts as absent for both.
@@ -66,15 +71,31 @@ func (m *Member) serveDisk(r *http.Request) (struct{}, error) {
 	return struct{}{}, errDiskHangs
 }
 
-// awaitDisks returns once each other node's reports tell whether its disk hangs. Until then one may be answering from memory.
-func (m *Member) awaitDisks(ctx context.Context) {
-	ctx, cancel := context.WithTimeout(ctx, hangWait+answerWait)
-	defer cancel()
-	others := m.Group.Others()
-	answers := peer.Ask(others, func(node peer.Peer) (struct{}, error) {
-		return peer.Call[struct{}](ctx, m.Group, node, pathDisk, nil)
-	})
-	for range others {
-		<-answers
+// surveyTried gives a survey that hears only nodes whose disks have answered, since any other may be reporting from
+// memory. Tried has their names, and gains those that answer now.
+func (m *Member) surveyTried(ctx context.Context, tried map[string]bool) admit.View {
+	for {
+		v := m.survey(ctx, false)
+		var untried []peer.Peer
+		for _, node := range v.Heard {
+			if !tried[node.Name] {
+				untried = append(untried, m.named(node.Name))
+			}
+		}
+		if len(untried) == 0 {
+			return v
+		}
+		answers := peer.Ask(untried, func(node peer.Peer) (struct{}, error) {
+			ctx, cancel := context.WithTimeout(ctx, diskWait)
+			defer cancel()
+			return peer.Call[struct{}](ctx, m.Group, node, pathDisk, nil)
+		})
+		for range untried {
+			answer := <-answers
+			tried[answer.From.Name] = answer.Err == nil
+			if answer.Err != nil {
+				pause.For(ctx, retryPause)
+			}
+		}
 	}
 }

@@ -178,14 +178,11 @@ func (m *Member) pairBeforeStop(ctx context.Context, live *running) {
 	if live.ledger.checksum().Revision == 0 || len(m.Group.All) != 3 {
 		return
 	}
-	v := m.survey(ctx, false)
-	if len(v.Absent) == 0 {
-		m.awaitDisks(ctx)
-		v = m.survey(ctx, false)
-	}
-	ctx, cancel := context.WithTimeout(ctx, pairWait)
+	ctx, cancel := context.WithTimeout(ctx, diskWait+pairWait)
 	defer cancel()
-	for misses := 0; ; v = m.survey(ctx, false) {
+	tried := map[string]bool{}
+	for misses := 0; ; {
+		v := m.surveyTried(ctx, tried)
 		misses++
 		if len(v.Heard) > 0 {
 			misses = 0
