@@ -11,6 +11,8 @@ import (
 	"sync/atomic"
 	"time"
 
+	"golang.org/x/sync/semaphore"
+
 	"velmora.example/roadside.git/internal/apapi"
 	"velmora.example/roadside.git/internal/experience"
 	"velmora.example/roadside.git/internal/fleetapi"
@@ -80,6 +82,9 @@ type Agent struct {
 	heardAt  atomic.Pointer[time.Time]
 	fill     fillMeter
 	guides   *guideLine
+	// catchingUp guards caughtUpAt, and is held during CatchUp's call.
+	catchingUp *semaphore.Weighted
+	caughtUpAt time.Time
 
 	mu   sync.Mutex
 	want placement.Digest
@@ -113,7 +118,7 @@ func New(config Config) *Agent {
 		config.OpenTable = OpenTable
 	}
 	return &Agent{
-		config: config, directory: directory{origin: config.Origin, pages: map[int32]*page{}},
+		config: config, directory: directory{origin: config.Origin, pages: map[int32]*page{}}, catchingUp: semaphore.NewWeighted(1),
 		changed: make(chan struct{}, 1), fill: fillMeter{since: time.Now()}, guides: newGuideLine(), inbox: inbox{filled: make(chan struct{}, 1)},
 		tables: tables{folder: config.TableFolder, inMemory: config.OpenTable, open: map[placement.Digest]*placement.TableFile{}},
 	}

@@ -45,14 +45,42 @@ func FollowAccess(ctx context.Context, config Config) {
 	}
 }
 
+// CatchUp returns nil once the revocations are no older than a stream would keep them. Without one it asks the
+// origin, at most once a heartbeat. Call it only when the origin has just answered, so that it adds nothing to an outage.
+func (a *Agent) CatchUp(ctx context.Context) error {
+	if a.Connected() {
+		return nil
+	}
+	err := a.catchingUp.Acquire(ctx, 1)
+	if err != nil {
+		return err
+	}
+	defer a.catchingUp.Release(1)
+	began := time.Now()
+	if began.Sub(a.caughtUpAt) < heartbeat {
+		return nil
+	}
+	err = a.fetchAccess(ctx)
+	if err == nil {
+		a.caughtUpAt = began
+	}
+	return err
+}
+
+// fetchAccess asks one node who may be let in.
+func (a *Agent) fetchAccess(ctx context.Context) error {
+	var news fleetapi.News
+	err := a.config.Origin.Call(ctx, wire.CBOR, http.MethodPost, fleetapi.PathAccess, a.wantedRevocations(), &news)
+	a.hearAccess(&news)
+	a.inbox.put(&news)
+	return err
+}
+
 // askAccess stands in for the stream of an access point that the origin doesn't know or refuses, as after a restore, for about the given
 // time. Such a one still serves, so it must hear of revocations, and it may be the only one that knows those which were undone.
 func (a *Agent) askAccess(ctx context.Context, wait time.Duration) {
 	for end := time.Now().Add(wait); ; {
-		var news fleetapi.News
-		err := a.config.Origin.Call(ctx, wire.CBOR, http.MethodPost, fleetapi.PathAccess, a.wantedRevocations(), &news)
-		a.hearAccess(&news)
-		a.inbox.put(&news)
+		err := a.fetchAccess(ctx)
 		if err == nil && a.config.Revocations != nil {
 			err = a.config.Revocations.HandBack(ctx, a.config.Origin.Reinstate)
 		}

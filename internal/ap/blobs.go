@@ -217,6 +217,10 @@ func (d *Daemon) lookup(w http.ResponseWriter, r *http.Request) error {
 	if err != nil {
 		return passedOn(err)
 	}
+	err = d.stillAViewer(r)
+	if err != nil {
+		return err
+	}
 	d.noteLookup(r, answer)
 	return writeBytes(w, answer)
 }

@@ -114,6 +114,9 @@ func (d *Daemon) runAgent(ctx context.Context) {
 		TableFolder: filepath.Join(d.cfg.Dir, "tables"),
 	})
 	d.agent.Store(a)
+	var following sync.WaitGroup
+	defer following.Wait()
+	following.Go(func() { d.followRevocations(ctx, a) })
 	a.Run(ctx)
 }
 

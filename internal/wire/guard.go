@@ -68,19 +68,26 @@ func EvenRevoked(next, others http.Handler, roles ...trust.Role) http.Handler {
 	})
 }
 
-// Viewers lets through only callers that may read titles and placements.
-func (g *Guard) Viewers(next http.Handler) http.Handler {
-	guarded := g.Require(next, trust.RoleTablet, trust.RoleAP, trust.RoleOperator, trust.RoleOrigin)
-	return Handler(func(w http.ResponseWriter, r *http.Request) error {
-		_, shown := trust.Peer(r.TLS)
-		switch {
-		case g.OpenCatalogue.Load():
-			next.ServeHTTP(w, r)
-		case shown:
-			guarded.ServeHTTP(w, r)
-		default:
-			return Errorf(http.StatusUnauthorized, "watching needs a tablet's credential: put %s beside the bundle", trust.TabletFile)
-		}
+// Viewer fails unless the caller may read titles and placements.
+func (g *Guard) Viewer(r *http.Request) error {
+	if g.OpenCatalogue.Load() {
 		return nil
+	}
+	_, shown := trust.Peer(r.TLS)
+	if !shown {
+		return Errorf(http.StatusUnauthorized, "watching needs a tablet's credential: put %s beside the bundle", trust.TabletFile)
+	}
+	_, err := g.Caller(r, trust.RoleTablet, trust.RoleAP, trust.RoleOperator, trust.RoleOrigin)
+	return err
+}
+
+// Viewers lets through only those that Viewer does.
+func (g *Guard) Viewers(next http.Handler) http.Handler {
+	return Handler(func(w http.ResponseWriter, r *http.Request) error {
+		err := g.Viewer(r)
+		if err == nil {
+			next.ServeHTTP(w, r)
+		}
+		return err
 	})
 }
