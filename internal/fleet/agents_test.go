@@ -133,7 +133,7 @@ func crowd(t *testing.T) {
 	r.load(city, false)
 	r.hold(true)
 	require.NoError(t, fleetload.Publish(t.Context(), r.Operator, city))
-	agents, aps := r.runCrowd(), city.APs
+	sample, aps := r.runCrowdApart(), city.APs
 
 	everyone := func(s *fleetapi.Status) bool {
 		require.Zero(t, s.Fleet.Down)
@@ -142,7 +142,7 @@ func crowd(t *testing.T) {
 	r.await(everyone)
 	r.hold(false)
 	before := r.await(everyone)
-	require.Equal(t, len(aps), agents.Sample(before.Active).Switched)
+	require.Equal(t, len(aps), sample(before.Active).Switched)
 
 	r.Stop(0, 1, 2)
 	r.StartAll()
