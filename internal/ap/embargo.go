@@ -3,6 +3,7 @@ package ap
 import (
 	"context"
 	"net/http"
+	"slices"
 	"sync"
 	"time"
 
@@ -113,32 +114,36 @@ func (d *Daemon) checkCleared(r *http.Request, id chunk.TrackID, wait time.Durat
 	return d.inquire(c, id).await(ctx)
 }
 
-// clearLooks takes a hello's pass, which may be nil, and gives for each track what checkCleared would.
+// clearLooks takes a hello's pass, which may be nil, and gives for each track what checkCleared would. It has one question
+// put to the origin at a time: the answer for one rung clears the ladder, and hellos have no other limit on their errands.
 func (d *Daemon) clearLooks(r *http.Request, pass originapi.Pass, tracks []chunk.TrackID) []error {
 	c, outcomes := d.contacts.clearance(r), make([]error, len(tracks))
-	inquiries := map[int]*inquiry{}
-	isFresh := func(id chunk.TrackID) bool { return c.lasts(id, clearanceLife/2) }
-	for i, id := range tracks {
-		if isFresh(id) {
-			continue
-		}
-		if len(pass) > 0 {
-			lookup, err := pass.Verify(d.cfg.Credential.Bundle)
-			if err == nil {
-				d.takePass(c, pass, lookup, lookup.Tracks)
-			}
-			pass = nil
-		}
-		if !isFresh(id) && !d.isTrusted(r) {
-			inquiries[i] = d.inquire(c, id)
-		}
+	isDue := func(id chunk.TrackID) bool { return !c.lasts(id, clearanceLife/2) }
+	if !slices.ContainsFunc(tracks, isDue) || d.isTrusted(r) {
+		return outcomes
+	}
+	lookup, err := pass.Verify(d.cfg.Credential.Bundle)
+	if err == nil {
+		d.takePass(c, pass, lookup, lookup.Tracks)
 	}
 	ctx, cancel := context.WithTimeout(r.Context(), 2*verdictWait)
 	defer cancel()
-	for i, q := range inquiries {
-		outcomes[i] = q.await(ctx)
+	for i, id := range tracks {
+		switch {
+		case !isDue(id):
+		case ctx.Err() != nil || c.isAsking():
+			outcomes[i] = errTooManyFetches
+		default:
+			outcomes[i] = d.inquire(c, id).await(ctx)
+		}
 	}
 	return outcomes
+}
+
+func (c *clearance) isAsking() bool {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	return len(c.asking) > 0
 }
 
 // inquire has the origin asked about a track. The question outlives its request, so that a slow answer serves the next.
