@@ -1,6 +1,6 @@
 # A lost manifest holds up all purges
 
-A lead from an independent test of the origin, by a model, shown by the test below. It is open, and no fix was built.
+A lead from an independent test of the origin, by a model, shown by the test below. The room stays taken. The purged chunks were also still served by their hashes, which [the rule for embargoes](embargo.md) has ended.
 
 ## How it showed
 

@@ -1,0 +1,75 @@
+# The servers keep an embargo
+
+## The problem
+
+Only the tablet's own code kept a title's dates. With `tablet.pem` alone, on real processes, a film with `--from 2099-01-01` came out whole in two ways:
+its look-up named the manifest, and the placement named its tracks, which gave the hashes at the origin and the bytes at an access point.
+Withdrawn and ended titles came out in the same ways, and so did purged chunks while a lost manifest held the sweep up.
+
+A fix had to leave five things standing: filling ahead, views that outlive the origin, an access point with a quarter of a core,
+an origin with 53 million chunks, and programs of 04da27c during an upgrade.
+
+## The rule
+
+A tablet gets a version's manifest, hashes or chunks only if the origin finds it open now, or the tablet shows a pass for it.
+A pass is the signed look-up that tablets already kept with each view, with its time and tracks added: 216 bytes for four tracks.
+`mayHave` in internal/origin and `clearance` in internal/ap enforce it. An offline lease would be a pass with a longer life.
+
+## At an access point
+
+Only the last was built. The others were ruled out on paper.
+
+| option | why not |
+| --- | --- |
+| Dates in the placement, judged by the site's clock | Cabinets boot at 1970 or later than now. A change of dates would need a new placement |
+| Place a title only on its first day | No filling ahead |
+| Encrypt chunks until a key is released | Changes every hash, or costs a decryption for each send. It does nothing for a title's end |
+| The origin pushes the closed tracks | Fails open for a track that the site has not heard of yet, and can relay |
+| The origin pushes the open tracks, and the site saves them | About 400 kB for each of 12,000 sites. A site that is cut off or restarted says yes to a title that has since been withdrawn or postponed |
+| A pass with every request | 94 µs for each chunk, and 04da27c tablets send none |
+| **A pass for each connection, or else ask the origin** | 94 µs for each contact and title, and 0.11 µs for each chunk, on a busy machine. Nothing is saved, so nothing goes stale |
+
+What made it possible: a 04da27c tablet already sends its signed look-up with the manifest when a welcome says `WantsManifest`, and waits for
+that before it asks for chunks. So it has a pass too, which it is asked for only when the origin says no or is slow. It doesn't look again afterwards, so an offer is
+withheld only on a definite no.
+
+The price: a client that shows no pass, such as curl with a tablet's credential, gets nothing from a site that is cut off. No rule can serve it, since
+that site has the same state whether or not the title has been withdrawn meanwhile.
+
+Neighbours' routes need no check of their own. A site pulls only by hashes from the origin or from a pass's manifest, and an old site gets neither for a closed title.
+
+## At the origin
+
+| option for a chunk by its hash | why not |
+| --- | --- |
+| Keep the hashes secret, and serve any | Whoever has seen the source or a manifest knows them, and purged chunks stay readable |
+| An index of all hashes, or of the closed ones | Gigabytes. A night's release alone has 10 million chunks |
+| A Bloom filter for each version | Still 50 to 100 MB, kept for one release's sake |
+| **The request names its track, and the node finds the hash in that manifest** | 11 to 13 µs for a film of 6,600 chunks (`BenchmarkSearch`) |
+
+04da27c names no track. For it the node tries the manifest that the connection last used, then those that others used, then all: by the same figure,
+0.1 s for 8,000 titles. One search runs at a time, so made-up hashes take one core, and slow only old clients. This was not measured under a city's load.
+
+An old access point would pass on anything, so a new one says in a header that it keeps embargoes, and the rest count as tablets. In a town with one of each, a release with an
+embargoed title took 32 s, since the old site had to be given up as a straggler.
+
+## Wrong guesses
+
+- "Give a full node's tablets what they had." It has no catalogue, so it can't tell an open title. It now wants the pass, and reads the manifest that this names.
+- "Drop a closed track's look." The look also reports cellular spending, and a test of the price failed. Only the offer is emptied.
+- "Ask the origin about all of a hello's tracks at once." A ladder then costs eight questions for one answer, and one tablet could take all of a site's errands.
+- "A replaced version is as open as its title." A rough cut that was replaced under embargo would have opened with the film. A version now records whether it was open when it was replaced.
+
+## Tests that changed
+
+| test | change | why it is as strict |
+| --- | --- | --- |
+| internal/ap's visitor, and three tests that asked without a look | It shows a pass, as a tablet does | The verdicts that they expect are the same |
+| Six tests of a node with a full disk | The tablet shows a pass | The same callers are served and refused, and one with no pass is now refused too |
+| `TestAnOverloadedNodeShedsClientsAndStillHearsNodes` | An operator reads the chunk | It is in no title. The gate is the same |
+| The probes of `test/outside` | They have the operator's credential | They ask for withdrawn versions and at sites that are cut off, and every clause is unchanged. Its real tablets show passes |
+
+## What is left
+
+- A view of a title whose manifest is lost on every node gets no chunks from a node that has restarted since, which can't tell that they are that title's.
+- The limits in [security.md](../docs/security.md#embargoes).
