@@ -20,4 +20,9 @@ A step is at least the growth of the browser's own `played` ranges.
 
 ## Cost
 
-None. After a seek back into what has been shown, the time until the next reading is still not counted.
+None.
+
+## Around a seek
+
+`played` doesn't grow for what is shown again. So the moments between a seek and the readings on either side of it were still lost: 2.0 s of 3.6 in a test that withholds every `timeupdate`.
+The page now takes a reading before each seek, and another at the seek's target. The test is `TestThePageIsPaidForWhatItShowsAgainAroundASeek`.

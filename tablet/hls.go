@@ -27,6 +27,8 @@ const (
 	causeConnection = "connection"
 	causeTablet     = "tablet" // its credential or its disk
 	causeCap        = "cap"    // the month's cellular is spent, and no access point is in range
+
+	causeUnreleased = "unreleased" // with a 404: the title's first day is yet to come
 )
 
 var errViewEnded = wire.Errorf(http.StatusGone, "this view has ended: open the title again")
@@ -86,6 +88,9 @@ func (t *Tablet) beginView(w http.ResponseWriter, r *http.Request) error {
 	}
 	view, err := t.openBy(r.Context(), t.resolveForPlayer, r.PathValue("name"), int32(label))
 	switch {
+	case errors.Is(err, errUnreleased):
+		w.Header().Set(causeHeader, causeUnreleased)
+		return wire.Errorf(http.StatusNotFound, "%v", err)
 	case errors.Is(err, ErrNoTitle):
 		return wire.Errorf(http.StatusNotFound, "%v", err)
 	case err != nil:

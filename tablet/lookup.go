@@ -15,6 +15,9 @@ import (
 // ErrNoTitle means that the origin has no such title, or has withdrawn it.
 var ErrNoTitle = errors.New("no such title")
 
+// errUnreleased is that for a title whose licence has yet to begin.
+var errUnreleased = fmt.Errorf("%w", ErrNoTitle)
+
 const (
 	lookupRetry = 200 * time.Millisecond
 	// A manifest is some 50 kB, so the radio gets a head start before cellular is paid for.
@@ -65,6 +68,8 @@ func (t *Tablet) lookUpLive(ctx context.Context, name string) (current signedLoo
 	switch {
 	case err != nil:
 		return current, fmt.Errorf("can't ask the origin for the current version of %q: %w", name, err)
+	case current.State == originapi.NotYetLicensed:
+		return current, fmt.Errorf("%w: %q is %s", errUnreleased, name, current.State)
 	case current.State != originapi.Live:
 		return current, fmt.Errorf("%w: %q is %s", ErrNoTitle, name, current.State)
 	}

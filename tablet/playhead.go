@@ -17,8 +17,23 @@ type playhead struct {
 	next    int32
 	runsOut float64
 	stalled bool
-	// paused is known only of a player that reports.
-	paused bool
+	// paused and saysStalled are known only of a player that reports.
+	paused, saysStalled bool
+}
+
+// takeWord takes a player's own word for where it is.
+func (p *playhead) takeWord(now float64, word progress) {
+	switch {
+	case word.Stalled && (!p.saysStalled || p.paused):
+		p.runsOut = now
+	case word.Stalled:
+	case word.Ahead > 0 || p.paused || p.saysStalled:
+		p.runsOut = now + word.Ahead
+	}
+	if p.saysStalled && !word.Stalled {
+		p.stalled = false
+	}
+	p.paused, p.saysStalled = word.Paused, word.Stalled
 }
 
 // noteAsk must come before the request counts as waiting.
@@ -33,7 +48,7 @@ func (f *feed) noteAsk(r *request) {
 	// A stalled player that gave a request up tries again within seconds.
 	retrying := p.stalled && r.asked < p.runsOut+idleAfter
 	wasPaused := r.index == p.next && r.asked > p.runsOut && f.waiting[r.index] == 0 && !retrying
-	if !wasPaused {
+	if !wasPaused || p.saysStalled {
 		return
 	}
 	p.runsOut, p.stalled = r.asked, false
@@ -46,7 +61,9 @@ func (f *feed) noteAsk(r *request) {
 func (f *feed) noteWait() {
 	t, p := f.view.tablet, &f.view.playhead
 	late := t.now() - p.runsOut
-	if !f.rungs[0].isPicture || !p.started || p.paused || f.waiting[p.next] == 0 || late <= 0 || late < leastStall && !p.stalled {
+	awaitsPicture := f.rungs[0].isPicture && f.waiting[p.next] > 0
+	awaited := awaitsPicture || p.saysStalled && len(f.waiting) > 0
+	if !awaited || !p.started || p.paused || late <= 0 || late < leastStall && !p.stalled {
 		return
 	}
 	if !p.stalled {
@@ -68,6 +85,10 @@ func (f *feed) notePlayed(r *request) {
 	now := t.now()
 	if !p.started && !f.view.reopened {
 		t.reporter.countStart(p.lookup + now - p.firstAsked)
+	}
+	if p.started && p.saysStalled { // It may be waiting for the sound, and will say when it plays.
+		p.next = r.index + 1
+		return
 	}
 	if !p.started || r.index != p.next {
 		p.runsOut = now

@@ -14,6 +14,13 @@ import (
 	"velmora.example/roadside.git/internal/publish"
 )
 
+const dubbedPlaylist = `#EXTM3U
+#EXT-X-MEDIA:TYPE=AUDIO,GROUP-ID="a",NAME="English",URI="e.m3u8"
+#EXT-X-MEDIA:TYPE=AUDIO,GROUP-ID="a",NAME="French",URI="f.m3u8"
+#EXT-X-STREAM-INF:BANDWIDTH=100000,RESOLUTION=80x80,AUDIO="a"
+p.m3u8
+`
+
 // dubbedFilm publishes 8 chunks of 0.25 s in the tracks p, e and f: a picture, and English and French sound.
 func (w *world) dubbedFilm() {
 	dir := w.TempDir()
@@ -29,12 +36,7 @@ func (w *world) dubbedFilm() {
 		}
 		write(string(track)+".m3u8", media+"#EXT-X-ENDLIST\n")
 	}
-	write("index.m3u8", `#EXTM3U
-#EXT-X-MEDIA:TYPE=AUDIO,GROUP-ID="a",NAME="English",URI="e.m3u8"
-#EXT-X-MEDIA:TYPE=AUDIO,GROUP-ID="a",NAME="French",URI="f.m3u8"
-#EXT-X-STREAM-INF:BANDWIDTH=100000,RESOLUTION=80x80,AUDIO="a"
-p.m3u8
-`)
+	write("index.m3u8", dubbedPlaylist)
 	p, err := publish.ReadHLS(w.Context(), "film", dir, nil)
 	require.NoError(w, err)
 	nameAsTS(p.Manifest)

@@ -93,6 +93,8 @@ type progress struct {
 	At     float64 `json:"at"`
 	Ahead  float64 `json:"ahead"`
 	Paused bool    `json:"paused"`
+	// Stalled says that the film has stopped for want of a chunk, of any track.
+	Stalled bool `json:"stalled"`
 	// Title and Counted let the time count after the view has ended. Counted is the last Shown that the player knows was taken.
 	Title   string  `json:"title"`
 	Counted float64 `json:"counted"`
@@ -167,9 +169,6 @@ func (v *View) takeProgress(p progress) given {
 	for _, f := range v.feeds {
 		f.noteWait()
 	}
-	if p.Ahead > 0 || v.playhead.paused {
-		v.playhead.runsOut = t.now() + p.Ahead
-	}
-	v.playhead.paused = p.Paused
+	v.playhead.takeWord(t.now(), p)
 	return v.showing(p.At)
 }

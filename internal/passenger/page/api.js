@@ -16,7 +16,7 @@ async function ask(path, read, options) {
   try {
     const answer = await fetch(path, { signal: AbortSignal.timeout(patience), ...options });
     if (answer.ok) return await read(answer);
-    throw new Failure(answer.status === 404 ? "gone" : (answer.headers.get("Roadside-Cause") ?? "connection"));
+    throw new Failure(answer.headers.get("Roadside-Cause") ?? (answer.status === 404 ? "gone" : "connection"));
   } catch (error) {
     throw error instanceof Failure ? error : new Failure("connection"); // The tablet may be restarting.
   }

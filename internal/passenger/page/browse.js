@@ -10,6 +10,8 @@ const cardsAtOnce = 60;
 // In milliseconds. Asking costs the origin one look-up, and a screen may be left on all day.
 const refreshEvery = 15 * 60_000;
 const retryEvery = 3000;
+// The vehicle may clear the bookmarks at any moment. Asking for them costs only the tablet.
+const bookmarksEvery = 1000;
 // One miss may be a roam, or a new list on its way.
 const missesToTell = 3;
 
@@ -19,6 +21,8 @@ let listed; // the list as it came, to tell whether it has changed
 let order = "popular";
 let found = [];
 let timer;
+let unfinished; // as shown, to tell whether they have changed
+let bookmarksTimer;
 let misses = 0;
 
 function card(title, watched) {
@@ -63,7 +67,12 @@ function showOrHideUnfinished() {
 
 async function showUnfinished() {
   const bookmarks = await getBookmarks().catch(() => []);
+  clearTimeout(bookmarksTimer);
+  if (!$("#browse").inert) bookmarksTimer = setTimeout(showUnfinished, bookmarksEvery);
   const playable = bookmarks.filter(({ title }) => catalogue?.get(title));
+  const text = JSON.stringify(playable.map(({ title, place }) => [catalogue.get(title), place.seconds]));
+  if (text === unfinished) return;
+  unfinished = text;
   $("#unfinished .row").replaceChildren(...playable.map(({ title, place }) => card(catalogue.get(title), place.seconds)));
   showOrHideUnfinished();
 }
@@ -104,6 +113,7 @@ export function showBrowse() {
 export function hideBrowse() {
   $("#browse").inert = true;
   clearTimeout(timer);
+  clearTimeout(bookmarksTimer);
 }
 
 $("#search").addEventListener("input", () => {

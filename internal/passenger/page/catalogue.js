@@ -7,6 +7,8 @@ const plainLetters = { ß: "ss", æ: "ae", œ: "oe", ø: "o", ł: "l", đ: "d", 
 const fold = (text) =>
   text.normalize("NFKD").toLowerCase().replace(/[\u0300-\u036f'’]/g, "").replace(/[ßæœøłđıς]/g, (letter) => plainLetters[letter]);
 const wordsOf = (text) => fold(text).split(/[^\p{L}\p{M}\p{N}]+/u).filter(Boolean);
+// Finds letters from the start of a title's word on, however the title divides them: "spiderman" in "Spider-Man".
+const patternOf = (letters) => ` ${[...letters].join(" ?")}`;
 
 const collator = new Intl.Collator(undefined, { numeric: true });
 const comparisons = {
@@ -36,16 +38,19 @@ export class Catalogue {
     const titles = (this.#sorted[order] ??= [...this.#titles.values()].sort(comparisons[order]));
     const words = wordsOf(query);
     if (words.length === 0) return titles.filter((title) => title.name.includes(query.trim()));
-    const phrase = ` ${words.join(" ")}`;
+    const phrase = patternOf(words.join(""));
+    const [whole, opening] = [new RegExp(`^${phrase} $`), new RegExp(`^${phrase}`)];
+    const starts = words.map((word) => new RegExp(patternOf(word)));
     const tiers = [
-      (title) => title.words === `${phrase} `,
-      (title) => title.words.startsWith(phrase),
-      (title) => words.every((word) => title.words.includes(` ${word}`)),
+      (title) => whole.test(title.words),
+      (title) => opening.test(title.words),
+      (title) => starts.every((start) => start.test(title.words)),
       () => true,
     ];
     const found = tiers.map(() => []);
     for (const title of titles) {
-      if (words.every((word) => title.words.includes(word))) found[tiers.findIndex((fits) => fits(title))].push(title);
+      const hasAll = words.every((word, i) => title.words.includes(word) || starts[i].test(title.words));
+      if (hasAll) found[tiers.findIndex((fits) => fits(title))].push(title);
     }
     return found.flat();
   }

@@ -13,6 +13,8 @@ export function say(box, message) {
   box.hidden = !message;
   if (!message) return;
   box.querySelector(".spinner").hidden = !message.waiting;
-  box.querySelector("h2").textContent = message.heading;
-  box.querySelector("p").textContent = message.advice ?? "";
+  // A screen reader would say the same text again.
+  for (const [part, text] of [[box.querySelector("h2"), message.heading], [box.querySelector("p"), message.advice ?? ""]]) {
+    if (part.textContent !== text) part.textContent = text;
+  }
 }

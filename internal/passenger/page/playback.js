@@ -3,7 +3,7 @@
 import { beginView, deleteBookmark, getBookmarks, getLanguages, putBookmark, putLanguages, putProgress } from "./api.js";
 import { sendAtOnce } from "./outbox.js";
 import { Stopwatch } from "./stopwatch.js";
-import { messages } from "./words.js";
+import { asides, messages } from "./words.js";
 
 // These are in milliseconds. A power cut loses at most saveEvery of the passenger's place.
 const saveEvery = 5000;
@@ -32,6 +32,7 @@ export class Playback {
   #name;
   #video;
   #tell;
+  #tellAside;
   #hls;
   #place;
   #started = false;
@@ -45,20 +46,29 @@ export class Playback {
   #view;
   #stopwatch;
   #reported;
-  // Whether the passenger had paused when the last view was lost.
+  // Whether the passenger has paused, for the time without a view.
   #paused = false;
+  // Whether the film has stopped for want of a chunk. A start or a seek is no stall.
+  #stalled = false;
+  // Where in the film the last chunk begins that was refused for good.
+  #refusedAt;
   // Whether the tablet has blamed itself for the last chunk that it refused.
   #tabletFails = false;
 
-  // tell is given a message for the passenger, or nothing once the film plays.
-  constructor(name, video, tell) {
+  // tell is given a message for the passenger, or nothing once the film plays. tellAside is the same for
+  // a line that doesn't stop the film.
+  constructor(name, video, tell, tellAside) {
     this.#name = name;
     this.#video = video;
     this.#tell = tell;
+    this.#tellAside = tellAside;
     const on = (target, type, listener) => target.addEventListener(type, listener, { signal: this.#stopped.signal });
     on(video, "canplay", () => this.#ready());
     on(video, "playing", () => this.#ready());
-    on(video, "waiting", () => (this.#waitingSince ??= performance.now()));
+    on(video, "waiting", () => {
+      this.#waitingSince ??= performance.now();
+      this.#setStalled(this.#started && !video.seeking);
+    });
     on(video, "seeking", () => (this.#waitingSince ??= performance.now()));
     on(video, "seeked", () => this.#ready());
     on(video, "pause", () => this.#save());
@@ -75,6 +85,7 @@ export class Playback {
     const timers = [setInterval(() => this.#save(), saveEvery), setInterval(() => this.#explainWait(), loadingAfter / 2)];
     this.#stopped.signal.addEventListener("abort", () => timers.forEach(clearInterval));
     tell(messages.starting);
+    tellAside();
     this.#open();
   }
 
@@ -84,6 +95,23 @@ export class Playback {
     this.#stopped.abort();
     this.#detach();
     return this.#saving;
+  }
+
+  get paused() {
+    return this.#hls ? this.#video.paused : this.#paused;
+  }
+
+  togglePause() {
+    this.#paused = !this.paused;
+    if (!this.#hls) return;
+    if (this.#paused) this.#video.pause();
+    else this.#video.play().catch(() => {}); // A pause may overtake it.
+  }
+
+  seek(seconds) {
+    this.#stopwatch?.read();
+    this.#video.currentTime = seconds;
+    this.#setStalled(false);
   }
 
   get sounds() {
@@ -103,6 +131,7 @@ export class Playback {
   // An index of -1 turns them off.
   chooseSubtitles(index) {
     this.#hls.subtitleTrack = index;
+    this.#tellAside();
     this.#place.subtitles = keyOf(this.#hls.subtitleTracks[index]) || "off";
     this.#save();
   }
@@ -147,7 +176,10 @@ export class Playback {
       this.#place.seconds = this.#place.seconds < details.totalduration ? latestStart : 0;
       this.#attach({ playlist, view });
     });
-    hls.on(Hls.Events.FRAG_LOADED, () => (this.#tabletFails = false));
+    hls.on(Hls.Events.FRAG_LOADED, (_, { frag }) => {
+      this.#tabletFails = false;
+      if (frag.type === "subtitle") this.#tellAside();
+    });
     hls.on(Hls.Events.ERROR, (_, error) => this.#recover(error));
     hls.loadSource(playlist);
     hls.attachMedia(this.#video);
@@ -156,6 +188,7 @@ export class Playback {
 
   #detach() {
     this.#notePlace();
+    this.#stalled = false;
     this.#report();
     if (this.#started) this.#paused = this.#video.paused;
     this.#stopwatch = undefined;
@@ -165,18 +198,23 @@ export class Playback {
     this.#hls = undefined;
   }
 
-  #recover({ fatal, type, details, response, frag, networkDetails }) {
+  #recover({ fatal, type, details, response, frag, context, networkDetails }) {
     const cause = networkDetails?.getResponseHeader?.("Roadside-Cause");
     if (response?.code) this.#tabletFails = cause === "tablet";
     const viewHasEnded = response?.code === 410;
     // After such a failure hls.js waits for the browser to get a network, and the tablet needs none.
     const awaitsNetwork = response?.code === 0 && !navigator.onLine;
-    if (!fatal && !viewHasEnded && !awaitsNetwork) return;
+    const ofSubtitles = frag?.type === "subtitle" || context?.type === "subtitleTrack";
+    if (ofSubtitles && type === Hls.ErrorTypes.NETWORK_ERROR) this.#tellAside(asides.noSubtitles);
+    // The origin has refused the title or the tablet, and a new view says which. If only that chunk is lost, the film may play up to it.
+    const refused = response?.code === 503 && !cause && frag && !ofSubtitles && frag.start !== this.#refusedAt;
+    if (refused) this.#refusedAt = frag.start;
+    if (!fatal && !viewHasEnded && !awaitsNetwork && !refused) return;
     const hls = this.#hls;
     // The page may not ask another server for a key.
     const keyIsElsewhere = details === Hls.ErrorDetails.KEY_LOAD_ERROR && !frag?.decryptdata?.uri.startsWith(`${location.origin}/`);
     const ofNetwork = type === Hls.ErrorTypes.NETWORK_ERROR && !keyIsElsewhere && !details.includes("Parsing");
-    const mayPass = !response?.code || ["connection", "cap"].includes(cause);
+    const mayPass = !response?.code || ["connection", "cap"].includes(cause) || (ofSubtitles && !viewHasEnded);
     if (ofNetwork && this.#started && mayPass) {
       // The same view needs only an access point, where a new one needs the origin.
       setTimeout(() => hls === this.#hls && hls.startLoad(this.#video.currentTime), retryAfter);
@@ -186,7 +224,7 @@ export class Playback {
     this.#mended ||= !ofNetwork;
     this.#detach();
     this.#tell(mayWork ? this.#unlessTabletFails(messages.stalled) : messages.unplayable);
-    if (mayWork) setTimeout(() => this.#stopped.signal.aborted || this.#open(), retryAfter);
+    if (mayWork) setTimeout(() => this.#stopped.signal.aborted || this.#open(), refused ? 0 : retryAfter);
   }
 
   #ready() {
@@ -196,7 +234,15 @@ export class Playback {
     if (!this.#started && this.#place.subtitles) hls.subtitleTrack = indexOf(this.#place.subtitles, hls.subtitleTracks);
     this.#started = true;
     this.#waitingSince = undefined;
+    this.#setStalled(false);
     this.#tell();
+  }
+
+  // The tablet can't tell that the player waits for a sound when it has the picture.
+  #setStalled(stalled) {
+    if (stalled === this.#stalled) return;
+    this.#stalled = stalled;
+    this.#report();
   }
 
   // The page goes on trying either way, since a disk may get room again.
@@ -219,11 +265,12 @@ export class Playback {
     if (!this.#stopwatch) return;
     const { currentTime: at, paused, buffered } = this.#video;
     const shown = this.#stopwatch.read();
-    const state = `${this.#view.path} ${shown} ${paused}`;
+    const stalled = this.#stalled;
+    const state = `${this.#view.path} ${shown} ${paused} ${stalled}`;
     if (state === this.#reported) return;
     this.#reported = state;
     const range = [...Array(buffered.length).keys()].find((i) => buffered.start(i) <= at && at <= buffered.end(i));
-    putProgress(this.#view, { shown, at, ahead: range === undefined ? 0 : buffered.end(range) - at, paused });
+    putProgress(this.#view, { shown, at, ahead: range === undefined ? 0 : buffered.end(range) - at, paused, stalled });
   }
 
   #save() {

@@ -12,6 +12,7 @@ const screen = $("#player");
 const video = $("video");
 let playback;
 let playing; // the title's name
+let message; // the last that playback has told
 let idleTimer;
 let scrubbing = false;
 
@@ -20,8 +21,8 @@ export function showPlayer(name) {
   scrubbing = false;
   $("#playing").textContent = name;
   screen.hidden = false;
-  playback = new Playback(name, video, tell);
-  $("#back").focus({ focusVisible: false });
+  playback = new Playback(name, video, tell, tellAside);
+  screen.focus();
 }
 
 // The promise is kept once the passenger's place is saved.
@@ -34,14 +35,25 @@ export async function hidePlayer() {
   await stopped;
 }
 
-function tell(message) {
-  say($("#notice"), message);
-  const final = message && !message.waiting;
-  $("#retry").hidden = !final;
-  $("#leave").parentElement.hidden = !final;
-  screen.classList.toggle("unstarted", Boolean(final) || !video.duration);
+const hasFailed = () => Boolean(message) && !message.waiting;
+
+function tell(news) {
+  message = news;
+  $("#retry").hidden = $("#leave").hidden = !hasFailed();
+  $("#hold").hidden = hasFailed();
+  screen.classList.toggle("unstarted", hasFailed() || !video.duration);
   showState();
   if (message?.advice || !message) wake();
+}
+
+function tellAside(text) {
+  $("#aside").hidden = !text;
+  $("#aside").textContent = text ?? "";
+}
+
+function togglePause() {
+  playback.togglePause();
+  showState();
 }
 
 function wake() {
@@ -51,7 +63,7 @@ function wake() {
 }
 
 function rest() {
-  const inUse = video.paused || scrubbing || !$("#notice").hidden || screen.querySelector(":focus-visible");
+  const inUse = playback?.paused || scrubbing || !$("#notice").hidden || screen.querySelector(":focus-visible");
   if (!inUse) screen.classList.add("idle");
 }
 
@@ -65,8 +77,10 @@ function showState() {
   seek.ariaValueText = clock(seek.valueAsNumber);
   fill(seek);
   $("#time").textContent = `${clock(seek.valueAsNumber)} / ${clock(Number(seek.max))}`;
-  $("#toggle").ariaLabel = video.paused ? "Play" : "Pause";
-  setIcon($("#toggle"), video.paused ? "play" : "pause");
+  const paused = Boolean(playback?.paused);
+  say($("#notice"), (hasFailed() || !paused) && message); // Nobody waits for a film that is paused.
+  $("#toggle").ariaLabel = paused ? "Play" : "Pause";
+  setIcon($("#toggle"), paused ? "play" : "pause");
   $("#mute").ariaPressed = video.muted;
   setIcon($("#mute"), video.muted ? "muted" : "sound");
   $("#volume").value = video.muted ? 0 : video.volume;
@@ -92,12 +106,14 @@ const clicks = {
   leave,
   retry() {
     playback.stop();
+    playback = undefined;
     showPlayer(playing);
   },
-  restart: () => (video.currentTime = 0),
-  rewind: () => (video.currentTime -= skipSeconds),
-  forward: () => (video.currentTime += skipSeconds),
-  toggle: () => (video.paused ? video.play().catch(() => {}) : video.pause()), // A pause may overtake the play.
+  restart: () => playback.seek(0),
+  rewind: () => playback.seek(video.currentTime - skipSeconds),
+  forward: () => playback.seek(video.currentTime + skipSeconds),
+  toggle: togglePause,
+  hold: togglePause,
   mute: () => (video.muted = !video.muted),
   full: () => (document.fullscreenElement ? document.exitFullscreen() : screen.requestFullscreen()),
   choose() {
@@ -123,7 +139,7 @@ $("#seek").addEventListener("input", () => {
 });
 $("#seek").addEventListener("change", ({ target }) => {
   scrubbing = false;
-  video.currentTime = target.valueAsNumber;
+  playback.seek(target.valueAsNumber);
 });
 // A finger that lifts where it began makes no change. One that does comes first, in the same task.
 for (const type of ["mouseup", "touchend", "touchcancel", "blur"]) {
@@ -134,6 +150,12 @@ $("#volume").addEventListener("input", ({ target }) => {
   video.muted = false;
 });
 
+// Space pauses wherever the focus is, and Enter presses a button.
+addEventListener("keydown", (event) => {
+  if (event.key !== " " || !playback || hasFailed() || $("#choices").open) return;
+  event.preventDefault();
+  if (!event.repeat) togglePause();
+});
 screen.addEventListener("click", ({ target }) => (target === video && !screen.matches(".idle") ? rest() : wake()));
 for (const type of ["input", "change", "keydown"]) screen.addEventListener(type, wake);
 for (const type of ["timeupdate", "durationchange", "play", "pause", "volumechange"]) video.addEventListener(type, showState);

@@ -12,7 +12,7 @@ export class Stopwatch {
     this.#covered = lengthOf(video.played);
   }
 
-  // Gives the seconds so far. Call it at each timeupdate.
+  // Gives the seconds so far. Call it at each timeupdate, and before a seek.
   read() {
     // The browser's own account has what was shown before a first reading, but nothing that is shown again.
     const covered = lengthOf(this.#video.played);
@@ -21,18 +21,19 @@ export class Stopwatch {
     return this.#seconds;
   }
 
-  // Call it at each seek.
+  // Call it at each seek. The film plays on from where that leads.
   leap() {
     this.#last = undefined;
+    this.#playedOn();
   }
 
   // Gives the seconds by which the film has played on since the last reading.
   #playedOn() {
     const { currentTime, seeking, readyState, playbackRate } = this.#video;
     const last = this.#last;
-    const steady = !seeking && readyState !== HTMLMediaElement.HAVE_NOTHING;
-    this.#last = steady ? { place: currentTime, time: performance.now() / 1000 } : undefined;
-    if (!steady || !last) return 0;
+    const loaded = readyState !== HTMLMediaElement.HAVE_NOTHING;
+    this.#last = loaded ? { place: currentTime, time: performance.now() / 1000 } : undefined;
+    if (!loaded || seeking || !last) return 0;
     const moved = currentTime - last.place;
     // A seek that has not been announced yet moves further than the time allows.
     const slack = 0.5;

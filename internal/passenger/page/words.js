@@ -16,12 +16,15 @@ export const messages = {
   },
   stalled: { waiting: true, heading: "Waiting for a connection", advice: "Your film will carry on from here by itself." },
   gone: { heading: "This film is no longer available", advice: "Sorry about that. Please choose another." },
+  unreleased: { heading: "This film is not available yet", advice: "Please choose another for now." },
   tablet: { heading: "This tablet can't play films at the moment", advice: "Please tell a member of staff." },
   unplayable: { heading: "This film can't be played on this tablet", advice: "Sorry about that. Please choose another." },
   noList: { waiting: true, heading: "There is no connection just now", advice: "The films will appear here as soon as it is back." },
   noFilms: { heading: "There are no films yet", advice: "Please look again later." },
   noMatch: { heading: "No film has that in its title", advice: "Check the spelling, or try fewer words." },
 };
+
+export const asides = { noSubtitles: "The subtitles can't be fetched just now." };
 
 export const films = (count) => `${count.toLocaleString("en")} ${count === 1 ? "film" : "films"}`;
 
