@@ -86,6 +86,11 @@ func TestPlayers(t *testing.T) {
 		b.Do(chromedp.Navigate(site))
 		b.WaitFor(`document.querySelector("video").currentTime > 1 && document.querySelector("#map .tag")`)
 		b.WaitFor(`/^Chunk \d+ came /.test(document.querySelector("#status").textContent)`)
+		b.Screenshot("demo-wide")
+		b.Do(chromedp.EmulateViewport(360, 740, chromedp.EmulateMobile))
+		b.Screenshot("demo-phone")
+		require.Equal(t, "0px", browsertest.Eval[string](b, `getComputedStyle(document.querySelector("#chunks li")).fontSize`), "no number fits in its bar")
+		require.LessOrEqual(t, browsertest.Eval[int](b, `document.documentElement.scrollWidth`), 360)
 
 		tour := startTour(t, d)
 		b.Do(chromedp.Navigate(site + "/page/hls.js/LICENSE"))

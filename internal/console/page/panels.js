@@ -83,7 +83,8 @@ function repairState(repair) {
   const gone = repair.lost_aps - repair.refilling_aps, parts = [];
   if (gone > 0) parts.push(line(`${counted(gone, "access point")} unreachable or retired.`));
   if (repair.refilling_aps > 0) parts.push(line(`${counted(repair.refilling_aps, "access point")} up, and filling again.`));
-  if (repair.lost_aps > 0) parts.push(line(`${bytes(repair.lost_bytes)} of copies lost. Stage: ${repair.stage}.`));
+  if (repair.stage === "done") parts.push(line("Repair is done.", "good"));
+  else if (repair.lost_aps > 0) parts.push(line(`${bytes(repair.lost_bytes)} of copies lost. Stage: ${repair.stage}.`));
   else parts.push(line("No access point is lost, but the placement is not yet as planned."));
   if (repair.grace_seconds_left > 0) parts.push(line(`The bulk waits ${duration(repair.grace_seconds_left)} more for power to return.`, "faint"));
   if (repair.shortfall_bytes > 0) parts.push(line(`Shortfall: the remaining disks have no room for ${bytes(repair.shortfall_bytes)}.`, "bad"));

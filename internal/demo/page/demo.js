@@ -8,6 +8,7 @@ const town = await (await fetch("town")).json();
 const map = new TownMap($("#map"), town);
 const addItem = (list, textContent) => Object.assign($(list).appendChild(document.createElement("li")), { textContent });
 const cells = town.Rungs[0].Chunks.map((_, i) => addItem("#chunks", i));
+cells.forEach((cell, i) => (cell.dataset.number = i));
 const pictures = town.Rungs.map((rung) => `${rung.Resolution.split("x")[1]}p`);
 pictures.forEach((name) => addItem("#rungs", name));
 
