@@ -16,11 +16,11 @@ A table is refused if a number reads both ways, and no other number in it shows 
 
 That refused logs with tabs or semicolons whose seconds had three decimals, such as 12.347, so for a time a column with a point in every number was read as decimals. That was a guess: a log whose stays were all 1.201 to 1.230 seconds, meaning twenty minutes, was imported as stays of a second. It is deleted. A real log of fractions nearly always has a number under 1 or over 999, which settles it, and `--decimal-point` settles a short one. A coordinate's point is always decimal.
 
-A release list's forecasts get no benefit of the doubt from commas either, since some spreadsheets save every locale with those.
+A release list's forecasts get no benefit of the doubt from commas either, since some spreadsheets save every locale with those. And in a list of sites, coordinates no longer vouch for a disk of 2.000 GB beside one of 200.
 
 ## Test
 
-`TestAPointThatMaySeparateThousandsIsRefused` and `TestThreeDecimalsInEveryRowMayBeThousands` in internal/table.
+`TestAPointThatMaySeparateThousandsIsRefused` and `TestThreeDecimalsInEveryRowMayBeThousands` in internal/table, and `TestCoordinatesDoNotShowThatADisksPointIsDecimal` in internal/importer.
 
 ## Cost
 

@@ -41,3 +41,7 @@ The first rule also asked that the odd rows be under half, and so refused a `fre
 
 A second round, of 1,084 other forms of 23 files, found that districts which differed in letter case or in how an accent is stored became two, that `71.0` and `71`
 named different access points, and that `−8.62` with a true minus sign, or a row of units under a list's header, refused the file. All are fixed.
+
+## The forms that people save, again
+
+After unknown columns came to be refused, a release list, a list of sites and seven files of a scenario were each saved in 23 to 67 ways, 484 in all. None was misread. A release list with a column of remarks is now refused, on purpose. A site whose longitude is in full-width digits is dropped with a note, as other unreadable rows are.

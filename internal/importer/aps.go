@@ -102,6 +102,7 @@ func (l *apList) describe() {
 func (l *apList) read() error {
 	const lon, lat, district, storage, backhaul = 0, 1, 2, 3, 4
 	columns := table.Columns(lonHeadings, latHeadings, districtHeadings+"?", "storage_gb|disk_gb?", "backhaul_mbps|uplink_mbps?")
+	columns[storage].Thousands, columns[backhaul].Thousands = true, true
 	l.names = newLabels(&columns, apListHeadings)
 	each := func(row *table.Row) {
 		entry := listedAP{

@@ -89,3 +89,13 @@ func TestSitesThatAllMovedAreNotRegisteredTwice(t *testing.T) {
 	_, err := edition(t, newer, registry)
 	require.ErrorContains(t, err, `are ["ap" "id"]`)
 }
+
+func TestCoordinatesDoNotShowThatADisksPointIsDecimal(t *testing.T) {
+	_, err := edition(t, "name,storage_gb Quay,2.000,10.01 Dock,200,10.02", Registry{})
+	require.ErrorContains(t, err, `storage_gb "2.000" is ambiguous`)
+	for _, other := range []string{"200.000", "0.5"} {
+		city, err := edition(t, "name,storage_gb Quay,2.000,10.01 Dock,"+other+",10.02 Yard,,10.03", Registry{})
+		require.NoError(t, err)
+		require.InDelta(t, 2, city.APs[0].StorageGB, 0)
+	}
+}

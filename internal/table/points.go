@@ -15,25 +15,27 @@ var ErrPoint = errors.New("is ambiguous: write it with no thousands separator, o
 // since one number such as 0.5 settles it for all. It is safe for concurrent use.
 type points struct {
 	areDecimal atomic.Bool
-	// By column: the failure of a number that reads both ways, and whether any may be whole.
-	doubt    []atomic.Pointer[error]
-	hasWhole []atomic.Bool
+	// By column: the failure of a number that reads both ways, whether any is whole, and whether any can only be decimal.
+	doubt      []atomic.Pointer[error]
+	hasWhole   []atomic.Bool
+	hasDecimal []atomic.Bool
 }
 
 func newPoints(columns int) points {
-	return points{doubt: make([]atomic.Pointer[error], columns), hasWhole: make([]atomic.Bool, columns)}
+	return points{doubt: make([]atomic.Pointer[error], columns), hasWhole: make([]atomic.Bool, columns), hasDecimal: make([]atomic.Bool, columns)}
 }
 
 // notePoint takes note of a number that may be up to most. The place of its mark is below 0 if it has none.
 func (r *Row) notePoint(column int, text string, at int, most float64) {
 	p := &r.header.points
 	switch {
-	case p.areDecimal.Load():
+	case p.areDecimal.Load() && !r.header.columns[column].Thousands:
 	case at < 0:
 		p.hasWhole[column].Store(true)
 	case text[at] != '.':
 	case !looksGrouped(text, at) || isAbove(text[:at]+text[at+1:], most):
 		p.areDecimal.Store(true)
+		p.hasDecimal[column].Store(true)
 	case p.doubt[column].Load() == nil && (!r.header.impliesPoints(column) || strings.HasSuffix(text, "0")):
 		err := fmt.Errorf("%s %s %d: %s %s %w", r.header.table, r.header.rowWord, r.line, r.Heading(column), quote(text), ErrPoint)
 		p.doubt[column].Store(&err)
@@ -55,8 +57,12 @@ func isAbove(number string, most float64) bool {
 func (h *header) checkPoints() error {
 	for column := range h.points.doubt {
 		doubt := h.points.doubt[column].Load()
-		isFixed := h.impliesPoints(column) && !h.points.hasWhole[column].Load()
-		settled := h.points.areDecimal.Load() || h.separator == 0 || isFixed
+		hasWhole := h.points.hasWhole[column].Load()
+		isFixed := h.impliesPoints(column) && !hasWhole
+		// Coordinates are pasted in with their points, whatever the locale, so they say nothing of 2.000 beside 200.
+		standsAlone := h.columns[column].Thousands && hasWhole
+		isShown := h.points.hasDecimal[column].Load() || h.points.areDecimal.Load() && !standsAlone
+		settled := isShown || h.separator == 0 || isFixed
 		if doubt != nil && !settled {
 			return *doubt
 		}
