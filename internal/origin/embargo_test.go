@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"io"
 	"net/http"
+	"path/filepath"
 	"testing"
 	"time"
 
@@ -193,4 +194,29 @@ func TestANodeThatIsCutOffTellsNoSiteThatATitleIsOpen(t *testing.T) {
 		_, err := site.OpenTracks(ctx, film.track, nil)
 		return err != nil
 	}, origintest.Patience, 100*time.Millisecond)
+}
+
+// purgeBesideALostManifest gives a purged chunk that the sweep can't delete.
+func purgeBesideALostManifest(t *testing.T) (*origintest.Cluster, blob.Object) {
+	c, ctx := origintest.Start(t, 1, nil), t.Context()
+	publish(c, "lost", 1)
+	purged := publish(c, "purged", 2)
+	entry, err := c.Operator.Title(ctx, "lost")
+	require.NoError(t, err)
+	c.Stop(0)
+	store, err := blob.OpenDisk(filepath.Join(c.Configs[0].Dir, "titles"), 0)
+	require.NoError(t, err)
+	require.NoError(t, store.Delete(ctx, []title.Hash{entry.Manifest}))
+	c.StartAll()
+	purge(t, c, "purged")
+	return c, purged[0]
+}
+
+func TestAPurgedChunkIsRefusedThoughALostManifestKeepsItOnTheDisk(t *testing.T) {
+	t.Parallel()
+	c, purged := purgeBesideALostManifest(t)
+	for _, who := range []trust.Dialer{c.Authority.Bundle, c.Credential(trust.RoleAP, "site")} {
+		require.Equal(t, http.StatusNotFound, wire.Status(readChunk(t, c.Client(who), purged, originapi.Grounds{Keeper: true})))
+	}
+	awaitGone(t.Context(), c, purged)
 }

@@ -3,22 +3,20 @@
 package origin_test
 
 import (
+	"bytes"
 	"log/slog"
-	"net/http"
 	"os"
 	"path/filepath"
+	"slices"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
 
 	"velmora.example/roadside.git/internal/backup"
-	"velmora.example/roadside.git/internal/blob"
 	"velmora.example/roadside.git/internal/known"
 	"velmora.example/roadside.git/internal/origin"
 	"velmora.example/roadside.git/internal/origin/origintest"
-	"velmora.example/roadside.git/internal/title"
-	"velmora.example/roadside.git/internal/wire"
 )
 
 // happens reports whether something comes true within a span that is longer than an election.
@@ -64,23 +62,18 @@ func TestKnownIssueACopyOfABackupRestoresToALowerEra(t *testing.T) {
 
 func TestKnownIssueALostManifestHoldsUpPurges(t *testing.T) {
 	t.Parallel()
-	c, ctx := origintest.Start(t, 1, nil), t.Context()
+	c, purged := purgeBesideALostManifest(t)
+	isFreed := func() bool {
+		packs, err := filepath.Glob(filepath.Join(c.Configs[0].Dir, "titles", "*.pack"))
+		require.NoError(t, err)
+		return !slices.ContainsFunc(packs, func(pack string) bool {
+			stored, _ := os.ReadFile(pack) // The sweep may have deleted it.
+			return bytes.Contains(stored, purged.Data)
+		})
+	}
+	freed := happens(isFreed)
 	publish(c, "lost", 1)
-	purged := publish(c, "purged", 2)
-	entry, err := c.Operator.Title(ctx, "lost")
-	require.NoError(t, err)
-	c.Stop(0)
-	store, err := blob.OpenDisk(filepath.Join(c.Configs[0].Dir, "titles"), 0)
-	require.NoError(t, err)
-	require.NoError(t, store.Delete(ctx, []title.Hash{entry.Manifest}))
-	c.StartAll()
-	purge(t, c, "purged")
-	freed := happens(func() bool {
-		_, err := c.Operator.Chunk(ctx, chunkOf(purged[0]))
-		return wire.Status(err) == http.StatusNotFound
-	})
-	publish(c, "lost", 1)
-	awaitGone(ctx, c, purged[0])
+	require.Eventually(t, isFreed, origintest.Patience, 50*time.Millisecond)
 	known.Bug(t, freed, "a purge frees nothing until another title's lost manifest is published again")
 }
 
