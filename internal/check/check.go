@@ -92,6 +92,7 @@ type Checker struct {
 	tablets   map[uint64]*tablet
 	resumed   []resumed
 	verdicts  verdicts
+	repair    repairRun
 	// file is the one that the latest event came from, if any.
 	file string
 }

@@ -46,6 +46,8 @@ type Fleet struct {
 	// Former has the last shares of access points that are back with new disks. One that the plan has
 	// left out is to fill the same lanes.
 	Former map[int]*placement.Share
+	// Progress is that of the last repair's Result.
+	Progress Progress
 	// limits, if not nil, bounds the bytes that a plan puts on each disk.
 	limits []int64
 }
@@ -61,6 +63,8 @@ type Result struct {
 	More bool
 	// Exempt lists the access points that a repair does not wait for.
 	Exempt []int32
+	// Progress is for the next repair's Fleet.
+	Progress Progress
 
 	// Links estimates how many placements the change needs, this one
 	// included, and Bytes how much they fetch together.

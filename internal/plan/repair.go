@@ -33,6 +33,7 @@ type repair struct {
 	able   int
 	// lastResort says that the able can take no more, so the exempt are asked too.
 	lastResort bool
+	progress   Progress
 
 	// These are by access point. limit bounds incoming, and freed is what it drops.
 	holdings               [][]*holding
@@ -76,6 +77,7 @@ func RepairToward(in *Input, fleet Fleet, stage Stage, next *placement.Placement
 
 func (s *start) repair(stage Stage) *Result {
 	r, fleet := newRepair(s, stage), s.fleet
+	r.progress.review(r.fleetDigest(), r.deficit())
 	r.shed()
 	if stage >= Early {
 		r.makeGood()
@@ -89,15 +91,15 @@ func (s *start) repair(stage Stage) *Result {
 	})
 	if slices.Equal(r.now.Unconfirmed, fleet.Active.Unconfirmed) &&
 		slices.EqualFunc(r.now.Shares, fleet.Active.Shares, sameShare) {
-		return &Result{Incoming: r.incoming, Exempt: r.exempt}
+		return &Result{Incoming: r.incoming, Exempt: r.exempt, Progress: r.progress}
 	}
-	return &Result{Placement: r.now, Incoming: r.incoming, More: more, Exempt: r.exempt, Links: 1, Bytes: sum(r.incoming)}
+	return &Result{Placement: r.now, Incoming: r.incoming, More: more, Exempt: r.exempt, Progress: r.progress, Links: 1, Bytes: sum(r.incoming)}
 }
 
 func newRepair(s *start, stage Stage) *repair {
 	aps := len(s.used)
 	r := &repair{
-		start: s, stage: stage, lean: s.now.Lean(), tallies: s.tallies(), holdings: make([][]*holding, aps),
+		start: s, stage: stage, progress: s.fleet.Progress, lean: s.now.Lean(), tallies: s.tallies(), holdings: make([][]*holding, aps),
 		incoming: make([]int64, aps), limit: make([]int64, aps), freed: make([]int64, aps), changed: make([]atomic.Bool, aps),
 	}
 	disks := make([]int64, aps)
@@ -244,18 +246,24 @@ func (r *repair) replaceInOrder() bool {
 }
 
 func (r *repair) replaceUpTo(stage Stage) bool {
-	due, before := r.due(stage), sum(r.incoming)+sum(r.freed)
+	due, incoming := r.due(stage), sum(r.incoming)
 	if due <= 0 {
 		return false
 	}
-	if stage >= Early && r.makeRoom(r.cramped(due), stage) {
+	mayMakeRoom := r.progress.mayMakeRoom(stage)
+	dropped := mayMakeRoom && r.makeRoom(r.cramped(due), stage)
+	if !dropped {
+		a := r.newAssignment(stage)
+		a.standIn(due)
+		if mayMakeRoom && r.due(stage) > 0 {
+			a.makeWay()
+		}
+	}
+	if sum(r.freed) > 0 {
+		r.progress.madeRoom[stage]++
 		return true
 	}
-	a := r.newAssignment(stage)
-	if a.standIn(due); stage >= Early && r.due(stage) > 0 {
-		a.makeWay()
-	}
-	return sum(r.incoming)+sum(r.freed) > before
+	return sum(r.incoming) > incoming
 }
 
 // lanesOf gives the lanes that a stage covers and that lack copies.

@@ -48,6 +48,8 @@ type Job struct {
 	resized bool
 	// missing is as in plan.Fleet.
 	missing map[chunk.ID]bool
+	// progress is as in plan.Fleet, and a repair brings it up to date.
+	progress plan.Progress
 	// catalogue is the digest of the one that it plans with.
 	catalogue uint64
 
@@ -117,6 +119,7 @@ func (l *Leader) fleetJob(now float64, reason Reason) *Job {
 	j := l.newJob(reason)
 	j.began, j.catalogue, j.missing = now, l.catalogue, l.agenda.missing.barred(now)
 	j.down, j.capacity, j.idle = make([]bool, l.registered), make([]int64, l.registered), make([]int64, l.registered)
+	j.progress = l.agenda.progress
 	j.former = map[int]*placement.Share{}
 	usualIdle := l.usualIdle()
 	for i := range l.registered {
@@ -352,7 +355,7 @@ func (j *Job) survey(in plan.Input) (*plan.Input, plan.Fleet) {
 		in.Heirs = nil
 	}
 	fleet := plan.Fleet{Down: j.down[:len(in.APs)], Slow: j.slow, Stuck: j.stuck, Behind: j.behind, Plain: j.plain, Lacking: j.lacking}
-	fleet.Missing, fleet.Former = j.missing, j.former
+	fleet.Missing, fleet.Former, fleet.Progress = j.missing, j.former, j.progress
 	horizon, limited := horizons[j.entry.Reason]
 	for ap := range in.APs {
 		// An access point can claim less than it was registered with, but no more.
@@ -380,11 +383,15 @@ func (j *Job) survey(in plan.Input) (*plan.Input, plan.Fleet) {
 
 func (j *Job) repair(in *plan.Input, fleet plan.Fleet) (*plan.Result, error) {
 	result, err := plan.Repair(in, fleet, stages[j.entry.Reason])
-	if err == nil && result.Placement != nil && j.displaced != nil {
+	if err != nil {
+		return nil, err
+	}
+	j.progress = result.Progress
+	if result.Placement != nil && j.displaced != nil {
 		return j.repairOnTheWay(in, fleet)
 	}
-	if err != nil || result.Placement != nil || j.entry.Reason != ReasonBulk {
-		return result, err
+	if result.Placement != nil || j.entry.Reason != ReasonBulk {
+		return result, nil
 	}
 	j.exempt = result.Exempt
 	j.short = plan.Short(fleet.Active, fleet.Down, j.exempt...)
