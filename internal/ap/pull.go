@@ -110,7 +110,7 @@ func (p *pull) put() error {
 	if p.passes {
 		return p.daemon.store.Pass(p.chunk, p)
 	}
-	return p.daemon.store.Put(p.chunk, store.Spare, p)
+	return p.putOnDisk()
 }
 
 func (p *pull) Read(b []byte) (int, error) {
@@ -144,7 +144,9 @@ func (p *pull) advance(bytes int64) {
 	p.offset += bytes
 	d.mu.Lock()
 	defer d.mu.Unlock()
-	d.scheduler.Pulled(p.chunk.ID, float64(bytes))
+	if d.pulls[p.chunk.ID] == p {
+		d.scheduler.Pulled(p.chunk.ID, float64(bytes))
+	}
 }
 
 // recover lets go of a source that has failed, and gives an error if no other is to be tried.

@@ -55,7 +55,7 @@ func (s *Scheduler) canPull(size float64) Verdict {
 	switch {
 	case s.cfg.BackhaulRate <= 0:
 		return NoBackhaul
-	case size > float64(s.cfg.SpareRoom):
+	case size > float64(s.cfg.SpareRoom), s.disk.shunned && size > chunk.PassingBytes:
 		return NoRoom
 	case len(s.pulls) >= mostPulls:
 		return BackhaulBusy

@@ -26,7 +26,8 @@ func (s *Scheduler) start(p *pull) {
 	s.passing = slices.DeleteFunc(s.passing, func(c passingChunk) bool { return !s.holds(c.id) })
 	p.started = true
 	memory := chunk.MemoryFor(int64(p.size))
-	p.passes = s.relayers.alone(p.chunk.Track, s.askers(p.chunk)) && s.freeMemory(memory)
+	alone := s.relayers.alone(p.chunk.Track, s.askers(p.chunk))
+	p.passes = (alone || s.disk.shunned) && s.freeMemory(memory)
 	if p.passes {
 		s.passing = append(s.passing, passingChunk{p.chunk, memory})
 	}
@@ -37,6 +38,9 @@ func (s *Scheduler) holds(id chunk.ID) bool {
 	p := s.pull(id)
 	return s.spare.Has(id) || p != nil && p.started
 }
+
+// unwanted reports whether a chunk is spare, and nobody waits for it.
+func (s *Scheduler) unwanted(id chunk.ID) bool { return s.spare.Has(id) && len(s.askers(id)) == 0 }
 
 // askers gives the tablets that a chunk has yet to be sent to.
 func (s *Scheduler) askers(id chunk.ID) (tablets []Tablet) {
@@ -56,7 +60,7 @@ func (s *Scheduler) freeMemory(bytes int64) bool {
 	}
 	var inTheWay []chunk.ID
 	for _, c := range s.passing {
-		if short > 0 && s.spare.Has(c.id) && len(s.askers(c.id)) == 0 {
+		if short > 0 && s.unwanted(c.id) {
 			inTheWay = append(inTheWay, c.id)
 			short -= c.memory
 		}

@@ -118,6 +118,7 @@ type Scheduler struct {
 
 	passing  []passingChunk // the oldest first
 	relayers relayers
+	disk     slowDisk
 
 	out, next Grants
 }
@@ -212,6 +213,7 @@ func (s *Scheduler) Load(now float64) Load {
 // Step shares out the links. The result is valid until the next Step.
 func (s *Scheduler) Step(now float64) *Grants {
 	s.meter.advance(now)
+	s.disk.advance(now)
 	s.next.Wake = math.Inf(1)
 	s.withdrawLate(now)
 	s.withdrawUnpullable(now)

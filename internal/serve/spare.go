@@ -13,7 +13,7 @@ func (s *Scheduler) Keep(id chunk.ID, size int64) { s.spare.Add(id, size) }
 func (s *Scheduler) Forget(id chunk.ID) { s.spare.Remove(id) }
 
 // SetSpareRoom gives the disk space that placed and incoming copies leave free.
-func (s *Scheduler) SetSpareRoom(bytes int64) { s.cfg.SpareRoom = bytes }
+func (s *Scheduler) SetSpareRoom(bytes int64) { s.cfg.SpareRoom = bytes - s.disk.held }
 
 // SpareBytes gives the size of all spare chunks.
 func (s *Scheduler) SpareBytes() int64 { return s.spare.Bytes() }
@@ -32,7 +32,7 @@ func (s *Scheduler) roomFor(p *pull) (nearest *pull) {
 			room -= j.size
 		}
 	}
-	if room >= 0 {
+	if room >= 0 && !s.waitsForMemory(p) {
 		return p
 	}
 	for _, q := range s.pulls {
@@ -60,12 +60,16 @@ func (s *Scheduler) yieldsToOpening() (least *pull) {
 func (s *Scheduler) makeRoomFor(p *pull) *pull {
 	if p.opening && s.roomFor(p) != p {
 		if q := s.yieldsToOpening(); q != nil {
-			q.started, q.left = false, q.size
-			q.ready = false
-			s.next.Abandoned = append(s.next.Abandoned, q.chunk)
+			s.restart(q)
 		}
 	}
 	return s.roomFor(p)
+}
+
+// restart abandons what a pull has fetched, and leaves it in line.
+func (s *Scheduler) restart(p *pull) {
+	p.started, p.left, p.ready = false, p.size, false
+	s.next.Abandoned = append(s.next.Abandoned, p.chunk)
 }
 
 // pulling gives the disk space that the pulls under way have taken.

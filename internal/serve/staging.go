@@ -13,7 +13,7 @@ const (
 // It accepts a chunk if the pulls that outbid it leave time for it before the tablet arrives.
 func (s *Scheduler) Stage(now float64, tablet Tablet, st Staging, track *chunk.Track, placed chunk.Set) Staged {
 	answer := Staged{AP: st.AP}
-	if !finite(st.Arrive) || st.Arrive > longestStaging {
+	if !finite(st.Arrive) || st.Arrive > longestStaging || s.disk.shunned {
 		return answer
 	}
 	load, mine := s.Load(now), 0

@@ -61,7 +61,7 @@ func (s *Scheduler) SetStock(stocking Stocking) {
 
 // pullStock lets the next chunks of the stock bid for the backhaul.
 func (s *Scheduler) pullStock() {
-	if len(s.stock) == 0 {
+	if len(s.stock) == 0 || s.disk.shunned {
 		return
 	}
 	waiting := 0
