@@ -29,13 +29,23 @@ func apsCommand() *cobra.Command {
 
 func printAPs(out io.Writer, aps []fleetapi.AP) error {
 	w := newTable(out)
-	fmt.Fprintln(w, "NAME\tDISTRICT\tHEALTH\tPLACEMENT\tTO FILL\tTABLETS\tRADIO\tBACKHAUL\tLATE\tRADIO FAULT\tVERSION")
+	fmt.Fprintln(w, "NAME\tDISTRICT\tHEALTH\tPLACEMENT\tTO FILL\tTABLETS\tRADIO\tBACKHAUL\tLATE\tRADIO FAULT\tVERSION\tDISK")
 	for _, ap := range aps {
-		fmt.Fprintf(w, "%s\t%s\t%s\t%s\t%s\t%d\t%.0f%%\t%.0f%%\t%.1f%%\t%s\t%s\n", ap.Name, printable(ap.District), ap.Health, ap.Placement,
+		fmt.Fprintf(w, "%s\t%s\t%s\t%s\t%s\t%d\t%.0f%%\t%.0f%%\t%.1f%%\t%s\t%s\t%s\n", ap.Name, printable(ap.District), ap.Health, ap.Placement,
 			byteSize(ap.MissingBytes), ap.Load.Tablets, 100*ap.Load.Radio, 100*ap.Load.Backhaul, 100*ap.Load.LateShare,
-			cmp.Or(ap.RadioFault, "none"), cmp.Or(ap.Version, "unknown"))
+			cmp.Or(ap.RadioFault, "none"), cmp.Or(ap.Version, "unknown"), diskOf(&ap))
 	}
 	return w.Flush()
+}
+
+func diskOf(ap *fleetapi.AP) string {
+	switch {
+	case ap.DiskDisagrees:
+		return fmt.Sprintf("%g GB (registered %g, its own %g)", ap.DiskGB, ap.StorageGB, ap.OwnStorageGB)
+	case ap.OwnStorageGB > 0:
+		return fmt.Sprintf("%g GB", ap.DiskGB)
+	}
+	return "unknown"
 }
 
 func apsChangeCommand(verb, short string, change func(*fleetapi.Client, context.Context, []string) error) *cobra.Command {

@@ -7,33 +7,29 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"velmora.example/roadside.git/internal/chunk"
-	"velmora.example/roadside.git/internal/fleetapi"
 	"velmora.example/roadside.git/internal/origin"
 	"velmora.example/roadside.git/internal/originapi"
 	"velmora.example/roadside.git/internal/placement"
 	"velmora.example/roadside.git/internal/rollout"
 )
 
-// placedAfterAStepBack gives a release's placed titles. The only title is from before the last plan, and the
-// clock has since been set back by a day. With begun, the release's first link is active.
-func placedAfterAStepBack(t *testing.T, begun bool) fleetapi.Named {
-	const day = 24 * time.Hour
-	table, err := placement.NewTable([][]placement.Band{{{Lanes: 1}}}, []placement.Entry{{Track: 1, Bytes: 1, Spans: []placement.Span{{End: 1}}}})
+func TestAReleasesPlacedTitlesAreThoseThatItBroughtWhateverTheirTimes(t *testing.T) {
+	spans := []placement.Span{{End: 1}}
+	entries := []placement.Entry{{Track: 1, Title: 1, Bytes: 1, Spans: spans}, {Track: 2, Title: 2, Bytes: 1, Spans: spans}}
+	table, err := placement.NewTable([][]placement.Band{{{Lanes: 1}}}, entries)
 	require.NoError(t, err)
+	listing := func(name string, track chunk.TrackID, published time.Time) origin.Listing {
+		return origin.Listing{Title: originapi.Title{Name: name, Published: published}, Tracks: []origin.Track{{Track: &chunk.Track{ID: track}}}}
+	}
+	// The clock has been set back by a day since the old one was published.
+	titles := []origin.Listing{listing("old", 1, time.Now().Add(23*time.Hour)), listing("new", 2, time.Now())}
 	last := rollout.Entry{Basis: rollout.Basis{At: now() - 600}}
 	release := rollout.Release{Basis: rollout.Basis{Reason: rollout.ReasonRelease, At: now()}}
-	state := &rollout.State{Active: &last}
-	if begun {
-		state = &rollout.State{Active: &rollout.Entry{Basis: release.Basis}, Earlier: []rollout.Entry{last}}
+	placed := func(state *rollout.State) []string {
+		snapshot := &rollout.Snapshot{State: state, Active: &rollout.Layout{Placement: &placement.Placement{Table: table}}}
+		return releaseOf(&release, snapshot, titles, 0).Placed.Names
 	}
-	snapshot := &rollout.Snapshot{State: state, Active: &rollout.Layout{Placement: &placement.Placement{Table: table}}}
-	old := origin.Listing{
-		Title:  originapi.Title{Name: "old", Published: time.Now().Add(day - time.Hour)},
-		Tracks: []origin.Track{{Track: &chunk.Track{ID: 1}}},
-	}
-	return releaseOf(&release, snapshot, []origin.Listing{old}, 0).Placed
-}
-
-func TestNoTitleIsNewlyPlacedBeforeAReleasesFirstLink(t *testing.T) {
-	require.Zero(t, placedAfterAStepBack(t, false).Count)
+	require.Empty(t, placed(&rollout.State{Active: &last}), "before the first link")
+	link := rollout.Entry{Basis: release.Basis, NewTitles: []uint64{2}}
+	require.Equal(t, []string{"new"}, placed(&rollout.State{Active: &link, Earlier: []rollout.Entry{last}}))
 }

@@ -55,6 +55,7 @@ func (t *term) describe() (fleetapi.Status, error) {
 		s.Repair = &fleetapi.Repair{
 			Stage: r.Stage, Since: t.offset.timeOf(r.Since), LostAPs: r.LostAPs, LostBytes: r.LostBytes, RefillingAPs: min(max(t.refilling()-len(doing.Frozen), 0), r.LostAPs),
 			GraceSecondsLeft: r.GraceSecondsLeft, ShortfallBytes: r.ShortfallBytes,
+			ExemptCopies: r.Exempt.Copies, ExemptBytes: r.Exempt.Bytes, Exempt: t.named(r.Exempt.APs),
 		}
 	}
 	for _, title := range t.catalogue.titles {
@@ -210,6 +211,9 @@ func (t *term) census() (fleetapi.Fleet, map[uint64]int) {
 	var service fleetapi.Service
 	for ap := range int32(f.Total) {
 		m := t.leader.Member(ap)
+		if t.leader.DiskDisagrees(ap) {
+			f.DiskDisagrees.Add(t.roster.members[ap].Name)
+		}
 		switch t.health(ap, m) {
 		case fleetapi.HealthUp:
 			f.Up++
@@ -262,7 +266,9 @@ func (t *term) listAPs(r *http.Request) ([]fleetapi.AP, error) {
 		if m.Health == rollout.Up {
 			aps[i].Origin, aps[i].Load = nodes[m.Desk], t.loadOf(ap)
 		}
+		aps[i].DiskGB, aps[i].DiskDisagrees = float64(t.leader.Disk(ap))/1e9, t.leader.DiskDisagrees(ap)
 		if r := m.Report; r != nil {
+			aps[i].OwnStorageGB = float64(r.Capacity) / 1e9
 			if aps[i].MissingBytes = max(r.ActiveMissing, r.PendingMissing); !r.Serving.IsZero() {
 				aps[i].Placement = r.Serving.String()
 			}

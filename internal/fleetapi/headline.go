@@ -118,6 +118,13 @@ func (s *Status) troubles() (found []Headline) {
 	if f.Frozen.Count > 0 {
 		found = append(found, Headline{"no orders are taken by " + f.Frozen.String(), LevelWarn})
 	}
+	if r := s.Repair; r != nil && r.ExemptCopies > 0 {
+		copies := english.Plural(int(r.ExemptCopies), "copy", "copies")
+		found = append(found, Headline{fmt.Sprintf("short of %s that only the slow or small could take (%s)", copies, r.Exempt.brief()), LevelWarn})
+	}
+	if f.DiskDisagrees.Count > 0 {
+		found = append(found, Headline{"the registered disk size is not that of " + f.DiskDisagrees.brief() + ", so the less holds", LevelWarn})
+	}
 	if f.New > 0 {
 		found = append(found, Headline{accessPoints(f.New) + " never connected", LevelWarn})
 	}
@@ -136,6 +143,14 @@ func (p *Passengers) troubles() (found []Headline) {
 		found = append(found, Headline{fmt.Sprintf("the radio of %s is %s", radio.Name, radio.Fault), LevelWarn})
 	}
 	return found
+}
+
+// brief names a few access points, and only counts more.
+func (t *Named) brief() string {
+	if t.Count > mostNamed {
+		return accessPoints(t.Count)
+	}
+	return t.String()
 }
 
 func someOf(some, all int) string { return humanize.Comma(int64(some)) + " of " + accessPoints(all) }

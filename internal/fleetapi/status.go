@@ -66,6 +66,8 @@ type Fleet struct {
 	Switched int `json:"switched"`
 	// Frozen has those that are up and take no orders, as with a read-only disk. Nothing waits for them.
 	Frozen Named `json:"frozen,omitzero"`
+	// DiskDisagrees has those that say another size of disk than they are registered with. Plans go by the less.
+	DiskDisagrees Named `json:"disk_disagrees,omitzero"`
 	// Versions counts those that are up, by their software. A release that doesn't say counts as "unknown".
 	Versions map[string]int `json:"versions"`
 	// Load holds the means over the access points that are up, except that Tablets and Requests are
@@ -115,6 +117,10 @@ type AP struct {
 	Index int32 `json:"index"`
 	Site
 	Health Health `json:"health"`
+	// DiskGB is the size that plans go by: the less of the registered StorageGB and OwnStorageGB, which is what it says itself.
+	DiskGB        float64 `json:"disk_gb,omitzero"`
+	OwnStorageGB  float64 `json:"own_storage_gb,omitzero"`
+	DiskDisagrees bool    `json:"disk_disagrees,omitzero"`
 	// Origin names the origin node that looks after it.
 	Origin string `json:"origin,omitempty"`
 	// Placement is the number of the placement that it serves.
@@ -236,6 +242,11 @@ type Repair struct {
 	GraceSecondsLeft float64 `json:"grace_seconds_left"`
 	// ShortfallBytes is what the remaining disks have no room for.
 	ShortfallBytes int64 `json:"shortfall_bytes"`
+	// Once the bulk has ended, ExemptCopies of ExemptBytes are also short of their targets. Every access point has
+	// those chunks but some of the Exempt, which are slow, stalled or too small.
+	ExemptCopies int64 `json:"exempt_copies"`
+	ExemptBytes  int64 `json:"exempt_bytes"`
+	Exempt       Named `json:"exempt,omitzero"`
 }
 
 // Copies is where the active placement puts one title.

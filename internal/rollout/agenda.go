@@ -50,6 +50,8 @@ type agenda struct {
 	repairedAt float64
 	// short is what the last repair left, and noRoom the part of it that the origin could have given.
 	short, noRoom plan.Shortfall
+	// onExempt is what it left beside those.
+	onExempt Excused
 	// progress is the last repair's. It bounds the rounds that gain nothing.
 	progress plan.Progress
 	// excused says that the last repair did not wait for a slow access point, which may have caught up since.
@@ -93,7 +95,7 @@ func (a *agenda) finished(now float64, j *Job) {
 	}
 	switch {
 	case j.entry.Reason.Repair() && !j.Superseding():
-		a.short, a.noRoom, a.progress = j.short, j.noRoom, j.progress
+		a.short, a.noRoom, a.onExempt, a.progress = j.short, j.noRoom, j.onExempt, j.progress
 		if j.layout == nil {
 			a.repaired, a.repairedAt = stages[j.entry.Reason], now
 		}

@@ -65,6 +65,27 @@ func (l *Leader) SetDisks(sizes []int64) {
 	l.census.stale = true
 }
 
+// Disk gives the size that plans go by, which is the less of the registered one and the access point's own, or 0 if it is unknown.
+func (l *Leader) Disk(ap int32) int64 {
+	if int(ap) >= len(l.members.all) {
+		return 0
+	}
+	return max(l.disk(ap), 0)
+}
+
+// DiskDisagrees reports whether an access point says another size than it is registered with.
+func (l *Leader) DiskDisagrees(ap int32) bool {
+	const rounding = 0.001
+	if int(ap) >= len(l.members.all) {
+		return false
+	}
+	m := &l.members.all[ap]
+	if m.retired || m.Report == nil || m.registeredDisk == 0 {
+		return false
+	}
+	return math.Abs(float64(m.Report.Capacity-m.registeredDisk)) > max(rounding*float64(m.registeredDisk), 1)
+}
+
 // disk gives an access point's size, or -1 if it is unknown. One that this leader has yet to hear is as it was.
 func (l *Leader) disk(ap int32) int64 {
 	m := &l.members.all[ap]

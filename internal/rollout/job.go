@@ -78,6 +78,7 @@ type Job struct {
 	short, noRoom plan.Shortfall
 	foundMissing  map[chunk.ID]bool
 	exempt        []int32
+	onExempt      Excused
 	// gaveUpEarly says that superseding a round of the bulk has left early chunks short.
 	gaveUpEarly bool
 	err         error
@@ -108,7 +109,7 @@ func (l *Leader) newJob(reason Reason) *Job {
 	if active := l.snapshot.State.Active; active != nil {
 		j.entry = Entry{Basis: active.Basis, LostSince: active.LostSince, Link: active.Link, Links: active.Links, Later: active.Later}
 		j.entry.Deadline, j.entry.Deferred = active.Deadline, active.Deferred
-		j.entry.Disks = active.Disks
+		j.entry.Disks, j.entry.NewTitles = active.Disks, active.NewTitles
 	}
 	j.entry.Reason, j.entry.Record.Number = reason, l.nextNumber()
 	return j
@@ -395,7 +396,7 @@ func (j *Job) repair(in *plan.Input, fleet plan.Fleet) (*plan.Result, error) {
 	}
 	j.exempt = result.Exempt
 	j.short = plan.Short(fleet.Active, fleet.Down, j.exempt...)
-	j.noRoom = j.short
+	j.noRoom, j.onExempt = j.short, excusedCopies(fleet, j.exempt, j.short)
 	if len(j.missing) > 0 {
 		j.noRoom = plan.ShortBut(j.missing, fleet.Active, fleet.Down, j.exempt...)
 	}
@@ -454,9 +455,30 @@ func (j *Job) store(p *placement.Placement, blobs Blobs) error {
 	j.layout = NewLayout(p, sha256.Sum256(encoded))
 	j.layout.slow = j.entry.Slow
 	j.entry.Record.Placement, j.entry.Record.Root = j.layout.Digest, p.Tree().Root()
-	j.entry.ShareBytes = meanShare(p)
+	j.entry.ShareBytes, j.entry.NewTitles = meanShare(p), j.newTitles(p.Table)
 	j.history.Record(history.Event{Kind: history.Proposed, Digest: history.Short(j.layout.Digest), Placement: p})
 	return nil
+}
+
+// newTitles gives Entry.NewTitles for a table. The first placement of a chain settles them.
+func (j *Job) newTitles(table *placement.Table) (titles []uint64) {
+	switch {
+	case !table.InChain():
+		return nil
+	case j.active == nil || j.active.Table.InChain():
+		return j.entry.NewTitles
+	}
+	placed := map[uint64]bool{}
+	for _, e := range j.active.Table.Entries() {
+		placed[e.Title] = placed[e.Title] || e.Count() > 0
+	}
+	for _, e := range table.Entries() {
+		if !placed[e.Title] {
+			titles = append(titles, e.Title)
+		}
+	}
+	slices.Sort(titles)
+	return slices.Compact(titles)
 }
 
 func meanShare(p *placement.Placement) int64 {

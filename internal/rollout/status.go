@@ -5,6 +5,7 @@ import (
 	"slices"
 
 	"velmora.example/roadside.git/internal/chunk"
+	"velmora.example/roadside.git/internal/plan"
 )
 
 // shownStragglers is the most that Status lists.
@@ -73,6 +74,27 @@ type Repair struct {
 	GraceSecondsLeft float64
 	// ShortfallBytes is what the remaining disks have no room for.
 	ShortfallBytes int64
+	// Exempt is known once the bulk has ended.
+	Exempt Excused
+}
+
+// Excused is the copies that are short of their targets, and that only exempt access points could take.
+type Excused struct {
+	Copies, Bytes int64
+	// APs lists the exempt, if any copy is missing. The caller must not change it.
+	APs []int32
+}
+
+// excusedCopies gives what is missing beyond the shortfall, which leaves those out.
+func excusedCopies(fleet plan.Fleet, exempt []int32, short plan.Shortfall) Excused {
+	if len(exempt) == 0 {
+		return Excused{}
+	}
+	all := plan.Short(fleet.Active, fleet.Down)
+	if all.Copies == short.Copies {
+		return Excused{}
+	}
+	return Excused{Copies: all.Copies - short.Copies, Bytes: all.Bytes - short.Bytes, APs: exempt}
 }
 
 // Member gives the leader's view of an access point.
@@ -180,6 +202,9 @@ func (l *Leader) repairStatus(now float64) *Repair {
 	}
 	r := &Repair{Since: l.snapshot.State.Active.LostSince, LostAPs: c.out, GraceSecondsLeft: l.graceLeft(now), ShortfallBytes: a.noRoom.Bytes}
 	r.LostBytes = l.snapshot.State.Active.ShareBytes * int64(c.out)
+	if a.repaired == plan.Bulk {
+		r.Exempt = a.onExempt
+	}
 	pending := l.snapshot.State.Pending
 	switch {
 	case pending != nil && pending.Reason == ReasonApproaches:
