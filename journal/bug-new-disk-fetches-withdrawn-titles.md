@@ -21,3 +21,6 @@ Ordering it no share meanwhile was not tried: the leader tells a new disk by wha
 
 ## Cost
 It still fetches from its old share until the placement that takes it back is active: some seconds in a hold, and up to the end of the pending link in a chain. A share of under a tenth of the disk is still refilled as it was. After a very large release few of its lanes are left, until the next plan.
+
+Having the holder skip such chunks was thought through, and not built. It doesn't know that it is unconfirmed, and a confirmed one must refill all. If it went by the leader's own rule, the two would disagree for a disk that was wiped just before
+a chain: the holder would wait to be taken back, and the leader for it to refill. So the order needs a saved flag, and the report a count of what was skipped. That is two formats, for backhaul that the site has no other use for meanwhile.

@@ -12,19 +12,15 @@ A placed title counts as new if it was published since the plan before. Until a 
 
 ## Fix
 
-Until then no title counts, and no clock is read.
+The first fix read no clock until that link was active. After it the times were still compared: the earlier plan's moves with the clock, and a title's does not.
+
+Now the first placement of a chain notes the titles that the active one did not place, and the rollout state carries that list to the chain's end. No clock is read.
+The other way was to keep the earlier placement in memory, which a new leader would have had to load for a line of the status.
 
 ## Test
 
-`TestNoTitleIsNewlyPlacedBeforeAReleasesFirstLink` in internal/fleet.
+`TestAReleasesPlacedTitlesAreThoseThatItBroughtWhateverTheirTimes` in internal/fleet, and `TestAChainKnowsItsNewTitlesThroughRepairsAndNewLeaders` in internal/faultsim.
 
 ## Cost
 
-None.
-
-## What is left
-
-After a chain's first link the times are still compared. The earlier plan's time moves with the clock, and a title's does not, so titles from just before that plan count as new until the chain ends.
-Only `release.placed` and the headline's count are wrong: `filling`, `waiting` and the plans go by the tables.
-A table doesn't say which of its placed titles the chain brought. To know that takes a new stored field, or the earlier placement in memory, and neither was tried.
-`TestKnownIssueAChainCountsOldTitlesAsNewAfterTheClockWentBack` shows it.
+Up to 9 bytes for each new title, in the active and the pending entry: 27 kB for a night of 1,500. If a node of the earlier release leads in mid-chain it drops the list, and `release.placed` is then empty until that chain ends.

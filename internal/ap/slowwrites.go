@@ -16,8 +16,8 @@ func (p *pull) putOnDisk() error {
 	told := make(chan struct{})
 	body := newLagTimer(p, writeLagLimit, func() {
 		defer close(told)
-		d.log.Warn("the disk's writes lag; relays pass through memory, and nothing is staged")
 		d.update(func() { d.scheduler.WriteLags(size) })
+		d.log.Warn("the disk's writes lag; relays pass through memory, and nothing is staged")
 	})
 	err := d.store.Put(p.chunk, store.Spare, body)
 	body.pause()
