@@ -12,8 +12,8 @@ That was about one generated city in 200. With up to five more slow sites it is 
 A full disk that lacks a common chunk hands another to a disk with room, and is to take the missing one in the next round. Any move counted as work, and the leader went on until the planner found none.
 [We had thought](repair.md#1-a-cut-off-is-too-coarse) that one chunk for each missing copy could not pass to and fro. There were two ways:
 
-- Room was made on a slow site, as a last resort. The next round began without the slow sites, found a move among the others, and never got as far as using that room.
-- A chunk was handed to a slow site, which the round's deadline then let off. The giver had dropped it, so the next round put it back. Every proposal here was a gain, and no activation was.
+- The next round did not use the room for the missing copy, but handed the same chunk into it. In the first city it went round three sites, one of them slow.
+- In city 79, every other round was superseded, and the next fetched as much again. We read that as chunks handed to a slow site which was then let off, and put back since the giver had dropped them. The proposals led to a gain, and the activations did not.
 
 We knew only of the first, until the sweep below failed the first fix.
 
