@@ -94,6 +94,9 @@ func newTown(t *testing.T, nodes int, config fleet.Config) *rig {
 	var err error
 	r.city, _, err = citygen.Generate(citygen.Town())
 	require.NoError(t, err)
+	for i := range r.city.APs {
+		r.city.APs[i].StorageGB = quota / 1e9
+	}
 	r.load(r.city, false)
 	r.hold(true)
 	for _, place := range r.city.APs {
