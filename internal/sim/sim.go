@@ -11,6 +11,7 @@ import (
 	"cmp"
 	"context"
 	"math"
+	"math/rand/v2"
 	"runtime"
 	"sync"
 	"sync/atomic"
@@ -99,6 +100,7 @@ type world struct {
 	mapBytes   int
 
 	stations []station
+	shuffled []int // the stations' indexes
 	uplinks  []uplink
 	vehicles []vehicle
 	roster   roster
@@ -190,6 +192,7 @@ func newWorld(city *scenario.City, live *scenario.Live, plane Plane, opt Options
 		w.scorer.Outages = opt.Outages
 	}
 	w.stations, w.vehicles = newStations(city, opt), newVehicles(live)
+	w.shuffled = rand.New(rand.NewPCG(1, 1)).Perm(len(w.stations))
 	w.uplinks = make([]uplink, len(w.stations))
 	if !opt.OriginOnly {
 		w.neighbours, _ = plane.(neighbourly)
@@ -239,13 +242,8 @@ func (w *world) step() {
 	w.announce()
 	w.showUplinks()
 	w.roster.assign(w)
-	w.inParallel(len(w.stations)+len(w.roster.alone), func(k *worker, i int) {
-		if i < len(w.stations) {
-			w.stations[i].run(k, w.roster.at(i))
-		} else {
-			w.roster.alone[i-len(w.stations)].runAlone(k)
-		}
-	})
+	w.runStations()
+	w.inParallel(len(w.roster.alone), func(k *worker, i int) { w.roster.alone[i].runAlone(k) })
 	w.deliverStaging()
 	w.countVisits()
 	w.shared.reshare(w)

@@ -5,6 +5,7 @@ import (
 	"sync/atomic"
 
 	"velmora.example/roadside.git/internal/chunk"
+	"velmora.example/roadside.git/internal/draw"
 	"velmora.example/roadside.git/internal/placement"
 	"velmora.example/roadside.git/internal/scenario"
 )
@@ -23,7 +24,8 @@ type neighbourly interface {
 //
 // Stations run side by side, so none can see who else has taken it in the same step. All that find it free
 // are served, and it is then busy for the sum of their times. It so carries what it really can, and is
-// busy as often. Where that would be a crowd, they draw lots.
+// busy as often. Where that would be a crowd, they draw lots. A crowd that comes all at once meets no lots
+// yet, so stations run in waves, and an uplink that earlier waves have booked up serves no more.
 type uplink struct {
 	// rate is 0 if it can't be reached, as it can't from lostAt on.
 	rate, lostAt float64
@@ -36,6 +38,8 @@ type uplink struct {
 	// chance is that of a station which finds it free being served. owed is the seconds for which the lots
 	// have kept it idle, which come off its next bookings.
 	chance, owed float64
+	// bookedUp holds for the rest of the step.
+	bookedUp bool
 }
 
 const (
@@ -44,12 +48,15 @@ const (
 	mostAtOnce = 2
 	// demandFade is the part of a peak in demand that is remembered a step later.
 	demandFade = 0.8
+	// The first wave has a firstWave'th of the stations, and each later one as many as have run. One of under
+	// leastWave would not keep the cores busy, and holds no crowd.
+	firstWave, leastWave = 32, 256
 )
 
 // serves reports whether a station that asks at a time, for so many seconds, gets them. luck is from 0 to 1.
 func (u *uplink) serves(at, seconds, luck float64) bool {
 	u.wanted.Add(int64(seconds * 1e6))
-	return u.busyUntil <= at && luck < u.chance
+	return u.busyUntil <= at && !u.bookedUp && luck < u.chance
 }
 
 func (u *uplink) alive(now float64) bool { return u.rate > 0 && now < u.lostAt }
@@ -57,10 +64,14 @@ func (u *uplink) alive(now float64) bool { return u.rate > 0 && now < u.lostAt }
 // take books so many seconds, or gives them back.
 func (u *uplink) take(seconds float64) { u.taken.Add(int64(seconds * 1e6)) }
 
+// endWave lets later stations see what has been booked so far in this step.
+func (u *uplink) endWave() { u.bookedUp = u.taken.Load() > 2*mostAtOnce*1e6 }
+
 // settle takes in a step of so many seconds that has just ended.
 func (u *uplink) settle(now, step float64) {
 	free := min(max(now-u.busyUntil, 0), step)
 	taken := float64(u.taken.Swap(0)) / 1e6
+	u.bookedUp = false
 	u.owed = min(u.owed+(1-u.chance)*free, 2*mostAtOnce)
 	repaid := min(u.owed, max(taken, 0))
 	u.owed -= repaid
@@ -84,4 +95,34 @@ func (w *world) showUplinks() {
 			}
 		}
 	}
+}
+
+// runStations takes all stations through the step. Each wave is a fair sample of the city, and another in each step.
+func (w *world) runStations() {
+	count := len(w.stations)
+	turn := int(draw.Seed(0).Item(int(w.now*1000)).Share() * float64(count))
+	sizes := waves(count)
+	if w.neighbours == nil || w.now > w.city.ScoreToS { // Nobody relays from a neighbour.
+		sizes = []int{count}
+	}
+	for _, size := range sizes {
+		w.inParallel(size, func(k *worker, i int) {
+			ap := w.shuffled[(turn+i)%count]
+			w.stations[ap].run(k, w.roster.at(ap))
+		})
+		turn += size
+		for i := range w.uplinks {
+			w.uplinks[i].endWave()
+		}
+	}
+}
+
+// waves divides so many stations.
+func waves(count int) (sizes []int) {
+	for ran := 0; ran < count; {
+		size := min(max(ran, count/firstWave, leastWave), count-ran)
+		sizes = append(sizes, size)
+		ran += size
+	}
+	return sizes
 }

@@ -33,3 +33,23 @@ func TestAnUplinkIsAsBusyAsARealOneAndNeverFarAheadOfItsRate(t *testing.T) {
 		require.InDelta(t, load/(1+load), busy/steps, 0.02, "%v asks a second", asksASecond)
 	}
 }
+
+func TestASuddenCrowdGetsLittleMoreThanAnUplinkCarries(t *testing.T) {
+	const stations, crowd, chunkSeconds, mostAhead = 48_000, 300, 1.25, 30.0
+	random := rand.New(rand.NewPCG(1, 2))
+	for range 100 {
+		var u uplink
+		u.settle(0, 1)
+		for _, size := range waves(stations) {
+			for range size {
+				asks := random.IntN(stations) < crowd
+				if asks && u.serves(0, chunkSeconds, random.Float64()) {
+					u.take(chunkSeconds)
+				}
+			}
+			u.endWave()
+		}
+		u.settle(1, 1)
+		require.Less(t, u.busyUntil, mostAhead)
+	}
+}
