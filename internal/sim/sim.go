@@ -280,7 +280,7 @@ func (w *world) inParallel(n int, do func(*worker, int)) {
 	batch := n/len(w.workers)/32 + 1
 	var next atomic.Int64
 	var wg sync.WaitGroup
-	for _, k := range w.workers[:min(len(w.workers), n/64+1)] {
+	for _, k := range w.workers[:min(len(w.workers), n/16+1)] {
 		wg.Go(func() {
 			for {
 				end := int(next.Add(int64(batch)))

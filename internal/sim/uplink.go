@@ -48,9 +48,9 @@ const (
 	mostAtOnce = 2
 	// demandFade is the part of a peak in demand that is remembered a step later.
 	demandFade = 0.8
-	// The first wave has a firstWave'th of the stations, and each later one as many as have run. One of under
-	// leastWave would not keep the cores busy, and holds no crowd.
-	firstWave, leastWave = 32, 256
+	// firstWave is the stations of a step's first wave, and each later one has as many as have run. As the whole
+	// city's views begin, a tenth of the stations may ask one uplink. Fewer would leave cores idle.
+	firstWave = 128
 )
 
 // serves reports whether a station that asks at a time, for so many seconds, gets them. luck is from 0 to 1.
@@ -120,7 +120,7 @@ func (w *world) runStations() {
 // waves divides so many stations.
 func waves(count int) (sizes []int) {
 	for ran := 0; ran < count; {
-		size := min(max(ran, count/firstWave, leastWave), count-ran)
+		size := min(max(ran, firstWave), count-ran)
 		sizes = append(sizes, size)
 		ran += size
 	}

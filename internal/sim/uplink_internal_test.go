@@ -35,7 +35,7 @@ func TestAnUplinkIsAsBusyAsARealOneAndNeverFarAheadOfItsRate(t *testing.T) {
 }
 
 func TestASuddenCrowdGetsLittleMoreThanAnUplinkCarries(t *testing.T) {
-	const stations, crowd, chunkSeconds, mostAhead = 48_000, 300, 1.25, 30.0
+	const stations, crowd, chunkSeconds, mostAhead = 48_000, 4000, 1.25, 30.0
 	random := rand.New(rand.NewPCG(1, 2))
 	for range 100 {
 		var u uplink
