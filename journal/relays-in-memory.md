@@ -24,4 +24,4 @@ pays once for each chunk of a popular title. Going by the track pays once for th
 ## Limits
 
 The figures are a replay, not a run. Its log can't tell a relay from a staged chunk that was taken at once, which the daemon always writes, and the added pulls displace nothing in it.
-The simulator still keeps every pulled chunk. A test shows the daemon itself writing nothing for one viewer, and pulling nothing for a third.
+The rule has since moved into the scheduler, so the simulator follows it too: see [simulator-charges.md](simulator-charges.md). A test shows the daemon itself writing nothing for one viewer, and pulling nothing for a third.

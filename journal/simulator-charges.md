@@ -1,0 +1,30 @@
+# Two things that the simulator got for free
+
+## It kept every pulled chunk
+
+The daemon passes one viewer's relays through 6 MiB of memory and forgets them. That rule lived in the daemon's shell, so the simulator wrote every relay to the spare disk, and later viewers found it there.
+
+**Invariant:** which pulled chunks a site keeps is the scheduler's decision. A grant now says whether its pull passes through memory, and the scheduler evicts from memory as it does from the disk. The daemon's own copy of the rule and the store's `InTheWay` are gone.
+
+The known-issue test was wrong, which showed only when the fix made its count go up, from 16 to 21. It took every first relay of a track for one in memory, but at a busy site memory is often full of chunks that wait for the radio, and the relay then goes to the disk, in the daemon too. Its successor has three viewers watch the same twelve chunks at one site in turn. They pull 12, most of 12, and none. Before the fix the second pulled none.
+
+Two other tests moved. One of the stock had a single viewer fill the disk, and now has two. The known issue that a ladder loses on as much cellular hung on one seed, by 0.0012, and flipped. It now looks for a losing seed among the six that the README names.
+
+## Uplinks passed their rate at 48,000 sites
+
+    roadside city big --aps 48000 --warmup 10 --scored 230
+    roadside sim big --json --stop-with-viewers --log big.csv.gz
+
+Stations run side by side within a step of a second, so none saw who else had booked an uplink in it. Lots are drawn where demand was high in the last step, which is no help against a crowd that comes all at once. As the city's views begin, thousands of sites want the third chunks of rare titles in the same second, and those share a lane and so a few holders.
+
+| how a step runs | windows of 2 minutes over 97% of the rate | worst | the referee's faults |
+| --- | --- | --- | --- |
+| all stations at once | 44 | 1.77 | 28 |
+| in waves that double, the first a thirty-second of the city | 6 | 1.50 | not run |
+| **the same, the first 128 stations** | 2 | 1.04 | none |
+
+Between waves, an uplink that has over 4 s booked is closed for the rest of the step. Each wave is a random sample of the city, and another in each step, so no site is favoured and the result is the same on any number of cores.
+
+I first guessed at a crowd of 300, from the 1.77. The log of the second row showed 134 pulls in the first wave alone, so it is nearer 4,000. Holding bytes back to the next step would not have done: a first second at full rate for each asker is already too much.
+
+The real fault that this shows is not the simulator's: a holder is asked 100 times a second for two minutes, and the handshakes take 14% of its uplink.
