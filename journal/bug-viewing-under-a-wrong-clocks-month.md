@@ -16,11 +16,11 @@ since its claim had the very bytes of one that comes late.
 | Hold a statement back until the clocks agree | A wrong tablet's time stays out of the totals for as long, and is then filed wrongly too |
 | Show apart all time that arrives in another month | Right, but each month's last minutes, and every tablet that was offline, would be in doubt |
 | **The claim carries the tablet's clock. Time is shown apart unless the months or the clocks agree** | Chosen |
-| The look-up carries the origin's time | Would also catch a clock that is put right between two runs, but not for a view that outlasts a restart. Not built |
 
 The wrong belief was that one of the two clocks had to be picked. Neither has: the operator sees both months, and knows which machine was wrong.
 
-The claim's clock is that of its oldest unsent time, moved on by the monotonic clock. So a clock that is put right in mid-run still shows as wrong for what it named.
+A clock may be put right between the watching and the sending. The first answer was to send the clock as it would have been without being set, which misses one that is set while the tablet is stopped.
+Now each count is held against the origin's time at the last look-up, moved on by the monotonic clock. If they differ, or this run has had no look-up, the meter is marked in the spool, and its claims have no clock.
 
 ## The form of a row
 
@@ -32,8 +32,8 @@ Months' blobs are as they were. Doubtful time has one more blob for each of the 
 
 ## What is left
 
-A clock that is put right while its tablet is stopped passes for right. A tablet or access point of the release before sends no clock, so its late time is shown apart.
+Two clocks that are wrong alike pass for right. A tablet or access point of the release before sends no clock, so its late time is shown apart.
 
 ## Test
 
-`TestTimeCountsInAMonthOnlyIfBothClocksAgreeOnIt` in internal/viewing, and `TestTimeOnWhoseMonthTheClocksDisagreeIsShownApartUnderBoth` in internal/fleet. They replace three tests of the guesses.
+`TestTimeCountsInAMonthOnlyIfBothClocksAgreeOnIt` in internal/viewing, and `TestTimeOnWhoseMonthTheClocksDisagreeIsShownApartUnderBoth` in internal/fleet. `TestAClockThatWasWrongStaysInDoubtAfterItIsPutRight` is in tablet. They replace three tests of the guesses.

@@ -70,7 +70,9 @@ func (t *Tablet) claim(meter *viewing.Meter) error {
 	for _, part := range meter.Unsettled() {
 		part.Close()
 		claim := part.Clone().Claim
-		claim.Clock = c.clockOfEntries().Unix()
+		if !meter.Doubted {
+			claim.Clock = time.Now().Unix()
+		}
 		t.mu.Unlock()
 		receipt, err := t.sendClaim(&claim)
 		t.mu.Lock()
@@ -83,9 +85,16 @@ func (t *Tablet) claim(meter *viewing.Meter) error {
 	return nil
 }
 
-// clockOfEntries gives the time as it would be if the clock had not been set since the oldest time that may be unsent.
-func (c *claimant) clockOfEntries() time.Time {
-	return c.since.Add(time.Since(c.since))
+// noteOriginsClock takes the time of a look-up that has just been answered.
+func (t *Tablet) noteOriginsClock(at int64) {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	t.claimant.originsClock, t.claimant.heardClock = time.Unix(at, 0), time.Now()
+}
+
+// isClockConfirmed goes on by the monotonic clock, so it also notices the tablet's being set since.
+func (c *claimant) isClockConfirmed() bool {
+	return !c.heardClock.IsZero() && viewing.ClocksAgree(time.Now(), c.originsClock.Add(time.Since(c.heardClock)))
 }
 
 // retire deletes an earlier run's meter that is settled, and lets the origin forget it.

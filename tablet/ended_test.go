@@ -54,3 +54,23 @@ func TestEachPartOfAMeterIsClaimedWithTheTabletsClock(t *testing.T) {
 	}
 	require.InDelta(t, 100, seconds, 1e-6)
 }
+
+func TestAClockThatWasWrongStaysInDoubtAfterItIsPutRight(t *testing.T) {
+	w := newWorld(t)
+	for behind, doubted := range map[time.Duration]bool{time.Minute: false, 90 * 24 * time.Hour: true} {
+		r := w.rider(withSpool(t.TempDir()))
+		r.noteOriginsClock(time.Now().Add(behind).Unix())
+		require.Equal(t, http.StatusOK, w.call(http.MethodPut, r.address()+"/views/"+rand.Text(), `{"shown":30,"title":"film"}`).StatusCode)
+		r.halt()
+		claims := make(chan viewing.Claim, 8)
+		r = w.rider(withSpool(r.cfg.Spool)).goTo(w.ap(&fakeAP{claim: func(_ *http.Request, claim viewing.Claim) (viewing.Receipt, error) {
+			claims <- claim
+			return viewing.Receipt{}, nil
+		}}))
+		r.noteOriginsClock(time.Now().Unix())
+		for _, meter := range w.unrun(r.cfg.Spool).claimant.earlier {
+			require.NoError(t, r.claim(meter))
+		}
+		require.Equal(t, doubted, (<-claims).Clock == 0, behind)
+	}
+}

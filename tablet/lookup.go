@@ -65,6 +65,9 @@ func (t *Tablet) lookUpLive(ctx context.Context, name string) (current signedLoo
 	}
 	current, err = t.lookUp(ctx, name, 0)
 	t.keys.HearEra(current.Era)
+	if err == nil {
+		t.noteOriginsClock(current.At)
+	}
 	switch {
 	case err != nil:
 		return current, fmt.Errorf("can't ask the origin for the current version of %q: %w", name, err)

@@ -53,8 +53,8 @@ type claimant struct {
 	passages map[string]*viewing.Passage
 	// earlier has the meters of earlier runs, by their files. Only claimViewing uses it.
 	earlier map[string]*viewing.Meter
-	// since is when the meter last began to have time that the origin lacks, or else when the run began.
-	since time.Time
+	// originsClock is what that read at heardClock, by the last look-up of this run.
+	originsClock, heardClock time.Time
 	// changed is set while the spool lacks something.
 	changed bool
 	saving  sync.Mutex
@@ -63,7 +63,7 @@ type claimant struct {
 // recallViewing leaves a file that it can't read, for the next start.
 func (t *Tablet) recallViewing() {
 	c := &t.claimant
-	c.meter, c.since = viewing.NewMeter(rand.Uint64()), time.Now()
+	c.meter = viewing.NewMeter(rand.Uint64())
 	c.passages, c.earlier = map[string]*viewing.Passage{}, map[string]*viewing.Meter{}
 	if t.cfg.Spool == "" {
 		return
@@ -211,6 +211,9 @@ func (t *Tablet) count(name string, of given, passage *viewing.Passage, advance 
 	defer t.mu.Unlock()
 	next := *passage
 	fresh := viewing.Entry{Month: viewing.MonthOf(time.Now()), Title: name, Seconds: advance(&next)}
+	if fresh.Seconds > 0 {
+		c.meter.Doubted = !c.isClockConfirmed() || c.meter.Doubted && !c.meter.IsSettled()
+	}
 	if t.cfg.Spool != "" && (fresh.Seconds > 0 || passage.Unsure != next.Unsure || passage.Back != next.Back) {
 		err := t.saveAhead(fresh, passage, next)
 		if err != nil {
@@ -218,9 +221,6 @@ func (t *Tablet) count(name string, of given, passage *viewing.Passage, advance 
 		}
 	}
 	*passage = next
-	if c.meter.IsSettled() {
-		c.since = time.Now()
-	}
 	if fresh.Seconds > 0 {
 		c.meter.Add(fresh)
 		t.reporter.countWatched(fresh.Seconds, of)

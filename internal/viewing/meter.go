@@ -15,6 +15,8 @@ type Meter struct {
 	Open []Entry `cbor:"3,keyasint"`
 	// Sides have one title each. Without them, players of two titles at once would fill Open faster than it can be sent.
 	Sides []*Meter `cbor:"16,keyasint,omitempty"`
+	// Doubted is set if a clock that the origin had not confirmed has named the month of any time that is unsettled.
+	Doubted bool `cbor:"17,keyasint,omitempty"`
 }
 
 // NewMeter takes a number that no other meter has.
@@ -91,6 +93,7 @@ func (m *Meter) IsSettled() bool { return len(m.Unsettled()) == 0 }
 // Clone gives a copy that later changes leave alone.
 func (m *Meter) Clone() *Meter {
 	clone := &Meter{Claim: Claim{Meter: m.Claim.Meter, Statements: slices.Clone(m.Claim.Statements)}, Last: m.Last, Open: slices.Clone(m.Open)}
+	clone.Doubted = m.Doubted
 	for _, side := range m.Sides {
 		clone.Sides = append(clone.Sides, side.Clone())
 	}

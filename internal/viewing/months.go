@@ -16,14 +16,16 @@ const (
 	apartPrefix = "?/"
 )
 
+// ClocksAgree compares the readings of two clocks at one moment.
+func ClocksAgree(a, b time.Time) bool { return a.Round(0).Sub(b.Round(0)).Abs() <= clockSlack }
+
 // periodOf gives the period for time that a tablet says was watched in a month. The tablet's clock is as in a Claim.
 func periodOf(named string, tabletsClock int64, now time.Time) string {
 	present, sent := MonthOf(now), time.Unix(tabletsClock, 0)
-	clocksAgree := sent.Sub(now).Abs() <= clockSlack
 	switch {
 	case named < FirstMonth: // The tablet's clock had not been set.
 		return present
-	case named == present, clocksAgree && named <= MonthOf(sent):
+	case named == present, ClocksAgree(sent, now) && named <= MonthOf(sent):
 		return named
 	}
 	return named + "/" + present

@@ -101,7 +101,7 @@ type Claim struct {
 	Meter      uint64      `cbor:"1,keyasint"`
 	Statements []Statement `cbor:"2,keyasint"`
 	// Clock is the time of sending, in seconds since 1970, by the clock that named the entries' months. It tells time
-	// that comes late from that of a clock which is behind.
+	// that comes late from that of a clock which is behind. A Doubted meter leaves it out.
 	Clock int64 `cbor:"3,keyasint,omitempty"`
 }
 
