@@ -20,10 +20,10 @@ No fix is possible for the other two. Their manifests give 8.0 s, as does that o
 
 ## Test
 
-`TestDASHThatLacksATenthOfASecondIsRefused` in internal/publish. `TestKnownIssueDASHMayLackALastSegmentOfAFrameOrTwo` shows what is left.
+`TestDASHThatLacksATenthOfASecondIsRefused` in internal/publish.
 
 ## Cost
 
 A stream that is a tenth of a second shorter than the manifest says, and so has a segment fewer, is refused, as a shorter one was.
 
-`dash-with-a-shorter-sound-is-called-damaged`, found by an independent test of publishing, by a model, is the other side of it. A sound that ends just before a segment's boundary, where the picture goes on, has a segment fewer, and is refused as ad3c5b3 refused it. The manifest gives one length for all streams, so accepting it would accept a lost segment. `TestKnownIssueDASHWhoseSoundEndsASegmentEarlyIsRefused` shows it.
+`dash-with-a-shorter-sound-is-called-damaged`, found by an independent test of publishing, by a model, is the other side of it. A sound that ends just before a segment's boundary, where the picture goes on, has a segment fewer, and is refused as ad3c5b3 refused it. The manifest gives one length for all streams, so accepting it would accept a lost segment. Since [a later change](accounting-for-a-video.md), `--capture` takes it.

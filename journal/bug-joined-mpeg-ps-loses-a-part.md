@@ -28,4 +28,4 @@ The codes of a pack header and a system header, close together, with no look at 
 ## Cost
 
 A broadcast with two sounds that are never on the air together is refused.
-A second video whose opening is not searched for, such as NUT, Y4M or a bare stream, can still be lost: `TestKnownIssueAVideoOfARareFormatIsLostAfterAnother`.
+A second video whose opening is not searched for, such as NUT, Y4M or a bare stream, could still be lost, until [a later change](accounting-for-a-video.md) replaced the search.

@@ -20,4 +20,4 @@ It is, by the key of its header partition.
 
 ## Cost
 
-None. Rarer formats can still be lost: `TestKnownIssueAVideoOfARareFormatIsLostAfterAnother`.
+None. Rarer formats could still be lost, until [a later change](accounting-for-a-video.md) replaced the search.

@@ -22,4 +22,4 @@ A broadcast whose clock goes back is refused if it comes out longer than its par
 
 ## Cost
 
-Those bytes are read once more. At a join of MPEG-TS or MPEG-PS, a frame or two can still be lost, and up to 2 s for each join be frozen: `TestKnownIssueAJoinedBroadcastLosesAFrameOrTwo`.
+Those bytes are read once more. At a join of MPEG-TS or MPEG-PS, a frame or two could still be lost, and up to 2 s for each join be frozen, until [a later change](accounting-for-a-video.md).

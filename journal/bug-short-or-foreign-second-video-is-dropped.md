@@ -23,7 +23,7 @@ A rule for a second AVI header: ffmpeg plays both parts, so none is needed. Ogg 
 
 ## Test
 
-`TestVideosThatAreJoinedEndToEndAreRefused`, `TestVideosOfTwoFormatsThatAreJoinedAreRefused` and `TestOnlyASlipWithinARecordingMaySetItsClockBack` in internal/publish.
+`TestVideosThatAreJoinedEndToEndAreRefused` and `TestVideosOfTwoFormatsThatAreJoinedAreRefused` in internal/publish. Both rules have gone with [a later change](accounting-for-a-video.md).
 
 ## Cost
 

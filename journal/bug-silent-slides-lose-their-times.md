@@ -14,7 +14,7 @@ ffmpeg takes a step of over 10 s for a jump of the clock. A broadcast [kept its 
 
 It also keeps them if no stream goes back, all are on one clock, and the only long steps are in a stream that pauses after most of its packets.
 
-That fix caused `slow-capture-freezes-at-a-clock-jump`, which an independent test of publishing found, by a model: a capture with a frame every 2 s, whose clock jumped 10 minutes, was acknowledged as 616 s for 40. A step of over 20 times the usual is a jump again, as in ad3c5b3. `TestAJumpOfASlowCapturesClockIsNoPause` shows it. A shorter jump among slides still shows as a pause, where ad3c5b3 closed it: see `TestKnownIssueAShortJumpOfASlowCapturesClockIsAPause`.
+That fix caused `slow-capture-freezes-at-a-clock-jump`, which an independent test of publishing found, by a model: a capture with a frame every 2 s, whose clock jumped 10 minutes, was acknowledged as 616 s for 40. A step of over 20 times the usual is a jump again, as in ad3c5b3. `TestAJumpOfASlowCapturesClockIsNoPause` shows it. A shorter jump among slides still shows as a pause, where ad3c5b3 closed it.
 That in turn caused `narrated-slides-lose-their-times`, so it now holds only with no sound. `TestNarratedSlidesKeepALongPause` shows it.
 
 ## Test
@@ -23,6 +23,4 @@ That in turn caused `narrated-slides-lose-their-times`, so it now holds only wit
 
 ## Cost
 
-A real jump forward among silent slides is now shown as a pause.
-Silent slides that mostly come less than 1 s apart, as with fades, still lose their pauses of over 10 s: their times are those of a film whose clock jumps. `TestKnownIssueSilentSlidesThatFadeLoseTheirPauses` shows that.
-`TestKnownIssueATinyBroadcastIsCalledDamaged` shows the refusal of a file of under 2 kB, which ffmpeg takes for MPEG-PS. No fix was tried for it.
+A real jump forward among silent slides was shown as a pause, and slides with fades lost their pauses of over 10 s. Since [a later change](accounting-for-a-video.md), the marks in MPEG-TS decide.

@@ -16,7 +16,7 @@ Each encoder has one thread, and `cpu-independent`, also for added rungs. The th
 
 Cutting the top rung in parallel pieces was considered, and left: its frames come down one pipe, so the pieces would have to be spooled uncompressed. A rate control with no cap would lose the bound on a chunk's size.
 
-Bytes that an earlier release or another build of ffmpeg made can't be made again. Mending those still gives a new version, and `TestKnownIssueAnotherEncoderDoesNotMendALostChunk` shows it.
+Bytes that an earlier release or another build of ffmpeg made can't be made again. Since [a later change](accounting-for-a-video.md), such a cut is refused without `--new-version`.
 
 ## Test
 

@@ -19,6 +19,7 @@ import (
 
 	"velmora.example/roadside.git/internal/originapi"
 	"velmora.example/roadside.git/internal/publish"
+	"velmora.example/roadside.git/internal/publish/cut"
 	"velmora.example/roadside.git/internal/title"
 )
 
@@ -31,6 +32,8 @@ type publishFlags struct {
 	ignored     []string
 	asJSON      bool
 	addRungs    bool
+	newVersion  bool
+	cut         cut.Options
 }
 
 func publishCommand() *cobra.Command {
@@ -66,6 +69,12 @@ The exit status is 1 if any title was not published.`,
 	flags.StringArrayVar(&f.ignored, "ignore-column", nil, "the `heading` of another column in a list, which holds no licence date and is left out; repeatable")
 	flags.StringVar(&f.work, "work", "", "folder to cut videos in (default: roadside/cuts in the user's cache folder)")
 	flags.BoolVar(&f.addRungs, "add-rungs", false, "give a package with one size of picture three smaller ones, with ffmpeg (default: as before)")
+	flags.BoolVar(&f.cut.Capture, "capture", false, "take videos that stop anywhere, as live recordings do, unless they record a length")
+	flags.BoolVar(&f.cut.IgnoreTrailingBytes, "ignore-trailing-bytes", false, "leave out what follows the end of a video's container")
+	flags.BoolVar(&f.cut.DropLateFrames, "drop-late-frames", false, "leave out the frames whose time has passed, where a video's clock goes back")
+	flags.StringVar(&f.cut.Pauses, "pauses", "", "`keep|close` the gaps in the clock of MPEG-TS and MPEG-PS (default: as the file marks them)")
+	flags.StringSliceVar(&f.cut.LeaveOut, "leave-out", nil, "`kinds` of stream to leave out of a video if they can't be published: pictures, channels, sounds, subtitles")
+	flags.BoolVar(&f.newVersion, "new-version", false, "encode a published video again, and make a new version if its bytes differ")
 	flags.BoolVar(&f.asJSON, "json", false, "print one JSON object for each title")
 	return cmd
 }
@@ -114,6 +123,9 @@ func (f *publishFlags) items(cmd *cobra.Command, source string) ([]publish.Item,
 }
 
 func (f *publishFlags) run(cmd *cobra.Command, source string) error {
+	if err := f.cut.Check(); err != nil {
+		return err
+	}
 	items, err := f.items(cmd, source)
 	if err != nil {
 		return err
@@ -133,7 +145,10 @@ func (f *publishFlags) run(cmd *cobra.Command, source string) error {
 
 	var failures []error
 	published, out := 0, cmd.OutOrStdout()
-	publisher := publish.Publisher{Origin: client, Work: f.work, AddRungs: ifGiven(cmd, "add-rungs", f.addRungs), Progress: printProgress(cmd.ErrOrStderr())}
+	publisher := publish.Publisher{
+		Origin: client, Work: f.work, Progress: printProgress(cmd.ErrOrStderr()),
+		AddRungs: ifGiven(cmd, "add-rungs", f.addRungs), Cut: f.cut, NewVersion: f.newVersion,
+	}
 	err = publisher.Release(cmd.Context(), items, func(item publish.Item, r publish.Result, err error) {
 		switch {
 		case err != nil:

@@ -11,6 +11,7 @@ import (
 	"log/slog"
 	"os"
 	"path/filepath"
+	"slices"
 
 	"github.com/gofrs/flock"
 
@@ -32,11 +33,11 @@ type encoding struct {
 }
 
 // videoFiles names a video's files, the one that was given first, and shows each to the witness.
-func videoFiles(ctx context.Context, video string, files *witness) ([]string, error) {
+func (p Publisher) videoFiles(ctx context.Context, video string, files *witness) ([]string, error) {
 	if err := files.look(video); err != nil {
 		return nil, err
 	}
-	parts, err := cut.Parts(ctx, video)
+	parts, err := cut.Parts(ctx, video, p.Cut)
 	for i := 0; err == nil && i < len(parts); i++ {
 		err = files.look(parts[i])
 	}
@@ -66,11 +67,11 @@ func sumOf(paths []string, terms string) (title.Hash, error) {
 // cutting gives the encoding of a video file.
 func (p Publisher) cutting(ctx context.Context, item Item) (*encoding, error) {
 	files := newWitness()
-	paths, err := videoFiles(ctx, item.Source, files)
+	paths, err := p.videoFiles(ctx, item.Source, files)
 	if err != nil {
 		return nil, files.explain(err)
 	}
-	source, err := sumOf(paths, fmt.Sprintf("%q %q", item.Name, cut.Recipe))
+	source, err := sumOf(paths, fmt.Sprintf("%q %q", item.Name, cut.Recipe)+p.Cut.Pauses)
 	if err := files.explain(err); err != nil {
 		return nil, err
 	}
@@ -78,7 +79,7 @@ func (p Publisher) cutting(ctx context.Context, item Item) (*encoding, error) {
 		files:  files,
 		source: source,
 		make: func(ctx context.Context, dir string) error {
-			return cut.Video(ctx, item.Source, dir, p.Progress.begin(item.Name, Cutting, -1))
+			return cut.Video(ctx, item.Source, dir, p.Cut, p.Progress.begin(item.Name, Cutting, -1))
 		},
 		read: func(ctx context.Context, dir string) (*Package, error) {
 			return ReadHLS(ctx, item.Name, dir, p.Progress)
@@ -89,6 +90,8 @@ func (p Publisher) cutting(ctx context.Context, item Item) (*encoding, error) {
 var (
 	errNotAtOrigin = errors.New("the origin lacks some of what was published before")
 	errWorkInUse   = errors.New("another process is encoding it in the same folder")
+	errCutDiffers  = errors.New("the origin lacks a chunk of it, and encoding it again gave other bytes, as another build of ffmpeg or of roadside does. " +
+		"Publish it with the builds that did so before, or give --new-version to replace all of its chunks")
 )
 
 func (e *encoding) send(ctx context.Context, a attempt) (Result, error) {
@@ -120,7 +123,8 @@ func (a attempt) sendEarlier(ctx context.Context, source title.Hash) (Result, er
 	if err != nil {
 		return Result{}, err
 	}
-	if entry.Source != source {
+	isAskedAnew := a.NewVersion && entry.Stamp != a.stamp
+	if entry.Source != source || isAskedAnew {
 		return Result{}, errNotAtOrigin
 	}
 	m, err := a.manifestOf(ctx, entry)
@@ -145,8 +149,14 @@ func (a attempt) sendFresh(ctx context.Context, e *encoding, dir string) (Result
 	if err != nil {
 		return Result{}, sourceError{err}
 	}
+	isRecut := a.entry.Source == e.source && a.current != nil
+	if isRecut && !a.NewVersion && !slices.EqualFunc(a.current.Tracks, pkg.Manifest.Tracks, sameChunks) {
+		return Result{}, sourceError{errCutDiffers}
+	}
 	return a.send(ctx, pkg, e.source)
 }
+
+func sameChunks(a, b title.Track) bool { return slices.Equal(a.Chunks, b.Chunks) }
 
 // makeOfSource makes the folder, which any later run trusts. It appears only when it is complete, and known to be
 // made of the very bytes that name it.

@@ -10,6 +10,7 @@ import (
 	"slices"
 
 	"velmora.example/roadside.git/internal/originapi"
+	"velmora.example/roadside.git/internal/publish/cut"
 	"velmora.example/roadside.git/internal/title"
 	"velmora.example/roadside.git/internal/wire"
 )
@@ -35,7 +36,11 @@ type Publisher struct {
 	// top playlist. Turn it on unless the packager can make a ladder. See journal/publishing-a-night.md.
 	// If it is nil, a title has added rungs if it had them before.
 	AddRungs *bool
-	Progress Progress
+	// Cut settles what video files leave open.
+	Cut cut.Options
+	// NewVersion encodes a source again that the origin has already, and takes the result even if its bytes differ.
+	NewVersion bool
+	Progress   Progress
 
 	// link is shared by the titles of a release, and nil outside one.
 	link *uplink

@@ -96,11 +96,11 @@ func TestReelsMustKeepTheirColoursAndShape(t *testing.T) {
 func TestReelsMustShareTheirVorbisCodebooks(t *testing.T) {
 	t.Parallel()
 	const reel = "-f lavfi -i color=s=160x96 -f lavfi -i sine=%d:r=48000 -t 4 -c:v libvpx -c:a libvorbis -q:a %s"
-	f := packaged(t, fmt.Sprintf(reel, 400, "0 a.webm"), fmt.Sprintf(reel, 800, "9 fine.webm"), fmt.Sprintf(reel, 800, "0 -flags:a +bitexact b.webm"))
+	f := packaged(t, fmt.Sprintf(reel, 400, "0 a.webm"), fmt.Sprintf(reel, 800, "9 fine.webm"), fmt.Sprintf(reel, 800, "0 b.webm"))
 	_, err := publishReels(t, f, "file a.webm", "file fine.webm")
-	require.ErrorContains(t, err, "fine.webm has the Vorbis codebooks")
+	require.ErrorContains(t, err, "fine.webm has the Vorbis header")
 	_, err = publishReels(t, f, "file a.webm", "file b.webm")
-	require.NoError(t, err, "only the encoder's name differs")
+	require.NoError(t, err)
 }
 
 func TestReelsMayBeTrimmedOrEndInASilentLogo(t *testing.T) {

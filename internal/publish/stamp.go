@@ -17,6 +17,10 @@ func (p Publisher) stamp(item Item, files *witness) title.Hash {
 	sum := sha256.New()
 	fmt.Fprintf(sum, "%q %s %#v %v %v %s %q\n",
 		item.Name, given(item.Forecast), item.Shares, item.Licence.From, item.Licence.Until, given(p.AddRungs), cut.Recipe)
+	fmt.Fprint(sum, p.Cut.Pauses)
+	if p.NewVersion {
+		fmt.Fprint(sum, "anew")
+	}
 	states := files.states()
 	for _, path := range slices.Sorted(maps.Keys(states)) {
 		fmt.Fprintf(sum, "%q %v\n", filepath.Clean(path), states[path])
@@ -35,7 +39,7 @@ func given[T any](value *T) string {
 func (p Publisher) stampOf(ctx context.Context, item Item) (title.Hash, error) {
 	files := newWitness()
 	if isVideo(item.Source) {
-		_, err := videoFiles(ctx, item.Source, files)
+		_, err := p.videoFiles(ctx, item.Source, files)
 		return p.stamp(item, files), err
 	}
 	root, entry, err := locate(item.Source, files)

@@ -19,8 +19,13 @@ import (
 // cutUp cuts a video, and reads the package with every check.
 func cutUp(t *testing.T, name, content string) (*Package, string, error) {
 	t.Helper()
+	return cutWith(t, cut.Options{}, name, content)
+}
+
+func cutWith(t *testing.T, options cut.Options, name, content string) (*Package, string, error) {
+	t.Helper()
 	out := filepath.Join(t.TempDir(), "cut")
-	if err := cut.Video(t.Context(), filepath.Join(files{name: content}.write(t), name), out, func(int64) {}); err != nil {
+	if err := cut.Video(t.Context(), filepath.Join(files{name: content}.write(t), name), out, options, func(int64) {}); err != nil {
 		require.NoDirExists(t, out)
 		return nil, "", err
 	}
@@ -30,9 +35,9 @@ func cutUp(t *testing.T, name, content string) (*Package, string, error) {
 }
 
 // requirePlays checks that every chunk has its sound and picture, and lasts 4 s.
-func requirePlays(t *testing.T, name, content string, seconds float64) {
+func requirePlays(t *testing.T, options cut.Options, name, content string, seconds float64) {
 	t.Helper()
-	p, _, err := cutUp(t, name, content)
+	p, _, err := cutWith(t, options, name, content)
 	require.NoError(t, err)
 	require.Len(t, p.Manifest.Ladders(), 1)
 	require.Len(t, p.Manifest.Ladders()[0], 4)
@@ -68,11 +73,12 @@ func TestOrdinaryRecordingsPlayInFull(t *testing.T) {
 		"no-length.webm":          both + "-c:v libvpx -deadline realtime -c:a libopus -live 1",
 		"camera.avi":              both + "-c:v mjpeg -c:a pcm_u8 -ar 8000",
 		"disc.mpg":                both + "-r 30000/1001 -bf 2",
+		"h264.mpg":                both + "-r 30 -c:v libx264",
 		"fast.mov":                both + "-r 120 " + testCoding,
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
-			requirePlays(t, name, packaged(t, arguments+" "+name)[name], 16)
+			requirePlays(t, cut.Options{}, name, packaged(t, arguments+" "+name)[name], 16)
 		})
 	}
 }
@@ -89,10 +95,10 @@ func TestBroadcastMayBeginAndEndAnywhere(t *testing.T) {
 			t.Parallel()
 			whole := packaged(t, broadcast+coding+" show.ts")["show.ts"]
 			second := len(whole) / 16
-			requirePlays(t, "show.ts", whole[second+7:15*second], 13)
+			requirePlays(t, cut.Options{Capture: true}, "show.ts", whole[second+7:15*second], 13)
 
 			holed := whole[:7*second] + string(make([]byte, second/2)) + whole[7*second+second/2:]
-			_, _, err := cutUp(t, "show.ts", holed)
+			_, _, err := cutWith(t, cut.Options{Capture: true}, "show.ts", holed)
 			require.ErrorContains(t, err, "show.ts is damaged")
 		})
 	}
@@ -102,7 +108,7 @@ func TestBroadcastMayChangeItsPictureAndChannels(t *testing.T) {
 	t.Parallel()
 	const part = testPicture + testSound + testCoding + "-t 8 -c:a ac3 -b:a 192k -ar 48000 -mpegts_flags initial_discontinuity "
 	f := packaged(t, part+"-ac 6 a.ts", part+"-ac 2 -s 64x48 -output_ts_offset 500 b.ts")
-	requirePlays(t, "show.ts", f["a.ts"]+f["b.ts"], 16)
+	requirePlays(t, cut.Options{DropLateFrames: true}, "show.ts", f["a.ts"]+f["b.ts"], 16)
 }
 
 // The screen flashes and a beep sounds at the same moment, whatever comes before.

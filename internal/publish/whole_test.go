@@ -216,7 +216,7 @@ func TestAJoinedBroadcastGetsNoFrozenStretch(t *testing.T) {
 	f := packaged(t, part+"-t 6 film.ts", part+"-t 0.04 frame.ts", part+"-t 6 film.mpg", part+"-t 0.04 frame.mpg")
 	for name, joined := range map[string]string{"a.ts": f["film.ts"] + f["frame.ts"], "a.mpg": f["film.mpg"] + f["frame.mpg"] + f["film.mpg"]} {
 		_, _, err := cutUp(t, name, joined)
-		require.ErrorContains(t, err, "frozen stretch", name)
+		require.ErrorContains(t, err, ".ffconcat list", name)
 	}
 	slides := packaged(t, "-f lavfi -i testsrc2=s=160x96:r=1/4:d=12 -c:v libx264 -bf 0 -mpegts_flags initial_discontinuity a.ts")["a.ts"]
 	_, _, err := cutUp(t, "a.ts", slides+slides)

@@ -20,30 +20,19 @@ func broadcast(t *testing.T, parts ...string) string {
 
 func TestAPictureThatMovesBrieflyOrOverlapsIsRefused(t *testing.T) {
 	t.Parallel()
-	for name, c := range map[string]struct {
-		first, second string
-		refused       bool
-	}{
-		"half a second":       {"not(between(t,4,4.5))", "between(t,4,4.5)", true},
-		"one frame":           {"not(eq(n,40))", "eq(n,40)", true},
-		"an overlap":          {"lt(t,6.5)", "gte(t,6)", true},
-		"a long overlap":      {"lt(t,9)", "gte(t,5)", true},
-		"two overlaps":        {"not(between(t,4,5))", "between(t,3.5,5.5)", true},
-		"the last moment":     {"lt(t,11.5)", "gte(t,11.3)", true},
-		"ragged ends":         {"lt(t,11.6)", "gte(t,0.4)", false},
-		"a second to the end": {"lt(t,11.7)", "gte(t,6)", false},
-		"dropouts in both":    {"not(between(t,2,4))", "not(between(t,8,8.5))", false},
-		"slides beside it":    {"1", "not(mod(n,30))", false},
+	for name, selected := range map[string][2]string{
+		"half a second":   {"not(between(t,4,4.5))", "between(t,4,4.5)"},
+		"one frame":       {"not(eq(n,40))", "eq(n,40)"},
+		"an overlap":      {"lt(t,6.5)", "gte(t,6)"},
+		"a long overlap":  {"lt(t,9)", "gte(t,5)"},
+		"two overlaps":    {"not(between(t,4,5))", "between(t,3.5,5.5)"},
+		"the last moment": {"lt(t,11.5)", "gte(t,11.3)"},
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
 			_, err := probe(t.Context(), t.TempDir(), made(t, fmt.Sprintf("-f lavfi -i testsrc2=s=96x54:r=10:d=12 -f lavfi -i sine=d=12 -map 0 -map 0 -map 1 "+
-				"-filter:v:0 select='%s' -filter:v:1 select='%s' -fps_mode passthrough %s show.ts", c.first, c.second, fineH264)))
-			if c.refused {
-				require.ErrorContains(t, err, "changes the PID of its video")
-			} else {
-				require.NoError(t, err)
-			}
+				"-filter:v:0 select='%s' -filter:v:1 select='%s' -fps_mode passthrough %s show.ts", selected[0], selected[1], fineH264)), Options{})
+			require.ErrorContains(t, err, "PID")
 		})
 	}
 }
@@ -53,7 +42,7 @@ func TestSlidesInABroadcastKeepTheirTimes(t *testing.T) {
 	for _, every := range []int{4, 12} {
 		talk := made(t, fmt.Sprintf("-f lavfi -i testsrc2=s=96x54:r=25:d=60 -f lavfi -i sine=d=60 -vf select='not(mod(n,%d))' -fps_mode vfr "+
 			"-c:v libx264 -c:a aac -output_ts_offset 100 talk.ts", 25*every))
-		r, err := probe(t.Context(), t.TempDir(), talk)
+		r, err := probe(t.Context(), t.TempDir(), talk, Options{})
 		require.NoError(t, err)
 		line, err := survey(t.Context(), t.TempDir(), r)
 		require.NoError(t, err)
@@ -80,7 +69,7 @@ func TestAStreamThatLeavesItsPIDAndReturnsIsRefused(t *testing.T) {
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
-			_, err := probe(t.Context(), t.TempDir(), broadcast(t, c.parts...))
+			_, err := probe(t.Context(), t.TempDir(), broadcast(t, c.parts...), Options{LeaveOut: []string{otherPictures}})
 			if c.refusal == "" {
 				require.NoError(t, err)
 			} else {
@@ -98,7 +87,7 @@ func TestSlidesWithNoSoundKeepTheirTimes(t *testing.T) {
 	}{{2, 15, "libx264"}, {5, 4, "libx264"}, {3, 20, "libx264 -bf 0"}, {5, 12, "mpeg2video"}} {
 		show := made(t, fmt.Sprintf("-f lavfi -i testsrc2=s=96x54:r=25:d=%d -vf select='not(mod(n,%d))' -fps_mode vfr -c:v %s show.ts",
 			c.slides*c.every, 25*c.every, c.coding))
-		r, err := probe(t.Context(), t.TempDir(), show)
+		r, err := probe(t.Context(), t.TempDir(), show, Options{})
 		require.NoError(t, err)
 		line, err := survey(t.Context(), t.TempDir(), r)
 		require.NoError(t, err)
@@ -113,7 +102,7 @@ func TestNarratedSlidesKeepALongPause(t *testing.T) {
 	t.Parallel()
 	show := made(t, "-f lavfi -i testsrc2=s=96x54:r=1:d=74 -f lavfi -i sine=r=48000:d=58 "+
 		"-vf select='lte(t,8)*not(mod(t,2))+gte(t,53)*mod(t,2)' -fps_mode vfr -c:v libx264 -bf 0 show.ts")
-	r, err := probe(t.Context(), t.TempDir(), show)
+	r, err := probe(t.Context(), t.TempDir(), show, Options{})
 	require.NoError(t, err)
 	line, err := survey(t.Context(), t.TempDir(), r)
 	require.NoError(t, err)

@@ -39,9 +39,9 @@ func readAperture(path, format string, picture stream, after int) (a aperture, e
 	defer file.Close()
 	whole := io.NewSectionReader(file, 0, math.MaxInt64)
 	switch format {
-	case "matroska,webm":
+	case matroskaFormat:
 		a = matroskaAperture(whole, picture, after)
-	case "mov,mp4,m4a,3gp,3g2,mj2":
+	case mp4Format:
 		a = cleanAperture(whole, picture, after)
 	}
 	if min(a.left, a.right, a.top, a.bottom) < 0 || a.left+a.right >= picture.Width || a.top+a.bottom >= picture.Height {
@@ -94,17 +94,21 @@ var ebml header = func(b []byte) (name string, head, body int64) {
 	sizeBytes := bits.LeadingZeros8(b[idBytes]) + 1
 	size := number(b[idBytes:][:sizeBytes]) &^ (1 << (7 * sizeBytes))
 	if size == 1<<(7*sizeBytes)-1 { // It was written live, and goes on to the end.
-		size = math.MaxInt64 / 2
+		size = toTheEnd
 	}
 	return fmt.Sprintf("%X", b[:idBytes]), int64(idBytes + sizeBytes), int64(size)
 }
 
 // boxes reads MP4's headers (ISO 14496-12, 4.2).
 var boxes header = func(b []byte) (name string, head, body int64) {
-	if size := int64(number(b[:4])); size != 1 {
-		return string(b[4:8]), 8, size - 8
+	name, size := string(b[4:8]), int64(number(b[:4]))
+	switch {
+	case size == 0 && name == "mdat":
+		return name, 8, toTheEnd
+	case size == 1:
+		return name, 16, int64(number(b[8:16])) - 16
 	}
-	return string(b[4:8]), 16, int64(number(b[8:16])) - 16
+	return name, 8, size - 8
 }
 
 func number(b []byte) (n uint64) {

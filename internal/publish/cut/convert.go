@@ -59,19 +59,19 @@ func convert(ctx context.Context, dir string, r recording, t timeline, advance f
 	for _, s := range r.sounds {
 		// These filters keep no state, since they start again whenever a broadcast changes its channels.
 		filters := fmt.Sprintf("atrim=start=%f,asetpts=PTS-%[1]f/TB,%s", t.start, stereo)
-		arguments = append(arguments, words("-map 0:%d %s -af %s -c:a flac -sample_fmt s16 %s", s.Index, bare, filters, soundFile(s))...)
+		arguments = append(arguments, words("%s %s -af %s -c:a flac -sample_fmt s16 %s", r.mapOf(s), bare, filters, soundFile(s))...)
 	}
 	for _, s := range r.subtitles {
-		arguments = append(arguments, words("-map 0:%d %s -c:s webvtt %s", s.Index, bare, subtitlesFile(s))...)
+		arguments = append(arguments, words("%s %s -c:s webvtt %s", r.mapOf(s), bare, subtitlesFile(s))...)
 	}
 	var j judge
-	decodeErr, encodeErr := job{program: "ffmpeg", arguments: arguments, log: j.hear, overruns: r.overruns}.into(ctx, dir, encode(r, t, advance))
+	decodeErr, encodeErr := job{program: "ffmpeg", arguments: arguments, log: j.hear, overruns: r.overruns()}.into(ctx, dir, encode(r, t, advance))
 	for _, err := range []error{encodeErr, decodeErr} {
 		if err != nil && !Refused(err) {
 			return err
 		}
 	}
-	err := cmp.Or(j.verdict(r.capture || t.ragged, r.capture), decodeErr, encodeErr)
+	err := cmp.Or(j.verdict(r, r.capture || t.ragged), decodeErr, encodeErr)
 	if err == nil && j.frames != len(t.source) {
 		return errReadingsDiffer
 	}
@@ -140,12 +140,16 @@ func (j *judge) hear(level, message string) {
 	}
 }
 
-func (j *judge) verdict(raggedStart, raggedEnd bool) error {
-	atEnd := j.later.frame >= j.frames-edgeFrames
+func (j *judge) verdict(r recording, raggedStart bool) error {
+	stopsShort := (r.capture || r.open) && j.later.message != "" && j.later.frame >= j.frames-edgeFrames
 	switch {
 	case j.early.message != "" && (!raggedStart || j.frames == 0):
 		return failure{j.early.message}
-	case j.later.message != "" && (!raggedEnd || !atEnd):
+	case stopsShort && !r.Capture:
+		return cutShort("its last frames can't be decoded (" + j.later.message + ")")
+	case j.later.message != "" && !stopsShort && r.clock.isMended():
+		return failure{j.later.message + ". Its clock jumps: if it is several videos joined end to end, publish them as an .ffconcat list"}
+	case j.later.message != "" && !stopsShort:
 		return failure{fmt.Sprintf("%s (near frame %d)", j.later.message, j.later.frame)}
 	case j.frames == 0:
 		return damage{errors.New("no frame of it can be decoded")}

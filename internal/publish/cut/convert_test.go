@@ -21,7 +21,7 @@ func TestHDRIsCutAlikeOnAnyNumberOfCores(t *testing.T) {
 		require.NoError(t, os.Chmod(wrapper, 0o700))
 		t.Setenv("PATH", filepath.Dir(wrapper)+":"+os.Getenv("PATH"))
 		dir := t.TempDir()
-		_, _, err := prepare(t.Context(), dir, film, func(int64) {})
+		_, _, err := prepare(t.Context(), dir, film, Options{}, func(int64) {})
 		require.NoError(t, err)
 		return contentOf(t, filepath.Join(dir, pictureFile))
 	}

@@ -22,7 +22,7 @@ type damage struct{ error }
 
 // Video cuts the video file into the folder out, which appears only when it is complete. It tells
 // advance of each further second of video in each of its passes.
-func Video(ctx context.Context, video, out string, advance func(int64)) error {
+func Video(ctx context.Context, video, out string, options Options, advance func(int64)) error {
 	video, err := filepath.Abs(video)
 	if err != nil {
 		return err
@@ -33,7 +33,7 @@ func Video(ctx context.Context, video, out string, advance func(int64)) error {
 	}
 	defer os.RemoveAll(dir)
 
-	r, t, err := prepare(ctx, dir, video, advance)
+	r, t, err := prepare(ctx, dir, video, options, advance)
 	if err != nil {
 		return blame(video, err)
 	}
@@ -57,8 +57,8 @@ func blame(video string, err error) error {
 }
 
 // prepare leaves the converted streams in dir.
-func prepare(ctx context.Context, dir, video string, advance func(int64)) (recording, timeline, error) {
-	r, err := probe(ctx, dir, video)
+func prepare(ctx context.Context, dir, video string, options Options, advance func(int64)) (recording, timeline, error) {
+	r, err := probe(ctx, dir, video, options)
 	if err != nil {
 		return r, timeline{}, err
 	}

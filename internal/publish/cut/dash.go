@@ -16,24 +16,36 @@ import (
 	"golang.org/x/net/html/charset"
 )
 
+// dashExtensions are those of the files that ffmpeg may open for a manifest. Its own list lacks CMAF's and WebVTT's.
+const dashExtensions = "aac,m4a,m4s,m4v,m4f,mov,mp4,webm,ts,cmfv,cmfa,cmft,vtt,webvtt"
+
 // dashManifest is what ffprobe doesn't tell of an MPD (ISO 23009-1).
 type dashManifest struct {
+	Type     string `xml:"type,attr"`
 	Duration string `xml:"mediaPresentationDuration,attr"`
 	Periods  []struct {
 		Sets []struct {
-			Base            string               `xml:"BaseURL"`
-			Template        dashTemplate         `xml:"SegmentTemplate"`
+			dashLevel
 			Representations []dashRepresentation `xml:"Representation"`
 		} `xml:"AdaptationSet"`
 	} `xml:"Period"`
+	representations []dashRepresentation
+}
+
+// dashLevel is what a set may say for all of its representations.
+type dashLevel struct {
+	Base       string       `xml:"BaseURL"`
+	MediaType  string       `xml:"mimeType,attr"`
+	Template   dashTemplate `xml:"SegmentTemplate"`
+	Protection []struct{}   `xml:"ContentProtection"`
 }
 
 type dashRepresentation struct {
-	Base      string        `xml:"BaseURL"`
+	dashLevel
 	ID        string        `xml:"id,attr"`
 	Bandwidth string        `xml:"bandwidth,attr"`
-	Template  dashTemplate  `xml:"SegmentTemplate"`
 	Segments  []dashSegment `xml:"SegmentList>SegmentURL"`
+	set       *dashLevel
 }
 
 // dashTemplate has a Duration if it numbers segments of one length, and doesn't list them.
@@ -49,68 +61,94 @@ type dashSegment struct {
 	Range string `xml:"mediaRange,attr"`
 }
 
-// dashNames is what a manifest says of its segments.
-type dashNames struct {
-	// beyond has those that ffmpeg will ask for although they lie beyond the end, and so need not be there.
-	beyond []string
-	// lists has those of each stream that names them one by one.
-	lists [][]dashSegment
-}
-
 // checkAllRead refuses a stream of whose list ffmpeg has opened only a part. It skips as many segments as the list's
 // startNumber, and may stop early. The manifest's or the period's BaseURL may put any folder before a segment's name.
-func (n dashNames) checkAllRead(path string, opened []string) error {
+func (m dashManifest) checkAllRead(path string, opened []string) error {
 	isRead := map[string]bool{}
 	for _, part := range opened {
 		for tail, more := filepath.Clean(part), true; more; _, tail, more = strings.Cut(tail, string(filepath.Separator)) {
 			isRead[tail] = true
 		}
 	}
-	for _, list := range n.lists {
+	for _, r := range m.representations {
+		list, base := r.Segments, strings.TrimSpace(r.set.Base)+strings.TrimSpace(r.Base)
 		skipped := slices.DeleteFunc(slices.Clone(list), func(s dashSegment) bool {
-			return isRead[filepath.Join(filepath.Dir(path), s.Media)] || isRead[filepath.Clean(s.Media)]
+			return isRead[filepath.Join(filepath.Dir(path), base+s.Media)] || isRead[filepath.Clean(base+s.Media)]
 		})
 		if len(skipped) > 0 && len(skipped) < len(list) {
 			return fmt.Errorf("ffmpeg would skip the segment %s of %s: join each stream's files with cat, "+
-				"then the streams with ffmpeg -i PICTURE -i SOUND -c copy film.mp4, and publish that", skipped[0].Media, path)
+				"then the streams with ffmpeg -i PICTURE -i SOUND -c copy film.mp4, and publish that", base+skipped[0].Media, path)
 		}
 	}
 	return nil
 }
 
-// checkDASH refuses the packages that ffmpeg can't read whole. It passes any other text, since ffmpeg judges that.
-func checkDASH(path string) (names dashNames, err error) {
+// readDASH refuses the packages that ffmpeg can't read whole. It passes any other text, since ffmpeg judges that.
+func readDASH(path string) (m dashManifest, err error) {
 	f, err := os.Open(path)
 	if err != nil {
-		return names, err
+		return m, err
 	}
 	defer f.Close()
-	var manifest dashManifest
 	decoder := xml.NewDecoder(f)
 	decoder.CharsetReader = charset.NewReaderLabel
-	err = decoder.Decode(&manifest)
-	if _, failed := errors.AsType[*fs.PathError](err); failed {
-		return names, err
+	err = decoder.Decode(&m)
+	_, failed := errors.AsType[*fs.PathError](err)
+	switch {
+	case failed:
+		return m, err
+	case len(m.Periods) == 0:
+		return m, nil
+	case len(m.Periods) > 1:
+		return m, fmt.Errorf("%s has several periods, and ffmpeg reads only one: publish the film as one video file", path)
+	case strings.ContainsAny(path, "#?"):
+		return m, fmt.Errorf("ffmpeg takes the # or ? in %s for the end of an address: rename it, or link to its folder", path)
+	case m.Type == "dynamic":
+		return m, fmt.Errorf("%s is live, or still being written: publish it once its type is static", path)
 	}
-	if len(manifest.Periods) > 1 {
-		return names, fmt.Errorf("%s has several periods, and ffmpeg reads only one: publish the film as one video file", path)
-	}
-	for _, period := range manifest.Periods {
-		for _, set := range period.Sets {
-			for _, r := range set.Representations {
-				if slices.ContainsFunc(r.Segments, func(s dashSegment) bool { return s.Range != "" }) {
-					return names, fmt.Errorf("%s has its segments as ranges of one file, which ffmpeg can't read from a disk: "+
-						"join its files with ffmpeg -i PICTURE -i SOUND -c copy film.mp4, and publish that", path)
-				}
-				names.beyond = append(names.beyond, r.beyond(set.Template, manifest.seconds())...)
-				for i, s := range r.Segments {
-					r.Segments[i].Media = strings.TrimSpace(set.Base) + strings.TrimSpace(r.Base) + s.Media
-				}
-				names.lists = append(names.lists, r.Segments)
+	for _, set := range m.Periods[0].Sets {
+		for _, r := range set.Representations {
+			if len(set.Protection)+len(r.Protection) > 0 {
+				return m, encryptedError(path)
 			}
+			if slices.ContainsFunc(r.Segments, func(s dashSegment) bool { return s.Range != "" }) {
+				return m, fmt.Errorf("%s has its segments as ranges of one file, which ffmpeg can't read from a disk: "+
+					"join its files with ffmpeg -i PICTURE -i SOUND -c copy film.mp4, and publish that", path)
+			}
+			r.set = &set.dashLevel
+			m.representations = append(m.representations, r)
 		}
 	}
-	return names, nil
+	return m, nil
+}
+
+// inOneSet reports whether the manifest says that two representations are one picture.
+func (m dashManifest) inOneSet(a, b string) bool {
+	sets := map[string]*dashLevel{}
+	for _, r := range m.representations {
+		sets[r.ID] = r.set
+	}
+	return a != b && sets[a] != nil && sets[a] == sets[b]
+}
+
+// unreadText names the subtitles that ffmpeg has passed over without a word.
+func (m dashManifest) unreadText(streams []stream) (names []string) {
+	for _, r := range m.representations {
+		mediaType := cmp.Or(r.MediaType, r.set.MediaType)
+		isRead := slices.ContainsFunc(streams, func(s stream) bool { return s.Tags.ID == r.ID })
+		if !isRead && (strings.HasPrefix(mediaType, "application/") || strings.HasPrefix(mediaType, "text/")) {
+			names = append(names, fmt.Sprintf("representation %s (%s)", r.ID, mediaType))
+		}
+	}
+	return names
+}
+
+// beyond names the segments that ffmpeg will ask for although they lie beyond the end, and so need not be there.
+func (m dashManifest) beyond() (names []string) {
+	for _, r := range m.representations {
+		names = append(names, r.beyond(r.set.Template, m.seconds())...)
+	}
+	return names
 }
 
 var (

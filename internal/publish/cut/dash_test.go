@@ -16,7 +16,7 @@ func TestOneStreamsSegmentDoesNotStandInForAnothersOfTheSameName(t *testing.T) {
 		<AdaptationSet><Representation><BaseURL>picture/</BaseURL>`+list+`</Representation></AdaptationSet>
 		<AdaptationSet><BaseURL>sound/</BaseURL><Representation>`+list+`</Representation></AdaptationSet>
 	</Period></MPD>`), 0o600))
-	names, err := checkDASH(path)
+	names, err := readDASH(path)
 	require.NoError(t, err)
 	opened := []string{dir + "/picture/1.m4s", dir + "/picture/2.m4s", dir + "/sound/2.m4s"}
 	require.ErrorContains(t, names.checkAllRead(path, opened), "would skip the segment")

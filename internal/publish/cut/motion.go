@@ -93,7 +93,7 @@ func findMotion(ctx context.Context, dir string, r recording, frames []frame) (m
 	}
 	seen := fieldLog{combed: map[fieldOrder]int{}}
 	arguments := slices.Concat(words("-nostdin -nostats"), r.input(), words("-map 0:%d -vf idet,metadata=print -autoscale 0 -f null -", r.picture.Index))
-	err := job{program: "ffmpeg", arguments: arguments, log: seen.hear, overruns: r.overruns}.run(ctx, dir)
+	err := job{program: "ffmpeg", arguments: arguments, log: seen.hear, overruns: r.overruns()}.run(ctx, dir)
 	order := asFlagged
 	if len(flagged) == 1 { // Encoders often set one order for all, and the wrong one makes all motion shudder.
 		order = seen.order()

@@ -62,10 +62,10 @@ type converted struct {
 	frames []image.Image
 }
 
-func convertUp(t *testing.T, video string) converted {
+func convertUp(t *testing.T, video string, leaveOut ...string) converted {
 	t.Helper()
 	dir := t.TempDir()
-	r, line, err := prepare(t.Context(), dir, video, func(int64) {})
+	r, line, err := prepare(t.Context(), dir, video, Options{LeaveOut: leaveOut}, func(int64) {})
 	require.NoError(t, err)
 	return converted{r, line.rate.RatString(), shown(t, filepath.Join(dir, pictureFile))}
 }
@@ -105,7 +105,7 @@ func TestThePictureAndSoundAreThoseThatAPlayerChooses(t *testing.T) {
 	require.Equal(t, image.Pt(96, 54), c.frames[0].Bounds().Size())
 
 	c = convertUp(t, made(t, "-f lavfi -i sine=d=1 -f lavfi -i testsrc2=s=96x54:d=1 -map 1 -map 0 -map 1 -map 0 -program st=0:st=3 -program st=1:st=2 "+
-		"-metadata:s:1 language=ger -metadata:s:3 language=por channels.ts"))
+		"-metadata:s:1 language=ger -metadata:s:3 language=por channels.ts"), otherChannels)
 	require.Len(t, c.sounds, 1, "the other channel's sound is left out")
 	require.Equal(t, "por", c.sounds[0].Tags.Language)
 }
@@ -240,7 +240,7 @@ func TestEveryRungHasTheColoursThatAPlayerShows(t *testing.T) {
 	t.Run("untagged HD, in a rung that is not HD", func(t *testing.T) {
 		t.Parallel()
 		out := filepath.Join(t.TempDir(), "cut")
-		require.NoError(t, Video(t.Context(), made(t, hd+"-t 2 a.mp4"), out, func(int64) {}))
+		require.NoError(t, Video(t.Context(), made(t, hd+"-t 2 a.mp4"), out, Options{}, func(int64) {}))
 		requireColour(t, green, shown(t, filepath.Join(out, "eighth.m3u8"))[0], 5)
 	})
 	t.Run("changing", func(t *testing.T) {
@@ -295,7 +295,7 @@ func TestSpeechInSurroundSoundIsAsLoudAsInStereo(t *testing.T) {
 	t.Parallel()
 	peak := func(channels string) (most int16) {
 		dir := t.TempDir()
-		r, _, err := prepare(t.Context(), dir, made(t, "-f lavfi -i color=s=32x18:d=1 -f lavfi -i sine=d=1,pan="+channels+" -c:a flac a.mkv"), func(int64) {})
+		r, _, err := prepare(t.Context(), dir, made(t, "-f lavfi -i color=s=32x18:d=1 -f lavfi -i sine=d=1,pan="+channels+" -c:a flac a.mkv"), Options{}, func(int64) {})
 		require.NoError(t, err)
 		for sample := range slices.Chunk(contentOf(t, made(t, "-i "+filepath.Join(dir, soundFile(r.sounds[0]))+" -f s16le raw")), 2) {
 			most = max(most, int16(binary.LittleEndian.Uint16(sample)))

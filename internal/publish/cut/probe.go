@@ -4,16 +4,19 @@ import (
 	"cmp"
 	"context"
 	"encoding/json"
-	"errors"
 	"fmt"
-	"log/slog"
+	"io"
 	"math/big"
+	"net/http"
 	"slices"
 	"strings"
+
+	"velmora.example/roadside.git/internal/container"
 )
 
 // recording is a video file, and the streams of it that are kept.
 type recording struct {
+	Options
 	path      string
 	picture   stream
 	aperture  aperture
@@ -21,13 +24,18 @@ type recording struct {
 	subtitles []stream
 	// capture is set if the file doesn't record its length, so it may begin and end anywhere.
 	capture bool
+	// open is set if nothing but that length says where it ends.
+	open bool
 	// length is the seconds that the file records for what is kept, or 0.
 	length float64
 	format string
-	// keepsTime is set for a broadcast with pauses that ffmpeg would take for jumps of its clock.
-	keepsTime bool
-	// longest is the most seconds that a broadcast of several parts can last, or 0.
-	longest float64
+	// stop is the byte at which ffmpeg must stop reading, or 0.
+	stop        int64
+	endsInZeros bool
+	// transport is set for MPEG-TS, clock for that and MPEG-PS, and dash for DASH.
+	transport container.Transport
+	clock     *clock
+	dash      dashManifest
 	// isReel is set for a file of a list.
 	isReel bool
 	// reelFrames has the frames of a list's files, if they all record their lengths. Its clock then
@@ -35,8 +43,6 @@ type recording struct {
 	reelFrames frameSet
 	// leadIn is how many seconds of those frames the first file has.
 	leadIn float64
-	// overruns is set for DASH that ffmpeg reads until it meets a segment that isn't there.
-	overruns bool
 }
 
 func (r recording) isBroadcast() bool { return r.format == "mpegts" || r.format == "mpeg" }
@@ -87,9 +93,10 @@ type stream struct {
 		Language string `json:"language"`
 		Title    string `json:"title"`
 		Name     string `json:"name"`
+		ID       string `json:"id"`
 	} `json:"tags"`
-	// codebooks is a checksum of those of a Vorbis sound in a list.
-	codebooks string
+	// Header is a checksum of what a decoder is set up with.
+	Header string `json:"extradata_hash"`
 }
 
 // completed gives a container's aperture without what ffmpeg does by itself, and with the turn that it has read.
@@ -116,22 +123,13 @@ func (s stream) needsDolbyVision() bool {
 	return false
 }
 
-// illustration is 1 for cover art and the thumbnails of chapters, and otherwise 0.
-func (s stream) illustration() int { return max(s.Disposition.Cover, s.Disposition.Thumbnails) }
-
-// comparePreference orders streams of one kind as a player chooses among them.
-func comparePreference(a, b stream) int {
-	return cmp.Or(a.illustration()-b.illustration(), b.Disposition.Default-a.Disposition.Default,
-		a.Disposition.Commentary-b.Disposition.Commentary, a.Disposition.Described-b.Disposition.Described)
-}
-
 // program is one channel of a broadcast.
 type program struct {
 	Streams []stream `json:"streams"`
 }
 
-func (p program) has(s stream) bool {
-	return slices.ContainsFunc(p.Streams, func(own stream) bool { return own.Index == s.Index })
+func (p program) has(index int) bool {
+	return slices.ContainsFunc(p.Streams, func(own stream) bool { return own.Index == index })
 }
 
 type description struct {
@@ -149,6 +147,8 @@ func (d description) seconds(r recording) float64 {
 	switch {
 	case r.capture || r.picture.Disposition.Cover != 0:
 		return 0
+	case r.format == mp4Format && r.open && r.Capture: // ffprobe counts all of a fragment that has begun.
+		return 0
 	case d.Format.Name == "avi" && fraction(r.picture.MeanRate) > 0: // ffprobe cuts the duration down to the file's size.
 		return fraction(r.picture.Frames) / fraction(r.picture.MeanRate)
 	case d.Format.Name == "dash": // Its other pictures are the same film.
@@ -161,28 +161,69 @@ func (d description) seconds(r recording) float64 {
 	return 0
 }
 
-// input opens a file. A broadcast describes each stream only once it begins, which may be minutes in.
+// inputOptions come before each input. A broadcast describes each stream only once it begins, which may be minutes in.
 // ffmpeg keeps what it reads meanwhile in memory.
-func input(path string) []string {
-	return append(words("-protocol_whitelist file -analyzeduration 300M -probesize 200M -i"), "file:"+path)
+const inputOptions = "-protocol_whitelist file,subfile -analyzeduration 300M -probesize 200M -i"
+
+func input(path string) []string { return append(words(inputOptions), "file:"+path) }
+
+// source opens the recording's container, and nothing after it.
+func (r recording) source() (arguments []string) {
+	switch r.format {
+	case "mpegts": // ffmpeg takes a tiny one for MPEG-PS.
+		arguments = words("-f mpegts")
+	case "dash":
+		arguments = words("-allowed_extensions %s", dashExtensions)
+	}
+	if r.stop == 0 {
+		return append(arguments, input(r.path)...)
+	}
+	return append(slices.Concat(arguments, words(inputOptions)), fmt.Sprintf("subfile,,start,0,end,%d,,:file:%s", r.stop, r.path))
 }
 
-// input opens the recording, and keeps ffmpeg from turning a picture that we turn ourselves, or mending a clock that is right.
+// input also keeps ffmpeg from turning a picture that we turn ourselves, or mending a clock that is right.
 func (r recording) input() (arguments []string) {
 	if r.aperture.turn != (orientation{}) {
 		arguments = words("-noautorotate")
 	}
-	if r.keepsTime {
-		arguments = append(arguments, words("-copyts -start_at_zero")...)
+	if r.clock != nil {
+		arguments = append(arguments, r.clock.arguments()...)
 	}
-	return append(arguments, input(r.path)...)
+	arguments = append(arguments, r.source()...)
+	if r.format == "dash" {
+		return slices.Repeat(arguments, len(r.kept()))
+	}
+	return arguments
 }
+
+// mapOf selects a stream that is kept. ffmpeg ends all streams of DASH with the first that ends, so each has its own input.
+func (r recording) mapOf(s stream) string {
+	var input int
+	if r.format == "dash" {
+		input = slices.IndexFunc(r.kept(), func(own stream) bool { return own.Index == s.Index })
+	}
+	return fmt.Sprintf("-map %d:%d", input, s.Index)
+}
+
+// readings gives ffprobe's input for each run that it takes to read all packets: for DASH, one for each stream.
+func (r recording) readings() (inputs [][]string) {
+	for i := range r.dash.representations {
+		inputs = append(inputs, append(words("-select_streams %d", i), r.source()...))
+	}
+	if inputs == nil {
+		return [][]string{r.source()}
+	}
+	return inputs
+}
+
+// overruns reports DASH that ffmpeg reads until it meets a segment that isn't there.
+func (r recording) overruns() bool { return len(r.dash.beyond()) > 0 }
 
 func describe(ctx context.Context, dir string, input []string) (d description, err error) {
 	var text strings.Builder
 	err = job{
 		program:   "ffprobe",
-		arguments: slices.Concat(words("-of json -show_streams -show_programs -show_format"), input),
+		arguments: slices.Concat(words("-of json -show_data_hash sha256 -show_streams -show_programs -show_format"), input),
 		output:    func(line string) { text.WriteString(line) },
 	}.run(ctx, dir)
 	if err != nil {
@@ -191,108 +232,103 @@ func describe(ctx context.Context, dir string, input []string) (d description, e
 	return d, json.Unmarshal([]byte(text.String()), &d)
 }
 
-var (
-	// captureFormats have no index or length: ffprobe's duration for them is an estimate.
-	captureFormats = []string{"mpegts", "mpeg", "mpegvideo", "h264", "hevc"}
-	// textFormats are those that ffmpeg would draw as a picture of a terminal.
-	textFormats   = []string{"tty", "bin", "xbin", "adf", "idf"}
-	textSubtitles = []string{"subrip", "ass", "ssa", "mov_text", "webvtt", "text"}
-	// unreadSubtitles are the tags of those in MP4 that ffprobe takes for data.
-	unreadSubtitles = []string{"stpp", "dfxp", "wvtt"}
-)
+// captureFormats have no index or length: ffprobe's duration for them is an estimate.
+var captureFormats = []string{"mpegts", "mpeg", "mpegvideo", "h264", "hevc"}
 
-func probe(ctx context.Context, dir, path string) (recording, error) {
-	r, err := chooseStreams(ctx, dir, path)
+// sniff finds the formats that ffmpeg must be told about.
+func sniff(path string, options Options) (r recording, isText bool, err error) {
+	const sniffed = 1200 // five packets of MPEG-TS, and most of a sixth
+	r = recording{Options: options, path: path}
+	file, closeFile, err := openWhole(path)
 	if err != nil {
-		return r, err
+		return r, false, err
 	}
-	airings, err := twice(func() (map[int]airing, error) { return readAirings(ctx, dir, r) })
+	defer closeFile()
+	head, err := io.ReadAll(io.LimitReader(file, sniffed))
 	if err != nil {
-		return r, err
+		return r, false, err
 	}
-	if err := checkSeams(r, airings); err != nil {
-		return r, err
+	// A grey picture of raw video, after its line of words, is printable too.
+	isText = strings.HasPrefix(http.DetectContentType(head), "text/") && !strings.HasPrefix(string(head), "YUV4MPEG2")
+	if container.BeginsAsTS(head) {
+		r.format = "mpegts"
 	}
-	switch {
-	case r.isBroadcast():
-		r.keepsTime = keepsTime(r, airings)
-		r.longest = longestInTurn(r, airings)
-		return r, checkNoHandover(r, airings)
-	case r.format == "concat":
-		r.reelFrames, err = checkReels(ctx, dir, r)
-		return r, err
-	case r.format == "dash":
-		names, err := checkDASH(path)
-		r.overruns = len(names.beyond) > 0
-		return r, err
-	case r.format == "asf":
-		return r, checkASFSize(path)
-	case r.format == "ogg":
-		return r, checkOggPages(r)
+	if isText {
+		r.dash, err = readDASH(path)
 	}
-	return r, nil
+	if len(r.dash.Periods) > 0 {
+		r.format = "dash"
+	}
+	return r, isText, err
 }
 
-func chooseStreams(ctx context.Context, dir, path string) (recording, error) {
-	d, err := twice(func() (description, error) { return describe(ctx, dir, input(path)) })
+// read describes the recording's streams, and lists their packets.
+func (r *recording) read(ctx context.Context, dir string) (description, map[int]airing, error) {
+	d, err := twice(func() (description, error) { return describe(ctx, dir, r.source()) })
 	if err != nil {
-		return recording{}, err
+		return d, nil, err
 	}
-	r := recording{path: path, capture: d.Format.Duration == "" && d.Format.Name != "concat" || slices.Contains(captureFormats, d.Format.Name)}
 	r.format = d.Format.Name
-	var pictures []stream
-	var unknownSound bool
-	for _, s := range d.Streams {
-		switch {
-		case s.Kind == "video" && s.Width > 0:
-			pictures = append(pictures, s)
-		case s.Kind == "audio" && s.Codec != "" && s.Channels > 0:
-			r.sounds = append(r.sounds, s)
-		case s.Kind == "subtitle" && slices.Contains(textSubtitles, s.Codec):
-			r.subtitles = append(r.subtitles, s)
-		case s.Kind == "audio" || s.Kind == "subtitle" || slices.Contains(unreadSubtitles, s.Tag):
-			unknownSound = unknownSound || s.Kind == "audio" && s.Codec == ""
-			slog.Warn("leaving out a stream that is empty or can't be converted", "file", path, "stream", s.Index, "kind", s.Kind, "codec", s.Codec)
+	r.capture = d.Format.Duration == "" && r.format != "concat" || slices.Contains(captureFormats, r.format)
+	airings, err := twice(func() (map[int]airing, error) { return readAirings(ctx, dir, *r) })
+	for _, a := range airings {
+		if a.encrypted {
+			return d, nil, encryptedError(r.path)
 		}
 	}
-	switch {
-	case len(pictures) == 0 || slices.Contains(textFormats, d.Format.Name):
-		return r, damage{errors.New("it has no picture")}
-	case unknownSound && len(r.sounds) == 0:
-		return r, damage{errors.New("ffmpeg doesn't know how its sound is coded")}
+	return d, airings, err
+}
+
+func encryptedError(path string) error {
+	return fmt.Errorf("%s is encrypted with DRM, so it can't be cut: publish a clear copy, or an HLS package of it", path)
+}
+
+func probe(ctx context.Context, dir, path string, options Options) (recording, error) {
+	r, isText, err := sniff(path, options)
+	if err != nil {
+		return r, err
 	}
-	r.picture = slices.MinFunc(pictures, comparePreference)
+	d, airings, err := r.read(ctx, dir)
+	if err == nil && !isText {
+		r.stop, err = checkExtent(&r, airings)
+	}
+	if r.stop > 0 {
+		d, airings, err = r.read(ctx, dir)
+	}
+	if err == nil {
+		err = r.chooseStreams(ctx, dir, d, airings)
+	}
+	if err != nil {
+		return r, err
+	}
 	if r.picture.needsDolbyVision() {
 		return r, fmt.Errorf("%s is Dolby Vision of profile 5, whose colours can't be converted: publish a copy in HDR10 or SDR", path)
 	}
-	for _, s := range pictures {
-		if s.Index != r.picture.Index && s.illustration() == 0 {
-			slog.Warn("leaving out a second picture", "file", path, "stream", s.Index, "kept", r.picture.Index)
-		}
-	}
-	place := slices.IndexFunc(pictures, func(s stream) bool { return s.Index == r.picture.Index })
-	a, err := twice(func() (aperture, error) { return readAperture(path, d.Format.Name, r.picture, place) })
+	earlier := slices.DeleteFunc(slices.Clone(d.Streams[:r.picture.Index]), func(s stream) bool { return !s.isPicture() })
+	a, err := twice(func() (aperture, error) { return readAperture(path, r.format, r.picture, len(earlier)) })
 	if err != nil {
 		return r, err
 	}
-	r.aperture = r.picture.completed(a)
-	channel := slices.IndexFunc(d.Programs, func(p program) bool { return p.has(r.picture) })
-	ofAnotherChannel := func(s stream) bool { return len(d.Programs) > 1 && channel >= 0 && !d.Programs[channel].has(s) }
-	r.sounds = slices.DeleteFunc(r.sounds, ofAnotherChannel)
-	r.subtitles = slices.DeleteFunc(r.subtitles, ofAnotherChannel)
-	slices.SortStableFunc(r.sounds, comparePreference)
-	r.length = d.seconds(r)
-	if start := fraction(d.Format.StartTime); r.format == "concat" && start < -soundOverhang {
-		r.leadIn = -start
+	r.aperture, r.length = r.picture.completed(a), d.seconds(r)
+	if r.format == "concat" {
+		if start := fraction(d.Format.StartTime); start < -soundOverhang {
+			r.leadIn = -start
+		}
+		r.reelFrames, err = checkReels(ctx, dir, r)
 	}
-	return r, nil
+	if !r.isBroadcast() {
+		return r, err
+	}
+	c, err := readClock(r, airings)
+	r.clock = &c
+	return r, cmp.Or(checkLastFrames(r, airings[r.picture.Index]), err)
 }
 
 // maps selects the picture and the sounds. ffmpeg's clock starts with the earliest stream in use,
 // so every run on a recording uses them all.
 func (r recording) maps() (arguments []string) {
 	for _, s := range r.timed() {
-		arguments = append(arguments, words("-map 0:%d", s.Index)...)
+		arguments = append(arguments, strings.Fields(r.mapOf(s))...)
 	}
 	return arguments
 }

@@ -16,7 +16,7 @@ type unread struct{ error }
 
 var (
 	// inputError is how ffmpeg gives up on an input, up to version 5 and since.
-	inputError = regexp.MustCompile(`^(?:file:.*|Error during demuxing|Error retrieving a packet from demuxer): ([^:]+)$`)
+	inputError = regexp.MustCompile(`^(?:(?:sub)?file[:,].*|Error during demuxing|Error retrieving a packet from demuxer): ([^:]+)$`)
 	// badBytes are the causes which say that the bytes were read.
 	badBytes = regexp.MustCompile(`^(Invalid data found|End of file|Invalid argument|Not yet implemented)`)
 	// overrun is what ffmpeg goes on to say once it has met a DASH segment that isn't there.

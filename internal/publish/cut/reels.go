@@ -13,11 +13,8 @@ import (
 // streams where the list has one of the same kind. ffmpeg reads every file as if it had the first one's header.
 // It gives their frames, or nil if one is a capture, whose ragged start comes out otherwise in a list.
 func checkReels(ctx context.Context, dir string, list recording) (frames frameSet, err error) {
-	paths, err := Parts(ctx, list.path)
+	paths, err := Parts(ctx, list.path, list.Options)
 	if err != nil {
-		return nil, err
-	}
-	if err := readCodebooks(ctx, dir, list.path, list.sounds); err != nil {
 		return nil, err
 	}
 	known := map[int]stream{}
@@ -27,10 +24,7 @@ func checkReels(ctx context.Context, dir string, list recording) (frames frameSe
 	frames = frameSet{}
 	var hasCapture bool
 	for _, path := range paths {
-		reel, err := probe(ctx, dir, path)
-		if err == nil {
-			err = readCodebooks(ctx, dir, path, reel.sounds)
-		}
+		reel, err := probe(ctx, dir, path, list.Options)
 		var alone timeline
 		if err == nil {
 			reel.isReel = true
@@ -114,9 +108,11 @@ func (r recording) differenceFrom(list recording, known map[int]stream) string {
 		known[s.Index] = first
 		traits := [][3]string{
 			{"coding", s.Codec, first.Codec},
-			{"Vorbis codebooks", s.codebooks, first.codebooks},
 			{"unit of time", s.TimeBase, first.TimeBase},
 			{"language", cmp.Or(s.language(), first.language()), first.language()},
+		}
+		if s.Codec == "vorbis" { // Its packets mean nothing without the codebooks there.
+			traits = append(traits, [3]string{"Vorbis header", s.Header, first.Header})
 		}
 		if !r.isBroadcast() { // whose packets say these themselves
 			traits = append(traits, [3]string{"sample rate", s.SampleRate, first.SampleRate},

@@ -1,6 +1,7 @@
 package cut
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -38,11 +39,10 @@ type packets struct {
 	firstKey float64
 	// beforeKey and leading are set by frames stored before the first key frame, or shown before it.
 	beforeKey, leading bool
-	// hasBlank is set by a frame whose bytes are all zeros, and filledUntil is when the last other one is shown.
-	hasBlank    bool
-	filledUntil float64
-	// clock is the picture's.
-	clock clock
+	// hasBlank is set by a frame whose bytes are all zeros.
+	hasBlank bool
+	// decoded has the times at which the picture's packets are decoded.
+	decoded []float64
 }
 
 // leastBlankBytes is more than any coded frame has that may be all zeros.
@@ -57,7 +57,7 @@ func survey(ctx context.Context, dir string, r recording) (timeline, error) {
 	arguments := slices.Concat(words("-nostdin -nostats -threads %d", decoderThreads), r.input(),
 		r.maps(), words("-c copy -copyinkf -f framecrc pipe:1"),
 		words("-map 0:%d -vf %s -autoscale 0 -fps_mode passthrough -enc_time_base %s -f null -", r.picture.Index, filters, fineClock))
-	err := job{program: "ffmpeg", arguments: arguments, output: p.add, log: decoded.hear, overruns: r.overruns}.run(ctx, dir)
+	err := job{program: "ffmpeg", arguments: arguments, output: p.add, log: decoded.hear, overruns: r.overruns()}.run(ctx, dir)
 	if err != nil {
 		return timeline{}, err
 	}
@@ -81,10 +81,7 @@ func survey(ctx context.Context, dir string, r recording) (timeline, error) {
 			end = soundEnd
 		}
 	}
-	if err := checkWhole(r, p, t.source, end); err != nil {
-		return t, err
-	}
-	if err := checkReelFrames(r, t); err != nil {
+	if err := cmp.Or(checkSteps(r, p.decoded), checkLateFrames(r, t), checkWhole(r, p, t.source, end), checkReelFrames(r, t)); err != nil {
 		return t, err
 	}
 	if end-t.start > title.MaxChunks*chunkSeconds {
@@ -117,14 +114,8 @@ func (p *packets) add(line string) {
 	if index != 0 {
 		return
 	}
-	if decoded != math.MinInt64 {
-		p.clock.add(float64(decoded) * p.ticks[index])
-	}
-	if size >= leastBlankBytes && checksum == 0 { // Adler-32, begun at 0
-		p.hasBlank = true
-	} else {
-		p.filledUntil = max(p.filledUntil, at)
-	}
+	p.decoded = append(p.decoded, float64(decoded)*p.ticks[index])
+	p.hasBlank = p.hasBlank || size >= leastBlankBytes && checksum == 0 // Adler-32, begun at 0
 	switch {
 	case p.keyFound:
 		p.leading = p.leading || at < p.firstKey

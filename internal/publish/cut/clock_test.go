@@ -1,0 +1,75 @@
+package cut
+
+import (
+	"math/big"
+	"slices"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+)
+
+// fadingSlides has 0.4 s of frames every 12 s.
+const fadingSlides = "-f lavfi -i testsrc2=s=96x54:r=25:d=30 -vf select='lt(mod(n,300),10)' -fps_mode vfr "
+
+func TestAGapWithNoMarkIsAPause(t *testing.T) {
+	t.Parallel()
+	seconds, err := lengthOf(t, "a.ts", contentOf(t, made(t, fadingSlides+"a.ts")), Options{})
+	require.NoError(t, err)
+	require.InDelta(t, 24.4, seconds, 0.03)
+}
+
+func TestAGapWithAMarkIsAJump(t *testing.T) {
+	t.Parallel()
+	const part = "-f lavfi -i testsrc2=s=160x96:r=1/2:d=20 -c:v libx264 -mpegts_flags initial_discontinuity "
+	first := contentOf(t, made(t, part+"a.ts"))
+	for _, offset := range []string{"30", "55"} {
+		seconds, err := lengthOf(t, "a.ts", slices.Concat(first, contentOf(t, made(t, part+"-output_ts_offset "+offset+" a.ts"))), Options{})
+		require.NoError(t, err)
+		require.InDelta(t, 40, seconds, 2, offset)
+	}
+}
+
+func TestGapsThatNoMarkSettlesNeedTheOperatorsWord(t *testing.T) {
+	t.Parallel()
+	program := contentOf(t, made(t, fadingSlides+"a.mpg"))
+	requireSettled(t, "a.mpg", program, "--pauses keep", Options{Pauses: keepPauses}, 24.4, 0.1)
+
+	const marked = "-mpegts_flags initial_discontinuity "
+	both := slices.Concat(contentOf(t, made(t, fadingSlides+marked+"a.ts")), contentOf(t, made(t, fadingSlides+marked+"-output_ts_offset 40 a.ts")))
+	requireSettled(t, "a.ts", both, "--pauses keep", Options{Pauses: keepPauses}, 64.4, 0.1)
+
+	unmarked := made(t, shortFilm+"-vf setpts=PTS+gte(T\\,1)*60/TB -af asetpts=PTS+gte(T\\,1)*60/TB -fps_mode passthrough -c:v libx264 -bf 0 a.ts")
+	requireSettled(t, "a.ts", contentOf(t, unmarked), "--pauses close", Options{Pauses: closePauses}, 3, 0.1)
+}
+
+func TestAJoinedBroadcastKeepsEveryFrameOrIsRefused(t *testing.T) {
+	t.Parallel()
+	film := contentOf(t, made(t, shortFilm+"a.mpg"))
+	requireSettled(t, "a.mpg", slices.Concat(contentOf(t, made(t, shortFilm+"-t 0.08 a.mpg")), film), "--drop-late-frames", Options{DropLateFrames: true}, 3, 0.1)
+	seconds, err := lengthOf(t, "a.mpg", slices.Concat(film, film), Options{})
+	require.NoError(t, err)
+	require.InDelta(t, 6, seconds, 0.03)
+}
+
+func TestOnlyJitterMaySetAClockBack(t *testing.T) {
+	t.Parallel()
+	for name, c := range map[string]struct {
+		runs [][2]int // of frames, at 25 a second
+		back bool
+	}{
+		"jitter at both ends":  {[][2]int{{0, 2}, {1, 100}, {98, 100}}, false},
+		"a burst at the start": {[][2]int{{0, 1}, {0, 1}, {0, 1}, {0, 1}, {0, 100}}, false},
+		"a slip":               {[][2]int{{0, 100}, {75, 200}}, true},
+		"a short second video": {[][2]int{{0, 100}, {0, 5}}, true},
+		"a short first video":  {[][2]int{{0, 5}, {0, 100}}, true},
+	} {
+		line := timeline{motion: motion{rate: big.NewRat(25, 1)}}
+		for _, run := range c.runs {
+			for n := run[0]; n < run[1]; n++ {
+				line.source = append(line.source, frame{at: float64(n) / 25})
+			}
+		}
+		require.Equal(t, c.back, checkLateFrames(recording{}, line) != nil, name)
+		require.NoError(t, checkLateFrames(recording{Options: Options{DropLateFrames: true}}, line), name)
+	}
+}

@@ -1,0 +1,45 @@
+package publish
+
+import (
+	"os"
+	"path/filepath"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"velmora.example/roadside.git/internal/publish/cut"
+)
+
+func TestAnotherEncodersCutIsANewVersionOnlyIfAsked(t *testing.T) {
+	origin := newOrigin()
+	dir := packaged(t, testPicture+testCoding+"-t 2 film.mp4").write(t)
+	p, item := Publisher{Origin: origin, Work: t.TempDir()}, Item{Name: "film", Source: filepath.Join(dir, "film.mp4")}
+	_, err := p.Publish(t.Context(), item)
+	require.NoError(t, err)
+	delete(origin.chunks, origin.titles["film"].Tracks[0].Chunks[0].Hash)
+
+	// Another preset stands for another version of x264.
+	wrapper := files{"ffmpeg": "#!/bin/bash\nPATH=${PATH#*:}\nexec ffmpeg \"${@/#veryfast/faster}\"\n"}.write(t)
+	require.NoError(t, os.Chmod(filepath.Join(wrapper, "ffmpeg"), 0o700))
+	t.Setenv("PATH", wrapper+":"+os.Getenv("PATH"))
+	_, err = p.Publish(t.Context(), item)
+	require.ErrorContains(t, err, "--new-version")
+	require.EqualValues(t, 1, origin.titles["film"].Version)
+
+	p.NewVersion = true
+	result, err := p.Publish(t.Context(), item)
+	require.NoError(t, err)
+	require.EqualValues(t, 2, result.Version)
+}
+
+func TestAnotherWordOnPausesCutsAVideoAgain(t *testing.T) {
+	t.Parallel()
+	dir := packaged(t, "-f lavfi -i testsrc2=s=96x54:r=25:d=13 -vf select='lt(mod(n,300),10)' -fps_mode vfr -c:v libx264 -bf 0 a.ts").write(t)
+	origin := newOrigin()
+	for i, pauses := range []string{"close", "keep"} {
+		p := Publisher{Origin: origin, Work: t.TempDir(), Cut: cut.Options{Pauses: pauses}}
+		result, err := p.Publish(t.Context(), Item{Name: "film", Source: filepath.Join(dir, "a.ts")})
+		require.NoError(t, err)
+		require.EqualValues(t, i+1, result.Version)
+	}
+}

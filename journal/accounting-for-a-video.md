@@ -1,0 +1,73 @@
+# Accounting for every byte, frame and stream of a video
+
+## The problem
+
+ffmpeg exits with 0 on half a file, on bytes that it never read, and on frames that it dropped. Each such loss had been met with a guess of its own:
+a search of the tail for nine kinds of opening, a step of "20 times the usual", 2 s of slack for each join, a slip of up to 2 s, a second picture that
+ran beside nine tenths of the first. Independent tests, by models, still got these acknowledged:
+
+| file | published as |
+| --- | --- |
+| MPEG-TS of 20 s, cut in half | 10 s |
+| DASH of 160x90, 320x180 and 640x360 | 160x90 |
+| Silent slides with fades, 24.4 s | 12.44 s |
+| A frame every 2 s, and a jump of the clock, 40 s | 71 s |
+| MPEG-PS and then Y4M, 4 s | 2 s |
+| MPEG-PS of 0.08 s and then 3 s | 3.00 s |
+| Subtitles that are pictures, TTML, a second angle | Without them, and with a warning |
+
+Whole DASH with a WebVTT file or DRM was called damaged.
+
+## The choice
+
+Three rules, each in one file of internal/publish/cut. Where a file doesn't settle one, it is refused, and a flag gives the operator's word.
+
+| rule | file | flags |
+| --- | --- | --- |
+| A file is one container, from its first byte to its last | extent.go | `--capture`, `--ignore-trailing-bytes` |
+| Each frame is published at the time that the file gives it | clock.go | `--pauses`, `--drop-late-frames` |
+| Each stream is published, or is a lesser copy of the picture | streams.go | `--leave-out` |
+
+A flag holds for a whole release, so each is narrow: `--capture` doesn't pass a file that misses its recorded length, and `--leave-out` names kinds.
+No flag turns a check of another rule off.
+
+The first rule follows the container's own sizes, which takes about ten lines a format. With the choice of picture and DASH's causes, the code grew by about 480 lines,
+though the guesses went. Going by ffprobe's last packet alone is shorter, and is kept for rare formats, but can't tell an MP4's index from a second video, or see a last box that is cut short.
+
+The cut's recipe is unchanged, since a new one would make a new version of every video. Of 19 ordinary files in 8 containers, each gave the same first chunk as before.
+`--new-version` cuts again a video that was published wrongly. Without it, a second cut of one source that differs is refused: it used to become a version unasked, and left the lost chunk missing.
+
+## What a cut between packets shows
+
+Files of 4 s at 160x96, cut at 25 random multiples of 188 bytes:
+
+| file | a unit lacks packets | a hole among the last frames, or a full last packet of HEVC | the decoder complains | passes |
+| --- | --- | --- | --- | --- |
+| H.264 and AAC | 9 | 12 | 3 | 1 |
+| MPEG-2 and MP2 | 14 | 0 | 10 | 1 |
+| H.264, silent | 0 | 17 | 4 | 4 |
+| H.264, silent, no B-frames | 0 | 0 | 20 | 5 |
+| HEVC, silent | 0 | 21 | 0 | 4 |
+
+Those that pass show no sign that we know: a cut between two frames leaves what a shorter film would be. Frames here have few packets, and at 5 Mbps about 130, so far fewer cuts fall there.
+To refuse all MPEG-TS without `--capture` would close that, but whole files would then need the flag too, and it would protect nobody.
+ffmpeg's HEVC decoder doesn't complain of half a frame, so a full last packet counts instead. One whole HEVC file in 184 that ends in picture is refused for that.
+
+## Tried and left
+
+- **Sizes alone, to tell a copy of the picture from another.** A signer's inset is smaller too. Pictures are compared as thumbnails instead. At 32x18 a true copy of 48x28 had only 31 dB, and at 16x9 39.
+  At 16x16, unrelated test patterns had 6 to 10 dB, a crop of the same one 19, and black against dark grey 25. The line is 32.
+  Two pictures of one size are never copies outside DASH, since words on one don't show in a thumbnail. A smaller one that comes before the default one is a preview, by the file's own word.
+- **Closing a marked gap of 6 s with ffmpeg's threshold at half of it.** ffmpeg then took the decoder's lead of 4 s for a jump too, and 40 s became 44. The threshold is nine tenths of the least jump.
+- **Closing jumps ourselves**, by patching times in a copy, or by giving ffmpeg byte ranges as a list. Neither was built: the first copies the film, and the second fails where a splice's sound comes after its picture.
+  ffmpeg closes them, and the result is checked. It moves all streams by the first packet after the jump, so a frame is often crowded out: a test's splice had frames at 7.905 and 7.941 s, at 10 a second, and had passed unnoticed.
+- **Allowing `.vtt` in DASH, and no more.** The film then ended at the last cue: ffmpeg's reader ends all streams with the first that ends. So a shorter sound had been taking up to 2 s off the picture. Each stream now has its own input.
+- **Vorbis reels, by their codebooks alone.** The whole header's checksum replaces 44 lines. Reels that differ only in their encoder's name are now refused.
+
+## What is left
+
+- MPEG-TS, MPEG-PS, FLV, live WebM, GIF or a bare stream that stops exactly between frames passes, unless it misses a recorded length by over 2 s.
+- Bytes after a bare H.264 stream are part of its last frame to ffmpeg, and pass if the decoder takes them.
+- In silent MPEG-TS, a jump that breaks the standard and has no mark is a pause.
+- MPEG-TS that is joined with `cat`, with no discontinuity flag, is mostly refused for its broken counters, as before. An `.ffconcat` list publishes it.
+- A DASH manifest that ffmpeg wrote is the same for 8.00 and 8.04 s, so a lost last segment that short doesn't show.
