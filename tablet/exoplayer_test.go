@@ -1,7 +1,10 @@
 package tablet
 
 import (
+	"io"
+	"maps"
 	"net/http"
+	"net/http/httptest"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -19,4 +22,36 @@ func TestExoPlayerChoosesAmongRungsOfMPEGTSItself(t *testing.T) {
 	} {
 		require.Len(t, w.call(http.MethodGet, entry, "", "User-Agent", agent).follow(t), variants, agent)
 	}
+}
+
+func TestExoPlayerHasItsHeaderWhileTheLinkBringsTheChunk(t *testing.T) {
+	w := newWorld(t)
+	film := w.ladder(2, 4)
+	rest := make(chan struct{})
+	w.tamper = func(rw http.ResponseWriter, r *http.Request) bool {
+		answer := httptest.NewRecorder()
+		w.blob(answer, r)
+		maps.Copy(rw.Header(), answer.Header())
+		rw.WriteHeader(answer.Code)
+		_, _ = rw.Write(answer.Body.Next(1))
+		_ = http.NewResponseController(rw).Flush()
+		select {
+		case <-rest:
+			_, _ = rw.Write(answer.Body.Bytes())
+		case <-r.Context().Done():
+		}
+		return true
+	}
+	r := w.rider(withCellular(w))
+	published := w.call(http.MethodGet, r.address()+"/titles/film/published.m3u8", "")
+	request, err := http.NewRequestWithContext(r.limit(), http.MethodGet, published.beside("0-0.ts"), nil)
+	require.NoError(t, err)
+	request.Header.Set("User-Agent", "Dalvik/2.1.0")
+	response, err := http.DefaultClient.Do(request)
+	require.NoError(t, err)
+	defer response.Body.Close()
+	close(rest)
+	b, err := io.ReadAll(response.Body)
+	require.NoError(t, err)
+	require.NoError(t, film.Manifest.Tracks[2].Chunks[0].Verify(b))
 }

@@ -6,7 +6,6 @@ import (
 	"net/http"
 	"net/http/httptest"
 	"net/http/httptrace"
-	"os/exec"
 	"slices"
 	"sync/atomic"
 	"testing"
@@ -18,20 +17,6 @@ import (
 	"velmora.example/roadside.git/internal/known"
 	"velmora.example/roadside.git/internal/pause"
 )
-
-func TestKnownIssueFFmpegTakesAPurgedFilmForWhole(t *testing.T) {
-	w := newWorld(t)
-	w.subtitledFilms("film")
-	for _, track := range w.tracks {
-		for _, c := range track.Chunks[1:] {
-			delete(w.blobs, c.Hash)
-		}
-	}
-	r := w.rider(withCellular(w))
-	out, err := exec.CommandContext(r.limit(), "ffmpeg", "-nostdin", "-i", r.address()+TitlePath("film"), "-map", "0:v", "-f", "null", "-").CombinedOutput()
-	require.Contains(t, string(out), "frame=")
-	known.Bug(t, err != nil, "ffmpeg exits 0 after 4 s of 300")
-}
 
 // Shaka judges the link by the first bytes that it reads, and so takes the whole wait for them as a slow link.
 func TestKnownIssueAPlayerThatChoosesSeesNothingOfAChunkThatIsComing(t *testing.T) {
@@ -79,34 +64,6 @@ func TestKnownIssueAPlayerThatChoosesSeesNothingOfAChunkThatIsComing(t *testing.
 	close(rest)
 	require.NoError(t, <-whole)
 	known.Bug(t, early, "the tablet has all of a chunk but its last byte, and the player none")
-}
-
-func TestKnownIssueWeakWiFiIsSharedWithLaterChunks(t *testing.T) {
-	w := newWorld(t)
-	w.ladder(40, 4)
-	r := w.rider().goTo(w.ap(&fakeAP{send: func(rw http.ResponseWriter, r *http.Request, _ apapi.Ask, rest []byte) {
-		for i := 0; i < len(rest) && pause.For(r.Context(), 50*time.Millisecond); i++ {
-			_, _ = rw.Write(rest[i : i+1])
-			_ = http.NewResponseController(rw).Flush()
-		}
-	}}))
-	request, err := http.NewRequestWithContext(t.Context(), http.MethodGet, r.chunkURLs()[0], nil)
-	require.NoError(t, err)
-	go func() {
-		response, err := http.DefaultClient.Do(request)
-		if err == nil {
-			response.Body.Close()
-		}
-	}()
-	r.until(func() bool { return len(r.streams) > 0 && r.now() > r.streams[0].due })
-	var readsAhead bool
-	for end := time.Now().Add(10 * time.Second); !readsAhead && time.Now().Before(end); time.Sleep(10 * time.Millisecond) {
-		r.locked(func() {
-			isLater := func(g *get) bool { return g.part().Index > 0 && g.received.Load() > 0 }
-			readsAhead = slices.ContainsFunc(slices.Collect(maps.Values(r.streams[0].gets)), isLater)
-		})
-	}
-	known.Bug(t, !readsAhead, "later chunks take the link while the awaited one is overdue")
 }
 
 func TestKnownIssueARequestGivesUpAManifestThatPauses(t *testing.T) {

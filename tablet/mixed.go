@@ -18,13 +18,15 @@ const mixedKey, mixedTop = "mixed", "top"
 // exoPlayer matches ExoPlayer's own names, and Android's, which it sends unless its app sets another.
 var exoPlayer = regexp.MustCompile(`ExoPlayer|AndroidXMedia3|^Dalvik/`)
 
+func isExoPlayer(r *http.Request) bool { return exoPlayer.MatchString(r.UserAgent()) }
+
 // canFollow reports whether a player can play a title as it is mixed. With MPEG-TS, ExoPlayer sizes its decoder
 // for a variant's first chunk, and drops the samples of a larger picture.
 func canFollow(player *http.Request, mixed *mix.Title) bool {
 	if mixed == nil {
 		return false
 	}
-	return !exoPlayer.MatchString(player.UserAgent()) || !mixed.MixesTS()
+	return !isExoPlayer(player) || !mixed.MixesTS()
 }
 
 // shownTo gives the variants that a player is told of. ffmpeg would read the start of each, and then play the largest whatever
@@ -80,7 +82,9 @@ func serveMixedChunk(w http.ResponseWriter, r *http.Request, view *View, variant
 	if err != nil || r.Method == http.MethodHead {
 		return err
 	}
-	answer := newReply(w, r, len(view.shownTo(r).Variants) > 1)
+	shown := view.shownTo(r)
+	answer := newReply(w, r, len(shown.Variants) > 1)
+	answer.showsLink = answer.showsLink || shown.HasRivals()
 	answer.body = f.body(index, variant)
 	if r.Header.Get(begunHeader) != "" {
 		return answer.end(answer.finish())

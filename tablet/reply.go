@@ -23,6 +23,8 @@ const (
 	sendPiece = 32 << 10
 	// headerLead lets Chromium read a header by itself. Otherwise the few kB that come with it may be all that hls.js first sees.
 	headerLead = 20 * time.Millisecond
+	// linkEvery is small beside a chunk's time on cellular.
+	linkEvery = 20 * time.Millisecond
 )
 
 // A reply answers a player's request for chunks. It holds the status back until the first byte of the
@@ -35,6 +37,8 @@ type reply struct {
 	kept *http.Request
 	// playerChooses is set if the player has variants to choose from.
 	playerChooses bool
+	// showsLink is set if it must see the link's pace: to choose those, or only its sound.
+	showsLink bool
 
 	// feed and index name the chunk that it is at, once there is one.
 	feed  *feed
@@ -57,7 +61,7 @@ type reply struct {
 }
 
 func newReply(w http.ResponseWriter, r *http.Request, playerChooses bool) *reply {
-	return &reply{ResponseWriter: w, request: r, playerChooses: playerChooses, status: http.StatusOK}
+	return &reply{ResponseWriter: w, request: r, playerChooses: playerChooses, showsLink: playerChooses, status: http.StatusOK}
 }
 
 // isFFmpeg reports ffmpeg, and so mpv, by a header that it always sends.
@@ -77,9 +81,12 @@ func (w *reply) await(f *feed, index int32, wholeBody bool) ([]byte, fetch.Part,
 	switch {
 	case isFFmpeg(w.request):
 		f.noteAsked(index)
+		w.tellCause(f, index)
 		stop = w.keepFFmpeg(f, index, wholeBody) // It opens the next chunk before it reads the one in hand.
 	case isBrowser(w.request) && wholeBody && f.hasTimedOut(index):
 		stop = w.fill(f.filler(index))
+	case isExoPlayer(w.request) && w.showsLink && !w.sent:
+		stop = w.sendHeaderWithTheLink(f, index, wholeBody)
 	}
 	b, part, err := w.serve(f, index, stop)
 	if err == nil && wholeBody {
@@ -133,13 +140,27 @@ func (w *reply) paceOf(f *feed, part fetch.Part, asked time.Time) func() time.Du
 		return func() time.Duration { return f.untilNext(part.Index, f.paceFor(w.playerChooses)) }
 	case isFFmpeg(w.request): // It never changes its variant.
 		return nil
-	case w.playerChooses:
+	case w.showsLink:
 		end := f.overCellular(part, asked, isBrowser(w.request))
 		waited := time.Since(asked)
 		w.overdue = int(float64(w.bytesLeft) * float64(waited) / float64(max(end.Sub(asked), waited, 1)))
 		return func() time.Duration { return time.Until(end) }
 	}
 	return nil
+}
+
+// sendHeaderWithTheLink sends the header when cellular begins to bring the chunk. ExoPlayer judges the link by the time
+// from a header to the end of its body. Nothing else may write until stop has returned.
+func (w *reply) sendHeaderWithTheLink(f *feed, index int32, wholeBody bool) (stop func()) {
+	return w.repeat(0, linkEvery, func() {
+		switch {
+		case w.sent || !f.isOnTheLink(index):
+		case wholeBody: // It may yet have filler.
+			w.sendOpenHeader(true)
+		default:
+			w.sendHeader()
+		}
+	})
 }
 
 // fill keeps a request alive that would otherwise end the film. Nothing else may write until stop has returned.

@@ -63,6 +63,13 @@ func (f *feed) overCellular(part fetch.Part, asked time.Time, browser bool) time
 	return f.linkFree
 }
 
+// isOnTheLink reports a picture whose bytes are coming over cellular.
+func (f *feed) isOnTheLink(index int32) bool {
+	f.view.tablet.mu.Lock()
+	defer f.view.tablet.mu.Unlock()
+	return f.rungs[0].isPicture && f.hasGet(func(g *get) bool { return g.Cellular && g.part().Index == index && g.received.Load() > 0 })
+}
+
 func later(a, b time.Time) time.Time { return slices.MaxFunc([]time.Time{a, b}, time.Time.Compare) }
 
 // untilNext gives the time left until the chunk after the given one goes to the player. ffmpeg can't seek

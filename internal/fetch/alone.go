@@ -37,11 +37,11 @@ func (c *cellular) stepAlone(now float64, i int32) {
 	}
 }
 
-// sustained gives a chunk in the best rung that the link brings in time and keeps up with. A
+// sustained gives a chunk in the best rung that the link brings in time and keeps up with. The top of a
 // cushion is spent on staying in a rung through a dip, but never on a step up.
 func (c *cellular) sustained(now float64, i int32) Part {
 	due := c.Clock.Due(i)
-	spare := max(due-now-aloneLeast, 0)
+	spare := max(due-now-aloneKept, 0)
 	for p := (Part{i, 0}); p.Rung < c.Ladder.Lowest(); p.Rung++ {
 		allowed := stepUpLoad
 		if p.Rung >= c.rung {

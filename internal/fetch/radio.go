@@ -89,6 +89,7 @@ func (r *radio) step(now float64) {
 	}
 	r.pardon(now)
 	r.rescue(now)
+	r.desk.cancel(func(g get) bool { return g.Index > r.Clock.Next && r.isReserved(now, g.way) }) // What has come is kept.
 	if now < r.guideBy {
 		r.desk.wakeBy(now, r.guideBy)
 		return
@@ -107,6 +108,23 @@ func (r *radio) step(now float64) {
 	}
 	r.keepOpen(now, &r.plan.Takes, take, openTakes)
 	r.keepOpen(now, &r.plan.Relays, relay, openRelays)
+}
+
+// isReserved reports a way that later chunks must leave to an overdue one, on a tablet without cellular. A relay may be
+// waiting for the backhaul, so beside that a take goes on unless the Wi-Fi is slower than the film.
+func (r *radio) isReserved(now float64, by way) bool {
+	next := r.Clock.Next
+	at := slices.IndexFunc(r.desk.open, func(g get) bool { return g.Index == next && !g.cancelled })
+	if r.CellularRate > 0 || at < 0 || r.Stock.playable.Has(next) {
+		return false
+	}
+	if now < r.Clock.Due(next) {
+		r.desk.wakeBy(now, r.Clock.Due(next))
+		return false
+	}
+	awaited := r.desk.open[at]
+	isWeak := r.Site.linkRate(now, r.LinkRate) < r.Ladder.bitrate(awaited.Rung)
+	return awaited.way == take || by == relay || isWeak
 }
 
 // outrun reports a reader that is ahead of playback, and has come to a chunk that the plan has not brought.
@@ -273,7 +291,7 @@ func (r *radio) keepOpen(now float64, from *Choices, by way, open int) {
 		r.desk.wakeBy(now, r.after[by])
 		return
 	}
-	if by == relay && now < r.noRelay {
+	if by == relay && now < r.noRelay || r.isReserved(now, by) {
 		return
 	}
 	for len(*from) > 0 {

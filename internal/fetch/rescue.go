@@ -57,7 +57,8 @@ func (r *radio) starting(i int32) bool {
 
 func (r *radio) canRescue(now float64, p Part, by way) bool {
 	inTime := p.Rung == r.Ladder.Lowest() || now+r.leastTime(now, p, by) < r.Clock.Due(p.Index)
-	return inTime && !r.leftToCellular(now, p.Index, by) && r.possible(now, p, by)
+	mustWait := p.Index > r.Clock.Next && r.isReserved(now, by)
+	return inTime && !mustWait && !r.leftToCellular(now, p.Index, by) && r.possible(now, p, by)
 }
 
 func (r *radio) leftToCellular(now float64, i int32, by way) bool {

@@ -112,7 +112,9 @@ const (
 	stayLoad   = 0.95
 	// In an outage everyone around is on cellular too, so a view takes only outageShare of that.
 	outageShare = 0.3
-	// Each spendOver of cushion allows a load of 1 more, up to mostLoad, at which a chunk still comes within
+	// aloneKept of the cushion is kept for a tunnel, since a signal often fades before it is lost. Less buys picture in a dip.
+	aloneKept = 40.0
+	// Each spendOver of the rest allows a load of 1 more, up to mostLoad, at which a chunk still comes within
 	// a player's time limit.
 	spendOver = 20.0
 	mostLoad  = 1.75

@@ -20,6 +20,14 @@ func (t *Title) WithBestSound() *Title {
 	return &best
 }
 
+// HasRivals reports a title whose player has sounds to choose from by the link.
+func (t *Title) HasRivals() bool {
+	listings := t.listings(t.top.Lines())
+	return !t.onlyBestSound && slices.ContainsFunc(listings, func(l listing) bool {
+		return slices.ContainsFunc(listings, func(other listing) bool { return t.areRivals(l, other) })
+	})
+}
+
 var bandwidthAttribute = regexp.MustCompile(`([:,]\s*(?:AVERAGE-)?BANDWIDTH=)\d+`)
 
 // settleRivals changes the lines of the listings that are kept.

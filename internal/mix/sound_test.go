@@ -45,6 +45,7 @@ func TestASoundInTwoGroupsIsMixedUnderTheGoodOnesPlaylist(t *testing.T) {
 			p := read(t, dir)
 			mixed := mixOf(p)
 			require.Equal(t, want, topOf(mixed))
+			require.False(t, mixed.HasRivals())
 			require.Greater(t, mixed.Beside("good.m3u8"), mixed.Beside("cheap.m3u8"))
 
 			sound := mixed.Variant(1)
@@ -105,6 +106,7 @@ func TestThePlayerChoosesBetweenSoundsThatCannotBeMixedByWhatEachNeeds(t *testin
 	}
 	both := variants(mixed)
 	require.Len(t, both, 2)
+	require.True(t, mixed.HasRivals())
 	var cheap, good float64
 	_, err := fmt.Sscan(both[0].Bandwidth+" "+both[1].Bandwidth, &cheap, &good)
 	require.NoError(t, err)
