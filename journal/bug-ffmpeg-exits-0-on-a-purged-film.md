@@ -1,6 +1,6 @@
 # ffmpeg exits 0 on a film that was purged in mid-read
 
-Found by an independent test of the tablet, by a model. It is open.
+Found by an independent test of the tablet, by a model. It is no bug of the tablet: ffmpeg does the same with local files and a plain server. It is a limit in the docs.
 
 ## How it showed
 
@@ -20,4 +20,4 @@ A program that must know should compare the length with that in `GET /titles`.
 
 ## Test
 
-`TestKnownIssueFFmpegTakesAPurgedFilmForWhole` in tablet.
+None for the exit code. ffmpeg now [prints the cause](bug-mpv-waits-without-a-cause.md): `TestFFmpegPrintsWhyAPurgedFilmEnds` in tablet.

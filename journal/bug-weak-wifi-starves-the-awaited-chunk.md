@@ -12,12 +12,16 @@ Later chunks that were admitted go on, and new ones are begun, beside the awaite
 
 ## Fix
 
-None was tried: the bug is open. Package fetch orders those transfers, and the simulator's published figures rest on its policy, so a change needs them measured again.
+On a tablet without cellular, an overdue chunk that is on its way has the link to itself: gets of later chunks are cancelled, keeping their bytes, and no new ones begin.
+A tablet with cellular is unchanged, and so is any simulated city that has it.
+
+The first try only stopped the plan's choices. The rescue of chunks that were due soon asked for them again at each step, and the test still failed.
+To cancel everything would also waste a short contact with fast Wi-Fi while the awaited chunk waits for the backhaul. So beside a relay, takes go on unless the Wi-Fi is slower than the film.
 
 ## Test
 
-`TestKnownIssueWeakWiFiIsSharedWithLaterChunks` in tablet.
+`TestWeakWiFiIsLeftToTheChunkThatIsOverdue` in tablet.
 
 ## What is left
 
-Time only. On such a link the film stalls either way, and what was read ahead is kept.
+Until the chunk is overdue, later ones still share the link. On such a link the film stalls either way.

@@ -40,6 +40,26 @@ mediacommon reads the parameter sets. It can't read HEVC with long-term referenc
 Only the largest rung's lines were kept, so AAC that was listed with a small rung alone was lost, and Chromium was left with AC-3. Such a group is now listed again with the
 whole ladder, under the largest rung's `BANDWIDTH`. With its own lower figure, a player that the tablet keeps waiting would flee to it. We played both shapes, AC-3 with AAC and
 AAC with AAC, for 15 s in hls.js, Shaka and mpv: each reached 14.5 s or more, in the largest picture.
+For two rates of one codec that was wrong: the playlist's order then chose the sound. [sound.md](sound.md) has what replaced it.
+
+## Continuity counters
+Each rung of MPEG-TS has its own count, so a change of rung broke RFC 8216, section 3. With `-fflags discardcorrupt` ffmpeg dropped a frame at each.
+
+| option | outcome |
+| --- | --- |
+| `#EXT-X-DISCONTINUITY` before every chunk | Not built. The playlist can't know where the rung will change, players reset at each, and separate sound would need the same tags |
+| A packet with the discontinuity flag on each PID | Not built. Demuxers accept it, but the RFC asks for counters that run on, and on the clock's PID it also declares a new time base |
+| Even out the counters when a video is cut | Not built. It does nothing for packages, or for titles that are already published |
+| Every chunk counts from 0 to 15 | Built first. It needs no state, and takes 7.3 ms for 4.4 MB. But then no mixed chunk has its published hash, even in a view that never changes its rung, and a program may check just that |
+| Only the chunk at a change is spliced | Chosen. Reading a chunk's counters takes 1.0 ms, and a splice 5.3 ms (`BenchmarkReadEnds`, `BenchmarkSplice`) |
+
+A splice begins with the neighbour's counters and ends with the chunk's own, so the next is as published again. That takes up to 15 more packets on a PID. For a stream, the last bytes of one packet get a packet each.
+A table is repeated, since hls.js reads any packet on PID 0 as the start of one. After a seek back the later neighbour may have gone out first, so either end can be fitted. The counters are saved with [the body](one-body.md).
+One break can remain: where a long rewind, through chunks that the tablet had given up, meets one that it still holds.
+
+## The rung that is counted
+Renditions that can't be mixed are ladders of one rung, so all counted as rung 0, and a catalogue with DRM seemed to play in the full picture. A rank among all renditions by bytes would call a second language or codec
+a smaller picture. So a rendition ranks among those of its own language, codec and range, and no higher than its declared size puts it. Two languages of unread MPEG-TS with no `LANGUAGE` still rank as one.
 
 ## Titles that are already published
 Their manifests have no findings, so they are not mixed. Publishing them again would need the sources, and a new version has new track IDs, which places the whole catalogue again.

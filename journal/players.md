@@ -60,6 +60,9 @@ Falling back at the last moment left no cushion. A view that is alone now reads 
 
 One rung got later for no less stall, so it waits 300 s. The other constants of that mode were set by reasoning from hls.js's, and not fitted.
 
+A view used to spend all of its cushion beyond 12 s on staying in a rung. On real roads a signal fades before it is lost, so it entered the tunnel nearly empty, and stalled where direct hls.js did not.
+It now keeps 40 s, and a full cushion still covers a dip to 0.75 for 30 s. With 12 Mbps for 14 s, 2.1 for 60 s and none for 40 s, hls.js stalls 0.0 s both ways, and has the largest picture for 59 s against 63 s directly. That is one run, and 40 was the only value tried.
+
 ## What real players taught us
 - On patchy Wi-Fi with good cellular we lost 0.26 to 0.35, and direct hls.js 0.02. A spare copy in the lowest rung made a chunk playable, so cellular stood idle. Mending
   such chunks brought that to 0.02 to 0.09. The simulated evening hardly noticed: 0.0797 to 0.0794, and 0.0792 with a lead of 8 s in place of 5.
@@ -73,6 +76,8 @@ One rung got later for no less stall, so it waits 300 s. The other constants of 
   hls.js stalled 0.1, 0.5 and 14 s, and Shaka 7, 28 and 28 s. Over 0.1 of it, Shaka never stalled in four runs (and lost 0.81 of the picture, against 0.64 directly), but hls.js stalled 0.1, 13, 38 and 38 s:
   it asked for the largest rung again after each small chunk. Chromium seems to tell it of a header only with the body's first byte. We kept neither. Both players need early
   bytes, and those need hashes for parts of a chunk.
+- ExoPlayer times the link from a header to the end of its body, so it saw only loopback, took the largest rung and stalled. Sending each body over the link's time again would delay every chunk by that. It now gets
+  its header when cellular brings the first byte. On 1.15 Mbps a stand-in with its rules took the link for 1.2 Mbps, had the same rungs as directly, and never stalled. A failure after that header is a cut answer, and the next try has the cause.
 
 ## Restarts and flicking
 A view needs only its manifest to stay on its version, since the player's next request says where it is. So that is all that is saved. We thought of putting the manifest's digest in the

@@ -27,8 +27,19 @@ func (w *reply) tellCause(f *feed, index int32) {
 	if cause == nil || w.sent {
 		return
 	}
-	slog.Warn("a player will have to wait", "error", cause)
 	w.Header().Set("Set-Cookie", fmt.Sprintf("roadside: %.*s", mostCauseRunes, asCookie.Replace(cause.Error())))
+}
+
+// logCause logs why a player waits, as soon as that is known. Its header may have gone before.
+func (w *reply) logCause(f *feed, index int32) (stop func()) {
+	var logged bool
+	return w.repeat(time.Second, time.Second, func() {
+		cause := f.foreseenCause(index)
+		if cause != nil && !logged {
+			slog.Warn("a player is waiting", "error", cause)
+			logged = true
+		}
+	})
 }
 
 // foreseenCause says why a chunk will not come soon, if the tablet knows that already. The caller doesn't hold the lock.

@@ -34,6 +34,7 @@ func (w *reply) outwait(f *feed, index int32) (b []byte, part fetch.Part, err er
 	p.counted = w.wasCounted()
 	whole, cancel := context.WithTimeout(w.request.Context(), t.ffmpegTimeout)
 	defer cancel()
+	defer w.logCause(f, index)()
 	release := f.holdPlace(index)
 	defer func() { release(err, w.request.Context().Err() != nil) }()
 	for retry := firstRetry; ; {

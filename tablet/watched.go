@@ -36,7 +36,7 @@ func (f *feed) countGiven(part fetch.Part) error {
 	v, r := f.view, f.rungs[part.Rung]
 	playing := r.Chunks[part.Index].Duration().Seconds()
 	if !v.edition.viewed[r.Track] {
-		return v.noteSound(r.Track)
+		return v.noteSound(f.rungs[0].Track)
 	}
 	if playing == 0 {
 		return nil
