@@ -7,6 +7,17 @@ Found by a model that used the pages in Chromium. The passenger's page has a tes
 The tablet refused the chunk at once. But hls.js tries a 503 six more times, with growing pauses, and the page acted only when it gave up.
 A refusal is a 503 with no `Roadside-Cause`. At the first, the page now asks for a new view, whose answer says whether the title is gone, replaced or denied to this tablet.
 
+Seconds from a seek beyond what the tablet holds until the page names the cause, on real processes, one run each:
+
+| fault | way | before | after |
+| --- | --- | --- | --- |
+| purge | cellular | 35.9 | 0.2 |
+| purge | Wi-Fi | 80.3 | 2.2 |
+| revocation | cellular | 43.3 | 7.7 |
+| revocation | Wi-Fi | 6.1 | 6.3 |
+
+The 7.7 s are the tablet's tries at a new view, during which the film has already stopped.
+
 | option | why not |
 | --- | --- |
 | Another status, which hls.js doesn't retry | Other apps go by the documented 503 |
