@@ -31,10 +31,10 @@ Three rules, each in one file of internal/publish/cut. Where a file doesn't sett
 A flag holds for a whole release, so each is narrow: `--capture` doesn't pass a file that misses its recorded length, and `--leave-out` names kinds.
 No flag turns a check of another rule off.
 
-The first rule follows the container's own sizes, which takes about ten lines a format. With the choice of picture and DASH's causes, the code grew by about 480 lines,
+The first rule follows the container's own sizes, which takes about ten lines a format. With the choice of picture and DASH's causes, the code grew by about 520 lines,
 though the guesses went. Going by ffprobe's last packet alone is shorter, and is kept for rare formats, but can't tell an MP4's index from a second video, or see a last box that is cut short.
 
-The cut's recipe is unchanged, since a new one would make a new version of every video. Of 19 ordinary files in 8 containers, each gave the same first chunk as before.
+The cut's recipe is unchanged, since a new one would make a new version of every video. Of 21 ordinary files, 19 gave the same first chunk as before. The other two showed faults, since mended: H.264 in MPEG-PS times few of its packets, and a `#` in the path of DASH was called damage.
 `--new-version` cuts again a video that was published wrongly. Without it, a second cut of one source that differs is refused: it used to become a version unasked, and left the lost chunk missing.
 
 ## What a cut between packets shows
@@ -62,6 +62,7 @@ ffmpeg's HEVC decoder doesn't complain of half a frame, so a full last packet co
 - **Closing jumps ourselves**, by patching times in a copy, or by giving ffmpeg byte ranges as a list. Neither was built: the first copies the film, and the second fails where a splice's sound comes after its picture.
   ffmpeg closes them, and the result is checked. It moves all streams by the first packet after the jump, so a frame is often crowded out: a test's splice had frames at 7.905 and 7.941 s, at 10 a second, and had passed unnoticed.
 - **Allowing `.vtt` in DASH, and no more.** The film then ended at the last cue: ffmpeg's reader ends all streams with the first that ends. So a shorter sound had been taking up to 2 s off the picture. Each stream now has its own input.
+- **Leaving zeros within a container to the decoder.** It found them in MP4, Matroska and WebM. An AVI or WMV of 6 s whose last fifth was zeros passed, within the 2 s that a header may be off, and so did a last DASH segment of zeros. Each is now refused.
 - **Vorbis reels, by their codebooks alone.** The whole header's checksum replaces 44 lines. Reels that differ only in their encoder's name are now refused.
 
 ## What is left

@@ -26,7 +26,9 @@ func TestADASHPackageWithPartOfAStreamIsRefused(t *testing.T) {
 	f := packaged(t, testPicture+testSound+"-map 0 -map 0 -map 1 -s:v:1 48x28 "+asDASH+"film.mpd")
 	for _, stream := range []int{0, 2} {
 		segment := fmt.Sprintf("chunk-stream%d-00005.m4s", stream)
-		require.ErrorContains(t, publishFile(t, f.with(files{segment: ""}), "film.mpd"), " ends after 8.")
+		for _, unwritten := range []string{"", string(make([]byte, len(f[segment])))} {
+			require.ErrorContains(t, publishFile(t, f.with(files{segment: unwritten}), "film.mpd"), segment+" is empty")
+		}
 	}
 	_, period, _ := strings.Cut(strings.TrimSuffix(strings.TrimSpace(f["film.mpd"]), "</MPD>"), "<Period")
 	require.ErrorContains(t, publishFile(t, f.edit("film.mpd", "</MPD>", "<Period"+period+"</MPD>"), "film.mpd"), "several periods")

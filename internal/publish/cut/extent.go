@@ -212,7 +212,7 @@ func walk(file *io.SectionReader, format string, from int64) (extent, error) {
 const smallTag = 512
 
 // findExtent goes by the container's units if it can follow them, and otherwise by the packets that ffmpeg has read.
-func findExtent(file *io.SectionReader, r recording, airings map[int]airing) (e extent, err error) {
+func findExtent(file *io.SectionReader, r recording, airings map[int]airing, filled int64) (e extent, err error) {
 	const indexBytes = 8 // for a packet
 	var from, lastEnd, packets int64 = math.MaxInt64, 0, 0
 	for _, a := range airings {
@@ -226,6 +226,8 @@ func findExtent(file *io.SectionReader, r recording, airings map[int]airing) (e 
 	if framings[r.format].header != nil {
 		e, err = walk(file, r.format, from)
 	}
+	lacksIndex := r.format == "asf" || r.format == "avi" && filled < lastEnd+smallTag // ffmpeg skips zeros in these.
+	e.open = e.open || lacksIndex && r.endsInZeros && e.end-filled >= leastBlankBytes
 	if e.end == 0 || e.end >= toTheEnd {
 		e = extent{end: lastEnd, index: indexBytes * packets, open: r.capture || r.endsInZeros}
 	}
@@ -249,7 +251,7 @@ func checkExtent(r *recording, airings map[int]airing) (stop int64, err error) {
 		r.transport, err = container.ScanTS(file)
 		e = extent{end: r.transport.End, open: true, unfinished: r.transport.Unfinished}
 	} else {
-		e, err = findExtent(file, *r, airings)
+		e, err = findExtent(file, *r, airings, filled)
 	}
 	if err != nil {
 		return 0, unread{err}
@@ -294,6 +296,15 @@ func openWhole(path string) (file *io.SectionReader, closeFile func(), err error
 }
 
 func isZeros(b []byte) bool { return len(bytes.TrimRight(b, "\x00")) == 0 }
+
+func filledBytes(path string) (int64, error) {
+	file, closeFile, err := openWhole(path)
+	if err != nil {
+		return 0, err
+	}
+	defer closeFile()
+	return filledUntil(file)
+}
 
 // filledUntil gives a file's size without the zeros at its end.
 func filledUntil(file *io.SectionReader) (int64, error) {

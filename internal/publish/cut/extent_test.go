@@ -92,6 +92,16 @@ func TestAVideoThatRecordsItsLengthIsNeverTakenCutShort(t *testing.T) {
 	}
 }
 
+func TestTheLastSecondOfAPreallocatedVideoIsMissed(t *testing.T) {
+	t.Parallel()
+	for name, coding := range map[string]string{"a.avi": "-c:v mjpeg -c:a pcm_s16le ", "a.wmv": ""} {
+		b := contentOf(t, made(t, shortFilm+coding+name))
+		clear(b[len(b)*4/5:])
+		_, err := lengthOf(t, name, b, Options{})
+		require.ErrorContains(t, err, "it ends in zeros", name)
+	}
+}
+
 func TestOnlyPaddingOrATagMayFollowAContainer(t *testing.T) {
 	t.Parallel()
 	rare := contentOf(t, made(t, shortFilm+"-an -t 0.2 a.y4m"))

@@ -5,7 +5,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"os"
 	"path/filepath"
 	"regexp"
 	"slices"
@@ -84,9 +83,9 @@ func (r recording) present(parts []string) (found []string, err error) {
 	beyond, readLater := r.dash.beyond(), map[string]string{}
 	for _, part := range slices.Backward(parts) {
 		stream := lastNumber.ReplaceAllString(part, "")
-		info, err := os.Stat(part)
-		if err == nil && len(beyond) > 0 && info.Size() == 0 { // It would pass for the end.
-			return nil, damage{fmt.Errorf("its part %s is empty", part)}
+		filled, err := filledBytes(part)
+		if err == nil && filled == 0 { // It would pass for the end.
+			return nil, damage{fmt.Errorf("its part %s is empty, or nothing but zeros", part)}
 		}
 		isLast := r.format == "dash" && cmp.Or(readLater[stream], part) == part
 		isBeyond := slices.ContainsFunc(beyond, func(name string) bool { return strings.HasSuffix(part, name) })
