@@ -21,3 +21,7 @@ Hung reads are counted by copy, and a copy with one is not read again. A node th
 ## Cost
 
 A lock and a look in a map for each read.
+
+## A failure on a busy machine
+
+`TestANodeThatBeginsNoMoreReadsIsNotHealed` failed once, with `HEALED` just after the sixteenth read had hung, and not in 72 further runs on two cores. Reading showed two gaps, and both are closed: a hung read was counted only after its caller had been told, and `HEALED` looked at the count only before it waited for the keeper. Neither was shown to be the cause. The test is unchanged.

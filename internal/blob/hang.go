@@ -89,7 +89,7 @@ func (r *reads) open(ctx context.Context, at location, read func(moved *atomic.B
 		case result := <-done:
 			return result.reader, result.err
 		case <-ctx.Done():
-			go r.abandon(at, done, hangLooks*lookEvery)
+			go r.abandon(at, done)
 			return nil, ctx.Err()
 		case <-looks.C:
 			if silent++; moved.Swap(false) {
@@ -97,22 +97,32 @@ func (r *reads) open(ctx context.Context, at location, read func(moved *atomic.B
 			}
 		}
 	}
-	go r.abandon(at, done, 0)
+	r.countHung(at, 1) // Whoever hears of this failure must find it counted.
+	go r.outlast(at, done)
 	return nil, errHungRead
 }
 
-// abandon closes what a read may yet give, and counts it as hung from some time on.
-func (r *reads) abandon(at location, done <-chan opened, grace time.Duration) {
-	var result opened
+// abandon waits for a read whose caller has gone, and counts it as hung if that takes long.
+func (r *reads) abandon(at location, done <-chan opened) {
 	select {
-	case result = <-done:
-	case <-time.After(grace):
+	case result := <-done:
+		result.discard()
+	case <-time.After(hangLooks * lookEvery):
 		r.countHung(at, 1)
-		result = <-done
-		r.countHung(at, -1)
+		r.outlast(at, done)
 	}
-	if result.err == nil {
-		_ = result.reader.Close() // Nothing was written.
+}
+
+// outlast waits for a read that has been counted as hung.
+func (r *reads) outlast(at location, done <-chan opened) {
+	result := <-done
+	r.countHung(at, -1)
+	result.discard()
+}
+
+func (o opened) discard() {
+	if o.err == nil {
+		_ = o.reader.Close() // Nothing was written.
 	}
 }
 

@@ -159,5 +159,5 @@ func (k *keeper) whole(ctx context.Context) bool {
 			return false
 		}
 	}
-	return true
+	return !k.shelf.Hangs() // That may have begun during the wait.
 }
