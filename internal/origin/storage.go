@@ -7,6 +7,7 @@ import (
 	"io"
 	"os"
 	"path/filepath"
+	"time"
 
 	"go.etcd.io/etcd/client/pkg/v3/fileutil"
 
@@ -14,6 +15,7 @@ import (
 	"velmora.example/roadside.git/internal/blob/s3"
 	"velmora.example/roadside.git/internal/durable"
 	"velmora.example/roadside.git/internal/origin/catalogue"
+	"velmora.example/roadside.git/internal/pause"
 )
 
 // keepFree is the disk that titles leave for etcd, which stops when it can't write. Placements
@@ -30,7 +32,7 @@ func (s Storage) open(ctx context.Context) (*stores, error) {
 	if err := durable.MakeDir(s.Dir); err != nil {
 		return nil, err
 	}
-	lock, err := fileutil.TryLockFile(filepath.Join(s.Dir, "lock"), os.O_WRONLY|os.O_CREATE, 0o600)
+	lock, err := s.lock(ctx)
 	if errors.Is(err, fileutil.ErrLocked) {
 		return nil, fmt.Errorf("another origin node is using %s", s.Dir)
 	} else if err != nil {
@@ -44,6 +46,18 @@ func (s Storage) open(ctx context.Context) (*stores, error) {
 		return nil, errors.Join(err, lock.Close())
 	}
 	return opened, nil
+}
+
+// lock waits a moment, since a lock outlives its holder's close in any child that is just being started.
+func (s Storage) lock(ctx context.Context) (*fileutil.LockedFile, error) {
+	ctx, cancel := context.WithTimeout(ctx, time.Second)
+	defer cancel()
+	for {
+		lock, err := fileutil.TryLockFile(filepath.Join(s.Dir, "lock"), os.O_WRONLY|os.O_CREATE, 0o600)
+		if !errors.Is(err, fileutil.ErrLocked) || !pause.For(ctx, 20*time.Millisecond) {
+			return lock, err
+		}
+	}
 }
 
 func (s Storage) store(ctx context.Context, shelf catalogue.Shelf, keepFree uint64) (blob.Store, error) {
