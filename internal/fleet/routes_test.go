@@ -75,6 +75,7 @@ func operatorRoutes(city *scenario.City) []route {
 		get(fleetapi.PathPassengers, "", true), get(fleetapi.PathViewing, "", true), get(fleetapi.PathRoads, "", true),
 		get(originapi.PathTitle, "?name=short", false), get(originapi.PathTitles, "", false), get(originapi.PathAudit, "", false),
 		get(originapi.PathHolders, "", false), get(originapi.PathBackup, "", false), get(originapi.PathMark, "", false),
+		get(originapi.PathLost, "", false),
 		post(originapi.PathMissing, []title.Hash{objects[0].Hash}), post(originapi.PathClaim, claim), post(originapi.PathUnclaim, claim),
 
 		command(fleetapi.PathReplan, fleetapi.Replan{}, true),
