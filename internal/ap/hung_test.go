@@ -50,8 +50,8 @@ func (s *site) awaitHang() {
 }
 
 // midSend gives a send of which a part has arrived, and whose disk hangs from then on.
-func midSend(t *testing.T, within float32) (s *site, f film, rest *apapi.Delivery, wake func()) {
-	o, model := newOrigin(t), &disk.Model{}
+func midSend(t *testing.T, o *testOrigin, within float32) (s *site, f film, rest *apapi.Delivery, wake func()) {
+	model := &disk.Model{}
 	var sending atomic.Bool
 	s, f = o.site(0, on(model), onFirstByte(func() { sending.Store(true) })), o.publish("a", 1, 1, 300_000)
 	v := s.visit(1, o.place(0, 1, o.part(holder.Origin, f)))
@@ -94,22 +94,24 @@ func TestADiskThatHangsIsNotWaitedForOrOffered(t *testing.T) {
 }
 
 func TestASendWhoseDiskHangsIsWithdrawnByItsDeadline(t *testing.T) {
-	t.Parallel()
-	s, f, rest, wake := midSend(t, 5)
-	require.ErrorAs(t, endOf(t, rest), new(apapi.Refusal))
-	wake()
-	s.origin.silent.Store(true)
-	s.store.Delete(f.chunk(0))
-	eventually(t, func() bool { return s.store.Usage().Used == 0 }) // The read that was left behind has let go.
+	inVirtualTime(t, func(t *testing.T, o *testOrigin) {
+		s, f, rest, wake := midSend(t, o, 5)
+		require.ErrorAs(t, endOf(t, rest), new(apapi.Refusal))
+		wake()
+		s.origin.silent.Store(true)
+		s.store.Delete(f.chunk(0))
+		eventually(t, func() bool { return s.store.Usage().Used == 0 }) // The read that was left behind has let go.
+	})
 }
 
 func TestADiskThatHangsInMidSendCountsAsGone(t *testing.T) {
-	t.Parallel()
-	s, f, rest, wake := midSend(t, 3000)
-	s.awaitHang()
-	require.ErrorAs(t, endOf(t, rest), new(apapi.Refusal))
-	wake()
-	eventually(t, func() bool { return len(s.Offered()) == len(f.chunks) })
+	inVirtualTime(t, func(t *testing.T, o *testOrigin) {
+		s, f, rest, wake := midSend(t, o, 3000)
+		s.awaitHang()
+		require.ErrorAs(t, endOf(t, rest), new(apapi.Refusal))
+		wake()
+		eventually(t, func() bool { return len(s.Offered()) == len(f.chunks) })
+	})
 }
 
 func TestADiskThatFailsAReadAndThenHangsCountsAsGone(t *testing.T) {

@@ -35,6 +35,7 @@ const patience = 30 * time.Second
 // An access point's name is its index.
 type testOrigin struct {
 	t         testing.TB
+	network   network
 	authority *trust.Authority
 	address   string
 	// chunkGets counts requests for chunks, and silent leaves all requests unanswered.
@@ -60,13 +61,15 @@ type testOrigin struct {
 	holders *placement.Index
 }
 
-func newOrigin(t testing.TB) *testOrigin {
+func newOrigin(t testing.TB) *testOrigin { return newOriginOn(t, network{listen: listen}) }
+
+func newOriginOn(t testing.TB, on network) *testOrigin {
 	authority, err := trust.NewAuthority()
 	require.NoError(t, err)
 	authority.Bundle, err = authority.TabletBundle("test")
 	require.NoError(t, err)
 	o := &testOrigin{
-		t: t, authority: authority, objects: map[string][]byte{}, orders: map[int]*holder.Order{}, reports: map[int]holder.Report{},
+		t: t, network: on, authority: authority, objects: map[string][]byte{}, orders: map[int]*holder.Order{}, reports: map[int]holder.Report{},
 		wants: map[int]placement.Digest{}, tables: map[placement.Digest][]byte{}, tracks: map[string]*title.Track{},
 		peers: fleetapi.Page{Version: 1, Peers: make([]fleetapi.Peer, 4)},
 	}
@@ -126,8 +129,11 @@ func listen(t testing.TB) net.Listener {
 
 // serve runs a handler under a new credential until the test ends.
 func (o *testOrigin) serve(role trust.Role, name string, handler http.Handler) (address string) {
-	listener := listen(o.t)
+	listener := o.network.listen(o.t)
 	server := &http.Server{Handler: handler, TLSConfig: o.issue(role, name).ServerTLS(), ReadHeaderTimeout: patience, ErrorLog: quietLog}
+	life, end := context.WithCancel(context.Background()) // Closing doesn't end a request whose body is unread.
+	server.BaseContext = func(net.Listener) context.Context { return life }
+	o.t.Cleanup(end)
 	go func() { _ = server.ServeTLS(listener, "", "") }()
 	o.t.Cleanup(func() { _ = server.Close() })
 	return listener.Addr().String()

@@ -108,19 +108,19 @@ func TestAPullThatBreaksOffOrStallsGoesOnAndKeepsItsPromise(t *testing.T) {
 }
 
 func TestAPullPassesOverASilentOriginNode(t *testing.T) {
-	t.Parallel()
-	o := newOrigin(t)
-	s, f := o.site(0, func(c *Config) { c.Origins = append(c.Origins, o.address) }), o.publish("a", 1, 1, 1000)
-	s.knows(f)
-	o.with(func() {
-		o.fault = func(_ http.ResponseWriter, r *http.Request, _ []byte) {
-			o.with(func() { o.fault = nil })
-			<-r.Context().Done()
-		}
+	inVirtualTime(t, func(t *testing.T, o *testOrigin) {
+		s, f := o.site(0, func(c *Config) { c.Origins = append(c.Origins, o.address) }), o.publish("a", 1, 1, 1000)
+		s.knows(f)
+		o.with(func() {
+			o.fault = func(_ http.ResponseWriter, r *http.Request, _ []byte) {
+				o.with(func() { o.fault = nil })
+				<-r.Context().Done()
+			}
+		})
+		b, _, err := s.visit(1, nil).get(request(f.chunk(0), true))
+		require.NoError(t, err)
+		require.Equal(t, f.chunks[0], b)
 	})
-	b, _, err := s.visit(1, nil).get(request(f.chunk(0), true))
-	require.NoError(t, err)
-	require.Equal(t, f.chunks[0], b)
 }
 
 func TestOnlyCatalogueChunksAreRelayedWithinATabletsQuota(t *testing.T) {

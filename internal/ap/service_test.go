@@ -24,23 +24,23 @@ func (s *site) connections() (n int) {
 }
 
 func TestTabletsCountOnceEachWhileTheyAreConnected(t *testing.T) {
-	t.Parallel()
-	o := newOrigin(t)
-	s, f := o.site(0), o.publish("a", 1, 1, 100_000)
-	for tablet := range serve.Tablet(8) {
-		s.visit(tablet+1, nil).look(f)
-	}
-	_, err := s.visit(9, nil).Hello(t.Context(), apapi.Hello{Tablet: 9})
-	require.NoError(t, err)
-	for _, tablet := range []serve.Tablet{1, 10} { // a second connection, and one that passes
-		v := s.visit(tablet, nil)
-		v.look(f)
-		v.Close()
-	}
-	eventually(t, func() bool { return s.connections() == 9 })
-	eventually(t, func() bool {
-		service, crowd := s.after(31)
-		return int(service.Tablets+0.5) == 9 && int(crowd+0.5) == 8
+	inVirtualTime(t, func(t *testing.T, o *testOrigin) {
+		s, f := o.site(0), o.publish("a", 1, 1, 100_000)
+		for tablet := range serve.Tablet(8) {
+			s.visit(tablet+1, nil).look(f)
+		}
+		_, err := s.visit(9, nil).Hello(t.Context(), apapi.Hello{Tablet: 9})
+		require.NoError(t, err)
+		for _, tablet := range []serve.Tablet{1, 10} { // a second connection, and one that passes
+			v := s.visit(tablet, nil)
+			v.look(f)
+			v.Close()
+		}
+		eventually(t, func() bool { return s.connections() == 9 })
+		eventually(t, func() bool {
+			service, crowd := s.after(31)
+			return int(service.Tablets+0.5) == 9 && int(crowd+0.5) == 8
+		})
 	})
 }
 

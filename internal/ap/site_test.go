@@ -37,7 +37,7 @@ type site struct {
 func (o *testOrigin) site(index int, options ...func(*Config)) *site {
 	s := &site{t: o.t, origin: o}
 	s.config = Config{
-		Dir: o.t.TempDir(), Credential: o.issue("ap", strconv.Itoa(index)), Origins: []string{o.address}, Quota: 10e6,
+		Dir: o.t.TempDir(), Credential: o.issue("ap", strconv.Itoa(index)), Origins: []string{o.address}, Quota: 10e6, Dial: o.network.dial,
 		Links: serve.Config{RadioRate: 100e6, LinkRate: 50e6, BackhaulRate: 20e6}, Log: slog.New(slog.DiscardHandler),
 		OnTransfer: func(t Transfer) {
 			s.transfersMu.Lock()
@@ -71,7 +71,7 @@ func radioOf(rate float64) func(*Config) {
 }
 
 func (s *site) start() {
-	s.config.Listener = listen(s.t)
+	s.config.Listener = s.origin.network.listen(s.t)
 	s.config.Address = s.config.Listener.Addr().String()
 	d, err := New(s.config)
 	require.NoError(s.t, err)
@@ -109,7 +109,7 @@ type visitor struct {
 }
 
 func (s *site) visit(id serve.Tablet, record *placement.Record) *visitor {
-	client, err := apapi.Dial(s.t.Context(), apapi.Config{Address: s.config.Address, Trust: s.config.Credential.Bundle})
+	client, err := apapi.Dial(s.t.Context(), apapi.Config{Address: s.config.Address, Trust: s.config.Credential.Bundle, Dial: s.origin.network.dial})
 	require.NoError(s.t, err)
 	s.t.Cleanup(client.Close)
 	return &visitor{client, s.t, id, record, s.origin}

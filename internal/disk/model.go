@@ -18,7 +18,7 @@ const sector = 512
 // Model is a file system in memory that knows what has been synced. The zero value is an empty
 // disk without a size limit.
 type Model struct {
-	mu       sync.Mutex
+	mu       waitingLock
 	files    map[string]*modelFile
 	calls    int
 	failFrom int
@@ -27,6 +27,19 @@ type Model struct {
 	badRead  func(name string, off int64, n int) bool
 	readOnly bool
 }
+
+// waitingLock is a mutex whose waiters let testing/synctest's clock go on, since a test may hang the read that holds it.
+type waitingLock struct {
+	made sync.Once
+	held chan struct{}
+}
+
+func (l *waitingLock) Lock() {
+	l.made.Do(func() { l.held = make(chan struct{}, 1) })
+	l.held <- struct{}{}
+}
+
+func (l *waitingLock) Unlock() { <-l.held }
 
 type write struct {
 	off  int64
