@@ -19,9 +19,16 @@ To wait for the third's mark to rise would need no new request. But nodes that a
 
 A disk that begins to hang after the stop is still a second fault before the pair is made.
 
+## A late report
+
+That fix tried the disks only if the first survey heard both nodes. If the sound node took over a second, the stopping one heard only the node whose disk hung, and promised itself to that.
+The next survey heard both, so it stopped with no pair. Found by reading, since the test had failed three times on busy machines; with the reports 1.5 s late it failed 3 runs of 3.
+
+Now a stopping node acts only on a survey in which each node that it hears has had its disk tried. A stop beside an absent node so takes one more sync on the partner.
+
 ## Test
 
-`TestANodeThatStopsJustAfterADiskHangsCanStartAgain` in internal/origin.
+`TestANodeThatStopsJustAfterADiskHangsCanStartAgain` and `TestAStoppingNodePairsWithTheSoundNodeThoughItsReportIsLate` in internal/origin.
 
 ## Cost
 

@@ -1,0 +1,46 @@
+# Tests that failed now and then
+
+One such test blocks a whole change, so each was built once and repeated on four cores, with the race detector where CI has it.
+Up to a dozen test processes shared those cores, on a machine whose load was 30 to 85 for 32 cores. A *paused* run was also stopped and continued at random. A model did all of it.
+
+| test | before: failed of runs | cause | now |
+| --- | --- | --- | --- |
+| `TestCluster/a_tablet_brings_the_news` | 0 of 31. With each guide 200 ms late, 2 of 2 | The test's tablet left before its guide had come | It waits for the guide that has the proof. 0 of 20, and 0 of 3 with late guides |
+| `TestCluster/a_crowd_outlives_the_origin` | 1 of 15, 4 of 6 under the heaviest load, and 0 of 12 under a lighter one | Its agents shared the nodes' process | They have their own. 0 of 6, at the same time as those 4 of 6 |
+| `TestANodeThatStopsJustAfterADiskHangsCanStartAgain` | 0 of 24. With one report late, 3 of 3 | [A bug of the node](bug-orderly-stop-just-after-a-disk-hangs.md#a-late-report) | 0 of 10, and 0 of 10 with the late report |
+| `TestTabletsCountOnceEachWhileTheyAreConnected` | 0 of 120, and 1 of 50 paused | The client's 850 ms ran out in a handshake | In virtual time: 0 of 600, and 0 of 10 paused |
+| `TestADiskThatHangsInMidSendCountsAsGone` | 0 of 120, and 0 of 48 paused | Not repeated. Its one earlier failure was of the same limit | The same |
+| `TestAPullPassesOverASilentOriginNode` | 0 of 120, and 0 of 50 paused | Not repeated. [Earlier](leads-fleet.md) it failed by that limit, and by the origin test's 2.5 s | The same |
+| `TestCluster/any_node_guides,_alone_too` | 0 of 15, and 0 of 3 paused | Not repeated. It ran in the crowd's process, and its cluster lost its majority with the crowd's | Unchanged |
+| `TestCluster/tablets_and_restarts_keep_revocations` | 0 of 15, and 0 of 3 paused | Not repeated. It too ran in the crowd's process | Unchanged |
+| `TestATitleThatAllWatchGetsSpareCopiesWithoutAPlan` | 0 of 15, and 0 of 4 paused | Not repeated. What once paused its process is still not known | Unchanged |
+| `TestAMachineRejoinsADrill` | 0 of 6 | Not repeated | Unchanged |
+| `TestUpgrade` | 0 of 5 | Not repeated | Unchanged |
+
+Load was the wrong tool for two of them. The news test loses a race between a chunk and a guide, and load slows both. A delay at the suspected place showed each of the two at once.
+
+## The crowd
+
+In the first failure, other cases' clusters lost their majorities in the same seconds as the crowd's, about 20 s after it began. The two sibling processes on the same cores passed.
+A node bounds its side of handshakes, so that etcd's heartbeats don't queue behind them. The 300 agents' side was in the same Go run queue, with no bound, and the race detector makes the test cost 75 s of processor time.
+With no majority the nodes sent the agents away, whose return made more handshakes. A timer in the process was up to 1.2 s late.
+
+| way | why not, or why |
+| --- | --- |
+| Fewer agents, or a slower start | A looser test |
+| Bound the handshakes in `fleetload` | The load tool exists to make that storm |
+| **The agents in a process of their own** | The same agents and assertions. No real agent shares a node's process |
+
+One of the six runs with their own process still lost its leader once, and passed.
+
+The failed runs ended at "no site is down": 1, 1, 20, 29 and 300 were. Whether those agents were starved for long enough to deserve it was not found out, since 12 runs that logged each verdict all passed.
+
+## Virtual time
+
+The three tests of an access point assert nothing about speed, but use a real client with real limits. They now run under `testing/synctest`, with connections in memory, and so does `TestASendWhoseDiskHangsIsWithdrawnByItsDeadline`, which shares their set-up.
+Limits and assertions are the same. They no longer use TCP's own state, which the tests of vanished tablets cover.
+
+- The clock stands still while anything waits for a `sync.Mutex`. The disk model holds its lock during a read that hangs, so that lock is now a channel.
+- The stand-in origin left a handler behind for each unanswered request with a body, which synctest reports.
+- The race detector of Go 1.26.8 crashed twice in about 4,700 such runs ("ThreadSanitizer: CHECK failed"). By the runtime's source, all of a bubble's timers share one race context, and two threads may run them at once.
+  So these tests run on one thread. None of 2,440 runs then crashed, which is too few to prove it. Other tests under synctest and the race detector have the same risk, with far fewer timers.
