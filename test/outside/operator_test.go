@@ -145,6 +145,7 @@ func (t *town) lookUp(ctx context.Context, origin int, name string) bool {
 	for _, c := range m.Tracks[0].Chunks {
 		entry.Hashes = append(entry.Hashes, c.Hash.String())
 	}
+	t.passes.Store(entry.Track, answer)
 	if _, known := t.manifests.LoadOrStore(word.Manifest, true); !known {
 		note(t.recorder, &t.Manifests, entry)
 	}

@@ -16,6 +16,7 @@ import (
 	"velmora.example/roadside.git/internal/placement"
 	"velmora.example/roadside.git/internal/serve"
 	"velmora.example/roadside.git/internal/title"
+	"velmora.example/roadside.git/internal/trust"
 )
 
 // What became of an ask, apart from the access point's own reasons.
@@ -58,10 +59,23 @@ type visit struct {
 	hello  apapi.Hello
 }
 
-// visit comes as the operator, who needs no pass, so that it is given any version, and by a site that is cut off too.
-func (t *town) visit(ctx context.Context, ap int) (*visit, error) {
-	client, err := apapi.Dial(ctx, apapi.Config{Address: t.aps[ap].address, Trust: t.operator})
+// visit comes as a tablet, which needs passes, or as the operator, who is given whatever the site holds.
+func (t *town) visit(ctx context.Context, ap int, as trust.Dialer) (*visit, error) {
+	client, err := apapi.Dial(ctx, apapi.Config{Address: t.aps[ap].address, Trust: as})
 	return &visit{t, client, ap, apapi.Hello{Tablet: serve.Tablet(rand.Uint64())}}, err
+}
+
+// showPasses shows that a view of each track began while it was open.
+func (v *visit) showPasses(ctx context.Context, tracks []manifest) error {
+	for _, m := range tracks {
+		pass, _ := v.passes.Load(m.Track)
+		looks := []serve.Look{{Track: m.Track}, {Track: m.Track}} // A lone look would have the site prepare for relays.
+		_, err := v.client.Hello(ctx, apapi.Hello{Tablet: v.hello.Tablet, Looks: looks, Pass: pass.([]byte)})
+		if err != nil {
+			return err
+		}
+	}
+	return nil
 }
 
 func (v *visit) sent() (number placement.Number) {
@@ -134,13 +148,13 @@ func outcome(err error, success string) string {
 }
 
 // probe calls on one access point after another, and most often on those that have had faults.
-func (t *town) probe(ctx context.Context, rng *rand.Rand, lately func() []int) {
+func (t *town) probe(ctx context.Context, rng *rand.Rand, as trust.Dialer, lately func() []int) {
 	for rest(ctx, rng, 10*time.Millisecond, pollEvery) {
 		ap := rng.IntN(len(t.aps))
 		if troubled := lately(); len(troubled) > 0 && rng.IntN(3) == 0 {
 			ap = pick(rng, troubled)
 		}
-		if v, err := t.visit(ctx, ap); err == nil {
+		if v, err := t.visit(ctx, ap, as); err == nil {
 			v.sample(ctx, rng)
 			v.client.Close()
 		}
@@ -156,6 +170,9 @@ func (v *visit) sample(ctx context.Context, rng *rand.Rand) {
 	tracks := slices.Clone(known[max(0, len(known)-apapi.MaxLooks/2):])
 	for len(tracks) < apapi.MaxLooks {
 		tracks = append(tracks, pick(rng, known))
+	}
+	if v.showPasses(ctx, tracks) != nil {
+		return
 	}
 	o, err := v.look(ctx, tracks, "")
 	if err != nil {

@@ -14,6 +14,7 @@ import (
 
 	"velmora.example/roadside.git/internal/apapi"
 	"velmora.example/roadside.git/internal/fleetapi"
+	"velmora.example/roadside.git/internal/trust"
 )
 
 // run builds a town, loads it under faults, lets it recover, and takes stock.
@@ -31,7 +32,7 @@ func (t *town) run(ctx context.Context, progress func(string)) error {
 	defer clients.Wait()
 	defer unload()
 	var troubled []int
-	if err := t.startClients(loading, &clients, &troubled); err != nil {
+	if err := t.startClients(loading, &clients, t.bundle, &troubled); err != nil {
 		return err
 	}
 	trouble, calm := context.WithTimeout(ctx, t.length)
@@ -61,7 +62,7 @@ func (t *town) run(ctx context.Context, progress func(string)) error {
 	return t.steal(ctx, lost)
 }
 
-func (t *town) startClients(ctx context.Context, group *sync.WaitGroup, troubled *[]int) error {
+func (t *town) startClients(ctx context.Context, group *sync.WaitGroup, prober trust.Dialer, troubled *[]int) error {
 	for i := range t.plan.tablets {
 		var car vehicle
 		rng := t.rng("road", i)
@@ -77,7 +78,7 @@ func (t *town) startClients(ctx context.Context, group *sync.WaitGroup, troubled
 		}
 		group.Go(func() { t.watch(ctx, t.rng("player", i), tablet) })
 		group.Go(func() {
-			t.probe(ctx, t.rng("probe", i), func() []int {
+			t.probe(ctx, t.rng("probe", i), prober, func() []int {
 				all := noted(t.recorder, troubled)
 				return all[max(0, len(all)-3*t.apSaboteurs()):]
 			})
@@ -201,7 +202,7 @@ func (t *town) censusOfAll(ctx context.Context, round census, but []int) {
 
 func (t *town) census(ctx context.Context, round census, ap int) error {
 	return until(ctx, func(ctx context.Context, _ int) error {
-		v, err := t.visit(ctx, ap)
+		v, err := t.visit(ctx, ap, t.operator)
 		if err != nil {
 			return err
 		}

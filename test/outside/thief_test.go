@@ -119,7 +119,7 @@ func (t *town) revoke(ctx context.Context, th *thief, witness int) error {
 		if _, err := t.roadside(ctx, "aps", "revoke", stolen.Identity().Name); err != nil {
 			return err
 		}
-		v, err := t.visit(ctx, witness)
+		v, err := t.visit(ctx, witness, t.bundle)
 		if err != nil {
 			return err
 		}

@@ -61,6 +61,7 @@ type town struct {
 	each []*originapi.Client
 
 	manifests, placements sync.Map // the digests that have been recorded
+	passes                sync.Map // by track, the answer to a look-up that found it open
 	newest                atomic.Pointer[carried]
 	// lag adds up how long this process's own timers were overdue, in nanoseconds.
 	lag atomic.Int64

@@ -149,7 +149,8 @@ func (t *town) upgrade(ctx context.Context, today string, progress func(string))
 	defer clients.Wait()
 	defer unload()
 	dark := t.during(t.aps[darkAP], killed)
-	if err := t.startClients(loading, &clients, new([]int)); err != nil {
+	// An earlier origin gives no passes, so only the operator may ask for every version.
+	if err := t.startClients(loading, &clients, t.operator, new([]int)); err != nil {
 		return err
 	}
 	old := t.binary
