@@ -218,5 +218,8 @@ func TestAPurgedChunkIsRefusedThoughALostManifestKeepsItOnTheDisk(t *testing.T) 
 	for _, who := range []trust.Dialer{c.Authority.Bundle, c.Credential(trust.RoleAP, "site")} {
 		require.Equal(t, http.StatusNotFound, wire.Status(readChunk(t, c.Client(who), purged, originapi.Grounds{Keeper: true})))
 	}
-	awaitGone(t.Context(), c, purged)
+	require.Eventually(t, func() bool {
+		_, err := c.Operator.Chunk(t.Context(), chunkOf(purged))
+		return isWithheld(err)
+	}, origintest.Patience, 50*time.Millisecond)
 }

@@ -62,10 +62,16 @@ func chunkOf(object blob.Object) title.Chunk {
 	return title.Chunk{Hash: object.Hash, Size: int32(len(object.Data))}
 }
 
+// isWithheld reports the refusal of a chunk that may still be stored. The operator gets it too while sweeps fail.
+func isWithheld(err error) bool {
+	return wire.Status(err) == http.StatusNotFound && strings.Contains(err.Error(), "that may be watched")
+}
+
 // awaitGone waits until no node has the object.
 func awaitGone(ctx context.Context, c *origintest.Cluster, object blob.Object) {
 	c.Await(func() error {
-		if _, err := c.Operator.Chunk(ctx, chunkOf(object)); wire.Status(err) != http.StatusNotFound {
+		_, err := c.Operator.Chunk(ctx, chunkOf(object))
+		if wire.Status(err) != http.StatusNotFound || isWithheld(err) {
 			return errors.Join(errors.New("the chunk is not gone"), err)
 		}
 		return nil
