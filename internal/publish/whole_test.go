@@ -29,6 +29,8 @@ func TestADASHPackageWithPartOfAStreamIsRefused(t *testing.T) {
 		for _, unwritten := range []string{"", string(make([]byte, len(f[segment])))} {
 			require.ErrorContains(t, publishFile(t, f.with(files{segment: unwritten}), "film.mpd"), segment+" is empty")
 		}
+		onlyItsType := f[segment][:strings.Index(f[segment], "sidx")-4]
+		require.ErrorContains(t, publishFile(t, f.with(files{segment: onlyItsType}), "film.mpd"), " ends after 8.")
 	}
 	_, period, _ := strings.Cut(strings.TrimSuffix(strings.TrimSpace(f["film.mpd"]), "</MPD>"), "<Period")
 	require.ErrorContains(t, publishFile(t, f.edit("film.mpd", "</MPD>", "<Period"+period+"</MPD>"), "film.mpd"), "several periods")
@@ -218,7 +220,7 @@ func TestAJoinedBroadcastGetsNoFrozenStretch(t *testing.T) {
 	f := packaged(t, part+"-t 6 film.ts", part+"-t 0.04 frame.ts", part+"-t 6 film.mpg", part+"-t 0.04 frame.mpg")
 	for name, joined := range map[string]string{"a.ts": f["film.ts"] + f["frame.ts"], "a.mpg": f["film.mpg"] + f["frame.mpg"] + f["film.mpg"]} {
 		_, _, err := cutUp(t, name, joined)
-		require.ErrorContains(t, err, ".ffconcat list", name)
+		require.ErrorContains(t, err, "frozen stretch", name)
 	}
 	slides := packaged(t, "-f lavfi -i testsrc2=s=160x96:r=1/4:d=12 -c:v libx264 -bf 0 -mpegts_flags initial_discontinuity a.ts")["a.ts"]
 	_, _, err := cutUp(t, "a.ts", slides+slides)

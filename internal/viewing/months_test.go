@@ -30,6 +30,7 @@ func TestTimeCountsInAMonthOnlyIfBothClocksAgreeOnIt(t *testing.T) {
 		"the month ends between the clocks": {midnight.Add(-time.Second), midnight, "2030-04", "2030-04"},
 		"they differ within the month":      {today, today.AddDate(0, 0, 9), "2030-03", "2030-03"},
 		"the tablet's is unset":             {today, unset, "1970-01", "2030-03"},
+		"the tablet's was unset":            {today, today, "1970-01", "2030-03"},
 		"the origin's is unset":             {unset, today, "2030-03", "2030-03"},
 		"the tablet is behind":              {today, months(-6), "2029-09", "2029-09/2030-03"},
 		"the tablet is ahead":               {today, months(1), "2030-04", "2030-04/2030-03"},

@@ -18,6 +18,13 @@ func broadcast(t *testing.T, parts ...string) string {
 	return saved(t, "show.ts", whole)
 }
 
+// onTwoPIDs gives a broadcast with two pictures, each of which has the frames that its expression selects.
+func onTwoPIDs(t *testing.T, selected [2]string) string {
+	t.Helper()
+	return made(t, fmt.Sprintf("-f lavfi -i testsrc2=s=96x54:r=10:d=12 -f lavfi -i sine=d=12 -map 0 -map 0 -map 1 "+
+		"-filter:v:0 select='%s' -filter:v:1 select='%s' -fps_mode passthrough %s show.ts", selected[0], selected[1], fineH264))
+}
+
 func TestAPictureThatMovesBrieflyOrOverlapsIsRefused(t *testing.T) {
 	t.Parallel()
 	for name, selected := range map[string][2]string{
@@ -30,9 +37,27 @@ func TestAPictureThatMovesBrieflyOrOverlapsIsRefused(t *testing.T) {
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
-			_, err := probe(t.Context(), t.TempDir(), made(t, fmt.Sprintf("-f lavfi -i testsrc2=s=96x54:r=10:d=12 -f lavfi -i sine=d=12 -map 0 -map 0 -map 1 "+
-				"-filter:v:0 select='%s' -filter:v:1 select='%s' -fps_mode passthrough %s show.ts", selected[0], selected[1], fineH264)), Options{})
+			_, err := probe(t.Context(), t.TempDir(), onTwoPIDs(t, selected), Options{})
 			require.ErrorContains(t, err, "PID")
+		})
+	}
+}
+
+func TestASecondPictureThatIsNoHandoverIsLeftOutAtTheOperatorsWord(t *testing.T) {
+	t.Parallel()
+	for name, selected := range map[string][2]string{
+		"ragged ends":         {"lt(t,11.6)", "gte(t,0.4)"},
+		"a second to the end": {"lt(t,11.7)", "gte(t,6)"},
+		"dropouts in both":    {"not(between(t,2,4))", "not(between(t,8,8.5))"},
+		"slides beside it":    {"1", "not(mod(n,30))"},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			show := onTwoPIDs(t, selected)
+			_, err := probe(t.Context(), t.TempDir(), show, Options{})
+			require.ErrorContains(t, err, "--leave-out "+otherPictures)
+			_, err = probe(t.Context(), t.TempDir(), show, Options{LeaveOut: []string{otherPictures}})
+			require.NoError(t, err)
 		})
 	}
 }

@@ -60,6 +60,7 @@ func TestOnlyJitterMaySetAClockBack(t *testing.T) {
 		"jitter at both ends":  {[][2]int{{0, 2}, {1, 100}, {98, 100}}, false},
 		"a burst at the start": {[][2]int{{0, 1}, {0, 1}, {0, 1}, {0, 1}, {0, 100}}, false},
 		"a slip":               {[][2]int{{0, 100}, {75, 200}}, true},
+		"a long step back":     {[][2]int{{0, 200}, {140, 300}}, true},
 		"a short second video": {[][2]int{{0, 100}, {0, 5}}, true},
 		"a short first video":  {[][2]int{{0, 5}, {0, 100}}, true},
 	} {
