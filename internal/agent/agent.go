@@ -80,6 +80,7 @@ type Agent struct {
 	// askAgain has the next beat say which revocations are wanted, though an earlier one has said the same.
 	askAgain atomic.Bool
 	heardAt  atomic.Pointer[time.Time]
+	terms    atomic.Pointer[heardTerms]
 	fill     fillMeter
 	guides   *guideLine
 	// catchingUp guards caughtUpAt, and is held during CatchUp's call.

@@ -25,6 +25,9 @@ func (a *Agent) wantedRevocations() trust.ListVersion {
 
 // hearAccess takes the part of some news that says who may be let in.
 func (a *Agent) hearAccess(news *fleetapi.News) {
+	if news.Passes != nil {
+		a.terms.Store(&heardTerms{*news.Passes, time.Now()})
+	}
 	if news.OpenCatalogue != nil {
 		a.takeOpenness(*news.OpenCatalogue)
 	}

@@ -1,14 +1,19 @@
 package ap
 
 import (
+	"bytes"
 	"context"
+	"errors"
 	"net/http"
 	"slices"
 	"sync"
 	"time"
 
+	"velmora.example/roadside.git/internal/agent"
+	"velmora.example/roadside.git/internal/apapi"
 	"velmora.example/roadside.git/internal/chunk"
 	"velmora.example/roadside.git/internal/originapi"
+	"velmora.example/roadside.git/internal/serve"
 	"velmora.example/roadside.git/internal/title"
 	"velmora.example/roadside.git/internal/trust"
 	"velmora.example/roadside.git/internal/wire"
@@ -26,8 +31,6 @@ const (
 	wordWait = 750 * time.Millisecond
 	// mostCleared bounds a connection's tracks. It is room for four titles of the largest kind.
 	mostCleared = 4 * title.MaxTracks
-	// clockSlack is how far the clock may be behind a pass, and still tell its age.
-	clockSlack = time.Hour
 )
 
 // clearance is what one connection may be given.
@@ -36,11 +39,18 @@ type clearance struct {
 	until map[chunk.TrackID]time.Time
 	// asking has the questions that the origin has yet to answer.
 	asking map[chunk.TrackID]*inquiry
-	// doubted is the last pass whose age only the origin can judge.
-	doubted originapi.Pass
+	// doubted is the last pass that only the origin can judge.
+	doubted doubtedPass
 	// lookedUp is the manifest that the origin named in the connection's last look-up, at lookedUpAt.
 	lookedUp   title.Hash
 	lookedUpAt time.Time
+}
+
+type doubtedPass struct {
+	pass originapi.Pass
+	// tracks are given until a time while the origin can't judge. There are none if the pass is known to be out of date.
+	tracks []chunk.TrackID
+	until  time.Time
 }
 
 // An inquiry asks the origin about one track. Its err is set before done is closed.
@@ -80,26 +90,64 @@ func (cs *contacts) clearance(r *http.Request) *clearance {
 	return c.clearance
 }
 
-// isTrusted reports a caller who may have anything that is here.
+// isTrusted reports a caller who may have anything that is here. An access point of release 04da27c would pass that on to anyone.
 func (d *Daemon) isTrusted(r *http.Request) bool {
-	_, err := d.guard.Caller(r, trust.RoleOperator, trust.RoleOrigin, trust.RoleAP)
-	return err == nil
+	caller, err := d.guard.Caller(r, trust.RoleOperator, trust.RoleOrigin, trust.RoleAP)
+	keepsEmbargoes := caller.Role != trust.RoleAP || r.Header.Get(originapi.HeaderKeeper) != ""
+	return err == nil && keepsEmbargoes
 }
 
-// takePass clears a connection for the tracks of a verified pass, unless the origin has to judge its age. A cabinet may
-// boot with its clock at 1970, and views must outlive the origin there too.
+// ifCleared guards a neighbour's route that has a chunk's ID in its path.
+func (d *Daemon) ifCleared(next wire.Handler) wire.Handler {
+	return func(w http.ResponseWriter, r *http.Request) error {
+		id, err := apapi.ReadID(r)
+		if err != nil {
+			return err
+		}
+		if d.checkCleared(r, id.Track, wordWait) != nil {
+			apapi.Refuse(w, serve.NotHeld)
+			return nil //nolint:nilerr // The refusal is the answer.
+		}
+		return next(w, r)
+	}
+}
+
+func (d *Daemon) stageForNeighbour(r *http.Request, s apapi.Stage) (serve.Staged, error) {
+	if d.checkCleared(r, s.Staging.Track, wordWait) != nil {
+		return serve.Staged{AP: s.Staging.AP}, nil //nolint:nilerr // Nothing is accepted.
+	}
+	return d.stageHere(r, s)
+}
+
+// passTerms gives the origin's, or this clock's time if none have come since the start.
+func (d *Daemon) passTerms() (terms originapi.PassTerms, heard bool) {
+	d.withAgent(func(a *agent.Agent) { terms, heard = a.PassTerms() })
+	if !heard {
+		terms.Now = time.Now().Unix()
+	}
+	return terms, heard
+}
+
+// takePass clears a connection for the tracks of a verified pass that the origin is sure to accept. It leaves any other to the origin.
 func (d *Daemon) takePass(c *clearance, pass originapi.Pass, lookup originapi.Lookup, tracks []chunk.TrackID) {
-	age := lookup.Age(time.Now())
-	clockIsBehind := age < -clockSlack
-	canAsk := d.connected() && d.backhaul.up()
-	isDoubted := age >= originapi.PassLife || clockIsBehind && canAsk
-	if !isDoubted {
+	terms, heard := d.passTerms()
+	now := time.Unix(terms.Now, 0)
+	isGood := lookup.IsGoodAt(now)
+	if isGood && lookup.At > terms.Purged {
 		c.add(tracks)
 		return
 	}
+	// A cabinet may boot with its clock at 1970.
+	clockIsBehind := !heard && lookup.IsAfter(now)
+	// Release 04da27c dated no look-up. The origin was upgraded before this program started.
+	mayBeRecent := lookup.At == 0 && time.Since(d.started) < originapi.PassLife
+	doubted := doubtedPass{pass: pass, until: time.Now().Add(clearanceLife)}
+	if isGood || clockIsBehind || mayBeRecent {
+		doubted.tracks = tracks
+	}
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	c.doubted = pass
+	c.doubted = doubted
 }
 
 // checkCleared returns nil if a request's connection may have a track. It gives errNotInCatalogue if the origin says no, and
@@ -111,7 +159,18 @@ func (d *Daemon) checkCleared(r *http.Request, id chunk.TrackID, wait time.Durat
 	}
 	ctx, cancel := context.WithTimeout(r.Context(), wait)
 	defer cancel()
-	return d.inquire(c, id).await(ctx)
+	return c.excuse(id, d.inquire(c, id).await(ctx))
+}
+
+// excuse lets a view with a doubted pass outlive the origin: it gives nil for any failure but the origin's no.
+func (c *clearance) excuse(id chunk.TrackID, failure error) error {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	mayHaveBegun := slices.Contains(c.doubted.tracks, id) && time.Now().Before(c.doubted.until)
+	if mayHaveBegun && !errors.Is(failure, errNotInCatalogue) {
+		return nil
+	}
+	return failure
 }
 
 // clearLooks takes a hello's pass, which may be nil, and gives for each track what checkCleared would. It has one question
@@ -132,9 +191,9 @@ func (d *Daemon) clearLooks(r *http.Request, pass originapi.Pass, tracks []chunk
 		switch {
 		case !isDue(id):
 		case ctx.Err() != nil || c.isAsking():
-			outcomes[i] = errTooManyFetches
+			outcomes[i] = c.excuse(id, errTooManyFetches)
 		default:
-			outcomes[i] = d.inquire(c, id).await(ctx)
+			outcomes[i] = c.excuse(id, d.inquire(c, id).await(ctx))
 		}
 	}
 	return outcomes
@@ -153,7 +212,7 @@ func (d *Daemon) inquire(c *clearance, id chunk.TrackID) *inquiry {
 	if c.asking[id] != nil {
 		return c.asking[id]
 	}
-	q, pass := &inquiry{done: make(chan struct{})}, c.doubted
+	q, pass := &inquiry{done: make(chan struct{})}, c.doubted.pass
 	c.asking[id] = q
 	go func() {
 		defer close(q.done)
@@ -167,6 +226,10 @@ func (d *Daemon) inquire(c *clearance, id chunk.TrackID) *inquiry {
 		c.mu.Lock()
 		defer c.mu.Unlock()
 		delete(c.asking, id)
+		wasRefused := wire.Status(q.err) == http.StatusNotFound && bytes.Equal(pass, c.doubted.pass)
+		if wasRefused && slices.Contains(c.doubted.tracks, id) {
+			c.doubted.tracks = nil
+		}
 	}()
 	return q
 }

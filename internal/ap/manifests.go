@@ -85,7 +85,7 @@ func (d *Daemon) keepManifest(ctx context.Context, encoded []byte, sender *clear
 		return nil
 	}
 	hash := title.Sum(encoded)
-	blob := store.Chunk{ID: blobID(hash), Size: int32(len(encoded)), Digest: hash}
+	blob := store.Chunk{ID: signedID(hash), Size: int32(len(encoded)), Digest: hash}
 	err = d.blobs.keep(blob, bytes.NewReader(encoded))
 	if err != nil {
 		return err
@@ -94,6 +94,13 @@ func (d *Daemon) keepManifest(ctx context.Context, encoded []byte, sender *clear
 		d.signed.Add(id, blob.ID)
 	}
 	return nil
+}
+
+// signedID has an even index above 0. So it is no track's, and no blobID: nobody can ask for a signed manifest as a blob.
+func signedID(hash title.Hash) chunk.ID {
+	id := blobID(hash)
+	id.Index = id.Index&^1 | 2
+	return id
 }
 
 // tracksOf decodes a manifest only if its look-up doesn't list the tracks.

@@ -59,6 +59,7 @@ type testOrigin struct {
 	seq      uint64
 	// holders is the placement that maps are made from, if any.
 	holders *placement.Index
+	terms   atomic.Pointer[originapi.PassTerms]
 }
 
 func newOrigin(t testing.TB) *testOrigin { return newOriginOn(t, network{listen: listen}) }
@@ -179,7 +180,7 @@ func (o *testOrigin) stream(w http.ResponseWriter, r *http.Request) {
 	unsent := o.authority.Seal(trust.RevocationList{Version: trust.ListVersion{Era: 1}})
 	var sentTable placement.Digest
 	for pause.For(r.Context(), 20*time.Millisecond) && !o.silent.Load() && o.refusal.Load() == 0 {
-		news := fleetapi.News{Revocations: unsent}
+		news := fleetapi.News{Revocations: unsent, Passes: o.terms.Load()}
 		unsent = nil
 		o.with(func() {
 			if order := o.orders[index]; order != nil && o.reports[index].Seq != order.Seq {

@@ -10,6 +10,7 @@ import (
 	"strconv"
 
 	"velmora.example/roadside.git/internal/chunk"
+	"velmora.example/roadside.git/internal/originapi"
 	"velmora.example/roadside.git/internal/serve"
 	"velmora.example/roadside.git/internal/wire"
 )
@@ -128,6 +129,7 @@ func peerRequest(ctx context.Context, method, address, path string, body []byte)
 	if err != nil {
 		return nil, err
 	}
+	r.Header.Set(originapi.HeaderKeeper, "1")
 	r.Header["Idempotency-Key"] = nil // Lets the transport try again if an idle connection had closed.
 	return r, nil
 }

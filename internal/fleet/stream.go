@@ -14,6 +14,7 @@ import (
 	"velmora.example/roadside.git/internal/demand"
 	"velmora.example/roadside.git/internal/fleetapi"
 	"velmora.example/roadside.git/internal/holder"
+	"velmora.example/roadside.git/internal/originapi"
 	"velmora.example/roadside.git/internal/placement"
 	"velmora.example/roadside.git/internal/trust"
 	"velmora.example/roadside.git/internal/wire"
@@ -56,6 +57,7 @@ type stream struct {
 	sentSeq      holder.Seq
 	sentTable    placement.Digest
 	sentOpenness bool
+	sentTerms    originapi.PassTerms
 	sentAtlas    placement.Digest
 	sentPages    []uint32
 	sentHot      *[]demand.Hot
@@ -220,11 +222,23 @@ func (s *stream) news(ctx context.Context) *fleetapi.News {
 	}
 	news.Revocations = s.revocations()
 	news.Hot = s.hotNews()
+	news.Passes = s.passTerms()
 	if !s.sentOpenness {
 		news.OpenCatalogue = new(s.office.node.host.Guard.OpenCatalogue.Load())
 		s.sentOpenness = true
 	}
 	return news
+}
+
+// passTerms gives nil while those that were sent still hold.
+func (s *stream) passTerms() *originapi.PassTerms {
+	terms := s.office.node.host.PassTerms()
+	sameMinute := terms.Now/60 == s.sentTerms.Now/60
+	if sameMinute && terms.Purged == s.sentTerms.Purged {
+		return nil
+	}
+	s.sentTerms = terms
+	return &terms
 }
 
 // revocations gives what the agent lacks of the list, or nil.

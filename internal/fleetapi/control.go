@@ -10,6 +10,7 @@ import (
 	"velmora.example/roadside.git/internal/experience"
 	"velmora.example/roadside.git/internal/flow"
 	"velmora.example/roadside.git/internal/holder"
+	"velmora.example/roadside.git/internal/originapi"
 	"velmora.example/roadside.git/internal/placement"
 	"velmora.example/roadside.git/internal/trust"
 )
@@ -128,6 +129,8 @@ type News struct {
 	Revocations *trust.RevocationList `cbor:"6,keyasint,omitempty"`
 	// OpenCatalogue says whether anyone may watch. A stream's first News has it.
 	OpenCatalogue *bool `cbor:"16,keyasint,omitempty"`
+	// Passes is in a stream's first News, after a purge, and otherwise once a minute.
+	Passes *originapi.PassTerms `cbor:"17,keyasint,omitempty"`
 	// Atlas names the blob by which tablets turn routes into access points.
 	Atlas placement.Digest `cbor:"20,keyasint,omitzero"`
 	// Hot replaces the list of the tracks to stock. Each stream is sent it, and then its changes.

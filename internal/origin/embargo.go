@@ -18,7 +18,7 @@ import (
 
 // A version's manifest, hashes and chunks go only to a caller that mayHave it. Every route that has any of those asks that.
 
-// confirmedFor is how long a node that has been cut off may go on telling access points that a title is open.
+// confirmedFor is how long a node that has been cut off may go on saying that a title is open.
 const confirmedFor = time.Second
 
 // errClosed is the one answer for what is embargoed, ended, purged or unknown. A tablet would take a 403 for a refusal of its credential.
@@ -29,6 +29,8 @@ type reader struct {
 	originapi.Grounds
 	// isStaff is set for operators and origin nodes.
 	isStaff bool
+	// connection is its address, if what it was given may stand for a pass.
+	connection string
 }
 
 func readerOf(r *http.Request, guard *wire.Guard) (reader, error) {
@@ -38,7 +40,7 @@ func readerOf(r *http.Request, guard *wire.Guard) (reader, error) {
 		return err == nil
 	}
 	grounds.Keeper = grounds.Keeper && has(trust.RoleAP)
-	return reader{Grounds: grounds, isStaff: has(trust.RoleOperator, trust.RoleOrigin)}, err
+	return reader{Grounds: grounds, isStaff: has(trust.RoleOperator, trust.RoleOrigin), connection: r.RemoteAddr}, err
 }
 
 func (who reader) isTrusted() bool { return who.isStaff || who.Keeper }
@@ -49,18 +51,63 @@ func (n *Node) passedManifest(who reader) (title.Hash, bool) {
 		return title.Hash{}, false
 	}
 	lookup, err := who.Pass.Verify(n.config.Authority.Bundle)
-	return lookup.Manifest, err == nil && lookup.Age(time.Now()) < originapi.PassLife
+	return lookup.Manifest, err == nil && lookup.IsGoodAt(time.Now())
 }
 
-// mayHave reports whether a reader may have the version of a manifest, as far as the mirror knows.
-func (s *service) mayHave(who reader, manifest title.Hash) (catalogue.TitleVersion, bool) {
-	version, exists := s.catalogue.VersionOf(manifest)
-	if !exists || who.isTrusted() || version.OpenAt(time.Now()) {
-		return version, exists
-	}
+// PassTerms is part of Host.
+func (s *service) PassTerms() originapi.PassTerms {
+	return originapi.PassTerms{Now: time.Now().Unix(), Purged: s.catalogue.LastPurge().Unix()}
+}
+
+func (s *service) hasPassFor(who reader, version catalogue.TitleVersion) bool {
 	passed, hasPass := s.passedManifest(who)
 	begun, _ := s.catalogue.VersionOf(passed)
-	return version, hasPass && begun.Manifest == version.Manifest
+	return hasPass && begun.Manifest == version.Manifest
+}
+
+// mirrorAllows reports whether a reader may have a version, if the mirror is current.
+func (s *service) mirrorAllows(who reader, version catalogue.TitleVersion) bool {
+	return who.isTrusted() || version.OpenAt(time.Now()) || s.hasPassFor(who, version)
+}
+
+// A viewer is a connection that was given a version on a confirmed mirror. That is all that shows a view of release 04da27c
+// to have begun, and it counts only while the mirror has the version open.
+type viewer struct {
+	connection string
+	manifest   title.Hash
+}
+
+func (s *service) hasBegun(who reader, version catalogue.TitleVersion) bool {
+	at, given := s.finder.viewers.Get(viewer{who.connection, version.Manifest})
+	return given && time.Since(at) < originapi.PassLife || s.hasPassFor(who, version)
+}
+
+// mayHave gives the version of a manifest, or errClosed, or why the node can't know. Only a view that has begun needs no majority.
+func (s *service) mayHave(ctx context.Context, who reader, manifest title.Hash) (catalogue.TitleVersion, error) {
+	version, exists := s.catalogue.VersionOf(manifest)
+	if !exists || !s.mirrorAllows(who, version) {
+		return version, errClosed
+	}
+	if who.isTrusted() || !s.isConfirmed() && s.hasBegun(who, version) {
+		return version, nil
+	}
+	err := s.confirmMirror(ctx)
+	if err != nil {
+		return version, err
+	}
+	version, exists = s.catalogue.VersionOf(manifest)
+	if !exists || !s.mirrorAllows(who, version) {
+		return version, errClosed
+	}
+	if who.connection != "" {
+		s.finder.viewers.Add(viewer{who.connection, version.Manifest}, time.Now())
+	}
+	return version, nil
+}
+
+func (s *service) isConfirmed() bool {
+	last := s.confirmed.Load()
+	return last != nil && time.Since(*last) < confirmedFor
 }
 
 // withCurrentMirror tries once more after errClosed, if the mirror turns out to have been behind.
@@ -86,12 +133,8 @@ func (s *service) withCurrentMirror(ctx context.Context, try func() error) error
 func (s *service) versionFor(ctx context.Context, who reader, id chunk.TrackID) (version catalogue.TitleVersion, err error) {
 	err = s.withCurrentMirror(ctx, func() error {
 		manifest, _ := s.catalogue.ManifestOf(id)
-		var may bool
-		version, may = s.mayHave(who, manifest)
-		if !may {
-			return errClosed
-		}
-		return nil
+		version, err = s.mayHave(ctx, who, manifest)
+		return err
 	})
 	return version, err
 }
@@ -108,10 +151,10 @@ func (s *service) versionIn(r *http.Request, who reader) (chunk.TrackID, catalog
 
 // confirmMirror returns nil if the titles were current a moment ago. Asking etcd for each caller would cost as much as a look-up.
 func (s *service) confirmMirror(ctx context.Context) error {
-	last, began := s.confirmed.Load(), time.Now()
-	if last != nil && began.Sub(*last) < confirmedFor {
+	if s.isConfirmed() {
 		return nil
 	}
+	began := time.Now()
 	return s.gates.askEtcd(ctx, func(ctx context.Context) error {
 		err := s.syncTitle(ctx, originapi.ListName, trust.Identity{})
 		if err == nil {
@@ -155,13 +198,10 @@ func (s *service) openManifest(r *http.Request, manifest title.Hash) (io.ReadSee
 	if err != nil {
 		return nil, err
 	}
-	who.Keeper = false
+	who.Keeper, who.connection = false, ""
 	err = s.withCurrentMirror(r.Context(), func() error {
-		_, may := s.mayHave(who, manifest)
-		if !may {
-			return errClosed
-		}
-		return nil
+		_, err := s.mayHave(r.Context(), who, manifest)
+		return err
 	})
 	if err != nil {
 		return nil, err
@@ -181,11 +221,16 @@ func (s *service) checkChunk(r *http.Request, hash title.Hash) error {
 		return nil
 	}
 	has := func(manifest title.Hash) (bool, error) {
-		_, may := s.mayHave(who, manifest)
-		if !may {
+		version, exists := s.catalogue.VersionOf(manifest)
+		if !exists || !s.mirrorAllows(who, version) {
 			return false, nil
 		}
-		return s.hasChunk(ctx, manifest, hash, s.contents)
+		found, err := s.hasChunk(ctx, manifest, hash, s.contents)
+		if !found {
+			return false, err
+		}
+		_, err = s.mayHave(ctx, who, manifest)
+		return err == nil, err
 	}
 	return s.withCurrentMirror(ctx, func() (err error) {
 		var found bool

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"slices"
+	"time"
 
 	lru "github.com/hashicorp/golang-lru/v2"
 
@@ -23,6 +24,8 @@ const (
 type finder struct {
 	ofConnection *lru.Cache[string, title.Hash]
 	recent       *lru.Cache[title.Hash, struct{}]
+	// viewers has when each was last given its version.
+	viewers *lru.Cache[viewer, time.Time]
 	// searches keeps hashes that nothing has from taking more than one core.
 	searches *wire.Gate
 }
@@ -30,6 +33,7 @@ type finder struct {
 func newFinder(shed func(work string)) *finder {
 	f := &finder{searches: wire.NewGate(1, gateWait, func() { shed("search") })}
 	f.ofConnection, _ = lru.New[string, title.Hash](hintedConnections) // The sizes are valid.
+	f.viewers, _ = lru.New[viewer, time.Time](hintedConnections)
 	f.recent, _ = lru.New[title.Hash, struct{}](recentVersions)
 	return f
 }

@@ -103,6 +103,8 @@ type Services interface {
 	Track(ctx context.Context, id chunk.TrackID) (*title.Track, error)
 	// Purged reports, from memory, whether no version has a track. It knows at least what the last Catalogue did.
 	Purged(id chunk.TrackID) bool
+	// PassTerms gives, from memory, what access points judge passes by.
+	PassTerms() originapi.PassTerms
 	// NeverPublished gives those of some names that no title had before the call, not even one that has been purged.
 	NeverPublished(ctx context.Context, names []string) ([]string, error)
 

@@ -24,12 +24,14 @@ const (
 	// PassLife is how long a view goes on once its title is no longer open, counted from its look-up. A longer
 	// one would let a tablet that collects passes go on downloading, and a shorter one would cut off paused films.
 	PassLife = 24 * time.Hour
+	// clockSlack is how far a judge's clock may be behind that of the node which signed a pass.
+	clockSlack = time.Hour
 	// MaxPassTracks keeps a look-up within MaxLookupBytes.
 	MaxPassTracks = 128
 
 	headerPass = "Roadside-Pass"
-	// headerKeeper is an access point's word that it keeps embargoes itself. Release 04da27c doesn't.
-	headerKeeper = "Roadside-Keeps-Embargoes"
+	// HeaderKeeper is an access point's word that it keeps embargoes itself. Release 04da27c doesn't.
+	HeaderKeeper = "Roadside-Keeps-Embargoes"
 	// parameterTrack spares the origin a search for a chunk's title.
 	parameterTrack = "track"
 )
@@ -49,8 +51,20 @@ func (p Pass) Verify(bundle *trust.Bundle) (Lookup, error) {
 	return lookup, nil
 }
 
-// Age is negative by a clock that is behind the origin's.
-func (l Lookup) Age(now time.Time) time.Duration { return now.Sub(time.Unix(l.At, 0)) }
+// IsAfter reports whether a look-up is dated later than a clock that is right could read.
+func (l Lookup) IsAfter(now time.Time) bool { return time.Unix(l.At, 0).After(now.Add(clockSlack)) }
+
+// IsGoodAt reports whether a pass's life has begun, and not ended.
+func (l Lookup) IsGoodAt(now time.Time) bool {
+	return !l.IsAfter(now) && now.Before(time.Unix(l.At, 0).Add(PassLife))
+}
+
+// PassTerms let an access point judge a pass as the origin would. Both are in Unix seconds, by the origin's clock.
+type PassTerms struct {
+	Now int64 `cbor:"1,keyasint"`
+	// Purged is no earlier than the last purge. A pass that is no later may be for a version that is gone.
+	Purged int64 `cbor:"2,keyasint"`
+}
 
 // Grounds are what a caller shows for the bytes that it asks for. All are optional.
 type Grounds struct {
@@ -71,7 +85,7 @@ func (g Grounds) Request(path string) Request {
 		request.Header.Set(headerPass, base64.RawURLEncoding.EncodeToString(g.Pass))
 	}
 	if g.Keeper {
-		request.Header.Set(headerKeeper, "1")
+		request.Header.Set(HeaderKeeper, "1")
 	}
 	return request
 }
@@ -82,7 +96,7 @@ func ReadGrounds(r *http.Request) (Grounds, error) {
 	if err != nil {
 		return Grounds{}, wire.Errorf(http.StatusBadRequest, "%s is not unpadded base64url", headerPass)
 	}
-	grounds := Grounds{Pass: pass, Keeper: r.Header.Get(headerKeeper) != ""}
+	grounds := Grounds{Pass: pass, Keeper: r.Header.Get(HeaderKeeper) != ""}
 	text := r.URL.Query().Get(parameterTrack)
 	if text == "" {
 		return grounds, nil

@@ -92,12 +92,14 @@ type Catalogue struct {
 	manifestOfTrack map[chunk.TrackID]title.Hash
 	manifests       map[title.Hash]string // to its row of versions
 	subjectOfToken  map[string]string
+	// purged is when the mirror last lost a version, or else was made.
+	purged time.Time
 }
 
 // New makes an empty mirror, which Follow fills. It keeps revocations up to date.
 func New(etcd *clientv3.Client, revocations *trust.Revocations) *Catalogue {
 	c := &Catalogue{
-		etcd: etcd, advanced: make(chan struct{}), retitled: make(chan struct{}), newlyEnded: map[string]bool{},
+		purged: time.Now(), etcd: etcd, advanced: make(chan struct{}), retitled: make(chan struct{}), newlyEnded: map[string]bool{},
 		manifestOfTrack: map[chunk.TrackID]title.Hash{}, manifests: map[title.Hash]string{}, subjectOfToken: map[string]string{},
 	}
 	c.cluster = newTable[cluster]("cluster", nil)
@@ -108,6 +110,7 @@ func New(etcd *clientv3.Client, revocations *trust.Revocations) *Catalogue {
 			setOrDelete(c.manifestOfTrack, id, v.Manifest, present)
 		}
 	})
+	c.versions.lost = func() { c.purged = time.Now() }
 	c.blobs = newTable[title.Hash]("blob", nil)
 	c.garbage = newTable[struct{}]("garbage", nil)
 	c.sweepers = newTable[sweeper]("sweeper", nil)

@@ -84,6 +84,8 @@ type table[T any] struct {
 	rows   map[string]row[T]
 	// index, if set, is told of each value that comes or goes.
 	index func(name string, value T, present bool)
+	// lost, if set, is called when a row is deleted.
+	lost func()
 }
 
 func newTable[T any](kind string, index func(string, T, bool)) *table[T] {
@@ -101,6 +103,9 @@ func (t *table[T]) apply(key string, value []byte, revision int64, deleted bool)
 	}
 	if deleted {
 		delete(t.rows, name)
+		if t.lost != nil {
+			t.lost()
+		}
 		return nil
 	}
 	next := row[T]{revision: revision}

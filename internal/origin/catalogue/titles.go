@@ -22,6 +22,8 @@ type version struct {
 	Tracks   []chunk.TrackID
 	// ReplacedOpen is when a later version took its place, in Unix seconds, if it was open then.
 	ReplacedOpen int64 `cbor:",omitempty"`
+	// OpenSince is the earliest version since which the title has not been closed. No earlier one opens with this.
+	OpenSince uint64 `cbor:",omitempty"`
 }
 
 // versionName sorts a title's versions together and in order. No title's name has a zero byte.
@@ -147,8 +149,9 @@ func (e *Edit) Publish(ctx context.Context, fence Fence, tracks []chunk.TrackID)
 		}
 	}
 	e.State = originapi.Live
-	record := e.catalogue.versions.put(versionName(e.Name, e.Version), version{Manifest: e.Manifest, Tracks: tracks})
-	writes := append(e.noteReplaced(time.Now()), record, e.logged(ctx, "publish", "version %d", e.Version))
+	now := time.Now()
+	record := e.catalogue.versions.put(versionName(e.Name, e.Version), version{Manifest: e.Manifest, Tracks: tracks, OpenSince: e.openSince(now)})
+	writes := append(e.noteReplaced(now), record, e.logged(ctx, "publish", "version %d", e.Version))
 	return e.write(ctx, []clientv3.Cmp{fence.holds}, writes...)
 }
 
@@ -157,7 +160,7 @@ func (e *Edit) Publish(ctx context.Context, fence Fence, tracks []chunk.TrackID)
 // is kept until the version is purged, since a look-up may have just named it.
 func (e *Edit) Amend(ctx context.Context, fence Fence, manifest title.Hash) error {
 	versions, name := e.catalogue.versions, versionName(e.Name, e.Version)
-	amended := versions.put(name, version{Manifest: manifest, Tracks: e.catalogue.Tracks(e.Title)})
+	amended := versions.put(name, version{Manifest: manifest, Tracks: e.catalogue.Tracks(e.Title), OpenSince: e.openSince(time.Now())})
 	former := versions.put(formerName(e.Name, e.Version), version{Manifest: e.Manifest})
 	e.Manifest = manifest
 	e.Changes-- // No operator's change is the less right for this one, so none is to be refused for it.

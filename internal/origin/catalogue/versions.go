@@ -22,6 +22,7 @@ type TitleVersion struct {
 	entry        originapi.Title
 	number       uint64
 	replacedOpen int64
+	openSince    uint64
 }
 
 // VersionOf finds the version that has, or had, a manifest.
@@ -32,15 +33,37 @@ func (c *Catalogue) VersionOf(manifest title.Hash) (TitleVersion, bool) {
 	digits, _, _ := strings.Cut(rest, "\x00")
 	number, _ := strconv.ParseUint(digits, 16, 64) // versionName wrote it.
 	row := c.versions.rows[versionName(name, number)].value
-	return TitleVersion{Manifest: row.Manifest, Tracks: row.Tracks, entry: c.title(name), number: number, replacedOpen: row.ReplacedOpen}, exists
+	entry := c.title(name)
+	current := c.versions.rows[versionName(name, entry.Version)].value
+	return TitleVersion{Manifest: row.Manifest, Tracks: row.Tracks, entry: entry, number: number, replacedOpen: row.ReplacedOpen, openSince: current.OpenSince}, exists
 }
 
 // OpenAt reports whether any viewer may have the version. A replaced one stays open with its title for as long as a pass
-// would last, for the views that carry none, but only if it was open when it was replaced.
+// would last, for the views that carry none, but only if it was open when it was replaced, and the title has not closed since.
 func (v TitleVersion) OpenAt(now time.Time) bool {
 	isCurrent := v.number == v.entry.Version
 	justReplaced := now.Before(time.Unix(v.replacedOpen, 0).Add(originapi.PassLife))
-	return v.entry.StateAt(now) == originapi.Live && (isCurrent || justReplaced)
+	neverClosed := v.number >= v.openSince
+	return v.entry.StateAt(now) == originapi.Live && (isCurrent || justReplaced && neverClosed)
+}
+
+// openSince gives the OpenSince of an edit's version.
+func (e *Edit) openSince(now time.Time) uint64 {
+	c := e.catalogue
+	c.mu.RLock()
+	defer c.mu.RUnlock()
+	before := c.title(e.Name)
+	if before.StateAt(now) != originapi.Live || e.StateAt(now) != originapi.Live {
+		return e.Version
+	}
+	return c.versions.rows[versionName(e.Name, before.Version)].value.OpenSince
+}
+
+// LastPurge gives a time since which no version has been purged, as far as the mirror knows.
+func (c *Catalogue) LastPurge() time.Time {
+	c.mu.RLock()
+	defer c.mu.RUnlock()
+	return c.purged
 }
 
 // noteReplaced gives the write that marks the version which an edit replaces, if that is open.
