@@ -36,8 +36,6 @@ withheld only on a definite no.
 The price: a client that shows no pass, such as curl with a tablet's credential, gets nothing from a site that is cut off. No rule can serve it, since
 that site has the same state whether or not the title has been withdrawn meanwhile.
 
-Neighbours' routes need no check of their own. A site pulls only by hashes from the origin or from a pass's manifest, and an old site gets neither for a closed title.
-
 ## At the origin
 
 | option for a chunk by its hash | why not |
@@ -60,6 +58,28 @@ embargoed title took 32 s, since the old site had to be given up as a straggler.
 - "Ask the origin about all of a hello's tracks at once." A ladder then costs eight questions for one answer, and one tablet could take all of a site's errands.
 - "A replaced version is as open as its title." A rough cut that was replaced under embargo would have opened with the film. A version now records whether it was open when it was replaced.
 
+## What a check on real processes found
+
+| fault | cause | now |
+| --- | --- | --- |
+| A pass from a clock that was a year ahead lasted a year | Its life had no beginning | `IsGoodAt` has both ends, for the origin and sites |
+| A site whose clock was 3 days behind took a 3-day-old pass | It inferred its clock's error from the pass in hand | The heartbeat's answer has the origin's time, once a minute |
+| A site served a purged title to a pass | Nothing told it | The same answer has the time of the last purge, and older passes go to the origin |
+| A view begun before the origin's upgrade got 7 of 40 chunks with the origin dead | Its look-up has no date | It is doubted, and a doubted pass that may be good does while the origin is silent: 40 of 40 |
+| A node with no majority gave a postponed film to anyone | Only `/v1/open` confirmed the mirror | `mayHave` does, unless the view has begun |
+| A replaced version opened again after a withdrawal and a republish | Its mark outlived the closing | The current version records since which one the title has been open. Clearing the marks could exceed a transaction |
+| A signed manifest could be read as a blob | They shared a key space | Its key is one that no hash gives |
+| An old site relayed a closed film from a new one | We had guessed that it would lack the hashes. It keeps them | A neighbour without the header counts as a tablet |
+
+Asking the origin about every pass would have closed the second and third too, at a round trip for each contact. The terms leave the check for a chunk as it was.
+A node's time of the last purge begins as that of its start, so nothing is stored. After a purge or a restart, each view that had begun costs one question a contact.
+
+### Not built: a site's last word
+
+A site could serve clients with no pass for 24 hours after the origin last called a title open. That never opens a title which was never open, but it is a way round
+the rest. A film that is published by mistake and postponed a minute later would go to anyone, at every site that was cut off in between, and so would a withdrawn one.
+Word of a withdrawal is just what such a site can't get, and pulling its cable is enough. It is the fifth fault above, at 12,000 places.
+
 ## Tests that changed
 
 | test | change | why it is as strict |
@@ -72,4 +92,6 @@ embargoed title took 32 s, since the old site had to be given up as a straggler.
 ## What is left
 
 - A view of a title whose manifest is lost on every node gets no chunks from a node that has restarted since, which can't tell that they are that title's.
+- Sites of 04da27c hold up a release that has an embargoed title until they are given up as stragglers: 62 s against 5 s. The planner would have to know which sites keep embargoes.
+- An undated pass is bounded by a site's start, not by its upgrade. The rule can go with 04da27c.
 - The limits in [security.md](../docs/security.md#embargoes).

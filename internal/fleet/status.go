@@ -12,6 +12,7 @@ import (
 	"velmora.example/roadside.git/internal/chunk"
 	"velmora.example/roadside.git/internal/fleetapi"
 	"velmora.example/roadside.git/internal/origin"
+	"velmora.example/roadside.git/internal/originapi"
 	"velmora.example/roadside.git/internal/rollout"
 	"velmora.example/roadside.git/internal/title"
 	"velmora.example/roadside.git/internal/wire"
@@ -99,18 +100,27 @@ func (t *term) problem(doing *rollout.Status) string {
 
 // missingProblem names the live titles of the tracks that can't be filled. It needs t.mu.
 func (t *term) missingProblem(tracks []chunk.TrackID) string {
-	var titles fleetapi.Named
+	var titles, closed fleetapi.Named
 	seen := map[*origin.Listing]bool{nil: true}
 	for _, id := range tracks {
-		if title := t.catalogue.tracks[id].title; !seen[title] {
-			seen[title] = true
-			titles.Add(title.Name)
+		title := t.catalogue.tracks[id].title
+		if seen[title] {
+			continue
+		}
+		seen[title] = true
+		titles.Add(title.Name)
+		if title.StateAt(time.Now()) != originapi.Live {
+			closed.Add(title.Name)
 		}
 	}
 	if titles.Count == 0 {
 		return ""
 	}
-	return "the origin could not give chunks of " + titles.String() + ", so those lack copies"
+	problem := "the origin could not give chunks of " + titles.String() + ", so those lack copies"
+	if closed.Count > 0 {
+		problem += ". Until its first day, " + closed.String() + " goes only to access points that keep embargoes: upgrade any of an earlier release"
+	}
+	return problem
 }
 
 // named needs t.mu.

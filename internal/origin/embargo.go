@@ -79,7 +79,8 @@ type viewer struct {
 
 func (s *service) hasBegun(who reader, version catalogue.TitleVersion) bool {
 	at, given := s.finder.viewers.Get(viewer{who.connection, version.Manifest})
-	return given && time.Since(at) < originapi.PassLife || s.hasPassFor(who, version)
+	wasGivenLately := given && time.Since(at) < originapi.PassLife
+	return wasGivenLately || s.hasPassFor(who, version)
 }
 
 // mayHave gives the version of a manifest, or errClosed, or why the node can't know. Only a view that has begun needs no majority.
@@ -88,12 +89,17 @@ func (s *service) mayHave(ctx context.Context, who reader, manifest title.Hash) 
 	if !exists || !s.mirrorAllows(who, version) {
 		return version, errClosed
 	}
-	if who.isTrusted() || !s.isConfirmed() && s.hasBegun(who, version) {
+	if who.isTrusted() {
 		return version, nil
 	}
-	err := s.confirmMirror(ctx)
-	if err != nil {
-		return version, err
+	if !s.isConfirmed() {
+		if s.hasBegun(who, version) {
+			return version, nil
+		}
+		err := s.confirmMirror(ctx)
+		if err != nil {
+			return version, err
+		}
 	}
 	version, exists = s.catalogue.VersionOf(manifest)
 	if !exists || !s.mirrorAllows(who, version) {

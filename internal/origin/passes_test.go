@@ -45,14 +45,15 @@ func TestAReplacedVersionStaysClosedOnceItsTitleHasClosed(t *testing.T) {
 	}
 }
 
-func TestANodeThatIsCutOffServesOnlyViewsThatHaveBegun(t *testing.T) {
+func TestANodeWithNoMajorityServesOnlyViewsThatHaveBegun(t *testing.T) {
 	t.Parallel()
 	c := origintest.Start(t, 3, nil)
 	film := releaseOf(t, c, "film", objectsOf(1), originapi.Licence{})
 	view := beginView(t, c, "film")
 	earlier := c.Client(c.Authority.Bundle, 0) // Release 04da27c shows no pass.
 	require.NoError(t, readChunk(t, earlier, film.objects[0], originapi.Grounds{}))
-	c.Isolate(0)
+	c.Stop(1)
+	c.Stop(2)
 	for _, path := range []string{originapi.PathChunks + film.objects[0].Hash.String(), originapi.PathBlobs + film.manifest.String()} {
 		require.Eventually(t, func() bool {
 			ctx, cancel := context.WithTimeout(t.Context(), time.Second)
