@@ -104,7 +104,7 @@ func (d *Daemon) ifCleared(next wire.Handler) wire.Handler {
 		if err != nil {
 			return err
 		}
-		if d.checkCleared(r, id.Track, wordWait) != nil {
+		if d.checkCleared(r, id.Track) != nil {
 			apapi.Refuse(w, serve.NotHeld)
 			return nil //nolint:nilerr // The refusal is the answer.
 		}
@@ -113,7 +113,7 @@ func (d *Daemon) ifCleared(next wire.Handler) wire.Handler {
 }
 
 func (d *Daemon) stageForNeighbour(r *http.Request, s apapi.Stage) (serve.Staged, error) {
-	if d.checkCleared(r, s.Staging.Track, wordWait) != nil {
+	if d.checkCleared(r, s.Staging.Track) != nil {
 		return serve.Staged{AP: s.Staging.AP}, nil //nolint:nilerr // Nothing is accepted.
 	}
 	return d.stageHere(r, s)
@@ -151,13 +151,13 @@ func (d *Daemon) takePass(c *clearance, pass originapi.Pass, lookup originapi.Lo
 }
 
 // checkCleared returns nil if a request's connection may have a track. It gives errNotInCatalogue if the origin says no, and
-// otherwise the reason why that can't be known within wait.
-func (d *Daemon) checkCleared(r *http.Request, id chunk.TrackID, wait time.Duration) error {
+// otherwise the reason why that can't be known within wordWait.
+func (d *Daemon) checkCleared(r *http.Request, id chunk.TrackID) error {
 	c := d.contacts.clearance(r)
 	if c.lasts(id, 0) || d.isTrusted(r) {
 		return nil
 	}
-	ctx, cancel := context.WithTimeout(r.Context(), wait)
+	ctx, cancel := context.WithTimeout(r.Context(), wordWait)
 	defer cancel()
 	return c.excuse(id, d.inquire(c, id).await(ctx))
 }

@@ -47,7 +47,7 @@ func (d *Daemon) serveChunk(w http.ResponseWriter, r *http.Request) error {
 		return err
 	}
 	var verdict serve.Verdict
-	err = d.checkCleared(r, s.Request.Chunk.Track, wordWait)
+	err = d.checkCleared(r, s.Request.Chunk.Track)
 	if err == nil {
 		verdict = d.admit(ctx, s, began)
 	} else {

@@ -17,7 +17,7 @@ const stagingWait = 2 * time.Second
 func (d *Daemon) stage(r *http.Request, s apapi.Stage) (serve.Staged, error) {
 	staged := serve.Staged{AP: s.Staging.AP}
 	s.Tablet = d.contacts.tablet(r, s.Tablet)
-	if d.checkCleared(r, s.Staging.Track, wordWait) != nil {
+	if d.checkCleared(r, s.Staging.Track) != nil {
 		return staged, nil //nolint:nilerr // Nothing is accepted.
 	}
 	if s.Staging.AP == d.index() {
