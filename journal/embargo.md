@@ -71,6 +71,9 @@ embargoed title took 32 s, since the old site had to be given up as a straggler.
 | A signed manifest could be read as a blob | They shared a key space | Its key is one that no hash gives |
 | An old site relayed a closed film from a new one | We had guessed that it would lack the hashes. It keeps them | A neighbour without the header counts as a tablet |
 
+A site at 1970 also stalled a view for 30 s when the origin hung, since it judged a doubted pass only once. It now does so at each failed question.
+Our first `mayHave` confirmed all titles at once, and a lone partner with one title in doubt then refused the others. An existing test caught it.
+
 Asking the origin about every pass would have closed the second and third too, at a round trip for each contact. The terms leave the check for a chunk as it was.
 A node's time of the last purge begins as that of its start, so nothing is stored. After a purge or a restart, each view that had begun costs one question a contact.
 
@@ -87,11 +90,13 @@ Word of a withdrawal is just what such a site can't get, and pulling its cable i
 | internal/ap's visitor, and three tests that asked without a look | It shows a pass, as a tablet does | The verdicts that they expect are the same |
 | Six tests of a node with a full disk | The tablet shows a pass | The same callers are served and refused, and one with no pass is now refused too |
 | `TestAnOverloadedNodeShedsClientsAndStillHearsNodes` | An operator reads the chunk | It is in no title. The gate is the same |
+| `TestAnIsolatedNodeGivesNoStaleAnswer` | The tablet shows a pass for the chunk | It gets the same bytes from the same node. Without a pass it is now refused, which another test asserts |
 | The probes of `test/outside` | They have the operator's credential | They ask for withdrawn versions and at sites that are cut off, and every clause is unchanged. Its real tablets show passes |
 
 ## What is left
 
 - A view of a title whose manifest is lost on every node gets no chunks from a node that has restarted since, which can't tell that they are that title's.
 - Sites of 04da27c hold up a release that has an embargoed title until they are given up as stragglers: 62 s against 5 s. The planner would have to know which sites keep embargoes.
+- A rotation's third step voids the passes of the old key, as it must for a stolen one. A tablet could renew its pass after the second step, and doesn't.
 - An undated pass is bounded by a site's start, not by its upgrade. The rule can go with 04da27c.
 - The limits in [security.md](../docs/security.md#embargoes).

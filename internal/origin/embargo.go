@@ -96,7 +96,7 @@ func (s *service) mayHave(ctx context.Context, who reader, manifest title.Hash) 
 		if s.hasBegun(who, version) {
 			return version, nil
 		}
-		err := s.confirmMirror(ctx)
+		err := s.confirmMirror(ctx, version.Name())
 		if err != nil {
 			return version, err
 		}
@@ -155,28 +155,28 @@ func (s *service) versionIn(r *http.Request, who reader) (chunk.TrackID, catalog
 	return id, version, err
 }
 
-// confirmMirror returns nil if the titles were current a moment ago. Asking etcd for each caller would cost as much as a look-up.
-func (s *service) confirmMirror(ctx context.Context) error {
-	if s.isConfirmed() {
-		return nil
-	}
+// confirmMirror returns nil if a title is current. It notes when all are, since asking etcd for each caller would cost as much as a look-up.
+func (s *service) confirmMirror(ctx context.Context, name string) error {
 	began := time.Now()
 	return s.gates.askEtcd(ctx, func(ctx context.Context) error {
-		err := s.syncTitle(ctx, originapi.ListName, trust.Identity{})
-		if err == nil {
-			s.confirmed.Store(&began)
+		allAreCurrent := s.syncAlone(ctx, s.catalogue.KeyOf(originapi.ListName))
+		if !allAreCurrent {
+			if s.syncAlone(ctx, s.catalogue.KeyOf(name)) {
+				return nil
+			}
+			err := s.catalogue.Sync(ctx)
+			if err != nil {
+				return err
+			}
 		}
-		return err
+		s.confirmed.Store(&began)
+		return nil
 	})
 }
 
-// serveOpen answers for a viewer, whoever asks. An access point acts on it, so a node that is cut off must not.
+// serveOpen answers for a viewer, whoever asks. An access point's connection stands for no view.
 func (s *service) serveOpen(r *http.Request) ([]chunk.TrackID, error) {
 	grounds, err := originapi.ReadGrounds(r)
-	if err != nil {
-		return nil, err
-	}
-	err = s.confirmMirror(r.Context())
 	if err != nil {
 		return nil, err
 	}

@@ -159,6 +159,7 @@ func TestAnIsolatedNodeGivesNoStaleAnswer(t *testing.T) {
 	t.Parallel()
 	c := origintest.Start(t, 3, nil)
 	first := publish(c, "film", 1)
+	view := beginView(t, c, "film")
 	c.AwaitHealed()
 	c.Isolate(0)
 	second := publish(c, "film", 2)
@@ -166,8 +167,7 @@ func TestAnIsolatedNodeGivesNoStaleAnswer(t *testing.T) {
 	tablet := c.Client(c.Authority.Bundle, 0)
 	_, err := lookUp(t.Context(), c.Authority.Bundle, tablet, "film")
 	require.ErrorContains(t, err, "no majority")
-	_, err = tablet.Chunk(t.Context(), chunkOf(first[0]))
-	require.NoError(t, err, "bytes named by their hash can't be stale")
+	require.NoError(t, readChunk(t, tablet, first[0], view), "bytes named by their hash can't be stale")
 
 	c.Reconnect()
 	c.AwaitHealed()

@@ -38,6 +38,9 @@ func (c *Catalogue) VersionOf(manifest title.Hash) (TitleVersion, bool) {
 	return TitleVersion{Manifest: row.Manifest, Tracks: row.Tracks, entry: entry, number: number, replacedOpen: row.ReplacedOpen, openSince: current.OpenSince}, exists
 }
 
+// Name is its title's.
+func (v TitleVersion) Name() string { return v.entry.Name }
+
 // OpenAt reports whether any viewer may have the version. A replaced one stays open with its title for as long as a pass
 // would last, for the views that carry none, but only if it was open when it was replaced, and the title has not closed since.
 func (v TitleVersion) OpenAt(now time.Time) bool {
