@@ -68,7 +68,10 @@ func (t *town) visit(ctx context.Context, ap int, as trust.Dialer) (*visit, erro
 // showPasses shows that a view of each track began while it was open.
 func (v *visit) showPasses(ctx context.Context, tracks []manifest) error {
 	for _, m := range tracks {
-		pass, _ := v.passes.Load(m.Track)
+		pass, has := v.passes.Load(m.Track)
+		if !has { // It is known from an earlier release's record.
+			continue
+		}
 		looks := []serve.Look{{Track: m.Track}, {Track: m.Track}} // A lone look would have the site prepare for relays.
 		_, err := v.client.Hello(ctx, apapi.Hello{Tablet: v.hello.Tablet, Looks: looks, Pass: pass.([]byte)})
 		if err != nil {
