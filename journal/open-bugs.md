@@ -1,10 +1,6 @@
-# Open bugs whose cause is known
+# Leads on open bugs
 
-The README lists all open bugs. These were shown on real processes by independent tests, by a model. No fix was tried unless it says so.
-
-| bug | steps | cause |
-| --- | --- | --- |
-| Mending a video that another encoder cut makes a new version | Cut a video with an earlier release or another build of ffmpeg, damage a chunk on a lone node, and publish the video again | The lost bytes can't be made again. See bug-video-mend-makes-new-version.md |
+[The known issues](../docs/known-issues.md) list all open bugs that have a test.
 
 ## Leads that nobody has followed
 
@@ -13,19 +9,19 @@ Each was seen once or twice, or only read, by an independent test, by a model.
 - **Origin.** With two of five nodes frozen, a sound site was `down` for 0.5 s.
 - **Origin.** A node's own reads, as for a plan, are called off when a peer's copy comes first, so they don't report a sector that takes over a second to fail. Clients' reads and the scrubber do.
   A lone node whose disk only hangs logs that no node has a good copy. A first start on an outside etcd can log a passing error that advises a salvage.
-  A republish must read 256 chunks in 15 s, which a disk of under 50 MB/s may never do. The check that a `token` or `revoke` is not late is not in its write's transaction.
+  A republish must read 256 chunks in 15 s, which a disk of under 50 MB/s may never do.
   A lone partner answers no lookups while both other nodes are away, and the manual can be read as if it did.
-- **Revocations.** After an outage of its backhaul, an access point may pass lookups on for up to 12 s before it calls the origin. A tablet whose disk hangs may stay 10 s with an access point that it has just learned is revoked.
-- **Access points.** With writes that take 10 s each, 11 of 20 relays were admitted and then withdrawn. After every disk was halved and a release rolled back, 94 of 840 chunks had no copy; that was not compared with a fresh plan.
-  After a restore to one node, sites that still list three took 10 to 58 s to settle.
+- **Access points.** After a restore to one node, sites that still list three took 10 to 58 s to settle.
   Just after a switch of placement, a site once refused a relay as `not-held` 25 ms after it had admitted the same chunk. That was one request of 18,199.
-- **Tablet.** With cellular, the page takes 60 to 80 s to act on a purge or a revocation.
-- **Fleet.** `TestCluster/a_crowd_outlives_the_origin` once lost etcd's majority on a busy machine, cause not found.
+- **Buckets.** Each key whose delete got a 5xx is retired for good, so years of purges on a throttling bucket [pile up records](bug-s3-slowdown-stops-a-purge.md).
+  A lone node with its own etcd and a bucket [doesn't notice](bug-salvage-takes-a-stopped-clusters-bucket.md#cost) a copy of its folder from its last 2 s.
+- **Origin.** `TestANodeThatBeginsNoMoreReadsIsNotHealed` failed once under load, and not in 72 further runs. [Two gaps were closed](bug-crowd-at-hung-sector-healed-but-reads-nothing.md), neither shown to be the cause.
+- **Tablet.** A new placement's record is saved under the tablet's lock, so a disk that hangs then stops the whole tablet. That was seen in a dump of its goroutines.
+- **Fleet.** With the origin's own process starved, 1 to 29 of 300 sound stand-ins were [`down`](unsteady-tests.md).
 
 ## Leads that came to nothing
 
 - **A restored origin took 80 to 105 s to settle, with unregistered access points calling.** With four registered sites and six such callers, it settled in 8 s. It took 65 s, and 85 s with a new title, only when a registered site was off, and as long with no callers: that site was [`reconnecting` for 35 s](../docs/rollout.md#who-is-down), and each placement then took 20 s to settle. The first test's script is lost, so that may not have been its cause.
-- **A salvage doesn't adopt a setting that was first made after its metadata.** True, by the code, and within what a salvage loses. A later blob may be of a command that was refused, and here no swept blob shows that any was accepted. The manual now says so.
 - **A list with no final line end and an empty last date is refused.** Its bytes are those of a list that was [cut just before that date](bug-release-list-cut-in-mid-row.md), which would publish an embargoed title. It stays refused, and the message says to write `none`.
 - **`check` forgets a site's number at each boot.** The third promise lets a disk that was rolled back serve its old number, and a history can't tell that from a restart.
 - **Spare offers, and waits that end by leaving range, reach no history.** True, by the code, and now among the check's limits. No wrong verdict on a record follows. Judging spare offers would take a new event for each chunk that is pulled or evicted.
@@ -33,7 +29,6 @@ Each was seen once or twice, or only read, by an independent test, by a model.
 - **Filler spoils MPEG-TS or WebVTT with `#EXT-X-MAP`.** Filler goes by the init section's format. ffmpeg decoded all 480 frames of such MPEG-TS across a gap of 95 s, and `TestSubtitlesGetNoFillerAndAreNoViewing` has the WebVTT.
 - **A paused mpv skips after a restart, 5 minutes on.** [Fixed before](bug-paused-player-skips-after-restart.md). Paused for 400 s after a kill of the tablet, it left nothing out.
 - **A repair that ended `done` beside a tiny disk, and a site that returned during a rollback.** The first is the documented exemption, and the second did not repeat. [Both are with the fleet's leads](leads-fleet.md).
-- **`PUT /views/ID` with a made-up ID puts an unpublished title into `roadside viewing`.** True: 30 s were counted. The request must name that title itself, and the manual lets an app report for a view that the tablet has forgotten. The origin [takes tablets at their word](../docs/passengers.md#viewing-time), within bounds, and made-up viewing is a known issue.
 - **`/v1/lines` takes the direction "2".** True, and no wrong route follows. A tablet refuses that direction with 400, names both ways in a 422 if it is given 0 or none, and takes the way by `towards`. `roadside lines` passes a timetable's `direction_id` on, so a refusal would lose a whole timetable for one such trip.
 - **A leader in 1970 saves a deadline by that clock.** True. The next leader, with a right clock, ended a release of one hour at once, and had caught up and settled 96 s later. That is [as documented](../docs/rollout.md#clocks): it looks like an outage, and costs time only.
 - **`release start --deadline` was refused after a restart of the origin.** It repeats while no access point has called: "most access points are out of reach". The hold stays, and the command worked once one had.

@@ -1,7 +1,7 @@
 // Package known marks a test as expected to fail, because it shows a bug that is still open.
 //
 // Such a test is named TestKnownIssue..., lives in its package's known_test.go or known_internal_test.go, and has a
-// line in the README. "make known" runs them all, and prints each bug.
+// row in docs/known-issues.md. "make known" runs them all, and prints each bug.
 package known
 
 import (
@@ -16,7 +16,7 @@ func Bug(t testing.TB, right bool, format string, args ...any) {
 	switch {
 	case t.Failed():
 	case right:
-		t.Errorf("%s no longer shows its bug: make it an ordinary test, and take its line out of the README", t.Name())
+		t.Errorf("%s no longer shows its bug: make it an ordinary test, and take its row out of docs/known-issues.md", t.Name())
 	default:
 		t.Logf("KNOWN ISSUE %s: %s", t.Name(), fmt.Sprintf(format, args...))
 	}

@@ -38,7 +38,7 @@ func TestABugThatShowsPassesAndOneThatIsGoneFails(t *testing.T) {
 	require.Empty(t, broken.said, "a failed set-up shows no bug")
 }
 
-func TestTheReadmeNamesJustTheTestsThatMakeRuns(t *testing.T) {
+func TestThePageOfKnownIssuesNamesJustTheTestsThatMakeRuns(t *testing.T) {
 	const root = "../.."
 	namesIn := func(path, before string) (names []string) {
 		text, err := os.ReadFile(filepath.Join(root, path))
@@ -61,5 +61,5 @@ func TestTheReadmeNamesJustTheTestsThatMakeRuns(t *testing.T) {
 			return nil
 		}))
 	}
-	require.ElementsMatch(t, tests, slices.Compact(slices.Sorted(slices.Values(namesIn("README.md", "`")))))
+	require.ElementsMatch(t, tests, slices.Compact(slices.Sorted(slices.Values(namesIn("docs/known-issues.md", "`")))))
 }
