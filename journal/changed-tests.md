@@ -1,6 +1,6 @@
 # Changed tests, read by someone who changed none of them
 
-The first three sections cover e6fbeac to 799998a, and what [earlier checks](independent-check.md) had left eased or unread. The last two cover the rest, to 59ae007. Models made all three checks.
+The first three sections cover e6fbeac to 799998a, and what [earlier checks](independent-check.md) had left eased or unread. The others name what they cover. Models made all the checks.
 
 ## Not as strict
 
@@ -109,3 +109,45 @@ One check was lost with no need, and is back. Nothing in `test/` or `origintest`
 | `TestTheFlowModelAndAtlasAreMadeAnewWhileANodeThatMayHaveThemIsAway` (d0d08fa) | Stricter: it waits for new traffic, where a new model would also do |
 | `TestATitleOpensAtTheFirstTryWhileItsManifestKeepsComing`, `TestTimeIsCountedOnceThroughLossesAndRestarts`, ap's `age` and its callers | Stricter: they are the last check's own changes, above |
 | `raiseQuotaAlarm`, `revokeBesideAStillMirror`, `takeSeat`, `named` | The same steps in the same order. Three were split in two, and `named` closes its client |
+
+## From 04da27c on
+
+About 80 test files were changed or removed. Where the reading left a doubt, the fault that the test should catch was planted.
+
+Four checks had become weaker. Each is strict again, and the product passes.
+
+| test | what was lost | now |
+| --- | --- | --- |
+| `TestPromisesFromOutside` | Its probes came as the operator, who needs no [pass](embargo.md). An access point that ignored every pass broke no clause | They come as a tablet, and show passes. That fault breaks "an offered chunk is held", and the time of verdicts. The census stays with the operator, and so does `TestUpgrade`, whose earlier origin gives no passes |
+| The tests of purges, through `awaitGone` | None of them had changed, but the meaning of 404 had: while sweeps fail, a purged chunk is withheld from the operator too. With every delete failing, all four that were tried passed | A chunk that is only withheld is not gone. All four fail |
+| `TestADASHPackageWithPartOfAStreamIsRefused` | Its empty segment is now refused earlier, so no test of DASH failed without the rule for a stream that ends early | It also has a segment with only its first box, and fails without the rule |
+| Cases that were dropped from tables | Four broadcasts with a second picture, a long step back of a clock, and time from a tablet whose clock has since been set. `TestAJoinedBroadcastGetsNoFrozenStretch` took any refusal of a join | All are back. The four broadcasts must be refused by default, and pass with `--leave-out` |
+
+These ask something else, because the old test held the product to a fault.
+
+| test | why |
+| --- | --- |
+| `TestBroadcastMayBeginAndEndAnywhere` has `--capture` | Half a file [was taken for the film](accounting-for-a-video.md). The refusal by default has its own tests |
+| `TestBroadcastMayChangeItsPictureAndChannels` has `--drop-late-frames` | Its splice loses one frame of 160, which it had never counted. So a splice that is properly marked may now need a flag |
+| A slip of the clock, lists with unknown columns, points that may be thousands, a variant with no `BANDWIDTH`, Vorbis reels of two encoders | Each was taken, and is now refused. The upgrade steps say so |
+| The table of months | Time on which two clocks disagree was filed by a guess, and is now kept apart. Each kind of wrong clock still has a row |
+| Salvages | Every used bucket needs `--take-bucket`, so the tests of finer guesses now ask for that refusal. Six fail without it |
+| Tests that show a pass, or publish the title whose time they claim | The same assertions, after a step that the product now needs |
+
+These are as strict.
+
+| test | why, or the fault that it caught |
+| --- | --- |
+| `TestAStepBackCountsAgainUnlessItComesWithAnotherSound` | The known issue had no sound track, so it showed a rewind, which does count again. With changes of sound ignored, five cases fail and both rewinds pass |
+| `TestChunksThatPassedThroughMemoryArePulledAgain` | It fails if every pull is kept |
+| `TestAPurgeOutlastsARollback`, `TestAStartDeletesAWriteThatAPurgeOvertook` | Both fail with no sweep at a start |
+| `TestAPurgeDeletesCopiesThatWereStillOnTheirWay` | It fails, 3 of 3, if a write that was overtaken brings no sweep |
+| The salvage's tests of a slow bucket, a node's slow way to it, and a damaged save | Each fails without its rule |
+| `TestCluster/a_tablet_brings_the_news` | The old one raced its own set-up. It fails if the tablet keeps no proof, and now also asks that the site had not switched before |
+| `TestCluster/a_crowd_outlives_the_origin` | The same agents, steps and limits, from a second process, as real agents are |
+| Four tests of an access point, in virtual time | The same bodies and limits. A limit of an hour for a hung disk fails `TestADiskThatHangsInMidSendCountsAsGone` |
+| `TestFFmpegIsKeptWaitingForAHeldChunkWhoseTimeCantBeSaved` | It asks for bytes on the connection, and then for the exact chunk. Filler that can't be saved [must no longer be sent](one-body.md) |
+| `TestKnownIssueALadderLosesOnAsMuchCellular` | Its one seed no longer shows the bug, so it tries six, and is closed only if all pass. Seeds 2 and 6 lose |
+| `TestKnownIssueALostManifestHoldsUpPurges` | It reads the disk, since the chunk is now refused at once |
+| Tests of nodes and agents from before 04da27c | They went with that code. Those of stored data stay |
+| The rest | Known issues that became ordinary tests or documented limits, new cases, new arguments, or only moved |
