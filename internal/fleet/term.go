@@ -114,6 +114,11 @@ func (n *node) lead(ctx context.Context, fence clientv3.Cmp) error {
 		DeadlineSeconds: n.Deadline.Seconds(),
 		Sign:            func(message []byte) []byte { return n.host.Authority.Sign(trust.DomainPlacement, message).Signature },
 	}, now(), snapshot)
+	for ap, m := range t.roster.members {
+		if m.Address != "" {
+			t.leader.Expect(now(), int32(ap))
+		}
+	}
 	t.leader.SignAnew()
 	t.leader.SetFleet(len(t.roster.members), t.roster.retired())
 	t.leader.SetDisks(t.roster.disks())

@@ -85,12 +85,18 @@ func NewLeader(cfg Config, now float64, s *Snapshot) *Leader {
 		recordActivation(l.History, s)
 	}
 	for _, layout := range s.layouts() {
-		l.members.grow(len(layout.Shares))
 		for ap := range layout.Shares {
-			l.members.all[ap].silentAt, l.members.all[ap].doubtedAt = now, now
+			l.Expect(now, int32(ap))
 		}
 	}
 	return l
+}
+
+// Expect gives an access point the time to reach a new leader, which those of its placements have anyway. Call it
+// before the first Step, for each that has ever connected.
+func (l *Leader) Expect(now float64, ap int32) {
+	l.members.grow(int(ap) + 1)
+	l.members.all[ap].silentAt, l.members.all[ap].doubtedAt = now, now
 }
 
 // SetFleet gives the number of access points that were ever registered, and the retired ones.
