@@ -18,8 +18,6 @@ const (
 	redialAfter = 200 * time.Millisecond
 	// downloadRetry is the pause after a failed download of the atlas or the revocations.
 	downloadRetry = 5 * time.Second
-	// heartbeat is how soon a tablet on a gateway notices that the Wi-Fi has moved on.
-	heartbeat = 300 * time.Millisecond
 	// answerWithin bounds a wait on an access point that shows signs of life but never answers.
 	answerWithin = 3 * time.Second
 	// aliasLife is how long access points can tell that they are meeting the same tablet.
@@ -66,10 +64,12 @@ func (t *Tablet) stay(ctx context.Context, c Contact, client *apapi.Client) {
 	defer r.leave()
 
 	t.enter(r, c.Route)
-	for c.AP == Unknown && pause.For(r.ctx, heartbeat) {
-		t.mu.Lock()
-		t.hello(nil, nil)
-		t.mu.Unlock()
+	if c.AP == Unknown {
+		client.Attend(r.ctx, func() {
+			t.mu.Lock()
+			defer t.mu.Unlock()
+			t.hello(nil, nil)
+		})
 	}
 	<-r.ctx.Done()
 

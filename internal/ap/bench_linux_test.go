@@ -5,15 +5,11 @@ import (
 	"flag"
 	"fmt"
 	"io"
-	"math/rand/v2"
 	"net"
 	"net/http"
 	"os"
 	"os/exec"
 	"path/filepath"
-	"slices"
-	"sync"
-	"sync/atomic"
 	"testing"
 	"time"
 
@@ -21,22 +17,18 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"velmora.example/roadside.git/internal/apapi"
-	"velmora.example/roadside.git/internal/chunk"
 	"velmora.example/roadside.git/internal/netns"
 	"velmora.example/roadside.git/internal/pause"
-	"velmora.example/roadside.git/internal/placement"
-	"velmora.example/roadside.git/internal/scenario"
-	"velmora.example/roadside.git/internal/serve"
 	"velmora.example/roadside.git/internal/trust"
 	"velmora.example/roadside.git/internal/wire"
 )
 
 const (
-	radioBytes = 150e6 / 8
+	radioMbps  = 150
+	radioBytes = radioMbps * 1e6 / 8
 	// carried is the number of viewers whose chunks just fill the radio.
-	carried      = radioBytes / (fullChunk / 4)
-	overloadTime = 30 * time.Second
-	servePasses  = 8
+	carried     = radioBytes / (fullChunk / 4)
+	servePasses = 8
 )
 
 // BenchmarkCity measures one access point process. Run it with -benchtime 1x, and no tests. It needs nginx.
@@ -100,21 +92,6 @@ func BenchmarkLadders(b *testing.B) {
 	}
 }
 
-// load is a crowd of tablets, and what they saw. Each asks for a chunk every 4 s, due in 1 s to latest,
-// and joins anew every 5 to 40 s.
-type load struct {
-	viewers int
-	latest  float32
-	// relayShare of the requests are for chunks that the access point lacks.
-	relayShare float64
-	record     *placement.Record
-
-	whole, bytes, relayed, withdrawn, failed atomic.Int64
-
-	mu       sync.Mutex
-	verdicts []time.Duration
-}
-
 func (c *city) overload(b *testing.B, viewers int, latest float32) {
 	c.measure(b, &load{viewers: viewers, latest: latest}, func(context.Context) {})
 }
@@ -122,90 +99,21 @@ func (c *city) overload(b *testing.B, viewers int, latest float32) {
 // measure puts the access point under a load, and calls meanwhile with a context that ends with it.
 func (c *city) measure(b *testing.B, l *load, meanwhile func(context.Context)) {
 	c.start(nil)
-	defer shapeLoopback(b, c.address, radioBytes/scenario.Payload)()
-	l.record = c.record
+	defer shapeRadio(b, c.address)()
+	var seen outcome
 	for b.Loop() {
-		ctx, cancel := context.WithTimeout(b.Context(), overloadTime)
-		var crowd sync.WaitGroup
-		for id := range uint64(l.viewers) {
-			crowd.Go(func() {
-				for rng := rand.New(rand.NewPCG(id, 1)); ctx.Err() == nil; {
-					c.contact(ctx, l, serve.Tablet(id+1), rng)
-				}
-			})
-		}
-		meanwhile(ctx)
-		crowd.Wait()
-		cancel()
+		seen = l.run(b, c, c.process, meanwhile)
 	}
-	slices.Sort(l.verdicts)
-	capacity := radioBytes * overloadTime.Seconds() * float64(b.N)
-	b.ReportMetric(100*float64(l.bytes.Load())/capacity, "%radio")
-	b.ReportMetric(100*float64(l.whole.Load())/capacity, "%radio-in-time")
-	b.ReportMetric(l.verdicts[len(l.verdicts)*99/100].Seconds()*1000, "verdict-p99-ms")
-	b.ReportMetric(float64(len(l.verdicts)), "requests")
-	b.ReportMetric(float64(l.relayed.Load()), "relayed")
-	b.ReportMetric(float64(l.withdrawn.Load()), "withdrawn")
-	b.ReportMetric(float64(l.failed.Load()), "failed")
-	b.ReportMetric(cpuSeconds(b, c.process)/overloadTime.Seconds()/float64(b.N), "cores")
+	b.ReportMetric(100*seen.mbps/radioMbps, "%radio")
+	b.ReportMetric(100*seen.inTimeMbps/radioMbps, "%radio-in-time")
+	b.ReportMetric(seen.verdictP99, "verdict-p99-ms")
+	b.ReportMetric(seen.requests, "requests")
+	b.ReportMetric(seen.relayed, "relayed")
+	b.ReportMetric(seen.withdrawn, "withdrawn")
+	b.ReportMetric(seen.failed, "failed")
+	b.ReportMetric(seen.cores, "cores")
 	b.ReportMetric(megabytes(b, c.process, "RssFile:"), "program-MB")
 	b.ReportMetric(c.peakMB(), "peak-MB")
-}
-
-func (c *city) contact(ctx context.Context, l *load, tablet serve.Tablet, rng *rand.Rand) {
-	client, err := c.dial()
-	if err != nil {
-		l.failed.Add(1)
-		return
-	}
-	defer client.Close()
-	leave := time.Now().Add(seconds(5 + 35*rng.Float64()))
-	ctx, cancel := context.WithDeadline(ctx, leave)
-	defer cancel()
-	// A look at any track makes the access point fetch its hashes, as in a real crowd.
-	hello := apapi.Hello{Tablet: tablet, Record: l.record, Looks: []serve.Look{{Track: c.tracks[rng.IntN(len(c.tracks))], Stay: 20}}}
-	if _, err := client.Hello(ctx, hello); err != nil && ctx.Err() == nil {
-		l.failed.Add(1)
-	}
-	var gets sync.WaitGroup
-	defer gets.Wait()
-	for wait := seconds(4 * rng.Float64()); pause.For(ctx, wait); wait = 4 * time.Second {
-		r := serve.Request{
-			Chunk: c.full[rng.IntN(len(c.full))], Within: 1 + (l.latest-1)*rng.Float32(), Stay: float32(time.Until(leave).Seconds()), Worth: rng.Float32(),
-		}
-		if l.relayShare > 0 && rng.Float64() < l.relayShare {
-			r.Chunk, r.Relay = chunk.ID{Track: c.tracks[rng.IntN(fullTracks)], Index: rng.Int32N(cityBands * bandChunks)}, true
-		}
-		gets.Go(func() { l.get(ctx, client, apapi.Ask{Tablet: tablet, Record: l.record, Request: r, Size: fullChunk}) })
-	}
-}
-
-func (l *load) get(ctx context.Context, client *apapi.Client, ask apapi.Ask) {
-	asked := time.Now()
-	delivery, err := client.Chunk(ctx, ask)
-	if _, refused := apapi.Refused(err); err != nil && !refused {
-		if ctx.Err() == nil {
-			l.failed.Add(1)
-		}
-		return
-	}
-	l.mu.Lock()
-	l.verdicts = append(l.verdicts, time.Since(asked))
-	l.mu.Unlock()
-	if err != nil {
-		return
-	}
-	defer delivery.Close()
-	n, err := io.Copy(io.Discard, delivery)
-	l.bytes.Add(n)
-	if ask.Request.Relay && err == nil {
-		l.relayed.Add(1)
-	}
-	if _, withdrawn := apapi.Refused(err); withdrawn {
-		l.withdrawn.Add(1)
-	} else if err == nil && time.Since(asked) <= seconds(float64(ask.Request.Within)) {
-		l.whole.Add(n)
-	}
 }
 
 // saturate fetches every full-size chunk some times, over eight connections, and gives the
@@ -253,15 +161,16 @@ func fetchInto(ctx context.Context, whole []byte, transport http.RoundTripper, u
 	return nil
 }
 
-// nginx serves the same chunks as static files, in one process and with the same cipher.
+// nginx serves the same chunks as static files, in one process and with the same cipher. Its Roadside-Answer is empty.
 const nginxConfig = `user root;
-daemon off; master_process off; pid nginx.pid; error_log stderr; events {}
+daemon off; master_process off; pid nginx.pid; error_log stderr crit; events { worker_connections 2000; }
 http {
 	access_log off; sendfile on; keepalive_requests 1000000; output_buffers 2 256k; http2_chunk_size 64k;
 	client_body_temp_path .; proxy_temp_path .; fastcgi_temp_path .; uwsgi_temp_path .; scgi_temp_path .;
 	server {
 		listen %s ssl http2; root .; ssl_protocols TLSv1.3; ssl_conf_command Ciphersuites TLS_AES_128_GCM_SHA256;
-		ssl_certificate ap.pem; ssl_certificate_key ap.pem;
+		ssl_certificate ap.pem; ssl_certificate_key ap.pem; add_header Roadside-Answer oA;
+		location = /v1/alive { return 204; }
 	}
 }`
 

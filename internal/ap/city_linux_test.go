@@ -7,6 +7,7 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
+	"runtime"
 	"slices"
 	"strconv"
 	"strings"
@@ -64,11 +65,7 @@ type city struct {
 
 func newCity(b *testing.B, shape cityShape) *city {
 	o := newOrigin(b)
-	c := &city{b: b, origin: o, dir: b.TempDir(), binary: filepath.Join(b.TempDir(), "roadside-ap"), address: freeAddress(b)}
-	build := exec.CommandContext(b.Context(), "go", "build", "-o", c.binary, "../../cmd/roadside-ap")
-	build.Env = append(os.Environ(), "CGO_ENABLED=0")
-	out, err := build.CombinedOutput()
-	require.NoError(b, err, string(out))
+	c := &city{b: b, origin: o, dir: b.TempDir(), binary: buildAP(b, runtime.GOARCH), address: freeAddress(b)}
 	require.NoError(b, o.issue(trust.RoleAP, "0").Save(filepath.Join(c.dir, "ap.pem")))
 	share := c.publish(shape)
 	c.share = share
@@ -85,6 +82,17 @@ func newCity(b *testing.B, shape cityShape) *city {
 	require.Eventually(b, func() bool { return o.settled(0) }, 5*time.Minute, 100*time.Millisecond)
 	b.Logf("filled %d chunks with a peak of %.1f MB resident", len(slices.Collect(share.Chunks())), c.peakMB())
 	return c
+}
+
+// buildAP builds roadside-ap for a kind of processor. $ROADSIDE_SOURCE may name another checkout, to compare with.
+func buildAP(b *testing.B, architecture string) (binary string) {
+	binary = filepath.Join(b.TempDir(), "roadside-ap")
+	build := exec.CommandContext(b.Context(), "go", "build", "-buildvcs=false", "-o", binary, "./cmd/roadside-ap")
+	build.Dir = cmp.Or(os.Getenv("ROADSIDE_SOURCE"), "../..")
+	build.Env = append(os.Environ(), "CGO_ENABLED=0", "GOARCH="+architecture)
+	out, err := build.CombinedOutput()
+	require.NoError(b, err, string(out))
+	return binary
 }
 
 func freeAddress(b *testing.B) string {
@@ -221,11 +229,14 @@ func megabytes(b testing.TB, process *exec.Cmd, field string) float64 {
 
 // cpuSeconds is the time that a process has run, in the kernel too.
 func cpuSeconds(b *testing.B, process *exec.Cmd) (total float64) {
-	const utime, ticksPerSecond = 13, 100
-	for _, field := range strings.Fields(procFile(b, process, "stat"))[utime : utime+2] {
-		ticks, err := strconv.ParseFloat(field, 64)
+	threads, err := filepath.Glob(fmt.Sprintf("/proc/%d/task/*/schedstat", process.Process.Pid))
+	require.NoError(b, err)
+	for _, thread := range threads {
+		text, err := os.ReadFile(thread)
 		require.NoError(b, err)
-		total += ticks / ticksPerSecond
+		nanoseconds, err := strconv.ParseFloat(strings.Fields(string(text))[0], 64)
+		require.NoError(b, err)
+		total += nanoseconds / 1e9
 	}
 	return total
 }
