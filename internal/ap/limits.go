@@ -29,6 +29,7 @@ func (d *Daemon) limits() wire.Limits {
 	return wire.Limits{
 		Connections: mostConnections, Requests: mostRequests, Memory: requestMemory, Window: requestWindow, Stall: wire.DefaultStall,
 		Handshakes: func(*tls.ClientHelloInfo) *wire.Gate { return handshakes },
+		Alive:      func() { d.index() },
 		Shed:       func(work string) { d.metrics.shed.WithLabelValues(work).Inc() },
 	}
 }

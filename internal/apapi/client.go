@@ -16,6 +16,7 @@ import (
 	"sync/atomic"
 
 	"velmora.example/roadside.git/internal/guide"
+	"velmora.example/roadside.git/internal/multiplex"
 	"velmora.example/roadside.git/internal/serve"
 	"velmora.example/roadside.git/internal/title"
 	"velmora.example/roadside.git/internal/trust"
@@ -35,7 +36,7 @@ type Config struct {
 	WrapTransport func(http.RoundTripper) http.RoundTripper
 }
 
-// Client is one contact: a single HTTP/2 connection, so it never drifts to another access point.
+// Client is one contact: a single connection, so it never drifts to another access point.
 // Its methods may be called concurrently. If the access point falls silent while it owes an
 // answer, all calls and bodies fail with ErrSilent. After that, or any loss of the connection,
 // dial again.
@@ -48,11 +49,8 @@ type Client struct {
 	watch     watch
 	silent    atomic.Bool
 	socket    atomic.Pointer[watchedConn]
-	conn      atomic.Pointer[http.ClientConn]
+	carrier   atomic.Pointer[carrier]
 }
-
-// frameBytes lets a whole piece of a chunk travel in one HTTP/2 frame.
-const frameBytes = 64 << 10
 
 // Dial connects, within Patience of silence. ctx covers only the dialling.
 func Dial(ctx context.Context, cfg Config) (*Client, error) {
@@ -65,32 +63,44 @@ func Dial(ctx context.Context, cfg Config) (*Client, error) {
 		cancel()
 		c.Close()
 	}
-	t := wire.NewTransport(cfg.Trust.APTLS(""), cfg.Dial)
-	c.identifyBy(t.TLSClientConfig, cfg.Revoked)
-	// Our headers seldom repeat, so tables of them would only take up the access point's memory.
-	t.HTTP2 = &http.HTTP2Config{MaxReadFrameSize: frameBytes, MaxEncoderHeaderTableSize: 1, MaxDecoderHeaderTableSize: 1}
-	t.Protocols = new(http.Protocols)
-	t.Protocols.SetHTTP2(true)
-	dial := t.DialContext
-	t.DialContext = func(ctx context.Context, network, address string) (net.Conn, error) {
-		raw, err := dial(ctx, network, address)
-		if err != nil {
-			return nil, err
-		}
-		c.socket.Store(&watchedConn{raw, &c.watch})
-		return c.socket.Load(), nil
-	}
 	c.watch.begin()
 	defer c.watch.end()
-	conn, err := t.NewClientConn(ctx, "https", cfg.Address)
+	carrier, err := c.connect(ctx, cfg)
 	if err != nil {
+		c.Close()
 		return nil, c.explain(err)
 	}
-	c.conn.Store(conn)
-	if c.transport = conn; cfg.WrapTransport != nil {
-		c.transport = cfg.WrapTransport(conn)
+	c.carrier.Store(&carrier)
+	c.transport = carrier
+	if cfg.WrapTransport != nil {
+		c.transport = cfg.WrapTransport(carrier)
 	}
 	return c, nil
+}
+
+func (c *Client) connect(ctx context.Context, cfg Config) (carrier, error) {
+	dial := cfg.Dial
+	if dial == nil {
+		dial = new(net.Dialer).DialContext
+	}
+	raw, err := dial(ctx, "tcp", cfg.Address)
+	if err != nil {
+		return nil, err
+	}
+	socket := &watchedConn{raw, &c.watch}
+	c.socket.Store(socket)
+	config := cfg.Trust.APTLS("")
+	config.NextProtos = []string{multiplex.Protocol, "h2"}
+	c.identifyBy(config, cfg.Revoked)
+	secure := tls.Client(socket, config)
+	err = secure.HandshakeContext(ctx)
+	if err != nil {
+		return nil, err
+	}
+	if secure.ConnectionState().NegotiatedProtocol == multiplex.Protocol {
+		return multiplex.NewClient(secure), nil
+	}
+	return overHTTP2(ctx, secure, cfg.Address)
 }
 
 // identifyBy has a handshake note who the access point is, and show no credential to a revoked one.
@@ -121,7 +131,7 @@ func (c *Client) Err() error {
 	if c.silent.Load() {
 		return ErrSilent
 	}
-	return c.conn.Load().Err()
+	return (*c.carrier.Load()).Err()
 }
 
 // Identity gives the credential that the access point has shown.
@@ -280,13 +290,9 @@ func (c *Client) do(ctx context.Context, method, path string, header http.Header
 
 // probe makes the access point say something. The watch hears it, so the answer is of no interest.
 func (c *Client) probe() {
-	ctx, cancel := context.WithTimeout(context.Background(), Patience)
-	defer cancel()
-	r, err := http.NewRequestWithContext(ctx, http.MethodGet, "https://"+c.address+PathAlive, nil)
-	if conn := c.conn.Load(); conn != nil && err == nil {
-		if resp, err := conn.RoundTrip(r); err == nil {
-			_ = resp.Body.Close()
-		}
+	carrier := c.carrier.Load()
+	if carrier != nil {
+		_ = (*carrier).Ping()
 	}
 }
 

@@ -33,6 +33,7 @@ func (l Limits) seatRequests(room *room, next http.Handler) http.Handler {
 		switch {
 		case room.take(&e.seat, least):
 			next.ServeHTTP(e, e.watch(r))
+			e.finish()
 			return nil
 		case r.ProtoMajor == 1:
 			return ErrOverloaded
@@ -89,6 +90,17 @@ func (e *exchange) watch(r *http.Request) *http.Request {
 }
 
 func (e *exchange) waited() time.Duration { return max(e.reading.waited(), e.writing.waited()) }
+
+// finish ends an answer that can be ended by its handler, so that this is timed too.
+func (e *exchange) finish() {
+	answer, can := e.ResponseWriter.(interface{ Finish() error })
+	if !can {
+		return
+	}
+	e.writing.start()
+	defer e.writing.stop(0)
+	_ = answer.Finish() // Its client has gone, or has been told.
+}
 
 // end covers what net/http does after a handler, where it would wait for the client without limit.
 func (e *exchange) end(r *http.Request, stall time.Duration) {

@@ -21,6 +21,8 @@ type Limits struct {
 	// Handshakes, if set, picks the gate that a TLS handshake passes. A turn lasts from the client's
 	// whole hello to the server's answer, so a slow client holds none.
 	Handshakes func(*tls.ClientHelloInfo) *Gate
+	// Alive, if set, has a server with TLS speak multiplex.Protocol too. It is multiplex.Server.Alive.
+	Alive func()
 	// Shed, if set, hears of each "connection" or "request" that is ended or refused for lack of
 	// room, and of each request that has "stalled".
 	Shed func(what string)

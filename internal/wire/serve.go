@@ -66,6 +66,9 @@ func (l Limits) Serve(ctx context.Context, listener net.Listener, config *tls.Co
 		// Vehicles leave range in mid-handshake all day long.
 		ErrorLog: slog.NewLogLogger(slog.Default().Handler(), slog.LevelDebug),
 	}
+	if l.Alive != nil {
+		l.multiplex(ctx, server)
+	}
 	sweeping, stopSweeping := context.WithCancel(ctx)
 	defer stopSweeping()
 	go l.sweep(sweeping, connections, requests)

@@ -1,0 +1,124 @@
+package multiplex
+
+import (
+	"context"
+	"net/http"
+	"sync/atomic"
+	"time"
+)
+
+// mostData keeps one answer from holding the connection, and a buffer, for long.
+const mostData = 64 << 10
+
+// An answer is a handler's http.ResponseWriter.
+type answer struct {
+	server *Server
+	call   uint32
+	ctx    context.Context //nolint:containedctx // Write takes none.
+	cancel context.CancelFunc
+	upload *upload // nil unless the request's body comes in parts
+
+	header          http.Header
+	bodiless        bool
+	begun, finished bool
+	unsent          frames
+	writing         atomic.Bool
+}
+
+func (a *answer) Header() http.Header { return a.header }
+
+func (a *answer) WriteHeader(status int) {
+	if a.begun || status < http.StatusOK {
+		return
+	}
+	a.begun = true
+	err := a.unsent.addValue(kindHead, a.call, answerHead{Status: status, Header: a.header})
+	if err != nil {
+		a.cancel()
+	}
+}
+
+func (a *answer) Write(p []byte) (written int, err error) {
+	a.WriteHeader(http.StatusOK)
+	if a.bodiless {
+		return len(p), nil
+	}
+	for written < len(p) && err == nil {
+		part := p[written:min(written+mostData, len(p))]
+		a.unsent.add(kindData, a.call, part)
+		written += len(part)
+		if a.unsent.size() >= mostPayload {
+			err = a.FlushError()
+		}
+	}
+	return written, err
+}
+
+// FlushError serves http.ResponseController.
+func (a *answer) FlushError() error {
+	if a.finished {
+		return nil
+	}
+	a.WriteHeader(http.StatusOK)
+	a.writing.Store(true)
+	defer a.writing.Store(false)
+	err := a.ctx.Err()
+	if err != nil {
+		a.unsent.drop()
+		return err
+	}
+	return a.unsent.send(a.server.Conn)
+}
+
+// Finish ends the answer, in one write with what is left of it. A handler that wraps others may call it, to time that write.
+func (a *answer) Finish() error {
+	if a.finished {
+		return nil
+	}
+	a.WriteHeader(http.StatusOK)
+	trailer := http.Header{}
+	for _, name := range a.header["Trailer"] {
+		trailer[name] = a.header[name]
+	}
+	err := a.unsent.addValue(kindEnd, a.call, trailer)
+	if err == nil {
+		err = a.FlushError()
+	}
+	if err != nil {
+		a.reset()
+	}
+	a.finished = true
+	return err
+}
+
+func (a *answer) reset() {
+	a.unsent.drop()
+	_ = sendFrame(a.server.Conn, kindReset, a.call, nil) // A failure closes the connection.
+}
+
+// SetWriteDeadline serves http.ResponseController. It can't be put off again. A write that it interrupts ends the connection.
+func (a *answer) SetWriteDeadline(deadline time.Time) error {
+	a.at(deadline, func() {
+		a.cancel()
+		if a.writing.Load() {
+			hangUp(a.server.Conn)
+		}
+	})
+	return nil
+}
+
+// SetReadDeadline serves http.ResponseController. It can't be put off again.
+func (a *answer) SetReadDeadline(deadline time.Time) error {
+	if a.upload != nil {
+		a.at(deadline, a.upload.interrupt)
+	}
+	return nil
+}
+
+func (a *answer) at(deadline time.Time, do func()) {
+	if deadline.IsZero() {
+		return
+	}
+	timer := time.AfterFunc(time.Until(deadline), do)
+	context.AfterFunc(a.ctx, func() { timer.Stop() })
+}
