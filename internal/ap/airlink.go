@@ -1,32 +1,42 @@
 package ap
 
 import (
+	"math"
 	"net"
 	"sync"
 	"time"
 
+	"velmora.example/roadside.git/internal/pause"
+	"velmora.example/roadside.git/internal/serve"
 	"velmora.example/roadside.git/internal/wire"
 )
 
 const (
 	// queueTime is the seconds of a tablet's link that may be queued beyond a round trip and a half.
-	// A verdict waits behind them. Less would let the radio run dry when acknowledgements bunch up.
+	// A verdict waits behind them. Less would let the radio run dry between two refills.
 	queueTime = 0.03
-	// A link starts with firstFlight bytes on their way, and again after coldAfter without a grant, in
-	// which a vehicle's signal can change severalfold. That is about what TCP starts with. leastFlight keeps TCP's loss recovery quick.
-	firstFlight, leastFlight = 16 << 10, 8 << 10
-	coldAfter                = time.Second
+	// Links are refilled together, every refillEvery, while that leaves them a round trip and refillMargin seconds.
+	// The kernel has no event for an acknowledgement, so one that is starting, or has run dry, is looked at after half a round trip,
+	// or soonestLook.
+	refillEvery, refillMargin, soonestLook = 20 * time.Millisecond, 0.01, 0.001
+	// A link starts with firstFlightTime seconds of its expected rate on their way, and again after coldAfter without a
+	// grant, in which a vehicle's signal can change severalfold. The least is about what TCP starts with.
+	firstFlightTime, coldAfter           = 0.015, time.Second
+	leastFirstFlight, largestFirstFlight = 16 << 10, 128 << 10
+	// leastFlight keeps TCP's loss recovery quick.
+	leastFlight = 8 << 10
 	// fitEvery, beyond a round trip, is the time over which arrivals size the flight. Wi-Fi sends in
 	// bursts of a few milliseconds.
-	fitEvery = 0.01
+	fitEvery = 0.008
 	// rampTrips is how many round trips of a turn show TCP's slow start more than the radio.
 	rampTrips = 4
 	// quietLimit is the time without an arrival that counts as a sample of nothing. It is over TCP's
 	// shortest timeout, so that one lost packet doesn't, and over a first piece's time on a link of a
 	// twentieth of the rate that was expected.
 	quietLimit = 500 * time.Millisecond
-	// A full link is looked at again within these times. The kernel has no event for an acknowledgement.
-	soonestPoll, latestPoll = 0.001, 0.01
+	// A link that has stood idle for starvedAt seconds of the last idleMemory has waited for this machine. The kernel
+	// counts that time in ticks of up to 10 ms.
+	starvedAt, idleMemory = 0.015, 0.2
 )
 
 // socketState is what the kernel knows of a connection.
@@ -37,6 +47,8 @@ type socketState struct {
 	leastTrip, trip float64
 	// unheard is the time since any packet came.
 	unheard time.Duration
+	// busy is all the time for which it has had bytes to carry, or 0 if that is not known.
+	busy time.Duration
 }
 
 // An airlink follows the chunk bytes on their way to one tablet, by TCP's acknowledgements. It keeps
@@ -49,125 +61,191 @@ type airlink struct {
 	usualTrip float64
 
 	mu sync.Mutex
-	// inFlight counts the bytes that are written and have not arrived, and most is its limit.
+	// inFlight counts the bytes that are written and have not arrived, and most is its limit. There have been some since flying.
 	inFlight, most int
+	flying         time.Time
+	// ranDry is set if the last look that found an arrival found nothing else.
+	ranDry bool
 	// fitBytes have arrived since fitted.
-	fitBytes int
-	fitted   time.Time
-	rate     float64
+	fitBytes             int
+	fitted               time.Time
+	rate, expected, trip float64
 
 	// A turn is an unbroken time with a grant. It is warm once its arrivals show the link's rate.
 	onTurn, warm        bool
 	began, heard, ended time.Time
 	// quiet is the time on turn since a byte last arrived.
 	quiet time.Duration
+
+	// At the last look the socket had been busy for so long. idle is the recent seconds for which it was not.
+	looked time.Time
+	busy   time.Duration
+	idle   float64
 }
 
-func newAirlink(conn net.Conn, buffer int, usualTrip float64) *airlink {
+func newAirlink(conn net.Conn, buffer int, usualTrip float64, writesPace bool) *airlink {
 	l := &airlink{usualTrip: usualTrip}
 	l.state = func() (state socketState) {
 		wire.OnSocket(conn, func(fd int) { state = stateOf(fd) })
+		if writesPace {
+			state.busy = 0
+		}
 		return state
 	}
+	unsent := wire.UnsentBytes
 	l.grow = func(bytes int) {
 		tcp, ok := conn.(*net.TCPConn)
 		if ok && bytes > buffer {
 			buffer = bytes
 			_ = tcp.SetWriteBuffer(buffer) // It fails only for a connection that is already gone.
 		}
+		if bytes > unsent {
+			unsent = 2 * bytes
+			wire.AllowUnsent(conn, unsent)
+		}
 	}
 	return l
 }
 
-// setTurn says whether one of the tablet's requests has a grant.
-func (l *airlink) setTurn(on bool) {
+// beginTurn says that one of the tablet's requests has a grant, at a rate that it is expected to get.
+func (l *airlink) beginTurn(expected float64) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	if on == l.onTurn {
+	l.expected = expected
+	if l.onTurn {
 		return
 	}
-	now := time.Now()
-	l.onTurn = on
-	if !on {
-		l.ended = now
-		return
-	}
+	now, state := time.Now(), l.state()
 	if now.Sub(l.ended) > coldAfter {
-		l.most, l.rate = firstFlight, 0
+		l.most = int(min(max(expected*firstFlightTime, leastFirstFlight), largestFirstFlight))
+		l.rate = 0
 	}
-	l.land(l.state())
-	l.began, l.heard, l.fitted = now, now, now
-	l.warm, l.fitBytes = false, 0
+	l.land(state)
+	l.began, l.heard, l.fitted, l.looked = now, now, now, now
+	l.onTurn, l.warm = true, false
+	l.fitBytes, l.busy, l.idle = 0, state.busy, 0
+}
+
+// endTurn says that none has.
+func (l *airlink) endTurn() {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	if l.onTurn {
+		l.onTurn, l.ended = false, time.Now()
+	}
 }
 
 // land takes the bytes that have arrived out of the flight, and gives their number.
 func (l *airlink) land(state socketState) int {
 	arrived := max(l.inFlight-state.unacknowledged, 0)
 	l.inFlight -= arrived
+	l.trip = max(state.leastTrip, l.usualTrip)
 	if arrived > 0 {
-		l.quiet = 0
+		l.quiet, l.ranDry = 0, l.inFlight == 0
 	}
 	return arrived
+}
+
+// wrote adds bytes to the flight, and reports whether a look is due.
+func (l *airlink) wrote(bytes int) (due bool) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	now := time.Now()
+	if l.inFlight == 0 {
+		l.flying = now
+	}
+	l.inFlight += bytes
+	return l.inFlight >= l.most || now.Sub(l.looked) >= refillEvery/2
 }
 
 // A sample is the bytes that arrived within some seconds of a turn. The zero sample says nothing.
 type sample struct{ bytes, seconds float64 }
 
-// look takes in the bytes that were written since the last look, and gives what has been measured.
-func (l *airlink) look(written int) sample {
+// A sight is what a look at a link has found.
+type sight struct {
+	// radio says how fast the radio carries. It says nothing while the link waits for this machine.
+	radio sample
+	// supplied is all that has arrived since the last look, and idle the seconds of that with nothing on its way.
+	supplied sample
+	idle     float64
+	// faded is set while nothing reaches the tablet.
+	faded bool
+}
+
+// look takes in what has happened since the last look.
+func (l *airlink) look() (seen sight) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	now, state := time.Now(), l.state()
-	l.inFlight += written
 	arrived := l.land(state)
+	if !l.onTurn {
+		return sight{}
+	}
+	seen.supplied = sample{float64(arrived), now.Sub(l.looked).Seconds()}
+	if state.busy > 0 {
+		seen.idle = seen.supplied.seconds - (state.busy - l.busy).Seconds()
+	}
+	l.idle = l.idle*math.Exp(-seen.supplied.seconds/idleMemory) + seen.idle
+	l.looked, l.busy = now, state.busy
+	seen.faded = l.inFlight > 0 && min(state.unheard, now.Sub(l.flying)).Seconds() > l.fadeTime()
+	got := l.sample(now, arrived, state.leastTrip)
+	if l.idle < starvedAt || got.bytes > l.expected*got.seconds {
+		seen.radio = got
+	}
+	return seen
+}
+
+// fadeTime allows for the packets that a slow link takes long over.
+func (l *airlink) fadeTime() float64 {
+	return serve.FadeSeconds + l.trip + leastFirstFlight/max(l.rate, l.expected, 1)
+}
+
+func (l *airlink) sample(now time.Time, arrived int, leastTrip float64) sample {
 	passed := now.Sub(l.heard)
-	if !l.onTurn || arrived == 0 && passed < quietLimit {
+	if arrived == 0 && passed < quietLimit {
 		return sample{}
 	}
 	l.heard = now
-	l.fit(now, arrived, max(state.leastTrip, l.usualTrip))
+	l.fit(now, arrived)
 	if arrived == 0 {
 		l.quiet += passed
 	} else if !l.warm {
 		// The first bytes of a turn also waited for the last tablet's to leave the radio.
-		l.warm = now.Sub(l.began).Seconds() >= rampTrips*state.leastTrip
+		l.warm = now.Sub(l.began).Seconds() >= rampTrips*leastTrip
 		return sample{}
 	}
 	return sample{float64(arrived), passed.Seconds()}
 }
 
 // fit sizes the flight by what has lately arrived. While the flight is the limit, that multiplies it.
-func (l *airlink) fit(now time.Time, arrived int, trip float64) {
+func (l *airlink) fit(now time.Time, arrived int) {
 	l.fitBytes += arrived
 	passed := now.Sub(l.fitted).Seconds()
-	if passed < trip+fitEvery {
+	if passed < l.trip+fitEvery {
 		return
 	}
 	l.rate = float64(l.fitBytes) / passed
-	l.most = int(min(max(l.rate*(1.5*trip+queueTime), leastFlight), largestWindow))
+	most := int(min(max(l.rate*(1.5*l.trip+queueTime), leastFlight), largestWindow))
+	if l.idle < starvedAt || most > l.most { // A smaller flight would only starve it more.
+		l.most = most
+	}
 	l.fitBytes, l.fitted = 0, now
 	l.grow(l.most)
 }
 
-// full gives how long to wait before the next look, or 0 if more may be written.
-func (l *airlink) full() time.Duration {
+// room gives the most to write at once, or else how long to wait before the next look.
+func (l *airlink) room() (bytes int64, wait time.Duration) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	if l.inFlight < l.most {
-		return 0
+		return int64(l.most / 2), 0
 	}
-	if l.rate == 0 && l.quiet == 0 {
-		return seconds(soonestPoll)
+	soonest := max(l.trip/2, soonestLook)
+	if l.rate == 0 || l.ranDry {
+		return 0, seconds(min(max(time.Since(l.heard).Seconds(), soonest), refillEvery.Seconds()))
 	}
-	drain := float64(l.inFlight-l.most+1) / l.rate
-	return seconds(min(max(drain, soonestPoll), latestPoll))
-}
-
-// silent reports a turn that has gone without a sample for quietLimit.
-func (l *airlink) silent() bool {
-	l.mu.Lock()
-	defer l.mu.Unlock()
-	return time.Since(l.heard) >= quietLimit
+	lasts := float64(l.inFlight)/l.rate - l.trip - refillMargin
+	return 0, pause.OnGrid(seconds(min(max(lasts, soonest), 1.5*refillEvery.Seconds())), refillEvery)
 }
 
 // stalled reports a tablet that has had the radio for stallLimit and taken nothing.

@@ -25,14 +25,13 @@ func (r *queuedRadio) state() socketState {
 // feed sends for a while as the daemon does, and gives the sum of the samples and the longest queue in seconds.
 func (r *queuedRadio) feed(l *airlink, d time.Duration) (sum sample, longest float64) {
 	for start := time.Now(); time.Since(start) < d; {
-		written, wait := 0, l.full()
+		room, wait := l.room()
 		time.Sleep(wait)
 		r.state()
-		if wait == 0 {
-			written = usualPiece
-		}
+		written := int(min(room, largestPiece))
 		r.queued += float64(written)
-		got := l.look(written)
+		l.wrote(written)
+		got := l.look().radio
 		sum.bytes += got.bytes
 		sum.seconds += got.seconds
 		longest = max(longest, r.queued/r.rate)
@@ -43,7 +42,7 @@ func (r *queuedRadio) feed(l *airlink, d time.Duration) (sum sample, longest flo
 func onQueuedRadio() (*queuedRadio, *airlink) {
 	radio := &queuedRadio{at: time.Now()}
 	link := &airlink{state: radio.state, grow: func(int) {}}
-	link.setTurn(true)
+	link.beginTurn(0)
 	return radio, link
 }
 
@@ -65,12 +64,12 @@ func TestAirlinkCountsSilenceOnlyOnItsTurn(t *testing.T) {
 	t.Parallel()
 	synctest.Test(t, func(t *testing.T) {
 		radio, link := onQueuedRadio()
-		link.setTurn(false)
+		link.endTurn()
 		waiting, _ := radio.feed(link, 2*stallLimit)
 		require.Zero(t, waiting)
 		require.False(t, link.stalled())
 
-		link.setTurn(true)
+		link.beginTurn(0)
 		gone, _ := radio.feed(link, stallLimit+quietLimit)
 		require.Zero(t, gone.bytes)
 		require.GreaterOrEqual(t, gone.seconds, stallLimit.Seconds())

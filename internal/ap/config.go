@@ -36,6 +36,8 @@ type Config struct {
 	Dial          wire.DialFunc
 	WrapTransport func(http.RoundTripper) http.RoundTripper
 	WrapHandler   func(http.Handler) http.Handler
+	// WritesPace says that WrapHandler stands in for the radio, so an empty socket is no sign that bytes are short.
+	WritesPace bool
 	// PromptBlobs leaves even large blobs unpaced, for drills whose rates are scaled down with their chunks.
 	PromptBlobs bool
 	// Stocking reports whether to fill from the origin alone. A drill does before its time 0, when

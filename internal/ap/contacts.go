@@ -37,6 +37,7 @@ type contacts struct {
 	sendBuffer int
 	linkRate   float64
 	radioRTT   float64
+	writesPace bool
 	ended      func(tablet serve.Tablet, enter, leave time.Time)
 	// left is called when a client has no connection any more.
 	left func(tablet serve.Tablet, heard time.Time)
@@ -56,7 +57,8 @@ type contact struct {
 	// clearance has the tracks that it may be given.
 	clearance *clearance
 	// greeted is set by a hello. Such a client asks for signs of life while it waits, and so gives them too.
-	greeted atomic.Bool
+	greeted  atomic.Bool
+	hasAsked sync.Once
 
 	mu     sync.Mutex
 	tablet serve.Tablet // 0 until it has said who it is
@@ -78,7 +80,7 @@ func (cs *contacts) Accept() (net.Conn, error) {
 	c.blobs = newBlobAllowance(cs.linkRate)
 	c.guides = rate.NewLimiter(guideWorkPerSecond, guideWorkBurst)
 	c.nameless = serve.Tablet(rand.Uint64())
-	c.link = newAirlink(conn, cs.sendBuffer, cs.radioRTT)
+	c.link = newAirlink(conn, cs.sendBuffer, cs.radioRTT, cs.writesPace)
 	cs.open.Store(conn.RemoteAddr().String(), c)
 	return c, nil
 }
@@ -100,8 +102,8 @@ func (cs *contacts) tablet(r *http.Request, named serve.Tablet) serve.Tablet {
 	defer c.mu.Unlock()
 	if c.tablet == 0 {
 		c.tablet = named
-		wire.GiveUpAfter(c.socket, tabletSilence)
 	}
+	c.hasAsked.Do(func() { wire.GiveUpAfter(c.socket, tabletSilence) })
 	return cmp.Or(c.tablet, c.nameless)
 }
 
@@ -144,7 +146,7 @@ func (cs *contacts) whenGone(ctx context.Context, r *http.Request, gone func()) 
 func (cs *contacts) airlink(r *http.Request) *airlink {
 	c, open := cs.of(r)
 	if !open { // Nothing can be sent any more.
-		return newAirlink(nil, 0, 0)
+		return newAirlink(nil, 0, 0, false)
 	}
 	return c.link
 }

@@ -137,7 +137,7 @@ func New(cfg Config) (*Daemon, error) {
 	sendBuffer := min(max(cfg.Links.LinkRate*queueTime, usualWindow), largestWindow)
 	d.contacts = &contacts{
 		Listener: cfg.Listener, sendBuffer: int(sendBuffer), linkRate: cfg.Links.LinkRate, radioRTT: cfg.Links.RadioRTT,
-		ended: d.reportContact, left: d.noteDeparture,
+		writesPace: cfg.WritesPace, ended: d.reportContact, left: d.noteDeparture,
 	}
 	d.blobs.radio = rate.NewLimiter(rate.Limit(cfg.Links.RadioRate*blobsOfRadio), blobBurst)
 	d.metrics = newMetrics(d)

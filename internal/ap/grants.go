@@ -20,12 +20,6 @@ type transfer struct {
 // before unlocking.
 func (d *Daemon) step() {
 	now := d.now()
-	for _, s := range d.sending { // One whose write is stuck can't measure itself.
-		if s.link.silent() {
-			got := s.link.look(0)
-			d.scheduler.Carried(now, s.ticket, got.bytes, got.seconds)
-		}
-	}
 	d.scheduler.SetSpareRoom(d.spareRoom())
 	g := d.scheduler.Step(now)
 	for _, id := range g.Evicted {
@@ -44,11 +38,7 @@ func (d *Daemon) step() {
 	}
 	d.setTurns(g.Sends) // before a valve lets a send go
 	d.setValves(g)
-	wait := seconds(g.Wake - now)
-	if len(d.sending) > 0 {
-		wait = min(wait, quietLimit)
-	}
-	d.wake.Reset(wait)
+	d.wake.Reset(seconds(g.Wake - now))
 }
 
 // setTurns tells the tablets' links which of them have the radio.
@@ -57,10 +47,13 @@ func (d *Daemon) setTurns(granted []serve.Send) {
 	d.sending = make([]*send, len(granted))
 	for i, g := range granted {
 		d.sending[i] = d.sends[g.Ticket]
-		d.sending[i].link.setTurn(true)
+		d.sending[i].link.beginTurn(g.Rate)
 	}
 	for _, old := range before {
-		old.link.setTurn(slices.ContainsFunc(d.sending, func(s *send) bool { return s.link == old.link }))
+		goesOn := slices.ContainsFunc(d.sending, func(s *send) bool { return s.link == old.link })
+		if !goesOn {
+			old.link.endTurn()
+		}
 	}
 }
 

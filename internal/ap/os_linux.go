@@ -28,5 +28,6 @@ func stateFrom(info *unix.TCPInfo, queued int) socketState {
 	return socketState{
 		unacknowledged: unacknowledged, leastTrip: float64(info.Min_rtt) / 1e6, trip: float64(info.Rtt) / 1e6,
 		unheard: time.Duration(min(info.Last_ack_recv, info.Last_data_recv)) * time.Millisecond,
+		busy:    time.Duration(info.Busy_time) * time.Microsecond,
 	}
 }

@@ -4,10 +4,11 @@ import (
 	"context"
 	"errors"
 	"net/http"
-	"sync"
+	"sync/atomic"
 	"time"
 
 	"velmora.example/roadside.git/internal/apapi"
+	"velmora.example/roadside.git/internal/multiplex"
 	"velmora.example/roadside.git/internal/relay"
 	"velmora.example/roadside.git/internal/serve"
 )
@@ -31,6 +32,9 @@ type send struct {
 	size   int64
 	// unchecked is set while the size is only the tablet's word.
 	unchecked bool
+	// largestPiece is the most to write at once, and unreported what has been written since the scheduler last heard.
+	largestPiece int64
+	unreported   atomic.Int64
 }
 
 func (d *Daemon) serveChunk(w http.ResponseWriter, r *http.Request) error {
@@ -41,7 +45,10 @@ func (d *Daemon) serveChunk(w http.ResponseWriter, r *http.Request) error {
 	}
 	ctx, cancel := context.WithCancelCause(r.Context())
 	defer cancel(nil)
-	s := &send{ChunkRequest: request, link: d.contacts.airlink(r)}
+	s := &send{ChunkRequest: request, link: d.contacts.airlink(r), largestPiece: largestPiece}
+	if r.Proto != multiplex.Protocol {
+		s.largestPiece = pieceFor(d.cfg.Links.LinkRate)
+	}
 	s.cancel, s.Tablet = cancel, d.contacts.tablet(r, s.Tablet)
 	if err := d.meet(ctx, s.Record, nil); err != nil {
 		return err
@@ -190,7 +197,7 @@ func (d *Daemon) finish(s *send) {
 // deliver sends an admitted chunk, and closes reader. Without one, it opens the chunk when its turn comes.
 func (d *Daemon) deliver(ctx context.Context, w http.ResponseWriter, s *send, reader *reading) (err error) {
 	out := newStream(w, stallLimit, func() { d.finish(s) })
-	defer out.close()
+	out.held = func() { d.measure(s) }
 	// The verdict goes first: even a send that has its turn can lose it before its first piece.
 	told := out.write(nil)
 	if reader == nil {
@@ -213,44 +220,4 @@ func (d *Daemon) deliver(ctx context.Context, w http.ResponseWriter, s *send, re
 		return told
 	}
 	return d.transmit(ctx, out, reader, s)
-}
-
-// A stream is an answer's body that is given up if the receiver stops taking it.
-type stream struct {
-	w       http.ResponseWriter
-	control *http.ResponseController
-	limit   time.Duration
-	stall   *time.Timer
-
-	mu     sync.Mutex
-	closed bool // the handler may have returned, and w must not be touched
-}
-
-func newStream(w http.ResponseWriter, limit time.Duration, stalled func()) *stream {
-	s := &stream{w: w, control: http.NewResponseController(w), limit: limit}
-	s.stall = time.AfterFunc(limit, func() {
-		s.mu.Lock()
-		defer s.mu.Unlock()
-		if !s.closed {
-			stalled()
-			_ = s.control.SetWriteDeadline(time.Now()) // The connection's own limit ends the write otherwise.
-		}
-	})
-	s.stall.Stop()
-	return s
-}
-
-func (s *stream) write(p []byte) error {
-	s.stall.Reset(s.limit)
-	defer s.stall.Stop()
-	if _, err := s.w.Write(p); err != nil {
-		return err
-	}
-	return s.control.Flush()
-}
-
-func (s *stream) close() {
-	s.mu.Lock()
-	defer s.mu.Unlock()
-	s.closed = true
 }

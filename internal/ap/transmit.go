@@ -18,51 +18,67 @@ const (
 func (d *Daemon) transmit(ctx context.Context, out *stream, reader *reading, s *send) error {
 	sent := d.metrics.sent(s.answer.Placed)
 	for from, to := s.Request.From, s.End(s.size); from < to; {
-		if err := d.awaitRoom(ctx, s, reader); err != nil {
+		room, err := d.awaitRoom(ctx, s, reader)
+		if err != nil {
 			return err
 		}
 		_, rate := s.valve.usage()
-		most := min(pieceFor(d.cfg.Links.LinkRate), int64(max(rate*radioPieceTime, leastRadioPiece)))
+		most := min(room, s.largestPiece, int64(max(rate*radioPieceTime, leastRadioPiece)))
 		piece, err := reader.slice(ctx, from, min(most, to-from))
 		if err != nil {
 			return err
 		}
-		if err := out.write(piece); err != nil {
+		err = out.write(piece)
+		if err != nil {
 			return err
 		}
 		from += int64(len(piece))
 		sent.Add(float64(len(piece)))
-		d.measure(s, len(piece))
+		s.unreported.Add(int64(len(piece)))
+		lookDue := s.link.wrote(len(piece))
+		if lookDue || from == to {
+			d.measure(s)
+		}
 	}
 	return nil
 }
 
-// awaitRoom returns when a send has a grant, and few enough bytes are on their way to its tablet.
-func (d *Daemon) awaitRoom(ctx context.Context, s *send, reader *reading) error {
+// awaitRoom gives the most to write, once a send has a grant and few enough bytes are on their way to its tablet.
+func (d *Daemon) awaitRoom(ctx context.Context, s *send, reader *reading) (int64, error) {
 	for {
 		if !s.valve.open() { // In a crowd, most sends that have begun are waiting for their next turn.
+			d.measure(s)
 			reader.rest()
 		}
-		if err := s.valve.wait(ctx); err != nil {
-			return err
+		err := s.valve.wait(ctx)
+		if err != nil {
+			return 0, err
 		}
-		wait := s.link.full()
-		if wait == 0 {
-			return nil
+		room, wait := s.link.room()
+		if room > 0 {
+			return room, nil
 		}
 		pause.For(ctx, wait)
-		d.measure(s, 0)
+		d.measure(s)
 		if s.link.stalled() {
-			return apapi.Refusal{Verdict: serve.RadioBusy}
+			return 0, apapi.Refusal{Verdict: serve.RadioBusy}
 		}
 	}
 }
 
-// measure tells the scheduler of bytes that were just written, and of those that have arrived.
-func (d *Daemon) measure(s *send, written int) {
-	got := s.link.look(written)
+// measure tells the scheduler of the bytes that have been written, and of those that have arrived.
+func (d *Daemon) measure(s *send) {
+	seen := s.link.look()
 	d.mu.Lock()
 	defer d.mu.Unlock()
-	d.scheduler.Carried(d.now(), s.ticket, got.bytes, got.seconds)
-	d.scheduler.Sent(s.ticket, float64(written))
+	now := d.now()
+	d.scheduler.Sent(s.ticket, float64(s.unreported.Swap(0)))
+	if seen.supplied.seconds == 0 { // It has no turn.
+		return
+	}
+	d.scheduler.Carried(now, s.ticket, seen.radio.bytes, seen.radio.seconds)
+	d.scheduler.Supplied(now, seen.supplied.bytes, seen.supplied.seconds, seen.idle)
+	if d.scheduler.Faded(s.ticket, seen.faded) {
+		d.step()
+	}
 }

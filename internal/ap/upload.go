@@ -115,7 +115,6 @@ func (d *Daemon) sendUp(w http.ResponseWriter, r *http.Request, request *apapi.C
 	}
 	request.Admit(w, apapi.Answer{}, size)
 	out := newStream(w, stall, func() {})
-	defer out.close()
 	_ = d.pour(r, out, reader, request.Request.From, request.End(size), await) // If it fails, the peer sees a short body.
 }
 

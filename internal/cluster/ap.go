@@ -68,6 +68,7 @@ func openAP(ctx context.Context, s *spec, record history.Sink) (_ daemon, err er
 		WrapTransport: func(next http.RoundTripper) http.RoundTripper {
 			return &depot{s.Depot, &n.shaped, n.backhaul.Transport(next, IsChunk)}
 		},
+		WritesPace:  true,
 		WrapHandler: func(next http.Handler) http.Handler { return shape.Handler(next, n.pipesFor) },
 	}
 	if score.Audited(int32(s.Index)) {

@@ -63,6 +63,7 @@ func (s *Scheduler) fit(now float64, j *job, held, floor bool) Verdict {
 // auction refuses a job that higher bids leave no time for. Its deadline would otherwise put it ahead of them.
 func (s *Scheduler) auction(now float64, j *job, held bool) Verdict {
 	var airtime, pulling float64
+	supplyRate := s.supply.rate(now)
 	for _, other := range s.jobs {
 		if other.worth <= j.worth || other.guest == j.guest {
 			continue
@@ -70,7 +71,7 @@ func (s *Scheduler) auction(now float64, j *job, held bool) Verdict {
 		if other.pull != nil {
 			pulling += s.pullTime(other.pull)
 		} else if !other.guest.crawling {
-			airtime += other.left / max(other.guest.peak, 1) / s.streams
+			airtime += max(other.left/max(other.guest.peak, 1)/s.streams, other.left/supplyRate)
 		}
 	}
 	within := j.deadline - now

@@ -27,6 +27,8 @@ type guest struct {
 	rate, peak, sure, estimated float64
 	// crawling is set while its rate is far below any that distance explains. It then gets only airtime that nobody else wants.
 	crawling bool
+	// faded is set while nothing reaches it.
+	faded bool
 
 	// merit is the rate, less a part for a tablet that is still coming toward the mast, since the same
 	// bytes will soon take less time.
@@ -52,16 +54,47 @@ func (s *Scheduler) guest(now float64, tablet Tablet) *guest {
 	return g
 }
 
+// doubtRefusal follows a refusal on a radio that is otherwise idle. A refusal measures nothing, so an estimate that
+// only refuses would stand for good. It forgets those that are old, and reports whether there were any.
+func (s *Scheduler) doubtRefusal(now float64, g *guest) bool {
+	s.pattern.refusals++
+	shut := s.pattern.unfounded(now)
+	if shut {
+		s.forgetPattern(now)
+	}
+	stale := g.samples > 0 && now > g.sampled+witnessSeconds
+	if stale {
+		g.samples, g.recent, g.level = 0, 1, 1
+		g.taught = [phases]float64{}
+	}
+	g.estimated = math.Inf(-1)
+	return shut || stale
+}
+
+// FadeSeconds without an arrival make a fade, beyond a round trip. Less would take a late acknowledgement for one.
+const FadeSeconds = 0.08
+
+// Faded reports that nothing has lately reached a request's tablet, or that it does again. Meanwhile others have its
+// airtime, and it keeps its requests. The result says whether that is news, for which a Step is due.
+func (s *Scheduler) Faded(ticket Ticket, faded bool) (news bool) {
+	j := s.job(ticket)
+	if j == nil || j.guest.faded == faded {
+		return false
+	}
+	j.guest.faded = faded
+	return true
+}
+
 // forgetPattern has the site learn its radio afresh, from newcomers. The guests keep their own rates.
 func (s *Scheduler) forgetPattern(now float64) {
 	for _, g := range s.guests {
+		g.estimated = math.Inf(-1)
 		if g.samples == 0 {
 			continue
 		}
 		usual, _ := s.pattern.at(g.phase(now))
 		g.recent *= usual / s.pattern.guess
 		g.level *= usual / s.pattern.guess
-		g.estimated = math.Inf(-1)
 		for i := range g.taught {
 			g.taught[i] = mostTaught
 		}

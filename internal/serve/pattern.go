@@ -22,6 +22,8 @@ type pattern struct {
 
 	// guess is the configured rate. witnesses counts the tablets that have been measured, the last of them at witnessed.
 	guess, witnesses, witnessed float64
+	// refusals counts the requests that an idle radio has refused since then.
+	refusals int
 }
 
 // A mean follows a value. It forgets once it has seen memory's worth of weight.
@@ -48,16 +50,16 @@ func (p *pattern) poor() bool {
 
 // witness notes that a tablet has just taught the pattern, and whether for the first time.
 func (p *pattern) witness(now float64, first bool) {
-	p.witnessed = now
+	p.witnessed, p.refusals = now, 0
 	if first {
 		p.witnesses = min(p.witnesses+1, manyWitnesses)
 	}
 }
 
-// unfounded reports a poor pattern that too few tablets have borne out lately. It would have newcomers refused, and
-// a refusal measures nothing, so nothing else would correct it.
+// unfounded reports a pattern that has requests refused, and that too few tablets have borne out lately.
 func (p *pattern) unfounded(now float64) bool {
-	return p.poor() && now >= p.witnessed+(p.witnesses-1)*witnessSeconds
+	shut := p.poor() || p.refusals >= manyRefusals
+	return shut && now >= p.witnessed+(p.witnesses-1)*witnessSeconds
 }
 
 // forget goes back to the guess. The witnesses still count, so a radio that really is poor is believed for longer.

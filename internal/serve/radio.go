@@ -70,13 +70,13 @@ func sendTime(j *job) float64 { return j.left / j.guest.sure }
 func leastSendTime(j *job) float64 { return j.left / j.guest.peak }
 
 // timeRadio gives each job its slack if all were sent in order of deadline. A job waits for other
-// tablets' airtime on all the radio's streams, and for its own tablet's on one.
+// tablets' airtime on all the radio's streams, for its own tablet's on one, and for the machine to supply them all.
 func (s *Scheduler) timeRadio(now float64) {
 	for _, j := range s.jobs {
 		j.guest.queued = 0
 		s.estimate(now, j.guest)
 	}
-	others := 0.0
+	others, supplying, supplyRate := 0.0, 0.0, s.supply.rate(now)
 	for _, j := range s.jobs {
 		if !j.stands() {
 			j.slack = math.Inf(1)
@@ -84,9 +84,10 @@ func (s *Scheduler) timeRadio(now float64) {
 		}
 		own := sendTime(j)
 		j.guest.queued += own
-		j.slack = j.deadline - now - max(others/s.streams+own, j.guest.queued)
+		j.slack = j.deadline - now - max(others/s.streams+own, j.guest.queued, supplying+j.left/supplyRate)
 		if !j.guest.crawling {
 			others += own
+			supplying += j.left / supplyRate
 		}
 	}
 }
@@ -138,7 +139,11 @@ func (s *Scheduler) grantRadio(now float64) {
 	waiting := s.nextSend()
 	for waiting != nil && len(s.sending) < s.mostSends(now) {
 		waiting.guest.sending = true
-		s.sending = append(s.sending, waiting)
+		if waiting.guest.faded { // It takes no airtime, and its turn is there when it is back.
+			s.next.Sends = append(s.next.Sends, Send{waiting.ticket, waiting.guest.rate})
+		} else {
+			s.sending = append(s.sending, waiting)
+		}
 		waiting = s.nextSend()
 	}
 	s.timeShare = min(s.streams/float64(len(s.sending)), 1)
@@ -168,6 +173,10 @@ func (s *Scheduler) mostSends(now float64) int {
 		return mostJobs
 	}
 	most := math.Ceil(s.streams)
+	supplied := math.Ceil(s.supply.rate(now) / s.pattern.overall.value)
+	if supplied < most {
+		return int(supplied)
+	}
 	for _, j := range s.sending {
 		if now+sendTime(j)*most/s.streams > j.deadline && now+sendTime(j) <= j.deadline {
 			return int(s.streams)

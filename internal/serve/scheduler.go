@@ -103,6 +103,7 @@ type Scheduler struct {
 	guests  map[Tablet]*guest
 	sweepAt float64
 	pattern pattern
+	supply  supply
 	// streams is how many tablets the radio can serve at their links' full rates. Each job that is
 	// sending has timeShare of a stream.
 	streams, timeShare float64
@@ -169,6 +170,9 @@ func (s *Scheduler) Ask(now float64, ticket Ticket, tablet Tablet, r Request, si
 		deadline: now + float64(r.Within) - s.cfg.RadioRTT, leave: now + float64(r.Stay), worth: clampWorth(r.Worth), passed: !placed,
 	})
 	verdict := s.admit(now, j, held, r.Opening)
+	if verdict == RadioBusy && len(s.jobs) == 1 && s.doubtRefusal(now, g) {
+		verdict = s.admit(now, j, held, r.Opening)
+	}
 	if verdict != Admitted {
 		s.dropJob(j)
 	}

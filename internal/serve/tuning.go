@@ -55,6 +55,9 @@ const (
 	// A site whose mean is below the configured rate by wildFactor refuses most requests. One tablet can't show that
 	// the radio is so poor. Each further one that does is believed for witnessSeconds, up to manyWitnesses.
 	witnessSeconds, manyWitnesses = 10, 5
+	// A site that has refused manyRefusals in a row on an idle radio is doubted in the same way. With fewer, one
+	// vehicle at the edge of range would have it forget all that it has learned.
+	manyRefusals = 50
 	// A tablet is promised no more than it last carried, down to its estimate over mostShortfall. Without
 	// that floor one silent moment would get it refused, and so never measured again, and its jobs' long
 	// times would get the others refused too.

@@ -33,7 +33,7 @@ func (w *world) radioStreams() float64 { return max(w.city.RadioAPMbps/w.city.Ra
 
 // grantSends lets the granted sends run. The radio shares its time evenly among them.
 func (s *station) grantSends(k *worker, now float64, granted []serve.Send) {
-	s.timeShare = min(k.radioStreams()/float64(len(granted)), 1)
+	s.timeShare = min(k.radioStreams()/float64(len(granted)-s.fadedAmong(granted)), 1)
 	for i := range s.sends {
 		t := &s.sends[i]
 		t.granted = slices.ContainsFunc(granted, func(g serve.Send) bool { return g.Ticket == t.ticket })

@@ -192,7 +192,7 @@ func (s *station) nextEvent(k *worker, now float64) float64 {
 		}
 	}
 	for i := range s.orphans {
-		next = min(next, s.orphans[i].endsAt, s.orphans[i].sampleAt)
+		next = min(next, s.orphans[i].endsAt, s.orphans[i].sampleAt, s.orphans[i].fadesAt)
 	}
 	for i := range s.backhaul.pulls {
 		next = min(next, s.backhaul.pulls[i].nextEvent(k, now))
