@@ -70,6 +70,7 @@ func (t *Tablet) stay(ctx context.Context, c Contact, client *apapi.Client) {
 			defer t.mu.Unlock()
 			t.hello(nil, nil)
 		})
+		r.leave()
 	}
 	<-r.ctx.Done()
 

@@ -26,6 +26,8 @@ const (
 	tabletSilence = 8 * time.Second
 	// A tablet makes about one request a second, and a few dozen on joining.
 	requestsPerSecond, requestBurst = 250, 500
+	// pingsPerSecond take about a twentieth of a radio's airtime, and of a router's processor.
+	pingsPerSecond = 200
 )
 
 // A vehicle leaves without closing its connection, which these probes find out in seconds.
@@ -40,8 +42,9 @@ type contacts struct {
 	writesPace bool
 	ended      func(tablet serve.Tablet, enter, leave time.Time)
 	// left is called when a client has no connection any more.
-	left func(tablet serve.Tablet, heard time.Time)
-	open sync.Map // remote address to *contact
+	left  func(tablet serve.Tablet, heard time.Time)
+	open  sync.Map // remote address to *contact
+	count atomic.Int64
 }
 
 type contact struct {
@@ -82,7 +85,13 @@ func (cs *contacts) Accept() (net.Conn, error) {
 	c.nameless = serve.Tablet(rand.Uint64())
 	c.link = newAirlink(conn, cs.sendBuffer, cs.radioRTT, cs.writesPace)
 	cs.open.Store(conn.RemoteAddr().String(), c)
+	cs.count.Add(1)
 	return c, nil
+}
+
+// pulse gives the time between one tablet's pings, so that all together make at most pingsPerSecond.
+func (cs *contacts) pulse() time.Duration {
+	return min(time.Duration(cs.count.Load())*time.Second/pingsPerSecond, apapi.LongestPulse)
 }
 
 func (cs *contacts) of(r *http.Request) (*contact, bool) {
@@ -179,6 +188,7 @@ func (c *contact) Read(p []byte) (int, error) {
 
 func (c *contact) Close() error {
 	if c.owner.open.CompareAndDelete(c.RemoteAddr().String(), c) {
+		c.owner.count.Add(-1)
 		c.mu.Lock()
 		tablet, leave := c.tablet, c.heard
 		c.mu.Unlock()

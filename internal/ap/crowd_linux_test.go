@@ -141,7 +141,10 @@ func (l *load) contact(present context.Context, c *city, tablet serve.Tablet, ra
 	if l.plain == "" {
 		// A look at any track makes the access point fetch its hashes, as in a real crowd.
 		greet(serve.Look{Track: c.tracks[random.IntN(len(c.tracks))], Stay: 20})
-		calls.Go(func() { client.Attend(inRange, func() { greet() }) })
+		calls.Go(func() {
+			client.Attend(inRange, func() { greet() })
+			lose()
+		})
 	}
 	for wait := seconds(4 * random.Float64()); pause.For(inRange, wait) && client.Err() == nil; wait = 4 * time.Second {
 		ask := apapi.Ask{Tablet: tablet, Record: l.record, Request: l.request(c, random, leave), Size: fullChunk}

@@ -25,6 +25,7 @@ func (d *Daemon) hello(r *http.Request, h apapi.Hello) (apapi.Welcome, error) {
 	w := apapi.Welcome{Offers: make([]serve.Offer, len(h.Looks)), Revocations: d.revoked.NoticeVersion()}
 	h.Tablet = d.contacts.tablet(r, h.Tablet)
 	d.contacts.greet(r)
+	w.PulseMs = uint16(d.contacts.pulse().Milliseconds())
 	d.withAgent(func(a *agent.Agent) {
 		a.Viewed(h.Views...)
 		a.Reported(h.Report)

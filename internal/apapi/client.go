@@ -14,6 +14,7 @@ import (
 	"strconv"
 	"sync"
 	"sync/atomic"
+	"time"
 
 	"velmora.example/roadside.git/internal/guide"
 	"velmora.example/roadside.git/internal/multiplex"
@@ -50,6 +51,10 @@ type Client struct {
 	silent    atomic.Bool
 	socket    atomic.Pointer[watchedConn]
 	carrier   atomic.Pointer[carrier]
+	pulse     atomic.Int64 // as a time.Duration
+	// life ends with the connection.
+	life context.Context //nolint:containedctx // No call owns it.
+	end  context.CancelFunc
 }
 
 // Dial connects, within Patience of silence. ctx covers only the dialling.
@@ -57,6 +62,7 @@ func Dial(ctx context.Context, cfg Config) (*Client, error) {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	c := &Client{address: cfg.Address, keys: cfg.Trust}
+	c.life, c.end = context.WithCancel(context.WithoutCancel(ctx))
 	c.watch.probe = c.probe
 	c.watch.giveUp = func() {
 		c.silent.Store(true)
@@ -87,7 +93,7 @@ func (c *Client) connect(ctx context.Context, cfg Config) (carrier, error) {
 	if err != nil {
 		return nil, err
 	}
-	socket := &watchedConn{raw, &c.watch}
+	socket := &watchedConn{raw, &c.watch, c.end}
 	c.socket.Store(socket)
 	config := cfg.Trust.APTLS("")
 	config.NextProtos = []string{multiplex.Protocol, "h2"}
@@ -121,6 +127,7 @@ func (c *Client) identifyBy(config *tls.Config, revoked func(trust.Identity) boo
 
 // Close ends the contact and all its calls. It does not wait for the access point.
 func (c *Client) Close() {
+	c.end()
 	if socket := c.socket.Load(); socket != nil {
 		_ = socket.Close()
 	}
@@ -144,6 +151,9 @@ func (c *Client) Shunned() bool { return c.shunned }
 func (c *Client) Hello(ctx context.Context, h Hello) (w Welcome, err error) {
 	if err = c.post(ctx, PathHello, h, &w, maxAnswerBytes); err == nil && len(w.Offers) != len(h.Looks) {
 		err = fmt.Errorf("got %d offers for %d looks", len(w.Offers), len(h.Looks))
+	}
+	if err == nil {
+		c.pulse.Store(int64(time.Duration(w.PulseMs) * time.Millisecond))
 	}
 	return w, err
 }

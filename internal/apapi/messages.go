@@ -82,6 +82,8 @@ type Welcome struct {
 	Offers []serve.Offer
 	// Revocations is the version of the list at PathRevocations. It is zero if there is none.
 	Revocations trust.ListVersion `cbor:",omitzero"`
+	// PulseMs is the time that the tablet should leave between its pings while it waits for nothing.
+	PulseMs uint16 `cbor:",omitzero"`
 	// WantsManifest asks for the SignedManifest of the tracks looked at. The origin may be gone, and then nothing of
 	// them can be relayed without it. Its look-up is also a pass, for a connection that has shown none.
 	WantsManifest bool `cbor:",omitzero"`

@@ -22,21 +22,50 @@ const (
 type watch struct {
 	probe, giveUp func()
 
-	mu    sync.Mutex
-	open  int
-	heard time.Time // or when the first open call began, if that is later
-	timer *time.Timer
-	due   time.Time // when the timer should fire
+	mu   sync.Mutex
+	open int
+	// sounding is set while a probe that no call has caused counts as an open call.
+	sounding bool
+	heard    time.Time // or when the first open call began, if that is later
+	timer    *time.Timer
+	due      time.Time // when the timer should fire
 }
 
 func (w *watch) begin() {
 	w.mu.Lock()
 	defer w.mu.Unlock()
-	if w.open++; w.open > 1 {
+	w.add()
+}
+
+func (w *watch) add() {
+	w.open++
+	if w.open == 1 {
+		w.heard = time.Now()
+		w.checkAfter(probeAfter)
+	}
+}
+
+// sound asks for a sign of life, unless one has come within some time, or has been asked for.
+func (w *watch) sound(within time.Duration) {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	if w.sounding || time.Since(w.heard) < within {
 		return
 	}
+	w.sounding = true
+	w.add()
+	go w.probe()
+}
+
+// hear notes a sign of life.
+func (w *watch) hear() {
+	w.mu.Lock()
+	defer w.mu.Unlock()
 	w.heard = time.Now()
-	w.checkAfter(probeAfter)
+	if w.sounding {
+		w.sounding = false
+		w.remove()
+	}
 }
 
 func (w *watch) checkAfter(wait time.Duration) {
@@ -50,7 +79,12 @@ func (w *watch) checkAfter(wait time.Duration) {
 func (w *watch) end() {
 	w.mu.Lock()
 	defer w.mu.Unlock()
-	if w.open--; w.open == 0 {
+	w.remove()
+}
+
+func (w *watch) remove() {
+	w.open--
+	if w.open == 0 {
 		w.timer.Stop()
 	}
 }
@@ -81,18 +115,20 @@ func (w *watch) check() {
 	}
 }
 
-// watchedConn counts every byte received as a sign of life.
+// watchedConn counts every byte received as a sign of life, and calls lost once no more can come.
 type watchedConn struct {
 	net.Conn
 	watch *watch
+	lost  func()
 }
 
 func (c watchedConn) Read(p []byte) (int, error) {
 	n, err := c.Conn.Read(p)
 	if n > 0 {
-		c.watch.mu.Lock()
-		c.watch.heard = time.Now()
-		c.watch.mu.Unlock()
+		c.watch.hear()
+	}
+	if err != nil {
+		c.lost()
 	}
 	return n, err
 }
