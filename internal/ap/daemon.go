@@ -75,6 +75,7 @@ type Daemon struct {
 	// These bound the errands that are being passed on.
 	lookups, stagings, guides, manifests *wire.Gate
 	arrivals                             arrivals
+	handshakes                           *wire.Gate
 
 	fillValve                    valve
 	uplink                       uplink
@@ -136,11 +137,14 @@ func New(cfg Config) (*Daemon, error) {
 	d.uplink.configure(cfg.Links.BackhaulRate)
 	sendBuffer := min(max(cfg.Links.LinkRate*queueTime, usualWindow), largestWindow)
 	d.contacts = &contacts{
-		Listener: cfg.Listener, sendBuffer: int(sendBuffer), linkRate: cfg.Links.LinkRate, radioRTT: cfg.Links.RadioRTT,
+		sendBuffer: int(sendBuffer), linkRate: cfg.Links.LinkRate, radioRTT: cfg.Links.RadioRTT,
 		writesPace: cfg.WritesPace, ended: d.reportContact, left: d.noteDeparture,
 	}
 	d.blobs.radio = rate.NewLimiter(rate.Limit(cfg.Links.RadioRate*blobsOfRadio), blobBurst)
 	d.metrics = newMetrics(d)
+	shedHandshake := d.metrics.shed.WithLabelValues("handshake").Inc
+	d.handshakes = wire.NewGate(1, joinWait, shedHandshake)
+	d.contacts.Listener = joins{Listener: cfg.Listener, handshakes: d.handshakes, shed: shedHandshake}
 	d.lookups = d.gate("lookup", mostErrands)
 	d.stagings = d.gate("staging", mostErrands)
 	d.guides = d.gate("guide", mostErrands)

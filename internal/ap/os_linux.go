@@ -31,3 +31,12 @@ func stateFrom(info *unix.TCPInfo, queued int) socketState {
 		busy:    time.Duration(info.Busy_time) * time.Microsecond,
 	}
 }
+
+// queuedAt gives the connections that wait for a listening socket to accept them.
+func queuedAt(fd int) int {
+	info, err := unix.GetsockoptTCPInfo(fd, unix.IPPROTO_TCP, unix.TCP_INFO)
+	if err != nil {
+		return 0
+	}
+	return int(info.Unacked)
+}
