@@ -6,8 +6,6 @@ import (
 	"context"
 	"os"
 	"path/filepath"
-	"runtime"
-	"runtime/debug"
 	"time"
 
 	"github.com/spf13/cobra"
@@ -16,16 +14,14 @@ import (
 	"velmora.example/roadside.git/internal/ap"
 	"velmora.example/roadside.git/internal/cli/program"
 	"velmora.example/roadside.git/internal/serve"
+	"velmora.example/roadside.git/internal/thrift"
 	"velmora.example/roadside.git/internal/trust"
 	"velmora.example/roadside.git/internal/wire"
 )
 
-// apGarbage is how far the heap may grow between collections, in percent. An access point's
-// heap is mostly its index, and its box is small.
-const apGarbage = 10
-
-// apCores carry many times any radio, and each further one costs memory.
-const apCores = 2
+// apRuntime has cores for many times any radio, and each further one costs memory. The heap is mostly an
+// index, and the box is small.
+var apRuntime = thrift.Config{Cores: 4, Garbage: 6 << 20}
 
 // Command is "roadside ap", and the whole of roadside-ap.
 func Command() *cobra.Command {
@@ -70,8 +66,7 @@ The credential that it gets is kept in the folder. A new token at a later start 
 		}
 		enrolment.Path = cmp.Or(enrolment.Path, filepath.Join(cfg.Dir, "ap.pem"))
 		enrolment.Origins, enrolment.Token = cfg.Origins, trust.Token(cmp.Or(*token, os.Getenv("ROADSIDE_TOKEN")))
-		debug.SetGCPercent(apGarbage)
-		runtime.GOMAXPROCS(min(runtime.GOMAXPROCS(0), apCores))
+		go apRuntime.Keep(cmd.Context())
 		err := os.MkdirAll(cfg.Dir, 0o700)
 		if err != nil {
 			return err

@@ -1,0 +1,84 @@
+// Package thrift sets Go's runtime for a small machine, and a program that wakes often to do little.
+// journal/router.md has what each setting gains.
+package thrift
+
+import (
+	"context"
+	"runtime"
+	"runtime/debug"
+	"runtime/metrics"
+	"syscall"
+	"time"
+
+	"velmora.example/roadside.git/internal/pause"
+)
+
+const (
+	// reviewEvery is how soon the process follows a change of load.
+	reviewEvery = 500 * time.Millisecond
+	// It takes another core when it keeps its own busier than busyShare, and gives one up when the rest would be
+	// less busy than calmShare. Each core beyond what it needs only has threads wake each other.
+	busyShare, calmShare = 0.7, 0.35
+)
+
+// Config says what the process may take.
+type Config struct {
+	// Cores is the most that it uses.
+	Cores int
+	// Garbage is the bytes that may pile up between two collections, or a tenth of the heap if that is more.
+	Garbage int64
+}
+
+// Keep holds the process to what it needs, until ctx ends.
+func (c Config) Keep(ctx context.Context) {
+	slackenTimers()
+	most := min(runtime.GOMAXPROCS(0), c.Cores)
+	cores, garbage := 1, 0
+	runtime.GOMAXPROCS(cores)
+	for used, at := cpuTime(), time.Now(); ; {
+		if percent := c.garbagePercent(liveHeap()); percent != garbage {
+			garbage = percent
+			debug.SetGCPercent(garbage)
+		}
+		if !pause.For(ctx, pause.OnGrid(reviewEvery, reviewEvery/5)) {
+			return
+		}
+		usedBefore, atBefore := used, at
+		used, at = cpuTime(), time.Now()
+		busy := (used - usedBefore).Seconds() / at.Sub(atBefore).Seconds()
+		if next := min(coresFor(busy, cores), most); next != cores {
+			cores = next
+			runtime.GOMAXPROCS(cores)
+		}
+	}
+}
+
+// coresFor gives the cores to use next, after so many of the present ones were kept busy.
+func coresFor(busy float64, cores int) int {
+	switch {
+	case busy > busyShare*float64(cores):
+		return cores + 1
+	case busy < calmShare*float64(cores-1):
+		return cores - 1
+	}
+	return cores
+}
+
+// garbagePercent moves in steps, since each change stops the world.
+func (c Config) garbagePercent(live int64) int {
+	const step, most = 10, 100
+	percent := int(min(100*c.Garbage/max(live, 1), most))
+	return max(percent/step*step, step)
+}
+
+func liveHeap() int64 {
+	sample := []metrics.Sample{{Name: "/gc/heap/live:bytes"}}
+	metrics.Read(sample)
+	return int64(sample[0].Value.Uint64())
+}
+
+func cpuTime() time.Duration {
+	var usage syscall.Rusage
+	_ = syscall.Getrusage(syscall.RUSAGE_SELF, &usage) // It fails only for an unknown subject.
+	return time.Duration(usage.Utime.Nano() + usage.Stime.Nano())
+}
