@@ -18,6 +18,7 @@ import (
 	"velmora.example/roadside.git/internal/apapi"
 	"velmora.example/roadside.git/internal/pause"
 	"velmora.example/roadside.git/internal/serve"
+	"velmora.example/roadside.git/internal/thrift"
 	"velmora.example/roadside.git/internal/wire"
 )
 
@@ -26,8 +27,9 @@ const (
 	tabletSilence = 8 * time.Second
 	// A tablet makes about one request a second, and a few dozen on joining.
 	requestsPerSecond, requestBurst = 250, 500
-	// pingsPerSecond take about a twentieth of a radio's airtime, and of a router's processor.
-	pingsPerSecond = 200
+	// pingsPerSecond take about a fortieth of a radio's airtime, and of a router's processor. Most sites have few
+	// enough tablets for the shortest pulse.
+	pingsPerSecond = 80
 )
 
 // A vehicle leaves without closing its connection, which these probes find out in seconds.
@@ -78,7 +80,7 @@ func (cs *contacts) Accept() (net.Conn, error) {
 		_, _ = tcp.SetKeepAliveConfig(keepAlive), tcp.SetWriteBuffer(cs.sendBuffer)
 	}
 	wire.GiveUpAfter(conn, wire.DefaultStall)
-	c := &contact{Conn: newBatcher(conn), socket: conn, owner: cs, limiter: rate.NewLimiter(requestsPerSecond, requestBurst), enter: time.Now()}
+	c := &contact{Conn: newBatcher(thrift.Conn(conn)), socket: conn, owner: cs, limiter: rate.NewLimiter(requestsPerSecond, requestBurst), enter: time.Now()}
 	c.clearance = newClearance()
 	c.blobs = newBlobAllowance(cs.linkRate)
 	c.guides = rate.NewLimiter(guideWorkPerSecond, guideWorkBurst)

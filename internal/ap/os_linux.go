@@ -4,19 +4,14 @@ import (
 	"time"
 
 	"golang.org/x/sys/unix"
+
+	"velmora.example/roadside.git/internal/thrift"
 )
 
 // stateOf gives zeros for a socket that has been closed.
 func stateOf(fd int) socketState {
-	info, err := unix.GetsockoptTCPInfo(fd, unix.IPPROTO_TCP, unix.TCP_INFO)
-	if err != nil {
-		return socketState{}
-	}
-	queued, err := unix.IoctlGetUint32(fd, unix.SIOCOUTQ)
-	if err != nil {
-		return socketState{}
-	}
-	return stateFrom(info, int(queued))
+	info := thrift.TCPInfo(fd)
+	return stateFrom(&info, thrift.Unacknowledged(fd))
 }
 
 // stateFrom takes the bytes in the send queue, sent or not. tcp_info counts those only from Linux 4.19
@@ -33,10 +28,4 @@ func stateFrom(info *unix.TCPInfo, queued int) socketState {
 }
 
 // queuedAt gives the connections that wait for a listening socket to accept them.
-func queuedAt(fd int) int {
-	info, err := unix.GetsockoptTCPInfo(fd, unix.IPPROTO_TCP, unix.TCP_INFO)
-	if err != nil {
-		return 0
-	}
-	return int(info.Unacked)
-}
+func queuedAt(fd int) int { return int(thrift.TCPInfo(fd).Unacked) }

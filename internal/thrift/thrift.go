@@ -19,6 +19,8 @@ const (
 	// It takes another core when it keeps its own busier than busyShare, and gives one up when the rest would be
 	// less busy than calmShare. Each core beyond what it needs only has threads wake each other.
 	busyShare, calmShare = 0.7, 0.35
+	// leastGarbage is in percent of the heap.
+	leastGarbage = 10
 )
 
 // Config says what the process may take.
@@ -33,24 +35,25 @@ type Config struct {
 func (c Config) Keep(ctx context.Context) {
 	slackenTimers()
 	most := min(runtime.GOMAXPROCS(0), c.Cores)
-	cores, garbage := 1, 0
+	cores, garbage := 1, leastGarbage
 	runtime.GOMAXPROCS(cores)
-	for used, at := cpuTime(), time.Now(); ; {
-		if percent := c.garbagePercent(liveHeap()); percent != garbage {
-			garbage = percent
-			debug.SetGCPercent(garbage)
-		}
-		if !pause.For(ctx, pause.OnGrid(reviewEvery, reviewEvery/5)) {
-			return
-		}
+	debug.SetGCPercent(garbage)
+	used, at := cpuTime(), time.Now()
+	for pause.For(ctx, pause.OnGrid(reviewEvery, reviewEvery/5)) {
 		usedBefore, atBefore := used, at
 		used, at = cpuTime(), time.Now()
 		busy := (used - usedBefore).Seconds() / at.Sub(atBefore).Seconds()
-		if next := min(coresFor(busy, cores), most); next != cores {
-			cores = next
-			runtime.GOMAXPROCS(cores)
-		}
+		cores = change(cores, min(coresFor(busy, cores), most), runtime.GOMAXPROCS)
+		garbage = change(garbage, c.garbagePercent(liveHeap()), debug.SetGCPercent)
 	}
+}
+
+// change sets a value only if it is new, since that stops the world.
+func change(old, next int, set func(int) int) int {
+	if next != old {
+		set(next)
+	}
+	return next
 }
 
 // coresFor gives the cores to use next, after so many of the present ones were kept busy.
@@ -64,11 +67,10 @@ func coresFor(busy float64, cores int) int {
 	return cores
 }
 
-// garbagePercent moves in steps, since each change stops the world.
+// garbagePercent moves in steps.
 func (c Config) garbagePercent(live int64) int {
-	const step, most = 10, 100
-	percent := int(min(100*c.Garbage/max(live, 1), most))
-	return max(percent/step*step, step)
+	percent := int(min(100*c.Garbage/max(live, 1), 100))
+	return max(percent/leastGarbage, 1) * leastGarbage
 }
 
 func liveHeap() int64 {
