@@ -65,6 +65,7 @@ type city struct {
 
 func newCity(b *testing.B, shape cityShape) *city {
 	o := newOrigin(b)
+	o.calm.Store(true)
 	c := &city{b: b, origin: o, dir: b.TempDir(), binary: buildAP(b, runtime.GOARCH), address: freeAddress(b)}
 	require.NoError(b, o.issue(trust.RoleAP, "0").Save(filepath.Join(c.dir, "ap.pem")))
 	share := c.publish(shape)

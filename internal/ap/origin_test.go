@@ -34,6 +34,8 @@ const patience = 30 * time.Second
 // testOrigin stands in for the origin, so that a test gives the orders and picks the faults.
 // An access point's name is its index.
 type testOrigin struct {
+	// calm has it send news only as often as a real origin does.
+	calm      atomic.Bool
 	t         testing.TB
 	network   network
 	authority *trust.Authority
@@ -179,6 +181,7 @@ func (o *testOrigin) stream(w http.ResponseWriter, r *http.Request) {
 	}()
 	unsent := o.authority.Seal(trust.RevocationList{Version: trust.ListVersion{Era: 1}})
 	var sentTable placement.Digest
+	var sent time.Time
 	for pause.For(r.Context(), 20*time.Millisecond) && !o.silent.Load() && o.refusal.Load() == 0 {
 		news := fleetapi.News{Revocations: unsent, Passes: o.terms.Load()}
 		unsent = nil
@@ -192,6 +195,11 @@ func (o *testOrigin) stream(w http.ResponseWriter, r *http.Request) {
 				news.Table = o.tables[sentTable]
 			}
 		})
+		empty := news.Revocations == nil && news.Order == nil && news.Table == nil
+		if empty && o.calm.Load() && time.Since(sent) < holder.HeartbeatSeconds*time.Second {
+			continue
+		}
+		sent = time.Now()
 		if fleetapi.WriteFrame(w, news) != nil || control.Flush() != nil {
 			return
 		}
