@@ -2,6 +2,7 @@ package tablet
 
 import (
 	"context"
+	"errors"
 	"log/slog"
 	"net"
 	"net/netip"
@@ -15,7 +16,7 @@ const (
 	connectWithin = 5 * time.Second
 	// askEvery is how often a silent gateway is tried anew. The kernel would wait a second, which is
 	// much of a contact. Each try costs one small broadcast.
-	askEvery = 150 * time.Millisecond
+	askEvery = 50 * time.Millisecond
 )
 
 // OnInterface gives a Link whose connections use only the named network interface, whatever the
@@ -73,6 +74,9 @@ func (d *roamingDialer) connect(ctx context.Context, network, address string) (n
 	for {
 		go func() {
 			conn, err := d.attempt(ctx, network, address)
+			if isUnanswered(err) {
+				return
+			}
 			select {
 			case first <- answer{conn, err}:
 			case <-ctx.Done():
@@ -89,6 +93,12 @@ func (d *roamingDialer) connect(ctx context.Context, network, address string) (n
 		case <-time.After(askEvery):
 		}
 	}
+}
+
+// isUnanswered reports an attempt that failed before it met anybody. The Wi-Fi may be between two access points, or
+// the next attempt may have cleared the hardware address that this one was waiting for.
+func isUnanswered(err error) bool {
+	return errors.Is(err, syscall.EHOSTUNREACH) || errors.Is(err, syscall.ENETUNREACH)
 }
 
 func (d *roamingDialer) attempt(ctx context.Context, network, address string) (net.Conn, error) {

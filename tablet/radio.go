@@ -9,13 +9,11 @@ import (
 	"velmora.example/roadside.git/internal/apapi"
 	"velmora.example/roadside.git/internal/fleetapi"
 	"velmora.example/roadside.git/internal/history"
-	"velmora.example/roadside.git/internal/pause"
 	"velmora.example/roadside.git/internal/placement"
 	"velmora.example/roadside.git/internal/serve"
 )
 
 const (
-	redialAfter = 200 * time.Millisecond
 	// downloadRetry is the pause after a failed download of the atlas or the revocations.
 	downloadRetry = 5 * time.Second
 	// answerWithin bounds a wait on an access point that shows signs of life but never answers.
@@ -39,22 +37,11 @@ type radio struct {
 func (t *Tablet) visit(ctx context.Context, c Contact) {
 	dialling := apapi.Config{Address: c.Address, Trust: t.cfg.Bundle, Revoked: t.revoked.Revoked, Dial: c.Link.Dial, WrapTransport: c.Link.Wrap}
 	t.followKeysAt(ctx, dialling)
-	for {
-		client, err := apapi.Dial(ctx, dialling)
-		if err == nil {
-			t.stay(ctx, c, client)
-		} else {
-			slog.Debug("no access point answers", "address", c.Address, "error", err)
-		}
-		if !pause.For(ctx, redialAfter) {
-			return
-		}
-	}
+	apapi.Visit(ctx, dialling, func(client *apapi.Client) { t.stay(ctx, c, client) })
 }
 
 // stay returns when the contact ends or the connection fails.
 func (t *Tablet) stay(ctx context.Context, c Contact, client *apapi.Client) {
-	defer client.Close()
 	if client.Shunned() {
 		t.hearOut(ctx, client)
 		return

@@ -25,6 +25,8 @@ import (
 const (
 	// tabletSilence ends a contact with bytes on their way when keepAlive would end an idle one.
 	tabletSilence = 8 * time.Second
+	// goneGrid has the requests of a crowd look for their tablets together.
+	goneGrid = 10 * refillEvery
 	// A tablet makes about one request a second, and a few dozen on joining.
 	requestsPerSecond, requestBurst = 250, 500
 	// pingsPerSecond take about a fortieth of a radio's airtime, and of a router's processor. Most sites have few
@@ -144,7 +146,7 @@ func (cs *contacts) whenGone(ctx context.Context, r *http.Request, gone func()) 
 		return
 	}
 	go func() {
-		for wait := apapi.Patience; pause.For(ctx, wait); {
+		for wait := apapi.Patience; pause.For(ctx, pause.OnGrid(wait, goneGrid)); {
 			wait = apapi.Patience - c.link.state().unheard
 			if wait <= 0 {
 				gone()

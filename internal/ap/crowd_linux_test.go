@@ -1,9 +1,11 @@
 package ap
 
 import (
+	"cmp"
 	"context"
 	"io"
 	"math/rand/v2"
+	"net"
 	"os/exec"
 	"slices"
 	"sync"
@@ -21,8 +23,6 @@ import (
 const (
 	// A crowd arrives within gathering, and is measured for measuredTime after settling.
 	gathering, settling, measuredTime = 2 * time.Second, 8 * time.Second, 24 * time.Second
-	// redialPause is a tablet's, after a contact that has failed.
-	redialPause = 200 * time.Millisecond
 )
 
 // A load is a crowd of tablets. Each asks for a chunk every 4 s, due in 1 s to latest, gives a tablet's signs of
@@ -42,9 +42,9 @@ type load struct {
 
 // tallies count what a crowd has seen. The first two are bytes.
 type tallies struct {
-	received, inTime                  float64
-	joins, relayed, withdrawn, failed float64
-	verdicts                          []time.Duration
+	received, inTime                         float64
+	dials, joins, relayed, withdrawn, failed float64
+	verdicts                                 []time.Duration
 }
 
 // An outcome is that of a load's measured time.
@@ -74,9 +74,8 @@ func (l *load) run(b *testing.B, c *city, server *exec.Cmd, meanwhile func(conte
 	for id := range l.viewers {
 		crowd.Go(func() {
 			pause.For(present, gathering*time.Duration(id)/time.Duration(l.viewers))
-			for random := rand.New(rand.NewPCG(uint64(id), 1)); present.Err() == nil; {
-				l.contact(present, c, serve.Tablet(id+1), random)
-			}
+			random := rand.New(rand.NewPCG(uint64(id), 1))
+			apapi.Visit(present, l.dialling(c), func(client *apapi.Client) { l.contact(present, c, client, serve.Tablet(id+1), random) })
 		})
 	}
 	time.Sleep(settling)
@@ -114,59 +113,54 @@ func (l *load) note(change func(*tallies)) {
 	change(&l.seen)
 }
 
-func (l *load) contact(present context.Context, c *city, tablet serve.Tablet, random *rand.Rand) {
-	address := c.address
-	if l.plain != "" {
-		address = l.plain
+func (l *load) dialling(c *city) apapi.Config {
+	dial := func(ctx context.Context, network, address string) (net.Conn, error) {
+		l.note(func(t *tallies) { t.dials++ })
+		return new(net.Dialer).DialContext(ctx, network, address)
 	}
-	client, err := apapi.Dial(present, apapi.Config{Address: address, Trust: c.origin.authority.Bundle})
-	if err != nil {
-		l.fail(present)
-		return
-	}
-	defer client.Close()
+	return apapi.Config{Address: cmp.Or(l.plain, c.address), Trust: c.origin.authority.Bundle, Dial: dial}
+}
+
+func (l *load) contact(present context.Context, c *city, client *apapi.Client, tablet serve.Tablet, random *rand.Rand) {
 	l.note(func(t *tallies) { t.joins++ })
 	leave := time.Now().Add(seconds(5 + 35*random.Float64()))
 	inRange, lose := context.WithDeadline(present, leave)
 	defer lose()
+	// A look at any track makes the access point fetch its hashes, as in a real crowd. Only a few have chunks of full size.
+	looked, played := c.tracks[random.IntN(len(c.tracks))], c.full[random.IntN(len(c.full))].Track
 	var calls sync.WaitGroup
-	greet := func(looks ...serve.Look) {
+	greet := func(pass []byte, looks ...serve.Look) {
 		calls.Go(func() {
-			_, err := client.Hello(inRange, apapi.Hello{Tablet: tablet, Record: l.record, Looks: looks})
+			_, err := client.Hello(inRange, apapi.Hello{Tablet: tablet, Record: l.record, Looks: looks, Pass: pass})
 			if err != nil {
 				lose()
 			}
 		})
 	}
 	if l.plain == "" {
-		// A look at any track makes the access point fetch its hashes, as in a real crowd.
-		greet(serve.Look{Track: c.tracks[random.IntN(len(c.tracks))], Stay: 20})
+		greet(c.origin.pass(time.Now(), looked, played), serve.Look{Track: looked, Stay: 20})
 		calls.Go(func() {
-			client.Attend(inRange, func() { greet() })
+			client.Attend(inRange, func() { greet(nil) })
 			lose()
 		})
 	}
 	for wait := seconds(4 * random.Float64()); pause.For(inRange, wait) && client.Err() == nil; wait = 4 * time.Second {
-		ask := apapi.Ask{Tablet: tablet, Record: l.record, Request: l.request(c, random, leave), Size: fullChunk}
+		ask := apapi.Ask{Tablet: tablet, Record: l.record, Request: l.request(c, played, random, leave), Size: fullChunk}
 		calls.Go(func() { l.get(inRange, client, ask) })
 	}
 	lose()
 	calls.Wait()
 	if time.Now().Before(leave) {
-		l.fail(present)
+		l.note(func(t *tallies) { t.failed++ })
 	}
 }
 
-func (l *load) fail(present context.Context) {
-	l.note(func(t *tallies) { t.failed++ })
-	pause.For(present, redialPause)
-}
-
-func (l *load) request(c *city, random *rand.Rand, leave time.Time) serve.Request {
-	r := serve.Request{Chunk: c.full[random.IntN(len(c.full))], Stay: float32(time.Until(leave).Seconds())}
+func (l *load) request(c *city, track chunk.TrackID, random *rand.Rand, leave time.Time) serve.Request {
+	held := slices.DeleteFunc(slices.Clone(c.full), func(id chunk.ID) bool { return id.Track != track })
+	r := serve.Request{Chunk: held[random.IntN(len(held))], Stay: float32(time.Until(leave).Seconds())}
 	r.Within, r.Worth = 1+(l.latest-1)*random.Float32(), random.Float32()
 	if l.relayShare > 0 && random.Float64() < l.relayShare {
-		r.Chunk = chunk.ID{Track: c.tracks[random.IntN(fullTracks)], Index: random.Int32N(cityBands * bandChunks)}
+		r.Chunk.Index = random.Int32N(cityBands * bandChunks)
 		r.Relay = true
 	}
 	return r

@@ -74,6 +74,7 @@ func report(b *testing.B, name string, seen outcome) {
 	b.ReportMetric(seen.verdictP99, name+"_verdict_p99_ms")
 	b.ReportMetric(seen.requests, name+"_requests")
 	b.ReportMetric(seen.withdrawn, name+"_withdrawn")
+	b.ReportMetric(seen.dials, name+"_dials")
 	b.ReportMetric(seen.joins, name+"_joins")
 	b.ReportMetric(seen.failed, name+"_failed_contacts")
 }

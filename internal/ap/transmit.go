@@ -2,6 +2,7 @@ package ap
 
 import (
 	"context"
+	"runtime"
 
 	"velmora.example/roadside.git/internal/apapi"
 	"velmora.example/roadside.git/internal/pause"
@@ -38,6 +39,7 @@ func (d *Daemon) transmit(ctx context.Context, out *stream, reader *reading, s *
 		lookDue := s.link.wrote(len(piece))
 		if lookDue || from == to {
 			d.measure(s)
+			runtime.Gosched() // A send that never fills its link would keep verdicts waiting.
 		}
 	}
 	return nil

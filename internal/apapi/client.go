@@ -42,8 +42,11 @@ type Config struct {
 // answer, all calls and bodies fail with ErrSilent. After that, or any loss of the connection,
 // dial again.
 type Client struct {
-	address   string
-	keys      trust.Dialer
+	config Config
+	// trip is the time that its handshake took.
+	trip time.Duration
+	// successor is a connection to the next access point.
+	successor atomic.Pointer[Client]
 	identity  trust.Identity
 	shunned   bool
 	transport http.RoundTripper
@@ -61,7 +64,7 @@ type Client struct {
 func Dial(ctx context.Context, cfg Config) (*Client, error) {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
-	c := &Client{address: cfg.Address, keys: cfg.Trust}
+	c := &Client{config: cfg}
 	c.life, c.end = context.WithCancel(context.WithoutCancel(ctx))
 	c.watch.probe = c.probe
 	c.watch.giveUp = func() {
@@ -74,7 +77,7 @@ func Dial(ctx context.Context, cfg Config) (*Client, error) {
 	carrier, err := c.connect(ctx, cfg)
 	if err != nil {
 		c.Close()
-		return nil, c.explain(err)
+		return nil, c.explainDial(err)
 	}
 	c.carrier.Store(&carrier)
 	c.transport = carrier
@@ -95,6 +98,8 @@ func (c *Client) connect(ctx context.Context, cfg Config) (carrier, error) {
 	}
 	socket := &watchedConn{raw, &c.watch, c.end}
 	c.socket.Store(socket)
+	c.watch.hear()
+	connected := time.Now()
 	config := cfg.Trust.APTLS("")
 	config.NextProtos = []string{multiplex.Protocol, "h2"}
 	c.identifyBy(config, cfg.Revoked)
@@ -103,6 +108,7 @@ func (c *Client) connect(ctx context.Context, cfg Config) (carrier, error) {
 	if err != nil {
 		return nil, err
 	}
+	c.trip = time.Since(connected)
 	if secure.ConnectionState().NegotiatedProtocol == multiplex.Protocol {
 		return multiplex.NewClient(secure), nil
 	}
@@ -282,7 +288,7 @@ func (c *Client) read(ctx context.Context, method, path string, body []byte, lim
 
 // do sends a request, which is watched until its answer has been read or closed.
 func (c *Client) do(ctx context.Context, method, path string, header http.Header, body []byte) (*http.Response, error) {
-	r, err := http.NewRequestWithContext(ctx, method, "https://"+c.address+path, bytes.NewReader(body))
+	r, err := http.NewRequestWithContext(ctx, method, "https://"+c.config.Address+path, bytes.NewReader(body))
 	if err != nil {
 		return nil, err
 	}
@@ -304,6 +310,13 @@ func (c *Client) probe() {
 	if carrier != nil {
 		_ = (*carrier).Ping()
 	}
+}
+
+func (c *Client) explainDial(err error) error {
+	if c.socket.Load() == nil {
+		return c.explain(err)
+	}
+	return fmt.Errorf("%w: %w", errNotLetIn, c.explain(err))
 }
 
 func (c *Client) explain(err error) error {

@@ -29,7 +29,7 @@ func TellKeyStep(keys *trust.Bundle, next http.Handler) http.Handler {
 func (c *Client) hearKeyStep(answer http.Header) {
 	step, err := strconv.ParseUint(answer.Get(headerKeyStep), 10, 16)
 	if err == nil {
-		c.keys.Hear(trust.Step(step))
+		c.config.Trust.Hear(trust.Step(step))
 	}
 }
 

@@ -1,6 +1,7 @@
 package apapi
 
 import (
+	"context"
 	"errors"
 	"net"
 	"sync"
@@ -24,11 +25,11 @@ type watch struct {
 
 	mu   sync.Mutex
 	open int
-	// sounding is set while a probe that no call has caused counts as an open call.
-	sounding bool
-	heard    time.Time // or when the first open call began, if that is later
-	timer    *time.Timer
-	due      time.Time // when the timer should fire
+	// sounded is set while a probe that no call has caused counts as an open call.
+	sounded context.CancelFunc
+	heard   time.Time // or when the first open call began, if that is later
+	timer   *time.Timer
+	due     time.Time // when the timer should fire
 }
 
 func (w *watch) begin() {
@@ -45,16 +46,18 @@ func (w *watch) add() {
 	}
 }
 
-// sound asks for a sign of life, unless one has come within some time, or has been asked for.
-func (w *watch) sound(within time.Duration) {
+// sound asks for a sign of life, and gives a context that ends when one comes. It gives nil if one has come within
+// some time, or has been asked for.
+func (w *watch) sound(within time.Duration) (heard context.Context) {
 	w.mu.Lock()
 	defer w.mu.Unlock()
-	if w.sounding || time.Since(w.heard) < within {
-		return
+	if w.sounded != nil || time.Since(w.heard) < within {
+		return nil
 	}
-	w.sounding = true
+	heard, w.sounded = context.WithCancel(context.Background())
 	w.add()
 	go w.probe()
+	return heard
 }
 
 // hear notes a sign of life.
@@ -62,8 +65,9 @@ func (w *watch) hear() {
 	w.mu.Lock()
 	defer w.mu.Unlock()
 	w.heard = time.Now()
-	if w.sounding {
-		w.sounding = false
+	if w.sounded != nil {
+		w.sounded()
+		w.sounded = nil
 		w.remove()
 	}
 }

@@ -131,6 +131,7 @@ func (s *Server) handle(a *answer, r *http.Request) {
 			a.reset()
 		}
 	}()
+	growStack(a.call)
 	s.Handler.ServeHTTP(a, r)
 	_ = a.Finish() // The client has gone, or has been told.
 }
@@ -145,4 +146,13 @@ func (s *Server) end(a *answer) {
 	if draining || a.header.Get("Connection") == "close" {
 		s.Drain()
 	}
+}
+
+// growStack has a handler's stack grow once, while there is nothing on it to move.
+//
+//go:noinline
+func growStack(at uint32) byte {
+	var frame [6 << 10]byte
+	frame[at%uint32(len(frame))] = 1
+	return frame[0]
 }
