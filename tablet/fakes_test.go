@@ -250,7 +250,9 @@ func (w *world) ap(a *fakeAP) *fakeAP {
 	listener, err := wire.Listen(w.Context(), "127.0.0.1:0")
 	require.NoError(w, err)
 	config := w.credential(trust.RoleAP)
-	w.background(func(ctx context.Context) error { return wire.Serve(ctx, freezable{listener, &a.frozen}, config, mux) })
+	limits := wire.ServerLimits()
+	limits.Alive = func() {}
+	w.background(func(ctx context.Context) error { return limits.Serve(ctx, freezable{listener, &a.frozen}, config, mux) })
 	a.address = listener.Addr().String()
 	return a
 }

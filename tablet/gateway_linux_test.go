@@ -15,6 +15,7 @@ import (
 	"github.com/stretchr/testify/require"
 	"golang.org/x/sys/unix"
 
+	"velmora.example/roadside.git/internal/apapi"
 	"velmora.example/roadside.git/internal/netns/netnstest"
 )
 
@@ -103,6 +104,13 @@ func TestGatewayFollowsARoamToAnotherMAC(t *testing.T) {
 			r.until(func() bool { return r.radio != nil && r.radio.ap == ap })
 			t.Logf("joined access point %d after %v", ap, time.Since(roamed))
 		}
+		var beforeFade *radio
+		r.locked(func() { beforeFade = r.radio })
+		ip(t, "link set mast0 nomaster\n")
+		time.Sleep(2 * apapi.ShortestPulse)
+		ip(t, "link set mast0 master air\n")
+		time.Sleep(apapi.Patience)
+		r.locked(func() { require.Same(t, beforeFade, r.radio, "a short fade cost the tablet its connection") })
 		r.play(r.watch(0), film, 0, 4)
 		r.locked(func() { require.NotContains(t, r.joins, int32(2)) })
 

@@ -4,6 +4,7 @@ import (
 	"context"
 	"io"
 	"net"
+	"syscall"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -47,10 +48,30 @@ func TestASlowGatewayIsReachedAndKeepsNoSpareConnection(t *testing.T) {
 		took, made := dialAfter(t, 0, roundTrip)
 		require.Equal(t, roundTrip, took)
 		time.Sleep(roundTrip)
-		require.Len(t, made, 3)
-		for range 3 {
+		attempts := len(made)
+		require.GreaterOrEqual(t, attempts, int(roundTrip/askEvery))
+		for range attempts {
 			_, err := (<-made).Read(make([]byte, 1))
 			require.ErrorIs(t, err, io.EOF)
 		}
+	})
+}
+
+// Clearing the hardware address fails the attempt that was waiting for it.
+func TestAnAttemptThatTheNextHasFailedDoesNotEndTheDial(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const roundTrip = 160 * time.Millisecond
+		began := time.Now()
+		dialer := &roamingDialer{dial: func(ctx context.Context, _, _ string) (net.Conn, error) {
+			if time.Since(began)+askEvery < roundTrip {
+				pause.For(ctx, askEvery)
+				return nil, syscall.EHOSTUNREACH
+			}
+			near, _ := net.Pipe()
+			return near, nil
+		}}
+		conn, err := dialer.connect(t.Context(), "tcp", "gateway:7410")
+		require.NoError(t, err)
+		require.NoError(t, conn.Close())
 	})
 }

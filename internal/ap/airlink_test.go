@@ -11,15 +11,25 @@ import (
 // queuedRadio takes any number of bytes at once, as a socket does, and delivers them at its rate.
 type queuedRadio struct {
 	rate, queued float64
-	at           time.Time
+	at, arrived  time.Time
+	busy         time.Duration
 }
 
 const radioTrip = 0.01
 
 func (r *queuedRadio) state() socketState {
-	r.queued = max(r.queued-time.Since(r.at).Seconds()*r.rate, 0)
+	carried := min(r.queued, time.Since(r.at).Seconds()*r.rate)
+	r.queued -= carried
+	if r.queued > 0 {
+		r.busy += time.Since(r.at)
+	} else if carried > 0 {
+		r.busy += seconds(carried / r.rate)
+	}
 	r.at = time.Now()
-	return socketState{unacknowledged: int(r.queued), leastTrip: radioTrip}
+	if carried > 0 {
+		r.arrived = r.at
+	}
+	return socketState{unacknowledged: int(r.queued), leastTrip: radioTrip, unheard: time.Since(r.arrived), busy: r.busy}
 }
 
 // feed sends for a while as the daemon does, and gives the sum of the samples and the longest queue in seconds.
@@ -74,5 +84,43 @@ func TestAirlinkCountsSilenceOnlyOnItsTurn(t *testing.T) {
 		require.Zero(t, gone.bytes)
 		require.GreaterOrEqual(t, gone.seconds, stallLimit.Seconds())
 		require.True(t, link.stalled())
+	})
+}
+
+func TestTimeWithNothingToCarryIsNotTakenForAPoorRadio(t *testing.T) {
+	t.Parallel()
+	synctest.Test(t, func(t *testing.T) {
+		radio, link := onQueuedRadio()
+		radio.rate = 5e6
+		link.beginTurn(radio.rate)
+		var measured sample
+		var idle float64
+		for range 20 { // The machine gets round to one piece in every 100 ms.
+			radio.queued += largestPiece
+			link.wrote(largestPiece)
+			time.Sleep(100 * time.Millisecond)
+			seen := link.look()
+			measured.seconds += seen.radio.seconds
+			idle += seen.idle
+		}
+		require.Zero(t, measured)
+		require.InDelta(t, 2-20*largestPiece/radio.rate, idle, 0.01)
+	})
+}
+
+func TestALinkFadesSoonAfterItsLastArrivalAndComesBack(t *testing.T) {
+	t.Parallel()
+	synctest.Test(t, func(t *testing.T) {
+		radio, link := onQueuedRadio()
+		radio.rate = 5e6
+		link.beginTurn(radio.rate)
+		radio.feed(link, time.Second)
+		require.False(t, link.look().faded)
+		radio.rate = 0
+		radio.feed(link, 100*time.Millisecond)
+		require.True(t, link.look().faded)
+		radio.rate = 5e6
+		radio.feed(link, 20*time.Millisecond)
+		require.False(t, link.look().faded)
 	})
 }

@@ -6,6 +6,7 @@ import (
 	"net"
 	"net/http"
 	"net/http/httptest"
+	"strings"
 	"sync/atomic"
 	"testing"
 	"testing/synctest"
@@ -43,6 +44,13 @@ func (p pipes) Accept() (net.Conn, error) {
 	return nil, net.ErrClosed
 }
 
+// overBoth runs a test in virtual time, with an access point of each protocol. dialTo goes by its name.
+func overBoth(t *testing.T, test func(*testing.T)) {
+	for _, protocol := range []string{"multiplex", "http2"} {
+		t.Run(protocol, func(t *testing.T) { synctest.Test(t, test) })
+	}
+}
+
 // dialTo connects to a server with the given role that answers requests for chunks with handler.
 func dialTo(t *testing.T, role trust.Role, muted *atomic.Bool, handler http.HandlerFunc) (*Client, error) {
 	authority, err := trust.NewAuthority()
@@ -51,8 +59,11 @@ func dialTo(t *testing.T, role trust.Role, muted *atomic.Bool, handler http.Hand
 	require.NoError(t, err)
 	mux, listener := http.NewServeMux(), make(pipes, 1)
 	mux.Handle(PathChunks+ChunkPattern, handler)
-	ended := make(chan error)
-	go func() { ended <- wire.Serve(t.Context(), listener, credential.ServerTLS(), mux) }()
+	ended, limits := make(chan error), wire.ServerLimits()
+	if !strings.Contains(t.Name(), "/http2") {
+		limits.Alive = func() {}
+	}
+	go func() { ended <- limits.Serve(t.Context(), listener, credential.ServerTLS(), mux) }()
 	t.Cleanup(func() { require.NoError(t, <-ended) })
 	client, err := Dial(t.Context(), Config{Address: "gateway:1", Trust: authority.Bundle, Dial: func(context.Context, string, string) (net.Conn, error) {
 		near, far := net.Pipe()
@@ -80,7 +91,7 @@ func admitThenWait(wait time.Duration) http.HandlerFunc {
 }
 
 func TestLiveAccessPointMayBeQuietAndThenWithdraw(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	overBoth(t, func(t *testing.T) {
 		client, err := dialTo(t, trust.RoleAP, new(atomic.Bool), admitThenWait(time.Minute))
 		require.NoError(t, err)
 		d, err := client.Chunk(t.Context(), Ask{})
@@ -95,7 +106,7 @@ func TestLiveAccessPointMayBeQuietAndThenWithdraw(t *testing.T) {
 
 func TestSilentAccessPointIsGivenUpWithinASecond(t *testing.T) {
 	for _, stage := range []string{"handshake", "verdict", "body"} {
-		synctest.Test(t, func(t *testing.T) {
+		overBoth(t, func(t *testing.T) {
 			var muted atomic.Bool
 			var since time.Time
 			reach := func(s string) {
@@ -123,9 +134,40 @@ func TestSilentAccessPointIsGivenUpWithinASecond(t *testing.T) {
 	}
 }
 
+func TestAnIdleTabletGivesASilentAccessPointUpWithinASecond(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		var muted atomic.Bool
+		client, err := dialTo(t, trust.RoleAP, &muted, http.NotFound)
+		require.NoError(t, err)
+		const stay = 10 * time.Second
+		time.AfterFunc(stay, func() { muted.Store(true) })
+		began, hellos := time.Now(), 0
+		client.Attend(t.Context(), func() { hellos++ })
+		require.ErrorIs(t, client.Err(), ErrSilent)
+		require.InDelta(t, stay.Seconds()+0.5, time.Since(began).Seconds(), 0.5)
+		require.Equal(t, int(stay/ShortestPulse/pulsesToHello), hellos)
+	})
+}
+
+func TestASiteThatLetsNobodyInIsAskedEverMoreSeldom(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const stay = time.Minute
+		ctx, cancel := context.WithTimeout(t.Context(), stay)
+		defer cancel()
+		dials := 0
+		turnAway := func(context.Context, string, string) (net.Conn, error) {
+			dials++
+			near, far := net.Pipe()
+			return near, far.Close()
+		}
+		Visit(ctx, Config{Trust: trust.Unchecked{}, Dial: turnAway}, nil)
+		require.InDelta(t, 1.5*float64(stay/longestRedial), dials, 8)
+	})
+}
+
 func TestRangeAnsweredWithAWholeOrShortChunkIsRejected(t *testing.T) {
 	for contentRange, status := range map[string]int{"": 200, "bytes 2-5/10": 206, "bytes 0-3/4": 206} {
-		synctest.Test(t, func(t *testing.T) {
+		overBoth(t, func(t *testing.T) {
 			client, err := dialTo(t, trust.RoleAP, new(atomic.Bool), func(w http.ResponseWriter, _ *http.Request) {
 				w.Header().Set("Content-Range", contentRange)
 				w.WriteHeader(status)

@@ -14,9 +14,9 @@ import (
 // What access points and tablets are sent beside chunks, in bytes above TCP.
 const (
 	// handshakeBytes opens a connection, and offerBytes is what a welcome has for each look.
-	handshakeBytes, offerBytes = 1100, 400
-	// welcomeBytes answers a tablet's heartbeat, and newsBytes an access point's.
-	welcomeBytes, newsBytes = 207, 32
+	handshakeBytes, offerBytes = 1050, 400
+	// welcomeBytes answers a tablet's hello, pongBytes its ping, and newsBytes an access point's heartbeat.
+	welcomeBytes, pongBytes, newsBytes = 185, 30, 32
 	// describeBytes is the origin's answer with the hash of one chunk that is to be filled.
 	describeBytes = 205
 	// lookupBytes is the origin's signed word on a title's version.
@@ -28,12 +28,13 @@ const (
 )
 
 const (
-	tabletHeartbeat = 0.3
-	// findGateway is the mean wait from the Wi-Fi's association until a searching tablet's next try.
-	findGateway = 0.15
-	// missGateway is the least time from one access point to the next. The tablet's next heartbeat
-	// goes unanswered, it waits out the silence, and then it pauses.
-	missGateway = tabletHeartbeat/2 + silence + 0.2
+	// A tablet gives so many signs of life a second where it is not in a crowd, and fewer where it is.
+	hellosASecond, pingsASecond = 1, 9
+	// findGateway is the mean wait from the Wi-Fi's association until a searching tablet knows its hardware address.
+	findGateway = 0.035
+	// missGateway is the least time from one access point to the next, as in a crowd. The tablet's next ping is
+	// a second away on average, and it then waits for that to be acknowledged.
+	missGateway = 1.06
 	// A station's news is summed into rows of at least leastNews, since a city's heartbeats would
 	// fill the log. It takes at most newsShare of the backhaul, and so comes in pieces.
 	leastNews, newsShare = 2000, 0.2
@@ -56,7 +57,7 @@ func (w *world) scaled(bytes int) float64 { return math.Ceil(float64(bytes) * w.
 
 // contactBytes is what a tablet is sent for a contact of so many seconds, whether or not it plays.
 func contactBytes(seconds float64) int {
-	return handshakeBytes + int(welcomeBytes*(1+seconds/tabletHeartbeat))
+	return handshakeBytes + welcomeBytes + int(seconds*(hellosASecond*welcomeBytes+pingsASecond*pongBytes))
 }
 
 // tell sends control bytes to a vehicle over the radio. They go ahead of the chunks under way.

@@ -71,7 +71,9 @@ func TestOverheadsAreWithinATenthOfTheRealMessages(t *testing.T) {
 		listener, err := wire.Listen(ctx, "127.0.0.1:0")
 		require.NoError(t, err)
 		ended := make(chan error)
-		go func() { ended <- wire.Serve(ctx, listener, credential.ServerTLS(), mux) }()
+		limits := wire.ServerLimits()
+		limits.Alive = func() {}
+		go func() { ended <- limits.Serve(ctx, listener, credential.ServerTLS(), mux) }()
 		t.Cleanup(func() { require.NoError(t, <-ended) })
 		return listener.Addr().String()
 	}
@@ -94,7 +96,16 @@ func TestOverheadsAreWithinATenthOfTheRealMessages(t *testing.T) {
 	}
 	require.NoError(t, hello())
 	near(handshakeBytes+welcomeBytes, link.received.Load(), "joining")
-	near(welcomeBytes, brings(hello), "a tablet's heartbeat")
+	near(welcomeBytes, brings(hello), "a tablet's hello")
+	pongs := brings(func() error {
+		idle, cancel := context.WithCancel(ctx)
+		defer cancel()
+		before := link.received.Load()
+		go tablet.Attend(idle, func() {})
+		require.Eventually(t, func() bool { return link.received.Load() > before }, time.Minute, time.Millisecond)
+		return nil
+	})
+	require.Zero(t, pongs%pongBytes, "a tablet's pings brought %d bytes", pongs)
 
 	origin := originapi.New([]string{serveAs(trust.RoleOrigin)}, authority.Bundle, originapi.Options{Dial: link.dial})
 	defer origin.Close()

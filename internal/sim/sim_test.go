@@ -197,9 +197,9 @@ func onAsMuchCellular(t *testing.T, city *scenario.City, live *scenario.Live) (p
 	return pinned, simulate(t, city, live, sim.Scatter, sim.Options{Tablet: tablets.Full, CellularBudget: pinned.CellularLoad})
 }
 
-// This holds only for the sum, and most of the lead is the fifth city's. In half of them the ladder loses more.
+// This holds only for the sum. In half of the cities the ladder loses more, and they differ by three times its lead.
 func TestALadderLosesLessThanItsLargestRungOnAsMuchCellular(t *testing.T) {
-	const cities = 6
+	const cities = 24
 	var pinned, alike [cities]*sim.Result
 	ran := t.Run("cities", func(t *testing.T) {
 		for i := range uint64(cities) {
