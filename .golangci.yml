@@ -93,7 +93,7 @@ linters:
         # A daemon reaches the others through their protocols, and never depends on what tests it.
         daemons:
           files:
-            - "**/internal/{ap,apapi,agent,backup,blob,console,fleet,fleetapi,origin,originapi,publish,trust,wire}/**"
+            - "**/internal/{ap,apapi,agent,backup,blob,console,fleet,fleetapi,multiplex,origin,originapi,publish,trust,wire}/**"
             - "**/tablet/*.go"
             - "!$test"
           deny:

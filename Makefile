@@ -6,7 +6,7 @@ LINT_VERSION := v2.16.0
 DAEMONS      := ./internal/ap ./internal/fleet ./internal/origin ./tablet
 TOWNS        := ./internal/demo ./internal/drill ./internal/field ./test/outside ./test/players
 # What the daemons are made of, and share between goroutines. These and DAEMONS run under the race detector, which needs gcc.
-DAEMON_PARTS := $(addprefix ./internal/,agent apapi backup blob console fleetapi originapi origin/*/ store trust wire)
+DAEMON_PARTS := $(addprefix ./internal/,agent apapi backup blob console fleetapi multiplex originapi origin/*/ store thrift trust wire)
 # The tests that show open bugs run last, by themselves. See internal/known.
 KNOWN         = $(sort $(dir $(shell find ./cmd ./internal ./tablet ./test -name 'known*_test.go')))
 GO_TEST      := go test -timeout 20m -skip '^TestKnownIssue'

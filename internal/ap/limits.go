@@ -9,8 +9,8 @@ import (
 
 const (
 	// The worst jams have 570 tablets in range, and the scheduler admits 256 of their requests. One takes about
-	// 128 kB, with the piece of the chunk that it has read. A connection takes about 20 kB, and 45 over HTTP/2.
-	mostConnections, mostRequests = 704, 320
+	// 128 kB, with the piece of the chunk that it has read. A connection takes about 20 kB.
+	mostConnections, mostRequests = 768, 320
 	requestMemory                 = mostRequests * 128 << 10
 	// requestWindow is the least that HTTP/2 allows, and many times a tablet's largest request.
 	requestWindow = 64 << 10

@@ -11,8 +11,9 @@ import (
 
 const (
 	// ShortestPulse is how soon a tablet notices that the Wi-Fi has moved on, at an access point that is not crowded.
-	// In a crowd, where vehicles stay longer and airtime is dear, it may be up to LongestPulse.
-	ShortestPulse, LongestPulse = 100 * time.Millisecond, 2 * time.Second
+	ShortestPulse = 100 * time.Millisecond
+	// LongestPulse is the same in a crowd, where vehicles stay longer and airtime is dear.
+	LongestPulse = 2 * time.Second
 	// pulsesToHello is how many of those pass from one hello to the next, which brings news of placements and revocations.
 	pulsesToHello = 10
 	// earlierPulse is for an access point that has yet to be upgraded, to which a ping costs as much as a hello.

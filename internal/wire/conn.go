@@ -5,9 +5,12 @@ import (
 	"crypto/tls"
 	"net"
 	"net/http"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
+
+	"velmora.example/roadside.git/internal/multiplex"
 )
 
 // seatedListener gives each connection a seat, and hangs up on one that gets none.
@@ -97,6 +100,10 @@ func (l Limits) gateHandshakes(config *tls.Config) *tls.Config {
 	config.GetConfigForClient = func(hello *tls.ClientHelloInfo) (*tls.Config, error) {
 		c := hello.Conn.(*conn) //nolint:forcetypeassert // The listener makes no other.
 		c.greeted.Store(true)
+		isHeavy := l.Alive != nil && !slices.Contains(hello.SupportedProtos, multiplex.Protocol)
+		if isHeavy && !c.room.take(&c.seat, 2) {
+			return nil, ErrOverloaded
+		}
 		gate := l.Handshakes(hello)
 		err := gate.Queue(hello.Context())
 		if err != nil {

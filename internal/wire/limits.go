@@ -22,6 +22,7 @@ type Limits struct {
 	// whole hello to the server's answer, so a slow client holds none.
 	Handshakes func(*tls.ClientHelloInfo) *Gate
 	// Alive, if set, has a server with TLS speak multiplex.Protocol too. It is multiplex.Server.Alive.
+	// With Handshakes, a connection of another protocol then counts as two, for its memory.
 	Alive func()
 	// Shed, if set, hears of each "connection" or "request" that is ended or refused for lack of
 	// room, and of each request that has "stalled".
