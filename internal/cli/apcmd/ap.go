@@ -21,7 +21,7 @@ import (
 
 // apRuntime has cores for many times any radio, and each further one costs memory. The heap is mostly an
 // index, and the box is small.
-var apRuntime = thrift.Config{Cores: 4, Garbage: 6 << 20}
+var apRuntime = thrift.Config{Cores: 4, Garbage: 4 << 20}
 
 // Command is "roadside ap", and the whole of roadside-ap.
 func Command() *cobra.Command {
