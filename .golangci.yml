@@ -65,7 +65,14 @@ linters:
         # The daemons and the simulator run the same decisions, so these have no I/O and no clock.
         pure:
           files:
-            - "**/internal/{airtime,atlas,chunk,demand,draw,experience,fetch,floor,flow,geo,guide,holder,minheap,parallel,placement,plan,ranking,recent,relay,rollout,serve,tariff}/**"
+            - "**/internal/{fetch,plan}/**"
+            - "**/internal/rollout/*.go"
+            - "**/internal/base/{draw,geo,minheap,parallel,ranking,recent}/**"
+            - "**/internal/media/chunk/**"
+            - "**/internal/model/{atlas,demand,experience,flow,guide,placement}/**"
+            - "**/internal/offer/{holder,relay,serve}/**"
+            - "**/internal/rollout/tariff/**"
+            - "**/internal/sim/{airtime,floor}/**"
             - "!$test"
           deny:
             - {pkg: os, desc: a pure package does no I/O}
@@ -77,45 +84,71 @@ linters:
         # Decisions, and the simulators that run them, know nothing of sockets and daemons.
         below-the-network:
           files:
-            - "**/internal/{airtime,atlas,chunk,demand,draw,experience,fetch,floor,flow,geo,guide,holder,minheap,parallel,placement,plan,ranking,recent,relay,rollout,serve,tariff}/**"
-            - "**/internal/{audience,check,citygen,compare,disk,durable,faultsim,gtfs,history,importer,osm,pause}/**"
-            - "**/internal/{report,scenario,score,sim,store,table,title,trace,traffic}/**"
+            - "**/internal/{fetch,plan}/**"
+            - "**/internal/rollout/*.go"
+            - "**/internal/base/{draw,geo,minheap,parallel,ranking,recent}/**"
+            - "**/internal/media/chunk/**"
+            - "**/internal/model/{atlas,demand,experience,flow,guide,placement}/**"
+            - "**/internal/offer/{holder,relay,serve}/**"
+            - "**/internal/rollout/tariff/**"
+            - "**/internal/sim/{airtime,floor}/**"
+            - "**/internal/base/{durable,pause}/**"
+            - "**/internal/model/history/**"
+            - "**/internal/offer/disk/**"
+            - "**/internal/scenario/{audience,citygen,gtfs,importer,osm}/**"
+            - "**/internal/sim/{check,compare,faultsim}/**"
+            - "**/internal/{scenario,sim}/**"
+            - "**/internal/base/table/**"
+            - "**/internal/lab/trace/**"
+            - "**/internal/media/title/**"
+            - "**/internal/offer/store/**"
+            - "**/internal/scenario/traffic/**"
+            - "**/internal/sim/{report,score}/**"
             - "!$test"
           deny:
             - {pkg: net/http, desc: this layer has no sockets}
             - {pkg: go.etcd.io/etcd, desc: this layer has no sockets}
-            - {pkg: velmora.example/roadside.git/internal/wire, desc: this layer has no sockets}
-            - {pkg: velmora.example/roadside.git/internal/ap, desc: this layer knows no daemon or its protocol}
-            - {pkg: velmora.example/roadside.git/internal/agent, desc: this layer knows no daemon or its protocol}
-            - {pkg: velmora.example/roadside.git/internal/origin, desc: this layer knows no daemon or its protocol}
-            - {pkg: velmora.example/roadside.git/internal/fleet, desc: this layer knows no daemon or its protocol}
+            - {pkg: velmora.example/roadside.git/internal/api/wire, desc: this layer has no sockets}
+            - {pkg: velmora.example/roadside.git/internal/offer/ap, desc: this layer knows no daemon or its protocol}
+            - {pkg: velmora.example/roadside.git/internal/api/apapi, desc: this layer knows no daemon or its protocol}
+            - {pkg: velmora.example/roadside.git/internal/offer/agent, desc: this layer knows no daemon or its protocol}
+            - {pkg: velmora.example/roadside.git/internal/keep/origin, desc: this layer knows no daemon or its protocol}
+            - {pkg: velmora.example/roadside.git/internal/api/originapi, desc: this layer knows no daemon or its protocol}
+            - {pkg: velmora.example/roadside.git/internal/rollout/fleet, desc: this layer knows no daemon or its protocol}
+            - {pkg: velmora.example/roadside.git/internal/api/fleetapi, desc: this layer knows no daemon or its protocol}
+            - {pkg: velmora.example/roadside.git/internal/lab/fleetload, desc: this layer knows no daemon or its protocol}
             - {pkg: velmora.example/roadside.git/tablet, desc: this layer knows no daemon or its protocol}
         # A daemon reaches the others through their protocols, and never depends on what tests it.
         daemons:
           files:
-            - "**/internal/{ap,apapi,agent,backup,blob,console,fleet,fleetapi,multiplex,origin,originapi,publish,trust,wire}/**"
+            - "**/internal/publish/**"
+            - "**/internal/api/{apapi,fleetapi,multiplex,originapi,trust,wire}/**"
+            - "**/internal/keep/{backup,blob,origin}/**"
+            - "**/internal/offer/{ap,agent}/**"
+            - "**/internal/rollout/{console,fleet}/**"
             - "**/tablet/*.go"
             - "!$test"
           deny:
             - {pkg: velmora.example/roadside.git/internal/sim, desc: a daemon does not depend on the simulator}
-            - {pkg: velmora.example/roadside.git/internal/faultsim, desc: a daemon does not depend on the simulator}
-            - {pkg: velmora.example/roadside.git/internal/cluster, desc: a daemon does not depend on the drill}
-            - {pkg: velmora.example/roadside.git/internal/drill, desc: a daemon does not depend on the drill}
-            - {pkg: velmora.example/roadside.git/internal/shape, desc: a daemon does not depend on the drill}
-            - {pkg: velmora.example/roadside.git/internal/netns, desc: a daemon does not depend on the drill}
-            - {pkg: velmora.example/roadside.git/internal/trace, desc: a daemon does not depend on the drill}
-            - {pkg: velmora.example/roadside.git/internal/fleetload, desc: a daemon does not depend on its load test}
-            - {pkg: velmora.example/roadside.git/internal/demo, desc: a daemon does not depend on the demo}
+            - {pkg: velmora.example/roadside.git/internal/sim/faultsim, desc: a daemon does not depend on the simulator}
+            - {pkg: velmora.example/roadside.git/internal/lab/cluster, desc: a daemon does not depend on the drill}
+            - {pkg: velmora.example/roadside.git/internal/lab/drill, desc: a daemon does not depend on the drill}
+            - {pkg: velmora.example/roadside.git/internal/lab/shape, desc: a daemon does not depend on the drill}
+            - {pkg: velmora.example/roadside.git/internal/lab/netns, desc: a daemon does not depend on the drill}
+            - {pkg: velmora.example/roadside.git/internal/lab/trace, desc: a daemon does not depend on the drill}
+            - {pkg: velmora.example/roadside.git/internal/lab/fleetload, desc: a daemon does not depend on its load test}
+            - {pkg: velmora.example/roadside.git/internal/lab/demo, desc: a daemon does not depend on the demo}
         # What runs in the street and in vehicles links no origin code.
         edge:
           files:
-            - "**/internal/{ap,apapi,agent}/*.go"
+            - "**/internal/api/apapi/*.go"
+            - "**/internal/offer/{ap,agent}/*.go"
             - "**/tablet/*.go"
             - "!$test"
           deny:
             - {pkg: go.etcd.io/etcd, desc: only the origin talks to etcd}
-            - {pkg: velmora.example/roadside.git/internal/origin$, desc: use originapi}
-            - {pkg: velmora.example/roadside.git/internal/fleet$, desc: use fleetapi}
+            - {pkg: velmora.example/roadside.git/internal/keep/origin$, desc: use originapi}
+            - {pkg: velmora.example/roadside.git/internal/rollout/fleet$, desc: use fleetapi}
         commands:
           files: ["!**/internal/cli/**", "!**/cmd/**", "!$test"]
           deny:

@@ -3,11 +3,11 @@ DEBIAN_TOOLS := ffmpeg:ffmpeg chromium:chromium mpv:mpv nginx:nginx-light promto
 TOOLS        := $(CURDIR)/bin/tools
 LINT_VERSION := v2.16.0
 # These tests hold real nodes to real deadlines, so each package has the machine to itself.
-DAEMONS      := ./internal/ap ./internal/fleet ./internal/origin ./tablet
-TOWNS        := ./internal/demo ./internal/drill ./internal/field ./test/outside ./test/players
+DAEMONS      := ./internal/offer/ap ./internal/rollout/fleet ./internal/keep/origin ./tablet
+TOWNS        := ./internal/lab/demo ./internal/lab/drill ./internal/lab/field ./test/outside ./test/players
 # What the daemons are made of, and share between goroutines. These and DAEMONS run under the race detector, which needs gcc.
-DAEMON_PARTS := $(addprefix ./internal/,agent apapi backup blob console fleetapi multiplex originapi origin/*/ store thrift trust wire)
-# The tests that show open bugs run last, by themselves. See internal/known.
+DAEMON_PARTS := $(addprefix ./internal/,offer/agent api/apapi keep/backup keep/blob rollout/console api/fleetapi api/multiplex api/originapi keep/origin/*/ offer/store base/thrift api/trust api/wire)
+# The tests that show open bugs run last, by themselves. See internal/base/known.
 KNOWN         = $(sort $(dir $(shell find ./cmd ./internal ./tablet ./test -name 'known*_test.go')))
 GO_TEST      := go test -timeout 20m -skip '^TestKnownIssue'
 PLATFORMS    := amd64 arm64 armv7 mipsle android

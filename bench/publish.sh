@@ -24,7 +24,7 @@ make() {
   python3 - "$work/release$1" "$1" "$2" <<'END'
 import os, pathlib, shutil, sys
 for number in range(round(4 * float(sys.argv[3]))):
-    title = shutil.copytree("internal/demo/clip", pathlib.Path(sys.argv[1], f"{sys.argv[2]}-{number}"))
+    title = shutil.copytree("internal/lab/demo/clip", pathlib.Path(sys.argv[1], f"{sys.argv[2]}-{number}"))
     for chunk in title.glob("*/*.m4s"):
         size = (3_000_000 >> int(chunk.parent.name)) - chunk.stat().st_size
         with chunk.open("ab") as out:

@@ -23,7 +23,7 @@ results=$(mktemp)
 mkdir "$ROADSIDE_CGROUP"
 trap 'rmdir "$ROADSIDE_CGROUP"; rm "$results"' EXIT
 
-go test ./internal/ap -run '^$' -bench "${ONLY:-Router}" -benchtime 1x -timeout 40m | tee "$results" >&2
+go test ./internal/offer/ap -run '^$' -bench "${ONLY:-Router}" -benchtime 1x -timeout 40m | tee "$results" >&2
 
 # A benchmark's line has its name, its count, and then each figure before its key.
 awk '/^Benchmark/ { for (i = 3; i < NF; i += 2) if ($(i + 1) ~ /^[a-z0-9_]+$/) { keys[++n] = $(i + 1); figure[$(i + 1)] = $i } }

@@ -15,10 +15,10 @@ import (
 
 	"github.com/dustin/go-humanize"
 
-	"velmora.example/roadside.git/internal/experience"
-	"velmora.example/roadside.git/internal/pause"
-	"velmora.example/roadside.git/internal/viewing"
-	"velmora.example/roadside.git/internal/wire"
+	"velmora.example/roadside.git/internal/api/wire"
+	"velmora.example/roadside.git/internal/base/pause"
+	"velmora.example/roadside.git/internal/model/experience"
+	"velmora.example/roadside.git/internal/model/viewing"
 )
 
 // ErrCellularCap means that the tablet has spent the cellular bytes that Config.CellularCap gives it for the month.

@@ -8,9 +8,9 @@ import (
 	"slices"
 	"sync"
 
-	"velmora.example/roadside.git/internal/container"
 	"velmora.example/roadside.git/internal/fetch"
-	"velmora.example/roadside.git/internal/mix"
+	"velmora.example/roadside.git/internal/media/container"
+	"velmora.example/roadside.git/internal/media/mix"
 )
 
 // A player whose answer is cut short asks again and joins the two, by a range or by skipping what it has. Its request

@@ -8,8 +8,8 @@ import (
 	"slices"
 	"sync"
 
-	"velmora.example/roadside.git/internal/title"
-	"velmora.example/roadside.git/internal/wire"
+	"velmora.example/roadside.git/internal/api/wire"
+	"velmora.example/roadside.git/internal/media/title"
 )
 
 const (

@@ -5,9 +5,9 @@ import (
 	"log/slog"
 	"time"
 
-	"velmora.example/roadside.git/internal/pause"
-	"velmora.example/roadside.git/internal/trust"
-	"velmora.example/roadside.git/internal/viewing"
+	"velmora.example/roadside.git/internal/api/trust"
+	"velmora.example/roadside.git/internal/base/pause"
+	"velmora.example/roadside.git/internal/model/viewing"
 )
 
 const (

@@ -8,11 +8,11 @@ import (
 	"net/http"
 	"time"
 
-	"velmora.example/roadside.git/internal/experience"
+	"velmora.example/roadside.git/internal/api/trust"
 	"velmora.example/roadside.git/internal/fetch"
-	"velmora.example/roadside.git/internal/history"
+	"velmora.example/roadside.git/internal/model/experience"
+	"velmora.example/roadside.git/internal/model/history"
 	"velmora.example/roadside.git/internal/scenario"
-	"velmora.example/roadside.git/internal/trust"
 )
 
 // Config describes a tablet. Bundle, Locator and Physics are required.

@@ -4,7 +4,7 @@ import (
 	"cmp"
 	"slices"
 
-	"velmora.example/roadside.git/internal/title"
+	"velmora.example/roadside.git/internal/media/title"
 )
 
 // leastChunks is the room that a view needs: one chunk for its player, and the next on its way.

@@ -6,9 +6,9 @@ import (
 	"sync/atomic"
 
 	"velmora.example/roadside.git/internal/fetch"
-	"velmora.example/roadside.git/internal/hls"
-	"velmora.example/roadside.git/internal/mix"
-	"velmora.example/roadside.git/internal/title"
+	"velmora.example/roadside.git/internal/media/hls"
+	"velmora.example/roadside.git/internal/media/mix"
+	"velmora.example/roadside.git/internal/media/title"
 )
 
 // edition is one version of a title, with what the tablet works out from its manifest. Views and

@@ -8,7 +8,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"velmora.example/roadside.git/internal/viewing"
+	"velmora.example/roadside.git/internal/model/viewing"
 )
 
 func TestAReportNeverCountsTwiceHoweverManyViewsHaveEnded(t *testing.T) {

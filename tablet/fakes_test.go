@@ -15,18 +15,18 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"velmora.example/roadside.git/internal/apapi"
-	"velmora.example/roadside.git/internal/chunk"
-	"velmora.example/roadside.git/internal/guide"
-	"velmora.example/roadside.git/internal/history"
-	"velmora.example/roadside.git/internal/originapi"
-	"velmora.example/roadside.git/internal/placement"
+	"velmora.example/roadside.git/internal/api/apapi"
+	"velmora.example/roadside.git/internal/api/originapi"
+	"velmora.example/roadside.git/internal/api/trust"
+	"velmora.example/roadside.git/internal/api/wire"
+	"velmora.example/roadside.git/internal/media/chunk"
+	"velmora.example/roadside.git/internal/media/title"
+	"velmora.example/roadside.git/internal/model/guide"
+	"velmora.example/roadside.git/internal/model/history"
+	"velmora.example/roadside.git/internal/model/placement"
+	"velmora.example/roadside.git/internal/model/viewing"
+	"velmora.example/roadside.git/internal/offer/serve"
 	"velmora.example/roadside.git/internal/publish"
-	"velmora.example/roadside.git/internal/serve"
-	"velmora.example/roadside.git/internal/title"
-	"velmora.example/roadside.git/internal/trust"
-	"velmora.example/roadside.git/internal/viewing"
-	"velmora.example/roadside.git/internal/wire"
 )
 
 const (

@@ -16,11 +16,11 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"velmora.example/roadside.git/internal/apapi"
-	"velmora.example/roadside.git/internal/history"
-	"velmora.example/roadside.git/internal/serve"
-	"velmora.example/roadside.git/internal/title"
-	"velmora.example/roadside.git/internal/trust"
+	"velmora.example/roadside.git/internal/api/apapi"
+	"velmora.example/roadside.git/internal/api/trust"
+	"velmora.example/roadside.git/internal/media/title"
+	"velmora.example/roadside.git/internal/model/history"
+	"velmora.example/roadside.git/internal/offer/serve"
 )
 
 // endEarly answers with the first bytes only, as a server that died in mid-answer would. Each

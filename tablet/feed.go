@@ -11,11 +11,11 @@ import (
 	"sync"
 	"time"
 
-	"velmora.example/roadside.git/internal/experience"
 	"velmora.example/roadside.git/internal/fetch"
-	"velmora.example/roadside.git/internal/history"
-	"velmora.example/roadside.git/internal/hls"
-	"velmora.example/roadside.git/internal/title"
+	"velmora.example/roadside.git/internal/media/hls"
+	"velmora.example/roadside.git/internal/media/title"
+	"velmora.example/roadside.git/internal/model/experience"
+	"velmora.example/roadside.git/internal/model/history"
 )
 
 // nearby is how many chunks from the playhead a request may be without counting as a seek.

@@ -10,9 +10,9 @@ import (
 	"strings"
 	"time"
 
-	"velmora.example/roadside.git/internal/container"
-	"velmora.example/roadside.git/internal/title"
-	"velmora.example/roadside.git/internal/wire"
+	"velmora.example/roadside.git/internal/api/wire"
+	"velmora.example/roadside.git/internal/media/container"
+	"velmora.example/roadside.git/internal/media/title"
 )
 
 const typeTransportStream, typeMP4 = "video/mp2t", "video/mp4"

@@ -9,9 +9,9 @@ import (
 	"strings"
 	"time"
 
-	"velmora.example/roadside.git/internal/container"
-	"velmora.example/roadside.git/internal/hls"
-	"velmora.example/roadside.git/internal/title"
+	"velmora.example/roadside.git/internal/media/container"
+	"velmora.example/roadside.git/internal/media/hls"
+	"velmora.example/roadside.git/internal/media/title"
 )
 
 // Shaka gives a request up if 10 s pass without 16 kB of its body, or 5 s without 16 kB more. The second

@@ -9,9 +9,9 @@ import (
 	"slices"
 	"time"
 
-	"velmora.example/roadside.git/internal/atlas"
-	"velmora.example/roadside.git/internal/pause"
-	"velmora.example/roadside.git/internal/title"
+	"velmora.example/roadside.git/internal/base/pause"
+	"velmora.example/roadside.git/internal/media/title"
+	"velmora.example/roadside.git/internal/model/atlas"
 )
 
 const (

@@ -7,8 +7,8 @@ import (
 	"log/slog"
 	"time"
 
+	"velmora.example/roadside.git/internal/base/pause"
 	"velmora.example/roadside.git/internal/fetch"
-	"velmora.example/roadside.git/internal/pause"
 )
 
 // ffmpeg, and so mpv, leaves out a chunk that fails and goes on with the next, whatever the failure. So it waits

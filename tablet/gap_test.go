@@ -9,9 +9,9 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"velmora.example/roadside.git/internal/apapi"
-	"velmora.example/roadside.git/internal/experience"
-	"velmora.example/roadside.git/internal/wire"
+	"velmora.example/roadside.git/internal/api/apapi"
+	"velmora.example/roadside.git/internal/api/wire"
+	"velmora.example/roadside.git/internal/model/experience"
 )
 
 func (w *world) openAsFFmpeg(ctx context.Context, address string) io.Reader {

@@ -11,7 +11,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"velmora.example/roadside.git/internal/pause"
+	"velmora.example/roadside.git/internal/base/pause"
 )
 
 // dialAfter connects through a Wi-Fi that loses all that is sent before it has associated. It gives

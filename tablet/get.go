@@ -8,13 +8,13 @@ import (
 	"sync/atomic"
 	"time"
 
-	"velmora.example/roadside.git/internal/apapi"
+	"velmora.example/roadside.git/internal/api/apapi"
+	"velmora.example/roadside.git/internal/api/originapi"
+	"velmora.example/roadside.git/internal/base/tally"
 	"velmora.example/roadside.git/internal/fetch"
-	"velmora.example/roadside.git/internal/history"
-	"velmora.example/roadside.git/internal/originapi"
-	"velmora.example/roadside.git/internal/serve"
-	"velmora.example/roadside.git/internal/tally"
-	"velmora.example/roadside.git/internal/title"
+	"velmora.example/roadside.git/internal/media/title"
+	"velmora.example/roadside.git/internal/model/history"
+	"velmora.example/roadside.git/internal/offer/serve"
 )
 
 const (

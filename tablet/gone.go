@@ -6,7 +6,7 @@ import (
 	"context"
 	"fmt"
 
-	"velmora.example/roadside.git/internal/originapi"
+	"velmora.example/roadside.git/internal/api/originapi"
 )
 
 // Over cellular, the origin refuses a chunk that has been purged. An access point only says that it can't get it, and

@@ -9,8 +9,8 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"velmora.example/roadside.git/internal/originapi"
-	"velmora.example/roadside.git/internal/wire"
+	"velmora.example/roadside.git/internal/api/originapi"
+	"velmora.example/roadside.git/internal/api/wire"
 )
 
 func TestWithoutCellularAWaitEndsOnceItsVersionIsGone(t *testing.T) {

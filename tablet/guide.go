@@ -6,8 +6,8 @@ import (
 	"math/rand/v2"
 	"time"
 
-	"velmora.example/roadside.git/internal/guide"
-	"velmora.example/roadside.git/internal/placement"
+	"velmora.example/roadside.git/internal/model/guide"
+	"velmora.example/roadside.git/internal/model/placement"
 )
 
 const (

@@ -9,9 +9,9 @@ import (
 	"strings"
 	"time"
 
-	"velmora.example/roadside.git/internal/passenger"
-	"velmora.example/roadside.git/internal/portkeep"
-	"velmora.example/roadside.git/internal/wire"
+	"velmora.example/roadside.git/internal/api/wire"
+	"velmora.example/roadside.git/internal/play/passenger"
+	"velmora.example/roadside.git/internal/play/portkeep"
 )
 
 const (

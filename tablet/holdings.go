@@ -3,8 +3,8 @@ package tablet
 import (
 	"container/list"
 
-	"velmora.example/roadside.git/internal/chunk"
-	"velmora.example/roadside.git/internal/title"
+	"velmora.example/roadside.git/internal/media/chunk"
+	"velmora.example/roadside.git/internal/media/title"
 )
 
 // mostLoose bounds the memory that tiny chunks take to keep track of, at about 8 MB. It is 2 GB of sound.

@@ -6,7 +6,7 @@ import (
 	"strconv"
 	"time"
 
-	"velmora.example/roadside.git/internal/portkeep"
+	"velmora.example/roadside.git/internal/play/portkeep"
 )
 
 // mpv gives a chunk up after 60 s without a byte, so it is sent a beat at each chunkTimeout. Its header goes at

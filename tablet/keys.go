@@ -6,10 +6,10 @@ import (
 	"path/filepath"
 	"time"
 
-	"velmora.example/roadside.git/internal/apapi"
-	"velmora.example/roadside.git/internal/fleetapi"
-	"velmora.example/roadside.git/internal/revocation"
-	"velmora.example/roadside.git/internal/trust"
+	"velmora.example/roadside.git/internal/api/apapi"
+	"velmora.example/roadside.git/internal/api/fleetapi"
+	"velmora.example/roadside.git/internal/api/revocation"
+	"velmora.example/roadside.git/internal/api/trust"
 )
 
 // keysFile, in the spool, has what the tablet has learned of the rotations of the origin's keys.

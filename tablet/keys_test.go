@@ -9,8 +9,8 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"velmora.example/roadside.git/internal/placement"
-	"velmora.example/roadside.git/internal/trust"
+	"velmora.example/roadside.git/internal/api/trust"
+	"velmora.example/roadside.git/internal/model/placement"
 )
 
 func TestWhatARetiredKeySignedBlocksNothingNewer(t *testing.T) {

@@ -13,9 +13,9 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"velmora.example/roadside.git/internal/apapi"
-	"velmora.example/roadside.git/internal/known"
-	"velmora.example/roadside.git/internal/pause"
+	"velmora.example/roadside.git/internal/api/apapi"
+	"velmora.example/roadside.git/internal/base/known"
+	"velmora.example/roadside.git/internal/base/pause"
 )
 
 // Shaka judges the link by the first bytes that it reads, and so takes the whole wait for them as a slow link.

@@ -13,9 +13,9 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"velmora.example/roadside.git/internal/apapi"
+	"velmora.example/roadside.git/internal/api/apapi"
+	"velmora.example/roadside.git/internal/media/title"
 	"velmora.example/roadside.git/internal/publish"
-	"velmora.example/roadside.git/internal/title"
 )
 
 // ladder publishes "film" in three rungs, each half the size of the one before. The smallest is

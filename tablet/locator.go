@@ -4,8 +4,8 @@ import (
 	"context"
 	"time"
 
-	"velmora.example/roadside.git/internal/flow"
-	"velmora.example/roadside.git/internal/pause"
+	"velmora.example/roadside.git/internal/base/pause"
+	"velmora.example/roadside.git/internal/model/flow"
 )
 
 // Unknown stands for an access point whose index is not known.

@@ -7,9 +7,9 @@ import (
 	"fmt"
 	"time"
 
-	"velmora.example/roadside.git/internal/originapi"
-	"velmora.example/roadside.git/internal/pause"
-	"velmora.example/roadside.git/internal/title"
+	"velmora.example/roadside.git/internal/api/originapi"
+	"velmora.example/roadside.git/internal/base/pause"
+	"velmora.example/roadside.git/internal/media/title"
 )
 
 // ErrNoTitle means that the origin has no such title, or has withdrawn it.

@@ -7,7 +7,7 @@ import (
 	"os"
 	"slices"
 
-	"velmora.example/roadside.git/internal/title"
+	"velmora.example/roadside.git/internal/media/title"
 )
 
 // The views of one version share a file in the spool, with its manifest. The lock of names guards those files.

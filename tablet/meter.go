@@ -12,7 +12,7 @@ import (
 	"sync"
 	"time"
 
-	"velmora.example/roadside.git/internal/viewing"
+	"velmora.example/roadside.git/internal/model/viewing"
 )
 
 // Viewing time is in the spool before the player has the chunk, with what is needed to know that chunk again.

@@ -16,10 +16,10 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"velmora.example/roadside.git/internal/durable"
-	"velmora.example/roadside.git/internal/experience"
-	"velmora.example/roadside.git/internal/trust"
-	"velmora.example/roadside.git/internal/viewing"
+	"velmora.example/roadside.git/internal/api/trust"
+	"velmora.example/roadside.git/internal/base/durable"
+	"velmora.example/roadside.git/internal/model/experience"
+	"velmora.example/roadside.git/internal/model/viewing"
 )
 
 // paidFor gives the seconds that an origin counts, once tablets on the given spools have sent all that they have.

@@ -9,9 +9,9 @@ import (
 	"github.com/prometheus/client_golang/prometheus/collectors"
 	"github.com/prometheus/client_golang/prometheus/promhttp"
 
-	"velmora.example/roadside.git/internal/counters"
-	"velmora.example/roadside.git/internal/originapi"
-	"velmora.example/roadside.git/internal/wire"
+	"velmora.example/roadside.git/internal/api/counters"
+	"velmora.example/roadside.git/internal/api/originapi"
+	"velmora.example/roadside.git/internal/api/wire"
 )
 
 const metricPrefix = "roadside_tablet_"

@@ -7,8 +7,8 @@ import (
 	"strconv"
 	"strings"
 
-	"velmora.example/roadside.git/internal/mix"
-	"velmora.example/roadside.git/internal/wire"
+	"velmora.example/roadside.git/internal/api/wire"
+	"velmora.example/roadside.git/internal/media/mix"
 )
 
 // mixedKey marks the files that the tablet puts together. Each is served at the path of the published

@@ -11,10 +11,10 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"velmora.example/roadside.git/internal/apapi"
+	"velmora.example/roadside.git/internal/api/apapi"
 	"velmora.example/roadside.git/internal/fetch"
-	"velmora.example/roadside.git/internal/hls"
-	"velmora.example/roadside.git/internal/title"
+	"velmora.example/roadside.git/internal/media/hls"
+	"velmora.example/roadside.git/internal/media/title"
 )
 
 // follow gives the URLs in a playlist, as a player resolves them.

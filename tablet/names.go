@@ -7,8 +7,8 @@ import (
 	"slices"
 	"sync"
 
-	"velmora.example/roadside.git/internal/history"
-	"velmora.example/roadside.git/internal/title"
+	"velmora.example/roadside.git/internal/media/title"
+	"velmora.example/roadside.git/internal/model/history"
 )
 
 const (

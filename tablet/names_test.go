@@ -8,8 +8,8 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"velmora.example/roadside.git/internal/media/title"
 	"velmora.example/roadside.git/internal/publish"
-	"velmora.example/roadside.git/internal/title"
 )
 
 func TestTitlesThatWereTriedLeaveMemoryAndStillPlay(t *testing.T) {

@@ -14,9 +14,9 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"velmora.example/roadside.git/internal/browsertest"
-	"velmora.example/roadside.git/internal/durable"
-	"velmora.example/roadside.git/internal/experience"
+	"velmora.example/roadside.git/internal/base/browsertest"
+	"velmora.example/roadside.git/internal/base/durable"
+	"velmora.example/roadside.git/internal/model/experience"
 )
 
 // holdingFilm gives a tablet with a spool, which has all of a film of 4 s chunks and no way to the origin's ledger.

@@ -12,11 +12,11 @@ import (
 	"github.com/chromedp/chromedp"
 	"github.com/stretchr/testify/require"
 
-	"velmora.example/roadside.git/internal/browsertest"
-	"velmora.example/roadside.git/internal/experience"
-	"velmora.example/roadside.git/internal/originapi"
+	"velmora.example/roadside.git/internal/api/originapi"
+	"velmora.example/roadside.git/internal/api/wire"
+	"velmora.example/roadside.git/internal/base/browsertest"
+	"velmora.example/roadside.git/internal/model/experience"
 	"velmora.example/roadside.git/internal/publish"
-	"velmora.example/roadside.git/internal/wire"
 )
 
 func (s *seat) says(box, words string) {

@@ -9,12 +9,12 @@ import (
 	"slices"
 	"time"
 
-	"velmora.example/roadside.git/internal/apapi"
+	"velmora.example/roadside.git/internal/api/apapi"
+	"velmora.example/roadside.git/internal/api/wire"
 	"velmora.example/roadside.git/internal/fetch"
-	"velmora.example/roadside.git/internal/history"
-	"velmora.example/roadside.git/internal/serve"
-	"velmora.example/roadside.git/internal/title"
-	"velmora.example/roadside.git/internal/wire"
+	"velmora.example/roadside.git/internal/media/title"
+	"velmora.example/roadside.git/internal/model/history"
+	"velmora.example/roadside.git/internal/offer/serve"
 )
 
 // piece is the start of a chunk, not yet verified, and the radio transfers that brought it.

@@ -1,7 +1,7 @@
 package tablet
 
 import (
-	"velmora.example/roadside.git/internal/experience"
+	"velmora.example/roadside.git/internal/model/experience"
 )
 
 // leastStall is a wait that a player's own start-up hides, in seconds.

@@ -14,9 +14,9 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"velmora.example/roadside.git/internal/durable"
+	"velmora.example/roadside.git/internal/api/wire"
+	"velmora.example/roadside.git/internal/base/durable"
 	"velmora.example/roadside.git/internal/publish"
-	"velmora.example/roadside.git/internal/wire"
 )
 
 func TestAManifestGoesOnFromWhereItsLastCallerAndAccessPointLeftIt(t *testing.T) {

@@ -10,7 +10,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"velmora.example/roadside.git/internal/trust"
+	"velmora.example/roadside.git/internal/api/trust"
 )
 
 // Each folder in testdata has the spool of a release's own tablet, and its bundle. That tablet met an access point after

@@ -9,9 +9,9 @@ import (
 	"sync"
 	"time"
 
+	"velmora.example/roadside.git/internal/api/wire"
+	"velmora.example/roadside.git/internal/base/pause"
 	"velmora.example/roadside.git/internal/fetch"
-	"velmora.example/roadside.git/internal/pause"
-	"velmora.example/roadside.git/internal/wire"
 )
 
 const (

@@ -8,12 +8,12 @@ import (
 	"slices"
 	"time"
 
-	"velmora.example/roadside.git/internal/experience"
-	"velmora.example/roadside.git/internal/fleetapi"
-	"velmora.example/roadside.git/internal/pause"
-	"velmora.example/roadside.git/internal/tally"
-	"velmora.example/roadside.git/internal/version"
-	"velmora.example/roadside.git/internal/wire"
+	"velmora.example/roadside.git/internal/api/fleetapi"
+	"velmora.example/roadside.git/internal/api/wire"
+	"velmora.example/roadside.git/internal/base/pause"
+	"velmora.example/roadside.git/internal/base/tally"
+	"velmora.example/roadside.git/internal/base/version"
+	"velmora.example/roadside.git/internal/model/experience"
 )
 
 // Times between reports, in seconds. A report rides on a hello that goes anyway.

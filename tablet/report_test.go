@@ -9,9 +9,9 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"velmora.example/roadside.git/internal/apapi"
-	"velmora.example/roadside.git/internal/experience"
-	"velmora.example/roadside.git/internal/viewing"
+	"velmora.example/roadside.git/internal/api/apapi"
+	"velmora.example/roadside.git/internal/model/experience"
+	"velmora.example/roadside.git/internal/model/viewing"
 )
 
 func (r *rider) reported() (report *experience.Report) {

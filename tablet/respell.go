@@ -3,7 +3,7 @@ package tablet
 import (
 	"bytes"
 
-	"velmora.example/roadside.git/internal/title"
+	"velmora.example/roadside.git/internal/media/title"
 )
 
 // respelled gives a playlist without the slips that ExoPlayer refuses, and any other file as it is.

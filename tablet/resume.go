@@ -10,7 +10,7 @@ import (
 	"strconv"
 
 	"velmora.example/roadside.git/internal/fetch"
-	"velmora.example/roadside.git/internal/portkeep"
+	"velmora.example/roadside.git/internal/play/portkeep"
 )
 
 // An answer to ffmpeg outlasts a restart: package portkeep puts its request to the next tablet, and leaves out

@@ -16,8 +16,8 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
-	"velmora.example/roadside.git/internal/portkeep"
-	"velmora.example/roadside.git/internal/title"
+	"velmora.example/roadside.git/internal/media/title"
+	"velmora.example/roadside.git/internal/play/portkeep"
 )
 
 // serveKept serves a tablet on a port that outlasts it. crash cuts its connections, and then stops it.

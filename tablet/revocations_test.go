@@ -8,11 +8,11 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"velmora.example/roadside.git/internal/apapi"
-	"velmora.example/roadside.git/internal/originapi"
-	"velmora.example/roadside.git/internal/pause"
-	"velmora.example/roadside.git/internal/trust"
-	"velmora.example/roadside.git/internal/wire"
+	"velmora.example/roadside.git/internal/api/apapi"
+	"velmora.example/roadside.git/internal/api/originapi"
+	"velmora.example/roadside.git/internal/api/trust"
+	"velmora.example/roadside.git/internal/api/wire"
+	"velmora.example/roadside.git/internal/base/pause"
 )
 
 var stolenAP = trust.Identity{Role: trust.RoleAP, Name: "stolen", Serial: "1"}

@@ -14,9 +14,9 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"velmora.example/roadside.git/internal/apapi"
-	"velmora.example/roadside.git/internal/trust"
-	"velmora.example/roadside.git/internal/wire"
+	"velmora.example/roadside.git/internal/api/apapi"
+	"velmora.example/roadside.git/internal/api/trust"
+	"velmora.example/roadside.git/internal/api/wire"
 )
 
 func TestATabletWhoseDiskHangsLeavesARevokedAccessPoint(t *testing.T) {

@@ -4,8 +4,8 @@ import (
 	"slices"
 	"time"
 
-	"velmora.example/roadside.git/internal/pause"
-	"velmora.example/roadside.git/internal/title"
+	"velmora.example/roadside.git/internal/base/pause"
+	"velmora.example/roadside.git/internal/media/title"
 )
 
 const (

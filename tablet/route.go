@@ -12,10 +12,10 @@ import (
 	"strings"
 	"time"
 
-	"velmora.example/roadside.git/internal/atlas"
-	"velmora.example/roadside.git/internal/geo"
-	"velmora.example/roadside.git/internal/strictjson"
-	"velmora.example/roadside.git/internal/wire"
+	"velmora.example/roadside.git/internal/api/wire"
+	"velmora.example/roadside.git/internal/base/geo"
+	"velmora.example/roadside.git/internal/base/strictjson"
+	"velmora.example/roadside.git/internal/model/atlas"
 )
 
 const (

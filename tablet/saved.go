@@ -11,11 +11,11 @@ import (
 	"slices"
 	"syscall"
 
-	"velmora.example/roadside.git/internal/durable"
-	"velmora.example/roadside.git/internal/fleetapi"
-	"velmora.example/roadside.git/internal/placement"
-	"velmora.example/roadside.git/internal/title"
-	"velmora.example/roadside.git/internal/wire"
+	"velmora.example/roadside.git/internal/api/fleetapi"
+	"velmora.example/roadside.git/internal/api/wire"
+	"velmora.example/roadside.git/internal/base/durable"
+	"velmora.example/roadside.git/internal/media/title"
+	"velmora.example/roadside.git/internal/model/placement"
 )
 
 // A saved file, in the spool, is savedHeader, a savedSum, and a value in CBOR. The header

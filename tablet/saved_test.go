@@ -10,8 +10,8 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"velmora.example/roadside.git/internal/durable"
-	"velmora.example/roadside.git/internal/history"
+	"velmora.example/roadside.git/internal/base/durable"
+	"velmora.example/roadside.git/internal/model/history"
 )
 
 // fillDisk makes writes fail until a spool has fewer chunks than it has now.

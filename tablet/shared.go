@@ -5,7 +5,7 @@ import (
 	"sync"
 	"weak"
 
-	"velmora.example/roadside.git/internal/title"
+	"velmora.example/roadside.git/internal/media/title"
 )
 
 // Shared lets many tablets in one process keep one copy of each manifest and chunk.

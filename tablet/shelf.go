@@ -12,7 +12,7 @@ import (
 	"strings"
 	"sync"
 
-	"velmora.example/roadside.git/internal/title"
+	"velmora.example/roadside.git/internal/media/title"
 )
 
 // A shelf stores verified chunks by their hash. Each put is matched by one remove.

@@ -10,7 +10,7 @@ import (
 	"slices"
 	"strings"
 
-	"velmora.example/roadside.git/internal/wire"
+	"velmora.example/roadside.git/internal/api/wire"
 )
 
 // The players' port has no authentication, and a browser on the tablet sends it whatever any page asks.

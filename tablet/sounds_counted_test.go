@@ -10,7 +10,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"velmora.example/roadside.git/internal/experience"
+	"velmora.example/roadside.git/internal/model/experience"
 	"velmora.example/roadside.git/internal/publish"
 )
 

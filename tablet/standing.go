@@ -5,7 +5,7 @@ import (
 	"fmt"
 	"net/http"
 
-	"velmora.example/roadside.git/internal/wire"
+	"velmora.example/roadside.git/internal/api/wire"
 )
 
 // standing is what the tablet has last learned of its own fitness. The tablet's lock guards it.

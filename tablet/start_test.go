@@ -5,7 +5,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"velmora.example/roadside.git/internal/history"
+	"velmora.example/roadside.git/internal/model/history"
 )
 
 // aloneOn opens a ladder on a tablet that has only a cellular link, which it takes to have the given rate.

@@ -5,13 +5,13 @@ import (
 	"slices"
 	"time"
 
-	"velmora.example/roadside.git/internal/apapi"
-	"velmora.example/roadside.git/internal/chunk"
+	"velmora.example/roadside.git/internal/api/apapi"
 	"velmora.example/roadside.git/internal/fetch"
-	"velmora.example/roadside.git/internal/guide"
-	"velmora.example/roadside.git/internal/placement"
-	"velmora.example/roadside.git/internal/serve"
-	"velmora.example/roadside.git/internal/title"
+	"velmora.example/roadside.git/internal/media/chunk"
+	"velmora.example/roadside.git/internal/media/title"
+	"velmora.example/roadside.git/internal/model/guide"
+	"velmora.example/roadside.git/internal/model/placement"
+	"velmora.example/roadside.git/internal/offer/serve"
 )
 
 // Seconds by which a player may be late in asking for a chunk: before it counts as paused, and

@@ -17,15 +17,15 @@ import (
 	"sync"
 	"time"
 
-	"velmora.example/roadside.git/internal/apapi"
-	"velmora.example/roadside.git/internal/durable"
+	"velmora.example/roadside.git/internal/api/apapi"
+	"velmora.example/roadside.git/internal/api/originapi"
+	"velmora.example/roadside.git/internal/api/trust"
+	"velmora.example/roadside.git/internal/base/durable"
 	"velmora.example/roadside.git/internal/fetch"
-	"velmora.example/roadside.git/internal/history"
-	"velmora.example/roadside.git/internal/originapi"
-	"velmora.example/roadside.git/internal/placement"
-	"velmora.example/roadside.git/internal/serve"
-	"velmora.example/roadside.git/internal/title"
-	"velmora.example/roadside.git/internal/trust"
+	"velmora.example/roadside.git/internal/media/title"
+	"velmora.example/roadside.git/internal/model/history"
+	"velmora.example/roadside.git/internal/model/placement"
+	"velmora.example/roadside.git/internal/offer/serve"
 )
 
 // ErrClosed means that a view was closed, or that its tablet has stopped.

@@ -7,9 +7,9 @@ import (
 	"slices"
 	"time"
 
-	"velmora.example/roadside.git/internal/experience"
-	"velmora.example/roadside.git/internal/history"
-	"velmora.example/roadside.git/internal/viewing"
+	"velmora.example/roadside.git/internal/model/experience"
+	"velmora.example/roadside.git/internal/model/history"
+	"velmora.example/roadside.git/internal/model/viewing"
 )
 
 // Start says what to play.

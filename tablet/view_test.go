@@ -13,7 +13,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"velmora.example/roadside.git/internal/apapi"
+	"velmora.example/roadside.git/internal/api/apapi"
 )
 
 func TestReadsAheadWithinItsCapacity(t *testing.T) {

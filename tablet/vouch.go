@@ -4,9 +4,9 @@ import (
 	"context"
 	"log/slog"
 
-	"velmora.example/roadside.git/internal/apapi"
-	"velmora.example/roadside.git/internal/originapi"
-	"velmora.example/roadside.git/internal/wire"
+	"velmora.example/roadside.git/internal/api/apapi"
+	"velmora.example/roadside.git/internal/api/originapi"
+	"velmora.example/roadside.git/internal/api/wire"
 )
 
 // pass shows servers that a view of an edition began while its title was open. It may be nil.

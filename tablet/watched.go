@@ -6,12 +6,12 @@ import (
 	"net/http"
 	"slices"
 
-	"velmora.example/roadside.git/internal/experience"
+	"velmora.example/roadside.git/internal/api/wire"
 	"velmora.example/roadside.git/internal/fetch"
-	"velmora.example/roadside.git/internal/hls"
-	"velmora.example/roadside.git/internal/title"
-	"velmora.example/roadside.git/internal/viewing"
-	"velmora.example/roadside.git/internal/wire"
+	"velmora.example/roadside.git/internal/media/hls"
+	"velmora.example/roadside.git/internal/media/title"
+	"velmora.example/roadside.git/internal/model/experience"
+	"velmora.example/roadside.git/internal/model/viewing"
 )
 
 // A stock player says nothing of what it shows, so what it is given counts as watched. A player that begins its

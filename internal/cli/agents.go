@@ -12,10 +12,10 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"velmora.example/roadside.git/internal/durable"
-	"velmora.example/roadside.git/internal/fleetapi"
-	"velmora.example/roadside.git/internal/fleetload"
-	"velmora.example/roadside.git/internal/originapi"
+	"velmora.example/roadside.git/internal/api/fleetapi"
+	"velmora.example/roadside.git/internal/api/originapi"
+	"velmora.example/roadside.git/internal/base/durable"
+	"velmora.example/roadside.git/internal/lab/fleetload"
 	"velmora.example/roadside.git/internal/scenario"
 )
 

@@ -8,7 +8,7 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"velmora.example/roadside.git/internal/fleetapi"
+	"velmora.example/roadside.git/internal/api/fleetapi"
 )
 
 func apsCommand() *cobra.Command {

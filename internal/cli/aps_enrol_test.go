@@ -6,8 +6,8 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"velmora.example/roadside.git/internal/fleet"
-	"velmora.example/roadside.git/internal/fleetapi"
+	"velmora.example/roadside.git/internal/api/fleetapi"
+	"velmora.example/roadside.git/internal/rollout/fleet"
 )
 
 func (d desk) sites() map[string]fleetapi.Site {

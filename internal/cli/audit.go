@@ -12,8 +12,8 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"velmora.example/roadside.git/internal/originapi"
-	"velmora.example/roadside.git/internal/title"
+	"velmora.example/roadside.git/internal/api/originapi"
+	"velmora.example/roadside.git/internal/media/title"
 )
 
 // shownObjects and shownDetail keep an entry to a line. --json has all of it.

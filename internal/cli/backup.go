@@ -7,9 +7,9 @@ import (
 	"github.com/dustin/go-humanize/english"
 	"github.com/spf13/cobra"
 
-	"velmora.example/roadside.git/internal/backup"
-	"velmora.example/roadside.git/internal/origin"
-	"velmora.example/roadside.git/internal/originapi"
+	"velmora.example/roadside.git/internal/api/originapi"
+	"velmora.example/roadside.git/internal/keep/backup"
+	"velmora.example/roadside.git/internal/keep/origin"
 )
 
 func backupCommand() *cobra.Command {

@@ -8,7 +8,7 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"velmora.example/roadside.git/internal/check"
+	"velmora.example/roadside.git/internal/sim/check"
 )
 
 func checkCommand() *cobra.Command {

@@ -8,8 +8,8 @@ import (
 	"github.com/spf13/cobra"
 	"github.com/spf13/pflag"
 
-	"velmora.example/roadside.git/internal/citygen"
 	"velmora.example/roadside.git/internal/scenario"
+	"velmora.example/roadside.git/internal/scenario/citygen"
 )
 
 func cityCommand() *cobra.Command {

@@ -5,8 +5,8 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"velmora.example/roadside.git/internal/compare"
 	"velmora.example/roadside.git/internal/scenario"
+	"velmora.example/roadside.git/internal/sim/compare"
 )
 
 func compareCommand() *cobra.Command {

@@ -7,8 +7,8 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"velmora.example/roadside.git/internal/originapi"
-	"velmora.example/roadside.git/internal/trust"
+	"velmora.example/roadside.git/internal/api/originapi"
+	"velmora.example/roadside.git/internal/api/trust"
 )
 
 func credentialsCommand() *cobra.Command {

@@ -11,10 +11,10 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"velmora.example/roadside.git/internal/cluster"
-	"velmora.example/roadside.git/internal/drill"
-	"velmora.example/roadside.git/internal/field"
-	"velmora.example/roadside.git/internal/netns"
+	"velmora.example/roadside.git/internal/lab/cluster"
+	"velmora.example/roadside.git/internal/lab/drill"
+	"velmora.example/roadside.git/internal/lab/field"
+	"velmora.example/roadside.git/internal/lab/netns"
 	"velmora.example/roadside.git/internal/scenario"
 	"velmora.example/roadside.git/internal/sim/tablets"
 )

@@ -9,13 +9,13 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"velmora.example/roadside.git/internal/fleet"
-	"velmora.example/roadside.git/internal/fleetapi"
-	"velmora.example/roadside.git/internal/history"
-	"velmora.example/roadside.git/internal/origin"
-	"velmora.example/roadside.git/internal/originapi"
+	"velmora.example/roadside.git/internal/api/fleetapi"
+	"velmora.example/roadside.git/internal/api/originapi"
+	"velmora.example/roadside.git/internal/keep/origin"
+	"velmora.example/roadside.git/internal/model/history"
 	"velmora.example/roadside.git/internal/plan"
-	"velmora.example/roadside.git/internal/tariff"
+	"velmora.example/roadside.git/internal/rollout/fleet"
+	"velmora.example/roadside.git/internal/rollout/tariff"
 )
 
 // fleetFlags are the control plane's flags of the origin command.

@@ -5,8 +5,8 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"velmora.example/roadside.git/internal/floor"
 	"velmora.example/roadside.git/internal/scenario"
+	"velmora.example/roadside.git/internal/sim/floor"
 )
 
 func floorCommand() *cobra.Command {

@@ -7,7 +7,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"velmora.example/roadside.git/internal/floor"
+	"velmora.example/roadside.git/internal/sim/floor"
 )
 
 func TestFloorPrintsOneFigureOrItsWorths(t *testing.T) {

@@ -5,8 +5,8 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"velmora.example/roadside.git/internal/importer"
 	"velmora.example/roadside.git/internal/scenario"
+	"velmora.example/roadside.git/internal/scenario/importer"
 )
 
 func importCommand() *cobra.Command {

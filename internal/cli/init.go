@@ -6,7 +6,7 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"velmora.example/roadside.git/internal/trust"
+	"velmora.example/roadside.git/internal/api/trust"
 )
 
 func initCommand() *cobra.Command {

@@ -8,9 +8,9 @@ import (
 	"github.com/gofrs/flock"
 	"github.com/stretchr/testify/require"
 
-	"velmora.example/roadside.git/internal/fleet"
-	"velmora.example/roadside.git/internal/origin/origintest"
-	"velmora.example/roadside.git/internal/trust"
+	"velmora.example/roadside.git/internal/api/trust"
+	"velmora.example/roadside.git/internal/keep/origin/origintest"
+	"velmora.example/roadside.git/internal/rollout/fleet"
 )
 
 func TestRotateRefusesAFolderThatTheClusterHasPassed(t *testing.T) {

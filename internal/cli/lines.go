@@ -12,11 +12,11 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"velmora.example/roadside.git/internal/atlas"
-	"velmora.example/roadside.git/internal/fleetapi"
-	"velmora.example/roadside.git/internal/geo"
-	"velmora.example/roadside.git/internal/gtfs"
-	"velmora.example/roadside.git/internal/importer"
+	"velmora.example/roadside.git/internal/api/fleetapi"
+	"velmora.example/roadside.git/internal/base/geo"
+	"velmora.example/roadside.git/internal/model/atlas"
+	"velmora.example/roadside.git/internal/scenario/gtfs"
+	"velmora.example/roadside.git/internal/scenario/importer"
 )
 
 func linesCommand() *cobra.Command {

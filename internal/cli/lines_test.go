@@ -11,10 +11,10 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"velmora.example/roadside.git/internal/atlas"
-	"velmora.example/roadside.git/internal/fleetapi"
-	"velmora.example/roadside.git/internal/geo"
-	"velmora.example/roadside.git/internal/gtfs"
+	"velmora.example/roadside.git/internal/api/fleetapi"
+	"velmora.example/roadside.git/internal/base/geo"
+	"velmora.example/roadside.git/internal/model/atlas"
+	"velmora.example/roadside.git/internal/scenario/gtfs"
 )
 
 func TestLinesTakeTheirUsualCourse(t *testing.T) {

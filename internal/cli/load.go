@@ -10,7 +10,7 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"velmora.example/roadside.git/internal/fleetapi"
+	"velmora.example/roadside.git/internal/api/fleetapi"
 	"velmora.example/roadside.git/internal/scenario"
 )
 

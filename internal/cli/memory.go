@@ -6,7 +6,7 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"velmora.example/roadside.git/internal/memory"
+	"velmora.example/roadside.git/internal/base/memory"
 )
 
 // withinMemory has a command whose memory grows with its scenario end with the reason, before the kernel

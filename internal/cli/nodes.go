@@ -7,7 +7,7 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"velmora.example/roadside.git/internal/originapi"
+	"velmora.example/roadside.git/internal/api/originapi"
 )
 
 func nodesCommand() *cobra.Command {

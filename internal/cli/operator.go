@@ -15,10 +15,10 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"velmora.example/roadside.git/internal/durable"
-	"velmora.example/roadside.git/internal/originapi"
-	"velmora.example/roadside.git/internal/trust"
-	"velmora.example/roadside.git/internal/wire"
+	"velmora.example/roadside.git/internal/api/originapi"
+	"velmora.example/roadside.git/internal/api/trust"
+	"velmora.example/roadside.git/internal/api/wire"
+	"velmora.example/roadside.git/internal/base/durable"
 )
 
 // keysDir is where init puts a cluster's keys, and the other commands look for them.

@@ -12,13 +12,13 @@ import (
 	"go.etcd.io/etcd/client/pkg/v3/transport"
 	clientv3 "go.etcd.io/etcd/client/v3"
 
-	"velmora.example/roadside.git/internal/blob/s3"
-	"velmora.example/roadside.git/internal/history"
-	"velmora.example/roadside.git/internal/memory"
-	"velmora.example/roadside.git/internal/origin"
-	"velmora.example/roadside.git/internal/origin/member"
-	"velmora.example/roadside.git/internal/trust"
-	"velmora.example/roadside.git/internal/wire"
+	"velmora.example/roadside.git/internal/api/trust"
+	"velmora.example/roadside.git/internal/api/wire"
+	"velmora.example/roadside.git/internal/base/memory"
+	"velmora.example/roadside.git/internal/keep/blob/s3"
+	"velmora.example/roadside.git/internal/keep/origin"
+	"velmora.example/roadside.git/internal/keep/origin/member"
+	"velmora.example/roadside.git/internal/model/history"
 )
 
 // storageFlags say where an origin node keeps things, and with which keys.

@@ -9,10 +9,10 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"velmora.example/roadside.git/internal/origin"
-	"velmora.example/roadside.git/internal/origin/origintest"
-	"velmora.example/roadside.git/internal/originapi"
-	"velmora.example/roadside.git/internal/trust"
+	"velmora.example/roadside.git/internal/api/originapi"
+	"velmora.example/roadside.git/internal/api/trust"
+	"velmora.example/roadside.git/internal/keep/origin"
+	"velmora.example/roadside.git/internal/keep/origin/origintest"
 )
 
 // desk is an operator with a real origin, and a folder to work in.

@@ -18,8 +18,8 @@ import (
 	"github.com/spf13/cobra"
 	"golang.org/x/sync/errgroup"
 
-	"velmora.example/roadside.git/internal/origin/peer"
-	"velmora.example/roadside.git/internal/originapi"
+	"velmora.example/roadside.git/internal/api/originapi"
+	"velmora.example/roadside.git/internal/keep/origin/peer"
 )
 
 // runTrial starts each node as a process, with this one's arguments and a few that override them.

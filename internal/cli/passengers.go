@@ -14,7 +14,7 @@ import (
 	"github.com/dustin/go-humanize/english"
 	"github.com/spf13/cobra"
 
-	"velmora.example/roadside.git/internal/fleetapi"
+	"velmora.example/roadside.git/internal/api/fleetapi"
 )
 
 // shownGroups is how many lines, and how many vehicles, the text lists.

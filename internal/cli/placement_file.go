@@ -7,8 +7,8 @@ import (
 	"log/slog"
 	"os"
 
-	"velmora.example/roadside.git/internal/durable"
-	"velmora.example/roadside.git/internal/placement"
+	"velmora.example/roadside.git/internal/base/durable"
+	"velmora.example/roadside.git/internal/model/placement"
 	"velmora.example/roadside.git/internal/scenario"
 )
 

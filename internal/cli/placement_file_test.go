@@ -8,8 +8,8 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"velmora.example/roadside.git/internal/citygen"
 	"velmora.example/roadside.git/internal/plan"
+	"velmora.example/roadside.git/internal/scenario/citygen"
 )
 
 func TestAStoredPlacementFitsOnlyItsOwnSites(t *testing.T) {

@@ -10,10 +10,10 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"velmora.example/roadside.git/internal/citygen"
 	"velmora.example/roadside.git/internal/cli"
-	"velmora.example/roadside.git/internal/placement"
+	"velmora.example/roadside.git/internal/model/placement"
 	"velmora.example/roadside.git/internal/scenario"
+	"velmora.example/roadside.git/internal/scenario/citygen"
 )
 
 func TestPlanWritesItsPlacementAndPicture(t *testing.T) {

@@ -6,7 +6,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"velmora.example/roadside.git/internal/fleetapi"
+	"velmora.example/roadside.git/internal/api/fleetapi"
 )
 
 func TestADistrictCannotSteerTheTerminal(t *testing.T) {

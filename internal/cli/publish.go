@@ -17,10 +17,10 @@ import (
 	"github.com/dustin/go-humanize"
 	"github.com/spf13/cobra"
 
-	"velmora.example/roadside.git/internal/originapi"
+	"velmora.example/roadside.git/internal/api/originapi"
+	"velmora.example/roadside.git/internal/media/title"
 	"velmora.example/roadside.git/internal/publish"
 	"velmora.example/roadside.git/internal/publish/cut"
-	"velmora.example/roadside.git/internal/title"
 )
 
 type publishFlags struct {

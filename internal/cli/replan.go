@@ -8,7 +8,7 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"velmora.example/roadside.git/internal/fleetapi"
+	"velmora.example/roadside.git/internal/api/fleetapi"
 )
 
 const singleSwitchUsage = "roll out as one placement, or refuse if the disks have no room for that"

@@ -8,8 +8,8 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"velmora.example/roadside.git/internal/report"
 	"velmora.example/roadside.git/internal/scenario"
+	"velmora.example/roadside.git/internal/sim/report"
 )
 
 func reportCommand() *cobra.Command {

@@ -11,10 +11,10 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"velmora.example/roadside.git/internal/citygen"
 	"velmora.example/roadside.git/internal/plan"
 	"velmora.example/roadside.git/internal/scenario"
-	"velmora.example/roadside.git/internal/score"
+	"velmora.example/roadside.git/internal/scenario/citygen"
+	"velmora.example/roadside.git/internal/sim/score"
 )
 
 func TestTheOrderOfSitesChangesNoFigure(t *testing.T) {

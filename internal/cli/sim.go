@@ -11,16 +11,16 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"velmora.example/roadside.git/internal/fleetapi"
-	"velmora.example/roadside.git/internal/history"
+	"velmora.example/roadside.git/internal/api/fleetapi"
+	"velmora.example/roadside.git/internal/model/history"
 	"velmora.example/roadside.git/internal/plan"
 	"velmora.example/roadside.git/internal/rollout"
+	"velmora.example/roadside.git/internal/rollout/tariff"
 	"velmora.example/roadside.git/internal/scenario"
-	"velmora.example/roadside.git/internal/score"
 	"velmora.example/roadside.git/internal/sim"
 	"velmora.example/roadside.git/internal/sim/control"
+	"velmora.example/roadside.git/internal/sim/score"
 	"velmora.example/roadside.git/internal/sim/tablets"
-	"velmora.example/roadside.git/internal/tariff"
 )
 
 const anyRendition = -1

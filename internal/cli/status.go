@@ -11,7 +11,7 @@ import (
 	"github.com/dustin/go-humanize/english"
 	"github.com/spf13/cobra"
 
-	"velmora.example/roadside.git/internal/fleetapi"
+	"velmora.example/roadside.git/internal/api/fleetapi"
 )
 
 // shownStragglers is how many of a rollout's stragglers the text lists.

@@ -9,7 +9,7 @@ import (
 	"github.com/dustin/go-humanize"
 	"github.com/spf13/cobra"
 
-	"velmora.example/roadside.git/internal/originapi"
+	"velmora.example/roadside.git/internal/api/originapi"
 )
 
 func titlesCommand() *cobra.Command {

@@ -9,8 +9,8 @@
 package fetch
 
 import (
-	"velmora.example/roadside.git/internal/guide"
-	"velmora.example/roadside.git/internal/serve"
+	"velmora.example/roadside.git/internal/model/guide"
+	"velmora.example/roadside.git/internal/offer/serve"
 )
 
 // Config describes a tablet, in bytes, bytes a second and seconds.

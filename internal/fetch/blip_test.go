@@ -6,7 +6,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"velmora.example/roadside.git/internal/serve"
+	"velmora.example/roadside.git/internal/offer/serve"
 )
 
 // firstAdmitted gives the time at which a view without cellular has a request for its first chunk admitted.

@@ -3,7 +3,7 @@ package fetch
 import (
 	"math"
 
-	"velmora.example/roadside.git/internal/serve"
+	"velmora.example/roadside.git/internal/offer/serve"
 )
 
 // cellular uses the link to the origin, for one chunk at a time. It brings what is missing at the last

@@ -1,6 +1,6 @@
 package fetch
 
-import "velmora.example/roadside.git/internal/chunk"
+import "velmora.example/roadside.git/internal/media/chunk"
 
 // Clock says when the player needs each chunk.
 type Clock struct {

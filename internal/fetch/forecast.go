@@ -5,7 +5,7 @@ import (
 	"math"
 	"math/bits"
 
-	"velmora.example/roadside.git/internal/guide"
+	"velmora.example/roadside.git/internal/model/guide"
 )
 
 // The kinds of link that a view buys bytes on.

@@ -7,7 +7,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"velmora.example/roadside.git/internal/fetch"
-	"velmora.example/roadside.git/internal/serve"
+	"velmora.example/roadside.git/internal/offer/serve"
 )
 
 func TestASiteThatFindsCellularSlowStopsTheBuyingOfPictureAtOnce(t *testing.T) {

@@ -3,7 +3,7 @@ package fetch
 import (
 	"math"
 
-	"velmora.example/roadside.git/internal/chunk"
+	"velmora.example/roadside.git/internal/media/chunk"
 )
 
 // NoRung stands for a chunk that is in no rung.

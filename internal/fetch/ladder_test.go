@@ -6,10 +6,10 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"velmora.example/roadside.git/internal/chunk"
 	"velmora.example/roadside.git/internal/fetch"
-	"velmora.example/roadside.git/internal/guide"
-	"velmora.example/roadside.git/internal/serve"
+	"velmora.example/roadside.git/internal/media/chunk"
+	"velmora.example/roadside.git/internal/model/guide"
+	"velmora.example/roadside.git/internal/offer/serve"
 )
 
 func ladder() (tracks []*chunk.Track) {

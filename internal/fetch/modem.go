@@ -3,8 +3,8 @@ package fetch
 import (
 	"math"
 
-	"velmora.example/roadside.git/internal/flow"
-	"velmora.example/roadside.git/internal/serve"
+	"velmora.example/roadside.git/internal/model/flow"
+	"velmora.example/roadside.git/internal/offer/serve"
 )
 
 const (

@@ -4,10 +4,10 @@ import (
 	"math"
 	"slices"
 
-	"velmora.example/roadside.git/internal/chunk"
-	"velmora.example/roadside.git/internal/flow"
-	"velmora.example/roadside.git/internal/guide"
-	"velmora.example/roadside.git/internal/placement"
+	"velmora.example/roadside.git/internal/media/chunk"
+	"velmora.example/roadside.git/internal/model/flow"
+	"velmora.example/roadside.git/internal/model/guide"
+	"velmora.example/roadside.git/internal/model/placement"
 )
 
 // A hop is one access point on a route.

@@ -3,7 +3,7 @@ package fetch
 import (
 	"math/bits"
 
-	"velmora.example/roadside.git/internal/flow"
+	"velmora.example/roadside.git/internal/model/flow"
 )
 
 // byLevel has a figure for each level of bid.

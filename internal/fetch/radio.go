@@ -4,9 +4,9 @@ import (
 	"math"
 	"slices"
 
-	"velmora.example/roadside.git/internal/flow"
-	"velmora.example/roadside.git/internal/guide"
-	"velmora.example/roadside.git/internal/serve"
+	"velmora.example/roadside.git/internal/model/flow"
+	"velmora.example/roadside.git/internal/model/guide"
+	"velmora.example/roadside.git/internal/offer/serve"
 )
 
 const (

@@ -1,6 +1,6 @@
 package fetch
 
-import "velmora.example/roadside.git/internal/serve"
+import "velmora.example/roadside.git/internal/offer/serve"
 
 // rescue sees to the chunks that are due soon and whole in no rung.
 func (r *radio) rescue(now float64) {

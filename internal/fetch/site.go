@@ -3,8 +3,8 @@ package fetch
 import (
 	"cmp"
 
-	"velmora.example/roadside.git/internal/flow"
-	"velmora.example/roadside.git/internal/serve"
+	"velmora.example/roadside.git/internal/model/flow"
+	"velmora.example/roadside.git/internal/offer/serve"
 )
 
 // Site is what the access point in range has said.

@@ -3,7 +3,7 @@ package fetch
 import (
 	"cmp"
 
-	"velmora.example/roadside.git/internal/chunk"
+	"velmora.example/roadside.git/internal/media/chunk"
 )
 
 // Situation is all that a view knows. A Policy must not change it, other than by Outlook.Walk.

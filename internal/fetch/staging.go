@@ -3,8 +3,8 @@ package fetch
 import (
 	"slices"
 
-	"velmora.example/roadside.git/internal/flow"
-	"velmora.example/roadside.git/internal/serve"
+	"velmora.example/roadside.git/internal/model/flow"
+	"velmora.example/roadside.git/internal/offer/serve"
 )
 
 // stager hands the relays that the access point in range won't get to over to those next on the road.

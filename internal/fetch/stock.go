@@ -4,7 +4,7 @@ import (
 	"math/bits"
 	"slices"
 
-	"velmora.example/roadside.git/internal/chunk"
+	"velmora.example/roadside.git/internal/media/chunk"
 )
 
 // Stock is what a view holds, within its room.

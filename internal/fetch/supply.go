@@ -3,7 +3,7 @@ package fetch
 import (
 	"cmp"
 
-	"velmora.example/roadside.git/internal/flow"
+	"velmora.example/roadside.git/internal/model/flow"
 )
 
 // supply is how many chunks of the largest rung a tablet can count on from each kind of link, at each level of bid.

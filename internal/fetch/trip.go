@@ -3,8 +3,8 @@ package fetch
 import (
 	"math"
 
-	"velmora.example/roadside.git/internal/flow"
-	"velmora.example/roadside.git/internal/guide"
+	"velmora.example/roadside.git/internal/model/flow"
+	"velmora.example/roadside.git/internal/model/guide"
 )
 
 // Trip is what a tablet knows of its own journey. It outlives views.

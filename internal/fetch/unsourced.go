@@ -1,6 +1,6 @@
 package fetch
 
-import "velmora.example/roadside.git/internal/chunk"
+import "velmora.example/roadside.git/internal/media/chunk"
 
 // unsourced has, for each rung, the chunks that an access point found no source for. While the origin is down, those are
 // the ones that no neighbour holds. Smaller rungs have more holders.

@@ -3,9 +3,9 @@ package fetch
 import (
 	"math"
 
-	"velmora.example/roadside.git/internal/chunk"
-	"velmora.example/roadside.git/internal/guide"
-	"velmora.example/roadside.git/internal/serve"
+	"velmora.example/roadside.git/internal/media/chunk"
+	"velmora.example/roadside.git/internal/model/guide"
+	"velmora.example/roadside.git/internal/offer/serve"
 )
 
 // View is the fetching for one playback of one ladder. A seek starts another view.

@@ -1,9 +1,9 @@
 package fetch
 
 import (
-	"velmora.example/roadside.git/internal/chunk"
-	"velmora.example/roadside.git/internal/flow"
-	"velmora.example/roadside.git/internal/guide"
+	"velmora.example/roadside.git/internal/media/chunk"
+	"velmora.example/roadside.git/internal/model/flow"
+	"velmora.example/roadside.git/internal/model/guide"
 )
 
 // takeSeconds is about what a copy takes from an access point that has just been joined.

@@ -6,8 +6,8 @@ import (
 	"slices"
 	"sync"
 
-	"velmora.example/roadside.git/internal/chunk"
-	"velmora.example/roadside.git/internal/placement"
+	"velmora.example/roadside.git/internal/media/chunk"
+	"velmora.example/roadside.git/internal/model/placement"
 )
 
 // Only retirement empties an access point. Where a plan says nothing of one that has a disk, since it was

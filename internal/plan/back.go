@@ -3,7 +3,7 @@ package plan
 import (
 	"slices"
 
-	"velmora.example/roadside.git/internal/placement"
+	"velmora.example/roadside.git/internal/model/placement"
 )
 
 // refitted gives an earlier plan for today's fleet. Its table stays, and so do its titles and their values. Each

@@ -6,8 +6,8 @@ import (
 	"math"
 	"slices"
 
-	"velmora.example/roadside.git/internal/parallel"
-	"velmora.example/roadside.git/internal/placement"
+	"velmora.example/roadside.git/internal/base/parallel"
+	"velmora.example/roadside.git/internal/model/placement"
 )
 
 const (

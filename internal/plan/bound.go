@@ -4,7 +4,7 @@ import (
 	"math"
 	"slices"
 
-	"velmora.example/roadside.git/internal/parallel"
+	"velmora.example/roadside.git/internal/base/parallel"
 	"velmora.example/roadside.git/internal/plan/journey"
 )
 

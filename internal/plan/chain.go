@@ -6,9 +6,9 @@ import (
 	"slices"
 	"sync/atomic"
 
-	"velmora.example/roadside.git/internal/chunk"
-	"velmora.example/roadside.git/internal/parallel"
-	"velmora.example/roadside.git/internal/placement"
+	"velmora.example/roadside.git/internal/base/parallel"
+	"velmora.example/roadside.git/internal/media/chunk"
+	"velmora.example/roadside.git/internal/model/placement"
 )
 
 const (

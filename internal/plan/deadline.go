@@ -4,8 +4,8 @@ import (
 	"math"
 	"slices"
 
-	"velmora.example/roadside.git/internal/parallel"
-	"velmora.example/roadside.git/internal/placement"
+	"velmora.example/roadside.git/internal/base/parallel"
+	"velmora.example/roadside.git/internal/model/placement"
 )
 
 // A change that the backhaul can't fill by its deadline is made smaller by a discount: a chunk that

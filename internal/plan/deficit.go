@@ -4,7 +4,7 @@ import (
 	"fmt"
 	"hash/fnv"
 
-	"velmora.example/roadside.git/internal/parallel"
+	"velmora.example/roadside.git/internal/base/parallel"
 )
 
 // roomRounds is how many rounds may make room before the deficit must fall: one that drops surplus

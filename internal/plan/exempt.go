@@ -4,7 +4,7 @@ import (
 	"cmp"
 	"slices"
 
-	"velmora.example/roadside.git/internal/placement"
+	"velmora.example/roadside.git/internal/model/placement"
 )
 
 // slowShare of the median rate is where a backhaul counts as slow. A repair may have to wait for any

@@ -6,9 +6,9 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"velmora.example/roadside.git/internal/chunk"
-	"velmora.example/roadside.git/internal/citygen"
+	"velmora.example/roadside.git/internal/media/chunk"
 	"velmora.example/roadside.git/internal/plan"
+	"velmora.example/roadside.git/internal/scenario/citygen"
 )
 
 func TestOnlyAMinorityIsExempt(t *testing.T) {

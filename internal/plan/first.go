@@ -5,8 +5,8 @@ import (
 	"math"
 	"slices"
 
-	"velmora.example/roadside.git/internal/parallel"
-	"velmora.example/roadside.git/internal/placement"
+	"velmora.example/roadside.git/internal/base/parallel"
+	"velmora.example/roadside.git/internal/model/placement"
 )
 
 // First plans from nothing. Every access point is taken to be reachable and empty.

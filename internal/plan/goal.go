@@ -5,8 +5,8 @@ import (
 	"fmt"
 	"slices"
 
-	"velmora.example/roadside.git/internal/parallel"
-	"velmora.example/roadside.git/internal/placement"
+	"velmora.example/roadside.git/internal/base/parallel"
+	"velmora.example/roadside.git/internal/model/placement"
 )
 
 // A new plan for the same tracks and disks must cut the miss share by leastGain, and by gainForAll

@@ -4,9 +4,9 @@ import (
 	"cmp"
 	"slices"
 
-	"velmora.example/roadside.git/internal/chunk"
-	"velmora.example/roadside.git/internal/parallel"
-	"velmora.example/roadside.git/internal/placement"
+	"velmora.example/roadside.git/internal/base/parallel"
+	"velmora.example/roadside.git/internal/media/chunk"
+	"velmora.example/roadside.git/internal/model/placement"
 )
 
 // Heir is a republished track that takes over the lanes of its former version. Its unchanged chunks

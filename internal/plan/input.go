@@ -6,8 +6,8 @@ import (
 	"fmt"
 	"math"
 
-	"velmora.example/roadside.git/internal/chunk"
-	"velmora.example/roadside.git/internal/placement"
+	"velmora.example/roadside.git/internal/media/chunk"
+	"velmora.example/roadside.git/internal/model/placement"
 	"velmora.example/roadside.git/internal/plan/journey"
 	"velmora.example/roadside.git/internal/scenario"
 )

@@ -6,10 +6,10 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"velmora.example/roadside.git/internal/citygen"
-	"velmora.example/roadside.git/internal/known"
+	"velmora.example/roadside.git/internal/base/known"
 	"velmora.example/roadside.git/internal/plan"
 	"velmora.example/roadside.git/internal/scenario"
+	"velmora.example/roadside.git/internal/scenario/citygen"
 )
 
 // These are the first bounds of two tests that now ask less. journal/repair.md has what was tried.

@@ -5,10 +5,10 @@ import (
 	"math"
 	"slices"
 
-	"velmora.example/roadside.git/internal/chunk"
-	"velmora.example/roadside.git/internal/placement"
+	"velmora.example/roadside.git/internal/base/ranking"
+	"velmora.example/roadside.git/internal/media/chunk"
+	"velmora.example/roadside.git/internal/model/placement"
 	"velmora.example/roadside.git/internal/plan/journey"
-	"velmora.example/roadside.git/internal/ranking"
 )
 
 // The planner sorts renditions into rungs that each halve the size. Every rung has lanes of its own,

@@ -7,11 +7,11 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"velmora.example/roadside.git/internal/chunk"
-	"velmora.example/roadside.git/internal/citygen"
-	"velmora.example/roadside.git/internal/placement"
+	"velmora.example/roadside.git/internal/media/chunk"
+	"velmora.example/roadside.git/internal/model/placement"
 	"velmora.example/roadside.git/internal/plan"
 	"velmora.example/roadside.git/internal/scenario"
+	"velmora.example/roadside.git/internal/scenario/citygen"
 )
 
 var ladderCity = sync.OnceValue(func() city {

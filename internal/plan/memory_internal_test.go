@@ -5,8 +5,8 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"velmora.example/roadside.git/internal/citygen"
 	"velmora.example/roadside.git/internal/plan/journey"
+	"velmora.example/roadside.git/internal/scenario/citygen"
 )
 
 func TestTheRungsOfALadderShareTheirJourneys(t *testing.T) {

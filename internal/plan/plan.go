@@ -8,8 +8,8 @@ package plan
 import (
 	"errors"
 
-	"velmora.example/roadside.git/internal/chunk"
-	"velmora.example/roadside.git/internal/placement"
+	"velmora.example/roadside.git/internal/media/chunk"
+	"velmora.example/roadside.git/internal/model/placement"
 )
 
 // ErrNoRoom says that a change which was asked for as a single switch does not fit beside the

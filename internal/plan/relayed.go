@@ -4,7 +4,7 @@ import (
 	"cmp"
 	"slices"
 
-	"velmora.example/roadside.git/internal/draw"
+	"velmora.example/roadside.git/internal/base/draw"
 )
 
 // A chunk that few vehicles would pass is worth no copy by the road, or only a few at the busiest sites. But

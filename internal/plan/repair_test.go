@@ -7,10 +7,10 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"velmora.example/roadside.git/internal/chunk"
-	"velmora.example/roadside.git/internal/citygen"
-	"velmora.example/roadside.git/internal/placement"
+	"velmora.example/roadside.git/internal/media/chunk"
+	"velmora.example/roadside.git/internal/model/placement"
 	"velmora.example/roadside.git/internal/plan"
+	"velmora.example/roadside.git/internal/scenario/citygen"
 )
 
 // repaired runs one stage, and makes its placement the active one. One that only makes room may come first.

@@ -4,8 +4,8 @@ import (
 	"errors"
 	"slices"
 
-	"velmora.example/roadside.git/internal/parallel"
-	"velmora.example/roadside.git/internal/placement"
+	"velmora.example/roadside.git/internal/base/parallel"
+	"velmora.example/roadside.git/internal/model/placement"
 )
 
 // Replan moves toward the best plan for the input's catalogue, traffic and access points, and

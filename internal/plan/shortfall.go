@@ -1,9 +1,9 @@
 package plan
 
 import (
-	"velmora.example/roadside.git/internal/chunk"
-	"velmora.example/roadside.git/internal/parallel"
-	"velmora.example/roadside.git/internal/placement"
+	"velmora.example/roadside.git/internal/base/parallel"
+	"velmora.example/roadside.git/internal/media/chunk"
+	"velmora.example/roadside.git/internal/model/placement"
 )
 
 // Shortfall is how far a placement's copies on reachable access points are below their targets.

@@ -6,7 +6,7 @@ import (
 	"math/rand/v2"
 	"slices"
 
-	"velmora.example/roadside.git/internal/parallel"
+	"velmora.example/roadside.git/internal/base/parallel"
 )
 
 const (

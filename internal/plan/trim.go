@@ -3,7 +3,7 @@ package plan
 import (
 	"slices"
 
-	"velmora.example/roadside.git/internal/placement"
+	"velmora.example/roadside.git/internal/model/placement"
 )
 
 // trimmed gives the table without those parts of the ladders' smaller tracks that no cut selects.

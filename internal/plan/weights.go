@@ -4,7 +4,7 @@ import (
 	"cmp"
 	"math"
 
-	"velmora.example/roadside.git/internal/placement"
+	"velmora.example/roadside.git/internal/model/placement"
 	"velmora.example/roadside.git/internal/plan/journey"
 )
 

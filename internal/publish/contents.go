@@ -8,10 +8,10 @@ import (
 	"slices"
 	"strconv"
 
-	"velmora.example/roadside.git/internal/container"
-	"velmora.example/roadside.git/internal/hls"
-	"velmora.example/roadside.git/internal/strictjson"
-	"velmora.example/roadside.git/internal/title"
+	"velmora.example/roadside.git/internal/base/strictjson"
+	"velmora.example/roadside.git/internal/media/container"
+	"velmora.example/roadside.git/internal/media/hls"
+	"velmora.example/roadside.git/internal/media/title"
 )
 
 // contents is all that a player can reach from a package's entry playlist.

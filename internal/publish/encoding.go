@@ -15,9 +15,9 @@ import (
 
 	"github.com/gofrs/flock"
 
-	"velmora.example/roadside.git/internal/pause"
+	"velmora.example/roadside.git/internal/base/pause"
+	"velmora.example/roadside.git/internal/media/title"
 	"velmora.example/roadside.git/internal/publish/cut"
-	"velmora.example/roadside.git/internal/title"
 )
 
 // An encoding is slow work whose bytes differ from one build of ffmpeg to another. So the catalogue remembers its

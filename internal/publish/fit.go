@@ -7,8 +7,8 @@ import (
 	"slices"
 	"strings"
 
-	"velmora.example/roadside.git/internal/container"
-	"velmora.example/roadside.git/internal/hls"
+	"velmora.example/roadside.git/internal/media/container"
+	"velmora.example/roadside.git/internal/media/hls"
 )
 
 // How far times may disagree, in seconds.

@@ -13,7 +13,7 @@ import (
 
 	"golang.org/x/text/unicode/norm"
 
-	"velmora.example/roadside.git/internal/hls"
+	"velmora.example/roadside.git/internal/media/hls"
 )
 
 // maxPlaylistBytes is room for title.MaxChunks entries of 128 bytes.

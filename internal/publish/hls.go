@@ -9,8 +9,8 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
-	"velmora.example/roadside.git/internal/mix"
-	"velmora.example/roadside.git/internal/title"
+	"velmora.example/roadside.git/internal/media/mix"
+	"velmora.example/roadside.git/internal/media/title"
 )
 
 // ReadHLS reads, checks and hashes the HLS package at source: its top playlist, or a folder with

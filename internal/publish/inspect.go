@@ -8,8 +8,8 @@ import (
 	"fmt"
 	"slices"
 
-	"velmora.example/roadside.git/internal/container"
-	"velmora.example/roadside.git/internal/hls"
+	"velmora.example/roadside.git/internal/media/container"
+	"velmora.example/roadside.git/internal/media/hls"
 )
 
 // inspection looks into each part of a package as a player would, with its key and init section.

@@ -11,7 +11,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"velmora.example/roadside.git/internal/container"
+	"velmora.example/roadside.git/internal/media/container"
 )
 
 const (

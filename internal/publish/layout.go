@@ -5,8 +5,8 @@ import (
 	"maps"
 	"slices"
 
-	"velmora.example/roadside.git/internal/hls"
-	"velmora.example/roadside.git/internal/title"
+	"velmora.example/roadside.git/internal/media/hls"
+	"velmora.example/roadside.git/internal/media/title"
 )
 
 // Bytes that no segment covers (init segments, keys, indexes) travel in the manifest while they

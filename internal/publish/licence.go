@@ -6,8 +6,8 @@ import (
 	"strings"
 	"time"
 
-	"velmora.example/roadside.git/internal/originapi"
-	"velmora.example/roadside.git/internal/table"
+	"velmora.example/roadside.git/internal/api/originapi"
+	"velmora.example/roadside.git/internal/base/table"
 )
 
 // ParseLicence reads the times from and until which a title may be watched. Each is a time with its zone, or a

@@ -8,8 +8,8 @@ import (
 	"slices"
 	"strings"
 
-	"velmora.example/roadside.git/internal/container"
-	"velmora.example/roadside.git/internal/hls"
+	"velmora.example/roadside.git/internal/media/container"
+	"velmora.example/roadside.git/internal/media/hls"
 )
 
 // newRung is a smaller rung that is being added to a package.

@@ -7,7 +7,7 @@ import (
 	"maps"
 	"slices"
 
-	"velmora.example/roadside.git/internal/title"
+	"velmora.example/roadside.git/internal/media/title"
 )
 
 // Package is a title that is ready to send: a draft manifest, and a way to read its chunks.

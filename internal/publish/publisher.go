@@ -9,10 +9,10 @@ import (
 	"os"
 	"slices"
 
-	"velmora.example/roadside.git/internal/originapi"
+	"velmora.example/roadside.git/internal/api/originapi"
+	"velmora.example/roadside.git/internal/api/wire"
+	"velmora.example/roadside.git/internal/media/title"
 	"velmora.example/roadside.git/internal/publish/cut"
-	"velmora.example/roadside.git/internal/title"
-	"velmora.example/roadside.git/internal/wire"
 )
 
 // Catalogue is the part of *originapi.Client that a Publisher uses.

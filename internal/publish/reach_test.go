@@ -10,7 +10,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"velmora.example/roadside.git/internal/hls"
+	"velmora.example/roadside.git/internal/media/hls"
 )
 
 const brief = testPicture + testSound + asPackage + "-t 1 -ar 48000 "

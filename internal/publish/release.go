@@ -15,11 +15,11 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
-	"velmora.example/roadside.git/internal/blob"
-	"velmora.example/roadside.git/internal/originapi"
-	"velmora.example/roadside.git/internal/pause"
-	"velmora.example/roadside.git/internal/title"
-	"velmora.example/roadside.git/internal/wire"
+	"velmora.example/roadside.git/internal/api/originapi"
+	"velmora.example/roadside.git/internal/api/wire"
+	"velmora.example/roadside.git/internal/base/pause"
+	"velmora.example/roadside.git/internal/keep/blob"
+	"velmora.example/roadside.git/internal/media/title"
 )
 
 const (

@@ -13,9 +13,9 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
-	"velmora.example/roadside.git/internal/origin/origintest"
-	"velmora.example/roadside.git/internal/originapi"
-	"velmora.example/roadside.git/internal/title"
+	"velmora.example/roadside.git/internal/api/originapi"
+	"velmora.example/roadside.git/internal/keep/origin/origintest"
+	"velmora.example/roadside.git/internal/media/title"
 )
 
 func night(t *testing.T, titles int) string {

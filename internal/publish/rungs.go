@@ -11,10 +11,10 @@ import (
 	"slices"
 	"strings"
 
-	"velmora.example/roadside.git/internal/container"
-	"velmora.example/roadside.git/internal/hls"
+	"velmora.example/roadside.git/internal/media/container"
+	"velmora.example/roadside.git/internal/media/hls"
+	"velmora.example/roadside.git/internal/media/title"
 	"velmora.example/roadside.git/internal/publish/cut"
-	"velmora.example/roadside.git/internal/title"
 )
 
 // unmixable says why a package, which plays, can have no smaller rungs.

@@ -8,8 +8,8 @@ import (
 	"path/filepath"
 	"slices"
 
+	"velmora.example/roadside.git/internal/media/title"
 	"velmora.example/roadside.git/internal/publish/cut"
-	"velmora.example/roadside.git/internal/title"
 )
 
 // stamp sums up all that publishing an item depends on: what is asked, and the states of its files.

@@ -9,7 +9,7 @@ import (
 	"slices"
 	"strings"
 
-	"velmora.example/roadside.git/internal/title"
+	"velmora.example/roadside.git/internal/media/title"
 )
 
 // SyntheticMedia is the file, beside the playlist, that has all of a synthetic title's chunks.

@@ -4,8 +4,8 @@ import (
 	"fmt"
 	"path"
 
-	"velmora.example/roadside.git/internal/container"
-	"velmora.example/roadside.git/internal/hls"
+	"velmora.example/roadside.git/internal/media/container"
+	"velmora.example/roadside.git/internal/media/hls"
 )
 
 // checkUnknown judges a playlist none of whose segments can be read. Their bytes can't tell another container from a

@@ -12,7 +12,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"velmora.example/roadside.git/internal/container"
+	"velmora.example/roadside.git/internal/media/container"
 	"velmora.example/roadside.git/internal/publish/cut"
 )
 

@@ -4,8 +4,8 @@ import (
 	"bytes"
 	"slices"
 
-	"velmora.example/roadside.git/internal/history"
-	"velmora.example/roadside.git/internal/holder"
+	"velmora.example/roadside.git/internal/model/history"
+	"velmora.example/roadside.git/internal/offer/holder"
 )
 
 const (

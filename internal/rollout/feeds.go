@@ -5,8 +5,8 @@ import (
 	"slices"
 	"sort"
 
-	"velmora.example/roadside.git/internal/holder"
-	"velmora.example/roadside.git/internal/placement"
+	"velmora.example/roadside.git/internal/model/placement"
+	"velmora.example/roadside.git/internal/offer/holder"
 )
 
 // Feeds names the peers from which an access point fills one lane of a share.

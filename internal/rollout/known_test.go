@@ -4,7 +4,7 @@ import (
 	"fmt"
 	"testing"
 
-	"velmora.example/roadside.git/internal/known"
+	"velmora.example/roadside.git/internal/base/known"
 	"velmora.example/roadside.git/internal/rollout"
 )
 

@@ -4,8 +4,8 @@ import (
 	"maps"
 	"slices"
 
-	"velmora.example/roadside.git/internal/holder"
-	"velmora.example/roadside.git/internal/placement"
+	"velmora.example/roadside.git/internal/model/placement"
+	"velmora.example/roadside.git/internal/offer/holder"
 )
 
 const (

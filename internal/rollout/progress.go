@@ -3,7 +3,7 @@ package rollout
 import (
 	"slices"
 
-	"velmora.example/roadside.git/internal/holder"
+	"velmora.example/roadside.git/internal/offer/holder"
 )
 
 // stuckSeconds is how long an access point may show no progress. That is a few of its desk's reports of it.

@@ -1,6 +1,6 @@
 package rollout
 
-import "velmora.example/roadside.git/internal/chunk"
+import "velmora.example/roadside.git/internal/media/chunk"
 
 // Nobody can fill a purged track, so no placement may name one. Whatever else is under way, and in a
 // hold too, the newest placement is first replaced by the same without them.

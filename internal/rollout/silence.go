@@ -4,7 +4,7 @@ import (
 	"maps"
 	"slices"
 
-	"velmora.example/roadside.git/internal/holder"
+	"velmora.example/roadside.git/internal/offer/holder"
 )
 
 // Silence shows that an access point is down only if the origin could have heard it. So each sign of

@@ -5,9 +5,9 @@ import (
 	"fmt"
 	"sync"
 
-	"velmora.example/roadside.git/internal/holder"
-	"velmora.example/roadside.git/internal/parallel"
-	"velmora.example/roadside.git/internal/placement"
+	"velmora.example/roadside.git/internal/base/parallel"
+	"velmora.example/roadside.git/internal/model/placement"
+	"velmora.example/roadside.git/internal/offer/holder"
 )
 
 // Blobs is the origin's store of placements, by their SHA-256.

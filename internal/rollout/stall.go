@@ -4,7 +4,7 @@ import (
 	"cmp"
 	"slices"
 
-	"velmora.example/roadside.git/internal/holder"
+	"velmora.example/roadside.git/internal/offer/holder"
 	"velmora.example/roadside.git/internal/plan"
 )
 

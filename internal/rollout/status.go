@@ -4,7 +4,7 @@ import (
 	"cmp"
 	"slices"
 
-	"velmora.example/roadside.git/internal/chunk"
+	"velmora.example/roadside.git/internal/media/chunk"
 	"velmora.example/roadside.git/internal/plan"
 )
 

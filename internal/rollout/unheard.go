@@ -3,7 +3,7 @@ package rollout
 import (
 	"slices"
 
-	"velmora.example/roadside.git/internal/placement"
+	"velmora.example/roadside.git/internal/model/placement"
 )
 
 // A placement counts on an unheard access point, so it must also be planned as for a sound one: as it

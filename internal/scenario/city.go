@@ -8,7 +8,7 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
-	"velmora.example/roadside.git/internal/table"
+	"velmora.example/roadside.git/internal/base/table"
 )
 
 // Load reads a whole scenario. It reads history/ and live/ side by side, so it takes about as long

@@ -6,7 +6,7 @@ import (
 	"path/filepath"
 	"strings"
 
-	"velmora.example/roadside.git/internal/table"
+	"velmora.example/roadside.git/internal/base/table"
 )
 
 // Limits on the values of a scenario.

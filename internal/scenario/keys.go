@@ -7,7 +7,7 @@ import (
 	"slices"
 	"strings"
 
-	"velmora.example/roadside.git/internal/table"
+	"velmora.example/roadside.git/internal/base/table"
 )
 
 // nearMisses pairs each unknown key of a city.json with the key that it looks meant for, if the file lacks that one.

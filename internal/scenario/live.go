@@ -7,7 +7,7 @@ import (
 	"path/filepath"
 	"slices"
 
-	"velmora.example/roadside.git/internal/table"
+	"velmora.example/roadside.git/internal/base/table"
 )
 
 // LoadLive reads the live/ folder of the scenario that the city was read from. It doesn't use the city's history.

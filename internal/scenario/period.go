@@ -7,7 +7,7 @@ import (
 	"slices"
 	"strings"
 
-	"velmora.example/roadside.git/internal/table"
+	"velmora.example/roadside.git/internal/base/table"
 )
 
 // periodReader builds a Period. Vehicles are numbered as vehicles.csv, contacts.csv and views.csv first name them.

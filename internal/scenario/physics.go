@@ -10,8 +10,8 @@ import (
 	"reflect"
 	"strings"
 
-	"velmora.example/roadside.git/internal/strictjson"
-	"velmora.example/roadside.git/internal/table"
+	"velmora.example/roadside.git/internal/base/strictjson"
+	"velmora.example/roadside.git/internal/base/table"
 )
 
 // Reference gives the physics of the real city, which are the defaults of city.json. It has no

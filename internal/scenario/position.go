@@ -6,8 +6,8 @@ import (
 	"math"
 	"slices"
 
-	"velmora.example/roadside.git/internal/geo"
-	"velmora.example/roadside.git/internal/table"
+	"velmora.example/roadside.git/internal/base/geo"
+	"velmora.example/roadside.git/internal/base/table"
 )
 
 // Position reads a longitude and a latitude, in degrees, from two columns.

@@ -3,11 +3,11 @@ package sim
 import (
 	"math"
 
-	"velmora.example/roadside.git/internal/chunk"
-	"velmora.example/roadside.git/internal/placement"
-	"velmora.example/roadside.git/internal/relay"
+	"velmora.example/roadside.git/internal/media/chunk"
+	"velmora.example/roadside.git/internal/model/placement"
+	"velmora.example/roadside.git/internal/offer/relay"
+	"velmora.example/roadside.git/internal/offer/serve"
 	"velmora.example/roadside.git/internal/scenario"
-	"velmora.example/roadside.git/internal/serve"
 )
 
 // A daemon promises nothing more once the origin has been silent for suspectAfter seconds, and takes

@@ -1,9 +1,9 @@
 package sim
 
 import (
-	"velmora.example/roadside.git/internal/chunk"
-	"velmora.example/roadside.git/internal/score"
-	"velmora.example/roadside.git/internal/serve"
+	"velmora.example/roadside.git/internal/media/chunk"
+	"velmora.example/roadside.git/internal/offer/serve"
+	"velmora.example/roadside.git/internal/sim/score"
 )
 
 // Causes splits late_share. A late chunk goes to the first cause that fits it.

@@ -5,7 +5,7 @@ import (
 
 	"velmora.example/roadside.git/internal/fetch"
 	"velmora.example/roadside.git/internal/scenario"
-	"velmora.example/roadside.git/internal/score"
+	"velmora.example/roadside.git/internal/sim/score"
 )
 
 func (v *vehicle) startCellular(k *worker, now float64, g fetch.Get) {

@@ -3,10 +3,10 @@ package sim
 import (
 	"math"
 
-	"velmora.example/roadside.git/internal/chunk"
-	"velmora.example/roadside.git/internal/demand"
-	"velmora.example/roadside.git/internal/placement"
-	"velmora.example/roadside.git/internal/serve"
+	"velmora.example/roadside.git/internal/media/chunk"
+	"velmora.example/roadside.git/internal/model/demand"
+	"velmora.example/roadside.git/internal/model/placement"
+	"velmora.example/roadside.git/internal/offer/serve"
 )
 
 // hotBytes is what the origin sends of each hot track.

@@ -5,7 +5,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"velmora.example/roadside.git/internal/citygen"
+	"velmora.example/roadside.git/internal/scenario/citygen"
 	"velmora.example/roadside.git/internal/sim"
 	"velmora.example/roadside.git/internal/sim/control"
 	"velmora.example/roadside.git/internal/sim/tablets"

@@ -4,7 +4,7 @@ import (
 	"math"
 	"slices"
 
-	"velmora.example/roadside.git/internal/serve"
+	"velmora.example/roadside.git/internal/offer/serve"
 )
 
 // quietSample is the seconds of a turn without an arrival that an access point measures as a rate of 0.

@@ -3,12 +3,12 @@ package sim
 import (
 	"math"
 
-	"velmora.example/roadside.git/internal/chunk"
-	"velmora.example/roadside.git/internal/placement"
+	"velmora.example/roadside.git/internal/media/chunk"
+	"velmora.example/roadside.git/internal/model/placement"
+	"velmora.example/roadside.git/internal/offer/serve"
 	"velmora.example/roadside.git/internal/plan"
 	"velmora.example/roadside.git/internal/scenario"
-	"velmora.example/roadside.git/internal/score"
-	"velmora.example/roadside.git/internal/serve"
+	"velmora.example/roadside.git/internal/sim/score"
 )
 
 const (

@@ -1,8 +1,8 @@
 package sim
 
 import (
-	"velmora.example/roadside.git/internal/draw"
-	"velmora.example/roadside.git/internal/guide"
+	"velmora.example/roadside.git/internal/base/draw"
+	"velmora.example/roadside.git/internal/model/guide"
 )
 
 // guideRate is the guides a second that an origin answered at its best on three machines of

@@ -3,8 +3,8 @@ package sim_test
 import (
 	"testing"
 
-	"velmora.example/roadside.git/internal/citygen"
-	"velmora.example/roadside.git/internal/known"
+	"velmora.example/roadside.git/internal/base/known"
+	"velmora.example/roadside.git/internal/scenario/citygen"
 	"velmora.example/roadside.git/internal/sim"
 	"velmora.example/roadside.git/internal/sim/tablets"
 )

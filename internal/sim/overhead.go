@@ -3,12 +3,12 @@ package sim
 import (
 	"math"
 
-	"velmora.example/roadside.git/internal/chunk"
-	"velmora.example/roadside.git/internal/guide"
-	"velmora.example/roadside.git/internal/holder"
-	"velmora.example/roadside.git/internal/relay"
+	"velmora.example/roadside.git/internal/media/chunk"
+	"velmora.example/roadside.git/internal/model/guide"
+	"velmora.example/roadside.git/internal/offer/holder"
+	"velmora.example/roadside.git/internal/offer/relay"
 	"velmora.example/roadside.git/internal/scenario"
-	"velmora.example/roadside.git/internal/score"
+	"velmora.example/roadside.git/internal/sim/score"
 )
 
 // What access points and tablets are sent beside chunks, in bytes above TCP.

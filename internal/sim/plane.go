@@ -1,11 +1,11 @@
 package sim
 
 import (
-	"velmora.example/roadside.git/internal/chunk"
-	"velmora.example/roadside.git/internal/placement"
+	"velmora.example/roadside.git/internal/media/chunk"
+	"velmora.example/roadside.git/internal/model/placement"
+	"velmora.example/roadside.git/internal/offer/serve"
 	"velmora.example/roadside.git/internal/scenario"
-	"velmora.example/roadside.git/internal/score"
-	"velmora.example/roadside.git/internal/serve"
+	"velmora.example/roadside.git/internal/sim/score"
 )
 
 // Plane is the control plane of a simulation: the catalogue, and what each access point holds.

@@ -4,11 +4,11 @@ import (
 	"math"
 	"slices"
 
-	"velmora.example/roadside.git/internal/chunk"
-	"velmora.example/roadside.git/internal/draw"
-	"velmora.example/roadside.git/internal/relay"
-	"velmora.example/roadside.git/internal/score"
-	"velmora.example/roadside.git/internal/serve"
+	"velmora.example/roadside.git/internal/base/draw"
+	"velmora.example/roadside.git/internal/media/chunk"
+	"velmora.example/roadside.git/internal/offer/relay"
+	"velmora.example/roadside.git/internal/offer/serve"
+	"velmora.example/roadside.git/internal/sim/score"
 )
 
 // silentSource is how long a daemon waits for the next bytes of a pull, in seconds.

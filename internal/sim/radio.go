@@ -5,8 +5,8 @@ import (
 	"slices"
 
 	"velmora.example/roadside.git/internal/fetch"
-	"velmora.example/roadside.git/internal/score"
-	"velmora.example/roadside.git/internal/serve"
+	"velmora.example/roadside.git/internal/offer/serve"
+	"velmora.example/roadside.git/internal/sim/score"
 )
 
 // A send is an admitted request.

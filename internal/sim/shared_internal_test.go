@@ -5,7 +5,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"velmora.example/roadside.git/internal/guide"
+	"velmora.example/roadside.git/internal/model/guide"
 	"velmora.example/roadside.git/internal/scenario"
 )
 

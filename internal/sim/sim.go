@@ -16,18 +16,18 @@ import (
 	"sync"
 	"sync/atomic"
 
-	"velmora.example/roadside.git/internal/chunk"
 	"velmora.example/roadside.git/internal/fetch"
-	"velmora.example/roadside.git/internal/flow"
-	"velmora.example/roadside.git/internal/guide"
-	"velmora.example/roadside.git/internal/placement"
+	"velmora.example/roadside.git/internal/media/chunk"
+	"velmora.example/roadside.git/internal/model/flow"
+	"velmora.example/roadside.git/internal/model/guide"
+	"velmora.example/roadside.git/internal/model/placement"
+	"velmora.example/roadside.git/internal/offer/relay"
 	"velmora.example/roadside.git/internal/plan"
-	"velmora.example/roadside.git/internal/relay"
+	"velmora.example/roadside.git/internal/rollout/tariff"
 	"velmora.example/roadside.git/internal/scenario"
-	"velmora.example/roadside.git/internal/score"
 	"velmora.example/roadside.git/internal/sim/control"
+	"velmora.example/roadside.git/internal/sim/score"
 	"velmora.example/roadside.git/internal/sim/tablets"
-	"velmora.example/roadside.git/internal/tariff"
 )
 
 const (

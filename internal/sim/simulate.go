@@ -6,9 +6,9 @@ import (
 	"fmt"
 	"slices"
 
-	"velmora.example/roadside.git/internal/chunk"
-	"velmora.example/roadside.git/internal/parallel"
-	"velmora.example/roadside.git/internal/placement"
+	"velmora.example/roadside.git/internal/base/parallel"
+	"velmora.example/roadside.git/internal/media/chunk"
+	"velmora.example/roadside.git/internal/model/placement"
 	"velmora.example/roadside.git/internal/plan"
 	"velmora.example/roadside.git/internal/plan/peer"
 	"velmora.example/roadside.git/internal/scenario"

@@ -4,8 +4,8 @@ import (
 	"cmp"
 	"slices"
 
-	"velmora.example/roadside.git/internal/chunk"
-	"velmora.example/roadside.git/internal/serve"
+	"velmora.example/roadside.git/internal/media/chunk"
+	"velmora.example/roadside.git/internal/offer/serve"
 )
 
 // A staging is on its way to the access point ahead. It arrives at the start of the next step,

@@ -3,11 +3,11 @@ package sim
 import (
 	"math"
 
-	"velmora.example/roadside.git/internal/demand"
-	"velmora.example/roadside.git/internal/relay"
+	"velmora.example/roadside.git/internal/model/demand"
+	"velmora.example/roadside.git/internal/offer/relay"
+	"velmora.example/roadside.git/internal/offer/serve"
 	"velmora.example/roadside.git/internal/scenario"
-	"velmora.example/roadside.git/internal/score"
-	"velmora.example/roadside.git/internal/serve"
+	"velmora.example/roadside.git/internal/sim/score"
 )
 
 // A station is one access point: the real scheduler, on modelled links.

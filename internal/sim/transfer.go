@@ -3,7 +3,7 @@ package sim
 import (
 	"math"
 
-	"velmora.example/roadside.git/internal/score"
+	"velmora.example/roadside.git/internal/sim/score"
 )
 
 // A transfer moves bytes at a rate that may change, and logs them.

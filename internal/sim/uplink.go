@@ -4,9 +4,9 @@ import (
 	"math"
 	"sync/atomic"
 
-	"velmora.example/roadside.git/internal/chunk"
-	"velmora.example/roadside.git/internal/draw"
-	"velmora.example/roadside.git/internal/placement"
+	"velmora.example/roadside.git/internal/base/draw"
+	"velmora.example/roadside.git/internal/media/chunk"
+	"velmora.example/roadside.git/internal/model/placement"
 	"velmora.example/roadside.git/internal/scenario"
 )
 

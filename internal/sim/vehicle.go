@@ -4,12 +4,12 @@ import (
 	"math"
 	"slices"
 
-	"velmora.example/roadside.git/internal/chunk"
 	"velmora.example/roadside.git/internal/fetch"
-	"velmora.example/roadside.git/internal/guide"
+	"velmora.example/roadside.git/internal/media/chunk"
+	"velmora.example/roadside.git/internal/model/guide"
+	"velmora.example/roadside.git/internal/offer/serve"
 	"velmora.example/roadside.git/internal/scenario"
-	"velmora.example/roadside.git/internal/score"
-	"velmora.example/roadside.git/internal/serve"
+	"velmora.example/roadside.git/internal/sim/score"
 )
 
 // silence is how long a tablet waits on an access point that has lost power, and an access point on a

@@ -3,9 +3,9 @@ package sim
 import (
 	"math"
 
-	"velmora.example/roadside.git/internal/chunk"
 	"velmora.example/roadside.git/internal/fetch"
-	"velmora.example/roadside.git/internal/score"
+	"velmora.example/roadside.git/internal/media/chunk"
+	"velmora.example/roadside.git/internal/sim/score"
 )
 
 // viewing is the state of the current view. fetch is nil between views.

@@ -11,7 +11,7 @@ import (
 	"sync"
 	"time"
 
-	"velmora.example/roadside.git/internal/pause"
+	"velmora.example/roadside.git/internal/base/pause"
 )
 
 // fill leaves a node's disk no room for a while, and half the time restarts the node on it. With a

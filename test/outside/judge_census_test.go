@@ -7,8 +7,8 @@ import (
 	"maps"
 	"slices"
 
-	"velmora.example/roadside.git/internal/chunk"
-	"velmora.example/roadside.git/internal/placement"
+	"velmora.example/roadside.git/internal/media/chunk"
+	"velmora.example/roadside.git/internal/model/placement"
 )
 
 // From docs/placement.md: a track's early chunks, and the targets' part of what a plan may fill.

@@ -14,7 +14,7 @@ import (
 	"syscall"
 	"time"
 
-	"velmora.example/roadside.git/internal/netns"
+	"velmora.example/roadside.git/internal/lab/netns"
 )
 
 // A node is one roadside daemon, which is started again if it exits, as its systemd unit would.

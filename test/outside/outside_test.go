@@ -15,7 +15,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"velmora.example/roadside.git/internal/netns"
+	"velmora.example/roadside.git/internal/lab/netns"
 )
 
 var (

@@ -10,13 +10,13 @@ import (
 	"sync"
 	"time"
 
-	"velmora.example/roadside.git/internal/apapi"
-	"velmora.example/roadside.git/internal/chunk"
-	"velmora.example/roadside.git/internal/fleetapi"
-	"velmora.example/roadside.git/internal/placement"
-	"velmora.example/roadside.git/internal/serve"
-	"velmora.example/roadside.git/internal/title"
-	"velmora.example/roadside.git/internal/trust"
+	"velmora.example/roadside.git/internal/api/apapi"
+	"velmora.example/roadside.git/internal/api/fleetapi"
+	"velmora.example/roadside.git/internal/api/trust"
+	"velmora.example/roadside.git/internal/media/chunk"
+	"velmora.example/roadside.git/internal/media/title"
+	"velmora.example/roadside.git/internal/model/placement"
+	"velmora.example/roadside.git/internal/offer/serve"
 )
 
 // What became of an ask, apart from the access point's own reasons.

@@ -13,8 +13,8 @@ import (
 	"sync"
 	"time"
 
-	"velmora.example/roadside.git/internal/chunk"
-	"velmora.example/roadside.git/internal/placement"
+	"velmora.example/roadside.git/internal/media/chunk"
+	"velmora.example/roadside.git/internal/model/placement"
 )
 
 // A span is when something began and ended, in seconds on the recorder's one clock.

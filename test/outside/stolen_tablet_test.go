@@ -11,11 +11,11 @@ import (
 	"syscall"
 	"time"
 
-	"velmora.example/roadside.git/internal/apapi"
-	"velmora.example/roadside.git/internal/originapi"
-	"velmora.example/roadside.git/internal/pause"
-	"velmora.example/roadside.git/internal/trust"
-	"velmora.example/roadside.git/internal/wire"
+	"velmora.example/roadside.git/internal/api/apapi"
+	"velmora.example/roadside.git/internal/api/originapi"
+	"velmora.example/roadside.git/internal/api/trust"
+	"velmora.example/roadside.git/internal/api/wire"
+	"velmora.example/roadside.git/internal/base/pause"
 )
 
 // twoHeartbeats is the time that an access point gets to catch up with its disk.

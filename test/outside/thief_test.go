@@ -16,10 +16,10 @@ import (
 	"syscall"
 	"time"
 
-	"velmora.example/roadside.git/internal/apapi"
-	"velmora.example/roadside.git/internal/pause"
-	"velmora.example/roadside.git/internal/revocation"
-	"velmora.example/roadside.git/internal/trust"
+	"velmora.example/roadside.git/internal/api/apapi"
+	"velmora.example/roadside.git/internal/api/revocation"
+	"velmora.example/roadside.git/internal/api/trust"
+	"velmora.example/roadside.git/internal/base/pause"
 )
 
 // A thief has an access point's credential, and counts what tablets tell it.

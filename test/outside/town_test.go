@@ -21,10 +21,10 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
-	"velmora.example/roadside.git/internal/fleetapi"
-	"velmora.example/roadside.git/internal/originapi"
-	"velmora.example/roadside.git/internal/pause"
-	"velmora.example/roadside.git/internal/trust"
+	"velmora.example/roadside.git/internal/api/fleetapi"
+	"velmora.example/roadside.git/internal/api/originapi"
+	"velmora.example/roadside.git/internal/api/trust"
+	"velmora.example/roadside.git/internal/base/pause"
 )
 
 const (

@@ -21,10 +21,10 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"velmora.example/roadside.git/internal/fleetapi"
-	"velmora.example/roadside.git/internal/placement"
-	"velmora.example/roadside.git/internal/title"
-	"velmora.example/roadside.git/internal/trust"
+	"velmora.example/roadside.git/internal/api/fleetapi"
+	"velmora.example/roadside.git/internal/api/trust"
+	"velmora.example/roadside.git/internal/media/title"
+	"velmora.example/roadside.git/internal/model/placement"
 )
 
 var (
@@ -205,7 +205,7 @@ func (t *town) upgrade(ctx context.Context, today string, progress func(string))
 // publishLadder adds a title of several renditions, which nobody watches. Only real ones make a ladder.
 func (t *town) publishLadder(ctx context.Context) error {
 	dir := t.path("packages", "ladder")
-	err := os.CopyFS(dir, os.DirFS("../../internal/demo/clip"))
+	err := os.CopyFS(dir, os.DirFS("../../internal/lab/demo/clip"))
 	if err == nil {
 		_, err = t.roadside(ctx, publish, dir)
 	}

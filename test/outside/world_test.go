@@ -5,7 +5,7 @@ package outside
 import (
 	"context"
 
-	"velmora.example/roadside.git/internal/netns"
+	"velmora.example/roadside.git/internal/lab/netns"
 )
 
 // world is this process's one network. Towns take turns on it, so each has the same addresses.

@@ -12,12 +12,12 @@ import (
 	"github.com/chromedp/chromedp"
 	"github.com/stretchr/testify/require"
 
-	"velmora.example/roadside.git/internal/browsertest"
-	"velmora.example/roadside.git/internal/citygen"
-	"velmora.example/roadside.git/internal/cluster"
-	"velmora.example/roadside.git/internal/portkeep"
+	"velmora.example/roadside.git/internal/base/browsertest"
+	"velmora.example/roadside.git/internal/lab/cluster"
+	"velmora.example/roadside.git/internal/play/portkeep"
 	"velmora.example/roadside.git/internal/publish"
 	"velmora.example/roadside.git/internal/scenario"
+	"velmora.example/roadside.git/internal/scenario/citygen"
 	"velmora.example/roadside.git/tablet"
 )
 

@@ -12,8 +12,8 @@ import (
 
 	"github.com/stretchr/testify/assert"
 
-	"velmora.example/roadside.git/internal/browsertest"
-	"velmora.example/roadside.git/internal/screen"
+	"velmora.example/roadside.git/internal/base/browsertest"
+	"velmora.example/roadside.git/internal/lab/screen"
 	"velmora.example/roadside.git/tablet"
 )
 

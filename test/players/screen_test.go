@@ -16,8 +16,8 @@ import (
 	"github.com/chromedp/chromedp"
 	"github.com/stretchr/testify/require"
 
-	"velmora.example/roadside.git/internal/browsertest"
-	"velmora.example/roadside.git/internal/screen"
+	"velmora.example/roadside.git/internal/base/browsertest"
+	"velmora.example/roadside.git/internal/lab/screen"
 )
 
 const hlsJS, shaka, mpv = "hls.js", "Shaka", "mpv"
@@ -35,7 +35,7 @@ type playback interface {
 
 func openPage(t *testing.T) *browsertest.Browser {
 	files := map[string]string{
-		"/": "testdata/page.html", "/hls.min.js": "../../internal/hlsjs/hls.min.js",
+		"/": "testdata/page.html", "/hls.min.js": "../../internal/play/hlsjs/hls.min.js",
 		"/shaka-player.compiled.js": "testdata/shaka-player/shaka-player.compiled.js",
 	}
 	server := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) { http.ServeFile(w, r, files[r.URL.Path]) }))

@@ -21,14 +21,14 @@ import (
 	"github.com/stretchr/testify/require"
 	"golang.org/x/sync/errgroup"
 
-	"velmora.example/roadside.git/internal/citygen"
-	"velmora.example/roadside.git/internal/cluster"
-	"velmora.example/roadside.git/internal/drill"
-	"velmora.example/roadside.git/internal/portkeep"
+	"velmora.example/roadside.git/internal/api/wire"
+	"velmora.example/roadside.git/internal/lab/cluster"
+	"velmora.example/roadside.git/internal/lab/drill"
+	"velmora.example/roadside.git/internal/lab/shape"
+	"velmora.example/roadside.git/internal/play/portkeep"
 	"velmora.example/roadside.git/internal/publish"
 	"velmora.example/roadside.git/internal/scenario"
-	"velmora.example/roadside.git/internal/shape"
-	"velmora.example/roadside.git/internal/wire"
+	"velmora.example/roadside.git/internal/scenario/citygen"
 	"velmora.example/roadside.git/tablet"
 )
 

@@ -4,10 +4,10 @@ import (
 	"context"
 	"time"
 
-	"velmora.example/roadside.git/internal/activity"
-	"velmora.example/roadside.git/internal/ap"
-	"velmora.example/roadside.git/internal/chunk"
-	"velmora.example/roadside.git/internal/holder"
+	"velmora.example/roadside.git/internal/media/chunk"
+	"velmora.example/roadside.git/internal/model/activity"
+	"velmora.example/roadside.git/internal/offer/ap"
+	"velmora.example/roadside.git/internal/offer/holder"
 )
 
 // runLogged runs an access point that writes its transfers and its offers to log.

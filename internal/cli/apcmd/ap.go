@@ -10,13 +10,13 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"velmora.example/roadside.git/internal/activity"
-	"velmora.example/roadside.git/internal/ap"
+	"velmora.example/roadside.git/internal/api/trust"
+	"velmora.example/roadside.git/internal/api/wire"
+	"velmora.example/roadside.git/internal/base/thrift"
 	"velmora.example/roadside.git/internal/cli/program"
-	"velmora.example/roadside.git/internal/serve"
-	"velmora.example/roadside.git/internal/thrift"
-	"velmora.example/roadside.git/internal/trust"
-	"velmora.example/roadside.git/internal/wire"
+	"velmora.example/roadside.git/internal/model/activity"
+	"velmora.example/roadside.git/internal/offer/ap"
+	"velmora.example/roadside.git/internal/offer/serve"
 )
 
 // apRuntime has cores for many times any radio, and each further one costs memory. The heap is mostly an

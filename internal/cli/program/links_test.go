@@ -14,13 +14,13 @@ const module = "velmora.example/roadside.git/"
 var elsewhere = map[string][]string{
 	"the origin": {
 		"go.etcd.io/etcd", "go.etcd.io/raft", "google.golang.org/grpc", "github.com/minio/minio-go",
-		"origin", "fleet", "rollout", "backup", "publish", "console", "web",
+		"keep/origin", "rollout/fleet", "rollout", "keep/backup", "publish", "rollout/console", "base/web",
 	},
-	"the planner": {"plan", "ranking", "importer", "gtfs", "osm", "report"},
+	"the planner": {"plan", "base/ranking", "scenario/importer", "scenario/gtfs", "scenario/osm", "sim/report"},
 	"the lab": {
 		"testing", "github.com/stretchr/testify", "github.com/anishathalye/porcupine",
-		"sim", "faultsim", "score", "compare", "check", "citygen", "audience", "traffic", "trace",
-		"drill", "cluster", "shape", "netns", "nginxcache", "fleetload", "demo", "browsertest",
+		"sim", "sim/faultsim", "sim/score", "sim/compare", "sim/check", "scenario/citygen", "scenario/audience", "scenario/traffic", "lab/trace",
+		"lab/drill", "lab/cluster", "lab/shape", "lab/netns", "lab/nginxcache", "lab/fleetload", "lab/demo", "base/browsertest",
 	},
 }
 
@@ -53,14 +53,14 @@ func TestTheSmallProgramsLinkNoOriginPlannerOrLabCode(t *testing.T) {
 
 	tablet := linked(t, "roadside-tablet")
 	require.Empty(t, strays(tablet))
-	require.NotContains(t, tablet, "ap")
-	require.NotContains(t, tablet, "store")
+	require.NotContains(t, tablet, "offer/ap")
+	require.NotContains(t, tablet, "offer/store")
 }
 
 // This fails if packages move, and the list above no longer names them.
 func TestTheWholeProgramLinksAllThree(t *testing.T) {
 	found := strays(linked(t, "roadside"))
-	require.Equal(t, "the origin", found["origin"])
+	require.Equal(t, "the origin", found["keep/origin"])
 	require.Equal(t, "the planner", found["plan"])
 	require.Equal(t, "the lab", found["sim"])
 }

@@ -7,8 +7,8 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"velmora.example/roadside.git/internal/activity"
-	"velmora.example/roadside.git/internal/history"
+	"velmora.example/roadside.git/internal/model/activity"
+	"velmora.example/roadside.git/internal/model/history"
 )
 
 // Records are the files in which an access point or a tablet writes down what it does.

@@ -6,7 +6,7 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"velmora.example/roadside.git/internal/version"
+	"velmora.example/roadside.git/internal/base/version"
 )
 
 // VersionCommand prints the version that the Go tool took from the git tag and commit.

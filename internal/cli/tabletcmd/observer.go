@@ -4,7 +4,7 @@ import (
 	"log/slog"
 	"time"
 
-	"velmora.example/roadside.git/internal/activity"
+	"velmora.example/roadside.git/internal/model/activity"
 	"velmora.example/roadside.git/tablet"
 )
 

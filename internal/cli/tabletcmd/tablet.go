@@ -15,10 +15,10 @@ import (
 	"github.com/spf13/cobra"
 	"golang.org/x/sync/errgroup"
 
+	"velmora.example/roadside.git/internal/api/wire"
 	"velmora.example/roadside.git/internal/cli/program"
-	"velmora.example/roadside.git/internal/portkeep"
+	"velmora.example/roadside.git/internal/play/portkeep"
 	"velmora.example/roadside.git/internal/scenario"
-	"velmora.example/roadside.git/internal/wire"
 	"velmora.example/roadside.git/tablet"
 )
 

@@ -5,9 +5,9 @@ import (
 	"math/rand/v2"
 	"slices"
 
-	"velmora.example/roadside.git/internal/geo"
-	"velmora.example/roadside.git/internal/minheap"
-	"velmora.example/roadside.git/internal/parallel"
+	"velmora.example/roadside.git/internal/base/geo"
+	"velmora.example/roadside.git/internal/base/minheap"
+	"velmora.example/roadside.git/internal/base/parallel"
 	"velmora.example/roadside.git/internal/scenario"
 )
 

@@ -5,10 +5,10 @@ import (
 	"math/rand/v2"
 	"sort"
 
-	"velmora.example/roadside.git/internal/chunk"
-	"velmora.example/roadside.git/internal/parallel"
-	"velmora.example/roadside.git/internal/placement"
-	"velmora.example/roadside.git/internal/ranking"
+	"velmora.example/roadside.git/internal/base/parallel"
+	"velmora.example/roadside.git/internal/base/ranking"
+	"velmora.example/roadside.git/internal/media/chunk"
+	"velmora.example/roadside.git/internal/model/placement"
 )
 
 // run is a range of a track's chunks that have the same value.

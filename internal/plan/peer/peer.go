@@ -8,10 +8,10 @@ import (
 	"slices"
 	"strings"
 
-	"velmora.example/roadside.git/internal/chunk"
-	"velmora.example/roadside.git/internal/placement"
+	"velmora.example/roadside.git/internal/base/ranking"
+	"velmora.example/roadside.git/internal/media/chunk"
+	"velmora.example/roadside.git/internal/model/placement"
 	"velmora.example/roadside.git/internal/plan"
-	"velmora.example/roadside.git/internal/ranking"
 )
 
 var builders = []struct {

@@ -11,7 +11,7 @@ import (
 	"os"
 	"regexp"
 
-	"velmora.example/roadside.git/internal/container"
+	"velmora.example/roadside.git/internal/media/container"
 )
 
 // A file is one container, from its first byte to its last. ffmpeg passes over what follows the container, and over a

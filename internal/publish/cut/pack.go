@@ -8,7 +8,7 @@ import (
 	"path/filepath"
 	"slices"
 
-	"velmora.example/roadside.git/internal/hls"
+	"velmora.example/roadside.git/internal/media/hls"
 )
 
 const (

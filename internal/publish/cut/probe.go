@@ -11,7 +11,7 @@ import (
 	"slices"
 	"strings"
 
-	"velmora.example/roadside.git/internal/container"
+	"velmora.example/roadside.git/internal/media/container"
 )
 
 // recording is a video file, and the streams of it that are kept.

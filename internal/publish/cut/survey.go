@@ -10,7 +10,7 @@ import (
 	"strconv"
 	"strings"
 
-	"velmora.example/roadside.git/internal/title"
+	"velmora.example/roadside.git/internal/media/title"
 )
 
 // soundOverhang is the padding of a sound codec's last frames, which is not worth more picture.

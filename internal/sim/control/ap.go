@@ -5,12 +5,12 @@ import (
 	"math/rand/v2"
 	"slices"
 
-	"velmora.example/roadside.git/internal/chunk"
-	"velmora.example/roadside.git/internal/holder"
-	"velmora.example/roadside.git/internal/placement"
+	"velmora.example/roadside.git/internal/media/chunk"
+	"velmora.example/roadside.git/internal/model/placement"
+	"velmora.example/roadside.git/internal/offer/holder"
+	"velmora.example/roadside.git/internal/offer/serve"
 	"velmora.example/roadside.git/internal/scenario"
-	"velmora.example/roadside.git/internal/score"
-	"velmora.example/roadside.git/internal/serve"
+	"velmora.example/roadside.git/internal/sim/score"
 )
 
 // loadSeconds is the time over which an access point averages what viewers take of its backhaul.

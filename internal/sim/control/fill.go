@@ -4,9 +4,9 @@ import (
 	"cmp"
 	"slices"
 
-	"velmora.example/roadside.git/internal/holder"
-	"velmora.example/roadside.git/internal/placement"
-	"velmora.example/roadside.git/internal/score"
+	"velmora.example/roadside.git/internal/model/placement"
+	"velmora.example/roadside.git/internal/offer/holder"
+	"velmora.example/roadside.git/internal/sim/score"
 )
 
 // laneKey names a lane alike in all links of a chain. Its lowest bit is set where the bytes are for

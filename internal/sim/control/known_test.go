@@ -3,7 +3,7 @@ package control_test
 import (
 	"testing"
 
-	"velmora.example/roadside.git/internal/known"
+	"velmora.example/roadside.git/internal/base/known"
 	"velmora.example/roadside.git/internal/sim/control"
 )
 

@@ -5,7 +5,7 @@ import (
 	"maps"
 	"slices"
 
-	"velmora.example/roadside.git/internal/placement"
+	"velmora.example/roadside.git/internal/model/placement"
 	"velmora.example/roadside.git/internal/rollout"
 	"velmora.example/roadside.git/internal/scenario"
 )

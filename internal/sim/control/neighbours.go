@@ -1,8 +1,8 @@
 package control
 
 import (
-	"velmora.example/roadside.git/internal/chunk"
-	"velmora.example/roadside.git/internal/placement"
+	"velmora.example/roadside.git/internal/media/chunk"
+	"velmora.example/roadside.git/internal/model/placement"
 )
 
 // Index gives the index of the placement that Forecast gives. It is for use between steps.

@@ -6,7 +6,7 @@ import (
 
 	"github.com/klauspost/compress/zstd"
 
-	"velmora.example/roadside.git/internal/placement"
+	"velmora.example/roadside.git/internal/model/placement"
 	"velmora.example/roadside.git/internal/rollout"
 )
 

@@ -5,12 +5,12 @@ import (
 	"slices"
 	"sync"
 
-	"velmora.example/roadside.git/internal/chunk"
-	"velmora.example/roadside.git/internal/history"
-	"velmora.example/roadside.git/internal/parallel"
-	"velmora.example/roadside.git/internal/placement"
+	"velmora.example/roadside.git/internal/base/parallel"
+	"velmora.example/roadside.git/internal/media/chunk"
+	"velmora.example/roadside.git/internal/model/history"
+	"velmora.example/roadside.git/internal/model/placement"
 	"velmora.example/roadside.git/internal/rollout"
-	"velmora.example/roadside.git/internal/score"
+	"velmora.example/roadside.git/internal/sim/score"
 )
 
 // deliverOrders brings each access point that can be reached up to the committed state.

@@ -4,10 +4,10 @@ import (
 	"errors"
 	"math"
 
-	"velmora.example/roadside.git/internal/history"
-	"velmora.example/roadside.git/internal/holder"
-	"velmora.example/roadside.git/internal/parallel"
-	"velmora.example/roadside.git/internal/placement"
+	"velmora.example/roadside.git/internal/base/parallel"
+	"velmora.example/roadside.git/internal/model/history"
+	"velmora.example/roadside.git/internal/model/placement"
+	"velmora.example/roadside.git/internal/offer/holder"
 	"velmora.example/roadside.git/internal/rollout"
 )
 

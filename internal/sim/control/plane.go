@@ -11,15 +11,15 @@ import (
 	"slices"
 	"sync"
 
-	"velmora.example/roadside.git/internal/check"
-	"velmora.example/roadside.git/internal/chunk"
-	"velmora.example/roadside.git/internal/history"
-	"velmora.example/roadside.git/internal/placement"
+	"velmora.example/roadside.git/internal/media/chunk"
+	"velmora.example/roadside.git/internal/model/history"
+	"velmora.example/roadside.git/internal/model/placement"
+	"velmora.example/roadside.git/internal/offer/serve"
 	"velmora.example/roadside.git/internal/plan"
 	"velmora.example/roadside.git/internal/rollout"
 	"velmora.example/roadside.git/internal/scenario"
-	"velmora.example/roadside.git/internal/score"
-	"velmora.example/roadside.git/internal/serve"
+	"velmora.example/roadside.git/internal/sim/check"
+	"velmora.example/roadside.git/internal/sim/score"
 )
 
 // epoch is what the control plane's clocks read when the scenario's reads 0.

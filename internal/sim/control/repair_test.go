@@ -7,8 +7,8 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
-	"velmora.example/roadside.git/internal/citygen"
 	"velmora.example/roadside.git/internal/scenario"
+	"velmora.example/roadside.git/internal/scenario/citygen"
 	"velmora.example/roadside.git/internal/sim"
 	"velmora.example/roadside.git/internal/sim/control"
 )

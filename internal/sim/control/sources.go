@@ -4,10 +4,10 @@ import (
 	"slices"
 	"sync/atomic"
 
-	"velmora.example/roadside.git/internal/holder"
-	"velmora.example/roadside.git/internal/parallel"
+	"velmora.example/roadside.git/internal/base/parallel"
+	"velmora.example/roadside.git/internal/offer/holder"
 	"velmora.example/roadside.git/internal/scenario"
-	"velmora.example/roadside.git/internal/score"
+	"velmora.example/roadside.git/internal/sim/score"
 )
 
 const (

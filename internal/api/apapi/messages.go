@@ -1,0 +1,113 @@
+// Package apapi is the protocol that an access point speaks to tablets and to its peers, and
+// the clients for it. docs/protocol.md describes it.
+package apapi
+
+import (
+	"velmora.example/roadside.git/internal/api/trust"
+	"velmora.example/roadside.git/internal/media/chunk"
+	"velmora.example/roadside.git/internal/model/experience"
+	"velmora.example/roadside.git/internal/model/placement"
+	"velmora.example/roadside.git/internal/offer/serve"
+)
+
+// Paths. Those under /v1/peer/ need an access point's credential.
+const (
+	PathHello        = "/v1/hello"
+	PathAlive        = "/v1/alive"
+	PathChunks       = "/v1/chunks/" // then TRACK/INDEX
+	PathStage        = "/v1/stage"
+	PathGuide        = "/v1/guide"
+	PathAtlas        = "/v1/atlas"
+	PathBlobs        = "/v1/blobs/" // then the SHA-256 in hexadecimal
+	PathLookup       = "/v1/lookup"
+	PathRevocations  = "/v1/revocations"
+	PathPeerChunks   = "/v1/peer/chunks/"
+	PathManifest     = "/v1/manifest"
+	PathPeerRelay    = "/v1/peer/relay/"    // then TRACK/INDEX
+	PathPeerManifest = "/v1/peer/manifest/" // then TRACK/0
+	PathPeerStage    = "/v1/peer/stage"
+)
+
+// Limits on messages.
+const (
+	MaxLooks        = 16
+	MaxRequestBytes = 8 << 10
+	// MaxManifestBytes holds the hashes of a day in nine renditions, which is more than a title can have files.
+	MaxManifestBytes = 8 << 20
+	MaxBlobBytes     = 512 << 20
+	maxAnswerBytes   = 8 << 20
+)
+
+// Hello opens a contact, or looks again within one.
+type Hello struct {
+	// Tablet is a random number that the tablet keeps for one trip.
+	Tablet serve.Tablet
+	// Record is the placement that the tablet works under, if it knows one.
+	Record *placement.Record
+	// Proof shows which share Record gives this access point. With it, one that has missed the news
+	// can switch even if it never prepared that placement. It is optional.
+	Proof placement.Proof
+	Looks []serve.Look
+	// Pass is the originapi.Pass of the view that looks. Without one, the access point has to ask the origin.
+	Pass []byte `cbor:",omitempty"`
+	// Views are those that have ended since the tablet's last Welcome. The planner learns from them.
+	Views []View
+	// Report, if one is due, is passed on to the origin.
+	Report *experience.Report `cbor:",omitempty"`
+}
+
+// View is what a passenger played of one track.
+type View struct {
+	Track  chunk.TrackID
+	First  int32
+	Chunks int32
+}
+
+// Standing says which placement an answer was given under.
+type Standing struct {
+	// Number is the access point's placement. It is below the tablet's if the access point could
+	// not switch, and then the answer has no placed copies.
+	Number placement.Number
+	// Record is set if Number is above the tablet's. The tablet must verify it and move to it
+	// before it uses any placed copies of the answer.
+	Record *placement.Record
+}
+
+// Welcome answers a Hello.
+type Welcome struct {
+	// AP is the access point's index, or -1 if it has never heard from the origin.
+	AP int32
+	Standing
+	// Offers has one entry for each Look.
+	Offers []serve.Offer
+	// Revocations is the version of the list at PathRevocations. It is zero if there is none.
+	Revocations trust.ListVersion `cbor:",omitzero"`
+	// PulseMs is the time that the tablet should leave between its pings while it waits for nothing.
+	PulseMs uint16 `cbor:",omitzero"`
+	// WantsManifest asks for the SignedManifest of the tracks looked at. The origin may be gone, and then nothing of
+	// them can be relayed without it. Its look-up is also a pass, for a connection that has shown none.
+	WantsManifest bool `cbor:",omitzero"`
+}
+
+// A SignedManifest is a manifest, with the origin's answer to a look-up that names it.
+type SignedManifest struct {
+	Lookup, Manifest []byte
+}
+
+// Ask is a request for a chunk.
+type Ask struct {
+	Tablet  serve.Tablet
+	Record  *placement.Record
+	Request serve.Request
+	// Size is the whole chunk's. With it, an access point that has yet to learn the track can give its
+	// verdict on a relay at once. It is optional.
+	Size int32
+}
+
+// Stage is a staging request, from a tablet or forwarded for one.
+type Stage struct {
+	Tablet  serve.Tablet
+	Staging serve.Staging
+	// Via is the access point that forwarded it.
+	Via *int32 `cbor:",omitempty"`
+}

@@ -1,0 +1,135 @@
+package apapi
+
+import (
+	"bytes"
+	"cmp"
+	"context"
+	"fmt"
+	"io"
+	"net/http"
+	"strconv"
+
+	"velmora.example/roadside.git/internal/api/originapi"
+	"velmora.example/roadside.git/internal/api/wire"
+	"velmora.example/roadside.git/internal/media/chunk"
+	"velmora.example/roadside.git/internal/offer/serve"
+)
+
+// Peers is an access point's client for the others. Its transport presents the credential.
+type Peers struct{ Transport http.RoundTripper }
+
+// Chunk asks for a whole stored copy, which the caller must verify. A busy peer gives a Refusal.
+func (p Peers) Chunk(ctx context.Context, address string, id chunk.ID) (io.ReadCloser, error) {
+	resp, err := p.do(ctx, http.MethodGet, address, chunkPath(PathPeerChunks, id), nil)
+	if err == nil {
+		err = checkChunk(resp, 0)
+	}
+	if err != nil {
+		return nil, err
+	}
+	return resp.Body, nil
+}
+
+// Free asks whether a neighbour would now send a chunk for viewers, at no less than so many bytes a second.
+// One that would not gives a Refusal.
+func (p Peers) Free(ctx context.Context, address string, id chunk.ID, least float64) error {
+	resp, err := p.do(ctx, http.MethodHead, address, relayPath(id, least), nil)
+	if err != nil {
+		return err
+	}
+	defer resp.Body.Close()
+	return cmp.Or(refusalIn(resp.Header), wire.Check(resp))
+}
+
+// Relay asks on those terms for the bytes from an offset to the end of a chunk of the given size. The
+// caller must verify the whole.
+func (p Peers) Relay(ctx context.Context, address string, id chunk.ID, least float64, from, size int64) (io.ReadCloser, error) {
+	r, err := peerRequest(ctx, http.MethodGet, address, relayPath(id, least), nil)
+	if err != nil {
+		return nil, err
+	}
+	if from > 0 {
+		r.Header.Set("Range", fmt.Sprintf("bytes=%d-", from))
+	}
+	resp, err := p.Transport.RoundTrip(r)
+	if err != nil {
+		return nil, err
+	}
+	err = checkChunk(resp, from)
+	if err != nil {
+		return nil, err
+	}
+	if resp.ContentLength != size-from {
+		_ = resp.Body.Close()
+		return nil, fmt.Errorf("asked for %d bytes of a chunk, and was offered %d", size-from, resp.ContentLength)
+	}
+	return resp.Body, nil
+}
+
+func relayPath(id chunk.ID, least float64) string {
+	return chunkPath(PathPeerRelay, id) + "?least=" + strconv.FormatInt(int64(least), 10)
+}
+
+// ReadRelayRequest parses what Free and Relay send.
+func ReadRelayRequest(r *http.Request) (c ChunkRequest, least float64, err error) {
+	rate, err := strconv.ParseUint(cmp.Or(r.URL.Query().Get("least"), "0"), 10, 63)
+	if err != nil {
+		return c, 0, wire.Errorf(http.StatusBadRequest, "least is a whole number of bytes a second")
+	}
+	c, err = ReadChunkRequest(r)
+	return c, float64(rate), err
+}
+
+// Alive asks for a sign of life.
+func (p Peers) Alive(ctx context.Context, address string) error {
+	resp, err := p.do(ctx, http.MethodGet, address, PathAlive, nil)
+	if err != nil {
+		return err
+	}
+	return resp.Body.Close()
+}
+
+// Manifest opens the encoded SignedManifest that has a track, which the caller must check.
+func (p Peers) Manifest(ctx context.Context, address string, track chunk.TrackID) (io.ReadCloser, error) {
+	resp, err := p.do(ctx, http.MethodGet, address, chunkPath(PathPeerManifest, chunk.ID{Track: track}), nil)
+	if err != nil {
+		return nil, err
+	}
+	err = cmp.Or(refusalIn(resp.Header), wire.Check(resp))
+	if err != nil {
+		_ = resp.Body.Close()
+		return nil, err
+	}
+	return resp.Body, nil
+}
+
+// Stage forwards a tablet's staging request.
+func (p Peers) Stage(ctx context.Context, address string, s Stage) (staged serve.Staged, err error) {
+	body, err := wire.CBOR.Marshal(s)
+	if err != nil {
+		return staged, err
+	}
+	resp, err := p.do(ctx, http.MethodPost, address, PathPeerStage, body)
+	if err == nil {
+		err = wire.CBOR.Decode(resp, MaxRequestBytes, &staged)
+	}
+	return staged, err
+}
+
+func (p Peers) do(ctx context.Context, method, address, path string, body []byte) (*http.Response, error) {
+	r, err := peerRequest(ctx, method, address, path, body)
+	if err != nil {
+		return nil, err
+	}
+	return p.Transport.RoundTrip(r)
+}
+
+func peerRequest(ctx context.Context, method, address, path string, body []byte) (*http.Request, error) {
+	r, err := http.NewRequestWithContext(ctx, method, "https://"+address+path, bytes.NewReader(body))
+	if err != nil {
+		return nil, err
+	}
+	r.Header.Set(originapi.HeaderKeeper, "1")
+	r.Header["Idempotency-Key"] = nil // Lets the transport try again if an idle connection had closed.
+	return r, nil
+}

@@ -1,0 +1,73 @@
+package originapi
+
+import (
+	"context"
+	"fmt"
+	"io"
+	"net/http"
+	"strconv"
+
+	"velmora.example/roadside.git/internal/api/wire"
+	"velmora.example/roadside.git/internal/keep/blob"
+	"velmora.example/roadside.git/internal/media/chunk"
+	"velmora.example/roadside.git/internal/media/title"
+)
+
+// Chunk fetches a whole chunk, and checks it.
+func (c *Client) Chunk(ctx context.Context, want title.Chunk) ([]byte, error) {
+	return c.read(ctx, Request{Method: http.MethodGet, Path: PathChunks + want.Hash.String()}, int64(want.Size), want.Verify)
+}
+
+// OpenChunk streams a chunk from the given offset to its end. The reader gives exactly that many
+// bytes or an error, and the caller must check the hash of the whole.
+func (c *Client) OpenChunk(ctx context.Context, want title.Chunk, offset int64, grounds Grounds) (io.ReadCloser, error) {
+	request := grounds.Request(PathChunks + want.Hash.String())
+	var wantRange string
+	if offset > 0 {
+		request.Header.Set("Range", fmt.Sprintf("bytes=%d-", offset))
+		wantRange = fmt.Sprintf("bytes %d-%d/%d", offset, want.Size-1, want.Size)
+	}
+	var body io.ReadCloser
+	err := c.each(ctx, request, func(resp *http.Response) error {
+		if got := resp.Header.Get("Content-Range"); got != wantRange || resp.ContentLength != int64(want.Size)-offset {
+			resp.Body.Close()
+			return fmt.Errorf("asked for chunk %s from byte %d of %d, and got %d bytes with the range %q",
+				want.Hash, offset, want.Size, resp.ContentLength, got)
+		}
+		body = resp.Body
+		return nil
+	})
+	return body, err
+}
+
+// Blob fetches a manifest, a placement or a flow model by its digest, and checks it.
+func (c *Client) Blob(ctx context.Context, digest title.Hash) ([]byte, error) {
+	return c.read(ctx, Request{Method: http.MethodGet, Path: PathBlobs + digest.String()}, blob.MaxBatchBytes,
+		func(data []byte) error { return blob.Verify(blob.Object{Hash: digest, Data: data}) })
+}
+
+// Manifest fetches, checks and decodes a manifest.
+func (c *Client) Manifest(ctx context.Context, digest title.Hash) (*title.Manifest, error) {
+	encoded, err := c.Blob(ctx, digest)
+	if err != nil {
+		return nil, err
+	}
+	return title.Decode(encoded)
+}
+
+// Track fetches and checks a track of any version that has not been purged. An unknown ID is a 404, and so for a tablet is one that is not open.
+func (c *Client) Track(ctx context.Context, id chunk.TrackID) (track *title.Track, err error) {
+	request := Grounds{Keeper: true}.Request(PathTracks + strconv.FormatUint(uint64(id), 10))
+	_, err = c.read(ctx, request, title.MaxManifestBytes, func(encoded []byte) (err error) {
+		track, err = title.DecodeTrack(id, encoded)
+		return err
+	})
+	return track, err
+}
+
+// Describe gives one chunk's hash and size, without the rest of its track. An unknown chunk is a 404.
+func (c *Client) Describe(ctx context.Context, id chunk.ID) (described title.Chunk, err error) {
+	request := Grounds{Keeper: true}.Request(fmt.Sprintf("%s%d/%d", PathTracks, id.Track, id.Index))
+	err = c.each(ctx, request, func(resp *http.Response) error { return wire.CBOR.Decode(resp, maxAnswerBytes, &described) })
+	return described, err
+}

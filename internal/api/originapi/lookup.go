@@ -1,0 +1,86 @@
+package originapi
+
+import (
+	"context"
+	"crypto/rand"
+	"errors"
+	"net/http"
+	"net/url"
+
+	"velmora.example/roadside.git/internal/api/trust"
+	"velmora.example/roadside.git/internal/api/wire"
+	"velmora.example/roadside.git/internal/media/chunk"
+	"velmora.example/roadside.git/internal/media/title"
+)
+
+// Limits on a lookup.
+const (
+	MaxNonceBytes  = 64
+	MaxLookupBytes = 2 << 10
+)
+
+// Lookup is the origin's signed word on a title's current version. It names the manifest by its
+// digest, so it is the manifest's signature too, and it repeats the asker's nonce, so an access
+// point that relays it can't answer with an older one.
+type Lookup struct {
+	Name    string
+	Nonce   string
+	State   State
+	Version uint64
+	// Manifest is zero unless the State is Live.
+	Manifest title.Hash
+	// At is the origin's time, in Unix seconds.
+	At int64 `cbor:",omitempty"`
+	// Tracks are the manifest's, unless it has more than MaxPassTracks.
+	Tracks []chunk.TrackID `cbor:",omitempty"`
+	// Era rises with each restore of the origin.
+	Era uint32 `cbor:",omitempty"`
+}
+
+// NewNonce draws the nonce for one lookup.
+func NewNonce() string { return rand.Text() }
+
+// Sign gives the lookup as it travels.
+func (l Lookup) Sign(authority *trust.Authority) ([]byte, error) {
+	payload, err := wire.CBOR.Marshal(l)
+	if err != nil {
+		return nil, err
+	}
+	return wire.CBOR.Marshal(authority.Sign(trust.DomainManifest, payload))
+}
+
+// OpenLookup checks that answer is the origin's answer to this name and nonce.
+func OpenLookup(bundle *trust.Bundle, answer []byte, name, nonce string) (Lookup, error) {
+	lookup, err := VerifyLookup(bundle, answer)
+	if err != nil {
+		return Lookup{}, err
+	}
+	if lookup.Name != name || lookup.Nonce != nonce {
+		return Lookup{}, errors.New("the signed lookup answers another question")
+	}
+	return lookup, nil
+}
+
+// VerifyLookup checks only that the origin gave the answer, to anyone and at any time.
+func VerifyLookup(bundle *trust.Bundle, answer []byte) (Lookup, error) {
+	var signed trust.Signed
+	if err := wire.CBOR.Unmarshal(answer, &signed); err != nil {
+		return Lookup{}, err
+	}
+	payload, err := bundle.Verify(trust.DomainManifest, signed)
+	if err != nil {
+		return Lookup{}, err
+	}
+	var lookup Lookup
+	if err := wire.CBOR.Unmarshal(payload, &lookup); err != nil {
+		return Lookup{}, err
+	}
+	return lookup, nil
+}
+
+// Lookup asks for a title's current version, and returns the answer for OpenLookup. The answer
+// reflects every change that was acknowledged before the call.
+func (c *Client) Lookup(ctx context.Context, name, nonce string) ([]byte, error) {
+	query := url.Values{"name": {name}, "nonce": {nonce}}
+	return c.read(ctx, Request{Method: http.MethodGet, Path: PathLookup + "?" + query.Encode()}, MaxLookupBytes, nil)
+}

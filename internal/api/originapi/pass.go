@@ -1,0 +1,117 @@
+package originapi
+
+import (
+	"context"
+	"encoding/base64"
+	"fmt"
+	"net/http"
+	"strconv"
+	"time"
+
+	"velmora.example/roadside.git/internal/api/trust"
+	"velmora.example/roadside.git/internal/api/wire"
+	"velmora.example/roadside.git/internal/media/chunk"
+)
+
+// Only the origin says that a title is open, by its own clock and catalogue. It says so either now, to a server
+// that asks, or once, in a pass that a view carries. docs/security.md#embargoes has the rule.
+
+// PathOpen takes a track ID after it, and answers a GET with the IDs of that version's tracks, as CBOR. It is a 404 unless
+// the version is open, or the request has a pass for it.
+const PathOpen = "/v1/open/"
+
+const (
+	// PassLife is how long a view goes on once its title is no longer open, counted from its look-up. A longer
+	// one would let a tablet that collects passes go on downloading, and a shorter one would cut off paused films.
+	PassLife = 24 * time.Hour
+	// clockSlack is how far a judge's clock may be behind that of the node which signed a pass.
+	clockSlack = time.Hour
+	// MaxPassTracks keeps a look-up within MaxLookupBytes.
+	MaxPassTracks = 128
+
+	headerPass = "Roadside-Pass"
+	// HeaderKeeper is an access point's word that it keeps embargoes itself. Release 04da27c doesn't.
+	HeaderKeeper = "Roadside-Keeps-Embargoes"
+	// parameterTrack spares the origin a search for a chunk's title.
+	parameterTrack = "track"
+)
+
+// A Pass is the signed answer to a look-up that found its title open. It shows that a view of that version has begun.
+type Pass []byte
+
+// Verify gives what a pass says. The caller judges its age.
+func (p Pass) Verify(bundle *trust.Bundle) (Lookup, error) {
+	lookup, err := VerifyLookup(bundle, p)
+	if err != nil {
+		return Lookup{}, err
+	}
+	if lookup.State != Live {
+		return Lookup{}, fmt.Errorf("%q was %s", lookup.Name, lookup.State)
+	}
+	return lookup, nil
+}
+
+// IsAfter reports whether a look-up is dated later than a clock that is right could read.
+func (l Lookup) IsAfter(now time.Time) bool { return time.Unix(l.At, 0).After(now.Add(clockSlack)) }
+
+// IsGoodAt reports whether a pass's life has begun, and not ended.
+func (l Lookup) IsGoodAt(now time.Time) bool {
+	return !l.IsAfter(now) && now.Before(time.Unix(l.At, 0).Add(PassLife))
+}
+
+// PassTerms let an access point judge a pass as the origin would. Both are in Unix seconds, by the origin's clock.
+type PassTerms struct {
+	Now int64 `cbor:"1,keyasint"`
+	// Purged is no earlier than the last purge. A pass that is no later may be for a version that is gone.
+	Purged int64 `cbor:"2,keyasint"`
+}
+
+// Grounds are what a caller shows for the bytes that it asks for. All are optional.
+type Grounds struct {
+	// Track is the one that has the chunk.
+	Track chunk.TrackID
+	Pass  Pass
+	// Keeper is set by an access point, which gives nothing to a tablet on these grounds alone.
+	Keeper bool
+}
+
+// Request gives a GET of a path that has no query.
+func (g Grounds) Request(path string) Request {
+	request := Request{Method: http.MethodGet, Path: path, Header: http.Header{}}
+	if g.Track != 0 {
+		request.Path += fmt.Sprintf("?%s=%d", parameterTrack, g.Track)
+	}
+	if len(g.Pass) > 0 {
+		request.Header.Set(headerPass, base64.RawURLEncoding.EncodeToString(g.Pass))
+	}
+	if g.Keeper {
+		request.Header.Set(HeaderKeeper, "1")
+	}
+	return request
+}
+
+// ReadGrounds gives what a request shows. Nothing in it has been checked.
+func ReadGrounds(r *http.Request) (Grounds, error) {
+	pass, err := base64.RawURLEncoding.DecodeString(r.Header.Get(headerPass))
+	if err != nil {
+		return Grounds{}, wire.Errorf(http.StatusBadRequest, "%s is not unpadded base64url", headerPass)
+	}
+	grounds := Grounds{Pass: pass, Keeper: r.Header.Get(HeaderKeeper) != ""}
+	text := r.URL.Query().Get(parameterTrack)
+	if text == "" {
+		return grounds, nil
+	}
+	track, err := strconv.ParseUint(text, 10, 64)
+	if err != nil {
+		return Grounds{}, wire.Errorf(http.StatusBadRequest, "%.40q is not a track ID", text)
+	}
+	grounds.Track = chunk.TrackID(track)
+	return grounds, nil
+}
+
+// OpenTracks asks whether a viewer with a pass, which may be nil, may have a track now. It gives all the tracks of that version, or a 404.
+func (c *Client) OpenTracks(ctx context.Context, id chunk.TrackID, pass Pass) (tracks []chunk.TrackID, err error) {
+	request := Grounds{Pass: pass}.Request(fmt.Sprint(PathOpen, id))
+	err = c.each(ctx, request, func(resp *http.Response) error { return wire.CBOR.Decode(resp, maxAnswerBytes, &tracks) })
+	return tracks, err
+}

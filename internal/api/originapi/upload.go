@@ -1,0 +1,100 @@
+package originapi
+
+import (
+	"context"
+	"net/http"
+	"sync"
+	"time"
+
+	"velmora.example/roadside.git/internal/keep/blob"
+)
+
+// probeEvery is how long a node that didn't answer is left alone.
+const probeEvery = 10 * time.Second
+
+// Upload returns once the chunks are synced on a majority of nodes. For speed, send about
+// blob.GoodBatchBytes in a call, and make several calls at once. A full disk is a 507.
+//
+// The node that takes an upload sends it on to all the others. So uploads are spread over the nodes, where
+// other calls keep to one: otherwise its uplink would carry every byte twice, and the others' none.
+func (c *Client) Upload(ctx context.Context, chunks []blob.Object) error {
+	request := Request{Method: http.MethodPost, Path: PathUpload, Body: blob.EncodeBatch(chunks)}
+	for _, node := range c.uploads.unheard(len(c.URLs)) {
+		go c.probe(context.WithoutCancel(ctx), node)
+	}
+	node, found := c.uploads.begin()
+	if found {
+		err := c.try(ctx, node, request, c.wait(request), discard)
+		c.uploads.end(node, err == nil || ctx.Err() != nil)
+		if err == nil || ctx.Err() != nil {
+			return err
+		}
+	}
+	_, err := c.read(ctx, request, maxAnswerBytes, nil)
+	return err
+}
+
+func discard(resp *http.Response) error { return resp.Body.Close() }
+
+// probe asks a node something cheap, since a silent one would hold up an upload for much longer.
+func (c *Client) probe(ctx context.Context, node int) {
+	err := c.try(ctx, node, Request{Method: http.MethodGet, Path: PathTitle}, quickWait, discard)
+	c.uploads.mu.Lock()
+	defer c.uploads.mu.Unlock()
+	c.uploads.nodes[node].answers = err == nil
+}
+
+// spread keeps count of a client's uploads to each node.
+type spread struct {
+	mu    sync.Mutex
+	nodes []uploadNode
+	last  int
+}
+
+type uploadNode struct {
+	answers  bool
+	probed   time.Time
+	underWay int
+}
+
+// unheard gives the nodes that are due a probe, which the caller must then make.
+func (s *spread) unheard(nodes int) (due []int) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if s.nodes == nil && nodes > 1 {
+		s.nodes = make([]uploadNode, nodes)
+	}
+	for i := range s.nodes {
+		if !s.nodes[i].answers && time.Since(s.nodes[i].probed) > probeEvery {
+			s.nodes[i].probed = time.Now()
+			due = append(due, i)
+		}
+	}
+	return due
+}
+
+// begin picks, of the nodes that answer, the next with the fewest uploads under way.
+func (s *spread) begin() (node int, found bool) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	for step := range s.nodes {
+		i := (s.last + 1 + step) % len(s.nodes)
+		if s.nodes[i].answers && (!found || s.nodes[i].underWay < s.nodes[node].underWay) {
+			node, found = i, true
+		}
+	}
+	if found {
+		s.last = node
+		s.nodes[node].underWay++
+	}
+	return node, found
+}
+
+func (s *spread) end(node int, sound bool) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.nodes[node].underWay--
+	if !sound {
+		s.nodes[node].answers, s.nodes[node].probed = false, time.Now()
+	}
+}

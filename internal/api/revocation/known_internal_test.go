@@ -1,0 +1,20 @@
+package revocation
+
+import (
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"velmora.example/roadside.git/internal/base/known"
+)
+
+// The machine is then just as one that lost power before the revocation.
+func TestKnownIssueARevocationThatNoDiskTookIsForgottenAtAPowerCut(t *testing.T) {
+	b := newBench(t)
+	t.Setenv("TMPDIR", t.TempDir())
+	require.NoError(t, b.restart())
+	b.revokeOnADeadDisk()
+	t.Setenv("TMPDIR", t.TempDir())
+	err := b.restart()
+	known.Bug(t, err != nil || b.refuses("stolen", "1"), "after a power cut the list from before the revocation is taken for the latest")
+}

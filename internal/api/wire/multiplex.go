@@ -1,0 +1,45 @@
+package wire
+
+import (
+	"context"
+	"crypto/tls"
+	"net/http"
+	"slices"
+
+	"velmora.example/roadside.git/internal/api/multiplex"
+)
+
+// multiplex has a server prefer multiplex.Protocol. Such connections close once ctx has ended and they are idle.
+func (l Limits) multiplex(ctx context.Context, server *http.Server) {
+	server.Protocols = new(http.Protocols)
+	server.Protocols.SetHTTP1(true)
+	server.Protocols.SetHTTP2(true)
+	server.TLSConfig = preferring(multiplex.Protocol, server.TLSConfig)
+	serve := func(_ *http.Server, secure *tls.Conn, handler http.Handler) {
+		state, address := secure.ConnectionState(), secure.RemoteAddr().String()
+		calls := &multiplex.Server{Conn: secure, Alive: l.Alive, Handler: http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+			r.TLS, r.RemoteAddr = &state, address
+			handler.ServeHTTP(w, r)
+		})}
+		defer context.AfterFunc(ctx, calls.Drain)()
+		calls.Serve(withConn(context.Background(), secure))
+	}
+	server.TLSNextProto = map[string]func(*http.Server, *tls.Conn, http.Handler){multiplex.Protocol: serve}
+}
+
+// preferring gives a copy of a config that puts a protocol first, also once it has been renewed.
+func preferring(protocol string, config *tls.Config) *tls.Config {
+	if config == nil {
+		return nil
+	}
+	config = config.Clone()
+	config.NextProtos = slices.Concat([]string{protocol}, config.NextProtos)
+	renewed := config.GetConfigForClient
+	if renewed != nil {
+		config.GetConfigForClient = func(hello *tls.ClientHelloInfo) (*tls.Config, error) {
+			next, err := renewed(hello)
+			return preferring(protocol, next), err
+		}
+	}
+	return config
+}

@@ -1,0 +1,247 @@
+// Package backup copies an origin's titles, blobs and metadata to a folder, and out of it again.
+//
+// The folder has two stores and the snapshots, and loses nothing that it has once held. A snapshot is written
+// after its objects, so an interrupted backup leaves the previous one whole, and the next run copies only what
+// is new or has been damaged.
+package backup
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"io/fs"
+	"net/http"
+	"os"
+	"path/filepath"
+	"slices"
+	"strings"
+	"time"
+
+	"go.etcd.io/etcd/client/pkg/v3/fileutil"
+
+	"velmora.example/roadside.git/internal/api/originapi"
+	"velmora.example/roadside.git/internal/api/trust"
+	"velmora.example/roadside.git/internal/api/wire"
+	"velmora.example/roadside.git/internal/base/durable"
+	"velmora.example/roadside.git/internal/keep/blob"
+	"velmora.example/roadside.git/internal/keep/origin/catalogue"
+	"velmora.example/roadside.git/internal/media/title"
+)
+
+// Snapshot is one that was saved or chosen, with what its user should be told of the backup's others.
+type Snapshot struct {
+	originapi.Snapshot
+	// Name is its file within the backup.
+	Name  string
+	Notes []string
+	// Written is the time of that file, and LastEra the highest era that the backup knows to have begun. Only Choose sets them.
+	Written time.Time
+	LastEra uint32
+}
+
+// Answer is what an origin gives a backup.
+type Answer struct {
+	originapi.Snapshot
+	// Unsaved says why the snapshot may lack the latest viewing time, if it may.
+	Unsaved string `cbor:",omitempty"`
+}
+
+// folder is an open backup.
+type folder struct {
+	*fileutil.LockedFile
+	titles, blobs *blob.Disk
+}
+
+func open(dir string) (f folder, err error) {
+	if f.LockedFile, err = fileutil.TryLockFile(filepath.Join(dir, "lock"), os.O_WRONLY|os.O_CREATE, 0o600); err != nil {
+		return f, fmt.Errorf("lock the backup in %s: %w", dir, err)
+	}
+	if f.titles, err = blob.OpenDisk(filepath.Join(dir, "titles"), 0); err == nil {
+		f.blobs, err = blob.OpenDisk(filepath.Join(dir, "blobs"), 0)
+	}
+	if err != nil {
+		return f, errors.Join(err, f.Close())
+	}
+	return f, nil
+}
+
+// Save brings the backup in dir up to date with a running origin. It reads all that the backup already holds,
+// and fetches again what is damaged. With ErrIncomplete, it has saved all that the origin still has.
+func Save(ctx context.Context, client *originapi.Client, bundle *trust.Bundle, dir string) (Snapshot, error) {
+	saved := Snapshot{Name: Latest}
+	err := durable.MakeDir(dir)
+	if err != nil {
+		return saved, err
+	}
+	to, err := open(dir)
+	if err != nil {
+		return saved, err
+	}
+	defer to.Close()
+	err = keepLatest(dir, bundle) // An earlier release kept none.
+	if err != nil {
+		return saved, err
+	}
+	name, earlier, err := newest(dir, bundle)
+	if err != nil {
+		return saved, err
+	}
+	answer, lost, err := to.fill(ctx, client, func(snapshot originapi.Snapshot) error {
+		err := CheckFollows(earlier, snapshot)
+		if err != nil {
+			return fmt.Errorf("%s is the backup of another origin, and is left as it was: %w. Restore from it, or back up to a new folder", dir, err)
+		}
+		return nil
+	})
+	if err != nil {
+		return saved, err
+	}
+	saved.Snapshot = answer.Snapshot
+	if answer.Unsaved != "" {
+		saved.Notes = []string{"this backup may lack the last minutes' viewing time, which no leader could save: " + answer.Unsaved}
+	}
+	lacking, err := lackingTitles(saved.Snapshot, earlier)
+	if err != nil {
+		return saved, err
+	}
+	if len(lacking) > 0 {
+		saved.Notes = append(saved.Notes, fullerNote(name, lacking))
+	}
+	err = WriteSnapshot(filepath.Join(dir, Latest), bundle, saved.Snapshot)
+	if err != nil {
+		return saved, err
+	}
+	err = keepLatest(dir, bundle)
+	if err != nil {
+		return saved, err
+	}
+	return saved, lost.err(saved.Snapshot)
+}
+
+// fill copies the objects of an origin's snapshot. It takes a newer one if some have been purged meanwhile.
+func (f folder) fill(ctx context.Context, client *originapi.Client, accept func(originapi.Snapshot) error) (Answer, *losses, error) {
+	from := source{chunk: client.Chunk, manifest: client.Blob, blob: client.Blob, lacks: originLacks}
+	var copied Answer
+	var lost *losses
+	for {
+		answer, err := fetchSnapshot(ctx, client)
+		if err == nil {
+			err = accept(answer.Snapshot)
+		}
+		if err != nil || lost != nil && lost.allIn(answer.Snapshot) {
+			return copied, lost, err
+		}
+		copied = answer
+		lost, err = from.copyAll(ctx, answer.Snapshot, f.titles, f.blobs)
+		if droppedSince(ctx, client, err) {
+			lost = nil
+			continue
+		}
+		if err != nil || lost.none() {
+			return copied, lost, err
+		}
+	}
+}
+
+// droppedSince reports whether a copy failed at something that the origin no longer keeps. While a node is away,
+// the others can't say that a purged object is gone.
+func droppedSince(ctx context.Context, client *originapi.Client, copyErr error) bool {
+	failed, ok := errors.AsType[rootError](copyErr)
+	if !ok || wire.Status(copyErr) != http.StatusServiceUnavailable {
+		return false
+	}
+	now, err := fetchSnapshot(ctx, client)
+	return err == nil && !slices.Contains(now.Manifests, failed.root) && !slices.Contains(now.Blobs, failed.root)
+}
+
+func fetchSnapshot(ctx context.Context, client *originapi.Client) (snapshot Answer, err error) {
+	const wait = time.Minute // A node lists all of etcd's keys before it can show progress.
+	answer, err := client.Do(ctx, originapi.Request{Method: http.MethodGet, Path: originapi.PathBackup, Wait: wait})
+	if err != nil {
+		return snapshot, err
+	}
+	err = wire.CBOR.Decode(answer, mostSnapshotBytes, &snapshot)
+	return snapshot, err
+}
+
+// originLacks reports whether the origin has answered that no node has a good copy. Damage has no status of its own.
+func originLacks(err error) bool {
+	status := wire.Status(err)
+	return status == http.StatusNotFound || status == http.StatusInternalServerError && strings.Contains(err.Error(), title.ErrWrongBytes.Error())
+}
+
+// Choose reads the snapshot that a restore is to take: the named file of the backup, or with no name the latest.
+func Choose(dir, name string, bundle *trust.Bundle) (chosen Snapshot, err error) {
+	chosen.Name = cmp.Or(name, Latest)
+	chosen.Snapshot, err = ReadSnapshot(filepath.Join(dir, chosen.Name), bundle)
+	if name == "" && (errors.Is(err, fs.ErrNotExist) || errors.Is(err, errDamaged)) {
+		whole, _, _ := newest(dir, bundle) // It is only advice.
+		if whole != "" {
+			return chosen, fmt.Errorf("%w: to have the newest that is whole, restore with --snapshot %s", err, whole)
+		}
+		if errors.Is(err, fs.ErrNotExist) {
+			return chosen, fmt.Errorf("%s holds no finished backup: it has no %s", dir, Latest)
+		}
+	}
+	if err != nil {
+		return chosen, err
+	}
+	info, err := os.Stat(filepath.Join(dir, chosen.Name))
+	if err != nil {
+		return chosen, err
+	}
+	chosen.Written, chosen.LastEra = info.ModTime(), max(chosen.Era, restoredNote(dir).Read())
+	return chosen, chosen.compareWithOthers(dir, bundle)
+}
+
+// Unpack checks and copies the objects of a backup's snapshot into two stores. It returns the snapshot, less the
+// blobs that are lost. It does so with ErrIncomplete too.
+func Unpack(ctx context.Context, dir string, snapshot originapi.Snapshot, titles, blobs blob.Store) (originapi.Snapshot, error) {
+	// Nothing is written, so the backup may be read-only. A backup that runs meanwhile only adds to it.
+	savedTitles, err := blob.ReadDisk(filepath.Join(dir, "titles"))
+	if err != nil {
+		return snapshot, err
+	}
+	savedBlobs, err := blob.ReadDisk(filepath.Join(dir, "blobs"))
+	if err != nil {
+		return snapshot, err
+	}
+	lost, err := sourceOf(savedTitles, savedBlobs).copyAll(ctx, snapshot, titles, blobs)
+	if err != nil {
+		return snapshot, err
+	}
+	return catalogue.WithoutBlobs(snapshot, lost.blobs), lost.err(snapshot)
+}
+
+func sourceOf(titles, blobs blob.Store) source {
+	return source{
+		lacks: blob.Lost,
+		chunk: func(ctx context.Context, c title.Chunk) ([]byte, error) {
+			return blob.ReadAll(titles.Open(ctx, c.Hash))
+		},
+		manifest: func(ctx context.Context, hash title.Hash) ([]byte, error) {
+			return blob.ReadAll(titles.Open(ctx, hash))
+		},
+		blob: func(ctx context.Context, hash title.Hash) ([]byte, error) {
+			return blob.ReadAll(blobs.Open(ctx, hash))
+		},
+	}
+}
+
+// CheckBlobs gives a snapshot's blobs of which a store has no good copy. It fails if a file that
+// can't be read may have one: a cluster that didn't name that would sweep it, once it could.
+func CheckBlobs(ctx context.Context, snapshot originapi.Snapshot, blobs blob.Store) ([]title.Hash, error) {
+	var lost []title.Hash
+	for _, digest := range snapshot.Blobs {
+		_, err := blob.ReadAll(blobs.Open(ctx, digest))
+		if blob.MayPass(err) {
+			return nil, fmt.Errorf("the fleet's blob %s: %w. Make that file readable, or to give up what is in it, move it away", digest, err)
+		} else if blob.Lost(err) {
+			lost = append(lost, digest)
+		} else if err != nil {
+			return nil, err
+		}
+	}
+	return lost, nil
+}

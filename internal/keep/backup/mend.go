@@ -1,0 +1,58 @@
+package backup
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"path/filepath"
+	"slices"
+	"time"
+
+	"github.com/dustin/go-humanize/english"
+
+	"velmora.example/roadside.git/internal/api/originapi"
+	"velmora.example/roadside.git/internal/base/pause"
+	"velmora.example/roadside.git/internal/keep/blob"
+	"velmora.example/roadside.git/internal/media/title"
+)
+
+const (
+	// healedEvery is the time between two looks at whether the origin has taken what was sent.
+	healedEvery = 250 * time.Millisecond
+	// healedWait is how long it gets for that. A node may first spend a minute on access points.
+	healedWait = 3 * time.Minute
+)
+
+// Mend sends a running origin the chunks and manifests that it has lost, from any backup that has their bytes, and
+// counts them. It changes no title. It returns once the origin has looked again, since a manifest may show more losses.
+func Mend(ctx context.Context, client *originapi.Client, dir string) (mended int, err error) {
+	saved, err := blob.ReadDisk(filepath.Join(dir, "titles"))
+	if err != nil {
+		return 0, err
+	}
+	sent, lacking := map[title.Hash]bool{}, map[title.Hash]bool{}
+	for sentAt := time.Now(); time.Since(sentAt) < healedWait; pause.For(ctx, healedEvery) {
+		lost, err := client.Lost(ctx)
+		if err != nil || len(lost) == 0 {
+			return len(sent), err
+		}
+		if !slices.ContainsFunc(lost, func(hash title.Hash) bool { return !lacking[hash] }) {
+			return len(sent), fmt.Errorf("%s has no good copy of %s: try another backup, or publish the titles again", dir, english.Plural(len(lost), "lost object", ""))
+		}
+		for _, hash := range slices.DeleteFunc(lost, func(hash title.Hash) bool { return sent[hash] || lacking[hash] }) {
+			data, err := blob.ReadAll(saved.Open(ctx, hash))
+			if blob.Lost(err) {
+				lacking[hash] = true
+				continue
+			}
+			if err == nil {
+				err = client.Upload(ctx, []blob.Object{{Hash: hash, Data: data}})
+			}
+			if err != nil {
+				return len(sent), fmt.Errorf("object %s: %w", hash, err)
+			}
+			sent[hash], sentAt = true, time.Now()
+		}
+	}
+	return len(sent), errors.New("the origin still lacks objects that it was sent: see roadside nodes")
+}

@@ -1,0 +1,78 @@
+package blob
+
+import (
+	"io"
+	"sync"
+	"sync/atomic"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+
+	"velmora.example/roadside.git/internal/media/title"
+)
+
+func TestAHungReadIsDamageAndASlowOneIsNot(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		var disk reads
+		back := make(chan struct{})
+		hung := func(*atomic.Bool) (io.ReadSeekCloser, error) {
+			<-back
+			return InMemory(nil), nil
+		}
+		for slot := range uint32(mostHung) {
+			_, err := disk.open(t.Context(), location{pack: 1, slot: slot}, hung)
+			require.ErrorIs(t, err, title.ErrWrongBytes)
+			require.False(t, Lost(err), "a restore must not go on without it")
+			synctest.Wait()
+		}
+		_, err := disk.open(t.Context(), location{}, hung)
+		require.Equal(t, errHung, err, "no further thread is given to the disk")
+
+		close(back)
+		synctest.Wait()
+		_, err = disk.open(t.Context(), location{}, func(moved *atomic.Bool) (io.ReadSeekCloser, error) {
+			for range 100 {
+				time.Sleep(5 * time.Second)
+				moved.Store(true)
+			}
+			return InMemory(nil), nil
+		})
+		require.NoError(t, err)
+	})
+}
+
+func TestACrowdAtOneHungSectorLeavesTheRestReadable(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		var disk Disk
+		var crowd sync.WaitGroup
+		back := make(chan struct{})
+		defer close(back)
+		ask := func(at location) {
+			crowd.Go(func() {
+				_, err := disk.reads.open(t.Context(), at, func(*atomic.Bool) (io.ReadSeekCloser, error) {
+					<-back
+					return InMemory(nil), nil
+				})
+				assert.ErrorIs(t, err, title.ErrWrongBytes)
+			})
+		}
+		for range 2 * mostHung {
+			ask(location{})
+		}
+		crowd.Wait()
+		synctest.Wait()
+		require.Equal(t, errHungRead, disk.reads.refusal(location{}))
+		require.NoError(t, disk.reads.refusal(location{slot: 1}))
+		require.False(t, disk.Hangs())
+
+		for slot := range uint32(mostHung - 1) {
+			ask(location{slot: 1 + slot})
+		}
+		crowd.Wait()
+		synctest.Wait()
+		require.True(t, disk.Hangs())
+	})
+}

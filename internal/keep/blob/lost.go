@@ -1,0 +1,20 @@
+package blob
+
+import (
+	"errors"
+	"io/fs"
+
+	"velmora.example/roadside.git/internal/media/title"
+)
+
+// Lost reports whether a read failed because there is no good copy. A disk that hangs, or a file's mode, shows no such thing.
+func Lost(err error) bool {
+	none := errors.Is(err, ErrNotFound) || errors.Is(err, title.ErrWrongBytes)
+	return none && !errors.Is(err, errHung) && !errors.Is(err, fs.ErrPermission)
+}
+
+// MayPass reports whether a copy is Lost only by an error of its disk, which need not last.
+func MayPass(err error) bool {
+	_, refused := errors.AsType[*fs.PathError](err)
+	return refused && !errors.Is(err, fs.ErrNotExist)
+}

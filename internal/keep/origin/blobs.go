@@ -1,0 +1,65 @@
+package origin
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+
+	clientv3 "go.etcd.io/etcd/client/v3"
+
+	"velmora.example/roadside.git/internal/keep/blob"
+	"velmora.example/roadside.git/internal/keep/origin/catalogue"
+	"velmora.example/roadside.git/internal/media/title"
+)
+
+// PutBlob implements Services.
+func (s *service) PutBlob(ctx context.Context, data []byte) (title.Hash, error) {
+	if len(data) > blob.MaxObjectBytes {
+		return title.Hash{}, fmt.Errorf("the blob has %d bytes, and the limit is %d", len(data), blob.MaxObjectBytes)
+	}
+	object := blob.NewObject(data)
+	return object.Hash, s.catalogue.Update(ctx, func() error {
+		fence := s.catalogue.Fence(catalogue.Blobs)
+		if err := secure(ctx, s.blobs, fence, object); err != nil {
+			return err
+		}
+		return s.catalogue.KeepBlob(ctx, fence, object.Hash)
+	})
+}
+
+// GetBlob implements Services.
+func (s *service) GetBlob(ctx context.Context, digest title.Hash) ([]byte, error) {
+	data, err := s.blobs.Read(ctx, digest)
+	if blob.Lost(err) { // The leader then goes on without it, for good.
+		err = cmp.Or(s.blobs.ConfirmLost(ctx, digest), err)
+	}
+	return data, err
+}
+
+// DeleteBlob implements Services.
+func (s *service) DeleteBlob(ctx context.Context, digest title.Hash, while clientv3.Cmp) error {
+	return s.catalogue.DropBlob(ctx, digest, while)
+}
+
+// Salvaged implements Services.
+func (s *service) Salvaged() bool { return s.catalogue.KeepsStrays(catalogue.Blobs) }
+
+// StoredBlobs implements Services.
+func (s *service) StoredBlobs(ctx context.Context) (map[title.Hash]bool, error) {
+	return s.blobs.ListAll(ctx)
+}
+
+// EndSalvage implements Services.
+func (s *service) EndSalvage(ctx context.Context, while clientv3.Cmp, read func(title.Hash) error) error {
+	err := s.catalogue.DropLostBlobs(ctx, while, func(digest title.Hash) error {
+		if !s.catalogue.IsAuditPart(digest) {
+			return read(digest)
+		}
+		_, err := s.GetBlob(ctx, digest)
+		return err
+	})
+	if err != nil {
+		return err
+	}
+	return s.catalogue.ReleaseStrays(ctx, while)
+}

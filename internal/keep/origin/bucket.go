@@ -1,0 +1,272 @@
+package origin
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"strings"
+	"time"
+
+	"velmora.example/roadside.git/internal/base/pause"
+	"velmora.example/roadside.git/internal/keep/blob"
+	"velmora.example/roadside.git/internal/keep/blob/s3"
+	"velmora.example/roadside.git/internal/keep/origin/catalogue"
+)
+
+// A sweep deletes all that the catalogue does not name. So a node works only on a bucket whose notes say that it
+// is its own cluster's, and that it has seen no later catalogue.
+const (
+	// noteOwner is the identity of the bucket's cluster.
+	noteOwner = "owner"
+	// noteReached is that identity again, how many changes its catalogue has had at least, and its nodes' addresses.
+	noteReached = "reached"
+	// noteQuestion, at the end of that, asks whether the cluster is at work. A node answers by writing the note anew.
+	noteQuestion = " ?"
+	// noteEra is the last era that a restore or a salvage has begun there.
+	noteEra = "era"
+
+	// bucketLookEvery is the time between two checks of the bucket, and bucketLookWait the limit of one.
+	bucketLookEvery = 2 * time.Second
+	bucketLookWait  = 15 * time.Second
+	// bucketWriteEvery is how soon an idle node finds that the bucket takes no writes.
+	bucketWriteEvery = 30 * time.Second
+)
+
+var (
+	// ErrNoBucket is a node's Fault while the bucket fails it, which it may not do to the others.
+	ErrNoBucket = errors.New("can't use the bucket")
+	// errNoWrites is that of a bucket which has passed every check, but took no note, as at its quota. It may be read and freed.
+	errNoWrites = errors.New("it takes no writes")
+	// errUnmarked is that of a new bucket, until the cluster's first node has marked it.
+	errUnmarked = errors.New("the bucket is not yet marked as this cluster's")
+	// errNotOurs ends a node.
+	errNotOurs = errors.New("this cluster must not use the bucket")
+)
+
+// bucket is nil unless the stores are in one.
+func (s *stores) bucket() *s3.Store {
+	bucket, _ := s.titles.(*s3.Store)
+	return bucket
+}
+
+// holdObjects reports whether either store has any.
+func (s *stores) holdObjects(ctx context.Context) (bool, error) {
+	for _, store := range []blob.Store{s.titles, s.blobs} {
+		for _, err := range store.List(ctx) {
+			return err == nil, err
+		}
+	}
+	return false, nil
+}
+
+// bucketInUse reports whether the stores are in a bucket that some cluster has used.
+func (s *stores) bucketInUse(ctx context.Context) (bool, error) {
+	if s.bucket() == nil {
+		return false, nil
+	}
+	owner, err := s.bucket().Note(ctx, noteOwner)
+	if err != nil || owner != "" {
+		return owner != "", err
+	}
+	return s.holdObjects(ctx)
+}
+
+// giveBucket makes the bucket, if there is one, a cluster's.
+func (s *stores) giveBucket(ctx context.Context, identity string) error {
+	if s.bucket() == nil {
+		return nil
+	}
+	return s.bucket().SetNote(ctx, noteOwner, identity)
+}
+
+// beginEra raises an era above the last that was begun in the bucket, if there is one, and notes it there.
+func (s *stores) beginEra(ctx context.Context, era uint32) (uint32, error) {
+	if s.bucket() == nil {
+		return era, nil
+	}
+	note, err := s.bucket().Note(ctx, noteEra)
+	if err != nil {
+		return 0, err
+	}
+	var last uint32
+	_, _ = fmt.Sscan(note, &last) // It may be absent.
+	era = max(era, last+1)
+	return era, s.bucket().SetNote(ctx, noteEra, fmt.Sprint(era))
+}
+
+// takeBucket passes the bucket, if there is one, on to a new era. No record shows which deletes of the earlier ones
+// are under way, so all keys are retired. The owner changes first: a sweep looks at that after it has named its copies.
+func (s *stores) takeBucket(ctx context.Context, identity string) error {
+	used, err := s.bucketInUse(ctx)
+	if err == nil {
+		err = s.giveBucket(ctx, identity)
+	}
+	if err != nil || !used {
+		return err
+	}
+	return errors.Join(s.bucket().RetireAll(ctx), s.blobs.(*s3.Store).RetireAll(ctx))
+}
+
+// mayFound refuses to found an empty cluster beside another's objects.
+func (s *service) mayFound(ctx context.Context, on staged) error {
+	if on.path != "" {
+		return nil
+	}
+	used, err := s.stores.bucketInUse(ctx)
+	if used {
+		return fmt.Errorf("%w %s: it has been used by another, and this one has no metadata. Give the nodes their disks or their etcd back, "+
+			"or restore from a backup. For a new cluster, use an empty prefix", errNotOurs, s.config.S3.URL)
+	}
+	return err
+}
+
+// checkBucket returns nil if the bucket is this cluster's, with its noteReached.
+func (s *service) checkBucket(ctx context.Context) (note string, err error) {
+	ctx, cancel := context.WithTimeout(ctx, bucketLookWait)
+	defer cancel()
+	owner, err := s.stores.bucket().Note(ctx, noteOwner)
+	if err == nil && owner == "" {
+		owner, err = s.adoptBucket(ctx)
+	}
+	if err != nil {
+		return "", err
+	}
+	if owner != s.identity {
+		return "", fmt.Errorf("%w %s: it is another cluster's, such as one that was restored into it", errNotOurs, s.config.S3.URL)
+	}
+	return s.stores.bucket().Note(ctx, noteReached)
+}
+
+// adoptBucket marks one that holds the cluster's objects, as an earlier release left it. Only one node may mark
+// a bucket that shows nothing, and only once, since another may have been given another address. It returns the owner.
+func (s *service) adoptBucket(ctx context.Context) (string, error) {
+	named := false
+	for _, k := range s.keepers {
+		for some := range slices.Chunk(s.catalogue.Roots(k.name), rootsAtOnce) {
+			named = true
+			sizes, err := k.shelf.Store.Sizes(ctx, some)
+			if err != nil {
+				return "", err
+			}
+			if slices.Max(sizes) != blob.Absent {
+				return s.identity, s.stores.giveBucket(ctx, s.identity)
+			}
+		}
+	}
+	layout, err := s.catalogue.Layout(ctx, func(layout catalogue.Layout) catalogue.Layout { return layout })
+	if err != nil {
+		return "", err
+	}
+	if !named && layout.Marker == s.group.Self.Name {
+		return s.identity, s.stores.giveBucket(ctx, s.identity)
+	}
+	if !named && layout.Marker != "" {
+		return "", fmt.Errorf("%w: waiting for %s", errUnmarked, layout.Marker)
+	}
+	owner, err := s.stores.bucket().Note(ctx, noteOwner) // It may have been marked since the caller looked.
+	if err != nil || owner != "" {
+		return owner, err
+	}
+	return "", fmt.Errorf("%s has nothing of this cluster's: check --s3. If the bucket was lost, restore from a backup, or use roadside salvage --take-bucket",
+		s.config.S3.URL)
+}
+
+// reachedIn gives the changes that a noteReached has seen of a cluster. An earlier owner's says nothing.
+func reachedIn(note, identity string) (reached int64) {
+	_, _ = fmt.Sscanf(note, identity+" %d", &reached)
+	return reached
+}
+
+// addressesIn gives the nodes' addresses in a noteReached. An earlier release wrote none.
+func addressesIn(note string) []string {
+	words := strings.Fields(note)
+	return words[min(2, len(words)):]
+}
+
+// lookAtBucket checks that the bucket is this cluster's and no later than its catalogue, and keeps its note up to date.
+// It writes that anyway if told to. It notes for Ready whether the bucket works.
+func (s *service) lookAtBucket(ctx context.Context, write bool) error {
+	note, err := s.checkBucket(ctx)
+	if err != nil {
+		return s.noteBucket(err)
+	}
+	reached := reachedIn(note, s.identity)
+	changes, err := s.catalogue.Changes(ctx)
+	if err != nil {
+		return err
+	}
+	if changes < reached {
+		return fmt.Errorf("%w %s: the metadata has gone back in time, to %d of its %d changes. Put the latest back. "+
+			"If that is lost, use roadside salvage --take-bucket, or restore from a backup", errNotOurs, s.config.S3.URL, changes, reached)
+	}
+	if write || changes > reached || strings.HasSuffix(note, noteQuestion) {
+		ctx, cancel := context.WithTimeout(ctx, bucketLookWait)
+		defer cancel()
+		err = s.setReached(ctx, changes)
+	}
+	return s.noteBucket(err)
+}
+
+func (s *service) setReached(ctx context.Context, changes int64) error {
+	err := s.stores.bucket().SetNote(ctx, noteReached, fmt.Sprintf("%s %d %s", s.identity, changes, strings.Join(s.config.Peers, " ")))
+	if err != nil {
+		return fmt.Errorf("%w: %w", errNoWrites, err)
+	}
+	return nil
+}
+
+func (n *Node) noteBucket(err error) error {
+	if err == nil {
+		n.bucketFault.Store(nil)
+		return nil
+	}
+	fault := fmt.Errorf("%s %w: %w", n.group.Self.Name, ErrNoBucket, err)
+	last := n.bucketFault.Swap(&fault)
+	logged := last != nil && !errors.Is(*last, errUnmarked)
+	if !logged && !errors.Is(err, errUnmarked) && !errors.Is(err, context.Canceled) {
+		n.config.Log.Error("can't use the bucket", "error", err)
+	}
+	return err
+}
+
+// lacksBucket is nil unless the last look at the bucket failed.
+func (n *Node) lacksBucket() error {
+	fault := n.bucketFault.Load()
+	if fault == nil {
+		return nil
+	}
+	return *fault
+}
+
+// joinBucket returns nil if the bucket is this cluster's. After that, no node may take an empty one for it.
+func (s *service) joinBucket(ctx context.Context) (err error) {
+	s.identity, err = s.catalogue.Identify(ctx)
+	if err != nil {
+		return err
+	}
+	err = s.lookAtBucket(ctx, false)
+	if err != nil && !errors.Is(err, errNoWrites) {
+		return err
+	}
+	_, err = s.catalogue.Layout(ctx, func(layout catalogue.Layout) catalogue.Layout {
+		layout.Marker = ""
+		return layout
+	})
+	return err
+}
+
+// watchBucket returns when ctx ends, or the bucket is no longer this cluster's.
+func (s *service) watchBucket(ctx context.Context) error {
+	for written := time.Now(); pause.For(ctx, bucketLookEvery); {
+		write := time.Since(written) > bucketWriteEvery || s.lacksBucket() != nil
+		err := s.lookAtBucket(ctx, write)
+		if errors.Is(err, errNotOurs) {
+			return err
+		}
+		if write {
+			written = time.Now()
+		}
+	}
+	return nil
+}

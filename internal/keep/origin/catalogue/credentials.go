@@ -1,0 +1,167 @@
+package catalogue
+
+import (
+	"context"
+	"maps"
+	"net/http"
+	"slices"
+
+	clientv3 "go.etcd.io/etcd/client/v3"
+
+	"velmora.example/roadside.git/internal/api/originapi"
+	"velmora.example/roadside.git/internal/api/trust"
+	"velmora.example/roadside.git/internal/api/wire"
+)
+
+func subjectKey(subject originapi.Subject) (string, error) {
+	if !slices.Contains([]trust.Role{trust.RoleAP, trust.RoleTablet, trust.RoleOperator, trust.RoleMonitor}, subject.Role) {
+		return "", wire.Errorf(http.StatusBadRequest, "the role is %q, not ap, tablet, operator or monitor", subject.Role)
+	}
+	if err := trust.CheckName(subject.Name); err != nil {
+		return "", wire.Errorf(http.StatusBadRequest, "%v", err)
+	}
+	return trust.Identity{Role: subject.Role, Name: subject.Name}.Subject(), nil
+}
+
+// writeAll commits any number of ops, in as many transactions as they need.
+func (c *Catalogue) writeAll(ctx context.Context, conditions []clientv3.Cmp, ops []clientv3.Op) error {
+	const maxBytes = 1 << 20 // etcd refuses 1.5 MB
+	for len(ops) > 0 {
+		n, size := 1, len(ops[0].ValueBytes())
+		for ; n < min(len(ops), maxOps) && size+len(ops[n].ValueBytes()) < maxBytes; n++ {
+			size += len(ops[n].ValueBytes())
+		}
+		if err := c.Update(ctx, func() error { return c.write(ctx, conditions, ops[:n]...) }); err != nil {
+			return err
+		}
+		ops = ops[n:]
+	}
+	return nil
+}
+
+// Revoke ends the credentials and tokens of subjects, each in one step.
+func (c *Catalogue) Revoke(ctx context.Context, authority *trust.Authority, subjects ...originapi.Subject) error {
+	return c.revoke(ctx, authority, subjects, nil)
+}
+
+// RevokeOne also says whether the subject was known. That is kept for repeats, since revoking removes its token.
+func (c *Catalogue) RevokeOne(ctx context.Context, authority *trust.Authority, subject originapi.Subject) (originapi.Revoked, error) {
+	answer := originapi.Revoked{Subject: subject, Unknown: !c.knows(authority, subject)}
+	return answer, c.revoke(ctx, authority, []originapi.Subject{subject}, answer)
+}
+
+func (c *Catalogue) revoke(ctx context.Context, authority *trust.Authority, subjects []originapi.Subject, answer any) error {
+	command := CommandOf(ctx)
+	for i := command.Progress(); i < len(subjects); i++ {
+		key, err := subjectKey(subjects[i])
+		if err != nil {
+			return err
+		}
+		step := Step{Progress: i + 1, Last: i+1 == len(subjects), Answer: answer}
+		tried := false
+		err = c.Update(ctx, func() error {
+			c.mu.RLock()
+			ended, sameToken := c.end(authority, key, "", c.now()), c.tokens.unchanged(key)
+			conditions := []clientv3.Cmp{c.serials.unchanged(key)}
+			c.mu.RUnlock()
+			// One that has lost a race in time yields to no more tokens, so that a run of them can't fend it off.
+			if !tried || command.isLate() {
+				conditions = append(conditions, sameToken)
+			}
+			tried = true
+			err := command.checkRest(ctx, i)
+			if err != nil {
+				return err
+			}
+			return c.writeStep(ctx, step, conditions, append(ended, c.tokens.remove(key), c.logged(ctx, "revoke", "", key))...)
+		})
+		if err != nil {
+			return err
+		}
+	}
+	return c.Sync(ctx)
+}
+
+// knows reports whether there is any trace of a subject's credential or token.
+func (c *Catalogue) knows(authority *trust.Authority, subject originapi.Subject) bool {
+	key := trust.Identity{Role: subject.Role, Name: subject.Name}.Subject()
+	c.mu.RLock()
+	defer c.mu.RUnlock()
+	_, recorded := c.holders.rows[key]
+	_, invited := c.tokens.rows[key]
+	return recorded || invited || c.serials.rows[key].value != "" || inFolder(authority, key)
+}
+
+// RevocationKey gives the key that is written when one of a subject's credentials is ended.
+func (c *Catalogue) RevocationKey(id trust.Identity) string { return c.ended.prefix + id.Subject() }
+
+// now is later than the time of every row in the mirror. The caller holds the lock.
+func (c *Catalogue) now() trust.ListVersion {
+	return trust.ListVersion{Era: c.cluster.rows[clusterName].value.Era, Revision: c.revision + 1}
+}
+
+// writesToEnd is how many end gives.
+const writesToEnd = 4
+
+// end gives the writes that end all of a subject's credentials but one. It needs the lock.
+func (c *Catalogue) end(authority *trust.Authority, subject, serial string, since trust.ListVersion) []clientv3.Op {
+	step := max(authority.Bundle.Step(), c.keySteps.rows[keyStepName].value)
+	return []clientv3.Op{c.serials.put(subject, serial), c.since.put(subject, since), c.ended.put(subject, serial), c.endedAt.put(subject, step)}
+}
+
+// Reinstate takes in what a list of an earlier era knows, and the backup did not. Of two entries for
+// one subject the later stands, so lists may come in any order, and any number of times.
+func (c *Catalogue) Reinstate(ctx context.Context, authority *trust.Authority, list *trust.RevocationList) error {
+	if list.Version.Era >= c.Era() {
+		return nil
+	}
+	return c.Inherit(ctx, authority, list)
+}
+
+// Inherit is Reinstate for the list in a node's own folder. That may be of this era or a later one and yet unknown, if
+// the cluster was founded anew beside it. Its times then mean nothing here, so it speaks only of subjects that have no entry.
+func (c *Catalogue) Inherit(ctx context.Context, authority *trust.Authority, list *trust.RevocationList) error {
+	c.reinstating.Lock()
+	defer c.reinstating.Unlock()
+	for subjects := range slices.Chunk(slices.Sorted(maps.Keys(list.Only)), maxOps/writesToEnd) {
+		_, lacking := c.reinstatements(authority, list, subjects)
+		if len(lacking) == 0 { // What the mirror has, etcd has.
+			continue
+		}
+		err := c.Update(ctx, func() error {
+			conditions, ops := c.reinstatements(authority, list, subjects)
+			if len(ops) == 0 {
+				return nil
+			}
+			return c.write(ctx, conditions, ops...)
+		})
+		if err == nil {
+			err = c.Sync(ctx)
+		}
+		if err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func (c *Catalogue) reinstatements(authority *trust.Authority, list *trust.RevocationList, subjects []string) (conditions []clientv3.Cmp, ops []clientv3.Op) {
+	c.mu.RLock()
+	defer c.mu.RUnlock()
+	for _, subject := range subjects {
+		_, listed := c.ended.rows[subject]
+		ours, theirs := c.since.rows[subject].value, list.Since[subject]
+		_, known := c.serials.rows[subject]
+		if known && list.Version.Era >= c.now().Era {
+			continue
+		}
+		switch {
+		case ours.Less(theirs) || ours == theirs && !listed:
+			ops = append(ops, c.end(authority, subject, list.Only[subject], theirs)...)
+		case !listed: // An earlier release enrolled it after the restore, as if for the first time.
+			ops = append(ops, c.end(authority, subject, c.serials.rows[subject].value, ours)...)
+		}
+		conditions = append(conditions, c.serials.unchanged(subject))
+	}
+	return conditions, ops
+}

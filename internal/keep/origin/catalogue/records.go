@@ -1,0 +1,82 @@
+package catalogue
+
+import (
+	"slices"
+	"strings"
+
+	"velmora.example/roadside.git/internal/api/originapi"
+	"velmora.example/roadside.git/internal/media/title"
+)
+
+// TitlesIn gives the titles' entries among a snapshot's records, by name.
+func TitlesIn(records []originapi.Record) (map[string]originapi.Title, error) {
+	entries := map[string]originapi.Title{}
+	titles := newTable("title", func(name string, entry originapi.Title, _ bool) { entries[name] = entry })
+	for _, record := range records {
+		err := titles.apply(string(record.Key), record.Value, 0, false)
+		if err != nil {
+			return nil, err
+		}
+	}
+	return entries, nil
+}
+
+// LoadKeys lets CheckKeys go by a snapshot's records, in a catalogue that does not follow etcd.
+func (c *Catalogue) LoadKeys(records []originapi.Record) error {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	for _, record := range records {
+		err := c.keySteps.apply(string(record.Key), record.Value, 0, false)
+		if err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// Lasting gives a snapshot less the records that must not outlive a restore. In mid-upgrade, a node of an earlier
+// release backs up those that it doesn't know.
+func Lasting(snapshot originapi.Snapshot) originapi.Snapshot {
+	c := New(nil, nil)
+	snapshot.Records = slices.DeleteFunc(slices.Clone(snapshot.Records), func(r originapi.Record) bool { return c.passing(string(r.Key)) })
+	return snapshot
+}
+
+// WithoutBlobs gives a snapshot that no longer keeps some blobs.
+func WithoutBlobs(snapshot originapi.Snapshot, lost []title.Hash) originapi.Snapshot {
+	prefix := newTable[title.Hash]("blob", nil).prefix
+	keys := map[string]bool{}
+	for _, digest := range lost {
+		keys[prefix+digest.String()] = true
+	}
+	snapshot.Blobs = slices.DeleteFunc(slices.Clone(snapshot.Blobs), func(digest title.Hash) bool { return keys[prefix+digest.String()] })
+	snapshot.Records = slices.DeleteFunc(slices.Clone(snapshot.Records), func(r originapi.Record) bool { return keys[string(r.Key)] })
+	return snapshot
+}
+
+// Version says whose a manifest is.
+type Version struct {
+	Title string
+	// Current is false if the title's entry names another manifest.
+	Current bool
+}
+
+// VersionsIn gives the versions among a snapshot's records, by their manifests.
+func VersionsIn(records []originapi.Record) (map[title.Hash]Version, error) {
+	entries, err := TitlesIn(records)
+	if err != nil {
+		return nil, err
+	}
+	found := map[title.Hash]Version{}
+	versions := newTable("version", func(key string, v version, _ bool) {
+		name, _, _ := strings.Cut(key, "\x00")
+		found[v.Manifest] = Version{Title: name, Current: entries[name].Manifest == v.Manifest}
+	})
+	for _, record := range records {
+		err := versions.apply(string(record.Key), record.Value, 0, false)
+		if err != nil {
+			return nil, err
+		}
+	}
+	return found, nil
+}

@@ -1,0 +1,55 @@
+package catalogue
+
+import (
+	"context"
+
+	clientv3 "go.etcd.io/etcd/client/v3"
+
+	"velmora.example/roadside.git/internal/api/originapi"
+	"velmora.example/roadside.git/internal/keep/blob"
+	"velmora.example/roadside.git/internal/media/title"
+)
+
+// A salvaged catalogue may be older than the stores, and name blobs that later ones have replaced. Those later
+// ones are strays. No blob is swept until the mounted part has looked through them.
+const straysName = "strays"
+
+// StraysRecord has a salvaged cluster keep its strays, if it is among the records that it is founded on.
+func StraysRecord() originapi.Record {
+	op := newTable[struct{}]("garbage", nil).put(straysName, struct{}{})
+	return originapi.Record{Key: op.KeyBytes(), Value: op.ValueBytes()}
+}
+
+// KeepsStrays reports, from the mirror, whether a shelf must not be swept yet.
+func (c *Catalogue) KeepsStrays(shelf Shelf) bool {
+	c.mu.RLock()
+	defer c.mu.RUnlock()
+	_, kept := c.garbage.rows[straysName]
+	return kept && shelf == Blobs
+}
+
+// DropLostBlobs forgets the blobs that read finds lost, while a condition holds. A salvaged catalogue may name some
+// that were swept long ago, and no node would ever be healed.
+func (c *Catalogue) DropLostBlobs(ctx context.Context, while clientv3.Cmp, read func(title.Hash) error) error {
+	for _, digest := range c.Roots(Blobs) {
+		err := c.Update(ctx, func() error {
+			c.mu.RLock()
+			unchanged := c.blobs.unchanged(digest.String()) // It may be put again after the read.
+			c.mu.RUnlock()
+			err := read(digest)
+			if !blob.Lost(err) {
+				return err
+			}
+			return c.write(ctx, []clientv3.Cmp{unchanged, while}, c.blobs.remove(digest.String()))
+		})
+		if err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// ReleaseStrays lets blobs be swept again, while a condition holds.
+func (c *Catalogue) ReleaseStrays(ctx context.Context, while clientv3.Cmp) error {
+	return c.Update(ctx, func() error { return c.write(ctx, []clientv3.Cmp{while}, c.garbage.remove(straysName)) })
+}

@@ -1,0 +1,189 @@
+package catalogue
+
+import (
+	"context"
+	"fmt"
+	"slices"
+	"strings"
+
+	clientv3 "go.etcd.io/etcd/client/v3"
+
+	"velmora.example/roadside.git/internal/media/title"
+)
+
+// Shelf names one of a node's two stores. They are apart so that the routine deletion of old
+// placements can never touch a title.
+type Shelf string
+
+// The shelves.
+const (
+	Titles Shelf = "titles" // manifests and chunks
+	Blobs  Shelf = "blobs"  // placements and flow models
+)
+
+// Deleting must not race with a publish that counts on the same bytes. There is no lock and no
+// lease, so no pause can break this:
+//
+//   - A node records that it is sweeping, then reads the catalogue, deletes what that doesn't
+//     name, and records that it is done.
+//   - A publish raises a Fence, counts copies on the nodes that were not sweeping, and commits
+//     only if no node's record has changed.
+//
+// So the publish either commits before a sweep reads the catalogue, or counts after it has ended.
+//
+// In a shared bucket one node's sweep leaves no other copy to count. There it goes in steps, and
+// its record names the objects of each, so that only publishes of those wait. See Sweep for how
+// a process that has died, or only seems to have, is relieved of its record.
+type sweeper struct {
+	Busy bool
+	// Only, if set, has all that the node may be deleting.
+	Only []title.Hash
+	// Done is the revision of the last request for a sweep that the node has carried out.
+	Done int64
+	// Token is that of the Sweep that wrote the record. An earlier release wrote none.
+	Token string `cbor:",omitempty"`
+}
+
+// Fence is a moment after which no sweep may begin, and no node may void the counts of its copies.
+type Fence struct {
+	// Sweeping names the nodes that are deleting.
+	Sweeping []string
+	only     map[string][]title.Hash
+	shelf    Shelf
+	revision int64
+	holds    clientv3.Cmp
+}
+
+// Against names the nodes that may be deleting one of the objects, so that their copies must not be counted.
+func (f Fence) Against(hashes []title.Hash) []string {
+	return slices.DeleteFunc(slices.Clone(f.Sweeping), func(node string) bool { return !covers(f.only[node], hashes) })
+}
+
+// covers reports whether a busy node whose record names only some objects, or none, may be deleting one of hashes.
+func covers(only, hashes []title.Hash) bool {
+	doomed := map[title.Hash]bool{}
+	for _, hash := range only {
+		doomed[hash] = true
+	}
+	return len(doomed) == 0 || slices.ContainsFunc(hashes, func(hash title.Hash) bool { return doomed[hash] })
+}
+
+// Fence raises a fence, within an Update.
+func (c *Catalogue) Fence(shelf Shelf) Fence {
+	c.mu.RLock()
+	defer c.mu.RUnlock()
+	prefix := string(shelf) + "/"
+	fence := Fence{
+		only: map[string][]title.Hash{}, shelf: shelf, revision: c.revision,
+		holds: clientv3.Compare(clientv3.ModRevision(c.sweepers.prefix+prefix), "<", c.revision+1).WithPrefix(),
+	}
+	for name, record := range c.sweepers.rows {
+		if node, ours := strings.CutPrefix(name, prefix); ours && record.value.Busy {
+			fence.Sweeping, fence.only[node] = append(fence.Sweeping, node), record.value.Only
+		}
+	}
+	return fence
+}
+
+// Carry moves a fence up to now, within an Update, if no step that was begun since has touched the objects.
+// Otherwise a title that takes longer to count than a step takes could not be committed beside a long purge.
+func (c *Catalogue) Carry(ctx context.Context, raised Fence, hashes []title.Hash) (Fence, error) {
+	now := c.Fence(raised.shelf)
+	var changed []string
+	c.mu.RLock()
+	for name, record := range c.sweepers.rows {
+		if strings.HasPrefix(name, string(raised.shelf)+"/") && record.revision > raised.revision {
+			changed = append(changed, c.sweepers.prefix+name)
+		}
+	}
+	c.mu.RUnlock()
+	if slices.ContainsFunc(changed, voidsCounts) {
+		return now, fmt.Errorf("%w: a node has started or lost copies while they were being counted", ErrRetry)
+	}
+	for _, key := range changed {
+		for at := now.revision; at > raised.revision; {
+			record, err := c.sweeperAt(ctx, key, at)
+			if err != nil {
+				return now, err
+			}
+			if record.revision > raised.revision && record.value.Busy && covers(record.value.Only, hashes) {
+				return now, fmt.Errorf("%w: a purge began while the copies were being counted", ErrRetry)
+			}
+			at = record.revision - 1
+		}
+	}
+	return now, nil
+}
+
+// sweeperAt reads a record from etcd's history.
+func (c *Catalogue) sweeperAt(ctx context.Context, key string, revision int64) (record row[sweeper], err error) {
+	ctx, cancel := context.WithTimeout(ctx, attemptWait)
+	defer cancel()
+	found, err := c.etcd.Get(ctx, key, clientv3.WithRev(revision))
+	if err != nil {
+		return record, c.noMajority(err)
+	}
+	if len(found.Kvs) == 0 {
+		return record, nil
+	}
+	record.revision = found.Kvs[0].ModRevision
+	return record, decodeValue(key, found.Kvs[0].Value, &record.value)
+}
+
+// Roots lists what a shelf must keep: the blobs, or the manifests, which lead to their chunks.
+func (c *Catalogue) Roots(shelf Shelf) (roots []title.Hash) {
+	c.mu.RLock()
+	defer c.mu.RUnlock()
+	if shelf == Blobs {
+		for _, record := range c.blobs.rows {
+			roots = append(roots, record.value)
+		}
+		return roots
+	}
+	for _, record := range c.versions.rows {
+		roots = append(roots, record.value.Manifest)
+	}
+	return roots
+}
+
+func (c *Catalogue) requestSweep(shelf Shelf) clientv3.Op {
+	return c.garbage.put(string(shelf), struct{}{})
+}
+
+// PurgeUploads has every node delete what unfinished publishes have left, now or when it returns.
+func (c *Catalogue) PurgeUploads(ctx context.Context) error {
+	return c.Update(ctx, func() error {
+		return c.writeStep(ctx, Step{Last: true, Answer: struct{}{}}, nil, c.requestSweep(Titles), c.logged(ctx, "purge", "uploads"))
+	})
+}
+
+// SweepDue reports whether a node has a sweep to begin or to finish, and the request that it is for.
+func (c *Catalogue) SweepDue(shelf Shelf, node string) (request int64, due bool) {
+	c.mu.RLock()
+	defer c.mu.RUnlock()
+	request, record := c.garbage.rows[string(shelf)].revision, c.sweepers.rows[string(shelf)+"/"+node].value
+	return request, record.Busy || record.Done < request
+}
+
+// HasBlob reports whether a blob is kept.
+func (c *Catalogue) HasBlob(digest title.Hash) bool {
+	c.mu.RLock()
+	defer c.mu.RUnlock()
+	_, exists := c.blobs.rows[digest.String()]
+	return exists
+}
+
+// KeepBlob records a blob that was found on a majority of nodes since the fence was raised.
+func (c *Catalogue) KeepBlob(ctx context.Context, fence Fence, digest title.Hash) error {
+	return c.write(ctx, []clientv3.Cmp{fence.holds}, c.blobs.put(digest.String(), digest))
+}
+
+// DropBlob forgets a blob while a condition holds, and has the nodes sweep.
+func (c *Catalogue) DropBlob(ctx context.Context, digest title.Hash, while clientv3.Cmp) error {
+	return c.Update(ctx, func() error {
+		c.mu.RLock()
+		unchanged := c.blobs.unchanged(digest.String())
+		c.mu.RUnlock()
+		return c.write(ctx, []clientv3.Cmp{unchanged, while}, c.blobs.remove(digest.String()), c.requestSweep(Blobs))
+	})
+}

@@ -1,0 +1,209 @@
+package catalogue
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+	"net/http"
+	"slices"
+	"time"
+
+	clientv3 "go.etcd.io/etcd/client/v3"
+
+	"velmora.example/roadside.git/internal/api/originapi"
+	"velmora.example/roadside.git/internal/api/wire"
+	"velmora.example/roadside.git/internal/media/chunk"
+	"velmora.example/roadside.git/internal/media/title"
+)
+
+// version is kept for every version of a title until it is purged.
+type version struct {
+	Manifest title.Hash
+	Tracks   []chunk.TrackID
+	// ReplacedOpen is when a later version took its place, in Unix seconds, if it was open then.
+	ReplacedOpen int64 `cbor:",omitempty"`
+	// OpenSince is the earliest version since which the title has not been closed. No earlier one opens with this.
+	OpenSince uint64 `cbor:",omitempty"`
+}
+
+// versionName sorts a title's versions together and in order. No title's name has a zero byte.
+func versionName(name string, number uint64) string { return fmt.Sprintf("%s\x00%016x", name, number) }
+
+// formerName is that of the row which keeps the manifest that a version had before Amend.
+func formerName(name string, number uint64) string { return versionName(name, number) + "\x00former" }
+
+// Title gives a title's entry. A purged title keeps one, so that its version numbers go on rising.
+func (c *Catalogue) Title(name string) originapi.Title {
+	c.mu.RLock()
+	defer c.mu.RUnlock()
+	return c.title(name)
+}
+
+// Named is Title for a name that a person gave, in either spelling of its accents.
+func (c *Catalogue) Named(name string) originapi.Title {
+	c.mu.RLock()
+	defer c.mu.RUnlock()
+	return c.named(name)
+}
+
+// named prefers the very spelling, since an earlier release let a title in under each.
+func (c *Catalogue) named(name string) originapi.Title {
+	found := c.title(name)
+	if found.State != originapi.Unknown {
+		return found
+	}
+	isNamed := title.IsNamed(name)
+	for other, entry := range c.titles.rows {
+		if entry.value.State != originapi.Unknown && isNamed(other) {
+			return entry.value
+		}
+	}
+	return found
+}
+
+// KeyOf gives how the keys begin on which the look-up of a title, or of the list of all, depends.
+func (c *Catalogue) KeyOf(name string) string {
+	if name == originapi.ListName {
+		return c.titles.prefix
+	}
+	return c.titles.prefix + name
+}
+
+func (c *Catalogue) title(name string) originapi.Title {
+	if entry, exists := c.titles.rows[name]; exists {
+		return entry.value
+	}
+	return originapi.Title{Name: name, State: originapi.Unknown}
+}
+
+// Titles lists the live and withdrawn titles by name. The channel is closed when one changes.
+func (c *Catalogue) Titles() ([]originapi.Title, <-chan struct{}) {
+	c.mu.RLock()
+	titles, changed := make([]originapi.Title, 0, len(c.titles.rows)), c.retitled
+	for _, entry := range c.titles.rows {
+		if entry.value.State != originapi.Unknown {
+			titles = append(titles, entry.value)
+		}
+	}
+	c.mu.RUnlock()
+	slices.SortFunc(titles, func(a, b originapi.Title) int { return cmp.Compare(a.Name, b.Name) })
+	return titles, changed
+}
+
+// Tracks gives the tracks of an entry's version.
+func (c *Catalogue) Tracks(entry originapi.Title) []chunk.TrackID {
+	c.mu.RLock()
+	defer c.mu.RUnlock()
+	return c.versions.rows[versionName(entry.Name, entry.Version)].value.Tracks
+}
+
+// ManifestOf finds the manifest that has a track.
+func (c *Catalogue) ManifestOf(id chunk.TrackID) (title.Hash, bool) {
+	c.mu.RLock()
+	defer c.mu.RUnlock()
+	digest, exists := c.manifestOfTrack[id]
+	return digest, exists
+}
+
+// HasManifest reports whether a digest is the manifest of a version that has not been purged.
+func (c *Catalogue) HasManifest(digest title.Hash) bool {
+	c.mu.RLock()
+	defer c.mu.RUnlock()
+	return c.manifests[digest] != ""
+}
+
+// Edit is a title's entry as it was read, on the way to being changed.
+type Edit struct {
+	originapi.Title
+	catalogue *Catalogue
+	unchanged clientv3.Cmp
+}
+
+// Edit begins a change, within an Update. Its error is a 412 if another change came first.
+func (c *Catalogue) Edit(change originapi.Change) (*Edit, error) {
+	c.mu.RLock()
+	defer c.mu.RUnlock()
+	entry := c.named(change.Name)
+	edit := &Edit{Title: entry, catalogue: c, unchanged: c.titles.unchanged(entry.Name)}
+	if edit.Changes != change.Changes {
+		return nil, wire.Errorf(http.StatusPreconditionFailed, "the title %q was changed meanwhile, so nothing was done: it has had %d changes, not %d", change.Name, edit.Changes, change.Changes)
+	}
+	edit.Changes++
+	return edit, nil
+}
+
+func (e *Edit) write(ctx context.Context, conditions []clientv3.Cmp, ops ...clientv3.Op) error {
+	return e.catalogue.writeStep(ctx, Step{Last: true, Answer: e.Title}, append(conditions, e.unchanged), append(ops, e.catalogue.titles.put(e.Name, e.Title))...)
+}
+
+func (e *Edit) logged(ctx context.Context, what, format string, version uint64) clientv3.Op {
+	return e.catalogue.logged(ctx, what, fmt.Sprintf(format, version), e.Name)
+}
+
+// Publish commits the entry as live, with its version's tracks. The caller must have found every
+// object of that version on a majority of nodes since it raised the fence.
+func (e *Edit) Publish(ctx context.Context, fence Fence, tracks []chunk.TrackID) error {
+	for _, id := range tracks {
+		if other, taken := e.catalogue.ManifestOf(id); taken && other != e.Manifest {
+			return wire.Errorf(http.StatusConflict, "the track ID %d is taken: publish the title under another name", id)
+		}
+	}
+	e.State = originapi.Live
+	now := time.Now()
+	record := e.catalogue.versions.put(versionName(e.Name, e.Version), version{Manifest: e.Manifest, Tracks: tracks, OpenSince: e.openSince(now)})
+	writes := append(e.noteReplaced(now), record, e.logged(ctx, "publish", "version %d", e.Version))
+	return e.write(ctx, []clientv3.Cmp{fence.holds}, writes...)
+}
+
+// Amend commits the entry with another manifest for its version, which must have the same tracks. The
+// caller must have found it on a majority of nodes since it raised the fence. The former manifest
+// is kept until the version is purged, since a look-up may have just named it.
+func (e *Edit) Amend(ctx context.Context, fence Fence, manifest title.Hash) error {
+	versions, name := e.catalogue.versions, versionName(e.Name, e.Version)
+	amended := versions.put(name, version{Manifest: manifest, Tracks: e.catalogue.Tracks(e.Title), OpenSince: e.openSince(time.Now())})
+	former := versions.put(formerName(e.Name, e.Version), version{Manifest: e.Manifest})
+	e.Manifest = manifest
+	e.Changes-- // No operator's change is the less right for this one, so none is to be refused for it.
+	return e.write(ctx, []clientv3.Cmp{fence.holds}, amended, former)
+}
+
+// Withdraw commits the entry as withdrawn.
+func (e *Edit) Withdraw(ctx context.Context) error {
+	if e.State == originapi.Unknown {
+		return e.notFound()
+	}
+	e.State = originapi.Withdrawn
+	return e.write(ctx, nil, e.logged(ctx, "withdraw", "version %d", e.Version))
+}
+
+// Purgeable gives the first version that Purge would keep.
+func (e *Edit) Purgeable() (below uint64) {
+	if e.State == originapi.Live {
+		return e.Version
+	}
+	return e.Version + 1
+}
+
+// Purge forgets every version but a live one, and has the nodes sweep. It also forgets a live one's former manifest
+// if that is lost, since no publish brings it back.
+func (e *Edit) Purge(ctx context.Context, isLost func(manifest title.Hash) bool) error {
+	if e.Version == 0 {
+		return e.notFound()
+	}
+	prefix := e.catalogue.versions.prefix
+	forget := []clientv3.Op{clientv3.OpDelete(prefix+versionName(e.Name, 0), clientv3.WithRange(prefix+versionName(e.Name, e.Purgeable())))}
+	e.catalogue.mu.RLock()
+	former, amended := e.catalogue.versions.rows[formerName(e.Name, e.Version)]
+	e.catalogue.mu.RUnlock()
+	if e.State == originapi.Live && amended && isLost(former.value.Manifest) {
+		forget = append(forget, e.catalogue.versions.remove(formerName(e.Name, e.Version)))
+	}
+	if e.State != originapi.Live {
+		e.Title = originapi.Title{Name: e.Name, State: originapi.Unknown, Version: e.Version, Changes: e.Changes}
+	}
+	return e.write(ctx, nil, append(forget, e.catalogue.requestSweep(Titles), e.logged(ctx, "purge", "versions before %d", e.Purgeable()))...)
+}
+
+func (e *Edit) notFound() error {
+	return wire.Errorf(http.StatusNotFound, "there is no title %q", e.Name)
+}

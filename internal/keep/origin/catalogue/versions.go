@@ -1,0 +1,85 @@
+package catalogue
+
+import (
+	"strconv"
+	"strings"
+	"time"
+
+	clientv3 "go.etcd.io/etcd/client/v3"
+
+	"velmora.example/roadside.git/internal/api/originapi"
+	"velmora.example/roadside.git/internal/media/chunk"
+	"velmora.example/roadside.git/internal/media/title"
+)
+
+// TitleVersion is a version of a title that has not been purged.
+type TitleVersion struct {
+	// Manifest is its latest, if it has been amended.
+	Manifest title.Hash
+	// Tracks must not be changed.
+	Tracks []chunk.TrackID
+
+	entry        originapi.Title
+	number       uint64
+	replacedOpen int64
+	openSince    uint64
+}
+
+// VersionOf finds the version that has, or had, a manifest.
+func (c *Catalogue) VersionOf(manifest title.Hash) (TitleVersion, bool) {
+	c.mu.RLock()
+	defer c.mu.RUnlock()
+	name, rest, exists := strings.Cut(c.manifests[manifest], "\x00")
+	digits, _, _ := strings.Cut(rest, "\x00")
+	number, _ := strconv.ParseUint(digits, 16, 64) // versionName wrote it.
+	row := c.versions.rows[versionName(name, number)].value
+	entry := c.title(name)
+	current := c.versions.rows[versionName(name, entry.Version)].value
+	return TitleVersion{Manifest: row.Manifest, Tracks: row.Tracks, entry: entry, number: number, replacedOpen: row.ReplacedOpen, openSince: current.OpenSince}, exists
+}
+
+// Name is its title's.
+func (v TitleVersion) Name() string { return v.entry.Name }
+
+// OpenAt reports whether any viewer may have the version. A replaced one stays open with its title for as long as a pass
+// would last, for the views that carry none, but only if it was open when it was replaced, and the title has not closed since.
+func (v TitleVersion) OpenAt(now time.Time) bool {
+	isCurrent := v.number == v.entry.Version
+	justReplaced := now.Before(time.Unix(v.replacedOpen, 0).Add(originapi.PassLife))
+	neverClosed := v.number >= v.openSince
+	return v.entry.StateAt(now) == originapi.Live && (isCurrent || justReplaced && neverClosed)
+}
+
+// openSince gives the OpenSince of an edit's version.
+func (e *Edit) openSince(now time.Time) uint64 {
+	c := e.catalogue
+	c.mu.RLock()
+	defer c.mu.RUnlock()
+	before := c.title(e.Name)
+	if before.StateAt(now) != originapi.Live || e.StateAt(now) != originapi.Live {
+		return e.Version
+	}
+	return c.versions.rows[versionName(e.Name, before.Version)].value.OpenSince
+}
+
+// LastPurge gives a time since which no version has been purged, as far as the mirror knows.
+func (c *Catalogue) LastPurge() time.Time {
+	c.mu.RLock()
+	defer c.mu.RUnlock()
+	return c.purged
+}
+
+// noteReplaced gives the write that marks the version which an edit replaces, if that is open.
+func (e *Edit) noteReplaced(now time.Time) []clientv3.Op {
+	c := e.catalogue
+	c.mu.RLock()
+	defer c.mu.RUnlock()
+	before := c.title(e.Name)
+	name := versionName(e.Name, before.Version)
+	row, exists := c.versions.rows[name]
+	if !exists || before.Version == e.Version || before.StateAt(now) != originapi.Live {
+		return nil
+	}
+	row.value.ReplacedOpen = now.Unix()
+	return []clientv3.Op{c.versions.put(name, row.value)}
+}

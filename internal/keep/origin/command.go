@@ -1,0 +1,87 @@
+package origin
+
+import (
+	"context"
+	"encoding/json"
+	"fmt"
+	"net/http"
+
+	"velmora.example/roadside.git/internal/api/originapi"
+	"velmora.example/roadside.git/internal/api/trust"
+	"velmora.example/roadside.git/internal/api/wire"
+	"velmora.example/roadside.git/internal/keep/origin/catalogue"
+)
+
+// Once implements Services.
+func (s *service) Once(r *http.Request, in any, order catalogue.Order, run func(context.Context) (any, error)) (json.RawMessage, error) {
+	// A browser that has an operator's credential would show it for any site's page.
+	err := new(http.CrossOriginProtection).Check(r)
+	if err != nil {
+		return nil, wire.Errorf(http.StatusForbidden, "%v", err)
+	}
+	body, err := json.Marshal(in)
+	if err != nil {
+		return nil, err
+	}
+	order.Key = r.Header.Get(originapi.HeaderCommand)
+	order.Seen, order.Archive = originapi.Mark(r.Header.Get(originapi.HeaderSeen)), s
+	order.Request = fmt.Appendf(nil, "%s %s", r.URL.RequestURI(), body)
+	answer, err := s.catalogue.Once(r.Context(), order, run)
+	if err != nil {
+		return nil, err
+	}
+	if order.Intent.What != "revoke" {
+		return answer, nil
+	}
+	err = s.catalogue.Sync(r.Context()) // The answer may be a receipt's, and ahead of the mirror.
+	if err != nil {
+		return nil, err
+	}
+	return answer, s.saveBeforeAnswer()
+}
+
+// Confirm implements Services.
+func (s *service) Confirm(ctx context.Context, term catalogue.Term) error {
+	return s.catalogue.Confirm(ctx, term)
+}
+
+// command serves an operator's request for a change.
+func command[In, Out any](s *service, limit int64, run func(*http.Request, In) (Out, error)) wire.Handler {
+	return wire.Endpoint(wire.JSON, limit, func(r *http.Request, in In) (json.RawMessage, error) {
+		return s.Once(r, in, catalogue.Order{Intent: intentOf(in)}, func(ctx context.Context) (any, error) { return run(r.WithContext(ctx), in) })
+	})
+}
+
+// intentOf is empty for a title's commands, which name the count of changes that their author saw.
+func intentOf(in any) originapi.Action {
+	switch in := in.(type) {
+	case originapi.TokenRequest:
+		return originapi.Action{What: "token", Objects: trust.Subjects(in.Role, in.Names...)}
+	case originapi.Subject:
+		return originapi.Action{What: "revoke", Objects: trust.Subjects(in.Role, in.Name)}
+	}
+	return originapi.Action{}
+}
+
+// mark is a command's first request, so it is the one to explain an outage.
+func (s *service) mark(r *http.Request) (originapi.Mark, error) {
+	if s.catchUp(r.Context()) != nil {
+		err := s.Outage(r.Context())
+		if err != nil {
+			return "", err
+		}
+	}
+	_, err := s.guard.Caller(r, trust.RoleOperator)
+	return s.catalogue.Mark(), err
+}
+
+// question serves an operator's request that has a body, and does no harm if it is repeated. The body may have taken long.
+func question[In, Out any](s *service, limit int64, answer func(*http.Request, In) (Out, error)) wire.Handler {
+	return wire.Endpoint(wire.JSON, limit, func(r *http.Request, in In) (out Out, err error) {
+		err = s.Confirm(r.Context(), nil)
+		if err != nil {
+			return out, err
+		}
+		return answer(r, in)
+	})
+}

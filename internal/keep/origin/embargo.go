@@ -1,0 +1,299 @@
+package origin
+
+import (
+	"context"
+	"errors"
+	"io"
+	"net/http"
+	"time"
+
+	"velmora.example/roadside.git/internal/api/originapi"
+	"velmora.example/roadside.git/internal/api/trust"
+	"velmora.example/roadside.git/internal/api/wire"
+	"velmora.example/roadside.git/internal/keep/blob"
+	"velmora.example/roadside.git/internal/keep/origin/catalogue"
+	"velmora.example/roadside.git/internal/media/chunk"
+	"velmora.example/roadside.git/internal/media/title"
+)
+
+// A version's manifest, hashes and chunks go only to a caller that mayHave it. Every route that has any of those asks that.
+
+// confirmedFor is how long a node that has been cut off may go on saying that a title is open.
+const confirmedFor = time.Second
+
+// errClosed is the one answer for what is embargoed, ended, purged or unknown. A tablet would take a 403 for a refusal of its credential.
+var errClosed = wire.Errorf(http.StatusNotFound, "the origin has no such thing in a title that may be watched")
+
+// A reader is a caller who asks for something of a title.
+type reader struct {
+	originapi.Grounds
+	// isStaff is set for operators and origin nodes.
+	isStaff bool
+	// connection is its address, if what it was given may stand for a pass.
+	connection string
+}
+
+func readerOf(r *http.Request, guard *wire.Guard) (reader, error) {
+	grounds, err := originapi.ReadGrounds(r)
+	has := func(roles ...trust.Role) bool { // An open catalogue has let in revoked callers too.
+		_, err := guard.Caller(r, roles...)
+		return err == nil
+	}
+	grounds.Keeper = grounds.Keeper && has(trust.RoleAP)
+	return reader{Grounds: grounds, isStaff: has(trust.RoleOperator, trust.RoleOrigin), connection: r.RemoteAddr}, err
+}
+
+func (who reader) isTrusted() bool { return who.isStaff || who.Keeper }
+
+// passedManifest gives the manifest that a reader has a valid pass for.
+func (n *Node) passedManifest(who reader) (title.Hash, bool) {
+	if len(who.Pass) == 0 {
+		return title.Hash{}, false
+	}
+	lookup, err := who.Pass.Verify(n.config.Authority.Bundle)
+	return lookup.Manifest, err == nil && lookup.IsGoodAt(time.Now())
+}
+
+// PassTerms is part of Host.
+func (s *service) PassTerms() originapi.PassTerms {
+	return originapi.PassTerms{Now: time.Now().Unix(), Purged: s.catalogue.LastPurge().Unix()}
+}
+
+func (s *service) hasPassFor(who reader, version catalogue.TitleVersion) bool {
+	passed, hasPass := s.passedManifest(who)
+	begun, _ := s.catalogue.VersionOf(passed)
+	return hasPass && begun.Manifest == version.Manifest
+}
+
+// mirrorAllows reports whether a reader may have a version, if the mirror is current.
+func (s *service) mirrorAllows(who reader, version catalogue.TitleVersion) bool {
+	return who.isTrusted() || version.OpenAt(time.Now()) || s.hasPassFor(who, version)
+}
+
+// A viewer is a connection that was given a version on a confirmed mirror. That is all that shows a view of release 04da27c
+// to have begun, and it counts only while the mirror has the version open.
+type viewer struct {
+	connection string
+	manifest   title.Hash
+}
+
+func (s *service) hasBegun(who reader, version catalogue.TitleVersion) bool {
+	at, given := s.finder.viewers.Get(viewer{who.connection, version.Manifest})
+	wasGivenLately := given && time.Since(at) < originapi.PassLife
+	return wasGivenLately || s.hasPassFor(who, version)
+}
+
+// mayHave gives the version of a manifest, or errClosed, or why the node can't know. Only a view that has begun needs no majority.
+func (s *service) mayHave(ctx context.Context, who reader, manifest title.Hash) (catalogue.TitleVersion, error) {
+	version, exists := s.catalogue.VersionOf(manifest)
+	if !exists || !s.mirrorAllows(who, version) {
+		return version, errClosed
+	}
+	if who.isTrusted() {
+		return version, nil
+	}
+	if !s.isConfirmed() {
+		if s.hasBegun(who, version) {
+			return version, nil
+		}
+		err := s.confirmMirror(ctx, version.Name())
+		if err != nil {
+			return version, err
+		}
+	}
+	version, exists = s.catalogue.VersionOf(manifest)
+	if !exists || !s.mirrorAllows(who, version) {
+		return version, errClosed
+	}
+	if who.connection != "" {
+		s.finder.viewers.Add(viewer{who.connection, version.Manifest}, time.Now())
+	}
+	return version, nil
+}
+
+func (s *service) isConfirmed() bool {
+	last := s.confirmed.Load()
+	return last != nil && time.Since(*last) < confirmedFor
+}
+
+// withCurrentMirror tries once more after errClosed, if the mirror turns out to have been behind.
+func (s *service) withCurrentMirror(ctx context.Context, try func() error) error {
+	advanced := s.catalogue.Advanced()
+	refusal := try()
+	if !errors.Is(refusal, errClosed) {
+		return refusal
+	}
+	err := s.gates.askEtcd(ctx, s.catalogue.Sync)
+	if err != nil {
+		return err
+	}
+	select {
+	case <-advanced:
+		return try()
+	default:
+		return refusal
+	}
+}
+
+// versionFor gives the version that has a track, or errClosed.
+func (s *service) versionFor(ctx context.Context, who reader, id chunk.TrackID) (version catalogue.TitleVersion, err error) {
+	err = s.withCurrentMirror(ctx, func() error {
+		manifest, _ := s.catalogue.ManifestOf(id)
+		version, err = s.mayHave(ctx, who, manifest)
+		return err
+	})
+	return version, err
+}
+
+// versionIn is versionFor the track in a request's path.
+func (s *service) versionIn(r *http.Request, who reader) (chunk.TrackID, catalogue.TitleVersion, error) {
+	id, err := trackIDIn(r)
+	if err != nil {
+		return 0, catalogue.TitleVersion{}, err
+	}
+	version, err := s.versionFor(r.Context(), who, id)
+	return id, version, err
+}
+
+// confirmMirror returns nil if a title is current. It notes when all are, since asking etcd for each caller would cost as much as a look-up.
+func (s *service) confirmMirror(ctx context.Context, name string) error {
+	began := time.Now()
+	return s.gates.askEtcd(ctx, func(ctx context.Context) error {
+		allAreCurrent := s.syncAlone(ctx, s.catalogue.KeyOf(originapi.ListName))
+		if !allAreCurrent {
+			if s.syncAlone(ctx, s.catalogue.KeyOf(name)) {
+				return nil
+			}
+			err := s.catalogue.Sync(ctx)
+			if err != nil {
+				return err
+			}
+		}
+		s.confirmed.Store(&began)
+		return nil
+	})
+}
+
+// serveOpen answers for a viewer, whoever asks. An access point's connection stands for no view.
+func (s *service) serveOpen(r *http.Request) ([]chunk.TrackID, error) {
+	grounds, err := originapi.ReadGrounds(r)
+	if err != nil {
+		return nil, err
+	}
+	_, version, err := s.versionIn(r, reader{Grounds: originapi.Grounds{Pass: grounds.Pass}})
+	return version.Tracks, err
+}
+
+// trackIn gives the track in a request's path, if the caller may have it.
+func (s *service) trackIn(r *http.Request) (*title.Track, error) {
+	who, err := readerOf(r, &s.guard)
+	if err != nil {
+		return nil, err
+	}
+	id, version, err := s.versionIn(r, who)
+	if err != nil {
+		return nil, err
+	}
+	s.finder.expect(r.RemoteAddr, version.Manifest)
+	return s.Track(r.Context(), id)
+}
+
+// openManifest gives an access point no more than any viewer, since it passes blobs on as they are.
+func (s *service) openManifest(r *http.Request, manifest title.Hash) (io.ReadSeekCloser, error) {
+	who, err := readerOf(r, &s.guard)
+	if err != nil {
+		return nil, err
+	}
+	who.Keeper, who.connection = false, ""
+	err = s.withCurrentMirror(r.Context(), func() error {
+		_, err := s.mayHave(r.Context(), who, manifest)
+		return err
+	})
+	if err != nil {
+		return nil, err
+	}
+	return s.gates.read(r.Context(), s.titles, manifest)
+}
+
+// checkChunk returns nil if some version that the caller may have has a chunk.
+func (s *service) checkChunk(r *http.Request, hash title.Hash) error {
+	ctx := r.Context()
+	who, err := readerOf(r, &s.guard)
+	if err != nil {
+		return err
+	}
+	// A backup names no track. It may read the store as it is, unless that still has what was purged.
+	if who.isStaff && !s.purgeIsHeldUp() {
+		return nil
+	}
+	has := func(manifest title.Hash) (bool, error) {
+		version, exists := s.catalogue.VersionOf(manifest)
+		if !exists || !s.mirrorAllows(who, version) {
+			return false, nil
+		}
+		found, err := s.hasChunk(ctx, manifest, hash, s.contents)
+		if !found {
+			return false, err
+		}
+		_, err = s.mayHave(ctx, who, manifest)
+		return err == nil, err
+	}
+	return s.withCurrentMirror(ctx, func() (err error) {
+		var found bool
+		if who.Track != 0 {
+			manifest, _ := s.catalogue.ManifestOf(who.Track)
+			found, err = has(manifest)
+		} else {
+			found, err = s.finder.find(ctx, r.RemoteAddr, func() []title.Hash { return s.catalogue.Roots(catalogue.Titles) }, has)
+		}
+		if err == nil && !found {
+			return errClosed
+		}
+		return err
+	})
+}
+
+func (s *service) purgeIsHeldUp() bool {
+	for _, k := range s.keepers {
+		if k.name == catalogue.Titles && k.sweepFailure.Load() != nil {
+			return true
+		}
+	}
+	return false
+}
+
+// checkChunkAlone is checkChunk for a node that has no catalogue. It can't know what is open, so a viewer needs a pass.
+func (n *Node) checkChunkAlone(r *http.Request, hash title.Hash) error {
+	who, err := readerOf(r, &n.guard)
+	if err != nil || who.isTrusted() {
+		return err
+	}
+	manifest, hasPass := n.passedManifest(who)
+	if !hasPass {
+		return errClosed
+	}
+	found, err := n.hasChunk(r.Context(), manifest, hash, n.readContents)
+	if err == nil && !found {
+		return errClosed
+	}
+	return err
+}
+
+// hasChunk reports whether a manifest names a chunk. One that is lost names none.
+func (n *Node) hasChunk(ctx context.Context, manifest, hash title.Hash, read func(context.Context, title.Hash) (*contents, error)) (bool, error) {
+	c, known := n.uncached.Get(manifest)
+	if known {
+		return c.has(hash), nil
+	}
+	c, err := read(ctx, manifest)
+	if blob.Lost(err) {
+		return false, nil
+	}
+	if err != nil {
+		return false, err
+	}
+	if !c.cached {
+		n.uncached.Add(manifest, c)
+	}
+	return c.has(hash), nil
+}

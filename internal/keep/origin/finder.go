@@ -1,0 +1,78 @@
+package origin
+
+import (
+	"cmp"
+	"context"
+	"slices"
+	"time"
+
+	lru "github.com/hashicorp/golang-lru/v2"
+
+	"velmora.example/roadside.git/internal/api/wire"
+	"velmora.example/roadside.git/internal/media/title"
+)
+
+const (
+	// hintedConnections is as many as a node takes.
+	hintedConnections = 1 << 17
+	// recentVersions is a city's catalogue. Any others are searched after these.
+	recentVersions = 1 << 13
+)
+
+// A finder finds the version of a chunk that is asked for by its hash alone, as release 04da27c asks. An index would
+// take gigabytes, so it searches the manifests: the one that the connection last used, then those that others did, then all.
+type finder struct {
+	ofConnection *lru.Cache[string, title.Hash]
+	recent       *lru.Cache[title.Hash, struct{}]
+	// viewers has when each was last given its version.
+	viewers *lru.Cache[viewer, time.Time]
+	// searches keeps hashes that nothing has from taking more than one core.
+	searches *wire.Gate
+}
+
+func newFinder(shed func(work string)) *finder {
+	f := &finder{searches: wire.NewGate(1, gateWait, func() { shed("search") })}
+	f.ofConnection, _ = lru.New[string, title.Hash](hintedConnections) // The sizes are valid.
+	f.viewers, _ = lru.New[viewer, time.Time](hintedConnections)
+	f.recent, _ = lru.New[title.Hash, struct{}](recentVersions)
+	return f
+}
+
+// expect notes that a connection is likely to ask for the chunks of a manifest.
+func (f *finder) expect(connection string, manifest title.Hash) {
+	f.ofConnection.Add(connection, manifest)
+	f.recent.Add(manifest, struct{}{})
+}
+
+// find reports whether has accepts any of all the manifests. It fails only if none is accepted, and one could not be tried.
+func (f *finder) find(ctx context.Context, connection string, all func() []title.Hash, has func(manifest title.Hash) (bool, error)) (bool, error) {
+	var failure error
+	tried := map[title.Hash]bool{}
+	try := func(manifest title.Hash) bool {
+		if tried[manifest] {
+			return false
+		}
+		tried[manifest] = true
+		found, err := has(manifest)
+		failure = cmp.Or(failure, err)
+		if found {
+			f.expect(connection, manifest)
+		}
+		return found
+	}
+	last, hinted := f.ofConnection.Get(connection)
+	if hinted && try(last) {
+		return true, nil
+	}
+	err := f.searches.Enter(ctx)
+	if err != nil {
+		return false, err
+	}
+	defer f.searches.Leave()
+	newestFirst := f.recent.Keys()
+	slices.Reverse(newestFirst)
+	if slices.ContainsFunc(newestFirst, try) || slices.ContainsFunc(all(), try) {
+		return true, nil
+	}
+	return false, failure
+}

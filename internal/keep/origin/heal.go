@@ -1,0 +1,160 @@
+package origin
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"maps"
+	"slices"
+	"sync"
+
+	"golang.org/x/sync/errgroup"
+
+	"velmora.example/roadside.git/internal/keep/blob"
+	"velmora.example/roadside.git/internal/media/title"
+)
+
+const (
+	// rootsAtOnce is how many roots are healed together. Small titles then share round trips and syncs.
+	rootsAtOnce = 128
+	// fetchesAtOnce is how many batches are on their way from the peers.
+	fetchesAtOnce = 4
+)
+
+var (
+	errNoCopy = errors.New("no node has a good copy: use roadside mend with a backup, or publish the title again")
+	// errUnstored marks a failure of this node's own store. It says nothing of the other nodes' copies.
+	errUnstored = errors.New("can't store its copies")
+)
+
+// shortfall is what a heal has left lacking.
+type shortfall struct {
+	// lost objects could be had from no node.
+	lost map[title.Hash]bool
+	// unstored ones were given up for storeErr.
+	unstored int
+	storeErr error
+}
+
+// heal copies from the peers whatever this node lacks.
+func (k *keeper) heal(ctx context.Context) {
+	short := shortfall{lost: map[title.Hash]bool{}}
+	var cause error
+	unchecked := k.unchecked(k.catalogue.Roots(k.name))
+	if len(unchecked) > 0 {
+		k.shelf.Arrivals.Await(ctx)
+	}
+	for roots := range slices.Chunk(unchecked, rootsAtOnce) {
+		lacking, err := k.healRoots(ctx, roots)
+		if errors.Is(err, errUnstored) {
+			short.unstored, short.storeErr = short.unstored+len(lacking), err
+		} else {
+			maps.Copy(short.lost, lacking)
+			cause = cmp.Or(cause, err)
+		}
+	}
+	before := k.lacks()
+	k.shortfall.Store(&short)
+	if len(short.lost) > 0 && len(short.lost) != len(before.lost) && ctx.Err() == nil {
+		k.config.Log.Error("objects are missing here", "shelf", k.name, "objects", len(short.lost), "error", cmp.Or(cause, errNoCopy))
+	}
+	if short.unstored > 0 && short.unstored != before.unstored && ctx.Err() == nil {
+		k.config.Log.Error("can't heal", "shelf", k.name, "objects", short.unstored, "error", short.storeErr)
+	}
+}
+
+// lacks gives what the last heal left.
+func (k *keeper) lacks() shortfall { return *cmp.Or(k.shortfall.Load(), &shortfall{}) }
+
+func (s shortfall) objects() int { return len(s.lost) + s.unstored }
+
+// healRoots returns the objects that are still lacking, and notes the roots that lack none.
+func (k *keeper) healRoots(ctx context.Context, roots []title.Hash) (map[title.Hash]bool, error) {
+	losses := k.shelf.Losses()
+	objects := make([]title.Chunk, len(roots))
+	for i, root := range roots {
+		objects[i].Hash = root
+	}
+	lacking, cause := k.fetchLacking(ctx, objects)
+	leavesOf := map[title.Hash][]title.Chunk{}
+	objects = nil
+	for _, root := range roots {
+		if lacking[root] {
+			continue
+		}
+		leaves, err := k.leaves(ctx, root)
+		if err == nil && k.damageSeen {
+			err = k.readIfDamaged(ctx, leaves)
+		}
+		if err != nil {
+			lacking[root], cause = true, cmp.Or(cause, err)
+			continue
+		}
+		leavesOf[root], objects = leaves, append(objects, leaves...)
+	}
+	lackingLeaves, err := k.fetchLacking(ctx, objects)
+	var whole []title.Hash
+	for root, leaves := range leavesOf {
+		if !slices.ContainsFunc(leaves, func(c title.Chunk) bool { return lackingLeaves[c.Hash] }) {
+			whole = append(whole, root)
+		}
+	}
+	k.hold(whole, losses)
+	maps.Copy(lacking, lackingLeaves)
+	return lacking, errors.Join(cause, err)
+}
+
+// readIfDamaged reads all of a title's chunks if one is lacking. They were written side by side, so
+// damage to one has often reached others.
+func (k *keeper) readIfDamaged(ctx context.Context, chunks []title.Chunk) error {
+	lacking, err := blob.Lacking(ctx, k.shelf.Store, chunks)
+	if err != nil || len(lacking) == 0 {
+		return err
+	}
+	return k.shelf.CheckHere(ctx, blob.Hashes(chunks))
+}
+
+// fetchLacking stores those of the objects that this node lacks, and returns the ones that it could not.
+func (k *keeper) fetchLacking(ctx context.Context, objects []title.Chunk) (map[title.Hash]bool, error) {
+	absent, err := blob.Lacking(ctx, k.shelf.Store, objects)
+	if disk, local := k.shelf.Store.(*blob.Disk); local {
+		absent = slices.DeleteFunc(absent, func(object title.Chunk) bool { return disk.ReadsAgain(ctx, object.Hash) })
+	}
+	if err != nil {
+		absent = objects
+	}
+	lacking := make(map[title.Hash]bool, len(absent))
+	for _, object := range absent {
+		lacking[object.Hash] = true
+	}
+	if err != nil {
+		return lacking, err
+	}
+	var mu sync.Mutex
+	var fetchErr error
+	// A batch that can't be stored, as on a full disk, stops the rest. One that can't be fetched doesn't.
+	group, ctx := errgroup.WithContext(ctx)
+	group.SetLimit(fetchesAtOnce)
+	for batch := range blob.Batches(absent) {
+		group.Go(func() error {
+			found, err := k.shelf.Fetch(ctx, blob.Hashes(batch))
+			if ctx.Err() != nil {
+				return ctx.Err()
+			}
+			if err := k.shelf.Store.Put(ctx, found); err != nil {
+				return fmt.Errorf("%s %w: %w", k.group.Self.Name, errUnstored, err)
+			}
+			k.metrics.healed.Add(float64(len(found)))
+			mu.Lock()
+			defer mu.Unlock()
+			for _, object := range found {
+				delete(lacking, object.Hash)
+			}
+			fetchErr = cmp.Or(fetchErr, err)
+			return nil
+		})
+	}
+	err = group.Wait()
+	return lacking, cmp.Or(err, fetchErr)
+}

@@ -1,0 +1,92 @@
+//go:build linux
+
+package origin_test
+
+import (
+	"bytes"
+	"log/slog"
+	"os"
+	"path/filepath"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"velmora.example/roadside.git/internal/base/known"
+	"velmora.example/roadside.git/internal/keep/backup"
+	"velmora.example/roadside.git/internal/keep/origin"
+	"velmora.example/roadside.git/internal/keep/origin/origintest"
+)
+
+// happens reports whether something comes true within a span that is longer than an election.
+func happens(condition func() bool) bool {
+	for giveUp := time.Now().Add(3 * time.Second); time.Now().Before(giveUp); time.Sleep(50 * time.Millisecond) {
+		if condition() {
+			return true
+		}
+	}
+	return false
+}
+
+// journal/origin-rollback.md shows that no rule allows both this and a restart beside a node that is down.
+func TestKnownIssueTheThirdCannotReplaceAPartner(t *testing.T) {
+	t.Parallel()
+	c := origintest.New(t, 3)
+	var paired pairings
+	for node := range 2 {
+		c.Configs[node].Log = slog.New(slog.NewTextHandler(&paired, nil))
+	}
+	c.StartAll()
+	c.Isolate(2)
+	paired.await(t, 2)
+	c.Isolate(1)
+	c.Stop(1)
+	c.Reconnect()
+	awaitProblem(c, 0, "waiting for [origin2], to end the pair")
+	ready := happens(func() bool { return c.Ready(0) == nil })
+	known.Bug(t, ready, "two sound nodes of three take no writes: %v", c.Ready(0))
+}
+
+func TestKnownIssueACopyOfABackupRestoresToALowerEra(t *testing.T) {
+	t.Parallel()
+	c, dir, copied := origintest.Start(t, 1, nil), t.TempDir(), t.TempDir()
+	save(t, c, dir)
+	require.NoError(t, os.CopyFS(copied, os.DirFS(dir)))
+	const byAFastClock = 4_000_000_000
+	require.NoError(t, backup.NoteRestore(dir, byAFastClock))
+	era, err := origin.Restore(t.Context(), copied, origin.Storage{Dir: t.TempDir()}, c.Authority.Bundle)
+	require.NoError(t, err)
+	known.Bug(t, era > byAFastClock, "the second restore has era %d, after %d", era, uint32(byAFastClock))
+}
+
+func TestKnownIssueALostManifestHoldsUpPurges(t *testing.T) {
+	t.Parallel()
+	c, purged := purgeBesideALostManifest(t)
+	isFreed := func() bool {
+		packs, err := filepath.Glob(filepath.Join(c.Configs[0].Dir, "titles", "*.pack"))
+		require.NoError(t, err)
+		return !slices.ContainsFunc(packs, func(pack string) bool {
+			stored, _ := os.ReadFile(pack) // The sweep may have deleted it.
+			return bytes.Contains(stored, purged.Data)
+		})
+	}
+	freed := happens(isFreed)
+	publish(c, "lost", 1)
+	require.Eventually(t, isFreed, origintest.Patience, 50*time.Millisecond)
+	known.Bug(t, freed, "a purge frees nothing until another title's lost manifest is published again")
+}
+
+// Node 0 stops while it still hears both others, as it does when node 1 is told to stop at the same time.
+func TestKnownIssueANodeThatStopsBesideAStoppingOneMakesNoPair(t *testing.T) {
+	t.Parallel()
+	c := origintest.Start(t, 3, nil)
+	c.Stop(0)
+	c.Stop(1)
+	c.Start(0)
+	ready := false
+	for until := time.Now().Add(15 * time.Second); !ready && time.Now().Before(until); time.Sleep(100 * time.Millisecond) {
+		ready = c.Ready(0) == nil
+	}
+	known.Bug(t, ready, "two sound nodes are up, and have no majority")
+}

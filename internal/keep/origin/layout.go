@@ -1,0 +1,91 @@
+package origin
+
+import (
+	"context"
+	"errors"
+	"fmt"
+
+	"github.com/dustin/go-humanize/english"
+
+	"velmora.example/roadside.git/internal/api/originapi"
+	"velmora.example/roadside.git/internal/base/pause"
+	"velmora.example/roadside.git/internal/keep/origin/catalogue"
+)
+
+var errOtherLayout = errors.New("this node's --peers or --s3 are not its cluster's")
+
+// awaitStores returns nil once the node is known to keep objects where its cluster does.
+func (s *service) awaitStores(ctx context.Context) error {
+	for {
+		err := s.checkFolder(ctx)
+		if err == nil {
+			err = s.checkLayout(ctx)
+		}
+		if err == nil && s.stores.bucket() != nil {
+			err = s.joinBucket(ctx)
+		}
+		if err == nil || errors.Is(err, errNotOurs) || errors.Is(err, errOtherLayout) {
+			return err
+		}
+		if !pause.For(ctx, settleWait) {
+			return ctx.Err()
+		}
+	}
+}
+
+// checkLayout compares the node's flags with the store that this era was prepared in, and with the flags of its first node.
+func (s *service) checkLayout(ctx context.Context) error {
+	own := catalogue.Layout{Era: s.catalogue.Era(), Nodes: len(s.group.All)}
+	if s.config.S3 != nil {
+		own.Nodes, own.Marker = 0, s.group.Self.Name
+	}
+	layout, err := s.catalogue.Layout(ctx, func(recorded catalogue.Layout) catalogue.Layout {
+		if recorded.Era == 0 || recorded.Nodes == catalogue.SomeNodes && own.Nodes > 0 {
+			return own
+		}
+		return recorded
+	})
+	if err != nil || layout.Nodes == own.Nodes {
+		return err
+	}
+	return fmt.Errorf("%w: it would keep titles %s, and the cluster keeps them %s", errOtherLayout, describeLayout(own), describeLayout(layout))
+}
+
+func describeLayout(layout catalogue.Layout) string {
+	if layout.Nodes == 0 {
+		return "in a bucket"
+	}
+	if layout.Nodes == catalogue.SomeNodes {
+		return "on its nodes' disks"
+	}
+	return "on the disks of " + english.Plural(layout.Nodes, "node", "")
+}
+
+// layout is that of an era which is prepared in this storage.
+func (s Storage) layout(era uint32) catalogue.Layout {
+	if s.S3 != nil {
+		return catalogue.Layout{Era: era}
+	}
+	return catalogue.Layout{Era: era, Nodes: catalogue.SomeNodes}
+}
+
+// checkStores returns nil if a salvage has been given the stores of the cluster that it salvages. It strikes from
+// the catalogue what it does not find there.
+func (r Refounding) checkStores(ctx context.Context, stores *stores, records *catalogue.Catalogue, snapshot originapi.Snapshot) error {
+	layout, err := records.ReadLayout(ctx, snapshot.Era)
+	if err != nil {
+		return err
+	}
+	recorded := layout.Era != 0 // An earlier release recorded none.
+	if recorded && (layout.Nodes == 0) != (r.S3 != nil) {
+		return fmt.Errorf("the cluster keeps titles %s: give salvage --s3 just as the nodes have it", describeLayout(layout))
+	}
+	if recorded && r.S3 == nil || r.TakeBucket || len(snapshot.Manifests)+len(snapshot.Blobs) == 0 {
+		return nil
+	}
+	found, err := stores.holdObjects(ctx)
+	if err != nil || found {
+		return err
+	}
+	return errors.New("none of the cluster's objects is here: give salvage --s3 just as the nodes have it. If they are all lost for good, add --take-bucket")
+}

@@ -1,0 +1,106 @@
+package origin
+
+import (
+	"cmp"
+	"context"
+	"math"
+	"slices"
+	"sync"
+	"time"
+
+	"velmora.example/roadside.git/internal/api/originapi"
+	"velmora.example/roadside.git/internal/keep/blob"
+	"velmora.example/roadside.git/internal/media/title"
+)
+
+// keptLists lets a tablet fetch the list that its look-up named, though a release has changed it since.
+const keptLists = 8
+
+// passengerLists has the latest lists of what may be watched. They are in memory only: each node
+// makes the same one from the catalogue.
+type passengerLists struct {
+	mu        sync.Mutex
+	recent    []blob.Object // oldest first
+	stale     <-chan struct{}
+	forecasts *Forecasts
+	// until is when the next licence begins or ends, or zero.
+	until time.Time
+}
+
+// currentList makes the list anew if a title or a forecast has changed, or a licence has begun or ended.
+func (s *service) currentList(ctx context.Context) (blob.Object, error) {
+	l, forecasts := &s.lists, s.lent.Forecasts.Recent(ctx)
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	now := time.Now()
+	if l.isCurrent(now) && l.forecasts == forecasts {
+		return l.recent[len(l.recent)-1], nil
+	}
+	listings, changed, err := s.Catalogue(ctx)
+	if err != nil {
+		return blob.Object{}, err
+	}
+	for i := range listings {
+		listings[i].ForecastOverride = forecasts.Of(listings[i].Name)
+	}
+	encoded, err := originapi.EncodeList(watchable(listings, now))
+	if err != nil {
+		return blob.Object{}, err
+	}
+	list := blob.NewObject(encoded)
+	l.recent = append(l.recent[max(0, len(l.recent)-keptLists+1):], list)
+	l.stale, l.until = changed, nextLicenceDate(listings, now)
+	l.forecasts = forecasts
+	return list, nil
+}
+
+func (l *passengerLists) isCurrent(now time.Time) bool {
+	select {
+	case <-l.stale:
+		return false
+	default:
+		return len(l.recent) > 0 && (l.until.IsZero() || now.Before(l.until))
+	}
+}
+
+func nextLicenceDate(listings []Listing, now time.Time) (next time.Time) {
+	for _, l := range listings {
+		for _, date := range []time.Time{l.From, l.Until} {
+			if date.After(now) && (next.IsZero() || date.Before(next)) {
+				next = date
+			}
+		}
+	}
+	return next
+}
+
+// findList gives the current or a recent list by its digest, or blob.ErrNotFound.
+func (s *service) findList(ctx context.Context, digest title.Hash) ([]byte, error) {
+	_, err := s.currentList(ctx) // Another node may have answered the look-up.
+	if err != nil {
+		return nil, err
+	}
+	l := &s.lists
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	at := slices.IndexFunc(l.recent, func(list blob.Object) bool { return list.Hash == digest })
+	if at < 0 {
+		return nil, blob.ErrNotFound
+	}
+	return l.recent[at].Data, nil
+}
+
+// watchable sorts the listings, which come by name, by falling forecast.
+func watchable(listings []Listing, now time.Time) (list []originapi.Listed) {
+	slices.SortStableFunc(listings, func(a, b Listing) int { return cmp.Compare(b.ForecastInUse(), a.ForecastInUse()) })
+	for _, l := range listings {
+		if l.StateAt(now) != originapi.Live || len(l.Tracks) == 0 {
+			continue
+		}
+		// Subtitles may end with their last cue, so the length is that of the largest track.
+		largest := slices.MaxFunc(l.Tracks, func(a, b Track) int { return cmp.Compare(int64(a.Count)*a.Bytes, int64(b.Count)*b.Bytes) })
+		seconds := math.Round(float64(largest.Count) * largest.Seconds)
+		list = append(list, originapi.Listed{Name: l.Name, Seconds: int(seconds), Published: l.Published.UTC()})
+	}
+	return list
+}

@@ -1,0 +1,298 @@
+// Package member runs an origin node's embedded etcd, and decides when it may.
+//
+// Raft is safe only while no voter forgets what it has synced, and etcd does not notice when one
+// has. So a node starts etcd, and lets Raft's messages pass, only as package admit allows. A machine
+// that may have been put back with its memory starts again too (clocks.go). A node that is known to
+// have forgotten something, or whose database is damaged (inspect.go, ledger.go, compare.go), leaves
+// the cluster, and comes back as a learner that votes once it has caught up.
+package member
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"log/slog"
+	"slices"
+	"strings"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	clientv3 "go.etcd.io/etcd/client/v3"
+	"go.etcd.io/etcd/server/v3/embed"
+
+	"velmora.example/roadside.git/internal/api/trust"
+	"velmora.example/roadside.git/internal/api/wire"
+	"velmora.example/roadside.git/internal/base/pause"
+	"velmora.example/roadside.git/internal/keep/origin/member/admit"
+	"velmora.example/roadside.git/internal/keep/origin/peer"
+)
+
+// retryPause is the time between two looks at the peers while etcd is stopped.
+const retryPause = 100 * time.Millisecond
+
+// ErrDamaged is how a caller of Run says that etcd gave it damaged data.
+var ErrDamaged = errors.New("the replicated metadata on this disk is damaged")
+
+var errRemoved = errors.New("this node was removed from its cluster")
+
+// Config describes a member.
+type Config struct {
+	Dir        string
+	Group      peer.Group
+	Credential *trust.Credential
+	// TrustDisk is the operator's word that the disk has not been rolled back, and that the absent
+	// peers are stopped. It lasts until the node has a majority, and does not overrule a peer that answers.
+	// It is ignored if an earlier start has used it, unless it comes with a new TrustWord.
+	TrustDisk bool
+	TrustWord string
+	// Succeeds is the FoundedAt of the cluster whose backup the folder holds, or 0.
+	Succeeds int64
+	// Clocks, if set, stands in for the machine's.
+	Clocks func() Clocks
+	Log    *slog.Logger
+}
+
+// Member is one node's place in the replicated metadata.
+type Member struct {
+	Config
+	folder folder
+	live   atomic.Pointer[running]
+	times  *timekeeper
+	roll   roll
+	disk   diskCalls
+
+	unapplied unapplied
+	// Only Run uses these.
+	trustTaken, trustIgnored bool
+	rejoinSlack              time.Duration
+	reserve                  reserve
+
+	// saving orders the changes of state, so that reports never wait for the disk.
+	saving sync.Mutex
+	mu     sync.Mutex
+	state  state // as on disk, but for Seen, which may be ahead
+	status status
+	// trustedFrom is when TrustDisk takes effect, or zero if it does not hold.
+	trustedFrom time.Time
+}
+
+// status is what a member knows of itself in this process only.
+type status struct {
+	suspect, damaged bool
+	running, quorum  bool
+	links            admit.Links
+	// apartFrom is the one other node that answered the last survey, if a pair keeps the two from working together.
+	apartFrom string
+	// confirmed is when the database passed its last check, or zero if it failed. doubt is why the node waits for that.
+	confirmed time.Time
+	doubt     string
+	problem   string
+	full      error
+}
+
+// Open reads a member's state from its folder.
+func Open(config Config) (*Member, error) {
+	m := &Member{Config: config, folder: folder(config.Dir), times: newTimekeeper(config.Clocks)}
+	s, err := m.folder.load()
+	if err != nil {
+		return nil, err
+	}
+	var nodes []string
+	for _, node := range m.Group.All {
+		nodes = append(nodes, m.peerURL(node))
+	}
+	if s.Name != "" && (s.Name != m.Group.Self.Name || !slices.Equal(s.Nodes, nodes)) {
+		return nil, fmt.Errorf("%s belongs to %s of %v, not to %s of %v: to change a cluster's nodes, back it up and restore it",
+			config.Dir, s.Name, s.Nodes, m.Group.Self.Name, nodes)
+	}
+	s.Name, s.Nodes = m.Group.Self.Name, nodes
+	m.state = s
+	m.status.suspect = s.Phase == admit.Voter && s.Starts >= crashLimit && m.folder.crashed()
+	m.status.problem = "starting"
+	return m, nil
+}
+
+// peerURL gives a node's URL as etcd records it. A lone node is never dialled, so it may move.
+func (m *Member) peerURL(node peer.Peer) string {
+	if len(m.Group.All) == 1 {
+		return "https://" + trust.OriginHost + ":1"
+	}
+	return node.URL
+}
+
+// FoundedAt gives the stamp that tells this cluster from those before a restore.
+func (m *Member) FoundedAt() int64 { return m.saved().Founding.At }
+
+// Problem says why the member is not part of a working majority, or is empty. It is a sentence for an
+// operator that names the nodes waited for. It begins with "stopped" if waiting will not end it.
+func (m *Member) Problem() string {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	return cmp.Or(m.status.problem, m.status.doubt)
+}
+
+// Confirmed reports whether the metadata matched a majority's at a recent check. A node
+// that is still ending its pair is not confirmed, since the third could not yet take its partner's place.
+func (m *Member) Confirmed() bool {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	return time.Since(m.status.confirmed) < confirmedFor && m.status.links.Stage != admit.Leaving
+}
+
+func (m *Member) setProblem(problem string) { m.announce(&m.status.problem, problem) }
+
+func (m *Member) setDoubt(doubt string) { m.announce(&m.status.doubt, doubt) }
+
+// announce sets one of the status's reasons, and logs it if it is new.
+func (m *Member) announce(reason *string, text string) {
+	m.mu.Lock()
+	changed := *reason != text
+	*reason = text
+	m.mu.Unlock()
+	switch {
+	case changed && strings.HasPrefix(text, "stopped"):
+		m.Log.Error(text)
+	case changed && text != "":
+		m.Log.Info(text)
+	}
+}
+
+func (m *Member) setStatus(change func(*status)) {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	change(&m.status)
+}
+
+// Run calls serve each time that this node becomes a voter, and ends serve's context when it stops
+// being one. It returns when ctx ends, or with an error that neither rejoining nor waiting would cure.
+func (m *Member) Run(ctx context.Context, serve func(context.Context, *clientv3.Client) error) error {
+	for ; ctx.Err() == nil; pause.For(ctx, retryPause) {
+		err := m.step(ctx, serve)
+		switch {
+		case err == nil || ctx.Err() != nil:
+		case errors.Is(err, errLostTime):
+			m.Log.Warn("this node starts again as after a restart", "cause", err)
+			m.endTrust() // The operator's word was about the disk at the start.
+		case shortage(err):
+			m.setProblem(err.Error())
+			if wire.DiskFull(err) {
+				m.setStatus(func(s *status) { s.full = err })
+			}
+			pause.For(ctx, beatEvery)
+		case len(m.Group.All) > 1 && (errors.Is(err, ErrDamaged) || errors.Is(err, errRemoved)):
+			m.Log.Warn("this node must catch up from its peers", "cause", err)
+			m.setStatus(func(s *status) { s.damaged = true })
+		case errors.Is(err, ErrDamaged):
+			return fmt.Errorf("%w; a lone node has no peer to mend it from: restore from a backup", err)
+		default:
+			return err
+		}
+	}
+	return nil
+}
+
+func (m *Member) step(ctx context.Context, serve func(context.Context, *clientv3.Client) error) error {
+	if err := m.needRoom(roomToStart, m.Full() != nil); err != nil {
+		return err
+	}
+	if err := m.takeTrust(); err != nil {
+		return err
+	}
+	m.setStatus(func(s *status) { s.full = nil })
+	m.times.startAfresh()
+	v, err := m.surveyLogs(ctx)
+	if err != nil {
+		return m.blame(err)
+	}
+	next := v.Decide()
+	switch next.Action {
+	case admit.Wait:
+		if len(m.Group.All) == 1 && v.Self.Phase == admit.Rejoining {
+			return errors.New(next.Reason.String())
+		}
+		problem := next.Reason.String()
+		if m.trustIgnored && next.Reason.Cause == admit.Unchecked {
+			problem += "; " + trustSpent
+		}
+		m.setProblem(problem)
+	case admit.Pledge:
+		return m.save(func(s *state) { s.Phase, s.Founding = admit.Pledged, next.Founding })
+	case admit.Rejoin:
+		return m.rejoin(ctx, next, serve)
+	case admit.Start:
+		return m.start(ctx, next, serve)
+	}
+	return nil
+}
+
+// start runs etcd on the data that is there, or founds a cluster.
+func (m *Member) start(ctx context.Context, how admit.Verdict, serve func(context.Context, *clientv3.Client) error) error {
+	var members []string
+	for _, node := range m.Group.All {
+		members = append(members, node.Name+"="+m.peerURL(node))
+	}
+	err := m.folder.recordCrashes()
+	if err != nil {
+		return err
+	}
+	err = m.foundAgain()
+	if err != nil {
+		return err
+	}
+	err = m.beginRun(how.Links, func(s *state) { s.Starts++ })
+	if err != nil {
+		return err
+	}
+	defer m.endRun()
+	err = m.folder.inspect(m.saved())
+	if err == nil && m.folder.hasLog() {
+		err = m.folder.abstain(how.Abstain)
+	}
+	if err != nil {
+		return m.blame(err)
+	}
+	server, failed, err := m.startEtcd(strings.Join(members, ","), embed.ClusterStateFlagNew)
+	if err != nil {
+		return m.blame(err)
+	}
+	return m.attend(ctx, server, failed, serve)
+}
+
+// foundAgain takes a founder that was stopped while etcd made its files back to its pledge. etcd makes its log
+// before it writes the members there, and never founds a cluster on a log that exists.
+func (m *Member) foundAgain() error {
+	s := m.saved()
+	founder := s.Phase == admit.Pledged || s.Founding.At != 0 && s.Mark == 0
+	if !founder || !m.folder.unbegun() {
+		return nil
+	}
+	err := m.save(func(s *state) { s.Phase = admit.Pledged })
+	if err != nil {
+		return err
+	}
+	return m.folder.discard()
+}
+
+// blame takes a failure to open etcd's files for damage, unless it is for lack of something.
+func (m *Member) blame(err error) error {
+	if shortage(err) {
+		return err
+	}
+	// Where etcd panics, it keeps no cause.
+	return cmp.Or(m.needRoom(roomToStart, true), fmt.Errorf("%w: %w", ErrDamaged, err))
+}
+
+func (m *Member) beginRun(links admit.Links, change func(*state)) error {
+	err := m.save(change)
+	if err != nil {
+		return err
+	}
+	m.setStatus(func(s *status) { *s = status{running: true, links: links, problem: s.problem} })
+	return nil
+}
+
+func (m *Member) endRun() {
+	m.setStatus(func(s *status) { *s = status{problem: "starting"} })
+}

@@ -1,0 +1,230 @@
+package member
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io/fs"
+	"maps"
+	"net/http"
+	"os"
+	"slices"
+	"time"
+
+	"go.etcd.io/etcd/server/v3/storage/datadir"
+
+	"velmora.example/roadside.git/internal/api/wire"
+	"velmora.example/roadside.git/internal/base/pause"
+	"velmora.example/roadside.git/internal/keep/origin/member/admit"
+	"velmora.example/roadside.git/internal/keep/origin/peer"
+)
+
+const (
+	pathReport = "/peer/v1/report"
+	pathRejoin = "/peer/v1/rejoin"
+
+	beatEvery = 500 * time.Millisecond
+	// answerWait is how long a peer gets to report, and etcd to reach a majority.
+	answerWait = time.Second
+	// marksPerEntry is how many marks a node can raise while the log stands still: 97 days' worth.
+	marksPerEntry = 1 << 24
+)
+
+var errStopped = wire.Errorf(http.StatusServiceUnavailable, "etcd is not running here")
+
+// Routes adds what other nodes call. Only they may get through protect.
+func (m *Member) Routes(mux *http.ServeMux, protect func(http.Handler) http.Handler) {
+	mux.Handle("POST "+pathReport, protect(wire.Endpoint(wire.CBOR, peer.MaxMessageBytes, m.answer)))
+	mux.Handle("POST "+pathRejoin, protect(wire.Endpoint(wire.CBOR, peer.MaxMessageBytes, m.readmit)))
+	mux.Handle("POST "+pathDigest, protect(wire.Endpoint(wire.CBOR, peer.MaxMessageBytes, func(r *http.Request, revision int64) (digest, error) {
+		return m.digest(r.Context(), revision)
+	})))
+	mux.Handle("POST "+pathDisk, protect(wire.Query(wire.CBOR, m.serveDisk)))
+	etcd := protect(wire.Handler(m.passToEtcd))
+	for _, path := range []string{"/raft", "/raft/", "/members/", "/leases", "/leases/", "/downgrade/"} {
+		mux.Handle(path, etcd)
+	}
+	mux.Handle("/members", protect(wire.Handler(m.serveMembers)))
+	mux.Handle("/version", protect(wire.Handler(m.serveVersion)))
+	mux.Handle(pathSnapshot, protect(m.vetSnapshots(wire.Handler(m.passToEtcd))))
+	mux.Handle("POST "+pathAudit, protect(wire.Query(wire.CBOR, m.vouch)))
+}
+
+// answer gives this node's report. To a node that asks as a stopped one, it also shows what this one holds now.
+func (m *Member) answer(request *http.Request, from admit.Report) (admit.Report, error) {
+	if m.disk.hang() {
+		return admit.Report{}, errDiskHangs
+	}
+	m.witness(from)
+	own := m.report()
+	// A release that keeps no links takes Raft's messages from every node that answers it.
+	if from.Running && !from.KeepsLinks && !admit.Linked(&own, &from) {
+		return admit.Report{}, errUnlinked
+	}
+	if from.Running || !own.HasLog() {
+		return own, nil
+	}
+	live := m.live.Load()
+	if live != nil {
+		own.Acknowledged = live.acknowledgedBy(m.named(from.Name))
+	}
+	own.Quorum = own.Quorum && live != nil && m.showMajority(request.Context(), live) == nil
+	if own.Quorum {
+		return own, nil
+	}
+	log, err := m.ownLog()
+	if err != nil {
+		return admit.Report{}, unavailable(err)
+	}
+	own.Log, own.Term = log.end(), log.state.GetTerm()
+	return own, nil
+}
+
+// showMajority returns nil if this node has caught up with a majority since the call, in a way on which another may start.
+func (m *Member) showMajority(ctx context.Context, live *running) error {
+	if admit.NeedsWrite(len(m.Group.All)) {
+		return live.commit(ctx)
+	}
+	return live.catchUp(ctx)
+}
+
+// saved gives the state, whose Seen the caller must not use.
+func (m *Member) saved() state {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	return m.state
+}
+
+func (m *Member) report() admit.Report {
+	restored := m.folder.restored()
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	r := admit.Report{
+		Name: m.state.Name, Nodes: m.state.Nodes, Phase: m.state.Phase, Founding: m.state.Founding,
+		Mark: m.state.Mark, Seen: maps.Clone(m.state.Seen),
+		Suspect: m.status.suspect, Restored: restored, Trusted: !m.trustedFrom.IsZero() && time.Now().After(m.trustedFrom),
+		Running: m.status.running, Quorum: m.status.quorum, Links: m.status.links, KeepsLinks: true, Hears: m.roll.present(),
+	}
+	m.times.describe(&r)
+	if m.status.damaged {
+		r.Phase = admit.Rejoining
+	}
+	return r
+}
+
+func (m *Member) witness(r admit.Report) {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	if slices.Equal(r.Nodes, m.state.Nodes) && r.Founding.Same(m.state.Founding) {
+		m.state.Seen[r.Name] = max(m.state.Seen[r.Name], r.Mark)
+	}
+}
+
+// save changes the state on disk, and only then in reports.
+func (m *Member) save(change func(*state)) error {
+	m.saving.Lock()
+	defer m.saving.Unlock()
+	defer m.disk.begin()()
+	m.mu.Lock()
+	next := m.state
+	next.Seen = maps.Clone(next.Seen)
+	m.mu.Unlock()
+	before := next.Founding
+	change(&next)
+	refounded := !next.Founding.Same(before)
+	if refounded {
+		next.Seen = map[string]uint64{}
+	}
+	if err := m.folder.save(next); err != nil {
+		return err
+	}
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	if !refounded {
+		next.Seen = m.state.Seen
+	}
+	m.state = next
+	return nil
+}
+
+// beat raises the mark if this node is part of a majority, and tells the witnesses.
+func (m *Member) beat(ctx context.Context, live *running) error {
+	quorum := live.catchUp(ctx) == nil
+	m.setStatus(func(s *status) { s.quorum = quorum })
+	if quorum {
+		m.setProblem("")
+		m.endTrust()
+		m.recordProgress(live)
+	}
+	return m.steer(ctx, live)
+}
+
+// renewMark is for a node that has made good what it may have forgotten. It takes the mark past any that
+// an absent witness remembers, which would otherwise call a sound disk lost.
+func (live *running) renewMark(s *state) {
+	s.Mark = max(s.Mark, live.server.Server.AppliedIndex()*marksPerEntry)
+}
+
+func (m *Member) recordProgress(live *running) {
+	behind := m.links().Behind()
+	err := m.save(func(s *state) {
+		if behind {
+			live.renewMark(s)
+		}
+		s.Mark++
+		s.Starts = 0
+		m.spendTrust(s)
+		s.Applied = live.server.Server.AppliedIndex()
+		s.Checksum = live.ledger.checksum()
+	})
+	if err != nil {
+		m.Log.Error("can't record this node's progress", "error", err)
+	}
+}
+
+// recordLastWrites brings the checksum up to the moment at which the node stops.
+func (m *Member) recordLastWrites(live *running) {
+	total := live.ledger.checksum()
+	if total.Revision == 0 {
+		return
+	}
+	err := m.save(func(s *state) { s.Checksum = total })
+	if err != nil {
+		m.Log.Warn("can't record this node's last writes", "error", err)
+	}
+}
+
+// beatPause is short while a pair is made or ended, since a fault that falls between costs an outage.
+func (m *Member) beatPause() time.Duration {
+	if m.links().Stage.Settled() {
+		return beatEvery
+	}
+	return retryPause
+}
+
+func (m *Member) keepBeating(ctx context.Context, live *running) error {
+	for pause.For(ctx, m.beatPause()) {
+		err := m.checkFiles()
+		if err == nil {
+			err = m.beat(ctx, live)
+		}
+		if err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// checkFiles notices a folder that was emptied or rolled back under the running node, whose writes
+// then go to files that no restart would find. The next beat rewrites a state that is only damaged.
+func (m *Member) checkFiles() error {
+	defer m.disk.begin()()
+	want := m.saved().Mark
+	onDisk, readErr := m.folder.read()
+	rolledBack := readErr == nil && onDisk.Name != "" && onDisk.Mark < want
+	_, err := os.Stat(datadir.ToWALDir(m.folder.etcd()))
+	if rolledBack || errors.Is(err, fs.ErrNotExist) {
+		return fmt.Errorf("the files in %s were removed or replaced while the node ran: start it again", m.Dir)
+	}
+	return nil
+}

@@ -1,0 +1,308 @@
+package origin
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"net"
+	"net/http"
+	"path/filepath"
+	"sync/atomic"
+	"time"
+
+	lru "github.com/hashicorp/golang-lru/v2"
+	"golang.org/x/sync/errgroup"
+
+	"velmora.example/roadside.git/internal/api/originapi"
+	"velmora.example/roadside.git/internal/api/trust"
+	"velmora.example/roadside.git/internal/api/wire"
+	"velmora.example/roadside.git/internal/keep/origin/catalogue"
+	"velmora.example/roadside.git/internal/keep/origin/member"
+	"velmora.example/roadside.git/internal/keep/origin/outside"
+	"velmora.example/roadside.git/internal/keep/origin/peer"
+	"velmora.example/roadside.git/internal/keep/origin/replica"
+	"velmora.example/roadside.git/internal/media/title"
+)
+
+const (
+	pathState = "/peer/v1/state"
+	// stateWait is how long a node gets to show that it is ready, and then that it is healed.
+	stateWait = time.Second
+)
+
+// Node is one origin node.
+type Node struct {
+	config     Config
+	credential *trust.Credential
+	group      peer.Group
+	keyMatch   keyMatch
+	guard      wire.Guard
+	gates      gates
+	metrics    *metrics
+	turnedAway hostList
+	finder     *finder
+	// confirmed is a time at which the mirror of the titles was current, or nil.
+	confirmed atomic.Pointer[time.Time]
+	uncached  *lru.Cache[title.Hash, *contents]
+
+	stores        *stores
+	titles, blobs *replica.Shelf
+	member        *member.Member   // nil with an outside etcd
+	witness       *outside.Witness // nil with the embedded one
+	// bucketFault is set while the last look at the bucket has failed.
+	bucketFault atomic.Pointer[error]
+
+	// hasOwnRevocations is set once the guard has every revocation that this node has ever acknowledged.
+	hasOwnRevocations atomic.Bool
+
+	// service is set while the node has caught up and answers.
+	service atomic.Pointer[service]
+}
+
+// New opens a node's port and folder. The caller must then call Run, which closes them.
+func New(ctx context.Context, config Config) (n *Node, err error) {
+	if err := config.complete(); err != nil {
+		return nil, err
+	}
+	if config.Listener == nil {
+		if config.Listener, err = wire.Listen(ctx, config.Listen); err != nil {
+			return nil, err
+		}
+	}
+	n = &Node{config: config}
+	if err := n.open(ctx); err != nil {
+		return nil, errors.Join(err, config.Listener.Close())
+	}
+	return n, nil
+}
+
+func (n *Node) open(ctx context.Context) (err error) {
+	c := &n.config
+	if len(c.Peers) == 0 {
+		c.Peers = []string{n.Addr()}
+	}
+	host, _, _ := net.SplitHostPort(c.Peers[c.Number-1]) // Peers are host:port by now.
+	name := peer.Name(c.Number)
+	if n.credential, err = c.Authority.Issue(trust.RoleOrigin, name, append([]string{host, "localhost", "127.0.0.1"}, c.Hosts...)...); err != nil {
+		return err
+	}
+	c.Log = c.Log.With("node", name)
+	n.keyMatch.Transport = wire.NewTransport(n.credential.OriginTLS(), wire.DialProbing)
+	n.group = peer.NewGroup(c.Peers, c.Number, &http.Client{Transport: &n.keyMatch})
+	if n.stores, err = c.open(ctx); err != nil {
+		return err
+	}
+	n.titles = replica.New(string(catalogue.Titles), n.stores.titles, c.S3 != nil, n.group, c.Log)
+	n.blobs = replica.New(string(catalogue.Blobs), n.stores.blobs, c.S3 != nil, n.group, c.Log)
+	n.metrics = newMetrics(n)
+	n.gates = newGates(c, n.shed)
+	n.finder = newFinder(n.shed)
+	n.uncached, _ = lru.New[title.Hash, *contents](uncachedManifests) // The size is valid.
+	n.guard.OpenCatalogue.Store(c.OpenCatalogue)
+	n.recallRevocations()
+	n.guard.Refresh = func(ctx context.Context) error {
+		if err := n.catchUp(ctx); err != nil {
+			return wire.Errorf(http.StatusServiceUnavailable, "can't check the credential: %v", err)
+		}
+		return nil
+	}
+	if c.Etcd == nil {
+		n.member, err = n.openMember()
+	} else {
+		n.witness, err = n.openWitness()
+	}
+	if err != nil {
+		return errors.Join(err, n.stores.Close())
+	}
+	return nil
+}
+
+func (n *Node) openMember() (*member.Member, error) {
+	c := &n.config
+	staged, err := readStaged(c.Dir, c.Authority.Bundle)
+	if err != nil {
+		return nil, err
+	}
+	return member.Open(member.Config{
+		Dir: c.Dir, Group: n.group, Credential: n.credential, TrustDisk: c.TrustDisk, TrustWord: c.TrustWord,
+		Succeeds: staged.FoundedAt, Clocks: c.Clocks, Log: c.Log,
+	})
+}
+
+func (n *Node) openWitness() (*outside.Witness, error) {
+	c := &n.config
+	staged, err := readStaged(c.Dir, c.Authority.Bundle)
+	if err != nil {
+		return nil, err
+	}
+	return outside.OpenWitness(filepath.Join(c.Dir, "witness"), n.group.Self.Name, staged.Era, c.Log)
+}
+
+// Addr gives the address that the node listens on.
+func (n *Node) Addr() string { return n.config.Listener.Addr().String() }
+
+// Run serves until ctx ends, and then returns nil.
+func (n *Node) Run(ctx context.Context) error {
+	defer n.stores.Close()
+	defer n.group.HTTP.CloseIdleConnections()
+	// The port outlives etcd, which hands over its leadership through it.
+	serving, stopServing := context.WithCancel(context.WithoutCancel(ctx))
+	group, ctx := errgroup.WithContext(ctx)
+	group.Go(func() error {
+		return n.limits().Serve(serving, n.config.Listener, n.credential.ServerTLS(), n.handler())
+	})
+	group.Go(func() error {
+		defer stopServing()
+		if n.member != nil {
+			return n.member.Run(ctx, n.serve)
+		}
+		return n.serveOutside(ctx)
+	})
+	return group.Wait()
+}
+
+func (n *Node) serveOutside(ctx context.Context) error {
+	defer n.witness.Close()
+	return n.witness.Run(ctx, *n.config.Etcd, n.serve)
+}
+
+// handler answers for health and for etcd at all times, and for the rest once the node has caught up.
+func (n *Node) handler() http.Handler {
+	mux := http.NewServeMux()
+	wire.Health(mux, func(ctx context.Context) error {
+		return n.gates.askEtcd(ctx, n.Ready)
+	})
+	if n.member != nil {
+		n.member.Routes(mux, n.peersOnly)
+	}
+	mux.Handle("POST "+pathState, n.peersOnly(wire.Query(wire.CBOR, func(r *http.Request) (originapi.Node, error) { return n.state(r.Context(), replica.Operator), nil })))
+	mux.Handle("POST "+pathStanding, n.peersOnly(wire.Endpoint(wire.CBOR, smallBytes, n.serveStanding)))
+	mux.Handle("GET "+originapi.PathNodes, n.guard.Require(wire.OnlyParameters(wire.Query(wire.JSON, func(r *http.Request) ([]originapi.Node, error) {
+		return n.Nodes(r.Context()), nil
+	})), trust.RoleOperator, trust.RoleMonitor))
+	mux.Handle("GET "+originapi.PathMetrics, n.guard.Require(n.metrics.handler(), trust.RoleOperator, trust.RoleMonitor))
+	mux.Handle("GET "+originapi.PathKeys, wire.Query(wire.CBOR, n.keySteps))
+	whileFull := n.fullDiskHandler()
+	mux.Handle("/", wire.Handler(func(w http.ResponseWriter, r *http.Request) error {
+		s := n.service.Load()
+		if s == nil && n.member != nil && n.member.Full() != nil {
+			whileFull.ServeHTTP(w, r)
+			return nil
+		} else if s == nil {
+			return n.whyNotServing(r)
+		}
+		s.mux.ServeHTTP(w, r)
+		return nil
+	}))
+	limited := wire.NewLimiter(n.config.RequestsPerSecond, 2*int(n.config.RequestsPerSecond)).Wrap(mux)
+	var handler http.Handler = http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		if id, _ := trust.Peer(r.TLS); id.Role == trust.RoleOrigin {
+			mux.ServeHTTP(w, r)
+			return
+		}
+		if s := n.service.Load(); s != nil {
+			s.recorder.note(r)
+		}
+		limited.ServeHTTP(w, r)
+	})
+	if n.config.WrapHandler != nil {
+		handler = n.config.WrapHandler(handler)
+	}
+	return handler
+}
+
+func (n *Node) peersOnly(next http.Handler) http.Handler {
+	if n.config.Etcd == nil { // With an outside etcd, the nodes' addresses may change one at a time.
+		next = n.group.OwnOnly(next)
+	}
+	return n.guard.Require(next, trust.RoleOrigin)
+}
+
+func (n *Node) notReady() error {
+	return wire.Errorf(http.StatusServiceUnavailable, "%s is not ready: %s", n.group.Self.Name, n.problem())
+}
+
+// problem says why there is no service.
+func (n *Node) problem() string {
+	if n.member == nil && n.witness.Refusal() != nil {
+		return fmt.Sprint(n.witness.Refusal())
+	} else if fault := n.lacksBucket(); fault != nil {
+		return fault.Error()
+	} else if n.member == nil {
+		return n.outsideProblem()
+	} else if problem := n.member.Problem(); problem != "" {
+		return n.withKeys(problem)
+	}
+	return "loading the catalogue"
+}
+
+// outsideProblem says what a node with an outside etcd waits for.
+func (n *Node) outsideProblem() string {
+	failure := n.witness.Failure()
+	if failure != nil {
+		return fmt.Sprintf("waiting for etcd at %v: %v", n.config.Etcd.Endpoints, failure)
+	}
+	return fmt.Sprintf("waiting for etcd at %v, and for origin1 to found the cluster", n.config.Etcd.Endpoints)
+}
+
+// Ready returns nil if the node has caught up and can write to a majority, and otherwise the reason.
+func (n *Node) Ready(ctx context.Context) error {
+	err := n.catchUp(ctx)
+	s := n.service.Load()
+	if err != nil || s == nil {
+		return err
+	}
+	return cmp.Or(s.catalogue.Writable(), n.lacksBucket())
+}
+
+// catchUp returns nil once the node has every change that was acknowledged before the call.
+func (n *Node) catchUp(ctx context.Context) error {
+	s := n.service.Load()
+	if s == nil {
+		return errors.New(n.problem())
+	}
+	ctx, cancel := context.WithTimeout(ctx, stateWait)
+	defer cancel()
+	err := s.catalogue.Sync(ctx)
+	if err != nil && n.member != nil && n.member.Problem() != "" {
+		return errors.New(n.member.Problem())
+	}
+	return err
+}
+
+func (n *Node) state(ctx context.Context, asker replica.Asker) originapi.Node {
+	state := originapi.Node{Name: n.group.Self.Name, Address: originapi.HostPort(n.group.Self.URL)}
+	state.Keys, state.KeyStep = n.config.Authority.Bundle.KeysID(), n.config.Authority.Bundle.Step()
+	if err := n.Ready(ctx); err != nil {
+		state.Problem = err.Error()
+	}
+	if s := n.service.Load(); s != nil {
+		confirmed := n.member == nil || n.member.Confirmed()
+		if state.Problem == "" && confirmed {
+			state.Healed, state.Checking = s.healed(ctx, asker)
+		}
+		state.Missing = s.missing()
+	}
+	return state
+}
+
+// Nodes asks each origin node for its state.
+func (n *Node) Nodes(ctx context.Context) []originapi.Node {
+	ctx, cancel := context.WithTimeout(ctx, stateWait*5/2)
+	defer cancel()
+	states := make([]originapi.Node, len(n.group.All))
+	var group errgroup.Group
+	for i, node := range n.group.All {
+		group.Go(func() (err error) {
+			if node == n.group.Self {
+				states[i] = n.state(ctx, replica.Operator)
+			} else if states[i], err = peer.Call[originapi.Node](ctx, n.group, node, pathState, nil); err != nil {
+				states[i] = originapi.Node{Name: node.Name, Address: originapi.HostPort(node.URL), Problem: n.silenceOf(node)}
+			}
+			return nil
+		})
+	}
+	_ = group.Wait() // Each failure is in its state.
+	return states
+}

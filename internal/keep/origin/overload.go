@@ -1,0 +1,122 @@
+package origin
+
+import (
+	"context"
+	"crypto/tls"
+	"io"
+	"runtime"
+	"slices"
+	"sync"
+	"time"
+
+	"velmora.example/roadside.git/internal/api/wire"
+	"velmora.example/roadside.git/internal/keep/origin/replica"
+	"velmora.example/roadside.git/internal/media/title"
+)
+
+const (
+	// gateWait ends a little before a client goes on to the next node.
+	gateWait = 1500 * time.Millisecond
+	// A read also waits for the disk, and far longer for a bucket.
+	diskReadsPerCore, bucketReadsPerCore = 4, 32
+	// mostLookups bounds the reads that tablets and strangers have under way in etcd.
+	mostLookups = 256
+	// mostRenewals keeps a whole fleet's, which come together, from taking the lookups' turns.
+	mostRenewals = 32
+	// mostHosts keeps a flood cheap. Far fewer that are turned away already make the leader doubt every silence.
+	mostHosts = 64
+)
+
+// gates bound the work that anyone can cause, so that etcd and the leader keep their share of the node.
+type gates struct {
+	handshakes, reads, lookups, renewals *wire.Gate
+	// nodeHandshakes lets a node that returns reach the others ahead of its own former clients.
+	nodeHandshakes *wire.Gate
+	nodeHost       string
+}
+
+func newGates(c *Config, shed func(work string)) gates {
+	gate := func(work string, size int) *wire.Gate {
+		return wire.NewGate(size, gateWait, func() { shed(work) })
+	}
+	cores, readsPerCore := runtime.GOMAXPROCS(0), diskReadsPerCore
+	if c.S3 != nil {
+		readsPerCore = bucketReadsPerCore
+	}
+	return gates{
+		handshakes: gate("handshake", cores), nodeHandshakes: gate("handshake", 2), nodeHost: c.Authority.NodeHost(),
+		reads: gate("read", cores*readsPerCore), lookups: gate("lookup", mostLookups), renewals: gate("renewal", mostRenewals),
+	}
+}
+
+// limits bound the node's connections and requests.
+func (n *Node) limits() wire.Limits {
+	limits := wire.ServerLimits()
+	limits.Memory = n.config.RequestMemory
+	limits.Handshakes = n.gates.forHandshake
+	limits.Shed = n.shed
+	limits.TurnedAway = n.turnedAway.add
+	limits.Full = func() { n.turnedAway.add(AnyHost) }
+	return limits
+}
+
+// shed counts work that is turned away.
+func (n *Node) shed(work string) { n.metrics.shed.WithLabelValues(work).Inc() }
+
+// AnyHost is among the hosts that were turned away if the node had no room for anybody.
+const AnyHost = "*"
+
+// TurnedAway implements Services.
+func (n *Node) TurnedAway() []string { return n.turnedAway.take() }
+
+// hostList holds up to mostHosts different hosts.
+type hostList struct {
+	mu    sync.Mutex
+	hosts []string
+}
+
+func (l *hostList) add(host string) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	if len(l.hosts) < mostHosts && !slices.Contains(l.hosts, host) {
+		l.hosts = append(l.hosts, host)
+	}
+}
+
+// take empties the list.
+func (l *hostList) take() []string {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	hosts := l.hosts
+	l.hosts = nil
+	return hosts
+}
+
+// askEtcd makes a client's call to etcd in its turn.
+func (g *gates) askEtcd(ctx context.Context, call func(context.Context) error) error {
+	err := g.lookups.Enter(ctx)
+	if err != nil {
+		return err
+	}
+	defer g.lookups.Leave()
+	return call(ctx)
+}
+
+func (g *gates) forHandshake(hello *tls.ClientHelloInfo) *wire.Gate {
+	if hello.ServerName == g.nodeHost {
+		return g.nodeHandshakes
+	}
+	return g.handshakes
+}
+
+// read opens an object for a client. Hashing this node's copy takes a turn, and waiting for a peer's does not.
+func (g *gates) read(ctx context.Context, shelf *replica.Shelf, hash title.Hash) (io.ReadSeekCloser, error) {
+	if err := g.reads.Enter(ctx); err != nil {
+		return nil, err
+	}
+	reader, err := shelf.OpenToTheEnd(ctx, hash)
+	if g.reads.Leave(); err != nil {
+		return shelf.OpenElsewhere(ctx, hash, err)
+	}
+	return reader, nil
+}

@@ -1,0 +1,235 @@
+package origin
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"math"
+	"net/http"
+	"time"
+
+	"velmora.example/roadside.git/internal/api/originapi"
+	"velmora.example/roadside.git/internal/api/trust"
+	"velmora.example/roadside.git/internal/api/wire"
+	"velmora.example/roadside.git/internal/keep/blob"
+	"velmora.example/roadside.git/internal/keep/origin/catalogue"
+	"velmora.example/roadside.git/internal/keep/origin/replica"
+	"velmora.example/roadside.git/internal/media/chunk"
+	"velmora.example/roadside.git/internal/media/title"
+	"velmora.example/roadside.git/internal/model/history"
+)
+
+// serveMissing has the copies read, since the publisher will not send what it is told is here.
+func (s *service) serveMissing(r *http.Request, hashes []title.Hash) ([]title.Hash, error) {
+	sizes, err := s.titles.CheckedSizes(r.Context(), hashes, s.catalogue.Fence(catalogue.Titles).Against(hashes))
+	missing := []title.Hash{}
+	for i, size := range sizes {
+		if size == blob.Absent {
+			missing = append(missing, hashes[i])
+		}
+	}
+	return missing, err
+}
+
+func (s *service) serveUpload(w http.ResponseWriter, r *http.Request) error {
+	batch, err := s.uploads.Read(w, r)
+	if err != nil {
+		return err
+	}
+	defer batch.Done()
+	// The body may have taken long. No title comes of it without a commit, so the mirror's word is enough.
+	if _, err := s.guard.Caller(r, trust.RoleOperator); err != nil {
+		return err
+	}
+	if err := s.titles.Put(r.Context(), batch.Objects, batch.Recycle); err != nil {
+		return err
+	}
+	s.metrics.uploaded.Add(float64(r.ContentLength))
+	return nil
+}
+
+// commit acknowledges a title once its chunks and manifest are on a majority and its entry is committed.
+func (s *service) commit(r *http.Request, request originapi.Commit) (entry originapi.Title, err error) {
+	ctx := r.Context()
+	manifest, err := title.Decode(request.Draft)
+	switch {
+	case err != nil:
+		return entry, wire.Errorf(http.StatusBadRequest, "%v", err)
+	case manifest.Name != request.Name:
+		return entry, wire.Errorf(http.StatusBadRequest, "the manifest is of %q, not of %q", manifest.Name, request.Name)
+	case !(request.Forecast >= 0) || math.IsInf(request.Forecast, 0):
+		return entry, wire.Errorf(http.StatusBadRequest, "the forecast is %v, and must be a number from 0 up", request.Forecast)
+	}
+	err = s.catalogue.Update(ctx, func() error {
+		edit, err := s.catalogue.Edit(request.Change)
+		if err != nil {
+			return err
+		}
+		if edit.Name != manifest.Name {
+			return wire.Errorf(http.StatusConflict, "the title %+q is in the catalogue as %+q: publish it in that spelling", manifest.Name, edit.Name)
+		}
+		if err := request.ApplyTo(&edit.Title); err != nil {
+			return wire.Errorf(http.StatusBadRequest, "%v", err)
+		}
+		encoded, err := s.nextVersion(ctx, edit, manifest)
+		if err != nil {
+			return err
+		}
+		edit.Forecast = request.Forecast
+		edit.Source, edit.Stamp = request.Source, request.Stamp
+		fence := s.catalogue.Fence(catalogue.Titles)
+		if err := s.checkChunks(ctx, fence, manifest); err != nil {
+			return err
+		}
+		// A node writes a copy that it has again only once it has found it damaged.
+		if _, err := s.titles.CheckedSizes(ctx, []title.Hash{encoded.Hash}, nil); err != nil {
+			return err
+		}
+		if err := secure(ctx, s.titles, fence, encoded); err != nil {
+			return err
+		}
+		fence, err = s.catalogue.Carry(ctx, fence, append(blob.Hashes(chunksOf(manifest.Tracks)), encoded.Hash))
+		if err != nil {
+			return err
+		}
+		s.record(history.Attempted, manifest)
+		tracks := make([]chunk.TrackID, len(manifest.Tracks))
+		for i := range tracks {
+			tracks[i] = manifest.Tracks[i].ID
+		}
+		err = edit.Publish(ctx, fence, tracks)
+		entry = edit.Title
+		return err
+	})
+	if err == nil {
+		s.record(history.Published, manifest)
+		s.metrics.published.Inc()
+	}
+	return entry, err
+}
+
+// nextVersion gives the manifest its version and the entry that manifest. A draft with the content
+// of the current version keeps that version, and so its track IDs and its copies in the city.
+func (s *service) nextVersion(ctx context.Context, edit *catalogue.Edit, manifest *title.Manifest) (blob.Object, error) {
+	if edit.State != originapi.Unknown {
+		encoded, err := s.titles.Read(ctx, edit.Manifest)
+		// A manifest that is lost beyond the fault budget must not keep the title from being published anew.
+		if err != nil && !errors.Is(err, blob.ErrNotFound) && !errors.Is(err, title.ErrWrongBytes) {
+			return blob.Object{}, err
+		}
+		if current, err := title.Decode(encoded); err == nil && current.Content() == manifest.Content() {
+			manifest.SetVersion(edit.Version)
+			return blob.Object{Hash: edit.Manifest, Data: encoded}, nil
+		}
+		manifest.SetVersion(edit.Version)
+		if encoded, err := manifest.Encode(); err == nil && title.Sum(encoded) == edit.Manifest { // It is the lost one.
+			return blob.NewObject(encoded), nil
+		}
+	}
+	edit.Version++
+	manifest.SetVersion(edit.Version)
+	encoded, err := manifest.Encode()
+	if err != nil {
+		return blob.Object{}, wire.Errorf(http.StatusBadRequest, "%v", err)
+	}
+	object := blob.NewObject(encoded)
+	edit.Manifest, edit.Bytes, edit.Chunks = object.Hash, manifest.Bytes(), len(chunksOf(manifest.Tracks))
+	edit.Published = time.Now().UTC().Truncate(time.Second)
+	return object, nil
+}
+
+func chunksOf(tracks []title.Track) (chunks []title.Chunk) {
+	for i := range tracks {
+		chunks = append(chunks, tracks[i].Chunks...)
+	}
+	return chunks
+}
+
+func (s *service) checkChunks(ctx context.Context, fence catalogue.Fence, manifest *title.Manifest) error {
+	chunks := chunksOf(manifest.Tracks)
+	hashes := blob.Hashes(chunks)
+	sizes, err := s.titles.Sizes(ctx, hashes, fence.Against(hashes))
+	if err != nil {
+		return duringSweep(fence, err)
+	}
+	missing := 0
+	for i, size := range sizes {
+		if size == blob.Absent {
+			missing++
+		} else if size != int64(chunks[i].Size) {
+			return wire.Errorf(http.StatusBadRequest, "the chunk %s has %d bytes, and the manifest says %d", chunks[i].Hash, size, chunks[i].Size)
+		}
+	}
+	if missing > 0 {
+		return wire.Errorf(http.StatusFailedDependency, "%d of the %d chunks of %q are not on a majority of origin nodes: upload them again",
+			missing, len(chunks), manifest.Name)
+	}
+	return nil
+}
+
+// duringSweep makes a failure worth another attempt, if it may be over when the sweep is.
+func duringSweep(fence catalogue.Fence, err error) error {
+	if len(fence.Sweeping) > 0 {
+		return fmt.Errorf("%w: %w", catalogue.ErrRetry, err)
+	}
+	return err
+}
+
+// secure puts one object, and then finds it on a majority of the nodes that the fence counts.
+func secure(ctx context.Context, shelf *replica.Shelf, fence catalogue.Fence, object blob.Object) error {
+	if err := shelf.Put(ctx, []blob.Object{object}, func() {}); err != nil {
+		return err
+	}
+	hashes := []title.Hash{object.Hash}
+	sizes, err := shelf.Sizes(ctx, hashes, fence.Against(hashes))
+	if err != nil {
+		return duringSweep(fence, err)
+	}
+	if sizes[0] == blob.Absent {
+		return fmt.Errorf("%w: the object %s does not stay on a majority of origin nodes", catalogue.ErrRetry, object.Hash)
+	}
+	return nil
+}
+
+func (s *service) record(kind history.Kind, manifest *title.Manifest) {
+	if s.config.History == nil {
+		return
+	}
+	for i := range manifest.Tracks {
+		track := &manifest.Tracks[i]
+		hashes := make([]history.Hash, len(track.Chunks))
+		for j, c := range track.Chunks {
+			hashes[j] = history.Short(c.Hash)
+		}
+		s.config.History(history.Event{Kind: kind, Title: manifest.Name, Version: manifest.Version, Track: track.ID, Hashes: hashes})
+	}
+}
+
+func (s *service) withdraw(r *http.Request, change originapi.Change) (originapi.Title, error) {
+	return s.edit(r.Context(), change, func(edit *catalogue.Edit) error { return edit.Withdraw(r.Context()) })
+}
+
+func (s *service) purge(r *http.Request, change originapi.Change) (originapi.Title, error) {
+	return s.edit(r.Context(), change, func(edit *catalogue.Edit) error {
+		for version := uint64(1); version < edit.Purgeable(); version++ {
+			s.config.History.Record(history.Event{Kind: history.Purged, Title: edit.Name, Version: version})
+		}
+		return edit.Purge(r.Context(), func(manifest title.Hash) bool {
+			_, err := s.titles.Read(r.Context(), manifest)
+			return blob.Lost(err) && s.titles.ConfirmLost(r.Context(), manifest) == nil
+		})
+	})
+}
+
+func (s *service) edit(ctx context.Context, change originapi.Change, apply func(*catalogue.Edit) error) (entry originapi.Title, err error) {
+	err = s.catalogue.Update(ctx, func() error {
+		edit, err := s.catalogue.Edit(change)
+		if err != nil {
+			return err
+		}
+		err = apply(edit)
+		entry = edit.Title
+		return err
+	})
+	return entry, err
+}

@@ -1,0 +1,209 @@
+package origin_test
+
+import (
+	"context"
+	"net/http"
+	"os"
+	"path/filepath"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"velmora.example/roadside.git/internal/api/originapi"
+	"velmora.example/roadside.git/internal/api/revocation"
+	"velmora.example/roadside.git/internal/api/trust"
+	"velmora.example/roadside.git/internal/api/wire"
+	"velmora.example/roadside.git/internal/keep/backup"
+	"velmora.example/roadside.git/internal/keep/origin"
+	"velmora.example/roadside.git/internal/keep/origin/origintest"
+	"velmora.example/roadside.git/internal/media/title"
+)
+
+func TestRevocationsThatARestoreUndidAreReinstated(t *testing.T) {
+	t.Parallel()
+	var host atomic.Pointer[origin.Host]
+	c := origintest.Start(t, 1, func(_ context.Context, mounted *origin.Host) (func(context.Context) error, error) {
+		host.Store(mounted)
+		return func(context.Context) error { return nil }, nil
+	})
+	ctx, dir := t.Context(), t.TempDir()
+	enrol := func(name string) *trust.Credential {
+		tokens, err := c.Operator.Tokens(ctx, trust.RoleAP, []string{name})
+		require.NoError(t, err)
+		credential, err := c.Operator.Enrol(ctx, c.Authority.Bundle.Public(), tokens[0])
+		require.NoError(t, err)
+		return credential
+	}
+	revoke := func(name string) {
+		require.NoError(t, c.Operator.Revoke(ctx, originapi.Subject{Role: trust.RoleAP, Name: name}))
+	}
+	getsIn := func(credential *trust.Credential) bool {
+		_, err := c.Operator.Titles(ctx) // This brings the node's mirror up to date.
+		require.NoError(t, err)
+		_, err = c.Client(credential, 0).Blob(ctx, title.Hash{})
+		return wire.Status(err) != http.StatusForbidden
+	}
+	restore := func() {
+		c.Configs[0].Dir += "-restored"
+		_, err := origin.Restore(ctx, dir, c.Configs[0].Storage, c.Authority.Bundle)
+		require.NoError(t, err)
+	}
+	stolen, replaced := enrol("stolen"), enrol("replaced")
+	_, err := backup.Save(ctx, c.Operator, c.Authority.Bundle, dir)
+	require.NoError(t, err)
+	forgotten := enrol("forgotten")
+	for _, name := range []string{"stolen", "replaced", "forgotten"} {
+		revoke(name)
+	}
+	earlier := host.Load().RevocationsAfter(trust.ListVersion{})
+	replacement := enrol("replaced")
+	require.True(t, getsIn(replacement))
+	later := host.Load().RevocationsAfter(trust.ListVersion{})
+
+	c.Stop(0)
+	restore()
+	c.StartAll()
+	anew := enrol("forgotten")
+	forged := trust.RevocationList{Version: later.Version, Only: map[string]string{"ap/stolen": ""}, Seal: later.Seal}
+	require.ErrorContains(t, c.Operator.Reinstate(ctx, &forged), "signature")
+	require.True(t, getsIn(stolen))
+	// A tablet has only the notice. The earlier list must not undo the later.
+	for _, list := range []*trust.RevocationList{{Notice: later.Notice}, earlier, later} {
+		require.NoError(t, c.Client(c.Authority.Bundle).Reinstate(ctx, list))
+		for credential, want := range map[*trust.Credential]bool{stolen: false, replaced: false, forgotten: false, replacement: true, anew: true} {
+			require.Equal(t, want, getsIn(credential), credential.Subject())
+		}
+	}
+	device := revocation.New("", c.Authority.Bundle, new(trust.Revocations))
+	require.NoError(t, device.Take(later, host.Load().RevocationsAfter(trust.ListVersion{})))
+	require.False(t, device.Owed())
+
+	// The same backup is restored again, beside a surviving node's file.
+	awaitStored(c, 0, aim{files: "revocations", text: "ap/stolen"})
+	c.Stop(0)
+	surviving, err := os.ReadFile(filepath.Join(c.Configs[0].Dir, "revocations"))
+	require.NoError(t, err)
+	time.Sleep(time.Second) // Eras are counted in seconds.
+	restore()
+	require.NoError(t, os.WriteFile(filepath.Join(c.Configs[0].Dir, "revocations"), surviving, 0o600))
+	c.StartAll()
+	require.False(t, getsIn(stolen))
+	require.True(t, getsIn(replacement))
+}
+
+func TestANodeWithDamagedRevocationsLetsNobodyInUntilItHasCaughtUp(t *testing.T) {
+	t.Parallel()
+	c, ctx := origintest.Start(t, 3, nil), t.Context()
+	require.NoError(t, c.Operator.Revoke(ctx, originapi.Subject{Role: trust.RoleOperator, Name: "gone"}))
+	saved := aim{files: "revocations", text: "gone"}
+	awaitStored(c, 0, saved)
+	c.Stop(0, 1, 2)
+	saved.flip(t, c.Configs[0].Dir)
+	c.Start(0)
+	gone := c.Client(c.Credential(trust.RoleOperator, "gone"), 0)
+	_, err := gone.Nodes(ctx)
+	require.ErrorContains(t, err, "damaged")
+	c.StartAll()
+	_, err = gone.Nodes(ctx)
+	require.ErrorContains(t, err, "is revoked")
+}
+
+// The operator copies a surviving node's list into a new folder, and starts the node before the restore.
+func TestAClusterThatIsFoundedBesideASavedListKeepsIt(t *testing.T) {
+	t.Parallel()
+	w := newCredentialWorld(t, 0)
+	stolen := originapi.Subject{Role: trust.RoleOperator, Name: "stolen"}
+	w.enrol(stolen)
+	w.backUp()
+	w.catchUp(w.aps[0])
+	w.revoke(stolen)
+	carryList := func(prepare func(origin.Storage)) {
+		var saved []byte
+		w.Await(func() (err error) {
+			saved, err = os.ReadFile(filepath.Join(w.Configs[0].Dir, "revocations"))
+			var list trust.RevocationList
+			if err == nil && (wire.CBOR.Unmarshal(saved, &list) != nil || list.Version != w.host.Load().RevocationsAfter(trust.ListVersion{}).Version) {
+				err = os.ErrNotExist
+			}
+			return err
+		})
+		w.Stop(0)
+		w.Configs[0].Dir = t.TempDir()
+		prepare(w.Configs[0].Storage)
+		require.NoError(t, os.WriteFile(filepath.Join(w.Configs[0].Dir, "revocations"), saved, 0o600))
+		w.start()
+	}
+	carryList(func(origin.Storage) {})
+	carryList(func(to origin.Storage) {
+		_, err := origin.Restore(t.Context(), w.backups[0].dir, to, w.Authority.Bundle)
+		require.NoError(t, err)
+	})
+	w.try(w.issued[0])
+}
+
+func TestALoneNodeSavesAnEnrolmentBeforeItAnswers(t *testing.T) {
+	t.Parallel()
+	c, ctx := origintest.Start(t, 1, nil), t.Context()
+	for range 30 {
+		tokens, err := c.Operator.Tokens(ctx, trust.RoleOperator, []string{"ana"})
+		require.NoError(t, err)
+		credential, err := c.Operator.Enrol(ctx, c.Authority.Bundle.Public(), tokens[0])
+		require.NoError(t, err)
+		saved, err := os.ReadFile(filepath.Join(c.Configs[0].Dir, "revocations"))
+		require.NoError(t, err)
+		require.Contains(t, string(saved), credential.Serial)
+	}
+}
+
+func TestALoneNodeAcknowledgesNoRevocationThatItCanNeitherSaveNorNote(t *testing.T) {
+	t.Parallel()
+	c := origintest.Start(t, 1, nil)
+	revoke := func(name string) error {
+		hasty := c.Client(c.Credential(trust.RoleOperator, "test"), 0)
+		return hasty.Revoke(t.Context(), originapi.Subject{Role: trust.RoleTablet, Name: name})
+	}
+	require.NoError(t, revoke("earlier"))
+	for _, name := range []string{"revocations.new", "revocations.outdated"} {
+		require.NoError(t, os.MkdirAll(filepath.Join(c.Configs[0].Dir, name, "in the way"), 0o700))
+	}
+	require.ErrorContains(t, revoke("stolen"), "a start on a full disk would not know")
+}
+
+// A tablet of release 1d9dda6 takes only a whole notice, which only the origin can sign.
+func TestACutOffSiteGivesAnOldTabletAWholeListWithEveryChange(t *testing.T) {
+	t.Parallel()
+	var host atomic.Pointer[origin.Host]
+	c := origintest.Start(t, 1, func(_ context.Context, mounted *origin.Host) (func(context.Context) error, error) {
+		host.Store(mounted)
+		return func(context.Context) error { return nil }, nil
+	})
+	ctx, path := t.Context(), filepath.Join(t.TempDir(), "revocations")
+	cutOff, giveUp := context.WithCancel(ctx)
+	giveUp()
+	site := revocation.New(path, c.Authority.Bundle, new(trust.Revocations))
+	require.NoError(t, site.Take(host.Load().RevocationsAfter(site.Wants())))
+	hear := func() {
+		changes := host.Load().RevocationsAfter(site.Wants())
+		require.False(t, changes.Whole())
+		require.NoError(t, site.Take(changes))
+		want := host.Load().RevocationsAfter(trust.ListVersion{}).Notice
+		require.Equal(t, want, site.WholeNotice(cutOff))
+		site = revocation.New(path, c.Authority.Bundle, new(trust.Revocations))
+		require.NoError(t, site.Load())
+		require.Equal(t, want, site.WholeNotice(cutOff), "after a restart")
+	}
+	for _, subject := range []originapi.Subject{{Role: trust.RoleAP, Name: "stolen"}, {Role: trust.RoleTablet, Name: "lost"}, {Role: trust.RoleAP, Name: "next"}} {
+		require.NoError(t, c.Operator.Revoke(ctx, subject))
+		hear()
+	}
+	tokens, err := c.Operator.Tokens(ctx, trust.RoleAP, []string{"stolen"})
+	require.NoError(t, err)
+	replacement, err := c.Operator.Enrol(ctx, c.Authority.Bundle.Public(), tokens[0])
+	require.NoError(t, err)
+	hear()
+	given, err := c.Authority.Bundle.OpenNotice(site.WholeNotice(cutOff))
+	require.NoError(t, err)
+	require.Equal(t, map[string]string{"ap/stolen": replacement.Serial, "ap/next": ""}, given.Only)
+}

@@ -1,0 +1,308 @@
+package origin
+
+import (
+	"context"
+	"errors"
+	"io"
+	"net/http"
+	"strconv"
+	"time"
+
+	"velmora.example/roadside.git/internal/api/originapi"
+	"velmora.example/roadside.git/internal/api/trust"
+	"velmora.example/roadside.git/internal/api/wire"
+	"velmora.example/roadside.git/internal/keep/backup"
+	"velmora.example/roadside.git/internal/keep/blob"
+	"velmora.example/roadside.git/internal/keep/origin/catalogue"
+	"velmora.example/roadside.git/internal/keep/origin/replica"
+	"velmora.example/roadside.git/internal/media/chunk"
+	"velmora.example/roadside.git/internal/media/title"
+)
+
+// Limits on requests' bodies.
+const (
+	smallBytes  = 4 << 10
+	listBytes   = 8 << 20
+	commitBytes = title.MaxManifestBytes*4/3 + smallBytes // base64
+	// revocationsBytes holds an entry for each of 240,000 tablets, as there may be after a restore.
+	revocationsBytes = 48 << 20
+)
+
+func (s *service) routes() {
+	s.titles.Routes(s.mux, s.peersOnly)
+	s.blobs.Routes(s.mux, s.peersOnly)
+	s.mux.Handle("POST "+pathRevocations, s.peersOnly(wire.Endpoint(wire.CBOR, smallBytes, s.serveRevocations)))
+	for pattern, handler := range map[string]wire.Handler{
+		"GET " + originapi.PathChunks + "{hash}":       s.serveChunk,
+		"GET " + originapi.PathBlobs + "{hash}":        s.serveBlob,
+		"GET " + originapi.PathTracks + "{id}":         s.serveTrack,
+		"GET " + originapi.PathTracks + "{id}/{index}": wire.Query(wire.CBOR, s.describeChunk),
+		"GET " + originapi.PathOpen + "{id}":           wire.Query(wire.CBOR, s.serveOpen),
+		"GET " + originapi.PathLookup:                  s.serveLookup,
+	} {
+		s.mux.Handle(pattern, s.metrics.counted(pattern, s.guard.Viewers(handler)))
+	}
+	const reinstating = "POST " + originapi.PathReinstate
+	reinstate := wire.Endpoint(wire.CBOR, revocationsBytes, s.reinstate)
+	s.mux.Handle(reinstating, s.metrics.counted(reinstating, wire.EvenRevoked(reinstate, s.guard.Viewers(reinstate), trust.RoleAP, trust.RoleTablet)))
+	const enrolling = "POST " + originapi.PathEnrol
+	s.mux.Handle(enrolling, s.metrics.counted(enrolling, wire.Endpoint(wire.JSON, smallBytes, s.enrol)))
+	const renewing = "POST " + originapi.PathRenew
+	s.mux.Handle(renewing, s.metrics.counted(renewing, wire.Endpoint(wire.CBOR, originapi.MaxCertificateBytes, s.renew)))
+	s.mux.Handle("GET "+originapi.PathMark, s.guard.Require(wire.OnlyParameters(wire.Query(wire.JSON, s.mark)), trust.RoleOperator))
+	s.mux.Handle(anyRoute, wire.Handler(s.serveUnknown))
+	for pattern, handler := range s.operatorRoutes() {
+		handler = wire.OnlyParameters(handler, operatorParameters[pattern]...)
+		s.mux.Handle(pattern, s.metrics.counted(pattern, s.operatorsOnly(handler)))
+	}
+}
+
+const anyRoute = "/"
+
+// serveUnknown fails in JSON, where the mux would in plain text.
+func (s *service) serveUnknown(w http.ResponseWriter, r *http.Request) error {
+	other := *r
+	for _, other.Method = range []string{http.MethodGet, http.MethodPost, http.MethodPut} {
+		if _, pattern := s.mux.Handler(&other); pattern != anyRoute {
+			w.Header().Add("Allow", other.Method)
+		}
+	}
+	if allowed := w.Header().Values("Allow"); allowed != nil {
+		return wire.Errorf(http.StatusMethodNotAllowed, "%.100q takes only %v", r.URL.Path, allowed)
+	}
+	return wire.Errorf(http.StatusNotFound, "the origin has no route %.100q", r.URL.Path)
+}
+
+// operatorParameters has the query parameters of the operator's routes that take any.
+var operatorParameters = map[string][]string{"GET " + originapi.PathTitle: {"name"}, "GET " + originapi.PathAudit: {"after", "since"}}
+
+func (s *service) operatorRoutes() map[string]wire.Handler {
+	return map[string]wire.Handler{
+		"POST " + originapi.PathMissing:  question(s, listBytes, s.serveMissing),
+		"POST " + originapi.PathUpload:   s.serveUpload,
+		"POST " + originapi.PathCommit:   command(s, commitBytes, s.commit),
+		"POST " + originapi.PathClaim:    question(s, smallBytes, s.claim),
+		"POST " + originapi.PathUnclaim:  wire.Endpoint(wire.JSON, smallBytes, s.unclaim),
+		"POST " + originapi.PathWithdraw: command(s, smallBytes, s.withdraw),
+		"POST " + originapi.PathPurge:    command(s, smallBytes, s.purge),
+		"POST " + originapi.PathSweep: wire.NoBody(func(_ http.ResponseWriter, r *http.Request) error {
+			_, err := s.Once(r, nil, catalogue.Order{}, func(ctx context.Context) (any, error) { return nil, s.catalogue.PurgeUploads(ctx) })
+			return err
+		}),
+		"GET " + originapi.PathTitle:   wire.Query(wire.JSON, s.oneTitle),
+		"GET " + originapi.PathLost:    wire.Query(wire.JSON, s.serveLost),
+		"GET " + originapi.PathTitles:  s.serveTitles,
+		"GET " + originapi.PathAudit:   wire.Query(wire.JSON, s.actions),
+		"GET " + originapi.PathHolders: wire.Query(wire.JSON, s.holders),
+		"POST " + originapi.PathTokens: command(s, listBytes, func(r *http.Request, t originapi.TokenRequest) ([]trust.Token, error) {
+			return s.IssueTokens(r.Context(), t)
+		}),
+		"POST " + originapi.PathRevoke: command(s, smallBytes, func(r *http.Request, subject originapi.Subject) (originapi.Revoked, error) {
+			return s.catalogue.RevokeOne(r.Context(), s.config.Authority, subject)
+		}),
+		"GET " + originapi.PathBackup: wire.Query(wire.CBOR, s.backUp),
+	}
+}
+
+// backUp does without what the mounted part can't save, and says so, since a backup is most wanted when something is wrong.
+func (s *service) backUp(r *http.Request) (answer backup.Answer, err error) {
+	if s.lent.BeforeBackup != nil {
+		const saveWait = 10 * time.Second
+		ctx, cancel := context.WithTimeout(r.Context(), saveWait)
+		defer cancel()
+		err := s.lent.BeforeBackup(ctx)
+		if err != nil {
+			answer.Unsaved = err.Error()
+		}
+	}
+	answer.Snapshot, err = s.snapshot(r)
+	return answer, err
+}
+
+// operatorsOnly brings the mirror up to date between two checks of the caller. So a revocation
+// holds from the moment that it is acknowledged, and next reads a current catalogue. A route that
+// reads a body must check again, as command and question do.
+func (s *service) operatorsOnly(next http.Handler) http.Handler {
+	next = s.guard.Require(wire.WithProgress(next), trust.RoleOperator)
+	return s.guard.Require(wire.Handler(func(w http.ResponseWriter, r *http.Request) error {
+		if err := s.catalogue.Sync(r.Context()); err != nil {
+			return err
+		}
+		next.ServeHTTP(w, Acting(r))
+		return nil
+	}), trust.RoleOperator)
+}
+
+func (s *service) serveChunk(w http.ResponseWriter, r *http.Request) error {
+	if err := s.refuseProbe(r); err != nil {
+		return err
+	}
+	return serveObject(w, r, func(ctx context.Context, hash title.Hash) (io.ReadSeekCloser, error) {
+		err := s.checkChunk(r, hash)
+		if err != nil {
+			return nil, err
+		}
+		return s.openChunk(ctx, hash)
+	})
+}
+
+// serveBlob looks on both shelves, since manifests are kept with their chunks. It serves no chunk,
+// since an access point passes blobs on with no admission.
+func (s *service) serveBlob(w http.ResponseWriter, r *http.Request) error {
+	return serveObject(w, r, func(ctx context.Context, hash title.Hash) (io.ReadSeekCloser, error) {
+		if s.shelfOfBlob(hash) == nil && s.syncAlone(ctx, s.catalogue.KeyOf(originapi.ListName)) {
+			if list, err := s.findList(ctx, hash); err == nil {
+				return blob.InMemory(list), nil
+			}
+		}
+		if s.shelfOfBlob(hash) == nil { // The mirror may be a moment behind.
+			err := s.gates.askEtcd(ctx, s.catalogue.Sync)
+			if err != nil {
+				return nil, err
+			}
+		}
+		shelf := s.shelfOfBlob(hash)
+		if shelf == nil {
+			list, err := s.findList(ctx, hash)
+			return blob.InMemory(list), err
+		}
+		if shelf == s.titles {
+			return s.openManifest(r, hash)
+		}
+		return s.gates.read(ctx, shelf, hash)
+	})
+}
+
+func (s *service) shelfOfBlob(hash title.Hash) *replica.Shelf {
+	switch {
+	case s.catalogue.HasBlob(hash):
+		return s.blobs
+	case s.catalogue.HasManifest(hash):
+		return s.titles
+	}
+	return nil
+}
+
+func (s *service) enrol(r *http.Request, enrolment originapi.Enrolment) (certificate []byte, err error) {
+	err = s.gates.askEtcd(Acting(r).Context(), func(ctx context.Context) (err error) {
+		certificate, err = s.catalogue.Enrol(ctx, s.config.Authority, enrolment)
+		return err
+	})
+	if err != nil {
+		return nil, err
+	}
+	return certificate, s.saveBeforeAnswer()
+}
+
+func serveObject(w http.ResponseWriter, r *http.Request, open func(context.Context, title.Hash) (io.ReadSeekCloser, error)) error {
+	hash, err := title.ParseHash(r.PathValue("hash"))
+	if err != nil {
+		return wire.Errorf(http.StatusBadRequest, "%v", err)
+	}
+	reader, err := open(r.Context(), hash)
+	if errors.Is(err, blob.ErrNotFound) {
+		return wire.Errorf(http.StatusNotFound, "the origin has no object %s", hash)
+	} else if err != nil {
+		return err
+	}
+	defer reader.Close()
+	w.Header().Set("ETag", `"`+hash.String()+`"`)
+	return serveImmutable(w, r, reader)
+}
+
+func serveImmutable(w http.ResponseWriter, r *http.Request, content io.ReadSeeker) error {
+	err := wire.Hold(r.Context(), blob.MemoryOf(content))
+	if err != nil {
+		return err
+	}
+	wire.SetType(w, wire.TypeBytes)
+	w.Header().Set("Cache-Control", "max-age=31536000, immutable")
+	http.ServeContent(w, r, "", time.Time{}, content)
+	return nil
+}
+
+func trackIDIn(r *http.Request) (chunk.TrackID, error) {
+	id, err := strconv.ParseUint(r.PathValue("id"), 10, 64)
+	if err != nil {
+		return 0, wire.Errorf(http.StatusBadRequest, "%.40q is not a track ID", r.PathValue("id"))
+	}
+	return chunk.TrackID(id), nil
+}
+
+func (s *service) serveTrack(w http.ResponseWriter, r *http.Request) error {
+	track, err := s.trackIn(r)
+	if err != nil {
+		return err
+	}
+	return serveImmutable(w, r, blob.InMemory(track.Encode()))
+}
+
+func (s *service) describeChunk(r *http.Request) (title.Chunk, error) {
+	track, err := s.trackIn(r)
+	if err != nil {
+		return title.Chunk{}, err
+	}
+	index, err := strconv.Atoi(r.PathValue("index"))
+	if err != nil || index < 0 || index >= len(track.Chunks) {
+		return title.Chunk{}, wire.Errorf(http.StatusNotFound, "track %d has no chunk %.40q", track.ID, r.PathValue("index"))
+	}
+	return track.Chunks[index], nil
+}
+
+// syncTitle brings up to date one title, and whether the caller is revoked. A node whose partner is away can do that with no majority.
+func (s *service) syncTitle(ctx context.Context, name string, caller trust.Identity) error {
+	if s.syncAlone(ctx, s.catalogue.KeyOf(name), s.catalogue.RevocationKey(caller)) {
+		return nil
+	}
+	return s.catalogue.Sync(ctx)
+}
+
+// syncAlone reports whether a node with no majority has brought the keys under some prefixes up to date.
+func (s *service) syncAlone(ctx context.Context, prefixes ...string) bool {
+	return s.member != nil && s.member.Current(ctx, prefixes...) && s.catalogue.SyncHere(ctx) == nil
+}
+
+func (s *service) serveLookup(w http.ResponseWriter, r *http.Request) error {
+	query := r.URL.Query()
+	name, nonce := query.Get("name"), query.Get("nonce")
+	if err := title.CheckName(name); err != nil && name != originapi.ListName {
+		return wire.Errorf(http.StatusBadRequest, "%v", err)
+	} else if len(nonce) > originapi.MaxNonceBytes {
+		return wire.Errorf(http.StatusBadRequest, "the nonce is longer than %d bytes", originapi.MaxNonceBytes)
+	}
+	caller, _ := trust.Peer(r.TLS) // An open catalogue has callers with no name.
+	err := s.gates.askEtcd(r.Context(), func(ctx context.Context) error { return s.syncTitle(ctx, name, caller) })
+	if err != nil {
+		return err
+	}
+	// Only now is the caller's revocation sure to be known.
+	s.guard.Viewers(wire.Handler(func(w http.ResponseWriter, r *http.Request) error { return s.answerLookup(w, r, name, nonce) })).ServeHTTP(w, r)
+	return nil
+}
+
+func (s *service) answerLookup(w http.ResponseWriter, r *http.Request, name, nonce string) error {
+	entry, now := s.catalogue.Title(name), time.Now()
+	lookup := originapi.Lookup{Name: name, Nonce: nonce, State: entry.StateAt(now), Version: entry.Version, At: now.Unix(), Era: s.catalogue.Era()}
+	if lookup.State == originapi.Live {
+		lookup.Manifest = entry.Manifest
+		tracks := s.catalogue.Tracks(entry)
+		if len(tracks) <= originapi.MaxPassTracks {
+			lookup.Tracks = tracks
+		}
+		s.finder.expect(r.RemoteAddr, entry.Manifest)
+	}
+	if name == originapi.ListName {
+		list, err := s.currentList(r.Context())
+		if err != nil {
+			return err
+		}
+		lookup.State, lookup.Manifest = originapi.Live, list.Hash
+	}
+	answer, err := lookup.Sign(s.config.Authority)
+	if err != nil {
+		return err
+	}
+	w.Header().Set("Cache-Control", "no-store")
+	wire.CBOR.WriteEncoded(w, answer)
+	return nil
+}

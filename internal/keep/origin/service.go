@@ -1,0 +1,199 @@
+package origin
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"net/http"
+	"sync"
+	"time"
+
+	"github.com/prometheus/client_golang/prometheus"
+	clientv3 "go.etcd.io/etcd/client/v3"
+	"golang.org/x/sync/errgroup"
+
+	"velmora.example/roadside.git/internal/api/originapi"
+	"velmora.example/roadside.git/internal/api/trust"
+	"velmora.example/roadside.git/internal/base/pause"
+	"velmora.example/roadside.git/internal/keep/origin/catalogue"
+	"velmora.example/roadside.git/internal/keep/origin/member"
+	"velmora.example/roadside.git/internal/keep/origin/replica"
+)
+
+// service is a node at work on one connection to etcd.
+type service struct {
+	*Node
+	catalogue *catalogue.Catalogue
+	// identity is the cluster's, and is set only with a bucket.
+	identity string
+	// current maps the digest of each current version to its *contents, since every access point
+	// asks for each track. That is about 50 kB for a film.
+	current  sync.Map
+	listing  listing
+	lists    passengerLists
+	saved    savedList
+	ahead    revocationsAhead
+	uploads  *replica.Intake
+	keepers  []*keeper
+	recorder *recorder
+	mux      *http.ServeMux
+	// mounted has the mounted part's metrics.
+	mounted *prometheus.Registry
+	// lent is what the mounted part was given, with what it has set there.
+	lent *Host
+}
+
+// serve answers requests and looks after the stores, until ctx ends.
+func (n *Node) serve(ctx context.Context, etcd *clientv3.Client) error {
+	s := &service{
+		Node: n, catalogue: catalogue.New(etcd, &n.guard.Revocations),
+		uploads: replica.NewIntake(), mux: http.NewServeMux(), mounted: prometheus.NewRegistry(),
+	}
+	s.catalogue.Outside = n.member == nil
+	s.ahead.mirrored = s.catalogue.Reached
+	s.keepers = []*keeper{s.titleKeeper(), s.blobKeeper()}
+	s.recorder = newRecorder(s.catalogue, n.config.Authority)
+	group, ctx := errgroup.WithContext(ctx)
+	group.Go(func() error { return s.catalogue.Follow(ctx) })
+	if n.member == nil { // The embedded etcd has no quota.
+		group.Go(func() error { s.catalogue.WatchQuota(ctx); return nil })
+	}
+	group.Go(func() error {
+		if err := s.awaitFounding(ctx); err != nil {
+			return err
+		}
+		err := checkKeys(s.config.Dir, s.config.Authority.Bundle, s.catalogue)
+		if err != nil {
+			return err
+		}
+		err = s.awaitStores(ctx)
+		if err != nil {
+			return err
+		}
+		err = s.reinstateSaved(ctx)
+		if err != nil {
+			return err
+		}
+		for _, k := range s.keepers {
+			_ = k.voidCounts(ctx) // Until that succeeds, the node is not healed.
+		}
+		s.routes()
+		s.lent = s.host(etcd)
+		if n.config.Mount != nil {
+			run, err := n.config.Mount(ctx, s.lent)
+			if err != nil {
+				return err
+			}
+			group.Go(func() error { return run(ctx) })
+		}
+		for _, k := range s.keepers {
+			group.Go(func() error { k.keep(ctx); return nil })
+			group.Go(func() error { k.scrub(ctx); return nil })
+			group.Go(func() error { k.watchPacks(ctx); return nil })
+			if n.config.S3 != nil {
+				group.Go(func() error { k.relieveSweepers(ctx); return nil })
+			}
+		}
+		if n.config.S3 != nil {
+			group.Go(func() error { return s.watchBucket(ctx) })
+		}
+		n.guard.Revocations.Also.Store(new(s.ahead.revoked))
+		group.Go(func() error { s.followPeers(ctx); return nil })
+		group.Go(func() error { s.saveRevocations(ctx); return nil })
+		group.Go(func() error { s.examineTitles(ctx); return nil })
+		group.Go(func() error { s.recordKeys(ctx); return nil })
+		group.Go(func() error { s.archiveAudit(ctx); return nil })
+		group.Go(func() error { s.recorder.run(ctx); return nil })
+		n.service.Store(s)
+		n.config.Log.Info("serving", "address", n.Addr(), "era", s.catalogue.Era())
+		<-ctx.Done()
+		n.service.Store(nil)
+		return nil
+	})
+	err := group.Wait()
+	if errors.Is(err, catalogue.ErrDamaged) {
+		return fmt.Errorf("%w: %w", member.ErrDamaged, err)
+	}
+	return err
+}
+
+// awaitFounding returns once the mirror is current and the cluster has an era. The first node founds it.
+func (s *service) awaitFounding(ctx context.Context) error {
+	staged, err := readStaged(s.config.Dir, s.config.Authority.Bundle)
+	if err != nil {
+		return err
+	}
+	for {
+		if err := s.catalogue.Sync(ctx); err != nil {
+			s.config.Log.Debug("waiting for the catalogue", "error", err)
+		} else if era := s.catalogue.Era(); era != 0 {
+			return staged.finish(era, s.member == nil)
+		} else if s.config.Number == 1 {
+			err := s.mayFound(ctx, staged)
+			if err == nil {
+				err = s.catalogue.Found(ctx, staged.Era, staged.Records)
+			}
+			if errors.Is(err, errNotOurs) {
+				return err
+			} else if err != nil {
+				s.config.Log.Warn("can't found the cluster yet", "error", err)
+			}
+		}
+		if !pause.For(ctx, 20*time.Millisecond) {
+			return ctx.Err()
+		}
+	}
+}
+
+func (s *service) host(etcd *clientv3.Client) *Host {
+	return &Host{
+		Services: s, Self: s.group.Self, Peers: s.group.All, PeerHTTP: s.group.HTTP, Etcd: etcd, Era: s.catalogue.Era(), Memory: s.config.Memory,
+		Mux: s.mux, Guard: &s.guard, Authority: s.config.Authority, Metrics: s.mounted, History: s.config.History, Log: s.config.Log,
+		Forecasts: noForecasts{},
+	}
+}
+
+// IssueTokens implements Services.
+func (s *service) IssueTokens(ctx context.Context, request originapi.TokenRequest) ([]trust.Token, error) {
+	return s.catalogue.IssueTokens(ctx, request)
+}
+
+// Revoke implements Services.
+func (s *service) Revoke(ctx context.Context, subjects ...originapi.Subject) error {
+	return s.catalogue.Revoke(ctx, s.config.Authority, subjects...)
+}
+
+// healed reports whether this disk would give all that the catalogue names, or else whether it is too early to say.
+func (s *service) healed(ctx context.Context, asker replica.Asker) (healed, checking bool) {
+	ctx, cancel := context.WithTimeout(ctx, stateWait)
+	defer cancel()
+	var checks errgroup.Group
+	for _, k := range s.keepers {
+		checks.Go(func() error { return k.shelf.CheckTables(ctx, asker) })
+	}
+	err := checks.Wait()
+	if err != nil {
+		return false, errors.Is(err, replica.ErrChecking)
+	}
+	for _, k := range s.keepers {
+		if !k.whole(ctx) {
+			return false, false
+		}
+	}
+	return true, false
+}
+
+func (s *service) missing() (objects int) {
+	for _, k := range s.keepers {
+		objects += len(k.lacks().lost)
+	}
+	return objects
+}
+
+// unhealed also counts the objects that this node could not store.
+func (s *service) unhealed() (objects int) {
+	for _, k := range s.keepers {
+		objects += k.lacks().objects()
+	}
+	return objects
+}

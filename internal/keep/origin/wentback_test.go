@@ -1,0 +1,89 @@
+package origin_test
+
+import (
+	"context"
+	"os"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+	clientv3 "go.etcd.io/etcd/client/v3"
+
+	"velmora.example/roadside.git/internal/keep/origin"
+	"velmora.example/roadside.git/internal/keep/origin/origintest"
+)
+
+func TestAnOutsideEtcdThatGoesBackIsRefusedUntilItIsWholeOrSalvaged(t *testing.T) {
+	t.Parallel()
+	whole, older, empty := t.TempDir(), t.TempDir(), t.TempDir()
+	etcd := origintest.NewMovableEtcd(t, whole)
+	config := etcd.Config
+	c := origintest.New(t, 1)
+	c.Configs[0].Etcd = &config
+	c.StartAll()
+	kept := publish(c, "kept", 1)
+	etcd.Stop()
+	require.NoError(t, os.CopyFS(older, os.DirFS(whole)))
+	etcd.Start(whole)
+	later := publish(c, "later", 2)
+
+	etcd.Stop()
+	etcd.Start(empty)
+	awaitProblem(c, 0, "gone back in time")
+	etcd.Stop()
+	etcd.Start(whole)
+	c.AwaitReady(0)
+	requirePlays(t, c, "later", later)
+
+	etcd.Stop()
+	etcd.Start(older)
+	awaitProblem(c, 0, "gone back in time")
+	c.Stop(0)
+	c.Start(0)
+	awaitProblem(c, 0, "gone back in time")
+	c.Stop(0)
+	_, err := origin.Refounding{Storage: c.Configs[0].Storage, Bundle: c.Authority.Bundle}.SalvageOutside(t.Context(), config)
+	require.NoError(t, err)
+	c.StartAll()
+	requirePlays(t, c, "kept", kept)
+	requirePlays(t, c, "new", publish(c, "new", 3))
+}
+
+func TestOthersWritesDoNotHideThatEtcdWentBack(t *testing.T) {
+	t.Parallel()
+	whole, older := t.TempDir(), t.TempDir()
+	etcd := origintest.NewMovableEtcd(t, whole)
+	config := etcd.Config
+	client, err := clientv3.New(config)
+	require.NoError(t, err)
+	defer client.Close()
+	c := origintest.New(t, 3)
+	for i := range c.Configs {
+		c.Configs[i].Etcd = &config
+	}
+	twoBeats := func() {
+		ctx, cancel := context.WithCancel(t.Context())
+		defer cancel()
+		beats := client.Watch(ctx, "roadside/witness/beats/origin1")
+		<-beats
+		<-beats
+	}
+	c.Start(0)
+	twoBeats()
+	c.Stop(0)
+	etcd.Stop()
+	require.NoError(t, os.CopyFS(older, os.DirFS(whole)))
+	etcd.Start(whole)
+	c.Start(0)
+	twoBeats()
+	c.Stop(0)
+
+	etcd.Stop()
+	etcd.Start(older)
+	for range 100 {
+		_, err := client.Put(t.Context(), "another program's", "")
+		require.NoError(t, err)
+	}
+	c.Start(0, 1)
+	awaitProblem(c, 0, "gone back in time")
+	awaitProblem(c, 1, "as origin1 has seen")
+}

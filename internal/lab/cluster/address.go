@@ -1,0 +1,111 @@
+package cluster
+
+import (
+	"context"
+	"errors"
+	"net"
+	"os"
+	"slices"
+	"strconv"
+	"syscall"
+
+	"velmora.example/roadside.git/internal/api/originapi"
+)
+
+// Machines spreads a cluster over several machines, each of which starts its own part with the same
+// settings but for This. The origin nodes and then the access points are dealt out in turn to the
+// machines that are not drivers. A host that is named several times runs as many parts.
+type Machines struct {
+	Hosts []string
+	// Drivers is how many of the first hosts run no node, and are left to the vehicles.
+	Drivers int
+	// This is the index in Hosts of the machine that this process runs on.
+	This int
+	// FirstPort is the port of each machine's first node. The others follow it.
+	FirstPort int
+	// Rejoin starts this machine's nodes again from the disks that they had before it lost power.
+	Rejoin bool
+}
+
+// place gives the cluster's nth node its machine, its address and its disk.
+func (c *Cluster) place(ctx context.Context, n *Node, nth int) (err error) {
+	switch m := c.config.Machines; {
+	case len(m.Hosts) > 0:
+		others := m.Hosts[m.Drivers:]
+		turn, host := nth%len(others), others[nth%len(others)]
+		machine, port := m.Drivers+turn, strconv.Itoa(m.FirstPort+nth/len(others)*count(others, host)+count(others[:turn], host))
+		n.Local, n.Address, n.listen = machine == m.This, net.JoinHostPort(m.Hosts[machine], port), ":"+port
+	case c.network != nil:
+		if n.host, err = c.network.AddHost(ctx); err != nil {
+			return err
+		}
+		n.Local, n.Address = true, net.JoinHostPort(n.host.IP.String(), originapi.DefaultPort)
+		n.listen = n.Address
+		if c.shipped() {
+			return n.tune(ctx)
+		}
+		n.disk, err = c.network.AddDisk(ctx, n.Dir)
+	default:
+		n.Local = true
+		var port Port
+		port, err = ReservePort()
+		n.Address, n.listen, c.reserved = port.Address, port.Address, append(c.reserved, port)
+	}
+	return err
+}
+
+func count(hosts []string, host string) int {
+	return len(slices.DeleteFunc(slices.Clone(hosts), func(other string) bool { return other != host }))
+}
+
+// neighbours gives about how many access points run on this machine.
+func (c *Cluster) neighbours() int {
+	m := c.config.Machines
+	if len(m.Hosts) == 0 {
+		return len(c.APs) + 1
+	}
+	others := m.Hosts[m.Drivers:]
+	return len(c.APs)*count(others, m.Hosts[m.This])/len(others) + 1
+}
+
+// Port is a loopback port that is kept bound but not listening. A server can listen on it, and
+// nothing else is given it while that server is down.
+type Port struct {
+	Address string
+	socket  *os.File
+}
+
+// Release gives the port back.
+func (p Port) Release() error {
+	if p.socket == nil {
+		return nil
+	}
+	return p.socket.Close()
+}
+
+// ReservePort gets a port from the system.
+func ReservePort() (Port, error) {
+	syscall.ForkLock.RLock()
+	fd, err := syscall.Socket(syscall.AF_INET, syscall.SOCK_STREAM, 0)
+	if err == nil {
+		syscall.CloseOnExec(fd)
+	}
+	syscall.ForkLock.RUnlock()
+	if err != nil {
+		return Port{}, os.NewSyscallError("socket", err)
+	}
+	socket := os.NewFile(uintptr(fd), "reserved port")
+	err = errors.Join(
+		syscall.SetsockoptInt(fd, syscall.SOL_SOCKET, syscall.SO_REUSEADDR, 1),
+		syscall.Bind(fd, &syscall.SockaddrInet4{Addr: [4]byte{127, 0, 0, 1}}))
+	name, nameErr := syscall.Getsockname(fd)
+	bound, ok := name.(*syscall.SockaddrInet4)
+	if err != nil || !ok {
+		return Port{}, errors.Join(err, nameErr, socket.Close())
+	}
+	address := "127.0.0.1:" + strconv.Itoa(bound.Port)
+	if !canSharePorts {
+		return Port{Address: address}, socket.Close()
+	}
+	return Port{address, socket}, nil
+}

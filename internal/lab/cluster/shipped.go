@@ -1,0 +1,123 @@
+package cluster
+
+import (
+	"context"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"net"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"strconv"
+	"strings"
+	"syscall"
+	"time"
+
+	"velmora.example/roadside.git/internal/api/originapi"
+	"velmora.example/roadside.git/internal/api/trust"
+	"velmora.example/roadside.git/internal/lab/netns"
+)
+
+// stopWithin is how long a program gets to end by itself. A busy machine deletes a tablet's chunks in a few seconds.
+const stopWithin = 30 * time.Second
+
+// programs are the shipped ones, which a cluster with Config.Programs runs as an operator would.
+var programs = map[role]string{roleOrigin: "roadside", roleAP: "roadside-ap", roleTablet: "roadside-tablet"}
+
+func (c *Cluster) shipped() bool { return c.config.Programs != "" }
+
+func (c *Cluster) program(r role) string { return filepath.Join(c.config.Programs, programs[r]) }
+
+func (c *Cluster) findPrograms() error {
+	for r := range programs {
+		if _, err := exec.LookPath(c.program(r)); err != nil {
+			return fmt.Errorf("roadside, roadside-ap and roadside-tablet must all be in %s: %w", c.config.Programs, err)
+		}
+	}
+	return nil
+}
+
+// AddTablets gives count tablets a namespace and a credential each, and starts none. It needs Config.Programs.
+func (c *Cluster) AddTablets(ctx context.Context, count int) (err error) {
+	// A tablet is not told how the radio's rate varies.
+	physics := c.config.City.Physics
+	physics.RadioProfile = nil
+	text, err := json.Marshal(physics)
+	if err != nil {
+		return err
+	}
+	if err := os.WriteFile(c.tabletPhysics(), text, 0o600); err != nil {
+		return err
+	}
+	c.Tablets, err = c.addNodes(ctx, roleTablet, 0, count)
+	if err != nil {
+		return err
+	}
+	return each(c.Tablets, func(n *Node) error { return c.issue(n, trust.RoleTablet, n.Name) })
+}
+
+func (c *Cluster) tabletPhysics() string { return c.path("tablets.json") }
+
+// tune sets how a node sends. A tablet sends little but to its own player.
+func (n *Node) tune(ctx context.Context) error {
+	// frames take 5 ms of the reference backhaul. Fewer cost a timer each, and more make slow links jerky.
+	const frames = 8
+	if n.role == roleTablet {
+		return nil
+	}
+	return errors.Join(n.host.Bunch(ctx, frames), n.host.UseCubic(ctx))
+}
+
+// Host is the node's network namespace, or nil if it has none.
+func (n *Node) Host() *netns.Host { return n.host }
+
+// Activity is the file in which a shipped access point or tablet logs its transfers.
+func (n *Node) Activity() string { return n.cluster.path("logs", n.Name+".activity") }
+
+// Stop asks the node's process to end, and waits for that.
+func (n *Node) Stop() error {
+	p := n.disown()
+	if p == nil {
+		return nil
+	}
+	if err := p.signal(syscall.SIGTERM); err != nil {
+		return err
+	}
+	select {
+	case <-p.exited:
+		return nil
+	case <-time.After(stopWithin):
+		return errors.Join(fmt.Errorf("%s did not end within %v of being asked to", n.Name, stopWithin), p.kill())
+	}
+}
+
+// shippedCommand gives the node's command line.
+func (n *Node) shippedCommand() []string {
+	c, s := n.cluster, n.spec()
+	origins := strings.Join(s.Origins, ",")
+	number := func(value float64) string { return strconv.FormatFloat(value, 'f', -1, 64) }
+	argv := []string{c.program(n.role)}
+	switch n.role {
+	case roleOrigin:
+		argv = append(argv, "origin", "--data", s.Dir, "--keys", s.Credential, "--listen", s.Listen,
+			"--peers", origins, "--node", strconv.Itoa(s.Index+1))
+		if s.Grace > 0 {
+			argv = append(argv, "--grace", s.Grace.String())
+		}
+	case roleAP:
+		p := s.Physics
+		argv = append(argv, "--dir", s.Dir, "--credential", s.Credential, "--origin", origins, "--activity", n.Activity(),
+			"--listen", ":"+originapi.DefaultPort, "--advertise", s.Address,
+			"--storage-gb", number(p.StorageGB), "--backhaul-mbps", number(p.BackhaulMbps),
+			"--radio-ap-mbps", number(p.RadioAPMbps), "--radio-link-mbps", number(p.RadioLinkMbps),
+			"--radio-rtt", number(p.RadioRTTMs)+"ms", "--backhaul-rtt", number(p.BackhaulRTTMs)+"ms")
+	case roleTablet:
+		argv = append(argv, "--spool", s.Dir, "--bundle", n.credential(), "--physics", c.tabletPhysics(), "--activity", n.Activity(),
+			"--listen", s.Listen, "--gateway", net.JoinHostPort(netns.Gateway, originapi.DefaultPort), "--wifi-interface", netns.WiFi)
+		if s.Physics.CellularDistrictMbps > 0 {
+			argv = append(argv, "--origin", origins, "--cellular-interface", netns.Uplink)
+		}
+	}
+	return append(argv, "--history", filepath.Join(s.Records, s.Name+HistoryExtension))
+}

@@ -1,0 +1,241 @@
+package drill
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"slices"
+
+	"velmora.example/roadside.git/internal/lab/cluster"
+	"velmora.example/roadside.git/internal/lab/trace"
+	"velmora.example/roadside.git/internal/media/chunk"
+	"velmora.example/roadside.git/internal/scenario"
+	"velmora.example/roadside.git/internal/sim/check"
+	"velmora.example/roadside.git/internal/sim/score"
+)
+
+// Result is a drill's score.
+type Result struct {
+	*score.Result
+	// PlayedChunks counts the chunks that players were given, and WrongChunks those of them that
+	// differed from what was published. Violations includes these.
+	PlayedChunks int `json:"played_chunks"`
+	WrongChunks  int `json:"wrong_chunks"`
+	// Promises is the checker's judgement of each.
+	Promises [5]check.Verdict `json:"promises"`
+	Requests check.Requests   `json:"requests"`
+	// BrokenAdmissions is the share of admitted requests that were withdrawn, late or given up, of
+	// those that the tablet did not end by leaving or by a change of mind.
+	BrokenAdmissions float64 `json:"broken_admissions"`
+	// Notices says how soon tablets knew of the scenario's faults.
+	Notices []Notice `json:"notices,omitempty"`
+	// Placements counts those that became active after time 0.
+	Placements int `json:"placements"`
+	// Browsers is nil for a drill without any.
+	Browsers *Agreement `json:"browsers,omitempty"`
+
+	// Faults counts the random faults of each kind.
+	Faults map[string]int `json:"faults,omitempty"`
+	// Seeks counts the seekers' jumps, and the times are from a jump to the whole chunk there.
+	Seeks    int     `json:"seeks,omitzero"`
+	SeekP50S float64 `json:"seek_p50_s,omitzero"`
+	SeekP99S float64 `json:"seek_p99_s,omitzero"`
+	// Finds counts the contacts in which a tablet found the gateway, and the times are from the end of join_s until then.
+	Finds    int     `json:"finds,omitzero"`
+	FindP50S float64 `json:"find_p50_s,omitzero"`
+	FindP99S float64 `json:"find_p99_s,omitzero"`
+}
+
+// Judge scores a drill from the records of all its processes, which it finds anywhere under dir. It
+// writes the transfer log to logPath, unless that is empty.
+func Judge(city *scenario.City, live *scenario.Live, dir, logPath string) (_ *Result, err error) {
+	j := &judge{city: city, live: live, titles: map[chunk.TrackID]*trace.Title{}, offerings: map[int32][]*trace.Offering{}}
+	found, err := gather(dir)
+	if err != nil {
+		return nil, err
+	}
+	traces := found.with(trace.Extension)
+	if err := readAll(traces, j.learn); err != nil {
+		return nil, err
+	}
+	if j.run == nil {
+		return nil, fmt.Errorf("%s has no records of a drill that ran to its end", dir)
+	}
+	if err := errors.Join(j.checkScenario(), found.checkWhole(j.run)); err != nil {
+		return nil, fmt.Errorf("%s: %w", dir, err)
+	}
+	var log *score.Log
+	if logPath != "" {
+		if log, err = score.CreateLog(logPath, city, live); err != nil {
+			return nil, err
+		}
+		defer func() { err = errors.Join(err, log.Close()) }()
+	}
+	j.scorer = score.New(city, live, log)
+	j.shard, j.result.Faults = j.scorer.Shard(), map[string]int{}
+	if err := readAll(traces, j.feed); err != nil {
+		return nil, err
+	}
+	for ap := range int32(len(city.APs)) {
+		j.feedHolds(j.offerings[ap])
+	}
+	j.feedPlayers()
+	j.result.Result, j.result.Browsers = j.scorer.Result(), j.agreement()
+	j.result.Seeks, j.result.SeekP50S, j.result.SeekP99S = len(j.seeks), score.Quantile(j.seeks, 0.5), score.Quantile(j.seeks, 0.99)
+	j.result.Finds = len(j.finds)
+	j.result.FindP50S, j.result.FindP99S = score.Quantile(j.finds, 0.5), score.Quantile(j.finds, 0.99)
+	return &j.result, j.checkPromises(found.with(cluster.HistoryExtension))
+}
+
+type judge struct {
+	city      *scenario.City
+	live      *scenario.Live
+	run       *trace.Run
+	titles    map[chunk.TrackID]*trace.Title
+	offerings map[int32][]*trace.Offering
+
+	// views is how many the scenario must have, by the entries.
+	views int32
+
+	finds []float64
+
+	scorer *score.Scorer
+	shard  *score.Shard
+	seeks  []float64
+	// pieces are those that tablets got, if the scenario has a ladder.
+	pieces   []score.Row
+	arrivals []*trace.Arrival
+	shown    []*trace.Shown
+	result   Result
+}
+
+func (j *judge) checkPromises(histories []string) error {
+	report, err := check.Files(check.DefaultSlack, histories...)
+	if err != nil {
+		return err
+	}
+	zero := j.run.Zero.Since(0)
+	j.result.Control, j.result.Promises = report.Control(zero, j.city, j.live.Events), report.Promises
+	j.result.Requests = report.Requests
+	j.result.Violations += j.result.WrongChunks
+	for _, a := range report.Activations {
+		if a.At > zero {
+			j.result.Placements++
+		}
+	}
+	return j.judgeAdmissions(histories, zero)
+}
+
+func readAll(paths []string, each func(*trace.Entry)) error {
+	for _, path := range paths {
+		if err := trace.Read(path, each); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// learn takes the entries that are needed to make sense of the others.
+func (j *judge) learn(e *trace.Entry) {
+	switch {
+	case e.Run != nil:
+		j.run = e.Run
+	case e.Arrival != nil:
+		j.views = max(j.views, e.Arrival.View+1)
+	case e.Title != nil:
+		j.titles[e.Title.Track] = e.Title
+	case e.Offering != nil:
+		j.offerings[e.Offering.AP] = append(j.offerings[e.Offering.AP], e.Offering)
+	}
+}
+
+func (j *judge) checkScenario() error {
+	otherDigest := j.run.Scenario != "" && j.run.Scenario != digestOf(j.city, j.live)
+	if otherDigest || int(j.views) > len(j.live.Views) {
+		return errors.New("the records are of another scenario")
+	}
+	return nil
+}
+
+func (j *judge) feed(e *trace.Entry) {
+	switch {
+	case e.Transfer != nil:
+		j.feedTransfer(e.Transfer)
+	case e.Verdict != nil:
+		j.shard.Verdict(e.Verdict.Seconds)
+	case e.Seek != nil:
+		j.seeks = append(j.seeks, e.Seek.Seconds)
+	case e.Find != nil:
+		j.finds = append(j.finds, e.Find.Seconds)
+	case e.Shown != nil:
+		j.shown = append(j.shown, e.Shown)
+	case e.Fault != "":
+		j.result.Faults[e.Fault]++
+	case e.Arrival != nil:
+		j.arrivals = append(j.arrivals, e.Arrival)
+		j.result.PlayedChunks++
+		if e.Arrival.Wrong {
+			j.result.WrongChunks++
+		}
+	}
+}
+
+// feedTransfer leaves out the first placement's filling, and titles that the scenario doesn't have.
+func (j *judge) feedTransfer(t *trace.Transfer) {
+	row := score.Row{
+		Kind: t.Kind, AP: t.AP, View: t.View, Chunk: t.Chunk.Index, From: t.From,
+		Start: t.First.Since(j.run.Zero), End: t.Last.Since(j.run.Zero), Bytes: t.Bytes,
+	}
+	wanted := true
+	switch t.Kind {
+	case score.Fill, score.ControlBytes:
+	case score.Pull:
+		row.Title, row.Rendition, wanted = j.identify(t.Chunk.Track)
+	default:
+		row.Title, row.Rendition = j.live.Views[t.View].Title, j.rendition(t.Rung)
+		if j.city.Rungs() > 1 {
+			j.pieces = append(j.pieces, row)
+		}
+	}
+	if wanted && row.Start >= 0 {
+		j.shard.Add(row)
+	}
+}
+
+// identify gives a track's place in the scenario, if it has one.
+func (j *judge) identify(track chunk.TrackID) (title int32, rendition uint8, known bool) {
+	t := j.titles[track]
+	if t == nil {
+		return 0, 0, false
+	}
+	return t.Title, j.rendition(t.Rung), true
+}
+
+func (j *judge) rendition(rung int) uint8 { return uint8(j.run.Renditions.First + rung) }
+
+// feedHolds turns one access point's offerings into a row for each unbroken offer of a copy.
+func (j *judge) feedHolds(offerings []*trace.Offering) {
+	slices.SortStableFunc(offerings, func(a, b *trace.Offering) int { return cmp.Compare(a.At, b.At) })
+	since := map[chunk.ID]float64{}
+	for i, o := range append(offerings, &trace.Offering{At: j.run.End}) {
+		now, offered := max(o.At.Since(j.run.Zero), 0), make(map[chunk.ID]float64, len(o.Chunks))
+		for _, id := range o.Chunks {
+			start, before := since[id]
+			if offered[id] = now; before {
+				offered[id] = start
+			}
+		}
+		// A loss of power at time 0 comes a little early. Its rows have no length, but show what the disk began with.
+		inRun := o.At.Since(j.run.Zero) > -2*cutAhead
+		for id, start := range since {
+			title, rendition, known := j.identify(id.Track)
+			if _, still := offered[id]; !still && known && inRun {
+				j.shard.Add(score.Row{
+					Kind: score.Holds, AP: offerings[i-1].AP, Title: title, Rendition: rendition, Chunk: id.Index,
+					Start: start, End: now, Bytes: j.city.RungBytes(int(rendition)),
+				})
+			}
+		}
+		since = offered
+	}
+}

@@ -1,0 +1,53 @@
+package drill
+
+import (
+	"context"
+	"errors"
+	"slices"
+
+	"velmora.example/roadside.git/internal/sim/score"
+	"velmora.example/roadside.git/internal/sim/tablets"
+	"velmora.example/roadside.git/tablet"
+)
+
+// A Street runs a drill's vehicles outside its process, as package field does.
+type Street interface {
+	// SetUp is called when the first placement is active, before time 0.
+	SetUp(context.Context, *Drill) error
+	// Drive calls Ride for each vehicle, and returns when all have ended.
+	Drive(context.Context) error
+	// Close is called when all processes have ended. It completes the records.
+	Close() error
+}
+
+// A Playback is a view as its passenger has it.
+type Playback interface {
+	Play(ctx context.Context, index int32) ([]byte, tablet.Handover, error)
+	Close()
+}
+
+// An Opener begins a view on one vehicle's tablet.
+type Opener func(context.Context, tablet.Start) (Playback, error)
+
+// Ride plays a vehicle's views, and returns at the end of the scored window.
+func (d *Drill) Ride(ctx context.Context, vehicle int32, open Opener) {
+	for _, view := range d.views[vehicle] {
+		d.watch(ctx, open, view, d.players.Player(view))
+	}
+	d.SleepUntil(ctx, d.options.City.ScoreToS)
+}
+
+// KindOf gives the kind of row that a tablet's transfer makes.
+func KindOf(source tablet.Source) score.Kind { return kinds[source] }
+
+// checkStreet refuses what only a drill's own processes can do.
+func (o *Options) checkStreet() error {
+	switch {
+	case o.Street == nil:
+	case o.Faults || o.Seekers > 0 || o.Policy != "" && o.Policy != tablets.Full:
+		return errors.New("an unscaled drill has only the shipped tablet, and no random faults or seekers")
+	case slices.ContainsFunc(o.Live.Events, hitsNode):
+		return errors.New("an unscaled drill takes no events but republish and release")
+	}
+	return nil
+}

@@ -1,0 +1,127 @@
+package field_test
+
+import (
+	"encoding/csv"
+	"encoding/json"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"strconv"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"velmora.example/roadside.git/internal/lab/drill"
+	"velmora.example/roadside.git/internal/scenario"
+	"velmora.example/roadside.git/internal/scenario/citygen"
+)
+
+// town has two vehicles. One passes two access points and comes back to the first, and one has only
+// cellular. Its links are slow enough for a small machine to fill them.
+func town(t *testing.T) (*scenario.City, *scenario.Live) {
+	config := citygen.Town()
+	config.APs, config.Vehicles, config.Titles = 2, 2, 2
+	config.ChunkBytes, config.WarmupS, config.ScoredS = 200_000, 0, 18
+	city, live, err := citygen.Generate(config)
+	require.NoError(t, err)
+	city.RadioProfile = []float64{0.25, 0.5}
+	for i := range city.APs {
+		city.APs[i].BackhaulMbps *= 30
+	}
+	live.Vehicles = []scenario.Vehicle{
+		{Name: "bus", RouteKnown: true, Contacts: []scenario.Contact{
+			{AP: 0, Enter: 0, Leave: 6, Fade: 0.5}, {AP: 1, Enter: 6, Leave: 12}, {AP: 0, Enter: 12, Leave: 18},
+		}},
+		{Name: "car", Contacts: []scenario.Contact{{AP: 1, Enter: 0, Leave: 0.5, CellularFade: 0.25}}},
+	}
+	live.Views = []scenario.View{
+		{Name: "on-bus", Vehicle: 0, Start: 0.5, Title: 0, Chunks: 10},
+		{Name: "in-car", Vehicle: 1, Start: 1, Title: 1, First: 2, Chunks: 10},
+	}
+	return city, live
+}
+
+// A row is what the test needs of a line in the transfer log.
+type row struct {
+	kind, ap, view    string
+	start, end, bytes float64
+}
+
+func readLog(t *testing.T, path string) (rows []row) {
+	file, err := os.Open(path)
+	require.NoError(t, err)
+	defer file.Close()
+	lines, err := csv.NewReader(file).ReadAll()
+	require.NoError(t, err)
+	number := func(text string) float64 {
+		value, err := strconv.ParseFloat(text, 64)
+		require.NoError(t, err)
+		return value
+	}
+	for _, l := range lines[1:] {
+		rows = append(rows, row{kind: l[0], start: number(l[1]), end: number(l[2]), ap: l[3], view: l[4], bytes: number(l[7])})
+	}
+	return rows
+}
+
+func TestShippedProgramsPlayATown(t *testing.T) {
+	programs := t.TempDir()
+	out, err := exec.CommandContext(t.Context(), "go", "build", "-buildvcs=false", "-o", programs, "../../../cmd/...").CombinedOutput()
+	require.NoError(t, err, "%s", out)
+	log := filepath.Join(t.TempDir(), "log.csv")
+	unscaled := func(t *testing.T, city *scenario.City, live *scenario.Live) *exec.Cmd {
+		dir := filepath.Join(t.TempDir(), "town")
+		require.NoError(t, scenario.Write(dir, city, live))
+		return exec.CommandContext(t.Context(), filepath.Join(programs, "roadside"),
+			"drill", dir, "--unscaled", "--origins", "1", "--json", "--log", log, "--work", t.TempDir())
+	}
+
+	t.Run("tablets roam, and no link carries more than its share", func(t *testing.T) {
+		city, live := town(t)
+		cmd := unscaled(t, city, live)
+		cmd.Stderr = t.Output()
+		out, err := cmd.Output()
+		require.NoError(t, err)
+		var result drill.Result
+		require.NoError(t, json.Unmarshal(out, &result))
+		require.Positive(t, result.PlayedChunks)
+		require.Zero(t, result.WrongChunks)
+		require.Equal(t, 3, result.Finds)
+
+		var byContact [3]float64
+		var cellular float64
+		for _, r := range readLog(t, log) {
+			switch {
+			case r.view == "in-car":
+				require.Equal(t, "cellular", r.kind)
+				require.Less(t, r.bytes, 0.75*scenario.BytesPerSecond(city.CellularLinkMbps)*(r.end-r.start)+float64(city.ChunkBytes)/4)
+				cellular += r.bytes
+			case r.kind == "placed" || r.kind == "passed":
+				contact := min(int(r.start/6), 2)
+				require.Equal(t, city.APs[live.Vehicles[0].Contacts[contact].AP].Name, r.ap)
+				byContact[contact] += r.bytes
+			}
+		}
+		require.Positive(t, cellular)
+		for i, c := range live.Vehicles[0].Contacts {
+			require.Positive(t, byContact[i])
+			require.Less(t, byContact[i], 6*c.Signal()*city.MeanProfile()*scenario.BytesPerSecond(city.RadioLinkMbps))
+		}
+	})
+
+	t.Run("a power cut is refused", func(t *testing.T) {
+		city, live := town(t)
+		live.Events = []scenario.Event{{At: 1, Kind: scenario.APDown}}
+		out, err := unscaled(t, city, live).CombinedOutput()
+		require.Error(t, err)
+		require.Contains(t, string(out), "no events but republish and release")
+	})
+
+	t.Run("a missing program is named", func(t *testing.T) {
+		require.NoError(t, os.Remove(filepath.Join(programs, "roadside-tablet")))
+		city, live := town(t)
+		out, err := unscaled(t, city, live).CombinedOutput()
+		require.Error(t, err)
+		require.Contains(t, string(out), filepath.Join(programs, "roadside-tablet"))
+	})
+}

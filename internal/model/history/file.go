@@ -1,0 +1,125 @@
+package history
+
+import (
+	"bufio"
+	"bytes"
+	"cmp"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io"
+	"os"
+	"sync"
+	"time"
+
+	"velmora.example/roadside.git/internal/base/jsonlines"
+	"velmora.example/roadside.git/internal/model/placement"
+)
+
+// A file is JSON, one object a line. Each run of a writer begins with a line that gives the format.
+const format = 1
+
+type line struct {
+	Format int `json:"roadside_history,omitzero"`
+	Event
+	Encoded []byte `json:"placement,omitempty"`
+}
+
+// Writer appends events to a file. Each is written at once, so that killing the process loses none.
+// It is safe for concurrent use.
+type Writer struct {
+	mu    sync.Mutex // keeps the lines in order of time
+	lines *jsonlines.Writer
+}
+
+// Append opens a history file, and creates it if need be.
+func Append(path string) (*Writer, error) { return open(path, os.O_APPEND) }
+
+// Create starts a history file, in place of any that is there.
+func Create(path string) (*Writer, error) { return open(path, os.O_TRUNC) }
+
+func open(path string, mode int) (*Writer, error) {
+	file, err := os.OpenFile(path, os.O_WRONLY|os.O_CREATE|mode, 0o600)
+	if err != nil {
+		return nil, err
+	}
+	// The first newline ends a line that the last run may have left torn.
+	if _, err := fmt.Fprintf(file, "\n{\"roadside_history\":%d}\n", format); err != nil {
+		return nil, errors.Join(err, file.Close())
+	}
+	return &Writer{lines: jsonlines.NewWriter(file)}, nil
+}
+
+// Record is a Sink. An event with no time gets the wall clock's.
+func (w *Writer) Record(e Event) {
+	l := line{Event: e}
+	if e.Placement != nil {
+		l.Encoded = e.Placement.Encode()
+	}
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	if l.At == 0 {
+		l.At = float64(time.Now().UnixMicro()) / 1e6
+	}
+	w.lines.Write(l)
+}
+
+// Close closes the file, and gives the first error in writing it.
+func (w *Writer) Close() error { return w.lines.Close() }
+
+// maxLineBytes leaves room for the longest line, which holds a whole placement.
+const maxLineBytes = 256 << 20
+
+// Reader reads one history file.
+type Reader struct {
+	in      *bufio.Scanner
+	lines   int
+	started bool
+}
+
+// NewReader reads from r.
+func NewReader(r io.Reader) *Reader {
+	in := bufio.NewScanner(r)
+	in.Buffer(nil, maxLineBytes)
+	return &Reader{in: in}
+}
+
+// Next gives the next event, or io.EOF. It skips a line that was cut short at the end of a run.
+func (r *Reader) Next() (Event, error) {
+	var torn error
+	for r.in.Scan() {
+		text := r.in.Bytes()
+		if r.lines++; len(bytes.Trim(text, "\ufeff \t\r\n")) == 0 {
+			continue
+		}
+		var l line
+		err := json.Unmarshal(bytes.TrimPrefix(text, []byte("\ufeff")), &l)
+		switch {
+		case l.Format > format:
+			return Event{}, fmt.Errorf("the history has format %d, and this build reads only format %d", l.Format, format)
+		case l.Format > 0:
+			r.started, torn = true, nil
+		case !r.started:
+			return Event{}, errors.New("not a roadside history")
+		case torn != nil:
+			return Event{}, torn
+		case err != nil:
+			torn = fmt.Errorf("line %d: %w", r.lines, err)
+		default:
+			return l.event(r.lines)
+		}
+	}
+	if errors.Is(r.in.Err(), bufio.ErrTooLong) {
+		return Event{}, fmt.Errorf("line %d is longer than %d MiB: this is not a roadside history", r.lines+1, maxLineBytes>>20)
+	}
+	return Event{}, cmp.Or(r.in.Err(), io.EOF)
+}
+
+func (l *line) event(number int) (e Event, err error) {
+	if e = l.Event; len(l.Encoded) > 0 {
+		if e.Placement, err = placement.Decode(l.Encoded); err != nil {
+			return e, fmt.Errorf("line %d: %w", number, err)
+		}
+	}
+	return e, nil
+}

@@ -1,0 +1,138 @@
+package placement
+
+import (
+	"slices"
+	"sync"
+
+	"velmora.example/roadside.git/internal/base/parallel"
+	"velmora.example/roadside.git/internal/media/chunk"
+)
+
+// Index looks a placement up by chunk. It takes about five bytes for each cut of each share.
+type Index struct {
+	p                 *Placement
+	required, planned []ranking
+	reachable         int
+	// singles gives, for each lane, the confirmed access points that have singles in it.
+	singles func() [][]int32
+}
+
+// ranking lists the access points that hold a part of one lane, lowest cut-off first.
+type ranking struct {
+	aps     []int32
+	cutOffs []Level
+}
+
+func (r ranking) holding(level Level) []int32 {
+	n, _ := slices.BinarySearchFunc(r.cutOffs, int(level)+1, func(c Level, above int) int { return int(c) - above })
+	return r.aps[:n]
+}
+
+func rank(lanes int32, shares []*Share, skip []bool) []ranking {
+	const block = 128 // lanes that one goroutine takes at a time
+	rankings := make([]ranking, lanes)
+	parallel.For(int(lanes+block-1)/block, func(i int) {
+		first := int32(i * block)
+		var keys [block][]uint64
+		for ap, s := range shares {
+			if skip != nil && skip[ap] {
+				continue
+			}
+			at, _ := slices.BinarySearch(s.cuts, NewCut(first, 0))
+			for ; at < len(s.cuts) && s.cuts[at].Lane() < first+block; at++ {
+				c := s.cuts[at]
+				keys[c.Lane()-first] = append(keys[c.Lane()-first], uint64(c.Level())<<32|uint64(ap))
+			}
+		}
+		for lane := first; lane < min(first+block, lanes); lane++ {
+			k := keys[lane-first]
+			slices.Sort(k)
+			r := ranking{make([]int32, len(k)), make([]Level, len(k))}
+			for i, key := range k {
+				r.aps[i], r.cutOffs[i] = int32(key), Level(key>>32)
+			}
+			rankings[lane] = r
+		}
+	})
+	return rankings
+}
+
+// Index builds the placement's index, which is safe for concurrent use.
+func (p *Placement) Index() *Index {
+	x := &Index{p: p, required: rank(p.Table.Lanes(), p.Shares, p.Unconfirmed)}
+	for _, unconfirmed := range p.Unconfirmed {
+		if !unconfirmed {
+			x.reachable++
+		}
+	}
+	x.planned, x.singles = x.required, sync.OnceValue(p.singlesByLane)
+	if x.reachable < len(p.Shares) || !slices.Equal(p.Shares, p.Planned) {
+		x.planned = rank(p.Table.Lanes(), p.Planned, nil)
+	}
+	return x
+}
+
+func (p *Placement) singlesByLane() [][]int32 {
+	byLane := make([][]int32, p.Table.Lanes())
+	for ap, s := range p.Shares {
+		if p.Unconfirmed[ap] || len(s.singles) == 0 {
+			continue
+		}
+		for _, c := range s.reach {
+			if level, ok := s.CutOff(c.Lane()); !ok || level > c.Level() {
+				byLane[c.Lane()] = append(byLane[c.Lane()], int32(ap))
+			}
+		}
+	}
+	return byLane
+}
+
+// Table gives the placement's table.
+func (x *Index) Table() *Table { return x.p.Table }
+
+// Ranking gives the confirmed access points that hold a part of a lane, and their cut-offs, lowest
+// first. Gaps and singles aside, a chunk's holders are a prefix of it. The caller must not change them.
+func (x *Index) Ranking(lane int32) (aps []int32, cutOffs []Level) {
+	return x.required[lane].aps, x.required[lane].cutOffs
+}
+
+// Holding gives the part of a lane's Ranking that reaches a level.
+func (x *Index) Holding(lane int32, level Level) []int32 { return x.required[lane].holding(level) }
+
+// Holders appends to into the access points that are required to hold a chunk.
+func (x *Index) Holders(id chunk.ID, into []int32) []int32 {
+	if lane, level := x.p.Table.Locate(id); level > 0 {
+		for _, ap := range x.Holding(lane, level) {
+			if s := x.p.Shares[ap]; len(s.gaps) == 0 || !s.inGap(id) {
+				into = append(into, ap)
+			}
+		}
+		for _, ap := range x.singles()[lane] {
+			if x.p.Shares[ap].isSingle(id) {
+				into = append(into, ap)
+			}
+		}
+	}
+	return into
+}
+
+// Target gives a chunk's target copy count: what the last plan that was not a repair gave it, but
+// no more than there are confirmed access points.
+func (x *Index) Target(id chunk.ID) int {
+	lane, level := x.p.Table.Locate(id)
+	if level == 0 {
+		return 0
+	}
+	return min(x.p.Target(lane, len(x.planned[lane].holding(level))), x.reachable)
+}
+
+// Everywhere gives the share of the early chunks whose target is every confirmed access point.
+func (x *Index) Everywhere() *Share {
+	var cuts []Cut
+	for lane, r := range x.planned {
+		if x.reachable > 0 && len(r.aps) >= x.reachable && x.p.Table.isEarly(int32(lane)) {
+			cuts = append(cuts, NewCut(int32(lane), r.cutOffs[x.reachable-1]))
+		}
+	}
+	return NewShare(x.p.Table, cuts, nil)
+}

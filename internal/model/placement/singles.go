@@ -1,0 +1,110 @@
+package placement
+
+import (
+	"iter"
+	"slices"
+
+	"velmora.example/roadside.git/internal/media/chunk"
+)
+
+func sortedIDs(ids []chunk.ID) []chunk.ID {
+	slices.SortFunc(ids, CompareIDs)
+	return slices.Compact(ids)
+}
+
+func listed(sorted []chunk.ID, id chunk.ID) bool {
+	_, ok := slices.BinarySearchFunc(sorted, id, CompareIDs)
+	return ok
+}
+
+// Singles gives the singles in rising order. The caller must not change them.
+func (s *Share) Singles() []chunk.ID { return s.singles }
+
+func (s *Share) isSingle(id chunk.ID) bool { return listed(s.singles, id) }
+
+// maySingle reports whether the table places a chunk and the cuts leave it out.
+func (s *Share) maySingle(id chunk.ID) bool {
+	_, level := s.table.Locate(id)
+	return level > 0 && !s.selects(id)
+}
+
+func (s *Share) addSingles(track chunk.TrackID, into chunk.Set) {
+	i, _ := slices.BinarySearchFunc(s.singles, chunk.ID{Track: track}, CompareIDs)
+	for ; i < len(s.singles) && s.singles[i].Track == track && int(s.singles[i].Index) < len(into)*64; i++ {
+		into.Add(s.singles[i].Index)
+	}
+}
+
+// With gives the share that also has, as singles, those of these chunks that lie beyond its cuts.
+func (s *Share) With(chunks []chunk.ID) *Share {
+	singles := slices.DeleteFunc(slices.Clone(chunks), func(id chunk.ID) bool { return !s.maySingle(id) })
+	if len(singles) == 0 {
+		return s
+	}
+	return newShare(s.table, s.cuts, s.gaps, sortedIDs(append(singles, s.singles...)))
+}
+
+// Plain gives the same chunks in the first share format, which has no singles. It may take many gaps.
+func (s *Share) Plain() *Share {
+	if len(s.singles) == 0 {
+		return s
+	}
+	return NewShare(s.table, s.reach, nil).Within(s)
+}
+
+// Reach gives the lowest level of each lane that the cuts or the singles go down to, in rising order.
+// The caller must not change them.
+func (s *Share) Reach() []Cut { return s.reach }
+
+// ReachOf gives a lane's place in Reach.
+func (s *Share) ReachOf(lane int32) int { return placeOf(s.reach, lane) }
+
+func placeOf(reach []Cut, lane int32) int {
+	i, _ := slices.BinarySearch(reach, NewCut(lane, 0))
+	return i
+}
+
+// IsEmpty reports whether the share has neither cuts nor singles.
+func (s *Share) IsEmpty() bool { return len(s.reach) == 0 }
+
+func (s *Share) findReach() []Cut {
+	if len(s.singles) == 0 {
+		return s.cuts
+	}
+	reach := append(make([]Cut, 0, len(s.cuts)+len(s.singles)), s.cuts...)
+	for _, id := range s.singles {
+		reach = append(reach, NewCut(s.table.Locate(id)))
+	}
+	return lowestOfEachLane(reach)
+}
+
+func lowestOfEachLane(reach []Cut) []Cut {
+	slices.Sort(reach)
+	return slices.Clone(slices.CompactFunc(reach, func(a, b Cut) bool { return a.Lane() == b.Lane() }))
+}
+
+// Exceptions yields the chunks about which the cuts alone are wrong, and whether each is held: first
+// those in gaps, and then the singles.
+func (s *Share) Exceptions() iter.Seq2[chunk.ID, bool] {
+	return func(yield func(chunk.ID, bool) bool) {
+		whole := -1 // the last gap that covers a track
+		for i, gap := range s.gaps {
+			from, to := gap.Index, gap.Index+1
+			if gap.Index == WholeTrack {
+				whole, from, to = i, 0, s.table.Entry(gap.Track).Count()
+			} else if whole >= 0 && s.gaps[whole].Track == gap.Track {
+				continue
+			}
+			for gap.Index = from; gap.Index < to; gap.Index++ {
+				if s.selects(gap) && !yield(gap, false) {
+					return
+				}
+			}
+		}
+		for _, id := range s.singles {
+			if !yield(id, true) {
+				return
+			}
+		}
+	}
+}

@@ -1,0 +1,107 @@
+package agent
+
+import (
+	"context"
+	"log/slog"
+	"net/http"
+	"os"
+	"path/filepath"
+	"sync"
+	"sync/atomic"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"velmora.example/roadside.git/internal/api/fleetapi"
+	"velmora.example/roadside.git/internal/api/revocation"
+	"velmora.example/roadside.git/internal/api/trust"
+	"velmora.example/roadside.git/internal/model/placement"
+	"velmora.example/roadside.git/internal/offer/holder"
+)
+
+func TestWhatTheDiskRefusedIsSavedOnceItCanBe(t *testing.T) {
+	authority, err := trust.NewAuthority()
+	require.NoError(t, err)
+	dir := filepath.Join(t.TempDir(), "not there yet")
+	revocations, catalogue := filepath.Join(dir, "revocations"), filepath.Join(dir, "catalogue")
+	a := New(Config{
+		Revocations: revocation.New(revocations, authority.Bundle, new(trust.Revocations)),
+		Openness:    LoadOpenness(catalogue, authority.Bundle, new(atomic.Bool)),
+		Log:         slog.New(slog.DiscardHandler),
+	})
+	list := authority.Seal(trust.RevocationList{Version: trust.ListVersion{Era: 1, Revision: 9}, Only: map[string]string{"tablet/stolen": ""}})
+	var disk sync.WaitGroup
+	defer disk.Wait()
+	ctx, stop := context.WithCancel(t.Context())
+	defer stop()
+	a.hear(&fleetapi.News{Revocations: list, OpenCatalogue: new(true)})
+	<-a.inbox.filled
+	require.NoError(t, os.Mkdir(dir, 0o700))
+	disk.Go(func() { a.workOnDisk(ctx) })
+	a.hear(&fleetapi.News{})
+	require.NoError(t, a.config.Revocations.Settle())
+
+	var revoked trust.Revocations
+	require.NoError(t, revocation.New(revocations, authority.Bundle, &revoked).Load())
+	require.True(t, revoked.Revoked(trust.Identity{Role: trust.RoleTablet, Name: "stolen", Serial: "1"}))
+	require.Eventually(t, func() bool {
+		var open atomic.Bool
+		LoadOpenness(catalogue, authority.Bundle, &open)
+		return open.Load()
+	}, patience, poll)
+}
+
+// hungStation takes no order until its disk returns.
+type hungStation struct {
+	station
+	hung, returned chan struct{}
+}
+
+func (s *hungStation) Order(*holder.Order, ...*placement.TableFile) error {
+	close(s.hung)
+	<-s.returned
+	return nil
+}
+
+func TestAnAgentHearsRevocationsWhileAnOrderHangs(t *testing.T) {
+	authority, err := trust.NewAuthority()
+	require.NoError(t, err)
+	s := &hungStation{hung: make(chan struct{}), returned: make(chan struct{})}
+	list := authority.Seal(trust.RevocationList{Version: trust.ListVersion{Era: 1, Revision: 9}, Only: map[string]string{"tablet/stolen": ""}})
+	var first sync.Once
+	origin := clientOf(t, http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		first.Do(func() {
+			link := http.NewResponseController(w)
+			_, _, _ = link.EnableFullDuplex(), fleetapi.WriteFrame(w, fleetapi.News{Order: &holder.Order{}}), link.Flush()
+			<-s.hung
+			_, _ = fleetapi.WriteFrame(w, fleetapi.News{Revocations: list}), link.Flush()
+		})
+		node(false)(w, r)
+	}))
+	var revoked trust.Revocations
+	a := New(Config{Origin: origin, Bundle: authority.Bundle, Station: s, Revocations: revocation.New("", authority.Bundle, &revoked)})
+	ctx, stop := context.WithCancel(t.Context())
+	var running sync.WaitGroup
+	running.Go(func() { a.Run(ctx) })
+	defer running.Wait()
+	defer stop()
+	defer close(s.returned)
+	require.Eventually(t, func() bool {
+		return revoked.Revoked(trust.Identity{Role: trust.RoleTablet, Name: "stolen", Serial: "1"})
+	}, patience, poll)
+}
+
+func TestADiskThatTakesNoFileStillClosesTheCatalogue(t *testing.T) {
+	authority, err := trust.NewAuthority()
+	require.NoError(t, err)
+	path := filepath.Join(t.TempDir(), "catalogue")
+	var open atomic.Bool
+	a := New(Config{Openness: LoadOpenness(path, authority.Bundle, &open)})
+	a.hear(&fleetapi.News{OpenCatalogue: new(true)})
+	a.saveOpenness()
+	require.NoError(t, os.MkdirAll(filepath.Join(path+".new", "no file can be written"), 0o700))
+	a.hear(&fleetapi.News{OpenCatalogue: new(false)})
+	a.saveOpenness()
+	LoadOpenness(path, authority.Bundle, &open)
+	require.False(t, open.Load())
+}

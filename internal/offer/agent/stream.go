@@ -1,0 +1,237 @@
+package agent
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"math/rand/v2"
+	"net/http"
+	"net/url"
+	"sync"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+	"golang.org/x/time/rate"
+
+	"velmora.example/roadside.git/internal/api/fleetapi"
+	"velmora.example/roadside.git/internal/api/trust"
+	"velmora.example/roadside.git/internal/api/wire"
+	"velmora.example/roadside.git/internal/base/pause"
+	"velmora.example/roadside.git/internal/base/version"
+	"velmora.example/roadside.git/internal/offer/holder"
+)
+
+const (
+	heartbeat = holder.HeartbeatSeconds * time.Second
+	// silence is two missed answers. It leaves time to reach another node before being declared dead.
+	silence = 2*heartbeat + heartbeat/4
+	// longestSilence ends a stream though no other node answers. TCP's retries are that far apart by then.
+	longestSilence = time.Minute
+	// leastGap keeps a station that changes all the time from flooding the origin.
+	leastGap = 20 * time.Millisecond
+
+	// An agent waits a random part of its backoff before each new attempt. The first spreads a lost
+	// node's agents out, and the longest keeps a fleet's handshakes from crowding out an election.
+	firstPause, longestPause = 2 * time.Second, 12 * time.Second
+	steady                   = 3 * silence
+	// homesick is the mean time between looks at whether the home node is back.
+	homesick = time.Minute
+
+	maxNewsBytes = 64 << 20
+)
+
+// A move ends a stream because another node has just answered.
+type move struct {
+	node int
+	// cause is nil when the agent only goes home.
+	cause error
+}
+
+func (m *move) Error() string { return fmt.Sprint("moving to node ", m.node) }
+
+// Run keeps the agent connected until ctx ends. It prefers a home node, chosen by index so that the
+// nodes have equal shares. When a node fails, its agents spread evenly over the others.
+func (a *Agent) Run(ctx context.Context) {
+	urls := a.config.Origin.URLs
+	if len(urls) == 0 {
+		a.config.Log.Error("no origin address is set")
+		return
+	}
+	var disk sync.WaitGroup
+	defer disk.Wait()
+	disk.Go(func() { a.workOnDisk(ctx) })
+	home := int(a.config.Index) % len(urls)
+	node, backoff, warned := home, firstPause, false
+	for {
+		began := time.Now()
+		err := a.converse(ctx, node, home)
+		// A stream that soon failed may be a sign of overload, which a quick return would add to.
+		if a.connected.Swap(false) && time.Since(began) >= steady {
+			backoff, warned = firstPause, false
+		}
+		if ctx.Err() != nil {
+			return
+		}
+		to, moving := errors.AsType[*move](err)
+		if moving && to.cause == nil {
+			node = to.node
+			continue
+		}
+		if moving {
+			err = to.cause
+		}
+		refused := a.config.Trouble.Note(urls[node], err)
+		if !warned || refused {
+			a.config.Log.Warn("no stream to the origin", "node", urls[node], "error", err)
+		}
+		switch {
+		case moving:
+			node = to.node
+		case wire.Status(err) == fleetapi.StatusNotRegistered, wire.Status(err) == http.StatusForbidden:
+			node = a.another(node)
+			a.askAccess(ctx, rand.N(backoff))
+		case wire.Status(err) == http.StatusServiceUnavailable && !wire.Overloaded(err):
+			node = a.another(node)
+			a.askAccessOnce(ctx, rand.N(backoff))
+		default:
+			node = a.another(node)
+			pause.For(ctx, rand.N(backoff))
+		}
+		backoff, warned = min(2*backoff, longestPause), true
+	}
+}
+
+// another draws one of the other nodes, or gives the only one.
+func (a *Agent) another(node int) int {
+	nodes := len(a.config.Origin.URLs)
+	return (node + 1 + rand.IntN(max(nodes-1, 1))) % nodes
+}
+
+// converse runs one stream until it fails, or the agent moves.
+func (a *Agent) converse(ctx context.Context, node, home int) error {
+	group, ctx := errgroup.WithContext(ctx)
+	a.heard()
+	group.Go(func() error { return a.awaitBetter(ctx, node) })
+	address := a.config.Origin.URLs[node] + fleetapi.PathStream + "?address=" + url.QueryEscape(a.config.Address)
+	stream, err := fleetapi.OpenStream(ctx, a.config.Origin.HTTP, address, longestSilence, a.heard)
+	group.Go(func() error {
+		if err != nil {
+			return err
+		}
+		defer stream.Close()
+		return a.listen(stream)
+	})
+	if err == nil {
+		group.Go(func() error { return a.speak(ctx, stream) })
+		group.Go(func() error { return a.guides.send(ctx, stream) })
+	}
+	if a.config.Revocations != nil {
+		group.Go(func() error { a.handBack(ctx); return nil })
+	}
+	if node != home {
+		group.Go(func() error { return a.awaitHome(ctx, home) })
+	}
+	return group.Wait()
+}
+
+func (a *Agent) heard() { a.heardAt.Store(new(time.Now())) }
+
+// quiet gives the time since the stream began, or last brought a byte.
+func (a *Agent) quiet() time.Duration { return time.Since(*a.heardAt.Load()) }
+
+// awaitBetter returns a move once the node is silent and another answers. Silence alone proves nothing: a
+// full downlink drops the answers while the beats still get out, and would drop a new handshake too.
+func (a *Agent) awaitBetter(ctx context.Context, node int) error {
+	backoff := firstPause
+	for pause.For(ctx, max(silence-a.quiet(), 0)+rand.N(backoff)) {
+		if a.quiet() < silence {
+			backoff = firstPause
+			continue
+		}
+		other := a.another(node)
+		err := a.ready(ctx, other)
+		if err == nil && a.quiet() >= silence {
+			return &move{node: other, cause: fleetapi.ErrSilent}
+		}
+		backoff = min(2*backoff, longestPause)
+	}
+	return ctx.Err()
+}
+
+func (a *Agent) listen(stream *fleetapi.Stream) error {
+	defer a.guides.lose()
+	for {
+		var news fleetapi.News
+		if err := stream.Receive(maxNewsBytes, &news); err != nil {
+			return err
+		}
+		a.guides.hear(&news)
+		if news.Reply != nil {
+			continue
+		}
+		a.connected.Store(true)
+		a.config.Trouble.Clear()
+		a.hear(&news)
+	}
+}
+
+func (a *Agent) speak(ctx context.Context, stream *fleetapi.Stream) error {
+	// The first wait is random, so that agents which connected together don't beat together.
+	timer := time.NewTimer(rand.N(heartbeat))
+	defer timer.Stop()
+	var said *trust.ListVersion
+	var wanting <-chan struct{}
+	if a.config.Revocations != nil {
+		wanting = a.config.Revocations.Wanting()
+	}
+	// Half of the node's burst is left for beats that the network bunches together.
+	pace := rate.NewLimiter(fleetapi.BeatsPerSecond, fleetapi.BeatsPerSecond/2)
+	for {
+		if err := pace.Wait(ctx); err != nil {
+			return err
+		}
+		beat, wanted := a.beat(), a.wantedRevocations()
+		if said == nil {
+			beat.Version = version.Current()
+		}
+		if a.askAgain.Swap(false) || said == nil || *said != wanted {
+			beat.Revocations, said = &wanted, &wanted
+		}
+		if err := stream.Send(beat); err != nil {
+			return err
+		}
+		select {
+		case <-ctx.Done():
+			return ctx.Err()
+		case <-a.changed:
+			pause.For(ctx, leastGap)
+		case <-wanting:
+		case <-timer.C:
+			timer.Reset(heartbeat)
+		}
+	}
+}
+
+// awaitHome returns a move once the home node is ready.
+func (a *Agent) awaitHome(ctx context.Context, home int) error {
+	for pause.For(ctx, homesick/2+rand.N(homesick)) {
+		if a.ready(ctx, home) == nil {
+			return &move{node: home}
+		}
+	}
+	return ctx.Err()
+}
+
+func (a *Agent) ready(ctx context.Context, node int) error {
+	ctx, cancel := context.WithTimeout(ctx, silence)
+	defer cancel()
+	request, err := http.NewRequestWithContext(ctx, http.MethodGet, a.config.Origin.URLs[node]+wire.PathReady, nil)
+	if err != nil {
+		return err
+	}
+	response, err := a.config.Origin.HTTP.Do(request) //nolint:bodyclose // Decode closes it.
+	if err != nil {
+		return err
+	}
+	return wire.JSON.Decode(response, maxNewsBytes, nil)
+}

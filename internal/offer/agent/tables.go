@@ -1,0 +1,135 @@
+package agent
+
+import (
+	"bytes"
+	"errors"
+	"maps"
+	"os"
+	"path/filepath"
+	"slices"
+	"sync"
+
+	"velmora.example/roadside.git/internal/api/fleetapi"
+	"velmora.example/roadside.git/internal/model/placement"
+)
+
+// tables keeps track tables as files, each named by its digest, so that a new share on a known
+// table costs no download. They are only a cache: never synced, and hashed before they are believed.
+type tables struct {
+	folder string
+	// inMemory opens a table that the disk does not take. A full disk must not stop a switch.
+	inMemory func(packed []byte) (*placement.TableFile, error)
+
+	mu   sync.Mutex
+	open map[placement.Digest]*placement.TableFile
+}
+
+// OpenTable opens a track table, as the origin sends it, in memory.
+func OpenTable(packed []byte) (*placement.TableFile, error) {
+	var encoded bytes.Buffer
+	size, err := fleetapi.UnpackTable(packed, &encoded)
+	if err != nil {
+		return nil, err
+	}
+	return placement.OpenTableFile(bytes.NewReader(encoded.Bytes()), size)
+}
+
+func (t *tables) path(digest placement.Digest) string {
+	return filepath.Join(t.folder, digest.String())
+}
+
+// find gives nil for a table that is missing or damaged.
+func (t *tables) find(digest placement.Digest) *placement.TableFile {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	if t.open[digest] != nil || t.folder == "" {
+		return t.open[digest]
+	}
+	table, err := (&fileAt{t.path(digest)}).open()
+	if err != nil || table.Digest() != digest {
+		return nil
+	}
+	t.open[digest] = table
+	return table
+}
+
+// fileAt opens its path for each read, so that nobody has to know when a table's last reader is done.
+type fileAt struct{ path string }
+
+func (f *fileAt) ReadAt(p []byte, off int64) (int, error) {
+	file, err := os.Open(f.path)
+	if err != nil {
+		return 0, err
+	}
+	defer file.Close()
+	return file.ReadAt(p, off)
+}
+
+func (f *fileAt) open() (*placement.TableFile, error) {
+	info, err := os.Stat(f.path)
+	if err != nil {
+		return nil, err
+	}
+	return placement.OpenTableFile(f, info.Size())
+}
+
+// add takes a table as the origin sends it.
+func (t *tables) add(packed []byte) error {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	table, err := t.write(packed)
+	if err != nil {
+		table, err = t.inMemory(packed)
+	}
+	if err == nil {
+		t.open[table.Digest()] = table
+	}
+	return err
+}
+
+func (t *tables) write(packed []byte) (*placement.TableFile, error) {
+	if t.folder == "" {
+		return nil, errors.ErrUnsupported
+	}
+	err := os.MkdirAll(t.folder, 0o700)
+	if err != nil {
+		return nil, err
+	}
+	file, err := os.CreateTemp(t.folder, "incoming")
+	if err != nil {
+		return nil, err
+	}
+	defer os.Remove(file.Name()) // It has another name by then, unless this fails.
+	_, err = fleetapi.UnpackTable(packed, file)
+	err = errors.Join(err, file.Close())
+	if err != nil {
+		return nil, err
+	}
+	stored := &fileAt{file.Name()}
+	table, err := stored.open()
+	if err != nil {
+		return nil, err
+	}
+	stored.path = t.path(table.Digest())
+	return table, os.Rename(file.Name(), stored.path)
+}
+
+// doubt has every table hashed again before its next use.
+func (t *tables) doubt() {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	clear(t.open)
+}
+
+// keepOnly removes all other tables, and whatever a crash has left.
+func (t *tables) keepOnly(digests []placement.Digest) {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	maps.DeleteFunc(t.open, func(digest placement.Digest, _ *placement.TableFile) bool { return !slices.Contains(digests, digest) })
+	files, _ := os.ReadDir(t.folder) // What is left over goes at the next order.
+	for _, file := range files {
+		if !slices.ContainsFunc(digests, func(d placement.Digest) bool { return d.String() == file.Name() }) {
+			_ = os.Remove(filepath.Join(t.folder, file.Name()))
+		}
+	}
+}

@@ -1,0 +1,208 @@
+package ap
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"io"
+	"math/rand/v2"
+	"net"
+	"net/http"
+	"sync"
+	"sync/atomic"
+	"syscall"
+	"time"
+
+	"golang.org/x/time/rate"
+
+	"velmora.example/roadside.git/internal/api/apapi"
+	"velmora.example/roadside.git/internal/api/wire"
+	"velmora.example/roadside.git/internal/base/pause"
+	"velmora.example/roadside.git/internal/base/thrift"
+	"velmora.example/roadside.git/internal/offer/serve"
+)
+
+const (
+	// tabletSilence ends a contact with bytes on their way when keepAlive would end an idle one.
+	tabletSilence = 8 * time.Second
+	// goneGrid has the requests of a crowd look for their tablets together.
+	goneGrid = 10 * refillEvery
+	// A tablet makes about one request a second, and a few dozen on joining.
+	requestsPerSecond, requestBurst = 250, 500
+	// pingsPerSecond take about a fortieth of a radio's airtime, and of a router's processor. Most sites have few
+	// enough tablets for the shortest pulse.
+	pingsPerSecond = 80
+)
+
+// A vehicle leaves without closing its connection, which these probes find out in seconds.
+var keepAlive = net.KeepAliveConfig{Enable: true, Idle: 4 * time.Second, Interval: time.Second, Count: 4}
+
+// contacts is a listener that follows each connection, since a tablet's is its time in range.
+type contacts struct {
+	net.Listener
+	sendBuffer int
+	linkRate   float64
+	radioRTT   float64
+	writesPace bool
+	ended      func(tablet serve.Tablet, enter, leave time.Time)
+	// left is called when a client has no connection any more.
+	left  func(tablet serve.Tablet, heard time.Time)
+	open  sync.Map // remote address to *contact
+	count atomic.Int64
+}
+
+type contact struct {
+	net.Conn
+	socket   net.Conn
+	owner    *contacts
+	limiter  *rate.Limiter
+	blobs    *blobAllowance
+	guides   *rate.Limiter
+	nameless serve.Tablet
+	link     *airlink
+	enter    time.Time
+	// clearance has the tracks that it may be given.
+	clearance *clearance
+	// greeted is set by a hello. Such a client asks for signs of life while it waits, and so gives them too.
+	greeted  atomic.Bool
+	hasAsked sync.Once
+
+	mu     sync.Mutex
+	tablet serve.Tablet // 0 until it has said who it is
+	heard  time.Time
+}
+
+func (cs *contacts) Accept() (net.Conn, error) {
+	conn, err := cs.Listener.Accept()
+	if err != nil {
+		return nil, err
+	}
+	if tcp, ok := conn.(*net.TCPConn); ok {
+		// These fail only for a connection that is already gone.
+		_, _ = tcp.SetKeepAliveConfig(keepAlive), tcp.SetWriteBuffer(cs.sendBuffer)
+	}
+	wire.GiveUpAfter(conn, wire.DefaultStall)
+	c := &contact{Conn: newBatcher(thrift.Conn(conn)), socket: conn, owner: cs, limiter: rate.NewLimiter(requestsPerSecond, requestBurst), enter: time.Now()}
+	c.clearance = newClearance()
+	c.blobs = newBlobAllowance(cs.linkRate)
+	c.guides = rate.NewLimiter(guideWorkPerSecond, guideWorkBurst)
+	c.nameless = serve.Tablet(rand.Uint64())
+	c.link = newAirlink(conn, cs.sendBuffer, cs.radioRTT, cs.writesPace)
+	cs.open.Store(conn.RemoteAddr().String(), c)
+	cs.count.Add(1)
+	return c, nil
+}
+
+// pulse gives the time between one tablet's pings, so that all together make at most pingsPerSecond.
+func (cs *contacts) pulse() time.Duration {
+	return min(time.Duration(cs.count.Load())*time.Second/pingsPerSecond, apapi.LongestPulse)
+}
+
+func (cs *contacts) of(r *http.Request) (*contact, bool) {
+	value, _ := cs.open.Load(r.RemoteAddr)
+	c, ok := value.(*contact)
+	return c, ok
+}
+
+// tablet gives the tablet that a request speaks for: the first that its connection named, so that
+// other names bring no new quota. Clients that name none each have a link of their own all the same.
+func (cs *contacts) tablet(r *http.Request, named serve.Tablet) serve.Tablet {
+	c, ok := cs.of(r)
+	if !ok {
+		return named
+	}
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if c.tablet == 0 {
+		c.tablet = named
+	}
+	c.hasAsked.Do(func() { wire.GiveUpAfter(c.socket, tabletSilence) })
+	return cmp.Or(c.tablet, c.nameless)
+}
+
+func (cs *contacts) connected(tablet serve.Tablet) (found bool) {
+	cs.open.Range(func(_, value any) bool {
+		c, _ := value.(*contact)
+		c.mu.Lock()
+		defer c.mu.Unlock()
+		found = c.tablet == tablet
+		return !found
+	})
+	return found
+}
+
+func (cs *contacts) greet(r *http.Request) {
+	c, open := cs.of(r)
+	if open {
+		c.greeted.Store(true)
+	}
+}
+
+// whenGone calls gone if a request's tablet falls silent before ctx ends. A vehicle leaves without a word,
+// and its requests would go on taking airtime and backhaul. By then the tablet has given them up too.
+func (cs *contacts) whenGone(ctx context.Context, r *http.Request, gone func()) {
+	c, open := cs.of(r)
+	if !open || !c.greeted.Load() {
+		return
+	}
+	go func() {
+		for wait := apapi.Patience; pause.For(ctx, pause.OnGrid(wait, goneGrid)); {
+			wait = apapi.Patience - c.link.state().unheard
+			if wait <= 0 {
+				gone()
+				return
+			}
+		}
+	}()
+}
+
+func (cs *contacts) airlink(r *http.Request) *airlink {
+	c, open := cs.of(r)
+	if !open { // Nothing can be sent any more.
+		return newAirlink(nil, 0, 0, false)
+	}
+	return c.link
+}
+
+// delay gives the seconds that a request's connection now spends in queues, there and back.
+func (cs *contacts) delay(r *http.Request) (seconds float64) {
+	state := cs.airlink(r).state()
+	return state.trip - state.leastTrip
+}
+
+// limit answers 429 to a connection that asks too often.
+func (cs *contacts) limit(next wire.Handler) wire.Handler {
+	return func(w http.ResponseWriter, r *http.Request) error {
+		if c, ok := cs.of(r); ok && !c.limiter.Allow() {
+			return wire.Errorf(http.StatusTooManyRequests, "too many requests: the limit is %d a second", requestsPerSecond)
+		}
+		return next(w, r)
+	}
+}
+
+func (c *contact) Read(p []byte) (int, error) {
+	n, err := c.Conn.Read(p)
+	if n > 0 || errors.Is(err, io.EOF) || errors.Is(err, syscall.ECONNRESET) {
+		c.mu.Lock()
+		c.heard = time.Now()
+		c.mu.Unlock()
+	}
+	return n, err
+}
+
+func (c *contact) Close() error {
+	if c.owner.open.CompareAndDelete(c.RemoteAddr().String(), c) {
+		c.owner.count.Add(-1)
+		c.mu.Lock()
+		tablet, leave := c.tablet, c.heard
+		c.mu.Unlock()
+		if tablet != 0 {
+			c.owner.ended(tablet, c.enter, leave)
+		}
+		// A tablet that has dialled again leaves its old connection to time out.
+		if tablet == 0 || !c.owner.connected(tablet) {
+			c.owner.left(cmp.Or(tablet, c.nameless), leave)
+		}
+	}
+	return c.Conn.Close()
+}

@@ -1,0 +1,142 @@
+package ap
+
+import (
+	"context"
+	"errors"
+	"time"
+
+	"velmora.example/roadside.git/internal/api/wire"
+	"velmora.example/roadside.git/internal/base/pause"
+	"velmora.example/roadside.git/internal/offer/agent"
+	"velmora.example/roadside.git/internal/offer/holder"
+	"velmora.example/roadside.git/internal/offer/relay"
+	"velmora.example/roadside.git/internal/offer/serve"
+	"velmora.example/roadside.git/internal/offer/store"
+)
+
+const (
+	// fullMemory is how long a full disk is taken to stay full.
+	fullMemory         = 10 * time.Second
+	roomWait, roomPoll = 3 * time.Second, 20 * time.Millisecond
+)
+
+var errSlowSource = errors.New("the source is too slow")
+
+// A download is a chunk on its way over the backhaul, from one source and from an offset on.
+type download struct {
+	chunk  store.Chunk
+	kind   store.Kind
+	from   int32
+	offset int64
+	// least is the bytes a second that a pull asks of the source.
+	least float64
+	valve *valve
+}
+
+// A leg is an open download.
+type leg struct {
+	*download
+	daemon *Daemon
+	source *source
+	intake *intake
+	judged relay.Pace
+	slow   bool
+}
+
+// download fetches, verifies and stores a whole copy.
+func (d *Daemon) download(ctx context.Context, dl *download) error {
+	err := dl.valve.wait(ctx) // A new connection's first window comes at once, whatever the valve says.
+	if err != nil {
+		return err
+	}
+	l, err := d.openLeg(ctx, dl)
+	if err != nil {
+		return err
+	}
+	defer l.close()
+	err = d.put(ctx, func() error { return d.store.Put(dl.chunk, dl.kind, l) })
+	if errors.Is(err, store.ErrMismatch) {
+		d.blame(dl.chunk.ID, []int32{dl.from})
+	}
+	return err
+}
+
+// openLeg returns when the source has begun its answer.
+func (d *Daemon) openLeg(ctx context.Context, dl *download) (*leg, error) {
+	from := &source{daemon: d, ctx: ctx, download: dl}
+	err := from.open()
+	if err != nil {
+		from.close()
+		return nil, err
+	}
+	in := &intake{ctx: ctx, body: from, valve: dl.valve, piece: pieceFor(d.backhaul.rate()), window: &from.window, bulk: dl.kind != store.Spare}
+	l := &leg{download: dl, daemon: d, source: from, intake: in, judged: relay.Pace{Least: dl.least}}
+	if in.bulk {
+		in.measure = d.backhaul.filled(dl.from == holder.Origin)
+		d.withAgent(func(a *agent.Agent) { in.progress = a.Filled })
+		return l, nil
+	}
+	in.measure = l.measure
+	if dl.from != holder.Origin {
+		in.longestPause = seconds(relay.PauseSeconds)
+	}
+	return l, nil
+}
+
+func (l *leg) measure(used serve.Usage, _ float64) {
+	b := l.daemon.backhaul
+	b.pulled(l.from, used)
+	l.slow = l.slow || l.judged.Slow(used, b.outlook().gauge.Configured())
+}
+
+func (l *leg) Read(p []byte) (int, error) {
+	if l.slow {
+		return 0, errSlowSource
+	}
+	return l.intake.Read(p)
+}
+
+// close hangs up, and reports the bytes that came.
+func (l *leg) close() {
+	d := l.daemon
+	l.source.close()
+	for _, part := range l.intake.tally {
+		t := Transfer{Fill: l.kind != store.Spare, Chunk: l.chunk.ID, From: l.from, First: part.First, Last: part.Last, Bytes: part.Bytes}
+		d.metrics.received(t)
+		if d.cfg.OnTransfer != nil {
+			d.cfg.OnTransfer(t)
+		}
+	}
+}
+
+// put stores a chunk by try. Room that the scheduler has made for it may be held a little longer,
+// by a pull that is ending or a chunk that is being sent.
+func (d *Daemon) put(ctx context.Context, try func() error) error {
+	for giveUp := time.Now().Add(roomWait); ; {
+		err := try()
+		if wire.DiskFull(err) {
+			d.diskFull(err)
+		}
+		if !errors.Is(err, store.ErrNoRoom) || !d.busy() || time.Now().After(giveUp) || !pause.For(ctx, roomPoll) {
+			return err
+		}
+	}
+}
+
+func (d *Daemon) busy() bool {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	return len(d.pulls)+len(d.sends) > 0
+}
+
+// diskFull makes spare chunks give way for a while, since space within the store needs no more disk.
+func (d *Daemon) diskFull(cause error) {
+	d.metrics.failures.WithLabelValues("disk-full").Inc()
+	d.update(func() {
+		if time.Now().After(d.fullUntil) {
+			d.log.Warn("the disk is full before the quota is", "error", cause)
+		}
+		usage := d.store.Usage()
+		d.fullAt, d.fullUntil = usage.Copies+usage.Spare, time.Now().Add(fullMemory)
+	})
+}

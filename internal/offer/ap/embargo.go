@@ -1,0 +1,280 @@
+package ap
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"net/http"
+	"slices"
+	"sync"
+	"time"
+
+	"velmora.example/roadside.git/internal/api/apapi"
+	"velmora.example/roadside.git/internal/api/originapi"
+	"velmora.example/roadside.git/internal/api/trust"
+	"velmora.example/roadside.git/internal/api/wire"
+	"velmora.example/roadside.git/internal/media/chunk"
+	"velmora.example/roadside.git/internal/media/title"
+	"velmora.example/roadside.git/internal/offer/agent"
+	"velmora.example/roadside.git/internal/offer/serve"
+)
+
+// An access point holds titles before their first day and after their last, and knows no dates. A connection is given a
+// track only once it is cleared for it: by a pass that it has shown, or else by the origin's word, which is asked for it alone.
+// Nothing of this outlasts the connection, so a restart or an outage leaves no stale yes behind.
+
+const (
+	// clearanceLife is how long a connection goes before its pass is checked, or the origin asked, again. A hello
+	// does that in the second half, so a tablet's requests never wait for it.
+	clearanceLife = 10 * time.Minute
+	// wordWait is how long a request with no pass waits for the origin. Its verdict is due within a second.
+	wordWait = 750 * time.Millisecond
+	// mostCleared bounds a connection's tracks. It is room for four titles of the largest kind.
+	mostCleared = 4 * title.MaxTracks
+)
+
+// clearance is what one connection may be given.
+type clearance struct {
+	mu    sync.Mutex
+	until map[chunk.TrackID]time.Time
+	// asking has the questions that the origin has yet to answer.
+	asking map[chunk.TrackID]*inquiry
+	// doubted is the last pass that only the origin can judge.
+	doubted doubtedPass
+	// lookedUp is the manifest that the origin named in the connection's last look-up, at lookedUpAt.
+	lookedUp   title.Hash
+	lookedUpAt time.Time
+}
+
+type doubtedPass struct {
+	pass originapi.Pass
+	// tracks are given until a time while the origin can't judge. There are none if the pass is known to be out of date.
+	tracks []chunk.TrackID
+	until  time.Time
+}
+
+// An inquiry asks the origin about one track. Its err is set before done is closed.
+type inquiry struct {
+	done chan struct{}
+	err  error
+}
+
+func newClearance() *clearance {
+	return &clearance{until: map[chunk.TrackID]time.Time{}, asking: map[chunk.TrackID]*inquiry{}}
+}
+
+// lasts reports whether a track is cleared for longer than some time.
+func (c *clearance) lasts(id chunk.TrackID, least time.Duration) bool {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	return time.Until(c.until[id]) > least
+}
+
+func (c *clearance) add(tracks []chunk.TrackID) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if len(c.until)+len(tracks) > mostCleared {
+		clear(c.until)
+	}
+	until := time.Now().Add(clearanceLife)
+	for _, id := range tracks {
+		c.until[id] = until
+	}
+}
+
+func (cs *contacts) clearance(r *http.Request) *clearance {
+	c, open := cs.of(r)
+	if !open {
+		return newClearance()
+	}
+	return c.clearance
+}
+
+// isTrusted reports a caller who may have anything that is here. An access point of release 04da27c would pass that on to anyone.
+func (d *Daemon) isTrusted(r *http.Request) bool {
+	caller, err := d.guard.Caller(r, trust.RoleOperator, trust.RoleOrigin, trust.RoleAP)
+	keepsEmbargoes := caller.Role != trust.RoleAP || r.Header.Get(originapi.HeaderKeeper) != ""
+	return err == nil && keepsEmbargoes
+}
+
+// ifCleared guards a neighbour's route that has a chunk's ID in its path.
+func (d *Daemon) ifCleared(next wire.Handler) wire.Handler {
+	return func(w http.ResponseWriter, r *http.Request) error {
+		id, err := apapi.ReadID(r)
+		if err != nil {
+			return err
+		}
+		if d.checkCleared(r, id.Track) != nil {
+			apapi.Refuse(w, serve.NotHeld)
+			return nil //nolint:nilerr // The refusal is the answer.
+		}
+		return next(w, r)
+	}
+}
+
+func (d *Daemon) stageForNeighbour(r *http.Request, s apapi.Stage) (serve.Staged, error) {
+	if d.checkCleared(r, s.Staging.Track) != nil {
+		return serve.Staged{AP: s.Staging.AP}, nil //nolint:nilerr // Nothing is accepted.
+	}
+	return d.stageHere(r, s)
+}
+
+// passTerms gives the origin's, or this clock's time if none have come since the start.
+func (d *Daemon) passTerms() (terms originapi.PassTerms, heard bool) {
+	d.withAgent(func(a *agent.Agent) { terms, heard = a.PassTerms() })
+	if !heard {
+		terms.Now = time.Now().Unix()
+	}
+	return terms, heard
+}
+
+// takePass clears a connection for the tracks of a verified pass that the origin is sure to accept. It leaves any other to the origin.
+func (d *Daemon) takePass(c *clearance, pass originapi.Pass, lookup originapi.Lookup, tracks []chunk.TrackID) {
+	terms, heard := d.passTerms()
+	now := time.Unix(terms.Now, 0)
+	isGood := lookup.IsGoodAt(now)
+	if isGood && lookup.At > terms.Purged {
+		c.add(tracks)
+		return
+	}
+	// A cabinet may boot with its clock at 1970.
+	clockIsBehind := !heard && lookup.IsAfter(now)
+	// Release 04da27c dated no look-up. The origin was upgraded before this program started.
+	mayBeRecent := lookup.At == 0 && time.Since(d.started) < originapi.PassLife
+	doubted := doubtedPass{pass: pass, until: time.Now().Add(clearanceLife)}
+	if isGood || clockIsBehind || mayBeRecent {
+		doubted.tracks = tracks
+	}
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	c.doubted = doubted
+}
+
+// checkCleared returns nil if a request's connection may have a track. It gives errNotInCatalogue if the origin says no, and
+// otherwise the reason why that can't be known within wordWait.
+func (d *Daemon) checkCleared(r *http.Request, id chunk.TrackID) error {
+	c := d.contacts.clearance(r)
+	if c.lasts(id, 0) || d.isTrusted(r) {
+		return nil
+	}
+	ctx, cancel := context.WithTimeout(r.Context(), wordWait)
+	defer cancel()
+	return c.excuse(id, d.inquire(c, id).await(ctx))
+}
+
+// excuse lets a view with a doubted pass outlive the origin: it gives nil for any failure but the origin's no.
+func (c *clearance) excuse(id chunk.TrackID, failure error) error {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	mayHaveBegun := slices.Contains(c.doubted.tracks, id) && time.Now().Before(c.doubted.until)
+	if mayHaveBegun && !errors.Is(failure, errNotInCatalogue) {
+		return nil
+	}
+	return failure
+}
+
+// clearLooks takes a hello's pass, which may be nil, and gives for each track what checkCleared would. It has one question
+// put to the origin at a time: the answer for one rung clears the ladder, and hellos have no other limit on their errands.
+func (d *Daemon) clearLooks(r *http.Request, pass originapi.Pass, tracks []chunk.TrackID) []error {
+	c, outcomes := d.contacts.clearance(r), make([]error, len(tracks))
+	isDue := func(id chunk.TrackID) bool { return !c.lasts(id, clearanceLife/2) }
+	if !slices.ContainsFunc(tracks, isDue) || d.isTrusted(r) {
+		return outcomes
+	}
+	lookup, err := pass.Verify(d.cfg.Credential.Bundle)
+	if err == nil {
+		d.takePass(c, pass, lookup, lookup.Tracks)
+	}
+	ctx, cancel := context.WithTimeout(r.Context(), 2*verdictWait)
+	defer cancel()
+	for i, id := range tracks {
+		switch {
+		case !isDue(id):
+		case ctx.Err() != nil || c.isAsking():
+			outcomes[i] = c.excuse(id, errTooManyFetches)
+		default:
+			outcomes[i] = c.excuse(id, d.inquire(c, id).await(ctx))
+		}
+	}
+	return outcomes
+}
+
+func (c *clearance) isAsking() bool {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	return len(c.asking) > 0
+}
+
+// inquire has the origin asked about a track. The question outlives its request, so that a slow answer serves the next.
+func (d *Daemon) inquire(c *clearance, id chunk.TrackID) *inquiry {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if c.asking[id] != nil {
+		return c.asking[id]
+	}
+	q, pass := &inquiry{done: make(chan struct{})}, c.doubted.pass
+	c.asking[id] = q
+	go func() {
+		defer close(q.done)
+		q.err = d.askAsViewer(d.life, func(ctx context.Context) error {
+			tracks, err := d.origin.OpenTracks(ctx, id, pass)
+			if err == nil {
+				c.add(tracks)
+			}
+			return err
+		})
+		c.mu.Lock()
+		defer c.mu.Unlock()
+		delete(c.asking, id)
+		wasRefused := wire.Status(q.err) == http.StatusNotFound && bytes.Equal(pass, c.doubted.pass)
+		if wasRefused && slices.Contains(c.doubted.tracks, id) {
+			c.doubted.tracks = nil
+		}
+	}()
+	return q
+}
+
+func (q *inquiry) await(ctx context.Context) error {
+	select {
+	case <-q.done:
+	case <-ctx.Done():
+		return ctx.Err()
+	}
+	switch {
+	case wire.Status(q.err) == http.StatusNotFound:
+		return errNotInCatalogue
+	case wire.Overloaded(q.err):
+		return errTooManyFetches
+	}
+	return q.err
+}
+
+// noteLookup remembers which manifest the origin has just named to a connection.
+func (d *Daemon) noteLookup(r *http.Request, answer originapi.Pass) {
+	lookup, err := answer.Verify(d.cfg.Credential.Bundle)
+	if err != nil {
+		return
+	}
+	c := d.contacts.clearance(r)
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	c.lookedUp, c.lookedUpAt = lookup.Manifest, time.Now()
+}
+
+// checkManifest returns nil if a request may have a manifest from the cache, whose title may have closed since it came.
+func (d *Daemon) checkManifest(r *http.Request, manifest title.Hash) error {
+	c := d.contacts.clearance(r)
+	c.mu.Lock()
+	justNamed := c.lookedUp == manifest && time.Since(c.lookedUpAt) < clearanceLife
+	c.mu.Unlock()
+	if justNamed || d.isTrusted(r) {
+		return nil
+	}
+	return d.askAsViewer(r.Context(), func(ctx context.Context) error {
+		resp, err := d.origin.Do(ctx, originapi.Request{Method: http.MethodHead, Path: originapi.PathBlobs + manifest.String(), Wait: lookupWait / 3})
+		if err != nil {
+			return err
+		}
+		return resp.Body.Close()
+	})
+}

@@ -1,0 +1,51 @@
+package ap
+
+import (
+	"errors"
+
+	"velmora.example/roadside.git/internal/offer/disk"
+)
+
+var errWritesHang = errors.New("the disk ends no write; stored copies are still served")
+
+// timedWrites is a folder whose writes and syncs are noted while they are under way.
+type timedWrites struct {
+	disk.FS
+	calls *diskCalls
+}
+
+func (t timedWrites) Open(name string) (disk.File, error) {
+	f, err := t.FS.Open(name)
+	if err != nil {
+		return nil, err
+	}
+	return timedFile{f, t.calls}, nil
+}
+
+func (t timedWrites) Sync() error { return t.calls.time(t.FS.Sync) }
+
+type timedFile struct {
+	disk.File
+	calls *diskCalls
+}
+
+func (f timedFile) WriteAt(p []byte, off int64) (int, error) {
+	defer f.calls.end(f.calls.begin())
+	return f.File.WriteAt(p, off)
+}
+
+func (f timedFile) Sync() error { return f.calls.time(f.File.Sync) }
+
+// watchWrites gives the disk no new chunks while a write hangs. The caller holds the lock.
+func (d *Daemon) watchWrites() {
+	hang := max(d.writes.longest(), d.blobs.writes.longest()) >= hangLimit
+	if hang == d.writesHang {
+		return
+	}
+	if d.writesHang = hang; hang {
+		d.log.Error("nothing is relayed or filled", "error", errWritesHang)
+	} else {
+		d.log.Info("the disk ends its writes again")
+	}
+	d.step()
+}

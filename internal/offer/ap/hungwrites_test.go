@@ -1,0 +1,99 @@
+package ap
+
+import (
+	"errors"
+	"strings"
+	"sync"
+	"sync/atomic"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"velmora.example/roadside.git/internal/media/title"
+	"velmora.example/roadside.git/internal/offer/disk"
+	"velmora.example/roadside.git/internal/offer/holder"
+	"velmora.example/roadside.git/internal/offer/serve"
+	"velmora.example/roadside.git/internal/offer/store"
+)
+
+// freezer is a disk whose writes wait for the thaw once it is frozen.
+type freezer struct {
+	disk.FS
+	frozen, stuck atomic.Bool
+	thawed        chan struct{}
+}
+
+func (z *freezer) Open(name string) (disk.File, error) {
+	f, err := z.FS.Open(name)
+	return freezingFile{f, z}, err
+}
+
+type freezingFile struct {
+	disk.File
+	disk *freezer
+}
+
+func (f freezingFile) WriteAt(p []byte, off int64) (int, error) {
+	if f.disk.frozen.Load() {
+		f.disk.stuck.Store(true)
+		<-f.disk.thawed
+	}
+	return f.File.WriteAt(p, off)
+}
+
+func TestADiskWhoseWritesHangServesRefusesRelaysAndRecovers(t *testing.T) {
+	t.Parallel()
+	o, card := newOrigin(t), &freezer{FS: &disk.Model{}, thawed: make(chan struct{})}
+	s := o.site(0, func(c *Config) { c.Disk = card })
+	f, other := o.publish("a", 1, stockChunks, stockBytes), o.publish("b", 1, 4, stockBytes)
+	v := s.visit(1, o.place(0, 1, o.part(holder.Origin, f)))
+	s.knows(other)
+	thaw := sync.OnceFunc(func() { close(card.thawed) })
+	t.Cleanup(thaw)
+
+	card.frozen.Store(true)
+	o.order(0, holder.Order{Record: *v.record, Active: o.part(holder.Origin, f), Pending: o.part(holder.Origin, f, other)})
+	eventually(t, card.stuck.Load)
+	s.writes.age(hangLimit)
+	eventually(t, func() bool { return errors.Is(s.ready(t.Context()), errWritesHang) })
+	_, err := v.ask(request(other.chunk(1), true))
+	requireRefusal(t, serve.NoRoom, err)
+	require.True(t, v.mustGet(f, 0))
+
+	thaw()
+	eventually(t, func() bool { return o.settled(0) && s.ready(t.Context()) == nil })
+}
+
+func TestABlobIsKeptThoughWritesHang(t *testing.T) {
+	t.Parallel()
+	card := &freezer{FS: &disk.Model{}, thawed: make(chan struct{})}
+	b, err := newBlobs(card, blobQuota)
+	require.NoError(t, err)
+	b.memory, err = openMemoryBlobs()
+	require.NoError(t, err)
+	defer b.close()
+	defer close(card.thawed)
+	card.frozen.Store(true)
+	for _, content := range []string{"the first, whose write hangs", "a later one"} {
+		hash := title.Sum([]byte(content))
+		kept := make(chan error, 1)
+		go func() {
+			kept <- b.keep(store.Chunk{ID: blobID(hash), Size: int32(len(content)), Digest: hash}, strings.NewReader(content))
+		}()
+		eventually(t, func() bool { return len(kept) > 0 })
+		require.NoError(t, <-kept)
+		reader, err := b.open(blobID(hash))
+		require.NoError(t, err)
+		reader.Close()
+	}
+}
+
+func TestAWriteOfABlobThatHangsIsNoticed(t *testing.T) {
+	t.Parallel()
+	s := newOrigin(t).site(0)
+	write := s.blobs.writes.begin()
+	s.blobs.writes.age(hangLimit)
+	eventually(t, func() bool { return errors.Is(s.ready(t.Context()), errWritesHang) })
+	s.blobs.writes.end(write)
+	eventually(t, func() bool { return s.ready(t.Context()) == nil })
+}

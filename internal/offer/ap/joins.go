@@ -1,0 +1,51 @@
+package ap
+
+import (
+	"context"
+	"net"
+	"time"
+
+	"velmora.example/roadside.git/internal/api/apapi"
+	"velmora.example/roadside.git/internal/api/wire"
+)
+
+const (
+	// joinWait is the longest that a handshake may have waited, and yet end before its tablet gives up.
+	joinWait = apapi.Patience / 2
+	// crowdedAt callers in the kernel's queue are a crowd. Fewer have only met a pause, and may be patient.
+	crowdedAt = 8
+)
+
+// joins is a listener that spends the processor only on handshakes that can succeed. It takes one caller at a time,
+// in turn with all other work. The rest wait in the kernel, which costs nothing, and those that wait too long are
+// dropped before any of their bytes is read.
+type joins struct {
+	net.Listener
+	handshakes *wire.Gate
+	shed       func()
+}
+
+func (j joins) Accept() (net.Conn, error) {
+	if j.handshakes.Queue(context.Background()) == nil {
+		j.handshakes.Leave()
+	}
+	for {
+		conn, err := j.Listener.Accept()
+		if err != nil || !j.tooLate(conn) {
+			return conn, err
+		}
+		j.shed()
+		_ = conn.Close() // Its caller hears of that.
+	}
+}
+
+func (j joins) tooLate(conn net.Conn) bool {
+	var waited time.Duration
+	wire.OnSocket(conn, func(fd int) { waited = stateOf(fd).unheard })
+	if waited < joinWait {
+		return false
+	}
+	queued := 0
+	wire.OnSocket(j.Listener, func(fd int) { queued = queuedAt(fd) })
+	return queued >= crowdedAt
+}

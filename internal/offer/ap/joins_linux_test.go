@@ -1,0 +1,29 @@
+package ap
+
+import (
+	"net"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"velmora.example/roadside.git/internal/api/wire"
+)
+
+func TestACrowdThatHasWaitedTooLongIsDroppedAndAFewAreNot(t *testing.T) {
+	t.Parallel()
+	const callers = 3 * crowdedAt
+	shed := 0
+	j := joins{Listener: listen(t), handshakes: wire.NewGate(1, joinWait, func() {}), shed: func() { shed++ }}
+	defer j.Close()
+	for range callers {
+		conn, err := net.Dial("tcp", j.Addr().String())
+		require.NoError(t, err)
+		defer conn.Close()
+	}
+	time.Sleep(joinWait + 50*time.Millisecond)
+	conn, err := j.Accept()
+	require.NoError(t, err)
+	defer conn.Close()
+	require.Equal(t, callers-crowdedAt, shed)
+}

@@ -1,0 +1,63 @@
+package ap
+
+import (
+	"bytes"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"velmora.example/roadside.git/internal/api/apapi"
+	"velmora.example/roadside.git/internal/base/known"
+	"velmora.example/roadside.git/internal/media/title"
+	"velmora.example/roadside.git/internal/model/history"
+	"velmora.example/roadside.git/internal/offer/disk"
+	"velmora.example/roadside.git/internal/offer/holder"
+	"velmora.example/roadside.git/internal/offer/store"
+)
+
+// Each new order has the whole share reviewed, which takes up to half a second for a very large one. Here a small
+// one's review is held up at its end, where it records the share as verified.
+func TestKnownIssueAJoinWaitsForTheReviewOfAShare(t *testing.T) {
+	t.Parallel()
+	o := newOrigin(t)
+	var reviewing atomic.Bool
+	goOn := make(chan struct{})
+	defer close(goOn)
+	f := o.publish("a", 1, stockChunks, stockBytes)
+	part := o.part(holder.Origin, f)
+	s := o.site(0, func(c *Config) {
+		c.History = func(e history.Event) {
+			if e.Kind == history.Verified {
+				reviewing.Store(true)
+				<-goOn
+			}
+		}
+	})
+	v := s.visit(1, o.place(0, 1, part))
+	o.order(0, holder.Order{Record: *v.record, Active: part, Pending: part})
+	eventually(t, reviewing.Load)
+	_, err := v.Hello(t.Context(), apapi.Hello{Tablet: 1})
+	known.Bug(t, err == nil, "a join failed while a share was reviewed: %v", err)
+}
+
+func TestKnownIssueALargeAtlasIsWaitedForOnAHungSector(t *testing.T) {
+	t.Parallel()
+	card := &stuckReads{FS: &disk.Model{}, released: make(chan struct{})}
+	b, err := newBlobs(card, blobQuota)
+	require.NoError(t, err)
+	defer b.store.Close()
+	defer close(card.released)
+	streets := make([]byte, promptBytes+1)
+	atlas := store.Chunk{ID: blobID(title.Sum(streets)), Size: int32(len(streets)), Digest: title.Sum(streets)}
+	require.NoError(t, b.put(atlas, bytes.NewReader(streets)))
+	card.stuck.Store(true)
+	var ended atomic.Bool
+	go func() {
+		_, _ = b.open(atlas.ID)
+		ended.Store(true)
+	}()
+	time.Sleep(2 * blobReadWait)
+	known.Bug(t, ended.Load(), "its request still waits after %v", 2*blobReadWait)
+}

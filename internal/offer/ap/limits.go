@@ -1,0 +1,37 @@
+package ap
+
+import (
+	"crypto/tls"
+	"time"
+
+	"velmora.example/roadside.git/internal/api/wire"
+)
+
+const (
+	// The worst jams have 570 tablets in range, and the scheduler admits 256 of their requests. One takes about
+	// 128 kB, with the piece of the chunk that it has read. A connection takes about 20 kB.
+	mostConnections, mostRequests = 768, 320
+	requestMemory                 = mostRequests * 128 << 10
+	// requestWindow is the least that HTTP/2 allows, and many times a tablet's largest request.
+	requestWindow = 64 << 10
+
+	// mostErrands bounds the look-ups that are being passed on, and again the stagings and the guides. Each
+	// takes a connection over the backhaul, for about one round trip.
+	mostErrands = 32
+	// turnWait is how long an errand waits for its turn. Its client has given up by then.
+	turnWait = 2 * time.Second
+)
+
+// limits keep a crowd of clients within a small machine's memory, and leave it time for verdicts.
+func (d *Daemon) limits() wire.Limits {
+	return wire.Limits{
+		Connections: mostConnections, Requests: mostRequests, Memory: requestMemory, Window: requestWindow, Stall: wire.DefaultStall,
+		Handshakes: func(*tls.ClientHelloInfo) *wire.Gate { return d.handshakes },
+		Alive:      func() { d.index() },
+		Shed:       func(work string) { d.metrics.shed.WithLabelValues(work).Inc() },
+	}
+}
+
+func (d *Daemon) gate(work string, size int) *wire.Gate {
+	return wire.NewGate(size, turnWait, d.metrics.shed.WithLabelValues(work).Inc)
+}

@@ -1,0 +1,236 @@
+package ap
+
+import (
+	"bytes"
+	"context"
+	"fmt"
+	"io"
+	"net/http"
+	"slices"
+	"time"
+
+	"velmora.example/roadside.git/internal/api/apapi"
+	"velmora.example/roadside.git/internal/api/originapi"
+	"velmora.example/roadside.git/internal/api/wire"
+	"velmora.example/roadside.git/internal/media/chunk"
+	"velmora.example/roadside.git/internal/media/title"
+	"velmora.example/roadside.git/internal/offer/relay"
+	"velmora.example/roadside.git/internal/offer/serve"
+	"velmora.example/roadside.git/internal/offer/store"
+)
+
+// While the origin is silent, a track's hashes come in the manifest that a tablet plays from. The origin
+// has signed that, so no tablet's or neighbour's word counts.
+
+const (
+	// signedTracks is how many tracks are remembered to be in a signed manifest among the blobs.
+	signedTracks = 2048
+	// manifestsAtOnce bounds the memory of those that are being decoded. A client that is still sending holds no such place.
+	manifestsAtOnce = 2
+)
+
+// wantsManifest reports whether a tablet should send the manifest of the tracks that it looks at. It should at the
+// first doubt of the origin, since its next look may be half a minute away. The caller holds the lock.
+func (d *Daemon) wantsManifest(looks []serve.Look) bool {
+	doubted := d.sources.Origin != relay.Up || !d.connected()
+	return doubted && d.sources.Finder != nil && slices.ContainsFunc(looks, func(l serve.Look) bool { return !d.signed.Contains(l.Track) })
+}
+
+func (d *Daemon) takeManifest(w http.ResponseWriter, r *http.Request) error {
+	ctx, cancel := context.WithCancel(r.Context())
+	defer cancel()
+	body := d.arrivals.begin(r.Body, func() {
+		cancel()
+		_ = http.NewResponseController(w).SetReadDeadline(time.Now()) // The connection's own limit ends the read otherwise.
+	})
+	defer body.end()
+	encoded, err := wire.ReadAll(body, r.ContentLength, apapi.MaxManifestBytes)
+	if ctx.Err() != nil {
+		return wire.ErrOverloaded
+	}
+	if err != nil {
+		return err
+	}
+	err = d.keepManifest(ctx, encoded, d.contacts.clearance(r))
+	if err != nil {
+		return err
+	}
+	w.WriteHeader(http.StatusNoContent)
+	return nil
+}
+
+// keepManifest checks and stores an encoded apapi.SignedManifest, and takes its look-up as the sender's pass.
+func (d *Daemon) keepManifest(ctx context.Context, encoded []byte, sender *clearance) error {
+	err := d.manifests.Enter(ctx)
+	if err != nil {
+		return err
+	}
+	defer d.manifests.Leave()
+	var signed apapi.SignedManifest
+	err = wire.CBOR.Unmarshal(encoded, &signed)
+	if err != nil {
+		return wire.Errorf(http.StatusBadRequest, "the signed manifest: %v", err)
+	}
+	lookup, err := originapi.Pass(signed.Lookup).Verify(d.cfg.Credential.Bundle)
+	if err != nil || lookup.Manifest != title.Sum(signed.Manifest) {
+		return wire.Errorf(http.StatusBadRequest, "the origin has not signed this manifest")
+	}
+	tracks, err := tracksOf(lookup, signed.Manifest)
+	if err != nil {
+		return err
+	}
+	d.takePass(sender, signed.Lookup, lookup, tracks)
+	lacked := func(id chunk.TrackID) bool { return !d.hasSigned(id) }
+	if !slices.ContainsFunc(tracks, lacked) {
+		return nil
+	}
+	hash := title.Sum(encoded)
+	blob := store.Chunk{ID: signedID(hash), Size: int32(len(encoded)), Digest: hash}
+	err = d.blobs.keep(blob, bytes.NewReader(encoded))
+	if err != nil {
+		return err
+	}
+	for _, id := range tracks {
+		d.signed.Add(id, blob.ID)
+	}
+	return nil
+}
+
+// signedID has an even index above 0. So it is no track's, and no blobID: nobody can ask for a signed manifest as a blob.
+func signedID(hash title.Hash) chunk.ID {
+	id := blobID(hash)
+	id.Index = id.Index&^1 | 2
+	return id
+}
+
+// tracksOf decodes a manifest only if its look-up doesn't list the tracks.
+func tracksOf(lookup originapi.Lookup, manifest []byte) (tracks []chunk.TrackID, err error) {
+	if len(lookup.Tracks) > 0 {
+		return lookup.Tracks, nil
+	}
+	m, err := title.Decode(manifest)
+	if err != nil {
+		return nil, err
+	}
+	for _, track := range m.Tracks {
+		tracks = append(tracks, track.ID)
+	}
+	return tracks, nil
+}
+
+// hasSigned reports whether a track's signed manifest is still among the blobs.
+func (d *Daemon) hasSigned(id chunk.TrackID) bool {
+	reader, err := d.openSigned(id)
+	if err == nil {
+		reader.Close()
+	}
+	return err == nil
+}
+
+// openSigned opens the encoded apapi.SignedManifest that has a track.
+func (d *Daemon) openSigned(id chunk.TrackID) (*store.Reader, error) {
+	blob, ok := d.signed.Get(id)
+	if !ok {
+		return nil, errNoBackhaul
+	}
+	reader, err := d.blobs.open(blob)
+	if err != nil { // Other blobs have pushed it out.
+		d.signed.Remove(id)
+	}
+	return reader, err
+}
+
+// signedTrack gives a track from a manifest that keepManifest has checked.
+func (d *Daemon) signedTrack(id chunk.TrackID) (*title.Track, error) {
+	err := d.manifests.Enter(d.life)
+	if err != nil {
+		return nil, err
+	}
+	defer d.manifests.Leave()
+	reader, err := d.openSigned(id)
+	if err != nil {
+		return nil, err
+	}
+	encoded, err := readWhole(reader)
+	if err != nil {
+		return nil, err
+	}
+	var signed apapi.SignedManifest
+	err = wire.CBOR.Unmarshal(encoded, &signed)
+	if err != nil {
+		return nil, err
+	}
+	m, err := title.Decode(signed.Manifest)
+	if err != nil {
+		return nil, err
+	}
+	for _, track := range m.Tracks {
+		if track.ID == id {
+			return &track, nil
+		}
+	}
+	return nil, errNotInCatalogue
+}
+
+// lendManifest answers a neighbour to which a staging was passed on.
+func (d *Daemon) lendManifest(w http.ResponseWriter, r *http.Request) error {
+	id, err := apapi.ReadID(r)
+	if err != nil {
+		return err
+	}
+	reader, err := d.openSigned(id.Track)
+	if err != nil {
+		apapi.Refuse(w, serve.NotHeld)
+		return nil //nolint:nilerr // The refusal is the answer.
+	}
+	defer reader.Close()
+	size := int(reader.Chunk().Size)
+	d.uplink.pay(size)
+	wire.SetType(w, wire.TypeBytes)
+	http.ServeContent(w, r, "", time.Time{}, io.NewSectionReader(reader, 0, int64(size)))
+	return nil
+}
+
+// borrowManifest takes a track's manifest from the neighbour that passed a staging on, if it is needed. A long one
+// outlasts the staging, and serves the next.
+func (d *Daemon) borrowManifest(ctx context.Context, via int32, id chunk.TrackID) {
+	d.mu.Lock()
+	wanted := d.wantsManifest([]serve.Look{{Track: id}})
+	d.mu.Unlock()
+	if !wanted || d.blobs.store.Kind(chunk.ID{Track: id}) != store.Absent {
+		return
+	}
+	select {
+	case <-ctx.Done():
+	case borrowed := <-d.blobs.merged.DoChan(fmt.Sprint("track ", id), func() (any, error) { return nil, d.fetchManifest(via, id) }):
+		if borrowed.Err != nil {
+			d.log.Debug("a neighbour gave no manifest", "peer", via, "error", borrowed.Err)
+		}
+	}
+}
+
+func (d *Daemon) fetchManifest(from int32, id chunk.TrackID) error {
+	ctx, cancel := context.WithTimeout(d.life, trackWait)
+	defer cancel()
+	leave, err := d.blobs.beginFetch()
+	if err != nil {
+		return err
+	}
+	defer leave()
+	address, ok := d.peerAddress(ctx, from)
+	if !ok {
+		return errSilentSource
+	}
+	lent, err := d.peers.Manifest(ctx, address, id)
+	if err != nil {
+		return err
+	}
+	defer lent.Close()
+	body := d.arrivals.begin(lent, cancel)
+	defer body.end()
+	encoded, err := wire.ReadAll(body, -1, apapi.MaxManifestBytes)
+	if err != nil {
+		return err
+	}
+	return d.keepManifest(ctx, encoded, newClearance())
+}

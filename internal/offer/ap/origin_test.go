@@ -1,0 +1,341 @@
+package ap
+
+import (
+	"bytes"
+	"context"
+	"io"
+	"math/rand/v2"
+	"net"
+	"net/http"
+	"slices"
+	"strconv"
+	"sync"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"velmora.example/roadside.git/internal/api/fleetapi"
+	"velmora.example/roadside.git/internal/api/originapi"
+	"velmora.example/roadside.git/internal/api/trust"
+	"velmora.example/roadside.git/internal/api/wire"
+	"velmora.example/roadside.git/internal/base/pause"
+	"velmora.example/roadside.git/internal/media/chunk"
+	"velmora.example/roadside.git/internal/media/title"
+	"velmora.example/roadside.git/internal/model/placement"
+	"velmora.example/roadside.git/internal/offer/holder"
+	"velmora.example/roadside.git/internal/offer/relay"
+)
+
+// patience is how long a test waits for something that should happen.
+const patience = 30 * time.Second
+
+// testOrigin stands in for the origin, so that a test gives the orders and picks the faults.
+// An access point's name is its index.
+type testOrigin struct {
+	// calm has it send news only as often as a real origin does.
+	calm      atomic.Bool
+	t         testing.TB
+	network   network
+	authority *trust.Authority
+	address   string
+	// chunkGets counts requests for chunks, and silent leaves all requests unanswered.
+	chunkGets atomic.Int64
+	silent    atomic.Bool
+	// refusal, unless it is 0, is the status of all answers but that for health.
+	refusal atomic.Int32
+	// closed has the IDs of the tracks that are not open.
+	closed sync.Map
+
+	mu       sync.Mutex
+	objects  map[string][]byte       // by path
+	tracks   map[string]*title.Track // by ID
+	fault    func(w http.ResponseWriter, r *http.Request, chunk []byte)
+	orders   map[int]*holder.Order
+	reports  map[int]holder.Report
+	wants    map[int]placement.Digest
+	tables   map[placement.Digest][]byte
+	contacts []fleetapi.Contact
+	peers    fleetapi.Page
+	seq      uint64
+	// holders is the placement that maps are made from, if any.
+	holders *placement.Index
+	terms   atomic.Pointer[originapi.PassTerms]
+}
+
+func newOrigin(t testing.TB) *testOrigin { return newOriginOn(t, network{listen: listen}) }
+
+func newOriginOn(t testing.TB, on network) *testOrigin {
+	authority, err := trust.NewAuthority()
+	require.NoError(t, err)
+	authority.Bundle, err = authority.TabletBundle("test")
+	require.NoError(t, err)
+	o := &testOrigin{
+		t: t, network: on, authority: authority, objects: map[string][]byte{}, orders: map[int]*holder.Order{}, reports: map[int]holder.Report{},
+		wants: map[int]placement.Digest{}, tables: map[placement.Digest][]byte{}, tracks: map[string]*title.Track{},
+		peers: fleetapi.Page{Version: 1, Peers: make([]fleetapi.Peer, 4)},
+	}
+	mux := http.NewServeMux()
+	mux.HandleFunc("/", o.object)
+	mux.Handle(originapi.PathTracks+"{id}/{index}", wire.Query(wire.CBOR, o.describe))
+	mux.Handle(originapi.PathOpen+"{id}", wire.Query(wire.CBOR, o.open))
+	mux.HandleFunc(fleetapi.PathStream, o.stream)
+	mux.Handle(fleetapi.PathSelf, wire.Query(wire.CBOR, func(r *http.Request) (int, error) { return caller(r), nil }))
+	mux.Handle(fleetapi.PathDirectory, wire.Query(wire.CBOR, func(*http.Request) (page fleetapi.Page, _ error) {
+		o.with(func() { page = fleetapi.Page{Version: o.peers.Version, Peers: slices.Clone(o.peers.Peers)} })
+		return page, nil
+	}))
+	mux.HandleFunc(fleetapi.PathHolders, func(w http.ResponseWriter, r *http.Request) {
+		sample := relay.Sample{AP: int32(caller(r))}
+		o.with(func() { sample.Index = o.holders })
+		if sample.Index == nil {
+			http.NotFound(w, r)
+		} else {
+			_, _ = w.Write(sample.Encode())
+		}
+	})
+	mux.HandleFunc(originapi.PathLookup, func(w http.ResponseWriter, r *http.Request) { _, _ = w.Write([]byte(r.URL.RawQuery)) })
+	mux.HandleFunc(originapi.PathGuide, func(w http.ResponseWriter, r *http.Request) { _, _ = io.Copy(w, r.Body) }) // an echo
+	wire.Health(mux, func(context.Context) error { return nil })
+	o.address = o.serve(trust.RoleOrigin, "origin", http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		if o.silent.Load() {
+			<-r.Context().Done()
+			panic(http.ErrAbortHandler)
+		}
+		if status := int(o.refusal.Load()); status != 0 && r.URL.Path != wire.PathHealth {
+			http.Error(w, "refused", status)
+			return
+		}
+		mux.ServeHTTP(w, r)
+	}))
+	return o
+}
+
+func (o *testOrigin) with(change func()) {
+	o.mu.Lock()
+	defer o.mu.Unlock()
+	change()
+}
+
+func (o *testOrigin) issue(role trust.Role, name string) *trust.Credential {
+	credential, err := o.authority.Issue(role, name)
+	require.NoError(o.t, err)
+	return credential
+}
+
+func listen(t testing.TB) net.Listener {
+	listener, err := wire.Listen(t.Context(), "127.0.0.1:0")
+	require.NoError(t, err)
+	return listener
+}
+
+// serve runs a handler under a new credential until the test ends.
+func (o *testOrigin) serve(role trust.Role, name string, handler http.Handler) (address string) {
+	listener := o.network.listen(o.t)
+	server := &http.Server{Handler: handler, TLSConfig: o.issue(role, name).ServerTLS(), ReadHeaderTimeout: patience, ErrorLog: quietLog}
+	life, end := context.WithCancel(context.Background()) // Closing doesn't end a request whose body is unread.
+	server.BaseContext = func(net.Listener) context.Context { return life }
+	o.t.Cleanup(end)
+	go func() { _ = server.ServeTLS(listener, "", "") }()
+	o.t.Cleanup(func() { _ = server.Close() })
+	return listener.Addr().String()
+}
+
+func caller(r *http.Request) int {
+	id, _ := trust.Peer(r.TLS)
+	index, _ := strconv.Atoi(id.Name)
+	return index
+}
+
+func (o *testOrigin) object(w http.ResponseWriter, r *http.Request) {
+	o.mu.Lock()
+	content, ok := o.objects[r.URL.Path]
+	fault := o.fault
+	o.mu.Unlock()
+	isChunk := ok && r.URL.Path[:len(originapi.PathChunks)] == originapi.PathChunks
+	if isChunk {
+		o.chunkGets.Add(1)
+	}
+	switch {
+	case !ok:
+		http.NotFound(w, r)
+	case isChunk && fault != nil:
+		w.Header().Set("Content-Length", strconv.Itoa(len(content)))
+		fault(w, r, content)
+	default:
+		http.ServeContent(w, r, "", time.Time{}, bytes.NewReader(content))
+	}
+}
+
+func (o *testOrigin) stream(w http.ResponseWriter, r *http.Request) {
+	control, index := http.NewResponseController(w), caller(r)
+	_ = control.EnableFullDuplex()
+	_ = control.Flush()
+	go func() {
+		for beat := new(fleetapi.Beat); fleetapi.ReadFrame(r.Body, 1<<20, beat) == nil; beat = new(fleetapi.Beat) {
+			o.with(func() {
+				o.reports[index], o.wants[index], o.contacts = beat.Report, beat.Want, append(o.contacts, beat.Contacts...)
+			})
+		}
+	}()
+	unsent := o.authority.Seal(trust.RevocationList{Version: trust.ListVersion{Era: 1}})
+	var sentTable placement.Digest
+	var sent time.Time
+	for pause.For(r.Context(), 20*time.Millisecond) && !o.silent.Load() && o.refusal.Load() == 0 {
+		news := fleetapi.News{Revocations: unsent, Passes: o.terms.Load()}
+		unsent = nil
+		o.with(func() {
+			if order := o.orders[index]; order != nil && o.reports[index].Seq != order.Seq {
+				news.Order = order
+			}
+			news.Pages = []uint32{o.peers.Version}
+			if o.wants[index] != sentTable { // Beats go on asking while it is on its way.
+				sentTable = o.wants[index]
+				news.Table = o.tables[sentTable]
+			}
+		})
+		empty := news.Revocations == nil && news.Order == nil && news.Table == nil
+		if empty && o.calm.Load() && time.Since(sent) < holder.HeartbeatSeconds*time.Second {
+			continue
+		}
+		sent = time.Now()
+		if fleetapi.WriteFrame(w, news) != nil || control.Flush() != nil {
+			return
+		}
+	}
+}
+
+// A film is a published track, and its bytes.
+type film struct {
+	id       chunk.TrackID
+	chunks   [][]byte
+	manifest *title.Manifest
+}
+
+func (f film) chunk(i int32) chunk.ID { return chunk.ID{Track: f.id, Index: i} }
+
+// publish gives each version of a name other bytes.
+func (o *testOrigin) publish(name string, version uint64, count, size int) (f film) {
+	random := rand.NewChaCha8(title.Sum([]byte(name + strconv.FormatUint(version, 10))))
+	m := title.Manifest{Name: name, Tracks: []title.Track{{Playlist: "index.m3u8"}}}
+	m.Entry, m.Files = "index.m3u8", []title.File{{Path: "index.m3u8", Parts: []title.Part{{Inline: []byte("#EXTM3U")}}}}
+	for range count {
+		b := make([]byte, size)
+		_, _ = random.Read(b)
+		f.chunks = append(f.chunks, b)
+		m.Tracks[0].Chunks = append(m.Tracks[0].Chunks, title.Chunk{Hash: title.Sum(b), Size: int32(size), Micros: 4e6})
+		o.store(originapi.PathChunks, b)
+	}
+	m.SetVersion(version)
+	f.id, f.manifest = m.Tracks[0].ID, &m
+	o.list(&m.Tracks[0])
+	return f
+}
+
+// list serves a track's hashes, whole and one by one.
+func (o *testOrigin) list(track *title.Track) {
+	o.with(func() {
+		o.objects[originapi.PathTracks+strconv.FormatUint(uint64(track.ID), 10)] = track.Encode()
+		o.tracks[strconv.FormatUint(uint64(track.ID), 10)] = track
+	})
+}
+
+func (o *testOrigin) describe(r *http.Request) (title.Chunk, error) {
+	o.mu.Lock()
+	defer o.mu.Unlock()
+	track := o.tracks[r.PathValue("id")]
+	index, _ := strconv.Atoi(r.PathValue("index"))
+	if track == nil || index >= len(track.Chunks) {
+		return title.Chunk{}, wire.Errorf(http.StatusNotFound, "no such chunk")
+	}
+	return track.Chunks[index], nil
+}
+
+// open takes every track for a title of its own, and for open unless it has been closed.
+func (o *testOrigin) open(r *http.Request) ([]chunk.TrackID, error) {
+	id, err := strconv.ParseUint(r.PathValue("id"), 10, 64)
+	_, closed := o.closed.Load(chunk.TrackID(id))
+	if closed {
+		return nil, wire.Errorf(http.StatusNotFound, "closed")
+	}
+	return []chunk.TrackID{chunk.TrackID(id)}, err
+}
+
+// pass signs that a view of some tracks began at a time.
+func (o *testOrigin) pass(at time.Time, tracks ...chunk.TrackID) originapi.Pass {
+	pass, err := originapi.Lookup{State: originapi.Live, At: at.Unix(), Tracks: tracks}.Sign(o.authority)
+	require.NoError(o.t, err)
+	return pass
+}
+
+func (o *testOrigin) store(path string, content []byte) title.Hash {
+	hash := title.Sum(content)
+	o.with(func() { o.objects[path+hash.String()] = content })
+	return hash
+}
+
+// part is a share that holds the films whole, to be filled from a peer or from holder.Origin.
+func (o *testOrigin) part(feed int32, films ...film) holder.Part {
+	var entries []placement.Entry
+	for _, f := range slices.SortedFunc(slices.Values(films), func(a, b film) int { return int(int64(a.id>>1) - int64(b.id>>1)) }) {
+		entries = append(entries, placement.Entry{Track: f.id, Bytes: int64(len(f.chunks[0])), Spans: []placement.Span{{End: int32(len(f.chunks)), Level: 1}}})
+	}
+	table, err := placement.NewTable([][]placement.Band{{{Lanes: 1}}}, entries)
+	require.NoError(o.t, err)
+	return o.partOf(placement.NewShare(table, []placement.Cut{placement.NewCut(0, 1)}, nil), feed)
+}
+
+func (o *testOrigin) partOf(share *placement.Share, feed int32) holder.Part {
+	table := fleetapi.PackTable(share.Table())
+	o.with(func() { o.tables[share.Table().Digest()] = table })
+	feeds := slices.Repeat([]holder.Feeds{{From: [3]int32{feed, holder.Origin, holder.Origin}}}, len(share.Cuts()))
+	return holder.Part{Digest: share.Digest(), Share: share.Encode(), Feeds: feeds}
+}
+
+// record signs the activation of a placement. A placement's digest is its part's here.
+func (o *testOrigin) record(serial uint64, p holder.Part) *placement.Record {
+	r := &placement.Record{Number: placement.Number{Era: 1, Serial: serial}, Placement: p.Digest}
+	r.Signature = o.authority.Sign(trust.DomainPlacement, r.Message()).Signature
+	return r
+}
+
+// order sets what an access point is told, with the record and parts of the given order.
+func (o *testOrigin) order(index int, order holder.Order) {
+	o.with(func() {
+		o.seq++
+		order.Seq, order.PendingPlacement = holder.Seq{Era: 1, Count: o.seq}, order.Pending.Digest
+		o.orders[index] = &order
+	})
+}
+
+func (o *testOrigin) report(index int) (r holder.Report) {
+	o.with(func() { r = o.reports[index] })
+	return r
+}
+
+// settled reports whether an access point has taken its last order, and holds all that it asks for.
+func (o *testOrigin) settled(index int) (is bool) {
+	o.with(func() {
+		r := o.reports[index]
+		is = r.Seq == o.orders[index].Seq && r.ActiveMissing == 0 && r.PendingMissing == 0
+	})
+	return is
+}
+
+// place makes a part an access point's active one, and waits until it is filled.
+func (o *testOrigin) place(index int, serial uint64, p holder.Part) *placement.Record {
+	record := o.record(serial, p)
+	o.order(index, holder.Order{Record: *record, Active: p})
+	eventually(o.t, func() bool { return o.settled(index) })
+	return record
+}
+
+func (o *testOrigin) announce(index int, address string) {
+	o.with(func() { o.peers.Version, o.peers.Peers[index].Address = o.peers.Version+1, address })
+}
+
+func eventually(t testing.TB, condition func() bool) {
+	t.Helper()
+	require.Eventually(t, condition, patience, 5*time.Millisecond)
+}

@@ -1,0 +1,94 @@
+package ap
+
+import (
+	"net/http"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"velmora.example/roadside.git/internal/api/apapi"
+	"velmora.example/roadside.git/internal/api/originapi"
+	"velmora.example/roadside.git/internal/api/wire"
+	"velmora.example/roadside.git/internal/media/title"
+)
+
+// tell returns once a site has the origin's time, and that of its last purge.
+func (s *site) tell(t *testing.T, o *testOrigin, now, purged time.Time) {
+	o.terms.Store(&originapi.PassTerms{Now: now.Unix(), Purged: purged.Unix()})
+	eventually(t, func() bool {
+		_, heard := s.passTerms()
+		return heard
+	})
+}
+
+func (s *site) visitWith(f film, pass originapi.Pass) *visitor {
+	v := s.visit(1, nil)
+	v.lookWith(f, pass)
+	return v
+}
+
+func TestAPassIsJudgedByTheOriginsClock(t *testing.T) {
+	t.Parallel()
+	o, s, f := filledAhead(t)
+	now := time.Now().AddDate(0, 0, 3)
+	s.tell(t, o, now, time.Time{})
+	for _, refusal := range []bool{false, true} {
+		if refusal {
+			o.refusal.Store(http.StatusServiceUnavailable)
+			eventually(t, func() bool { return !s.connected() })
+		}
+		s.visitWith(f, o.pass(time.Now(), f.id)).mustBeRefused(f)
+		s.visitWith(f, o.pass(now.AddDate(1, 0, 0), f.id)).mustBeRefused(f)
+		s.visitWith(f, o.pass(now, f.id)).mustGet(f, 0)
+	}
+}
+
+func TestAPassThatIsUndatedOrFromBeforeAPurgeIsLeftToTheOriginWhileItAnswers(t *testing.T) {
+	t.Parallel()
+	for _, at := range []time.Time{time.Unix(0, 0), time.Now().Add(-time.Hour)} {
+		o, s, f := filledAhead(t)
+		s.tell(t, o, time.Now(), time.Now().Add(-time.Minute))
+		s.visitWith(f, o.pass(at, f.id)).mustBeRefused(f)
+		o.refusal.Store(http.StatusServiceUnavailable)
+		s.visitWith(f, o.pass(at, f.id)).mustGet(f, 0)
+	}
+}
+
+func TestASignedManifestIsNoBlob(t *testing.T) {
+	t.Parallel()
+	s := newStreet(t, 2, 1000, 1)
+	here, signed := s.open(1), s.signed(s.authority)
+	require.NoError(t, here.visit(1, nil).Manifest(t.Context(), signed))
+	encoded, err := wire.CBOR.Marshal(signed)
+	require.NoError(t, err)
+	_, err = here.visit(2, nil).Blob(t.Context(), title.Sum(encoded))
+	require.Equal(t, http.StatusNotFound, wire.Status(err))
+}
+
+// earlierRelease doesn't say that it keeps embargoes.
+type earlierRelease struct{ http.RoundTripper }
+
+func (e earlierRelease) RoundTrip(r *http.Request) (*http.Response, error) {
+	r.Header.Del(originapi.HeaderKeeper)
+	return e.RoundTripper.RoundTrip(r)
+}
+
+func TestANeighbourThatKeepsNoEmbargoGetsOnlyOpenTitles(t *testing.T) {
+	t.Parallel()
+	o, s, f := filledAhead(t)
+	neighbour, address := o.site(1), s.cfg.Listener.Addr().String()
+	earlier := apapi.Peers{Transport: earlierRelease{neighbour.peers.Transport}}
+	fill := func(peers apapi.Peers) error {
+		body, err := peers.Chunk(t.Context(), address, f.chunk(0))
+		if err != nil {
+			return err
+		}
+		return body.Close()
+	}
+	require.True(t, refused(fill(earlier)))
+	require.True(t, refused(earlier.Free(t.Context(), address, f.chunk(0), 1)))
+	require.NoError(t, fill(neighbour.peers))
+	o.closed.Delete(f.id)
+	require.NoError(t, fill(earlier))
+}

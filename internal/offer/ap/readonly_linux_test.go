@@ -1,0 +1,61 @@
+package ap
+
+import (
+	"os"
+	"os/exec"
+	"path/filepath"
+	"syscall"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"velmora.example/roadside.git/internal/api/originapi"
+	"velmora.example/roadside.git/internal/offer/disk"
+	"velmora.example/roadside.git/internal/offer/holder"
+)
+
+const ownMounts = "ROADSIDE_TEST_OWN_MOUNTS"
+
+// The test runs again in a process with mounts of its own, where it needs no privilege to make one read-only.
+func TestAStartOnAReadOnlyMountServesAndFillsOnceItIsWritable(t *testing.T) {
+	t.Parallel()
+	if os.Getenv(ownMounts) == "" {
+		child := exec.CommandContext(t.Context(), os.Args[0], "-test.run=^"+t.Name()+"$")
+		child.Env = append(os.Environ(), ownMounts+"=1")
+		child.SysProcAttr = &syscall.SysProcAttr{
+			Cloneflags:   syscall.CLONE_NEWUSER,
+			Unshareflags: syscall.CLONE_NEWNS,
+			UidMappings:  []syscall.SysProcIDMap{{HostID: os.Getuid(), Size: 1}},
+			GidMappings:  []syscall.SysProcIDMap{{HostID: os.Getgid(), Size: 1}},
+		}
+		out, err := child.CombinedOutput()
+		require.NoError(t, err, "%s", out)
+		return
+	}
+	dir := t.TempDir()
+	require.NoError(t, syscall.Mount("tmpfs", dir, "tmpfs", 0, ""))
+	t.Cleanup(func() { require.NoError(t, syscall.Unmount(dir, 0)) })
+	o := newOrigin(t)
+	s := o.site(0, func(c *Config) { c.Dir = dir })
+	held, next := o.publish("a", 1, 4, 5000), o.publish("b", 1, 4, 5000)
+	record := o.place(0, 1, o.part(holder.Origin, held))
+	s.stop()
+	require.NoError(t, os.RemoveAll(filepath.Join(dir, "blobs")))
+	require.NoError(t, os.Remove(filepath.Join(dir, "lock")))
+
+	require.NoError(t, syscall.Mount("", dir, "", syscall.MS_REMOUNT|syscall.MS_RDONLY, ""))
+	s.start()
+	s.stop()
+	s.start()
+	require.True(t, s.visit(1, record).mustGet(held, 3))
+	reader, _, err := s.openBlob(t.Context(), o.store(originapi.PathBlobs, []byte("a manifest")))
+	require.NoError(t, err)
+	reader.Close()
+	eventually(t, func() bool { return disk.ReadOnly(s.ready(t.Context())) })
+
+	require.NoError(t, syscall.Mount("", dir, "", syscall.MS_REMOUNT, ""))
+	record = o.place(0, 2, o.part(holder.Origin, next))
+	s.stop()
+	s.start()
+	require.True(t, s.visit(1, record).mustGet(next, 3))
+}

@@ -1,0 +1,69 @@
+package ap
+
+import (
+	"time"
+
+	"velmora.example/roadside.git/internal/api/fleetapi"
+	"velmora.example/roadside.git/internal/base/recent"
+	"velmora.example/roadside.git/internal/offer/serve"
+)
+
+const (
+	// outcomeSpan is the seconds over which requests are counted. One viewer makes about 15 in that time.
+	outcomeSpan = 60
+	// inRangeSpan is the seconds over which tablets are averaged. It is several times the 8 s in
+	// which a departure is noticed, so those that have gone unnoticed add little.
+	inRangeSpan = 30
+	// inRangePatience is the seconds after which the server has closed a connection that says nothing.
+	inRangePatience = 120
+)
+
+// service counts what an operator is shown of an access point's passengers.
+type service struct {
+	inRange     recent.Presence[serve.Tablet]
+	asked, late recent.Sum
+}
+
+func newService() service {
+	return service{
+		inRange: recent.NewPresence[serve.Tablet](inRangeSpan, inRangePatience),
+		asked:   recent.NewSum(outcomeSpan),
+		late:    recent.NewSum(outcomeSpan),
+	}
+}
+
+// note counts a request that was served, or one that the links could not serve in time.
+func (s *service) note(now float64, v serve.Verdict) {
+	switch v {
+	case serve.NotHeld, serve.Malformed, serve.OverQuota:
+		return
+	case serve.RadioBusy, serve.BackhaulBusy, serve.NoBackhaul, serve.NoRoom, serve.Outbid:
+		s.late.Add(now, 1)
+	case serve.Admitted:
+	}
+	s.asked.Add(now, 1)
+}
+
+// serviceAt needs d.mu.
+func (d *Daemon) serviceAt(now float64) fleetapi.Service {
+	radio, backhaul := d.scheduler.Use(now)
+	return fleetapi.Service{
+		Tablets: float32(d.service.inRange.Mean(now)), Asked: float32(d.service.asked.Total(now)), Late: float32(d.service.late.Total(now)),
+		Radio: float32(radio), Backhaul: float32(backhaul),
+	}
+}
+
+func (d *Daemon) noteOutcome(v serve.Verdict) {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	d.service.note(d.now(), v)
+}
+
+// noteDeparture books a tablet's leaving at the time when it was last heard.
+func (d *Daemon) noteDeparture(tablet serve.Tablet, heard time.Time) {
+	at := heard.Sub(d.started).Seconds()
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	d.service.inRange.Leave(at, tablet)
+	d.scheduler.Leave(at, tablet)
+}

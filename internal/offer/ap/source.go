@@ -1,0 +1,136 @@
+package ap
+
+import (
+	"context"
+	"errors"
+	"io"
+	"time"
+
+	"velmora.example/roadside.git/internal/api/originapi"
+	"velmora.example/roadside.git/internal/media/title"
+	"velmora.example/roadside.git/internal/offer/holder"
+	"velmora.example/roadside.git/internal/offer/relay"
+	"velmora.example/roadside.git/internal/offer/store"
+)
+
+const (
+	// peerWait is how long a peer may take to begin its answer, and readWait how long any source may
+	// take to go on with a fill.
+	peerWait = 2 * time.Second
+	readWait = 10 * time.Second
+	// A peer may take slowPeer times as long over a chunk as our own link would. Sharing its uplink with
+	// other uploads accounts for a third of that. Beyond it, another source is quicker even from the start.
+	slowPeer = 10
+	// pullWait is a little over TCP's shortest timeout. A new connection is quicker than the next one.
+	pullWait = 250 * time.Millisecond
+	// mostResumes is how often a chunk from the origin is asked for again, from where it broke off.
+	mostResumes = 4
+)
+
+var errSilentSource = errors.New("the source fell silent")
+
+// A source is the bytes of a download. If an origin node fails in the middle, another carries on,
+// so that the requests which were admitted for the chunk are still served.
+type source struct {
+	daemon *Daemon
+	ctx    context.Context //nolint:containedctx // Read takes none.
+	*download
+	window window
+
+	body     io.ReadCloser
+	watchdog *time.Timer
+	hangUp   context.CancelCauseFunc
+	silent   func() bool
+	attempts int64
+	// waited is the time spent in reads, which leaves out our own pacing.
+	waited time.Duration
+}
+
+// open passes over origin nodes that keep a pull waiting.
+func (s *source) open() error {
+	for {
+		err := s.try()
+		if err == nil || s.kind != store.Spare || s.from != holder.Origin || !s.silent() || s.attempts > mostResumes {
+			return err
+		}
+	}
+}
+
+func (s *source) try() (err error) {
+	d := s.daemon
+	ctx, cancel := context.WithCancelCause(s.ctx)
+	s.hangUp, s.silent = cancel, func() bool { return errors.Is(context.Cause(ctx), errSilentSource) }
+	s.watchdog = time.AfterFunc(readWait, func() { cancel(errSilentSource) })
+	defer s.watchdog.Stop()
+	s.attempts++
+	ctx = s.window.fit(ctx, d.backhaul.rate(), d.cfg.Links.BackhaulRTT)
+	if s.from == holder.Origin {
+		if s.kind == store.Spare && len(d.origin.URLs) > 1 {
+			s.watchdog.Reset((answerWait + seconds(3*d.backhaul.outlook().Latency)) * time.Duration(s.attempts))
+		}
+		grounds := originapi.Grounds{Track: s.chunk.ID.Track, Keeper: true}
+		answered := d.backhaul.expect()
+		s.body, err = d.origin.OpenChunk(ctx, title.Chunk{Hash: s.chunk.Digest, Size: s.chunk.Size}, s.offset, grounds)
+		answered(err)
+		return err
+	}
+	s.watchdog.Reset(peerWait)
+	address, ok := d.peerAddress(ctx, s.from)
+	if !ok {
+		return errSilentSource
+	}
+	if s.kind == store.Spare {
+		s.watchdog.Reset(d.patience())
+		s.body, err = d.neighbours.Relay(ctx, address, s.chunk.ID, s.least, s.offset, int64(s.chunk.Size))
+		return err
+	}
+	if s.body, err = d.peers.Chunk(ctx, address, s.chunk.ID); err != nil {
+		d.peerFailed(s.from, err)
+	}
+	return err
+}
+
+func (s *source) Read(p []byte) (int, error) {
+	s.watchdog.Reset(s.patience())
+	began := time.Now()
+	n, err := s.body.Read(p)
+	s.watchdog.Stop()
+	s.waited += time.Since(began)
+	s.offset += int64(n)
+	if err == nil || s.offset == int64(s.chunk.Size) || s.ctx.Err() != nil {
+		return n, err
+	}
+	if s.from != holder.Origin {
+		if s.silent() && s.kind != store.Spare {
+			s.daemon.shun(s.from, relay.Slow)
+		}
+		return n, err
+	}
+	if s.attempts > mostResumes {
+		return n, err
+	}
+	s.close()
+	return n, s.open()
+}
+
+// patience is how long one read may take. Tablets wait for a pull, so it gets little more than a
+// TLS record needs. All reads of a fill from a peer have one limit together.
+func (s *source) patience() time.Duration {
+	if s.from != holder.Origin && s.kind != store.Spare {
+		// A backhaul that is taken to be down has no rate, and no fill lasts an hour.
+		alone := min(float64(s.chunk.Size)/s.daemon.backhaul.rate(), time.Hour.Seconds())
+		return min(peerWait+seconds(slowPeer*alone)-s.waited, readWait)
+	}
+	if s.kind != store.Spare {
+		return readWait
+	}
+	return min(pullWait+seconds(float64(min(3*fullRecord, s.chunk.Size))/s.daemon.backhaul.rate()), readWait)
+}
+
+func (s *source) close() {
+	if s.body != nil {
+		_ = s.body.Close()
+	}
+	s.body = nil
+	s.hangUp(nil)
+}

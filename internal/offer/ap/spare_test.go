@@ -1,0 +1,81 @@
+package ap
+
+import (
+	"math/rand/v2"
+	"sync"
+	"sync/atomic"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"velmora.example/roadside.git/internal/offer/disk"
+	"velmora.example/roadside.git/internal/offer/holder"
+	"velmora.example/roadside.git/internal/offer/store"
+)
+
+// A slowDisk runs a hook, if it has one, before each sync.
+type slowDisk struct {
+	disk.Model
+	beforeSync atomic.Pointer[func()]
+}
+
+type slowFile struct {
+	disk.File
+	disk *slowDisk
+}
+
+func (d *slowDisk) Open(name string) (disk.File, error) {
+	file, err := d.Model.Open(name)
+	return slowFile{file, d}, err
+}
+
+func (f slowFile) Sync() error {
+	if hook := f.disk.beforeSync.Load(); hook != nil {
+		(*hook)()
+	}
+	return f.File.Sync()
+}
+
+// spareAgrees reports whether the scheduler lists just what the store has as spare.
+func (s *site) spareAgrees() bool {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	return len(s.pulls) == 0 && s.scheduler.SpareBytes() == s.store.Usage().Spare
+}
+
+func TestChunksThatAreRelayedWhileTheirCopiesAreDeletedCanStillBeEvicted(t *testing.T) {
+	t.Parallel()
+	const chunks = 12
+	o, slow, dice := newOrigin(t), &slowDisk{}, rand.New(rand.NewPCG(1, 1))
+	s := o.site(0, func(c *Config) { c.Disk = slow })
+	v, old := s.visit(1, nil), o.publish("a", 1, chunks, 1000)
+	o.place(0, 1, o.part(holder.Origin, old))
+	for round := uint64(2); round < 7; round++ {
+		s.knows(old)
+		syncing, resume := make(chan struct{}), make(chan struct{})
+		release := sync.OnceFunc(func() { close(resume) })
+		t.Cleanup(release)
+		gone, begun := old.chunk(0), sync.OnceFunc(func() { close(syncing) })
+		slow.beforeSync.Store(new(func() {
+			if s.store.Kind(gone) != store.Copy {
+				begun()
+				<-resume
+			}
+		}))
+		next := o.publish("a", round, chunks, 1000)
+		part := o.part(holder.Origin, next)
+		o.order(0, holder.Order{Record: *o.record(round, part), Active: part})
+		<-syncing
+		for _, i := range dice.Perm(chunks)[:1+dice.IntN(chunks)] {
+			b, _, err := v.get(request(old.chunk(int32(i)), true))
+			require.NoError(t, err)
+			require.Equal(t, old.chunks[i], b)
+		}
+		slow.beforeSync.Store(nil)
+		release()
+		eventually(t, func() bool { return o.settled(0) })
+		eventually(t, s.spareAgrees)
+		old = next
+	}
+	require.Positive(t, s.store.Usage().Spare)
+}

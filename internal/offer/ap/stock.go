@@ -1,0 +1,76 @@
+package ap
+
+import (
+	"context"
+	"time"
+
+	"velmora.example/roadside.git/internal/api/fleetapi"
+	"velmora.example/roadside.git/internal/media/chunk"
+	"velmora.example/roadside.git/internal/model/demand"
+	"velmora.example/roadside.git/internal/offer/agent"
+	"velmora.example/roadside.git/internal/offer/serve"
+)
+
+// following is the daemon's part in following demand. Daemon.mu guards it.
+type following struct {
+	stocker demand.Stocker
+	// visits wait for the next heartbeat. Only recent ones count, so few are kept while there is none.
+	visits []chunk.TrackID
+	hot    []demand.Hot
+}
+
+var _ agent.Follower = station{}
+
+func (f *following) noteLook(now float64, look serve.Look) {
+	if !demand.IsVisit(look) {
+		return
+	}
+	f.stocker.Visit(now)
+	if len(f.visits) < fleetapi.MaxObserved {
+		f.visits = append(f.visits, look.Track)
+	}
+}
+
+func (s station) TakeVisits() []chunk.TrackID {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	visits := s.following.visits
+	s.following.visits = nil
+	return visits
+}
+
+func (s station) SetHot(hot []demand.Hot) {
+	defer s.stockDue.raise()
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.following.hot = hot
+}
+
+// stock has the scheduler keep a part of each hot track in spare space.
+func (d *Daemon) stock(ctx context.Context) {
+	for d.stockDue.waitAtMost(ctx, serve.StockSeconds*time.Second) {
+		d.mu.Lock()
+		hot := d.following.hot
+		d.mu.Unlock()
+		shapes := d.shapesOf(ctx, hot)
+		d.update(func() {
+			d.scheduler.SetStock(d.following.stocker.Stock(d.now(), hot, demand.Shelf{
+				AP: d.holder.AP, Room: d.spareRoom(), Load: d.scheduler.Load(d.now()), Spare: d.scheduler.Spare,
+				Shape:  func(id chunk.TrackID) *chunk.Track { return shapes[id] },
+				Placed: func(track *chunk.Track) chunk.Set { return d.holder.Offer(track.ID) },
+			}))
+		})
+	}
+}
+
+// shapesOf leaves out a track that can't be had now. The next choice asks for it again.
+func (d *Daemon) shapesOf(ctx context.Context, hot []demand.Hot) map[chunk.TrackID]*chunk.Track {
+	shapes := map[chunk.TrackID]*chunk.Track{}
+	for _, h := range hot {
+		track, err := d.track(ctx, h.Track)
+		if err == nil {
+			shapes[h.Track] = track.Shape()
+		}
+	}
+	return shapes
+}

@@ -1,0 +1,142 @@
+package ap
+
+import (
+	"context"
+	"net/http"
+	"time"
+
+	"velmora.example/roadside.git/internal/api/apapi"
+	"velmora.example/roadside.git/internal/api/wire"
+	"velmora.example/roadside.git/internal/media/chunk"
+	"velmora.example/roadside.git/internal/offer/holder"
+	"velmora.example/roadside.git/internal/offer/relay"
+	"velmora.example/roadside.git/internal/offer/serve"
+)
+
+const (
+	// fillStall allows for a peer whose viewers leave it only the floor of its backhaul.
+	fillStall = 20 * time.Second
+	// relayStall is beyond the pause after which a neighbour lets go by itself.
+	relayStall = time.Duration(4 * relay.PauseSeconds * float64(time.Second))
+	// A neighbour may keep the uplink for slowReader times as long as its chunk needs, or for as long as it takes
+	// at the rate that the neighbour asked for. One that reads more slowly would keep others' viewers waiting.
+	slowReader = 8
+)
+
+// upload gives a peer any verified chunk for its filling, offered or not.
+func (d *Daemon) upload(w http.ResponseWriter, r *http.Request) error {
+	request, err := apapi.ReadChunkRequest(r)
+	if err != nil {
+		return err
+	}
+	part, _ := d.uplink.carries()
+	defer d.uploads.Add(-1)
+	if d.uploads.Add(1) > holder.Uploads(part) {
+		apapi.Refuse(w, serve.BackhaulBusy)
+		return nil
+	}
+	d.sendUp(w, r, &request, fillStall, func(ctx context.Context, bytes int) error {
+		// Paying first keeps an upload from ending, and giving up its place, a piece too early.
+		d.uplink.pay(bytes)
+		return d.uplink.wait(ctx)
+	})
+	return nil
+}
+
+// uploadRelay gives a neighbour an offered copy for its viewers or, for a HEAD, says whether it would. Relays
+// have the uplink ahead of filling, and those for which it has no room are told at once to ask elsewhere.
+func (d *Daemon) uploadRelay(w http.ResponseWriter, r *http.Request) error {
+	request, least, err := apapi.ReadRelayRequest(r)
+	if err != nil {
+		return err
+	}
+	_, rate := d.uplink.carries()
+	switch {
+	case !d.offers(request.Request.Chunk):
+		apapi.Refuse(w, serve.NotHeld)
+	case !d.relaying.has(least, rate):
+		apapi.Refuse(w, serve.BackhaulBusy)
+	case r.Method == http.MethodHead:
+		w.WriteHeader(http.StatusNoContent)
+	default:
+		parts := d.relaying.take(least, rate)
+		if parts == 0 {
+			apapi.Refuse(w, serve.BackhaulBusy)
+			return nil
+		}
+		defer d.relaying.release(parts)
+		d.relayUp(w, r, &request, parts, least)
+	}
+	return nil
+}
+
+func (d *Daemon) relayUp(w http.ResponseWriter, r *http.Request, request *apapi.ChunkRequest, parts int, least float64) {
+	_, rate := d.uplink.carries()
+	slowest, stall := rate/slowReader, relayStall
+	if least > 0 {
+		slowest = min(slowest, least)
+		stall += seconds(wire.UnsentBytes / least) // A write waits for the kernel's queue, however steadily that is taken.
+	}
+	size := float64(d.store.Size(request.Request.Chunk))
+	ctx, cancel := context.WithTimeout(r.Context(), relayStall+seconds(size/slowest))
+	defer cancel()
+	var own valve
+	d.sendUp(w, r.WithContext(ctx), request, stall, func(ctx context.Context, bytes int) error {
+		_, rate := d.uplink.usage()
+		own.set(rate * d.relaying.share(parts))
+		err := own.wait(ctx)
+		own.pay(bytes)
+		d.uplink.pay(bytes) // Fills wait that off.
+		return err
+	})
+}
+
+func (d *Daemon) offers(id chunk.ID) bool {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	return d.holder.Offers(id) && !d.doubts.covers(id)
+}
+
+// A turn waits until so many more bytes may go up.
+type turn func(ctx context.Context, bytes int) error
+
+// sendUp verifies a chunk, and answers a peer's request for it.
+func (d *Daemon) sendUp(w http.ResponseWriter, r *http.Request, request *apapi.ChunkRequest, stall time.Duration, await turn) {
+	reader, err := d.open(r.Context(), request.Request.Chunk)
+	if err != nil {
+		apapi.Refuse(w, serve.NotHeld)
+		return
+	}
+	defer reader.close()
+	size := reader.size()
+	if request.Request.From >= size {
+		apapi.Refuse(w, serve.Malformed)
+		return
+	}
+	request.Admit(w, apapi.Answer{}, size)
+	out := newStream(w, stall, func() {})
+	_ = d.pour(r, out, reader, request.Request.From, request.End(size), await) // If it fails, the peer sees a short body.
+}
+
+// pour writes a range of a chunk, a piece at each turn.
+func (d *Daemon) pour(r *http.Request, out *stream, reader *reading, from, to int64, await turn) error {
+	sent, most := d.metrics.sentBytes.WithLabelValues("peer"), pieceFor(d.backhaul.rate())
+	for from < to {
+		piece, err := reader.slice(r.Context(), from, min(most, to-from))
+		if err != nil {
+			return err
+		}
+		err = await(r.Context(), len(piece))
+		if err != nil {
+			return err
+		}
+		err = out.write(piece)
+		if err != nil {
+			return err
+		}
+		from += int64(len(piece))
+		sent.Add(float64(len(piece)))
+		d.uplink.hear(d.contacts.delay(r))
+	}
+	return nil
+}

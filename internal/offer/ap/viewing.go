@@ -1,0 +1,43 @@
+package ap
+
+import (
+	"context"
+	"net/http"
+	"time"
+
+	"velmora.example/roadside.git/internal/api/wire"
+	"velmora.example/roadside.git/internal/model/viewing"
+)
+
+// handOverWait is under the time for which a tablet waits. It tries again later.
+const handOverWait = 2 * time.Second
+
+// handOver gives the origin something from a tablet, within that tablet's allowance.
+func (d *Daemon) handOver(r *http.Request, give func(context.Context) error) error {
+	c, open := d.contacts.of(r)
+	if !open || !c.guides.Allow() { // Questions to the origin share one allowance.
+		return wire.Errorf(http.StatusTooManyRequests, "a tablet may send the origin about one request a second")
+	}
+	if !d.backhaul.up() {
+		return passedOn(errNoBackhaul)
+	}
+	ctx, cancel := context.WithTimeout(r.Context(), handOverWait)
+	defer cancel()
+	if err := give(ctx); err != nil {
+		return passedOn(err)
+	}
+	return nil
+}
+
+// passClaim passes a tablet's viewing time to the origin.
+func (d *Daemon) passClaim(r *http.Request, claim viewing.Claim) (receipt viewing.Receipt, err error) {
+	err = claim.Check()
+	if err != nil {
+		return receipt, wire.Errorf(http.StatusBadRequest, "%v", err)
+	}
+	err = d.handOver(r, func(ctx context.Context) (err error) {
+		receipt, err = d.origin.ClaimViewing(ctx, &claim)
+		return err
+	})
+	return receipt, err
+}

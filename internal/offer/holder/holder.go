@@ -1,0 +1,297 @@
+// Package holder decides, for one access point, which copies to fill and from whom, when it is
+// ready, when it switches, what it offers and what it collects. It has no I/O and no clock.
+//
+// The caller holds one lock around all calls, and has these duties:
+//   - Pass on each Order from the origin, with the lists of the shares that Lacks gives.
+//   - Do each Work on the disk, one at a time, and then call Done.
+//   - Fetch each Fill, a few at a time. Call Stored once the chunk is verified and synced, and
+//     Failed otherwise, and then Cramped if the disk was full, or Denied if the origin said no.
+//   - Call Lost for a stored chunk that fails its hash.
+//   - Send the Report after each Done, when the last fill ends, and every HeartbeatSeconds.
+//
+// A Holder acts only on what the disk has synced, so a crash at any point loses nothing that it
+// has offered or reported.
+package holder
+
+import (
+	"errors"
+	"fmt"
+	"iter"
+	"slices"
+
+	"velmora.example/roadside.git/internal/media/chunk"
+	"velmora.example/roadside.git/internal/model/history"
+	"velmora.example/roadside.git/internal/model/placement"
+)
+
+// deleteBatch bounds how long a switch can wait behind collecting.
+const deleteBatch = 2048
+
+// Config describes an access point and its disk.
+type Config struct {
+	AP int32
+	// Incarnation is the disk's.
+	Incarnation uint64
+	// Capacity is the whole of the disk's quota. Spare space gives way to filling.
+	Capacity int64
+	History  history.Sink
+}
+
+// Holder is the state of one access point. It is not safe for concurrent use.
+type Holder struct {
+	Config
+	have stock
+	// saved is on the disk, and is the only setting that is acted on. newest is the same or waits to
+	// be saved, and saving is being written.
+	saved, newest, saving *setting
+	saveFailed            bool
+	deleting              []chunk.ID
+	ledger                ledger
+	queue                 queue
+	// margin is the room that the ledger counts on and the disk has turned out not to have.
+	margin int64
+
+	asked    bool
+	verified []byte
+	filled   int64
+	denied   bool
+}
+
+// New returns the holder of a disk with the given saved state (empty for none) and stored chunks.
+func New(cfg Config, saved []byte, stored iter.Seq[chunk.ID]) (*Holder, error) {
+	s, err := decodeSetting(saved)
+	if err != nil {
+		return nil, fmt.Errorf("saved placement state: %w", err)
+	}
+	h := &Holder{Config: cfg, have: stockOf(stored), saved: s, newest: s}
+	h.record(history.Event{Kind: history.Booted})
+	h.recordChunks(history.Stored, h.have...)
+	h.recordSwitch()
+	h.review()
+	return h, nil
+}
+
+// Lacks gives the encoded shares of an order whose lists the holder doesn't have.
+func (h *Holder) Lacks(o *Order) [][]byte {
+	if !h.newest.seq.Less(o.Seq) {
+		return nil
+	}
+	return h.newest.lacks(o)
+}
+
+// Tables names the tables of the shares that it has been given.
+func (h *Holder) Tables() (digests []placement.Digest) {
+	for _, l := range slices.Concat(h.saved.lists(), h.newest.lists()) {
+		digests = append(digests, l.Table())
+	}
+	return digests
+}
+
+// Order takes an order whose record's signature the caller has checked. One that is out of date is
+// ignored, and one that is malformed is an error.
+func (h *Holder) Order(o *Order, lists ...*placement.List) error {
+	if o.Seq.Less(h.newest.seq) {
+		return nil
+	}
+	if h.asked = o.Ask; !o.Ask {
+		h.verified = nil
+	}
+	if o.Seq == h.newest.seq {
+		return nil
+	}
+	next, err := h.newest.apply(o, lists)
+	if errors.Is(err, errLeftOut) {
+		return nil // The next report gets a whole order.
+	} else if err != nil {
+		return err
+	}
+	h.newest = next
+	return nil
+}
+
+// Contact takes the record that a tablet carries, whose signature the caller has checked, and the
+// tablet's proof for this access point, if it has one. It reports whether the holder serves that
+// number, or will once its Work is done. If not, and the record is the newer one, the tablet gets
+// no placed copies.
+func (h *Holder) Contact(r *placement.Record, proof placement.Proof) bool {
+	if !h.newest.record.Number.Less(r.Number) {
+		return h.newest.record.Number == r.Number
+	}
+	for tier, p := range h.newest.parts {
+		if p.share != nil && (tier == pending && r.Placement == h.newest.pendingPlacement || r.Names(h.AP, p.digest(), proof)) {
+			next := *h.newest
+			next.record, next.parts[active] = *r, p
+			h.newest = &next
+			return true
+		}
+	}
+	return false
+}
+
+// Record gives the record of the placement that the holder serves. Its number is zero if none.
+// It is a copy, since a request that waits with a pointer would keep that placement's lists in memory.
+func (h *Holder) Record() placement.Record { return h.saved.record }
+
+// Table names the track table of the share that is offered. It is zero if there is none.
+func (h *Holder) Table() placement.Digest {
+	share := h.saved.parts[active].share
+	if share == nil {
+		return placement.Digest{}
+	}
+	return share.Table()
+}
+
+// Offer gives the copies of a track that are offered under the number of Record.
+func (h *Holder) Offer(track chunk.TrackID) chunk.Set {
+	have, share := h.have.of(track), h.saved.parts[active].share
+	if len(have) == 0 || share == nil {
+		return nil
+	}
+	offer := make(chunk.Set, len(have))
+	share.Held(track, offer)
+	for i := range offer {
+		offer[i] &= have[i]
+	}
+	return offer
+}
+
+// Offers reports whether a chunk is offered under the number of Record.
+func (h *Holder) Offers(id chunk.ID) bool {
+	share := h.saved.parts[active].share
+	return share != nil && h.have.has(id) && share.Has(id)
+}
+
+// Has reports whether a chunk is stored, and so may be given to a peer.
+func (h *Holder) Has(id chunk.ID) bool { return h.have.has(id) }
+
+// Report gives the state to send to the origin. Idle is the caller's measure of the bytes a second
+// that viewers leave of the downlink, over the last minute or so.
+func (h *Holder) Report(idle int64) Report {
+	s := h.saved
+	if h.asked && h.verified == nil && s == h.newest && s.parts[pending].share != nil {
+		h.verified = s.parts[pending].share.Restrict(h.have.has)
+	}
+	return Report{
+		Incarnation: h.Incarnation, Seq: s.seq, Serving: s.record.Number,
+		Active: s.parts[active].digest(), Pending: s.parts[pending].digest(), Ahead: s.parts[ahead].digest(),
+		ActiveMissing: h.ledger.missing[active], PendingMissing: h.ledger.missing[pending],
+		Filled: h.filled, Capacity: h.Capacity, Idle: idle, Verified: h.verified, ShareVersion: placement.ShareVersion,
+		TableVersion: placement.TableVersion,
+		Behind:       h.fillsAhead(),
+		AheadMissing: h.ledger.missing[ahead],
+		ActiveBytes:  h.ledger.activeBytes,
+		Denied:       h.denied,
+	}
+}
+
+// Work gives the next step on the disk, if there is one and the last is done.
+func (h *Holder) Work() (Work, bool) {
+	switch {
+	case h.saving != nil || h.deleting != nil:
+		return Work{}, false
+	// A save that failed may have been short of space, so collecting gets a turn.
+	case h.newest != h.saved && (!h.saveFailed || len(h.ledger.surplus) == 0):
+		h.saving = h.newest
+		return Work{Save: h.saving.encode()}, true
+	case len(h.ledger.surplus) == 0:
+		return Work{}, false
+	}
+	n := min(len(h.ledger.surplus), deleteBatch)
+	h.deleting, h.ledger.surplus = h.ledger.surplus[:n:n], h.ledger.surplus[n:]
+	h.have.removeAll(h.deleting)
+	h.recordChunks(history.Collected, h.deleting...)
+	return Work{Delete: h.deleting}, true
+}
+
+// Done ends the last Work. If it failed, it is given again: the caller should wait a little first.
+func (h *Holder) Done(err error) {
+	saving, deleting := h.saving, h.deleting
+	h.saving, h.deleting, h.saveFailed = nil, nil, saving != nil && err != nil
+	switch {
+	case err != nil:
+		h.ledger.surplus = append(h.ledger.surplus, deleting...)
+	case saving != nil:
+		before := h.saved
+		h.saved, h.verified, h.denied = saving, nil, false
+		if before.record.Number != saving.record.Number {
+			h.margin = 0
+			h.recordSwitch()
+		}
+		h.review()
+	}
+}
+
+// NextFill gives a chunk to fetch. If there is none now, ask again after any other call, and at
+// least every quarter of a second.
+func (h *Holder) NextFill(now float64) (Fill, bool) {
+	// Collecting makes the room, and must not race with storing the same chunk.
+	if h.deleting != nil || len(h.ledger.surplus) > 0 {
+		return Fill{}, false
+	}
+	f, tier, ok := h.queue.next(now, h.fits)
+	f.Urgent = tier == pending && h.saved.urgent
+	return f, ok
+}
+
+// Stored says that a fill's chunk is verified and synced.
+func (h *Holder) Stored(f Fill) {
+	h.queue.succeeded(f)
+	if h.have.has(f.ID) {
+		return
+	}
+	h.have.add(f.ID)
+	h.filled += f.Bytes
+	h.recordChunks(history.Stored, f.ID)
+	if h.ledger.gain(h.saved, f) {
+		h.recordVerified()
+	}
+}
+
+// Failed says that a fill's source refused it or gave wrong bytes, or that the disk did not take it.
+func (h *Holder) Failed(now float64, f Fill) { h.queue.failed(now, f) }
+
+// Denied says that the origin has answered that it can't give a fill's chunk. Call it after Failed.
+func (h *Holder) Denied() { h.denied = true }
+
+// Lost says that stored chunks were found damaged, or can no longer be read. They are no
+// longer offered, and are filled again.
+func (h *Holder) Lost(ids ...chunk.ID) {
+	h.have.removeAll(ids)
+	h.recordChunks(history.Lost, ids...)
+	h.verified = nil
+	h.review()
+}
+
+// Found says that chunks which were given as Lost are on the disk after all.
+func (h *Holder) Found(ids ...chunk.ID) {
+	h.have.addAll(ids)
+	h.recordChunks(history.Stored, ids...)
+	h.verified = nil
+	h.review()
+}
+
+func (h *Holder) record(e history.Event) {
+	e.AP = h.AP
+	h.History.Record(e)
+}
+
+func (h *Holder) recordChunks(kind history.Kind, ids ...chunk.ID) {
+	if h.History == nil {
+		return
+	}
+	for track, chunks := range stockOf(slices.Values(ids)).tracks() {
+		h.record(history.Event{Kind: kind, Track: track, Chunks: chunks})
+	}
+}
+
+func (h *Holder) recordSwitch() {
+	if number := h.saved.record.Number; !number.IsZero() {
+		h.record(history.Event{Kind: history.Switched, Number: number})
+	}
+}
+
+func (h *Holder) recordVerified() {
+	if p := h.saved.parts[pending]; p.share != nil && h.ledger.missing[pending] == 0 {
+		h.record(history.Event{Kind: history.Verified, Digest: history.Short(p.digest())})
+	}
+}

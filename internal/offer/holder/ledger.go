@@ -1,0 +1,139 @@
+package holder
+
+import (
+	"slices"
+
+	"velmora.example/roadside.git/internal/media/chunk"
+)
+
+// StagingRoom is the share of a disk that filling ahead leaves free, as a link of a chain does.
+const StagingRoom = 0.01
+
+// ledger compares the stored chunks with the saved setting.
+type ledger struct {
+	// missing has the bytes that each tier lacks, and owed those that the first two lack together.
+	missing [tiers]int64
+	owed    int64
+	// activeBytes is the size of the whole active share.
+	activeBytes int64
+	// used is the size of the stored chunks that are not surplus.
+	used    int64
+	surplus []chunk.ID
+}
+
+// gain accounts for a chunk that was just stored, and reports whether the pending share has it.
+func (l *ledger) gain(s *setting, f Fill) bool {
+	var in [tiers]bool
+	for tier, p := range s.parts {
+		if p.share == nil {
+			continue
+		}
+		if c, ok := p.share.Find(f.ID); ok {
+			in[tier] = true
+			l.missing[tier] -= size(c.Bytes)
+		}
+	}
+	if in[active] || in[pending] {
+		l.owed -= f.Bytes
+	}
+	if in == [tiers]bool{} {
+		l.surplus = append(l.surplus, f.ID)
+	} else {
+		l.used += f.Bytes
+	}
+	return in[pending]
+}
+
+// size never gives 0, so that no bytes missing means no chunk missing.
+func size(meanBytes int64) int64 { return max(meanBytes, 1) }
+
+// review works out the ledger and the queue afresh.
+func (h *Holder) review() {
+	var l ledger
+	var wants, early []want
+	for tier, p := range h.saved.parts {
+		if p.share == nil {
+			continue
+		}
+		for c := range p.share.Copies() {
+			w := want{id: c.ID, bytes: size(c.Bytes), tier: uint8(tier)}
+			if tier == active {
+				l.activeBytes += w.bytes
+			}
+			stored := h.have.has(c.ID)
+			if !stored {
+				l.missing[tier] += w.bytes
+			}
+			if h.saved.holds(c.ID, tier) {
+				continue
+			}
+			switch {
+			case stored:
+				if l.used += w.bytes; tier == ahead {
+					early = append(early, w)
+				}
+			case tier == ahead:
+				wants = append(wants, w)
+			default:
+				wants, l.owed = append(wants, w), l.owed+w.bytes
+			}
+		}
+	}
+	// Before its first order, a holder can't tell what is surplus.
+	if h.saved.seq != (Seq{}) {
+		for _, id := range h.have {
+			if !h.saved.holds(id, tiers) {
+				l.surplus = append(l.surplus, id)
+			}
+		}
+	}
+	// Copies that were filled ahead give way to those that are required now.
+	sortWants(early, h.saved)
+	for _, w := range slices.Backward(early) {
+		if l.used+l.owed+h.margin <= h.Capacity {
+			break
+		}
+		l.surplus, l.used, l.missing[ahead] = append(l.surplus, w.id), l.used-w.bytes, l.missing[ahead]+w.bytes
+	}
+	h.ledger = l
+	h.queue.reset(wants, h.saved)
+	h.recordVerified()
+}
+
+// fits reports whether to fill w. The ledger counts each chunk as its track's mean, so it only keeps
+// the lower tiers out of the way. Whether the first one fits is for the disk to say.
+func (h *Holder) fits(w *want) bool {
+	need := h.ledger.used + h.queue.flyingBytes + w.bytes
+	switch w.tier {
+	case active:
+		return h.ledger.missing[pending] == 0 || need+h.ledger.missing[pending] <= h.Capacity
+	case ahead:
+		return need <= h.roomAhead()
+	}
+	return true
+}
+
+// roomAhead gives the most that the disk may hold after a fill ahead.
+func (h *Holder) roomAhead() int64 {
+	return h.Capacity - h.ledger.owed - h.margin - int64(StagingRoom*float64(h.Capacity))
+}
+
+// fillsAhead reports whether more will be filled ahead. A repair waits for that before it asks a late
+// access point for its planned share, so it must not hold where stand-ins have taken the room.
+func (h *Holder) fillsAhead() bool {
+	missing, free := h.ledger.missing[ahead], h.roomAhead()-h.ledger.used
+	if missing == 0 {
+		return false
+	}
+	return free >= missing || free >= h.saved.parts[ahead].share.LargestChunk()
+}
+
+// Cramped says that the disk had no room for a fill. Call it after Failed. Some of the copies that
+// were filled ahead, if there are any, give way.
+func (h *Holder) Cramped(f Fill) {
+	h.denied = false
+	if h.saved.parts[ahead].share != nil && h.margin < h.Capacity {
+		h.margin = max(h.margin, h.Capacity-h.ledger.used-h.ledger.owed) + max(h.Capacity/50, f.Bytes)
+		h.review()
+	}
+}

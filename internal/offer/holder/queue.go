@@ -1,0 +1,201 @@
+package holder
+
+import (
+	"cmp"
+	"slices"
+
+	"velmora.example/roadside.git/internal/media/chunk"
+)
+
+const (
+	// MostFills at a time are enough to hide round trips and one slow peer.
+	MostFills = 3
+	// MostUploads at a time are few, so that a peer which would get a thin share asks elsewhere.
+	MostUploads = 3
+
+	// maxRestSeconds bounds the wait of a lane whose feeds have all refused, which doubles each time.
+	maxRestSeconds = 4
+)
+
+// want is a chunk to fill.
+type want struct {
+	id    chunk.ID
+	bytes int64
+	// rank is the place in the order of filling.
+	rank int32
+	tier uint8
+}
+
+// sortWants puts wants in the order of filling. Within a tier, those ahead go batch by batch, as a
+// chain takes them. Then come the chunks that the most peers wait for, so that a feed tends to have
+// a chunk by the time that it is asked, and then the most valuable.
+func sortWants(wants []want, s *setting) {
+	for i := range wants {
+		w, p := &wants[i], s.parts[wants[i].tier]
+		c, _ := p.share.Find(w.id)
+		w.rank = int32(w.tier)<<24 | int32(p.feedsOf(c.Lane).Depth)<<8 | int32(^c.Level)
+		if w.tier == ahead {
+			w.rank |= int32(c.Batch) << 16
+		}
+	}
+	slices.SortFunc(wants, func(a, b want) int {
+		return cmp.Or(cmp.Compare(a.rank, b.rank), cmp.Compare(a.id.Track, b.id.Track), cmp.Compare(a.id.Index, b.id.Index))
+	})
+	for i := range wants {
+		wants[i].rank = int32(i)
+	}
+}
+
+// stream is what one tier lacks of one lane. All of it comes from the same feeds.
+type stream struct {
+	wants []want // the next one last
+	feeds []int32
+	// misses counts the refusals since the last success, and so picks the feed.
+	feed, misses int
+	// refusedAt is when all its feeds last refused, or 0 since a success.
+	refusedAt, restUntil float64
+}
+
+func (s *stream) head() *want { return &s.wants[len(s.wants)-1] }
+
+// flight is a fill under way. It has no stream if the setting no longer wants it.
+type flight struct {
+	want   want
+	stream *stream
+	began  float64
+}
+
+// queue picks the next chunk and its source.
+type queue struct {
+	streams     []*stream
+	flying      map[chunk.ID]flight
+	flyingBytes int64
+	ration      Ration
+}
+
+func (q *queue) reset(wants []want, s *setting) {
+	if q.flying == nil {
+		q.flying = map[chunk.ID]flight{}
+	}
+	for id, f := range q.flying {
+		q.flying[id] = flight{want: f.want, began: f.began}
+	}
+	sortWants(wants, s)
+	unfinished := slices.ContainsFunc(q.streams, func(s *stream) bool { return len(s.wants) > 0 })
+	q.streams = nil
+	byLane, total := map[[2]int32]*stream{}, int64(0)
+	for _, w := range slices.Backward(wants) {
+		p := s.parts[w.tier]
+		c, _ := p.share.Find(w.id)
+		key := [2]int32{int32(w.tier), c.Lane}
+		st := byLane[key]
+		if st == nil {
+			st = &stream{feeds: p.feedsOf(c.Lane).Peers()}
+			byLane[key], q.streams = st, append(q.streams, st)
+		}
+		if f, ok := q.flying[w.id]; ok {
+			q.flying[w.id] = flight{w, st, f.began}
+		} else {
+			st.wants = append(st.wants, w)
+		}
+		if w.tier != ahead {
+			total += w.bytes
+		}
+	}
+	q.ration.Renew(total, unfinished, s.urgent)
+}
+
+// next gives the first chunk that a peer may have, or that no peer will. Once peers keep refusing,
+// it gives one from the origin instead, if the allowance or the wait permits.
+func (q *queue) next(now float64, fits func(*want) bool) (Fill, uint8, bool) {
+	var open, refused *stream
+	for _, s := range q.streams {
+		if len(s.wants) == 0 || !fits(s.head()) {
+			continue
+		}
+		if now >= s.restUntil && (q.ration.PeersOpen(now) || len(s.feeds) == 0) {
+			open = earlier(open, s)
+		}
+		// The origin's bytes go to the chunk that the most peers wait for.
+		if len(s.feeds) > 0 && s.misses >= len(s.feeds) && (refused == nil || s.head().rank < refused.head().rank) {
+			refused = s
+		}
+	}
+	switch {
+	case open != nil && open.head().tier == ahead && refused != nil && refused.head().tier != ahead && q.ration.InCredit():
+		return q.launch(now, refused, Origin) // Filling ahead must not keep a placement waiting.
+	case open != nil && len(open.feeds) == 0:
+		return q.launch(now, open, Origin)
+	case open != nil:
+		return q.launch(now, open, open.feeds[open.feed])
+	case refused != nil && q.ration.OriginOpen(now, refused.head().tier != ahead):
+		return q.launch(now, refused, Origin)
+	}
+	return Fill{}, 0, false
+}
+
+// earlier picks the stream to try first. One that its feeds refused waits for the others' turn.
+func earlier(a, b *stream) *stream {
+	if a == nil || cmp.Or(cmp.Compare(b.head().tier, a.head().tier), cmp.Compare(b.refusedAt, a.refusedAt), cmp.Compare(b.head().rank, a.head().rank)) < 0 {
+		return b
+	}
+	return a
+}
+
+func (q *queue) launch(now float64, s *stream, from int32) (Fill, uint8, bool) {
+	w := *s.head()
+	s.wants = s.wants[:len(s.wants)-1]
+	q.flying[w.id], q.flyingBytes = flight{w, s, now}, q.flyingBytes+w.bytes
+	if from == Origin {
+		q.ration.Spend(w.bytes)
+	}
+	return Fill{ID: w.id, Bytes: w.bytes, From: from}, w.tier, true
+}
+
+func (q *queue) land(id chunk.ID) flight {
+	f := q.flying[id]
+	delete(q.flying, id)
+	q.flyingBytes -= f.want.bytes
+	return f
+}
+
+func (q *queue) succeeded(f Fill) {
+	s := q.land(f.ID).stream
+	q.ration.Earn(f.Bytes)
+	if f.From == Origin {
+		return
+	}
+	q.ration.Fed()
+	if s != nil {
+		s.misses, s.refusedAt = 0, 0
+	}
+}
+
+func (q *queue) failed(now float64, f Fill) {
+	landed := q.land(f.ID)
+	s := landed.stream
+	if s == nil {
+		return
+	}
+	if f.From == Origin {
+		// It goes to the back, or a chunk that nobody has would keep the rest of its lane from being filled.
+		s.wants = slices.Insert(s.wants, 0, landed.want)
+		// Its peers get another round first, so an origin that is down is not asked in a loop.
+		q.ration.Spend(-f.Bytes)
+		s.misses, s.restUntil = 0, now+1
+		return
+	}
+	s.wants = append(s.wants, landed.want)
+	q.ration.Refused(landed.began, now)
+	if len(s.feeds) == 0 || s.feeds[s.feed] != f.From {
+		return // Another fill has already moved the stream on.
+	}
+	s.feed, s.misses = (s.feed+1)%len(s.feeds), s.misses+1
+	if now-landed.began >= PatienceSeconds/2 {
+		// A peer that is dark costs a time-out, not a round trip. One of those is as bad as a round.
+		s.misses += len(s.feeds) - 1 - (s.misses-1)%len(s.feeds)
+	}
+	if rounds := s.misses / len(s.feeds); s.misses%len(s.feeds) == 0 {
+		s.refusedAt, s.restUntil = now, now+doubled(rounds-1, maxRestSeconds)
+	}
+}

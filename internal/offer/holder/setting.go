@@ -1,0 +1,114 @@
+package holder
+
+import (
+	"errors"
+	"fmt"
+	"slices"
+
+	"velmora.example/roadside.git/internal/media/chunk"
+	"velmora.example/roadside.git/internal/model/placement"
+)
+
+// The tiers of a setting, in the order in which they are filled.
+const (
+	pending = iota
+	active
+	ahead
+	tiers
+)
+
+// setting is an order with its shares listed. It is what the disk saves, and never changes.
+type setting struct {
+	seq              Seq
+	record           placement.Record
+	parts            [tiers]part
+	pendingPlacement placement.Digest
+	urgent           bool
+}
+
+// part has a nil share where there is none.
+type part struct {
+	share *placement.List
+	feeds []Feeds
+}
+
+func (p part) digest() placement.Digest {
+	if p.share == nil {
+		return placement.Digest{}
+	}
+	return p.share.Digest()
+}
+
+// feedsOf gives the feeds of one of the share's lanes.
+func (p part) feedsOf(lane int32) *Feeds { return &p.feeds[p.share.ReachOf(lane)] }
+
+func (o *Order) parts() [tiers]*Part { return [tiers]*Part{&o.Pending, &o.Active, &o.Ahead} }
+
+// lists gives each of the setting's lists once.
+func (s *setting) lists() (lists []*placement.List) {
+	for _, p := range s.parts {
+		if p.share != nil && findList(lists, p.digest()) == nil {
+			lists = append(lists, p.share)
+		}
+	}
+	return lists
+}
+
+func findList(lists []*placement.List, digest placement.Digest) *placement.List {
+	if i := slices.IndexFunc(lists, func(l *placement.List) bool { return l.Digest() == digest }); i >= 0 {
+		return lists[i]
+	}
+	return nil
+}
+
+// lacks gives, once each, the encoded shares of an order that the setting has no list of.
+func (s *setting) lacks(o *Order) (shares [][]byte) {
+	seen := map[placement.Digest]bool{}
+	for _, p := range o.parts() {
+		if len(p.Share) > 0 && !seen[p.Digest] && findList(s.lists(), p.Digest) == nil {
+			shares = append(shares, p.Share)
+		}
+		seen[p.Digest] = seen[p.Digest] || len(p.Share) > 0
+	}
+	return shares
+}
+
+// holds reports whether one of the first so many tiers has a chunk.
+func (s *setting) holds(id chunk.ID, tiers int) bool {
+	return slices.ContainsFunc(s.parts[:tiers], func(p part) bool { return p.share != nil && p.share.Has(id) })
+}
+
+// errLeftOut means that an order was made for an earlier report, and lacks a share.
+var errLeftOut = errors.New("the order leaves out a share that this access point no longer has")
+
+// apply gives the setting that an order leads to. It takes the shares that the order leaves out from s.
+func (s *setting) apply(o *Order, lists []*placement.List) (*setting, error) {
+	next := &setting{seq: o.Seq, record: o.Record, pendingPlacement: o.PendingPlacement, urgent: o.Urgent}
+	for tier, p := range o.parts() {
+		var err error
+		if tier == active && o.Record.Number.Less(s.record.Number) {
+			// A tablet brought newer news than this origin node has, or the origin was restored.
+			next.record, next.parts[active] = s.record, s.parts[active]
+		} else if next.parts[tier], err = s.resolve(p, lists); err != nil {
+			return nil, err
+		}
+	}
+	return next, nil
+}
+
+func (s *setting) resolve(p *Part, lists []*placement.List) (part, error) {
+	if p.Digest == (placement.Digest{}) {
+		return part{}, nil
+	}
+	if i := slices.IndexFunc(s.parts[:], func(have part) bool { return have.digest() == p.Digest }); i >= 0 {
+		return s.parts[i], nil
+	}
+	share := findList(lists, p.Digest)
+	if share == nil && len(p.Share) == 0 {
+		return part{}, errLeftOut
+	}
+	if share == nil || len(p.Feeds) != len(share.Reach()) {
+		return part{}, fmt.Errorf("share %s doesn't match its digest or its feeds", p.Digest)
+	}
+	return part{share, p.Feeds}, nil
+}

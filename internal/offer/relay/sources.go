@@ -1,0 +1,243 @@
+package relay
+
+import (
+	"maps"
+	"slices"
+
+	"velmora.example/roadside.git/internal/media/chunk"
+	"velmora.example/roadside.git/internal/offer/holder"
+	"velmora.example/roadside.git/internal/offer/serve"
+)
+
+// A Fault is why a source is left alone for a while. Its value is for how many seconds: the more that
+// it costs to find out again, the longer.
+type Fault float64
+
+// The faults of a source.
+const (
+	Silent Fault = 10
+	Slow   Fault = 60
+	Lied   Fault = 600
+)
+
+const (
+	// MostAsked is how many holders are asked whether their uplinks are free, before the origin is. Each costs a
+	// handshake, and a second round leaves the backhaul idle. So the first round asks as many as will all be busy only
+	// with the chance allBusy, going by the last answerMemory answers.
+	MostAsked             = 9
+	allBusy, answerMemory = 0.1, 16
+	// AskTrips is the round trips until a holder has said whether it is free: TCP, TLS and the question.
+	// The request for the chunk takes one more.
+	AskTrips = 3
+	// Holders that are all busy are asked again after againSeconds, while the origin is of no use. A search
+	// keeps the backhaul idle, so it ends after longestSearch, which is two chunks on a usual uplink.
+	againSeconds, longestSearch = 0.1, 3
+	// PauseSeconds is how long a pull that has lost its turn may keep a neighbour's uplink waiting.
+	PauseSeconds = 0.3
+	// A source must give wanted of the backhaul's rate while the origin can stand in, and leastWanted
+	// otherwise. A pull has the backhaul to itself, so a slower one holds up all that wait.
+	wanted, leastWanted = 0.5, 0.125
+	// worthHaving is that last share of a usual backhaul, in bytes a second. A site on fibre that asked for
+	// more would have no source at all.
+	worthHaving = leastWanted * 2.5e6
+)
+
+// Intake gives the most that a site takes in, going by the Least that it asks for. Only one that is faster than a
+// usual backhaul, and has lost the origin, can take more.
+func Intake(least float64) float64 { return least / leastWanted }
+
+// Health is what is known of the origin, or of the backhaul.
+type Health uint8
+
+// Nothing new is promised from what is Suspect, and what was promised from what is Down is withdrawn.
+const (
+	Up Health = iota
+	Suspect
+	Down
+)
+
+// Sources is what an access point knows of where chunks can be had. The zero value knows only of an
+// origin that is up. It is not safe for concurrent use.
+type Sources struct {
+	// Finder is nil until the origin has sent a map.
+	Finder Finder
+	Origin Health
+
+	// rests has the time until which each source is left alone.
+	rests map[int32]float64
+	// free is the share of holders that have lately said yes.
+	free    float64
+	scratch []int32
+}
+
+// Failed notes a fault of a neighbour, or of holder.Origin.
+func (s *Sources) Failed(now float64, source int32, fault Fault) {
+	if s.rests == nil {
+		s.rests = map[int32]float64{}
+	}
+	if source == holder.Origin { // It has no stand-in for some chunks, and is quick to try.
+		fault = Silent
+	}
+	maps.DeleteFunc(s.rests, func(_ int32, until float64) bool { return until <= now })
+	s.rests[source] = max(s.rests[source], now+float64(fault))
+}
+
+// Answered notes whether a holder that was asked was free.
+func (s *Sources) Answered(free bool) {
+	s.free -= s.free / answerMemory
+	if free {
+		s.free += 1.0 / answerMemory
+	}
+}
+
+// firstRound gives how many holders to ask at first.
+func (s *Sources) firstRound() int {
+	count, busy := 1, 1-s.free
+	for chance := busy; chance > allBusy && count < MostAsked; chance *= busy {
+		count++
+	}
+	return count
+}
+
+// Blame takes the sources whose bytes together failed a chunk's hash. Of several, some are innocent.
+func (s *Sources) Blame(now float64, senders []int32) {
+	fault := Slow
+	if len(senders) == 1 {
+		fault = Lied
+	}
+	for _, source := range senders {
+		s.Failed(now, source, fault)
+	}
+}
+
+// Resting reports whether a source is being left alone.
+func (s *Sources) Resting(now float64, source int32) bool { return now < s.rests[source] }
+
+// holders gives those of a chunk that may be asked, the best first. The result holds until the next call.
+func (s *Sources) holders(now float64, id chunk.ID) []int32 {
+	if s.Finder == nil {
+		return nil
+	}
+	s.scratch = s.Finder.Holders(id, s.scratch[:0])
+	slices.Reverse(s.scratch)
+	return slices.DeleteFunc(s.scratch, func(ap int32) bool { return s.Resting(now, ap) })
+}
+
+// Has reports whether any source of a chunk is thought to be alive. Nothing else is to be relayed.
+func (s *Sources) Has(now float64, id chunk.ID) bool {
+	return s.Origin == Up || s.HasHolder(now, id)
+}
+
+// HasHolder reports whether any neighbour may be asked for a chunk.
+func (s *Sources) HasHolder(now float64, id chunk.ID) bool { return len(s.holders(now, id)) > 0 }
+
+// LeavesOrigin reports whether a pull that waits for the origin should search again.
+func (s *Sources) LeavesOrigin(now float64, id chunk.ID) bool {
+	return s.Origin == Down || s.Origin == Suspect && s.HasHolder(now, id)
+}
+
+// Stageable gives a staging without the chunks that have no source.
+func (s *Sources) Stageable(now float64, st serve.Staging) serve.Staging {
+	if s.Origin != Up {
+		st.Wants = slices.DeleteFunc(slices.Clone(st.Wants), func(w serve.Want) bool {
+			return !s.Has(now, chunk.ID{Track: st.Track, Index: w.Index})
+		})
+	}
+	return st
+}
+
+// Lead gives the seconds by which a search makes a pull's start later than one at the origin.
+func (s *Sources) Lead(roundTrip float64) float64 {
+	if s.Finder == nil {
+		return 0
+	}
+	return AskTrips * roundTrip
+}
+
+// Patience is the seconds after which a holder that has not said whether it is free is passed over.
+func Patience(roundTrip float64) float64 {
+	const handshakeWork = 0.15 // for all of them, on a small machine
+	return 2*AskTrips*roundTrip + handshakeWork
+}
+
+// A Search looks for a source of one chunk. A pull begins one at its start, and whenever it has lost its source.
+type Search struct {
+	Chunk chunk.ID
+	Began float64
+	asked int
+}
+
+// A Try is the next step of a search. With neither Ask nor Origin, the chunk can't be had.
+type Try struct {
+	// Ask lists neighbours to ask together, After so many seconds. The first that is free sends the chunk.
+	Ask   []int32
+	After float64
+	// Origin says to take the chunk from the origin.
+	Origin bool
+	// Least is the bytes a second that the source must give. One that gives less is Slow, and a new search begins.
+	Least float64
+}
+
+// Next gives a search's first step, or the next after nobody was free. slack is the seconds that the pull can lose
+// and yet be on time. rate and roundTrip are the backhaul's.
+func (s *Sources) Next(now float64, search *Search, slack, rate, roundTrip float64) Try {
+	holders := s.holders(now, search.Chunk)
+	standsIn := s.Origin == Up && !s.Resting(now, holder.Origin)
+	hurried := slack < Patience(roundTrip)
+	unasked := min(MostAsked, len(holders)) - search.asked
+	switch {
+	case len(holders) == 0 || now-search.Began > longestSearch:
+		return Try{Origin: s.Origin != Down}
+	case standsIn && (unasked <= 0 || hurried):
+		return Try{Origin: true, Least: wanted * rate}
+	}
+	try := Try{Least: min(leastWanted*rate, worthHaving)}
+	if standsIn {
+		try.Least = wanted * rate
+	}
+	if search.asked >= len(holders) {
+		try.After = againSeconds
+	}
+	count := MostAsked
+	switch {
+	case search.asked == 0 && slack > 2*Patience(roundTrip):
+		count = s.firstRound()
+	case standsIn:
+		count = unasked
+	}
+	for range min(count, len(holders)) {
+		try.Ask = append(try.Ask, holders[search.asked%len(holders)])
+		search.asked++
+	}
+	return try
+}
+
+// WhyNot gives what tablets are told when a search has found no source. Other chunks can still be relayed.
+func (s *Sources) WhyNot(now float64, id chunk.ID) serve.Verdict {
+	if s.HasHolder(now, id) {
+		return serve.BackhaulBusy
+	}
+	return serve.NotHeld
+}
+
+// judgedSeconds of granted transfer show a source's rate. Less would be mostly TCP's start.
+const judgedSeconds = 0.5
+
+// A Pace judges whether one source gives what a Try asked of it.
+type Pace struct {
+	Least float64
+	// seconds counts a pull's time at the whole backhaul's rate.
+	seconds, moved float64
+}
+
+// Slow takes in more of a pull, whose valve is set as for the configured rate.
+func (p *Pace) Slow(more serve.Usage, configured float64) bool {
+	p.seconds += more.Allowed / configured
+	p.moved += more.Moved
+	if p.seconds < judgedSeconds {
+		return false
+	}
+	rate := p.moved / p.seconds
+	p.seconds, p.moved = 0, 0
+	return rate < p.Least
+}

@@ -1,0 +1,100 @@
+package serve
+
+import (
+	"velmora.example/roadside.git/internal/media/chunk"
+	"velmora.example/roadside.git/internal/model/flow"
+)
+
+// Times in messages are seconds from the moment of sending, so no clocks need agree.
+
+// Load is how busy an access point has lately been.
+type Load = flow.Load
+
+// A Look asks what an access point has of a track.
+type Look struct {
+	Track chunk.TrackID
+	// Stay is how long the tablet expects to be in range. It is 0 on a second look in one contact.
+	Stay float32
+	// CellularRate is what cellular has lately given it, in bytes a second, or 0 if it has no news
+	// since the last Look. Strain is the chance that this lets its player stall.
+	CellularRate, Strain float32
+	// Spent is the cellular bytes that it has had since the last Look, and Watched those that it has played,
+	// counted in the largest rendition.
+	Spent, Watched float32 `cbor:",omitempty"`
+}
+
+// An Offer answers a Look.
+type Offer struct {
+	// Placed are the verified copies that the access point's placement requires.
+	Placed chunk.Set
+	// Spare are verified chunks that it pulled for viewers. They may be evicted at any time.
+	Spare chunk.Set
+	Load  Load
+	// Rate is what the radio can promise this tablet just now, in bytes a second.
+	Rate float32
+}
+
+// A Request asks for a chunk from a byte offset to its end.
+type Request struct {
+	Chunk chunk.ID
+	From  int64
+	// Within is the deadline for the last byte.
+	Within float32
+	// Stay is how long the tablet expects to remain in range. It is below 0 for one that is overdue.
+	Stay float32
+	// Worth is the bid: the picture that the passenger loses without these bytes, as in flow.Prices. It has no ceiling.
+	Worth float32
+	// Relay allows the access point to pull a chunk that it lacks.
+	Relay bool
+	// Opening marks a floor: the first chunk of a view, or the last chance for a chunk that is about to be late.
+	Opening bool
+}
+
+// A Verdict is Admitted, or the reason for a refusal.
+type Verdict uint8
+
+// An admitted request is served by its deadline while the tablet stays in range. Should a link
+// fail or slow down, the access point withdraws it as soon as it knows, with one of the reasons.
+const (
+	Admitted Verdict = iota
+	NotHeld
+	RadioBusy
+	BackhaulBusy
+	NoBackhaul
+	NoRoom
+	OverQuota
+	Malformed
+	// Outbid means that higher bids fill the link for now.
+	Outbid
+)
+
+var verdictNames = [...]string{"admitted", "not-held", "radio-busy", "backhaul-busy", "no-backhaul", "no-room", "over-quota", "malformed", "outbid"}
+
+func (v Verdict) String() string {
+	if int(v) >= len(verdictNames) {
+		return "refused"
+	}
+	return verdictNames[v]
+}
+
+// A Want is one chunk of a Staging.
+type Want struct {
+	_     struct{} `cbor:",toarray"`
+	Index int32
+	Worth float32
+}
+
+// A Staging asks an access point on the road ahead to pull chunks before the tablet arrives.
+type Staging struct {
+	AP     int32
+	Track  chunk.TrackID
+	Arrive float32
+	Wants  []Want
+}
+
+// Staged answers a Staging with the chunks that the access point has, or expects to pull in time.
+// It is a forecast, not an offer.
+type Staged struct {
+	AP       int32
+	Accepted []int32
+}

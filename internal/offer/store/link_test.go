@@ -1,0 +1,62 @@
+package store
+
+import (
+	"math/rand/v2"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"velmora.example/roadside.git/internal/media/chunk"
+	"velmora.example/roadside.git/internal/offer/disk"
+)
+
+func TestALinkTakesNoRoomAndOutlivesItsTwin(t *testing.T) {
+	const size = 100_000
+	fs := &disk.Model{}
+	s := open(t, fs, 2*size)
+	old := put(t, s, 1, size, Written)
+	heir, want := content(1, size)
+	heir.ID.Track = 99
+	require.False(t, s.Link(heir), "its twin is not synced yet")
+	put(t, s, 2, size, Written)
+	commit(t, s)
+	changed, _ := content(3, size)
+	changed.ID = heir.ID
+	require.False(t, s.Link(changed))
+	require.True(t, s.Link(heir))
+	require.Len(t, commit(t, s), 3)
+
+	full := Usage{Quota: 2 * size, Used: 2 * size, Copies: 2 * size}
+	for _, s := range []*Store{open(t, fs.Crash(nil), 2*size), s} {
+		require.Equal(t, full, s.Usage())
+		s.Delete(old)
+		require.Equal(t, full, s.Usage())
+		other, _ := content(2, size)
+		s.Delete(other.ID)
+		commit(t, s)
+		put(t, s, 4, size, Spare) // It must not be given the blocks that the heir still uses.
+		r, err := s.Open(heir.ID)
+		require.NoError(t, err)
+		got, err := readAll(r)
+		require.NoError(t, err)
+		require.Equal(t, want, got)
+		r.Close()
+
+		s.Delete(heir.ID)
+		commit(t, s)
+		require.Equal(t, Usage{Quota: 2 * size, Used: size, Spare: size}, s.Usage())
+	}
+}
+
+func TestADamagedCopyIsNotLinked(t *testing.T) {
+	fs := &disk.Model{}
+	s := open(t, fs, 1e6)
+	put(t, s, 1, 5000, Written)
+	commit(t, s)
+	_, err := Corrupt(fs, 1, rand.New(rand.NewPCG(1, 1)))
+	require.NoError(t, err)
+	heir, _ := content(1, 5000)
+	heir.ID = chunk.ID{Track: 99, Index: heir.ID.Index}
+	require.False(t, s.Link(heir))
+	require.Equal(t, Absent, s.Kind(heir.ID))
+}

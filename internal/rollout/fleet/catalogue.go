@@ -1,0 +1,121 @@
+package fleet
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+	"time"
+
+	"velmora.example/roadside.git/internal/api/originapi"
+	"velmora.example/roadside.git/internal/base/pause"
+	"velmora.example/roadside.git/internal/keep/origin"
+	"velmora.example/roadside.git/internal/media/chunk"
+)
+
+// catalogue is the live titles at one moment, with those whose licence is yet to begin. It never changes.
+type catalogue struct {
+	titles []origin.Listing
+	tracks map[chunk.TrackID]trackRef
+	// unreadable names the titles whose manifests are lost.
+	unreadable []string
+	// digest stands for the set of tracks and their ladders, and is 0 for none.
+	digest uint64
+	// changed is closed at the next change.
+	changed <-chan struct{}
+	// It is right only between the ends of two licences: the last that had ended, and the next. Either may be zero.
+	lastEnd, nextEnd time.Time
+}
+
+// trackRef gives a track's title, and its position among that title's tracks.
+type trackRef struct {
+	title    *origin.Listing
+	position int
+}
+
+func newCatalogue(listings []origin.Listing, changed <-chan struct{}, now time.Time) *catalogue {
+	c := &catalogue{tracks: make(map[chunk.TrackID]trackRef, len(listings)), changed: changed}
+	for i := range listings {
+		title := &listings[i]
+		if len(title.Unreadable) > 0 {
+			c.unreadable = append(c.unreadable, title.Name)
+		}
+		state := title.StateAt(now)
+		if state == originapi.NoLongerLicensed && title.Until.After(c.lastEnd) {
+			c.lastEnd = title.Until
+		}
+		if state != originapi.Live && state != originapi.NotYetLicensed || len(title.Tracks) == 0 {
+			continue
+		}
+		c.titles = append(c.titles, *title)
+		if !title.Until.IsZero() && (c.nextEnd.IsZero() || title.Until.Before(c.nextEnd)) {
+			c.nextEnd = title.Until
+		}
+		for position, track := range title.Tracks {
+			c.tracks[track.ID] = trackRef{title, position}
+			c.digest += uint64(track.ID) // Track IDs are hashes already, so their sum is as good as a hash of the set.
+			// Examining a title keeps its track IDs, and groups them into ladders.
+			if track.Largest != position {
+				c.digest += uint64(title.Tracks[track.Largest].ID)
+			}
+		}
+	}
+	return c
+}
+
+// rightAt reports whether the licences are as they were. They go by the wall clock, which may be set either way.
+func (c *catalogue) rightAt(now time.Time) bool {
+	return !now.Before(c.lastEnd) && (c.nextEnd.IsZero() || now.Before(c.nextEnd))
+}
+
+// refreshCatalogue shows the leader every change that was acknowledged before the call.
+func (t *term) refreshCatalogue(ctx context.Context) (*catalogue, error) {
+	c, err := t.reading.refresh(func() (*catalogue, error) { return t.readCatalogue(ctx) })
+	if err != nil {
+		// A leader may outlast its majority for some seconds, and then knows as little of the cause as any node.
+		return nil, cmp.Or(t.node.host.Outage(ctx), err)
+	}
+	return c, nil
+}
+
+func (t *term) readCatalogue(ctx context.Context) (*catalogue, error) {
+	ctx, cancel := context.WithTimeout(ctx, etcdWait)
+	defer cancel()
+	listings, changed, err := t.node.host.Catalogue(ctx)
+	if err != nil {
+		return nil, fmt.Errorf("read the catalogue: %w", err)
+	}
+	// Only one read at a time sets t.catalogue.
+	if t.catalogue != nil && t.catalogue.changed == changed && t.catalogue.rightAt(t.node.Clock()) {
+		return t.catalogue, nil
+	}
+	t.describeUnreadable(listings)
+	c := newCatalogue(listings, changed, t.node.Clock())
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	t.catalogue = c
+	t.leader.SetCatalogue(now(), c.digest, t.settings.Held)
+	t.leader.SetPurged(func(id chunk.TrackID) bool { return c.tracks[id].title == nil && t.node.host.Purged(id) })
+	return c, nil
+}
+
+func (t *term) followCatalogue() {
+	// The pause takes a run of publishes together.
+	for pause.For(t.ctx, retryPause) {
+		if c, err := t.refreshCatalogue(t.ctx); err == nil {
+			t.awaitChange(c)
+		}
+	}
+}
+
+// awaitChange looks at the wall clock each second, since a timer would not notice it being set.
+func (t *term) awaitChange(c *catalogue) {
+	for c.rightAt(t.node.Clock()) {
+		select {
+		case <-c.changed:
+			return
+		case <-t.ctx.Done():
+			return
+		case <-time.After(time.Second):
+		}
+	}
+}

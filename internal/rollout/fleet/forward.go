@@ -1,0 +1,173 @@
+package fleet
+
+import (
+	"cmp"
+	"context"
+	"encoding/json"
+	"net/http"
+	"net/http/httputil"
+	"net/url"
+	"slices"
+	"time"
+
+	"velmora.example/roadside.git/internal/api/fleetapi"
+	"velmora.example/roadside.git/internal/api/trust"
+	"velmora.example/roadside.git/internal/api/wire"
+	"velmora.example/roadside.git/internal/keep/origin"
+)
+
+const maxCommandBytes = 64 << 20
+
+var errNoLeader = wire.Errorf(http.StatusServiceUnavailable, "the origin is electing a leader")
+
+// done is the answer of a command that has nothing to say.
+type done struct{}
+
+// query serves an operator's request that changes nothing, and has no query parameters but the named ones.
+func query[Out any](n *node, answer func(*term, *http.Request) (Out, error), parameters ...string) http.Handler {
+	return n.atLeader(func(t *term) http.Handler {
+		handler := wire.Query(wire.JSON, func(r *http.Request) (Out, error) {
+			out, err := answer(t, r)
+			return out, t.confirmed(r.Context(), err)
+		})
+		return wire.OnlyParameters(handler, parameters...)
+	})
+}
+
+// command serves an operator's request that has a JSON body, and no query.
+func command[In, Out any](n *node, run func(*term, context.Context, In) (Out, error)) http.Handler {
+	return n.atLeader(func(t *term) http.Handler {
+		handler := wire.Endpoint(wire.JSON, maxCommandBytes, func(r *http.Request, in In) (any, error) {
+			defer t.atWork(r.Context())()
+			if isDryRun(in) {
+				out, err := run(t, r.Context(), in)
+				return out, t.confirmed(r.Context(), err)
+			}
+			return t.once(r, in, func(ctx context.Context) (any, error) { return run(t, ctx, in) })
+		})
+		return wire.WithProgress(wire.OnlyParameters(handler))
+	})
+}
+
+func isDryRun(in any) bool {
+	switch in := in.(type) {
+	case fleetapi.Replan:
+		return in.DryRun
+	case fleetapi.Rollback:
+		return in.DryRun
+	}
+	return false
+}
+
+// once runs a command, unless a copy of its request has. In stands for the body.
+func (t *term) once(r *http.Request, in any, run func(context.Context) (any, error)) (json.RawMessage, error) {
+	order, err := orderFor(r, in)
+	if err != nil {
+		return nil, err
+	}
+	order.Term = t.lasts
+	return t.node.host.Once(r, in, order, run)
+}
+
+// confirmed gives the error, if any, of an answer that has been worked out from the term's memory. That may be told
+// only if the term has outlasted the request's arrival, as one that was paused may not have.
+func (t *term) confirmed(ctx context.Context, err error) error {
+	if err != nil && wire.Status(err)/100 != 4 {
+		return err
+	}
+	confirming, cancel := context.WithTimeout(ctx, etcdWait)
+	defer cancel()
+	doubt := t.node.host.Confirm(confirming, t.lasts)
+	if doubt != nil {
+		return cmp.Or(t.node.host.Outage(ctx), doubt)
+	}
+	return err
+}
+
+// atLeader answers an operator here if this node leads, and otherwise passes the request on. A
+// request from another node has been passed on once, and goes no further.
+func (n *node) atLeader(handler func(*term) http.Handler) http.Handler {
+	return wire.Handler(func(w http.ResponseWriter, r *http.Request) error {
+		caller, err := n.host.Guard.Caller(r, trust.RoleOperator, trust.RoleOrigin)
+		if err != nil {
+			return err
+		}
+		if t := n.leading(); t != nil {
+			handler(t).ServeHTTP(w, origin.Acting(r))
+			return nil
+		}
+		if caller.Role == trust.RoleOrigin {
+			return n.whyNoLeader()
+		}
+		// Without a majority no election can end, and the leader on record may be long gone.
+		err = n.host.Outage(r.Context())
+		if err != nil {
+			return err
+		}
+		// The node has caught up now, and a leader of an earlier release takes its word for the caller.
+		_, err = n.host.Guard.Caller(r, trust.RoleOperator)
+		if err != nil {
+			return err
+		}
+		return n.forward(w, r)
+	})
+}
+
+// whyNoLeader tells an election from one that this node keeps winning, only to fail as leader.
+func (n *node) whyNoLeader() error {
+	// failureLife covers every node's turn at leading.
+	const failureLife = 10 * time.Second
+	last := n.lastTerm.Load()
+	if last == nil || time.Since(last.at) > failureLife {
+		return errNoLeader
+	}
+	return wire.Errorf(http.StatusServiceUnavailable, "the origin has no leader, and %s could not lead: %v", n.host.Self.Name, last.cause)
+}
+
+func (n *node) forward(w http.ResponseWriter, r *http.Request) error {
+	ctx, leader, stop, err := n.towardLeader(r.Context())
+	if err != nil {
+		return n.whyNoLeader()
+	}
+	defer stop()
+	target, err := url.Parse(leader)
+	if err != nil {
+		return err
+	}
+	proxy := httputil.ReverseProxy{
+		Rewrite: func(r *httputil.ProxyRequest) {
+			r.SetURL(target)
+			origin.PassActor(r.In, r.Out)
+		},
+		Transport: n.host.PeerHTTP.Transport,
+		ErrorHandler: func(w http.ResponseWriter, r *http.Request, err error) {
+			wire.WriteError(w, r, wire.Errorf(http.StatusServiceUnavailable, "the leader at %s does not answer: %v", target.Host, err))
+		},
+	}
+	proxy.ServeHTTP(w, r.WithContext(ctx))
+	return nil
+}
+
+// towardLeader gives the URL of the other node that leads, and a context that ends when it no
+// longer does, so that no call waits on a leader that is paused or cut off.
+func (n *node) towardLeader(ctx context.Context) (context.Context, string, context.CancelFunc, error) {
+	records, changed := n.mirror.watch()
+	name := records.claim.node()
+	i := slices.IndexFunc(n.host.Peers, func(p origin.Peer) bool { return p.Name == name })
+	if i < 0 || name == n.host.Self.Name {
+		return nil, "", nil, errNoLeader
+	}
+	ctx, stop := context.WithCancel(ctx)
+	go func() {
+		defer stop()
+		for records.claim.node() == name {
+			select {
+			case <-changed:
+				records, changed = n.mirror.watch()
+			case <-ctx.Done():
+				return
+			}
+		}
+	}()
+	return ctx, n.host.Peers[i].URL, stop, nil
+}

@@ -1,0 +1,88 @@
+package fleet
+
+import (
+	"context"
+	"net/http"
+	"slices"
+
+	"velmora.example/roadside.git/internal/api/wire"
+	"velmora.example/roadside.git/internal/keep/origin"
+	"velmora.example/roadside.git/internal/media/chunk"
+	"velmora.example/roadside.git/internal/media/title"
+	"velmora.example/roadside.git/internal/model/placement"
+	"velmora.example/roadside.git/internal/plan"
+)
+
+// leastUnchanged is the share of its chunks that a track must have kept to be an heir. One with
+// fewer is better placed as a new title, for which a chain makes room.
+const leastUnchanged = 0.25
+
+// heirs pairs the tracks that have left the catalogue since a table was made with their titles' new ones.
+func (t *term) heirs(table *placement.Table, c *catalogue) (heirs []plan.Heir) {
+	unplaced := map[string][]chunk.TrackID{}
+	for _, listing := range c.titles {
+		isPlaced := func(track origin.Track) bool { return table.Entry(track.ID) != nil }
+		if listing.Version == 1 || slices.ContainsFunc(listing.Tracks, isPlaced) {
+			continue
+		}
+		for _, track := range listing.Tracks {
+			unplaced[listing.Name] = append(unplaced[listing.Name], track.ID)
+		}
+	}
+	if len(unplaced) == 0 {
+		return nil
+	}
+	for _, e := range table.Entries() {
+		if c.tracks[e.Track].title != nil {
+			continue
+		}
+		former := t.readTrack(e.Track)
+		if former == nil {
+			continue
+		}
+		heir, found := t.heirAmong(unplaced[former.Title], former)
+		if found {
+			heirs = append(heirs, heir)
+			unplaced[former.Title] = slices.DeleteFunc(unplaced[former.Title], func(id chunk.TrackID) bool { return id == heir.Track })
+		}
+	}
+	return heirs
+}
+
+// heirAmong gives the track that has kept the most of a former one's chunks, whatever its playlist is now called.
+func (t *term) heirAmong(ids []chunk.TrackID, former *title.Track) (heir plan.Heir, found bool) {
+	most := 0
+	for _, id := range ids {
+		track := t.readTrack(id)
+		if track == nil {
+			continue
+		}
+		changed := changedChunks(former, track)
+		kept := len(track.Chunks) - len(changed)
+		if kept > most && float64(kept) >= leastUnchanged*float64(len(track.Chunks)) {
+			most = kept
+			heir = plan.Heir{Former: former.ID, Track: id, Changed: changed}
+		}
+	}
+	return heir, most > 0
+}
+
+func changedChunks(former, track *title.Track) (changed []int32) {
+	for i, c := range track.Chunks {
+		if i >= len(former.Chunks) || former.Chunks[i].Hash != c.Hash {
+			changed = append(changed, int32(i))
+		}
+	}
+	return changed
+}
+
+// readTrack gives nil for a track that is purged or can't be read. That costs its copies, and must not stop a plan.
+func (t *term) readTrack(id chunk.TrackID) *title.Track {
+	ctx, cancel := context.WithTimeout(t.ctx, etcdWait)
+	defer cancel()
+	track, err := t.node.host.Track(ctx, id)
+	if err != nil && wire.Status(err) != http.StatusNotFound && t.ctx.Err() == nil {
+		t.node.host.Log.Warn("a track can't be compared with its other version, so it is placed anew", "track", id, "error", err)
+	}
+	return track
+}

@@ -1,0 +1,67 @@
+package fleet_test
+
+import (
+	"bytes"
+	"fmt"
+	"io"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"velmora.example/roadside.git/internal/api/apapi"
+	"velmora.example/roadside.git/internal/api/fleetapi"
+	"velmora.example/roadside.git/internal/keep/blob"
+	"velmora.example/roadside.git/internal/keep/origin/origintest"
+	"velmora.example/roadside.git/internal/media/chunk"
+	"velmora.example/roadside.git/internal/offer/serve"
+	"velmora.example/roadside.git/internal/rollout/fleet"
+)
+
+func TestARepublishFetchesOnlyTheChunksThatChanged(t *testing.T) {
+	t.Parallel()
+	const edited = 30
+	r := newTown(t, 1, fleet.Config{})
+	for edition := range 2 {
+		before := r.settle()
+		first := r.filled.Load()
+		published := map[chunk.TrackID][]blob.Object{}
+		r.hold(true)
+		for i := range titles {
+			name := fmt.Sprint("film ", i)
+			_, objects := origintest.Draft(name, uint64(i), chunks, chunkBytes)
+			objects[edited] = blob.NewObject(bytes.Repeat([]byte{byte(i), byte(edition)}, chunkBytes/2))
+			draft := origintest.DraftOf(name, objects)
+			draft.SetVersion(r.Publish(draft, objects).Version)
+			published[draft.Tracks[0].ID] = objects
+		}
+		r.hold(false)
+		after := r.await(func(s *fleetapi.Status) bool { return s.Settled && s.Active.Digest != before.Active.Digest })
+		r.requireServed(after)
+		offered := 0
+		for _, s := range r.sites {
+			offered += r.requireOffersAre(s, published)
+		}
+		fetched := int(r.filled.Load()-first) / chunkBytes
+		t.Logf("%d of %d copies were fetched", fetched, offered)
+		require.Positive(t, fetched)
+		require.Less(t, fetched, offered/10)
+	}
+}
+
+// requireOffersAre takes every copy that a site offers, as a tablet does, and counts them.
+func (r *rig) requireOffersAre(s *site, published map[chunk.TrackID][]blob.Object) int {
+	client, err := apapi.Dial(r.t.Context(), apapi.Config{Address: s.config.Address, Trust: r.Authority.Bundle})
+	require.NoError(r.t, err)
+	defer client.Close()
+	offered := s.daemon.Offered()
+	for _, id := range offered {
+		require.Contains(r.t, published, id.Track)
+		delivery, err := client.Chunk(r.t.Context(), apapi.Ask{Tablet: 1, Request: serve.Request{Chunk: id, Within: 60, Stay: 60, Worth: 1}})
+		require.NoError(r.t, err)
+		got, err := io.ReadAll(delivery)
+		require.NoError(r.t, err)
+		require.NoError(r.t, delivery.Close())
+		require.Equal(r.t, published[id.Track][id.Index].Data, got)
+	}
+	return len(offered)
+}

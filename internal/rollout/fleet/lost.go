@@ -1,0 +1,144 @@
+package fleet
+
+import (
+	"context"
+	"slices"
+	"strings"
+
+	clientv3 "go.etcd.io/etcd/client/v3"
+
+	"velmora.example/roadside.git/internal/api/fleetapi"
+	"velmora.example/roadside.git/internal/keep/blob"
+	"velmora.example/roadside.git/internal/media/title"
+	"velmora.example/roadside.git/internal/model/placement"
+	"velmora.example/roadside.git/internal/offer/holder"
+	"velmora.example/roadside.git/internal/rollout"
+)
+
+// A blob of which no node has a good copy, as after a restore or a salvage, costs only what depends on it.
+// What can be made anew is. What can't is done without, and is named until it has been given again.
+
+// tryRead returns nil if a blob can be read, or the digest is zero.
+func (n *node) tryRead(ctx context.Context, digest title.Hash) error {
+	if digest == (title.Hash{}) {
+		return nil
+	}
+	_, err := blobReader{ctx, n.host}.Get(placement.Digest(digest))
+	return err
+}
+
+// tryReplaceable is tryRead for a blob that can be made anew, or that nothing needs. Salvaged metadata names many that
+// were swept, and one unreadable pack leaves each in doubt for good. So there, it is lost if no node lists it.
+func (n *node) tryReplaceable(ctx context.Context, digest title.Hash) error {
+	failure := n.tryRead(ctx, digest)
+	if failure == nil || blob.Lost(failure) || !n.host.Salvaged() {
+		return failure
+	}
+	ctx, cancel := context.WithTimeout(ctx, blobWait)
+	defer cancel()
+	stored, err := n.host.StoredBlobs(ctx)
+	if err != nil || stored[digest] {
+		return failure
+	}
+	return blob.ErrNotFound
+}
+
+// dropLostPlacements takes them out of the state, so that the next term plans anew. Access points go on
+// serving the share that they have until a placement with a higher number is active.
+func (n *node) dropLostPlacements(ctx context.Context, fence clientv3.Cmp) error {
+	r, err := readRecords(ctx, n.host.Etcd)
+	if err != nil {
+		return err
+	}
+	lost := func(e *rollout.Entry) bool {
+		return e != nil && blob.Lost(n.tryReplaceable(ctx, title.Hash(e.Record.Placement)))
+	}
+	next := *r.state
+	switch {
+	case lost(next.Active): // The others were made to follow it, or would be rolled back from it.
+		next.Active, next.Pending, next.Earlier = nil, nil, nil
+	case lost(next.Pending):
+		next.Pending = nil
+	default:
+		return nil
+	}
+	n.host.Log.Error("no node has a good copy of a placement, so it is planned anew")
+	next.Seq = holder.Seq{Era: max(next.Seq.Era, n.host.Era), Count: next.Seq.Count + 1}
+	ctx, cancel := context.WithTimeout(ctx, etcdWait)
+	defer cancel()
+	unchanged := clientv3.Compare(clientv3.ModRevision(keyState), "=", r.stateRevision)
+	_, err = n.host.Etcd.Txn(ctx).If(fence, unchanged).Then(clientv3.OpPut(keyState, string(next.Encode()))).Commit()
+	return err
+}
+
+// getOrDoWithout is getValue, but gives the zero value for a blob that is lost, and notes that for lostProblem.
+func getOrDoWithout[T any](t *term, digest title.Hash) (T, error) {
+	value, err := getValue[T](t, digest)
+	if !blob.Lost(err) {
+		return value, err
+	}
+	err = t.searching()
+	if err != nil { // A later one may yet be found.
+		return value, err
+	}
+	if _, known := t.blobs.lost.Swap(digest, true); !known {
+		t.node.host.Log.Error("going on without a blob of which no node has a good copy", "digest", digest)
+	}
+	return value, nil
+}
+
+// lostProblem names the settings that the leader does without. It needs t.mu.
+func (t *term) lostProblem() string {
+	var problems []string
+	for digest, problem := range map[title.Hash]string{
+		t.settings.Streets:   "the city's streets are lost: load the city again",
+		t.settings.Traffic:   "the measured traffic is lost: load the city again, or wait while it is measured anew",
+		t.settings.Forecasts: "the forecasts that operators set are lost: set them again",
+		t.settings.Lines:     "the timetable's lines are lost: load them again",
+		t.settings.Meters:    "the record of tablets' last statements is lost: viewing time that they send again counts twice",
+	} {
+		if _, lost := t.blobs.lost.Load(digest); lost {
+			problems = append(problems, problem)
+		}
+	}
+	slices.Sort(problems)
+	return strings.Join(problems, "; ")
+}
+
+// remaker returns the chore that makes the atlas and the flow model anew, if they can't be read when the term begins.
+// It doesn't wait to learn whether they are lost, since making them again does no harm.
+func (t *term) remaker() func() error {
+	checked := false
+	return func() error {
+		if checked {
+			return nil
+		}
+		err := t.remakeAtlas()
+		if err == nil && t.node.tryRead(t.ctx, t.currentSettings().Model) != nil {
+			err = t.revise(t.saveSettings, func(known *knowledge, s *settings) error {
+				return t.storeTraffic(known.traffic, len(t.currentRoster().members), s)
+			})
+		}
+		checked = err == nil
+		return err
+	}
+}
+
+func (t *term) remakeAtlas() error {
+	t.writing.Lock()
+	defer t.writing.Unlock()
+	s := t.currentSettings()
+	if t.node.tryRead(t.ctx, s.Atlas) == nil {
+		return nil
+	}
+	lines, err := getOrDoWithout[[]fleetapi.Line](t, s.Lines)
+	if err != nil {
+		return err
+	}
+	encoded, _, err := drawAtlas(t.currentRoster().sites(), lines)
+	if err != nil {
+		return err
+	}
+	s.Atlas = title.Hash{}
+	return t.saveAtlas(t.saveSettings, encoded, s)
+}

@@ -1,0 +1,28 @@
+package fleet_test
+
+import (
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"velmora.example/roadside.git/internal/keep/backup"
+	"velmora.example/roadside.git/internal/keep/origin/catalogue"
+)
+
+func TestTheOriginMendsLostChunksFromAccessPoints(t *testing.T) {
+	t.Parallel()
+	r := roomyTown(t)
+	entries, err := r.Operator.Titles(t.Context())
+	require.NoError(t, err)
+	manifest, err := r.Operator.Manifest(t.Context(), entries[0].Manifest)
+	require.NoError(t, err)
+	stored := manifest.Tracks[0].Chunks
+	r.lose(catalogue.Titles, stored[0].Hash, stored[len(stored)-1].Hash)
+
+	r.AwaitHealed()
+	_, err = backup.Save(t.Context(), r.Operator, r.Authority.Bundle, t.TempDir())
+	require.NoError(t, err)
+	after, err := r.Operator.Title(t.Context(), entries[0].Name)
+	require.NoError(t, err)
+	require.Equal(t, entries[0].Manifest, after.Manifest)
+}

@@ -1,0 +1,207 @@
+package fleet
+
+import (
+	"context"
+	"net/http"
+	"runtime"
+	"strconv"
+	"sync"
+	"time"
+
+	"golang.org/x/time/rate"
+
+	"velmora.example/roadside.git/internal/api/fleetapi"
+	"velmora.example/roadside.git/internal/api/trust"
+	"velmora.example/roadside.git/internal/api/wire"
+	"velmora.example/roadside.git/internal/model/placement"
+	"velmora.example/roadside.git/internal/offer/holder"
+	"velmora.example/roadside.git/internal/rollout"
+)
+
+const (
+	cutOffAfter = 8 * time.Second
+	// orderWait is how long a stream waits for its turn to make an order, before it answers without.
+	// An agent that hears nothing for two beats leaves.
+	orderWait = time.Second
+	// Every access point wants a new plan's table at once. Each asks again at its next beat. This is
+	// a third of a gigabit link, since a full one would delay guides, and the writes that keep the leader.
+	tableBytesPerSecond, tableBurst = 40e6, 4 << 20
+)
+
+// office is what a node keeps for the access points that it looks after: a rollout.Desk, their
+// streams, and what they have said that has yet to reach the leader.
+type office struct {
+	node *node
+	// ordering lets a few goroutines at a time make orders. After an activation, thousands would
+	// otherwise stand between the desk and its next summary.
+	ordering  *wire.Gate
+	tableRate *rate.Limiter
+
+	mu      sync.Mutex
+	desk    *rollout.Desk
+	streams map[int32]*stream
+	closed  bool
+	// answered is when the leader last answered a summary with this node's mirror at awaited. That is then
+	// raised to the leader's revision.
+	answered   time.Time
+	awaited    int64
+	outbox     tidings
+	allowances map[int32]allowance
+	// tables caches the encodings of the tables that the desk's snapshot has.
+	tables map[placement.Digest]func() []byte
+}
+
+func newOffice(n *node, desk *rollout.Desk) *office {
+	return &office{
+		node: n, desk: desk, answered: time.Now(), tableRate: rate.NewLimiter(tableBytesPerSecond, tableBurst),
+		ordering: wire.NewGate(max(runtime.GOMAXPROCS(0)/2, 1), orderWait, func() {}),
+		streams:  map[int32]*stream{}, allowances: map[int32]allowance{}, tables: map[placement.Digest]func() []byte{},
+	}
+}
+
+func (o *office) snapshot() *rollout.Snapshot {
+	o.mu.Lock()
+	defer o.mu.Unlock()
+	return o.desk.Snapshot()
+}
+
+// set takes a committed state, and has every access point's order sent.
+func (o *office) set(snapshot *rollout.Snapshot) {
+	o.mu.Lock()
+	defer o.mu.Unlock()
+	o.desk.Set(snapshot)
+	for digest := range o.tables {
+		if snapshot.Table(digest) == nil {
+			delete(o.tables, digest)
+		}
+	}
+	for ap, s := range o.streams {
+		if o.desk.Due(ap) {
+			s.wake()
+		}
+	}
+}
+
+// order gives an access point's order if one is due, unless skip says that the same was just sent.
+// It fails if too many others are waiting for theirs.
+func (o *office) order(ctx context.Context, ap int32, skip func(holder.Seq) bool) (*holder.Order, error) {
+	o.mu.Lock()
+	due := o.desk.Due(ap) && !skip(o.desk.Snapshot().State.Seq)
+	o.mu.Unlock()
+	if !due {
+		return nil, nil //nolint:nilnil // No order is due.
+	}
+	if err := o.ordering.Queue(ctx); err != nil {
+		return nil, err
+	}
+	defer o.ordering.Leave()
+	o.mu.Lock()
+	build, due := o.desk.Draft(ap)
+	o.mu.Unlock()
+	if !due {
+		return nil, nil //nolint:nilnil // No order is due.
+	}
+	return new(build()), nil
+}
+
+// cutOff reports whether the node has been out of the leader's reach for longer than an election
+// takes, or has fallen as far behind in etcd, or can't load its state. Its access points must then try the other nodes, or the leader would
+// take them for dead.
+// It needs o.mu.
+func (o *office) cutOff() bool {
+	return len(o.node.host.Peers) > 1 && (time.Since(o.answered) > cutOffAfter || o.desk.Outdated())
+}
+
+// attach makes s the access point's only stream at this node.
+func (o *office) attach(s *stream) error {
+	o.mu.Lock()
+	defer o.mu.Unlock()
+	if o.closed || o.cutOff() {
+		return wire.Errorf(http.StatusServiceUnavailable, "this node is stopping, or can't reach a leader")
+	}
+	if old := o.streams[s.ap]; old != nil {
+		old.end()
+	}
+	o.streams[s.ap] = s
+	return nil
+}
+
+func (o *office) detach(s *stream) {
+	o.mu.Lock()
+	defer o.mu.Unlock()
+	if o.streams[s.ap] == s {
+		delete(o.streams, s.ap)
+	}
+}
+
+func (o *office) close() {
+	o.mu.Lock()
+	defer o.mu.Unlock()
+	o.closed = true
+	for _, s := range o.streams {
+		s.end()
+	}
+}
+
+func (o *office) connected() int {
+	o.mu.Lock()
+	defer o.mu.Unlock()
+	return len(o.streams)
+}
+
+// identify gives the index of the access point that makes a request.
+func (o *office) identify(r *http.Request) (int32, error) {
+	// This node may lag behind the registration, so another is worth asking.
+	return o.identifyOr(r, http.StatusServiceUnavailable)
+}
+
+// identifyOr refuses one that is not registered with the given status.
+func (o *office) identifyOr(r *http.Request, status int) (int32, error) {
+	id, err := o.node.host.Guard.Caller(r, trust.RoleAP)
+	if err != nil {
+		return 0, err
+	}
+	ap, ok := o.node.mirror.records().roster.byName[id.Name]
+	if !ok {
+		o.turnAway(id.Name)
+		return 0, wire.Errorf(status, "the access point %q is not registered: add it with `roadside aps add`", id.Name)
+	}
+	return ap, nil
+}
+
+// table gives a packed track table, or nil if the snapshot has none such or the node has sent
+// its fill of tables for the moment.
+func (o *office) table(digest placement.Digest) []byte {
+	o.mu.Lock()
+	if table := o.desk.Snapshot().Table(digest); table != nil && o.tables[digest] == nil {
+		o.tables[digest] = sync.OnceValue(func() []byte { return fleetapi.PackTable(table) })
+	}
+	encoded := o.tables[digest]
+	o.mu.Unlock()
+	if encoded == nil || !o.tableRate.AllowN(time.Now(), min(len(encoded()), tableBurst)) {
+		return nil
+	}
+	return encoded()
+}
+
+func (o *office) page(r *http.Request) (fleetapi.Page, error) {
+	roster := o.node.mirror.records().roster
+	number, err := strconv.Atoi(r.PathValue("page"))
+	if err != nil || number < 0 || number >= len(roster.versions) {
+		return fleetapi.Page{}, wire.Errorf(http.StatusNotFound, "the directory has no such page")
+	}
+	page := fleetapi.Page{Version: roster.versions[number]}
+	for _, m := range roster.page(number) {
+		page.Peers = append(page.Peers, fleetapi.Peer{Name: m.Name, Address: m.Address})
+	}
+	return page, nil
+}
+
+func (o *office) outlook(*http.Request) (fleetapi.Outlook, error) {
+	records := o.node.mirror.records()
+	outlook := fleetapi.Outlook{Model: placement.Digest(records.settings.Model)}
+	if active := records.state.Active; active != nil {
+		outlook.Record = &active.Record
+	}
+	return outlook, nil
+}

@@ -1,0 +1,36 @@
+package fleet
+
+import (
+	"cmp"
+	"slices"
+
+	"velmora.example/roadside.git/internal/api/fleetapi"
+	"velmora.example/roadside.git/internal/keep/origin"
+	"velmora.example/roadside.git/internal/rollout"
+)
+
+// releaseOf describes a plan that is under way, with the new titles that it brings.
+func releaseOf(r *rollout.Release, snapshot *rollout.Snapshot, titles []origin.Listing, offset wallOffset) *fleetapi.Release {
+	if r == nil {
+		return nil
+	}
+	out := &fleetapi.Release{Reason: string(r.Basis.Reason), Link: r.Link, Links: r.Links, SecondsLeft: r.SecondsLeft, Deadline: offset.timeOf(r.Deadline)}
+	table := cmp.Or(snapshot.Pending, snapshot.Active).Table
+	for i := range titles {
+		title := &titles[i]
+		track := title.Tracks[title.Tracks[0].Largest].ID
+		switch {
+		case table.Entry(track) == nil: // It came too late for this plan.
+		case places(snapshot.Active, track):
+			_, isNew := slices.BinarySearch(snapshot.State.Active.NewTitles, table.Entry(track).Title)
+			if isNew {
+				out.Placed.Add(title.Name)
+			}
+		case places(snapshot.Pending, track):
+			out.Filling.Add(title.Name)
+		default:
+			out.Waiting.Add(title.Name)
+		}
+	}
+	return out
+}

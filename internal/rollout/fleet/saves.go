@@ -1,0 +1,133 @@
+package fleet
+
+import (
+	"cmp"
+	"crypto/rand"
+
+	"velmora.example/roadside.git/internal/api/fleetapi"
+	"velmora.example/roadside.git/internal/keep/blob"
+	"velmora.example/roadside.git/internal/media/title"
+	"velmora.example/roadside.git/internal/model/placement"
+	"velmora.example/roadside.git/internal/model/viewing"
+)
+
+// Each save of a setting, or of viewing time, replaces the one before. So salvaged metadata may name a save that is
+// long gone. A save's blob therefore says what it is and when it was made, for salvage.go to find.
+
+// A stamp puts saves in order.
+type stamp struct {
+	Era      uint32
+	Revision int64
+}
+
+func (s stamp) after(other stamp) bool {
+	return cmp.Or(cmp.Compare(s.Era, other.Era), cmp.Compare(s.Revision, other.Revision)) > 0
+}
+
+// nextStamp is after that of the settings, and of every blob that has been stored. It needs t.writing.
+func (t *term) nextStamp() (stamp, error) {
+	revision, err := t.write(nil)
+	if err == nil {
+		t.stamped = stamp{t.node.host.Era, revision}
+	}
+	return t.stamped, err
+}
+
+// A settingName is that of a field of the settings whose blob can't be made anew.
+type settingName string
+
+const (
+	settingStreets   settingName = "streets"
+	settingTraffic   settingName = "traffic"
+	settingForecasts settingName = "forecasts"
+	settingLines     settingName = "lines"
+)
+
+func (s *settings) byName() map[settingName]*title.Hash {
+	return map[settingName]*title.Hash{settingStreets: &s.Streets, settingTraffic: &s.Traffic, settingForecasts: &s.Forecasts, settingLines: &s.Lines}
+}
+
+// A settingSave is stored with its setting's value.
+type settingSave struct {
+	stamp
+	Name settingName
+}
+
+// savedSetting can also be read as a salted[T].
+type savedSetting[T any] struct {
+	salted[T]
+	Setting settingSave
+}
+
+// putSetting stores a value, and names it in s. It needs t.writing until s has been saved.
+func putSetting[T any](t *term, s *settings, name settingName, value T) error {
+	waiting := t.searching()
+	if waiting != nil && *s.byName()[name] == (title.Hash{}) { // The search may yet find one, which this would hide.
+		return waiting
+	}
+	at, err := t.nextStamp()
+	if err != nil {
+		return err
+	}
+	packed, err := fleetapi.Pack(savedSetting[T]{salted[T]{rand.Text(), value}, settingSave{at, name}})
+	if err != nil {
+		return err
+	}
+	*s.byName()[name], err = t.putListed(keyBlobs, packed, 0)
+	return err
+}
+
+// A viewingSave is stored with its meters' marks, which are its last blob.
+type viewingSave struct {
+	stamp
+	Months map[string]title.Hash
+}
+
+// savedMarks can also be read as a salted[viewing.Marks].
+type savedMarks struct {
+	salted[viewing.Marks]
+	Save viewingSave
+	// Spares repeats the blobs of the months that the save has changed.
+	Spares map[title.Hash][]byte
+}
+
+// putMarks stores the last blob of a save. It needs t.writing, as putValue does.
+func (t *term) putMarks(batch *viewing.Batch, months map[string]title.Hash) (title.Hash, error) {
+	at, err := t.nextStamp()
+	if err != nil {
+		return title.Hash{}, err
+	}
+	marks := savedMarks{salted[viewing.Marks]{rand.Text(), batch.Marks}, viewingSave{at, months}, map[title.Hash][]byte{}}
+	for month := range batch.Months {
+		marks.Spares[months[month]], err = t.placements().Get(placement.Digest(months[month]))
+		if err != nil {
+			return title.Hash{}, err
+		}
+	}
+	packed, err := fleetapi.Pack(marks)
+	if err != nil {
+		return title.Hash{}, err
+	}
+	return t.putListed(keyViewingBlobs, packed, 0)
+}
+
+// getMonth reads a month's totals. If they are lost and the last save has a spare, it stores that. It needs t.writing.
+func (t *term) getMonth(digest title.Hash) (viewing.Seconds, error) {
+	seconds, failure := getValue[viewing.Seconds](t, digest)
+	if !blob.Lost(failure) {
+		return seconds, failure
+	}
+	var marks struct{ Spares map[title.Hash][]byte }
+	packed, err := t.placements().Get(placement.Digest(t.currentSettings().Meters))
+	if err == nil {
+		err = fleetapi.Unpack(packed, &marks)
+	}
+	if err != nil || marks.Spares[digest] == nil {
+		return nil, cmp.Or(err, failure)
+	}
+	_, err = t.putListed(keyViewingBlobs, marks.Spares[digest], 0)
+	if err != nil {
+		return nil, err
+	}
+	return getValue[viewing.Seconds](t, digest)
+}

@@ -1,0 +1,344 @@
+package fleet
+
+import (
+	"context"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	clientv3 "go.etcd.io/etcd/client/v3"
+	"golang.org/x/sync/semaphore"
+
+	"velmora.example/roadside.git/internal/api/fleetapi"
+	"velmora.example/roadside.git/internal/api/trust"
+	"velmora.example/roadside.git/internal/base/pause"
+	"velmora.example/roadside.git/internal/model/demand"
+	"velmora.example/roadside.git/internal/model/flow"
+	"velmora.example/roadside.git/internal/offer/holder"
+	"velmora.example/roadside.git/internal/rollout"
+	"velmora.example/roadside.git/internal/rollout/tariff"
+)
+
+const (
+	stepEvery = 100 * time.Millisecond
+	// loadWait bounds how long the leader waits for the other nodes to load a placement.
+	loadWait = 5 * time.Second
+)
+
+// term is one unbroken spell of leadership. Every write to etcd is fenced by it. A write that fails
+// may yet have happened, so that ends the term, and the next begins from a fresh read.
+type term struct {
+	node  *node
+	ctx   context.Context //nolint:containedctx // Commands outlive their requests, but not the term.
+	end   context.CancelCauseFunc
+	fence clientv3.Cmp
+	work  sync.WaitGroup
+
+	// stepping is held from a Step to the end of its commit, and guards the next two.
+	stepping      sync.Mutex
+	stateRevision int64
+	committed     time.Time
+	// offset is as of the last time that the wall clock was set. It changes under both stepping and mu.
+	offset wallOffset
+	// proposed is the snapshot that was last put to etcd.
+	proposed atomic.Pointer[rollout.Snapshot]
+	// writing is held to change the roster or the settings. Whoever needs stepping too takes that first.
+	writing sync.Mutex
+	// stamped is that of the term's last save, or of its start. It needs writing.
+	stamped stamp
+	// holdsBegun rises, under writing, with each command that begins a hold.
+	holdsBegun atomic.Int64
+	// reading refreshes the catalogue.
+	reading refresher[*catalogue]
+	// describing refreshes the status, and surveying is the queue for t.mu of all such reads.
+	describing refresher[fleetapi.Status]
+	surveying  *semaphore.Weighted
+	// previewing lets one dry run at a time use the planner.
+	previewing sync.Mutex
+	blobs      blobLedger
+	learner    *learner
+	passengers *passengers
+	viewing    viewingTime
+	search     saveSearch
+
+	mu        sync.Mutex
+	leader    *rollout.Leader
+	roster    *roster
+	settings  settings
+	catalogue *catalogue
+	desks     map[string]deskSeen
+	loads     map[int32]apLoad
+	fills     map[int32]float32
+	strangers strangers
+	services  map[int32]fleetapi.Service
+	addresses map[int32]string
+	versions  map[int32]string
+	bulletin  flow.Bulletin
+	tariff    *tariff.Tariff
+	cellular  fleetapi.Cellular
+	edition   int64
+	visits    demand.Census
+}
+
+// deskSeen is the last summary from a node.
+type deskSeen struct {
+	id      uint64
+	at      time.Time
+	loaded  holder.Seq
+	version string
+}
+
+// lead serves a term, and gives the reason why it ended.
+func (n *node) lead(ctx context.Context, fence clientv3.Cmp) error {
+	ctx, end := context.WithCancelCause(ctx)
+	defer end(nil)
+	records, err := readRecords(ctx, n.host.Etcd)
+	if err != nil {
+		return err
+	}
+	offset := n.wallOffset()
+	snapshot, err := rollout.Load(records.state.Shifted(-float64(offset)), blobReader{ctx, n.host}, n.office.snapshot())
+	if err != nil {
+		return err
+	}
+	t := &term{
+		node: n, ctx: ctx, end: end, fence: fence, stateRevision: records.stateRevision, roster: records.roster, settings: records.settings,
+		desks: map[string]deskSeen{}, loads: map[int32]apLoad{}, fills: map[int32]float32{}, services: map[int32]fleetapi.Service{},
+		addresses: map[int32]string{}, strangers: strangers{}, versions: map[int32]string{}, passengers: newPassengers(),
+		learner: newLearner(), surveying: semaphore.NewWeighted(1), tariff: tariff.New(n.CellularBudget),
+		cellular: cellularOf(n.CellularBudget, nil, nil), stamped: stamp{n.host.Era, records.revision}, offset: offset,
+	}
+	t.visits.Window = n.Watch.Seconds()
+	t.leader = rollout.NewLeader(rollout.Config{
+		Era: n.host.Era, GraceSeconds: n.Grace.Seconds(), ReplanSeconds: n.Replan.Seconds(), History: n.History,
+		DeadlineSeconds: n.Deadline.Seconds(),
+		Sign:            func(message []byte) []byte { return n.host.Authority.Sign(trust.DomainPlacement, message).Signature },
+	}, now(), snapshot)
+	for ap, m := range t.roster.members {
+		if m.Address != "" {
+			t.leader.Expect(now(), int32(ap))
+		}
+	}
+	t.leader.SignAnew()
+	t.leader.SetFleet(len(t.roster.members), t.roster.retired())
+	t.leader.SetDisks(t.roster.disks())
+	catalogue, err := t.refreshCatalogue(ctx)
+	if err != nil {
+		return err
+	}
+	t.advance()
+	n.setTerm(t)
+	n.metrics.terms.Inc()
+	n.host.Log.Info("leading the fleet")
+
+	t.work.Go(t.followCatalogue)
+	// A repair should not have to wait for the traffic to be read. A failure shows when a job needs it.
+	t.work.Go(func() { _, _ = t.knowledge(catalogue) })
+	t.work.Go(func() { _ = t.finishSalvage() }) // Its chore tries again.
+	t.every(stepEvery, func() error { t.advance(); return nil })
+	t.every(time.Second, t.followWallClock)
+	t.every(summaryEvery, t.saveAddresses)
+	t.every(bulletinBuildEvery, t.buildBulletin)
+	t.every(atlasEvery, t.atlasKeeper())
+	t.every(atlasEvery, t.remaker())
+	t.every(n.Learn, t.learn)
+	t.every(n.Note, t.note)
+	t.every(reviewEvery, t.reviewPassengers)
+	t.every(time.Second, t.finishSalvage)
+	t.every(notesPerViewingSave*n.Note, t.saveViewing)
+	t.every(n.Keep/2, t.collect)
+	<-ctx.Done()
+	n.setTerm(nil)
+	t.work.Wait()
+	return context.Cause(ctx)
+}
+
+// every does a chore at intervals for as long as the term lasts.
+func (t *term) every(interval time.Duration, chore func() error) {
+	t.work.Go(func() {
+		for pause.For(t.ctx, interval) {
+			if err := chore(); err != nil && t.ctx.Err() == nil {
+				t.node.host.Log.Warn("the leader's upkeep failed", "error", err)
+			}
+		}
+	})
+}
+
+// proposal gives the last snapshot that this term made, or nil. A nil term has none.
+func (t *term) proposal() *rollout.Snapshot {
+	if t == nil {
+		return nil
+	}
+	return t.proposed.Load()
+}
+
+// advance takes the leader's next step.
+func (t *term) advance() {
+	t.stepping.Lock()
+	defer t.stepping.Unlock()
+	if !t.nodesLoading() {
+		_ = t.step(t.write) // A failure has ended the term.
+	}
+}
+
+// step needs t.stepping.
+func (t *term) step(write writer) error {
+	t.mu.Lock()
+	step, inputs := t.leader.Step(now()), t.inputs()
+	t.mu.Unlock()
+	switch {
+	case step.Job != nil:
+		// The planner can't be interrupted, so the term does not wait for it. Its result is fenced off.
+		go func() {
+			if err := t.run(step.Job, inputs); err != nil && t.ctx.Err() == nil {
+				t.node.host.Log.Warn("no placement made", "reason", step.Job.Reason(), "error", err)
+			}
+		}()
+	case step.Commit != nil:
+		return t.commit(write, step.Commit)
+	}
+	return nil
+}
+
+// nodesLoading reports whether a node has yet to load a superseding placement. That one may be ready
+// from the start, and if it were activated at once, the node's access points would switch seconds
+// after the rest.
+func (t *term) nodesLoading() bool {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	state := t.leader.Snapshot().State
+	if state.Pending == nil || state.Pending.GivenUp.Rounds == 0 || time.Since(t.committed) > loadWait {
+		return false
+	}
+	for _, seen := range t.desks {
+		if time.Since(seen.at) < nodeSilence && seen.loaded.Less(state.Seq) {
+			return true
+		}
+	}
+	return false
+}
+
+// run does a job of the leader's own, and commits what it made.
+func (t *term) run(job *rollout.Job, inputs inputs) error {
+	t.plan(job, inputs)
+	err := t.finished(job)
+	if err == nil {
+		t.advance()
+	}
+	return err
+}
+
+// plan leaves the job's error to finished.
+func (t *term) plan(job *rollout.Job, inputs inputs) rollout.Preview {
+	began := time.Now()
+	preview, _ := job.Run(t.inputWithinMemory(job, inputs), t.placements())
+	t.node.metrics.planning.WithLabelValues(string(job.Reason())).Observe(time.Since(began).Seconds())
+	return preview
+}
+
+func (t *term) finished(job *rollout.Job) error {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	return t.leader.Finished(now(), job)
+}
+
+// finishCommanded commits what an operator's job has made, as a step of its command. No other step gets in between.
+func (t *term) finishCommanded(job *rollout.Job, write writer) error {
+	t.stepping.Lock()
+	defer t.stepping.Unlock()
+	err := t.finished(job)
+	if t.ctx.Err() != nil {
+		return errNoLeader
+	}
+	if err != nil {
+		return err
+	}
+	return t.step(write)
+}
+
+// saveState needs t.stepping. The active and pending pointers are in one value, so comparing its revision
+// compares both, and a delayed attempt can't commit.
+func (t *term) saveState(write writer, state *rollout.State, offset wallOffset) error {
+	unchanged := clientv3.Compare(clientv3.ModRevision(keyState), "=", t.stateRevision)
+	revision, err := write([]clientv3.Cmp{unchanged}, clientv3.OpPut(keyState, string(state.Shifted(float64(offset)).Encode())))
+	if err == nil {
+		t.stateRevision = revision
+	}
+	return err
+}
+
+// commit moves the active and pending pointers.
+func (t *term) commit(write writer, next *rollout.Snapshot) error {
+	t.proposed.Store(next)
+	err := t.saveState(write, next.State, t.offset)
+	if err != nil {
+		t.end(err) // The leader has counted on it, even if it is sure not to have been written.
+		return err
+	}
+	t.committed = time.Now()
+	t.mu.Lock()
+	before := t.leader.Snapshot()
+	t.leader.Committed(now())
+	t.mu.Unlock()
+	t.node.office.set(next)
+	if e := next.State.Active; next.Active != before.Active {
+		t.node.metrics.activations.WithLabelValues(string(e.Reason)).Inc()
+		t.node.host.Log.Info("placement active", "number", e.Record.Number, "reason", e.Reason)
+	}
+	if e := next.State.Pending; e != nil && next.Pending != before.Pending {
+		t.node.host.Log.Info("placement pending", "number", e.Record.Number, "reason", e.Reason, "bytes", e.Bytes,
+			"link", e.Link, "links", e.Links, "given_up_aps", e.GivenUp.APs)
+	}
+	return nil
+}
+
+// summary takes a node's summary.
+func (t *term) summary(s *summary) receipt {
+	t.mu.Lock()
+	answer := receipt{Ack: t.leader.Summary(now(), &s.Desk), Edition: t.edition}
+	if s.Bulletin != t.edition {
+		answer.Entries, answer.EntryBytes = t.bulletin, flow.RowBytes
+	}
+	t.desks[s.Node] = deskSeen{id: s.Desk.Desk, at: time.Now(), loaded: s.Loaded, version: s.Version}
+	for _, load := range s.Tidings.Loads {
+		t.loads[load.AP] = load
+		t.fills[load.AP] = s.Tidings.Fills[load.AP]
+		t.services[load.AP] = s.Tidings.Services[load.AP]
+		t.versions[load.AP] = s.Tidings.Versions[load.AP]
+	}
+	for ap, address := range s.Tidings.Addresses {
+		t.addresses[ap] = address
+	}
+	for _, name := range s.Tidings.Strangers {
+		t.strangers[name] = time.Now()
+	}
+	answer.Hot = t.countVisits(s.Tidings.Visits)
+	catalogue, aps := t.catalogue, len(t.roster.members)
+	t.mu.Unlock()
+	t.learner.observe(&s.Tidings, catalogue)
+	t.passengers.hear(s.Tidings.Reports, aps)
+	return answer
+}
+
+const bulletinBuildEvery = 2 * time.Second
+
+// buildBulletin announces each access point's load and the price of cellular there, and which are dark.
+func (t *term) buildBulletin() error {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	bulletin := flow.NewBulletin(len(t.roster.members))
+	var sites []tariff.Site
+	for i := range t.roster.members {
+		ap := int32(i)
+		m := t.leader.Member(ap)
+		if load, heard := t.loads[ap]; m.Health != rollout.Down && heard {
+			sites = append(sites, tariff.Site{AP: ap, District: t.roster.members[i].District, Load: load.Load})
+		} else if m.Health == rollout.Down && t.health(ap, m) != fleetapi.HealthNew {
+			bulletin.SetDark(ap)
+		}
+	}
+	t.tariff.Announce(now(), sites, bulletin)
+	t.cellular = cellularOf(t.node.CellularBudget, sites, bulletin)
+	t.bulletin, t.edition = bulletin, time.Now().UnixNano()
+	return nil
+}

@@ -1,0 +1,138 @@
+package fleet
+
+import (
+	"bytes"
+	"context"
+	"net/http"
+	"slices"
+	"sync"
+	"time"
+
+	"velmora.example/roadside.git/internal/api/wire"
+	"velmora.example/roadside.git/internal/base/pause"
+	"velmora.example/roadside.git/internal/base/version"
+	"velmora.example/roadside.git/internal/keep/origin"
+	"velmora.example/roadside.git/internal/model/demand"
+	"velmora.example/roadside.git/internal/model/flow"
+	"velmora.example/roadside.git/internal/offer/holder"
+	"velmora.example/roadside.git/internal/rollout"
+)
+
+const (
+	pathSummary     = "/v1/fleet/summary"
+	maxSummaryBytes = 256 << 20
+	summaryEvery    = time.Duration(rollout.SummarySeconds * float64(time.Second))
+	summaryWait     = 2 * time.Second
+)
+
+// summary is what a node sends the leader, four times a second.
+type summary struct {
+	Node    string
+	Version string
+	Desk    rollout.Summary
+	Tidings tidings
+	// Loaded is the state that the node makes orders from.
+	Loaded holder.Seq
+	// Bulletin is the edition that the node has.
+	Bulletin int64
+}
+
+// receipt answers a summary.
+type receipt struct {
+	Ack rollout.Ack
+	// Entries are the bulletin's, of EntryBytes each, and are left out unless its Edition is another than
+	// the node's. Released nodes read a field named Bulletin in another layout, so none may have that name.
+	Entries    []byte
+	EntryBytes int
+	Edition    int64
+	// Hot lists the tracks for access points to stock.
+	Hot []demand.Hot `cbor:",omitempty"`
+	// Revision is how far the leader's node has followed etcd.
+	Revision int64 `cbor:",omitempty"`
+}
+
+// summarise asks the desk for a summary at every tick, since that is how it notices silence, and
+// sends it if the last has been answered.
+func (n *node) summarise(ctx context.Context) {
+	var sending sync.WaitGroup
+	defer sending.Wait()
+	idle := make(chan int64, 1) // holds the edition of the bulletin while no summary is under way
+	idle <- 0
+	for pause.For(ctx, summaryEvery) {
+		o, s := n.office, summary{Node: n.host.Self.Name, Version: version.Current()}
+		o.mu.Lock()
+		turnedAway := n.host.TurnedAway()
+		o.desk.TurnedAway(now(), turnedAway)
+		if slices.Contains(turnedAway, origin.AnyHost) {
+			o.desk.Full(now())
+		}
+		s.Desk, s.Loaded = o.desk.Summary(now()), o.desk.Snapshot().State.Seq
+		select {
+		case s.Bulletin = <-idle:
+			s.Tidings, o.outbox = o.outbox, tidings{}
+			sending.Go(func() { idle <- n.deliver(ctx, &s) })
+		default:
+		}
+		o.mu.Unlock()
+	}
+}
+
+// deliver sends a summary, and gives the edition of the bulletin that the node has afterwards.
+func (n *node) deliver(ctx context.Context, s *summary) int64 {
+	answer, err := n.send(ctx, s)
+	if err != nil {
+		n.metrics.summaryFailures.Inc()
+		n.host.Log.Debug("summary not delivered", "error", err)
+		return s.Bulletin
+	}
+	if answer.Edition != s.Bulletin && answer.Edition != 0 { // A new leader has none at first.
+		n.guides.setBulletin(flow.ReadBulletin(answer.Entries, answer.EntryBytes))
+	}
+	n.hot.Store(new(append([]demand.Hot{}, answer.Hot...))) // An agent would read nil as no news.
+	followed := n.mirror.records().revision
+	n.office.mu.Lock()
+	defer n.office.mu.Unlock()
+	n.office.desk.Ack(answer.Ack)
+	// A node that has dropped out of etcd may still reach the leader, and would pass on no revocation.
+	if followed >= n.office.awaited {
+		n.office.answered, n.office.awaited = time.Now(), answer.Revision
+	}
+	return answer.Edition
+}
+
+func (n *node) send(ctx context.Context, s *summary) (answer receipt, err error) {
+	if t := n.leading(); t != nil {
+		return t.summary(s), nil
+	}
+	ctx, leader, stop, err := n.towardLeader(ctx)
+	if err != nil {
+		return answer, err
+	}
+	defer stop()
+	ctx, cancel := context.WithTimeout(ctx, summaryWait)
+	defer cancel()
+	body, err := wire.CBOR.Marshal(s)
+	if err != nil {
+		return answer, err
+	}
+	request, err := http.NewRequestWithContext(ctx, http.MethodPost, leader+pathSummary, bytes.NewReader(body))
+	if err != nil {
+		return answer, err
+	}
+	response, err := n.host.PeerHTTP.Do(request)
+	if err != nil {
+		return answer, err
+	}
+	err = wire.CBOR.Decode(response, maxSummaryBytes, &answer)
+	return answer, err
+}
+
+func (n *node) takeSummary(_ *http.Request, s summary) (receipt, error) {
+	t := n.leading()
+	if t == nil {
+		return receipt{}, errNoLeader
+	}
+	answer := t.summary(&s)
+	answer.Revision = n.mirror.records().revision
+	return answer, nil
+}

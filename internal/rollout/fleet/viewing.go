@@ -1,0 +1,172 @@
+package fleet
+
+import (
+	"context"
+	"maps"
+	"net/http"
+	"sync"
+	"time"
+
+	"velmora.example/roadside.git/internal/api/trust"
+	"velmora.example/roadside.git/internal/api/wire"
+	"velmora.example/roadside.git/internal/keep/blob"
+	"velmora.example/roadside.git/internal/keep/origin"
+	origincatalogue "velmora.example/roadside.git/internal/keep/origin/catalogue"
+	"velmora.example/roadside.git/internal/media/title"
+	"velmora.example/roadside.git/internal/model/viewing"
+)
+
+// notesPerViewingSave spaces the saves of viewing time, which write some 4 MB in a city. Tablets keep
+// what is not yet saved, so a longer time loses nothing.
+const notesPerViewingSave = 8
+
+// viewingTime is the leader's ledger. Take its lock after term.writing, and before term.mu.
+type viewingTime struct {
+	mu sync.Mutex
+	// ledger is nil until it is first needed.
+	ledger *viewing.Ledger
+}
+
+// serveClaim takes a tablet's claim, from itself or from an access point.
+func (n *node) serveClaim(w http.ResponseWriter, r *http.Request) error {
+	t := n.leading()
+	if t != nil {
+		return wire.Endpoint(wire.CBOR, viewing.MaxClaimBytes, t.takeClaim)(w, r)
+	}
+	caller, _ := trust.Peer(r.TLS)
+	if caller.Role == trust.RoleOrigin { // It has been passed on once.
+		return errNoLeader
+	}
+	return n.forward(w, r)
+}
+
+func (t *term) takeClaim(r *http.Request, claim viewing.Claim) (viewing.Receipt, error) {
+	err := claim.Check()
+	if err != nil {
+		return viewing.Receipt{}, wire.Errorf(http.StatusBadRequest, "%v", err)
+	}
+	sender := origincatalogue.ActorOf(origin.Acting(r).Context()).Who
+	err = t.findSaves()
+	if err != nil {
+		return viewing.Receipt{}, err
+	}
+	unpublished := viewing.Unpublished{MayBeLost: t.node.host.Era > 1}
+	unpublished.Titles, err = t.node.host.NeverPublished(r.Context(), claim.Titles())
+	if err != nil {
+		return viewing.Receipt{}, err
+	}
+	var receipt viewing.Receipt
+	err = t.withLedger(func(l *viewing.Ledger) (err error) {
+		receipt, err = l.Take(time.Now(), sender, &claim, unpublished)
+		return err
+	})
+	if err != nil {
+		return receipt, wire.Errorf(http.StatusServiceUnavailable, "%v", err)
+	}
+	receipt.Signature = t.node.host.Authority.Sign(trust.DomainViewing, receipt.Message(claim.Meter)).Signature
+	return receipt, nil
+}
+
+func (t *term) withLedger(use func(*viewing.Ledger) error) error {
+	v := &t.viewing
+	v.mu.Lock()
+	defer v.mu.Unlock()
+	if v.ledger == nil {
+		marks, err := getOrDoWithout[viewing.Marks](t, t.currentSettings().Meters)
+		if err != nil {
+			return err
+		}
+		v.ledger = viewing.NewLedger(marks)
+	}
+	return use(v.ledger)
+}
+
+func (t *term) currentSettings() settings {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	return t.settings
+}
+
+// saveViewing adds what has been counted to the months' totals. One write names those and the meters' marks.
+func (t *term) saveViewing() error {
+	err := t.findSaves()
+	if err != nil {
+		return err
+	}
+	t.writing.Lock()
+	defer t.writing.Unlock()
+	var batch *viewing.Batch
+	err = t.withLedger(func(l *viewing.Ledger) error {
+		batch = l.Batch(time.Now())
+		return nil
+	})
+	if batch == nil {
+		return err
+	}
+	err = t.storeViewing(batch)
+	t.viewing.mu.Lock()
+	defer t.viewing.mu.Unlock()
+	if err != nil { // A write that may yet have happened has ended the term, and this ledger with it.
+		t.viewing.ledger.Unsaved(batch)
+		return err
+	}
+	t.viewing.ledger.Saved(batch)
+	return nil
+}
+
+func (t *term) storeViewing(batch *viewing.Batch) (err error) {
+	settings := t.currentSettings()
+	months := map[string]title.Hash{}
+	maps.Copy(months, settings.Viewing)
+	for month, added := range batch.Months {
+		before, err := t.getMonth(months[month])
+		if blob.Lost(err) { // It is set aside, and not forgotten: its disk may yet be put back.
+			months[month+" "+months[month].String()] = months[month]
+		} else if err != nil {
+			return err
+		}
+		months[month], err = putValue(t, keyViewingBlobs, before.Plus(added))
+		if err != nil {
+			return err
+		}
+	}
+	settings.Viewing = months
+	settings.Meters, err = t.putMarks(batch, months)
+	if err != nil {
+		return err
+	}
+	return t.saveSettings(settings)
+}
+
+// pathSaveViewing has the leader save what it has counted.
+const pathSaveViewing = "/peer/v1/viewing/save"
+
+// saveForBackup has the leader, wherever it is, save the viewing time that tablets have sent. They let go of it
+// at the next save, so a backup that lacked it would be the end of it.
+func (n *node) saveForBackup(ctx context.Context) error {
+	if t := n.leading(); t != nil {
+		return t.saveViewing()
+	}
+	ctx, leader, stop, err := n.towardLeader(ctx)
+	if err != nil {
+		return err
+	}
+	defer stop()
+	request, err := http.NewRequestWithContext(ctx, http.MethodPost, leader+pathSaveViewing, nil)
+	if err != nil {
+		return err
+	}
+	answer, err := n.host.PeerHTTP.Do(request) //nolint:bodyclose // Decode closes it.
+	if err != nil {
+		return err
+	}
+	return wire.CBOR.Decode(answer, maxSummaryBytes, nil)
+}
+
+func (n *node) serveSaveViewing(http.ResponseWriter, *http.Request) error {
+	t := n.leading()
+	if t == nil {
+		return errNoLeader
+	}
+	return t.saveViewing()
+}

@@ -1,0 +1,100 @@
+package fleet
+
+import (
+	"cmp"
+	"context"
+	"maps"
+	"net/http"
+	"slices"
+	"strings"
+
+	"velmora.example/roadside.git/internal/api/fleetapi"
+	"velmora.example/roadside.git/internal/api/wire"
+	"velmora.example/roadside.git/internal/keep/blob"
+	"velmora.example/roadside.git/internal/media/title"
+	"velmora.example/roadside.git/internal/model/viewing"
+)
+
+// listViewing saves first, so that no later answer has less.
+func (t *term) listViewing(r *http.Request) ([]fleetapi.Viewing, error) {
+	wanted := r.URL.Query().Get("month")
+	err := viewing.CheckMonth(wanted)
+	if wanted != "" && err != nil {
+		return nil, wire.Errorf(http.StatusBadRequest, "%v", err)
+	}
+	err = t.saveViewing()
+	if err != nil {
+		return nil, err
+	}
+	t.writing.Lock()
+	defer t.writing.Unlock()
+	totals, incomplete, err := t.readTotals(r.Context(), wanted)
+	if err != nil {
+		return nil, err
+	}
+	rows := []fleetapi.Viewing{}
+	for period := range incomplete {
+		if len(totals[period]) == 0 {
+			rows = append(rows, fleetapi.Viewing{Month: period, Incomplete: true})
+		}
+	}
+	for period, titles := range totals {
+		for name, seconds := range titles {
+			rows = append(rows, fleetapi.Viewing{Month: period, Title: name, Seconds: seconds, Incomplete: incomplete[period]})
+		}
+	}
+	rows = slices.DeleteFunc(rows, func(row fleetapi.Viewing) bool { return wanted != "" && !viewing.Touches(row.Month, wanted) })
+	slices.SortFunc(rows, func(a, b fleetapi.Viewing) int {
+		return cmp.Or(strings.Compare(a.Month, b.Month), strings.Compare(a.Title, b.Title))
+	})
+	return rows, nil
+}
+
+// readTotals adds up, by period, the books that may have time of a month, or all for "". A book has several parts only
+// if one was lost at a save, and is incomplete while any is, or if a salvage has marked it. It needs t.writing.
+func (t *term) readTotals(ctx context.Context, month string) (totals map[string]viewing.Seconds, incomplete map[string]bool, err error) {
+	totals, incomplete = map[string]viewing.Seconds{}, map[string]bool{}
+	parts := t.currentSettings().Viewing
+	for _, key := range slices.Sorted(maps.Keys(parts)) {
+		book, _, _ := strings.Cut(key, " ")
+		if month != "" && book != month && !viewing.IsApart(book) {
+			continue
+		}
+		part, err := t.getMonth(parts[key])
+		cutShort := parts[key] == title.Hash{}
+		if blob.Lost(err) || cutShort {
+			incomplete[book] = true
+			continue
+		}
+		if err == nil && viewing.IsApart(book) {
+			err = t.dropUnpublished(ctx, book, part)
+		}
+		if err != nil {
+			return nil, nil, err
+		}
+		for name, seconds := range part {
+			period, title := viewing.ReadName(book, name)
+			if totals[period] == nil {
+				totals[period] = viewing.Seconds{}
+			}
+			totals[period][title] += seconds
+		}
+	}
+	return totals, incomplete, nil
+}
+
+func (t *term) dropUnpublished(ctx context.Context, book string, part viewing.Seconds) error {
+	var titles []string
+	for name := range part {
+		_, title := viewing.ReadName(book, name)
+		titles = append(titles, title)
+	}
+	unpublished, err := t.node.host.NeverPublished(ctx, titles)
+	slices.Sort(unpublished)
+	maps.DeleteFunc(part, func(name string, _ float64) bool {
+		_, title := viewing.ReadName(book, name)
+		_, found := slices.BinarySearch(unpublished, title)
+		return found
+	})
+	return err
+}

@@ -1,0 +1,273 @@
+package importer
+
+import (
+	"cmp"
+	"fmt"
+	"regexp"
+	"slices"
+
+	"velmora.example/roadside.git/internal/base/geo"
+	"velmora.example/roadside.git/internal/scenario"
+)
+
+const (
+	// samePlaceM covers positions that one edition of a list rounds to four decimals, and another doesn't.
+	samePlaceM = 10
+	// surveyM is how far a better survey may shift an access point. It then still covers the same road.
+	surveyM = 50
+)
+
+// Match says what to go by, where a list's names and positions disagree with the registered ones.
+type Match string
+
+// The ways to match. With Refuse, such a list is an error.
+const (
+	Refuse     Match = ""
+	ByName     Match = "name"
+	ByPosition Match = "position"
+)
+
+// Registered is an access point that the origin knows.
+type Registered struct {
+	Name string
+	geo.Position
+	Retired bool
+	// A list that says nothing of these leaves them as they are.
+	District                string
+	StorageGB, BackhaulMbps float64
+}
+
+// Registry finds the registered access points in a newer edition of their list. Names alone can't: one
+// edition's may be line numbers, an export's own numbering, or from another column than the next one's.
+type Registry struct {
+	APs   []Registered
+	Match Match
+	// Column, if set, is the heading of the list's column that names its rows.
+	Column string
+}
+
+var (
+	lineNumberName = regexp.MustCompile(`^(line|feature)\d+$`)
+	// nameSuffix is what tells apart access points that are listed under one name.
+	nameSuffix = regexp.MustCompile(`( \((line |feature )?\d+\))+$`)
+)
+
+// ownNames gives the keys of the names that an access point goes by, without those made of its place in a file.
+func ownNames(names ...string) (keys []string) {
+	for _, name := range names {
+		bare := nameSuffix.ReplaceAllString(name, "")
+		if bare != "" && !lineNumberName.MatchString(bare) {
+			keys = append(keys, nameKey(name), nameKey(bare))
+		}
+	}
+	return keys
+}
+
+// likeness is how a listed access point resembles a registered one, the strongest first.
+type likeness int
+
+const (
+	sameNameAndPlace likeness = iota
+	sameNameNearby
+	samePlaceUnnamed // one of the two has no name of its own
+	samePlaceOtherName
+	nearbyUnnamed
+	sameNameElsewhere
+)
+
+type pairing struct {
+	listed, registered int
+	likeness           likeness
+	metres             float64
+}
+
+// Rename gives each access point of a city the name that it is registered under, and each new one a name
+// that is free.
+func (r Registry) Rename(city *scenario.City) error { return r.rename(city.APs, nil) }
+
+// rename is also given the other labels that the list has for each, if any.
+func (r Registry) rename(listed []scenario.AP, labels map[int32][]string) error {
+	names := make([]string, len(listed))
+	found := make([]bool, len(r.APs))
+	var doubtful []pairing
+	for _, p := range r.pairings(listed, labels) {
+		if names[p.listed] != "" || found[p.registered] {
+			continue
+		}
+		taken, inDoubt := r.settle(p)
+		if inDoubt {
+			doubtful = append(doubtful, p)
+		}
+		if taken || inDoubt {
+			names[p.listed] = r.APs[p.registered].Name
+			found[p.registered] = true
+		}
+	}
+	if len(doubtful) > 0 {
+		return r.disagreement(listed, doubtful)
+	}
+	r.nameTheNew(listed, names)
+	for i, name := range names {
+		listed[i].Name = name
+	}
+	return nil
+}
+
+// settle says whether the two of a pairing are one access point, or that only the operator can tell.
+func (r Registry) settle(p pairing) (same, inDoubt bool) {
+	switch p.likeness {
+	case samePlaceOtherName, nearbyUnnamed:
+		return r.Match == ByPosition, r.Match == Refuse
+	case sameNameElsewhere:
+		return r.Match == ByName, r.Match == Refuse
+	}
+	return true, false
+}
+
+// pairings lists every listed and registered access point that may be one, the likeliest first.
+func (r Registry) pairings(listed []scenario.AP, labels map[int32][]string) (all []pairing) {
+	if len(r.APs) == 0 {
+		return nil
+	}
+	plane := geo.PlaneAt(r.APs[0].Lon, r.APs[0].Lat)
+	near := geo.NewIndex(surveyM)
+	byName := map[string][]int{}
+	keys := make([][]string, len(r.APs))
+	for i, ap := range r.APs {
+		near.Add(plane.Point(ap.Lon, ap.Lat))
+		keys[i] = ownNames(ap.Name)
+		if keys[i] != nil {
+			byName[nameKey(ap.Name)] = append(byName[nameKey(ap.Name)], i)
+		}
+	}
+	for i, ap := range listed {
+		at := geo.Position{Lon: ap.Lon, Lat: ap.Lat}
+		own := append(ownNames(ap.Name), ownNames(labels[int32(i)]...)...)
+		for other := range near.Within(plane.Point(ap.Lon, ap.Lat)) {
+			metres := at.Distance(r.APs[other].Position)
+			how, alike := resemble(own, keys[other], metres)
+			if alike {
+				all = append(all, pairing{i, int(other), how, metres})
+			}
+		}
+		for _, name := range namesAtADistance(ap.Name, labels[int32(i)]) {
+			for _, other := range byName[nameKey(name)] {
+				all = append(all, pairing{i, other, sameNameElsewhere, at.Distance(r.APs[other].Position)})
+			}
+		}
+	}
+	// A mast may have a retired access point and the one that replaced it.
+	retired := func(p pairing) int {
+		if r.APs[p.registered].Retired {
+			return 1
+		}
+		return 0
+	}
+	otherName := func(p pairing) int {
+		if listed[p.listed].Name == r.APs[p.registered].Name {
+			return 0
+		}
+		return 1
+	}
+	slices.SortStableFunc(all, func(a, b pairing) int {
+		return cmp.Or(cmp.Compare(a.likeness, b.likeness), retired(a)-retired(b), cmp.Compare(a.metres, b.metres), otherName(a)-otherName(b))
+	})
+	return all
+}
+
+// namesAtADistance gives the names that tie a row to an access point somewhere else. With no position to bear it out, a name
+// must be whole, and a number counts only if the row goes by it: in another column it may be an export's count of its rows.
+func namesAtADistance(name string, labels []string) []string {
+	return append([]string{name}, slices.DeleteFunc(slices.Clone(labels), onlyNumber.MatchString)...)
+}
+
+// resemble compares two access points that are within surveyM of each other.
+func resemble(names, others []string, metres float64) (how likeness, alike bool) {
+	sameName := slices.ContainsFunc(names, func(name string) bool { return slices.Contains(others, name) })
+	unnamed := len(names) == 0 || len(others) == 0
+	samePlace := metres <= samePlaceM
+	switch {
+	case samePlace && sameName:
+		return sameNameAndPlace, true
+	case samePlace && unnamed:
+		return samePlaceUnnamed, true
+	case samePlace:
+		return samePlaceOtherName, true
+	case sameName:
+		return sameNameNearby, true
+	}
+	return nearbyUnnamed, unnamed
+}
+
+func (r Registry) disagreement(listed []scenario.AP, doubtful []pairing) error {
+	p := doubtful[0]
+	name := listed[p.listed].Name
+	example := fmt.Sprintf("%.60q is listed %.0f m from where %.60q is registered", name, p.metres, r.APs[p.registered].Name)
+	if p.likeness == sameNameElsewhere {
+		example = fmt.Sprintf("%.60q is listed %.0f m from where it is registered", r.APs[p.registered].Name, p.metres)
+	}
+	return fmt.Errorf("the names and positions disagree with the registered ones for %d of %d access points, so nothing was changed: %s. "+
+		"Give --match name if the names are right (a known one moves, and another is new), or --match position if they have changed",
+		len(doubtful), len(listed), example)
+}
+
+// nameTheNew fills in the names that are empty.
+func (r Registry) nameTheNew(listed []scenario.AP, names []string) {
+	taken := map[string]bool{}
+	for _, ap := range r.APs {
+		taken[ap.Name] = true
+	}
+	for i, ap := range listed {
+		if names[i] != "" {
+			continue
+		}
+		names[i] = ap.Name
+		for number := 2; taken[names[i]]; number++ {
+			names[i] = fmt.Sprintf("%s (%d)", ap.Name, number)
+		}
+		taken[names[i]] = true
+	}
+}
+
+// checkRegion fails for an entry that can't be in the city of the registered access points. Each keeps its index for good.
+func (r Registry) checkRegion(entries []listedAP) error {
+	if len(r.APs) == 0 {
+		return nil
+	}
+	nodes := make([]scenario.Node, len(r.APs))
+	for i, ap := range r.APs {
+		nodes[i] = scenario.Node{Lon: ap.Lon, Lat: ap.Lat}
+	}
+	extent := scenario.ExtentOf(nodes)
+	for _, entry := range entries {
+		if err := extent.CheckAxes(entry.Lon, entry.Lat); err != nil {
+			return fmt.Errorf("%s (%.60s): %w", entry.where, entry.label(), err)
+		}
+		if !slices.ContainsFunc(r.APs, func(ap Registered) bool { return ap.Distance(entry.Position) <= geo.RegionM }) {
+			return fmt.Errorf("%s (%.60s): lon %v, lat %v is far from every registered access point: are the two swapped? "+
+				"If it is right, register one there by itself first", entry.where, entry.label(), entry.Lon, entry.Lat)
+		}
+	}
+	return nil
+}
+
+// column gives the one of a list's labels under which most of its entries are registered nearby, or -1.
+func (r Registry) column(entries []listedAP) int {
+	places := map[string]geo.Position{}
+	for _, ap := range r.APs {
+		places[nameKey(ap.Name)] = ap.Position
+	}
+	counts := make([]int, len(entries[0].labels))
+	for _, entry := range entries {
+		for column, label := range entry.labels {
+			place, known := places[nameKey(label)]
+			if known && place.Distance(entry.Position) <= surveyM {
+				counts[column]++
+			}
+		}
+	}
+	if len(counts) == 0 || slices.Max(counts) == 0 {
+		return -1
+	}
+	return slices.Index(counts, slices.Max(counts))
+}

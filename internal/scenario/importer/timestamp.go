@@ -1,0 +1,317 @@
+package importer
+
+import (
+	"fmt"
+	"maps"
+	"math"
+	"regexp"
+	"slices"
+	"strconv"
+	"strings"
+	"time"
+
+	"velmora.example/roadside.git/internal/base/table"
+)
+
+// The orders of a date that has its year last.
+const (
+	dayFirst   = "dmy"
+	monthFirst = "mdy"
+)
+
+// layouts leaves out times without seconds: a spreadsheet has rounded them.
+var layouts = func() (all []string) {
+	zones := []string{"", "Z07:00", "Z0700", "Z07", " Z07:00", " Z0700", " Z0700 MST", " MST"}
+	for _, date := range []string{"2006-1-2T", "2006-1-2 ", "2006/1/2 ", "2006.1.2 ", "2.1.2006 ", "Jan _2 2006 ", "2 Jan 2006 ", "2-Jan-2006 ", "Mon 2 Jan 2006 "} {
+		for _, zone := range zones {
+			all = append(all, date+"15:04:05"+zone, date+"3:04:05 PM"+zone)
+		}
+	}
+	return append(all, "20060102T150405", "20060102T150405Z0700", "20060102 150405", "20060102 15:04:05", "2006-1-2 150405", time.ANSIC, time.UnixDate)
+}()
+
+var (
+	yearLast   = regexp.MustCompile(`^(\d\d?)[/-](\d\d?)[/-](\d{4}) `)
+	timeOfDay  = regexp.MustCompile(`^(\d\d?:\d\d.*|\d{1,6}(\.\d+)?)$`)
+	onlyNumber = regexp.MustCompile(`^[-+]?[\d.,]+([eE][-+]?\d+)?$`)
+)
+
+// clock reads the timestamps of one file, as seconds since 1970 in the local time of its first.
+type clock struct {
+	// date is the column that gives the day to a time that has none.
+	date int
+	// order is dayFirst or monthFirst, once the user or a date has shown which.
+	order  string
+	layout string // the last that fitted
+	offset *int
+	// offsets counts the times that name each offset, in each quarter of an hour.
+	offsets map[float64]map[int]int
+	// zoned is set once a time has named its zone.
+	zoned bool
+	small smallNumbers
+}
+
+// Clocks change on a quarter of an hour.
+const quarterHourS = 900
+
+// shifts says how far local time is ahead of a file's clock, in each quarter of an hour that the file has a time in.
+type shifts map[float64]float64
+
+// localTime gives a file's shifts. Devices write UTC wherever they are, so a file that is mostly in UTC, beside another
+// offset, may be from either zone.
+func (j *job) localTime(file string, c *clock) (shifts, error) {
+	if j.localOffset != nil && c.zoned {
+		all := shifts{}
+		for quarter := range c.offsets {
+			all[quarter] = float64(*j.localOffset - *c.offset)
+		}
+		return all, nil
+	}
+	var inUTC, elsewhere int
+	overlap := false
+	for _, counts := range c.offsets {
+		overlap = overlap || counts[0] > 0 && len(counts) > 1
+		inUTC += counts[0]
+		for offset, count := range counts {
+			if offset != 0 {
+				elsewhere += count
+			}
+		}
+	}
+	usesLocalTime := j.date != nil || j.timeOfDay != nil
+	if overlap && inUTC > elsewhere && usesLocalTime {
+		return nil, fmt.Errorf("%s has %d times in UTC, beside %d in another zone, and either may be local time: say which, as in --utc-offset +01:00",
+			file, inUTC, elsewhere)
+	}
+	return c.shifts(), nil
+}
+
+// shifts takes the offset that most times name for local time. UTC has no say within a day of
+// where it stands beside another offset, since devices write it wherever they are.
+func (c *clock) shifts() shifts {
+	foreign := map[float64]bool{}
+	for quarter, counts := range c.offsets {
+		for away := 0.0; counts[0] > 0 && len(counts) > 1 && away <= daySeconds/quarterHourS; away++ {
+			foreign[quarter-away], foreign[quarter+away] = true, true
+		}
+	}
+	all := shifts{}
+	for quarter, counts := range c.offsets {
+		var most int
+		for _, offset := range slices.Sorted(maps.Keys(counts)) {
+			if counts[offset] > most && (offset != 0 || !foreign[quarter]) {
+				most, all[quarter] = counts[offset], float64(offset-*c.offset)
+			}
+		}
+	}
+	return all
+}
+
+// near gives the shift at the file's nearest time within a day.
+func (s shifts) near(at float64) float64 {
+	quarter := math.Floor(at / quarterHourS)
+	for away := 0.0; away <= daySeconds/quarterHourS && len(s) > 0; away++ {
+		for _, other := range [...]float64{quarter + away, quarter - away} {
+			if shift, known := s[other]; known {
+				return shift
+			}
+		}
+	}
+	return 0
+}
+
+// given reports whether a row has a time. Databases write zeros for none.
+func (c *clock) given(row *table.Row, column int) bool {
+	return row.Given(column) && !strings.HasPrefix(row.Text(column), "0000-00-00")
+}
+
+// dated reports whether a time takes its day from the date's column.
+func (c *clock) dated(row *table.Row, column int) bool {
+	return row.Has(c.date) && row.Heading(c.date) != row.Heading(column) && timeOfDay.MatchString(row.Text(column))
+}
+
+func (c *clock) read(row *table.Row, column int) float64 {
+	text := row.Text(column)
+	const compactDigits = len("20270131170509")
+	whole, _, _ := strings.Cut(text, ".")
+	switch {
+	case c.dated(row, column) && row.SecondsInUnit(column) == 0:
+		if onlyNumber.MatchString(text) {
+			text = strings.Repeat("0", len("170509")-len(whole)) + text // A spreadsheet drops the zeros before 09:00.
+		}
+		text = row.Text(c.date) + " " + text
+	case !onlyNumber.MatchString(text):
+	case len(whole) == compactDigits:
+		text = text[:len("20270131")] + " " + text[len("20270131"):]
+	default:
+		return c.readNumber(row, column)
+	}
+	at, ok := c.parse(text)
+	if !ok {
+		at, ok = c.parse(c.rewrite(row, column, text))
+	}
+	if !ok {
+		row.Fail(column, "is not a time such as 2027-01-31 17:05:09, with a date and seconds, nor seconds since 1970")
+		return 0
+	}
+	c.zoned = c.zoned || strings.Contains(c.layout, "Z07") || strings.Contains(c.layout, "MST")
+	zone, offset := at.Zone()
+	if strings.HasPrefix(zone, "GMT") && !strings.Contains(c.layout, "Z07") {
+		at = at.Add(-time.Duration(offset) * time.Second) // Go reads GMT+1 as the zone, but leaves the time as if in UTC.
+	}
+	if c.offset == nil {
+		c.offset, c.offsets = &offset, map[float64]map[int]int{}
+	}
+	seconds := float64(at.UnixMilli())/1000 + float64(*c.offset)
+	quarter := math.Floor(seconds / quarterHourS)
+	if c.offsets[quarter] == nil {
+		c.offsets[quarter] = map[int]int{}
+	}
+	c.offsets[quarter][offset]++
+	return seconds
+}
+
+// rewrite drops commas, and puts the year first.
+func (c *clock) rewrite(row *table.Row, column int, text string) string {
+	text = strings.Join(strings.Fields(strings.ToUpper(strings.ReplaceAll(text, ", ", " "))), " ")
+	parts := yearLast.FindStringSubmatch(text)
+	if parts == nil {
+		return text
+	}
+	day, _ := strconv.Atoi(parts[1]) // Both match as numbers.
+	month, _ := strconv.Atoi(parts[2])
+	switch {
+	case c.order != "" || day == month:
+	case day > 12:
+		c.order = dayFirst
+	case month > 12:
+		c.order = monthFirst
+	default:
+		row.Stop(column, "is not a time that can be read alone: say whether the day or the month comes first, with --date-order dmy or mdy")
+	}
+	if c.order == monthFirst {
+		day, month = month, day
+	}
+	return fmt.Sprintf("%s-%d-%d %s", parts[3], month, day, text[len(parts[0]):])
+}
+
+func (c *clock) parse(text string) (time.Time, bool) {
+	if at, err := time.ParseInLocation(c.layout, text, time.UTC); err == nil && c.layout != "" {
+		return at, true
+	}
+	if yearLast.MatchString(text) {
+		return time.Time{}, false
+	}
+	for _, layout := range layouts {
+		if at, err := time.ParseInLocation(layout, text, time.UTC); err == nil {
+			c.layout = layout
+			return at, true
+		}
+	}
+	return time.Time{}, false
+}
+
+// readNumber reads seconds from any start, or a finer count since 1970, which shows by its size.
+func (c *clock) readNumber(row *table.Row, column int) float64 {
+	const year2001, year2100 = 1e9, 4.1e9
+	at := row.Number(column)
+	if strings.ContainsAny(row.Text(column), "eE") && at >= year2001 && len(row.Text(column)) < len("1.799769630E+09") {
+		row.Stop(column, "has been rounded by a spreadsheet: export the times in full")
+	}
+	if math.Abs(at) < year2001 {
+		if unit := row.SecondsInUnit(column); unit != 0 {
+			return at * unit
+		}
+		if row.Err() == nil {
+			c.small.add(row, column, at)
+		}
+		return at
+	}
+	for _, perSecond := range []float64{1, 1e3, 1e6, 1e9} {
+		if at >= year2001*perSecond && at < year2100*perSecond {
+			return math.Round(at/perSecond*1000) / 1000
+		}
+	}
+	row.Fail(column, "is not a time such as 2027-01-31 17:05:09, nor seconds or milliseconds since 1970")
+	return 0
+}
+
+// smallNumbers watches the times that are too small to count from 1970. They are seconds from some
+// start, unless all of them have the look of something else.
+type smallNumbers struct {
+	first                          string
+	count, clocks, dates, daySteps int
+	least, most                    float64
+}
+
+func (s *smallNumbers) add(row *table.Row, column int, at float64) {
+	if s.count == 0 {
+		s.first = fmt.Sprintf("line %d: %s %q", row.Line(), row.Heading(column), row.Text(column))
+		s.least, s.most = at, at
+	}
+	s.count++
+	s.least, s.most = min(s.least, at), max(s.most, at)
+	whole := int(at)
+	if whole >= 0 && whole < 24_00_00 && whole%100 < 60 && whole/100%100 < 60 {
+		s.clocks++
+	}
+	if _, err := time.Parse("20060102", strconv.Itoa(whole)); err == nil {
+		s.dates++
+	}
+	const year2000, year2100 = 36_526, 73_051 // in days since 1900
+	if at >= year2000 && at < year2100 {
+		s.daySteps++
+	}
+}
+
+// check fails if the file's times look like something else than seconds.
+func (c *clock) check(file string) error {
+	const (
+		oneOClock = 1_00_00
+		// A recording of under half a minute is no use as seconds, while one of a month is common.
+		mostDays = 31
+	)
+	s := c.small
+	nearlyAll := func(count int) bool { return count == s.count || table.Few(s.count-count, s.count) && s.count >= 100 }
+	var looks string
+	switch {
+	case s.count == 0 || s.least == s.most && s.dates == 0:
+	case nearlyAll(s.dates):
+		looks = "a date without a time"
+	case nearlyAll(s.daySteps) && s.most-s.least <= mostDays:
+		looks = "a spreadsheet's count of days"
+	case nearlyAll(s.clocks) && s.most >= oneOClock:
+		looks = "hours, minutes and seconds without a date"
+	}
+	if looks == "" {
+		return nil
+	}
+	return fmt.Errorf("%s %s looks like %s: write times such as 2027-01-31 17:05:09 or, if these are seconds, add (s) to the heading", file, s.first, looks)
+}
+
+// durationPart matches "2 hrs" in "2 hrs 5 min 3 sec", and "5m" in "2h5m3s".
+var durationPart = regexp.MustCompile(`(?i)(\d+(?:\.\d+)?) *(days?|d|hours?|hrs?|h|ms|minutes?|mins?|m|seconds?|secs?|s)[ ,:]*`)
+
+// readDuration reads seconds, H:MM:SS, or numbers with units.
+func readDuration(row *table.Row, column int) (seconds float64) {
+	text := row.Text(column)
+	if onlyNumber.MatchString(text) {
+		return row.Float(column, 0, mostAmount)
+	}
+	if seconds, ok := table.ClockSeconds(text); ok && strings.Count(text, ":") == 2 {
+		return seconds
+	}
+	if durationPart.ReplaceAllString(text, "") != "" {
+		row.Fail(column, "is not a length of time such as 75, 0:01:15 or 1m 15s")
+	}
+	for _, part := range durationPart.FindAllStringSubmatch(text, -1) {
+		value, _ := strconv.ParseFloat(part[1], 64) // It matches as a number.
+		unit := strings.ToLower(part[2])
+		if unit == "ms" {
+			seconds += value / 1000
+		} else {
+			seconds += value * map[byte]float64{'d': daySeconds, 'h': 3600, 'm': 60, 's': 1}[unit[0]]
+		}
+	}
+	return seconds
+}

@@ -1,0 +1,199 @@
+// Package check judges the five promises from a history. It shares no decision with the code that
+// it judges: it knows only the history, and what a placement's format means.
+//
+// It reads events once, in order of time, and keeps only what is still needed to judge later ones.
+package check
+
+import (
+	"fmt"
+	"math"
+	"slices"
+
+	"velmora.example/roadside.git/internal/media/chunk"
+	"velmora.example/roadside.git/internal/model/history"
+	"velmora.example/roadside.git/internal/model/placement"
+)
+
+const (
+	// SilenceSeconds is the longest that a tablet may wait without word from an access point.
+	SilenceSeconds = 1
+	// DefaultSlack suits processes on one busy machine, or on machines with synchronised clocks.
+	DefaultSlack = 0.25
+
+	// newsSeconds is how much later than its effects an activation may be recorded, if the leader
+	// died between committing and recording it.
+	newsSeconds = 10
+	// keptExamples is the most violations of one promise that a report describes.
+	keptExamples = 10
+)
+
+// Promise is one of the five, from 1.
+type Promise int
+
+// The promises.
+const (
+	RightBytes Promise = iota + 1
+	HonestOffers
+	OnePlacement
+	PromptNo
+	NothingLost
+)
+
+func (p Promise) String() string {
+	return [...]string{"right bytes", "honest offers", "one placement", "a prompt no", "nothing lost"}[p-1]
+}
+
+// Report is the judgement of a history.
+type Report struct {
+	Events     int        `json:"events"`
+	Violations int        `json:"violations"`
+	Promises   [5]Verdict `json:"promises"`
+	Requests   Requests   `json:"requests"`
+	// Activations lists the placements that became active, in order.
+	Activations []Activation `json:"-"`
+}
+
+// Verdict is the judgement of one promise.
+type Verdict struct {
+	Promise string `json:"promise"`
+	// Checks counts what was judged. With none, the history says nothing about the promise.
+	Checks     int `json:"checks"`
+	Violations int `json:"violations"`
+	// Examples describes the first few violations.
+	Examples []string `json:"examples,omitempty"`
+}
+
+// Activation is a placement and the time at which it became active.
+type Activation struct {
+	At        float64
+	Placement *placement.Placement
+}
+
+// Checker judges one history. It is not safe for concurrent use.
+type Checker struct {
+	slack  float64
+	now    float64
+	report Report
+	// soon waits until the other processes' clocks have surely passed the event's time, and late for
+	// an activation or a publication that may have been recorded after its effects.
+	soon, late []deferred
+
+	tracks   map[chunk.TrackID]*track
+	titles   map[string]*title
+	proposed map[history.Hash]*placement.Placement
+	active   map[placement.Number]*activation
+	aps      map[int32]*accessPoint
+	// proposedAt has when each placement was first prepared.
+	proposedAt map[history.Hash]float64
+	// usedAt has when a number was first served, if that was ahead of its activation's record.
+	usedAt map[placement.Number]float64
+	// addresses has the first event of each playback's address. It outlasts a tablet's restart.
+	addresses map[history.Hash]*history.Event
+	tablets   map[uint64]*tablet
+	resumed   []resumed
+	verdicts  verdicts
+	repair    repairRun
+	// file is the one that the latest event came from, if any.
+	file string
+}
+
+type deferred struct {
+	due   float64
+	judge func()
+}
+
+// New returns a checker. Slack is the most, in seconds, by which the clocks of two processes differ,
+// or an event is recorded late.
+func New(slack float64) *Checker {
+	c := &Checker{
+		slack: slack, tracks: map[chunk.TrackID]*track{}, titles: map[string]*title{}, proposed: map[history.Hash]*placement.Placement{},
+		active: map[placement.Number]*activation{}, aps: map[int32]*accessPoint{}, tablets: map[uint64]*tablet{},
+		proposedAt: map[history.Hash]float64{}, usedAt: map[placement.Number]float64{}, addresses: map[history.Hash]*history.Event{},
+	}
+	for i := range c.report.Promises {
+		c.report.Promises[i].Promise = Promise(i + 1).String()
+	}
+	return c
+}
+
+var judges = map[history.Kind]func(*Checker, *history.Event){
+	history.Published: (*Checker).published, history.Attempted: (*Checker).attempted,
+	history.Purged: (*Checker).purged, history.OriginAudited: (*Checker).originAudited,
+	history.Proposed: (*Checker).propose, history.Activated: (*Checker).activated, history.Repaired: (*Checker).repaired,
+	history.Booted: (*Checker).booted, history.Stored: (*Checker).stored, history.Lost: (*Checker).lost,
+	history.Collected: (*Checker).collected, history.Verified: (*Checker).verified, history.Switched: (*Checker).switched,
+	history.Damaged: (*Checker).damaged, history.Audited: (*Checker).audited,
+	history.Began: (*Checker).began, history.Offered: (*Checker).offered, history.Served: (*Checker).served,
+	history.Played: (*Checker).played, history.Refused: (*Checker).unserved, history.GaveUp: (*Checker).unserved,
+	history.FellBack: (*Checker).waited, history.Addressed: (*Checker).addressed,
+}
+
+// Add takes the next event. Its only error is for an event that is malformed.
+func (c *Checker) Add(e history.Event) error {
+	judge := judges[e.Kind]
+	switch {
+	case judge == nil:
+		return fmt.Errorf("unknown kind of event %.40q", e.Kind)
+	case e.Kind == history.Proposed && e.Placement == nil:
+		return fmt.Errorf("the %s event at %.3f has no placement", e.Kind, e.At)
+	}
+	c.advance(e.At)
+	c.report.Events++
+	e.Chunks, e.Hashes = slices.Clone(e.Chunks), slices.Clone(e.Hashes)
+	judge(c, &e)
+	return nil
+}
+
+// Report judges what is still open, and ends the history.
+func (c *Checker) Report() Report {
+	c.advance(math.Inf(1))
+	c.judgeResumed()
+	c.judgeVerdicts()
+	return c.report
+}
+
+func (c *Checker) advance(now float64) {
+	c.now = max(c.now, now)
+	for _, queue := range []*[]deferred{&c.soon, &c.late} {
+		for len(*queue) > 0 && (*queue)[0].due < c.now {
+			judge := (*queue)[0].judge
+			(*queue)[0], *queue = deferred{}, (*queue)[1:]
+			judge()
+		}
+	}
+}
+
+// afterSlack judges once every event that may have come before e has been read.
+func (c *Checker) afterSlack(e *history.Event, judge func()) {
+	c.soon = append(c.soon, deferred{e.At + c.slack, judge})
+}
+
+// once judges as soon as known is true, and at the latest when the news is overdue.
+func (c *Checker) once(e *history.Event, known bool, judge func()) {
+	if known {
+		judge()
+	} else {
+		c.late = append(c.late, deferred{e.At + c.slack + newsSeconds, judge})
+	}
+}
+
+// expect counts a check of a promise, and a violation unless it holds.
+func (c *Checker) expect(p Promise, holds bool, e *history.Event, format string, args ...any) bool {
+	v := &c.report.Promises[p-1]
+	if v.Checks++; holds {
+		return true
+	}
+	c.report.Violations++
+	if v.Violations++; len(v.Examples) < keptExamples {
+		v.Examples = append(v.Examples, fmt.Sprintf("at %.3f: ", e.At)+fmt.Sprintf(format, args...))
+	}
+	return false
+}
+
+// entry gives the value for a key, and makes it if need be.
+func entry[K comparable, V any](m map[K]*V, key K) *V {
+	if m[key] == nil {
+		m[key] = new(V)
+	}
+	return m[key]
+}

@@ -1,0 +1,35 @@
+package faultsim
+
+import (
+	"testing"
+
+	"velmora.example/roadside.git/internal/base/known"
+)
+
+func TestKnownIssueANewDiskFetchesItsOldShareUntilItIsTakenBack(t *testing.T) {
+	w := roomyTown(t)
+	a, lastOld := w.aps[0], w.registry.lastTrack
+	a.up = false
+	w.restsAt(t, "done")
+	titles := len(w.registry.tracks)
+	w.registry.tracks = nil
+	for range titles {
+		w.publish()
+	}
+	w.restsAt(t, "done")
+	a.slow = 4
+	a.wipe()
+	a.start()
+	withdrawn := 0
+	w.await(t, 600, func() bool {
+		stored := 0
+		for id := range a.disk.intact {
+			if id.Track <= lastOld {
+				stored++
+			}
+		}
+		withdrawn = max(withdrawn, stored)
+		return w.active().Requires(0)
+	})
+	known.Bug(t, withdrawn == 0, "the new disk fetched %d chunks of withdrawn titles", withdrawn)
+}

@@ -1,0 +1,37 @@
+//go:build drill
+
+package faultsim
+
+import "testing"
+
+// These bugs are in the daemons and the tablet, so each takes a drill of real processes.
+var daemonBugs = []planted{
+	{
+		"a tablet's buffer is written to after it was verified", "../tablet/get.go",
+		"err = g.want.Verify(g.bytes)", "err = g.want.Verify(g.bytes); g.bytes[0]++", "right bytes",
+	},
+	{
+		"an access point offers its share whether or not it has it", "offer/holder/holder.go",
+		"offer[i] &= have[i]", "offer[i] &= ^have[i] | have[i]", "honest offers",
+	},
+	{
+		"the leader takes nearly ready for ready", "offer/holder/messages.go",
+		"r.PendingMissing == 0", "r.PendingMissing <= 100_000", "one placement",
+	},
+	{
+		"a tablet waits too long for a silent access point", "api/apapi/watch.go",
+		"Patience = 850 * time.Millisecond", "Patience = 4 * time.Second", "a prompt no",
+	},
+	{
+		"an access point's verdicts are late, though it shows signs of life", "offer/ap/send.go",
+		"d.metrics.verdict(verdict, began)", "time.Sleep(500 * time.Millisecond)", "a prompt no",
+	},
+	{
+		"withdrawing a title purges it", "keep/origin/publish.go",
+		"return edit.Withdraw(r.Context())", "edit.State = originapi.Withdrawn; return edit.Purge(r.Context())", "nothing lost",
+	},
+}
+
+func TestBugsPlantedInDaemonsAreCaught(t *testing.T) {
+	plant(t, daemonBugs, "-tags", "drill", "./daemons")
+}

@@ -1,0 +1,158 @@
+// Package report makes the planning report of a scenario: one HTML file with the expected late share,
+// the weak roads, the copies by chunk position, and what more equipment would buy.
+package report
+
+import (
+	"context"
+	"fmt"
+	"slices"
+
+	"velmora.example/roadside.git/internal/media/chunk"
+	"velmora.example/roadside.git/internal/plan"
+	"velmora.example/roadside.git/internal/scenario"
+	"velmora.example/roadside.git/internal/sim"
+	"velmora.example/roadside.git/internal/sim/score"
+	"velmora.example/roadside.git/internal/sim/tablets"
+)
+
+// Options says how to make a report.
+type Options struct {
+	// Name is the page's heading.
+	Name string
+	// SkipUpgrades leaves out what more equipment would buy, which takes three more runs.
+	SkipUpgrades bool
+	// Progress is told of each step as it begins.
+	Progress func(step string)
+}
+
+// Report is all that the page shows.
+type Report struct {
+	Name     string           `json:"name"`
+	Physics  scenario.Physics `json:"physics"`
+	Vehicles int              `json:"vehicles"`
+	Titles   int              `json:"titles"`
+	Result   *sim.Result      `json:"result"`
+	Upgrades []Upgrade        `json:"upgrades"`
+	Copies   []Copies         `json:"copies"`
+	Sites    []Site           `json:"sites"`
+	Roads    [][4]float32     `json:"roads"`
+	// DiskShare is the part of the catalogue, in its full renditions, that the mean disk could hold.
+	DiskShare float64  `json:"disk_share"`
+	Events    []Events `json:"events"`
+}
+
+// Events sums up the scenario's events of one kind.
+type Events struct {
+	Kind scenario.EventKind `json:"kind"`
+	// Targets counts the access points, origin nodes or titles that they befall.
+	Targets int     `json:"targets"`
+	FirstS  float64 `json:"first_s"`
+}
+
+// Site is an access point, with the chunks that were due while it was the last that a vehicle had entered.
+type Site struct {
+	Name     string  `json:"name"`
+	District string  `json:"district"`
+	Lon      float64 `json:"lon"`
+	Lat      float64 `json:"lat"`
+	score.Shares
+}
+
+// Copies counts the copies of each chunk of one title, in its full rendition.
+type Copies struct {
+	Title      string  `json:"title"`
+	Rank       int     `json:"rank"`
+	ByPosition []int32 `json:"by_position"`
+}
+
+// Build plans and simulates the scenario as it is, and again with each upgrade.
+func Build(ctx context.Context, city *scenario.City, live *scenario.Live, opt Options) (*Report, error) {
+	r := &Report{Name: opt.Name, Physics: city.Physics, Vehicles: len(live.Vehicles), Titles: len(city.Titles), Roads: scenario.Segments(city.Nodes, city.Roads)}
+	r.DiskShare, r.Events = diskShare(city), sumUp(live.Events)
+	var err error
+	opt.Progress("counting copies")
+	if r.Copies, err = countCopies(city); err != nil {
+		return nil, err
+	}
+	opt.Progress("simulating the scenario as it is")
+	if r.Result, err = simulate(ctx, city, live); err != nil {
+		return nil, err
+	}
+	if r.Result.ScoredChunks == 0 {
+		return nil, fmt.Errorf("no chunk is due in the scored window, from %v to %v s", city.ScoreFromS, city.ScoreToS)
+	}
+	for i, ap := range city.APs {
+		r.Sites = append(r.Sites, Site{ap.Name, city.Districts[ap.District], ap.Lon, ap.Lat, r.Result.ByAP[i]})
+	}
+	if opt.SkipUpgrades {
+		return r, nil
+	}
+	for _, u := range upgrades {
+		opt.Progress("simulating " + u.name)
+		betterCity, betterLive := u.apply(*city, *live, r.Result.ByAP)
+		result, err := simulate(ctx, &betterCity, &betterLive)
+		if err != nil {
+			return nil, fmt.Errorf("with %s: %w", u.name, err)
+		}
+		r.Upgrades = append(r.Upgrades, Upgrade{u.name, result.Shares, result.OriginLoad})
+	}
+	return r, nil
+}
+
+func diskShare(city *scenario.City) float64 {
+	var disks, catalogue float64
+	for _, ap := range city.APs {
+		disks += ap.StorageGB * 1e9
+	}
+	for _, t := range city.Titles {
+		catalogue += float64(t.Chunks) * float64(city.ChunkBytes)
+	}
+	return disks / max(catalogue*float64(len(city.APs)), 1)
+}
+
+// sumUp gives the kinds in the order in which they first happen.
+func sumUp(events []scenario.Event) (sums []Events) {
+	seen := map[scenario.Event]bool{}
+	for _, e := range events {
+		at := slices.IndexFunc(sums, func(sum Events) bool { return sum.Kind == e.Kind })
+		if at < 0 {
+			at = len(sums)
+			sums = append(sums, Events{Kind: e.Kind, FirstS: e.At})
+		}
+		timeless := scenario.Event{Kind: e.Kind, Target: e.Target}
+		if !seen[timeless] {
+			seen[timeless] = true
+			sums[at].Targets++
+		}
+	}
+	return sums
+}
+
+func simulate(ctx context.Context, city *scenario.City, live *scenario.Live) (*sim.Result, error) {
+	return sim.Simulate(ctx, city, live, sim.Scatter, sim.Options{Tablet: tablets.Full})
+}
+
+// countCopies plans the city, and counts the copies of the most popular title and of three less popular ones.
+func countCopies(city *scenario.City) (all []Copies, err error) {
+	in := plan.FromCity(city, false)
+	if len(in.Tracks) == 0 { // All titles come with the release.
+		in = plan.FromCity(city, true)
+	}
+	placed, err := plan.First(in)
+	if err != nil {
+		return nil, err
+	}
+	ranked := in.Ranked()
+	for _, rank := range slices.Compact([]int{0, len(ranked) / 50, len(ranked) / 10, len(ranked) / 2}) {
+		track := ranked[rank]
+		copies, held := make([]int32, track.Count), chunk.NewSet(track.Count)
+		for ap := range int32(len(city.APs)) {
+			placed.Held(ap, &track.Track, held)
+			for index := range held.All() {
+				copies[index]++
+			}
+		}
+		all = append(all, Copies{city.Titles[track.Title].Name, rank + 1, copies})
+	}
+	return all, nil
+}
