@@ -6,7 +6,7 @@ Up to a dozen test processes shared those cores, on a machine whose load was 30 
 | test | before: failed of runs | cause | now |
 | --- | --- | --- | --- |
 | `TestCluster/a_tablet_brings_the_news` | 0 of 31. With each guide 200 ms late, 2 of 2 | The test's tablet left before its guide had come | It waits for the guide that has the proof. 0 of 20, and 0 of 3 with late guides |
-| `TestCluster/a_crowd_outlives_the_origin` | 1 of 15, 4 of 6 under the heaviest load, and 0 of 12 under a lighter one | Its agents shared the nodes' process | They have their own. 0 of 6, at the same time as those 4 of 6 |
+| `TestCluster/a_crowd_outlives_the_origin` | 1 of 15, 4 of 6 under the heaviest load, and 0 of 12 under a lighter one | Its agents shared the nodes' process, and the next leader had [a bug](#a-bug-behind-it) | They have their own. 0 of 6, at the same time as those 4 of 6 |
 | `TestANodeThatStopsJustAfterADiskHangsCanStartAgain` | 0 of 24. With one report late, 3 of 3 | [A bug of the node](bug-orderly-stop-just-after-a-disk-hangs.md#a-late-report) | 0 of 10, and 0 of 10 with the late report |
 | `TestTabletsCountOnceEachWhileTheyAreConnected` | 0 of 120, and 1 of 50 paused | The client's 850 ms ran out in a handshake | In virtual time: 0 of 600, and 0 of 10 paused |
 | `TestADiskThatHangsInMidSendCountsAsGone` | 0 of 120, and 0 of 48 paused | Not repeated. Its one earlier failure was of the same limit | The same |
@@ -33,7 +33,13 @@ With no majority the nodes sent the agents away, whose return made more handshak
 
 One of the six runs with their own process still lost its leader once, and passed.
 
-The failed runs ended at "no site is down": 1, 1, 20, 29 and 300 were. Whether those agents were starved for long enough to deserve it was not found out, since 12 runs that logged each verdict all passed.
+### A bug behind it
+
+The failed runs ended at "no site is down": from 1 to all 300 were. The first guess was agents that had starved for 7 s. But with eight such tests at once, three failed, and a log of every verdict on a silent site was empty.
+A new leader waited only for the sites of its placements. One that had connected and was in none yet, as all are before a fleet's first plan, was down from the first moment.
+It now waits for each that has an address on record (`TestANewLeaderWaitsForASiteThatNoPlacementHasYet`). A new site that is truly dead so counts for up to 35 s after a change of leader, as a placed one does.
+
+With that fix and the agents back in the nodes' process, eight at once all lost their leaders, and none called a site down. All eight then ran out of their 90 s, seven with no status at all, so the separate process is needed too.
 
 ## Virtual time
 
