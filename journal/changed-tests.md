@@ -112,24 +112,26 @@ One check was lost with no need, and is back. Nothing in `test/` or `origintest`
 
 ## From 04da27c on
 
-About 80 test files were changed or removed. Where the reading left a doubt, the fault that the test should catch was planted.
+Up to 422cd91, about 90 test files were changed or removed, apart from moves. Where the reading left a doubt, the fault that the test should catch was planted.
 
-Four checks had become weaker. Each is strict again, and the product passes.
+These had become weaker. Each is strict again, and the product passes.
 
 | test | what was lost | now |
 | --- | --- | --- |
 | `TestPromisesFromOutside` | Its probes came as the operator, who needs no [pass](embargo.md). An access point that ignored every pass broke no clause | They come as a tablet, and show passes. That fault breaks "an offered chunk is held", and the time of verdicts. The census stays with the operator, and so does `TestUpgrade`, whose earlier origin gives no passes |
 | The tests of purges, through `awaitGone` | None of them had changed, but the meaning of 404 had: while sweeps fail, a purged chunk is withheld from the operator too. With every delete failing, all four that were tried passed | A chunk that is only withheld is not gone. All four fail |
 | `TestADASHPackageWithPartOfAStreamIsRefused` | Its empty segment is now refused earlier, so no test of DASH failed without the rule for a stream that ends early | It also has a segment with only its first box, and fails without the rule |
+| `TestASlowGatewayIsReachedAndKeepsNoSpareConnection` | It asked for three attempts, and then for eight or more | Eight or nine |
 | Cases that were dropped from tables | Four broadcasts with a second picture, a long step back of a clock, and time from a tablet whose clock has since been set. `TestAJoinedBroadcastGetsNoFrozenStretch` took any refusal of a join | All are back. The four broadcasts must be refused by default, and pass with `--leave-out` |
 
-These ask something else, because the old test held the product to a fault.
+These ask something else, because the old test was wrong, or held the product to a fault.
 
 | test | why |
 | --- | --- |
 | `TestBroadcastMayBeginAndEndAnywhere` has `--capture` | Half a file [was taken for the film](accounting-for-a-video.md). The refusal by default has its own tests |
 | `TestBroadcastMayChangeItsPictureAndChannels` has `--drop-late-frames` | Its splice loses one frame of 160, which it had never counted. So a splice that is properly marked may now need a flag |
 | A slip of the clock, lists with unknown columns, points that may be thousands, a variant with no `BANDWIDTH`, Vorbis reels of two encoders | Each was taken, and is now refused. The upgrade steps say so |
+| `TestALadderLosesLessThanItsLargestRungOnAsMuchCellular` has 24 cities, for 6 | It was changed after it had failed, so 48 further cities were run. The ladder leads there by 0.015, with a standard error of 0.005, and loses in 22. Six were too few: their lead is 0.002, with an error of 0.004. The 24 have 0.004 and 0.003, so they too may turn by chance |
 | The table of months | Time on which two clocks disagree was filed by a guess, and is now kept apart. Each kind of wrong clock still has a row |
 | Salvages | Every used bucket needs `--take-bucket`, so the tests of finer guesses now ask for that refusal. Six fail without it |
 | Tests that show a pass, or publish the title whose time they claim | The same assertions, after a step that the product now needs |
@@ -149,5 +151,6 @@ These are as strict.
 | `TestFFmpegIsKeptWaitingForAHeldChunkWhoseTimeCantBeSaved` | It asks for bytes on the connection, and then for the exact chunk. Filler that can't be saved [must no longer be sent](one-body.md) |
 | `TestKnownIssueALadderLosesOnAsMuchCellular` | Its one seed no longer shows the bug, so it tries six, and is closed only if all pass. Seeds 2 and 6 lose |
 | `TestKnownIssueALostManifestHoldsUpPurges` | It reads the disk, since the chunk is now refused at once |
+| Tests of a contact | The client's run over both protocols, with the same limits. A tablet's stand-in access point speaks only the new one. The size of a pong is checked only as a divisor of what came |
 | Tests of nodes and agents from before 04da27c | They went with that code. Those of stored data stay |
 | The rest | Known issues that became ordinary tests or documented limits, new cases, new arguments, or only moved |

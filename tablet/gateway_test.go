@@ -49,7 +49,7 @@ func TestASlowGatewayIsReachedAndKeepsNoSpareConnection(t *testing.T) {
 		require.Equal(t, roundTrip, took)
 		time.Sleep(roundTrip)
 		attempts := len(made)
-		require.GreaterOrEqual(t, attempts, int(roundTrip/askEvery))
+		require.Contains(t, []int{8, 9}, attempts, "one every 50 ms, of which the last falls at the answer")
 		for range attempts {
 			_, err := (<-made).Read(make([]byte, 1))
 			require.ErrorIs(t, err, io.EOF)
