@@ -121,3 +121,13 @@ func BenchmarkAnotherDay(b *testing.B) {
 	next.History = c.live.Period
 	follow(b, plan.FromCity(&next, false), c.first)
 }
+
+// BenchmarkFirst plans from nothing, and judges the plan.
+func BenchmarkFirst(b *testing.B) {
+	c := benchCity()
+	for b.Loop() {
+		r, err := plan.Replan(c.input(false), plan.Fleet{}, plan.Change{})
+		require.NoError(b, err)
+		b.ReportMetric(100*r.MissAfter, "%-miss")
+	}
+}

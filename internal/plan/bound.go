@@ -36,7 +36,7 @@ func Bound(in *Input) (float64, error) {
 	}
 	capacity := in.Capacities()
 	k := m.market(table, capacity, make([][]holder, table.Lanes()), inertia{})
-	classes := classify(k)
+	classes := m.classify(k, bandsOf(table))
 	prices := make([]float64, len(capacity))
 	for ap, level := range k.base {
 		prices[ap] = classes.unit * math.Exp2(level/levelsPerOctave)
@@ -75,15 +75,15 @@ type classes struct {
 	unit float64 // the value of a byte of level 0
 }
 
-func classify(k *market) (all classes) {
-	byBand := make([][levels]*class, len(k.journeys))
+func (m *model) classify(k *market, bands []band) (all classes) {
+	byBand := make([][levels]*class, len(bands))
 	var value, weight float64
 	for i := range k.lanes {
 		l := &k.lanes[i]
 		for level := l.cutOff(1); level < levels; level = l.cutOff(level + 1) {
 			c := &byBand[l.band][level/boundStride]
 			if *c == nil {
-				*c = &class{sample: k.journeys[l.band].Sample}
+				*c = &class{sample: m.sample(bands[l.band], planningSeed, m.planningDepth())}
 				all.list = append(all.list, *c)
 			}
 			bytes := float64(l.bytes[level] - l.bytes[level+1])

@@ -118,6 +118,8 @@ type model struct {
 	links   func() links
 	// samples maps a sampling to the function that gives its sample.
 	samples sync.Map
+	// weighed is not for concurrent use.
+	weighed map[rungSampling]*journeys
 }
 
 // A sampling is all that a band's sample depends on.
@@ -129,7 +131,7 @@ type sampling struct {
 
 func newModel(in *Input) *model {
 	c := newCatalogue(in)
-	return &model{catalogue: c, traffic: sync.OnceValue(in.Traffic), links: sync.OnceValue(c.rateLinks)}
+	return &model{catalogue: c, traffic: sync.OnceValue(in.Traffic), links: sync.OnceValue(c.rateLinks), weighed: map[rungSampling]*journeys{}}
 }
 
 // Map gives the input's roads and sites.
@@ -146,17 +148,16 @@ func (in *Input) Traffic() *journey.Traffic {
 	return journey.NewTraffic(in.Map(), in.Vehicles, in.JoinS)
 }
 
-// sample gives journeys for a band. The rungs' bands of the same slack share theirs, since samples are
-// most of the planner's memory.
+// sample gives journeys for a band. The rungs' bands of the same slack share theirs.
 func (m *model) sample(b band, seed uint64, depth int) *journey.Sample {
-	draw := sync.OnceValue(func() *journey.Sample { return m.draw(b, seed, depth) })
+	draw := sync.OnceValue(func() *journey.Sample { return m.draw(sampling{b.from, b.to, seed, depth}) })
 	first, _ := m.samples.LoadOrStore(sampling{b.from, b.to, seed, depth}, draw)
 	return first.(func() *journey.Sample)() //nolint:forcetypeassert // It holds nothing else.
 }
 
-func (m *model) draw(b band, seed uint64, depth int) *journey.Sample {
-	return m.traffic().Sample(seed<<32|uint64(b.from), depth, func(r *rand.Rand) float64 {
-		return m.in.StartupS + m.demand.Slack(r, b.from, b.to)
+func (m *model) draw(s sampling) *journey.Sample {
+	return m.traffic().Sample(s.seed<<32|uint64(s.from), s.depth, func(r *rand.Rand) float64 {
+		return m.in.StartupS + m.demand.Slack(r, s.from, s.to)
 	})
 }
 

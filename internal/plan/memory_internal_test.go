@@ -5,11 +5,10 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"velmora.example/roadside.git/internal/plan/journey"
 	"velmora.example/roadside.git/internal/scenario/citygen"
 )
 
-func TestTheRungsOfALadderShareTheirJourneys(t *testing.T) {
+func TestJourneysAreWeighedOnceAndTheModelKeepsNoSampleForThem(t *testing.T) {
 	city, _, err := citygen.Generate(citygen.Default(30).WithLadder())
 	require.NoError(t, err)
 	m := newModel(FromCity(city, false))
@@ -17,11 +16,12 @@ func TestTheRungsOfALadderShareTheirJourneys(t *testing.T) {
 	require.NoError(t, err)
 	require.True(t, table.HasRungs())
 
-	bands, samples := bandsOf(table), map[*journey.Sample]bool{}
-	for _, b := range bands {
-		samples[m.journeys(b, planningDepth).Sample] = true
+	bands := bandsOf(table)
+	all := m.journeys(bands, leastDepth)
+	for i := range bands {
+		require.Same(t, all[i], m.journeys(bands[i:i+1], leastDepth)[0])
 	}
-	require.Less(t, 3*len(samples), len(bands), "four rungs take little more than one")
-	const bytesPerStop = 8 // one in each direction
-	require.Less(t, len(samples)*planningDepth*bytesPerStop, bytesPerAP)
+	for sampling := range m.samples.Range {
+		require.Fail(t, "a sample is kept", "%v", sampling)
+	}
 }

@@ -11,8 +11,9 @@ import (
 )
 
 const (
-	// The journeys of a band pass each access point planningDepth times on average.
-	planningDepth = 400
+	// The journeys of a band pass each access point mostDepth times on average. A large city has only
+	// enough for planningPasses in all, but no less than leastDepth, which costs 0.14 points of miss.
+	mostDepth, leastDepth, planningPasses = 400, 150, 1_200_000
 	// The passes before the last only find prices, so they take a part of the lanes.
 	passes, warmPart, leastWarmLanes = 3, 0.15, 500
 	// lanesAtOnce is how many lanes are ranked at the same prices. It is fixed, so that the plan does not
@@ -40,6 +41,10 @@ type market struct {
 	rankers sync.Pool
 }
 
+func (m *model) planningDepth() int {
+	return min(max(planningPasses/max(len(m.in.APs), 1), leastDepth), mostDepth)
+}
+
 // market settles the prices and rankings of a table with one layer.
 func (m *model) market(table *placement.Table, capacity []int64, inPlace [][]holder, stay inertia) *market {
 	aps, bands := len(capacity), bandsOf(table)
@@ -48,9 +53,7 @@ func (m *model) market(table *placement.Table, capacity []int64, inPlace [][]hol
 		base: make([]float64, aps), prices: make([]float32, aps), load: make([]float64, aps),
 		rankers: sync.Pool{New: func() any { return newRanker(aps, stay) }},
 	}
-	k.journeys = parallel.Map(len(bands), func(i int) *journeys {
-		return m.journeys(bands[i], planningDepth)
-	})
+	k.journeys = m.journeys(bands, m.planningDepth())
 	k.relayed = newRelayPlan(k.lanes, m.traffic().Contacts, capacity)
 	var order []int
 	for l := range k.lanes {

@@ -67,7 +67,6 @@ func (b bid) cutOff(shift float32) int {
 // ranker holds the memory that ranking a lane needs.
 type ranker struct {
 	inertia
-	cover
 	prices  []float32
 	inPlace []int16
 	next    []int32
@@ -90,7 +89,7 @@ type holder struct {
 // rank orders access points for a lane by lazy greedy: the next is the one that newly covers the
 // most journeys for its price. Prices are in levels. It stops where the lane's best chunk no longer pays.
 func (r *ranker) rank(l *lane, w *journeys, prices []float32, inPlace []holder, seed uint32) (bids []bid) {
-	r.reset(w)
+	cover := w.Cover()
 	for _, h := range inPlace {
 		r.inPlace[h.ap] = h.cutOff
 	}
@@ -98,8 +97,8 @@ func (r *ranker) rank(l *lane, w *journeys, prices []float32, inPlace []holder, 
 	for i := range slots {
 		slots[i] = -1
 	}
-	bidOf := func(ap int32) bid {
-		gain := float32(r.gains[ap]) + w.floors[ap]
+	bidOf := func(ap int32, uncovered float32) bid {
+		gain := uncovered + w.floors[ap]
 		b := bid{ap: ap, fetch: r.prices[ap] - toLevels(gain), inPlace: r.inPlace[ap]}
 		if b.keep = b.fetch; b.inPlace != noCutOff {
 			gain += r.doubt * (float32(math.Sqrt(float64(gain*fullWeight))) + r.doubt*fullWeight/2)
@@ -117,16 +116,16 @@ func (r *ranker) rank(l *lane, w *journeys, prices []float32, inPlace []holder, 
 		h := (uint32(ap) + seed*0x9e3779b9) * 0x85ebca6b
 		h = (h ^ h>>15) * 0xc2b2ae35
 		r.prices[ap] = prices[ap] + w.scale + jitter*(float32(h>>8)/(1<<23)-1)
-		queue(ap, bidOf(ap).level(0)*slotsPerLevel)
+		queue(ap, bidOf(ap, w.gains[ap]).level(0)*slotsPerLevel)
 	}
 	for at := range slots {
 		for ap := slots[at]; ap >= 0; {
-			b, following := bidOf(ap), r.next[ap]
+			b, following := bidOf(ap, cover.Gain(ap)), r.next[ap]
 			if slot := b.level(0) * slotsPerLevel; slot >= float32(at+1) {
 				queue(ap, slot)
 			} else {
 				bids = append(bids, b)
-				r.add(w, ap)
+				cover.Add(ap)
 			}
 			ap = following
 		}

@@ -20,29 +20,23 @@ const (
 // that the holders of the lane's middle level leave uncovered.
 func (r *repair) gains(lanes []int32) [][]uint8 {
 	gains, bands := make([][]uint8, len(r.lanes)), bandsOf(r.now.Table)
-	needed := make([]bool, len(bands))
-	for _, lane := range lanes {
-		needed[r.lanes[lane].band] = true
+	needed := make([]band, len(lanes))
+	for i, lane := range lanes {
+		needed[i] = bands[r.lanes[lane].band]
 	}
-	samples := parallel.Map(len(bands), func(i int) *journeys {
-		if !needed[i] {
-			return nil
-		}
-		return r.journeys(bands[i], repairDepth)
-	})
+	samples := r.journeys(needed, repairDepth)
 	parallel.For(len(lanes), func(i int) {
 		t := &r.tallies[lanes[i]]
-		w := samples[t.band]
-		var k cover
-		k.reset(w)
+		w := samples[i]
+		cover := w.Cover()
 		for _, h := range t.holdings {
 			if int(h.cutOff) <= (t.bottom+t.top)/2 {
-				k.add(w, h.ap)
+				cover.Add(h.ap)
 			}
 		}
-		rated := make([]uint8, len(k.gains))
-		for ap, gain := range k.gains {
-			rated[ap] = uint8(min(max(toLevels(float32(gain)+w.floors[ap]), 0), 255))
+		rated := make([]uint8, len(w.gains))
+		for ap := range int32(len(rated)) {
+			rated[ap] = uint8(min(max(toLevels(cover.Gain(ap)+w.floors[ap]), 0), 255))
 		}
 		gains[lanes[i]] = rated
 	})

@@ -1,11 +1,9 @@
 package plan
 
 import (
-	"cmp"
 	"math"
 
 	"velmora.example/roadside.git/internal/model/placement"
-	"velmora.example/roadside.git/internal/plan/journey"
 )
 
 const (
@@ -20,9 +18,6 @@ const (
 	// A journey's links are those of its last relayStops access points, which is about as far back as a
 	// tablet loads up. One of relayS seconds can use half of its share of their backhauls.
 	relayStops, relayS = 32, 3
-
-	// A journey with less weight than this left counts as covered.
-	leastWeight = 6
 )
 
 // links is what each access point can do for a tablet in its usual crowd.
@@ -74,64 +69,4 @@ func (l links) use(s supply, rung uint8) float64 {
 		return 1
 	}
 	return s.uses()[rung]
-}
-
-// journeys is a band's sample, weighted by what a miss costs on each.
-type journeys struct {
-	*journey.Sample
-	weights []uint16
-	served  []float32
-	// gains and floors give, for each access point, the weight that passes it, and what it is
-	// still worth when others cover all of that.
-	gains  []int32
-	floors []float32
-	// scale is the level of the weight of all journeys together.
-	scale float32
-}
-
-// journeys draws and weighs a band's sample for planning.
-func (m *model) journeys(b band, depth int) *journeys {
-	sample, l, aps := m.sample(b, planningSeed, depth), m.links(), len(m.in.APs)
-	w := &journeys{Sample: sample, weights: make([]uint16, sample.Len()), served: l.served[b.rung], gains: make([]int32, aps), floors: make([]float32, aps)}
-	for j := range int32(sample.Len()) {
-		w.weights[j] = uint16(l.missWeight(sample.Stops(j), float64(max(sample.Slack[j], 0)), b.rung))
-		for _, ap := range sample.Stops(j) {
-			w.gains[ap] += int32(w.weights[j])
-		}
-	}
-	for ap, gain := range w.gains {
-		w.floors[ap] = fullWeight*unseen*float32(l.use(l.supplies[ap], b.rung)) + redundancy*float32(gain)
-	}
-	w.scale = toLevels(float32(fullWeight * float64(max(sample.Len(), 1)) * cmp.Or(m.demand.ladders.mean[b.rung], 1)))
-	return w
-}
-
-// cover is how much of each journey's weight the holders of a lane have left so far, and how much
-// of that passes each access point.
-type cover struct {
-	left  []uint16
-	gains []int32
-}
-
-func (c *cover) reset(w *journeys) {
-	c.left, c.gains = append(c.left[:0], w.weights...), append(c.gains[:0], w.gains...)
-}
-
-// add counts one more holder. A crowded one covers the journeys past it only in part.
-func (c *cover) add(w *journeys, ap int32) {
-	gains, served := c.gains, w.served[ap]
-	for _, j := range w.Passing(ap) {
-		left := c.left[j]
-		if left == 0 {
-			continue
-		}
-		covered := uint16(float32(left) * served)
-		if left-covered < leastWeight {
-			covered = left
-		}
-		c.left[j] -= covered
-		for _, other := range w.Stops(j) {
-			gains[other] -= int32(covered)
-		}
-	}
 }

@@ -24,11 +24,10 @@ func street(crowd float64) *model {
 
 func TestACrowdedHolderLeavesASecondCopyWorthHaving(t *testing.T) {
 	left := func(crowd float64) float64 {
-		w := street(crowd).journeys(band{from: 200, to: 250}, 100)
-		var c cover
-		c.reset(w)
-		c.add(w, 1)
-		return float64(c.gains[0]) / float64(w.gains[0])
+		w := street(crowd).journeys([]band{{from: 200, to: 250}}, 100)[0]
+		c := w.Cover()
+		c.Add(1)
+		return float64(c.Gain(0) / w.gains[0])
 	}
 	require.Zero(t, left(5))
 	require.Greater(t, left(90), 0.5)

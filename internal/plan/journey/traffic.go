@@ -7,6 +7,7 @@ import (
 	"math/rand/v2"
 	"slices"
 	"sort"
+	"sync"
 
 	"velmora.example/roadside.git/internal/scenario"
 )
@@ -91,7 +92,10 @@ func (t *Traffic) draw(r *rand.Rand, at, seconds float64) []scenario.Contact {
 
 // Sample is a set of journeys, which can be looked up both ways.
 type Sample struct {
-	stops, stopsEnd   []int32
+	aps             int
+	stops, stopsEnd []int32
+	// The journeys past each access point are listed when they are first asked for.
+	listed            sync.Once
 	passes, passesEnd []int32
 
 	// Slack gives each journey's length in seconds.
@@ -103,7 +107,7 @@ type Sample struct {
 func (t *Traffic) Sample(seed uint64, depth int, slack func(*rand.Rand) float64) *Sample {
 	const golden = 0.6180339887498949
 	r, size := rand.New(rand.NewPCG(seed, 1)), depth*t.aps
-	s := &Sample{stops: make([]int32, 0, size+t.aps), stopsEnd: []int32{0}, passesEnd: make([]int32, t.aps+1)}
+	s := &Sample{aps: t.aps, stops: make([]int32, 0, size+t.aps), stopsEnd: []int32{0}}
 	lastJourney := make([]int32, t.aps)
 	// Steps of the golden ratio spread the draws over the trips more evenly than chance would.
 	for at := r.Float64(); len(t.trips) > 0 && len(s.stops)+2*s.Len() < size; {
@@ -115,12 +119,19 @@ func (t *Traffic) Sample(seed uint64, depth int, slack func(*rand.Rand) float64)
 			if lastJourney[c.AP] != journey && c.Leave-c.Enter >= t.joinS+transferS {
 				lastJourney[c.AP] = journey
 				s.stops = append(s.stops, c.AP)
-				s.passesEnd[c.AP+1]++
 			}
 		}
 		s.stopsEnd, s.Slack = append(s.stopsEnd, int32(len(s.stops))), append(s.Slack, float32(seconds))
 	}
-	for ap := range t.aps {
+	return s
+}
+
+func (s *Sample) listPasses() {
+	s.passesEnd = make([]int32, s.aps+1)
+	for _, ap := range s.stops {
+		s.passesEnd[ap+1]++
+	}
+	for ap := range s.aps {
 		s.passesEnd[ap+1] += s.passesEnd[ap]
 	}
 	s.passes = make([]int32, len(s.stops))
@@ -131,7 +142,6 @@ func (t *Traffic) Sample(seed uint64, depth int, slack func(*rand.Rand) float64)
 			next[ap]++
 		}
 	}
-	return s
 }
 
 // Len counts the journeys.
@@ -143,4 +153,7 @@ func (s *Sample) Stops(journey int32) []int32 {
 }
 
 // Passing gives the journeys that meet an access point.
-func (s *Sample) Passing(ap int32) []int32 { return s.passes[s.passesEnd[ap]:s.passesEnd[ap+1]] }
+func (s *Sample) Passing(ap int32) []int32 {
+	s.listed.Do(s.listPasses)
+	return s.passes[s.passesEnd[ap]:s.passesEnd[ap+1]]
+}
