@@ -32,7 +32,7 @@ func Reference() Physics {
 func (p Physics) Scaled(chunkBytes int64) Physics {
 	for _, value := range []*float64{
 		&p.StorageGB, &p.BackhaulMbps, &p.RadioLinkMbps, &p.RadioAPMbps,
-		&p.CellularLinkMbps, &p.CellularDistrictMbps, &p.OriginMbps, &p.TabletGB,
+		&p.CellularLinkMbps, &p.CellularDistrictMbps, &p.OriginMbps, &p.TabletGB, &p.ProcessorMbps,
 	} {
 		*value = *value * float64(chunkBytes) / float64(p.ChunkBytes)
 	}
@@ -55,6 +55,7 @@ func (p Physics) Validate() error {
 		{"radio_ap_mbps", p.RadioAPMbps, false},
 		{"join_s", p.JoinS, true},
 		{"cellular_link_mbps", p.CellularLinkMbps, true},
+		{"processor_mbps", p.ProcessorMbps, true},
 		{"cellular_district_mbps", p.CellularDistrictMbps, true},
 		{"origin_mbps", p.OriginMbps, false},
 		{"radio_rtt_ms", p.RadioRTTMs, true},

@@ -23,6 +23,8 @@ type Physics struct {
 	StartupS             float64 `json:"startup_s"`
 	ScoreFromS           float64 `json:"score_from_s"`
 	ScoreToS             float64 `json:"score_to_s"`
+	// ProcessorMbps is the most that an access point's processor can send to its tablets. 0 means no limit.
+	ProcessorMbps float64 `json:"processor_mbps,omitempty"`
 	// RadioProfile is the radio's share of its rate in each equal part of a contact. Empty means steady.
 	RadioProfile []float64 `json:"radio_profile,omitempty"`
 	// Ladder gives each title's renditions as falling shares of ChunkBytes. Empty means one.

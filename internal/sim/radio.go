@@ -6,6 +6,7 @@ import (
 
 	"velmora.example/roadside.git/internal/fetch"
 	"velmora.example/roadside.git/internal/offer/serve"
+	"velmora.example/roadside.git/internal/scenario"
 	"velmora.example/roadside.git/internal/sim/score"
 )
 
@@ -18,8 +19,8 @@ type send struct {
 	asked   float64
 	due     float64
 	granted bool
-	// steadyUntil is when its signal next changes.
-	steadyUntil float64
+	// linkRate is what its link would carry, until its signal next changes at steadyUntil.
+	linkRate, steadyUntil float64
 }
 
 // radioRate gives what the vehicle's link carries if it has the radio to itself, and until when.
@@ -39,13 +40,28 @@ func (s *station) grantSends(k *worker, now float64, granted []serve.Send) {
 		t.granted = slices.ContainsFunc(granted, func(g serve.Send) bool { return g.Ticket == t.ticket })
 		s.setRate(k, now, t)
 	}
+	s.shareProcessor(k)
+}
+
+// shareProcessor slows all sends alike, if their links want more than the processor supplies.
+func (s *station) shareProcessor(k *worker) {
+	wanted, supplied := 0.0, 1.0
+	for i := range s.sends {
+		wanted += s.sends[i].linkRate
+	}
+	if k.city.ProcessorMbps > 0 {
+		supplied = min(scenario.BytesPerSecond(k.city.ProcessorMbps)/wanted, 1)
+	}
+	for i := range s.sends {
+		s.sends[i].rate = s.sends[i].linkRate * supplied
+	}
 }
 
 func (s *station) setRate(k *worker, now float64, t *send) {
-	t.rate, t.steadyUntil = 0, math.Inf(1)
+	t.linkRate, t.steadyUntil = 0, math.Inf(1)
 	if t.granted {
-		t.rate, t.steadyUntil = t.vehicle.radioRate(k, now)
-		t.rate *= s.timeShare
+		t.linkRate, t.steadyUntil = t.vehicle.radioRate(k, now)
+		t.linkRate *= s.timeShare
 	}
 }
 
@@ -58,7 +74,7 @@ func (s *station) moveSends(k *worker, from, to float64) {
 		}
 		seconds := to - max(from, t.ready)
 		moved := t.move(from, to, k.rows)
-		s.scheduler.Carried(to, t.ticket, moved, seconds)
+		s.measure(k, to, t, moved, seconds)
 		s.scheduler.Sent(t.ticket, moved)
 		if t.done() {
 			ended := s.finish(k, i)
@@ -67,6 +83,19 @@ func (s *station) moveSends(k *worker, from, to float64) {
 		} else if to >= t.steadyUntil {
 			s.setRate(k, to, t)
 		}
+	}
+	s.shareProcessor(k)
+}
+
+// measure tells the scheduler what a link has carried, and for how long it waited for the processor.
+func (s *station) measure(k *worker, now float64, t *send, moved, seconds float64) {
+	busy := seconds
+	if t.rate < t.linkRate {
+		busy *= t.rate / t.linkRate
+	}
+	s.scheduler.Carried(now, t.ticket, moved, busy)
+	if k.city.ProcessorMbps > 0 && seconds > 0 {
+		s.scheduler.Supplied(now, moved, seconds, seconds-busy)
 	}
 }
 

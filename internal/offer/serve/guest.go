@@ -140,6 +140,7 @@ func (s *Scheduler) estimate(now float64, g *guest) {
 	g.crawling = g.rate < usual/wildFactor
 	last := max(usual*g.recent, g.rate/mostShortfall)
 	g.sure = min(g.rate, last) * (1 - s.pattern.doubt())
+	g.sure = min(g.sure, s.supply.rate(now))
 	g.merit = g.rate * math.Pow(g.rate/g.peak, patience)
 	g.estimated = now
 }

@@ -173,9 +173,8 @@ func (s *Scheduler) mostSends(now float64) int {
 		return mostJobs
 	}
 	most := math.Ceil(s.streams)
-	supplied := math.Ceil(s.supply.rate(now) / s.pattern.overall.value)
-	if supplied < most {
-		return int(supplied)
+	if s.supplyIsTight(now) {
+		return len(s.sending)
 	}
 	for _, j := range s.sending {
 		if now+sendTime(j)*most/s.streams > j.deadline && now+sendTime(j) <= j.deadline {

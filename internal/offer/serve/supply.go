@@ -1,6 +1,9 @@
 package serve
 
-import "math"
+import (
+	"math"
+	"slices"
+)
 
 // The access point's own processor and disk are a link too, ahead of the radio. It shows only when it is the
 // narrower one, as time in which tablets have the radio and nothing to receive. Requests are then admitted by it.
@@ -10,7 +13,7 @@ const (
 	// supplySeconds of turns are judged together. Fewer would take one read from the disk for a shortage.
 	supplySeconds = 0.5
 	// shortShare is the part of their turns that tablets spend waiting for bytes in a shortage.
-	shortShare = 0.25
+	shortShare = 0.15
 	// supplyLife is how long a shortage is believed without further word of it.
 	supplyLife = 1.5
 )
@@ -53,4 +56,12 @@ func (u *supply) rate(now float64) float64 {
 		return math.Inf(1)
 	}
 	return max(u.rates[0], u.rates[1])
+}
+
+// supplyIsTight reports whether one more send would take so much of a short supply that a running one is late.
+// Otherwise it may run, which also shows a machine that can do more, as when each send waits for the disk.
+func (s *Scheduler) supplyIsTight(now float64) bool {
+	share := s.supply.rate(now) / float64(len(s.sending)+1)
+	isLate := func(j *job) bool { return now+j.left/share > j.deadline-guard }
+	return !math.IsInf(share, 1) && slices.ContainsFunc(s.sending, isLate)
 }
