@@ -144,7 +144,7 @@ func New(cfg Config) (*Daemon, error) {
 	d.metrics = newMetrics(d)
 	shedHandshake := d.metrics.shed.WithLabelValues("handshake").Inc
 	d.handshakes = wire.NewGate(1, joinWait, shedHandshake)
-	d.contacts.Listener = joins{Listener: cfg.Listener, handshakes: d.handshakes, shed: shedHandshake}
+	d.contacts.Listener = joins{Listener: cfg.Listener, handshakes: d.handshakes, shed: shedHandshake, gap: d.joinGap}
 	d.lookups = d.gate("lookup", mostErrands)
 	d.stagings = d.gate("staging", mostErrands)
 	d.guides = d.gate("guide", mostErrands)

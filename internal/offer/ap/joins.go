@@ -14,6 +14,9 @@ const (
 	joinWait = apapi.Patience / 2
 	// crowdedAt callers in the kernel's queue are a crowd. Fewer have only met a pause, and may be patient.
 	crowdedAt = 8
+	// A machine that can't keep its radio full, and has ampleTablets, takes another for each joinBytes that it supplies,
+	// or each longestJoinGap. A contact's handshake, pings and refusals cost about half as much as those bytes.
+	ampleTablets, joinBytes, longestJoinGap = 64, 2e6, 0.5
 )
 
 // joins is a listener that spends the processor only on handshakes that can succeed. It takes one caller at a time,
@@ -23,9 +26,12 @@ type joins struct {
 	net.Listener
 	handshakes *wire.Gate
 	shed       func()
+	// gap gives the time to leave after each caller.
+	gap func() time.Duration
 }
 
 func (j joins) Accept() (net.Conn, error) {
+	time.Sleep(j.gap())
 	if j.handshakes.Queue(context.Background()) == nil {
 		j.handshakes.Leave()
 	}
@@ -48,4 +54,14 @@ func (j joins) tooLate(conn net.Conn) bool {
 	queued := 0
 	wire.OnSocket(j.Listener, func(fd int) { queued = queuedAt(fd) })
 	return queued >= crowdedAt
+}
+
+// joinGap keeps tablets that could only be refused from taking the processor from those that are being served.
+func (d *Daemon) joinGap() time.Duration {
+	if d.contacts.count.Load() < ampleTablets {
+		return 0
+	}
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	return seconds(min(joinBytes/d.scheduler.SupplyRate(d.now()), longestJoinGap))
 }

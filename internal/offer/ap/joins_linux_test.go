@@ -15,6 +15,7 @@ func TestACrowdThatHasWaitedTooLongIsDroppedAndAFewAreNot(t *testing.T) {
 	const callers = 3 * crowdedAt
 	shed := 0
 	j := joins{Listener: listen(t), handshakes: wire.NewGate(1, joinWait, func() {}), shed: func() { shed++ }}
+	j.gap = func() time.Duration { return 0 }
 	defer j.Close()
 	for range callers {
 		conn, err := net.Dial("tcp", j.Addr().String())

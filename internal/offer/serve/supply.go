@@ -50,6 +50,9 @@ func (s *Scheduler) Supplied(now, bytes, seconds, idle float64) {
 	*u = supply{began: now, rates: [2]float64{u.rates[1], rate}, judged: now, heard: now}
 }
 
+// SupplyRate gives the bytes a second that the machine can supply, or +Inf if it keeps its radio full.
+func (s *Scheduler) SupplyRate(now float64) float64 { return s.supply.rate(now) }
+
 // rate gives the bytes a second that all tablets together can be promised, or +Inf. One pause is no shortage.
 func (u *supply) rate(now float64) float64 {
 	if now > u.judged+supplyLife || min(u.rates[0], u.rates[1]) == 0 {
