@@ -4,6 +4,7 @@ import (
 	"context"
 	"io"
 	"log/slog"
+	"net"
 	"net/http"
 	"strconv"
 	"sync"
@@ -71,8 +72,10 @@ func radioOf(rate float64) func(*Config) {
 	}
 }
 
-func (s *site) start() {
-	s.config.Listener = s.origin.network.listen(s.t)
+func (s *site) start() { s.startAt(s.origin.network.listen(s.t)) }
+
+func (s *site) startAt(listener net.Listener) {
+	s.config.Listener = listener
 	s.config.Address = s.config.Listener.Addr().String()
 	d, err := New(s.config)
 	require.NoError(s.t, err)
