@@ -358,6 +358,7 @@ func (f *feed) approach(r *request) {
 	case index == s.next && s.paused && paced:
 		s.resume()
 		return
+	case r.skips && index == s.next-1 && !f.canRepeat(index): // Its player needs it before the one that has overtaken it.
 	case f.waiting[s.next] > 0 || f.waiting[index-1] > 0 && index-1 > s.next:
 		return
 	case index > s.next && index <= s.next+nearby && !paced, index == s.next+1 && slices.Contains(f.probed, s.next):
