@@ -55,7 +55,6 @@ Each rung of MPEG-TS has its own count, so a change of rung broke RFC 8216, sect
 
 A splice begins with the neighbour's counters and ends with the chunk's own, so the next is as published again. That takes up to 15 more packets on a PID. For a stream, the last bytes of one packet get a packet each.
 A table is repeated, since hls.js reads any packet on PID 0 as the start of one. After a seek back the later neighbour may have gone out first, so either end can be fitted. The counters are saved with [the body](one-body.md).
-One break can remain: where a long rewind, through chunks that the tablet had given up, meets one that it still holds.
 
 ## The rung that is counted
 Renditions that can't be mixed are ladders of one rung, so all counted as rung 0, and a catalogue with DRM seemed to play in the full picture. A rank among all renditions by bytes would call a second language or codec

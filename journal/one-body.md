@@ -23,15 +23,18 @@ A new answer sends the old fillers at the usual pace before it adds any, which k
 
 We first meant to keep a chunk's rung only until its answer had been written. But a write to a socket says nothing of what the player has read.
 
+We then let a rewind choose afresh: a request with no range, over two chunks from the latest, for a chunk that was no longer held. That spared a poor link the rung of a good one.
+But it was a guess at what the player holds, and one that resumed by skipping after playing elsewhere, or two that shared a view, got a torn chunk. It also left a break in the counters where the rewind met a held chunk.
+The exception is gone. A VOD playlist is read once, so a rewind can't be given new URLs, and the rung has to stay.
+
 ## Cost
 - One more synced write for each new chunk of a track, of a byte for each chunk of the title. A spool that can't be written now also stops held chunks of a view that reports for itself.
 - Filler that can't be saved is not sent. mpv then gets HTTP's own framing as its beat, which a Go program that serves `Handler` itself can't send.
 - A rewind shows the rung that was shown before, and a better one that the tablet fetches for it goes unused.
+- A rewind beyond the tablet's room fetches each chunk in its old rung, and stalls if the link no longer carries that. Opening the title again makes a new view, which chooses afresh.
 
 ## What is left
-- A rung is not kept for ever. Rewinding beyond the tablet's room would fetch each chunk in its old rung, whatever the link. So a request with no range, over two chunks from the latest, for a chunk that is no longer held, chooses afresh.
-  To be torn by that, a player must put half a chunk aside, play elsewhere until the tablet has given it up, and then resume by skipping. Or two players must share one view.
 - An answer that a release without bodies had begun is known only to the keeper of the port, and so only for ffmpeg.
 
 ## Tests
-`TestAPlayerThatResumesAfterFillerGetsTheWholeChunk` and `TestAChunkThatWasBegunStaysInItsRung`, in tablet.
+`TestAPlayerThatResumesAfterFillerGetsTheWholeChunk`, `TestAChunkThatWasBegunStaysInItsRung` and `TestARewindThroughChunksThatWereGivenUpHasTheSameBodies`, in tablet.

@@ -35,8 +35,6 @@ type savedBodies struct {
 	Begun []byte `cbor:"2,keyasint"`
 	// Fillers counts those before each chunk that has any.
 	Fillers map[int32]int `cbor:"3,keyasint,omitempty"`
-	// Latest is the chunk that was begun last.
-	Latest int32 `cbor:"4,keyasint"`
 	// Edges has the counters of MPEG-TS where a chunk meets the one before it, from when the first of the two is begun until the other is.
 	Edges map[int32]container.Counters `cbor:"5,keyasint,omitempty"`
 	// Splices has the ends of each chunk that was fitted to a neighbour in another rung.
@@ -64,7 +62,6 @@ func (s *savedBodies) join(index int32, own container.Ends) {
 		return theirs
 	}
 	splice := container.Ends{First: meet(index, index-1, own.First), Next: meet(index+1, index+1, own.Next)}
-	delete(s.Splices, index)
 	if splice.First != nil || splice.Next != nil {
 		s.Splices[index] = splice
 	}
@@ -146,7 +143,7 @@ func (b *body) settle(rung int, ends container.Ends) error {
 	}
 	isNew := s.Begun[b.index] == 0
 	b.unsaved = b.unsaved || isNew
-	s.Begun[b.index], s.Latest = mark, b.index
+	s.Begun[b.index] = mark
 	if isNew && len(ends.First) > 0 {
 		s.join(b.index, ends)
 	}
@@ -199,19 +196,4 @@ func (b *body) take(ctx context.Context, p pace) ([]byte, fetch.Part, error) {
 		err = b.begin(part.Rung, chunk)
 	}
 	return chunk, part, err
-}
-
-// reconsider takes in a request for the whole body. If the player has gone on since it had the chunk, and the tablet has
-// given that up, this is a rewind and no second try. Today's link may not carry the rung of then.
-func (b *body) reconsider() {
-	part, begun := b.part()
-	if !begun || b.feed.holds(part) {
-		return
-	}
-	b.mu.Lock()
-	defer b.mu.Unlock()
-	s := b.of(b.feed)
-	if b.index < s.Latest-nearby || b.index > s.Latest+nearby {
-		s.Begun[b.index] = 0
-	}
 }

@@ -79,14 +79,14 @@ func TestAChunkThatWasBegunStaysInItsRung(t *testing.T) {
 		return r.w.rider(withSpool(r.cfg.Spool)).goTo(r.w.ap(&fakeAP{index: 1}))
 	}
 	for name, c := range map[string]struct {
-		meanwhile         func(*rider, []string) *rider
-		lost, byRange, ok bool
+		meanwhile     func(*rider, []string) *rider
+		lost, byRange bool
 	}{
-		"after a seek":                      {meanwhile: seek, ok: true},
-		"after a restart":                   {meanwhile: restart, ok: true},
-		"given up at a restart":             {meanwhile: restart, lost: true, ok: true},
-		"given up after a seek, by a range": {meanwhile: seek, lost: true, byRange: true, ok: true},
-		"but not in a rewind to a lost one": {meanwhile: seek, lost: true},
+		"after a seek":                       {meanwhile: seek},
+		"after a restart":                    {meanwhile: restart},
+		"given up at a restart":              {meanwhile: restart, lost: true},
+		"given up after a seek, by a range":  {meanwhile: seek, lost: true, byRange: true},
+		"given up after a seek, by skipping": {meanwhile: seek, lost: true},
 	} {
 		t.Run(name, func(t *testing.T) {
 			w := newWorld(t)
@@ -109,11 +109,7 @@ func TestAChunkThatWasBegunStaysInItsRung(t *testing.T) {
 					r.held.remove(r.held.chunks[smallest.Hash])
 				})
 			}
-			if c.ok {
-				require.NoError(t, smallest.Verify(r.resume(urls[0], had[:100], c.byRange)))
-			} else {
-				require.NoError(t, largest.Verify(r.resume(urls[0], nil, false)))
-			}
+			require.NoError(t, smallest.Verify(r.resume(urls[0], had[:100], c.byRange)))
 		})
 	}
 }

@@ -50,11 +50,7 @@ func serveFile(w http.ResponseWriter, r *http.Request, view *View, file *title.F
 		b, _, err := answer.await(view.feedOf(int(p.Track)), p.Index, wholeBody)
 		return b, err
 	}}
-	switch {
-	case answer.body == nil || r.Method == http.MethodHead:
-	case wholeBody:
-		answer.body.reconsider()
-	default:
+	if answer.body != nil && r.Method != http.MethodHead && !wholeBody {
 		content.parts = slices.Concat(answer.body.fillerParts(), file.Parts)
 	}
 	var size int64

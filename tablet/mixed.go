@@ -89,9 +89,6 @@ func serveMixedChunk(w http.ResponseWriter, r *http.Request, view *View, variant
 	if r.Header.Get(begunHeader) != "" {
 		return answer.end(answer.finish())
 	}
-	if isForWhole(r) {
-		answer.body.reconsider()
-	}
 	b, handed, err := answer.await(f, index, true)
 	if err == nil {
 		b, err = answer.body.fit(handed.Rung, b)
