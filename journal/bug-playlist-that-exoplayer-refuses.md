@@ -28,4 +28,5 @@ In a title that is already published, a tag that can't be mended is left out if 
 
 ## Cost
 
-A variant with no `BANDWIDTH` is refused, where it was warned of. `AES-256` stays, with a warning, as HEVC does: browsers play it, and no spelling makes ExoPlayer.
+A variant with no `BANDWIDTH` is refused, where it was warned of. No spelling makes ExoPlayer play `AES-256` or `ISO-23001-7`. They first kept their warning, as HEVC does, but a nightly release's warnings go unread, and unlike HEVC they fail on every such tablet.
+They are now refused unless `--browsers-only` is given, in any playlist: a variant's `CODECS` could hide the warning, though they say nothing of its key. Decrypting at the tablet would need a key that may be on another server.

@@ -24,16 +24,17 @@ import (
 )
 
 type publishFlags struct {
-	operator    operatorFlags
-	name, work  string
-	from, until string
-	forecast    float64
-	shares      []string
-	ignored     []string
-	asJSON      bool
-	addRungs    bool
-	newVersion  bool
-	cut         cut.Options
+	operator     operatorFlags
+	name, work   string
+	from, until  string
+	forecast     float64
+	shares       []string
+	ignored      []string
+	asJSON       bool
+	addRungs     bool
+	newVersion   bool
+	browsersOnly bool
+	cut          cut.Options
 }
 
 func publishCommand() *cobra.Command {
@@ -74,6 +75,7 @@ The exit status is 1 if any title was not published.`,
 	flags.BoolVar(&f.cut.DropLateFrames, "drop-late-frames", false, "leave out the frames whose time has passed, where a video's clock goes back")
 	flags.StringVar(&f.cut.Pauses, "pauses", "", "`keep|close` the gaps in the clock of MPEG-TS and MPEG-PS (default: as the file marks them)")
 	flags.StringSliceVar(&f.cut.LeaveOut, "leave-out", nil, "`kinds` of stream to leave out of a video if they can't be published: pictures, channels, sounds, subtitles")
+	flags.BoolVar(&f.browsersOnly, "browsers-only", false, "take packages whose encryption ExoPlayer can't play, such as AES-256")
 	flags.BoolVar(&f.newVersion, "new-version", false, "encode a published video again, and make a new version if its bytes differ")
 	flags.BoolVar(&f.asJSON, "json", false, "print one JSON object for each title")
 	return cmd
@@ -147,7 +149,7 @@ func (f *publishFlags) run(cmd *cobra.Command, source string) error {
 	published, out := 0, cmd.OutOrStdout()
 	publisher := publish.Publisher{
 		Origin: client, Work: f.work, Progress: printProgress(cmd.ErrOrStderr()),
-		AddRungs: ifGiven(cmd, "add-rungs", f.addRungs), Cut: f.cut, NewVersion: f.newVersion,
+		AddRungs: ifGiven(cmd, "add-rungs", f.addRungs), Cut: f.cut, NewVersion: f.newVersion, BrowsersOnly: f.browsersOnly,
 	}
 	err = publisher.Release(cmd.Context(), items, func(item publish.Item, r publish.Result, err error) {
 		switch {

@@ -38,6 +38,8 @@ type Publisher struct {
 	AddRungs *bool
 	// Cut settles what video files leave open.
 	Cut cut.Options
+	// BrowsersOnly takes a package whose encryption ExoPlayer can't play.
+	BrowsersOnly bool
 	// NewVersion encodes a source again that the origin has already, and takes the result even if its bytes differ.
 	NewVersion bool
 	Progress   Progress
@@ -110,6 +112,9 @@ func (p Publisher) prepare(ctx context.Context, item Item) (sender, *witness, er
 		return e.send, e.files, nil
 	}
 	pkg, err := ReadHLS(ctx, item.Name, item.Source, p.Progress)
+	if err == nil && !p.BrowsersOnly {
+		err = pkg.seen.checkMethods()
+	}
 	if err != nil {
 		return nil, nil, err
 	}

@@ -50,6 +50,18 @@ func (n *inspection) checkReach(top *hls.Playlist) (warnings []string, err error
 	return slices.Compact(warnings), nil
 }
 
+// checkMethods refuses encryption for which ExoPlayer gives up on a title, whichever playlist has it.
+func (n *inspection) checkMethods() error {
+	for _, p := range n.playlists {
+		at := slices.IndexFunc(p.Segments, func(s hls.Segment) bool { return s.Key.IsBrowsersOnly() })
+		if at >= 0 {
+			return fmt.Errorf("%s is encrypted with %s, which ExoPlayer doesn't play: use AES-128, or give --browsers-only if every tablet plays in a browser",
+				p.Path, p.Segments[at].Key.Method)
+		}
+	}
+	return nil
+}
+
 // playlistsOf gives those that a player may play with a variant, its own first.
 func (n *inspection) playlistsOf(top *hls.Playlist, variant hls.Rendition) []*hls.Playlist {
 	playlists := []*hls.Playlist{n.byPath[variant.Path]}
@@ -123,10 +135,6 @@ func kindOf(c container.Codec) string {
 
 // playlistLimit finds the segment that the fewest browsers play. Of its several sounds, one is enough.
 func (n *inspection) playlistLimit(p *hls.Playlist) (l limit) {
-	at := slices.IndexFunc(p.Segments, func(s hls.Segment) bool { return s.Key.IsBrowsersOnly() })
-	if at >= 0 {
-		l = limit{reach: container.SomeBrowsers, cause: fmt.Sprintf("%s is encrypted with %s, which ExoPlayer doesn't play: use AES-128", p.Path, p.Segments[at].Key.Method)}
-	}
 	for i, codecs := range n.codecs[p] {
 		for _, c := range codecs {
 			hasBetter := slices.ContainsFunc(codecs, func(other container.Codec) bool { return other.Picture == c.Picture && other.Reach < c.Reach })

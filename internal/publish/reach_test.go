@@ -87,7 +87,7 @@ func TestEveryMethodThatBrowsersDecryptIsChecked(t *testing.T) {
 	require.NoError(t, err)
 	for method, b := range map[string][]byte{"AES-256": hls.Encrypt(plain, block, iv), "AES-256-CTR": counted, "AES-256-GCM": gcm.Seal(iv, iv, plain, nil)} {
 		f := files{"index.m3u8": vod("#EXT-X-KEY:METHOD="+method+`,URI="key"`, "#EXTINF:1,", "0.ts"), "key": key, "0.ts": string(b)}
-		require.Regexp(t, "^warned.*"+method+", which ExoPlayer", verdictOn(t, f))
+		require.ErrorContains(t, read(t, f).seen.checkMethods(), method+", which ExoPlayer")
 		requireCauses(t, f, map[string]files{
 			"key is not its key":              f.with(files{"key": strings.Repeat("x", 32)}),
 			"must have 32 for " + method:      f.with(files{"key": key[:16]}),
