@@ -59,11 +59,23 @@ ffmpeg's HEVC decoder doesn't complain of half a frame, so a full last packet co
   At 16x16, unrelated test patterns had 6 to 10 dB, a crop of the same one 19, and black against dark grey 25. The line is 32.
   Two pictures of one size are never copies outside DASH, since words on one don't show in a thumbnail. A smaller one that comes before the default one is a preview, by the file's own word.
 - **Closing a marked gap of 6 s with ffmpeg's threshold at half of it.** ffmpeg then took the decoder's lead of 4 s for a jump too, and 40 s became 44. The threshold is nine tenths of the least jump.
-- **Closing jumps ourselves**, by patching times in a copy, or by giving ffmpeg byte ranges as a list. Neither was built: the first copies the film, and the second fails where a splice's sound comes after its picture.
-  ffmpeg closes them, and the result is checked. It moves all streams by the first packet after the jump, so a frame is often crowded out: a test's splice had frames at 7.905 and 7.941 s, at 10 a second, and had passed unnoticed.
+- **Leaving all jumps to ffmpeg**, and checking the result. It moves all streams by the first packet after the jump, so a frame is often crowded out: a test's splice had frames at 7.905 and 7.941 s, at 10 a second, and had passed unnoticed.
+  The check then made ordinary splices need `--drop-late-frames`: that one, for 1 frame of 160, and two of six others, for 3 of 200 and 3 of 60. See [below](#splices).
 - **Allowing `.vtt` in DASH, and no more.** The film then ended at the last cue: ffmpeg's reader ends all streams with the first that ends. So a shorter sound had been taking up to 2 s off the picture. Each stream now has its own input.
 - **Leaving zeros within a container to the decoder.** It found them in MP4, Matroska and WebM. An AVI or WMV of 6 s whose last fifth was zeros passed, within the 2 s that a header may be off, and so did a last DASH segment of zeros. Each is now refused.
 - **Vorbis reels, by their codebooks alone.** The whole header's checksum replaces 44 lines. Reels that differ only in their encoder's name are now refused.
+
+## Splices
+
+| option | why not |
+| --- | --- |
+| The parts as reels, by byte ranges | Near a splice, one part's sound may come after the next one's picture. Reels must also be alike, and a broadcast may change its size and channels |
+| Shift the frames in ffmpeg's filters | They start again at a change of size, so they can't count frames, and times don't tell overlapping parts apart |
+| **Patch the times in a copy** | Chosen. It costs the film's size on the disk, and a second survey |
+
+splice.go gives each unit to the part whose picture is nearest in time, and starts each part when every stream of the one before has ended, rounded up to a frame.
+The copy is probed and surveyed like any file, and is used only if it has no jump left and as many frames. It is made only for MPEG-TS whose jumps are all marked, and only if ffmpeg's
+own closing would lose a frame, so every other video is cut as before. A spliced file within an `.ffconcat` list, and joined MPEG-PS, are still refused if they would lose one.
 
 ## What is left
 

@@ -108,7 +108,7 @@ func TestBroadcastMayChangeItsPictureAndChannels(t *testing.T) {
 	t.Parallel()
 	const part = testPicture + testSound + testCoding + "-t 8 -c:a ac3 -b:a 192k -ar 48000 -mpegts_flags initial_discontinuity "
 	f := packaged(t, part+"-ac 6 a.ts", part+"-ac 2 -s 64x48 -output_ts_offset 500 b.ts")
-	requirePlays(t, cut.Options{DropLateFrames: true}, "show.ts", f["a.ts"]+f["b.ts"], 16)
+	requirePlays(t, cut.Options{}, "show.ts", f["a.ts"]+f["b.ts"], 16)
 }
 
 // The screen flashes and a beep sounds at the same moment, whatever comes before.

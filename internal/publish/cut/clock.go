@@ -60,7 +60,7 @@ func readClock(r recording, airings map[int]airing) (c clock, err error) {
 		case isBack || standsStill:
 			c.steps[i], leastJump = math.NaN(), min(leastJump, 2*jumpSeconds)
 		case gap < longestBurst || r.soundsBetween(airings, before.decoded+gap/4, after.decoded-gap/4):
-		case slices.ContainsFunc(r.transport.Breaks, func(at int64) bool { return at > before.at+tsPrefix && at <= after.at+tsPrefix }):
+		case r.breaksBetween(before, after):
 			c.steps[i], leastJump = math.NaN(), min(leastJump, gap)
 		case gap > jumpSeconds && (r.format != "mpegts" || r.soundsBetween(airings, after.decoded, math.Inf(1))):
 			err = unsettled(r, fmt.Sprintf("has a gap of %.0f s near byte %d, and nothing says whether that is a pause or a jump of its clock", gap, after.at))
@@ -86,6 +86,10 @@ func readClock(r recording, airings map[int]airing) (c clock, err error) {
 // tsPrefix is the time code before each packet of a Blu-ray's MPEG-TS, which ffprobe may count to the packet.
 const tsPrefix = 4
 
+func (r recording) breaksBetween(before, after airedPacket) bool {
+	return slices.ContainsFunc(r.transport.Breaks, func(at int64) bool { return at > before.at+tsPrefix && at <= after.at+tsPrefix })
+}
+
 func (r recording) soundsBetween(airings map[int]airing, from, to float64) bool {
 	isBetween := func(p airedPacket) bool { return p.shown > from && p.shown < to }
 	return slices.ContainsFunc(r.sounds, func(s stream) bool { return slices.ContainsFunc(airings[s.Index].packets, isBetween) })
@@ -103,11 +107,10 @@ func checkSteps(r recording, decoded []float64) error {
 	return nil
 }
 
-// checkLateFrames refuses a recording with frames whose time has passed, or which a closed gap leaves no room for.
-func checkLateFrames(r recording, t timeline) error {
+// lateFrames finds the frames whose time has passed, or which a closed gap leaves no room for. It gives the seconds after which each comes.
+func lateFrames(r recording, t timeline) (lostAfter []float64) {
 	slot := func(at float64) float64 { return math.Round((at - t.start) * t.perSecond()) }
 	first, latest, inARow := t.source[0].at, math.Inf(-1), 0
-	var lostAfter []float64
 	for _, f := range t.source {
 		isCrowdedOut := r.clock.isMended() && f.at-latest < r.clock.usual*(1-rateSlack) && slot(f.at) <= slot(latest)
 		inARow++
@@ -119,6 +122,11 @@ func checkLateFrames(r recording, t timeline) error {
 			lostAfter = append(lostAfter, latest-first)
 		}
 	}
+	return lostAfter
+}
+
+func checkLateFrames(r recording, t timeline) error {
+	lostAfter := lateFrames(r, t)
 	if lostAfter == nil || r.DropLateFrames {
 		return nil
 	}

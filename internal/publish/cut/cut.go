@@ -63,6 +63,12 @@ func prepare(ctx context.Context, dir, video string, options Options, advance fu
 		return r, timeline{}, err
 	}
 	t, err := survey(ctx, dir, r)
+	if r.parts != nil && t.rate != nil && lateFrames(r, t) != nil {
+		copied, whole, ok, failure := rejoin(ctx, dir, r, len(t.source))
+		if ok || failure != nil {
+			r, t, err = copied, whole, failure
+		}
+	}
 	if err != nil {
 		return r, t, err
 	}

@@ -36,6 +36,8 @@ type recording struct {
 	transport container.Transport
 	clock     *clock
 	dash      dashManifest
+	// parts is set for MPEG-TS with marked splices.
+	parts splices
 	// isReel is set for a file of a list.
 	isReel bool
 	// reelFrames has the frames of a list's files, if they all record their lengths. Its clock then
@@ -320,7 +322,7 @@ func probe(ctx context.Context, dir, path string, options Options) (recording, e
 		return r, err
 	}
 	c, err := readClock(r, airings)
-	r.clock = &c
+	r.clock, r.parts = &c, splicedParts(r, airings, c)
 	return r, cmp.Or(checkLastFrames(r, airings[r.picture.Index]), err)
 }
 
