@@ -83,6 +83,20 @@ A site could serve clients with no pass for 24 hours after the origin last calle
 the rest. A film that is published by mistake and postponed a minute later would go to anyone, at every site that was cut off in between, and so would a withdrawn one.
 Word of a withdrawal is just what such a site can't get, and pulling its cable is enough. It is the fifth fault above, at 12,000 places.
 
+## Passes and rotations
+
+A rotation's third step voids the passes of the old key, as it must for a stolen one. A view that had begun before it then got 17 of 60 chunks once the origin was dead, against 60 at 04da27c.
+
+| option | why not |
+| --- | --- |
+| Accept a retired key's passes for a day | A thief would open every embargoed title for a day after the step that should end that |
+| The origin signs an old pass again | It covers closed titles too, but launders a thief's passes in the same way |
+| Renew when the player next asks | A paused view asks for nothing until the origin may be gone |
+| **From the second step on, look up again the title of each view whose pass is the old key's** | Chosen. It gives a tablet nothing that it couldn't get by opening the title, and servers need no change |
+
+It costs a look-up for each version that was begun in the last day, once a rotation. Renewed passes have a file of their own, by manifest, so a view that is only saved need not be decoded.
+A version that has been replaced or has closed gets none: its old pass can't be told from a forged one. `TestAViewsPassOutlastsARotation` has the rest.
+
 ## Tests that changed
 
 | test | change | why it is as strict |
@@ -97,6 +111,5 @@ Word of a withdrawal is just what such a site can't get, and pulling its cable i
 
 - A view of a title whose manifest is lost on every node gets no chunks from a node that has restarted since, which can't tell that they are that title's.
 - Sites of 04da27c hold up a release that has an embargoed title until they are given up as stragglers: 62 s against 5 s. The planner would have to know which sites keep embargoes.
-- A rotation's third step voids the passes of the old key, as it must for a stolen one. A tablet could renew its pass after the second step, and doesn't.
 - An undated pass is bounded by a site's start, not by its upgrade. The rule can go with 04da27c.
 - The limits in [security.md](../docs/security.md#embargoes).

@@ -16,7 +16,6 @@ Each was seen once or twice, or only read, by an independent test, by a model.
 - **Buckets.** Each key whose delete got a 5xx is retired for good, so years of purges on a throttling bucket [pile up records](bug-s3-slowdown-stops-a-purge.md).
   A lone node with its own etcd and a bucket [doesn't notice](bug-salvage-takes-a-stopped-clusters-bucket.md#cost) a copy of its folder from its last 2 s.
 - **Origin.** `TestANodeThatBeginsNoMoreReadsIsNotHealed` failed once under load, and not in 72 further runs. [Two gaps were closed](bug-crowd-at-hung-sector-healed-but-reads-nothing.md), neither shown to be the cause.
-- **Tablet.** A new placement's record is saved under the tablet's lock, so a disk that hangs then stops the whole tablet. That was seen in a dump of its goroutines.
 - **Fleet.** With the origin's own process starved, 1 to 29 of 300 sound stand-ins were [`down`](unsteady-tests.md).
 
 ## Leads that came to nothing

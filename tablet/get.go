@@ -175,9 +175,9 @@ func (g *get) overRadio(ctx context.Context) error {
 func (g *get) admitted(answer apapi.Answer) error {
 	s := g.stream
 	t := s.view.tablet
+	t.follow(answer.Record)
 	t.mu.Lock()
 	defer t.mu.Unlock()
-	t.follow(answer.Record)
 	g.answer, g.heard, g.transfer.Source = answer, time.Now(), Passed
 	if answer.Placed {
 		if g.transfer.Source = Placed; !t.worksUnder(answer.Number) {

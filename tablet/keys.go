@@ -49,6 +49,7 @@ func (t *Tablet) followKeysOverCellular() {
 // keysChanged leaves the connections that were made under the earlier keys. It forgets a placement's number
 // that a retired key signed: with a leaked key, that could be too high for any other to follow it.
 func (t *Tablet) keysChanged() {
+	defer t.renewer.wake()
 	t.leaveRoom() // They are saved next.
 	if t.origin != nil {
 		t.hangUp()

@@ -7,6 +7,7 @@ import (
 	"slices"
 	"sync"
 
+	"velmora.example/roadside.git/internal/api/originapi"
 	"velmora.example/roadside.git/internal/media/title"
 	"velmora.example/roadside.git/internal/model/history"
 )
@@ -45,6 +46,8 @@ type namedView struct {
 	// manifest names the file that has its manifest, which takes so many bytes.
 	manifest string
 	bytes    int64
+	// pass is the one that it began with.
+	pass originapi.Pass
 }
 
 // savedView is all that a view needs to stay on its version. Its player's next request says where it is.
@@ -53,11 +56,11 @@ type savedView struct {
 	Manifest []byte `cbor:"1,keyasint,omitempty"`
 	Label    int32  `cbor:"2,keyasint"`
 	// Lookup is the origin's signed word on the manifest, if there is one.
-	Lookup   *[]byte       `cbor:"3,keyasint,omitempty"`
-	Reports  bool          `cbor:"4,keyasint,omitempty"`
-	Digest   *title.Hash   `cbor:"5,keyasint,omitempty"`
-	Bodies   []savedBodies `cbor:"6,keyasint,omitempty"`
-	Verbatim bool          `cbor:"7,keyasint,omitempty"`
+	Lookup   originapi.Pass `cbor:"3,keyasint,omitempty"`
+	Reports  bool           `cbor:"4,keyasint,omitempty"`
+	Digest   *title.Hash    `cbor:"5,keyasint,omitempty"`
+	Bodies   []savedBodies  `cbor:"6,keyasint,omitempty"`
+	Verbatim bool           `cbor:"7,keyasint,omitempty"`
 }
 
 // recall lists the views in the spool.
@@ -76,6 +79,7 @@ func (n *names) recall() error {
 			named.manifest = manifestFile(*saved.Digest)
 			named.bytes = sizes[named.manifest]
 		}
+		named.pass = saved.Lookup
 		n.views = append(n.views, named)
 	}
 	n.orphans = manifests
@@ -87,8 +91,8 @@ func (n *names) recall() error {
 func (n *names) add(view *View) (string, error) {
 	t, encoded := n.tablet, view.edition.encoded
 	digest := title.Sum(encoded)
-	named := &namedView{id: rand.Text(), view: view, number: view.id, manifest: manifestFile(digest), bytes: int64(len(encoded))}
-	saved := savedView{Label: view.label, Lookup: view.edition.lookup.Load(), Reports: view.reports, Verbatim: view.verbatim, Digest: &digest}
+	named := &namedView{id: rand.Text(), view: view, number: view.id, manifest: manifestFile(digest), bytes: int64(len(encoded)), pass: view.edition.pass()}
+	saved := savedView{Label: view.label, Lookup: named.pass, Reports: view.reports, Verbatim: view.verbatim, Digest: &digest}
 	if t.cfg.Spool == "" {
 		named.saved = saved
 		named.saved.Manifest = encoded
@@ -148,6 +152,15 @@ func (n *names) release(id string) {
 	n.putAway()
 }
 
+func (n *names) passes() (all []originapi.Pass) {
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	for _, named := range n.views {
+		all = append(all, named.pass)
+	}
+	return all
+}
+
 func (n *names) index(id string) int {
 	return slices.IndexFunc(n.views, func(v *namedView) bool { return v.id == id })
 }
@@ -181,7 +194,8 @@ func (n *names) reopen(named *namedView) error {
 	if err != nil {
 		return err
 	}
-	e.lookup.CompareAndSwap(nil, saved.Lookup)
+	e.takePass(t.cfg.Bundle, saved.Lookup)
+	e.takePass(t.cfg.Bundle, t.renewer.of(title.Sum(saved.Manifest)))
 	view := t.newView(e, saved.Label)
 	view.reopened, view.reports, view.verbatim = true, saved.Reports, saved.Verbatim
 	t.bindPassage(named.id, view)

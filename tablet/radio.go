@@ -7,7 +7,6 @@ import (
 	"time"
 
 	"velmora.example/roadside.git/internal/api/apapi"
-	"velmora.example/roadside.git/internal/api/fleetapi"
 	"velmora.example/roadside.git/internal/model/history"
 	"velmora.example/roadside.git/internal/model/placement"
 	"velmora.example/roadside.git/internal/offer/serve"
@@ -136,6 +135,9 @@ func (t *Tablet) hello(s *stream, looks []serve.Look) {
 		ctx, cancel := context.WithTimeout(r.ctx, answerWithin)
 		defer cancel()
 		welcome, err := r.client.Hello(ctx, hello)
+		if err == nil {
+			t.follow(welcome.Record)
+		}
 		if err == nil && welcome.WantsManifest && s != nil {
 			t.awaitManifest(ctx, r, s.view.edition) // before the offer, and so before any request to relay
 		}
@@ -165,25 +167,10 @@ func (t *Tablet) welcomed(w apapi.Welcome) {
 		t.trip.Identify(r.ap)
 		t.announce(r)
 	}
-	if t.follow(w.Record); t.worksUnder(w.Number) { // it may have caught up with the tablet
+	if t.worksUnder(w.Number) { // it may have caught up with the tablet
 		t.lookAgain()
 	}
 	t.refreshRevocations(w.Revocations)
-}
-
-// follow moves the tablet to a newer placement, if the origin signed the record.
-func (t *Tablet) follow(record *placement.Record) {
-	if record == nil || !t.number().Less(record.Number) {
-		return
-	}
-	if err := fleetapi.VerifyRecord(t.cfg.Bundle, record); err != nil {
-		slog.Warn("an access point sent a placement record that is forged, or signed by a retired key", "error", err)
-		return
-	}
-	if t.savePlacement(record) {
-		t.record = record
-		t.lookAgain()
-	}
 }
 
 // lookAgain replaces the offers that the access point in range made under another placement.

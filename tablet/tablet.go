@@ -46,6 +46,9 @@ type Tablet struct {
 	bookmarks bookmarks
 	allowance allowance
 	downloads downloads
+	renewer   *renewer
+	// unsaved is the last number that could not be saved, so that the log says so once. It belongs to the save under way.
+	unsaved placement.Number
 	// unchecked are the chunks that were in the spool at the start.
 	unchecked []*holding
 	// write replaces a file in the spool.
@@ -70,7 +73,7 @@ type Tablet struct {
 	alias    serve.Tablet
 	aliased  time.Time
 	record   *placement.Record
-	unsaved  placement.Number // the last that could not be saved, so that the log says so once
+	saving   *recordSave // nil unless a newer record is being saved
 	proofs   proofs
 	revoked  revocations
 	standing standing
@@ -104,6 +107,7 @@ func New(cfg Config) (*Tablet, error) {
 	t.names.tablet = t
 	t.list.tablet = t
 	t.bookmarks.tablet = t
+	t.renewer = newRenewer(t)
 	t.recallKeys()
 	if cfg.Spool != "" {
 		err := t.openSpool()
@@ -133,6 +137,7 @@ func New(cfg Config) (*Tablet, error) {
 func (t *Tablet) Run(ctx context.Context) error {
 	t.tasks.Go(t.checkSpool)
 	t.tasks.Go(t.followKeysOverCellular)
+	t.tasks.Go(t.renewer.run)
 	t.tasks.Go(t.keepAccounts)
 	t.tasks.Go(t.claimViewing)
 	t.tasks.Go(t.watchForRoom)

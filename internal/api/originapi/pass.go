@@ -51,6 +51,12 @@ func (p Pass) Verify(bundle *trust.Bundle) (Lookup, error) {
 	return lookup, nil
 }
 
+// IsOfKeyInUse reports a pass that the next step of a rotation won't void.
+func (p Pass) IsOfKeyInUse(bundle *trust.Bundle) bool {
+	var signed trust.Signed
+	return wire.CBOR.Unmarshal(p, &signed) == nil && bundle.SignedInUse(trust.DomainManifest, signed)
+}
+
 // IsAfter reports whether a look-up is dated later than a clock that is right could read.
 func (l Lookup) IsAfter(now time.Time) bool { return time.Unix(l.At, 0).After(now.Add(clockSlack)) }
 

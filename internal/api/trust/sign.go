@@ -50,6 +50,12 @@ func (b *Bundle) Verify(domain Domain, signed Signed) ([]byte, error) {
 	return signed.Payload, nil
 }
 
+// SignedInUse reports whether the key in use, or a newer one, signed something. A rotation under way won't void that.
+func (b *Bundle) SignedInUse(domain Domain, signed Signed) bool {
+	generation, err := b.signer(domain, signed)
+	return err == nil && generation >= b.Step().Generation()
+}
+
 // signer is Verify, and gives the generation of the key.
 func (b *Bundle) signer(domain Domain, signed Signed) (generation int, err error) {
 	k, signedMessage := b.keys(), message(domain, signed.Payload)

@@ -1,0 +1,103 @@
+package tablet
+
+import (
+	"errors"
+	"io/fs"
+	"log/slog"
+	"time"
+
+	"velmora.example/roadside.git/internal/api/fleetapi"
+	"velmora.example/roadside.git/internal/model/placement"
+)
+
+const (
+	// The placement's record is kept twice, since nothing else can tell the tablet how far it had come.
+	placementFile, placementTwin = "placement", "placement.twin"
+	// saveWait is how long the answers that bring a record wait for the disk. Without it they would lose their placed copies.
+	saveWait = 500 * time.Millisecond
+)
+
+// A recordSave writes one placement's record, without the tablet's lock. Only one is under way at a time.
+type recordSave struct {
+	began time.Time
+	done  chan struct{}
+}
+
+// follow moves the tablet to a newer placement once the record is saved, since a restart must not take its number
+// back. If the disk is slow, that is after the call. The caller doesn't hold the lock.
+func (t *Tablet) follow(record *placement.Record) {
+	save := t.beginToFollow(record)
+	if save == nil {
+		return
+	}
+	select {
+	case <-save.done:
+	case <-time.After(saveWait - time.Since(save.began)):
+	}
+}
+
+// beginToFollow gives the save that is under way, or nil if the record is of no use.
+func (t *Tablet) beginToFollow(record *placement.Record) *recordSave {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	if record == nil || !t.number().Less(record.Number) {
+		return nil
+	}
+	if t.saving != nil { // If it is for another record, the next answer brings this one again.
+		return t.saving
+	}
+	err := fleetapi.VerifyRecord(t.cfg.Bundle, record)
+	if err != nil {
+		slog.Warn("an access point sent a placement record that is forged, or signed by a retired key", "error", err)
+		return nil
+	}
+	save := &recordSave{began: time.Now(), done: make(chan struct{})}
+	t.saving = save
+	t.spawn(func() {
+		defer close(save.done)
+		saved := t.savePlacement(record)
+
+		t.mu.Lock()
+		defer t.mu.Unlock()
+		t.saving = nil
+		if saved && fleetapi.VerifyRecord(t.cfg.Bundle, record) == nil { // Its key may have been retired meanwhile.
+			t.record = record
+			t.lookAgain()
+		}
+	})
+	return save
+}
+
+func (t *Tablet) savePlacement(record *placement.Record) (saved bool) {
+	err := t.saveOverChunks(func() error { return errors.Join(t.save(placementFile, record), t.save(placementTwin, record)) })
+	if err != nil && t.unsaved != record.Number {
+		t.unsaved = record.Number
+		slog.Warn("the tablet takes no copies under a new placement until it can save the number", "number", record.Number, "error", err)
+	}
+	return err == nil
+}
+
+// recallPlacement takes the newer of the sound records, and mends the other file.
+func (t *Tablet) recallPlacement() {
+	var numbers []placement.Number
+	for _, name := range []string{placementFile, placementTwin} {
+		record := new(placement.Record)
+		err := t.load(name, record)
+		if err == nil {
+			err = fleetapi.VerifyRecord(t.cfg.Bundle, record)
+		}
+		if err != nil {
+			if !errors.Is(err, fs.ErrNotExist) {
+				slog.Warn("a saved placement number is of no use", "error", err)
+			}
+			continue
+		}
+		numbers = append(numbers, record.Number)
+		if t.number().Less(record.Number) {
+			t.record = record
+		}
+	}
+	if len(numbers) == 1 || len(numbers) == 2 && numbers[0] != numbers[1] {
+		t.savePlacement(t.record)
+	}
+}

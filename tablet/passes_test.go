@@ -1,0 +1,99 @@
+package tablet
+
+import (
+	"encoding/json"
+	"net/http"
+	"os"
+	"path/filepath"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"velmora.example/roadside.git/internal/api/originapi"
+	"velmora.example/roadside.git/internal/api/trust"
+)
+
+// rotation is a cluster's keys, and an access point through which they sign look-ups.
+type rotation struct {
+	w      *world
+	folder *trust.Folder
+	signer atomic.Pointer[trust.Authority]
+	site   *fakeAP
+}
+
+func newRotation(t *testing.T) *rotation {
+	t.Helper()
+	keys := t.TempDir()
+	first, err := trust.Init(keys)
+	require.NoError(t, err)
+	c := &rotation{w: newWorld(t)}
+	c.w.authority = first
+	c.signer.Store(first)
+	c.folder, err = trust.OpenFolder(keys)
+	require.NoError(t, err)
+	c.site = c.w.ap(&fakeAP{lookup: func(rw http.ResponseWriter, r *http.Request) {
+		c.w.mu.Lock()
+		defer c.w.mu.Unlock()
+		answer := c.w.current["film"]
+		answer.Name, answer.Nonce, answer.At = r.FormValue("name"), r.FormValue("nonce"), time.Now().Unix()
+		signed, _ := answer.Sign(c.signer.Load())
+		_, _ = rw.Write(signed)
+	}})
+	return c
+}
+
+// advance takes a step, which the tablet learns.
+func (c *rotation) advance(r *rider) {
+	_, err := c.folder.Advance()
+	require.NoError(c.w, err)
+	c.signer.Store(c.folder.Authority)
+	path := filepath.Join(r.cfg.Spool, keysFile)
+	saveSteps(c.w.T, path, c.folder.Authority.Bundle.Steps())
+	trust.NewKeeper(r.cfg.Bundle, path, nil)
+	r.keysChanged()
+}
+
+func TestAViewsPassOutlastsARotation(t *testing.T) {
+	for _, name := range []string{"in memory", "only saved"} {
+		t.Run(name, func(t *testing.T) {
+			c, spool := newRotation(t), t.TempDir()
+			w := c.w
+			w.film(3, 4)
+			start := func() *rider {
+				return w.rider(withSpool(spool), func(cfg *Config) { cfg.Bundle = w.authority.Bundle.Public() })
+			}
+			r := start().goTo(c.site)
+			w.call(http.MethodGet, r.address()+TitlePath("film"), "")
+			id := r.names.views[0].id
+			if name == "only saved" {
+				r.halt()
+				r = start().goTo(c.site)
+			}
+			c.advance(r)
+			c.advance(r)
+			require.Eventually(t, func() bool {
+				files, _ := spooled(spool, "passes")
+				return len(files) == 1
+			}, 10*time.Second, 5*time.Millisecond, "no pass was renewed")
+			c.advance(r)
+
+			requireGood := func(r *rider) {
+				lookup, err := r.names.find(id).edition.pass().Verify(r.cfg.Bundle)
+				require.NoError(t, err)
+				require.Equal(t, originapi.Live, lookup.State)
+			}
+			requireGood(r)
+			r.halt()
+			requireGood(start())
+		})
+	}
+}
+
+func saveSteps(t *testing.T, path string, steps []trust.Signed) {
+	t.Helper()
+	learned, err := json.Marshal(map[string][]trust.Signed{"Steps": steps})
+	require.NoError(t, err)
+	require.NoError(t, os.WriteFile(path, learned, 0o600))
+}
