@@ -25,3 +25,7 @@ This had been left open because the whole list, sent with each change, can be a 
 
 About 80 more bytes in a change that names an access point. Each node encodes and hashes the access points' whole list once for each version of it that it hands out.
 In return, an old tablet no longer makes an access point fetch the whole list, unless the change came from a node of an earlier release.
+
+## Since removed
+
+Only tablets from before 04da27c ask for one whole notice, and they are no longer served. The signature, the rebuilding and the wait are gone, with their tests, and a request with no `after` gets a 400.

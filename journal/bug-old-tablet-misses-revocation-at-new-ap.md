@@ -24,3 +24,7 @@ That left [one that is cut off after it has heard](bug-cut-off-site-gives-an-old
 ## Cost
 
 The first such tablet waits a round trip to the origin, and each waits 2.5 s while that is away.
+
+## Since removed
+
+Only tablets from before 04da27c ask for one whole notice, and they are no longer served. The signature, the rebuilding and the wait are gone, with their tests, and a request with no `after` gets a 400.

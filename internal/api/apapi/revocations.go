@@ -4,7 +4,6 @@ import (
 	"context"
 	"fmt"
 	"net/http"
-	"time"
 
 	"velmora.example/roadside.git/internal/api/originapi"
 	"velmora.example/roadside.git/internal/api/trust"
@@ -17,21 +16,16 @@ const afterFormat = "%d.%d"
 // MaxNoticeBytes has room for the revocation of every access point in a city.
 const MaxNoticeBytes = 2 << 20
 
-// wholeWait is under the 3 s for which a tablet waits.
-const wholeWait = 2500 * time.Millisecond
-
 // Notices is an access point's store of what the origin has signed about revoked ones.
 type Notices interface {
 	// Notices gives what a tablet with some version lacks, in order.
 	Notices(has trust.ListVersion) []trust.Signed
-	// WholeNotice gives the newest whole list that can be had before ctx ends.
-	WholeNotice(ctx context.Context) trust.Signed
 }
 
-// ServeRevocations answers with a sequence of CBOR notices: those after a version, or without one, a whole list.
+// ServeRevocations answers with a sequence of CBOR notices: those after a version.
 func ServeRevocations(store Notices) wire.Handler {
 	return func(w http.ResponseWriter, r *http.Request) error {
-		notices, err := noticesAfter(r.Context(), store, r.URL.Query().Get("after"))
+		notices, err := noticesAfter(store, r.URL.Query().Get("after"))
 		if err != nil {
 			return err
 		}
@@ -48,12 +42,7 @@ func ServeRevocations(store Notices) wire.Handler {
 	}
 }
 
-func noticesAfter(ctx context.Context, store Notices, after string) ([]trust.Signed, error) {
-	if after == "" {
-		ctx, cancel := context.WithTimeout(ctx, wholeWait)
-		defer cancel()
-		return []trust.Signed{store.WholeNotice(ctx)}, nil
-	}
+func noticesAfter(store Notices, after string) ([]trust.Signed, error) {
 	var has trust.ListVersion
 	_, err := fmt.Sscanf(after, afterFormat, &has.Era, &has.Revision)
 	if err != nil {

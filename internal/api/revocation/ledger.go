@@ -34,8 +34,8 @@ type Ledger struct {
 	bundle    *trust.Bundle
 	inForce   *trust.Revocations
 	mostParts int
-	// restored and wanting each hold at most one value.
-	restored, wanting chan struct{}
+	// restored holds at most one value.
+	restored chan struct{}
 
 	// taking is held from a change until it is in force. It comes before mu.
 	taking sync.Mutex
@@ -60,12 +60,8 @@ type Ledger struct {
 	// told has the parts that are in force, and toldNotice their version. No others are passed on.
 	told       []*part
 	toldNotice trust.ListVersion
-	// rebuilt gives the whole notice that the parts add up to, if the origin has signed it, and toldRebuilt does so for told.
-	rebuilt, toldRebuilt func() (trust.Signed, error)
-	// enforced is closed and replaced when told is.
-	enforced chan struct{}
-	unsaved  unsaved
-	saving   *saving
+	unsaved    unsaved
+	saving     *saving
 	// lacking is set while the copies are not known to have all the parts, and spared while there may be a spare one.
 	lacking, spared bool
 	// filed is set once the folder has a list, sound or not.
@@ -76,8 +72,8 @@ type Ledger struct {
 func New(path string, bundle *trust.Bundle, inForce *trust.Revocations) *Ledger {
 	return &Ledger{
 		bundle: bundle, inForce: inForce, mostParts: leastParts + rand.N(leastParts),
-		restored: make(chan struct{}, 1), wanting: make(chan struct{}, 1), enforced: make(chan struct{}),
-		copies: copiesAt(path), spare: spare{path: sparePath(path)}, entries: map[string]entry{}, undone: map[string]entry{},
+		restored: make(chan struct{}, 1),
+		copies:   copiesAt(path), spare: spare{path: sparePath(path)}, entries: map[string]entry{}, undone: map[string]entry{},
 	}
 }
 
@@ -223,9 +219,6 @@ func (l *Ledger) enforce() {
 	}
 	l.waiting, l.waitingWhole = nil, false
 	l.told, l.toldNotice = l.parts, l.notice
-	l.toldRebuilt = l.rebuilt
-	close(l.enforced)
-	l.enforced = make(chan struct{})
 }
 
 // carryOver keeps what a restore may have undone, ahead of the whole list of an era. What a retired key
@@ -251,17 +244,12 @@ func (l *Ledger) begin(p *part) {
 	l.parts, l.entries = nil, make(map[string]entry, len(p.list.Only))
 	l.signer, l.signedAt, l.notice = p.signer, p.signedAt, p.notice
 	l.wantsWhole, l.waitingWhole = false, true
-	l.rebuilt = nil
 	l.extend(p)
 	if len(l.undone) > 0 {
-		signal(l.restored)
-	}
-}
-
-func signal(to chan<- struct{}) {
-	select {
-	case to <- struct{}{}:
-	default:
+		select {
+		case l.restored <- struct{}{}:
+		default:
+		}
 	}
 }
 
@@ -270,7 +258,7 @@ func (l *Ledger) extend(p *part) {
 	l.parts = append(l.parts, p)
 	l.signer, l.signedAt = min(l.signer, p.signer), max(l.signedAt, p.signedAt)
 	if l.notice.Less(p.notice) {
-		l.notice, l.rebuilt = p.notice, rebuilder(l.bundle, l.parts)
+		l.notice = p.notice
 	}
 	for subject := range p.list.Only {
 		e := p.entry(subject)

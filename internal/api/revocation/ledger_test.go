@@ -86,7 +86,6 @@ func TestTheWholeListIsWantedOnlyWhenChangesWillNotDo(t *testing.T) {
 			require.ErrorIs(t, b.Take(b.sign(at(1, 7), at(1, 8), "", "next")), ErrGap)
 			require.Equal(t, at(1, 6), b.Version(), "no access point can hide a change from a tablet")
 		},
-		"a client asks for it": func(b *bench) { b.lastWholeNotice() },
 		"too many parts": func(b *bench) {
 			b.mostParts = 2
 			require.NoError(t, b.Take(b.sign(at(1, 6), at(1, 7), "", "next")))

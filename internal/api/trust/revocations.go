@@ -46,12 +46,9 @@ type RevocationList struct {
 	// Notice is the same for access points' credentials alone, with versions of its own, for passing on to
 	// tablets. It is empty if none of those has changed.
 	Notice Signed `json:",omitzero"`
-	// WholeSignature comes with a Notice of changes. It signs the whole notice that they lead to, which an access point
-	// can then put together for a tablet that takes no changes.
-	WholeSignature []byte `json:",omitempty"`
 	// SignedAt is the step of the keys that signed a notice. Only the list in one has it.
 	SignedAt Step `json:",omitempty"`
-	// Seal signs all but the Notice, WholeSignature and SignedAt.
+	// Seal signs all but the Notice and SignedAt.
 	Seal []byte `json:",omitempty"`
 }
 
@@ -76,13 +73,6 @@ func (a *Authority) Notice(list RevocationList) Signed {
 		return a.Sign(DomainRevocations, list.payload(a.Bundle.Step()))
 	}
 	return a.Sign(DomainRevocationChanges, list.payload(a.Bundle.Step()))
-}
-
-// WholeNotice puts a whole list together with the signature that the origin gave it at a step, and fails unless they match.
-func (b *Bundle) WholeNotice(list RevocationList, signedAt Step, signature []byte) (Signed, error) {
-	notice := Signed{Payload: list.payload(signedAt), Signature: signature}
-	_, err := b.signer(DomainRevocations, notice)
-	return notice, err
 }
 
 // CheckSeal fails unless the origin sealed the list.

@@ -213,7 +213,7 @@ func (k *keeper) relieveSweepers(ctx context.Context) {
 	for pause.For(ctx, relieveAfter) {
 		for _, node := range k.catalogue.Fence(k.name).Sweeping {
 			hold := k.catalogue.Sweep(k.name, node)
-			stuck := hold.Busy && hold.Relievable && hold.Revision == seen[node]
+			stuck := hold.Busy && hold.Revision == seen[node]
 			seen[node] = hold.Revision
 			if !stuck || node == k.group.Self.Name || k.Ready(ctx) != nil || k.works(ctx, node) {
 				continue

@@ -2,7 +2,6 @@ package agent
 
 import (
 	"cmp"
-	"context"
 	"net/http"
 	"sync"
 	"testing"
@@ -29,13 +28,14 @@ func (s signer) list(from trust.ListVersion, to int64) *trust.RevocationList {
 	return s.Seal(list)
 }
 
-// follow runs an agent that has revisions 5 and 6, against a node that sends what answer gives for each request of the whole list.
+// follow runs an agent that has revisions 5 and 6 and has met a gap, against a node that sends what answer gives for each request of the whole list.
 func follow(t *testing.T, answer func(s signer, asked int) []*trust.RevocationList) *revocation.Ledger {
 	authority, err := trust.NewAuthority()
 	require.NoError(t, err)
 	s := signer{authority}
 	ledger := revocation.New("", authority.Bundle, new(trust.Revocations))
 	require.NoError(t, ledger.Take(s.list(trust.ListVersion{}, 5), s.list(revision(5), 6)))
+	require.ErrorIs(t, ledger.Take(s.list(revision(7), 8)), revocation.ErrGap)
 	origin := clientOf(t, http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		link, asked := http.NewResponseController(w), 0
 		for link.EnableFullDuplex() == nil && link.Flush() == nil {
@@ -59,27 +59,15 @@ func follow(t *testing.T, answer func(s signer, asked int) []*trust.RevocationLi
 	return ledger
 }
 
-func requireWholeNoticeRevokes(t *testing.T, ledger *revocation.Ledger) {
-	ctx, cancel := context.WithTimeout(t.Context(), patience/4)
-	defer cancel()
-	require.Contains(t, string(ledger.WholeNotice(ctx).Payload), "ap/stolen")
-}
-
-func TestATabletThatTakesNoChangesIsGivenAListThatHasThem(t *testing.T) {
-	t.Parallel()
-	requireWholeNoticeRevokes(t, follow(t, func(s signer, _ int) []*trust.RevocationList {
-		return []*trust.RevocationList{s.list(trust.ListVersion{}, 6)}
-	}))
-}
-
 func TestTheWholeListIsAskedForAgainOfANodeThatLagged(t *testing.T) {
 	t.Parallel()
-	requireWholeNoticeRevokes(t, follow(t, func(s signer, asked int) []*trust.RevocationList {
+	ledger := follow(t, func(s signer, asked int) []*trust.RevocationList {
 		if asked == 1 {
 			return []*trust.RevocationList{s.list(trust.ListVersion{}, 5), s.list(revision(5), 6)}
 		}
 		return []*trust.RevocationList{s.list(trust.ListVersion{}, 6)}
-	}))
+	})
+	require.Eventually(t, func() bool { return ledger.Wants() == revision(6) }, patience/4, poll)
 }
 
 // withNoLeader is a node that takes no stream, and has some list.

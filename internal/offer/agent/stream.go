@@ -180,10 +180,6 @@ func (a *Agent) speak(ctx context.Context, stream *fleetapi.Stream) error {
 	timer := time.NewTimer(rand.N(heartbeat))
 	defer timer.Stop()
 	var said *trust.ListVersion
-	var wanting <-chan struct{}
-	if a.config.Revocations != nil {
-		wanting = a.config.Revocations.Wanting()
-	}
 	// Half of the node's burst is left for beats that the network bunches together.
 	pace := rate.NewLimiter(fleetapi.BeatsPerSecond, fleetapi.BeatsPerSecond/2)
 	for {
@@ -205,7 +201,6 @@ func (a *Agent) speak(ctx context.Context, stream *fleetapi.Stream) error {
 			return ctx.Err()
 		case <-a.changed:
 			pause.For(ctx, leastGap)
-		case <-wanting:
 		case <-timer.C:
 			timer.Reset(heartbeat)
 		}

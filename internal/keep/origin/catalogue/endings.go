@@ -55,8 +55,6 @@ type publisher struct {
 	all, ofAPs endings
 	// signed has the answers so far, by the version that they follow. A fleet has only a few.
 	signed map[trust.ListVersion]func() *trust.RevocationList
-	// wholeNotice signs all of ofAPs, once.
-	wholeNotice func() trust.Signed
 }
 
 // add needs the lock. It passes over changes that it has had, as come when the mirror is read anew.
@@ -69,7 +67,7 @@ func (p *publisher) add(changes []ending) {
 		}
 		p.all, p.signed = append(p.all, change), nil
 		if trust.HasRole(change.subject, trust.RoleAP) {
-			p.ofAPs, p.wholeNotice = append(p.ofAPs, change), nil
+			p.ofAPs = append(p.ofAPs, change)
 		}
 	}
 }
@@ -86,18 +84,11 @@ func (p *publisher) after(authority *trust.Authority, era uint32, has trust.List
 		p.signed = map[trust.ListVersion]func() *trust.RevocationList{}
 	}
 	all, ofAPs := p.all, p.ofAPs
-	if p.wholeNotice == nil {
-		p.wholeNotice = sync.OnceValue(func() trust.Signed { return authority.Notice(ofAPs.list(era, trust.ListVersion{})) })
-	}
 	if p.signed[has] == nil {
-		wholeNotice := p.wholeNotice
 		p.signed[has] = sync.OnceValue(func() *trust.RevocationList {
 			list, public := all.list(era, has), ofAPs.list(era, has)
-			switch {
-			case public.Whole():
-				list.Notice = wholeNotice()
-			case len(public.Only) > 0:
-				list.Notice, list.WholeSignature = authority.Notice(public), wholeNotice().Signature
+			if public.Whole() || len(public.Only) > 0 {
+				list.Notice = authority.Notice(public)
 			}
 			return authority.Seal(list)
 		})

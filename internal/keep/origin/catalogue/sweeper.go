@@ -20,8 +20,6 @@ type Sweep struct {
 	Busy     bool
 	Only     []title.Hash
 	Revision int64
-	// Relievable is false for the record of an earlier release, which would not notice being relieved.
-	Relievable bool
 
 	catalogue   *Catalogue
 	name, token string
@@ -34,7 +32,7 @@ func (c *Catalogue) Sweep(shelf Shelf, node string) *Sweep {
 	name := string(shelf) + "/" + node
 	record := c.sweepers.rows[name]
 	return &Sweep{
-		Busy: record.value.Busy, Only: record.value.Only, Revision: record.revision, Relievable: record.value.Token != "",
+		Busy: record.value.Busy, Only: record.value.Only, Revision: record.revision,
 		catalogue: c, name: name, token: rand.Text(),
 	}
 }

@@ -9,7 +9,6 @@ import (
 	"time"
 
 	"velmora.example/roadside.git/internal/api/trust"
-	"velmora.example/roadside.git/internal/api/wire"
 	"velmora.example/roadside.git/internal/keep/origin/peer"
 )
 
@@ -57,9 +56,6 @@ func (m *Member) askForAudit(ctx context.Context, sender peer.Peer) error {
 	ctx, cancel := context.WithTimeout(ctx, auditWait)
 	defer cancel()
 	_, err := peer.Call[struct{}](ctx, m.Group, sender, pathAudit, nil)
-	if wire.Status(err) == http.StatusNotFound {
-		return nil // In mid-upgrade, the sender has no checksums to go by.
-	}
 	return err
 }
 

@@ -57,10 +57,6 @@ func (m *Member) answer(request *http.Request, from admit.Report) (admit.Report,
 	}
 	m.witness(from)
 	own := m.report()
-	// A release that keeps no links takes Raft's messages from every node that answers it.
-	if from.Running && !from.KeepsLinks && !admit.Linked(&own, &from) {
-		return admit.Report{}, errUnlinked
-	}
 	if from.Running || !own.HasLog() {
 		return own, nil
 	}

@@ -40,7 +40,7 @@ func (v View) Companion() (*Report, bool) {
 		return nil, false
 	}
 	other := v.Heard[0]
-	return other, other.KeepsLinks && other.Running && !v.lost(other) && !other.Links.ShutsOut(v.Self.Name)
+	return other, other.Running && !v.lost(other) && !other.Links.ShutsOut(v.Self.Name)
 }
 
 // Vouched reports whether this node could restart on its partner's word.

@@ -147,9 +147,6 @@ func (v View) found() Verdict {
 
 // nextFounding gives the latest pledge. Only node 1 makes the first.
 func (v View) nextFounding() (founding Founding, stamped bool) {
-	if slices.ContainsFunc(v.Heard, func(node *Report) bool { return !node.KeepsLinks }) {
-		return Founding{}, true // That release records none.
-	}
 	pledges := only(v.all(), func(node *Report) bool { return node.Phase == Pledged })
 	if len(pledges) == 0 {
 		return Founding{At: max(v.Now.UnixMilli(), v.Succeeds+1), Blank: !v.Self.Restored}, v.First

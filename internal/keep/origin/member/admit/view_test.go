@@ -44,11 +44,9 @@ func TestADiskIsNotGivenUpToAClusterThatWasFoundedEmpty(t *testing.T) {
 	require.Equal(t, admit.Rejoin, v.Decide().Action)
 }
 
-func TestAPairWaitsUntilTheThirdIsGoneAndThePartnerKeepsLinks(t *testing.T) {
+func TestAPairWaitsUntilTheThirdIsGone(t *testing.T) {
 	v := admit.View{Self: working("a"), Heard: []*admit.Report{working("b")}, Absent: []string{"c"}}
 	require.Empty(t, v.Revise().Partner)
 	v.Gone = true
 	require.Equal(t, "b", v.Revise().Partner)
-	v.Heard[0].KeepsLinks = false
-	require.Empty(t, v.Revise().Partner)
 }
