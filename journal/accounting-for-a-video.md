@@ -75,7 +75,7 @@ ffmpeg's HEVC decoder doesn't complain of half a frame, so a full last packet co
 
 splice.go gives each unit to the part whose picture is nearest in time, and starts each part when every stream of the one before has ended, rounded up to a frame.
 The copy is probed and surveyed like any file, and is used only if it has no jump left and as many frames. It is made only for MPEG-TS whose jumps are all marked, and only if ffmpeg's
-own closing would lose a frame, so every other video is cut as before. A spliced file within an `.ffconcat` list, and joined MPEG-PS, are still refused if they would lose one.
+own closing would lose a frame or fail its check, so every other video is cut as before. A spliced file within an `.ffconcat` list, and joined MPEG-PS, are still refused if they would lose one.
 
 ## What is left
 

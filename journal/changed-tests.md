@@ -129,7 +129,9 @@ These ask something else, because the old test was wrong, or held the product to
 | test | why |
 | --- | --- |
 | `TestBroadcastMayBeginAndEndAnywhere` has `--capture` | Half a file [was taken for the film](accounting-for-a-video.md). The refusal by default has its own tests |
-| `TestBroadcastMayChangeItsPictureAndChannels` has `--drop-late-frames` | Its splice loses one frame of 160, which it had never counted. So a splice that is properly marked may now need a flag |
+| `TestAChunkThatWasBegunStaysInItsRung` | Its last case asked for another rung after a rewind, which [could tear a chunk](one-body.md). It now asks for the same |
+| `TestGapsThatNoMarkSettlesNeedTheOperatorsWord` | Slides with a marked splice were refused. They now [come out right](accounting-for-a-video.md#splices) with no flag, and as before with it |
+| `TestEveryMethodThatBrowsersDecryptIsChecked` | It asked for a warning, and now for a refusal |
 | A slip of the clock, lists with unknown columns, points that may be thousands, a variant with no `BANDWIDTH`, Vorbis reels of two encoders | Each was taken, and is now refused. The upgrade steps say so |
 | `TestALadderLosesLessThanItsLargestRungOnAsMuchCellular` has 24 cities, for 6 | It was changed after it had failed, so 48 further cities were run. The ladder leads there by 0.015, with a standard error of 0.005, and loses in 22. Six were too few: their lead is 0.002, with an error of 0.004. The 24 have 0.004 and 0.003, so they too may turn by chance |
 | The table of months | Time on which two clocks disagree was filed by a guess, and is now kept apart. Each kind of wrong clock still has a row |

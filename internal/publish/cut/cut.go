@@ -63,7 +63,7 @@ func prepare(ctx context.Context, dir, video string, options Options, advance fu
 		return r, timeline{}, err
 	}
 	t, err := survey(ctx, dir, r)
-	if r.parts != nil && t.rate != nil && lateFrames(r, t) != nil {
+	if r.parts != nil && t.rate != nil && (err != nil || lateFrames(r, t) != nil) {
 		copied, whole, ok, failure := rejoin(ctx, dir, r, len(t.source))
 		if ok || failure != nil {
 			r, t, err = copied, whole, failure
