@@ -50,3 +50,9 @@ Limits and assertions are the same. They no longer use TCP's own state, which th
 - The stand-in origin left a handler behind for each unanswered request with a body, which synctest reports.
 - The race detector of Go 1.26.8 crashed twice in about 4,700 such runs ("ThreadSanitizer: CHECK failed"). By the runtime's source, all of a bubble's timers share one race context, and two threads may run them at once.
   So these tests run on one thread. None of 2,440 runs then crashed, which is too few to prove it. Other tests under synctest and the race detector have the same risk, with far fewer timers.
+
+## Two of ffmpeg's requests waited for each other
+
+`TestFFmpegLosesNoChunkToARestart` failed after 30 s in 2 of 32 runs on crowded cores. The fault was the product's. ffmpeg asks for the next chunk as soon as it has a header, and the header went out
+just before its request took its place. If the next got in between, it counted as a seek, and the first waited for it until its timeout. The place is now taken first.
+`TestFFmpegsRequestHasItsPlaceBeforeItsHeaderGoesOut` fails without that.

@@ -35,7 +35,7 @@ func (w *reply) outwait(f *feed, index int32) (b []byte, part fetch.Part, err er
 	whole, cancel := context.WithTimeout(w.request.Context(), t.ffmpegTimeout)
 	defer cancel()
 	defer w.logCause(f, index)()
-	release := f.holdPlace(index)
+	release := f.keepPlace(index)
 	defer func() { release(err, w.request.Context().Err() != nil) }()
 	for retry := firstRetry; ; {
 		ctx, cancel := context.WithTimeout(whole, t.chunkTimeout)
@@ -54,12 +54,17 @@ func (w *reply) outwait(f *feed, index int32) (b []byte, part fetch.Part, err er
 	}
 }
 
-// holdPlace keeps the request for the next chunk from getting in between two tries, or before a failure is a gap.
-func (f *feed) holdPlace(index int32) (release func(failure error, hungUp bool)) {
-	t, asked := f.view.tablet, time.Now()
+// takePlace keeps the request for the next chunk from getting in before this one, between two tries, or before a
+// failure is a gap. outwait must follow, and gives the place up.
+func (f *feed) takePlace(index int32) {
+	t := f.view.tablet
 	t.mu.Lock()
 	defer t.mu.Unlock()
 	f.outwaited[index]++
+}
+
+func (f *feed) keepPlace(index int32) (release func(failure error, hungUp bool)) {
+	t, asked := f.view.tablet, time.Now()
 	return func(failure error, hungUp bool) {
 		t.mu.Lock()
 		defer t.mu.Unlock()
@@ -80,9 +85,10 @@ func (f *feed) holdPlace(index int32) (release func(failure error, hungUp bool))
 	}
 }
 
-// noteAsked forgets the gap if the player has sought forward. It comes before the answer's header, which the player
+// noteAsked takes the request's place, and forgets the gap if the player has sought forward. It comes before the answer's header, which the player
 // awaits before it asks for more.
 func (f *feed) noteAsked(index int32) {
+	f.takePlace(index)
 	t := f.view.tablet
 	t.mu.Lock()
 	defer t.mu.Unlock()

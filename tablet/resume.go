@@ -75,6 +75,9 @@ func (w *reply) finish() error {
 	}
 	b := f.readHeld(part)
 	if b == nil {
+		if isFFmpeg(w.request) {
+			f.takePlace(index)
+		}
 		b, _, err = w.serve(f, index, func() {})
 	}
 	if err == nil {
