@@ -85,8 +85,8 @@ func (f *feed) keepPlace(index int32) (release func(failure error, hungUp bool))
 	}
 }
 
-// noteAsked takes the request's place, and forgets the gap if the player has sought forward. It comes before the answer's header, which the player
-// awaits before it asks for more.
+// noteAsked takes the request's place, and forgets the gap if the player has sought forward. It comes before the
+// answer's header, which the player awaits before it asks for more.
 func (f *feed) noteAsked(index int32) {
 	f.takePlace(index)
 	t := f.view.tablet

@@ -16,6 +16,7 @@ import (
 	"velmora.example/roadside.git/internal/api/apapi"
 	"velmora.example/roadside.git/internal/base/known"
 	"velmora.example/roadside.git/internal/base/pause"
+	"velmora.example/roadside.git/internal/media/title"
 )
 
 // Shaka judges the link by the first bytes that it reads, and so takes the whole wait for them as a slow link.
@@ -112,4 +113,36 @@ func TestKnownIssueAManifestThatNoLookUpCouldJoinBeginsAgain(t *testing.T) {
 	_, err := r.blob(r.limit(), digest)
 	require.NoError(t, err)
 	known.Bug(t, transfers.Load() == 1, "it was begun %d times", transfers.Load())
+}
+
+// hangingShelf calls hang before it stores a chunk.
+type hangingShelf struct {
+	shelf
+	hang func()
+}
+
+func (s hangingShelf) put(hash title.Hash, b []byte) error {
+	s.hang()
+	return s.shelf.put(hash, b)
+}
+
+func TestKnownIssueAChunkThatHangsOnTheDiskStopsTheTablet(t *testing.T) {
+	w := newWorld(t)
+	w.film(1, 4)
+	r := w.rider(withSpool(t.TempDir())).goTo(w.ap(&fakeAP{}))
+	goesOn := make(chan bool, 1)
+	r.locked(func() {
+		r.held.shelf = hangingShelf{r.held.shelf, func() {
+			unlocked := make(chan struct{})
+			go r.locked(func() { close(unlocked) })
+			select {
+			case <-unlocked:
+				goesOn <- true
+			case <-time.After(time.Second):
+				goesOn <- false
+			}
+		}}
+	})
+	r.watch(0)
+	known.Bug(t, <-goesOn, "the tablet's lock is held while a chunk's file hangs")
 }
