@@ -23,10 +23,9 @@ const (
 	leastPart, overRoomAtMost = 0.25, 0.1
 )
 
-// link gives a chain's next link: the placement in which as many more batches have moved as fit.
+// link gives a chain's next link: the placement in which as many more of its waiting batches have moved as fit.
 // Unless all do, it takes at most so many.
-func (s *start) link(chain *placement.Placement, most int, single bool) (*Result, error) {
-	dealt := s.waiting(chain)
+func (s *start) link(chain *placement.Placement, dealt []batch, most int, single bool) (*Result, error) {
 	taken := s.fitting(dealt, single)
 	if single && taken < len(dealt) {
 		return nil, fmt.Errorf("%w: only %d%% of the change fits beside the active placement", ErrNoRoom, 100*taken/len(dealt))
@@ -45,14 +44,7 @@ func (s *start) link(chain *placement.Placement, most int, single bool) (*Result
 	if err != nil {
 		return nil, err
 	}
-	p := result.Placement
-	if !slices.EqualFunc(p.Shares, p.Planned, sameShare) || slices.Contains(p.Unconfirmed, true) {
-		readsSingles := func(ap int32) bool { return !marked(s.fleet.Plain, int(ap)) }
-		planned := placement.New(p.Table, p.Planned).Index()
-		dropReplaced(p, planned)
-		p.KeepLastCopies(planned, s.now.Index(), readsSingles)
-	}
-	forgetOldTables(p)
+	s.secure(result.Placement)
 	result.Remaining = slices.Clone(result.Incoming)
 	for _, b := range dealt[taken:] {
 		for ap, bytes := range b.brings {
@@ -64,6 +56,17 @@ func (s *start) link(chain *placement.Placement, most int, single bool) (*Result
 		result.Links += s.linksAfter(chain, dealt, taken)
 	}
 	return result, nil
+}
+
+// secure has a placement that follows a new plan keep the copies which it still needs of the active one, and no others.
+func (s *start) secure(p *placement.Placement) {
+	if !slices.EqualFunc(p.Shares, p.Planned, sameShare) || slices.Contains(p.Unconfirmed, true) {
+		readsSingles := func(ap int32) bool { return !marked(s.fleet.Plain, int(ap)) }
+		planned := placement.New(p.Table, p.Planned).Index()
+		dropReplaced(p, planned)
+		p.KeepLastCopies(planned, s.now.Index(), readsSingles)
+	}
+	forgetOldTables(p)
 }
 
 // advance gives the link in which so many more batches have moved. Cramped counts the access points

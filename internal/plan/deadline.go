@@ -134,7 +134,7 @@ type savings [mostDiscount + 1]float64
 func (s *start) savings(entries []placement.Entry, table *placement.Table, index *placement.Index) (total savings) {
 	each := parallel.Map(len(entries), func(i int) (saved savings) {
 		e, span := &entries[i], 0
-		inPlace := s.spansInPlace(e)
+		inPlace := spansIn(s.now.Table, e.Track)
 		table.Walk(e, func(at, lane int32, level placement.Level) {
 			for at >= e.Spans[span].End {
 				span++
@@ -168,13 +168,6 @@ func (s *savings) discountFor(bytes float64) float64 {
 	return float64(enough) + max(bytes-s[enough], 0)/(s[enough+1]-s[enough])
 }
 
-func (s *start) spansInPlace(e *placement.Entry) []placement.Span {
-	if old := s.now.Table.Entry(e.Track); old != nil {
-		return old.Spans
-	}
-	return nil
-}
-
 // levelOf gives the level of one of a track's spans, or the lowest if it has no such span.
 func levelOf(spans []placement.Span, span int) placement.Level {
 	if span < len(spans) {
@@ -191,7 +184,7 @@ func lowered(level, inPlace placement.Level, discount int) placement.Level {
 // nextLink gives the next link of the active chain. If its remainder would overrun the time that is left,
 // the titles that have yet to move get a discount.
 func (s *start) nextLink(change Change) (*Result, error) {
-	whole, err := s.link(s.now, math.MaxInt, change.SingleSwitch)
+	whole, err := s.link(s.now, s.waiting(s.now), math.MaxInt, change.SingleSwitch)
 	if err != nil || change.Seconds == 0 {
 		return whole, err
 	}
@@ -211,7 +204,7 @@ func (s *start) nextLink(change Change) (*Result, error) {
 	if err != nil {
 		return nil, err
 	}
-	result, err := s.link(smaller, math.MaxInt, change.SingleSwitch)
+	result, err := s.link(smaller, s.waiting(smaller), math.MaxInt, change.SingleSwitch)
 	if err != nil {
 		return nil, err
 	}

@@ -147,22 +147,33 @@ func (s *start) optionWithin(limits []int64, stay inertia, single bool) (option,
 	if err != nil {
 		return option{}, err
 	}
+	return s.optionOf(p, stay != loose, single), nil
+}
+
+// optionOf weighs up a plan. It first holds back the access points that would keep a single switch from fitting, and
+// if it is to even them out, those that would be filling long after the rest.
+func (s *start) optionOf(p *placement.Placement, even, single bool) option {
 	diff := placement.NewDiff(s.now.Table, p.Table, s.track)
-	bytes := parallel.Map(len(p.Shares), func(ap int) int64 {
+	bytes := s.incoming(p, diff)
+	moved := float64(sum(bytes)) / float64(max(sum(s.used), 1))
+	if even && moved >= largeChange && moved < 1 {
+		s.even(p, diff, bytes)
+	}
+	if single {
+		s.holdBack(p, diff, s.incoming(p, diff), s.linkRoom)
+	}
+	seconds := chainOverhead * s.fillSeconds(bytes)
+	return option{Placement: p, miss: s.missShare(p), moved: moved, bytes: sum(bytes), seconds: seconds}
+}
+
+// incoming gives the bytes that each reachable access point lacks of a plan.
+func (s *start) incoming(p *placement.Placement, diff *placement.Diff) []int64 {
+	return parallel.Map(len(p.Shares), func(ap int) int64 {
 		if s.now.Unconfirmed[ap] {
 			return 0
 		}
 		return diff.Bytes(s.now.Shares[ap], p.Shares[ap])
 	})
-	moved := float64(sum(bytes)) / float64(max(sum(s.used), 1))
-	if stay != loose && moved >= largeChange && moved < 1 {
-		s.even(p, diff, bytes)
-	}
-	if single {
-		s.holdBack(p, diff, s.linkRoom)
-	}
-	seconds := chainOverhead * s.fillSeconds(bytes)
-	return option{Placement: p, miss: s.missShare(p), moved: moved, bytes: sum(bytes), seconds: seconds}, nil
 }
 
 // even holds back the few access points that a release would keep filling long after the rest.
@@ -174,7 +185,7 @@ func (s *start) even(goal *placement.Placement, diff *placement.Diff, bytes []in
 		}
 	}
 	seconds := evenness * float64(sum(bytes)) / max(rates, 1e-9)
-	s.holdBack(goal, diff, func(ap int) int64 {
+	s.holdBack(goal, diff, bytes, func(ap int) int64 {
 		// One that is new, wiped or enlarged, or has missed a release, needs all that it is given.
 		if s.returned[ap] || float64(s.used[ap]) < (1-2*DefaultReserve)*float64(s.capacity[ap]) {
 			return bytes[ap]
@@ -185,13 +196,13 @@ func (s *start) even(goal *placement.Placement, diff *placement.Diff, bytes []in
 
 // holdBack raises the cut-offs of the access points that would fetch more than their limit, if they
 // are few. Their disks stay a little short of full, until a later plan.
-func (s *start) holdBack(goal *placement.Placement, diff *placement.Diff, limit func(ap int) int64) {
+func (s *start) holdBack(goal *placement.Placement, diff *placement.Diff, incoming []int64, limit func(ap int) int64) {
 	fits := func(ap int, share *placement.Share) bool {
 		return s.now.Unconfirmed[ap] || diff.Bytes(s.now.Shares[ap], share) <= limit(ap)
 	}
 	var over []int
-	for ap, ok := range parallel.Map(len(goal.Shares), func(ap int) bool { return fits(ap, goal.Shares[ap]) }) {
-		if !ok {
+	for ap, bytes := range incoming {
+		if !s.now.Unconfirmed[ap] && bytes > limit(ap) {
 			over = append(over, ap)
 		}
 	}
@@ -229,7 +240,7 @@ func (s *start) outdated(next *placement.Placement) bool {
 // regrouped reports whether a track is on another rung than in the active plan, as it is once its title has been examined.
 func (s *start) regrouped(next *placement.Table) bool {
 	return slices.ContainsFunc(next.Entries(), func(e placement.Entry) bool {
-		inPlace := s.spansInPlace(&e)
+		inPlace := spansIn(s.now.Table, e.Track)
 		return len(inPlace) > 0 && len(e.Spans) > 0 && inPlace[0].Rung != e.Spans[0].Rung
 	})
 }

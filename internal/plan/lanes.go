@@ -71,44 +71,53 @@ func (c *catalogue) sizes(e *placement.Entry) *chunk.Track {
 	return &chunk.Track{Bytes: e.Bytes}
 }
 
-// lanes sums up each lane of a table, with real sizes and the catalogue's present values.
+// lanes sums up each lane of a table, with real sizes and the catalogue's present values. It goes band by
+// band, since one band's lanes fit in a processor's cache.
 func (c *catalogue) lanes(table *placement.Table) []lane {
-	lanes := make([]lane, table.Lanes())
-	bands := bandsOf(table)
-	for i, b := range bands {
-		for l := b.first; l < b.end; l++ {
-			lanes[l].band, lanes[l].smallest = i, b.rung > 0 && b.rung == bands[len(bands)-1].rung
-		}
-	}
-	entries := table.Entries()
+	lanes, bands, entries := make([]lane, table.Lanes()), bandsOf(table), table.Entries()
+	type span struct{ entry, at int32 }
+	spans, tracks := make([][]span, len(bands)), make([]*chunk.Track, len(entries))
 	for i := range entries {
-		e := &entries[i]
-		track := c.sizes(e)
-		span, end, value := -1, int32(0), float32(0)
-		table.Walk(e, func(index, at int32, level placement.Level) {
-			for index >= end {
-				span++
-				value, end = float32(c.value(e.Track, index, e.Spans[span].End)), e.Spans[span].End
-			}
-			l := &lanes[at]
-			l.bytes[level] += track.Size(index)
-			l.chunks[level]++
-			l.value[level] += value
-			l.early = l.early || index < EarlyChunks
-		})
-	}
-	for i := range lanes {
-		l := &lanes[i]
-		for level := levels - 1; level >= 0; level-- {
-			if l.chunks[level] > 0 {
-				l.bottom, l.top = level, max(l.top, level)
-			}
-			l.bytes[level] += l.bytes[level+1]
-			l.chunks[level] += l.chunks[level+1]
-			l.value[level] += l.value[level+1]
+		tracks[i] = c.sizes(&entries[i])
+		first := table.FirstBand(&entries[i])
+		for at := range entries[i].Spans {
+			spans[first+at] = append(spans[first+at], span{int32(i), int32(at)})
 		}
 	}
+	parallel.For(len(bands), func(i int) {
+		for _, s := range spans[i] {
+			e, track := &entries[s.entry], tracks[s.entry]
+			from, level := e.SpanStart(int(s.at)), e.Spans[s.at].Level
+			value := float32(c.value(e.Track, from, e.Spans[s.at].End))
+			table.WalkSpan(e, int(s.at), func(index, at int32) {
+				l := &lanes[at]
+				l.bytes[level] += track.Size(index)
+				l.chunks[level]++
+				l.value[level] += value
+				if index < EarlyChunks {
+					l.early = true
+				}
+			})
+		}
+		b := bands[i]
+		for at := b.first; at < b.end; at++ {
+			lanes[at].band, lanes[at].smallest = i, b.rung > 0 && b.rung == bands[len(bands)-1].rung
+			lanes[at].accumulate()
+		}
+	})
 	return lanes
+}
+
+// accumulate turns each level's own sums into those of the chunks at or above it.
+func (l *lane) accumulate() {
+	for level := levels - 1; level >= 0; level-- {
+		if l.chunks[level] > 0 {
+			l.bottom, l.top = level, max(l.top, level)
+		}
+		l.bytes[level] += l.bytes[level+1]
+		l.chunks[level] += l.chunks[level+1]
+		l.value[level] += l.value[level+1]
+	}
 }
 
 // model is the catalogue with the traffic that watches it.

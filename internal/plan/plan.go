@@ -75,8 +75,10 @@ type Result struct {
 	// Remaining splits Bytes by access point. It is nil for a repair, and for a plan from nothing.
 	Remaining []int64
 	// MissBefore and MissAfter are the expected placement miss shares, now and after the last link.
-	// They are zero for a repair, and for the later links of a chain.
+	// They are zero for a repair, for the later links of a chain, and for a few titles under Change.TitlesOnly.
 	MissBefore, MissAfter float64
+	// KeptCutOffs says that only levels have moved, so the plan is still for the traffic that the active one was made for.
+	KeptCutOffs bool
 }
 
 // Change says how Replan is to reach a new plan.
@@ -88,6 +90,9 @@ type Change struct {
 	// Seconds is the time that is left for the whole change, at the rates of Fleet.Idle. Zero sets no
 	// limit, and none applies to going back.
 	Seconds float64
+	// TitlesOnly says that the plan need not follow changes in traffic. In a large catalogue, on the disks that
+	// the active plan was made for, it then keeps the cut-offs and moves only levels, which is far quicker.
+	TitlesOnly bool
 	// Rest asks only for what an earlier change has deferred.
 	Rest bool
 	// Resized says that a disk is larger than the active plan was made for, or of another size than Back was.

@@ -12,8 +12,8 @@ import (
 
 const (
 	// The journeys of a band pass each access point mostDepth times on average. A large city has only
-	// enough for planningPasses in all, but no less than leastDepth, which costs 0.14 points of miss.
-	mostDepth, leastDepth, planningPasses = 400, 150, 1_200_000
+	// enough for planningPasses in all, but no less than leastDepth, which costs 0.2 points of miss.
+	mostDepth, leastDepth, planningPasses = 400, 120, 1_200_000
 	// The passes before the last only find prices, so they take a part of the lanes.
 	passes, warmPart, leastWarmLanes = 3, 0.15, 500
 	// lanesAtOnce is how many lanes are ranked at the same prices. It is fixed, so that the plan does not

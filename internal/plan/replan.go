@@ -36,19 +36,55 @@ func Replan(in *Input, fleet Fleet, change Change) (*Result, error) {
 		}
 		return s.nextLink(change)
 	}
+	if change.TitlesOnly && change.Back == nil && !change.Resized {
+		r, err := s.relevel(change)
+		if err != nil {
+			return nil, err
+		}
+		if r != nil {
+			return s.towardLevels(r, change)
+		}
+	}
 	now := option{Placement: s.now, miss: m.missShare(s.now)}
 	goal, err := s.goal(now, change)
 	if err != nil {
 		return nil, err
 	}
-	if goal.Placement == s.now {
-		return &Result{Incoming: make([]int64, len(in.APs)), MissBefore: now.miss, MissAfter: now.miss}, nil
+	return s.toward(now, goal, change)
+}
+
+// towardLevels gives the first placement on the way to new levels.
+func (s *start) towardLevels(r *relevelled, change Change) (result *Result, err error) {
+	outdated := s.renamed || s.regrouped(r.table) || !s.lists(s.now.Table)
+	if outdated && r.small && !s.renamed {
+		result = s.amend(r, change.SingleSwitch)
 	}
-	chain, opening, err := s.chainTo(goal.Placement)
+	if result == nil {
+		now := option{Placement: s.now, miss: s.missShare(s.now)}
+		goal := s.optionOf(r.plan(s.model), true, change.SingleSwitch)
+		goal.deferred = r.deferred
+		if !outdated && !goal.beats(now) {
+			goal = now
+		}
+		result, err = s.toward(now, goal, change)
+		if err != nil {
+			return nil, err
+		}
+	}
+	result.KeptCutOffs = true
+	return result, nil
+}
+
+// toward gives the first link of a chain from the active plan to a goal.
+func (s *start) toward(now, goal option, change Change) (*Result, error) {
+	if goal.Placement == s.now {
+		return &Result{Incoming: make([]int64, len(s.used)), MissBefore: now.miss, MissAfter: now.miss}, nil
+	}
+	chain, dealt, opening, err := s.chainTo(goal.Placement)
 	if err != nil {
 		return nil, err
 	}
-	result, err := s.link(chain, opening, change.SingleSwitch)
+	result, err := s.link(chain, dealt, opening, change.SingleSwitch)
 	if err != nil {
 		return nil, err
 	}
@@ -65,11 +101,11 @@ func (s *start) open(next *placement.Placement) (*placement.Placement, error) {
 	if err != nil {
 		return nil, err
 	}
-	chain, _, err := s.chainTo(goal)
+	chain, dealt, _, err := s.chainTo(goal)
 	if err != nil {
 		return nil, err
 	}
-	result, _, err := s.advance(chain, s.waiting(chain), 0, false, false)
+	result, _, err := s.advance(chain, dealt, 0, false, false)
 	if err != nil {
 		return nil, err
 	}
@@ -117,8 +153,8 @@ func (c *catalogue) lists(table *placement.Table) bool {
 }
 
 // chainTo gives the active placement in the form of a chain's link in which no title has moved yet,
-// and the most batches that the first link is to take.
-func (s *start) chainTo(goal *placement.Placement) (chain *placement.Placement, opening int, err error) {
+// its batches in order, and the most of them that the first link is to take.
+func (s *start) chainTo(goal *placement.Placement) (chain *placement.Placement, ordered []batch, opening int, err error) {
 	goal = s.withLeftOut(goal)
 	entries := slices.Clone(goal.Table.Entries())
 	for i := range entries {
@@ -131,9 +167,9 @@ func (s *start) chainTo(goal *placement.Placement) (chain *placement.Placement, 
 	s.deal(entries)
 	dealt, err := s.layered(goal, slices.Clone(entries))
 	if err != nil {
-		return nil, 0, err
+		return nil, nil, 0, err
 	}
-	ordered, opening := s.order(dealt)
+	ordered, opening = s.order(dealt)
 	numbers := map[uint8]uint8{}
 	for i, b := range ordered {
 		numbers[b.entries[0].Batch] = uint8(i)
@@ -142,7 +178,7 @@ func (s *start) chainTo(goal *placement.Placement) (chain *placement.Placement, 
 		entries[i].Batch = numbers[entries[i].Batch]
 	}
 	chain, err = s.layered(goal, entries)
-	return chain, opening, err
+	return chain, ordered, opening, err
 }
 
 // layered gives the active placement on a table of these entries, with the goal as its second layer.

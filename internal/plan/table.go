@@ -82,6 +82,26 @@ func (c *catalogue) value(id chunk.TrackID, from, to int32) float64 {
 // table rounds the values of the catalogue's chunks and cuts them into lanes. What is near enough
 // to the table in place, if there is one, stays as it is there.
 func (c *catalogue) table(inPlace *placement.Table, stay inertia) (*placement.Table, error) {
+	v := c.values(inPlace)
+	v.round(inPlace, stay)
+	return v.table()
+}
+
+// values is a table whose levels are yet to be set.
+type values struct {
+	bands   []placement.Band
+	entries []placement.Entry
+	// exact has the value of each entry's spans, in levels.
+	exact [][]float64
+}
+
+func (v *values) table() (*placement.Table, error) {
+	entries := slices.Clone(v.entries)
+	slices.SortFunc(entries, func(a, b placement.Entry) int { return cmp.Compare(a.Track, b.Track) })
+	return placement.NewTable([][]placement.Band{v.bands}, entries)
+}
+
+func (c *catalogue) values(inPlace *placement.Table) *values {
 	var longest, bytes, seconds float64
 	for _, t := range c.in.Tracks {
 		longest = max(longest, t.Start(max(t.Count-1, 0))+t.Seconds)
@@ -114,10 +134,7 @@ func (c *catalogue) table(inPlace *placement.Table, stay inertia) (*placement.Ta
 			from = end
 		}
 	}
-	bands := c.bands(starts, loads, inPlace)
-	round(entries, exact, inPlace, stay)
-	slices.SortFunc(entries, func(a, b placement.Entry) int { return cmp.Compare(a.Track, b.Track) })
-	return placement.NewTable([][]placement.Band{bands}, entries)
+	return &values{c.bands(starts, loads, inPlace), entries, exact}
 }
 
 // bandLoad is all that lies in one band.
@@ -155,29 +172,48 @@ func (c *catalogue) bands(starts []float64, loads []bandLoad, inPlace *placement
 	return bands
 }
 
-// round sets the entries' levels. It first shifts all values onto the scale of the table in place,
-// so that a title which comes or goes does not change every other title's level.
-func round(entries []placement.Entry, exact [][]float64, inPlace *placement.Table, stay inertia) {
-	old := make([][]placement.Span, len(entries))
+// spansIn gives a track's spans in a table, which may be nil.
+func spansIn(table *placement.Table, track chunk.TrackID) []placement.Span {
+	if table == nil || table.Entry(track) == nil {
+		return nil
+	}
+	return table.Entry(track).Spans
+}
+
+// shiftTo gives the levels that put all values on the scale of the table in place, so that a title
+// which comes or goes does not change every other title's level.
+func (v *values) shiftTo(inPlace *placement.Table) float64 {
 	var shifts []float64
-	for i, e := range entries {
-		if inPlace != nil && inPlace.Entry(e.Track) != nil {
-			old[i] = inPlace.Entry(e.Track).Spans
-		}
-		if len(old[i]) > 0 && len(e.Spans) > 0 {
-			shifts = append(shifts, float64(old[i][0].Level)-exact[i][0])
+	for i, e := range v.entries {
+		if old := spansIn(inPlace, e.Track); len(old) > 0 && len(e.Spans) > 0 {
+			shifts = append(shifts, float64(old[0].Level)-v.exact[i][0])
 		}
 	}
-	shift := 0.0
-	if slices.Sort(shifts); len(shifts) > 0 {
-		shift = min(max(shifts[len(shifts)/2], -2*levelsPerOctave), 2*levelsPerOctave)
+	if len(shifts) == 0 {
+		return 0
 	}
-	for i, e := range entries {
+	slices.Sort(shifts)
+	return min(max(shifts[len(shifts)/2], -2*levelsPerOctave), 2*levelsPerOctave)
+}
+
+// round sets the entries' levels.
+func (v *values) round(inPlace *placement.Table, stay inertia) {
+	shift := v.shiftTo(inPlace)
+	for i, e := range v.entries {
+		old := spansIn(inPlace, e.Track)
 		for band := range e.Spans {
-			level := stay.level(exact[i][band]+shift, old[i], band)
+			level := stay.level(v.exact[i][band]+shift, old, band)
 			e.Spans[band].Level = placement.Level(min(max(math.Round(level), 1), levels-1))
 		}
 	}
+}
+
+// riseSlack is how far a value must be above the level in place for that to rise.
+func (stay inertia) riseSlack() float64 {
+	if stay.catchUp {
+		return 1
+	}
+	return levelSlack
 }
 
 // level gives the level for a band of a track that has so much value, and these spans in place.
@@ -185,12 +221,9 @@ func (stay inertia) level(value float64, inPlace []placement.Span, band int) flo
 	if band >= len(inPlace) {
 		return value - stay.discount
 	}
-	old, riseSlack := float64(inPlace[band].Level), float64(levelSlack)
-	if stay.catchUp {
-		riseSlack = 1
-	}
+	old := float64(inPlace[band].Level)
 	switch {
-	case value > old+riseSlack:
+	case value > old+stay.riseSlack():
 		return max(value-stay.discount, old)
 	case value < old-levelSlack:
 		return min(value+stay.discount, old)

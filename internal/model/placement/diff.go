@@ -94,9 +94,14 @@ func (d *Diff) ByLane(have, want *Share, visit func(lane int32, bytes int64)) {
 		d.byChunk(have, want, visit)
 		return
 	}
+	// had has how far below 256 each of have's cut-offs is, so that a lane without one has 0.
+	had := make([]uint8, d.from.Lanes())
+	for _, c := range have.cuts {
+		had[c.Lane()] = -c.Level()
+	}
 	corrections, cuts := d.corrections(have, want), want.cuts
 	for _, c := range want.reach {
-		bytes, lane, cutOff, moves := corrections[c.Lane()], int32(-1), 0, []move(nil)
+		bytes, moves := corrections[c.Lane()], []move(nil)
 		if len(cuts) > 0 && cuts[0].Lane() == c.Lane() {
 			c, cuts, moves = cuts[0], cuts[1:], d.lanes[c.Lane()]
 		}
@@ -104,13 +109,7 @@ func (d *Diff) ByLane(have, want *Share, visit func(lane int32, bytes int64)) {
 			if m.level < c.Level() {
 				break
 			}
-			if m.was.Level() > 0 && m.was.Lane() != lane {
-				lane, cutOff = m.was.Lane(), 256
-				if level, ok := have.CutOff(lane); ok {
-					cutOff = int(level)
-				}
-			}
-			if m.was.Level() == 0 || int(m.was.Level()) < cutOff {
+			if m.was.Level() == 0 || int(m.was.Level()) < 256-int(had[m.was.Lane()]) {
 				bytes += m.bytes
 			}
 		}

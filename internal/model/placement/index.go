@@ -21,40 +21,69 @@ type Index struct {
 type ranking struct {
 	aps     []int32
 	cutOffs []Level
+	// reaching counts those that reach each level, from the lowest cut-off to the highest.
+	reaching []int32
+	lowest   Level
 }
 
-func (r ranking) holding(level Level) []int32 {
-	n, _ := slices.BinarySearchFunc(r.cutOffs, int(level)+1, func(c Level, above int) int { return int(c) - above })
-	return r.aps[:n]
+func (r *ranking) holding(level Level) []int32 {
+	if level < r.lowest || len(r.aps) == 0 {
+		return r.aps[:0]
+	}
+	return r.aps[:r.reaching[min(int(level-r.lowest), len(r.reaching)-1)]]
 }
 
+// rank sorts the cuts by counting: one pass finds where each lane's each level begins, and another puts them there.
 func rank(lanes int32, shares []*Share, skip []bool) []ranking {
 	const block = 128 // lanes that one goroutine takes at a time
 	rankings := make([]ranking, lanes)
 	parallel.For(int(lanes+block-1)/block, func(i int) {
 		first := int32(i * block)
-		var keys [block][]uint64
+		own, cuts := rankings[first:min(first+block, lanes)], make([][]Cut, len(shares))
+		places := make([][256]int32, len(own))
 		for ap, s := range shares {
 			if skip != nil && skip[ap] {
 				continue
 			}
-			at, _ := slices.BinarySearch(s.cuts, NewCut(first, 0))
-			for ; at < len(s.cuts) && s.cuts[at].Lane() < first+block; at++ {
-				c := s.cuts[at]
-				keys[c.Lane()-first] = append(keys[c.Lane()-first], uint64(c.Level())<<32|uint64(ap))
+			from, _ := slices.BinarySearch(s.cuts, NewCut(first, 0))
+			to := from
+			for ; to < len(s.cuts) && s.cuts[to].Lane() < first+int32(len(own)); to++ {
+				places[s.cuts[to].Lane()-first][s.cuts[to].Level()]++
 			}
+			cuts[ap] = s.cuts[from:to]
 		}
-		for lane := first; lane < min(first+block, lanes); lane++ {
-			k := keys[lane-first]
-			slices.Sort(k)
-			r := ranking{make([]int32, len(k)), make([]Level, len(k))}
-			for i, key := range k {
-				r.aps[i], r.cutOffs[i] = int32(key), Level(key>>32)
+		for lane := range own {
+			own[lane] = newRanking(&places[lane])
+		}
+		for ap := range cuts {
+			for _, c := range cuts[ap] {
+				place := &places[c.Lane()-first][c.Level()]
+				own[c.Lane()-first].aps[*place] = int32(ap)
+				*place++
 			}
-			rankings[lane] = r
 		}
 	})
 	return rankings
+}
+
+// newRanking makes room for so many access points at each cut-off, and turns the counts into where they begin.
+func newRanking(counts *[256]int32) (r ranking) {
+	total := int32(0)
+	for _, n := range counts {
+		total += n
+	}
+	r.aps, r.cutOffs = make([]int32, total), make([]Level, total)
+	for level, begin := 0, int32(0); begin < total; level++ {
+		end := begin + counts[level]
+		for at := begin; at < end; at++ {
+			r.cutOffs[at] = Level(level)
+		}
+		if end > 0 {
+			r.reaching, r.lowest = append(r.reaching, end), r.cutOffs[0]
+		}
+		counts[level], begin = begin, end
+	}
+	return r
 }
 
 // Index builds the placement's index, which is safe for concurrent use.

@@ -75,6 +75,14 @@ func (e *Entry) Count() int32 {
 	return e.Spans[len(e.Spans)-1].End
 }
 
+// SpanStart gives the first chunk of one of the entry's spans.
+func (e *Entry) SpanStart(span int) int32 {
+	if span == 0 {
+		return 0
+	}
+	return e.Spans[span-1].End
+}
+
 // Table gives every chunk its lane and level. It has one layer of bands, or two in the middle of a
 // chain: the old plan's and the new one's. Lanes are numbered through all bands of all layers.
 type Table struct {
@@ -176,6 +184,11 @@ func (t *Table) laneStarts(e *Entry) []int32 {
 	return t.firstLane[e.Layer][t.firstBand[e.Layer][rungOf(e.Spans)]:]
 }
 
+// FirstBand gives the band of an entry's first span. Bands are counted through all layers.
+func (t *Table) FirstBand(e *Entry) int {
+	return int(e.Layer)*len(t.layers[0]) + t.firstBand[e.Layer][rungOf(e.Spans)]
+}
+
 // Digest names the table.
 func (t *Table) Digest() Digest { return t.digest }
 
@@ -261,6 +274,19 @@ func (t *Table) Walk(e *Entry, visit func(index, lane int32, level Level)) {
 			if at++; at == lanes {
 				at = 0
 			}
+		}
+	}
+}
+
+// WalkSpan is Walk for one of an entry's spans.
+func (t *Table) WalkSpan(e *Entry, span int, visit func(index, lane int32)) {
+	index, starts := e.SpanStart(span), t.laneStarts(e)
+	first, lanes := starts[span], starts[span+1]-starts[span]
+	for at := turn(e.Seed(), span, lanes); index < e.Spans[span].End; index++ {
+		visit(index, first+at)
+		at++
+		if at == lanes {
+			at = 0
 		}
 	}
 }

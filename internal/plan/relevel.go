@@ -1,0 +1,198 @@
+package plan
+
+import (
+	"math"
+	"slices"
+
+	"velmora.example/roadside.git/internal/base/parallel"
+	"velmora.example/roadside.git/internal/model/placement"
+)
+
+// The lanes' rankings follow the roads and the disks, and a change of titles changes neither. So such a change
+// can keep every cut-off, and move only levels. journal/levels-only.md has the trials.
+const (
+	// Rankings suit a new title if they were made for many like it. So leastStaying tracks must stay, and half of all.
+	leastStaying = 500
+	// A cut-off is rounded to the levels that its lane has. With under leastPerLane chunks in the mean lane, that
+	// costs up to 0.6 points of miss.
+	leastPerLane = 350
+	// The copies of access points that are down stay planned, and are left to repair. Beyond mostDown of them,
+	// a plan that does without them is worth its time.
+	mostDown = 0.02
+	// A small change fetches at most smallChange of the disks, and leaves at most mostEmptied of them empty.
+	// It moves no price, and so no other title's levels.
+	smallChange, mostEmptied = 0.01, 0.03
+	// A plan aims at budgetAim of its budget, which it knows only for the mean lane.
+	budgetAim = 0.98
+	// To fit a disk, its lanes take turns in moving their cut-offs by a level, one in fitTurns at a time.
+	fitTurns = 16
+)
+
+// relevelled is the active plan, with other levels in its table.
+type relevelled struct {
+	table *placement.Table
+	lanes []lane
+	// cuts are the planned ones, and raise says by how many turns each access point's must rise to fit its disk.
+	cuts  [][]placement.Cut
+	raise []int
+	// first is the lane at which the turns begin.
+	first int
+	// wholeLifelines says that the disks can afford a copy of all of the smallest rung.
+	wholeLifelines bool
+	// small says that no price has changed.
+	small    bool
+	deferred int64
+}
+
+// relevel gives the best levels that the change has time for, or nil if the active plan's cut-offs don't suit it.
+func (s *start) relevel(change Change) (*relevelled, error) {
+	if !s.suitsFleet() {
+		return nil, nil //nolint:nilnil // The caller then ranks the lanes anew.
+	}
+	v := s.values(s.now.Table)
+	if !s.suitsCatalogue(v) {
+		return nil, nil //nolint:nilnil // As above.
+	}
+	r := &relevelled{wholeLifelines: v.smallestBytes() <= lifelineShare*float64(sum(s.capacity))}
+	r.cuts = parallel.Map(len(s.used), func(ap int) []placement.Cut { return r.kept(s.now.Planned[ap], s.lanes) })
+	room := 0.0
+	for ap, cuts := range r.cuts {
+		if len(cuts) > 0 {
+			room += float64(s.capacity[ap])
+		}
+	}
+	l, chosen := newLevelling(v, s.now.Table, r.cuts, change.inertia()), prices{}
+	wanted, placed := l.bytes(chosen)
+	r.small = !change.Rest && wanted <= smallChange*room && placed >= (1-mostEmptied)*room
+	if !r.small {
+		chosen = l.filling(room)
+		wanted, _ = l.bytes(chosen)
+	}
+	if budget := s.fleetBudget(change.Seconds, room); wanted > budget {
+		chosen, r.small, r.deferred = l.rationed(chosen, budget, room), false, int64(wanted-budget)
+	}
+	l.set(chosen)
+	table, err := v.table()
+	if err != nil {
+		return nil, err
+	}
+	r.table, err = s.trimmed(table, r.cuts)
+	if err != nil {
+		return nil, err
+	}
+	r.lanes, r.first = s.model.lanes(r.table), int(r.table.Digest()[0])
+	r.raise = parallel.Map(len(r.cuts), func(ap int) int { return r.fit(ap, s.capacity[ap]) })
+	return r, nil
+}
+
+// suitsFleet reports whether the active plan was made for these disks.
+func (s *start) suitsFleet() bool {
+	down := 0.0
+	for ap, planned := range s.now.Planned {
+		bytes := held(s.lanes, planned)
+		unplanned := !s.fleet.down(ap) && 2*bytes < s.capacity[ap]
+		// Withdrawn tracks count at their mean size, so a full disk may seem a little too full.
+		overfull := float64(bytes) > (1+smallChange)*float64(s.capacity[ap])
+		if unplanned || overfull {
+			return false
+		}
+		if s.fleet.down(ap) && bytes > 0 {
+			down++
+		}
+	}
+	return down <= mostDown*float64(len(s.used))
+}
+
+// suitsCatalogue reports whether the active plan has the lanes for these values, and was made for tracks like theirs.
+func (s *start) suitsCatalogue(v *values) bool {
+	staying, full, chunks := 0, 0, 0
+	for _, t := range s.in.Tracks {
+		chunks += int(t.Count)
+		if t.Full == 0 {
+			full++
+			staying += min(len(spansIn(s.now.Table, t.ID)), 1)
+		}
+	}
+	large := staying >= max(leastStaying, full/2) && chunks >= leastPerLane*int(s.now.Table.Lanes())
+	return large && slices.Equal(v.bands, s.now.Table.Layers()[0])
+}
+
+// kept gives a share's cuts. A lifeline that holds all of its lane goes on doing so, however low a new title's level is.
+func (r *relevelled) kept(share *placement.Share, lanes []lane) []placement.Cut {
+	cuts := slices.Clone(share.Cuts())
+	for i, c := range cuts {
+		l := &lanes[c.Lane()]
+		if r.wholeLifelines && l.smallest && int(c.Level()) <= l.bottom {
+			cuts[i] = placement.NewCut(c.Lane(), 1)
+		}
+	}
+	return cuts
+}
+
+// smallestBytes gives the size of the lowest rung, or 0 if there is only one.
+func (v *values) smallestBytes() (bytes float64) {
+	lowest := v.bands[len(v.bands)-1].Rung
+	for _, e := range v.entries {
+		if lowest > 0 && e.Count() > 0 && e.Spans[0].Rung == lowest {
+			bytes += float64(e.Bytes) * float64(e.Count())
+		}
+	}
+	return bytes
+}
+
+// fleetBudget gives the bytes that all disks, of this much room together, may fetch in so many seconds.
+// Each fetches about in proportion to its size, and the median one is to be in time.
+func (s *start) fleetBudget(seconds, room float64) float64 {
+	refill := chainOverhead * s.fillSeconds(s.capacity)
+	if seconds == 0 || refill == 0 {
+		return math.Inf(1)
+	}
+	return budgetAim * room * seconds / refill
+}
+
+// cutOff gives an access point's cut-off after so many turns. Each table begins at another lane, or a
+// long run of small changes would wear the same ones down.
+func (r *relevelled) cutOff(ap int, c placement.Cut, turns int) int {
+	turn := (int(c.Lane()) + ap + r.first) % fitTurns
+	return min(max((int(c.Level())*fitTurns+turns+turn)/fitTurns, 1), levels)
+}
+
+// fit gives the fewest turns after which an access point's cuts fit its disk. A disk with room to spare
+// goes below zero, unless the change is small or short of time.
+func (r *relevelled) fit(ap int, capacity int64) (turns int) {
+	fits := func(turns int) bool {
+		bytes := int64(0)
+		for _, c := range r.cuts[ap] {
+			bytes += r.lanes[c.Lane()].bytes[r.cutOff(ap, c, turns)]
+		}
+		return bytes <= capacity
+	}
+	for !fits(turns) {
+		turns++
+	}
+	mayFall := turns == 0 && !r.small && r.deferred == 0
+	for mayFall && turns > -levelSlack*fitTurns && fits(turns-1) {
+		turns--
+	}
+	return turns
+}
+
+// fitted gives some cuts of an access point after its turns.
+func (r *relevelled) fitted(ap int, cuts []placement.Cut) []placement.Cut {
+	moved := make([]placement.Cut, 0, len(cuts))
+	for _, c := range cuts {
+		if cutOff := r.cutOff(ap, c, r.raise[ap]); cutOff < levels {
+			moved = append(moved, placement.NewCut(c.Lane(), placement.Level(cutOff)))
+		}
+	}
+	return moved
+}
+
+// plan gives the plan itself.
+func (r *relevelled) plan(m *model) *placement.Placement {
+	p := placement.New(r.table, parallel.Map(len(r.cuts), func(ap int) *placement.Share {
+		return placement.NewShare(r.table, r.fitted(ap, r.cuts[ap]), nil)
+	}))
+	p.Extra = m.extra(r.lanes, p.Shares)
+	return p
+}
