@@ -8,13 +8,6 @@ import (
 )
 
 const (
-	// cutShare of the fleet, and at least cutAPs, going within cutSeconds or coming back is an emergency.
-	cutShare   = 0.01
-	cutAPs     = 3
-	cutSeconds = 180
-	// emergencySeconds is the least time between two emergencies of one kind. They interrupt other
-	// work, which must end even under steady failures, so it doubles each time until that work has.
-	emergencySeconds = 600
 	// repairGapSeconds is the least time between other repairs. Each costs the fleet a switch.
 	repairGapSeconds = 20
 	// recheckSeconds is how often a shortfall, or a share that was let off, is tried again.
@@ -126,17 +119,20 @@ func (a *agenda) activated(now float64, e *Entry, lostMore bool) {
 
 // choose gives the job to start now, or nil.
 func (l *Leader) choose(now float64) *Job {
-	if !l.inEra() {
+	if !l.inEra() && now >= l.retryAt {
 		return l.restoreJob()
 	}
-	if l.census.suspect || l.census.up == 0 {
+	if !l.inEra() || l.census.suspect || l.census.up == 0 {
 		return nil
-	}
-	if l.namesPurged {
-		return l.purgeJob()
 	}
 	if j := l.emergency(now); j != nil {
 		return j
+	}
+	if now < l.retryAt {
+		return nil
+	}
+	if l.purgeIsDue(now) {
+		return l.purgeJob(now)
 	}
 	repair := l.repairDue(now)
 	if repair == ReasonEarly && l.lossResumesRepair(now) {
@@ -155,55 +151,17 @@ func (l *Leader) choose(now float64) *Job {
 	}
 	// A link also waits out the few seconds before a change in the fleet is repaired, or the repair would wait for the link.
 	earlyWanted := repair == ReasonEarly || l.continuing() && l.census.lost+l.census.back > 0
+	planGoes := !l.aside.running() && l.planDue(now) && (!earlyWanted || l.plansTurn(now))
 	switch {
-	case l.planDue(now) && (!earlyWanted || l.plansTurn(now)):
+	case planGoes && l.aside.finished:
+		return l.resumeJob(now)
+	case planGoes:
 		l.agenda.turn.toPlans(now, l.continuing())
 		return l.planJob(now, l.dueReason(now))
-	case repair != "":
-		return l.repairJob(now, repair)
-	}
-	return nil
-}
-
-func (l *Leader) cutSize() int { return max(int(cutShare*float64(l.census.serving)), cutAPs) }
-
-// emergency gives a job for a power cut, or for its end. It may replace the pending placement.
-func (l *Leader) emergency(now float64) *Job {
-	a, pending := &l.agenda, l.snapshot.State.Pending
-	gap := math.Ldexp(emergencySeconds, max(a.interrupted-1, 0))
-	switch {
-	case !a.fleet.over(now) || pending != nil && pending.Reason == ReasonRestore:
+	case repair == "", repair == ReasonBulk && l.aside.running():
 		return nil
-	case l.census.cut >= l.cutSize() && now-a.cutAt >= gap && (pending == nil || !pending.Reason.Urgent()):
-		a.cutAt, a.interrupted = now, a.interrupted+count(pending != nil)
-		j := l.repairJob(now, ReasonApproaches)
-		// A cut starts the grace period afresh, but only once: repeated cuts would put the bulk off for good.
-		if fresh := j.entry.LostSince == now; fresh || !a.putOff {
-			j.entry.LostSince, a.putOff = now, !fresh
-		}
-		return j
-	case pending != nil && pending.Reason.Repair() && now-a.returnAt >= gap && l.mostReturned():
-		a.returnAt, a.interrupted = now, a.interrupted+1
-		return l.repairJob(now, ReasonSettle)
 	}
-	return nil
-}
-
-// returned counts the access points that the pending placement does without, and the usable ones among them.
-func (l *Leader) returned() (usable, all int) {
-	for ap, unconfirmed := range l.snapshot.Pending.Unconfirmed {
-		if unconfirmed && !l.members.all[ap].retired {
-			all++
-			usable += count(l.members.all[ap].Health == Up && l.usable(int32(ap)))
-		}
-	}
-	return usable, all
-}
-
-// mostReturned reports whether so many are back that little of a pending repair is still needed.
-func (l *Leader) mostReturned() bool {
-	usable, all := l.returned()
-	return usable >= l.cutSize() && 2*usable > all
+	return l.repairJob(now, repair)
 }
 
 // repairDue gives the stage of repair to run now, if any.

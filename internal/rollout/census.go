@@ -8,23 +8,28 @@ import (
 	"velmora.example/roadside.git/internal/plan"
 )
 
-// census compares the members with the active placement.
-type census struct {
+// tally compares some members with the active placement. One member's fits in bytes.
+type tally[N int | int8] struct {
 	// serving counts the access points that are not retired, and up those of them that are up.
-	serving, up int
+	serving, up N
 	// lost are required but unusable, back the reverse, and out are unusable with copies to replace.
-	lost, back, out int
+	lost, back, out N
 	// leaving counts those of out that are retired, so that no grace period brings them back.
 	// Of those, draining still have a share.
-	leaving, draining int
+	leaving, draining N
 	// cramped counts those of back that are refilling a share which is too large.
-	cramped int
-	// cut counts the lost ones that went down just now.
-	cut int
+	cramped N
+	// cut counts the lost ones that went down just now, and furtherCut those of them that are news.
+	cut, furtherCut N
 	// newcomers are usable, and no plan has considered them. The last plan still counts on the newlyRetired.
-	newcomers, newlyRetired int
+	newcomers, newlyRetired N
 	// frozen counts those that are up and take no orders, and resized the usable ones whose disks the last plan was not made for.
-	frozen, resized int
+	frozen, resized N
+}
+
+// census is the tally of all members, and what follows from it.
+type census struct {
+	tally[int]
 	// stale says that the fleet or the placements have changed since it was taken.
 	stale bool
 	// altered says that the active placement is not as planned.
@@ -96,40 +101,65 @@ func (l *Leader) reviewOrders(now float64, m *member) {
 	m.frozen = waited >= stuckSeconds && m.Report.Serving.Less(active.Record.Number)
 }
 
+// replace takes a member's former part out of the census, and puts its new one in.
+func (c *census) replace(was, is *tally[int8]) {
+	c.serving += int(is.serving - was.serving)
+	c.up += int(is.up - was.up)
+	c.lost += int(is.lost - was.lost)
+	c.back += int(is.back - was.back)
+	c.out += int(is.out - was.out)
+	c.leaving += int(is.leaving - was.leaving)
+	c.draining += int(is.draining - was.draining)
+	c.cramped += int(is.cramped - was.cramped)
+	c.cut += int(is.cut - was.cut)
+	c.furtherCut += int(is.furtherCut - was.furtherCut)
+	c.newcomers += int(is.newcomers - was.newcomers)
+	c.newlyRetired += int(is.newlyRetired - was.newlyRetired)
+	c.frozen += int(is.frozen - was.frozen)
+	c.resized += int(is.resized - was.resized)
+}
+
+// tallyOf gives a member's part of the census, and notes its loss.
+func (l *Leader) tallyOf(now float64, ap int32) (t tally[int8]) {
+	one := func(is bool) int8 { return int8(count(is)) }
+	m, active := &l.members.all[ap], l.snapshot.Active
+	if m.retired {
+		leaving := l.leaving(ap)
+		t.leaving, t.out, t.lost = one(leaving), one(leaving), one(leaving && active.Requires(ap))
+		t.draining, t.newlyRetired = one(l.draining(ap)), one(l.newlyRetired(ap))
+		return t
+	}
+	usable := l.usable(ap)
+	t.serving, t.up, t.frozen = 1, one(m.Health == Up), one(m.frozen)
+	t.resized, t.newcomers = one(usable && l.resizing(ap) != 0), one(usable && l.unplanned(ap))
+	if active == nil || int(ap) >= len(active.Shares) {
+		return t
+	}
+	required := active.Requires(ap)
+	l.reviewLoss(ap, usable, required)
+	inCut := l.inCut(now, ap)
+	t.lost, t.back, t.out = one(!usable && required), one(usable && !required), one(!usable && active.holds[ap])
+	t.cut, t.furtherCut = one(inCut), one(inCut && l.inFurtherCut(now, ap))
+	t.cramped = one(usable && !required && tooLarge(m.Report) && wiped(m.Report))
+	return t
+}
+
 func (l *Leader) takeCensus(now float64) {
-	var c census
-	active := l.snapshot.Active
-	for i := range l.members.all[:l.registered] {
-		ap, m := int32(i), &l.members.all[i]
+	c, active := l.census, l.snapshot.Active
+	for ap := range l.members.news.among(l.registered) {
+		m := &l.members.all[ap]
 		l.reviewOrders(now, m)
 		l.reviewDisk(ap, m)
-		if m.retired {
-			leaving := l.leaving(ap)
-			c.leaving += count(leaving)
-			c.draining += count(l.draining(ap))
-			c.out += count(leaving)
-			c.lost += count(leaving && active.Requires(ap))
-			c.newlyRetired += count(l.newlyRetired(ap))
-			continue
-		}
-		usable := l.usable(ap)
-		c.serving++
-		c.up += count(m.Health == Up)
-		c.frozen += count(m.frozen)
-		c.resized += count(usable && l.resizing(ap) != 0)
-		c.newcomers += count(usable && l.unplanned(ap))
-		if active == nil || i >= len(active.Shares) {
-			continue
-		}
-		c.lost += count(!usable && active.Requires(ap))
-		c.cut += count(m.Health == Down && active.Requires(ap) && now-m.downAt < cutSeconds)
-		c.back += count(usable && !active.Requires(ap))
-		c.cramped += count(usable && !active.Requires(ap) && tooLarge(m.Report) && wiped(m.Report))
-		c.out += count(!usable && active.holds[i])
+		is := l.tallyOf(now, ap)
+		c.replace(&m.counted, &is)
+		m.counted = is
 	}
+	c.stale = false
 	c.altered = active != nil && active.altered
 	c.suspect = active != nil && l.members.blindSince != 0
-	c.quiet = active != nil && l.snapshot.State.Active.Deferred > 0 && l.quiet()
+	if l.members.news.all {
+		c.quiet = active != nil && l.snapshot.State.Active.Deferred > 0 && l.quiet()
+	}
 	if c.lost > l.census.lost || c.back > l.census.back || c.newcomers > l.census.newcomers {
 		l.agenda.fleet.touch(now)
 	}

@@ -6,7 +6,6 @@ import (
 	"fmt"
 	"slices"
 
-	"velmora.example/roadside.git/internal/media/chunk"
 	"velmora.example/roadside.git/internal/model/history"
 	"velmora.example/roadside.git/internal/model/placement"
 	"velmora.example/roadside.git/internal/offer/holder"
@@ -48,14 +47,13 @@ type Leader struct {
 	registered, retired int
 	catalogue           uint64
 	held                bool
-	purged              func(chunk.TrackID) bool
-	// namesPurged says that the newest placement has a purged track.
-	namesPurged bool
+	purges              purges
 
 	// job is being run, next waits to be committed, and committing is being committed.
 	job              *Job
 	next, committing *Snapshot
-	// problem is the last job's error. No job is started before retryAt.
+	aside            aside
+	// problem is the last job's error. No job but an emergency's is started before retryAt.
 	problem error
 	retryAt float64
 
@@ -65,7 +63,7 @@ type Leader struct {
 
 // Step is what the caller is to do next. At most one field is set.
 type Step struct {
-	// Job is to be run outside the lock, and then passed to Finished.
+	// Job is to be run outside the lock, and then passed to Finished. Earlier jobs may still be running.
 	Job *Job
 	// Commit is to be written in one transaction, which compares this node's leadership and the
 	// revision of the state that it last read or wrote. Then call Committed. If that fails or its
@@ -118,6 +116,7 @@ func (l *Leader) SetCatalogue(now float64, digest uint64, held bool) {
 	if digest != l.catalogue {
 		l.agenda.catalogue.touch(now)
 	}
+	l.members.news.all = l.members.news.all || held != l.held
 	l.catalogue, l.held = digest, held
 }
 
@@ -136,14 +135,25 @@ func (l *Leader) Snapshot() *Snapshot { return l.snapshot }
 
 // Step gives what is to be done now, which is usually nothing.
 func (l *Leader) Step(now float64) Step {
-	l.members.review(now)
-	if layout := cmp.Or(l.snapshot.Active, l.snapshot.Pending); layout != nil {
+	l.members.news.all = l.members.news.all || l.census.stale
+	cameOrWent := l.members.review(now)
+	if layout := cmp.Or(l.snapshot.Active, l.snapshot.Pending); layout != nil && cameOrWent {
 		l.members.noticeBlindness(now, layout)
 	}
 	l.takeCensus(now)
+	l.members.news.end()
 	l.noteCatalogue(now)
-	if l.job != nil || l.committing != nil {
+	l.purges.note(now)
+	if l.aside.finished && !l.planWanted(now) {
+		l.aside = aside{}
+	}
+	if l.committing != nil {
 		return Step{}
+	}
+	if l.job != nil {
+		repair := l.overtake(now)
+		l.job = cmp.Or(repair, l.job)
+		return Step{Job: repair}
 	}
 	if l.next == nil && l.snapshot.Pending != nil && l.inEra() && l.allReady() {
 		l.next = l.activation(now)
@@ -152,9 +162,7 @@ func (l *Leader) Step(now float64) Step {
 		l.committing, l.next = l.next, nil
 		return Step{Commit: l.committing}
 	}
-	if now >= l.retryAt {
-		l.job = l.choose(now)
-	}
+	l.job = l.choose(now)
 	return Step{Job: l.job}
 }
 
@@ -244,13 +252,21 @@ func (l *Leader) beginStep(now float64, last *Entry) {
 	l.step = step{began: now, firstBegan: first}
 }
 
-// Finished takes a job that has been run. It gives the job's error, or an error if a command has
-// taken the job's place. A placement that the job made is committed by the next Step.
+// Finished takes a job that has been run. It gives the job's error, or an error if a command or a cut's
+// repair has taken the job's place. A placement that the job made is committed by the next Step, unless the job was set aside.
 func (l *Leader) Finished(now float64, j *Job) error {
-	if j != l.job {
+	switch {
+	case j == l.aside.job:
+		return l.finishAside(j)
+	case j.overtaken:
+		return ErrOvertaken
+	case j != l.job:
 		return errors.New("another command took this one's place")
 	}
 	l.job = nil
+	if j.resumes {
+		l.aside = aside{}
+	}
 	if j.err != nil {
 		if !j.commanded {
 			l.problem, l.retryAt = j.err, now+5
@@ -259,6 +275,7 @@ func (l *Leader) Finished(now float64, j *Job) error {
 	}
 	l.problem = nil
 	l.agenda.finished(now, j)
+	l.members.news.all = true
 	state := *l.snapshot.State
 	switch {
 	case j.layout != nil:
@@ -271,17 +288,22 @@ func (l *Leader) Finished(now float64, j *Job) error {
 		state.Last, state.Pending = entry.Record.Number, &entry
 		l.next = &Snapshot{State: &state, Active: l.snapshot.Active, Pending: j.layout}
 	case state.Active != nil && !j.entry.Reason.Repair():
-		// The active placement is already the best for this basis.
-		entry := *state.Active
-		entry.Basis, entry.Disks, entry.Deferred = j.entry.Basis, j.entry.Disks, 0
-		if state.Active = &entry; state.Pending != nil {
-			state.Seq, state.Pending = l.nextSeq(), nil
-		}
-		l.next = &Snapshot{State: &state, Active: l.snapshot.Active}
+		l.next = l.keepingActive(&j.entry)
 	case j.entry.Reason == ReasonBulk && j.short.Copies == 0 && !l.countsOnRetired():
 		l.History.Record(history.Event{Kind: history.Repaired, Digest: history.Short(l.snapshot.Active.Digest), Exempt: j.exempt})
 	}
 	return nil
+}
+
+// keepingActive gives the state after a plan that has found the active placement the best for its basis.
+func (l *Leader) keepingActive(planned *Entry) *Snapshot {
+	state, entry := *l.snapshot.State, *l.snapshot.State.Active
+	entry.Basis, entry.Disks, entry.Deferred = planned.Basis, planned.Disks, 0
+	state.Active = &entry
+	if state.Pending != nil {
+		state.Seq, state.Pending = l.nextSeq(), nil
+	}
+	return &Snapshot{State: &state, Active: l.snapshot.Active}
 }
 
 // Command asks for a plan now.
@@ -309,6 +331,8 @@ func (l *Leader) Command(now float64, c Command) (*Job, error) {
 		return nil, errors.New("most access points are out of reach")
 	case l.continuing() && !c.DryRun:
 		return nil, errors.New("a chain of placements is being rolled out: wait for its end")
+	case l.repairsCut(now) && !c.DryRun:
+		return nil, fmt.Errorf("%w repairing a cut", ErrBusy)
 	}
 	j := l.planJob(now, l.planReason())
 	j.commanded, j.dryRun, j.singleSwitch = true, c.DryRun, c.SingleSwitch
@@ -329,7 +353,7 @@ func (l *Leader) Command(now float64, c Command) (*Job, error) {
 		}
 	}
 	if !c.DryRun {
-		l.job = j
+		l.job, l.aside = j, aside{}
 	}
 	return j, nil
 }

@@ -48,6 +48,10 @@ type member struct {
 	host string
 	// silentAt is when the leader last lost word of it, and downAt when it was last declared down.
 	silentAt, downAt float64
+	// cutAt is when it was last part of a cut that was repaired as one, or 0.
+	cutAt float64
+	// awaitsRepair says that it has been lost, and no urgent repair has been asked to do without it.
+	awaitsRepair bool
 	// doubtedAt is the last time at which the origin may have been unable to hear it.
 	doubtedAt float64
 	// progressed is when its pending share last changed or grew.
@@ -70,6 +74,8 @@ type member struct {
 	frozen    bool
 	// registeredDisk is as SetDisks has given it, and firstDisk its size as of its first report.
 	registeredDisk, firstDisk int64
+	// counted is its part of the census.
+	counted tally[int8]
 }
 
 type source struct {
@@ -96,6 +102,7 @@ type members struct {
 	ranAt, blindSince float64
 	// returned has the access points that have been heard after a silence.
 	returned recent
+	news     news
 }
 
 func (ms *members) summary(now float64, s *Summary) (have uint64) {
@@ -129,6 +136,7 @@ func (ms *members) summary(now float64, s *Summary) (have uint64) {
 	for _, c := range s.Changes {
 		ms.grow(int(c.AP) + 1) // Its registration may have yet to reach the leader.
 		m := &ms.all[c.AP]
+		ms.news.changed = append(ms.news.changed, c.AP)
 		had := m.drop(s.Desk)
 		if c.Report != nil {
 			m.sources = append(m.sources, source{s.Desk, c.Report})
@@ -145,6 +153,7 @@ func (ms *members) grow(aps int) {
 }
 
 func (ms *members) forget(desk uint64) {
+	ms.news.all = true
 	for ap := range ms.all {
 		ms.all[ap].drop(desk)
 	}
@@ -156,8 +165,8 @@ func (m *member) drop(desk uint64) (had bool) {
 	return len(m.sources) < before
 }
 
-// review forgets silent desks, and brings each member up to date.
-func (ms *members) review(now float64) {
+// review forgets silent desks, and brings the members up to date. It reports whether any may have come or gone.
+func (ms *members) review(now float64) (cameOrWent bool) {
 	ms.noticePause(now)
 	for _, id := range slices.Sorted(maps.Keys(ms.desks)) {
 		if now-ms.desks[id].heard >= deskSeconds {
@@ -166,11 +175,14 @@ func (ms *members) review(now float64) {
 			ms.forget(id)
 		}
 	}
+	ms.news.begin(now)
 	returned := 0
-	for ap := range ms.all {
+	for ap := range ms.news.among(len(ms.all)) {
 		m := &ms.all[ap]
-		returned += count(m.Health != Up && len(m.sources) > 0)
+		was := m.Health
 		m.review(now)
+		returned += count(was != Up && m.Health == Up)
+		cameOrWent = cameOrWent || m.Health != was
 		if m.Report == nil {
 			continue
 		}
@@ -183,6 +195,7 @@ func (ms *members) review(now float64) {
 		}
 	}
 	ms.noticeStorm(now, returned)
+	return cameOrWent || ms.news.all
 }
 
 func (m *member) review(now float64) {

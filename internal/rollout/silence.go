@@ -53,17 +53,18 @@ func (m *member) open(faultAt float64) bool {
 }
 
 // doubt says that the origin may not have heard a member until now.
-func (m *member) doubt(now float64) {
+func (ms *members) doubt(now float64, m *member) {
 	m.doubtedAt = now
 	if len(m.sources) == 0 {
 		m.judgeSilence(now)
+		ms.news.all = true
 	}
 }
 
 func (ms *members) doubtDesk(now float64, desk uint64) {
 	for ap := range ms.all {
 		if m := &ms.all[ap]; m.lastDesk == desk && m.open(now) {
-			m.doubt(now)
+			ms.doubt(now, m)
 		}
 	}
 }
@@ -72,7 +73,7 @@ func (ms *members) doubtDesk(now float64, desk uint64) {
 func (ms *members) doubtAnyDesk(now float64) {
 	for ap := range ms.all {
 		if m := &ms.all[ap]; m.open(now) {
-			m.doubt(now)
+			ms.doubt(now, m)
 		}
 	}
 }
@@ -86,7 +87,7 @@ func (ms *members) doubtHosts(now float64, hosts []string) {
 		m := &ms.all[ap]
 		mayBeThere := m.host == "" || slices.Contains(hosts, m.host)
 		if mayBeThere && m.open(now) {
-			m.doubt(now)
+			ms.doubt(now, m)
 		}
 	}
 }
@@ -96,7 +97,7 @@ func (ms *members) doubtAll(since, now float64) {
 	for ap := range ms.all {
 		if m := &ms.all[ap]; m.open(since) {
 			m.silentAt = now
-			m.doubt(now)
+			ms.doubt(now, m)
 		}
 	}
 }
@@ -134,7 +135,7 @@ func (ms *members) noticeStorm(now float64, returned int) {
 	}
 	for ap := range ms.all {
 		if m := &ms.all[ap]; m.Health != Up && m.open(now) {
-			m.doubt(now)
+			ms.doubt(now, m)
 		}
 	}
 }

@@ -51,7 +51,8 @@ func (l *Leader) noteStalls(now float64, p *progress) {
 // A further loss ends them all, since its repair needs every disk that works.
 func (l *Leader) reviewStalls(now float64, furtherLoss bool) (recovered bool) {
 	newest := cmp.Or(l.snapshot.State.Pending, l.snapshot.State.Active)
-	for ap := range l.members.all {
+	l.members.news.all = l.members.news.all || furtherLoss
+	for ap := range l.members.news.among(len(l.members.all)) {
 		m := &l.members.all[ap]
 		if !m.stalled() {
 			continue

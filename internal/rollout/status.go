@@ -97,6 +97,14 @@ func excusedCopies(fleet plan.Fleet, exempt []int32, short plan.Shortfall) Excus
 	return Excused{Copies: all.Copies - short.Copies, Bytes: all.Bytes - short.Bytes, APs: exempt}
 }
 
+// Copy gives a leader that stays as this one is now, and may be read while this one goes on. Call only
+// Status, Snapshot, and the methods that describe one access point.
+func (l *Leader) Copy() *Leader {
+	c := *l
+	c.members.all = slices.Clone(l.members.all)
+	return &c
+}
+
 // Member gives the leader's view of an access point.
 func (l *Leader) Member(ap int32) Member {
 	if int(ap) >= len(l.members.all) {
@@ -111,7 +119,7 @@ func (l *Leader) Holds(ap int32) bool { return int(ap) < len(l.members.all) && l
 
 // Status describes what the leader is doing.
 func (l *Leader) Status(now float64) Status {
-	s := Status{Planning: l.job != nil, Repair: l.repairStatus(now), Missing: l.agenda.missing.tracks}
+	s := Status{Planning: l.job != nil || l.aside.running(), Repair: l.repairStatus(now), Missing: l.agenda.missing.tracks}
 	heard := true
 	for i := range l.members.all[:l.registered] {
 		ap, m := int32(i), &l.members.all[i]
@@ -137,10 +145,10 @@ func (l *Leader) Status(now float64) Status {
 	case s.Rollout != nil && len(l.progress(now).stuck)*2 > s.Rollout.Required:
 		s.Problem = "most access points make no progress"
 	}
-	busy := l.job != nil || l.next != nil || l.committing != nil || l.snapshot.Pending != nil || !l.inEra() || l.planWanted(now)
+	busy := s.Planning || l.next != nil || l.committing != nil || l.snapshot.Pending != nil || !l.inEra() || l.planWanted(now)
 	repaired := s.Repair == nil || slices.Contains([]string{"grace", "shortfall", "missing", "done"}, s.Repair.Stage)
 	switched := s.Switched+l.census.frozen == l.census.up
-	s.Settled = !busy && !l.namesPurged && !l.census.stale && repaired && heard && switched && l.census.lost+l.census.back == 0
+	s.Settled = !busy && l.purges.named == 0 && !l.census.stale && repaired && heard && switched && l.census.lost+l.census.back == 0
 	return s
 }
 

@@ -84,6 +84,10 @@ func (l *Leader) stepDeadline(now float64, p *progress) float64 {
 		// A superseding placement asks nothing new, so its access points have only to answer afresh.
 		return l.step.began + progressSeconds
 	}
+	// Replacing the round would throw away the copies that it has brought, and ending it keeps them.
+	if l.snapshot.State.Pending.Reason.Urgent() && l.cutAgain() {
+		return now
+	}
 	return min(l.pacedDeadline(now, p), l.neededAt(now, p), l.staleAt(p), l.releaseDeadline())
 }
 

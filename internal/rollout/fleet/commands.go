@@ -137,6 +137,7 @@ func (t *term) rollback(ctx context.Context, in fleetapi.Rollback) (fleetapi.Pre
 }
 
 // carryOut returns once the command's placement is pending, by the writer that step gives, or its dry run is over.
+// If a cut comes while it plans, it begins again after the repair of the early chunks.
 func (t *term) carryOut(ctx context.Context, c rollout.Command, step func(fleetapi.Preview) writer) (fleetapi.Preview, error) {
 	err := fleetapi.CheckDeadline(c.DeadlineSeconds)
 	if err != nil && c.DeadlineSeconds != 0 {
@@ -146,16 +147,18 @@ func (t *term) carryOut(ctx context.Context, c rollout.Command, step func(fleeta
 		t.previewing.Lock()
 		defer t.previewing.Unlock()
 	}
-	job, inputs, err := t.jobFor(ctx, c)
-	if err != nil {
-		return fleetapi.Preview{}, err
-	}
 	var p rollout.Preview
-	if c.DryRun {
-		p, err = job.Run(t.planInput(inputs), t.placements())
-	} else {
-		p = t.plan(job, inputs)
-		err = t.finishCommanded(job, step(previewOf(p)))
+	for overtaken := true; overtaken; overtaken = errors.Is(err, rollout.ErrOvertaken) {
+		job, inputs, refusal := t.jobFor(ctx, c)
+		if refusal != nil {
+			return fleetapi.Preview{}, refusal
+		}
+		if c.DryRun {
+			p, err = job.Run(t.planInput(inputs), t.placements())
+		} else {
+			p = t.plan(job, inputs)
+			err = t.finishCommanded(job, step(previewOf(p)))
+		}
 	}
 	if errors.Is(err, plan.ErrNoRoom) {
 		return fleetapi.Preview{}, wire.Errorf(http.StatusConflict, "%v: roll it out as a chain, or run the origin with --reserve %g", err, plan.SingleSwitchReserve)

@@ -31,13 +31,18 @@ type origin struct {
 	leader     *rollout.Leader
 	leaderNode int
 	electAt    float64
-	job        *rollout.Job
-	jobEnds    float64
+	jobs       []runningJob
 	held       bool
 	settled    bool
 	// inGrace says that the leader only waits out a grace period, and asking that it waits for
 	// stragglers' answers.
 	inGrace, asking bool
+}
+
+// runningJob is one whose result the leader gets at a later time.
+type runningJob struct {
+	*rollout.Job
+	ends float64
 }
 
 func newOrigin(p *Plane) *origin {
@@ -63,7 +68,7 @@ func (o *origin) setPower(node int, on bool) {
 		o.desks[node] = nil
 	}
 	if o.leader != nil && (o.desks[o.leaderNode] == nil || o.nodesUp()*2 < len(o.desks)) {
-		o.leader, o.job, o.electAt = nil, nil, o.now+electionSeconds
+		o.leader, o.jobs, o.electAt = nil, nil, o.now+electionSeconds
 	}
 }
 
@@ -162,15 +167,13 @@ func (o *origin) lead(now float64) {
 		return
 	}
 	o.leader.SetCatalogue(now, o.catalogue.digest, o.held || o.skipsRest())
-	if o.job != nil && o.now >= o.jobEnds {
-		o.err, o.job = errors.Join(o.err, o.leader.Finished(now, o.job)), nil
-	}
+	o.finishJobs(now)
 	switch step := o.leader.Step(now); {
 	case step.Job != nil:
 		o.run(step.Job)
 	case step.Commit != nil:
 		o.commit(step.Commit)
-	case o.held && o.job == nil:
+	case o.held && len(o.jobs) == 0:
 		if job, err := o.leader.Command(now, rollout.Command{SingleSwitch: true}); err == nil {
 			o.run(job)
 		}
@@ -185,7 +188,7 @@ func (o *origin) skipsRest() bool {
 }
 
 func (o *origin) review(now float64) {
-	if o.settled, o.inGrace = false, false; o.job != nil || o.state.Pending != nil && !o.meter.stalled(o.now) {
+	if o.settled, o.inGrace = false, false; len(o.jobs) > 0 || o.state.Pending != nil && !o.meter.stalled(o.now) {
 		return
 	}
 	status := o.leader.Status(now)
@@ -196,16 +199,34 @@ func (o *origin) review(now float64) {
 // run works the job out at once. The leader gets the result when its time has passed.
 func (o *origin) run(job *rollout.Job) {
 	preview, _ := job.Run(o.input, discard{}) // Finished gives the error.
-	switch o.job = job; {
+	var seconds float64
+	switch {
 	case job.Superseding():
-		o.jobEnds = o.now + supersedeSeconds
+		seconds = supersedeSeconds
 	case job.Reason().Repair() || o.state.Active.Table.InChain():
-		o.jobEnds = o.now + repairSeconds
+		seconds = repairSeconds
 	case preview.Deferred > 0:
-		o.jobEnds = o.now + searchSeconds
+		seconds = searchSeconds
 	default:
-		o.jobEnds = o.now + planSeconds
+		seconds = planSeconds
 	}
+	o.jobs = append(o.jobs, runningJob{job, o.now + seconds})
+}
+
+// finishJobs hands the leader those whose time has passed.
+func (o *origin) finishJobs(now float64) {
+	var running []runningJob
+	for _, job := range o.jobs {
+		if o.now < job.ends {
+			running = append(running, job)
+			continue
+		}
+		err := o.leader.Finished(now, job.Job)
+		if !errors.Is(err, rollout.ErrOvertaken) {
+			o.err = errors.Join(o.err, err)
+		}
+	}
+	o.jobs = running
 }
 
 func (o *origin) commit(s *rollout.Snapshot) {

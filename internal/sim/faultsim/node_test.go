@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"crypto/sha256"
 	"errors"
+	"slices"
 
 	"velmora.example/roadside.git/internal/media/chunk"
 	"velmora.example/roadside.git/internal/model/placement"
@@ -30,6 +31,10 @@ type node struct {
 	resigned int
 	// loadsNothing keeps it from loading any further state.
 	loadsNothing bool
+	// toldOf is the leader that was last told of the fleet. As in a real node, that is only on a change.
+	toldOf      *rollout.Leader
+	toldAPs     int
+	toldRetired []int32
 }
 
 func (n *node) start() {
@@ -127,7 +132,10 @@ func (n *node) tick() {
 	if n.leader == nil {
 		return
 	}
-	n.leader.SetFleet(len(n.aps), n.registry.retired)
+	if n.toldOf != n.leader || n.toldAPs != len(n.aps) || !slices.Equal(n.toldRetired, n.registry.retired) {
+		n.toldOf, n.toldAPs, n.toldRetired = n.leader, len(n.aps), slices.Clone(n.registry.retired)
+		n.leader.SetFleet(len(n.aps), n.registry.retired)
+	}
 	n.leader.SetCatalogue(n.clock(&n.host), n.registry.catalogue, n.registry.held)
 	if purged := n.registry.purged; purged != nil {
 		n.leader.SetPurged(func(id chunk.TrackID) bool { return purged[id] })
@@ -142,13 +150,20 @@ func (n *node) tick() {
 
 func (n *node) run(job *rollout.Job) {
 	leader, store := n.leader, n.newAudit(job)
-	n.on(&n.host, n.between(0.01, 2), func() {
+	seconds := n.between(0.01, 2)
+	if active := leader.Snapshot().Active; active != nil && !active.Table.InChain() && !job.Reason().Repair() && !job.Superseding() {
+		seconds += n.planSeconds
+	}
+	n.on(&n.host, seconds, func() {
 		_, err := job.Run(n.input, store)
 		n.note("job", job.Reason(), job.Superseding(), err)
 		if !errors.Is(err, errStore) && !errors.Is(err, plan.ErrNoRoom) {
 			n.must(err)
 		}
-		_ = leader.Finished(n.clock(&n.host), job) // A command may have taken its place.
+		err = leader.Finished(n.clock(&n.host), job) // A command or a repair may have taken its place.
+		if errors.Is(err, rollout.ErrOvertaken) {
+			n.note("overtaken")
+		}
 	})
 }
 

@@ -12,6 +12,8 @@ import (
 
 // world is virtual time, the network and everything on it.
 type world struct {
+	// planSeconds is added to the time of each new plan but the first.
+	planSeconds float64
 	*rand.Rand
 	now    float64
 	timers timers
