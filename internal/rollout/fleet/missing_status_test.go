@@ -14,7 +14,7 @@ import (
 func TestTheStatusNamesTheUpgradeOnlyForAnEmbargoedTitleThatLacksCopies(t *testing.T) {
 	t.Parallel()
 	film := &origin.Listing{Title: originapi.Title{Name: "film", State: originapi.Live}}
-	leading := &term{catalogue: &catalogue{tracks: map[chunk.TrackID]trackRef{1: {title: film}}}}
+	leading := &survey{catalogue: &catalogue{tracks: map[chunk.TrackID]trackRef{1: {title: film}}}}
 	require.NotContains(t, leading.missingProblem([]chunk.TrackID{1}), "upgrade")
 	film.From = time.Now().Add(time.Hour)
 	require.Contains(t, leading.missingProblem([]chunk.TrackID{1}), "upgrade")

@@ -59,10 +59,10 @@ func (p *passengers) hear(reports []experience.Report, aps int) {
 // reviewPassengers is a chore.
 func (t *term) reviewPassengers() error {
 	t.mu.Lock()
-	aps := len(t.roster.members)
+	aps, v := len(t.roster.members), t.view()
 	var down []int32
 	for ap := range int32(aps) {
-		if t.health(ap, t.leader.Member(ap)) == fleetapi.HealthDown {
+		if v.health(ap, v.leader.Member(ap)) == fleetapi.HealthDown {
 			down = append(down, ap)
 		}
 	}
@@ -121,50 +121,48 @@ func experienceOf(f *experience.Figures) fleetapi.Experience {
 	return e
 }
 
-// radioFault gives none for an access point that is not up. It needs t.mu and the passengers' lock.
-func (t *term) radioFault(ap int32) experience.Fault {
-	fault := t.passengers.board.Radios.Fault(ap)
-	if fault == "" || t.health(ap, t.leader.Member(ap)) != fleetapi.HealthUp {
+// radioFault gives none for an access point that is not up. It needs p.mu.
+func (p *passengers) radioFault(v *fleetView, ap int32) experience.Fault {
+	fault := p.board.Radios.Fault(ap)
+	if fault == "" || v.health(ap, v.leader.Member(ap)) != fleetapi.HealthUp {
 		return ""
 	}
 	return fault
 }
 
-// describePassengers needs t.mu.
-func (t *term) describePassengers() fleetapi.Passengers {
-	t.passengers.mu.Lock()
-	defer t.passengers.mu.Unlock()
-	figures := t.passengers.board.Fleet(now())
-	p := fleetapi.Passengers{Experience: experienceOf(&figures), Radios: []fleetapi.Suspect{}, CappedVehicles: t.passengers.capped}
-	for ap := range t.roster.members {
-		fault := t.radioFault(int32(ap))
-		p.QuietRadios += int(flag(fault == experience.Quiet))
-		p.SlowRadios += int(flag(fault == experience.Slow))
-		if fault != "" && len(p.Radios) < mostListed {
-			p.Radios = append(p.Radios, fleetapi.Suspect{Name: t.roster.members[ap].Name, Fault: string(fault)})
+func (p *passengers) describe(v *fleetView) fleetapi.Passengers {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	figures := p.board.Fleet(now())
+	out := fleetapi.Passengers{Experience: experienceOf(&figures), Radios: []fleetapi.Suspect{}, CappedVehicles: p.capped}
+	for ap := range v.roster.members {
+		fault := p.radioFault(v, int32(ap))
+		out.QuietRadios += int(flag(fault == experience.Quiet))
+		out.SlowRadios += int(flag(fault == experience.Slow))
+		if fault != "" && len(out.Radios) < mostListed {
+			out.Radios = append(out.Radios, fleetapi.Suspect{Name: v.roster.members[ap].Name, Fault: string(fault)})
 		}
 	}
-	return p
+	return out
 }
 
 // suspects gives each access point's fault, by index. It is empty for a sound one.
 func (t *term) suspects(ctx context.Context) ([]fleetapi.Suspect, error) {
-	unlock, err := t.lockForSurvey(ctx)
+	v, err := t.survey(ctx)
 	if err != nil {
 		return nil, err
 	}
-	defer unlock()
 	t.passengers.mu.Lock()
 	defer t.passengers.mu.Unlock()
-	all := make([]fleetapi.Suspect, len(t.roster.members))
+	all := make([]fleetapi.Suspect, len(v.roster.members))
 	for i := range all {
 		ap := int32(i)
-		health := t.health(ap, t.leader.Member(ap))
-		all[i] = fleetapi.Suspect{Name: t.roster.members[i].Name, Fault: string(t.radioFault(ap))}
+		health := v.health(ap, v.leader.Member(ap))
+		all[i] = fleetapi.Suspect{Name: v.roster.members[i].Name, Fault: string(t.passengers.radioFault(&v.fleetView, ap))}
 		switch {
 		case health == fleetapi.HealthDown:
 			all[i].Fault = string(health)
-		case health == fleetapi.HealthUp && all[i].Fault == "" && t.loadOf(ap).IsLate():
+		case health == fleetapi.HealthUp && all[i].Fault == "" && v.loadOf(ap).IsLate():
 			all[i].Fault = "late"
 		}
 	}

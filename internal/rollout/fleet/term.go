@@ -2,6 +2,7 @@ package fleet
 
 import (
 	"context"
+	"errors"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -67,12 +68,9 @@ type term struct {
 	settings  settings
 	catalogue *catalogue
 	desks     map[string]deskSeen
-	loads     map[int32]apLoad
-	fills     map[int32]float32
+	beats     beats
 	strangers strangers
-	services  map[int32]fleetapi.Service
 	addresses map[int32]string
-	versions  map[int32]string
 	bulletin  flow.Bulletin
 	tariff    *tariff.Tariff
 	cellular  fleetapi.Cellular
@@ -103,8 +101,7 @@ func (n *node) lead(ctx context.Context, fence clientv3.Cmp) error {
 	}
 	t := &term{
 		node: n, ctx: ctx, end: end, fence: fence, stateRevision: records.stateRevision, roster: records.roster, settings: records.settings,
-		desks: map[string]deskSeen{}, loads: map[int32]apLoad{}, fills: map[int32]float32{}, services: map[int32]fleetapi.Service{},
-		addresses: map[int32]string{}, strangers: strangers{}, versions: map[int32]string{}, passengers: newPassengers(),
+		desks: map[string]deskSeen{}, addresses: map[int32]string{}, strangers: strangers{}, passengers: newPassengers(),
 		learner: newLearner(), surveying: semaphore.NewWeighted(1), tariff: tariff.New(n.CellularBudget),
 		cellular: cellularOf(n.CellularBudget, nil, nil), stamped: stamp{n.host.Era, records.revision}, offset: offset,
 	}
@@ -190,7 +187,8 @@ func (t *term) step(write writer) error {
 	case step.Job != nil:
 		// The planner can't be interrupted, so the term does not wait for it. Its result is fenced off.
 		go func() {
-			if err := t.run(step.Job, inputs); err != nil && t.ctx.Err() == nil {
+			err := t.run(step.Job, inputs)
+			if err != nil && !errors.Is(err, rollout.ErrOvertaken) && t.ctx.Err() == nil {
 				t.node.host.Log.Warn("no placement made", "reason", step.Job.Reason(), "error", err)
 			}
 		}()
@@ -300,12 +298,7 @@ func (t *term) summary(s *summary) receipt {
 		answer.Entries, answer.EntryBytes = t.bulletin, flow.RowBytes
 	}
 	t.desks[s.Node] = deskSeen{id: s.Desk.Desk, at: time.Now(), loaded: s.Loaded, version: s.Version}
-	for _, load := range s.Tidings.Loads {
-		t.loads[load.AP] = load
-		t.fills[load.AP] = s.Tidings.Fills[load.AP]
-		t.services[load.AP] = s.Tidings.Services[load.AP]
-		t.versions[load.AP] = s.Tidings.Versions[load.AP]
-	}
+	t.beats.hear(&s.Tidings)
 	for ap, address := range s.Tidings.Addresses {
 		t.addresses[ap] = address
 	}
@@ -328,12 +321,13 @@ func (t *term) buildBulletin() error {
 	defer t.mu.Unlock()
 	bulletin := flow.NewBulletin(len(t.roster.members))
 	var sites []tariff.Site
+	v := t.view()
 	for i := range t.roster.members {
 		ap := int32(i)
 		m := t.leader.Member(ap)
-		if load, heard := t.loads[ap]; m.Health != rollout.Down && heard {
-			sites = append(sites, tariff.Site{AP: ap, District: t.roster.members[i].District, Load: load.Load})
-		} else if m.Health == rollout.Down && t.health(ap, m) != fleetapi.HealthNew {
+		if b := t.beats.of(ap); m.Health != rollout.Down && b.heard {
+			sites = append(sites, tariff.Site{AP: ap, District: t.roster.members[i].District, Load: b.load.Load})
+		} else if m.Health == rollout.Down && v.health(ap, m) != fleetapi.HealthNew {
 			bulletin.SetDark(ap)
 		}
 	}
