@@ -189,7 +189,7 @@ during() {
 }
 
 # seat TABLETS sets their number at each of this machine's access points.
-seat() { echo "$1" >tablets; }
+seat() { echo "$1" >tablets.new && mv tablets.new tablets; }
 
 # revoke COUNT
 revoke() {

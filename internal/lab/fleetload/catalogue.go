@@ -14,6 +14,15 @@ import (
 // Publish publishes a city's live titles at their full length and size. Each rung is one chunk over
 // and over, so the origin stores next to nothing, while the planner has the real work.
 func Publish(ctx context.Context, operator *originapi.Client, city *scenario.City) error {
+	return publishWhere(ctx, operator, city, func(t scenario.Title) bool { return t.Status != scenario.StatusNew })
+}
+
+// PublishNew does the same for the titles that the city's release brings.
+func PublishNew(ctx context.Context, operator *originapi.Client, city *scenario.City) error {
+	return publishWhere(ctx, operator, city, func(t scenario.Title) bool { return t.Status == scenario.StatusNew })
+}
+
+func publishWhere(ctx context.Context, operator *originapi.Client, city *scenario.City, wanted func(scenario.Title) bool) error {
 	sizes := make([]int, city.Rungs())
 	for rung := range sizes {
 		sizes[rung] = int(city.RungBytes(rung))
@@ -28,7 +37,7 @@ func Publish(ctx context.Context, operator *originapi.Client, city *scenario.Cit
 	group, publishing := errgroup.WithContext(ctx)
 	group.SetLimit(enrolling)
 	for _, t := range city.Titles {
-		if t.Status == scenario.StatusNew {
+		if !wanted(t) {
 			continue
 		}
 		group.Go(func() error {
