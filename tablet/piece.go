@@ -21,6 +21,8 @@ import (
 type piece struct {
 	bytes     []byte
 	transfers []Transfer
+	// cellular says that some of it came that way. Those transfers have been reported.
+	cellular bool
 }
 
 // pieceUpTo gives the bytes that a get from the given offset continues.
@@ -62,9 +64,10 @@ func (s *stream) ended(g *get, err error) {
 	switch {
 	case err == nil:
 		outcome = fetch.Whole
+		partlyCellular := g.Request.From > 0 && s.pieces[part].cellular
 		s.settle(part)
 		t.cfg.Observer.transfers(g.transfers()...)
-		s.keep(g)
+		s.keep(g, g.Cellular || partlyCellular)
 		s.view.notePace(g)
 	case errors.Is(err, title.ErrWrongBytes):
 		outcome = fetch.Corrupt
@@ -110,7 +113,7 @@ var errRefused = errors.New("the origin refuses it")
 
 var errSpool = errors.New("the spool can't take it")
 
-// cut keeps what an unfinished get brought, if it continues the piece of a chunk that is still
+// cut keeps what an unfinished get brought, if it extends the piece of a chunk that is still
 // wanted, and reports whether it did.
 func (s *stream) cut(g *get, err error) bool {
 	t, part := s.view.tablet, g.part()
@@ -121,20 +124,25 @@ func (s *stream) cut(g *get, err error) bool {
 		s.giveUp(fmt.Errorf("%w: %w", errRefused, err))
 	}
 	p := s.pieces[part]
-	wanted := !s.stopped && part.Index >= s.next && s.pinned[part] == nil && !s.suspect[part]
-	if g.Cellular || !wanted || g.received.Load() == 0 || int64(len(p.bytes)) != g.Request.From {
-		if g.Cellular || !s.suspect[part] {
-			t.cfg.Observer.transfers(g.transfers()...)
-		}
+	trusted := g.Cellular || !s.suspect[part] // After wrong bytes, no access point's are mixed with another source's.
+	wanted := !s.stopped && part.Index >= s.next && s.pinned[part] == nil
+	kept := trusted && wanted && fetch.Extends(int64(len(p.bytes)), g.Request.From, g.received.Load())
+	if kept && !g.Cellular {
+		p.transfers = append(p.transfers, g.transfers()...)
+	} else if trusted {
+		t.cfg.Observer.transfers(g.transfers()...)
+	}
+	if !kept {
 		return false
 	}
-	t.held.reserve(g.received.Load())
-	s.pieces[part] = piece{slices.Clone(g.bytes), append(p.transfers, g.transfers()...)}
+	t.held.reserve(int64(len(g.bytes) - len(p.bytes)))
+	p.bytes, p.cellular = slices.Clone(g.bytes), g.Cellular || p.cellular && g.Request.From > 0
+	s.pieces[part] = p
 	return true
 }
 
 // keep stores the verified chunk that a get has completed.
-func (s *stream) keep(g *get) {
+func (s *stream) keep(g *get, cellular bool) {
 	t := s.view.tablet
 	t.freeRoomFor(s.view, g.want)
 	held, err := t.held.add(g.want, g.bytes)
@@ -150,7 +158,7 @@ func (s *stream) keep(g *get) {
 	}
 	held.cameAs, held.view = g.Request.Chunk, s.view.id
 	held.keptAs = Kept
-	if g.Cellular {
+	if cellular {
 		held.keptAs = KeptCellular
 	}
 	if !s.stopped {

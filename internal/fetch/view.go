@@ -119,10 +119,14 @@ func (v *View) Ended(now float64, id GetID, bytes int64, outcome Outcome) {
 	case outcome == Corrupt:
 		s.setPiece(g.Part, 0)
 		v.desk.cancel(func(other get) bool { return other.Part == g.Part })
-	case g.way != overCellular && g.from == s.piece(g.Part) && g.from+bytes < v.Ladder.bytes(g.Part):
+	case Extends(s.piece(g.Part), g.from, bytes) && g.from+bytes < v.Ladder.bytes(g.Part):
 		s.setPiece(g.Part, g.from+bytes)
 	}
 }
+
+// Extends reports whether a cut Get, which brought bytes from an offset on, makes a piece of the given length longer.
+// Such bytes are kept, whichever link they came by.
+func Extends(piece, from, bytes int64) bool { return from <= piece && piece < from+bytes }
 
 // Step decides what to fetch. The result is valid until the next Step.
 func (v *View) Step(now float64) *Orders {

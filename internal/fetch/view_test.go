@@ -270,9 +270,7 @@ func answerOldest(v *fetch.View, now float64, dice *rand.Rand, open map[fetch.Ge
 	case roll < 2 && !g.Cellular:
 		v.Answered(now, g.ID, serve.RadioBusy)
 	case roll < 4:
-		if !g.Cellular {
-			held[i] = max(held[i], g.Request.From+left/2)
-		}
+		held[i] = max(held[i], g.Request.From+left/2)
 		v.Ended(now, g.ID, left/2, fetch.Cut)
 	default:
 		held[i] = size
